@@ -1,0 +1,87 @@
+package wire
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"slices"
+)
+
+// NewSolo signs a message and returns it as a bundle of its own. The caller keeps deps within
+// MaxDeps and payload within MaxPayload.
+func NewSolo(channel ChannelID, author ed25519.PrivateKey, nonce Nonce, deps []ID, payload []byte) *Bundle {
+	m := Message{Author: KeyOf(author), Nonce: nonce, Deps: ascending(slices.Clone(deps)), Payload: payload}
+	return sign(channel, author, m.appendUnsignedSolo(nil))
+}
+
+// NewPacked signs a bundle that cites heads and holds messages, which may be none. A message must
+// follow those of its deps that are in the bundle. The caller keeps the bundle within MaxCites,
+// MaxMessages and MaxBundle.
+func NewPacked(channel ChannelID, publisher ed25519.PrivateKey, crew Crew, heads []ID, messages []*Message) *Bundle {
+	place := make(map[ID]int, len(messages))
+	cites := slices.Clone(heads)
+	for i, m := range messages {
+		for _, dep := range m.Deps {
+			if _, inside := place[dep]; !inside {
+				cites = append(cites, dep)
+			}
+		}
+		place[m.ID] = i
+	}
+	cites = ascending(cites)
+
+	key := KeyOf(publisher)
+	b := binary.AppendUvarint(append([]byte{formatPacked}, key[:]...), crew.Term)
+	b = append(b, byte(len(crew.Addrs)))
+	for _, addr := range crew.Addrs {
+		b = AppendAddr(b, addr)
+	}
+	b = binary.AppendUvarint(AppendIDs(b, cites), uint64(len(messages)))
+	for _, m := range messages {
+		b = append(b, byte(len(m.Deps)))
+		for _, dep := range m.Deps {
+			index, cited := slices.BinarySearchFunc(cites, dep, ID.Compare)
+			if !cited {
+				index = len(cites) + place[dep]
+			}
+			b = binary.AppendUvarint(b, uint64(index))
+		}
+		b = append(m.appendUnsignedBody(b), m.Signature[:]...)
+	}
+	return sign(channel, publisher, b)
+}
+
+// Alone returns m as a solo bundle, whichever bundle it came in.
+func (m *Message) Alone() *Bundle {
+	raw := append(m.appendUnsignedSolo(nil), m.Signature[:]...)
+	end := len(raw) - len(m.Signature)
+	alone := *m
+	alone.Payload = raw[end-len(m.Payload) : end : end]
+	return soloBundle(alone, raw)
+}
+
+// AppendIDs appends a count, then each ID.
+func AppendIDs(b []byte, ids []ID) []byte {
+	b = binary.AppendUvarint(b, uint64(len(ids)))
+	for _, id := range ids {
+		b = AppendID(b, id)
+	}
+	return b
+}
+
+func (m *Message) appendUnsignedSolo(b []byte) []byte {
+	return m.appendUnsignedBody(AppendIDs(append(b, formatSolo), m.Deps))
+}
+
+func (m *Message) appendUnsignedBody(b []byte) []byte {
+	b = append(append(b, m.Author[:]...), m.Nonce[:]...)
+	return append(binary.AppendUvarint(b, uint64(len(m.Payload))), m.Payload...)
+}
+
+func sign(channel ChannelID, key ed25519.PrivateKey, unsigned []byte) *Bundle {
+	sum, _ := digest(channel, unsigned, 0)
+	b, err := Parse(channel, append(unsigned, ed25519.Sign(key, sum[:])...))
+	if err != nil {
+		panic("wire: the caller exceeded a limit of the bundle format")
+	}
+	return b
+}

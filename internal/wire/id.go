@@ -1,0 +1,88 @@
+package wire
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// Secret is what an invite carries. Whoever has it is a member.
+type Secret [32]byte
+
+// ChannelID names a channel without revealing its secret.
+type ChannelID [16]byte
+
+// Channel returns the ID of the channel that s opens.
+func (s Secret) Channel() ChannelID {
+	sum := sha256.Sum256(append([]byte("skein/1 channel "), s[:]...))
+	return ChannelID(sum[:])
+}
+
+func (c ChannelID) String() string { return hex.EncodeToString(c[:]) }
+
+// Key is a member's Ed25519 public key.
+type Key [ed25519.PublicKeySize]byte
+
+// KeyOf returns the public half of private.
+func KeyOf(private ed25519.PrivateKey) Key { return Key(private[ed25519.SeedSize:]) }
+
+func (k Key) String() string { return hex.EncodeToString(k[:]) }
+
+// Signature is an Ed25519 signature.
+type Signature [ed25519.SignatureSize]byte
+
+// HashSize is the length of the hash in an ID: SHA-256, cut to 160 bits.
+const HashSize = 20
+
+// ID names a message or a bundle. A message and the solo bundle that holds it have the same ID.
+type ID struct {
+	// Height is one more than the greatest height that the message or bundle cites or holds.
+	Height uint64
+	Hash   [HashSize]byte
+}
+
+// Compare orders IDs by height, then by hash.
+func (id ID) Compare(other ID) int {
+	if id.Height != other.Height {
+		return cmp.Compare(id.Height, other.Height)
+	}
+	return bytes.Compare(id.Hash[:], other.Hash[:])
+}
+
+// Ref returns the short form of id.
+func (id ID) Ref() Ref { return Ref{id.Height, binary.BigEndian.Uint64(id.Hash[:])} }
+
+// String returns the height in decimal, a hyphen and the hash in hex.
+func (id ID) String() string { return fmt.Sprintf("%d-%x", id.Height, id.Hash) }
+
+// ParseID is the inverse of [ID.String].
+func ParseID(text string) (ID, error) {
+	heightText, hashText, _ := strings.Cut(text, "-")
+	height, heightErr := strconv.ParseUint(heightText, 10, 64)
+	hash, hashErr := hex.DecodeString(hashText)
+	if heightErr != nil || hashErr != nil || len(hash) != HashSize {
+		return ID{}, fmt.Errorf("%q is not a message ID: want a height, a hyphen and %d hex digits", text, 2*HashSize)
+	}
+	return ID{height, [HashSize]byte(hash)}, nil
+}
+
+// Ref is an ID with only 64 bits of its hash. It labels pieces and hints in transit. Order,
+// exactly-once and confirmation never rest on one.
+type Ref struct {
+	Height uint64
+	Prefix uint64
+}
+
+// Compare orders Refs as their IDs are ordered.
+func (r Ref) Compare(other Ref) int {
+	if r.Height != other.Height {
+		return cmp.Compare(r.Height, other.Height)
+	}
+	return cmp.Compare(r.Prefix, other.Prefix)
+}
