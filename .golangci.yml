@@ -1,0 +1,16 @@
+version: "2"
+run:
+  tests: true
+  allow-parallel-runners: true
+linters:
+  default: standard
+  enable: [bodyclose, copyloopvar, errorlint, intrange, misspell, nolintlint, unconvert]
+  settings:
+    errcheck:
+      exclude-functions:
+        - crypto/rand.Read # documented never to fail
+  exclusions:
+    presets: [std-error-handling]
+issues:
+  max-issues-per-linter: 0
+  max-same-issues: 0
