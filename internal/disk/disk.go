@@ -1,0 +1,48 @@
+// Package disk is the small file system that a node keeps its state on. [OS] is the real one;
+// package memdisk has one that can crash.
+package disk
+
+import (
+	"errors"
+	"io"
+)
+
+var (
+	// ErrFull means that the disk has no room for a write.
+	ErrFull = errors.New("the disk is full")
+	// ErrLocked means that another node has the folder open.
+	ErrLocked = errors.New("the folder is in use by another node")
+)
+
+// FS is a node's folder. Names are slash-separated and relative to it; the folder itself is ".".
+// What Create, Remove and Rename do to a folder may be undone by a power loss until SyncDir.
+type FS interface {
+	// Open opens an existing file for reading and writing, or fails with fs.ErrNotExist.
+	Open(name string) (File, error)
+	// Create makes an empty file, and its parent folders. It truncates a file that exists.
+	Create(name string) (File, error)
+	// Remove removes a file or an empty folder, or fails with fs.ErrNotExist.
+	Remove(name string) error
+	// Rename moves a file within its folder, replacing any other, in one step.
+	Rename(from, to string) error
+	// List returns the sorted base names in a folder. A folder that does not exist is empty.
+	List(dir string) ([]string, error)
+	// SyncDir makes the names in a folder durable. It may run on any goroutine.
+	SyncDir(dir string) error
+}
+
+// File is an open file.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	// Append writes head and then shared at Size. The caller may reuse head, but must never change
+	// shared, so that simulated disks can share one copy. After an error, Size is as it was.
+	Append(head, shared []byte) error
+	// Size returns the length in bytes.
+	Size() int64
+	// Truncate cuts the file to at most size bytes.
+	Truncate(size int64) error
+	// Sync makes earlier writes durable. It may run on another goroutine during the other calls.
+	Sync() error
+	Close() error
+}

@@ -1,0 +1,142 @@
+package memdisk
+
+import (
+	"bytes"
+	"slices"
+)
+
+// content is a file's bytes: runs of bytes of its own, each followed by shared bytes, and then the
+// rest of its own. Offsets take 32 bits because a simulation holds 10^8 extents.
+type content struct {
+	own     []byte
+	extents []extent
+}
+
+type extent struct {
+	shared []byte
+	ownEnd uint32 // where in own the run before shared ends
+	end    uint32 // where in the file shared ends
+}
+
+// start returns where the run of own bytes before extent i begins, in own and in the file.
+func (c *content) start(i int) (own, offset int64) {
+	if i == 0 {
+		return 0, 0
+	}
+	return int64(c.extents[i-1].ownEnd), int64(c.extents[i-1].end)
+}
+
+// parts returns extent i's own and shared bytes. The index after the last has the rest of own.
+func (c *content) parts(i int) (own, shared []byte) {
+	from, _ := c.start(i)
+	if i == len(c.extents) {
+		return c.own[from:], nil
+	}
+	return c.own[from:c.extents[i].ownEnd], c.extents[i].shared
+}
+
+// locate returns the extent that holds offset, and how far into it that is.
+func (c *content) locate(offset int64) (int, int) {
+	i := 0
+	if len(c.extents) > 0 && offset >= int64(c.extents[0].end) { // headers are rewritten often
+		i, _ = slices.BinarySearchFunc(c.extents, offset+1, func(e extent, end int64) int { return int(int64(e.end) - end) })
+	}
+	_, start := c.start(i)
+	return i, int(offset - start)
+}
+
+func (c *content) size() int64 {
+	own, offset := c.start(len(c.extents))
+	return offset + int64(len(c.own)) - own
+}
+
+func (c *content) append(head, shared []byte) {
+	c.own = append(c.own, head...)
+	if len(shared) > 0 {
+		c.extents = append(c.extents, extent{shared, uint32(len(c.own)), uint32(c.size()) + uint32(len(shared))})
+	}
+}
+
+// read copies from an offset within the file, and returns how many bytes there were.
+func (c *content) read(into []byte, offset int64) (n int) {
+	for i, skip := c.locate(offset); n < len(into) && i <= len(c.extents); i, skip = i+1, 0 {
+		own, shared := c.parts(i)
+		n += copy(into[n:], own[min(skip, len(own)):])
+		n += copy(into[n:], shared[max(skip-len(own), 0):])
+	}
+	return n
+}
+
+// overwrite replaces bytes within the file. Shared bytes are copied first.
+func (c *content) overwrite(data []byte, offset int64) {
+	for i, skip := c.locate(offset); len(data) > 0 && i <= len(c.extents); i, skip = i+1, 0 {
+		own, shared := c.parts(i)
+		data = data[copy(own[min(skip, len(own)):], data):]
+		if len(data) > 0 && len(shared) > 0 {
+			shared = bytes.Clone(shared)
+			c.extents[i].shared = shared
+			data = data[copy(shared[max(skip-len(own), 0):], data):]
+		}
+	}
+}
+
+// cut drops all from an offset within the file on.
+func (c *content) cut(size int64) {
+	i, keep := c.locate(size)
+	own, shared := c.parts(i)
+	from, _ := c.start(i)
+	clear(c.extents[i:])
+	c.extents, c.own = c.extents[:i], c.own[:int(from)+min(keep, len(own))]
+	c.append(nil, shared[:max(keep-len(own), 0)])
+}
+
+// inode is a file's content, and what it takes to go back to its last sync.
+type inode struct {
+	content
+	synced     int64
+	overwrites []overwrite // below synced, oldest first
+	undo       []byte      // the bytes that they replaced
+	uncut      *inode      // the file before the first truncation below synced
+}
+
+type overwrite struct {
+	offset   int64
+	from, to uint32 // in undo
+}
+
+func (n *inode) sync() {
+	n.synced, n.overwrites, n.undo, n.uncut = n.size(), n.overwrites[:0], n.undo[:0], nil
+}
+
+func (n *inode) write(data []byte, offset int64) {
+	if short := offset + int64(len(data)) - n.size(); short > 0 {
+		n.own = append(n.own, make([]byte, short)...)
+	}
+	if offset < n.synced {
+		from := len(n.undo)
+		n.undo = append(n.undo, data[:min(int64(len(data)), n.synced-offset)]...)
+		n.read(n.undo[from:], offset)
+		n.overwrites = append(n.overwrites, overwrite{offset, uint32(from), uint32(len(n.undo))})
+	}
+	n.overwrite(data, offset)
+}
+
+func (n *inode) truncate(size int64) {
+	if size < n.synced {
+		if n.uncut == nil {
+			n.uncut = n.clone()
+		}
+		n.synced = size
+	}
+	n.cut(min(size, n.size()))
+}
+
+func (n *inode) clone() *inode {
+	if n == nil {
+		return nil
+	}
+	return &inode{
+		content{bytes.Clone(n.own), slices.Clone(n.extents)},
+		n.synced, slices.Clone(n.overwrites), bytes.Clone(n.undo), n.uncut.clone(),
+	}
+}

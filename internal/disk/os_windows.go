@@ -1,0 +1,8 @@
+package disk
+
+import "golang.org/x/sys/windows"
+
+var fullErrors = []error{windows.ERROR_DISK_FULL, windows.ERROR_HANDLE_DISK_FULL}
+
+// syncFolder does nothing: Windows cannot sync a folder, and NTFS journals changes of names.
+func syncFolder(string) error { return nil }
