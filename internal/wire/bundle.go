@@ -5,7 +5,7 @@
 // refuses values that it does not know. Counts and heights are varints in their shortest form.
 //
 //	solo     0x01 | count, IDs (deps) | body
-//	packed   0x02 | publisher[32] | term | count, addresses (crew) | count, IDs (cites)
+//	packed   0x02 | publisher[32] | count, IDs (cites)
 //	              | count, { count, dep indexes | body } | signature[64]
 //	body     author[32] | nonce[4] | length, payload | signature[64]
 //	ID       height | hash[20]
@@ -18,7 +18,6 @@ package wire
 
 import (
 	"crypto/sha256"
-	"net/netip"
 	"slices"
 )
 
@@ -36,8 +35,6 @@ const (
 	MaxCites = 512
 	// MaxMessages is the most messages in a bundle.
 	MaxMessages = 256
-	// MaxCrew is the most addresses that a bundle may name as its carrier and standbys.
-	MaxCrew = 3
 	// MaxBundle is the largest bundle, in bytes: room for the largest message.
 	MaxBundle = MaxPayload + 2048
 )
@@ -57,20 +54,11 @@ type Message struct {
 	sum [sha256.Size]byte
 }
 
-// Crew says who carries a busy channel.
-type Crew struct {
-	// Term rises with each change of carrier. Of two live carriers, the higher term stays.
-	Term uint64
-	// Addrs holds the carrier's address, then its standbys'. It is empty in other members' bundles.
-	Addrs []netip.AddrPort
-}
-
 // Bundle is the unit that is spread, stored, summarised and repaired. It is immutable, so any number
 // of nodes and goroutines may share one.
 type Bundle struct {
 	ID        ID
 	Publisher Key
-	Crew      Crew
 	// Cites holds all that must be delivered before the bundle, in ascending order: its publisher's
 	// heads, and every dep of its messages that is not an earlier message of the bundle.
 	Cites    []ID

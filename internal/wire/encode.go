@@ -16,7 +16,7 @@ func NewSolo(channel ChannelID, author ed25519.PrivateKey, nonce Nonce, deps []I
 // NewPacked signs a bundle that cites heads and holds messages, which may be none. A message must
 // follow those of its deps that are in the bundle. The caller keeps the bundle within MaxCites,
 // MaxMessages and MaxBundle.
-func NewPacked(channel ChannelID, publisher ed25519.PrivateKey, crew Crew, heads []ID, messages []*Message) *Bundle {
+func NewPacked(channel ChannelID, publisher ed25519.PrivateKey, heads []ID, messages []*Message) *Bundle {
 	place := make(map[ID]int, len(messages))
 	cites := slices.Clone(heads)
 	for i, m := range messages {
@@ -30,11 +30,7 @@ func NewPacked(channel ChannelID, publisher ed25519.PrivateKey, crew Crew, heads
 	cites = ascending(cites)
 
 	key := KeyOf(publisher)
-	b := binary.AppendUvarint(append([]byte{formatPacked}, key[:]...), crew.Term)
-	b = append(b, byte(len(crew.Addrs)))
-	for _, addr := range crew.Addrs {
-		b = AppendAddr(b, addr)
-	}
+	b := append([]byte{formatPacked}, key[:]...)
 	b = binary.AppendUvarint(AppendIDs(b, cites), uint64(len(messages)))
 	for _, m := range messages {
 		b = append(b, byte(len(m.Deps)))

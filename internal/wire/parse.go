@@ -71,10 +71,6 @@ func soloBundle(m Message, raw []byte) *Bundle {
 func parsePacked(channel ChannelID, r *Reader, raw []byte) *Bundle {
 	b := &Bundle{Raw: raw}
 	r.Fill(b.Publisher[:])
-	b.Crew.Term = r.Height()
-	for range r.Count(MaxCrew) {
-		b.Crew.Addrs = append(b.Crew.Addrs, r.Addr())
-	}
 	b.Cites = r.IDs(nil, MaxCites)
 	count := r.Count(min(MaxMessages, r.Len()/minBody))
 	b.Messages, b.Prefixes = make([]Message, count), make([]uint64, count)
