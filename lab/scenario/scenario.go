@@ -1,0 +1,131 @@
+// Package scenario reads the TOML files that describe a run: its people, traffic, network and faults.
+// A scenario says nothing about the protocol. docs/scenarios.md describes the format.
+package scenario
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/mono"
+)
+
+// Scenario is a file's content, with the defaults filled in.
+type Scenario struct {
+	Name string
+	Seed int64
+	// Warmup, Duration and Settle follow each other. Messages are sent and faults hit during Duration.
+	Warmup, Duration, Settle  time.Duration
+	Participants, Introducers int
+	Phone                     Phone
+	Network                   Network
+	Channels                  []Channels
+	Faults                    []Fault
+}
+
+// Start is when the sending period begins. A run's clock starts with its warm-up.
+func (s *Scenario) Start() mono.Time { return mono.Time(s.Warmup) }
+
+// End is when the sending period and all faults end.
+func (s *Scenario) End() mono.Time { return s.Start().Add(s.Duration) }
+
+// Deadline is when everything must have arrived.
+func (s *Scenario) Deadline() mono.Time { return s.End().Add(s.Settle) }
+
+// Range is a pair of bounds to draw between.
+type Range[T int | float64 | time.Duration] struct{ Low, High T }
+
+// Phone is what the simulator charges for one disk sync and for one signature check.
+type Phone struct{ Sync, Verify time.Duration }
+
+// Network holds the ranges from which each phone's link is drawn.
+type Network struct {
+	LossIn, LossOut Range[float64]
+	// LossBurst is the mean length of an outage, or zero for independent drops.
+	LossBurst                time.Duration
+	Delay                    Range[time.Duration]
+	Jitter                   time.Duration
+	Duplicate                float64
+	UplinkMbit, DownlinkMbit Range[float64]
+	// NAT and SymmetricNAT are both shares of all phones. The second is part of the first.
+	NAT, SymmetricNAT float64
+}
+
+// Channels describes Count channels of one sort.
+type Channels struct {
+	Count   int
+	Members Range[int]
+	// Rate is in messages a second, replies included.
+	Rate                         Range[float64]
+	AuthorSkew, ReplyShare       float64
+	SizeMedian, SizeP99, SizeMax int
+	Backlog                      int
+	Bursts                       []Burst
+}
+
+// Burst multiplies a channel's rate for a while.
+type Burst struct {
+	At, For time.Duration
+	Factor  float64
+}
+
+// Fault describes rounds of hits of one kind. At and Until count from the start of the sending period.
+type Fault struct {
+	Kind Kind
+	// Every is zero for a single round.
+	At, Until, Every time.Duration
+	For              Range[time.Duration]
+	// Count is the number of nodes hit in a round. If it is zero, Share says.
+	Count  int
+	Share  float64
+	Who    Who
+	OneWay bool                 // Partition only
+	Age    time.Duration        // Rollback only
+	Offset Range[time.Duration] // ClockSkew only
+}
+
+// Kind is what a fault does to a node.
+type Kind uint8
+
+// The kinds of fault.
+const (
+	Kill Kind = iota
+	PowerLoss
+	Pause
+	Offline
+	Partition
+	Blackhole
+	Wipe
+	Rollback
+	Readdress
+	ClockSkew
+	SlowApp
+	DiskFull
+	Join
+	Vanish
+)
+
+var kindNames = []string{
+	"kill", "power-loss", "pause", "offline", "partition", "blackhole", "wipe", "rollback",
+	"readdress", "clock-skew", "slow-app", "disk-full", "join", "vanish",
+}
+
+func (k Kind) String() string { return kindNames[k] }
+
+// Stops reports whether the node has no process while a fault of this kind lasts.
+func (k Kind) Stops() bool {
+	return k == Kill || k == PowerLoss || k == Wipe || k == Rollback || k == Join || k == Vanish
+}
+
+// Who is the way that a fault chooses its nodes.
+type Who uint8
+
+// The ways to choose.
+const (
+	Random Who = iota
+	TopAuthors
+	TopUploaders
+	Introducers
+)
+
+var whoNames = []string{"random", "top-authors", "top-uploaders", "introducers"}
+
+func (w Who) String() string { return whoNames[w] }
