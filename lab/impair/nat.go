@@ -1,0 +1,83 @@
+package impair
+
+import (
+	"maps"
+	"net/netip"
+	"time"
+
+	"kestrel.example/skein/internal/mono"
+)
+
+// NATKind says what stands between a node and the network.
+type NATKind uint8
+
+const (
+	// Public nodes hear anyone.
+	Public NATKind = iota
+	// Cone nodes keep one port, and hear only the addresses that they sent to lately.
+	Cone
+	// Symmetric nodes also get another port for each destination.
+	Symmetric
+)
+
+const (
+	// MappingLife is how long after a packet to an address a NAT lets that address answer.
+	MappingLife = 30 * time.Second
+	// firstPort is the lowest port that a symmetric NAT hands out.
+	firstPort = 1024
+	// portStride scatters a symmetric NAT's ports, so that the next is not the last plus one. It shares
+	// no factor with the number of ports, so all are used before one repeats.
+	portStride = 40_009
+)
+
+// NAT is the state of one node's address translation. A node that changes address gets a new one.
+type NAT struct {
+	kind     NATKind
+	port     uint16 // for a symmetric NAT, the one handed out last
+	mappings map[netip.AddrPort]mapping
+	sweepAt  mono.Time
+}
+
+type mapping struct {
+	port    uint16
+	expires mono.Time
+}
+
+// NewNAT returns a NAT with no mappings for a node that listens on port.
+func NewNAT(kind NATKind, port uint16) *NAT {
+	n := &NAT{kind: kind, port: port}
+	if kind != Public {
+		n.mappings = make(map[netip.AddrPort]mapping)
+	}
+	return n
+}
+
+// Out notes a packet to an address, and returns the port that it seems to come from.
+func (n *NAT) Out(now mono.Time, to netip.AddrPort) uint16 {
+	if n.kind == Public {
+		return n.port
+	}
+	if now >= n.sweepAt {
+		maps.DeleteFunc(n.mappings, func(_ netip.AddrPort, m mapping) bool { return now > m.expires })
+		n.sweepAt = now.Add(MappingLife)
+	}
+	m, ok := n.mappings[to]
+	if !ok || now > m.expires {
+		if n.kind == Symmetric {
+			n.port = uint16(firstPort + (int(n.port)-firstPort+portStride)%(1<<16-firstPort))
+		}
+		m.port = n.port
+	}
+	m.expires = now.Add(MappingLife)
+	n.mappings[to] = m
+	return m.port
+}
+
+// In reports whether a packet from an address to the given port gets through. It refreshes nothing.
+func (n *NAT) In(now mono.Time, from netip.AddrPort, port uint16) bool {
+	if n.kind == Public {
+		return port == n.port
+	}
+	m, ok := n.mappings[from]
+	return ok && now <= m.expires && m.port == port
+}

@@ -1,0 +1,192 @@
+package judge
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/lab/impair"
+	"kestrel.example/skein/lab/plan"
+)
+
+// Wiped is the time that a wipe sets an app back to: before it held even the backlog.
+const Wiped mono.Time = -mono.Time(time.Second)
+
+// Evidence is what a driver found on the other members' disks when a message was confirmed.
+type Evidence uint8
+
+const (
+	// Unseen means that the driver could not look. The other members' records decide.
+	Unseen Evidence = iota
+	// Held means that another member had the message on disk.
+	Held
+	// NotHeld means that none had.
+	NotHeld
+)
+
+// recentSeconds is how far back RecentUpload looks.
+const recentSeconds = 5
+
+// Recorder writes down what one node's app sent and got, and its traffic, in about two bytes a
+// delivery. It judges nothing and shares nothing, so it can live wherever the app does.
+type Recorder struct {
+	start, end mono.Time
+	log        []byte
+	cursor     cursor
+
+	// Traffic is summed over a second before it is written down.
+	second            int64 // counted from start
+	secondEnds        mono.Time
+	up, down, packets int64
+	recent            [recentSeconds + 1]uint32 // bytes uploaded, by second, the current one first
+}
+
+// NewRecorder returns a recorder for a run whose sending period is from start to end.
+func NewRecorder(start, end mono.Time) *Recorder {
+	return &Recorder{start: start, end: end, second: math.MinInt32, secondEnds: mono.LongAgo}
+}
+
+// Sending notes that the app is about to call send. The record must outlive a crash during the call.
+func (r *Recorder) Sending(now mono.Time, s plan.Send) {
+	r.note(now, opSending, s.Channel, int64(s.Seq), micros(now)-micros(s.Due))
+}
+
+// Sent notes that send returned. ref is the product's own name for the message, or zero. It only
+// serves to tell which message a declaration of Missing is about.
+func (r *Recorder) Sent(now mono.Time, channel int, seq plan.Seq, ref uint64) {
+	r.note(now, opSent, channel, int64(seq), int64(ref))
+}
+
+// Refused notes that send failed.
+func (r *Recorder) Refused(now mono.Time, channel int, seq plan.Seq) {
+	r.note(now, opRefused, channel, int64(seq), 0)
+}
+
+// Got notes that the app read a message, which may be its own or plan.Corrupt.
+func (r *Recorder) Got(now mono.Time, channel int, seq plan.Seq) {
+	r.seek(now, channel)
+	step := int64(seq) - r.cursor.seq
+	r.cursor.seq = int64(seq)
+	r.log = binary.AppendUvarint(r.log, uint64(step<<1^step>>63)+uint64(firstGot))
+}
+
+// Confirmed notes that the app was told that a message of its own is confirmed.
+func (r *Recorder) Confirmed(now mono.Time, channel int, seq plan.Seq, found Evidence) {
+	r.note(now, opConfirmed, channel, int64(seq), int64(found))
+}
+
+// Stored notes that a message was on this phone's disk at some time, though its app had not read it.
+func (r *Recorder) Stored(at mono.Time, channel int, seq plan.Seq) {
+	r.put(opStored, int64(channel), int64(seq), micros(at))
+}
+
+// Missing notes that the app was told that what the product calls ref is missing. If the driver
+// looked at the members' disks, holders are those that had it.
+func (r *Recorder) Missing(now mono.Time, channel int, ref uint64, holders []int, looked bool) {
+	var seen int64
+	if looked {
+		seen = 1
+	}
+	r.note(now, opMissing, channel, seen, int64(ref))
+	for _, holder := range holders {
+		r.put(opHolder, int64(holder))
+	}
+}
+
+// SetBack notes that the app is again as it was at the time to, which may be Wiped.
+func (r *Recorder) SetBack(now, to mono.Time) {
+	r.note(now, opSetBack, int(r.cursor.channel), 0, micros(to))
+}
+
+// Upload counts a packet with a UDP payload of size bytes as sent, whether or not it arrives.
+func (r *Recorder) Upload(now mono.Time, size int) { r.Traffic(now, size+impair.HeaderBytes, 0, 1) }
+
+// Download counts a packet with a UDP payload of size bytes that has arrived.
+func (r *Recorder) Download(now mono.Time, size int) { r.Traffic(now, 0, size+impair.HeaderBytes, 0) }
+
+// Traffic counts bytes, headers included, and packets sent.
+func (r *Recorder) Traffic(now mono.Time, upBytes, downBytes, packets int) {
+	if now >= r.secondEnds {
+		r.turn(now)
+	}
+	r.recent[0] += uint32(upBytes)
+	if now >= r.start && now < r.end {
+		r.up += int64(upBytes)
+		r.down += int64(downBytes)
+		r.packets += int64(packets)
+	}
+}
+
+// RecentUpload returns the bytes sent in the last five seconds, taking the oldest second as even.
+func (r *Recorder) RecentUpload(now mono.Time) uint64 {
+	if now >= r.secondEnds {
+		r.turn(now)
+	}
+	total := uint64(min(1, r.secondEnds.Sub(now).Seconds()) * float64(r.recent[recentSeconds]))
+	for _, bytes := range r.recent[:recentSeconds] {
+		total += uint64(bytes)
+	}
+	return total
+}
+
+// Repair counts copies of a blackhole's message that this node sent after the fault ended.
+func (r *Recorder) Repair(fault int, copies float64) {
+	r.put(opRepair, int64(fault), 0, int64(math.Round(copies*repairUnits)))
+}
+
+// Usage adds to the CPU time that the phone has used, and notes its resident memory.
+func (r *Recorder) Usage(cpu time.Duration, rssBytes int64) { r.put(opUsage, 0, int64(cpu), rssBytes) }
+
+// Take returns what was recorded since the last call. A node's log is these pieces joined in order,
+// also if they come from several recorders.
+func (r *Recorder) Take() []byte {
+	r.flushTraffic()
+	log := r.log
+	r.log, r.cursor = nil, cursor{}
+	return log
+}
+
+// turn moves on to the second that holds now.
+func (r *Recorder) turn(now mono.Time) {
+	r.flushTraffic()
+	second := int64(math.Floor(now.Sub(r.start).Seconds()))
+	passed := min(second-r.second, int64(len(r.recent)))
+	copy(r.recent[passed:], r.recent[:])
+	clear(r.recent[:passed])
+	r.second, r.secondEnds = second, r.start.Add(time.Duration(second+1)*time.Second)
+}
+
+func (r *Recorder) flushTraffic() {
+	if r.up+r.down > 0 {
+		r.put(opTraffic, r.second, r.up, r.down, r.packets)
+		r.up, r.down, r.packets = 0, 0, 0
+	}
+}
+
+// note writes a record that has a time and a channel.
+func (r *Recorder) note(now mono.Time, code op, channel int, a, b int64) {
+	r.seek(now, channel)
+	r.put(code, a, b)
+}
+
+func (r *Recorder) seek(now mono.Time, channel int) {
+	if at := micros(now); at != r.cursor.at || len(r.log) == 0 {
+		r.put(opTime, at-r.cursor.at)
+		r.cursor.at = at
+	}
+	if int64(channel) != r.cursor.channel {
+		r.put(opChannel, int64(channel))
+		r.cursor.channel = int64(channel)
+	}
+}
+
+func (r *Recorder) put(code op, operands ...int64) {
+	if len(r.log) == 0 {
+		r.log = append(r.log, byte(opReset))
+	}
+	r.log = append(r.log, byte(code))
+	for _, operand := range operands {
+		r.log = binary.AppendVarint(r.log, operand)
+	}
+}

@@ -1,0 +1,186 @@
+// Package plan turns a scenario into the particulars of a run: each phone's link, each channel's
+// members, who sends what when, and whom each fault hits. All of it follows from the seed, so every
+// machine of a run works out the same plan.
+//
+// Nodes are numbered from zero, phones before introducers. Channels are numbered across all tables.
+package plan
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"iter"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"kestrel.example/skein/lab/impair"
+	"kestrel.example/skein/lab/scenario"
+)
+
+// introducerBits is an introducer's rate each way, in bits a second.
+const introducerBits = 100e6
+
+// Plan is the part of a run that does not depend on how it goes. It never changes.
+type Plan struct {
+	Scenario *scenario.Scenario
+	Phones   int
+	Channels []Channel
+
+	channelsOf [][]int32
+	nats       []impair.NATKind
+}
+
+// Channel is one channel of a run.
+type Channel struct {
+	// Table is the index of the [[channels]] table that it was drawn from.
+	Table int
+	// Members are in order of how much they write, most first.
+	Members []int32
+	// Rate is in messages a second, outside bursts.
+	Rate    float64
+	Backlog int
+
+	weights []float64 // running sum of the members' shares of the traffic
+	slots   []Slot
+}
+
+// Messages is one more than the greatest Seq that the channel can see.
+func (c *Channel) Messages() int { return c.Backlog + len(c.slots) }
+
+// New draws the plan of a valid scenario.
+func New(s *scenario.Scenario) *Plan {
+	p := &Plan{Scenario: s, Phones: s.Participants, channelsOf: make([][]int32, s.Participants)}
+	p.drawNATs()
+	rng := p.rand(forMembers, 0)
+	unplaced := rng.Perm(p.Phones)
+	for table, spec := range s.Channels {
+		for range spec.Count {
+			size := logUniform(rng, float64(spec.Members.Low), float64(spec.Members.High))
+			c := Channel{Table: table, Rate: logUniform(rng, spec.Rate.Low, spec.Rate.High), Backlog: spec.Backlog}
+			c.Members, unplaced = p.drawMembers(rng, int(math.Round(size)), unplaced)
+			c.weights = zipf(len(c.Members), spec.AuthorSkew)
+			c.slots = p.drawSlots(len(p.Channels), &c)
+			p.Channels = append(p.Channels, c)
+		}
+	}
+	return p
+}
+
+// drawMembers fills the next channel, from the phones that have no channel as long as there are any.
+func (p *Plan) drawMembers(rng *rand.Rand, size int, unplaced []int) (members []int32, rest []int) {
+	channel := int32(len(p.Channels))
+	for len(members) < size {
+		var phone int
+		if len(unplaced) > 0 {
+			phone, unplaced = unplaced[0], unplaced[1:]
+		} else {
+			phone = rng.IntN(p.Phones)
+		}
+		if in := p.channelsOf[phone]; len(in) == 0 || in[len(in)-1] != channel {
+			p.channelsOf[phone] = append(in, channel)
+			members = append(members, int32(phone))
+		}
+	}
+	rng.Shuffle(size, func(i, j int) { members[i], members[j] = members[j], members[i] })
+	return members, unplaced
+}
+
+// drawNATs gives each kind its exact share of the phones.
+func (p *Plan) drawNATs() {
+	network := p.Scenario.Network
+	symmetric, behind := shareOf(network.SymmetricNAT, p.Phones), shareOf(network.NAT, p.Phones)
+	p.nats = make([]impair.NATKind, p.Phones)
+	for i, phone := range p.rand(forNATs, 0).Perm(p.Phones)[:behind] {
+		p.nats[phone] = impair.Cone
+		if i < symmetric {
+			p.nats[phone] = impair.Symmetric
+		}
+	}
+}
+
+// Nodes is the number of phones and introducers.
+func (p *Plan) Nodes() int { return p.Phones + p.Scenario.Introducers }
+
+// ChannelsOf returns the channels that a node is a member of, in ascending order.
+func (p *Plan) ChannelsOf(node int) []int32 {
+	if node >= p.Phones {
+		return nil
+	}
+	return p.channelsOf[node]
+}
+
+// Link returns the properties of a node's link. An introducer's has no loss and no access delay.
+func (p *Plan) Link(node int) impair.Profile {
+	n := p.Scenario.Network
+	if node >= p.Phones {
+		return impair.Profile{Jitter: n.Jitter, Duplicate: n.Duplicate, Uplink: introducerBits, Downlink: introducerBits}
+	}
+	rng := p.rand(forLinks, node)
+	return impair.Profile{
+		LossIn: between(rng, n.LossIn), LossOut: between(rng, n.LossOut), LossBurst: n.LossBurst,
+		Delay: between(rng, n.Delay), Jitter: n.Jitter, Duplicate: n.Duplicate,
+		Uplink: between(rng, n.UplinkMbit) * 1e6, Downlink: between(rng, n.DownlinkMbit) * 1e6,
+		NAT: p.nats[node],
+	}
+}
+
+// NewLink returns a node's link as it is at the start.
+func (p *Plan) NewLink(node int) *impair.Link {
+	return impair.NewLink(p.Link(node), p.rand(forLuck, node).Uint64())
+}
+
+// Secret returns the secret that a channel's invite carries.
+func (p *Plan) Secret(channel int) [32]byte { return p.derive("channel", channel) }
+
+// KeySeed returns the seed of a node's private key.
+func (p *Plan) KeySeed(node int) [32]byte { return p.derive("node", node) }
+
+func (p *Plan) derive(what string, index int) [32]byte {
+	return sha256.Sum256(fmt.Appendf(nil, "lab %d %s %d", p.Scenario.Seed, what, index))
+}
+
+// Backlog yields the author and the payload of each message that a channel's members hold at the
+// start. Each of them depends on all before it.
+func (p *Plan) Backlog(channel int) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		c, rng := &p.Channels[channel], p.rand(forBacklog, channel)
+		for seq := range Seq(c.Backlog) {
+			size := drawSize(rng, &p.Scenario.Channels[c.Table])
+			if !yield(c.drawAuthor(rng), payload(p.Scenario.Seed, channel, seq, noParent, size)) {
+				return
+			}
+		}
+	}
+}
+
+// purpose separates the random streams, so that a change to one part of a scenario leaves the rest alone.
+type purpose uint64
+
+const (
+	forMembers purpose = iota + 1
+	forNATs
+	forLinks
+	forLuck
+	forBacklog
+	forSlots
+	forAuthors
+	forFaults
+)
+
+func (p *Plan) rand(use purpose, index int) *rand.Rand {
+	return rand.New(rand.NewPCG(mix(mix(uint64(p.Scenario.Seed))+uint64(use)), mix(uint64(index))))
+}
+
+func between[T float64 | time.Duration](rng *rand.Rand, r scenario.Range[T]) T {
+	return r.Low + T(rng.Float64()*float64(r.High-r.Low))
+}
+
+func logUniform(rng *rand.Rand, low, high float64) float64 {
+	u := rng.Float64()
+	if low == high {
+		return low
+	}
+	return low * math.Pow(high/low, u)
+}
+
+func shareOf(share float64, n int) int { return int(math.Round(share * float64(n))) }
