@@ -1,6 +1,12 @@
 package judge
 
-import "kestrel.example/skein/internal/mono"
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"kestrel.example/skein/internal/mono"
+)
 
 // A log is a series of records. Each is an unsigned varint, its op, and then that op's operands as
 // signed varints. Ops from firstGot up are deliveries, and hold the step from the last Seq delivered.
@@ -31,3 +37,61 @@ const repairUnits = 1e6
 type cursor struct{ at, channel, seq int64 }
 
 func micros(t mono.Time) int64 { return int64(t) / 1000 }
+
+// operands says how many each op has.
+var operands = [firstGot]int{
+	opTime: 1, opChannel: 1, opSending: 2, opSent: 2, opRefused: 2, opConfirmed: 2, opMissing: 2, opSetBack: 2,
+	opHolder: 1, opStored: 3, opRepair: 3, opUsage: 3, opTraffic: 4,
+}
+
+// parse reads a log into s. It ignores a last record that is cut short.
+func (s *story) parse(log []byte) error {
+	var c cursor
+	t := s.thread(0)
+	for len(log) > 0 {
+		code, n := uint64(log[0]), 1
+		if code >= 0x80 {
+			if code, n = binary.Uvarint(log); n <= 0 {
+				return varintError(n)
+			}
+		}
+		log = log[n:]
+		if code >= uint64(firstGot) {
+			step := code - uint64(firstGot)
+			c.seq += int64(step>>1) ^ -int64(step&1)
+			if t.knows(c.seq) {
+				t.events = append(t.events, event{c.at, uint32(c.seq), got})
+			} else {
+				s.garbled++
+			}
+			continue
+		}
+		var args [4]int64
+		for i := range operands[code] {
+			if args[i], n = binary.Varint(log); n <= 0 {
+				return varintError(n)
+			}
+			log = log[n:]
+		}
+		switch op(code) {
+		case opReset:
+			c, t = cursor{}, s.thread(0)
+		case opTime:
+			c.at += args[0]
+		case opChannel:
+			t = s.thread(args[0])
+		default:
+			if !s.apply(op(code), args, c.at, t) {
+				return fmt.Errorf("record %d%v at %d µs does not fit the plan", code, args[:operands[code]], c.at)
+			}
+		}
+	}
+	return nil
+}
+
+func varintError(n int) error {
+	if n == 0 {
+		return nil
+	}
+	return errors.New("a number in it is too long")
+}

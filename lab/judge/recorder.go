@@ -11,7 +11,7 @@ import (
 )
 
 // Wiped is the time that a wipe sets an app back to: before it held even the backlog.
-const Wiped mono.Time = -mono.Time(time.Second)
+const Wiped = mono.LongAgo
 
 // Evidence is what a driver found on the other members' disks when a message was confirmed.
 type Evidence uint8

@@ -1,0 +1,190 @@
+package judge
+
+import (
+	"fmt"
+	"time"
+
+	"kestrel.example/skein/internal/mono"
+)
+
+// missingMemory is how long a fault between two phones excuses one from finding what the other holds.
+const missingMemory = 30 * time.Second
+
+// count does the last round for the worker's story.
+func (w *worker) count() {
+	total := &w.sheet.Tally
+	total.resize(len(w.plan.Scenario.Channels), w.steps(), len(w.plan.Scenario.Faults))
+	w.countTraffic()
+	w.cited = false
+	if w.garbled > 0 {
+		total.Corrupted += w.garbled
+		w.cite("got %d payloads that no app wrote", w.garbled)
+	}
+	for i := range w.threads {
+		t := &w.threads[i]
+		w.countPairs(t)
+		w.checkDeclarations(t)
+		if len(t.sends) > 0 && w.history.Remains(w.node) {
+			for _, s := range t.remembered(len(t.lives)-1, never) {
+				if s.Confirmed == never {
+					total.Unconfirmed++
+				}
+			}
+		}
+	}
+}
+
+// cite describes the phone's first broken promise.
+func (w *worker) cite(format string, args ...any) {
+	if !w.cited {
+		w.sheet.Tally.cite(fmt.Sprintf("phone %d ", w.node) + fmt.Sprintf(format, args...))
+		w.cited = true
+	}
+}
+
+func (w *worker) countTraffic() {
+	total := &w.sheet.Tally
+	if w.node >= w.plan.Phones {
+		for _, s := range w.traffic {
+			total.Introducers.add(8 * s.up)
+		}
+		total.addCosts(w.repairs, w.cpu, 0, 0)
+		return
+	}
+	before := total.Upload.Total
+	for i, s := range w.traffic {
+		total.Upload.add(8 * s.up)
+		total.Download.add(8 * s.down)
+		total.Packets.add(s.packets)
+		step := &total.Steps[i/w.stepSeconds()]
+		step.Upload, step.MaxUp = step.Upload+8*s.up, max(step.MaxUp, 8*s.up)
+	}
+	total.ByPhone.add(int64(float64(total.Upload.Total-before)/w.plan.Scenario.Duration.Seconds()), 1)
+	total.addCosts(w.repairs, w.cpu, w.rss, w.rss)
+}
+
+// countPairs judges each pair of this phone and a message of one channel.
+func (w *worker) countPairs(t *thread) {
+	c, total := w.ledgers[t.channel], &w.sheet.Tally
+	table, outs := &total.Tables[w.plan.Channels[t.channel].Table], w.recoveries[w.node]
+	w.markOwn(t)
+	w.waited = w.waited.empty(t.messages)
+	w.waits.reset()
+	for life := range t.lives {
+		w.replay(t, life, table)
+	}
+	for rank := range c.attempted.without(w.waited) {
+		if m := &c.byRank[rank]; m.live && !w.own.has(m.seq) && live(outs, m.due) {
+			w.waits.add(never, 1)
+			total.Steps[m.step].Waits.add(never, 1)
+		}
+	}
+	table.Pairs += uint64(len(c.Sends) - len(t.sends))
+	if w.waits.Total > 0 {
+		table.Live.merge(&w.waits)
+		table.MemberP99.add(w.waits.quantile(990), 1)
+	}
+	if w.history.Remains(w.node) {
+		for rank := range c.owed.without(w.reader.got) {
+			if total.Lost++; !w.cited {
+				w.cite("never got message %d of channel %d", c.byRank[rank].seq, t.channel)
+			}
+		}
+	}
+}
+
+// replay goes through what the app got in one life.
+func (w *worker) replay(t *thread, life int, table *waits) {
+	c, total, r, outs := w.ledgers[t.channel], &w.sheet.Tally, &w.reader, w.recoveries[w.node]
+	w.recall(c, &t.lives[life])
+	for _, e := range t.fresh(life) {
+		if e.kind != got {
+			continue
+		}
+		rank := c.bySeq[e.seq]
+		if !w.admit(c, t.channel, rank, e) {
+			continue
+		}
+		r.add(rank)
+		if w.own.has(e.seq) {
+			continue
+		}
+		total.Deliveries++
+		m := &c.byRank[rank]
+		if int(rank) < c.backlog || m.refused || w.waited.has(rank) {
+			continue
+		}
+		w.waited.add(rank)
+		if m.live && live(outs, m.due) {
+			w.waits.add(e.at-m.due, 1)
+			total.Steps[m.step].Waits.add(e.at-m.due, 1)
+		} else {
+			table.Other.add(e.at-m.due, 1)
+		}
+	}
+}
+
+// recall sets the worker's reader to what the app has as a life begins.
+func (w *worker) recall(c *ledger, l *life) {
+	backlog := 0
+	if l.backlog {
+		backlog = c.backlog
+	}
+	w.reader.reset(c.messages, backlog)
+	for _, e := range l.kept {
+		if e.kind == got {
+			w.reader.add(c.bySeq[e.seq])
+		}
+	}
+}
+
+// admit checks a delivery against the promises, and reports whether it brought a new message.
+func (w *worker) admit(c *ledger, channel int, rank uint32, e event) bool {
+	total := &w.sheet.Tally
+	switch {
+	case int(rank) >= c.backlog && !c.attempted.has(rank):
+		total.Corrupted++
+		w.cite("got message %d of channel %d, which nobody sent", e.seq, channel)
+		return false
+	case w.reader.got.has(rank):
+		total.Duplicated++
+		w.cite("got message %d of channel %d again at %v", e.seq, channel, asDuration(e.at))
+		return false
+	}
+	if early := w.reader.lacks(c, rank); early != none {
+		if total.Reordered++; !w.cited {
+			w.cite("got message %d of channel %d at %v, before message %d", e.seq, channel, asDuration(e.at), c.byRank[early].seq)
+		}
+	}
+	return true
+}
+
+// checkDeclarations finds the messages that were declared missing while this phone could have served them.
+func (w *worker) checkDeclarations(t *thread) {
+	loaded := -1
+	for _, charge := range w.ledgers[t.channel].declared {
+		d := &w.facts.Missing[charge.index]
+		if !w.shouldServe(w.node, d) {
+			continue
+		}
+		if life := t.lifeAt(d.At); life != loaded {
+			w.times, loaded = w.hadSince(t, life, w.times), life
+			for _, e := range t.stored {
+				if e.at >= t.lives[life].from {
+					w.times[e.seq] = min(w.times[e.seq], e.at)
+				}
+			}
+		}
+		if w.times[charge.seq] <= d.At-w.options.Slack.Microseconds() {
+			w.sheet.Tally.convict(charge.index)
+		}
+	}
+}
+
+// shouldServe reports whether a declaration is wrong if the given phone held what it names.
+func (x *Examiner) shouldServe(holder int, d *declaration) bool {
+	at := mono.Time(asDuration(d.At))
+	return holder != d.Phone && !x.history.CutOff(holder, d.Phone, at.Add(-missingMemory), at)
+}
+
+func asDuration(micros int64) time.Duration { return time.Duration(micros) * time.Microsecond }

@@ -1,0 +1,168 @@
+package judge
+
+import (
+	"slices"
+)
+
+// facts are the first round's findings: what was sent after what, and where it was when.
+type facts struct {
+	Channels map[int]*channelFacts
+	Missing  []declaration
+}
+
+type channelFacts struct {
+	// Sends holds each author's sends together and in order.
+	Sends    []send
+	Holdings holdings
+	// Spans lists, by Seq, when and where apps had a message, apart from what Holdings says.
+	Spans map[uint32][]span
+}
+
+// send is one call of send, and what its author saw of it.
+type send struct {
+	Seq               uint32
+	Author            int
+	Due, Confirmed    int64
+	Returned, Refused bool
+	Ref               int64
+	Evidence          Evidence
+	// Learnt is what the author sent or got since its last send, as the words of a set from word
+	// LearntFrom on. If Afresh is set, it is all that the author knew.
+	Learnt     set
+	LearntFrom int
+	Afresh     bool
+}
+
+// declaration is an app being told that something is missing.
+type declaration struct {
+	Phone, Channel int
+	At, Ref        int64
+	// Looked says that the driver looked at the disks, and Wrong that it found a holder within reach.
+	Looked, Wrong bool
+}
+
+func (f *facts) channel(index, messages int) *channelFacts {
+	c := f.Channels[index]
+	if c == nil {
+		c = &channelFacts{Holdings: slices.Repeat(holdings{{first: never, always: never}}, messages+1)}
+		if f.Channels == nil {
+			f.Channels = make(map[int]*channelFacts)
+		}
+		f.Channels[index] = c
+	}
+	return c
+}
+
+func (f *facts) merge(other *facts) {
+	f.Missing = append(f.Missing, other.Missing...)
+	for index, theirs := range other.Channels {
+		ours := f.channel(index, len(theirs.Holdings)-1)
+		ours.Sends = append(ours.Sends, theirs.Sends...)
+		for seq, h := range theirs.Holdings {
+			our := &ours.Holdings[seq]
+			*our = holding{min(our.first, h.first), min(our.always, h.always), our.survives || h.survives}
+		}
+		for seq, spans := range theirs.Spans {
+			for _, s := range spans {
+				ours.cover(seq, s)
+			}
+		}
+	}
+}
+
+// cover notes that an app had a message throughout s.
+func (c *channelFacts) cover(seq uint32, s span) {
+	h := &c.Holdings[seq]
+	switch {
+	case s.Side == 0 && s.To >= h.always:
+		h.always = min(h.always, s.From)
+	case s.From < s.To:
+		if c.Spans == nil {
+			c.Spans = make(map[uint32][]span)
+		}
+		c.Spans[seq] = unite(c.Spans[seq], s)
+	}
+}
+
+// within reports whether an app on the given side had a message at a time.
+func (c *channelFacts) within(seq uint32, side uint64, at int64) bool {
+	return (side == 0 && c.Holdings[seq].always <= at) ||
+		slices.ContainsFunc(c.Spans[seq], func(s span) bool { return s.Side == side && s.From <= at && at < s.To })
+}
+
+// gather does the first round for the worker's story.
+func (w *worker) gather() {
+	f := &w.sheet.Facts
+	f.Missing = append(f.Missing, w.missing...)
+	presence, remains := w.presence(w.node), w.history.Remains(w.node)
+	for i := range w.threads {
+		t := &w.threads[i]
+		c := f.channel(t.channel, t.messages)
+		w.markOwn(t)
+		for life := range t.lives {
+			w.gatherHoldings(c, t, life, presence, remains && life == len(t.lives)-1)
+			if len(t.sends) > 0 {
+				w.gatherSends(c, t, life)
+			}
+		}
+		for _, e := range t.stored {
+			h := &c.Holdings[e.seq]
+			if !w.own.has(e.seq) {
+				h.first = min(h.first, e.at)
+			}
+			h.survives = h.survives || (remains && e.at >= t.lives[len(t.lives)-1].from)
+		}
+	}
+}
+
+func (w *worker) markOwn(t *thread) {
+	w.own = w.own.empty(t.messages)
+	for seq := range t.sends {
+		w.own.add(seq)
+	}
+}
+
+func (w *worker) gatherHoldings(c *channelFacts, t *thread, index int, presence []span, survives bool) {
+	l := &t.lives[index]
+	var handedOut []event
+	if l.backlog {
+		handedOut = []event{{seq: uint32(t.messages), kind: returned}}
+	}
+	for _, events := range [][]event{handedOut, l.kept, t.fresh(index)} {
+		for _, e := range events {
+			if e.kind == calling {
+				continue
+			}
+			h := &c.Holdings[e.seq]
+			h.survives = h.survives || survives
+			if e.at < h.first && e.kind == got && !w.own.has(e.seq) {
+				h.first = e.at
+			}
+			for _, s := range presence {
+				if s.From, s.To = max(s.From, l.from, e.at), min(s.To, l.to); s.Side != 0 || s.From < h.always {
+					c.cover(e.seq, s)
+				}
+			}
+		}
+	}
+}
+
+func (w *worker) gatherSends(c *channelFacts, t *thread, index int) {
+	l, afresh := &t.lives[index], true
+	w.learnt.reset(t.messages)
+	if l.backlog {
+		w.learnt.addBelow(w.plan.Channels[t.channel].Backlog)
+	}
+	for _, events := range [][]event{l.kept, t.fresh(index)} {
+		for _, e := range events {
+			if e.kind != calling {
+				w.learnt.add(e.seq)
+				continue
+			}
+			s := *t.sends[e.seq]
+			s.LearntFrom, s.Learnt = w.learnt.take()
+			s.Afresh, afresh = afresh, false
+			c.Sends = append(c.Sends, s)
+		}
+	}
+}

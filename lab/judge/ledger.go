@@ -1,0 +1,114 @@
+package judge
+
+import (
+	"slices"
+)
+
+// ledger is all that is known of one channel's messages once every log has been read.
+type ledger struct {
+	*channelFacts
+	messages, backlog int
+	bySeq             []uint32 // ranks
+	byRank            []message
+	// excused is a set of Seqs. attempted and owed are sets of ranks: the messages for which send was
+	// called, and those that every remaining member must end up with.
+	excused, attempted, owed set
+	// declared lists the declarations of missing that are about a known message.
+	declared []charge
+}
+
+// message is what the last round needs for each delivery.
+type message struct {
+	past
+	due  int64
+	seq  uint32
+	step int32 // of the timeline
+	// live says that its author is not out, and refused that its wait is endless whatever happens.
+	live, refused bool
+}
+
+// charge links an index into the list of declarations to a message.
+type charge struct {
+	index int
+	seq   uint32
+}
+
+func (x *Examiner) newLedger(channel int) *ledger {
+	spec := &x.plan.Channels[channel]
+	c := &ledger{channelFacts: x.facts.Channels[channel], messages: spec.Messages(), backlog: spec.Backlog}
+	c.rank()
+	c.tracePasts()
+	c.excuse()
+	c.attempted, c.owed = c.attempted.empty(c.messages), c.owed.empty(c.messages)
+	for seq := range uint32(c.backlog) {
+		if !c.excused.has(seq) {
+			c.owed.add(seq)
+		}
+	}
+	for i := range c.Sends {
+		s := &c.Sends[i]
+		rank := c.bySeq[s.Seq]
+		m := &c.byRank[rank]
+		m.due, m.step, m.refused = s.Due, int32(x.stepOf(s.Due)), s.Refused && !s.Returned
+		c.attempted.add(rank)
+		if s.Returned && !c.excused.has(s.Seq) {
+			c.owed.add(rank)
+		}
+	}
+	return c
+}
+
+// excuse finds the messages of which no copy is left, and those that depend on one. An app forgets only
+// when its disk is destroyed, so a message that no remaining app or disk has was destroyed by a fault.
+func (c *ledger) excuse() {
+	c.excused = c.excused.empty(c.messages)
+	destroyed := false
+	for seq := range uint32(c.backlog) {
+		// The backlog is a chain, so all that follows a destroyed message depends on it.
+		if destroyed = destroyed || !c.Holdings[seq].survives && !c.Holdings[c.messages].survives; destroyed {
+			c.excused.add(seq)
+		}
+	}
+	for i := range c.Sends {
+		s := &c.Sends[i]
+		if h := c.Holdings[s.Seq]; !h.survives && (s.Returned || h.first != never) {
+			c.excused.add(s.Seq)
+			destroyed = true
+		}
+	}
+	for destroyed {
+		destroyed = c.excuseDependents()
+	}
+}
+
+// excuseDependents reports whether it found any.
+func (c *ledger) excuseDependents() (found bool) {
+	depends := false
+	for i := range c.Sends {
+		s := &c.Sends[i]
+		depends = depends && !s.Afresh
+		for w, bits := range s.Learnt {
+			depends = depends || bits&c.excused[s.LearntFrom+w] != 0
+		}
+		if depends && !c.excused.has(s.Seq) {
+			c.excused.add(s.Seq)
+			found = true
+		}
+	}
+	return found
+}
+
+// due reports whether a phone that comes back on the given side at a time has to catch up with a message.
+func (c *ledger) due(seq uint32, side uint64, at int64) bool {
+	return !c.excused.has(seq) &&
+		(c.within(seq, side, at) || int(seq) < c.backlog && c.within(uint32(c.messages), side, at))
+}
+
+// charge ties a declaration of missing to the message that it names, and reports whether there is one.
+func (c *ledger) charge(index int, d *declaration) bool {
+	i := slices.IndexFunc(c.Sends, func(s send) bool { return s.Ref == d.Ref && s.Ref != 0 })
+	if i >= 0 {
+		c.declared = append(c.declared, charge{index, c.Sends[i].Seq})
+	}
+	return i >= 0
+}

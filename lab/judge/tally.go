@@ -1,0 +1,114 @@
+package judge
+
+import (
+	"slices"
+)
+
+// maxExamples is how many broken promises a report describes.
+const maxExamples = 10
+
+// tally holds the last round's findings. All of it adds up over nodes.
+type tally struct {
+	Deliveries, Unconfirmed                int64
+	Lost, Duplicated, Reordered, Corrupted int64
+	Examples                               []string
+	// WronglyMissing lists indexes of declarations, in order.
+	WronglyMissing []int
+	Tables         []waits
+	Steps          []step
+	// Rates are in bits or packets a second. ByPhone counts each phone's mean upload.
+	Upload, Download, Packets, Introducers rate
+	ByPhone                                histogram
+	Repairs                                []int64
+	CPU, RSS, MaxRSS                       int64
+}
+
+// waits belong to one [[channels]] table.
+type waits struct {
+	Pairs uint64
+	// Other holds the pairs that arrived but are not live.
+	Live, Other, MemberP99 histogram
+}
+
+type step struct {
+	Waits         histogram
+	Upload, MaxUp int64 // bits of all phones in the step, and of one phone in one second
+}
+
+type rate struct {
+	Total   int64
+	Seconds histogram
+}
+
+func (r *rate) add(value int64) {
+	r.Total += value
+	r.Seconds.add(value, 1)
+}
+
+func (r *rate) merge(other *rate) {
+	r.Total += other.Total
+	r.Seconds.merge(&other.Seconds)
+}
+
+// resize gives an empty tally its lists.
+func (t *tally) resize(tables, steps, faults int) {
+	if t.Tables == nil {
+		t.Tables, t.Repairs = make([]waits, tables), make([]int64, faults)
+		t.Steps = slices.Repeat([]step{{Waits: histogram{Coarse: true}}}, steps)
+	}
+}
+
+func (t *tally) merge(other *tally) {
+	if other.Tables == nil {
+		return
+	}
+	t.resize(len(other.Tables), len(other.Steps), len(other.Repairs))
+	t.Deliveries += other.Deliveries
+	t.Unconfirmed += other.Unconfirmed
+	t.Lost += other.Lost
+	t.Duplicated += other.Duplicated
+	t.Reordered += other.Reordered
+	t.Corrupted += other.Corrupted
+	t.cite(other.Examples...)
+	t.convict(other.WronglyMissing...)
+	for i := range other.Tables {
+		ours, theirs := &t.Tables[i], &other.Tables[i]
+		ours.Pairs += theirs.Pairs
+		ours.Live.merge(&theirs.Live)
+		ours.Other.merge(&theirs.Other)
+		ours.MemberP99.merge(&theirs.MemberP99)
+	}
+	for i := range other.Steps {
+		ours, theirs := &t.Steps[i], &other.Steps[i]
+		ours.Waits.merge(&theirs.Waits)
+		ours.Upload, ours.MaxUp = ours.Upload+theirs.Upload, max(ours.MaxUp, theirs.MaxUp)
+	}
+	t.Upload.merge(&other.Upload)
+	t.Download.merge(&other.Download)
+	t.Packets.merge(&other.Packets)
+	t.Introducers.merge(&other.Introducers)
+	t.ByPhone.merge(&other.ByPhone)
+	t.addCosts(other.Repairs, other.CPU, other.RSS, other.MaxRSS)
+}
+
+func (t *tally) addCosts(repairs []int64, cpu, rss, maxRSS int64) {
+	for fault, units := range repairs {
+		t.Repairs[fault] += units
+	}
+	t.CPU, t.RSS, t.MaxRSS = t.CPU+cpu, t.RSS+rss, max(t.MaxRSS, maxRSS)
+}
+
+// cite keeps the examples that sort first, so that the choice does not depend on who found them.
+func (t *tally) cite(examples ...string) {
+	t.Examples = append(t.Examples, examples...)
+	slices.Sort(t.Examples)
+	t.Examples = t.Examples[:min(len(t.Examples), maxExamples)]
+}
+
+func (t *tally) convict(declarations ...int) {
+	for _, index := range declarations {
+		if at, found := slices.BinarySearch(t.WronglyMissing, index); !found {
+			t.WronglyMissing = slices.Insert(t.WronglyMissing, at, index)
+		}
+	}
+}

@@ -1,0 +1,140 @@
+// Package report holds the verdict and the figures of a run, and writes them as JSON and as text.
+package report
+
+import (
+	"encoding/json"
+	"io"
+	"math"
+	"strconv"
+)
+
+// Figure is a measurement. One that is Endless is null in JSON. With nothing to measure it is zero.
+type Figure float64
+
+// Endless is the wait for something that never came.
+var Endless = Figure(math.Inf(1))
+
+// MarshalJSON writes six significant digits.
+func (f Figure) MarshalJSON() ([]byte, error) {
+	if f == Endless {
+		return []byte("null"), nil
+	}
+	return strconv.AppendFloat(nil, float64(f), 'g', 6, 64), nil
+}
+
+// UnmarshalJSON is the inverse of MarshalJSON.
+func (f *Figure) UnmarshalJSON(data []byte) error {
+	*f = Endless
+	return json.Unmarshal(data, (*float64)(f)) // null leaves it as it is
+}
+
+// Report is what a run came to. docs/scenarios.md defines its terms.
+type Report struct {
+	Name string `json:"name"`
+	Seed int64  `json:"seed"`
+	// Mode is "sim" or "real".
+	Mode         string `json:"mode"`
+	Participants int    `json:"participants"`
+
+	Sent          int64 `json:"sent"`
+	Refused       int64 `json:"refused"`
+	Excused       int64 `json:"excused"`
+	Deliveries    int64 `json:"deliveries"`
+	MissingEvents int64 `json:"missing_events"`
+	// MissingUnjudged counts the missing events for which the driver could not tell who held the thing.
+	MissingUnjudged int64    `json:"missing_unjudged"`
+	Unconfirmed     int64    `json:"unconfirmed"`
+	Promises        Promises `json:"promises"`
+	// Examples describe a few of the broken promises.
+	Examples []string `json:"examples,omitempty"`
+
+	Channels []Channels `json:"channels"`
+	Faults   []Fault    `json:"faults"`
+
+	UploadMbit       Rate   `json:"upload_mbit"`
+	DownloadMbit     Rate   `json:"download_mbit"`
+	PacketsPerS      Rate   `json:"packets_per_s"`
+	IntroducerMbit   Rate   `json:"introducer_mbit"`
+	BytesPerDelivery Figure `json:"bytes_per_delivery"`
+	// CPUSPerMillion and RSSMB are zero unless the driver measured them.
+	CPUSPerMillion Figure `json:"cpu_s_per_million"`
+	RSSMB          Memory `json:"rss_mb"`
+
+	// UploadByPhoneMbit holds percentiles 0 to 100 of the phones' own mean upload.
+	UploadByPhoneMbit []Figure `json:"upload_by_phone_mbit"`
+	Timeline          []Step   `json:"timeline"`
+	// Extra is for a driver's own figures.
+	Extra map[string]any `json:"extra,omitempty"`
+}
+
+// Promises counts what went wrong. The first four count (message, member) pairs.
+type Promises struct {
+	Lost             int64 `json:"lost"`
+	Duplicated       int64 `json:"duplicated"`
+	Reordered        int64 `json:"reordered"`
+	Corrupted        int64 `json:"corrupted"`
+	WronglyMissing   int64 `json:"wrongly_missing"`
+	FalselyConfirmed int64 `json:"falsely_confirmed"`
+}
+
+// Channels holds the figures of one [[channels]] table, over live pairs.
+type Channels struct {
+	WaitMS      Spread `json:"wait_ms"`
+	ConfirmMS   Spread `json:"confirm_ms"`
+	LiveShare   Figure `json:"live_share"`
+	MemberP99MS Figure `json:"member_p99_ms"`
+	// DeliveredWaitMS is over all pairs that arrived, live or not.
+	DeliveredWaitMS Spread `json:"delivered_wait_ms"`
+}
+
+// Fault holds the figures of one [[faults]] table.
+type Fault struct {
+	Kind string `json:"kind"`
+	Hits int    `json:"hits"`
+	// AtS lists when it struck, in seconds of the sending period.
+	AtS      []Figure `json:"at_s"`
+	CatchUpS Spread   `json:"catch_up_s"`
+	DrainS   Spread   `json:"drain_s"`
+	// Interrupted counts the catch-ups during which another hit began. They are part of CatchUpS.
+	Interrupted  int    `json:"interrupted"`
+	RepairCopies Figure `json:"repair_copies"`
+}
+
+// Spread describes Count measurements. A percentile is never too low, and at most 0.4% too high.
+type Spread struct {
+	Count uint64 `json:"count"`
+	P50   Figure `json:"p50"`
+	P99   Figure `json:"p99"`
+	P999  Figure `json:"p999"`
+	Max   Figure `json:"max"`
+}
+
+// Rate describes traffic. Mean is over nodes, and the others are over (node, second) pairs.
+type Rate struct {
+	Mean Figure `json:"mean"`
+	P99  Figure `json:"p99"`
+	Max  Figure `json:"max"`
+}
+
+// Memory describes the phones' peak resident sizes.
+type Memory struct {
+	Mean Figure `json:"mean"`
+	Max  Figure `json:"max"`
+}
+
+// Step is one second of the sending period, or several in a long run. Its waits are those of the live
+// pairs that were due in it, at most 3% too high.
+type Step struct {
+	AtS            int    `json:"at_s"`
+	Pairs          uint64 `json:"pairs"`
+	WaitP50MS      Figure `json:"wait_p50_ms"`
+	WaitP99MS      Figure `json:"wait_p99_ms"`
+	UploadMeanMbit Figure `json:"upload_mean_mbit"`
+	UploadMaxMbit  Figure `json:"upload_max_mbit"`
+}
+
+// Broken reports whether a promise was broken.
+func (r *Report) Broken() bool { return r.Promises != Promises{} }
+
+// WriteJSON writes the report as one object on one line.
+func (r *Report) WriteJSON(w io.Writer) error { return json.NewEncoder(w).Encode(r) }
