@@ -1,0 +1,91 @@
+package link
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/mono"
+)
+
+// StampSize is what a Stamp adds to a packet, in bytes.
+const StampSize = 8
+
+const (
+	// maxEcho is the longest that a stamp is held for echoing, and the longest round trip believed.
+	maxEcho = 10 * time.Second
+	// baseLife is how long a least delay stands: one to two of these. Clocks that differ by 100 ppm
+	// drift 6 ms in that time.
+	baseLife = 30 * time.Second
+)
+
+// Stamp lets both ends measure a link with no packets of their own. Both times are in microseconds
+// and wrap.
+type Stamp struct {
+	// Sent is the sender's clock.
+	Sent uint32
+	// Echo is the last Sent that the sender received, plus how long it has held it. Zero is none.
+	Echo uint32
+}
+
+func micros(t mono.Time) uint32 { return uint32(t / mono.Time(time.Microsecond)) }
+
+// Timing estimates a link's round trip, and the queue on the way out, from stamps.
+type Timing struct {
+	// RTT is smoothed, and MinRTT is the least seen. Both are zero before the first sample.
+	RTT, MinRTT time.Duration
+
+	heardAt, sampledAt, baseAt mono.Time
+	heard                      uint32
+	// The delays on the way out include the unknown offset between the clocks.
+	outward, base, nextBase uint32
+}
+
+// Stamp returns the stamp for a packet sent now.
+func (t *Timing) Stamp(now mono.Time) Stamp {
+	s := Stamp{Sent: max(1, micros(now))}
+	if t.heard != 0 && now.Sub(t.heardAt) < maxEcho {
+		s.Echo = t.heard + micros(now) - micros(t.heardAt)
+	}
+	return s
+}
+
+// Observe takes the stamp of a packet received now.
+func (t *Timing) Observe(now mono.Time, s Stamp) {
+	t.heard, t.heardAt = s.Sent, now
+	rtt := time.Duration(micros(now)-s.Echo) * time.Microsecond
+	if s.Echo == 0 || rtt > maxEcho {
+		return
+	}
+	t.Sample(rtt)
+	t.outward = s.Sent - s.Echo
+	switch age := now.Sub(t.baseAt); {
+	case t.sampledAt == 0 || age > 2*baseLife:
+		t.base, t.nextBase, t.baseAt = t.outward, t.outward, now
+	case age > baseLife:
+		t.base, t.nextBase, t.baseAt = t.nextBase, t.outward, now
+	}
+	t.base, t.nextBase = earlier(t.base, t.outward), earlier(t.nextBase, t.outward)
+	t.sampledAt = now
+}
+
+// Sample takes one measured round trip.
+func (t *Timing) Sample(rtt time.Duration) {
+	rtt = max(rtt, time.Microsecond)
+	if t.RTT == 0 || rtt < t.MinRTT/2 { // the first sample may have included a repeated hello
+		t.RTT, t.MinRTT = rtt, rtt
+	}
+	t.RTT += (rtt - t.RTT) / 4
+	t.MinRTT = min(t.MinRTT, rtt)
+}
+
+// Queue returns how far the last delay on the way out was above the least, if it was measured
+// after since.
+func (t *Timing) Queue(since mono.Time) (time.Duration, bool) {
+	return time.Duration(t.outward-t.base) * time.Microsecond, t.sampledAt != 0 && t.sampledAt > since
+}
+
+func earlier(a, b uint32) uint32 {
+	if int32(a-b) < 0 {
+		return a
+	}
+	return b
+}

@@ -1,0 +1,152 @@
+package mesh
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/link"
+	"kestrel.example/skein/internal/mono"
+)
+
+// Demand is how much a channel asks of the mesh.
+type Demand uint8
+
+// The demands, in rising order.
+const (
+	// Idle keeps a few links, and sends next to nothing.
+	Idle Demand = iota
+	// Calm keeps about eight random links.
+	Calm
+	// Ready keeps about twelve siblings, which are neighbours of the node's own colour, and one
+	// neighbour of each other colour. It watches them no more closely than Calm.
+	Ready
+	// Busy is Ready, and expects a packet a second on each link.
+	Busy
+	// Carrier is Busy, with three neighbours of each other colour.
+	Carrier
+)
+
+// anyColour stands in for a colour where any will do.
+const anyColour = Colours
+
+// shape is the set of neighbours that a member aims for.
+type shape struct {
+	links     int // of any colour
+	siblings  int
+	perColour int // of each other colour
+	// public is how many should be public, so that the NAT at one end is the only one to hold open.
+	public int
+	// room is how many links the member has before it turns away those that could go elsewhere.
+	room int
+}
+
+// hardRoom is the links at which everybody is turned away, with a margin for handshakes under way.
+const hardRoom = MaxPeers - 2
+
+func (g *Group) shapeFor(d Demand) shape {
+	n := g.node
+	s := [...]shape{
+		Idle:    {links: 4, room: 12},
+		Calm:    {links: 8, room: 16},
+		Ready:   {links: 8, siblings: 12, perColour: 1, room: 42},
+		Busy:    {links: 8, siblings: 12, perColour: 1, room: 42},
+		Carrier: {links: 8, siblings: 12, perColour: 3, room: hardRoom},
+	}[d]
+	if d == Idle && n.self.reach != link.Public {
+		s.links, s.public = 3, 3 // each costs a keep-alive
+	}
+	if n.metered || n.self.reach == link.Symmetric {
+		// A symmetric member's links all end at public members, which are scarce.
+		s.links, s.siblings = min(s.links, 4), s.siblings/2
+	}
+	if n.metered {
+		s.room = s.links + s.siblings + s.perColour*(Colours-1)
+	}
+	return s
+}
+
+// SetDemand changes the set of neighbours that the group aims for.
+func (g *Group) SetDemand(now mono.Time, d Demand) {
+	if d == g.demand {
+		return
+	}
+	before := g.shapeFor(g.demand)
+	g.demand = d
+	g.wake(now)
+	if g.shapeFor(d) != before {
+		g.reconsider(now)
+	}
+}
+
+// census counts neighbours.
+type census struct {
+	colours [Colours + 1]int // the last is the total
+	public  int
+}
+
+func (c *census) add(p *Peer, count int) {
+	c.colours[p.Colour] += count
+	c.colours[anyColour] += count
+	if p.reach == link.Public {
+		c.public += count
+	}
+}
+
+// hopeFor is how long a handshake counts as a link to come. Most that take longer never finish.
+const hopeFor = 500 * time.Millisecond
+
+// count takes the census of the direct links, and of those that are about to come up.
+func (g *Group) count(now mono.Time) (c census) {
+	for _, p := range g.peers {
+		if !p.Relayed {
+			c.add(p, 1)
+		}
+	}
+	for _, p := range g.pending {
+		if o := p.opening; p.id != 0 && !p.Relayed && o.resumes == nil && !g.due(now, o.started.Add(hopeFor)) {
+			c.add(p, 1)
+		}
+	}
+	return c
+}
+
+// shortfall returns how many more neighbours of a colour s asks for. It is negative for a surplus.
+func (g *Group) shortfall(s shape, c *census, colour int) int {
+	switch colour {
+	case anyColour:
+		return s.links - c.colours[anyColour]
+	case g.Colour():
+		return s.siblings - c.colours[colour]
+	default:
+		return s.perColour - c.colours[colour]
+	}
+}
+
+// roomFor returns how many links the group may have before it turns this member away.
+func (g *Group) roomFor(theirs link.State) int {
+	demand, room := min(Demand(theirs.Demand), Carrier), hardRoom
+	switch {
+	case g.node.metered:
+		return g.shapeFor(g.demand).room
+	case demand == Carrier:
+		return room
+	case g.node.self.reach == link.Public && (theirs.Reach == link.Symmetric || theirs.Reach == link.Hidden && demand == Idle):
+		return room - 4 // it has few others to go to; the rest is for carriers and for healing
+	default:
+		return g.shapeFor(max(g.demand, min(demand, Busy))).room
+	}
+}
+
+// admits decides on a hello.
+func (g *Group) admits(id link.MemberID, theirs *link.Greeting) bool {
+	load := len(g.peers) + g.countPending(answered)/2 // some of those are replays or will fail
+	switch {
+	case g.knows(id):
+		return true
+	case theirs.Purpose == link.Enter && g.find(func(p *Peer) bool { return p.Public && !p.Relayed }) != nil:
+		return load < g.shapeFor(g.demand).room
+	case g.node.metered:
+		return load < g.roomFor(theirs.State)+4
+	default:
+		return len(g.peers) < hardRoom
+	}
+}

@@ -1,0 +1,304 @@
+package mesh
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/link"
+	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/wire"
+)
+
+const (
+	// helloEvery is a little over a usual round trip.
+	helloEvery = 150 * time.Millisecond
+	// helloRounds gives seven hellos in all, as the first round has two. With 36% loss each way,
+	// one dial in 40 fails.
+	helloRounds = 6
+	// openingLife is how long a handshake may take. It allows for round trips of seconds.
+	openingLife = 4 * time.Second
+	// maxDialling and maxAnswered bound the handshakes under way in a group.
+	maxDialling = MaxPeers
+	maxAnswered = MaxPeers
+	// handshakeCost rations the handshakes that others can cause, even with replays, to 200 a
+	// second in a group: about 3% of a core.
+	handshakeCost  = 5 * time.Millisecond
+	handshakeBurst = time.Second
+	// referralSize is how many contacts fit in a referral that is no longer than a hello, in IPv6.
+	referralSize = 2
+)
+
+// intent is why and how hard to dial.
+type intent struct {
+	purpose link.Purpose
+	rounds  int
+	// cold says that the member cannot have sent this one anything.
+	cold bool
+	// invited marks a dial to a member of the invite, or to one that it referred to.
+	invited bool
+	// call says to ask through an introducer that the member dial too, if it may be behind a NAT.
+	call bool
+	// relay says to go through the introducer at the contact's address.
+	relay bool
+	// resumes is the link under suspicion that the dial would replace.
+	resumes *Peer
+}
+
+// opening is the state of a handshake.
+type opening struct {
+	intent
+	handshake link.Handshake
+	hello     []byte
+	welcome   []byte
+	serial    uint64
+	sent      int // rounds
+	started   mono.Time
+	nextAt    mono.Time
+}
+
+// dial starts a handshake, unless one with that member is under way.
+func (g *Group) dial(now mono.Time, c link.Contact, why intent) {
+	n, to := g.node, route{c.Addr, why.relay}
+	same := func(p *Peer) bool { return p.phase == dialling && p.route() == to && (p.id == c.ID || !to.relayed) }
+	if i := slices.IndexFunc(g.pending, same); i >= 0 {
+		o := g.pending[i].opening
+		if o.sent >= o.rounds {
+			o.started, o.nextAt = now, now
+		}
+		o.rounds, o.invited = max(o.rounds, o.sent+why.rounds), o.invited || why.invited
+		g.wake(now)
+		return
+	}
+	if g.countPending(dialling) >= maxDialling || len(g.peers) == MaxPeers && why.resumes == nil {
+		return
+	}
+	p := g.newPeer(now, dialling, to, c.ID)
+	p.reach, p.opening.intent = c.Reach, why
+	own := g.greeting(p)
+	own.Purpose, own.Cold = why.purpose, why.cold && !n.self.mayHaveSentTo(c.Addr)
+	if why.resumes != nil {
+		own.Resume = why.resumes.session.Remote()
+	}
+	p.opening.handshake, p.opening.hello = g.keys.Dial(n.entropy, own)
+	n.self.sentTo(c.Addr)
+	n.send(to, c.ID, p.opening.hello)
+	g.repeatHello(now, p)
+}
+
+func (g *Group) newPeer(now mono.Time, ph phase, r route, id link.MemberID) *Peer {
+	g.node.serial++
+	p := &Peer{
+		group: g, phase: ph, Addr: r.addr, Relayed: r.relayed, id: id, Colour: colourOf(id),
+		waiting: mono.Never, probeAt: mono.Never,
+		opening: &opening{serial: g.node.serial, started: now},
+	}
+	g.node.register(p)
+	g.pending = append(g.pending, p)
+	g.wake(now.Add(openingLife))
+	return p
+}
+
+func (g *Group) greeting(p *Peer) link.Greeting {
+	n := g.node
+	return link.Greeting{Key: n.key, Instance: n.instance, Serial: p.opening.serial, Link: p.local, State: g.state(), To: p.Addr}
+}
+
+// meet fills in p from the other end's greeting.
+func (g *Group) meet(p *Peer, theirs *link.Greeting) {
+	p.Key, p.instance, p.id = theirs.Key, theirs.Instance, g.keys.Member(theirs.Key)
+	p.Colour, p.rank = colourOf(p.id), p.opening.serial
+	if theirs.Instance < g.node.instance {
+		p.rank = theirs.Serial
+	}
+	p.setState(theirs.State)
+}
+
+func (g *Group) repeatHello(now mono.Time, p *Peer) {
+	o := p.opening
+	g.node.send(p.route(), p.id, o.hello)
+	// A member that may yet prove public is given one round to answer by itself.
+	if o.call && p.reach != link.Public && (o.sent%2 == 1 || o.rounds == 1) {
+		g.call(p.id)
+	}
+	o.sent++
+	o.nextAt = now.Add(helloEvery)
+	if o.sent < o.rounds {
+		g.wake(o.nextAt)
+	}
+}
+
+func (g *Group) tickPending(now mono.Time) {
+	for _, p := range g.pending {
+		switch o := p.opening; {
+		case o.resumes != nil && o.resumes.phase == up && o.resumes.probeAt == mono.Never:
+			g.abandon(p)
+		case o.sent < o.rounds:
+			if g.due(now, o.nextAt) {
+				g.repeatHello(now, p)
+			}
+			g.wake(max(o.started.Add(openingLife), o.nextAt))
+		case g.due(now, o.started.Add(openingLife)):
+			g.abandon(p)
+		}
+	}
+}
+
+func (g *Group) abandon(p *Peer) {
+	p.phase = closed
+	delete(g.node.links, p.local)
+	g.pending = without(g.pending, p)
+}
+
+func (g *Group) countPending(ph phase) (count int) {
+	for _, p := range g.pending {
+		if p.phase == ph {
+			count++
+		}
+	}
+	return count
+}
+
+// knows reports whether a link to the member is up or on its way.
+func (g *Group) knows(id link.MemberID) bool {
+	return g.linkTo(id) != nil || slices.ContainsFunc(g.pending, func(p *Peer) bool { return p.id == id })
+}
+
+func (g *Group) receiveWelcome(now mono.Time, p *Peer, from route, packet []byte) {
+	session, theirs, ok := p.opening.handshake.ReadWelcome(packet)
+	if !ok {
+		return
+	}
+	p.session = session
+	g.meet(p, &theirs)
+	p.timing.Sample(now.Sub(p.opening.nextAt.Add(-helloEvery)) + helloEvery*time.Duration(min(1, p.opening.sent-1)))
+	g.hear(now, p)
+	// The other end is not up until it hears on the link, so ping until it answers.
+	g.ping(now, p)
+	g.suspect(now, p)
+	g.establish(now, p)
+	if !from.relayed && !p.Relayed {
+		g.node.observe(now, &p.seenAs, theirs.To)
+	}
+}
+
+func (g *Group) receiveHello(now mono.Time, from route, hello []byte) {
+	n := g.node
+	for _, p := range g.pending {
+		if p.phase == answered && p.route() == from && bytes.Equal(p.opening.hello, hello) {
+			n.send(from, p.id, p.opening.welcome)
+			return
+		}
+	}
+	handshake, theirs, ok := g.keys.ReadHello(n.entropy, hello)
+	if !ok || theirs.Instance == n.instance {
+		return
+	}
+	if p := n.links[theirs.Resume]; p != nil && p.phase == up && p.instance == theirs.Instance {
+		g.pong(now, p)
+		return
+	}
+	id := g.keys.Member(theirs.Key)
+	if !g.admits(id, &theirs) {
+		if theirs.Purpose == link.Enter && !from.relayed {
+			g.refer(from, len(hello))
+		}
+		return
+	}
+	if !g.ration(now) {
+		return
+	}
+	if g.countPending(answered) >= maxAnswered {
+		g.abandon(g.pending[slices.IndexFunc(g.pending, func(p *Peer) bool { return p.phase == answered })])
+	}
+	p := g.newPeer(now, answered, from, id)
+	g.meet(p, &theirs)
+	p.opening.hello = bytes.Clone(hello)
+	if p.session, p.opening.welcome, ok = handshake.Welcome(theirs.Link, g.greeting(p)); !ok {
+		g.abandon(p)
+		return
+	}
+	p.timing.Sample(helloEvery) // until the first stamp comes back
+	if !from.relayed {
+		n.observeHello(now, p, &theirs)
+	}
+	n.send(from, id, p.opening.welcome)
+	g.yield(p)
+}
+
+// yield gives up the dials that cross p's hello, at one of the two ends. Ranks would sort it out
+// anyway, but only by taking a link down again.
+func (g *Group) yield(p *Peer) {
+	for _, q := range g.pending {
+		if q.phase == dialling && q.route() == p.route() && !q.Relayed && p.instance < g.node.instance {
+			p.opening.invited = p.opening.invited || q.opening.invited
+			g.abandon(q)
+		}
+	}
+}
+
+// ration reports whether the group can afford one more handshake at somebody else's bidding.
+func (g *Group) ration(now mono.Time) bool {
+	if g.busyUntil.Sub(now) > handshakeBurst {
+		return false
+	}
+	g.busyUntil = max(g.busyUntil, now).Add(handshakeCost)
+	return true
+}
+
+// refer sends a newcomer on to random neighbours, in no more bytes than its hello had.
+func (g *Group) refer(to route, limit int) {
+	var contacts []link.Contact
+	for range referralSize {
+		if p := g.pick(func(p *Peer) bool { return p.Public && !p.Relayed }); p != nil {
+			contacts = append(contacts, p.contact())
+		}
+	}
+	if payload := link.AppendContacts(nil, contacts); len(payload)+link.MaxPacket-MaxLetter <= limit {
+		g.post(to, 0, link.KindReferral, payload)
+	}
+}
+
+func (g *Group) receiveReferral(now mono.Time, from route, payload []byte) {
+	r := wire.NewReader(payload)
+	contacts := link.ReadContacts(&r, referralSize)
+	i := slices.IndexFunc(g.pending, func(p *Peer) bool {
+		return p.phase == dialling && p.route() == from && p.opening.purpose == link.Enter
+	})
+	if r.Err() != nil || i < 0 || len(contacts) == 0 {
+		return
+	}
+	g.abandon(g.pending[i])
+	g.lost.referrer = from.addr
+	// Following both contacts at every step would double the dials each time.
+	for _, c := range contacts[:min(len(contacts), max(1, referralSize-g.countPending(dialling)))] {
+		if p := g.linkTo(c.ID); p != nil {
+			g.sponsor = p.id
+			g.regain(now, p)
+		} else if c.ID != g.id {
+			g.dial(now, c, intent{purpose: link.Enter, rounds: helloRounds, cold: true, invited: true})
+		}
+	}
+}
+
+// call asks a member, through an introducer, to send to this node's address.
+func (g *Group) call(id link.MemberID) {
+	if v := g.rendezvous.guide(); v != nil && v.rank != 0 && id != 0 && g.node.self.addr.IsValid() {
+		g.post(route{v.addr, true}, id, link.KindCall, link.AppendContact(nil, g.contact()))
+	}
+}
+
+func (g *Group) receiveCall(now mono.Time, payload []byte) {
+	r := wire.NewReader(payload)
+	c := link.ReadContact(&r)
+	if r.Err() != nil || !g.ration(now) {
+		return
+	}
+	if p := g.linkTo(c.ID); p != nil && !p.Relayed {
+		// It has moved, or restarted. This opens the way for its packets or its hello.
+		g.node.self.sentTo(c.Addr)
+		g.seal(now, p, route{addr: c.Addr}, true, []byte{controlPing})
+	} else if !slices.ContainsFunc(g.pending, func(p *Peer) bool { return p.phase == answered && p.id == c.ID }) {
+		g.dial(now, c, intent{purpose: link.Connect, rounds: helloRounds / 2})
+	}
+}

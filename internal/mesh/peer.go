@@ -1,0 +1,297 @@
+package mesh
+
+import (
+	"math/bits"
+	"net/netip"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/link"
+	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/wire"
+)
+
+// stampEvery is the least time between timestamps on one link's payloads: 160 bit/s.
+const stampEvery = 400 * time.Millisecond
+
+type phase uint8
+
+const (
+	closed   phase = iota
+	dialling       // a hello is out
+	answered       // a welcome is out, and the dialler has yet to prove itself
+	up
+)
+
+// Peer is a link to a neighbour. Its fields are for reading.
+type Peer struct {
+	// Slot is below MaxPeers, and unique among the links that are up.
+	Slot   int
+	Colour int
+	// Heard is when the last packet came.
+	Heard mono.Time
+	// Addr is the neighbour's address, or the introducer's if Relayed.
+	Addr netip.AddrPort
+	// Public says that anybody can reach the neighbour.
+	Public bool
+	// Relayed says that the link runs through an introducer, and should carry as little as it can.
+	Relayed bool
+
+	phase    phase
+	demand   Demand
+	reach    link.Reach
+	probes   uint8 // pings since the link fell under suspicion
+	releases uint8 // times that this end has asked to close the link
+	local    link.ID
+	group    *Group
+	session  link.Session
+	waiting  mono.Time // when the first packet since Heard was sent; Never if none was
+	probeAt  mono.Time // when the next ping is due; Never unless the link is under suspicion
+	stampAt  mono.Time
+	timing   link.Timing
+
+	// Key is the key that the neighbour gave. Only its membership is proven.
+	Key      wire.Key
+	id       link.MemberID
+	instance uint64
+	// rank orders the links between two instances in the same way at both ends. The greatest stays.
+	rank      uint64
+	since     mono.Time      // when the link came up, or this end last asked to close it
+	seenAs    netip.AddrPort // this node's address, to the neighbour
+	lastWalks [4]uint32      // to drop the second copy of a step
+	opening   *opening       // until the link is up
+}
+
+// RTT returns the smoothed round trip.
+func (p *Peer) RTT() time.Duration { return p.timing.RTT }
+
+// MinRTT returns the least round trip seen.
+func (p *Peer) MinRTT() time.Duration { return p.timing.MinRTT }
+
+// Demand returns the neighbour's demand, as of its last packet.
+func (p *Peer) Demand() Demand { return p.demand }
+
+func (p *Peer) route() route { return route{p.Addr, p.Relayed} }
+
+func (p *Peer) contact() link.Contact { return link.Contact{ID: p.id, Addr: p.Addr, Reach: p.reach} }
+
+func (p *Peer) setState(s link.State) {
+	p.demand, p.reach, p.Public = min(Demand(s.Demand), Carrier), s.Reach, s.Reach == link.Public
+}
+
+// The first byte of a control payload.
+const (
+	controlPing byte = iota + 1
+	controlPong
+	controlBye
+	controlRelease
+	controlSeek
+	controlFound
+)
+
+// The reasons in a goodbye.
+const (
+	byeForget byte = iota // the link is not needed
+	byeSleep              // the sender will be back
+)
+
+func (g *Group) seal(now mono.Time, p *Peer, r route, control bool, payload []byte) {
+	if p.session.Spent() {
+		return // the link falls silent, and is replaced like any dead one
+	}
+	f := link.Frame{State: g.state(), Control: control, Payload: payload}
+	if now >= p.stampAt && len(payload)+link.StampSize <= MaxPayload {
+		f.Stamp, p.stampAt = p.timing.Stamp(now), now.Add(stampEvery)
+	}
+	g.node.out.Packet(r.addr, p.session.Seal(g.node.begin(r, p.id), f))
+}
+
+func (g *Group) control(now mono.Time, p *Peer, payload ...byte) {
+	g.seal(now, p, p.route(), true, payload)
+}
+
+func (g *Group) receiveOn(now mono.Time, p *Peer, from route, packet []byte) {
+	if isWelcome := link.Kind(packet[0]) == link.KindWelcome; isWelcome || p.phase == dialling {
+		if isWelcome && p.phase == dialling {
+			g.receiveWelcome(now, p, from, packet)
+		}
+		return
+	}
+	f, advance, ok := p.session.Open(packet)
+	if !ok {
+		return
+	}
+	g.countArrival(advance)
+	if f.Stamp.Sent != 0 {
+		p.timing.Observe(now, f.Stamp)
+	}
+	g.hear(now, p)
+	if advance > 0 {
+		g.follow(now, p, from, f.State)
+	}
+	if p.phase == answered {
+		g.establish(now, p)
+	}
+	switch {
+	case p.phase != up:
+	case f.Control:
+		g.receiveControl(now, p, f.Payload)
+	default:
+		g.handler.Receive(now, p, f.Payload)
+	}
+}
+
+// follow takes the address and state of a link's newest packet.
+func (g *Group) follow(now mono.Time, p *Peer, from route, s link.State) {
+	if s != (link.State{Demand: uint8(p.demand), Reach: p.reach}) {
+		p.setState(s)
+		g.changed = true
+		g.wake(now)
+	}
+	if from.addr != p.Addr && !from.relayed && !p.Relayed {
+		p.Addr, p.timing.MinRTT, g.changed = from.addr, p.timing.RTT, true
+		g.pong(now, p) // it may not know that it has moved
+	}
+}
+
+func (g *Group) receiveControl(now mono.Time, p *Peer, payload []byte) {
+	r := wire.NewReader(payload)
+	switch r.Byte() {
+	case controlPing:
+		g.pong(now, p)
+	case controlPong:
+		if seen := r.Addr(); r.Err() == nil && !p.Relayed {
+			g.node.observe(now, &p.seenAs, seen)
+		}
+	case controlBye:
+		if r.Byte() == byeSleep {
+			g.loseLink(now, p, sleeperAge)
+		}
+		g.drop(now, p)
+	case controlRelease:
+		g.receiveRelease(now, p)
+	case controlSeek:
+		g.receiveSeek(now, p, &r)
+	case controlFound:
+		g.receiveFound(now, p, &r)
+	}
+}
+
+// establish puts a link up whose handshake is complete, unless a better one to the same instance is.
+func (g *Group) establish(now mono.Time, p *Peer) {
+	old := g.find(func(q *Peer) bool {
+		return q.instance == p.instance || q.id == p.id && q.route() == p.route()
+	})
+	if old != nil && old.instance == p.instance && old.rank > p.rank {
+		g.abandon(p)
+		return
+	}
+	if old != nil {
+		g.drop(now, old)
+	}
+	if p.phase == closed { // the handler left or slept
+		return
+	}
+	if len(g.peers) == MaxPeers {
+		g.control(now, p, controlBye, byeForget)
+		g.abandon(p)
+		return
+	}
+	o := p.opening
+	g.settle(now, p)
+	p.phase, p.opening, p.since, p.Slot = up, nil, now, bits.TrailingZeros64(^g.slots)
+	g.slots |= 1 << p.Slot
+	g.peers = append(g.peers, p)
+	if o.invited {
+		g.sponsor = p.id
+	}
+	g.regain(now, p)
+	g.considerAnchor(p)
+	g.search.gained(p.Colour)
+	g.changed = true
+	g.wake(now)
+	g.handler.Up(now, p)
+}
+
+// settle takes p off the pending list with the dials that it makes needless, and tests the links
+// of an earlier life of the same member.
+func (g *Group) settle(now mono.Time, p *Peer) {
+	for _, q := range slices.Backward(g.pending) {
+		if q != p && q.phase == dialling && (q.id == p.id || q.route() == p.route() && !p.Relayed) {
+			p.opening.invited = p.opening.invited || q.opening.invited
+			g.abandon(q)
+		}
+	}
+	g.pending = without(g.pending, p)
+	for _, q := range g.peers {
+		if q.id == p.id {
+			g.suspect(now, q)
+		}
+	}
+}
+
+// drop takes a link down without a word.
+func (g *Group) drop(now mono.Time, p *Peer) {
+	if p.phase != up {
+		return
+	}
+	p.phase = closed
+	delete(g.node.links, p.local)
+	g.node.self.sentTo(p.Addr)
+	g.peers = without(g.peers, p)
+	g.slots &^= 1 << p.Slot
+	g.search.dropped(now, p.Colour)
+	g.changed = true
+	g.wake(now)
+	if !g.left {
+		g.handler.Down(now, p)
+	}
+}
+
+// goodbye closes a link. If both copies are lost, the other end finds out by probing.
+func (g *Group) goodbye(now mono.Time, p *Peer, reason byte) {
+	g.control(now, p, controlBye, reason)
+	g.control(now, p, controlBye, reason)
+	g.drop(now, p)
+}
+
+func (g *Group) closeAll(now mono.Time, reason byte) {
+	for len(g.pending) > 0 {
+		g.abandon(g.pending[0])
+	}
+	for len(g.peers) > 0 {
+		g.loseLink(now, g.peers[0], 0)
+		g.goodbye(now, g.peers[0], reason)
+	}
+}
+
+// find returns the oldest link that is up and matches, or nil.
+func (g *Group) find(match func(*Peer) bool) *Peer {
+	if i := slices.IndexFunc(g.peers, match); i >= 0 {
+		return g.peers[i]
+	}
+	return nil
+}
+
+func (g *Group) linkTo(id link.MemberID) *Peer {
+	return g.find(func(p *Peer) bool { return p.id == id })
+}
+
+// pick returns a random link that is up and matches, or nil.
+func (g *Group) pick(match func(*Peer) bool) *Peer {
+	matches := make([]*Peer, 0, MaxPeers)
+	for _, p := range g.peers {
+		if match(p) {
+			matches = append(matches, p)
+		}
+	}
+	if len(matches) == 0 {
+		return nil
+	}
+	return matches[g.node.rng.IntN(len(matches))]
+}
+
+// without returns a new slice, so that a loop over the old one is not disturbed.
+func without(peers []*Peer, p *Peer) []*Peer {
+	return slices.DeleteFunc(slices.Clone(peers), func(q *Peer) bool { return q == p })
+}

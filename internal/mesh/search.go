@@ -1,0 +1,156 @@
+package mesh
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/link"
+	"kestrel.example/skein/internal/mono"
+)
+
+const (
+	// searchRound is the time that a walk and its handshake usually take.
+	searchRound = 600 * time.Millisecond
+	// eagerRounds is how many rounds go by at that pace. After them the colour probably has no more
+	// members, and a single walk goes out at ever longer intervals: a newcomer searches for itself.
+	eagerRounds = 3
+
+	// pruneAfter is how long a link, and the demand, must stand before the link may be closed as
+	// surplus. It lets a neighbour catch up through the link that healed a split.
+	pruneAfter = 10 * time.Second
+	// pruneEvery spaces requests to close, so that each is answered before the next.
+	pruneEvery = time.Second
+	// maxReleases is how often one end asks to close a link. It allows for a lost packet; when the
+	// other end no longer needs the link, it asks in its turn.
+	maxReleases = 2
+)
+
+// search is the schedule of walks, and of pruning.
+type search struct {
+	dueAt   [Colours + 1]mono.Time
+	rounds  [Colours + 1]uint8 // since the last progress
+	pruneAt mono.Time
+}
+
+func (s *search) gained(colour int) {
+	for _, c := range [...]int{colour, anyColour} {
+		s.rounds[c] = min(s.rounds[c], eagerRounds-1)
+	}
+}
+
+func (s *search) dropped(now mono.Time, colour int) {
+	for _, c := range [...]int{colour, anyColour} {
+		s.rounds[c], s.dueAt[c] = min(s.rounds[c], 1), min(s.dueAt[c], now)
+	}
+}
+
+// reconsider starts the search afresh for a new shape.
+func (g *Group) reconsider(now mono.Time) {
+	g.search = search{pruneAt: now.Add(pruneAfter)}
+	for _, p := range g.peers {
+		p.releases = 0
+	}
+	g.wake(now)
+}
+
+func (g *Group) tickSearch(now mono.Time) {
+	if len(g.peers) == 0 || !g.node.self.addr.IsValid() {
+		return
+	}
+	s, c := g.shapeFor(g.demand), g.count(now)
+	for colour := range anyColour + 1 {
+		short, rounds := g.shortfall(s, &c, colour), int(g.search.rounds[colour])
+		publicOnly := colour == anyColour && s.public > c.public && (short <= 0 || rounds < 2)
+		if publicOnly {
+			short = s.public - c.public
+		}
+		if short <= 0 || colour == anyColour && s.perColour > 0 && rounds > 0 && rounds < eagerRounds && g.searchingByColour() {
+			continue
+		}
+		if !g.due(now, g.search.dueAt[colour]) {
+			continue
+		}
+		for range g.walksFor(colour, short, rounds) {
+			g.seek(now, colour, publicOnly)
+		}
+		g.search.rounds[colour] = uint8(min(rounds+1, 32))
+		g.search.dueAt[colour] = now.Add(g.node.about(g.searchPause(rounds)))
+		g.wake(g.search.dueAt[colour])
+	}
+}
+
+// searchingByColour reports whether walks for colours are still bringing links by themselves.
+func (g *Group) searchingByColour() bool { return g.search.rounds[g.Colour()] < eagerRounds-1 }
+
+// walksFor returns how many walks to start. A link serves both its ends, so when a whole channel
+// changes its demand at once, each member at first looks for only half of what it lacks.
+func (g *Group) walksFor(colour, short, rounds int) int {
+	ahead := (colour - g.Colour() + Colours) % Colours
+	switch {
+	case rounds >= eagerRounds:
+		return 1
+	case colour == anyColour && g.demand >= Ready && rounds == 0:
+		return 0
+	case colour == anyColour || ahead == 0:
+		if rounds == 0 {
+			return (short + 1) / 2
+		}
+		return min(short, (short+3)/2)
+	case rounds == 0 && g.demand != Carrier && (ahead > Colours/2 || ahead == Colours/2 && colour < ahead):
+		return 0
+	default:
+		return short
+	}
+}
+
+func (g *Group) searchPause(rounds int) time.Duration {
+	limit := 5 * time.Minute
+	if g.demand == Idle {
+		limit = time.Hour
+	}
+	return backoff(searchRound, 2*(rounds+1-eagerRounds), limit)
+}
+
+// spare reports whether the group can do without p.
+func (g *Group) spare(now mono.Time, p *Peer) bool {
+	if p.id == g.sponsor || p.id == g.rendezvous.anchor {
+		return false
+	}
+	var rest census
+	for _, q := range g.peers {
+		// A link that this end has just offered to close may be gone already.
+		if q != p && !q.Relayed && q.probes < resumeAfter && (q.releases == 0 || now.Sub(q.since) >= pruneEvery) {
+			rest.add(q, 1)
+		}
+	}
+	s := g.shapeFor(g.demand)
+	return g.shortfall(s, &rest, anyColour) <= 0 && g.shortfall(s, &rest, p.Colour) <= 0 &&
+		(!p.Public || rest.public >= max(s.public, 1))
+}
+
+// tickPrune offers to close one surplus link. A link closes only if neither end needs it, so that
+// pruning never sets off a search.
+func (g *Group) tickPrune(now mono.Time) {
+	if len(g.peers) <= g.shapeFor(g.demand).links || !g.due(now, g.search.pruneAt) {
+		return
+	}
+	g.search.pruneAt = now.Add(g.node.about(pruneEvery * 3 / 2))
+	offer := func(p *Peer) bool {
+		return p.releases < maxReleases && g.due(now, p.since.Add(pruneAfter)) && g.spare(now, p)
+	}
+	p := g.pick(func(p *Peer) bool { return (p.Relayed || p.reach == link.Hidden) && offer(p) })
+	if p == nil {
+		p = g.pick(offer)
+	}
+	if p != nil {
+		p.releases++
+		p.since = now
+		g.control(now, p, controlRelease)
+		g.wake(g.search.pruneAt)
+	}
+}
+
+func (g *Group) receiveRelease(now mono.Time, p *Peer) {
+	if g.spare(now, p) {
+		g.goodbye(now, p, byeForget)
+	}
+}
