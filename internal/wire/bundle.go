@@ -65,6 +65,8 @@ type Bundle struct {
 	Messages []Message
 	// Prefixes holds the Ref prefix of each message, for quick scans.
 	Prefixes []uint64
+	// Contents is what a store keeps of the bundle.
+	Contents *Contents
 	// Raw is the encoded bundle. Payloads point into it.
 	Raw []byte
 

@@ -65,6 +65,7 @@ func soloBundle(m Message, raw []byte) *Bundle {
 	return &Bundle{
 		ID: m.ID, Publisher: m.Author, Cites: m.Deps, Raw: raw,
 		Messages: []Message{m}, Prefixes: []uint64{m.ID.Ref().Prefix},
+		Contents: &Contents{ID: m.ID, Low: m.ID.Height},
 	}
 }
 
@@ -97,6 +98,7 @@ func parsePacked(channel ChannelID, r *Reader, raw []byte) *Bundle {
 		return nil
 	}
 	b.sum, b.ID = digest(channel, raw[:len(raw)-ed25519.SignatureSize], above)
+	b.Contents = packedContents(b.ID, b.Messages)
 	return b
 }
 

@@ -1,0 +1,157 @@
+package store
+
+import (
+	"slices"
+
+	"kestrel.example/skein/internal/disk"
+	"kestrel.example/skein/internal/wire"
+)
+
+// logMarkValues counts the values in a log's mark: size, index, chain, oldest and newest.
+const logMarkValues = 5
+
+// Commit makes durable what a store had taken when it began. It is valid until Finish.
+type Commit struct {
+	fs    disk.FS
+	dir   string
+	files []disk.File
+	names bool  // whether to sync the folder
+	err   error // set if a file could not be opened
+
+	last   summary
+	heads  []wire.ID
+	outbox outboxPoint
+	seal   *sealing
+}
+
+// Dirty reports whether a commit has work to do.
+func (s *Store) Dirty() bool {
+	return s.active().log.unsynced || s.outbox.log.unsynced || s.choresDue
+}
+
+// Begin starts a commit. The last one must be finished. All other calls but Close may go on meanwhile.
+func (s *Store) Begin() *Commit {
+	s.dropLost()
+	s.compactOutbox()
+	c := &s.commit
+	*c = Commit{fs: s.fs, dir: s.dir, files: c.files[:0], heads: append(c.heads[:0], s.heads...)}
+	for _, g := range s.segments[s.sealed:] {
+		if c.take(&g.log) {
+			s.date(g)
+		}
+	}
+	if o := &s.outbox; o.serial != o.durable.serial || o.log.unsynced {
+		c.err = s.writableOutbox()
+	}
+	c.take(&s.outbox.log)
+	c.last, c.outbox, c.seal = s.active().summary, s.outbox.point(), s.planSealing()
+	c.names, s.namesUnsynced, s.choresDue = s.namesUnsynced, false, false
+	return c
+}
+
+// take adds a file to the commit if it needs a sync.
+func (c *Commit) take(t *tail) bool {
+	_ = t.settle() // the next write or commit tries again
+	if !t.unsynced {
+		return false
+	}
+	c.files, t.unsynced = append(c.files, t.file), false
+	return true
+}
+
+func (s *Store) date(g *segment) {
+	if g.newest = s.now(); g.oldest == 0 {
+		g.oldest = g.newest
+	}
+}
+
+func (s *Store) now() int64 {
+	if s.options.Wall == nil {
+		return 0
+	}
+	return s.options.Wall().Unix()
+}
+
+// Run does the syncs. It touches nothing that the store changes, so any goroutine may call it.
+func (c *Commit) Run() error {
+	if c.err != nil {
+		return c.err
+	}
+	for _, file := range c.files {
+		if err := file.Sync(); err != nil {
+			return err
+		}
+	}
+	if c.names {
+		if err := c.fs.SyncDir(c.dir); err != nil {
+			return err
+		}
+	}
+	c.seal.run(c.fs)
+	return nil
+}
+
+// Finish ends a commit, given what Run returned. If that is nil, all that came before Begin is durable.
+// Otherwise the store forgets all that is not durable, also what came after Begin, and carries on.
+func (s *Store) Finish(c *Commit, err error) {
+	if err != nil {
+		s.namesUnsynced = s.namesUnsynced || c.names
+		s.rollBack()
+		s.rollBackOutbox()
+	} else {
+		s.advance(c)
+		s.advanceOutbox(c.outbox)
+		s.finishSealing(c.seal)
+	}
+	c.seal = nil
+}
+
+func (s *Store) advance(c *Commit) {
+	for _, g := range s.segments[s.sealed:] {
+		switch {
+		case g.log.file == nil:
+		case g.number < c.last.number:
+			s.markLog(&g.log, &g.summary)
+			g.log.close()
+			s.choresDue = true
+		case g.number == c.last.number && (g.number != s.durable.number || c.last.records != s.durable.records):
+			s.markLog(&g.log, &c.last)
+		}
+	}
+	s.choresDue = s.choresDue || c.last.number != s.durable.number
+	s.durable, s.durableHeads, c.heads = c.last, c.heads, s.durableHeads
+}
+
+func (s *Store) markLog(t *tail, g *summary) {
+	s.mark(t, uint64(g.size), g.end.last.Index, g.end.chain, uint64(g.oldest), uint64(g.newest))
+}
+
+// rollBack returns the log to its durable state. After a failed sync the system may show bytes that it
+// will never write, so they are cut off rather than synced again.
+func (s *Store) rollBack() {
+	s.dropArchive()
+	for g := s.active(); g.number > s.durable.number; g = s.active() {
+		g.log.close()
+		_ = remove(s.fs, s.name(g.number, logSuffix)) // a leftover is overwritten, or Open finds that it follows nothing
+		s.segments = s.segments[:len(s.segments)-1]
+	}
+	g := s.active()
+	g.log.cut(max(s.durable.size, headerSize(logMarkValues)))
+	// The ranges of heights may stay wide: Mend can have widened them since.
+	g.end, g.size, g.records, g.messages, g.heads = s.durable.end, s.durable.size, s.durable.records, s.durable.messages, nil
+	g.table.cut(g.records)
+	s.heads, s.reading = append(s.heads[:0], s.durableHeads...), spot{}
+	s.damaged = slices.DeleteFunc(s.damaged, func(d damage) bool { return d.at.record >= s.durableRecords(d.at.segment) })
+}
+
+// Flush commits on the caller's goroutine until nothing is left to do. No commit may be running.
+func (s *Store) Flush() error {
+	for s.Dirty() {
+		c := s.Begin()
+		err := c.Run()
+		if s.Finish(c, err); err != nil {
+			return err
+		}
+	}
+	return nil
+}

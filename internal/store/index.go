@@ -1,0 +1,155 @@
+package store
+
+import (
+	"encoding/binary"
+	"slices"
+	"sort"
+
+	"kestrel.example/skein/internal/disk"
+	"kestrel.example/skein/internal/wire"
+)
+
+// An index file holds three arrays of fixed-size rows, each starting on a new page:
+//
+//	bundles, by ID    height[8] | hash[20] | record[2]
+//	messages, by ID   the same, for the entries that came in packed bundles
+//	records, in order height[8] | hash[20] | offset[4] | length[4] | sum[4] | chain[8] | after[4] | through[4]
+const (
+	idSize    = 8 + wire.HashSize
+	keyRow    = idSize + 2
+	recordRow = idSize + 28
+)
+
+// array is where rows of one kind lie in an index.
+type array struct{ firstPage, rows, width int }
+
+func (a array) perPage() int { return pageRoom / a.width }
+
+func (a array) endPage() int { return a.firstPage + (a.rows+a.perPage()-1)/a.perPage() }
+
+func (g *summary) arrays() (bundles, messages, records array) {
+	bundles = array{0, g.records, keyRow}
+	messages = array{bundles.endPage(), g.messages, keyRow}
+	return bundles, messages, array{messages.endPage(), g.records, recordRow}
+}
+
+// bytes returns the room that the segment takes once it is sealed.
+func (g *summary) bytes() int64 {
+	_, _, records := g.arrays()
+	return g.size + int64(records.endPage())*pageSize
+}
+
+func appendFixedID(b []byte, id *wire.ID) []byte {
+	return append(binary.BigEndian.AppendUint64(b, id.Height), id.Hash[:]...)
+}
+
+func fixedID(row []byte) wire.ID {
+	return wire.ID{Height: binary.BigEndian.Uint64(row), Hash: [wire.HashSize]byte(row[8:])}
+}
+
+// writeIndex writes the index of a closed segment. It reads only what no longer changes, so it may run
+// on any goroutine.
+func writeIndex(file disk.File, g *summary, t *table) error {
+	w := pageWriter{file: file, chain: g.end.chain}
+	var row []byte
+	writeKey := func(id *wire.ID, n uint16) {
+		row = binary.BigEndian.AppendUint16(appendFixedID(row[:0], id), n)
+		w.add(row)
+	}
+	for rank, n := range t.sorted {
+		writeKey(&t.at(rank).ID, n)
+	}
+	w.endPage()
+	for _, m := range t.sortedMessages(g.messages) {
+		writeKey(m.id, m.record)
+	}
+	w.endPage()
+	for n := range t.records {
+		p := t.place(n, 0)
+		row = binary.BigEndian.AppendUint32(appendFixedID(row[:0], &p.id), p.body.offset)
+		row = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(row, p.body.length), p.body.sum)
+		row = binary.BigEndian.AppendUint64(row, p.chain)
+		row = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(row, uint32(p.after)), uint32(p.through))
+		w.add(row)
+	}
+	w.endPage()
+	return w.flush()
+}
+
+type loggedMessage struct {
+	id     *wire.ID
+	record uint16
+}
+
+func (t *table) sortedMessages(count int) []loggedMessage {
+	all := make([]loggedMessage, 0, count)
+	for n := range t.records {
+		r := &t.records[n]
+		for i := range r.contents.Messages {
+			if !r.skips.has(i) {
+				all = append(all, loggedMessage{&r.contents.Messages[i], uint16(n)})
+			}
+		}
+	}
+	slices.SortFunc(all, func(a, b loggedMessage) int { return a.id.Compare(*b.id) })
+	return all
+}
+
+// index reads one segment's index. After a failure it reads zeros, and its methods return the error.
+type index struct {
+	store   *Store
+	segment *segment
+	err     error
+}
+
+var zeroRow [recordRow]byte
+
+func (s *Store) index(g *segment) *index { return &index{store: s, segment: g} }
+
+func (x *index) row(a array, i int) []byte {
+	if x.err == nil {
+		var page []byte
+		if page, x.err = x.store.page(x.segment, a.firstPage+i/a.perPage()); x.err == nil {
+			return page[i%a.perPage()*a.width:]
+		}
+	}
+	return zeroRow[:]
+}
+
+func (x *index) rank(a array, k *key) int {
+	return sort.Search(a.rows, func(i int) bool { return fixedID(x.row(a, i)).Compare(k.id) >= 0 })
+}
+
+func (x *index) find(k *key) (int, bool, error) {
+	bundles, messages, _ := x.segment.arrays()
+	for _, a := range [...]array{bundles, messages} {
+		if rank := x.rank(a, k); rank < a.rows {
+			row := x.row(a, rank)
+			if id := fixedID(row); k.matches(&id) {
+				return int(binary.BigEndian.Uint16(row[idSize:])), true, x.err
+			}
+		}
+	}
+	return 0, false, x.err
+}
+
+func (x *index) walk(k *key, visit func(wire.Ref) bool) error {
+	bundles, _, _ := x.segment.arrays()
+	for rank := x.rank(bundles, k); rank < bundles.rows; rank++ {
+		if id := fixedID(x.row(bundles, rank)); x.err != nil || !visit(id.Ref()) {
+			break
+		}
+	}
+	return x.err
+}
+
+func (x *index) place(n int) (place, error) {
+	_, _, records := x.segment.arrays()
+	row := x.row(records, n)
+	word := func(at int) uint32 { return binary.BigEndian.Uint32(row[idSize+at:]) }
+	base := x.segment.start.last.Index
+	return place{
+		fixedID(row), extent{word(0), word(4), word(8)}, binary.BigEndian.Uint64(row[idSize+12:]),
+		base + uint64(word(20)), base + uint64(word(24)),
+	}, x.err
+}

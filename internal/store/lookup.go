@@ -1,0 +1,120 @@
+package store
+
+import (
+	"slices"
+
+	"kestrel.example/skein/internal/wire"
+)
+
+// spot names a record.
+type spot struct {
+	segment *segment
+	record  int
+}
+
+// find returns the record that is, or that logged, what k names. Its segment is nil if there is none.
+func (s *Store) find(k *key) (at spot, failure error) {
+	height := k.ref.Height
+	for i := len(s.segments) - 1; i >= 0 && s.segments[i].end.top >= height; i-- {
+		g := s.segments[i]
+		if height < g.low || height > g.high {
+			continue
+		}
+		switch n, found, err := s.findIn(g, k); {
+		case found:
+			return spot{g, n}, nil
+		case err != nil && (failure == nil || err != errUnsure): //nolint:errorlint // never wrapped
+			failure, s.err = err, err
+		}
+	}
+	return spot{}, failure
+}
+
+func (s *Store) has(k key) (bool, error) {
+	if k.ref.Height < s.floor {
+		return true, nil
+	}
+	at, err := s.find(&k)
+	return at.segment != nil, err
+}
+
+// Has reports whether id is a delivered bundle or message, or is below the floor.
+func (s *Store) Has(id wire.ID) bool {
+	has, _ := s.has(idKey(id))
+	return has
+}
+
+// HasRef is Has for a Ref.
+func (s *Store) HasRef(r wire.Ref) bool {
+	has, _ := s.has(refKey(r))
+	return has
+}
+
+// Durable reports whether id is delivered and synced, and neither below the floor nor known to be damaged.
+func (s *Store) Durable(id wire.ID) bool {
+	if id.Height < s.floor {
+		return false
+	}
+	k := idKey(id)
+	at, _ := s.find(&k)
+	return at.segment != nil && at.record < s.durableRecords(at.segment) && s.damageAt(at) < 0
+}
+
+func (s *Store) durableRecords(g *segment) int {
+	switch {
+	case g.number < s.durable.number:
+		return g.records
+	case g.number == s.durable.number:
+		return s.durable.records
+	}
+	return 0
+}
+
+// Get returns a delivered bundle, or a message of a packed bundle as a solo one. It returns nil if r is
+// absent or damaged.
+func (s *Store) Get(r wire.Ref) *wire.Bundle {
+	k := refKey(r)
+	at, _ := s.find(&k)
+	if at.segment == nil {
+		return nil
+	}
+	b, err := s.load(at)
+	if err != nil || k.matches(&b.ID) {
+		return b
+	}
+	for i := range b.Messages {
+		if m := &b.Messages[i]; k.matches(&m.ID) {
+			return m.Alone()
+		}
+	}
+	return nil
+}
+
+// List appends to into, as far as its capacity, the lowest Refs of delivered bundles that are at least
+// from and whose heights are less than below, in ascending order.
+func (s *Store) List(from wire.Ref, below uint64, into []wire.Ref) []wire.Ref {
+	k, found := refKey(from), into[len(into):]
+	// keep merges one segment's next Ref into found, and reports whether a later one could follow it.
+	keep := func(r wire.Ref) bool {
+		i := searchBack(len(found), func(i int) bool { return found[i].Compare(r) >= 0 })
+		if r.Height >= below || i == cap(found) {
+			return false
+		}
+		if i == len(found) || found[i] != r {
+			found = slices.Insert(found[:min(len(found), cap(found)-1)], i, r)
+		}
+		if len(found) == cap(found) {
+			below = found[len(found)-1].Height + 1
+		}
+		return true
+	}
+	first := searchBack(len(s.segments), func(i int) bool { return s.segments[i].end.top >= from.Height })
+	for _, g := range s.segments[first:] {
+		if g.high >= from.Height && g.lowBundle < below {
+			if err := s.walk(g, &k, keep); err != nil {
+				s.err = err
+			}
+		}
+	}
+	return into[:len(into)+len(found)]
+}

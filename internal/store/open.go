@@ -1,0 +1,182 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	"kestrel.example/skein/internal/disk"
+	"kestrel.example/skein/internal/wire"
+)
+
+// Open opens the store in dir. A new one makes no file until it has something to keep. Open reads the
+// manifest, the unsealed segments and the outbox, and all that it finds there is durable on return.
+func Open(fsys disk.FS, dir string, o Options) (*Store, error) {
+	if o.Codec == nil {
+		o.Codec = wire.Direct{}
+	}
+	s := &Store{fs: fsys, dir: dir, options: o, segmentBytes: segmentBytes}
+	names, err := fsys.List(dir)
+	if err == nil && slices.ContainsFunc(names, owned) {
+		err = s.recover(names)
+	} else {
+		s.segments = []*segment{newSegment(1, state{})}
+	}
+	if err != nil {
+		s.closeFiles()
+		return nil, err
+	}
+	s.durable, s.durableHeads = s.active().summary, slices.Clone(s.heads)
+	s.choresDue = s.outbox.stale || s.sealed < len(s.segments)-1
+	return s, nil
+}
+
+// segmentNumber returns the number in the name of a log or an index.
+func segmentNumber(name string) (uint64, bool) {
+	suffix := path.Ext(name)
+	number, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 10, 64)
+	return number, err == nil && (suffix == logSuffix || suffix == indexSuffix)
+}
+
+// owned reports whether a store could have made a file of that name. Other files may share its folder.
+func owned(name string) bool {
+	_, isSegment := segmentNumber(name)
+	return isSegment || slices.ContainsFunc([]string{manifestName, floorName, outboxName}, func(small string) bool {
+		return name == small || name == temporary(small)
+	})
+}
+
+func (s *Store) recover(names []string) error {
+	next, err := s.loadSealed()
+	if err != nil {
+		return err
+	}
+	if err := s.recoverLog(next); err != nil {
+		return err
+	}
+	if err := s.recoverOutbox(); err != nil {
+		return err
+	}
+	for _, name := range names {
+		number, isSegment := segmentNumber(name)
+		if isSegment && (number < s.segments[0].number || number > s.active().number) {
+			if err := remove(s.fs, path.Join(s.dir, name)); err != nil {
+				return err
+			}
+		}
+	}
+	// After a kill, the names may be no more synced than the bytes.
+	return s.fs.SyncDir(s.dir)
+}
+
+// recoverLog scans segments for as long as each follows the last, and leaves an active one.
+func (s *Store) recoverLog(next origin) error {
+	for {
+		g := newSegment(next.number, next.start)
+		s.segments = append(s.segments, g)
+		if err := s.recoverSegment(g); err != nil {
+			return err
+		}
+		if g.records == 0 {
+			break
+		}
+		if len(s.segments)-s.sealed > 1 {
+			before := s.segments[len(s.segments)-2]
+			before.log.close()
+			before.table.evict(0)
+		}
+		g.heads, next = slices.Clone(s.heads), g.next()
+	}
+	// The last one is empty. The one before takes more records unless it is sealed.
+	if len(s.segments)-s.sealed > 1 {
+		empty := s.active()
+		s.segments = s.segments[:len(s.segments)-1]
+		s.active().heads = nil
+		return remove(s.fs, s.name(empty.number, logSuffix))
+	}
+	return nil
+}
+
+// recoverSegment scans g's log, cuts off what it cannot use, and syncs the rest.
+func (s *Store) recoverSegment(g *segment) error {
+	name := s.name(g.number, logSuffix)
+	file, err := s.fs.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	g.log.file = file
+	scan := scanner{store: s, segment: g, window: newWindow(file), live: true}
+	var mark [logMarkValues]uint64
+	if err := scan.header(name, mark[:]); err != nil {
+		return err
+	}
+	scan.synced, scan.syncedLink = int64(mark[0]), link{mark[1], mark[2]}
+	g.oldest, g.newest = int64(mark[3]), int64(mark[4])
+	if err := scan.run(); err != nil {
+		return err
+	}
+	s.damaged = append(s.damaged, scan.damaged...)
+	if g.records == 0 {
+		g.log.close()
+		return nil
+	}
+	if g.log.size = g.size; g.size == scan.synced && g.size == file.Size() {
+		return nil
+	}
+	if err := errors.Join(file.Truncate(g.size), file.Sync()); err != nil {
+		return err
+	}
+	s.date(g)
+	s.markLog(&g.log, &g.summary)
+	return nil
+}
+
+// Close closes the files. It syncs nothing, so what is not durable may or may not be found by the next
+// Open. No commit may be running.
+func (s *Store) Close() error {
+	s.closeFiles()
+	return nil
+}
+
+func (s *Store) closeFiles() {
+	for _, g := range s.segments {
+		g.log.close()
+	}
+	s.outbox.log.close()
+	s.dropArchive()
+	s.fs = closedFS{}
+}
+
+// closedFS keeps a closed store from taking its files for new ones.
+type closedFS struct{}
+
+func (closedFS) Open(string) (disk.File, error)   { return nil, fs.ErrClosed }
+func (closedFS) Create(string) (disk.File, error) { return nil, fs.ErrClosed }
+func (closedFS) Remove(string) error              { return fs.ErrClosed }
+func (closedFS) Rename(_, _ string) error         { return fs.ErrClosed }
+func (closedFS) List(string) ([]string, error)    { return nil, fs.ErrClosed }
+func (closedFS) SyncDir(string) error             { return fs.ErrClosed }
+
+// Destroy removes dir and every file in it. The store must be closed. Each step leaves a folder that
+// opens, so a crash on the way does no harm.
+func Destroy(fsys disk.FS, dir string) error {
+	names, err := fsys.List(dir)
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	// Descending order takes the outbox and the manifest first, and then the log from its end.
+	for _, name := range slices.Backward(names) {
+		if err := remove(fsys, path.Join(dir, name)); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(fsys.SyncDir(dir), remove(fsys, dir)); err != nil {
+		return err
+	}
+	return fsys.SyncDir(path.Dir(dir))
+}

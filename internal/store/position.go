@@ -1,0 +1,52 @@
+package store
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"kestrel.example/skein/internal/wire"
+)
+
+// Position names an entry of one node's log, and the point just after it. The zero value is the start.
+type Position struct {
+	// Index counts the entries up to here.
+	Index uint64
+	// Hash runs over all of them, so a position from a log that was wiped or restored does not match.
+	Hash uint64
+}
+
+// hashDigits is the length of a position's hash in text.
+const hashDigits = 16
+
+// String returns the index in decimal, a full stop and the hash in hex.
+func (p Position) String() string { return fmt.Sprintf("%d.%0*x", p.Index, hashDigits, p.Hash) }
+
+// ParsePosition is the inverse of [Position.String].
+func ParsePosition(text string) (Position, error) {
+	indexText, hashText, _ := strings.Cut(text, ".")
+	index, indexErr := strconv.ParseUint(indexText, 10, 64)
+	hash, hashErr := strconv.ParseUint(hashText, 16, 64)
+	if indexErr != nil || hashErr != nil || len(hashText) != hashDigits {
+		return Position{}, fmt.Errorf("%q is not a position: want an index, a full stop and %d hex digits", text, hashDigits)
+	}
+	return Position{index, hash}, nil
+}
+
+// Entry is a message in the log.
+type Entry struct {
+	Position Position
+	Message  *wire.Message
+}
+
+// mix folds a value into a running hash, with the finaliser of SplitMix64. It guards against accidents
+// and not against members, who never see a position or the salt in it.
+func mix(hash, value uint64) uint64 {
+	x := hash + 0x9e3779b97f4a7c15*(value+1)
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+// positionOf returns the position of an entry, given the chain of the record that holds it.
+func positionOf(index, chain uint64) Position { return Position{index, mix(chain, index)} }

@@ -1,0 +1,112 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+
+	"kestrel.example/skein/internal/wire"
+)
+
+// state sums up the log as far as some record.
+type state struct {
+	last  Position // of the last entry
+	chain uint64   // a running hash of the records
+	top   uint64   // the greatest height
+}
+
+// after returns the state once a record follows.
+func (s state) after(h *recordHead) state {
+	s.chain, s.top = h.chain, max(s.top, h.id.Height)
+	if h.entries > 0 {
+		s.last = positionOf(s.last.Index+uint64(h.entries), h.chain)
+	}
+	return s
+}
+
+func (s state) append(b []byte) []byte {
+	b = binary.BigEndian.AppendUint64(binary.AppendUvarint(b, s.last.Index), s.last.Hash)
+	return binary.AppendUvarint(binary.BigEndian.AppendUint64(b, s.chain), s.top)
+}
+
+func readState(r *wire.Reader) state {
+	return state{Position{r.Uvarint(), r.Uint64()}, r.Uint64(), r.Uvarint()}
+}
+
+// skips has a bit for each message of a bundle that is no entry, since it was delivered before. A nil
+// pointer has none.
+type skips [wire.MaxMessages / 8]byte
+
+func (k *skips) has(i int) bool { return k != nil && k[i/8]>>(i%8)&1 != 0 }
+
+func (k *skips) with(i int) *skips {
+	if k == nil {
+		k = new(skips)
+	}
+	k[i/8] |= 1 << (i % 8)
+	return k
+}
+
+func (k *skips) count() (n int) {
+	if k != nil {
+		for _, b := range k {
+			n += bits.OnesCount8(b)
+		}
+	}
+	return n
+}
+
+// link is what a record follows: the index of the entry and the chain of the record before it.
+type link struct{ index, chain uint64 }
+
+func (s state) link() link { return link{s.last.Index, s.chain} }
+
+// recordHead is the meta of a frame whose body is a bundle:
+//
+//	solo[1] | ID | index before | chain before[8] | chain[8] | entries | skips
+//
+// It says enough to keep every position valid, and to ask for the bundle, if the body is lost.
+type recordHead struct {
+	solo    bool
+	id      wire.ID
+	before  link
+	chain   uint64
+	entries int
+	skips   *skips
+}
+
+func (h *recordHead) append(b []byte) []byte {
+	var solo byte
+	if h.solo {
+		solo = 1
+	}
+	b = binary.AppendUvarint(wire.AppendID(append(b, solo), h.id), h.before.index)
+	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, h.before.chain), h.chain)
+	b = binary.AppendUvarint(b, uint64(h.entries))
+	if h.skips != nil {
+		b = append(b, bytes.TrimRight(h.skips[:], "\x00")...)
+	}
+	return b
+}
+
+func parseRecordHead(meta []byte) (recordHead, bool) {
+	r := wire.NewReader(meta)
+	h := recordHead{r.Count(1) == 1, r.ID(), link{r.Uvarint(), r.Uint64()}, r.Uint64(), r.Count(wire.MaxMessages), nil}
+	if r.Len() > len(skips{}) {
+		return h, false
+	}
+	if r.Len() > 0 {
+		h.skips = new(skips)
+		r.Fill(h.skips[:r.Len()])
+	}
+	return h, r.Err() == nil
+}
+
+// place is what a table or an index knows of a record.
+type place struct {
+	id    wire.ID
+	body  extent
+	chain uint64
+	// The record's entries have the indexes in (after, through].
+	after, through uint64
+}

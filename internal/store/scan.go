@@ -1,0 +1,141 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"kestrel.example/skein/internal/wire"
+)
+
+// scanner fills a segment's table from its log.
+type scanner struct {
+	*window
+	store   *Store
+	segment *segment
+	// synced is how much of the file was synced, and syncedLink what a record there would follow.
+	synced     int64
+	syncedLink link
+	// live is true if the segment is the store's last, so that its records change the heads.
+	live    bool
+	damaged []damage
+}
+
+// run stops at a torn tail, or at damage that leaves too little to ask for the bundle again.
+func (c *scanner) run() error {
+	g := c.segment
+	for offset := headerSize(logMarkValues); g.records < segmentRecords; offset = g.size {
+		h, body, b, ok := c.record(offset)
+		if !ok || c.err != nil {
+			break
+		}
+		if b == nil {
+			c.damaged = append(c.damaged, damage{spot{g, g.records}, h.id})
+		}
+		g.add(&h, body, b)
+		if c.live {
+			if b != nil {
+				c.store.cover(b, h.skips)
+			}
+			c.store.addHead(h.id)
+		}
+	}
+	return c.err
+}
+
+// record reads the record at offset. Its bundle is nil if that is damaged.
+func (c *scanner) record(offset int64) (h recordHead, body extent, b *wire.Bundle, ok bool) {
+	f, ok := c.frame(offset)
+	if !ok {
+		return c.salvage(offset)
+	}
+	h, ok = parseRecordHead(f.meta)
+	if !ok || h.before != c.segment.end.link() || f.body.length > wire.MaxBundle || f.body.end() > c.size {
+		return h, f.body, nil, false
+	}
+	raw, summed := c.body(f.body)
+	b = c.store.parse(raw, h.id, summed)
+	return h, f.body, b, b != nil || f.body.end() <= c.synced
+}
+
+// salvage rebuilds a synced record whose head is damaged: its bundle lies before the next head, which
+// also says what the record added to the log.
+func (c *scanner) salvage(offset int64) (h recordHead, body extent, b *wire.Bundle, ok bool) {
+	if offset >= c.synced {
+		return h, body, nil, false
+	}
+	after := c.syncedLink
+	f, end := c.seek(offset+1, c.synced)
+	if end < c.synced {
+		next, _ := parseRecordHead(f.meta)
+		after = next.before
+	}
+	if b = c.bundleBefore(offset+frameFixed, end); b == nil {
+		return h, body, nil, false
+	}
+	before := c.segment.end.link()
+	h = recordHead{solo: b.Solo(), id: b.ID, entries: len(b.Messages)}
+	if after.index-before.index != uint64(h.entries) && c.live {
+		h, c.err = c.store.headFor(b)
+		if errors.Is(c.err, ErrDamaged) {
+			h.entries, c.err = -1, nil
+		}
+	}
+	h.before, h.chain = before, after.chain
+	head := h.append(beginFrame(nil))
+	if body = endFrame(head, offset, b.Raw); after.index-before.index != uint64(h.entries) || body.end() != end {
+		return h, body, nil, false
+	}
+	_, _ = c.file.WriteAt(head, offset) // if this is lost, the next scan does the same again
+	return h, body, b, true
+}
+
+// bundleBefore returns the good bundle that ends at end and starts within a meta's length of from.
+func (c *scanner) bundleBefore(from, end int64) *wire.Bundle {
+	if end-from > wire.MaxBundle+maxMeta {
+		return nil
+	}
+	o := &c.store.options
+	data := c.at(from, end-from)
+	for start := range min(len(data), maxMeta) {
+		if b, err := o.Codec.Parse(o.Channel, data[start:]); err == nil && o.Codec.Verify(b) {
+			return b
+		}
+	}
+	return nil
+}
+
+// rebuild gives a sealed segment whose index is bad a table again. The next commit writes a new index.
+func (s *Store) rebuild(g *segment) error {
+	name := s.name(g.number, logSuffix)
+	if !g.lost {
+		s.dropArchive()
+		fresh, damaged, err := s.rescan(g, name)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		s.choresDue, s.indexDue = true, true
+		if g.lost = fresh.end != g.end || fresh.records != g.records; !g.lost {
+			g.table = fresh.table
+			g.table.evict(0)
+			for _, d := range damaged {
+				s.noteDamage(spot{g, d.at.record}, d.id)
+			}
+			return nil
+		}
+	}
+	return fmt.Errorf("%w: neither %s nor its index can be read", ErrDamaged, name)
+}
+
+func (s *Store) rescan(g *segment, name string) (*segment, []damage, error) {
+	fresh := newSegment(g.number, g.start)
+	file, err := s.fs.Open(name)
+	if err != nil {
+		return fresh, nil, err
+	}
+	defer release(file)
+	scan := scanner{store: s, segment: fresh, window: newWindow(file), synced: g.size, syncedLink: g.end.link()}
+	scan.size = min(scan.size, g.size)
+	err = scan.run()
+	return fresh, scan.damaged, err
+}

@@ -1,0 +1,82 @@
+package store
+
+import (
+	"path"
+	"slices"
+
+	"kestrel.example/skein/internal/disk"
+)
+
+// sealing is the part of a commit that writes indexes and the manifest. It covers only segments that an
+// earlier commit made durable, so its failure loses nothing, and the next commit tries again.
+type sealing struct {
+	indexes []indexJob
+	// manifest, unless nil, lists the segments through that number.
+	manifest     []byte
+	manifestName string
+	through      uint64
+	err          error
+}
+
+type indexJob struct {
+	name    string
+	segment *segment
+	summary summary
+	table   *table
+}
+
+// planSealing returns nil if there is nothing to seal.
+func (s *Store) planSealing() *sealing {
+	closed := len(s.segments) - 1 - int(s.active().number-s.durable.number)
+	if closed == s.sealed && !s.indexDue {
+		return nil
+	}
+	plan := new(sealing)
+	for _, g := range s.segments[:closed] {
+		// A segment with opaque records keeps its table: an index could not list their messages.
+		if g.table != nil && len(g.table.opaque) == 0 {
+			plan.indexes = append(plan.indexes, indexJob{s.name(g.number, indexSuffix), g, g.summary, g.table})
+		}
+	}
+	if closed > s.sealed {
+		last := s.segments[closed-1]
+		plan.manifest, plan.manifestName = encodeManifest(s.segments[:closed], last.heads), path.Join(s.dir, manifestName)
+		plan.through = last.number
+	}
+	s.indexDue = false
+	return plan
+}
+
+func (p *sealing) run(fsys disk.FS) {
+	if p == nil {
+		return
+	}
+	for i := range p.indexes {
+		job := &p.indexes[i]
+		p.err = writeSynced(fsys, job.name, func(file disk.File) error { return writeIndex(file, &job.summary, job.table) })
+		if p.err != nil {
+			return
+		}
+	}
+	if p.manifest != nil {
+		p.err = WriteFile(fsys, p.manifestName, p.manifest)
+	}
+}
+
+func (s *Store) finishSealing(p *sealing) {
+	if p == nil {
+		return
+	}
+	if p.err != nil {
+		s.err, s.indexDue = p.err, true
+		return
+	}
+	for _, job := range p.indexes {
+		job.segment.table = nil
+	}
+	if i := slices.IndexFunc(s.segments, func(g *segment) bool { return g.number == p.through }); i >= 0 {
+		for ; s.sealed <= i; s.sealed++ {
+			s.segments[s.sealed].heads = nil
+		}
+	}
+}

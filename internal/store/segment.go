@@ -1,0 +1,144 @@
+package store
+
+import (
+	"fmt"
+	"math"
+	"path"
+	"slices"
+
+	"kestrel.example/skein/internal/wire"
+)
+
+// The log is cut into segments. Open scans the last one and lookups keep it in memory, so these limits
+// bound both: about 30 ms and 2 MB.
+const (
+	segmentBytes   = 8 << 20
+	segmentRecords = 8192
+)
+
+const (
+	logSuffix   = ".log"
+	indexSuffix = ".idx"
+)
+
+// summary is what the manifest says of a segment.
+type summary struct {
+	number     uint64
+	start, end state
+	size       int64 // of the log file
+	records    int
+	messages   int // entries that came in packed bundles
+	// No bundle is outside [lowBundle, high], and no message outside [low, high].
+	low, lowBundle, high uint64
+	// oldest and newest are the wall times of its first and last commits, in Unix seconds.
+	oldest, newest int64
+}
+
+// segment is one log file. It is active while it takes appends, closed once another does, and sealed
+// once it has an index and the manifest lists it.
+type segment struct {
+	summary
+	table *table // nil if the index serves instead
+	log   tail   // open until the segment is closed and durable
+	// heads holds the heads at its end, from its closing to its sealing.
+	heads []wire.ID
+	// lost is true if neither its index nor its log says what it holds.
+	lost bool
+}
+
+func newSegment(number uint64, start state) *segment {
+	return &segment{
+		summary: summary{number: number, start: start, end: start, low: math.MaxUint64, lowBundle: math.MaxUint64},
+		table:   new(table),
+	}
+}
+
+func (s *Store) name(number uint64, suffix string) string {
+	return path.Join(s.dir, fmt.Sprintf("%08d%s", number, suffix))
+}
+
+func (s *Store) active() *segment { return s.segments[len(s.segments)-1] }
+
+// add notes a record that is in the log file. b is nil if its body is damaged.
+func (g *segment) add(h *recordHead, body extent, b *wire.Bundle) {
+	g.end = g.end.after(h)
+	r := record{skips: h.skips, bundle: b, chain: h.chain, body: body, entries: uint32(g.end.last.Index - g.start.last.Index)}
+	if b != nil {
+		r.contents = b.Contents
+	} else {
+		r.contents = &wire.Contents{ID: h.id, Low: h.id.Height}
+	}
+	if !h.solo {
+		g.messages += h.entries
+		if b == nil && h.entries > 0 {
+			g.table.opaque, g.low = append(g.table.opaque, uint16(g.records)), 0
+		}
+	}
+	g.table.add(r)
+	g.records, g.size = g.records+1, body.end()
+	g.low, g.lowBundle, g.high = min(g.low, r.contents.Low), min(g.lowBundle, h.id.Height), max(g.high, h.id.Height)
+}
+
+// rotate closes the active segment. The next one has no file until its first record.
+func (s *Store) rotate() error {
+	g := s.active()
+	// Forgotten records left at the end of g would hide the next segment from Open, so their removal
+	// must be durable first.
+	if err := g.log.settle(); err != nil {
+		return err
+	}
+	g.log.unsynced, g.heads = true, slices.Clone(s.heads)
+	s.segments = append(s.segments, newSegment(g.number+1, g.end))
+	s.choresDue = true
+	return nil
+}
+
+// The methods below answer from a segment's table or its index, whichever it has. If the index is bad
+// they build a table from the log and ask that.
+
+func (s *Store) findIn(g *segment, k *key) (int, bool, error) {
+	if g.table == nil {
+		n, found, err := s.index(g).find(k)
+		if err == nil {
+			return n, found, nil
+		}
+		if err := s.rebuild(g); err != nil {
+			return 0, false, err
+		}
+	}
+	n, found := g.table.find(k)
+	if !found && g.table.hides(k.ref.Height) {
+		return 0, false, errUnsure
+	}
+	return n, found, nil
+}
+
+func (s *Store) place(g *segment, n int) (place, error) {
+	if g.table == nil {
+		p, err := s.index(g).place(n)
+		if err == nil {
+			return p, nil
+		}
+		if err := s.rebuild(g); err != nil {
+			return place{}, err
+		}
+	}
+	return g.table.place(n, g.start.last.Index), nil
+}
+
+// walk calls visit with the Ref of each bundle from k on, in ascending order, until it returns false.
+// It may start again after a bad index.
+func (s *Store) walk(g *segment, k *key, visit func(wire.Ref) bool) error {
+	if g.table == nil {
+		if s.index(g).walk(k, visit) == nil {
+			return nil
+		}
+		if err := s.rebuild(g); err != nil {
+			return err
+		}
+	}
+	for rank := g.table.rank(&k.id); rank < g.records && visit(g.table.at(rank).ID.Ref()); {
+		rank++
+	}
+	return nil
+}

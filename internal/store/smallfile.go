@@ -1,0 +1,104 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+
+	"kestrel.example/skein/internal/disk"
+)
+
+// copies is how often a file holds what no peer could give back.
+const copies = 2
+
+// WriteFile replaces a small file in one step, durably. It holds data twice, with checksums.
+func WriteFile(fsys disk.FS, name string, data []byte) error {
+	var whole []byte
+	for range copies {
+		head := beginHeader(nil, nil)
+		endFrame(head, int64(len(whole)), data)
+		whole = append(append(whole, head...), data...)
+	}
+	err := writeSynced(fsys, temporary(name), func(file disk.File) error { return file.Append(whole, nil) })
+	if err == nil {
+		err = fsys.Rename(temporary(name), name)
+	}
+	if err != nil {
+		return err
+	}
+	return fsys.SyncDir(path.Dir(name))
+}
+
+// ReadFile returns what WriteFile wrote, or fails with fs.ErrNotExist, ErrNewerFormat or, if both
+// copies are bad, ErrDamaged. If only one is bad it writes the file anew.
+func ReadFile(fsys disk.FS, name string) ([]byte, error) {
+	good, err := readCopies(fsys, name)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(good) == 0:
+		return nil, fmt.Errorf("%s: %w", name, ErrDamaged)
+	case len(good) < copies:
+		_ = WriteFile(fsys, name, good[0]) // the good copy stays if this fails
+	}
+	return good[0], nil
+}
+
+func readCopies(fsys disk.FS, name string) (good [][]byte, err error) {
+	file, err := fsys.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer release(file)
+	for _, offset := range [copies]int64{0, file.Size() / 2} {
+		w := newWindow(file)
+		f, ok := w.frame(offset)
+		if ok {
+			if ok, err = parseHeader(name, f.meta, nil); err != nil {
+				return nil, err
+			}
+		}
+		if ok {
+			if data, intact := w.body(f.body); intact {
+				good = append(good, data)
+			}
+		}
+		if w.err != nil {
+			return nil, w.err
+		}
+	}
+	return good, nil
+}
+
+func temporary(name string) string { return name + ".new" }
+
+// writeSynced creates a file, has write fill it, and syncs it. It leaves no file if that fails.
+func writeSynced(fsys disk.FS, name string, write func(disk.File) error) error {
+	file, err := fsys.Create(name)
+	if err != nil {
+		return err
+	}
+	if err = write(file); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, remove(fsys, name))
+	}
+	return nil
+}
+
+// remove removes a file that may not exist.
+func remove(fsys disk.FS, name string) error {
+	if err := fsys.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// release closes a file, if any, that holds no write still counted on. Its error would change nothing.
+func release(file disk.File) {
+	if file != nil {
+		_ = file.Close()
+	}
+}

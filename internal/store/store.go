@@ -1,0 +1,174 @@
+// Package store keeps one channel on disk: the log of delivered bundles, the app's positions in it, and
+// the outbox. docs/storage.md gives the formats and what happens after each kind of crash or damage.
+//
+// A bundle is delivered once it is appended, and durable once a commit has covered it. A Store is not
+// safe for concurrent use, except that [Commit.Run] may run on another goroutine.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/disk"
+	"kestrel.example/skein/internal/wire"
+)
+
+var (
+	// ErrStalePosition means that a position is not in this log.
+	ErrStalePosition = errors.New("the position is not in this log: the folder was wiped, restored or cut after damage")
+	// ErrTrimmed means that retention has removed what follows a position. The error is a *TrimmedError.
+	ErrTrimmed = errors.New("the messages after this position have been trimmed")
+	// ErrDamaged means that stored bytes fail their checksum.
+	ErrDamaged = errors.New("stored data is damaged")
+	// ErrNewerFormat means that a later version of Skein wrote the folder.
+	ErrNewerFormat = errors.New("the folder was written by a newer version of Skein")
+	// ErrDelivered means that Append was given a bundle for which Has is true.
+	ErrDelivered = errors.New("the bundle has already been delivered")
+
+	errUnsure = fmt.Errorf("%w: cannot tell whether a message is new until a damaged bundle is fetched again", ErrDamaged)
+)
+
+// Options configures a Store.
+type Options struct {
+	Channel wire.ChannelID
+	// Codec parses what is read back. It defaults to wire.Direct.
+	Codec wire.Codec
+	// Salt must be random at each Open. It keeps a restored log from regrowing the positions that it lost.
+	Salt uint64
+	// Wall dates segments for Trim. Without it they never age.
+	Wall func() time.Time
+}
+
+// Store is one channel's state.
+type Store struct {
+	fs      disk.FS
+	dir     string
+	options Options
+
+	// segments is never empty. The first sealed are in the manifest, and the last is active.
+	segments []*segment
+	sealed   int
+	floor    uint64
+	heads    []wire.ID
+
+	// durable is the last segment as the last commit found it.
+	durable      summary
+	durableHeads []wire.ID
+
+	commit Commit
+	// namesUnsynced is true if a file has been created since the last commit began.
+	namesUnsynced bool
+	// choresDue is true if the next commit should seal and tidy what it can, even with nothing to sync.
+	choresDue bool
+	// indexDue is true if a sealed segment may need a new index.
+	indexDue bool
+	// segmentBytes is the size at which a segment closes. A small retention limit lowers it.
+	segmentBytes int64
+
+	outbox  outbox
+	damaged []damage
+	cold    *archive
+	reading spot // the record that a reader wanted last
+	scratch []byte
+	err     error
+}
+
+// Append delivers b, and logs those of its messages that were not delivered before. The caller has
+// checked that all b.Cites are delivered. After an error nothing has changed.
+func (s *Store) Append(b *wire.Bundle) error {
+	switch has, err := s.has(idKey(b.ID)); {
+	// Opaque records hide only messages.
+	case err != nil && (b.Solo() || !errors.Is(err, errUnsure)):
+		return err
+	case has:
+		return ErrDelivered
+	}
+	h, err := s.headFor(b)
+	if err != nil {
+		return err
+	}
+	g, err := s.writable()
+	if err != nil {
+		return err
+	}
+	h.before, h.chain = g.end.link(), mix(g.end.chain^s.options.Salt, b.ID.Ref().Prefix)
+	var body extent
+	if err := s.appendFrame(&g.log, h.append(beginFrame(s.scratch)), b.Raw, &body); err != nil {
+		return err
+	}
+	g.add(&h, body, b)
+	s.cover(b, h.skips)
+	s.addHead(b.ID)
+	s.err = nil
+	return nil
+}
+
+// headFor works out which of b's messages are new.
+func (s *Store) headFor(b *wire.Bundle) (recordHead, error) {
+	h := recordHead{solo: b.Solo(), id: b.ID}
+	ids := b.Contents.Messages
+	for i, id := range ids {
+		has, err := s.has(idKey(id))
+		if err != nil {
+			return h, err
+		}
+		if has || b.Contents.Repeats && slices.Contains(ids[:i], id) {
+			h.skips = h.skips.with(i)
+		}
+	}
+	h.entries = len(b.Messages) - h.skips.count()
+	return h, nil
+}
+
+// writable returns the active segment, with room and a file.
+func (s *Store) writable() (*segment, error) {
+	if g := s.active(); g.size >= s.segmentBytes || g.records >= segmentRecords {
+		if err := s.rotate(); err != nil {
+			return nil, err
+		}
+	}
+	g := s.active()
+	if g.log.file != nil {
+		return g, nil
+	}
+	return g, s.createTail(&g.log, s.name(g.number, logSuffix), logMarkValues)
+}
+
+// cover removes the heads that b cites or holds. Only a message that it skips can have been one.
+func (s *Store) cover(b *wire.Bundle, skipped *skips) {
+	for _, id := range b.Cites {
+		s.removeHead(id)
+	}
+	if skipped != nil {
+		for _, id := range b.Contents.Messages {
+			s.removeHead(id)
+		}
+	}
+}
+
+func (s *Store) removeHead(id wire.ID) {
+	if i, found := slices.BinarySearchFunc(s.heads, id, wire.ID.Compare); found {
+		s.heads = slices.Delete(s.heads, i, i+1)
+	}
+}
+
+func (s *Store) addHead(id wire.ID) {
+	i, _ := slices.BinarySearchFunc(s.heads, id, wire.ID.Compare)
+	s.heads = slices.Insert(s.heads, i, id)
+}
+
+// Heads returns the delivered bundles that no delivered bundle covers, in ascending order. They stay
+// heads when they are trimmed. The slice is valid until the store changes.
+func (s *Store) Heads() []wire.ID { return s.heads }
+
+// DurableHeads is Heads for the durable bundles.
+func (s *Store) DurableHeads() []wire.ID { return s.durableHeads }
+
+// Top returns the greatest delivered height.
+func (s *Store) Top() uint64 { return s.active().end.top }
+
+// Err returns the last failure, since the last Append that worked, of a lookup or of sealing. A lookup
+// that fails answers "no". Append does its own lookups and fails rather than guess.
+func (s *Store) Err() error { return s.err }

@@ -1,0 +1,151 @@
+package store
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"kestrel.example/skein/internal/wire"
+)
+
+// table describes a segment's records in memory, until the segment has an index. It keeps nothing for
+// each message but what the bundles share.
+type table struct {
+	records []record
+	sorted  []uint16 // record numbers, by ID
+	// spread is the greatest distance in height between a bundle and one of its messages.
+	spread uint64
+	// opaque lists damaged packed bundles. Nobody here knows which messages they hold.
+	opaque []uint16
+	// evicted is the first record that may still have its bundle.
+	evicted int
+	cached  int // the cost of those bundles
+}
+
+type record struct {
+	contents *wire.Contents
+	skips    *skips
+	bundle   *wire.Bundle // while it is recent
+	chain    uint64
+	body     extent
+	entries  uint32 // in the segment, up to and including this record
+}
+
+const (
+	// cacheBudget is how many bytes of recent, parsed bundles a store keeps: about six seconds of the
+	// busiest channel, which covers nearly all repairs and reads.
+	cacheBudget = 768 << 10
+	// messageCost is what a parsed message takes beyond its raw bytes.
+	messageCost = 256
+)
+
+func cost(b *wire.Bundle) int { return len(b.Raw) + messageCost*(1+len(b.Messages)) }
+
+// key is an ID to look for. If only a Ref is known, the rest of the hash is zero and matches any.
+type key struct {
+	id    wire.ID
+	ref   wire.Ref
+	exact bool
+}
+
+func idKey(id wire.ID) key { return key{id, id.Ref(), true} }
+
+func refKey(r wire.Ref) key {
+	k := key{id: wire.ID{Height: r.Height}, ref: r}
+	binary.BigEndian.PutUint64(k.id.Hash[:], r.Prefix)
+	return k
+}
+
+func (k *key) matches(id *wire.ID) bool {
+	return id.Height == k.ref.Height && binary.BigEndian.Uint64(id.Hash[:]) == k.ref.Prefix && (!k.exact || *id == k.id)
+}
+
+// searchBack is sort.Search for answers that are likely near n: its cost follows their distance from it.
+func searchBack(n int, atOrAbove func(int) bool) int {
+	low, high := 0, n
+	for step := 1; low < high; step *= 2 {
+		probe := max(high-step, (low+high)/2)
+		if atOrAbove(probe) {
+			high = probe
+		} else {
+			low = probe + 1
+		}
+	}
+	return low
+}
+
+func (t *table) at(rank int) *wire.Contents { return t.records[t.sorted[rank]].contents }
+
+// rank returns how many bundles have an ID below id.
+func (t *table) rank(id *wire.ID) int {
+	return searchBack(len(t.sorted), func(i int) bool {
+		other := &t.at(i).ID
+		return other.Height > id.Height || other.Height == id.Height && other.Compare(*id) >= 0
+	})
+}
+
+func (t *table) add(r record) {
+	t.sorted = slices.Insert(t.sorted, t.rank(&r.contents.ID), uint16(len(t.records)))
+	t.records = append(t.records, r)
+	t.spread = max(t.spread, r.contents.ID.Height-r.contents.Low)
+	if r.bundle != nil {
+		t.cached += cost(r.bundle)
+		t.evict(cacheBudget)
+	}
+}
+
+func (t *table) evict(budget int) {
+	for ; t.cached > budget; t.evicted++ {
+		if r := &t.records[t.evicted]; r.bundle != nil {
+			t.cached -= cost(r.bundle)
+			r.bundle = nil
+		}
+	}
+}
+
+// cut keeps the first count records.
+func (t *table) cut(count int) {
+	t.evict(0)
+	clear(t.records[count:])
+	gone := func(n uint16) bool { return int(n) >= count }
+	t.records, t.evicted = t.records[:count], min(t.evicted, count)
+	t.sorted, t.opaque = slices.DeleteFunc(t.sorted, gone), slices.DeleteFunc(t.opaque, gone)
+}
+
+// find returns the number of the record that is, or that logged, what k names.
+func (t *table) find(k *key) (int, bool) {
+	for rank := t.rank(&k.id); rank < len(t.sorted); rank++ {
+		n := int(t.sorted[rank])
+		r := &t.records[n]
+		if k.matches(&r.contents.ID) || r.contents.MayHold(k.ref) && r.logged(k) {
+			return n, true
+		}
+		if r.contents.ID.Height > k.ref.Height+t.spread {
+			break
+		}
+	}
+	return 0, false
+}
+
+func (r *record) logged(k *key) bool {
+	for i := range r.contents.Messages {
+		if k.matches(&r.contents.Messages[i]) {
+			return !r.skips.has(i)
+		}
+	}
+	return false
+}
+
+// hides reports whether an opaque record could hold a message of that height.
+func (t *table) hides(height uint64) bool {
+	return slices.ContainsFunc(t.opaque, func(n uint16) bool { return t.records[n].contents.ID.Height > height })
+}
+
+// place describes a record, given the index of the last entry before the segment.
+func (t *table) place(n int, base uint64) place {
+	r := &t.records[n]
+	p := place{r.contents.ID, r.body, r.chain, base, base + uint64(r.entries)}
+	if n > 0 {
+		p.after += uint64(t.records[n-1].entries)
+	}
+	return p
+}

@@ -1,0 +1,81 @@
+package store
+
+import "kestrel.example/skein/internal/disk"
+
+// tail is a file that grows by frames. Its header holds the mark: how much of it has been synced. A bad
+// frame before the mark is damage, and one after it is a write that a crash tore.
+type tail struct {
+	file disk.File // nil until the first frame
+	size int64     // of the frames that count
+	// excess is true if the file may hold more than size, which must go before the next write.
+	excess bool
+	// unsynced is true if the file has changed since the last commit began.
+	unsynced bool
+}
+
+// createTail makes the file, with a mark of that many zeros.
+func (s *Store) createTail(t *tail, name string, values int) error {
+	file, err := s.fs.Create(name)
+	if err != nil {
+		return err
+	}
+	*t = tail{file: file}
+	if err := s.appendFrame(t, beginHeader(s.scratch, make([]uint64, values)), nil, nil); err != nil {
+		t.close()
+		return err
+	}
+	s.namesUnsynced = true
+	return nil
+}
+
+// appendFrame ends a head and writes it with its body. If at is not nil it is told where the body went.
+func (s *Store) appendFrame(t *tail, head, body []byte, at *extent) error {
+	s.scratch = head
+	if err := t.settle(); err != nil {
+		return err
+	}
+	e := endFrame(head, t.size, body)
+	if err := t.file.Append(head, body); err != nil {
+		return err
+	}
+	t.size, t.unsynced = e.end(), true
+	if at != nil {
+		*at = e
+	}
+	return nil
+}
+
+// mark records what a sync has covered. The next sync, or the system, makes that durable in turn. An
+// old mark is never wrong, only less telling, so a failure here is no failure of the commit.
+func (s *Store) mark(t *tail, values ...uint64) {
+	s.scratch = beginHeader(s.scratch, values)
+	endFrame(s.scratch, 0, nil)
+	_, _ = t.file.WriteAt(s.scratch, 0)
+}
+
+// cut forgets all past size, and reports whether there was any. If the disk refuses, the next write or
+// commit tries again.
+func (t *tail) cut(size int64) bool {
+	if t.size <= size {
+		return false
+	}
+	t.size, t.excess = size, true
+	_ = t.settle()
+	return true
+}
+
+func (t *tail) settle() error {
+	if !t.excess || t.file == nil {
+		return nil
+	}
+	if err := t.file.Truncate(t.size); err != nil {
+		return err
+	}
+	t.excess, t.unsynced = false, true
+	return nil
+}
+
+func (t *tail) close() {
+	release(t.file)
+	*t = tail{}
+}
