@@ -1,0 +1,168 @@
+// Package causal applies the delivery rule: a bundle enters the log only after all that it cites.
+// Until then it is parked.
+package causal
+
+import (
+	"slices"
+
+	"kestrel.example/skein/internal/wire"
+)
+
+// Log is where delivered bundles go.
+type Log interface {
+	// Has reports whether a bundle or a message was delivered.
+	Has(id wire.ID) bool
+	// Append delivers a bundle, or fails and changes nothing.
+	Append(b *wire.Bundle) error
+}
+
+// Observer hears what a Graph does. It must not call Add or Retry.
+type Observer interface {
+	// Delivered follows each Append that succeeded.
+	Delivered(b *wire.Bundle)
+	// Needed says that a parked bundle waits for id, which is neither delivered nor parked.
+	Needed(id wire.ID)
+	// Evicted says that a parked bundle was dropped for want of room.
+	Evicted(b *wire.Bundle)
+}
+
+// Source is the account that a parked bundle is charged to: the slot of the link that it came on.
+type Source int
+
+// Graph parks bundles and delivers them in causal order.
+type Graph struct {
+	log      Log
+	observer Observer
+	limit    int
+
+	parked   map[wire.Ref]*parked
+	waiting  map[wire.ID][]*parked // by what they wait for
+	ready    []*parked             // lacking nothing, oldest first; they stay while the log fails
+	accounts []account
+	cost     int
+	messages int
+}
+
+// New returns a graph whose parked bundles take at most about limit bytes of memory.
+func New(log Log, observer Observer, limit int) *Graph {
+	return &Graph{log: log, observer: observer, limit: limit}
+}
+
+// Add delivers a verified bundle and all that waited for it, or parks it. An error is the log's: the
+// bundles stay parked until Retry.
+func (g *Graph) Add(b *wire.Bundle, from Source) error {
+	if g.log.Has(b.ID) || g.parked[b.ID.Ref()] != nil {
+		return nil
+	}
+	var lacks []wire.ID
+	for _, id := range b.Cites {
+		if !g.log.Has(id) {
+			lacks = append(lacks, id)
+		}
+	}
+	if lacks == nil && g.Deliver(b) == nil {
+		return g.Retry()
+	}
+	g.park(b, from, lacks)
+	err := g.Retry()
+	for g.cost > g.limit {
+		g.evict()
+	}
+	return err
+}
+
+// Retry delivers the parked bundles that lack nothing.
+func (g *Graph) Retry() error {
+	for len(g.ready) > 0 {
+		p := g.ready[0]
+		if !g.log.Has(p.bundle.ID) {
+			if err := g.Deliver(p.bundle); err != nil {
+				return err
+			}
+		}
+		g.ready[0], g.ready = nil, g.ready[1:]
+		g.unpark(p)
+	}
+	return nil
+}
+
+// Stalled reports whether bundles wait only for the log to work again.
+func (g *Graph) Stalled() bool { return len(g.ready) > 0 }
+
+// Recheck releases what waits for IDs that the log now counts as delivered, as after its floor rose.
+func (g *Graph) Recheck() error {
+	for _, id := range g.Gaps() {
+		if g.log.Has(id) {
+			g.release(id)
+		}
+	}
+	return g.Retry()
+}
+
+// Deliver delivers a new bundle that is known to lack nothing, or fails and keeps nothing. What waited
+// for it is delivered by the next Retry.
+func (g *Graph) Deliver(b *wire.Bundle) error {
+	if err := g.log.Append(b); err != nil {
+		return err
+	}
+	if len(g.waiting) > 0 {
+		g.release(b.ID)
+		for i := range b.Messages {
+			g.release(b.Messages[i].ID)
+		}
+	}
+	g.observer.Delivered(b)
+	return nil
+}
+
+func (g *Graph) release(id wire.ID) {
+	waiters, ok := g.waiting[id]
+	if !ok {
+		return
+	}
+	delete(g.waiting, id)
+	for _, p := range waiters {
+		if p.lacks--; p.lacks == 0 {
+			g.ready = append(g.ready, p)
+		}
+	}
+}
+
+// Parked returns the parked bundle that ref names, or nil.
+func (g *Graph) Parked(ref wire.Ref) *wire.Bundle {
+	if p := g.parked[ref]; p != nil {
+		return p.bundle
+	}
+	return nil
+}
+
+// Awaits reports whether a parked bundle waits for id.
+func (g *Graph) Awaits(id wire.ID) bool { return len(g.waiting[id]) > 0 }
+
+// Gaps returns all that parked bundles wait for, in ascending order.
+func (g *Graph) Gaps() []wire.ID {
+	gaps := make([]wire.ID, 0, len(g.waiting))
+	for id := range g.waiting {
+		gaps = append(gaps, id)
+	}
+	slices.SortFunc(gaps, wire.ID.Compare)
+	return gaps
+}
+
+// Messages returns how many messages are parked.
+func (g *Graph) Messages() int { return g.messages }
+
+// Blocked returns up to limit parked messages that the log lacks, lowest first.
+func (g *Graph) Blocked(limit int) []*wire.Message {
+	var blocked []*wire.Message
+	for _, p := range g.parked {
+		for i := range p.bundle.Messages {
+			if m := &p.bundle.Messages[i]; !g.log.Has(m.ID) {
+				blocked = append(blocked, m)
+			}
+		}
+	}
+	slices.SortFunc(blocked, func(a, b *wire.Message) int { return a.ID.Compare(b.ID) })
+	blocked = slices.CompactFunc(blocked, func(a, b *wire.Message) bool { return a.ID == b.ID })
+	return blocked[:max(0, min(limit, len(blocked)))]
+}

@@ -1,0 +1,147 @@
+package causal
+
+import (
+	"container/heap"
+	"slices"
+
+	"kestrel.example/skein/internal/wire"
+)
+
+// What a parked bundle takes in memory beyond its encoded bytes, with what is kept to fetch its cites.
+const (
+	bundleCost  = 400
+	messageCost = 300
+	citeCost    = 200
+)
+
+type parked struct {
+	bundle *wire.Bundle
+	lacks  int
+	source Source
+	place  int // in its account's heap
+}
+
+func (p *parked) cost() int {
+	return len(p.bundle.Raw) + bundleCost + messageCost*len(p.bundle.Messages) + citeCost*len(p.bundle.Cites)
+}
+
+// account holds what one source has parked, as a heap with the highest bundle on top.
+type account struct {
+	parked []*parked
+	cost   int
+}
+
+func (a *account) Len() int { return len(a.parked) }
+
+func (a *account) Less(i, j int) bool {
+	return a.parked[i].bundle.ID.Compare(a.parked[j].bundle.ID) > 0
+}
+
+func (a *account) Swap(i, j int) {
+	a.parked[i], a.parked[j] = a.parked[j], a.parked[i]
+	a.parked[i].place, a.parked[j].place = i, j
+}
+
+func (a *account) Push(x any) {
+	p := x.(*parked)
+	p.place, a.parked = len(a.parked), append(a.parked, p)
+}
+
+func (a *account) Pop() any {
+	last := len(a.parked) - 1
+	a.parked[last], a.parked = nil, a.parked[:last]
+	return nil
+}
+
+func (g *Graph) park(b *wire.Bundle, from Source, lacks []wire.ID) {
+	if g.parked == nil {
+		g.parked, g.waiting = map[wire.Ref]*parked{}, map[wire.ID][]*parked{}
+	}
+	for int(from) >= len(g.accounts) {
+		g.accounts = append(g.accounts, account{})
+	}
+	p := &parked{bundle: b, lacks: len(lacks), source: from}
+	g.parked[b.ID.Ref()] = p
+	heap.Push(&g.accounts[from], p)
+	g.charge(p, 1)
+	if len(lacks) == 0 {
+		g.ready = append(g.ready, p)
+	}
+	for _, id := range lacks {
+		g.waiting[id] = append(g.waiting[id], p)
+		if held := g.Parked(id.Ref()); held == nil || held.ID != id {
+			g.observer.Needed(id)
+		}
+	}
+}
+
+func (g *Graph) unpark(p *parked) {
+	delete(g.parked, p.bundle.ID.Ref())
+	heap.Remove(&g.accounts[p.source], p.place)
+	g.charge(p, -1)
+}
+
+func (g *Graph) charge(p *parked, sign int) {
+	g.accounts[p.source].cost += sign * p.cost()
+	g.cost += sign * p.cost()
+	g.messages += sign * len(p.bundle.Messages)
+}
+
+// evict drops the highest bundle of the source that has parked most. So one link cannot crowd out the
+// others, and what is nearest to delivery stays.
+func (g *Graph) evict() {
+	largest := &g.accounts[0]
+	for i := range g.accounts {
+		if g.accounts[i].cost > largest.cost {
+			largest = &g.accounts[i]
+		}
+	}
+	p := largest.parked[0]
+	g.drop(p)
+	g.observer.Evicted(p.bundle)
+	if g.Awaits(p.bundle.ID) {
+		g.observer.Needed(p.bundle.ID)
+	}
+}
+
+func (g *Graph) drop(p *parked) {
+	g.unpark(p)
+	same := func(other *parked) bool { return other == p }
+	if p.lacks == 0 {
+		g.ready = slices.DeleteFunc(g.ready, same)
+	}
+	for _, id := range p.bundle.Cites {
+		if rest := slices.DeleteFunc(g.waiting[id], same); len(rest) > 0 {
+			g.waiting[id] = rest
+		} else {
+			delete(g.waiting, id)
+		}
+	}
+}
+
+// Blocks reports whether a message that the log lacks waits for id, however indirectly. If none does,
+// it drops the bundles that wait: all their messages have come another way.
+func (g *Graph) Blocks(id wire.ID) bool {
+	behind := slices.Clone(g.waiting[id])
+	seen := map[*parked]bool{}
+	for i := 0; i < len(behind); i++ {
+		p := behind[i]
+		if seen[p] {
+			continue
+		}
+		seen[p] = true
+		for j := range p.bundle.Messages {
+			if !g.log.Has(p.bundle.Messages[j].ID) {
+				return true
+			}
+		}
+		behind = append(behind, g.waiting[p.bundle.ID]...)
+	}
+	for _, p := range behind {
+		if seen[p] {
+			delete(seen, p)
+			g.drop(p)
+		}
+	}
+	return false
+}

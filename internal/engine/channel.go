@@ -1,0 +1,120 @@
+package engine
+
+import (
+	"fmt"
+
+	"kestrel.example/skein/internal/causal"
+	"kestrel.example/skein/internal/flow"
+	"kestrel.example/skein/internal/mesh"
+	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/neighbour"
+	"kestrel.example/skein/internal/outbox"
+	"kestrel.example/skein/internal/repair"
+	"kestrel.example/skein/internal/spread"
+	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/wire"
+)
+
+// parkingLimit is the memory in bytes for one channel's parked bundles: about 15,000 short messages.
+const parkingLimit = 10 << 20
+
+// Channel is a node's membership of one channel. It joins the parts of the protocol to each other.
+type Channel struct {
+	node     *Node
+	settings Settings
+
+	links      neighbour.Set
+	store      *store.Store
+	graph      *causal.Graph
+	outbox     *outbox.Outbox
+	fetcher    *repair.Fetcher
+	server     *repair.Server
+	summaries  *repair.Summaries
+	gossip     *spread.Gossip
+	ephemerals spread.Ephemerals
+
+	// unpublished holds the bundles that this member has made and delivered, until they are synced.
+	unpublished []*wire.Bundle
+	// neighbours is what the next commit stores for the next start, or nil.
+	neighbours []byte
+	upkeep     upkeep
+	activity   flow.Meter
+	// expectsUntil is how long after its start the member waits to hear of neighbours before it publishes.
+	expectsUntil mono.Time
+	// firstSummary is when a member that starts from now first heard how far the channel has come.
+	firstSummary mono.Time
+	perBundle    float64 // messages, smoothed
+	skipped      uint64
+
+	due                  mono.Time
+	touched, dirty, left bool
+}
+
+func (n *Node) openChannel(settings Settings) (*Channel, error) {
+	id, now := settings.Secret.Channel(), n.port.Now
+	log, err := store.Open(n.config.FS, storeDir(id), store.Options{
+		Channel: id, Codec: n.config.Codec, Salt: n.port.Rand.Uint64(), Wall: n.config.Wall,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("channel %s: %w", id, err)
+	}
+	c := &Channel{node: n, settings: settings, store: log, firstSummary: mono.Never, perBundle: 1}
+	c.links = neighbour.Set{Port: &n.port, Channel: id}
+	c.resetGraph()
+	c.outbox = outbox.New(&c.links, (*member)(c), n.Key(), log.Outbox())
+	c.fetcher = repair.NewFetcher(&c.links, (*member)(c))
+	c.server = repair.NewServer(&c.links, (*member)(c), &n.history)
+	c.summaries = repair.NewSummaries(&c.links, log)
+	c.gossip = spread.NewGossip(&c.links)
+	c.upkeep = upkeep{due: now, storedAt: now}
+
+	seeds := mesh.Seeds{Introducers: settings.Introducers, Members: settings.Members, Remembered: loadNeighbours(n.config.FS, id)}
+	if len(seeds.Members)+len(seeds.Remembered) > 0 {
+		c.expectsUntil = now.Add(startWait)
+	}
+	c.links.Attach(n.mesh.Join(now, settings.Secret, seeds, (*listener)(c)))
+	n.channels = append(n.channels, c)
+	c.touch()
+	return c, nil
+}
+
+func (c *Channel) resetGraph() { c.graph = causal.New(c.store, (*deliveries)(c), parkingLimit) }
+
+func (c *Channel) close() error {
+	c.left = true
+	c.failSends(ErrLeft)
+	return c.store.Close()
+}
+
+// ID returns the channel's ID.
+func (c *Channel) ID() wire.ChannelID { return c.links.Channel }
+
+// Settings returns what the channel was last joined with.
+func (c *Channel) Settings() Settings { return c.settings }
+
+// touch has the node look at the channel's timers and store once the present input is handled.
+func (c *Channel) touch() {
+	if !c.touched {
+		c.touched, c.node.touched = true, append(c.node.touched, c)
+	}
+}
+
+func (c *Channel) emit(e Event) {
+	e.Channel = c.ID()
+	c.node.config.Out.Event(e)
+}
+
+func (c *Channel) deadline() mono.Time {
+	return min(c.outbox.Deadline(), c.fetcher.Deadline(), c.summaries.Deadline(), c.upkeep.due)
+}
+
+func (c *Channel) tick() {
+	if c.upkeep.due <= c.links.Now {
+		c.keepUp()
+	}
+	c.outbox.Tick()
+	if c.fetcher.Deadline() <= c.links.Now {
+		c.fetcher.Tick()
+	}
+	c.summaries.Tick()
+}

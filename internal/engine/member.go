@@ -1,0 +1,162 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/causal"
+	"kestrel.example/skein/internal/frame"
+	"kestrel.example/skein/internal/mesh"
+	"kestrel.example/skein/internal/neighbour"
+	"kestrel.example/skein/internal/repair"
+	"kestrel.example/skein/internal/wire"
+)
+
+const (
+	// ownSource is the parking account of the bundles that this member makes.
+	ownSource = causal.Source(mesh.MaxPeers)
+	// startWait is how long a node that starts waits for a neighbour's summary before it publishes.
+	startWait = time.Second
+	// farBehind is how many bundles a member must lack to count as catching up: about a second's worth.
+	farBehind = 24
+)
+
+// member is a channel as its repair and its outbox see it.
+type member Channel
+
+func (m *member) Holds(id wire.ID) bool {
+	if b := m.graph.Parked(id.Ref()); b != nil && b.ID == id {
+		return true
+	}
+	return m.store.Has(id)
+}
+
+func (m *member) HoldsRef(ref wire.Ref) bool {
+	return m.store.HasRef(ref) || m.graph.Parked(ref) != nil
+}
+
+func (m *member) Delivered(ref wire.Ref) bool { return m.store.HasRef(ref) }
+
+func (m *member) Durable(id wire.ID) bool { return m.store.Durable(id) }
+
+func (m *member) Top() uint64 { return max(m.store.Top(), max(m.store.Floor(), 1)-1) }
+
+func (m *member) Floor() uint64 { return m.store.Floor() }
+
+func (m *member) Needs(id wire.ID) bool { return m.graph.Awaits(id) && !m.Holds(id) || m.damaged(id) }
+
+func (m *member) Blocks(id wire.ID) bool { return m.damaged(id) || m.graph.Blocks(id) }
+
+func (m *member) damaged(id wire.ID) bool { return slices.Contains(m.store.Damaged(), id) }
+
+func (m *member) List(from wire.Ref, below uint64, into []wire.Ref) []wire.Ref {
+	return m.store.List(from, below, into)
+}
+
+func (m *member) Servable(ref wire.Ref) *wire.Bundle {
+	if slices.ContainsFunc(m.unpublished, func(b *wire.Bundle) bool { return b.ID.Ref() == ref }) {
+		return nil
+	}
+	if b := m.graph.Parked(ref); b != nil {
+		return b
+	}
+	if b, saved := m.outbox.Find(ref); saved {
+		return b
+	}
+	b := m.store.Get(ref)
+	if b == nil && len(m.store.Damaged()) > 0 {
+		(*Channel)(m).planUpkeep(0)
+	}
+	return b
+}
+
+func (m *member) Arrived(a repair.Arrival) {
+	c, b := (*Channel)(m), a.Bundle
+	if m.damaged(b.ID) {
+		c.mend(b)
+		return
+	}
+	if m.Holds(b.ID) {
+		return
+	}
+	holders := a.Holders | c.server.Obtained(b)
+	if !a.History {
+		c.gossip.Relay(b, a.Hop.Next(), holders)
+		c.noteActivity(b)
+	}
+	if a.Asked {
+		c.links.Counters.Repaired++
+		c.emit(Event{Kind: Repaired, ID: b.ID, From: a.From.Key})
+	}
+	c.retryLaterIf(c.graph.Add(b, causal.Source(a.From.Slot)))
+}
+
+// Unheld reports id as missing, unless neighbours have trimmed that height: then the member gives up
+// what lies below their floor, and says so in its status.
+func (m *member) Unheld(id wire.ID) {
+	c := (*Channel)(m)
+	if floor, trimmed := c.trimmedAbove(id); trimmed && !m.damaged(id) && c.raiseFloor(floor) {
+		return
+	}
+	c.emit(Event{Kind: Missing, ID: id})
+	c.upkeep.missing = append(c.upkeep.missing, id)
+}
+
+func (m *member) Found(id wire.ID) {
+	if at := slices.Index(m.upkeep.missing, id); at >= 0 {
+		m.upkeep.missing = slices.Delete(m.upkeep.missing, at, at+1)
+		(*Channel)(m).emit(Event{Kind: Found, ID: id})
+	}
+}
+
+func (m *member) HoldsBack() bool {
+	if m.links.Now < m.expectsUntil && !slices.ContainsFunc(m.links.All, func(l *neighbour.Link) bool { return l.Known }) {
+		return true
+	}
+	return (*Channel)(m).catchingUp()
+}
+
+func (m *member) Publish(b *wire.Bundle) {
+	c := (*Channel)(m)
+	if !m.Holds(b.ID) {
+		c.announce(b)
+		c.noteActivity(b)
+		c.retryLaterIf(c.graph.Add(b, ownSource))
+	} else if b.ID.Height < m.Floor() {
+		c.announce(b)
+		c.skipped++
+	}
+}
+
+func (m *member) Confirmed(id wire.ID) {
+	m.store.Confirm(id)
+	(*Channel)(m).emit(Event{Kind: Confirmed, ID: id})
+}
+
+func (c *Channel) catchingUp() bool { return c.fetcher.Behind() >= farBehind }
+
+// announce makes public a bundle of this member's own, which is on disk.
+func (c *Channel) announce(b *wire.Bundle) {
+	c.links.Counters.Published++
+	c.emit(Event{Kind: Published, ID: b.ID, Bundle: b})
+	c.gossip.Relay(b, frame.Hop(0), 0)
+}
+
+// deliveries is a channel as its causal graph sees it.
+type deliveries Channel
+
+func (d *deliveries) Delivered(b *wire.Bundle) {
+	d.links.Counters.Delivered++
+	d.perBundle += (float64(len(b.Messages)) - d.perBundle) / 16
+	if floor := d.store.Floor(); floor > 1 {
+		for i := range b.Messages {
+			if b.Messages[i].ID.Height < floor {
+				d.skipped++
+			}
+		}
+	}
+}
+
+func (d *deliveries) Needed(id wire.ID) { d.fetcher.Need(id) }
+
+func (d *deliveries) Evicted(*wire.Bundle) { d.links.Counters.Evicted++ }

@@ -1,0 +1,117 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/mesh"
+	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/wire"
+)
+
+const (
+	// diskRetry is how soon a write that failed is tried again.
+	diskRetry = 250 * time.Millisecond
+	// statusEvery is how often the app hears of a catch-up's progress.
+	statusEvery = 250 * time.Millisecond
+	// trimAfter is how soon after a commit retention is applied.
+	trimAfter = 250 * time.Millisecond
+	// trimsPerAge is how many times in its age limit an idle channel is trimmed.
+	trimsPerAge = 8
+	// Changed neighbours are stored after firstStore, then twice as rarely each time, up to rarestStore.
+	firstStore, rarestStore = 500 * time.Millisecond, 30 * time.Second
+
+	// activityMemory and calmActivity: a channel is idle under about one message a minute.
+	activityMemory = 3 * time.Minute
+	calmActivity   = 3
+)
+
+// upkeep is the state of a channel's slow chores.
+type upkeep struct {
+	due mono.Time
+	// moved is true if the neighbours have changed since storedAt.
+	moved    bool
+	storedAt mono.Time
+	storeGap time.Duration
+	behind   bool // as last reported
+	demand   mesh.Demand
+	missing  []wire.ID
+}
+
+func (c *Channel) planUpkeep(after time.Duration) {
+	c.upkeep.due = min(c.upkeep.due, c.links.Now.Add(after))
+	c.touch()
+}
+
+func (c *Channel) retryLaterIf(err error) {
+	if err != nil {
+		c.planUpkeep(diskRetry)
+	}
+}
+
+func (c *Channel) neighboursChanged() {
+	c.upkeep.moved = true
+	c.planUpkeep(firstStore)
+	c.emit(Event{Kind: StatusChanged})
+}
+
+// keepUp does the chores, each of which plans its own next turn.
+func (c *Channel) keepUp() {
+	u := &c.upkeep
+	u.due = mono.Never
+	c.retryLaterIf(c.graph.Retry())
+	for _, id := range c.store.Damaged() {
+		c.fetcher.Need(id)
+	}
+	c.chooseStart()
+	c.trim()
+	c.storeNeighbours()
+	c.setDemand()
+	if behind := c.catchingUp(); behind || u.behind {
+		u.behind = behind
+		c.planUpkeep(statusEvery)
+		c.emit(Event{Kind: StatusChanged})
+	}
+}
+
+func (c *Channel) storeNeighbours() {
+	u := &c.upkeep
+	if !u.moved {
+		return
+	}
+	if wait := u.storedAt.Add(u.storeGap).Sub(c.links.Now); wait > 0 {
+		c.planUpkeep(wait)
+		return
+	}
+	u.moved, u.storedAt, u.storeGap = false, c.links.Now, min(max(firstStore, 2*u.storeGap), rarestStore)
+	if state, changed := c.links.Group().Remembered(); changed {
+		c.neighbours = slices.Clone(state)
+	}
+}
+
+func (c *Channel) mend(b *wire.Bundle) {
+	if err := c.store.Mend(b); err != nil {
+		c.planUpkeep(diskRetry)
+		return
+	}
+	c.emit(Event{Kind: Readable})
+}
+
+func (c *Channel) noteActivity(b *wire.Bundle) {
+	c.activity.Add(c.links.Now, activityMemory, float64(len(b.Messages)))
+	if c.upkeep.demand == mesh.Idle {
+		c.planUpkeep(0)
+	}
+}
+
+func (c *Channel) setDemand() {
+	demand := mesh.Idle
+	if c.activity.Count(c.links.Now, activityMemory) >= calmActivity {
+		demand = mesh.Calm
+		c.planUpkeep(activityMemory / 4)
+	}
+	if demand != c.upkeep.demand {
+		c.upkeep.demand = demand
+		c.links.Group().SetDemand(c.links.Now, demand)
+	}
+}

@@ -1,0 +1,125 @@
+// Package neighbour is a channel's view of its links: what each neighbour is known to hold, and the
+// packing of frames into packets for it.
+package neighbour
+
+import (
+	"math/bits"
+	"slices"
+
+	"kestrel.example/skein/internal/frame"
+	"kestrel.example/skein/internal/mesh"
+	"kestrel.example/skein/internal/wire"
+)
+
+// Link is one neighbour in one channel.
+type Link struct {
+	*mesh.Peer
+	// Known is true once a summary has come. Top and Floor are from the latest.
+	Known      bool
+	Top, Floor uint64
+
+	set *Set
+}
+
+// Put adds a frame to the packet for l. Frames put on one link in a row share a packet.
+func (l *Link) Put(frame []byte) { l.set.Port.put(l, frame) }
+
+// PutPiece is Put for an encoded frame that holds p.
+func (l *Link) PutPiece(encoded []byte, p frame.Piece) {
+	port := l.set.Port
+	port.put(l, encoded)
+	if port.Trace {
+		port.loaded = append(port.loaded, Cargo{p.Ref, len(p.Data)})
+	}
+}
+
+// Mask is a set of links, by slot.
+type Mask uint64
+
+// Mask returns the set that holds only l.
+func (l *Link) Mask() Mask { return 1 << l.Slot }
+
+// Has reports whether l is in m.
+func (m Mask) Has(l *Link) bool { return m&l.Mask() != 0 }
+
+// Len returns the number of links in m.
+func (m Mask) Len() int { return bits.OnesCount64(uint64(m)) }
+
+// Set is the links of one channel.
+type Set struct {
+	*Port
+	Channel  wire.ChannelID
+	Counters Counters
+	// All holds the links, oldest first.
+	All []*Link
+
+	group *mesh.Group
+	slots Table[*Link]
+}
+
+// Attach gives s the group that it sends through.
+func (s *Set) Attach(group *mesh.Group) { s.group = group }
+
+// Group returns the group that s sends through.
+func (s *Set) Group() *mesh.Group { return s.group }
+
+// Add makes a link for a peer that came up.
+func (s *Set) Add(peer *mesh.Peer) *Link {
+	link := &Link{Peer: peer, set: s}
+	s.All = append(s.All, link)
+	*s.slots.At(link) = link
+	return link
+}
+
+// Remove forgets a link, with any frames that wait for it.
+func (s *Set) Remove(link *Link) {
+	if s.link == link {
+		s.link, s.packet, s.loaded = nil, s.packet[:0], s.loaded[:0]
+	}
+	s.All = slices.DeleteFunc(s.All, func(l *Link) bool { return l == link })
+	s.slots.Reset(link)
+}
+
+// Of returns the link to a peer that is up.
+func (s *Set) Of(peer *mesh.Peer) *Link { return s.slots[peer.Slot] }
+
+// Best returns the link with the highest positive score, drawn at random among equals, or nil.
+func (s *Set) Best(score func(*Link) int) *Link {
+	var best *Link
+	high, equals := 1, 0
+	for _, link := range s.All {
+		points := score(link)
+		if points > high {
+			high, equals = points, 0
+		}
+		if points == high {
+			if equals++; equals == 1 || s.Rand.IntN(equals) == 0 {
+				best = link
+			}
+		}
+	}
+	return best
+}
+
+// Any returns a link drawn at random from among, or nil.
+func (s *Set) Any(among Mask) *Link {
+	return s.Best(func(link *Link) int { return int(among >> link.Slot & 1) })
+}
+
+// Table holds a value for each link. The zero value is ready.
+type Table[T any] []T
+
+// At returns the value for link. The pointer is valid until At is called for a new link.
+func (t *Table[T]) At(link *Link) *T {
+	if link.Slot >= len(*t) {
+		*t = append(*t, make([]T, link.Slot+1-len(*t))...)
+	}
+	return &(*t)[link.Slot]
+}
+
+// Reset zeroes the value for link.
+func (t *Table[T]) Reset(link *Link) {
+	if link.Slot < len(*t) {
+		clear((*t)[link.Slot : link.Slot+1])
+	}
+}

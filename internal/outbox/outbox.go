@@ -1,0 +1,200 @@
+// Package outbox sees a member's own messages from its disk to its neighbours' disks.
+//
+// A message is saved, then released in order at the author's pace, then delivered to the author's own
+// log, then confirmed by neighbours' receipts. Only then does it leave the outbox.
+package outbox
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/flow"
+	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/neighbour"
+	"kestrel.example/skein/internal/wire"
+)
+
+// Host is the member whose outbox this is.
+type Host interface {
+	// Durable reports whether id is in this member's log, on disk.
+	Durable(id wire.ID) bool
+	// Floor returns the height under which this member's log takes nothing.
+	Floor() uint64
+	// HoldsBack reports whether publishing should wait for a catch-up.
+	HoldsBack() bool
+	// Publish delivers a saved message to this member's own log, and spreads it.
+	Publish(b *wire.Bundle)
+	// Confirmed says that neighbours have the message on disk, and that it has left the outbox.
+	Confirmed(id wire.ID)
+}
+
+// authorLimit is the bytes a second at which one author's messages are released into one channel: about
+// 600 short messages. What is sent faster waits in the outbox.
+var authorLimit = flow.Limit{Rate: 150_000, Burst: 128 << 10}
+
+// recheck is how often an outbox that is held back, or whose messages did not reach the log, tries again.
+const recheck = 250 * time.Millisecond
+
+type entry struct {
+	bundle *wire.Bundle
+	// due is when the message is published again if the log still lacks it.
+	due mono.Time
+}
+
+// Outbox holds one member's unconfirmed messages in one channel. Each depends on the one before.
+type Outbox struct {
+	links *neighbour.Set
+	host  Host
+	self  wire.Key
+
+	// entries[:logged] are in the log, entries[:released] have been released, and entries[:saved] are on disk.
+	entries                 []entry
+	logged, released, saved int
+	bytes                   int
+	// gone counts the confirmed messages, so that entries[i] has the lasting number gone+i+1.
+	gone uint64
+
+	pace     flow.Bucket
+	due      mono.Time
+	receipts receipts
+}
+
+// New returns an outbox that holds the messages found on disk.
+func New(links *neighbour.Set, host Host, self wire.Key, saved []*wire.Bundle) *Outbox {
+	o := &Outbox{links: links, host: host, self: self, due: mono.Never}
+	o.receipts.due = mono.Never
+	for _, b := range saved {
+		o.Add(b)
+	}
+	o.Saved(len(saved))
+	return o
+}
+
+// Size returns how many messages the outbox holds, and their bytes.
+func (o *Outbox) Size() (messages, bytes int) { return len(o.entries), o.bytes }
+
+// Last returns the newest message, or nil.
+func (o *Outbox) Last() *wire.Bundle {
+	if len(o.entries) == 0 {
+		return nil
+	}
+	return o.entries[len(o.entries)-1].bundle
+}
+
+// Find returns the message that ref names, or nil, and whether it is on disk.
+func (o *Outbox) Find(ref wire.Ref) (b *wire.Bundle, saved bool) {
+	at, found := o.search(ref)
+	if !found {
+		return nil, false
+	}
+	return o.entries[at].bundle, at < o.saved
+}
+
+// search relies on each entry being higher than the one before, which it depends on.
+func (o *Outbox) search(ref wire.Ref) (at int, found bool) {
+	return slices.BinarySearchFunc(o.entries, ref, func(e entry, ref wire.Ref) int { return e.bundle.ID.Ref().Compare(ref) })
+}
+
+// Add takes a message that is written but not yet synced.
+func (o *Outbox) Add(b *wire.Bundle) {
+	o.entries = append(o.entries, entry{bundle: b})
+	o.bytes += len(b.Raw)
+}
+
+// Unsaved returns how many messages are not yet synced.
+func (o *Outbox) Unsaved() int { return len(o.entries) - o.saved }
+
+// Saved notes that the oldest count of the unsaved messages are on disk, and returns their IDs.
+func (o *Outbox) Saved(count int) []wire.ID {
+	if count > 0 {
+		o.due = o.links.Now
+	}
+	o.saved += count
+	return ids(o.entries[o.saved-count : o.saved])
+}
+
+// Abandon drops the unsaved messages after a failed sync, and returns their IDs.
+func (o *Outbox) Abandon() []wire.ID {
+	lost := o.entries[o.saved:]
+	for _, e := range lost {
+		o.bytes -= len(e.bundle.Raw)
+	}
+	o.entries = o.entries[:o.saved]
+	return ids(lost)
+}
+
+func ids(entries []entry) []wire.ID {
+	var all []wire.ID
+	for _, e := range entries {
+		all = append(all, e.bundle.ID)
+	}
+	return all
+}
+
+// Deadline returns when Tick is next due.
+func (o *Outbox) Deadline() mono.Time { return min(o.due, o.receipts.due) }
+
+// Tick releases, publishes again and asks for receipts, as due.
+func (o *Outbox) Tick() {
+	if o.due <= o.links.Now {
+		o.due = mono.Never
+		o.republish()
+		o.release()
+		o.Committed()
+	}
+	if o.receipts.due <= o.links.Now {
+		o.query()
+	}
+}
+
+func (o *Outbox) release() {
+	now := o.links.Now
+	for ; o.released < o.saved; o.released++ {
+		e := &o.entries[o.released]
+		switch {
+		case o.host.Durable(e.bundle.ID):
+		case o.host.HoldsBack():
+			o.due = min(o.due, now.Add(recheck))
+			return
+		case !o.pace.Take(now, authorLimit, len(e.bundle.Raw)):
+			o.due = min(o.due, o.pace.Refilled(now, authorLimit))
+			return
+		default:
+			o.publish(e)
+		}
+	}
+}
+
+func (o *Outbox) republish() {
+	for i := o.logged; i < o.released; i++ {
+		e := &o.entries[i]
+		if e.due <= o.links.Now && !o.host.Durable(e.bundle.ID) {
+			o.publish(e)
+		}
+		if e.due > o.links.Now {
+			o.due = min(o.due, e.due)
+		}
+	}
+}
+
+func (o *Outbox) publish(e *entry) {
+	o.host.Publish(e.bundle)
+	e.due = o.links.Now.Add(4 * recheck)
+	o.due = min(o.due, e.due)
+}
+
+// Committed notes that more of the log is on disk.
+func (o *Outbox) Committed() {
+	before := o.logged
+	for o.logged < o.released {
+		id := o.entries[o.logged].bundle.ID
+		if !o.host.Durable(id) && id.Height >= o.host.Floor() {
+			break
+		}
+		o.logged++
+	}
+	if o.logged > before {
+		o.query()
+	}
+	o.answerWaiting()
+}

@@ -1,0 +1,73 @@
+package piece
+
+import (
+	"slices"
+	"sync"
+)
+
+// Assembly collects the pieces of one bundle.
+type Assembly struct {
+	shape  Shape
+	have   Set
+	order  []uint8 // the index of each piece in buffer
+	buffer []byte  // pieces as they came, then room for as many rebuilt ones
+	shards [][]byte
+}
+
+var assemblies = sync.Pool{New: func() any { return new(Assembly) }}
+
+// NewAssembly returns an empty assembly for a valid shape. Release it when done.
+func NewAssembly(shape Shape) *Assembly {
+	a := assemblies.Get().(*Assembly)
+	a.shape, a.have, a.order, a.buffer = shape, 0, a.order[:0], a.buffer[:0]
+	return a
+}
+
+// Release lets the memory of a, and of what Bytes returned, be used again.
+func (a *Assembly) Release() { assemblies.Put(a) }
+
+// Shape returns the shape of the pieces that a takes.
+func (a *Assembly) Shape() Shape { return a.shape }
+
+// Have returns the pieces that a holds.
+func (a *Assembly) Have() Set { return a.have }
+
+// Short returns how many more pieces a needs.
+func (a *Assembly) Short() int { return a.shape.K() - len(a.order) }
+
+// Add copies in a piece of a's shape, and reports whether it was of use.
+func (a *Assembly) Add(index int, data []byte) bool {
+	if a.have.Has(index) || a.Short() == 0 {
+		return false
+	}
+	a.have = a.have.With(index)
+	a.order = append(a.order, uint8(index))
+	at, step := len(a.buffer), stride(len(data))
+	a.buffer = slices.Grow(a.buffer, step)[:at+step]
+	clear(a.buffer[at+copy(a.buffer[at:], data):])
+	return true
+}
+
+// Bytes returns the bundle once Short is 0. A false piece gives false bytes: the caller checks the hash.
+func (a *Assembly) Bytes() []byte {
+	k, length := a.shape.K(), a.shape.Len()
+	if k == 1 {
+		return a.buffer[:length]
+	}
+	step := stride(length)
+	a.buffer = slices.Grow(a.buffer[:k*step], 2*k*step)
+	spare, whole := a.buffer[k*step:2*k*step], a.buffer[2*k*step:2*k*step]
+	a.shards = slices.Grow(a.shards[:0], a.shape.N())[:a.shape.N()]
+	clear(a.shards)
+	for i := range k {
+		a.shards[i] = spare[i*step : i*step : (i+1)*step]
+	}
+	for at, index := range a.order {
+		a.shards[index] = a.buffer[at*step : (at+1)*step]
+	}
+	must(coders[k]().ReconstructData(a.shards))
+	for _, shard := range a.shards[:k] {
+		whole = append(whole, shard[:length]...)
+	}
+	return whole[:a.shape.Size]
+}

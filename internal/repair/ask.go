@@ -1,0 +1,191 @@
+package repair
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/frame"
+	"kestrel.example/skein/internal/neighbour"
+	"kestrel.example/skein/internal/piece"
+	"kestrel.example/skein/internal/wire"
+)
+
+const (
+	// hintSilences is how many requests a bundle that nothing waits for is worth. If it exists, a
+	// summary names it again.
+	hintSilences = 6
+	// historySilences is the same for catch-up, whose requests a busy neighbour drops on purpose.
+	historySilences = 30
+	// warySilences is when pieces already held come under suspicion: a false one can stall an assembly.
+	warySilences = 4
+
+	// heldBackoff caps the wait between requests for a bundle that a neighbour has. It bounds how long
+	// a member stays stuck after the network recovers.
+	heldBackoff = 300 * time.Millisecond
+	// unheldBackoff caps it for a bundle that no neighbour claims.
+	unheldBackoff = 4 * time.Second
+	// answerSlack is added to a round trip for jitter and the server's own work.
+	answerSlack = 25 * time.Millisecond
+
+	// hedgedPieces is the most pieces that are asked of two neighbours at once.
+	hedgedPieces = 3
+	maxStrikes   = 3
+)
+
+// expire acts on a want that is due: it gives up, waits, or asks.
+func (f *Fetcher) expire(w *want) {
+	if w.requests > 0 && w.awaited != 0 || len(f.links.All) == 0 {
+		w.silences++
+	}
+	f.strike(w)
+	needed := w.id != wire.ID{} && f.host.Needs(w.id)
+	if !needed && !f.worthAsking(w) {
+		f.remove(w)
+		return
+	}
+	if !w.history && f.leftToSweep(w) {
+		f.schedule(w, heldBackoff)
+		return
+	}
+	if needed && w.silences > 0 && f.links.Now.Sub(w.born) >= searchAfter {
+		f.search(w.id)
+	}
+	f.ask(w)
+}
+
+func (f *Fetcher) strike(w *want) {
+	if w.awaited == 0 {
+		return
+	}
+	for _, link := range f.links.All {
+		if w.awaited.Has(link) {
+			standing := f.standings.At(link)
+			standing.strikes = min(standing.strikes+1, maxStrikes)
+		}
+	}
+	w.awaited = 0
+}
+
+func (f *Fetcher) worthAsking(w *want) bool {
+	if w.id == (wire.ID{}) && f.host.HoldsRef(w.ref) || w.id != (wire.ID{}) && f.host.Holds(w.id) {
+		return false
+	}
+	// A neighbour that keeps sending false pieces never falls silent, so requests are bounded too.
+	if w.history {
+		return w.silences < historySilences && w.requests < 2*historySilences
+	}
+	return w.silences < hintSilences && w.requests < 4*hintSilences
+}
+
+func (f *Fetcher) ask(w *want) {
+	server := w.server
+	if server == nil || w.silences > 0 {
+		server = f.choose(w)
+	}
+	if server == nil {
+		f.schedule(w, heldBackoff)
+		return
+	}
+	if w.silences >= warySilences && w.assembly != nil && !w.history || w.wary && server != w.server {
+		w.dropPieces()
+	}
+	f.assign(w, server)
+	request := f.request(w)
+	f.send(w, server, request)
+	switch {
+	case w.history:
+	case f.hedges(w):
+		if second := f.choose(w); second != nil && second != server {
+			request.Flags |= frame.WantFromEnd
+			f.send(w, second, request)
+		}
+	case w.silences > 0:
+		f.links.Flush()
+		f.send(w, server, request)
+	}
+	w.requests++
+	w.askedAt = f.links.Now
+	f.schedule(w, f.timeout(w, server))
+}
+
+// hedges reports whether w is so cheap that a second answer costs less than waiting out a lost first one.
+func (f *Fetcher) hedges(w *want) bool {
+	if w.wary {
+		return false
+	}
+	if w.assembly != nil {
+		return w.assembly.Short() <= hedgedPieces
+	}
+	return w.silences > 0 && f.typicalSize <= piece.MaxLen
+}
+
+func (f *Fetcher) request(w *want) frame.Want {
+	request := frame.Want{Ref: w.ref, Spare: 1}
+	if a := w.assembly; a != nil {
+		request.Have, request.Spare = a.Have(), min(frame.MaxSpare, a.Short()/3+1)
+		if a.Shape().Striped {
+			request.Flags |= frame.WantStriped
+		}
+	}
+	if w.history {
+		request.Flags |= frame.WantHistory
+		if w.requests > 0 {
+			request.Flags |= frame.WantAgain
+		}
+		if w.requests < 2 {
+			request.Spare = 0
+		}
+	}
+	return request
+}
+
+func (f *Fetcher) send(w *want, to *neighbour.Link, request frame.Want) {
+	w.asked |= to.Mask()
+	w.awaited |= to.Mask()
+	f.links.Counters.Requests++
+	to.Put(request.Append(f.links.Scratch()))
+}
+
+func (f *Fetcher) timeout(w *want, server *neighbour.Link) time.Duration {
+	wait := server.RTT() + server.RTT()/8 + answerSlack
+	if w.history {
+		wait += f.sweep.queueing + answerSlack
+	}
+	limit := heldBackoff
+	if w.holders == 0 && f.links.Now.Sub(w.born) >= searchAfter && !f.searches.claimed(w.id) {
+		limit = unheldBackoff
+	}
+	return max(wait, min(wait<<min(w.silences/2, 8), limit))
+}
+
+// choose returns the neighbour most likely to answer for w. It goes round all likely ones before it asks
+// any twice, and tries unlikely ones now and then, since a claim may be false.
+func (f *Fetcher) choose(w *want) *neighbour.Link {
+	if w.history {
+		return f.chooseForHistory(w.ref, w.holders, w.silences)
+	}
+	var likely neighbour.Mask
+	for _, link := range f.links.All {
+		if w.holders.Has(link) || link.Top >= w.ref.Height {
+			likely |= link.Mask()
+		}
+	}
+	if likely&^w.asked == 0 && w.silences%2 == 0 {
+		w.asked &= w.awaited
+	}
+	return f.links.Best(func(link *neighbour.Link) int {
+		if w.awaited.Has(link) || link.Floor > w.ref.Height && !w.holders.Has(link) {
+			return 0
+		}
+		points := 1 + maxStrikes - f.standings.At(link).strikes
+		if likely.Has(link) {
+			points += 3
+		}
+		if w.holders.Has(link) {
+			points += 4
+		}
+		if !w.asked.Has(link) {
+			points += 8
+		}
+		return points
+	})
+}

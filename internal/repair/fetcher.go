@@ -1,0 +1,345 @@
+// Package repair gets a member the bundles that it lacks, and serves those that its neighbours lack.
+//
+// Everything is driven by the member that lacks something. It learns of a bundle from a piece, an
+// announcement, a summary or a cite, and asks one neighbour for the pieces that it is short of
+// (fetcher.go, ask.go). After a long gap it lists heights and fetches from many neighbours at once
+// (sweep.go). If nobody answers, it searches the channel before it calls anything missing (search.go).
+package repair
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/frame"
+	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/neighbour"
+	"kestrel.example/skein/internal/piece"
+	"kestrel.example/skein/internal/wire"
+)
+
+// Host is the member that a Fetcher works for.
+type Host interface {
+	// Holds reports whether id is delivered or parked, and HoldsRef the same for a Ref.
+	Holds(id wire.ID) bool
+	HoldsRef(ref wire.Ref) bool
+	// Delivered reports whether ref is in the log.
+	Delivered(ref wire.Ref) bool
+	// Top returns the greatest delivered height.
+	Top() uint64
+	// Needs reports whether a parked bundle or a damaged record waits for id.
+	Needs(id wire.ID) bool
+	// Blocks reports whether a message waits for id, and lets go of what waits if none does.
+	Blocks(id wire.ID) bool
+	// Servable returns a bundle that may be sent to a neighbour, or nil.
+	Servable(ref wire.Ref) *wire.Bundle
+
+	// Arrived takes a verified bundle.
+	Arrived(Arrival)
+	// Unheld says that no connected member holds id, and Found that it came after all.
+	Unheld(id wire.ID)
+	Found(id wire.ID)
+}
+
+// Arrival is a bundle that is complete and verified, and how it came.
+type Arrival struct {
+	Bundle *wire.Bundle
+	From   *neighbour.Link
+	// Hop is the least hop count that it was pushed or announced with.
+	Hop frame.Hop
+	// Holders are the neighbours known to have it.
+	Holders neighbour.Mask
+	// Asked is true if it took a request, and History if that was part of a catch-up.
+	Asked, History bool
+	// Striped is true if it came as stripes.
+	Striped bool
+}
+
+const (
+	// hintQuota is the memory in bytes that one link's unproven hints and pieces may take.
+	hintQuota = 256 << 10
+	wantCost  = 256
+
+	// enRoute is how long a bundle that is only known to exist gets to arrive unasked: about one hop.
+	enRoute = 40 * time.Millisecond
+	// trailing is how long the rest of a burst of pieces gets to arrive: more than the jitter.
+	trailing = 30 * time.Millisecond
+)
+
+// want is a bundle that this member knows of and lacks.
+type want struct {
+	ref      wire.Ref
+	id       wire.ID // zero while only ref is known
+	assembly *piece.Assembly
+	holders  neighbour.Mask
+	hop      frame.Hop
+	depth    int // how many fetched bundles in a row led to it
+	history  bool
+
+	due      mono.Time
+	place    int // in the timer heap
+	born     mono.Time
+	askedAt  mono.Time
+	asked    neighbour.Mask // in this round of all candidates
+	awaited  neighbour.Mask // asked last, and silent so far
+	server   *neighbour.Link
+	requests int
+	silences int // requests in a row that brought nothing
+	// wary is set once pieces from several neighbours have failed to make the bundle. Only server's count then.
+	wary bool
+
+	payer *neighbour.Link
+	cost  int
+}
+
+// standing is how a neighbour has served this member.
+type standing struct {
+	hinted  int // bytes charged to hintQuota
+	strikes int // requests in a row that it left unanswered
+	flying  int // catch-up bundles that it was asked for
+}
+
+// Fetcher gets the bundles that one member of one channel lacks.
+type Fetcher struct {
+	links *neighbour.Set
+	host  Host
+
+	wants     map[wire.Ref]*want
+	timers    timers
+	standings neighbour.Table[standing]
+	sweep     sweep
+	searches  searches
+
+	typicalSize float64 // bytes of a bundle, smoothed
+	arriving    *want   // whose bundle the host is taking
+}
+
+// NewFetcher returns a Fetcher that lacks nothing.
+func NewFetcher(links *neighbour.Set, host Host) *Fetcher {
+	return &Fetcher{links: links, host: host, typicalSize: piece.MaxLen}
+}
+
+// Deadline returns when Tick is next due.
+func (f *Fetcher) Deadline() mono.Time {
+	return min(f.timers.next(), f.sweep.deadline(), f.searches.deadline())
+}
+
+// Tick sends the requests that are due.
+func (f *Fetcher) Tick() {
+	for f.timers.next() <= f.links.Now {
+		f.expire(f.timers[0])
+	}
+	f.advanceSweep()
+	f.advanceSearches()
+}
+
+// Down forgets a neighbour.
+func (f *Fetcher) Down(link *neighbour.Link) {
+	for _, w := range f.timers {
+		w.holders &^= link.Mask()
+		w.asked &^= link.Mask()
+		w.awaited &^= link.Mask()
+		if w.server == link {
+			w.server = nil
+		}
+		if w.payer == link {
+			w.payer = nil
+		}
+	}
+	f.standings.Reset(link)
+	f.sweep.guides &^= link.Mask()
+	f.searches.forget(link)
+}
+
+// Need fetches id, and keeps at it for as long as the host needs it.
+func (f *Fetcher) Need(id wire.ID) {
+	w := f.wants[id.Ref()]
+	if w == nil {
+		w = f.add(id.Ref())
+		f.schedule(w, enRoute)
+	}
+	w.id = id
+	if cause := f.arriving; cause != nil && cause.requests > 0 && w.requests == 0 && w.assembly == nil {
+		// What a fetched bundle cites is older still, so it is not on its way; and its server has it.
+		w.depth, w.holders = cause.depth+1, w.holders|cause.holders
+		if cause.history {
+			w.depth = deepWalk
+		}
+		f.schedule(w, 0)
+	}
+}
+
+// Head notes that a neighbour's summary names id.
+func (f *Fetcher) Head(from *neighbour.Link, id wire.ID) {
+	if f.host.Holds(id) {
+		return
+	}
+	w := f.hinted(from, id.Ref(), enRoute)
+	if w == nil {
+		return
+	}
+	if w.id == (wire.ID{}) {
+		w.id = id
+	}
+	w.holders |= from.Mask()
+	f.sweepAhead(w)
+}
+
+// Have takes an announcement.
+func (f *Fetcher) Have(from *neighbour.Link, have frame.Have) {
+	w := f.hinted(from, have.Ref, 0)
+	if w == nil {
+		return
+	}
+	first := w.holders == 0
+	w.holders, w.hop = w.holders|from.Mask(), min(w.hop, have.Hop)
+	if first && w.assembly == nil && w.awaited&from.Mask() == 0 {
+		f.schedule(w, 0)
+	}
+}
+
+// Push takes a piece from a neighbour that holds the whole bundle.
+func (f *Fetcher) Push(from *neighbour.Link, push frame.Push) {
+	if w := f.hinted(from, push.Piece.Ref, trailing); w != nil {
+		w.holders, w.hop = w.holders|from.Mask(), min(w.hop, push.Hop)
+		f.collect(w, from, push.Piece)
+	}
+}
+
+// Piece takes any other piece.
+func (f *Fetcher) Piece(from *neighbour.Link, p frame.Piece) {
+	w := f.hinted(from, p.Ref, trailing)
+	if w == nil {
+		return
+	}
+	if w.awaited.Has(from) {
+		w.awaited &^= from.Mask()
+		w.holders |= from.Mask()
+		f.standings.At(from).strikes = 0
+		if w.history {
+			f.sweep.sample(f.links.Now.Sub(w.askedAt) - from.MinRTT())
+		}
+	}
+	f.collect(w, from, p)
+}
+
+// hinted returns the want for a bundle that only a neighbour's word vouches for, and makes one that is
+// due after patience if there is none. It returns nil if the bundle is held, or the link over its quota.
+func (f *Fetcher) hinted(from *neighbour.Link, ref wire.Ref, patience time.Duration) *want {
+	if w := f.wants[ref]; w != nil {
+		return w
+	}
+	if f.host.HoldsRef(ref) {
+		return nil
+	}
+	if f.standings.At(from).hinted >= hintQuota {
+		f.links.Counters.OverQuota++
+		return nil
+	}
+	w := f.add(ref)
+	f.bill(w, from, wantCost)
+	f.schedule(w, patience)
+	return w
+}
+
+// bill moves the charge for w to a link, or with nil lifts it.
+func (f *Fetcher) bill(w *want, payer *neighbour.Link, cost int) {
+	if w.payer != nil {
+		f.standings.At(w.payer).hinted -= w.cost
+	}
+	if w.payer, w.cost = payer, cost; payer != nil {
+		f.standings.At(payer).hinted += cost
+	}
+}
+
+func (f *Fetcher) collect(w *want, from *neighbour.Link, p frame.Piece) {
+	if w.wary && from != w.server {
+		return
+	}
+	if w.assembly != nil && w.assembly.Shape() != p.Shape {
+		// The neighbour that was asked sends a full set of its own shape, so its shape wins.
+		if from != w.server || !w.holders.Has(from) || p.Shape.Striped {
+			return
+		}
+		w.dropPieces()
+	}
+	if w.assembly == nil {
+		if w.requests == 0 {
+			if f.standings.At(from).hinted >= hintQuota {
+				f.links.Counters.OverQuota++
+				return
+			}
+			f.bill(w, from, wantCost+p.Shape.Size)
+		}
+		w.assembly = piece.NewAssembly(p.Shape)
+	}
+	if !w.assembly.Add(p.Index, p.Data) {
+		return
+	}
+	w.silences = 0
+	switch {
+	case w.assembly.Short() == 0:
+		f.complete(w, from)
+	case w.awaited == 0:
+		f.schedule(w, trailing)
+	}
+}
+
+func (f *Fetcher) complete(w *want, from *neighbour.Link) {
+	shape := w.assembly.Shape()
+	b, err := f.links.Codec.Parse(f.links.Channel, w.assembly.Bytes())
+	w.dropPieces()
+	if err != nil || b.ID.Ref() != w.ref || !f.links.Codec.Verify(b) {
+		f.links.Counters.Rejected++
+		w.wary = true
+		w.silences++
+		f.schedule(w, trailing)
+		return
+	}
+	f.remove(w)
+	f.typicalSize += (float64(shape.Size) - f.typicalSize) / 16
+	f.arriving = w
+	f.host.Arrived(Arrival{b, from, w.hop, w.holders, w.requests > 0, w.history, shape.Striped})
+	f.arriving = nil
+	if w.history {
+		f.sweep.grow(shape.Size)
+	}
+	f.advanceSweep()
+}
+
+func (f *Fetcher) add(ref wire.Ref) *want {
+	if f.wants == nil {
+		f.wants = map[wire.Ref]*want{}
+	}
+	w := &want{ref: ref, hop: frame.FarHop, born: f.links.Now, place: -1}
+	f.wants[ref] = w
+	return w
+}
+
+func (f *Fetcher) remove(w *want) {
+	delete(f.wants, w.ref)
+	f.timers.remove(w)
+	f.bill(w, nil, 0)
+	f.assign(w, nil)
+	w.dropPieces()
+	if w.history {
+		f.sweep.flying--
+	}
+}
+
+// assign makes server the neighbour that w is fetched from.
+func (f *Fetcher) assign(w *want, server *neighbour.Link) {
+	if w.history && w.server != nil {
+		f.standings.At(w.server).flying--
+	}
+	if w.server = server; w.history && server != nil {
+		f.standings.At(server).flying++
+	}
+}
+
+func (f *Fetcher) schedule(w *want, after time.Duration) { f.timers.set(w, f.links.Now.Add(after)) }
+
+func (w *want) dropPieces() {
+	if w.assembly != nil {
+		w.assembly.Release()
+		w.assembly = nil
+	}
+}

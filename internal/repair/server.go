@@ -1,0 +1,167 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/flow"
+	"kestrel.example/skein/internal/frame"
+	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/neighbour"
+	"kestrel.example/skein/internal/piece"
+	"kestrel.example/skein/internal/wire"
+)
+
+// Shelf is what a Server serves from.
+type Shelf interface {
+	// Servable returns a bundle that may be sent to a neighbour, or nil.
+	Servable(ref wire.Ref) *wire.Bundle
+	// List appends the delivered bundles from one Ref up to a height, as far as into has room.
+	List(from wire.Ref, below uint64, into []wire.Ref) []wire.Ref
+}
+
+var (
+	// linkLimit is the bytes a second that one neighbour may be sent in answer to live requests and listings.
+	linkLimit = flow.Limit{Rate: 250_000, Burst: 128 << 10}
+	// historyLimit is the bytes a second of catch-up that a node serves in all.
+	historyLimit = flow.Limit{Rate: 375_000, Burst: 24 << 10}
+)
+
+const (
+	// deferFor is how long a request for a bundle that is not here yet is kept. After that its sender
+	// has asked elsewhere.
+	deferFor = 200 * time.Millisecond
+	// maxDeferred is the most such requests kept.
+	maxDeferred = 128
+	// repeatWithin is how soon after a request an equal one is taken for a copy sent against loss.
+	repeatWithin = 25 * time.Millisecond
+)
+
+type request struct {
+	from *neighbour.Link
+	want frame.Want
+	at   mono.Time
+}
+
+type client struct {
+	quota flow.Bucket
+	last  request
+}
+
+// Server answers neighbours' requests in one channel.
+type Server struct {
+	links    *neighbour.Set
+	shelf    Shelf
+	history  *flow.Bucket
+	clients  neighbour.Table[client]
+	deferred []request
+}
+
+// NewServer returns a Server. The channels of a node share history, which paces catch-up.
+func NewServer(links *neighbour.Set, shelf Shelf, history *flow.Bucket) *Server {
+	return &Server{links: links, shelf: shelf, history: history}
+}
+
+// Down forgets a neighbour.
+func (s *Server) Down(link *neighbour.Link) {
+	s.clients.Reset(link)
+	s.deferred = slices.DeleteFunc(s.deferred, func(r request) bool { return r.from == link })
+}
+
+// Want answers a request now, or when the bundle comes.
+func (s *Server) Want(from *neighbour.Link, want frame.Want) {
+	now, c := s.links.Now, s.clients.At(from)
+	if c.last.want == want && now.Sub(c.last.at) < repeatWithin {
+		return
+	}
+	c.last = request{from, want, now}
+	if !s.affords(from, want) {
+		s.links.Counters.OverQuota++
+		return
+	}
+	if b := s.shelf.Servable(want.Ref); b != nil {
+		s.answer(from, want, b)
+		return
+	}
+	s.dropStale()
+	if want.Flags&frame.WantHistory == 0 && len(s.deferred) < maxDeferred {
+		s.deferred = append(s.deferred, c.last)
+	}
+}
+
+// Obtained answers the requests that came before b did, and returns who sent them.
+func (s *Server) Obtained(b *wire.Bundle) (served neighbour.Mask) {
+	s.dropStale()
+	ref := b.ID.Ref()
+	s.deferred = slices.DeleteFunc(s.deferred, func(r request) bool {
+		if r.want.Ref != ref {
+			return false
+		}
+		if !served.Has(r.from) {
+			s.answer(r.from, r.want, b)
+		}
+		served |= r.from.Mask()
+		return true
+	})
+	return served
+}
+
+func (s *Server) dropStale() {
+	s.deferred = slices.DeleteFunc(s.deferred, func(r request) bool { return s.links.Now.Sub(r.at) > deferFor })
+}
+
+func (s *Server) affords(from *neighbour.Link, want frame.Want) bool {
+	now := s.links.Now
+	switch {
+	case want.Flags&frame.WantHistory == 0:
+		return s.clients.At(from).quota.Left(now, linkLimit) > 0
+	case want.Flags&frame.WantAgain != 0:
+		return s.history.Left(now, historyLimit) > -historyLimit.Burst
+	}
+	return s.history.Left(now, historyLimit) > 0
+}
+
+func (s *Server) answer(to *neighbour.Link, want frame.Want, b *wire.Bundle) {
+	shape := piece.Shape{Size: len(b.Raw), Striped: want.Flags&frame.WantStriped != 0}
+	if !shape.Valid() {
+		shape.Striped, want.Have = false, 0
+	}
+	count := max(1, shape.K()-want.Have.Len())
+	if shape.K() > 1 {
+		count += want.Spare
+	}
+	history, sent := want.Flags&frame.WantHistory != 0, 0
+	for i := 0; i < shape.N() && count > 0; i++ {
+		index := i
+		if want.Flags&frame.WantFromEnd != 0 {
+			index = shape.N() - 1 - i
+		}
+		if want.Have.Has(index) {
+			continue
+		}
+		p := frame.Cut(&s.links.Cutter, b, shape.Striped, index)
+		to.PutPiece(p.Append(s.links.Scratch()), p)
+		if !history || shape.K() > 1 {
+			s.links.Flush() // spare pieces help only if they are lost apart
+		}
+		count, sent = count-1, sent+len(p.Data)
+	}
+	if history {
+		s.history.Spend(s.links.Now, historyLimit, sent)
+		s.links.Counters.HistoryBytes += uint64(sent)
+	} else {
+		s.clients.At(to).quota.Spend(s.links.Now, linkLimit, sent)
+		s.links.Counters.RepairBytes += uint64(sent)
+	}
+}
+
+// List answers a request for a listing.
+func (s *Server) List(from *neighbour.Link, list frame.List) {
+	// Heights within one listing must differ by little enough for it to fit a packet.
+	if list.Below > list.From.Height+maxSpan || !s.clients.At(from).quota.Take(s.links.Now, linkLimit, piece.MaxLen) {
+		s.links.Counters.OverQuota++
+		return
+	}
+	refs := s.shelf.List(list.From, list.Below, make([]wire.Ref, 0, frame.MaxListing))
+	from.Put(frame.Listing{List: list, Refs: refs}.Append(s.links.Scratch()))
+}

@@ -1,0 +1,314 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/frame"
+	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/neighbour"
+	"kestrel.example/skein/internal/wire"
+)
+
+const (
+	// farAhead is how many heights above its own top a member takes to mean that it fell behind.
+	// Nearer gaps are walked one cite at a time, which costs a round trip each.
+	farAhead = 8
+	// deepWalk is how long such a walk gets before heights are listed instead.
+	deepWalk = 3
+	// firstSpan and maxSpan are heights to a listing. The span adapts so that a listing fills one packet.
+	firstSpan, maxSpan = 64, 1 << 14
+	// maxRanges is how many listings may be under way or waiting to be fetched.
+	maxRanges = 12
+
+	// The window is the bytes asked for and not yet complete. It follows the delay of the answers.
+	minWindow, firstWindow, maxWindow = 16 << 10, 128 << 10, 1 << 20
+	// queueTarget is the queueing delay over which the window shrinks, so that live traffic stays quick.
+	queueTarget = 50 * time.Millisecond
+	// maxUndelivered bounds the bytes fetched beyond the first bundle that is not delivered yet.
+	maxUndelivered = 2 << 20
+	// requestBytes is the most that one packet of requests asks for: 10 ms of a phone's uplink.
+	requestBytes = 12 << 10
+
+	// firstPatience is how long a sweep waits at a bundle that is not delivered before it passes on.
+	firstPatience, maxPatience = 3 * time.Second, time.Minute
+)
+
+// heights is a range of heights that is being listed.
+type heights struct {
+	rest   frame.List // what is not listed yet; empty once From reaches Below
+	refs   []wire.Ref // listed, and not yet asked for
+	lister *neighbour.Link
+	due    mono.Time
+	tries  int
+}
+
+func (h *heights) listed() bool { return h.rest.From.Height >= h.rest.Below }
+
+// sweep is a catch-up: it goes up through heights, lists the bundles there, and fetches those that are
+// lacking in an order that can be delivered as they come.
+type sweep struct {
+	active      bool
+	from, next  uint64 // where it began, and the first height not yet in a range
+	until       uint64 // the last height to cover
+	span, reach uint64 // heights to a listing; heights to go back by when a cite lies below from
+	guides      neighbour.Mask
+
+	ranges []*heights
+	issued []wire.Ref // asked for and not delivered, in order
+	flying int
+
+	window   float64
+	probing  bool // the window doubles each round trip until the first sign of a queue
+	queueing time.Duration
+
+	began, progress mono.Time
+	patience        time.Duration
+	due             mono.Time
+}
+
+func (s *sweep) deadline() mono.Time {
+	if !s.active {
+		return mono.Never
+	}
+	return s.due
+}
+
+// front returns the lowest height that the sweep has still to see delivered.
+func (s *sweep) front() uint64 {
+	switch {
+	case len(s.issued) > 0:
+		return s.issued[0].Height
+	case len(s.ranges) == 0:
+		return s.next
+	case len(s.ranges[0].refs) > 0:
+		return s.ranges[0].refs[0].Height
+	}
+	return s.ranges[0].rest.From.Height
+}
+
+func (s *sweep) sample(delay time.Duration) { s.queueing += (max(0, delay) - s.queueing) / 16 }
+
+func (s *sweep) grow(size int) {
+	switch step := float64(size); {
+	case s.queueing > queueTarget:
+		s.window, s.probing = max(minWindow, s.window-step/4), false
+	case s.probing:
+		s.window = min(maxWindow, s.window+step)
+	default:
+		s.window = min(maxWindow, s.window+step/16)
+	}
+}
+
+// Behind returns about how many bundles a catch-up has still to deliver, or 0 if none is making progress.
+func (f *Fetcher) Behind() int {
+	s := &f.sweep
+	if !s.active || f.links.Now.Sub(s.progress) > firstPatience {
+		return 0
+	}
+	behind := len(s.issued)
+	unlisted := s.until + 1 - min(s.next, s.until+1)
+	for _, r := range s.ranges {
+		behind += len(r.refs)
+		unlisted += r.rest.Below - r.rest.From.Height
+	}
+	return behind + int(min(unlisted, 1<<30))
+}
+
+// sweepAhead starts or extends a sweep if w lies far above all that is delivered.
+func (f *Fetcher) sweepAhead(w *want) {
+	if top := f.host.Top(); w.ref.Height > top+farAhead {
+		f.cover(top+1, w)
+	}
+}
+
+// leftToSweep reports whether w, which is due, can wait for a sweep that will reach it.
+func (f *Fetcher) leftToSweep(w *want) bool {
+	s := &f.sweep
+	if w.id == (wire.ID{}) && w.assembly == nil {
+		return false
+	}
+	f.sweepAhead(w)
+	if w.depth >= deepWalk && w.requests == 0 && (!s.active || w.ref.Height < s.from || w.ref.Height > s.until) {
+		s.reach = min(max(firstSpan, 2*s.reach), 1<<40)
+		f.cover(w.ref.Height-min(s.reach, w.ref.Height), w)
+	}
+	return s.active && w.assembly == nil && w.ref.Height > s.front()+farAhead && w.ref.Height <= s.until &&
+		f.links.Now.Sub(s.progress) < firstPatience
+}
+
+// cover makes the sweep take in the heights from from up to w's.
+func (f *Fetcher) cover(from uint64, w *want) {
+	s, now := &f.sweep, f.links.Now
+	if !s.active {
+		*s = sweep{
+			span: firstSpan, reach: min(s.reach, firstSpan), window: firstWindow, probing: true,
+			patience: firstPatience, flying: s.flying, progress: now,
+		}
+	}
+	passed := from+maxSpan/64 < s.front() && now.Sub(s.began) > s.patience
+	if !s.active || from < s.from || passed {
+		s.active, s.from, s.next, s.began = true, from, from, now
+		s.ranges, s.issued = nil, nil
+	}
+	s.until, s.guides, s.due = max(s.until, w.ref.Height), s.guides|w.holders, now
+}
+
+// Listing takes the answer to a request for a listing.
+func (f *Fetcher) Listing(from *neighbour.Link, listing frame.Listing) {
+	s := &f.sweep
+	at := slices.IndexFunc(s.ranges, func(r *heights) bool { return r.rest == listing.List && !r.listed() })
+	if at < 0 || len(s.ranges[at].refs) > maxRanges*frame.MaxListing {
+		return
+	}
+	r, count := s.ranges[at], len(listing.Refs)
+	width := r.rest.Below - r.rest.From.Height
+	r.rest.From, r.lister, r.due, r.tries = wire.Ref{Height: r.rest.Below}, from, f.links.Now, 0
+	if count == frame.MaxListing {
+		last := listing.Refs[count-1]
+		r.rest.From = wire.Ref{Height: last.Height, Prefix: last.Prefix + 1}
+		width = last.Height - listing.List.From.Height + 1
+	}
+	if width >= s.span/2 || count == frame.MaxListing {
+		s.span = max(1, min(width*frame.MaxListing*3/4/uint64(count+1), 2*s.span, maxSpan))
+	}
+	for _, ref := range listing.Refs {
+		if !f.host.HoldsRef(ref) {
+			r.refs = append(r.refs, ref)
+		}
+	}
+	f.advanceSweep()
+}
+
+func (f *Fetcher) advanceSweep() {
+	s, now := &f.sweep, f.links.Now
+	if !s.active {
+		return
+	}
+	f.retire()
+	f.issue()
+	for len(s.ranges) < maxRanges && s.next <= s.until {
+		below := min(s.next+s.span, s.until+1)
+		s.ranges = append(s.ranges, &heights{rest: frame.List{From: wire.Ref{Height: s.next}, Below: below}, due: now})
+		s.next = below
+	}
+	s.due = now.Add(heldBackoff)
+	for _, r := range s.ranges {
+		if !r.listed() && r.due <= now {
+			f.list(r)
+		}
+		if !r.listed() {
+			s.due = min(s.due, r.due)
+		}
+	}
+	s.active = len(s.ranges) > 0 || len(s.issued) > 0
+}
+
+// retire forgets what is delivered. If the sweep is stuck it passes on, with more patience the next
+// time; and it ends if neighbours' claims bring nothing at all.
+func (f *Fetcher) retire() {
+	s, now := &f.sweep, f.links.Now
+	for len(s.issued) > 0 && f.host.Delivered(s.issued[0]) {
+		s.issued, s.progress, s.patience = s.issued[1:], now, firstPatience
+	}
+	if now.Sub(max(s.progress, s.began)) < s.patience {
+		return
+	}
+	if len(s.issued) == 0 {
+		s.ranges, s.next = nil, s.until+1
+	}
+	s.issued, s.began, s.patience = nil, now, min(2*s.patience, maxPatience)
+}
+
+// issue asks for listed bundles, as far as the window allows.
+func (f *Fetcher) issue() {
+	s := &f.sweep
+	batch := max(1, int(requestBytes/f.typicalSize))
+	for len(s.ranges) > 0 {
+		r := s.ranges[0]
+		if len(r.refs) == 0 {
+			if !r.listed() {
+				return
+			}
+			s.ranges = s.ranges[1:]
+			continue
+		}
+		if float64(s.flying+batch)*f.typicalSize > s.window && s.flying > 0 || float64(len(s.issued))*f.typicalSize > maxUndelivered {
+			return
+		}
+		var listed neighbour.Mask
+		if slices.Contains(f.links.All, r.lister) {
+			listed = r.lister.Mask()
+		}
+		count := min(batch, len(r.refs))
+		server := f.chooseForHistory(r.refs[count-1], listed, 0)
+		for _, ref := range r.refs[:count] {
+			f.fetchHistory(ref, listed, server)
+		}
+		r.refs = r.refs[count:]
+	}
+}
+
+func (f *Fetcher) fetchHistory(ref wire.Ref, holders neighbour.Mask, server *neighbour.Link) {
+	w := f.wants[ref]
+	if w == nil && f.host.HoldsRef(ref) {
+		return
+	}
+	f.sweep.issued = append(f.sweep.issued, ref)
+	if w == nil {
+		w = f.add(ref)
+	}
+	w.holders |= holders
+	if w.history || w.awaited != 0 {
+		return
+	}
+	w.history, w.server, w.silences = true, nil, 0
+	f.sweep.flying++
+	f.assign(w, server)
+	f.ask(w)
+}
+
+// chooseForHistory spreads catch-up over the neighbours that have come as far as ref. Those may be on
+// another branch, so every second retry goes to a known holder.
+func (f *Fetcher) chooseForHistory(ref wire.Ref, holders neighbour.Mask, silences int) *neighbour.Link {
+	if silences%2 == 0 && silences > 0 && holders != 0 {
+		return f.links.Any(holders)
+	}
+	return f.links.Best(func(link *neighbour.Link) int {
+		if !holders.Has(link) && (link.Top < ref.Height || link.Floor > ref.Height) {
+			return 0
+		}
+		standing := f.standings.At(link)
+		return max(1, 1<<20-(standing.flying+1)<<standing.strikes)
+	})
+}
+
+// list asks for the rest of r, preferring neighbours whose heads began the sweep.
+func (f *Fetcher) list(r *heights) {
+	s := &f.sweep
+	r.tries++
+	lister := f.links.Best(func(link *neighbour.Link) int {
+		points := 1
+		if link.Top+1 >= r.rest.Below {
+			points += 4
+		}
+		if link.Floor <= r.rest.From.Height {
+			points += 2
+		}
+		if s.guides.Has(link) && r.tries%4 != 0 {
+			points += 4
+		}
+		return points
+	})
+	r.due = f.links.Now.Add(heldBackoff)
+	if lister == nil || len(r.refs) > maxRanges*frame.MaxListing {
+		return
+	}
+	// The first range holds up all the others, so its request goes twice.
+	if r == s.ranges[0] {
+		lister.Put(r.rest.Append(f.links.Scratch()))
+		f.links.Flush()
+	}
+	lister.Put(r.rest.Append(f.links.Scratch()))
+	r.due = f.links.Now.Add(lister.RTT() + s.queueing + 2*answerSlack)
+}
