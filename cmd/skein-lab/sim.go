@@ -1,0 +1,131 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/pprof"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/lab/scenario"
+	"kestrel.example/skein/lab/sim"
+)
+
+// simProgressEvery is the least real time between two lines of progress.
+const simProgressEvery = 5 * time.Second
+
+func init() {
+	commands["sim"] = command{"run a scenario on the simulator", simCommand}
+}
+
+// simFlags are the flags of the sim command.
+type simFlags struct {
+	json                   bool
+	seed                   int64
+	participants           int
+	warmup, duration       time.Duration
+	settle                 time.Duration
+	cpuProfile, memProfile string
+	options                sim.Options
+}
+
+func simCommand(ctx context.Context, args []string) error {
+	var f simFlags
+	flags := newFlags("sim FILE [flags]")
+	flags.BoolVar(&f.json, "json", false, "print the report as JSON")
+	flags.Int64Var(&f.seed, "seed", 0, "replace the file's seed")
+	flags.IntVar(&f.participants, "participants", 0, "replace the number of phones, and scale channels and faults to match")
+	flags.DurationVar(&f.warmup, "warmup", 0, "replace the warm-up")
+	flags.DurationVar(&f.duration, "duration", 0, "replace the sending period, and drop the faults and bursts after it")
+	flags.DurationVar(&f.settle, "settle", 0, "replace the time allowed for settling")
+	flags.BoolVar(&f.options.NoCarriers, "no-carriers", false, "make every author publish its own messages")
+	flags.StringVar(&f.cpuProfile, "cpuprofile", "", "write a CPU profile to this `file`")
+	flags.StringVar(&f.memProfile, "memprofile", "", "write a heap profile of the end of the run to this `file`")
+	files, err := parseFlags(flags, args)
+	if err != nil {
+		return err
+	}
+	if len(files) != 1 {
+		return errors.New("want one scenario file")
+	}
+	s, err := scenario.Load(files[0])
+	if err != nil {
+		return err
+	}
+	flags.Visit(func(set *flag.Flag) { f.override(s, set.Name) })
+	if err := s.Validate(); err != nil {
+		return err
+	}
+	return f.simulate(ctx, s)
+}
+
+// override applies one flag that was given.
+func (f *simFlags) override(s *scenario.Scenario, name string) {
+	switch name {
+	case "seed":
+		s.Seed = f.seed
+	case "warmup":
+		s.Warmup = f.warmup
+	case "settle":
+		s.Settle = f.settle
+	case "duration":
+		s.Duration = f.duration
+		s.Faults = slices.DeleteFunc(s.Faults, func(fault scenario.Fault) bool { return fault.At > s.Duration })
+		for i := range s.Channels {
+			c := &s.Channels[i]
+			c.Bursts = slices.DeleteFunc(c.Bursts, func(b scenario.Burst) bool { return b.At > s.Duration })
+		}
+	case "participants":
+		*s = *s.Scale(float64(f.participants) / float64(s.Participants))
+	}
+}
+
+func (f *simFlags) simulate(ctx context.Context, s *scenario.Scenario) (err error) {
+	if f.cpuProfile != "" {
+		file, err := os.Create(f.cpuProfile)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if err := pprof.StartCPUProfile(file); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+	}
+	var profileErr error
+	if f.memProfile != "" {
+		f.options.Finished = func() { profileErr = writeHeapProfile(f.memProfile) }
+	}
+	f.options.Progress = simProgress(s)
+	rep, err := sim.Run(ctx, s, f.options)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(printReport(rep, f.json), profileErr)
+}
+
+func writeHeapProfile(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	runtime.GC()
+	return errors.Join(pprof.WriteHeapProfile(file), file.Close())
+}
+
+func simProgress(s *scenario.Scenario) func(time.Duration) {
+	began := time.Now()
+	printed := began
+	return func(now time.Duration) {
+		if time.Since(printed) >= simProgressEvery {
+			printed = time.Now()
+			fmt.Fprintf(os.Stderr, "simulated %v in %v; sending lasts from %v to %v\n",
+				now, time.Since(began).Round(time.Second), s.Warmup, s.Warmup+s.Duration)
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"kestrel.example/skein/lab/sim"
+)
+
+// fuzzProgressEvery is how many seeds pass between two lines of progress.
+const fuzzProgressEvery = 1000
+
+func init() {
+	commands["fuzz"] = command{"simulate small scenarios and faults drawn from seeds", fuzzCommand}
+}
+
+func fuzzCommand(ctx context.Context, args []string) error {
+	flags := newFlags("fuzz [flags]")
+	first := flags.Int64("seed", 1, "the first seed")
+	count := flags.Int64("count", 1, "how many seeds to try; with 1, the scenario and its report are printed")
+	asJSON := flags.Bool("json", false, "print a single seed's report as JSON")
+	rest, err := parseFlags(flags, args)
+	switch {
+	case err != nil:
+		return err
+	case len(rest) > 0:
+		return fmt.Errorf("unexpected argument %q: fuzz takes only flags", rest[0])
+	case *count < 1:
+		return errors.New("--count must be at least 1")
+	case *count == 1:
+		return replaySeed(ctx, *first, *asJSON)
+	}
+	return trySeeds(ctx, *first, *count)
+}
+
+func replaySeed(ctx context.Context, seed int64, asJSON bool) error {
+	if s, o := sim.Draw(seed); !asJSON {
+		fmt.Printf("%+v\ncarriers: %v, %+v\n\n", *s, !o.NoCarriers, o.Chaos)
+	}
+	rep, failure := sim.TrySeed(ctx, seed)
+	if rep == nil {
+		return failure
+	}
+	if err := printReport(rep, asJSON); err != nil || failure == nil {
+		return err
+	}
+	return fmt.Errorf("%w: %w", errBroken, failure)
+}
+
+func trySeeds(ctx context.Context, first, count int64) error {
+	var taken, failed, deliveries atomic.Int64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for n := taken.Add(1); n <= count && ctx.Err() == nil; n = taken.Add(1) {
+				seed := first + n - 1
+				rep, err := sim.TrySeed(ctx, seed)
+				if err == nil {
+					deliveries.Add(rep.Deliveries)
+				} else if ctx.Err() == nil {
+					failed.Add(1)
+					fmt.Printf("skein-lab fuzz --seed %d  # %v\n", seed, err)
+				}
+				if n%fuzzProgressEvery == 0 && n < count {
+					fmt.Printf("about %d seeds tried\n", n)
+				}
+			}
+		})
+	}
+	workers.Wait()
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	fmt.Printf("%d seeds tried, %d failed; those that passed made %d deliveries\n", count, failed.Load(), deliveries.Load())
+	if failed.Load() > 0 {
+		return errBroken
+	}
+	return nil
+}

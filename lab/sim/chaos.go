@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"kestrel.example/skein/internal/disk/memdisk"
+	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/lab/plan"
+	"kestrel.example/skein/lab/scenario"
+)
+
+const (
+	// fuseLead is how long before a kill or a power loss the process may die at a disk operation.
+	fuseLead = 300 * time.Millisecond
+	// fuseOps is the most disk operations that a dying process gets through. It covers a start.
+	fuseOps = 40
+)
+
+var errSyncFailed = errors.New("input/output error")
+
+// Chaos describes faults of the disk that scenario files have no words for. They strike only during
+// the sending period.
+type Chaos struct {
+	// MidOperation makes kills and power losses fall between two disk operations, and sometimes strike
+	// again while the node starts.
+	MidOperation bool
+	// FailedSyncs is the share of syncs that fail.
+	FailedSyncs float64
+	// Damage is the share of hits, of any kind, that also damage a byte of the phone's log.
+	Damage float64
+}
+
+// chaos applies a Chaos to one phone.
+type chaos struct {
+	Chaos
+	m   *member
+	rng *rand.Rand
+	// fuse is how many more disk operations the process lives to begin; zero if it is not lit.
+	fuse int
+}
+
+func newChaos(m *member, c Chaos) *chaos {
+	ch := &chaos{Chaos: c, m: m, rng: rand.New(rand.NewChaCha8(m.keySeed))}
+	m.sabotage = ch.beforeDiskOp
+	return ch
+}
+
+func (c *chaos) beforeDiskOp(op memdisk.Op, _ string) error {
+	if c.fuse > 0 {
+		c.fuse--
+		c.m.crashed = c.fuse == 0
+	}
+	s := c.m.run.scenario
+	isSync := op == memdisk.OpSync || op == memdisk.OpSyncDir
+	if isSync && c.m.clock >= s.Start() && c.m.clock < s.End() && c.rng.Float64() < c.FailedSyncs {
+		return errSyncFailed
+	}
+	return nil
+}
+
+// prepare schedules the chaos that goes with a hit.
+func (c *chaos) prepare(hit plan.Hit) {
+	if !c.MidOperation || hit.Kind != scenario.Kill && hit.Kind != scenario.PowerLoss {
+		return
+	}
+	m := c.m
+	m.at(max(m.world.now, hit.At.Add(-fuseLead)), func(mono.Time) { c.fuse = 1 + c.rng.IntN(1+c.rng.IntN(fuseOps)) })
+	m.at(hit.At, func(mono.Time) { c.fuse = 0 })
+	if hit.End > hit.At && c.rng.IntN(2) == 0 {
+		m.at(hit.End-1, func(mono.Time) { c.crashWhileStarting(hit.Kind) })
+	}
+}
+
+// crashWhileStarting starts a phone that is down, and stops it again at a disk operation.
+func (c *chaos) crashWhileStarting(kind scenario.Kind) {
+	m := c.m
+	if m.node != nil {
+		return
+	}
+	c.fuse = 1 + c.rng.IntN(fuseOps)
+	stalled := m.stalled
+	m.stalled = true // the judge takes the phone to be down
+	_ = m.start()    // it is meant to fail
+	m.stop()
+	c.fuse, m.stalled = 0, stalled
+	if kind == scenario.PowerLoss {
+		m.disk.PowerLoss(c.rng)
+	}
+}

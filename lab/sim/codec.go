@@ -1,0 +1,30 @@
+package sim
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/wire"
+)
+
+// chargedCodec is one phone's view of the shared codec: each check takes time on the phone's core,
+// also when the answer is known.
+type chargedCodec struct {
+	wire.Codec
+	phone *phone
+}
+
+// Verify implements wire.Codec.
+func (c chargedCodec) Verify(b *wire.Bundle) bool {
+	c.charge(b.Signatures())
+	return c.Codec.Verify(b)
+}
+
+// VerifySignature implements wire.Codec.
+func (c chargedCodec) VerifySignature(key wire.Key, message []byte, signature wire.Signature) bool {
+	c.charge(1)
+	return c.Codec.VerifySignature(key, message, signature)
+}
+
+func (c chargedCodec) charge(signatures int) {
+	c.phone.clock = c.phone.clock.Add(time.Duration(signatures) * c.phone.cost.Verify)
+}

@@ -1,0 +1,177 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrel.example/skein/lab/report"
+	"kestrel.example/skein/lab/scenario"
+)
+
+// Drawn runs are small, so that hundreds fit in a test.
+const (
+	// drawnDeliveries bounds the (message, member) pairs of a drawn channel.
+	drawnDeliveries = 12_000
+	drawnMessages   = 900
+	// drawnSettle is far longer than any back-off, so that what has not arrived by then never would.
+	drawnSettle = 10 * time.Minute
+)
+
+// dice draws the parts of a run.
+type dice struct{ *rand.Rand }
+
+func (d dice) chance(share float64) bool { return d.Float64() < share }
+
+// scale draws log-uniformly.
+func (d dice) scale(low, high float64) float64 { return low * math.Pow(high/low, d.Float64()) }
+
+func (d dice) span(low, high time.Duration) time.Duration {
+	return time.Duration(d.scale(float64(low), float64(high))).Round(time.Microsecond)
+}
+
+// sometimes returns value with the given chance, and otherwise zero.
+func sometimes[T any](d dice, share float64, value T) (result T) {
+	if d.chance(share) {
+		return value
+	}
+	return result
+}
+
+func upTo[T float64 | time.Duration](high T) scenario.Range[T] {
+	return scenario.Range[T]{Low: high / 4, High: high}
+}
+
+// Draw returns the small scenario, with its faults and options, that a seed stands for.
+func Draw(seed int64) (*scenario.Scenario, Options) {
+	d := dice{rand.New(rand.NewPCG(uint64(seed), 0x736b65696e))}
+	s := &scenario.Scenario{
+		Name: "fuzz", Seed: seed, Settle: drawnSettle,
+		Warmup: sometimes(d, 0.9, d.span(time.Second, 12*time.Second)), Duration: d.span(3*time.Second, 90*time.Second),
+		Participants: int(d.scale(2, 13)), Introducers: sometimes(d, 0.8, 1+d.IntN(2)),
+		Phone: scenario.Phone{Sync: d.span(time.Millisecond, 80*time.Millisecond), Verify: d.span(10*time.Microsecond, 200*time.Microsecond)},
+	}
+	if d.chance(0.08) {
+		s.Participants = 20 + d.IntN(25)
+	}
+	s.Network = d.network(s.Introducers > 0)
+	s.Channels = append(s.Channels, d.channel(s, s.Participants, d.chance(0.4)))
+	if d.chance(0.25) {
+		s.Channels = append(s.Channels, d.channel(s, 2+d.IntN(s.Participants-1), false))
+	}
+	for range 1 + d.IntN(5) {
+		s.Faults = append(s.Faults, d.fault(s))
+	}
+	return s, Options{NoCarriers: d.chance(0.25), Chaos: Chaos{
+		MidOperation: d.chance(0.7),
+		FailedSyncs:  sometimes(d, 0.25, d.scale(0.002, 0.2)),
+		Damage:       sometimes(d, 0.25, d.scale(0.1, 1)),
+	}}
+}
+
+// network draws NAT only if there are introducers, without which its phones cannot meet.
+func (d dice) network(introducers bool) scenario.Network {
+	n := scenario.Network{
+		LossIn: upTo(sometimes(d, 0.9, d.scale(0.05, 0.4))), LossOut: upTo(sometimes(d, 0.3, d.scale(0.05, 0.25))),
+		LossBurst:  sometimes(d, 0.2, d.span(20*time.Millisecond, time.Second)),
+		Delay:      upTo(d.span(8*time.Millisecond, 200*time.Millisecond)),
+		Jitter:     sometimes(d, 0.8, d.span(time.Millisecond, 100*time.Millisecond)),
+		Duplicate:  sometimes(d, 0.3, d.scale(0.01, 0.3)),
+		UplinkMbit: upTo(d.scale(2, 100)), DownlinkMbit: upTo(d.scale(8, 100)),
+	}
+	if introducers && d.chance(0.25) {
+		n.NAT = min(1, d.scale(0.3, 1.5))
+		n.SymmetricNAT = sometimes(d, 0.5, n.NAT*d.Float64())
+	}
+	return n
+}
+
+// channel draws a channel. A busy one shortens the run, or is busy for only a part of it.
+func (d dice) channel(s *scenario.Scenario, members int, busy bool) scenario.Channels {
+	c := scenario.Channels{
+		Count: 1, Members: scenario.Range[int]{Low: members, High: members},
+		AuthorSkew: d.Float64(), ReplyShare: 0.6 * d.Float64(), SizeMedian: 60, SizeP99: 600, SizeMax: 4096,
+		Backlog: sometimes(d, 0.15, int(d.scale(1, 500))),
+	}
+	budget := float64(min(drawnMessages, drawnDeliveries/members))
+	rate := d.scale(5, budget/3) / s.Duration.Seconds()
+	switch peak := d.scale(40, 300); {
+	case busy && d.chance(0.5):
+		rate, s.Duration = peak, time.Duration(budget/peak*float64(time.Second))
+	case busy:
+		lasts := time.Duration(budget / peak * float64(time.Second))
+		c.Bursts = []scenario.Burst{{At: time.Duration(d.Int64N(int64(s.Duration) / 2)), For: lasts, Factor: peak / rate}}
+	case d.chance(0.15):
+		c.SizeMedian, c.SizeP99, c.SizeMax = 1000, 60_000, 1<<16
+		rate /= 4
+	}
+	c.Rate = scenario.Range[float64]{Low: rate, High: rate}
+	return c
+}
+
+// drawnKinds lists the kinds of fault as often as each is to be drawn.
+var drawnKinds = []scenario.Kind{
+	scenario.Kill, scenario.Kill, scenario.Kill, scenario.PowerLoss, scenario.PowerLoss, scenario.PowerLoss,
+	scenario.Pause, scenario.Offline, scenario.Partition, scenario.Partition, scenario.Blackhole,
+	scenario.Wipe, scenario.Rollback, scenario.Readdress, scenario.ClockSkew, scenario.SlowApp,
+	scenario.DiskFull, scenario.Join, scenario.Vanish,
+}
+
+func (d dice) fault(s *scenario.Scenario) scenario.Fault {
+	f := scenario.Fault{
+		Kind: drawnKinds[d.IntN(len(drawnKinds))], At: time.Duration(d.Int64N(int64(s.Duration))),
+		For: upTo(d.span(s.Duration/50, 2*s.Duration)), Count: int(d.scale(1, float64(s.Participants)+1)),
+		Who:    sometimes(d, 0.4, scenario.Who(1+d.IntN(2))),
+		OneWay: d.chance(0.3), Age: d.span(10*time.Millisecond, s.Duration),
+	}
+	if d.chance(0.5) {
+		f.Every, f.Until = d.span(s.Duration/12, s.Duration/2), s.Duration
+	}
+	switch f.Kind {
+	case scenario.ClockSkew:
+		f.Offset = scenario.Range[time.Duration]{Low: -24 * time.Hour, High: 24 * time.Hour}
+	case scenario.Join:
+		f.Who, f.Every, f.Count = scenario.Random, 0, 1+f.Count/3
+	case scenario.Vanish:
+		f.Every, f.Count = 0, 1
+	case scenario.Kill, scenario.Pause, scenario.Offline:
+		if s.Introducers > 0 && d.chance(0.15) {
+			f.Who, f.Count = scenario.Introducers, s.Introducers
+		}
+	default:
+	}
+	// With no introducers, members can lose each other for good when those that invites name go away.
+	if s.Introducers == 0 && (f.Kind == scenario.Vanish || f.Kind == scenario.Readdress) {
+		f.Kind = scenario.Offline
+	}
+	return f
+}
+
+// TrySeed runs what a seed draws on one core. It returns an error if a promise was broken, or if
+// something happened that none of the drawn faults accounts for.
+func TrySeed(ctx context.Context, seed int64) (*report.Report, error) {
+	s, o := Draw(seed)
+	o.Workers = 1
+	if err := s.Validate(); err != nil {
+		return nil, err
+	}
+	rep, err := Run(ctx, s, o)
+	if err != nil {
+		return nil, err
+	}
+	has := func(kinds ...scenario.Kind) bool {
+		return slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return slices.Contains(kinds, f.Kind) })
+	}
+	switch {
+	case rep.Broken():
+		return rep, errors.New(strings.Join(append([]string{fmt.Sprintf("%+v", rep.Promises)}, rep.Examples...), "; "))
+	case rep.Unconfirmed > 0 && rep.Excused == 0 && !has(scenario.Vanish):
+		return rep, fmt.Errorf("%d messages were never confirmed", rep.Unconfirmed)
+	}
+	return rep, nil
+}

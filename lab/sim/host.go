@@ -1,0 +1,173 @@
+package sim
+
+import (
+	"net/netip"
+	"slices"
+	"sort"
+	"time"
+
+	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/lab/impair"
+	"kestrel.example/skein/lab/judge"
+)
+
+const (
+	// socketPackets is how many unread packets a socket holds, as with a 512 KiB receive buffer.
+	socketPackets = 256
+	// spinLimit is how many steps a program may take with no time passing before it counts as stuck.
+	spinLimit = 100_000
+)
+
+// program is a process on a host. Both calls happen at the host's clock, and may advance it.
+type program interface {
+	// deadline returns when step must be called. It is asked after every call.
+	deadline() mono.Time
+	step()
+	receive(from netip.AddrPort, data []byte)
+}
+
+// host is a machine with one core and one socket. It outlives the programs that run on it.
+type host struct {
+	// Senders use these.
+	mail  mailbox
+	delay time.Duration
+	world *world
+	index int
+
+	link     *impair.Link
+	nat      *impair.NAT
+	addr     netip.Addr
+	moves    int
+	serial   uint64
+	uploaded int64 // bytes, with headers
+	recorder *judge.Recorder
+
+	program program // nil while the host is down
+	frozen  bool
+	clock   mono.Time // the core is busy until then
+	socket  []arrival // packets from unread on wait for the downlink or the program
+	unread  int
+	cues    []cue // in order of time
+}
+
+// cue is something that happens to a host, whether or not its core is free.
+type cue struct {
+	at mono.Time
+	do func(now mono.Time)
+}
+
+func newHost(w *world, index int, link *impair.Link, recorder *judge.Recorder) *host {
+	w.due[index].Store(int64(mono.Never))
+	return &host{
+		mail: mailbox{first: mono.Never}, delay: link.Delay, world: w, index: index,
+		link: link, nat: impair.NewNAT(link.NAT, listenPort), addr: hostAddr(index, 0),
+		serial: uint64(index) << serialBits, recorder: recorder,
+	}
+}
+
+// socketAddr returns the address that the host listens on.
+func (h *host) socketAddr() netip.AddrPort { return netip.AddrPortFrom(h.addr, listenPort) }
+
+// readdress moves the host to another address, without telling its program.
+func (h *host) readdress() {
+	h.moves++
+	h.addr, h.nat = hostAddr(h.index, h.moves), impair.NewNAT(h.link.NAT, listenPort)
+}
+
+// halt ends the host's program, and closes its socket.
+func (h *host) halt() { h.program, h.socket, h.unread = nil, nil, 0 }
+
+// at schedules do, after any other cue for the same time.
+func (h *host) at(when mono.Time, do func(now mono.Time)) {
+	i := sort.Search(len(h.cues), func(i int) bool { return h.cues[i].at > when })
+	h.cues = slices.Insert(h.cues, i, cue{when, do})
+	h.reschedule()
+}
+
+// run does, in order of time, all that is due before until.
+func (h *host) run(until mono.Time) {
+	var room [32]arrival
+	arrivals := h.mail.take(until, room[:0])
+	for spins := 0; ; {
+		cueAt, workAt, arrivalAt := h.nextCue(), h.nextWork(), mono.Never
+		if len(arrivals) > 0 {
+			arrivalAt = arrivals[0].at
+		}
+		now := min(cueAt, workAt, arrivalAt)
+		if now >= until {
+			h.sleepUntil(now)
+			return
+		}
+		if spins++; now > h.clock {
+			h.clock, spins = now, 0
+		}
+		switch {
+		case now == cueAt:
+			do := h.cues[0].do
+			h.cues = h.cues[1:]
+			do(now)
+		case now == arrivalAt:
+			h.enqueue(arrivals[0])
+			arrivals, spins = arrivals[1:], 0
+		case spins > spinLimit:
+			panic("the program's deadline never moves past the present")
+		default:
+			h.work()
+		}
+	}
+}
+
+func (h *host) enqueue(a arrival) {
+	var ok bool
+	if a.at, ok = h.admit(a); !ok {
+		packets.Put(a.packet)
+		return
+	}
+	if h.unread > len(h.socket)/2 {
+		h.socket, h.unread = slices.Delete(h.socket, 0, h.unread), 0
+	}
+	h.socket = append(h.socket, a)
+}
+
+// work gives the program whichever has waited longer: a packet or its deadline.
+func (h *host) work() {
+	if h.program.deadline() < h.nextPacket() {
+		h.program.step()
+		return
+	}
+	p := h.socket[h.unread].packet
+	h.socket[h.unread].packet = nil
+	h.unread++
+	h.program.receive(p.from, p.data[:p.size])
+	packets.Put(p)
+}
+
+func (h *host) nextCue() mono.Time {
+	if len(h.cues) == 0 {
+		return mono.Never
+	}
+	return h.cues[0].at
+}
+
+func (h *host) nextPacket() mono.Time {
+	if h.unread == len(h.socket) {
+		return mono.Never
+	}
+	return h.socket[h.unread].at
+}
+
+func (h *host) nextWork() mono.Time {
+	if h.program == nil || h.frozen {
+		return mono.Never
+	}
+	return max(h.clock, min(h.program.deadline(), h.nextPacket()))
+}
+
+// reschedule must follow any change to a host between windows.
+func (h *host) reschedule() { h.sleepUntil(min(h.nextCue(), h.nextWork())) }
+
+func (h *host) sleepUntil(next mono.Time) {
+	h.mail.mu.Lock()
+	defer h.mail.mu.Unlock()
+	h.world.due[h.index].Store(int64(min(next, h.mail.first)))
+}

@@ -1,0 +1,31 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"net/netip"
+
+	"kestrel.example/skein/internal/introducer"
+	"kestrel.example/skein/internal/mono"
+)
+
+// introducerProgram drives an introducer.Server.
+type introducerProgram struct {
+	*host
+	entropy *rand.ChaCha8
+	server  *introducer.Server
+}
+
+func (i *introducerProgram) start() {
+	i.server, i.program = introducer.New(i.clock, i.entropy, i), i
+}
+
+// Packet is the server's output.
+func (i *introducerProgram) Packet(to netip.AddrPort, data []byte) { i.send(to, data, nil) }
+
+func (i *introducerProgram) deadline() mono.Time { return i.server.Deadline() }
+
+func (i *introducerProgram) step() { i.server.Tick(i.clock) }
+
+func (i *introducerProgram) receive(from netip.AddrPort, data []byte) {
+	i.server.Receive(i.clock, from, data)
+}

@@ -1,0 +1,219 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+
+	"kestrel.example/skein/internal/disk/memdisk"
+	"kestrel.example/skein/internal/engine"
+	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/lab/judge"
+	"kestrel.example/skein/lab/plan"
+)
+
+// member is a phone with the app of a scenario: it sends what the plan says, reads all that comes,
+// and records both for the judge.
+type member struct {
+	phone
+	run     *run
+	script  *plan.App
+	slots   int  // how many the script has been given
+	stalled bool // the app does not read
+	failing bool // the node did not open
+	seats   []seat
+	unacked []sending
+	backups map[mono.Time]backup
+	chaos   *chaos // nil unless the run has any
+}
+
+// seat is a member's place in one channel.
+type seat struct {
+	*room
+	channel *engine.Channel // of the running node
+	progress
+}
+
+// progress is how far an app has read.
+type progress struct {
+	position store.Position
+	sum      uint64 // of the IDs read, without the backlog's
+}
+
+// sameAs reports whether two apps have read the same messages, in any order.
+func (p progress) sameAs(other progress) bool {
+	return p.position.Index == other.position.Index && p.sum == other.sum
+}
+
+// sending is a message that is not yet confirmed.
+type sending struct {
+	id       wire.ID
+	room     *room
+	seq      plan.Seq
+	returned bool
+}
+
+// backup is a phone's disk and what its app knew at the same moment.
+type backup struct {
+	disk     *memdisk.Disk
+	progress []progress
+	unacked  []sending
+}
+
+func (m *member) seat(id wire.ChannelID) *seat {
+	for i := range m.seats {
+		if m.seats[i].id == id {
+			return &m.seats[i]
+		}
+	}
+	panic("an event for a channel that the phone is not in")
+}
+
+func (m *member) opened() error {
+	for i := range m.seats {
+		s := &m.seats[i]
+		if s.channel = m.node.Channel(s.id); s.channel == nil {
+			var err error
+			if s.channel, err = m.node.Join(m.clock, s.settings); err != nil {
+				return err
+			}
+		}
+	}
+	m.unacked = slices.DeleteFunc(m.unacked, func(s sending) bool {
+		confirmed := s.returned && !m.crashed && m.seat(s.room.id).channel.State(s.id) == engine.StateConfirmed
+		if confirmed {
+			m.confirmed(s)
+		}
+		return confirmed || !s.returned
+	})
+	m.readAll()
+	return nil
+}
+
+func (m *member) next() mono.Time { return m.script.Next() }
+
+func (m *member) act() {
+	send, due := m.script.Due(m.clock)
+	if !due {
+		return
+	}
+	room := &m.run.rooms[send.Channel]
+	m.recorder.Sending(m.clock, send)
+	id, _, err := m.seat(room.id).channel.Send(m.clock, "", send.Payload)
+	switch {
+	case m.crashed:
+	case err != nil:
+		m.refused(send.Channel, send.Seq, err)
+	default:
+		m.unacked = append(m.unacked, sending{id: id, room: room, seq: send.Seq})
+		m.run.blackholes.sent(m.host, send.Channel, id)
+	}
+}
+
+func (m *member) refused(channel int, seq plan.Seq, err error) {
+	m.recorder.Refused(m.clock, channel, seq)
+	m.run.complain(m.host, "send", err)
+}
+
+func (m *member) event(e *engine.Event) {
+	switch e.Kind {
+	case engine.Readable:
+		m.read(m.seat(e.Channel))
+	case engine.Saved, engine.SendFailed, engine.Confirmed:
+		m.sendEvent(e)
+	case engine.Missing:
+		now, id, room := m.clock, e.ID, m.seat(e.Channel).room
+		m.world.later(m.host, func() error {
+			m.recorder.Missing(now, room.index, id.Ref().Prefix, m.run.runningHolders(room, id), true)
+			return nil
+		})
+	case engine.Published:
+		m.run.blackholes.published(m.host, e.Bundle)
+	default:
+	}
+}
+
+func (m *member) sendEvent(e *engine.Event) {
+	i := slices.IndexFunc(m.unacked, func(s sending) bool { return s.id == e.ID })
+	if i < 0 {
+		return
+	}
+	s := &m.unacked[i]
+	switch e.Kind {
+	case engine.Saved:
+		s.returned = true
+		m.recorder.Sent(m.clock, s.room.index, s.seq, s.id.Ref().Prefix)
+		return
+	case engine.SendFailed:
+		m.refused(s.room.index, s.seq, e.Err)
+	default:
+		m.confirmed(*s)
+	}
+	m.unacked = slices.Delete(m.unacked, i, i+1)
+}
+
+// confirmed records a confirmation, with a look at the other disks when the window ends.
+func (m *member) confirmed(s sending) {
+	now := m.clock
+	m.world.later(m.host, func() error {
+		evidence := judge.Unseen // a disk that held it may have been lost since, so the apps' records decide
+		if m.run.heldByAnother(s.room, s.id, m.index) {
+			evidence = judge.Held
+		}
+		m.recorder.Confirmed(now, s.room.index, s.seq, evidence)
+		return nil
+	})
+}
+
+func (m *member) readAll() {
+	for i := range m.seats {
+		m.read(&m.seats[i])
+	}
+}
+
+func (m *member) read(s *seat) {
+	if m.stalled {
+		return
+	}
+	backlog := m.run.plan.Channels[s.index].Backlog
+	err := follow(s.channel, &s.position, func(e store.Entry) {
+		seq := m.script.Got(m.clock, s.index, e.Message.Payload)
+		m.recorder.Got(m.clock, s.index, seq)
+		if int(seq) >= backlog {
+			s.sum += e.Message.ID.Ref().Prefix
+		}
+	})
+	if err != nil && !m.crashed {
+		panic(fmt.Sprintf("channel %d: %v", s.index, err))
+	}
+}
+
+// backUp remembers the phone as it is, for a rollback to the time when.
+func (m *member) backUp(when mono.Time) {
+	b := backup{disk: m.disk.Clone(), unacked: slices.Clone(m.unacked)}
+	for _, s := range m.seats {
+		b.progress = append(b.progress, s.progress)
+	}
+	if m.backups == nil {
+		m.backups = make(map[mono.Time]backup)
+	}
+	m.backups[when] = b
+}
+
+// restore sets a stopped phone back to a backup, which was made at the time when.
+func (m *member) restore(b backup, when mono.Time) {
+	m.disk, m.unacked = b.disk.Clone(), slices.Clone(b.unacked)
+	for i := range m.seats {
+		m.seats[i].progress = b.progress[i]
+	}
+	m.recorder.SetBack(m.clock, when)
+}
+
+// stop also lets go of the node's channels, so that its memory is freed.
+func (m *member) stop() {
+	m.phone.stop()
+	for i := range m.seats {
+		m.seats[i].channel = nil
+	}
+}

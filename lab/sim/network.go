@@ -1,0 +1,158 @@
+package sim
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"net/netip"
+	"slices"
+	"sync"
+
+	"kestrel.example/skein/internal/engine"
+	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/lab/impair"
+)
+
+// An address has the host's moves in its first byte and its index in the other three.
+const (
+	listenPort = 7447
+	// firstNet and nets keep the first byte among those of public addresses.
+	firstNet, nets = 11, 88
+	// scatter spreads hosts over subnets. gather is its inverse modulo 2^24.
+	scatter, gather = 0x9e3779, 0xb382c9
+	indexMask       = 1<<24 - 1
+)
+
+func hostAddr(index, moves int) netip.Addr {
+	var ip [4]byte
+	binary.BigEndian.PutUint32(ip[:], uint32(index+1)*scatter)
+	ip[0] = byte(firstNet + moves%nets)
+	return netip.AddrFrom4(ip)
+}
+
+// hostIndex is the inverse of hostAddr. For other addresses it is out of range, or names a host that
+// will not take the packet.
+func hostIndex(addr netip.Addr) int {
+	ip := addr.As16()
+	return int(binary.BigEndian.Uint32(ip[12:])*gather&indexMask) - 1
+}
+
+// customs looks into the cargo of packets. Hosts call it at the same time.
+type customs interface {
+	// departs sees each packet that has cargo, whether or not it will arrive.
+	departs(from *host, to int, cargo []engine.Cargo)
+	admits(to int, now mono.Time, cargo []engine.Cargo) bool
+}
+
+type packet struct {
+	from, to netip.AddrPort
+	cargo    []engine.Cargo
+	size     int
+	data     [impair.MaxPacket]byte
+}
+
+var packets = sync.Pool{New: func() any { return new(packet) }}
+
+// arrival is a packet and when it is somewhere.
+type arrival struct {
+	at mono.Time
+	// serial is the sender's index and its count of packets. It orders packets that arrive together.
+	serial uint64
+	*packet
+}
+
+// serialBits is the room for a host's count of packets in a serial.
+const serialBits = 40
+
+// mailbox holds the packets on their way to one host. It is all that hosts share during a window.
+type mailbox struct {
+	mu       sync.Mutex
+	arrivals []arrival
+	first    mono.Time // the earliest of them
+}
+
+// send puts a packet from h on the network, at h's clock.
+func (h *host) send(to netip.AddrPort, data []byte, cargo []engine.Cargo) {
+	if len(data) > impair.MaxPacket {
+		panic(fmt.Sprintf("a packet of %d bytes", len(data)))
+	}
+	w, index := h.world, hostIndex(to.Addr())
+	h.recorder.Upload(h.clock, len(data))
+	h.uploaded += int64(len(data) + impair.HeaderBytes)
+	h.serial++
+	if index < 0 || index >= len(w.hosts) {
+		return
+	}
+	if len(cargo) > 0 {
+		w.customs.departs(h, index, cargo)
+	}
+	from := netip.AddrPortFrom(h.addr, h.nat.Out(h.clock, to))
+	times, copies := h.link.Send(h.clock, len(data))
+	if !w.passes(h.index, index, h.clock) {
+		return
+	}
+	for _, at := range times[:copies] {
+		p := packets.Get().(*packet)
+		p.from, p.to, p.size, p.cargo = from, to, copy(p.data[:], data), append(p.cargo[:0], cargo...)
+		receiver := w.hosts[index]
+		h.serial++
+		receiver.post(arrival{max(at.Add(receiver.delay), h.clock+1), h.serial, p})
+	}
+}
+
+// post may be called from any host.
+func (h *host) post(a arrival) {
+	m := &h.mail
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.arrivals = append(m.arrivals, a)
+	if a.at < m.first {
+		m.first = a.at
+		if due := &h.world.due[h.index]; int64(a.at) < due.Load() {
+			due.Store(int64(a.at))
+		}
+	}
+}
+
+// take appends the packets that arrive before until, in order.
+func (m *mailbox) take(until mono.Time, into []arrival) []arrival {
+	m.mu.Lock()
+	if m.first < until {
+		m.first = mono.Never
+		later := m.arrivals[:0]
+		for _, a := range m.arrivals {
+			if a.at < until {
+				into = append(into, a)
+			} else {
+				later, m.first = append(later, a), min(m.first, a.at)
+			}
+		}
+		clear(m.arrivals[len(later):])
+		m.arrivals = later
+	}
+	m.mu.Unlock()
+	slices.SortFunc(into, func(a, b arrival) int {
+		if a.at != b.at {
+			return cmp.Compare(a.at, b.at)
+		}
+		return cmp.Compare(a.serial, b.serial)
+	})
+	return into
+}
+
+// admit takes a packet through h's NAT and downlink, and returns when it is in the socket.
+func (h *host) admit(a arrival) (mono.Time, bool) {
+	if a.to.Addr() != h.addr || !h.nat.In(a.at, a.from, a.to.Port()) {
+		return 0, false
+	}
+	if len(a.cargo) > 0 && !h.world.customs.admits(h.index, a.at, a.cargo) {
+		return 0, false
+	}
+	at, ok := h.link.Receive(a.at, a.size)
+	if !ok || h.program == nil {
+		return 0, false
+	}
+	h.recorder.Download(a.at, a.size)
+	waiting := h.socket[h.unread:]
+	return at, len(waiting) < socketPackets || waiting[socketPackets-1].at > a.at
+}

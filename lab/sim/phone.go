@@ -1,0 +1,202 @@
+package sim
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"kestrel.example/skein/internal/disk/memdisk"
+	"kestrel.example/skein/internal/engine"
+	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/lab/scenario"
+)
+
+// epoch is the wall-clock time at which every run starts.
+var epoch = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+var errCrashed = errors.New("the process has died")
+
+// app is what uses a phone's node. Its methods may call the node, and happen at the phone's clock.
+type app interface {
+	// opened follows each start of the node.
+	opened() error
+	event(e *engine.Event)
+	// next returns when act must be called. It is asked after every call into the node.
+	next() mono.Time
+	act()
+}
+
+// phone is the program that drives one engine.Node, and the disk that outlives it.
+type phone struct {
+	*host
+	app     app
+	cost    scenario.Phone
+	config  engine.Config // what a caller may choose of it
+	keySeed [32]byte
+	boots   uint64
+	skew    time.Duration // of the wall clock
+
+	disk *memdisk.Disk
+	// sabotage, if set, comes before each disk operation and may fail it.
+	sabotage memdisk.Hook
+
+	node     *engine.Node // nil while the phone is down
+	due      mono.Time
+	events   []engine.Event
+	counters counters // of the nodes that have stopped
+
+	commit   *engine.Commit
+	commitAt mono.Time // when the commit's next stage ends
+	stage    commitStage
+	syncs    int // of the commit that ran last
+	// crashed is set when the process dies inside a call. Nothing that it does after that has effect.
+	crashed bool
+}
+
+// A commit's syncs cannot be counted before it runs. So it runs when one sync would have ended, and
+// finishes when the others would have.
+type commitStage uint8
+
+const (
+	commitWaiting commitStage = iota
+	commitRunning
+	commitRan
+)
+
+// start opens the node on the phone's disk, and its app. On an error the phone stays down.
+func (p *phone) start() error {
+	p.boots++
+	p.crashed = false
+	p.disk.SetHook(p.beforeDiskOp)
+	c := p.config
+	c.FS, c.Out, c.Codec = p.disk, p, chargedCodec{p.world.codec, p}
+	c.Rand = rand.NewChaCha8(sha256.Sum256(binary.AppendUvarint(binary.AppendUvarint(p.keySeed[:], p.boots), uint64(p.index))))
+	c.Key, c.Trace = ed25519.NewKeyFromSeed(p.keySeed[:]), p.world.customs != nil
+	c.Wall = func() time.Time { return epoch.Add(time.Duration(p.clock)).Add(p.skew) }
+	node, err := engine.Open(p.clock, c)
+	if err != nil {
+		return err
+	}
+	p.node, p.program = node, p
+	if err := p.app.opened(); err != nil {
+		p.stop()
+		return err
+	}
+	p.settle()
+	if p.crashed {
+		return errCrashed
+	}
+	return nil
+}
+
+// stop kills the node: it gets no chance to write or send.
+func (p *phone) stop() {
+	if p.node != nil {
+		p.counters.add(p.node)
+	}
+	p.halt()
+	p.node, p.commit, p.events = nil, nil, nil
+}
+
+func (p *phone) beforeDiskOp(op memdisk.Op, name string) error {
+	if p.sabotage != nil && !p.crashed {
+		if err := p.sabotage(op, name); err != nil {
+			return err
+		}
+	}
+	switch {
+	case p.crashed:
+		return errCrashed
+	case op != memdisk.OpSync && op != memdisk.OpSyncDir:
+	case p.stage == commitRunning:
+		p.syncs++
+	default: // outside a commit, the node waits for the disk
+		p.clock = p.clock.Add(p.cost.Sync)
+	}
+	return nil
+}
+
+// Packet implements engine.Output.
+func (p *phone) Packet(to netip.AddrPort, data []byte, cargo []engine.Cargo) {
+	if !p.crashed {
+		p.send(to, data, cargo)
+	}
+}
+
+// Event implements engine.Output.
+func (p *phone) Event(e engine.Event) {
+	e.Payload = append([]byte(nil), e.Payload...)
+	p.events = append(p.events, e)
+}
+
+func (p *phone) deadline() mono.Time { return p.due }
+
+func (p *phone) receive(from netip.AddrPort, data []byte) {
+	p.node.Receive(p.clock, from, data)
+	p.settle()
+}
+
+func (p *phone) step() {
+	switch {
+	case p.commit != nil && p.commitAt <= p.clock:
+		p.advanceCommit()
+	case p.app.next() <= p.clock:
+		p.app.act()
+	case p.node.Deadline() <= p.clock:
+		p.node.Tick(p.clock)
+	}
+	p.settle()
+}
+
+func (p *phone) advanceCommit() {
+	if p.stage == commitWaiting {
+		p.stage, p.syncs = commitRunning, 0
+		_ = p.commit.Run() // the commit keeps its error for FinishCommit
+		p.stage, p.commitAt = commitRan, p.commitAt.Add(time.Duration(p.syncs-1)*p.cost.Sync)
+	}
+	if p.commitAt <= p.clock {
+		commit := p.commit
+		p.commit = nil
+		p.node.FinishCommit(p.clock, commit)
+	}
+}
+
+// settle must follow every call into the node. It gives the app its events, starts a commit if one
+// is due, and works out the next deadline.
+func (p *phone) settle() {
+	for again := true; again && !p.crashed; {
+		for i := 0; i < len(p.events) && !p.crashed; i++ {
+			p.app.event(&p.events[i])
+		}
+		clear(p.events)
+		p.events = p.events[:0]
+		if p.commit == nil {
+			p.commit = p.node.BeginCommit(p.clock)
+			p.stage, p.commitAt = commitWaiting, p.clock.Add(p.cost.Sync)
+		}
+		again = len(p.events) > 0
+	}
+	if p.crashed {
+		p.stop()
+		return
+	}
+	p.due = min(p.node.Deadline(), p.app.next())
+	if p.commit != nil {
+		p.due = min(p.due, p.commitAt)
+	}
+}
+
+// holds reports whether the phone's disk has a message or bundle. It takes none of the phone's time.
+func (p *phone) holds(channel wire.ChannelID, id wire.ID) bool {
+	if p.node != nil {
+		c := p.node.Channel(channel)
+		return c != nil && c.Holds(id)
+	}
+	s, err := engine.OnDisk(p.disk.Clone(), p.world.codec, channel)
+	return err == nil && s.Durable(id)
+}

@@ -1,0 +1,37 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"kestrel.example/skein/internal/engine"
+	"kestrel.example/skein/internal/store"
+)
+
+// page is room for one read of a log.
+type page [64]store.Entry
+
+var pages = sync.Pool{New: func() any { return new(page) }}
+
+// follow gives got each entry after a position, and moves the position on. It stops at a damaged
+// record, because the node says when to read again.
+func follow(c *engine.Channel, position *store.Position, got func(store.Entry)) error {
+	room := pages.Get().(*page)
+	defer pages.Put(room)
+	for *position != c.End() {
+		entries, err := c.Read(*position, room[:0])
+		for _, entry := range entries {
+			got(entry)
+			*position = entry.Position
+		}
+		if errors.Is(err, store.ErrDamaged) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("reading after %v: %w", *position, err)
+		} else if len(entries) == 0 {
+			return fmt.Errorf("nothing to read after %v, though the log ends at %v", *position, c.End())
+		}
+	}
+	return nil
+}

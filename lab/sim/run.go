@@ -1,0 +1,256 @@
+package sim
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"net/netip"
+	"runtime"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/engine"
+	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/lab/fixture"
+	"kestrel.example/skein/lab/impair"
+	"kestrel.example/skein/lab/judge"
+	"kestrel.example/skein/lab/plan"
+	"kestrel.example/skein/lab/report"
+	"kestrel.example/skein/lab/scenario"
+)
+
+const (
+	// stride is how much simulated time passes between reports of progress and looks for the end.
+	stride = time.Second
+	// startShare is the part of the warm-up, as a divisor, over which the phones start.
+	startShare = 4
+	// inviteContacts is how many members an invite names when there are no introducers.
+	inviteContacts = 3
+	// maxComplaints is how many different errors a report lists.
+	maxComplaints = 20
+)
+
+// Options are the choices that a scenario leaves open. The zero value runs it as written.
+type Options struct {
+	// Workers is how many cores to use; zero means all. The result does not depend on it.
+	Workers int
+	// NoCarriers makes every author publish its own messages at any rate.
+	NoCarriers bool
+	// Chaos adds faults that a scenario cannot describe.
+	Chaos Chaos
+	// Progress, if set, is called as simulated time passes.
+	Progress func(now time.Duration)
+	// Finished, if set, is called when the run has ended, while all the phones are still in memory.
+	Finished func()
+}
+
+// run is a world that follows a scenario.
+type run struct {
+	*world
+	scenario    *scenario.Scenario
+	plan        *plan.Plan
+	schedule    *plan.Schedule
+	cued        int // hits of the schedule
+	rooms       []room
+	members     []*member
+	introducers []*introducerProgram
+	blackholes  blackholes
+	complaints  map[string]int
+}
+
+// room is one channel of the plan.
+type room struct {
+	index    int
+	id       wire.ChannelID
+	settings engine.Settings
+	members  []int32
+	backlog  []*wire.Bundle
+}
+
+// Run simulates a valid scenario and judges it. A broken promise is in the report. An error means that
+// the run could not finish: a node panicked, never came to rest, or could not read its own log.
+func Run(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report, error) {
+	r, err := newRun(s, o)
+	if err != nil {
+		return nil, err
+	}
+	for r.now < s.Deadline() && (r.now <= s.End() || !r.atRest()) {
+		if err := r.advance(ctx, min(r.now.Add(stride), s.Deadline())); err != nil {
+			return nil, err
+		}
+		if o.Progress != nil {
+			o.Progress(time.Duration(r.now))
+		}
+	}
+	if o.Finished != nil {
+		o.Finished()
+	}
+	return r.judge()
+}
+
+func newRun(s *scenario.Scenario, o Options) (*run, error) {
+	p := plan.New(s)
+	r := &run{
+		world:    newWorld(p, cmp.Or(o.Workers, runtime.GOMAXPROCS(0))),
+		scenario: s, plan: p, schedule: p.NewSchedule(), complaints: map[string]int{},
+	}
+	r.passes = r.schedule.Passes
+	if slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Kind == scenario.Blackhole }) {
+		r.customs = &r.blackholes
+	}
+	var introducers []netip.AddrPort
+	for _, h := range r.hosts[r.phones:] {
+		r.introducers = append(r.introducers, &introducerProgram{host: h, entropy: rand.NewChaCha8(p.KeySeed(h.index))})
+		introducers = append(introducers, h.socketAddr())
+	}
+	for i := range p.Channels {
+		r.rooms = append(r.rooms, r.newRoom(i, introducers))
+	}
+	for _, h := range r.hosts[:r.phones] {
+		r.members = append(r.members, r.newMember(h, o))
+	}
+	if err := r.loadBacklogs(); err != nil {
+		return nil, err
+	}
+	r.cueBlindBackups()
+	r.cueStarts()
+	r.takeSchedule()
+	return r, nil
+}
+
+func (r *run) newRoom(index int, introducers []netip.AddrPort) room {
+	members := r.plan.Channels[index].Members
+	settings := engine.Settings{Secret: r.plan.Secret(index), Introducers: introducers}
+	for _, phone := range members {
+		if len(introducers) > 0 || len(settings.Members) == inviteContacts {
+			break
+		}
+		if h := r.hosts[phone]; h.link.NAT == impair.Public && !r.schedule.Joiner(h.index) {
+			settings.Members = append(settings.Members, h.socketAddr())
+		}
+	}
+	return room{index, settings.Secret.Channel(), settings, members, fixture.Backlog(r.plan, index)}
+}
+
+func (r *run) newMember(h *host, o Options) *member {
+	m := &member{run: r, script: plan.NewApp(r.scenario.Seed, r.scenario.End())}
+	m.phone = phone{
+		host: h, app: m, cost: r.scenario.Phone, keySeed: r.plan.KeySeed(h.index),
+		config: engine.Config{NoCarriers: o.NoCarriers},
+	}
+	for _, channel := range r.plan.ChannelsOf(h.index) {
+		m.seats = append(m.seats, seat{room: &r.rooms[channel]})
+	}
+	if o.Chaos != (Chaos{}) {
+		m.chaos = newChaos(m, o.Chaos)
+	}
+	return m
+}
+
+// cueStarts starts the introducers at once, and the phones one after another.
+func (r *run) cueStarts() {
+	for _, h := range r.hosts {
+		var at mono.Time
+		if h.index < r.phones {
+			at = at.Add(r.scenario.Warmup / startShare / time.Duration(r.phones) * time.Duration(h.index))
+		}
+		h.at(at, func(now mono.Time) { r.conform(h, now) })
+	}
+}
+
+// takeSchedule hands out the hits and the sends that have been drawn since the last call.
+func (r *run) takeSchedule() {
+	r.cueHits()
+	for _, m := range r.members {
+		slots := r.schedule.Slots(m.index)
+		m.script.Add(slots[m.slots:]...)
+		m.slots, m.due = len(slots), min(m.due, m.script.Next())
+		m.reschedule()
+	}
+}
+
+// advance runs until end, and stops on the way for each round that hits the top uploaders.
+func (r *run) advance(ctx context.Context, end mono.Time) error {
+	for {
+		pending, _ := r.schedule.Pending()
+		if err := r.runUntil(ctx, min(pending, end)); err != nil || pending >= end {
+			return err
+		}
+		r.schedule.Resolve(r.schedule.TopUploaders(func(phone int) uint64 {
+			return r.hosts[phone].recorder.RecentUpload(pending)
+		}))
+		r.takeSchedule()
+	}
+}
+
+// atRest reports whether nothing more can happen that the judge would see: in each channel, all who
+// remain have read the same messages, and nobody has one to send.
+func (r *run) atRest() bool {
+	for i := range r.rooms {
+		var first *seat
+		for _, phone := range r.rooms[i].members {
+			m := r.members[phone]
+			if !r.schedule.Remains(m.index) {
+				continue
+			}
+			if m.node == nil || len(m.unacked) > 0 || m.script.Next() != mono.Never {
+				return false
+			}
+			s := m.seat(r.rooms[i].id)
+			if first = cmp.Or(first, s); !s.sameAs(first.progress) || s.position != s.channel.End() || s.channel.Status().Outbox > 0 {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// heldByAnother reports whether a member other than the author has a message on its disk.
+func (r *run) heldByAnother(room *room, id wire.ID, author int) bool {
+	for _, running := range []bool{true, false} { // a stopped phone's disk is slower to ask
+		for _, phone := range room.members {
+			if m := r.members[phone]; m.index != author && (m.node != nil) == running && m.holds(room.id, id) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (r *run) runningHolders(room *room, id wire.ID) (holders []int) {
+	for _, phone := range room.members {
+		if m := r.members[phone]; m.node != nil && m.holds(room.id, id) {
+			holders = append(holders, m.index)
+		}
+	}
+	return holders
+}
+
+// complain counts an error that an app got, for the report.
+func (r *run) complain(h *host, call string, err error) {
+	r.later(h, func() error {
+		if text := call + ": " + err.Error(); r.complaints[text] > 0 || len(r.complaints) < maxComplaints {
+			r.complaints[text]++
+		}
+		return nil
+	})
+}
+
+func (r *run) judge() (*report.Report, error) {
+	var total counters
+	for _, m := range r.members {
+		m.stop()
+		total.merge(m.counters)
+	}
+	logs := make([][]byte, len(r.hosts))
+	for i, h := range r.hosts {
+		logs[i] = h.recorder.Take()
+	}
+	rep, err := judge.Judge(r.plan, r.schedule.History, func(node int) []byte { return logs[node] }, judge.Options{Mode: "sim"})
+	if err != nil {
+		return nil, err
+	}
+	rep.Extra = map[string]any{"simulated_s": time.Duration(r.now).Seconds(), "counters": total.byName(), "errors": r.complaints}
+	return rep, nil
+}

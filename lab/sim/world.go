@@ -1,0 +1,164 @@
+// Package sim runs Skein's own protocol and storage code on a simulated clock, network and disk.
+//
+// Time passes in windows no longer than the least delay between two phones. Nothing that a phone does
+// in a window can reach another phone before the window ends, so each runs a whole window alone,
+// on whichever core is free. Work that looks at several hosts waits for the end of the window, and is
+// done there in a fixed order. So one seed gives one result on any number of cores.
+package sim
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/lab/fixture"
+	"kestrel.example/skein/lab/judge"
+	"kestrel.example/skein/lab/plan"
+)
+
+const (
+	// hostsPerWorker is how many hosts must have work in a window to repay waking one more core.
+	hostsPerWorker = 6
+	// turnsPerWorker is how many shares of a window each worker takes, so that all end together.
+	turnsPerWorker = 32
+)
+
+// world is a set of hosts and the network between them.
+type world struct {
+	hosts      []*host // phones, then introducers
+	phones     int
+	leastDelay time.Duration // of any phone's link
+	codec      wire.Codec
+	workers    int
+	// passes reports whether a packet sent now may travel between two hosts.
+	passes func(from, to int, now mono.Time) bool
+	// customs is nil unless packets' cargo matters.
+	customs customs
+
+	now    mono.Time      // all that was due earlier has happened
+	due    []atomic.Int64 // for each host, when it next has something to do
+	active []*host
+
+	mu      sync.Mutex
+	errands []errand
+}
+
+// errand is work that a host leaves for the end of the window.
+type errand struct {
+	at   mono.Time
+	host int
+	do   func() error
+}
+
+// newWorld returns the hosts of a plan, with nothing running on them.
+func newWorld(p *plan.Plan, workers int) *world {
+	w := &world{
+		codec: fixture.NewSharedCodec(), workers: workers, phones: p.Phones, leastDelay: time.Hour,
+		hosts: make([]*host, p.Nodes()), due: make([]atomic.Int64, p.Nodes()),
+	}
+	for i := range w.hosts {
+		w.hosts[i] = newHost(w, i, p.NewLink(i), judge.NewRecorder(p.Scenario.Start(), p.Scenario.End()))
+		if i < w.phones {
+			w.leastDelay = min(w.leastDelay, w.hosts[i].link.Delay)
+		}
+	}
+	return w
+}
+
+// runUntil does all that is due on the phones before end. Between two calls, hosts may be read and
+// changed.
+//
+// Introducers have no access delay, which would halve the window. So they run half a window behind:
+// by then they have every packet that they can get, and send every packet that the phones can get.
+func (w *world) runUntil(ctx context.Context, end mono.Time) error {
+	window := max(2*w.leastDelay, time.Nanosecond)
+	for w.now < end {
+		until := min(w.now.Add(window), end)
+		first := w.runHosts(w.phones, len(w.hosts), until.Add(-w.leastDelay))
+		first = min(first, w.runHosts(0, w.phones, until))
+		w.now = max(until, min(first, end))
+		if err := cmp.Or(w.runErrands(), ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runHosts runs a range of hosts up to until. It returns the first time at which one had work.
+func (w *world) runHosts(from, to int, until mono.Time) mono.Time {
+	first := mono.Never
+	w.active = w.active[:0]
+	for i := from; i < to; i++ {
+		due := mono.Time(w.due[i].Load())
+		first = min(first, due)
+		if due < until {
+			w.active = append(w.active, w.hosts[i])
+		}
+	}
+	if len(w.active) > 0 {
+		w.runActive(until)
+	}
+	return first
+}
+
+func (w *world) runActive(until mono.Time) {
+	workers := max(1, min(w.workers, len(w.active)/hostsPerWorker))
+	share := max(1, len(w.active)/(workers*turnsPerWorker))
+	var taken atomic.Int64
+	work := func() {
+		for {
+			end := int(taken.Add(int64(share)))
+			if end-share >= len(w.active) {
+				return
+			}
+			for _, h := range w.active[end-share : min(end, len(w.active))] {
+				w.runHost(h, until)
+			}
+		}
+	}
+	var others sync.WaitGroup
+	for range workers - 1 {
+		others.Go(work)
+	}
+	work()
+	others.Wait()
+}
+
+// runHost turns a panic into an error that says where and when, so that a seed can be replayed.
+func (w *world) runHost(h *host, until mono.Time) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err := fmt.Errorf("host %d at %v: %v\n%s", h.index, time.Duration(h.clock), cause, debug.Stack())
+			w.later(h, func() error { return err })
+		}
+	}()
+	h.run(until)
+}
+
+// later leaves do for the end of the window, where it may look at any host. An error ends the run.
+func (w *world) later(h *host, do func() error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.errands = append(w.errands, errand{h.clock, h.index, do})
+}
+
+func (w *world) runErrands() error {
+	errands := w.errands
+	w.errands = nil
+	slices.SortStableFunc(errands, func(a, b errand) int {
+		return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.host, b.host))
+	})
+	for _, e := range errands {
+		if err := e.do(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
