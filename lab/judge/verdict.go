@@ -46,6 +46,7 @@ func (x *Examiner) Report() *report.Report {
 func (x *Examiner) reportSends(r *report.Report, t *tally) []histogram {
 	confirms := make([]histogram, len(t.Tables))
 	for channel, c := range x.ledgers {
+		r.Planned += int64(c.messages - c.backlog)
 		for seq := range c.excused.without(nil) {
 			if int(seq) < c.backlog {
 				r.Excused++

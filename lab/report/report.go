@@ -36,6 +36,8 @@ type Report struct {
 	Mode         string `json:"mode"`
 	Participants int    `json:"participants"`
 
+	// Planned exceeds Sent and Refused by the sends that a crash cut short, and the replies to nothing.
+	Planned       int64 `json:"planned"`
 	Sent          int64 `json:"sent"`
 	Refused       int64 `json:"refused"`
 	Excused       int64 `json:"excused"`

@@ -25,8 +25,8 @@ func (f Figure) String() string {
 // WriteText writes the report for a person to read. The verdict comes last.
 func (r *Report) WriteText(w io.Writer) error {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%q (%s, seed %d): %d phones, %d messages sent, %d deliveries\n",
-		r.Name, r.Mode, r.Seed, r.Participants, r.Sent, r.Deliveries)
+	fmt.Fprintf(&text, "%q (%s, seed %d): %d phones, %d of %d planned messages sent, %d deliveries\n",
+		r.Name, r.Mode, r.Seed, r.Participants, r.Sent, r.Planned, r.Deliveries)
 	fmt.Fprintf(&text, "%d refused, %d excused, %d unconfirmed, %d declared missing",
 		r.Refused, r.Excused, r.Unconfirmed, r.MissingEvents)
 	if r.MissingUnjudged > 0 {

@@ -1,0 +1,60 @@
+package report
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+)
+
+func sample() *Report {
+	return &Report{
+		Name: "village", Mode: "sim", Deliveries: 5, Promises: Promises{Lost: 1},
+		Channels: []Channels{{WaitMS: Spread{P50: 120.5, P99: 401, Max: Endless}}},
+		Faults:   []Fault{{Kind: "kill", AtS: []Figure{1}, CatchUpS: Spread{P99: Endless}}},
+		Timeline: []Step{{Pairs: 3, WaitP50MS: 100, WaitP99MS: 400}, {AtS: 1}, {AtS: 2, Pairs: 1, WaitP50MS: 90, WaitP99MS: Endless}},
+
+		UploadByPhoneMbit: []Figure{0.5, 1, 3},
+	}
+}
+
+func TestJSONKeepsEndlessAsNull(t *testing.T) {
+	var data bytes.Buffer
+	var back Report
+	if err := sample().WriteJSON(&data); err != nil || !strings.Contains(data.String(), `"max":null`) {
+		t.Fatal(data.String(), err)
+	}
+	if err := json.Unmarshal(data.Bytes(), &back); err != nil || !reflect.DeepEqual(&back, sample()) {
+		t.Errorf("read back %+v: %v", back, err)
+	}
+}
+
+func TestShortfalls(t *testing.T) {
+	const want = "[channels.0.wait_ms.p99 = 401, not <= 400 faults.0.catch_up_s.p99 = endless, not <= 3 promises.lost = 1, not <= 0]"
+	if got := fmt.Sprint(Shortfalls(sample())); got != want {
+		t.Error(got)
+	}
+}
+
+func TestEveryTargetNamesAFigure(t *testing.T) {
+	for name := range loadTargets() {
+		for _, s := range Shortfalls(&Report{Name: name, Channels: make([]Channels, 5), Faults: make([]Fault, 3)}) {
+			if s.Value == Endless {
+				t.Errorf("%s: a report has no %s", name, s.Path)
+			}
+		}
+	}
+}
+
+func TestTextEndsWithTheVerdict(t *testing.T) {
+	var text strings.Builder
+	if err := sample().WriteText(&text); err != nil {
+		t.Fatal(err)
+	}
+	lines := strings.Split(strings.TrimSpace(text.String()), "\n")
+	if !strings.HasPrefix(lines[len(lines)-1], "PROMISES BROKEN: 1 lost") || !strings.Contains(text.String(), "Target missed: channels.0") {
+		t.Error(text.String())
+	}
+}
