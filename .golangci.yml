@@ -9,6 +9,8 @@ linters:
     errcheck:
       exclude-functions:
         - crypto/rand.Read # documented never to fail
+    staticcheck:
+      dot-import-whitelist: [kestrel.example/skein/internal/nodetest]
   exclusions:
     presets: [std-error-handling]
 issues:

@@ -89,12 +89,18 @@ func (inv Invite) Check() error {
 			return fmt.Errorf("%w: it may name at most %d introducers and %[2]d members", ErrInvalid, MaxAddrs)
 		}
 		for _, addr := range addrs {
-			if ip := addr.Addr().Unmap(); !ip.IsValid() || ip.IsUnspecified() || ip.IsMulticast() || addr.Port() == 0 {
+			if !Dialable(addr) {
 				return fmt.Errorf("%w: %v is not the address of one host and port", ErrInvalid, addr)
 			}
 		}
 	}
 	return nil
+}
+
+// Dialable reports whether addr names one host and one port.
+func Dialable(addr netip.AddrPort) bool {
+	ip := addr.Addr().Unmap()
+	return ip.IsValid() && !ip.IsUnspecified() && !ip.IsMulticast() && addr.Port() != 0
 }
 
 // String returns the text of an invite that passes Check.
@@ -142,9 +148,6 @@ func Parse(text string) (Invite, error) {
 	}
 	return found, nil
 }
-
-// Incomplete reports whether err says that an invite stops early, so that more text may complete it.
-func Incomplete(err error) bool { return errors.Is(err, errCut) }
 
 func lettersAndDigits(text string) string {
 	return strings.Map(func(r rune) rune {

@@ -67,7 +67,7 @@ func TestParseNamesTheFault(t *testing.T) {
 
 func TestEveryCutAndTypoIsCaught(t *testing.T) {
 	for i := len(prefix); i < len(sampleText); i++ {
-		if _, err := Parse(sampleText[:i]); !Incomplete(err) {
+		if _, err := Parse(sampleText[:i]); !errors.Is(err, errCut) {
 			t.Fatalf("cut at %d: %v", i, err)
 		}
 		for _, typo := range "abcdefghijklmnopqrstuvwxyz0123456789 " {

@@ -1,0 +1,144 @@
+package skein
+
+import (
+	"net/netip"
+	"time"
+
+	"kestrel.example/skein/internal/engine"
+	"kestrel.example/skein/internal/mono"
+)
+
+// The engine does no I/O and has no clock. Three goroutines drive it under one mutex: one feeds it
+// packets, one feeds it time, and one syncs the disk, with the mutex free. Calls from the app take the
+// same mutex. Nothing that holds the mutex waits for the app.
+
+func (n *Node) start() {
+	n.unlock(n.lock())
+	n.socket.reader.Go(func() { readPackets(n.socket.conn, n.done, n.log, n.receive) })
+	n.workers.Go(func() { n.alarm.run(n.done, n.tick) })
+	n.workers.Go(n.runCommits)
+}
+
+// lock takes the mutex for a call that may give the engine work, and returns the time.
+func (n *Node) lock() mono.Time {
+	n.mu.Lock()
+	return n.alarm.now()
+}
+
+// lockDisk is lock for a call that deletes files, which a running commit might write again.
+func (n *Node) lockDisk() mono.Time {
+	n.mu.Lock()
+	n.holders++
+	for n.syncing {
+		n.synced.Wait()
+	}
+	n.holders--
+	return n.alarm.now()
+}
+
+// unlock starts the commit and sets the alarm that the engine wants, and frees the mutex.
+func (n *Node) unlock(now mono.Time) {
+	defer n.mu.Unlock()
+	if n.closed {
+		return
+	}
+	if n.holders == 0 {
+		if commit := n.engine.BeginCommit(now); commit != nil {
+			n.syncing = true
+			n.commits <- commit // never waits: the engine has one commit out at a time
+		}
+	}
+	n.alarm.ringBy(now, n.engine.Deadline())
+}
+
+// step calls the engine, unless the node is closed.
+func (n *Node) step(call func(*engine.Node, mono.Time)) {
+	now := n.lock()
+	defer n.unlock(now)
+	if !n.closed {
+		call(n.engine, now)
+	}
+}
+
+func (n *Node) receive(from netip.AddrPort, data []byte) {
+	n.step(func(e *engine.Node, now mono.Time) {
+		n.socket.traffic.received(data)
+		e.Receive(now, from, data)
+	})
+}
+
+func (n *Node) tick() {
+	n.step(func(e *engine.Node, now mono.Time) {
+		n.alarm.rang()
+		if e.Deadline() <= now {
+			e.Tick(now)
+		}
+	})
+}
+
+func (n *Node) runCommits() {
+	for commit := range n.commits {
+		if err := commit.Run(); err != nil {
+			n.log.Error("the disk failed to sync", "error", err)
+		}
+		now := n.lock()
+		n.engine.FinishCommit(now, commit)
+		n.syncing = false
+		n.synced.Broadcast()
+		n.unlock(now)
+	}
+}
+
+// output takes the engine's effects, with the mutex held.
+type output struct{ node *Node }
+
+func (o output) Packet(to netip.AddrPort, data []byte, _ []engine.Cargo) {
+	o.node.socket.Packet(to, data)
+}
+
+func (o output) Event(e Event) {
+	if o.node.observe != nil {
+		o.node.observe(e)
+	}
+	if c := o.node.channels[e.Channel]; c != nil {
+		c.handle(e)
+	}
+}
+
+// alarm is a protocol's clock and its one timer. Its owner's mutex guards ringBy and rang.
+type alarm struct {
+	epoch time.Time
+	timer *time.Timer
+	due   mono.Time
+}
+
+func newAlarm() alarm {
+	timer := time.NewTimer(0)
+	timer.Stop()
+	return alarm{epoch: time.Now(), timer: timer, due: mono.Never}
+}
+
+func (a *alarm) now() mono.Time { return mono.Time(time.Since(a.epoch)) }
+
+// ringBy makes the alarm ring no later than deadline. It never puts the alarm back: most packets
+// postpone some deadline, and an early ring now and then is cheaper than a reset for each.
+func (a *alarm) ringBy(now, deadline mono.Time) {
+	if deadline < a.due {
+		a.due = deadline
+		a.timer.Reset(deadline.Sub(now))
+	}
+}
+
+func (a *alarm) rang() { a.due = mono.Never }
+
+// run calls ring each time that the alarm rings, until done is closed.
+func (a *alarm) run(done <-chan struct{}, ring func()) {
+	for {
+		select {
+		case <-a.timer.C:
+			ring()
+		case <-done:
+			return
+		}
+	}
+}

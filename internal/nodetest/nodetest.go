@@ -1,0 +1,202 @@
+// Package nodetest runs real nodes on loopback, for the tests of all that is built on package skein.
+package nodetest
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"sync"
+	"testing"
+	"time"
+
+	"kestrel.example/skein"
+)
+
+// Loopback keeps a test's packets, and the addresses in its invites, on this machine.
+const Loopback = "127.0.0.1:0"
+
+// patience only turns a hang into a failure. No test comes near it.
+const patience = 90 * time.Second
+
+// Context returns a context that ends when the test has clearly hung.
+func Context(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// Must returns value, and panics at an error that no test expects.
+func Must[T any](value T, err error) T {
+	Check(err)
+	return value
+}
+
+// Check panics at an error that no test expects.
+func Check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// Eventually waits until done reports true.
+func Eventually(t testing.TB, what string, done func() bool) {
+	t.Helper()
+	for start := time.Now(); !done(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(start) > patience {
+			t.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
+
+// Member is a node in one channel.
+type Member struct {
+	*skein.Channel
+	Node *skein.Node
+	Dir  string
+	t    testing.TB
+}
+
+// Open opens a node until the test ends.
+func Open(t testing.TB, dir string, o skein.Options) *skein.Node {
+	o.Listen = cmp.Or(o.Listen, Loopback)
+	node := Must(skein.Open(dir, o))
+	t.Cleanup(func() { _ = node.Close() })
+	return node
+}
+
+// Found starts a member in a new channel.
+func Found(t testing.TB) *Member { return Join(t, skein.NewInvite("test")) }
+
+// Join starts a member of the channel of inv.
+func Join(t testing.TB, inv skein.Invite, options ...skein.JoinOption) *Member {
+	m := &Member{Dir: t.TempDir(), t: t}
+	m.Node = Open(t, m.Dir, skein.Options{})
+	m.Channel = Must(m.Node.Join(inv, options...))
+	return m
+}
+
+// Stop closes the member's node.
+func (m *Member) Stop() { Check(m.Node.Close()) }
+
+// Restart opens the member's folder again.
+func (m *Member) Restart() {
+	m.Stop()
+	m.Node = Open(m.t, m.Dir, skein.Options{})
+	m.Channel = m.Node.Channels()[0]
+}
+
+// Say sends each text in turn, as fast as the channel allows, and returns the last one's ID.
+func (m *Member) Say(texts ...string) (id skein.ID) {
+	for _, text := range texts {
+		Eventually(m.t, "room to send", func() bool {
+			var err error
+			if id, err = m.Send(context.Background(), "", []byte(text)); !errors.Is(err, skein.ErrBusy) {
+				Check(err)
+			}
+			return err == nil
+		})
+	}
+	return id
+}
+
+// Confirm waits until all that the member has sent is confirmed.
+func (m *Member) Confirm() {
+	m.t.Helper()
+	Eventually(m.t, "confirmation", func() bool { return m.Status().Outbox == 0 })
+}
+
+// Hear waits for the first count messages that the member keeps.
+func (m *Member) Hear(count int) (messages []skein.Message) {
+	m.t.Helper()
+	for message, err := range m.Messages(Context(m.t), m.Start()) {
+		if err != nil {
+			m.t.Fatalf("after %d of %d messages: %v", len(messages), count, err)
+		}
+		if messages = append(messages, message); len(messages) == count {
+			break
+		}
+	}
+	return messages
+}
+
+// Texts returns the payloads of messages.
+func Texts(messages []skein.Message) (texts []string) {
+	for _, m := range messages {
+		texts = append(texts, string(m.Payload))
+	}
+	return texts
+}
+
+// Gap is a channel whose first message, Lost, is on no running member's disk. The second, Blocked, is.
+type Gap struct {
+	Invite skein.Invite
+	Lost   skein.ID
+	// Holder has a good copy, and is stopped.
+	Holder *Member
+}
+
+// The texts of a Gap's messages.
+const (
+	LostText    = "the question that was lost"
+	BlockedText = "the answer that must wait"
+)
+
+// NewGap makes a Gap by damaging the author's disk.
+func NewGap(t testing.TB) Gap {
+	author := Found(t)
+	holder := Join(t, author.Invite())
+	lost := author.Say(LostText)
+	author.Confirm()
+	author.Say(BlockedText)
+	author.Confirm()
+	holder.Stop()
+	author.Stop()
+	Check(filepath.WalkDir(author.Dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		damaged := bytes.ReplaceAll(Must(os.ReadFile(path)), []byte(LostText), bytes.ToUpper([]byte(LostText)))
+		return os.WriteFile(path, damaged, 0o600)
+	}))
+	author.Restart()
+	return Gap{author.Invite(), lost, holder}
+}
+
+// Output collects what is written to it, from any goroutine.
+type Output struct {
+	mu     sync.Mutex
+	buffer bytes.Buffer
+}
+
+func (o *Output) Write(p []byte) (int, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.buffer.Write(p)
+}
+
+func (o *Output) String() string {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.buffer.String()
+}
+
+// Await waits until the output matches pattern, and returns the match.
+func (o *Output) Await(t testing.TB, pattern string) (match string) {
+	t.Helper()
+	defer func() {
+		if match == "" {
+			t.Logf("the output:\n%s", o)
+		}
+	}()
+	wanted := regexp.MustCompile(pattern)
+	Eventually(t, pattern, func() bool {
+		match = wanted.FindString(o.String())
+		return match != ""
+	})
+	return match
+}

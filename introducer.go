@@ -1,0 +1,72 @@
+package skein
+
+import (
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"net/netip"
+	"sync"
+
+	"kestrel.example/skein/internal/introducer"
+	"kestrel.example/skein/internal/mono"
+)
+
+// Introducer is a public node that tells the members of any channel of each other, helps them through
+// NATs, and relays their sealed packets as a last resort. It holds no secret and stores nothing.
+type Introducer struct {
+	mu     sync.Mutex // guards all below
+	socket socket
+	alarm  alarm
+	server *introducer.Server
+}
+
+// IntroducerStats describes an introducer's load.
+type IntroducerStats = introducer.Stats
+
+// NewIntroducer returns an introducer that will answer on conn.
+func NewIntroducer(conn Conn) *Introducer {
+	in := &Introducer{socket: socket{conn: conn}, alarm: newAlarm()}
+	in.server = introducer.New(in.alarm.now(), rand.Reader, &in.socket)
+	return in
+}
+
+// ServeIntroducer is NewIntroducer(conn).Serve(ctx).
+func ServeIntroducer(ctx context.Context, conn Conn) error { return NewIntroducer(conn).Serve(ctx) }
+
+// Serve answers until ctx ends, and then closes the socket. Call it once.
+func (in *Introducer) Serve(ctx context.Context) error {
+	in.socket.reader.Go(func() { readPackets(in.socket.conn, ctx.Done(), slog.Default(), in.receive) })
+	in.tick()
+	in.alarm.run(ctx.Done(), in.tick)
+	defer in.socket.reader.Wait()
+	return in.socket.conn.Close()
+}
+
+// Stats returns the introducer's load, and its traffic since it started.
+func (in *Introducer) Stats() (IntroducerStats, Traffic) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.server.Stats(), in.socket.traffic
+}
+
+func (in *Introducer) step(call func(mono.Time)) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	now := in.alarm.now()
+	call(now)
+	in.alarm.ringBy(now, in.server.Deadline())
+}
+
+func (in *Introducer) receive(from netip.AddrPort, data []byte) {
+	in.step(func(now mono.Time) {
+		in.socket.traffic.received(data)
+		in.server.Receive(now, from, data)
+	})
+}
+
+func (in *Introducer) tick() {
+	in.step(func(now mono.Time) {
+		in.alarm.rang()
+		in.server.Tick(now)
+	})
+}

@@ -1,0 +1,245 @@
+package skein
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	mathrand "math/rand/v2"
+	"net/netip"
+	"sync"
+	"time"
+
+	"kestrel.example/skein/internal/disk"
+	"kestrel.example/skein/internal/engine"
+	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/wire"
+)
+
+// Node is one member: an identity, a folder and a UDP socket, in any number of channels.
+type Node struct {
+	socket  socket
+	folder  io.Closer // nil if the caller owns the file system
+	log     *slog.Logger
+	observe func(Event)
+	commits chan *engine.Commit
+	done    chan struct{} // closed when Close begins
+	workers sync.WaitGroup
+	close   func() error
+
+	mu       sync.Mutex // guards all below, and all that changes in a Channel
+	engine   *engine.Node
+	alarm    alarm
+	channels map[ChannelID]*Channel
+	closed   bool
+	// syncing is true from the start of a commit to its end, which synced announces. No commit starts
+	// while a caller holds them back.
+	syncing bool
+	synced  sync.Cond
+	holders int
+}
+
+// Open starts a node on the folder dir, which it creates if need be. The node rejoins the channels that
+// it was in, and resends what was not confirmed. A folder serves one node at a time: see [ErrLocked].
+func Open(dir string, o Options) (*Node, error) {
+	n := &Node{
+		socket:   socket{conn: o.Conn},
+		log:      cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
+		observe:  o.Observe,
+		commits:  make(chan *engine.Commit, 1),
+		done:     make(chan struct{}),
+		alarm:    newAlarm(),
+		channels: map[ChannelID]*Channel{},
+	}
+	n.synced.L = &n.mu
+	n.close = sync.OnceValue(n.shutDown)
+	if err := n.open(dir, o); err != nil {
+		return nil, errors.Join(fmt.Errorf("open %s: %w", dir, err), n.release())
+	}
+	n.log.Info("node started", "key", n.engine.Key().String(), "listen", n.LocalAddr(), "channels", len(n.channels))
+	n.start()
+	return n, nil
+}
+
+func (n *Node) open(dir string, o Options) (err error) {
+	if o.Key != nil && len(o.Key) != ed25519.PrivateKeySize {
+		return fmt.Errorf("the key has %d bytes, not %d", len(o.Key), ed25519.PrivateKeySize)
+	}
+	if o.OutboxLimit < 0 {
+		return fmt.Errorf("the outbox limit, %d, is negative", o.OutboxLimit)
+	}
+	if o.FS == nil {
+		if dir == "" {
+			return errors.New("no folder given")
+		}
+		folder, err := disk.OS(dir)
+		if err != nil {
+			return err
+		}
+		o.FS, n.folder = folder, folder
+	}
+	if o.Conn == nil {
+		if n.socket.conn, err = listen(o.Listen, o.FS, n.log); err != nil {
+			return err
+		}
+	}
+	if o.Wall == nil {
+		o.Wall = time.Now
+	}
+	var seed [32]byte
+	rand.Read(seed[:])
+	n.engine, err = engine.Open(n.alarm.now(), engine.Config{
+		FS: o.FS, Rand: mathrand.NewChaCha8(seed), Codec: cmp.Or[Codec](o.Codec, wire.Direct{}), Out: output{n},
+		Wall: o.Wall, Key: o.Key, NoCarriers: o.NoCarriers, OutboxLimit: o.OutboxLimit,
+	})
+	if err != nil {
+		return err
+	}
+	for _, inner := range n.engine.Channels() {
+		n.channels[inner.ID()] = newChannel(n, inner)
+	}
+	return nil
+}
+
+// Close says goodbye to the neighbours, ends all calls in progress with [ErrClosed] and frees the socket
+// and the folder. Unconfirmed messages stay on disk for the next Open. It may be called again.
+func (n *Node) Close() error { return n.close() }
+
+func (n *Node) shutDown() error {
+	n.mu.Lock()
+	n.closed = true
+	close(n.done)
+	close(n.commits)
+	n.mu.Unlock()
+	n.workers.Wait()
+
+	n.mu.Lock()
+	err := n.engine.Close(n.alarm.now())
+	for _, c := range n.channels {
+		c.end(ErrClosed)
+	}
+	n.mu.Unlock()
+	err = errors.Join(err, n.release())
+	n.socket.reader.Wait()
+	n.log.Info("node stopped")
+	return err
+}
+
+func (n *Node) release() (err error) {
+	if n.socket.conn != nil {
+		err = n.socket.conn.Close()
+	}
+	if n.folder != nil {
+		err = errors.Join(err, n.folder.Close())
+	}
+	return err
+}
+
+// Create starts a new channel. Members behind NAT need introducers to meet; on one network, or with
+// one member that all can reach, they need none.
+func (n *Node) Create(name string, introducers ...netip.AddrPort) (*Channel, error) {
+	return n.Join(NewInvite(name, introducers...))
+}
+
+// Join enters the channel of an invite. It returns once that is on disk, and finds the other members
+// and fetches the history in the background. Joining again returns the same Channel, which tries the
+// new invite's addresses and keeps its retention unless that is given anew.
+func (n *Node) Join(inv Invite, options ...JoinOption) (*Channel, error) {
+	if err := inv.Check(); err != nil {
+		return nil, err
+	}
+	now := n.lock()
+	defer n.unlock(now)
+	if n.closed {
+		return nil, ErrClosed
+	}
+	var s engine.Settings
+	c := n.channels[inv.Channel()]
+	if c != nil {
+		s = c.inner.Settings()
+	}
+	s.Secret, s.Name = inv.Secret, cmp.Or(inv.Name, s.Name)
+	s.Introducers, s.Members = mergeAddrs(inv.Introducers, s.Introducers), mergeAddrs(inv.Members, s.Members)
+	for _, option := range options {
+		option(&s)
+	}
+	if s.RetainBytes < 0 || s.RetainAge < 0 {
+		return nil, errors.New("a retention limit is negative")
+	}
+	inner, err := n.engine.Join(now, s)
+	if err != nil {
+		return nil, err
+	}
+	if c == nil {
+		c = newChannel(n, inner)
+		n.channels[c.id] = c
+		n.log.Info("joined", "channel", c.id.String())
+	}
+	return c, nil
+}
+
+// Channel returns the channel with the given ID, if the node is in it.
+func (n *Node) Channel(id ChannelID) (*Channel, bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	c, ok := n.channels[id]
+	return c, ok
+}
+
+// Channels returns the channels that the node is in.
+func (n *Node) Channels() []*Channel {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.closed {
+		return nil
+	}
+	var all []*Channel
+	for _, inner := range n.engine.Channels() {
+		all = append(all, n.channels[inner.ID()])
+	}
+	return all
+}
+
+// Key returns the node's identity, which is the Author of its messages.
+func (n *Node) Key() Key {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.engine.Key()
+}
+
+// LocalAddr returns the address of the node's socket.
+func (n *Node) LocalAddr() netip.AddrPort { return n.socket.localAddr() }
+
+// PublicAddr returns the node's address as other members see it, if known, and whether strangers have
+// been seen to reach it there.
+func (n *Node) PublicAddr() (addr netip.AddrPort, reachable bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.engine.Addr()
+}
+
+// Traffic returns what the node has sent and received since it was opened.
+func (n *Node) Traffic() Traffic {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.socket.traffic
+}
+
+// SetMetered tells the node that data or battery is dear, so that it relays as little as it can. It
+// still gets every message.
+func (n *Node) SetMetered(metered bool) {
+	n.step(func(e *engine.Node, now mono.Time) { e.SetMetered(now, metered) })
+}
+
+// Sleep says goodbye to the neighbours and goes silent until [Node.Wake]. Send and reading still work.
+func (n *Node) Sleep() { n.step((*engine.Node).Sleep) }
+
+// Wake reconnects after [Node.Sleep], and catches up.
+func (n *Node) Wake() { n.step((*engine.Node).Wake) }
+
+// NetworkChanged tells the node that its address may have changed, so that it tells its neighbours at
+// once. Without it the node recovers too, but later.
+func (n *Node) NetworkChanged() { n.step((*engine.Node).NetworkChanged) }

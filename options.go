@@ -1,0 +1,66 @@
+package skein
+
+import (
+	"crypto/ed25519"
+	"log/slog"
+	"time"
+
+	"kestrel.example/skein/internal/disk"
+	"kestrel.example/skein/internal/engine"
+	"kestrel.example/skein/internal/wire"
+)
+
+// Options adjusts a node. The zero value suits an app.
+type Options struct {
+	// Listen is the UDP address to bind, as "host:port". Empty means all interfaces, IPv4 and IPv6. With
+	// no port or port 0 the node takes the one it had last time, where members will look for it, or any
+	// free one if that is taken.
+	Listen string
+	// Logger receives the node's log. Nil means none. Secrets and payloads are never logged.
+	Logger *slog.Logger
+	// OutboxLimit is how many unconfirmed messages a channel holds before Send fails. 0 means the default.
+	OutboxLimit int
+	// Key is the node's identity, used and stored if the folder has none yet. Nil means a new one.
+	Key ed25519.PrivateKey
+
+	// The rest is for test rigs.
+
+	// Conn replaces the socket. The node closes it.
+	Conn Conn
+	// FS replaces the folder. The node neither locks nor closes it.
+	FS FS
+	// Codec lets the nodes of one process share parsing and signature checks.
+	Codec Codec
+	// Wall replaces the wall clock, which only retention by age reads.
+	Wall func() time.Time
+	// NoCarriers makes the node publish each of its messages itself, however busy the channel.
+	NoCarriers bool
+	// Observe sees every protocol event. The node waits for it, so it must be quick and must not call
+	// the node.
+	Observe func(Event)
+}
+
+type (
+	// FS is the file system under a node.
+	FS = disk.FS
+	// Codec parses messages and checks their signatures.
+	Codec = wire.Codec
+	// Event is something that the protocol did.
+	Event = engine.Event
+)
+
+// JoinOption adjusts how a node keeps a channel. The choice is stored with the channel.
+type JoinOption func(*engine.Settings)
+
+// FromNow makes a newcomer skip the channel's history, but for the very newest messages. [Status] then
+// has a Floor above zero. It has no effect on a channel that the node is in already.
+func FromNow() JoinOption {
+	return func(s *engine.Settings) { s.FromNow = true }
+}
+
+// Retain removes the oldest messages once the channel takes more than about bytes of disk, or they are
+// older than age. Zero means no limit, which is the default. Unconfirmed messages are never removed. A
+// reader that falls behind the limit gets [ErrTrimmed].
+func Retain(bytes int64, age time.Duration) JoinOption {
+	return func(s *engine.Settings) { s.RetainBytes, s.RetainAge = bytes, age }
+}

@@ -1,0 +1,86 @@
+package skein
+
+import (
+	"context"
+
+	"kestrel.example/skein/internal/engine"
+	"kestrel.example/skein/internal/mono"
+)
+
+// Send adds a message to the channel, and returns once it is on this node's disk. From then on the node
+// resends it, across any number of restarts, until other members confirm it. Send works offline.
+//
+// key makes a retry safe: Send with a key that this node has used in this channel sends nothing and
+// returns the first message's ID, whatever the payload. An empty key is never a repeat.
+//
+// After [ErrFull], [ErrBusy] or [ErrTooLarge] nothing was sent. After any other error, as after a crash,
+// the message may or may not have been saved: send it again with the same key.
+func (c *Channel) Send(ctx context.Context, key string, payload []byte) (ID, error) {
+	var id ID
+	var saving *outcome
+	err := c.with(func(now mono.Time) (err error) {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		var saved bool
+		if id, saved, err = c.inner.Send(now, key, payload); err == nil && !saved {
+			saving = c.saving.of(id)
+		}
+		return err
+	})
+	if err == nil {
+		err = c.awaitOutcome(ctx, saving)
+	}
+	if err != nil {
+		return ID{}, err
+	}
+	return id, nil
+}
+
+// State is how far a message has come.
+type State int
+
+const (
+	// Unknown is the state of a message that the node does not hold.
+	Unknown State = iota
+	// Saved means that the message is on this node's disk, which resends it.
+	Saved
+	// Confirmed means that the message is on other members' disks too.
+	Confirmed
+)
+
+func (s State) String() string { return [...]string{"unknown", "saved", "confirmed"}[s] }
+
+// State returns how far a message has come.
+func (c *Channel) State(id ID) State {
+	return query(c, func(*engine.Channel) State { return c.state(id) })
+}
+
+func (c *Channel) state(id ID) State {
+	switch c.inner.State(id) {
+	case engine.StateSaved:
+		return Saved
+	case engine.StateConfirmed:
+		return Confirmed
+	default:
+		return Unknown
+	}
+}
+
+// WaitConfirmed returns nil once the message is [Confirmed], and [ErrUnknownMessage] if it is [Unknown].
+func (c *Channel) WaitConfirmed(ctx context.Context, id ID) error {
+	var confirming *outcome
+	err := c.with(func(mono.Time) error {
+		switch c.state(id) {
+		case Unknown:
+			return ErrUnknownMessage
+		case Saved:
+			confirming = c.confirming.of(id)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return c.awaitOutcome(ctx, confirming)
+}

@@ -1,0 +1,167 @@
+package skein
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"kestrel.example/skein/internal/invite"
+	"kestrel.example/skein/internal/store"
+)
+
+const (
+	// socketBuffer is asked of the kernel each way, in bytes. It holds a second of a fast catch-up, so a
+	// pause loses nothing. Memory is used only while packets wait, and the kernel may grant less.
+	socketBuffer = 4 << 20
+	// readBuffer exceeds the largest packet, 1,280 bytes, with room for a test rig's own header.
+	readBuffer = 2048
+	// readRetry is the pause after a failed read, so that a broken socket does not spin.
+	readRetry = 50 * time.Millisecond
+	// maxOwnAddrs leaves room in an invite for other members, on a machine with many interfaces.
+	maxOwnAddrs = 3
+
+	portFile = "port"
+)
+
+// Conn is a packet socket, such as a [net.UDPConn]. A write must not block or keep its slice. One
+// goroutine reads, and Close must end a read in progress.
+type Conn interface {
+	ReadFromUDPAddrPort([]byte) (int, netip.AddrPort, error)
+	WriteToUDPAddrPort([]byte, netip.AddrPort) (int, error)
+	LocalAddr() net.Addr
+	Close() error
+}
+
+// Traffic counts UDP packets and their bytes, without IP and UDP headers.
+type Traffic struct {
+	PacketsIn, PacketsOut uint64
+	BytesIn, BytesOut     uint64
+	// WriteErrors counts packets that the operating system refused, as it does with no network.
+	WriteErrors uint64
+}
+
+func (t *Traffic) received(data []byte) {
+	t.PacketsIn++
+	t.BytesIn += uint64(len(data))
+}
+
+// socket is a Conn and its counts. Its owner's mutex guards the counts.
+type socket struct {
+	conn    Conn
+	reader  sync.WaitGroup
+	traffic Traffic
+}
+
+// Packet sends data. To the protocol a failure is one more lost packet.
+func (s *socket) Packet(to netip.AddrPort, data []byte) {
+	if _, err := s.conn.WriteToUDPAddrPort(data, to); err != nil {
+		s.traffic.WriteErrors++
+		return
+	}
+	s.traffic.PacketsOut++
+	s.traffic.BytesOut += uint64(len(data))
+}
+
+func (s *socket) localAddr() netip.AddrPort {
+	addr, _ := netip.ParseAddrPort(s.conn.LocalAddr().String())
+	return unmap(addr)
+}
+
+// dialAddrs returns the addresses at which the socket can be reached from its own networks.
+func (s *socket) dialAddrs() []netip.AddrPort {
+	local := s.localAddr()
+	if !local.Addr().IsUnspecified() {
+		return []netip.AddrPort{local}
+	}
+	var addrs []netip.AddrPort
+	interfaces, _ := net.InterfaceAddrs() // Android denies this; other members' addresses serve there
+	for _, a := range interfaces {
+		if prefix, err := netip.ParsePrefix(a.String()); err == nil && prefix.Addr().IsGlobalUnicast() {
+			addrs = append(addrs, netip.AddrPortFrom(prefix.Addr(), local.Port()))
+		}
+	}
+	slices.SortStableFunc(addrs, func(a, b netip.AddrPort) int { return a.Addr().BitLen() - b.Addr().BitLen() })
+	loopback := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), local.Port())
+	return append(addrs[:min(len(addrs), maxOwnAddrs)], loopback)
+}
+
+// listen binds address. Where that leaves the port open, it prefers the one stored in fsys.
+func listen(address string, fsys FS, log *slog.Logger) (Conn, error) {
+	addr, err := net.ResolveUDPAddr("udp", cmp.Or(address, ":0"))
+	if err != nil {
+		return nil, fmt.Errorf("listen: %w", err)
+	}
+	stored, _ := store.ReadFile(fsys, portFile) // a hint: without it members take longer to find the node
+	preferred := *addr
+	if addr.Port == 0 {
+		preferred.Port, _ = strconv.Atoi(string(stored))
+	}
+	conn, err := net.ListenUDP("udp", &preferred)
+	if err != nil && preferred.Port != addr.Port {
+		log.Warn("the last port is not free, so taking another", "error", err)
+		conn, err = net.ListenUDP("udp", addr)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if port := strconv.Itoa(conn.LocalAddr().(*net.UDPAddr).Port); port != string(stored) {
+		if err := store.WriteFile(fsys, portFile, []byte(port)); err != nil {
+			log.Warn("cannot store the port for the next start", "error", err)
+		}
+	}
+	return conn, nil
+}
+
+// readPackets passes each packet to receive until conn or done is closed.
+func readPackets(conn Conn, done <-chan struct{}, log *slog.Logger, receive func(netip.AddrPort, []byte)) {
+	if udp, ok := conn.(*net.UDPConn); ok {
+		if err := errors.Join(udp.SetReadBuffer(socketBuffer), udp.SetWriteBuffer(socketBuffer)); err != nil {
+			log.Debug("the socket keeps its default buffers", "error", err)
+		}
+	}
+	buffer := make([]byte, readBuffer)
+	for failing := false; ; {
+		size, from, err := conn.ReadFromUDPAddrPort(buffer)
+		if err == nil {
+			failing = false
+			receive(unmap(from), buffer[:size])
+			continue
+		}
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if !failing { // one failure may be about one packet, so read on at once
+			log.Warn("cannot read from the socket", "error", err)
+			failing = true
+			continue
+		}
+		select {
+		case <-done:
+			return
+		case <-time.After(readRetry):
+		}
+	}
+}
+
+// unmap gives an IPv4 address one form, whichever kind of socket saw it.
+func unmap(addr netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port())
+}
+
+// mergeAddrs returns as many distinct addresses as an invite holds, in the order given.
+func mergeAddrs(lists ...[]netip.AddrPort) []netip.AddrPort {
+	var merged []netip.AddrPort
+	for _, addr := range slices.Concat(lists...) {
+		if addr = unmap(addr); invite.Dialable(addr) && len(merged) < invite.MaxAddrs && !slices.Contains(merged, addr) {
+			merged = append(merged, addr)
+		}
+	}
+	return merged
+}
