@@ -1,0 +1,157 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"kestrel.example/skein"
+	"kestrel.example/skein/internal/chat"
+)
+
+// maxChats is how many chats one user may run at once without naming their folders.
+const maxChats = 20
+
+type chatCommand struct {
+	Invite     []string      `arg:"" optional:"" help:"An invite to join. Spaces in it do no harm."`
+	InviteFile string        `type:"existingfile" placeholder:"FILE" help:"Read the invite from a file."`
+	Name       string        `default:"${user}" placeholder:"NAME" help:"What to call you (default: your login name)."`
+	Channel    string        `placeholder:"NAME" help:"Open the channel with this name or ID, or create one of this name."`
+	Introducer []string      `placeholder:"HOST:PORT" help:"An introducer through which members meet. On one network none is needed."`
+	Dir        string        `type:"path" placeholder:"DIR" help:"The folder for your key and messages (default: ${folders}/chat, or chat-2 and so on while that is in use)."`
+	Listen     string        `placeholder:"HOST:PORT" help:"The UDP address for other members (default: all interfaces, and the port used last)."`
+	FromNow    bool          `help:"When joining, skip the channel's history."`
+	History    int           `default:"100" placeholder:"N" help:"Show this many stored messages first, or all with --history=-1 (default: ${default})."`
+	Wait       time.Duration `default:"30s" placeholder:"TIME" help:"When the input ends, wait this long at most for confirmations and the catch-up (default: ${default})."`
+	Follow     bool          `short:"f" help:"Keep showing messages after the input ends."`
+}
+
+func (*chatCommand) Help() string {
+	return `With no invite this reopens your channel, or creates one, and prints an invite to pass on.
+
+    skein chat --name ann                   in one terminal
+    skein chat --name bob INVITE            in another
+    echo "build passed" | skein chat INVITE
+    skein chat --follow INVITE </dev/null | grep urgent
+
+Each line of input is a message. Messages go to standard output and all else to standard error. From a pipe, the exit status is 0 only if other members confirmed every line.`
+}
+
+func (c *chatCommand) Run(ctx context.Context, parsed *kong.Context) (err error) {
+	inv, err := c.invite()
+	if err != nil {
+		return err
+	}
+	introducers, err := resolve(c.Introducer)
+	if err != nil {
+		return fmt.Errorf("--introducer: %w", err)
+	}
+	node, err := c.open(parsed.Model.Vars()["folders"])
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, node.Close()) }()
+	joining := inv != nil
+	if !joining {
+		if inv, err = c.choose(node); err != nil {
+			return err
+		}
+	}
+	inv.Introducers = append(introducers, inv.Introducers...)
+	var options []skein.JoinOption
+	if c.FromNow {
+		options = append(options, skein.FromNow())
+	}
+	channel, err := node.Join(*inv, options...)
+	if err != nil {
+		return err
+	}
+
+	console, err := chat.Standard()
+	if err != nil {
+		return err
+	}
+	defer console.Restore()
+	console.Note("in %q, with your key and messages in %s", channel.Name(), c.Dir)
+	if !joining {
+		console.Note("others join with:\n\n  skein chat %v\n", channel.Invite())
+	}
+	room := chat.Room{
+		Console: console, Channel: channel, Self: node.Key(), Name: c.Name,
+		History: c.History, Wait: c.Wait, Follow: c.Follow,
+	}
+	return room.Run(ctx)
+}
+
+// invite returns the invite that the user gave, or nil.
+func (c *chatCommand) invite() (*skein.Invite, error) {
+	if len(c.Invite) == 0 && c.InviteFile == "" {
+		return nil, nil
+	}
+	if c.Channel != "" {
+		return nil, errors.New("give an invite or --channel, not both")
+	}
+	text := strings.Join(c.Invite, " ")
+	if c.InviteFile != "" {
+		file, err := os.ReadFile(c.InviteFile)
+		if err != nil {
+			return nil, err
+		}
+		text += string(file)
+	}
+	inv, err := skein.ParseInvite(text)
+	return &inv, err
+}
+
+// open opens the folder asked for, or else the first default one that no other chat is using.
+func (c *chatCommand) open(folders string) (node *skein.Node, err error) {
+	options := skein.Options{Listen: c.Listen}
+	if c.Dir != "" {
+		return skein.Open(c.Dir, options)
+	}
+	c.Dir = folders + "/chat"
+	for next := 2; ; next++ {
+		if node, err = skein.Open(c.Dir, options); !errors.Is(err, skein.ErrLocked) || next > maxChats {
+			return node, err
+		}
+		c.Dir = fmt.Sprintf("%s/chat-%d", folders, next)
+	}
+}
+
+// choose returns an invite to the stored channel that the user means, or to a new one.
+func (c *chatCommand) choose(node *skein.Node) (*skein.Invite, error) {
+	matches := slices.DeleteFunc(node.Channels(), func(channel *skein.Channel) bool {
+		return c.Channel != "" && c.Channel != channel.Name() && c.Channel != channel.ID().String()
+	})
+	switch len(matches) {
+	case 0:
+		return new(skein.NewInvite(cmp.Or(c.Channel, "chat"))), nil
+	case 1:
+		return &skein.Invite{Secret: matches[0].Invite().Secret}, nil
+	}
+	var names []string
+	for _, channel := range matches {
+		names = append(names, fmt.Sprintf("%q (%v)", channel.Name(), channel.ID()))
+	}
+	return nil, fmt.Errorf("choose a channel with --channel and its name or ID: %s", strings.Join(names, ", "))
+}
+
+func resolve(addresses []string) (resolved []netip.AddrPort, err error) {
+	for _, address := range addresses {
+		addr, err := net.ResolveUDPAddr("udp", address)
+		if err != nil {
+			return nil, err
+		}
+		resolved = append(resolved, addr.AddrPort())
+	}
+	return resolved, nil
+}

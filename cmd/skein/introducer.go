@@ -1,0 +1,41 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+
+	"kestrel.example/skein"
+	"kestrel.example/skein/internal/metrics"
+)
+
+type introducerCommand struct {
+	Listen string `default:":7400" placeholder:"HOST:PORT" help:"The UDP address to answer on (default: ${default})."`
+	serviceFlags
+}
+
+func (*introducerCommand) Help() string {
+	return `An introducer holds no secret and stores nothing. Name it when you create a channel:
+
+    skein chat --introducer HOST:7400`
+}
+
+func (c *introducerCommand) Run(ctx context.Context) error {
+	slog.SetDefault(c.logger())
+	conn, err := net.ListenPacket("udp", c.Listen)
+	if err != nil {
+		return err
+	}
+	introducer := skein.NewIntroducer(conn.(*net.UDPConn))
+	stopMetrics, err := c.serveMetrics(metrics.Introducer(introducer))
+	if err != nil {
+		return errors.Join(err, conn.Close())
+	}
+	defer stopMetrics()
+	slog.Info("introducer started", "listen", conn.LocalAddr())
+	defer slog.Info("introducer stopped")
+	fmt.Println(conn.LocalAddr())
+	return introducer.Serve(ctx)
+}

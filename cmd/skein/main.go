@@ -1,0 +1,62 @@
+// Command skein runs a Skein node, a chat in the terminal, or an introducer.
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"kestrel.example/skein/internal/chat"
+)
+
+type commands struct {
+	Chat       chatCommand       `cmd:"" help:"Chat in this terminal, or through pipes."`
+	Node       nodeCommand       `cmd:"" help:"Run a node with an HTTP API and a chat page."`
+	Status     statusCommand     `cmd:"" help:"Show how a running node and its channels are doing."`
+	Introducer introducerCommand `cmd:"" help:"Run a public node that helps members behind NAT to meet."`
+}
+
+func main() {
+	config, _ := os.UserConfigDir() // without a home, the folders go under the current one
+	parser := kong.Must(&commands{},
+		kong.Name("skein"),
+		kong.Description("Peer-to-peer group chat: every member gets every message once, and no reply before its question."),
+		kong.Vars{"folders": filepath.Join(config, "skein"), "user": os.Getenv("USER")},
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, WrapUpperBound: 100}),
+	)
+	args := os.Args[1:]
+	if len(args) == 0 || args[0] == "help" {
+		args = append(args[min(1, len(args)):], "--help")
+	}
+	command, err := parser.Parse(args)
+	parser.FatalIfErrorf(err)
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+	command.BindTo(ctx, (*context.Context)(nil))
+	if err := command.Run(); err != nil {
+		fmt.Fprintln(os.Stderr, "skein:", chat.Printable(err.Error()))
+		os.Exit(1)
+	}
+}
+
+// serviceFlags are those of the commands that run unattended.
+type serviceFlags struct {
+	Metrics   string     `placeholder:"HOST:PORT" help:"Serve Prometheus metrics at /metrics on this address, with no token."`
+	LogLevel  slog.Level `default:"info" placeholder:"LEVEL" help:"Log at this level and above: debug, info (the default), warn or error."`
+	LogFormat string     `default:"text" enum:"text,json" help:"Write the log, to standard error, as text or json."`
+}
+
+func (f serviceFlags) logger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: f.LogLevel}
+	if f.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}

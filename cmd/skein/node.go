@@ -1,0 +1,128 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/term"
+
+	"kestrel.example/skein"
+	"kestrel.example/skein/internal/httpapi"
+	"kestrel.example/skein/internal/metrics"
+)
+
+// Clients find a node through these files in its folder.
+const (
+	tokenFile = "token"
+	urlFile   = "url"
+)
+
+type nodeCommand struct {
+	Dir         string `default:"${folders}/node" type:"path" placeholder:"DIR" help:"The node's folder (default: ${default})."`
+	Listen      string `placeholder:"HOST:PORT" help:"The UDP address for other members (default: all interfaces, and the port used last)."`
+	HTTP        string `name:"http" placeholder:"HOST:PORT" help:"The loopback address of the API (default: 127.0.0.1, and the port used last)."`
+	OutboxLimit int    `placeholder:"N" help:"Refuse to send once a channel has this many unconfirmed messages."`
+	serviceFlags
+}
+
+func (*nodeCommand) Help() string {
+	return `The node writes its address to DIR/url and its token to DIR/token, and stops cleanly on SIGTERM.
+
+    curl -H "Authorization: Bearer $(cat DIR/token)" "$(cat DIR/url)/v1/channels"
+
+/openapi.json describes the API. "skein status" prints a link to the chat page.`
+}
+
+func (c *nodeCommand) Run(ctx context.Context) (err error) {
+	log := c.logger()
+	slog.SetDefault(log)
+	node, err := skein.Open(c.Dir, skein.Options{Listen: c.Listen, Logger: log, OutboxLimit: c.OutboxLimit})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, node.Close()) }()
+
+	token, err := readSetting(c.Dir, tokenFile)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && token == "" {
+		token = rand.Text()
+		err = writeSetting(c.Dir, tokenFile, token)
+	}
+	if err != nil {
+		return err
+	}
+	stopMetrics, err := c.serveMetrics(metrics.Node(node))
+	if err != nil {
+		return err
+	}
+	defer stopMetrics()
+	listener, url, err := c.listenHTTP()
+	if err != nil {
+		return err
+	}
+	defer serve(listener, httpapi.New(node, token, log))()
+
+	fmt.Println(url)
+	if term.IsTerminal(int(os.Stdout.Fd())) { // the token stays out of logs
+		fmt.Println("chat page:", pageLink(url, token))
+	}
+	<-ctx.Done()
+	return nil
+}
+
+// listenHTTP binds the API's address, and leaves its URL in the folder.
+func (c *nodeCommand) listenHTTP() (listener net.Listener, url string, err error) {
+	last, _ := readSetting(c.Dir, urlFile)
+	if c.HTTP != "" {
+		if listener, err = listenLoopback(c.HTTP); err != nil {
+			return nil, "", fmt.Errorf("--http: %w", err)
+		}
+	} else if listener, err = listenLoopback(strings.TrimPrefix(last, "http://")); err != nil {
+		if listener, err = listenLoopback("127.0.0.1:0"); err != nil {
+			return nil, "", err
+		}
+	}
+	if url = "http://" + listener.Addr().String(); url != last {
+		if err := writeSetting(c.Dir, urlFile, url); err != nil {
+			return nil, "", errors.Join(err, listener.Close())
+		}
+	}
+	return listener, url, nil
+}
+
+func listenLoopback(address string) (net.Listener, error) {
+	addr, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	if addr.IP == nil && addr.Port != 0 {
+		addr.IP = net.IPv4(127, 0, 0, 1)
+	}
+	if !addr.IP.IsLoopback() {
+		return nil, fmt.Errorf("%q is not a loopback address; the token travels in the clear, so use a tunnel or a TLS proxy", address)
+	}
+	return net.ListenTCP("tcp", addr)
+}
+
+func pageLink(url, token string) string { return url + "/#token=" + token }
+
+func readSetting(dir, name string) (string, error) {
+	text, err := os.ReadFile(filepath.Join(dir, name))
+	return strings.TrimSpace(string(text)), err
+}
+
+// writeSetting replaces a file whole, so that a client that polls it never reads half.
+func writeSetting(dir, name, text string) error {
+	path := filepath.Join(dir, name)
+	if err := os.WriteFile(path+".new", []byte(text), 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}

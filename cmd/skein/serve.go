@@ -1,0 +1,54 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+)
+
+const (
+	// headerTimeout frees the connection of a client that never finishes its request.
+	headerTimeout = 10 * time.Second
+	// stopGrace is how long requests in progress have to finish when the process stops.
+	stopGrace = 2 * time.Second
+)
+
+// serve answers on listener in the background. The function that it returns ends all requests and waits.
+func serve(listener net.Listener, handler http.Handler) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	server := &http.Server{
+		Handler: handler, ReadHeaderTimeout: headerTimeout,
+		BaseContext: func(net.Listener) context.Context { return ctx },
+	}
+	go func() {
+		if err := server.Serve(listener); ctx.Err() == nil {
+			slog.Error("HTTP has stopped", "listen", listener.Addr(), "error", err)
+		}
+	}()
+	return func() {
+		cancel()
+		grace, done := context.WithTimeout(context.Background(), stopGrace)
+		defer done()
+		if server.Shutdown(grace) != nil {
+			server.Close()
+		}
+	}
+}
+
+// serveMetrics serves handler at /metrics, if the flag asks for it.
+func (f serviceFlags) serveMetrics(handler http.Handler) (stop func(), err error) {
+	if f.Metrics == "" {
+		return func() {}, nil
+	}
+	listener, err := net.Listen("tcp", f.Metrics)
+	if err != nil {
+		return nil, fmt.Errorf("--metrics: %w", err)
+	}
+	slog.Info("serving metrics", "url", fmt.Sprintf("http://%v/metrics", listener.Addr()))
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", handler)
+	return serve(listener, mux), nil
+}

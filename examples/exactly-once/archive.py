@@ -1,0 +1,58 @@
+#!/usr/bin/env python3
+"""Usage: archive.py NODE_FOLDER CHANNEL_ID DATABASE
+
+Copies a channel into SQLite and answers each "ping" with "pong". Kill it, or the node, at any moment:
+each message is stored once, and each ping is answered once.
+"""
+import base64
+import http.client
+import json
+import sqlite3
+import sys
+import time
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+folder, channel, database = Path(sys.argv[1]), sys.argv[2], sys.argv[3]
+db = sqlite3.connect(database)
+db.execute("CREATE TABLE IF NOT EXISTS messages (position TEXT, id TEXT, author TEXT, payload BLOB)")
+
+
+def request(path, headers, body=None):
+    url = f"{(folder / 'url').read_text()}/v1/channels/{channel}/{path}"
+    headers["Authorization"] = f"Bearer {(folder / 'token').read_text()}"
+    # The stream carries a comment every 15 s, so a longer silence means that the node is gone.
+    return urllib.request.urlopen(urllib.request.Request(url, body, headers), timeout=40)
+
+
+def handle(message):
+    payload = base64.b64decode(message["payload"])
+    if payload == b"ping":
+        # A crash after this line repeats it, and the key makes the repeat harmless.
+        request("messages", {"Idempotency-Key": f"pong {message['id']}"}, b"pong").close()
+    with db:  # The effect and the position are one transaction.
+        row = (message["position"], message["id"], message["author"], payload)
+        db.execute("INSERT INTO messages VALUES (?, ?, ?, ?)", row)
+    print(message["id"], flush=True)
+
+
+def follow():
+    last = db.execute("SELECT position FROM messages ORDER BY rowid DESC LIMIT 1").fetchone()
+    with request("stream", {"Last-Event-ID": last[0] if last else ""}) as stream:
+        for line in stream:
+            if line.startswith(b"event: error"):
+                return  # The next request gets the error as its status.
+            if line.startswith(b"data: ") and line.endswith(b"\n"):
+                handle(json.loads(line.removeprefix(b"data: ")))
+
+
+while True:
+    try:
+        follow()
+    except urllib.error.HTTPError as error:
+        if error.code < 500 and error.code != 429:  # such as a stale position, which no retry mends
+            sys.exit(json.load(error)["error"])
+    except (OSError, http.client.HTTPException) as error:
+        print("trying again:", error, file=sys.stderr)
+    time.sleep(0.5)

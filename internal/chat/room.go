@@ -1,0 +1,186 @@
+package chat
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"time"
+
+	"kestrel.example/skein"
+	"kestrel.example/skein/internal/view"
+)
+
+const (
+	// retryPause is how long a refused line waits before it is sent again.
+	retryPause = 100 * time.Millisecond
+	// notePause is the least time between two notes about the status.
+	notePause = time.Second
+
+	help = "/reply TEXT answers the last message, /invite shows an invite, /status the neighbours, /quit or Ctrl-D leaves"
+)
+
+// Room is one person's chat in one channel.
+type Room struct {
+	Console
+	Channel *skein.Channel
+	// Self is the node's key, and Name what the user calls themselves.
+	Self skein.Key
+	Name string
+	// History is how many stored messages to show first, or all if negative.
+	History int
+	// Wait bounds how long to wait, after the input ends, for confirmations and the catch-up.
+	Wait time.Duration
+	// Follow keeps the room open after the input ends.
+	Follow bool
+
+	mu     sync.Mutex
+	shown  skein.Position
+	quotes quotes
+	last   string // the ID of the last message from someone else
+}
+
+// Run sends each line typed and shows each message, until ctx or the input ends. It fails if a line was
+// not sent, or if the input ended and a message was not confirmed in time.
+func (r *Room) Run(ctx context.Context) error {
+	r.skipHistory()
+	if r.Interactive {
+		r.Note(help)
+	}
+	ctx, stop := context.WithCancelCause(ctx)
+	var background sync.WaitGroup
+	background.Go(func() { stop(r.showMessages(ctx)) })
+	background.Go(func() { r.showStatus(ctx) })
+
+	err := r.sendLines(ctx)
+	r.Restore()
+	if r.Follow {
+		<-ctx.Done()
+	}
+	r.settle(ctx)
+	interrupted := ctx.Err() != nil
+	if cause := context.Cause(ctx); !errors.Is(cause, context.Canceled) {
+		err = errors.Join(err, cause)
+	}
+	stop(nil)
+	background.Wait()
+	if !interrupted {
+		err = errors.Join(err, r.showRest())
+	}
+	if waiting := r.Channel.Status().Outbox; waiting > 0 {
+		unconfirmed := fmt.Errorf("%d saved but not yet confirmed; sending goes on when this folder is next opened", waiting)
+		if !interrupted && !r.Interactive {
+			return errors.Join(err, unconfirmed)
+		}
+		r.Note("%v", unconfirmed)
+	}
+	return err
+}
+
+func (r *Room) sendLines(ctx context.Context) error {
+	type input struct {
+		line string
+		err  error
+	}
+	inputs := make(chan input, 1)
+	var failed int
+	for number := 1; ; number++ {
+		go func() { // a read cannot be cancelled, so it may outlive the room
+			line, err := r.ReadLine()
+			inputs <- input{line, err}
+		}()
+		var in input
+		select {
+		case in = <-inputs:
+		case <-ctx.Done():
+			in.err = io.EOF
+		}
+		if in.err == nil {
+			in.err = r.obey(ctx, in.line)
+			if in.err != nil && !errors.Is(in.err, io.EOF) {
+				r.Note("line %d was not sent: %v", number, in.err)
+				failed++
+				continue
+			}
+		}
+		switch {
+		case in.err == nil:
+		case !errors.Is(in.err, io.EOF):
+			return fmt.Errorf("read the input: %w", in.err)
+		case failed > 0 && !r.Interactive:
+			return fmt.Errorf("%d of the lines were not sent", failed)
+		default:
+			return nil
+		}
+	}
+}
+
+// obey sends a line or carries out its command. io.EOF means that the user is leaving.
+func (r *Room) obey(ctx context.Context, line string) error {
+	p := post{Name: r.Name, Text: &line}
+	if command, rest, _ := strings.Cut(line, " "); r.Interactive {
+		switch command {
+		case "/quit":
+			return io.EOF
+		case "/help":
+			r.Note(help)
+			return nil
+		case "/invite":
+			r.Note("%v", r.Channel.Invite())
+			return nil
+		case "/status":
+			r.describe()
+			return nil
+		case "/reply":
+			r.mu.Lock()
+			p.Text, p.ReplyTo = &rest, r.last
+			r.mu.Unlock()
+		}
+	}
+	if strings.TrimSpace(*p.Text) == "" {
+		return nil
+	}
+	return r.send(ctx, p.encode())
+}
+
+// send makes a pipe wait while the outbox is full. A person is told at once instead.
+func (r *Room) send(ctx context.Context, payload []byte) error {
+	for told := false; ; {
+		_, err := r.Channel.Send(ctx, "", payload)
+		busy := errors.Is(err, skein.ErrBusy)
+		if !busy && (r.Interactive || !errors.Is(err, skein.ErrFull)) {
+			return err
+		}
+		if !busy && !told {
+			r.Note("waiting to send: %v", err)
+			told = true
+		}
+		time.Sleep(retryPause)
+	}
+}
+
+// settle waits until all that was sent is confirmed, and all that others sent has arrived.
+func (r *Room) settle(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, r.Wait)
+	defer cancel()
+	told := !r.Interactive
+	for s := range r.Channel.Watch(ctx) {
+		if s.Outbox == 0 && (r.Interactive || len(s.Neighbours) > 0 && !s.CatchingUp) {
+			return
+		}
+		if !told {
+			r.Note("waiting for another member to confirm; Ctrl-C leaves now")
+			told = true
+		}
+	}
+}
+
+func (r *Room) describe() {
+	v := view.ChannelOf(r.Channel, r.Channel.Status())
+	r.Note("%s; %d stored, %d not yet confirmed", v.Summary(), v.Messages, v.Outbox)
+	for _, n := range v.Neighbours {
+		r.Note("neighbour %.*s at %s, %.0f ms", keyDigits, n.Key, n.Addr, n.RTTMs)
+	}
+}
