@@ -1,0 +1,72 @@
+package mobile
+
+import (
+	"strings"
+	"testing"
+
+	"kestrel.example/skein/internal/nodetest"
+)
+
+// recorder is a Listener that writes a line for each call.
+type recorder struct{ nodetest.Output }
+
+func (r *recorder) line(text string) { _, _ = r.Write([]byte(text + "\n")) }
+
+func (r *recorder) OnMessages(page *Page) {
+	for i := range page.Len() {
+		r.line("message " + string(page.Get(i).Payload))
+	}
+}
+func (r *recorder) OnStatus(status string)               { r.line("status " + status) }
+func (r *recorder) OnEphemeral(_ string, payload []byte) { r.line("ephemeral " + string(payload)) }
+func (r *recorder) OnEnd(message string)                 { r.line("end " + ErrorCode(message)) }
+
+func open(t *testing.T) *Node {
+	node := nodetest.Must(Open(t.TempDir(), nodetest.Loopback))
+	t.Cleanup(func() { nodetest.Check(node.Close()) })
+	return node
+}
+
+func TestTwoPhonesTalk(t *testing.T) {
+	ann, bob := open(t), open(t)
+	anns := nodetest.Must(ann.Create("lunch", ""))
+	nodetest.Must(bob.Join(nodetest.Must(anns.Invite()), false))
+	bobs := bob.Channels().Get(0)
+	nodetest.Check(bob.SetRetention(bobs, 1<<30, 0))
+	var heard recorder
+	defer nodetest.Must(bobs.Follow("", &heard)).Cancel()
+
+	nodetest.Must(anns.Send("1", []byte("one")))
+	id := nodetest.Must(anns.Send("2", []byte("two")))
+	if state := nodetest.Must(anns.State(id, 60_000)); state != "confirmed" {
+		t.Fatalf("the message is %s", state)
+	}
+	nodetest.Check(anns.SendEphemeral([]byte("typing")))
+	for _, pattern := range []string{`(?s)message one\n.*message two\n`, `ephemeral typing`, `status .*"name":"lunch".*"retain_bytes":1073741824`} {
+		heard.Await(t, pattern)
+	}
+
+	last := nodetest.Must(bobs.Latest(1)).Get(0)
+	first := nodetest.Must(bobs.Before(last.Position, 5)).Get(0)
+	rest := nodetest.Must(bobs.After(first.Position, 5))
+	if last.ID != id || last.Author != ann.Key() || string(first.Payload) != "one" || rest.Len() != 1 || rest.Get(1) != nil {
+		t.Fatalf("last %+v, first %+v, %d after it", last, first, rest.Len())
+	}
+	nodetest.Check(bobs.Leave())
+	heard.Await(t, `end not_found`)
+}
+
+func TestErrorsCarryCodes(t *testing.T) {
+	node := open(t)
+	channel := nodetest.Must(node.Create("", ""))
+	second := func(_ any, err error) error { return err }
+	for code, err := range map[string]error{
+		"bad_invite":  second(node.Join("skein1abc", false)),
+		"bad_request": second(node.Create("", "no port")),
+		"too_large":   second(channel.Send("", []byte(strings.Repeat("x", 1<<17)))),
+	} {
+		if err == nil || ErrorCode(err.Error()) != code {
+			t.Errorf("got %v, want %s", err, code)
+		}
+	}
+}
