@@ -1,0 +1,172 @@
+package swarm
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"kestrel.example/skein"
+	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/lab/plan"
+	"kestrel.example/skein/lab/scenario"
+	"kestrel.example/skein/lab/swarm/record"
+)
+
+// stallCheck is how often a stalled app looks whether it may read again.
+const stallCheck = 10 * time.Millisecond
+
+// app stands in for a phone's user: it sends what the plan says, reads everything, and records both.
+type app struct {
+	*world
+	ledger *record.Ledger // as it was at the start
+	log    *record.Log
+	alarm  *time.Timer // rings when a message may be due
+
+	mu     sync.Mutex
+	script *plan.App
+	next   mono.Time // what the alarm is set for
+	failed chan error
+}
+
+func newApp(w *world) (*app, error) {
+	ledger, err := record.Load(w.Record, func(record.Event) {})
+	if err != nil {
+		return nil, err
+	}
+	log, err := record.Append(w.Record, ledger.Events)
+	return &app{
+		world: w, ledger: ledger, log: log, alarm: time.NewTimer(0),
+		script: plan.NewApp(w.Seed, w.End), failed: make(chan error, 1),
+	}, err
+}
+
+func (a *app) add(slots []plan.Slot) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, slot := range slots {
+		if slot.At >= a.Started {
+			a.script.Add(slot)
+		}
+	}
+	a.arm()
+}
+
+func (a *app) arm() {
+	if next := a.script.Next(); next != a.next {
+		a.next = next
+		a.alarm.Reset(next.Sub(max(0, a.now())))
+	}
+}
+
+func (a *app) fail(err error) {
+	select {
+	case a.failed <- err:
+	default:
+	}
+}
+
+// write stamps and records an event. The caller holds the lock, so that times ascend.
+func (a *app) write(e record.Event) {
+	e.At = a.now()
+	if err := a.log.Add(e); err != nil {
+		a.fail(fmt.Errorf("writing the app's record: %w", err))
+	}
+}
+
+func (a *app) record(e record.Event) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.write(e)
+}
+
+func (a *app) note(kind record.Kind, channel int, id skein.ID) {
+	a.record(record.Event{Kind: kind, Channel: int32(channel), ID: id})
+}
+
+// run drives node until the app fails or ctx ends.
+func (a *app) run(ctx context.Context, node Node) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for id, channel := range a.ledger.Unconfirmed {
+		if node.Confirmed(int(channel), id) {
+			a.note(record.Confirmed, int(channel), id)
+		}
+	}
+	for _, c := range a.Channels {
+		go a.read(ctx, node, c)
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-a.failed:
+			return err
+		case <-a.alarm.C:
+			a.gate.pass()
+			a.sendDue(ctx, node)
+		}
+	}
+}
+
+func (a *app) sendDue(ctx context.Context, node Node) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for {
+		send, due := a.script.Due(a.now())
+		if !due {
+			a.next = mono.LongAgo
+			a.arm()
+			return
+		}
+		go a.send(ctx, node, send)
+	}
+}
+
+func (a *app) send(ctx context.Context, node Node, send plan.Send) {
+	e := record.Event{Kind: record.Sending, Channel: int32(send.Channel), Seq: send.Seq, Then: send.Due}
+	a.record(e)
+	id, err := node.Send(ctx, send)
+	if e.Kind, e.ID = record.Saved, id; err != nil {
+		e.Kind = record.Refused
+	}
+	a.record(e)
+}
+
+// read follows one channel from where the app had got to.
+func (a *app) read(ctx context.Context, node Node, c Channel) {
+	position, known := a.ledger.Positions[int32(c.Index)]
+	if !known && !a.ledger.Wiped {
+		position = c.Start
+	}
+	err := node.Follow(ctx, c.Index, position, func(d Delivery) {
+		a.gate.pass()
+		if a.under(scenario.SlowApp) {
+			a.stall(ctx, node, c.Index, position)
+		}
+		position = d.Position
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		seq := a.script.Got(a.now(), c.Index, d.Payload)
+		a.write(record.Event{Kind: record.Got, Channel: int32(c.Index), Seq: seq, ID: d.ID, Position: d.Position})
+		a.arm()
+	})
+	if ctx.Err() == nil {
+		a.fail(fmt.Errorf("reading channel %d after entry %d: %w", c.Index, position.Index, err))
+	}
+}
+
+// stall waits out a slow-app fault. Meanwhile a second reader notes what reaches the phone's log,
+// because the judge needs to know who held a message when it was confirmed.
+func (a *app) stall(ctx context.Context, node Node, channel int, position record.Position) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		_ = node.Follow(ctx, channel, position, func(d Delivery) { // the app's own reader meets the same errors
+			a.record(record.Event{Kind: record.Stored, Channel: int32(channel), Seq: plan.Identify(a.Seed, channel, d.Payload)})
+		})
+	}()
+	for a.under(scenario.SlowApp) && ctx.Err() == nil {
+		time.Sleep(stallCheck)
+	}
+}

@@ -1,0 +1,163 @@
+package swarm
+
+import (
+	"context"
+	"os"
+	"time"
+
+	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/lab/scenario"
+	"kestrel.example/skein/lab/swarm/record"
+)
+
+const (
+	// beat is how often a supervisor looks round and saves its notes.
+	beat = 250 * time.Millisecond
+	// linger is how long all must stay settled before a run ends early. It gives a message whose
+	// author was killed within Send, and so knows nothing of it, the time to turn up.
+	linger = 2 * time.Second
+	// leastPause is the shortest silence of a supervisor that counts as a pause from outside.
+	leastPause = time.Second
+)
+
+// Progress is how far one machine's phones have got.
+type Progress struct {
+	Now                           mono.Time
+	Running, Phones               int
+	Sent, Deliveries, Unconfirmed int
+}
+
+// tally follows one app's record.
+type tally struct {
+	*record.Ledger
+	// digests holds, by channel, a sum over the messages got, whatever their order.
+	digests map[int32]uint64
+}
+
+// monitor reports progress until the run is over, and returns why if it was cut short.
+func (s *swarm) monitor(ctx context.Context) error {
+	tallies := map[int]*tally{}
+	var progress Progress
+	unsettled := s.Scenario.End()
+	last := reading{s.now(), ownCPU(), readLoad()}
+	for progress.Now < min(s.Scenario.Deadline(), unsettled.Add(linger)) {
+		if !s.sleep(ctx, s.now().Add(beat)) {
+			return context.Cause(ctx)
+		}
+		next := reading{s.now(), ownCPU(), readLoad()}
+		s.account(last, next)
+		last, progress.Now = next, next.at
+		if len(s.Hosts) > 1 { // other machines may still need this one, and its core is for its phones
+			unsettled = s.Scenario.Deadline()
+		} else if err := s.follow(tallies, &progress); err != nil {
+			return err
+		} else if progress.Unconfirmed > 0 || !s.level(tallies) {
+			unsettled = max(unsettled, progress.Now)
+		}
+		if err := s.diary.save(); err != nil {
+			return err
+		}
+	}
+	s.diary.edit(func(n *Notes) { n.Finished = true })
+	return nil
+}
+
+type reading struct {
+	at   mono.Time
+	cpu  time.Duration // of this process
+	load Load
+}
+
+// account notes what happened to the machine between two beats.
+func (s *swarm) account(from, to reading) {
+	if to.at.Sub(from.at) > beat+leastPause && to.cpu-from.cpu < 2*beat && to.at > 0 { // not merely busy
+		s.diary.outage(Outage{Kind: scenario.Pause, At: max(0, from.at), End: to.at, Machines: []int{s.Index}})
+	}
+	s.diary.edit(func(n *Notes) {
+		n.Alive = to.at
+		if from.at >= s.Scenario.Start() && from.at < s.Scenario.End() {
+			n.Load.addChange(from.load, to.load)
+		}
+		if s.Command == nil && from.at > 0 {
+			n.Shared = usage{n.Shared.CPU + to.cpu - from.cpu, max(n.Shared.RSS, peakMemory(os.Getpid()))}
+		}
+	})
+}
+
+// follow reads what the apps have recorded since the last call.
+func (s *swarm) follow(tallies map[int]*tally, p *Progress) error {
+	p.Phones, p.Running, p.Unconfirmed = s.plan.Phones, 0, 0
+	history := s.history.Load()
+	for node := range s.plan.Phones {
+		if err := s.followApp(tallies, node, p); err != nil {
+			return err
+		}
+		if history.Running(node, p.Now) {
+			p.Running++
+		}
+		if history.Remains(node) {
+			p.Unconfirmed += len(tallies[node].Unconfirmed)
+		}
+	}
+	if s.Progress != nil {
+		s.Progress(*p)
+	}
+	return nil
+}
+
+func (s *swarm) followApp(tallies map[int]*tally, node int, p *Progress) (err error) {
+	t, path := tallies[node], recordPath(s.Records, node)
+	if t == nil {
+		t = &tally{record.NewLedger(), map[int32]uint64{}}
+		tallies[node] = t
+	}
+	digest := func(e record.Event) {
+		if e.Kind == record.Got && int(e.Seq) >= s.plan.Channels[e.Channel].Backlog {
+			t.digests[e.Channel] += uint64(e.Seq+1) * uint64(e.Seq+1) * 0x9e3779b97f4a7c15 >> 7
+		}
+	}
+	setBack := false
+	t.Events, err = record.Read(path, t.Events, func(e record.Event) {
+		t.Enter(e)
+		digest(e)
+		switch e.Kind {
+		case record.Saved:
+			p.Sent++
+		case record.Got:
+			p.Deliveries++
+		default:
+			setBack = setBack || e.Kind == record.SetBack
+		}
+		if s.Watch != nil {
+			s.Watch(node, e)
+		}
+	})
+	if err == nil && setBack {
+		clear(t.digests)
+		t.Ledger, err = record.Load(path, digest)
+	}
+	return err
+}
+
+// level reports whether, in each channel, the apps of all remaining members have got the same.
+func (s *swarm) level(tallies map[int]*tally) bool {
+	history := s.history.Load()
+	for i, c := range s.plan.Channels {
+		states := map[[2]uint64]bool{}
+		for _, member := range c.Members {
+			node := int(member)
+			t := tallies[node]
+			position, read := t.Positions[int32(i)]
+			if !read && !t.Wiped && !history.Joiner(node) {
+				position = s.diary.Starts[i]
+			}
+			if history.Remains(node) {
+				states[[2]uint64{position.Index, t.digests[int32(i)]}] = true
+			}
+		}
+		if len(states) > 1 {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,75 @@
+package record
+
+import (
+	"errors"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/skein/internal/mono"
+)
+
+const perSecond = mono.Time(time.Second)
+
+// Recent is how far back RecentUpload looks.
+const Recent = 5 * time.Second
+
+// Second is what one phone sent and received in one second. Bytes include IP and UDP headers.
+type Second struct {
+	BytesOut, BytesIn, PacketsOut, PacketsIn atomic.Uint32
+	// Late sums the nanoseconds for which packets that had arrived waited for the node to take them.
+	Late atomic.Int64
+}
+
+// Meter counts one phone's traffic by the second. Any number of processes may have it open.
+type Meter struct {
+	seconds []Second
+	origin  mono.Time
+	beyond  Second
+}
+
+// OpenMeter opens the meter at path, which counts from origin to end.
+func OpenMeter(path string, origin, end mono.Time) (*Meter, error) {
+	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	seconds, err := mapped[Second](f, 0, int((end-origin)/perSecond)+1)
+	return &Meter{seconds: seconds, origin: origin}, errors.Join(err, f.Close())
+}
+
+// At returns the counts of the second that holds a time.
+func (m *Meter) At(at mono.Time) *Second {
+	if at -= m.origin; at < 0 || int(at/perSecond) >= len(m.seconds) {
+		return &m.beyond
+	}
+	return &m.seconds[at/perSecond]
+}
+
+// Sent counts one packet that the phone sent.
+func (m *Meter) Sent(at mono.Time, bytes int) {
+	s := m.At(at)
+	s.BytesOut.Add(uint32(bytes))
+	s.PacketsOut.Add(1)
+}
+
+// Received counts one packet that reached the phone, and was taken so much later.
+func (m *Meter) Received(at mono.Time, bytes int, late time.Duration) {
+	s := m.At(at)
+	s.Late.Add(int64(late))
+	s.BytesIn.Add(uint32(bytes))
+	s.PacketsIn.Add(1)
+}
+
+// Close unmaps the meter, which must not be used again.
+func (m *Meter) Close() error { return unix.Munmap(bytesOf(m.seconds)) }
+
+// RecentUpload returns the bytes sent from the second that was under way [Recent] ago until now.
+func (m *Meter) RecentUpload(now mono.Time) (bytes uint64) {
+	for at := now; at >= max(m.origin, now.Add(-Recent)); at -= perSecond {
+		bytes += uint64(m.At(at).BytesOut.Load())
+	}
+	return bytes
+}

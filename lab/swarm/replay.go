@@ -1,0 +1,64 @@
+package swarm
+
+import (
+	"errors"
+	"time"
+
+	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/lab/judge"
+	"kestrel.example/skein/lab/plan"
+	"kestrel.example/skein/lab/swarm/record"
+)
+
+// replay turns one node's files into a log for the judge, and adds its late packets to load.
+func replay(records string, notes *Notes, node int, used usage, load *Load) ([]byte, error) {
+	s, path := notes.Scenario, recordPath(records, node)
+	r := judge.NewRecorder(s.Start(), s.End())
+	// A confirmation names an ID, and may be recorded before the ID is known to the app.
+	seqs := map[wire.ID]plan.Seq{}
+	_, firstErr := record.Read(path, 0, func(e record.Event) {
+		if e.Kind == record.Saved || e.Kind == record.Got {
+			seqs[e.ID] = e.Seq
+		}
+	})
+	_, secondErr := record.Read(path, 0, func(e record.Event) { enter(r, e, seqs) })
+	meter, err := openMeter(s, records, node)
+	if err := errors.Join(firstErr, secondErr, err); err != nil {
+		return nil, err
+	}
+	for at := s.Start(); at < s.End(); at = at.Add(time.Second) {
+		second := meter.At(at)
+		r.Traffic(at, int(second.BytesOut.Load()), int(second.BytesIn.Load()), int(second.PacketsOut.Load()))
+		load.Late += time.Duration(second.Late.Load())
+		load.Packets += int64(second.PacketsIn.Load())
+	}
+	if node < s.Participants {
+		r.Usage(used.CPU, used.RSS)
+	}
+	return r.Take(), meter.Close()
+}
+
+func enter(r *judge.Recorder, e record.Event, seqs map[wire.ID]plan.Seq) {
+	channel := int(e.Channel)
+	switch e.Kind {
+	case record.Sending:
+		r.Sending(e.At, plan.Send{Channel: channel, Seq: e.Seq, Due: e.Then})
+	case record.Saved:
+		r.Sent(e.At, channel, e.Seq, e.ID.Ref().Prefix)
+	case record.Refused:
+		r.Refused(e.At, channel, e.Seq)
+	case record.Got:
+		r.Got(e.At, channel, e.Seq)
+	case record.Stored:
+		r.Stored(e.At, channel, e.Seq)
+	case record.Confirmed:
+		if seq, known := seqs[e.ID]; known {
+			r.Confirmed(e.At, channel, seq, judge.Unseen)
+		}
+	case record.Missing:
+		r.Missing(e.At, channel, e.ID.Ref().Prefix, nil, false)
+	case record.SetBack:
+		r.SetBack(e.At, e.Then)
+	case record.Repaired: // only shown, not judged
+	}
+}

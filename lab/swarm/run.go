@@ -1,0 +1,65 @@
+package swarm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"time"
+
+	"kestrel.example/skein/lab/report"
+)
+
+// Run runs a whole scenario on this machine and judges it. Its files go into Disks and Records if
+// those are set, and otherwise into a temporary folder that it removes. If a phone crashed, Run
+// returns both the report and an error.
+func Run(ctx context.Context, c Config) (_ *report.Report, err error) {
+	if c.Records == "" {
+		dir, err := os.MkdirTemp("", "skein-lab-")
+		if err != nil {
+			return nil, err
+		}
+		defer os.RemoveAll(dir)
+		c.Disks, c.Records = filepath.Join(dir, "disks"), filepath.Join(dir, "records")
+	}
+	c.Slice = Slice{Hosts: []netip.Addr{netip.AddrFrom4([4]byte{127, 0, 0, 1})}, Disks: c.Disks, Records: c.Records}
+	if err := supervise(ctx, c); err != nil {
+		return nil, err
+	}
+	return judgeAlone(c.Records)
+}
+
+// RunSlice runs one machine's part of a scenario to its deadline. If it is killed, calling it again
+// carries on from the folders. [Examine] and [Dossier] then give the verdict.
+func RunSlice(ctx context.Context, c Config) error {
+	perMachine := (c.Scenario.Participants + c.Scenario.Introducers) / max(1, len(c.Hosts))
+	switch {
+	case c.Index < 0 || c.Index >= len(c.Hosts):
+		return fmt.Errorf("slice %d is not among the %d machines, which count from 0", c.Index, len(c.Hosts))
+	case c.Port == 0 || int(c.Port)+perMachine > math.MaxUint16:
+		return fmt.Errorf("there is no room for %d ports from %d on", perMachine+1, c.Port)
+	case c.Disks == "" || c.Records == "":
+		return errors.New("a slice needs a folder for its disks and one for its records")
+	case time.Since(c.Zero) > c.Scenario.Deadline().Sub(0):
+		return fmt.Errorf("a run that starts at %s is already over", c.Zero.Format(time.DateTime))
+	}
+	return supervise(ctx, c)
+}
+
+func supervise(ctx context.Context, c Config) error {
+	if err := c.check(); err != nil {
+		return err
+	}
+	s, err := newSwarm(c)
+	if err == nil {
+		if s.Zero.IsZero() {
+			s.Zero = time.Now()
+			s.diary.Zero = s.Zero
+		}
+		err = s.run(ctx)
+	}
+	return errors.Join(err, s.close())
+}

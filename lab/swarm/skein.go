@@ -1,0 +1,110 @@
+package swarm
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"net"
+	"strconv"
+
+	"kestrel.example/skein"
+	"kestrel.example/skein/internal/engine"
+	"kestrel.example/skein/lab/plan"
+	"kestrel.example/skein/lab/swarm/record"
+)
+
+// Skein is the [System] that runs Skein through its public API.
+type Skein struct {
+	// NoCarriers makes every author publish its own messages.
+	NoCarriers bool
+	// Codec, if set, is shared by the phones of one process.
+	Codec skein.Codec
+}
+
+var noted = map[engine.EventKind]record.Kind{
+	engine.Confirmed: record.Confirmed, engine.Missing: record.Missing, engine.Repaired: record.Repaired,
+}
+
+// Open implements System.
+func (s Skein) Open(p *Phone) (Node, error) {
+	conn, err := socketOf(p)
+	if err != nil {
+		return nil, err
+	}
+	numbers := map[skein.ChannelID]int{}
+	for _, c := range p.Channels {
+		numbers[invitation(p, c).Channel()] = c.Index
+	}
+	node, err := skein.Open("", skein.Options{
+		Key: ed25519.NewKeyFromSeed(p.KeySeed[:]), Conn: conn, FS: p.FS, Wall: p.Wall,
+		Codec: s.Codec, NoCarriers: s.NoCarriers,
+		Observe: func(e skein.Event) {
+			if kind, ok := noted[e.Kind]; ok {
+				p.Note(kind, numbers[e.Channel], e.ID)
+			}
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	n := skeinNode{node, map[int]*skein.Channel{}}
+	for _, c := range p.Channels {
+		invite := invitation(p, c)
+		if stored, ok := node.Channel(invite.Channel()); ok {
+			n.channels[c.Index] = stored
+		} else if n.channels[c.Index], err = node.Join(invite); err != nil {
+			return nil, errors.Join(err, node.Close())
+		}
+	}
+	return n, nil
+}
+
+// Introduce implements System.
+func (Skein) Introduce(ctx context.Context, p *Phone) error {
+	conn, err := socketOf(p)
+	if err != nil {
+		return err
+	}
+	return skein.ServeIntroducer(ctx, conn)
+}
+
+func socketOf(p *Phone) (skein.Conn, error) {
+	if p.Conn != nil {
+		return p.Conn, nil
+	}
+	return net.ListenUDP("udp", net.UDPAddrFromAddrPort(p.Addr(p.Index)))
+}
+
+func invitation(p *Phone, c Channel) skein.Invite {
+	invite := skein.Invite{Secret: c.Secret, Name: "channel " + strconv.Itoa(c.Index)}
+	for _, node := range p.Introducers {
+		invite.Introducers = append(invite.Introducers, p.Addr(node))
+	}
+	for _, node := range c.Contacts {
+		invite.Members = append(invite.Members, p.Addr(node))
+	}
+	return invite
+}
+
+type skeinNode struct {
+	*skein.Node
+	channels map[int]*skein.Channel
+}
+
+func (n skeinNode) Send(ctx context.Context, send plan.Send) (skein.ID, error) {
+	return n.channels[send.Channel].Send(ctx, strconv.Itoa(int(send.Seq)), send.Payload)
+}
+
+func (n skeinNode) Follow(ctx context.Context, channel int, after record.Position, got func(Delivery)) error {
+	for m, err := range n.channels[channel].Messages(ctx, skein.Position(after)) {
+		if err != nil {
+			return err
+		}
+		got(Delivery{record.Position(m.Position), m.ID, m.Payload})
+	}
+	return nil
+}
+
+func (n skeinNode) Confirmed(channel int, id skein.ID) bool {
+	return n.channels[channel].State(id) == skein.Confirmed
+}

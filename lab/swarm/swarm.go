@@ -1,0 +1,324 @@
+package swarm
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/lab/impair"
+	"kestrel.example/skein/lab/plan"
+	"kestrel.example/skein/lab/scenario"
+	"kestrel.example/skein/lab/swarm/record"
+)
+
+const (
+	// pickAhead is how long before a round its top uploaders are picked, so that all hear in time.
+	pickAhead = 100 * time.Millisecond
+	// startSpread is the part of the warm-up over which the phones start: one in so many.
+	startSpread = 4
+	// inviteContacts is how many members an invite names when there are no introducers.
+	inviteContacts = 3
+	// socketBuffer is what a node asks of the kernel for a socket of its own, in bytes.
+	socketBuffer = 4 << 20
+)
+
+// swarm supervises the nodes of one machine.
+type swarm struct {
+	Config
+	clock
+	plan      *plan.Plan
+	directory directory
+	addrs     []netip.AddrPort
+	keepers   map[int]*keeper
+	diary     *diary
+	picks     int // an upper bound on the rounds that pick top uploaders
+
+	history  atomic.Pointer[plan.History] // never changed, only replaced
+	mu       sync.Mutex
+	schedule *plan.Schedule
+}
+
+// Config describes a run.
+type Config struct {
+	Scenario *scenario.Scenario
+	System   System
+	// Command returns a command that calls [Serve]. If it is nil, all nodes share the caller's process.
+	Command func() *exec.Cmd
+	// Network, if set, carries and impairs the packets. It needs a Command.
+	Network Network
+	// ProfileDir, if set, gets a CPU profile of each process.
+	ProfileDir string
+	// Progress, if set, is called a few times a second.
+	Progress func(Progress)
+	// Watch, if set, gets every event of every app, shortly after it, on the goroutine of Progress.
+	Watch func(node int, e record.Event)
+	// Slice is for [RunSlice].
+	Slice
+}
+
+// Slice is one machine's part of a run. All but Index and the folders are the same on every machine.
+type Slice struct {
+	Index int
+	Hosts []netip.Addr
+	// Port is the first of the ports that each machine's nodes listen on.
+	Port uint16
+	// Zero is when the warm-up begins.
+	Zero time.Time
+	// Disks gets the phones' folders. Records gets the evidence, and should outlast any fault.
+	Disks, Records string
+}
+
+func (c *Config) check() error {
+	for i, f := range c.Scenario.Faults {
+		var problem string
+		switch {
+		case f.Kind == scenario.Blackhole:
+			problem = "only the simulator can do a blackhole"
+		case f.Who == scenario.TopUploaders && len(c.Hosts) > 1:
+			problem = "top-uploaders needs all phones on one machine, since machines do not compare their traffic"
+		case c.Network != nil && (f.Kind == scenario.Offline || f.Kind == scenario.Partition || f.Kind == scenario.Readdress):
+			problem = f.Kind.String() + " needs the lab's own network"
+		default:
+			continue
+		}
+		return fmt.Errorf("faults[%d]: %s", i, problem)
+	}
+	return nil
+}
+
+// nodesOf returns the nodes that one of so many machines runs.
+func nodesOf(p *plan.Plan, machine, machines int) (nodes []int) {
+	for node := machine; node < p.Nodes(); node += machines {
+		nodes = append(nodes, node)
+	}
+	return nodes
+}
+
+// newSwarm gets all ready that can be before time zero. The caller must close it, also on an error.
+func newSwarm(c Config) (*swarm, error) {
+	s := &swarm{Config: c, plan: plan.New(c.Scenario), keepers: map[int]*keeper{}, directory: directory{Hosts: c.Hosts}}
+	s.schedule = s.plan.NewSchedule()
+	s.history.Store(plan.NewHistory(s.plan.Nodes(), s.schedule.Hits))
+	for _, dir := range []string{c.Disks, c.Records, cmp.Or(c.ProfileDir, c.Records)} {
+		if err := os.MkdirAll(dir, 0o700); err != nil {
+			return s, err
+		}
+	}
+	var err error
+	if s.diary, err = openDiary(c); err != nil {
+		return s, err
+	}
+	backups := s.survey()
+	for _, node := range nodesOf(s.plan, c.Index, len(c.Hosts)) {
+		k := &keeper{swarm: s, node: node, changed: make(chan struct{}, 1), backups: backups, copied: map[backup]mono.Time{}}
+		if k.meter, err = openMeter(c.Scenario, c.Records, node); err != nil {
+			return s, err
+		}
+		s.keepers[node] = k
+	}
+	return s, errors.Join(s.listen(), s.preload())
+}
+
+// survey counts the rounds that pick top uploaders, and returns the backups that rollbacks may need.
+func (s *swarm) survey() (backups []backup) {
+	for _, f := range s.Scenario.Faults {
+		for at := f.At; at == f.At || at <= f.Until; at += cmp.Or(f.Every, f.Until+1) {
+			if f.Who == scenario.TopUploaders {
+				s.picks++
+			}
+			if f.Kind == scenario.Rollback {
+				backups = append(backups, backupFor(s.Scenario.Start().Add(at), f.Age))
+			}
+		}
+	}
+	slices.SortFunc(backups, func(a, b backup) int { return cmp.Compare(a.from, b.from) })
+	return backups
+}
+
+// listen opens the nodes' sockets: on any free ports if Port is zero.
+func (s *swarm) listen() error {
+	if s.Network != nil {
+		for node := range s.plan.Nodes() {
+			s.addrs = append(s.addrs, s.Network.Addr(node))
+		}
+		return nil
+	}
+	for first := 0; first < s.plan.Nodes(); first += len(s.Hosts) {
+		port := int(s.Port)
+		if port != 0 {
+			port += len(s.directory.Ports)
+		}
+		if k := s.keepers[first+s.Index]; k != nil {
+			udp, err := net.ListenUDP("udp", &net.UDPAddr{IP: s.listenIP(), Port: port})
+			if err != nil {
+				return err
+			}
+			port = udp.LocalAddr().(*net.UDPAddr).Port
+			k.socket, err = udp.File()
+			if err := errors.Join(err, udp.SetReadBuffer(socketBuffer), udp.Close()); err != nil {
+				return err
+			}
+		}
+		s.directory.Ports = append(s.directory.Ports, uint16(port))
+	}
+	return nil
+}
+
+// listenIP keeps a run on one machine off its other interfaces.
+func (s *swarm) listenIP() net.IP {
+	if own := s.Hosts[s.Index]; own.IsLoopback() {
+		return own.AsSlice()
+	}
+	return net.IPv4zero
+}
+
+// preload gives each channel's backlog to its members, unless an earlier process has.
+func (s *swarm) preload() error {
+	for i, c := range s.plan.Channels {
+		if _, done := s.diary.Starts[i]; c.Backlog == 0 || done {
+			continue
+		}
+		template := filepath.Join(s.Disks, "backlog")
+		start, err := s.System.Preload(s.plan, i, template)
+		for _, member := range c.Members {
+			if node := int(member); err == nil && s.keepers[node] != nil && !s.schedule.Joiner(node) {
+				err = os.CopyFS(s.folder(node), os.DirFS(template))
+			}
+		}
+		if err := errors.Join(err, os.RemoveAll(template)); err != nil {
+			return fmt.Errorf("writing the backlog of channel %d: %w", i, err)
+		}
+		s.diary.Starts[i] = start
+	}
+	return nil
+}
+
+func (s *swarm) close() (err error) {
+	for _, k := range s.keepers {
+		if k.socket != nil {
+			err = errors.Join(err, k.socket.Close())
+		}
+		err = errors.Join(err, k.meter.Close())
+	}
+	return err
+}
+
+func (s *swarm) folder(node int) string { return filepath.Join(s.Disks, strconv.Itoa(node)) }
+
+func recordPath(records string, node int) string {
+	return filepath.Join(records, strconv.Itoa(node)+".app")
+}
+
+func meterPath(records string, node int) string {
+	return filepath.Join(records, strconv.Itoa(node)+".traffic")
+}
+
+// meterFrom is early enough for the top uploaders of a round at the very start.
+func meterFrom(s *scenario.Scenario) mono.Time { return s.Start().Add(-record.Recent) }
+
+func openMeter(s *scenario.Scenario, records string, node int) (*record.Meter, error) {
+	return record.OpenMeter(meterPath(records, node), meterFrom(s), s.End())
+}
+
+func (s *swarm) setupOf(node int) setup {
+	p, history := s.plan, s.history.Load()
+	out := setup{
+		Node: node, Phones: p.Phones, Nodes: p.Nodes(), Seed: s.Scenario.Seed,
+		Zero: s.Zero, MeterFrom: meterFrom(s.Scenario), End: s.Scenario.End(),
+		Link: p.Link(node), KeySeed: p.KeySeed(node), Directory: s.directory, Addrs: s.addrs,
+		Dir: s.folder(node), Record: recordPath(s.Records, node), Meter: meterPath(s.Records, node),
+		MayLosePower: slices.ContainsFunc(s.Scenario.Faults, func(f scenario.Fault) bool { return f.Kind == scenario.PowerLoss }),
+	}
+	for _, index := range p.ChannelsOf(node) {
+		c := Channel{Index: int(index), Secret: p.Secret(int(index)), Members: p.Channels[index].Members}
+		if !history.Joiner(node) {
+			c.Start = s.diary.Starts[c.Index]
+		}
+		for _, member := range c.Members {
+			if p.Scenario.Introducers > 0 || len(c.Contacts) == inviteContacts {
+				break
+			}
+			if m := int(member); m != node && !history.Joiner(m) && p.Link(m).NAT == impair.Public {
+				c.Contacts = append(c.Contacts, m)
+			}
+		}
+		out.Channels = append(out.Channels, c)
+	}
+	return out
+}
+
+func (s *swarm) slotsOf(node int) []plan.Slot {
+	if node >= s.plan.Phones {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.schedule.Slots(node)
+}
+
+// knownUntil returns the time up to which all hits are known.
+func (s *swarm) knownUntil() mono.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	at, _ := s.schedule.Pending()
+	return at
+}
+
+// run lasts until the deadline or, on one machine, until everything has arrived.
+func (s *swarm) run(parent context.Context) error {
+	s.clock = newClock(s.Zero)
+	if s.Network != nil {
+		s.Network.Begin(s.Zero, func(node int) *record.Meter { return s.keepers[node].meter })
+	}
+	resumed := s.diary.resume(s.now())
+	ctx, cancel := context.WithCancelCause(parent)
+	var all sync.WaitGroup
+	for node, k := range s.keepers {
+		k.dealt, k.startAt = resumed, max(0, resumed)
+		if node < s.plan.Phones {
+			k.startAt = max(resumed, mono.Time(s.Scenario.Warmup/startSpread/time.Duration(s.plan.Phones))*mono.Time(node))
+		}
+		all.Go(func() {
+			if err := k.keep(ctx); err != nil {
+				cancel(err)
+			}
+		})
+	}
+	all.Go(func() { s.pick(ctx) })
+	err := s.monitor(ctx)
+	cancel(nil)
+	all.Wait()
+	if s.picks > 0 {
+		s.diary.Hits = s.history.Load().Hits
+	}
+	return errors.Join(err, s.diary.save())
+}
+
+// pick settles each round that hits the top uploaders.
+func (s *swarm) pick(ctx context.Context) {
+	for at := s.knownUntil(); at != mono.Never && s.sleep(ctx, at.Add(-pickAhead)); at = s.knownUntil() {
+		s.mu.Lock()
+		now := s.now()
+		s.schedule.Resolve(s.schedule.TopUploaders(func(phone int) uint64 { return s.keepers[phone].meter.RecentUpload(now) }))
+		s.history.Store(plan.NewHistory(s.plan.Nodes(), s.schedule.Hits))
+		s.mu.Unlock()
+		for _, k := range s.keepers {
+			select {
+			case k.changed <- struct{}{}:
+			default:
+			}
+		}
+	}
+}

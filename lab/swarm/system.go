@@ -1,0 +1,86 @@
+// Package swarm runs a scenario on real processes, sockets and disks.
+//
+// A supervisor starts each phone, deals it the faults that need a hand from outside, and has the
+// phones' records judged afterwards. Within a phone, a small app drives the [System] under test over
+// an impaired socket and disk. A run may be cut into slices, one a machine, which exchange nothing
+// but the phones' own packets.
+package swarm
+
+import (
+	"context"
+	"net/netip"
+	"os/exec"
+	"time"
+
+	"kestrel.example/skein"
+	"kestrel.example/skein/lab/plan"
+	"kestrel.example/skein/lab/swarm/record"
+)
+
+// System is the software under test.
+type System interface {
+	// Open starts a phone's node and joins its channels.
+	Open(p *Phone) (Node, error)
+	// Introduce runs an introducer until ctx ends.
+	Introduce(ctx context.Context, p *Phone) error
+	// Preload writes a channel's backlog into the empty folder dir, and returns the position after it.
+	Preload(p *plan.Plan, channel int, dir string) (record.Position, error)
+}
+
+// Node is one running phone of a [System]. Channels have their numbers in the plan.
+type Node interface {
+	// Send returns once the message is saved. A system without confirmations returns the zero ID.
+	Send(ctx context.Context, send plan.Send) (skein.ID, error)
+	// Follow calls got for each message after a position, the phone's own too, until it fails or ctx ends.
+	Follow(ctx context.Context, channel int, after record.Position, got func(Delivery)) error
+	// Confirmed reports whether a message that this phone sent is confirmed.
+	Confirmed(channel int, id skein.ID) bool
+	Close() error
+}
+
+// Delivery is a message on its way to the app. A system without a log sets only the payload.
+type Delivery struct {
+	Position record.Position
+	ID       skein.ID
+	Payload  []byte
+}
+
+// Phone is what a [System] is given to run one phone or introducer.
+type Phone struct {
+	Index    int
+	KeySeed  [32]byte
+	Channels []Channel
+	// Introducers holds the node numbers of all introducers.
+	Introducers []int
+	// Addr returns the address at which a node starts.
+	Addr func(node int) netip.AddrPort
+	// Conn is the impaired socket. It is nil under a [Network]: then listen on Addr(Index).
+	Conn skein.Conn
+	FS   skein.FS
+	Wall func() time.Time
+	// Note records that id was Confirmed, Missing or Repaired.
+	Note func(kind record.Kind, channel int, id skein.ID)
+}
+
+// Channel is one of a phone's channels.
+type Channel struct {
+	Index  int
+	Secret [32]byte
+	// Members must not be changed.
+	Members []int32
+	// Contacts are the few members that an invite names if there are no introducers.
+	Contacts []int
+	// Start is the position after the backlog that the phone was given.
+	Start record.Position
+}
+
+// Network replaces the impaired sockets with a network of the caller's own, such as namespaces.
+type Network interface {
+	// Addr returns the address of a node on any machine.
+	Addr(node int) netip.AddrPort
+	// Begin is called before any node starts, with the run's time zero. The network counts the
+	// traffic of this machine's nodes into their meters, until the run returns.
+	Begin(zero time.Time, meter func(node int) *record.Meter)
+	// Start starts a node's process, in place of cmd.Start.
+	Start(node int, cmd *exec.Cmd) error
+}

@@ -1,0 +1,146 @@
+package swarm
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/lab/impair"
+	"kestrel.example/skein/lab/plan"
+	"kestrel.example/skein/lab/scenario"
+	"kestrel.example/skein/lab/swarm/faultdisk"
+	"kestrel.example/skein/lab/swarm/record"
+)
+
+// clock tells a run's time.
+type clock struct{ zero time.Time }
+
+// newClock ties the run's time to this process's monotonic clock.
+func newClock(zero time.Time) clock {
+	now := time.Now()
+	return clock{now.Add(zero.Sub(now))}
+}
+
+func (c clock) now() mono.Time { return mono.Time(time.Since(c.zero)) }
+
+// sleep reports whether the time came before ctx ended.
+func (c clock) sleep(ctx context.Context, until mono.Time) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(until.Sub(c.now())):
+		return true
+	}
+}
+
+// setup is all that a node is told when it starts.
+type setup struct {
+	Node, Phones, Nodes int
+	Seed                int64
+	Zero                time.Time
+	// MeterFrom is a whole number of seconds before the sending period, which lasts until End.
+	MeterFrom, End mono.Time
+	// Started is when the node was due to start. What it was to send before then is forgotten.
+	Started   mono.Time
+	Link      impair.Profile
+	KeySeed   [32]byte
+	Channels  []Channel
+	Directory directory
+	// Addrs holds every node's address under a Network, and is empty otherwise.
+	Addrs                       []netip.AddrPort
+	Dir, Record, Meter, Profile string
+	MayLosePower                bool
+}
+
+// gate freezes a node that shares its process: its socket and its app wait at it.
+type gate struct {
+	shut atomic.Bool
+	lock sync.RWMutex
+}
+
+func (g *gate) pass() {
+	if g.shut.Load() {
+		g.lock.RLock()
+		defer g.lock.RUnlock()
+	}
+}
+
+// world is one life of a node, from start to kill: its socket, disk, clock and app.
+type world struct {
+	setup
+	clock
+	history atomic.Pointer[plan.History]
+	gate    gate
+	meter   *record.Meter
+	conn    *conn // nil under a Network
+	disk    *faultdisk.Disk
+	app     *app
+}
+
+// newWorld takes a copy of socket, which is nil under a Network.
+func newWorld(s setup, history *plan.History, socket *os.File) (w *world, err error) {
+	w = &world{setup: s, clock: newClock(s.Zero)}
+	w.history.Store(history)
+	if w.meter, err = record.OpenMeter(s.Meter, s.MeterFrom, s.End); err != nil {
+		return nil, err
+	}
+	if w.disk, err = faultdisk.Open(s.Dir, s.MayLosePower, func() bool { return w.under(scenario.DiskFull) }); err != nil {
+		return nil, err
+	}
+	if w.app, err = newApp(w); err != nil {
+		return nil, err
+	}
+	if socket != nil {
+		udp, err := net.FilePacketConn(socket)
+		if err != nil {
+			return nil, err
+		}
+		w.conn = newConn(w, udp.(*net.UDPConn))
+	}
+	return w, nil
+}
+
+func (w *world) under(kind scenario.Kind) bool { return w.history.Load().Under(w.Node, kind, w.now()) }
+
+// tell gives the node the hits known so far, and more to send.
+func (w *world) tell(history *plan.History, slots []plan.Slot) {
+	w.history.Store(history)
+	w.app.add(slots)
+}
+
+// live runs the node until it fails or ctx ends.
+func (w *world) live(ctx context.Context, system System) error {
+	p := &Phone{
+		Index: w.Node, KeySeed: w.KeySeed, Channels: w.Channels, Addr: firstAddr, FS: w.disk, Note: w.app.note,
+		Wall: func() time.Time { return time.Now().Add(w.history.Load().Skew(w.Node, w.now())) },
+	}
+	for node := w.Phones; node < w.Nodes; node++ {
+		p.Introducers = append(p.Introducers, node)
+	}
+	if w.conn == nil {
+		p.Addr = func(node int) netip.AddrPort { return w.Addrs[node] }
+	} else {
+		p.Conn = w.conn
+	}
+	if w.Node >= w.Phones {
+		return system.Introduce(ctx, p)
+	}
+	mayFail := w.under(scenario.DiskFull)
+	node, err := system.Open(p)
+	if err != nil {
+		if mayFail || w.under(scenario.DiskFull) {
+			return errNoRoom
+		}
+		return err
+	}
+	return errors.Join(w.app.run(ctx, node), node.Close())
+}
+
+// errNoRoom ends a node that could not start on a full disk. It is started again shortly.
+var errNoRoom = errors.New("the node cannot start on a full disk")
