@@ -78,12 +78,7 @@ func (f *swarmFlags) config(args []string) (c swarm.Config, err error) {
 // phoneStarter returns a maker of commands that run this program as one phone.
 func phoneStarter(noCarriers bool) (func() *exec.Cmd, error) {
 	self, err := os.Executable()
-	return func() *exec.Cmd {
-		cmd := exec.Command(self, "phone", fmt.Sprint("--no-carriers=", noCarriers))
-		// Many phones share the cores, and spare threads would spin on them. The caller's setting wins.
-		cmd.Env = append([]string{"GOMAXPROCS=1"}, os.Environ()...)
-		return cmd
-	}, err
+	return swarm.PhoneCommand(self, "phone", fmt.Sprint("--no-carriers=", noCarriers)), err
 }
 
 func phoneCommand(_ context.Context, args []string) error {

@@ -47,6 +47,16 @@ type process struct {
 	gone    chan struct{}
 }
 
+// PhoneCommand returns a [Config].Command that runs a program, which must call [Serve].
+func PhoneCommand(program string, args ...string) func() *exec.Cmd {
+	return func() *exec.Cmd {
+		cmd := exec.Command(program, args...)
+		// Many phones share the cores, and spare threads would spin on them. The caller's setting wins.
+		cmd.Env = append([]string{"GOMAXPROCS=1"}, os.Environ()...)
+		return cmd
+	}
+}
+
 // startProcess starts cmd by means of start. A child ends when its standard input does.
 func startProcess(cmd *exec.Cmd, start func() error, s setup, socket *os.File, rounds int) (life, error) {
 	input, err := cmd.StdinPipe()

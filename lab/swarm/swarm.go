@@ -88,7 +88,7 @@ func (c *Config) check() error {
 			problem = "only the simulator can do a blackhole"
 		case f.Who == scenario.TopUploaders && len(c.Hosts) > 1:
 			problem = "top-uploaders needs all phones on one machine, since machines do not compare their traffic"
-		case c.Network != nil && (f.Kind == scenario.Offline || f.Kind == scenario.Partition || f.Kind == scenario.Readdress):
+		case c.Network != nil && f.Kind == scenario.Readdress:
 			problem = f.Kind.String() + " needs the lab's own network"
 		default:
 			continue
@@ -279,9 +279,6 @@ func (s *swarm) knownUntil() mono.Time {
 // run lasts until the deadline or, on one machine, until everything has arrived.
 func (s *swarm) run(parent context.Context) error {
 	s.clock = newClock(s.Zero)
-	if s.Network != nil {
-		s.Network.Begin(s.Zero, func(node int) *record.Meter { return s.keepers[node].meter })
-	}
 	resumed := s.diary.resume(s.now())
 	ctx, cancel := context.WithCancelCause(parent)
 	var all sync.WaitGroup
@@ -294,6 +291,11 @@ func (s *swarm) run(parent context.Context) error {
 			if err := k.keep(ctx); err != nil {
 				cancel(err)
 			}
+		})
+	}
+	if s.Network != nil {
+		all.Go(func() {
+			cancel(s.Network.Carry(ctx, s.zero, func(node int) *record.Meter { return s.keepers[node].meter }, s.history.Load))
 		})
 	}
 	all.Go(func() { s.pick(ctx) })

@@ -78,9 +78,9 @@ type Channel struct {
 type Network interface {
 	// Addr returns the address of a node on any machine.
 	Addr(node int) netip.AddrPort
-	// Begin is called before any node starts, with the run's time zero. The network counts the
-	// traffic of this machine's nodes into their meters, until the run returns.
-	Begin(zero time.Time, meter func(node int) *record.Meter)
+	// Carry moves packets until ctx ends, but for those that the hits so far cut off. It counts the
+	// traffic of this machine's nodes into their meters.
+	Carry(ctx context.Context, zero time.Time, meter func(node int) *record.Meter, history func() *plan.History) error
 	// Start starts a node's process, in place of cmd.Start.
 	Start(node int, cmd *exec.Cmd) error
 }
