@@ -1,5 +1,7 @@
 package testnet
 
+import "errors"
+
 // lateBuckets is how many whole milliseconds of lateness are told apart.
 const lateBuckets = 1000
 
@@ -20,9 +22,14 @@ type tally struct {
 	late                     [lateBuckets]uint64
 }
 
-// Health returns the forwarder's own figures, after Close.
-func (n *Network) Health() Health {
-	h := Health{Overflows: n.overflows}
+// Health returns the forwarder's own figures, after Carry and before Close.
+func (n *Network) Health() (h Health, err error) {
+	for _, at := range n.nodes {
+		if at != nil {
+			count, countErr := at.overflows()
+			h.Overflows, err = h.Overflows+count, errors.Join(err, countErr)
+		}
+	}
 	var late [lateBuckets]uint64
 	var total, within uint64
 	for _, w := range n.workers {
@@ -37,5 +44,5 @@ func (n *Network) Health() Health {
 	for ; within*100 < total*99; h.LateP99++ {
 		within += late[h.LateP99]
 	}
-	return h
+	return h, err
 }

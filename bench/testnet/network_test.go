@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"kestrel.example/skein/lab/impair"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/scenario"
+	"kestrel.example/skein/lab/swarm/record"
 )
 
 // patience only bounds a test that would otherwise hang.
@@ -45,17 +47,26 @@ members = [3, 3]
 rate = [0.001, 0.001]`, network))))
 }
 
-func begin(t *testing.T, network string, machines Machines) *Network {
+func begin(t *testing.T, network string, machines Machines, hits ...plan.Hit) *Network {
 	t.Helper()
 	if os.Geteuid() != 0 {
 		t.Skip("network namespaces need root")
 	}
-	n := must(New(planOf(network), machines))
-	n.Begin(time.Now())
+	p, dir := planOf(network), t.TempDir()
+	n, history := must(New(p, machines)), plan.NewHistory(p.Nodes(), hits)
+	meter := func(node int) *record.Meter {
+		return must(record.OpenMeter(filepath.Join(dir, fmt.Sprint(node)), 0, mono.Time(time.Hour)))
+	}
+	ended := make(chan error)
+	go func() { ended <- n.Carry(t.Context(), time.Now(), meter, func() *plan.History { return history }) }()
 	t.Cleanup(func() {
-		if err := n.Close(); err != nil {
+		if err := <-ended; err != nil {
 			t.Error(err)
 		}
+		if health := must(n.Health()); health.Overflows > 0 || health.Sent+health.Arrived == 0 {
+			t.Errorf("the forwarder reports %+v", health)
+		}
+		n.Close()
 	})
 	return n
 }
@@ -127,22 +138,21 @@ func TestTwoMachinesHaveTheSameLossAndDelay(t *testing.T) {
 	machines := make([]*Network, len(tunnels))
 	for i := range machines {
 		_ = free[i].Close()
-		machines[i] = begin(t, lossy, Machines{Tunnels: tunnels, Self: i, Of: func(node int) int { return node % 2 }})
+		machines[i] = begin(t, lossy, Machines{Tunnels: tunnels, Self: i})
 	}
 	checkLink(t, machines[0], machines[1])
 }
 
 func TestAnOfflineNodeIsNotHeardButItsBytesCount(t *testing.T) {
 	n := begin(t, `loss_in = [0.0, 0.0]
-delay = ["0s", "0s"]`, Machines{})
-	n.AddHits(plan.Hit{Node: 0, Kind: scenario.Offline, End: mono.Never})
+delay = ["0s", "0s"]`, Machines{}, plan.Hit{Node: 0, Kind: scenario.Offline, End: mono.Never})
 	listener := listenUDP(t, n, 1)
 	must(listenUDP(t, n, 0).WriteToUDPAddrPort([]byte("offline"), n.Addr(1)))
 	must(listenUDP(t, n, 2).WriteToUDPAddrPort([]byte("online"), n.Addr(1)))
 	if got := read(listener); got != "online" {
 		t.Errorf("heard %q", got)
 	}
-	if got, want := n.RecentUpload(0), uint64(len("offline")+impair.HeaderBytes); got != want {
+	if got, want := n.nodes[0].meter.RecentUpload(n.now()), uint64(len("offline")+impair.HeaderBytes); got != want {
 		t.Errorf("counted %d bytes, want %d", got, want)
 	}
 }

@@ -3,6 +3,7 @@ package testnet
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,22 +14,28 @@ import (
 // tunnelBuffer, in bytes, holds about a second of a machine's traffic, so that a late forwarder adds no loss.
 const tunnelBuffer = 64 << 20
 
-func openTunnel(port uint16) (int, error) {
+func openTunnel(own netip.AddrPort) (int, error) {
+	if !own.Addr().IsLoopback() { // a machine's name need not resolve to an address on its interface
+		own = netip.AddrPortFrom(netip.IPv4Unspecified(), own.Port())
+	}
 	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err == nil {
 		err = errors.Join(
 			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, tunnelBuffer),
 			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, tunnelBuffer),
-			unix.Bind(fd, &unix.SockaddrInet4{Port: int(port)}),
+			unix.Bind(fd, sockaddr(own)),
 		)
 	}
 	if err != nil {
-		return fd, fmt.Errorf("opening the tunnel on UDP port %d: %w", port, err)
+		return fd, fmt.Errorf("opening the tunnel on %s: %w", own, err)
 	}
 	return fd, nil
 }
 
 func (n *Network) toMachine(p *packet) error {
-	to := n.machines.Tunnels[n.machines.Of(p.to)]
-	return unix.Sendto(n.tunnel, p.data, 0, &unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())})
+	return unix.Sendto(n.tunnel, p.data, 0, sockaddr(n.machines.Tunnels[n.machines.of(p.to)]))
+}
+
+func sockaddr(addr netip.AddrPort) unix.Sockaddr {
+	return &unix.SockaddrInet4{Addr: addr.Addr().As4(), Port: int(addr.Port())}
 }

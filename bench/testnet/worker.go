@@ -3,10 +3,10 @@ package testnet
 import (
 	"bytes"
 	"container/heap"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,7 +20,7 @@ const (
 	fromTunnel = -1
 	// rest is a worker's sleep between rounds. It makes batches, and adds about that much to each hop.
 	rest = 100 * time.Microsecond
-	// longestWait is how soon an idle worker notices Close.
+	// longestWait is how soon an idle worker notices the end.
 	longestWait = 50 * time.Millisecond
 	// batch is the most packets read from one device in a round, so that none holds up the others.
 	batch = 256
@@ -35,6 +35,7 @@ type packet struct {
 	to       int
 	data     []byte
 	received bool
+	late     time.Duration // added by this machine's forwarder
 }
 
 // worker reads some of the devices, and carries each packet that it reads all the way.
@@ -46,7 +47,6 @@ type worker struct {
 	order   uint64
 	buffer  [impair.MaxPacket]byte
 	tally   tally
-	err     error
 }
 
 func (w *worker) watch(fd, source int) {
@@ -54,12 +54,13 @@ func (w *worker) watch(fd, source int) {
 	w.sources = append(w.sources, source)
 }
 
-func (w *worker) run() {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	for !w.network.stopping.Load() && w.err == nil {
-		w.err = w.round()
+func (w *worker) run(ctx context.Context) error {
+	for ctx.Err() == nil {
+		if err := w.round(); err != nil {
+			return err
+		}
 	}
+	return nil
 }
 
 func (w *worker) round() error {
@@ -113,12 +114,10 @@ func (n *Network) destination(data []byte) (node int, ok bool) {
 
 func (w *worker) send(from, to int, data []byte) {
 	sender, now := w.network.nodes[from], w.network.now()
-	sender.mu.Lock()
-	sender.traffic.Traffic(now, len(data), 0, 1)
+	sender.meter.Sent(now, len(data))
 	due, copies := sender.link.Send(now, len(data)-impair.HeaderBytes)
-	sender.mu.Unlock()
 	w.tally.sent++
-	if !w.network.history.Load().Passes(from, to, now) {
+	if !w.network.history().Passes(from, to, now) {
 		return
 	}
 	for _, at := range due[:copies] {
@@ -127,7 +126,9 @@ func (w *worker) send(from, to int, data []byte) {
 }
 
 func (w *worker) advance(p *packet) {
-	w.tally.late[min(w.network.now().Sub(p.due).Milliseconds(), lateBuckets-1)]++
+	now := w.network.now()
+	p.late += now.Sub(p.due)
+	w.tally.late[min(now.Sub(p.due).Milliseconds(), lateBuckets-1)]++
 	var err error
 	switch receiver := w.network.nodes[p.to]; {
 	case receiver == nil:
@@ -136,6 +137,7 @@ func (w *worker) advance(p *packet) {
 		w.receive(p)
 	default:
 		_, err = unix.Write(receiver.tun, p.data)
+		receiver.meter.Received(now, len(p.data), p.late)
 		w.tally.arrived++
 	}
 	if err != nil {
@@ -145,12 +147,9 @@ func (w *worker) advance(p *packet) {
 
 func (w *worker) receive(p *packet) {
 	receiver, now := w.network.nodes[p.to], w.network.now()
-	receiver.mu.Lock()
+	receiver.receiving.Lock()
 	through, ok := receiver.link.Receive(now, len(p.data)-impair.HeaderBytes)
-	if ok {
-		receiver.traffic.Traffic(now, 0, len(p.data), 0)
-	}
-	receiver.mu.Unlock()
+	receiver.receiving.Unlock()
 	if ok {
 		p.due, p.received = through.Add(receiver.link.Delay), true
 		w.fly(p)

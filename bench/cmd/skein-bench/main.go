@@ -1,0 +1,55 @@
+// Command skein-bench runs a scenario file on gossipsub or on Skein, through the same network
+// namespaces, faults and judge. It needs Linux and root.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"kestrel.example/skein/bench/gossip"
+	"kestrel.example/skein/lab/swarm"
+)
+
+const usage = `Usage:
+  skein-bench run [flags] FILE              one run of one system; prints its report as JSON
+  skein-bench slice [flags] FILE HOST...    one machine's part of a run, for skein-lab examine and judge
+  skein-bench table REPORT...               reports side by side, as a Markdown table
+
+Skein's phones are run by the skein-lab that lies beside this program.`
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := dispatch(ctx, os.Args[1:])
+	stop()
+	if err != nil && !errors.Is(err, flag.ErrHelp) {
+		fmt.Fprintln(os.Stderr, "skein-bench:", err)
+		os.Exit(2)
+	}
+}
+
+func dispatch(ctx context.Context, args []string) error {
+	if len(args) == 0 {
+		return errors.New("no command\n" + usage)
+	}
+	switch args[0] {
+	case "run":
+		return runCommand(ctx, args[1:])
+	case "slice":
+		return sliceCommand(ctx, args[1:])
+	case "table":
+		return writeTable(os.Stdout, args[1:])
+	case "phone":
+		swarm.Serve(gossip.System{})
+		return nil
+	case "help", "-h", "--help":
+		fmt.Println(usage)
+		return nil
+	default:
+		return fmt.Errorf("unknown command %q\n%s", args[0], usage)
+	}
+}
