@@ -3,8 +3,12 @@ package report
 import (
 	"bytes"
 	"encoding/json"
+	"encoding/xml"
+	"errors"
 	"fmt"
+	"io"
 	"reflect"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -56,5 +60,23 @@ func TestTextEndsWithTheVerdict(t *testing.T) {
 	lines := strings.Split(strings.TrimSpace(text.String()), "\n")
 	if !strings.HasPrefix(lines[len(lines)-1], "PROMISES BROKEN: 1 lost") || !strings.Contains(text.String(), "Target missed: channels.0") {
 		t.Error(text.String())
+	}
+}
+
+func TestPlotsAreWellFormed(t *testing.T) {
+	r := sample()
+	r.Name = "<script>"
+	for want, plot := range map[string]func(io.Writer) error{"∞": r.PlotWait, "kill ×": r.PlotUpload, "percentile": r.PlotPhones} {
+		var svg bytes.Buffer
+		var parsed struct {
+			Texts []string `xml:"text"`
+		}
+		if err := errors.Join(plot(&svg), xml.Unmarshal(svg.Bytes(), &parsed)); err != nil {
+			t.Fatal(err)
+		}
+		texts := strings.Join(parsed.Texts, "\n")
+		if !strings.Contains(texts, want) || !strings.Contains(texts, r.Name) || regexp.MustCompile("NaN|Inf").Match(svg.Bytes()) {
+			t.Errorf("want %q in\n%s", want, &svg)
+		}
 	}
 }
