@@ -125,14 +125,13 @@ func (s *Store) recoverSegment(g *segment) error {
 		g.log.close()
 		return nil
 	}
-	if g.log.size = g.size; g.size == scan.synced && g.size == file.Size() {
-		return nil
-	}
-	if err := errors.Join(file.Truncate(g.size), file.Sync()); err != nil {
+	if err := g.log.adopt(g.size); err != nil {
 		return err
 	}
-	s.date(g)
-	s.markLog(&g.log, &g.summary)
+	if g.size != scan.synced {
+		s.date(g)
+		s.markLog(&g.log, &g.summary)
+	}
 	return nil
 }
 

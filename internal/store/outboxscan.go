@@ -46,13 +46,12 @@ func (s *Store) recoverOutbox() error {
 		return file.Close()
 	}
 	o.durable = o.point()
-	if o.serial == scan.synced && o.log.size == file.Size() {
-		return nil
-	}
-	if err := errors.Join(file.Truncate(o.log.size), file.Sync()); err != nil {
+	if err := o.log.adopt(o.log.size); err != nil {
 		return err
 	}
-	s.mark(&o.log, o.serial)
+	if o.serial != scan.synced {
+		s.mark(&o.log, o.serial)
+	}
 	return nil
 }
 

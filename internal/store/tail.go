@@ -75,6 +75,17 @@ func (t *tail) settle() error {
 	return nil
 }
 
+// adopt makes the first size bytes of a file that Open found durable, and drops the rest. It syncs even a
+// file that matches its mark, since the last run may have cut it and then been killed.
+func (t *tail) adopt(size int64) error {
+	t.size, t.excess = size, t.file.Size() > size
+	if err := t.settle(); err != nil {
+		return err
+	}
+	t.unsynced = false
+	return t.file.Sync()
+}
+
 func (t *tail) close() {
 	release(t.file)
 	*t = tail{}

@@ -1,0 +1,112 @@
+package store
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"slices"
+	"testing"
+
+	"kestrel.example/skein/internal/disk"
+	"kestrel.example/skein/internal/wire"
+)
+
+const testDir = "channel"
+
+var (
+	testChannel = wire.Secret{1}.Channel()
+	testKey     = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+)
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func open(t testing.TB, fsys disk.FS, salt uint64) *Store {
+	t.Helper()
+	s, err := Open(fsys, testDir, Options{Channel: testChannel, Salt: salt})
+	must(t, err)
+	return s
+}
+
+// author makes distinct bundles, the same ones in every run.
+type author struct{ count uint32 }
+
+func (a *author) solo(size int, deps ...wire.ID) *wire.Bundle {
+	a.count++
+	return wire.NewSolo(testChannel, testKey, wire.Nonce(binary.BigEndian.AppendUint32(nil, a.count)), deps, make([]byte, size))
+}
+
+func pack(heads []wire.ID, solos ...*wire.Bundle) *wire.Bundle {
+	var messages []*wire.Message
+	for _, b := range solos {
+		messages = append(messages, &b.Messages[0])
+	}
+	return wire.NewPacked(testChannel, testKey, heads, messages)
+}
+
+// chain appends count bundles that alternate between solo and packed, each after all before it, and
+// commits them. Every second packed one repeats the solo before it.
+func (a *author) chain(t testing.TB, s *Store, count int) (bundles []*wire.Bundle) {
+	t.Helper()
+	for i := range count {
+		b := a.solo(20, s.Heads()...)
+		switch i % 4 {
+		case 1:
+			b = pack(s.Heads(), b, a.solo(20, b.ID))
+		case 3:
+			b = pack(s.Heads(), bundles[i-1], b)
+		}
+		must(t, s.Append(b))
+		bundles = append(bundles, b)
+	}
+	must(t, s.Flush())
+	return bundles
+}
+
+// line is an entry that can be compared.
+type line struct {
+	position Position
+	id       wire.ID
+}
+
+func lines(entries []Entry) (all []line) {
+	for _, e := range entries {
+		all = append(all, line{e.Position, e.Message.ID})
+	}
+	return all
+}
+
+// readFrom reads in pages of a size that splits bundles, until the end or an error.
+func readFrom(s *Store, after Position) (all []line, err error) {
+	for {
+		entries, err := s.Read(after, make([]Entry, 0, 7))
+		if len(entries) == 0 {
+			return all, err
+		}
+		all, after = append(all, lines(entries)...), entries[len(entries)-1].Position
+	}
+}
+
+func readAll(t testing.TB, s *Store) []line {
+	t.Helper()
+	all, err := readFrom(s, s.First())
+	must(t, err)
+	return all
+}
+
+func same[T comparable](t testing.TB, what string, got, want []T) {
+	t.Helper()
+	if !slices.Equal(got, want) {
+		t.Fatalf("%s:\n got %v\nwant %v", what, got, want)
+	}
+}
+
+func idsOf(bundles []*wire.Bundle) (ids []wire.ID) {
+	for _, b := range bundles {
+		ids = append(ids, b.ID)
+	}
+	return ids
+}

@@ -1,0 +1,351 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+
+	"kestrel.example/skein/internal/disk/memdisk"
+	"kestrel.example/skein/internal/wire"
+)
+
+var modelSeeds = flag.Int("seeds", 200, "how many seeds TestAgainstTwin runs")
+
+// TestAgainstTwin drives a store and its twin with random calls, while the disk fills, fails and loses
+// power between any two of its operations.
+func TestAgainstTwin(t *testing.T) {
+	for seed := range *modelSeeds {
+		t.Run(strconv.Itoa(seed), func(t *testing.T) {
+			t.Parallel()
+			m := &model{t: t, rng: rand.New(rand.NewPCG(uint64(seed), 0)), disk: memdisk.New(), keys: map[string]wire.ID{}}
+			m.trims, m.failOneIn = seed%3 == 0, []int{0, 200, 20, 8}[seed%4]
+			m.reopen()
+			for range 250 {
+				m.step()
+			}
+			m.crash(m.disk, true)
+		})
+	}
+}
+
+var errInjected = errors.New("injected failure")
+
+type model struct {
+	t         *testing.T
+	rng       *rand.Rand
+	disk      *memdisk.Disk
+	store     *Store
+	author    author
+	trims     bool
+	failOneIn int
+
+	twin      twin
+	forgotten [][]twinRecord // logs that a failed commit cut back, which a crash may yet bring back
+	positions []Position     // all that were ever shown to the app
+	messages  []*wire.Bundle // all that were made, delivered or not
+
+	saved     []*wire.Bundle // the outbox
+	accepted  int            // how many of them are durable
+	keys      map[string]wire.ID
+	everSaved []wire.ID
+
+	commit                     *Commit
+	commitRecords, commitSaves int
+
+	// fuse counts down the disk operations until the next crash. wreck is the disk as it was then.
+	fuse  int
+	wreck *memdisk.Disk
+	calm  bool // no faults, while checking
+}
+
+func (m *model) hook(memdisk.Op, string) error {
+	if m.calm {
+		return nil
+	}
+	if m.fuse--; m.fuse == 0 {
+		m.wreck = m.disk.Clone()
+	}
+	if m.wreck != nil || m.failOneIn > 0 && m.rng.IntN(m.failOneIn) == 0 {
+		return errInjected
+	}
+	return nil
+}
+
+func (m *model) step() {
+	switch n := m.rng.IntN(100); {
+	case n < 45:
+		m.append()
+	case n < 55:
+		m.save()
+	case n < 62:
+		m.confirm()
+	case n < 88:
+		m.stepCommit()
+	case n < 90:
+		m.disk.SetFull(m.rng.IntN(3) == 0)
+	case n < 95 && m.trims:
+		m.trim()
+	case n >= 95:
+		m.check()
+	}
+	if m.wreck != nil {
+		m.crash(m.wreck, m.rng.IntN(3) > 0)
+	}
+}
+
+// deps returns some delivered IDs: mostly the heads, and sometimes old bundles or messages.
+func (m *model) deps() (ids []wire.ID) {
+	if m.rng.IntN(4) > 0 {
+		heads := m.store.Heads()
+		return slices.Clone(heads[max(0, len(heads)-8):])
+	}
+	for range min(len(m.twin.records), 1+m.rng.IntN(2)) {
+		r := m.twin.records[m.rng.IntN(len(m.twin.records))]
+		ids = append(ids, append([]wire.ID{r.bundle.ID}, r.entries...)[m.rng.IntN(1+len(r.entries))])
+	}
+	return ids
+}
+
+// message returns a message whose deps are delivered: a new one, or one that may be delivered itself.
+func (m *model) message() *wire.Bundle {
+	if len(m.messages) > 0 && m.rng.IntN(4) == 0 {
+		old := m.messages[max(m.rng.IntN(len(m.messages)), len(m.messages)-1-m.rng.IntN(40))]
+		if !slices.ContainsFunc(old.Cites, func(id wire.ID) bool { return !m.twin.has(id) }) {
+			return old
+		}
+	}
+	m.messages = append(m.messages, m.author.solo(m.rng.IntN(300), m.deps()...))
+	return m.messages[len(m.messages)-1]
+}
+
+func (m *model) append() {
+	b := m.message()
+	if m.rng.IntN(2) == 0 {
+		solos := []*wire.Bundle{b}[:m.rng.IntN(2)]
+		for range m.rng.IntN(4) {
+			solos = append(solos, m.message())
+		}
+		b = pack(m.deps(), solos...)
+	}
+	switch err := m.store.Append(b); {
+	case m.twin.has(b.ID):
+		if err == nil {
+			m.t.Fatalf("appended %v twice", b.ID)
+		}
+	case err == nil:
+		m.twin.append(b)
+	case errors.Is(err, ErrDelivered):
+		m.t.Fatalf("%v is not delivered", b.ID)
+	}
+}
+
+func (m *model) save() {
+	b, key := m.author.solo(m.rng.IntN(20_000), m.deps()...), ""
+	if m.rng.IntN(2) == 0 {
+		key = b.ID.String()
+	}
+	m.everSaved = append(m.everSaved, b.ID)
+	if m.store.Save(b, key) == nil {
+		m.saved = append(m.saved, b)
+		if key != "" {
+			m.keys[key] = b.ID
+		}
+	}
+}
+
+func (m *model) confirm() {
+	if m.accepted > 0 {
+		i := m.rng.IntN(m.accepted)
+		m.store.Confirm(m.saved[i].ID)
+		m.saved, m.accepted, m.commitSaves = slices.Delete(m.saved, i, i+1), m.accepted-1, m.commitSaves-1
+	}
+}
+
+func (m *model) stepCommit() {
+	if m.commit == nil {
+		if m.store.Dirty() {
+			m.commit, m.commitRecords, m.commitSaves = m.store.Begin(), len(m.twin.records), len(m.saved)
+		} else if m.twin.durable < len(m.twin.records) || m.accepted < len(m.saved) {
+			m.t.Fatal("the store is not dirty, but holds what is not durable")
+		}
+		return
+	}
+	c := m.commit
+	err := c.Run()
+	if m.wreck != nil {
+		return
+	}
+	for range m.rng.IntN(2) { // the sync does not cover these
+		m.append()
+		m.save()
+	}
+	m.store.Finish(c, err)
+	if m.commit = nil; err == nil {
+		m.twin.durable, m.accepted = m.commitRecords, m.commitSaves
+		return
+	}
+	m.forgotten = append(m.forgotten, slices.Clone(m.twin.records))
+	m.twin.records = m.twin.records[:m.twin.durable]
+	m.forgetUnaccepted()
+}
+
+func (m *model) forgetUnaccepted() {
+	for _, b := range m.saved[m.accepted:] {
+		delete(m.keys, b.ID.String())
+	}
+	m.saved = m.saved[:m.accepted]
+}
+
+func (m *model) trim() {
+	if m.rng.IntN(10) == 0 {
+		_ = m.store.RaiseFloor(m.store.Top() / 2)
+	} else {
+		size := m.store.segmentBytes
+		_ = m.store.Trim(20_000, 0)
+		m.store.segmentBytes = size
+	}
+	m.noteFloor()
+}
+
+func (m *model) noteFloor() {
+	if m.store.Floor() < m.twin.floor || m.store.First().Index < m.twin.trimmed || !m.trims && m.store.Floor() > 0 {
+		m.t.Fatalf("the floor went from %d to %d", m.twin.floor, m.store.Floor())
+	}
+	m.twin.floor, m.twin.trimmed = m.store.Floor(), m.store.First().Index
+}
+
+// reopen opens the store, again and again if the disk fails. Power may go meanwhile.
+func (m *model) reopen() {
+	m.commit, m.wreck, m.fuse = nil, nil, -1
+	m.disk.SetHook(m.hook)
+	for try := 0; ; try++ {
+		m.calm = try > 5
+		s, err := Open(m.disk, testDir, Options{Channel: testChannel, Salt: m.rng.Uint64()})
+		if err == nil {
+			m.store, m.fuse, m.calm = s, 1+m.rng.IntN(200), false
+			s.segmentBytes = 500 + m.rng.Int64N(8000)
+			return
+		}
+		if !errors.Is(err, errInjected) {
+			m.t.Fatal(err)
+		}
+		if m.rng.IntN(2) == 0 {
+			m.disk.PowerLoss(m.rng)
+		}
+	}
+}
+
+func (m *model) crash(wreck *memdisk.Disk, powerLoss bool) {
+	if m.disk = wreck; powerLoss {
+		wreck.PowerLoss(m.rng)
+	}
+	wreck.SetFull(m.rng.IntN(5) == 0)
+	m.reopen()
+	m.calm = true
+	m.noteFloor()
+	m.adoptLog()
+	m.adoptOutbox()
+	m.check()
+	wreck.SetFull(false)
+}
+
+// adoptLog finds which of the logs that the store once had it has come back with.
+func (m *model) adoptLog() {
+	for _, records := range append([][]twinRecord{m.twin.records}, m.forgotten...) {
+		for count := m.twin.durable; count <= len(records); count++ {
+			entries := 0
+			for _, r := range records[:count] {
+				entries += len(r.entries)
+			}
+			if uint64(entries) == m.store.End().Index && slices.Equal(headsOf(records[:count]), m.store.Heads()) {
+				m.twin.records, m.twin.durable, m.forgotten = records[:count], count, nil
+				return
+			}
+		}
+	}
+	m.t.Fatalf("came back with %d entries and heads %v, which no log after the last commit had", m.store.End().Index, m.store.Heads())
+}
+
+func (m *model) adoptOutbox() {
+	m.forgetUnaccepted()
+	found := idsOf(m.store.Outbox())
+	kept := slices.DeleteFunc(slices.Clone(found), func(id wire.ID) bool { return !slices.Contains(idsOf(m.saved), id) })
+	same(m.t, "accepted messages", kept, idsOf(m.saved))
+	for _, b := range m.store.Outbox() {
+		if !slices.Contains(m.everSaved, b.ID) || slices.ContainsFunc(b.Cites, func(id wire.ID) bool { return !m.twin.has(id) }) {
+			m.t.Fatalf("%v was never saved, or has outlived what it cites", b.ID)
+		}
+	}
+	m.saved, m.accepted = slices.Clone(m.store.Outbox()), len(found)
+}
+
+func (m *model) check() {
+	m.calm = true
+	defer func() { m.calm = false }()
+	s := m.store
+	same(m.t, "heads", s.Heads(), headsOf(m.twin.records))
+	same(m.t, "durable heads", s.DurableHeads(), headsOf(m.twin.records[:m.twin.durable]))
+	m.checkLog()
+	m.checkLookups()
+	same(m.t, "damaged", s.Damaged(), nil)
+	same(m.t, "outbox", idsOf(s.Outbox()), idsOf(m.saved))
+	for key, want := range m.keys {
+		if id, _ := s.Sent(key); id != want {
+			m.t.Fatalf("key %s gives %v", key, id)
+		}
+	}
+	if s.LostFromOutbox() > 0 {
+		m.t.Fatal("a crash was taken for damage to the outbox")
+	}
+}
+
+func (m *model) checkLog() {
+	all := readAll(m.t, m.store)
+	var ids []wire.ID
+	for _, l := range all {
+		ids = append(ids, l.id)
+		if grow := int(l.position.Index) + 1 - len(m.positions); grow > 0 {
+			m.positions = append(m.positions, make([]Position, grow)...)
+		}
+		if shown := &m.positions[l.position.Index]; *shown == (Position{}) {
+			*shown = l.position
+		} else if *shown != l.position {
+			m.t.Fatalf("position %v became %v", *shown, l.position)
+		}
+	}
+	same(m.t, "log", ids, m.twin.log()[m.twin.trimmed:])
+	if len(all) > 0 {
+		i, limit := m.rng.IntN(len(all)), 1+m.rng.IntN(30)
+		entries, err := m.store.ReadBefore(all[i].position, make([]Entry, 0, limit))
+		must(m.t, err)
+		same(m.t, "page", lines(entries), all[max(0, i-limit):i])
+	}
+}
+
+func (m *model) checkLookups() {
+	s, probes := m.store, slices.Clone(m.messages)
+	for _, r := range m.twin.records {
+		probes = append(probes, r.bundle)
+	}
+	for _, b := range probes {
+		id, has := b.ID, m.twin.has(b.ID)
+		kept, twisted := has && id.Height >= m.twin.floor, id
+		twisted.Hash[wire.HashSize-1]++
+		got := fmt.Sprint(s.Has(id), s.HasRef(id.Ref()), s.Has(twisted), s.Durable(id))
+		want := fmt.Sprint(has, has, id.Height < m.twin.floor, kept && holds(m.twin.records[:m.twin.durable], id))
+		if got != want {
+			m.t.Fatalf("%v: Has, HasRef, Has of a near miss and Durable are %s, want %s", id, got, want)
+		}
+		if found := s.Get(id.Ref()); found == nil && kept || found != nil && (!has || !bytes.Equal(found.Raw, b.Raw)) {
+			m.t.Fatalf("Get(%v) = %v", id, found)
+		}
+	}
+	from := wire.Ref{Height: m.twin.floor + m.rng.Uint64N(s.Top()+1), Prefix: m.rng.Uint64()}
+	below, limit := from.Height+m.rng.Uint64N(60), m.rng.IntN(40)
+	same(m.t, "list", s.List(from, below, make([]wire.Ref, 0, limit)), m.twin.list(from, below, limit))
+}

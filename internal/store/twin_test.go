@@ -1,0 +1,64 @@
+package store
+
+import (
+	"slices"
+
+	"kestrel.example/skein/internal/wire"
+)
+
+// twin is the naive store: a list of bundles, from which it works out everything anew.
+type twin struct {
+	records []twinRecord
+	durable int
+	// trimmed counts the entries that are gone, and floor is the store's.
+	trimmed uint64
+	floor   uint64
+}
+
+type twinRecord struct {
+	bundle  *wire.Bundle
+	entries []wire.ID
+}
+
+func (w *twin) has(id wire.ID) bool { return id.Height < w.floor || holds(w.records, id) }
+
+func holds(records []twinRecord, id wire.ID) bool {
+	return slices.ContainsFunc(records, func(r twinRecord) bool { return r.bundle.ID == id || slices.Contains(r.entries, id) })
+}
+
+func (w *twin) append(b *wire.Bundle) {
+	r := twinRecord{bundle: b}
+	for i := range b.Messages {
+		if id := b.Messages[i].ID; !w.has(id) && !slices.Contains(r.entries, id) {
+			r.entries = append(r.entries, id)
+		}
+	}
+	w.records = append(w.records, r)
+}
+
+func headsOf(records []twinRecord) (heads []wire.ID) {
+	for i, r := range records {
+		if !slices.ContainsFunc(records[i+1:], func(later twinRecord) bool { return later.bundle.Covers(r.bundle.ID) }) {
+			heads = append(heads, r.bundle.ID)
+		}
+	}
+	slices.SortFunc(heads, wire.ID.Compare)
+	return heads
+}
+
+func (w *twin) log() (ids []wire.ID) {
+	for _, r := range w.records[:w.durable] {
+		ids = append(ids, r.entries...)
+	}
+	return ids
+}
+
+func (w *twin) list(from wire.Ref, below uint64, limit int) (refs []wire.Ref) {
+	for _, r := range w.records {
+		if ref := r.bundle.ID.Ref(); ref.Compare(from) >= 0 && ref.Height < below {
+			refs = append(refs, ref)
+		}
+	}
+	slices.SortFunc(refs, wire.Ref.Compare)
+	return refs[:min(limit, len(refs))]
+}
