@@ -25,7 +25,9 @@ func NewPacked(channel ChannelID, publisher ed25519.PrivateKey, heads []ID, mess
 				cites = append(cites, dep)
 			}
 		}
-		place[m.ID] = i
+		if _, repeated := place[m.ID]; !repeated {
+			place[m.ID] = i
+		}
 	}
 	cites = ascending(cites)
 
