@@ -3,6 +3,7 @@ package store
 import (
 	"crypto/ed25519"
 	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -110,3 +111,5 @@ func idsOf(bundles []*wire.Bundle) (ids []wire.ID) {
 	}
 	return ids
 }
+
+func seeded(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0)) }

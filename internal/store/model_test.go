@@ -22,7 +22,7 @@ func TestAgainstTwin(t *testing.T) {
 	for seed := range *modelSeeds {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
 			t.Parallel()
-			m := &model{t: t, rng: rand.New(rand.NewPCG(uint64(seed), 0)), disk: memdisk.New(), keys: map[string]wire.ID{}}
+			m := &model{t: t, rng: seeded(uint64(seed)), disk: memdisk.New(), keys: map[string]wire.ID{}}
 			m.trims, m.failOneIn = seed%3 == 0, []int{0, 200, 20, 8}[seed%4]
 			m.reopen()
 			for range 250 {

@@ -50,6 +50,10 @@ func owned(name string) bool {
 }
 
 func (s *Store) recover(names []string) error {
+	// After a kill, the names may be no more synced than the bytes.
+	if err := s.fs.SyncDir(s.dir); err != nil {
+		return err
+	}
 	next, err := s.loadSealed()
 	if err != nil {
 		return err
@@ -68,8 +72,7 @@ func (s *Store) recover(names []string) error {
 			}
 		}
 	}
-	// After a kill, the names may be no more synced than the bytes.
-	return s.fs.SyncDir(s.dir)
+	return nil
 }
 
 // recoverLog scans segments for as long as each follows the last, and leaves an active one.

@@ -141,6 +141,9 @@ func (c *outboxScanner) lacks(id wire.ID) bool {
 		}
 	}
 	has, err := c.store.has(idKey(id))
+	if err != nil && !errors.Is(err, ErrDamaged) {
+		c.err = err
+	}
 	return !has && err == nil
 }
 

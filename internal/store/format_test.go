@@ -1,0 +1,117 @@
+package store
+
+import (
+	"errors"
+	"flag"
+	"os"
+	"path"
+	"path/filepath"
+	"testing"
+
+	"kestrel.example/skein/internal/disk/memdisk"
+	"kestrel.example/skein/internal/wire"
+)
+
+var writeGolden = flag.Bool("write-golden", false, "write testdata/format1; only ever for a new format")
+
+const golden = "testdata/format1"
+
+func contentOf(t testing.TB, d *memdisk.Disk, name string) []byte {
+	file, err := d.Open(name)
+	must(t, err)
+	data := make([]byte, file.Size())
+	must(t, readFull(file, data, 0))
+	return data
+}
+
+func put(t testing.TB, d *memdisk.Disk, name string, data []byte) {
+	file, err := d.Create(name)
+	must(t, err)
+	must(t, file.Append(data, nil))
+}
+
+// A folder that format 1 wrote opens with all its positions, and today's code writes the same bytes.
+func TestFormat1(t *testing.T) {
+	f, old := newFolder(t), memdisk.New()
+	for _, name := range f.disk.Files() {
+		stored := filepath.Join(golden, path.Base(name))
+		if *writeGolden {
+			must(t, errors.Join(os.MkdirAll(golden, 0o750), os.WriteFile(stored, contentOf(t, f.disk, name), 0o600)))
+		}
+		data, err := os.ReadFile(stored)
+		must(t, err)
+		same(t, name, contentOf(t, f.disk, name), data)
+		put(t, old, name, data)
+	}
+	s := open(t, old, 2)
+	same(t, "log", readAll(t, s), f.log)
+	f.checkOutbox(t, s)
+	if end := s.End().String(); end != "15.6228668e19a22316" || s.Dirty() {
+		t.Fatalf("the log ends at %s, and Dirty is %v", end, s.Dirty())
+	}
+}
+
+func TestNewerFormatIsRefused(t *testing.T) {
+	f := newFolder(t)
+	for _, base := range []string{"00000003.log", outboxName, manifestName, floorName} {
+		d, name := f.disk.Clone(), path.Join(testDir, base)
+		head := append(append(beginFrame(nil), magic...), version+1)
+		endFrame(head, 0, nil)
+		put(t, d, name, append(head, "anything"...))
+		before := d.Usage()
+		if _, err := Open(d, testDir, Options{Channel: testChannel}); !errors.Is(err, ErrNewerFormat) || d.Usage() != before {
+			t.Errorf("%s: %v", base, err)
+		}
+	}
+}
+
+// FuzzFolder replaces one file of a folder. The store must open, show only messages that it was given,
+// and take more.
+func FuzzFolder(f *testing.F) {
+	folder := newFolder(f)
+	names := folder.disk.Files()
+	for i, name := range names {
+		f.Add(uint8(i), contentOf(f, folder.disk, name))
+	}
+	next := folder.author.solo(1, folder.heads...)
+	f.Fuzz(func(t *testing.T, which uint8, data []byte) {
+		d := folder.disk.Clone()
+		put(t, d, names[int(which)%len(names)], data)
+		s := open(t, d, 2)
+		all, _ := readFrom(s, s.First())
+		same(t, "log", all, folder.log[s.First().Index:][:len(all)])
+		must(t, errors.Join(s.Save(next, ""), s.Flush()))
+	})
+}
+
+// FuzzParsers reaches the parsers that checksums would keep a fuzzer from.
+func FuzzParsers(f *testing.F) {
+	folder := newFolder(f)
+	manifest, err := ReadFile(folder.disk, path.Join(testDir, manifestName))
+	must(f, err)
+	f.Add(manifest)
+	f.Add((&recordHead{id: folder.retired, entries: 1, skips: (*skips)(nil).with(9)}).append(nil))
+	f.Add(entryHead{kindSaved, 1, hashKey("key")}.append(nil))
+	f.Add([]byte(Position{1, 2}.String()))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if h, ok := parseRecordHead(data); ok {
+			again, _ := parseRecordHead(h.append(nil))
+			same(t, "record head", again.append(nil), h.append(nil))
+		}
+		if h, ok := parseEntryHead(data); ok {
+			again, _ := parseEntryHead(h.append(nil))
+			same(t, "entry head", []entryHead{again}, []entryHead{h})
+		}
+		if segments, heads, ok := parseManifest(data); ok {
+			same(t, "manifest", encodeManifest(segments, heads), data)
+		}
+		if p, err := ParsePosition(string(data)); err == nil {
+			again, _ := ParsePosition(p.String())
+			same(t, "position", []Position{again}, []Position{p})
+		}
+		var o outbox
+		if o.replayKeys(data); len(o.keys) > len(data)/(2*wire.HashSize) {
+			t.Fatalf("%d keys in %d bytes", len(o.keys), len(data))
+		}
+	})
+}
