@@ -20,7 +20,7 @@ import (
 
 const (
 	// Refresh is how often a member registers again.
-	Refresh = 20 * time.Minute
+	Refresh = 30 * time.Minute
 	// memberLife lets a member miss one refresh.
 	memberLife = 2*Refresh + 5*time.Minute
 	// cookieLife is the least that a cookie lasts; the most is twice that.
@@ -95,7 +95,7 @@ func (s *Server) Receive(now mono.Time, from netip.AddrPort, data []byte) {
 	case link.KindKeepAlive:
 		s.hear(now, from)
 	case link.KindRelay:
-		if sender := s.hear(now, from); sender != nil && len(data) > link.RelayHeader {
+		if sender := s.hear(now, from); len(data) > link.RelayHeader {
 			s.relay(now, sender, link.MemberID(binary.BigEndian.Uint64(data[1:])), data[link.RelayHeader:])
 		}
 	default:
@@ -157,10 +157,15 @@ func (s *Server) cookie(epoch uint64, addr netip.AddrPort) uint64 {
 	return binary.BigEndian.Uint64(s.cookies.Sum(s.buffer[:0]))
 }
 
+// relay passes a packet on. A member that has just moved is not a client yet, but may call others:
+// that is charged to the target.
 func (s *Server) relay(now mono.Time, sender *client, to link.MemberID, packet []byte) {
 	target := s.table.members[to]
-	if target == nil {
+	if target == nil || sender == nil && (link.Kind(packet[0]) != link.KindCall || len(packet) > smallPacket) {
 		return
+	}
+	if sender == nil {
+		sender = target.client
 	}
 	if !sender.relayed.spend(now, len(packet), clientRelayRate) || !s.relayed.spend(now, len(packet), totalRelayRate) {
 		s.stats.OverQuota++

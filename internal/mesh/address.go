@@ -14,6 +14,8 @@ const (
 	mappingLife = 5 * time.Minute
 	// moveEvery bounds how often reports that disagree can make the node tell everybody.
 	moveEvery = time.Second
+	// maxTrials is enough that a public node nearly always finds out, at 15% loss.
+	maxTrials = 3
 	// filterWords sizes the record of addresses sent to. A false "yes" only passes over evidence.
 	filterWords = 32
 )
@@ -27,6 +29,8 @@ type address struct {
 	// former is what held before a restart or a change of network. It holds again if the address does.
 	former link.Contact
 
+	// trials counts the walks made since the last move only to see whether a stranger gets through.
+	trials int
 	// sent is a filter of the addresses sent to lately, in two generations.
 	sent                     [2][filterWords]uint64
 	started, agedAt, movedAt mono.Time
@@ -141,27 +145,22 @@ func (n *Node) setAddress(now mono.Time, addr netip.AddrPort, reach link.Reach) 
 	}
 	a.announced = addr
 	if moved && !first {
-		a.movedAt = now
+		a.movedAt, a.trials = now, 0
 	}
 	for _, g := range n.groups {
 		g.changed = true
 		g.wake(now)
-		if reclassed {
-			g.reconsider(now)
-		}
 		if reclassed || !first {
-			g.announce(now, moved && !first)
+			g.reconsider(now)
+			g.announce(now)
 		}
 	}
 }
 
-// announce pings every neighbour. After a move, those behind a NAT have to be called as well.
-func (g *Group) announce(now mono.Time, moved bool) {
+// announce tells the introducers and every neighbour of the node's address and reach.
+func (g *Group) announce(now mono.Time) {
 	g.registerAgain(now)
 	for _, p := range g.peers {
 		g.suspect(now, p)
-		if moved && !p.Public && !p.Relayed {
-			g.call(p.id)
-		}
 	}
 }

@@ -39,8 +39,12 @@ type shape struct {
 	room int
 }
 
-// hardRoom is the links at which everybody is turned away, with a margin for handshakes under way.
-const hardRoom = MaxPeers - 2
+const (
+	// hardRoom is the links at which everybody is turned away, with a margin for handshakes under way.
+	hardRoom = MaxPeers - 2
+	// scarceRoom is for members that have few others to go to. The rest is for carriers and for healing.
+	scarceRoom = hardRoom - 4
+)
 
 func (g *Group) shapeFor(d Demand) shape {
 	n := g.node
@@ -123,14 +127,14 @@ func (g *Group) shortfall(s shape, c *census, colour int) int {
 
 // roomFor returns how many links the group may have before it turns this member away.
 func (g *Group) roomFor(theirs link.State) int {
-	demand, room := min(Demand(theirs.Demand), Carrier), hardRoom
+	demand := min(Demand(theirs.Demand), Carrier)
 	switch {
 	case g.node.metered:
 		return g.shapeFor(g.demand).room
 	case demand == Carrier:
-		return room
+		return hardRoom
 	case g.node.self.reach == link.Public && (theirs.Reach == link.Symmetric || theirs.Reach == link.Hidden && demand == Idle):
-		return room - 4 // it has few others to go to; the rest is for carriers and for healing
+		return scarceRoom
 	default:
 		return g.shapeFor(max(g.demand, min(demand, Busy))).room
 	}
@@ -142,7 +146,7 @@ func (g *Group) admits(id link.MemberID, theirs *link.Greeting) bool {
 	switch {
 	case g.knows(id):
 		return true
-	case theirs.Purpose == link.Enter && g.find(func(p *Peer) bool { return p.Public && !p.Relayed }) != nil:
+	case theirs.Purpose == link.Enter:
 		return load < g.shapeFor(g.demand).room
 	case g.node.metered:
 		return load < g.roomFor(theirs.State)+4

@@ -7,7 +7,6 @@ import (
 
 	"kestrel.example/skein/internal/link"
 	"kestrel.example/skein/internal/mono"
-	"kestrel.example/skein/internal/wire"
 )
 
 const (
@@ -25,8 +24,6 @@ const (
 	// second in a group: about 3% of a core.
 	handshakeCost  = 5 * time.Millisecond
 	handshakeBurst = time.Second
-	// referralSize is how many contacts fit in a referral that is no longer than a hello, in IPv6.
-	referralSize = 2
 )
 
 // intent is why and how hard to dial.
@@ -201,7 +198,7 @@ func (g *Group) receiveHello(now mono.Time, from route, hello []byte) {
 	id := g.keys.Member(theirs.Key)
 	if !g.admits(id, &theirs) {
 		if theirs.Purpose == link.Enter && !from.relayed {
-			g.refer(from, len(hello))
+			g.refer(now, from)
 		}
 		return
 	}
@@ -244,61 +241,4 @@ func (g *Group) ration(now mono.Time) bool {
 	}
 	g.busyUntil = max(g.busyUntil, now).Add(handshakeCost)
 	return true
-}
-
-// refer sends a newcomer on to random neighbours, in no more bytes than its hello had.
-func (g *Group) refer(to route, limit int) {
-	var contacts []link.Contact
-	for range referralSize {
-		if p := g.pick(func(p *Peer) bool { return p.Public && !p.Relayed }); p != nil {
-			contacts = append(contacts, p.contact())
-		}
-	}
-	if payload := link.AppendContacts(nil, contacts); len(payload)+link.MaxPacket-MaxLetter <= limit {
-		g.post(to, 0, link.KindReferral, payload)
-	}
-}
-
-func (g *Group) receiveReferral(now mono.Time, from route, payload []byte) {
-	r := wire.NewReader(payload)
-	contacts := link.ReadContacts(&r, referralSize)
-	i := slices.IndexFunc(g.pending, func(p *Peer) bool {
-		return p.phase == dialling && p.route() == from && p.opening.purpose == link.Enter
-	})
-	if r.Err() != nil || i < 0 || len(contacts) == 0 {
-		return
-	}
-	g.abandon(g.pending[i])
-	g.lost.referrer = from.addr
-	// Following both contacts at every step would double the dials each time.
-	for _, c := range contacts[:min(len(contacts), max(1, referralSize-g.countPending(dialling)))] {
-		if p := g.linkTo(c.ID); p != nil {
-			g.sponsor = p.id
-			g.regain(now, p)
-		} else if c.ID != g.id {
-			g.dial(now, c, intent{purpose: link.Enter, rounds: helloRounds, cold: true, invited: true})
-		}
-	}
-}
-
-// call asks a member, through an introducer, to send to this node's address.
-func (g *Group) call(id link.MemberID) {
-	if v := g.rendezvous.guide(); v != nil && v.rank != 0 && id != 0 && g.node.self.addr.IsValid() {
-		g.post(route{v.addr, true}, id, link.KindCall, link.AppendContact(nil, g.contact()))
-	}
-}
-
-func (g *Group) receiveCall(now mono.Time, payload []byte) {
-	r := wire.NewReader(payload)
-	c := link.ReadContact(&r)
-	if r.Err() != nil || !g.ration(now) {
-		return
-	}
-	if p := g.linkTo(c.ID); p != nil && !p.Relayed {
-		// It has moved, or restarted. This opens the way for its packets or its hello.
-		g.node.self.sentTo(c.Addr)
-		g.seal(now, p, route{addr: c.Addr}, true, []byte{controlPing})
-	} else if !slices.ContainsFunc(g.pending, func(p *Peer) bool { return p.phase == answered && p.id == c.ID }) {
-		g.dial(now, c, intent{purpose: link.Connect, rounds: helloRounds / 2})
-	}
 }

@@ -84,9 +84,8 @@ func (g *Group) Leave(now mono.Time) {
 	g.left = true
 	g.closeAll(now, byeForget)
 	n := g.node
-	n.groups = slices.DeleteFunc(n.groups, func(other *Group) bool { return other == g })
+	n.groups = slices.DeleteFunc(slices.Clone(n.groups), func(other *Group) bool { return other == g })
 	delete(n.byTag, g.keys.Tag)
-	n.deadline = min(n.deadline, now) // a Tick that is under way skips the next group
 }
 
 // Send sends one packet of at most MaxPayload bytes, which may be lost.

@@ -21,12 +21,11 @@ type pace struct {
 	probes uint8
 }
 
-// With 36% loss each way, 14 pings all fail once in 1,600 times. A Busy link needs fewer, because
-// the other end is sending and pinging too.
+// With 36% loss each way, nine rounds of pings all fail once in 2,600 times.
 var paces = [...]pace{
-	Idle:    {silence: time.Hour, grace: 3 * time.Second, every: 250 * time.Millisecond, probes: 16},
-	Calm:    {silence: 12 * time.Second, grace: 2 * time.Second, every: 200 * time.Millisecond, probes: 14},
-	Ready:   {silence: 24 * time.Second, grace: 2 * time.Second, every: 200 * time.Millisecond, probes: 14},
+	Idle:    {silence: 12 * time.Hour, grace: 3 * time.Second, every: 300 * time.Millisecond, probes: 12},
+	Calm:    {silence: 12 * time.Second, grace: 2 * time.Second, every: 250 * time.Millisecond, probes: 11},
+	Ready:   {silence: 24 * time.Second, grace: 2 * time.Second, every: 250 * time.Millisecond, probes: 11},
 	Busy:    {silence: 1100 * time.Millisecond, grace: time.Hour, every: 100 * time.Millisecond, probes: 9},
 	Carrier: {silence: 1100 * time.Millisecond, grace: time.Hour, every: 100 * time.Millisecond, probes: 9},
 }
@@ -35,9 +34,12 @@ const (
 	// resumeAfter is the pings after which a link is also dialled afresh, in case the other end has
 	// restarted or dropped it. Nearly all live links have answered by then.
 	resumeAfter = 3
-	// deafProbes is the pings that a link gets if nothing at all is arriving, since the fault is
-	// then probably here.
+	// outage is longer than any gap in what a Busy node receives. In one, the fault is probably
+	// here, and a link gets up to deafProbes rounds that do not count against it.
+	outage     = 300 * time.Millisecond
 	deafProbes = 30
+	// moveSettles is how long after a change of address the neighbours behind NATs are called.
+	moveSettles = 2 * time.Second
 	// keepAliveEvery is within the 30 s for which the hastiest NATs keep a mapping.
 	keepAliveEvery = 27 * time.Second
 	// checkAfter is the silence after which an Idle link may be the one that a round of keep-alives pings.
@@ -49,22 +51,18 @@ func (g *Group) pace(p *Peer) *pace { return &paces[min(g.demand, p.demand)] }
 func (g *Group) hear(now mono.Time, p *Peer) {
 	g.node.hear(now)
 	p.Heard, p.waiting, p.probeAt, p.probes = now, mono.Never, mono.Never, 0
+	p.excused = 0
 }
 
-// hear notes that the network works. After a time in which it did not, links under suspicion get a
-// fresh chance and lost ones are dialled.
+// hear notes that the network works. Groups that lost every link while it did not dial them all.
 func (n *Node) hear(now mono.Time) {
-	const outage = 500 * time.Millisecond // longer than any gap in a Busy node's traffic
 	before := n.heard
 	n.heard = now
-	if now.Sub(before) < outage {
+	if now.Sub(before) < outage || before == mono.LongAgo {
 		return
 	}
 	for _, g := range n.groups {
-		for _, p := range g.peers {
-			p.probes = min(p.probes, resumeAfter+1)
-		}
-		if len(g.peers) == 0 && g.lost.newest > before && before != mono.LongAgo {
+		if len(g.peers) == 0 && g.lost.newest > before {
 			g.reconnect(now)
 		}
 	}
@@ -123,29 +121,48 @@ func (g *Group) probe(now mono.Time, p *Peer) {
 	if p.probeAt != mono.Never && !g.due(now, p.probeAt) {
 		return
 	}
-	every := max(pace.every, p.RTT()/2)
-	deaf := now.Sub(g.node.heard) > every*time.Duration(pace.probes)/2
-	if p.probes >= deafProbes || p.probes >= pace.probes && !deaf {
+	n := g.node
+	deaf := now.Sub(n.heard) > outage
+	if p.probes >= pace.probes+p.excused {
 		g.loseLink(now, p, 0)
 		g.drop(now, p)
 		return
 	}
+	if deaf && min(g.demand, p.demand) >= Busy && p.excused < deafProbes {
+		p.excused++
+	}
 	g.ping(now, p)
+	if p.probes >= resumeAfter {
+		g.ping(now, p)
+	}
+	if now.Sub(n.self.movedAt) < moveSettles && !p.Public && !p.Relayed {
+		g.call(p.id)
+	}
 	if p.probes++; p.probes%(2*resumeAfter) == resumeAfter {
 		g.dial(now, p.contact(), intent{purpose: link.Connect, rounds: 2, call: true, relay: p.Relayed, resumes: p})
-		if deaf || len(g.peers) == 1 {
+		if now.Sub(n.heard) > time.Second {
 			g.registerAgain(now) // its address may have changed
 		}
 	}
-	p.probeAt = now.Add(every)
+	p.probeAt = now.Add(max(pace.every, p.RTT()/2))
 	g.wake(p.probeAt)
+}
+
+// withKeepAlive returns a time about d from now. If that is far off it is moved to a round of
+// keep-alives, when the radio is on anyway.
+func (n *Node) withKeepAlive(now mono.Time, d time.Duration) mono.Time {
+	at := now.Add(d)
+	if d < 2*keepAliveEvery {
+		return at
+	}
+	return n.keepAliveAt.Add(at.Sub(n.keepAliveAt).Round(keepAliveEvery))
 }
 
 // keepAlive holds the NAT's mappings open, with one packet for each address however many channels
 // share it, and all at once so that the radio wakes once. It also pings the one link that has been
 // silent longest, so the cost of watching Idle links does not grow with their number.
 func (n *Node) keepAlive(now mono.Time) {
-	n.keepAliveAt = now.Add(keepAliveEvery)
+	n.keepAliveAt = n.keepAliveAt.Add(now.Sub(n.keepAliveAt).Truncate(keepAliveEvery) + keepAliveEvery)
 	n.self.age(now)
 	var addrs []netip.AddrPort
 	var quietest *Peer
@@ -169,10 +186,14 @@ func (n *Node) keepAlive(now mono.Time) {
 	slices.SortFunc(addrs, netip.AddrPort.Compare)
 	for _, addr := range slices.Compact(addrs) {
 		if quietest == nil || addr != quietest.Addr {
-			n.send(route{addr: addr}, 0, []byte{byte(link.KindKeepAlive)})
+			n.sendKeepAlive(addr)
 		}
 	}
 	if quietest != nil {
 		quietest.group.suspect(now, quietest)
 	}
+}
+
+func (n *Node) sendKeepAlive(to netip.AddrPort) {
+	n.out.Packet(to, append(n.begin(route{}, 0), byte(link.KindKeepAlive)))
 }

@@ -36,14 +36,22 @@ type lostList struct {
 	nextAt  mono.Time
 	// all says to dial every entry at the next tick.
 	all bool
-	// referrer is the last member that sent this one on to others.
-	referrer netip.AddrPort
 }
 
 // lostEntry is from an invite if its ID is zero.
 type lostEntry struct {
 	link.Contact
 	since, dueAt mono.Time
+	// referrals is how often this member of the invite has sent the node on to others.
+	referrals int
+}
+
+func (l *lostList) referred(by netip.AddrPort) {
+	for i := range l.entries {
+		if e := &l.entries[i]; e.ID == 0 && e.Addr == by {
+			e.referrals++
+		}
+	}
 }
 
 func (g *Group) loseLink(now mono.Time, p *Peer, age time.Duration) {
@@ -63,7 +71,7 @@ func (g *Group) lose(now mono.Time, c link.Contact, age time.Duration) {
 		l.entries = slices.Delete(l.entries, i, i+1)
 	}
 	since := now.Add(-age)
-	l.entries = append(l.entries, lostEntry{c, since, now.Add(g.retryPause(age))})
+	l.entries = append(l.entries, lostEntry{Contact: c, since: since, dueAt: now.Add(g.retryPause(age))})
 	l.newest = max(l.newest, since)
 	l.nextAt = min(l.nextAt, now.Add(g.retryPause(age)))
 }
@@ -77,7 +85,7 @@ func (g *Group) regain(now mono.Time, p *Peer) {
 		if e.ID == p.id {
 			since, found = e.since, true
 		}
-		return e.ID == p.id || e.Addr == p.Addr || e.ID == 0 && e.Addr == l.referrer && p.id == g.sponsor
+		return e.ID == p.id || e.Addr == p.Addr || e.referrals > 0 && p.id == g.sponsor
 	})
 	if !found {
 		return
@@ -122,7 +130,7 @@ func (g *Group) tickLost(now mono.Time) {
 	case !g.due(now, next.dueAt):
 		return
 	case g.demand == Idle && len(g.peers) > 0:
-		l.nextAt = now.Add(g.retryPause(age))
+		l.nextAt = n.withKeepAlive(now, g.retryPause(age))
 	default:
 		l.nextAt = now.Add(g.retryPause(age/2) / 2)
 	}
@@ -147,10 +155,14 @@ func (g *Group) deafPause(now mono.Time) time.Duration {
 }
 
 func (g *Group) retry(now mono.Time, e *lostEntry, rounds int) {
-	e.dueAt = now.Add(g.retryPause(now.Sub(e.since)))
+	e.dueAt = g.node.withKeepAlive(now, g.retryPause(now.Sub(e.since)))
 	why := intent{purpose: link.Connect, rounds: rounds, call: true}
 	if e.ID == 0 {
 		why = intent{purpose: link.Enter, rounds: rounds, cold: true, invited: true}
+	}
+	if e.referrals%3 == 2 { // two led nowhere: the member of the invite may be the only one within reach
+		why.purpose = link.Connect
+		e.referrals++
 	}
 	if g.find(func(p *Peer) bool { return p.Addr == e.Addr }) == nil {
 		g.dial(now, e.Contact, why)

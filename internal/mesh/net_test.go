@@ -3,6 +3,8 @@ package mesh
 import (
 	"container/heap"
 	"encoding/binary"
+	"flag"
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -14,6 +16,19 @@ import (
 	"kestrel.example/skein/internal/mono"
 	"kestrel.example/skein/internal/wire"
 )
+
+var seedCount = flag.Int("seeds", 2, "how many seeds each story of the mesh runs on")
+
+// eachSeed runs a story in fresh worlds with so many introducers.
+func eachSeed(t *testing.T, introducers int, story func(t *testing.T, w *world)) {
+	t.Helper()
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			story(t, newWorld(t, uint64(seed), introducers))
+		})
+	}
+}
 
 // world is a network in memory, with loss, delay, NATs and partitions.
 type world struct {
@@ -72,7 +87,8 @@ type host struct {
 	nat      link.Reach
 	mappings map[netip.AddrPort]mapping
 	delay    time.Duration
-	machine  machine // nil while down
+	queue    time.Duration // on the way out
+	machine  machine       // nil while down
 	paused   bool
 	tickAt   mono.Time
 
@@ -261,7 +277,7 @@ func (h *host) Packet(to netip.AddrPort, data []byte) {
 		return
 	}
 	data = slices.Clone(data)
-	w.after(h.delay+target.delay+time.Duration(w.rng.Int64N(int64(10*time.Millisecond))), func() { target.deliver(from, to, data) })
+	w.after(h.queue+h.delay+target.delay+time.Duration(w.rng.Int64N(int64(10*time.Millisecond))), func() { target.deliver(from, to, data) })
 }
 
 func (h *host) deliver(from, to netip.AddrPort, data []byte) {
@@ -284,104 +300,4 @@ func (w *world) run(d time.Duration) {
 		e.do()
 	}
 	w.now = end
-}
-
-// within runs until the condition holds, and returns how long that took. It fails the test after limit.
-func (w *world) within(limit time.Duration, what string, holds func() bool) time.Duration {
-	w.t.Helper()
-	start := w.now
-	for !holds() {
-		if w.now.Sub(start) >= limit {
-			w.t.Fatalf("not within %v: %s", limit, what)
-		}
-		w.run(max(limit/100, 10*time.Millisecond))
-	}
-	return w.now.Sub(start)
-}
-
-// demand sets the members' demand. From Busy up they send on every link each second, as the engine does.
-func (w *world) demand(d Demand, members ...*member) {
-	for _, m := range members {
-		group := m.Group
-		wasBusy := m.demand >= Busy
-		m.SetDemand(w.now, d)
-		var beat func()
-		beat = func() {
-			if m.Group != group || m.demand < Busy {
-				return
-			}
-			for _, p := range m.Peers() {
-				if m.host.running() {
-					m.Send(w.now, p, nil)
-				}
-			}
-			m.host.schedule()
-			w.after(time.Second, beat)
-		}
-		if !wasBusy {
-			w.after(time.Duration(w.rng.Int64N(int64(time.Second))), beat)
-		}
-	}
-}
-
-// graph lists for each member those that it has a link with which is up at both ends.
-func graph(members []*member) [][]int {
-	index := map[*Node]int{}
-	byInstance := map[uint64]*member{}
-	for i, m := range members {
-		index[m.node], byInstance[m.node.instance] = i, m
-	}
-	edges := make([][]int, len(members))
-	for i, m := range members {
-		for _, p := range m.Peers() {
-			if other := byInstance[p.instance]; other != nil && other.host.running() {
-				if q := other.node.links[p.session.Remote()]; q != nil && q.phase == up && q.session.Remote() == p.local {
-					edges[i] = append(edges[i], index[other.node])
-				}
-			}
-		}
-	}
-	return edges
-}
-
-// reach returns how many members the first can reach, and in how many hops the farthest.
-func reach(edges [][]int) (count, hops int) {
-	depth := map[int]int{0: 0}
-	for queue := []int{0}; len(queue) > 0; queue = queue[1:] {
-		hops = depth[queue[0]]
-		for _, next := range edges[queue[0]] {
-			if _, seen := depth[next]; !seen {
-				depth[next] = hops + 1
-				queue = append(queue, next)
-			}
-		}
-	}
-	return len(depth), hops
-}
-
-func connected(members []*member) func() bool {
-	return func() bool {
-		count, _ := reach(graph(members))
-		return count == len(members)
-	}
-}
-
-func downs(members []*member) (count int) {
-	for _, m := range members {
-		count += m.downs
-	}
-	return count
-}
-
-// upload runs for d and returns the phones' mean upload in bits a second.
-func (w *world) upload(d time.Duration) float64 {
-	for _, h := range w.phones {
-		h.bytes, h.packets = 0, 0
-	}
-	w.run(d)
-	total := 0
-	for _, h := range w.phones {
-		total += h.bytes
-	}
-	return float64(8*total) / d.Seconds() / float64(len(w.phones))
 }

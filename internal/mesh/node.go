@@ -100,8 +100,7 @@ func (n *Node) Tick(now mono.Time) {
 		n.keepAlive(now)
 	}
 	n.deadline = n.keepAliveAt
-	for i := 0; i < len(n.groups); i++ { // a handler may join or leave
-		g := n.groups[i]
+	for _, g := range n.groups {
 		if now >= g.deadline {
 			g.tick(now)
 		}
@@ -120,7 +119,7 @@ func (n *Node) Deadline() mono.Time {
 // Sleep says goodbye on every link. The node then sends and takes nothing until Wake.
 func (n *Node) Sleep(now mono.Time) {
 	n.asleep = true
-	for _, g := range slices.Clone(n.groups) {
+	for _, g := range n.groups {
 		g.closeAll(now, byeSleep)
 	}
 }

@@ -41,6 +41,7 @@ type Peer struct {
 	demand   Demand
 	reach    link.Reach
 	probes   uint8 // pings since the link fell under suspicion
+	excused  uint8 // of those, the ones sent during an outage
 	releases uint8 // times that this end has asked to close the link
 	local    link.ID
 	group    *Group
@@ -87,6 +88,7 @@ const (
 	controlRelease
 	controlSeek
 	controlFound
+	controlOpen
 )
 
 // The reasons in a goodbye.
@@ -172,6 +174,8 @@ func (g *Group) receiveControl(now mono.Time, p *Peer, payload []byte) {
 		g.receiveRelease(now, p)
 	case controlSeek:
 		g.receiveSeek(now, p, &r)
+	case controlOpen:
+		g.receiveOpen(&r)
 	case controlFound:
 		g.receiveFound(now, p, &r)
 	}

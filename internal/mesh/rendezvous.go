@@ -177,7 +177,7 @@ func (g *Group) register(now mono.Time, v *visit) {
 		limit = introducer.Refresh / 4
 	}
 	v.unanswered++
-	v.sentAt, v.dueAt = now, now.Add(n.about(backoff(registerEvery, v.unanswered-failingAfter, limit)))
+	v.sentAt, v.dueAt = now, n.withKeepAlive(now, n.about(backoff(registerEvery, v.unanswered-failingAfter, limit)))
 	g.wake(v.dueAt)
 }
 
@@ -224,7 +224,7 @@ func (g *Group) receiveAnswer(now mono.Time, v *visit, answer *introducer.Answer
 		}
 		return
 	}
-	v.rank, v.unanswered, v.dueAt = answer.Rank, 0, now.Add(introducer.Refresh-n.upTo(introducer.Refresh/4))
+	v.rank, v.unanswered, v.dueAt = answer.Rank, 0, n.withKeepAlive(now, introducer.Refresh-n.upTo(introducer.Refresh/8))
 	n.observe(now, &v.seenAs, answer.Seen)
 	if v.wantRoster && v == g.rendezvous.guide() {
 		g.receiveRoster(now, v, answer)

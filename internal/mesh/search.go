@@ -29,6 +29,8 @@ type search struct {
 	dueAt   [Colours + 1]mono.Time
 	rounds  [Colours + 1]uint8 // since the last progress
 	pruneAt mono.Time
+	// steadyAt is when the demand will have stood long enough to be trusted.
+	steadyAt mono.Time
 }
 
 func (s *search) gained(colour int) {
@@ -45,7 +47,7 @@ func (s *search) dropped(now mono.Time, colour int) {
 
 // reconsider starts the search afresh for a new shape.
 func (g *Group) reconsider(now mono.Time) {
-	g.search = search{pruneAt: now.Add(pruneAfter)}
+	g.search = search{pruneAt: now.Add(pruneAfter), steadyAt: now.Add(pruneAfter)}
 	for _, p := range g.peers {
 		p.releases = 0
 	}
@@ -56,30 +58,29 @@ func (g *Group) tickSearch(now mono.Time) {
 	if len(g.peers) == 0 || !g.node.self.addr.IsValid() {
 		return
 	}
-	s, c := g.shapeFor(g.demand), g.count(now)
+	self, s, c := &g.node.self, g.shapeFor(g.demand), g.count(now)
 	for colour := range anyColour + 1 {
 		short, rounds := g.shortfall(s, &c, colour), int(g.search.rounds[colour])
 		publicOnly := colour == anyColour && s.public > c.public && (short <= 0 || rounds < 2)
 		if publicOnly {
 			short = s.public - c.public
 		}
-		if short <= 0 || colour == anyColour && s.perColour > 0 && rounds > 0 && rounds < eagerRounds && g.searchingByColour() {
+		trial := colour == anyColour && short <= 0 && self.reach == link.Hidden && self.trials < maxTrials
+		if short <= 0 && !trial || !g.due(now, g.search.dueAt[colour]) {
 			continue
 		}
-		if !g.due(now, g.search.dueAt[colour]) {
-			continue
+		if trial {
+			self.trials++
+			g.seek(now, colour, false)
 		}
-		for range g.walksFor(colour, short, rounds) {
+		for range min(g.walksFor(colour, short, rounds), short) {
 			g.seek(now, colour, publicOnly)
 		}
 		g.search.rounds[colour] = uint8(min(rounds+1, 32))
-		g.search.dueAt[colour] = now.Add(g.node.about(g.searchPause(rounds)))
+		g.search.dueAt[colour] = g.node.withKeepAlive(now, g.node.about(g.searchPause(rounds)))
 		g.wake(g.search.dueAt[colour])
 	}
 }
-
-// searchingByColour reports whether walks for colours are still bringing links by themselves.
-func (g *Group) searchingByColour() bool { return g.search.rounds[g.Colour()] < eagerRounds-1 }
 
 // walksFor returns how many walks to start. A link serves both its ends, so when a whole channel
 // changes its demand at once, each member at first looks for only half of what it lacks.
@@ -150,7 +151,7 @@ func (g *Group) tickPrune(now mono.Time) {
 }
 
 func (g *Group) receiveRelease(now mono.Time, p *Peer) {
-	if g.spare(now, p) {
+	if now >= g.search.steadyAt && g.spare(now, p) {
 		g.goodbye(now, p, byeForget)
 	}
 }

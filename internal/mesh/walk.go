@@ -55,9 +55,14 @@ func readNonce(r *wire.Reader) uint32 {
 }
 
 // fits reports whether a member is what the walk is looking for.
-func (w *walk) fits(id link.MemberID, reach link.Reach) bool {
-	return id != w.origin.ID && (w.colour == anyColour || w.colour == colourOf(id)) &&
-		reach.Meets(w.origin.Reach) && (reach == link.Public || !w.publicOnly)
+func (w *walk) fits(c link.Contact) bool {
+	return !w.began(c) && (w.colour == anyColour || w.colour == colourOf(c.ID)) &&
+		c.Reach.Meets(w.origin.Reach) && (c.Reach == link.Public || !w.publicOnly)
+}
+
+// began reports whether a member is the walk's origin, and not a clone of it.
+func (w *walk) began(c link.Contact) bool {
+	return c.ID == w.origin.ID && (c.Addr == w.origin.Addr || w.origin.Reach == link.Symmetric)
 }
 
 func (g *Group) seek(now mono.Time, colour int, publicOnly bool) {
@@ -86,9 +91,9 @@ func (p *Peer) repeated(nonce uint32, hops int) bool {
 
 // nextStep picks a link to go on by. Once the walk has mixed, it heads for a member that fits.
 func (g *Group) nextStep(w *walk, from *Peer) *Peer {
-	onward := func(p *Peer) bool { return p != from && p.id != w.origin.ID && p.probes < resumeAfter }
+	onward := func(p *Peer) bool { return p != from && !w.began(p.contact()) && p.probes < resumeAfter }
 	if len(w.path)+1 >= mixHops {
-		if p := g.pick(func(p *Peer) bool { return onward(p) && !p.Relayed && w.fits(p.id, p.reach) }); p != nil {
+		if p := g.pick(func(p *Peer) bool { return onward(p) && !p.Relayed && w.fits(p.contact()) }); p != nil {
 			return p
 		}
 	}
@@ -106,11 +111,12 @@ func (g *Group) receiveSeek(now mono.Time, from *Peer, r *wire.Reader) {
 	w.path = append(w.path, byte(from.Slot))
 	next := g.nextStep(&w, from)
 	last := next == nil || len(w.path) == maxHops
-	if (last || len(w.path) >= mixHops || g.sharesAddress(&w)) && g.takes(now, &w, last) {
+	alternative := !last && w.fits(next.contact())
+	if (last || len(w.path) >= mixHops || g.sharesAddress(&w)) && g.takes(now, &w, alternative) {
 		g.accept(now, &w)
 		return
 	}
-	if next == nil && len(w.path) < maxHops && from.id != w.origin.ID {
+	if next == nil && len(w.path) < maxHops && !w.began(from.contact()) {
 		next = from // a dead end
 	}
 	if next != nil && len(w.path) < maxHops {
@@ -127,13 +133,16 @@ func (g *Group) sharesAddress(w *walk) bool {
 }
 
 // takes decides whether the walk ends here. Members that lack such a link come first, which keeps
-// the number of links even.
-func (g *Group) takes(now mono.Time, w *walk, last bool) bool {
-	if !w.fits(g.id, g.node.self.reach) || g.knows(w.origin.ID) {
+// the number of links even. Alternative says that the next step would reach another that fits.
+func (g *Group) takes(now mono.Time, w *walk, alternative bool) bool {
+	if !w.fits(g.contact()) || g.knows(w.origin.ID) {
 		return false
 	}
 	c := g.count(now)
 	links, room := c.colours[anyColour], g.roomFor(link.State{Demand: uint8(w.demand), Reach: w.origin.Reach})
+	if !alternative && w.colour != anyColour && !g.node.metered && c.colours[g.Colour()] < 2 {
+		room = max(room, scarceRoom) // its colour is rare, and everybody needs it
+	}
 	if links >= room {
 		return false
 	}
@@ -143,7 +152,7 @@ func (g *Group) takes(now mono.Time, w *walk, last bool) bool {
 		colour = colourOf(w.origin.ID)
 	}
 	scarce := w.publicOnly || w.origin.Reach == link.Symmetric || w.demand == Carrier
-	if last || w.passed >= patience || g.shortfall(s, &c, colour) > 0 && s.public == 0 || scarce && g.node.rng.IntN(room) >= links {
+	if !alternative || w.passed >= patience || g.shortfall(s, &c, colour) > 0 && s.public == 0 || scarce && g.node.rng.IntN(room) >= links {
 		return true
 	}
 	w.passed++
