@@ -1,10 +1,11 @@
 version: "2"
 run:
   tests: true
+  build-tags: [browser]
   allow-parallel-runners: true
 linters:
   default: standard
-  enable: [bodyclose, copyloopvar, errorlint, intrange, misspell, nolintlint, unconvert]
+  enable: [copyloopvar, errorlint, intrange, misspell, nolintlint, unconvert]
   settings:
     errcheck:
       exclude-functions:

@@ -103,8 +103,7 @@ type event struct {
 
 // follow opens a stream, and returns the function that reads its next event.
 func (c client) follow(path string, headers ...string) func() event {
-	response, err := http.DefaultClient.Do(c.request("GET "+path, "", headers...)) //nolint:bodyclose // by Cleanup
-	Check(err)
+	response := Must(http.DefaultClient.Do(c.request("GET "+path, "", headers...)))
 	c.t.Cleanup(func() { response.Body.Close() })
 	if response.StatusCode != http.StatusOK || response.Header.Get("Content-Type") != "text/event-stream" {
 		c.t.Fatalf("%s: got %s", path, response.Status)

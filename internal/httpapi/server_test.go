@@ -145,7 +145,7 @@ func TestErrorsNameTheirCause(t *testing.T) {
 		{"GET " + channel + "/messages/" + skein.ID{}.String() + "?wait=NaN", "", "bad_request", "seconds"},
 		{"GET " + pathOf(other), "", "not_found", "not in channel"},
 		{"GET /v1/channels/lunch", "", "not_found", "channel ID"},
-		{"POST /v1/channels", `{"nmae": "x"}`, "bad_request", "nmae"},
+		{"POST /v1/channels", `{"title": "x"}`, "bad_request", "title"},
 		{"POST /v1/channels", `{"retain_bytes": -1}`, "bad_request", "negative"},
 		{"POST /v1/channels", `{"introducers": ["0.0.0.0:1"]}`, "bad_invite", "0.0.0.0"},
 		{"POST /v1/join", fmt.Sprintf(`{"invite": %q}`, other.Invite().String()[:40]), "bad_invite", "cut short"},
