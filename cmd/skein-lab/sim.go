@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -106,7 +105,7 @@ func (f *simFlags) simulate(ctx context.Context, s *scenario.Scenario) (err erro
 	if err != nil {
 		return err
 	}
-	return cmp.Or(printReport(rep, f.json), profileErr)
+	return errors.Join(printReport(rep, f.json), profileErr)
 }
 
 func writeHeapProfile(path string) error {

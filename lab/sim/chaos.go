@@ -3,10 +3,15 @@ package sim
 import (
 	"errors"
 	"math/rand/v2"
+	"path"
+	"slices"
+	"strings"
 	"time"
 
 	"kestrel.example/skein/internal/disk/memdisk"
+	"kestrel.example/skein/internal/engine"
 	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/wire"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/scenario"
 )
@@ -28,8 +33,9 @@ type Chaos struct {
 	MidOperation bool
 	// FailedSyncs is the share of syncs that fail.
 	FailedSyncs float64
-	// Damage is the share of hits, of any kind, that also damage a byte of the phone's log.
-	Damage float64
+	// Damage is how many bytes of the first phone's history rot, each at a random time. A byte is
+	// spared if that could destroy the only copy of a message.
+	Damage int
 }
 
 // chaos applies a Chaos to one phone.
@@ -44,6 +50,10 @@ type chaos struct {
 func newChaos(m *member, c Chaos) *chaos {
 	ch := &chaos{Chaos: c, m: m, rng: rand.New(rand.NewChaCha8(m.keySeed))}
 	m.sabotage = ch.beforeDiskOp
+	s := m.run.scenario
+	for i := 0; i < c.Damage && m.index == 0; i++ {
+		m.at(s.Start().Add(time.Duration(ch.rng.Int64N(int64(s.Duration)))), func(mono.Time) { m.world.later(m.host, ch.rot) })
+	}
 	return ch
 }
 
@@ -53,8 +63,7 @@ func (c *chaos) beforeDiskOp(op memdisk.Op, _ string) error {
 		c.m.crashed = c.fuse == 0
 	}
 	s := c.m.run.scenario
-	isSync := op == memdisk.OpSync || op == memdisk.OpSyncDir
-	if isSync && c.m.clock >= s.Start() && c.m.clock < s.End() && c.rng.Float64() < c.FailedSyncs {
+	if isSync(op) && c.m.clock >= s.Start() && c.m.clock < s.End() && c.rng.Float64() < c.FailedSyncs {
 		return errSyncFailed
 	}
 	return nil
@@ -88,4 +97,45 @@ func (c *chaos) crashWhileStarting(kind scenario.Kind) {
 	if kind == scenario.PowerLoss {
 		m.disk.PowerLoss(c.rng)
 	}
+}
+
+// rot damages a byte of one of the phone's logs, if other members hold all that is in it.
+func (c *chaos) rot() error {
+	m := c.m
+	if len(m.seats) == 0 {
+		return nil
+	}
+	room := m.seats[c.rng.IntN(len(m.seats))].room
+	log, err := engine.OnDisk(m.disk.Clone(), m.world.codec, room.id)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(log.Heads(), func(id wire.ID) bool { return !m.run.heldByAnother(room, id, m.index) }) {
+		return nil
+	}
+	segments := logFiles(m.disk, room.id)
+	if len(segments) == 0 {
+		return nil
+	}
+	name := segments[c.rng.IntN(len(segments))]
+	if size := fileSize(m.disk, name); size > 0 {
+		return m.disk.Corrupt(name, c.rng.Int64N(size))
+	}
+	return nil
+}
+
+// logFiles returns the names of the segments of a channel's log, oldest first.
+func logFiles(d *memdisk.Disk, channel wire.ChannelID) []string {
+	return slices.DeleteFunc(d.Files(), func(name string) bool {
+		return path.Ext(name) != ".log" || !strings.Contains(name, channel.String())
+	})
+}
+
+// fileSize returns the size of a file that exists, without waking the disk's hook.
+func fileSize(d *memdisk.Disk, name string) int64 {
+	file, err := d.Clone().Open(name)
+	if err != nil {
+		return 0
+	}
+	return file.Size()
 }

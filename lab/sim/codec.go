@@ -26,5 +26,6 @@ func (c chargedCodec) VerifySignature(key wire.Key, message []byte, signature wi
 }
 
 func (c chargedCodec) charge(signatures int) {
+	c.phone.checks += signatures
 	c.phone.clock = c.phone.clock.Add(time.Duration(signatures) * c.phone.cost.Verify)
 }

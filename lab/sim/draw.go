@@ -67,11 +67,19 @@ func Draw(seed int64) (*scenario.Scenario, Options) {
 	for range 1 + d.IntN(5) {
 		s.Faults = append(s.Faults, d.fault(s))
 	}
-	return s, Options{NoCarriers: d.chance(0.25), Chaos: Chaos{
+	chaos := Chaos{
 		MidOperation: d.chance(0.7),
 		FailedSyncs:  sometimes(d, 0.25, d.scale(0.002, 0.2)),
-		Damage:       sometimes(d, 0.25, d.scale(0.1, 1)),
-	}}
+		Damage:       sometimes(d, 0.4, int(d.scale(1, 6))),
+	}
+	if hasFault(s, scenario.Wipe, scenario.Rollback, scenario.Vanish) {
+		chaos.Damage = 0 // the judge would not know that a lost disk held the only sound copy
+	}
+	return s, Options{NoCarriers: d.chance(0.25), Chaos: chaos}
+}
+
+func hasFault(s *scenario.Scenario, kinds ...scenario.Kind) bool {
+	return slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return slices.Contains(kinds, f.Kind) })
 }
 
 // network draws NAT only if there are introducers, without which its phones cannot meet.
@@ -164,13 +172,10 @@ func TrySeed(ctx context.Context, seed int64) (*report.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	has := func(kinds ...scenario.Kind) bool {
-		return slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return slices.Contains(kinds, f.Kind) })
-	}
 	switch {
 	case rep.Broken():
 		return rep, errors.New(strings.Join(append([]string{fmt.Sprintf("%+v", rep.Promises)}, rep.Examples...), "; "))
-	case rep.Unconfirmed > 0 && rep.Excused == 0 && !has(scenario.Vanish):
+	case rep.Unconfirmed > 0 && rep.Excused == 0 && !hasFault(s, scenario.Vanish):
 		return rep, fmt.Errorf("%d messages were never confirmed", rep.Unconfirmed)
 	}
 	return rep, nil

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"time"
@@ -48,6 +49,7 @@ type phone struct {
 	node     *engine.Node // nil while the phone is down
 	due      mono.Time
 	events   []engine.Event
+	checks   int      // signatures charged
 	counters counters // of the nodes that have stopped
 
 	commit   *engine.Commit
@@ -112,7 +114,7 @@ func (p *phone) beforeDiskOp(op memdisk.Op, name string) error {
 	switch {
 	case p.crashed:
 		return errCrashed
-	case op != memdisk.OpSync && op != memdisk.OpSyncDir:
+	case !isSync(op):
 	case p.stage == commitRunning:
 		p.syncs++
 	default: // outside a commit, the node waits for the disk
@@ -120,6 +122,8 @@ func (p *phone) beforeDiskOp(op memdisk.Op, name string) error {
 	}
 	return nil
 }
+
+func isSync(op memdisk.Op) bool { return op == memdisk.OpSync || op == memdisk.OpSyncDir }
 
 // Packet implements engine.Output.
 func (p *phone) Packet(to netip.AddrPort, data []byte, cargo []engine.Cargo) {
@@ -199,4 +203,18 @@ func (p *phone) holds(channel wire.ChannelID, id wire.ID) bool {
 	}
 	s, err := engine.OnDisk(p.disk.Clone(), p.world.codec, channel)
 	return err == nil && s.Durable(id)
+}
+
+// describe sums up the phone's state in a channel, for someone who looks for a bug.
+func (p *phone) describe(channel wire.ChannelID, read uint64) string {
+	if p.node == nil {
+		return fmt.Sprintf("phone %d: down, read %d", p.index, read)
+	}
+	s := p.node.Channel(channel).Status()
+	neighbours := make([]int, len(s.Neighbours))
+	for i, n := range s.Neighbours {
+		neighbours[i] = hostIndex(n.Addr.Addr())
+	}
+	return fmt.Sprintf("phone %d: read %d, outbox %d, parked %d, heads %d, missing %d, behind %d, floor %d, busy %v, carrying %v, neighbours %v",
+		p.index, read, s.Outbox, s.Parked, s.Heads, len(s.Missing), s.Behind, s.Floor, s.Busy, s.Carrying, neighbours)
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"runtime"
@@ -96,7 +97,7 @@ func newRun(s *scenario.Scenario, o Options) (*run, error) {
 		scenario: s, plan: p, schedule: p.NewSchedule(), complaints: map[string]int{},
 	}
 	r.passes = r.schedule.Passes
-	if slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Kind == scenario.Blackhole }) {
+	if hasFault(s, scenario.Blackhole) {
 		r.customs = &r.blackholes
 	}
 	var introducers []netip.AddrPort
@@ -188,19 +189,26 @@ func (r *run) advance(ctx context.Context, end mono.Time) error {
 // remain have read the same messages, and nobody has one to send.
 func (r *run) atRest() bool {
 	for i := range r.rooms {
-		var first *seat
-		for _, phone := range r.rooms[i].members {
-			m := r.members[phone]
-			if !r.schedule.Remains(m.index) {
-				continue
-			}
-			if m.node == nil || len(m.unacked) > 0 || m.script.Next() != mono.Never {
-				return false
-			}
-			s := m.seat(r.rooms[i].id)
-			if first = cmp.Or(first, s); !s.sameAs(first.progress) || s.position != s.channel.End() || s.channel.Status().Outbox > 0 {
-				return false
-			}
+		if !r.roomAtRest(&r.rooms[i]) {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *run) roomAtRest(room *room) bool {
+	var first *seat
+	for _, phone := range room.members {
+		m := r.members[phone]
+		if !r.schedule.Remains(m.index) {
+			continue
+		}
+		if m.node == nil || m.script.Next() != mono.Never {
+			return false
+		}
+		s := m.seat(room.id)
+		if first = cmp.Or(first, s); !s.sameAs(first.progress) || s.position != s.channel.End() || s.channel.Status().Outbox > 0 {
+			return false
 		}
 	}
 	return true
@@ -238,10 +246,13 @@ func (r *run) complain(h *host, call string, err error) {
 }
 
 func (r *run) judge() (*report.Report, error) {
+	unsettled := r.unsettled()
 	var total counters
+	checks := 0
 	for _, m := range r.members {
 		m.stop()
 		total.merge(m.counters)
+		checks += m.checks
 	}
 	logs := make([][]byte, len(r.hosts))
 	for i, h := range r.hosts {
@@ -251,6 +262,27 @@ func (r *run) judge() (*report.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	rep.Extra = map[string]any{"simulated_s": time.Duration(r.now).Seconds(), "counters": total.byName(), "errors": r.complaints}
+	rep.Extra = map[string]any{
+		"simulated_s": time.Duration(r.now).Seconds(), "counters": total.byName(), "signature_checks": checks, "errors": r.complaints,
+	}
+	if len(unsettled) > 0 {
+		rep.Extra["unsettled"] = unsettled
+	}
 	return rep, nil
+}
+
+// unsettled describes some members of the channels that are not at rest, those with least read first.
+func (r *run) unsettled() (lines []string) {
+	for i := range r.rooms {
+		room := &r.rooms[i]
+		if len(lines) >= maxComplaints || r.roomAtRest(room) {
+			continue
+		}
+		read := func(phone int32) uint64 { return r.members[phone].seat(room.id).position.Index }
+		phones := slices.SortedStableFunc(slices.Values(room.members), func(a, b int32) int { return cmp.Compare(read(a), read(b)) })
+		for _, phone := range phones[:min(len(phones), maxComplaints)] {
+			lines = append(lines, fmt.Sprintf("channel %d, %s", i, r.members[phone].describe(room.id, read(phone))))
+		}
+	}
+	return lines
 }
