@@ -135,9 +135,22 @@ func (g *Group) roomFor(theirs link.State) int {
 		return hardRoom
 	case g.node.self.reach == link.Public && (theirs.Reach == link.Symmetric || theirs.Reach == link.Hidden && demand == Idle):
 		return scarceRoom
+	case g.rare():
+		return scarceRoom
 	default:
 		return g.shapeFor(max(g.demand, min(demand, Busy))).room
 	}
+}
+
+// rare reports whether the search has found few siblings. Those few must then serve everybody.
+func (g *Group) rare() bool {
+	siblings := 0
+	for _, p := range g.peers {
+		if p.Colour == g.Colour() {
+			siblings++
+		}
+	}
+	return g.search.rounds[g.Colour()] >= eagerRounds-1 && siblings < g.shapeFor(g.demand).siblings/2
 }
 
 // admits decides on a hello.

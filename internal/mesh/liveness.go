@@ -123,7 +123,7 @@ func (g *Group) probe(now mono.Time, p *Peer) {
 	}
 	n := g.node
 	deaf := now.Sub(n.heard) > outage
-	if p.probes >= pace.probes+p.excused {
+	if p.probes >= pace.probes+p.excused+g.lossAllowance() {
 		g.loseLink(now, p, 0)
 		g.drop(now, p)
 		return
@@ -146,6 +146,12 @@ func (g *Group) probe(now mono.Time, p *Peer) {
 	}
 	p.probeAt = now.Add(max(pace.every, p.RTT()/2))
 	g.wake(p.probeAt)
+}
+
+// lossAllowance returns the extra rounds of pings that unusual loss earns a link: 4 at 36%.
+func (g *Group) lossAllowance() uint8 {
+	const usual, roundsPerShare, most = 0.2, 30, 6
+	return uint8(min(max(g.LossIn()-usual, 0)*roundsPerShare, most))
 }
 
 // withKeepAlive returns a time about d from now. If that is far off it is moved to a round of

@@ -140,9 +140,6 @@ func (g *Group) takes(now mono.Time, w *walk, alternative bool) bool {
 	}
 	c := g.count(now)
 	links, room := c.colours[anyColour], g.roomFor(link.State{Demand: uint8(w.demand), Reach: w.origin.Reach})
-	if !alternative && w.colour != anyColour && !g.node.metered && c.colours[g.Colour()] < 2 {
-		room = max(room, scarceRoom) // its colour is rare, and everybody needs it
-	}
 	if links >= room {
 		return false
 	}
