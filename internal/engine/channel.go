@@ -3,7 +3,9 @@ package engine
 import (
 	"fmt"
 
+	"kestrel.example/skein/internal/carrier"
 	"kestrel.example/skein/internal/causal"
+	"kestrel.example/skein/internal/census"
 	"kestrel.example/skein/internal/flow"
 	"kestrel.example/skein/internal/mesh"
 	"kestrel.example/skein/internal/mono"
@@ -30,11 +32,13 @@ type Channel struct {
 	fetcher    *repair.Fetcher
 	server     *repair.Server
 	summaries  *repair.Summaries
-	gossip     *spread.Gossip
+	spreader   *spread.Spreader
+	carrier    *carrier.Carrier
+	census     census.Sketch
 	ephemerals spread.Ephemerals
 
 	// unpublished holds the bundles that this member has made and delivered, until they are synced.
-	unpublished []*wire.Bundle
+	unpublished []made
 	// neighbours is what the next commit stores for the next start, or nil.
 	neighbours []byte
 	upkeep     upkeep
@@ -45,9 +49,17 @@ type Channel struct {
 	firstSummary mono.Time
 	perBundle    float64 // messages, smoothed
 	skipped      uint64
+	// diskFailedAt is when a write or a sync last failed.
+	diskFailedAt mono.Time
 
 	due                  mono.Time
 	touched, dirty, left bool
+}
+
+// made is a bundle that this member has made, and how it is to be spread.
+type made struct {
+	bundle  *wire.Bundle
+	striped bool
 }
 
 func (n *Node) openChannel(settings Settings) (*Channel, error) {
@@ -58,14 +70,16 @@ func (n *Node) openChannel(settings Settings) (*Channel, error) {
 	if err != nil {
 		return nil, fmt.Errorf("channel %s: %w", id, err)
 	}
-	c := &Channel{node: n, settings: settings, store: log, firstSummary: mono.Never, perBundle: 1}
-	c.links = neighbour.Set{Port: &n.port, Channel: id}
+	c := &Channel{node: n, settings: settings, store: log, firstSummary: mono.Never, perBundle: 1, diskFailedAt: mono.LongAgo}
+	c.links = neighbour.Set{Port: &n.port, Channel: id, Members: 1}
 	c.resetGraph()
 	c.outbox = outbox.New(&c.links, (*member)(c), n.Key(), log.Outbox())
 	c.fetcher = repair.NewFetcher(&c.links, (*member)(c))
 	c.server = repair.NewServer(&c.links, (*member)(c), &n.history)
-	c.summaries = repair.NewSummaries(&c.links, log)
-	c.gossip = spread.NewGossip(&c.links)
+	c.summaries = repair.NewSummaries(&c.links, (*member)(c))
+	c.spreader = spread.New(&c.links, c.summaries.Ride)
+	c.carrier = carrier.New(&c.links, (*crewman)(c))
+	c.census = census.Of(id, n.Key())
 	c.upkeep = upkeep{due: now, storedAt: now}
 
 	seeds := mesh.Seeds{Introducers: settings.Introducers, Members: settings.Members, Remembered: loadNeighbours(n.config.FS, id)}
@@ -105,7 +119,7 @@ func (c *Channel) emit(e Event) {
 }
 
 func (c *Channel) deadline() mono.Time {
-	return min(c.outbox.Deadline(), c.fetcher.Deadline(), c.summaries.Deadline(), c.upkeep.due)
+	return min(c.outbox.Deadline(), c.fetcher.Deadline(), c.summaries.Deadline(), c.carrier.Deadline(), c.upkeep.due)
 }
 
 func (c *Channel) tick() {
@@ -113,6 +127,7 @@ func (c *Channel) tick() {
 		c.keepUp()
 	}
 	c.outbox.Tick()
+	c.carrier.Tick()
 	if c.fetcher.Deadline() <= c.links.Now {
 		c.fetcher.Tick()
 	}

@@ -88,8 +88,9 @@ func (n *Node) FinishCommit(now mono.Time, commit *Commit) {
 }
 
 func (c *Channel) committed(part commitPart) {
-	for _, b := range c.unpublished[:part.bundles] {
-		c.announce(b)
+	for _, m := range c.unpublished[:part.bundles] {
+		c.announce(m.bundle, m.striped)
+		c.carrier.Published(m.bundle)
 	}
 	c.unpublished = slices.Delete(c.unpublished, 0, part.bundles)
 	for _, id := range c.outbox.Saved(part.messages) {
@@ -107,7 +108,7 @@ func (c *Channel) committed(part commitPart) {
 // lost are fetched again, as neighbours' summaries show them to be lacking.
 func (c *Channel) commitFailed(err error) {
 	c.failSends(diskError(err))
-	c.unpublished = nil
+	c.unpublished, c.diskFailedAt = nil, c.links.Now
 	c.resetGraph()
 	c.summaries.Changed()
 }

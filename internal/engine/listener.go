@@ -35,10 +35,36 @@ func (l *listener) Down(_ mono.Time, peer *mesh.Peer) {
 	c.fetcher.Down(link)
 	c.server.Down(link)
 	c.outbox.Down(link)
+	c.spreader.Down(link)
 	c.neighboursChanged()
 }
 
-func (l *listener) Letter(mono.Time, netip.AddrPort, []byte) {}
+func (l *listener) Letter(_ mono.Time, from netip.AddrPort, payload []byte) {
+	c := (*Channel)(l)
+	if c.left || c.node.config.NoCarriers {
+		return
+	}
+	c.touch()
+	r := wire.NewReader(payload)
+	for r.Len() > 0 {
+		switch frame.Kind(r.Byte()) {
+		case frame.KindHand:
+			if f := frame.ReadHand(&r); r.Err() == nil {
+				c.carrier.Handed(f)
+			}
+		case frame.KindBeat:
+			var marks [frame.MaxBeatMarks]frame.Mark
+			if f := frame.ReadBeat(&r, marks[:0]); r.Err() == nil {
+				c.carrier.Beat(from, f)
+			}
+		default:
+			r.Fail()
+		}
+	}
+	if r.Err() != nil {
+		c.links.Counters.Rejected++
+	}
+}
 
 func (l *listener) Receive(_ mono.Time, peer *mesh.Peer, payload []byte) {
 	c := (*Channel)(l)
@@ -64,7 +90,21 @@ func (c *Channel) receiveFrame(from *neighbour.Link, r *wire.Reader) {
 		}
 	case frame.KindPush:
 		if f := frame.ReadPush(r); r.Err() == nil && fetching {
+			c.spreader.Pushed(f)
 			c.fetcher.Push(from, f)
+		}
+	case frame.KindStripe:
+		if f := frame.ReadStripe(r); r.Err() == nil && fetching {
+			c.spreader.Stripe(from, &f, (*member)(c).HoldsRef(f.Piece.Ref))
+			c.fetcher.Piece(from, f.Piece)
+		}
+	case frame.KindOrder:
+		if f := frame.ReadOrder(r); r.Err() == nil {
+			from.Order = f
+		}
+	case frame.KindNotice:
+		if f := frame.ReadNotice(r); r.Err() == nil {
+			c.receiveNotice(&f)
 		}
 	case frame.KindHave:
 		if f := frame.ReadHave(r); r.Err() == nil && fetching {

@@ -7,7 +7,9 @@ import (
 	"kestrel.example/skein/internal/causal"
 	"kestrel.example/skein/internal/frame"
 	"kestrel.example/skein/internal/mesh"
+	"kestrel.example/skein/internal/mono"
 	"kestrel.example/skein/internal/neighbour"
+	"kestrel.example/skein/internal/piece"
 	"kestrel.example/skein/internal/repair"
 	"kestrel.example/skein/internal/wire"
 )
@@ -54,7 +56,7 @@ func (m *member) List(from wire.Ref, below uint64, into []wire.Ref) []wire.Ref {
 }
 
 func (m *member) Servable(ref wire.Ref) *wire.Bundle {
-	if slices.ContainsFunc(m.unpublished, func(b *wire.Bundle) bool { return b.ID.Ref() == ref }) {
+	if slices.ContainsFunc(m.unpublished, func(own made) bool { return own.bundle.ID.Ref() == ref }) {
 		return nil
 	}
 	if b := m.graph.Parked(ref); b != nil {
@@ -81,9 +83,14 @@ func (m *member) Arrived(a repair.Arrival) {
 	}
 	holders := a.Holders | c.server.Obtained(b)
 	if !a.History {
-		c.gossip.Relay(b, a.Hop.Next(), holders)
-		c.noteActivity(b)
+		if a.Striped || c.spreader.Streaming() && a.Hop == frame.FarHop && !b.Solo() && len(b.Raw) <= piece.MaxStriped {
+			c.spreader.Rebuilt(b, a.Age, a.Asked, holders)
+		} else {
+			c.spreader.Gossip(b, a.Hop.Next(), holders)
+		}
+		c.noteActivity(b, a.Hop != frame.FarHop)
 	}
+	c.outbox.Returned(b)
 	if a.Asked {
 		c.links.Counters.Repaired++
 		c.emit(Event{Kind: Repaired, ID: b.ID, From: a.From.Key})
@@ -110,20 +117,35 @@ func (m *member) Found(id wire.ID) {
 }
 
 func (m *member) HoldsBack() bool {
-	if m.links.Now < m.expectsUntil && !slices.ContainsFunc(m.links.All, func(l *neighbour.Link) bool { return l.Known }) {
-		return true
-	}
-	return (*Channel)(m).catchingUp()
+	c := (*Channel)(m)
+	return m.links.Now < m.expectsUntil && !c.informed() || c.catchingUp()
 }
+
+func (m *member) Carriable(b *wire.Bundle, since mono.Time) bool {
+	return !m.node.config.NoCarriers && len(m.links.All) > 0 && b.ID.Height >= m.Floor() &&
+		m.carrier.Takes(b) && (since == mono.Never || m.carrier.CarriedSince(since))
+}
+
+func (m *member) Hand(messages []*wire.Bundle) time.Duration { return m.carrier.Hand(messages) }
+
+func (m *member) DurableHeads() []wire.ID { return m.store.DurableHeads() }
+
+func (m *member) Notice() frame.Notice {
+	return frame.Notice{Census: m.census, Roster: m.carrier.Roster()}
+}
+
+func (m *member) Order(to *neighbour.Link) frame.Order { return m.spreader.Order(to) }
+
+func (m *member) Streaming() bool { return m.spreader.Streaming() }
 
 func (m *member) Publish(b *wire.Bundle) {
 	c := (*Channel)(m)
 	if !m.Holds(b.ID) {
-		c.announce(b)
-		c.noteActivity(b)
+		c.announce(b, false)
+		c.noteActivity(b, len(c.links.All) > 0)
 		c.retryLaterIf(c.graph.Add(b, ownSource))
 	} else if b.ID.Height < m.Floor() {
-		c.announce(b)
+		c.announce(b, false)
 		c.skipped++
 	}
 }
@@ -133,13 +155,22 @@ func (m *member) Confirmed(id wire.ID) {
 	(*Channel)(m).emit(Event{Kind: Confirmed, ID: id})
 }
 
+// informed reports whether a neighbour has said how far the channel has come.
+func (c *Channel) informed() bool {
+	return slices.ContainsFunc(c.links.All, func(link *neighbour.Link) bool { return link.Known })
+}
+
 func (c *Channel) catchingUp() bool { return c.fetcher.Behind() >= farBehind }
 
 // announce makes public a bundle of this member's own, which is on disk.
-func (c *Channel) announce(b *wire.Bundle) {
+func (c *Channel) announce(b *wire.Bundle, striped bool) {
 	c.links.Counters.Published++
 	c.emit(Event{Kind: Published, ID: b.ID, Bundle: b})
-	c.gossip.Relay(b, frame.Hop(0), 0)
+	if striped {
+		c.spreader.Seed(b, c.node.key)
+	} else {
+		c.spreader.Gossip(b, frame.Hop(0), 0)
+	}
 }
 
 // deliveries is a channel as its causal graph sees it.

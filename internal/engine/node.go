@@ -123,7 +123,11 @@ func (n *Node) Join(now mono.Time, settings Settings) (*Channel, error) {
 		return nil, err
 	}
 	if c == nil {
-		return n.openChannel(settings)
+		c, err := n.openChannel(settings)
+		if err == nil {
+			c.carrier.Joined()
+		}
+		return c, err
 	}
 	c.settings = settings
 	c.links.Group().AddSeeds(now, mesh.Seeds{Introducers: settings.Introducers, Members: settings.Members})
@@ -190,7 +194,7 @@ func (n *Node) Tick(now mono.Time) {
 
 // SetMetered tells the node to relay as little as it can, or to stop sparing.
 func (n *Node) SetMetered(now mono.Time, metered bool) {
-	n.port.Now = now
+	n.port.Now, n.port.Metered = now, metered
 	n.mesh.SetMetered(metered)
 	n.settle()
 }

@@ -71,7 +71,7 @@ func (c *Channel) deps() ([]wire.ID, error) {
 	for len(deps) > maxHeads {
 		width := min(foldWidth, len(deps)-maxHeads+1)
 		fold := wire.NewPacked(c.ID(), c.node.key, deps[:width], nil)
-		if err := c.publishOnceSynced(fold); err != nil {
+		if err := c.publishOnceSynced(fold, false); err != nil {
 			return nil, err
 		}
 		deps = append(deps[width:], fold.ID)
@@ -84,13 +84,13 @@ func (c *Channel) deps() ([]wire.ID, error) {
 
 // publishOnceSynced delivers a bundle that this member has made of what it has delivered, and spreads it
 // after the next commit.
-func (c *Channel) publishOnceSynced(b *wire.Bundle) error {
+func (c *Channel) publishOnceSynced(b *wire.Bundle, striped bool) error {
 	if c.store.Has(b.ID) {
 		return nil
 	}
 	err := c.graph.Deliver(b)
 	if err == nil {
-		c.unpublished = append(c.unpublished, b)
+		c.unpublished = append(c.unpublished, made{b, striped})
 		c.retryLaterIf(c.graph.Retry())
 	}
 	return err

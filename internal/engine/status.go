@@ -53,6 +53,7 @@ type Status struct {
 func (c *Channel) Status() Status {
 	s := Status{
 		CatchingUp: c.catchingUp(), Missing: slices.Clone(c.upkeep.missing),
+		Busy: c.carrier.Working(), Carrying: c.carrier.Carrying(),
 		Parked: c.graph.Messages(), Heads: len(c.store.Heads()), Skipped: c.skipped, Counters: c.links.Counters,
 	}
 	s.Outbox, _ = c.outbox.Size()

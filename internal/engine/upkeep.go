@@ -20,10 +20,6 @@ const (
 	trimsPerAge = 8
 	// Changed neighbours are stored after firstStore, then twice as rarely each time, up to rarestStore.
 	firstStore, rarestStore = 500 * time.Millisecond, 30 * time.Second
-
-	// activityMemory and calmActivity: a channel is idle under about one message a minute.
-	activityMemory = 3 * time.Minute
-	calmActivity   = 3
 )
 
 // upkeep is the state of a channel's slow chores.
@@ -45,6 +41,7 @@ func (c *Channel) planUpkeep(after time.Duration) {
 
 func (c *Channel) retryLaterIf(err error) {
 	if err != nil {
+		c.diskFailedAt = c.links.Now
 		c.planUpkeep(diskRetry)
 	}
 }
@@ -95,23 +92,4 @@ func (c *Channel) mend(b *wire.Bundle) {
 		return
 	}
 	c.emit(Event{Kind: Readable})
-}
-
-func (c *Channel) noteActivity(b *wire.Bundle) {
-	c.activity.Add(c.links.Now, activityMemory, float64(len(b.Messages)))
-	if c.upkeep.demand == mesh.Idle {
-		c.planUpkeep(0)
-	}
-}
-
-func (c *Channel) setDemand() {
-	demand := mesh.Idle
-	if c.activity.Count(c.links.Now, activityMemory) >= calmActivity {
-		demand = mesh.Calm
-		c.planUpkeep(activityMemory / 4)
-	}
-	if demand != c.upkeep.demand {
-		c.upkeep.demand = demand
-		c.links.Group().SetDemand(c.links.Now, demand)
-	}
 }

@@ -28,6 +28,11 @@ const (
 	KindReceipt   Kind = 9
 	KindSearch    Kind = 10
 	KindEphemeral Kind = 11
+	KindStripe    Kind = 12
+	KindOrder     Kind = 13
+	KindNotice    Kind = 14
+	KindHand      Kind = 15
+	KindBeat      Kind = 16
 )
 
 // Hop counts the members that relayed something before its sender did.

@@ -25,6 +25,10 @@ type Counters struct {
 	Requests, RepairBytes, HistoryBytes uint64
 	// Bytes of new bundles and of summaries sent.
 	SpreadBytes, SummaryBytes uint64
+	// Messages handed to a crew, and those that their author had to publish after all.
+	Handed, Fallbacks uint64
+	// Rosters heard of or issued.
+	Rosters uint64
 	// Parked bundles dropped for want of room. They are fetched again.
 	Evicted uint64
 	// Frames and bundles that were malformed or badly signed.
@@ -40,11 +44,14 @@ type Port struct {
 	Rand   *rand.Rand
 	Codec  wire.Codec
 	Cutter piece.Cutter
+	// Metered says that the member should relay as little as it can.
+	Metered bool
 	// Trace turns on Cargo.
 	Trace bool
 	// Cargo describes the packet that is being sent.
 	Cargo []Cargo
 
+	uplink
 	scratch []byte
 	packet  []byte
 	loaded  []Cargo
@@ -66,6 +73,7 @@ func (p *Port) Flush() {
 	}
 	link := p.link
 	p.link, p.Cargo = nil, p.loaded
+	p.spend(len(p.packet))
 	link.set.group.Send(p.Now, link.Peer, p.packet)
 	p.packet, p.loaded, p.Cargo = p.packet[:0], p.loaded[:0], nil
 }

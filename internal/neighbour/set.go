@@ -4,6 +4,7 @@ package neighbour
 
 import (
 	"math/bits"
+	"net/netip"
 	"slices"
 
 	"kestrel.example/skein/internal/frame"
@@ -17,9 +18,14 @@ type Link struct {
 	// Known is true once a summary has come. Top and Floor are from the latest.
 	Known      bool
 	Top, Floor uint64
+	// Order is the latest that the neighbour has sent.
+	Order frame.Order
 
 	set *Set
 }
+
+// Spent reports whether the neighbour has no upload to spare.
+func (l *Link) Spent() bool { return l.Order.Flags&frame.OrderSpent != 0 }
 
 // Put adds a frame to the packet for l. Frames put on one link in a row share a packet.
 func (l *Link) Put(frame []byte) { l.set.Port.put(l, frame) }
@@ -50,6 +56,8 @@ type Set struct {
 	*Port
 	Channel  wire.ChannelID
 	Counters Counters
+	// Colour is this member's, and Members an estimate of the channel's size.
+	Colour, Members int
 	// All holds the links, oldest first.
 	All []*Link
 
@@ -58,10 +66,16 @@ type Set struct {
 }
 
 // Attach gives s the group that it sends through.
-func (s *Set) Attach(group *mesh.Group) { s.group = group }
+func (s *Set) Attach(group *mesh.Group) { s.group, s.Colour = group, group.Colour() }
 
 // Group returns the group that s sends through.
 func (s *Set) Group() *mesh.Group { return s.group }
+
+// Post sends frames in a letter, to a member that need not be a neighbour.
+func (s *Set) Post(to netip.AddrPort, frames []byte) {
+	s.spend(len(frames) + letterOverhead)
+	s.group.Post(s.Now, to, frames)
+}
 
 // Add makes a link for a peer that came up.
 func (s *Set) Add(peer *mesh.Peer) *Link {

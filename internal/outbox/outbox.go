@@ -22,6 +22,10 @@ type Host interface {
 	Floor() uint64
 	// HoldsBack reports whether publishing should wait for a catch-up.
 	HoldsBack() bool
+	// Carriable reports whether a crew would carry b. Since is when b was last handed over, or Never.
+	Carriable(b *wire.Bundle, since mono.Time) bool
+	// Hand gives saved messages to the crew, and returns how long they should take to come back.
+	Hand(messages []*wire.Bundle) time.Duration
 	// Publish delivers a saved message to this member's own log, and spreads it.
 	Publish(b *wire.Bundle)
 	// Confirmed says that neighbours have the message on disk, and that it has left the outbox.
@@ -29,16 +33,26 @@ type Host interface {
 }
 
 // authorLimit is the bytes a second at which one author's messages are released into one channel: about
-// 600 short messages. What is sent faster waits in the outbox.
-var authorLimit = flow.Limit{Rate: 150_000, Burst: 128 << 10}
+// 450 short messages, or handWeight times as many if no crew is sent copies of them. What is sent faster waits in the outbox.
+var authorLimit = flow.Limit{Rate: 400_000, Burst: 256 << 10}
 
-// recheck is how often an outbox that is held back, or whose messages did not reach the log, tries again.
-const recheck = 250 * time.Millisecond
+const (
+	handWeight = 4
+	// maxHandOvers is how often a message is handed over before its author publishes it.
+	maxHandOvers = 2
+	// recheck is how often an outbox that is held back tries again.
+	recheck = 100 * time.Millisecond
+	// logWait is how long a message that is published, or back in a parked bundle, gets to reach the log.
+	logWait = 3 * time.Second
+)
 
 type entry struct {
 	bundle *wire.Bundle
 	// due is when the message is published again if the log still lacks it.
 	due mono.Time
+	// handedAt is when it was last handed over, and handOvers how often.
+	handedAt  mono.Time
+	handOvers int
 }
 
 // Outbox holds one member's unconfirmed messages in one channel. Each depends on the one before.
@@ -54,6 +68,7 @@ type Outbox struct {
 	// gone counts the confirmed messages, so that entries[i] has the lasting number gone+i+1.
 	gone uint64
 
+	handing  []int // entries to hand over together
 	pace     flow.Bucket
 	due      mono.Time
 	receipts receipts
@@ -97,7 +112,7 @@ func (o *Outbox) search(ref wire.Ref) (at int, found bool) {
 
 // Add takes a message that is written but not yet synced.
 func (o *Outbox) Add(b *wire.Bundle) {
-	o.entries = append(o.entries, entry{bundle: b})
+	o.entries = append(o.entries, entry{bundle: b, handedAt: mono.Never})
 	o.bytes += len(b.Raw)
 }
 
@@ -140,6 +155,7 @@ func (o *Outbox) Tick() {
 		o.due = mono.Never
 		o.republish()
 		o.release()
+		o.handOver()
 		o.Committed()
 	}
 	if o.receipts.due <= o.links.Now {
@@ -156,11 +172,11 @@ func (o *Outbox) release() {
 		case o.host.HoldsBack():
 			o.due = min(o.due, now.Add(recheck))
 			return
-		case !o.pace.Take(now, authorLimit, len(e.bundle.Raw)):
+		case o.pace.Left(now, authorLimit) <= 0:
 			o.due = min(o.due, o.pace.Refilled(now, authorLimit))
 			return
 		default:
-			o.publish(e)
+			o.send(o.released)
 		}
 	}
 }
@@ -169,7 +185,7 @@ func (o *Outbox) republish() {
 	for i := o.logged; i < o.released; i++ {
 		e := &o.entries[i]
 		if e.due <= o.links.Now && !o.host.Durable(e.bundle.ID) {
-			o.publish(e)
+			o.send(i)
 		}
 		if e.due > o.links.Now {
 			o.due = min(o.due, e.due)
@@ -177,10 +193,51 @@ func (o *Outbox) republish() {
 	}
 }
 
-func (o *Outbox) publish(e *entry) {
-	o.host.Publish(e.bundle)
-	e.due = o.links.Now.Add(4 * recheck)
+// send marks an entry to be handed over, or else publishes it.
+func (o *Outbox) send(at int) {
+	e, now := &o.entries[at], o.links.Now
+	if e.handOvers < maxHandOvers && o.host.Carriable(e.bundle, e.handedAt) {
+		o.pace.Spend(now, authorLimit, handWeight*len(e.bundle.Raw))
+		o.handing = append(o.handing, at)
+		return
+	}
+	if e.handedAt != mono.Never {
+		o.links.Counters.Fallbacks++
+	}
+	o.pace.Spend(now, authorLimit, len(e.bundle.Raw))
+	e.due, e.handedAt, e.handOvers = now.Add(logWait), mono.Never, maxHandOvers
 	o.due = min(o.due, e.due)
+	o.host.Publish(e.bundle)
+}
+
+func (o *Outbox) handOver() {
+	if len(o.handing) == 0 {
+		return
+	}
+	messages := make([]*wire.Bundle, len(o.handing))
+	for i, at := range o.handing {
+		messages[i] = o.entries[at].bundle
+	}
+	due := o.links.Now.Add(o.host.Hand(messages))
+	for _, at := range o.handing {
+		e := &o.entries[at]
+		e.due, e.handedAt, e.handOvers = due, o.links.Now, e.handOvers+1
+	}
+	o.links.Counters.Handed += uint64(len(messages))
+	o.due, o.handing = min(o.due, due), o.handing[:0]
+}
+
+// Returned notes which of this member's messages a carried bundle holds. They need no more handing over,
+// even if the bundle is parked.
+func (o *Outbox) Returned(b *wire.Bundle) {
+	for i := 0; i < len(b.Messages) && o.logged < o.released; i++ {
+		if m := &b.Messages[i]; m.Author == o.self {
+			if at, found := o.search(m.ID.Ref()); found {
+				e := &o.entries[at]
+				e.due, e.handedAt, e.handOvers = o.links.Now.Add(logWait), mono.Never, maxHandOvers
+			}
+		}
+	}
 }
 
 // Committed notes that more of the log is on disk.

@@ -183,6 +183,9 @@ func (f *Fetcher) choose(w *want) *neighbour.Link {
 		if w.holders.Has(link) {
 			points += 4
 		}
+		if link.Spent() {
+			points = 1
+		}
 		if !w.asked.Has(link) {
 			points += 8
 		}

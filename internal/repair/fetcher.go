@@ -51,6 +51,8 @@ type Arrival struct {
 	Asked, History bool
 	// Striped is true if it came as stripes.
 	Striped bool
+	// Age is how long ago this member first heard of it.
+	Age time.Duration
 }
 
 const (
@@ -62,6 +64,13 @@ const (
 	enRoute = 40 * time.Millisecond
 	// trailing is how long the rest of a burst of pieces gets to arrive: more than the jitter.
 	trailing = 30 * time.Millisecond
+)
+
+// Stripes come by paths of different lengths. A member waits earlyStripes for the next while it has few,
+// and lateStripes once it is nearly done, when asking is cheap.
+var (
+	earlyStripes = time.Duration(tune("EARLY", 120)) * time.Millisecond
+	lateStripes  = time.Duration(tune("LATEST", 40)) * time.Millisecond
 )
 
 // want is a bundle that this member knows of and lacks.
@@ -278,7 +287,12 @@ func (f *Fetcher) collect(w *want, from *neighbour.Link, p frame.Piece) {
 	switch {
 	case w.assembly.Short() == 0:
 		f.complete(w, from)
-	case w.awaited == 0:
+	case w.awaited != 0:
+	case p.Shape.Striped && w.requests == 0 && w.assembly.Short() > hedgedPieces:
+		f.schedule(w, earlyStripes)
+	case p.Shape.Striped && w.requests == 0:
+		f.schedule(w, lateStripes)
+	default:
 		f.schedule(w, trailing)
 	}
 }
@@ -297,7 +311,7 @@ func (f *Fetcher) complete(w *want, from *neighbour.Link) {
 	f.remove(w)
 	f.typicalSize += (float64(shape.Size) - f.typicalSize) / 16
 	f.arriving = w
-	f.host.Arrived(Arrival{b, from, w.hop, w.holders, w.requests > 0, w.history, shape.Striped})
+	f.host.Arrived(Arrival{b, from, w.hop, w.holders, w.requests > 0, w.history, shape.Striped, f.links.Now.Sub(w.born)})
 	f.arriving = nil
 	if w.history {
 		f.sweep.grow(shape.Size)

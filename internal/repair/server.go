@@ -115,6 +115,8 @@ func (s *Server) affords(from *neighbour.Link, want frame.Want) bool {
 	switch {
 	case want.Flags&frame.WantHistory == 0:
 		return s.clients.At(from).quota.Left(now, linkLimit) > 0
+	case !s.links.CanSpare():
+		return false
 	case want.Flags&frame.WantAgain != 0:
 		return s.history.Left(now, historyLimit) > -historyLimit.Burst
 	}

@@ -3,6 +3,8 @@ package repair
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"hash/crc32"
+	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/frame"
@@ -15,8 +17,13 @@ const (
 	// lull is how long heads must stay as they are before they are compared. By then a bundle that is
 	// spreading has reached the neighbours, so one that they lack was lost.
 	lull = 250 * time.Millisecond
-	// period is the longest that a neighbour goes without a summary while heads keep changing.
-	period = 2 * time.Second
+	// watched is how many neighbours heads are compared with after each lull. The rest wait for slowPeriod.
+	watched = 4
+	// period is the longest that a watched neighbour goes without a summary while heads keep changing, and
+	// busyPeriod the same for every neighbour while stripes flow. Near its end, a summary rides on any packet.
+	period, slowPeriod, busyPeriod = 2 * time.Second, 30 * time.Second, time.Second
+	// noticeDelay gathers changes to the census, which come in bursts as members join.
+	noticeDelay = 400 * time.Millisecond
 	// maxRetry caps the wait between summaries that do not settle.
 	maxRetry = time.Minute
 	// replyGap is the least time between replies to one neighbour.
@@ -28,10 +35,16 @@ type Contents interface {
 	// DurableHeads returns the heads of what is on disk, in ascending order.
 	DurableHeads() []wire.ID
 	Floor() uint64
+	// Notice and Order return the frames that travel with a summary.
+	Notice() frame.Notice
+	Order(to *neighbour.Link) frame.Order
+	// Streaming reports whether stripes flow.
+	Streaming() bool
 }
 
 type exchange struct {
 	digest uint64 // the neighbour's
+	notice uint32 // the neighbour's
 	sentAt mono.Time
 	tries  int // summaries sent since this member's heads changed
 	turn   int // the next head to send, when they do not all fit
@@ -40,17 +53,18 @@ type exchange struct {
 // Summaries compares heads with each neighbour until they agree. So the loss of a channel's last
 // message is noticed, and a channel in which nothing happens costs nothing.
 type Summaries struct {
-	links     *neighbour.Set
-	contents  Contents
-	exchanges neighbour.Table[exchange]
-	digest    uint64 // 0 until it is needed
-	changedAt mono.Time
-	due       mono.Time
+	links                *neighbour.Set
+	contents             Contents
+	exchanges            neighbour.Table[exchange]
+	digest               uint64 // 0 until it is needed
+	notice               uint32 // 0 until it is needed
+	changedAt, noticedAt mono.Time
+	due                  mono.Time
 }
 
 // NewSummaries returns the summaries of one channel.
 func NewSummaries(links *neighbour.Set, contents Contents) *Summaries {
-	return &Summaries{links: links, contents: contents, changedAt: mono.LongAgo, due: mono.Never}
+	return &Summaries{links: links, contents: contents, changedAt: mono.LongAgo, noticedAt: mono.LongAgo, due: mono.Never}
 }
 
 // Deadline returns when Tick is next due.
@@ -65,17 +79,46 @@ func (s *Summaries) Up(link *neighbour.Link) {
 // Changed notes that the heads on disk have changed.
 func (s *Summaries) Changed() {
 	s.digest, s.changedAt = 0, s.links.Now
+	s.restart(lull)
+}
+
+// NoticeChanged notes a change to the notice. An urgent one goes to every neighbour at once.
+func (s *Summaries) NoticeChanged(urgent bool) {
+	if s.links.Now.Sub(s.noticedAt) >= noticeDelay {
+		s.noticedAt = s.links.Now
+	}
+	s.notice = 0
+	s.restart(noticeDelay)
+	if urgent {
+		for _, link := range s.links.All {
+			s.send(link, false)
+		}
+	}
+}
+
+// Ride adds a summary to the packet that is being filled for link, if one is due soon.
+func (s *Summaries) Ride(link *neighbour.Link) {
+	every := period
+	if s.contents.Streaming() {
+		every = busyPeriod
+	}
+	if s.links.Now.Sub(s.exchanges.At(link).sentAt) >= every*3/4 {
+		s.send(link, false)
+	}
+}
+
+func (s *Summaries) restart(after time.Duration) {
 	for i := range s.exchanges {
 		s.exchanges[i].tries = 0
 	}
-	s.due = min(s.due, s.links.Now.Add(lull))
+	s.due = min(s.due, s.links.Now.Add(after))
 }
 
 // Receive takes a neighbour's summary. The caller looks at its heads.
 func (s *Summaries) Receive(from *neighbour.Link, summary *frame.Summary) {
 	from.Known, from.Top, from.Floor = true, summary.Top, summary.Floor
 	e := s.exchanges.At(from)
-	e.digest = summary.Digest
+	e.digest, e.notice = summary.Digest, summary.Notice
 	if summary.Flags&frame.SummaryAsks != 0 && s.links.Now.Sub(e.sentAt) >= replyGap {
 		s.send(from, false)
 	}
@@ -100,20 +143,36 @@ func (s *Summaries) Tick() {
 func (s *Summaries) next(link *neighbour.Link) mono.Time {
 	e := s.exchanges.At(link)
 	retry := e.sentAt.Add(min((link.RTT()+answerSlack)<<min(max(0, e.tries-3), 12), maxRetry))
+	due := mono.Never
 	switch {
 	case !link.Known:
 		return retry
-	case e.digest == s.currentDigest():
+	case s.contents.Streaming() && s.links.Now.Sub(s.changedAt) < lull:
+		return min(e.sentAt.Add(busyPeriod), s.changedAt.Add(lull))
+	case e.digest == s.currentDigest() && e.notice == s.currentNotice():
 		return mono.Never
-	case e.tries > 0:
-		return max(retry, s.changedAt.Add(lull))
+	case !s.watches(link):
+		return max(retry, e.sentAt.Add(slowPeriod))
+	case e.notice != s.currentNotice():
+		due = max(retry, s.noticedAt.Add(noticeDelay))
 	}
-	return min(e.sentAt.Add(period), s.changedAt.Add(lull))
+	switch {
+	case e.digest == s.currentDigest():
+		return due
+	case e.tries > 0:
+		return min(due, max(retry, s.changedAt.Add(lull)))
+	}
+	return min(due, e.sentAt.Add(period), s.changedAt.Add(lull))
+}
+
+// watches reports whether link is among the oldest few.
+func (s *Summaries) watches(link *neighbour.Link) bool {
+	return slices.Contains(s.links.All[:min(watched, len(s.links.All))], link)
 }
 
 func (s *Summaries) send(link *neighbour.Link, asks bool) {
 	e, heads := s.exchanges.At(link), s.contents.DurableHeads()
-	summary := frame.Summary{Floor: s.contents.Floor(), Digest: s.currentDigest(), Heads: heads}
+	summary := frame.Summary{Floor: s.contents.Floor(), Digest: s.currentDigest(), Notice: s.currentNotice(), Heads: heads}
 	if asks {
 		summary.Flags = frame.SummaryAsks
 	}
@@ -131,10 +190,23 @@ func (s *Summaries) send(link *neighbour.Link, asks bool) {
 	if e.sentAt = s.links.Now; e.tries == 0 || e.turn == 0 || e.turn >= len(heads) {
 		e.tries++
 	}
-	encoded := summary.Append(s.links.Scratch())
+	encoded := s.links.Scratch()
+	if e.notice != summary.Notice {
+		notice := s.contents.Notice()
+		encoded = notice.Append(encoded)
+	}
+	encoded = summary.Append(s.contents.Order(link).Append(encoded))
 	s.links.Counters.SummaryBytes += uint64(len(encoded))
 	link.Put(encoded)
 	s.due = min(s.due, s.next(link))
+}
+
+func (s *Summaries) currentNotice() uint32 {
+	if s.notice == 0 {
+		notice := s.contents.Notice()
+		s.notice = crc32.ChecksumIEEE(notice.Append(s.links.Scratch())) | 1
+	}
+	return s.notice
 }
 
 func (s *Summaries) currentDigest() uint64 {

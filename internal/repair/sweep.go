@@ -279,7 +279,10 @@ func (f *Fetcher) chooseForHistory(ref wire.Ref, holders neighbour.Mask, silence
 			return 0
 		}
 		standing := f.standings.At(link)
-		return max(1, 1<<20-(standing.flying+1)<<standing.strikes)
+		if link.Spent() {
+			return 1
+		}
+		return max(2, 1<<20-(standing.flying+1)<<standing.strikes)
 	})
 }
 

@@ -57,6 +57,13 @@ func (r *Reader) Byte() byte {
 	return b[0]
 }
 
+// Uint32 returns the next four bytes, big-endian.
+func (r *Reader) Uint32() uint32 {
+	var b [4]byte
+	r.Fill(b[:])
+	return binary.BigEndian.Uint32(b[:])
+}
+
 // Uint64 returns the next eight bytes, big-endian.
 func (r *Reader) Uint64() uint64 {
 	var b [8]byte

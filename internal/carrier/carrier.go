@@ -1,0 +1,178 @@
+// Package carrier gathers a busy channel's messages into bundles.
+//
+// Authors hand their messages to the crew that the roster names (hand.go). The carrier publishes what it
+// is handed every few tens of milliseconds, and its standbys publish what it has not (pool.go). Members
+// appoint themselves, and a crew replaces its own members (crew.go). None of this bears on order or
+// exactly-once: two carriers, none or a lying one cost only time and bytes.
+package carrier
+
+import (
+	"net/netip"
+	"time"
+
+	"kestrel.example/skein/internal/flow"
+	"kestrel.example/skein/internal/frame"
+	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/neighbour"
+	"kestrel.example/skein/internal/wire"
+)
+
+// Host is the member that may carry.
+type Host interface {
+	// Has reports whether id is delivered, and Delivered the same for a Ref.
+	Has(id wire.ID) bool
+	Delivered(ref wire.Ref) bool
+	Heads() []wire.ID
+	Top() uint64
+	// Reachable returns the member's address, and whether strangers can reach it there.
+	Reachable() (netip.AddrPort, bool)
+	// Current reports whether the member has caught up with its neighbours, and its disk works.
+	Current() bool
+
+	// Pack signs a bundle.
+	Pack(heads []wire.ID, messages []*wire.Message) *wire.Bundle
+	// Carry delivers a bundle of this member's, and spreads it once it is on disk.
+	Carry(b *wire.Bundle, striped bool) error
+	// RosterChanged says that the neighbours should hear the new roster at once.
+	RosterChanged()
+}
+
+const (
+	// A channel of at least largeChannel members keeps a crew while anything happens in it, since a flood
+	// of solo messages at the start of a burst would swamp it. Smaller ones, down to leastChannel, get a
+	// crew from busyRate messages a second, until they fall under calmRate.
+	leastChannel, largeChannel = 6, 24
+	busyRate, calmRate         = 40, 15
+	rateMemory                 = time.Second
+
+	// Interest in a channel is a count of messages that fades with a memory of lingerEach for each member,
+	// since a cold start costs more in a larger channel. Joining counts as joinInterest messages.
+	lingerEach              = 400 * time.Millisecond
+	leastLinger, mostLinger = 20 * time.Second, 10 * time.Minute
+	joinInterest            = 6
+	maxInterest             = 20
+	// A large channel gets a crew at callInterest, and the crew retires under keepInterest. Other members
+	// stop heeding a crew that has not retired by forgetInterest, since it may be dead.
+	callInterest, keepInterest, forgetInterest = 3, 2, 0.5
+
+	// A crew has failed once authors have published so many messages themselves, with none carried for voidAfter.
+	voidSolos = 2
+	voidAfter = time.Second
+)
+
+// Carrier is one member's part in carrying one channel: as author, and perhaps as one of the crew.
+type Carrier struct {
+	links *neighbour.Set
+	host  Host
+
+	roster    frame.Roster
+	interest  flow.Meter
+	rate      flow.Meter
+	carriedAt mono.Time // when the last carried bundle came, or the roster did
+	solos     int       // since then
+	standAt   mono.Time // when this member appoints itself, unless another does first
+	duty      *duty     // nil unless this member is in the crew, or is handed messages
+}
+
+// New returns the carrier of one channel.
+func New(links *neighbour.Set, host Host) *Carrier {
+	return &Carrier{links: links, host: host, standAt: mono.Never}
+}
+
+// Roster returns the greatest roster that this member has heard of.
+func (c *Carrier) Roster() frame.Roster { return c.roster }
+
+// Crewed reports whether the channel has a crew, or is about to get one.
+func (c *Carrier) Crewed() bool {
+	return c.roster.Len() > 0 && c.currentInterest() >= forgetInterest || c.wanted(callInterest, busyRate)
+}
+
+// InCrew reports whether this member is the carrier or a standby.
+func (c *Carrier) InCrew() bool { return c.rank() >= 0 }
+
+// Carrying reports whether this member is the carrier.
+func (c *Carrier) Carrying() bool { return c.rank() == 0 }
+
+// Working reports whether authors should hand over their messages.
+func (c *Carrier) Working() bool {
+	return c.roster.Len() > 0 && c.currentInterest() >= forgetInterest &&
+		(c.solos < voidSolos || c.links.Now.Sub(c.carriedAt) < voidAfter)
+}
+
+// CarriedSince reports whether a carried bundle has come since then.
+func (c *Carrier) CarriedSince(then mono.Time) bool { return c.carriedAt >= then }
+
+// Joined notes that this member is new to the channel. People who have just joined are about to talk.
+func (c *Carrier) Joined() { c.arouse(joinInterest - c.currentInterest()) }
+
+// Observe takes a bundle that is spreading. Pushed says that its publisher has only just sent it.
+func (c *Carrier) Observe(b *wire.Bundle, pushed bool) {
+	count := float64(len(b.Messages))
+	c.arouse(count)
+	c.rate.Add(c.links.Now, rateMemory, count)
+	switch {
+	case !b.Solo() && count > 0:
+		c.carriedAt, c.solos = c.links.Now, 0
+	case b.Solo() && len(b.Raw) <= maxHanded:
+		if pushed {
+			c.solos++
+		}
+		if c.Carrying() && c.duty != nil {
+			c.duty.adopt(b)
+		}
+	}
+	c.Reconsider()
+}
+
+// Deadline returns when Tick is next due.
+func (c *Carrier) Deadline() mono.Time {
+	if c.duty == nil {
+		return c.standAt
+	}
+	return min(c.standAt, c.duty.publishAt, c.duty.beatAt)
+}
+
+// Tick does what is due.
+func (c *Carrier) Tick() {
+	if c.standAt <= c.links.Now {
+		c.stand()
+	}
+	if d := c.duty; d != nil && d.publishAt <= c.links.Now {
+		d.publish()
+	}
+	if d := c.duty; d != nil && d.beatAt <= c.links.Now {
+		d.beat()
+	}
+}
+
+func (c *Carrier) linger() time.Duration {
+	return max(leastLinger, min(time.Duration(c.links.Members)*lingerEach, mostLinger))
+}
+
+func (c *Carrier) currentInterest() float64 { return c.interest.Count(c.links.Now, c.linger()) }
+
+func (c *Carrier) arouse(amount float64) {
+	c.interest.Add(c.links.Now, c.linger(), max(0, min(amount, maxInterest-c.currentInterest())))
+}
+
+// wanted reports whether the channel calls for a crew, by these thresholds.
+func (c *Carrier) wanted(interest, rate float64) bool {
+	members := c.links.Members
+	return members >= largeChannel && c.currentInterest() >= interest ||
+		members >= leastChannel && c.rate.Rate(c.links.Now, rateMemory) >= rate
+}
+
+// rank returns this member's place in the roster, or -1.
+func (c *Carrier) rank() int {
+	addr, _ := c.host.Reachable()
+	return c.rankOf(addr)
+}
+
+func (c *Carrier) rankOf(addr netip.AddrPort) int {
+	for rank, member := range c.roster.Crew {
+		if member == addr && addr.IsValid() {
+			return rank
+		}
+	}
+	return -1
+}

@@ -1,0 +1,248 @@
+package carrier
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/flow"
+	"kestrel.example/skein/internal/frame"
+	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/piece"
+	"kestrel.example/skein/internal/spread"
+	"kestrel.example/skein/internal/wire"
+)
+
+var (
+	// stripedGap and wholeGap are the least time between bundles. A shorter one lowers the wait by as much,
+	// and costs more packets and headers.
+	stripedGap = time.Duration(tune("GAP", 50)) * time.Millisecond
+	wholeGap   = time.Duration(tune("WGAP", 100)) * time.Millisecond
+	// cover is how long each rank of standby leaves a message to those before it, beyond the gap: a beat's
+	// way here, and a few lost ones.
+	cover = time.Duration(tune("COVER", 120)) * time.Millisecond
+)
+
+const (
+	// Bundles are striped from a burst of stripeBurst messages within burstMemory, until the rate over
+	// paceMemory falls under stripeRate a second. Below that, whole bundles take fewer bytes.
+	stripeBurst, burstMemory = 14, 400 * time.Millisecond
+	stripeRate, paceMemory   = 16, 3 * time.Second
+
+	// maxPooled and poolAge bound the messages that wait for their deps or their turn. Their authors try
+	// again, and then publish them themselves.
+	maxPooled = 2048
+	poolAge   = 1500 * time.Millisecond
+	// maxPartial bounds the long messages of which only some pieces have come.
+	maxPartial = 32
+	// maxHeads is the most heads that one bundle cites.
+	maxHeads = 16
+	// bundleHeader is a packed bundle's size without cites and messages, and citeSize a cite's, at most.
+	bundleHeader, citeSize = 104, 28
+)
+
+type pooled struct {
+	message *wire.Bundle
+	at      mono.Time
+	rank    int
+	// adopted marks a solo bundle that is spreading by itself. Bundles that only cited it would wait for it.
+	adopted bool
+}
+
+type partial struct {
+	ref      wire.Ref
+	assembly *piece.Assembly
+}
+
+// duty is the state of a member that publishes for others.
+type duty struct {
+	*Carrier
+	pool     []pooled
+	partials []partial
+
+	burst, pace flow.Meter
+	striped     bool
+	publishedAt mono.Time
+	publishAt   mono.Time
+	watch
+}
+
+func (c *Carrier) onDuty() *duty {
+	if c.duty == nil {
+		now := c.links.Now
+		c.duty = &duty{Carrier: c, publishedAt: mono.LongAgo, publishAt: mono.Never}
+		c.duty.watch = watch{beatAt: now, activeAt: mono.LongAgo, unanswered: mono.Never, changedAt: now, since: now}
+	}
+	return c.duty
+}
+
+// Handed takes a piece of a message from its author.
+func (c *Carrier) Handed(hand frame.Hand) {
+	p := hand.Piece
+	if p.Shape.Size > maxHanded || c.host.Delivered(p.Ref) {
+		return
+	}
+	d := c.onDuty()
+	if d.pooled(p.Ref) || d.heardOf(p.Ref) {
+		return
+	}
+	at := slices.IndexFunc(d.partials, func(other partial) bool { return other.ref == p.Ref && other.assembly.Shape() == p.Shape })
+	if at < 0 {
+		if len(d.partials) == maxPartial {
+			d.dropPartial(0)
+		}
+		at, d.partials = len(d.partials), append(d.partials, partial{p.Ref, piece.NewAssembly(p.Shape)})
+	}
+	assembly := d.partials[at].assembly
+	if assembly.Add(p.Index, p.Data); assembly.Short() > 0 {
+		return
+	}
+	b, err := c.links.Codec.Parse(c.links.Channel, assembly.Bytes())
+	d.dropPartial(at)
+	if err != nil || !b.Solo() || b.ID.Ref() != p.Ref {
+		c.links.Counters.Rejected++
+		return
+	}
+	d.take(b, hand.Rank)
+}
+
+func (d *duty) dropPartial(at int) {
+	d.partials[at].assembly.Release()
+	d.partials = slices.Delete(d.partials, at, at+1)
+}
+
+func (d *duty) pooled(ref wire.Ref) bool {
+	return slices.ContainsFunc(d.pool, func(p pooled) bool { return p.message.Prefixes[0] == ref.Prefix })
+}
+
+// take pools a message. Its signature is checked only if this member comes to publish it.
+func (d *duty) take(b *wire.Bundle, rank int) {
+	now := d.links.Now
+	if len(d.pool) >= maxPooled || d.pooled(b.ID.Ref()) {
+		return
+	}
+	d.pool = append(d.pool, pooled{message: b, at: now, rank: rank})
+	d.burst.Add(now, burstMemory, 1)
+	d.pace.Add(now, paceMemory, 1)
+	if d.burst.Count(now, burstMemory) >= stripeBurst {
+		d.striped = true
+	} else if d.pace.Rate(now, paceMemory) < stripeRate && d.burst.Rate(now, burstMemory) < stripeRate {
+		d.striped = false
+	}
+	d.noteHanded()
+	d.publishAt = min(d.publishAt, max(d.turn(d.pool[len(d.pool)-1]), d.publishedAt.Add(d.gap())))
+}
+
+func (d *duty) adopt(b *wire.Bundle) {
+	d.pool = slices.DeleteFunc(d.pool, func(p pooled) bool { return p.message.ID == b.ID })
+	if d.striped && len(d.pool) < maxPooled {
+		d.pool = append(d.pool, pooled{message: b, at: d.links.Now, adopted: true})
+	}
+}
+
+func (d *duty) gap() time.Duration {
+	if d.striped {
+		return stripedGap
+	}
+	return wholeGap
+}
+
+// turn returns when this member may publish p: at once as the carrier, or else when those before it
+// have fallen silent or have passed p over.
+func (d *duty) turn(p pooled) mono.Time {
+	rank := p.rank
+	if own := d.rank(); own >= 0 {
+		rank = min(rank, own)
+	}
+	if rank == 0 {
+		return p.at
+	}
+	wait := time.Duration(rank) * (cover + d.farness())
+	if d.unanswered == mono.Never {
+		return p.at.Add(wait + d.gap())
+	}
+	return min(p.at.Add(wait+d.gap()), max(p.at, d.unanswered.Add(wait)))
+}
+
+// publish makes a bundle of the pooled messages whose turn has come.
+func (d *duty) publish() {
+	now := d.links.Now
+	d.pool = slices.DeleteFunc(d.pool, func(p pooled) bool {
+		return now.Sub(p.at) > poolAge || !p.adopted && d.host.Has(p.message.ID)
+	})
+	full := false
+	if d.host.Current() {
+		full = d.publishOne()
+	}
+	d.publishAt = mono.Never
+	for _, p := range d.pool {
+		// A message that is overdue waits for a dep, which may come at any moment.
+		d.publishAt = min(d.publishAt, max(d.turn(p), d.publishedAt.Add(d.gap()), now.Add(d.gap()/4)))
+	}
+	if full {
+		d.publishAt = d.links.Spared()
+	}
+}
+
+// publishOne reports whether more messages were due than one bundle holds.
+func (d *duty) publishOne() (full bool) {
+	heads, messages, full := d.gather()
+	if len(messages) == 0 {
+		return false
+	}
+	b := d.host.Pack(heads, messages)
+	if !d.links.Codec.Verify(b) {
+		d.pool = slices.DeleteFunc(d.pool, func(p pooled) bool { return !d.links.Codec.Verify(p.message) })
+		d.links.Counters.Rejected++
+		return true
+	}
+	if d.host.Carry(b, d.striped || len(b.Raw) > spread.MaxPushed) != nil {
+		return false
+	}
+	d.pool = slices.DeleteFunc(d.pool, func(p pooled) bool { return b.Find(p.message.ID) != nil })
+	d.publishedAt = d.links.Now
+	d.noteCovered(len(messages))
+	return full
+}
+
+// gather picks the messages for one bundle, each after its deps, and the heads that they leave uncovered.
+func (d *duty) gather() (heads []wire.ID, messages []*wire.Message, full bool) {
+	slices.SortStableFunc(d.pool, func(a, b pooled) int { return cmp.Compare(a.message.ID.Height, b.message.ID.Height) })
+	room := spread.MaxPushed
+	if d.striped {
+		room = piece.MaxStriped
+	}
+	room -= bundleHeader + citeSize*min(maxHeads, len(d.host.Heads()))
+	var named []wire.ID // cited or held
+	for _, p := range d.pool {
+		m := &p.message.Messages[0]
+		if d.turn(p) > d.links.Now {
+			continue
+		}
+		size, met := len(m.Payload)+bundleHeader+2*len(m.Deps), true
+		for _, dep := range m.Deps {
+			if !slices.Contains(named, dep) {
+				size, met = size+citeSize, met && d.host.Has(dep)
+			}
+		}
+		if !met {
+			continue
+		}
+		if size > room {
+			full = true
+			continue
+		}
+		room, messages = room-size, append(messages, m)
+		for _, id := range append(m.Deps, m.ID) {
+			if !slices.Contains(named, id) {
+				named = append(named, id)
+			}
+		}
+	}
+	for _, head := range d.host.Heads() {
+		if len(heads) < maxHeads && !slices.Contains(named, head) {
+			heads = append(heads, head)
+		}
+	}
+	return heads, messages, full
+}

@@ -1,0 +1,58 @@
+// Package spread passes new bundles on to neighbours that have not asked for them.
+//
+// In a quiet channel bundles travel whole: pushed to a few neighbours, and announced to a few more
+// (gossip.go). In a busy one they travel as stripes (stripes.go), which members order from each other
+// (orders.go). Neither has to reach everybody, since what is missed is fetched.
+package spread
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/flow"
+	"kestrel.example/skein/internal/frame"
+	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/neighbour"
+)
+
+const (
+	// calmLinks is how many neighbours a member of a quiet channel has.
+	calmLinks = 8
+	// streamLinger is how long after the last striped bundle a channel counts as busy.
+	streamLinger = 2 * time.Second
+)
+
+// Spreader spreads one channel's bundles.
+type Spreader struct {
+	links *neighbour.Set
+	// rider may add frames to the packet that is being filled for a link.
+	rider func(*neighbour.Link)
+
+	gossiped      flow.Meter // bytes
+	whole, stripe reachControl
+
+	recent     []relayed
+	newest     int
+	streamedAt mono.Time
+	streamed   flow.Meter // bytes
+	pulled     float64    // the share of striped bundles that took a request, smoothed
+
+	supplies  neighbour.Table[supply]
+	orderedAt mono.Time
+	flags     frame.OrderFlags
+	colours   int // among the neighbours, as of orderedAt
+	// Carrying says that this member publishes stripes, and has no upload left to relay them.
+	Carrying bool
+}
+
+// New returns the spreader of one channel.
+func New(links *neighbour.Set, rider func(*neighbour.Link)) *Spreader {
+	return &Spreader{links: links, rider: rider, streamedAt: mono.LongAgo, orderedAt: mono.LongAgo}
+}
+
+// Streaming reports whether striped bundles are flowing.
+func (s *Spreader) Streaming() bool { return s.links.Now.Sub(s.streamedAt) < streamLinger }
+
+func (s *Spreader) send(link *neighbour.Link, encoded []byte, p frame.Piece) {
+	link.PutPiece(encoded, p)
+	s.links.Counters.SpreadBytes += uint64(len(p.Data))
+}
