@@ -31,7 +31,6 @@ func (s *Store) Dirty() bool {
 
 // Begin starts a commit. The last one must be finished. All other calls but Close may go on meanwhile.
 func (s *Store) Begin() *Commit {
-	s.dropLost()
 	s.compactOutbox()
 	c := &s.commit
 	*c = Commit{fs: s.fs, dir: s.dir, files: c.files[:0], heads: append(c.heads[:0], s.heads...)}

@@ -50,10 +50,12 @@ func (f *folder) mend(t *testing.T, s *Store) []line {
 			return all
 		}
 		damaged := s.Damaged()
-		if !errors.Is(err, ErrDamaged) || len(damaged) == 0 && !s.Dirty() {
+		first := s.First()
+		must(t, s.Trim(0, 0))
+		if !errors.Is(err, ErrDamaged) || len(damaged) == 0 && s.First() == first {
 			t.Fatalf("%v, with nothing to do about it", err)
 		}
-		for _, id := range damaged {
+		for _, id := range s.Damaged() {
 			if s.Durable(id) || s.Get(id.Ref()) != nil || !s.Has(id) {
 				t.Fatalf("damaged %v must count as delivered, but be neither acknowledged nor served", id)
 			}
@@ -205,7 +207,7 @@ func TestSegmentBeyondRepairCountsAsTrimmed(t *testing.T) {
 	if err := s.Append(f.bundles[0]); !errors.Is(err, ErrDamaged) || s.Err() == nil {
 		t.Fatalf("Append must not guess: %v", err)
 	}
-	must(t, s.Flush())
+	must(t, s.Trim(0, 0))
 	var trimmed *TrimmedError
 	if _, err := readFrom(s, Position{}); !errors.As(err, &trimmed) {
 		t.Fatal(err)

@@ -56,8 +56,8 @@ func writeIndex(file disk.File, g *summary, t *table) error {
 		row = binary.BigEndian.AppendUint16(appendFixedID(row[:0], id), n)
 		w.add(row)
 	}
-	for rank, n := range t.sorted {
-		writeKey(&t.at(rank).ID, n)
+	for rank, s := range t.sorted {
+		writeKey(&t.at(rank).ID, s.record)
 	}
 	w.endPage()
 	for _, m := range t.sortedMessages(g.messages) {

@@ -33,6 +33,9 @@ func (s *Store) RaiseFloor(height uint64) error {
 // maxAge, and raises the floor above all that they held. Zero is no limit. Size alone never takes the
 // newest segment. Only sealed segments go, so Trim may leave the store Dirty, and finish after the
 // commits that follow: call it after each of them, and now and then for age.
+//
+// Whatever the limits, Trim also removes the log through a segment that has lost both its index and some
+// of its records, since Has cannot answer for it. So call it after ErrDamaged too.
 func (s *Store) Trim(maxBytes int64, maxAge time.Duration) error {
 	s.segmentBytes = segmentBytes
 	if maxBytes > 0 {
@@ -51,26 +54,14 @@ func (s *Store) Trim(maxBytes int64, maxAge time.Duration) error {
 		}
 	}
 	count := 0
-	for _, g := range s.segments[:s.sealed] {
-		tooBig := total > maxBytes && s.segments[count+1].records > 0
-		if !tooBig && !olderThan(g.newest, maxAge) {
-			break
+	for i, g := range s.segments[:s.sealed] {
+		tooBig := total > maxBytes && s.segments[i+1].records > 0
+		if g.lost || count == i && (tooBig || olderThan(g.newest, maxAge)) {
+			count = i + 1
 		}
-		total, count = total-g.bytes(), count+1
+		total -= g.bytes()
 	}
 	return s.drop(count)
-}
-
-// dropLost trims through the last segment that cannot be read, since Has could not answer for it.
-func (s *Store) dropLost() {
-	for i := s.sealed - 1; s.indexDue && i >= 0; i-- {
-		if s.segments[i].lost {
-			if err := s.drop(i + 1); err != nil {
-				s.err = err
-			}
-			return
-		}
-	}
 }
 
 // drop removes the first count segments, which are sealed.

@@ -114,9 +114,8 @@ func (s *Store) rebuild(g *segment) error {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		s.choresDue, s.indexDue = true, true
 		if g.lost = fresh.end != g.end || fresh.records != g.records; !g.lost {
-			g.table = fresh.table
+			g.table, s.choresDue, s.indexDue = fresh.table, true, true
 			g.table.evict(0)
 			for _, d := range damaged {
 				s.noteDamage(spot{g, d.at.record}, d.id)

@@ -136,36 +136,6 @@ func (s *Store) writable() (*segment, error) {
 	return g, s.createTail(&g.log, s.name(g.number, logSuffix), logMarkValues)
 }
 
-// cover removes the heads that b cites or holds. Only a message that it skips can have been one.
-func (s *Store) cover(b *wire.Bundle, skipped *skips) {
-	for _, id := range b.Cites {
-		s.removeHead(id)
-	}
-	if skipped != nil {
-		for _, id := range b.Contents.Messages {
-			s.removeHead(id)
-		}
-	}
-}
-
-func (s *Store) removeHead(id wire.ID) {
-	if i, found := slices.BinarySearchFunc(s.heads, id, wire.ID.Compare); found {
-		s.heads = slices.Delete(s.heads, i, i+1)
-	}
-}
-
-func (s *Store) addHead(id wire.ID) {
-	i, _ := slices.BinarySearchFunc(s.heads, id, wire.ID.Compare)
-	s.heads = slices.Insert(s.heads, i, id)
-}
-
-// Heads returns the delivered bundles that no delivered bundle covers, in ascending order. They stay
-// heads when they are trimmed. The slice is valid until the store changes.
-func (s *Store) Heads() []wire.ID { return s.heads }
-
-// DurableHeads is Heads for the durable bundles.
-func (s *Store) DurableHeads() []wire.ID { return s.durableHeads }
-
 // Top returns the greatest delivered height.
 func (s *Store) Top() uint64 { return s.active().end.top }
 

@@ -11,7 +11,7 @@ import (
 // each message but what the bundles share.
 type table struct {
 	records []record
-	sorted  []uint16 // record numbers, by ID
+	sorted  []slot
 	// spread is the greatest distance in height between a bundle and one of its messages.
 	spread uint64
 	// opaque lists damaged packed bundles. Nobody here knows which messages they hold.
@@ -73,18 +73,40 @@ func searchBack(n int, atOrAbove func(int) bool) int {
 	return low
 }
 
-func (t *table) at(rank int) *wire.Contents { return t.records[t.sorted[rank]].contents }
+// slot is a record's place in the order of IDs. It holds enough of the ID that a search seldom leaves
+// the slots, which lie side by side in memory.
+type slot struct {
+	height uint64
+	tag    uint32 // the first bytes of the hash
+	record uint16
+	solo   bool
+}
+
+func tagOf(id *wire.ID) uint32 { return binary.BigEndian.Uint32(id.Hash[:]) }
+
+func (t *table) at(rank int) *wire.Contents { return t.records[t.sorted[rank].record].contents }
 
 // rank returns how many bundles have an ID below id.
 func (t *table) rank(id *wire.ID) int {
-	return searchBack(len(t.sorted), func(i int) bool {
-		other := &t.at(i).ID
-		return other.Height > id.Height || other.Height == id.Height && other.Compare(*id) >= 0
+	height, tag := id.Height, tagOf(id)
+	rank := searchBack(len(t.sorted), func(i int) bool {
+		s := &t.sorted[i]
+		return s.height > height || s.height == height && s.tag >= tag
 	})
+	for t.tied(rank, id) && below(&t.at(rank).ID, id) {
+		rank++
+	}
+	return rank
 }
 
-func (t *table) add(r record) {
-	t.sorted = slices.Insert(t.sorted, t.rank(&r.contents.ID), uint16(len(t.records)))
+// tied reports whether there is a slot of that rank, and it cannot tell its bundle from id.
+func (t *table) tied(rank int, id *wire.ID) bool {
+	return rank < len(t.sorted) && t.sorted[rank].tag == tagOf(id) && t.sorted[rank].height == id.Height
+}
+
+func (t *table) add(r record, solo bool) {
+	id := &r.contents.ID
+	t.sorted = slices.Insert(t.sorted, t.rank(id), slot{id.Height, tagOf(id), uint16(len(t.records)), solo})
 	t.records = append(t.records, r)
 	t.spread = max(t.spread, r.contents.ID.Height-r.contents.Low)
 	if r.bundle != nil {
@@ -106,21 +128,23 @@ func (t *table) evict(budget int) {
 func (t *table) cut(count int) {
 	t.evict(0)
 	clear(t.records[count:])
-	gone := func(n uint16) bool { return int(n) >= count }
 	t.records, t.evicted = t.records[:count], min(t.evicted, count)
-	t.sorted, t.opaque = slices.DeleteFunc(t.sorted, gone), slices.DeleteFunc(t.opaque, gone)
+	t.sorted = slices.DeleteFunc(t.sorted, func(s slot) bool { return int(s.record) >= count })
+	t.opaque = slices.DeleteFunc(t.opaque, func(n uint16) bool { return int(n) >= count })
 }
 
 // find returns the number of the record that is, or that logged, what k names.
 func (t *table) find(k *key) (int, bool) {
-	for rank := t.rank(&k.id); rank < len(t.sorted); rank++ {
-		n := int(t.sorted[rank])
-		r := &t.records[n]
-		if k.matches(&r.contents.ID) || r.contents.MayHold(k.ref) && r.logged(k) {
-			return n, true
-		}
-		if r.contents.ID.Height > k.ref.Height+t.spread {
-			break
+	rank := t.rank(&k.id)
+	if t.tied(rank, &k.id) && k.matches(&t.at(rank).ID) {
+		return int(t.sorted[rank].record), true
+	}
+	// A packed bundle is higher than its messages, by at most spread.
+	for i := rank; t.spread > 0 && i < len(t.sorted) && t.sorted[i].height <= k.ref.Height+t.spread; i++ {
+		if s := &t.sorted[i]; !s.solo && s.height > k.ref.Height {
+			if r := &t.records[s.record]; r.contents.MayHold(k.ref) && r.logged(k) {
+				return int(s.record), true
+			}
 		}
 	}
 	return 0, false
