@@ -49,9 +49,10 @@ func (s *Store) clearDamage(at spot, b *wire.Bundle) {
 		}
 	}
 	// Open could not see what b covers.
-	s.cover(b, t.records[at.record].skips)
+	skipped := t.records[at.record].skips
+	s.heads = uncovered(s.heads, b, skipped)
 	if at.record < s.durableRecords(at.segment) {
-		s.durableHeads = slices.DeleteFunc(s.durableHeads, b.Covers)
+		s.durableHeads = uncovered(s.durableHeads, b, skipped)
 	}
 }
 

@@ -275,3 +275,15 @@ func failOn(failing memdisk.Op) memdisk.Hook {
 		return nil
 	}
 }
+
+func TestMendedHeadStaysAHead(t *testing.T) {
+	var a author
+	d := memdisk.New()
+	s := open(t, d, 1)
+	last := a.chain(t, s, 3)[2]
+	must(t, d.Corrupt(s.name(1, logSuffix), s.active().size-1))
+	s = open(t, d, 2)
+	must(t, s.Mend(last))
+	same(t, "heads", s.Heads(), []wire.ID{last.ID})
+	same(t, "durable heads", s.DurableHeads(), []wire.ID{last.ID})
+}

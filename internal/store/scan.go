@@ -35,7 +35,7 @@ func (c *scanner) run() error {
 		g.add(&h, body, b)
 		if c.live {
 			if b != nil {
-				c.store.cover(b, h.skips)
+				c.store.heads = uncovered(c.store.heads, b, h.skips)
 			}
 			c.store.addHead(h.id)
 		}

@@ -99,7 +99,7 @@ func (s *Store) Append(b *wire.Bundle) error {
 		return err
 	}
 	g.add(&h, body, b)
-	s.cover(b, h.skips)
+	s.heads = uncovered(s.heads, b, h.skips)
 	s.addHead(b.ID)
 	s.err = nil
 	return nil
