@@ -72,6 +72,7 @@ func (n *Node) openChannel(settings Settings) (*Channel, error) {
 	}
 	c := &Channel{node: n, settings: settings, store: log, firstSummary: mono.Never, perBundle: 1, diskFailedAt: mono.LongAgo}
 	c.links = neighbour.Set{Port: &n.port, Channel: id, Members: 1}
+	c.links.Counters.OutboxLost = uint64(log.LostFromOutbox())
 	c.resetGraph()
 	c.outbox = outbox.New(&c.links, (*member)(c), n.Key(), log.Outbox())
 	c.fetcher = repair.NewFetcher(&c.links, (*member)(c))

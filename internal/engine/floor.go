@@ -68,16 +68,16 @@ func (c *Channel) floorRose() {
 	c.emit(Event{Kind: StatusChanged})
 }
 
-// trim applies the channel's retention limits.
+// trim applies the channel's retention limits, and drops history that is damaged beyond repair.
 func (c *Channel) trim() {
 	bytes, age := c.settings.RetainBytes, c.settings.RetainAge
-	if bytes == 0 && age == 0 {
-		return
-	}
-	floor := c.store.Floor()
+	floor, first := c.store.Floor(), c.store.First()
 	c.retryLaterIf(c.store.Trim(bytes, age))
 	if c.store.Floor() != floor {
 		c.floorRose()
+	}
+	if c.store.First() != first {
+		c.emit(Event{Kind: Readable}) // a reader may be waiting at damage that is now gone
 	}
 	if age > 0 {
 		c.planUpkeep(max(time.Second, age/trimsPerAge))

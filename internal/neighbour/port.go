@@ -35,6 +35,8 @@ type Counters struct {
 	Rejected uint64
 	// Requests and hints ignored because a link was over its quota.
 	OverQuota uint64
+	// Saved messages that were lost before confirmation, because both copies on disk were damaged.
+	OutboxLost uint64
 }
 
 // Port is what the channels of one node share while it handles one input: the time, the randomness
