@@ -44,7 +44,8 @@ type chaos struct {
 	m   *member
 	rng *rand.Rand
 	// fuse is how many more disk operations the process lives to begin; zero if it is not lit.
-	fuse int
+	fuse   int
+	rotten int // bytes damaged so far
 }
 
 func newChaos(m *member, c Chaos) *chaos {
@@ -119,6 +120,7 @@ func (c *chaos) rot() error {
 	}
 	name := segments[c.rng.IntN(len(segments))]
 	if size := fileSize(m.disk, name); size > 0 {
+		c.rotten++
 		return m.disk.Corrupt(name, c.rng.Int64N(size))
 	}
 	return nil

@@ -90,10 +90,9 @@ func (r *run) strike(h *host, hit plan.Hit) {
 	case scenario.PowerLoss:
 		m.disk.PowerLoss(rand.New(rand.NewPCG(uint64(r.scenario.Seed), uint64(hit.Round)<<32|uint64(hit.Node))))
 	case scenario.Rollback:
-		when := backupTime(hit.At, hit.Age)
-		m.restore(m.backups[when], when)
+		m.restore(m.backups[backupTime(hit.At, hit.Age)])
 	case scenario.Wipe:
-		m.restore(backup{disk: memdisk.New(), progress: make([]progress, len(m.seats))}, judge.Wiped)
+		m.restore(backup{at: judge.Wiped, disk: memdisk.New(), progress: make([]progress, len(m.seats))})
 	case scenario.Vanish:
 		m.disk = memdisk.New()
 	default:

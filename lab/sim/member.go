@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"kestrel.example/skein/internal/disk/memdisk"
 	"kestrel.example/skein/internal/engine"
@@ -56,6 +58,7 @@ type sending struct {
 
 // backup is a phone's disk and what its app knew at the same moment.
 type backup struct {
+	at       mono.Time // no record that the app knew of is stamped later, and no other this early
 	disk     *memdisk.Disk
 	progress []progress
 	unacked  []sending
@@ -184,14 +187,31 @@ func (m *member) read(s *seat) {
 			s.sum += e.Message.ID.Ref().Prefix
 		}
 	})
-	if err != nil && !m.crashed {
+	switch {
+	case err == nil || m.crashed:
+	case errors.Is(err, store.ErrStalePosition) && m.chaos != nil && m.chaos.rotten > 1:
+		// A log mends any one damaged byte. More may cut it short, and then the app is told to start again.
+		m.run.complain(m.host, "read", store.ErrStalePosition)
+		m.startOver()
+	default:
 		panic(fmt.Sprintf("channel %d: %v", s.index, err))
 	}
 }
 
+// startOver makes the app forget all, and read its logs from their start.
+func (m *member) startOver() {
+	m.recorder.SetBack(m.clock, judge.Wiped)
+	m.unacked = nil
+	for i := range m.seats {
+		m.seats[i].progress = progress{}
+	}
+	m.readAll()
+}
+
 // backUp remembers the phone as it is, for a rollback to the time when.
 func (m *member) backUp(when mono.Time) {
-	b := backup{disk: m.disk.Clone(), unacked: slices.Clone(m.unacked)}
+	b := backup{at: m.clock, disk: m.disk.Clone(), unacked: slices.Clone(m.unacked)}
+	m.clock = m.clock.Add(time.Microsecond) // the resolution of records
 	for _, s := range m.seats {
 		b.progress = append(b.progress, s.progress)
 	}
@@ -201,13 +221,13 @@ func (m *member) backUp(when mono.Time) {
 	m.backups[when] = b
 }
 
-// restore sets a stopped phone back to a backup, which was made at the time when.
-func (m *member) restore(b backup, when mono.Time) {
+// restore sets a stopped phone back to a backup.
+func (m *member) restore(b backup) {
 	m.disk, m.unacked = b.disk.Clone(), slices.Clone(b.unacked)
 	for i := range m.seats {
 		m.seats[i].progress = b.progress[i]
 	}
-	m.recorder.SetBack(m.clock, when)
+	m.recorder.SetBack(m.clock, b.at)
 }
 
 // stop also lets go of the node's channels, so that its memory is freed.
