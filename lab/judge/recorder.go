@@ -111,7 +111,8 @@ func (r *Recorder) Traffic(now mono.Time, upBytes, downBytes, packets int) {
 		r.turn(now)
 	}
 	r.recent[0] += uint32(upBytes)
-	if now >= r.start && now < r.end {
+	// A caller may step back a little in time, into a second that is already written.
+	if now >= r.start && max(now, r.secondEnds.Add(-time.Second)) < r.end {
 		r.up += int64(upBytes)
 		r.down += int64(downBytes)
 		r.packets += int64(packets)
