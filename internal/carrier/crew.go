@@ -43,6 +43,7 @@ func (c *Carrier) lastTerm() uint64 { return baseTerms + termsPerHeight*c.host.T
 func (c *Carrier) issue(crew ...netip.AddrPort) {
 	roster := frame.Roster{Term: c.roster.Term + 1}
 	if copy(roster.Crew[:], crew); roster.Term <= c.lastTerm() {
+		c.trace("issue", roster)
 		c.adopt(roster)
 	}
 }
@@ -58,7 +59,7 @@ func (c *Carrier) adopt(roster frame.Roster) {
 		c.carriedAt, c.solos = now, 0
 	}
 	c.roster, c.standAt = roster, mono.Never
-	if c.InCrew() {
+	if c.InCrew() || c.duty != nil {
 		c.onDuty().reseat()
 	}
 	c.host.RosterChanged()
@@ -75,7 +76,7 @@ func (d *duty) reseat() {
 	}
 	d.changedAt, d.covered, d.unanswered, d.beatAt = now, 0, mono.Never, now
 	if len(d.pool) > 0 {
-		d.publishAt = min(d.publishAt, max(now, d.publishedAt.Add(d.gap())))
+		d.publishAt = now
 	}
 }
 
@@ -209,7 +210,7 @@ func (d *duty) improve() {
 		}
 	}
 	if best > 0 {
-		// This member leaves the crew, but publishes what it is still handed.
+		// This member leaves the crew, and passes on what it is still handed.
 		others := slices.Delete(slices.Clone(d.roster.Crew[1:d.roster.Len()]), best-1, best)
 		d.issue(append([]netip.AddrPort{d.roster.Crew[best]}, others...)...)
 	}

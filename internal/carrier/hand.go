@@ -28,26 +28,9 @@ var handCopies = [frame.CrewSize]int{4, 2, 2}
 // long they should take to come back.
 func (c *Carrier) Hand(messages []*wire.Bundle) time.Duration {
 	self := c.rank()
-	for round := range handCopies[0] {
-		for rank, addr := range c.roster.Crew[:c.roster.Len()] {
-			if round >= handCopies[rank] || round >= handCopies[rank]/2 && !c.links.CanSpare() || rank == self {
-				continue
-			}
-			var letter []byte
-			for _, b := range messages {
-				// Each round of a long message sends other pieces, so any K of them do.
-				shape := piece.Shape{Size: len(b.Raw)}
-				for i := range shape.K() {
-					p := frame.Cut(&c.links.Cutter, b, false, (round*shape.K()+i)%shape.N())
-					encoded := frame.Hand{Rank: rank, Piece: p}.Append(c.links.Scratch())
-					if len(letter)+len(encoded) > mesh.MaxLetter {
-						c.links.Post(addr, letter)
-						letter = letter[:0]
-					}
-					letter = append(letter, encoded...)
-				}
-			}
-			c.links.Post(addr, letter)
+	for rank := range c.roster.Len() {
+		if rank != self {
+			c.post(rank, messages)
 		}
 	}
 	if self >= 0 {
@@ -56,6 +39,28 @@ func (c *Carrier) Hand(messages []*wire.Bundle) time.Duration {
 		}
 	}
 	return returnBase + returnTrips*c.lag()
+}
+
+// post sends messages to one member of the crew. Half the copies go only if the uplink can spare them.
+func (c *Carrier) post(rank int, messages []*wire.Bundle) {
+	var letter []byte
+	for round := 0; round < handCopies[rank]/2 || round < handCopies[rank] && c.links.CanSpare(); round++ {
+		for _, b := range messages {
+			// Each round of a long message sends other pieces, so any K of them do.
+			shape := piece.Shape{Size: len(b.Raw)}
+			for i := range shape.K() {
+				p := frame.Cut(&c.links.Cutter, b, false, (round*shape.K()+i)%shape.N())
+				encoded := frame.Hand{Rank: rank, Piece: p}.Append(c.links.Scratch())
+				if len(letter)+len(encoded) > mesh.MaxLetter {
+					c.links.Post(c.roster.Crew[rank], letter)
+					letter = letter[:0]
+				}
+				letter = append(letter, encoded...)
+			}
+		}
+		c.links.Post(c.roster.Crew[rank], letter)
+		letter = letter[:0]
+	}
 }
 
 // Takes reports whether a message should be handed over.

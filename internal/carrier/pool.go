@@ -18,9 +18,9 @@ var (
 	// and costs more packets and headers.
 	stripedGap = time.Duration(tune("GAP", 50)) * time.Millisecond
 	wholeGap   = time.Duration(tune("WGAP", 100)) * time.Millisecond
-	// cover is how long each rank of standby leaves a message to those before it, beyond the gap: a beat's
+	// usualCover is how long each rank of standby leaves a message to those before it, beyond the gap: a beat's
 	// way here, and a few lost ones.
-	cover = time.Duration(tune("COVER", 120)) * time.Millisecond
+	usualCover = time.Duration(tune("COVER", 120)) * time.Millisecond
 )
 
 const (
@@ -42,9 +42,10 @@ const (
 )
 
 type pooled struct {
-	message *wire.Bundle
-	at      mono.Time
-	rank    int
+	message  *wire.Bundle
+	at       mono.Time
+	rank     int // this member's, in its author's roster
+	reminded bool
 	// adopted marks a solo bundle that is spreading by itself. Bundles that only cited it would wait for it.
 	adopted bool
 }
@@ -64,13 +65,15 @@ type duty struct {
 	striped     bool
 	publishedAt mono.Time
 	publishAt   mono.Time
+	// overflowAt is when the messages that the last bundle had no room for may follow it.
+	overflowAt mono.Time
 	watch
 }
 
 func (c *Carrier) onDuty() *duty {
 	if c.duty == nil {
 		now := c.links.Now
-		c.duty = &duty{Carrier: c, publishedAt: mono.LongAgo, publishAt: mono.Never}
+		c.duty = &duty{Carrier: c, publishedAt: mono.LongAgo, publishAt: mono.Never, overflowAt: mono.Never}
 		c.duty.watch = watch{beatAt: now, activeAt: mono.LongAgo, unanswered: mono.Never, changedAt: now, since: now}
 	}
 	return c.duty
@@ -130,7 +133,9 @@ func (d *duty) take(b *wire.Bundle, rank int) {
 		d.striped = false
 	}
 	d.noteHanded()
-	d.publishAt = min(d.publishAt, max(d.turn(d.pool[len(d.pool)-1]), d.publishedAt.Add(d.gap())))
+	for _, p := range [...]pooled{d.pool[0], d.pool[len(d.pool)-1]} {
+		d.plan(p, now)
+	}
 }
 
 func (d *duty) adopt(b *wire.Bundle) {
@@ -147,40 +152,71 @@ func (d *duty) gap() time.Duration {
 	return wholeGap
 }
 
-// turn returns when this member may publish p: at once as the carrier, or else when those before it
-// have fallen silent or have passed p over.
-func (d *duty) turn(p pooled) mono.Time {
-	rank := p.rank
-	if own := d.rank(); own >= 0 {
-		rank = min(rank, own)
+// Two members that publish at once each wait for the other's bundles, since authors cite both. So a
+// member that is not the carrier passes messages on to it. A standby publishes only if the carrier has
+// fallen silent, or has passed over a message that it was reminded of.
+
+// remindAt returns when p is passed on to the carrier, or Never.
+func (d *duty) remindAt(p pooled) mono.Time {
+	switch self := d.rank(); {
+	case p.reminded || p.adopted || self == 0 || d.roster.Len() == 0:
+		return mono.Never
+	case self < 0 && p.rank == 0:
+		return p.at // its author has an old roster
+	default:
+		return p.at.Add(d.gap() + time.Duration(max(self, p.rank))*d.cover())
 	}
-	if rank == 0 {
-		return p.at
-	}
-	wait := time.Duration(rank) * (cover + d.farness())
-	if d.unanswered == mono.Never {
-		return p.at.Add(wait + d.gap())
-	}
-	return min(p.at.Add(wait+d.gap()), max(p.at, d.unanswered.Add(wait)))
 }
 
-// publish makes a bundle of the pooled messages whose turn has come.
+// turn returns when this member may publish p.
+func (d *duty) turn(p pooled) mono.Time {
+	self := d.rank()
+	switch {
+	case self == 0 || d.roster.Len() == 0:
+		return p.at
+	case self < 0:
+		return mono.Never
+	}
+	passedOver := p.at.Add(time.Duration(self) * (2*d.gap() + 3*d.cover()))
+	if d.unanswered == mono.Never {
+		return passedOver
+	}
+	return min(passedOver, max(p.at, d.unanswered.Add(time.Duration(self)*d.cover())))
+}
+
+// plan brings the next call of publish forward for p, but to no sooner than earliest.
+func (d *duty) plan(p pooled, earliest mono.Time) {
+	d.publishAt = min(d.publishAt, d.remindAt(p), max(d.turn(p), d.publishedAt.Add(d.gap()), earliest))
+}
+
+// publish makes a bundle of the pooled messages whose turn has come, and passes on others.
 func (d *duty) publish() {
 	now := d.links.Now
 	d.pool = slices.DeleteFunc(d.pool, func(p pooled) bool {
 		return now.Sub(p.at) > poolAge || !p.adopted && d.host.Has(p.message.ID)
 	})
-	full := false
-	if d.host.Current() {
-		full = d.publishOne()
-	}
-	d.publishAt = mono.Never
+	full := d.host.Current() && now >= min(d.publishedAt.Add(d.gap()), d.overflowAt) && d.publishOne()
+	d.remind()
+	d.publishAt, d.overflowAt = mono.Never, mono.Never
 	for _, p := range d.pool {
 		// A message that is overdue waits for a dep, which may come at any moment.
-		d.publishAt = min(d.publishAt, max(d.turn(p), d.publishedAt.Add(d.gap()), now.Add(d.gap()/4)))
+		d.plan(p, now.Add(d.gap()/4))
 	}
 	if full {
-		d.publishAt = d.links.Spared()
+		d.overflowAt = d.links.Spared()
+		d.publishAt = min(d.publishAt, d.overflowAt)
+	}
+}
+
+func (d *duty) remind() {
+	var messages []*wire.Bundle
+	for i, p := range d.pool {
+		if d.remindAt(p) <= d.links.Now {
+			d.pool[i].reminded, messages = true, append(messages, p.message)
+		}
+	}
+	if len(messages) > 0 && d.links.CanSpare() {
+		d.post(0, messages)
 	}
 }
 
@@ -201,6 +237,7 @@ func (d *duty) publishOne() (full bool) {
 	}
 	d.pool = slices.DeleteFunc(d.pool, func(p pooled) bool { return b.Find(p.message.ID) != nil })
 	d.publishedAt = d.links.Now
+	d.trace("pub", b.ID.Height, len(messages), len(heads), len(d.pool), d.links.CanSpare())
 	d.noteCovered(len(messages))
 	return full
 }

@@ -17,7 +17,7 @@ const (
 	markAge             = 100 * time.Millisecond
 	// heardAge is how long marks are kept, for copies of a message that come after its mark.
 	heardAge = 300 * time.Millisecond
-	// usualLag is the round trip that cover allows for.
+	// usualLag is the round trip that usualCover allows for.
 	usualLag = 100 * time.Millisecond
 )
 
@@ -36,6 +36,7 @@ type mate struct {
 // watch is how the members of a crew keep an eye on each other.
 type watch struct {
 	beatAt   mono.Time
+	handedAt mono.Time
 	activeAt mono.Time // when this member last had something to tell in a quick beat
 	told     []dated   // what this member has published
 	heard    []dated   // what the others have
@@ -45,12 +46,14 @@ type watch struct {
 	// covered counts the messages that this standby published, less those that the others did, since coveredSince.
 	covered      int
 	coveredSince mono.Time
+	// slowness is how much longer than usualLag round trips take here.
+	slowness time.Duration
 	// since is when this member's duty began, and changedAt when the roster last changed.
 	since, changedAt mono.Time
 }
 
-// farness is how much longer than usual a beat takes on a slow network.
-func (d *duty) farness() time.Duration { return max(0, d.lag()-usualLag) }
+// cover returns how long a silence of the carrier's is let pass.
+func (d *duty) cover() time.Duration { return usualCover + d.slowness }
 
 func (d *duty) heardOf(ref wire.Ref) bool {
 	mark := frame.MarkOf(ref)
@@ -58,7 +61,7 @@ func (d *duty) heardOf(ref wire.Ref) bool {
 }
 
 func (d *duty) noteHanded() {
-	if d.rank() == 0 {
+	if d.handedAt = d.links.Now; d.rank() == 0 {
 		d.quicken()
 	} else if d.unanswered == mono.Never {
 		d.unanswered = d.links.Now
@@ -111,16 +114,17 @@ func (c *Carrier) Beat(from netip.AddrPort, beat frame.Beat) {
 func (d *duty) beat() {
 	now, self := d.links.Now, d.rank()
 	d.told = slices.DeleteFunc(d.told, func(t dated) bool { return now.Sub(t.at) > markAge })
+	d.slowness = max(0, d.lag()-usualLag)
 	quick := now.Sub(d.activeAt) <= markAge
 	if d.beatAt = now.Add(slowBeat); quick {
 		d.beatAt = now.Add(quickBeat)
 	}
-	if self < 0 && !quick && len(d.pool) == 0 {
+	if self < 0 && !quick && now.Sub(d.handedAt) > poolAge {
 		d.duty = nil
 		return
 	}
 	// A member that cannot publish falls silent, and so is replaced.
-	if d.host.Current() {
+	if d.host.Current() && (self >= 0 || quick) {
 		var beat frame.Beat
 		if d.ready() {
 			beat.Lag = int(d.lag()/time.Millisecond) + 1

@@ -11,18 +11,16 @@ import (
 const (
 	bundleCost  = 400
 	messageCost = 300
-	citeCost    = 200
+	citeCost    = 32
+	lackCost    = 150
 )
 
 type parked struct {
 	bundle *wire.Bundle
 	lacks  int
+	cost   int
 	source Source
 	place  int // in its account's heap
-}
-
-func (p *parked) cost() int {
-	return len(p.bundle.Raw) + bundleCost + messageCost*len(p.bundle.Messages) + citeCost*len(p.bundle.Cites)
 }
 
 // account holds what one source has parked, as a heap with the highest bundle on top.
@@ -61,6 +59,7 @@ func (g *Graph) park(b *wire.Bundle, from Source, lacks []wire.ID) {
 		g.accounts = append(g.accounts, account{})
 	}
 	p := &parked{bundle: b, lacks: len(lacks), source: from}
+	p.cost = len(b.Raw) + bundleCost + messageCost*len(b.Messages) + citeCost*len(b.Cites) + lackCost*len(lacks)
 	g.parked[b.ID.Ref()] = p
 	heap.Push(&g.accounts[from], p)
 	g.charge(p, 1)
@@ -82,8 +81,8 @@ func (g *Graph) unpark(p *parked) {
 }
 
 func (g *Graph) charge(p *parked, sign int) {
-	g.accounts[p.source].cost += sign * p.cost()
-	g.cost += sign * p.cost()
+	g.accounts[p.source].cost += sign * p.cost
+	g.cost += sign * p.cost
 	g.messages += sign * len(p.bundle.Messages)
 }
 

@@ -190,4 +190,7 @@ func (d *deliveries) Delivered(b *wire.Bundle) {
 
 func (d *deliveries) Needed(id wire.ID) { d.fetcher.Need(id) }
 
-func (d *deliveries) Evicted(*wire.Bundle) { d.links.Counters.Evicted++ }
+func (d *deliveries) Evicted(b *wire.Bundle) {
+	d.links.Counters.Evicted++
+	d.fetcher.Evicted(b.ID.Height)
+}

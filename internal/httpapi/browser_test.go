@@ -37,7 +37,9 @@ func openTab(t *testing.T, url string) tab {
 	return tab{t, ctx}
 }
 
-func (b tab) click(selector string) { Check(chromedp.Do(b.ctx, chromedp.Click(chromedp.CSS(selector)))) }
+func (b tab) click(selector string) {
+	Check(chromedp.Do(b.ctx, chromedp.Click(chromedp.CSS(selector))))
+}
 
 func (b tab) write(selector, text string) {
 	Check(chromedp.Do(b.ctx, chromedp.SendKeys(chromedp.CSS(selector), text)))

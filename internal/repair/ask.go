@@ -3,6 +3,7 @@ package repair
 import (
 	"time"
 
+	"kestrel.example/skein/internal/flow"
 	"kestrel.example/skein/internal/frame"
 	"kestrel.example/skein/internal/neighbour"
 	"kestrel.example/skein/internal/piece"
@@ -29,7 +30,13 @@ const (
 	// hedgedPieces is the most pieces that are asked of two neighbours at once.
 	hedgedPieces = 3
 	maxStrikes   = 3
+
+	// crowdedFor is how long an eviction holds back requests for what lies as high.
+	crowdedFor = 500 * time.Millisecond
 )
+
+// askLimit is the requests a second that a member makes outside a catch-up.
+var askLimit = flow.Limit{Rate: 600, Burst: 200}
 
 // expire acts on a want that is due: it gives up, waits, or asks.
 func (f *Fetcher) expire(w *want) {
@@ -46,10 +53,21 @@ func (f *Fetcher) expire(w *want) {
 		f.schedule(w, heldBackoff)
 		return
 	}
+	if !w.history && f.restrained(w) {
+		f.schedule(w, enRoute+time.Duration(f.links.Rand.Int64N(int64(heldBackoff))))
+		return
+	}
 	if needed && w.silences > 0 && f.links.Now.Sub(w.born) >= searchAfter {
 		f.search(w.id)
 	}
 	f.ask(w)
+}
+
+// restrained reports whether w must wait so that an overloaded member makes progress. Without this, its
+// requests would crowd out the answers, and what it fetched would evict what it had.
+func (f *Fetcher) restrained(w *want) bool {
+	now := f.links.Now
+	return now < f.crowdedUntil && w.ref.Height >= f.ceiling || !f.asking.Take(now, askLimit, 1)
 }
 
 func (f *Fetcher) strike(w *want) {

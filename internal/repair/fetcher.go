@@ -9,6 +9,7 @@ package repair
 import (
 	"time"
 
+	"kestrel.example/skein/internal/flow"
 	"kestrel.example/skein/internal/frame"
 	"kestrel.example/skein/internal/mono"
 	"kestrel.example/skein/internal/neighbour"
@@ -117,6 +118,11 @@ type Fetcher struct {
 	sweep     sweep
 	searches  searches
 
+	asking flow.Bucket
+	// Nothing at or above ceiling is asked for until crowdedUntil, since it would only be evicted.
+	ceiling      uint64
+	crowdedUntil mono.Time
+
 	typicalSize float64 // bytes of a bundle, smoothed
 	arriving    *want   // whose bundle the host is taking
 }
@@ -174,6 +180,14 @@ func (f *Fetcher) Need(id wire.ID) {
 		}
 		f.schedule(w, 0)
 	}
+}
+
+// Evicted notes that a parked bundle of this height was dropped for want of room.
+func (f *Fetcher) Evicted(height uint64) {
+	if f.links.Now >= f.crowdedUntil {
+		f.ceiling, f.crowdedUntil = height, f.links.Now.Add(crowdedFor)
+	}
+	f.ceiling = min(f.ceiling, height)
 }
 
 // Head notes that a neighbour's summary names id.

@@ -109,9 +109,6 @@ func (s *Spreader) delay(link *neighbour.Link) time.Duration {
 
 // choose returns the stripes to order, by slot, and how many this member can then count on.
 func (s *Spreader) choose(best *[mesh.Colours]*neighbour.Link) (orders [mesh.MaxPeers]piece.Set, count int) {
-	if s.Carrying {
-		return orders, piece.Stripes
-	}
 	mine, wanted := s.links.Colour, stripesFor(s.links.Group().LossIn()+absence)
 	suppliers := make([]*neighbour.Link, 0, mesh.Colours)
 	for colour, link := range best {
