@@ -40,8 +40,6 @@ type directory struct {
 	Ports []uint16 // the same on every machine
 }
 
-func (d directory) machine(node int) int { return node % len(d.Hosts) }
-
 func (d directory) socket(node int) netip.AddrPort {
-	return netip.AddrPortFrom(d.Hosts[d.machine(node)], d.Ports[node/len(d.Hosts)])
+	return netip.AddrPortFrom(d.Hosts[node%len(d.Hosts)], d.Ports[node/len(d.Hosts)])
 }

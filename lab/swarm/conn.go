@@ -3,31 +3,33 @@ package swarm
 import (
 	"container/heap"
 	"encoding/binary"
-	"errors"
 	"net"
 	"net/netip"
+	"os"
 	"sync"
 	"time"
 
 	"kestrel.example/skein/internal/mono"
 	"kestrel.example/skein/lab/impair"
 	"kestrel.example/skein/lab/scenario"
+	"kestrel.example/skein/lab/swarm/rawudp"
 )
 
 // A packet is sent at once, behind a header that says how long it is still on its way:
 //
-//	from[6] | to[6] | sent[8] | microseconds on the sender's side[4]
+//	from[6] | to[6] | microseconds on the sender's side[4]
 //
 // The receiver holds it until then. So there is one queue, and a packet outlives its sender.
-const headerSize = 24
+const headerSize = 16
 
 const (
-	// maxParcels bounds the packets held for a node, as a socket's buffer does.
+	// maxParcels bounds the packets held for a node. More wait in the socket's buffer.
 	maxParcels = 2048
-	// maxParcelsFrozen is about what the kernel's default buffer holds for a stopped process.
-	maxParcelsFrozen = 128
-	// timerGrain is how late a Go timer may fire. A shorter wait on the downlink is not worth another.
-	timerGrain = time.Millisecond
+	// grain is the step in which packets are handed over, as by Go's own timers and by a radio's frames.
+	grain = time.Millisecond
+	// busyParcels is how many held packets make a node wake so often that it need not listen for more:
+	// each is on its way for at least the node's own delay, so a look that often finds it in time.
+	busyParcels = 3
 )
 
 // parcel is a packet on its way.
@@ -57,21 +59,21 @@ func (q *parcels) Pop() any {
 // conn is a node's impaired socket.
 type conn struct {
 	*world
-	udp   *net.UDPConn
-	alarm *time.Timer // rings when the first parcel is due, and on Close
+	socket *rawudp.Socket
+	opened mono.Time
 
 	mu     sync.Mutex
 	link   *impair.Link
 	nat    *impair.NAT
 	addr   netip.Addr
 	queue  parcels
+	lookAt mono.Time // when the socket is next emptied
 	closed bool
 }
 
-func newConn(w *world, udp *net.UDPConn) *conn {
-	c := &conn{world: w, udp: udp, alarm: time.NewTimer(0), link: impair.NewLink(w.Link, uint64(w.Seed)<<32^uint64(w.Node))}
-	go c.collect(w.now())
-	return c
+func newConn(w *world, file *os.File) (*conn, error) {
+	socket, err := rawudp.Use(file)
+	return &conn{world: w, socket: socket, opened: w.now(), link: impair.NewLink(w.Link, uint64(w.Seed)<<32^uint64(w.Node))}, err
 }
 
 // move gives the node a new address and NAT if a fault has changed them.
@@ -119,9 +121,8 @@ func (c *conn) WriteToUDPAddrPort(data []byte, to netip.AddrPort) (int, error) {
 	p := spareParcels.Get().(*parcel)
 	defer spareParcels.Put(p)
 	for _, at := range at[:copies] {
-		packet := binary.BigEndian.AppendUint64(appendAddr(appendAddr(p.bytes[:0], from), to), uint64(now))
-		packet = binary.BigEndian.AppendUint32(packet, uint32(at.Sub(now)/time.Microsecond))
-		if _, err := c.udp.WriteToUDPAddrPort(append(packet, data...), c.Directory.socket(target)); err != nil {
+		packet := binary.BigEndian.AppendUint32(appendAddr(appendAddr(p.bytes[:0], from), to), uint32(at.Sub(now)/time.Microsecond))
+		if err := c.socket.Send(append(packet, data...), c.Directory.socket(target)); err != nil {
 			return 0, err
 		}
 	}
@@ -137,86 +138,74 @@ func addrIn(b []byte) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte(b)), binary.BigEndian.Uint16(b[4:]))
 }
 
-// collect moves packets from the real socket to the queue until Close.
-func (c *conn) collect(opened mono.Time) {
+// collect moves packets from the real socket to the queue.
+func (c *conn) collect() {
 	p := spareParcels.Get().(*parcel)
-	for {
-		n, err := c.udp.Read(p.bytes[:])
-		if errors.Is(err, net.ErrClosed) {
+	defer func() { spareParcels.Put(p) }()
+	for len(c.queue) < maxParcels {
+		n, came, ok := c.socket.Receive(p.bytes[:])
+		if !ok {
 			return
 		}
-		if err != nil || n < headerSize {
-			continue
-		}
 		p.from, p.to, p.size, p.passed = addrIn(p.bytes[:]), addrIn(p.bytes[6:]), n-headerSize, false
-		sender, known := nodeAt(p.from.Addr(), c.Nodes)
-		now, sent := c.now(), mono.Time(binary.BigEndian.Uint64(p.bytes[12:]))
-		way := time.Duration(binary.BigEndian.Uint32(p.bytes[20:]))*time.Microsecond + c.link.Delay
-		if !known || sent.Add(way) < opened { // the socket outlives a kill, but what came meanwhile must not
-			continue
-		}
-		if c.Directory.machine(sender) != c.Directory.machine(c.Node) {
-			sent = now // two machines' clocks differ, and the real way between them counts on top
-		}
-		if p.at = sent.Add(way); c.hold(p, now) {
+		// The real way between two machines counts on top, and their clocks need not agree.
+		p.at = mono.Time(came.Sub(c.Zero)).Add(time.Duration(binary.BigEndian.Uint32(p.bytes[12:]))*time.Microsecond + c.link.Delay)
+		if n >= headerSize && p.at >= c.opened { // the socket outlives a kill, but what came meanwhile must not
+			heap.Push(&c.queue, p)
 			p = spareParcels.Get().(*parcel)
 		}
 	}
-}
-
-func (c *conn) hold(p *parcel, now mono.Time) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.closed || len(c.queue) >= maxParcels || (c.gate.shut.Load() && len(c.queue) >= maxParcelsFrozen) {
-		return false
-	}
-	if heap.Push(&c.queue, p); c.queue[0] == p {
-		c.alarm.Reset(p.at.Sub(now))
-	}
-	return true
 }
 
 // ReadFromUDPAddrPort implements skein.Conn.
 func (c *conn) ReadFromUDPAddrPort(into []byte) (int, netip.AddrPort, error) {
 	for {
 		c.gate.pass()
-		p, err := c.arrived()
-		if err != nil {
-			return 0, netip.AddrPort{}, err
-		}
+		p, wait, listen := c.arrived()
 		if p != nil {
 			n, from := copy(into, p.bytes[headerSize:][:p.size]), p.from
 			spareParcels.Put(p)
 			return n, from, nil
 		}
-		<-c.alarm.C
+		if c.socket.Wait(wait, listen) != nil {
+			return 0, netip.AddrPort{}, net.ErrClosed
+		}
 	}
 }
 
-// arrived returns a packet that has got through, or sets the alarm for the next that may.
-func (c *conn) arrived() (*parcel, error) {
+// arrived returns a packet that has got through, or else how to wait for one.
+func (c *conn) arrived() (_ *parcel, wait time.Duration, listen bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.closed {
-		return nil, net.ErrClosed
+		return nil, 0, false
 	}
 	now := c.now()
+	if now >= c.lookAt {
+		c.collect()
+		c.lookAt = now.Add(c.link.Delay / 2)
+	}
 	for len(c.queue) > 0 && c.queue[0].at <= now {
 		p := heap.Pop(&c.queue).(*parcel)
 		switch {
 		case !p.passed && !c.admit(p, now):
 			spareParcels.Put(p)
-		case p.at > now.Add(timerGrain):
+		case p.at > now.Add(grain): // a shorter time on the downlink is made up for by the rounding below
 			heap.Push(&c.queue, p)
 		default:
 			c.meter.Received(p.at, p.size+impair.HeaderBytes, c.lateness(p.at, now))
-			return p, nil
+			return p, 0, false
 		}
 	}
+	wait = time.Hour
 	if len(c.queue) > 0 {
-		c.alarm.Reset(c.queue[0].at.Sub(now))
+		wait = (c.queue[0].at.Sub(0) + grain).Truncate(grain) - now.Sub(0)
 	}
-	return nil, nil
+	if len(c.queue) < busyParcels || c.link.Delay < 2*grain {
+		c.lookAt = mono.LongAgo
+		return nil, wait, true
+	}
+	return nil, min(wait, c.lookAt.Add(c.link.Delay/2).Sub(now)), false
 }
 
 // lateness is how long a packet waited for the machine. A pause is not the machine's doing.
@@ -245,6 +234,5 @@ func (c *conn) Close() error {
 		return nil
 	}
 	c.closed = true
-	c.alarm.Reset(0)
-	return c.udp.Close()
+	return c.socket.Close()
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -20,6 +19,7 @@ import (
 	"kestrel.example/skein/lab/impair"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/scenario"
+	"kestrel.example/skein/lab/swarm/rawudp"
 	"kestrel.example/skein/lab/swarm/record"
 )
 
@@ -30,8 +30,6 @@ const (
 	startSpread = 4
 	// inviteContacts is how many members an invite names when there are no introducers.
 	inviteContacts = 3
-	// socketBuffer is what a node asks of the kernel for a socket of its own, in bytes.
-	socketBuffer = 4 << 20
 )
 
 // swarm supervises the nodes of one machine.
@@ -148,7 +146,7 @@ func (s *swarm) survey() (backups []backup) {
 }
 
 // listen opens the nodes' sockets: on any free ports if Port is zero.
-func (s *swarm) listen() error {
+func (s *swarm) listen() (err error) {
 	if s.Network != nil {
 		for node := range s.plan.Nodes() {
 			s.addrs = append(s.addrs, s.Network.Addr(node))
@@ -156,32 +154,27 @@ func (s *swarm) listen() error {
 		return nil
 	}
 	for first := 0; first < s.plan.Nodes(); first += len(s.Hosts) {
-		port := int(s.Port)
+		port := s.Port
 		if port != 0 {
-			port += len(s.directory.Ports)
+			port += uint16(len(s.directory.Ports))
 		}
 		if k := s.keepers[first+s.Index]; k != nil {
-			udp, err := net.ListenUDP("udp", &net.UDPAddr{IP: s.listenIP(), Port: port})
-			if err != nil {
-				return err
-			}
-			port = udp.LocalAddr().(*net.UDPAddr).Port
-			k.socket, err = udp.File()
-			if err := errors.Join(err, udp.SetReadBuffer(socketBuffer), udp.Close()); err != nil {
-				return err
+			addr := netip.AddrPortFrom(s.listenIP(), port)
+			if k.socket, port, err = rawudp.Listen(addr); err != nil {
+				return fmt.Errorf("listening on %s: %w", addr, err)
 			}
 		}
-		s.directory.Ports = append(s.directory.Ports, uint16(port))
+		s.directory.Ports = append(s.directory.Ports, port)
 	}
 	return nil
 }
 
 // listenIP keeps a run on one machine off its other interfaces.
-func (s *swarm) listenIP() net.IP {
+func (s *swarm) listenIP() netip.Addr {
 	if own := s.Hosts[s.Index]; own.IsLoopback() {
-		return own.AsSlice()
+		return own
 	}
-	return net.IPv4zero
+	return netip.IPv4Unspecified()
 }
 
 // preload gives each channel's backlog to its members, unless an earlier process has.

@@ -3,7 +3,6 @@ package swarm
 import (
 	"context"
 	"errors"
-	"net"
 	"net/netip"
 	"os"
 	"sync"
@@ -83,7 +82,7 @@ type world struct {
 	app     *app
 }
 
-// newWorld takes a copy of socket, which is nil under a Network.
+// newWorld borrows socket, which is nil under a Network.
 func newWorld(s setup, history *plan.History, socket *os.File) (w *world, err error) {
 	w = &world{setup: s, clock: newClock(s.Zero)}
 	w.history.Store(history)
@@ -97,13 +96,9 @@ func newWorld(s setup, history *plan.History, socket *os.File) (w *world, err er
 		return nil, err
 	}
 	if socket != nil {
-		udp, err := net.FilePacketConn(socket)
-		if err != nil {
-			return nil, err
-		}
-		w.conn = newConn(w, udp.(*net.UDPConn))
+		w.conn, err = newConn(w, socket)
 	}
-	return w, nil
+	return w, err
 }
 
 func (w *world) under(kind scenario.Kind) bool { return w.history.Load().Under(w.Node, kind, w.now()) }
