@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -123,9 +124,15 @@ func judgeCommand(_ context.Context, args []string) error {
 	flags := newFlags("judge --dossier FILE [flags] SHEET...")
 	path := flags.String("dossier", "", "the `file` that gathers the rounds; made if absent")
 	asJSON := flags.Bool("json", false, "print the report as JSON")
-	var partitions []string
-	flags.Func("partition", "in the first round, declare that slices were cut off from outside: `FIRST..LAST,AT,FOR`, such as 0..9,20s,15s",
-		func(text string) error { partitions = append(partitions, text); return nil })
+	var declared []declaration
+	for _, kind := range []scenario.Kind{scenario.Pause, scenario.Partition} {
+		flags.Func(kind.String(), "in the first round, declare a "+kind.String()+" of slices from outside: `FIRST..LAST,AT,FOR`, such as 0..9,20s,15s",
+			func(text string) error {
+				d, err := parseDeclaration(kind, text)
+				declared = append(declared, d)
+				return err
+			})
+	}
 	files, err := parseFlags(flags, args)
 	if err != nil {
 		return err
@@ -137,7 +144,7 @@ func judgeCommand(_ context.Context, args []string) error {
 		return err
 	}
 	if !d.Complete() || len(files) > 0 {
-		if err := gather(&d, files, partitions); err != nil {
+		if err := gather(&d, files, declared); err != nil {
 			return err
 		}
 		if err := writeFile(*path, &d); err != nil {
@@ -152,9 +159,9 @@ func judgeCommand(_ context.Context, args []string) error {
 	return conclude(r, err, *asJSON)
 }
 
-func gather(d *swarm.Dossier, files, partitions []string) error {
-	if d.Round() > 0 && len(partitions) > 0 {
-		return errors.New("--partition belongs to the first round")
+func gather(d *swarm.Dossier, files []string, declared []declaration) error {
+	if d.Round() > 0 && len(declared) > 0 {
+		return errors.New("--pause and --partition belong to the first round")
 	}
 	sheets := make([]*swarm.Sheet, len(files))
 	for i, file := range files {
@@ -166,29 +173,32 @@ func gather(d *swarm.Dossier, files, partitions []string) error {
 	if err := d.Add(sheets); err != nil {
 		return err
 	}
-	for _, text := range partitions {
-		outage, err := parsePartition(text, d)
-		if err != nil {
-			return fmt.Errorf("--partition %s: %w", text, err)
+	for _, fault := range declared {
+		if slices.Max(fault.machines) >= len(d.Notes) {
+			return fmt.Errorf("--%s names slice %d, but the run has %d", fault.kind, slices.Max(fault.machines), len(d.Notes))
 		}
-		d.Declared = append(d.Declared, outage)
+		at := d.Notes[0].Scenario.Start().Add(fault.at)
+		d.Declared = append(d.Declared, swarm.Outage{Kind: fault.kind, Machines: fault.machines, At: at, End: at.Add(fault.length)})
 	}
 	return nil
 }
 
-func parsePartition(text string, d *swarm.Dossier) (swarm.Outage, error) {
+// declaration is an outside fault as the command line gives it. at counts from the start of sending.
+type declaration struct {
+	kind       scenario.Kind
+	machines   []int
+	at, length time.Duration
+}
+
+func parseDeclaration(kind scenario.Kind, text string) (declaration, error) {
 	parts := strings.Split(text, ",")
 	if len(parts) != 3 {
-		return swarm.Outage{}, errors.New("want FIRST..LAST,AT,FOR")
+		return declaration{}, errors.New("want FIRST..LAST,AT,FOR")
 	}
-	machines, err := parseRange(parts[0])
-	if err == nil && machines[len(machines)-1] >= len(d.Notes) {
-		err = fmt.Errorf("the run has %d slices", len(d.Notes))
-	}
+	machines, rangeErr := parseRange(parts[0])
 	at, atErr := time.ParseDuration(parts[1])
 	length, lengthErr := time.ParseDuration(parts[2])
-	from := d.Notes[0].Scenario.Start().Add(at)
-	return swarm.Outage{Kind: scenario.Partition, Machines: machines, At: from, End: from.Add(length)}, errors.Join(err, atErr, lengthErr)
+	return declaration{kind, machines, at, length}, errors.Join(rangeErr, atErr, lengthErr)
 }
 
 func readFile[T swarm.Sheet | swarm.Dossier](path string, into *T) error {

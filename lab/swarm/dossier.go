@@ -34,7 +34,7 @@ type Sheet struct {
 // Dossier gathers all machines' sheets, round by round. It goes back to the machines for the next.
 type Dossier struct {
 	Notes []Notes // by machine
-	// Declared holds the outside faults that no machine could notice, such as partitions.
+	// Declared holds the outside faults that no machine can tell from its own troubles: pauses and partitions.
 	Declared []Outage
 	Findings [][]byte // merged, by round from 1
 }

@@ -165,7 +165,7 @@ func (k *keeper) mourn(cause error) error {
 	k.startAt = now.Add(restartDelay)
 	switch {
 	case errors.Is(cause, errNoRoom):
-	case errors.Is(cause, errKilled):
+	case errors.Is(cause, errKilled) && len(k.Hosts) > 1: // on one machine, only a lack of memory does that
 		k.diary.outage(Outage{Kind: scenario.Kill, Nodes: []int{k.node}, At: now, End: k.startAt})
 	default:
 		crash := fmt.Errorf("phone %d crashed at %.1f s: %w", k.node, now.Sub(0).Seconds(), cause)

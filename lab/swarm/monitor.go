@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/mono"
-	"kestrel.example/skein/lab/scenario"
 	"kestrel.example/skein/lab/swarm/record"
 )
 
@@ -16,8 +15,6 @@ const (
 	// linger is how long all must stay settled before a run ends early. It gives a message whose
 	// author was killed within Send, and so knows nothing of it, the time to turn up.
 	linger = 2 * time.Second
-	// leastPause is the shortest silence of a supervisor that counts as a pause from outside.
-	leastPause = time.Second
 )
 
 // Progress is how far one machine's phones have got.
@@ -70,9 +67,6 @@ type reading struct {
 
 // account notes what happened to the machine between two beats.
 func (s *swarm) account(from, to reading) {
-	if to.at.Sub(from.at) > beat+leastPause && to.cpu-from.cpu < 2*beat && to.at > 0 { // not merely busy
-		s.diary.outage(Outage{Kind: scenario.Pause, At: max(0, from.at), End: to.at, Machines: []int{s.Index}})
-	}
 	s.diary.edit(func(n *Notes) {
 		n.Alive = to.at
 		if from.at >= s.Scenario.Start() && from.at < s.Scenario.End() {

@@ -32,9 +32,7 @@ func replay(records string, notes *Notes, node int, used usage, load *Load) ([]b
 		load.Late += time.Duration(second.Late.Load())
 		load.Packets += int64(second.PacketsIn.Load())
 	}
-	if node < s.Participants {
-		r.Usage(used.CPU, used.RSS)
-	}
+	r.Usage(used.CPU, used.RSS)
 	return r.Take(), meter.Close()
 }
 
