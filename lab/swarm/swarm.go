@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/pprof"
 	"slices"
 	"strconv"
 	"sync"
@@ -272,6 +273,12 @@ func (s *swarm) knownUntil() mono.Time {
 // run lasts until the deadline or, on one machine, until everything has arrived.
 func (s *swarm) run(parent context.Context) error {
 	s.clock = newClock(s.Zero)
+	if s.Command == nil && s.ProfileDir != "" {
+		if err := startProfile(filepath.Join(s.ProfileDir, fmt.Sprintf("slice-%d.prof", s.Index))); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+	}
 	resumed := s.diary.resume(s.now())
 	ctx, cancel := context.WithCancelCause(parent)
 	var all sync.WaitGroup
