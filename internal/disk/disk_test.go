@@ -6,7 +6,9 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -43,6 +45,22 @@ func TestSecondNodeIsRefused(t *testing.T) {
 	second, err := disk.OS(dir)
 	must(t, err)
 	must(t, second.Close())
+}
+
+func TestFullDeviceGivesErrFull(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("needs /dev/full")
+	}
+	dir := t.TempDir()
+	must(t, os.Symlink("/dev/full", filepath.Join(dir, "full")))
+	d, err := disk.OS(dir)
+	must(t, err)
+	file, err := d.Open("full")
+	must(t, err)
+	if err := file.Append([]byte("a"), nil); !errors.Is(err, disk.ErrFull) || file.Size() != 0 {
+		t.Fatal(err)
+	}
+	must(t, errors.Join(file.Close(), d.Close()))
 }
 
 func TestNames(t *testing.T) {

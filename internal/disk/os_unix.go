@@ -8,7 +8,7 @@ import (
 	"syscall"
 )
 
-var fullErrors = []error{syscall.ENOSPC, syscall.EDQUOT}
+var fullErrors = []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG}
 
 func syncFolder(path string) error {
 	folder, err := os.Open(path)

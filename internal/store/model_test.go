@@ -1,10 +1,8 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"flag"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -16,14 +14,15 @@ import (
 
 var modelSeeds = flag.Int("seeds", 200, "how many seeds TestAgainstTwin runs")
 
-// TestAgainstTwin drives a store and its twin with random calls, while the disk fills, fails and loses
-// power between any two of its operations.
+// TestAgainstTwin drives a store and its twin with random calls, while the disk fills, rots, fails and
+// loses power between any two of its operations.
 func TestAgainstTwin(t *testing.T) {
 	for seed := range *modelSeeds {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
 			t.Parallel()
 			m := &model{t: t, rng: seeded(uint64(seed)), disk: memdisk.New(), keys: map[string]wire.ID{}}
 			m.trims, m.failOneIn = seed%3 == 0, []int{0, 200, 20, 8}[seed%4]
+			m.rots = seed%3 == 1
 			m.reopen()
 			for range 250 {
 				m.step()
@@ -36,13 +35,13 @@ func TestAgainstTwin(t *testing.T) {
 var errInjected = errors.New("injected failure")
 
 type model struct {
-	t         *testing.T
-	rng       *rand.Rand
-	disk      *memdisk.Disk
-	store     *Store
-	author    author
-	trims     bool
-	failOneIn int
+	t           *testing.T
+	rng         *rand.Rand
+	disk        *memdisk.Disk
+	store       *Store
+	author      author
+	trims, rots bool
+	failOneIn   int
 
 	twin      twin
 	forgotten [][]twinRecord // logs that a failed commit cut back, which a crash may yet bring back
@@ -90,6 +89,8 @@ func (m *model) step() {
 		m.disk.SetFull(m.rng.IntN(3) == 0)
 	case n < 95 && m.trims:
 		m.trim()
+	case n < 95 && m.rots:
+		m.rot()
 	case n >= 95:
 		m.check()
 	}
@@ -212,6 +213,21 @@ func (m *model) trim() {
 	m.noteFloor()
 }
 
+// rot spoils a byte of a sealed segment's index, or of one of its bundles.
+func (m *model) rot() {
+	s := m.store
+	if s.sealed == 0 {
+		return
+	}
+	g := s.segments[m.rng.IntN(s.sealed)]
+	if p, err := s.place(g, m.rng.IntN(g.records)); err == nil && m.rng.IntN(2) == 0 {
+		must(m.t, m.disk.Corrupt(s.name(g.number, logSuffix), int64(p.body.offset+m.rng.Uint32N(p.body.length))))
+	} else {
+		_ = m.disk.Corrupt(s.name(g.number, indexSuffix), m.rng.Int64N(3*pageSize)) // it may have none
+	}
+	s.dropArchive()
+}
+
 func (m *model) noteFloor() {
 	if m.store.Floor() < m.twin.floor || m.store.First().Index < m.twin.trimmed || !m.trims && m.store.Floor() > 0 {
 		m.t.Fatalf("the floor went from %d to %d", m.twin.floor, m.store.Floor())
@@ -282,70 +298,4 @@ func (m *model) adoptOutbox() {
 		}
 	}
 	m.saved, m.accepted = slices.Clone(m.store.Outbox()), len(found)
-}
-
-func (m *model) check() {
-	m.calm = true
-	defer func() { m.calm = false }()
-	s := m.store
-	same(m.t, "heads", s.Heads(), headsOf(m.twin.records))
-	same(m.t, "durable heads", s.DurableHeads(), headsOf(m.twin.records[:m.twin.durable]))
-	m.checkLog()
-	m.checkLookups()
-	same(m.t, "damaged", s.Damaged(), nil)
-	same(m.t, "outbox", idsOf(s.Outbox()), idsOf(m.saved))
-	for key, want := range m.keys {
-		if id, _ := s.Sent(key); id != want {
-			m.t.Fatalf("key %s gives %v", key, id)
-		}
-	}
-	if s.LostFromOutbox() > 0 {
-		m.t.Fatal("a crash was taken for damage to the outbox")
-	}
-}
-
-func (m *model) checkLog() {
-	all := readAll(m.t, m.store)
-	var ids []wire.ID
-	for _, l := range all {
-		ids = append(ids, l.id)
-		if grow := int(l.position.Index) + 1 - len(m.positions); grow > 0 {
-			m.positions = append(m.positions, make([]Position, grow)...)
-		}
-		if shown := &m.positions[l.position.Index]; *shown == (Position{}) {
-			*shown = l.position
-		} else if *shown != l.position {
-			m.t.Fatalf("position %v became %v", *shown, l.position)
-		}
-	}
-	same(m.t, "log", ids, m.twin.log()[m.twin.trimmed:])
-	if len(all) > 0 {
-		i, limit := m.rng.IntN(len(all)), 1+m.rng.IntN(30)
-		entries, err := m.store.ReadBefore(all[i].position, make([]Entry, 0, limit))
-		must(m.t, err)
-		same(m.t, "page", lines(entries), all[max(0, i-limit):i])
-	}
-}
-
-func (m *model) checkLookups() {
-	s, probes := m.store, slices.Clone(m.messages)
-	for _, r := range m.twin.records {
-		probes = append(probes, r.bundle)
-	}
-	for _, b := range probes {
-		id, has := b.ID, m.twin.has(b.ID)
-		kept, twisted := has && id.Height >= m.twin.floor, id
-		twisted.Hash[wire.HashSize-1]++
-		got := fmt.Sprint(s.Has(id), s.HasRef(id.Ref()), s.Has(twisted), s.Durable(id))
-		want := fmt.Sprint(has, has, id.Height < m.twin.floor, kept && holds(m.twin.records[:m.twin.durable], id))
-		if got != want {
-			m.t.Fatalf("%v: Has, HasRef, Has of a near miss and Durable are %s, want %s", id, got, want)
-		}
-		if found := s.Get(id.Ref()); found == nil && kept || found != nil && (!has || !bytes.Equal(found.Raw, b.Raw)) {
-			m.t.Fatalf("Get(%v) = %v", id, found)
-		}
-	}
-	from := wire.Ref{Height: m.twin.floor + m.rng.Uint64N(s.Top()+1), Prefix: m.rng.Uint64()}
-	below, limit := from.Height+m.rng.Uint64N(60), m.rng.IntN(40)
-	same(m.t, "list", s.List(from, below, make([]wire.Ref, 0, limit)), m.twin.list(from, below, limit))
 }

@@ -1,0 +1,89 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"kestrel.example/skein/internal/wire"
+)
+
+// mend asks for every bundle, and gives back those that have rotted.
+func (m *model) mend() {
+	if !m.rots {
+		return
+	}
+	m.disk.SetFull(false)
+	for _, r := range m.twin.records {
+		if m.store.Get(r.bundle.ID.Ref()) == nil || slices.Contains(m.store.Damaged(), r.bundle.ID) {
+			must(m.t, m.store.Mend(r.bundle))
+		}
+	}
+}
+
+func (m *model) check() {
+	m.calm = true
+	defer func() { m.calm = false }()
+	s := m.store
+	m.mend()
+	same(m.t, "heads", s.Heads(), headsOf(m.twin.records))
+	same(m.t, "durable heads", s.DurableHeads(), headsOf(m.twin.records[:m.twin.durable]))
+	m.checkLog()
+	m.checkLookups()
+	same(m.t, "damaged", s.Damaged(), nil)
+	same(m.t, "outbox", idsOf(s.Outbox()), idsOf(m.saved))
+	for key, want := range m.keys {
+		if id, _ := s.Sent(key); id != want {
+			m.t.Fatalf("key %s gives %v", key, id)
+		}
+	}
+	if s.LostFromOutbox() > 0 {
+		m.t.Fatal("a crash was taken for damage to the outbox")
+	}
+}
+
+func (m *model) checkLog() {
+	all := readAll(m.t, m.store)
+	var ids []wire.ID
+	for _, l := range all {
+		ids = append(ids, l.id)
+		if grow := int(l.position.Index) + 1 - len(m.positions); grow > 0 {
+			m.positions = append(m.positions, make([]Position, grow)...)
+		}
+		if shown := &m.positions[l.position.Index]; *shown == (Position{}) {
+			*shown = l.position
+		} else if *shown != l.position {
+			m.t.Fatalf("position %v became %v", *shown, l.position)
+		}
+	}
+	same(m.t, "log", ids, m.twin.log()[m.twin.trimmed:])
+	if len(all) > 0 {
+		i, limit := m.rng.IntN(len(all)), 1+m.rng.IntN(30)
+		entries, err := m.store.ReadBefore(all[i].position, make([]Entry, 0, limit))
+		must(m.t, err)
+		same(m.t, "page", lines(entries), all[max(0, i-limit):i])
+	}
+}
+
+func (m *model) checkLookups() {
+	s, probes := m.store, slices.Clone(m.messages)
+	for _, r := range m.twin.records {
+		probes = append(probes, r.bundle)
+	}
+	for _, b := range probes {
+		id, has := b.ID, m.twin.has(b.ID)
+		kept, twisted := has && id.Height >= m.twin.floor, id
+		twisted.Hash[wire.HashSize-1]++
+		got := fmt.Sprint(s.Has(id), s.HasRef(id.Ref()), s.Has(twisted), s.Durable(id))
+		want := fmt.Sprint(has, has, id.Height < m.twin.floor, kept && holds(m.twin.records[:m.twin.durable], id))
+		if got != want {
+			m.t.Fatalf("%v: Has, HasRef, Has of a near miss and Durable are %s, want %s", id, got, want)
+		}
+		if found := s.Get(id.Ref()); found == nil && kept || found != nil && (!has || !bytes.Equal(found.Raw, b.Raw)) {
+			m.t.Fatalf("Get(%v) = %v", id, found)
+		}
+	}
+	from := wire.Ref{Height: m.twin.floor + m.rng.Uint64N(s.Top()+1), Prefix: m.rng.Uint64()}
+	below, limit := from.Height+m.rng.Uint64N(60), m.rng.IntN(40)
+	same(m.t, "list", s.List(from, below, make([]wire.Ref, 0, limit)), m.twin.list(from, below, limit))
+}
