@@ -196,3 +196,17 @@ func BenchmarkCommit(b *testing.B) {
 		must(b, file.Close())
 	})
 }
+
+// BenchmarkMixed asks for absent IDs among solo bundles, in a segment that also has a very late message.
+func BenchmarkMixed(b *testing.B) {
+	source, s := stream{perBundle: 1}, open(b, memdisk.New(), 1)
+	for range 5000 {
+		must(b, s.Append(source.next(b)))
+	}
+	must(b, s.Append(pack(s.Heads(), source.unsigned(b, nil))))
+	for rng := seeded(1); b.Loop(); {
+		if s.Has(wire.ID{Height: 1 + rng.Uint64N(5000)}) {
+			b.Fatal("found what is not there")
+		}
+	}
+}

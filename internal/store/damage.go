@@ -42,8 +42,8 @@ func (s *Store) clearDamage(at spot, b *wire.Bundle) {
 		return
 	}
 	if i := slices.Index(t.opaque, uint16(at.record)); i >= 0 {
-		t.opaque, t.spread = slices.Delete(t.opaque, i, i+1), max(t.spread, b.ID.Height-b.Contents.Low)
-		t.records[at.record].contents = b.Contents
+		t.opaque, t.records[at.record].contents = slices.Delete(t.opaque, i, i+1), b.Contents
+		t.addSpan(at.record)
 		if at.segment != s.active() {
 			s.choresDue, s.indexDue = true, true
 		}

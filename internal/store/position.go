@@ -1,6 +1,8 @@
 package store
 
 import (
+	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"strconv"
 	"strings"
@@ -20,7 +22,12 @@ type Position struct {
 const hashDigits = 16
 
 // String returns the index in decimal, a full stop and the hash in hex.
-func (p Position) String() string { return fmt.Sprintf("%d.%0*x", p.Index, hashDigits, p.Hash) }
+func (p Position) String() string {
+	var hash [hashDigits / 2]byte
+	binary.BigEndian.PutUint64(hash[:], p.Hash)
+	text := strconv.AppendUint(make([]byte, 0, 64), p.Index, 10)
+	return string(hex.AppendEncode(append(text, '.'), hash[:]))
+}
 
 // ParsePosition is the inverse of [Position.String].
 func ParsePosition(text string) (Position, error) {

@@ -74,7 +74,7 @@ func (g *segment) add(h *recordHead, body extent, b *wire.Bundle) {
 			g.table.opaque, g.low = append(g.table.opaque, uint16(g.records)), 0
 		}
 	}
-	g.table.add(r, h.solo)
+	g.table.add(r)
 	g.records, g.size = g.records+1, body.end()
 	g.low, g.lowBundle, g.high = min(g.low, r.contents.Low), min(g.lowBundle, h.id.Height), max(g.high, h.id.Height)
 }

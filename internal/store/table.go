@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"kestrel.example/skein/internal/wire"
@@ -12,6 +13,8 @@ import (
 type table struct {
 	records []record
 	sorted  []slot
+	// packed lists the packed bundles that hold messages, by height.
+	packed []span
 	// spread is the greatest distance in height between a bundle and one of its messages.
 	spread uint64
 	// opaque lists damaged packed bundles. Nobody here knows which messages they hold.
@@ -79,7 +82,13 @@ type slot struct {
 	height uint64
 	tag    uint32 // the first bytes of the hash
 	record uint16
-	solo   bool
+}
+
+// span is a packed bundle's range of heights. A depth too great for its field is cut to the most that fits.
+type span struct {
+	height uint64
+	depth  uint32
+	record uint16
 }
 
 func tagOf(id *wire.ID) uint32 { return binary.BigEndian.Uint32(id.Hash[:]) }
@@ -104,14 +113,27 @@ func (t *table) tied(rank int, id *wire.ID) bool {
 	return rank < len(t.sorted) && t.sorted[rank].tag == tagOf(id) && t.sorted[rank].height == id.Height
 }
 
-func (t *table) add(r record, solo bool) {
+func (t *table) add(r record) {
 	id := &r.contents.ID
-	t.sorted = slices.Insert(t.sorted, t.rank(id), slot{id.Height, tagOf(id), uint16(len(t.records)), solo})
+	t.sorted = slices.Insert(t.sorted, t.rank(id), slot{id.Height, tagOf(id), uint16(len(t.records))})
 	t.records = append(t.records, r)
-	t.spread = max(t.spread, r.contents.ID.Height-r.contents.Low)
+	t.addSpan(len(t.records) - 1)
 	if r.bundle != nil {
 		t.cached += cost(r.bundle)
 		t.evict(cacheBudget)
+	}
+}
+
+// above returns the place in packed of the first bundle that is higher than height.
+func (t *table) above(height uint64) int {
+	return searchBack(len(t.packed), func(i int) bool { return t.packed[i].height > height })
+}
+
+func (t *table) addSpan(n int) {
+	if c := t.records[n].contents; len(c.Messages) > 0 {
+		depth := c.ID.Height - c.Low
+		t.packed = slices.Insert(t.packed, t.above(c.ID.Height), span{c.ID.Height, uint32(min(depth, math.MaxUint32)), uint16(n)})
+		t.spread = max(t.spread, depth)
 	}
 }
 
@@ -130,6 +152,7 @@ func (t *table) cut(count int) {
 	clear(t.records[count:])
 	t.records, t.evicted = t.records[:count], min(t.evicted, count)
 	t.sorted = slices.DeleteFunc(t.sorted, func(s slot) bool { return int(s.record) >= count })
+	t.packed = slices.DeleteFunc(t.packed, func(s span) bool { return int(s.record) >= count })
 	t.opaque = slices.DeleteFunc(t.opaque, func(n uint16) bool { return int(n) >= count })
 }
 
@@ -140,11 +163,13 @@ func (t *table) find(k *key) (int, bool) {
 		return int(t.sorted[rank].record), true
 	}
 	// A packed bundle is higher than its messages, by at most spread.
-	for i := rank; t.spread > 0 && i < len(t.sorted) && t.sorted[i].height <= k.ref.Height+t.spread; i++ {
-		if s := &t.sorted[i]; !s.solo && s.height > k.ref.Height {
-			if r := &t.records[s.record]; r.contents.MayHold(k.ref) && r.logged(k) {
-				return int(s.record), true
-			}
+	for _, s := range t.packed[t.above(k.ref.Height):] {
+		distance := s.height - k.ref.Height
+		if distance > t.spread {
+			break
+		}
+		if r := &t.records[s.record]; min(distance, math.MaxUint32) <= uint64(s.depth) && r.contents.MayHold(k.ref) && r.logged(k) {
+			return int(s.record), true
 		}
 	}
 	return 0, false
