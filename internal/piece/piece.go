@@ -15,7 +15,7 @@ import (
 
 const (
 	// MaxLen is the largest piece in bytes. It leaves room in a packet for a signature and all headers.
-	MaxLen = 1088
+	MaxLen = 1080
 	// Needed is how many stripes rebuild a striped bundle. More would mean more packets and headers;
 	// fewer would need a greater share of parity for the same odds.
 	Needed = 8
