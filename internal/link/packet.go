@@ -28,6 +28,8 @@ const (
 	KindUnknown                      // introducer to member: nobody is registered from your address
 	KindRelay                        // member to introducer: pass this on
 	KindRelayed                      // introducer to member: this was passed on
+	KindNudge                        // "do you still have this link?"
+	KindNod                          // "I do"
 
 	KindData Kind = 0x80
 )
@@ -118,7 +120,7 @@ func readID(r *wire.Reader) ID {
 	return ID(binary.BigEndian.Uint32(b[:]))
 }
 
-// Receiver returns the link that a welcome or a link's packet is for, or zero if it is too short.
+// Receiver returns the link that a welcome, a nudge, a nod or a link's packet is for, or zero if it is too short.
 func Receiver(packet []byte) ID {
 	if len(packet) < 1+idSize {
 		return 0

@@ -72,6 +72,9 @@ func (s *Session) Remote() ID { return s.remote }
 // Spent reports whether the counter has run out, so that the link must be replaced.
 func (s *Session) Spent() bool { return s.sent == math.MaxUint32 }
 
+// Nudge returns a packet of KindNudge or KindNod.
+func (s *Session) Nudge(kind Kind) []byte { return appendID([]byte{byte(kind)}, s.remote) }
+
 // Seal appends a packet to b. The session must not be spent.
 func (s *Session) Seal(b []byte, f Frame) []byte {
 	s.sent++

@@ -56,7 +56,11 @@ func (g *Group) shapeFor(d Demand) shape {
 		Carrier: {links: 8, siblings: 12, perColour: 3, room: hardRoom},
 	}[d]
 	if d == Idle && n.self.reach != link.Public {
-		s.links, s.public = 3, 3 // each costs a keep-alive
+		s.links = 3 // each costs a keep-alive, 9 bit/s
+		if len(n.groups) > checksPerRound {
+			s.links = 2
+		}
+		s.public = s.links
 	}
 	if n.metered || n.self.reach == link.Symmetric {
 		// A symmetric member's links all end at public members, which are scarce.

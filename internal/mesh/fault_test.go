@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -56,6 +57,18 @@ func TestADeadNeighbourIsNoticed(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnIdleChannelSurvivesMostOfItVanishing(t *testing.T) {
+	eachSeed(t, 3, func(_ *testing.T, w *world) {
+		members := w.settled(60, Idle, 0.6, 0)
+		w.run(5 * time.Minute)
+		w.rng.Shuffle(len(members), reflect.Swapper(members))
+		for _, m := range members[20:] {
+			m.host.kill()
+		}
+		w.within(90*time.Second, "one graph", connected(members[:20]))
+	})
 }
 
 func TestHeavyLossAndShortOutagesDropFewLinks(t *testing.T) {

@@ -1,8 +1,6 @@
 package mesh
 
 import (
-	"net/netip"
-	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/link"
@@ -40,10 +38,6 @@ const (
 	deafProbes = 30
 	// moveSettles is how long after a change of address the neighbours behind NATs are called.
 	moveSettles = 2 * time.Second
-	// keepAliveEvery is within the 30 s for which the hastiest NATs keep a mapping.
-	keepAliveEvery = 27 * time.Second
-	// checkAfter is the silence after which an Idle link may be the one that a round of keep-alives pings.
-	checkAfter = 2 * time.Minute
 )
 
 func (g *Group) pace(p *Peer) *pace { return &paces[min(g.demand, p.demand)] }
@@ -51,7 +45,7 @@ func (g *Group) pace(p *Peer) *pace { return &paces[min(g.demand, p.demand)] }
 func (g *Group) hear(now mono.Time, p *Peer) {
 	g.node.hear(now)
 	p.Heard, p.waiting, p.probeAt, p.probes = now, mono.Never, mono.Never, 0
-	p.excused = 0
+	p.excused, p.nudges = 0, 0
 }
 
 // hear notes that the network works. Groups that lost every link while it did not dial them all.
@@ -77,8 +71,8 @@ func (g *Group) expectAnswer(now mono.Time, p *Peer) {
 
 // suspect starts pinging p until it is heard.
 func (g *Group) suspect(now mono.Time, p *Peer) {
-	if p.probeAt == mono.Never {
-		p.probeAt = now
+	if p.probeAt == mono.Never || p.nudges > 0 {
+		p.probeAt, p.nudges = now, 0
 		g.wake(now)
 	}
 }
@@ -121,13 +115,18 @@ func (g *Group) probe(now mono.Time, p *Peer) {
 	if p.probeAt != mono.Never && !g.due(now, p.probeAt) {
 		return
 	}
-	n := g.node
-	deaf := now.Sub(n.heard) > outage
-	if p.probes >= pace.probes+p.excused+g.lossAllowance() {
-		g.loseLink(now, p, 0)
-		g.drop(now, p)
+	p.probeAt = now.Add(max(pace.every, p.RTT()/2))
+	g.wake(p.probeAt)
+	if p.nudges = max(p.nudges, 1) - 1; p.nudges > 0 {
+		g.node.send(p.route(), p.id, p.session.Nudge(link.KindNudge))
 		return
 	}
+	if p.probes >= pace.probes+p.excused+g.lossAllowance() {
+		g.condemn(now, p)
+		return
+	}
+	n := g.node
+	deaf := now.Sub(n.heard) > outage
 	if deaf && min(g.demand, p.demand) >= Busy && p.excused < deafProbes {
 		p.excused++
 	}
@@ -144,62 +143,21 @@ func (g *Group) probe(now mono.Time, p *Peer) {
 			g.registerAgain(now) // its address may have changed
 		}
 	}
-	p.probeAt = now.Add(max(pace.every, p.RTT()/2))
-	g.wake(p.probeAt)
+}
+
+// condemn drops a dead link. Links that nothing else watches may have died with it.
+func (g *Group) condemn(now mono.Time, dead *Peer) {
+	g.loseLink(now, dead, 0)
+	g.drop(now, dead)
+	for _, p := range g.peers {
+		if min(g.demand, p.demand) == Idle {
+			g.check(now, p)
+		}
+	}
 }
 
 // lossAllowance returns the extra rounds of pings that unusual loss earns a link: 4 at 36%.
 func (g *Group) lossAllowance() uint8 {
 	const usual, roundsPerShare, most = 0.2, 30, 6
 	return uint8(min(max(g.LossIn()-usual, 0)*roundsPerShare, most))
-}
-
-// withKeepAlive returns a time about d from now. If that is far off it is moved to a round of
-// keep-alives, when the radio is on anyway.
-func (n *Node) withKeepAlive(now mono.Time, d time.Duration) mono.Time {
-	at := now.Add(d)
-	if d < 2*keepAliveEvery {
-		return at
-	}
-	return n.keepAliveAt.Add(at.Sub(n.keepAliveAt).Round(keepAliveEvery))
-}
-
-// keepAlive holds the NAT's mappings open, with one packet for each address however many channels
-// share it, and all at once so that the radio wakes once. It also pings the one link that has been
-// silent longest, so the cost of watching Idle links does not grow with their number.
-func (n *Node) keepAlive(now mono.Time) {
-	n.keepAliveAt = n.keepAliveAt.Add(now.Sub(n.keepAliveAt).Truncate(keepAliveEvery) + keepAliveEvery)
-	n.self.age(now)
-	var addrs []netip.AddrPort
-	var quietest *Peer
-	for _, g := range n.groups {
-		addrs = g.appendKeptIntroducers(addrs)
-		for _, p := range g.peers {
-			switch {
-			case n.self.reach == link.Public && p.seenAs == n.self.addr:
-			case n.self.reach == link.Symmetric && !p.Relayed:
-				// If its port has changed, the other end can follow only a packet that it can trust.
-				g.control(now, p)
-			default:
-				addrs = append(addrs, p.Addr)
-			}
-			n.self.sentTo(p.Addr)
-			if now.Sub(p.Heard) > checkAfter && (quietest == nil || p.Heard < quietest.Heard) {
-				quietest = p
-			}
-		}
-	}
-	slices.SortFunc(addrs, netip.AddrPort.Compare)
-	for _, addr := range slices.Compact(addrs) {
-		if quietest == nil || addr != quietest.Addr {
-			n.sendKeepAlive(addr)
-		}
-	}
-	if quietest != nil {
-		quietest.group.suspect(now, quietest)
-	}
-}
-
-func (n *Node) sendKeepAlive(to netip.AddrPort) {
-	n.out.Packet(to, append(n.begin(route{}, 0), byte(link.KindKeepAlive)))
 }

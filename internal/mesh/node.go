@@ -49,6 +49,7 @@ type Node struct {
 	deadline    mono.Time
 	heard       mono.Time // when anything genuine last arrived
 	keepAliveAt mono.Time
+	turn        int // the group whose link was checked last
 	asleep      bool
 	metered     bool
 
@@ -81,6 +82,10 @@ func (n *Node) Receive(now mono.Time, from netip.AddrPort, data []byte) {
 	case kind >= link.KindData || kind == link.KindWelcome:
 		if p := n.links[link.Receiver(data)]; p != nil {
 			p.group.receiveOn(now, p, source, data)
+		}
+	case kind == link.KindNudge || kind == link.KindNod:
+		if p := n.links[link.Receiver(data)]; p != nil {
+			p.group.receiveNudge(now, p, source, kind)
 		}
 	case kind >= link.KindHello && kind <= link.KindCall:
 		if g := n.byTag[link.TagOf(data)]; g != nil {

@@ -42,6 +42,7 @@ type Peer struct {
 	reach    link.Reach
 	probes   uint8 // pings since the link fell under suspicion
 	excused  uint8 // of those, the ones sent during an outage
+	nudges   uint8 // one more than are left before the pings start; zero unless it is being checked
 	releases uint8 // times that this end has asked to close the link
 	local    link.ID
 	group    *Group
@@ -58,6 +59,7 @@ type Peer struct {
 	// rank orders the links between two instances in the same way at both ends. The greatest stays.
 	rank      uint64
 	since     mono.Time      // when the link came up, or this end last asked to close it
+	nodded    mono.Time      // when the last nudge or nod came
 	seenAs    netip.AddrPort // this node's address, to the neighbour
 	lastWalks [4]uint32      // to drop the second copy of a step
 	opening   *opening       // until the link is up

@@ -111,9 +111,12 @@ func (g *Group) searchPause(rounds int) time.Duration {
 	return backoff(searchRound, 2*(rounds+1-eagerRounds), limit)
 }
 
+// holdsTogether reports whether p is the link by which the node hangs from those that came before it.
+func (g *Group) holdsTogether(p *Peer) bool { return p.id == g.sponsor || p.id == g.rendezvous.anchor }
+
 // spare reports whether the group can do without p.
 func (g *Group) spare(now mono.Time, p *Peer) bool {
-	if p.id == g.sponsor || p.id == g.rendezvous.anchor {
+	if g.holdsTogether(p) {
 		return false
 	}
 	var rest census
