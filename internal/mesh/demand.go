@@ -44,6 +44,8 @@ const (
 	hardRoom = MaxPeers - 2
 	// scarceRoom is for members that have few others to go to. The rest is for carriers and for healing.
 	scarceRoom = hardRoom - 4
+	// hostRoom is for members behind an ordinary NAT, at one whose room others need more.
+	hostRoom = 28
 )
 
 func (g *Group) shapeFor(d Demand) shape {
@@ -105,7 +107,7 @@ const hopeFor = 500 * time.Millisecond
 // count takes the census of the direct links, and of those that are about to come up.
 func (g *Group) count(now mono.Time) (c census) {
 	for _, p := range g.peers {
-		if !p.Relayed {
+		if !p.Relayed && !p.shed {
 			c.add(p, 1)
 		}
 	}
@@ -141,9 +143,16 @@ func (g *Group) roomFor(theirs link.State) int {
 		return scarceRoom
 	case g.rare():
 		return scarceRoom
+	case theirs.Reach == link.Hidden && g.hostsSymmetric():
+		return min(hostRoom, g.shapeFor(max(g.demand, min(demand, Busy))).room)
 	default:
 		return g.shapeFor(max(g.demand, min(demand, Busy))).room
 	}
+}
+
+// hostsSymmetric reports whether members that can link only to public ones lean on this one.
+func (g *Group) hostsSymmetric() bool {
+	return g.find(func(p *Peer) bool { return p.reach == link.Symmetric && !p.Relayed }) != nil
 }
 
 // rare reports whether the search has found few siblings. Those few must then serve everybody.

@@ -44,6 +44,7 @@ type Peer struct {
 	excused  uint8 // of those, the ones sent during an outage
 	nudges   uint8 // one more than are left before the pings start; zero unless it is being checked
 	releases uint8 // times that this end has asked to close the link
+	shed     bool  // the other end is overfull, and this one is looking for a replacement
 	local    link.ID
 	group    *Group
 	session  link.Session
@@ -78,6 +79,8 @@ func (p *Peer) route() route { return route{p.Addr, p.Relayed} }
 
 func (p *Peer) contact() link.Contact { return link.Contact{ID: p.id, Addr: p.Addr, Reach: p.reach} }
 
+func (p *Peer) state() link.State { return link.State{Demand: uint8(p.demand), Reach: p.reach} }
+
 func (p *Peer) setState(s link.State) {
 	p.demand, p.reach, p.Public = min(Demand(s.Demand), Carrier), s.Reach, s.Reach == link.Public
 }
@@ -91,6 +94,7 @@ const (
 	controlSeek
 	controlFound
 	controlOpen
+	controlShed
 )
 
 // The reasons in a goodbye.
@@ -147,7 +151,7 @@ func (g *Group) receiveOn(now mono.Time, p *Peer, from route, packet []byte) {
 
 // follow takes the address and state of a link's newest packet.
 func (g *Group) follow(now mono.Time, p *Peer, from route, s link.State) {
-	if s != (link.State{Demand: uint8(p.demand), Reach: p.reach}) {
+	if s != p.state() {
 		p.setState(s)
 		g.changed = true
 		g.wake(now)
@@ -160,7 +164,7 @@ func (g *Group) follow(now mono.Time, p *Peer, from route, s link.State) {
 
 func (g *Group) receiveControl(now mono.Time, p *Peer, payload []byte) {
 	r := wire.NewReader(payload)
-	switch r.Byte() {
+	switch kind := r.Byte(); kind {
 	case controlPing:
 		g.pong(now, p)
 	case controlPong:
@@ -172,8 +176,8 @@ func (g *Group) receiveControl(now mono.Time, p *Peer, payload []byte) {
 			g.loseLink(now, p, sleeperAge)
 		}
 		g.drop(now, p)
-	case controlRelease:
-		g.receiveRelease(now, p)
+	case controlRelease, controlShed:
+		g.receiveRelease(now, p, kind == controlShed)
 	case controlSeek:
 		g.receiveSeek(now, p, &r)
 	case controlOpen:

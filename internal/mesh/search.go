@@ -122,7 +122,7 @@ func (g *Group) spare(now mono.Time, p *Peer) bool {
 	var rest census
 	for _, q := range g.peers {
 		// A link that this end has just offered to close may be gone already.
-		if q != p && !q.Relayed && q.probes < resumeAfter && (q.releases == 0 || now.Sub(q.since) >= pruneEvery) {
+		if q != p && !q.Relayed && !q.shed && q.probes < resumeAfter && (q.releases == 0 || now.Sub(q.since) >= pruneEvery) {
 			rest.add(q, 1)
 		}
 	}
@@ -132,7 +132,7 @@ func (g *Group) spare(now mono.Time, p *Peer) bool {
 }
 
 // tickPrune offers to close one surplus link. A link closes only if neither end needs it, so that
-// pruning never sets off a search.
+// pruning sets off no search, unless this end is so full that it would not take the link now.
 func (g *Group) tickPrune(now mono.Time) {
 	if len(g.peers) <= g.shapeFor(g.demand).links || !g.due(now, g.search.pruneAt) {
 		return
@@ -141,20 +141,31 @@ func (g *Group) tickPrune(now mono.Time) {
 	offer := func(p *Peer) bool {
 		return p.releases < maxReleases && g.due(now, p.since.Add(pruneAfter)) && g.spare(now, p)
 	}
-	p := g.pick(func(p *Peer) bool { return (p.Relayed || p.reach == link.Hidden) && offer(p) })
+	p := g.pick(func(p *Peer) bool { return (p.Relayed || p.shed || p.reach == link.Hidden) && offer(p) })
 	if p == nil {
 		p = g.pick(offer)
 	}
 	if p != nil {
 		p.releases++
 		p.since = now
-		g.control(now, p, controlRelease)
+		if len(g.peers) > g.roomFor(p.state()) {
+			g.control(now, p, controlShed)
+		} else {
+			g.control(now, p, controlRelease)
+		}
 		g.wake(g.search.pruneAt)
 	}
 }
 
-func (g *Group) receiveRelease(now mono.Time, p *Peer) {
-	if now >= g.search.steadyAt && g.spare(now, p) {
+// receiveRelease closes a link if it can. If not, and the other end is overfull, it looks for another.
+func (g *Group) receiveRelease(now mono.Time, p *Peer, shed bool) {
+	switch {
+	case now < g.search.steadyAt:
+	case g.spare(now, p):
 		g.goodbye(now, p, byeForget)
+	case shed && !p.shed && !g.holdsTogether(p):
+		p.shed, p.releases = true, 0
+		g.search.dropped(now, p.Colour)
+		g.wake(now)
 	}
 }
