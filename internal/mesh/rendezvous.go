@@ -255,7 +255,7 @@ func (g *Group) receiveRoster(now mono.Time, v *visit, answer *introducer.Answer
 	}
 	dialled := g.dialSome(now, v, answer.Seniors, seniors, anchor == nil)
 	if short := firstLinks - len(g.peers); short > dialled || short > 0 && r.rosters > 0 {
-		g.dialSome(now, v, answer.Others, short, true)
+		g.dialSome(now, v, answer.Others, short, g.find(func(p *Peer) bool { return !p.Relayed }) == nil)
 	}
 	r.askAt = now.Add(g.node.about(backoff(rosterPause, r.rosters, maxPause)))
 	r.rosters++

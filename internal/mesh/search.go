@@ -153,17 +153,20 @@ func (g *Group) tickPrune(now mono.Time) {
 		} else {
 			g.control(now, p, controlRelease)
 		}
+		g.expectAnswer(now, p) // or a lost goodbye would leave a link that only this end believes in
 		g.wake(g.search.pruneAt)
 	}
 }
 
 // receiveRelease closes a link if it can. If not, and the other end is overfull, it looks for another.
 func (g *Group) receiveRelease(now mono.Time, p *Peer, shed bool) {
-	switch {
-	case now < g.search.steadyAt:
-	case g.spare(now, p):
+	steady := now >= g.search.steadyAt
+	if steady && g.spare(now, p) {
 		g.goodbye(now, p, byeForget)
-	case shed && !p.shed && !g.holdsTogether(p):
+		return
+	}
+	g.control(now, p)
+	if steady && shed && !p.shed && !g.holdsTogether(p) {
 		p.shed, p.releases = true, 0
 		g.search.dropped(now, p.Colour)
 		g.wake(now)
