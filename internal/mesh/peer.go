@@ -46,6 +46,7 @@ type Peer struct {
 	releases uint8 // times that this end has asked to close the link
 	shed     bool  // the other end is overfull, and this one is looking for a replacement
 	local    link.ID
+	id       link.MemberID
 	group    *Group
 	session  link.Session
 	waiting  mono.Time // when the first packet since Heard was sent; Never if none was
@@ -55,7 +56,6 @@ type Peer struct {
 
 	// Key is the key that the neighbour gave. Only its membership is proven.
 	Key      wire.Key
-	id       link.MemberID
 	instance uint64
 	// rank orders the links between two instances in the same way at both ends. The greatest stays.
 	rank      uint64
@@ -289,6 +289,12 @@ func (g *Group) linkTo(id link.MemberID) *Peer {
 
 // pick returns a random link that is up and matches, or nil.
 func (g *Group) pick(match func(*Peer) bool) *Peer {
+	if len(g.peers) == 0 {
+		return nil
+	}
+	if p := g.peers[g.node.rng.IntN(len(g.peers))]; match(p) {
+		return p // most picks end here, without touching every link
+	}
 	matches := make([]*Peer, 0, MaxPeers)
 	for _, p := range g.peers {
 		if match(p) {

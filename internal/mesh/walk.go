@@ -93,7 +93,7 @@ func (p *Peer) repeated(nonce uint32, hops int) bool {
 func (g *Group) nextStep(w *walk, from *Peer) *Peer {
 	onward := func(p *Peer) bool { return p != from && !w.began(p.contact()) && p.probes < resumeAfter }
 	if len(w.path)+1 >= mixHops {
-		if p := g.pick(func(p *Peer) bool { return onward(p) && !p.Relayed && w.fits(p.contact()) }); p != nil {
+		if p := g.pick(func(p *Peer) bool { return w.fits(p.contact()) && !p.Relayed && onward(p) }); p != nil {
 			return p
 		}
 	}
