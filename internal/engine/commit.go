@@ -100,7 +100,7 @@ func (c *Channel) committed(part commitPart) {
 	c.summaries.Changed()
 	c.fetcher.Recheck()
 	if c.settings.RetainBytes > 0 || c.settings.RetainAge > 0 {
-		c.planUpkeep(trimAfter)
+		c.trim()
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/neighbour"
 	"kestrel.example/skein/internal/wire"
 )
 
@@ -12,6 +13,8 @@ const (
 	// liar cannot set it, or from those that have spoken within startPoll of the first.
 	startVoters = 3
 	startPoll   = 500 * time.Millisecond
+	// trimmedFor is how long a member looks for a neighbour that keeps more, before it gives up history.
+	trimmedFor = 2 * time.Second
 )
 
 // choosingStart reports whether the member is to start from now, and does not yet know where that is.
@@ -42,15 +45,56 @@ func (c *Channel) chooseStart() {
 	}
 }
 
-// trimmedAbove returns the lowest floor among the neighbours whose floor lies above id.
-func (c *Channel) trimmedAbove(id wire.ID) (floor uint64, trimmed bool) {
+// floorPoll is what the neighbours that have any history say of one height.
+type floorPoll struct {
+	// trimmed keep nothing so low. Of the untrimmed, holders have come as far as that height.
+	trimmed, untrimmed, holders int
+}
+
+func (c *Channel) pollFloors(id wire.ID) (p floorPoll) {
 	for _, link := range c.links.All {
-		if link.Floor > id.Height && (!trimmed || link.Floor < floor) {
-			floor, trimmed = link.Floor, true
+		switch {
+		case link.Floor > id.Height:
+			p.trimmed++
+		case link.Top >= id.Height:
+			p.untrimmed, p.holders = p.untrimmed+1, p.holders+1
+		case link.Top > 0:
+			p.untrimmed++
 		}
 	}
-	// Only id is proven to be gone. Going no higher than just above it means that a false floor loses nothing more.
-	return min(floor, id.Height+1), trimmed
+	return p
+}
+
+// outtrimmed reports whether bundles are parked while a neighbour keeps less history than this member.
+func (c *Channel) outtrimmed() bool {
+	return c.graph.Messages() > 0 && slices.ContainsFunc(c.links.All, func(link *neighbour.Link) bool { return link.Floor > max(1, c.store.Floor()) })
+}
+
+func (c *Channel) watchFloors() {
+	if c.outtrimmed() {
+		c.planUpkeep(trimmedFor)
+	}
+}
+
+// skipTrimmed gives up the history under a gap that most neighbours have trimmed and none can hold, once
+// that has been so for a while. One liar cannot cause it, and the floor goes no higher than the gap.
+func (c *Channel) skipTrimmed() {
+	u, now := &c.upkeep, c.links.Now
+	var floor uint64
+	if c.outtrimmed() {
+		c.planUpkeep(trimmedFor / 2)
+		for _, id := range c.graph.Gaps() {
+			if p := c.pollFloors(id); p.holders == 0 && p.trimmed > p.untrimmed && !(*member)(c).Holds(id) {
+				floor = id.Height + 1
+			}
+		}
+	}
+	switch {
+	case floor == 0 || !u.gapTrimmed:
+		u.gapTrimmed, u.gapTrimmedAt = floor > 0, now
+	case now.Sub(u.gapTrimmedAt) >= trimmedFor && c.raiseFloor(floor):
+		u.gapTrimmed = false
+	}
 }
 
 func (c *Channel) raiseFloor(height uint64) bool {

@@ -133,8 +133,8 @@ func (c *Channel) receiveFrame(from *neighbour.Link, r *wire.Reader) {
 			c.fetcher.Head(from, id)
 		}
 	case frame.KindReceipt:
-		if id := r.ID(); r.Err() == nil {
-			c.outbox.Receipt(from, id)
+		if f := frame.ReadReceipt(r); r.Err() == nil {
+			c.outbox.Receipt(from, f)
 		}
 	case frame.KindSearch:
 		if f := frame.ReadSearch(r); r.Err() == nil {
@@ -150,7 +150,15 @@ func (c *Channel) receiveFrame(from *neighbour.Link, r *wire.Reader) {
 }
 
 func (c *Channel) receiveSummary(from *neighbour.Link, summary *frame.Summary) {
+	if !c.informed() {
+		c.emit(Event{Kind: StatusChanged})
+	}
+	floor := from.Floor
 	c.summaries.Receive(from, summary)
+	if from.Floor != floor {
+		c.outbox.Up()
+		c.watchFloors()
+	}
 	if c.chooseStart(); c.choosingStart() {
 		return
 	}

@@ -98,11 +98,11 @@ func (m *member) Arrived(a repair.Arrival) {
 	c.retryLaterIf(c.graph.Add(b, causal.Source(a.From.Slot)))
 }
 
-// Unheld reports id as missing, unless neighbours have trimmed that height: then the member gives up
-// what lies below their floor, and says so in its status.
+// Unheld reports id as missing, unless half the neighbours have trimmed that height: then the member
+// gives up all as far as id, and says so in its status.
 func (m *member) Unheld(id wire.ID) {
 	c := (*Channel)(m)
-	if floor, trimmed := c.trimmedAbove(id); trimmed && !m.damaged(id) && c.raiseFloor(floor) {
+	if p := c.pollFloors(id); p.trimmed > 0 && p.trimmed >= p.untrimmed && !m.damaged(id) && c.raiseFloor(id.Height+1) {
 		return
 	}
 	c.emit(Event{Kind: Missing, ID: id})
@@ -150,10 +150,9 @@ func (m *member) Publish(b *wire.Bundle) {
 	}
 }
 
-func (m *member) Confirmed(id wire.ID) {
-	m.store.Confirm(id)
-	(*Channel)(m).emit(Event{Kind: Confirmed, ID: id})
-}
+func (m *member) Confirmed(id wire.ID) { (*Channel)(m).emit(Event{Kind: Confirmed, ID: id}) }
+
+func (m *member) Forget(id wire.ID) { m.store.Confirm(id) }
 
 // informed reports whether a neighbour has said how far the channel has come.
 func (c *Channel) informed() bool {
@@ -188,7 +187,10 @@ func (d *deliveries) Delivered(b *wire.Bundle) {
 	}
 }
 
-func (d *deliveries) Needed(id wire.ID) { d.fetcher.Need(id) }
+func (d *deliveries) Needed(id wire.ID) {
+	d.fetcher.Need(id)
+	(*Channel)(d).watchFloors()
+}
 
 func (d *deliveries) Evicted(b *wire.Bundle) {
 	d.links.Counters.Evicted++

@@ -33,6 +33,7 @@ type Neighbour struct {
 // Status is a snapshot of a channel.
 type Status struct {
 	Neighbours []Neighbour
+	// CatchingUp is true while the member is far behind, or has neighbours but has yet to hear how far they are.
 	CatchingUp bool
 	// Behind estimates the messages that a catch-up has still to deliver.
 	Behind int
@@ -40,6 +41,9 @@ type Status struct {
 	Missing []wire.ID
 	// Outbox and Parked count messages.
 	Outbox, Parked, Heads int
+	// Stranded counts the messages of the outbox that were written so long ago that no neighbour keeps
+	// history back to them. They stay saved, for a neighbour that does.
+	Stranded int
 	// Busy is true while a carrier publishes for the channel's authors, and Carrying if that is this member.
 	Busy, Carrying bool
 	// Floor is the height under which history is not here and will not come, or 0.
@@ -52,8 +56,9 @@ type Status struct {
 // Status returns a snapshot, which the caller may keep.
 func (c *Channel) Status() Status {
 	s := Status{
-		CatchingUp: c.catchingUp(), Missing: slices.Clone(c.upkeep.missing),
-		Busy: c.carrier.Working(), Carrying: c.carrier.Carrying(),
+		CatchingUp: c.catchingUp() || len(c.links.All) > 0 && !c.informed(), Stranded: c.outbox.Stranded(),
+		Missing: slices.Clone(c.upkeep.missing),
+		Busy:    c.carrier.Working(), Carrying: c.carrier.Carrying(),
 		Parked: c.graph.Messages(), Heads: len(c.store.Heads()), Skipped: c.skipped, Counters: c.links.Counters,
 	}
 	s.Outbox, _ = c.outbox.Size()

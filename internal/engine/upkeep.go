@@ -14,8 +14,6 @@ const (
 	diskRetry = 250 * time.Millisecond
 	// statusEvery is how often the app hears of a catch-up's progress.
 	statusEvery = 250 * time.Millisecond
-	// trimAfter is how soon after a commit retention is applied.
-	trimAfter = 250 * time.Millisecond
 	// trimsPerAge is how many times in its age limit an idle channel is trimmed.
 	trimsPerAge = 8
 	// Changed neighbours are stored after firstStore, then twice as rarely each time, up to rarestStore.
@@ -32,6 +30,9 @@ type upkeep struct {
 	behind   bool // as last reported
 	demand   mesh.Demand
 	missing  []wire.ID
+	// gapTrimmed is true if parked bundles have waited since gapTrimmedAt for what the neighbours have trimmed.
+	gapTrimmed   bool
+	gapTrimmedAt mono.Time
 }
 
 func (c *Channel) planUpkeep(after time.Duration) {
@@ -61,6 +62,7 @@ func (c *Channel) keepUp() {
 		c.fetcher.Need(id)
 	}
 	c.chooseStart()
+	c.skipTrimmed()
 	c.trim()
 	c.storeNeighbours()
 	c.setDemand()

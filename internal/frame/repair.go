@@ -123,9 +123,19 @@ func ReadSearch(r *wire.Reader) Search { return Search{r.Byte(), r.ID()} }
 //	ID
 func AppendQuery(b []byte, id wire.ID) []byte { return wire.AppendID(append(b, byte(KindQuery)), id) }
 
-// AppendReceipt appends a frame that says that its sender has delivered id, and has it on disk.
+// Receipt says that its sender has delivered ID, and has it on disk. So it has delivered all that ID
+// depends on, from the height Floor up.
 //
-//	ID
-func AppendReceipt(b []byte, id wire.ID) []byte {
-	return wire.AppendID(append(b, byte(KindReceipt)), id)
+//	ID | floor
+type Receipt struct {
+	ID    wire.ID
+	Floor uint64
 }
+
+// Append appends the frame.
+func (f Receipt) Append(b []byte) []byte {
+	return binary.AppendUvarint(wire.AppendID(append(b, byte(KindReceipt)), f.ID), f.Floor)
+}
+
+// ReadReceipt reads what follows the kind.
+func ReadReceipt(r *wire.Reader) Receipt { return Receipt{r.ID(), r.Height()} }

@@ -30,6 +30,8 @@ type Host interface {
 	Publish(b *wire.Bundle)
 	// Confirmed says that neighbours have the message on disk, and that it has left the outbox.
 	Confirmed(id wire.ID)
+	// Forget takes a confirmed message out of the outbox on disk.
+	Forget(id wire.ID)
 }
 
 // authorLimit is the bytes a second at which one author's messages are released into one channel: about
@@ -53,6 +55,8 @@ type entry struct {
 	// handedAt is when it was last handed over, and handOvers how often.
 	handedAt  mono.Time
 	handOvers int
+	// skipped is true if it lay under this member's floor before it reached the log.
+	skipped bool
 }
 
 // Outbox holds one member's unconfirmed messages in one channel. Each depends on the one before.
@@ -65,8 +69,9 @@ type Outbox struct {
 	entries                 []entry
 	logged, released, saved int
 	bytes                   int
-	// gone counts the confirmed messages, so that entries[i] has the lasting number gone+i+1.
-	gone uint64
+	// uncovered is the newest message if that is confirmed, and lay under this member's floor. No head
+	// covers it, so it stays on disk for the next message to cite.
+	uncovered *wire.Bundle
 
 	handing  []int // entries to hand over together
 	pace     flow.Bucket
@@ -88,12 +93,12 @@ func New(links *neighbour.Set, host Host, self wire.Key, saved []*wire.Bundle) *
 // Size returns how many messages the outbox holds, and their bytes.
 func (o *Outbox) Size() (messages, bytes int) { return len(o.entries), o.bytes }
 
-// Last returns the newest message, or nil.
+// Last returns the newest message that the log may lack, or nil.
 func (o *Outbox) Last() *wire.Bundle {
-	if len(o.entries) == 0 {
-		return nil
+	if last := len(o.entries) - 1; last >= 0 && (o.uncovered == nil || o.height(last) > o.uncovered.ID.Height) {
+		return o.entries[last].bundle
 	}
-	return o.entries[len(o.entries)-1].bundle
+	return o.uncovered
 }
 
 // Find returns the message that ref names, or nil, and whether it is on disk.
@@ -108,6 +113,33 @@ func (o *Outbox) Find(ref wire.Ref) (b *wire.Bundle, saved bool) {
 // search relies on each entry being higher than the one before, which it depends on.
 func (o *Outbox) search(ref wire.Ref) (at int, found bool) {
 	return slices.BinarySearchFunc(o.entries, ref, func(e entry, ref wire.Ref) int { return e.bundle.ID.Ref().Compare(ref) })
+}
+
+func (o *Outbox) height(at int) uint64 { return o.entries[at].bundle.ID.Height }
+
+// firstFrom returns the place of the first entry at a height or above.
+func (o *Outbox) firstFrom(height uint64) int {
+	at, _ := o.search(wire.Ref{Height: height})
+	return at
+}
+
+// remove takes out an entry that is confirmed.
+func (o *Outbox) remove(at int) {
+	e := o.entries[at]
+	copy(o.entries[1:], o.entries[:at])
+	o.entries[0], o.entries = entry{}, o.entries[1:]
+	o.logged, o.released, o.saved = o.logged-1, o.released-1, o.saved-1
+	o.bytes -= len(e.bundle.Raw)
+	if o.uncovered != nil && o.uncovered.ID.Height < e.bundle.ID.Height {
+		o.host.Forget(o.uncovered.ID)
+		o.uncovered = nil
+	}
+	if e.skipped && at == o.saved && o.uncovered == nil {
+		o.uncovered = e.bundle
+	} else {
+		o.host.Forget(e.bundle.ID)
+	}
+	o.host.Confirmed(e.bundle.ID)
 }
 
 // Add takes a message that is written but not yet synced.
@@ -244,8 +276,8 @@ func (o *Outbox) Returned(b *wire.Bundle) {
 func (o *Outbox) Committed() {
 	before := o.logged
 	for o.logged < o.released {
-		id := o.entries[o.logged].bundle.ID
-		if !o.host.Durable(id) && id.Height >= o.host.Floor() {
+		e := &o.entries[o.logged]
+		if e.skipped = !o.host.Durable(e.bundle.ID); e.skipped && e.bundle.ID.Height >= o.host.Floor() {
 			break
 		}
 		o.logged++

@@ -23,16 +23,18 @@ const (
 
 // witness is one neighbour's part in confirming.
 type witness struct {
-	// proven is the number of the newest message that it has given a receipt for. It could not have
-	// delivered that one without all earlier ones.
-	proven uint64
-	// asked is the number of the message that it is being asked about, until due.
-	asked uint64
+	// proven is the height of the newest message that it has given a receipt for. It could not have
+	// delivered that one without all earlier ones from the height provenFrom up.
+	provenFrom, proven uint64
+	// asked is the message that it is being asked about, until due.
+	asked wire.ID
 	due   mono.Time
 	tries int
 	// waitsFor is what it has asked this member about, and is owed a receipt for once that is true.
 	waitsFor wire.ID
 }
+
+func (w *witness) proves(height uint64) bool { return w.provenFrom <= height && height <= w.proven }
 
 type receipts struct {
 	witnesses neighbour.Table[witness]
@@ -40,7 +42,7 @@ type receipts struct {
 	due       mono.Time
 }
 
-// Up notes a new neighbour.
+// Up notes a new neighbour, or a change of one's floor.
 func (o *Outbox) Up() {
 	if o.logged > 0 {
 		o.receipts.due = o.links.Now
@@ -78,18 +80,21 @@ func (o *Outbox) answerWaiting() {
 func (o *Outbox) answer(link *neighbour.Link) {
 	if id := o.receipts.witnesses.At(link).waitsFor; o.host.Durable(id) {
 		o.receipts.owed &^= link.Mask()
-		link.Put(frame.AppendReceipt(o.links.Scratch(), id))
+		link.Put(frame.Receipt{ID: id, Floor: o.host.Floor()}.Append(o.links.Scratch()))
 	}
 }
 
-// Receipt takes a neighbour's word that it has id on disk.
-func (o *Outbox) Receipt(from *neighbour.Link, id wire.ID) {
-	at, found := o.search(id.Ref())
-	if !found || o.entries[at].bundle.ID != id {
+// Receipt takes a neighbour's word that it has a message on disk.
+func (o *Outbox) Receipt(from *neighbour.Link, receipt frame.Receipt) {
+	at, found := o.search(receipt.ID.Ref())
+	if !found || o.entries[at].bundle.ID != receipt.ID || receipt.Floor > receipt.ID.Height {
 		return
 	}
 	w := o.receipts.witnesses.At(from)
-	w.proven, w.tries = max(w.proven, o.gone+uint64(at)+1), 0
+	if next := o.firstFrom(w.proven + 1); w.proven == 0 || next < at && o.height(next) < receipt.Floor {
+		w.provenFrom = receipt.Floor // its earlier receipts do not reach up to this one's floor
+	}
+	w.proven, w.tries = max(w.proven, receipt.ID.Height), 0
 	o.query()
 }
 
@@ -101,12 +106,13 @@ func (o *Outbox) query() {
 	if o.logged == 0 {
 		return
 	}
-	newest, busy := o.gone+uint64(o.logged), 0
+	newest, busy := o.height(o.logged-1), 0
+	awaited := func(w *witness) bool { return w.due > now && o.outstanding(w) }
 	for _, link := range o.links.All {
 		switch w := r.witnesses.At(link); {
 		case w.proven >= newest:
 			busy++
-		case w.asked > max(w.proven, o.gone) && w.due > now:
+		case awaited(w):
 			busy++
 			r.due = min(r.due, w.due)
 		}
@@ -114,7 +120,7 @@ func (o *Outbox) query() {
 	for ; busy < queried || r.due == mono.Never; busy++ {
 		link := o.links.Best(func(link *neighbour.Link) int {
 			w := r.witnesses.At(link)
-			if link.Key == o.self || w.proven >= newest || w.asked > max(w.proven, o.gone) && w.due > now {
+			if link.Key == o.self || link.Floor > newest || w.proven >= newest || awaited(w) {
 				return 0
 			}
 			return 1 + max(0, 16-w.tries)
@@ -126,42 +132,74 @@ func (o *Outbox) query() {
 	}
 }
 
+// outstanding reports whether the last query to w is unanswered, and still matters.
+func (o *Outbox) outstanding(w *witness) bool {
+	if w.asked.Height <= w.proven {
+		return false
+	}
+	_, unconfirmed := o.search(w.asked.Ref())
+	return unconfirmed
+}
+
 func (o *Outbox) ask(link *neighbour.Link) {
 	w := o.receipts.witnesses.At(link)
 	// A neighbour that lags is asked about the same message until it has it, so that it cannot be outrun.
-	if w.asked <= max(w.proven, o.gone) || o.entries[w.asked-o.gone-1].bundle.ID.Height < link.Floor {
-		w.asked = o.gone + uint64(o.logged)
+	if !o.outstanding(w) || w.asked.Height < link.Floor {
+		w.asked = o.entries[o.logged-1].bundle.ID
 	}
 	w.due = o.links.Now.Add(min((link.RTT()+querySlack)<<min(w.tries/3, 8), maxQueryWait))
 	w.tries++
 	o.receipts.due = min(o.receipts.due, w.due)
-	link.Put(frame.AppendQuery(o.links.Scratch(), o.entries[w.asked-o.gone-1].bundle.ID))
+	link.Put(frame.AppendQuery(o.links.Scratch(), w.asked))
 }
 
-// confirm removes the messages that a quorum of other members have given receipts for.
+// confirm removes the messages that a quorum of other members have given receipts for. It passes over
+// those that no neighbour can take, so that they hold up no later ones.
 func (o *Outbox) confirm() {
-	for o.logged > 0 && o.witnessed(o.entries[0].bundle.ID) {
-		b := o.entries[0].bundle
-		o.entries[0], o.entries = entry{}, o.entries[1:]
-		o.logged, o.released, o.saved, o.gone = o.logged-1, o.released-1, o.saved-1, o.gone+1
-		o.bytes -= len(b.Raw)
-		o.host.Confirmed(b.ID)
+	for at := o.Stranded(); at < o.logged && o.witnessed(o.height(at)); at = o.Stranded() {
+		o.remove(at)
 	}
 }
 
-// witnessed reports whether the oldest message, id, has its quorum. A neighbour that keeps nothing so
-// low counts neither way, and several links to one member count once.
-func (o *Outbox) witnessed(id wire.ID) bool {
+// Stranded returns how many messages lie below the history that any neighbour keeps. They stay in the
+// outbox, for a neighbour that keeps more.
+func (o *Outbox) Stranded() int {
+	if o.logged == 0 {
+		return 0
+	}
+	stranded, others := o.logged, false
+	for _, link := range o.links.All {
+		if link.Key == o.self {
+			continue
+		}
+		w := o.receipts.witnesses.At(link)
+		if stranded, others = min(stranded, o.firstFrom(link.Floor)), true; stranded == 0 {
+			break
+		}
+		if at := o.firstFrom(w.provenFrom); at < stranded && w.proves(o.height(at)) {
+			stranded = at
+		}
+	}
+	if !others {
+		return 0
+	}
+	return stranded
+}
+
+// witnessed reports whether the message at a height has its quorum. A neighbour that can no longer take
+// it counts only if it has had it, and several links to one member count once.
+func (o *Outbox) witnessed(height uint64) bool {
 	members := make([]wire.Key, 0, quorum)
 	witnesses := make([]wire.Key, 0, quorum)
 	for _, link := range o.links.All {
-		if link.Key == o.self || link.Floor > id.Height {
+		proves := o.receipts.witnesses.At(link).proves(height)
+		if link.Key == o.self || link.Floor > height && !proves {
 			continue
 		}
 		if len(members) < quorum && !slices.Contains(members, link.Key) {
 			members = append(members, link.Key)
 		}
-		if o.receipts.witnesses.At(link).proven > o.gone && len(witnesses) < quorum && !slices.Contains(witnesses, link.Key) {
+		if proves && len(witnesses) < quorum && !slices.Contains(witnesses, link.Key) {
 			witnesses = append(witnesses, link.Key)
 		}
 	}
