@@ -35,6 +35,8 @@ type report struct {
 	radius     uint8
 	unanswered uint8
 	holds      bool
+	// fresh is true if it has reported since it was last told.
+	fresh bool
 }
 
 // search finds out whether anybody holds one ID. Each member that lacks it reports a radius within which
@@ -132,7 +134,7 @@ func (f *Fetcher) Search(from *neighbour.Link, said frame.Search) {
 		}
 	}
 	if q != nil {
-		*q.reports.At(from) = report{radius: max(1, said.Radius)}
+		*q.reports.At(from) = report{radius: max(1, said.Radius), fresh: true}
 	}
 }
 
@@ -189,12 +191,14 @@ func (f *Fetcher) widen(q *search) bool {
 	if w := f.wants[q.id.Ref()]; w != nil {
 		holders = w.holders
 	}
-	least, heard := uint8(diameter), false
+	least, leastSaid, heard := uint8(diameter), uint8(diameter), false
 	for _, link := range f.links.All {
 		r := q.reports.At(link)
 		r.holds = holders.Has(link)
 		if r.unanswered < deafRounds {
-			least, heard = min(least, r.radius), heard || r.radius > 0
+			if least = min(least, r.radius); r.radius > 0 {
+				leastSaid, heard = min(leastSaid, r.radius), true
+			}
 		}
 	}
 	switch {
@@ -202,19 +206,22 @@ func (f *Fetcher) widen(q *search) bool {
 		q.radius, q.rounds = 1, min(q.rounds, 1)
 	case heard && least >= q.radius:
 		q.radius = min(q.radius+1, diameter)
+	case q.radius < diameter:
+		q.radius = min(q.radius, leastSaid+1)
 	}
 	return heard && least == diameter && q.radius == diameter && q.rounds >= diameter
 }
 
-// report tells one neighbour how far q has come. While some claim to hold the ID, only they are told,
-// so that they withdraw a claim that is no longer true and the search spreads no further.
+// report tells one neighbour how far q has come. While some claim to hold the ID, the search spreads no
+// further. They are told, so that they withdraw a claim that is no longer true; and so are those that
+// search already, who would take silence for a dead end.
 func (f *Fetcher) report(q *search, link *neighbour.Link) {
 	r := q.reports.At(link)
 	claimed := slices.ContainsFunc(q.reports, func(r report) bool { return r.holds })
-	if claimed && !r.holds || !q.own && q.radius == diameter && r.radius == diameter && r.unanswered >= deafRounds/2 {
+	if claimed && !r.holds && !r.fresh || !q.own && q.radius == diameter && r.radius == diameter && r.unanswered >= deafRounds/2 {
 		return
 	}
-	if !claimed {
+	if r.fresh = false; !claimed {
 		r.unanswered = min(r.unanswered+1, deafRounds)
 	}
 	link.Put(frame.Search{Radius: q.radius, ID: q.id}.Append(f.links.Scratch()))
