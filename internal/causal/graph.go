@@ -29,6 +29,9 @@ type Observer interface {
 // Source is the account that a parked bundle is charged to: the slot of the link that it came on.
 type Source int
 
+// maxFailures is how many refusals in a row end a Retry, since a full disk refuses every bundle.
+const maxFailures = 4
+
 // Graph parks bundles and delivers them in causal order.
 type Graph struct {
 	log      Log
@@ -71,19 +74,26 @@ func (g *Graph) Add(b *wire.Bundle, from Source) error {
 	return err
 }
 
-// Retry delivers the parked bundles that lack nothing.
-func (g *Graph) Retry() error {
-	for len(g.ready) > 0 {
+// Retry delivers the parked bundles that lack nothing. The log may refuse one and take the next, so
+// one that fails goes to the back.
+func (g *Graph) Retry() (err error) {
+	for failures := 0; failures < min(len(g.ready), maxFailures); {
 		p := g.ready[0]
+		g.ready[0], g.ready = nil, g.ready[1:]
 		if !g.log.Has(p.bundle.ID) {
-			if err := g.Deliver(p.bundle); err != nil {
-				return err
+			if refusal := g.Deliver(p.bundle); refusal != nil {
+				g.ready, err = append(g.ready, p), refusal
+				failures++
+				continue
 			}
 		}
-		g.ready[0], g.ready = nil, g.ready[1:]
 		g.unpark(p)
+		failures = 0
 	}
-	return nil
+	if len(g.ready) == 0 {
+		return nil
+	}
+	return err
 }
 
 // Stalled reports whether bundles wait only for the log to work again.
