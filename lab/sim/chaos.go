@@ -33,7 +33,7 @@ type Chaos struct {
 	MidOperation bool
 	// FailedSyncs is the share of syncs that fail.
 	FailedSyncs float64
-	// Damage is how many bytes of the first phone's history rot, each at a random time. A byte is
+	// Damage is how many bytes of the first phone's disk rot, each at a random time. A byte is
 	// spared if that could destroy the only copy of a message.
 	Damage int
 }
@@ -90,17 +90,15 @@ func (c *chaos) crashWhileStarting(kind scenario.Kind) {
 		return
 	}
 	c.fuse = 1 + c.rng.IntN(fuseOps)
-	stalled := m.stalled
-	m.stalled = true // the judge takes the phone to be down
-	_ = m.start()    // it is meant to fail
+	_ = m.start() // it is meant to fail
 	m.stop()
-	c.fuse, m.stalled = 0, stalled
+	c.fuse = 0
 	if kind == scenario.PowerLoss {
 		m.disk.PowerLoss(c.rng)
 	}
 }
 
-// rot damages a byte of one of the phone's logs, if other members hold all that is in it.
+// rot damages a byte of the phone's disk, if other members hold all that is in the channel's log.
 func (c *chaos) rot() error {
 	m := c.m
 	if len(m.seats) == 0 {
@@ -111,19 +109,37 @@ func (c *chaos) rot() error {
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(log.Heads(), func(id wire.ID) bool { return !m.run.heldByAnother(room, id, m.index) }) {
+	onlyHere := func(id wire.ID) bool { return !m.run.heldByAnother(room, id, m.index, (*member).holds) }
+	if slices.ContainsFunc(log.Heads(), onlyHere) {
 		return nil
 	}
-	segments := logFiles(m.disk, room.id)
-	if len(segments) == 0 {
+	files := logFiles(m.disk, room.id)
+	if c.rotten == 0 && c.rng.IntN(2) == 0 {
+		files = m.disk.Files() // what no peer can give back is kept twice, so it may be hit only once
+	}
+	if len(files) == 0 {
 		return nil
 	}
-	name := segments[c.rng.IntN(len(segments))]
+	name := files[c.rng.IntN(len(files))]
 	if size := fileSize(m.disk, name); size > 0 {
 		c.rotten++
 		return m.disk.Corrupt(name, c.rng.Int64N(size))
 	}
 	return nil
+}
+
+// mayHaveCutLog reports whether the damage so far may rightly have made the app's position stale. A log
+// mends any one byte, unless a power loss leaves it unable to tell its last commit from a torn tail.
+func (c *chaos) mayHaveCutLog() bool {
+	if c == nil || c.rotten != 1 {
+		return c != nil && c.rotten > 1
+	}
+	for hit := range c.m.run.schedule.Of(c.m.index) {
+		if hit.Kind == scenario.PowerLoss && hit.At <= c.m.clock {
+			return true
+		}
+	}
+	return false
 }
 
 // logFiles returns the names of the segments of a channel's log, oldest first.

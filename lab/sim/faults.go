@@ -118,7 +118,6 @@ func (r *run) conform(h *host, now mono.Time) {
 	case mustStart:
 		m.boot(now)
 	case m.node != nil && !h.frozen:
-		m.readAll()
 		m.settle()
 	}
 }

@@ -23,7 +23,7 @@ type program interface {
 	// deadline returns when step must be called. It is asked after every call.
 	deadline() mono.Time
 	step()
-	receive(from netip.AddrPort, data []byte)
+	receive(p *packet)
 }
 
 // host is a machine with one core and one socket. It outlives the programs that run on it.
@@ -138,7 +138,7 @@ func (h *host) work() {
 	p := h.socket[h.unread].packet
 	h.socket[h.unread].packet = nil
 	h.unread++
-	h.program.receive(p.from, p.data[:p.size])
+	h.program.receive(p)
 	packets.Put(p)
 }
 

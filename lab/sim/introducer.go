@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 
+	"kestrel.example/skein/internal/engine"
 	"kestrel.example/skein/internal/introducer"
 	"kestrel.example/skein/internal/mono"
 )
@@ -13,6 +14,7 @@ type introducerProgram struct {
 	*host
 	entropy *rand.ChaCha8
 	server  *introducer.Server
+	cargo   []engine.Cargo // of the packet that it may be relaying
 }
 
 func (i *introducerProgram) start() {
@@ -20,12 +22,14 @@ func (i *introducerProgram) start() {
 }
 
 // Packet is the server's output.
-func (i *introducerProgram) Packet(to netip.AddrPort, data []byte) { i.send(to, data, nil) }
+func (i *introducerProgram) Packet(to netip.AddrPort, data []byte) { i.send(to, data, i.cargo) }
 
 func (i *introducerProgram) deadline() mono.Time { return i.server.Deadline() }
 
 func (i *introducerProgram) step() { i.server.Tick(i.clock) }
 
-func (i *introducerProgram) receive(from netip.AddrPort, data []byte) {
-	i.server.Receive(i.clock, from, data)
+func (i *introducerProgram) receive(p *packet) {
+	i.cargo = p.cargo
+	i.server.Receive(i.clock, p.from, p.data[:p.size])
+	i.cargo = nil
 }

@@ -22,6 +22,7 @@ type member struct {
 	run     *run
 	script  *plan.App
 	slots   int  // how many the script has been given
+	unread  bool // a log may have grown
 	stalled bool // the app does not read
 	failing bool // the node did not open
 	seats   []seat
@@ -58,7 +59,7 @@ type sending struct {
 
 // backup is a phone's disk and what its app knew at the same moment.
 type backup struct {
-	at       mono.Time // no record that the app knew of is stamped later, and no other this early
+	at       mono.Time
 	disk     *memdisk.Disk
 	progress []progress
 	unacked  []sending
@@ -90,13 +91,23 @@ func (m *member) opened() error {
 		}
 		return confirmed || !s.returned
 	})
-	m.readAll()
+	m.unread = true
 	return nil
 }
 
-func (m *member) next() mono.Time { return m.script.Next() }
+func (m *member) next() mono.Time {
+	if m.unread && !m.stalled {
+		return 0
+	}
+	return m.script.Next()
+}
 
+// act reads or sends. Reading is a step of its own, so that a fault can come between it and a long call.
 func (m *member) act() {
+	if m.unread && !m.stalled {
+		m.readAll()
+		return
+	}
 	send, due := m.script.Due(m.clock)
 	if !due {
 		return
@@ -122,7 +133,7 @@ func (m *member) refused(channel int, seq plan.Seq, err error) {
 func (m *member) event(e *engine.Event) {
 	switch e.Kind {
 	case engine.Readable:
-		m.read(m.seat(e.Channel))
+		m.unread = true
 	case engine.Saved, engine.SendFailed, engine.Confirmed:
 		m.sendEvent(e)
 	case engine.Missing:
@@ -161,7 +172,11 @@ func (m *member) confirmed(s sending) {
 	now := m.clock
 	m.world.later(m.host, func() error {
 		evidence := judge.Unseen // a disk that held it may have been lost since, so the apps' records decide
-		if m.run.heldByAnother(s.room, s.id, m.index) {
+		holds := (*member).holds
+		if m.chaos != nil {
+			holds = (*member).keeps
+		}
+		if m.run.heldByAnother(s.room, s.id, m.index, holds) {
 			evidence = judge.Held
 		}
 		m.recorder.Confirmed(now, s.room.index, s.seq, evidence)
@@ -170,15 +185,13 @@ func (m *member) confirmed(s sending) {
 }
 
 func (m *member) readAll() {
+	m.unread = false
 	for i := range m.seats {
 		m.read(&m.seats[i])
 	}
 }
 
 func (m *member) read(s *seat) {
-	if m.stalled {
-		return
-	}
 	backlog := m.run.plan.Channels[s.index].Backlog
 	err := follow(s.channel, &s.position, func(e store.Entry) {
 		seq := m.script.Got(m.clock, s.index, e.Message.Payload)
@@ -189,8 +202,7 @@ func (m *member) read(s *seat) {
 	})
 	switch {
 	case err == nil || m.crashed:
-	case errors.Is(err, store.ErrStalePosition) && m.chaos != nil && m.chaos.rotten > 1:
-		// A log mends any one damaged byte. More may cut it short, and then the app is told to start again.
+	case errors.Is(err, store.ErrStalePosition) && m.chaos.mayHaveCutLog():
 		m.run.complain(m.host, "read", store.ErrStalePosition)
 		m.startOver()
 	default:
@@ -205,13 +217,13 @@ func (m *member) startOver() {
 	for i := range m.seats {
 		m.seats[i].progress = progress{}
 	}
-	m.readAll()
+	m.unread = true
 }
 
 // backUp remembers the phone as it is, for a rollback to the time when.
 func (m *member) backUp(when mono.Time) {
-	b := backup{at: m.clock, disk: m.disk.Clone(), unacked: slices.Clone(m.unacked)}
-	m.clock = m.clock.Add(time.Microsecond) // the resolution of records
+	b := backup{at: when, disk: m.disk.Clone(), unacked: slices.Clone(m.unacked)}
+	m.clock = max(m.clock, when.Add(time.Microsecond)) // so that no later record has the same time
 	for _, s := range m.seats {
 		b.progress = append(b.progress, s.progress)
 	}

@@ -140,8 +140,8 @@ func (p *phone) Event(e engine.Event) {
 
 func (p *phone) deadline() mono.Time { return p.due }
 
-func (p *phone) receive(from netip.AddrPort, data []byte) {
-	p.node.Receive(p.clock, from, data)
+func (p *phone) receive(in *packet) {
+	p.node.Receive(p.clock, in.from, in.data[:in.size])
 	p.settle()
 }
 
@@ -201,7 +201,19 @@ func (p *phone) holds(channel wire.ChannelID, id wire.ID) bool {
 		c := p.node.Channel(channel)
 		return c != nil && c.Holds(id)
 	}
-	s, err := engine.OnDisk(p.disk.Clone(), p.world.codec, channel)
+	return p.world.onDisk(p.disk.Clone(), channel, id)
+}
+
+// keeps reports whether a message would be on the phone's disk after a power loss. It does not take the
+// node's word, and is slow.
+func (p *phone) keeps(channel wire.ChannelID, id wire.ID) bool {
+	d := p.disk.Clone()
+	d.PowerLoss(nil)
+	return p.world.onDisk(d, channel, id)
+}
+
+func (w *world) onDisk(d *memdisk.Disk, channel wire.ChannelID, id wire.ID) bool {
+	s, err := engine.OnDisk(d, w.codec, channel)
 	return err == nil && s.Durable(id)
 }
 

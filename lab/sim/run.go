@@ -203,7 +203,7 @@ func (r *run) roomAtRest(room *room) bool {
 		if !r.schedule.Remains(m.index) {
 			continue
 		}
-		if m.node == nil || m.script.Next() != mono.Never {
+		if m.node == nil || m.next() != mono.Never {
 			return false
 		}
 		s := m.seat(room.id)
@@ -215,10 +215,10 @@ func (r *run) roomAtRest(room *room) bool {
 }
 
 // heldByAnother reports whether a member other than the author has a message on its disk.
-func (r *run) heldByAnother(room *room, id wire.ID, author int) bool {
+func (r *run) heldByAnother(room *room, id wire.ID, author int, holds func(*member, wire.ChannelID, wire.ID) bool) bool {
 	for _, running := range []bool{true, false} { // a stopped phone's disk is slower to ask
 		for _, phone := range room.members {
-			if m := r.members[phone]; m.index != author && (m.node != nil) == running && m.holds(room.id, id) {
+			if m := r.members[phone]; m.index != author && (m.node != nil) == running && holds(m, room.id, id) {
 				return true
 			}
 		}
