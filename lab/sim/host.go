@@ -23,7 +23,7 @@ type program interface {
 	// deadline returns when step must be called. It is asked after every call.
 	deadline() mono.Time
 	step()
-	receive(p *packet)
+	receive(a arrival)
 }
 
 // host is a machine with one core and one socket. It outlives the programs that run on it.
@@ -39,7 +39,9 @@ type host struct {
 	addr     netip.Addr
 	moves    int
 	serial   uint64
-	uploaded int64 // bytes, with headers
+	sent     []arrival // on their way, but not yet in a mailbox, and without the receiver's delay
+	warmed   byte      // keeps the compiler from dropping the loads of warm
+	uploaded int64     // bytes, with headers
 	recorder *judge.Recorder
 
 	program program // nil while the host is down
@@ -88,6 +90,7 @@ func (h *host) at(when mono.Time, do func(now mono.Time)) {
 func (h *host) run(until mono.Time) {
 	var room [32]arrival
 	arrivals := h.mail.take(until, room[:0])
+	h.warm(arrivals)
 	for spins := 0; ; {
 		cueAt, workAt, arrivalAt := h.nextCue(), h.nextWork(), mono.Never
 		if len(arrivals) > 0 {
@@ -135,11 +138,11 @@ func (h *host) work() {
 		h.program.step()
 		return
 	}
-	p := h.socket[h.unread].packet
+	a := h.socket[h.unread]
 	h.socket[h.unread].packet = nil
 	h.unread++
-	h.program.receive(p)
-	packets.Put(p)
+	h.program.receive(a)
+	packets.Put(a.packet)
 }
 
 func (h *host) nextCue() mono.Time {
@@ -167,6 +170,7 @@ func (h *host) nextWork() mono.Time {
 func (h *host) reschedule() { h.sleepUntil(min(h.nextCue(), h.nextWork())) }
 
 func (h *host) sleepUntil(next mono.Time) {
+	h.flush()
 	h.mail.mu.Lock()
 	defer h.mail.mu.Unlock()
 	h.world.due[h.index].Store(int64(min(next, h.mail.first)))

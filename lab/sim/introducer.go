@@ -28,7 +28,7 @@ func (i *introducerProgram) deadline() mono.Time { return i.server.Deadline() }
 
 func (i *introducerProgram) step() { i.server.Tick(i.clock) }
 
-func (i *introducerProgram) receive(p *packet) {
+func (i *introducerProgram) receive(p arrival) {
 	i.cargo = p.cargo
 	i.server.Receive(i.clock, p.from, p.data[:p.size])
 	i.cargo = nil

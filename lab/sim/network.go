@@ -47,7 +47,6 @@ type customs interface {
 type packet struct {
 	from, to netip.AddrPort
 	cargo    []engine.Cargo
-	size     int
 	data     [impair.MaxPacket]byte
 }
 
@@ -58,6 +57,8 @@ type arrival struct {
 	at mono.Time
 	// serial is the sender's index and its count of packets. It orders packets that arrive together.
 	serial uint64
+	size   int32
+	host   int32 // the receiver
 	*packet
 }
 
@@ -93,11 +94,38 @@ func (h *host) send(to netip.AddrPort, data []byte, cargo []engine.Cargo) {
 	}
 	for _, at := range times[:copies] {
 		p := packets.Get().(*packet)
-		p.from, p.to, p.size, p.cargo = from, to, copy(p.data[:], data), append(p.cargo[:0], cargo...)
-		receiver := w.hosts[index]
+		p.from, p.to, p.cargo = from, to, append(p.cargo[:0], cargo...)
 		h.serial++
-		receiver.post(arrival{max(at.Add(receiver.delay), h.clock+1), h.serial, p})
+		h.sent = append(h.sent, arrival{max(at, h.clock+1), h.serial, int32(copy(p.data[:], data)), int32(index), p})
 	}
+}
+
+// flush puts the packets that h has sent in their receivers' mailboxes. Most of a simulation's time
+// goes on waiting for memory, so it first loads all the mailboxes in a loop whose loads can overlap.
+func (h *host) flush() {
+	hosts := h.world.hosts
+	for i := range h.sent {
+		a := &h.sent[i]
+		a.at = a.at.Add(hosts[a.host].delay)
+	}
+	for _, a := range h.sent {
+		hosts[a.host].post(a)
+	}
+	clear(h.sent)
+	h.sent = h.sent[:0]
+}
+
+// warm loads packets into the cache, for the same reason.
+func (h *host) warm(arrivals []arrival) {
+	const cacheLine = 64 // bytes
+	sum := h.warmed
+	for _, a := range arrivals {
+		sum += byte(a.to.Port()) + a.data[max(a.size, 1)-1]
+		for i := int32(0); i < a.size; i += cacheLine {
+			sum += a.data[i]
+		}
+	}
+	h.warmed = sum
 }
 
 // post may be called from any host.
@@ -148,11 +176,11 @@ func (h *host) admit(a arrival) (mono.Time, bool) {
 	if len(a.cargo) > 0 && !h.world.customs.admits(h.index, a.at, a.cargo) {
 		return 0, false
 	}
-	at, ok := h.link.Receive(a.at, a.size)
+	at, ok := h.link.Receive(a.at, int(a.size))
 	if !ok || h.program == nil {
 		return 0, false
 	}
-	h.recorder.Download(a.at, a.size)
+	h.recorder.Download(a.at, int(a.size))
 	waiting := h.socket[h.unread:]
 	return at, len(waiting) < socketPackets || waiting[socketPackets-1].at > a.at
 }

@@ -140,7 +140,7 @@ func (p *phone) Event(e engine.Event) {
 
 func (p *phone) deadline() mono.Time { return p.due }
 
-func (p *phone) receive(in *packet) {
+func (p *phone) receive(in arrival) {
 	p.node.Receive(p.clock, in.from, in.data[:in.size])
 	p.settle()
 }
