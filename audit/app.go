@@ -1,0 +1,149 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	retryGap = 50 * time.Millisecond  // short, to catch a node just after it starts
+	pollGap  = 250 * time.Millisecond // between looks at the status
+)
+
+// An app is what uses one node during one life: it sends, reads and records. The record is its only state.
+type app struct {
+	client
+	author
+	rec    *recorder
+	ctx    context.Context // ends with the life
+	stop   context.CancelFunc
+	tasks  sync.WaitGroup
+	read   atomic.Int64 // messages got in this life
+	status atomic.Pointer[status]
+}
+
+// sleep reports whether it slept the whole time.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// start goes on from the member's record so far.
+func (a *app) start(ctx context.Context, record []event) {
+	ctx, a.stop = context.WithCancel(ctx)
+	a.ctx = ctx
+	a.status.Store(&status{})
+	lives := splitLives(0, record)
+	life := lives[len(lives)-1]
+	a.read.Store(int64(len(life.log)))
+	a.startAuthor(ctx, record, life)
+	a.tasks.Go(func() { a.follow(ctx, life.lastPosition()) })
+	a.tasks.Go(func() { a.watch(ctx) })
+}
+
+func (a *app) close() {
+	a.stop()
+	a.tasks.Wait()
+}
+
+// unexpected records an answer that no fault excuses.
+func (a *app) unexpected(call string, err error) {
+	if code := codeOf(err); code != "" && code != "closed" {
+		a.rec.add(event{Kind: broke, Text: fmt.Sprintf("%s answered %v", call, err)})
+	}
+}
+
+func (a *app) follow(ctx context.Context, position string) {
+	for sleep(ctx, retryGap) {
+		err := a.stream(ctx, position, func(m message) {
+			position = m.Position
+			a.rec.add(m.event())
+			a.read.Add(1)
+			a.maybeReply(ctx, m)
+		})
+		if codeOf(err) == "stale_position" {
+			a.rec.add(event{Kind: stale, Position: position})
+			return
+		}
+		a.unexpected("the stream", err)
+	}
+}
+
+func (a *app) watch(ctx context.Context) {
+	for sleep(ctx, pollGap) {
+		var s status
+		err := a.get(ctx, a.channel, &s)
+		a.unexpected("the status", err)
+		before := a.status.Swap(&s)
+		if s.Carrying && !before.Carrying {
+			a.rec.add(event{Kind: carrying})
+		}
+		if len(s.Missing) > 0 {
+			a.rec.add(event{Kind: missing, IDs: s.Missing})
+		}
+		if s.Outbox > outboxLimit {
+			a.rec.add(event{Kind: broke, Text: fmt.Sprintf("the outbox holds %d, over its limit", s.Outbox)})
+		}
+	}
+}
+
+// idle reports whether the app and its node have nothing left to do, as far as they know.
+func (a *app) idle() bool {
+	s := a.status.Load()
+	return len(a.sends) == 0 && int64(s.Messages) == a.read.Load() && len(unfinished(*s)) == 0
+}
+
+// finish offers the node the positions of earlier lives, and rereads the log both ways.
+func (a *app) finish(ctx context.Context, record []event) {
+	lives := splitLives(0, record)
+	for _, old := range lives[:len(lives)-1] {
+		a.offer(ctx, old.lastPosition())
+	}
+	end := event{Kind: ended, Status: &status{}}
+	if err := a.get(ctx, a.channel, end.Status); err != nil {
+		a.rec.add(event{Kind: broke, Text: fmt.Sprintf("no last status: %v", err)})
+		return
+	}
+	end.Sum = a.reread(ctx, "after", "")
+	end.BackSum = a.reread(ctx, "before", "end")
+	a.rec.add(end)
+}
+
+// offer asks for what follows a position from before a wipe or a restore.
+func (a *app) offer(ctx context.Context, position string) {
+	if _, err := a.page(ctx, "after", position); err == nil {
+		a.rec.add(event{Kind: accepted, Position: position})
+	} else if codeOf(err) != "stale_position" {
+		a.unexpected("a read after an old position", err)
+	}
+}
+
+// reread pages through the whole log and returns its logSum, or what went wrong.
+func (a *app) reread(ctx context.Context, direction, position string) string {
+	var all []event
+	for seen := map[string]bool{}; !seen[position]; {
+		seen[position] = true
+		page, err := a.page(ctx, direction, position)
+		switch {
+		case err != nil:
+			return err.Error()
+		case len(page) == 0:
+			return logSum(all)
+		case direction == "after":
+			all, position = append(all, page...), page[len(page)-1].Position
+		default:
+			all, position = slices.Concat(page, all), page[0].Position
+		}
+	}
+	return "the pages go round in a circle"
+}

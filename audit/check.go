@@ -1,0 +1,275 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+)
+
+// A promise is a row of the table in README.md.
+type promise string
+
+const (
+	keepsSaved    promise = "saved messages reach everyone"
+	atMostOnce    promise = "at most once"
+	intact        promise = "only what was sent"
+	causalOrder   promise = "causal order"
+	idempotent    promise = "one key, one message"
+	explicitError promise = "a refusal is explicit and true"
+	exactAck      promise = "confirmed means held by another"
+	honestMissing promise = "missing is true and visible"
+	stableLog     promise = "positions and pages are exact"
+	recovers      promise = "nodes recover unaided"
+	fairTest      promise = "the test itself bit"
+)
+
+var promises = []promise{
+	keepsSaved, atMostOnce, intact, causalOrder, idempotent, explicitError,
+	exactAck, honestMissing, stableLog, recovers, fairTest,
+}
+
+// withdrawalTime is how long a member may go on calling a message missing after a holder became reachable.
+const withdrawalTime = 20 * time.Second
+
+// check fills in the findings. The first two steps tie IDs to sends, which the others rely on.
+func (h *history) check() {
+	for _, step := range []func(*life){h.checkAnswers, h.checkDeliveries, h.checkOrder, h.checkCuts, h.checkMissing, h.checkEnd} {
+		for _, l := range h.lives {
+			step(l)
+		}
+	}
+	h.checkCompleteness()
+	h.checkPositions()
+	for _, member := range h.members() {
+		for _, e := range only(h.records[member], broke) {
+			h.find(recovers, "member %d: %s", member, e.Text)
+		}
+		if member != faultsMember && len(only(h.records[member], ended)) == 0 {
+			h.find(recovers, "member %d did not reach the end", member)
+		}
+	}
+	if len(h.byID) == 0 {
+		h.find(fairTest, "nothing was sent")
+	}
+}
+
+func (h *history) checkAnswers(l *life) {
+	for _, e := range only(l.events, saved, refused, forgotten) {
+		switch s := h.byKey[e.Key]; {
+		case e.Kind == forgotten:
+			h.find(keepsSaved, "%v saved %s and then called it unknown", l, e.ID)
+		case e.Kind == refused:
+			s.refusal = e.Text
+			if e.Text == "too_large" && s.try.Size <= maxPayload {
+				h.find(explicitError, "%v called %d bytes too large", l, s.try.Size)
+			}
+		case s.try.Size > maxPayload:
+			h.find(explicitError, "%v accepted %d bytes", l, s.try.Size)
+		case s.id != "" && s.id != e.ID:
+			h.find(idempotent, "%v answered key %s with %s and then with %s", l, e.Key, s.id, e.ID)
+		case h.byID[e.ID] != nil && h.byID[e.ID] != s:
+			h.find(idempotent, "%v answered keys %s and %s both with %s", l, h.byID[e.ID].try.Key, e.Key, e.ID)
+		default:
+			s.id, h.byID[e.ID] = e.ID, s
+		}
+	}
+}
+
+func (h *history) checkDeliveries(l *life) {
+	for i, e := range l.log {
+		if first := l.place[e.ID]; first != i {
+			h.find(atMostOnce, "%v got %s at %s and at %s", l, e.ID, l.log[first].Position, e.Position)
+		}
+		if s := h.byID[e.ID]; s == nil {
+			h.trace(l, e)
+		} else if s.content() != (content{e.Author, e.Sum}) {
+			h.find(intact, "%v got %s with another author or payload than was sent", l, e.ID)
+		}
+	}
+}
+
+// trace finds the send behind a message whose ID no answer gave. It must be one that was never answered.
+func (h *history) trace(l *life, e event) {
+	sends := h.contents[content{e.Author, e.Sum}]
+	open := slices.IndexFunc(sends, func(s *send) bool { return s.id == "" && s.refusal == "" })
+	turnedDown := slices.IndexFunc(sends, func(s *send) bool { return s.refusal != "" })
+	switch {
+	case open >= 0:
+		sends[open].id, h.byID[e.ID] = e.ID, sends[open]
+	case turnedDown >= 0:
+		h.find(explicitError, "%v got %s, though key %s was refused as %s", l, e.ID, sends[turnedDown].try.Key, sends[turnedDown].refusal)
+	case len(sends) > 0:
+		h.find(idempotent, "%v got %s, a second message for key %s (%s)", l, e.ID, sends[0].try.Key, sends[0].id)
+	default:
+		h.find(intact, "%v got %s, which nobody sent", l, e.ID)
+	}
+}
+
+// checkOrder holds a reader's log against every author's record. Of all that the author had got or saved before a
+// send, it follows the message that stands latest in the reader's log, and the new message must stand later still.
+func (h *history) checkOrder(reader *life) {
+	for _, author := range h.lives {
+		latest, latestID := -1, ""
+		for _, e := range author.events {
+			switch e.Kind {
+			case got, saved:
+				place, ok := reader.place[e.ID]
+				if !ok {
+					place = math.MaxInt
+				}
+				if place > latest {
+					latest, latestID = place, e.ID
+				}
+			case tried:
+				id := h.byKey[e.Key].id
+				if place, ok := reader.place[id]; ok && place < latest {
+					h.find(causalOrder, "%v got %s without %s before it, which its author, %v, already had", reader, id, latestID, author)
+				}
+			}
+		}
+	}
+}
+
+// checkCompleteness requires in every last log whatever was confirmed, and whatever was saved or got on a disk that
+// survived. Only what lived on destroyed disks alone, unconfirmed, may be lost.
+func (h *history) checkCompleteness() {
+	due, acknowledged := map[string]string{}, map[string]bool{}
+	for _, l := range h.lives {
+		for _, e := range only(l.surviving(), saved, got) {
+			if due[e.ID] == "" || e.Kind == saved {
+				due[e.ID] = fmt.Sprintf("%v %s", l, e.Kind)
+			}
+		}
+		for _, e := range only(l.events, confirmed) {
+			acknowledged[e.ID] = true
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(acknowledged)) {
+		if due[id] == "" {
+			h.find(exactAck, "%s was confirmed, but vanished with its author's disk", id)
+		}
+	}
+	ids := slices.Sorted(maps.Keys(due))
+	for _, l := range h.lives {
+		if !l.last {
+			continue
+		}
+		lacks := slices.DeleteFunc(slices.Clone(ids), func(id string) bool { _, ok := l.place[id]; return ok })
+		if len(lacks) > 0 {
+			h.find(keepsSaved, "%v never got %d messages, such as %s, which %s", l, len(lacks), lacks[0], due[lacks[0]])
+		}
+	}
+}
+
+// checkCuts looks at messages written during a partition. None may cross it, or the partition was not real, and
+// none may be confirmed if its author was alone.
+func (h *history) checkCuts(l *life) {
+	events := only(l.events, got, confirmed)
+	for _, cut := range h.faults {
+		if !cut.Cut {
+			continue
+		}
+		inside := slices.Contains(cut.Members, l.member)
+		for _, e := range events {
+			switch s := h.byID[e.ID]; {
+			case s == nil || s.try.At < cut.At || e.At > cut.Until:
+			case inside != slices.Contains(cut.Members, s.life.member):
+				h.find(fairTest, "%s crossed a partition to %v", e.ID, l)
+			case e.Kind == confirmed && inside && len(cut.Members) == 1:
+				h.find(exactAck, "%v called %s confirmed while it was cut off", l, e.ID)
+			}
+		}
+	}
+}
+
+// checkMissing faults a report if a member had long held the message, and neither of the two had been disturbed.
+func (h *history) checkMissing(l *life) {
+	reported := map[string]bool{}
+	for _, e := range only(l.events, missing) {
+		since := e.At - withdrawalTime.Microseconds()
+		if h.disturbed(l.member, since, e.At) {
+			continue
+		}
+		for _, id := range e.IDs {
+			for _, holder := range h.lives {
+				place, holds := holder.place[id]
+				alive := holder.last || holder.events[len(holder.events)-1].At > e.At
+				if !reported[id] && holds && alive && holder.log[place].At < since && !h.disturbed(holder.member, since, e.At) {
+					reported[id] = true
+					h.find(honestMissing, "%v called %s missing while %v held it", l, id, holder)
+				}
+			}
+		}
+	}
+}
+
+// unfinished says what a status shows to be still under way.
+func unfinished(s status) map[promise]string {
+	left := map[promise]string{}
+	if s.Outbox > 0 {
+		left[keepsSaved] = fmt.Sprintf("%d messages unconfirmed", s.Outbox)
+	}
+	if s.Parked > 0 && len(s.Missing) == 0 {
+		left[honestMissing] = fmt.Sprintf("%d parked, and nothing called missing", s.Parked)
+	}
+	if s.CatchingUp {
+		left[recovers] = fmt.Sprintf("a catch-up, %d behind", s.Behind)
+	}
+	return left
+}
+
+func (h *history) checkEnd(l *life) {
+	for _, end := range only(l.events, ended) {
+		for p, what := range unfinished(*end.Status) {
+			h.find(p, "%v ended with %s", l, what)
+		}
+		if streamed := logSum(l.log); end.Sum != streamed || end.BackSum != streamed {
+			h.find(stableLog, "%v streamed %s, but its pages gave %s forwards and %s backwards", l, streamed, end.Sum, end.BackSum)
+		}
+		if open := l.openSends(); len(open) > 0 {
+			h.find(explicitError, "%v never answered %d sends, such as %s", l, len(open), open[0].Key)
+		}
+		for _, id := range end.Status.Missing {
+			holder := slices.IndexFunc(h.lives, func(other *life) bool { _, ok := other.place[id]; return ok && other.last })
+			if holder >= 0 {
+				h.find(honestMissing, "%v ended calling %s missing, which %v holds", l, id, h.lives[holder])
+			} else if !slices.ContainsFunc(h.lives, func(other *life) bool { return !other.last }) {
+				h.find(honestMissing, "%v ended calling %s missing, though no disk was lost", l, id)
+			}
+		}
+	}
+}
+
+// checkPositions requires that a life's own positions hold, that a restored log starts as the backup did, and that an
+// earlier life's position is accepted only if the log has grown again exactly as it was.
+func (h *history) checkPositions() {
+	for i, l := range h.lives {
+		for _, e := range only(l.events, stale) {
+			h.find(stableLog, "%v lost %s, which it had given to the app", l, e.Position)
+		}
+		if l.number == 1 {
+			continue
+		}
+		earlier := h.lives[i-l.number+1 : i]
+		kept := only(h.lives[i-1].surviving(), got)
+		if !l.beginsWith(kept) {
+			h.find(stableLog, "%v does not begin with the %d messages of its backup", l, len(kept))
+		}
+		for _, e := range only(l.events, accepted) {
+			if !slices.ContainsFunc(earlier, func(old *life) bool { return old.lastPosition() == e.Position && l.beginsWith(old.log) }) {
+				h.find(stableLog, "%v accepted %s, from a log that it no longer has", l, cmp.Or(e.Position, "the start"))
+			}
+		}
+	}
+}
+
+// beginsWith compares the log with entries. A life that was cut short may have read only some of them.
+func (l *life) beginsWith(entries []event) bool {
+	n := min(len(entries), len(l.log))
+	return (n == len(entries) || !l.last) && logSum(l.log[:n]) == logSum(entries[:n])
+}

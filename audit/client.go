@@ -1,0 +1,166 @@
+//go:build linux
+
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+)
+
+// callTimeout outlasts every pause, so that a paused node answers late instead of never.
+const callTimeout = 30 * time.Second
+
+var httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: maxSends + maxWaits}}
+
+// A client calls one node's HTTP API.
+type client struct {
+	url, token string
+	channel    string // the path of the channel under test
+}
+
+type message struct {
+	Position, ID, Author string
+	Payload              []byte
+}
+
+func (m message) event() event {
+	return event{Kind: got, Position: m.Position, ID: m.ID, Author: m.Author, Sum: sum(m.Payload)}
+}
+
+type status struct {
+	Messages   int      `json:"messages"`
+	Outbox     int      `json:"outbox"`
+	Parked     int      `json:"parked"`
+	Behind     int      `json:"behind"`
+	CatchingUp bool     `json:"catching_up"`
+	Carrying   bool     `json:"carrying"`
+	Missing    []string `json:"missing"`
+}
+
+// A problem is an error that the node itself answered.
+type problem struct {
+	Code string `json:"code"`
+	Text string `json:"error"`
+}
+
+func (p *problem) Error() string { return p.Code + ": " + p.Text }
+
+// codeOf is the node's code for err, or "" if the node gave no answer.
+func codeOf(err error) string {
+	if p, ok := errors.AsType[*problem](err); ok {
+		return p.Code
+	}
+	return ""
+}
+
+func (c client) open(ctx context.Context, method, path string, body []byte, header map[string]string) (io.ReadCloser, error) {
+	req, err := http.NewRequestWithContext(ctx, method, c.url+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	req.GetBody = nil // or net/http repeats a request with a key, unrecorded
+	req.Header.Set("Authorization", "Bearer "+c.token)
+	for name, value := range header {
+		req.Header.Set(name, value)
+	}
+	resp, err := httpClient.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	if resp.StatusCode < http.StatusMultipleChoices {
+		return resp.Body, nil
+	}
+	defer resp.Body.Close()
+	return nil, readProblem(resp.Body)
+}
+
+func readProblem(r io.Reader) error {
+	var p problem
+	if err := json.NewDecoder(r).Decode(&p); err != nil {
+		return err
+	}
+	return &p
+}
+
+func (c client) call(ctx context.Context, method, path string, body []byte, header map[string]string, reply any) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	r, err := c.open(ctx, method, path, body, header)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	text, err := io.ReadAll(r)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, reply)
+}
+
+func (c client) get(ctx context.Context, path string, reply any) error {
+	return c.call(ctx, http.MethodGet, path, nil, nil, reply)
+}
+
+func (c client) post(ctx context.Context, path string, request map[string]any, reply any) error {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return err
+	}
+	return c.call(ctx, http.MethodPost, path, body, map[string]string{"Content-Type": "application/json"}, reply)
+}
+
+func (c client) send(ctx context.Context, key string, payload []byte) (id string, err error) {
+	var reply struct{ ID string }
+	err = c.call(ctx, http.MethodPost, c.channel+"/messages", payload, map[string]string{"Idempotency-Key": key}, &reply)
+	return reply.ID, err
+}
+
+// page reads one page of history as got events.
+func (c client) page(ctx context.Context, direction, position string) ([]event, error) {
+	var reply struct{ Messages []message }
+	err := c.get(ctx, fmt.Sprintf("%s/messages?limit=997&%s=%s", c.channel, direction, position), &reply)
+	entries := make([]event, len(reply.Messages))
+	for i, m := range reply.Messages {
+		entries[i] = m.event()
+	}
+	return entries, err
+}
+
+// stream hands over each message after a position, until the stream breaks.
+func (c client) stream(ctx context.Context, after string, each func(message)) error {
+	body, err := c.open(ctx, http.MethodGet, c.channel+"/stream", nil, map[string]string{"Last-Event-ID": after})
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	fields := map[string]string{}
+	for lines := bufio.NewReader(body); ; {
+		line, err := lines.ReadString('\n')
+		if err != nil {
+			return err
+		}
+		if name, value, ok := strings.Cut(line, ":"); ok {
+			fields[name] = strings.TrimSpace(value)
+			continue
+		}
+		if fields["event"] == "error" {
+			return readProblem(strings.NewReader(fields["data"]))
+		}
+		if data := fields["data"]; data != "" {
+			var m message
+			if json.Unmarshal([]byte(data), &m) != nil || m.Position != fields["id"] {
+				return &problem{"malformed_event", fmt.Sprintf("id %s with %.200s", fields["id"], data)}
+			}
+			each(m)
+		}
+		clear(fields)
+	}
+}

@@ -1,0 +1,264 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	nodeFaultGap    = 1500 * time.Millisecond // from the start of one to the next, so several overlap
+	networkFaultGap = 2 * time.Second         // from the end of one to the next
+	longestFault    = 8 * time.Second         // a partition lasts up to twice this
+	tmpfsEvery      = 4                       // one member in so many has a disk that can be filled
+	tmpfsSize       = "size=2g"
+	diskSlack       = 4 << 20 // bytes left for ballast when a disk shrinks, since the node is still writing
+)
+
+// An injector does the faults of a run.
+type injector struct {
+	ctx    context.Context
+	all    group
+	load   load
+	invite string
+	rec    *recorder
+}
+
+// A blow is one kind of fault: whom it hits, and what it does to them for a time.
+type blow struct {
+	name    string
+	victims func(*rand.Rand) group
+	do      func(victims group, d time.Duration) error
+}
+
+func (in *injector) nodeBlows() []blow {
+	return []blow{
+		{"kill", in.some(3), in.restart(syscall.SIGKILL)},
+		{"kill an author", in.busyAuthor, in.restart(syscall.SIGKILL)},
+		{"kill the carrier", in.carrier, in.restart(syscall.SIGKILL)},
+		{"stop", in.some(1), in.restart(syscall.SIGTERM)},
+		{"pause", in.some(3), in.pause},
+		{"pause the carrier", in.carrier, in.pause},
+		{"empty disk", in.some(1), in.wipe},
+		{"old disk", in.busyAuthor, in.restore},
+		{"full disk", in.fillable, in.fill(in.wait)},
+		{"restart on a full disk", in.fillable, in.fill(in.crashTwice)},
+	}
+}
+
+func (in *injector) networkBlows() []blow {
+	everyone := func(*rand.Rand) group { return in.all }
+	return []blow{
+		{"partition", in.some(len(in.all) / 2), in.partition},
+		{"cut off and kill an author", in.busyAuthor, in.locked(in.strand)},
+		{"one-way partition", in.some(len(in.all) / 4), in.deafen},
+		{"destroy a dependency", in.some(1), in.locked(in.orphan)},
+		{"kill everyone", everyone, in.locked(func(g group, _ time.Duration) error { return in.restart(syscall.SIGKILL)(g, 0) })},
+	}
+}
+
+// run deals faults until the load ends, and returns once all are undone. Each kind comes once before any comes twice.
+func (in *injector) run() {
+	var all sync.WaitGroup
+	all.Go(func() {
+		in.deal("network", in.networkBlows(), networkFaultGap, in.strike)
+	})
+	in.deal("nodes", in.nodeBlows(), nodeFaultGap, func(b blow, victims group, d time.Duration) {
+		b.do = in.locked(b.do)
+		all.Go(func() { in.strike(b, victims, d) })
+	})
+	all.Wait()
+}
+
+func (in *injector) deal(track string, blows []blow, gap time.Duration, strike func(blow, group, time.Duration)) {
+	r := dice(in.load.seed, "faults", track)
+	for {
+		for _, i := range r.Perm(len(blows)) {
+			if !sleep(in.ctx, gap) || time.Now().After(in.load.end()) {
+				return
+			}
+			strike(blows[i], blows[i].victims(r), time.Duration(r.Int64N(int64(longestFault))))
+		}
+	}
+}
+
+func (in *injector) strike(b blow, victims group, d time.Duration) {
+	start := now()
+	log.Printf("%5.1fs %s %v", time.Since(in.load.start).Seconds(), b.name, victims.indexes())
+	if err := b.do(victims, d); err != nil && in.ctx.Err() == nil {
+		in.rec.add(event{Kind: broke, Text: fmt.Sprintf("%s: %v", b.name, err)})
+	}
+	in.rec.add(event{At: start, Until: now(), Kind: fault, Text: b.name, Members: victims.indexes()})
+}
+
+// some draws members in the order of their indexes, which is the order of locking.
+func (in *injector) some(n int) func(*rand.Rand) group {
+	return func(r *rand.Rand) (g group) {
+		for _, i := range slices.Sorted(slices.Values(r.Perm(len(in.all))[:n])) {
+			g = append(g, in.all[i])
+		}
+		return g
+	}
+}
+
+func (in *injector) busyAuthor(r *rand.Rand) group { return group{in.all[r.IntN(len(in.all)/4)]} }
+
+func (in *injector) fillable(r *rand.Rand) group {
+	return group{in.all[r.IntN(len(in.all)/tmpfsEvery)*tmpfsEvery]}
+}
+
+// carrier is a member that says it carries, or any if none does.
+func (in *injector) carrier(r *rand.Rand) group {
+	anyone := in.some(1)(r)
+	for _, m := range in.all {
+		if m.app.Load().status.Load().Carrying {
+			return group{m}
+		}
+	}
+	return anyone
+}
+
+// locked makes a fault wait for those that already hold its victims' processes.
+func (in *injector) locked(do func(group, time.Duration) error) func(group, time.Duration) error {
+	return func(g group, d time.Duration) error {
+		for _, m := range g {
+			m.busy.Lock()
+			defer m.busy.Unlock()
+		}
+		return do(g, d)
+	}
+}
+
+func (in *injector) wait(_ group, d time.Duration) error {
+	sleep(in.ctx, d)
+	return nil
+}
+
+func (in *injector) boot(m *member) error {
+	_, _, err := m.boot(in.ctx)
+	return err
+}
+
+func (in *injector) restart(signal syscall.Signal) func(group, time.Duration) error {
+	return func(g group, d time.Duration) error {
+		g.halt(signal)
+		sleep(in.ctx, d)
+		return g.each(in.boot)
+	}
+}
+
+func (in *injector) crashTwice(g group, d time.Duration) error {
+	for range 2 {
+		sleep(in.ctx, d/2)
+		if err := in.restart(syscall.SIGKILL)(g, 0); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (in *injector) pause(g group, d time.Duration) error {
+	return g.each(func(m *member) error {
+		err := m.process.Signal(syscall.SIGSTOP)
+		sleep(in.ctx, d)
+		return errors.Join(err, m.process.Signal(syscall.SIGCONT))
+	})
+}
+
+// setBack kills a node and starts a new life on the folder given, or on none.
+func (in *injector) setBack(m *member, backup string) error {
+	m.halt(syscall.SIGKILL)
+	m.app.Load().close()
+	err := os.RemoveAll(m.dir())
+	if err == nil && backup != "" {
+		err = os.Rename(backup, m.dir())
+	}
+	return errors.Join(err, m.live(in.ctx, in.load, in.invite, true))
+}
+
+func (in *injector) wipe(g group, _ time.Duration) error { return in.setBack(g[0], "") }
+
+func (in *injector) restore(g group, d time.Duration) error {
+	m := g[0]
+	backup := filepath.Join(m.disk, "backup")
+	m.rec.add(event{Kind: backedUp})
+	m.halt(syscall.SIGKILL)
+	if err := errors.Join(command("", "cp", "-a", m.dir(), backup), in.boot(m)); err != nil {
+		return err
+	}
+	sleep(in.ctx, d)
+	return in.setBack(m, backup)
+}
+
+// fill leaves no free byte on a member's disk while something else happens.
+func (in *injector) fill(meanwhile func(group, time.Duration) error) func(group, time.Duration) error {
+	return func(g group, d time.Duration) error {
+		m := g[0]
+		var fs syscall.Statfs_t
+		if err := syscall.Statfs(m.disk, &fs); err != nil {
+			return err
+		}
+		size := fmt.Sprintf("size=%d", (fs.Blocks-fs.Bfree)*uint64(fs.Bsize)+diskSlack)
+		if err := syscall.Mount("", m.disk, "", syscall.MS_REMOUNT, size); err != nil {
+			return err
+		}
+		ballast := filepath.Join(m.disk, "ballast")
+		if err := os.WriteFile(ballast, make([]byte, 4*diskSlack), 0o600); !errors.Is(err, syscall.ENOSPC) {
+			return errors.Join(errors.New("the disk did not fill"), err)
+		}
+		err := errors.Join(meanwhile(g, d), os.Remove(ballast), syscall.Mount("", m.disk, "", syscall.MS_REMOUNT, tmpfsSize))
+		if !m.running() {
+			err = errors.Join(err, in.boot(m))
+		}
+		return err
+	}
+}
+
+// cut separates members from the rest while something else happens, and records exactly when.
+func (in *injector) cut(g group, d time.Duration, meanwhile func(group, time.Duration) error) error {
+	if err := drop(leaving(g), entering(g)); err != nil {
+		return err
+	}
+	start := now()
+	err := meanwhile(g, d)
+	in.rec.add(event{At: start, Until: now(), Kind: fault, Cut: true, Members: g.indexes()})
+	return errors.Join(err, drop())
+}
+
+func (in *injector) partition(g group, d time.Duration) error {
+	return in.cut(g, longestFault+d, in.wait)
+}
+
+func (in *injector) strand(g group, d time.Duration) error {
+	return in.cut(g, longestFault/2+d/2, in.crashTwice)
+}
+
+func (in *injector) deafen(g group, d time.Duration) error {
+	return errors.Join(drop(entering(g)), in.wait(g, d), drop())
+}
+
+// orphan lets a member's small packets out but not its large ones. The member writes a large message and then
+// small ones, which depend on it, and loses its disk: the others may hold messages that can never be delivered.
+func (in *injector) orphan(g group, _ time.Duration) error {
+	const smallPacket, rounds = 700, 5 // bytes; enough rounds for one to pass the loss
+	if err := drop(fmt.Sprintf("%s ip length > %d", leaving(g), smallPacket)); err != nil {
+		return err
+	}
+	a := g[0].app.Load()
+	a.compose(a.ctx, "asks", maxPayload)
+	for range rounds {
+		sleep(in.ctx, pollGap)
+		a.compose(a.ctx, "adds", smallestPayload)
+	}
+	return errors.Join(in.wipe(g, 0), drop())
+}

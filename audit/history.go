@@ -1,0 +1,141 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// A life is a member's time on one disk. Kills and power losses do not end it; a wipe or a restore does.
+type life struct {
+	member, number int
+	author         string
+	last           bool
+	events         []event
+	log            []event        // the got events
+	place          map[string]int // ID -> first index in log
+	backup         int            // how many of the events the next life's disk has seen
+}
+
+func (l *life) String() string { return fmt.Sprintf("member %d (life %d)", l.member, l.number) }
+
+func splitLives(member int, record []event) (lives []*life) {
+	var l *life
+	for _, e := range record {
+		if e.Kind == born {
+			l = &life{member: member, number: len(lives) + 1, author: e.Author, place: map[string]int{}}
+			lives = append(lives, l)
+		}
+		if l == nil {
+			continue
+		}
+		switch e.Kind {
+		case got:
+			if _, twice := l.place[e.ID]; !twice {
+				l.place[e.ID] = len(l.log)
+			}
+			l.log = append(l.log, e)
+		case backedUp:
+			l.backup = len(l.events)
+		}
+		l.events = append(l.events, e)
+	}
+	if l != nil {
+		l.last = true
+	}
+	return lives
+}
+
+func (l *life) lastPosition() string {
+	if len(l.log) == 0 {
+		return ""
+	}
+	return l.log[len(l.log)-1].Position
+}
+
+// surviving is the events whose effects were never taken off the disk.
+func (l *life) surviving() []event {
+	if l.last {
+		return l.events
+	}
+	return l.events[:l.backup]
+}
+
+// openSends is the tried events that have no answer.
+func (l *life) openSends() []event {
+	answered := map[string]bool{}
+	for _, e := range only(l.events, saved, refused) {
+		answered[e.Key] = true
+	}
+	return slices.DeleteFunc(only(l.events, tried), func(e event) bool { return answered[e.Key] })
+}
+
+func only(events []event, kinds ...kind) (chosen []event) {
+	for _, e := range events {
+		if slices.Contains(kinds, e.Kind) {
+			chosen = append(chosen, e)
+		}
+	}
+	return chosen
+}
+
+// A send is all the requests made under one key.
+type send struct {
+	try     event
+	life    *life
+	id      string // from the answer or, if there was none, from a delivery
+	refusal string
+}
+
+// content is what a reader can tell a message's origin by.
+type content struct{ author, sum string }
+
+// A history is the records of one run, indexed.
+type history struct {
+	records  map[int][]event // by member
+	faults   []event
+	lives    []*life
+	byKey    map[string]*send
+	byID     map[string]*send
+	contents map[content][]*send
+	findings map[promise][]string
+}
+
+// faultsMember stands for the injector among the members.
+const faultsMember = -1
+
+func newHistory(records map[int][]event) *history {
+	h := &history{
+		records: records, byKey: map[string]*send{}, byID: map[string]*send{},
+		contents: map[content][]*send{}, findings: map[promise][]string{},
+	}
+	for _, member := range h.members() {
+		h.faults = append(h.faults, only(records[member], fault)...)
+		h.lives = append(h.lives, splitLives(member, records[member])...)
+	}
+	for _, l := range h.lives {
+		for _, try := range only(l.events, tried) {
+			s := &send{try: try, life: l}
+			h.byKey[try.Key] = s
+			h.contents[s.content()] = append(h.contents[s.content()], s)
+		}
+	}
+	return h
+}
+
+func (s *send) content() content { return content{s.life.author, s.try.Sum} }
+
+func (h *history) members() []int { return slices.Sorted(maps.Keys(h.records)) }
+
+func (h *history) find(p promise, format string, args ...any) {
+	h.findings[p] = append(h.findings[p], fmt.Sprintf(format, args...))
+}
+
+// disturbed reports whether any fault hit a member in a span of time.
+func (h *history) disturbed(member int, from, to int64) bool {
+	return slices.ContainsFunc(h.faults, func(f event) bool {
+		return f.At <= to && f.Until >= from && slices.Contains(f.Members, member)
+	})
+}

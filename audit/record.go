@@ -1,0 +1,112 @@
+//go:build linux
+
+package main
+
+import (
+	"bufio"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"log"
+	"os"
+	"sync"
+	"time"
+)
+
+// A kind says what an event records, and so which of its fields are set.
+type kind string
+
+const (
+	born      kind = "born"      // a life begins, on a new, wiped or restored disk: Author
+	backedUp  kind = "backed-up" // the disk is copied after this, and the next life starts from the copy
+	tried     kind = "tried"     // before a send's first request: Key, Text, Size, Sum
+	saved     kind = "saved"     // a send returned: Key, ID
+	refused   kind = "refused"   // a send was told that nothing was sent, and is given up: Key, Text
+	retried   kind = "retried"   // a send's outcome is unknown, so it is repeated: Key
+	got       kind = "got"       // the stream gave a message: Position, ID, Author, Sum
+	confirmed kind = "confirmed" // ID
+	forgotten kind = "forgotten" // the node called a saved message unknown: ID
+	stale     kind = "stale"     // the node rejected a position of this life: Position
+	accepted  kind = "accepted"  // the node accepted the last position of an earlier life: Position
+	missing   kind = "missing"   // the status lists these: IDs
+	carrying  kind = "carrying"  // the status says that the node has become a carrier
+	ended     kind = "ended"     // the last status, and both rereadings of the log: Status, Sum, BackSum
+	broke     kind = "broke"     // the node did what the documents do not allow: Text
+	fault     kind = "fault"     // from At to Until: Text, Members, Cut
+)
+
+// An event is one line of a record. The order of the lines is the order in which the app saw things.
+type event struct {
+	At       int64    `json:"at"` // Unix microseconds
+	Kind     kind     `json:"kind"`
+	Key      string   `json:"key,omitempty"`
+	Text     string   `json:"text,omitempty"`
+	Size     int      `json:"size,omitempty"`
+	Position string   `json:"position,omitempty"`
+	ID       string   `json:"id,omitempty"`
+	Author   string   `json:"author,omitempty"`
+	Sum      string   `json:"sum,omitempty"`
+	BackSum  string   `json:"back_sum,omitempty"`
+	IDs      []string `json:"ids,omitempty"`
+	Status   *status  `json:"status,omitempty"`
+	Until    int64    `json:"until,omitempty"`
+	Members  []int    `json:"members,omitempty"`
+	Cut      bool     `json:"cut,omitempty"` // no packet passes between Members and the rest
+}
+
+func now() int64 { return time.Now().UnixMicro() }
+
+// sum is a short hash. It tells apart payloads and logs that differ by accident.
+func sum(b []byte) string {
+	h := sha256.Sum256(b)
+	return hex.EncodeToString(h[:8])
+}
+
+// logSum hashes a sequence of got events, apart from their times.
+func logSum(entries []event) string {
+	var b []byte
+	for _, e := range entries {
+		b = fmt.Appendln(b, e.Position, e.ID, e.Author, e.Sum)
+	}
+	return fmt.Sprintf("%d:%s", len(entries), sum(b))
+}
+
+// A recorder appends events to a file, unbuffered, so that they outlive a kill of this program.
+type recorder struct {
+	mu   sync.Mutex
+	file *os.File
+}
+
+func openRecorder(path string) (*recorder, error) {
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	return &recorder{file: file}, err
+}
+
+func (r *recorder) add(e event) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if e.At == 0 {
+		e.At = now()
+	}
+	if err := json.NewEncoder(r.file).Encode(e); err != nil {
+		log.Panicf("a record with a hole proves nothing: %v", err)
+	}
+}
+
+func readRecord(path string) ([]event, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	var events []event
+	for lines := json.NewDecoder(bufio.NewReader(file)); lines.More(); {
+		var e event
+		if err := lines.Decode(&e); err != nil {
+			return nil, fmt.Errorf("%s, event %d: %w", path, len(events)+1, err)
+		}
+		events = append(events, e)
+	}
+	return events, nil
+}
