@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/frame"
+	"kestrel.example/skein/internal/mesh"
 	"kestrel.example/skein/internal/mono"
 	"kestrel.example/skein/internal/neighbour"
 	"kestrel.example/skein/internal/wire"
@@ -165,9 +166,9 @@ func (s *Summaries) next(link *neighbour.Link) mono.Time {
 	return min(due, e.sentAt.Add(period), s.changedAt.Add(lull))
 }
 
-// watches reports whether link is among the oldest few.
+// watches reports whether link is among the oldest few, or leads to a member that has few others.
 func (s *Summaries) watches(link *neighbour.Link) bool {
-	return slices.Contains(s.links.All[:min(watched, len(s.links.All))], link)
+	return link.Demand() == mesh.Idle || slices.Contains(s.links.All[:min(watched, len(s.links.All))], link)
 }
 
 func (s *Summaries) send(link *neighbour.Link, asks bool) {
