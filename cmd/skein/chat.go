@@ -31,7 +31,7 @@ type chatCommand struct {
 	Listen     string        `placeholder:"HOST:PORT" help:"The UDP address for other members (default: all interfaces, and the port used last)."`
 	FromNow    bool          `help:"When joining, skip the channel's history."`
 	History    int           `default:"100" placeholder:"N" help:"Show this many stored messages first, or all with --history=-1 (default: ${default})."`
-	Wait       time.Duration `default:"30s" placeholder:"TIME" help:"When the input ends, wait this long at most for confirmations and the catch-up (default: ${default})."`
+	Wait       time.Duration `default:"30s" placeholder:"TIME" help:"When the input ends, wait this long at most for confirmations or, if nothing was sent, for the history (default: ${default})."`
 	Follow     bool          `short:"f" help:"Keep showing messages after the input ends."`
 }
 
@@ -71,6 +71,7 @@ func (c *chatCommand) Run(ctx context.Context, parsed *kong.Context) (err error)
 	if c.FromNow {
 		options = append(options, skein.FromNow())
 	}
+	_, known := node.Channel(inv.Channel())
 	channel, err := node.Join(*inv, options...)
 	if err != nil {
 		return err
@@ -87,7 +88,7 @@ func (c *chatCommand) Run(ctx context.Context, parsed *kong.Context) (err error)
 	}
 	room := chat.Room{
 		Console: console, Channel: channel, Self: node.Key(), Name: c.Name,
-		History: c.History, Wait: c.Wait, Follow: c.Follow,
+		History: c.History, Wait: c.Wait, Follow: c.Follow, Founded: !joining && !known,
 	}
 	return room.Run(ctx)
 }

@@ -210,6 +210,23 @@ func TestChatAloneKeepsItsMessageForLater(t *testing.T) {
 	}
 }
 
+func TestChatWithNoInputPrintsTheHistoryOrFails(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	ann.Say("one", "two")
+	read := func(invite, wait string) *process {
+		p := start(t, "chat", "--listen", Loopback, "--wait", wait, invite)
+		Check(p.in.Close())
+		return p
+	}
+	invite := ann.Invite().String()
+	p := read(invite, "1m")
+	p.exits(t, 0, "")
+	p.out.Await(t, `: one\n.*: two\n$`)
+	ann.Stop()
+	read(invite, "100ms").exits(t, 1, "no other member in reach")
+}
+
 func TestChatShowsMissing(t *testing.T) {
 	t.Parallel()
 	gap := NewGap(t)

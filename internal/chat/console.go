@@ -2,11 +2,11 @@ package chat
 
 import (
 	"bufio"
-	"errors"
 	"fmt"
 	"io"
 	"os"
 	"strings"
+	"sync"
 
 	"golang.org/x/term"
 )
@@ -52,7 +52,11 @@ func Standard() (Console, error) {
 	}{os.Stdin, os.Stdout}, "> ")
 	return Console{
 		Out: terminal, Notes: terminal, Interactive: true,
-		Restore: func() { _ = term.Restore(in, before) },
+		Restore: sync.OnceFunc(func() {
+			terminal.SetPrompt("")
+			_, _ = terminal.Write(nil) // erases the prompt
+			_ = term.Restore(in, before)
+		}),
 		ReadLine: func() (string, error) {
 			if width, height, err := term.GetSize(out); err == nil && width > 0 {
 				_ = terminal.SetSize(width, height)
@@ -64,9 +68,6 @@ func Standard() (Console, error) {
 					rows += (len([]rune(line)) + len("> ")) / width
 				}
 				_, _ = fmt.Fprintf(terminal, "\x1b[%dA\x1b[J", rows)
-			}
-			if errors.Is(err, term.ErrPasteIndicator) {
-				err = nil
 			}
 			return line, err
 		},

@@ -16,6 +16,8 @@ import (
 const (
 	// retryPause is how long a refused line waits before it is sent again.
 	retryPause = 100 * time.Millisecond
+	// quietSpell is how long a neighbour takes to say what it holds, even on a poor network.
+	quietSpell = time.Second
 	// notePause is the least time between two notes about the status.
 	notePause = time.Second
 
@@ -31,10 +33,15 @@ type Room struct {
 	Name string
 	// History is how many stored messages to show first, or all if negative.
 	History int
-	// Wait bounds how long to wait, after the input ends, for confirmations and the catch-up.
+	// Wait bounds how long to wait, after the input ends, for confirmations or, if nothing was sent, for
+	// the history.
 	Wait time.Duration
 	// Follow keeps the room open after the input ends.
 	Follow bool
+	// Founded means that the channel is new, so that it has no history to wait for.
+	Founded bool
+
+	sent bool
 
 	mu     sync.Mutex
 	shown  skein.Position
@@ -56,10 +63,7 @@ func (r *Room) Run(ctx context.Context) error {
 
 	err := r.sendLines(ctx)
 	r.Restore()
-	if r.Follow {
-		<-ctx.Done()
-	}
-	r.settle(ctx)
+	incomplete := r.linger(ctx)
 	interrupted := ctx.Err() != nil
 	if cause := context.Cause(ctx); !errors.Is(cause, context.Canceled) {
 		err = errors.Join(err, cause)
@@ -67,10 +71,10 @@ func (r *Room) Run(ctx context.Context) error {
 	stop(nil)
 	background.Wait()
 	if !interrupted {
-		err = errors.Join(err, r.showRest())
+		err = errors.Join(err, r.showRest(), incomplete)
 	}
-	if waiting := r.Channel.Status().Outbox; waiting > 0 {
-		unconfirmed := fmt.Errorf("%d saved but not yet confirmed; sending goes on when this folder is next opened", waiting)
+	if count := r.Channel.Status().Outbox; count > 0 {
+		unconfirmed := fmt.Errorf("%d saved but not yet confirmed; sending goes on when this folder is next opened", count)
 		if !interrupted && !r.Interactive {
 			return errors.Join(err, unconfirmed)
 		}
@@ -142,6 +146,7 @@ func (r *Room) obey(ctx context.Context, line string) error {
 	if strings.TrimSpace(*p.Text) == "" {
 		return nil
 	}
+	r.sent = true
 	return r.send(ctx, p.encode())
 }
 
@@ -161,13 +166,26 @@ func (r *Room) send(ctx context.Context, payload []byte) error {
 	}
 }
 
-// settle waits until all that was sent is confirmed, and all that others sent has arrived.
-func (r *Room) settle(ctx context.Context) {
+// linger stays for what is still to come once the input has ended.
+func (r *Room) linger(ctx context.Context) error {
+	if r.Follow {
+		<-ctx.Done()
+	}
 	ctx, cancel := context.WithTimeout(ctx, r.Wait)
 	defer cancel()
+	if r.sent || r.Channel.Status().Outbox > 0 {
+		r.awaitConfirmation(ctx)
+	} else if !r.Interactive && !r.Founded && ctx.Err() == nil {
+		return r.awaitHistory(ctx)
+	}
+	return nil
+}
+
+// awaitConfirmation waits until all that was sent is confirmed, or ctx ends.
+func (r *Room) awaitConfirmation(ctx context.Context) {
 	told := !r.Interactive
 	for s := range r.Channel.Watch(ctx) {
-		if s.Outbox == 0 && (r.Interactive || len(s.Neighbours) > 0 && !s.CatchingUp) {
+		if s.Outbox == 0 {
 			return
 		}
 		if !told {
@@ -175,6 +193,20 @@ func (r *Room) settle(ctx context.Context) {
 			told = true
 		}
 	}
+}
+
+// awaitHistory waits until the node has had a neighbour for a while, and is not behind. It returns the reason if
+// ctx ends first.
+func (r *Room) awaitHistory(ctx context.Context) error {
+	for since := time.Now(); time.Since(since) < quietSpell; time.Sleep(retryPause) {
+		s := r.Channel.Status()
+		if len(s.Neighbours) == 0 || s.CatchingUp {
+			if since = time.Now(); ctx.Err() != nil {
+				return fmt.Errorf("the history may be incomplete: %s", view.ChannelOf(r.Channel, s).Summary())
+			}
+		}
+	}
+	return nil
 }
 
 func (r *Room) describe() {

@@ -113,6 +113,13 @@ func (r *Room) showRest() error {
 }
 
 func (r *Room) showStatus(ctx context.Context) {
+	pause := func() {
+		select {
+		case <-time.After(notePause):
+		case <-ctx.Done():
+		}
+	}
+	pause() // every node starts with no neighbour, which is no news
 	var was view.Channel
 	for s := range r.Channel.Watch(ctx) {
 		is := view.ChannelOf(r.Channel, s)
@@ -121,10 +128,7 @@ func (r *Room) showStatus(ctx context.Context) {
 			r.Note("%s", note)
 		}
 		if was = is; len(notes) > 0 {
-			select {
-			case <-time.After(notePause):
-			case <-ctx.Done():
-			}
+			pause()
 		}
 	}
 }
