@@ -112,7 +112,7 @@ func (g *Group) count(now mono.Time) (c census) {
 		}
 	}
 	for _, p := range g.pending {
-		if o := p.opening; p.id != 0 && !p.Relayed && o.resumes == nil && !g.due(now, o.started.Add(hopeFor)) {
+		if o := p.opening; p.id != 0 && !p.Relayed && o.resumes == nil && !g.due(now, o.started.Add(g.node.atPace(hopeFor))) {
 			c.add(p, 1)
 		}
 	}

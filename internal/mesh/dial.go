@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,8 +13,8 @@ import (
 const (
 	// helloEvery is a little over a usual round trip.
 	helloEvery = 150 * time.Millisecond
-	// helloRounds gives seven hellos in all, as the first round has two. With 36% loss each way,
-	// one dial in 40 fails.
+	// helloRounds gives seven hellos in all, as the first round has two if the link matters. With
+	// 36% loss each way, one dial in 40 fails.
 	helloRounds = 6
 	// openingLife is how long a handshake may take. It allows for round trips of seconds.
 	openingLife = 4 * time.Second
@@ -79,7 +80,9 @@ func (g *Group) dial(now mono.Time, c link.Contact, why intent) {
 	}
 	p.opening.handshake, p.opening.hello = g.keys.Dial(n.entropy, own)
 	n.self.sentTo(c.Addr)
-	n.send(to, c.ID, p.opening.hello)
+	if why.purpose != link.Fill {
+		n.send(to, c.ID, p.opening.hello)
+	}
 	g.repeatHello(now, p)
 }
 
@@ -119,10 +122,8 @@ func (g *Group) repeatHello(now mono.Time, p *Peer) {
 		g.call(p.id)
 	}
 	o.sent++
-	o.nextAt = now.Add(helloEvery)
-	if o.sent < o.rounds {
-		g.wake(o.nextAt)
-	}
+	o.nextAt = now.Add(g.node.atPace(helloEvery))
+	g.wake(o.nextAt)
 }
 
 func (g *Group) tickPending(now mono.Time) {
@@ -134,8 +135,7 @@ func (g *Group) tickPending(now mono.Time) {
 			if g.due(now, o.nextAt) {
 				g.repeatHello(now, p)
 			}
-			g.wake(max(o.started.Add(openingLife), o.nextAt))
-		case g.due(now, o.started.Add(openingLife)):
+		case g.due(now, o.started.Add(g.node.atPace(openingLife))):
 			g.abandon(p)
 		}
 	}
@@ -168,11 +168,11 @@ func (g *Group) receiveWelcome(now mono.Time, p *Peer, from route, packet []byte
 	}
 	p.session = session
 	g.meet(p, &theirs)
-	p.timing.Sample(now.Sub(p.opening.nextAt.Add(-helloEvery)) + helloEvery*time.Duration(min(1, p.opening.sent-1)))
+	p.timing.Sample(min(now.Sub(p.opening.started), g.node.atPace(2*helloEvery))) // any copy may have been answered
 	g.hear(now, p)
 	// The other end is not up until it hears on the link, so ping until it answers.
 	g.ping(now, p)
-	g.suspect(now, p)
+	p.probeAt = now.Add(p.RTT() + helloEvery/4)
 	g.establish(now, p)
 	if !from.relayed && !p.Relayed {
 		g.node.observe(now, &p.seenAs, theirs.To)
@@ -215,7 +215,7 @@ func (g *Group) receiveHello(now mono.Time, from route, hello []byte) {
 		g.abandon(p)
 		return
 	}
-	p.timing.Sample(helloEvery) // until the first stamp comes back
+	p.timing.Sample(cmp.Or(n.rtt, helloEvery)) // until the first stamp comes back
 	if !from.relayed {
 		n.observeHello(now, p, &theirs)
 	}

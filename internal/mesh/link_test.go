@@ -126,7 +126,7 @@ func TestAPacketAllocatesNothing(t *testing.T) {
 // letter and as remembered state.
 func FuzzMember(f *testing.F) {
 	c := link.Contact{ID: 5, Addr: netip.MustParseAddrPort("198.18.9.9:1")}
-	f.Add((&walk{origin: c, colour: anyColour, path: []byte{0, 1, 2, 3}}).encode())
+	f.Add((&walk{origin: c, colours: 1 << anyColour, path: []byte{0, 1, 2, 3}}).encode())
 	f.Add(append(link.AppendContact([]byte{controlFound, 0, 0, 0, 1}, c), 0))
 	f.Add(wire.AppendAddr([]byte{controlPong}, c.Addr))
 	f.Add(link.AppendContact(nil, c))

@@ -115,7 +115,7 @@ func (g *Group) probe(now mono.Time, p *Peer) {
 	if p.probeAt != mono.Never && !g.due(now, p.probeAt) {
 		return
 	}
-	p.probeAt = now.Add(max(pace.every, p.RTT()/2))
+	p.probeAt = now.Add(max(pace.every, p.RTT()/2, g.node.rtt/2))
 	g.wake(p.probeAt)
 	if p.nudges = max(p.nudges, 1) - 1; p.nudges > 0 {
 		g.node.send(p.route(), p.id, p.session.Nudge(link.KindNudge))

@@ -47,7 +47,8 @@ type Node struct {
 
 	self        address
 	deadline    mono.Time
-	heard       mono.Time // when anything genuine last arrived
+	rtt         time.Duration // smoothed over all links
+	heard       mono.Time     // when anything genuine last arrived
 	keepAliveAt mono.Time
 	turn        int // the group whose link was checked last
 	asleep      bool
@@ -208,6 +209,13 @@ func (n *Node) upTo(d time.Duration) time.Duration { return time.Duration(n.rng.
 
 // about returns d, give or take a quarter, so that members that started together drift apart.
 func (n *Node) about(d time.Duration) time.Duration { return d - d/4 + n.upTo(d/2) }
+
+// atPace stretches a timeout that suits the usual round trip, when the network or the machine is
+// slower than that. Otherwise retries would add to the load that delays their answers.
+func (n *Node) atPace(d time.Duration) time.Duration {
+	const usual = 125 * time.Millisecond
+	return time.Duration(float64(d) * max(1, float64(n.rtt)/float64(usual)))
+}
 
 // backoff returns first, doubled so many times, up to limit.
 func backoff(first time.Duration, doublings int, limit time.Duration) time.Duration {

@@ -132,6 +132,7 @@ func (g *Group) receiveOn(now mono.Time, p *Peer, from route, packet []byte) {
 	g.countArrival(advance)
 	if f.Stamp.Sent != 0 {
 		p.timing.Observe(now, f.Stamp)
+		g.node.rtt += (p.RTT() - g.node.rtt) / 8
 	}
 	g.hear(now, p)
 	if advance > 0 {

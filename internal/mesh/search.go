@@ -58,28 +58,54 @@ func (g *Group) tickSearch(now mono.Time) {
 	if len(g.peers) == 0 || !g.node.self.addr.IsValid() {
 		return
 	}
-	self, s, c := &g.node.self, g.shapeFor(g.demand), g.count(now)
-	for colour := range anyColour + 1 {
-		short, rounds := g.shortfall(s, &c, colour), int(g.search.rounds[colour])
-		publicOnly := colour == anyColour && s.public > c.public && (short <= 0 || rounds < 2)
-		if publicOnly {
-			short = s.public - c.public
+	s, c := g.shapeFor(g.demand), g.count(now)
+	var others [3]colourSet // the other colours share walks: one for each neighbour wanted of each
+	for colour := range Colours {
+		for i := range g.round(now, colour, g.shortfall(s, &c, colour)) {
+			if colour == g.Colour() {
+				g.seek(now, 1<<colour, false)
+			} else {
+				others[i] |= 1 << colour
+			}
 		}
-		trial := colour == anyColour && short <= 0 && self.reach == link.Hidden && self.trials < maxTrials
-		if short <= 0 && !trial || !g.due(now, g.search.dueAt[colour]) {
-			continue
+	}
+	for _, colours := range others {
+		if colours != 0 {
+			g.seek(now, colours, false)
 		}
+	}
+	g.seekAnyColour(now, s, &c)
+}
+
+func (g *Group) seekAnyColour(now mono.Time, s shape, c *census) {
+	self, short := &g.node.self, g.shortfall(s, c, anyColour)
+	publicOnly := s.public > c.public && (short <= 0 || g.search.rounds[anyColour] < 2)
+	if publicOnly {
+		short = s.public - c.public
+	}
+	trial := short <= 0 && self.reach == link.Hidden && self.trials < maxTrials
+	if trial {
+		short = 1
+	}
+	for range g.round(now, anyColour, short) {
 		if trial {
 			self.trials++
-			g.seek(now, colour, false)
 		}
-		for range min(g.walksFor(colour, short, rounds), short) {
-			g.seek(now, colour, publicOnly)
-		}
-		g.search.rounds[colour] = uint8(min(rounds+1, 32))
-		g.search.dueAt[colour] = g.node.withKeepAlive(now, g.node.about(g.searchPause(rounds)))
-		g.wake(g.search.dueAt[colour])
+		g.seek(now, 1<<anyColour, publicOnly)
 	}
+}
+
+// round starts a round of the search for one colour, if one is due, and returns how many to look for.
+func (g *Group) round(now mono.Time, colour, short int) int {
+	s := &g.search
+	if short <= 0 || !g.due(now, s.dueAt[colour]) {
+		return 0
+	}
+	rounds := int(s.rounds[colour])
+	s.rounds[colour] = uint8(min(rounds+1, 32))
+	s.dueAt[colour] = g.node.withKeepAlive(now, g.searchPause(rounds))
+	g.wake(s.dueAt[colour])
+	return g.walksFor(colour, short, rounds)
 }
 
 // walksFor returns how many walks to start. A link serves both its ends, so when a whole channel
@@ -87,7 +113,7 @@ func (g *Group) tickSearch(now mono.Time) {
 func (g *Group) walksFor(colour, short, rounds int) int {
 	ahead := (colour - g.Colour() + Colours) % Colours
 	switch {
-	case rounds >= eagerRounds:
+	case rounds >= eagerRounds || colour == g.Colour() && rounds > 0 && short >= g.shapeFor(g.demand).siblings*3/4:
 		return 1
 	case colour == anyColour && g.demand >= Ready && rounds == 0:
 		return 0
@@ -103,12 +129,13 @@ func (g *Group) walksFor(colour, short, rounds int) int {
 	}
 }
 
+// searchPause has no jitter, so that the colours stay in step and share their walks.
 func (g *Group) searchPause(rounds int) time.Duration {
 	limit := 5 * time.Minute
 	if g.demand == Idle {
 		limit = time.Hour
 	}
-	return backoff(searchRound, 2*(rounds+1-eagerRounds), limit)
+	return backoff(g.node.atPace(searchRound), 2*(rounds+1-eagerRounds), limit)
 }
 
 // holdsTogether reports whether p is the link by which the node hangs from those that came before it.

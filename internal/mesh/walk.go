@@ -10,30 +10,41 @@ import (
 )
 
 const (
-	// mixHops is the steps taken at random before a walk may end. With fewer, neighbours cluster.
+	// mixHops is the least steps of a walk for a sibling or for any colour. With fewer, neighbours cluster.
 	mixHops = 4
-	// maxHops ends a walk that finds nobody.
+	// crossHops is the least for another colour. Nothing is flooded over those links, so they may cluster.
+	crossHops = 2
+	// maxHops ends a walk that finds nobody. So does having looked at maxSeen members: a colour
+	// with its fair share is missed among that many once in 60 times.
 	maxHops = 12
+	maxSeen = 64
 	// patience is how many members that fit, but need no link, a walk passes before it takes one.
-	patience = 3
+	patience = 2
 )
 
-// walk looks for a new neighbour for its origin, by random steps over links.
+// colourSet has a bit for each colour, and one for anyColour.
+type colourSet uint32
+
+func (s colourSet) has(colour int) bool { return s&(1<<colour) != 0 }
+
+// walk looks for new neighbours for its origin, by random steps over links. One that looks for
+// several colours sheds a branch for each as it comes within a step of it.
 type walk struct {
-	nonce  uint32
-	origin link.Contact
-	demand Demand
-	colour int // or anyColour
+	nonce   uint32
+	origin  link.Contact
+	demand  Demand
+	colours colourSet
 	// publicOnly says that the origin wants a public neighbour.
-	publicOnly bool
-	passed     int
+	publicOnly   bool
+	passed, seen int
 	// path holds, for each member on the way, the slot of the link that the walk came in on.
 	path []byte
 }
 
 func (w *walk) encode() []byte {
 	b := binary.BigEndian.AppendUint32(append(make([]byte, 0, 64), controlSeek), w.nonce)
-	b = append(link.AppendContact(b, w.origin), byte(w.demand), byte(w.colour), byte(w.passed), 0)
+	b = binary.AppendUvarint(link.AppendContact(b, w.origin), uint64(w.colours))
+	b = append(b, byte(w.demand), byte(w.passed), byte(w.seen), 0)
 	if w.publicOnly {
 		b[len(b)-1] = 1
 	}
@@ -41,11 +52,16 @@ func (w *walk) encode() []byte {
 }
 
 func readWalk(r *wire.Reader) (w walk) {
-	w.nonce, w.origin = readNonce(r), link.ReadContact(r)
-	w.demand, w.colour, w.passed = Demand(r.Count(int(Carrier))), r.Count(anyColour), r.Count(maxHops)
+	w.nonce, w.origin, w.colours = readNonce(r), link.ReadContact(r), colourSet(r.Count(1<<anyColour))
+	w.demand, w.passed, w.seen = Demand(r.Count(int(Carrier))), r.Count(maxHops), r.Count(maxSeen)
 	w.publicOnly = r.Byte()&1 != 0
 	w.path = r.Bytes(min(r.Len(), maxHops))
 	return w
+}
+
+// mixed reports whether the walk may end after so many steps.
+func (w *walk) mixed(hops int) bool {
+	return hops >= mixHops || hops >= crossHops && !w.colours.has(anyColour) && !w.colours.has(colourOf(w.origin.ID))
 }
 
 func readNonce(r *wire.Reader) uint32 {
@@ -56,7 +72,7 @@ func readNonce(r *wire.Reader) uint32 {
 
 // fits reports whether a member is what the walk is looking for.
 func (w *walk) fits(c link.Contact) bool {
-	return !w.began(c) && (w.colour == anyColour || w.colour == colourOf(c.ID)) &&
+	return !w.began(c) && (w.colours.has(anyColour) || w.colours.has(colourOf(c.ID))) &&
 		c.Reach.Meets(w.origin.Reach) && (c.Reach == link.Public || !w.publicOnly)
 }
 
@@ -65,9 +81,9 @@ func (w *walk) began(c link.Contact) bool {
 	return c.ID == w.origin.ID && (c.Addr == w.origin.Addr || w.origin.Reach == link.Symmetric)
 }
 
-func (g *Group) seek(now mono.Time, colour int, publicOnly bool) {
-	w := walk{nonce: g.node.rng.Uint32(), origin: g.contact(), demand: g.demand, colour: colour, publicOnly: publicOnly}
-	if next := g.nextStep(&w, nil); next != nil {
+func (g *Group) seek(now mono.Time, colours colourSet, publicOnly bool) {
+	w := walk{nonce: g.node.rng.Uint32(), origin: g.contact(), demand: g.demand, colours: colours, publicOnly: publicOnly}
+	if next := g.anyStep(&w, nil); next != nil {
 		g.step(now, next, w.encode())
 	}
 }
@@ -89,39 +105,72 @@ func (p *Peer) repeated(nonce uint32, hops int) bool {
 	return false
 }
 
-// nextStep picks a link to go on by. Once the walk has mixed, it heads for a member that fits.
-func (g *Group) nextStep(w *walk, from *Peer) *Peer {
-	onward := func(p *Peer) bool { return p != from && !w.began(p.contact()) && p.probes < resumeAfter }
-	if len(w.path)+1 >= mixHops {
-		if p := g.pick(func(p *Peer) bool { return w.fits(p.contact()) && !p.Relayed && onward(p) }); p != nil {
-			return p
-		}
-	}
-	if p := g.pick(func(p *Peer) bool { return onward(p) && !p.Relayed }); p != nil {
+func (w *walk) mayStep(p, from *Peer) bool {
+	return p != from && p.probes < resumeAfter && !w.began(p.contact())
+}
+
+// anyStep picks a random link for the walk to go on by, or nil.
+func (g *Group) anyStep(w *walk, from *Peer) *Peer {
+	if p := g.pick(func(p *Peer) bool { return !p.Relayed && w.mayStep(p, from) }); p != nil {
 		return p
 	}
-	return g.pick(onward)
+	return g.pick(func(p *Peer) bool { return w.mayStep(p, from) })
+}
+
+// fittingStep picks a link to a member that the walk fits, or nil.
+func (g *Group) fittingStep(w *walk, from *Peer) *Peer {
+	if !w.mixed(len(w.path)+1) || len(w.path) == maxHops {
+		return nil
+	}
+	return g.pick(func(p *Peer) bool { return w.fits(p.contact()) && !p.Relayed && w.mayStep(p, from) })
 }
 
 func (g *Group) receiveSeek(now mono.Time, from *Peer, r *wire.Reader) {
-	w := readWalk(r)
-	if r.Err() != nil || len(w.path) >= maxHops || from.repeated(w.nonce, len(w.path)) {
+	trunk := readWalk(r)
+	if r.Err() != nil || len(trunk.path) >= maxHops || from.repeated(trunk.nonce+uint32(trunk.colours)<<4, len(trunk.path)) {
 		return
 	}
-	w.path = append(w.path, byte(from.Slot))
-	next := g.nextStep(&w, from)
-	last := next == nil || len(w.path) == maxHops
-	alternative := !last && w.fits(next.contact())
-	if (last || len(w.path) >= mixHops || g.sharesAddress(&w)) && g.takes(now, &w, alternative) {
-		g.accept(now, &w)
-		return
+	trunk.path = append(trunk.path, byte(from.Slot))
+	next := g.anyStep(&trunk, from)
+	for colour := range anyColour + 1 {
+		if !trunk.colours.has(colour) {
+			continue
+		}
+		branch := trunk
+		branch.colours, branch.nonce = 1<<colour, trunk.nonce+uint32(colour)<<24
+		if g.advance(now, &branch, from, next == nil) {
+			trunk.colours &^= 1 << colour
+		}
 	}
-	if next == nil && len(w.path) < maxHops && !w.began(from.contact()) {
+	if trunk.mixed(len(trunk.path) + 1) {
+		trunk.seen += len(g.peers)
+	}
+	if next == nil && !trunk.began(from.contact()) {
 		next = from // a dead end
 	}
-	if next != nil && len(w.path) < maxHops {
+	if next != nil && trunk.colours != 0 && len(trunk.path) < maxHops && trunk.seen <= maxSeen {
+		g.step(now, next, trunk.encode())
+	}
+}
+
+// advance ends a walk for one colour here, or sends it to a neighbour that fits. It reports false
+// if it can do neither.
+func (g *Group) advance(now mono.Time, w *walk, from *Peer, deadEnd bool) bool {
+	next := g.fittingStep(w, from)
+	if w.fits(g.contact()) && (deadEnd || w.mixed(len(w.path)) || g.sharesAddress(w)) {
+		if g.takes(now, w, next != nil) {
+			g.accept(now, w)
+			return true
+		}
+		// When one after another is linked to the origin already, the channel has no more to give.
+		if w.passed++; w.passed > 2*patience {
+			return true
+		}
+	}
+	if next != nil {
 		g.step(now, next, w.encode())
 	}
+	return next != nil
 }
 
 // sharesAddress reports whether the origin is Idle and already a neighbour in another channel, so
@@ -135,7 +184,7 @@ func (g *Group) sharesAddress(w *walk) bool {
 // takes decides whether the walk ends here. Members that lack such a link come first, which keeps
 // the number of links even. Alternative says that the next step would reach another that fits.
 func (g *Group) takes(now mono.Time, w *walk, alternative bool) bool {
-	if !w.fits(g.contact()) || g.knows(w.origin.ID) {
+	if g.knows(w.origin.ID) {
 		return false
 	}
 	c := g.count(now)
@@ -144,16 +193,13 @@ func (g *Group) takes(now mono.Time, w *walk, alternative bool) bool {
 		return false
 	}
 	// The origin's demand is a forecast of this member's own.
-	s, colour := g.shapeFor(max(g.demand, min(w.demand, Busy))), w.colour
-	if colour != anyColour {
+	s, colour := g.shapeFor(max(g.demand, min(w.demand, Busy))), anyColour
+	if !w.colours.has(anyColour) {
 		colour = colourOf(w.origin.ID)
 	}
 	scarce := w.publicOnly || w.origin.Reach == link.Symmetric || w.demand == Carrier
-	if !alternative || w.passed >= patience || g.shortfall(s, &c, colour) > 0 && s.public == 0 || scarce && g.node.rng.IntN(room) >= links {
-		return true
-	}
-	w.passed++
-	return false
+	return !alternative || w.passed >= patience || g.shortfall(s, &c, colour) > 0 && s.public == 0 ||
+		scarce && g.node.rng.IntN(room) >= links
 }
 
 // accept dials the origin, and unless the origin is public tells it to dial too. Each end's hello
