@@ -9,6 +9,7 @@ import (
 	"log"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -51,6 +52,8 @@ func (in *injector) nodeBlows() []blow {
 		{"pause the carrier", in.carrier, in.pause},
 		{"empty disk", in.some(1), in.wipe},
 		{"old disk", in.busyAuthor, in.restore},
+		{"cloned disk", in.some(2), in.clone},
+		{"second process", in.some(1), in.intrude},
 		{"full disk", in.fillable, in.fill(in.wait)},
 		{"restart on a full disk", in.fillable, in.fill(in.crashTwice)},
 	}
@@ -188,16 +191,35 @@ func (in *injector) setBack(m *member, backup string) error {
 
 func (in *injector) wipe(g group, _ time.Duration) error { return in.setBack(g[0], "") }
 
+// backUp kills a node, copies its folder to a member's disk and starts it again.
+func (in *injector) backUp(from, to *member) (backup string, err error) {
+	backup = filepath.Join(to.disk, "backup")
+	from.halt(syscall.SIGKILL)
+	return backup, errors.Join(command("", "cp", "-a", from.dir(), backup), in.boot(from))
+}
+
 func (in *injector) restore(g group, d time.Duration) error {
-	m := g[0]
-	backup := filepath.Join(m.disk, "backup")
-	m.rec.add(event{Kind: backedUp})
-	m.halt(syscall.SIGKILL)
-	if err := errors.Join(command("", "cp", "-a", m.dir(), backup), in.boot(m)); err != nil {
-		return err
-	}
+	g[0].rec.add(event{Kind: backedUp})
+	backup, err := in.backUp(g[0], g[0])
 	sleep(in.ctx, d)
-	return in.setBack(m, backup)
+	return errors.Join(err, in.setBack(g[0], backup))
+}
+
+// clone gives the second member a copy of the first one's disk. Both go on, with the same key.
+func (in *injector) clone(g group, _ time.Duration) error {
+	backup, err := in.backUp(g[0], g[1])
+	return errors.Join(err, in.setBack(g[1], backup))
+}
+
+// intrude starts a second node on a member's folder, which must be refused.
+func (in *injector) intrude(g group, _ time.Duration) error {
+	ctx, cancel := context.WithTimeout(in.ctx, processTimeout)
+	defer cancel()
+	out, err := exec.CommandContext(ctx, g[0].skein, "node", "--dir", g[0].dir(), "--listen", "127.0.0.1:0", "--http", "127.0.0.1:0").CombinedOutput()
+	if err == nil || ctx.Err() != nil {
+		return fmt.Errorf("it was not refused: %s", out)
+	}
+	return nil
 }
 
 // fill leaves no free byte on a member's disk while something else happens.

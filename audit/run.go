@@ -79,8 +79,13 @@ func runInside(ctx context.Context, o options) error {
 	healed := time.Now()
 	g.settle(ctx, o.settle)
 	log.Printf("settling took %.1fs", time.Since(healed).Seconds())
+	packets, err := countPackets()
+	log.Printf("packets: %s", tally(packets))
+	if packets["oversize"] > 0 {
+		in.rec.add(event{Kind: broke, Text: fmt.Sprintf("%d packets were over %d bytes", packets["oversize"], largestPacket)})
+	}
 	defer g.halt(syscall.SIGTERM)
-	return g.finish(ctx)
+	return errors.Join(err, g.finish(ctx))
 }
 
 func prepare(o options) (group, error) {
