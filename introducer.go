@@ -25,7 +25,7 @@ type IntroducerStats = introducer.Stats
 
 // NewIntroducer returns an introducer that will answer on conn.
 func NewIntroducer(conn Conn) *Introducer {
-	in := &Introducer{socket: socket{conn: conn}, alarm: newAlarm()}
+	in := &Introducer{socket: socket{conn: tuned(conn)}, alarm: newAlarm()}
 	in.server = introducer.New(in.alarm.now(), rand.Reader, &in.socket)
 	return in
 }

@@ -46,7 +46,7 @@ type Node struct {
 // it was in, and resends what was not confirmed. A folder serves one node at a time: see [ErrLocked].
 func Open(dir string, o Options) (*Node, error) {
 	n := &Node{
-		socket:   socket{conn: o.Conn},
+		socket:   socket{conn: tuned(o.Conn)},
 		log:      cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
 		observe:  o.Observe,
 		commits:  make(chan *engine.Commit, 1),

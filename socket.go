@@ -14,6 +14,7 @@ import (
 
 	"kestrel.example/skein/internal/invite"
 	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/udp"
 )
 
 const (
@@ -116,16 +117,22 @@ func listen(address string, fsys FS, log *slog.Logger) (Conn, error) {
 			log.Warn("cannot store the port for the next start", "error", err)
 		}
 	}
-	return conn, nil
+	return tuned(conn), nil
+}
+
+// tuned returns conn, set up for many small packets if it is a real socket.
+func tuned(conn Conn) Conn {
+	plain, ok := conn.(*net.UDPConn)
+	if !ok {
+		return conn
+	}
+	// Smaller buffers cost only repairs.
+	_, _ = plain.SetReadBuffer(socketBuffer), plain.SetWriteBuffer(socketBuffer)
+	return udp.Wrap(plain)
 }
 
 // readPackets passes each packet to receive until conn or done is closed.
 func readPackets(conn Conn, done <-chan struct{}, log *slog.Logger, receive func(netip.AddrPort, []byte)) {
-	if udp, ok := conn.(*net.UDPConn); ok {
-		if err := errors.Join(udp.SetReadBuffer(socketBuffer), udp.SetWriteBuffer(socketBuffer)); err != nil {
-			log.Debug("the socket keeps its default buffers", "error", err)
-		}
-	}
 	buffer := make([]byte, readBuffer)
 	for failing := false; ; {
 		size, from, err := conn.ReadFromUDPAddrPort(buffer)
