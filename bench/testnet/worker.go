@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -24,6 +25,8 @@ const (
 	longestWait = 50 * time.Millisecond
 	// batch is the most packets read from one device in a round, so that none holds up the others.
 	batch = 256
+	// niceness is the highest priority of an ordinary thread.
+	niceness = -20
 	// ipHeader is the length in bytes of an IPv4 header, which ends with the destination.
 	ipHeader = 20
 )
@@ -54,7 +57,18 @@ func (w *worker) watch(fd, source int) {
 	w.sources = append(w.sources, source)
 }
 
+// run takes the cores ahead of the phones, so that on a crowded machine the network stays on time.
 func (w *worker) run(ctx context.Context) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	usual, err := unix.SchedGetAttr(0, 0)
+	if err == nil {
+		err = unix.Setpriority(unix.PRIO_PROCESS, 0, niceness) // on Linux, of this thread alone
+	}
+	if err != nil {
+		return fmt.Errorf("raising the forwarder's priority: %w", err)
+	}
+	defer func() { _ = unix.Setpriority(unix.PRIO_PROCESS, 0, int(usual.Nice)) }()
 	for ctx.Err() == nil {
 		if err := w.round(); err != nil {
 			return err

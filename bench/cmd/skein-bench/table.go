@@ -9,12 +9,11 @@ import (
 	"path/filepath"
 	"strings"
 
-	"kestrel.example/skein/bench/testnet"
 	"kestrel.example/skein/lab/report"
 	"kestrel.example/skein/lab/swarm"
 )
 
-const tableHead = `| Run | Deliveries | Lost | Twice | Reordered | Live p50 / p99 ms | Delivered p99 ms | Bytes a delivery | CPU s a million | MB, mean / max | Machine busy | Forwarder late p99 ms |
+const tableHead = `| Run | Deliveries | Lost | Twice | Reordered | Live p50 / p99 ms | Delivered p99 ms | Bytes a delivery | CPU s a million | MB, mean / max | Machine busy | Packets late, ms |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 `
 
@@ -22,8 +21,7 @@ const tableHead = `| Run | Deliveries | Lost | Twice | Reordered | Live p50 / p9
 type result struct {
 	report.Report
 	Extra struct {
-		Machines  swarm.Machines
-		Forwarder testnet.Health
+		Machines swarm.Machines
 	} `json:"extra"`
 }
 
@@ -50,9 +48,9 @@ func writeTable(w io.Writer, paths []string) error {
 
 func (r *result) row(name string) string {
 	c, p := r.Channels[0], r.Promises
-	return fmt.Sprintf("| %s | %d | %d | %d | %d | %s / %s | %s | %.0f | %.0f | %.0f / %.0f | %.0f%% | %d |\n",
+	return fmt.Sprintf("| %s | %d | %d | %d | %d | %s / %s | %s | %.0f | %.0f | %.0f / %.0f | %.0f%% | %.1f |\n",
 		name, r.Deliveries, p.Lost, p.Duplicated, p.Reordered, wait(c.WaitMS.P50), wait(c.WaitMS.P99), wait(c.DeliveredWaitMS.P99),
-		r.BytesPerDelivery, r.CPUSPerMillion, r.RSSMB.Mean, r.RSSMB.Max, r.Extra.Machines.CPUPercent.Median, r.Extra.Forwarder.LateP99)
+		r.BytesPerDelivery, r.CPUSPerMillion, r.RSSMB.Mean, r.RSSMB.Max, r.Extra.Machines.CPUPercent.Median, r.Extra.Machines.PacketLateMS.Median)
 }
 
 func wait(ms report.Figure) string {
