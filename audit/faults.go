@@ -28,11 +28,12 @@ const (
 
 // An injector does the faults of a run.
 type injector struct {
-	ctx    context.Context
-	all    group
-	load   load
-	invite string
-	rec    *recorder
+	ctx     context.Context
+	all     group
+	load    load
+	invite  string
+	rec     *recorder
+	cutting sync.Mutex // held during a partition
 }
 
 // A blow is one kind of fault: whom it hits, and what it does to them for a time.
@@ -206,7 +207,10 @@ func (in *injector) restore(g group, d time.Duration) error {
 }
 
 // clone gives the second member a copy of the first one's disk. Both go on, with the same key.
+// It waits for any partition to end, because the copy would carry messages across.
 func (in *injector) clone(g group, _ time.Duration) error {
+	in.cutting.Lock()
+	defer in.cutting.Unlock()
 	backup, err := in.backUp(g[0], g[1])
 	return errors.Join(err, in.setBack(g[1], backup))
 }
@@ -248,6 +252,8 @@ func (in *injector) fill(meanwhile func(group, time.Duration) error) func(group,
 
 // cut separates members from the rest while something else happens, and records exactly when.
 func (in *injector) cut(g group, d time.Duration, meanwhile func(group, time.Duration) error) error {
+	in.cutting.Lock()
+	defer in.cutting.Unlock()
 	if err := drop(leaving(g), entering(g)); err != nil {
 		return err
 	}
