@@ -99,7 +99,7 @@ func (c *Channel) committed(part commitPart) {
 	c.outbox.Committed()
 	c.summaries.Changed()
 	c.fetcher.Recheck()
-	if c.settings.RetainBytes > 0 || c.settings.RetainAge > 0 {
+	if c.trims() {
 		c.trim()
 	}
 }

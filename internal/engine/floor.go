@@ -51,6 +51,11 @@ type floorPoll struct {
 	trimmed, untrimmed, holders int
 }
 
+// convincing reports whether a height is gone on the word of at least half, and not of one against another.
+func (p floorPoll) convincing() bool {
+	return p.trimmed > p.untrimmed || p.trimmed == p.untrimmed && p.trimmed > 1
+}
+
 func (c *Channel) pollFloors(id wire.ID) (p floorPoll) {
 	for _, link := range c.links.All {
 		switch {
@@ -84,7 +89,7 @@ func (c *Channel) skipTrimmed() {
 	if c.outtrimmed() {
 		c.planUpkeep(trimmedFor / 2)
 		for _, id := range c.graph.Gaps() {
-			if p := c.pollFloors(id); p.holders == 0 && p.trimmed > p.untrimmed && !(*member)(c).Holds(id) {
+			if p := c.pollFloors(id); p.holders == 0 && p.convincing() && !(*member)(c).Holds(id) {
 				floor = id.Height + 1
 			}
 		}
@@ -111,6 +116,9 @@ func (c *Channel) floorRose() {
 	c.summaries.Changed()
 	c.emit(Event{Kind: StatusChanged})
 }
+
+// trims reports whether the member has a retention limit.
+func (c *Channel) trims() bool { return c.settings.RetainBytes > 0 || c.settings.RetainAge > 0 }
 
 // trim applies the channel's retention limits, and drops history that is damaged beyond repair.
 func (c *Channel) trim() {

@@ -45,7 +45,15 @@ func (m *member) Top() uint64 { return max(m.store.Top(), max(m.store.Floor(), 1
 
 func (m *member) Floor() uint64 { return m.store.Floor() }
 
-func (m *member) Needs(id wire.ID) bool { return m.graph.Awaits(id) && !m.Holds(id) || m.damaged(id) }
+func (m *member) Needs(id wire.ID) bool {
+	if !m.graph.Awaits(id) {
+		return m.damaged(id)
+	}
+	if m.store.Has(id) { // damage or a failed read hid it when it was first looked for
+		(*Channel)(m).planRecheck()
+	}
+	return !m.Holds(id) || m.damaged(id)
+}
 
 func (m *member) Blocks(id wire.ID) bool { return m.damaged(id) || m.graph.Blocks(id) }
 
@@ -79,6 +87,9 @@ func (m *member) Arrived(a repair.Arrival) {
 		return
 	}
 	if m.Holds(b.ID) {
+		if m.graph.Awaits(b.ID) && m.store.Has(b.ID) {
+			c.planRecheck()
+		}
 		return
 	}
 	holders := a.Holders | c.server.Obtained(b)
@@ -98,11 +109,13 @@ func (m *member) Arrived(a repair.Arrival) {
 	c.retryLaterIf(c.graph.Add(b, causal.Source(a.From.Slot)))
 }
 
-// Unheld reports id as missing, unless half the neighbours have trimmed that height: then the member
-// gives up all as far as id, and says so in its status.
+// Unheld reports id as missing, unless neighbours have trimmed that height: then the member gives up
+// all as far as id, and says so in its status. One that trims its own history takes any neighbour's
+// word, since it may be among many that have come back late. Another needs that of half.
 func (m *member) Unheld(id wire.ID) {
 	c := (*Channel)(m)
-	if p := c.pollFloors(id); p.trimmed > 0 && p.trimmed >= p.untrimmed && !m.damaged(id) && c.raiseFloor(id.Height+1) {
+	p := c.pollFloors(id)
+	if p.trimmed > 0 && (p.trimmed >= p.untrimmed || c.trims()) && !m.damaged(id) && c.raiseFloor(id.Height+1) {
 		return
 	}
 	c.emit(Event{Kind: Missing, ID: id})

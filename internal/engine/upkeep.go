@@ -30,6 +30,8 @@ type upkeep struct {
 	behind   bool // as last reported
 	demand   mesh.Demand
 	missing  []wire.ID
+	// recheck is true if a parked bundle may wait for something that is in the log.
+	recheck bool
 	// gapTrimmed is true if parked bundles have waited since gapTrimmedAt for what the neighbours have trimmed.
 	gapTrimmed   bool
 	gapTrimmedAt mono.Time
@@ -38,6 +40,11 @@ type upkeep struct {
 func (c *Channel) planUpkeep(after time.Duration) {
 	c.upkeep.due = min(c.upkeep.due, c.links.Now.Add(after))
 	c.touch()
+}
+
+func (c *Channel) planRecheck() {
+	c.upkeep.recheck = true
+	c.planUpkeep(0)
 }
 
 func (c *Channel) retryLaterIf(err error) {
@@ -57,7 +64,12 @@ func (c *Channel) neighboursChanged() {
 func (c *Channel) keepUp() {
 	u := &c.upkeep
 	u.due = mono.Never
-	c.retryLaterIf(c.graph.Retry())
+	if u.recheck {
+		u.recheck = false
+		c.retryLaterIf(c.graph.Recheck())
+	} else {
+		c.retryLaterIf(c.graph.Retry())
+	}
 	for _, id := range c.store.Damaged() {
 		c.fetcher.Need(id)
 	}
@@ -93,5 +105,6 @@ func (c *Channel) mend(b *wire.Bundle) {
 		c.planUpkeep(diskRetry)
 		return
 	}
+	c.planRecheck()
 	c.emit(Event{Kind: Readable})
 }
