@@ -123,12 +123,14 @@ func newRun(s *scenario.Scenario, o Options) (*run, error) {
 func (r *run) newRoom(index int, introducers []netip.AddrPort) room {
 	members := r.plan.Channels[index].Members
 	settings := engine.Settings{Secret: r.plan.Secret(index), Introducers: introducers}
-	for _, phone := range members {
-		if len(introducers) > 0 || len(settings.Members) == inviteContacts {
-			break
-		}
-		if h := r.hosts[phone]; h.link.NAT == impair.Public && !r.schedule.Joiner(h.index) {
-			settings.Members = append(settings.Members, h.socketAddr())
+	for _, joiners := range []bool{false, true} { // those who are there from the start come first
+		for _, phone := range members {
+			if len(introducers) > 0 || len(settings.Members) == inviteContacts {
+				break
+			}
+			if h := r.hosts[phone]; h.link.NAT == impair.Public && r.schedule.Joiner(h.index) == joiners {
+				settings.Members = append(settings.Members, h.socketAddr())
+			}
 		}
 	}
 	return room{index, settings.Secret.Channel(), settings, members, fixture.Backlog(r.plan, index)}

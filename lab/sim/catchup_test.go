@@ -1,0 +1,144 @@
+package sim
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/disk/memdisk"
+	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/lab/fixture"
+)
+
+// tenMinutes is ten minutes at the peak rate, in messages.
+const tenMinutes, peakRate = 180_000, 300
+
+var historian = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+// longHistory is a phone that holds, and has read, ten minutes of a channel at its peak.
+var longHistory = sync.OnceValue(func() copyOfPhone {
+	return phoneWith(storyCodec, fixture.Pack(storySecret.Channel(), peakRate, func(yield func(ed25519.PrivateKey, []byte) bool) {
+		for i := 0; i < tenMinutes && yield(historian, fmt.Appendf(nil, "%090d", i)); i++ {
+		}
+	}))
+})
+
+func phoneWith(codec wire.Codec, history []*wire.Bundle) copyOfPhone {
+	c := emptyPhone()
+	var err error
+	if c.memory.position, err = fixture.Write(c.disk, codec, storySecret.Channel(), history); err != nil {
+		panic(err)
+	}
+	return c
+}
+
+// veterans starts members that hold the long history.
+func (s *story) veterans(count int) []*person {
+	s.Helper()
+	for range count {
+		s.newcomer().restore(longHistory())
+	}
+	s.wait(5 * time.Second)
+	return slices.Clone(s.people)
+}
+
+// expectHistory checks that a newcomer read the long history first, and as its veterans hold it.
+func expectHistory(s *story, newcomer, veteran *person) {
+	s.Helper()
+	next := 0
+	err := follow(veteran.channel, new(store.Position), func(e store.Entry) {
+		if next < tenMinutes && newcomer.log[next] == e.Message.ID {
+			next++
+		}
+	})
+	s.expect(err == nil && next == tenMinutes, "the newcomer read the history in order: %d, %v", next, err)
+}
+
+func TestCatchUpResumesAfterAKill(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	veterans := s.veterans(10)
+	newcomer := s.join()
+	for i, die := range []func(){newcomer.kill, newcomer.losePower} {
+		s.within(time.Minute, "it has another third", func() bool { return len(newcomer.log) >= (i+1)*tenMinutes/3 })
+		die()
+		veterans[i].kill()
+		s.wait(time.Second)
+		newcomer.restart()
+	}
+	s.within(time.Minute, "it has all", func() bool { return len(newcomer.log) == tenMinutes })
+
+	expectHistory(s, newcomer, veterans[9])
+	held := longHistory().disk.Usage()
+	s.expect(s.uploaded() < held*3/2, "it did not start again: %d bytes were sent for a history of %d", s.uploaded(), held)
+}
+
+func TestPagingDuringACatchUpNeitherSkipsNorRepeats(t *testing.T) {
+	s := newStory(t, setting{})
+	alice, bob := s.pair()
+	s.cut(bob)
+	s.chatter(100, alice, bob)
+	s.wait(10 * time.Second)
+	s.hush()
+	s.wait(time.Second)
+	s.heal()
+	before := len(bob.log)
+	s.within(time.Minute, "older messages begin to arrive", func() bool { return len(bob.log) > before })
+
+	// Bob scrolls back from his newest message while the rest of Alice's come in.
+	want := slices.Clone(bob.log[:len(bob.log)-1])
+	var paged []wire.ID
+	for position := bob.position; ; s.wait(beat) {
+		entries, err := bob.channel.ReadBefore(position, make([]store.Entry, 0, 7))
+		s.expect(err == nil, "a page can be read: %v", err)
+		if len(entries) == 0 {
+			break
+		}
+		for _, e := range slices.Backward(entries) {
+			paged = append(paged, e.Message.ID)
+		}
+		position = entries[0].Position
+	}
+	slices.Reverse(paged)
+	s.expect(len(bob.log) > len(want)+1, "more arrived while he paged")
+	s.expect(slices.Equal(paged, want), "the pages hold each earlier message once")
+}
+
+func TestStartDoesNotGrowWithHistory(t *testing.T) {
+	t.Parallel()
+	start := func(messages int) (firstSend time.Duration, reads int) {
+		// Nobody verifies a history that is already on disk, so these messages need no signatures.
+		var history []*wire.Bundle
+		var heads []wire.ID
+		for len(history) < messages/100 {
+			batch := make([]*wire.Message, 100)
+			for i := range batch {
+				batch[i] = &wire.Message{Deps: heads, Nonce: wire.Nonce{byte(i)}}
+			}
+			b := wire.NewPacked(storySecret.Channel(), historian, heads, batch)
+			history, heads = append(history, b), []wire.ID{b.ID}
+		}
+		s := newStory(t, setting{})
+		s.world.codec = wire.Direct{}
+		alice := s.newcomer()
+		alice.sabotage = func(op memdisk.Op, _ string) error {
+			if op == memdisk.OpRead {
+				reads++
+			}
+			return nil
+		}
+		alice.restore(phoneWith(wire.Direct{}, history))
+		alice.say("first")
+		return time.Duration(s.world.now), reads
+	}
+	shortTime, shortReads := start(1000)
+	longTime, longReads := start(1_000_000)
+	t.Logf("1,000 messages: %v and %d reads; 1,000,000: %v and %d reads", shortTime, shortReads, longTime, longReads)
+	if longTime > 2*shortTime || longReads > shortReads+1000 {
+		t.Error("the start grows with the history")
+	}
+}

@@ -1,0 +1,128 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/engine"
+	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/wire"
+)
+
+func TestMemberThatWasAwayGetsEverythingOnceAndInOrder(t *testing.T) {
+	s := newStory(t, setting{})
+	alice, bob, carol := s.trio()
+	carol.kill()
+	for i := range 25 {
+		bob.hears(time.Minute, alice.say(fmt.Sprint("question ", i)))
+		alice.hears(time.Minute, bob.say(fmt.Sprint("answer ", i)))
+	}
+	s.wait(10 * time.Minute)
+
+	carol.restart()
+	s.allArrive(10 * time.Second)
+	s.expect(slices.Equal(carol.log, s.saved), "Carol read the 50 messages as they were said")
+}
+
+func TestMessageStaysSavedUntilAnotherMemberHasIt(t *testing.T) {
+	s := newStory(t, setting{})
+	alice, bob, carol := s.trio()
+	s.cut(alice) // Wi-Fi with no internet: nothing tells her
+	hello := alice.say("hello")
+	for range 3 {
+		s.throughout(time.Minute, "it is saved, and not confirmed", func() bool { return alice.state(hello) == engine.StateSaved })
+		alice.losePower()
+		alice.restart()
+	}
+
+	s.heal()
+	s.within(2*time.Minute, "it is confirmed", func() bool { return alice.state(hello) == engine.StateConfirmed })
+	s.expect(bob.channel.Holds(hello) || carol.channel.Holds(hello), "another member has it on disk")
+	s.allArrive(10 * time.Second)
+}
+
+func TestLostLastMessageArrivesThoughNothingFollowsIt(t *testing.T) {
+	s := newStory(t, setting{})
+	people := s.gather(8)
+	alice, bob := people[0], people[7]
+	lift := s.blackhole(bob)
+	last := alice.say("good night")
+	s.throughout(2*time.Second, "Bob lacks it", func() bool { return !bob.has(last) })
+
+	lift()
+	bob.hears(2*time.Second, last)
+}
+
+func TestLastMessageArrivesAfterAnOutageThatHidItWholly(t *testing.T) {
+	for _, outage := range []time.Duration{time.Second, 20 * time.Second, 5 * time.Minute} {
+		s := newStory(t, setting{})
+		people := s.gather(8)
+		alice, bob := people[0], people[7]
+		s.cut(bob)
+		last := alice.say("good night")
+		s.wait(outage)
+
+		s.heal()
+		bob.hears(time.Minute, last)
+	}
+}
+
+func TestAppThatStopsReadingLosesNothingAndSlowsNobody(t *testing.T) {
+	s := newStory(t, setting{})
+	people := s.gather(5)
+	slow, others := people[0], people[1:]
+	slow.stall(true)
+	s.chatter(500, others...)
+	s.wait(20 * time.Second)
+	s.hush()
+
+	s.within(2*time.Second, "the others have all 10,000", func() bool {
+		return every(others, func(p *person) bool { return len(p.log) == 10_000 })
+	})
+	s.expect(others[0].slowestWait() < 2*time.Second, "nobody waited for the slow app: %v", others[0].slowestWait())
+	s.expect(len(slow.log) == 0, "the slow app has read nothing")
+	slow.stall(false)
+	s.allArrive(time.Second)
+}
+
+func TestLiveStreamAndHistoryAgreeAfterALossyRun(t *testing.T) {
+	s := newStory(t, setting{})
+	people := s.gather(6)
+	s.chatter(40, people...)
+	for _, p := range people {
+		s.wait(time.Second)
+		p.losePower()
+		s.wait(time.Second)
+		p.restart()
+	}
+	s.hush()
+	s.allArrive(10 * time.Second)
+
+	for _, p := range people {
+		var history []wire.ID
+		err := follow(p.channel, new(store.Position), func(e store.Entry) { history = append(history, e.Message.ID) })
+		s.expect(err == nil && slices.Equal(history, p.log), "phone %d lists what it streamed: %v", p.index, err)
+	}
+}
+
+func TestAuthorAndReaderWhoAreNeverUpTogetherAreServedByAThird(t *testing.T) {
+	s := newStory(t, setting{})
+	alice, bob, mailbox := s.trio()
+	bob.kill()
+	question := alice.say("are you there?")
+	mailbox.hears(10*time.Second, question)
+	alice.kill()
+	s.wait(time.Hour)
+
+	bob.restart()
+	bob.hears(10*time.Second, question)
+	answer := bob.say("I am now")
+	mailbox.hears(10*time.Second, answer)
+	bob.kill()
+	s.wait(time.Hour)
+
+	alice.restart()
+	alice.hears(10*time.Second, answer)
+}

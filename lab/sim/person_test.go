@@ -1,0 +1,266 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/disk/memdisk"
+	"kestrel.example/skein/internal/engine"
+	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/wire"
+)
+
+// person is a phone in a story, with an app that reads all that comes.
+type person struct {
+	phone
+	*memory
+	story   *story
+	invite  engine.Settings
+	channel *engine.Channel
+	stalled bool  // the app does not read
+	readErr error // why the last read stopped short
+
+	saving  int              // sends that have not returned
+	missing map[wire.ID]bool // true while declared missing, false once found
+	alarms  int              // declarations of missing
+}
+
+// memory is what an app keeps with its position. It is backed up and restored with the disk.
+type memory struct {
+	position store.Position
+	log      []wire.ID
+	readAt   map[wire.ID]mono.Time
+	// past has all that the app has read, and all of its sends that have returned.
+	past []wire.ID
+	// checked says how much of another app's past this one is known to have read.
+	checked map[*memory]int
+}
+
+// utterance is what a story knows about a message.
+type utterance struct {
+	text   []byte
+	author *memory
+	after  []wire.ID // the author's past when it was sent
+	sentAt mono.Time
+
+	returned bool
+	err      error
+}
+
+func newMemory() *memory { return &memory{readAt: map[wire.ID]mono.Time{}, checked: map[*memory]int{}} }
+
+func (m *memory) has(ids ...wire.ID) bool {
+	return !slices.ContainsFunc(ids, func(id wire.ID) bool { _, read := m.readAt[id]; return !read })
+}
+
+func (m *memory) clone() *memory {
+	return &memory{m.position, slices.Clone(m.log), maps.Clone(m.readAt), slices.Clone(m.past), maps.Clone(m.checked)}
+}
+
+func (p *person) opened() (err error) {
+	if p.channel = p.node.Channel(p.invite.Secret.Channel()); p.channel == nil {
+		if p.channel, err = p.node.Join(p.clock, p.invite); err != nil {
+			return err
+		}
+	}
+	p.read()
+	return nil
+}
+
+func (p *person) next() mono.Time { return mono.Never }
+
+func (p *person) act() {}
+
+func (p *person) event(e *engine.Event) {
+	switch e.Kind {
+	case engine.Readable:
+		p.read()
+	case engine.Saved, engine.SendFailed:
+		p.returned(e.ID, e.Err)
+	case engine.Missing:
+		p.missing[e.ID] = true
+		p.alarms++
+	case engine.Found:
+		p.missing[e.ID] = false
+	case engine.Published:
+		p.story.holes.published(p.host, e.Bundle)
+	default:
+	}
+}
+
+func (p *person) returned(id wire.ID, err error) {
+	p.saving--
+	if err == nil {
+		p.past = append(p.past, id)
+	}
+	p.world.later(p.host, func() error {
+		u := p.story.said[id]
+		if u.returned, u.err = true, err; err == nil {
+			p.story.saved = append(p.story.saved, id)
+		}
+		return nil
+	})
+}
+
+func (p *person) read() {
+	if p.stalled {
+		return
+	}
+	p.readErr = follow(p.channel, &p.position, func(e store.Entry) {
+		id := e.Message.ID
+		if p.has(id) {
+			panic(fmt.Sprintf("the app got %q twice", e.Message.Payload))
+		}
+		if u := p.story.said[id]; u != nil {
+			p.check(u, e.Message.Payload)
+		}
+		p.log, p.past, p.readAt[id] = append(p.log, id), append(p.past, id), p.clock
+	})
+}
+
+func (p *person) check(u *utterance, payload []byte) {
+	if !bytes.Equal(payload, u.text) {
+		panic(fmt.Sprintf("the app got %q for %q", payload, u.text))
+	}
+	if done := p.checked[u.author]; done < len(u.after) && p.channel.Status().Floor == 0 {
+		if !p.has(u.after[done:]...) {
+			panic(fmt.Sprintf("the app got %q before something that its author had sent or read", payload))
+		}
+		p.checked[u.author] = len(u.after)
+	}
+}
+
+// do runs f on the phone's core, now.
+func (p *person) do(f func()) {
+	p.clock = max(p.clock, p.world.now)
+	f()
+	if p.node != nil {
+		p.settle()
+	}
+	p.reschedule()
+}
+
+// begin calls Send, and does not wait for it to return.
+func (p *person) begin(key, text string) (id wire.ID, err error) {
+	p.do(func() {
+		var saved bool
+		if id, saved, err = p.channel.Send(p.clock, key, []byte(text)); err != nil {
+			return
+		}
+		if p.story.said[id] == nil {
+			p.story.said[id] = &utterance{text: []byte(text), author: p.memory, after: slices.Clip(p.past), sentAt: p.world.now}
+			p.story.holes.sent(p.host, 0, id)
+		}
+		if p.saving++; saved {
+			p.returned(id, nil)
+		}
+	})
+	return id, err
+}
+
+// post begins a send that must be accepted.
+func (p *person) post(text string) wire.ID {
+	p.story.Helper()
+	id, err := p.begin("", text)
+	p.story.expect(err == nil, "phone %d can send: %v", p.index, err)
+	return id
+}
+
+// send calls Send and waits until it returns.
+func (p *person) send(key, text string) (wire.ID, error) {
+	p.story.Helper()
+	id, err := p.begin(key, text)
+	if err != nil {
+		return id, err
+	}
+	u := p.story.said[id]
+	for began := p.world.now; !u.returned; p.story.wait(time.Millisecond) {
+		p.story.expect(p.world.now.Sub(began) < 5*time.Second, "Send returns")
+	}
+	return id, u.err
+}
+
+// say is a send that must succeed.
+func (p *person) say(text string) wire.ID {
+	p.story.Helper()
+	id, err := p.send("", text)
+	p.story.expect(err == nil, "phone %d can say %q: %v", p.index, text, err)
+	return id
+}
+
+// hears waits until the app has read the messages.
+func (p *person) hears(limit time.Duration, ids ...wire.ID) time.Duration {
+	p.story.Helper()
+	return p.story.within(limit, fmt.Sprintf("phone %d has read %d messages", p.index, len(ids)), func() bool { return p.has(ids...) })
+}
+
+// slowestWait returns the longest that the app waited for a message that it has read, leaving out some authors'.
+func (p *person) slowestWait(but ...*person) (slowest time.Duration) {
+	for id, at := range p.readAt {
+		if u := p.story.said[id]; u != nil && !slices.ContainsFunc(but, func(author *person) bool { return author.memory == u.author }) {
+			slowest = max(slowest, at.Sub(u.sentAt))
+		}
+	}
+	return slowest
+}
+
+func (p *person) status() engine.Status { return p.channel.Status() }
+
+func (p *person) state(id wire.ID) engine.State { return p.channel.State(id) }
+
+func (p *person) kill() {
+	p.stop()
+	p.saving, p.sabotage = 0, nil
+}
+
+func (p *person) losePower() {
+	p.kill()
+	p.disk.PowerLoss(p.story.rng)
+}
+
+func (p *person) restart() {
+	p.story.Helper()
+	var err error
+	p.do(func() { err = p.start() })
+	p.story.expect(err == nil, "phone %d starts: %v", p.index, err)
+}
+
+func (p *person) pause(frozen bool) { p.do(func() { p.frozen = frozen }) }
+
+func (p *person) stall(stalled bool) {
+	p.stalled = stalled
+	p.do(p.read)
+}
+
+// copyOfPhone is a disk, and the app's memory at the same moment.
+type copyOfPhone struct {
+	disk   *memdisk.Disk
+	memory *memory
+}
+
+func (p *person) backUp() copyOfPhone { return copyOfPhone{p.disk.Clone(), p.memory.clone()} }
+
+func emptyPhone() copyOfPhone { return copyOfPhone{memdisk.New(), newMemory()} }
+
+// restore kills the phone, and starts it from a copy.
+func (p *person) restore(c copyOfPhone) {
+	p.story.Helper()
+	if p.node != nil {
+		p.kill()
+	}
+	p.disk, p.memory = c.disk.Clone(), c.memory.clone()
+	p.restart()
+}
+
+// dieAtDiskOp kills the process just before its nth disk operation from now.
+func (p *person) dieAtDiskOp(n int) {
+	p.sabotage = func(memdisk.Op, string) error {
+		n--
+		p.crashed = n == 0
+		return nil
+	}
+}

@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/engine"
+	"kestrel.example/skein/internal/wire"
+)
+
+const storageCap = 256 << 10
+
+// overrun has Alice write eight times the cap, and returns her last message.
+func overrun(s *story, alice *person) (last wire.ID) {
+	s.Helper()
+	text := strings.Repeat("x", 2000)
+	for range 1000 {
+		last = alice.post(text)
+		s.wait(50 * time.Millisecond)
+		for _, p := range s.people {
+			if p != alice && p.invite.RetainBytes > 0 {
+				s.expect(p.disk.Usage() < storageCap*3/2, "phone %d's disk stays near its cap: %d bytes", p.index, p.disk.Usage())
+			}
+		}
+	}
+	return last
+}
+
+func TestStorageCapBoundsTheDiskAndLateMembersAreToldWhatIsGone(t *testing.T) {
+	s := newStory(t, setting{})
+	s.invite.RetainBytes = storageCap
+	alice, bob, away := s.trio()
+	away.hears(10*time.Second, bob.say("see you"))
+	away.kill()
+	last := overrun(s, alice)
+	s.allArrive(10 * time.Second)
+	s.expect(len(bob.log) == 1001, "Bob, who kept up, read everything")
+
+	away.restart()
+	for _, p := range []*person{away, s.join(), s.join()} {
+		p.hears(15*time.Second, last)
+		s.expect(p.status().Floor > 0 && p.alarms == 0, "phone %d is told that early history is gone", p.index)
+		s.expect(len(p.log) > 80, "phone %d got what the others still keep: %d", p.index, len(p.log))
+		bob.hears(5*time.Second, p.say("hello"))
+	}
+}
+
+func TestMessageTooOldForEveryNeighbourStaysSavedAndHoldsUpNoOther(t *testing.T) {
+	s := newStory(t, setting{})
+	s.invite.RetainBytes = storageCap
+	alice, bob, carol := s.trio()
+	s.cut(carol)
+	old := carol.say("written in a tunnel")
+	last := overrun(s, alice)
+	carol.losePower()
+	carol.restart()
+
+	s.heal()
+	carol.hears(time.Minute, last)
+	fresh := carol.say("out again")
+	s.within(10*time.Second, "her new message is confirmed", func() bool { return carol.state(fresh) == engine.StateConfirmed })
+	s.throughout(time.Minute, "the old one is kept, shown as stranded, and not confirmed", func() bool {
+		return carol.state(old) == engine.StateSaved && carol.status().Stranded == 1 && !bob.has(old)
+	})
+}
+
+func TestNeighbourThatKeepsEverythingServesWhatTheOthersTrimmed(t *testing.T) {
+	s := newStory(t, setting{})
+	archive := s.join()
+	s.invite.RetainBytes = storageCap
+	alice, _, _ := s.trio()
+	overrun(s, alice)
+
+	s.invite.RetainBytes = 0
+	newcomer := s.join()
+	s.allArrive(time.Minute)
+	s.expect(len(newcomer.log) == len(archive.log) && newcomer.status().Floor == 0, "the newcomer has the whole history")
+}
+
+func TestMemberThatStartsFromNowKeepsItsOwnMessagesInOrder(t *testing.T) {
+	s := newStory(t, setting{})
+	people := s.gather(5)
+	alice, dave := people[0], people[4]
+	for range 20 {
+		alice.say("old news")
+	}
+	s.allArrive(10 * time.Second)
+
+	s.invite.FromNow = true
+	newcomer := s.newcomer()
+	s.blackhole(newcomer)
+	dave.hears(10*time.Second, alice.say("the newest"))
+	s.allArrive(10 * time.Second)
+	dave.kill()
+
+	newcomer.restart()
+	s.within(time.Minute, "she knows where now is", func() bool { return newcomer.status().Floor > 1 })
+	first := newcomer.say("written with nothing to cite, so below her own floor")
+	s.within(time.Minute, "it is confirmed", func() bool { return newcomer.status().Outbox == 0 })
+	s.expect(len(newcomer.log) == 0, "she skipped the old news")
+	newcomer.kill()
+	newcomer.restart()
+	second := newcomer.say("written after")
+
+	s.expect(second.Height > first.Height, "the second depends on the first, though no head of hers covers it")
+	dave.restart()
+	dave.hears(time.Minute, first, second)
+}
+
+func TestManyWhoReturnLateFollowTheOneWhoStayed(t *testing.T) {
+	s := newStory(t, setting{})
+	s.invite.RetainBytes = storageCap
+	people := s.gather(5)
+	alice, bob, late := people[0], people[1], people[2:]
+	alice.say("enjoy your holidays")
+	s.allArrive(10 * time.Second)
+	for _, p := range late {
+		p.kill()
+	}
+	last := overrun(s, bob)
+	alice.hears(10*time.Second, last)
+	bob.kill()
+
+	for _, p := range late {
+		p.restart()
+	}
+	s.within(2*searchTime, "they have the newest messages, and are told of the gap", func() bool {
+		return every(late, func(p *person) bool { return p.has(last) && p.status().Floor > 0 })
+	})
+}

@@ -1,0 +1,143 @@
+package sim
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/lab/report"
+	"kestrel.example/skein/lab/scenario"
+)
+
+var seeds = flag.Int64("seeds", 300, "how many seeds TestDrawnSeeds tries")
+
+// onceFailed holds the seeds that found a bug, and what it was.
+var onceFailed = map[int64]string{}
+
+func trySeed(t *testing.T, seed int64) {
+	t.Parallel()
+	if _, err := TrySeed(t.Context(), seed); err != nil {
+		t.Errorf("%v\nreplay: go run ./cmd/skein-lab fuzz --seed %d", err, seed)
+	}
+}
+
+func TestDrawnSeeds(t *testing.T) {
+	t.Parallel()
+	for seed := int64(1); seed <= *seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { trySeed(t, seed) })
+	}
+}
+
+func TestSeedsThatOnceFailed(t *testing.T) {
+	t.Parallel()
+	for seed, bug := range onceFailed {
+		t.Run(fmt.Sprint(seed, " ", bug), func(t *testing.T) { trySeed(t, seed) })
+	}
+}
+
+func simulate(t *testing.T, o Options, text string) *report.Report {
+	t.Helper()
+	s, err := scenario.Parse([]byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	rep, err := Run(t.Context(), s, o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return rep
+}
+
+// everyFault has one table for each kind of fault.
+func everyFault() (tables string) {
+	for i, kind := range strings.Fields("kill power-loss pause offline partition blackhole wipe rollback readdress clock-skew slow-app disk-full join vanish") {
+		tables += fmt.Sprintf("[[faults]]\nkind = %q\nat = '%dms'\ncount = 2\n", kind, 200*(i+1))
+		switch kind {
+		case "rollback":
+			tables += "age = '1s'\nwho = 'top-uploaders'\n"
+		case "clock-skew":
+			tables += "offset = ['-1h', '1h']\n"
+		}
+	}
+	return tables
+}
+
+func TestOneSeedGivesOneResultOnAnyNumberOfCores(t *testing.T) {
+	t.Parallel()
+	text := `
+		warmup = "4s"
+		duration = "4s"
+		participants = 60
+		network = { nat = 0.3, symmetric_nat = 0.1, duplicate = 0.05 }
+		[[channels]]
+		members = [60, 60]
+		rate = [100.0, 100.0]
+		backlog = 100
+		` + everyFault()
+	var first []byte
+	for _, workers := range []int{1, 3, 8} {
+		rep := simulate(t, Options{Workers: workers}, text)
+		result, err := json.Marshal(rep)
+		switch {
+		case err != nil || rep.Broken() || rep.Deliveries < 15_000:
+			t.Fatalf("%d workers: %v, %s", workers, err, result)
+		case first == nil:
+			first = result
+		case string(result) != string(first):
+			t.Fatalf("1 worker:\n%s\n%d workers:\n%s", first, workers, result)
+		}
+	}
+}
+
+// quietPair is two phones on a perfect network, so that each wait is a sum of known costs.
+func quietPair(delay, sync, verify time.Duration) string {
+	return fmt.Sprintf(`
+		warmup = "5s"
+		duration = "60s"
+		participants = 2
+		phone = { sync = "%v", verify = "%v" }
+		network = { loss_in = [0.0, 0.0], delay = ["%v", "%[3]v"], jitter = "0s", uplink_mbit = [1e6, 1e6], downlink_mbit = [1e6, 1e6] }
+		[[channels]]
+		members = [2, 2]
+		rate = [0.5, 0.5]
+		reply_share = 0.0
+		`, sync, verify, delay)
+}
+
+func TestWaitIsTheSumOfDelaysSyncsAndChecks(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct{ delay, sync, verify time.Duration }{
+		{0, 0, 0}, {time.Microsecond, 0, 0}, {20 * ms, 0, 0}, {0, 10 * ms, 0}, {0, 0, 7 * ms}, {20 * ms, 10 * ms, 7 * ms},
+	} {
+		rep := simulate(t, Options{NoCarriers: true}, quietPair(c.delay, c.sync, c.verify))
+		// The author syncs its outbox, and the reader checks one signature and syncs its log.
+		want := (2*c.delay + 2*c.sync + c.verify).Seconds() * 1000
+		if got := float64(rep.Channels[0].WaitMS.P50); rep.Broken() || rep.Deliveries < 10 || got < want-0.01 || got > want*1.01+0.01 {
+			t.Errorf("%+v: %d deliveries with a median wait of %v ms, want %v", c, rep.Deliveries, got, want)
+		}
+	}
+}
+
+func TestRunThatCannotDeliverIsReportedAsBroken(t *testing.T) {
+	rep := simulate(t, Options{}, strings.Replace(quietPair(0, 0, 0), "loss_in = [0.0, 0.0]", "loss_in = [1.0, 1.0]", 1))
+	if rep.Sent == 0 || rep.Promises.Lost != rep.Sent || rep.Unconfirmed != rep.Sent {
+		t.Errorf("%d sent, %d unconfirmed, %+v", rep.Sent, rep.Unconfirmed, rep.Promises)
+	}
+}
+
+func TestAddressesLeadBackToTheirHosts(t *testing.T) {
+	for _, index := range []int{0, 1, 255, 400_000, 10_000_000} {
+		for _, moves := range []int{0, 1, 1000} {
+			if addr := hostAddr(index, moves); hostIndex(addr) != index || !addr.IsGlobalUnicast() || addr.IsPrivate() {
+				t.Errorf("host %d after %d moves is at %v, which leads to %d", index, moves, addr, hostIndex(addr))
+			}
+		}
+	}
+	if index := hostIndex(netip.Addr{}); index >= 0 {
+		t.Errorf("no address leads to host %d", index)
+	}
+}
