@@ -42,7 +42,7 @@ const (
 	// of solo messages at the start of a burst would swamp it. Smaller ones, down to leastChannel, get a
 	// crew from busyRate messages a second, until they fall under calmRate.
 	leastChannel, largeChannel = 6, 24
-	busyRate, calmRate         = 40, 15
+	busyRate, calmRate         = 40, 25
 	rateMemory                 = time.Second
 
 	// Interest in a channel is a count of messages that fades with a memory of lingerEach for each member,
@@ -68,6 +68,8 @@ type Carrier struct {
 	roster    frame.Roster
 	interest  flow.Meter
 	rate      flow.Meter
+	burst     flow.Meter
+	busy      bool
 	carriedAt mono.Time // when the last carried bundle came, or the roster did
 	solos     int       // since then
 	standAt   mono.Time // when this member appoints itself, unless another does first
@@ -84,7 +86,7 @@ func (c *Carrier) Roster() frame.Roster { return c.roster }
 
 // Crewed reports whether the channel has a crew, or is about to get one.
 func (c *Carrier) Crewed() bool {
-	return c.roster.Len() > 0 && c.currentInterest() >= forgetInterest || c.wanted(callInterest, busyRate)
+	return c.staffed() || c.wanted(callInterest, busyRate)
 }
 
 // InCrew reports whether this member is the carrier or a standby.
@@ -93,14 +95,38 @@ func (c *Carrier) InCrew() bool { return c.rank() >= 0 }
 // Carrying reports whether this member is the carrier.
 func (c *Carrier) Carrying() bool { return c.rank() == 0 }
 
-// Working reports whether authors should hand over their messages.
-func (c *Carrier) Working() bool {
-	return c.roster.Len() > 0 && c.currentInterest() >= forgetInterest &&
-		(c.solos < voidSolos || c.links.Now.Sub(c.carriedAt) < voidAfter)
+// Reserved reports whether this member should keep its upload for publishing. A small channel cannot
+// do without its standbys as relays.
+func (c *Carrier) Reserved() bool {
+	return c.Carrying() || c.InCrew() && c.links.Members >= 2*largeChannel
 }
 
-// CarriedSince reports whether a carried bundle has come since then.
-func (c *Carrier) CarriedSince(then mono.Time) bool { return c.carriedAt >= then }
+// Working reports whether the channel has a crew that has not failed.
+func (c *Carrier) Working() bool {
+	return c.staffed() && !c.failingFor(voidAfter)
+}
+
+func (c *Carrier) staffed() bool { return c.roster.Len() > 0 && c.currentInterest() >= forgetInterest }
+
+func (c *Carrier) failingFor(d time.Duration) bool {
+	return c.solos >= voidSolos && c.links.Now.Sub(c.carriedAt) >= d
+}
+
+// Busy reports whether the channel has so many messages that they should be carried.
+func (c *Carrier) Busy() bool {
+	if c.links.Members >= always {
+		return true
+	}
+	now := c.links.Now
+	if c.rate.Rate(now, rateMemory) < calmRate && c.burst.Count(now, burstMemory) < stripeBurst/2 {
+		c.busy = false
+	} else if c.rate.Rate(now, rateMemory) >= busyRate || c.burst.Count(now, burstMemory) >= 22 {
+		c.busy = true
+	}
+	return c.busy
+}
+
+var always = int(tune("ALWAYS", 1e9))
 
 // Joined notes that this member is new to the channel. People who have just joined are about to talk.
 func (c *Carrier) Joined() { c.arouse(joinInterest - c.currentInterest()) }
@@ -109,12 +135,15 @@ func (c *Carrier) Joined() { c.arouse(joinInterest - c.currentInterest()) }
 func (c *Carrier) Observe(b *wire.Bundle, pushed bool) {
 	count := float64(len(b.Messages))
 	c.arouse(count)
+	c.burst.Add(c.links.Now, burstMemory, count)
 	c.rate.Add(c.links.Now, rateMemory, count)
 	switch {
 	case !b.Solo() && count > 0:
 		c.carriedAt, c.solos = c.links.Now, 0
 	case b.Solo() && len(b.Raw) <= maxHanded:
-		if pushed {
+		if !c.Busy() {
+			c.carriedAt, c.solos = c.links.Now, 0
+		} else if pushed {
 			c.solos++
 		}
 		if c.Carrying() && c.duty != nil {

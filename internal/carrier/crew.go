@@ -1,6 +1,7 @@
 package carrier
 
 import (
+	"cmp"
 	"math"
 	"net/netip"
 	"slices"
@@ -213,5 +214,22 @@ func (d *duty) improve() {
 		// This member leaves the crew, and passes on what it is still handed.
 		others := slices.Delete(slices.Clone(d.roster.Crew[1:d.roster.Len()]), best-1, best)
 		d.issue(append([]netip.AddrPort{d.roster.Crew[best]}, others...)...)
+		return
 	}
+	// A nearer neighbour becomes a standby first, so that it has a carrier's links when its turn comes.
+	crew := slices.Clone(d.roster.Crew[:d.roster.Len()])
+	nearest := slices.MinFunc(append(d.standbyTrips(), time.Hour), cmp.Compare)
+	if link := d.candidate(crew); link != nil && len(crew) == frame.CrewSize && link.RTT() < nearest-quicker {
+		d.issue(crew[0], crew[1], link.Addr)
+	}
+}
+
+// standbyTrips returns the round trips to the standbys that are neighbours.
+func (d *duty) standbyTrips() (trips []time.Duration) {
+	for _, link := range d.links.All {
+		if d.rankOf(link.Addr) > 0 {
+			trips = append(trips, link.RTT())
+		}
+	}
+	return trips
 }

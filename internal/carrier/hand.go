@@ -5,6 +5,7 @@ import (
 
 	"kestrel.example/skein/internal/frame"
 	"kestrel.example/skein/internal/mesh"
+	"kestrel.example/skein/internal/mono"
 	"kestrel.example/skein/internal/piece"
 	"kestrel.example/skein/internal/spread"
 	"kestrel.example/skein/internal/wire"
@@ -17,6 +18,10 @@ const (
 	// A message is back in a bundle within returnBase and returnTrips round trips, unless something failed.
 	returnBase  = 250 * time.Millisecond
 	returnTrips = 6
+	// handTries is how often a message is handed over before its author publishes it.
+	handTries = 4
+	// scoutRate is about how many messages a second their authors publish at once when the crew is silent.
+	scoutRate = 10
 )
 
 // handCopies is how many packets of a message go to each of the crew. There is no handshake and no
@@ -38,7 +43,7 @@ func (c *Carrier) Hand(messages []*wire.Bundle) time.Duration {
 			c.onDuty().take(b, self)
 		}
 	}
-	return returnBase + returnTrips*c.lag()
+	return c.returnTime()
 }
 
 // post sends messages to one member of the crew. Half the copies go only if the uplink can spare them.
@@ -63,8 +68,24 @@ func (c *Carrier) post(rank int, messages []*wire.Bundle) {
 	}
 }
 
-// Takes reports whether a message should be handed over.
-func (c *Carrier) Takes(b *wire.Bundle) bool { return len(b.Raw) <= maxHanded && c.Working() }
+// Takes reports whether a message should be handed over. Since is when it first was, or Never.
+//
+// Solo messages cost several times what carried ones do, so authors that all gave up on a slow crew would
+// turn a delay into a collapse. Only a few give up early, which is what has a dead crew replaced.
+func (c *Carrier) Takes(b *wire.Bundle, since mono.Time) bool {
+	now, patience := c.links.Now, handTries*c.returnTime()
+	switch {
+	case len(b.Raw) > maxHanded || !c.staffed() || c.failingFor(patience):
+		return false
+	case since == mono.Never:
+		return c.Busy()
+	case now.Sub(since) >= patience:
+		return false
+	}
+	return c.carriedAt > since.Add(c.returnTime()/2) || c.links.Rand.Float64()*c.rate.Rate(now, rateMemory) > scoutRate
+}
+
+func (c *Carrier) returnTime() time.Duration { return returnBase + returnTrips*c.lag() }
 
 // lag returns the mean round trip to the neighbours. It is lowest for members with a quick connection.
 func (c *Carrier) lag() time.Duration {

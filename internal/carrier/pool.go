@@ -17,6 +17,7 @@ var (
 	// stripedGap and wholeGap are the least time between bundles. A shorter one lowers the wait by as much,
 	// and costs more packets and headers.
 	stripedGap = time.Duration(tune("GAP", 50)) * time.Millisecond
+	whole      = tune("WHOLE", 0) > 0
 	wholeGap   = time.Duration(tune("WGAP", 100)) * time.Millisecond
 	// usualCover is how long each rank of standby leaves a message to those before it, beyond the gap: a beat's
 	// way here, and a few lost ones.
@@ -24,10 +25,10 @@ var (
 )
 
 const (
-	// Bundles are striped from a burst of stripeBurst messages within burstMemory, until the rate over
-	// paceMemory falls under stripeRate a second. Below that, whole bundles take fewer bytes.
-	stripeBurst, burstMemory = 14, 400 * time.Millisecond
-	stripeRate, paceMemory   = 16, 3 * time.Second
+	// Bundles are striped from a burst of stripeBurst messages within burstMemory, or stripeRate a
+	// second over paceMemory, until that rate falls under wholeRate. Below it, whole bundles take fewer bytes.
+	stripeBurst, burstMemory          = 14, 400 * time.Millisecond
+	stripeRate, wholeRate, paceMemory = 15, 12, 3 * time.Second
 
 	// maxPooled and poolAge bound the messages that wait for their deps or their turn. Their authors try
 	// again, and then publish them themselves.
@@ -127,11 +128,12 @@ func (d *duty) take(b *wire.Bundle, rank int) {
 	d.pool = append(d.pool, pooled{message: b, at: now, rank: rank})
 	d.burst.Add(now, burstMemory, 1)
 	d.pace.Add(now, paceMemory, 1)
-	if d.burst.Count(now, burstMemory) >= stripeBurst {
+	if d.burst.Count(now, burstMemory) >= stripeBurst || d.pace.Rate(now, paceMemory) >= stripeRate {
 		d.striped = true
-	} else if d.pace.Rate(now, paceMemory) < stripeRate && d.burst.Rate(now, burstMemory) < stripeRate {
+	} else if d.pace.Rate(now, paceMemory) < wholeRate && d.burst.Rate(now, burstMemory) < wholeRate {
 		d.striped = false
 	}
+	d.striped = d.striped && !whole
 	d.noteHanded()
 	for _, p := range [...]pooled{d.pool[0], d.pool[len(d.pool)-1]} {
 		d.plan(p, now)
@@ -147,7 +149,7 @@ func (d *duty) adopt(b *wire.Bundle) {
 
 func (d *duty) gap() time.Duration {
 	if d.striped {
-		return stripedGap
+		return stripedGap + min(d.slowness/2, 3*stripedGap) // an overloaded channel is helped by fewer packets
 	}
 	return wholeGap
 }
@@ -193,7 +195,7 @@ func (d *duty) plan(p pooled, earliest mono.Time) {
 func (d *duty) publish() {
 	now := d.links.Now
 	d.pool = slices.DeleteFunc(d.pool, func(p pooled) bool {
-		return now.Sub(p.at) > poolAge || !p.adopted && d.host.Has(p.message.ID)
+		return now.Sub(p.at) > poolAge+4*d.slowness || !p.adopted && d.host.Has(p.message.ID)
 	})
 	full := d.host.Current() && now >= min(d.publishedAt.Add(d.gap()), d.overflowAt) && d.publishOne()
 	d.remind()

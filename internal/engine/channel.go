@@ -120,7 +120,7 @@ func (c *Channel) emit(e Event) {
 }
 
 func (c *Channel) deadline() mono.Time {
-	return min(c.outbox.Deadline(), c.fetcher.Deadline(), c.summaries.Deadline(), c.carrier.Deadline(), c.upkeep.due)
+	return min(c.outbox.Deadline(), c.fetcher.Deadline(), c.summaries.Deadline(), c.carrier.Deadline(), c.links.Deadline(), c.upkeep.due)
 }
 
 func (c *Channel) tick() {
@@ -133,4 +133,5 @@ func (c *Channel) tick() {
 		c.fetcher.Tick()
 	}
 	c.summaries.Tick()
+	c.links.Tick()
 }

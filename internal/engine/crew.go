@@ -53,7 +53,7 @@ func (m *crewman) Carry(b *wire.Bundle, striped bool) error {
 
 func (m *crewman) RosterChanged() {
 	m.links.Counters.Rosters++
-	m.spreader.Carrying = m.carrier.Carrying()
+	m.spreader.Reserved = m.carrier.Reserved()
 	m.summaries.NoticeChanged(true)
 	(*Channel)(m).setDemand()
 }
@@ -77,6 +77,7 @@ func (c *Channel) noteActivity(b *wire.Bundle, pushed bool) {
 // setDemand tells the mesh how many neighbours the channel's traffic calls for.
 func (c *Channel) setDemand() {
 	demand, check := mesh.Idle, calmCheck
+	c.links.Lazy = c.spreader.Streaming()
 	switch {
 	case c.carrier.InCrew():
 		demand = mesh.Carrier
@@ -93,7 +94,7 @@ func (c *Channel) setDemand() {
 	if demand != c.upkeep.demand {
 		c.upkeep.demand = demand
 		c.carrier.Reconsider()
-		c.spreader.Carrying = c.carrier.Carrying()
+		c.spreader.Reserved = c.carrier.Reserved()
 		c.links.Group().SetDemand(c.links.Now, demand)
 	}
 }

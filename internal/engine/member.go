@@ -135,8 +135,7 @@ func (m *member) HoldsBack() bool {
 }
 
 func (m *member) Carriable(b *wire.Bundle, since mono.Time) bool {
-	return !m.node.config.NoCarriers && len(m.links.All) > 0 && b.ID.Height >= m.Floor() &&
-		m.carrier.Takes(b) && (since == mono.Never || m.carrier.CarriedSince(since))
+	return !m.node.config.NoCarriers && len(m.links.All) > 0 && b.ID.Height >= m.Floor() && m.carrier.Takes(b, since)
 }
 
 func (m *member) Hand(messages []*wire.Bundle) time.Duration { return m.carrier.Hand(messages) }

@@ -6,11 +6,16 @@ import (
 	"math/bits"
 	"net/netip"
 	"slices"
+	"time"
 
 	"kestrel.example/skein/internal/frame"
 	"kestrel.example/skein/internal/mesh"
+	"kestrel.example/skein/internal/mono"
 	"kestrel.example/skein/internal/wire"
 )
+
+// A frame that is in no hurry waits at most laterBy, among at most maxLater bytes of such frames.
+const laterBy, maxLater = 150 * time.Millisecond, 128
 
 // Link is one neighbour in one channel.
 type Link struct {
@@ -22,6 +27,8 @@ type Link struct {
 	Order frame.Order
 
 	set *Set
+	// later holds frames that wait for a packet to share.
+	later []byte
 }
 
 // Spent reports whether the neighbour has no upload to spare.
@@ -29,6 +36,17 @@ func (l *Link) Spent() bool { return l.Order.Flags&frame.OrderSpent != 0 }
 
 // Put adds a frame to the packet for l. Frames put on one link in a row share a packet.
 func (l *Link) Put(frame []byte) { l.set.Port.put(l, frame) }
+
+// PutLater is Put for a small frame that is in no hurry. While Set.Lazy holds, the frame waits for a packet
+// that goes to l anyway.
+func (l *Link) PutLater(frame []byte) {
+	s := l.set
+	if !s.Lazy || len(l.later)+len(frame) > maxLater {
+		l.Put(frame)
+		return
+	}
+	l.later, s.laterAt = append(l.later, frame...), min(s.laterAt, s.Now.Add(laterBy))
+}
 
 // PutPiece is Put for an encoded frame that holds p.
 func (l *Link) PutPiece(encoded []byte, p frame.Piece) {
@@ -61,12 +79,42 @@ type Set struct {
 	// All holds the links, oldest first.
 	All []*Link
 
-	group *mesh.Group
-	slots Table[*Link]
+	// Lazy says that packets go to most neighbours many times a second.
+	Lazy bool
+
+	laterAt mono.Time
+	group   *mesh.Group
+	slots   Table[*Link]
 }
 
 // Attach gives s the group that it sends through.
-func (s *Set) Attach(group *mesh.Group) { s.group, s.Colour = group, group.Colour() }
+func (s *Set) Attach(group *mesh.Group) {
+	s.group, s.Colour, s.laterAt = group, group.Colour(), mono.Never
+}
+
+// Delay returns about how much PutLater adds to a question and its answer.
+func (s *Set) Delay() time.Duration {
+	if s.Lazy {
+		return laterBy
+	}
+	return 0
+}
+
+// Deadline returns when Tick is next due.
+func (s *Set) Deadline() mono.Time { return s.laterAt }
+
+// Tick sends the frames that have waited long enough.
+func (s *Set) Tick() {
+	if s.laterAt > s.Now {
+		return
+	}
+	s.laterAt = mono.Never
+	for _, link := range s.All {
+		if len(link.later) > 0 {
+			link.Put(nil)
+		}
+	}
+}
 
 // Group returns the group that s sends through.
 func (s *Set) Group() *mesh.Group { return s.group }

@@ -22,7 +22,7 @@ type Host interface {
 	Floor() uint64
 	// HoldsBack reports whether publishing should wait for a catch-up.
 	HoldsBack() bool
-	// Carriable reports whether a crew would carry b. Since is when b was last handed over, or Never.
+	// Carriable reports whether a crew would carry b. Since is when b was first handed over, or Never.
 	Carriable(b *wire.Bundle, since mono.Time) bool
 	// Hand gives saved messages to the crew, and returns how long they should take to come back.
 	Hand(messages []*wire.Bundle) time.Duration
@@ -40,8 +40,6 @@ var authorLimit = flow.Limit{Rate: 400_000, Burst: 256 << 10}
 
 const (
 	handWeight = 4
-	// maxHandOvers is how often a message is handed over before its author publishes it.
-	maxHandOvers = 2
 	// recheck is how often an outbox that is held back tries again.
 	recheck = 100 * time.Millisecond
 	// logWait is how long a message that is published, or back in a parked bundle, gets to reach the log.
@@ -52,9 +50,9 @@ type entry struct {
 	bundle *wire.Bundle
 	// due is when the message is published again if the log still lacks it.
 	due mono.Time
-	// handedAt is when it was last handed over, and handOvers how often.
-	handedAt  mono.Time
-	handOvers int
+	// handedAt is when it was first handed over, or Never. Out is true once it is past handing over.
+	handedAt mono.Time
+	out      bool
 	// skipped is true if it lay under this member's floor before it reached the log.
 	skipped bool
 }
@@ -228,7 +226,7 @@ func (o *Outbox) republish() {
 // send marks an entry to be handed over, or else publishes it.
 func (o *Outbox) send(at int) {
 	e, now := &o.entries[at], o.links.Now
-	if e.handOvers < maxHandOvers && o.host.Carriable(e.bundle, e.handedAt) {
+	if !e.out && o.host.Carriable(e.bundle, e.handedAt) {
 		o.pace.Spend(now, authorLimit, handWeight*len(e.bundle.Raw))
 		o.handing = append(o.handing, at)
 		return
@@ -237,7 +235,7 @@ func (o *Outbox) send(at int) {
 		o.links.Counters.Fallbacks++
 	}
 	o.pace.Spend(now, authorLimit, len(e.bundle.Raw))
-	e.due, e.handedAt, e.handOvers = now.Add(logWait), mono.Never, maxHandOvers
+	e.due, e.handedAt, e.out = now.Add(logWait), mono.Never, true
 	o.due = min(o.due, e.due)
 	o.host.Publish(e.bundle)
 }
@@ -253,7 +251,7 @@ func (o *Outbox) handOver() {
 	due := o.links.Now.Add(o.host.Hand(messages))
 	for _, at := range o.handing {
 		e := &o.entries[at]
-		e.due, e.handedAt, e.handOvers = due, o.links.Now, e.handOvers+1
+		e.due, e.handedAt = due, min(e.handedAt, o.links.Now)
 	}
 	o.links.Counters.Handed += uint64(len(messages))
 	o.due, o.handing = min(o.due, due), o.handing[:0]
@@ -266,7 +264,7 @@ func (o *Outbox) Returned(b *wire.Bundle) {
 		if m := &b.Messages[i]; m.Author == o.self {
 			if at, found := o.search(m.ID.Ref()); found {
 				e := &o.entries[at]
-				e.due, e.handedAt, e.handOvers = o.links.Now.Add(logWait), mono.Never, maxHandOvers
+				e.due, e.handedAt, e.out = o.links.Now.Add(logWait), mono.Never, true
 			}
 		}
 	}

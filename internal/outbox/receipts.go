@@ -147,10 +147,10 @@ func (o *Outbox) ask(link *neighbour.Link) {
 	if !o.outstanding(w) || w.asked.Height < link.Floor {
 		w.asked = o.entries[o.logged-1].bundle.ID
 	}
-	w.due = o.links.Now.Add(min((link.RTT()+querySlack)<<min(w.tries/3, 8), maxQueryWait))
+	w.due = o.links.Now.Add(min((link.RTT()+querySlack+o.links.Delay())<<min(w.tries/3, 8), maxQueryWait))
 	w.tries++
 	o.receipts.due = min(o.receipts.due, w.due)
-	link.Put(frame.AppendQuery(o.links.Scratch(), w.asked))
+	link.PutLater(frame.AppendQuery(o.links.Scratch(), w.asked))
 }
 
 // confirm removes the messages that a quorum of other members have given receipts for. It passes over

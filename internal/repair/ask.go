@@ -35,6 +35,8 @@ const (
 	crowdedFor = 500 * time.Millisecond
 )
 
+var twice = tune("TWICE", 1) > 0
+
 // askLimit is the requests a second that a member makes outside a catch-up.
 var askLimit = flow.Limit{Rate: 600, Burst: 200}
 
@@ -116,7 +118,7 @@ func (f *Fetcher) ask(w *want) {
 			request.Flags |= frame.WantFromEnd
 			f.send(w, second, request)
 		}
-	case w.silences > 0:
+	case w.silences > 0 || twice:
 		f.links.Flush()
 		f.send(w, server, request)
 	}

@@ -70,6 +70,7 @@ const (
 // Stripes come by paths of different lengths. A member waits earlyStripes for the next while it has few,
 // and lateStripes once it is nearly done, when asking is cheap.
 var (
+	pushBehind   = time.Duration(tune("BEHIND", 30)) * time.Millisecond
 	earlyStripes = time.Duration(tune("EARLY", 120)) * time.Millisecond
 	lateStripes  = time.Duration(tune("LATEST", 40)) * time.Millisecond
 )
@@ -208,14 +209,19 @@ func (f *Fetcher) Head(from *neighbour.Link, id wire.ID) {
 
 // Have takes an announcement.
 func (f *Fetcher) Have(from *neighbour.Link, have frame.Have) {
-	w := f.hinted(from, have.Ref, 0)
+	// While a flood is passing, a push is often just behind.
+	patience := pushBehind
+	if have.Hop == frame.FarHop {
+		patience = 0
+	}
+	w := f.hinted(from, have.Ref, patience)
 	if w == nil {
 		return
 	}
 	first := w.holders == 0
 	w.holders, w.hop = w.holders|from.Mask(), min(w.hop, have.Hop)
-	if first && w.assembly == nil && w.awaited&from.Mask() == 0 {
-		f.schedule(w, 0)
+	if first && w.assembly == nil && !w.awaited.Has(from) {
+		f.timers.set(w, min(w.due, f.links.Now.Add(patience)))
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/flow"
 	"kestrel.example/skein/internal/frame"
 	"kestrel.example/skein/internal/mesh"
 	"kestrel.example/skein/internal/mono"
@@ -18,6 +19,9 @@ const (
 	// lull is how long heads must stay as they are before they are compared. By then a bundle that is
 	// spreading has reached the neighbours, so one that they lack was lost.
 	lull = 250 * time.Millisecond
+	// In a channel that changes over livelyRate times a second, the next message soon shows what was lost, so
+	// a lull must last livelyLull.
+	livelyRate, changeMemory, livelyLull = 4, 2 * time.Second, 600 * time.Millisecond
 	// watched is how many neighbours heads are compared with after each lull. The rest wait for slowPeriod.
 	watched = 4
 	// period is the longest that a watched neighbour goes without a summary while heads keep changing, and
@@ -44,28 +48,30 @@ type Contents interface {
 }
 
 type exchange struct {
-	digest uint64 // the neighbour's
-	notice uint32 // the neighbour's
-	sentAt mono.Time
-	tries  int // summaries sent since this member's heads changed
-	turn   int // the next head to send, when they do not all fit
+	digest    uint64 // the neighbour's
+	notice    uint32 // the neighbour's
+	sentAt    mono.Time
+	orderedAt mono.Time
+	tries     int // summaries sent since this member's heads changed
+	turn      int // the next head to send, when they do not all fit
 }
 
 // Summaries compares heads with each neighbour until they agree. So the loss of a channel's last
 // message is noticed, and a channel in which nothing happens costs nothing.
 type Summaries struct {
-	links                *neighbour.Set
-	contents             Contents
-	exchanges            neighbour.Table[exchange]
-	digest               uint64 // 0 until it is needed
-	notice               uint32 // 0 until it is needed
-	changedAt, noticedAt mono.Time
-	due                  mono.Time
+	links             *neighbour.Set
+	contents          Contents
+	exchanges         neighbour.Table[exchange]
+	digest            uint64 // 0 until it is needed
+	notice            uint32 // 0 until it is needed
+	changes           flow.Meter
+	lullAt, noticedAt mono.Time
+	due               mono.Time
 }
 
 // NewSummaries returns the summaries of one channel.
 func NewSummaries(links *neighbour.Set, contents Contents) *Summaries {
-	return &Summaries{links: links, contents: contents, changedAt: mono.LongAgo, noticedAt: mono.LongAgo, due: mono.Never}
+	return &Summaries{links: links, contents: contents, lullAt: mono.LongAgo, noticedAt: mono.LongAgo, due: mono.Never}
 }
 
 // Deadline returns when Tick is next due.
@@ -79,8 +85,14 @@ func (s *Summaries) Up(link *neighbour.Link) {
 
 // Changed notes that the heads on disk have changed.
 func (s *Summaries) Changed() {
-	s.digest, s.changedAt = 0, s.links.Now
-	s.restart(lull)
+	now := s.links.Now
+	s.changes.Add(now, changeMemory, 1)
+	wait := lull
+	if s.changes.Rate(now, changeMemory) > livelyRate && !s.contents.Streaming() {
+		wait = livelyLull
+	}
+	s.digest, s.lullAt = 0, now.Add(wait)
+	s.restart(wait)
 }
 
 // NoticeChanged notes a change to the notice. An urgent one goes to every neighbour at once.
@@ -97,14 +109,16 @@ func (s *Summaries) NoticeChanged(urgent bool) {
 	}
 }
 
-// Ride adds a summary to the packet that is being filled for link, if one is due soon.
+// Ride adds a summary to the packet that is being filled for link if one is due soon, or else an order.
 func (s *Summaries) Ride(link *neighbour.Link) {
-	every := period
-	if s.contents.Streaming() {
-		every = busyPeriod
-	}
-	if s.links.Now.Sub(s.exchanges.At(link).sentAt) >= every*3/4 {
+	now, e := s.links.Now, s.exchanges.At(link)
+	switch age := now.Sub(e.sentAt); {
+	case age < busyPeriod*3/4:
+	case s.contents.Streaming() || age >= slowPeriod*3/4 || age >= period*3/4 && s.watches(link):
 		s.send(link, false)
+	case now.Sub(e.orderedAt) >= busyPeriod:
+		e.orderedAt = now
+		link.Put(s.contents.Order(link).Append(s.links.Scratch()))
 	}
 }
 
@@ -134,7 +148,7 @@ func (s *Summaries) Tick() {
 	s.due = mono.Never
 	for _, link := range s.links.All {
 		if s.next(link) <= s.links.Now {
-			s.send(link, !link.Known || s.links.Now.Sub(s.changedAt) >= lull)
+			s.send(link, !link.Known || s.links.Now >= s.lullAt)
 		}
 		s.due = min(s.due, s.next(link))
 	}
@@ -148,8 +162,8 @@ func (s *Summaries) next(link *neighbour.Link) mono.Time {
 	switch {
 	case !link.Known:
 		return retry
-	case s.contents.Streaming() && s.links.Now.Sub(s.changedAt) < lull:
-		return min(e.sentAt.Add(busyPeriod), s.changedAt.Add(lull))
+	case s.contents.Streaming() && s.links.Now < s.lullAt:
+		return min(e.sentAt.Add(busyPeriod), s.lullAt)
 	case e.digest == s.currentDigest() && e.notice == s.currentNotice():
 		return mono.Never
 	case !s.watches(link):
@@ -161,9 +175,9 @@ func (s *Summaries) next(link *neighbour.Link) mono.Time {
 	case e.digest == s.currentDigest():
 		return due
 	case e.tries > 0:
-		return min(due, max(retry, s.changedAt.Add(lull)))
+		return min(due, max(retry, s.lullAt))
 	}
-	return min(due, e.sentAt.Add(period), s.changedAt.Add(lull))
+	return min(due, e.sentAt.Add(period), s.lullAt)
 }
 
 // watches reports whether link is among the oldest few, or leads to a member that has few others.

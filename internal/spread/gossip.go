@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/frame"
+	"kestrel.example/skein/internal/mono"
 	"kestrel.example/skein/internal/neighbour"
 	"kestrel.example/skein/internal/piece"
 	"kestrel.example/skein/internal/wire"
@@ -17,12 +18,17 @@ const (
 
 	// gossipBudget is the bytes a second that a member would like to get as whole bundles. A channel so
 	// quiet that it allows more copies gets more, up to mostCopies; a louder one never gets under leastCopies.
-	gossipBudget = 6500
-	gossipMemory = 5 * time.Second
+	burstBundles, burstMemory = 7, 150 * time.Millisecond
+	smallChannel              = 128
+	gossipMemory              = 5 * time.Second
 )
 
 var (
-	leastCopies, mostCopies = tune("LEAST", 2), 4.5
+	gossipBudget            = tune("BUDGET", 3000)
+	mentionFor              = time.Duration(tune("MENTION", 200)) * time.Millisecond
+	burstCopies             = tune("BURST", 3)
+	parity                  = int(tune("PARITY", 0))
+	leastCopies, mostCopies = tune("LEAST", 1.1), 4.5
 	// announced is how many more neighbours hear of a bundle that was not pushed to them.
 	announced = int(tune("ANN", 3))
 )
@@ -44,6 +50,13 @@ func (s *Spreader) Gossip(b *wire.Bundle, hop frame.Hop, holders neighbour.Mask)
 	}
 	s.gossiped.Add(now, gossipMemory, float64(len(b.Raw)+neighbour.PacketOverhead))
 	copies := max(leastCopies, min(mostCopies, gossipBudget/s.gossiped.Rate(now, gossipMemory)))
+	s.burst.Add(now, burstMemory, 1)
+	bursting := s.burst.Count(now, burstMemory) >= burstBundles
+	if s.links.Members < smallChannel {
+		copies = mostCopies
+	} else if bursting {
+		copies = max(copies, burstCopies)
+	}
 	guess := flood{s.links.Members, len(s.links.All), len(s.links.All)}.reach(copies)
 	if hop > 0 {
 		s.whole.first(hop - 1)
@@ -52,8 +65,8 @@ func (s *Spreader) Gossip(b *wire.Bundle, hop frame.Hop, holders neighbour.Mask)
 	unsent := 0
 	for _, link := range s.links.All {
 		reach := link.Order.WholeReach
-		if reach == 0 {
-			reach = guess
+		if reach == 0 || bursting {
+			reach = max(reach, guess)
 		}
 		switch {
 		case holders.Has(link) || hop > 0 && !within(s.links.Rand, hop, reach):
@@ -61,28 +74,58 @@ func (s *Spreader) Gossip(b *wire.Bundle, hop frame.Hop, holders neighbour.Mask)
 			unsent++
 		default:
 			s.push(link, b, hop, shape)
+			s.mention(link)
 			holders |= link.Mask()
 		}
 	}
-	s.announce(b, hop, ^holders, announced+min(unsent, announced))
+	holders |= s.announce(b, hop, ^holders, announced+min(unsent, announced))
+	copy(s.latest[1:], s.latest[:])
+	s.latest[0] = gossiped{frame.Have{Hop: hop, Ref: b.ID.Ref()}, holders, now}
+}
+
+// gossiped is a bundle that was passed on lately, and the neighbours that know of it.
+type gossiped struct {
+	have frame.Have
+	told neighbour.Mask
+	at   mono.Time
+}
+
+// mention adds announcements of the latest bundles to a packet that goes to link anyway. They cost a
+// fifth of a packet of their own, and reach the members that a flood passed by.
+func (s *Spreader) mention(link *neighbour.Link) {
+	for i := range s.latest {
+		if g := &s.latest[i]; !g.told.Has(link) && s.links.Now.Sub(g.at) < mentionFor && g.have.Ref.Height > 0 {
+			g.told |= link.Mask()
+			link.Put(g.have.Append(s.links.Scratch()))
+		}
+	}
+	s.rider(link)
 }
 
 func (s *Spreader) push(link *neighbour.Link, b *wire.Bundle, hop frame.Hop, shape piece.Shape) {
-	for index := range shape.K() {
+	count := shape.K()
+	if count > 1 {
+		count += parity
+	}
+	for index := range count {
 		p := frame.Cut(&s.links.Cutter, b, false, index)
+		if index > 0 {
+			s.links.Flush()
+		}
 		s.send(link, frame.Push{Hop: hop, Piece: p}.Append(s.links.Scratch()), p)
 	}
 }
 
 // announce tells up to count neighbours from among that this member holds b.
-func (s *Spreader) announce(b *wire.Bundle, hop frame.Hop, among neighbour.Mask, count int) {
+func (s *Spreader) announce(b *wire.Bundle, hop frame.Hop, among neighbour.Mask, count int) (told neighbour.Mask) {
 	for range count {
-		link := s.links.Any(among)
+		link := s.links.Any(among &^ told)
 		if link == nil {
-			return
+			break
 		}
-		among &^= link.Mask()
+		told |= link.Mask()
 		link.Put(frame.Have{Hop: hop, Ref: b.ID.Ref()}.Append(s.links.Scratch()))
-		s.rider(link)
+		s.mention(link)
 	}
+	return told
 }

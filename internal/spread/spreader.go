@@ -28,6 +28,8 @@ type Spreader struct {
 	rider func(*neighbour.Link)
 
 	gossiped      flow.Meter // bytes
+	burst         flow.Meter // bundles
+	latest        [2]gossiped
 	whole, stripe reachControl
 
 	recent     []relayed
@@ -40,8 +42,8 @@ type Spreader struct {
 	orderedAt mono.Time
 	flags     frame.OrderFlags
 	colours   int // among the neighbours, as of orderedAt
-	// Carrying says that this member publishes stripes, and has no upload left to relay them.
-	Carrying bool
+	// Reserved says that this member may have to publish stripes, and keeps its upload for that.
+	Reserved bool
 }
 
 // New returns the spreader of one channel.

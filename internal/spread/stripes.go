@@ -30,8 +30,8 @@ const (
 )
 
 // stripeCopies is how many copies of its own stripe a member aims to get.
-var stripeCopies = tune("COPIES", 2.5)
-var lateCopies = tune("LATE", 0)
+var stripeCopies = tune("COPIES", 3)
+var lateCopies = tune("LATE", 2)
 
 // relayed is the stripes of one bundle that this member has passed on.
 type relayed struct {
@@ -104,8 +104,9 @@ func (s *Spreader) Seed(b *wire.Bundle, key ed25519.PrivateKey) {
 func (s *Spreader) seeds() (seeds [mesh.Colours][]*neighbour.Link) {
 	ranked := slices.Clone(s.links.All)
 	slices.SortStableFunc(ranked, func(a, b *neighbour.Link) int { return cmp.Compare(s.seedCost(a), s.seedCost(b)) })
+	allSpent := !slices.ContainsFunc(ranked, func(link *neighbour.Link) bool { return !link.Spent() })
 	for _, link := range ranked {
-		if !link.Spent() || len(ranked) < calmLinks {
+		if !link.Spent() || allSpent {
 			seeds[link.Colour] = append(seeds[link.Colour], link)
 		}
 	}
@@ -152,6 +153,7 @@ func (s *Spreader) Stripe(from *neighbour.Link, stripe *frame.Stripe, held bool)
 	if p.Index == mine {
 		s.stripe.first(stripe.Hop)
 	}
+	s.trace("S", p.Ref.Height, p.Index, stripe.Hop, s.links.CanSpare())
 	stripe.Hop = stripe.Hop.Next()
 	sent := from.Mask()
 	if stripe.Hop < frame.FarHop && !s.links.Metered {
@@ -199,7 +201,7 @@ func (s *Spreader) supply(p frame.Piece, except neighbour.Mask) {
 // ordered returns the stripes that link is to be sent.
 func (s *Spreader) ordered(link *neighbour.Link) piece.Set {
 	switch {
-	case s.Carrying:
+	case s.Reserved:
 		return 0
 	case link.Order.Flags&frame.OrderStripes != 0:
 		return link.Order.Stripes
@@ -222,6 +224,7 @@ func (s *Spreader) Rebuilt(b *wire.Bundle, age time.Duration, asked bool, holder
 	if r == nil {
 		r = s.newRecord(b.ID.Ref(), len(b.Raw))
 	}
+	s.trace(b.ID.Height, r.stripes.Has(s.links.Colour), asked, age.Milliseconds())
 	var owed piece.Set
 	for _, link := range s.links.All {
 		owed |= s.ordered(link)

@@ -6,12 +6,14 @@
 //
 //	solo     0x01 | count, IDs (deps) | body
 //	packed   0x02 | publisher[32] | count, IDs (cites)
-//	              | count, { count, dep indexes | body } | signature[64]
+//	              | count, messages | signature[64]
+//	message  count + 64*again, dep indexes | body
 //	body     author[32] | nonce[4] | length, payload | signature[64]
 //	ID       height | hash[20]
 //
 // Lists of IDs ascend, with no repeats. A dep index counts through the cites and then through the
-// earlier messages of the bundle. A hash is SHA-256, cut to 160 bits, of the channel ID and the
+// earlier messages of the bundle. If again is 1, the body has the index of an earlier message in
+// place of its author, and the author is that message's. A hash is SHA-256, cut to 160 bits, of the channel ID and the
 // bytes before the last signature; a message is hashed in its solo form wherever it travels. A
 // signature signs the whole SHA-256 sum.
 package wire
@@ -24,6 +26,9 @@ import (
 const (
 	formatSolo   = 0x01
 	formatPacked = 0x02
+
+	// authorAgain marks, in a count of deps, a message whose author wrote an earlier one in the bundle.
+	authorAgain = 64
 )
 
 const (

@@ -34,8 +34,11 @@ func NewPacked(channel ChannelID, publisher ed25519.PrivateKey, heads []ID, mess
 	key := KeyOf(publisher)
 	b := append([]byte{formatPacked}, key[:]...)
 	b = binary.AppendUvarint(AppendIDs(b, cites), uint64(len(messages)))
-	for _, m := range messages {
-		b = append(b, byte(len(m.Deps)))
+	for i, m := range messages {
+		earlier := slices.IndexFunc(messages[:i], func(other *Message) bool { return other.Author == m.Author })
+		if b = append(b, byte(len(m.Deps))); earlier >= 0 {
+			b[len(b)-1] += authorAgain
+		}
 		for _, dep := range m.Deps {
 			index, cited := slices.BinarySearchFunc(cites, dep, ID.Compare)
 			if !cited {
@@ -43,7 +46,12 @@ func NewPacked(channel ChannelID, publisher ed25519.PrivateKey, heads []ID, mess
 			}
 			b = binary.AppendUvarint(b, uint64(index))
 		}
-		b = append(m.appendUnsignedBody(b), m.Signature[:]...)
+		if earlier >= 0 {
+			b = binary.AppendUvarint(b, uint64(earlier))
+		} else {
+			b = append(b, m.Author[:]...)
+		}
+		b = append(m.appendContent(b), m.Signature[:]...)
 	}
 	return sign(channel, publisher, b)
 }
@@ -67,11 +75,11 @@ func AppendIDs(b []byte, ids []ID) []byte {
 }
 
 func (m *Message) appendUnsignedSolo(b []byte) []byte {
-	return m.appendUnsignedBody(AppendIDs(append(b, formatSolo), m.Deps))
+	return m.appendContent(append(AppendIDs(append(b, formatSolo), m.Deps), m.Author[:]...))
 }
 
-func (m *Message) appendUnsignedBody(b []byte) []byte {
-	b = append(append(b, m.Author[:]...), m.Nonce[:]...)
+func (m *Message) appendContent(b []byte) []byte {
+	b = append(b, m.Nonce[:]...)
 	return append(binary.AppendUvarint(b, uint64(len(m.Payload))), m.Payload...)
 }
 

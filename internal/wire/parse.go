@@ -6,7 +6,7 @@ import (
 )
 
 // minBody is the size of a message with no deps and no payload inside a packed bundle.
-const minBody = 1 + len(Key{}) + len(Nonce{}) + 1 + ed25519.SignatureSize
+const minBody = 2 + len(Nonce{}) + 1 + ed25519.SignatureSize
 
 // Parse decodes a bundle and computes its IDs. It checks no signature and keeps no reference to raw.
 func Parse(channel ChannelID, raw []byte) (*Bundle, error) {
@@ -44,8 +44,8 @@ func (r *Reader) IDs(ids []ID, limit int) []ID {
 	return ids
 }
 
-func (r *Reader) body(m *Message) {
-	r.Fill(m.Author[:])
+// content reads what follows the author.
+func (r *Reader) content(m *Message) {
 	r.Fill(m.Nonce[:])
 	m.Payload = r.Bytes(r.Count(MaxPayload))
 	r.Fill(m.Signature[:])
@@ -53,7 +53,8 @@ func (r *Reader) body(m *Message) {
 
 func parseSolo(channel ChannelID, r *Reader, raw []byte) *Bundle {
 	m := Message{Deps: r.IDs(nil, MaxDeps)}
-	r.body(&m)
+	r.Fill(m.Author[:])
+	r.content(&m)
 	if r.Err() != nil {
 		return nil
 	}
@@ -81,10 +82,20 @@ func parsePacked(channel ChannelID, r *Reader, raw []byte) *Bundle {
 	solo := make([]byte, 0, 1024)
 	for i := range b.Messages {
 		m := &b.Messages[i]
-		first := len(deps)
-		deps = r.deps(deps, b.Cites, b.Messages[:i])
+		first, header := len(deps), r.Count(authorAgain+MaxDeps)
+		if header%authorAgain > MaxDeps {
+			return nil
+		}
+		deps = r.deps(deps, header%authorAgain, b.Cites, b.Messages[:i])
 		m.Deps = deps[first:len(deps):len(deps)]
-		r.body(m)
+		if header < authorAgain {
+			r.Fill(m.Author[:])
+		} else if earlier := r.Count(MaxMessages); earlier < i {
+			m.Author = b.Messages[earlier].Author
+		} else {
+			r.Fail()
+		}
+		r.content(m)
 		if r.Err() != nil {
 			return nil
 		}
@@ -103,8 +114,8 @@ func parsePacked(channel ChannelID, r *Reader, raw []byte) *Bundle {
 }
 
 // deps reads one message's dep indexes, and appends the IDs that they stand for.
-func (r *Reader) deps(deps, cites []ID, earlier []Message) []ID {
-	for i := range r.Count(MaxDeps) {
+func (r *Reader) deps(deps []ID, count int, cites []ID, earlier []Message) []ID {
+	for i := range count {
 		var dep ID
 		switch index := r.Count(MaxCites + MaxMessages); {
 		case index < len(cites):
