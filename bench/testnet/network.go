@@ -29,8 +29,8 @@ var subnet = netip.MustParsePrefix("10.128.0.0/9")
 const (
 	// port is where every node listens.
 	port = 7000
-	// nodesPerWorker keeps a worker below a core when each node has a busy channel over TCP.
-	nodesPerWorker = 25
+	// nodesPerWorker keeps a worker to a quarter of a core when each node has a busy channel over TCP.
+	nodesPerWorker = 10
 )
 
 // Machines spreads the nodes over several machines, dealing them in turn as [swarm.RunSlice] does.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"strconv"
 	"time"
 
@@ -20,6 +21,9 @@ import (
 	"kestrel.example/skein/lab/scenario"
 	"kestrel.example/skein/lab/swarm"
 )
+
+// gcPercent makes collections rare in the process that forwards, since each one holds packets up.
+const gcPercent = 1000
 
 // options are the flags that run and slice share.
 type options struct {
@@ -77,6 +81,7 @@ func withNetwork(c swarm.Config, machines testnet.Machines, run func(swarm.Confi
 		return testnet.Health{}, err
 	}
 	defer network.Close()
+	debug.SetGCPercent(gcPercent)
 	c.Network = network
 	runErr := run(c)
 	health, err := network.Health()
