@@ -90,7 +90,7 @@ func (g *Group) newPeer(now mono.Time, ph phase, r route, id link.MemberID) *Pee
 	g.node.serial++
 	p := &Peer{
 		group: g, phase: ph, Addr: r.addr, Relayed: r.relayed, id: id, Colour: colourOf(id),
-		waiting: mono.Never, probeAt: mono.Never,
+		waiting: mono.Never, probeAt: mono.Never, offeredAt: mono.LongAgo,
 		opening: &opening{serial: g.node.serial, started: now},
 	}
 	g.node.register(p)
@@ -210,7 +210,7 @@ func (g *Group) receiveHello(now mono.Time, from route, hello []byte) {
 	}
 	p := g.newPeer(now, answered, from, id)
 	g.meet(p, &theirs)
-	p.opening.hello = bytes.Clone(hello)
+	p.opening.hello, p.opening.purpose = bytes.Clone(hello), theirs.Purpose
 	if p.session, p.opening.welcome, ok = handshake.Welcome(theirs.Link, g.greeting(p)); !ok {
 		g.abandon(p)
 		return

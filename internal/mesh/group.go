@@ -40,6 +40,7 @@ type Group struct {
 	pending []*Peer // dialling or answered
 
 	search     search
+	pruning    pruning
 	lost       lostList
 	rendezvous rendezvous
 	// sponsor is the member of the invite that let this one in. That link is never pruned.

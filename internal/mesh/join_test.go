@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/link"
+	"kestrel.example/skein/internal/wire"
 )
 
 func TestAJoinStormGivesARandomGraph(t *testing.T) {
@@ -33,6 +34,32 @@ func TestJoiningThroughTheLastJoinerMakesNoChain(t *testing.T) {
 			t.Errorf("the last is %d hops from the first", hops)
 		}
 	})
+}
+
+func TestSiblingsStayRandomWhileAChannelGrows(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	w.loss = 0.1
+	var members, siblings []*member
+	for len(siblings) < 120 {
+		// Mostly of one colour, which makes a large sibling graph cheap.
+		h := w.phone(link.Public)
+		for keys := link.Derive(wire.Secret{}); len(members)%3 > 0 && colourOf(keys.Member(h.key)) != 0; {
+			h.key[8+w.rng.IntN(24)]++
+		}
+		h.start()
+		m := h.join(0)
+		if members = append(members, m); m.Colour() == 0 {
+			siblings = append(siblings, m)
+		}
+		w.demand(Ready, m)
+		w.run(40 * time.Millisecond)
+	}
+	w.run(5 * time.Second)
+	edges := graph(siblings)
+	share, random := clustering(edges)
+	if count, hops := reach(edges); count < len(siblings) || hops > 3 || share > 1.25*random {
+		t.Errorf("%d reached in %d hops; clustering %.3f against %.3f", count, hops, share, random)
+	}
 }
 
 func checkRandom(t *testing.T, members []*member) {

@@ -37,29 +37,30 @@ type Peer struct {
 	// Relayed says that the link runs through an introducer, and should carry as little as it can.
 	Relayed bool
 
-	phase    phase
-	demand   Demand
-	reach    link.Reach
-	probes   uint8 // pings since the link fell under suspicion
-	excused  uint8 // of those, the ones sent during an outage
-	nudges   uint8 // one more than are left before the pings start; zero unless it is being checked
-	releases uint8 // times that this end has asked to close the link
-	shed     bool  // the other end is overfull, and this one is looking for a replacement
-	local    link.ID
-	id       link.MemberID
-	group    *Group
-	session  link.Session
-	waiting  mono.Time // when the first packet since Heard was sent; Never if none was
-	probeAt  mono.Time // when the next ping is due; Never unless the link is under suspicion
-	stampAt  mono.Time
-	timing   link.Timing
+	phase   phase
+	demand  Demand
+	reach   link.Reach
+	probes  uint8 // pings since the link fell under suspicion
+	excused uint8 // of those, the ones sent during an outage
+	nudges  uint8 // one more than are left before the pings start; zero unless it is being checked
+	offers  uint8 // times that this end has offered to close the link
+	shed    bool  // this end wants to replace the link
+	local   link.ID
+	id      link.MemberID
+	group   *Group
+	session link.Session
+	waiting mono.Time // when the first packet since Heard was sent; Never if none was
+	probeAt mono.Time // when the next ping is due; Never unless the link is under suspicion
+	stampAt mono.Time
+	timing  link.Timing
 
 	// Key is the key that the neighbour gave. Only its membership is proven.
 	Key      wire.Key
 	instance uint64
 	// rank orders the links between two instances in the same way at both ends. The greatest stays.
 	rank      uint64
-	since     mono.Time      // when the link came up, or this end last asked to close it
+	offeredAt mono.Time
+	keepUntil mono.Time      // before which this end does not offer to close it
 	nodded    mono.Time      // when the last nudge or nod came
 	seenAs    netip.AddrPort // this node's address, to the neighbour
 	lastWalks [4]uint32      // to drop the second copy of a step
@@ -210,7 +211,10 @@ func (g *Group) establish(now mono.Time, p *Peer) {
 	}
 	o := p.opening
 	g.settle(now, p)
-	p.phase, p.opening, p.since, p.Slot = up, nil, now, bits.TrailingZeros64(^g.slots)
+	p.phase, p.opening, p.keepUntil, p.Slot = up, nil, now.Add(patientPrune), bits.TrailingZeros64(^g.slots)
+	if o.purpose == link.Fill {
+		p.keepUntil = now.Add(promptPrune)
+	}
 	g.slots |= 1 << p.Slot
 	g.peers = append(g.peers, p)
 	if o.invited {
@@ -218,7 +222,7 @@ func (g *Group) establish(now mono.Time, p *Peer) {
 	}
 	g.regain(now, p)
 	g.considerAnchor(p)
-	g.search.gained(p.Colour)
+	g.search.gained(now, p.Colour)
 	g.changed = true
 	g.wake(now)
 	g.handler.Up(now, p)

@@ -13,29 +13,20 @@ const (
 	// eagerRounds is how many rounds go by at that pace. After them the colour probably has no more
 	// members, and a single walk goes out at ever longer intervals: a newcomer searches for itself.
 	eagerRounds = 3
-
-	// pruneAfter is how long a link, and the demand, must stand before the link may be closed as
-	// surplus. It lets a neighbour catch up through the link that healed a split.
-	pruneAfter = 10 * time.Second
-	// pruneEvery spaces requests to close, so that each is answered before the next.
-	pruneEvery = time.Second
-	// maxReleases is how often one end asks to close a link. It allows for a lost packet; when the
-	// other end no longer needs the link, it asks in its turn.
-	maxReleases = 2
 )
 
-// search is the schedule of walks, and of pruning.
+// search is the schedule of walks.
 type search struct {
-	dueAt   [Colours + 1]mono.Time
-	rounds  [Colours + 1]uint8 // since the last progress
-	pruneAt mono.Time
-	// steadyAt is when the demand will have stood long enough to be trusted.
-	steadyAt mono.Time
+	dueAt  [Colours + 1]mono.Time
+	rounds [Colours + 1]uint8 // since the last progress
 }
 
-func (s *search) gained(colour int) {
+// gained takes a new link as a sign that there are more to be had.
+func (s *search) gained(now mono.Time, colour int) {
 	for _, c := range [...]int{colour, anyColour} {
-		s.rounds[c] = min(s.rounds[c], eagerRounds-1)
+		if s.rounds[c] >= eagerRounds {
+			s.rounds[c], s.dueAt[c] = eagerRounds-1, min(s.dueAt[c], now.Add(searchRound))
+		}
 	}
 }
 
@@ -47,9 +38,13 @@ func (s *search) dropped(now mono.Time, colour int) {
 
 // reconsider starts the search afresh for a new shape.
 func (g *Group) reconsider(now mono.Time) {
-	g.search = search{pruneAt: now.Add(pruneAfter), steadyAt: now.Add(pruneAfter)}
+	g.search = search{}
+	g.pruning = pruning{steadyAt: now.Add(patientPrune)}
+	if g.demand >= Ready {
+		g.pruning.steadyAt = now.Add(promptPrune) // it will hardly want more than this
+	}
 	for _, p := range g.peers {
-		p.releases = 0
+		p.offers = 0
 	}
 	g.wake(now)
 }
@@ -118,7 +113,7 @@ func (g *Group) walksFor(colour, short, rounds int) int {
 	case colour == anyColour && g.demand >= Ready && rounds == 0:
 		return 0
 	case colour == anyColour || ahead == 0:
-		if rounds == 0 {
+		if rounds == 0 || colour != anyColour { // and a sibling that needs no link hands over a second
 			return (short + 1) / 2
 		}
 		return min(short, (short+3)/2)
@@ -136,66 +131,4 @@ func (g *Group) searchPause(rounds int) time.Duration {
 		limit = time.Hour
 	}
 	return backoff(g.node.atPace(searchRound), 2*(rounds+1-eagerRounds), limit)
-}
-
-// holdsTogether reports whether p is the link by which the node hangs from those that came before it.
-func (g *Group) holdsTogether(p *Peer) bool { return p.id == g.sponsor || p.id == g.rendezvous.anchor }
-
-// spare reports whether the group can do without p.
-func (g *Group) spare(now mono.Time, p *Peer) bool {
-	if g.holdsTogether(p) {
-		return false
-	}
-	var rest census
-	for _, q := range g.peers {
-		// A link that this end has just offered to close may be gone already.
-		if q != p && !q.Relayed && !q.shed && q.probes < resumeAfter && (q.releases == 0 || now.Sub(q.since) >= pruneEvery) {
-			rest.add(q, 1)
-		}
-	}
-	s := g.shapeFor(g.demand)
-	return g.shortfall(s, &rest, anyColour) <= 0 && g.shortfall(s, &rest, p.Colour) <= 0 &&
-		(!p.Public || rest.public >= max(s.public, 1))
-}
-
-// tickPrune offers to close one surplus link. A link closes only if neither end needs it, so that
-// pruning sets off no search, unless this end is so full that it would not take the link now.
-func (g *Group) tickPrune(now mono.Time) {
-	if len(g.peers) <= g.shapeFor(g.demand).links || !g.due(now, g.search.pruneAt) {
-		return
-	}
-	g.search.pruneAt = now.Add(g.node.about(pruneEvery * 3 / 2))
-	offer := func(p *Peer) bool {
-		return p.releases < maxReleases && g.due(now, p.since.Add(pruneAfter)) && g.spare(now, p)
-	}
-	p := g.pick(func(p *Peer) bool { return (p.Relayed || p.shed || p.reach == link.Hidden) && offer(p) })
-	if p == nil {
-		p = g.pick(offer)
-	}
-	if p != nil {
-		p.releases++
-		p.since = now
-		if len(g.peers) > g.roomFor(p.state()) {
-			g.control(now, p, controlShed)
-		} else {
-			g.control(now, p, controlRelease)
-		}
-		g.expectAnswer(now, p) // or a lost goodbye would leave a link that only this end believes in
-		g.wake(g.search.pruneAt)
-	}
-}
-
-// receiveRelease closes a link if it can. If not, and the other end is overfull, it looks for another.
-func (g *Group) receiveRelease(now mono.Time, p *Peer, shed bool) {
-	steady := now >= g.search.steadyAt
-	if steady && g.spare(now, p) {
-		g.goodbye(now, p, byeForget)
-		return
-	}
-	g.control(now, p)
-	if steady && shed && !p.shed && !g.holdsTogether(p) {
-		p.shed, p.releases = true, 0
-		g.search.dropped(now, p.Colour)
-		g.wake(now)
-	}
 }

@@ -35,7 +35,9 @@ type walk struct {
 	demand  Demand
 	colours colourSet
 	// publicOnly says that the origin wants a public neighbour.
-	publicOnly   bool
+	publicOnly bool
+	// splice asks the receiver to link to the origin in place of the sender.
+	splice       bool
 	passed, seen int
 	// path holds, for each member on the way, the slot of the link that the walk came in on.
 	path []byte
@@ -46,7 +48,10 @@ func (w *walk) encode() []byte {
 	b = binary.AppendUvarint(link.AppendContact(b, w.origin), uint64(w.colours))
 	b = append(b, byte(w.demand), byte(w.passed), byte(w.seen), 0)
 	if w.publicOnly {
-		b[len(b)-1] = 1
+		b[len(b)-1] |= 1
+	}
+	if w.splice {
+		b[len(b)-1] |= 2
 	}
 	return append(b, w.path...)
 }
@@ -54,7 +59,8 @@ func (w *walk) encode() []byte {
 func readWalk(r *wire.Reader) (w walk) {
 	w.nonce, w.origin, w.colours = readNonce(r), link.ReadContact(r), colourSet(r.Count(1<<anyColour))
 	w.demand, w.passed, w.seen = Demand(r.Count(int(Carrier))), r.Count(maxHops), r.Count(maxSeen)
-	w.publicOnly = r.Byte()&1 != 0
+	flags := r.Byte()
+	w.publicOnly, w.splice = flags&1 != 0, flags&2 != 0
 	w.path = r.Bytes(min(r.Len(), maxHops))
 	return w
 }
@@ -72,8 +78,11 @@ func readNonce(r *wire.Reader) uint32 {
 
 // fits reports whether a member is what the walk is looking for.
 func (w *walk) fits(c link.Contact) bool {
-	return !w.began(c) && (w.colours.has(anyColour) || w.colours.has(colourOf(c.ID))) &&
-		c.Reach.Meets(w.origin.Reach) && (c.Reach == link.Public || !w.publicOnly)
+	return !w.began(c) && (w.colours.has(anyColour) || w.colours.has(colourOf(c.ID))) && w.reaches(c.Reach)
+}
+
+func (w *walk) reaches(r link.Reach) bool {
+	return r.Meets(w.origin.Reach) && (r == link.Public || !w.publicOnly)
 }
 
 // began reports whether a member is the walk's origin, and not a clone of it.
@@ -131,6 +140,13 @@ func (g *Group) receiveSeek(now mono.Time, from *Peer, r *wire.Reader) {
 		return
 	}
 	trunk.path = append(trunk.path, byte(from.Slot))
+	if trunk.splice {
+		if !g.knows(trunk.origin.ID) && !g.holdsTogether(from) && len(g.peers) < hardRoom {
+			g.accept(now, &trunk)
+			g.replace(now, from)
+		}
+		return
+	}
 	next := g.anyStep(&trunk, from)
 	for colour := range anyColour + 1 {
 		if !trunk.colours.has(colour) {
@@ -143,7 +159,11 @@ func (g *Group) receiveSeek(now mono.Time, from *Peer, r *wire.Reader) {
 		}
 	}
 	if trunk.mixed(len(trunk.path) + 1) {
-		trunk.seen += len(g.peers)
+		for _, p := range g.peers {
+			if trunk.reaches(p.reach) {
+				trunk.seen++
+			}
+		}
 	}
 	if next == nil && !trunk.began(from.contact()) {
 		next = from // a dead end
@@ -158,6 +178,9 @@ func (g *Group) receiveSeek(now mono.Time, from *Peer, r *wire.Reader) {
 func (g *Group) advance(now mono.Time, w *walk, from *Peer, deadEnd bool) bool {
 	next := g.fittingStep(w, from)
 	if w.fits(g.contact()) && (deadEnd || w.mixed(len(w.path)) || g.sharesAddress(w)) {
+		if g.splices(now, w, from) {
+			return true
+		}
 		if g.takes(now, w, next != nil) {
 			g.accept(now, w)
 			return true
@@ -171,6 +194,27 @@ func (g *Group) advance(now mono.Time, w *walk, from *Peer, deadEnd bool) bool {
 		g.step(now, next, w.encode())
 	}
 	return next != nil
+}
+
+// splices ends a walk for a sibling at a member that has enough of them, by putting the origin in the
+// middle of one of its links. Old members so keep their number of siblings, and the siblings' graph
+// stays as random as if all had joined together.
+func (g *Group) splices(now mono.Time, w *walk, from *Peer) bool {
+	s, c := g.shapeFor(g.demand), g.count(now)
+	if !w.colours.has(colourOf(w.origin.ID)) || s.siblings == 0 || g.shortfall(s, &c, g.Colour()) > 0 ||
+		g.knows(w.origin.ID) || len(g.peers) >= scarceRoom {
+		return false
+	}
+	other := g.pick(func(p *Peer) bool {
+		return w.fits(p.contact()) && w.mayStep(p, from) && g.dependable(now, p) && !g.holdsTogether(p) && p.reach != link.Symmetric
+	})
+	if other == nil {
+		return false
+	}
+	g.accept(now, w)
+	w.splice = true
+	g.step(now, other, w.encode())
+	return true
 }
 
 // sharesAddress reports whether the origin is Idle and already a neighbour in another channel, so
@@ -189,6 +233,9 @@ func (g *Group) takes(now mono.Time, w *walk, alternative bool) bool {
 	}
 	c := g.count(now)
 	links, room := c.colours[anyColour], g.roomFor(link.State{Demand: uint8(w.demand), Reach: w.origin.Reach})
+	if w.colours.has(colourOf(w.origin.ID)) && !g.node.metered {
+		room = max(room, scarceRoom) // siblings matter more than an even load
+	}
 	if links >= room {
 		return false
 	}
