@@ -100,6 +100,9 @@ func (n *Node) open(dir string, o Options) (err error) {
 	}
 	for _, inner := range n.engine.Channels() {
 		n.channels[inner.ID()] = newChannel(n, inner)
+		if lost := inner.Status().Counters.OutboxLost; lost > 0 {
+			n.log.Error("disk damage has destroyed unconfirmed messages", "channel", inner.ID().String(), "count", lost)
+		}
 	}
 	return nil
 }

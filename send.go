@@ -13,8 +13,8 @@ import (
 // key makes a retry safe: Send with a key that this node has used in this channel sends nothing and
 // returns the first message's ID, whatever the payload. An empty key is never a repeat.
 //
-// After [ErrFull], [ErrBusy] or [ErrTooLarge] nothing was sent. After any other error, as after a crash,
-// the message may or may not have been saved: send it again with the same key.
+// A message whose Send failed or never returned may still have reached the disk, if ctx ended, the node
+// was closed or crashed, or a sync failed. So give each message a key, and retry with the same one.
 func (c *Channel) Send(ctx context.Context, key string, payload []byte) (ID, error) {
 	var id ID
 	var saving *outcome

@@ -37,8 +37,8 @@ const (
 var (
 	// ErrFull means that a message was refused because the outbox or the disk is full.
 	ErrFull = engine.ErrFull
-	// ErrBusy means that a message was refused because this node sends faster than the channel allows
-	// or carries. Try again shortly. It is also an ErrFull.
+	// ErrBusy means that a message was refused because the channel takes no more for
+	// now. Try again shortly. It is also an ErrFull.
 	ErrBusy = engine.ErrBusy
 	// ErrTooLarge means that a payload or an idempotency key is over its limit.
 	ErrTooLarge = engine.ErrTooLarge

@@ -2,6 +2,7 @@ package chat
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -152,8 +153,8 @@ func (r *Room) obey(ctx context.Context, line string) error {
 
 // send makes a pipe wait while the outbox is full. A person is told at once instead.
 func (r *Room) send(ctx context.Context, payload []byte) error {
-	for told := false; ; {
-		_, err := r.Channel.Send(ctx, "", payload)
+	for key, told := rand.Text(), false; ; {
+		_, err := r.Channel.Send(ctx, key, payload)
 		busy := errors.Is(err, skein.ErrBusy)
 		if !busy && (r.Interactive || !errors.Is(err, skein.ErrFull)) {
 			return err

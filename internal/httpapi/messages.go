@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"kestrel.example/skein"
@@ -112,9 +113,13 @@ func blocked(w http.ResponseWriter, r *http.Request, c *skein.Channel) error {
 	return replyMessages(w, c.Blocked(limit))
 }
 
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
 func replyMessages(w http.ResponseWriter, messages []skein.Message) error {
 	w.Header().Set("Content-Type", "application/json")
-	b := []byte(`{"messages":[`)
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	b := append((*buffer)[:0], `{"messages":[`...)
 	for i, m := range messages {
 		if i > 0 {
 			b = append(b, ',')
@@ -124,7 +129,8 @@ func replyMessages(w http.ResponseWriter, messages []skein.Message) error {
 			b = b[:0]
 		}
 	}
-	_, _ = w.Write(append(b, "]}\n"...))
+	*buffer = append(b, "]}\n"...)
+	_, _ = w.Write(*buffer)
 	return nil
 }
 
@@ -134,7 +140,8 @@ func appendMessage(b []byte, m skein.Message) []byte {
 	if m.Position != (skein.Position{}) {
 		b = append(append(append(b, `"position":"`...), m.Position.String()...), `",`...)
 	}
-	b = append(append(b, `"id":"`...), m.ID.String()...)
+	b = strconv.AppendUint(append(b, `"id":"`...), m.ID.Height, 10)
+	b = hex.AppendEncode(append(b, '-'), m.ID.Hash[:])
 	b = hex.AppendEncode(append(b, `","author":"`...), m.Author[:])
 	b = base64.StdEncoding.AppendEncode(append(b, `","payload":"`...), m.Payload)
 	return append(b, `"}`...)

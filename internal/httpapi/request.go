@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -38,14 +39,15 @@ func decode(w http.ResponseWriter, r *http.Request, into any) error {
 
 // readPayload reads a raw body of at most limit bytes.
 func readPayload(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, error) {
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limit))
+	body := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), limit)+bytes.MinRead))
+	_, err := body.ReadFrom(http.MaxBytesReader(w, r.Body, limit))
 	if _, over := errors.AsType[*http.MaxBytesError](err); over {
 		return nil, fmt.Errorf("%w: the limit is %d bytes", skein.ErrTooLarge, limit)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: reading the body: %w", view.ErrBadRequest, err)
 	}
-	return body, nil
+	return body.Bytes(), nil
 }
 
 // parameters returns the query, which may hold only the names given: a misspelt "after" that was ignored

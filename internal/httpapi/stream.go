@@ -17,7 +17,7 @@ import (
 const (
 	// keepAlive is how often a stream carries a comment, so that a client can tell quiet from dead.
 	keepAlive = 15 * time.Second
-	// flushBytes is how much of a backlog goes into one write.
+	// flushBytes is how much of a page goes into one write.
 	flushBytes = 64 << 10
 )
 

@@ -32,6 +32,8 @@ type Channel struct {
 	Behind        int         `json:"behind"`
 	Missing       []string    `json:"missing"`
 	Outbox        int         `json:"outbox"`
+	Stranded      int         `json:"stranded"`
+	OutboxLost    uint64      `json:"outbox_lost"`
 	Parked        int         `json:"parked"`
 	Heads         int         `json:"heads"`
 	Busy          bool        `json:"busy"`
@@ -58,7 +60,8 @@ func ChannelOf(c *skein.Channel, s skein.Status) Channel {
 		ID: c.ID().String(), Name: c.Name(), Start: start.String(), End: end.String(),
 		Messages: max(end.Index, start.Index) - start.Index, Trimmed: start.Index,
 		Neighbours: []Neighbour{}, CatchingUp: s.CatchingUp, Behind: s.Behind, Missing: []string{},
-		Outbox: s.Outbox, Parked: s.Parked, Heads: s.Heads, Busy: s.Busy, Carrying: s.Carrying,
+		Outbox: s.Outbox, Stranded: s.Stranded, OutboxLost: s.Counters.OutboxLost,
+		Parked: s.Parked, Heads: s.Heads, Busy: s.Busy, Carrying: s.Carrying,
 		Floor: s.Floor, Skipped: s.Skipped, RetainBytes: bytes, RetainSeconds: int64(age / time.Second),
 	}
 	for _, n := range s.Neighbours {
@@ -83,6 +86,12 @@ func (c Channel) Summary() string {
 	}
 	if len(c.Missing) > 0 {
 		text += fmt.Sprintf("; %d missing", len(c.Missing))
+	}
+	if c.Stranded > 0 {
+		text += fmt.Sprintf("; %d of yours too old for any neighbour to take", c.Stranded)
+	}
+	if c.OutboxLost > 0 {
+		text += fmt.Sprintf("; %d of yours lost to disk damage before being confirmed", c.OutboxLost)
 	}
 	return text
 }

@@ -24,6 +24,11 @@ export function showStatus(channel, names) {
   $("gone").hidden = channel.floor === 0 && channel.trimmed === 0;
   $("gone").textContent = "Earlier history is not kept on this node." +
     (channel.skipped > 0 ? ` ${plural(channel.skipped, "message")} arrived too old to be shown.` : "");
+  const troubles = [
+    channel.stranded > 0 && `${plural(channel.stranded, "message")} of yours waited so long that no neighbour keeps history that far back.`,
+    channel.outbox_lost > 0 && `Disk damage destroyed ${plural(channel.outbox_lost, "unconfirmed message")} of yours.`,
+  ].filter(Boolean);
+  Object.assign($("troubles"), { hidden: troubles.length === 0, textContent: troubles.join(" ") });
   $("missing").hidden = channel.missing.length === 0;
   $("missing").firstChild.textContent =
     `${plural(channel.missing.length, "message")} missing: no member in reach has a copy. Those that depend on one wait here.`;
