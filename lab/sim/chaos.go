@@ -25,8 +25,8 @@ const (
 
 var errSyncFailed = errors.New("input/output error")
 
-// Chaos describes faults of the disk that scenario files have no words for. They strike only during
-// the sending period.
+// Chaos describes what scenario files have no words for. Its faults strike only during the sending
+// period.
 type Chaos struct {
 	// MidOperation makes kills and power losses fall between two disk operations, and sometimes strike
 	// again while the node starts.
@@ -36,13 +36,17 @@ type Chaos struct {
 	// Damage is how many bytes of the first phone's disk rot, each at a random time. A byte is
 	// spared if that could destroy the only copy of a message.
 	Damage int
+	// Considerate is the share of apps that tell their nodes what they can. They use idempotency keys,
+	// close before a kill, sleep while offline and report a change of address, and half are metered.
+	Considerate float64
 }
 
 // chaos applies a Chaos to one phone.
 type chaos struct {
 	Chaos
-	m   *member
-	rng *rand.Rand
+	m                            *member
+	rng                          *rand.Rand
+	considerate, metered, asleep bool
 	// fuse is how many more disk operations the process lives to begin; zero if it is not lit.
 	fuse   int
 	rotten int // bytes damaged so far
@@ -50,6 +54,8 @@ type chaos struct {
 
 func newChaos(m *member, c Chaos) *chaos {
 	ch := &chaos{Chaos: c, m: m, rng: rand.New(rand.NewChaCha8(m.keySeed))}
+	ch.considerate = ch.rng.Float64() < c.Considerate
+	ch.metered = ch.considerate && ch.rng.IntN(2) == 0
 	m.sabotage = ch.beforeDiskOp
 	s := m.run.scenario
 	for i := 0; i < c.Damage && m.index == 0; i++ {
@@ -72,10 +78,13 @@ func (c *chaos) beforeDiskOp(op memdisk.Op, _ string) error {
 
 // prepare schedules the chaos that goes with a hit.
 func (c *chaos) prepare(hit plan.Hit) {
+	m := c.m
+	if c.considerate {
+		m.at(hit.At, func(mono.Time) { c.forewarn(hit.Kind) })
+	}
 	if !c.MidOperation || hit.Kind != scenario.Kill && hit.Kind != scenario.PowerLoss {
 		return
 	}
-	m := c.m
 	m.at(max(m.world.now, hit.At.Add(-fuseLead)), func(mono.Time) { c.fuse = 1 + c.rng.IntN(1+c.rng.IntN(fuseOps)) })
 	m.at(hit.At, func(mono.Time) { c.fuse = 0 })
 	if hit.End > hit.At && c.rng.IntN(2) == 0 {

@@ -75,7 +75,9 @@ func Draw(seed int64) (*scenario.Scenario, Options) {
 	if hasFault(s, scenario.Wipe, scenario.Rollback, scenario.Vanish) {
 		chaos.Damage = 0 // the judge would not know that a lost disk held the only sound copy
 	}
-	return s, Options{NoCarriers: d.chance(0.25), Chaos: chaos}
+	noCarriers := d.chance(0.25)
+	chaos.Considerate = sometimes(d, 0.4, d.Float64())
+	return s, Options{NoCarriers: noCarriers, Chaos: chaos}
 }
 
 func hasFault(s *scenario.Scenario, kinds ...scenario.Kind) bool {

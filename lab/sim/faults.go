@@ -118,6 +118,8 @@ func (r *run) conform(h *host, now mono.Time) {
 	case mustStart:
 		m.boot(now)
 	case m.node != nil && !h.frozen:
+		m.unread = true
+		m.chaos.conform(now)
 		m.settle()
 	}
 }

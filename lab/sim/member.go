@@ -41,7 +41,8 @@ type seat struct {
 // progress is how far an app has read.
 type progress struct {
 	position store.Position
-	sum      uint64 // of the IDs read, without the backlog's
+	peeked   store.Position // by the simulator, while the app was slow
+	sum      uint64         // of the IDs read, without the backlog's
 }
 
 // sameAs reports whether two apps have read the same messages, in any order.
@@ -92,11 +93,12 @@ func (m *member) opened() error {
 		return confirmed || !s.returned
 	})
 	m.unread = true
+	m.chaos.opened()
 	return nil
 }
 
 func (m *member) next() mono.Time {
-	if m.unread && !m.stalled {
+	if m.unread {
 		return 0
 	}
 	return m.script.Next()
@@ -104,7 +106,7 @@ func (m *member) next() mono.Time {
 
 // act reads or sends. Reading is a step of its own, so that a fault can come between it and a long call.
 func (m *member) act() {
-	if m.unread && !m.stalled {
+	if m.unread {
 		m.readAll()
 		return
 	}
@@ -114,7 +116,7 @@ func (m *member) act() {
 	}
 	room := &m.run.rooms[send.Channel]
 	m.recorder.Sending(m.clock, send)
-	id, _, err := m.seat(room.id).channel.Send(m.clock, "", send.Payload)
+	id, _, err := m.seat(room.id).channel.Send(m.clock, m.chaos.key(send), send.Payload)
 	switch {
 	case m.crashed:
 	case err != nil:
@@ -187,8 +189,22 @@ func (m *member) confirmed(s sending) {
 func (m *member) readAll() {
 	m.unread = false
 	for i := range m.seats {
-		m.read(&m.seats[i])
+		if m.stalled {
+			m.peek(&m.seats[i])
+		} else {
+			m.read(&m.seats[i])
+		}
 	}
+}
+
+// peek tells the judge what is on the disk of a phone whose app does not read.
+func (m *member) peek(s *seat) {
+	if s.peeked.Index < s.position.Index {
+		s.peeked = s.position
+	}
+	_ = follow(s.channel, &s.peeked, func(e store.Entry) { // the app will meet any error itself
+		m.recorder.Stored(m.clock, s.index, plan.Identify(m.run.scenario.Seed, s.index, e.Message.Payload))
+	})
 }
 
 func (m *member) read(s *seat) {

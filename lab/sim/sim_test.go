@@ -16,7 +16,14 @@ import (
 var seeds = flag.Int64("seeds", 300, "how many seeds TestDrawnSeeds tries")
 
 // onceFailed holds the seeds that found a bug, and what it was.
-var onceFailed = map[int64]string{}
+var onceFailed = map[int64]string{
+	807:  "a backup made while the core was busy",
+	1279: "a rollback during a slow start",
+	1913: "a gap behind a blackhole that was never fetched",
+	3467: "an invite that named nobody",
+	3582: "a cite into a damaged bundle",
+	4509: "a wipe just after a slow app's receipt",
+}
 
 func trySeed(t *testing.T, seed int64) {
 	t.Parallel()

@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"strconv"
+
+	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/lab/plan"
+	"kestrel.example/skein/lab/scenario"
+)
+
+// key returns the idempotency key for a send. Like opened and conform, it may be called on nil.
+func (c *chaos) key(send plan.Send) string {
+	if c == nil || !c.considerate {
+		return ""
+	}
+	return strconv.Itoa(int(send.Seq))
+}
+
+func (c *chaos) opened() {
+	if c != nil && c.considerate {
+		c.asleep = false
+		c.m.node.SetMetered(c.m.clock, c.metered)
+	}
+}
+
+// conform puts a considerate app's running node to sleep while it is offline.
+func (c *chaos) conform(now mono.Time) {
+	if c == nil || !c.considerate || c.asleep == c.m.run.schedule.Under(c.m.index, scenario.Offline, now) {
+		return
+	}
+	if c.asleep = !c.asleep; c.asleep {
+		c.m.node.Sleep(c.m.clock)
+	} else {
+		c.m.node.Wake(c.m.clock)
+	}
+}
+
+// forewarn comes just before a hit.
+func (c *chaos) forewarn(kind scenario.Kind) {
+	m := c.m
+	switch {
+	case m.node == nil || m.frozen:
+	case kind == scenario.Readdress:
+		m.at(m.clock+1, func(mono.Time) { c.networkChanged() })
+	case kind == scenario.Kill && m.commit == nil:
+		_ = m.node.Close(m.clock) // whatever it says, the process ends
+		m.stop()
+	}
+}
+
+func (c *chaos) networkChanged() {
+	if m := c.m; m.node != nil && !m.frozen {
+		m.node.NetworkChanged(m.clock)
+		m.settle()
+	}
+}
