@@ -26,8 +26,10 @@ type Host interface {
 	Top() uint64
 	// Reachable returns the member's address, and whether strangers can reach it there.
 	Reachable() (netip.AddrPort, bool)
-	// Current reports whether the member has caught up with its neighbours, and its disk works.
-	Current() bool
+	// Able reports whether the member has caught up since it started, and its disk works.
+	Able() bool
+	// Behind reports whether it is catching up now.
+	Behind() bool
 
 	// Pack signs a bundle.
 	Pack(heads []wire.ID, messages []*wire.Message) *wire.Bundle
@@ -41,7 +43,7 @@ const (
 	// A channel of at least largeChannel members keeps a crew while anything happens in it, since a flood
 	// of solo messages at the start of a burst would swamp it. Smaller ones, down to leastChannel, get a
 	// crew from busyRate messages a second, until they fall under calmRate.
-	leastChannel, largeChannel = 6, 24
+	leastChannel, largeChannel = 3, 24
 	busyRate, calmRate         = 40, 25
 	rateMemory                 = time.Second
 

@@ -111,7 +111,7 @@ func (c *Carrier) stand() {
 
 func (c *Carrier) fit() bool {
 	_, public := c.host.Reachable()
-	return public && !c.links.Metered && c.host.Current()
+	return public && !c.links.Metered && c.host.Able() && !c.host.Behind()
 }
 
 func (d *duty) ready() bool { return d.fit() && d.links.Now.Sub(d.since) >= settling }
@@ -134,7 +134,7 @@ func (c *Carrier) candidate(crew []netip.AddrPort) *neighbour.Link {
 		if !link.Public || link.Relayed || !link.Known || link.Spent() || slices.Contains(crew, link.Addr) || c.rankOf(link.Addr) >= 0 {
 			return 0
 		}
-		score := max(1, int((time.Minute-link.RTT())/time.Millisecond))
+		score := max(1, int((time.Minute-link.MinRTT())/time.Millisecond))
 		if c.links.Now.Sub(link.Heard) < mateSilence {
 			score *= 2
 		}
@@ -198,11 +198,11 @@ func (d *duty) hearsOthers() bool {
 // improve hands over to a standby with shorter round trips. Every message crosses the carrier's
 // connection twice, so a quick one shortens every wait.
 func (d *duty) improve() {
-	if d.links.Now.Sub(d.changedAt) < settling {
+	if d.links.Now.Sub(d.changedAt) < settling+16*d.slowness {
 		return
 	}
-	best, lag := 0, d.lag()-quicker
-	if !d.fit() {
+	best, lag := 0, d.distance()-quicker
+	if !d.fit() && !d.host.Behind() {
 		lag = time.Hour
 	}
 	for rank, m := range d.mates[:d.roster.Len()] {
@@ -219,7 +219,7 @@ func (d *duty) improve() {
 	// A nearer neighbour becomes a standby first, so that it has a carrier's links when its turn comes.
 	crew := slices.Clone(d.roster.Crew[:d.roster.Len()])
 	nearest := slices.MinFunc(append(d.standbyTrips(), time.Hour), cmp.Compare)
-	if link := d.candidate(crew); link != nil && len(crew) == frame.CrewSize && link.RTT() < nearest-quicker {
+	if link := d.candidate(crew); link != nil && len(crew) == frame.CrewSize && nearest < time.Hour && link.MinRTT() < nearest-quicker {
 		d.issue(crew[0], crew[1], link.Addr)
 	}
 }
@@ -228,7 +228,7 @@ func (d *duty) improve() {
 func (d *duty) standbyTrips() (trips []time.Duration) {
 	for _, link := range d.links.All {
 		if d.rankOf(link.Addr) > 0 {
-			trips = append(trips, link.RTT())
+			trips = append(trips, link.MinRTT())
 		}
 	}
 	return trips

@@ -87,11 +87,16 @@ func (c *Carrier) Takes(b *wire.Bundle, since mono.Time) bool {
 
 func (c *Carrier) returnTime() time.Duration { return returnBase + returnTrips*c.lag() }
 
-// lag returns the mean round trip to the neighbours. It is lowest for members with a quick connection.
-func (c *Carrier) lag() time.Duration {
+// lag returns the mean round trip to the neighbours as it is now, queues included.
+func (c *Carrier) lag() time.Duration { return c.mean((*mesh.Peer).RTT) }
+
+// distance returns the mean of the least round trips. It is lowest for members with a quick connection.
+func (c *Carrier) distance() time.Duration { return c.mean((*mesh.Peer).MinRTT) }
+
+func (c *Carrier) mean(trip func(*mesh.Peer) time.Duration) time.Duration {
 	var sum time.Duration
 	for _, link := range c.links.All {
-		sum += link.RTT()
+		sum += trip(link.Peer)
 	}
 	return sum / time.Duration(max(1, len(c.links.All)))
 }

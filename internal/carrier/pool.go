@@ -197,7 +197,7 @@ func (d *duty) publish() {
 	d.pool = slices.DeleteFunc(d.pool, func(p pooled) bool {
 		return now.Sub(p.at) > poolAge+4*d.slowness || !p.adopted && d.host.Has(p.message.ID)
 	})
-	full := d.host.Current() && now >= min(d.publishedAt.Add(d.gap()), d.overflowAt) && d.publishOne()
+	full := d.host.Able() && now >= min(d.publishedAt.Add(d.gap()), d.overflowAt) && d.publishOne()
 	d.remind()
 	d.publishAt, d.overflowAt = mono.Never, mono.Never
 	for _, p := range d.pool {

@@ -124,10 +124,10 @@ func (d *duty) beat() {
 		return
 	}
 	// A member that cannot publish falls silent, and so is replaced.
-	if d.host.Current() && (self >= 0 || quick) {
+	if d.host.Able() && (self >= 0 || quick) {
 		var beat frame.Beat
 		if d.ready() {
-			beat.Lag = int(d.lag()/time.Millisecond) + 1
+			beat.Lag = int(d.distance()/time.Millisecond) + 1
 		}
 		for _, t := range d.told[max(0, len(d.told)-frame.MaxBeatMarks):] {
 			beat.Marks = append(beat.Marks, t.mark)

@@ -32,11 +32,13 @@ func (m *crewman) Top() uint64 { return (*member)(m).Top() }
 
 func (m *crewman) Reachable() (netip.AddrPort, bool) { return m.node.mesh.Public() }
 
-func (m *crewman) Current() bool {
+func (m *crewman) Able() bool {
 	c := (*Channel)(m)
-	return !m.node.config.NoCarriers && c.informed() && !c.catchingUp() && !c.choosingStart() &&
+	return !m.node.config.NoCarriers && c.informed() && !c.stale() && !c.choosingStart() &&
 		m.links.Now.Sub(m.diskFailedAt) > diskDoubt
 }
+
+func (m *crewman) Behind() bool { return (*Channel)(m).catchingUp() }
 
 func (m *crewman) Pack(heads []wire.ID, messages []*wire.Message) *wire.Bundle {
 	return wire.NewPacked(m.links.Channel, m.node.key, heads, messages)

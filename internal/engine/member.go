@@ -131,7 +131,7 @@ func (m *member) Found(id wire.ID) {
 
 func (m *member) HoldsBack() bool {
 	c := (*Channel)(m)
-	return m.links.Now < m.expectsUntil && !c.informed() || c.catchingUp()
+	return m.links.Now < m.expectsUntil && !c.informed() || c.stale()
 }
 
 func (m *member) Carriable(b *wire.Bundle, since mono.Time) bool {
@@ -169,6 +169,15 @@ func (m *member) Forget(id wire.ID) { m.store.Confirm(id) }
 // informed reports whether a neighbour has said how far the channel has come.
 func (c *Channel) informed() bool {
 	return slices.ContainsFunc(c.links.All, func(link *neighbour.Link) bool { return link.Known })
+}
+
+// stale reports whether the member is in the catch-up that follows its start. Later ones, as when a split
+// heals, hold nothing back: all members are in them at once.
+func (c *Channel) stale() bool {
+	if !c.started && c.informed() && !c.catchingUp() {
+		c.started = true
+	}
+	return !c.started && c.catchingUp()
 }
 
 func (c *Channel) catchingUp() bool { return c.fetcher.Behind() >= farBehind }

@@ -27,6 +27,9 @@ const (
 	// answerSlack is added to a round trip for jitter and the server's own work.
 	answerSlack = 25 * time.Millisecond
 
+	// maxSlack caps what overload adds to that.
+	maxSlack = 2 * time.Second
+
 	// hedgedPieces is the most pieces that are asked of two neighbours at once.
 	hedgedPieces = 3
 	maxStrikes   = 3
@@ -34,8 +37,6 @@ const (
 	// crowdedFor is how long an eviction holds back requests for what lies as high.
 	crowdedFor = 500 * time.Millisecond
 )
-
-var twice = tune("TWICE", 1) > 0
 
 // askLimit is the requests a second that a member makes outside a catch-up.
 var askLimit = flow.Limit{Rate: 600, Burst: 200}
@@ -70,6 +71,16 @@ func (f *Fetcher) expire(w *want) {
 func (f *Fetcher) restrained(w *want) bool {
 	now := f.links.Now
 	return now < f.crowdedUntil && w.ref.Height >= f.ceiling || !f.asking.Take(now, askLimit, 1)
+}
+
+// gauge takes whether an answer came in time. Late ones mean that this member or its network is
+// overloaded, and that asking again only adds to the load.
+func (f *Fetcher) gauge(timely bool) {
+	if timely {
+		f.slack -= f.slack / 16
+	} else {
+		f.slack = min(f.slack+f.slack/4+answerSlack/4, maxSlack)
+	}
 }
 
 func (f *Fetcher) strike(w *want) {
@@ -118,7 +129,7 @@ func (f *Fetcher) ask(w *want) {
 			request.Flags |= frame.WantFromEnd
 			f.send(w, second, request)
 		}
-	case w.silences > 0 || twice:
+	default:
 		f.links.Flush()
 		f.send(w, server, request)
 	}
@@ -129,7 +140,7 @@ func (f *Fetcher) ask(w *want) {
 
 // hedges reports whether w is so cheap that a second answer costs less than waiting out a lost first one.
 func (f *Fetcher) hedges(w *want) bool {
-	if w.wary {
+	if w.wary || f.slack > answerSlack {
 		return false
 	}
 	if w.assembly != nil {

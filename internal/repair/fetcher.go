@@ -72,7 +72,7 @@ const (
 var (
 	pushBehind   = time.Duration(tune("BEHIND", 30)) * time.Millisecond
 	earlyStripes = time.Duration(tune("EARLY", 120)) * time.Millisecond
-	lateStripes  = time.Duration(tune("LATEST", 40)) * time.Millisecond
+	lateStripes  = time.Duration(tune("LATEST", 55)) * time.Millisecond
 )
 
 // want is a bundle that this member knows of and lacks.
@@ -124,6 +124,8 @@ type Fetcher struct {
 	ceiling      uint64
 	crowdedUntil mono.Time
 
+	// slack is added to every wait. It grows while answers come after they were given up on.
+	slack       time.Duration
 	typicalSize float64 // bytes of a bundle, smoothed
 	arriving    *want   // whose bundle the host is taking
 }
@@ -239,6 +241,9 @@ func (f *Fetcher) Piece(from *neighbour.Link, p frame.Piece) {
 	if w == nil {
 		return
 	}
+	if !w.history && w.asked.Has(from) && !(p.Shape.Striped && p.Index == from.Colour) {
+		f.gauge(w.awaited.Has(from) || f.links.Now.Sub(w.askedAt) >= from.MinRTT())
+	}
 	if w.awaited.Has(from) {
 		w.awaited &^= from.Mask()
 		w.holders |= from.Mask()
@@ -329,6 +334,9 @@ func (f *Fetcher) complete(w *want, from *neighbour.Link) {
 		return
 	}
 	f.remove(w)
+	if w.requests == 0 {
+		f.slack -= f.slack / 64
+	}
 	f.typicalSize += (float64(shape.Size) - f.typicalSize) / 16
 	f.arriving = w
 	f.host.Arrived(Arrival{b, from, w.hop, w.holders, w.requests > 0, w.history, shape.Striped, f.links.Now.Sub(w.born)})
@@ -369,7 +377,12 @@ func (f *Fetcher) assign(w *want, server *neighbour.Link) {
 	}
 }
 
-func (f *Fetcher) schedule(w *want, after time.Duration) { f.timers.set(w, f.links.Now.Add(after)) }
+func (f *Fetcher) schedule(w *want, after time.Duration) {
+	if !w.history {
+		after += f.slack
+	}
+	f.timers.set(w, f.links.Now.Add(after))
+}
 
 func (w *want) dropPieces() {
 	if w.assembly != nil {

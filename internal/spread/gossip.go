@@ -1,6 +1,7 @@
 package spread
 
 import (
+	"encoding/binary"
 	"time"
 
 	"kestrel.example/skein/internal/frame"
@@ -19,6 +20,8 @@ const (
 	// gossipBudget is the bytes a second that a member would like to get as whole bundles. A channel so
 	// quiet that it allows more copies gets more, up to mostCopies; a louder one never gets under leastCopies.
 	burstBundles, burstMemory = 7, 150 * time.Millisecond
+	leastParents, mostParents = 2, 4
+	smallBudget               = 30_000
 	smallChannel              = 128
 	gossipMemory              = 5 * time.Second
 )
@@ -28,9 +31,9 @@ var (
 	mentionFor              = time.Duration(tune("MENTION", 200)) * time.Millisecond
 	burstCopies             = tune("BURST", 3)
 	parity                  = int(tune("PARITY", 0))
-	leastCopies, mostCopies = tune("LEAST", 1.1), 4.5
-	// announced is how many more neighbours hear of a bundle that was not pushed to them.
-	announced = int(tune("ANN", 3))
+	leastCopies, mostCopies = tune("LEAST", 1.1), tune("MOST", 3.5)
+	// heard is how many neighbours get a bundle or an announcement of it.
+	heard = tune("HEARD", 4.5)
 )
 
 // Pushed counts a copy that a neighbour has pushed.
@@ -49,12 +52,14 @@ func (s *Spreader) Gossip(b *wire.Bundle, hop frame.Hop, holders neighbour.Mask)
 		return
 	}
 	s.gossiped.Add(now, gossipMemory, float64(len(b.Raw)+neighbour.PacketOverhead))
-	copies := max(leastCopies, min(mostCopies, gossipBudget/s.gossiped.Rate(now, gossipMemory)))
+	budget := gossipBudget
+	if s.links.Members < smallChannel {
+		budget = smallBudget
+	}
+	copies := max(leastCopies, min(mostCopies, budget/s.gossiped.Rate(now, gossipMemory)))
 	s.burst.Add(now, burstMemory, 1)
 	bursting := s.burst.Count(now, burstMemory) >= burstBundles
-	if s.links.Members < smallChannel {
-		copies = mostCopies
-	} else if bursting {
+	if bursting = bursting && s.links.Members >= smallChannel; bursting {
 		copies = max(copies, burstCopies)
 	}
 	guess := flood{s.links.Members, len(s.links.All), len(s.links.All)}.reach(copies)
@@ -78,7 +83,7 @@ func (s *Spreader) Gossip(b *wire.Bundle, hop frame.Hop, holders neighbour.Mask)
 			holders |= link.Mask()
 		}
 	}
-	holders |= s.announce(b, hop, ^holders, announced+min(unsent, announced))
+	holders |= s.announce(b, hop, ^holders, min(max(1, int(heard-copies+0.5))+unsent, calmLinks))
 	copy(s.latest[1:], s.latest[:])
 	s.latest[0] = gossiped{frame.Have{Hop: hop, Ref: b.ID.Ref()}, holders, now}
 }
@@ -100,6 +105,22 @@ func (s *Spreader) mention(link *neighbour.Link) {
 		}
 	}
 	s.rider(link)
+}
+
+// parentReach returns the reach to order from link in a small channel. A flood there is over in three hops,
+// so a few fixed neighbours that send everything leave fewer members out than as many copies drawn by lot.
+func (s *Spreader) parentReach(link *neighbour.Link) frame.Reach {
+	parents := max(leastParents, min(mostParents, smallBudget/s.gossiped.Rate(s.links.Now, gossipMemory)))
+	lot := func(l *neighbour.Link) uint64 { return binary.BigEndian.Uint64(l.Key[:]) * (2*s.salt + 1) }
+	for _, other := range s.links.All {
+		if lot(other) < lot(link) && !other.Spent() {
+			parents--
+		}
+	}
+	if parents < 1 || link.Spent() && len(s.links.All) > mostParents {
+		return perHop
+	}
+	return frame.Reach(maxReach)
 }
 
 func (s *Spreader) push(link *neighbour.Link, b *wire.Bundle, hop frame.Hop, shape piece.Shape) {

@@ -27,7 +27,7 @@ const (
 )
 
 // shortfall is the share of bundles for which a member accepts to be short of stripes, and to ask.
-var shortfall = tune("SHORT", 0.04)
+var shortfall = tune("SHORT", 0.012)
 
 // supply is what this member has ordered from one neighbour.
 type supply struct {
@@ -42,6 +42,9 @@ func (s *Spreader) Down(link *neighbour.Link) { s.supplies.Reset(link) }
 // Order returns what this member wants from link.
 func (s *Spreader) Order(link *neighbour.Link) frame.Order {
 	order := frame.Order{WholeReach: frame.Reach(s.whole.reach), StripeReach: frame.Reach(s.stripe.reach), Depth: frame.Reach(s.stripe.depth)}
+	if s.links.Members < smallChannel {
+		order.WholeReach = s.parentReach(link)
+	}
 	if supply := s.supplies.At(link); supply.placed && s.Streaming() {
 		order.Flags, order.Stripes = s.flags|frame.OrderStripes, supply.stripes
 	}

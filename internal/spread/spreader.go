@@ -29,6 +29,7 @@ type Spreader struct {
 
 	gossiped      flow.Meter // bytes
 	burst         flow.Meter // bundles
+	salt          uint64
 	latest        [2]gossiped
 	whole, stripe reachControl
 
@@ -48,7 +49,7 @@ type Spreader struct {
 
 // New returns the spreader of one channel.
 func New(links *neighbour.Set, rider func(*neighbour.Link)) *Spreader {
-	return &Spreader{links: links, rider: rider, streamedAt: mono.LongAgo, orderedAt: mono.LongAgo}
+	return &Spreader{links: links, rider: rider, salt: links.Rand.Uint64(), streamedAt: mono.LongAgo, orderedAt: mono.LongAgo}
 }
 
 // Streaming reports whether striped bundles are flowing.
