@@ -14,7 +14,6 @@ import (
 	"kestrel.example/skein/internal/mono"
 	"kestrel.example/skein/internal/wire"
 	"kestrel.example/skein/lab/fixture"
-	"kestrel.example/skein/lab/impair"
 	"kestrel.example/skein/lab/judge"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/report"
@@ -24,10 +23,6 @@ import (
 const (
 	// stride is how much simulated time passes between reports of progress and looks for the end.
 	stride = time.Second
-	// startShare is the part of the warm-up, as a divisor, over which the phones start.
-	startShare = 4
-	// inviteContacts is how many members an invite names when there are no introducers.
-	inviteContacts = 3
 	// maxComplaints is how many different errors a report lists.
 	maxComplaints = 20
 )
@@ -123,15 +118,8 @@ func newRun(s *scenario.Scenario, o Options) (*run, error) {
 func (r *run) newRoom(index int, introducers []netip.AddrPort) room {
 	members := r.plan.Channels[index].Members
 	settings := engine.Settings{Secret: r.plan.Secret(index), Introducers: introducers}
-	for _, joiners := range []bool{false, true} { // those who are there from the start come first
-		for _, phone := range members {
-			if len(introducers) > 0 || len(settings.Members) == inviteContacts {
-				break
-			}
-			if h := r.hosts[phone]; h.link.NAT == impair.Public && r.schedule.Joiner(h.index) == joiners {
-				settings.Members = append(settings.Members, h.socketAddr())
-			}
-		}
+	for _, phone := range r.plan.Contacts(index, r.schedule.History) {
+		settings.Members = append(settings.Members, r.hosts[phone].socketAddr())
 	}
 	return room{index, settings.Secret.Channel(), settings, members, fixture.Backlog(r.plan, index)}
 }
@@ -151,14 +139,10 @@ func (r *run) newMember(h *host, o Options) *member {
 	return m
 }
 
-// cueStarts starts the introducers at once, and the phones one after another.
+// cueStarts starts each node at its time.
 func (r *run) cueStarts() {
 	for _, h := range r.hosts {
-		var at mono.Time
-		if h.index < r.phones {
-			at = at.Add(r.scenario.Warmup / startShare / time.Duration(r.phones) * time.Duration(h.index))
-		}
-		h.at(at, func(now mono.Time) { r.conform(h, now) })
+		h.at(r.plan.StartOf(h.index), func(now mono.Time) { r.conform(h, now) })
 	}
 }
 

@@ -17,21 +17,14 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/mono"
-	"kestrel.example/skein/lab/impair"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/scenario"
 	"kestrel.example/skein/lab/swarm/rawudp"
 	"kestrel.example/skein/lab/swarm/record"
 )
 
-const (
-	// pickAhead is how long before a round its top uploaders are picked, so that all hear in time.
-	pickAhead = 100 * time.Millisecond
-	// startSpread is the part of the warm-up over which the phones start: one in so many.
-	startSpread = 4
-	// inviteContacts is how many members an invite names when there are no introducers.
-	inviteContacts = 3
-)
+// pickAhead is how long before a round its top uploaders are picked, so that all hear in time.
+const pickAhead = 100 * time.Millisecond
 
 // swarm supervises the nodes of one machine.
 type swarm struct {
@@ -240,14 +233,7 @@ func (s *swarm) setupOf(node int) setup {
 		if !history.Joiner(node) {
 			c.Start = s.diary.Starts[c.Index]
 		}
-		for _, member := range c.Members {
-			if p.Scenario.Introducers > 0 || len(c.Contacts) == inviteContacts {
-				break
-			}
-			if m := int(member); m != node && !history.Joiner(m) && p.Link(m).NAT == impair.Public {
-				c.Contacts = append(c.Contacts, m)
-			}
-		}
+		c.Contacts = p.Contacts(c.Index, history)
 		out.Channels = append(out.Channels, c)
 	}
 	return out
@@ -283,10 +269,7 @@ func (s *swarm) run(parent context.Context) error {
 	ctx, cancel := context.WithCancelCause(parent)
 	var all sync.WaitGroup
 	for node, k := range s.keepers {
-		k.dealt, k.startAt = resumed, max(0, resumed)
-		if node < s.plan.Phones {
-			k.startAt = max(resumed, mono.Time(s.Scenario.Warmup/startSpread/time.Duration(s.plan.Phones))*mono.Time(node))
-		}
+		k.dealt, k.startAt = resumed, max(resumed, s.plan.StartOf(node))
 		all.Go(func() {
 			if err := k.keep(ctx); err != nil {
 				cancel(err)

@@ -1,0 +1,39 @@
+package plan
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/lab/impair"
+)
+
+const (
+	// startShare is the part of the warm-up, as a divisor, over which the phones start.
+	startShare = 4
+	// inviteContacts is how many members an invite names when there are no introducers.
+	inviteContacts = 3
+)
+
+// StartOf returns when a node first starts, unless it joins later: the introducers at once, and the
+// phones one after another.
+func (p *Plan) StartOf(node int) mono.Time {
+	if node >= p.Phones {
+		return 0
+	}
+	return mono.Time(p.Scenario.Warmup / startShare / time.Duration(p.Phones) * time.Duration(node))
+}
+
+// Contacts returns the members that a channel's invite names. There are none if it names introducers.
+func (p *Plan) Contacts(channel int, h *History) (phones []int) {
+	for _, joiners := range []bool{false, true} { // those who are there from the start come first
+		for _, member := range p.Channels[channel].Members {
+			if p.Scenario.Introducers > 0 || len(phones) == inviteContacts {
+				return phones
+			}
+			if phone := int(member); p.nats[phone] == impair.Public && h.Joiner(phone) == joiners {
+				phones = append(phones, phone)
+			}
+		}
+	}
+	return phones
+}
