@@ -1,0 +1,48 @@
+# The simulator
+
+## The problem
+
+The main job is 20,000 phones that each handle about 350 packets a second, for 30 s: 2×10^8 packets, each
+really sealed and opened. One event queue on one core would take most of an hour a run, and tuning needs
+dozens of runs. A failure must also replay from its seed, whatever the number of cores.
+
+## What was built
+
+Conservative parallel simulation. No packet takes less than two access delays, so each phone can run a whole
+window of that length alone. Packets go into the receiver's mailbox under a lock, and are sorted by
+(time, sender, sender's count) when taken, so the order of posting does not matter. Whatever looks at
+several phones, such as "who else holds this?", waits for the end of the window and runs in a fixed order.
+
+Optimistic simulation with rollback was not tried: it needs snapshots of the engine. One global heap was
+not built either; the estimate above ruled it out.
+
+## Measured
+
+All on a shared, loaded 32-core machine; each pair ran side by side, once. Both forms of each pair gave the
+same waits and traffic, to the digits printed. The losers were edits of a few lines.
+
+| Choice | Scenario | CPU before | CPU after |
+| --- | --- | --- | --- |
+| Introducers run half a window behind, so the window is 20 ms and not 10 | peak, 2,000 phones, 6 s | 80.5 s | 72.1 s |
+| Packets and mailboxes are loaded in a tight loop before they are used | peak, 1,000 phones, 8 s | 43.9 s | 41.8 s |
+
+Introducers have no access delay, so a plain window is only one phone's delay. But they never talk to each
+other, so running them up to one delay behind the phones meets every dependency. The 10 ms form was never
+committed. The form without batched loads is 5fa46a2.
+
+My guess was 3 µs a packet, from the cipher's figures. It is nearer 15 µs, and the profile is flat: most of it
+is waiting for memory, as each phone's state has left the cache between its turns. That is why a longer window
+helps. Handshakes take about an eighth of a short run of peak, and the warm-up is most of a run of kestrel.
+
+## What went wrong in the simulator itself
+
+Each of these showed as a broken promise that was not the product's.
+
+- A call is atomic, but takes simulated time. A node that took 300 ms of syncs to open then read its log
+  "after" a rollback that fell within those 300 ms, and the judge counted 16 lost messages (seeds 807, 1279).
+  Reading is now a step of its own, which a fault can come before.
+- The look at other disks for a confirmation happens at the end of the window. A holder whose app was slow
+  was wiped in between, so nothing showed that it had held the message (seed 4509). The simulator now
+  records what a slow app's disk holds.
+- A relayed packet lost its cargo label at the introducer, and so passed a blackhole.
+- With no introducers and only joiners, invites named nobody (seed 3467).

@@ -1,0 +1,53 @@
+# What stories and drawn seeds found in the product
+
+Seeds and stories found different bugs: the seeds mix faults that
+nobody would think to combine, and the stories reach states, such as a line of ten members or a trimmed
+channel, that random scenarios never do.
+
+## Missing was declared while a holder was connected
+
+Story: ten members in a line, and only the first holds a message that cannot be fetched for a while. After
+34 s the last one declared it missing. The member next to the holder reported only to the holder, to keep
+the search from spreading. Its other neighbour took eight silent rounds for a dead link, and counted on.
+Now a member that knows a holder also answers those who already search. A count can also fall again: members
+who left and rejoined a long search took up their neighbours' higher counts, which could only ratchet up.
+
+## A bundle stayed parked for ever after a repair
+
+Seed 3582: while a packed bundle is damaged, the log cannot say which messages it held. A bundle that cited
+one was parked. Mending made the message known again without appending anything, so nothing released the
+waiter, and the fetcher dropped its request because the message was now held. The graph is now rechecked
+after a mend, and whenever something awaited turns out to be in the log.
+
+## Retention stopped confirmations, and newcomers
+
+Story: a cap of 256 KiB, overrun eight times while one of three members is away.
+
+- The author's outbox stayed at 1,000. The one witness had trimmed the oldest message before the absent
+  member's link died, and a neighbour whose floor lay above a message counted for nothing. A receipt now
+  carries its sender's floor, and proves the range from there up, whatever is trimmed later.
+- A message written before a long absence lies under everybody's floor, and can never be delivered, since
+  nobody could tell it from a duplicate. It held up every later confirmation. Sending it again under a new ID
+  could duplicate it, and dropping it breaks the first promise. So it stays saved, is shown as stranded, and
+  later messages pass it.
+- Newcomers had not read a message after five minutes. They now give up trimmed history after 2 s.
+
+Whose word to take for "that is trimmed" is a real trade-off, because a false floor makes a member skip
+messages. The first code took any one neighbour's. A strict majority of the neighbours with history left
+three late members outvoting the two who had stayed. The rule now: at least half, and not one against one,
+after 2 s; half after a full search; and any one neighbour after a full search only if the member has a
+retention limit itself. So in a channel without retention one liar among three neighbours can do nothing, and
+in a channel with it, late members are not stuck behind each other.
+
+## Order of a member that starts from now
+
+By reading, then a story. Its first message may lie under its own floor, so no head of its own covers it.
+Once that was confirmed, its second message cited nothing that led to it. The outbox now keeps such a
+message on disk until a later one is confirmed.
+
+## Not a bug: a stale position after one damaged byte
+
+Seed 1057. The mark that says how far a log is synced is itself made durable by the next sync. After a power
+loss, damage in the last commit looks like a torn tail, so the log is cut, the rest is fetched again, and the
+app gets an explicit error. Telling the two apart would take a second sync for each commit. Drawn runs accept
+that error only after a power loss or a second damaged byte.
