@@ -34,9 +34,9 @@ Story: a cap of 256 KiB, overrun eight times while one of three members is away.
 
 Whose word to take for "that is trimmed" is a real trade-off, because a false floor makes a member skip
 messages. The first code took any one neighbour's. A strict majority of the neighbours with history left
-three late members outvoting the two who had stayed. The rule now: at least half, and not one against one,
+each of three late members tied, two against the two who had stayed. The rule now: at least half, and not one against one,
 after 2 s; half after a full search; and any one neighbour after a full search only if the member has a
-retention limit itself. So in a channel without retention one liar among three neighbours can do nothing, and
+retention limit itself. So in a channel without retention one liar among three neighbours with history can do nothing, and
 in a channel with it, late members are not stuck behind each other.
 
 ## Order of a member that starts from now

@@ -217,7 +217,7 @@ func (n *Node) tellMesh(now mono.Time, call func(mono.Time)) {
 // settle ends the handling of an input. It runs what the input made due in the channels that it
 // touched, and sends the last packet.
 func (n *Node) settle() {
-	for i := 0; i < len(n.touched); i++ {
+	for i := 0; i < len(n.touched); i++ { //nolint:intrange // the list may grow meanwhile
 		c := n.touched[i]
 		if c.touched = false; c.left {
 			continue

@@ -242,7 +242,7 @@ type copyOfPhone struct {
 	memory *memory
 }
 
-func (p *person) backUp() copyOfPhone { return copyOfPhone{p.disk.Clone(), p.memory.clone()} }
+func (p *person) backUp() copyOfPhone { return copyOfPhone{p.disk.Clone(), p.clone()} }
 
 func emptyPhone() copyOfPhone { return copyOfPhone{memdisk.New(), newMemory()} }
 

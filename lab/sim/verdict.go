@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/lab/judge"
+	"kestrel.example/skein/lab/report"
+)
+
+// maxComplaints is how many different errors, and how many unsettled members, a report lists.
+const maxComplaints = 20
+
+// atRest reports whether nothing more can happen that the judge would see: in each channel, all who
+// remain have read the same messages, and nobody has one to send.
+func (r *run) atRest() bool {
+	for i := range r.rooms {
+		if !r.roomAtRest(&r.rooms[i]) {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *run) roomAtRest(room *room) bool {
+	var first *seat
+	for _, phone := range room.members {
+		m := r.members[phone]
+		if !r.schedule.Remains(m.index) {
+			continue
+		}
+		if m.node == nil || m.next() != mono.Never {
+			return false
+		}
+		s := m.seat(room.id)
+		if first = cmp.Or(first, s); !s.sameAs(first.progress) || s.position != s.channel.End() || s.channel.Status().Outbox > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// heldByAnother reports whether a member other than the author has a message on its disk.
+func (r *run) heldByAnother(room *room, id wire.ID, author int, holds func(*member, wire.ChannelID, wire.ID) bool) bool {
+	for _, running := range []bool{true, false} { // a stopped phone's disk is slower to ask
+		for _, phone := range room.members {
+			if m := r.members[phone]; m.index != author && (m.node != nil) == running && holds(m, room.id, id) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (r *run) runningHolders(room *room, id wire.ID) (holders []int) {
+	for _, phone := range room.members {
+		if m := r.members[phone]; m.node != nil && m.holds(room.id, id) {
+			holders = append(holders, m.index)
+		}
+	}
+	return holders
+}
+
+// complain counts an error that an app got, for the report.
+func (r *run) complain(h *host, call string, err error) {
+	r.later(h, func() error {
+		if text := call + ": " + err.Error(); r.complaints[text] > 0 || len(r.complaints) < maxComplaints {
+			r.complaints[text]++
+		}
+		return nil
+	})
+}
+
+func (r *run) judge() (*report.Report, error) {
+	unsettled := r.unsettled()
+	var total counters
+	checks := 0
+	for _, m := range r.members {
+		m.stop()
+		total.merge(m.counters)
+		checks += m.checks
+	}
+	logs := make([][]byte, len(r.hosts))
+	for i, h := range r.hosts {
+		logs[i] = h.recorder.Take()
+	}
+	rep, err := judge.Judge(r.plan, r.schedule.History, func(node int) []byte { return logs[node] }, judge.Options{Mode: "sim"})
+	if err != nil {
+		return nil, err
+	}
+	rep.Extra = map[string]any{
+		"simulated_s": time.Duration(r.now).Seconds(), "counters": total.byName(), "signature_checks": checks, "errors": r.complaints,
+	}
+	if len(unsettled) > 0 {
+		rep.Extra["unsettled"] = unsettled
+	}
+	return rep, nil
+}
+
+// unsettled describes some members of the channels that are not at rest, those with least read first.
+func (r *run) unsettled() (lines []string) {
+	for i := range r.rooms {
+		room := &r.rooms[i]
+		if len(lines) >= maxComplaints || r.roomAtRest(room) {
+			continue
+		}
+		read := func(phone int32) uint64 { return r.members[phone].seat(room.id).position.Index }
+		phones := slices.SortedStableFunc(slices.Values(room.members), func(a, b int32) int { return cmp.Compare(read(a), read(b)) })
+		for _, phone := range phones[:min(len(phones), maxComplaints)] {
+			lines = append(lines, fmt.Sprintf("channel %d, %s", i, r.members[phone].describe(room.id, read(phone))))
+		}
+	}
+	return lines
+}
