@@ -11,8 +11,12 @@ import (
 	"kestrel.example/skein/lab/sim"
 )
 
-// fuzzProgressEvery is how many seeds pass between two lines of progress.
-const fuzzProgressEvery = 1000
+const (
+	// fuzzProgressEvery is how many seeds pass between two lines of progress.
+	fuzzProgressEvery = 1000
+	// maxFuzzSize keeps a seed to about 10^8 deliveries.
+	maxFuzzSize = 100
+)
 
 func init() {
 	commands["fuzz"] = command{"simulate small scenarios and faults drawn from seeds", fuzzCommand}
@@ -22,6 +26,7 @@ func fuzzCommand(ctx context.Context, args []string) error {
 	flags := newFlags("fuzz [flags]")
 	first := flags.Int64("seed", 1, "the first seed")
 	count := flags.Int64("count", 1, "how many seeds to try; with 1, the scenario and its report are printed")
+	size := flags.Int("size", 1, "multiply the phones and the messages of each scenario")
 	asJSON := flags.Bool("json", false, "print a single seed's report as JSON")
 	rest, err := parseFlags(flags, args)
 	switch {
@@ -31,17 +36,19 @@ func fuzzCommand(ctx context.Context, args []string) error {
 		return fmt.Errorf("unexpected argument %q: fuzz takes only flags", rest[0])
 	case *count < 1:
 		return errors.New("--count must be at least 1")
+	case *size < 1 || *size > maxFuzzSize:
+		return fmt.Errorf("--size must be from 1 to %d", maxFuzzSize)
 	case *count == 1:
-		return replaySeed(ctx, *first, *asJSON)
+		return replaySeed(ctx, *first, *size, *asJSON)
 	}
-	return trySeeds(ctx, *first, *count)
+	return trySeeds(ctx, *first, *count, *size)
 }
 
-func replaySeed(ctx context.Context, seed int64, asJSON bool) error {
-	if s, o := sim.Draw(seed); !asJSON {
+func replaySeed(ctx context.Context, seed int64, size int, asJSON bool) error {
+	if s, o := sim.Draw(seed, size); !asJSON {
 		fmt.Printf("%+v\ncarriers: %v, %+v\n\n", *s, !o.NoCarriers, o.Chaos)
 	}
-	rep, failure := sim.TrySeed(ctx, seed)
+	rep, failure := sim.TrySeed(ctx, seed, size)
 	if rep == nil {
 		return failure
 	}
@@ -51,19 +58,19 @@ func replaySeed(ctx context.Context, seed int64, asJSON bool) error {
 	return fmt.Errorf("%w: %w", errBroken, failure)
 }
 
-func trySeeds(ctx context.Context, first, count int64) error {
+func trySeeds(ctx context.Context, first, count int64, size int) error {
 	var taken, failed, deliveries atomic.Int64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for n := taken.Add(1); n <= count && ctx.Err() == nil; n = taken.Add(1) {
 				seed := first + n - 1
-				rep, err := sim.TrySeed(ctx, seed)
+				rep, err := sim.TrySeed(ctx, seed, size)
 				if err == nil {
 					deliveries.Add(rep.Deliveries)
 				} else if ctx.Err() == nil {
 					failed.Add(1)
-					fmt.Printf("skein-lab fuzz --seed %d  # %v\n", seed, err)
+					fmt.Printf("skein-lab fuzz --seed %d --size %d  # %v\n", seed, size, err)
 				}
 				if n%fuzzProgressEvery == 0 && n < count {
 					fmt.Printf("about %d seeds tried\n", n)

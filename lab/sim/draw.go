@@ -24,7 +24,10 @@ const (
 )
 
 // dice draws the parts of a run.
-type dice struct{ *rand.Rand }
+type dice struct {
+	*rand.Rand
+	size int
+}
 
 func (d dice) chance(share float64) bool { return d.Float64() < share }
 
@@ -47,9 +50,10 @@ func upTo[T float64 | time.Duration](high T) scenario.Range[T] {
 	return scenario.Range[T]{Low: high / 4, High: high}
 }
 
-// Draw returns the small scenario, with its faults and options, that a seed stands for.
-func Draw(seed int64) (*scenario.Scenario, Options) {
-	d := dice{rand.New(rand.NewPCG(uint64(seed), 0x736b65696e))}
+// Draw returns the scenario, with its faults and options, that a seed stands for. Size multiplies its
+// phones and its messages: 1 is small.
+func Draw(seed int64, size int) (*scenario.Scenario, Options) {
+	d := dice{rand.New(rand.NewPCG(uint64(seed), 0x736b65696e)), size}
 	s := &scenario.Scenario{
 		Name: "fuzz", Seed: seed, Settle: drawnSettle,
 		Warmup: sometimes(d, 0.9, d.span(time.Second, 12*time.Second)), Duration: d.span(3*time.Second, 90*time.Second),
@@ -59,6 +63,7 @@ func Draw(seed int64) (*scenario.Scenario, Options) {
 	if d.chance(0.08) {
 		s.Participants = 20 + d.IntN(25)
 	}
+	s.Participants *= size
 	s.Network = d.network(s.Introducers > 0)
 	s.Channels = append(s.Channels, d.channel(s, s.Participants, d.chance(0.4)))
 	if d.chance(0.25) {
@@ -108,7 +113,7 @@ func (d dice) channel(s *scenario.Scenario, members int, busy bool) scenario.Cha
 		AuthorSkew: d.Float64(), ReplyShare: 0.6 * d.Float64(), SizeMedian: 60, SizeP99: 600, SizeMax: 4096,
 		Backlog: sometimes(d, 0.15, int(d.scale(1, 500))),
 	}
-	budget := float64(min(drawnMessages, drawnDeliveries/members))
+	budget := float64(d.size * min(drawnMessages, drawnDeliveries*d.size/members))
 	rate := d.scale(5, budget/3) / s.Duration.Seconds()
 	switch peak := d.scale(40, 300); {
 	case busy && d.chance(0.5):
@@ -164,8 +169,8 @@ func (d dice) fault(s *scenario.Scenario) scenario.Fault {
 
 // TrySeed runs what a seed draws on one core. It returns an error if a promise was broken, or if
 // something happened that none of the drawn faults accounts for.
-func TrySeed(ctx context.Context, seed int64) (*report.Report, error) {
-	s, o := Draw(seed)
+func TrySeed(ctx context.Context, seed int64, size int) (*report.Report, error) {
+	s, o := Draw(seed, size)
 	o.Workers = 1
 	if err := s.Validate(); err != nil {
 		return nil, err
