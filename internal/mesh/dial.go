@@ -116,7 +116,9 @@ func (g *Group) meet(p *Peer, theirs *link.Greeting) {
 
 func (g *Group) repeatHello(now mono.Time, p *Peer) {
 	o := p.opening
-	g.node.send(p.route(), p.id, o.hello)
+	if p.reach != link.Symmetric || o.purpose != link.Fill {
+		g.node.send(p.route(), p.id, o.hello)
+	}
 	// A member that may yet prove public is given one round to answer by itself.
 	if o.call && p.reach != link.Public && (o.sent%2 == 1 || o.rounds == 1) {
 		g.call(p.id)
@@ -188,7 +190,11 @@ func (g *Group) receiveHello(now mono.Time, from route, hello []byte) {
 		}
 	}
 	handshake, theirs, ok := g.keys.ReadHello(n.entropy, hello)
-	if !ok || theirs.Instance == n.instance {
+	if !ok {
+		return
+	}
+	if theirs.Instance == n.instance { // an invite may name its reader
+		g.lost.entries = slices.DeleteFunc(g.lost.entries, func(e lostEntry) bool { return e.Addr == theirs.To })
 		return
 	}
 	if p := n.links[theirs.Resume]; p != nil && p.phase == up && p.instance == theirs.Instance {

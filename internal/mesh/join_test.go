@@ -92,6 +92,16 @@ func TestAMemberOfTheInviteThatStartsLateIsFound(t *testing.T) {
 	})
 }
 
+func TestAnInviteThatNamesItsReaderCostsNothing(t *testing.T) {
+	w := newWorld(t, 1, 0)
+	h := w.phone(link.Public)
+	m := h.join(0, h)
+	w.run(time.Minute)
+	if upload := w.upload(time.Hour); upload > 0 || m.ups > 0 {
+		t.Errorf("%.0f bit/s and %d links", upload, m.ups)
+	}
+}
+
 func TestTwoThatDialEachOtherEndWithOneLink(t *testing.T) {
 	for seed := range uint64(100) {
 		w := newWorld(t, seed, 0)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/introducer"
 	"kestrel.example/skein/internal/link"
 )
 
@@ -34,6 +35,17 @@ func TestEveryMixOfNATsConnectsAndStaysConnected(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestARelayedLinkGivesWayToADirectOne(t *testing.T) {
+	eachSeed(t, 1, func(_ *testing.T, w *world) {
+		w.cut = func(from, to *host) bool { return from.node != nil && to.node != nil }
+		members := w.crowd(2, 1, 0)
+		w.within(15*time.Second, "relayed", connected(members))
+		w.run(5 * time.Minute)
+		w.cut = nil
+		w.within(introducer.Refresh, "direct", func() bool { return connected(members)() && !members[0].Peers()[0].Relayed })
+	})
 }
 
 func TestPublicMembersSoonKnowIt(t *testing.T) {

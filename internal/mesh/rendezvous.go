@@ -228,6 +228,8 @@ func (g *Group) receiveAnswer(now mono.Time, v *visit, answer *introducer.Answer
 	n.observe(now, &v.seenAs, answer.Seen)
 	if v.wantRoster && v == g.rendezvous.guide() {
 		g.receiveRoster(now, v, answer)
+	} else if anchor := g.linkTo(g.rendezvous.anchor); anchor != nil && anchor.Relayed && v == g.rendezvous.guide() {
+		g.rendezvous.rosters = 0 // at each refresh, try again for a direct link
 	}
 }
 
@@ -250,7 +252,7 @@ func (g *Group) receiveRoster(now mono.Time, v *visit, answer *introducer.Answer
 	switch {
 	case anchor == nil:
 		seniors = max(seniors, 1) + r.rosters
-	case (anchor.Relayed || !anchor.Public) && !r.eldest && answer.Seniors[0].Reach == link.Public:
+	case anchor.Relayed || !anchor.Public && !r.eldest && answer.Seniors[0].Reach == link.Public:
 		seniors = max(seniors, 1)
 	}
 	dialled := g.dialSome(now, v, answer.Seniors, seniors, anchor == nil)
@@ -265,7 +267,8 @@ func (g *Group) receiveRoster(now mono.Time, v *visit, answer *introducer.Answer
 func (g *Group) dialSome(now mono.Time, v *visit, contacts []link.Contact, count int, mayRelay bool) (dialled int) {
 	mayRelay = mayRelay && g.rendezvous.rosters >= relayAfter
 	for _, c := range contacts {
-		if dialled >= count || c.Addr == g.node.self.addr || c.ID != g.id && g.linkTo(c.ID) != nil {
+		linked := g.linkTo(c.ID)
+		if dialled >= count || c.Addr == g.node.self.addr || linked != nil && !linked.Relayed {
 			continue
 		}
 		if c.Reach.Meets(g.node.self.reach) {
@@ -274,7 +277,7 @@ func (g *Group) dialSome(now mono.Time, v *visit, contacts []link.Contact, count
 		} else if !mayRelay {
 			g.call(c.ID) // one of the two may be public without knowing it
 		}
-		if mayRelay && c.ID != g.id {
+		if mayRelay && c.ID != g.id && linked == nil {
 			g.dial(now, link.Contact{ID: c.ID, Addr: v.addr}, intent{purpose: link.Connect, rounds: helloRounds, relay: true})
 			mayRelay = false
 		}

@@ -250,14 +250,13 @@ func (g *Group) takes(now mono.Time, w *walk, alternative bool) bool {
 }
 
 // accept dials the origin, and unless the origin is public tells it to dial too. Each end's hello
-// opens its own NAT to the other's.
+// opens its own NAT to the other's. The word goes both back along the walk, which needs no
+// introducer, and as a call, which is far likelier to arrive when loss comes in outages.
 func (g *Group) accept(now mono.Time, w *walk) {
 	if !g.ration(now) {
 		return
 	}
-	if w.origin.Reach != link.Symmetric {
-		g.dial(now, w.origin, intent{rounds: helloRounds, cold: true})
-	}
+	g.dial(now, w.origin, intent{rounds: helloRounds, cold: true, call: true})
 	if w.origin.Reach != link.Public && g.node.self.addr.IsValid() {
 		g.stepBack(now, w.nonce, g.contact(), w.path)
 	}
