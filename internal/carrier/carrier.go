@@ -33,8 +33,8 @@ type Host interface {
 
 	// Pack signs a bundle.
 	Pack(heads []wire.ID, messages []*wire.Message) *wire.Bundle
-	// Carry delivers a bundle of this member's, and spreads it once it is on disk.
-	Carry(b *wire.Bundle, striped bool) error
+	// Carry delivers a bundle of this member's, and spreads it as stripes once it is on disk.
+	Carry(b *wire.Bundle) error
 	// RosterChanged says that the neighbours should hear the new roster at once.
 	RosterChanged()
 }
@@ -46,6 +46,10 @@ const (
 	leastChannel, largeChannel = 3, 24
 	busyRate, calmRate         = 40, 25
 	rateMemory                 = time.Second
+
+	// A channel is also busy from burstCount messages within burstMemory. It stays so for at least busyHold.
+	burstCount, burstMemory = 10, 100 * time.Millisecond
+	busyHold                = time.Second
 
 	// Interest in a channel is a count of messages that fades with a memory of lingerEach for each member,
 	// since a cold start costs more in a larger channel. Joining counts as joinInterest messages.
@@ -71,7 +75,7 @@ type Carrier struct {
 	interest  flow.Meter
 	rate      flow.Meter
 	burst     flow.Meter
-	busy      bool
+	busyUntil mono.Time
 	carriedAt mono.Time // when the last carried bundle came, or the roster did
 	solos     int       // since then
 	standAt   mono.Time // when this member appoints itself, unless another does first
@@ -115,42 +119,25 @@ func (c *Carrier) failingFor(d time.Duration) bool {
 }
 
 // Busy reports whether the channel has so many messages that they should be carried.
-func (c *Carrier) Busy() bool {
-	if c.links.Members >= always {
-		return true
-	}
-	now := c.links.Now
-	if c.rate.Rate(now, rateMemory) < calmRate && c.burst.Count(now, burstMemory) < stripeBurst/2 {
-		c.busy = false
-	} else if c.rate.Rate(now, rateMemory) >= busyRate || c.burst.Count(now, burstMemory) >= 22 {
-		c.busy = true
-	}
-	return c.busy
-}
-
-var always = int(tune("ALWAYS", 1e9))
+func (c *Carrier) Busy() bool { return c.links.Now < c.busyUntil }
 
 // Joined notes that this member is new to the channel. People who have just joined are about to talk.
 func (c *Carrier) Joined() { c.arouse(joinInterest - c.currentInterest()) }
 
 // Observe takes a bundle that is spreading. Pushed says that its publisher has only just sent it.
 func (c *Carrier) Observe(b *wire.Bundle, pushed bool) {
-	count := float64(len(b.Messages))
+	now, count := c.links.Now, float64(len(b.Messages))
 	c.arouse(count)
-	c.burst.Add(c.links.Now, burstMemory, count)
-	c.rate.Add(c.links.Now, rateMemory, count)
+	c.burst.Add(now, burstMemory, count)
+	c.rate.Add(now, rateMemory, count)
+	if rate := c.rate.Rate(now, rateMemory); rate >= busyRate || c.Busy() && rate >= calmRate || c.burst.Count(now, burstMemory) >= burstCount {
+		c.busyUntil = now.Add(busyHold)
+	}
 	switch {
-	case !b.Solo() && count > 0:
-		c.carriedAt, c.solos = c.links.Now, 0
-	case b.Solo() && len(b.Raw) <= maxHanded:
-		if !c.Busy() {
-			c.carriedAt, c.solos = c.links.Now, 0
-		} else if pushed {
-			c.solos++
-		}
-		if c.Carrying() && c.duty != nil {
-			c.duty.adopt(b)
-		}
+	case !b.Solo() && count > 0 || !c.Busy():
+		c.carriedAt, c.solos = now, 0
+	case b.Solo() && len(b.Raw) <= maxHanded && pushed:
+		c.solos++
 	}
 	c.Reconsider()
 }

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// maxHanded is the largest message that is carried, in bytes. It leaves a bundle room for its heads.
-	maxHanded = spread.MaxPushed - 768
+	// maxHanded is the largest message that is carried, in bytes. It leaves a bundle room for its cites.
+	maxHanded = piece.MaxStriped - 1024
 
 	// A message is back in a bundle within returnBase and returnTrips round trips, unless something failed.
 	returnBase  = 250 * time.Millisecond
@@ -35,19 +35,34 @@ func (c *Carrier) Hand(messages []*wire.Bundle) time.Duration {
 	self := c.rank()
 	for rank := range c.roster.Len() {
 		if rank != self {
-			c.post(rank, messages)
+			c.post(rank, roleOf(rank), messages)
 		}
 	}
 	if self >= 0 {
 		for _, b := range messages {
-			c.onDuty().take(b, self)
+			c.onDuty().take(b, roleOf(self))
 		}
 	}
 	return c.returnTime()
 }
 
+// Copy tells the carrier of a message that its author has published itself. So the carrier is the first to
+// see a burst begin, and can carry its first messages too.
+func (c *Carrier) Copy(b *wire.Bundle) {
+	if c.staffed() && !c.Carrying() && len(b.Raw) <= maxHanded && c.links.Members >= spread.SmallChannel {
+		c.post(0, frame.RoleOnlooker, []*wire.Bundle{b})
+	}
+}
+
+func roleOf(rank int) frame.Role {
+	if rank == 0 {
+		return frame.RoleCarrier
+	}
+	return frame.RoleStandby
+}
+
 // post sends messages to one member of the crew. Half the copies go only if the uplink can spare them.
-func (c *Carrier) post(rank int, messages []*wire.Bundle) {
+func (c *Carrier) post(rank int, role frame.Role, messages []*wire.Bundle) {
 	var letter []byte
 	for round := 0; round < handCopies[rank]/2 || round < handCopies[rank] && c.links.CanSpare(); round++ {
 		for _, b := range messages {
@@ -55,7 +70,7 @@ func (c *Carrier) post(rank int, messages []*wire.Bundle) {
 			shape := piece.Shape{Size: len(b.Raw)}
 			for i := range shape.K() {
 				p := frame.Cut(&c.links.Cutter, b, false, (round*shape.K()+i)%shape.N())
-				encoded := frame.Hand{Rank: rank, Piece: p}.Append(c.links.Scratch())
+				encoded := frame.Hand{Role: role, Piece: p}.Append(c.links.Scratch())
 				if len(letter)+len(encoded) > mesh.MaxLetter {
 					c.links.Post(c.roster.Crew[rank], letter)
 					letter = letter[:0]

@@ -9,26 +9,20 @@ import (
 	"kestrel.example/skein/internal/frame"
 	"kestrel.example/skein/internal/mono"
 	"kestrel.example/skein/internal/piece"
-	"kestrel.example/skein/internal/spread"
 	"kestrel.example/skein/internal/wire"
 )
 
 var (
-	// stripedGap and wholeGap are the least time between bundles. A shorter one lowers the wait by as much,
-	// and costs more packets and headers.
-	stripedGap = time.Duration(tune("GAP", 50)) * time.Millisecond
-	whole      = tune("WHOLE", 0) > 0
-	wholeGap   = time.Duration(tune("WGAP", 100)) * time.Millisecond
-	// usualCover is how long each rank of standby leaves a message to those before it, beyond the gap: a beat's
-	// way here, and a few lost ones.
-	usualCover = time.Duration(tune("COVER", 120)) * time.Millisecond
+	// usualGap is the least time between bundles. A shorter one lowers the wait by as much, and costs more
+	// packets and headers.
+	usualGap = time.Duration(tune("GAP", 50)) * time.Millisecond
+	// usualCover is how long a silence of the carrier's each rank of standby lets pass: five lost beats.
+	usualCover = time.Duration(tune("COVER", 90)) * time.Millisecond
 )
 
 const (
-	// Bundles are striped from a burst of stripeBurst messages within burstMemory, or stripeRate a
-	// second over paceMemory, until that rate falls under wholeRate. Below it, whole bundles take fewer bytes.
-	stripeBurst, burstMemory          = 14, 400 * time.Millisecond
-	stripeRate, wholeRate, paceMemory = 15, 12, 3 * time.Second
+	// copyAge is how long the carrier keeps a copy of a solo bundle, in case a burst is beginning.
+	copyAge = 150 * time.Millisecond
 
 	// maxPooled and poolAge bound the messages that wait for their deps or their turn. Their authors try
 	// again, and then publish them themselves.
@@ -43,12 +37,12 @@ const (
 )
 
 type pooled struct {
-	message  *wire.Bundle
-	at       mono.Time
-	rank     int // this member's, in its author's roster
-	reminded bool
-	// adopted marks a solo bundle that is spreading by itself. Bundles that only cited it would wait for it.
-	adopted bool
+	message *wire.Bundle
+	at      mono.Time
+	// role is what its author took this member for.
+	role frame.Role
+	// remindedAt is when it was passed on to the carrier, or Never.
+	remindedAt mono.Time
 }
 
 type partial struct {
@@ -62,8 +56,7 @@ type duty struct {
 	pool     []pooled
 	partials []partial
 
-	burst, pace flow.Meter
-	striped     bool
+	copies      flow.Meter
 	publishedAt mono.Time
 	publishAt   mono.Time
 	// overflowAt is when the messages that the last bundle had no room for may follow it.
@@ -83,7 +76,7 @@ func (c *Carrier) onDuty() *duty {
 // Handed takes a piece of a message from its author.
 func (c *Carrier) Handed(hand frame.Hand) {
 	p := hand.Piece
-	if p.Shape.Size > maxHanded || c.host.Delivered(p.Ref) {
+	if p.Shape.Size > maxHanded || c.host.Delivered(p.Ref) || hand.Role == frame.RoleOnlooker && !c.Carrying() {
 		return
 	}
 	d := c.onDuty()
@@ -107,7 +100,7 @@ func (c *Carrier) Handed(hand frame.Hand) {
 		c.links.Counters.Rejected++
 		return
 	}
-	d.take(b, hand.Rank)
+	d.take(b, hand.Role)
 }
 
 func (d *duty) dropPartial(at int) {
@@ -120,39 +113,26 @@ func (d *duty) pooled(ref wire.Ref) bool {
 }
 
 // take pools a message. Its signature is checked only if this member comes to publish it.
-func (d *duty) take(b *wire.Bundle, rank int) {
+func (d *duty) take(b *wire.Bundle, role frame.Role) {
 	now := d.links.Now
+	if role == frame.RoleOnlooker {
+		d.pool = slices.DeleteFunc(d.pool, d.expired)
+	}
 	if len(d.pool) >= maxPooled || d.pooled(b.ID.Ref()) {
 		return
 	}
-	d.pool = append(d.pool, pooled{message: b, at: now, rank: rank})
-	d.burst.Add(now, burstMemory, 1)
-	d.pace.Add(now, paceMemory, 1)
-	if d.burst.Count(now, burstMemory) >= stripeBurst || d.pace.Rate(now, paceMemory) >= stripeRate {
-		d.striped = true
-	} else if d.pace.Rate(now, paceMemory) < wholeRate && d.burst.Rate(now, burstMemory) < wholeRate {
-		d.striped = false
+	d.pool = append(d.pool, pooled{b, now, role, mono.Never})
+	if role != frame.RoleOnlooker {
+		d.noteHanded()
+	} else if d.copies.Add(now, burstMemory, 1); d.copies.Count(now, burstMemory) >= burstCount {
+		d.busyUntil = now.Add(busyHold)
 	}
-	d.striped = d.striped && !whole
-	d.noteHanded()
-	for _, p := range [...]pooled{d.pool[0], d.pool[len(d.pool)-1]} {
-		d.plan(p, now)
-	}
+	d.plan(d.pool[0], now)
+	d.plan(d.pool[len(d.pool)-1], now)
 }
 
-func (d *duty) adopt(b *wire.Bundle) {
-	d.pool = slices.DeleteFunc(d.pool, func(p pooled) bool { return p.message.ID == b.ID })
-	if d.striped && len(d.pool) < maxPooled {
-		d.pool = append(d.pool, pooled{message: b, at: d.links.Now, adopted: true})
-	}
-}
-
-func (d *duty) gap() time.Duration {
-	if d.striped {
-		return stripedGap + min(d.slowness/2, 3*stripedGap) // an overloaded channel is helped by fewer packets
-	}
-	return wholeGap
-}
+// gap returns the least time between bundles. An overloaded channel is helped by fewer packets.
+func (d *duty) gap() time.Duration { return usualGap + min(d.slowness/2, 3*usualGap) }
 
 // Two members that publish at once each wait for the other's bundles, since authors cite both. So a
 // member that is not the carrier passes messages on to it. A standby publishes only if the carrier has
@@ -161,29 +141,45 @@ func (d *duty) gap() time.Duration {
 // remindAt returns when p is passed on to the carrier, or Never.
 func (d *duty) remindAt(p pooled) mono.Time {
 	switch self := d.rank(); {
-	case p.reminded || p.adopted || self == 0 || d.roster.Len() == 0:
+	case p.remindedAt != mono.Never || p.role == frame.RoleOnlooker || self == 0 || d.roster.Len() == 0:
 		return mono.Never
-	case self < 0 && p.rank == 0:
+	case self < 0 && p.role == frame.RoleCarrier:
 		return p.at // its author has an old roster
 	default:
-		return p.at.Add(d.gap() + time.Duration(max(self, p.rank))*d.cover())
+		return p.at.Add(d.gap() + time.Duration(max(self, 1))*d.cover())
 	}
 }
 
 // turn returns when this member may publish p.
 func (d *duty) turn(p pooled) mono.Time {
-	self := d.rank()
+	self, turn := d.rank(), mono.Never
 	switch {
+	case p.role == frame.RoleOnlooker:
+		// In a busy channel, stripes outrun a solo bundle. Later bundles would wait for it if they only cited it.
+		if self == 0 && d.Busy() && d.slowness < usualLag {
+			return p.at
+		}
+		return mono.Never
 	case self == 0 || d.roster.Len() == 0:
 		return p.at
 	case self < 0:
 		return mono.Never
+	case p.remindedAt != mono.Never:
+		turn = p.remindedAt.Add(time.Duration(self) * (d.gap() + 3*d.cover()))
 	}
-	passedOver := p.at.Add(time.Duration(self) * (2*d.gap() + 3*d.cover()))
-	if d.unanswered == mono.Never {
-		return passedOver
+	if d.unanswered != mono.Never {
+		turn = min(turn, max(p.at, d.unanswered.Add(time.Duration(self)*d.cover())))
 	}
-	return min(passedOver, max(p.at, d.unanswered.Add(time.Duration(self)*d.cover())))
+	return turn
+}
+
+// expired reports whether p needs no publishing any more.
+func (d *duty) expired(p pooled) bool {
+	age := d.links.Now.Sub(p.at)
+	if p.role == frame.RoleOnlooker {
+		return age > copyAge
+	}
+	return age > poolAge+4*d.slowness || d.host.Has(p.message.ID)
 }
 
 // plan brings the next call of publish forward for p, but to no sooner than earliest.
@@ -194,9 +190,7 @@ func (d *duty) plan(p pooled, earliest mono.Time) {
 // publish makes a bundle of the pooled messages whose turn has come, and passes on others.
 func (d *duty) publish() {
 	now := d.links.Now
-	d.pool = slices.DeleteFunc(d.pool, func(p pooled) bool {
-		return now.Sub(p.at) > poolAge+4*d.slowness || !p.adopted && d.host.Has(p.message.ID)
-	})
+	d.pool = slices.DeleteFunc(d.pool, d.expired)
 	full := d.host.Able() && now >= min(d.publishedAt.Add(d.gap()), d.overflowAt) && d.publishOne()
 	d.remind()
 	d.publishAt, d.overflowAt = mono.Never, mono.Never
@@ -214,11 +208,11 @@ func (d *duty) remind() {
 	var messages []*wire.Bundle
 	for i, p := range d.pool {
 		if d.remindAt(p) <= d.links.Now {
-			d.pool[i].reminded, messages = true, append(messages, p.message)
+			d.pool[i].remindedAt, messages = d.links.Now, append(messages, p.message)
 		}
 	}
 	if len(messages) > 0 && d.links.CanSpare() {
-		d.post(0, messages)
+		d.post(0, frame.RoleCarrier, messages)
 	}
 }
 
@@ -234,7 +228,7 @@ func (d *duty) publishOne() (full bool) {
 		d.links.Counters.Rejected++
 		return true
 	}
-	if d.host.Carry(b, d.striped || len(b.Raw) > spread.MaxPushed) != nil {
+	if d.host.Carry(b) != nil {
 		return false
 	}
 	d.pool = slices.DeleteFunc(d.pool, func(p pooled) bool { return b.Find(p.message.ID) != nil })
@@ -247,11 +241,7 @@ func (d *duty) publishOne() (full bool) {
 // gather picks the messages for one bundle, each after its deps, and the heads that they leave uncovered.
 func (d *duty) gather() (heads []wire.ID, messages []*wire.Message, full bool) {
 	slices.SortStableFunc(d.pool, func(a, b pooled) int { return cmp.Compare(a.message.ID.Height, b.message.ID.Height) })
-	room := spread.MaxPushed
-	if d.striped {
-		room = piece.MaxStriped
-	}
-	room -= bundleHeader + citeSize*min(maxHeads, len(d.host.Heads()))
+	room := piece.MaxStriped - bundleHeader - citeSize*min(maxHeads, len(d.host.Heads()))
 	var named []wire.ID // cited or held
 	for _, p := range d.pool {
 		m := &p.message.Messages[0]

@@ -13,8 +13,8 @@ import (
 const (
 	// A member that publishes beats every quickBeat, until markAge after its last message. Each beat marks
 	// all that it published in that time, so a few may be lost. Otherwise the crew beats every slowBeat.
-	quickBeat, slowBeat = 25 * time.Millisecond, 500 * time.Millisecond
-	markAge             = 100 * time.Millisecond
+	quickBeat, slowBeat = 15 * time.Millisecond, 500 * time.Millisecond
+	markAge             = 80 * time.Millisecond
 	// heardAge is how long marks are kept, for copies of a message that come after its mark.
 	heardAge = 300 * time.Millisecond
 	// usualLag is the round trip that usualCover allows for.

@@ -44,9 +44,9 @@ func (m *crewman) Pack(heads []wire.ID, messages []*wire.Message) *wire.Bundle {
 	return wire.NewPacked(m.links.Channel, m.node.key, heads, messages)
 }
 
-func (m *crewman) Carry(b *wire.Bundle, striped bool) error {
+func (m *crewman) Carry(b *wire.Bundle) error {
 	c := (*Channel)(m)
-	err := c.publishOnceSynced(b, striped)
+	err := c.publishOnceSynced(b, true)
 	if c.retryLaterIf(err); err == nil {
 		c.noteActivity(b, true)
 	}

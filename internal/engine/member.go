@@ -153,6 +153,7 @@ func (m *member) Streaming() bool { return m.spreader.Streaming() }
 func (m *member) Publish(b *wire.Bundle) {
 	c := (*Channel)(m)
 	if !m.Holds(b.ID) {
+		c.carrier.Copy(b)
 		c.announce(b, false)
 		c.noteActivity(b, len(c.links.All) > 0)
 		c.retryLaterIf(c.graph.Add(b, ownSource))

@@ -70,22 +70,33 @@ func ReadNotice(r *wire.Reader) Notice {
 	return n
 }
 
+// Role is what an author takes the receiver of a Hand for.
+type Role uint8
+
+const (
+	// RoleCarrier is to publish the message.
+	RoleCarrier Role = iota
+	// RoleStandby is to see that the carrier does.
+	RoleStandby
+	// RoleOnlooker is the carrier, told of a message that its author has published itself.
+	RoleOnlooker
+)
+
 // Hand gives a piece of an author's message to a carrier or a standby. It travels in a letter.
 //
-//	rank | piece
+//	role | piece
 type Hand struct {
-	// Rank is the receiver's place in the author's roster.
-	Rank  int
+	Role  Role
 	Piece Piece
 }
 
 // Append appends the frame.
 func (h Hand) Append(b []byte) []byte {
-	return h.Piece.appendFields(append(b, byte(KindHand), byte(h.Rank)))
+	return h.Piece.appendFields(append(b, byte(KindHand), byte(h.Role)))
 }
 
 // ReadHand reads the frame after its kind.
-func ReadHand(r *wire.Reader) Hand { return Hand{r.Count(CrewSize - 1), ReadPiece(r)} }
+func ReadHand(r *wire.Reader) Hand { return Hand{Role(r.Count(int(RoleOnlooker))), ReadPiece(r)} }
 
 // MaxBeatMarks is the most marks in one Beat.
 const MaxBeatMarks = 256

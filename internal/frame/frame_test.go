@@ -113,7 +113,7 @@ var samples = map[string]appender{
 		Census: census.Sketch{0x12},
 		Roster: frame.Roster{Term: 6, Crew: [frame.CrewSize]netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7447")}},
 	},
-	"0f 02 PIECE":       frame.Hand{Rank: 2, Piece: stripe},
+	"0f 02 PIECE":       frame.Hand{Role: 2, Piece: stripe},
 	"10 5a 01 01020304": frame.Beat{Lag: 90, Marks: []frame.Mark{frame.MarkOf(ref)}},
 }
 

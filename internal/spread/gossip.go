@@ -14,23 +14,18 @@ import (
 const (
 	// maxPushed is the most pieces that a bundle may have and still be pushed. A larger one is announced.
 	maxPushed = 5
-	// MaxPushed is the size in bytes of such a bundle.
-	MaxPushed = maxPushed * piece.MaxLen
 
 	// gossipBudget is the bytes a second that a member would like to get as whole bundles. A channel so
 	// quiet that it allows more copies gets more, up to mostCopies; a louder one never gets under leastCopies.
-	burstBundles, burstMemory = 7, 150 * time.Millisecond
 	leastParents, mostParents = 2, 4
 	smallBudget               = 30_000
-	smallChannel              = 128
+	SmallChannel              = 128
 	gossipMemory              = 5 * time.Second
 )
 
 var (
 	gossipBudget            = tune("BUDGET", 3000)
 	mentionFor              = time.Duration(tune("MENTION", 200)) * time.Millisecond
-	burstCopies             = tune("BURST", 3)
-	parity                  = int(tune("PARITY", 0))
 	leastCopies, mostCopies = tune("LEAST", 1.1), tune("MOST", 3.5)
 	// heard is how many neighbours get a bundle or an announcement of it.
 	heard = tune("HEARD", 4.5)
@@ -53,15 +48,10 @@ func (s *Spreader) Gossip(b *wire.Bundle, hop frame.Hop, holders neighbour.Mask)
 	}
 	s.gossiped.Add(now, gossipMemory, float64(len(b.Raw)+neighbour.PacketOverhead))
 	budget := gossipBudget
-	if s.links.Members < smallChannel {
+	if s.links.Members < SmallChannel {
 		budget = smallBudget
 	}
 	copies := max(leastCopies, min(mostCopies, budget/s.gossiped.Rate(now, gossipMemory)))
-	s.burst.Add(now, burstMemory, 1)
-	bursting := s.burst.Count(now, burstMemory) >= burstBundles
-	if bursting = bursting && s.links.Members >= smallChannel; bursting {
-		copies = max(copies, burstCopies)
-	}
 	guess := flood{s.links.Members, len(s.links.All), len(s.links.All)}.reach(copies)
 	if hop > 0 {
 		s.whole.first(hop - 1)
@@ -70,8 +60,8 @@ func (s *Spreader) Gossip(b *wire.Bundle, hop frame.Hop, holders neighbour.Mask)
 	unsent := 0
 	for _, link := range s.links.All {
 		reach := link.Order.WholeReach
-		if reach == 0 || bursting {
-			reach = max(reach, guess)
+		if reach == 0 {
+			reach = guess
 		}
 		switch {
 		case holders.Has(link) || hop > 0 && !within(s.links.Rand, hop, reach):
@@ -124,15 +114,8 @@ func (s *Spreader) parentReach(link *neighbour.Link) frame.Reach {
 }
 
 func (s *Spreader) push(link *neighbour.Link, b *wire.Bundle, hop frame.Hop, shape piece.Shape) {
-	count := shape.K()
-	if count > 1 {
-		count += parity
-	}
-	for index := range count {
+	for index := range shape.K() {
 		p := frame.Cut(&s.links.Cutter, b, false, index)
-		if index > 0 {
-			s.links.Flush()
-		}
 		s.send(link, frame.Push{Hop: hop, Piece: p}.Append(s.links.Scratch()), p)
 	}
 }

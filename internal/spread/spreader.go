@@ -28,7 +28,6 @@ type Spreader struct {
 	rider func(*neighbour.Link)
 
 	gossiped      flow.Meter // bytes
-	burst         flow.Meter // bundles
 	salt          uint64
 	latest        [2]gossiped
 	whole, stripe reachControl

@@ -31,7 +31,7 @@ const (
 
 // stripeCopies is how many copies of its own stripe a member aims to get.
 var stripeCopies = tune("COPIES", 3)
-var lateCopies = tune("LATE", 2)
+var lateCopies = tune("LATE", 0.5)
 
 // relayed is the stripes of one bundle that this member has passed on.
 type relayed struct {
