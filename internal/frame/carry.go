@@ -136,9 +136,10 @@ func ReadBeat(r *wire.Reader, marks []Mark) Beat {
 
 // Stripe is a piece that its publisher has signed, so that it can be relayed before the bundle is whole.
 //
-//	hop | publisher[32] | signature[64] | piece
+//	age[1] | publisher[32] | signature[64] | piece
 type Stripe struct {
-	Hop       Hop
+	// Age is how long the stripe has travelled when it arrives, as its relays reckon it.
+	Age       Reach
 	Publisher wire.Key
 	Signature wire.Signature
 	Piece     Piece
@@ -151,13 +152,13 @@ func (s *Stripe) AppendSigned(b []byte, channel wire.ChannelID) []byte {
 
 // Append appends the frame.
 func (s *Stripe) Append(b []byte) []byte {
-	b = append(append(append(b, byte(KindStripe), byte(s.Hop)), s.Publisher[:]...), s.Signature[:]...)
+	b = append(append(append(b, byte(KindStripe), byte(s.Age)), s.Publisher[:]...), s.Signature[:]...)
 	return s.Piece.appendFields(b)
 }
 
 // ReadStripe reads the frame after its kind.
 func ReadStripe(r *wire.Reader) Stripe {
-	s := Stripe{Hop: readHop(r)}
+	s := Stripe{Age: Reach(r.Byte())}
 	r.Fill(s.Publisher[:])
 	r.Fill(s.Signature[:])
 	if s.Piece = ReadPiece(r); !s.Piece.Shape.Striped {
