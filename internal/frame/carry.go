@@ -136,10 +136,9 @@ func ReadBeat(r *wire.Reader, marks []Mark) Beat {
 
 // Stripe is a piece that its publisher has signed, so that it can be relayed before the bundle is whole.
 //
-//	age[1] | publisher[32] | signature[64] | piece
+//	hop | publisher[32] | signature[64] | piece
 type Stripe struct {
-	// Age is how long the stripe has travelled when it arrives, as its relays reckon it.
-	Age       Reach
+	Hop       Hop
 	Publisher wire.Key
 	Signature wire.Signature
 	Piece     Piece
@@ -152,13 +151,13 @@ func (s *Stripe) AppendSigned(b []byte, channel wire.ChannelID) []byte {
 
 // Append appends the frame.
 func (s *Stripe) Append(b []byte) []byte {
-	b = append(append(append(b, byte(KindStripe), byte(s.Age)), s.Publisher[:]...), s.Signature[:]...)
+	b = append(append(append(b, byte(KindStripe), byte(s.Hop)), s.Publisher[:]...), s.Signature[:]...)
 	return s.Piece.appendFields(b)
 }
 
 // ReadStripe reads the frame after its kind.
 func ReadStripe(r *wire.Reader) Stripe {
-	s := Stripe{Age: Reach(r.Byte())}
+	s := Stripe{Hop: readHop(r)}
 	r.Fill(s.Publisher[:])
 	r.Fill(s.Signature[:])
 	if s.Piece = ReadPiece(r); !s.Piece.Shape.Striped {

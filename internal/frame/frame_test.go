@@ -107,7 +107,7 @@ var samples = map[string]appender{
 	"0b 01 KEY 0000000000000002 02 6869 SIGNATURE": &frame.Ephemeral{
 		Hop: 1, Author: wire.Key{0xbb}, Nonce: 2, Payload: []byte("hi"), Signature: wire.Signature{0xcc},
 	},
-	"0c 02 KEY SIGNATURE PIECE": &frame.Stripe{Age: 2, Publisher: wire.Key{0xbb}, Signature: wire.Signature{0xcc}, Piece: stripe},
+	"0c 02 KEY SIGNATURE PIECE": &frame.Stripe{Hop: 2, Publisher: wire.Key{0xbb}, Signature: wire.Signature{0xcc}, Piece: stripe},
 	"0d 01 8001 20 30 11":       frame.Order{Flags: frame.OrderStripes, Stripes: 0x8001, WholeReach: 32, StripeReach: 48, Depth: 17},
 	"0e CENSUS 06 01 04 c0000201 1d17": &frame.Notice{
 		Census: census.Sketch{0x12},

@@ -54,7 +54,7 @@ func (s *Spreader) Gossip(b *wire.Bundle, hop frame.Hop, holders neighbour.Mask)
 	copies := max(leastCopies, min(mostCopies, budget/s.gossiped.Rate(now, gossipMemory)))
 	guess := flood{s.links.Members, len(s.links.All), len(s.links.All)}.reach(copies)
 	if hop > 0 {
-		s.whole.first(frame.Reach(hop) * perHop)
+		s.whole.first(hop - 1)
 		s.whole.bundle(now, copies, func() frame.Reach { return guess })
 	}
 	unsent := 0

@@ -24,7 +24,7 @@ const (
 	reachSample = 8
 	reachPeriod = time.Second
 	// reachGain is the sixteenths of a hop that one copy too few adds.
-	reachGain = 1.5
+	reachGain = 3
 )
 
 // within reports whether something that has come so many hops is sent to a member with this reach.
@@ -65,11 +65,14 @@ type reachControl struct {
 	since           mono.Time
 }
 
-func (r *reachControl) first(depth frame.Reach) {
-	if r.depth == 0 {
-		r.depth = float64(depth)
+func (r *reachControl) first(hop frame.Hop) {
+	if hop == frame.FarHop {
+		return
 	}
-	r.depth += (float64(depth) - r.depth) / 16
+	if r.depth == 0 {
+		r.depth = perHop * float64(hop+1)
+	}
+	r.depth += (perHop*float64(hop+1) - r.depth) / 16
 }
 
 // bundle counts a bundle, and moves the reach towards the wanted copies of each.

@@ -31,7 +31,6 @@ const (
 
 // stripeCopies is how many copies of its own stripe a member aims to get.
 var stripeCopies = tune("COPIES", 3)
-var offset = tune("OFF", 6)
 var lateCopies = tune("LATE", 0.5)
 
 // relayed is the stripes of one bundle that this member has passed on.
@@ -71,7 +70,7 @@ func (s *Spreader) guessStripeReach() frame.Reach {
 			siblings++
 		}
 	}
-	return flood{s.links.Members / mesh.Colours, siblings, maxSeeds - 1}.reach(stripeCopies) + frame.Reach(offset)
+	return flood{s.links.Members / mesh.Colours, siblings, maxSeeds - 1}.reach(stripeCopies)
 }
 
 // Seed publishes b as stripes. Every colour gets one copy, and more as far as the uplink allows.
@@ -93,7 +92,6 @@ func (s *Spreader) Seed(b *wire.Bundle, key ed25519.PrivateKey) {
 				stripe.Signature = wire.Signature(ed25519.Sign(key, stripe.AppendSigned(s.links.Scratch(), s.links.Channel)))
 			}
 			link := takers[round%len(takers)]
-			stripe.Age = s.older(0, link)
 			s.send(link, stripe.Append(s.links.Scratch()), stripe.Piece)
 			s.rider(link)
 			s.links.Flush()
@@ -153,24 +151,20 @@ func (s *Spreader) Stripe(from *neighbour.Link, stripe *frame.Stripe, held bool)
 	}
 	r.stripes = r.stripes.With(p.Index)
 	if p.Index == mine {
-		s.stripe.first(stripe.Age)
+		s.stripe.first(stripe.Hop)
 	}
+	s.trace("S", p.Ref.Height, p.Index, stripe.Hop, s.links.CanSpare())
+	stripe.Hop = stripe.Hop.Next()
 	sent := from.Mask()
-	if stripe.Age < 255 && !s.links.Metered {
+	if stripe.Hop < frame.FarHop && !s.links.Metered {
 		sent |= s.flood(stripe, from)
 	}
 	s.supply(p, sent)
 }
 
-// older returns the age of a stripe after it has crossed link.
-func (s *Spreader) older(age frame.Reach, link *neighbour.Link) frame.Reach {
-	step := max(4, min(int(link.MinRTT()/2*perHop/hopTime), 40)) + s.links.Rand.IntN(3)
-	return frame.Reach(min(int(age)+step, 255))
-}
-
 // flood passes a signed stripe to the neighbours of its colour, or if there are none, of this member's.
 func (s *Spreader) flood(stripe *frame.Stripe, from *neighbour.Link) (sent neighbour.Mask) {
-	colour, age, guess := stripe.Piece.Index, stripe.Age, frame.Reach(0)
+	colour, guess := stripe.Piece.Index, frame.Reach(0)
 	if !slices.ContainsFunc(s.links.All, func(link *neighbour.Link) bool { return link.Colour == colour && !link.Spent() }) {
 		colour = s.links.Colour
 	}
@@ -178,7 +172,6 @@ func (s *Spreader) flood(stripe *frame.Stripe, from *neighbour.Link) (sent neigh
 		if link.Colour != colour || link == from {
 			continue
 		}
-		stripe.Age = s.older(age, link)
 		reach := link.Order.StripeReach
 		if reach == 0 {
 			if guess == 0 {
@@ -186,7 +179,7 @@ func (s *Spreader) flood(stripe *frame.Stripe, from *neighbour.Link) (sent neigh
 			}
 			reach = guess
 		}
-		if (colour != s.links.Colour || stripe.Age <= reach || s.links.Rand.Float64()*11 < lateCopies) && s.links.CanSpare() {
+		if (colour != s.links.Colour || within(s.links.Rand, stripe.Hop, reach) || s.links.Rand.Float64()*11 < lateCopies) && s.links.CanSpare() {
 			s.send(link, stripe.Append(s.links.Scratch()), stripe.Piece)
 			s.rider(link)
 			sent |= link.Mask()
