@@ -3,6 +3,7 @@ package plan
 import (
 	"time"
 
+	"kestrel.example/skein/internal/invite"
 	"kestrel.example/skein/internal/mono"
 	"kestrel.example/skein/lab/impair"
 )
@@ -36,4 +37,14 @@ func (p *Plan) Contacts(channel int, h *History) (phones []int) {
 		}
 	}
 	return phones
+}
+
+// Introducers returns the nodes that a channel's invite names as introducers. If there are more than
+// an invite holds, the channels take turns.
+func (p *Plan) Introducers(channel int) (nodes []int) {
+	all := p.Scenario.Introducers
+	for i := range min(all, invite.MaxAddrs) {
+		nodes = append(nodes, p.Phones+(channel*min(all, invite.MaxAddrs)+i)%all)
+	}
+	return nodes
 }

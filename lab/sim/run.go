@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
-	"net/netip"
 	"runtime"
 	"time"
 
@@ -90,13 +89,11 @@ func newRun(s *scenario.Scenario, o Options) (*run, error) {
 	if hasFault(s, scenario.Blackhole) {
 		r.customs = &r.blackholes
 	}
-	var introducers []netip.AddrPort
 	for _, h := range r.hosts[r.phones:] {
 		r.introducers = append(r.introducers, &introducerProgram{host: h, entropy: rand.NewChaCha8(p.KeySeed(h.index))})
-		introducers = append(introducers, h.socketAddr())
 	}
 	for i := range p.Channels {
-		r.rooms = append(r.rooms, r.newRoom(i, introducers))
+		r.rooms = append(r.rooms, r.newRoom(i))
 	}
 	for _, h := range r.hosts[:r.phones] {
 		r.members = append(r.members, r.newMember(h, o))
@@ -110,9 +107,12 @@ func newRun(s *scenario.Scenario, o Options) (*run, error) {
 	return r, nil
 }
 
-func (r *run) newRoom(index int, introducers []netip.AddrPort) room {
+func (r *run) newRoom(index int) room {
 	members := r.plan.Channels[index].Members
-	settings := engine.Settings{Secret: r.plan.Secret(index), Introducers: introducers}
+	settings := engine.Settings{Secret: r.plan.Secret(index)}
+	for _, node := range r.plan.Introducers(index) {
+		settings.Introducers = append(settings.Introducers, r.hosts[node].socketAddr())
+	}
 	for _, phone := range r.plan.Contacts(index, r.schedule.History) {
 		settings.Members = append(settings.Members, r.hosts[phone].socketAddr())
 	}

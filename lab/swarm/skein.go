@@ -77,7 +77,7 @@ func socketOf(p *Phone) (skein.Conn, error) {
 
 func invitation(p *Phone, c Channel) skein.Invite {
 	invite := skein.Invite{Secret: c.Secret, Name: "channel " + strconv.Itoa(c.Index)}
-	for _, node := range p.Introducers {
+	for _, node := range c.Introducers {
 		invite.Introducers = append(invite.Introducers, p.Addr(node))
 	}
 	for _, node := range c.Contacts {

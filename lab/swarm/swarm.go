@@ -233,7 +233,7 @@ func (s *swarm) setupOf(node int) setup {
 		if !history.Joiner(node) {
 			c.Start = s.diary.Starts[c.Index]
 		}
-		c.Contacts = p.Contacts(c.Index, history)
+		c.Introducers, c.Contacts = p.Introducers(c.Index), p.Contacts(c.Index, history)
 		out.Channels = append(out.Channels, c)
 	}
 	return out

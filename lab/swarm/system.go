@@ -50,8 +50,6 @@ type Phone struct {
 	Index    int
 	KeySeed  [32]byte
 	Channels []Channel
-	// Introducers holds the node numbers of all introducers.
-	Introducers []int
 	// Addr returns the address at which a node starts.
 	Addr func(node int) netip.AddrPort
 	// Conn is the impaired socket. It is nil under a [Network]: then listen on Addr(Index).
@@ -68,8 +66,8 @@ type Channel struct {
 	Secret [32]byte
 	// Members must not be changed.
 	Members []int32
-	// Contacts are the few members that an invite names if there are no introducers.
-	Contacts []int
+	// Introducers and Contacts are the nodes that its invite names: members only if there are no introducers.
+	Introducers, Contacts []int
 	// Start is the position after the backlog that the phone was given.
 	Start record.Position
 }

@@ -115,9 +115,6 @@ func (w *world) live(ctx context.Context, system System) error {
 		Index: w.Node, KeySeed: w.KeySeed, Channels: w.Channels, Addr: firstAddr, FS: w.disk, Note: w.app.note,
 		Wall: func() time.Time { return time.Now().Add(w.history.Load().Skew(w.Node, w.now())) },
 	}
-	for node := w.Phones; node < w.Nodes; node++ {
-		p.Introducers = append(p.Introducers, node)
-	}
 	if w.conn == nil {
 		p.Addr = func(node int) netip.AddrPort { return w.Addrs[node] }
 	} else {
