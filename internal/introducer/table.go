@@ -19,8 +19,8 @@ const (
 	maxPerClient = 1 << 13
 	// draws is how many members are looked at for one list of a roster.
 	draws = 24
-	// recently is two keep-alives: a client heard within it is very likely still there.
-	recently = time.Minute
+	// recently is how long a NAT's mapping lasts. A client heard within it is there, and can be called.
+	recently = 30 * time.Second
 )
 
 // client is one proven address.

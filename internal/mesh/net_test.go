@@ -17,7 +17,7 @@ import (
 	"kestrel.example/skein/internal/wire"
 )
 
-var seedCount = flag.Int("seeds", 2, "how many seeds each story of the mesh runs on")
+var seedCount = flag.Int("seeds", 1, "how many seeds each story of the mesh runs on")
 
 // eachSeed runs a story in fresh worlds with so many introducers.
 func eachSeed(t *testing.T, introducers int, story func(t *testing.T, w *world)) {

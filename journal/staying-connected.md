@@ -1,0 +1,40 @@
+# Keeping a channel in one piece
+
+A phone in an island has neighbours enough and no reason to suspect anything. Figures are simulated.
+
+## A tree of anchors
+
+The first idea was to ask the introducer now and then and dial whoever it names. That heals in the end,
+but churns links in every silent channel for ever, and pruning may remove the one bridge again.
+
+Instead the introducer numbers registrations, and each member keeps one link to somebody with a lower
+number. By induction everybody is joined to the eldest. It costs nothing while the link lives, and its
+death is exactly the moment to ask again. The price is that early members collect links: the most was
+20 in an Idle channel of 1,000 against a mean of 4.8, and 58 when only a fifth were public.
+
+Lost neighbours are still retried, since the introducers may be gone. An anchored member does so 40
+times less often.
+
+## Telling a dead neighbour from one's own outage
+
+A node counts unanswered pings, not seconds, so a pause condemns nobody. Three things went wrong:
+
+- The first version gave every link a fresh chance whenever the node heard something after a gap of
+  half a second. In a quiet channel every packet follows such a gap, so dead links were never dropped.
+  Only Busy links, on which silence means something, are excused now.
+- At 36% loss, with a 1 s outage of one member each second, 43 to 81 of about 800 link ends went down
+  in 30 s on seven seeds of eight. Doubling the later pings and adding rounds with the measured loss
+  brought all eight to 40 or fewer. Such a link is back within a few round trips.
+- One goodbye in about 50 is lost although it is sent twice, which left a link that only one end
+  believed in. An Idle phone with two links could count it as one of them. An offer to close now expects
+  an answer.
+
+A link under suspicion is also dialled afresh, with a hello that names it. If the other end still has
+the link it just answers on it. So a restart or a one-sided drop is mended before the link is declared dead.
+
+## Crossed dials
+
+"Keep the link that the lesser key dialled" fails behind symmetric NAT, where only one direction can
+work. "Keep the newest" fails when the ends finish in different orders and each keeps the link that the
+other dropped. Both were rejected on paper. Each handshake instead gets a rank that both ends know, the
+lesser instance's count of handshakes, and the greatest rank stays.
