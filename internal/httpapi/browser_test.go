@@ -16,6 +16,7 @@ import (
 
 	"kestrel.example/skein"
 	. "kestrel.example/skein/internal/nodetest"
+	"kestrel.example/skein/internal/view"
 )
 
 var screenshot = flag.String("screenshot", "", "write a picture of the page to this PNG file")
@@ -177,4 +178,19 @@ func TestBrowserJoinsAndShowsMissing(t *testing.T) {
 	b.shows("#log p", LostText+"|"+BlockedText)
 	b.shows("#state", "up to date")
 	equal(t, b.texts("#missing"), "")
+}
+
+// A real catch-up on loopback is over too soon to look at, so the page is handed the status of one.
+func TestBrowserShowsACatchUp(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	b := openTab(t, serve(t, ann.Node).url+"/#token="+testToken)
+	b.shows("#state", "no other member in reach")
+	status := view.ChannelOf(ann.Channel, skein.Status{Neighbours: make([]skein.Neighbour, 1), CatchingUp: true, Behind: 135_000, Floor: 9, Stranded: 2})
+	status.Messages = 45_000
+	got := Must(chromedp.Run(b.ctx, chromedp.Evaluate[string](fmt.Sprintf(`import("/page/status.js").then(({showStatus}) => {
+		showStatus(%s, new Map());
+		return [...document.querySelectorAll("#state, #progress, #gone, #troubles")].filter(e => e.checkVisibility()).map(e => e.position ?? e.textContent.split(" ", 4).join(" ")).join("|");
+	})`, Must(json.Marshal(status))), chromedp.EvalAwaitPromise)))
+	equal(t, got, "catching up, 135,000 behind|0.25|Earlier history is not|2 messages of yours")
 }
