@@ -44,7 +44,6 @@ func (c *Carrier) lastTerm() uint64 { return baseTerms + termsPerHeight*c.host.T
 func (c *Carrier) issue(crew ...netip.AddrPort) {
 	roster := frame.Roster{Term: c.roster.Term + 1}
 	if copy(roster.Crew[:], crew); roster.Term <= c.lastTerm() {
-		c.trace("issue", roster)
 		c.adopt(roster)
 	}
 }

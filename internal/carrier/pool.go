@@ -12,15 +12,12 @@ import (
 	"kestrel.example/skein/internal/wire"
 )
 
-var (
+const (
 	// usualGap is the least time between bundles. A shorter one lowers the wait by as much, and costs more
 	// packets and headers.
-	usualGap = time.Duration(tune("GAP", 50)) * time.Millisecond
+	usualGap = 50 * time.Millisecond
 	// usualCover is how long a silence of the carrier's each rank of standby lets pass: five lost beats.
-	usualCover = time.Duration(tune("COVER", 90)) * time.Millisecond
-)
-
-const (
+	usualCover = 90 * time.Millisecond
 	// copyAge is how long the carrier keeps a copy of a solo bundle, in case a burst is beginning.
 	copyAge = 150 * time.Millisecond
 
@@ -233,7 +230,6 @@ func (d *duty) publishOne() (full bool) {
 	}
 	d.pool = slices.DeleteFunc(d.pool, func(p pooled) bool { return b.Find(p.message.ID) != nil })
 	d.publishedAt = d.links.Now
-	d.trace("pub", b.ID.Height, len(messages), len(heads), len(d.pool), d.links.CanSpare())
 	d.noteCovered(len(messages))
 	return full
 }

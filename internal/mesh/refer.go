@@ -64,7 +64,9 @@ func (g *Group) receiveCall(now mono.Time, payload []byte) {
 		// It has moved, or restarted. This opens the way for its packets or its hello.
 		g.node.self.sentTo(c.Addr)
 		g.seal(now, p, route{addr: c.Addr}, true, []byte{controlPing})
-	} else if !slices.ContainsFunc(g.pending, func(p *Peer) bool { return p.id == c.ID && (p.phase == answered || p.Addr == c.Addr && p.opening.sent < p.opening.rounds) }) {
+	} else if !slices.ContainsFunc(g.pending, func(p *Peer) bool {
+		return p.id == c.ID && (p.phase == answered || p.Addr == c.Addr && p.opening.sent < p.opening.rounds)
+	}) {
 		g.dial(now, c, intent{purpose: link.Connect, rounds: helloRounds})
 	}
 }

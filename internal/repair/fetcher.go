@@ -65,14 +65,11 @@ const (
 	enRoute = 40 * time.Millisecond
 	// trailing is how long the rest of a burst of pieces gets to arrive: more than the jitter.
 	trailing = 30 * time.Millisecond
-)
-
-// Stripes come by paths of different lengths. A member waits earlyStripes for the next while it has few,
-// and lateStripes once it is nearly done, when asking is cheap.
-var (
-	pushBehind   = time.Duration(tune("BEHIND", 30)) * time.Millisecond
-	earlyStripes = time.Duration(tune("EARLY", 120)) * time.Millisecond
-	lateStripes  = time.Duration(tune("LATEST", 55)) * time.Millisecond
+	// pushBehind is how long after an announcement a push of the same bundle may still come.
+	pushBehind = 30 * time.Millisecond
+	// Stripes come by paths of different lengths. A member waits earlyStripes for the next while it has few,
+	// and lateStripes, which is just over one hop, once it is nearly done.
+	earlyStripes, lateStripes = 120 * time.Millisecond, 55 * time.Millisecond
 )
 
 // want is a bundle that this member knows of and lacks.

@@ -15,20 +15,19 @@ const (
 	// maxPushed is the most pieces that a bundle may have and still be pushed. A larger one is announced.
 	maxPushed = 5
 
-	// gossipBudget is the bytes a second that a member would like to get as whole bundles. A channel so
-	// quiet that it allows more copies gets more, up to mostCopies; a louder one never gets under leastCopies.
+	// SmallChannel is the size under which a flood is over in three hops, so that a pull costs as much
+	// time as the flood itself.
+	SmallChannel = 128
+	// gossipBudget and smallBudget are the bytes a second that a member would like to be pushed, in a
+	// large channel and in a small one. They set the copies of each bundle, within these bounds.
+	gossipBudget, smallBudget = 3000, 30_000
+	leastCopies, mostCopies   = 1.1, 3.5
 	leastParents, mostParents = 2, 4
-	smallBudget               = 30_000
-	SmallChannel              = 128
 	gossipMemory              = 5 * time.Second
-)
-
-var (
-	gossipBudget            = tune("BUDGET", 3000)
-	mentionFor              = time.Duration(tune("MENTION", 200)) * time.Millisecond
-	leastCopies, mostCopies = tune("LEAST", 1.1), tune("MOST", 3.5)
-	// heard is how many neighbours get a bundle or an announcement of it.
-	heard = tune("HEARD", 4.5)
+	// heard is how many neighbours get a copy or an announcement. With fewer, over 2% of members get neither.
+	heard = 4.5
+	// mentionFor is how long a bundle is announced in packets that go out anyway.
+	mentionFor = 200 * time.Millisecond
 )
 
 // Pushed counts a copy that a neighbour has pushed.
@@ -47,7 +46,7 @@ func (s *Spreader) Gossip(b *wire.Bundle, hop frame.Hop, holders neighbour.Mask)
 		return
 	}
 	s.gossiped.Add(now, gossipMemory, float64(len(b.Raw)+neighbour.PacketOverhead))
-	budget := gossipBudget
+	budget := float64(gossipBudget)
 	if s.links.Members < SmallChannel {
 		budget = smallBudget
 	}

@@ -24,10 +24,10 @@ const (
 	loyalty = 20 * time.Millisecond
 	// absence is the share of stripes that their supplier is taken not to have in time.
 	absence = 0.02
+	// shortfall is the share of bundles for which a member accepts to be short of stripes, and to ask. It
+	// must stay under 1%, or the round trip shows in the p99 wait.
+	shortfall = 0.008
 )
-
-// shortfall is the share of bundles for which a member accepts to be short of stripes, and to ask.
-var shortfall = tune("SHORT", 0.012)
 
 // supply is what this member has ordered from one neighbour.
 type supply struct {

@@ -27,11 +27,10 @@ const (
 	fresh = 600 * time.Millisecond
 	// streamMemory is the time over which the stream's rate is measured.
 	streamMemory = time.Second
+	// stripeCopies is how many copies of its own stripe a member aims to get. Each costs 0.1 Mbit/s at 300
+	// messages a second. At 2, so many members get none that the p99 wait rises by a tenth.
+	stripeCopies = 2.4
 )
-
-// stripeCopies is how many copies of its own stripe a member aims to get.
-var stripeCopies = tune("COPIES", 3)
-var lateCopies = tune("LATE", 0.5)
 
 // relayed is the stripes of one bundle that this member has passed on.
 type relayed struct {
@@ -153,7 +152,6 @@ func (s *Spreader) Stripe(from *neighbour.Link, stripe *frame.Stripe, held bool)
 	if p.Index == mine {
 		s.stripe.first(stripe.Hop)
 	}
-	s.trace("S", p.Ref.Height, p.Index, stripe.Hop, s.links.CanSpare())
 	stripe.Hop = stripe.Hop.Next()
 	sent := from.Mask()
 	if stripe.Hop < frame.FarHop && !s.links.Metered {
@@ -179,7 +177,7 @@ func (s *Spreader) flood(stripe *frame.Stripe, from *neighbour.Link) (sent neigh
 			}
 			reach = guess
 		}
-		if (colour != s.links.Colour || within(s.links.Rand, stripe.Hop, reach) || s.links.Rand.Float64()*11 < lateCopies) && s.links.CanSpare() {
+		if (colour != s.links.Colour || within(s.links.Rand, stripe.Hop, reach)) && s.links.CanSpare() {
 			s.send(link, stripe.Append(s.links.Scratch()), stripe.Piece)
 			s.rider(link)
 			sent |= link.Mask()
@@ -224,7 +222,6 @@ func (s *Spreader) Rebuilt(b *wire.Bundle, age time.Duration, asked bool, holder
 	if r == nil {
 		r = s.newRecord(b.ID.Ref(), len(b.Raw))
 	}
-	s.trace(b.ID.Height, r.stripes.Has(s.links.Colour), asked, age.Milliseconds())
 	var owed piece.Set
 	for _, link := range s.links.All {
 		owed |= s.ordered(link)
