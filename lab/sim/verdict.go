@@ -101,7 +101,7 @@ func (r *run) judge() (*report.Report, error) {
 	return rep, nil
 }
 
-// unsettled describes some members of the channels that are not at rest, those with least read first.
+// unsettled describes the members that have read least and most in channels that are not at rest.
 func (r *run) unsettled() (lines []string) {
 	for i := range r.rooms {
 		room := &r.rooms[i]
@@ -110,7 +110,11 @@ func (r *run) unsettled() (lines []string) {
 		}
 		read := func(phone int32) uint64 { return r.members[phone].seat(room.id).position.Index }
 		phones := slices.SortedStableFunc(slices.Values(room.members), func(a, b int32) int { return cmp.Compare(read(a), read(b)) })
-		for _, phone := range phones[:min(len(phones), maxComplaints)] {
+		phones = slices.DeleteFunc(phones, func(phone int32) bool { return !r.schedule.Remains(int(phone)) })
+		if len(phones) > maxComplaints {
+			phones = slices.Delete(phones, maxComplaints/2, len(phones)-maxComplaints/2)
+		}
+		for _, phone := range phones {
 			lines = append(lines, fmt.Sprintf("channel %d, %s", i, r.members[phone].describe(room.id, read(phone))))
 		}
 	}
