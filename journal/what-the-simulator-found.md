@@ -51,3 +51,10 @@ Seed 1057. The mark that says how far a log is synced is itself made durable by 
 loss, damage in the last commit looks like a torn tail, so the log is cut, the rest is fetched again, and the
 app gets an explicit error. Telling the two apart would take a second sync for each commit. Drawn runs accept
 that error only after a power loss or a second damaged byte.
+
+## A metered author was never asked
+
+Seed 2179. A member that is sparing its uplink came last when neighbours chose whom to ask, even if it was
+the only one to claim the message. A request gives up after six silences, so in a mesh of more than a dozen
+links its turn never came, and eight saved messages reached nobody in ten minutes. After one silence, a
+sparing holder now goes before every neighbour that is merely likely.

@@ -216,6 +216,9 @@ func (f *Fetcher) choose(w *want) *neighbour.Link {
 		}
 		if link.Spent() {
 			points = 1
+			if w.holders.Has(link) && w.silences > 0 {
+				points += maxStrikes + 4 // it may be the only holder, so it goes before all that are merely likely
+			}
 		}
 		if !w.asked.Has(link) {
 			points += 8

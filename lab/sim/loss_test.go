@@ -126,3 +126,18 @@ func TestAuthorAndReaderWhoAreNeverUpTogetherAreServedByAThird(t *testing.T) {
 	alice.restart()
 	alice.hears(10*time.Second, answer)
 }
+
+func TestMessageThatOnlyAMeteredPhoneHoldsIsFetchedFromIt(t *testing.T) {
+	s := newStory(t, setting{phones: 30})
+	people := s.gather(30)
+	alice, others := people[0], people[1:]
+	alice.do(func() { alice.node.SetMetered(alice.clock, true) })
+	s.cut(alice)
+	alice.say("written in a tunnel")
+	s.chatter(5, others...)
+	s.wait(5 * time.Second)
+	s.hush()
+
+	s.heal()
+	s.allArrive(10 * time.Second)
+}

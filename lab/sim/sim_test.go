@@ -20,6 +20,7 @@ var onceFailed = map[int64]string{
 	807:  "a backup made while the core was busy",
 	1279: "a rollback during a slow start",
 	1913: "a gap behind a blackhole that was never fetched",
+	2179: "a metered author that nobody asked",
 	3467: "an invite that named nobody",
 	3582: "a cite into a damaged bundle",
 	4509: "a wipe just after a slow app's receipt",
