@@ -124,6 +124,7 @@ func TestTheWindowAgreesWithASet(t *testing.T) {
 
 func TestTimingSurvivesOffsetAndWrappingClocks(t *testing.T) {
 	var near, far Timing
+	near.Guess(time.Millisecond)
 	now := mono.Time(math.MaxUint32*time.Microsecond - time.Second)
 	const offset, each = 1234 * time.Hour, 20 * time.Millisecond
 	for round := range 40 {

@@ -30,7 +30,7 @@ func micros(t mono.Time) uint32 { return uint32(t / mono.Time(time.Microsecond))
 
 // Timing estimates a link's round trip, and the queue on the way out, from stamps.
 type Timing struct {
-	// RTT is smoothed, and MinRTT is the least seen. Both are zero before the first sample.
+	// RTT is smoothed, and MinRTT is the least seen. Both are zero before the first guess or sample.
 	RTT, MinRTT time.Duration
 
 	heardAt, sampledAt, baseAt mono.Time
@@ -55,7 +55,11 @@ func (t *Timing) Observe(now mono.Time, s Stamp) {
 	if s.Echo == 0 || rtt > maxEcho {
 		return
 	}
-	t.Sample(rtt)
+	if rtt = max(rtt, time.Microsecond); t.sampledAt == 0 {
+		t.Guess(rtt)
+	}
+	t.RTT += (rtt - t.RTT) / 4
+	t.MinRTT = min(t.MinRTT, rtt)
 	t.outward = s.Sent - s.Echo
 	switch age := now.Sub(t.baseAt); {
 	case t.sampledAt == 0 || age > 2*baseLife:
@@ -67,15 +71,14 @@ func (t *Timing) Observe(now mono.Time, s Stamp) {
 	t.sampledAt = now
 }
 
-// Sample takes one measured round trip.
-func (t *Timing) Sample(rtt time.Duration) {
-	rtt = max(rtt, time.Microsecond)
-	if t.RTT == 0 || rtt < t.MinRTT/2 { // the first sample may have included a repeated hello
-		t.RTT, t.MinRTT = rtt, rtt
-	}
-	t.RTT += (rtt - t.RTT) / 4
-	t.MinRTT = min(t.MinRTT, rtt)
+// Guess sets the round trip until the first stamp comes back.
+func (t *Timing) Guess(rtt time.Duration) {
+	t.RTT = max(rtt, time.Microsecond)
+	t.MinRTT = t.RTT
 }
+
+// Reset makes the next sample the first, for a link whose path has changed.
+func (t *Timing) Reset() { t.sampledAt = 0 }
 
 // Queue returns how far the last delay on the way out was above the least, if it was measured
 // after since.

@@ -146,6 +146,11 @@ func (n *Node) setAddress(now mono.Time, addr netip.AddrPort, reach link.Reach) 
 	a.announced = addr
 	if moved && !first {
 		a.movedAt, a.trials = now, 0
+		for _, g := range n.groups {
+			for _, p := range g.peers {
+				p.timing.Reset()
+			}
+		}
 	}
 	for _, g := range n.groups {
 		g.changed = true

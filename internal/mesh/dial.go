@@ -170,7 +170,7 @@ func (g *Group) receiveWelcome(now mono.Time, p *Peer, from route, packet []byte
 	}
 	p.session = session
 	g.meet(p, &theirs)
-	p.timing.Sample(min(now.Sub(p.opening.started), g.node.atPace(2*helloEvery))) // any copy may have been answered
+	p.timing.Guess(min(now.Sub(p.opening.started), g.node.atPace(2*helloEvery))) // any copy may have been answered
 	g.hear(now, p)
 	// The other end is not up until it hears on the link, so ping until it answers.
 	g.ping(now, p)
@@ -221,7 +221,7 @@ func (g *Group) receiveHello(now mono.Time, from route, hello []byte) {
 		g.abandon(p)
 		return
 	}
-	p.timing.Sample(cmp.Or(n.rtt, helloEvery)) // until the first stamp comes back
+	p.timing.Guess(cmp.Or(n.rtt, helloEvery))
 	if !from.relayed {
 		n.observeHello(now, p, &theirs)
 	}

@@ -159,7 +159,8 @@ func (g *Group) follow(now mono.Time, p *Peer, from route, s link.State) {
 		g.wake(now)
 	}
 	if from.addr != p.Addr && !from.relayed && !p.Relayed {
-		p.Addr, p.timing.MinRTT, g.changed = from.addr, p.timing.RTT, true
+		p.Addr, g.changed = from.addr, true
+		p.timing.Reset()
 		g.pong(now, p) // it may not know that it has moved
 	}
 }
