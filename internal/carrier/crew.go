@@ -110,7 +110,9 @@ func (c *Carrier) stand() {
 
 func (c *Carrier) fit() bool {
 	_, public := c.host.Reachable()
-	return public && !c.links.Metered && c.host.Able() && !c.host.Behind()
+	// A weak uplink carries only if no neighbour could do better.
+	weak := c.links.WeakCarrier() && slices.ContainsFunc(c.links.All, func(link *neighbour.Link) bool { return link.Public && !link.Spent() })
+	return public && !c.links.Metered && !weak && c.host.Able() && !c.host.Behind()
 }
 
 func (d *duty) ready() bool { return d.fit() && d.links.Now.Sub(d.since) >= settling }

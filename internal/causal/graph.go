@@ -146,6 +146,18 @@ func (g *Graph) Parked(ref wire.Ref) *wire.Bundle {
 	return nil
 }
 
+// Encloses reports whether id is a message of a parked, packed bundle. It looks at them all.
+func (g *Graph) Encloses(id wire.ID) bool {
+	for i := range g.accounts {
+		for _, p := range g.accounts[i].parked {
+			if b := p.bundle; b.ID.Height > id.Height && b.Contents.MayHold(id.Ref()) && b.Find(id) != nil {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // Awaits reports whether a parked bundle waits for id.
 func (g *Graph) Awaits(id wire.ID) bool { return len(g.waiting[id]) > 0 }
 

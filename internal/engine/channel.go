@@ -78,7 +78,7 @@ func (n *Node) openChannel(settings Settings) (*Channel, error) {
 	c.resetGraph()
 	c.outbox = outbox.New(&c.links, (*member)(c), n.Key(), log.Outbox())
 	c.fetcher = repair.NewFetcher(&c.links, (*member)(c))
-	c.server = repair.NewServer(&c.links, (*member)(c), &n.history)
+	c.server = repair.NewServer(&c.links, (*member)(c))
 	c.summaries = repair.NewSummaries(&c.links, (*member)(c))
 	c.spreader = spread.New(&c.links, c.summaries.Ride)
 	c.carrier = carrier.New(&c.links, (*crewman)(c))
@@ -122,7 +122,8 @@ func (c *Channel) emit(e Event) {
 }
 
 func (c *Channel) deadline() mono.Time {
-	return min(c.outbox.Deadline(), c.fetcher.Deadline(), c.summaries.Deadline(), c.carrier.Deadline(), c.links.Deadline(), c.upkeep.due)
+	return min(c.outbox.Deadline(), c.fetcher.Deadline(), c.server.Deadline(), c.summaries.Deadline(), c.carrier.Deadline(),
+		c.links.Deadline(), c.upkeep.due)
 }
 
 func (c *Channel) tick() {
@@ -135,5 +136,6 @@ func (c *Channel) tick() {
 		c.fetcher.Tick()
 	}
 	c.summaries.Tick()
+	c.server.Tick()
 	c.links.Tick()
 }

@@ -38,7 +38,7 @@ func (m *crewman) Able() bool {
 		m.links.Now.Sub(m.diskFailedAt) > diskDoubt
 }
 
-func (m *crewman) Behind() bool { return (*Channel)(m).catchingUp() }
+func (m *crewman) Behind() bool { return (*Channel)(m).catchingUp() || m.fetcher.Lags() }
 
 func (m *crewman) Pack(heads []wire.ID, messages []*wire.Message) *wire.Bundle {
 	return wire.NewPacked(m.links.Channel, m.node.key, heads, messages)

@@ -134,6 +134,10 @@ func (m *member) HoldsBack() bool {
 	return m.links.Now < m.expectsUntil && !c.informed() || c.stale()
 }
 
+func (m *member) Lags() bool { return m.fetcher.Lags() }
+
+func (m *member) Encloses(id wire.ID) bool { return m.graph.Encloses(id) }
+
 func (m *member) Carriable(b *wire.Bundle, since mono.Time) bool {
 	return !m.node.config.NoCarriers && len(m.links.All) > 0 && b.ID.Height >= m.Floor() && m.carrier.Takes(b, since)
 }

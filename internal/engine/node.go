@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/disk"
-	"kestrel.example/skein/internal/flow"
 	"kestrel.example/skein/internal/mesh"
 	"kestrel.example/skein/internal/mono"
 	"kestrel.example/skein/internal/neighbour"
@@ -55,8 +54,7 @@ type Node struct {
 	touched    []*Channel // by the input being handled
 	dirty      []*Channel // with something to sync
 	committing bool
-	due        mono.Time   // no later than any channel's deadline
-	history    flow.Bucket // paces the catch-up that this node serves
+	due        mono.Time // no later than any channel's deadline
 }
 
 // Open starts a node on a folder, and rejoins the channels stored there.
@@ -72,6 +70,7 @@ func Open(now mono.Time, config Config) (*Node, error) {
 		return nil, err
 	}
 	n.mesh = mesh.NewNode(now, n.Key(), n.port.Rand, config.Rand, (*socket)(n))
+	n.port.Queue = n.mesh.UplinkQueue
 	for _, settings := range stored {
 		if _, err := n.openChannel(settings); err != nil {
 			return nil, errors.Join(err, n.Close(now))
@@ -206,7 +205,10 @@ func (n *Node) Sleep(now mono.Time) { n.tellMesh(now, n.mesh.Sleep) }
 func (n *Node) Wake(now mono.Time) { n.tellMesh(now, n.mesh.Wake) }
 
 // NetworkChanged tells all neighbours the node's new address at once.
-func (n *Node) NetworkChanged(now mono.Time) { n.tellMesh(now, n.mesh.NetworkChanged) }
+func (n *Node) NetworkChanged(now mono.Time) {
+	n.port.NetworkChanged()
+	n.tellMesh(now, n.mesh.NetworkChanged)
+}
 
 func (n *Node) tellMesh(now mono.Time, call func(mono.Time)) {
 	n.port.Now = now

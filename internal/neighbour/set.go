@@ -163,6 +163,21 @@ func (s *Set) Best(score func(*Link) int) *Link {
 	return best
 }
 
+// UsualTop returns the greatest height that at least half of the neighbours have said they have, or 0.
+func (s *Set) UsualTop() uint64 {
+	tops := make([]uint64, 0, mesh.MaxPeers)
+	for _, link := range s.All {
+		if link.Known {
+			tops = append(tops, link.Top)
+		}
+	}
+	if len(tops) == 0 {
+		return 0
+	}
+	slices.Sort(tops)
+	return tops[len(tops)/2]
+}
+
 // Any returns a link drawn at random from among, or nil.
 func (s *Set) Any(among Mask) *Link {
 	return s.Best(func(link *Link) int { return int(among >> link.Slot & 1) })

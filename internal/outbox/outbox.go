@@ -22,6 +22,8 @@ type Host interface {
 	Floor() uint64
 	// HoldsBack reports whether publishing should wait for a catch-up.
 	HoldsBack() bool
+	// Lags reports whether most neighbours have delivered far more than this member.
+	Lags() bool
 	// Carriable reports whether a crew would carry b. Since is when b was first handed over, or Never.
 	Carriable(b *wire.Bundle, since mono.Time) bool
 	// Hand gives saved messages to the crew, and returns how long they should take to come back.
@@ -44,6 +46,9 @@ const (
 	recheck = 100 * time.Millisecond
 	// logWait is how long a message that is published, or back in a parked bundle, gets to reach the log.
 	logWait = 3 * time.Second
+	// parkedWaits is how many more such waits the latter gets while this member lags. The gap is then its
+	// own, and the others have the message.
+	parkedWaits = 100
 )
 
 type entry struct {
@@ -53,6 +58,7 @@ type entry struct {
 	// handedAt is when it was first handed over, or Never. Out is true once it is past handing over.
 	handedAt mono.Time
 	out      bool
+	waits    int // left of parkedWaits
 	// skipped is true if it lay under this member's floor before it reached the log.
 	skipped bool
 }
@@ -214,7 +220,11 @@ func (o *Outbox) release() {
 func (o *Outbox) republish() {
 	for i := o.logged; i < o.released; i++ {
 		e := &o.entries[i]
-		if e.due <= o.links.Now && !o.host.Durable(e.bundle.ID) {
+		switch {
+		case e.due > o.links.Now || o.host.Durable(e.bundle.ID):
+		case e.waits > 0 && o.host.Lags():
+			e.due, e.waits = o.links.Now.Add(logWait), e.waits-1
+		default:
 			o.send(i)
 		}
 		if e.due > o.links.Now {
@@ -264,7 +274,7 @@ func (o *Outbox) Returned(b *wire.Bundle) {
 		if m := &b.Messages[i]; m.Author == o.self {
 			if at, found := o.search(m.ID.Ref()); found {
 				e := &o.entries[at]
-				e.due, e.handedAt, e.out = o.links.Now.Add(logWait), mono.Never, true
+				e.due, e.handedAt, e.out, e.waits = o.links.Now.Add(logWait), mono.Never, true, parkedWaits
 			}
 		}
 	}

@@ -34,6 +34,9 @@ const (
 	hedgedPieces = 3
 	maxStrikes   = 3
 
+	// enclosedWait is how often a message that is held inside a parked bundle is looked at again.
+	enclosedWait = 3 * time.Second
+
 	// crowdedFor is how long an eviction holds back requests for what lies as high.
 	crowdedFor = 500 * time.Millisecond
 )
@@ -41,8 +44,15 @@ const (
 // askLimit is the requests a second that a member makes outside a catch-up.
 var askLimit = flow.Limit{Rate: 600, Burst: 200}
 
+// enclosedLimit is the same for messages that a member which lags holds inside parked bundles.
+var enclosedLimit = flow.Limit{Rate: 0.3, Burst: 2}
+
 // expire acts on a want that is due: it gives up, waits, or asks.
 func (f *Fetcher) expire(w *want) {
+	if f.queuedAtServer(w) {
+		f.schedule(w, trailing)
+		return
+	}
 	if w.requests > 0 && w.awaited != 0 || len(f.links.All) == 0 {
 		w.silences++
 	}
@@ -52,12 +62,7 @@ func (f *Fetcher) expire(w *want) {
 		f.remove(w)
 		return
 	}
-	if !w.history && f.leftToSweep(w) {
-		f.schedule(w, heldBackoff)
-		return
-	}
-	if !w.history && f.restrained(w) {
-		f.schedule(w, enRoute+time.Duration(f.links.Rand.Int64N(int64(heldBackoff))))
+	if !w.history && f.putOff(w, needed) {
 		return
 	}
 	if needed && w.silences > 0 && f.links.Now.Sub(w.born) >= searchAfter {
@@ -66,11 +71,51 @@ func (f *Fetcher) expire(w *want) {
 	f.ask(w)
 }
 
-// restrained reports whether w must wait so that an overloaded member makes progress. Without this, its
-// requests would crowd out the answers, and what it fetched would evict what it had.
-func (f *Fetcher) restrained(w *want) bool {
-	now := f.links.Now
-	return now < f.crowdedUntil && w.ref.Height >= f.ceiling || !f.asking.Take(now, askLimit, 1)
+// queuedAtServer reports whether w's server is still answering earlier requests for history.
+func (f *Fetcher) queuedAtServer(w *want) bool {
+	if !w.history || w.server == nil || !w.awaited.Has(w.server) || f.links.Now.Sub(w.askedAt) > firstPatience/2 {
+		return false
+	}
+	s := f.standings.At(w.server)
+	return s.answered <= w.askedAt && f.links.Now.Sub(s.answeredAt) < trailing
+}
+
+// putOff reports whether w must not be asked for now, and then has it wait. Without this, the requests of
+// a member that is behind would crowd out the answers, and what it fetched would evict what it had. A want
+// that nothing waits for is dropped instead: a summary or a listing names it again.
+func (f *Fetcher) putOff(w *want, needed bool) bool {
+	now, wait := f.links.Now, heldBackoff
+	switch {
+	case f.leftEnclosed(w):
+		wait = enclosedWait
+	case f.leftToSweep(w) || f.crowded(w.ref.Height):
+	case f.asking.Take(now, askLimit, 1):
+		return false
+	default:
+		needed, wait = true, heldBackoff/2
+	}
+	if needed {
+		f.schedule(w, wait/2+time.Duration(f.links.Rand.Int64N(int64(wait))))
+	} else {
+		f.remove(w)
+	}
+	return true
+}
+
+// crowded reports whether a bundle of that height would only be evicted. One just above the top never is
+// taken to be, whatever a neighbour has had parked.
+func (f *Fetcher) crowded(height uint64) bool {
+	return f.links.Now < f.crowdedUntil && height >= f.ceiling && height > f.host.Top()+lagHeights
+}
+
+// leftEnclosed reports whether w is a message that will come out of a parked bundle once this member has
+// closed its gap. A few are fetched all the same, since a member can publish a bundle that never will.
+func (f *Fetcher) leftEnclosed(w *want) bool {
+	if w.id == (wire.ID{}) || !f.Lags() {
+		return false
+	}
+	w.enclosed = w.enclosed || f.host.Encloses(w.id)
+	return w.enclosed && (w.ref.Height > f.host.Top()+1 || !f.askingEnclosed.Take(f.links.Now, enclosedLimit, 1))
 }
 
 // gauge takes whether an answer came in time. Late ones mean that this member or its network is
@@ -123,13 +168,12 @@ func (f *Fetcher) ask(w *want) {
 	request := f.request(w)
 	f.send(w, server, request)
 	switch {
-	case w.history:
 	case f.hedges(w):
 		if second := f.choose(w); second != nil && second != server {
 			request.Flags |= frame.WantFromEnd
 			f.send(w, second, request)
 		}
-	default:
+	case !w.history:
 		f.links.Flush()
 		f.send(w, server, request)
 	}
@@ -140,6 +184,9 @@ func (f *Fetcher) ask(w *want) {
 
 // hedges reports whether w is so cheap that a second answer costs less than waiting out a lost first one.
 func (f *Fetcher) hedges(w *want) bool {
+	if w.history {
+		return !w.wary && f.urgent(w, 3)
+	}
 	if w.wary || f.slack > answerSlack {
 		return false
 	}
@@ -147,6 +194,15 @@ func (f *Fetcher) hedges(w *want) bool {
 		return w.assembly.Short() <= hedgedPieces
 	}
 	return w.silences > 0 && f.typicalSize <= piece.MaxLen
+}
+
+// urgent reports whether history that has been asked for so often is worth spare bytes. All that came
+// since waits for it, so it is worth them sooner when there is little room left for that.
+func (f *Fetcher) urgent(w *want, requests int) bool {
+	if f.undelivered() > maxUndelivered*3/4 {
+		requests--
+	}
+	return w.requests >= requests
 }
 
 func (f *Fetcher) request(w *want) frame.Want {
@@ -162,7 +218,7 @@ func (f *Fetcher) request(w *want) frame.Want {
 		if w.requests > 0 {
 			request.Flags |= frame.WantAgain
 		}
-		if w.requests < 2 {
+		if !f.urgent(w, 2) {
 			request.Spare = 0
 		}
 	}
@@ -179,7 +235,10 @@ func (f *Fetcher) send(w *want, to *neighbour.Link, request frame.Want) {
 func (f *Fetcher) timeout(w *want, server *neighbour.Link) time.Duration {
 	wait := server.RTT() + server.RTT()/8 + answerSlack
 	if w.history {
-		wait += f.sweep.queueing + answerSlack
+		wait += min(2*f.sweep.window.delay, historyWait+answerSlack)
+		if f.links.Now.Sub(f.sweep.progress) < firstPatience/2 {
+			return wait // others are answered, so this one was lost by chance
+		}
 	}
 	limit := heldBackoff
 	if w.holders == 0 && f.links.Now.Sub(w.born) >= searchAfter && !f.searches.claimed(w.id) {
@@ -192,7 +251,7 @@ func (f *Fetcher) timeout(w *want, server *neighbour.Link) time.Duration {
 // any twice, and tries unlikely ones now and then, since a claim may be false.
 func (f *Fetcher) choose(w *want) *neighbour.Link {
 	if w.history {
-		return f.chooseForHistory(w.ref, w.holders, w.silences)
+		return f.chooseForHistory(w.ref, w.holders, w.awaited, w.silences)
 	}
 	var likely neighbour.Mask
 	for _, link := range f.links.All {

@@ -22,6 +22,8 @@ type Host interface {
 	// Holds reports whether id is delivered or parked, and HoldsRef the same for a Ref.
 	Holds(id wire.ID) bool
 	HoldsRef(ref wire.Ref) bool
+	// Encloses reports whether id is a message of a parked bundle.
+	Encloses(id wire.ID) bool
 	// Delivered reports whether ref is in the log.
 	Delivered(ref wire.Ref) bool
 	// Top returns the greatest delivered height.
@@ -81,6 +83,8 @@ type want struct {
 	hop      frame.Hop
 	depth    int // how many fetched bundles in a row led to it
 	history  bool
+	// enclosed is set once it is known to be a message of a parked bundle.
+	enclosed bool
 
 	due      mono.Time
 	place    int // in the timer heap
@@ -100,9 +104,23 @@ type want struct {
 
 // standing is how a neighbour has served this member.
 type standing struct {
-	hinted  int // bytes charged to hintQuota
-	strikes int // requests in a row that it left unanswered
-	flying  int // catch-up bundles that it was asked for
+	hinted   int           // bytes charged to hintQuota
+	strikes  int           // requests in a row that it left unanswered
+	flying   int           // catch-up bundles that it was asked for
+	quickest time.Duration // of its answers to those
+	// answeredAt is when the last such answer came, and answered when that was asked for.
+	answeredAt, answered mono.Time
+}
+
+// answer takes an answer for history, and returns by how much it took longer than the quickest. One that beats the link's least
+// round trip was to an earlier request.
+func (s *standing) answer(now, askedAt mono.Time, link *neighbour.Link) time.Duration {
+	took := now.Sub(askedAt)
+	s.answeredAt, s.answered = now, askedAt
+	if took >= link.MinRTT() && (s.quickest == 0 || took < s.quickest) {
+		s.quickest = took
+	}
+	return max(0, took-min(s.quickest, link.RTT()))
 }
 
 // Fetcher gets the bundles that one member of one channel lacks.
@@ -116,7 +134,7 @@ type Fetcher struct {
 	sweep     sweep
 	searches  searches
 
-	asking flow.Bucket
+	asking, askingEnclosed flow.Bucket
 	// Nothing at or above ceiling is asked for until crowdedUntil, since it would only be evicted.
 	ceiling      uint64
 	crowdedUntil mono.Time
@@ -187,7 +205,7 @@ func (f *Fetcher) Evicted(height uint64) {
 	if f.links.Now >= f.crowdedUntil {
 		f.ceiling, f.crowdedUntil = height, f.links.Now.Add(crowdedFor)
 	}
-	f.ceiling = min(f.ceiling, height)
+	f.ceiling, f.sweep.evicted = min(f.ceiling, height), true
 }
 
 // Head notes that a neighbour's summary names id.
@@ -246,7 +264,7 @@ func (f *Fetcher) Piece(from *neighbour.Link, p frame.Piece) {
 		w.holders |= from.Mask()
 		f.standings.At(from).strikes = 0
 		if w.history {
-			f.sweep.sample(f.links.Now.Sub(w.askedAt) - from.MinRTT())
+			f.sweep.window.sample(f.standings.At(from).answer(f.links.Now, w.askedAt, from))
 		}
 	}
 	f.collect(w, from, p)
@@ -339,7 +357,7 @@ func (f *Fetcher) complete(w *want, from *neighbour.Link) {
 	f.host.Arrived(Arrival{b, from, w.hop, w.holders, w.requests > 0, w.history, shape.Striped, f.links.Now.Sub(w.born)})
 	f.arriving = nil
 	if w.history {
-		f.sweep.grow(shape.Size)
+		f.sweep.window.completed(shape.Size)
 	}
 	f.advanceSweep()
 }

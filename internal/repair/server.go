@@ -20,12 +20,8 @@ type Shelf interface {
 	List(from wire.Ref, below uint64, into []wire.Ref) []wire.Ref
 }
 
-var (
-	// linkLimit is the bytes a second that one neighbour may be sent in answer to live requests and listings.
-	linkLimit = flow.Limit{Rate: 250_000, Burst: 128 << 10}
-	// historyLimit is the bytes a second of catch-up that a node serves in all.
-	historyLimit = flow.Limit{Rate: 375_000, Burst: 24 << 10}
-)
+// linkLimit is the bytes a second that one neighbour may be sent in answer to live requests and listings.
+var linkLimit = flow.Limit{Rate: 250_000, Burst: 128 << 10}
 
 const (
 	// deferFor is how long a request for a bundle that is not here yet is kept. After that its sender
@@ -46,26 +42,29 @@ type request struct {
 type client struct {
 	quota flow.Bucket
 	last  request
+	// queued counts its requests for history that wait.
+	queued int
 }
 
 // Server answers neighbours' requests in one channel.
 type Server struct {
 	links    *neighbour.Set
 	shelf    Shelf
-	history  *flow.Bucket
 	clients  neighbour.Table[client]
 	deferred []request
+	history  history
 }
 
-// NewServer returns a Server. The channels of a node share history, which paces catch-up.
-func NewServer(links *neighbour.Set, shelf Shelf, history *flow.Bucket) *Server {
-	return &Server{links: links, shelf: shelf, history: history}
+// NewServer returns a Server.
+func NewServer(links *neighbour.Set, shelf Shelf) *Server {
+	return &Server{links: links, shelf: shelf}
 }
 
 // Down forgets a neighbour.
 func (s *Server) Down(link *neighbour.Link) {
 	s.clients.Reset(link)
-	s.deferred = slices.DeleteFunc(s.deferred, func(r request) bool { return r.from == link })
+	fromLink := func(r request) bool { return r.from == link }
+	s.deferred, s.history.queue = slices.DeleteFunc(s.deferred, fromLink), slices.DeleteFunc(s.history.queue, fromLink)
 }
 
 // Want answers a request now, or when the bundle comes.
@@ -75,16 +74,20 @@ func (s *Server) Want(from *neighbour.Link, want frame.Want) {
 		return
 	}
 	c.last = request{from, want, now}
-	if !s.affords(from, want) {
+	if want.Flags&frame.WantHistory != 0 {
+		s.enqueue(c.last)
+		return
+	}
+	if c.quota.Left(now, linkLimit) <= 0 {
 		s.links.Counters.OverQuota++
 		return
 	}
 	if b := s.shelf.Servable(want.Ref); b != nil {
-		s.answer(from, want, b)
+		s.answer(c.last, b)
 		return
 	}
 	s.dropStale()
-	if want.Flags&frame.WantHistory == 0 && len(s.deferred) < maxDeferred {
+	if len(s.deferred) < maxDeferred {
 		s.deferred = append(s.deferred, c.last)
 	}
 }
@@ -98,7 +101,7 @@ func (s *Server) Obtained(b *wire.Bundle) (served neighbour.Mask) {
 			return false
 		}
 		if !served.Has(r.from) {
-			s.answer(r.from, r.want, b)
+			s.answer(r, b)
 		}
 		served |= r.from.Mask()
 		return true
@@ -110,20 +113,8 @@ func (s *Server) dropStale() {
 	s.deferred = slices.DeleteFunc(s.deferred, func(r request) bool { return s.links.Now.Sub(r.at) > deferFor })
 }
 
-func (s *Server) affords(from *neighbour.Link, want frame.Want) bool {
-	now := s.links.Now
-	switch {
-	case want.Flags&frame.WantHistory == 0:
-		return s.clients.At(from).quota.Left(now, linkLimit) > 0
-	case !s.links.CanSpare():
-		return false
-	case want.Flags&frame.WantAgain != 0:
-		return s.history.Left(now, historyLimit) > -historyLimit.Burst
-	}
-	return s.history.Left(now, historyLimit) > 0
-}
-
-func (s *Server) answer(to *neighbour.Link, want frame.Want, b *wire.Bundle) {
+func (s *Server) answer(r request, b *wire.Bundle) {
+	to, want := r.from, r.want
 	shape := piece.Shape{Size: len(b.Raw), Striped: want.Flags&frame.WantStriped != 0}
 	if !shape.Valid() {
 		shape.Striped, want.Have = false, 0
@@ -149,7 +140,7 @@ func (s *Server) answer(to *neighbour.Link, want frame.Want, b *wire.Bundle) {
 		count, sent = count-1, sent+len(p.Data)
 	}
 	if history {
-		s.history.Spend(s.links.Now, historyLimit, sent)
+		s.links.SentHistory(sent, s.links.Now.Sub(r.at))
 		s.links.Counters.HistoryBytes += uint64(sent)
 	} else {
 		s.clients.At(to).quota.Spend(s.links.Now, linkLimit, sent)

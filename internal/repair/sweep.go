@@ -14,24 +14,31 @@ const (
 	// farAhead is how many heights above its own top a member takes to mean that it fell behind.
 	// Nearer gaps are walked one cite at a time, which costs a round trip each.
 	farAhead = 8
+	// lagHeights is how far behind most of its neighbours a member must be to lag: over half a second of a stream.
+	lagHeights = 24
 	// deepWalk is how long such a walk gets before heights are listed instead.
 	deepWalk = 3
 	// firstSpan and maxSpan are heights to a listing. The span adapts so that a listing fills one packet.
 	firstSpan, maxSpan = 64, 1 << 14
 	// maxRanges is how many listings may be under way or waiting to be fetched.
-	maxRanges = 12
+	maxRanges = 48
+	// enoughListed is how many bundles may be listed ahead of those asked for, per bundle that fits the window.
+	enoughListed = 2
+	// horizon is how far above its own top a member lists. Heights leave no wide gaps, so this is never a
+	// limit unless a neighbour has made one up.
+	horizon = 1 << 16
 
-	// The window is the bytes asked for and not yet complete. It follows the delay of the answers.
-	minWindow, firstWindow, maxWindow = 16 << 10, 128 << 10, 1 << 20
-	// queueTarget is the queueing delay over which the window shrinks, so that live traffic stays quick.
-	queueTarget = 50 * time.Millisecond
-	// maxUndelivered bounds the bytes fetched beyond the first bundle that is not delivered yet.
-	maxUndelivered = 2 << 20
+	// maxUndelivered bounds the memory for what is fetched beyond the first bundle that is not delivered yet.
+	// A parked bundle takes about parkedShare times its size, and parkedExtra.
+	maxUndelivered           = 6 << 20
+	parkedShare, parkedExtra = 2.5, 700
 	// requestBytes is the most that one packet of requests asks for: 10 ms of a phone's uplink.
 	requestBytes = 12 << 10
 
 	// firstPatience is how long a sweep waits at a bundle that is not delivered before it passes on.
 	firstPatience, maxPatience = 3 * time.Second, time.Minute
+	// After a sweep that delivered nothing the next waits for firstRest, then twice as long each time, up to maxRest.
+	firstRest, maxRest = 250 * time.Millisecond, 2 * time.Second
 )
 
 // heights is a range of heights that is being listed.
@@ -58,13 +65,16 @@ type sweep struct {
 	issued []wire.Ref // asked for and not delivered, in order
 	flying int
 
-	window   float64
-	probing  bool // the window doubles each round trip until the first sign of a queue
-	queueing time.Duration
+	window window
 
+	// progress is when it last delivered a bundle, or began if the sweep before it did.
 	began, progress mono.Time
-	patience        time.Duration
-	due             mono.Time
+	// evicted is true if a parked bundle was dropped since issued was last checked.
+	evicted  bool
+	fruitful bool
+	rest     time.Duration // since the last one ended, at due
+	patience time.Duration
+	due      mono.Time
 }
 
 func (s *sweep) deadline() mono.Time {
@@ -87,33 +97,25 @@ func (s *sweep) front() uint64 {
 	return s.ranges[0].rest.From.Height
 }
 
-func (s *sweep) sample(delay time.Duration) { s.queueing += (max(0, delay) - s.queueing) / 16 }
-
-func (s *sweep) grow(size int) {
-	switch step := float64(size); {
-	case s.queueing > queueTarget:
-		s.window, s.probing = max(minWindow, s.window-step/4), false
-	case s.probing:
-		s.window = min(maxWindow, s.window+step)
-	default:
-		s.window = min(maxWindow, s.window+step/16)
-	}
-}
-
 // Behind returns about how many bundles a catch-up has still to deliver, or 0 if none is making progress.
 func (f *Fetcher) Behind() int {
 	s := &f.sweep
 	if !s.active || f.links.Now.Sub(s.progress) > firstPatience {
 		return 0
 	}
-	behind := len(s.issued)
-	unlisted := s.until + 1 - min(s.next, s.until+1)
-	for _, r := range s.ranges {
-		behind += len(r.refs)
-		unlisted += r.rest.Below - r.rest.From.Height
+	behind, listed := len(s.issued), s.next
+	for _, r := range slices.Backward(s.ranges) {
+		if behind += len(r.refs); !r.listed() {
+			listed = r.rest.From.Height
+		}
 	}
-	return behind + int(min(unlisted, 1<<30))
+	// One neighbour's word does not count for what nobody has listed.
+	until := min(s.until, f.links.UsualTop()) + 1
+	return behind + int(min(float64(until-min(listed, until))*frame.MaxListing*3/4/float64(s.span), 1<<30))
 }
+
+// Lags reports whether most neighbours have delivered far more than this member.
+func (f *Fetcher) Lags() bool { return f.links.UsualTop() > f.host.Top()+lagHeights }
 
 // sweepAhead starts or extends a sweep if w lies far above all that is delivered.
 func (f *Fetcher) sweepAhead(w *want) {
@@ -141,9 +143,15 @@ func (f *Fetcher) leftToSweep(w *want) bool {
 func (f *Fetcher) cover(from uint64, w *want) {
 	s, now := &f.sweep, f.links.Now
 	if !s.active {
+		if now < s.due.Add(s.rest) {
+			return
+		}
 		*s = sweep{
-			span: firstSpan, reach: min(s.reach, firstSpan), window: firstWindow, probing: true,
-			patience: firstPatience, flying: s.flying, progress: now,
+			span: firstSpan, reach: min(s.reach, firstSpan), window: window{size: firstWindow, probing: true},
+			patience: firstPatience, flying: s.flying, progress: s.progress, rest: s.rest,
+		}
+		if s.rest == 0 {
+			s.progress = now
 		}
 	}
 	passed := from+maxSpan/64 < s.front() && now.Sub(s.began) > s.patience
@@ -187,7 +195,7 @@ func (f *Fetcher) advanceSweep() {
 	}
 	f.retire()
 	f.issue()
-	for len(s.ranges) < maxRanges && s.next <= s.until {
+	for f.listsMore() {
 		below := min(s.next+s.span, s.until+1)
 		s.ranges = append(s.ranges, &heights{rest: frame.List{From: wire.Ref{Height: s.next}, Below: below}, due: now})
 		s.next = below
@@ -201,7 +209,19 @@ func (f *Fetcher) advanceSweep() {
 			s.due = min(s.due, r.due)
 		}
 	}
-	s.active = len(s.ranges) > 0 || len(s.issued) > 0
+	if s.active = len(s.ranges) > 0 || len(s.issued) > 0; !s.active {
+		s.due, s.rest = now, max(firstRest, min(2*s.rest, maxRest))
+		if s.fruitful {
+			s.rest = 0
+		}
+	}
+}
+
+// listsMore reports whether the sweep should open another range.
+func (f *Fetcher) listsMore() bool {
+	s := &f.sweep
+	wanted := int(enoughListed*s.window.size/f.typicalSize)/frame.MaxListing + 2
+	return len(s.ranges) < min(wanted, maxRanges) && s.next <= min(s.until, f.host.Top()+horizon)
 }
 
 // retire forgets what is delivered. If the sweep is stuck it passes on, with more patience the next
@@ -209,7 +229,11 @@ func (f *Fetcher) advanceSweep() {
 func (f *Fetcher) retire() {
 	s, now := &f.sweep, f.links.Now
 	for len(s.issued) > 0 && f.host.Delivered(s.issued[0]) {
-		s.issued, s.progress, s.patience = s.issued[1:], now, firstPatience
+		s.issued, s.progress, s.patience, s.fruitful = s.issued[1:], now, firstPatience, true
+	}
+	if len(s.issued) > 0 && f.wants[s.issued[0]] == nil && !f.host.HoldsRef(s.issued[0]) && s.evicted {
+		// It came and was evicted, and so may those after it have been.
+		s.ranges, s.issued, s.evicted = slices.Insert(s.ranges, 0, &heights{refs: s.issued}), nil, false
 	}
 	if now.Sub(max(s.progress, s.began)) < s.patience {
 		return
@@ -233,7 +257,7 @@ func (f *Fetcher) issue() {
 			s.ranges = s.ranges[1:]
 			continue
 		}
-		if float64(s.flying+batch)*f.typicalSize > s.window && s.flying > 0 || float64(len(s.issued))*f.typicalSize > maxUndelivered {
+		if float64(s.flying+batch)*f.typicalSize > s.window.size && s.flying > 0 || f.undelivered() > maxUndelivered || f.crowded(r.refs[0].Height) {
 			return
 		}
 		var listed neighbour.Mask
@@ -241,12 +265,16 @@ func (f *Fetcher) issue() {
 			listed = r.lister.Mask()
 		}
 		count := min(batch, len(r.refs))
-		server := f.chooseForHistory(r.refs[count-1], listed, 0)
+		server := f.chooseForHistory(r.refs[count-1], listed, 0, 0)
 		for _, ref := range r.refs[:count] {
 			f.fetchHistory(ref, listed, server)
 		}
 		r.refs = r.refs[count:]
 	}
+}
+
+func (f *Fetcher) undelivered() float64 {
+	return float64(len(f.sweep.issued))*(parkedShare*f.typicalSize+parkedExtra)
 }
 
 func (f *Fetcher) fetchHistory(ref wire.Ref, holders neighbour.Mask, server *neighbour.Link) {
@@ -270,12 +298,12 @@ func (f *Fetcher) fetchHistory(ref wire.Ref, holders neighbour.Mask, server *nei
 
 // chooseForHistory spreads catch-up over the neighbours that have come as far as ref. Those may be on
 // another branch, so every second retry goes to a known holder.
-func (f *Fetcher) chooseForHistory(ref wire.Ref, holders neighbour.Mask, silences int) *neighbour.Link {
-	if silences%2 == 0 && silences > 0 && holders != 0 {
+func (f *Fetcher) chooseForHistory(ref wire.Ref, holders, awaited neighbour.Mask, silences int) *neighbour.Link {
+	if silences%2 == 0 && silences > 0 && holders != 0 && awaited == 0 {
 		return f.links.Any(holders)
 	}
 	return f.links.Best(func(link *neighbour.Link) int {
-		if !holders.Has(link) && (link.Top < ref.Height || link.Floor > ref.Height) {
+		if awaited.Has(link) || !holders.Has(link) && (link.Top < ref.Height || link.Floor > ref.Height) {
 			return 0
 		}
 		standing := f.standings.At(link)
@@ -313,5 +341,5 @@ func (f *Fetcher) list(r *heights) {
 		f.links.Flush()
 	}
 	lister.Put(r.rest.Append(f.links.Scratch()))
-	r.due = f.links.Now.Add(lister.RTT() + s.queueing + 2*answerSlack)
+	r.due = f.links.Now.Add(lister.RTT() + s.window.delay + 2*answerSlack)
 }

@@ -48,7 +48,7 @@ func (s *Spreader) Order(link *neighbour.Link) frame.Order {
 	if supply := s.supplies.At(link); supply.placed && s.Streaming() {
 		order.Flags, order.Stripes = s.flags|frame.OrderStripes, supply.stripes
 	}
-	if s.Reserved || s.links.Metered {
+	if s.Reserved || s.links.Metered || s.links.Weak() {
 		order.Flags |= frame.OrderSpent
 	}
 	return order
