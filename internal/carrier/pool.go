@@ -9,6 +9,7 @@ import (
 	"kestrel.example/skein/internal/frame"
 	"kestrel.example/skein/internal/mono"
 	"kestrel.example/skein/internal/piece"
+	"kestrel.example/skein/internal/throttle"
 	"kestrel.example/skein/internal/wire"
 )
 
@@ -52,6 +53,7 @@ type duty struct {
 	*Carrier
 	pool     []pooled
 	partials []partial
+	authors  throttle.Authors
 
 	copies      flow.Meter
 	publishedAt mono.Time
@@ -97,6 +99,12 @@ func (c *Carrier) Handed(hand frame.Hand) {
 		c.links.Counters.Rejected++
 		return
 	}
+	// The signature is not checked yet, so a forger can use up another's limit. That one then publishes alone.
+	if d.authors.Over(c.links.Now, b) {
+		c.links.Counters.Throttled++
+		return
+	}
+	d.authors.Charge(c.links.Now, b)
 	d.take(b, hand.Role)
 }
 
@@ -221,7 +229,9 @@ func (d *duty) publishOne() (full bool) {
 	}
 	b := d.host.Pack(heads, messages)
 	if !d.links.Codec.Verify(b) {
-		d.pool = slices.DeleteFunc(d.pool, func(p pooled) bool { return !d.links.Codec.Verify(p.message) })
+		d.pool = slices.DeleteFunc(d.pool, func(p pooled) bool {
+			return b.Find(p.message.ID) != nil && !d.links.Codec.Verify(p.message)
+		})
 		d.links.Counters.Rejected++
 		return true
 	}

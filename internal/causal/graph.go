@@ -22,7 +22,7 @@ type Observer interface {
 	Delivered(b *wire.Bundle)
 	// Needed says that a parked bundle waits for id, which is neither delivered nor parked.
 	Needed(id wire.ID)
-	// Evicted says that a parked bundle was dropped for want of room.
+	// Evicted says that a parked bundle was dropped for want of room, or abandoned.
 	Evicted(b *wire.Bundle)
 }
 

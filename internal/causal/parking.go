@@ -2,6 +2,7 @@ package causal
 
 import (
 	"container/heap"
+	"iter"
 	"slices"
 
 	"kestrel.example/skein/internal/wire"
@@ -121,26 +122,42 @@ func (g *Graph) drop(p *parked) {
 // Blocks reports whether a message that the log lacks waits for id, however indirectly. If none does,
 // it drops the bundles that wait: all their messages have come another way.
 func (g *Graph) Blocks(id wire.ID) bool {
-	behind := slices.Clone(g.waiting[id])
-	seen := map[*parked]bool{}
-	for i := 0; i < len(behind); i++ {
-		p := behind[i]
-		if seen[p] {
-			continue
-		}
-		seen[p] = true
-		for j := range p.bundle.Messages {
-			if !g.log.Has(p.bundle.Messages[j].ID) {
+	var idle []*parked
+	for p := range g.behind(id) {
+		for i := range p.bundle.Messages {
+			if !g.log.Has(p.bundle.Messages[i].ID) {
 				return true
 			}
 		}
-		behind = append(behind, g.waiting[p.bundle.ID]...)
+		idle = append(idle, p)
 	}
-	for _, p := range behind {
-		if seen[p] {
-			delete(seen, p)
-			g.drop(p)
-		}
+	for _, p := range idle {
+		g.drop(p)
 	}
 	return false
+}
+
+// Abandon evicts the bundles that wait for id, however indirectly, and reports whether there were any.
+func (g *Graph) Abandon(id wire.ID) bool {
+	abandoned := slices.Collect(g.behind(id))
+	for _, p := range abandoned {
+		g.drop(p)
+		g.observer.Evicted(p.bundle)
+	}
+	return len(abandoned) > 0
+}
+
+// behind yields each bundle that waits for id, or for another that does.
+func (g *Graph) behind(id wire.ID) iter.Seq[*parked] {
+	return func(yield func(*parked) bool) {
+		queue, seen := slices.Clone(g.waiting[id]), map[*parked]bool{}
+		for i := 0; i < len(queue); i++ {
+			if p := queue[i]; !seen[p] {
+				if seen[p] = true; !yield(p) {
+					return
+				}
+				queue = append(queue, g.waiting[p.bundle.ID]...)
+			}
+		}
+	}
 }

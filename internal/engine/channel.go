@@ -14,6 +14,7 @@ import (
 	"kestrel.example/skein/internal/repair"
 	"kestrel.example/skein/internal/spread"
 	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/throttle"
 	"kestrel.example/skein/internal/wire"
 )
 
@@ -36,6 +37,7 @@ type Channel struct {
 	carrier    *carrier.Carrier
 	census     census.Sketch
 	ephemerals spread.Ephemerals
+	authors    throttle.Authors
 
 	// unpublished holds the bundles that this member has made and delivered, until they are synced.
 	unpublished []made

@@ -57,6 +57,8 @@ func (m *member) Needs(id wire.ID) bool {
 
 func (m *member) Blocks(id wire.ID) bool { return m.damaged(id) || m.graph.Blocks(id) }
 
+func (m *member) Abandon(id wire.ID) bool { return m.graph.Abandon(id) }
+
 func (m *member) damaged(id wire.ID) bool { return slices.Contains(m.store.Damaged(), id) }
 
 func (m *member) List(from wire.Ref, below uint64, into []wire.Ref) []wire.Ref {
@@ -92,8 +94,14 @@ func (m *member) Arrived(a repair.Arrival) {
 		}
 		return
 	}
+	if !c.admits(a) {
+		return
+	}
+	if !b.Solo() && len(b.Messages) > 0 {
+		c.spreader.Whole(b)
+	}
 	holders := a.Holders | c.server.Obtained(b)
-	if !a.History {
+	if !a.History && (a.Striped || !c.fetcher.Doubts(b)) {
 		if a.Striped || c.spreader.Streaming() && a.Hop == frame.FarHop && !b.Solo() && len(b.Raw) <= piece.MaxStriped {
 			c.spreader.Rebuilt(b, a.Age, a.Asked, holders)
 		} else {
@@ -185,7 +193,22 @@ func (c *Channel) stale() bool {
 	return !c.started && c.catchingUp()
 }
 
-func (c *Channel) catchingUp() bool { return c.fetcher.Behind() >= farBehind }
+// catchingUp reports whether the member is far behind. Then it does not carry, so one neighbour's word
+// is not enough where there are several.
+func (c *Channel) catchingUp() bool {
+	if c.fetcher.Behind() < farBehind {
+		return false
+	}
+	known, ahead := 0, 0
+	for _, link := range c.links.All {
+		if link.Known {
+			if known++; link.Top > (*member)(c).Top() {
+				ahead++
+			}
+		}
+	}
+	return 2*ahead > known || known <= fewNeighbours && ahead > 0
+}
 
 // announce makes public a bundle of this member's own, which is on disk.
 func (c *Channel) announce(b *wire.Bundle, striped bool) {
@@ -203,6 +226,9 @@ type deliveries Channel
 
 func (d *deliveries) Delivered(b *wire.Bundle) {
 	d.links.Counters.Delivered++
+	if b.Solo() {
+		d.authors.Delivered(d.links.Now, b)
+	}
 	d.perBundle += (float64(len(b.Messages)) - d.perBundle) / 16
 	if floor := d.store.Floor(); floor > 1 {
 		for i := range b.Messages {

@@ -18,14 +18,9 @@ import (
 
 type appender interface{ Append([]byte) []byte }
 
-type (
-	query   wire.ID
-	receipt wire.ID
-)
+type query wire.ID
 
 func (q query) Append(b []byte) []byte { return frame.AppendQuery(b, wire.ID(q)) }
-
-func (r receipt) Append(b []byte) []byte { return frame.AppendReceipt(b, wire.ID(r)) }
 
 // read returns the next frame, or nil if it is malformed.
 func read(r *wire.Reader) appender {
@@ -48,7 +43,7 @@ func read(r *wire.Reader) appender {
 	case frame.KindQuery:
 		f = query(r.ID())
 	case frame.KindReceipt:
-		f = receipt(r.ID())
+		f = frame.ReadReceipt(r)
 	case frame.KindSearch:
 		f = frame.ReadSearch(r)
 	case frame.KindEphemeral:
@@ -102,7 +97,7 @@ var samples = map[string]appender{
 		List: frame.List{From: ref, Below: 304}, Refs: []wire.Ref{ref, {Height: 303, Prefix: 1}},
 	},
 	"08 ID":    query(id),
-	"09 ID":    receipt(id),
+	"09 ID 02": frame.Receipt{ID: id, Floor: 2},
 	"0a 04 ID": frame.Search{Radius: 4, ID: id},
 	"0b 01 KEY 0000000000000002 02 6869 SIGNATURE": &frame.Ephemeral{
 		Hop: 1, Author: wire.Key{0xbb}, Nonce: 2, Payload: []byte("hi"), Signature: wire.Signature{0xcc},
@@ -139,7 +134,7 @@ func TestMalformedFrames(t *testing.T) {
 		"stripe of too much":         "01 REF 838801 00" + strings.Repeat("00", piece.MaxLen+1),
 		"stripe that is not striped": "0c 02 KEY SIGNATURE REF 04 00 dead",
 		"hop past the last":          "03 10 REF",
-		"rank outside the crew":      "0f 03 PIECE",
+		"unknown role":               "0f 03 PIECE",
 		"listing above its range":    "07 REF b002 01 04 0102030405060708",
 		"listing below its range":    "07 REF b002 01 00 0000000000000000",
 		"too many spare pieces":      "04 00 08 REF 00",

@@ -35,6 +35,8 @@ type Counters struct {
 	Rejected uint64
 	// Requests and hints ignored because a link was over its quota.
 	OverQuota uint64
+	// Messages turned away for now, because their author was over its limit.
+	Throttled uint64
 	// Saved messages that were lost before confirmation, because both copies on disk were damaged.
 	OutboxLost uint64
 }

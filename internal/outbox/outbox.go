@@ -11,6 +11,7 @@ import (
 	"kestrel.example/skein/internal/flow"
 	"kestrel.example/skein/internal/mono"
 	"kestrel.example/skein/internal/neighbour"
+	"kestrel.example/skein/internal/throttle"
 	"kestrel.example/skein/internal/wire"
 )
 
@@ -36,11 +37,9 @@ type Host interface {
 	Forget(id wire.ID)
 }
 
-// authorLimit is the bytes a second at which one author's messages are released into one channel: about
-// 450 short messages, or handWeight times as many if no crew is sent copies of them. What is sent faster waits in the outbox.
-var authorLimit = flow.Limit{Rate: 400_000, Burst: 256 << 10}
-
 const (
+	// handWeight is how many times its size a message that is handed over counts against throttle.Limit,
+	// for its copies. That leaves an author about 450 short messages a second; the rest wait here.
 	handWeight = 4
 	// recheck is how often an outbox that is held back tries again.
 	recheck = 100 * time.Millisecond
@@ -208,8 +207,8 @@ func (o *Outbox) release() {
 		case o.host.HoldsBack():
 			o.due = min(o.due, now.Add(recheck))
 			return
-		case o.pace.Left(now, authorLimit) <= 0:
-			o.due = min(o.due, o.pace.Refilled(now, authorLimit))
+		case o.pace.Left(now, throttle.Limit) <= 0:
+			o.due = min(o.due, o.pace.Refilled(now, throttle.Limit))
 			return
 		default:
 			o.send(o.released)
@@ -237,14 +236,14 @@ func (o *Outbox) republish() {
 func (o *Outbox) send(at int) {
 	e, now := &o.entries[at], o.links.Now
 	if !e.out && o.host.Carriable(e.bundle, e.handedAt) {
-		o.pace.Spend(now, authorLimit, handWeight*len(e.bundle.Raw))
+		o.pace.Spend(now, throttle.Limit, handWeight*len(e.bundle.Raw))
 		o.handing = append(o.handing, at)
 		return
 	}
 	if e.handedAt != mono.Never {
 		o.links.Counters.Fallbacks++
 	}
-	o.pace.Spend(now, authorLimit, len(e.bundle.Raw))
+	o.pace.Spend(now, throttle.Limit, len(e.bundle.Raw))
 	e.due, e.handedAt, e.out = now.Add(logWait), mono.Never, true
 	o.due = min(o.due, e.due)
 	o.host.Publish(e.bundle)

@@ -32,6 +32,8 @@ type Host interface {
 	Needs(id wire.ID) bool
 	// Blocks reports whether a message waits for id, and lets go of what waits if none does.
 	Blocks(id wire.ID) bool
+	// Abandon drops the parked bundles that wait for id, and reports whether there were any.
+	Abandon(id wire.ID) bool
 	// Servable returns a bundle that may be sent to a neighbour, or nil.
 	Servable(ref wire.Ref) *wire.Bundle
 
@@ -97,6 +99,8 @@ type want struct {
 	silences int // requests in a row that brought nothing
 	// wary is set once pieces from several neighbours have failed to make the bundle. Only server's count then.
 	wary bool
+	// pursued is set if it is one of the few that are asked for however long nobody answers.
+	pursued bool
 
 	payer *neighbour.Link
 	cost  int
@@ -133,6 +137,7 @@ type Fetcher struct {
 	standings neighbour.Table[standing]
 	sweep     sweep
 	searches  searches
+	pursuit   pursuit
 
 	asking, askingEnclosed flow.Bucket
 	// Nothing at or above ceiling is asked for until crowdedUntil, since it would only be evicted.
@@ -373,6 +378,9 @@ func (f *Fetcher) add(ref wire.Ref) *want {
 
 func (f *Fetcher) remove(w *want) {
 	delete(f.wants, w.ref)
+	if w.pursued {
+		f.pursuit.count--
+	}
 	f.timers.remove(w)
 	f.bill(w, nil, 0)
 	f.assign(w, nil)

@@ -35,6 +35,9 @@ const (
 	replyGap = 50 * time.Millisecond
 )
 
+// urgencyLimit is how many notices a second go to every neighbour at once. Any member can issue rosters.
+var urgencyLimit = flow.Limit{Rate: 2, Burst: 6}
+
 // Contents is what a summary describes.
 type Contents interface {
 	// DurableHeads returns the heads of what is on disk, in ascending order.
@@ -67,6 +70,7 @@ type Summaries struct {
 	changes           flow.Meter
 	lullAt, noticedAt mono.Time
 	due               mono.Time
+	urgency           flow.Bucket
 }
 
 // NewSummaries returns the summaries of one channel.
@@ -102,7 +106,7 @@ func (s *Summaries) NoticeChanged(urgent bool) {
 	}
 	s.notice = 0
 	s.restart(noticeDelay)
-	if urgent {
+	if urgent && s.urgency.Take(s.links.Now, urgencyLimit, 1) {
 		for _, link := range s.links.All {
 			s.send(link, false)
 		}

@@ -32,6 +32,7 @@ type Spreader struct {
 	latest        [2]gossiped
 	whole, stripe reachControl
 
+	credit     credit
 	recent     []relayed
 	newest     int
 	streamedAt mono.Time

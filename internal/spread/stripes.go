@@ -146,6 +146,10 @@ func (s *Spreader) Stripe(from *neighbour.Link, stripe *frame.Stripe, held bool)
 		return
 	}
 	if r == nil {
+		if !s.credit.take(s.links.Now, stripe.Publisher) {
+			s.links.Counters.OverQuota++
+			return
+		}
 		r = s.newRecord(p.Ref, p.Shape.Size)
 	}
 	r.stripes = r.stripes.With(p.Index)
