@@ -62,6 +62,26 @@ func (n *Node) hear(now mono.Time) {
 	}
 }
 
+// noticePause tests the links that neighbours may have dropped while the node was frozen. It first
+// lets the packets that queued up meanwhile be read, since they would pass for answers.
+func (n *Node) noticePause(now mono.Time) {
+	const pause, drain = 1500 * time.Millisecond, 50 * time.Millisecond
+	if now.Sub(n.deadline) > n.atPace(pause) {
+		n.recheckAt = now.Add(drain)
+	}
+	if now < n.recheckAt {
+		return
+	}
+	n.recheckAt = mono.Never
+	for _, g := range n.groups {
+		for _, p := range g.peers {
+			if min(g.demand, p.demand) > Idle {
+				g.suspect(now, p)
+			}
+		}
+	}
+}
+
 func (g *Group) expectAnswer(now mono.Time, p *Peer) {
 	if p.waiting == mono.Never {
 		p.waiting = now

@@ -49,8 +49,10 @@ type Node struct {
 	deadline    mono.Time
 	rtt         time.Duration // smoothed over all links
 	heard       mono.Time     // when anything genuine last arrived
+	ticked      mono.Time
 	keepAliveAt mono.Time
-	turn        int // the group whose link was checked last
+	recheckAt   mono.Time // after a pause; otherwise Never
+	turn        int       // the group whose link was checked last
 	asleep      bool
 	metered     bool
 
@@ -63,7 +65,7 @@ func NewNode(now mono.Time, key wire.Key, rng *rand.Rand, entropy io.Reader, out
 		key: key, instance: rng.Uint64(), rng: rng, entropy: entropy, out: out,
 		byTag: map[link.Tag]*Group{}, links: map[link.ID]*Peer{},
 		self:  address{started: now, movedAt: mono.LongAgo},
-		heard: mono.LongAgo,
+		heard: mono.LongAgo, ticked: now, recheckAt: mono.Never,
 	}
 	n.keepAliveAt = now.Add(keepAliveEvery/2 + n.upTo(keepAliveEvery/2))
 	n.deadline = n.keepAliveAt
@@ -102,10 +104,12 @@ func (n *Node) Tick(now mono.Time) {
 	if n.asleep || now < n.deadline {
 		return
 	}
+	n.ticked = now
+	n.noticePause(now)
 	if now >= n.keepAliveAt {
 		n.keepAlive(now)
 	}
-	n.deadline = n.keepAliveAt
+	n.deadline = min(n.keepAliveAt, n.recheckAt)
 	for _, g := range n.groups {
 		if now >= g.deadline {
 			g.tick(now)
@@ -150,7 +154,7 @@ func (n *Node) NetworkChanged(now mono.Time) {
 func (n *Node) SetMetered(metered bool) {
 	n.metered = metered
 	for _, g := range n.groups {
-		g.reconsider(n.self.started)
+		g.reconsider(n.ticked)
 	}
 }
 

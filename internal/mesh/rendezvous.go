@@ -19,12 +19,14 @@ const (
 	registrations = 3
 	// maxIntroducers is how far down its order of introducers a channel goes when they fail.
 	maxIntroducers = 6
-	// registerEvery is the first pause before an unanswered request is repeated. It doubles after
+	// registerEvery is the first pause before an unanswered request is repeated. It grows after
 	// failingAfter tries, at which the next introducer takes over.
 	registerEvery = 250 * time.Millisecond
 	failingAfter  = 4
 	// rosterPause is the first pause before asking again, when a roster has not led to an anchor.
 	rosterPause = time.Second
+	// retriesPerDoubling keeps both pauses to about a quarter of the time waited so far.
+	retriesPerDoubling = 4
 	// maxPause bounds both, and so the time that a split of any length takes to heal.
 	maxPause = 40 * time.Second
 	// relayAfter is the rosters that must fail before a link is opened through the introducer.
@@ -177,7 +179,7 @@ func (g *Group) register(now mono.Time, v *visit) {
 		limit = introducer.Refresh / 4
 	}
 	v.unanswered++
-	v.sentAt, v.dueAt = now, n.withKeepAlive(now, n.about(backoff(registerEvery, v.unanswered-failingAfter, limit)))
+	v.sentAt, v.dueAt = now, n.withKeepAlive(now, n.about(backoff(registerEvery, (v.unanswered-failingAfter)/retriesPerDoubling, limit)))
 	g.wake(v.dueAt)
 }
 
@@ -259,7 +261,7 @@ func (g *Group) receiveRoster(now mono.Time, v *visit, answer *introducer.Answer
 	if short := firstLinks - len(g.peers); short > dialled || short > 0 && r.rosters > 0 {
 		g.dialSome(now, v, answer.Others, short, g.find(func(p *Peer) bool { return !p.Relayed }) == nil)
 	}
-	r.askAt = now.Add(g.node.about(backoff(rosterPause, r.rosters, maxPause)))
+	r.askAt = now.Add(g.node.about(backoff(rosterPause, r.rosters/retriesPerDoubling, maxPause)))
 	r.rosters++
 }
 
