@@ -75,6 +75,8 @@ type Carrier struct {
 	interest  flow.Meter
 	rate      flow.Meter
 	burst     flow.Meter
+	soloed    flow.Meter  // by all authors
+	soloing   flow.Bucket // by this one
 	busyUntil mono.Time
 	carriedAt mono.Time // when the last carried bundle came, or the roster did
 	solos     int       // since then
@@ -92,7 +94,7 @@ func (c *Carrier) Roster() frame.Roster { return c.roster }
 
 // Crewed reports whether the channel has a crew, or is about to get one.
 func (c *Carrier) Crewed() bool {
-	return c.staffed() || c.wanted(callInterest, busyRate)
+	return c.Staffed() || c.wanted(callInterest, busyRate)
 }
 
 // InCrew reports whether this member is the carrier or a standby.
@@ -109,10 +111,11 @@ func (c *Carrier) Reserved() bool {
 
 // Working reports whether the channel has a crew that has not failed.
 func (c *Carrier) Working() bool {
-	return c.staffed() && !c.failingFor(voidAfter)
+	return c.Staffed() && !c.failingFor(voidAfter)
 }
 
-func (c *Carrier) staffed() bool { return c.roster.Len() > 0 && c.currentInterest() >= forgetInterest }
+// Staffed reports whether the channel has a crew, working or not.
+func (c *Carrier) Staffed() bool { return c.roster.Len() > 0 && c.currentInterest() >= forgetInterest }
 
 func (c *Carrier) failingFor(d time.Duration) bool {
 	return c.solos >= voidSolos && c.links.Now.Sub(c.carriedAt) >= d
@@ -130,6 +133,9 @@ func (c *Carrier) Observe(b *wire.Bundle, pushed bool) {
 	c.arouse(count)
 	c.burst.Add(now, burstMemory, count)
 	c.rate.Add(now, rateMemory, count)
+	if b.Solo() {
+		c.soloed.Add(now, rateMemory/4, 1)
+	}
 	if rate := c.rate.Rate(now, rateMemory); rate >= busyRate || c.Busy() && rate >= calmRate || c.burst.Count(now, burstMemory) >= burstCount {
 		c.busyUntil = now.Add(busyHold)
 	}

@@ -49,7 +49,7 @@ func (c *Carrier) Hand(messages []*wire.Bundle) time.Duration {
 // Copy tells the carrier of a message that its author has published itself. So the carrier is the first to
 // see a burst begin, and can carry its first messages too.
 func (c *Carrier) Copy(b *wire.Bundle) {
-	if c.staffed() && !c.Carrying() && len(b.Raw) <= maxHanded && c.links.Members >= spread.SmallChannel {
+	if c.Staffed() && !c.Carrying() && len(b.Raw) <= maxHanded && c.links.Members >= spread.SmallChannel {
 		c.post(0, frame.RoleOnlooker, []*wire.Bundle{b})
 	}
 }
@@ -90,7 +90,7 @@ func (c *Carrier) post(rank int, role frame.Role, messages []*wire.Bundle) {
 func (c *Carrier) Takes(b *wire.Bundle, since mono.Time) bool {
 	now, patience := c.links.Now, handTries*c.returnTime()
 	switch {
-	case len(b.Raw) > maxHanded || !c.staffed() || c.failingFor(patience):
+	case len(b.Raw) > maxHanded || !c.Staffed() || c.failingFor(patience):
 		return false
 	case since == mono.Never:
 		return c.Busy()

@@ -110,6 +110,10 @@ func (c *Channel) receiveFrame(from *neighbour.Link, r *wire.Reader) {
 		if f := frame.ReadHave(r); r.Err() == nil && fetching {
 			c.fetcher.Have(from, f)
 		}
+	case frame.KindInside:
+		if f := frame.ReadInside(r); r.Err() == nil && fetching {
+			c.fetcher.Inside(from, f)
+		}
 	case frame.KindWant:
 		if f := frame.ReadWant(r); r.Err() == nil {
 			c.server.Want(from, f)

@@ -65,6 +65,8 @@ func (m *member) List(from wire.Ref, below uint64, into []wire.Ref) []wire.Ref {
 	return m.store.List(from, below, into)
 }
 
+func (m *member) Enclosing(ref wire.Ref) (wire.Ref, bool) { return m.store.Enclosing(ref) }
+
 func (m *member) Servable(ref wire.Ref) *wire.Bundle {
 	if slices.ContainsFunc(m.unpublished, func(own made) bool { return own.bundle.ID.Ref() == ref }) {
 		return nil
@@ -147,7 +149,15 @@ func (m *member) Lags() bool { return m.fetcher.Lags() }
 func (m *member) Encloses(id wire.ID) bool { return m.graph.Encloses(id) }
 
 func (m *member) Carriable(b *wire.Bundle, since mono.Time) bool {
-	return !m.node.config.NoCarriers && len(m.links.All) > 0 && b.ID.Height >= m.Floor() && m.carrier.Takes(b, since)
+	return m.mayHand(b) && m.carrier.Takes(b, since)
+}
+
+func (m *member) Rations(b *wire.Bundle, behind bool) (waits, crewed bool) {
+	return m.mayHand(b) && m.carrier.Rations(b, behind), m.carrier.Staffed()
+}
+
+func (m *member) mayHand(b *wire.Bundle) bool {
+	return !m.node.config.NoCarriers && len(m.links.All) > 0 && b.ID.Height >= m.Floor()
 }
 
 func (m *member) Hand(messages []*wire.Bundle) time.Duration { return m.carrier.Hand(messages) }

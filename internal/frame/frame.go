@@ -33,6 +33,7 @@ const (
 	KindNotice    Kind = 14
 	KindHand      Kind = 15
 	KindBeat      Kind = 16
+	KindInside    Kind = 17
 )
 
 // Hop counts the members that relayed something before its sender did.

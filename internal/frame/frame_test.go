@@ -32,6 +32,8 @@ func read(r *wire.Reader) appender {
 		f = frame.ReadPush(r)
 	case frame.KindHave:
 		f = frame.ReadHave(r)
+	case frame.KindInside:
+		f = frame.ReadInside(r)
 	case frame.KindWant:
 		f = frame.ReadWant(r)
 	case frame.KindSummary:
@@ -87,6 +89,7 @@ func unhex(layout string) []byte {
 var samples = map[string]appender{
 	"01 PIECE":        stripe,
 	"02 03 PIECE":     frame.Push{Hop: 3, Piece: stripe},
+	"11 REF REF":      frame.Inside{Message: ref, Bundle: ref},
 	"03 0f REF":       frame.Have{Hop: frame.FarHop, Ref: ref},
 	"04 05 02 REF 0a": frame.Want{Flags: frame.WantStriped | frame.WantHistory, Spare: 2, Ref: ref, Have: 0b1010},
 	"05 01 07 02 0000000000000009 00000003 01 ID": &frame.Summary{

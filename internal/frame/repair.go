@@ -17,7 +17,8 @@ const (
 	WantFromEnd
 	// WantHistory marks catch-up, which is served behind live traffic.
 	WantHistory
-	// WantAgain marks history that was asked for before, and holds up what came since.
+	// WantAgain marks history that was asked for before, and holds up what came since. Outside history it
+	// asks for a message even if it is inside a packed bundle.
 	WantAgain
 )
 
@@ -45,6 +46,19 @@ func (w Want) Append(b []byte) []byte {
 func ReadWant(r *wire.Reader) Want {
 	return Want{WantFlags(r.Byte()), r.Count(MaxSpare), r.Ref(), piece.Set(r.Uvarint())}
 }
+
+// Inside answers a Want for a message that its sender has in a packed bundle, which the asker needs anyway.
+//
+//	ref of the message | ref of the bundle
+type Inside struct{ Message, Bundle wire.Ref }
+
+// Append appends the frame.
+func (i Inside) Append(b []byte) []byte {
+	return wire.AppendRef(wire.AppendRef(append(b, byte(KindInside)), i.Message), i.Bundle)
+}
+
+// ReadInside reads the frame after its kind.
+func ReadInside(r *wire.Reader) Inside { return Inside{r.Ref(), r.Ref()} }
 
 // List asks which bundles the receiver has from one Ref up to a height.
 //

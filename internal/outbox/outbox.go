@@ -27,6 +27,9 @@ type Host interface {
 	Lags() bool
 	// Carriable reports whether a crew would carry b. Since is when b was first handed over, or Never.
 	Carriable(b *wire.Bundle, since mono.Time) bool
+	// Rations reports whether b must not be published alone just now, and whether there is a crew to try
+	// instead. Behind says that the message before it is with the crew still.
+	Rations(b *wire.Bundle, behind bool) (waits, crewed bool)
 	// Hand gives saved messages to the crew, and returns how long they should take to come back.
 	Hand(messages []*wire.Bundle) time.Duration
 	// Publish delivers a saved message to this member's own log, and spreads it.
@@ -41,6 +44,10 @@ const (
 	// handWeight is how many times its size a message that is handed over counts against throttle.Limit,
 	// for its copies. That leaves an author about 450 short messages a second; the rest wait here.
 	handWeight = 4
+	// The window is how many messages may be with the crew at once. It halves when one is overdue, and each
+	// that comes back widens it by windowGain. So a channel that is late is offered less.
+	minWindow, maxWindow = 4, 256
+	windowGain           = 0.25
 	// recheck is how often an outbox that is held back tries again.
 	recheck = 100 * time.Millisecond
 	// logWait is how long a message that is published, or back in a parked bundle, gets to reach the log.
@@ -77,6 +84,7 @@ type Outbox struct {
 	uncovered *wire.Bundle
 
 	handing  []int // entries to hand over together
+	window   float64
 	pace     flow.Bucket
 	due      mono.Time
 	receipts receipts
@@ -84,7 +92,7 @@ type Outbox struct {
 
 // New returns an outbox that holds the messages found on disk.
 func New(links *neighbour.Set, host Host, self wire.Key, saved []*wire.Bundle) *Outbox {
-	o := &Outbox{links: links, host: host, self: self, due: mono.Never}
+	o := &Outbox{links: links, host: host, self: self, window: maxWindow, due: mono.Never}
 	o.receipts.due = mono.Never
 	for _, b := range saved {
 		o.Add(b)
@@ -199,7 +207,7 @@ func (o *Outbox) Tick() {
 }
 
 func (o *Outbox) release() {
-	now := o.links.Now
+	now, handed := o.links.Now, o.handed()
 	for ; o.released < o.saved; o.released++ {
 		e := &o.entries[o.released]
 		switch {
@@ -210,13 +218,29 @@ func (o *Outbox) release() {
 		case o.pace.Left(now, throttle.Limit) <= 0:
 			o.due = min(o.due, o.pace.Refilled(now, throttle.Limit))
 			return
-		default:
-			o.send(o.released)
+		case float64(handed) >= o.window || !o.send(o.released):
+			o.due = min(o.due, now.Add(recheck/2))
+			return
+		case !e.out:
+			handed++
 		}
 	}
 }
 
+func (o *Outbox) widen() { o.window = min(maxWindow, o.window+windowGain) }
+
+// handed counts the messages that are with the crew.
+func (o *Outbox) handed() (count int) {
+	for _, e := range o.entries[o.logged:o.released] {
+		if !e.out && !o.host.Durable(e.bundle.ID) {
+			count++
+		}
+	}
+	return count
+}
+
 func (o *Outbox) republish() {
+	overdue := false
 	for i := o.logged; i < o.released; i++ {
 		e := &o.entries[i]
 		switch {
@@ -224,21 +248,34 @@ func (o *Outbox) republish() {
 		case e.waits > 0 && o.host.Lags():
 			e.due, e.waits = o.links.Now.Add(logWait), e.waits-1
 		default:
-			o.send(i)
+			if overdue = overdue || !e.out; !o.send(i) {
+				e.due = o.links.Now.Add(5 * recheck)
+			}
 		}
 		if e.due > o.links.Now {
 			o.due = min(o.due, e.due)
 		}
 	}
+	if overdue {
+		o.window = max(minWindow, min(o.window, float64(o.handed())/2))
+	}
 }
 
-// send marks an entry to be handed over, or else publishes it.
-func (o *Outbox) send(at int) {
+// send marks an entry to be handed over, or else publishes it. It reports whether it could do either.
+func (o *Outbox) send(at int) bool {
 	e, now := &o.entries[at], o.links.Now
-	if !e.out && o.host.Carriable(e.bundle, e.handedAt) {
+	hand := !e.out && o.host.Carriable(e.bundle, e.handedAt)
+	if !hand {
+		behind := at > o.logged && !o.entries[at-1].out && !o.host.Durable(o.entries[at-1].bundle.ID)
+		waits, crewed := o.host.Rations(e.bundle, behind)
+		if hand = waits && crewed && !e.out; waits && !hand {
+			return false
+		}
+	}
+	if hand {
 		o.pace.Spend(now, throttle.Limit, handWeight*len(e.bundle.Raw))
 		o.handing = append(o.handing, at)
-		return
+		return true
 	}
 	if e.handedAt != mono.Never {
 		o.links.Counters.Fallbacks++
@@ -247,6 +284,7 @@ func (o *Outbox) send(at int) {
 	e.due, e.handedAt, e.out = now.Add(logWait), mono.Never, true
 	o.due = min(o.due, e.due)
 	o.host.Publish(e.bundle)
+	return true
 }
 
 func (o *Outbox) handOver() {
@@ -273,6 +311,7 @@ func (o *Outbox) Returned(b *wire.Bundle) {
 		if m := &b.Messages[i]; m.Author == o.self {
 			if at, found := o.search(m.ID.Ref()); found {
 				e := &o.entries[at]
+				o.widen()
 				e.due, e.handedAt, e.out, e.waits = o.links.Now.Add(logWait), mono.Never, true, parkedWaits
 			}
 		}
@@ -286,6 +325,9 @@ func (o *Outbox) Committed() {
 		e := &o.entries[o.logged]
 		if e.skipped = !o.host.Durable(e.bundle.ID); e.skipped && e.bundle.ID.Height >= o.host.Floor() {
 			break
+		}
+		if !e.out { // this member carried it
+			o.widen()
 		}
 		o.logged++
 	}

@@ -34,18 +34,12 @@ const (
 	hedgedPieces = 3
 	maxStrikes   = 3
 
-	// enclosedWait is how often a message that is held inside a parked bundle is looked at again.
-	enclosedWait = 3 * time.Second
-
 	// crowdedFor is how long an eviction holds back requests for what lies as high.
 	crowdedFor = 500 * time.Millisecond
 )
 
 // askLimit is the requests a second that a member makes outside a catch-up.
 var askLimit = flow.Limit{Rate: 600, Burst: 200}
-
-// enclosedLimit is the same for messages that a member which lags holds inside parked bundles.
-var enclosedLimit = flow.Limit{Rate: 0.3, Burst: 2}
 
 // expire acts on a want that is due: it gives up, waits, or asks.
 func (f *Fetcher) expire(w *want) {
@@ -87,7 +81,7 @@ func (f *Fetcher) putOff(w *want, needed bool) bool {
 	now, wait := f.links.Now, heldBackoff
 	switch {
 	case f.leftEnclosed(w):
-		wait = enclosedWait
+		wait = f.enclosedWait()
 	case f.leftToSweep(w) || f.crowded(w.ref.Height):
 	case f.asking.Take(now, askLimit, 1):
 		return false
@@ -106,16 +100,6 @@ func (f *Fetcher) putOff(w *want, needed bool) bool {
 // taken to be, whatever a neighbour has had parked.
 func (f *Fetcher) crowded(height uint64) bool {
 	return f.links.Now < f.crowdedUntil && height >= f.ceiling && height > f.host.Top()+lagHeights
-}
-
-// leftEnclosed reports whether w is a message that will come out of a parked bundle once this member has
-// closed its gap. A few are fetched all the same, since a member can publish a bundle that never will.
-func (f *Fetcher) leftEnclosed(w *want) bool {
-	if w.id == (wire.ID{}) || !f.Lags() {
-		return false
-	}
-	w.enclosed = w.enclosed || f.host.Encloses(w.id)
-	return w.enclosed && (w.ref.Height > f.host.Top()+1 || !f.askingEnclosed.Take(f.links.Now, enclosedLimit, 1))
 }
 
 // gauge takes whether an answer came in time. Late ones mean that this member or its network is
@@ -212,6 +196,9 @@ func (f *Fetcher) request(w *want) frame.Want {
 		if a.Shape().Striped {
 			request.Flags |= frame.WantStriped
 		}
+	}
+	if w.enclosed {
+		request.Flags |= frame.WantAgain
 	}
 	if w.history {
 		request.Flags |= frame.WantHistory

@@ -85,7 +85,7 @@ type want struct {
 	hop      frame.Hop
 	depth    int // how many fetched bundles in a row led to it
 	history  bool
-	// enclosed is set once it is known to be a message of a parked bundle.
+	// enclosed is set once it is known to be a message of a packed bundle.
 	enclosed bool
 
 	due      mono.Time

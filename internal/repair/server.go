@@ -16,6 +16,8 @@ import (
 type Shelf interface {
 	// Servable returns a bundle that may be sent to a neighbour, or nil.
 	Servable(ref wire.Ref) *wire.Bundle
+	// Enclosing returns the packed bundle in which the message ref was delivered, if any.
+	Enclosing(ref wire.Ref) (wire.Ref, bool)
 	// List appends the delivered bundles from one Ref up to a height, as far as into has room.
 	List(from wire.Ref, below uint64, into []wire.Ref) []wire.Ref
 }
@@ -80,6 +82,11 @@ func (s *Server) Want(from *neighbour.Link, want frame.Want) {
 	}
 	if c.quota.Left(now, linkLimit) <= 0 {
 		s.links.Counters.OverQuota++
+		return
+	}
+	if bundle, inside := s.shelf.Enclosing(want.Ref); inside && want.Flags&frame.WantAgain == 0 {
+		from.Put(frame.Inside{Message: want.Ref, Bundle: bundle}.Append(s.links.Scratch()))
+		c.quota.Spend(now, linkLimit, neighbour.PacketOverhead)
 		return
 	}
 	if b := s.shelf.Servable(want.Ref); b != nil {

@@ -274,7 +274,7 @@ func (f *Fetcher) issue() {
 }
 
 func (f *Fetcher) undelivered() float64 {
-	return float64(len(f.sweep.issued))*(parkedShare*f.typicalSize+parkedExtra)
+	return float64(len(f.sweep.issued)) * (parkedShare*f.typicalSize + parkedExtra)
 }
 
 func (f *Fetcher) fetchHistory(ref wire.Ref, holders neighbour.Mask, server *neighbour.Link) {

@@ -90,6 +90,17 @@ func (s *Store) Get(r wire.Ref) *wire.Bundle {
 	return nil
 }
 
+// Enclosing returns the packed bundle that logged the message r, if one did and it can be served.
+func (s *Store) Enclosing(r wire.Ref) (wire.Ref, bool) {
+	k := refKey(r)
+	at, _ := s.find(&k)
+	if at.segment == nil || s.damageAt(at) >= 0 {
+		return wire.Ref{}, false
+	}
+	p, err := s.place(at.segment, at.record)
+	return p.id.Ref(), err == nil && !k.matches(&p.id)
+}
+
 // List appends to into, as far as its capacity, the lowest Refs of delivered bundles that are at least
 // from and whose heights are less than below, in ascending order.
 func (s *Store) List(from wire.Ref, below uint64, into []wire.Ref) []wire.Ref {

@@ -1,0 +1,53 @@
+package repair
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/flow"
+	"kestrel.example/skein/internal/frame"
+	"kestrel.example/skein/internal/neighbour"
+	"kestrel.example/skein/internal/wire"
+)
+
+// A bundle may cite a message that travels inside another bundle. Fetched by itself, that message would be
+// sent, checked and stored twice, and would become a head. So its want waits for the bundle. It is asked
+// for in the end all the same, since a member can publish a bundle that will never be delivered.
+
+// Such a want waits about this long at a time: in a member that keeps up, and in one that is behind.
+const enclosedWait, enclosedWaitBehind = time.Second, 3 * time.Second
+
+// enclosedLimit is how many of them a second are asked for by a member that is behind.
+var enclosedLimit = flow.Limit{Rate: 0.5, Burst: 2}
+
+// Inside takes the answer that a wanted message is in a packed bundle.
+func (f *Fetcher) Inside(from *neighbour.Link, inside frame.Inside) {
+	w := f.wants[inside.Message]
+	if w == nil || !w.asked.Has(from) || w.enclosed || w.history {
+		return
+	}
+	w.enclosed, w.awaited, w.silences, w.holders = true, 0, 0, w.holders|from.Mask()
+	f.standings.At(from).strikes = 0
+	f.schedule(w, f.enclosedWait())
+	if outer := f.hinted(from, inside.Bundle, 0); outer != nil {
+		outer.holders, outer.depth = outer.holders|from.Mask(), max(outer.depth, w.depth)
+	}
+}
+
+// leftEnclosed reports whether w, which is due, goes on waiting for the bundle that it is in.
+func (f *Fetcher) leftEnclosed(w *want) bool {
+	if !w.enclosed {
+		w.enclosed = w.id != wire.ID{} && f.host.Encloses(w.id)
+		return w.enclosed
+	}
+	if !f.sweep.active && !f.Lags() {
+		return false
+	}
+	return w.ref.Height > f.host.Top()+1 || !f.askingEnclosed.Take(f.links.Now, enclosedLimit, 1)
+}
+
+func (f *Fetcher) enclosedWait() time.Duration {
+	if f.sweep.active || f.Lags() {
+		return enclosedWaitBehind
+	}
+	return enclosedWait + 4*f.slack
+}
