@@ -19,8 +19,8 @@ import (
 const (
 	// fromTunnel stands for a node's number where packets come from another machine.
 	fromTunnel = -1
-	// rest is a worker's sleep between rounds. It makes batches, and adds about that much to each hop.
-	rest = 100 * time.Microsecond
+	// rest is a worker's sleep between rounds. It makes batches, and adds about a millisecond to each hop.
+	rest = 500 * time.Microsecond
 	// longestWait is how soon an idle worker notices the end.
 	longestWait = 50 * time.Millisecond
 	// batch is the most packets read from one device in a round, so that none holds up the others.
