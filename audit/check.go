@@ -119,7 +119,9 @@ func (h *history) checkOrder(reader *life) {
 			switch e.Kind {
 			case got, saved:
 				place, ok := reader.place[e.ID]
-				if !ok {
+				if !ok && h.excused(reader, e.ID) {
+					continue
+				} else if !ok {
 					place = math.MaxInt
 				}
 				if place > latest {
@@ -159,7 +161,7 @@ func (h *history) checkCompleteness() {
 		if !l.last {
 			continue
 		}
-		lacks := slices.DeleteFunc(slices.Clone(ids), func(id string) bool { _, ok := l.place[id]; return ok })
+		lacks := slices.DeleteFunc(slices.Clone(ids), func(id string) bool { _, ok := l.place[id]; return ok || h.excused(l, id) })
 		if len(lacks) > 0 {
 			h.find(keepsSaved, "%v never got %d messages, such as %s, which %s", l, len(lacks), lacks[0], due[lacks[0]])
 		}

@@ -135,6 +135,11 @@ func TestAllowedHistoriesPass(t *testing.T) {
 			s.get(a, "a0", "b0")
 			s.allGet("a1")
 		},
+		"history skipped by choice": func(s *story) {
+			s.add(c, event{Kind: born, Author: "2", FromNow: true})
+			s.send(a, "a1")
+			s.allGet("a1")
+		},
 		"missing while the holder is cut off": func(s *story) {
 			s.cutOff(a, func() {
 				s.send(a, "a1")
@@ -166,6 +171,13 @@ var plants = []struct {
 		s.get(a, "a0", "b0")
 	}},
 	{"history not fetched after a wipe", keepsSaved, func(s *story) { s.setBack(c); s.get(c, "a0") }},
+	{"news taken for history", keepsSaved, func(s *story) {
+		s.add(c, event{Kind: born, Author: "2", FromNow: true})
+		s.get(c, "b0")
+		s.send(a, "a1")
+		s.get(a, "a1")
+		s.get(b, "a1")
+	}},
 	{"saved and then unknown", keepsSaved, func(s *story) { s.add(a, event{Kind: forgotten, ID: "a0"}) }},
 	{"never confirmed", keepsSaved, func(s *story) { s.end(a, status{Outbox: 1}) }},
 	{"duplicate", atMostOnce, func(s *story) { s.get(c, "a0") }},

@@ -33,6 +33,7 @@ type injector struct {
 	load    load
 	invite  string
 	rec     *recorder
+	fromNow bool
 	cutting sync.Mutex // held during a partition
 }
 
@@ -44,7 +45,7 @@ type blow struct {
 }
 
 func (in *injector) nodeBlows() []blow {
-	return []blow{
+	blows := []blow{
 		{"kill", in.some(3), in.restart(syscall.SIGKILL)},
 		{"kill an author", in.busyAuthor, in.restart(syscall.SIGKILL)},
 		{"kill the carrier", in.carrier, in.restart(syscall.SIGKILL)},
@@ -58,6 +59,11 @@ func (in *injector) nodeBlows() []blow {
 		{"full disk", in.fillable, in.fill(in.wait)},
 		{"restart on a full disk", in.fillable, in.fill(in.crashTwice)},
 	}
+	if in.fromNow {
+		// The last member is never the source of a clone, so no other loses its history.
+		blows = append(blows, blow{"join from now", func(*rand.Rand) group { return in.all[len(in.all)-1:] }, in.skipHistory})
+	}
+	return blows
 }
 
 func (in *injector) networkBlows() []blow {
@@ -191,6 +197,11 @@ func (in *injector) setBack(m *member, backup string) error {
 }
 
 func (in *injector) wipe(g group, _ time.Duration) error { return in.setBack(g[0], "") }
+
+func (in *injector) skipHistory(g group, d time.Duration) error {
+	g[0].fromNow.Store(true)
+	return in.wipe(g, d)
+}
 
 // backUp kills a node, copies its folder to a member's disk and starts it again.
 func (in *injector) backUp(from, to *member) (backup string, err error) {

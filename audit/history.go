@@ -12,7 +12,7 @@ import (
 type life struct {
 	member, number int
 	author         string
-	last           bool
+	last, fromNow  bool
 	events         []event
 	log            []event        // the got events
 	place          map[string]int // ID -> first index in log
@@ -25,7 +25,7 @@ func splitLives(member int, record []event) (lives []*life) {
 	var l *life
 	for _, e := range record {
 		if e.Kind == born {
-			l = &life{member: member, number: len(lives) + 1, author: e.Author, place: map[string]int{}}
+			l = &life{member: member, number: len(lives) + 1, author: e.Author, fromNow: e.FromNow, place: map[string]int{}}
 			lives = append(lives, l)
 		}
 		if l == nil {
@@ -126,6 +126,13 @@ func newHistory(records map[int][]event) *history {
 }
 
 func (s *send) content() content { return content{s.life.author, s.try.Sum} }
+
+// excused reports whether a message is history to a life that joined from now. It is not if it was written after
+// that life's first delivery, by when the life had surely chosen its start.
+func (h *history) excused(l *life, id string) bool {
+	s := h.byID[id]
+	return l.fromNow && s != nil && (len(l.log) == 0 || s.try.At < l.log[0].At)
+}
 
 func (h *history) members() []int { return slices.Sorted(maps.Keys(h.records)) }
 

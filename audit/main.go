@@ -38,6 +38,7 @@ type options struct {
 	machines, invite     string
 	machine              int
 	start                int64
+	fromNow              bool
 }
 
 func (o *options) flags() *flag.FlagSet {
@@ -48,6 +49,7 @@ func (o *options) flags() *flag.FlagSet {
 	f.Float64Var(&o.rate, "rate", 300, "messages a second at the peak")
 	f.DurationVar(&o.duration, "duration", time.Minute, "of the load and the faults")
 	f.DurationVar(&o.settle, "settle", 90*time.Second, "time allowed afterwards for everything to arrive")
+	f.BoolVar(&o.fromNow, "from-now", false, "the last member is also wiped and joins from now (run)")
 	f.StringVar(&o.skein, "skein", "", "the program to test (run builds it by default)")
 	f.StringVar(&o.records, "records", "", "keep the records and the nodes' logs in this new folder")
 	f.StringVar(&o.data, "data", "", "folder for the nodes' disks (invite, machine)")

@@ -29,6 +29,7 @@ type member struct {
 	udp, http string
 	seeds     []string // other members' addresses, to join through
 	rec       *recorder
+	fromNow   atomic.Bool // it skips the history whenever it joins
 
 	busy    sync.Mutex // held by a fault
 	app     atomic.Pointer[app]
@@ -146,10 +147,10 @@ func (m *member) live(ctx context.Context, l load, invite string, newLife bool) 
 		return err
 	}
 	if newLife {
-		if err := c.post(ctx, "/v1/join", map[string]any{"invite": invite, "members": m.seeds}, &struct{}{}); err != nil {
+		if err := c.post(ctx, "/v1/join", map[string]any{"invite": invite, "members": m.seeds, "from_now": m.fromNow.Load()}, &struct{}{}); err != nil {
 			return fmt.Errorf("member %d joining: %w", m.index, err)
 		}
-		m.rec.add(event{Kind: born, Author: key})
+		m.rec.add(event{Kind: born, Author: key, FromNow: m.fromNow.Load()})
 	}
 	var joined struct{ Channels []struct{ ID string } }
 	if err := c.get(ctx, "/v1/channels", &joined); err != nil || len(joined.Channels) != 1 {

@@ -18,7 +18,7 @@ import (
 type kind string
 
 const (
-	born      kind = "born"      // a life begins, on a new, wiped or restored disk: Author
+	born      kind = "born"      // a life begins, on a new, wiped or restored disk: Author, FromNow
 	backedUp  kind = "backed-up" // the disk is copied after this, and the next life starts from the copy
 	tried     kind = "tried"     // before a send's first request: Key, Text, Size, Sum
 	saved     kind = "saved"     // a send returned: Key, ID
@@ -52,6 +52,7 @@ type event struct {
 	Status   *status  `json:"status,omitempty"`
 	Until    int64    `json:"until,omitempty"`
 	Members  []int    `json:"members,omitempty"`
+	FromNow  bool     `json:"from_now,omitempty"`
 	Cut      bool     `json:"cut,omitempty"` // no packet passes between Members and the rest
 }
 

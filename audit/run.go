@@ -63,7 +63,7 @@ func runInside(ctx context.Context, o options) error {
 	if err != nil {
 		return err
 	}
-	in := injector{ctx: ctx, all: g}
+	in := injector{ctx: ctx, all: g, fromNow: o.fromNow}
 	if in.rec, err = openRecorder(filepath.Join(o.records, faultsName+recordExtension)); err != nil {
 		return err
 	}
@@ -109,7 +109,10 @@ func (g group) settle(ctx context.Context, limit time.Duration) {
 	defer cancel()
 	for calm := time.Now(); time.Since(calm) < calmTime && sleep(ctx, pollGap); {
 		length := g[0].app.Load().read.Load()
-		if slices.ContainsFunc(g, func(m *member) bool { a := m.app.Load(); return !a.idle() || a.read.Load() != length }) {
+		if slices.ContainsFunc(g, func(m *member) bool {
+			a := m.app.Load()
+			return !a.idle() || a.read.Load() != length && !m.fromNow.Load()
+		}) {
 			calm = time.Now()
 		}
 	}
