@@ -52,7 +52,7 @@ func (f *Fetcher) expire(w *want) {
 	}
 	f.strike(w)
 	needed := w.id != wire.ID{} && f.host.Needs(w.id)
-	if !needed && !f.worthAsking(w) || needed && f.givesUp(w) {
+	if !needed && (!f.worthAsking(w) || !w.history && f.unfounded(w)) || needed && f.givesUp(w) {
 		f.remove(w)
 		return
 	}

@@ -108,9 +108,10 @@ type want struct {
 
 // standing is how a neighbour has served this member.
 type standing struct {
-	hinted   int           // bytes charged to hintQuota
-	strikes  int           // requests in a row that it left unanswered
-	flying   int           // catch-up bundles that it was asked for
+	hinted   int // bytes charged to hintQuota
+	strikes  int // requests in a row that it left unanswered
+	flying   int // catch-up bundles that it was asked for
+	claims   flow.Bucket
 	quickest time.Duration // of its answers to those
 	// answeredAt is when the last such answer came, and answered when that was asked for.
 	answeredAt, answered mono.Time
@@ -358,6 +359,9 @@ func (f *Fetcher) complete(w *want, from *neighbour.Link) {
 		f.slack -= f.slack / 64
 	}
 	f.typicalSize += (float64(shape.Size) - f.typicalSize) / 16
+	if w.requests > 0 {
+		f.pursuit.fruit.Add(f.links.Now, fruitMemory, 1)
+	}
 	f.arriving = w
 	f.host.Arrived(Arrival{b, from, w.hop, w.holders, w.requests > 0, w.history, shape.Striped, f.links.Now.Sub(w.born)})
 	f.arriving = nil

@@ -3,6 +3,7 @@ package repair
 import (
 	"time"
 
+	"kestrel.example/skein/internal/flow"
 	"kestrel.example/skein/internal/mono"
 	"kestrel.example/skein/internal/wire"
 )
@@ -13,15 +14,21 @@ import (
 
 const (
 	// maxPursued is how many cites are asked for although hintSilences requests brought nothing.
-	maxPursued = 128
+	maxPursued = 64
 	// For doubtFor after a cite was given up, others get doubtSilences requests.
 	doubtFor      = 5 * time.Second
 	doubtSilences = 2
+	// Requests at the full askLimit are fruitless if they bring fewer than leastFruit bundles in fruitMemory.
+	leastFruit, fruitMemory = 15, time.Second
 )
+
+// claimLimit is the requests a second that are made on one neighbour's word alone.
+var claimLimit = flow.Limit{Rate: 100, Burst: 100}
 
 type pursuit struct {
 	count      int
 	doubtUntil mono.Time
+	fruit      flow.Meter // bundles that requests brought
 }
 
 // Doubts reports whether b cites what this member lacks, at a time when many cites have led nowhere.
@@ -37,11 +44,24 @@ func (f *Fetcher) Doubts(b *wire.Bundle) bool {
 	return false
 }
 
+// unfounded reports whether w, which nothing waits for, is left over from a bundle that was given up, or
+// rests on the word of a neighbour that has caused too many requests.
+func (f *Fetcher) unfounded(w *want) bool {
+	if w.payer == nil {
+		return f.links.Now < f.pursuit.doubtUntil && w.assembly == nil
+	}
+	return w.holders&^w.payer.Mask() == 0 && !f.standings.At(w.payer).claims.Take(f.links.Now, claimLimit, 1)
+}
+
 // givesUp reports whether it has dropped the bundles that need w.
 func (f *Fetcher) givesUp(w *want) bool {
-	p, patience := &f.pursuit, hintSilences
-	if f.links.Now < p.doubtUntil {
+	p, now, patience := &f.pursuit, f.links.Now, hintSilences
+	if now < p.doubtUntil {
 		patience = doubtSilences
+	}
+	// Some requests are left over for what a neighbour says that it has.
+	if w.holders == 0 && w.assembly == nil && f.asking.Left(now, askLimit) < askLimit.Burst/4 && p.fruit.Count(now, fruitMemory) < leastFruit {
+		patience = 0
 	}
 	switch {
 	case w.pursued || w.history || w.silences < patience:
@@ -52,6 +72,6 @@ func (f *Fetcher) givesUp(w *want) bool {
 	case !f.host.Abandon(w.id):
 		return false
 	}
-	p.doubtUntil = f.links.Now.Add(doubtFor)
+	p.doubtUntil = now.Add(doubtFor)
 	return true
 }
