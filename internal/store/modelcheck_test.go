@@ -79,6 +79,9 @@ func (m *model) checkLookups() {
 		if got != want {
 			m.t.Fatalf("%v: Has, HasRef, Has of a near miss and Durable are %s, want %s", id, got, want)
 		}
+		if outer, inside := s.Enclosing(id.Ref()); kept && inside != (outer != id.Ref()) || inside && s.Get(outer).Find(id) == nil {
+			m.t.Fatalf("Enclosing(%v) = %v, %v", id, outer, inside)
+		}
 		if found := s.Get(id.Ref()); found == nil && kept || found != nil && (!has || !bytes.Equal(found.Raw, b.Raw)) {
 			m.t.Fatalf("Get(%v) = %v", id, found)
 		}

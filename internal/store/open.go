@@ -67,12 +67,20 @@ func (s *Store) recover(names []string) error {
 	for _, name := range names {
 		number, isSegment := segmentNumber(name)
 		if isSegment && (number < s.segments[0].number || number > s.active().number) {
-			if err := remove(s.fs, path.Join(s.dir, name)); err != nil {
+			if err := s.discard(path.Join(s.dir, name)); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// discard removes a leftover for good, so that no power loss brings back what Open did not find.
+func (s *Store) discard(name string) error {
+	if err := remove(s.fs, name); err != nil {
+		return err
+	}
+	return s.fs.SyncDir(s.dir)
 }
 
 // recoverLog scans segments for as long as each follows the last, and leaves an active one.
@@ -95,10 +103,8 @@ func (s *Store) recoverLog(next origin) error {
 	}
 	// The last one is empty. The one before takes more records unless it is sealed.
 	if len(s.segments)-s.sealed > 1 {
-		empty := s.active()
 		s.segments = s.segments[:len(s.segments)-1]
 		s.active().heads = nil
-		return remove(s.fs, s.name(empty.number, logSuffix))
 	}
 	return nil
 }
@@ -126,7 +132,7 @@ func (s *Store) recoverSegment(g *segment) error {
 	s.damaged = append(s.damaged, scan.damaged...)
 	if g.records == 0 {
 		g.log.close()
-		return nil
+		return s.discard(name)
 	}
 	if err := g.log.adopt(g.size); err != nil {
 		return err
