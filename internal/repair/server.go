@@ -25,6 +25,10 @@ type Shelf interface {
 // linkLimit is the bytes a second that one neighbour may be sent in answer to live requests and listings.
 var linkLimit = flow.Limit{Rate: 250_000, Burst: 128 << 10}
 
+// linkShare is the part of that which it is sent even if the uplink has nothing to spare. Beyond it a
+// neighbour ranks with history, so one that asks for everything takes nothing from live traffic.
+var linkShare = flow.Limit{Rate: 40_000, Burst: 48 << 10}
+
 const (
 	// deferFor is how long a request for a bundle that is not here yet is kept. After that its sender
 	// has asked elsewhere.
@@ -42,8 +46,8 @@ type request struct {
 }
 
 type client struct {
-	quota flow.Bucket
-	last  request
+	quota, share flow.Bucket
+	last         request
 	// queued counts its requests for history that wait.
 	queued int
 }
@@ -80,13 +84,13 @@ func (s *Server) Want(from *neighbour.Link, want frame.Want) {
 		s.enqueue(c.last)
 		return
 	}
-	if c.quota.Left(now, linkLimit) <= 0 {
+	if !s.affords(c) {
 		s.links.Counters.OverQuota++
 		return
 	}
 	if bundle, inside := s.shelf.Enclosing(want.Ref); inside && want.Flags&frame.WantAgain == 0 {
 		from.Put(frame.Inside{Message: want.Ref, Bundle: bundle}.Append(s.links.Scratch()))
-		c.quota.Spend(now, linkLimit, neighbour.PacketOverhead)
+		s.charge(c, neighbour.PacketOverhead)
 		return
 	}
 	if b := s.shelf.Servable(want.Ref); b != nil {
@@ -120,6 +124,16 @@ func (s *Server) dropStale() {
 	s.deferred = slices.DeleteFunc(s.deferred, func(r request) bool { return s.links.Now.Sub(r.at) > deferFor })
 }
 
+func (s *Server) affords(c *client) bool {
+	now := s.links.Now
+	return c.quota.Left(now, linkLimit) > 0 && (c.share.Left(now, linkShare) > 0 || s.links.HistoryAt() <= now)
+}
+
+func (s *Server) charge(c *client, bytes int) {
+	c.quota.Spend(s.links.Now, linkLimit, bytes)
+	c.share.Take(s.links.Now, linkShare, bytes)
+}
+
 func (s *Server) answer(r request, b *wire.Bundle) {
 	to, want := r.from, r.want
 	shape := piece.Shape{Size: len(b.Raw), Striped: want.Flags&frame.WantStriped != 0}
@@ -150,7 +164,7 @@ func (s *Server) answer(r request, b *wire.Bundle) {
 		s.links.SentHistory(sent, s.links.Now.Sub(r.at))
 		s.links.Counters.HistoryBytes += uint64(sent)
 	} else {
-		s.clients.At(to).quota.Spend(s.links.Now, linkLimit, sent)
+		s.charge(s.clients.At(to), sent+neighbour.PacketOverhead)
 		s.links.Counters.RepairBytes += uint64(sent)
 	}
 }
@@ -158,10 +172,12 @@ func (s *Server) answer(r request, b *wire.Bundle) {
 // List answers a request for a listing.
 func (s *Server) List(from *neighbour.Link, list frame.List) {
 	// Heights within one listing must differ by little enough for it to fit a packet.
-	if list.Below > list.From.Height+maxSpan || !s.clients.At(from).quota.Take(s.links.Now, linkLimit, piece.MaxLen) {
+	if list.Below > list.From.Height+maxSpan || !s.affords(s.clients.At(from)) {
 		s.links.Counters.OverQuota++
 		return
 	}
 	refs := s.shelf.List(list.From, list.Below, make([]wire.Ref, 0, frame.MaxListing))
-	from.Put(frame.Listing{List: list, Refs: refs}.Append(s.links.Scratch()))
+	listing := frame.Listing{List: list, Refs: refs}.Append(s.links.Scratch())
+	s.charge(s.clients.At(from), len(listing)+neighbour.PacketOverhead)
+	from.Put(listing)
 }
