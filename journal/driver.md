@@ -38,6 +38,11 @@ process is idle again. A chat node is idle between almost all packets.
 CPU follows the switches, at about 35 µs each. So `internal/udp` makes the raw calls on Linux, for a hundred lines
 with `unsafe`. Waiting stays with the runtime's poller.
 
+**Afterwards.** With the lab's socket making raw calls too, and the protocol tuned from 660 to 405 packets a second,
+the same cut of `fifty.toml` gave 214 µs a delivery under `perf`, at a load of 26. That misses the 100. Signatures
+are 31%, syncs and writes 11%, the scheduler 11%, the monitor thread 11% and sending 8%. Disk calls can block, so
+they still wake the monitor.
+
 **Not done.** Draining the socket every 3 ms instead of at each packet would, by arithmetic, halve the wake-ups at
 660 packets a second. It needs a second poller, and adds to every hop of a wait that is the headline figure.
 Sending fewer packets gains the same without that.
