@@ -47,6 +47,7 @@ type Channel struct {
 	activity   flow.Meter
 	// expectsUntil is how long after its start the member waits to hear of neighbours before it publishes.
 	expectsUntil mono.Time
+	adriftUntil  mono.Time
 	// started is true once the member has caught up for the first time.
 	started bool
 	// firstSummary is when a member that starts from now first heard how far the channel has come.

@@ -19,6 +19,8 @@ const (
 	ownSource = causal.Source(mesh.MaxPeers)
 	// startWait is how long a node that starts waits for a neighbour's summary before it publishes.
 	startWait = time.Second
+	// A member that hears nothing for deafAfter, while stripes flowed, keeps its messages for at most adriftFor.
+	deafAfter, adriftFor = 1500 * time.Millisecond, 45 * time.Second
 	// farBehind is how many bundles a member must lack to count as catching up: about a second's worth.
 	farBehind = 24
 )
@@ -103,7 +105,8 @@ func (m *member) Arrived(a repair.Arrival) {
 		c.spreader.Whole(b)
 	}
 	holders := a.Holders | c.server.Obtained(b)
-	if !a.History && (a.Striped || !c.fetcher.Doubts(b)) {
+	// A neighbour that lacks what only a cite named will come upon the same cite, in an order that it can use.
+	if cited := a.Hop == frame.FarHop && !a.Striped && m.graph.Awaits(b.ID); !a.History && !cited && (a.Striped || !c.fetcher.Doubts(b)) {
 		if a.Striped || c.spreader.Streaming() && a.Hop == frame.FarHop && !b.Solo() && len(b.Raw) <= piece.MaxStriped {
 			c.spreader.Rebuilt(b, a.Age, a.Asked, holders)
 		} else {
@@ -142,6 +145,17 @@ func (m *member) Found(id wire.ID) {
 func (m *member) HoldsBack() bool {
 	c := (*Channel)(m)
 	return m.links.Now < m.expectsUntil && !c.informed() || c.stale()
+}
+
+// Adrift reports whether the member has lost the network in the middle of a stream, or only just has it
+// back. Published alone meanwhile, its messages would form a branch that everybody had to fetch from it.
+func (m *member) Adrift() bool {
+	now := m.links.Now
+	deaf := !slices.ContainsFunc(m.links.All, func(link *neighbour.Link) bool { return now.Sub(link.Heard) < deafAfter })
+	if deaf && m.carrier.Staffed() && m.spreader.StreamedWithin(adriftFor) {
+		m.adriftUntil = now.Add(startWait)
+	}
+	return now < m.adriftUntil
 }
 
 func (m *member) Lags() bool { return m.fetcher.Lags() }

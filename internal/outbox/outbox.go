@@ -23,6 +23,8 @@ type Host interface {
 	Floor() uint64
 	// HoldsBack reports whether publishing should wait for a catch-up.
 	HoldsBack() bool
+	// Adrift reports whether it should wait for the network to come back.
+	Adrift() bool
 	// Lags reports whether most neighbours have delivered far more than this member.
 	Lags() bool
 	// Carriable reports whether a crew would carry b. Since is when b was first handed over, or Never.
@@ -212,7 +214,7 @@ func (o *Outbox) release() {
 		e := &o.entries[o.released]
 		switch {
 		case o.host.Durable(e.bundle.ID):
-		case o.host.HoldsBack():
+		case o.host.HoldsBack() || o.host.Adrift():
 			o.due = min(o.due, now.Add(recheck))
 			return
 		case o.pace.Left(now, throttle.Limit) <= 0:
@@ -245,6 +247,8 @@ func (o *Outbox) republish() {
 		e := &o.entries[i]
 		switch {
 		case e.due > o.links.Now || o.host.Durable(e.bundle.ID):
+		case !e.out && o.host.Adrift():
+			e.due, e.handedAt = o.links.Now.Add(recheck), o.links.Now
 		case e.waits > 0 && o.host.Lags():
 			e.due, e.waits = o.links.Now.Add(logWait), e.waits-1
 		default:

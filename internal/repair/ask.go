@@ -83,7 +83,7 @@ func (f *Fetcher) putOff(w *want, needed bool) bool {
 	case f.leftEnclosed(w):
 		wait = f.enclosedWait()
 	case f.leftToSweep(w) || f.crowded(w.ref.Height):
-	case f.asking.Take(now, askLimit, 1):
+	case f.asking.Take(now, askLimit, f.askCost(w)):
 		return false
 	default:
 		needed, wait = true, heldBackoff/2
@@ -94,6 +94,16 @@ func (f *Fetcher) putOff(w *want, needed bool) bool {
 		f.remove(w)
 	}
 	return true
+}
+
+// askCost returns how much of askLimit a request for w takes. Neighbours serve such requests before
+// history, so during a long catch-up they would crowd out the very bundles that everything waits for.
+func (f *Fetcher) askCost(w *want) int {
+	const outOfTurn = 20
+	if s := &f.sweep; s.active && len(s.issued) >= lagHeights && w.ref.Height > s.front() {
+		return outOfTurn
+	}
+	return 1
 }
 
 // crowded reports whether a bundle of that height would only be evicted. One just above the top never is

@@ -72,6 +72,8 @@ type sweep struct {
 	// evicted is true if a parked bundle was dropped since issued was last checked.
 	evicted  bool
 	fruitful bool
+	// sounding is true while it looks for the foot of a side branch. It lists one range and fetches nothing.
+	sounding bool
 	rest     time.Duration // since the last one ended, at due
 	patience time.Duration
 	due      mono.Time
@@ -133,7 +135,10 @@ func (f *Fetcher) leftToSweep(w *want) bool {
 	f.sweepAhead(w)
 	if w.depth >= deepWalk && w.requests == 0 && (!s.active || w.ref.Height < s.from || w.ref.Height > s.until) {
 		s.reach = min(max(firstSpan, 2*s.reach), 1<<40)
-		f.cover(w.ref.Height-min(s.reach, w.ref.Height), w)
+		from := w.ref.Height - min(s.reach, w.ref.Height)
+		if f.cover(from, w); s.active && s.next == from && w.holders != 0 {
+			s.sounding, s.guides = true, w.holders
+		}
 	}
 	return s.active && w.assembly == nil && w.ref.Height > s.front()+farAhead && w.ref.Height <= s.until &&
 		f.links.Now.Sub(s.progress) < firstPatience
@@ -185,7 +190,22 @@ func (f *Fetcher) Listing(from *neighbour.Link, listing frame.Listing) {
 			r.refs = append(r.refs, ref)
 		}
 	}
+	if s.sounding {
+		f.sound(r, listing.List)
+	}
 	f.advanceSweep()
+}
+
+// sound goes further down if the lowest range, as first listed, lacks bundles in its lower half. A branch
+// that is fetched from its foot is delivered as it comes, and then this member can serve it too.
+func (f *Fetcher) sound(r *heights, listed frame.List) {
+	s := &f.sweep
+	s.sounding = len(r.refs) > 0 && s.from > 0 && r.refs[0].Height < (listed.From.Height+listed.Below)/2
+	if s.sounding {
+		s.reach = min(2*s.reach, 1<<40)
+		s.from -= min(s.reach, s.from)
+		s.next, s.ranges, s.began = s.from, nil, f.links.Now
+	}
 }
 
 func (f *Fetcher) advanceSweep() {
@@ -221,6 +241,9 @@ func (f *Fetcher) advanceSweep() {
 func (f *Fetcher) listsMore() bool {
 	s := &f.sweep
 	wanted := int(enoughListed*s.window.size/f.typicalSize)/frame.MaxListing + 2
+	if s.sounding {
+		wanted = 1
+	}
 	return len(s.ranges) < min(wanted, maxRanges) && s.next <= min(s.until, f.host.Top()+horizon)
 }
 

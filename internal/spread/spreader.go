@@ -53,7 +53,10 @@ func New(links *neighbour.Set, rider func(*neighbour.Link)) *Spreader {
 }
 
 // Streaming reports whether striped bundles are flowing.
-func (s *Spreader) Streaming() bool { return s.links.Now.Sub(s.streamedAt) < streamLinger }
+func (s *Spreader) Streaming() bool { return s.StreamedWithin(streamLinger) }
+
+// StreamedWithin reports whether a striped bundle has come within the last d.
+func (s *Spreader) StreamedWithin(d time.Duration) bool { return s.links.Now.Sub(s.streamedAt) < d }
 
 func (s *Spreader) send(link *neighbour.Link, encoded []byte, p frame.Piece) {
 	link.PutPiece(encoded, p)
