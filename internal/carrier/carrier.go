@@ -79,6 +79,7 @@ type Carrier struct {
 	soloing   flow.Bucket // by this one
 	busyUntil mono.Time
 	carriedAt mono.Time // when the last carried bundle came, or the roster did
+	fedAt     mono.Time // the same without rosters, which any member can issue without end
 	solos     int       // since then
 	standAt   mono.Time // when this member appoints itself, unless another does first
 	duty      *duty     // nil unless this member is in the crew, or is handed messages
@@ -141,7 +142,7 @@ func (c *Carrier) Observe(b *wire.Bundle, pushed bool) {
 	}
 	switch {
 	case !b.Solo() && count > 0 || !c.Busy():
-		c.carriedAt, c.solos = now, 0
+		c.carriedAt, c.fedAt, c.solos = now, now, 0
 	case b.Solo() && len(b.Raw) <= maxHanded && pushed:
 		c.solos++
 	}

@@ -93,7 +93,8 @@ func (c *Carrier) Takes(b *wire.Bundle, since mono.Time) bool {
 	case len(b.Raw) > maxHanded || !c.Staffed() || c.failingFor(patience):
 		return false
 	case since == mono.Never:
-		return c.Busy()
+		// Once rosters have long come and gone with nothing carried, about one message a second tries the latest.
+		return c.Busy() && (now.Sub(c.fedAt) < patience || c.links.Rand.Float64()*c.rate.Rate(now, rateMemory) < 1)
 	case now.Sub(since) >= patience:
 		return false
 	}

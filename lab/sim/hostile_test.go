@@ -1,0 +1,266 @@
+package sim
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/census"
+	"kestrel.example/skein/internal/frame"
+	"kestrel.example/skein/internal/piece"
+	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/wire"
+)
+
+const (
+	// siege is how long a rogue misbehaves while the others talk.
+	siege = 6 * time.Second
+	// bearable is the longest that any honest message may take meanwhile.
+	bearable = 3 * time.Second
+	// mostParked is far under what a rogue sends in a siege and its aftermath.
+	mostParked = 1000
+	// towering is a height that no channel reaches.
+	towering = 1 << 50
+)
+
+// misdeeds each set a rogue to work.
+var misdeeds = map[string]func(s *story, r *rogue){
+	"sends noise": func(_ *story, r *rogue) {
+		r.act = func() {
+			for kind := range byte(20) {
+				noise := append([]byte{kind}, r.noise(r.rng.IntN(60))...)
+				r.tell(noise)
+				r.group.Post(r.clock, r.group.Peers()[0].Addr, noise)
+			}
+		}
+	},
+	"forges": func(s *story, r *rogue) {
+		var packets [][]byte
+		for range 100 {
+			packets = append(packets, fill(func() []byte {
+				return frame.Push{Piece: frame.Cut(&r.cutter, r.forge(s.people[0].node.Key()), false, 0)}.Append(nil)
+			}))
+		}
+		r.act = func() { r.tell(packets[r.rng.IntN(len(packets))]) }
+	},
+	"replays": func(_ *story, r *rogue) {
+		var heard [][]byte
+		r.hear = func(frames []byte) { heard = append(heard, bytes.Clone(frames)) }
+		r.act = func() {
+			for range min(len(heard), 8) {
+				r.tell(heard[r.rng.IntN(len(heard))])
+			}
+		}
+	},
+	"cites what does not exist": func(_ *story, r *rogue) {
+		r.act = func() {
+			var cites []wire.ID
+			for range wire.MaxDeps {
+				cites = append(cites, r.invent(1+r.rng.Uint64N(50)))
+			}
+			r.push(r.write(8, cites...), r.tell)
+		}
+	},
+	"cites a towering height": func(_ *story, r *rogue) {
+		r.act = func() {
+			if r.rng.IntN(20) == 0 {
+				r.push(r.write(8, r.invent(towering)), r.tell)
+			}
+		}
+	},
+	"claims a towering top": func(_ *story, r *rogue) {
+		r.act = func() {
+			r.tell((&frame.Summary{Top: towering, Heads: []wire.ID{r.invent(towering)}}).Append(nil))
+		}
+	},
+	"floods siblings": func(_ *story, r *rogue) {
+		r.act = func() {
+			for range 3 {
+				r.push(r.write(8), r.tell)
+			}
+		}
+	},
+	"shouts": func(_ *story, r *rogue) {
+		last, serve := r.write(8), map[wire.Ref]*wire.Bundle{}
+		r.hear = func(frames []byte) {
+			if in := wire.NewReader(frames); frame.Kind(in.Byte()) == frame.KindWant {
+				if b := serve[frame.ReadWant(&in).Ref]; b != nil {
+					r.push(b, func(frames []byte) { r.group.Send(r.clock, r.speaker, frames) })
+				}
+			}
+		}
+		r.act = func() {
+			for range 2 {
+				r.push(last, r.tell)
+				serve[last.ID.Ref()], last = last, r.write(4000, last.ID)
+			}
+		}
+	},
+	"advertises and never serves": func(_ *story, r *rogue) {
+		r.hear = func(frames []byte) {
+			if p, ok := firstPiece(frames); ok {
+				r.tell(frame.Have{Ref: p.Ref}.Append(nil))
+			}
+		}
+		r.act = func() {
+			r.tell(fill(func() []byte { return frame.Have{Ref: r.invent(1 + r.rng.Uint64N(200)).Ref()}.Append(nil) }))
+		}
+	},
+	"asks for everything": func(_ *story, r *rogue) {
+		var refs []wire.Ref
+		r.hear = func(frames []byte) {
+			if p, ok := firstPiece(frames); ok {
+				refs = append(refs, p.Ref)
+			}
+		}
+		r.act = func() {
+			if len(refs) > 0 {
+				r.tell(fill(func() []byte { return frame.Want{Ref: refs[r.rng.IntN(len(refs))], Spare: frame.MaxSpare}.Append(nil) }))
+				r.tell(frame.Order{Flags: frame.OrderStripes | frame.OrderHungry, Stripes: 1<<piece.Stripes - 1, WholeReach: 255}.Append(nil))
+			}
+		}
+	},
+	"spoils real bundles with false stripes": func(_ *story, r *rogue) {
+		spoilt := map[wire.Ref]bool{}
+		r.hear = func(frames []byte) {
+			if p, ok := firstPiece(frames); ok && !spoilt[p.Ref] && p.Shape.Size <= piece.MaxStriped {
+				spoilt[p.Ref] = true
+				r.tellAll(r.stripe(p.Ref, p.Shape.Size))
+			}
+		}
+	},
+	"signs stripes of nothing": func(_ *story, r *rogue) {
+		r.act = func() {
+			for range 5 {
+				r.tell(r.stripe(r.invent(1+r.rng.Uint64N(200)).Ref(), piece.MaxStriped))
+			}
+		}
+	},
+	"stuffs the carrier with forgeries": func(s *story, r *rogue) {
+		r.act = func() {
+			for _, b := range []*wire.Bundle{r.forge(s.people[0].node.Key()), r.write(8, r.invent(3)), r.write(8, r.invent(3))} {
+				for _, p := range s.people {
+					r.group.Post(r.clock, p.socketAddr(), frame.Hand{Piece: frame.Cut(&r.cutter, b, false, 0)}.Append(nil))
+				}
+			}
+		}
+	},
+}
+
+// besiege has honest people talk at a rate while a rogue misbehaves. All must arrive though the rogue
+// never stops, and nothing in an honest name that was not said. It returns the longest wait.
+func besiege(t *testing.T, rate float64, misdeed func(*story, *rogue)) (slowest time.Duration) {
+	t.Helper()
+	t.Parallel()
+	s := newStory(t, setting{phones: 25})
+	people := s.gather(24)
+	s.chatter(rate, people...)
+	r := s.rogue()
+	s.wait(2 * time.Second)
+	misdeed(s, r)
+	s.wait(siege)
+	s.hush()
+	s.allArrive(20 * time.Second)
+	for _, p := range people {
+		slowest = max(slowest, p.slowestWait())
+		s.expect(p.status().Parked <= mostParked, "phone %d parks a bounded amount", p.index)
+		err := follow(p.channel, new(store.Position), func(e store.Entry) {
+			s.expect(s.said[e.Message.ID] != nil || e.Message.Author == wire.KeyOf(r.key), "phone %d read no forgery", p.index)
+		})
+		s.expect(err == nil, "the log can be read: %v", err)
+	}
+	t.Log("the slowest message took", slowest)
+	return slowest
+}
+
+func bear(t *testing.T, rate float64, misdeed func(*story, *rogue)) {
+	t.Helper()
+	if slowest := besiege(t, rate, misdeed); slowest >= bearable {
+		t.Errorf("a message took %v", slowest)
+	}
+}
+
+func TestRogueCannotBreakOrderOrStopTheChannel(t *testing.T) {
+	for name, misdeed := range misdeeds {
+		t.Run("busy/"+name, func(t *testing.T) { bear(t, busyRate, misdeed) })
+		if !strings.Contains(name, "carrier") {
+			t.Run("quiet/"+name, func(t *testing.T) { bear(t, 4, misdeed) })
+		}
+	}
+}
+
+func TestRogueCannotTalkAMemberOutOfTheFuture(t *testing.T) {
+	s := newStory(t, setting{})
+	people := s.gather(5)
+	people[0].say("before")
+	r := s.rogue()
+	bait := r.write(8, r.invent(towering))
+	r.act = func() {
+		r.tell((&frame.Summary{Top: towering + 9, Floor: towering + 5}).Append(nil))
+		r.push(bait, r.tell)
+	}
+	s.wait(time.Minute)
+	people[0].say("after")
+	s.allArrive(bearable)
+	s.expect(every(people, func(p *person) bool { return p.status().Floor == 0 }), "nobody gave up any history")
+}
+
+func TestStandbysCoverForACarrierThatLeavesOutOneAuthor(t *testing.T) { bear(t, busyRate, usurp(2)) }
+
+// These two cost a busy channel more than is bearable: 6 to 10 s. Nothing ties a roster to the crew before it.
+func TestFalseRostersDelayMessagesButLoseNone(t *testing.T) {
+	t.Run("a lone carrier that leaves out one author", func(t *testing.T) { besiege(t, busyRate, usurp(0)) })
+	t.Run("one crew after another that is not there", func(t *testing.T) {
+		besiege(t, busyRate, func(_ *story, r *rogue) {
+			notice := frame.Notice{Census: census.Sketch(bytes.Repeat([]byte{0xff}, len(census.Sketch{}))), Roster: frame.Roster{Term: 1000}}
+			r.act = func() {
+				notice.Roster.Term++
+				notice.Roster.Crew[0] = netip.AddrPortFrom(r.addr, uint16(notice.Roster.Term))
+				r.tell(notice.Append(nil))
+			}
+		})
+	})
+}
+
+// usurp has a rogue name itself carrier, with honest standbys, and leave out the first person.
+func usurp(standbys int) func(*story, *rogue) {
+	return func(s *story, r *rogue) {
+		notice := frame.Notice{Roster: frame.Roster{Term: 1000, Crew: [frame.CrewSize]netip.AddrPort{r.socketAddr()}}}
+		for i := range standbys {
+			notice.Roster.Crew[1+i] = s.people[1+i].socketAddr()
+		}
+		r.tellAll(notice.Append(nil))
+		r.carry(notice.Roster, s.people[0].node.Key())
+	}
+}
+
+// carry makes the rogue a carrier that works for all authors but one.
+func (r *rogue) carry(roster frame.Roster, snubbed wire.Key) {
+	var pool []*wire.Message
+	seen := map[wire.Ref]bool{}
+	r.post = func(frames []byte) {
+		if p, ok := firstPiece(frames); ok && !seen[p.Ref] {
+			if b, err := wire.Parse(storySecret.Channel(), p.Data); err == nil && b.Publisher != snubbed {
+				seen[p.Ref], pool = true, append(pool, &b.Messages[0])
+			}
+		}
+	}
+	turns := 0
+	r.act = func() {
+		var beat frame.Beat
+		if turns++; turns%5 == 0 && len(pool) > 0 {
+			slices.SortFunc(pool, func(a, b *wire.Message) int { return a.ID.Compare(b.ID) })
+			r.push(wire.NewPacked(storySecret.Channel(), r.key, nil, pool), r.tellAll)
+			for _, m := range pool {
+				beat.Marks = append(beat.Marks, frame.MarkOf(m.ID.Ref()))
+			}
+			pool = nil
+		}
+		for _, standby := range slices.Repeat(roster.Crew[1:roster.Len()], 3) {
+			r.group.Post(r.clock, standby, beat.Append(nil))
+		}
+	}
+}

@@ -1,0 +1,171 @@
+package sim
+
+import (
+	"crypto/ed25519"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"kestrel.example/skein/internal/frame"
+	"kestrel.example/skein/internal/mesh"
+	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/piece"
+	"kestrel.example/skein/internal/wire"
+)
+
+// rogueTurn is how often a rogue acts.
+const rogueTurn = 10 * time.Millisecond
+
+// rogue is a member that has the channel's secret and keeps up links, but says what the story likes.
+type rogue struct {
+	*host
+	key     ed25519.PrivateKey
+	entropy *rand.ChaCha8
+	rng     *rand.Rand
+	node    *mesh.Node
+	group   *mesh.Group
+	cutter  piece.Cutter
+
+	// act is called every turn, hear with each packet's frames and post with each letter's. Any may be nil.
+	act        func()
+	hear, post func(frames []byte)
+	speaker    *mesh.Peer // whose packet hear is given
+	// keep, if set, gets its packets instead of the network.
+	keep   func(packet []byte)
+	turnAt mono.Time
+}
+
+// rogue starts one on the story's last phone, and waits until it has neighbours.
+func (s *story) rogue() *rogue {
+	s.Helper()
+	h := s.world.hosts[s.plan.Phones-1]
+	seed := s.plan.KeySeed(h.index)
+	r := &rogue{host: h, key: ed25519.NewKeyFromSeed(seed[:]), entropy: rand.NewChaCha8(seed), turnAt: s.world.now}
+	r.rng, h.clock, h.program = rand.New(r.entropy), s.world.now, r
+	r.node = mesh.NewNode(h.clock, wire.KeyOf(r.key), r.rng, r.entropy, r)
+	seeds := mesh.Seeds{Introducers: s.invite.Introducers}
+	r.group = r.node.Join(h.clock, storySecret, seeds, r)
+	r.group.SetDemand(h.clock, mesh.Carrier)
+	h.reschedule()
+	s.within(20*time.Second, "the rogue has neighbours", func() bool { return len(r.group.Peers()) >= min(len(s.people)*2/3, 16) })
+	return r
+}
+
+func (r *rogue) deadline() mono.Time { return min(r.turnAt, r.node.Deadline()) }
+
+func (r *rogue) step() {
+	if r.node.Deadline() <= r.clock {
+		r.node.Tick(r.clock)
+	}
+	if r.turnAt <= r.clock {
+		if r.turnAt = r.clock.Add(rogueTurn); r.act != nil {
+			r.act()
+		}
+	}
+}
+
+func (r *rogue) receive(a arrival) { r.node.Receive(r.clock, a.from, a.data[:a.size]) }
+
+func (r *rogue) Packet(to netip.AddrPort, data []byte) {
+	if r.keep != nil {
+		r.keep(data)
+	} else {
+		r.send(to, data, nil)
+	}
+}
+
+func (r *rogue) Up(mono.Time, *mesh.Peer) {}
+
+func (r *rogue) Down(mono.Time, *mesh.Peer) {}
+
+func (r *rogue) Receive(_ mono.Time, from *mesh.Peer, frames []byte) {
+	if r.speaker = from; r.hear != nil {
+		r.hear(frames)
+	}
+}
+
+func (r *rogue) Letter(_ mono.Time, _ netip.AddrPort, frames []byte) {
+	if r.post != nil {
+		r.post(frames)
+	}
+}
+
+// tell sends frames to one neighbour, drawn at random.
+func (r *rogue) tell(frames []byte) {
+	if peers := r.group.Peers(); len(peers) > 0 {
+		r.group.Send(r.clock, peers[r.rng.IntN(len(peers))], frames)
+	}
+}
+
+func (r *rogue) tellAll(frames []byte) {
+	for _, peer := range r.group.Peers() {
+		r.group.Send(r.clock, peer, frames)
+	}
+}
+
+// push sends a bundle by means of tell or tellAll.
+func (r *rogue) push(b *wire.Bundle, tell func([]byte)) {
+	for index := range (piece.Shape{Size: len(b.Raw)}).K() {
+		tell(frame.Push{Piece: frame.Cut(&r.cutter, b, false, index)}.Append(nil))
+	}
+}
+
+func (r *rogue) noise(size int) []byte {
+	data := make([]byte, size)
+	_, _ = r.entropy.Read(data)
+	return data
+}
+
+// invent returns the ID of nothing.
+func (r *rogue) invent(height uint64) wire.ID {
+	return wire.ID{Height: height, Hash: [wire.HashSize]byte(r.noise(wire.HashSize))}
+}
+
+func (r *rogue) write(size int, deps ...wire.ID) *wire.Bundle {
+	return wire.NewSolo(storySecret.Channel(), r.key, wire.Nonce(r.noise(len(wire.Nonce{}))), deps, r.noise(size))
+}
+
+// forge returns a message in another's name.
+func (r *rogue) forge(author wire.Key) *wire.Bundle {
+	m := r.write(8).Messages[0]
+	m.Author = author
+	b, err := wire.Parse(storySecret.Channel(), m.Alone().Raw)
+	if err != nil {
+		panic(err)
+	}
+	return b
+}
+
+// stripe returns a rightly signed stripe of noise.
+func (r *rogue) stripe(ref wire.Ref, size int) []byte {
+	shape := piece.Shape{Size: size, Striped: true}
+	s := frame.Stripe{Publisher: wire.KeyOf(r.key), Piece: frame.Piece{Ref: ref, Shape: shape, Index: r.rng.IntN(piece.Stripes), Data: r.noise(shape.Len())}}
+	s.Signature = wire.Signature(ed25519.Sign(r.key, s.AppendSigned(nil, storySecret.Channel())))
+	return s.Append(nil)
+}
+
+// fill returns a packet's worth of frames.
+func fill(next func() []byte) (frames []byte) {
+	for f := next(); len(frames)+len(f) <= mesh.MaxPayload; f = next() {
+		frames = append(frames, f...)
+	}
+	return frames
+}
+
+// firstPiece returns the piece that a packet starts with, if it does.
+func firstPiece(frames []byte) (p frame.Piece, ok bool) {
+	r := wire.NewReader(frames)
+	switch frame.Kind(r.Byte()) {
+	case frame.KindPiece:
+		p = frame.ReadPiece(&r)
+	case frame.KindPush:
+		p = frame.ReadPush(&r).Piece
+	case frame.KindStripe:
+		p = frame.ReadStripe(&r).Piece
+	case frame.KindHand:
+		p = frame.ReadHand(&r).Piece
+	default:
+		r.Fail()
+	}
+	return p, r.Err() == nil
+}
