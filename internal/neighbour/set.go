@@ -35,7 +35,7 @@ type Link struct {
 func (l *Link) Spent() bool { return l.Order.Flags&frame.OrderSpent != 0 }
 
 // Put adds a frame to the packet for l. Frames put on one link in a row share a packet.
-func (l *Link) Put(frame []byte) { l.set.Port.put(l, frame) }
+func (l *Link) Put(frame []byte) { l.set.put(l, frame) }
 
 // PutLater is Put for a small frame that is in no hurry. While Set.Lazy holds, the frame waits for a packet
 // that goes to l anyway.

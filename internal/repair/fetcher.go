@@ -262,7 +262,7 @@ func (f *Fetcher) Piece(from *neighbour.Link, p frame.Piece) {
 	if w == nil {
 		return
 	}
-	if !w.history && w.asked.Has(from) && !(p.Shape.Striped && p.Index == from.Colour) {
+	if !w.history && w.asked.Has(from) && (!p.Shape.Striped || p.Index != from.Colour) {
 		f.gauge(w.awaited.Has(from) || f.links.Now.Sub(w.askedAt) >= from.MinRTT())
 	}
 	if w.awaited.Has(from) {
@@ -365,6 +365,10 @@ func (f *Fetcher) complete(w *want, from *neighbour.Link) {
 	f.arriving = w
 	f.host.Arrived(Arrival{b, from, w.hop, w.holders, w.requests > 0, w.history, shape.Striped, f.links.Now.Sub(w.born)})
 	f.arriving = nil
+	if f.host.Needs(b.ID) { // the host has turned it away for now
+		f.Need(b.ID)
+		f.schedule(f.wants[w.ref], heldBackoff)
+	}
 	if w.history {
 		f.sweep.window.completed(shape.Size)
 	}

@@ -42,7 +42,6 @@ type Spreader struct {
 	supplies  neighbour.Table[supply]
 	orderedAt mono.Time
 	flags     frame.OrderFlags
-	colours   int // among the neighbours, as of orderedAt
 	// Reserved says that this member may have to publish stripes, and keeps its upload for that.
 	Reserved bool
 }

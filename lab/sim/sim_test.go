@@ -17,6 +17,7 @@ var seeds = flag.Int64("seeds", 300, "how many seeds TestDrawnSeeds tries")
 
 // onceFailed holds the seeds that found a bug, and what it was.
 var onceFailed = map[int64]string{
+	264:  "a needed bundle that its author's limit turned away was never asked for again",
 	807:  "a backup made while the core was busy",
 	1279: "a rollback during a slow start",
 	1913: "a gap behind a blackhole that was never fetched",
