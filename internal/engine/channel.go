@@ -49,11 +49,11 @@ type Channel struct {
 	expectsUntil mono.Time
 	adriftUntil  mono.Time
 	// started is true once the member has caught up for the first time.
-	started bool
-	// firstSummary is when a member that starts from now first heard how far the channel has come.
-	firstSummary mono.Time
-	perBundle    float64 // messages, smoothed
-	skipped      uint64
+	started     bool
+	starting    starting
+	perBundle   float64 // messages, smoothed
+	skipped     uint64
+	lastSkipped []wire.Ref
 	// diskFailedAt is when a write or a sync last failed.
 	diskFailedAt mono.Time
 
@@ -75,7 +75,7 @@ func (n *Node) openChannel(settings Settings) (*Channel, error) {
 	if err != nil {
 		return nil, fmt.Errorf("channel %s: %w", id, err)
 	}
-	c := &Channel{node: n, settings: settings, store: log, firstSummary: mono.Never, perBundle: 1, diskFailedAt: mono.LongAgo}
+	c := &Channel{node: n, settings: settings, store: log, starting: starting{firstSummary: mono.Never}, perBundle: 1, diskFailedAt: mono.LongAgo}
 	c.links = neighbour.Set{Port: &n.port, Channel: id, Members: 1}
 	c.links.Counters.OutboxLost = uint64(log.LostFromOutbox())
 	c.resetGraph()

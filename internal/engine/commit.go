@@ -99,6 +99,7 @@ func (c *Channel) committed(part commitPart) {
 	c.outbox.Committed()
 	c.summaries.Changed()
 	c.fetcher.Recheck()
+	c.chooseStart()
 	if c.trims() {
 		c.trim()
 	}

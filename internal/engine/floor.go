@@ -4,44 +4,52 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/frame"
 	"kestrel.example/skein/internal/neighbour"
 	"kestrel.example/skein/internal/wire"
 )
 
 const (
-	// A member that starts from now takes its starting height from this many neighbours, so that one
-	// liar cannot set it, or from those that have spoken within startPoll of the first.
-	startVoters = 3
-	startPoll   = 500 * time.Millisecond
 	// trimmedFor is how long a member looks for a neighbour that keeps more, before it gives up history.
 	trimmedFor = 2 * time.Second
+	// skippedKept is how many skipped messages are remembered, so that each is counted about once.
+	skippedKept = 256
 )
 
-// choosingStart reports whether the member is to start from now, and does not yet know where that is.
-func (c *Channel) choosingStart() bool { return c.settings.FromNow && c.store.Floor() == 0 }
-
-func (c *Channel) chooseStart() {
-	if !c.choosingStart() {
+// noteSkipped counts a message that has been written lately, if it lies under the floor.
+func (c *Channel) noteSkipped(ref wire.Ref) {
+	if ref.Height >= c.store.Floor() || c.hidesLog() || slices.Contains(c.lastSkipped, ref) {
 		return
 	}
-	var tops []uint64
-	for _, link := range c.links.All {
-		if link.Known {
-			tops = append(tops, link.Top)
+	c.skipped++
+	c.lastSkipped = append(c.lastSkipped[max(0, len(c.lastSkipped)-skippedKept):], ref)
+	c.emit(Event{Kind: StatusChanged})
+}
+
+// noteSkippedHeads counts the heads under the floor of a neighbour that has come as far as the floor.
+// Nobody cites them yet, so they are new, unless they are this member's heads too.
+func (c *Channel) noteSkippedHeads(summary *frame.Summary) {
+	floor := c.store.Floor()
+	for _, id := range summary.Heads {
+		if id.Height < floor && summary.Top >= floor && !slices.Contains(c.store.Heads(), id) {
+			c.noteSkipped(id.Ref())
 		}
 	}
-	if len(tops) == 0 {
+}
+
+// noteSkippedIn counts the messages of a delivered bundle that lie under the floor. Where nothing was
+// trimmed, a new bundle that cites something so low shows a late message too.
+func (c *Channel) noteSkippedIn(b *wire.Bundle) {
+	if c.store.Floor() == 0 {
 		return
 	}
-	c.firstSummary = min(c.firstSummary, c.links.Now)
-	if wait := c.firstSummary.Add(startPoll).Sub(c.links.Now); wait > 0 && len(tops) < startVoters {
-		c.planUpkeep(wait)
-		return
+	for i := range b.Messages {
+		c.noteSkipped(b.Messages[i].ID.Ref())
 	}
-	slices.Sort(tops)
-	// The newest bundle is still fetched, so that this member's own messages have something to cite.
-	if !c.raiseFloor(max(1, tops[(len(tops)-1)/2])) {
-		c.planUpkeep(diskRetry)
+	if c.settings.FromNow && !c.trims() {
+		for _, id := range b.Cites {
+			c.noteSkipped(id.Ref())
+		}
 	}
 }
 

@@ -90,6 +90,9 @@ func (c *Channel) receiveFrame(from *neighbour.Link, r *wire.Reader) {
 		}
 	case frame.KindPush:
 		if f := frame.ReadPush(r); r.Err() == nil && fetching {
+			if f.Hop != frame.FarHop {
+				c.noteSkipped(f.Piece.Ref)
+			}
 			c.spreader.Pushed(f)
 			c.fetcher.Push(from, f)
 		}
@@ -166,6 +169,7 @@ func (c *Channel) receiveSummary(from *neighbour.Link, summary *frame.Summary) {
 	if c.chooseStart(); c.choosingStart() {
 		return
 	}
+	c.noteSkippedHeads(summary)
 	for _, id := range summary.Heads {
 		c.fetcher.Head(from, id)
 	}

@@ -144,7 +144,7 @@ func (m *member) Found(id wire.ID) {
 
 func (m *member) HoldsBack() bool {
 	c := (*Channel)(m)
-	return m.links.Now < m.expectsUntil && !c.informed() || c.stale()
+	return m.links.Now < m.expectsUntil && !c.informed() || c.stale() || c.hidesLog()
 }
 
 // Adrift reports whether the member has lost the network in the middle of a stream, or only just has it
@@ -195,7 +195,7 @@ func (m *member) Publish(b *wire.Bundle) {
 		c.retryLaterIf(c.graph.Add(b, ownSource))
 	} else if b.ID.Height < m.Floor() {
 		c.announce(b, false)
-		c.skipped++
+		c.noteSkipped(b.ID.Ref())
 	}
 }
 
@@ -254,13 +254,7 @@ func (d *deliveries) Delivered(b *wire.Bundle) {
 		d.authors.Delivered(d.links.Now, b)
 	}
 	d.perBundle += (float64(len(b.Messages)) - d.perBundle) / 16
-	if floor := d.store.Floor(); floor > 1 {
-		for i := range b.Messages {
-			if b.Messages[i].ID.Height < floor {
-				d.skipped++
-			}
-		}
-	}
+	(*Channel)(d).noteSkippedIn(b)
 }
 
 func (d *deliveries) Needed(id wire.ID) {

@@ -113,8 +113,8 @@ func (n *Node) Join(now mono.Time, settings Settings) (*Channel, error) {
 	n.port.Now = now
 	defer n.settle()
 	c := n.Channel(settings.Secret.Channel())
-	if c != nil {
-		settings.FromNow = c.settings.FromNow
+	if settings.Start = nil; c != nil {
+		settings.FromNow, settings.Start = c.settings.FromNow, c.settings.Start
 	} else if err := finishLeaving(n.config.FS, settings.Secret.Channel()); err != nil {
 		return nil, err
 	}

@@ -48,7 +48,8 @@ type Status struct {
 	Busy, Carrying bool
 	// Floor is the height under which history is not here and will not come, or 0.
 	Floor uint64
-	// Skipped counts the messages that were seen since the start but lay under the floor.
+	// Skipped counts the messages heard of since the start that were written so far behind that they are
+	// not delivered here. Of a run of them that this member was away for, it hears only of the last.
 	Skipped  uint64
 	Counters Counters
 }
@@ -56,7 +57,7 @@ type Status struct {
 // Status returns a snapshot, which the caller may keep.
 func (c *Channel) Status() Status {
 	s := Status{
-		CatchingUp: c.catchingUp() || len(c.links.All) > 0 && !c.informed(), Stranded: c.outbox.Stranded(),
+		CatchingUp: c.catchingUp() || len(c.links.All) > 0 && (!c.informed() || c.hidesLog()), Stranded: c.outbox.Stranded(),
 		Missing: slices.Clone(c.upkeep.missing),
 		Busy:    c.carrier.Working(), Carrying: c.carrier.Carrying(),
 		Parked: c.graph.Messages(), Heads: len(c.store.Heads()), Skipped: c.skipped, Counters: c.links.Counters,
@@ -65,8 +66,11 @@ func (c *Channel) Status() Status {
 	if s.CatchingUp {
 		s.Behind = int(float64(c.fetcher.Behind()) * max(1, c.perBundle))
 	}
-	if floor := c.store.Floor(); floor > 1 {
-		s.Floor = floor
+	if s.Floor = c.store.Floor(); c.settings.Start != nil {
+		s.Floor = max(s.Floor, c.settings.Start.Height)
+	}
+	if s.Floor <= 1 || c.hidesLog() {
+		s.Floor = 0
 	}
 	for _, link := range c.links.All {
 		s.Neighbours = append(s.Neighbours, Neighbour{link.Key, link.Addr, link.RTT(), link.Relayed})
@@ -95,16 +99,14 @@ func (c *Channel) Blocked(limit int) []*wire.Message { return c.graph.Blocked(li
 // Contacts returns the addresses of a few reachable members, for an invite.
 func (c *Channel) Contacts() []netip.AddrPort { return c.links.Group().Contacts() }
 
-// First returns the position before the oldest message that is kept.
-func (c *Channel) First() store.Position { return c.store.First() }
-
-// End returns the position of the newest message.
-func (c *Channel) End() store.Position { return c.store.End() }
-
 // Read appends the messages that follow a position, as far as into has room.
 func (c *Channel) Read(after store.Position, into []store.Entry) ([]store.Entry, error) {
 	if c.left {
 		return nil, ErrLeft
+	}
+	after, begun := c.visible(after)
+	if !begun {
+		return into, nil
 	}
 	return c.mendAfter(c.store.Read(after, into))
 }
@@ -114,7 +116,14 @@ func (c *Channel) ReadBefore(before store.Position, into []store.Entry) ([]store
 	if c.left {
 		return nil, ErrLeft
 	}
-	return c.mendAfter(c.store.ReadBefore(before, into))
+	before, begun := c.visible(before)
+	if !begun {
+		return into, nil
+	}
+	had, first := len(into), c.First().Index
+	into, err := c.mendAfter(c.store.ReadBefore(before, into))
+	hidden := func(e store.Entry) bool { return e.Position.Index <= first }
+	return into[:had+len(slices.DeleteFunc(into[had:], hidden))], err
 }
 
 // mendAfter passes on the result of a read, and makes a Tick due at once if it met a damaged record.

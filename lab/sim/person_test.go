@@ -127,7 +127,9 @@ func (p *person) check(u *utterance, payload []byte) {
 		panic(fmt.Sprintf("the app got %q for %q", payload, u.text))
 	}
 	if done := p.checked[u.author]; done < len(u.after) && p.channel.Status().Floor == 0 {
-		if !p.has(u.after[done:]...) {
+		// A history that was put on disks before the story began is in nobody's memory.
+		lacks := func(id wire.ID) bool { return p.story.said[id] != nil && !p.has(id) }
+		if slices.ContainsFunc(u.after[done:], lacks) {
 			panic(fmt.Sprintf("the app got %q before something that its author had sent or read", payload))
 		}
 		p.checked[u.author] = len(u.after)

@@ -78,36 +78,6 @@ func TestNeighbourThatKeepsEverythingServesWhatTheOthersTrimmed(t *testing.T) {
 	s.expect(len(newcomer.log) == len(archive.log) && newcomer.status().Floor == 0, "the newcomer has the whole history")
 }
 
-func TestMemberThatStartsFromNowKeepsItsOwnMessagesInOrder(t *testing.T) {
-	s := newStory(t, setting{})
-	people := s.gather(5)
-	alice, dave := people[0], people[4]
-	for range 20 {
-		alice.say("old news")
-	}
-	s.allArrive(10 * time.Second)
-
-	s.invite.FromNow = true
-	newcomer := s.newcomer()
-	s.blackhole(newcomer)
-	dave.hears(10*time.Second, alice.say("the newest"))
-	s.allArrive(10 * time.Second)
-	dave.kill()
-
-	newcomer.restart()
-	s.within(time.Minute, "she knows where now is", func() bool { return newcomer.status().Floor > 1 })
-	first := newcomer.say("written with nothing to cite, so below her own floor")
-	s.within(time.Minute, "it is confirmed", func() bool { return newcomer.status().Outbox == 0 })
-	s.expect(len(newcomer.log) == 0, "she skipped the old news")
-	newcomer.kill()
-	newcomer.restart()
-	second := newcomer.say("written after")
-
-	s.expect(second.Height > first.Height, "the second depends on the first, though no head of hers covers it")
-	dave.restart()
-	dave.hears(time.Minute, first, second)
-}
-
 func TestManyWhoReturnLateFollowTheOneWhoStayed(t *testing.T) {
 	s := newStory(t, setting{})
 	s.invite.RetainBytes = storageCap

@@ -1,0 +1,99 @@
+package sim
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/lab/fixture"
+)
+
+// deepHistory is a phone that holds more heights than a member that joins from now fetches.
+var deepHistory = sync.OnceValue(func() copyOfPhone {
+	return phoneWith(storyCodec, fixture.Pack(storySecret.Channel(), 1, func(yield func(ed25519.PrivateKey, []byte) bool) {
+		for i := 0; i < 5000 && yield(historian, []byte("old news")); i++ {
+		}
+	}))
+})
+
+// joinFromNow starts a member that skips the history, and waits until its log has begun.
+func (s *story) joinFromNow() *person {
+	s.Helper()
+	p := s.newcomer()
+	p.invite.FromNow = true
+	p.restart()
+	s.within(time.Minute, "its log has begun", func() bool { return p.status().Floor > 0 })
+	return p
+}
+
+func TestMemberThatJoinsFromNowGetsWhatAuthorsWhoAreBehindWriteLater(t *testing.T) {
+	s := newStory(t, setting{})
+	alice, _, away := s.trio()
+	s.cut(away)
+	var newest wire.ID
+	for range 30 {
+		newest = alice.say("old news")
+	}
+	s.wait(5 * time.Second)
+	bob := s.joinFromNow()
+	bob.losePower()
+	bob.restart()
+
+	hasty := s.newcomer()
+	hasty.restart()
+	said := []wire.ID{hasty.say("build passed"), away.say("from the tunnel"), away.say("still in it")}
+	s.heal()
+	bob.hears(time.Minute, said...)
+	s.expect(len(bob.log) == 4 && bob.log[0] == newest && bob.status().Skipped == 0, "Bob has the newest old message and the three new ones")
+	page, err := bob.channel.ReadBefore(bob.position, make([]store.Entry, 0, 100))
+	s.expect(err == nil && len(page) == 3, "paging back stops where his log begins: %d, %v", len(page), err)
+}
+
+func TestMemberThatJoinsFromNowCountsWhatIsWrittenTooFarBehind(t *testing.T) {
+	for _, present := range []bool{true, false} {
+		s := newStory(t, setting{})
+		alice := s.newcomer()
+		alice.restore(deepHistory())
+		bob := s.joinFromNow()
+		s.expect(len(bob.log) == 1 && bob.status().Skipped == 0, "Bob has only the newest old message")
+		s.expect(bob.disk.Usage() < deepHistory().disk.Usage(), "he did not fetch it all")
+		if !present {
+			bob.kill()
+		}
+
+		hasty := s.newcomer()
+		s.cut(hasty)
+		hasty.restart()
+		early := hasty.say("before catching up")
+		s.heal()
+		alice.hears(time.Minute, early)
+		reply := alice.say("welcome")
+		if !present {
+			bob.restart()
+		}
+		bob.hears(time.Minute, reply)
+		s.expect(!bob.has(early) && bob.status().Skipped == 1, "Bob is told of the one that he will not get: %d", bob.status().Skipped)
+	}
+}
+
+func TestMemberThatJoinsFromNowKeepsItsOwnMessagesInOrder(t *testing.T) {
+	s := newStory(t, setting{})
+	alice := s.newcomer()
+	alice.restore(deepHistory())
+	bob := s.newcomer()
+	bob.invite.FromNow = true
+	bob.restart()
+	first := bob.say("written with nothing to cite, so below his own floor")
+	s.within(time.Minute, "it is confirmed", func() bool { return bob.status().Outbox == 0 })
+	bob.kill()
+	bob.restart()
+	second := bob.say("written after")
+
+	alice.hears(time.Minute, first, second)
+	page, err := alice.channel.Read(alice.channel.First(), make([]store.Entry, 0, 6000))
+	s.expect(err == nil && slices.Contains(page[len(page)-1].Message.Deps, first), "the second cites the first, which no head of Bob's covers")
+}
