@@ -50,7 +50,7 @@ message on disk until a later one is confirmed.
 Seed 1057. The mark that says how far a log is synced is itself made durable by the next sync. After a power
 loss, damage in the last commit looks like a torn tail, so the log is cut, the rest is fetched again, and the
 app gets an explicit error. Telling the two apart would take a second sync for each commit. Drawn runs accept
-that error only after a power loss or a second damaged byte.
+that error only for a byte in the last commits before a crash, or for two bytes in neighbouring records.
 
 ## A metered author was never asked
 

@@ -218,7 +218,7 @@ func (m *member) read(s *seat) {
 	})
 	switch {
 	case err == nil || m.crashed:
-	case errors.Is(err, store.ErrStalePosition) && m.chaos.mayHaveCutLog():
+	case errors.Is(err, store.ErrStalePosition) && m.chaos != nil && m.chaos.mayBeCut:
 		m.run.complain(m.host, "read", store.ErrStalePosition)
 		m.startOver()
 	default:
