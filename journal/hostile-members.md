@@ -8,15 +8,15 @@ messages a second for 6 s, while one more with the channel's secret and 16 or mo
 The figure is the slowest (message, member) pair of the busy channel, from one seed. With no rogue it is 0.5-0.9 s. The
 protocol was changing meanwhile, so a row's two figures differ by more than its cure.
 
-No misdeed broke order or got a forgery delivered. One lost data, and four stopped the channel.
+No misdeed broke order or got a forgery delivered. One made members give up history, and four stalled the channel for 15 s or more.
 
 | The rogue | Before | After | Cure |
 | --- | --- | --- | --- |
-| Claims to have trimmed below a towering height, and cites something there | Members raised their floor above all future messages | No effect | A floor rises only on the word of half the neighbours |
+| Claims to have trimmed below a towering height, and cites something there | Members raised their floor to that height | No effect | A floor rises only on the word of half the neighbours |
 | Claims or cites a towering height | 15 s, or never | 0.6 s | Catching up needs most neighbours to be ahead |
 | Cites what does not exist, 3,300 times a second | Never | 0.5 s | 64 unanswered cites are pursued; bundles behind the rest are dropped and not relayed |
 | Sends 300 messages a second that cite nothing | 23 s | 2.5 s | A message that does not follow its author's last counts as 40 KB of its limit |
-| Sends 800 KB a second | 16 s | 1.6 s | The author's limit at its neighbours, and the cure for heights |
+| Sends 800 KB a second | 16 s, with the author's limit in place | 1.6 s | The cure for heights: its chain ran ahead of everyone |
 | Advertises and never serves | 0.9 s, but up to 7 s in the quiet channel | 0.5 s | 100 requests a second on one neighbour's word |
 | Signs stripes of nothing | 1.8 s, with everyone uploading 4.4 Mbit/s | 0.7 s, 1.5 Mbit/s | Stripes are relayed on credit, which a whole bundle pays back |
 | Hands the carrier forgeries | 146,000 signature checks | 27,000 | Only the failed bundle's messages are checked singly |
