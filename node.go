@@ -57,7 +57,7 @@ func Open(dir string, o Options) (*Node, error) {
 	n.synced.L = &n.mu
 	n.close = sync.OnceValue(n.shutDown)
 	if err := n.open(dir, o); err != nil {
-		return nil, errors.Join(fmt.Errorf("open %s: %w", dir, err), n.release())
+		return nil, errors.Join(fmt.Errorf("open the node: %w", err), n.release())
 	}
 	n.log.Info("node started", "key", n.engine.Key().String(), "listen", n.LocalAddr(), "channels", len(n.channels))
 	n.start()

@@ -2,6 +2,7 @@ package skein_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"os"
 	"os/exec"
@@ -22,6 +23,18 @@ func TestFolderServesOneNode(t *testing.T) {
 	wantError(t, err, skein.ErrLocked)
 	if ann.Restart(); ann.Node.Key() != key || ann.Name() != "test" {
 		t.Fatalf("came back as %v in %q", ann.Node.Key(), ann.Name())
+	}
+}
+
+func TestTextFormsSurviveBeingSavedAsLines(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	ann.Say("one")
+	m := ann.Hear(1)[0]
+	line := func(v fmt.Stringer) string { return " " + v.String() + "\r\n" }
+	if Must(skein.ParsePosition(line(m.Position))) != m.Position || Must(skein.ParseID(line(m.ID))) != m.ID ||
+		Must(skein.ParseChannelID(line(ann.ID()))) != ann.ID() {
+		t.Fatal("a value came back changed")
 	}
 }
 

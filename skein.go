@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"strings"
 
 	"kestrel.example/skein/internal/disk"
 	"kestrel.example/skein/internal/engine"
@@ -93,20 +94,21 @@ func NewInvite(name string, introducers ...netip.AddrPort) Invite {
 func ParseInvite(text string) (Invite, error) { return invite.Parse(text) }
 
 // ParseID is the inverse of an ID's String method.
-func ParseID(text string) (ID, error) { return wire.ParseID(text) }
+func ParseID(text string) (ID, error) { return wire.ParseID(strings.TrimSpace(text)) }
 
 // ParseChannelID is the inverse of a ChannelID's String method.
 func ParseChannelID(text string) (id ChannelID, err error) {
-	raw, err := hex.DecodeString(text)
+	raw, err := hex.DecodeString(strings.TrimSpace(text))
 	if err != nil || len(raw) != len(id) {
 		return id, fmt.Errorf("%q is not a channel ID: want %d hex digits", text, 2*len(id))
 	}
 	return ChannelID(raw), nil
 }
 
-// ParsePosition is the inverse of a Position's String method. Empty text is the zero Position.
+// ParsePosition is the inverse of a Position's String method. Like the others it ignores space around
+// the text. Empty text is the zero Position.
 func ParsePosition(text string) (Position, error) {
-	if text == "" {
+	if text = strings.TrimSpace(text); text == "" {
 		return Position{}, nil
 	}
 	return store.ParsePosition(text)

@@ -31,7 +31,7 @@ type chatCommand struct {
 	Listen     string        `placeholder:"HOST:PORT" help:"The UDP address for other members (default: all interfaces, and the port used last)."`
 	FromNow    bool          `help:"When joining, skip the channel's history."`
 	History    int           `default:"100" placeholder:"N" help:"Show this many stored messages first, or all with --history=-1 (default: ${default})."`
-	Wait       time.Duration `default:"30s" placeholder:"TIME" help:"When the input ends, wait this long at most for confirmations or, if nothing was sent, for the history (default: ${default})."`
+	Wait       time.Duration `default:"30s" placeholder:"TIME" help:"Wait this long at most for the history before a pipe is read, and for confirmations after the input ends (default: ${default})."`
 	Follow     bool          `short:"f" help:"Keep showing messages after the input ends."`
 }
 
@@ -43,7 +43,7 @@ func (*chatCommand) Help() string {
     echo "build passed" | skein chat INVITE
     skein chat --follow INVITE </dev/null | grep urgent
 
-Each line of input is a message. Messages go to standard output and all else to standard error. From a pipe, the exit status is 0 only if other members confirmed every line.`
+Each line of input is a message. Messages go to standard output and all else to standard error. From a pipe, the exit status is 0 only if other members confirmed every line that was read.`
 }
 
 func (c *chatCommand) Run(ctx context.Context, parsed *kong.Context) (err error) {

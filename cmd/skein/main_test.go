@@ -223,6 +223,14 @@ func TestChatWithNoInputPrintsTheHistoryOrFails(t *testing.T) {
 	p := read(invite, "1m")
 	p.exits(t, 0, "")
 	p.out.Await(t, `: one\n.*: two\n$`)
+
+	p = start(t, "chat", "--listen", Loopback, "--history", "0", invite)
+	fmt.Fprintln(p.in, "three")
+	Check(p.in.Close())
+	p.exits(t, 0, "")
+	if heard := ann.Hear(3); heard[2].ID.Height <= heard[1].ID.Height || strings.Contains(p.out.String(), "two") {
+		t.Errorf("a pipe sent %v after %v, and showed %q", heard[2].ID, heard[1].ID, &p.out)
+	}
 	ann.Stop()
 	read(invite, "100ms").exits(t, 1, "no other member in reach")
 }

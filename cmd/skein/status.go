@@ -34,7 +34,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	url, urlErr := readSetting(c.Dir, urlFile)
 	token, tokenErr := readSetting(c.Dir, tokenFile)
 	if err := cmp.Or(urlErr, tokenErr); err != nil {
-		return fmt.Errorf(`"skein node" has not run in %s: %w`, c.Dir, err)
+		return fmt.Errorf(`this asks "skein node", which has not run in %s: %w`, c.Dir, err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()

@@ -17,8 +17,10 @@ import (
 const (
 	// retryPause is how long a refused line waits before it is sent again.
 	retryPause = 100 * time.Millisecond
-	// quietSpell is how long a neighbour takes to say what it holds, even on a poor network.
-	quietSpell = time.Second
+	// meetingSpell is long enough to link to a member in reach, even on a poor network.
+	meetingSpell = 3 * time.Second
+	// quietSpell is long enough to fetch a gap too small to count as a catch-up.
+	quietSpell = 500 * time.Millisecond
 	// notePause is the least time between two notes about the status.
 	notePause = time.Second
 
@@ -34,8 +36,7 @@ type Room struct {
 	Name string
 	// History is how many stored messages to show first, or all if negative.
 	History int
-	// Wait bounds how long to wait, after the input ends, for confirmations or, if nothing was sent, for
-	// the history.
+	// Wait bounds each wait: a pipe's for the history, and that for confirmations after the input ends.
 	Wait time.Duration
 	// Follow keeps the room open after the input ends.
 	Follow bool
@@ -51,16 +52,17 @@ type Room struct {
 }
 
 // Run sends each line typed and shows each message, until ctx or the input ends. It fails if a line was
-// not sent, or if the input ended and a message was not confirmed in time.
+// not sent, or if a pipe leaves a message unconfirmed.
 func (r *Room) Run(ctx context.Context) error {
-	r.skipHistory()
 	if r.Interactive {
 		r.Note(help)
 	}
 	ctx, stop := context.WithCancelCause(ctx)
 	var background sync.WaitGroup
-	background.Go(func() { stop(r.showMessages(ctx)) })
 	background.Go(func() { r.showStatus(ctx) })
+	r.arrive(ctx)
+	r.skipHistory()
+	background.Go(func() { stop(r.showMessages(ctx)) })
 
 	err := r.sendLines(ctx)
 	r.Restore()
@@ -76,7 +78,7 @@ func (r *Room) Run(ctx context.Context) error {
 	}
 	if count := r.Channel.Status().Outbox; count > 0 {
 		unconfirmed := fmt.Errorf("%d saved but not yet confirmed; sending goes on when this folder is next opened", count)
-		if !interrupted && !r.Interactive {
+		if !r.Interactive {
 			return errors.Join(err, unconfirmed)
 		}
 		r.Note("%v", unconfirmed)
@@ -164,6 +166,24 @@ func (r *Room) send(ctx context.Context, payload []byte) error {
 			told = true
 		}
 		time.Sleep(retryPause)
+	}
+}
+
+// arrive gives a pipe a moment to catch up, so that its lines follow what the others have said and History
+// applies to what it fetched. If no member is in reach it goes on without.
+func (r *Room) arrive(ctx context.Context) {
+	if r.Interactive || r.Founded {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.Wait)
+	defer cancel()
+	meeting, stopMeeting := context.WithTimeout(ctx, meetingSpell)
+	defer stopMeeting()
+	for s := range r.Channel.Watch(meeting) {
+		if len(s.Neighbours) > 0 {
+			_ = r.awaitHistory(ctx) // linger reports what is still lacking at the end
+			return
+		}
 	}
 }
 
