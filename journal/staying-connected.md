@@ -31,6 +31,9 @@ A node counts unanswered pings, not seconds, so a pause condemns nobody. Three t
 
 A link under suspicion is also dialled afresh, with a hello that names it. If the other end still has
 the link it just answers on it. So a restart or a one-sided drop is mended before the link is declared dead.
+At first that hello came after three pings, with a call through the introducer. Loss in outages set it
+off about once a second on every phone, and calls were 95% of the introducer's traffic. After six pings
+and with no call, the introducers' mean fell from 0.53 to 0.19 Mbit/s (`field.toml`, 2,000 phones).
 
 ## Crossed dials
 

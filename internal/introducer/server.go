@@ -13,6 +13,7 @@ import (
 	"net/netip"
 	"time"
 
+	"kestrel.example/skein/internal/flow"
 	"kestrel.example/skein/internal/link"
 	"kestrel.example/skein/internal/mono"
 	"kestrel.example/skein/internal/wire"
@@ -28,15 +29,17 @@ const (
 	// sweepEvery is how often expired members are removed, which visits the whole table.
 	sweepEvery = 5 * time.Minute
 
-	// clientRelayRate, in bytes a second, carries one member's share of a busy channel.
-	clientRelayRate = 2e6 / 8
-	// totalRelayRate, in bytes a second, leaves most of a 100 Mbit/s line for introductions.
-	totalRelayRate = 40e6 / 8
-	// smallPacket is the size, in bytes, of the calls and handshakes that get twice the burst, so
-	// that they still pass when relayed traffic has used up a quota.
+	// smallPacket is the size, in bytes, of the calls and handshakes that may overdraw a quota by
+	// its burst, so that they still pass when relayed traffic has used it up.
 	smallPacket = 192
-	// relayBurst is how far ahead of its rate a quota may be spent.
-	relayBurst = 500 * time.Millisecond
+)
+
+// The quotas on relaying, in bytes, with bursts of half a second.
+var (
+	// clientRelay carries one member's share of a busy channel.
+	clientRelay = flow.Limit{Rate: 2e6 / 8, Burst: 1e6 / 8}
+	// totalRelay leaves most of a 100 Mbit/s line for introductions.
+	totalRelay = flow.Limit{Rate: 40e6 / 8, Burst: 20e6 / 8}
 )
 
 // Output takes the packets that a Server sends. The data is valid only during the call.
@@ -60,7 +63,7 @@ type Server struct {
 	out     Output
 	cookies hash.Hash
 	table   table
-	relayed quota
+	relayed flow.Bucket
 	sweepAt mono.Time
 	stats   Stats
 	buffer  []byte
@@ -167,7 +170,7 @@ func (s *Server) relay(now mono.Time, sender *client, to link.MemberID, packet [
 	if sender == nil {
 		sender = target.client
 	}
-	if !sender.relayed.spend(now, len(packet), clientRelayRate) || !s.relayed.spend(now, len(packet), totalRelayRate) {
+	if !spend(now, &sender.relayed, clientRelay, len(packet)) || !spend(now, &s.relayed, totalRelay, len(packet)) {
 		s.stats.OverQuota++
 		return
 	}
@@ -176,18 +179,9 @@ func (s *Server) relay(now mono.Time, sender *client, to link.MemberID, packet [
 	s.out.Packet(target.client.addr, append(append(s.buffer[:0], byte(link.KindRelayed)), packet...))
 }
 
-// quota is a rate limit, kept as the time until which it has been spent.
-type quota mono.Time
-
-func (q *quota) spend(now mono.Time, size int, bytesPerSecond time.Duration) bool {
-	burst := relayBurst
+func spend(now mono.Time, quota *flow.Bucket, limit flow.Limit, size int) bool {
 	if size <= smallPacket {
-		burst *= 2
+		limit.Burst *= 2
 	}
-	until := max(now, mono.Time(*q)).Add(time.Duration(size) * time.Second / bytesPerSecond)
-	if until.Sub(now) > burst {
-		return false
-	}
-	*q = quota(until)
-	return true
+	return quota.Take(now, limit, size)
 }

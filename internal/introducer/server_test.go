@@ -135,8 +135,8 @@ func TestRelayingKeepsToItsQuotaAndLetsCallsThrough(t *testing.T) {
 		b.now = b.now.Add(time.Millisecond)
 		b.Receive(b.now, addrOf(1), big)
 	}
-	if relayed := b.Stats().RelayedBytes; relayed < 10*clientRelayRate || relayed > 11*clientRelayRate {
-		t.Errorf("%d bytes in 10 s", relayed)
+	if relayed := float64(b.Stats().RelayedBytes); relayed < 10*clientRelay.Rate || relayed > 11*clientRelay.Rate {
+		t.Errorf("%.0f bytes in 10 s", relayed)
 	}
 	b.Receive(b.now, addrOf(1), append(AppendRelayHeader(nil, 2), byte(link.KindCall)))
 	if b.to != addrOf(2) || !bytes.Equal(b.last, []byte{byte(link.KindRelayed), byte(link.KindCall)}) {

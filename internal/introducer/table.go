@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/flow"
 	"kestrel.example/skein/internal/link"
 	"kestrel.example/skein/internal/mono"
 )
@@ -27,7 +28,7 @@ const (
 type client struct {
 	addr    netip.AddrPort
 	heard   mono.Time
-	relayed quota
+	relayed flow.Bucket
 	members int
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/flow"
 	"kestrel.example/skein/internal/link"
 	"kestrel.example/skein/internal/mono"
 )
@@ -21,11 +22,10 @@ const (
 	// maxDialling and maxAnswered bound the handshakes under way in a group.
 	maxDialling = MaxPeers
 	maxAnswered = MaxPeers
-	// handshakeCost rations the handshakes that others can cause, even with replays, to 200 a
-	// second in a group: about 3% of a core.
-	handshakeCost  = 5 * time.Millisecond
-	handshakeBurst = time.Second
 )
+
+// handshakeLimit is the handshakes that others can cause in a group, even with replays: about 4% of a core.
+var handshakeLimit = flow.Limit{Rate: 200, Burst: 200}
 
 // intent is why and how hard to dial.
 type intent struct {
@@ -241,10 +241,4 @@ func (g *Group) yield(p *Peer) {
 }
 
 // ration reports whether the group can afford one more handshake at somebody else's bidding.
-func (g *Group) ration(now mono.Time) bool {
-	if g.busyUntil.Sub(now) > handshakeBurst {
-		return false
-	}
-	g.busyUntil = max(g.busyUntil, now).Add(handshakeCost)
-	return true
-}
+func (g *Group) ration(now mono.Time) bool { return g.handshakes.Take(now, handshakeLimit, 1) }

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"kestrel.example/skein/internal/flow"
 	"kestrel.example/skein/internal/link"
 	"kestrel.example/skein/internal/mono"
 	"kestrel.example/skein/internal/wire"
@@ -46,8 +47,8 @@ type Group struct {
 	// sponsor is the member of the invite that let this one in. That link is never pruned.
 	sponsor link.MemberID
 
-	expected, arrived float32   // link packets, decayed
-	busyUntil         mono.Time // for rationing handshakes
+	expected, arrived float32 // link packets, decayed
+	handshakes        flow.Bucket
 	deadline          mono.Time
 	changed           bool // since Remembered
 	left              bool

@@ -71,6 +71,20 @@ func TestReplaysAmplifyNothingAndBreakNothing(t *testing.T) {
 	}
 }
 
+func TestAFloodOfWalksAimsLittleAtAThirdParty(t *testing.T) {
+	w := newWorld(t, 1, 0)
+	a, b := w.pair()
+	b.host.packets = 0
+	for i := range 10_000 {
+		origin := link.Contact{ID: link.MemberID(1 + i), Addr: netip.AddrPortFrom(netip.MustParseAddr("192.0.2.1"), uint16(1+i)), Reach: link.Public}
+		a.control(w.now, a.Peers()[0], (&walk{nonce: uint32(i) << 8, origin: origin, colours: 1 << anyColour}).encode()...)
+		w.run(time.Millisecond)
+	}
+	if b.host.packets > 1000 {
+		t.Errorf("%d packets in 10 s", b.host.packets)
+	}
+}
+
 func TestLossAndRoundTripAreMeasured(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	a, b := w.pair()

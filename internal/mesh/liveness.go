@@ -29,9 +29,11 @@ var paces = [...]pace{
 }
 
 const (
-	// resumeAfter is the pings after which a link is also dialled afresh, in case the other end has
-	// restarted or dropped it. Nearly all live links have answered by then.
-	resumeAfter = 3
+	// doubtAfter is the rounds of pings after which they are doubled, and the link is not counted on.
+	doubtAfter = 3
+	// resumeEvery is the rounds after which a link is also dialled afresh, in case the other end has
+	// restarted or dropped it. Nearly all live links have answered by then, even through an outage.
+	resumeEvery = 6
 	// outage is longer than any gap in what a Busy node receives. In one, the fault is probably
 	// here, and a link gets up to deafProbes rounds that do not count against it.
 	outage     = 300 * time.Millisecond
@@ -77,6 +79,7 @@ func (n *Node) noticePause(now mono.Time) {
 		for _, p := range g.peers {
 			if min(g.demand, p.demand) > Idle {
 				g.suspect(now, p)
+				p.probes = max(p.probes, doubtAfter)
 			}
 		}
 	}
@@ -151,14 +154,14 @@ func (g *Group) probe(now mono.Time, p *Peer) {
 		p.excused++
 	}
 	g.ping(now, p)
-	if p.probes >= resumeAfter {
+	if p.probes >= doubtAfter {
 		g.ping(now, p)
 	}
 	if now.Sub(n.self.movedAt) < moveSettles && !p.Public && !p.Relayed {
 		g.call(p.id)
 	}
-	if p.probes++; p.probes%(2*resumeAfter) == resumeAfter {
-		g.dial(now, p.contact(), intent{purpose: link.Connect, rounds: 2, call: true, relay: p.Relayed, resumes: p})
+	if p.probes++; p.probes%resumeEvery == 0 {
+		g.dial(now, p.contact(), intent{purpose: link.Connect, rounds: 2, relay: p.Relayed, resumes: p})
 		if now.Sub(n.heard) > time.Second {
 			g.registerAgain(now) // its address may have changed
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/flow"
 	"kestrel.example/skein/internal/link"
 	"kestrel.example/skein/internal/mono"
 	"kestrel.example/skein/internal/wire"
@@ -64,7 +65,8 @@ type Peer struct {
 	nodded    mono.Time      // when the last nudge or nod came
 	seenAs    netip.AddrPort // this node's address, to the neighbour
 	lastWalks [4]uint32      // to drop the second copy of a step
-	opening   *opening       // until the link is up
+	walks     flow.Bucket
+	opening   *opening // until the link is up
 }
 
 // RTT returns the smoothed round trip.

@@ -34,7 +34,7 @@ func (g *Group) holdsTogether(p *Peer) bool { return p.id == g.sponsor || p.id =
 
 // dependable reports whether p counts among the links that will stay.
 func (g *Group) dependable(now mono.Time, p *Peer) bool {
-	return !p.Relayed && !p.shed && p.probes < resumeAfter && now.Sub(p.offeredAt) >= g.node.atPace(offerLife)
+	return !p.Relayed && !p.shed && p.probes < doubtAfter && now.Sub(p.offeredAt) >= g.node.atPace(offerLife)
 }
 
 func (g *Group) countDependable(now mono.Time) (c census) {

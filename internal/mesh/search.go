@@ -97,7 +97,7 @@ func (g *Group) round(now mono.Time, colour, short int) int {
 		return 0
 	}
 	rounds := int(s.rounds[colour])
-	s.rounds[colour] = uint8(min(rounds+1, 32))
+	s.rounds[colour] = uint8(min(rounds+1, 64))
 	s.dueAt[colour] = g.node.withKeepAlive(now, g.searchPause(rounds))
 	g.wake(s.dueAt[colour])
 	return g.walksFor(colour, short, rounds)
@@ -126,9 +126,13 @@ func (g *Group) walksFor(colour, short, rounds int) int {
 
 // searchPause has no jitter, so that the colours stay in step and share their walks.
 func (g *Group) searchPause(rounds int) time.Duration {
-	limit := 5 * time.Minute
-	if g.demand == Idle {
+	doublings, limit := 2*(rounds+1-eagerRounds), 5*time.Minute
+	switch s := g.shapeFor(g.demand); {
+	case g.demand == Idle:
 		limit = time.Hour
+	case 2*len(g.peers) < s.siblings+min(s.perColour, 1)*(Colours-1):
+		// Only channels of some size are Ready, so with this few links it is the walks that are being lost.
+		doublings /= 4
 	}
-	return backoff(g.node.atPace(searchRound), 2*(rounds+1-eagerRounds), limit)
+	return backoff(g.node.atPace(searchRound), doublings, limit)
 }

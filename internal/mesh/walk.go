@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"kestrel.example/skein/internal/flow"
 	"kestrel.example/skein/internal/link"
 	"kestrel.example/skein/internal/mono"
 	"kestrel.example/skein/internal/wire"
@@ -21,6 +22,13 @@ const (
 	// patience is how many members that fit, but need no link, a walk passes before it takes one.
 	patience = 2
 )
+
+// walkLimit is the steps that one link may bring, which is many times what a storm of joins does.
+// A step that ends in a dial counts as dialCost more, so that a member cannot aim many hellos at
+// an address of its choosing.
+var walkLimit = flow.Limit{Rate: 20, Burst: 280}
+
+const dialCost = 8
 
 // colourSet has a bit for each colour, and one for anyColour.
 type colourSet uint32
@@ -115,7 +123,7 @@ func (p *Peer) repeated(nonce uint32, hops int) bool {
 }
 
 func (w *walk) mayStep(p, from *Peer) bool {
-	return p != from && p.probes < resumeAfter && !w.began(p.contact())
+	return p != from && p.probes < doubtAfter && !w.began(p.contact())
 }
 
 // anyStep picks a random link for the walk to go on by, or nil.
@@ -139,10 +147,13 @@ func (g *Group) receiveSeek(now mono.Time, from *Peer, r *wire.Reader) {
 	if r.Err() != nil || len(trunk.path) >= maxHops || from.repeated(trunk.nonce+uint32(trunk.colours)<<4, len(trunk.path)) {
 		return
 	}
+	if !from.walks.Take(now, walkLimit, 1) {
+		return
+	}
 	trunk.path = append(trunk.path, byte(from.Slot))
 	if trunk.splice {
 		if !g.knows(trunk.origin.ID) && !g.holdsTogether(from) && len(g.peers) < hardRoom {
-			g.accept(now, &trunk)
+			g.accept(now, &trunk, from)
 			g.replace(now, from)
 		}
 		return
@@ -182,7 +193,7 @@ func (g *Group) advance(now mono.Time, w *walk, from *Peer, deadEnd bool) bool {
 			return true
 		}
 		if g.takes(now, w, next != nil) {
-			g.accept(now, w)
+			g.accept(now, w, from)
 			return true
 		}
 		// When one after another is linked to the origin already, the channel has no more to give.
@@ -211,7 +222,7 @@ func (g *Group) splices(now mono.Time, w *walk, from *Peer) bool {
 	if other == nil {
 		return false
 	}
-	g.accept(now, w)
+	g.accept(now, w, from)
 	w.splice = true
 	g.step(now, other, w.encode())
 	return true
@@ -252,10 +263,11 @@ func (g *Group) takes(now mono.Time, w *walk, alternative bool) bool {
 // accept dials the origin, and unless the origin is public tells it to dial too. Each end's hello
 // opens its own NAT to the other's. The word goes both back along the walk, which needs no
 // introducer, and as a call, which is far likelier to arrive when loss comes in outages.
-func (g *Group) accept(now mono.Time, w *walk) {
+func (g *Group) accept(now mono.Time, w *walk, from *Peer) {
 	if !g.ration(now) {
 		return
 	}
+	from.walks.Spend(now, walkLimit, dialCost)
 	g.dial(now, w.origin, intent{rounds: helloRounds, cold: true, call: true})
 	if w.origin.Reach != link.Public && g.node.self.addr.IsValid() {
 		g.stepBack(now, w.nonce, g.contact(), w.path)
@@ -275,10 +287,11 @@ func (g *Group) receiveFound(now mono.Time, from *Peer, r *wire.Reader) {
 	nonce, found := readNonce(r), link.ReadContact(r)
 	path := r.Bytes(min(r.Len(), maxHops))
 	switch {
-	case r.Err() != nil || from.repeated(^nonce, len(path)):
+	case r.Err() != nil || from.repeated(^nonce, len(path)) || !from.walks.Take(now, walkLimit, 1):
 	case len(path) > 0:
 		g.stepBack(now, nonce, found, path)
 	case found.ID != g.id && !g.knows(found.ID) && g.ration(now):
+		from.walks.Spend(now, walkLimit, dialCost)
 		g.dial(now, found, intent{rounds: helloRounds})
 	}
 }
