@@ -6,7 +6,6 @@ import (
 
 	"kestrel.example/skein/internal/frame"
 	"kestrel.example/skein/internal/mesh"
-	"kestrel.example/skein/internal/spread"
 	"kestrel.example/skein/internal/wire"
 )
 
@@ -47,7 +46,7 @@ func (m *crewman) Pack(heads []wire.ID, messages []*wire.Message) *wire.Bundle {
 
 func (m *crewman) Carry(b *wire.Bundle) error {
 	c := (*Channel)(m)
-	err := c.publishOnceSynced(b, spread.FloodParents == 0)
+	err := c.publishOnceSynced(b, true)
 	if c.retryLaterIf(err); err == nil {
 		c.noteActivity(b, true)
 	}

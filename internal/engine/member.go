@@ -11,7 +11,6 @@ import (
 	"kestrel.example/skein/internal/neighbour"
 	"kestrel.example/skein/internal/piece"
 	"kestrel.example/skein/internal/repair"
-	"kestrel.example/skein/internal/spread"
 	"kestrel.example/skein/internal/wire"
 )
 
@@ -108,7 +107,7 @@ func (m *member) Arrived(a repair.Arrival) {
 	holders := a.Holders | c.server.Obtained(b)
 	// A neighbour that lacks what only a cite named will come upon the same cite, in an order that it can use.
 	if cited := a.Hop == frame.FarHop && !a.Striped && m.graph.Awaits(b.ID); !a.History && !cited && (a.Striped || !c.fetcher.Doubts(b)) {
-		if a.Striped || spread.FloodParents == 0 && c.spreader.Streaming() && a.Hop == frame.FarHop && !b.Solo() && len(b.Raw) <= piece.MaxStriped {
+		if a.Striped || c.spreader.Streaming() && a.Hop == frame.FarHop && !b.Solo() && len(b.Raw) <= piece.MaxStriped {
 			c.spreader.Rebuilt(b, a.Age, a.Asked, holders)
 		} else {
 			c.spreader.Gossip(b, a.Hop.Next(), holders)

@@ -2,8 +2,6 @@ package spread
 
 import (
 	"encoding/binary"
-	"os"
-	"strconv"
 	"time"
 
 	"kestrel.example/skein/internal/frame"
@@ -15,7 +13,7 @@ import (
 
 const (
 	// maxPushed is the most pieces that a bundle may have and still be pushed. A larger one is announced.
-	maxPushed = 9
+	maxPushed = 5
 
 	// SmallChannel is the size under which a flood is over in three hops, so that a pull costs as much
 	// time as the flood itself.
@@ -31,9 +29,6 @@ const (
 	// mentionFor is how long a bundle is announced in packets that go out anyway.
 	mentionFor = 200 * time.Millisecond
 )
-
-// FloodParents, if set, makes carried bundles flood whole with parity, from so many neighbours each.
-var FloodParents, _ = strconv.Atoi(os.Getenv("T_FLOOD"))
 
 // Pushed counts a copy that a neighbour has pushed.
 func (s *Spreader) Pushed(push frame.Push) {
@@ -61,9 +56,6 @@ func (s *Spreader) Gossip(b *wire.Bundle, hop frame.Hop, holders neighbour.Mask)
 		s.whole.first(hop - 1)
 		s.whole.bundle(now, copies, func() frame.Reach { return guess })
 	}
-	if FloodParents > 0 && !b.Solo() {
-		s.streamedAt = now // so that orders are renewed and dead neighbours noticed, as with stripes
-	}
 	unsent := 0
 	for _, link := range s.links.All {
 		reach := link.Order.WholeReach
@@ -72,11 +64,6 @@ func (s *Spreader) Gossip(b *wire.Bundle, hop frame.Hop, holders neighbour.Mask)
 		}
 		switch {
 		case holders.Has(link) || hop > 0 && !within(s.links.Rand, hop, reach):
-		case FloodParents > 0 && hop == 0 && holders.Len() >= 6:
-		case FloodParents > 0 && link.Order.WholeReach != 0:
-			s.push(link, b, hop, shape)
-			s.mention(link)
-			holders |= link.Mask()
 		case !s.links.CanSpare() || hop > 0 && s.links.Metered:
 			unsent++
 		default:
@@ -113,9 +100,6 @@ func (s *Spreader) mention(link *neighbour.Link) {
 // so a few fixed neighbours that send everything leave fewer members out than as many copies drawn by lot.
 func (s *Spreader) parentReach(link *neighbour.Link) frame.Reach {
 	parents := max(leastParents, min(mostParents, smallBudget/s.gossiped.Rate(s.links.Now, gossipMemory)))
-	if FloodParents > 0 {
-		parents = float64(FloodParents)
-	}
 	lot := func(l *neighbour.Link) uint64 { return binary.BigEndian.Uint64(l.Key[:]) * (2*s.salt + 1) }
 	for _, other := range s.links.All {
 		if lot(other) < lot(link) && !other.Spent() {
@@ -129,14 +113,7 @@ func (s *Spreader) parentReach(link *neighbour.Link) frame.Reach {
 }
 
 func (s *Spreader) push(link *neighbour.Link, b *wire.Bundle, hop frame.Hop, shape piece.Shape) {
-	count := shape.K()
-	if FloodParents > 0 && count > 1 {
-		count += (count + 2) / 3
-	}
-	for index := range count {
-		if index > 0 {
-			s.links.Flush()
-		}
+	for index := range shape.K() {
 		p := frame.Cut(&s.links.Cutter, b, false, index)
 		s.send(link, frame.Push{Hop: hop, Piece: p}.Append(s.links.Scratch()), p)
 	}

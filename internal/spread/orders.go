@@ -42,7 +42,7 @@ func (s *Spreader) Down(link *neighbour.Link) { s.supplies.Reset(link) }
 // Order returns what this member wants from link.
 func (s *Spreader) Order(link *neighbour.Link) frame.Order {
 	order := frame.Order{WholeReach: frame.Reach(s.whole.reach), StripeReach: frame.Reach(s.stripe.reach), Depth: frame.Reach(s.stripe.depth)}
-	if s.links.Members < SmallChannel || FloodParents > 0 {
+	if s.links.Members < SmallChannel {
 		order.WholeReach = s.parentReach(link)
 	}
 	if supply := s.supplies.At(link); supply.placed && s.Streaming() {
