@@ -58,3 +58,17 @@ Seed 2179. A member that is sparing its uplink came last when neighbours chose w
 the only one to claim the message. A request gives up after six silences, so in a mesh of more than a dozen
 links its turn never came, and eight saved messages reached nobody in ten minutes. After one silence, a
 sparing holder now goes before every neighbour that is merely likely.
+
+## Requests that were put off for ever
+
+Several rules save requests by putting them off, and three of them could do so without end.
+
+- Seed 230 at size 4, and 1913: a gap was left to a listing of its heights, which did not name it. Each
+  listing that ended started the next. A sweep that delivers nothing now rests, and the gap is asked for.
+- The independent check saw a member never get a channel's last messages while others of its bundles were
+  parked behind destroyed ones. A scenario with the same ingredients failed on one seed in 60: 616 messages
+  lost. A message that is known to lie inside a parked bundle waits for that bundle, and was fetched alone only
+  once in two seconds, with the unobtainable ones taking their turns too. That saving is now off while
+  something is awaited that no neighbour claims. Whether the real run had this cause is not proven.
+- A pile-up of 90,000: thousands of wants behind the gap used up the request rate, and the gap itself was not
+  asked for in 20 s. What could be delivered at once now has a small allowance of its own.

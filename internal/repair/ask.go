@@ -41,6 +41,10 @@ const (
 // askLimit is the requests a second that a member makes outside a catch-up.
 var askLimit = flow.Limit{Rate: 600, Burst: 200}
 
+// nextLimit is the further requests a second for what could be delivered at once. Thousands of wants behind
+// a gap would otherwise leave none for the gap itself.
+var nextLimit = flow.Limit{Rate: 50, Burst: 10}
+
 // expire acts on a want that is due: it gives up, waits, or asks.
 func (f *Fetcher) expire(w *want) {
 	if f.queuedAtServer(w) {
@@ -60,6 +64,7 @@ func (f *Fetcher) expire(w *want) {
 		return
 	}
 	if needed && w.silences > 0 && f.links.Now.Sub(w.born) >= searchAfter {
+		f.noteUnheld(w)
 		f.search(w.id)
 	}
 	f.ask(w)
@@ -83,7 +88,7 @@ func (f *Fetcher) putOff(w *want, needed bool) bool {
 	case f.leftEnclosed(w):
 		wait = f.enclosedWait()
 	case f.leftToSweep(w) || f.crowded(w.ref.Height):
-	case f.asking.Take(now, askLimit, f.askCost(w)):
+	case f.asking.Take(now, askLimit, f.askCost(w)) || needed && w.ref.Height <= f.host.Top()+1 && f.askingNext.Take(now, nextLimit, 1):
 		return false
 	default:
 		needed, wait = true, heldBackoff/2

@@ -37,13 +37,24 @@ func (f *Fetcher) Inside(from *neighbour.Link, inside frame.Inside) {
 func (f *Fetcher) leftEnclosed(w *want) bool {
 	if !w.enclosed {
 		w.enclosed = w.id != wire.ID{} && f.host.Encloses(w.id)
-		return w.enclosed
+		return w.enclosed && !f.atDeadEnd()
 	}
-	if !f.sweep.active && !f.Lags() {
+	if !f.sweep.active && !f.Lags() || f.atDeadEnd() {
 		return false
 	}
 	return w.ref.Height > f.host.Top()+1 || !f.askingEnclosed.Take(f.links.Now, enclosedLimit, 1)
 }
+
+// noteUnheld takes a want that something waits for, and that is about to be asked for.
+func (f *Fetcher) noteUnheld(w *want) {
+	if now := f.links.Now; w.holders == 0 && w.silences >= hintSilences && now.Sub(w.born) >= 2*searchAfter {
+		f.deadEndUntil = now.Add(2*unheldBackoff + maxSlack)
+	}
+}
+
+// atDeadEnd reports whether something is waited for that no neighbour claims. The bundles behind it may
+// never be delivered, while their messages reach the others another way.
+func (f *Fetcher) atDeadEnd() bool { return f.links.Now < f.deadEndUntil }
 
 func (f *Fetcher) enclosedWait() time.Duration {
 	if f.sweep.active || f.Lags() {

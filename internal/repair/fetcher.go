@@ -140,7 +140,8 @@ type Fetcher struct {
 	searches  searches
 	pursuit   pursuit
 
-	asking, askingEnclosed flow.Bucket
+	asking, askingNext, askingEnclosed flow.Bucket
+	deadEndUntil                       mono.Time
 	// Nothing at or above ceiling is asked for until crowdedUntil, since it would only be evicted.
 	ceiling      uint64
 	crowdedUntil mono.Time

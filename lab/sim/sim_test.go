@@ -150,3 +150,28 @@ func TestAddressesLeadBackToTheirHosts(t *testing.T) {
 		t.Errorf("no address leads to host %d", index)
 	}
 }
+
+// A blackhole and a wipe destroy some of a carrier's bundles. Later ones cite them, so those are parked
+// for ever, and the messages inside have to be fetched by themselves.
+func TestMessagesInsideBundlesThatCanNeverBeDeliveredStillArrive(t *testing.T) {
+	t.Parallel()
+	for seed := 31; seed <= 40; seed++ {
+		rep := simulate(t, Options{Workers: 1}, fmt.Sprintf(`
+			seed = %d
+			warmup = "5s"
+			duration = "25s"
+			settle = "150s"
+			participants = 10
+			network = { loss_in = [0.25, 0.25] }
+			channels = [{ members = [10, 10], rate = [30.0, 30.0], author_skew = 0.0, bursts = [{ at = "0s", for = "8s", factor = 2.5 }] }]
+			faults = [
+				{ kind = "partition", at = "3s", for = ["3s", "3s"], count = 2, who = "top-authors" },
+				{ kind = "blackhole", at = "5s", until = "7s", every = "300ms", for = ["4s", "4s"], count = 10 },
+				{ kind = "wipe", at = "7s", for = ["1s", "1s"], count = 5 },
+				{ kind = "pause", at = "18s", for = ["5s", "6s"], count = 3 },
+			]`, seed))
+		if rep.Broken() {
+			t.Errorf("seed %d: %+v, %v", seed, rep.Promises, rep.Examples)
+		}
+	}
+}
