@@ -72,3 +72,10 @@ Several rules save requests by putting them off, and three of them could do so w
   something is awaited that no neighbour claims. Whether the real run had this cause is not proven.
 - A pile-up of 90,000: thousands of wants behind the gap used up the request rate, and the gap itself was not
   asked for in 20 s. What could be delivered at once now has a small allowance of its own.
+
+## Missing took twice as long as its rounds
+
+The search needs 24 rounds of a second, but took 55 to 63 s among 8 members at 10-20% loss (8 seeds). A count
+rises only when every neighbour's latest report has come, and with seven neighbours that was one round in
+three. Each report is now sent again half a round later: 37 to 45 s. Among 30 members it takes 44 to 47 s, and
+among 100 with a kill or restart every 2 s, 70 to 81 s (4 seeds each).

@@ -13,7 +13,8 @@ import (
 const (
 	// searchAfter is how long plain requests get before a search, which involves the whole channel.
 	searchAfter = 3 * time.Second
-	// searchRound is the time between reports.
+	// searchRound is the time between reports. Each is repeated half a round later: a count waits for all
+	// neighbours, so otherwise loss would hold it up in most rounds.
 	searchRound = time.Second
 	// diameter is more links than lie between any two connected members. A random graph of a million
 	// members with four links each has about 16.
@@ -43,17 +44,21 @@ type report struct {
 // nobody does: one more than the least of its neighbours' reports. A holder answers with an announcement
 // instead, and the bundle is then fetched along the searchers.
 type search struct {
-	id      wire.ID
-	own     bool
-	radius  uint8
-	rounds  int
-	reports neighbour.Table[report]
+	id  wire.ID
+	own bool
+	// counting is false while a neighbour claims to hold the ID.
+	counting bool
+	radius   uint8
+	rounds   int
+	reports  neighbour.Table[report]
 }
 
 type searches struct {
 	running []*search
 	missing []wire.ID
 	due     mono.Time
+	// halfway is true if the reports of this round have yet to be repeated.
+	halfway bool
 }
 
 func (s *searches) deadline() mono.Time {
@@ -108,7 +113,7 @@ func (f *Fetcher) join(id wire.ID, own bool, radius uint8) *search {
 		return nil
 	}
 	if len(s.running) == 0 {
-		s.due = f.links.Now
+		s.due, s.halfway = f.links.Now, false
 	}
 	q := &search{id: id, own: own, radius: radius}
 	s.running = append(s.running, q)
@@ -158,7 +163,11 @@ func (f *Fetcher) advanceSearches() {
 	if s.deadline() > f.links.Now {
 		return
 	}
-	s.due = f.links.Now.Add(searchRound)
+	s.due = f.links.Now.Add(searchRound / 2)
+	if s.halfway = !s.halfway; !s.halfway {
+		f.repeatReports()
+		return
+	}
 	f.Recheck()
 	var unheld []wire.ID
 	s.running = slices.DeleteFunc(s.running, func(q *search) bool {
@@ -180,6 +189,16 @@ func (f *Fetcher) advanceSearches() {
 		if f.host.Blocks(id) {
 			s.missing = append(s.missing, id)
 			f.host.Unheld(id)
+		}
+	}
+}
+
+func (f *Fetcher) repeatReports() {
+	for _, link := range f.links.All {
+		for _, q := range f.searches.running {
+			if q.counting && q.radius < diameter {
+				link.Put(frame.Search{Radius: q.radius, ID: q.id}.Append(f.links.Scratch()))
+			}
 		}
 	}
 }
@@ -218,7 +237,7 @@ func (f *Fetcher) widen(q *search) bool {
 func (f *Fetcher) report(q *search, link *neighbour.Link) {
 	r := q.reports.At(link)
 	claimed := slices.ContainsFunc(q.reports, func(r report) bool { return r.holds })
-	if claimed && !r.holds && !r.fresh || !q.own && q.radius == diameter && r.radius == diameter && r.unanswered >= deafRounds/2 {
+	if q.counting = !claimed; claimed && !r.holds && !r.fresh || !q.own && q.radius == diameter && r.radius == diameter && r.unanswered >= deafRounds/2 {
 		return
 	}
 	if r.fresh = false; !claimed {
