@@ -58,6 +58,41 @@ func expectHistory(s *story, newcomer, veteran *person) {
 	s.expect(err == nil && next == tenMinutes, "the newcomer read the history in order: %d, %v", next, err)
 }
 
+func TestCatchUpOfTenMinutesStreamsAndDelaysNobody(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	veterans := s.veterans(10)
+	s.chatter(20, veterans...)
+	s.wait(5 * time.Second)
+	newcomer := s.join()
+	began := s.world.now
+
+	s.within(3*time.Second, "the newcomer has its first messages, and knows that it is far behind", func() bool {
+		status := newcomer.status()
+		return len(newcomer.log) > 0 && status.CatchingUp && status.Behind > tenMinutes/2
+	})
+	for _, p := range append(veterans[:3:3], newcomer) {
+		before := s.world.now
+		p.say("Send does not wait for history")
+		s.expect(s.world.now.Sub(before) < 100*time.Millisecond, "Send took %v", s.world.now.Sub(before))
+	}
+	s.within(20*time.Second-s.world.now.Sub(began), "it has all 180,000", func() bool { return len(newcomer.log) >= tenMinutes })
+	t.Log("caught up in", s.world.now.Sub(began))
+	s.hush()
+	s.allArrive(5 * time.Second)
+
+	expectHistory(s, newcomer, veterans[0])
+	s.expect(!newcomer.status().CatchingUp, "it no longer says that it is catching up")
+	servers := 0
+	for _, p := range veterans {
+		s.expect(p.slowestWait(newcomer) < 1500*time.Millisecond, "live messages kept their pace: %v", p.slowestWait(newcomer))
+		if p.status().Counters.HistoryBytes > 1<<20 {
+			servers++
+		}
+	}
+	s.expect(servers >= 4, "several neighbours shared the work: %d", servers)
+}
+
 func TestCatchUpResumesAfterAKill(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, setting{})

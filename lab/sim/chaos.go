@@ -6,7 +6,10 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/disk/memdisk"
+	"kestrel.example/skein/internal/engine"
 	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/wire"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/scenario"
 )
@@ -43,7 +46,8 @@ type chaos struct {
 	rng                          *rand.Rand
 	considerate, metered, asleep bool
 	// fuse is how many more disk operations the process lives to begin; zero if it is not lit.
-	fuse int
+	fuse     int
+	survivor survivor
 	rotting
 }
 
@@ -103,4 +107,31 @@ func (c *chaos) crashWhileStarting(kind scenario.Kind) {
 	if kind == scenario.PowerLoss {
 		m.disk.PowerLoss(c.rng)
 	}
+}
+
+// survivor is one channel's store as a power loss would have left it on a disk.
+type survivor struct {
+	disk    *memdisk.Disk
+	channel wire.ChannelID
+	*store.Store
+}
+
+// keeps is holds, but does not take the node's word: the message must outlast a power loss. Opening a
+// store is slow, so the last one answers for what it has.
+func (m *member) keeps(channel wire.ChannelID, id wire.ID) bool {
+	last := &m.chaos.survivor
+	if last.disk == m.disk && last.channel == channel && last.Durable(id) {
+		return true
+	}
+	if m.node != nil && !m.holds(channel, id) {
+		return false
+	}
+	d := m.disk.Clone()
+	d.PowerLoss(nil)
+	s, err := engine.OnDisk(d, m.world.codec, channel)
+	if err != nil {
+		return false
+	}
+	*last = survivor{m.disk, channel, s}
+	return s.Durable(id)
 }

@@ -201,19 +201,7 @@ func (p *phone) holds(channel wire.ChannelID, id wire.ID) bool {
 		c := p.node.Channel(channel)
 		return c != nil && c.Holds(id)
 	}
-	return p.world.onDisk(p.disk.Clone(), channel, id)
-}
-
-// keeps reports whether a message would be on the phone's disk after a power loss. It does not take the
-// node's word, and is slow.
-func (p *phone) keeps(channel wire.ChannelID, id wire.ID) bool {
-	d := p.disk.Clone()
-	d.PowerLoss(nil)
-	return p.world.onDisk(d, channel, id)
-}
-
-func (w *world) onDisk(d *memdisk.Disk, channel wire.ChannelID, id wire.ID) bool {
-	s, err := engine.OnDisk(d, w.codec, channel)
+	s, err := engine.OnDisk(p.disk.Clone(), p.world.codec, channel)
 	return err == nil && s.Durable(id)
 }
 
