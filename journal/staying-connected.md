@@ -12,6 +12,10 @@ number. By induction everybody is joined to the eldest. It costs nothing while t
 death is exactly the moment to ask again. The price is that early members collect links: the most was
 20 in an Idle channel of 1,000 against a mean of 4.8, and 58 when only a fifth were public.
 
+The proof had a hole that one seed in 60 found, after two thirds of a channel vanished. A member could
+come to want a roster while a plain registration was on its way, take the answer's empty lists for a
+roster, and believe itself the eldest. A request that differs now has another nonce.
+
 Lost neighbours are still retried, since the introducers may be gone. An anchored member does so 40
 times less often.
 

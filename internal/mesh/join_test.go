@@ -73,6 +73,21 @@ func checkRandom(t *testing.T, members []*member) {
 	}
 }
 
+func TestAnAnchorLostDuringARefreshIsReplaced(t *testing.T) {
+	w := newWorld(t, 1, 1)
+	w.loss = 0
+	w.settled(10, Idle, 0, 0)
+	m := w.phone(link.Public).join(0)
+	w.run(time.Minute)
+	m.registerAgain(w.now)
+	w.run(time.Millisecond)
+	m.goodbye(w.now, m.linkTo(m.rendezvous.anchor), byeForget)
+	w.run(5 * time.Second)
+	if m.rendezvous.eldest || m.linkTo(m.rendezvous.anchor) == nil {
+		t.Error("it took the answer to the refresh for an empty roster")
+	}
+}
+
 func TestMoreJoinThroughOneMemberThanItCanHold(t *testing.T) {
 	eachSeed(t, 0, func(_ *testing.T, w *world) {
 		members := w.crowd(1, 0, 0)

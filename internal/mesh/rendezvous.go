@@ -146,12 +146,11 @@ func (g *Group) tickRendezvous(now mono.Time) {
 		if working >= registrations || i >= registrations && working > 1 {
 			break
 		}
-		v.wantRoster = v == guide && wants || guide == nil
 		if v == guide && wants && v.unanswered == 0 {
 			v.dueAt = min(v.dueAt, r.askAt)
 		}
 		if g.due(now, v.dueAt) {
-			g.register(now, v)
+			g.register(now, v, v == guide && wants || guide == nil)
 		}
 		if !v.failing() {
 			working++
@@ -162,10 +161,11 @@ func (g *Group) tickRendezvous(now mono.Time) {
 	}
 }
 
-func (g *Group) register(now mono.Time, v *visit) {
+func (g *Group) register(now mono.Time, v *visit, wantRoster bool) {
 	n := g.node
-	if v.unanswered == 0 {
-		v.nonce = n.rng.Uint64()
+	// An answer with no contacts must not pass for a roster that makes this member the eldest.
+	if v.unanswered == 0 || wantRoster != v.wantRoster {
+		v.nonce, v.wantRoster = n.rng.Uint64(), wantRoster
 	}
 	m := introducer.Register{
 		Topic: g.keys.Topic, Member: g.id, Nonce: v.nonce, Cookie: v.cookie, Reach: n.self.reach, WantRoster: v.wantRoster,
