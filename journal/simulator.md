@@ -46,3 +46,17 @@ Each of these showed as a broken promise that was not the product's.
   records what a slow app's disk holds.
 - A relayed packet lost its cargo label at the introducer, and so passed a blackhole.
 - With no introducers and only joiners, invites named nobody (seed 3467).
+
+## Does it catch anything?
+
+Four bugs were planted, one at a time, and seeds 1 to 60 run on each (at babca67).
+
+| Planted bug | Seeds that failed |
+| --- | --- |
+| A message does not cite its author's previous one | 38 |
+| A message cites only the highest head | 31 |
+| A member with no neighbours confirms its own messages | 29 |
+| Syncs of the outbox do nothing | 13 |
+
+Independent faults almost never destroy every copy of a bundle that others cite, and the one loss that came
+from that was found by a scenario written for it. So some seeds now add that plot: blackholes, then a wipe.

@@ -21,6 +21,8 @@ const (
 	drawnMessages   = 900
 	// drawnSettle is far longer than any back-off, so that what has not arrived by then never would.
 	drawnSettle = 10 * time.Minute
+	// plotShare of the runs with leastPlotted phones or more also get faults that destroy messages.
+	plotShare, leastPlotted = 0.15, 5
 )
 
 // dice draws the parts of a run.
@@ -77,12 +79,30 @@ func Draw(seed int64, size int) (*scenario.Scenario, Options) {
 		FailedSyncs:  sometimes(d, 0.25, d.scale(0.002, 0.2)),
 		Damage:       sometimes(d, 0.4, int(d.scale(1, 6))),
 	}
+	noCarriers := d.chance(0.25)
+	chaos.Considerate = sometimes(d, 0.4, d.Float64())
+	if s.Participants >= leastPlotted && d.chance(plotShare) {
+		s.Faults = append(s.Faults, d.destruction(s)...)
+	}
 	if hasFault(s, scenario.Wipe, scenario.Rollback, scenario.Vanish) {
 		chaos.Damage = 0 // the judge would not know that a lost disk held the only sound copy
 	}
-	noCarriers := d.chance(0.25)
-	chaos.Considerate = sometimes(d, 0.4, d.Float64())
 	return s, Options{NoCarriers: noCarriers, Chaos: chaos}
+}
+
+// destruction draws faults that keep some bundles from nearly everyone, and then wipe those who may hold
+// them. It falls in the first channel's burst, if there is one.
+func (d dice) destruction(s *scenario.Scenario) []scenario.Fault {
+	at := time.Duration(d.Int64N(int64(s.Duration) / 2))
+	if bursts := s.Channels[0].Bursts; len(bursts) > 0 {
+		at = min(s.Duration, bursts[0].At+time.Duration(d.Int64N(int64(bursts[0].For))))
+	}
+	lasts := d.span(200*time.Millisecond, 3*time.Second)
+	wipe := min(s.Duration, at+lasts)
+	return []scenario.Fault{
+		{Kind: scenario.Blackhole, At: at, Until: wipe, Every: lasts / 5, For: upTo(8 * lasts), Count: s.Participants - d.IntN(2)},
+		{Kind: scenario.Wipe, At: wipe, For: upTo(lasts), Count: s.Participants / 2, Who: scenario.Who(d.IntN(3))},
+	}
 }
 
 func hasFault(s *scenario.Scenario, kinds ...scenario.Kind) bool {
