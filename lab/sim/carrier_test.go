@@ -147,3 +147,14 @@ func TestBusyChannelKeepsItsPromisesWithNoCarriers(t *testing.T) {
 	s.hush()
 	s.allArrive(10 * time.Second)
 }
+
+// Six members cannot flood 1,000 messages a second to each other. They must slow down, and not collapse.
+func TestOverloadedSmallChannelRecoversAtOnce(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	people := s.gather(6)
+	s.chatter(1000, people[1:]...)
+	s.wait(9 * time.Second)
+	s.hush()
+	s.allArrive(10 * time.Second)
+}
