@@ -22,6 +22,7 @@ type Link struct {
 	*mesh.Peer
 	// Known is true once a summary has come. Top and Floor are from the latest.
 	Known      bool
+	KnownAt    mono.Time
 	Top, Floor uint64
 	// Order is the latest that the neighbour has sent.
 	Order frame.Order

@@ -198,7 +198,9 @@ func (f *Fetcher) hedges(w *want) bool {
 // urgent reports whether history that has been asked for so often is worth spare bytes. All that came
 // since waits for it, so it is worth them sooner when there is little room left for that.
 func (f *Fetcher) urgent(w *want, requests int) bool {
-	if f.undelivered() > maxUndelivered*3/4 {
+	if len(f.sweep.ranges) <= 1 && float64(f.sweep.flying)*f.typicalSize < minWindow {
+		requests = 1 // the last few cost little, and are all that the app waits for
+	} else if f.undelivered() > maxUndelivered*3/4 {
 		requests--
 	}
 	return w.requests >= requests
@@ -253,7 +255,7 @@ func (f *Fetcher) timeout(w *want, server *neighbour.Link) time.Duration {
 // any twice, and tries unlikely ones now and then, since a claim may be false.
 func (f *Fetcher) choose(w *want) *neighbour.Link {
 	if w.history {
-		return f.chooseForHistory(w.ref, w.holders, w.awaited, w.silences)
+		return f.chooseAgain(w)
 	}
 	var likely neighbour.Mask
 	for _, link := range f.links.All {

@@ -135,7 +135,7 @@ func (s *Summaries) restart(after time.Duration) {
 
 // Receive takes a neighbour's summary. The caller looks at its heads.
 func (s *Summaries) Receive(from *neighbour.Link, summary *frame.Summary) {
-	from.Known, from.Top, from.Floor = true, summary.Top, summary.Floor
+	from.Known, from.KnownAt, from.Top, from.Floor = true, s.links.Now, summary.Top, summary.Floor
 	e := s.exchanges.At(from)
 	e.digest, e.notice = summary.Digest, summary.Notice
 	if summary.Flags&frame.SummaryAsks != 0 && s.links.Now.Sub(e.sentAt) >= replyGap {

@@ -43,11 +43,12 @@ const (
 
 // heights is a range of heights that is being listed.
 type heights struct {
-	rest   frame.List // what is not listed yet; empty once From reaches Below
-	refs   []wire.Ref // listed, and not yet asked for
-	lister *neighbour.Link
-	due    mono.Time
-	tries  int
+	rest frame.List // what is not listed yet; empty once From reaches Below
+	refs []wire.Ref // listed, and not yet asked for
+	// asked is who was last asked for it, and lister who last answered.
+	asked, lister *neighbour.Link
+	due           mono.Time
+	tries         int
 }
 
 func (h *heights) listed() bool { return h.rest.From.Height >= h.rest.Below }
@@ -288,7 +289,7 @@ func (f *Fetcher) issue() {
 			listed = r.lister.Mask()
 		}
 		count := min(batch, len(r.refs))
-		server := f.chooseForHistory(r.refs[count-1], listed, 0, 0)
+		server := f.chooseServer(r.refs[count-1].Height, listed, 0)
 		for _, ref := range r.refs[:count] {
 			f.fetchHistory(ref, listed, server)
 		}
@@ -317,52 +318,4 @@ func (f *Fetcher) fetchHistory(ref wire.Ref, holders neighbour.Mask, server *nei
 	f.sweep.flying++
 	f.assign(w, server)
 	f.ask(w)
-}
-
-// chooseForHistory spreads catch-up over the neighbours that have come as far as ref. Those may be on
-// another branch, so every second retry goes to a known holder.
-func (f *Fetcher) chooseForHistory(ref wire.Ref, holders, awaited neighbour.Mask, silences int) *neighbour.Link {
-	if silences%2 == 0 && silences > 0 && holders != 0 && awaited == 0 {
-		return f.links.Any(holders)
-	}
-	return f.links.Best(func(link *neighbour.Link) int {
-		if awaited.Has(link) || !holders.Has(link) && (link.Top < ref.Height || link.Floor > ref.Height) {
-			return 0
-		}
-		standing := f.standings.At(link)
-		if link.Spent() {
-			return 1
-		}
-		return max(2, 1<<20-(standing.flying+1)<<standing.strikes)
-	})
-}
-
-// list asks for the rest of r, preferring neighbours whose heads began the sweep.
-func (f *Fetcher) list(r *heights) {
-	s := &f.sweep
-	r.tries++
-	lister := f.links.Best(func(link *neighbour.Link) int {
-		points := 1
-		if link.Top+1 >= r.rest.Below {
-			points += 4
-		}
-		if link.Floor <= r.rest.From.Height {
-			points += 2
-		}
-		if s.guides.Has(link) && r.tries%4 != 0 {
-			points += 4
-		}
-		return points
-	})
-	r.due = f.links.Now.Add(heldBackoff)
-	if lister == nil || len(r.refs) > maxRanges*frame.MaxListing {
-		return
-	}
-	// The first range holds up all the others, so its request goes twice.
-	if r == s.ranges[0] {
-		lister.Put(r.rest.Append(f.links.Scratch()))
-		f.links.Flush()
-	}
-	lister.Put(r.rest.Append(f.links.Scratch()))
-	r.due = f.links.Now.Add(lister.RTT() + s.window.delay + 2*answerSlack)
 }

@@ -1,0 +1,114 @@
+package repair
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/frame"
+	"kestrel.example/skein/internal/neighbour"
+)
+
+// A sweep chooses its neighbours by cost: how much each has been asked for already, times a factor for
+// each reason to doubt that it will answer.
+const (
+	// guessed is the factor for a neighbour whose last summary was too low, but is older than summaryLife.
+	// In a quiet channel most neighbours send one only twice a minute.
+	guessed     = 4
+	summaryLife = 1500 * time.Millisecond
+	// mute is the factor for one that has left requests unanswered and has sent nothing for muteAfter.
+	mute      = 64
+	muteAfter = 250 * time.Millisecond
+	// tried is the factor for the one that has just failed to answer the same request.
+	tried = 16
+	// sparing is the factor for one that has no upload to spare.
+	sparing = 256
+	// maxCost is above every cost.
+	maxCost = 1 << 30
+)
+
+// doubt returns the factor for asking link about a height, or 0 if it cannot have that. Sure says that
+// it is known to.
+func (f *Fetcher) doubt(link *neighbour.Link, height uint64, sure bool) int {
+	now, factor := f.links.Now, 1
+	switch {
+	case sure:
+	case link.Floor > height || link.Top < height && now.Sub(link.KnownAt) < summaryLife:
+		return 0
+	case link.Top < height:
+		factor = guessed
+	}
+	if f.standings.At(link).strikes > 0 && now.Sub(link.Heard) > muteAfter {
+		factor *= mute
+	}
+	if link.Spent() {
+		factor *= sparing
+	}
+	return factor
+}
+
+// cheapest returns the link of the least cost that is not 0, or nil.
+func (f *Fetcher) cheapest(cost func(*neighbour.Link) int) *neighbour.Link {
+	return f.links.Best(func(link *neighbour.Link) int {
+		if c := cost(link); c > 0 {
+			return max(1, maxCost-c)
+		}
+		return 0
+	})
+}
+
+// chooseServer spreads catch-up over the neighbours that have come as far as height.
+func (f *Fetcher) chooseServer(height uint64, holders, failed neighbour.Mask) *neighbour.Link {
+	return f.cheapest(func(link *neighbour.Link) int {
+		standing := f.standings.At(link)
+		cost := min(standing.flying+1, 256) << standing.strikes / 2
+		if failed.Has(link) {
+			cost *= tried
+		}
+		return int(min(int64(cost+1)*int64(f.doubt(link, height, holders.Has(link))), maxCost))
+	})
+}
+
+// chooseAgain chooses for history that was asked for in vain. A neighbour that has come as far may be on
+// another branch, so every second time it is a known holder's turn, whatever it costs.
+func (f *Fetcher) chooseAgain(w *want) *neighbour.Link {
+	if w.silences%2 == 0 && w.silences > 0 && w.holders != 0 && w.awaited == 0 {
+		return f.links.Any(w.holders)
+	}
+	failed := w.awaited
+	if w.server != nil {
+		failed |= w.server.Mask()
+	}
+	return f.chooseServer(w.ref.Height, w.holders, failed)
+}
+
+// list asks for the rest of r. The neighbours whose heads began the sweep are surely on the right branch,
+// so they are preferred, except at every second try.
+func (f *Fetcher) list(r *heights) {
+	s := &f.sweep
+	var failed *neighbour.Link
+	if r.tries++; r.tries > 1 {
+		failed = r.asked
+	}
+	r.asked, r.due = f.cheapest(func(link *neighbour.Link) int {
+		cost := f.doubt(link, r.rest.Below-1, s.guides.Has(link))
+		if cost == 0 || link.Floor > r.rest.From.Height {
+			return maxCost // it can list a part at least
+		}
+		if !s.guides.Has(link) && r.tries%2 == 1 {
+			cost *= guessed
+		}
+		if link == failed {
+			cost *= tried
+		}
+		return cost
+	}), f.links.Now.Add(heldBackoff)
+	if r.asked == nil || len(r.refs) > maxRanges*frame.MaxListing {
+		return
+	}
+	// The first range holds up all the others, so its request goes twice.
+	if r == s.ranges[0] {
+		r.asked.Put(r.rest.Append(f.links.Scratch()))
+		f.links.Flush()
+	}
+	r.asked.Put(r.rest.Append(f.links.Scratch()))
+	r.due = f.links.Now.Add(r.asked.RTT() + s.window.delay + 2*answerSlack)
+}
