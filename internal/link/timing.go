@@ -15,6 +15,8 @@ const (
 	// baseLife is how long a least delay stands: one to two of these. Clocks that differ by 100 ppm
 	// drift 6 ms in that time.
 	baseLife = 30 * time.Second
+	// Samples that exceed twice the round trip by leap count only once they have for leapDoubt.
+	leap, leapDoubt = 100 * time.Millisecond, time.Second
 )
 
 // Stamp lets both ends measure a link with no packets of their own. Both times are in microseconds
@@ -34,6 +36,7 @@ type Timing struct {
 	RTT, MinRTT time.Duration
 
 	heardAt, sampledAt, baseAt mono.Time
+	leaptAt                    mono.Time // when the samples leapt up, or 0
 	heard                      uint32
 	// The delays on the way out include the unknown offset between the clocks.
 	outward, base, nextBase uint32
@@ -58,7 +61,9 @@ func (t *Timing) Observe(now mono.Time, s Stamp) {
 	if rtt = max(rtt, time.Microsecond); t.sampledAt == 0 {
 		t.Guess(rtt)
 	}
-	t.RTT += (rtt - t.RTT) / 4
+	if t.believes(now, rtt) {
+		t.RTT += (rtt - t.RTT) / 4
+	}
 	t.MinRTT = min(t.MinRTT, rtt)
 	t.outward = s.Sent - s.Echo
 	switch age := now.Sub(t.baseAt); {
@@ -69,6 +74,19 @@ func (t *Timing) Observe(now mono.Time, s Stamp) {
 	}
 	t.base, t.nextBase = earlier(t.base, t.outward), earlier(t.nextBase, t.outward)
 	t.sampledAt = now
+}
+
+// believes reports whether a sample says something of the link. Stamps that waited while either end was
+// paused give samples of seconds, and every timeout would follow them.
+func (t *Timing) believes(now mono.Time, rtt time.Duration) bool {
+	if rtt <= 2*t.RTT+leap {
+		t.leaptAt = 0
+		return true
+	}
+	if t.leaptAt == 0 {
+		t.leaptAt = now
+	}
+	return now.Sub(t.leaptAt) >= leapDoubt
 }
 
 // Guess sets the round trip until the first stamp comes back.

@@ -36,8 +36,11 @@ func (f *Fetcher) Inside(from *neighbour.Link, inside frame.Inside) {
 // leftEnclosed reports whether w, which is due, goes on waiting for the bundle that it is in.
 func (f *Fetcher) leftEnclosed(w *want) bool {
 	if !w.enclosed {
-		w.enclosed = w.id != wire.ID{} && f.host.Encloses(w.id)
-		return w.enclosed && !f.atDeadEnd()
+		// A parked bundle may hold a copy of a solo message that it also waits for, as only a neighbour can tell.
+		// So this saves the question only for what could not be delivered soon anyway.
+		far := w.id != wire.ID{} && w.ref.Height > f.host.Top()+lagHeights
+		w.parkedIn = far && (w.parkedIn || f.host.Encloses(w.id))
+		return w.parkedIn && !f.atDeadEnd()
 	}
 	if !f.sweep.active && !f.Lags() || f.atDeadEnd() {
 		return false

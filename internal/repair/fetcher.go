@@ -85,8 +85,9 @@ type want struct {
 	hop      frame.Hop
 	depth    int // how many fetched bundles in a row led to it
 	history  bool
-	// enclosed is set once it is known to be a message of a packed bundle.
-	enclosed bool
+	// enclosed is set once a neighbour has said that it is a message of a packed bundle, and parkedIn
+	// while it is one of a parked bundle far ahead.
+	enclosed, parkedIn bool
 
 	due      mono.Time
 	place    int // in the timer heap

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/frame"
@@ -85,13 +86,15 @@ func (f *Fetcher) chooseAgain(w *want) *neighbour.Link {
 func (f *Fetcher) list(r *heights) {
 	s := &f.sweep
 	var failed *neighbour.Link
-	if r.tries++; r.tries > 1 {
+	if r.tries++; r.tries > 1 && slices.Contains(f.links.All, r.asked) {
 		failed = r.asked
+		standing := f.standings.At(failed)
+		standing.strikes = max(standing.strikes, 1)
 	}
 	r.asked, r.due = f.cheapest(func(link *neighbour.Link) int {
 		cost := f.doubt(link, r.rest.Below-1, s.guides.Has(link))
 		if cost == 0 || link.Floor > r.rest.From.Height {
-			return maxCost // it can list a part at least
+			return mute * guessed // it can list a part at least
 		}
 		if !s.guides.Has(link) && r.tries%2 == 1 {
 			cost *= guessed
