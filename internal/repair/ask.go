@@ -237,7 +237,8 @@ func (f *Fetcher) send(w *want, to *neighbour.Link, request frame.Want) {
 }
 
 func (f *Fetcher) timeout(w *want, server *neighbour.Link) time.Duration {
-	wait := server.RTT() + server.RTT()/8 + answerSlack
+	trip := f.tripTo(server)
+	wait := trip + trip/8 + answerSlack
 	if w.history {
 		wait += min(2*f.sweep.window.delay, historyWait+answerSlack)
 		if f.links.Now.Sub(f.sweep.progress) < firstPatience/2 {

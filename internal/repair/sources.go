@@ -46,6 +46,19 @@ func (f *Fetcher) doubt(link *neighbour.Link, height uint64, sure bool) int {
 	return factor
 }
 
+// tripTo returns how long a round trip to link is given. A link that came up while one end was paused has
+// measured seconds, and then the others are a better guide.
+func (f *Fetcher) tripTo(link *neighbour.Link) time.Duration {
+	const farthest = 400 * time.Millisecond // what distance alone can add
+	trip := link.RTT()
+	if trip > farthest {
+		for _, other := range f.links.All {
+			trip = min(trip, 3*other.RTT()+farthest)
+		}
+	}
+	return trip
+}
+
 // cheapest returns the link of the least cost that is not 0, or nil.
 func (f *Fetcher) cheapest(cost func(*neighbour.Link) int) *neighbour.Link {
 	return f.links.Best(func(link *neighbour.Link) int {
@@ -113,5 +126,5 @@ func (f *Fetcher) list(r *heights) {
 		f.links.Flush()
 	}
 	r.asked.Put(r.rest.Append(f.links.Scratch()))
-	r.due = f.links.Now.Add(r.asked.RTT() + s.window.delay + 2*answerSlack)
+	r.due = f.links.Now.Add(f.tripTo(r.asked) + s.window.delay + 2*answerSlack)
 }
