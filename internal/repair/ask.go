@@ -34,6 +34,9 @@ const (
 	hedgedPieces = 3
 	maxStrikes   = 3
 
+	// farOff is how many heights above the top a want that must wait is looked at only rarely.
+	farOff = 1024
+
 	// crowdedFor is how long an eviction holds back requests for what lies as high.
 	crowdedFor = 500 * time.Millisecond
 )
@@ -85,9 +88,12 @@ func (f *Fetcher) queuedAtServer(w *want) bool {
 func (f *Fetcher) putOff(w *want, needed bool) bool {
 	now, wait := f.links.Now, heldBackoff
 	switch {
+	case f.leftToSweep(w) || f.crowded(w.ref.Height):
+		if w.ref.Height > f.host.Top()+farOff {
+			wait = firstPatience
+		}
 	case f.leftEnclosed(w):
 		wait = f.enclosedWait()
-	case f.leftToSweep(w) || f.crowded(w.ref.Height):
 	case f.asking.Take(now, askLimit, f.askCost(w)) || needed && w.ref.Height <= f.host.Top()+1 && f.askingNext.Take(now, nextLimit, 1):
 		return false
 	default:
@@ -112,9 +118,11 @@ func (f *Fetcher) askCost(w *want) int {
 }
 
 // crowded reports whether a bundle of that height would only be evicted. One just above the top never is
-// taken to be, whatever a neighbour has had parked.
+// taken to be, whatever a neighbour has had parked. Any other is while a sweep is stuck.
 func (f *Fetcher) crowded(height uint64) bool {
-	return f.links.Now < f.crowdedUntil && height >= f.ceiling && height > f.host.Top()+lagHeights
+	now := f.links.Now
+	stuck := f.sweep.active && now.Sub(f.sweep.progress) > firstPatience
+	return now < f.crowdedUntil && (height >= f.ceiling || stuck) && height > f.host.Top()+lagHeights
 }
 
 // gauge takes whether an answer came in time. Late ones mean that this member or its network is

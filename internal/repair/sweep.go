@@ -76,8 +76,11 @@ type sweep struct {
 	// sounding is true while it looks for the foot of a side branch. It lists one range and fetches nothing.
 	sounding bool
 	rest     time.Duration // since the last one ended, at due
-	patience time.Duration
-	due      mono.Time
+	// passed is true if it has passed over bundles that it could not get, when the top was passedTop.
+	passed    bool
+	passedTop uint64
+	patience  time.Duration
+	due       mono.Time
 }
 
 func (s *sweep) deadline() mono.Time {
@@ -160,10 +163,11 @@ func (f *Fetcher) cover(from uint64, w *want) {
 			s.progress = now
 		}
 	}
-	passed := from+maxSpan/64 < s.front() && now.Sub(s.began) > s.patience
+	// What it passed over is tried again once the top has moved, and otherwise now and then.
+	passed := from+maxSpan/64 < s.front() && (s.passed && f.host.Top() > s.passedTop+farAhead || now.Sub(s.began) > s.patience)
 	if !s.active || from < s.from || passed {
 		s.active, s.from, s.next, s.began = true, from, from, now
-		s.ranges, s.issued = nil, nil
+		s.ranges, s.issued, s.passed = nil, nil, false
 	}
 	s.until, s.guides, s.due = max(s.until, w.ref.Height), s.guides|w.holders, now
 }
@@ -187,7 +191,7 @@ func (f *Fetcher) Listing(from *neighbour.Link, listing frame.Listing) {
 		s.span = max(1, min(width*frame.MaxListing*3/4/uint64(count+1), 2*s.span, maxSpan))
 	}
 	for _, ref := range listing.Refs {
-		if !f.host.HoldsRef(ref) {
+		if !f.host.Delivered(ref) {
 			r.refs = append(r.refs, ref)
 		}
 	}
@@ -266,6 +270,7 @@ func (f *Fetcher) retire() {
 		s.ranges, s.next = nil, s.until+1
 	}
 	s.issued, s.began, s.patience = nil, now, min(2*s.patience, maxPatience)
+	s.passed, s.passedTop = true, f.host.Top()
 }
 
 // issue asks for listed bundles, as far as the window allows.
@@ -302,11 +307,15 @@ func (f *Fetcher) undelivered() float64 {
 }
 
 func (f *Fetcher) fetchHistory(ref wire.Ref, holders neighbour.Mask, server *neighbour.Link) {
+	if f.host.Delivered(ref) {
+		return
+	}
+	// One that is parked counts too: it takes room, and may yet be evicted.
+	f.sweep.issued = append(f.sweep.issued, ref)
 	w := f.wants[ref]
 	if w == nil && f.host.HoldsRef(ref) {
 		return
 	}
-	f.sweep.issued = append(f.sweep.issued, ref)
 	if w == nil {
 		w = f.add(ref)
 	}
