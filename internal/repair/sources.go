@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/frame"
@@ -59,25 +58,19 @@ func (f *Fetcher) tripTo(link *neighbour.Link) time.Duration {
 	return trip
 }
 
-// cheapest returns the link of the least cost that is not 0, or nil.
-func (f *Fetcher) cheapest(cost func(*neighbour.Link) int) *neighbour.Link {
-	return f.links.Best(func(link *neighbour.Link) int {
-		if c := cost(link); c > 0 {
-			return max(1, maxCost-c)
-		}
-		return 0
-	})
-}
-
 // chooseServer spreads catch-up over the neighbours that have come as far as height.
 func (f *Fetcher) chooseServer(height uint64, holders, failed neighbour.Mask) *neighbour.Link {
-	return f.cheapest(func(link *neighbour.Link) int {
+	return f.links.Best(func(link *neighbour.Link) int {
 		standing := f.standings.At(link)
 		cost := min(standing.flying+1, 256) << standing.strikes / 2
 		if failed.Has(link) {
 			cost *= tried
 		}
-		return int(min(int64(cost+1)*int64(f.doubt(link, height, holders.Has(link))), maxCost))
+		doubt := f.doubt(link, height, holders.Has(link))
+		if doubt == 0 {
+			return 0
+		}
+		return int(max(1, maxCost-int64(cost+1)*int64(doubt)))
 	})
 }
 
@@ -94,37 +87,32 @@ func (f *Fetcher) chooseAgain(w *want) *neighbour.Link {
 	return f.chooseServer(w.ref.Height, w.holders, failed)
 }
 
-// list asks for the rest of r. The neighbours whose heads began the sweep are surely on the right branch,
-// so they are preferred, except at every second try.
+// list asks for the rest of r, preferring neighbours whose heads began the sweep.
 func (f *Fetcher) list(r *heights) {
 	s := &f.sweep
-	var failed *neighbour.Link
-	if r.tries++; r.tries > 1 && slices.Contains(f.links.All, r.asked) {
-		failed = r.asked
-		standing := f.standings.At(failed)
-		standing.strikes = max(standing.strikes, 1)
-	}
-	r.asked, r.due = f.cheapest(func(link *neighbour.Link) int {
-		cost := f.doubt(link, r.rest.Below-1, s.guides.Has(link))
-		if cost == 0 || link.Floor > r.rest.From.Height {
-			return mute * guessed // it can list a part at least
+	r.tries++
+	lister := f.links.Best(func(link *neighbour.Link) int {
+		points := 1
+		if link.Top+1 >= r.rest.Below {
+			points += 4
 		}
-		if !s.guides.Has(link) && r.tries%2 == 1 {
-			cost *= guessed
+		if link.Floor <= r.rest.From.Height {
+			points += 2
 		}
-		if link == failed {
-			cost *= tried
+		if s.guides.Has(link) && r.tries%4 != 0 {
+			points += 4
 		}
-		return cost
-	}), f.links.Now.Add(heldBackoff)
-	if r.asked == nil || len(r.refs) > maxRanges*frame.MaxListing {
+		return points
+	})
+	r.due = f.links.Now.Add(heldBackoff)
+	if lister == nil || len(r.refs) > maxRanges*frame.MaxListing {
 		return
 	}
 	// The first range holds up all the others, so its request goes twice.
 	if r == s.ranges[0] {
-		r.asked.Put(r.rest.Append(f.links.Scratch()))
+		lister.Put(r.rest.Append(f.links.Scratch()))
 		f.links.Flush()
 	}
-	r.asked.Put(r.rest.Append(f.links.Scratch()))
-	r.due = f.links.Now.Add(f.tripTo(r.asked) + s.window.delay + 2*answerSlack)
+	lister.Put(r.rest.Append(f.links.Scratch()))
+	r.due = f.links.Now.Add(f.tripTo(lister) + s.window.delay + 2*answerSlack)
 }

@@ -43,12 +43,11 @@ const (
 
 // heights is a range of heights that is being listed.
 type heights struct {
-	rest frame.List // what is not listed yet; empty once From reaches Below
-	refs []wire.Ref // listed, and not yet asked for
-	// asked is who was last asked for it, and lister who last answered.
-	asked, lister *neighbour.Link
-	due           mono.Time
-	tries         int
+	rest   frame.List // what is not listed yet; empty once From reaches Below
+	refs   []wire.Ref // listed, and not yet asked for
+	lister *neighbour.Link
+	due    mono.Time
+	tries  int
 }
 
 func (h *heights) listed() bool { return h.rest.From.Height >= h.rest.Below }
@@ -186,8 +185,14 @@ func (f *Fetcher) Listing(from *neighbour.Link, listing frame.Listing) {
 		last := listing.Refs[count-1]
 		r.rest.From = wire.Ref{Height: last.Height, Prefix: last.Prefix + 1}
 		width = last.Height - listing.List.From.Height + 1
+	} else if reached := reachOf(from, listing); reached < r.rest.Below {
+		// It has not come that far, so the rest is for later, or for another.
+		if r.rest.From = (wire.Ref{Height: reached}); reached <= listing.List.From.Height {
+			r.rest.From = listing.List.From
+		}
+		r.due, width = f.links.Now.Add(heldBackoff/2), 0
 	}
-	if width >= s.span/2 || count == frame.MaxListing {
+	if width > 0 && width >= s.span/2 || count == frame.MaxListing {
 		s.span = max(1, min(width*frame.MaxListing*3/4/uint64(count+1), 2*s.span, maxSpan))
 	}
 	for _, ref := range listing.Refs {
@@ -211,6 +216,14 @@ func (f *Fetcher) sound(r *heights, listed frame.List) {
 		s.from -= min(s.reach, s.from)
 		s.next, s.ranges, s.began = s.from, nil, f.links.Now
 	}
+}
+
+// reachOf returns the first height that a listing cannot speak for.
+func reachOf(from *neighbour.Link, listing frame.Listing) uint64 {
+	if count := len(listing.Refs); count > 0 {
+		return max(from.Top, listing.Refs[count-1].Height) + 1
+	}
+	return from.Top + 1
 }
 
 func (f *Fetcher) advanceSweep() {
