@@ -178,3 +178,22 @@ func BenchmarkPacket(b *testing.B) {
 		e.answerer.Open(s.Seal(buffer, f))
 	}
 }
+
+func TestRoundTripIgnoresAPauseButFollowsALastingChange(t *testing.T) {
+	var timing Timing
+	now := mono.Time(time.Minute)
+	observe := func(gap, trip time.Duration, count int) {
+		for range count {
+			now = now.Add(gap)
+			timing.Observe(now, Stamp{Sent: 1, Echo: micros(now.Add(-trip))})
+		}
+	}
+	observe(400*time.Millisecond, 90*time.Millisecond, 5)
+	observe(time.Millisecond, 4*time.Second, 10) // they waited in the socket
+	if observe(400*time.Millisecond, 90*time.Millisecond, 1); timing.RTT != 90*time.Millisecond {
+		t.Errorf("after a pause the round trip is %v", timing.RTT)
+	}
+	if observe(400*time.Millisecond, time.Second, 12); timing.RTT < 900*time.Millisecond {
+		t.Errorf("after a lasting change the round trip is %v", timing.RTT)
+	}
+}

@@ -32,6 +32,8 @@ const (
 	boostAfter = 6
 	boostStep  = 1.15
 	maxBoost   = 64
+	// boostFall is the part of a raised allowance that a review without strain leaves.
+	boostFall = 0.8
 	// It is strained if strainShare of what it sends is history that has waited for strainWait.
 	strainShare = 0.4
 	strainWait  = 15 * time.Millisecond
@@ -90,7 +92,7 @@ func (p *Port) review(elapsed time.Duration) {
 	case p.strains >= boostAfter && queue < queueLimit/2:
 		p.boost = min((1+p.boost)*boostStep, maxBoost, max(1, 2*rate/usualRate)) - 1
 	case p.strains == 0:
-		p.boost = max(0, min(p.boost, 2*rate/usualRate-1))
+		p.boost = max(1, min((1+p.boost)*boostFall, 2*rate/usualRate)) - 1
 	}
 	p.reviewedAt, p.sent, p.delayed = p.Now, 0, 0
 }

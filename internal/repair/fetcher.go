@@ -367,11 +367,6 @@ func (f *Fetcher) complete(w *want, from *neighbour.Link) {
 	f.arriving = w
 	f.host.Arrived(Arrival{b, from, w.hop, w.holders, w.requests > 0, w.history, shape.Striped, f.links.Now.Sub(w.born)})
 	f.arriving = nil
-	if f.wants[w.ref] == nil && f.host.Needs(b.ID) { // the host has turned it away for now
-		again := f.add(w.ref)
-		again.id, again.holders, again.asked = b.ID, w.holders, from.Mask()
-		f.schedule(again, heldBackoff)
-	}
 	if f.host.Needs(b.ID) { // the host has turned it away for now
 		f.Need(b.ID)
 		f.schedule(f.wants[w.ref], heldBackoff)
