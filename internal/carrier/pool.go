@@ -26,10 +26,12 @@ const (
 	// again, and then publish them themselves.
 	maxPooled = 2048
 	poolAge   = 1500 * time.Millisecond
+	// leastOverflow is how many messages are worth a bundle of their own right after a full one.
+	leastOverflow = 24
 	// maxPartial bounds the long messages of which only some pieces have come.
 	maxPartial = 32
-	// maxHeads is the most heads that one bundle cites.
-	maxHeads = 16
+	// maxHeads is the most heads that one bundle cites: a fifth of its room, when many members return at once.
+	maxHeads = 64
 	// bundleHeader is a packed bundle's size without cites and messages, and citeSize a cite's, at most.
 	bundleHeader, citeSize = 104, 28
 )
@@ -204,7 +206,9 @@ func (d *duty) publish() {
 		d.plan(p, now.Add(d.gap()/4))
 	}
 	if full {
-		d.overflowAt = d.links.Spared()
+		if d.overflowAt = d.links.Spared(); len(d.pool) < leastOverflow {
+			d.overflowAt = max(d.overflowAt, now.Add(d.gap()/2))
+		}
 		d.publishAt = min(d.publishAt, d.overflowAt)
 	}
 }

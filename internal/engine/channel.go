@@ -48,6 +48,8 @@ type Channel struct {
 	// expectsUntil is how long after its start the member waits to hear of neighbours before it publishes.
 	expectsUntil mono.Time
 	adriftUntil  mono.Time
+	// folds holds the empty bundles that this member has made for the messages in its outbox.
+	folds []wire.ID
 	// started is true once the member has caught up for the first time.
 	started     bool
 	starting    starting

@@ -171,12 +171,13 @@ func (m *member) Rations(b *wire.Bundle, behind bool) (waits, crewed bool) {
 }
 
 func (m *member) mayHand(b *wire.Bundle) bool {
-	return !m.node.config.NoCarriers && len(m.links.All) > 0 && b.ID.Height >= m.Floor()
+	return !m.node.config.NoCarriers && len(m.links.All) > 0 && b.ID.Height >= m.Floor() &&
+		!slices.ContainsFunc(m.folds, b.Covers) // a carrier could not get them
 }
 
 func (m *member) Hand(messages []*wire.Bundle) time.Duration { return m.carrier.Hand(messages) }
 
-func (m *member) DurableHeads() []wire.ID { return m.store.DurableHeads() }
+func (m *member) DurableHeads() []wire.ID { return (*Channel)(m).shownHeads() }
 
 func (m *member) Notice() frame.Notice {
 	return frame.Notice{Census: m.census, Roster: m.carrier.Roster()}
@@ -240,7 +241,7 @@ func (c *Channel) announce(b *wire.Bundle, striped bool) {
 	c.emit(Event{Kind: Published, ID: b.ID, Bundle: b})
 	if striped {
 		c.spreader.Seed(b, c.node.key)
-	} else {
+	} else if len(b.Messages) > 0 {
 		c.spreader.Gossip(b, frame.Hop(0), 0)
 	}
 }

@@ -14,10 +14,10 @@ const (
 	// The outbox of one channel holds at most this many unconfirmed messages by default, and this many bytes.
 	defaultOutboxLimit = 10_000
 	outboxBytes        = 16 << 20
-	// maxHeads is the most heads that a message cites. One more dep is kept for its author's previous message.
-	maxHeads = wire.MaxDeps - 1
 	// foldWidth is the most heads that one empty bundle cites: what fits one packet.
 	foldWidth = 40
+	// maxFolds bounds the folds that are remembered as this member's own.
+	maxFolds = 256
 )
 
 // Send writes a message to the outbox. Unless saved is true, the caller waits for the event Saved or
@@ -38,7 +38,7 @@ func (c *Channel) Send(now mono.Time, key string, payload []byte) (id wire.ID, s
 	c.touch()
 	defer c.node.settle()
 
-	deps, err := c.deps()
+	deps, err := c.deps(len(payload))
 	if err != nil {
 		return wire.ID{}, false, diskError(err)
 	}
@@ -66,20 +66,35 @@ func (c *Channel) admit(key string, payload []byte) error {
 
 // deps returns IDs that cover all that the app can have read, and all that it has sent. Heads that are
 // too many are folded into empty bundles first.
-func (c *Channel) deps() ([]wire.ID, error) {
+func (c *Channel) deps(payload int) ([]wire.ID, error) {
 	deps := slices.Clone(c.store.DurableHeads())
+	maxHeads := wire.DepsWith(payload) - 1 // one is kept for the previous message
 	for len(deps) > maxHeads {
-		width := min(foldWidth, len(deps)-maxHeads+1)
+		width := min(foldWidth, len(deps))
 		fold := wire.NewPacked(c.ID(), c.node.key, deps[:width], nil)
 		if err := c.publishOnceSynced(fold, false); err != nil {
 			return nil, err
 		}
-		deps = append(deps[width:], fold.ID)
+		deps, c.folds = append(deps[width:], fold.ID), append(c.folds, fold.ID)
 	}
 	if last := c.outbox.Last(); last != nil && !c.store.Durable(last.ID) {
 		deps = append(deps, last.ID)
 	}
 	return deps, nil
+}
+
+// shownHeads returns the heads for a summary. It leaves out this member's folds until a message cites them.
+// As other members' heads they would be folded in turn, and each Send would leave more heads than it found.
+func (c *Channel) shownHeads() []wire.ID {
+	heads := c.store.DurableHeads()
+	if c.outbox.Last() == nil {
+		c.folds = nil
+	}
+	if len(c.folds) == 0 {
+		return heads
+	}
+	c.folds = c.folds[max(0, len(c.folds)-maxFolds):]
+	return slices.DeleteFunc(slices.Clone(heads), func(id wire.ID) bool { return slices.Contains(c.folds, id) })
 }
 
 // publishOnceSynced delivers a bundle that this member has made of what it has delivered, and spreads it

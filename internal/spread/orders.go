@@ -27,6 +27,8 @@ const (
 	// shortfall is the share of bundles for which a member accepts to be short of stripes, and to ask. It
 	// must stay under 1%, or the round trip shows in the p99 wait.
 	shortfall = 0.008
+	// Over heavyStream bytes a second, each stripe costs so much upload that a member accepts heavyShortfall.
+	heavyStream, heavyShortfall = 120_000, 0.04
 )
 
 // supply is what this member has ordered from one neighbour.
@@ -112,7 +114,11 @@ func (s *Spreader) delay(link *neighbour.Link) time.Duration {
 
 // choose returns the stripes to order, by slot, and how many this member can then count on.
 func (s *Spreader) choose(best *[mesh.Colours]*neighbour.Link) (orders [mesh.MaxPeers]piece.Set, count int) {
-	mine, wanted := s.links.Colour, stripesFor(s.links.Group().LossIn()+absence)
+	accepted := shortfall
+	if s.streamed.Rate(s.links.Now, streamMemory) > heavyStream {
+		accepted = heavyShortfall
+	}
+	mine, wanted := s.links.Colour, stripesFor(s.links.Group().LossIn()+absence, accepted)
 	suppliers := make([]*neighbour.Link, 0, mesh.Colours)
 	for colour, link := range best {
 		if link != nil && colour != mine {
@@ -143,7 +149,7 @@ func (s *Spreader) choose(best *[mesh.Colours]*neighbour.Link) (orders [mesh.Max
 }
 
 // stripesFor returns how many stripes to order so that, at this loss, too few arrive only rarely.
-func stripesFor(loss float64) int {
+func stripesFor(loss, accepted float64) int {
 	loss = min(loss, 0.9)
 	for n := piece.Needed + 2; n < piece.Stripes; n++ {
 		// The binomial odds of each count of arrivals under piece.Needed, built up term by term.
@@ -152,7 +158,7 @@ func stripesFor(loss float64) int {
 			short += term
 			term *= float64(n-arrivals) / float64(arrivals+1) * (1 - loss) / loss
 		}
-		if short <= shortfall {
+		if short <= accepted {
 			return n
 		}
 	}

@@ -46,7 +46,7 @@ func TestFormat1(t *testing.T) {
 	s := open(t, old, 2)
 	same(t, "log", readAll(t, s), f.log)
 	f.checkOutbox(t, s)
-	if end := s.End().String(); end != "15.cd4feaef56756e83" || s.Dirty() {
+	if end := s.End().String(); end != "15.ab98004f4fe4757e" || s.Dirty() {
 		t.Fatalf("the log ends at %s, and Dirty is %v", end, s.Dirty())
 	}
 }

@@ -7,7 +7,7 @@
 //	solo     0x01 | count, IDs (deps) | body
 //	packed   0x02 | publisher[32] | count, IDs (cites)
 //	              | count, messages | signature[64]
-//	message  count + 64*again, dep indexes | body
+//	message  count + 256*again, dep indexes | body
 //	body     author[32] | nonce[4] | length, payload | signature[64]
 //	ID       height | hash[20]
 //
@@ -28,21 +28,27 @@ const (
 	formatPacked = 0x02
 
 	// authorAgain marks, in a count of deps, a message whose author wrote an earlier one in the bundle.
-	authorAgain = 64
+	authorAgain = 256
 )
 
 const (
 	// MaxPayload is the largest payload of a message, in bytes.
 	MaxPayload = 64 << 10
-	// MaxDeps is the most IDs that a message may cite.
-	MaxDeps = 33
+	// MaxDeps is the most IDs that a message may cite. See also DepsWith.
+	MaxDeps = 200
 	// MaxCites is the most IDs that a packed bundle and its messages may cite together.
 	MaxCites = 512
 	// MaxMessages is the most messages in a bundle.
 	MaxMessages = 256
-	// MaxBundle is the largest bundle, in bytes: room for the largest message.
+	// MaxBundle is the largest bundle, in bytes: room for the largest payload and some 60 deps.
 	MaxBundle = MaxPayload + 2048
 )
+
+// DepsWith returns the most IDs that a message with a payload of so many bytes may cite.
+func DepsWith(payload int) int {
+	const header, longestID = 112, 9 + HashSize
+	return min(MaxDeps, (MaxBundle-header-payload)/longestID)
+}
 
 // Nonce tells apart messages that are otherwise equal, such as those of a cloned disk.
 type Nonce [4]byte

@@ -7,7 +7,7 @@ import (
 )
 
 // NewSolo signs a message and returns it as a bundle of its own. The caller keeps deps within
-// MaxDeps and payload within MaxPayload.
+// DepsWith and payload within MaxPayload.
 func NewSolo(channel ChannelID, author ed25519.PrivateKey, nonce Nonce, deps []ID, payload []byte) *Bundle {
 	m := Message{Author: KeyOf(author), Nonce: nonce, Deps: ascending(slices.Clone(deps)), Payload: payload}
 	return sign(channel, author, m.appendUnsignedSolo(nil))
@@ -36,9 +36,11 @@ func NewPacked(channel ChannelID, publisher ed25519.PrivateKey, heads []ID, mess
 	b = binary.AppendUvarint(AppendIDs(b, cites), uint64(len(messages)))
 	for i, m := range messages {
 		earlier := slices.IndexFunc(messages[:i], func(other *Message) bool { return other.Author == m.Author })
-		if b = append(b, byte(len(m.Deps))); earlier >= 0 {
-			b[len(b)-1] += authorAgain
+		header := uint64(len(m.Deps))
+		if earlier >= 0 {
+			header += authorAgain
 		}
+		b = binary.AppendUvarint(b, header)
 		for _, dep := range m.Deps {
 			index, cited := slices.BinarySearchFunc(cites, dep, ID.Compare)
 			if !cited {

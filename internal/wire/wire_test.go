@@ -89,12 +89,12 @@ func TestCarrierCannotVouchForAForgedMessage(t *testing.T) {
 }
 
 func TestLargestMessageFits(t *testing.T) {
-	deps := make([]wire.ID, wire.MaxDeps)
+	deps := make([]wire.ID, wire.DepsWith(wire.MaxPayload))
 	for i := range deps {
 		deps[i].Height = 1<<55 + uint64(i)
 	}
 	b := wire.NewSolo(channel, key(1), wire.Nonce{}, deps, make([]byte, wire.MaxPayload))
-	if len(b.Messages[0].Payload) != wire.MaxPayload || b.ID.Height != 1<<55+wire.MaxDeps {
+	if len(b.Messages[0].Payload) != wire.MaxPayload || b.ID.Height != 1<<55+uint64(len(deps)) {
 		t.Errorf("%d bytes at height %d", len(b.Messages[0].Payload), b.ID.Height)
 	}
 }
