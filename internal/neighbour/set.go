@@ -15,7 +15,7 @@ import (
 )
 
 // A frame that is in no hurry waits at most laterBy, among at most maxLater bytes of such frames.
-const laterBy, maxLater = 150 * time.Millisecond, 128
+const laterBy, maxLater = 60 * time.Millisecond, 128
 
 // Link is one neighbour in one channel.
 type Link struct {

@@ -150,7 +150,15 @@ func (o *Outbox) ask(link *neighbour.Link) {
 	w.due = o.links.Now.Add(min((link.RTT()+querySlack+o.links.Delay())<<min(w.tries/3, 8), maxQueryWait))
 	w.tries++
 	o.receipts.due = min(o.receipts.due, w.due)
-	link.PutLater(frame.AppendQuery(o.links.Scratch(), w.asked))
+	query := frame.AppendQuery(o.links.Scratch(), w.asked)
+	if w.tries == 1 {
+		link.PutLater(query)
+		return
+	}
+	// An author that has to ask again is near its quorum and waits for this neighbour, so it asks twice.
+	link.Put(query)
+	o.links.Flush()
+	link.Put(query)
 }
 
 // confirm removes the messages that a quorum of other members have given receipts for. It passes over
