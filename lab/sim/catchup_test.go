@@ -177,3 +177,31 @@ func TestStartDoesNotGrowWithHistory(t *testing.T) {
 		t.Error("the start grows with the history")
 	}
 }
+
+func TestPileUpStaysBoundedLosesNothingAndDrainsInLinearTime(t *testing.T) {
+	// parkedLimit is the most of these short messages that fit the engine's bound on parked bytes.
+	const parkedLimit = 30_000
+	for _, pile := range []int{9000, 90_000} {
+		t.Run(fmt.Sprint(pile), func(t *testing.T) {
+			t.Parallel()
+			s := newStory(t, setting{})
+			people := s.gather(6)
+			bob, authors := people[0], people[1:]
+			lift := s.blackhole(bob)
+			gap := authors[0].say("everything that follows depends on this")
+			s.within(10*time.Second, "the authors have it", func() bool { return every(authors, func(p *person) bool { return p.has(gap) }) })
+
+			s.chatter(peakRate, authors...)
+			s.throughout(time.Duration(pile)*time.Second/peakRate, "Bob reads nothing, raises no alarm and parks a bounded amount", func() bool {
+				return len(bob.log) == 0 && bob.alarms == 0 && bob.status().Parked <= parkedLimit
+			})
+			s.hush()
+			status := bob.status()
+			s.expect(status.Parked > 8000 || status.Counters.Evicted > 0, "messages piled up: %d", status.Parked)
+
+			lift()
+			t.Logf("%d parked, drained in %v", status.Parked, s.allArrive(2*time.Second+time.Duration(pile)*200*time.Microsecond))
+			s.expect(len(bob.log) > pile && bob.status().Parked == 0, "Bob has all %d", pile)
+		})
+	}
+}
