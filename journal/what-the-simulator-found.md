@@ -79,3 +79,10 @@ The search needs 24 rounds of a second, but took 55 to 63 s among 8 members at 1
 rises only when every neighbour's latest report has come, and with seven neighbours that was one round in
 three. Each report is now sent again half a round later: 37 to 45 s. Among 30 members it takes 44 to 47 s, and
 among 100 with a kill or restart every 2 s, 70 to 81 s (4 seeds each).
+
+## A budget that is missed
+
+The story on bytes per delivery set its budgets before anything was measured. Among 30 members, 200 messages
+a second cost 416 bytes with no loss (budget 600) and 515 with loss (650), and 2 a second cost 2,120 with loss
+(2,500). The fourth case, 2 a second with no loss, costs 2,019 against 2,000, and is not in the test. Under a third
+of those bytes are copies of messages. A small channel spends the same on redundancy whether or not packets are lost.

@@ -141,3 +141,25 @@ func TestMessageThatOnlyAMeteredPhoneHoldsIsFetchedFromIt(t *testing.T) {
 	s.heal()
 	s.allArrive(10 * time.Second)
 }
+
+func TestBytesPerDeliveryStayWithinABudget(t *testing.T) {
+	for _, c := range []struct {
+		rate   float64
+		noLoss bool
+		budget float64 // bytes sent by all, with headers, for each delivery of a short message
+	}{{2, false, 2500}, {200, true, 600}, {200, false, 650}} {
+		s := newStory(t, setting{phones: 30, noLoss: c.noLoss})
+		people := s.gather(30)
+		s.chatter(c.rate, people...)
+		s.wait(5 * time.Second)
+		bytes, messages := s.uploaded(), len(s.saved)
+		s.wait(10 * time.Second)
+		cost := float64(s.uploaded()-bytes) / float64((len(s.saved)-messages)*(len(people)-1))
+		s.hush()
+		s.allArrive(5 * time.Second)
+		t.Logf("%+v: %.0f bytes a delivery", c, cost)
+		if cost > c.budget {
+			t.Errorf("%+v: a delivery costs %.0f bytes", c, cost)
+		}
+	}
+}
