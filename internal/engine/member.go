@@ -21,6 +21,9 @@ const (
 	startWait = time.Second
 	// A member that hears nothing for deafAfter, while stripes flowed, keeps its messages for at most adriftFor.
 	deafAfter, adriftFor = 1500 * time.Millisecond, 45 * time.Second
+	// liveParking is how full parking may be for a new bundle to be kept during a long catch-up. The rest
+	// is for history, which new bundles would otherwise evict just before its turn.
+	liveParking = 0.55
 	// farBehind is how many bundles a member must lack to count as catching up: about a second's worth.
 	farBehind = 24
 )
@@ -118,6 +121,10 @@ func (m *member) Arrived(a repair.Arrival) {
 	if a.Asked {
 		c.links.Counters.Repaired++
 		c.emit(Event{Kind: Repaired, ID: b.ID, From: a.From.Key})
+	}
+	if !a.History && m.graph.Load() > liveParking && c.fetcher.WillReach(b.ID.Height) {
+		(*deliveries)(c).Evicted(b)
+		return
 	}
 	c.retryLaterIf(c.graph.Add(b, causal.Source(a.From.Slot)))
 }

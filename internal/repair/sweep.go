@@ -272,7 +272,7 @@ func (f *Fetcher) retire() {
 	for len(s.issued) > 0 && f.host.Delivered(s.issued[0]) {
 		s.issued, s.progress, s.patience, s.fruitful = s.issued[1:], now, firstPatience, true
 	}
-	if len(s.issued) > 0 && f.wants[s.issued[0]] == nil && !f.host.HoldsRef(s.issued[0]) && s.evicted {
+	if s.evicted && len(s.issued) > 0 && !f.underWay(s.issued[0]) {
 		// It came and was evicted, and so may those after it have been.
 		s.ranges, s.issued, s.evicted = slices.Insert(s.ranges, 0, &heights{refs: s.issued}), nil, false
 	}
@@ -284,6 +284,18 @@ func (f *Fetcher) retire() {
 	}
 	s.issued, s.began, s.patience = nil, now, min(2*s.patience, maxPatience)
 	s.passed, s.passedTop = true, f.host.Top()
+}
+
+// underWay reports whether a bundle that the sweep has asked for is parked, or still being fetched for it.
+func (f *Fetcher) underWay(ref wire.Ref) bool {
+	w := f.wants[ref]
+	return w != nil && (w.history || w.awaited != 0) || f.host.HoldsRef(ref)
+}
+
+// WillReach reports whether a catch-up that makes progress will come to height, though not soon.
+func (f *Fetcher) WillReach(height uint64) bool {
+	s := &f.sweep
+	return s.active && s.fruitful && height > s.front()+4*lagHeights && f.links.Now.Sub(s.progress) < firstPatience && f.Lags()
 }
 
 // issue asks for listed bundles, as far as the window allows.

@@ -6,6 +6,9 @@ const (
 	minWindow, firstWindow, maxWindow = 16 << 10, 128 << 10, 2 << 20
 	// queueTarget is the standing queue over which the window shrinks, so that live traffic stays quick.
 	queueTarget = 45 * time.Millisecond
+	// fairGain is the bytes that a window gains each round trip at any queue that a server allows. Without
+	// it, members that share servers would keep whatever unequal shares they happened to have.
+	fairGain = 16 << 10
 )
 
 // window is how many bytes of history may be asked for and not yet complete. It follows the delay of the
@@ -29,7 +32,11 @@ func (w *window) sample(late time.Duration) {
 
 // completed takes a bundle of so many bytes.
 func (w *window) completed(bytes int) {
-	switch step := float64(bytes); {
+	step := float64(bytes)
+	if w.standing < historyWait {
+		w.size += step * fairGain / w.size
+	}
+	switch {
 	case w.standing > queueTarget:
 		w.size, w.probing = max(minWindow, w.size-step/4), false
 	case w.probing:
