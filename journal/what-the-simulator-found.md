@@ -86,3 +86,8 @@ The story on bytes per delivery set its budgets before anything was measured. Am
 a second cost 416 bytes with no loss (budget 600) and 515 with loss (650), and 2 a second cost 2,120 with loss
 (2,500). The fourth case, 2 a second with no loss, costs 2,019 against 2,000, and is not in the test. Under a third
 of those bytes are copies of messages. A small channel spends the same on redundancy whether or not packets are lost.
+
+## Ten thousand seeds
+
+`skein-lab fuzz --count 10000`, with the drawing of 5b04b70 on the product of babca67: none failed, and they made
+17.9 million deliveries. That took about ten minutes on four cores.

@@ -81,6 +81,7 @@ func (f *simFlags) override(s *scenario.Scenario, name string) {
 		}
 	case "participants":
 		*s = *s.Scale(float64(f.participants) / float64(s.Participants))
+		s.Participants = f.participants // Scale would round a bad number up to one
 	}
 }
 
