@@ -70,24 +70,27 @@ const (
 type Carrier struct {
 	links *neighbour.Set
 	host  Host
+	self  wire.Key
 
-	roster    frame.Roster
-	interest  flow.Meter
-	rate      flow.Meter
-	burst     flow.Meter
-	soloed    flow.Meter  // by all authors
-	soloing   flow.Bucket // by this one
-	busyUntil mono.Time
-	carriedAt mono.Time // when the last carried bundle came, or the roster did
-	fedAt     mono.Time // the same without rosters, which any member can issue without end
-	solos     int       // since then
-	standAt   mono.Time // when this member appoints itself, unless another does first
-	duty      *duty     // nil unless this member is in the crew, or is handed messages
+	roster       frame.Roster
+	tenure       tenure
+	interest     flow.Meter
+	rate         flow.Meter
+	burst        flow.Meter
+	soloed       flow.Meter  // by all authors
+	soloing      flow.Bucket // by this one
+	busyUntil    mono.Time
+	carriedAt    mono.Time // when the last carried bundle came, or the roster did
+	fedAt        mono.Time // the same without rosters, which any member can issue without end
+	solos        int       // since then
+	shunnedUntil mono.Time // how long this member publishes alone, since the crew has left it out
+	standAt      mono.Time // when this member appoints itself, unless another does first
+	duty         *duty     // nil unless this member is in the crew, or is handed messages
 }
 
 // New returns the carrier of one channel.
-func New(links *neighbour.Set, host Host) *Carrier {
-	return &Carrier{links: links, host: host, standAt: mono.Never}
+func New(links *neighbour.Set, host Host, self wire.Key) *Carrier {
+	return &Carrier{links: links, host: host, self: self, standAt: mono.Never}
 }
 
 // Roster returns the greatest roster that this member has heard of.
@@ -139,6 +142,9 @@ func (c *Carrier) Observe(b *wire.Bundle, pushed bool) {
 	}
 	if rate := c.rate.Rate(now, rateMemory); rate >= busyRate || c.Busy() && rate >= calmRate || c.burst.Count(now, burstMemory) >= burstCount {
 		c.busyUntil = now.Add(busyHold)
+	}
+	if !b.Solo() && count > 0 && b.Publisher != c.self {
+		c.tenure.relievedAt = now
 	}
 	switch {
 	case !b.Solo() && count > 0 || !c.Busy():

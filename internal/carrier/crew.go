@@ -57,6 +57,7 @@ func (c *Carrier) adopt(roster frame.Roster) {
 	}
 	if roster.Crew[0] != c.roster.Crew[0] {
 		c.carriedAt, c.solos = now, 0
+		c.unseat()
 	}
 	c.roster, c.standAt = roster, mono.Never
 	if c.InCrew() || c.duty != nil {
@@ -146,6 +147,9 @@ func (c *Carrier) candidate(crew []netip.AddrPort) *neighbour.Link {
 // noteCovered counts messages that this member has published, and takes over if it is doing the carrier's work.
 func (d *duty) noteCovered(count int) {
 	now, self := d.links.Now, d.rank()
+	if self < 0 && d.caretaking() && d.fit() {
+		d.issue(d.recruit(d.tenure.settled)...)
+	}
 	if self <= 0 {
 		return
 	}

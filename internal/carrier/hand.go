@@ -1,7 +1,9 @@
 package carrier
 
 import (
-	"time"
+	"net/netip"
+	"slices"
+"time"
 
 	"kestrel.example/skein/internal/frame"
 	"kestrel.example/skein/internal/mesh"
@@ -20,6 +22,9 @@ const (
 	returnTrips = 6
 	// handTries is how often a message is handed over before its author publishes it.
 	handTries = 4
+	// An author counts as left out only once the log has risen shunHeights over its message: half a second
+	// of bundles. It publishes alone for shunMemory, which empties its outbox and costs little if it is wrong.
+	shunHeights, shunMemory = 10, time.Second
 	// scoutRate is about how many messages a second their authors publish at once when the crew is silent.
 	scoutRate = 10
 )
@@ -32,25 +37,31 @@ var handCopies = [frame.CrewSize]int{4, 2, 2}
 // Hand gives saved messages to the crew, as far as they are small enough to be carried. It returns how
 // long they should take to come back.
 func (c *Carrier) Hand(messages []*wire.Bundle) time.Duration {
-	self := c.rank()
-	for rank := range c.roster.Len() {
-		if rank != self {
-			c.post(rank, roleOf(rank), messages)
-		}
+	for rank, addr := range c.roster.Crew[:c.roster.Len()] {
+		c.give(addr, handCopies[rank], roleOf(rank), messages)
 	}
-	if self >= 0 {
-		for _, b := range messages {
-			c.onDuty().take(b, roleOf(self))
-		}
+	if addr, ok := c.caretaker(); ok && c.doubts() {
+		c.give(addr, handCopies[0], frame.RoleStandby, messages)
 	}
 	return c.returnTime()
+}
+
+// give is post, for a member that may be this one.
+func (c *Carrier) give(to netip.AddrPort, copies int, role frame.Role, messages []*wire.Bundle) {
+	if self, _ := c.host.Reachable(); to != self {
+		c.post(to, copies, role, messages)
+		return
+	}
+	for _, b := range messages {
+		c.onDuty().take(b, role)
+	}
 }
 
 // Copy tells the carrier of a message that its author has published itself. So the carrier is the first to
 // see a burst begin, and can carry its first messages too.
 func (c *Carrier) Copy(b *wire.Bundle) {
 	if c.Staffed() && !c.Carrying() && len(b.Raw) <= maxHanded && c.links.Members >= spread.SmallChannel {
-		c.post(0, frame.RoleOnlooker, []*wire.Bundle{b})
+		c.post(c.roster.Crew[0], handCopies[0], frame.RoleOnlooker, []*wire.Bundle{b})
 	}
 }
 
@@ -62,9 +73,9 @@ func roleOf(rank int) frame.Role {
 }
 
 // post sends messages to one member of the crew. Half the copies go only if the uplink can spare them.
-func (c *Carrier) post(rank int, role frame.Role, messages []*wire.Bundle) {
+func (c *Carrier) post(to netip.AddrPort, copies int, role frame.Role, messages []*wire.Bundle) {
 	var letter []byte
-	for round := 0; round < handCopies[rank]/2 || round < handCopies[rank] && c.links.CanSpare(); round++ {
+	for round := 0; round < copies/2 || round < copies && c.links.CanSpare(); round++ {
 		for _, b := range messages {
 			// Each round of a long message sends other pieces, so any K of them do.
 			shape := piece.Shape{Size: len(b.Raw)}
@@ -72,13 +83,13 @@ func (c *Carrier) post(rank int, role frame.Role, messages []*wire.Bundle) {
 				p := frame.Cut(&c.links.Cutter, b, false, (round*shape.K()+i)%shape.N())
 				encoded := frame.Hand{Role: role, Piece: p}.Append(c.links.Scratch())
 				if len(letter)+len(encoded) > mesh.MaxLetter {
-					c.links.Post(c.roster.Crew[rank], letter)
+					c.links.Post(to, letter)
 					letter = letter[:0]
 				}
 				letter = append(letter, encoded...)
 			}
 		}
-		c.links.Post(c.roster.Crew[rank], letter)
+		c.links.Post(to, letter)
 		letter = letter[:0]
 	}
 }
@@ -90,15 +101,26 @@ func (c *Carrier) post(rank int, role frame.Role, messages []*wire.Bundle) {
 func (c *Carrier) Takes(b *wire.Bundle, since mono.Time) bool {
 	now, patience := c.links.Now, handTries*c.returnTime()
 	switch {
-	case len(b.Raw) > maxHanded || !c.Staffed() || c.failingFor(patience):
+	case len(b.Raw) > maxHanded || !c.Staffed() || c.failingFor(patience) || now < c.shunnedUntil:
 		return false
 	case since == mono.Never:
 		// Once rosters have long come and gone with nothing carried, about one message a second tries the latest.
 		return c.Busy() && (now.Sub(c.fedAt) < patience || c.links.Rand.Float64()*c.rate.Rate(now, rateMemory) < 1)
+	case c.shuns(b, since):
+		c.shunnedUntil = now.Add(shunMemory)
+		return false
 	case now.Sub(since) >= patience:
 		return false
 	}
 	return c.carriedAt > since.Add(c.returnTime()/2) || c.links.Rand.Float64()*c.rate.Rate(now, rateMemory) > scoutRate
+}
+
+// shuns reports whether the crew has twice passed over b while it carried much that is newer. A member that
+// is behind cannot tell, since b may be in a bundle that it lacks.
+func (c *Carrier) shuns(b *wire.Bundle, since mono.Time) bool {
+	lacks := func(dep wire.ID) bool { return !c.host.Has(dep) }
+	return c.fedAt.Sub(since) >= c.returnTime()*3/2 && c.host.Top() > b.ID.Height+shunHeights &&
+		!slices.ContainsFunc(b.Messages[0].Deps, lacks) && !c.host.Behind()
 }
 
 func (c *Carrier) returnTime() time.Duration { return returnBase + returnTrips*c.lag() }

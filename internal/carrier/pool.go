@@ -170,7 +170,7 @@ func (d *duty) turn(p pooled) mono.Time {
 	case self == 0 || d.roster.Len() == 0:
 		return p.at
 	case self < 0:
-		return mono.Never
+		return d.caretakerTurn(p)
 	case p.remindedAt != mono.Never:
 		turn = p.remindedAt.Add(time.Duration(self) * (d.gap() + 3*d.cover()))
 	}
@@ -221,7 +221,7 @@ func (d *duty) remind() {
 		}
 	}
 	if len(messages) > 0 && d.links.CanSpare() {
-		d.post(0, frame.RoleCarrier, messages)
+		d.post(d.roster.Crew[0], handCopies[0], frame.RoleCarrier, messages)
 	}
 }
 

@@ -86,7 +86,7 @@ func (n *Node) openChannel(settings Settings) (*Channel, error) {
 	c.server = repair.NewServer(&c.links, (*member)(c))
 	c.summaries = repair.NewSummaries(&c.links, (*member)(c))
 	c.spreader = spread.New(&c.links, c.summaries.Ride)
-	c.carrier = carrier.New(&c.links, (*crewman)(c))
+	c.carrier = carrier.New(&c.links, (*crewman)(c), wire.KeyOf(n.key))
 	c.census = census.Of(id, n.Key())
 	c.upkeep = upkeep{due: now, storedAt: now}
 

@@ -242,19 +242,21 @@ func (o *Outbox) handed() (count int) {
 }
 
 func (o *Outbox) republish() {
-	overdue := false
+	overdue, fellBack := false, false
 	for i := o.logged; i < o.released; i++ {
 		e := &o.entries[i]
 		switch {
-		case e.due > o.links.Now || o.host.Durable(e.bundle.ID):
+		case e.due > o.links.Now && (e.out || !fellBack) || o.host.Durable(e.bundle.ID):
 		case !e.out && o.host.Adrift():
 			e.due, e.handedAt = o.links.Now.Add(recheck), o.links.Now
 		case e.waits > 0 && o.host.Lags():
 			e.due, e.waits = o.links.Now.Add(logWait), e.waits-1
 		default:
-			if overdue = overdue || !e.out; !o.send(i) {
+			handed := !e.out
+			if overdue = overdue || handed; !o.send(i) {
 				e.due = o.links.Now.Add(5 * recheck)
 			}
+			fellBack = handed && e.out // the next has waited for this one
 		}
 		if e.due > o.links.Now {
 			o.due = min(o.due, e.due)

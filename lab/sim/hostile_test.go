@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"net/netip"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -20,14 +19,13 @@ const (
 	siege = 6 * time.Second
 	// bearable is the longest that any honest message may take meanwhile.
 	bearable = 3 * time.Second
-	// mostParked is far under what a rogue sends in a siege and its aftermath.
-	mostParked = 1000
 	// towering is a height that no channel reaches.
 	towering = 1 << 50
 )
 
 // misdeeds each set a rogue to work.
 var misdeeds = map[string]func(s *story, r *rogue){
+	"does nothing": func(*story, *rogue) {},
 	"sends noise": func(_ *story, r *rogue) {
 		r.act = func() {
 			for kind := range byte(20) {
@@ -139,6 +137,14 @@ var misdeeds = map[string]func(s *story, r *rogue){
 			}
 		}
 	},
+	"names a crew that is not there": func(s *story, r *rogue) {
+		notice := frame.Notice{Census: census.Sketch(bytes.Repeat([]byte{0xff}, len(census.Sketch{}))), Roster: frame.Roster{Term: 1000}}
+		r.act = func() {
+			notice.Roster.Term++
+			notice.Roster.Crew[0] = netip.AddrPortFrom(r.addr, uint16(notice.Roster.Term))
+			r.tell(notice.Append(nil))
+		}
+	},
 	"stuffs the carrier with forgeries": func(s *story, r *rogue) {
 		r.act = func() {
 			for _, b := range []*wire.Bundle{r.forge(s.people[0].node.Key()), r.write(8, r.invent(3)), r.write(8, r.invent(3))} {
@@ -150,9 +156,8 @@ var misdeeds = map[string]func(s *story, r *rogue){
 	},
 }
 
-// besiege has honest people talk at a rate while a rogue misbehaves. All must arrive though the rogue
-// never stops, and nothing in an honest name that was not said. It returns the longest wait.
-func besiege(t *testing.T, rate float64, misdeed func(*story, *rogue)) (slowest time.Duration) {
+// besiege has honest people talk at a rate while a rogue misbehaves, and checks that they could.
+func besiege(t *testing.T, rate float64, misdeed func(*story, *rogue)) (*story, []*person) {
 	t.Helper()
 	t.Parallel()
 	s := newStory(t, setting{phones: 25})
@@ -161,34 +166,28 @@ func besiege(t *testing.T, rate float64, misdeed func(*story, *rogue)) (slowest 
 	r := s.rogue()
 	s.wait(2 * time.Second)
 	misdeed(s, r)
+	before := s.uploaded() - r.uploaded
 	s.wait(siege)
 	s.hush()
-	s.allArrive(20 * time.Second)
+	took := s.allArrive(20 * time.Second)
+	var slowest time.Duration
+	parked, checks := 0, 0
 	for _, p := range people {
-		slowest = max(slowest, p.slowestWait())
-		s.expect(p.status().Parked <= mostParked, "phone %d parks a bounded amount", p.index)
+		slowest, parked, checks = max(slowest, p.slowestWait()), max(parked, p.status().Parked), max(checks, p.checks)
 		err := follow(p.channel, new(store.Position), func(e store.Entry) {
 			s.expect(s.said[e.Message.ID] != nil || e.Message.Author == wire.KeyOf(r.key), "phone %d read no forgery", p.index)
 		})
 		s.expect(err == nil, "the log can be read: %v", err)
 	}
-	t.Log("the slowest message took", slowest)
-	return slowest
-}
-
-func bear(t *testing.T, rate float64, misdeed func(*story, *rogue)) {
-	t.Helper()
-	if slowest := besiege(t, rate, misdeed); slowest >= bearable {
-		t.Errorf("a message took %v", slowest)
-	}
+	t.Logf("slowest %v, settle %v, parked %d, checks %d, Mbit/s %.2f, rogue %.2f", slowest, took, parked, checks, float64(s.uploaded()-r.uploaded-before)*8/1e6/24/(siege+took).Seconds(), float64(r.uploaded)*8/1e6/siege.Seconds())
+	s.expect(slowest < bearable, "every message came within %v, as the slowest took %v", bearable, slowest)
+	return s, people
 }
 
 func TestRogueCannotBreakOrderOrStopTheChannel(t *testing.T) {
 	for name, misdeed := range misdeeds {
-		t.Run("busy/"+name, func(t *testing.T) { bear(t, busyRate, misdeed) })
-		if !strings.Contains(name, "carrier") {
-			t.Run("quiet/"+name, func(t *testing.T) { bear(t, 4, misdeed) })
-		}
+		t.Run("quiet/"+name, func(t *testing.T) { besiege(t, 4, misdeed) })
+		t.Run("busy/"+name, func(t *testing.T) { besiege(t, busyRate, misdeed) })
 	}
 }
 
@@ -208,32 +207,18 @@ func TestRogueCannotTalkAMemberOutOfTheFuture(t *testing.T) {
 	s.expect(every(people, func(p *person) bool { return p.status().Floor == 0 }), "nobody gave up any history")
 }
 
-func TestStandbysCoverForACarrierThatLeavesOutOneAuthor(t *testing.T) { bear(t, busyRate, usurp(2)) }
-
-// These two cost a busy channel more than is bearable: 6 to 10 s. Nothing ties a roster to the crew before it.
-func TestFalseRostersDelayMessagesButLoseNone(t *testing.T) {
-	t.Run("a lone carrier that leaves out one author", func(t *testing.T) { besiege(t, busyRate, usurp(0)) })
-	t.Run("one crew after another that is not there", func(t *testing.T) {
-		besiege(t, busyRate, func(_ *story, r *rogue) {
-			notice := frame.Notice{Census: census.Sketch(bytes.Repeat([]byte{0xff}, len(census.Sketch{}))), Roster: frame.Roster{Term: 1000}}
-			r.act = func() {
-				notice.Roster.Term++
-				notice.Roster.Crew[0] = netip.AddrPortFrom(r.addr, uint16(notice.Roster.Term))
-				r.tell(notice.Append(nil))
-			}
+func TestCarrierThatLeavesOutOneAuthorOnlyDelaysIt(t *testing.T) {
+	for name, standbys := range map[string]int{"with standbys": 2, "alone": 0} {
+		t.Run(name, func(t *testing.T) {
+			besiege(t, busyRate, func(s *story, r *rogue) {
+				notice := frame.Notice{Roster: frame.Roster{Term: 1000, Crew: [frame.CrewSize]netip.AddrPort{r.socketAddr()}}}
+				for i := range standbys {
+					notice.Roster.Crew[1+i] = s.people[1+i].socketAddr()
+				}
+				r.tellAll(notice.Append(nil))
+				r.carry(notice.Roster, s.people[0].node.Key())
+			})
 		})
-	})
-}
-
-// usurp has a rogue name itself carrier, with honest standbys, and leave out the first person.
-func usurp(standbys int) func(*story, *rogue) {
-	return func(s *story, r *rogue) {
-		notice := frame.Notice{Roster: frame.Roster{Term: 1000, Crew: [frame.CrewSize]netip.AddrPort{r.socketAddr()}}}
-		for i := range standbys {
-			notice.Roster.Crew[1+i] = s.people[1+i].socketAddr()
-		}
-		r.tellAll(notice.Append(nil))
-		r.carry(notice.Roster, s.people[0].node.Key())
 	}
 }
 

@@ -1,0 +1,60 @@
+package carrier
+
+import (
+	"net/netip"
+
+	"kestrel.example/skein/internal/mono"
+)
+
+// Any member can issue a roster, and the carrier that it names may not exist. So the last carrier that
+// held its place for settling stays on as caretaker until another has. Authors that doubt the roster hand
+// their messages to it too. It publishes them if nobody else carries, and takes its place back.
+
+// doubtfulChanges is how many changes of carrier in a row are more than an election usually takes.
+const doubtfulChanges = 4
+
+// tenure is what a member remembers of changes of carrier.
+type tenure struct {
+	// seatedAt is when the roster's carrier last changed.
+	seatedAt mono.Time
+	// settled is the last carrier to have left after holding its place for settling.
+	settled netip.AddrPort
+	// changes counts the carriers since that one.
+	changes int
+	// relievedAt is when that one left, or when another member's carried bundle last came.
+	relievedAt mono.Time
+}
+
+// unseat notes that the roster is about to name another carrier.
+func (c *Carrier) unseat() {
+	t, now := &c.tenure, c.links.Now
+	if now.Sub(t.seatedAt) >= settling {
+		t.settled, t.changes, t.relievedAt = c.roster.Crew[0], 0, now
+	}
+	t.seatedAt, t.changes = now, t.changes+1
+}
+
+// doubts reports whether carriers come and go, or the stream has stopped.
+func (c *Carrier) doubts() bool {
+	return c.tenure.changes >= doubtfulChanges || c.links.Now.Sub(c.fedAt) >= takeOver
+}
+
+// caretaker returns the caretaker, if there is one outside the crew.
+func (c *Carrier) caretaker() (netip.AddrPort, bool) {
+	t := &c.tenure
+	return t.settled, t.settled.IsValid() && c.links.Now.Sub(t.seatedAt) < settling && c.rankOf(t.settled) < 0
+}
+
+func (c *Carrier) caretaking() bool {
+	self, _ := c.host.Reachable()
+	addr, ok := c.caretaker()
+	return ok && addr == self
+}
+
+// caretakerTurn returns when this member, which is not in the crew, may publish p.
+func (d *duty) caretakerTurn(p pooled) mono.Time {
+	if !d.caretaking() || d.host.Behind() {
+		return mono.Never
+	}
+	return max(p.at, d.tenure.relievedAt.Add(takeOver+d.slowness))
+}
