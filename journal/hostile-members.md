@@ -21,13 +21,36 @@ No misdeed broke order or got a forgery delivered. One made members give up hist
 | Signs stripes of nothing | 1.8 s, with everyone uploading 4.4 Mbit/s | 0.7 s, 1.5 Mbit/s | Stripes are relayed on credit, which a whole bundle pays back |
 | Hands the carrier forgeries | 146,000 signature checks | 27,000 | Only the failed bundle's messages are checked singly |
 | Is the carrier, and leaves out one author | | 1.2 s | Standbys publish its messages |
-| The same with no standbys | | **6.6 s** for that author | None |
-| Issues 100 rosters a second that name nobody real | | **10 s** | Partial |
+| The same with no standbys | 6.0-6.6 s for that author | 1.8 s | An author that is passed over twice publishes alone |
+| Issues 100 rosters a second that name nobody real | 10-21 s | 1.2 s | The last settled carrier stays on as caretaker |
+| Issues one every 0.1, 0.7 or 2 s | | 1.2, 2.1, 1.3 s | The same |
 
-**Still open.** The aim was 3 s, and the last two rows miss it. Both took under 3 s until authors were made patient with a
-slow crew, which is what keeps an overloaded channel from collapsing. Halving that patience gave 3.8 s and 15 s, and was not
-kept. The real cure is a roster signed by the crew before it. Limits are by key, and keys are free, so a member that keeps
-changing its key escapes the author's limit.
+**The last three rows.** The aim was 3 s. False crews took under that until authors were made patient with a slow crew,
+which is what keeps an overloaded channel from collapsing. Halving that patience gave 3.8 s and 15 s, and was not kept. For
+a while the two stories asserted arrival alone; they have their bound back. The cures had to tell a false crew from a slow one.
+
+- *Left out.* Giving up after two tries whenever others' bundles came, for 5 s, gave 4.0 s: each waiting message was handed
+  over again just before the one ahead of it went alone. With the next message made due at that moment it was 1.6 s. But
+  overloaded honest crews were mistaken for false ones, 145-182 fallbacks a run against 0-11. So the author must also hold
+  the message's deps and have seen the log rise 10 heights over it, and it remembers for 1 s only.
+- *False rosters.* Ignoring a roster while the old crew works was not built: a member that missed a few bundles would adopt
+  it alone, and keep it. Signed rosters were not built either, since a channel whose crew has died must accept a stranger's.
+  At first authors handed over to the caretaker after every change of carrier. Now they do so only when in doubt.
+
+What the cures cost honest channels, simulated. The last two are 32 members at 300 messages a second, as medians of ten
+seeds: one with a partition, power losses and offline authors, and one with a partition and slow processors.
+
+| | Before: p99, bytes a delivery | First form | Kept |
+| --- | --- | --- | --- |
+| `peak.toml`, 500 members | 376 ms, 550 | | 376 ms, 550 |
+| Dense faults | 1.5 s, 677 | 1.5 s, 698 | 1.8 s, 693 |
+| Slow processors | 6.2 s, 761 | 6.0 s, 797 | 12 s, 778 |
+
+With slow processors a run has a p99 of either 3-8 s or 18-29 s, and the median jumps between them. The slow kind came in
+3, 1 and 5 runs of ten, too few to tell the forms apart.
+
+**Still open.** With no real carrier left to be caretaker, a run of false rosters costs what it did before. Limits are by
+key, and keys are free, so a member that keeps changing its key escapes the author's limit.
 
 **What failed.**
 
