@@ -41,8 +41,8 @@ A slice sends about 15,000 packets a second, and half of its CPU time is in syst
 machines cost more than loopback's, so I would use four cores a machine, and call three the least.
 
 A phone took 0.4 MB, well within the aim of 2. Once its links stood, a quiet phone took about 0.35 ms of CPU a second
-(the aim is 0.5). Forming the links took about 50 ms a phone. In an earlier version it took 150 ms, mostly in forwarded
-searches for neighbours, and 400 phones that started within 5 s on one core never finished forming.
+(the aim is 0.5). Forming the links took about 50 ms a phone. An earlier version, with most phones in one channel of 300, took 150 ms, much of it in forwarded
+searches for neighbours, and 400 phones that started within 5 s on one core were still not delivering 40 s later.
 
 The rehearsals found one more thing: the simulator named all 20 introducers in every invite, which holds 8.
 
