@@ -18,12 +18,12 @@ gossipsub's mean over Skein's.
 | CPU s a million | 193-212 | 157-171 | 1.2 | 175-194 | 145-149 | 1.3 |
 | Peak memory, MB | 53-55 | 18 | 3.0 | 54-55 | 19-20 | 2.8 |
 
-Bytes, memory and the p99 under loss are met at both sizes. Skein lost and reordered nothing. Gossipsub gave 23 to 28% of
+Bytes, memory and the p99 under loss are met at both sizes. Skein lost and reordered nothing. Gossipsub gave 22 to 29% of
 deliveries before something that their author had seen, and with kills it lost about 1% of pairs.
 
 ## Where Skein loses, or misses
 
-- **CPU is a miss:** 1.2x, not 2x. Skein checks every signature and syncs to disk, and gossipsub does neither.
+- **CPU is a miss:** 1.2 to 1.3x, not 2x. Skein checks every signature and syncs to disk, and gossipsub does neither.
 - **On a clean network gossipsub is far quicker:** at 50 members, a p50 of 4 ms and a p99 of 7 ms, against 46 and 61. A
   message waits for its carrier's next bundle however good the network is. There Skein does have 2.9x on bytes and 3.2x on CPU.
 - **Short of CPU, gossipsub slows down and Skein collapsed.** In run b below gossipsub's p99 was 2.2 s. In run h, on a
