@@ -32,7 +32,8 @@ const (
 
 	// hedgedPieces is the most pieces that are asked of two neighbours at once.
 	hedgedPieces = 3
-	maxStrikes   = 3
+	// maxStrikes is how many unanswered requests in a row count against a neighbour.
+	maxStrikes = 3
 
 	// farOff is how many heights above the top a want that must wait is looked at only rarely.
 	farOff = 1024

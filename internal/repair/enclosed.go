@@ -48,7 +48,7 @@ func (f *Fetcher) leftEnclosed(w *want) bool {
 	return w.ref.Height > f.host.Top()+1 || !f.askingEnclosed.Take(f.links.Now, enclosedLimit, 1)
 }
 
-// noteUnheld takes a want that something waits for, and that is about to be asked for.
+// noteUnheld notes a dead end if w, which something waits for, has long been asked for and nobody claims it.
 func (f *Fetcher) noteUnheld(w *want) {
 	if now := f.links.Now; w.holders == 0 && w.silences >= hintSilences && now.Sub(w.born) >= 2*searchAfter {
 		f.deadEndUntil = now.Add(2*unheldBackoff + maxSlack)

@@ -2,8 +2,9 @@
 //
 // Everything is driven by the member that lacks something. It learns of a bundle from a piece, an
 // announcement, a summary or a cite, and asks one neighbour for the pieces that it is short of
-// (fetcher.go, ask.go). After a long gap it lists heights and fetches from many neighbours at once
-// (sweep.go). If nobody answers, it searches the channel before it calls anything missing (search.go).
+// (fetcher.go, ask.go, collect.go). After a long gap it lists heights and fetches from many neighbours at
+// once (sweep.go, sources.go). If nobody answers, it searches the channel before it calls anything missing
+// (search.go). Neighbours compare their heads (summaries.go), and answer requests (server.go, history.go).
 package repair
 
 import (
@@ -63,7 +64,8 @@ type Arrival struct {
 const (
 	// hintQuota is the memory in bytes that one link's unproven hints and pieces may take.
 	hintQuota = 256 << 10
-	wantCost  = 256
+	// wantCost is what a want counts against it, without its pieces.
+	wantCost = 256
 
 	// enRoute is how long a bundle that is only known to exist gets to arrive unasked: about one hop.
 	enRoute = 40 * time.Millisecond
@@ -71,9 +73,6 @@ const (
 	trailing = 30 * time.Millisecond
 	// pushBehind is how long after an announcement a push of the same bundle may still come.
 	pushBehind = 30 * time.Millisecond
-	// Stripes come by paths of different lengths. A member waits earlyStripes for the next while it has few,
-	// and lateStripes, which is just over one hop, once it is nearly done.
-	earlyStripes, lateStripes = 120 * time.Millisecond, 55 * time.Millisecond
 )
 
 // want is a bundle that this member knows of and lacks.
@@ -103,23 +102,25 @@ type want struct {
 	// pursued is set if it is one of the few that are asked for however long nobody answers.
 	pursued bool
 
+	// payer is the link whose hintQuota it takes cost from, or nil.
 	payer *neighbour.Link
 	cost  int
 }
 
 // standing is how a neighbour has served this member.
 type standing struct {
-	hinted   int // bytes charged to hintQuota
-	strikes  int // requests in a row that it left unanswered
-	flying   int // catch-up bundles that it was asked for
-	claims   flow.Bucket
+	hinted   int           // bytes charged to hintQuota
+	strikes  int           // requests in a row that it left unanswered
+	flying   int           // catch-up bundles that it was asked for
 	quickest time.Duration // of its answers to those
 	// answeredAt is when the last such answer came, and answered when that was asked for.
 	answeredAt, answered mono.Time
+	// claims counts the requests made on its word alone.
+	claims flow.Bucket
 }
 
-// answer takes an answer for history, and returns by how much it took longer than the quickest. One that beats the link's least
-// round trip was to an earlier request.
+// answer takes an answer for history, and returns by how much it took longer than the quickest. One that
+// beats the link's least round trip was to an earlier request.
 func (s *standing) answer(now, askedAt mono.Time, link *neighbour.Link) time.Duration {
 	took := now.Sub(askedAt)
 	s.answeredAt, s.answered = now, askedAt
@@ -142,7 +143,8 @@ type Fetcher struct {
 	pursuit   pursuit
 
 	asking, askingNext, askingEnclosed flow.Bucket
-	deadEndUntil                       mono.Time
+	// deadEndUntil is how long atDeadEnd holds.
+	deadEndUntil mono.Time
 	// Nothing at or above ceiling is asked for until crowdedUntil, since it would only be evicted.
 	ceiling      uint64
 	crowdedUntil mono.Time
@@ -250,34 +252,6 @@ func (f *Fetcher) Have(from *neighbour.Link, have frame.Have) {
 	}
 }
 
-// Push takes a piece from a neighbour that holds the whole bundle.
-func (f *Fetcher) Push(from *neighbour.Link, push frame.Push) {
-	if w := f.hinted(from, push.Piece.Ref, trailing); w != nil {
-		w.holders, w.hop = w.holders|from.Mask(), min(w.hop, push.Hop)
-		f.collect(w, from, push.Piece)
-	}
-}
-
-// Piece takes any other piece.
-func (f *Fetcher) Piece(from *neighbour.Link, p frame.Piece) {
-	w := f.hinted(from, p.Ref, trailing)
-	if w == nil {
-		return
-	}
-	if !w.history && w.asked.Has(from) && (!p.Shape.Striped || p.Index != from.Colour) {
-		f.gauge(w.awaited.Has(from) || f.links.Now.Sub(w.askedAt) >= from.MinRTT())
-	}
-	if w.awaited.Has(from) {
-		w.awaited &^= from.Mask()
-		w.holders |= from.Mask()
-		f.standings.At(from).strikes = 0
-		if w.history {
-			f.sweep.window.sample(f.standings.At(from).answer(f.links.Now, w.askedAt, from))
-		}
-	}
-	f.collect(w, from, p)
-}
-
 // hinted returns the want for a bundle that only a neighbour's word vouches for, and makes one that is
 // due after patience if there is none. It returns nil if the bundle is held, or the link over its quota.
 func (f *Fetcher) hinted(from *neighbour.Link, ref wire.Ref, patience time.Duration) *want {
@@ -305,76 +279,6 @@ func (f *Fetcher) bill(w *want, payer *neighbour.Link, cost int) {
 	if w.payer, w.cost = payer, cost; payer != nil {
 		f.standings.At(payer).hinted += cost
 	}
-}
-
-func (f *Fetcher) collect(w *want, from *neighbour.Link, p frame.Piece) {
-	if w.wary && from != w.server {
-		return
-	}
-	if w.assembly != nil && w.assembly.Shape() != p.Shape {
-		// The neighbour that was asked sends a full set of its own shape, so its shape wins.
-		if from != w.server || !w.holders.Has(from) || p.Shape.Striped {
-			return
-		}
-		w.dropPieces()
-	}
-	if w.assembly == nil {
-		if w.requests == 0 {
-			if f.standings.At(from).hinted >= hintQuota {
-				f.links.Counters.OverQuota++
-				return
-			}
-			f.bill(w, from, wantCost+p.Shape.Size)
-		}
-		w.assembly = piece.NewAssembly(p.Shape)
-	}
-	if !w.assembly.Add(p.Index, p.Data) {
-		return
-	}
-	w.silences = 0
-	switch {
-	case w.assembly.Short() == 0:
-		f.complete(w, from)
-	case w.awaited != 0:
-	case p.Shape.Striped && w.requests == 0 && w.assembly.Short() > hedgedPieces:
-		f.schedule(w, earlyStripes)
-	case p.Shape.Striped && w.requests == 0:
-		f.schedule(w, lateStripes)
-	default:
-		f.schedule(w, trailing)
-	}
-}
-
-func (f *Fetcher) complete(w *want, from *neighbour.Link) {
-	shape := w.assembly.Shape()
-	b, err := f.links.Codec.Parse(f.links.Channel, w.assembly.Bytes())
-	w.dropPieces()
-	if err != nil || b.ID.Ref() != w.ref || !f.links.Codec.Verify(b) {
-		f.links.Counters.Rejected++
-		w.wary = true
-		w.silences++
-		f.schedule(w, trailing)
-		return
-	}
-	f.remove(w)
-	if w.requests == 0 {
-		f.slack -= f.slack / 64
-	}
-	f.typicalSize += (float64(shape.Size) - f.typicalSize) / 16
-	if w.requests > 0 {
-		f.pursuit.fruit.Add(f.links.Now, fruitMemory, 1)
-	}
-	f.arriving = w
-	f.host.Arrived(Arrival{b, from, w.hop, w.holders, w.requests > 0, w.history, shape.Striped, f.links.Now.Sub(w.born)})
-	f.arriving = nil
-	if f.host.Needs(b.ID) { // the host has turned it away for now
-		f.Need(b.ID)
-		f.schedule(f.wants[w.ref], heldBackoff)
-	}
-	if w.history {
-		f.sweep.window.completed(shape.Size)
-	}
-	f.advanceSweep()
 }
 
 func (f *Fetcher) add(ref wire.Ref) *want {
@@ -415,11 +319,4 @@ func (f *Fetcher) schedule(w *want, after time.Duration) {
 		after += f.slack
 	}
 	f.timers.set(w, f.links.Now.Add(after))
-}
-
-func (w *want) dropPieces() {
-	if w.assembly != nil {
-		w.assembly.Release()
-		w.assembly = nil
-	}
 }
