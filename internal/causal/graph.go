@@ -96,9 +96,6 @@ func (g *Graph) Retry() (err error) {
 	return err
 }
 
-// Stalled reports whether bundles wait only for the log to work again.
-func (g *Graph) Stalled() bool { return len(g.ready) > 0 }
-
 // Recheck releases what waits for IDs that the log now counts as delivered, as after its floor rose.
 func (g *Graph) Recheck() error {
 	for _, id := range g.Gaps() {

@@ -47,13 +47,15 @@ type Channel struct {
 	activity   flow.Meter
 	// expectsUntil is how long after its start the member waits to hear of neighbours before it publishes.
 	expectsUntil mono.Time
-	adriftUntil  mono.Time
+	// adriftUntil is how long it keeps its messages after losing the network.
+	adriftUntil mono.Time
 	// folds holds the empty bundles that this member has made for the messages in its outbox.
 	folds []wire.ID
 	// started is true once the member has caught up for the first time.
-	started     bool
-	starting    starting
-	perBundle   float64 // messages, smoothed
+	started   bool
+	starting  starting
+	perBundle float64 // messages, smoothed
+	// skipped counts the messages that lay under the floor, of which lastSkipped are the latest.
 	skipped     uint64
 	lastSkipped []wire.Ref
 	// diskFailedAt is when a write or a sync last failed.
@@ -86,7 +88,7 @@ func (n *Node) openChannel(settings Settings) (*Channel, error) {
 	c.server = repair.NewServer(&c.links, (*member)(c))
 	c.summaries = repair.NewSummaries(&c.links, (*member)(c))
 	c.spreader = spread.New(&c.links, c.summaries.Ride)
-	c.carrier = carrier.New(&c.links, (*crewman)(c), wire.KeyOf(n.key))
+	c.carrier = carrier.New(&c.links, (*crewman)(c), n.Key())
 	c.census = census.Of(id, n.Key())
 	c.upkeep = upkeep{due: now, storedAt: now}
 

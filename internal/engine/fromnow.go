@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/mono"
@@ -62,12 +61,7 @@ func (c *Channel) chooseStart() {
 }
 
 func (c *Channel) pollTop() {
-	var tops []uint64
-	for _, link := range c.links.All {
-		if link.Known {
-			tops = append(tops, link.Top)
-		}
-	}
+	tops := c.links.Tops(nil)
 	if len(tops) == 0 {
 		return
 	}
@@ -77,7 +71,6 @@ func (c *Channel) pollTop() {
 		c.planUpkeep(wait)
 		return
 	}
-	slices.Sort(tops)
 	s.top = tops[(len(tops)-1)/2]
 	if s.polled = s.top <= startMargin || c.raiseFloor(s.top-startMargin); !s.polled {
 		c.planUpkeep(diskRetry)

@@ -2,12 +2,9 @@ package engine
 
 import (
 	"slices"
-	"time"
 
 	"kestrel.example/skein/internal/causal"
 	"kestrel.example/skein/internal/frame"
-	"kestrel.example/skein/internal/mesh"
-	"kestrel.example/skein/internal/mono"
 	"kestrel.example/skein/internal/neighbour"
 	"kestrel.example/skein/internal/piece"
 	"kestrel.example/skein/internal/repair"
@@ -15,12 +12,6 @@ import (
 )
 
 const (
-	// ownSource is the parking account of the bundles that this member makes.
-	ownSource = causal.Source(mesh.MaxPeers)
-	// startWait is how long a node that starts waits for a neighbour's summary before it publishes.
-	startWait = time.Second
-	// A member that hears nothing for deafAfter, while stripes flowed, keeps its messages for at most adriftFor.
-	deafAfter, adriftFor = 1500 * time.Millisecond, 45 * time.Second
 	// liveParking is how full parking may be for a new bundle to be kept during a long catch-up. The rest
 	// is for history, which new bundles would otherwise evict just before its turn.
 	liveParking = 0.55
@@ -28,7 +19,7 @@ const (
 	farBehind = 24
 )
 
-// member is a channel as its repair and its outbox see it.
+// member is a channel as its repair sees it. author.go has what its outbox needs besides.
 type member Channel
 
 func (m *member) Holds(id wire.ID) bool {
@@ -43,8 +34,6 @@ func (m *member) HoldsRef(ref wire.Ref) bool {
 }
 
 func (m *member) Delivered(ref wire.Ref) bool { return m.store.HasRef(ref) }
-
-func (m *member) Durable(id wire.ID) bool { return m.store.Durable(id) }
 
 func (m *member) Top() uint64 { return max(m.store.Top(), max(m.store.Floor(), 1)-1) }
 
@@ -149,40 +138,7 @@ func (m *member) Found(id wire.ID) {
 	}
 }
 
-func (m *member) HoldsBack() bool {
-	c := (*Channel)(m)
-	return m.links.Now < m.expectsUntil && !c.informed() || c.stale() || c.hidesLog()
-}
-
-// Adrift reports whether the member has lost the network in the middle of a stream, or only just has it
-// back. Published alone meanwhile, its messages would form a branch that everybody had to fetch from it.
-func (m *member) Adrift() bool {
-	now := m.links.Now
-	deaf := !slices.ContainsFunc(m.links.All, func(link *neighbour.Link) bool { return now.Sub(link.Heard) < deafAfter })
-	if deaf && m.carrier.Staffed() && m.spreader.StreamedWithin(adriftFor) {
-		m.adriftUntil = now.Add(startWait)
-	}
-	return now < m.adriftUntil
-}
-
-func (m *member) Lags() bool { return m.fetcher.Lags() }
-
 func (m *member) Encloses(id wire.ID) bool { return m.graph.Encloses(id) }
-
-func (m *member) Carriable(b *wire.Bundle, since mono.Time) bool {
-	return m.mayHand(b) && m.carrier.Takes(b, since)
-}
-
-func (m *member) Rations(b *wire.Bundle, behind bool) (waits, crewed bool) {
-	return m.mayHand(b) && m.carrier.Rations(b, behind), m.carrier.Staffed()
-}
-
-func (m *member) mayHand(b *wire.Bundle) bool {
-	return !m.node.config.NoCarriers && len(m.links.All) > 0 && b.ID.Height >= m.Floor() &&
-		!slices.ContainsFunc(m.folds, b.Covers) // a carrier could not get them
-}
-
-func (m *member) Hand(messages []*wire.Bundle) time.Duration { return m.carrier.Hand(messages) }
 
 func (m *member) DurableHeads() []wire.ID { return (*Channel)(m).shownHeads() }
 
@@ -193,23 +149,6 @@ func (m *member) Notice() frame.Notice {
 func (m *member) Order(to *neighbour.Link) frame.Order { return m.spreader.Order(to) }
 
 func (m *member) Streaming() bool { return m.spreader.Streaming() }
-
-func (m *member) Publish(b *wire.Bundle) {
-	c := (*Channel)(m)
-	if !m.Holds(b.ID) {
-		c.carrier.Copy(b)
-		c.announce(b, false)
-		c.noteActivity(b, len(c.links.All) > 0)
-		c.retryLaterIf(c.graph.Add(b, ownSource))
-	} else if b.ID.Height < m.Floor() {
-		c.announce(b, false)
-		c.noteSkipped(b.ID.Ref())
-	}
-}
-
-func (m *member) Confirmed(id wire.ID) { (*Channel)(m).emit(Event{Kind: Confirmed, ID: id}) }
-
-func (m *member) Forget(id wire.ID) { m.store.Confirm(id) }
 
 // informed reports whether a neighbour has said how far the channel has come.
 func (c *Channel) informed() bool {
@@ -240,17 +179,6 @@ func (c *Channel) catchingUp() bool {
 		}
 	}
 	return 2*ahead > known || known <= fewNeighbours && ahead > 0
-}
-
-// announce makes public a bundle of this member's own, which is on disk.
-func (c *Channel) announce(b *wire.Bundle, striped bool) {
-	c.links.Counters.Published++
-	c.emit(Event{Kind: Published, ID: b.ID, Bundle: b})
-	if striped {
-		c.spreader.Seed(b, c.node.key)
-	} else if len(b.Messages) > 0 {
-		c.spreader.Gossip(b, frame.Hop(0), 0)
-	}
 }
 
 // deliveries is a channel as its causal graph sees it.

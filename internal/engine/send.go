@@ -23,7 +23,7 @@ const (
 // Send writes a message to the outbox. Unless saved is true, the caller waits for the event Saved or
 // SendFailed. A key that was used before returns the earlier message.
 func (c *Channel) Send(now mono.Time, key string, payload []byte) (id wire.ID, saved bool, err error) {
-	if err := c.admit(key, payload); err != nil {
+	if err := c.checkSend(key, payload); err != nil {
 		return wire.ID{}, false, err
 	}
 	if earlier, ok := c.store.Sent(key); ok && key != "" {
@@ -52,7 +52,7 @@ func (c *Channel) Send(now mono.Time, key string, payload []byte) (id wire.ID, s
 	return b.ID, false, nil
 }
 
-func (c *Channel) admit(key string, payload []byte) error {
+func (c *Channel) checkSend(key string, payload []byte) error {
 	switch {
 	case c.left:
 		return ErrLeft

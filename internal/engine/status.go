@@ -44,7 +44,7 @@ type Status struct {
 	// Stranded counts the messages of the outbox that were written so long ago that no neighbour keeps
 	// history back to them. They stay saved, for a neighbour that does.
 	Stranded int
-	// Busy is true while a carrier publishes for the channel's authors, and Carrying if that is this member.
+	// Busy is true while the channel has a working crew, and Carrying if this member is its carrier.
 	Busy, Carrying bool
 	// Floor is the height under which history is not here and will not come, or 0.
 	Floor uint64

@@ -3,7 +3,6 @@
 package neighbour
 
 import (
-	"math/bits"
 	"net/netip"
 	"slices"
 	"time"
@@ -66,9 +65,6 @@ func (l *Link) Mask() Mask { return 1 << l.Slot }
 
 // Has reports whether l is in m.
 func (m Mask) Has(l *Link) bool { return m&l.Mask() != 0 }
-
-// Len returns the number of links in m.
-func (m Mask) Len() int { return bits.OnesCount64(uint64(m)) }
 
 // Set is the links of one channel.
 type Set struct {
@@ -164,18 +160,24 @@ func (s *Set) Best(score func(*Link) int) *Link {
 	return best
 }
 
-// UsualTop returns the greatest height that at least half of the neighbours have said they have, or 0.
-func (s *Set) UsualTop() uint64 {
-	tops := make([]uint64, 0, mesh.MaxPeers)
+// Tops returns the heights that the neighbours have said they have, ascending. It reuses buffer.
+func (s *Set) Tops(buffer []uint64) []uint64 {
+	tops := buffer[:0]
 	for _, link := range s.All {
 		if link.Known {
 			tops = append(tops, link.Top)
 		}
 	}
+	slices.Sort(tops)
+	return tops
+}
+
+// UsualTop returns the greatest height that at least half of the neighbours have said they have, or 0.
+func (s *Set) UsualTop() uint64 {
+	tops := s.Tops(make([]uint64, 0, mesh.MaxPeers))
 	if len(tops) == 0 {
 		return 0
 	}
-	slices.Sort(tops)
 	return tops[len(tops)/2]
 }
 
