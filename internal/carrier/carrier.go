@@ -2,8 +2,9 @@
 //
 // Authors hand their messages to the crew that the roster names (hand.go). The carrier publishes what it
 // is handed every few tens of milliseconds, and its standbys publish what it has not (pool.go). Members
-// appoint themselves, and a crew replaces its own members (crew.go). None of this bears on order or
-// exactly-once: two carriers, none or a lying one cost only time and bytes.
+// appoint themselves, and a crew watches and replaces its own members (watch.go, crew.go). The last carrier
+// covers for a false one (caretaker.go), and solo messages are rationed meanwhile (ration.go). None of this
+// bears on order or exactly-once: two carriers, none or a lying one cost only time and bytes.
 package carrier
 
 import (
@@ -80,15 +81,15 @@ type Carrier struct {
 	soloed       flow.Meter  // by all authors
 	soloing      flow.Bucket // by this one
 	busyUntil    mono.Time
-	carriedAt    mono.Time // when the last carried bundle came, or the roster did
-	fedAt        mono.Time // the same without rosters, which any member can issue without end
-	solos        int       // since then
-	shunnedUntil mono.Time // how long this member publishes alone, since the crew has left it out
+	carriedAt    mono.Time // when a carried bundle or a new carrier last came, or the channel was not busy
+	fedAt        mono.Time // the same without new carriers, which any member can name without end
+	solos        int       // since carriedAt
+	shunnedUntil mono.Time // this member publishes alone until then, since the crew left it out
 	standAt      mono.Time // when this member appoints itself, unless another does first
 	duty         *duty     // nil unless this member is in the crew, or is handed messages
 }
 
-// New returns the carrier of one channel.
+// New returns the carrier of one channel, for the member whose key is self.
 func New(links *neighbour.Set, host Host, self wire.Key) *Carrier {
 	return &Carrier{links: links, host: host, self: self, standAt: mono.Never}
 }

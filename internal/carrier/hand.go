@@ -3,7 +3,7 @@ package carrier
 import (
 	"net/netip"
 	"slices"
-"time"
+	"time"
 
 	"kestrel.example/skein/internal/frame"
 	"kestrel.example/skein/internal/mesh"
@@ -20,7 +20,7 @@ const (
 	// A message is back in a bundle within returnBase and returnTrips round trips, unless something failed.
 	returnBase  = 250 * time.Millisecond
 	returnTrips = 6
-	// handTries is how often a message is handed over before its author publishes it.
+	// handTries is how often a message is handed over before its author publishes it, unless it is shunned.
 	handTries = 4
 	// An author counts as left out only once the log has risen shunHeights over its message: half a second
 	// of bundles. It publishes alone for shunMemory, which empties its outbox and costs little if it is wrong.
@@ -72,7 +72,7 @@ func roleOf(rank int) frame.Role {
 	return frame.RoleStandby
 }
 
-// post sends messages to one member of the crew. Half the copies go only if the uplink can spare them.
+// post sends so many copies of messages to one member. Half of them go only if the uplink can spare them.
 func (c *Carrier) post(to netip.AddrPort, copies int, role frame.Role, messages []*wire.Bundle) {
 	var letter []byte
 	for round := 0; round < copies/2 || round < copies && c.links.CanSpare(); round++ {

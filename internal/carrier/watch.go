@@ -30,7 +30,7 @@ type dated struct {
 type mate struct {
 	addr    netip.AddrPort
 	heardAt mono.Time
-	lag     time.Duration // 0 if it is not ready to take over
+	lag     time.Duration // its distance, or 0 if it is not ready to take over
 }
 
 // watch is how the members of a crew keep an eye on each other.

@@ -111,7 +111,7 @@ func MarkOf(ref wire.Ref) Mark { return Mark(ref.Prefix >> 32) }
 //
 //	lag in ms | count, marks[4]
 type Beat struct {
-	// Lag is the sender's mean round trip to its neighbours in milliseconds, or 0 if it is not ready to take over.
+	// Lag is the mean of the sender's least round trips in milliseconds, or 0 if it is not ready to take over.
 	Lag   int
 	Marks []Mark
 }

@@ -208,6 +208,7 @@ func (o *Outbox) Tick() {
 	}
 }
 
+// release sends saved messages for the first time, as far as the pace and the window allow.
 func (o *Outbox) release() {
 	now, handed := o.links.Now, o.handed()
 	for ; o.released < o.saved; o.released++ {
@@ -241,6 +242,7 @@ func (o *Outbox) handed() (count int) {
 	return count
 }
 
+// republish sends again the released messages that are overdue, and narrows the window if the crew had any.
 func (o *Outbox) republish() {
 	overdue, fellBack := false, false
 	for i := o.logged; i < o.released; i++ {
