@@ -40,14 +40,16 @@ a while the two stories asserted arrival alone; they have their bound back. The 
 What the cures cost honest channels, simulated. The last two are 32 members at 300 messages a second, as medians of ten
 seeds: one with a partition, power losses and offline authors, and one with a partition and slow processors.
 
-| | Before: p99, bytes a delivery | First form | Kept |
-| --- | --- | --- | --- |
-| `peak.toml`, 500 members | 376 ms, 550 | | 376 ms, 550 |
-| Dense faults | 1.5 s, 677 | 1.5 s, 698 | 1.8 s, 693 |
-| Slow processors | 6.2 s, 761 | 6.0 s, 797 | 12 s, 778 |
+| p99 wait, bytes a delivery | Before (f013322) | After (7b64b50) |
+| --- | --- | --- |
+| `peak.toml`, 500 members, one seed, a few commits earlier | 376 ms, 550 | 376 ms, 550 |
+| Dense faults | 1.3 s, 683 | 1.7 s, 711 |
+| Slow processors | 6.0 s, 776 | 5.8 s, 792 |
 
-With slow processors a run has a p99 of either 3-8 s or 18-29 s, and the median jumps between them. The slow kind came in
-3, 1 and 5 runs of ten, too few to tell the forms apart.
+With dense faults the p99 ranges over 1.0-2.9 s before and 0.9-2.7 s after, with means of 1.57 and 1.63 s, so the waits
+cannot be told apart. The 2-4% more bytes showed in every comparison. An honest crew under dense faults is still taken for
+a false one at times: a median of 64 fallbacks a run against 14. On the code of a few commits earlier, slow processors gave
+a p99 of 18-29 s in 3 runs of ten without the cures and in 5 with them. None of the twenty runs above did.
 
 **Still open.** With no real carrier left to be caretaker, a run of false rosters costs what it did before. Limits are by
 key, and keys are free, so a member that keeps changing its key escapes the author's limit.

@@ -50,7 +50,7 @@ func (r report) channel(c *skein.Channel) {
 	r.gauge("skein_heads", "Bundles that no other cites yet.", float64(s.Heads))
 	r.gauge("skein_floor", "The height below which history will not come.", float64(s.Floor))
 	r.flag("skein_catching_up", "1 while the node is catching up.", s.CatchingUp)
-	r.flag("skein_busy", "1 while the channel is busy.", s.Busy)
+	r.flag("skein_busy", "1 while the channel has a working crew of carriers.", s.Busy)
 	r.flag("skein_carrying", "1 while this node is the channel's carrier.", s.Carrying)
 	r.fields("skein_channel_", "Of the protocol, since the node started.", s.Counters)
 }
