@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/frame"
+	"kestrel.example/skein/internal/mesh"
 	"kestrel.example/skein/internal/mono"
 	"kestrel.example/skein/internal/neighbour"
+	"kestrel.example/skein/internal/spread"
 )
 
 const (
@@ -116,7 +118,16 @@ func (c *Carrier) fit() bool {
 	return public && !c.links.Metered && !weak && c.host.Able() && !c.host.Behind()
 }
 
-func (d *duty) ready() bool { return d.fit() && d.links.Now.Sub(d.since) >= settling }
+// ready reports whether this member could carry at once. In a large channel that takes two neighbours of
+// each colour, or a lost packet or a dead neighbour would cost everybody that colour's stripe.
+func (d *duty) ready() bool {
+	var seeds [mesh.Colours]int
+	for _, link := range d.links.All {
+		seeds[link.Colour]++
+	}
+	age := d.links.Now.Sub(d.since)
+	return d.fit() && age >= settling && (slices.Min(seeds[:]) >= 2 || d.links.Members < spread.SmallChannel || age >= 4*settling)
+}
 
 // recruit fills a crew up with the nearest neighbours that could carry.
 func (c *Carrier) recruit(crew ...netip.AddrPort) []netip.AddrPort {

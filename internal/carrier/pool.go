@@ -220,8 +220,9 @@ func (d *duty) remind() {
 			d.pool[i].remindedAt, messages = d.links.Now, append(messages, p.message)
 		}
 	}
-	if len(messages) > 0 && d.links.CanSpare() {
-		d.post(d.roster.Crew[0], handCopies[0], frame.RoleCarrier, messages)
+	// A standby before this one may be covering for a carrier that has died.
+	for rank := 0; rank < max(1, d.rank()) && len(messages) > 0 && d.links.CanSpare(); rank++ {
+		d.post(d.roster.Crew[rank], handCopies[rank], roleOf(rank), messages)
 	}
 }
 

@@ -30,6 +30,8 @@ var linkLimit = flow.Limit{Rate: 250_000, Burst: 128 << 10}
 var linkShare = flow.Limit{Rate: 40_000, Burst: 48 << 10}
 
 const (
+	// maxDebt is how far ahead of its allowance a node may have sent, and still answer requests.
+	maxDebt = 40 * time.Millisecond
 	// deferFor is how long a request for a bundle that is not here yet is kept. After that its sender
 	// has asked elsewhere.
 	deferFor = 200 * time.Millisecond
@@ -126,7 +128,7 @@ func (s *Server) dropStale() {
 
 func (s *Server) affords(c *client) bool {
 	now := s.links.Now
-	return c.quota.Left(now, linkLimit) > 0 && (c.share.Left(now, linkShare) > 0 || s.links.HistoryAt() <= now)
+	return c.quota.Left(now, linkLimit) > 0 && s.links.Spared() < now.Add(maxDebt) && (c.share.Left(now, linkShare) > 0 || s.links.HistoryAt() <= now)
 }
 
 func (s *Server) charge(c *client, bytes int) {

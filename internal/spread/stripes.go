@@ -252,7 +252,7 @@ func (s *Spreader) feedHungry(b *wire.Bundle, holders neighbour.Mask) {
 			hungry |= link.Mask()
 		}
 	}
-	if hungry &^= holders; hungry != 0 {
+	if hungry &^= holders; hungry != 0 && s.links.CanSpare() {
 		s.announce(b, frame.FarHop, hungry, calmLinks)
 	}
 }
