@@ -15,7 +15,7 @@ written (f8eb661 and just before), and the second is 77303a0.
 | `return.toml` | not run | 18.2 s at 5051d27 |
 | The same history, all solo bundles | 68 s; at f8eb661 not done after 175 s | 34 s |
 | One server on a 1 Gbit/s LAN | not done after 155 s | 15 s |
-| `village.toml`, worst pause | 7.8 s | 0.9 to 1.4 s on five seeds |
+| `village.toml`, worst pause | 7.8 s | 0.9 to 1.2 s on five seeds, near 5051d27 |
 | 90,000 messages piled behind one gap | stalled | 5.6 s at 7f14239 |
 
 ## What each change was for
@@ -52,6 +52,12 @@ after a pause. I did not find out exactly why.
 **Live bundles no longer fill the parking.** In a herd, a minute of live bundles filled it, and history was
 evicted just before its turn. The last few thousand heights then came one round trip at a time (77303a0).
 
+**A long catch-up is not sent back for a side branch.** In `herd.toml` cut to 50 members, newcomers' own messages have
+low heights. One such cite sent a sweep back to height 0, where it listed what it had, ran out of patience, and
+began again. The median catch-up took 71 s and the worst 144 s. A sweep that has delivered something in the last 9 s now stays
+its course: 71 s and 73 s. My first two fixes rested on a wrong reading of the trace. One changed nothing, and the
+other, which also dropped more live bundles, left members unfinished at the end of the run.
+
 **A made-up height holds nothing back.** A sweep lists at most 65,536 heights above the member's top, counts only
 what most neighbours claim, and rests after delivering nothing.
 
@@ -59,3 +65,10 @@ what most neighbours claim, and rests after delivering nothing.
 
 An all-solo history takes 34 s. About 5,000 solo bundles fit the memory set aside for those that wait, and the unluckiest of
 5,000 takes five tries, about a second. More memory or more copies would each buy a part of that.
+
+In that herd the p99 wait is 10.8 s, against an aim of 1 s; it was 6 s before the last change. The late seconds are those in
+which the newcomers finish. My reading is that one which has the backlog counts as live while it still has a minute of the stream to fetch,
+and that all then release what they wrote meanwhile. I did not separate the two, nor run the full 400 members.
+
+In `village.toml` the worst catch-up after a kill is about 4 s on two seeds of eight, against 1.1 to 2.6 s on the rest. Traces
+showed no late link and no overdue request. The cause is not known.

@@ -136,7 +136,7 @@ func (f *Fetcher) leftToSweep(w *want) bool {
 		return false
 	}
 	f.sweepAhead(w)
-	if w.depth >= deepWalk && w.requests == 0 && (!s.active || w.ref.Height < s.from || w.ref.Height > s.until) {
+	if w.depth >= deepWalk && w.requests == 0 && (!s.active || w.ref.Height < s.from || w.ref.Height > s.until) && !f.gettingOn() {
 		s.reach = min(max(firstSpan, 2*s.reach), 1<<40)
 		from := w.ref.Height - min(s.reach, w.ref.Height)
 		if f.cover(from, w); s.active && s.next == from && w.holders != 0 {
@@ -145,6 +145,13 @@ func (f *Fetcher) leftToSweep(w *want) bool {
 	}
 	return s.active && w.assembly == nil && w.ref.Height > s.front()+farAhead && w.ref.Height <= s.until &&
 		f.links.Now.Sub(s.progress) < firstPatience
+}
+
+// gettingOn reports whether a long catch-up has delivered something lately. A side branch far below can then
+// wait: to go back for it, the sweep would have to list all the heights in between again.
+func (f *Fetcher) gettingOn() bool {
+	s := &f.sweep
+	return s.active && s.fruitful && s.until > f.host.Top()+farOff && f.links.Now.Sub(s.progress) < 3*firstPatience
 }
 
 // cover makes the sweep take in the heights from from up to w's.
