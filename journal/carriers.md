@@ -32,6 +32,15 @@ or ignores the reminder. The same run then had a p99 of 309 ms throughout.
 We guessed that the standby, with its 57 links, was among the top uploaders and died too. Sparing it did
 little. The last row changed two things at once, and we did not separate them.
 
+At 20,000 members the second of a kill still reached 800 ms. While the first standby covers, authors send it only
+two copies, so it lacks 2-4% of messages. The second standby reminded the dead carrier of those, and published
+them after 870 ms. Reminding the first standby too, and handing over only to a standby that has its links (b483276),
+took `peak.toml` from 532-549 ms to 457-476 on three seeds.
+
+In `field.toml` a carrier is often deaf for a while, and then beats although it cannot publish until it has
+caught up. Keeping it silent until it publishes made no difference: a mean p99 of 1,794 ms against 1,785, over eight
+seeds at 250 members. That was not committed.
+
 ## Who is told of the crew
 
 The crew's addresses were first meant to ride in each bundle. That puts IP addresses in history for ever, and

@@ -20,6 +20,13 @@ message that cited it came. Folds went from 974 a second to 7,155, while carried
 In a carried bundle a dep costs one byte, so a high limit is cheap. A message that cites a fold cannot be
 carried, since the carrier could not get the fold. Its author publishes it.
 
+## A herd
+
+`herd.toml` at its full 400 members did not finish: after eight minutes on four cores it had reached 78 s of its 120, and
+was slowing. A profile had 66% in the store's lookups, mostly for wants that came due and for the carrier's deps. The
+guess, not checked, is that joiners' messages have heights from all over the history. Each then widens the range of heights
+of the segment that holds it, until every lookup visits many segments.
+
 ## After a split
 
 The scenario was 32 members at 300 messages/s with a partition, the four top authors offline, and power cuts
