@@ -84,3 +84,39 @@ Every run after the first eight, which were made while the audit was still growi
 | 0f2092b | 18 | 204,759 | 0 |
 | babca67 | 12 | 183,814 | 0 |
 | f23f2c2 | 8 | 559,374 | 0 |
+
+## Repeated after the last fixes
+
+Another model, which wrote none of the code, ran the audit on ebfd1d5. Each run was made once, with real processes,
+on the shared machine at a load of 25 to 35. **No promise was broken.**
+
+| Flags | Messages | Deliveries | Refused as full | IDs called missing | Settling |
+| --- | --- | --- | --- | --- | --- |
+| `-from-now` | 6,342 | 206,635 | 2,296 | 0 | 9.8 s |
+| `-from-now -seed 8317` | 7,071 | 232,953 | 2,012 | 5 | 54 s |
+| `-seed 6029 -members 10 -rate 30 -loss 25` | 1,195 | 18,686 | 35 | 0 | 4.3 s |
+
+Waits were not measured, and the busy runs refused about a quarter of their sends, so the collapse above stays open.
+Real power loss was not repeated.
+
+It also read three tests that had changed.
+
+| Test | Verdict |
+| --- | --- |
+| `TestLargestMessageFits` (9fab2f0) | As strict: the largest payload now has 66 deps, not 33. It does not try 200 deps with a smaller payload. A one-off loop over payloads of 61,000 to 65,536 bytes did, and all fitted. |
+| The stories in `lab/sim/hostile_test.go` | Byte for byte the strict ones that were set aside while they failed. They pass. |
+| The excuse for a stale position in `lab/sim/rot.go` (693632b) | Much narrower than before for two bad bytes, but wider in one case, and **looser than `docs/storage.md`**. |
+
+The wider case is one bad byte in the last commits. It was excused only after the phone had lost power, and now is
+after any restart in a run with `MidOperation` or a power loss. Two bytes are excused if they are up to two records
+apart, even if both are in bundles or the segment is sealed, where the manual says that positions stay. An excuse
+then lasts for the rest of the run, in all of the phone's channels. The manual's table of damage, for its part,
+omits that one bad byte past the mark cuts the log.
+
+The audit's README lists what it leaves out, including three holders for a confirmation, order after unread
+messages, damaged records and retention. These parts of `docs/promises.md` are neither checked nor on that list:
+
+- A search takes 27 s or more, and a member that is alone or catching up reports nothing missing.
+- What depends on a missing message can be inspected.
+- Messages that do not fit in memory are counted.
+- History that a member skips by joining from now shows in its status, and skipped new messages are counted.
