@@ -68,3 +68,6 @@ slice and 502 ms on the worst. But the machine does not explain why it stayed do
 only 50-120 messages a second. A typical member's disk held 14,850 messages, which had come in 2,700 solo bundles and in 1,400
 packed ones from 29 publishers, holding 24,000 copies. It also held 2,000 empty bundles and 400-600 heads. Late authors publish
 alone, late members take over as carriers, and everyone folds the heads that result, so being late makes more work.
+
+The same run at `ebfd1d5`, after the fixes in [many-heads.md](many-heads.md), kept every promise: 3,795,690 deliveries, and a p99 of
+633 ms in the busy channel. But the host was only 21% busy, so this does not show that it now survives a shortage of CPU.

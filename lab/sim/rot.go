@@ -79,7 +79,7 @@ func (b rottenByte) cutsWith(other rottenByte) bool {
 }
 
 // watch follows the syncs of logs. A byte past the durable mark looks like a torn write when the log is
-// opened after a power loss, or after a death between a sync and its mark.
+// opened after a power loss.
 func (c *chaos) watch(op memdisk.Op, name string) {
 	if path.Ext(name) != logExt {
 		return
@@ -91,7 +91,7 @@ func (c *chaos) watch(op memdisk.Op, name string) {
 			c.syncedAt = map[string][3]int64{}
 		}
 		c.syncedAt[name] = [3]int64{sizes[1], sizes[2], fileSize(c.m.disk, name)}
-	case op == memdisk.OpOpen && c.m.node == nil && (c.MidOperation || hasFault(c.m.run.scenario, scenario.PowerLoss)):
+	case op == memdisk.OpOpen && c.m.node == nil && hasFault(c.m.run.scenario, scenario.PowerLoss):
 		c.mayBeCut = c.mayBeCut || slices.ContainsFunc(c.rotten, func(b rottenByte) bool { return b.file == name && b.offset >= sizes[0] })
 	}
 }
