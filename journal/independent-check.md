@@ -68,8 +68,7 @@ One run, of 5256e70, which is before all the fixes above.
 
 It was slow, though. The machines were 80% busy, the median wait after the first partition was 15 to 39 s, and 7,263
 of 19,895 sends were refused as full, with the audit's outbox of 100. The last delivery came 51 s after the load
-ended. This looks like the collapse above. It used 1.9 core-hours. An earlier
-attempt to get 16 machines failed, and was charged 33.
+ended. This looks like the collapse above.
 
 ## Local runs
 

@@ -13,7 +13,7 @@ simulated. The only evidence from separate machines is the [independent check](i
 | 8 with 2 cores, 10 minutes later | The same |
 | 16 with 4 cores, 10 minutes later | The same |
 
-Each failed start is charged 33 core-hours, so these cost 133. I had guessed that the first was too large, but the
+I had guessed that the first was too large, but the
 third was a size that had been granted half an hour before. I stopped there.
 
 ## The design
