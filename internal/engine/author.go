@@ -62,11 +62,11 @@ func (m *member) Publish(b *wire.Bundle) {
 	c := (*Channel)(m)
 	if !m.Holds(b.ID) {
 		c.carrier.Copy(b)
-		c.announce(b, false)
+		c.announce(b)
 		c.noteActivity(b, len(c.links.All) > 0)
 		c.retryLaterIf(c.graph.Add(b, ownSource))
 	} else if b.ID.Height < m.Floor() {
-		c.announce(b, false)
+		c.announce(b)
 		c.noteSkipped(b.ID.Ref())
 	}
 }
@@ -76,12 +76,13 @@ func (m *member) Confirmed(id wire.ID) { (*Channel)(m).emit(Event{Kind: Confirme
 func (m *member) Forget(id wire.ID) { m.store.Confirm(id) }
 
 // announce makes public a bundle of this member's own, which is on disk.
-func (c *Channel) announce(b *wire.Bundle, striped bool) {
+func (c *Channel) announce(b *wire.Bundle) {
 	c.links.Counters.Published++
 	c.emit(Event{Kind: Published, ID: b.ID, Bundle: b})
-	if striped {
-		c.spreader.Seed(b, c.node.key)
-	} else if len(b.Messages) > 0 {
+	switch {
+	case b.Solo():
 		c.spreader.Gossip(b, frame.Hop(0), 0)
+	case len(b.Messages) > 0: // a fold is only fetched
+		c.spreader.Seed(b, c.node.key)
 	}
 }

@@ -40,7 +40,7 @@ type Channel struct {
 	authors    throttle.Authors
 
 	// unpublished holds the bundles that this member has made and delivered, until they are synced.
-	unpublished []made
+	unpublished []*wire.Bundle
 	// neighbours is what the next commit stores for the next start, or nil.
 	neighbours []byte
 	upkeep     upkeep
@@ -63,12 +63,6 @@ type Channel struct {
 
 	due                  mono.Time
 	touched, dirty, left bool
-}
-
-// made is a bundle that this member has made, and how it is to be spread.
-type made struct {
-	bundle  *wire.Bundle
-	striped bool
 }
 
 func (n *Node) openChannel(settings Settings) (*Channel, error) {

@@ -88,9 +88,9 @@ func (n *Node) FinishCommit(now mono.Time, commit *Commit) {
 }
 
 func (c *Channel) committed(part commitPart) {
-	for _, m := range c.unpublished[:part.bundles] {
-		c.announce(m.bundle, m.striped)
-		c.carrier.Published(m.bundle)
+	for _, b := range c.unpublished[:part.bundles] {
+		c.announce(b)
+		c.carrier.Published(b)
 	}
 	c.unpublished = slices.Delete(c.unpublished, 0, part.bundles)
 	for _, id := range c.outbox.Saved(part.messages) {

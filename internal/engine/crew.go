@@ -46,7 +46,7 @@ func (m *crewman) Pack(heads []wire.ID, messages []*wire.Message) *wire.Bundle {
 
 func (m *crewman) Carry(b *wire.Bundle) error {
 	c := (*Channel)(m)
-	err := c.publishOnceSynced(b, true)
+	err := c.publishOnceSynced(b)
 	if c.retryLaterIf(err); err == nil {
 		c.noteActivity(b, true)
 	}

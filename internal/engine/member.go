@@ -62,7 +62,7 @@ func (m *member) List(from wire.Ref, below uint64, into []wire.Ref) []wire.Ref {
 func (m *member) Enclosing(ref wire.Ref) (wire.Ref, bool) { return m.store.Enclosing(ref) }
 
 func (m *member) Servable(ref wire.Ref) *wire.Bundle {
-	if slices.ContainsFunc(m.unpublished, func(own made) bool { return own.bundle.ID.Ref() == ref }) {
+	if slices.ContainsFunc(m.unpublished, func(own *wire.Bundle) bool { return own.ID.Ref() == ref }) {
 		return nil
 	}
 	if b := m.graph.Parked(ref); b != nil {

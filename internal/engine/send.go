@@ -72,7 +72,7 @@ func (c *Channel) deps(payload int) ([]wire.ID, error) {
 	for len(deps) > maxHeads {
 		width := min(foldWidth, len(deps))
 		fold := wire.NewPacked(c.ID(), c.node.key, deps[:width], nil)
-		if err := c.publishOnceSynced(fold, false); err != nil {
+		if err := c.publishOnceSynced(fold); err != nil {
 			return nil, err
 		}
 		deps, c.folds = append(deps[width:], fold.ID), append(c.folds, fold.ID)
@@ -99,13 +99,13 @@ func (c *Channel) shownHeads() []wire.ID {
 
 // publishOnceSynced delivers a bundle that this member has made of what it has delivered, and spreads it
 // after the next commit.
-func (c *Channel) publishOnceSynced(b *wire.Bundle, striped bool) error {
+func (c *Channel) publishOnceSynced(b *wire.Bundle) error {
 	if c.store.Has(b.ID) {
 		return nil
 	}
 	err := c.graph.Deliver(b)
 	if err == nil {
-		c.unpublished = append(c.unpublished, made{b, striped})
+		c.unpublished = append(c.unpublished, b)
 		c.retryLaterIf(c.graph.Retry())
 	}
 	return err
