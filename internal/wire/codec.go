@@ -1,10 +1,23 @@
 package wire
 
 import (
-	"crypto/ed25519"
+	"sync"
 
-	"github.com/hdevalence/ed25519consensus"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 )
+
+// expandedKeys is how many authors' keys a process keeps unpacked, at 1.7 KB each.
+const expandedKeys = 512
+
+// None of these changes any answer.
+var (
+	verifier = cache.NewVerifier(cache.NewLRUCache(expandedKeys))
+	batches  = sync.Pool{New: func() any { return ed25519.NewBatchVerifier() }}
+)
+
+// zip215 is the rule by which single and batch checks agree on every signature, and so all members do.
+var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 
 // Codec parses and verifies. It is an interface so that nodes in one process can share the results.
 type Codec interface {
@@ -16,8 +29,7 @@ type Codec interface {
 	VerifySignature(key Key, message []byte, signature Signature) bool
 }
 
-// Direct is the Codec that does all the work each time. Single and batch checks both follow ZIP 215,
-// so all members agree on every signature.
+// Direct is the Codec that parses and checks each time.
 type Direct struct{}
 
 // Parse implements Codec.
@@ -29,16 +41,17 @@ func (d Direct) Verify(b *Bundle) bool {
 		m := &b.Messages[0]
 		return d.VerifySignature(m.Author, m.sum[:], m.Signature)
 	}
-	batch := ed25519consensus.NewPreallocatedBatchVerifier(b.Signatures())
-	batch.Add(b.Publisher[:], b.sum[:], b.Raw[len(b.Raw)-ed25519.SignatureSize:])
+	batch := batches.Get().(*ed25519.BatchVerifier).Reset()
+	defer batches.Put(batch)
+	verifier.AddWithOptions(batch, b.Publisher[:], b.sum[:], b.Raw[len(b.Raw)-ed25519.SignatureSize:], zip215)
 	for i := range b.Messages {
 		m := &b.Messages[i]
-		batch.Add(m.Author[:], m.sum[:], m.Signature[:])
+		verifier.AddWithOptions(batch, m.Author[:], m.sum[:], m.Signature[:], zip215)
 	}
-	return batch.Verify()
+	return batch.VerifyBatchOnly(nil)
 }
 
 // VerifySignature implements Codec.
 func (Direct) VerifySignature(key Key, message []byte, signature Signature) bool {
-	return ed25519consensus.Verify(key[:], message, signature[:])
+	return verifier.VerifyWithOptions(key[:], message, signature[:], zip215)
 }
