@@ -10,11 +10,20 @@ type Assembly struct {
 	shape  Shape
 	have   Set
 	order  []uint8 // the index of each piece in buffer
-	buffer []byte  // pieces as they came, then room for as many rebuilt ones
+	buffer []byte  // pieces as they came
+	bench  *bench  // from Bytes until Release
+}
+
+// bench is the room that rebuilding takes. Many bundles are being collected at once, but only one is rebuilt.
+type bench struct {
+	buffer []byte // room for the rebuilt pieces, then for the bundle
 	shards [][]byte
 }
 
-var assemblies = sync.Pool{New: func() any { return new(Assembly) }}
+var (
+	assemblies = sync.Pool{New: func() any { return new(Assembly) }}
+	benches    = sync.Pool{New: func() any { return new(bench) }}
+)
 
 // NewAssembly returns an empty assembly for a valid shape. Release it when done.
 func NewAssembly(shape Shape) *Assembly {
@@ -24,7 +33,13 @@ func NewAssembly(shape Shape) *Assembly {
 }
 
 // Release lets the memory of a, and of what Bytes returned, be used again.
-func (a *Assembly) Release() { assemblies.Put(a) }
+func (a *Assembly) Release() {
+	if a.bench != nil {
+		benches.Put(a.bench)
+		a.bench = nil
+	}
+	assemblies.Put(a)
+}
 
 // Shape returns the shape of the pieces that a takes.
 func (a *Assembly) Shape() Shape { return a.shape }
@@ -54,19 +69,22 @@ func (a *Assembly) Bytes() []byte {
 	if k == 1 {
 		return a.buffer[:length]
 	}
-	step := stride(length)
-	a.buffer = slices.Grow(a.buffer[:k*step], 2*k*step)
-	spare, whole := a.buffer[k*step:2*k*step], a.buffer[2*k*step:2*k*step]
-	a.shards = slices.Grow(a.shards[:0], a.shape.N())[:a.shape.N()]
-	clear(a.shards)
+	if a.bench == nil {
+		a.bench = benches.Get().(*bench)
+	}
+	b, step := a.bench, stride(length)
+	b.buffer = slices.Grow(b.buffer[:0], 2*k*step)
+	spare, whole := b.buffer[:k*step], b.buffer[k*step:k*step]
+	b.shards = slices.Grow(b.shards[:0], a.shape.N())[:a.shape.N()]
+	clear(b.shards)
 	for i := range k {
-		a.shards[i] = spare[i*step : i*step : (i+1)*step]
+		b.shards[i] = spare[i*step : i*step : (i+1)*step]
 	}
 	for at, index := range a.order {
-		a.shards[index] = a.buffer[at*step : (at+1)*step]
+		b.shards[index] = a.buffer[at*step : (at+1)*step]
 	}
-	must(coders[k]().ReconstructData(a.shards))
-	for _, shard := range a.shards[:k] {
+	must(coders[k]().ReconstructData(b.shards))
+	for _, shard := range b.shards[:k] {
 		whole = append(whole, shard[:length]...)
 	}
 	return whole[:a.shape.Size]
