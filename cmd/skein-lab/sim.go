@@ -43,6 +43,7 @@ func simCommand(ctx context.Context, args []string) error {
 	flags.DurationVar(&f.duration, "duration", 0, "replace the sending period, and drop the faults and bursts after it")
 	flags.DurationVar(&f.settle, "settle", 0, "replace the time allowed for settling")
 	flags.BoolVar(&f.options.NoCarriers, "no-carriers", false, "make every author publish its own messages")
+	flags.BoolVar(&f.options.MockCiphers, "mock-ciphers", true, "leave out the key exchange and the encryption of links, which changes no result")
 	flags.StringVar(&f.cpuProfile, "cpuprofile", "", "write a CPU profile to this `file`")
 	flags.StringVar(&f.memProfile, "memprofile", "", "write a heap profile of the end of the run to this `file`")
 	files, err := parseFlags(flags, args)
@@ -102,6 +103,7 @@ func (f *simFlags) simulate(ctx context.Context, s *scenario.Scenario) (err erro
 		f.options.Finished = func() { profileErr = writeHeapProfile(f.memProfile) }
 	}
 	f.options.Progress = simProgress(s)
+	preferHugePages(s.Participants)
 	rep, err := sim.Run(ctx, s, f.options)
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@
 package engine
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/disk"
+	"kestrel.example/skein/internal/link"
 	"kestrel.example/skein/internal/mesh"
 	"kestrel.example/skein/internal/mono"
 	"kestrel.example/skein/internal/neighbour"
@@ -39,6 +41,8 @@ type Config struct {
 	NoCarriers bool
 	// OutboxLimit is the most unconfirmed messages in a channel, or 0 for the default.
 	OutboxLimit int
+	// Suite is link.Secure if it is nil. Only a simulation may set another.
+	Suite link.Suite
 	// Trace fills in the cargo of packets.
 	Trace bool
 }
@@ -69,7 +73,7 @@ func Open(now mono.Time, config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.mesh = mesh.NewNode(now, n.Key(), n.port.Rand, config.Rand, (*socket)(n))
+	n.mesh = mesh.NewNode(now, n.Key(), n.port.Rand, config.Rand, cmp.Or[link.Suite](config.Suite, link.Secure{}), (*socket)(n))
 	n.port.Queue = n.mesh.UplinkQueue
 	for _, settings := range stored {
 		if _, err := n.openChannel(settings); err != nil {

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"crypto/ecdh"
 	"encoding/binary"
 	"io"
 	"net/netip"
@@ -71,17 +70,20 @@ func parseGreeting(data []byte) (g Greeting, ok bool) {
 }
 
 // Handshake is one end of a Noise NNpsk0 exchange between its two messages.
-type Handshake struct{ state *noise.HandshakeState }
+type Handshake struct {
+	state *noise.HandshakeState
+	suite Suite
+}
 
 func (k *Keys) newHandshake(entropy io.Reader, initiator bool) Handshake {
 	return Handshake{must(noise.NewHandshakeState(noise.Config{
-		CipherSuite:  noise.NewCipherSuite(&ephemeral{}, noise.CipherChaChaPoly, noise.HashSHA256),
+		CipherSuite:  noise.NewCipherSuite(k.suite.Exchange(), noise.CipherChaChaPoly, noise.HashSHA256),
 		Random:       entropy,
 		Pattern:      noise.HandshakeNN,
 		Initiator:    initiator,
 		Prologue:     []byte("skein/1 link"),
 		PresharedKey: k.handshake[:],
-	}))}
+	})), k.suite}
 }
 
 // Dial starts a handshake. The hello may be sent any number of times.
@@ -113,7 +115,7 @@ func (h Handshake) Welcome(remote ID, own Greeting) (s Session, welcome []byte, 
 	if err != nil {
 		return s, nil, false
 	}
-	return newSession(remote, out.UnsafeKey(), in.UnsafeKey()), welcome, true
+	return newSession(h.suite, remote, out.UnsafeKey(), in.UnsafeKey()), welcome, true
 }
 
 // ReadWelcome finishes a handshake that Dial began. A forged welcome does not spoil it for the real one.
@@ -126,27 +128,5 @@ func (h Handshake) ReadWelcome(welcome []byte) (s Session, theirs Greeting, ok b
 		return s, theirs, false
 	}
 	theirs, ok = parseGreeting(body)
-	return newSession(theirs.Link, out.UnsafeKey(), in.UnsafeKey()), theirs, ok
+	return newSession(h.suite, theirs.Link, out.UnsafeKey(), in.UnsafeKey()), theirs, ok
 }
-
-// ephemeral is X25519 for one handshake. Unlike the library's, it derives each public key once,
-// which halves the cost, and it does not fail on a weak key, after which the library would not
-// roll back. The Noise specification allows that; the shared secret still guards the exchange.
-type ephemeral struct{ private *ecdh.PrivateKey }
-
-func (e *ephemeral) GenerateKeypair(entropy io.Reader) (noise.DHKey, error) {
-	seed := make([]byte, e.DHLen())
-	must(io.ReadFull(entropy, seed))
-	e.private = must(ecdh.X25519().NewPrivateKey(seed))
-	return noise.DHKey{Private: seed, Public: e.private.PublicKey().Bytes()}, nil
-}
-
-func (e *ephemeral) DH(_, public []byte) ([]byte, error) {
-	if shared, err := e.private.ECDH(must(ecdh.X25519().NewPublicKey(public))); err == nil {
-		return shared, nil
-	}
-	return make([]byte, e.DHLen()), nil
-}
-
-func (*ephemeral) DHLen() int     { return noise.DH25519.DHLen() }
-func (*ephemeral) DHName() string { return noise.DH25519.DHName() }

@@ -35,10 +35,11 @@ type Keys struct {
 	handshake [32]byte
 	members   [32]byte
 	letters   cipher.AEAD
+	suite     Suite
 }
 
 // Derive returns the keys of the channel that secret opens.
-func Derive(secret wire.Secret) *Keys {
+func Derive(suite Suite, secret wire.Secret) *Keys {
 	derive := func(purpose string) []byte { return keyedHash(secret[:], []byte("skein/1 "+purpose)) }
 	return &Keys{
 		Tag:       Tag(derive("tag")),
@@ -46,6 +47,7 @@ func Derive(secret wire.Secret) *Keys {
 		handshake: [32]byte(derive("handshake")),
 		members:   [32]byte(derive("members")),
 		letters:   must(chacha20poly1305.NewX(derive("letters"))),
+		suite:     suite,
 	}
 }
 

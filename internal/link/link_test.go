@@ -14,7 +14,7 @@ import (
 )
 
 var (
-	keys     = Derive(wire.Secret{1})
+	keys     = Derive(Secure{}, wire.Secret{1})
 	dialler  = Greeting{Key: wire.Key{1}, Instance: 2, Serial: 3, Link: 4, To: netip.MustParseAddrPort("192.0.2.1:7"), Purpose: Connect, Cold: true, Resume: 5}
 	answerer = Greeting{Key: wire.Key{6}, Instance: 7, Serial: 8, Link: 9, To: netip.MustParseAddrPort("[2001:db8::1]:7"), State: State{Demand: 3, Reach: Symmetric}}
 )
@@ -73,7 +73,7 @@ func TestFormatsAreFixed(t *testing.T) {
 }
 
 func TestAnotherSecretOpensNothing(t *testing.T) {
-	other := Derive(wire.Secret{2})
+	other := Derive(Secure{}, wire.Secret{2})
 	_, _, hello := other.ReadHello(entropy(1), begin(t).hello)
 	_, letter := other.OpenLetter(keys.SealLetter(nil, KindLetter, entropy(1), nil))
 	if hello || letter {

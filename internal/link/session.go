@@ -58,11 +58,11 @@ type Session struct {
 	nonce      [chacha20poly1305.NonceSize]byte // here because a local one would escape to the heap
 }
 
-func newSession(remote ID, sealKey, openKey [32]byte) Session {
+func newSession(suite Suite, remote ID, sealKey, openKey [32]byte) Session {
 	return Session{
 		remote: remote,
-		seal:   must(chacha20poly1305.New(sealKey[:])),
-		open:   must(chacha20poly1305.New(openKey[:])),
+		seal:   suite.Cipher(sealKey),
+		open:   suite.Cipher(openKey),
 	}
 }
 

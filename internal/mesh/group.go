@@ -57,7 +57,7 @@ type Group struct {
 // Join starts looking for neighbours in a channel that the node is not in yet. It neither sends
 // nor calls h before it returns.
 func (n *Node) Join(now mono.Time, secret wire.Secret, seeds Seeds, h Handler) *Group {
-	keys := link.Derive(secret)
+	keys := link.Derive(n.suite, secret)
 	g := &Group{node: n, keys: keys, id: keys.Member(n.key), handler: h, deadline: mono.Never}
 	n.groups = append(n.groups, g)
 	n.byTag[keys.Tag] = g

@@ -175,7 +175,7 @@ func (w *world) phone(nat link.Reach) *host {
 // start runs a new node, which joins the host's channels again.
 func (h *host) start() {
 	entropy := h.w.entropy()
-	h.node = NewNode(h.w.now, h.key, rand.New(entropy), entropy, h)
+	h.node = NewNode(h.w.now, h.key, rand.New(entropy), entropy, link.Secure{}, h)
 	h.machine = h.node
 	for _, m := range h.members {
 		m.Group = h.node.Join(h.w.now, wire.Secret{m.channel}, m.seeds, m)

@@ -39,6 +39,7 @@ type Node struct {
 	serial   uint64 // handshakes so far
 	rng      *rand.Rand
 	entropy  io.Reader
+	suite    link.Suite
 	out      Output
 
 	groups []*Group
@@ -60,9 +61,9 @@ type Node struct {
 }
 
 // NewNode returns a node in no channel. Rng makes its choices, and entropy its keys.
-func NewNode(now mono.Time, key wire.Key, rng *rand.Rand, entropy io.Reader, out Output) *Node {
+func NewNode(now mono.Time, key wire.Key, rng *rand.Rand, entropy io.Reader, suite link.Suite, out Output) *Node {
 	n := &Node{
-		key: key, instance: rng.Uint64(), rng: rng, entropy: entropy, out: out,
+		key: key, instance: rng.Uint64(), rng: rng, entropy: entropy, suite: suite, out: out,
 		byTag: map[link.Tag]*Group{}, links: map[link.ID]*Peer{},
 		self:  address{started: now, movedAt: mono.LongAgo},
 		heard: mono.LongAgo, ticked: now, recheckAt: mono.Never,

@@ -27,6 +27,8 @@ type Options struct {
 	Workers int
 	// NoCarriers makes every author publish its own messages at any rate.
 	NoCarriers bool
+	// MockCiphers leaves out the key exchange and the encryption of links. The result does not depend on it.
+	MockCiphers bool
 	// Chaos adds faults that a scenario cannot describe.
 	Chaos Chaos
 	// Progress, if set, is called as simulated time passes.
@@ -124,6 +126,9 @@ func (r *run) newMember(h *host, o Options) *member {
 	m.phone = phone{
 		host: h, app: m, cost: r.scenario.Phone, keySeed: r.plan.KeySeed(h.index),
 		config: engine.Config{NoCarriers: o.NoCarriers},
+	}
+	if o.MockCiphers {
+		m.config.Suite = mockSuite{}
 	}
 	for _, channel := range r.plan.ChannelsOf(h.index) {
 		m.seats = append(m.seats, seat{room: &r.rooms[channel]})

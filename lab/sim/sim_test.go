@@ -75,7 +75,7 @@ func everyFault() (tables string) {
 	return tables
 }
 
-func TestOneSeedGivesOneResultOnAnyNumberOfCores(t *testing.T) {
+func TestOneSeedGivesOneResultOnAnyNumberOfCoresAndWithMockCiphers(t *testing.T) {
 	t.Parallel()
 	text := `
 		warmup = "4s"
@@ -88,16 +88,16 @@ func TestOneSeedGivesOneResultOnAnyNumberOfCores(t *testing.T) {
 		backlog = 100
 		` + everyFault()
 	var first []byte
-	for _, workers := range []int{1, 3, 8} {
-		rep := simulate(t, Options{Workers: workers}, text)
+	for _, options := range []Options{{Workers: 1}, {Workers: 3}, {Workers: 8, MockCiphers: true}} {
+		rep := simulate(t, options, text)
 		result, err := json.Marshal(rep)
 		switch {
 		case err != nil || rep.Broken() || rep.Deliveries < 15_000:
-			t.Fatalf("%d workers: %v, %s", workers, err, result)
+			t.Fatalf("%+v: %v, %s", options, err, result)
 		case first == nil:
 			first = result
 		case string(result) != string(first):
-			t.Fatalf("1 worker:\n%s\n%d workers:\n%s", first, workers, result)
+			t.Fatalf("1 worker:\n%s\n%+v:\n%s", first, options, result)
 		}
 	}
 }

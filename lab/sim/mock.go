@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"crypto/cipher"
+	"crypto/subtle"
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"github.com/flynn/noise"
+	"golang.org/x/crypto/chacha20poly1305"
+)
+
+// mockSuite is a link.Suite that keeps no secrets. Its packets have the real sizes, it draws the same
+// randomness, and a packet opens only on the link that it was sealed for.
+type mockSuite struct{}
+
+func (mockSuite) Exchange() noise.DHFunc { return mockExchange{} }
+
+func (mockSuite) Cipher(key [32]byte) cipher.AEAD {
+	return &mockCiphers[binary.BigEndian.Uint16(key[:])%uint16(len(mockCiphers))]
+}
+
+// mockExchange has each public key equal to its private one.
+type mockExchange struct{}
+
+func (e mockExchange) GenerateKeypair(entropy io.Reader) (noise.DHKey, error) {
+	key := make([]byte, e.DHLen())
+	_, err := io.ReadFull(entropy, key)
+	return noise.DHKey{Private: key, Public: key}, err
+}
+
+func (e mockExchange) DH(private, public []byte) ([]byte, error) {
+	shared := make([]byte, e.DHLen())
+	subtle.XORBytes(shared, private, public)
+	return shared, nil
+}
+
+func (mockExchange) DHLen() int     { return noise.DH25519.DHLen() }
+func (mockExchange) DHName() string { return noise.DH25519.DHName() }
+
+// mockCipher appends a tag that is its own number.
+type mockCipher uint16
+
+// mockCiphers are few, so that they stay in the cache. With a link's ID, which a packet must also match,
+// that leaves one chance in 2^36 of taking it for another link's.
+var mockCiphers = func() (all [1 << 12]mockCipher) {
+	for i := range all {
+		all[i] = mockCipher(i)
+	}
+	return all
+}()
+
+type mockTag [chacha20poly1305.Overhead]byte
+
+var errOtherLink = errors.New("sealed for another link")
+
+func (c *mockCipher) tag() mockTag { return mockTag{byte(*c >> 8), byte(*c)} }
+
+func (*mockCipher) NonceSize() int { return chacha20poly1305.NonceSize }
+func (*mockCipher) Overhead() int  { return len(mockTag{}) }
+
+func (c *mockCipher) Seal(to, _, plain, _ []byte) []byte {
+	tag := c.tag()
+	return append(append(to, plain...), tag[:]...)
+}
+
+func (c *mockCipher) Open(to, _, sealed, _ []byte) ([]byte, error) {
+	end := len(sealed) - c.Overhead()
+	if end < 0 || mockTag(sealed[end:]) != c.tag() {
+		return nil, errOtherLink
+	}
+	return append(to, sealed[:end]...), nil
+}
