@@ -24,6 +24,9 @@ const (
 	leastCopies, mostCopies   = 1.1, 3.5
 	leastParents, mostParents = 2, 4
 	gossipMemory              = 5 * time.Second
+	// cleanLoss is the loss under which one parent fewer than the most will do: three then fail together less
+	// often than four do at 10%. Fewer would lengthen the paths.
+	cleanLoss = 0.04
 	// heard is how many neighbours get a copy or an announcement. With fewer, over 2% of members get neither.
 	heard = 4.5
 	// mentionFor is how long a bundle is announced in packets that go out anyway.
@@ -99,7 +102,11 @@ func (s *Spreader) mention(link *neighbour.Link) {
 // parentReach returns the reach to order from link in a small channel. A flood there is over in three hops,
 // so a few fixed neighbours that send everything leave fewer members out than as many copies drawn by lot.
 func (s *Spreader) parentReach(link *neighbour.Link) frame.Reach {
-	parents := max(leastParents, min(mostParents, smallBudget/s.gossiped.Rate(s.links.Now, gossipMemory)))
+	most := float64(mostParents)
+	if s.links.Group().LossIn() < cleanLoss {
+		most--
+	}
+	parents := max(leastParents, min(most, smallBudget/s.gossiped.Rate(s.links.Now, gossipMemory)))
 	lot := func(l *neighbour.Link) uint64 { return binary.BigEndian.Uint64(l.Key[:]) * (2*s.salt + 1) }
 	for _, other := range s.links.All {
 		if lot(other) < lot(link) && !other.Spent() {

@@ -147,7 +147,7 @@ func TestBytesPerDeliveryStayWithinABudget(t *testing.T) {
 		rate   float64
 		noLoss bool
 		budget float64 // bytes sent by all, with headers, for each delivery of a short message
-	}{{2, false, 2500}, {200, true, 600}, {200, false, 650}} {
+	}{{2, true, 2000}, {2, false, 2500}, {200, true, 600}, {200, false, 650}} {
 		s := newStory(t, setting{phones: 30, noLoss: c.noLoss})
 		people := s.gather(30)
 		s.chatter(c.rate, people...)
