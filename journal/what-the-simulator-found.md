@@ -50,7 +50,13 @@ message on disk until a later one is confirmed.
 Seed 1057. The mark that says how far a log is synced is itself made durable by the next sync. After a power
 loss, damage in the last commit looks like a torn tail, so the log is cut, the rest is fetched again, and the
 app gets an explicit error. Telling the two apart would take a second sync for each commit. Drawn runs accept
-that error only for a byte in the last commits before a crash, or for two bytes in neighbouring records.
+that error only where docs/storage.md does.
+
+The first excuse was looser: any two bytes within two records of each other, in any segment, excused every stale
+position for the rest of the run. Now the simulator reads the log itself, by the documented format, as a starting
+node finds it. It excuses one stale position, past the cut only, for the listed pairs. The store needed no change:
+4,000 drawn seeds pass, and so do 600 runs with 20 bad bytes in a short log, which gave 560 stale positions.
+The document's table lacked one row that followed from its text: a bad header together with a bad record.
 
 ## A metered author was never asked
 
@@ -80,12 +86,14 @@ rises only when every neighbour's latest report has come, and with seven neighbo
 three. Each report is now sent again half a round later: 37 to 45 s. Among 30 members it takes 44 to 47 s, and
 among 100 with a kill or restart every 2 s, 70 to 81 s (4 seeds each).
 
-## A budget that is missed
+## A budget that was missed
 
-The story on bytes per delivery set its budgets before anything was measured. Among 30 members, 200 messages
-a second cost 416 bytes with no loss (budget 600) and 515 with loss (650), and 2 a second cost 2,120 with loss
-(2,500). The fourth case, 2 a second with no loss, costs 2,019 against 2,000, and is not in the test. Under a third
-of those bytes are copies of messages. A small channel spends the same on redundancy whether or not packets are lost.
+The story on bytes per delivery set its budgets before anything was measured. One case, 2 messages a second among
+30 members with no loss, cost 2,019 bytes against 2,000, and was left out for a while. Of those, 911 were pushed
+copies, 653 summaries, 176 the search for neighbours and 90 pings. A small channel spent the same on redundancy
+whether or not packets were lost. Now a member that loses under 4% takes three parents and not four: 1,824 bytes,
+and the case is back. Among 50 members with no loss that saves 15 to 18% of the bytes, and lifts the p99 from 141 and
+132 ms to 153 and 143 (two seeds).
 
 ## Ten thousand seeds
 

@@ -84,6 +84,9 @@ func (c *chaos) prepare(hit plan.Hit) {
 	if c.considerate {
 		m.at(hit.At, func(mono.Time) { c.forewarn(hit.Kind) })
 	}
+	if hit.Kind == scenario.PowerLoss {
+		m.at(hit.At, func(mono.Time) { c.losePower() })
+	}
 	if !c.MidOperation || hit.Kind != scenario.Kill && hit.Kind != scenario.PowerLoss {
 		return
 	}
@@ -106,6 +109,7 @@ func (c *chaos) crashWhileStarting(kind scenario.Kind) {
 	c.fuse = 0
 	if kind == scenario.PowerLoss {
 		m.disk.PowerLoss(c.rng)
+		c.losePower()
 	}
 }
 

@@ -185,3 +185,5 @@ func TestMessageThatCitesIntoADamagedBundleIsReleasedOnceThatIsMended(t *testing
 		bob.hears(time.Minute, reply.ID)
 	}
 }
+
+func fileSize(d *memdisk.Disk, name string) int64 { return int64(len(fileContent(d, name))) }

@@ -216,9 +216,12 @@ func (m *member) read(s *seat) {
 			s.sum += e.Message.ID.Ref().Prefix
 		}
 	})
-	switch {
-	case err == nil || m.crashed:
-	case errors.Is(err, store.ErrStalePosition) && m.chaos != nil && m.chaos.mayBeCut:
+	if m.crashed {
+		return
+	}
+	switch mayBeStale := m.chaos.mayBeStale(s); {
+	case err == nil:
+	case errors.Is(err, store.ErrStalePosition) && mayBeStale:
 		m.run.complain(m.host, "read", store.ErrStalePosition)
 		m.startOver()
 	default:

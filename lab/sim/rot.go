@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"math"
 	"path"
 	"slices"
@@ -9,33 +8,27 @@ import (
 
 	"kestrel.example/skein/internal/disk/memdisk"
 	"kestrel.example/skein/internal/engine"
-	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/wire"
-	"kestrel.example/skein/lab/scenario"
 )
 
-const (
-	// rottingPhone is the only one whose disk rots, so that others keep sound copies.
-	rottingPhone = 0
-	// logHeaderBytes covers a log's header, which holds the mark of how far it is synced.
-	logHeaderBytes = 64
-	// maxRecords is more bundles than a log of a drawn run has.
-	maxRecords = 1 << 17
-)
+// rottingPhone is the only one whose disk rots, so that others keep sound copies.
+const rottingPhone = 0
 
-// rotting is the damage done to a disk. It tells whether that is of the few kinds which may cut a log
-// short, and so rightly make the app's position stale.
+// rotting is the damage done to a disk, and which positions docs/storage.md lets that make stale.
 type rotting struct {
-	rotten []rottenByte
-	// syncedAt holds each log's size at its last three syncs. Its durable mark is at least the oldest.
-	syncedAt map[string][3]int64
-	mayBeCut bool
+	hits   int
+	rotten map[string]rottenLog // by file
+	logs   []logWatch           // by seat
 }
 
-type rottenByte struct {
-	file   string
-	offset int64
-	record int
+// logWatch is what decides where one channel's log may be cut.
+type logWatch struct {
+	// marked is the last entry that the app could read when the log was last synced. The mark that covers it
+	// is durable. A later mark is too, unless lostPower since.
+	marked    uint64
+	lostPower bool
+	// cuts holds the entries after which the log may have been cut since the app last read it.
+	cuts []uint64
 }
 
 // rot damages a byte of the phone's disk, if other members hold all that is in the channel's log.
@@ -54,7 +47,7 @@ func (c *chaos) rot() error {
 		return nil
 	}
 	files := logFiles(m.disk, room.id)
-	if len(c.rotten) == 0 && c.rng.IntN(2) == 0 {
+	if c.hits == 0 && c.rng.IntN(2) == 0 {
 		files = m.disk.Files() // what no peer can give back is kept twice, so it may be hit only once
 	}
 	if len(files) == 0 {
@@ -65,54 +58,75 @@ func (c *chaos) rot() error {
 	if len(content) == 0 {
 		return nil
 	}
-	b := rottenByte{file: name, offset: c.rng.Int64N(int64(len(content)))}
-	b.record = bundlesIn(log, content[:b.offset])
-	c.mayBeCut = c.mayBeCut || slices.ContainsFunc(c.rotten, b.cutsWith)
-	c.rotten = append(c.rotten, b)
-	return m.disk.Corrupt(name, b.offset)
+	offset := c.rng.Int64N(int64(len(content)))
+	if c.hits++; path.Ext(name) == logExt {
+		if c.rotten == nil {
+			c.rotten = map[string]rottenLog{}
+		}
+		rotten := c.rotten[name]
+		rotten.hit(content, int(offset))
+		c.rotten[name] = rotten
+	}
+	return m.disk.Corrupt(name, offset)
 }
 
-// cutsWith reports whether two bytes lie in the same or adjacent records, or one of them in the mark.
-// A record that is already damaged is not counted, so the numbers of adjacent ones may differ by two.
-func (b rottenByte) cutsWith(other rottenByte) bool {
-	return b.file == other.file && (min(b.offset, other.offset) < logHeaderBytes || max(b.record-other.record, other.record-b.record) <= 2)
+// watched returns what is known of the log of a seat.
+func (c *chaos) watched(s *seat) *logWatch {
+	if c.logs == nil {
+		c.logs = make([]logWatch, len(c.m.seats))
+	}
+	return &c.logs[slices.IndexFunc(c.m.seats, func(other seat) bool { return other.id == s.id })]
 }
 
-// watch follows the syncs of logs. A byte past the durable mark looks like a torn write when the log is
-// opened after a power loss.
+func (c *chaos) losePower() {
+	for i := range c.logs {
+		c.logs[i].lostPower = true
+	}
+}
+
+// watch follows the syncs of logs, and looks at each last segment as a starting node finds it.
 func (c *chaos) watch(op memdisk.Op, name string) {
-	if path.Ext(name) != logExt {
-		return
-	}
-	sizes := c.syncedAt[name]
-	switch {
-	case op == memdisk.OpSync:
-		if c.syncedAt == nil {
-			c.syncedAt = map[string][3]int64{}
+	for i := range c.m.seats {
+		s := &c.m.seats[i]
+		if !isLogOf(name, s.id) {
+			continue
 		}
-		c.syncedAt[name] = [3]int64{sizes[1], sizes[2], fileSize(c.m.disk, name)}
-	case op == memdisk.OpOpen && c.m.node == nil && hasFault(c.m.run.scenario, scenario.PowerLoss):
-		c.mayBeCut = c.mayBeCut || slices.ContainsFunc(c.rotten, func(b rottenByte) bool { return b.file == name && b.offset >= sizes[0] })
+		switch w := c.watched(s); {
+		case op == memdisk.OpSync && s.channel != nil:
+			w.marked, w.lostPower = s.channel.End().Index, false
+		case op == memdisk.OpOpen && c.m.node == nil && len(c.rotten[name]) > 0:
+			unmarked := uint64(math.MaxUint64)
+			if w.lostPower {
+				unmarked = w.marked
+			}
+			if files := logFiles(c.m.disk, s.id); slices.Index(files, name) == len(files)-1 {
+				w.cuts = append(w.cuts, c.rotten[name].cuts(fileContent(c.m.disk, name), unmarked)...)
+			}
+		}
 	}
 }
 
-// bundlesIn counts the sound bundles of a log that lie wholly within some of its bytes.
-func bundlesIn(log *store.Store, content []byte) (count int) {
-	for _, ref := range log.List(wire.Ref{}, math.MaxUint64, make([]wire.Ref, 0, maxRecords)) {
-		if b := log.Get(ref); b != nil && bytes.Contains(content, b.Raw) {
-			count++
-		}
+// mayBeStale reports whether damage since the app's last read would account for its position being stale.
+// It must follow each read that the process lives through, and may be called on nil.
+func (c *chaos) mayBeStale(s *seat) bool {
+	if c == nil || c.logs == nil {
+		return false
 	}
-	return count
+	w := c.watched(s)
+	cuts := w.cuts
+	w.cuts = nil
+	return len(cuts) > 0 && s.position.Index > slices.Min(cuts)
 }
 
 const logExt = ".log"
 
 // logFiles returns the names of the segments of a channel's log, oldest first.
 func logFiles(d *memdisk.Disk, channel wire.ChannelID) []string {
-	return slices.DeleteFunc(d.Files(), func(name string) bool {
-		return path.Ext(name) != logExt || !strings.Contains(name, channel.String())
-	})
+	return slices.DeleteFunc(d.Files(), func(name string) bool { return !isLogOf(name, channel) })
+}
+
+func isLogOf(name string, channel wire.ChannelID) bool {
+	return path.Ext(name) == logExt && strings.Contains(name, channel.String())
 }
 
 // fileContent returns nil for a file that cannot be read. It does not wake the disk's hook.
@@ -125,5 +139,3 @@ func fileContent(d *memdisk.Disk, name string) []byte {
 	n, _ := file.ReadAt(content, 0)
 	return content[:n]
 }
-
-func fileSize(d *memdisk.Disk, name string) int64 { return int64(len(fileContent(d, name))) }
