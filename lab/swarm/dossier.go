@@ -89,7 +89,10 @@ func (d *Dossier) Add(sheets []*Sheet) error {
 		case sheet.Round != d.Round():
 			return fmt.Errorf("the sheet of slice %d is of round %d, but the dossier waits for round %d", machine, sheet.Round, d.Round())
 		default:
-			notes, findings = append(notes, sheet.Notes), append(findings, sheet.Findings)
+			notes = append(notes, sheet.Notes)
+			if sheet.Findings != nil { // otherwise another sheet has them merged in, which the judge checks
+				findings = append(findings, sheet.Findings)
+			}
 		}
 	}
 	if d.Round() > 0 {
@@ -100,6 +103,25 @@ func (d *Dossier) Add(sheets []*Sheet) error {
 		d.Findings = append(d.Findings, merged)
 	}
 	d.Notes = notes
+	return nil
+}
+
+// Declaration is an outside fault as its maker knows it. At counts from the start of sending.
+type Declaration struct {
+	Kind     scenario.Kind
+	Machines []int
+	At, For  time.Duration
+}
+
+// Declare adds outside faults. It belongs right after the first round's [Dossier.Add].
+func (d *Dossier) Declare(faults []Declaration) error {
+	for _, f := range faults {
+		if last := slices.Max(f.Machines); last >= len(d.Notes) {
+			return fmt.Errorf("a declared %s names slice %d, but the run has %d", f.Kind, last, len(d.Notes))
+		}
+		at := d.Notes[0].Scenario.Start().Add(f.At)
+		d.Declared = append(d.Declared, Outage{Kind: f.Kind, Machines: f.Machines, At: at, End: at.Add(f.For)})
+	}
 	return nil
 }
 

@@ -35,10 +35,11 @@ func Run(ctx context.Context, c Config) (_ *report.Report, err error) {
 // RunSlice runs one machine's part of a scenario to its deadline. If it is killed, calling it again
 // carries on from the folders. [Examine] and [Dossier] then give the verdict.
 func RunSlice(ctx context.Context, c Config) error {
-	perMachine := (c.Scenario.Participants + c.Scenario.Introducers) / max(1, len(c.Hosts))
+	if err := c.checkIndex(); err != nil {
+		return err
+	}
+	perMachine := (c.Scenario.Participants + c.Scenario.Introducers) / len(c.Hosts)
 	switch {
-	case c.Index < 0 || c.Index >= len(c.Hosts):
-		return fmt.Errorf("slice %d is not among the %d machines, which count from 0", c.Index, len(c.Hosts))
 	case c.Port == 0 || int(c.Port)+perMachine > math.MaxUint16:
 		return fmt.Errorf("there is no room for %d ports from %d on", perMachine+1, c.Port)
 	case c.Disks == "" || c.Records == "":
@@ -47,6 +48,13 @@ func RunSlice(ctx context.Context, c Config) error {
 		return fmt.Errorf("a run that starts at %s is already over", c.Zero.Format(time.DateTime))
 	}
 	return supervise(ctx, c)
+}
+
+func (s *Slice) checkIndex() error {
+	if s.Index < 0 || s.Index >= len(s.Hosts) {
+		return fmt.Errorf("slice %d is not among the %d machines, which count from 0", s.Index, len(s.Hosts))
+	}
+	return nil
 }
 
 func supervise(ctx context.Context, c Config) error {

@@ -164,7 +164,7 @@ func (s *swarm) listen() (err error) {
 }
 
 // listenIP keeps a run on one machine off its other interfaces.
-func (s *swarm) listenIP() netip.Addr {
+func (s *Slice) listenIP() netip.Addr {
 	if own := s.Hosts[s.Index]; own.IsLoopback() {
 		return own
 	}

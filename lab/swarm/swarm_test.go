@@ -3,13 +3,12 @@ package swarm
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -151,42 +150,24 @@ func freePorts(t *testing.T, count uint16) uint16 {
 
 func TestSlicesAreJudgedTogetherAfterOneWasRestarted(t *testing.T) {
 	t.Parallel()
-	hosts := []netip.Addr{netip.MustParseAddr("127.0.0.1"), netip.MustParseAddr("127.0.0.2"), netip.MustParseAddr("127.0.0.3")}
-	if socket, _, err := rawudp.Listen(netip.AddrPortFrom(hosts[1], 0)); err != nil || socket.Close() != nil {
-		t.Skip("this system has only one loopback address")
-	}
-	s, dir, port, zero := small(t, "10s"), t.TempDir(), freePorts(t, 3), time.Now()
-	records := func(index int) string { return filepath.Join(dir, fmt.Sprint("records", index)) }
-	var all sync.WaitGroup
-	for index := range hosts {
-		c := Config{Scenario: s, System: Skein{}, Command: testPhone, Slice: Slice{
-			Index: index, Hosts: hosts, Port: port, Zero: zero, Disks: filepath.Join(dir, fmt.Sprint("disks", index)), Records: records(index),
-		}}
-		all.Go(func() {
-			if index == 1 {
-				ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-				defer cancel()
-				if RunSlice(ctx, c) == nil {
-					t.Error("a slice that was cut short reported success")
-				}
+	s, all := small(t, "10s"), loopbackSlices(t, 0, 3)
+	if err := errors.Join(onEach(all, func(slice Slice) error {
+		c := Config{Scenario: s, System: Skein{}, Command: testPhone, Slice: slice}
+		if slice.Index == 1 {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			defer cancel()
+			if RunSlice(ctx, c) == nil {
+				t.Error("a slice that was cut short reported success")
 			}
-			if err := RunSlice(t.Context(), c); err != nil {
-				t.Error(err)
-			}
-		})
+		}
+		return RunSlice(t.Context(), c)
+	})...); err != nil {
+		t.Fatal(err)
 	}
-	all.Wait()
 
 	var d Dossier
 	for !d.Complete() {
-		var sheets []*Sheet
-		for index := range hosts {
-			sheet, err := Examine(records(index), &d)
-			if err != nil {
-				t.Fatal(err)
-			}
-			sheets = append(sheets, sheet)
-		}
+		sheets := examineAll(t, all, &d)
 		if d.Add(sheets[:2]) == nil || d.Add(append(sheets[:2:2], sheets[1])) == nil {
 			t.Fatal("a round was taken without one machine's sheet")
 		}

@@ -1,0 +1,108 @@
+package swarm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/lab/scenario"
+	"kestrel.example/skein/lab/swarm/rawudp"
+)
+
+// loopbackSlices returns slices on addresses from 127.0.subnet.1 up, which start now.
+func loopbackSlices(t *testing.T, subnet, count byte) []Slice {
+	t.Helper()
+	var hosts []netip.Addr
+	for i := range count {
+		hosts = append(hosts, netip.AddrFrom4([4]byte{127, 0, subnet, 1 + i}))
+	}
+	if socket, _, err := rawudp.Listen(netip.AddrPortFrom(hosts[1], 0)); err != nil || socket.Close() != nil {
+		t.Skip("this system has only one loopback address")
+	}
+	all, port, zero := make([]Slice, count), freePorts(t, 3), time.Now()
+	for i := range all {
+		dir := t.TempDir()
+		all[i] = Slice{Index: i, Hosts: hosts, Port: port, Zero: zero, Disks: filepath.Join(dir, "disks"), Records: filepath.Join(dir, "records")}
+	}
+	return all
+}
+
+// onEach calls do for all slices at once, and returns their errors.
+func onEach(all []Slice, do func(Slice) error) []error {
+	errs := make([]error, len(all))
+	var group sync.WaitGroup
+	for i, s := range all {
+		group.Go(func() { errs[i] = do(s) })
+	}
+	group.Wait()
+	return errs
+}
+
+func examineAll(t *testing.T, all []Slice, d *Dossier) (sheets []*Sheet) {
+	t.Helper()
+	for _, s := range all {
+		sheet, err := Examine(s.Records, d)
+		if err != nil {
+			t.Fatal(err)
+		}
+		sheets = append(sheets, sheet)
+	}
+	return sheets
+}
+
+func TestConferringGivesTheSameReportAsSheetsDo(t *testing.T) {
+	t.Parallel()
+	s, all := small(t, "2s"), loopbackSlices(t, 1, branching+3) // a tree of three levels
+	s.Participants, s.Channels[0].Members.Low, s.Channels[0].Members.High = len(all), len(all), len(all)
+	if err := errors.Join(onEach(all, func(slice Slice) error {
+		return RunSlice(t.Context(), Config{Scenario: s, System: Skein{}, Slice: slice})
+	})...); err != nil {
+		t.Fatal(err)
+	}
+	declared := []Declaration{{Kind: scenario.Pause, Machines: []int{9}, At: time.Second, For: time.Second}}
+	var byHand Dossier
+	err := errors.Join(byHand.Add(examineAll(t, all, &byHand)), byHand.Declare(declared))
+	for err == nil && !byHand.Complete() {
+		err = byHand.Add(examineAll(t, all, &byHand))
+	}
+	want, reportErr := byHand.Report()
+	if err := errors.Join(err, reportErr); err != nil || want.Deliveries == 0 {
+		t.Fatal(want, err)
+	}
+
+	dossiers := make([]*Dossier, len(all))
+	if err := errors.Join(onEach(all, func(slice Slice) (err error) {
+		dossiers[slice.Index], err = Confer(t.Context(), slice, declared)
+		return err
+	})...); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := dossiers[0].Report(); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v and %v, want %+v", got, err, want)
+	}
+
+	all[10].Records = t.TempDir()
+	errs := onEach(all, func(slice Slice) error {
+		_, err := Confer(t.Context(), slice, nil)
+		return err
+	})
+	if !strings.Contains(fmt.Sprint(errs[10]), "no slice has run here") || errs[0] == nil {
+		t.Errorf("without one machine's records, the errors are %v", errs)
+	}
+}
+
+func TestConferringNamesThoseItWaitedFor(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if _, err := Confer(ctx, loopbackSlices(t, 2, 3)[0], nil); !strings.Contains(fmt.Sprint(err), "only 0 of slices 1 to 2") {
+		t.Fatal(err)
+	}
+}
