@@ -29,6 +29,7 @@ type Channel struct {
 	links      neighbour.Set
 	store      *store.Store
 	graph      *causal.Graph
+	stash      causal.Stash
 	outbox     *outbox.Outbox
 	fetcher    *repair.Fetcher
 	server     *repair.Server
@@ -77,6 +78,7 @@ func (n *Node) openChannel(settings Settings) (*Channel, error) {
 	c.links = neighbour.Set{Port: &n.port, Channel: id, Members: 1}
 	c.links.Counters.OutboxLost = uint64(log.LostFromOutbox())
 	c.resetGraph()
+	c.stash = causal.NewStash(stashLimit)
 	c.outbox = outbox.New(&c.links, (*member)(c), n.Key(), log.Outbox())
 	c.fetcher = repair.NewFetcher(&c.links, (*member)(c))
 	c.server = repair.NewServer(&c.links, (*member)(c))

@@ -11,13 +11,8 @@ import (
 	"kestrel.example/skein/internal/wire"
 )
 
-const (
-	// liveParking is how full parking may be for a new bundle to be kept during a long catch-up. The rest
-	// is for history, which new bundles would otherwise evict just before its turn.
-	liveParking = 0.55
-	// farBehind is how many bundles a member must lack to count as catching up: about a second's worth.
-	farBehind = 24
-)
+// farBehind is how many bundles a member must lack to count as catching up: about a second's worth.
+const farBehind = 24
 
 // member is a channel as its repair sees it. author.go has what its outbox needs besides.
 type member Channel
@@ -26,11 +21,19 @@ func (m *member) Holds(id wire.ID) bool {
 	if b := m.graph.Parked(id.Ref()); b != nil && b.ID == id {
 		return true
 	}
+	if stashed, raw := m.stash.Find(id.Ref()); raw != nil && stashed == id {
+		return true
+	}
 	return m.store.Has(id)
 }
 
 func (m *member) HoldsRef(ref wire.Ref) bool {
-	return m.store.HasRef(ref) || m.graph.Parked(ref) != nil
+	return m.graph.Parked(ref) != nil || m.Stashed(ref) || m.store.HasRef(ref)
+}
+
+func (m *member) Stashed(ref wire.Ref) bool {
+	_, raw := m.stash.Find(ref)
+	return raw != nil
 }
 
 func (m *member) Delivered(ref wire.Ref) bool { return m.store.HasRef(ref) }
@@ -67,6 +70,9 @@ func (m *member) Servable(ref wire.Ref) *wire.Bundle {
 	}
 	if b := m.graph.Parked(ref); b != nil {
 		return b
+	}
+	if _, raw := m.stash.Find(ref); raw != nil {
+		return (*Channel)(m).reparse(raw)
 	}
 	if b, saved := m.outbox.Find(ref); saved {
 		return b
@@ -111,11 +117,7 @@ func (m *member) Arrived(a repair.Arrival) {
 		c.links.Counters.Repaired++
 		c.emit(Event{Kind: Repaired, ID: b.ID, From: a.From.Key})
 	}
-	if !a.History && m.graph.Load() > liveParking && c.fetcher.WillReach(b.ID.Height) {
-		(*deliveries)(c).Evicted(b)
-		return
-	}
-	c.retryLaterIf(c.graph.Add(b, causal.Source(a.From.Slot)))
+	c.keep(b, causal.Source(a.From.Slot), a.History)
 }
 
 // Unheld reports id as missing, unless neighbours have trimmed that height: then the member gives up
@@ -178,7 +180,7 @@ func (c *Channel) catchingUp() bool {
 			}
 		}
 	}
-	return 2*ahead > known || known <= fewNeighbours && ahead > 0
+	return 2*ahead > known || c.fetcher.Lags() || known <= fewNeighbours && ahead > 0
 }
 
 // deliveries is a channel as its causal graph sees it.

@@ -60,7 +60,7 @@ func (c *Channel) Status() Status {
 		CatchingUp: c.catchingUp() || len(c.links.All) > 0 && (!c.informed() || c.hidesLog()), Stranded: c.outbox.Stranded(),
 		Missing: slices.Clone(c.upkeep.missing),
 		Busy:    c.carrier.Working(), Carrying: c.carrier.Carrying(),
-		Parked: c.graph.Messages(), Heads: len(c.store.Heads()), Skipped: c.skipped, Counters: c.links.Counters,
+		Parked: c.graph.Messages() + c.stash.Messages(), Heads: len(c.store.Heads()), Skipped: c.skipped, Counters: c.links.Counters,
 	}
 	s.Outbox, _ = c.outbox.Size()
 	if s.CatchingUp {

@@ -70,6 +70,7 @@ func (c *Channel) keepUp() {
 	} else {
 		c.retryLaterIf(c.graph.Retry())
 	}
+	c.unstash()
 	for _, id := range c.store.Damaged() {
 		c.fetcher.Need(id)
 	}

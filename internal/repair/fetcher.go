@@ -23,6 +23,8 @@ type Host interface {
 	// Holds reports whether id is delivered or parked, and HoldsRef the same for a Ref.
 	Holds(id wire.ID) bool
 	HoldsRef(ref wire.Ref) bool
+	// Stashed reports whether ref is held, and set aside until a catch-up comes near it.
+	Stashed(ref wire.Ref) bool
 	// Encloses reports whether id is a message of a parked bundle.
 	Encloses(id wire.ID) bool
 	// Delivered reports whether ref is in the log.

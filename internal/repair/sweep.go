@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/frame"
+	"kestrel.example/skein/internal/mesh"
 	"kestrel.example/skein/internal/mono"
 	"kestrel.example/skein/internal/neighbour"
 	"kestrel.example/skein/internal/wire"
@@ -115,12 +116,25 @@ func (f *Fetcher) Behind() int {
 		}
 	}
 	// One neighbour's word does not count for what nobody has listed.
-	until := min(s.until, f.links.UsualTop()) + 1
+	until := min(s.until, f.channelTop()) + 1
 	return behind + int(min(float64(until-min(listed, until))*frame.MaxListing*3/4/float64(s.span), 1<<30))
 }
 
-// Lags reports whether most neighbours have delivered far more than this member.
-func (f *Fetcher) Lags() bool { return f.links.UsualTop() > f.host.Top()+lagHeights }
+// Lags reports whether the channel has come much further than this member.
+func (f *Fetcher) Lags() bool { return f.channelTop() > f.host.Top()+lagHeights }
+
+// channelTop returns how far the channel has come, by the word of most neighbours. But most may be catching
+// up themselves, so two will do while their word brings history.
+func (f *Fetcher) channelTop() uint64 {
+	tops := f.links.Tops(make([]uint64, 0, mesh.MaxPeers))
+	switch {
+	case len(tops) == 0:
+		return 0
+	case f.gettingOn():
+		return tops[max(len(tops)/2, len(tops)-2)]
+	}
+	return tops[len(tops)/2]
+}
 
 // sweepAhead starts or extends a sweep if w lies far above all that is delivered.
 func (f *Fetcher) sweepAhead(w *want) {
@@ -203,7 +217,7 @@ func (f *Fetcher) Listing(from *neighbour.Link, listing frame.Listing) {
 		s.span = max(1, min(width*frame.MaxListing*3/4/uint64(count+1), 2*s.span, maxSpan))
 	}
 	for _, ref := range listing.Refs {
-		if !f.host.Delivered(ref) {
+		if !f.host.Stashed(ref) && !f.host.Delivered(ref) {
 			r.refs = append(r.refs, ref)
 		}
 	}
@@ -302,8 +316,11 @@ func (f *Fetcher) underWay(ref wire.Ref) bool {
 // WillReach reports whether a catch-up that makes progress will come to height, though not soon.
 func (f *Fetcher) WillReach(height uint64) bool {
 	s := &f.sweep
-	return s.active && s.fruitful && height > s.front()+4*lagHeights && f.links.Now.Sub(s.progress) < firstPatience && f.Lags()
+	return s.active && s.fruitful && height > max(s.front(), f.host.Top())+4*lagHeights && f.links.Now.Sub(s.progress) < 3*firstPatience && f.Lags()
 }
+
+// Extend makes the catch-up go on as far as height.
+func (f *Fetcher) Extend(height uint64) { f.sweep.until = max(f.sweep.until, height) }
 
 // issue asks for listed bundles, as far as the window allows.
 func (f *Fetcher) issue() {

@@ -122,6 +122,9 @@ func (x *index) rank(a array, k *key) int {
 
 func (x *index) find(k *key) (int, bool, error) {
 	bundles, messages, _ := x.segment.arrays()
+	if k.ref.Height < x.segment.lowBundle {
+		bundles.rows = 0
+	}
 	for _, a := range [...]array{bundles, messages} {
 		if rank := x.rank(a, k); rank < a.rows {
 			row := x.row(a, rank)

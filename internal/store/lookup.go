@@ -15,8 +15,7 @@ type spot struct {
 // find returns the record that is, or that logged, what k names. Its segment is nil if there is none.
 func (s *Store) find(k *key) (at spot, failure error) {
 	height := k.ref.Height
-	for i := len(s.segments) - 1; i >= 0 && s.segments[i].end.top >= height; i-- {
-		g := s.segments[i]
+	for _, g := range s.reaching(height) {
 		if height < g.low || height > g.high {
 			continue
 		}
@@ -28,6 +27,12 @@ func (s *Store) find(k *key) (at spot, failure error) {
 		}
 	}
 	return spot{}, failure
+}
+
+// reaching returns the segments from the first that reached height. That one holds nearly all of that height,
+// and the later ones only what came late.
+func (s *Store) reaching(height uint64) []*segment {
+	return s.segments[searchBack(len(s.segments), func(i int) bool { return s.segments[i].end.top >= height }):]
 }
 
 func (s *Store) has(k key) (bool, error) {
@@ -119,8 +124,7 @@ func (s *Store) List(from wire.Ref, below uint64, into []wire.Ref) []wire.Ref {
 		}
 		return true
 	}
-	first := searchBack(len(s.segments), func(i int) bool { return s.segments[i].end.top >= from.Height })
-	for _, g := range s.segments[first:] {
+	for _, g := range s.reaching(from.Height) {
 		if g.high >= from.Height && g.lowBundle < below {
 			if err := s.walk(g, &k, keep); err != nil {
 				s.err = err

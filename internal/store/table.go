@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"kestrel.example/skein/internal/wire"
@@ -15,8 +14,10 @@ type table struct {
 	sorted  []slot
 	// packed lists the packed bundles that hold messages, by height.
 	packed []span
-	// spread is the greatest distance in height between a bundle and one of its messages.
+	// spread is the greatest distance in height between a bundle and one of its messages that is not late.
 	spread uint64
+	// late lists the messages that lie over maxSpread below their bundle, by height and tag.
+	late []slot
 	// opaque lists damaged packed bundles. Nobody here knows which messages they hold.
 	opaque []uint16
 	// evicted is the first record that may still have its bundle.
@@ -39,6 +40,9 @@ const (
 	cacheBudget = 768 << 10
 	// messageCost is what a parsed message takes beyond its raw bytes.
 	messageCost = 256
+	// maxSpread is how far below its bundle a message is found by probing the bundles above it: about a
+	// second of a stream. Members that are catching up write messages far lower than that.
+	maxSpread = 48
 )
 
 func cost(b *wire.Bundle) int { return len(b.Raw) + messageCost*(1+len(b.Messages)) }
@@ -84,7 +88,7 @@ type slot struct {
 	record uint16
 }
 
-// span is a packed bundle's range of heights. A depth too great for its field is cut to the most that fits.
+// span is the range of heights of a packed bundle and those of its messages that are not late.
 type span struct {
 	height uint64
 	depth  uint32
@@ -95,22 +99,27 @@ func tagOf(id *wire.ID) uint32 { return binary.BigEndian.Uint32(id.Hash[:]) }
 
 func (t *table) at(rank int) *wire.Contents { return t.records[t.sorted[rank].record].contents }
 
-// rank returns how many bundles have an ID below id.
-func (t *table) rank(id *wire.ID) int {
+// firstSlot returns the place of the first slot that is not below id, as far as slots can tell.
+func firstSlot(slots []slot, id *wire.ID) int {
 	height, tag := id.Height, tagOf(id)
-	rank := searchBack(len(t.sorted), func(i int) bool {
-		s := &t.sorted[i]
+	return searchBack(len(slots), func(i int) bool {
+		s := &slots[i]
 		return s.height > height || s.height == height && s.tag >= tag
 	})
-	for t.tied(rank, id) && below(&t.at(rank).ID, id) {
+}
+
+// rank returns how many bundles have an ID below id.
+func (t *table) rank(id *wire.ID) int {
+	rank := firstSlot(t.sorted, id)
+	for tied(t.sorted, rank, id) && below(&t.at(rank).ID, id) {
 		rank++
 	}
 	return rank
 }
 
-// tied reports whether there is a slot of that rank, and it cannot tell its bundle from id.
-func (t *table) tied(rank int, id *wire.ID) bool {
-	return rank < len(t.sorted) && t.sorted[rank].tag == tagOf(id) && t.sorted[rank].height == id.Height
+// tied reports whether there is a slot of that rank, and it cannot tell its own ID from id.
+func tied(slots []slot, rank int, id *wire.ID) bool {
+	return rank < len(slots) && slots[rank].tag == tagOf(id) && slots[rank].height == id.Height
 }
 
 func (t *table) add(r record) {
@@ -130,9 +139,19 @@ func (t *table) above(height uint64) int {
 }
 
 func (t *table) addSpan(n int) {
-	if c := t.records[n].contents; len(c.Messages) > 0 {
-		depth := c.ID.Height - c.Low
-		t.packed = slices.Insert(t.packed, t.above(c.ID.Height), span{c.ID.Height, uint32(min(depth, math.MaxUint32)), uint16(n)})
+	r := &t.records[n]
+	height, depth := r.contents.ID.Height, uint64(0)
+	for i := range r.contents.Messages {
+		switch id := &r.contents.Messages[i]; {
+		case r.skips.has(i):
+		case height-id.Height > maxSpread:
+			t.late = slices.Insert(t.late, firstSlot(t.late, id), slot{id.Height, tagOf(id), uint16(n)})
+		default:
+			depth = max(depth, height-id.Height)
+		}
+	}
+	if depth > 0 {
+		t.packed = slices.Insert(t.packed, t.above(height), span{height, uint32(depth), uint16(n)})
 		t.spread = max(t.spread, depth)
 	}
 }
@@ -151,7 +170,8 @@ func (t *table) cut(count int) {
 	t.evict(0)
 	clear(t.records[count:])
 	t.records, t.evicted = t.records[:count], min(t.evicted, count)
-	t.sorted = slices.DeleteFunc(t.sorted, func(s slot) bool { return int(s.record) >= count })
+	gone := func(s slot) bool { return int(s.record) >= count }
+	t.sorted, t.late = slices.DeleteFunc(t.sorted, gone), slices.DeleteFunc(t.late, gone)
 	t.packed = slices.DeleteFunc(t.packed, func(s span) bool { return int(s.record) >= count })
 	t.opaque = slices.DeleteFunc(t.opaque, func(n uint16) bool { return int(n) >= count })
 }
@@ -159,7 +179,7 @@ func (t *table) cut(count int) {
 // find returns the number of the record that is, or that logged, what k names.
 func (t *table) find(k *key) (int, bool) {
 	rank := t.rank(&k.id)
-	if t.tied(rank, &k.id) && k.matches(&t.at(rank).ID) {
+	if tied(t.sorted, rank, &k.id) && k.matches(&t.at(rank).ID) {
 		return int(t.sorted[rank].record), true
 	}
 	// A packed bundle is higher than its messages, by at most spread.
@@ -168,8 +188,13 @@ func (t *table) find(k *key) (int, bool) {
 		if distance > t.spread {
 			break
 		}
-		if r := &t.records[s.record]; min(distance, math.MaxUint32) <= uint64(s.depth) && r.contents.MayHold(k.ref) && r.logged(k) {
+		if r := &t.records[s.record]; distance <= uint64(s.depth) && r.contents.MayHold(k.ref) && r.logged(k) {
 			return int(s.record), true
+		}
+	}
+	for i := firstSlot(t.late, &k.id); tied(t.late, i, &k.id); i++ {
+		if n := int(t.late[i].record); t.records[n].logged(k) {
+			return n, true
 		}
 	}
 	return 0, false

@@ -1,0 +1,41 @@
+package engine
+
+import (
+	"kestrel.example/skein/internal/causal"
+	"kestrel.example/skein/internal/wire"
+)
+
+// stashLimit is the memory in bytes for the bundles that come during a long catch-up: three minutes of the
+// busiest channel. Later ones are fetched again.
+const stashLimit = 12 << 20
+
+// keep delivers or parks a bundle that has arrived, or stashes it if a catch-up has far to go before its turn.
+func (c *Channel) keep(b *wire.Bundle, from causal.Source, history bool) {
+	switch {
+	case history || !c.fetcher.WillReach(b.ID.Height) || c.graph.Awaits(b.ID):
+		c.retryLaterIf(c.graph.Add(b, from))
+	case c.stash.Put(b, from):
+		c.fetcher.Extend(b.ID.Height)
+	default:
+		(*deliveries)(c).Evicted(b)
+	}
+	c.unstash()
+}
+
+// unstash delivers or parks the stashed bundles whose turn is near, or all if the catch-up has stopped.
+func (c *Channel) unstash() {
+	for height, ok := c.stash.Lowest(); ok; height, ok = c.stash.Lowest() {
+		if c.fetcher.WillReach(height) {
+			c.planUpkeep(statusEvery)
+			return
+		}
+		raw, from := c.stash.Take()
+		c.retryLaterIf(c.graph.Add(c.reparse(raw), from))
+	}
+}
+
+// reparse returns the bundle whose bytes were stashed.
+func (c *Channel) reparse(raw []byte) *wire.Bundle {
+	b, _ := c.links.Codec.Parse(c.ID(), raw) // they have parsed before
+	return b
+}
