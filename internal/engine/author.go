@@ -27,7 +27,7 @@ func (m *member) Durable(id wire.ID) bool { return m.store.Durable(id) }
 
 func (m *member) HoldsBack() bool {
 	c := (*Channel)(m)
-	return m.links.Now < m.expectsUntil && !c.informed() || c.stale() || c.hidesLog()
+	return m.links.Now < m.expectsUntil && !c.informed() || c.hidesLog()
 }
 
 // Adrift reports whether the member has lost the network in the middle of a stream, or only just has it
@@ -48,6 +48,11 @@ func (m *member) Carriable(b *wire.Bundle, since mono.Time) bool {
 }
 
 func (m *member) Rations(b *wire.Bundle, behind bool) (waits, crewed bool) {
+	// A member that is far behind publishes nothing itself. But the crew has all that its messages cite, and
+	// if it kept them, its later ones would queue behind them when it has caught up.
+	if c := (*Channel)(m); c.stale() || m.fetcher.FarBehind() && m.carrier.Working() {
+		return true, m.Carriable(b, mono.Never)
+	}
 	return m.mayHand(b) && m.carrier.Rations(b, behind), m.carrier.Staffed()
 }
 

@@ -123,6 +123,9 @@ func (f *Fetcher) Behind() int {
 // Lags reports whether the channel has come much further than this member.
 func (f *Fetcher) Lags() bool { return f.channelTop() > f.host.Top()+lagHeights }
 
+// FarBehind reports whether it is in a long catch-up that makes progress.
+func (f *Fetcher) FarBehind() bool { return f.gettingOn() && f.channelTop() > f.host.Top()+farOff }
+
 // channelTop returns how far the channel has come, by the word of most neighbours. But most may be catching
 // up themselves, so two will do while their word brings history.
 func (f *Fetcher) channelTop() uint64 {
