@@ -1,17 +1,20 @@
 package report
 
 import (
+	"errors"
 	"fmt"
 	"html"
 	"io"
+	"maps"
 	"math"
+	"slices"
 	"strings"
 )
 
 // The plots' measures, in pixels.
 const (
 	plotWidth, plotHeight = 720.0, 300.0
-	plotLeft, plotRight   = 56.0, plotWidth - 20
+	plotLeft, plotRight   = 56.0, plotWidth - 28
 	plotTop, plotBottom   = 56.0, plotHeight - 44
 )
 
@@ -31,9 +34,11 @@ type curve struct {
 
 type plot struct {
 	title, xLabel string
-	xMax          Figure
-	curves        []curve
-	faults        []Fault
+	xMin, xMax    Figure
+	// xTicks, if there are any, make the axis logarithmic.
+	xTicks []Figure
+	curves []curve
+	faults []Fault
 }
 
 // PlotWait draws the wait of live pairs over the sending period as SVG, with the faults marked.
@@ -61,12 +66,45 @@ func (r *Report) PlotPhones(w io.Writer) error {
 	return plot{title: r.title("Upload per phone in Mbit/s"), xLabel: "percentile of phones", xMax: 100, curves: []curve{c}}.write(w)
 }
 
-func (r *Report) title(what string) string {
-	how := "real processes"
-	if r.Mode == "sim" {
-		how = "simulated"
+// PlotSizes draws the first channel's wait against the number of phones as SVG, on a logarithmic axis. Where
+// several reports have one size, such as those of different seeds, it draws their mean.
+func PlotSizes(w io.Writer, reports []*Report) error {
+	bySize := map[Figure][]Spread{}
+	for _, r := range reports {
+		if r.Name != reports[0].Name || r.Mode != reports[0].Mode || r.Participants < 1 || len(r.Channels) == 0 {
+			return errors.New("the reports must be of one scenario, and all simulated or all real")
+		}
+		size := Figure(r.Participants)
+		bySize[size] = append(bySize[size], r.Channels[0].WaitMS)
 	}
-	return fmt.Sprintf("%s: %s, %d phones, %s", what, r.Name, r.Participants, how)
+	sizes := slices.Sorted(maps.Keys(bySize))
+	if len(sizes) < 2 {
+		return errors.New("the reports must differ in their number of phones")
+	}
+	p99, p50 := curve{name: "p99", colour: orange}, curve{name: "p50", colour: blue}
+	for _, size := range sizes {
+		var sum Spread
+		for _, wait := range bySize[size] {
+			sum.P50, sum.P99 = sum.P50+wait.P50, sum.P99+wait.P99
+		}
+		count := Figure(len(bySize[size]))
+		p50.points, p99.points = append(p50.points, point{size, sum.P50 / count}), append(p99.points, point{size, sum.P99 / count})
+	}
+	return plot{
+		title: fmt.Sprintf("Wait in ms: %s, %s", reports[0].Name, reports[0].how()), xLabel: "phones, on a logarithmic scale",
+		xMin: sizes[0], xMax: sizes[len(sizes)-1], xTicks: sizes, curves: []curve{p99, p50},
+	}.write(w)
+}
+
+func (r *Report) title(what string) string {
+	return fmt.Sprintf("%s: %s, %d phones, %s", what, r.Name, r.Participants, r.how())
+}
+
+func (r *Report) how() string {
+	if r.Mode == "sim" {
+		return "simulated"
+	}
+	return "real processes"
 }
 
 func (r *Report) series(value func(Step) (Figure, bool)) []point {
@@ -90,11 +128,16 @@ func (r *Report) overTime(what string, curves ...curve) plot {
 // canvas collects SVG elements, and maps figures to pixels.
 type canvas struct {
 	strings.Builder
-	xMax, yMax Figure
+	plot
+	yMax Figure
 }
 
 func (c *canvas) x(value Figure) float64 {
-	return plotLeft + float64(min(value/c.xMax, 1))*(plotRight-plotLeft)
+	share := float64(value / c.xMax)
+	if c.xTicks != nil {
+		share = math.Log(float64(value/c.xMin)) / math.Log(float64(c.xMax/c.xMin))
+	}
+	return plotLeft + min(share, 1)*(plotRight-plotLeft)
 }
 
 func (c *canvas) y(value Figure) float64 {
@@ -110,7 +153,7 @@ func (c *canvas) line(x1, y1, x2, y2 float64, colour, dashes string) {
 }
 
 func (p plot) write(w io.Writer) error {
-	c := &canvas{xMax: p.xMax}
+	c := &canvas{plot: p}
 	for _, curve := range p.curves {
 		for _, point := range curve.points {
 			if point.y != Endless {
@@ -127,7 +170,7 @@ func (p plot) write(w io.Writer) error {
 	fmt.Fprintf(c, `<svg xmlns="http://www.w3.org/2000/svg" width="%[1]v" height="%[2]v" viewBox="0 0 %[1]v %[2]v" `+
 		`font-family="sans-serif" font-size="12">`+"\n"+`<rect width="100%%" height="100%%" fill="white"/>`+"\n", plotWidth, plotHeight)
 	c.text(plotLeft, 20, "start", "black", p.title)
-	c.axes(yStep, p.xLabel)
+	c.axes(yStep)
 	c.markFaults(p.faults)
 	for i, curve := range p.curves {
 		c.text(plotLeft+float64(i)*120, 38, "start", curve.colour, "— "+curve.name)
@@ -149,15 +192,19 @@ func roundStep(span Figure) Figure {
 	return step * 10
 }
 
-func (c *canvas) axes(yStep Figure, xLabel string) {
+func (c *canvas) axes(yStep Figure) {
 	for y := Figure(0); y < c.yMax+yStep/2; y += yStep {
 		c.line(plotLeft, c.y(y), plotRight, c.y(y), "#ddd", "none")
 		c.text(plotLeft-6, c.y(y)+4, "end", grey, y.String())
 	}
-	for x := Figure(0); x <= c.xMax; x += roundStep(c.xMax) {
+	ticks := c.xTicks
+	for x := Figure(0); c.xTicks == nil && x <= c.xMax; x += roundStep(c.xMax) {
+		ticks = append(ticks, x)
+	}
+	for _, x := range ticks {
 		c.text(c.x(x), plotBottom+18, "middle", grey, x.String())
 	}
-	c.text((plotLeft+plotRight)/2, plotBottom+36, "middle", grey, xLabel)
+	c.text((plotLeft+plotRight)/2, plotBottom+36, "middle", grey, c.xLabel)
 }
 
 func (c *canvas) markFaults(faults []Fault) {

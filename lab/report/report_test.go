@@ -80,3 +80,20 @@ func TestPlotsAreWellFormed(t *testing.T) {
 		}
 	}
 }
+
+func TestSizesAreDrawnOnALogarithmicAxis(t *testing.T) {
+	sized := func(phones int, wait Figure) *Report {
+		return &Report{Participants: phones, Channels: []Channels{{WaitMS: Spread{P50: wait, P99: wait}}}}
+	}
+	reports := []*Report{sized(1000, 300), sized(10, 100), sized(100, 150), sized(100, 250)}
+	var svg strings.Builder
+	// Equal steps on both axes, with the mean of the two reports of 100 phones in the middle.
+	if err := PlotSizes(&svg, reports); err != nil || !strings.Contains(svg.String(), `points="56.0,198.9 374.0,141.7 692.0,84.6"`) {
+		t.Error(err, &svg)
+	}
+	for _, bad := range [][]*Report{nil, reports[2:], {sample(), sized(10, 1)}, {{}, {}}} {
+		if PlotSizes(io.Discard, bad) == nil {
+			t.Errorf("no error for %v", bad)
+		}
+	}
+}
