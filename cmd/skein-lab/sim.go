@@ -44,6 +44,7 @@ func simCommand(ctx context.Context, args []string) error {
 	flags.DurationVar(&f.settle, "settle", 0, "replace the time allowed for settling")
 	flags.BoolVar(&f.options.NoCarriers, "no-carriers", false, "make every author publish its own messages")
 	flags.BoolVar(&f.options.MockCiphers, "mock-ciphers", true, "leave out the key exchange and the encryption of links, which changes no result")
+	flags.BoolVar(&f.options.Costs, "costs", false, "measure the mean phone's work, CPU time and memory")
 	flags.StringVar(&f.cpuProfile, "cpuprofile", "", "write a CPU profile to this `file`")
 	flags.StringVar(&f.memProfile, "memprofile", "", "write a heap profile of the end of the run to this `file`")
 	files, err := parseFlags(flags, args)

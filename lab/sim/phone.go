@@ -49,6 +49,7 @@ type phone struct {
 	node     *engine.Node // nil while the phone is down
 	due      mono.Time
 	events   []engine.Event
+	inputs   int      // calls into the node
 	checks   int      // signatures charged
 	counters counters // of the nodes that have stopped
 
@@ -173,6 +174,7 @@ func (p *phone) advanceCommit() {
 // settle must follow every call into the node. It gives the app its events, starts a commit if one
 // is due, and works out the next deadline.
 func (p *phone) settle() {
+	p.inputs++
 	for again := true; again && !p.crashed; {
 		for i := 0; i < len(p.events) && !p.crashed; i++ {
 			p.app.event(&p.events[i])

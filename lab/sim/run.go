@@ -29,6 +29,8 @@ type Options struct {
 	NoCarriers bool
 	// MockCiphers leaves out the key exchange and the encryption of links. The result does not depend on it.
 	MockCiphers bool
+	// Costs adds the mean phone's Costs to the report. Their CPU time and memory differ from run to run.
+	Costs bool
 	// Chaos adds faults that a scenario cannot describe.
 	Chaos Chaos
 	// Progress, if set, is called as simulated time passes.
@@ -49,6 +51,7 @@ type run struct {
 	introducers []*introducerProgram
 	blackholes  blackholes
 	complaints  map[string]int
+	costs       *costMeter
 }
 
 // room is one channel of the plan.
@@ -68,6 +71,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report, 
 		return nil, err
 	}
 	for r.now < s.Deadline() && (r.now <= s.End() || !r.atRest()) {
+		r.costs.read()
 		if err := r.advance(ctx, min(r.now.Add(stride), s.Deadline())); err != nil {
 			return nil, err
 		}
@@ -75,6 +79,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report, 
 			o.Progress(time.Duration(r.now))
 		}
 	}
+	r.costs.read()
 	if o.Finished != nil {
 		o.Finished()
 	}
@@ -88,6 +93,9 @@ func newRun(s *scenario.Scenario, o Options) (*run, error) {
 		scenario: s, plan: p, schedule: p.NewSchedule(), complaints: map[string]int{},
 	}
 	r.passes = r.schedule.Passes
+	if o.Costs {
+		r.costs = &costMeter{run: r}
+	}
 	if hasFault(s, scenario.Blackhole) {
 		r.customs = &r.blackholes
 	}

@@ -79,11 +79,13 @@ func (r *run) judge() (*report.Report, error) {
 	unsettled := r.unsettled()
 	var total counters
 	checks := 0
-	for _, m := range r.members {
-		m.stop()
-		total.merge(m.counters)
-		checks += m.checks
-	}
+	costs := r.costs.finish(func() {
+		for _, m := range r.members {
+			m.stop()
+			total.merge(m.counters)
+			checks += m.checks
+		}
+	})
 	logs := make([][]byte, len(r.hosts))
 	for i, h := range r.hosts {
 		logs[i] = h.recorder.Take()
@@ -94,6 +96,9 @@ func (r *run) judge() (*report.Report, error) {
 	}
 	rep.Extra = map[string]any{
 		"simulated_s": time.Duration(r.now).Seconds(), "counters": total.byName(), "signature_checks": checks, "errors": r.complaints,
+	}
+	if costs != nil {
+		rep.Extra["costs"] = costs
 	}
 	if len(unsettled) > 0 {
 		rep.Extra["unsettled"] = unsettled

@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 )
 
@@ -59,13 +58,6 @@ func scanProc(name, prefix string, into ...any) {
 			_, _ = fmt.Sscan(rest, into...)
 		}
 	}
-}
-
-// ownCPU returns the CPU time that this process has used.
-func ownCPU() time.Duration {
-	var u syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &u) // it fails only on bad arguments
-	return time.Duration(u.Utime.Nano() + u.Stime.Nano())
 }
 
 // Spread is a figure's median and worst value over the machines.

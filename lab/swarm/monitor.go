@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/lab/fixture"
 	"kestrel.example/skein/lab/swarm/record"
 )
 
@@ -36,12 +37,12 @@ func (s *swarm) monitor(ctx context.Context) error {
 	tallies := map[int]*tally{}
 	var progress Progress
 	unsettled := s.Scenario.End()
-	last := reading{s.now(), ownCPU(), readLoad()}
+	last := reading{s.now(), fixture.OwnCPU(), readLoad()}
 	for progress.Now < min(s.Scenario.Deadline(), unsettled.Add(linger)) {
 		if !s.sleep(ctx, s.now().Add(beat)) {
 			return context.Cause(ctx)
 		}
-		next := reading{s.now(), ownCPU(), readLoad()}
+		next := reading{s.now(), fixture.OwnCPU(), readLoad()}
 		s.account(last, next)
 		last, progress.Now = next, next.at
 		if len(s.Hosts) > 1 { // other machines may still need this one, and its core is for its phones
