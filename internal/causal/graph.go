@@ -20,7 +20,8 @@ type Log interface {
 type Observer interface {
 	// Delivered follows each Append that succeeded.
 	Delivered(b *wire.Bundle)
-	// Needed says that a parked bundle waits for id, which is neither delivered nor parked.
+	// Needed says that a parked bundle waits for id, which is neither delivered nor parked. It says so
+	// again when the highest cite of that bundle is delivered.
 	Needed(id wire.ID)
 	// Evicted says that a parked bundle was dropped for want of room, or abandoned.
 	Evicted(b *wire.Bundle)
@@ -41,6 +42,7 @@ type Graph struct {
 	parked   map[wire.Ref]*parked
 	waiting  map[wire.ID][]*parked // by what they wait for
 	ready    []*parked             // lacking nothing, oldest first; they stay while the log fails
+	surfaced []*parked             // their highest cite has just been delivered, and others not
 	accounts []account
 	cost     int
 	messages int
@@ -90,7 +92,7 @@ func (g *Graph) Retry() (err error) {
 		g.unpark(p)
 		failures = 0
 	}
-	if len(g.ready) == 0 {
+	if g.remind(); len(g.ready) == 0 {
 		return nil
 	}
 	return err
@@ -131,6 +133,8 @@ func (g *Graph) release(id wire.ID) {
 	for _, p := range waiters {
 		if p.lacks--; p.lacks == 0 {
 			g.ready = append(g.ready, p)
+		} else if id == highest(p.bundle) {
+			g.surfaced = append(g.surfaced, p)
 		}
 	}
 }
@@ -141,18 +145,6 @@ func (g *Graph) Parked(ref wire.Ref) *wire.Bundle {
 		return p.bundle
 	}
 	return nil
-}
-
-// Encloses reports whether id is a message of a parked, packed bundle. It looks at them all.
-func (g *Graph) Encloses(id wire.ID) bool {
-	for i := range g.accounts {
-		for _, p := range g.accounts[i].parked {
-			if b := p.bundle; b.ID.Height > id.Height && b.Contents.MayHold(id.Ref()) && b.Find(id) != nil {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // Awaits reports whether a parked bundle waits for id.

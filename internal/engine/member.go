@@ -140,7 +140,7 @@ func (m *member) Found(id wire.ID) {
 	}
 }
 
-func (m *member) Encloses(id wire.ID) bool { return m.graph.Encloses(id) }
+func (m *member) Shadowed(id wire.ID) bool { return m.graph.Shadowed(id) }
 
 func (m *member) DurableHeads() []wire.ID { return (*Channel)(m).shownHeads() }
 

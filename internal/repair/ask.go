@@ -51,6 +51,9 @@ var nextLimit = flow.Limit{Rate: 50, Burst: 10}
 
 // expire acts on a want that is due: it gives up, waits, or asks.
 func (f *Fetcher) expire(w *want) {
+	if w.awaited == 0 && f.leftShadowed(w) {
+		return
+	}
 	if f.queuedAtServer(w) {
 		f.schedule(w, trailing)
 		return
@@ -123,7 +126,7 @@ func (f *Fetcher) askCost(w *want) int {
 func (f *Fetcher) crowded(height uint64) bool {
 	now := f.links.Now
 	stuck := f.sweep.active && now.Sub(f.sweep.progress) > firstPatience
-	return now < f.crowdedUntil && (height >= f.ceiling || stuck) && height > f.host.Top()+lagHeights
+	return now < f.crowdedUntil && (height >= f.ceiling || stuck) && height > f.host.Top()+f.heightsOf(lagHeights)
 }
 
 // gauge takes whether an answer came in time. Late ones mean that this member or its network is

@@ -96,6 +96,7 @@ func (f *Fetcher) complete(w *want, from *neighbour.Link) {
 		f.slack -= f.slack / 64
 	}
 	f.typicalSize += (float64(shape.Size) - f.typicalSize) / 16
+	f.noteStride(b)
 	if w.requests > 0 {
 		f.pursuit.fruit.Add(f.links.Now, fruitMemory, 1)
 	}

@@ -6,7 +6,6 @@ import (
 	"kestrel.example/skein/internal/flow"
 	"kestrel.example/skein/internal/frame"
 	"kestrel.example/skein/internal/neighbour"
-	"kestrel.example/skein/internal/wire"
 )
 
 // A bundle may cite a message that travels inside another bundle. Fetched by itself, that message would be
@@ -33,14 +32,19 @@ func (f *Fetcher) Inside(from *neighbour.Link, inside frame.Inside) {
 	}
 }
 
+// leftShadowed reports whether w, which is due, waits for a bundle that it seems to be in.
+func (f *Fetcher) leftShadowed(w *want) bool {
+	w.shadowed = !w.named && !w.history && !f.atDeadEnd() && f.host.Shadowed(w.id)
+	if w.shadowed {
+		f.schedule(w, f.enclosedWait()/2)
+	}
+	return w.shadowed
+}
+
 // leftEnclosed reports whether w, which is due, goes on waiting for the bundle that it is in.
 func (f *Fetcher) leftEnclosed(w *want) bool {
 	if !w.enclosed {
-		// A parked bundle may hold a copy of a solo message that it also waits for, as only a neighbour can tell.
-		// So this saves the question only for what could not be delivered soon anyway.
-		far := w.id != wire.ID{} && w.ref.Height > f.host.Top()+lagHeights
-		w.parkedIn = far && (w.parkedIn || f.host.Encloses(w.id))
-		return w.parkedIn && !f.atDeadEnd()
+		return false
 	}
 	if !f.sweep.active && !f.Lags() || f.atDeadEnd() {
 		return false

@@ -25,8 +25,8 @@ type Host interface {
 	HoldsRef(ref wire.Ref) bool
 	// Stashed reports whether ref is held, and set aside until a catch-up comes near it.
 	Stashed(ref wire.Ref) bool
-	// Encloses reports whether id is a message of a parked bundle.
-	Encloses(id wire.ID) bool
+	// Shadowed reports whether id should come inside another bundle that is parked or needed.
+	Shadowed(id wire.ID) bool
 	// Delivered reports whether ref is in the log.
 	Delivered(ref wire.Ref) bool
 	// Top returns the greatest delivered height.
@@ -86,9 +86,9 @@ type want struct {
 	hop      frame.Hop
 	depth    int // how many fetched bundles in a row led to it
 	history  bool
-	// enclosed is set once a neighbour has said that it is a message of a packed bundle, and parkedIn
-	// while it is one of a parked bundle far ahead.
-	enclosed, parkedIn bool
+	// enclosed is set once a neighbour has said that it is a message of a packed bundle, and shadowed
+	// while it waits because it looks like one. Named is set once a neighbour has offered it as a bundle.
+	enclosed, shadowed, named bool
 
 	due      mono.Time
 	place    int // in the timer heap
@@ -154,12 +154,13 @@ type Fetcher struct {
 	// slack is added to every wait. It grows while answers come after they were given up on.
 	slack       time.Duration
 	typicalSize float64 // bytes of a bundle, smoothed
+	stride      float64 // heights from one bundle to the next, smoothed
 	arriving    *want   // whose bundle the host is taking
 }
 
 // NewFetcher returns a Fetcher that lacks nothing.
 func NewFetcher(links *neighbour.Set, host Host) *Fetcher {
-	return &Fetcher{links: links, host: host, typicalSize: piece.MaxLen}
+	return &Fetcher{links: links, host: host, typicalSize: piece.MaxLen, stride: 1}
 }
 
 // Deadline returns when Tick is next due.
@@ -201,7 +202,9 @@ func (f *Fetcher) Need(id wire.ID) {
 		w = f.add(id.Ref())
 		f.schedule(w, enRoute)
 	}
-	w.id = id
+	if w.id = id; w.shadowed {
+		f.timers.set(w, f.links.Now)
+	}
 	if cause := f.arriving; cause != nil && cause.requests > 0 && w.requests == 0 && w.assembly == nil {
 		// What a fetched bundle cites is older still, so it is not on its way; and its server has it.
 		w.depth, w.holders = cause.depth+1, w.holders|cause.holders
@@ -258,6 +261,10 @@ func (f *Fetcher) Have(from *neighbour.Link, have frame.Have) {
 // due after patience if there is none. It returns nil if the bundle is held, or the link over its quota.
 func (f *Fetcher) hinted(from *neighbour.Link, ref wire.Ref, patience time.Duration) *want {
 	if w := f.wants[ref]; w != nil {
+		if w.named = true; w.shadowed {
+			w.shadowed = false
+			f.schedule(w, patience)
+		}
 		return w
 	}
 	if f.host.HoldsRef(ref) {
@@ -268,6 +275,7 @@ func (f *Fetcher) hinted(from *neighbour.Link, ref wire.Ref, patience time.Durat
 		return nil
 	}
 	w := f.add(ref)
+	w.named = true
 	f.bill(w, from, wantCost)
 	f.schedule(w, patience)
 	return w

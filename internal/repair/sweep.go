@@ -121,7 +121,7 @@ func (f *Fetcher) Behind() int {
 }
 
 // Lags reports whether the channel has come much further than this member.
-func (f *Fetcher) Lags() bool { return f.channelTop() > f.host.Top()+lagHeights }
+func (f *Fetcher) Lags() bool { return f.channelTop() > f.host.Top()+f.heightsOf(lagHeights) }
 
 // FarBehind reports whether it is in a long catch-up that makes progress.
 func (f *Fetcher) FarBehind() bool { return f.gettingOn() && f.channelTop() > f.host.Top()+farOff }
@@ -141,7 +141,7 @@ func (f *Fetcher) channelTop() uint64 {
 
 // sweepAhead starts or extends a sweep if w lies far above all that is delivered.
 func (f *Fetcher) sweepAhead(w *want) {
-	if top := f.host.Top(); w.ref.Height > top+farAhead {
+	if top := f.host.Top(); w.ref.Height > top+f.heightsOf(farAhead) {
 		f.cover(top+1, w)
 	}
 }
@@ -160,7 +160,7 @@ func (f *Fetcher) leftToSweep(w *want) bool {
 			s.sounding, s.guides = true, w.holders
 		}
 	}
-	return s.active && w.assembly == nil && w.ref.Height > s.front()+farAhead && w.ref.Height <= s.until &&
+	return s.active && w.assembly == nil && w.ref.Height > s.front()+f.heightsOf(farAhead) && w.ref.Height <= s.until &&
 		f.links.Now.Sub(s.progress) < firstPatience
 }
 
@@ -319,7 +319,7 @@ func (f *Fetcher) underWay(ref wire.Ref) bool {
 // WillReach reports whether a catch-up that makes progress will come to height, though not soon.
 func (f *Fetcher) WillReach(height uint64) bool {
 	s := &f.sweep
-	return s.active && s.fruitful && height > max(s.front(), f.host.Top())+4*lagHeights && f.links.Now.Sub(s.progress) < 3*firstPatience && f.Lags()
+	return s.active && s.fruitful && height > max(s.front(), f.host.Top())+f.heightsOf(4*lagHeights) && f.links.Now.Sub(s.progress) < 3*firstPatience && f.Lags()
 }
 
 // Extend makes the catch-up go on as far as height.
