@@ -52,6 +52,7 @@ type Channel struct {
 	adriftUntil mono.Time
 	// folds holds the empty bundles that this member has made for the messages in its outbox.
 	folds []wire.ID
+	cited citation
 	// started is true once the member has caught up for the first time.
 	started   bool
 	starting  starting

@@ -49,6 +49,7 @@ func (c *Channel) Send(now mono.Time, key string, payload []byte) (id wire.ID, s
 		return wire.ID{}, false, diskError(err)
 	}
 	c.outbox.Add(b)
+	c.cited = citation{b.ID, append(c.cited.heads[:0], c.store.DurableHeads()...)}
 	return b.ID, false, nil
 }
 
@@ -64,10 +65,25 @@ func (c *Channel) checkSend(key string, payload []byte) error {
 	return nil
 }
 
+// citation is the heads that a message of this member's covers. The next one need not name them again.
+type citation struct {
+	by    wire.ID
+	heads []wire.ID // ascending
+}
+
+func (c *citation) covers(head wire.ID) bool {
+	_, found := slices.BinarySearchFunc(c.heads, head, wire.ID.Compare)
+	return found
+}
+
 // deps returns IDs that cover all that the app can have read, and all that it has sent. Heads that are
 // too many are folded into empty bundles first.
 func (c *Channel) deps(payload int) ([]wire.ID, error) {
-	deps := slices.Clone(c.store.DurableHeads())
+	deps, last := slices.Clone(c.store.DurableHeads()), c.outbox.Last()
+	follows := last != nil && !c.store.Durable(last.ID)
+	if follows && last.ID == c.cited.by {
+		deps = slices.DeleteFunc(deps, c.cited.covers)
+	}
 	maxHeads := wire.DepsWith(payload) - 1 // one is kept for the previous message
 	for len(deps) > maxHeads {
 		width := min(foldWidth, len(deps))
@@ -77,7 +93,7 @@ func (c *Channel) deps(payload int) ([]wire.ID, error) {
 		}
 		deps, c.folds = append(deps[width:], fold.ID), append(c.folds, fold.ID)
 	}
-	if last := c.outbox.Last(); last != nil && !c.store.Durable(last.ID) {
+	if follows {
 		deps = append(deps, last.ID)
 	}
 	return deps, nil
