@@ -171,7 +171,7 @@ func (d *duty) turn(p pooled) mono.Time {
 		return p.at
 	case self < 0:
 		return d.caretakerTurn(p)
-	case p.remindedAt != mono.Never:
+	case p.remindedAt != mono.Never && !d.saturated():
 		turn = p.remindedAt.Add(time.Duration(self) * (d.gap() + 3*d.cover()))
 	}
 	if d.unanswered != mono.Never {
