@@ -17,6 +17,10 @@ const (
 	// usualGap is the least time between bundles. A shorter one lowers the wait by as much, and costs more
 	// packets and headers.
 	usualGap = 50 * time.Millisecond
+	// Half of a member's CPU is spent for each bundle, whatever its size. So a channel of up to snugMembers,
+	// whose bundles take few hops, spends up to gapEase of the time saved. From wideMembers it spends none.
+	gapEase                  = 40 * time.Millisecond
+	snugMembers, wideMembers = 300, 800
 	// usualCover is how long a silence of the carrier's each rank of standby lets pass: five lost beats.
 	usualCover = 90 * time.Millisecond
 	// copyAge is how long the carrier keeps a copy of a solo bundle, in case a burst is beginning.
@@ -139,7 +143,14 @@ func (d *duty) take(b *wire.Bundle, role frame.Role) {
 }
 
 // gap returns the least time between bundles. An overloaded channel is helped by fewer packets.
-func (d *duty) gap() time.Duration { return usualGap + min(d.slowness/2, 3*usualGap) }
+func (d *duty) gap() time.Duration { return usualGap + max(d.ease, min(d.slowness/2, 3*usualGap)) }
+
+// easeFor returns what a channel adds to the gap to save CPU. Where round trips are short, the gap is most
+// of the wait, and is left short too.
+func easeFor(members int, roundTrip time.Duration) time.Duration {
+	room := time.Duration(wideMembers - max(snugMembers, min(members, wideMembers)))
+	return min(gapEase, roundTrip*2/3) * room / (wideMembers - snugMembers)
+}
 
 // Two members that publish at once each wait for the other's bundles, since authors cite both. So a
 // member that is not the carrier passes messages on to it. A standby publishes only if the carrier has

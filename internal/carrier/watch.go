@@ -48,6 +48,8 @@ type watch struct {
 	coveredSince mono.Time
 	// slowness is how much longer than usualLag round trips take here.
 	slowness time.Duration
+	// ease is added to the gap between bundles.
+	ease time.Duration
 	// since is when this member's duty began, and changedAt when the roster last changed.
 	since, changedAt mono.Time
 }
@@ -114,7 +116,7 @@ func (c *Carrier) Beat(from netip.AddrPort, beat frame.Beat) {
 func (d *duty) beat() {
 	now, self := d.links.Now, d.rank()
 	d.told = slices.DeleteFunc(d.told, func(t dated) bool { return now.Sub(t.at) > markAge })
-	d.slowness = max(0, d.lag()-usualLag)
+	d.slowness, d.ease = max(0, d.lag()-usualLag), easeFor(d.links.Members, d.distance())
 	quick := now.Sub(d.activeAt) <= markAge
 	if d.beatAt = now.Add(slowBeat); quick {
 		d.beatAt = now.Add(quickBeat)
