@@ -77,10 +77,9 @@ func (p *Port) Flush() {
 	}
 	link := p.link
 	p.link, p.Cargo = nil, p.loaded
-	if len(p.packet)+len(link.later) <= mesh.MaxPayload {
+	if len(link.later) > 0 && len(p.packet)+len(link.later) <= mesh.MaxPayload {
 		p.packet, link.later = append(p.packet, link.later...), link.later[:0]
-	} else {
-		link.set.laterAt = min(link.set.laterAt, p.Now.Add(laterBy))
+		link.set.planLater()
 	}
 	p.spend(len(p.packet))
 	link.set.group.Send(p.Now, link.Peer, p.packet)

@@ -13,8 +13,9 @@ import (
 	"kestrel.example/skein/internal/wire"
 )
 
-// A frame that is in no hurry waits at most laterBy, among at most maxLater bytes of such frames.
-const laterBy, maxLater = 60 * time.Millisecond, 128
+// A frame that is in no hurry waits at most laterBy, which is just over the usual time between two stripes,
+// among at most maxLater bytes of such frames.
+const laterBy, maxLater = 110 * time.Millisecond, 128
 
 // Link is one neighbour in one channel.
 type Link struct {
@@ -27,8 +28,9 @@ type Link struct {
 	Order frame.Order
 
 	set *Set
-	// later holds frames that wait for a packet to share.
-	later []byte
+	// later holds frames that wait for a packet to share, until laterAt.
+	later   []byte
+	laterAt mono.Time
 }
 
 // Spent reports whether the neighbour has no upload to spare.
@@ -37,15 +39,38 @@ func (l *Link) Spent() bool { return l.Order.Flags&frame.OrderSpent != 0 }
 // Put adds a frame to the packet for l. Frames put on one link in a row share a packet.
 func (l *Link) Put(frame []byte) { l.set.put(l, frame) }
 
-// PutLater is Put for a small frame that is in no hurry. While Set.Lazy holds, the frame waits for a packet
-// that goes to l anyway.
+// Fed reports whether a stripe of each bundle goes to l.
+func (l *Link) Fed() bool { return l.set.Lazy && l.Order.Stripes != 0 }
+
+// Rides counts the ways, of two, in which packets flow between l and this member anyway.
+func (l *Link) Rides() (ways int) {
+	if l.Fed() {
+		ways++
+	}
+	if l.set.Lazy && l.set.Now.Sub(l.Heard) < laterBy {
+		ways++
+	}
+	return ways
+}
+
+// PutLater is Put for a small frame that is in no hurry. If l is fed, the frame waits for the next stripe.
 func (l *Link) PutLater(frame []byte) {
 	s := l.set
-	if !s.Lazy || len(l.later)+len(frame) > maxLater {
+	if !l.Fed() || len(l.later)+len(frame) > maxLater {
 		l.Put(frame)
 		return
 	}
-	l.later, s.laterAt = append(l.later, frame...), min(s.laterAt, s.Now.Add(laterBy))
+	if len(l.later) == 0 {
+		l.laterAt = s.Now.Add(laterBy)
+	}
+	l.later, s.laterAt = append(l.later, frame...), min(s.laterAt, l.laterAt)
+}
+
+// Hurry sends the frames that wait for l.
+func (l *Link) Hurry() {
+	if len(l.later) > 0 {
+		l.Put(nil)
+	}
 }
 
 // PutPiece is Put for an encoded frame that holds p.
@@ -92,7 +117,7 @@ func (s *Set) Attach(group *mesh.Group) {
 // Delay returns about how much PutLater adds to a question and its answer.
 func (s *Set) Delay() time.Duration {
 	if s.Lazy {
-		return laterBy
+		return 2 * laterBy
 	}
 	return 0
 }
@@ -105,10 +130,22 @@ func (s *Set) Tick() {
 	if s.laterAt > s.Now {
 		return
 	}
+	for _, link := range s.All {
+		if len(link.later) > 0 && link.laterAt <= s.Now {
+			s.Flush() // the packet being filled may be for link, and full
+			link.Hurry()
+			s.Flush()
+		}
+	}
+	s.planLater()
+}
+
+// planLater sets the deadline by the frames that still wait, so that those that have left wake nobody.
+func (s *Set) planLater() {
 	s.laterAt = mono.Never
 	for _, link := range s.All {
 		if len(link.later) > 0 {
-			link.Put(nil)
+			s.laterAt = min(s.laterAt, link.laterAt)
 		}
 	}
 }

@@ -62,7 +62,9 @@ func (o *Outbox) Query(from *neighbour.Link, id wire.ID) (again bool) {
 	w := o.receipts.witnesses.At(from)
 	again, w.waitsFor = w.waitsFor == id, id
 	o.receipts.owed |= from.Mask()
-	o.answer(from)
+	if o.answer(from); again {
+		from.Hurry()
+	}
 	return again
 }
 
@@ -80,7 +82,7 @@ func (o *Outbox) answerWaiting() {
 func (o *Outbox) answer(link *neighbour.Link) {
 	if id := o.receipts.witnesses.At(link).waitsFor; o.host.Durable(id) {
 		o.receipts.owed &^= link.Mask()
-		link.Put(frame.Receipt{ID: id, Floor: o.host.Floor()}.Append(o.links.Scratch()))
+		link.PutLater(frame.Receipt{ID: id, Floor: o.host.Floor()}.Append(o.links.Scratch()))
 	}
 }
 
@@ -106,7 +108,7 @@ func (o *Outbox) query() {
 	if o.logged == 0 {
 		return
 	}
-	newest, busy := o.height(o.logged-1), 0
+	newest, busy, overdue := o.height(o.logged-1), 0, false
 	awaited := func(w *witness) bool { return w.due > now && o.outstanding(w) }
 	for _, link := range o.links.All {
 		switch w := r.witnesses.At(link); {
@@ -115,6 +117,8 @@ func (o *Outbox) query() {
 		case awaited(w):
 			busy++
 			r.due = min(r.due, w.due)
+		case o.outstanding(w):
+			overdue = true
 		}
 	}
 	for ; busy < queried || r.due == mono.Never; busy++ {
@@ -123,12 +127,12 @@ func (o *Outbox) query() {
 			if link.Key == o.self || link.Floor > newest || w.proven >= newest || awaited(w) {
 				return 0
 			}
-			return 1 + max(0, 16-w.tries)
+			return 1 + max(0, 16-w.tries) + 2*link.Rides()
 		})
 		if link == nil {
 			return
 		}
-		o.ask(link)
+		o.ask(link, overdue)
 	}
 }
 
@@ -141,7 +145,7 @@ func (o *Outbox) outstanding(w *witness) bool {
 	return unconfirmed
 }
 
-func (o *Outbox) ask(link *neighbour.Link) {
+func (o *Outbox) ask(link *neighbour.Link, overdue bool) {
 	w := o.receipts.witnesses.At(link)
 	// A neighbour that lags is asked about the same message until it has it, so that it cannot be outrun.
 	if !o.outstanding(w) || w.asked.Height < link.Floor {
@@ -151,14 +155,15 @@ func (o *Outbox) ask(link *neighbour.Link) {
 	w.tries++
 	o.receipts.due = min(o.receipts.due, w.due)
 	query := frame.AppendQuery(o.links.Scratch(), w.asked)
-	if w.tries == 1 {
+	if !overdue {
 		link.PutLater(query)
 		return
 	}
 	// An author that has to ask again is near its quorum and waits for this neighbour, so it asks twice.
-	link.Put(query)
-	o.links.Flush()
-	link.Put(query)
+	if link.Put(query); w.tries > 1 {
+		o.links.Flush()
+		link.Put(query)
+	}
 }
 
 // confirm removes the messages that a quorum of other members have given receipts for. It passes over
