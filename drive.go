@@ -2,7 +2,6 @@ package skein
 
 import (
 	"net/netip"
-	"time"
 
 	"kestrel.example/skein/internal/engine"
 	"kestrel.example/skein/internal/mono"
@@ -15,7 +14,7 @@ import (
 func (n *Node) start() {
 	n.unlock(n.lock())
 	n.socket.reader.Go(func() { readPackets(n.socket.conn, n.done, n.log, n.receive) })
-	n.workers.Go(func() { n.alarm.run(n.done, n.tick) })
+	n.workers.Go(func() { n.alarm.run(n.tick) })
 	n.workers.Go(n.runCommits)
 }
 
@@ -102,43 +101,5 @@ func (o output) Event(e Event) {
 	}
 	if c := o.node.channels[e.Channel]; c != nil {
 		c.handle(e)
-	}
-}
-
-// alarm is a protocol's clock and its one timer. Its owner's mutex guards ringBy and rang.
-type alarm struct {
-	epoch time.Time
-	timer *time.Timer
-	due   mono.Time
-}
-
-func newAlarm() alarm {
-	timer := time.NewTimer(0)
-	timer.Stop()
-	return alarm{epoch: time.Now(), timer: timer, due: mono.Never}
-}
-
-func (a *alarm) now() mono.Time { return mono.Time(time.Since(a.epoch)) }
-
-// ringBy makes the alarm ring no later than deadline. It never puts the alarm back: most packets
-// postpone some deadline, and an early ring now and then is cheaper than a reset for each.
-func (a *alarm) ringBy(now, deadline mono.Time) {
-	if deadline < a.due {
-		a.due = deadline
-		a.timer.Reset(deadline.Sub(now))
-	}
-}
-
-func (a *alarm) rang() { a.due = mono.Never }
-
-// run calls ring each time that the alarm rings, until done is closed.
-func (a *alarm) run(done <-chan struct{}, ring func()) {
-	for {
-		select {
-		case <-a.timer.C:
-			ring()
-		case <-done:
-			return
-		}
 	}
 }

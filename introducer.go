@@ -3,6 +3,7 @@ package skein
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"log/slog"
 	"net/netip"
 	"sync"
@@ -25,8 +26,8 @@ type IntroducerStats = introducer.Stats
 
 // NewIntroducer returns an introducer that will answer on conn.
 func NewIntroducer(conn Conn) *Introducer {
-	in := &Introducer{socket: socket{conn: tuned(conn)}, alarm: newAlarm()}
-	in.server = introducer.New(in.alarm.now(), rand.Reader, &in.socket)
+	in := &Introducer{socket: socket{conn: tuned(conn)}}
+	in.server = introducer.New(0, rand.Reader, &in.socket)
 	return in
 }
 
@@ -34,10 +35,14 @@ func NewIntroducer(conn Conn) *Introducer {
 func ServeIntroducer(ctx context.Context, conn Conn) error { return NewIntroducer(conn).Serve(ctx) }
 
 // Serve answers until ctx ends, and then closes the socket. Call it once.
-func (in *Introducer) Serve(ctx context.Context) error {
+func (in *Introducer) Serve(ctx context.Context) (err error) {
+	if in.alarm, err = newAlarm(); err != nil {
+		return errors.Join(err, in.socket.conn.Close())
+	}
+	context.AfterFunc(ctx, in.alarm.timer.Close)
 	in.socket.reader.Go(func() { readPackets(in.socket.conn, ctx.Done(), slog.Default(), in.receive) })
 	in.tick()
-	in.alarm.run(ctx.Done(), in.tick)
+	in.alarm.run(in.tick)
 	defer in.socket.reader.Wait()
 	return in.socket.conn.Close()
 }

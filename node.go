@@ -45,18 +45,23 @@ type Node struct {
 // Open starts a node on the folder dir, which it creates if need be. The node rejoins the channels that
 // it was in, and resends what was not confirmed. A folder serves one node at a time: see [ErrLocked].
 func Open(dir string, o Options) (*Node, error) {
+	alarm, err := newAlarm()
+	if err != nil {
+		return nil, fmt.Errorf("open the node: %w", err)
+	}
 	n := &Node{
 		socket:   socket{conn: tuned(o.Conn)},
 		log:      cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
 		observe:  o.Observe,
 		commits:  make(chan *engine.Commit, 1),
 		done:     make(chan struct{}),
-		alarm:    newAlarm(),
+		alarm:    alarm,
 		channels: map[ChannelID]*Channel{},
 	}
 	n.synced.L = &n.mu
 	n.close = sync.OnceValue(n.shutDown)
 	if err := n.open(dir, o); err != nil {
+		alarm.timer.Close()
 		return nil, errors.Join(fmt.Errorf("open the node: %w", err), n.release())
 	}
 	n.log.Info("node started", "key", n.engine.Key().String(), "listen", n.LocalAddr(), "channels", len(n.channels))
@@ -117,6 +122,7 @@ func (n *Node) shutDown() error {
 	close(n.done)
 	close(n.commits)
 	n.mu.Unlock()
+	n.alarm.timer.Close()
 	n.workers.Wait()
 
 	n.mu.Lock()
