@@ -12,10 +12,12 @@ const stashLimit = 12 << 20
 // keep delivers or parks a bundle that has arrived, or stashes it if a catch-up has far to go before its turn.
 func (c *Channel) keep(b *wire.Bundle, from causal.Source, history bool) {
 	switch {
-	case history || !c.fetcher.WillReach(b.ID.Height) || c.graph.Awaits(b.ID):
+	case !c.fetcher.WillReach(b.ID.Height) || c.graph.Awaits(b.ID):
 		c.retryLaterIf(c.graph.Add(b, from))
 	case c.stash.Put(b, from):
 		c.fetcher.Extend(b.ID.Height)
+	case history:
+		c.retryLaterIf(c.graph.Add(b, from))
 	default:
 		(*deliveries)(c).Evicted(b)
 	}

@@ -355,6 +355,9 @@ func (f *Fetcher) issue() {
 }
 
 func (f *Fetcher) undelivered() float64 {
+	if s := &f.sweep; len(s.issued) > 0 && s.fruitful && s.front()+lagHeights > f.host.Top() {
+		return float64(len(s.issued)) * (f.typicalSize + 100)
+	}
 	return float64(len(f.sweep.issued)) * (parkedShare*f.typicalSize + parkedExtra)
 }
 
