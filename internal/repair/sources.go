@@ -3,7 +3,6 @@ package repair
 import (
 	"time"
 
-	"kestrel.example/skein/internal/frame"
 	"kestrel.example/skein/internal/neighbour"
 )
 
@@ -105,11 +104,11 @@ func (f *Fetcher) list(r *heights) {
 		return points
 	})
 	r.due = f.links.Now.Add(heldBackoff)
-	if lister == nil || len(r.refs) > maxRanges*frame.MaxListing {
+	if lister == nil || len(r.refs) > maxListed {
 		return
 	}
-	// The first range holds up all the others, so its request goes twice.
-	if r == s.ranges[0] {
+	// The first range holds up all the others, and a late one soon will, so their requests go twice.
+	if r == s.ranges[0] || r.tries > 1 {
 		lister.Put(r.rest.Append(f.links.Scratch()))
 		f.links.Flush()
 	}

@@ -21,10 +21,12 @@ const (
 	deepWalk = 3
 	// firstSpan and maxSpan are heights to a listing. The span adapts so that a listing fills one packet.
 	firstSpan, maxSpan = 64, 1 << 14
-	// maxRanges is how many listings may be under way or waiting to be fetched.
-	maxRanges = 48
+	// maxRanges is how many listings may be under way or waiting to be fetched, and maxListed how many
+	// bundles may wait in one range.
+	maxRanges, maxListed = 192, 8 * frame.MaxListing
 	// enoughListed is how many bundles may be listed ahead of those asked for, per bundle that fits the window.
-	enoughListed = 2
+	// That lasts while a listing is asked for several times.
+	enoughListed = 4
 	// horizon is how far above its own top a member lists. Heights leave no wide gaps, so this is never a
 	// limit unless a neighbour has made one up.
 	horizon = 1 << 16
@@ -199,7 +201,7 @@ func (f *Fetcher) cover(from uint64, w *want) {
 func (f *Fetcher) Listing(from *neighbour.Link, listing frame.Listing) {
 	s := &f.sweep
 	at := slices.IndexFunc(s.ranges, func(r *heights) bool { return r.rest == listing.List && !r.listed() })
-	if at < 0 || len(s.ranges[at].refs) > maxRanges*frame.MaxListing {
+	if at < 0 || len(s.ranges[at].refs) > maxListed {
 		return
 	}
 	r, count := s.ranges[at], len(listing.Refs)
@@ -217,7 +219,7 @@ func (f *Fetcher) Listing(from *neighbour.Link, listing frame.Listing) {
 		r.due, width = f.links.Now.Add(heldBackoff/2), 0
 	}
 	if width > 0 && width >= s.span/2 || count == frame.MaxListing {
-		s.span = max(1, min(width*frame.MaxListing*3/4/uint64(count+1), 2*s.span, maxSpan))
+		s.span = max(1, min(width*frame.MaxListing*3/4/uint64(count+1), 8*s.span, maxSpan))
 	}
 	for _, ref := range listing.Refs {
 		if !f.host.Stashed(ref) && !f.host.Delivered(ref) {
