@@ -5,11 +5,12 @@ import (
 	"kestrel.example/skein/internal/wire"
 )
 
-// stashLimit is the memory in bytes for the bundles that come during a long catch-up: three minutes of the
-// busiest channel. Later ones are fetched again.
+// stashLimit is the memory in bytes for the bundles that come ahead of their turn in a long catch-up: over
+// two minutes of the busiest channel, beside the history that waits for a straggler.
 const stashLimit = 12 << 20
 
 // keep delivers or parks a bundle that has arrived, or stashes it if a catch-up has far to go before its turn.
+// When the stash is full, history is parked and the rest is dropped.
 func (c *Channel) keep(b *wire.Bundle, from causal.Source, history bool) {
 	switch {
 	case !c.fetcher.WillReach(b.ID.Height) || c.graph.Awaits(b.ID):

@@ -32,9 +32,10 @@ const (
 	horizon = 1 << 16
 
 	// maxUndelivered bounds the memory for what is fetched beyond the first bundle that is not delivered yet.
-	// A parked bundle takes about parkedShare times its size, and parkedExtra.
+	// A parked bundle takes about parkedShare times its size, and parkedExtra. A stashed one takes its size and stashedExtra.
 	maxUndelivered           = 6 << 20
 	parkedShare, parkedExtra = 2.5, 700
+	stashedExtra             = 100
 	// requestBytes is the most that one packet of requests asks for: 10 ms of a phone's uplink.
 	requestBytes = 12 << 10
 
@@ -356,11 +357,13 @@ func (f *Fetcher) issue() {
 	}
 }
 
+// undelivered returns the memory for all that the sweep has asked for and not seen delivered.
 func (f *Fetcher) undelivered() float64 {
-	if s := &f.sweep; len(s.issued) > 0 && s.fruitful && s.front()+lagHeights > f.host.Top() {
-		return float64(len(s.issued)) * (f.typicalSize + 100)
+	issued, each := f.sweep.issued, parkedShare*f.typicalSize+parkedExtra
+	if len(issued) > 0 && f.WillReach(issued[len(issued)-1].Height) {
+		each = f.typicalSize + stashedExtra
 	}
-	return float64(len(f.sweep.issued)) * (parkedShare*f.typicalSize + parkedExtra)
+	return float64(len(issued)) * each
 }
 
 func (f *Fetcher) fetchHistory(ref wire.Ref, holders neighbour.Mask, server *neighbour.Link) {
