@@ -290,11 +290,8 @@ func (f *Fetcher) choose(w *want) *neighbour.Link {
 		if w.holders.Has(link) {
 			points += 4
 		}
-		if link.Spent() {
+		if link.Spent() && (w.silences == 0 || !likely.Has(link)) { // later on, it may be the only holder
 			points = 1
-			if w.holders.Has(link) && w.silences > 0 {
-				points += maxStrikes + 4 // it may be the only holder, so it goes before all that are merely likely
-			}
 		}
 		if !w.asked.Has(link) {
 			points += 8

@@ -12,6 +12,9 @@ import (
 // and lateStripes, which is just over one hop, once it is nearly done.
 const earlyStripes, lateStripes = 120 * time.Millisecond, 55 * time.Millisecond
 
+// scarceRequests is how many requests a bundle must take to count as scarce among the neighbours.
+const scarceRequests = 3
+
 // Push takes a piece from a neighbour that holds the whole bundle.
 func (f *Fetcher) Push(from *neighbour.Link, push frame.Push) {
 	if w := f.hinted(from, push.Piece.Ref, trailing); w != nil {
@@ -97,6 +100,7 @@ func (f *Fetcher) complete(w *want, from *neighbour.Link) {
 	}
 	f.typicalSize += (float64(shape.Size) - f.typicalSize) / 16
 	f.noteStride(b)
+	f.offer(w)
 	if w.requests > 0 {
 		f.pursuit.fruit.Add(f.links.Now, fruitMemory, 1)
 	}
@@ -111,6 +115,18 @@ func (f *Fetcher) complete(w *want, from *neighbour.Link) {
 		f.sweep.window.completed(shape.Size)
 	}
 	f.advanceSweep()
+}
+
+// offer announces a bundle that was hard to get to the neighbours that were asked for it in vain.
+func (f *Fetcher) offer(w *want) {
+	if w.history || w.requests < scarceRequests {
+		return
+	}
+	for _, link := range f.links.All {
+		if (w.asked &^ w.holders).Has(link) {
+			link.Put(frame.Have{Hop: frame.FarHop, Ref: w.ref}.Append(f.links.Scratch()))
+		}
+	}
 }
 
 func (w *want) dropPieces() {
