@@ -31,6 +31,8 @@ type Host interface {
 	Able() bool
 	// Behind reports whether it is catching up now.
 	Behind() bool
+	// AtDeadEnd reports whether it waits for something that no neighbour has.
+	AtDeadEnd() bool
 
 	// Pack signs a bundle.
 	Pack(heads []wire.ID, messages []*wire.Message) *wire.Bundle
@@ -78,7 +80,7 @@ type Carrier struct {
 	interest     flow.Meter
 	rate         flow.Meter
 	burst        flow.Meter
-	filled       flow.Meter  // carried bundles that had no room left
+	congestion   congestion
 	soloed       flow.Meter  // by all authors
 	soloing      flow.Bucket // by this one
 	busyUntil    mono.Time
@@ -141,8 +143,8 @@ func (c *Carrier) Observe(b *wire.Bundle, pushed bool) {
 	c.rate.Add(now, rateMemory, count)
 	if b.Solo() {
 		c.soloed.Add(now, rateMemory/4, 1)
-	} else if count > 1 && len(b.Raw) >= fullBundle {
-		c.filled.Add(now, fillMemory, 1)
+	} else if count > 0 {
+		c.gauge(b)
 	}
 	if rate := c.rate.Rate(now, rateMemory); rate >= busyRate || c.Busy() && rate >= calmRate || c.burst.Count(now, burstMemory) >= burstCount {
 		c.busyUntil = now.Add(busyHold)

@@ -106,8 +106,8 @@ func (c *Carrier) Takes(b *wire.Bundle, since mono.Time) bool {
 	case since == mono.Never:
 		// Once rosters have long come and gone with nothing carried, about one message a second tries the latest.
 		return c.Busy() && (now.Sub(c.fedAt) < patience || c.links.Rand.Float64()*c.rate.Rate(now, rateMemory) < 1)
-	case c.saturated():
-		return now.Sub(since) < saturatedPatience
+	case c.Congested():
+		return now.Sub(since) < congestedPatience
 	case c.shuns(b, since):
 		c.shunnedUntil = now.Add(shunMemory)
 		return false

@@ -1,7 +1,6 @@
 package carrier
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -32,12 +31,12 @@ const (
 	poolAge   = 1500 * time.Millisecond
 	// leastOverflow is how many messages are worth a bundle of their own right after a full one.
 	leastOverflow = 24
+	// surgeStream is the most bytes a second that are published without first trying less: about 9 Mbit/s of stripes.
+	surgeStream, surgeMemory = 240_000, 200 * time.Millisecond
+	// surgeRoom is how much more than is offered a carrier may publish, to work off a backlog.
+	surgeRoom = 1.25
 	// maxPartial bounds the long messages of which only some pieces have come.
 	maxPartial = 32
-	// maxHeads is the most heads that one bundle cites: a fifth of its room, when many members return at once.
-	maxHeads = 64
-	// bundleHeader is a packed bundle's size without cites and messages, and citeSize a cite's, at most.
-	bundleHeader, citeSize = 104, 28
 )
 
 type pooled struct {
@@ -47,6 +46,8 @@ type pooled struct {
 	role frame.Role
 	// remindedAt is when it was passed on to the carrier, or Never.
 	remindedAt mono.Time
+	// round is how many of its author's messages were pooled before it, when the last bundle was gathered.
+	round int
 }
 
 type partial struct {
@@ -62,10 +63,14 @@ type duty struct {
 	authors  throttle.Authors
 
 	copies      flow.Meter
+	offered     flow.Meter // bytes
 	publishedAt mono.Time
 	publishAt   mono.Time
 	// overflowAt is when the messages that the last bundle had no room for may follow it.
 	overflowAt mono.Time
+	// overflows is true while that bundle waits for the disk. Only then is the uplink charged for it.
+	overflows bool
+	brake     brake
 	watch
 }
 
@@ -132,14 +137,23 @@ func (d *duty) take(b *wire.Bundle, role frame.Role) {
 	if len(d.pool) >= maxPooled || d.pooled(b.ID.Ref()) {
 		return
 	}
-	d.pool = append(d.pool, pooled{b, now, role, mono.Never})
+	d.pool = append(d.pool, pooled{message: b, at: now, role: role, remindedAt: mono.Never})
 	if role != frame.RoleOnlooker {
 		d.noteHanded()
+		d.noteOffered(b)
 	} else if d.copies.Add(now, burstMemory, 1); d.copies.Count(now, burstMemory) >= burstCount {
 		d.busyUntil = now.Add(busyHold)
 	}
 	d.plan(d.pool[0], now)
 	d.plan(d.pool[len(d.pool)-1], now)
+}
+
+// noteOffered has the carrier's allowance meet a surge at once. Left alone, it only follows what is published.
+func (d *duty) noteOffered(b *wire.Bundle) {
+	now := d.links.Now
+	if d.offered.Add(now, surgeMemory, float64(len(b.Messages[0].Payload)+bundleHeader)); d.Carrying() {
+		d.links.Need(min(surgeRoom*d.offered.Rate(now, surgeMemory), surgeStream))
+	}
 }
 
 // gap returns the least time between bundles. An overloaded channel is helped by fewer packets.
@@ -182,7 +196,7 @@ func (d *duty) turn(p pooled) mono.Time {
 		return p.at
 	case self < 0:
 		return d.caretakerTurn(p)
-	case p.remindedAt != mono.Never && !d.saturated():
+	case p.remindedAt != mono.Never && !d.Congested():
 		turn = p.remindedAt.Add(time.Duration(self) * (d.gap() + 3*d.cover()))
 	}
 	if d.unanswered != mono.Never {
@@ -202,26 +216,42 @@ func (d *duty) expired(p pooled) bool {
 
 // plan brings the next call of publish forward for p, but to no sooner than earliest.
 func (d *duty) plan(p pooled, earliest mono.Time) {
-	d.publishAt = min(d.publishAt, d.remindAt(p), max(d.turn(p), d.publishedAt.Add(d.gap()), earliest))
+	d.publishAt = min(d.publishAt, d.remindAt(p), max(d.turn(p), d.nextAt(), earliest))
 }
 
 // publish makes a bundle of the pooled messages whose turn has come, and passes on others.
 func (d *duty) publish() {
 	now := d.links.Now
 	d.pool = slices.DeleteFunc(d.pool, d.expired)
-	full := d.host.Able() && now >= min(d.publishedAt.Add(d.gap()), d.overflowAt) && d.publishOne()
+	if d.host.Able() && now >= d.nextAt() {
+		d.overflowAt = mono.Never
+		d.overflows = d.publishOne()
+	}
 	d.remind()
-	d.publishAt, d.overflowAt = mono.Never, mono.Never
+	d.publishAt = mono.Never
 	for _, p := range d.pool {
 		// A message that is overdue waits for a dep, which may come at any moment.
 		d.plan(p, now.Add(d.gap()/4))
 	}
-	if full {
-		if d.overflowAt = d.links.Spared(); len(d.pool) < leastOverflow {
-			d.overflowAt = max(d.overflowAt, now.Add(d.gap()/2))
-		}
-		d.publishAt = min(d.publishAt, d.overflowAt)
+}
+
+// overflow plans the bundle that follows a full one, which has just gone out.
+func (d *duty) overflow() {
+	wait := usualGap / 4
+	if len(d.pool) < leastOverflow {
+		wait = usualGap / 2
 	}
+	d.overflows, d.overflowAt = false, max(d.links.Now, d.publishedAt.Add(wait))
+	d.publishAt = min(d.publishAt, d.nextAt())
+}
+
+// nextAt returns when the next bundle may be published. The uplink must have paid for the last.
+func (d *duty) nextAt() mono.Time {
+	at := max(min(d.publishedAt.Add(d.gap()), d.overflowAt), d.publishedAt.Add(d.brake.least))
+	if !d.links.CanSpare() {
+		at = max(at, d.links.Spared())
+	}
+	return at
 }
 
 func (d *duty) remind() {
@@ -249,51 +279,14 @@ func (d *duty) publishOne() (full bool) {
 			return b.Find(p.message.ID) != nil && !d.links.Codec.Verify(p.message)
 		})
 		d.links.Counters.Rejected++
-		return true
+		return false
 	}
 	if d.host.Carry(b) != nil {
 		return false
 	}
 	d.pool = slices.DeleteFunc(d.pool, func(p pooled) bool { return b.Find(p.message.ID) != nil })
+	d.applyBrake(b.ID.Height)
 	d.publishedAt = d.links.Now
 	d.noteCovered(len(messages))
 	return full
-}
-
-// gather picks the messages for one bundle, each after its deps, and the heads that they leave uncovered.
-func (d *duty) gather() (heads []wire.ID, messages []*wire.Message, full bool) {
-	slices.SortStableFunc(d.pool, func(a, b pooled) int { return cmp.Compare(a.message.ID.Height, b.message.ID.Height) })
-	room := piece.MaxStriped - bundleHeader - citeSize*min(maxHeads, len(d.host.Heads()))
-	var named []wire.ID // cited or held
-	for _, p := range d.pool {
-		m := &p.message.Messages[0]
-		if d.turn(p) > d.links.Now {
-			continue
-		}
-		size, met := len(m.Payload)+bundleHeader+2*len(m.Deps), true
-		for _, dep := range m.Deps {
-			if !slices.Contains(named, dep) {
-				size, met = size+citeSize, met && d.host.Has(dep)
-			}
-		}
-		if !met {
-			continue
-		}
-		if size > room {
-			full = true
-			continue
-		}
-		room, messages = room-size, append(messages, m)
-		for _, id := range append(m.Deps, m.ID) {
-			if !slices.Contains(named, id) {
-				named = append(named, id)
-			}
-		}
-	}
-	for _, head := range d.host.Heads() {
-		if len(heads) < maxHeads && !slices.Contains(named, head) {
-			heads = append(heads, head)
-		}
-	}
-	return heads, messages, full
 }

@@ -54,8 +54,13 @@ type watch struct {
 	since, changedAt mono.Time
 }
 
-// cover returns how long a silence of the carrier's is let pass.
-func (d *duty) cover() time.Duration { return usualCover + d.slowness }
+// cover returns how long a silence of the carrier's is let pass. Its beats queue behind full bundles.
+func (d *duty) cover() time.Duration {
+	if d.saturated() {
+		return 2*usualCover + d.slowness
+	}
+	return usualCover + d.slowness
+}
 
 func (d *duty) heardOf(ref wire.Ref) bool {
 	mark := frame.MarkOf(ref)
@@ -86,7 +91,9 @@ func (c *Carrier) Published(b *wire.Bundle) {
 	for i := range b.Messages {
 		d.told = append(d.told, dated{frame.MarkOf(b.Messages[i].ID.Ref()), now})
 	}
-	d.activeAt, d.beatAt = now, now
+	if d.activeAt, d.beatAt = now, now; d.overflows {
+		d.overflow()
+	}
 }
 
 // Beat takes a beat from another member.

@@ -41,7 +41,7 @@ func (m *member) Adrift() bool {
 	return now < m.adriftUntil
 }
 
-func (m *member) Lags() bool { return m.fetcher.Lags() }
+func (m *member) Lags() bool { return m.fetcher.Lags() || m.carrier.Congested() }
 
 func (m *member) Carriable(b *wire.Bundle, since mono.Time) bool {
 	return m.mayHand(b) && m.carrier.Takes(b, since)

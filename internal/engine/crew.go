@@ -40,6 +40,8 @@ func (m *crewman) Able() bool {
 
 func (m *crewman) Behind() bool { return (*Channel)(m).catchingUp() || m.fetcher.Lags() }
 
+func (m *crewman) AtDeadEnd() bool { return m.fetcher.AtDeadEnd() }
+
 func (m *crewman) Pack(heads []wire.ID, messages []*wire.Message) *wire.Bundle {
 	return wire.NewPacked(m.links.Channel, m.node.key, heads, messages)
 }

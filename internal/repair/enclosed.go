@@ -34,7 +34,7 @@ func (f *Fetcher) Inside(from *neighbour.Link, inside frame.Inside) {
 
 // leftShadowed reports whether w, which is due, waits for a bundle that it seems to be in.
 func (f *Fetcher) leftShadowed(w *want) bool {
-	w.shadowed = !w.named && !w.history && !f.atDeadEnd() && f.host.Shadowed(w.id)
+	w.shadowed = !w.named && !w.history && !f.AtDeadEnd() && f.host.Shadowed(w.id)
 	if w.shadowed {
 		f.schedule(w, f.enclosedWait()/2)
 	}
@@ -46,7 +46,7 @@ func (f *Fetcher) leftEnclosed(w *want) bool {
 	if !w.enclosed {
 		return false
 	}
-	if !f.sweep.active && !f.Lags() || f.atDeadEnd() {
+	if !f.sweep.active && !f.Lags() || f.AtDeadEnd() {
 		return false
 	}
 	return w.ref.Height > f.host.Top()+1 || !f.askingEnclosed.Take(f.links.Now, enclosedLimit, 1)
@@ -59,9 +59,9 @@ func (f *Fetcher) noteUnheld(w *want) {
 	}
 }
 
-// atDeadEnd reports whether something is waited for that no neighbour claims. The bundles behind it may
+// AtDeadEnd reports whether something is waited for that no neighbour claims. The bundles behind it may
 // never be delivered, while their messages reach the others another way.
-func (f *Fetcher) atDeadEnd() bool { return f.links.Now < f.deadEndUntil }
+func (f *Fetcher) AtDeadEnd() bool { return f.links.Now < f.deadEndUntil }
 
 func (f *Fetcher) enclosedWait() time.Duration {
 	if f.sweep.active || f.Lags() {

@@ -23,6 +23,8 @@ const (
 	recentBundles = 64
 	// maxSeeds is the most copies of a stripe that its publisher sends.
 	maxSeeds = 3
+	// seedCredit is how far ahead of its allowance it may send for the second.
+	seedCredit = 100 * time.Millisecond
 	// fresh is how long after its first piece a bundle is still worth passing on unasked.
 	fresh = 600 * time.Millisecond
 	// streamMemory is the time over which the stream's rate is measured.
@@ -83,7 +85,7 @@ func (s *Spreader) Seed(b *wire.Bundle, key ed25519.PrivateKey) {
 			colour := (start + i) % piece.Stripes
 			stripe, takers := &stripes[colour], seeds[standIn(colour, func(c int) bool { return len(seeds[c]) > 0 })]
 			// A sole taker gets a second copy against loss, unless the channel is so small that it takes many stripes.
-			if round >= len(takers) && (round > 1 || len(takers) == 0 || len(s.links.All) < calmLinks) || round > 0 && !s.links.CanSpare() {
+			if round >= len(takers) && (round > 1 || len(takers) == 0 || len(s.links.All) < calmLinks) || round > 0 && !s.affordsSeed(round) {
 				continue
 			}
 			if round == 0 {
@@ -97,6 +99,12 @@ func (s *Spreader) Seed(b *wire.Bundle, key ed25519.PrivateKey) {
 		}
 	}
 	s.feedHungry(b, 0)
+}
+
+// affordsSeed reports whether a further copy of a stripe may be sent. The second goes on credit, as far as
+// an uplink's queue holds it: a stripe that is lost on its first hop is lost to everybody.
+func (s *Spreader) affordsSeed(round int) bool {
+	return s.links.CanSpare() || round == 1 && s.links.Spared() < s.links.Now.Add(seedCredit)
 }
 
 // seeds returns the neighbours of each colour, best first.

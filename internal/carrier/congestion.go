@@ -1,0 +1,63 @@
+package carrier
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/flow"
+	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/piece"
+	"kestrel.example/skein/internal/wire"
+)
+
+// A channel may be offered more than its members can carry. Then a message that is late has not been lost
+// or left out, and every remedy for that only adds load. A member can tell by the stream: its bundles are
+// full, or they wait long to be delivered.
+
+const (
+	// fullBundle is the size in bytes from which a bundle counts as full.
+	fullBundle = piece.MaxStriped * 3 / 4
+	// The stream is saturated from fillCount full bundles within fillMemory.
+	fillCount, fillMemory = 3, 2 * time.Second
+	// A member that has had a carried bundle parked for longParked trails, and still does for trailMemory after.
+	longParked, trailMemory = 500 * time.Millisecond, 2 * time.Second
+	// congestedPatience is how long a message is kept for a congested crew. A carrier can feign congestion.
+	congestedPatience = 30 * time.Second
+)
+
+type congestion struct {
+	filled flow.Meter
+	// probe is a carried bundle that came at probedAt. The next that comes once it is delivered takes its place.
+	probe       wire.Ref
+	probedAt    mono.Time
+	trailsUntil mono.Time
+}
+
+// gauge takes a carried bundle that is spreading.
+func (c *Carrier) gauge(b *wire.Bundle) {
+	now, g := c.links.Now, &c.congestion
+	if len(b.Messages) > 1 && len(b.Raw) >= fullBundle {
+		g.filled.Add(now, fillMemory, 1)
+	}
+	switch age := now.Sub(g.probedAt); {
+	case age < longParked:
+	case c.probeWaits():
+		g.trailsUntil = now.Add(trailMemory)
+	default:
+		g.probe, g.probedAt = b.ID.Ref(), now
+	}
+}
+
+func (c *Carrier) probeWaits() bool {
+	g := &c.congestion
+	age := c.links.Now.Sub(g.probedAt)
+	return g.probe != wire.Ref{} && age >= longParked && age < congestedPatience && !c.host.Delivered(g.probe) && !c.host.AtDeadEnd()
+}
+
+func (c *Carrier) saturated() bool {
+	return c.congestion.filled.Count(c.links.Now, fillMemory) >= fillCount
+}
+
+// Congested reports whether the stream is saturated, or this member trails it.
+func (c *Carrier) Congested() bool {
+	return c.saturated() || c.links.Now < c.congestion.trailsUntil || c.probeWaits()
+}

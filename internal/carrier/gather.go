@@ -1,0 +1,71 @@
+package carrier
+
+import (
+	"cmp"
+	"slices"
+
+	"kestrel.example/skein/internal/piece"
+	"kestrel.example/skein/internal/wire"
+)
+
+const (
+	// maxHeads is the most heads that one bundle cites: a fifth of its room, when many members return at once.
+	maxHeads = 64
+	// bundleHeader is the most that a packed bundle takes besides cites and messages, and a message besides
+	// deps and payload.
+	bundleHeader = 104
+	// shortIndexes is how many cites and messages a bundle can have while a dep takes one byte, and not two.
+	shortIndexes = 128
+)
+
+// citeSize returns the bytes that a bundle takes to cite id.
+func citeSize(id wire.ID) int { return len(wire.AppendID(make([]byte, 0, 2*wire.HashSize), id)) }
+
+// lineUp orders the pool by each author's first message, then each one's second, and so on. So a backlog
+// delays only its own author.
+func (d *duty) lineUp() {
+	slices.SortStableFunc(d.pool, func(a, b pooled) int { return cmp.Compare(a.message.ID.Height, b.message.ID.Height) })
+	ahead := make(map[wire.Key]int, len(d.pool))
+	for i := range d.pool {
+		author := d.pool[i].message.Publisher
+		d.pool[i].round = ahead[author]
+		ahead[author]++
+	}
+	slices.SortStableFunc(d.pool, func(a, b pooled) int { return cmp.Compare(a.round, b.round) })
+}
+
+// gather picks the messages for one bundle, each after its deps, and the heads to cite besides.
+func (d *duty) gather() (heads []wire.ID, messages []*wire.Message, full bool) {
+	d.lineUp()
+	heads = slices.Clone(d.host.Heads())
+	heads = heads[:min(len(heads), maxHeads)]
+	named, size, deps := slices.Clone(heads), bundleHeader, 0 // named is what is cited or held
+	for _, head := range heads {
+		size += citeSize(head)
+	}
+	for _, p := range d.pool {
+		m := &p.message.Messages[0]
+		if d.turn(p) > d.links.Now {
+			continue
+		}
+		known, grown, met := len(named), size+bundleHeader+len(m.Payload), true
+		for _, dep := range m.Deps {
+			if met && !slices.Contains(named[:known], dep) {
+				named, grown, met = append(named, dep), grown+citeSize(dep), d.host.Has(dep)
+			}
+		}
+		indexes := deps + len(m.Deps)
+		if len(named) >= shortIndexes {
+			indexes *= 2
+		}
+		if met && grown+indexes <= piece.MaxStriped {
+			named, size, deps, messages = append(named, m.ID), grown, deps+len(m.Deps), append(messages, m)
+			heads = slices.DeleteFunc(heads, func(head wire.ID) bool { return head == m.ID })
+			continue
+		}
+		if named, full = named[:known], full || met; full && size+deps+2*bundleHeader > piece.MaxStriped {
+			break
+		}
+	}
+	return heads, messages, full
+}
