@@ -45,3 +45,26 @@ Two things gave out. Even with 30 members and CPU to spare, a flood at 300 messa
 in 2,670 packets a second from each phone (3,955 bytes a delivery, p99 1.6 s), which fills the uplink. And
 at 960 µs a delivery, 200 phones need about 58 cores. So this run also shows how the baseline behaves when
 overloaded: order and exactly-once hold, but it sends more the further it falls behind.
+
+## peak.toml at 200, 2,000 and 20,000 members
+
+Simulated, seed 1: `skein-lab sim scenarios/peak.toml --participants N --duration 3s --settle 3s`. The run is
+that short because six simulated seconds at 20,000 took 2,000 core-seconds and 35 GB, and both were rising.
+The tag's judge refuses the logs of the largest run, so that one has 2e38888, which changes only the recorder.
+
+| Members | 200 | 2,000 | 20,000 |
+| --- | --- | --- | --- |
+| Wait p50 of what was sent in the first, second and third second, ms | 238, 500, 1,114 | 344, 1,245, 3,146 | 410, 1,802, endless |
+| Wait p99 in the first second, ms | 541 | 3,408 | 1,311 |
+| Mean upload offered in those seconds, Mbit/s | 6.2, 11.6, 13.9 | 5.3, 12.8, 16.5 | 4.7, 13.7, 14.7 |
+| Most upload offered, Mbit/s | 47 | 119 | 96 |
+| Messages sent | 887 | 844 | 797 |
+| Bundles published | 1,199 | 1,947 | 2,255 |
+| Bundles that came only after a request | 18% | 41% | 31% |
+| Pairs not delivered 3 s after the last send | 13 | 5% | 35% |
+| Duplicated, reordered, corrupted, falsely confirmed | 0 | 0 | 0 |
+
+The 10 Mbit/s uplink gives out first, in the second second at every size, because a flood's cost for each
+member does not depend on the size. What size adds is the feedback. A message takes longer to spread, so more
+are concurrent, and authors must fold their heads into empty bundles, which are flooded too. At 20,000 there are
+nearly two of those for each message. Even the first second, before the uplinks fill, has a median of 410 ms.

@@ -2,8 +2,8 @@
 
 ## The problem
 
-The main job is 20,000 phones that each handle about 350 packets a second, for 30 s: 2×10^8 packets, each
-really sealed and opened. One event queue on one core would take most of an hour a run, and tuning needs
+The main job is 20,000 phones that each handle about 350 packets a second, for 30 s: 2×10^8
+packets. One event queue on one core would take most of an hour a run, and tuning needs
 dozens of runs. A failure must also replay from its seed, whatever the number of cores.
 
 ## What was built
@@ -33,6 +33,33 @@ committed. The form without batched loads is 5fa46a2.
 My guess was 3 µs a packet, from the cipher's figures. It is nearer 15 µs, and the profile is flat: most of it
 is waiting for memory, as each phone's state has left the cache between its turns. That is why a longer window
 helps. Handshakes take about an eighth of a short run of peak, and the warm-up is most of a run of kestrel.
+
+## Making it cheaper
+
+`peak.toml` took 2,300 core-seconds, and `headroom.toml` looked too large to run. The rule for each change was
+that the report stays byte-identical, and it did in every row. Single runs on a shared machine; all but the first
+pair ran side by side.
+
+| Change | Scenario | CPU s before | after | Kept |
+| --- | --- | --- | --- | --- |
+| Huge pages for the heap | peak, 5,000 phones, 12 s | 241 | 208 | Yes |
+| Stand-ins for X25519 and the links' cipher, and one shared buffer for rebuilding bundles | peak, 3,000, 12 s | 117 | 75 | Yes |
+| Prefetch all of a node's small objects, found by reflection, before its turn | peak, 3,000, 12 s | 83 | 83 | No |
+| The same, with fewer walks and no slice over 512 bytes | peak, 5,000, 8 s | 119 | 107 | No |
+| Links keep their own slot and colour, and a peer's hot fields share a cache line | kestrel, 3,000, 30 s | 57 | 56 | No |
+| On top of that, profile-guided compilation | the same | 56 | 55 | No |
+| Or `GOGC=300`, for 1.6 times the memory | the same | 56 | 51 | Left to the user |
+
+Key exchange alone was 31% of a run of `kestrel.toml` at 12,000 phones, nearly all of it in the warm-up. The
+stand-in draws the same random bytes and makes packets of the same size, and a packet still opens only on its own
+link. Drawn seeds and stories keep the real ciphers, and a test compares the two.
+
+The heap profile found a fault of the product. Each bundle being collected kept three times its size, for a
+rebuilding that only one does at a time. Those buffers were a fifth of the heap in `peak.toml`.
+
+My wrong guess was prefetching. The hottest lines are all first touches of a link, so I expected a third. But a
+node is about 500 cache lines, and loading them all costs nearly what it saves. A tenth did not pay for assembly
+and a walk by reflection. None of the losers was committed. What is left is flat: no function takes over 5%.
 
 ## What went wrong in the simulator itself
 
