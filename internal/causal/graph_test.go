@@ -186,3 +186,30 @@ func TestGapBlocksOnlyWhileAMessageWaitsBehindIt(t *testing.T) {
 		t.Error("the bundles should be let go, now that their message has come alone")
 	}
 }
+
+func TestOnlyWhatAnotherBundleWillBringIsShadowed(t *testing.T) {
+	var firsts, seconds []*wire.Bundle
+	for n := range 5 {
+		firsts = append(firsts, solo(n))
+		seconds = append(seconds, solo(n, firsts[n].ID))
+	}
+	gap := solo(100)
+	lost := pack([]wire.ID{gap.ID}, firsts[1:]...)
+	m, alone, inside := newMember(t, 1<<30), firsts[0].ID, firsts[1].ID
+	m.add(pack([]wire.ID{lost.ID}, seconds...), 0)
+	if !m.graph.Shadowed(inside) || !m.graph.Shadowed(alone) || m.graph.Shadowed(lost.ID) {
+		t.Error("the lost bundle should be asked for before all that it may hold")
+	}
+	m.add(lost, 0)
+	if !m.graph.Shadowed(inside) || m.graph.Shadowed(alone) || m.graph.Shadowed(gap.ID) {
+		t.Error("once it is parked, only what it holds should be shadowed")
+	}
+	m.add(solo(101, inside), 0)
+	if m.graph.Shadowed(inside) {
+		t.Error("a waiter that does not need that bundle should not wait for it")
+	}
+	clear(m.needed)
+	if m.add(gap, 0); !m.needed[alone] || m.needed[inside] {
+		t.Errorf("once it is delivered, what is left should be named again: %v", m.needed)
+	}
+}

@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/engine"
+)
+
+// Three times what a 10 Mbit/s carrier can publish is offered. The stream must go on at its limit, and Send
+// must refuse the rest.
+func TestOverloadRefusesSendsAndKeepsTheStreamFlowing(t *testing.T) {
+	t.Parallel()
+	const offered, seconds = 3000, 5
+	s := newStory(t, setting{phones: 30, outboxLimit: 100})
+	people := s.gather(30)
+	refused := 0
+	for i := range offered * seconds {
+		if _, err := people[i%len(people)].begin("", fmt.Sprint(i, strings.Repeat(".", 80))); err != nil {
+			s.expect(errors.Is(err, engine.ErrFull), "Send says that there is no room: %v", err)
+			refused++
+		}
+		if i%30 == 0 {
+			s.wait(30 * time.Second / offered)
+		}
+	}
+	s.expect(refused > 0, "some sends were refused")
+	for _, p := range people {
+		s.expect(len(p.log) > 700*seconds, "phone %d has read 700 messages a second: %d in all", p.index, len(p.log))
+	}
+	s.allArrive(6 * time.Second)
+}
+
+func TestBacklogsDelayOnlyTheirAuthors(t *testing.T) {
+	s, people := busyChannel(t)
+	authors := except(people, s.soleCarrier(people))[:10]
+	for i := range 2500 {
+		authors[i%len(authors)].post(fmt.Sprint("backlog ", i))
+	}
+	s.wait(2 * time.Second)
+	s.hush()
+	s.allArrive(10 * time.Second)
+	for _, p := range people {
+		s.expect(p.slowestWait(authors...) < 1500*time.Millisecond, "phone %d waited %v at most for the others", p.index, p.slowestWait(authors...))
+	}
+}
+
+func TestMemberThatLosesOneBundleAsksForThatAlone(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{phones: 30, noLoss: true})
+	people := s.gather(30)
+	s.chatter(peakRate, people...)
+	s.wait(3 * time.Second)
+	victim := except(people, s.soleCarrier(people))[0]
+	before := victim.status().Counters.Requests
+	release := s.blackhole(victim)
+	s.wait(2 * time.Second)
+	asked := victim.status().Counters.Requests - before
+	release()
+	s.hush()
+	s.allArrive(5 * time.Second)
+	s.expect(asked > 0 && asked < 60, "it asked for the lost bundle, and not for each message in it and after it: %d requests", asked)
+}
