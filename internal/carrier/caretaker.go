@@ -1,17 +1,24 @@
 package carrier
 
 import (
+	"math/bits"
 	"net/netip"
+	"time"
 
 	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/spread"
 )
 
 // Any member can issue a roster, and the carrier that it names may not exist. So the last carrier that
 // held its place for settling stays on as caretaker until another has. Authors that doubt the roster hand
 // their messages to it too. It publishes them if nobody else carries, and takes its place back.
 
-// doubtfulChanges is how many changes of carrier in a row are more than an election usually takes.
-const doubtfulChanges = 4
+const (
+	// doubtfulChanges is how many changes of carrier in a row are more than an election usually takes.
+	doubtfulChanges = 4
+	// spreadPerDoubling is about how much longer a bundle takes to reach twice the members.
+	spreadPerDoubling = 25 * time.Millisecond
+)
 
 // tenure is what a member remembers of changes of carrier.
 type tenure struct {
@@ -56,5 +63,7 @@ func (d *duty) caretakerTurn(p pooled) mono.Time {
 	if !d.caretaking() || d.host.Behind() {
 		return mono.Never
 	}
-	return max(p.at, d.tenure.relievedAt.Add(takeOver+d.slowness))
+	// It hears of the new carrier's bundles as late as any member does.
+	spreading := time.Duration(bits.Len(uint(d.links.Members/spread.SmallChannel))) * spreadPerDoubling
+	return max(p.at, d.tenure.relievedAt.Add(takeOver+d.slowness+spreading))
 }
