@@ -18,8 +18,8 @@ const (
 	fullBundle = piece.MaxStriped * 3 / 4
 	// The stream is saturated from fillCount full bundles within fillMemory.
 	fillCount, fillMemory = 3, 2 * time.Second
-	// A member that has had a carried bundle parked for longParked trails, and still does for trailMemory after.
-	longParked, trailMemory = 500 * time.Millisecond, 2 * time.Second
+	// A member that has had a carried bundle parked for longParked and three round trips trails, and still does for trailMemory after.
+	longParked, trailMemory = 250 * time.Millisecond, 2 * time.Second
 	// congestedPatience is how long a message is kept for a congested crew. A carrier can feign congestion.
 	congestedPatience = 30 * time.Second
 )
@@ -39,7 +39,7 @@ func (c *Carrier) gauge(b *wire.Bundle) {
 		g.filled.Add(now, fillMemory, 1)
 	}
 	switch age := now.Sub(g.probedAt); {
-	case age < longParked:
+	case age < longParked+3*c.distance():
 	case c.probeWaits():
 		g.trailsUntil = now.Add(trailMemory)
 	default:
@@ -50,7 +50,8 @@ func (c *Carrier) gauge(b *wire.Bundle) {
 func (c *Carrier) probeWaits() bool {
 	g := &c.congestion
 	age := c.links.Now.Sub(g.probedAt)
-	return g.probe != wire.Ref{} && age >= longParked && age < congestedPatience && !c.host.Delivered(g.probe) && !c.host.AtDeadEnd()
+	return g.probe != wire.Ref{} && age >= longParked && age < congestedPatience && !c.host.Delivered(g.probe) &&
+		age >= longParked+3*c.distance() && !c.host.AtDeadEnd()
 }
 
 func (c *Carrier) saturated() bool {

@@ -41,7 +41,8 @@ const (
 
 type pooled struct {
 	message *wire.Bundle
-	at      mono.Time
+	// at is when it first came, and seenAt when it last did.
+	at, seenAt mono.Time
 	// role is what its author took this member for.
 	role frame.Role
 	// remindedAt is when it was passed on to the carrier, or Never.
@@ -90,7 +91,11 @@ func (c *Carrier) Handed(hand frame.Hand) {
 		return
 	}
 	d := c.onDuty()
-	if d.pooled(p.Ref) || d.heardOf(p.Ref) {
+	if at := d.place(p.Ref); at >= 0 {
+		d.pool[at].seenAt = c.links.Now
+		return
+	}
+	if d.heardOf(p.Ref) {
 		return
 	}
 	at := slices.IndexFunc(d.partials, func(other partial) bool { return other.ref == p.Ref && other.assembly.Shape() == p.Shape })
@@ -124,8 +129,9 @@ func (d *duty) dropPartial(at int) {
 	d.partials = slices.Delete(d.partials, at, at+1)
 }
 
-func (d *duty) pooled(ref wire.Ref) bool {
-	return slices.ContainsFunc(d.pool, func(p pooled) bool { return p.message.Prefixes[0] == ref.Prefix })
+// place returns where a message is in the pool, or -1.
+func (d *duty) place(ref wire.Ref) int {
+	return slices.IndexFunc(d.pool, func(p pooled) bool { return p.message.Prefixes[0] == ref.Prefix })
 }
 
 // take pools a message. Its signature is checked only if this member comes to publish it.
@@ -134,10 +140,10 @@ func (d *duty) take(b *wire.Bundle, role frame.Role) {
 	if role == frame.RoleOnlooker {
 		d.pool = slices.DeleteFunc(d.pool, d.expired)
 	}
-	if len(d.pool) >= maxPooled || d.pooled(b.ID.Ref()) {
+	if len(d.pool) >= maxPooled || d.place(b.ID.Ref()) >= 0 {
 		return
 	}
-	d.pool = append(d.pool, pooled{message: b, at: now, role: role, remindedAt: mono.Never})
+	d.pool = append(d.pool, pooled{message: b, at: now, seenAt: now, role: role, remindedAt: mono.Never})
 	if role != frame.RoleOnlooker {
 		d.noteHanded()
 		d.noteOffered(b)
@@ -207,11 +213,11 @@ func (d *duty) turn(p pooled) mono.Time {
 
 // expired reports whether p needs no publishing any more.
 func (d *duty) expired(p pooled) bool {
-	age := d.links.Now.Sub(p.at)
+	now := d.links.Now
 	if p.role == frame.RoleOnlooker {
-		return age > copyAge
+		return now.Sub(p.at) > copyAge
 	}
-	return age > poolAge+4*d.slowness || d.host.Has(p.message.ID)
+	return now.Sub(p.seenAt) > poolAge+returnTrips*d.slowness || d.host.Has(p.message.ID)
 }
 
 // plan brings the next call of publish forward for p, but to no sooner than earliest.

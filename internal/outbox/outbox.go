@@ -47,9 +47,10 @@ const (
 	// for its copies. That leaves an author about 450 short messages a second; the rest wait here.
 	handWeight = 4
 	// The window is how many messages may be with the crew at once. It halves when one is overdue, and each
-	// that comes back widens it by windowGain. So a channel that is late is offered less.
+	// that comes back widens it by windowGain, or a quarter of that while the channel lags.
+	// So a channel that is late is offered less.
 	minWindow, maxWindow = 4, 256
-	windowGain           = 0.25
+	windowGain           = 1
 	// recheck is how often an outbox that is held back tries again.
 	recheck = 100 * time.Millisecond
 	// logWait is how long a message that is published, or back in a parked bundle, gets to reach the log.
@@ -230,7 +231,14 @@ func (o *Outbox) release() {
 	}
 }
 
-func (o *Outbox) widen() { o.window = min(maxWindow, o.window+windowGain) }
+func (o *Outbox) widen() {
+	if gain := float64(windowGain); o.window < maxWindow {
+		if o.host.Lags() {
+			gain /= 4
+		}
+		o.window = min(maxWindow, o.window+gain)
+	}
+}
 
 // handed counts the messages that are with the crew.
 func (o *Outbox) handed() (count int) {
@@ -242,30 +250,33 @@ func (o *Outbox) handed() (count int) {
 	return count
 }
 
-// republish sends again the released messages that are overdue, and narrows the window if the crew had any.
+// republish sends again the released messages that are overdue. If the crew had one, the window narrows,
+// and all that it has room for follow at once: they have waited for that one, and the crew may have let them go.
 func (o *Outbox) republish() {
-	overdue, fellBack := false, false
+	now := o.links.Now
+	overdue, fellBack, room := false, false, 0
 	for i := o.logged; i < o.released; i++ {
 		e := &o.entries[i]
 		switch {
-		case e.due > o.links.Now && (e.out || !fellBack) || o.host.Durable(e.bundle.ID):
+		case e.due > now && (e.out || !fellBack && !overdue) || o.host.Durable(e.bundle.ID):
 		case !e.out && o.host.Adrift():
-			e.due, e.handedAt = o.links.Now.Add(recheck), o.links.Now
+			e.due, e.handedAt = now.Add(recheck), now
 		case e.waits > 0 && o.host.Lags():
-			e.due, e.waits = o.links.Now.Add(logWait), e.waits-1
+			e.due, e.waits = now.Add(logWait), e.waits-1
 		default:
 			handed := !e.out
-			if overdue = overdue || handed; !o.send(i) {
-				e.due = o.links.Now.Add(5 * recheck)
+			if handed && !overdue {
+				o.window = max(minWindow, min(o.window, float64(o.handed())/2))
+				overdue, room = true, 2*int(o.window)+1
+			}
+			if handed && !fellBack && len(o.handing) >= room || !o.send(i) {
+				e.due = now.Add(5 * recheck)
 			}
 			fellBack = handed && e.out // the next has waited for this one
 		}
-		if e.due > o.links.Now {
+		if e.due > now {
 			o.due = min(o.due, e.due)
 		}
-	}
-	if overdue {
-		o.window = max(minWindow, min(o.window, float64(o.handed())/2))
 	}
 }
 
