@@ -65,5 +65,5 @@ func (d *duty) caretakerTurn(p pooled) mono.Time {
 	}
 	// It hears of the new carrier's bundles as late as any member does.
 	spreading := time.Duration(bits.Len(uint(d.links.Members/spread.SmallChannel))) * spreadPerDoubling
-	return max(p.at, d.tenure.relievedAt.Add(takeOver+d.slowness+spreading))
+	return max(p.at, d.tenure.relievedAt.Add(takeOver+4*d.slowness+spreading))
 }

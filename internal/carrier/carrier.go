@@ -196,7 +196,8 @@ func (c *Carrier) arouse(amount float64) {
 func (c *Carrier) wanted(interest, rate float64) bool {
 	members := c.links.Members
 	return members >= largeChannel && c.currentInterest() >= interest ||
-		members >= leastChannel && c.rate.Rate(c.links.Now, rateMemory) >= rate
+		members >= leastChannel && c.rate.Rate(c.links.Now, rateMemory) >= rate ||
+		c.duty != nil && c.links.Now.Sub(c.duty.handedAt) < poolAge
 }
 
 // rank returns this member's place in the roster, or -1.

@@ -3,7 +3,10 @@ package carrier
 import (
 	"cmp"
 	"slices"
+	"time"
 
+	"kestrel.example/skein/internal/flow"
+	"kestrel.example/skein/internal/frame"
 	"kestrel.example/skein/internal/piece"
 	"kestrel.example/skein/internal/wire"
 )
@@ -16,7 +19,12 @@ const (
 	bundleHeader = 104
 	// shortIndexes is how many cites and messages a bundle can have while a dep takes one byte, and not two.
 	shortIndexes = 128
+	// reordering is how long after a message the one before it may still come.
+	reordering = 30 * time.Millisecond
 )
+
+// askLimit is the requests a second that a carrier sends to authors.
+var askLimit = flow.Limit{Rate: 60, Burst: 20}
 
 // citeSize returns the bytes that a bundle takes to cite id.
 func citeSize(id wire.ID) int { return len(wire.AppendID(make([]byte, 0, 2*wire.HashSize), id)) }
@@ -34,6 +42,16 @@ func (d *duty) lineUp() {
 	slices.SortStableFunc(d.pool, func(a, b pooled) int { return cmp.Compare(a.round, b.round) })
 }
 
+// askFor asks the author of p for a dep of it. If that is the author's previous message, all its copies were
+// lost, and all that the author writes waits for it.
+func (d *duty) askFor(dep wire.ID, p *pooled) {
+	now := d.links.Now
+	if p.from.IsValid() && now.Sub(p.at) >= reordering && now.Sub(p.askedAt) >= d.lag()/2 && d.asking.Take(now, askLimit, 1) {
+		p.askedAt = now
+		d.links.Post(p.from, frame.Want{Ref: dep.Ref()}.Append(d.links.Scratch()))
+	}
+}
+
 // gather picks the messages for one bundle, each after its deps, and the heads to cite besides.
 func (d *duty) gather() (heads []wire.ID, messages []*wire.Message, full bool) {
 	d.lineUp()
@@ -43,7 +61,7 @@ func (d *duty) gather() (heads []wire.ID, messages []*wire.Message, full bool) {
 	for _, head := range heads {
 		size += citeSize(head)
 	}
-	for _, p := range d.pool {
+	for i, p := range d.pool {
 		m := &p.message.Messages[0]
 		if d.turn(p) > d.links.Now {
 			continue
@@ -53,6 +71,9 @@ func (d *duty) gather() (heads []wire.ID, messages []*wire.Message, full bool) {
 			if met && !slices.Contains(named[:known], dep) {
 				named, grown, met = append(named, dep), grown+citeSize(dep), d.host.Has(dep)
 			}
+		}
+		if !met && p.round == 0 {
+			d.askFor(named[len(named)-1], &d.pool[i])
 		}
 		indexes := deps + len(m.Deps)
 		if len(named) >= shortIndexes {

@@ -53,7 +53,7 @@ func (c *Carrier) give(to netip.AddrPort, copies int, role frame.Role, messages 
 		return
 	}
 	for _, b := range messages {
-		c.onDuty().take(b, role)
+		c.onDuty().take(netip.AddrPort{}, b, role)
 	}
 }
 

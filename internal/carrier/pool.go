@@ -1,6 +1,7 @@
 package carrier
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -35,6 +36,8 @@ const (
 	surgeStream, surgeMemory = 240_000, 200 * time.Millisecond
 	// surgeRoom is how much more than is offered a carrier may publish, to work off a backlog.
 	surgeRoom = 1.25
+	// leastReminded is how many messages are passed on at a time even if the uplink has nothing to spare.
+	leastReminded = 2
 	// maxPartial bounds the long messages of which only some pieces have come.
 	maxPartial = 32
 )
@@ -43,6 +46,9 @@ type pooled struct {
 	message *wire.Bundle
 	// at is when it first came, and seenAt when it last did.
 	at, seenAt mono.Time
+	// from is who handed it over, and askedAt when that member was last asked for its dep.
+	from    netip.AddrPort
+	askedAt mono.Time
 	// role is what its author took this member for.
 	role frame.Role
 	// remindedAt is when it was passed on to the carrier, or Never.
@@ -62,6 +68,7 @@ type duty struct {
 	pool     []pooled
 	partials []partial
 	authors  throttle.Authors
+	asking   flow.Bucket
 
 	copies      flow.Meter
 	offered     flow.Meter // bytes
@@ -79,13 +86,13 @@ func (c *Carrier) onDuty() *duty {
 	if c.duty == nil {
 		now := c.links.Now
 		c.duty = &duty{Carrier: c, publishedAt: mono.LongAgo, publishAt: mono.Never, overflowAt: mono.Never}
-		c.duty.watch = watch{beatAt: now, activeAt: mono.LongAgo, unanswered: mono.Never, changedAt: now, since: now}
+		c.duty.watch = watch{beatAt: now, handedAt: mono.LongAgo, activeAt: mono.LongAgo, unanswered: mono.Never, changedAt: now, since: now}
 	}
 	return c.duty
 }
 
 // Handed takes a piece of a message from its author.
-func (c *Carrier) Handed(hand frame.Hand) {
+func (c *Carrier) Handed(from netip.AddrPort, hand frame.Hand) {
 	p := hand.Piece
 	if p.Shape.Size > maxHanded || c.host.Delivered(p.Ref) || hand.Role == frame.RoleOnlooker && !c.Carrying() {
 		return
@@ -121,7 +128,7 @@ func (c *Carrier) Handed(hand frame.Hand) {
 		return
 	}
 	d.authors.Charge(c.links.Now, b)
-	d.take(b, hand.Role)
+	d.take(from, b, hand.Role)
 }
 
 func (d *duty) dropPartial(at int) {
@@ -135,7 +142,7 @@ func (d *duty) place(ref wire.Ref) int {
 }
 
 // take pools a message. Its signature is checked only if this member comes to publish it.
-func (d *duty) take(b *wire.Bundle, role frame.Role) {
+func (d *duty) take(from netip.AddrPort, b *wire.Bundle, role frame.Role) {
 	now := d.links.Now
 	if role == frame.RoleOnlooker {
 		d.pool = slices.DeleteFunc(d.pool, d.expired)
@@ -143,7 +150,7 @@ func (d *duty) take(b *wire.Bundle, role frame.Role) {
 	if len(d.pool) >= maxPooled || d.place(b.ID.Ref()) >= 0 {
 		return
 	}
-	d.pool = append(d.pool, pooled{message: b, at: now, seenAt: now, role: role, remindedAt: mono.Never})
+	d.pool = append(d.pool, pooled{message: b, from: from, askedAt: mono.LongAgo, at: now, seenAt: now, role: role, remindedAt: mono.Never})
 	if role != frame.RoleOnlooker {
 		d.noteHanded()
 		d.noteOffered(b)
@@ -267,8 +274,11 @@ func (d *duty) remind() {
 			d.pool[i].remindedAt, messages = d.links.Now, append(messages, p.message)
 		}
 	}
+	if !d.links.CanSpare() {
+		messages = messages[:min(len(messages), leastReminded)]
+	}
 	// A standby before this one may be covering for a carrier that has died.
-	for rank := 0; rank < max(1, d.rank()) && len(messages) > 0 && d.links.CanSpare(); rank++ {
+	for rank := 0; rank < max(1, d.rank()) && len(messages) > 0; rank++ {
 		d.post(d.roster.Crew[rank], handCopies[rank], roleOf(rank), messages)
 	}
 }

@@ -25,7 +25,7 @@ var soloLimit = flow.Limit{Rate: 20, Burst: 4}
 // message before it is with the crew still.
 func (c *Carrier) Rations(b *wire.Bundle, behind bool) bool {
 	now := c.links.Now
-	if !c.Busy() || c.links.Members < leastChannel || len(b.Raw) > maxHanded || now.Sub(c.fedAt) > crewless+8*c.lag() {
+	if !c.Busy() || !c.Crewed() || c.links.Members < leastChannel || len(b.Raw) > maxHanded || now.Sub(c.fedAt) > crewless+8*c.lag() {
 		return false
 	}
 	// The odds fall so steeply that thousands of waiting authors exceed soloRate only a few times over.

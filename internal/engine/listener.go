@@ -50,7 +50,11 @@ func (l *listener) Letter(_ mono.Time, from netip.AddrPort, payload []byte) {
 		switch frame.Kind(r.Byte()) {
 		case frame.KindHand:
 			if f := frame.ReadHand(&r); r.Err() == nil {
-				c.carrier.Handed(f)
+				c.carrier.Handed(from, f)
+			}
+		case frame.KindWant:
+			if f := frame.ReadWant(&r); r.Err() == nil {
+				c.outbox.Missed(f.Ref)
 			}
 		case frame.KindBeat:
 			var marks [frame.MaxBeatMarks]frame.Mark
