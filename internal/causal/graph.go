@@ -147,6 +147,20 @@ func (g *Graph) Parked(ref wire.Ref) *wire.Bundle {
 	return nil
 }
 
+// Enclosing returns a parked, packed bundle that holds the message ref, and that message; or nils.
+func (g *Graph) Enclosing(ref wire.Ref) (*wire.Bundle, *wire.Message) {
+	for i := range g.accounts {
+		for _, p := range g.accounts[i].parked {
+			if b := p.bundle; b.ID.Height > ref.Height && b.Contents.MayHold(ref) {
+				if at := slices.IndexFunc(b.Messages, func(m wire.Message) bool { return m.ID.Ref() == ref }); at >= 0 {
+					return b, &b.Messages[at]
+				}
+			}
+		}
+	}
+	return nil, nil
+}
+
 // Awaits reports whether a parked bundle waits for id.
 func (g *Graph) Awaits(id wire.ID) bool { return len(g.waiting[id]) > 0 }
 

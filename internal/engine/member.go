@@ -52,7 +52,10 @@ func (m *member) Needs(id wire.ID) bool {
 	return !m.Holds(id) || m.damaged(id)
 }
 
-func (m *member) Blocks(id wire.ID) bool { return m.damaged(id) || m.graph.Blocks(id) }
+func (m *member) Blocks(id wire.ID) bool {
+	_, message := m.graph.Enclosing(id.Ref())
+	return m.damaged(id) || (message == nil || message.ID != id) && m.graph.Blocks(id)
+}
 
 func (m *member) Abandon(id wire.ID) bool { return m.graph.Abandon(id) }
 
@@ -62,7 +65,15 @@ func (m *member) List(from wire.Ref, below uint64, into []wire.Ref) []wire.Ref {
 	return m.store.List(from, below, into)
 }
 
-func (m *member) Enclosing(ref wire.Ref) (wire.Ref, bool) { return m.store.Enclosing(ref) }
+func (m *member) Enclosing(ref wire.Ref) (wire.Ref, bool) {
+	if bundle, inside := m.store.Enclosing(ref); inside || m.HoldsRef(ref) {
+		return bundle, inside
+	}
+	if b, _ := m.graph.Enclosing(ref); b != nil {
+		return b.ID.Ref(), true
+	}
+	return wire.Ref{}, false
+}
 
 func (m *member) Servable(ref wire.Ref) *wire.Bundle {
 	if slices.ContainsFunc(m.unpublished, func(own *wire.Bundle) bool { return own.ID.Ref() == ref }) {
@@ -77,11 +88,16 @@ func (m *member) Servable(ref wire.Ref) *wire.Bundle {
 	if b, saved := m.outbox.Find(ref); saved {
 		return b
 	}
-	b := m.store.Get(ref)
-	if b == nil && len(m.store.Damaged()) > 0 {
+	if b := m.store.Get(ref); b != nil {
+		return b
+	}
+	if len(m.store.Damaged()) > 0 {
 		(*Channel)(m).planUpkeep(0)
 	}
-	return b
+	if _, message := m.graph.Enclosing(ref); message != nil {
+		return message.Alone()
+	}
+	return nil
 }
 
 func (m *member) Arrived(a repair.Arrival) {

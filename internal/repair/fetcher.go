@@ -33,7 +33,8 @@ type Host interface {
 	Top() uint64
 	// Needs reports whether a parked bundle or a damaged record waits for id.
 	Needs(id wire.ID) bool
-	// Blocks reports whether a message waits for id, and lets go of what waits if none does.
+	// Blocks reports whether a message waits for id, which no parked bundle holds. If no message does, it
+	// lets go of what waits.
 	Blocks(id wire.ID) bool
 	// Abandon drops the parked bundles that wait for id, and reports whether there were any.
 	Abandon(id wire.ID) bool

@@ -16,7 +16,7 @@ import (
 type Shelf interface {
 	// Servable returns a bundle that may be sent to a neighbour, or nil.
 	Servable(ref wire.Ref) *wire.Bundle
-	// Enclosing returns the packed bundle in which the message ref was delivered, if any.
+	// Enclosing returns the packed bundle in which the message ref was delivered or is parked, if any.
 	Enclosing(ref wire.Ref) (wire.Ref, bool)
 	// List appends the delivered bundles from one Ref up to a height, as far as into has room.
 	List(from wire.Ref, below uint64, into []wire.Ref) []wire.Ref
