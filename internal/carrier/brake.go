@@ -17,7 +17,7 @@ const (
 	slowDelivery = 300 * time.Millisecond
 	// brakeEvery is how often the brake moves, by these factors, from leastBrake to mostBrake.
 	brakeEvery            = 250 * time.Millisecond
-	tighten, loosen       = 1.25, 0.8
+	tighten, ease, loosen = 1.25, 0.9, 0.6
 	leastBrake, mostBrake = 15 * time.Millisecond, 400 * time.Millisecond
 	// brakeMemory is how long publications are remembered. A neighbour that is further behind is catching up.
 	brakeMemory = 8 * time.Second
@@ -46,10 +46,15 @@ func (d *duty) applyBrake(height uint64) {
 	}
 	b.movedAt = now
 	b.published = slices.DeleteFunc(b.published, func(p publication) bool { return now.Sub(p.at) > brakeMemory })
-	if d.quickDelivery() > slowDelivery+4*d.lag() {
+	switch behind, slow := d.quickDelivery(), slowDelivery+4*d.lag(); {
+	case behind > slow:
 		b.least = min(mostBrake, time.Duration(tighten*float64(max(b.least, leastBrake, min(now.Sub(d.publishedAt), d.gap())))))
-	} else if b.least = time.Duration(loosen * float64(b.least)); b.least < leastBrake {
+	case b.least < leastBrake:
 		b.least = 0
+	case behind > slow/2:
+		b.least = time.Duration(ease * float64(b.least))
+	default:
+		b.least = time.Duration(loosen * float64(b.least))
 	}
 }
 

@@ -20,6 +20,8 @@ const (
 	// A message is back in a bundle within returnBase and returnTrips round trips, unless something failed.
 	returnBase  = 250 * time.Millisecond
 	returnTrips = 6
+	// queueTime is how much longer it may wait for its turn in a saturated stream.
+	queueTime = 500 * time.Millisecond
 	// handTries is how often a message is handed over before its author publishes it, unless it is shunned.
 	handTries = 4
 	// An author counts as left out only once the log has risen shunHeights over its message: half a second
@@ -42,6 +44,9 @@ func (c *Carrier) Hand(messages []*wire.Bundle) time.Duration {
 	}
 	if addr, ok := c.caretaker(); ok && c.doubts() {
 		c.give(addr, handCopies[0], frame.RoleStandby, messages)
+	}
+	if c.saturated() {
+		return c.returnTime() + queueTime
 	}
 	return c.returnTime()
 }

@@ -49,8 +49,8 @@ const (
 	// The window is how many messages may be with the crew at once. It halves when one is overdue, and each
 	// that comes back widens it by windowGain, or a quarter of that while the channel lags.
 	// So a channel that is late is offered less.
-	minWindow, maxWindow = 4, 256
-	windowGain           = 1
+	minWindow, firstWindow, maxWindow = 4, 32, 256
+	windowGain                        = 1
 	// recheck is how often an outbox that is held back tries again.
 	recheck = 100 * time.Millisecond
 	// logWait is how long a message that is published, or back in a parked bundle, gets to reach the log.
@@ -101,7 +101,7 @@ type Outbox struct {
 
 // New returns an outbox that holds the messages found on disk.
 func New(links *neighbour.Set, host Host, self wire.Key, saved []*wire.Bundle) *Outbox {
-	o := &Outbox{links: links, host: host, self: self, window: maxWindow, due: mono.Never}
+	o := &Outbox{links: links, host: host, self: self, window: firstWindow, due: mono.Never}
 	o.receipts.due = mono.Never
 	for _, b := range saved {
 		o.Add(b)
@@ -237,13 +237,16 @@ func (o *Outbox) release() {
 	}
 }
 
+// widen follows a message that has come back. A window that is not used has proved nothing.
 func (o *Outbox) widen() {
-	if gain := float64(windowGain); o.window < maxWindow {
-		if o.host.Lags() {
-			gain /= 4
-		}
-		o.window = min(maxWindow, o.window+gain)
+	if o.window >= max(firstWindow, float64(2*(o.released-o.logged))) {
+		return
 	}
+	gain := float64(windowGain)
+	if o.host.Lags() {
+		gain /= 4
+	}
+	o.window = min(maxWindow, o.window+gain)
 }
 
 // handed counts the messages that are with the crew.
