@@ -113,9 +113,7 @@ func (c *Carrier) stand() {
 
 func (c *Carrier) fit() bool {
 	_, public := c.host.Reachable()
-	// A weak uplink carries only if no neighbour could do better.
-	weak := c.links.WeakCarrier() && slices.ContainsFunc(c.links.All, func(link *neighbour.Link) bool { return link.Public && !link.Spent() })
-	return public && !c.links.Metered && !weak && c.host.Able() && !c.host.Behind()
+	return public && !c.links.Metered && !c.outclassed() && c.host.Able() && !c.host.Behind()
 }
 
 // ready reports whether this member could carry at once. In a large channel that takes two neighbours of
@@ -141,7 +139,8 @@ func (c *Carrier) recruit(crew ...netip.AddrPort) []netip.AddrPort {
 	return crew
 }
 
-// candidate returns the nearest neighbour that could carry and is in neither crew nor the roster, or nil.
+// candidate returns the strongest and then nearest neighbour that could carry and is in neither crew nor
+// the roster, or nil.
 func (c *Carrier) candidate(crew []netip.AddrPort) *neighbour.Link {
 	return c.links.Best(func(link *neighbour.Link) int {
 		if !link.Public || link.Relayed || !link.Known || link.Spent() || slices.Contains(crew, link.Addr) || c.rankOf(link.Addr) >= 0 {
@@ -149,7 +148,7 @@ func (c *Carrier) candidate(crew []netip.AddrPort) *neighbour.Link {
 		}
 		score := max(1, int((time.Minute-link.MinRTT())/time.Millisecond))
 		if c.links.Now.Sub(link.Heard) < mateSilence {
-			score *= 2
+			score += int(time.Minute/time.Millisecond) + int(1000*c.strength(link.Uplink()))
 		}
 		return score
 	})
@@ -214,22 +213,24 @@ func (d *duty) hearsOthers() bool {
 // improve hands over to a standby with shorter round trips. Every message crosses the carrier's
 // connection twice, so a quick one shortens every wait.
 func (d *duty) improve() {
+	if d.outclassed() && !d.links.Metered {
+		d.makeWay()
+		return
+	}
 	if d.links.Now.Sub(d.changedAt) < settling+16*d.slowness {
 		return
 	}
-	best, lag := 0, d.distance()-quicker
+	best, lag, least := 0, d.distance()-quicker, d.ownStrength()
 	if !d.fit() && !d.host.Behind() {
-		lag = time.Hour
+		lag, least = time.Hour, 0
 	}
 	for rank, m := range d.mates[:d.roster.Len()] {
-		if rank > 0 && m.lag > 0 && m.lag < lag {
+		if rank > 0 && m.lag > 0 && m.lag < lag && d.strengthAt(m.addr) >= least {
 			best, lag = rank, m.lag
 		}
 	}
 	if best > 0 {
-		// This member leaves the crew, and passes on what it is still handed.
-		others := slices.Delete(slices.Clone(d.roster.Crew[1:d.roster.Len()]), best-1, best)
-		d.issue(append([]netip.AddrPort{d.roster.Crew[best]}, others...)...)
+		d.handOver(best)
 		return
 	}
 	// A nearer neighbour becomes a standby first, so that it has a carrier's links when its turn comes.
@@ -238,6 +239,12 @@ func (d *duty) improve() {
 	if link := d.candidate(crew); link != nil && len(crew) == frame.CrewSize && nearest < time.Hour && link.MinRTT() < nearest-quicker {
 		d.issue(crew[0], crew[1], link.Addr)
 	}
+}
+
+// handOver makes a standby the carrier. This member leaves the crew, and passes on what it is still handed.
+func (d *duty) handOver(rank int) {
+	others := slices.Delete(slices.Clone(d.roster.Crew[1:d.roster.Len()]), rank-1, rank)
+	d.issue(append([]netip.AddrPort{d.roster.Crew[rank]}, others...)...)
 }
 
 // standbyTrips returns the round trips to the standbys that are neighbours.

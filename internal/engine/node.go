@@ -74,7 +74,7 @@ func Open(now mono.Time, config Config) (*Node, error) {
 		return nil, err
 	}
 	n.mesh = mesh.NewNode(now, n.Key(), n.port.Rand, config.Rand, cmp.Or[link.Suite](config.Suite, link.Secure{}), (*socket)(n))
-	n.port.Queue = n.mesh.UplinkQueue
+	n.port.Gauge = n.mesh.Uplink
 	for _, settings := range stored {
 		if _, err := n.openChannel(settings); err != nil {
 			return nil, errors.Join(err, n.Close(now))

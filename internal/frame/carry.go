@@ -3,6 +3,7 @@ package frame
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"net/netip"
 
 	"kestrel.example/skein/internal/census"
@@ -176,7 +177,25 @@ const (
 	OrderHungry
 	// OrderSpent asks to be spared requests and orders, since the sender has no upload to spare.
 	OrderSpent
+	// The other five bits grade the sender's uplink: 0 is unknown, and each step up is a fourth root of two.
+	orderGrade
 )
+
+// gradeBase is the bytes a second that the grades start from: 128 kbit/s. The highest is 27 Mbit/s.
+const gradeBase, topGrade = 16_000, 31
+
+// UplinkFlags returns the flags that tell of an uplink that carries at least so many bytes a second.
+func UplinkFlags(rate float64) OrderFlags {
+	return orderGrade * OrderFlags(min(topGrade, 4*math.Log2(max(1, rate/gradeBase))))
+}
+
+// Uplink returns the bytes a second that the sender's uplink carries at least, or 0.
+func (f OrderFlags) Uplink() float64 {
+	if f < orderGrade {
+		return 0
+	}
+	return gradeBase * math.Exp2(float64(f/orderGrade)/4)
+}
 
 // Reach is a hop count in sixteenths. A member is sent what has come fewer hops than its reach, and at
 // the fraction, that share of it. Zero leaves it to the sender.

@@ -133,7 +133,7 @@ func TestTimingSurvivesOffsetAndWrappingClocks(t *testing.T) {
 		now = now.Add(each + queue + 33*time.Millisecond)
 		near.Observe(now.Add(each), far.Stamp(now.Add(offset)))
 		now = now.Add(each)
-		if got, ok := near.Queue(0); !ok || got != queue || near.MinRTT != 2*each {
+		if got := near.Queue(); got != queue || near.MinRTT != 2*each {
 			t.Fatalf("round %d: queue %v, least round trip %v", round, got, near.MinRTT)
 		}
 	}

@@ -9,6 +9,9 @@ import (
 // StampSize is what a Stamp adds to a packet, in bytes.
 const StampSize = 8
 
+// Serials is how many numbers stamps go through.
+const Serials = 4
+
 const (
 	// maxEcho is the longest that a stamp is held for echoing, and the longest round trip believed.
 	maxEcho = 10 * time.Second
@@ -20,7 +23,7 @@ const (
 )
 
 // Stamp lets both ends measure a link with no packets of their own. Both times are in microseconds
-// and wrap.
+// and wrap. Their lowest bits number the stamps in turn, so that an echo says which one it is of.
 type Stamp struct {
 	// Sent is the sender's clock.
 	Sent uint32
@@ -28,7 +31,10 @@ type Stamp struct {
 	Echo uint32
 }
 
-func micros(t mono.Time) uint32 { return uint32(t / mono.Time(time.Microsecond)) }
+func micros(t mono.Time) uint32 { return bare(uint32(t / mono.Time(time.Microsecond))) }
+
+// bare returns a time without its serial.
+func bare(stamped uint32) uint32 { return stamped &^ (Serials - 1) }
 
 // Timing estimates a link's round trip, and the queue on the way out, from stamps.
 type Timing struct {
@@ -37,26 +43,28 @@ type Timing struct {
 
 	heardAt, sampledAt, baseAt mono.Time
 	leaptAt                    mono.Time // when the samples leapt up, or 0
-	heard                      uint32
+	inward                     time.Duration
+	heard, serial              uint32
 	// The delays on the way out include the unknown offset between the clocks.
 	outward, base, nextBase uint32
 }
 
 // Stamp returns the stamp for a packet sent now.
 func (t *Timing) Stamp(now mono.Time) Stamp {
-	s := Stamp{Sent: max(1, micros(now))}
+	t.serial = (t.serial + 1) % Serials
+	s := Stamp{Sent: max(Serials, micros(now)) | t.serial}
 	if t.heard != 0 && now.Sub(t.heardAt) < maxEcho {
 		s.Echo = t.heard + micros(now) - micros(t.heardAt)
 	}
 	return s
 }
 
-// Observe takes the stamp of a packet received now.
-func (t *Timing) Observe(now mono.Time, s Stamp) {
+// Observe takes the stamp of a packet received now. It reports whether that holds an echo.
+func (t *Timing) Observe(now mono.Time, s Stamp) bool {
 	t.heard, t.heardAt = s.Sent, now
-	rtt := time.Duration(micros(now)-s.Echo) * time.Microsecond
+	rtt := time.Duration(micros(now)-bare(s.Echo)) * time.Microsecond
 	if s.Echo == 0 || rtt > maxEcho {
-		return
+		return false
 	}
 	if rtt = max(rtt, time.Microsecond); t.sampledAt == 0 {
 		t.Guess(rtt)
@@ -65,7 +73,7 @@ func (t *Timing) Observe(now mono.Time, s Stamp) {
 		t.RTT += (rtt - t.RTT) / 4
 	}
 	t.MinRTT = min(t.MinRTT, rtt)
-	t.outward = s.Sent - s.Echo
+	t.outward = bare(s.Sent) - bare(s.Echo)
 	switch age := now.Sub(t.baseAt); {
 	case t.sampledAt == 0 || age > 2*baseLife:
 		t.base, t.nextBase, t.baseAt = t.outward, t.outward, now
@@ -73,7 +81,8 @@ func (t *Timing) Observe(now mono.Time, s Stamp) {
 		t.base, t.nextBase, t.baseAt = t.nextBase, t.outward, now
 	}
 	t.base, t.nextBase = earlier(t.base, t.outward), earlier(t.nextBase, t.outward)
-	t.sampledAt = now
+	t.sampledAt, t.inward = now, rtt-t.MinRTT-t.Queue()
+	return true
 }
 
 // believes reports whether a sample says something of the link. Stamps that waited while either end was
@@ -98,11 +107,11 @@ func (t *Timing) Guess(rtt time.Duration) {
 // Reset makes the next sample the first, for a link whose path has changed.
 func (t *Timing) Reset() { t.sampledAt = 0 }
 
-// Queue returns how far the last delay on the way out was above the least, if it was measured
-// after since.
-func (t *Timing) Queue(since mono.Time) (time.Duration, bool) {
-	return time.Duration(t.outward-t.base) * time.Microsecond, t.sampledAt != 0 && t.sampledAt > since
-}
+// Queue returns how far the last delay on the way out was above the least.
+func (t *Timing) Queue() time.Duration { return time.Duration(t.outward-t.base) * time.Microsecond }
+
+// InwardQueue returns about the same for the way here.
+func (t *Timing) InwardQueue() time.Duration { return t.inward }
 
 func earlier(a, b uint32) uint32 {
 	if int32(a-b) < 0 {

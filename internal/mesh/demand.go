@@ -74,6 +74,9 @@ func (g *Group) shapeFor(d Demand) shape {
 	return s
 }
 
+// Demand returns what SetDemand was last given.
+func (g *Group) Demand() Demand { return g.demand }
+
 // SetDemand changes the set of neighbours that the group aims for.
 func (g *Group) SetDemand(now mono.Time, d Demand) {
 	if d == g.demand {

@@ -99,8 +99,9 @@ func (g *Group) Send(now mono.Time, p *Peer, payload []byte) {
 }
 
 // Post sends one packet of at most MaxLetter bytes to a member that need not be a neighbour.
-func (g *Group) Post(_ mono.Time, to netip.AddrPort, payload []byte) {
+func (g *Group) Post(now mono.Time, to netip.AddrPort, payload []byte) {
 	if !g.node.asleep && !g.left {
+		g.node.odometer.count(now, len(payload)+LetterOverhead)
 		g.post(route{addr: unmap(to)}, 0, link.KindLetter, payload)
 	}
 }

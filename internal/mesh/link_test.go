@@ -107,7 +107,7 @@ func TestAQueueOnTheUplinkShowsOnlyAtItsOwner(t *testing.T) {
 	members := w.settled(12, Busy, 0, 0)
 	members[0].host.queue = 100 * time.Millisecond
 	w.run(5 * time.Second)
-	own, other := members[0].node.UplinkQueue(), members[1].node.UplinkQueue()
+	own, other := members[0].node.Uplink(w.now, 0, 0).Queue, members[1].node.Uplink(w.now, 0, 0).Queue
 	if own < 90*time.Millisecond || own > 115*time.Millisecond || other > 10*time.Millisecond {
 		t.Errorf("%v at the owner, %v elsewhere", own, other)
 	}

@@ -7,7 +7,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/netip"
-	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/introducer"
@@ -57,7 +56,8 @@ type Node struct {
 	asleep      bool
 	metered     bool
 
-	buffer []byte // the packet being sent
+	buffer   []byte // the packet being sent
+	odometer odometer
 }
 
 // NewNode returns a node in no channel. Rng makes its choices, and entropy its keys.
@@ -157,28 +157,6 @@ func (n *Node) SetMetered(metered bool) {
 	for _, g := range n.groups {
 		g.reconsider(n.ticked)
 	}
-}
-
-// UplinkQueue estimates the standing queue on the node's own uplink: the delay on the way out, above
-// the least, that two thirds of the links in use agree on. It is zero if unknown.
-func (n *Node) UplinkQueue() time.Duration {
-	const (
-		sampleLife = 2 * time.Second // a few stamps on a link in use
-		quorum     = 3               // fewer links cannot tell this end's queue from the other's
-	)
-	queues := make([]time.Duration, 0, MaxPeers)
-	for _, g := range n.groups {
-		for _, p := range g.peers {
-			if queue, ok := p.timing.Queue(n.heard.Add(-sampleLife)); ok && !p.Relayed && len(queues) < MaxPeers {
-				queues = append(queues, queue)
-			}
-		}
-	}
-	if len(queues) < quorum {
-		return 0
-	}
-	slices.Sort(queues)
-	return queues[len(queues)/3]
 }
 
 // route is where packets for a member go: to its address, or to an introducer that passes them on.

@@ -12,8 +12,12 @@ import (
 	"kestrel.example/skein/internal/wire"
 )
 
-// stampEvery is the least time between timestamps on one link's payloads: 160 bit/s.
-const stampEvery = 400 * time.Millisecond
+// stampEvery is the least time between timestamps on one link's payloads: 160 bit/s. A carrier must learn
+// of a queue sooner, since all wait for it.
+const stampEvery, carrierStampEvery = 400 * time.Millisecond, 150 * time.Millisecond
+
+// alarming is the queue on the way here at which a stamp is echoed at once, in a packet of its own.
+const alarming = 100 * time.Millisecond
 
 type phase uint8
 
@@ -54,6 +58,7 @@ type Peer struct {
 	probeAt mono.Time // when the next ping is due; Never unless the link is under suspicion
 	stampAt mono.Time
 	timing  link.Timing
+	stamps  stamps
 
 	// Key is the key that the neighbour gave. Only its membership is proven.
 	Key      wire.Key
@@ -111,10 +116,19 @@ func (g *Group) seal(now mono.Time, p *Peer, r route, control bool, payload []by
 		return // the link falls silent, and is replaced like any dead one
 	}
 	f := link.Frame{State: g.state(), Control: control, Payload: payload}
+	g.node.odometer.count(now, len(payload)+PacketOverhead)
 	if now >= p.stampAt && len(payload)+link.StampSize <= MaxPayload {
-		f.Stamp, p.stampAt = p.timing.Stamp(now), now.Add(stampEvery)
+		f.Stamp, p.stampAt = p.timing.Stamp(now), now.Add(g.stampGap(p))
+		p.stamps.sent[f.Stamp.Sent%link.Serials] = tally{now, g.node.odometer.bytes}
 	}
 	g.node.out.Packet(r.addr, p.session.Seal(g.node.begin(r, p.id), f))
+}
+
+func (g *Group) stampGap(p *Peer) time.Duration {
+	if max(g.demand, p.demand) == Carrier {
+		return carrierStampEvery
+	}
+	return stampEvery
 }
 
 func (g *Group) control(now mono.Time, p *Peer, payload ...byte) {
@@ -134,7 +148,9 @@ func (g *Group) receiveOn(now mono.Time, p *Peer, from route, packet []byte) {
 	}
 	g.countArrival(advance)
 	if f.Stamp.Sent != 0 {
-		p.timing.Observe(now, f.Stamp)
+		if p.timing.Observe(now, f.Stamp) {
+			p.stamps.echo(f.Stamp, &g.node.odometer)
+		}
 		g.node.rtt += (p.RTT() - g.node.rtt) / 8
 	}
 	g.hear(now, p)
@@ -150,6 +166,10 @@ func (g *Group) receiveOn(now mono.Time, p *Peer, from route, packet []byte) {
 		g.receiveControl(now, p, f.Payload)
 	default:
 		g.handler.Receive(now, p, f.Payload)
+	}
+	// A neighbour that sends more than it gets, as a carrier does, would otherwise hear of its queue a second later.
+	if f.Stamp.Sent != 0 && !f.Control && p.phase == up && now >= p.stampAt && p.timing.InwardQueue() > alarming {
+		g.control(now, p)
 	}
 }
 

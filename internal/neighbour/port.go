@@ -81,7 +81,7 @@ func (p *Port) Flush() {
 		p.packet, link.later = append(p.packet, link.later...), link.later[:0]
 		link.set.planLater()
 	}
-	p.spend(len(p.packet))
+	link.set.spend(len(p.packet))
 	link.set.group.Send(p.Now, link.Peer, p.packet)
 	p.packet, p.loaded, p.Cargo = p.packet[:0], p.loaded[:0], nil
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/flow"
 	"kestrel.example/skein/internal/frame"
 	"kestrel.example/skein/internal/mesh"
 	"kestrel.example/skein/internal/mono"
@@ -35,6 +36,9 @@ type Link struct {
 
 // Spent reports whether the neighbour has no upload to spare.
 func (l *Link) Spent() bool { return l.Order.Flags&frame.OrderSpent != 0 }
+
+// Uplink returns the bytes a second that the neighbour says its uplink has carried, or 0.
+func (l *Link) Uplink() float64 { return l.Order.Flags.Uplink() }
 
 // Put adds a frame to the packet for l. Frames put on one link in a row share a packet.
 func (l *Link) Put(frame []byte) { l.set.put(l, frame) }
@@ -106,6 +110,7 @@ type Set struct {
 
 	laterAt mono.Time
 	group   *mesh.Group
+	own     flow.Bucket // its own part of the allowance
 	slots   Table[*Link]
 }
 
@@ -155,7 +160,7 @@ func (s *Set) Group() *mesh.Group { return s.group }
 
 // Post sends frames in a letter, to a member that need not be a neighbour.
 func (s *Set) Post(to netip.AddrPort, frames []byte) {
-	s.spend(len(frames) + letterOverhead)
+	s.spend(len(frames) + mesh.LetterOverhead - PacketOverhead)
 	s.group.Post(s.Now, to, frames)
 }
 

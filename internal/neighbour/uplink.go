@@ -4,36 +4,37 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/flow"
+	"kestrel.example/skein/internal/mesh"
 	"kestrel.example/skein/internal/mono"
 )
 
 const (
 	// PacketOverhead is about the bytes that IP, UDP and a link add to a packet's frames.
-	PacketOverhead = 54
-	// letterOverhead is what a letter adds on top of that.
-	letterOverhead = 24
+	PacketOverhead = mesh.PacketOverhead
 
 	// usualRate is the bytes a second that a node allows itself to send: 4.4 Mbit/s.
 	usualRate = 550_000
-	// streamShare is how many times the stream's own rate it allows itself in a channel too fast for that.
+	// streamShare is how many times the rate of its streams it allows itself if they are too fast for that.
 	// A carrier needs this much to send every stripe twice.
 	streamShare = 4.8
-	// relayShare is how many times the rate of its streams a member sends when it relays its part.
-	relayShare = 2.6
 	// burstTime is for how long the allowance may be saved up, in seconds.
 	burstTime = 0.07
+	// slowBurstTime is the same on a slow uplink, which must still take one bundle's stripes at once.
+	slowBurstTime = 0.13
 	// minBurst is the least allowance that may be saved up, in bytes: a message to each of a few neighbours.
 	minBurst = 8 << 10
-	// needFor is how long a stream's rate counts.
-	needFor = 2 * time.Second
+	// History goes at up to daring times the proven rate, or at unprovenRate bytes a second: 0.5 Mbit/s.
+	daring, unprovenRate = 1.25, 62_500
+	// maxDebt is the most credit that is paid back, in seconds: about what an uplink queues before it drops.
+	maxDebt = 0.2
 
 	// A node that has been strained for boostAfter reviews in a row, with no queue on its uplink, raises
 	// its allowance by boostStep a review, up to maxBoost times. A short catch-up never gets that far.
-	boostAfter = 6
-	boostStep  = 1.15
+	boostAfter = 12
+	boostStep  = 1.07
 	maxBoost   = 64
 	// boostFall is the part of a raised allowance that a review without strain leaves.
-	boostFall = 0.8
+	boostFall = 0.9
 	// It is strained if strainShare of what it sends is history that has waited for strainWait.
 	strainShare = 0.4
 	strainWait  = 15 * time.Millisecond
@@ -42,12 +43,13 @@ const (
 // uplink is a node's allowance for sending. What must be sent is sent on credit. What merely helps, such
 // as a second copy, is sent only while something is left, and history only while half is.
 type uplink struct {
-	// Queue returns the standing queue on the node's own uplink. It may be nil.
-	Queue func() time.Duration
+	// Gauge returns what the packets sent after since show of the uplink. It may be nil.
+	Gauge func(now, since mono.Time, known float64) mesh.Uplink
 
 	bucket   flow.Bucket
-	stream   float64 // bytes a second of the fastest stream
-	streamAt mono.Time
+	wary     flow.Bucket // the same bytes, against waryLimit
+	owned    flow.Bucket // what channels spend of their own parts while nothing else is left
+	streams  []stream
 	capacity capacity
 	boost    float64 // how much is added to the allowance, as a multiple of it
 
@@ -57,33 +59,36 @@ type uplink struct {
 	strains       int // reviews in a row
 }
 
-func (p *Port) streaming() float64 {
-	if p.Now.Sub(p.streamAt) >= needFor {
-		return 0
-	}
-	return p.stream
-}
-
 func (p *Port) limit() flow.Limit {
-	rate := p.capacity.bound(max(usualRate*(1+p.boost), p.streaming()*streamShare))
-	return flow.Limit{Rate: rate, Burst: max(minBurst, rate*burstTime)}
+	streams, _ := p.streaming()
+	rate := p.capacity.bound(max(usualRate*(1+p.boost), streams*streamShare))
+	return flow.Limit{Rate: rate, Burst: max(minBurst, rate*burstTime, min(rate*slowBurstTime, usualRate*burstTime))}
 }
 
-func (p *Port) spend(frames int) {
+func (p *Port) charge(bytes int) {
 	if elapsed := p.Now.Sub(p.reviewedAt); elapsed >= reviewEvery {
 		p.review(elapsed)
 	}
-	p.sent += frames + PacketOverhead
-	p.bucket.Spend(p.Now, p.limit(), frames+PacketOverhead)
+	p.sent += bytes
+	limit := p.limit()
+	p.borrow(&p.bucket, limit, bytes)
+	p.borrow(&p.wary, p.waryLimit(limit), bytes)
+}
+
+func (p *Port) borrow(bucket *flow.Bucket, limit flow.Limit, bytes int) {
+	if bucket.Left(p.Now, limit) > -limit.Rate*maxDebt {
+		bucket.Spend(p.Now, limit, bytes)
+	}
 }
 
 // review fits the allowance to what the uplink has carried since the last one.
 func (p *Port) review(elapsed time.Duration) {
-	rate, queue := float64(p.sent)/elapsed.Seconds(), time.Duration(0)
-	if p.Queue != nil && rate >= minCapacity {
-		queue = p.Queue()
+	rate, seen := float64(p.sent)/elapsed.Seconds(), mesh.Uplink{}
+	if p.Gauge != nil && rate >= minCapacity {
+		seen = p.Gauge(p.Now, p.capacity.cutAt, p.capacity.proven)
 	}
-	p.capacity.review(p.Now, elapsed, rate, queue)
+	queue := seen.Queue
+	p.capacity.review(p.Now, elapsed, seen)
 
 	if p.strains++; float64(p.delayed) < strainShare*float64(p.sent) {
 		p.strains = 0
@@ -97,44 +102,38 @@ func (p *Port) review(elapsed time.Duration) {
 	p.reviewedAt, p.sent, p.delayed = p.Now, 0, 0
 }
 
-// CanSpare reports whether the node may send something that it does not have to.
-func (p *Port) CanSpare() bool { return p.bucket.Left(p.Now, p.limit()) > 0 }
-
-// Spared returns when CanSpare is true again.
-func (p *Port) Spared() mono.Time { return p.bucket.Refilled(p.Now, p.limit()) }
+// AtEase reports whether half of the allowance is left.
+func (p *Port) AtEase() bool { return p.bucket.Left(p.Now, halfBurst(p.limit().Rate)) > 0 }
 
 // HistoryAt returns when the node may next send history, which may be now.
 func (p *Port) HistoryAt() mono.Time {
 	limit := p.limit()
-	if limit.Burst /= 2; p.bucket.Left(p.Now, limit) > 0 {
+	return max(p.leftAt(&p.bucket, halfBurst(limit.Rate)), p.leftAt(&p.wary, p.waryLimit(limit)))
+}
+
+func (p *Port) leftAt(bucket *flow.Bucket, limit flow.Limit) mono.Time {
+	if bucket.Left(p.Now, limit) > 0 {
 		return p.Now
 	}
-	return p.bucket.Refilled(p.Now, limit)
+	return bucket.Refilled(p.Now, limit)
 }
 
-// SentHistory notes that so many of the bytes put on links were history, asked for so long ago.
-func (p *Port) SentHistory(bytes int, waited time.Duration) {
-	if waited >= strainWait {
-		p.delayed += bytes
+func halfBurst(rate float64) flow.Limit {
+	return flow.Limit{Rate: rate, Burst: max(minBurst, rate*burstTime) / 2}
+}
+
+// waryLimit is what the node may send in all, and still serve history. History can wait, so it goes hardly
+// faster than the uplink has proved to carry. On a fast one its own bursts soon prove more.
+func (p *Port) waryLimit(limit flow.Limit) flow.Limit {
+	return halfBurst(min(limit.Rate, max(unprovenRate, daring*p.capacity.proven)))
+}
+
+// SentHistory notes that so many of the bytes put on links were history, asked for so long ago. It is no
+// reason to try a higher rate for the crew of a busy channel, whose queue would delay every member.
+func (s *Set) SentHistory(bytes int, waited time.Duration) {
+	if waited >= strainWait && (!s.Lazy || s.group.Demand() != mesh.Carrier) {
+		s.delayed += bytes
 	}
-}
-
-// Need notes that one of the node's channels streams so many bytes a second.
-func (p *Port) Need(stream float64) {
-	if stream >= p.stream || p.Now.Sub(p.streamAt) >= needFor/2 {
-		p.stream, p.streamAt = stream, p.Now
-	}
-}
-
-// Weak reports whether the uplink has proved too slow to relay this member's part of a stream.
-func (p *Port) Weak() bool { return p.slowerThan(relayShare) }
-
-// WeakCarrier reports whether it has proved too slow to publish one.
-func (p *Port) WeakCarrier() bool { return p.slowerThan(streamShare) }
-
-func (p *Port) slowerThan(share float64) bool {
-	needed := p.streaming() * share
-	return p.capacity.bound(needed) < needed
 }
 
 // NetworkChanged forgets what the last uplink could carry.

@@ -128,7 +128,7 @@ func (s *Server) dropStale() {
 
 func (s *Server) affords(c *client) bool {
 	now := s.links.Now
-	return c.quota.Left(now, linkLimit) > 0 && s.links.Spared() < now.Add(maxDebt) && (c.share.Left(now, linkShare) > 0 || s.links.HistoryAt() <= now)
+	return c.quota.Left(now, linkLimit) > 0 && s.links.Spared() < now.Add(maxDebt) && (c.share.Left(now, linkShare) > 0 || s.links.AtEase())
 }
 
 func (s *Server) charge(c *client, bytes int) {

@@ -36,6 +36,8 @@ type supply struct {
 	stripes piece.Set
 	since   mono.Time
 	placed  bool
+	// declined is true while this member takes no orders from the neighbour.
+	declined bool
 }
 
 // Down forgets a neighbour.
@@ -50,9 +52,10 @@ func (s *Spreader) Order(link *neighbour.Link) frame.Order {
 	if supply := s.supplies.At(link); supply.placed && s.Streaming() {
 		order.Flags, order.Stripes = s.flags|frame.OrderStripes, supply.stripes
 	}
-	if s.Reserved || s.links.Metered || s.links.Weak() {
+	if s.Reserved || s.links.Metered || s.declines(link) {
 		order.Flags |= frame.OrderSpent
 	}
+	order.Flags |= frame.UplinkFlags(s.links.Proven())
 	return order
 }
 
@@ -80,6 +83,7 @@ func (s *Spreader) reorder() {
 	if idle {
 		return // silence meant nothing until now, and neighbours send their own colours unasked
 	}
+	s.fitOrders()
 	for _, link := range s.links.All {
 		supply := s.supplies.At(link)
 		if stripes := orders[link.Slot]; stripes != supply.stripes || !supply.placed {

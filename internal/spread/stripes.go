@@ -102,9 +102,10 @@ func (s *Spreader) Seed(b *wire.Bundle, key ed25519.PrivateKey) {
 }
 
 // affordsSeed reports whether a further copy of a stripe may be sent. The second goes on credit, as far as
-// an uplink's queue holds it: a stripe that is lost on its first hop is lost to everybody.
+// an uplink's queue holds it: a stripe that is lost on its first hop is lost to everybody. On a slow
+// uplink that credit would hold back the next bundle.
 func (s *Spreader) affordsSeed(round int) bool {
-	return s.links.CanSpare() || round == 1 && s.links.Spared() < s.links.Now.Add(seedCredit)
+	return s.links.CanSpare() || round == 1 && !s.links.WeakCarrier() && s.links.Spared() < s.links.Now.Add(seedCredit)
 }
 
 // seeds returns the neighbours of each colour, best first.
@@ -211,7 +212,7 @@ func (s *Spreader) supply(p frame.Piece, except neighbour.Mask) {
 // ordered returns the stripes that link is to be sent.
 func (s *Spreader) ordered(link *neighbour.Link) piece.Set {
 	switch {
-	case s.Reserved:
+	case s.Reserved || s.supplies.At(link).declined:
 		return 0
 	case link.Order.Flags&frame.OrderStripes != 0:
 		return link.Order.Stripes

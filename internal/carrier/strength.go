@@ -1,0 +1,55 @@
+package carrier
+
+import (
+	"net/netip"
+	"slices"
+
+	"kestrel.example/skein/internal/neighbour"
+)
+
+// What a carrier cannot send, nobody gets. So an uplink that is enough for the stream counts for more than
+// a short round trip. Members tell each other what theirs have proved to carry while they relayed.
+
+// stronger is the factor by which an uplink must be faster to count as such: more than the error in its measure.
+const stronger = 1.25
+
+// strength returns the part of a carrier's need that an uplink meets, at most 1.
+func (c *Carrier) strength(uplink float64) float64 {
+	if need := c.links.CarrierNeed(); uplink < need {
+		return uplink / need
+	}
+	return 1
+}
+
+func (c *Carrier) ownStrength() float64 { return c.strength(c.links.Proven()) }
+
+// strengthAt returns the strength of the neighbour at addr, or that of an unknown uplink.
+func (c *Carrier) strengthAt(addr netip.AddrPort) float64 {
+	if at := slices.IndexFunc(c.links.All, func(link *neighbour.Link) bool { return link.Addr == addr }); at >= 0 {
+		return c.strength(c.links.All[at].Uplink())
+	}
+	return c.strength(0)
+}
+
+// outclassed reports whether this member's uplink has proved too slow to carry, and a neighbour's is faster.
+func (c *Carrier) outclassed() bool {
+	return c.links.WeakCarrier() && slices.ContainsFunc(c.links.All, func(link *neighbour.Link) bool {
+		return link.Public && !link.Relayed && link.Uplink() > stronger*c.links.Proven()
+	})
+}
+
+// makeWay has an outclassed carrier hand over to a stronger standby, or else appoint one.
+func (d *duty) makeWay() {
+	crew, least := slices.Clone(d.roster.Crew[:d.roster.Len()]), min(1, stronger*d.ownStrength())
+	for rank, addr := range crew {
+		if rank > 0 && d.strengthAt(addr) >= least {
+			if d.mates[rank].lag > 0 {
+				d.handOver(rank)
+			}
+			return
+		}
+	}
+	if link := d.candidate(crew); link != nil && d.strength(link.Uplink()) >= least {
+		d.issue(slices.Insert(crew, 1, link.Addr)...)
+	}
+}
