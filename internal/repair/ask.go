@@ -212,6 +212,9 @@ func (f *Fetcher) hedges(w *want) bool {
 func (f *Fetcher) urgent(w *want, requests int) bool {
 	if len(f.sweep.ranges) <= 1 && float64(f.sweep.flying)*f.typicalSize < minWindow {
 		requests = 1 // the last few cost little, and are all that the app waits for
+		if f.typicalSize <= piece.MaxLen {
+			requests = 0
+		}
 	} else if f.undelivered() > maxUndelivered*3/4 {
 		requests--
 	}

@@ -144,8 +144,14 @@ func (f *Fetcher) channelTop() uint64 {
 
 // sweepAhead starts or extends a sweep if w lies far above all that is delivered.
 func (f *Fetcher) sweepAhead(w *want) {
-	if top := f.host.Top(); w.ref.Height > top+f.heightsOf(farAhead) {
+	top, near := f.host.Top(), f.heightsOf(farAhead)
+	switch {
+	case w.ref.Height <= top+near:
+	case f.sweep.active:
 		f.cover(top+1, w)
+	default:
+		// Bundles were on their way when it fell behind, and not only higher ones.
+		f.cover(top+1-min(top, near), w)
 	}
 }
 
