@@ -50,7 +50,7 @@ func (m *member) Carriable(b *wire.Bundle, since mono.Time) bool {
 func (m *member) Rations(b *wire.Bundle, behind bool) (waits, crewed bool) {
 	// A member that is far behind publishes nothing itself. But the crew has all that its messages cite, and
 	// if it kept them, its later ones would queue behind them when it has caught up.
-	if c := (*Channel)(m); c.stale() || m.fetcher.FarBehind() && m.carrier.Working() {
+	if c := (*Channel)(m); c.stale() || m.fetcher.FarBehind() && m.Carriable(b, mono.Never) {
 		return true, m.Carriable(b, mono.Never)
 	}
 	return m.mayHand(b) && m.carrier.Rations(b, behind), m.carrier.Staffed()

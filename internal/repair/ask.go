@@ -60,6 +60,9 @@ func (f *Fetcher) expire(w *want) {
 	}
 	if w.requests > 0 && w.awaited != 0 || len(f.links.All) == 0 {
 		w.silences++
+		if w.history && f.windowUsed() > 0.5 {
+			f.sweep.window.silence(f.typicalSize, f.links.Group().LossIn())
+		}
 	}
 	f.strike(w)
 	needed := w.id != wire.ID{} && f.host.Needs(w.id)
@@ -68,6 +71,10 @@ func (f *Fetcher) expire(w *want) {
 		return
 	}
 	if !w.history && f.putOff(w, needed) {
+		return
+	}
+	if w.history && f.pastWindow(w) {
+		f.schedule(w, heldBackoff)
 		return
 	}
 	if needed && w.silences > 0 && f.links.Now.Sub(w.born) >= searchAfter {
@@ -210,6 +217,9 @@ func (f *Fetcher) hedges(w *want) bool {
 // urgent reports whether history that has been asked for so often is worth spare bytes. All that came
 // since waits for it, so it is worth them sooner when there is little room left for that.
 func (f *Fetcher) urgent(w *want, requests int) bool {
+	if f.sweep.window.starved && f.windowUsed() > 0.5 {
+		return false
+	}
 	if len(f.sweep.ranges) <= 1 && float64(f.sweep.flying)*f.typicalSize < minWindow {
 		requests = 1 // the last few cost little, and are all that the app waits for
 		if f.typicalSize <= piece.MaxLen {

@@ -37,6 +37,7 @@ func (f *Fetcher) Piece(from *neighbour.Link, p frame.Piece) {
 		w.holders |= from.Mask()
 		f.standings.At(from).strikes = 0
 		if w.history {
+			f.sweep.window.answered(f.typicalSize)
 			f.sweep.window.sample(f.standings.At(from).answer(f.links.Now, w.askedAt, from))
 		}
 	}
@@ -100,6 +101,9 @@ func (f *Fetcher) complete(w *want, from *neighbour.Link) {
 	}
 	f.typicalSize += (float64(shape.Size) - f.typicalSize) / 16
 	f.noteStride(b)
+	if shape.Striped {
+		f.noteStreamed(b.ID.Height)
+	}
 	f.offer(w)
 	if w.requests > 0 {
 		f.pursuit.fruit.Add(f.links.Now, fruitMemory, 1)

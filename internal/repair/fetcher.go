@@ -152,6 +152,9 @@ type Fetcher struct {
 	ceiling      uint64
 	crowdedUntil mono.Time
 
+	// streamed holds the heights of the last few striped bundles. The least is not one that a stray member made up.
+	streamed [8]uint64
+
 	// slack is added to every wait. It grows while answers come after they were given up on.
 	slack       time.Duration
 	typicalSize float64 // bytes of a bundle, smoothed

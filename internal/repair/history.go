@@ -2,10 +2,13 @@ package repair
 
 import (
 	"slices"
+	"sort"
 	"time"
 
+	"kestrel.example/skein/internal/flow"
 	"kestrel.example/skein/internal/frame"
 	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/neighbour"
 )
 
 const (
@@ -14,12 +17,45 @@ const (
 	historyWait = 120 * time.Millisecond
 	// maxQueued is the most such requests from one neighbour that wait.
 	maxQueued = 512
+	// leadFor is how long a neighbour stays the leader after its last request: a few round trips.
+	leadFor = 500 * time.Millisecond
 )
 
 // history is the requests for catch-up that wait until live traffic leaves room.
 type history struct {
 	queue []request
 	due   mono.Time
+	// leader is the neighbour that has asked for the greatest height, lead, and ledAt when it last asked.
+	leader *neighbour.Link
+	lead   uint64
+	ledAt  mono.Time
+	favour flow.Bucket // what leaders were sent out of turn
+}
+
+// urgency orders the queue.
+type urgency uint8
+
+const (
+	ordinary urgency = iota
+	// A repeated request holds up all that its sender has fetched since.
+	repeated
+	// Members that catch up in step have nothing to give each other. So the foremost is served first, up to
+	// linkLimit, and becomes one more source.
+	leading
+)
+
+// leads reports whether r is to be served first, as the leader's.
+func (h *history) leads(r request) bool {
+	switch height := r.want.Ref.Height; {
+	case r.at.Sub(h.ledAt) > leadFor:
+		h.lead = height
+	case r.from == h.leader || height > h.lead:
+		h.lead = max(h.lead, height)
+	default:
+		return false
+	}
+	h.leader, h.ledAt = r.from, r.at
+	return h.favour.Left(r.at, linkLimit) > 0
 }
 
 // Deadline returns when Tick is next due.
@@ -30,7 +66,6 @@ func (s *Server) Deadline() mono.Time {
 	return s.history.due
 }
 
-// enqueue puts a repeated request first, since it holds up all that its sender has fetched since.
 func (s *Server) enqueue(r request) {
 	h, c := &s.history, s.clients.At(r.from)
 	if c.queued >= maxQueued {
@@ -40,12 +75,13 @@ func (s *Server) enqueue(r request) {
 	if len(h.queue) == 0 {
 		h.due = s.links.Now
 	}
-	at := len(h.queue)
-	if r.want.Flags&frame.WantAgain != 0 {
-		for at = 0; at < len(h.queue) && h.queue[at].want.Flags&frame.WantAgain != 0; {
-			at++
-		}
+	switch {
+	case h.leads(r):
+		r.urgency = leading
+	case r.want.Flags&frame.WantAgain != 0:
+		r.urgency = repeated
 	}
+	at := sort.Search(len(h.queue), func(i int) bool { return h.queue[i].urgency < r.urgency })
 	h.queue, c.queued = slices.Insert(h.queue, at, r), c.queued+1
 }
 
@@ -59,7 +95,9 @@ func (s *Server) Tick() {
 		} else if h.due = s.links.HistoryAt(); h.due > now {
 			return
 		} else if b := s.shelf.Servable(r.want.Ref); b != nil {
-			s.answer(r, b)
+			if s.answer(r, b); r.urgency == leading {
+				h.favour.Spend(now, linkLimit, len(b.Raw))
+			}
 		}
 		s.clients.At(r.from).queued--
 		if h.queue = h.queue[1:]; len(h.queue) == 0 {

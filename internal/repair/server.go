@@ -45,6 +45,8 @@ type request struct {
 	from *neighbour.Link
 	want frame.Want
 	at   mono.Time
+	// urgency is set for history.
+	urgency urgency
 }
 
 type client struct {
@@ -81,7 +83,7 @@ func (s *Server) Want(from *neighbour.Link, want frame.Want) {
 	if c.last.want == want && now.Sub(c.last.at) < repeatWithin {
 		return
 	}
-	c.last = request{from, want, now}
+	c.last = request{from: from, want: want, at: now}
 	if want.Flags&frame.WantHistory != 0 {
 		s.enqueue(c.last)
 		return

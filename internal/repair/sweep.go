@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/frame"
-	"kestrel.example/skein/internal/mesh"
 	"kestrel.example/skein/internal/mono"
 	"kestrel.example/skein/internal/neighbour"
 	"kestrel.example/skein/internal/wire"
@@ -30,14 +29,6 @@ const (
 	// horizon is how far above its own top a member lists. Heights leave no wide gaps, so this is never a
 	// limit unless a neighbour has made one up.
 	horizon = 1 << 16
-
-	// maxUndelivered bounds the memory for what is fetched beyond the first bundle that is not delivered yet.
-	// A parked bundle takes about parkedShare times its size, and parkedExtra. A stashed one takes its size and stashedExtra.
-	maxUndelivered           = 6 << 20
-	parkedShare, parkedExtra = 2.5, 700
-	stashedExtra             = 100
-	// requestBytes is the most that one packet of requests asks for: 10 ms of a phone's uplink.
-	requestBytes = 12 << 10
 
 	// firstPatience is how long a sweep waits at a bundle that is not delivered before it passes on.
 	firstPatience, maxPatience = 3 * time.Second, time.Minute
@@ -67,7 +58,8 @@ type sweep struct {
 
 	ranges []*heights
 	issued []wire.Ref // asked for and not delivered, in order
-	flying int
+	// flying counts those of them that are not complete, and delivered those that have left issued.
+	flying, delivered int
 
 	window window
 
@@ -104,42 +96,6 @@ func (s *sweep) front() uint64 {
 		return s.ranges[0].refs[0].Height
 	}
 	return s.ranges[0].rest.From.Height
-}
-
-// Behind returns about how many bundles a catch-up has still to deliver, or 0 if none is making progress.
-func (f *Fetcher) Behind() int {
-	s := &f.sweep
-	if !s.active || f.links.Now.Sub(s.progress) > firstPatience {
-		return 0
-	}
-	behind, listed := len(s.issued), s.next
-	for _, r := range slices.Backward(s.ranges) {
-		if behind += len(r.refs); !r.listed() {
-			listed = r.rest.From.Height
-		}
-	}
-	// One neighbour's word does not count for what nobody has listed.
-	until := min(s.until, f.channelTop()) + 1
-	return behind + int(min(float64(until-min(listed, until))*frame.MaxListing*3/4/float64(s.span), 1<<30))
-}
-
-// Lags reports whether the channel has come much further than this member.
-func (f *Fetcher) Lags() bool { return f.channelTop() > f.host.Top()+f.heightsOf(lagHeights) }
-
-// FarBehind reports whether it is in a long catch-up that makes progress.
-func (f *Fetcher) FarBehind() bool { return f.gettingOn() && f.channelTop() > f.host.Top()+farOff }
-
-// channelTop returns how far the channel has come, by the word of most neighbours. But most may be catching
-// up themselves, so two will do while their word brings history.
-func (f *Fetcher) channelTop() uint64 {
-	tops := f.links.Tops(make([]uint64, 0, mesh.MaxPeers))
-	switch {
-	case len(tops) == 0:
-		return 0
-	case f.gettingOn():
-		return tops[max(len(tops)/2, len(tops)-2)]
-	}
-	return tops[len(tops)/2]
 }
 
 // sweepAhead starts or extends a sweep if w lies far above all that is delivered.
@@ -304,6 +260,7 @@ func (f *Fetcher) retire() {
 	s, now := &f.sweep, f.links.Now
 	for len(s.issued) > 0 && f.host.Delivered(s.issued[0]) {
 		s.issued, s.progress, s.patience, s.fruitful = s.issued[1:], now, firstPatience, true
+		s.delivered++
 	}
 	if s.evicted && len(s.issued) > 0 && !f.underWay(s.issued[0]) {
 		// It came and was evicted, and so may those after it have been.
@@ -325,72 +282,5 @@ func (f *Fetcher) underWay(ref wire.Ref) bool {
 	return w != nil && (w.history || w.awaited != 0) || f.host.HoldsRef(ref)
 }
 
-// WillReach reports whether a catch-up that makes progress will come to height, though not soon.
-func (f *Fetcher) WillReach(height uint64) bool {
-	s := &f.sweep
-	return s.active && s.fruitful && height > max(s.front(), f.host.Top())+f.heightsOf(4*lagHeights) && f.links.Now.Sub(s.progress) < 3*firstPatience && f.Lags()
-}
-
 // Extend makes the catch-up go on as far as height.
 func (f *Fetcher) Extend(height uint64) { f.sweep.until = max(f.sweep.until, height) }
-
-// issue asks for listed bundles, as far as the window allows.
-func (f *Fetcher) issue() {
-	s := &f.sweep
-	batch := max(1, int(requestBytes/f.typicalSize))
-	for len(s.ranges) > 0 {
-		r := s.ranges[0]
-		if len(r.refs) == 0 {
-			if !r.listed() {
-				return
-			}
-			s.ranges = s.ranges[1:]
-			continue
-		}
-		if float64(s.flying+batch)*f.typicalSize > s.window.size && s.flying > 0 || f.undelivered() > maxUndelivered || f.crowded(r.refs[0].Height) {
-			return
-		}
-		var listed neighbour.Mask
-		if slices.Contains(f.links.All, r.lister) {
-			listed = r.lister.Mask()
-		}
-		count := min(batch, len(r.refs))
-		server := f.chooseServer(r.refs[count-1].Height, listed, 0)
-		for _, ref := range r.refs[:count] {
-			f.fetchHistory(ref, listed, server)
-		}
-		r.refs = r.refs[count:]
-	}
-}
-
-// undelivered returns the memory for all that the sweep has asked for and not seen delivered.
-func (f *Fetcher) undelivered() float64 {
-	issued, each := f.sweep.issued, parkedShare*f.typicalSize+parkedExtra
-	if len(issued) > 0 && f.WillReach(issued[len(issued)-1].Height) {
-		each = f.typicalSize + stashedExtra
-	}
-	return float64(len(issued)) * each
-}
-
-func (f *Fetcher) fetchHistory(ref wire.Ref, holders neighbour.Mask, server *neighbour.Link) {
-	if f.host.Delivered(ref) {
-		return
-	}
-	// One that is parked counts too: it takes room, and may yet be evicted.
-	f.sweep.issued = append(f.sweep.issued, ref)
-	w := f.wants[ref]
-	if w == nil && f.host.HoldsRef(ref) {
-		return
-	}
-	if w == nil {
-		w = f.add(ref)
-	}
-	w.holders |= holders
-	if w.history || w.awaited != 0 {
-		return
-	}
-	w.history, w.server, w.silences = true, nil, 0
-	f.sweep.flying++
-	f.assign(w, server)
-	f.ask(w)
-}
