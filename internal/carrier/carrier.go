@@ -53,6 +53,8 @@ const (
 	// A channel is also busy from burstCount messages within burstMemory. It stays so for at least busyHold.
 	burstCount, burstMemory = 10, 100 * time.Millisecond
 	busyHold                = time.Second
+	// onset is how long the solo messages that began a burst take to die down. Later ones are what the crew has missed.
+	onset = 600 * time.Millisecond
 
 	// Interest in a channel is a count of messages that fades with a memory of lingerEach for each member,
 	// since a cold start costs more in a larger channel. Joining counts as joinInterest messages.
@@ -83,6 +85,7 @@ type Carrier struct {
 	congestion   congestion
 	soloed       flow.Meter  // by all authors
 	soloing      flow.Bucket // by this one
+	busyAt       mono.Time   // when the channel last became busy
 	busyUntil    mono.Time
 	carriedAt    mono.Time // when a carried bundle or a new carrier last came, or the channel was not busy
 	fedAt        mono.Time // the same without new carriers, which any member can name without end
@@ -147,6 +150,9 @@ func (c *Carrier) Observe(b *wire.Bundle, pushed bool) {
 		c.gauge(b)
 	}
 	if rate := c.rate.Rate(now, rateMemory); rate >= busyRate || c.Busy() && rate >= calmRate || c.burst.Count(now, burstMemory) >= burstCount {
+		if !c.Busy() {
+			c.busyAt = now
+		}
 		c.busyUntil = now.Add(busyHold)
 	}
 	if !b.Solo() && count > 0 && b.Publisher != c.self {

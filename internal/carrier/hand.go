@@ -65,9 +65,19 @@ func (c *Carrier) give(to netip.AddrPort, copies int, role frame.Role, messages 
 // Copy tells the carrier of a message that its author has published itself. So the carrier is the first to
 // see a burst begin, and can carry its first messages too.
 func (c *Carrier) Copy(b *wire.Bundle) {
-	if c.Staffed() && !c.Carrying() && len(b.Raw) <= maxHanded && c.links.Members >= spread.SmallChannel {
+	if c.copied(b) && !c.Carrying() {
 		c.post(c.roster.Crew[0], handCopies[0], frame.RoleOnlooker, []*wire.Bundle{b})
 	}
+}
+
+func (c *Carrier) copied(b *wire.Bundle) bool {
+	return b.Solo() && c.Staffed() && len(b.Raw) <= maxHanded && c.links.Members >= spread.SmallChannel
+}
+
+// Overtakes reports whether b is one of the solo messages that began a burst, which a working carrier has in
+// a bundle already. Relayed further, each would be one more head for authors to cite, and fill the next bundles.
+func (c *Carrier) Overtakes(b *wire.Bundle) bool {
+	return c.copied(b) && c.Busy() && c.links.Now.Sub(c.busyAt) < onset
 }
 
 func roleOf(rank int) frame.Role {

@@ -164,7 +164,7 @@ func (d *duty) take(from netip.AddrPort, b *wire.Bundle, role frame.Role) {
 // noteOffered has the carrier's allowance meet a surge at once. Left alone, it only follows what is published.
 func (d *duty) noteOffered(b *wire.Bundle) {
 	now := d.links.Now
-	if d.offered.Add(now, surgeMemory, float64(len(b.Messages[0].Payload)+bundleHeader)); d.Carrying() {
+	if d.offered.Add(now, surgeMemory, float64(len(b.Raw))); d.Carrying() {
 		backlog := float64(len(d.pool) * 2 * bundleHeader) // about its bytes, to be worked off in a second
 		d.links.Need(min(surgeRoom*d.offered.Rate(now, surgeMemory)+backlog, surgeStream))
 	}
