@@ -247,7 +247,7 @@ func (f *Fetcher) request(w *want) frame.Want {
 		if w.requests > 0 {
 			request.Flags |= frame.WantAgain
 		}
-		if !f.urgent(w, 2) {
+		if !f.urgent(w, 2) || f.hedges(w) && w.requests < 5 { // at first, a second server is spare enough
 			request.Spare = 0
 		}
 	}
@@ -265,7 +265,7 @@ func (f *Fetcher) timeout(w *want, server *neighbour.Link) time.Duration {
 	trip := f.tripTo(server)
 	wait := trip + trip/8 + answerSlack
 	if w.history {
-		wait += min(2*f.sweep.window.delay, historyWait+answerSlack)
+		wait += min(4*f.sweep.window.delay, historyWait+answerSlack)
 		if f.links.Now.Sub(f.sweep.progress) < firstPatience/2 {
 			return wait // others are answered, so this one was lost by chance
 		}
