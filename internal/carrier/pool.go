@@ -17,9 +17,9 @@ const (
 	// usualGap is the least time between bundles. A shorter one lowers the wait by as much, and costs more
 	// packets and headers.
 	usualGap = 50 * time.Millisecond
-	// Half of a member's CPU is spent for each bundle, whatever its size. So a channel of up to snugMembers,
-	// whose bundles take few hops, spends up to gapEase of the time saved. From wideMembers it spends none.
-	gapEase                  = 40 * time.Millisecond
+	// Half of a member's CPU is spent for each bundle, whatever its size. So up to wideEase is added to the gap,
+	// which saves a quarter of the packets. A channel of up to snugMembers has fewer hops, and adds up to snugEase.
+	snugEase, wideEase       = 40 * time.Millisecond, 20 * time.Millisecond
 	snugMembers, wideMembers = 300, 800
 	// usualCover is how long a silence of the carrier's each rank of standby lets pass: five lost beats.
 	usualCover = 90 * time.Millisecond
@@ -177,7 +177,7 @@ func (d *duty) gap() time.Duration { return usualGap + max(d.ease, min(d.slownes
 // of the wait, and is left short too.
 func easeFor(members int, roundTrip time.Duration) time.Duration {
 	room := time.Duration(wideMembers - max(snugMembers, min(members, wideMembers)))
-	return min(gapEase, roundTrip*2/3) * room / (wideMembers - snugMembers)
+	return min(wideEase+(snugEase-wideEase)*room/(wideMembers-snugMembers), roundTrip*2/3)
 }
 
 // Two members that publish at once each wait for the other's bundles, since authors cite both. So a
