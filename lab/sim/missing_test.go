@@ -26,6 +26,9 @@ func strand(s *story, alice *person, holders ...*person) (question, followUp wir
 	return question, followUp, lift
 }
 
+// inFlight outlasts the packets that a phone sent before it died, which may hold a copy.
+const inFlight = 500 * time.Millisecond
+
 func TestMissingIsRaisedWhenEveryCopyIsGoneAndWithdrawnWhenOneTurnsUp(t *testing.T) {
 	s := newStory(t, setting{})
 	people := s.gather(8)
@@ -34,6 +37,7 @@ func TestMissingIsRaisedWhenEveryCopyIsGoneAndWithdrawnWhenOneTurnsUp(t *testing
 	backup := alice.backUp()
 	alice.kill() // her phone falls into the sea
 	s.forget(question, followUp)
+	s.wait(inFlight)
 	lift()
 
 	s.chatter(2, others...)
@@ -71,6 +75,7 @@ func TestMissingIsRaisedBehindALongPileAndHoldsUpNoOtherAuthor(t *testing.T) {
 	})
 	alice.kill()
 	s.saved = nil
+	s.wait(inFlight)
 	lift()
 
 	s.chatter(2, others...)
