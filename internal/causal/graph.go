@@ -33,6 +33,8 @@ type Source int
 // maxFailures is how many refusals in a row end a Retry, since a full disk refuses every bundle.
 const maxFailures = 4
 
+const uncounted = -1
+
 // Graph parks bundles and delivers them in causal order.
 type Graph struct {
 	log      Log
@@ -45,7 +47,7 @@ type Graph struct {
 	surfaced []*parked             // their highest cite has just been delivered, and others not
 	accounts []account
 	cost     int
-	messages int
+	messages int // or uncounted
 }
 
 // New returns a graph whose parked bundles take at most about limit bytes of memory.
@@ -177,8 +179,18 @@ func (g *Graph) Gaps() []wire.ID {
 // Load returns the share of its limit that is parked.
 func (g *Graph) Load() float64 { return float64(g.cost) / float64(g.limit) }
 
-// Messages returns how many messages are parked.
-func (g *Graph) Messages() int { return g.messages }
+// Messages returns how many messages are parked. One may be in several bundles.
+func (g *Graph) Messages() int {
+	if g.messages == uncounted {
+		var prefixes []uint64
+		for _, p := range g.parked {
+			prefixes = append(prefixes, p.bundle.Prefixes...)
+		}
+		slices.Sort(prefixes)
+		g.messages = len(slices.Compact(prefixes))
+	}
+	return g.messages
+}
 
 // Blocked returns up to limit parked messages that the log lacks, lowest first.
 func (g *Graph) Blocked(limit int) []*wire.Message {

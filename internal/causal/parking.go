@@ -84,7 +84,7 @@ func (g *Graph) unpark(p *parked) {
 func (g *Graph) charge(p *parked, sign int) {
 	g.accounts[p.source].cost += sign * p.cost
 	g.cost += sign * p.cost
-	g.messages += sign * len(p.bundle.Messages)
+	g.messages = uncounted
 }
 
 // evict drops the highest bundle of the source that has parked most. So one link cannot crowd out the
