@@ -19,6 +19,8 @@ const (
 	brakeEvery            = 250 * time.Millisecond
 	tighten, ease, loosen = 1.25, 0.9, 0.6
 	leastBrake, mostBrake = 15 * time.Millisecond, 400 * time.Millisecond
+	// jamBrake is the least that it starts from when the network is jammed.
+	jamBrake = 150 * time.Millisecond
 	// brakeMemory is how long publications are remembered. A neighbour that is further behind is catching up.
 	brakeMemory = 8 * time.Second
 	// recentSummary is how old a neighbour's summary may be to count.
@@ -47,11 +49,13 @@ func (d *duty) applyBrake(height uint64) {
 	b.movedAt = now
 	b.published = slices.DeleteFunc(b.published, func(p publication) bool { return now.Sub(p.at) > brakeMemory })
 	switch behind, slow := d.quickDelivery(), slowDelivery+4*d.lag(); {
+	case d.links.Jamming():
+		b.least = min(mostBrake, max(jamBrake, time.Duration(tighten*float64(b.least))))
 	case behind > slow:
 		b.least = min(mostBrake, time.Duration(tighten*float64(max(b.least, leastBrake, min(now.Sub(d.publishedAt), d.gap())))))
 	case b.least < leastBrake:
 		b.least = 0
-	case behind > slow/2:
+	case behind > slow/2 || d.links.Jammed():
 		b.least = time.Duration(ease * float64(b.least))
 	default:
 		b.least = time.Duration(loosen * float64(b.least))

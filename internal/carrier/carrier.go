@@ -86,6 +86,7 @@ type Carrier struct {
 	soloed       flow.Meter  // by all authors
 	soloing      flow.Bucket // by this one
 	busyAt       mono.Time   // when the channel last became busy
+	supplying    flow.Bucket
 	busyUntil    mono.Time
 	carriedAt    mono.Time // when a carried bundle or a new carrier last came, or the channel was not busy
 	fedAt        mono.Time // the same without new carriers, which any member can name without end
@@ -129,11 +130,18 @@ func (c *Carrier) Working() bool {
 func (c *Carrier) Staffed() bool { return c.roster.Len() > 0 && c.currentInterest() >= forgetInterest }
 
 func (c *Carrier) failingFor(d time.Duration) bool {
+	if c.links.Jammed() {
+		d += jamPatience
+	}
 	return c.solos >= voidSolos && c.links.Now.Sub(c.carriedAt) >= d
 }
 
-// Busy reports whether the channel has so many messages that they should be carried.
-func (c *Carrier) Busy() bool { return c.links.Now < c.busyUntil }
+// Busy reports whether the channel has so many messages that they should be carried. In a jam few
+// get through, which does not mean that few are written.
+func (c *Carrier) Busy() bool {
+	now := c.links.Now
+	return now < c.busyUntil || c.busyUntil != 0 && now.Sub(c.busyUntil) < congestedPatience && c.links.Jammed()
+}
 
 // Joined notes that this member is new to the channel. People who have just joined are about to talk.
 func (c *Carrier) Joined() { c.arouse(joinInterest - c.currentInterest()) }
@@ -154,6 +162,9 @@ func (c *Carrier) Observe(b *wire.Bundle, pushed bool) {
 			c.busyAt = now
 		}
 		c.busyUntil = now.Add(busyHold)
+	}
+	if c.copied(b) && c.Busy() && c.Carrying() {
+		c.onDuty().take(netip.AddrPort{}, b, frame.RoleOnlooker)
 	}
 	if !b.Solo() && count > 0 && b.Publisher != c.self {
 		c.tenure.relievedAt = now

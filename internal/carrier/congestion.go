@@ -20,6 +20,8 @@ const (
 	fillCount, fillMemory = 3, 2 * time.Second
 	// A member that has had a carried bundle parked for longParked and three round trips trails, and still does for trailMemory after.
 	longParked, trailMemory = 250 * time.Millisecond, 2 * time.Second
+	// jamPatience is how much longer a crew may be silent in a jam before it has failed.
+	jamPatience = 5 * time.Second
 	// congestedPatience is how long a message is kept for a congested crew. A carrier can feign congestion.
 	congestedPatience = 30 * time.Second
 )
@@ -58,7 +60,7 @@ func (c *Carrier) saturated() bool {
 	return c.congestion.filled.Count(c.links.Now, fillMemory) >= fillCount
 }
 
-// Congested reports whether the stream is saturated, or this member trails it.
-func (c *Carrier) Congested() bool {
-	return c.saturated() || c.links.Now < c.congestion.trailsUntil || c.probeWaits()
-}
+func (c *Carrier) congestedNow() bool { return c.saturated() || c.links.Jammed() || c.probeWaits() }
+
+// Congested reports whether the stream is saturated, the network is jammed, or this member trails.
+func (c *Carrier) Congested() bool { return c.links.Now < c.congestion.trailsUntil || c.congestedNow() }

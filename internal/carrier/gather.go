@@ -21,6 +21,8 @@ const (
 	shortIndexes = 128
 	// reordering is how long after a message the one before it may still come.
 	reordering = 30 * time.Millisecond
+	// maxAsked is the most deps that one request names.
+	maxAsked = 4
 )
 
 // askLimit is the requests a second that a carrier sends to authors.
@@ -42,13 +44,22 @@ func (d *duty) lineUp() {
 	slices.SortStableFunc(d.pool, func(a, b pooled) int { return cmp.Compare(a.round, b.round) })
 }
 
-// askFor asks the author of p for a dep of it. If that is the author's previous message, all its copies were
-// lost, and all that the author writes waits for it.
-func (d *duty) askFor(dep wire.ID, p *pooled) {
+// askForDeps asks the author of p for the deps that have not come: its previous message, if all copies of
+// that were lost, or solo messages that it has seen. All that the author writes waits for them.
+func (d *duty) askForDeps(p *pooled) {
 	now := d.links.Now
-	if p.from.IsValid() && now.Sub(p.at) >= reordering && now.Sub(p.askedAt) >= d.lag()/2 && d.asking.Take(now, askLimit, 1) {
-		p.askedAt = now
-		d.links.Post(p.from, frame.Want{Ref: dep.Ref()}.Append(d.links.Scratch()))
+	if !p.from.IsValid() || now.Sub(p.at) < reordering || now.Sub(p.askedAt) < d.lag() || !d.asking.Take(now, askLimit, 1) {
+		return
+	}
+	p.askedAt = now
+	letter, count := d.links.Scratch(), 0
+	for _, dep := range slices.Backward(p.message.Messages[0].Deps) {
+		if count < maxAsked && d.place(dep.Ref()) < 0 && !d.host.Has(dep) {
+			letter, count = frame.Want{Ref: dep.Ref()}.Append(letter), count+1
+		}
+	}
+	if count > 0 {
+		d.links.Post(p.from, letter)
 	}
 }
 
@@ -73,7 +84,7 @@ func (d *duty) gather() (heads []wire.ID, messages []*wire.Message, full bool) {
 			}
 		}
 		if !met && p.round == 0 {
-			d.askFor(named[len(named)-1], &d.pool[i])
+			d.askForDeps(&d.pool[i])
 		}
 		indexes := deps + len(m.Deps)
 		if len(named) >= shortIndexes {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/flow"
 	"kestrel.example/skein/internal/frame"
 	"kestrel.example/skein/internal/mesh"
 	"kestrel.example/skein/internal/mono"
@@ -35,6 +36,9 @@ const (
 // acknowledgement, since either would cost a round trip. With four, 1 message in 600 misses the carrier
 // at 20% loss, and a standby publishes it.
 var handCopies = [frame.CrewSize]int{4, 2, 2}
+
+// supplyLimit is the bytes a second of messages that a member sends at a carrier's request.
+var supplyLimit = flow.Limit{Rate: 8000, Burst: 8000}
 
 // Hand gives saved messages to the crew, as far as they are small enough to be carried. It returns how
 // long they should take to come back.
@@ -80,6 +84,13 @@ func (c *Carrier) Overtakes(b *wire.Bundle) bool {
 	return c.copied(b) && c.Busy() && c.links.Now.Sub(c.busyAt) < onset
 }
 
+// Supply gives the carrier a message that it has asked for.
+func (c *Carrier) Supply(b *wire.Bundle) {
+	if c.Staffed() && !c.Carrying() && b.Solo() && len(b.Raw) <= maxHanded && c.supplying.Take(c.links.Now, supplyLimit, len(b.Raw)) {
+		c.post(c.roster.Crew[0], 2, frame.RoleCarrier, []*wire.Bundle{b})
+	}
+}
+
 func roleOf(rank int) frame.Role {
 	if rank == 0 {
 		return frame.RoleCarrier
@@ -90,7 +101,12 @@ func roleOf(rank int) frame.Role {
 // post sends so many copies of messages to one member. Half of them go only if the uplink can spare them.
 func (c *Carrier) post(to netip.AddrPort, copies int, role frame.Role, messages []*wire.Bundle) {
 	var letter []byte
-	for round := 0; round < copies/2 || round < copies && c.links.CanSpare(); round++ {
+	var pieces []frame.Piece
+	send := func() {
+		c.links.Post(to, letter, pieces...)
+		letter, pieces = letter[:0], pieces[:0]
+	}
+	for round := 0; round < copies/2 || round < copies && c.links.CanSpare() && !c.links.Jammed(); round++ {
 		for _, b := range messages {
 			// Each round of a long message sends other pieces, so any K of them do.
 			shape := piece.Shape{Size: len(b.Raw)}
@@ -98,14 +114,12 @@ func (c *Carrier) post(to netip.AddrPort, copies int, role frame.Role, messages 
 				p := frame.Cut(&c.links.Cutter, b, false, (round*shape.K()+i)%shape.N())
 				encoded := frame.Hand{Role: role, Piece: p}.Append(c.links.Scratch())
 				if len(letter)+len(encoded) > mesh.MaxLetter {
-					c.links.Post(to, letter)
-					letter = letter[:0]
+					send()
 				}
-				letter = append(letter, encoded...)
+				letter, pieces = append(letter, encoded...), append(pieces, p)
 			}
 		}
-		c.links.Post(to, letter)
-		letter = letter[:0]
+		send()
 	}
 }
 
@@ -120,12 +134,12 @@ func (c *Carrier) Takes(b *wire.Bundle, since mono.Time) bool {
 		return false
 	case since == mono.Never:
 		// Once rosters have long come and gone with nothing carried, about one message a second tries the latest.
-		return c.Busy() && (now.Sub(c.fedAt) < patience || c.links.Rand.Float64()*c.rate.Rate(now, rateMemory) < 1)
-	case c.Congested():
-		return now.Sub(since) < congestedPatience
-	case c.shuns(b, since):
+		return c.Busy() && (now.Sub(c.fedAt) < patience || c.links.Jammed() || c.links.Rand.Float64()*c.rate.Rate(now, rateMemory) < 1)
+	case !c.congestedNow() && c.shuns(b, since):
 		c.shunnedUntil = now.Add(shunMemory)
 		return false
+	case c.Congested():
+		return now.Sub(since) < congestedPatience
 	case now.Sub(since) >= patience:
 		return false
 	}

@@ -202,7 +202,7 @@ func (d *duty) turn(p pooled) mono.Time {
 	switch {
 	case p.role == frame.RoleOnlooker:
 		// In a busy channel, stripes outrun a solo bundle. Later bundles would wait for it if they only cited it.
-		if self == 0 && d.Busy() && d.slowness < usualLag {
+		if self == 0 && d.Busy() {
 			return p.at
 		}
 		return mono.Never
@@ -223,7 +223,7 @@ func (d *duty) turn(p pooled) mono.Time {
 func (d *duty) expired(p pooled) bool {
 	now := d.links.Now
 	if p.role == frame.RoleOnlooker {
-		return now.Sub(p.at) > copyAge
+		return now.Sub(p.at) > copyAge+2*(d.slowness+d.brake.least)
 	}
 	return now.Sub(p.seenAt) > poolAge+returnTrips*d.slowness || d.host.Has(p.message.ID)
 }

@@ -12,8 +12,9 @@ import (
 // whenever the channel was late, it would only get later. So a busy channel rations them.
 
 const (
-	// soloRate is about how many solo messages a second a busy channel takes from all its authors.
-	soloRate = 50
+	// soloRate is about how many solo messages a second a busy channel takes from all its authors, and
+	// jamSoloRate the same in a jam.
+	soloRate, jamSoloRate = 50, 2
 	// crewless is how long a busy channel is rationed with nothing carried. Then nobody can carry, it seems.
 	crewless = 4 * time.Second
 )
@@ -25,10 +26,14 @@ var soloLimit = flow.Limit{Rate: 20, Burst: 4}
 // message before it is with the crew still.
 func (c *Carrier) Rations(b *wire.Bundle, behind bool) bool {
 	now := c.links.Now
-	if !c.Busy() || !c.Crewed() || c.links.Members < leastChannel || len(b.Raw) > maxHanded || now.Sub(c.fedAt) > crewless+8*c.lag() {
+	if !c.Busy() || !c.Crewed() || c.links.Members < leastChannel || len(b.Raw) > maxHanded || now.Sub(c.fedAt) > crewless+8*c.lag() && !c.links.Jammed() {
 		return false
 	}
 	// The odds fall so steeply that thousands of waiting authors exceed soloRate only a few times over.
-	odds := math.Pow(soloRate/c.soloed.Rate(now, rateMemory/4), 3)
+	rate := float64(soloRate)
+	if c.links.Jammed() {
+		rate = jamSoloRate
+	}
+	odds := math.Pow(rate/c.soloed.Rate(now, rateMemory/4), 3)
 	return behind || c.links.Rand.Float64() > odds || !c.soloing.Take(now, soloLimit, 1)
 }

@@ -80,6 +80,17 @@ func (m *member) Confirmed(id wire.ID) { (*Channel)(m).emit(Event{Kind: Confirme
 
 func (m *member) Forget(id wire.ID) { m.store.Confirm(id) }
 
+// supplyCarrier answers a carrier's request for a dep. One that came in a packed bundle it must get that way.
+func (c *Channel) supplyCarrier(ref wire.Ref) {
+	m := (*member)(c)
+	if _, inside := m.Enclosing(ref); inside {
+		return
+	}
+	if b := m.Servable(ref); b != nil {
+		c.carrier.Supply(b)
+	}
+}
+
 // announce makes public a bundle of this member's own, which is on disk.
 func (c *Channel) announce(b *wire.Bundle) {
 	c.links.Counters.Published++

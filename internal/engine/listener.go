@@ -54,7 +54,7 @@ func (l *listener) Letter(_ mono.Time, from netip.AddrPort, payload []byte) {
 			}
 		case frame.KindWant:
 			if f := frame.ReadWant(&r); r.Err() == nil {
-				c.outbox.Missed(f.Ref)
+				c.supplyCarrier(f.Ref)
 			}
 		case frame.KindBeat:
 			var marks [frame.MaxBeatMarks]frame.Mark

@@ -77,6 +77,9 @@ type Peer struct {
 // RTT returns the smoothed round trip.
 func (p *Peer) RTT() time.Duration { return p.timing.RTT }
 
+// Queues returns how far the latest round trip was above the least.
+func (p *Peer) Queues() time.Duration { return p.timing.Queue() + p.timing.InwardQueue() }
+
 // MinRTT returns the least round trip seen.
 func (p *Peer) MinRTT() time.Duration { return p.timing.MinRTT }
 

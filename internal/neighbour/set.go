@@ -108,6 +108,7 @@ type Set struct {
 	// Lazy says that packets go to most neighbours many times a second.
 	Lazy bool
 
+	jam     jam
 	laterAt mono.Time
 	group   *mesh.Group
 	own     flow.Bucket // its own part of the allowance
@@ -158,10 +159,14 @@ func (s *Set) planLater() {
 // Group returns the group that s sends through.
 func (s *Set) Group() *mesh.Group { return s.group }
 
-// Post sends frames in a letter, to a member that need not be a neighbour.
-func (s *Set) Post(to netip.AddrPort, frames []byte) {
+// Post sends frames in a letter, to a member that need not be a neighbour. Pieces are those in the frames.
+func (s *Set) Post(to netip.AddrPort, frames []byte, pieces ...frame.Piece) {
+	for i := 0; s.Trace && i < len(pieces); i++ {
+		s.Cargo = append(s.Cargo, Cargo{pieces[i].Ref, len(pieces[i].Data)})
+	}
 	s.spend(len(frames) + mesh.LetterOverhead - PacketOverhead)
 	s.group.Post(s.Now, to, frames)
+	s.Cargo = nil
 }
 
 // Add makes a link for a peer that came up.

@@ -58,12 +58,7 @@ const (
 	// parkedWaits is how many more such waits the latter gets while this member lags. The gap is then its
 	// own, and the others have the message.
 	parkedWaits = 100
-	// missedRun is how many messages before one that the carrier has missed are taken to be lost with it.
-	missedRun = 2
 )
-
-// repeatLimit is how often a second a carrier's request is heeded.
-var repeatLimit = flow.Limit{Rate: 10, Burst: 3}
 
 type entry struct {
 	bundle *wire.Bundle
@@ -94,7 +89,6 @@ type Outbox struct {
 	handing  []int // entries to hand over together
 	window   float64
 	pace     flow.Bucket
-	repeats  flow.Bucket
 	due      mono.Time
 	receipts receipts
 }
@@ -330,21 +324,6 @@ func (o *Outbox) handOver() {
 	}
 	o.links.Counters.Handed += uint64(len(messages))
 	o.due, o.handing = min(o.due, due), o.handing[:0]
-}
-
-// Missed hands a message over again because the carrier lacks it. So it does with those just before,
-// since copies are lost together.
-func (o *Outbox) Missed(ref wire.Ref) {
-	at, found := o.search(ref)
-	if !found || at < o.logged || at >= o.released || o.entries[at].out || !o.repeats.Take(o.links.Now, repeatLimit, 1) {
-		return
-	}
-	for i := max(o.logged, at-missedRun); i <= at; i++ {
-		if !o.entries[i].out {
-			o.handing = append(o.handing, i)
-		}
-	}
-	o.handOver()
 }
 
 // Returned notes which of this member's messages a carried bundle holds. They need no more handing over,

@@ -35,6 +35,9 @@ const (
 	// maxStrikes is how many unanswered requests in a row count against a neighbour.
 	maxStrikes = 3
 
+	// In a jam a member makes jamRate requests a second, and jamGain more for each bundle that they bring.
+	jamRate, jamGain = 8, 1.2
+
 	// farOff is how many heights above the top a want that must wait is looked at only rarely.
 	farOff = 1024
 
@@ -77,7 +80,7 @@ func (f *Fetcher) expire(w *want) {
 		f.schedule(w, heldBackoff)
 		return
 	}
-	if needed && w.silences > 0 && f.links.Now.Sub(w.born) >= searchAfter {
+	if needed && w.silences > 0 && f.links.Now.Sub(w.born) >= searchAfter && (!f.links.Jammed() || f.links.Now.Sub(w.born) >= 10*searchAfter) {
 		f.noteUnheld(w)
 		f.search(w.id)
 	}
@@ -105,6 +108,11 @@ func (f *Fetcher) putOff(w *want, needed bool) bool {
 		}
 	case f.leftEnclosed(w):
 		wait = f.enclosedWait()
+	case f.links.Jammed():
+		if f.asksInJam(w, needed) {
+			return false
+		}
+		wait = firstPatience / 2
 	case f.asking.Take(now, askLimit, f.askCost(w)) || needed && w.ref.Height <= f.host.Top()+1 && f.askingNext.Take(now, nextLimit, 1):
 		return false
 	default:
@@ -116,6 +124,16 @@ func (f *Fetcher) putOff(w *want, needed bool) bool {
 		f.remove(w)
 	}
 	return true
+}
+
+// asksInJam reports whether w may be asked for while the network is jammed. Requests then follow the answers.
+func (f *Fetcher) asksInJam(w *want, needed bool) bool {
+	now := f.links.Now
+	limit := flow.Limit{Rate: jamRate + jamGain*f.pursuit.fruit.Rate(now, fruitMemory), Burst: jamRate}
+	if !needed && w.assembly == nil {
+		limit.Burst /= 2 // the other half is kept for what holds up the stream
+	}
+	return f.askingInJam.Take(now, limit, 1)
 }
 
 // askCost returns how much of askLimit a request for w takes. Neighbours serve such requests before
@@ -191,7 +209,7 @@ func (f *Fetcher) ask(w *want) {
 			request.Flags |= frame.WantFromEnd
 			f.send(w, second, request)
 		}
-	case !w.history:
+	case !w.history && !f.links.Jammed():
 		f.links.Flush()
 		f.send(w, server, request)
 	}
@@ -205,7 +223,7 @@ func (f *Fetcher) hedges(w *want) bool {
 	if w.history {
 		return !w.wary && f.urgent(w, 3)
 	}
-	if w.wary || f.slack > answerSlack {
+	if w.wary || f.slack > answerSlack || f.links.Jammed() {
 		return false
 	}
 	if w.assembly != nil {

@@ -123,7 +123,7 @@ func (f *Fetcher) complete(w *want, from *neighbour.Link) {
 
 // offer announces a bundle that was hard to get to the neighbours that were asked for it in vain.
 func (f *Fetcher) offer(w *want) {
-	if w.history || w.requests < scarceRequests {
+	if w.history || w.requests < scarceRequests || f.links.Jammed() {
 		return
 	}
 	for _, link := range f.links.All {

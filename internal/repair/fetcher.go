@@ -145,7 +145,7 @@ type Fetcher struct {
 	searches  searches
 	pursuit   pursuit
 
-	asking, askingNext, askingEnclosed flow.Bucket
+	asking, askingNext, askingEnclosed, askingInJam flow.Bucket
 	// deadEndUntil is how long atDeadEnd holds.
 	deadEndUntil mono.Time
 	// Nothing at or above ceiling is asked for until crowdedUntil, since it would only be evicted.

@@ -66,7 +66,7 @@ func (f *Fetcher) givesUp(w *want) bool {
 	switch {
 	case w.pursued || w.history || w.silences < patience:
 		return false
-	case f.Lags(): // most of what it lacks is real then, and is not asked for only because it must wait its turn
+	case f.Lags() || f.links.Jammed(): // most of what it lacks is real then, and is not asked for only because it must wait its turn
 		return false
 	case p.count < maxPursued:
 		w.pursued, p.count = true, p.count+1

@@ -165,7 +165,9 @@ func (f *Fetcher) advanceSearches() {
 	}
 	s.due = f.links.Now.Add(searchRound / 2)
 	if s.halfway = !s.halfway; !s.halfway {
-		f.repeatReports()
+		if f.links.CanSpare() && !f.links.Jammed() {
+			f.repeatReports()
+		}
 		return
 	}
 	f.Recheck()

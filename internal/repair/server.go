@@ -29,6 +29,10 @@ var linkLimit = flow.Limit{Rate: 250_000, Burst: 128 << 10}
 // neighbour ranks with history, so one that asks for everything takes nothing from live traffic.
 var linkShare = flow.Limit{Rate: 40_000, Burst: 48 << 10}
 
+// trickleLimit is the requests a second that are answered however far the uplink is in debt. Members that
+// spent all of it on asking would otherwise never get what they ask for.
+var trickleLimit = flow.Limit{Rate: 30, Burst: 10}
+
 const (
 	// maxDebt is how far ahead of its allowance a node may have sent, and still answer requests.
 	maxDebt = 40 * time.Millisecond
@@ -61,6 +65,7 @@ type Server struct {
 	links    *neighbour.Set
 	shelf    Shelf
 	clients  neighbour.Table[client]
+	trickle  flow.Bucket
 	deferred []request
 	history  history
 }
@@ -130,7 +135,10 @@ func (s *Server) dropStale() {
 
 func (s *Server) affords(c *client) bool {
 	now := s.links.Now
-	return c.quota.Left(now, linkLimit) > 0 && s.links.Spared() < now.Add(maxDebt) && (c.share.Left(now, linkShare) > 0 || s.links.AtEase())
+	if s.links.Spared() >= now.Add(maxDebt) {
+		return c.quota.Left(now, linkLimit) > 0 && s.trickle.Take(now, trickleLimit, 1)
+	}
+	return c.quota.Left(now, linkLimit) > 0 && (c.share.Left(now, linkShare) > 0 || s.links.AtEase())
 }
 
 func (s *Server) charge(c *client, bytes int) {

@@ -31,6 +31,8 @@ const (
 	noticeDelay = 400 * time.Millisecond
 	// maxRetry caps the wait between summaries that do not settle.
 	maxRetry = time.Minute
+	// jamPeriod is the least time between summaries that go to one neighbour by themselves in a jam.
+	jamPeriod = 4 * time.Second
 	// replyGap is the least time between replies to one neighbour.
 	replyGap = 50 * time.Millisecond
 )
@@ -160,6 +162,14 @@ func (s *Summaries) Tick() {
 
 // next returns when link is owed a summary.
 func (s *Summaries) next(link *neighbour.Link) mono.Time {
+	due := s.owed(link)
+	if s.links.Jammed() {
+		return max(due, s.exchanges.At(link).sentAt.Add(jamPeriod))
+	}
+	return due
+}
+
+func (s *Summaries) owed(link *neighbour.Link) mono.Time {
 	e := s.exchanges.At(link)
 	retry := e.sentAt.Add(min((link.RTT()+answerSlack)<<min(max(0, e.tries-3), 12), maxRetry))
 	due := mono.Never

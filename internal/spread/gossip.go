@@ -128,6 +128,9 @@ func (s *Spreader) push(link *neighbour.Link, b *wire.Bundle, hop frame.Hop, sha
 
 // announce tells up to count neighbours from among that this member holds b.
 func (s *Spreader) announce(b *wire.Bundle, hop frame.Hop, among neighbour.Mask, count int) (told neighbour.Mask) {
+	if s.links.Jammed() {
+		count = min(count, 1)
+	}
 	for range count {
 		link := s.links.Any(among &^ told)
 		if link == nil {

@@ -64,3 +64,14 @@ func TestMemberThatLosesOneBundleAsksForThatAlone(t *testing.T) {
 	s.allArrive(5 * time.Second)
 	s.expect(asked > 0 && asked < 60, "it asked for the lost bundle, and not for each message in it and after it: %d requests", asked)
 }
+
+// The stream needs 1.3 Mbit/s. Members that asked harder for what their downlinks drop would never recover.
+func TestJammedDownlinksSlowTheChannelAndLoseNothing(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{phones: 30, downlinkMbit: 0.8})
+	people := s.gather(30)
+	s.chatter(peakRate, people...)
+	s.wait(6 * time.Second)
+	s.hush()
+	s.allArrive(20 * time.Second)
+}

@@ -39,6 +39,7 @@ type setting struct {
 	noLoss       bool
 	noCarriers   bool
 	outboxLimit  int
+	downlinkMbit float64
 }
 
 // story is a test that directs people on the simulator. Whatever the plot, it fails as soon as an app
@@ -72,6 +73,9 @@ func newStory(t *testing.T, set setting) *story {
 	sc.Seed, sc.Participants, sc.Introducers = set.seed, max(set.phones, 12), 1
 	if set.noLoss {
 		sc.Network.LossIn = scenario.Range[float64]{}
+	}
+	if set.downlinkMbit > 0 {
+		sc.Network.DownlinkMbit = scenario.Range[float64]{Low: set.downlinkMbit, High: set.downlinkMbit}
 	}
 	p := plan.New(sc)
 	s := &story{

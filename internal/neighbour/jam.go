@@ -1,0 +1,50 @@
+package neighbour
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/mono"
+)
+
+// A queue may be anywhere on the way, and may count packets and not bytes: a crowded access point or host.
+// Loss there looks like the radio's, but round trips grow on most links at once.
+
+const (
+	// jamDelay is how far over their least most round trips must be. Jitter alone stays well under it.
+	jamDelay = 130 * time.Millisecond
+	// A jam is looked for every jamCheck. It counts for jamHold more, or the load would only come back.
+	jamCheck, jamHold = 100 * time.Millisecond, 3 * time.Second
+	// jamOnset is how long that must last. A pause of this node's own looks the same until the next stamps.
+	jamOnset = 600 * time.Millisecond
+	// jamSample is how long ago a link may have been heard, for its round trip to count.
+	jamSample = 3 * time.Second
+)
+
+type jam struct {
+	// seenAt is when the links were last looked at, and since for how long most had been slow then.
+	seenAt, since, until mono.Time
+}
+
+// Jamming reports whether the jam is there now, and is not merely remembered.
+func (s *Set) Jamming() bool { return s.Jammed() && s.jam.since < s.jam.seenAt }
+
+// Jammed reports whether packets queue on the way to most neighbours. Then sending more gets less through.
+func (s *Set) Jammed() bool {
+	if s.Now.Sub(s.jam.seenAt) >= jamCheck {
+		heard, slow := 0, 0
+		for _, link := range s.All {
+			if s.Now.Sub(link.Heard) < jamSample {
+				if heard++; link.Queues() > jamDelay {
+					slow++
+				}
+			}
+		}
+		if 2*slow <= heard || s.Now.Sub(s.jam.seenAt) > jamOnset {
+			s.jam.since = s.Now
+		}
+		if s.jam.seenAt = s.Now; s.Now.Sub(s.jam.since) >= jamOnset {
+			s.jam.until = s.Now.Add(jamHold)
+		}
+	}
+	return s.Now < s.jam.until
+}
