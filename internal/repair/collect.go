@@ -29,6 +29,9 @@ func (f *Fetcher) Piece(from *neighbour.Link, p frame.Piece) {
 	if w == nil {
 		return
 	}
+	if p.Shape.Striped && w.requests == 0 {
+		f.noteStripe(w)
+	}
 	if !w.history && w.asked.Has(from) && (!p.Shape.Striped || p.Index != from.Colour) {
 		f.gauge(w.awaited.Has(from) || f.links.Now.Sub(w.askedAt) >= from.MinRTT())
 	}

@@ -157,9 +157,10 @@ type Fetcher struct {
 
 	// slack is added to every wait. It grows while answers come after they were given up on.
 	slack       time.Duration
-	typicalSize float64 // bytes of a bundle, smoothed
-	stride      float64 // heights from one bundle to the next, smoothed
-	arriving    *want   // whose bundle the host is taking
+	stripedAt   mono.Time // when a stripe last came unasked
+	typicalSize float64   // bytes of a bundle, smoothed
+	stride      float64   // heights from one bundle to the next, smoothed
+	arriving    *want     // whose bundle the host is taking
 }
 
 // NewFetcher returns a Fetcher that lacks nothing.

@@ -90,8 +90,33 @@ func (f *Fetcher) chooseAgain(w *want) *neighbour.Link {
 func (f *Fetcher) list(r *heights) {
 	s := &f.sweep
 	r.tries++
-	lister := f.links.Best(func(link *neighbour.Link) int {
+	lister := f.chooseLister(r, nil)
+	r.due = f.links.Now.Add(heldBackoff)
+	if lister == nil || len(r.refs) > maxListed {
+		return
+	}
+	// The first range holds up all the others, and a late one soon will, so their requests go twice.
+	if r == s.ranges[0] || r.tries > 1 {
+		lister.Put(r.rest.Append(f.links.Scratch()))
+		f.links.Flush()
+		if second := f.chooseLister(r, lister); second != nil && f.lively(second.Heard) && !s.sounding {
+			lister = second // an outage would take both copies to one neighbour
+		}
+	}
+	lister.Put(r.rest.Append(f.links.Scratch()))
+	r.due = f.links.Now.Add(f.tripTo(lister) + s.window.delay + 2*answerSlack)
+}
+
+func (f *Fetcher) chooseLister(r *heights, but *neighbour.Link) *neighbour.Link {
+	s := &f.sweep
+	return f.links.Best(func(link *neighbour.Link) int {
+		if link == but {
+			return 0
+		}
 		points := 1
+		if f.lively(link.Heard) {
+			points += 3
+		}
 		if link.Top+1 >= r.rest.Below {
 			points += 4
 		}
@@ -103,15 +128,4 @@ func (f *Fetcher) list(r *heights) {
 		}
 		return points
 	})
-	r.due = f.links.Now.Add(heldBackoff)
-	if lister == nil || len(r.refs) > maxListed {
-		return
-	}
-	// The first range holds up all the others, and a late one soon will, so their requests go twice.
-	if r == s.ranges[0] || r.tries > 1 {
-		lister.Put(r.rest.Append(f.links.Scratch()))
-		f.links.Flush()
-	}
-	lister.Put(r.rest.Append(f.links.Scratch()))
-	r.due = f.links.Now.Add(f.tripTo(lister) + s.window.delay + 2*answerSlack)
 }

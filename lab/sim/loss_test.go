@@ -163,3 +163,22 @@ func TestBytesPerDeliveryStayWithinABudget(t *testing.T) {
 		}
 	}
 }
+
+func TestMemberIsUpToDateSoonAfterAnOutageInAStream(t *testing.T) {
+	t.Parallel()
+	const outage = 700 * time.Millisecond // too few bundles to count as falling behind
+	s := newStory(t, setting{phones: 40, noLoss: true})
+	people := s.gather(40)
+	s.chatter(100, people...)
+	s.wait(4 * time.Second)
+	var took []time.Duration
+	for _, p := range except(people, s.soleCarrier(people))[:9] {
+		s.reaches = func(_, to int) bool { return to != p.index }
+		missed := len(s.saved)
+		s.wait(outage)
+		s.reaches = nil
+		took = append(took, p.hears(2*time.Second, s.saved[missed]))
+	}
+	slices.Sort(took)
+	s.expect(took[len(took)/2] <= 300*time.Millisecond, "it usually takes two round trips: %v", took)
+}
