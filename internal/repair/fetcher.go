@@ -120,6 +120,7 @@ type standing struct {
 	answeredAt, answered mono.Time
 	// claims counts the requests made on its word alone.
 	claims flow.Bucket
+	probe  probe
 }
 
 // answer takes an answer for history, and returns by how much it took longer than the quickest. One that

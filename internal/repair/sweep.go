@@ -118,6 +118,7 @@ func (f *Fetcher) leftToSweep(w *want) bool {
 		return false
 	}
 	f.sweepAhead(w)
+	f.probeUnder(w)
 	if w.depth >= deepWalk && w.requests == 0 && (!s.active || w.ref.Height < s.from || w.ref.Height > s.until) && !f.gettingOn() {
 		s.reach = min(max(firstSpan, 2*s.reach), 1<<40)
 		from := w.ref.Height - min(s.reach, w.ref.Height)
@@ -162,6 +163,7 @@ func (f *Fetcher) cover(from uint64, w *want) {
 
 // Listing takes the answer to a request for a listing.
 func (f *Fetcher) Listing(from *neighbour.Link, listing frame.Listing) {
+	f.probed(from, listing)
 	s := &f.sweep
 	at := slices.IndexFunc(s.ranges, func(r *heights) bool { return r.rest == listing.List && !r.listed() })
 	if at < 0 || len(s.ranges[at].refs) > maxListed {
@@ -172,7 +174,7 @@ func (f *Fetcher) Listing(from *neighbour.Link, listing frame.Listing) {
 	r.rest.From, r.lister, r.due, r.tries = wire.Ref{Height: r.rest.Below}, from, f.links.Now, 0
 	if count == frame.MaxListing {
 		last := listing.Refs[count-1]
-		r.rest.From = wire.Ref{Height: last.Height, Prefix: last.Prefix + 1}
+		r.rest.From = after(last)
 		width = last.Height - listing.List.From.Height + 1
 	} else if reached := reachOf(from, listing); reached < r.rest.Below {
 		// It has not come that far, so the rest is for later, or for another.
