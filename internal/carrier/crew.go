@@ -30,6 +30,8 @@ const (
 	// settling is how long a new standby takes to find the neighbours that a carrier needs. It is also the
 	// least time between changes that merely improve a crew.
 	settling = 1500 * time.Millisecond
+	// farBehind is how many heights behind a neighbour's summary shows it to be catching up, and so unable to carry.
+	farBehind = 1024
 	// quicker is by how much a member's round trips must be shorter for it to be given another's place.
 	quicker = 8 * time.Millisecond
 )
@@ -147,7 +149,7 @@ func (c *Carrier) candidate(crew []netip.AddrPort) *neighbour.Link {
 			return 0
 		}
 		score := max(1, int((time.Minute-link.MinRTT())/time.Millisecond))
-		if c.links.Now.Sub(link.Heard) < mateSilence {
+		if c.links.Now.Sub(link.Heard) < mateSilence && link.Top+farBehind >= c.host.Top() {
 			score += int(time.Minute/time.Millisecond) + int(1000*c.strength(link.Uplink()))
 		}
 		return score

@@ -156,10 +156,11 @@ func (f *Fetcher) crowded(height uint64) bool {
 
 // gauge takes whether an answer came in time. Late ones mean that this member or its network is
 // overloaded, and that asking again only adds to the load.
-func (f *Fetcher) gauge(timely bool) {
+func (f *Fetcher) gauge(w *want, timely bool) {
 	if timely {
 		f.slack -= f.slack / 16
-	} else {
+	} else if w.requests > max(1, w.lateFor) { // one answer has many pieces, and none to a first request is late
+		w.lateFor = w.requests
 		f.slack = min(f.slack+f.slack/4+answerSlack/4, maxSlack)
 	}
 }
@@ -301,12 +302,7 @@ func (f *Fetcher) choose(w *want) *neighbour.Link {
 	if w.history {
 		return f.chooseAgain(w)
 	}
-	var likely neighbour.Mask
-	for _, link := range f.links.All {
-		if w.holders.Has(link) || link.Top >= w.ref.Height {
-			likely |= link.Mask()
-		}
-	}
+	likely := w.holders | f.likelyHolders(w.ref.Height)
 	if likely&^w.asked == 0 && w.silences%2 == 0 {
 		w.asked &= w.awaited
 	}

@@ -33,7 +33,7 @@ func (f *Fetcher) Piece(from *neighbour.Link, p frame.Piece) {
 		f.noteStripe(w)
 	}
 	if !w.history && w.asked.Has(from) && (!p.Shape.Striped || p.Index != from.Colour) {
-		f.gauge(w.awaited.Has(from) || f.links.Now.Sub(w.askedAt) >= from.MinRTT())
+		f.gauge(w, w.awaited.Has(from) || f.links.Now.Sub(w.askedAt) >= from.MinRTT())
 	}
 	if w.awaited.Has(from) {
 		w.awaited &^= from.Mask()

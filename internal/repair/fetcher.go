@@ -99,6 +99,7 @@ type want struct {
 	awaited  neighbour.Mask // asked last, and silent so far
 	server   *neighbour.Link
 	requests int
+	lateFor  int // what requests was when an answer last came late
 	silences int // requests in a row that brought nothing
 	// wary is set once pieces from several neighbours have failed to make the bundle. Only server's count then.
 	wary bool

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"time"
 
 	"kestrel.example/skein/internal/neighbour"
@@ -42,6 +43,21 @@ func (f *Fetcher) doubt(link *neighbour.Link, height uint64, sure bool) int {
 		factor *= sparing
 	}
 	return factor
+}
+
+// likelyHolders returns the neighbours that have come as far as height. That says little of a bundle under this
+// member's top, which holds up all who lack it. Then those that have come further than this member are likely.
+func (f *Fetcher) likelyHolders(height uint64) neighbour.Mask {
+	var reached, ahead neighbour.Mask
+	top := f.host.Top()
+	for _, link := range f.links.All {
+		if link.Top >= height {
+			if reached |= link.Mask(); link.Top > top {
+				ahead |= link.Mask()
+			}
+		}
+	}
+	return cmp.Or(ahead, reached)
 }
 
 // tripTo returns how long a round trip to link is given. A link that came up while one end was paused has
