@@ -32,13 +32,13 @@ type history struct {
 	favour flow.Bucket // what leaders were sent out of turn
 }
 
-// urgency orders the queue.
+// urgency orders the queue. Most requests have none.
 type urgency uint8
 
 const (
-	ordinary urgency = iota
+
 	// A repeated request holds up all that its sender has fetched since.
-	repeated
+	repeated urgency = iota + 1
 	// Members that catch up in step have nothing to give each other. So the foremost is served first, up to
 	// linkLimit, and becomes one more source.
 	leading
