@@ -235,6 +235,17 @@ func TestChatWithNoInputPrintsTheHistoryOrFails(t *testing.T) {
 	read(invite, "100ms").exits(t, 1, "no other member in reach")
 }
 
+func TestChatFromNowSaysThatHistoryIsLeftOut(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	ann.Say("one", "two", "three")
+	p := start(t, "chat", "--listen", Loopback, "--from-now", "--follow", ann.Invite().String())
+	p.err.Await(t, "early history is not here")
+	if said := p.err.String(); strings.Contains(said, "retention") {
+		t.Errorf("it said %q", said)
+	}
+}
+
 func TestChatShowsMissing(t *testing.T) {
 	t.Parallel()
 	gap := NewGap(t)

@@ -55,7 +55,7 @@ func TestPersonRepliesAndQuits(t *testing.T) {
 	bob.Hear(2)
 
 	var out, notes Output
-	typed := []string{"/invite", "/reply yes <b>", "/quit", "never read"}
+	typed := []string{"/invite", "/exit", "/reply yes <b>", "/Quit", "never read"}
 	room := Room{Channel: bob.Channel, Self: bob.Node.Key(), Name: "bob", History: 1, Wait: time.Minute}
 	room.Console = Console{Out: &out, Notes: &notes, Interactive: true, Restore: func() {}, ReadLine: func() (line string, _ error) {
 		out.Await(t, `lunch`)
@@ -64,7 +64,7 @@ func TestPersonRepliesAndQuits(t *testing.T) {
 	}}
 	Check(room.Run(Context(t)))
 	out.Await(t, `^\[\w+\] ann: lunch\?\n\[\w+\] bob \(to "lunch\?"\): yes <b>\n$`)
-	notes.Await(t, `(?s)1 earlier messages are not shown.*skein1`)
+	notes.Await(t, `(?s)1 earlier messages are not shown.*skein1.*/exit is no command`)
 	heard := ann.Hear(3)
 	if p := decode(heard[2].Payload); p.ReplyTo != heard[1].ID.String() {
 		t.Fatalf("sent %s", heard[2].Payload)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strings"
 	"sync"
 	"time"
@@ -27,6 +28,9 @@ const (
 	help = "/reply TEXT answers the last message, /invite shows an invite, /status the neighbours, /quit or Ctrl-D leaves"
 )
 
+// commandWord leaves a path such as /etc/hosts a message.
+var commandWord = regexp.MustCompile(`^/[A-Za-z]+$`)
+
 // Room is one person's chat in one channel.
 type Room struct {
 	Console
@@ -43,7 +47,8 @@ type Room struct {
 	// Founded means that the channel is new, so that it has no history to wait for.
 	Founded bool
 
-	sent bool
+	sent       bool
+	toldOfPast sync.Once
 
 	mu     sync.Mutex
 	shown  skein.Position
@@ -127,8 +132,8 @@ func (r *Room) sendLines(ctx context.Context) error {
 // obey sends a line or carries out its command. io.EOF means that the user is leaving.
 func (r *Room) obey(ctx context.Context, line string) error {
 	p := post{Name: r.Name, Text: &line}
-	if command, rest, _ := strings.Cut(line, " "); r.Interactive {
-		switch command {
+	if command, rest, _ := strings.Cut(line, " "); r.Interactive && commandWord.MatchString(command) {
+		switch strings.ToLower(command) {
 		case "/quit":
 			return io.EOF
 		case "/help":
@@ -144,6 +149,9 @@ func (r *Room) obey(ctx context.Context, line string) error {
 			r.mu.Lock()
 			p.Text, p.ReplyTo = &rest, r.last
 			r.mu.Unlock()
+		default: // a message cannot be taken back
+			r.Note("%s is no command, and was not sent; see /help, or start the line with a space to send it", command)
+			return nil
 		}
 	}
 	if strings.TrimSpace(*p.Text) == "" {

@@ -63,10 +63,15 @@ func (r *Room) show(batch []skein.Message) error {
 	return err
 }
 
+// tellOfPast says that the log lacks its beginning, because of retention or a start from now.
+func (r *Room) tellOfPast() {
+	r.toldOfPast.Do(func() { r.Note("the channel's early history is not here and will not come") })
+}
+
 // skipHistory leaves r.shown at the position from which to read on.
 func (r *Room) skipHistory() {
 	if r.shown = r.Channel.Start(); r.shown.Index > 0 {
-		r.Note("%d earlier messages were removed by retention", r.shown.Index)
+		r.tellOfPast()
 	}
 	if r.History < 0 {
 		return
@@ -122,6 +127,9 @@ func (r *Room) showStatus(ctx context.Context) {
 	pause() // every node starts with no neighbour, which is no news
 	var was view.Channel
 	for s := range r.Channel.Watch(ctx) {
+		if s.Floor > 0 {
+			r.tellOfPast()
+		}
 		is := view.ChannelOf(r.Channel, s)
 		notes := changes(was, is)
 		for _, note := range notes {
@@ -147,9 +155,6 @@ func changes(was, is view.Channel) (notes []string) {
 		if !slices.Contains(is.Missing, id) {
 			notes = append(notes, fmt.Sprintf("message %s is no longer missing", id))
 		}
-	}
-	if was.Floor == 0 && is.Floor > 0 && is.Trimmed == 0 {
-		notes = append(notes, "the channel's early history is not here and will not come")
 	}
 	if is.Skipped > was.Skipped {
 		notes = append(notes, fmt.Sprintf("%d messages were skipped, being older than the history kept here", is.Skipped-was.Skipped))
