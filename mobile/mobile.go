@@ -9,7 +9,6 @@ package mobile
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/netip"
 	"strings"
@@ -109,11 +108,8 @@ func (c *Channel) Name() string { return c.channel.Name() }
 
 // Invite returns the text with which others join.
 func (c *Channel) Invite() (string, error) {
-	inv := c.channel.Invite()
-	if inv.Check() != nil {
-		return "", coded(skein.ErrClosed)
-	}
-	return inv.String(), nil
+	invite, err := view.Invite(c.channel)
+	return invite, coded(err)
 }
 
 // Leave quits the channel and deletes this node's copy of it.
@@ -147,12 +143,8 @@ func (c *Channel) State(id string, waitMillis int32) (string, error) {
 	if err != nil {
 		return "", badInput(err)
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(waitMillis)*time.Millisecond)
-	defer cancel()
-	if err := c.channel.WaitConfirmed(ctx, parsed); errors.Is(err, skein.ErrClosed) {
-		return "", coded(err)
-	}
-	return c.channel.State(parsed).String(), nil
+	state, err := view.State(context.Background(), c.channel, parsed, time.Duration(waitMillis)*time.Millisecond)
+	return state, coded(err)
 }
 
 // Status returns the channel's status, as the JSON that the HTTP API calls Channel.

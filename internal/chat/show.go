@@ -21,6 +21,8 @@ const (
 	maxQuotes = 1000
 	// restPage is how many messages are shown at a time on the way out.
 	restPage = 256
+	// notePause is the least time between two notes about the status.
+	notePause = time.Second
 )
 
 // quotes remembers the start of recent messages, by ID.

@@ -122,9 +122,9 @@ func leave(w http.ResponseWriter, _ *http.Request, c *skein.Channel) error {
 }
 
 func getInvite(w http.ResponseWriter, _ *http.Request, c *skein.Channel) error {
-	inv := c.Invite()
-	if inv.Check() != nil {
-		return skein.ErrClosed
+	invite, err := view.Invite(c)
+	if err != nil {
+		return err
 	}
-	return reply(w, http.StatusOK, map[string]string{"invite": inv.String()})
+	return reply(w, http.StatusOK, map[string]string{"invite": invite})
 }

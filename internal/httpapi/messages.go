@@ -2,10 +2,8 @@ package httpapi
 
 import (
 	"cmp"
-	"context"
 	"encoding/base64"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -64,12 +62,11 @@ func getState(w http.ResponseWriter, r *http.Request, c *skein.Channel) error {
 	if inRange := wait >= 0 && wait <= maxWait; err != nil || !inRange {
 		return fmt.Errorf("%w: wait is %q, not a number of seconds from 0 to %d", view.ErrBadRequest, query.Get("wait"), maxWait)
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), time.Duration(wait*float64(time.Second)))
-	defer cancel()
-	if err := c.WaitConfirmed(ctx, id); errors.Is(err, skein.ErrClosed) {
+	state, err := view.State(r.Context(), c, id, time.Duration(wait*float64(time.Second)))
+	if err != nil {
 		return err
 	}
-	return reply(w, http.StatusOK, stateReply{id.String(), c.State(id).String()})
+	return reply(w, http.StatusOK, stateReply{id.String(), state})
 }
 
 func page(w http.ResponseWriter, r *http.Request, c *skein.Channel) error {

@@ -26,12 +26,16 @@ const (
 
 // decode reads a JSON body. An unknown key is an error, so that a misspelt one cannot pass for a default.
 func decode(w http.ResponseWriter, r *http.Request, into any) error {
-	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxJSON))
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxJSON))
+	if err != nil {
+		return fmt.Errorf("%w: reading the body: %w", view.ErrBadRequest, err)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(body, []byte("\ufeff"))))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(into); err != nil && !errors.Is(err, io.EOF) {
 		return fmt.Errorf("%w: the body is not the JSON expected: %w", view.ErrBadRequest, err)
 	}
-	if decoder.More() {
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return fmt.Errorf("%w: the body goes on after its JSON object", view.ErrBadRequest)
 	}
 	return nil

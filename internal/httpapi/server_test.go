@@ -146,6 +146,8 @@ func TestErrorsNameTheirCause(t *testing.T) {
 		{"GET " + pathOf(other), "", "not_found", "not in channel"},
 		{"GET /v1/channels/lunch", "", "not_found", "channel ID"},
 		{"POST /v1/channels", `{"title": "x"}`, "bad_request", "title"},
+		{"POST /v1/channels", "\ufeff" + `{"name": "x"}}`, "bad_request", "goes on"},
+		{"POST /v1/channels", `{"introducers": [""]}`, "bad_invite", "lacks its host"},
 		{"POST /v1/channels", `{"retain_bytes": -1}`, "bad_request", "negative"},
 		{"POST /v1/channels", `{"introducers": ["0.0.0.0:1"]}`, "bad_invite", "0.0.0.0"},
 		{"POST /v1/join", fmt.Sprintf(`{"invite": %q}`, other.Invite().String()[:40]), "bad_invite", "cut short"},

@@ -89,6 +89,9 @@ func (inv Invite) Check() error {
 			return fmt.Errorf("%w: it may name at most %d introducers and %[2]d members", ErrInvalid, MaxAddrs)
 		}
 		for _, addr := range addrs {
+			if !addr.IsValid() {
+				return fmt.Errorf("%w: an address lacks its host", ErrInvalid)
+			}
 			if !Dialable(addr) {
 				return fmt.Errorf("%w: %v is not the address of one host and port", ErrInvalid, addr)
 			}

@@ -3,9 +3,6 @@ package view
 import (
 	"context"
 	"errors"
-	"fmt"
-	"math"
-	"time"
 
 	"kestrel.example/skein"
 )
@@ -46,12 +43,4 @@ func Code(err error) string {
 		}
 	}
 	return "internal"
-}
-
-// Retain checks retention limits that come from another language.
-func Retain(bytes, seconds int64) (skein.JoinOption, error) {
-	if bytes < 0 || seconds < 0 || seconds > math.MaxInt64/int64(time.Second) {
-		return nil, fmt.Errorf("%w: a retention limit is negative or too large", ErrBadRequest)
-	}
-	return skein.Retain(bytes, time.Duration(seconds)*time.Second), nil
 }

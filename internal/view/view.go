@@ -1,4 +1,5 @@
-// Package view gives a node's state as JSON and its errors as codes, for the HTTP API, the command line and phones.
+// Package view is what the HTTP API, the command line and phones share: a node's state as JSON, its errors as
+// codes, and calls that take and give plain values.
 package view
 
 import (
