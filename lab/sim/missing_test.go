@@ -26,7 +26,7 @@ func strand(s *story, alice *person, holders ...*person) (question, followUp wir
 	return question, followUp, lift
 }
 
-// inFlight outlasts the packets that a phone sent before it died, which may hold a copy.
+// inFlight outlasts the packets that a phone sent before it died or was cut off, which may hold a copy.
 const inFlight = 500 * time.Millisecond
 
 func TestMissingIsRaisedWhenEveryCopyIsGoneAndWithdrawnWhenOneTurnsUp(t *testing.T) {
@@ -122,6 +122,7 @@ func TestMessageThatOnlyTheOtherSideOfAPartitionHoldsIsMissingUntilItHeals(t *te
 	alice, bob, others := people[0], people[1], people[2:]
 	question, _, lift := strand(s, alice, bob)
 	s.cut(alice, bob)
+	s.wait(inFlight)
 	lift()
 	s.within(2*searchTime, "the larger side is told", func() bool {
 		return every(others, func(p *person) bool { return p.missing[question] })
