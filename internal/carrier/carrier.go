@@ -1,10 +1,12 @@
 // Package carrier gathers a busy channel's messages into bundles.
 //
-// Authors hand their messages to the crew that the roster names (hand.go). The carrier publishes what it
-// is handed every few tens of milliseconds, and its standbys publish what it has not (pool.go). Members
-// appoint themselves, and a crew watches and replaces its own members (watch.go, crew.go). The last carrier
-// covers for a false one (caretaker.go), and solo messages are rationed meanwhile (ration.go). None of this
-// bears on order or exactly-once: two carriers, none or a lying one cost only time and bytes.
+// Authors hand their messages to the crew that the roster names (hand.go). The crew pools them (pool.go).
+// The carrier publishes a bundle every few tens of milliseconds, and its standbys publish what it has not
+// (publish.go, gather.go), as fast as the uplink and the members allow (pace.go, brake.go). Members appoint
+// themselves, and a crew watches and replaces its own members (watch.go, crew.go, strength.go). The last
+// carrier covers for a false one (caretaker.go). Solo messages are rationed, the more so when the channel is
+// overloaded (ration.go, congestion.go). None of this bears on order or exactly-once: two carriers, none
+// or a lying one cost only time and bytes.
 package carrier
 
 import (

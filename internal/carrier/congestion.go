@@ -60,7 +60,7 @@ func (c *Carrier) saturated() bool {
 	return c.congestion.filled.Count(c.links.Now, fillMemory) >= fillCount
 }
 
-func (c *Carrier) congestedNow() bool { return c.saturated() || c.links.Jammed() || c.probeWaits() }
-
 // Congested reports whether the stream is saturated, the network is jammed, or this member trails.
-func (c *Carrier) Congested() bool { return c.links.Now < c.congestion.trailsUntil || c.congestedNow() }
+func (c *Carrier) Congested() bool {
+	return c.saturated() || c.links.Jammed() || c.links.Now < c.congestion.trailsUntil || c.probeWaits()
+}

@@ -130,12 +130,12 @@ func (c *Carrier) post(to netip.AddrPort, copies int, role frame.Role, messages 
 func (c *Carrier) Takes(b *wire.Bundle, since mono.Time) bool {
 	now, patience := c.links.Now, handTries*c.returnTime()
 	switch {
-	case len(b.Raw) > maxHanded || !c.Staffed() || c.failingFor(patience) || now < c.shunnedUntil:
+	case len(b.Raw) > maxHanded || !c.Staffed() || c.failingFor(patience) || c.Shunned():
 		return false
 	case since == mono.Never:
 		// Once rosters have long come and gone with nothing carried, about one message a second tries the latest.
 		return c.Busy() && (now.Sub(c.fedAt) < patience || c.links.Jammed() || c.links.Rand.Float64()*c.rate.Rate(now, rateMemory) < 1)
-	case !c.congestedNow() && c.shuns(b, since):
+	case !c.saturated() && !c.links.Jammed() && (c.shuns(b, since) || c.shunsAgain(since)):
 		c.shunnedUntil = now.Add(shunMemory)
 		return false
 	case c.Congested():
@@ -144,6 +144,14 @@ func (c *Carrier) Takes(b *wire.Bundle, since mono.Time) bool {
 		return false
 	}
 	return c.carriedAt > since.Add(c.returnTime()/2) || c.links.Rand.Float64()*c.rate.Rate(now, rateMemory) > scoutRate
+}
+
+// Shunned reports whether the crew has lately left this member out.
+func (c *Carrier) Shunned() bool { return c.links.Now < c.shunnedUntil }
+
+// shunsAgain reports whether a message is overdue from a crew that left this member out a moment ago.
+func (c *Carrier) shunsAgain(since mono.Time) bool {
+	return c.shunnedUntil != 0 && since.Sub(c.shunnedUntil) < shunMemory && c.links.Now.Sub(since) >= c.returnTime()*3/4
 }
 
 // shuns reports whether the crew has twice passed over b while it carried much that is newer. A member that

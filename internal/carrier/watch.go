@@ -17,6 +17,8 @@ const (
 	markAge             = 80 * time.Millisecond
 	// heardAge is how long marks are kept, for copies of a message that come after its mark.
 	heardAge = 300 * time.Millisecond
+	// usualCover is how long a silence of the carrier's each rank of standby lets pass: five lost beats.
+	usualCover = 90 * time.Millisecond
 	// usualLag is the round trip that usualCover allows for.
 	usualLag = 100 * time.Millisecond
 )

@@ -53,7 +53,7 @@ func (m *member) Rations(b *wire.Bundle, behind bool) (waits, crewed bool) {
 	if c := (*Channel)(m); c.stale() || m.fetcher.FarBehind() && m.Carriable(b, mono.Never) {
 		return true, m.Carriable(b, mono.Never)
 	}
-	return m.mayHand(b) && m.carrier.Rations(b, behind), m.carrier.Staffed()
+	return m.mayHand(b) && m.carrier.Rations(b, behind), m.carrier.Staffed() && !m.carrier.Shunned()
 }
 
 func (m *member) mayHand(b *wire.Bundle) bool {

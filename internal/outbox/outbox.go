@@ -272,8 +272,10 @@ func (o *Outbox) republish() {
 				o.window = max(minWindow, min(o.window, float64(o.handed())/2))
 				overdue, room = true, 2*int(o.window)+1
 			}
-			if handed && !fellBack && len(o.handing) >= room || !o.send(i) {
+			if handed && !fellBack && len(o.handing) >= room {
 				e.due = now.Add(5 * recheck)
+			} else if !o.send(i) {
+				e.due = now.Add(2 * recheck)
 			}
 			fellBack = handed && e.out // the next has waited for this one
 		}
