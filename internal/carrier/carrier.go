@@ -83,7 +83,7 @@ type Carrier struct {
 	tenure       tenure
 	interest     flow.Meter
 	rate         flow.Meter
-	burst        flow.Meter
+	burst, own   flow.Meter // by all authors, and by this one
 	congestion   congestion
 	soloed       flow.Meter  // by all authors
 	soloing      flow.Bucket // by this one

@@ -28,6 +28,8 @@ const (
 	// An author counts as left out only once the log has risen shunHeights over its message: half a second
 	// of bundles. It publishes alone for shunMemory, which empties its outbox and costs little if it is wrong.
 	shunHeights, shunMemory = 10, time.Second
+	// ownBurst is how many solo messages within burstMemory tell an author that it makes the channel busy by itself.
+	ownBurst = 1.7
 	// scoutRate is about how many messages a second their authors publish at once when the crew is silent.
 	scoutRate = 10
 )
@@ -69,6 +71,7 @@ func (c *Carrier) give(to netip.AddrPort, copies int, role frame.Role, messages 
 // Copy tells the carrier of a message that its author has published itself. So the carrier is the first to
 // see a burst begin, and can carry its first messages too.
 func (c *Carrier) Copy(b *wire.Bundle) {
+	c.own.Add(c.links.Now, burstMemory, 1)
 	if c.copied(b) && !c.Carrying() {
 		c.post(c.roster.Crew[0], handCopies[0], frame.RoleOnlooker, []*wire.Bundle{b})
 	}
@@ -132,9 +135,11 @@ func (c *Carrier) Takes(b *wire.Bundle, since mono.Time) bool {
 	switch {
 	case len(b.Raw) > maxHanded || !c.Staffed() || c.failingFor(patience) || c.Shunned():
 		return false
+	case since == mono.Never && !c.Busy():
+		return c.own.Count(now, burstMemory) >= ownBurst
 	case since == mono.Never:
 		// Once rosters have long come and gone with nothing carried, about one message a second tries the latest.
-		return c.Busy() && (now.Sub(c.fedAt) < patience || c.links.Jammed() || c.links.Rand.Float64()*c.rate.Rate(now, rateMemory) < 1)
+		return now.Sub(c.fedAt) < patience || c.links.Jammed() || c.links.Rand.Float64()*c.rate.Rate(now, rateMemory) < 1
 	case !c.saturated() && !c.links.Jammed() && (c.shuns(b, since) || c.shunsAgain(since)):
 		c.shunnedUntil = now.Add(shunMemory)
 		return false
