@@ -100,7 +100,8 @@ func (c *Channel) Latest(limit int) ([]Message, error) {
 	return all[max(0, len(all)-limit):], err
 }
 
-// Start returns the position that precedes the oldest message kept. It is zero until retention removes one.
+// Start returns the position that precedes the oldest message kept. It is zero until retention removes one,
+// unless the node joined with [FromNow].
 func (c *Channel) Start() Position { return query(c, (*engine.Channel).First) }
 
 // End returns the position of the newest message.

@@ -39,7 +39,7 @@ func Introducer(in *skein.Introducer) http.Handler {
 func (r report) channel(c *skein.Channel) {
 	s := c.Status()
 	r.counter("skein_delivered_total", "Messages that have entered the log.", float64(c.End().Index))
-	r.counter("skein_trimmed_total", "Messages that retention has removed.", float64(c.Start().Index))
+	r.counter("skein_trimmed_total", "Messages that retention has removed, or a start from now has hidden.", float64(c.Start().Index))
 	r.counter("skein_skipped_total", "Messages seen, but under the floor.", float64(s.Skipped))
 	r.gauge("skein_neighbours", "Links to other members.", float64(len(s.Neighbours)))
 	r.gauge("skein_behind", "Messages still to fetch, estimated.", float64(s.Behind))
