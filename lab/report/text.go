@@ -96,9 +96,32 @@ func (r *Report) costRows() [][]any {
 			[]any{"memory a phone, MB", fmt.Sprintf("%v (at most %v)", r.RSSMB.Mean, r.RSSMB.Max)})
 	}
 	for _, key := range slices.Sorted(maps.Keys(r.Extra)) {
-		rows = append(rows, []any{key, r.Extra[key]})
+		if text := describe(r.Extra[key]); text != "" {
+			rows = append(rows, []any{key, text})
+		}
 	}
 	return rows
+}
+
+func describe(extra any) string {
+	switch counts := extra.(type) {
+	case map[string]int:
+		return listCounts(counts)
+	case map[string]uint64:
+		return listCounts(counts)
+	}
+	return fmt.Sprint(extra)
+}
+
+// listCounts leaves out the zeros.
+func listCounts[N int | uint64](counts map[string]N) string {
+	var items []string
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		if counts[name] != 0 {
+			items = append(items, fmt.Sprintf("%s: %d", name, counts[name]))
+		}
+	}
+	return strings.Join(items, ", ")
 }
 
 func (r *Report) writeVerdict(text *strings.Builder) {
