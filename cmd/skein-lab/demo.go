@@ -32,10 +32,6 @@ var (
 // demoLag is how far the story runs behind the run, so that all phones' events can be put in order.
 const demoLag = 300 * time.Millisecond
 
-func init() {
-	commands["demo"] = command{"watch a dozen real nodes chat through loss and kills", demoCommand}
-}
-
 func demoCommand(ctx context.Context, args []string) error {
 	if rest, err := parseFlags(newFlags("demo"), args); err != nil {
 		return err

@@ -14,12 +14,6 @@ import (
 	"kestrel.example/skein/lab/swarm"
 )
 
-func init() {
-	commands["confer"] = command{"judge with the other machines over the network; the first prints the report", conferCommand}
-	commands["examine"] = command{"reduce one machine's records to a sheet for judge", examineCommand}
-	commands["judge"] = command{"merge all machines' sheets, and after the last round print the report", judgeCommand}
-}
-
 func examineCommand(_ context.Context, args []string) error {
 	flags := newFlags("examine --records FOLDER [--dossier FILE] --sheet FILE")
 	records := flags.String("records", "", "the `folder` that slice was given")

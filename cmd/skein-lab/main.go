@@ -24,13 +24,24 @@ const (
 // errBroken is what a command returns after it has printed a report with a broken promise.
 var errBroken = errors.New("a promise was broken")
 
-// A command is one subcommand. Its file adds it to commands from an init function.
+// A command is one subcommand.
 type command struct {
 	summary string // one line for the usage; empty hides the command
 	run     func(ctx context.Context, args []string) error
 }
 
-var commands = map[string]command{}
+var commands = map[string]command{
+	"confer":  {"judge with the other machines over the network; the first prints the report", conferCommand},
+	"demo":    {"watch a dozen real nodes chat through loss and kills", demoCommand},
+	"examine": {"reduce one machine's records to a sheet for judge", examineCommand},
+	"fuzz":    {"simulate small scenarios and faults drawn from seeds", fuzzCommand},
+	"judge":   {"merge all machines' sheets, and after the last round print the report", judgeCommand},
+	"phone":   {"", phoneCommand},
+	"plot":    {"draw the wait and the upload of JSON reports as SVG", plotCommand},
+	"run":     {"run a scenario on real processes and judge it", runCommand},
+	"sim":     {"run a scenario on the simulator", simCommand},
+	"slice":   {"run one machine's part of a scenario", sliceCommand},
+}
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

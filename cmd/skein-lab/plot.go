@@ -13,10 +13,6 @@ import (
 	"kestrel.example/skein/lab/report"
 )
 
-func init() {
-	commands["plot"] = command{"draw the wait and the upload of JSON reports as SVG", plotCommand}
-}
-
 func plotCommand(_ context.Context, args []string) error {
 	flags := newFlags("plot REPORT.json... [flags]")
 	prefix := flags.String("out", "", "write `PREFIX`-wait.svg, -upload.svg and -phones.svg, or for several reports -sizes.svg (default: beside the first)")

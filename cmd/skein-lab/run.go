@@ -20,11 +20,6 @@ import (
 // progressEvery is the time between two lines of progress.
 const progressEvery = 5 * time.Second
 
-func init() {
-	commands["run"] = command{"run a scenario on real processes and judge it", runCommand}
-	commands["phone"] = command{"", phoneCommand}
-}
-
 // swarmFlags are the flags that run and slice share.
 type swarmFlags struct {
 	set                  *flag.FlagSet

@@ -18,10 +18,6 @@ import (
 // simProgressEvery is the least real time between two lines of progress.
 const simProgressEvery = 5 * time.Second
 
-func init() {
-	commands["sim"] = command{"run a scenario on the simulator", simCommand}
-}
-
 // simFlags are the flags of the sim command.
 type simFlags struct {
 	json                   bool

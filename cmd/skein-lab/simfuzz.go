@@ -18,10 +18,6 @@ const (
 	maxFuzzSize = 100
 )
 
-func init() {
-	commands["fuzz"] = command{"simulate small scenarios and faults drawn from seeds", fuzzCommand}
-}
-
 func fuzzCommand(ctx context.Context, args []string) error {
 	flags := newFlags("fuzz [flags]")
 	first := flags.Int64("seed", 1, "the first seed")

@@ -18,10 +18,6 @@ import (
 // defaultPort is the first port of a slice's nodes: below the range that systems hand out.
 const defaultPort = 7000
 
-func init() {
-	commands["slice"] = command{"run one machine's part of a scenario", sliceCommand}
-}
-
 // sliceFlags are the flags that slice and confer share.
 type sliceFlags struct {
 	swarm.Slice
