@@ -15,6 +15,7 @@ import (
 	"kestrel.example/skein/internal/invite"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/udp"
+	"kestrel.example/skein/internal/wire"
 )
 
 const (
@@ -72,7 +73,7 @@ func (s *socket) Packet(to netip.AddrPort, data []byte) {
 
 func (s *socket) localAddr() netip.AddrPort {
 	addr, _ := netip.ParseAddrPort(s.conn.LocalAddr().String())
-	return unmap(addr)
+	return wire.Unmap(addr)
 }
 
 // dialAddrs returns the addresses at which the socket can be reached from its own networks.
@@ -138,7 +139,7 @@ func readPackets(conn Conn, done <-chan struct{}, log *slog.Logger, receive func
 		size, from, err := conn.ReadFromUDPAddrPort(buffer)
 		if err == nil {
 			failing = false
-			receive(unmap(from), buffer[:size])
+			receive(wire.Unmap(from), buffer[:size])
 			continue
 		}
 		if errors.Is(err, net.ErrClosed) {
@@ -157,16 +158,11 @@ func readPackets(conn Conn, done <-chan struct{}, log *slog.Logger, receive func
 	}
 }
 
-// unmap gives an IPv4 address one form, whichever kind of socket saw it.
-func unmap(addr netip.AddrPort) netip.AddrPort {
-	return netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port())
-}
-
 // mergeAddrs returns as many distinct addresses as an invite holds, in the order given.
 func mergeAddrs(lists ...[]netip.AddrPort) []netip.AddrPort {
 	var merged []netip.AddrPort
 	for _, addr := range slices.Concat(lists...) {
-		if addr = unmap(addr); invite.Dialable(addr) && len(merged) < invite.MaxAddrs && !slices.Contains(merged, addr) {
+		if addr = wire.Unmap(addr); invite.Dialable(addr) && len(merged) < invite.MaxAddrs && !slices.Contains(merged, addr) {
 			merged = append(merged, addr)
 		}
 	}

@@ -89,7 +89,7 @@ func (s *Server) Receive(now mono.Time, from netip.AddrPort, data []byte) {
 	if len(data) == 0 || len(data) > link.MaxPacket || !from.IsValid() {
 		return
 	}
-	from = netip.AddrPortFrom(from.Addr().Unmap(), from.Port())
+	from = wire.Unmap(from)
 	switch link.Kind(data[0]) {
 	case link.KindRegister:
 		if m, err := parseRegister(data); err == nil {

@@ -72,7 +72,7 @@ func (n *Node) Join(now mono.Time, secret wire.Secret, seeds Seeds, h Handler) *
 func (g *Group) AddSeeds(now mono.Time, seeds Seeds) {
 	g.useIntroducers(now, seeds.Introducers)
 	for _, addr := range seeds.Members {
-		g.lose(now, link.Contact{Addr: unmap(addr), Reach: link.Public}, 0)
+		g.lose(now, link.Contact{Addr: wire.Unmap(addr), Reach: link.Public}, 0)
 	}
 	g.lost.all = true
 	g.wake(now)
@@ -102,7 +102,7 @@ func (g *Group) Send(now mono.Time, p *Peer, payload []byte) {
 func (g *Group) Post(now mono.Time, to netip.AddrPort, payload []byte) {
 	if !g.node.asleep && !g.left {
 		g.node.odometer.count(now, len(payload)+LetterOverhead)
-		g.post(route{addr: unmap(to)}, 0, link.KindLetter, payload)
+		g.post(route{addr: wire.Unmap(to)}, 0, link.KindLetter, payload)
 	}
 }
 

@@ -78,7 +78,7 @@ func (n *Node) Receive(now mono.Time, from netip.AddrPort, data []byte) {
 	if n.asleep || len(data) == 0 || !from.IsValid() {
 		return
 	}
-	source := route{addr: unmap(from)}
+	source := route{addr: wire.Unmap(from)}
 	if link.Kind(data[0]) == link.KindRelayed && len(data) > 1 {
 		source.relayed, data = true, data[1:]
 	}
@@ -204,5 +204,3 @@ func (n *Node) atPace(d time.Duration) time.Duration {
 func backoff(first time.Duration, doublings int, limit time.Duration) time.Duration {
 	return min(first<<min(max(doublings, 0), 20), limit)
 }
-
-func unmap(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }

@@ -84,7 +84,7 @@ func (g *Group) useIntroducers(now mono.Time, addrs []netip.AddrPort) {
 	weights := make(map[netip.AddrPort][sha256.Size]byte, len(addrs))
 	order := make([]netip.AddrPort, len(addrs))
 	for i, addr := range addrs {
-		order[i] = unmap(addr)
+		order[i] = wire.Unmap(addr)
 		weights[order[i]] = sha256.Sum256(wire.AppendAddr(g.keys.Topic[:], addr))
 	}
 	slices.SortFunc(order, func(a, b netip.AddrPort) int {

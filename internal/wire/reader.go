@@ -139,3 +139,8 @@ func AppendAddr(b []byte, addr netip.AddrPort) []byte {
 	ip := addr.Addr().Unmap().AsSlice()
 	return binary.BigEndian.AppendUint16(append(append(b, byte(len(ip))), ip...), addr.Port())
 }
+
+// Unmap gives an IPv4 address one form, whichever kind of socket saw it.
+func Unmap(addr netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port())
+}

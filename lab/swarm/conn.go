@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/wire"
 	"kestrel.example/skein/lab/impair"
 	"kestrel.example/skein/lab/scenario"
 	"kestrel.example/skein/lab/swarm/rawudp"
@@ -111,7 +112,7 @@ func (c *conn) WriteToUDPAddrPort(data []byte, to netip.AddrPort) (int, error) {
 	now := c.now()
 	c.move(now)
 	c.meter.Sent(now, len(data)+impair.HeaderBytes)
-	to = netip.AddrPortFrom(to.Addr().Unmap(), to.Port())
+	to = wire.Unmap(to)
 	from := netip.AddrPortFrom(c.addr, c.nat.Out(now, to))
 	at, copies := c.link.Send(now, len(data))
 	target, known := nodeAt(to.Addr(), c.Nodes)
