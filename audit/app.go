@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 
 const (
 	retryGap = 50 * time.Millisecond  // short, to catch a node just after it starts
+	mendTime = 10 * time.Second       // for a damaged record to be fetched again, once all is calm
 	pollGap  = 250 * time.Millisecond // between looks at the status
 )
 
@@ -25,7 +27,9 @@ type app struct {
 	stop   context.CancelFunc
 	tasks  sync.WaitGroup
 	read   atomic.Int64 // messages got in this life
+	last   atomic.Value // the position of the last of them
 	status atomic.Pointer[status]
+	trims  bool // the node has a retention limit
 }
 
 // sleep reports whether it slept the whole time.
@@ -69,11 +73,16 @@ func (a *app) follow(ctx context.Context, position string) {
 			position = m.Position
 			a.rec.add(m.event())
 			a.read.Add(1)
+			a.last.Store(position)
 			a.maybeReply(ctx, m)
 		})
 		if codeOf(err) == "stale_position" {
 			a.rec.add(event{Kind: stale, Position: position})
 			return
+		}
+		if p, ok := errors.AsType[*problem](err); ok && p.Code == "trimmed" && a.trims {
+			position = p.Start
+			continue
 		}
 		a.unexpected("the stream", err)
 	}
@@ -82,6 +91,7 @@ func (a *app) follow(ctx context.Context, position string) {
 func (a *app) watch(ctx context.Context) {
 	for sleep(ctx, pollGap) {
 		var s status
+		asked := now()
 		err := a.get(ctx, a.channel, &s)
 		a.unexpected("the status", err)
 		before := a.status.Swap(&s)
@@ -89,7 +99,9 @@ func (a *app) watch(ctx context.Context) {
 			a.rec.add(event{Kind: carrying})
 		}
 		if len(s.Missing) > 0 {
-			a.rec.add(event{Kind: missing, IDs: s.Missing})
+			parked, err := a.parked(ctx, s.Missing)
+			a.unexpected("the parked messages", err)
+			a.rec.add(event{At: asked, Kind: missing, IDs: s.Missing, Parked: parked})
 		}
 		if s.Outbox > outboxLimit {
 			a.rec.add(event{Kind: broke, Text: fmt.Sprintf("the outbox holds %d, over its limit", s.Outbox)})
@@ -100,7 +112,8 @@ func (a *app) watch(ctx context.Context) {
 // idle reports whether the app and its node have nothing left to do, as far as they know.
 func (a *app) idle() bool {
 	s := a.status.Load()
-	return len(a.sends) == 0 && int64(s.Messages) == a.read.Load() && len(unfinished(*s)) == 0
+	readAll := int64(s.Messages) == a.read.Load() || a.trims && a.last.Load() == s.End
+	return len(a.sends) == 0 && readAll && len(unfinished(*s)) == 0
 }
 
 // finish offers the node the positions of earlier lives, and rereads the log both ways.
@@ -114,7 +127,11 @@ func (a *app) finish(ctx context.Context, record []event) {
 		a.rec.add(event{Kind: broke, Text: fmt.Sprintf("no last status: %v", err)})
 		return
 	}
-	end.Sum = a.reread(ctx, "after", "")
+	start := ""
+	if a.trims {
+		start = end.Status.Start
+	}
+	end.Sum = a.reread(ctx, "after", start)
 	end.BackSum = a.reread(ctx, "before", "end")
 	a.rec.add(end)
 }
@@ -123,7 +140,7 @@ func (a *app) finish(ctx context.Context, record []event) {
 func (a *app) offer(ctx context.Context, position string) {
 	if _, err := a.page(ctx, "after", position); err == nil {
 		a.rec.add(event{Kind: accepted, Position: position})
-	} else if codeOf(err) != "stale_position" {
+	} else if code := codeOf(err); code != "stale_position" && (code != "trimmed" || !a.trims) {
 		a.unexpected("a read after an old position", err)
 	}
 }
@@ -134,6 +151,9 @@ func (a *app) reread(ctx context.Context, direction, position string) string {
 	for seen := map[string]bool{}; !seen[position]; {
 		seen[position] = true
 		page, err := a.page(ctx, direction, position)
+		for until := time.Now().Add(mendTime); codeOf(err) == "damaged" && time.Now().Before(until) && sleep(ctx, pollGap); {
+			page, err = a.page(ctx, direction, position)
+		}
 		switch {
 		case err != nil:
 			return err.Error()

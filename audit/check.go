@@ -36,9 +36,14 @@ var promises = []promise{
 // withdrawalTime is how long a member may go on calling a message missing after a holder became reachable.
 const withdrawalTime = 20 * time.Second
 
+const (
+	shortestSearch = 27 * time.Second // as documented
+	statusLag      = 2 * time.Second  // a status may be this far behind the node's own log and parked messages
+)
+
 // check fills in the findings. The first two steps tie IDs to sends, which the others rely on.
 func (h *history) check() {
-	for _, step := range []func(*life){h.checkAnswers, h.checkDeliveries, h.checkOrder, h.checkCuts, h.checkMissing, h.checkEnd} {
+	for _, step := range []func(*life){h.checkAnswers, h.checkDeliveries, h.checkOrder, h.checkCuts, h.checkMissing, h.checkSearches, h.checkEnd} {
 		for _, l := range h.lives {
 			step(l)
 		}
@@ -61,6 +66,7 @@ func (h *history) check() {
 func (h *history) checkAnswers(l *life) {
 	for _, e := range only(l.events, saved, refused, forgotten) {
 		switch s := h.byKey[e.Key]; {
+		case e.Kind == forgotten && l.trims && h.excused(l, e.ID): // it must have been confirmed, and is checked as such
 		case e.Kind == forgotten:
 			h.find(keepsSaved, "%v saved %s and then called it unknown", l, e.ID)
 		case e.Kind == refused:
@@ -147,7 +153,7 @@ func (h *history) checkCompleteness() {
 				due[e.ID] = fmt.Sprintf("%v %s", l, e.Kind)
 			}
 		}
-		for _, e := range only(l.events, confirmed) {
+		for _, e := range only(l.events, confirmed, forgotten) {
 			acknowledged[e.ID] = true
 		}
 	}
@@ -210,6 +216,42 @@ func (h *history) checkMissing(l *life) {
 	}
 }
 
+// checkSearches faults a report, whatever faults there are, if it comes sooner than a search can, or if the node
+// itself has the message.
+func (h *history) checkSearches(l *life) {
+	reported, parkedSince := map[string]bool{}, map[string]int64{}
+	for _, e := range only(l.events, missing) {
+		for _, id := range e.IDs {
+			if !slices.Contains(e.Parked, id) || parkedSince[id] == 0 {
+				parkedSince[id] = e.At
+			}
+			place, read := l.place[id]
+			switch s := h.byID[id]; {
+			case reported[id]:
+				continue
+			case s != nil && e.At-s.try.At < shortestSearch.Microseconds():
+				h.find(honestMissing, "%v called %s missing %d ms after it was written", l, id, (e.At-s.try.At)/1000)
+			case read && e.At-l.log[place].At > statusLag.Microseconds():
+				h.find(honestMissing, "%v called %s missing, which it had delivered", l, id)
+			case e.At-parkedSince[id] > statusLag.Microseconds():
+				h.find(honestMissing, "%v called %s missing, which it had parked", l, id)
+			default:
+				continue
+			}
+			reported[id] = true
+		}
+	}
+}
+
+// kept returns the end of the log that retention has left, going by the length in a logSum.
+func (l *life) kept(pages string) []event {
+	var count int
+	if _, err := fmt.Sscanf(pages, "%d:", &count); err != nil || !l.trims || l.floor == 0 || count == 0 || count > len(l.log) {
+		return l.log
+	}
+	return l.log[len(l.log)-count:]
+}
+
 // unfinished says what a status shows to be still under way.
 func unfinished(s status) map[promise]string {
 	left := map[promise]string{}
@@ -230,7 +272,7 @@ func (h *history) checkEnd(l *life) {
 		for p, what := range unfinished(*end.Status) {
 			h.find(p, "%v ended with %s", l, what)
 		}
-		if streamed := logSum(l.log); end.Sum != streamed || end.BackSum != streamed {
+		if streamed := logSum(l.kept(end.Sum)); end.Sum != streamed || end.BackSum != streamed {
 			h.find(stableLog, "%v streamed %s, but its pages gave %s forwards and %s backwards", l, streamed, end.Sum, end.BackSum)
 		}
 		if open := l.openSends(); len(open) > 0 {
@@ -258,7 +300,7 @@ func (h *history) checkPositions() {
 			continue
 		}
 		earlier := h.lives[i-l.number+1 : i]
-		kept := only(h.lives[i-1].surviving(), got)
+		kept := only(h.lives[i-1].events[:h.lives[i-1].backup], got)
 		if !l.beginsWith(kept) {
 			h.find(stableLog, "%v does not begin with the %d messages of its backup", l, len(kept))
 		}

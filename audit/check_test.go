@@ -129,6 +129,13 @@ func TestAllowedHistoriesPass(t *testing.T) {
 			s.get(a, "a0", "b0")
 			s.end(b, status{Parked: 1, Missing: []string{"a1"}})
 		},
+		"an unconfirmed message is restored and then wiped": func(s *story) {
+			s.send(a, "a1")
+			s.add(a, event{Kind: backedUp})
+			s.setBack(a)
+			s.setBack(a)
+			s.get(a, "a0", "b0")
+		},
 		"an unanswered send arrives": func(s *story) {
 			s.try(a, "a1")
 			s.setBack(a)
@@ -139,6 +146,10 @@ func TestAllowedHistoriesPass(t *testing.T) {
 			s.add(c, event{Kind: born, Author: "2", FromNow: true})
 			s.send(a, "a1")
 			s.allGet("a1")
+		},
+		"history below a floor": func(s *story) {
+			s.add(c, event{Kind: born, Author: "2", Trims: true})
+			s.end(c, status{Floor: 1})
 		},
 		"missing while the holder is cut off": func(s *story) {
 			s.cutOff(a, func() {
@@ -168,6 +179,14 @@ var plants = []struct {
 		s.send(a, "a1")
 		s.add(a, event{Kind: backedUp})
 		s.setBack(a)
+		s.get(a, "a0", "b0")
+	}},
+	{"lost though restored twice", keepsSaved, func(s *story) {
+		s.send(a, "a1")
+		for range 2 {
+			s.add(a, event{Kind: backedUp})
+			s.setBack(a)
+		}
 		s.get(a, "a0", "b0")
 	}},
 	{"history not fetched after a wipe", keepsSaved, func(s *story) { s.setBack(c); s.get(c, "a0") }},
@@ -248,6 +267,35 @@ var plants = []struct {
 		s.add(b, event{Kind: missing, IDs: []string{"a1"}})
 		s.get(b, "a1")
 		s.get(c, "a1")
+	}},
+	{"missing before a search can end", honestMissing, func(s *story) {
+		s.send(a, "a1")
+		s.add(b, event{Kind: missing, IDs: []string{"a1"}})
+		s.allGet("a1")
+	}},
+	{"missing from its own log", honestMissing, func(s *story) {
+		s.cutOff(b, func() {
+			s.clock += shortestSearch.Microseconds()
+			s.add(b, event{Kind: missing, IDs: []string{"a0"}})
+		})
+	}},
+	{"missing though parked", honestMissing, func(s *story) {
+		for range 4 {
+			s.add(b, event{Kind: missing, IDs: []string{"a1"}, Parked: []string{"a1"}})
+		}
+	}},
+	{"history gone with no floor shown", keepsSaved, func(s *story) { s.add(c, event{Kind: born, Author: "2", Trims: true}) }},
+	{"trimmed before another held it", exactAck, func(s *story) {
+		s.add(c, event{Kind: born, Author: "2", Trims: true})
+		s.send(c, "c1")
+		s.add(c, event{Kind: forgotten, ID: "c1"})
+		s.setBack(c)
+		s.get(c, "a0", "b0")
+	}},
+	{"out of order below a floor", causalOrder, func(s *story) {
+		s.add(c, event{Kind: born, Author: "2", Trims: true})
+		s.get(c, "b0", "a0")
+		s.end(c, status{Floor: 1})
 	}},
 	{"missing never withdrawn", honestMissing, func(s *story) { s.end(b, status{Missing: []string{"a0"}}) }},
 	{"blocked in silence", honestMissing, func(s *story) { s.end(b, status{Parked: 1}) }},

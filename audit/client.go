@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 )
@@ -43,12 +44,16 @@ type status struct {
 	CatchingUp bool     `json:"catching_up"`
 	Carrying   bool     `json:"carrying"`
 	Missing    []string `json:"missing"`
+	Floor      uint64   `json:"floor"`
+	Start      string   `json:"start"`
+	End        string   `json:"end"`
 }
 
 // A problem is an error that the node itself answered.
 type problem struct {
-	Code string `json:"code"`
-	Text string `json:"error"`
+	Code  string `json:"code"`
+	Text  string `json:"error"`
+	Start string `json:"start"` // with "trimmed"
 }
 
 func (p *problem) Error() string { return p.Code + ": " + p.Text }
@@ -134,6 +139,18 @@ func (c client) page(ctx context.Context, direction, position string) ([]event, 
 	return entries, err
 }
 
+// parked returns those of ids that the node shows as waiting for an earlier message.
+func (c client) parked(ctx context.Context, ids []string) (among []string, err error) {
+	var reply struct{ Messages []struct{ ID string } }
+	err = c.get(ctx, c.channel+"/blocked?limit=1000", &reply)
+	for _, m := range reply.Messages {
+		if slices.Contains(ids, m.ID) {
+			among = append(among, m.ID)
+		}
+	}
+	return among, err
+}
+
 // stream hands over each message after a position, until the stream breaks.
 func (c client) stream(ctx context.Context, after string, each func(message)) error {
 	body, err := c.open(ctx, http.MethodGet, c.channel+"/stream", nil, map[string]string{"Last-Event-ID": after})
@@ -157,7 +174,7 @@ func (c client) stream(ctx context.Context, after string, each func(message)) er
 		if data := fields["data"]; data != "" {
 			var m message
 			if json.Unmarshal([]byte(data), &m) != nil || m.Position != fields["id"] {
-				return &problem{"malformed_event", fmt.Sprintf("id %s with %.200s", fields["id"], data)}
+				return &problem{Code: "malformed_event", Text: fmt.Sprintf("id %s with %.200s", fields["id"], data)}
 			}
 			each(m)
 		}

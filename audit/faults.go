@@ -33,7 +33,7 @@ type injector struct {
 	load    load
 	invite  string
 	rec     *recorder
-	fromNow bool
+	options options
 	cutting sync.Mutex // held during a partition
 }
 
@@ -59,22 +59,33 @@ func (in *injector) nodeBlows() []blow {
 		{"full disk", in.fillable, in.fill(in.wait)},
 		{"restart on a full disk", in.fillable, in.fill(in.crashTwice)},
 	}
-	if in.fromNow {
+	if in.options.fromNow {
 		// The last member is never the source of a clone, so no other loses its history.
 		blows = append(blows, blow{"join from now", func(*rand.Rand) group { return in.all[len(in.all)-1:] }, in.skipHistory})
+	}
+	if in.options.older != "" {
+		blows = append(blows, blow{"upgrade", in.some(len(in.all) / 3), in.upgrade})
+	}
+	if in.options.hardware {
+		blows = append(blows, blow{"damaged record", in.some(3), in.damage}, blow{"failed syncs", in.busyAuthor, in.failSyncs},
+			blow{"failed syncs at the carrier", in.carrier, in.failSyncs})
 	}
 	return blows
 }
 
 func (in *injector) networkBlows() []blow {
 	everyone := func(*rand.Rand) group { return in.all }
-	return []blow{
+	blows := []blow{
 		{"partition", in.some(len(in.all) / 2), in.partition},
 		{"cut off and kill an author", in.busyAuthor, in.locked(in.strand)},
 		{"one-way partition", in.some(len(in.all) / 4), in.deafen},
 		{"destroy a dependency", in.some(1), in.locked(in.orphan)},
 		{"kill everyone", everyone, in.locked(func(g group, _ time.Duration) error { return in.restart(syscall.SIGKILL)(g, 0) })},
 	}
+	if in.options.hardware {
+		blows = append(blows, blow{"jam", everyone, in.jam})
+	}
+	return blows
 }
 
 // run deals faults until the load ends, and returns once all are undone. Each kind comes once before any comes twice.
@@ -177,6 +188,14 @@ func (in *injector) crashTwice(g group, d time.Duration) error {
 	return nil
 }
 
+// upgrade kills nodes, and starts the program under test on their folders.
+func (in *injector) upgrade(g group, d time.Duration) error {
+	for _, m := range g {
+		m.skein = in.options.skein
+	}
+	return in.restart(syscall.SIGKILL)(g, d/4)
+}
+
 func (in *injector) pause(g group, d time.Duration) error {
 	return g.each(func(m *member) error {
 		err := m.process.Signal(syscall.SIGSTOP)
@@ -223,6 +242,7 @@ func (in *injector) clone(g group, _ time.Duration) error {
 	in.cutting.Lock()
 	defer in.cutting.Unlock()
 	backup, err := in.backUp(g[0], g[1])
+	g[1].skein = g[0].skein // no older program is promised to open a newer one's folder
 	return errors.Join(err, in.setBack(g[1], backup))
 }
 

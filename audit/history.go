@@ -13,10 +13,13 @@ type life struct {
 	member, number int
 	author         string
 	last, fromNow  bool
+	trims          bool
+	floor          uint64 // in its last status
 	events         []event
 	log            []event        // the got events
 	place          map[string]int // ID -> first index in log
-	backup         int            // how many of the events the next life's disk has seen
+	next           *life
+	backup         int // how many of the events the next life's disk has seen
 }
 
 func (l *life) String() string { return fmt.Sprintf("member %d (life %d)", l.member, l.number) }
@@ -25,8 +28,11 @@ func splitLives(member int, record []event) (lives []*life) {
 	var l *life
 	for _, e := range record {
 		if e.Kind == born {
-			l = &life{member: member, number: len(lives) + 1, author: e.Author, fromNow: e.FromNow, place: map[string]int{}}
-			lives = append(lives, l)
+			before := l
+			l = &life{member: member, number: len(lives) + 1, author: e.Author, fromNow: e.FromNow, trims: e.Trims, place: map[string]int{}}
+			if lives = append(lives, l); before != nil {
+				before.next = l
+			}
 		}
 		if l == nil {
 			continue
@@ -37,6 +43,8 @@ func splitLives(member int, record []event) (lives []*life) {
 				l.place[e.ID] = len(l.log)
 			}
 			l.log = append(l.log, e)
+		case ended:
+			l.floor = e.Status.Floor
 		case backedUp:
 			l.backup = len(l.events)
 		}
@@ -55,10 +63,13 @@ func (l *life) lastPosition() string {
 	return l.log[len(l.log)-1].Position
 }
 
-// surviving is the events whose effects were never taken off the disk.
+// surviving is the events whose effects were never taken off the disk. A restored backup can be wiped in its turn.
 func (l *life) surviving() []event {
-	if l.last {
+	switch {
+	case l.last:
 		return l.events
+	case len(l.next.surviving()) == 0:
+		return nil
 	}
 	return l.events[:l.backup]
 }
@@ -129,9 +140,19 @@ func (s *send) content() content { return content{s.life.author, s.try.Sum} }
 
 // excused reports whether a message is history to a life that joined from now. It is not if it was written after
 // that life's first delivery, by when the life had surely chosen its start.
+// A life with retention is excused below the floor that it ended with, which only a last life has shown.
 func (h *history) excused(l *life, id string) bool {
+	if l.trims && (!l.last || heightOf(id) < l.floor) {
+		return true
+	}
 	s := h.byID[id]
 	return l.fromNow && s != nil && (len(l.log) == 0 || s.try.At < l.log[0].At)
+}
+
+// heightOf returns the number that starts an ID.
+func heightOf(id string) (height uint64) {
+	_, _ = fmt.Sscanf(id, "%d-", &height) // 0 if there is none
+	return height
 }
 
 func (h *history) members() []int { return slices.Sorted(maps.Keys(h.records)) }

@@ -31,6 +31,8 @@ type member struct {
 	rec       *recorder
 	fromNow   atomic.Bool // it skips the history whenever it joins
 
+	retain int // bytes of history that it keeps; 0 is all
+
 	busy    sync.Mutex // held by a fault
 	app     atomic.Pointer[app]
 	process *os.Process
@@ -147,10 +149,11 @@ func (m *member) live(ctx context.Context, l load, invite string, newLife bool) 
 		return err
 	}
 	if newLife {
-		if err := c.post(ctx, "/v1/join", map[string]any{"invite": invite, "members": m.seeds, "from_now": m.fromNow.Load()}, &struct{}{}); err != nil {
+		join := map[string]any{"invite": invite, "members": m.seeds, "from_now": m.fromNow.Load(), "retain_bytes": m.retain}
+		if err := c.post(ctx, "/v1/join", join, &struct{}{}); err != nil {
 			return fmt.Errorf("member %d joining: %w", m.index, err)
 		}
-		m.rec.add(event{Kind: born, Author: key, FromNow: m.fromNow.Load()})
+		m.rec.add(event{Kind: born, Author: key, FromNow: m.fromNow.Load(), Trims: m.retain > 0})
 	}
 	var joined struct{ Channels []struct{ ID string } }
 	if err := c.get(ctx, "/v1/channels", &joined); err != nil || len(joined.Channels) != 1 {
@@ -161,7 +164,7 @@ func (m *member) live(ctx context.Context, l load, invite string, newLife bool) 
 	if err != nil {
 		return err
 	}
-	a := &app{client: c, rec: m.rec, author: author{load: l, member: m.index}}
+	a := &app{client: c, rec: m.rec, trims: m.retain > 0, author: author{load: l, member: m.index}}
 	if lives := splitLives(m.index, record); newLife && len(lives) > 1 {
 		a.offer(ctx, lives[len(lives)-2].lastPosition())
 	}

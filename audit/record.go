@@ -18,7 +18,7 @@ import (
 type kind string
 
 const (
-	born      kind = "born"      // a life begins, on a new, wiped or restored disk: Author, FromNow
+	born      kind = "born"      // a life begins, on a new, wiped or restored disk: Author, FromNow, Trims
 	backedUp  kind = "backed-up" // the disk is copied after this, and the next life starts from the copy
 	tried     kind = "tried"     // before a send's first request: Key, Text, Size, Sum
 	saved     kind = "saved"     // a send returned: Key, ID
@@ -29,7 +29,7 @@ const (
 	forgotten kind = "forgotten" // the node called a saved message unknown: ID
 	stale     kind = "stale"     // the node rejected a position of this life: Position
 	accepted  kind = "accepted"  // the node accepted the last position of an earlier life: Position
-	missing   kind = "missing"   // the status lists these: IDs
+	missing   kind = "missing"   // the status lists IDs, of which the node also shows Parked
 	carrying  kind = "carrying"  // the status says that the node has become a carrier
 	ended     kind = "ended"     // the last status, and both rereadings of the log: Status, Sum, BackSum
 	broke     kind = "broke"     // the node did what the documents do not allow: Text
@@ -53,6 +53,8 @@ type event struct {
 	Until    int64    `json:"until,omitempty"`
 	Members  []int    `json:"members,omitempty"`
 	FromNow  bool     `json:"from_now,omitempty"`
+	Trims    bool     `json:"trims,omitempty"` // the life has a retention limit
+	Parked   []string `json:"parked,omitempty"`
 	Cut      bool     `json:"cut,omitempty"` // no packet passes between Members and the rest
 }
 

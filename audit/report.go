@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
 const (
@@ -26,6 +27,7 @@ func checkFolders(folders ...string) error {
 	h := newHistory(records)
 	h.check()
 	h.printTotals()
+	h.printWaits()
 	for _, p := range promises {
 		findings := h.findings[p]
 		if len(findings) == 0 {
@@ -90,6 +92,36 @@ func (h *history) printTotals() {
 	}
 	fmt.Printf("%d lives, %d messages, %d IDs called missing\nevents: %s\nfaults: %s\n",
 		len(h.lives), len(h.byID), len(calledMissing), tally(events), tally(faults))
+}
+
+// printWaits shows the time from a send to each delivery in a life that had begun by then. It includes the faults
+// themselves, and no promise bounds it.
+func (h *history) printWaits() {
+	const span = 4 * time.Second // of sends that share a median
+	var all []time.Duration
+	spans := map[int64][]time.Duration{}
+	for _, l := range h.lives {
+		for _, e := range l.log {
+			if s := h.byID[e.ID]; s != nil && s.try.At > l.events[0].At {
+				wait, i := time.Duration(e.At-s.try.At)*time.Microsecond, s.try.At/span.Microseconds()
+				all, spans[i] = append(all, wait), append(spans[i], wait)
+			}
+		}
+	}
+	if len(all) == 0 {
+		return
+	}
+	worst := 0.0
+	for _, waits := range spans {
+		worst = max(worst, percentile(waits, 50))
+	}
+	fmt.Printf("waits: median %.1fs, p99 %.1fs, worst median over %v %.1fs\n", percentile(all, 50), percentile(all, 99), span, worst)
+}
+
+// percentile is in seconds.
+func percentile(waits []time.Duration, percent int) float64 {
+	slices.Sort(waits)
+	return waits[len(waits)*percent/100].Seconds()
 }
 
 func tally(counts map[string]int) string {

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,7 +64,7 @@ func runInside(ctx context.Context, o options) error {
 	if err != nil {
 		return err
 	}
-	in := injector{ctx: ctx, all: g, fromNow: o.fromNow}
+	in := injector{ctx: ctx, all: g, options: o}
 	if in.rec, err = openRecorder(filepath.Join(o.records, faultsName+recordExtension)); err != nil {
 		return err
 	}
@@ -92,11 +93,18 @@ func prepare(o options) (group, error) {
 	if err := openNetwork(o.loss); err != nil {
 		return nil, err
 	}
+	if err := syscall.Mount("proc", "/proc", "proc", 0, ""); err != nil { // strace finds threads there
+		return nil, err
+	}
 	hosts := make([]string, o.members)
 	for i := range hosts {
 		hosts[i] = loopbackHost(i)
 	}
+	o.skein = cmp.Or(o.older, o.skein)
 	g, err := newGroup(o, hosts, 0, o.members)
+	if err == nil {
+		g[len(g)-1].retain = o.retain
+	}
 	for i := 0; i < len(g) && err == nil; i += tmpfsEvery {
 		err = syscall.Mount("tmpfs", g[i].disk, "tmpfs", 0, tmpfsSize)
 	}
@@ -111,7 +119,7 @@ func (g group) settle(ctx context.Context, limit time.Duration) {
 		length := g[0].app.Load().read.Load()
 		if slices.ContainsFunc(g, func(m *member) bool {
 			a := m.app.Load()
-			return !a.idle() || a.read.Load() != length && !m.fromNow.Load()
+			return !a.idle() || a.read.Load() != length && !m.fromNow.Load() && m.retain == 0
 		}) {
 			calm = time.Now()
 		}
