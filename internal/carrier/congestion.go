@@ -6,6 +6,7 @@ import (
 	"kestrel.example/skein/internal/flow"
 	"kestrel.example/skein/internal/mono"
 	"kestrel.example/skein/internal/piece"
+	"kestrel.example/skein/internal/spread"
 	"kestrel.example/skein/internal/wire"
 )
 
@@ -63,4 +64,10 @@ func (c *Carrier) saturated() bool {
 // Congested reports whether the stream is saturated, the network is jammed, or this member trails.
 func (c *Carrier) Congested() bool {
 	return c.saturated() || c.links.Jammed() || c.links.Now < c.congestion.trailsUntil || c.probeWaits()
+}
+
+// Pressed reports whether this member carries a large channel, and its own bundles are full. In a small
+// channel it is everybody's neighbour, and may be a straggler's only source.
+func (c *Carrier) Pressed() bool {
+	return c.duty != nil && c.links.Members >= spread.SmallChannel && c.Carrying() && c.saturated()
 }

@@ -156,6 +156,8 @@ func (m *member) Found(id wire.ID) {
 	}
 }
 
+func (m *member) Pressed() bool { return m.carrier.Pressed() }
+
 func (m *member) Shadowed(id wire.ID) bool { return m.graph.Shadowed(id) }
 
 func (m *member) DurableHeads() []wire.ID { return (*Channel)(m).shownHeads() }

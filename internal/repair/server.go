@@ -20,6 +20,8 @@ type Shelf interface {
 	Enclosing(ref wire.Ref) (wire.Ref, bool)
 	// List appends the delivered bundles from one Ref up to a height, as far as into has room.
 	List(from wire.Ref, below uint64, into []wire.Ref) []wire.Ref
+	// Pressed reports whether the member carries a stream that takes all its upload.
+	Pressed() bool
 }
 
 // linkLimit is the bytes a second that one neighbour may be sent in answer to live requests and listings.
@@ -32,6 +34,10 @@ var linkShare = flow.Limit{Rate: 40_000, Burst: 48 << 10}
 // trickleLimit is the requests a second that are answered however far the uplink is in debt. Members that
 // spent all of it on asking would otherwise never get what they ask for.
 var trickleLimit = flow.Limit{Rate: 30, Burst: 10}
+
+// pressedLimit is what all neighbours together are sent by a carrier that is pressed. If answers displaced
+// its stripes, more would be lost on their first hop, and more neighbours would ask.
+var pressedLimit = flow.Limit{Rate: 40_000, Burst: 24 << 10}
 
 const (
 	// maxDebt is how far ahead of its allowance a node may have sent, and still answer requests.
@@ -66,6 +72,7 @@ type Server struct {
 	shelf    Shelf
 	clients  neighbour.Table[client]
 	trickle  flow.Bucket
+	pressed  flow.Bucket
 	deferred []request
 	history  history
 }
@@ -135,6 +142,9 @@ func (s *Server) dropStale() {
 
 func (s *Server) affords(c *client) bool {
 	now := s.links.Now
+	if s.shelf.Pressed() && s.pressed.Left(now, pressedLimit) <= 0 {
+		return false
+	}
 	if s.links.Spared() >= now.Add(maxDebt) {
 		return c.quota.Left(now, linkLimit) > 0 && s.trickle.Take(now, trickleLimit, 1)
 	}
@@ -142,6 +152,9 @@ func (s *Server) affords(c *client) bool {
 }
 
 func (s *Server) charge(c *client, bytes int) {
+	if s.shelf.Pressed() {
+		s.pressed.Spend(s.links.Now, pressedLimit, bytes)
+	}
 	c.quota.Spend(s.links.Now, linkLimit, bytes)
 	c.share.Take(s.links.Now, linkShare, bytes)
 }
