@@ -83,8 +83,9 @@ func (c *Carrier) copied(b *wire.Bundle) bool {
 
 // Overtakes reports whether b is one of the solo messages that began a burst, which a working carrier has in
 // a bundle already. Relayed further, each would be one more head for authors to cite, and fill the next bundles.
+// Where round trips are long, the carrier leaves them to the flood.
 func (c *Carrier) Overtakes(b *wire.Bundle) bool {
-	return c.copied(b) && c.Busy() && c.links.Now.Sub(c.busyAt) < onset
+	return c.copied(b) && c.Busy() && c.links.Now.Sub(c.busyAt) < onset && c.lag() < 2*usualLag
 }
 
 // Supply gives the carrier a message that it has asked for.

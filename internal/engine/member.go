@@ -123,7 +123,7 @@ func (m *member) Arrived(a repair.Arrival) {
 	if cited := a.Hop == frame.FarHop && !a.Striped && m.graph.Awaits(b.ID); !a.History && !cited && (a.Striped || !c.fetcher.Doubts(b)) {
 		if a.Striped || c.spreader.Streaming() && a.Hop == frame.FarHop && !b.Solo() && len(b.Raw) <= piece.MaxStriped {
 			c.spreader.Rebuilt(b, a.Age, a.Asked, holders)
-		} else if !c.spreader.Streaming() || !c.carrier.Overtakes(b) {
+		} else if !c.carrier.Overtakes(b) {
 			c.spreader.Gossip(b, a.Hop.Next(), holders)
 		}
 		c.noteActivity(b, a.Hop != frame.FarHop)
