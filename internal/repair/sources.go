@@ -14,6 +14,8 @@ const (
 	// In a quiet channel most neighbours send one only twice a minute.
 	guessed     = 4
 	summaryLife = 1500 * time.Millisecond
+	// level is the factor for one that has come no further than this member, and so may lack the same side branch.
+	level = 16
 	// mute is the factor for one that has left requests unanswered and has sent nothing for muteAfter.
 	mute      = 64
 	muteAfter = 250 * time.Millisecond
@@ -35,6 +37,8 @@ func (f *Fetcher) doubt(link *neighbour.Link, height uint64, sure bool) int {
 		return 0
 	case link.Top < height:
 		factor = guessed
+	case link.Top <= f.host.Top():
+		factor = level
 	}
 	if f.standings.At(link).strikes > 0 && now.Sub(link.Heard) > muteAfter {
 		factor *= mute
