@@ -176,6 +176,9 @@ func (g *Graph) Gaps() []wire.ID {
 	return gaps
 }
 
+// Load returns the share of its limit that is parked.
+func (g *Graph) Load() float64 { return float64(g.cost) / float64(g.limit) }
+
 // Messages returns how many messages are parked. One may be in several bundles.
 func (g *Graph) Messages() int {
 	if g.messages == uncounted {

@@ -40,6 +40,8 @@ type Channel struct {
 	ephemerals spread.Ephemerals
 	authors    throttle.Authors
 
+	// unstashed is the last bundle that was taken from the stash.
+	unstashed wire.Ref
 	// unpublished holds the bundles that this member has made and delivered, until they are synced.
 	unpublished []*wire.Bundle
 	// neighbours is what the next commit stores for the next start, or nil.

@@ -9,6 +9,9 @@ import (
 // two minutes of the busiest channel, beside the history that waits for a straggler.
 const stashLimit = 12 << 20
 
+// unstashedLoad is the share of parking that bundles from the stash may fill: about a hundred packed ones.
+const unstashedLoad = 0.1
+
 // keep delivers or parks a bundle that has arrived, or stashes it if a catch-up has far to go before its turn.
 // When the stash is full, history is parked and the rest is dropped.
 func (c *Channel) keep(b *wire.Bundle, from causal.Source, history bool) {
@@ -16,7 +19,7 @@ func (c *Channel) keep(b *wire.Bundle, from causal.Source, history bool) {
 	case !c.fetcher.WillReach(b.ID.Height) || c.graph.Awaits(b.ID):
 		c.retryLaterIf(c.graph.Add(b, from))
 	case c.stash.Put(b, from):
-		c.fetcher.Extend(b.ID.Height)
+		c.fetcher.Extend(b.ID.Ref())
 	case history:
 		c.retryLaterIf(c.graph.Add(b, from))
 	default:
@@ -28,12 +31,16 @@ func (c *Channel) keep(b *wire.Bundle, from causal.Source, history bool) {
 // unstash delivers or parks the stashed bundles whose turn is near, or all if the catch-up has stopped.
 func (c *Channel) unstash() {
 	for height, ok := c.stash.Lowest(); ok; height, ok = c.stash.Lowest() {
-		if c.fetcher.WillReach(height) {
+		// Heights say only roughly how near that is, so it stops once those before have to wait in numbers.
+		piling := c.fetcher.Advancing() && c.graph.Load() > unstashedLoad && c.graph.Parked(c.unstashed) != nil
+		if piling || c.fetcher.WillReach(height) {
 			c.planUpkeep(statusEvery)
 			return
 		}
 		raw, from := c.stash.Take()
-		c.retryLaterIf(c.graph.Add(c.reparse(raw), from))
+		b := c.reparse(raw)
+		c.unstashed = b.ID.Ref()
+		c.retryLaterIf(c.graph.Add(b, from))
 	}
 }
 

@@ -20,8 +20,9 @@ const (
 
 // probe is the listing that one neighbour was last asked for, outside a sweep.
 type probe struct {
-	rest frame.List
-	at   mono.Time
+	rest  frame.List
+	at    mono.Time
+	depth int // of the walk
 }
 
 // probeUnder asks a holder of w for a listing, if w is the next step of a walk.
@@ -36,13 +37,13 @@ func (f *Fetcher) probeUnder(w *want) {
 		return 1
 	})
 	if link != nil {
-		f.sendProbe(link, frame.List{From: wire.Ref{Height: w.ref.Height - min(w.ref.Height, probeSpan)}, Below: w.ref.Height})
+		f.sendProbe(link, frame.List{From: wire.Ref{Height: w.ref.Height - min(w.ref.Height, probeSpan)}, Below: w.ref.Height}, w.depth)
 	}
 }
 
 // sendProbe sends its request twice. It has no timer: the next step of the walk asks again.
-func (f *Fetcher) sendProbe(link *neighbour.Link, list frame.List) {
-	f.standings.At(link).probe = probe{list, f.links.Now}
+func (f *Fetcher) sendProbe(link *neighbour.Link, list frame.List, depth int) {
+	f.standings.At(link).probe = probe{list, f.links.Now, depth}
 	for range 2 {
 		link.Put(list.Append(f.links.Scratch()))
 		f.links.Flush()
@@ -58,11 +59,11 @@ func (f *Fetcher) probed(from *neighbour.Link, listing frame.Listing) {
 	p.rest = frame.List{}
 	for _, ref := range listing.Refs {
 		if w := f.hinted(from, ref, 0); w != nil {
-			w.holders, w.depth = w.holders|from.Mask(), max(w.depth, probeDepth-1)
+			w.holders, w.depth = w.holders|from.Mask(), max(w.depth, p.depth)
 		}
 	}
 	if count := len(listing.Refs); count == frame.MaxListing {
-		f.sendProbe(from, frame.List{From: after(listing.Refs[count-1]), Below: listing.List.Below})
+		f.sendProbe(from, frame.List{From: after(listing.Refs[count-1]), Below: listing.List.Below}, p.depth)
 	}
 }
 

@@ -148,6 +148,8 @@ type Fetcher struct {
 	pursuit   pursuit
 
 	asking, askingNext, askingEnclosed, askingInJam flow.Bucket
+	// advancingUntil is a few seconds after a sweep last delivered a bundle.
+	advancingUntil mono.Time
 	// deadEndUntil is how long atDeadEnd holds.
 	deadEndUntil mono.Time
 	// Nothing at or above ceiling is asked for until crowdedUntil, since it would only be evicted.

@@ -33,10 +33,13 @@ func (f *Fetcher) Lags() bool { return f.channelTop() > f.host.Top()+f.heightsOf
 // FarBehind reports whether it is in a long catch-up that makes progress.
 func (f *Fetcher) FarBehind() bool { return f.gettingOn() && f.channelTop() > f.host.Top()+farOff }
 
+// Advancing reports whether a sweep has delivered something in the last few seconds. It may have ended since,
+// with a cite that no listing showed holding up the rest.
+func (f *Fetcher) Advancing() bool { return f.links.Now < f.advancingUntil }
+
 // WillReach reports whether a catch-up that makes progress will come to height, though not soon.
 func (f *Fetcher) WillReach(height uint64) bool {
-	s := &f.sweep
-	return s.active && s.fruitful && height > max(s.front(), f.host.Top())+f.heightsOf(4*lagHeights) && f.links.Now.Sub(s.progress) < 3*firstPatience && f.Lags()
+	return f.Advancing() && height > f.host.Top()+f.heightsOf(4*lagHeights) && f.Lags()
 }
 
 // channelTop returns how far the channel has come, by the word of most neighbours. But most may be catching

@@ -119,7 +119,7 @@ func (f *Fetcher) leftToSweep(w *want) bool {
 	}
 	f.sweepAhead(w)
 	f.probeUnder(w)
-	if w.depth >= deepWalk && w.requests == 0 && (!s.active || w.ref.Height < s.from || w.ref.Height > s.until) && !f.gettingOn() {
+	if w.depth >= f.walkLimit(w.ref.Height) && w.requests == 0 && (!s.active || w.ref.Height < s.from || w.ref.Height > s.until) && !f.gettingOn() {
 		s.reach = min(max(firstSpan, 2*s.reach), 1<<40)
 		from := w.ref.Height - min(s.reach, w.ref.Height)
 		if f.cover(from, w); s.active && s.next == from && w.holders != 0 {
@@ -128,6 +128,15 @@ func (f *Fetcher) leftToSweep(w *want) bool {
 	}
 	return s.active && w.assembly == nil && w.ref.Height > s.front()+f.heightsOf(farAhead) && w.ref.Height <= s.until &&
 		f.links.Now.Sub(s.progress) < firstPatience
+}
+
+// walkLimit returns how deep a walk at height gets before a sweep goes back for it. From far down, that sweep
+// has many heights to list on its way up again, so a probe is tried first.
+func (f *Fetcher) walkLimit(height uint64) int {
+	if height+farOff < f.host.Top() {
+		return deepWalk + 2
+	}
+	return deepWalk
 }
 
 // gettingOn reports whether a long catch-up has delivered something lately. A side branch far below can then
@@ -262,7 +271,7 @@ func (f *Fetcher) retire() {
 	s, now := &f.sweep, f.links.Now
 	for len(s.issued) > 0 && f.host.Delivered(s.issued[0]) {
 		s.issued, s.progress, s.patience, s.fruitful = s.issued[1:], now, firstPatience, true
-		s.delivered++
+		s.delivered, f.advancingUntil = s.delivered+1, now.Add(3*firstPatience)
 	}
 	if s.evicted && len(s.issued) > 0 && !f.underWay(s.issued[0]) {
 		// It came and was evicted, and so may those after it have been.
@@ -284,5 +293,11 @@ func (f *Fetcher) underWay(ref wire.Ref) bool {
 	return w != nil && (w.history || w.awaited != 0) || f.host.HoldsRef(ref)
 }
 
-// Extend makes the catch-up go on as far as height.
-func (f *Fetcher) Extend(height uint64) { f.sweep.until = max(f.sweep.until, height) }
+// Extend makes the catch-up go on as far as a bundle that is stashed.
+func (f *Fetcher) Extend(to wire.Ref) {
+	if s := &f.sweep; s.active {
+		s.until = max(s.until, to.Height)
+	} else {
+		f.sweepAhead(&want{ref: to})
+	}
+}
