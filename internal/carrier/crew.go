@@ -219,7 +219,7 @@ func (d *duty) improve() {
 		d.makeWay()
 		return
 	}
-	if d.links.Now.Sub(d.changedAt) < settling+16*d.slowness {
+	if d.links.Now.Sub(d.changedAt) < settling+16*d.slowness || d.relieve() {
 		return
 	}
 	best, lag, least := 0, d.distance()-quicker, d.ownStrength()

@@ -13,6 +13,9 @@ import (
 // stronger is the factor by which an uplink must be faster to count as such: more than the error in its measure.
 const stronger = 1.25
 
+// feeble is a strength that is far short of one copy of each stripe.
+const feeble = 0.15
+
 // strength returns the part of a carrier's need that an uplink meets, at most 1.
 func (c *Carrier) strength(uplink float64) float64 {
 	if need := c.links.CarrierNeed(); uplink < need {
@@ -21,7 +24,7 @@ func (c *Carrier) strength(uplink float64) float64 {
 	return 1
 }
 
-func (c *Carrier) ownStrength() float64 { return c.strength(c.links.Proven()) }
+func (c *Carrier) ownStrength() float64 { return c.strength(c.links.Offer()) }
 
 // strengthAt returns the strength of the neighbour at addr, or that of an unknown uplink.
 func (c *Carrier) strengthAt(addr netip.AddrPort) float64 {
@@ -31,10 +34,10 @@ func (c *Carrier) strengthAt(addr netip.AddrPort) float64 {
 	return c.strength(0)
 }
 
-// outclassed reports whether this member's uplink has proved too slow to carry, and a neighbour's is faster.
+// outclassed reports whether this member's connection has proved too slow to carry, and a neighbour's is faster.
 func (c *Carrier) outclassed() bool {
-	return c.links.WeakCarrier() && slices.ContainsFunc(c.links.All, func(link *neighbour.Link) bool {
-		return link.Public && !link.Relayed && link.Uplink() > stronger*c.links.Proven()
+	return (c.links.WeakCarrier() || c.links.Choked()) && slices.ContainsFunc(c.links.All, func(link *neighbour.Link) bool {
+		return link.Public && !link.Relayed && link.Uplink() > stronger*c.links.Offer()
 	})
 }
 
@@ -52,4 +55,23 @@ func (d *duty) makeWay() {
 	if link := d.candidate(crew); link != nil && d.strength(link.Uplink()) >= least {
 		d.issue(slices.Insert(crew, 1, link.Addr)...)
 	}
+}
+
+// relieve replaces a standby that could not carry at all, and reports whether it did. Such a member may
+// not even have room for its copies of the messages.
+func (d *duty) relieve() bool {
+	crew := slices.Clone(d.roster.Crew[:d.roster.Len()])
+	rank := 1 + slices.IndexFunc(crew[1:], func(addr netip.AddrPort) bool {
+		strength := d.strengthAt(addr)
+		return strength > 0 && strength < feeble
+	})
+	if rank == 0 || d.links.Choked() {
+		return false
+	}
+	link := d.candidate(crew)
+	if link == nil || d.strength(link.Uplink()) < 4*feeble {
+		return false
+	}
+	d.issue(append(slices.Delete(crew, rank, rank+1), link.Addr)...)
+	return true
 }

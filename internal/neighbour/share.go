@@ -28,6 +28,8 @@ const (
 	// carrierShare is how many times the rate of its streams a carrier needs to seed each stripe twice, and
 	// to beat and repair as well.
 	carrierShare = 6.5
+	// chokedOffer is the least offer that can be told, in bytes a second.
+	chokedOffer = 20_000
 	// planned is the part of the allowance that orders may fill. The rest is for swings and quiet channels.
 	planned = 0.85
 )
@@ -74,8 +76,23 @@ func (p *Port) CarrierNeed() float64 {
 	return rate * carrierShare
 }
 
-// Proven returns the bytes a second that the uplink has been seen to carry, if only in bursts, or 0.
-func (p *Port) Proven() float64 { return p.capacity.proven }
+// Choked reports whether packets have lately queued on their way to this node. A carrier takes in several
+// copies of every message, so it needs its downlink as much as its uplink.
+func (s *Set) Choked() bool {
+	if s.Lazy && s.Jamming() && s.Now.Sub(s.capacity.cutAt) > jamHold {
+		s.chokedUntil = s.Now.Add(forgetAfter)
+	}
+	return s.Now < s.chokedUntil
+}
+
+// Offer returns the bytes a second that the node could carry with: what its uplink has been seen to carry,
+// if only in bursts, or next to nothing if it is choked. It is 0 if unknown.
+func (s *Set) Offer() float64 {
+	if s.Choked() {
+		return chokedOffer
+	}
+	return s.capacity.proven
+}
 
 func part(limit flow.Limit, share float64) flow.Limit {
 	return flow.Limit{Rate: limit.Rate * share, Burst: minBurst}

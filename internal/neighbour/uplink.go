@@ -46,12 +46,13 @@ type uplink struct {
 	// Gauge returns what the packets sent after since show of the uplink. It may be nil.
 	Gauge func(now, since mono.Time, known float64) mesh.Uplink
 
-	bucket   flow.Bucket
-	wary     flow.Bucket // the same bytes, against waryLimit
-	owned    flow.Bucket // what channels spend of their own parts while nothing else is left
-	streams  []stream
-	capacity capacity
-	boost    float64 // how much is added to the allowance, as a multiple of it
+	bucket      flow.Bucket
+	wary        flow.Bucket // the same bytes, against waryLimit
+	owned       flow.Bucket // what channels spend of their own parts while nothing else is left
+	streams     []stream
+	capacity    capacity
+	chokedUntil mono.Time
+	boost       float64 // how much is added to the allowance, as a multiple of it
 
 	// Since reviewedAt: the bytes sent, and the history among them that had to wait.
 	reviewedAt    mono.Time
@@ -137,4 +138,4 @@ func (s *Set) SentHistory(bytes int, waited time.Duration) {
 }
 
 // NetworkChanged forgets what the last uplink could carry.
-func (p *Port) NetworkChanged() { p.capacity = capacity{} }
+func (p *Port) NetworkChanged() { p.capacity, p.chokedUntil = capacity{}, 0 }

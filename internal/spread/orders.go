@@ -55,7 +55,7 @@ func (s *Spreader) Order(link *neighbour.Link) frame.Order {
 	if s.Reserved || s.links.Metered || s.declines(link) {
 		order.Flags |= frame.OrderSpent
 	}
-	order.Flags |= frame.UplinkFlags(s.links.Proven())
+	order.Flags |= frame.UplinkFlags(s.links.Offer())
 	return order
 }
 
