@@ -181,3 +181,15 @@ func FuzzFrames(f *testing.F) {
 		}
 	})
 }
+
+func TestUplinkIsToldToWithinAFifthAndNeverOverstated(t *testing.T) {
+	for rate := 20_000.0; rate < 3e6; rate *= 1.03 {
+		flags := frame.UplinkFlags(rate)
+		if told := (flags | frame.OrderSpent).Uplink(); told > rate || told < rate/1.2 || flags&(frame.OrderStripes|frame.OrderHungry|frame.OrderSpent) != 0 {
+			t.Errorf("%.0f B/s is told as %.0f, in flags %08b", rate, told, flags)
+		}
+	}
+	if least, most := frame.UplinkFlags(0), frame.UplinkFlags(1e12); least != 0 || most != 0xf8 {
+		t.Errorf("the ends are %08b and %08b", least, most)
+	}
+}

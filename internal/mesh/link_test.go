@@ -2,12 +2,14 @@ package mesh
 
 import (
 	"bytes"
+	"math"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
 	"kestrel.example/skein/internal/link"
+	"kestrel.example/skein/internal/mono"
 	"kestrel.example/skein/internal/wire"
 )
 
@@ -158,4 +160,24 @@ func FuzzMember(f *testing.F) {
 		w.run(time.Second)
 		w.within(time.Minute, "still linked", connected([]*member{a, b}))
 	})
+}
+
+func TestAStampBehindABurstProvesTheRateOfTheUplink(t *testing.T) {
+	const rate, packet = 125_000, 500 // bytes a second, and bytes
+	var o odometer
+	o.bytes = math.MaxUint32 - 50_000 // it wraps on the way
+	now := mono.Time(time.Hour)
+	for range 100 {
+		now = now.Add(90 * time.Millisecond)
+		for behind := 1; behind <= 16; behind++ {
+			o.count(now, packet)
+			proven := o.proves(tally{now, o.bytes}, time.Duration(behind)*packet*time.Second/rate)
+			if proven > rate || behind > 10 && proven < 0.9*rate {
+				t.Fatalf("packet %d of a burst proves %.0f B/s", behind, proven)
+			}
+		}
+	}
+	if cap(o.tallies) > 64 {
+		t.Errorf("it keeps %d tallies", cap(o.tallies))
+	}
 }

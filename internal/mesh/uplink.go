@@ -35,6 +35,8 @@ const (
 type Uplink struct {
 	// Queue is the delay on the way out, above the least, that the links have in common.
 	Queue time.Duration
+	// Usual is the middle one of those delays, jitter included. It shows a queue sooner, and less surely.
+	Usual time.Duration
 	// Carries is the bytes a second that it is proven to carry, by a quarter of the links.
 	Carries float64
 }
@@ -91,7 +93,7 @@ type stamps struct {
 
 func (s *stamps) echo(stamp link.Stamp, o *odometer) {
 	s.echoed = s.sent[stamp.Echo%link.Serials]
-	s.calibrated = s.calibrated || o.proves(s.echoed, slightWait) <= max(o.known, surely)
+	s.calibrated = s.calibrated || o.proves(s.echoed, slightWait) <= max(o.known/2, surely)
 }
 
 // Uplink returns what the stamps sent after since say, once enough of them have been echoed.
@@ -103,12 +105,16 @@ func (n *Node) Uplink(now, since mono.Time, known float64) Uplink {
 	if newest = slices.DeleteFunc(newest, func(p *Peer) bool { return p.stamps.echoed.at <= since }); len(newest) < enough {
 		return Uplink{}
 	}
+	// If most have stood in a full queue, the others have a least delay that was measured behind it.
+	slices.SortStableFunc(newest, func(a, b *Peer) int { return cmp.Compare(a.timing.Queue(), b.timing.Queue()) })
+	if newest[(len(newest)-1)/2].timing.Queue() > fullQueue {
+		newest = slices.DeleteFunc(newest, func(p *Peer) bool { return p.timing.Queue() < alarming })
+	}
 	queues, rates := make([]time.Duration, 0, mostSamples), make([]float64, 0, mostSamples)
 	for _, p := range newest {
 		queue := p.timing.Queue()
 		queues, rates = append(queues, queue), append(rates, n.odometer.proves(p.stamps.echoed, queue))
 	}
-	slices.Sort(queues)
 	slices.Sort(rates)
 	// A queue delays all links alike, and jitter does not. One in many may have come up behind the queue.
 	low, middle := queues[min(1, len(queues)/(mostSamples/2))], queues[len(queues)/2]
@@ -116,7 +122,7 @@ func (n *Node) Uplink(now, since mono.Time, known float64) Uplink {
 	if len(queues) < leastSamples {
 		low = 0
 	}
-	return Uplink{max(0, low-chance), rates[len(rates)-1-len(rates)/4]}
+	return Uplink{max(0, low-chance), middle, rates[len(rates)-1-len(rates)/4]}
 }
 
 // lastEchoed returns the direct links with the newest echoes. One that came up behind a queue

@@ -33,7 +33,9 @@ type capacity struct {
 	probe float64
 	// proven is the same without the probing, and is known also of an uplink that has met no limit.
 	proven float64
-	cutAt  mono.Time
+	// taut is true while packets may be queueing, so that proven may be all there is.
+	taut  bool
+	cutAt mono.Time
 }
 
 // bound returns rate, or less if the uplink has proved slower.
@@ -56,6 +58,9 @@ func (c *capacity) review(now mono.Time, elapsed time.Duration, seen mesh.Uplink
 		c.rate = 0
 	case c.rate > 0:
 		c.rate = max(c.rate*math.Exp(c.probe*elapsed.Seconds()), min(seen.Carries, c.rate*mostRise))
+	}
+	if seen.Carries > 0 {
+		c.taut = seen.Usual > queueLimit
 	}
 	c.proven += max(0, seen.Carries-c.proven) / 4
 }

@@ -126,7 +126,11 @@ func halfBurst(rate float64) flow.Limit {
 // waryLimit is what the node may send in all, and still serve history. History can wait, so it goes hardly
 // faster than the uplink has proved to carry. On a fast one its own bursts soon prove more.
 func (p *Port) waryLimit(limit flow.Limit) flow.Limit {
-	return halfBurst(min(limit.Rate, max(unprovenRate, daring*p.capacity.proven)))
+	factor := daring
+	if p.capacity.taut {
+		factor = usable
+	}
+	return halfBurst(min(limit.Rate, max(unprovenRate, factor*p.capacity.proven)))
 }
 
 // SentHistory notes that so many of the bytes put on links were history, asked for so long ago. It is no

@@ -19,10 +19,6 @@ func connect(change func(*impair.Profile), people ...*person) {
 	}
 }
 
-func limitUplinks(rate float64, people ...*person) {
-	connect(func(p *impair.Profile) { p.Uplink = rate }, people...)
-}
-
 // waitP99 returns the 99th percentile of the time that readers waited for the messages saved from one on.
 func (s *story) waitP99(from int, readers ...*person) time.Duration {
 	var waits []time.Duration
@@ -41,7 +37,7 @@ func TestWeakUplinksRelayLessAndDelayNobody(t *testing.T) {
 	s := newStory(t, setting{phones: 50})
 	people := s.gather(50)
 	weak := people[38:]
-	limitUplinks(slow, weak...)
+	connect(func(p *impair.Profile) { p.Uplink = slow }, weak...)
 	s.chatter(250, people...)
 	s.wait(5 * time.Second)
 
@@ -60,17 +56,89 @@ func TestWeakUplinksRelayLessAndDelayNobody(t *testing.T) {
 	s.expect(wait < 600*time.Millisecond, "all wait as little as on fast uplinks: %v", wait)
 }
 
-func TestCarrierWithAWeakUplinkMakesWay(t *testing.T) {
-	t.Parallel()
-	s := newStory(t, setting{phones: 30})
-	people := s.gather(30)
-	s.chatter(250, people...)
-	s.wait(3 * time.Second)
-	carrier := people[slices.IndexFunc(people, func(p *person) bool { return p.status().Carrying })]
-	limitUplinks(1.2*megabit, carrier)
+func TestCarrierWithAWeakConnectionMakesWay(t *testing.T) {
+	for name, weaken := range map[string]func(*impair.Profile){
+		"uplink":   func(p *impair.Profile) { p.Uplink = 1.2 * megabit },
+		"downlink": func(p *impair.Profile) { p.Downlink = 1.2 * megabit },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStory(t, setting{phones: 30})
+			people := s.gather(30)
+			s.chatter(250, people...)
+			s.wait(3 * time.Second)
+			carrier := s.soleCarrier(people)
+			connect(weaken, carrier)
 
-	s.within(5*time.Second, "another carries", func() bool { return !carrier.status().Carrying })
-	s.throughout(5*time.Second, "it does not carry again", func() bool { return !carrier.status().Carrying })
-	s.hush()
-	s.allArrive(2 * time.Second)
+			s.within(5*time.Second, "another carries", func() bool { return !carrier.status().Carrying })
+			s.throughout(5*time.Second, "it does not carry again", func() bool { return !carrier.status().Carrying })
+			s.hush()
+			s.allArrive(2 * time.Second)
+		})
+	}
+}
+
+func TestLiveMessagesGoBeforeHistoryOnSlowUplinks(t *testing.T) {
+	t.Parallel()
+	rep := simulate(t, Options{}, `
+warmup = "5s"
+duration = "12s"
+participants = 12
+[network]
+uplink_mbit = [0.5, 1]
+[[channels]]
+members = [12, 12]
+rate = [3.0, 3.0]
+backlog = 15000
+[[channels]]
+members = [12, 12]
+rate = [5.0, 5.0]
+[[faults]]
+kind = "join"
+at = "1s"
+count = 3
+`)
+	if rep.Broken() || rep.UploadMbit.Mean < 0.3 {
+		t.Fatalf("history did not fill the uplinks, at %.2f Mbit/s, or a promise was broken: %+v", rep.UploadMbit.Mean, rep.Promises)
+	}
+	for i, c := range rep.Channels {
+		if c.WaitMS.P99 > 500 {
+			t.Errorf("channel %d waits %v ms", i, c.WaitMS.P99)
+		}
+	}
+}
+
+// besideQuiet runs twenty phones in a quiet channel, which talks from the sixth second on, and in busy
+// ones. It returns the p99 waits in both, in milliseconds.
+func besideQuiet(t *testing.T, busy string) (quietWait, busyWait float64) {
+	t.Helper()
+	t.Parallel()
+	rep := simulate(t, Options{}, `
+warmup = "5s"
+duration = "10s"
+participants = 20
+[[channels]]
+members = [20, 20]
+rate = [0.01, 0.01]
+bursts = [{ at = "6s", for = "4s", factor = 1000.0 }]
+[[channels]]
+members = [20, 20]
+rate = [300.0, 300.0]
+`+busy)
+	if rep.Broken() {
+		t.Fatalf("%+v", rep.Promises)
+	}
+	return float64(rep.Channels[0].WaitMS.P99), float64(rep.Channels[1].WaitMS.P99)
+}
+
+func TestFourBusyChannelsStarveNeitherEachOtherNorAQuietOne(t *testing.T) {
+	if quiet, busy := besideQuiet(t, "count = 4"); quiet > 500 || busy > 2000 {
+		t.Errorf("the quiet one waits %v ms, and the busy ones %v", quiet, busy)
+	}
+}
+
+func TestQuietChannelFlowsBesideOneThatOverloadsEveryUplink(t *testing.T) {
+	if quiet, busy := besideQuiet(t, "[network]\nuplink_mbit = [0.7, 1]"); quiet > 2000 || busy < 5000 {
+		t.Errorf("the quiet one waits %v ms, and the one that should be overloaded %v", quiet, busy)
+	}
 }
