@@ -7,7 +7,7 @@ import (
 )
 
 // stashedCost is what a stashed bundle takes in memory beyond its encoded bytes.
-const stashedCost = 64
+const stashedCost = 80
 
 // Stash keeps verified bundles whose turn is far off, as their bytes alone. That takes a third of the
 // memory of parking, and nothing is done about what they cite. So a member can keep the live stream
@@ -20,6 +20,7 @@ type Stash struct {
 
 type stashed struct {
 	id       wire.ID
+	base     uint64
 	raw      []byte
 	messages uint16
 	source   uint8
@@ -38,7 +39,7 @@ func (s *Stash) Put(b *wire.Bundle, from Source) bool {
 	if found || s.cost+len(b.Raw)+stashedCost > s.limit {
 		return false
 	}
-	s.bundles = slices.Insert(s.bundles, at, stashed{b.ID, b.Raw, uint16(len(b.Messages)), uint8(from)})
+	s.bundles = slices.Insert(s.bundles, at, stashed{b.ID, Base(b), b.Raw, uint16(len(b.Messages)), uint8(from)})
 	s.cost, s.messages = s.cost+len(b.Raw)+stashedCost, s.messages+len(b.Messages)
 	return true
 }
@@ -51,12 +52,20 @@ func (s *Stash) Find(ref wire.Ref) (wire.ID, []byte) {
 	return wire.ID{}, nil
 }
 
-// Lowest returns the least height of a stashed bundle, if there is any.
-func (s *Stash) Lowest() (height uint64, ok bool) {
+// Lowest returns the height and the Base of the lowest bundle, if there is any.
+func (s *Stash) Lowest() (height, base uint64, ok bool) {
 	if len(s.bundles) == 0 {
-		return 0, false
+		return 0, 0, false
 	}
-	return s.bundles[0].id.Height, true
+	return s.bundles[0].id.Height, s.bundles[0].base, true
+}
+
+// Base returns the greatest height that b cites. A packed bundle may itself be hundreds of heights above it.
+func Base(b *wire.Bundle) uint64 {
+	if len(b.Cites) == 0 {
+		return 0
+	}
+	return highest(b).Height
 }
 
 // Take removes the lowest bundle, and returns its bytes and its source.

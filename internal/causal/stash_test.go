@@ -32,7 +32,7 @@ func TestStashAgreesWithASortedList(t *testing.T) {
 		} else if !held {
 			refusals++
 		}
-		if height, ok := stash.Lowest(); ok && rng.IntN(3) == 0 {
+		if height, _, ok := stash.Lowest(); ok && rng.IntN(3) == 0 {
 			if raw, from := stash.Take(); height != twin[0].ID.Height || !bytes.Equal(raw, twin[0].Raw) || from != Source(height) {
 				t.Fatalf("took a bundle of height %d, want %v", height, twin[0].ID)
 			}

@@ -16,7 +16,7 @@ const unstashedLoad = 0.1
 // When the stash is full, history is parked and the rest is dropped.
 func (c *Channel) keep(b *wire.Bundle, from causal.Source, history bool) {
 	switch {
-	case !c.fetcher.WillReach(b.ID.Height) || c.graph.Awaits(b.ID):
+	case !c.fetcher.WillReach(causal.Base(b)) || c.graph.Awaits(b.ID):
 		c.retryLaterIf(c.graph.Add(b, from))
 	case c.stash.Put(b, from):
 		c.fetcher.Extend(b.ID.Ref())
@@ -30,10 +30,10 @@ func (c *Channel) keep(b *wire.Bundle, from causal.Source, history bool) {
 
 // unstash delivers or parks the stashed bundles whose turn is near, or all if the catch-up has stopped.
 func (c *Channel) unstash() {
-	for height, ok := c.stash.Lowest(); ok; height, ok = c.stash.Lowest() {
+	for height, base, ok := c.stash.Lowest(); ok; height, base, ok = c.stash.Lowest() {
 		// Heights say only roughly how near that is, so it stops once those before have to wait in numbers.
-		piling := c.fetcher.Advancing() && c.graph.Load() > unstashedLoad && c.graph.Parked(c.unstashed) != nil
-		if piling || c.fetcher.WillReach(height) {
+		piling := c.fetcher.Advancing() && c.graph.Load() > unstashedLoad && c.unstashed.Height < height && c.graph.Parked(c.unstashed) != nil
+		if piling || c.fetcher.WillReach(base) {
 			c.planUpkeep(statusEvery)
 			return
 		}
