@@ -27,6 +27,7 @@ The five in bold, in order, say why Skein has its shape.
 | --- | --- |
 | [rebroadcast-or-ask](rebroadcast-or-ask.md) | Timed rebroadcast, as in SDS-R, or asking one neighbour? |
 | [catch-up](catch-up.md) | How to fetch 180,000 messages in 20 s? |
+| [herd](herd.md) | What if half the channel catches up at once? |
 | [many-heads](many-heads.md) | What do side branches cost? |
 
 | Network and disk | |

@@ -61,7 +61,9 @@ other, which also dropped more live bundles, left members unfinished at the end 
 **A made-up height holds nothing back.** A sweep lists at most 65,536 heights above the member's top, counts only
 what most neighbours claim, and rests after delivering nothing.
 
-## What is still slow
+## What was still slow
+
+[herd.md](herd.md) takes up all three.
 
 An all-solo history takes 34 s. About 5,000 solo bundles fit the memory set aside for those that wait, and the unluckiest of
 5,000 takes five tries, about a second. More memory or more copies would each buy a part of that.

@@ -25,7 +25,7 @@ carried, since the carrier could not get the fold. Its author publishes it.
 `herd.toml` at its full 400 members did not finish: after eight minutes on four cores it had reached 78 s of its 120, and
 was slowing. A profile had 66% in the store's lookups, mostly for wants that came due and for the carrier's deps. The
 guess, not checked, is that joiners' messages have heights from all over the history. Each then widens the range of heights
-of the segment that holds it, until every lookup visits many segments.
+of the segment that holds it, until every lookup visits many segments. [herd.md](herd.md) has what was found later.
 
 ## After a split
 
