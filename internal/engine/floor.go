@@ -80,7 +80,7 @@ func (c *Channel) pollFloors(id wire.ID) (p floorPoll) {
 
 // outtrimmed reports whether bundles are parked while a neighbour keeps less history than this member.
 func (c *Channel) outtrimmed() bool {
-	return c.graph.Messages() > 0 && slices.ContainsFunc(c.links.All, func(link *neighbour.Link) bool { return link.Floor > max(1, c.store.Floor()) })
+	return slices.ContainsFunc(c.links.All, func(link *neighbour.Link) bool { return link.Floor > max(1, c.store.Floor()) }) && c.graph.HasMessages()
 }
 
 func (c *Channel) watchFloors() {
