@@ -47,7 +47,8 @@ for electing it. A trace of each publication showed seven full bundles going out
 charged for a bundle only after its sync, so the carrier saw allowance left for all of them. Its beats queued
 behind 270 KB, a standby took it for dead, and two published.
 
-With one bundle at the disk at a time, the p99 went from 21.7 s to 592-696 ms on three seeds.
+With one bundle at the disk at a time, and exact sizes when filling it, the p99 went from 21.7 s (over 10 s) to
+592-696 ms (over 4 s, three seeds).
 
 ## A brake on the stream
 
