@@ -22,7 +22,8 @@ const (
 // crewman is a channel as its carrier sees it.
 type crewman Channel
 
-func (m *crewman) Has(id wire.ID) bool { return m.store.Has(id) }
+// Has is false under the floor: a carrier may cite only what it is sure that others can get.
+func (m *crewman) Has(id wire.ID) bool { return id.Height >= m.store.Floor() && m.store.Has(id) }
 
 func (m *crewman) Delivered(ref wire.Ref) bool { return m.store.HasRef(ref) }
 

@@ -146,6 +146,7 @@ func (c *Channel) receiveFrame(from *neighbour.Link, r *wire.Reader) {
 	case frame.KindReceipt:
 		if f := frame.ReadReceipt(r); r.Err() == nil {
 			c.outbox.Receipt(from, f)
+			c.vouch(from, f.ID)
 		}
 	case frame.KindSearch:
 		if f := frame.ReadSearch(r); r.Err() == nil {

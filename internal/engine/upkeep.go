@@ -74,6 +74,7 @@ func (c *Channel) keepUp() {
 	for _, id := range c.store.Damaged() {
 		c.fetcher.Need(id)
 	}
+	c.settleDoubts()
 	c.chooseStart()
 	c.skipTrimmed()
 	c.trim()

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -98,4 +99,53 @@ func TestManyWhoReturnLateFollowTheOneWhoStayed(t *testing.T) {
 	s.within(2*searchTime, "they have the newest messages, and are told of the gap", func() bool {
 		return every(late, func(p *person) bool { return p.has(last) && p.status().Floor > 0 })
 	})
+}
+
+func TestMemberWithRetentionIsStillHeardAfterALostMessageUnderItsFloor(t *testing.T) {
+	s := newStory(t, setting{})
+	people := s.gather(4)
+	alice, writer := people[0], people[1]
+	s.invite.RetainBytes = storageCap
+	bob := s.join()
+	s.wait(5 * time.Second)
+	others := except(s.people, alice)
+	lift := s.blackhole(others...)
+	question := alice.say("question")
+	s.wait(2 * time.Second)
+	s.forget(question)
+	overrun(s, writer)
+	followUp := alice.say("follow-up")
+	s.wait(5 * time.Second)
+	alice.kill() // her phone falls into the sea
+	s.forget(followUp)
+	s.wait(inFlight)
+	lift()
+
+	writer.hears(5*time.Minute, bob.say("hello"))
+}
+
+func TestRisingFloorReleasesNothingThatWaitsForALostMessage(t *testing.T) {
+	s := newStory(t, setting{})
+	people := s.gather(4)
+	alice, writer := people[0], people[1]
+	s.invite.RetainBytes = storageCap
+	bob := s.join()
+	s.wait(5 * time.Second)
+	lift := s.blackhole(except(s.people, alice)...)
+	s.forget(alice.say("question"))
+	s.wait(2 * time.Second)
+	var followUp wire.ID
+	for i := range 3000 { // so that the last stays above Bob's floor
+		followUp = alice.say(fmt.Sprint("follow-up ", i))
+		s.forget(followUp)
+	}
+	s.within(time.Minute, "Bob has parked them", func() bool { return bob.status().Parked == 3000 })
+	alice.kill()
+	s.wait(inFlight)
+	lift()
+	overrun(s, writer)
+
+	s.expect(bob.status().Floor > 1 && bob.status().Floor < followUp.Height, "the floor has risen into them: %d", bob.status().Floor)
+	s.expect(!bob.has(followUp), "Bob has not read what nobody else can")
+	writer.hears(time.Minute, bob.say("hello"))
 }
