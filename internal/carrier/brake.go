@@ -55,7 +55,7 @@ func (d *duty) applyBrake(height uint64) {
 		b.least = min(mostBrake, time.Duration(tighten*float64(max(b.least, leastBrake, min(now.Sub(d.publishedAt), d.gap())))))
 	case b.least < leastBrake:
 		b.least = 0
-	case behind > slow/2 || d.links.Jammed():
+	case behind > slow/2:
 		b.least = time.Duration(ease * float64(b.least))
 	default:
 		b.least = time.Duration(loosen * float64(b.least))

@@ -23,6 +23,8 @@ const (
 	returnTrips = 6
 	// queueTime is how much longer it may wait for its turn in a saturated stream.
 	queueTime = 500 * time.Millisecond
+	// rarestHand is the longest that an author lets pass before it hands a message over again.
+	rarestHand = 6 * time.Second
 	// handTries is how often a message is handed over before its author publishes it, unless it is shunned.
 	handTries = 4
 	// An author counts as left out only once the log has risen shunHeights over its message: half a second
@@ -43,18 +45,23 @@ var handCopies = [frame.CrewSize]int{4, 2, 2}
 var supplyLimit = flow.Limit{Rate: 8000, Burst: 8000}
 
 // Hand gives saved messages to the crew, as far as they are small enough to be carried. It returns how
-// long they should take to come back.
-func (c *Carrier) Hand(messages []*wire.Bundle) time.Duration {
+// long they should take to come back. An author that has waited long in a congested channel sends fewer
+// copies and more rarely, or thousands like it would fill the carrier's downlink.
+func (c *Carrier) Hand(messages []*wire.Bundle, waited time.Duration) time.Duration {
+	back, thrift := c.returnTime(), 1
+	if c.saturated() {
+		back += queueTime
+	}
+	if waited >= c.returnTime() && c.Congested() {
+		back, thrift = max(back, min(waited, rarestHand)), 2
+	}
 	for rank, addr := range c.roster.Crew[:c.roster.Len()] {
-		c.give(addr, handCopies[rank], roleOf(rank), messages)
+		c.give(addr, handCopies[rank]/thrift, roleOf(rank), messages)
 	}
 	if addr, ok := c.caretaker(); ok && c.doubts() {
-		c.give(addr, handCopies[0], frame.RoleStandby, messages)
+		c.give(addr, handCopies[0]/thrift, frame.RoleStandby, messages)
 	}
-	if c.saturated() {
-		return c.returnTime() + queueTime
-	}
-	return c.returnTime()
+	return back
 }
 
 // give is post, for a member that may be this one.
@@ -110,7 +117,7 @@ func (c *Carrier) post(to netip.AddrPort, copies int, role frame.Role, messages 
 		c.links.Post(to, letter, pieces...)
 		letter, pieces = letter[:0], pieces[:0]
 	}
-	for round := 0; round < copies/2 || round < copies && c.links.CanSpare() && !c.links.Jammed(); round++ {
+	for round := 0; round < (copies+1)/2 || round < copies && c.links.CanSpare() && !c.links.Jamming(); round++ {
 		for _, b := range messages {
 			// Each round of a long message sends other pieces, so any K of them do.
 			shape := piece.Shape{Size: len(b.Raw)}

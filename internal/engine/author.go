@@ -61,7 +61,9 @@ func (m *member) mayHand(b *wire.Bundle) bool {
 		!slices.ContainsFunc(m.folds, b.Covers) // a carrier could not get them
 }
 
-func (m *member) Hand(messages []*wire.Bundle) time.Duration { return m.carrier.Hand(messages) }
+func (m *member) Hand(messages []*wire.Bundle, waited time.Duration) time.Duration {
+	return m.carrier.Hand(messages, waited)
+}
 
 func (m *member) Publish(b *wire.Bundle) {
 	c := (*Channel)(m)

@@ -75,8 +75,8 @@ type Peer struct {
 // RTT returns the smoothed round trip.
 func (p *Peer) RTT() time.Duration { return p.timing.RTT }
 
-// Queues returns how far the latest round trip was above the least.
-func (p *Peer) Queues() time.Duration { return p.timing.Queue() + p.timing.InwardQueue() }
+// Queues returns how far the latest round trip was above the least, on the way out and on the way here.
+func (p *Peer) Queues() (out, in time.Duration) { return p.timing.Queue(), p.timing.InwardQueue() }
 
 // MinRTT returns the least round trip seen.
 func (p *Peer) MinRTT() time.Duration { return p.timing.MinRTT }

@@ -23,22 +23,29 @@ const (
 type jam struct {
 	// seenAt is when the links were last looked at, and since for how long most had been slow then.
 	seenAt, since, until mono.Time
+	// outward is true if most were slow on the way out.
+	outward bool
 }
 
-// Jamming reports whether the jam is there now, and is not merely remembered.
-func (s *Set) Jamming() bool { return s.Jammed() && s.jam.since < s.jam.seenAt }
+// Jamming reports whether the jam is there now, and what this node sends stands in it.
+func (s *Set) Jamming() bool { return s.Jammed() && s.jam.since < s.jam.seenAt && s.jam.outward }
 
 // Jammed reports whether packets queue on the way to most neighbours. Then sending more gets less through.
 func (s *Set) Jammed() bool {
 	if s.Now.Sub(s.jam.seenAt) >= jamCheck {
-		heard, slow := 0, 0
+		heard, slow, slowOut := 0, 0, 0
 		for _, link := range s.All {
 			if s.Now.Sub(link.Heard) < jamSample {
-				if heard++; link.Queues() > jamDelay {
+				out, in := link.Queues()
+				if heard++; out+in > jamDelay {
 					slow++
+				}
+				if out > jamDelay/2 {
+					slowOut++
 				}
 			}
 		}
+		s.jam.outward = 2*slowOut > heard
 		if 2*slow <= heard || s.Now.Sub(s.jam.seenAt) > jamOnset {
 			s.jam.since = s.Now
 		}

@@ -31,8 +31,9 @@ type Host interface {
 	// Rations reports whether b must not be published alone just now, and whether there is a crew to try
 	// instead. Behind says that the message before it is with the crew still.
 	Rations(b *wire.Bundle, behind bool) (waits, crewed bool)
-	// Hand gives saved messages to the crew, and returns how long they should take to come back.
-	Hand(messages []*wire.Bundle) time.Duration
+	// Hand gives saved messages to the crew, and returns how long they should take to come back. The
+	// oldest that is with the crew has waited so long.
+	Hand(messages []*wire.Bundle, waited time.Duration) time.Duration
 	// Publish delivers a saved message to this member's own log, and spreads it.
 	Publish(b *wire.Bundle)
 	// Confirmed says that neighbours have the message on disk, and that it has left the outbox.

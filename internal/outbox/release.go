@@ -136,7 +136,11 @@ func (o *Outbox) handOver() {
 	for i, at := range o.handing {
 		messages[i] = o.entries[at].bundle
 	}
-	due := o.links.Now.Add(o.host.Hand(messages))
+	since := o.links.Now
+	for _, e := range o.entries[o.logged:o.released] {
+		since = min(since, e.handedAt)
+	}
+	due := o.links.Now.Add(o.host.Hand(messages, o.links.Now.Sub(since)))
 	for _, at := range o.handing {
 		e := &o.entries[at]
 		e.due, e.handedAt = due, min(e.handedAt, o.links.Now)
