@@ -32,14 +32,17 @@ var askLimit = flow.Limit{Rate: 60, Burst: 20}
 func citeSize(id wire.ID) int { return len(wire.AppendID(make([]byte, 0, 2*wire.HashSize), id)) }
 
 // lineUp orders the pool by each author's first message, then each one's second, and so on. So a backlog
-// delays only its own author.
+// delays only its own author. Copies of solo messages go before all, so that they are held before they are cited.
 func (d *duty) lineUp() {
 	slices.SortStableFunc(d.pool, func(a, b pooled) int { return cmp.Compare(a.message.ID.Height, b.message.ID.Height) })
 	ahead := make(map[wire.Key]int, len(d.pool))
 	for i := range d.pool {
-		author := d.pool[i].message.Publisher
-		d.pool[i].round = ahead[author]
-		ahead[author]++
+		if p := &d.pool[i]; p.role == frame.RoleOnlooker {
+			p.round = -1
+		} else {
+			p.round = ahead[p.message.Publisher]
+			ahead[p.message.Publisher]++
+		}
 	}
 	slices.SortStableFunc(d.pool, func(a, b pooled) int { return cmp.Compare(a.round, b.round) })
 }
@@ -66,7 +69,10 @@ func (d *duty) askForDeps(p *pooled) {
 // gather picks the messages for one bundle, each after its deps, and the heads to cite besides.
 func (d *duty) gather() (heads []wire.ID, messages []*wire.Message, full bool) {
 	d.lineUp()
-	heads = slices.Clone(d.host.Heads())
+	heads = slices.DeleteFunc(slices.Clone(d.host.Heads()), func(head wire.ID) bool {
+		at := d.place(head.Ref())
+		return at >= 0 && d.turn(d.pool[at]) <= d.links.Now
+	})
 	heads = heads[:min(len(heads), maxHeads)]
 	named, size, deps := slices.Clone(heads), bundleHeader, 0 // named is what is cited or held
 	for _, head := range heads {
@@ -92,7 +98,6 @@ func (d *duty) gather() (heads []wire.ID, messages []*wire.Message, full bool) {
 		}
 		if met && grown+indexes <= piece.MaxStriped {
 			named, size, deps, messages = append(named, m.ID), grown, deps+len(m.Deps), append(messages, m)
-			heads = slices.DeleteFunc(heads, func(head wire.ID) bool { return head == m.ID })
 			continue
 		}
 		if named, full = named[:known], full || met; full && size+deps+2*bundleHeader > piece.MaxStriped {

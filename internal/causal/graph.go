@@ -179,6 +179,11 @@ func (g *Graph) Enclosing(ref wire.Ref) (*wire.Bundle, *wire.Message) {
 // Awaits reports whether a parked bundle waits for id.
 func (g *Graph) Awaits(id wire.ID) bool { return len(g.waiting[id]) > 0 }
 
+// AwaitedUpTo reports whether one of at most that height does.
+func (g *Graph) AwaitedUpTo(id wire.ID, height uint64) bool {
+	return slices.ContainsFunc(g.waiting[id], func(p *parked) bool { return p.bundle.ID.Height <= height })
+}
+
 // Gaps returns all that parked bundles wait for, in ascending order.
 func (g *Graph) Gaps() []wire.ID {
 	gaps := make([]wire.ID, 0, len(g.waiting))

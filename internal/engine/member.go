@@ -158,6 +158,8 @@ func (m *member) Found(id wire.ID) {
 
 func (m *member) Pressed() bool { return m.carrier.Pressed() }
 
+func (m *member) AwaitedUpTo(id wire.ID, height uint64) bool { return m.graph.AwaitedUpTo(id, height) }
+
 func (m *member) Shadowed(id wire.ID) bool { return m.graph.Shadowed(id) }
 
 func (m *member) DurableHeads() []wire.ID { return (*Channel)(m).shownHeads() }

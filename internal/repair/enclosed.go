@@ -26,6 +26,10 @@ func (f *Fetcher) Inside(from *neighbour.Link, inside frame.Inside) {
 	}
 	w.enclosed, w.awaited, w.silences, w.holders = true, 0, 0, w.holders|from.Mask()
 	f.standings.At(from).strikes = 0
+	if w.within = inside.Bundle.Height; f.host.AwaitedUpTo(w.id, w.within) {
+		f.schedule(w, 0)
+		return
+	}
 	f.schedule(w, f.enclosedWait())
 	if outer := f.hinted(from, inside.Bundle, 0); outer != nil {
 		outer.holders, outer.depth = outer.holders|from.Mask(), max(outer.depth, w.depth)
@@ -43,7 +47,8 @@ func (f *Fetcher) leftShadowed(w *want) bool {
 
 // leftEnclosed reports whether w, which is due, goes on waiting for the bundle that it is in.
 func (f *Fetcher) leftEnclosed(w *want) bool {
-	if !w.enclosed {
+	// A bundle that holds a copy of a solo message may itself wait for one that cites it.
+	if !w.enclosed || f.host.AwaitedUpTo(w.id, w.within) {
 		return false
 	}
 	if !f.sweep.active && !f.Lags() || f.AtDeadEnd() {

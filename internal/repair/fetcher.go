@@ -27,6 +27,8 @@ type Host interface {
 	Stashed(ref wire.Ref) bool
 	// Shadowed reports whether id should come inside another bundle that is parked or needed.
 	Shadowed(id wire.ID) bool
+	// AwaitedUpTo reports whether a parked bundle of at most that height waits for id.
+	AwaitedUpTo(id wire.ID, height uint64) bool
 	// Delivered reports whether ref is in the log.
 	Delivered(ref wire.Ref) bool
 	// Top returns the greatest delivered height.
@@ -90,6 +92,7 @@ type want struct {
 	// enclosed is set once a neighbour has said that it is a message of a packed bundle, and shadowed
 	// while it waits because it looks like one. Named is set once a neighbour has offered it as a bundle.
 	enclosed, shadowed, named bool
+	within                    uint64 // the height of the bundle that it was said to be in
 
 	due      mono.Time
 	place    int // in the timer heap
