@@ -14,6 +14,8 @@ const (
 	jamDelay = 130 * time.Millisecond
 	// A jam is looked for every jamCheck. It counts for jamHold more, or the load would only come back.
 	jamCheck, jamHold = 100 * time.Millisecond, 3 * time.Second
+	// jamRecovery is how long after that requests still follow the answers.
+	jamRecovery = 6 * time.Second
 	// jamOnset is how long that must last. A pause of this node's own looks the same until the next stamps.
 	jamOnset = 600 * time.Millisecond
 	// jamSample is how long ago a link may have been heard, for its round trip to count.
@@ -28,7 +30,9 @@ type jam struct {
 }
 
 // Jamming reports whether the jam is there now, and what this node sends stands in it.
-func (s *Set) Jamming() bool { return s.Jammed() && s.jam.since < s.jam.seenAt && s.jam.outward }
+func (s *Set) Jamming() bool { return s.jammedNow() && s.jam.outward }
+
+func (s *Set) jammedNow() bool { return s.Jammed() && s.jam.since < s.jam.seenAt }
 
 // Jammed reports whether packets queue on the way to most neighbours. Then sending more gets less through.
 func (s *Set) Jammed() bool {
@@ -54,4 +58,9 @@ func (s *Set) Jammed() bool {
 		}
 	}
 	return s.Now < s.jam.until
+}
+
+// Recovering reports whether there is a jam, or one has ended so lately that all it held up is still wanted.
+func (s *Set) Recovering() bool {
+	return s.Jammed() || s.jam.until != 0 && s.Now.Sub(s.jam.until) < jamRecovery
 }

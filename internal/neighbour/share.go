@@ -79,7 +79,7 @@ func (p *Port) CarrierNeed() float64 {
 // Choked reports whether packets have lately queued on their way to this node. A carrier takes in several
 // copies of every message, so it needs its downlink as much as its uplink.
 func (s *Set) Choked() bool {
-	if s.Lazy && s.Jamming() && s.Now.Sub(s.capacity.cutAt) > jamHold {
+	if s.Lazy && s.jammedNow() && !s.jam.outward && s.Now.Sub(s.capacity.cutAt) > jamHold {
 		s.chokedUntil = s.Now.Add(forgetAfter)
 	}
 	return s.Now < s.chokedUntil

@@ -16,6 +16,7 @@ const (
 	// maxStrikes is how many unanswered requests in a row count against a neighbour.
 	maxStrikes = 3
 	// In a jam a member makes jamRate requests a second, and jamGain more for each bundle that they bring.
+	// Just after one it makes twice as many.
 	jamRate, jamGain = 8, 1.2
 	// farOff is how many heights above the top a want that must wait is looked at only rarely.
 	farOff = 1024
@@ -86,7 +87,7 @@ func (f *Fetcher) putOff(w *want, needed bool) bool {
 		}
 	case f.leftEnclosed(w):
 		wait = f.enclosedWait()
-	case f.links.Jammed():
+	case f.links.Recovering():
 		if f.asksInJam(w, needed) {
 			return false
 		}
@@ -108,6 +109,9 @@ func (f *Fetcher) putOff(w *want, needed bool) bool {
 func (f *Fetcher) asksInJam(w *want, needed bool) bool {
 	now := f.links.Now
 	limit := flow.Limit{Rate: jamRate + jamGain*f.pursuit.fruit.Rate(now, fruitMemory), Burst: jamRate}
+	if !f.links.Jammed() {
+		limit.Rate, limit.Burst = 2*limit.Rate, 2*limit.Burst
+	}
 	if !needed && w.assembly == nil {
 		limit.Burst /= 2 // the other half is kept for what holds up the stream
 	}
