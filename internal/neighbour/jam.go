@@ -37,7 +37,7 @@ func (s *Set) jammedNow() bool { return s.Jammed() && s.jam.since < s.jam.seenAt
 // Jammed reports whether packets queue on the way to most neighbours. Then sending more gets less through.
 func (s *Set) Jammed() bool {
 	if s.Now.Sub(s.jam.seenAt) >= jamCheck {
-		heard, slow, slowOut := 0, 0, 0
+		heard, slow, slowOut, slowIn := 0, 0, 0, 0
 		for _, link := range s.All {
 			if s.Now.Sub(link.Heard) < jamSample {
 				out, in := link.Queues()
@@ -47,9 +47,14 @@ func (s *Set) Jammed() bool {
 				if out > jamDelay/2 {
 					slowOut++
 				}
+				if in > jamDelay/2 {
+					slowIn++
+				}
 			}
 		}
-		s.jam.outward = 2*slowOut > heard
+		if s.jam.outward = 2*slowOut > heard; s.jam.outward && 2*slowIn > heard {
+			s.capacity.rate = 0 // a queue both ways is not the uplink's
+		}
 		if 2*slow <= heard || s.Now.Sub(s.jam.seenAt) > jamOnset {
 			s.jam.since = s.Now
 		}
