@@ -47,5 +47,6 @@ each second showed three causes.
 | That, and ask only known holders for a side branch | 31-54: everybody queued at the one holder |
 | **That, and list down to the foot first; a member that loses the network in a stream keeps its messages for the carrier** (612f1a6) | 4-19, three seeds |
 
-The second and fourth rows were never committed. What remains is slow because heights jump by the length of
-an author's chain, so limits that count heights misjudge a channel with a few very busy authors.
+The second and fourth rows were never committed. What remained was slow because heights jump by the length of
+an author's chain, so limits that counted heights misjudged a channel with a few very busy authors.
+[overload.md](overload.md) goes on from there.

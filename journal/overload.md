@@ -84,6 +84,25 @@ The last row was a surprise too. A stalled stream looked like a quiet channel, s
 At 4,000 packets a second the channel had still not recovered after 30 s. The first second of a burst is to blame: 230
 solo messages are flooded before anybody sees that the channel is busy.
 
+## Many authors
+
+With 1,200 members offered 3,000 messages/s, the stream fell to 25 a second and stayed there. Authors handed over
+4,000 messages a second, most of them again, and filled the carrier's downlink. The carrier took that for a jam, and braked.
+
+| 600 members, 3,000 messages/s for 6 s | p50 / p99 wait |
+| --- | --- |
+| At first | 16.2 / 29.0 s |
+| Hand over again ever more rarely, with half the copies; brake only for a queue on the way out | 9.8 / 22.5 s, and nine members stuck |
+| **That, and carry copies of solo messages before citing them** | 7.2 / 13.0 s |
+
+The nine were in a circle. An early bundle cited a solo message, and a later one held a copy of it. Neighbours
+named the later bundle, so the members waited for that, and it waited for the earlier. They now ask again at once
+if the bundle that is named is too high to help.
+
+A change to how uplinks are measured (a212b44) then undid the recovery from a shared queue, on six seeds of six. Every
+member took that queue for its own uplink, and cut its allowance for minutes. A queue in both directions now cancels
+the cut: a p99 of 13-24 s on the same seeds. No test in the suite has a shared queue, so only a private build showed this.
+
 ## Messages that the carrier missed
 
 With round trips of 240 ms, one author of ten waited 4-5 s. All copies of one message were lost, the standby's
