@@ -31,9 +31,7 @@ func (c *Channel) keep(b *wire.Bundle, from causal.Source, history bool) {
 // unstash delivers or parks the stashed bundles whose turn is near, or all if the catch-up has stopped.
 func (c *Channel) unstash() {
 	for height, base, ok := c.stash.Lowest(); ok; height, base, ok = c.stash.Lowest() {
-		// Heights say only roughly how near that is, so it stops once those before have to wait in numbers.
-		piling := c.fetcher.Advancing() && c.graph.Load() > unstashedLoad && c.unstashed.Height < height && c.graph.Parked(c.unstashed) != nil
-		if piling || c.fetcher.WillReach(base) {
+		if c.fetcher.WillReach(base) || c.wouldPile(height, base) {
 			c.planUpkeep(statusEvery)
 			return
 		}
@@ -42,6 +40,13 @@ func (c *Channel) unstash() {
 		c.unstashed = b.ID.Ref()
 		c.retryLaterIf(c.graph.Add(b, from))
 	}
+}
+
+// wouldPile reports whether a stashed bundle would only join many that are parked. Heights alone say too
+// roughly how near its turn is.
+func (c *Channel) wouldPile(height, base uint64) bool {
+	return c.fetcher.Advancing() && c.graph.Load() > unstashedLoad && base > c.store.Top() &&
+		c.unstashed.Height < height && c.graph.Parked(c.unstashed) != nil
 }
 
 // reparse returns the bundle whose bytes were stashed.

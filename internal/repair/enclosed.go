@@ -54,7 +54,8 @@ func (f *Fetcher) leftEnclosed(w *want) bool {
 	if !f.sweep.active && !f.Lags() || f.AtDeadEnd() {
 		return false
 	}
-	return w.ref.Height > f.host.Top()+1 || !f.askingEnclosed.Take(f.links.Now, enclosedLimit, 1)
+	flowing := f.gettingOn() && f.links.Now.Sub(f.sweep.progress) < enclosedWait // so it holds up no history
+	return flowing || w.ref.Height > f.host.Top()+1 || !f.askingEnclosed.Take(f.links.Now, enclosedLimit, 1)
 }
 
 // noteUnheld notes a dead end if w, which something waits for, has long been asked for and nobody claims it.

@@ -269,7 +269,7 @@ func (f *Fetcher) listsMore() bool {
 // time; and it ends if neighbours' claims bring nothing at all.
 func (f *Fetcher) retire() {
 	s, now := &f.sweep, f.links.Now
-	for len(s.issued) > 0 && f.host.Delivered(s.issued[0]) {
+	for len(s.issued) > 0 && (f.host.Delivered(s.issued[0]) || f.overtaken()) {
 		s.issued, s.progress, s.patience, s.fruitful = s.issued[1:], now, firstPatience, true
 		s.delivered, f.advancingUntil = s.delivered+1, now.Add(3*firstPatience)
 	}
@@ -285,6 +285,13 @@ func (f *Fetcher) retire() {
 	}
 	s.issued, s.began, s.patience = nil, now, min(2*s.patience, maxPatience)
 	s.passed, s.passedTop = true, f.host.Top()
+}
+
+// overtaken reports whether the sweep's first bundle is parked while the next is delivered. Then it is on a side
+// branch, and what it waits for is fetched by its cites.
+func (f *Fetcher) overtaken() bool {
+	issued := f.sweep.issued
+	return len(issued) > 1 && f.wants[issued[0]] == nil && f.host.Delivered(issued[1]) && f.host.HoldsRef(issued[0])
 }
 
 // underWay reports whether a bundle that the sweep has asked for is parked, or still being fetched for it.
