@@ -27,6 +27,8 @@ The five in bold, in order, say why Skein has its shape.
 | --- | --- |
 | [rebroadcast-or-ask](rebroadcast-or-ask.md) | Timed rebroadcast, as in SDS-R, or asking one neighbour? |
 | [catch-up](catch-up.md) | How to fetch 180,000 messages in 20 s? |
+| [overload](overload.md) | Why did a late channel collapse, and what slows it down instead? |
+| [citing-under-the-floor](citing-under-the-floor.md) | May a member deliver what rests on history that it does not keep? |
 | [herd](herd.md) | What if half the channel catches up at once? |
 | [many-heads](many-heads.md) | What do side branches cost? |
 

@@ -123,8 +123,16 @@ One change made a story fail with four findings of "missing" in place of one. Th
 parked bundles. Members asked each other for them, nobody served a message from a bundle that it had not
 delivered, and the search found no holder. The fault was older than the change, and is fixed (2f4d7e9).
 
-## What remains
+## When a partition heals
 
-When a partition heals, the majority cites the other side's branch before all have it. With a tenth of 700 members
-cut off for 10 s, everybody waited 2-4 s. Having the carrier hold back such messages was not built: their
-authors would wait as long, so the p99 would stay.
+On real machines, healing a partition of a tenth stalled the other nine tenths for 8 s. We first took that for the
+time that the side branch needs to spread. But the smaller side had elected a carrier, so its roster was the greater, and
+won. That carrier could publish nothing for the others until it had fetched all that they had written.
+
+| 400 members, a tenth cut off for 10 s; seeds 1-4 | p99 wait of the run, ms |
+| --- | --- |
+| The greater roster wins | 616, 1,651, 1,823, 1,843 |
+| **A carrier that has kept half its usual rate outbids a stranger, once** | 616, 713, 846, 569 |
+
+Members still wait up to 2 s for the other side's branch, once somebody cites it. Having the carrier hold back such
+messages was not built: their authors would wait as long.

@@ -154,6 +154,7 @@ func (c *Carrier) Observe(b *wire.Bundle, pushed bool) {
 	c.arouse(count)
 	c.burst.Add(now, burstMemory, count)
 	c.rate.Add(now, rateMemory, count)
+	c.tenure.noteRate(now, c.rate.Rate(now, rateMemory))
 	if b.Solo() {
 		c.soloed.Add(now, rateMemory/4, 1)
 	} else if count > 0 {

@@ -38,9 +38,15 @@ const (
 
 // Hear takes a neighbour's roster.
 func (c *Carrier) Hear(roster *frame.Roster) {
-	if roster.Compare(&c.roster) > 0 && roster.Term <= c.lastTerm() {
-		c.adopt(*roster)
+	if roster.Compare(&c.roster) <= 0 || roster.Term > c.lastTerm() {
+		return
 	}
+	if roster.Term < c.lastTerm() && c.outbids(roster) {
+		c.tenure.outbidAt = c.links.Now
+		c.adopt(frame.Roster{Term: roster.Term + 1, Crew: c.roster.Crew})
+		return
+	}
+	c.adopt(*roster)
 }
 
 func (c *Carrier) lastTerm() uint64 { return baseTerms + termsPerHeight*c.host.Top() }

@@ -158,3 +158,20 @@ func TestOverloadedSmallChannelRecoversAtOnce(t *testing.T) {
 	s.hush()
 	s.allArrive(10 * time.Second)
 }
+
+func TestLargerSideKeepsItsCarrierWhenAPartitionHeals(t *testing.T) {
+	s, people := busyChannel(t)
+	s.wait(3 * time.Second)
+	few := except(people, s.soleCarrier(people))[:9]
+	many := except(people, few...)
+	s.cut(few...)
+	s.wait(5 * time.Second)
+	rival := s.soleCarrier(few)
+	s.soleCarrier(many)
+
+	s.heal()
+	s.within(3*time.Second, "the smaller side's carrier has stepped down", func() bool { return !rival.status().Carrying })
+	s.expect(len(carriers(many)) > 0, "the larger side still has a carrier")
+	s.hush()
+	s.allArrive(10 * time.Second)
+}
