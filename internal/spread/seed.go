@@ -20,6 +20,9 @@ const (
 	seedCredit = 100 * time.Millisecond
 )
 
+// fewTakers is the neighbours under which each takes so many stripes that second copies gain nothing.
+const fewTakers = 5
+
 // Seed publishes b as stripes. Every colour gets one copy, and more as far as the uplink allows.
 func (s *Spreader) Seed(b *wire.Bundle, key ed25519.PrivateKey) {
 	s.newRecord(b.ID.Ref(), len(b.Raw)).stripes = 1<<piece.Stripes - 1
@@ -31,7 +34,7 @@ func (s *Spreader) Seed(b *wire.Bundle, key ed25519.PrivateKey) {
 			colour := (start + i) % piece.Stripes
 			stripe, takers := &stripes[colour], seeds[standIn(colour, func(c int) bool { return len(seeds[c]) > 0 })]
 			// A sole taker gets a second copy against loss, unless the channel is so small that it takes many stripes.
-			if round >= len(takers) && (round > 1 || len(takers) == 0 || len(s.links.All) < calmLinks) || round > 0 && !s.affordsSeed(round) {
+			if round >= len(takers) && (round > 1 || len(takers) == 0 || len(s.links.All) < fewTakers) || round > 0 && !s.affordsSeed(round) {
 				continue
 			}
 			if round == 0 {
