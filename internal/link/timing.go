@@ -43,8 +43,9 @@ type Timing struct {
 
 	heardAt, sampledAt, baseAt mono.Time
 	leaptAt                    mono.Time // when the samples leapt up, or 0
-	inward                     time.Duration
-	heard, serial              uint32
+	// inward is the last queue on the way here, and before the one before it, both ways together.
+	inward, before time.Duration
+	heard, serial  uint32
 	// The delays on the way out include the unknown offset between the clocks.
 	outward, base, nextBase uint32
 }
@@ -73,6 +74,7 @@ func (t *Timing) Observe(now mono.Time, s Stamp) bool {
 		t.RTT += (rtt - t.RTT) / 4
 	}
 	t.MinRTT = min(t.MinRTT, rtt)
+	t.before = t.Queue() + t.inward
 	t.outward = bare(s.Sent) - bare(s.Echo)
 	switch age := now.Sub(t.baseAt); {
 	case t.sampledAt == 0 || age > 2*baseLife:
@@ -112,6 +114,9 @@ func (t *Timing) Queue() time.Duration { return time.Duration(t.outward-t.base) 
 
 // InwardQueue returns about the same for the way here.
 func (t *Timing) InwardQueue() time.Duration { return t.inward }
+
+// Standing returns how far both of the last two round trips were above the least. Jitter seldom lasts that long.
+func (t *Timing) Standing() time.Duration { return min(t.before, t.Queue()+t.inward) }
 
 func earlier(a, b uint32) uint32 {
 	if int32(a-b) < 0 {

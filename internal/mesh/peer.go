@@ -78,6 +78,9 @@ func (p *Peer) RTT() time.Duration { return p.timing.RTT }
 // Queues returns how far the latest round trip was above the least, on the way out and on the way here.
 func (p *Peer) Queues() (out, in time.Duration) { return p.timing.Queue(), p.timing.InwardQueue() }
 
+// Standing returns the lesser of that, both ways together, for the last two round trips.
+func (p *Peer) Standing() time.Duration { return p.timing.Standing() }
+
 // MinRTT returns the least round trip seen.
 func (p *Peer) MinRTT() time.Duration { return p.timing.MinRTT }
 

@@ -41,7 +41,7 @@ func (s *Set) Jammed() bool {
 		for _, link := range s.All {
 			if s.Now.Sub(link.Heard) < jamSample {
 				out, in := link.Queues()
-				if heard++; out+in > jamDelay {
+				if heard++; link.Standing() > jamDelay {
 					slow++
 				}
 				if out > jamDelay/2 {
