@@ -51,8 +51,11 @@ func (c *Carrier) Hear(roster *frame.Roster) {
 
 func (c *Carrier) lastTerm() uint64 { return baseTerms + termsPerHeight*c.host.Top() }
 
-func (c *Carrier) issue(crew ...netip.AddrPort) {
-	roster := frame.Roster{Term: c.roster.Term + 1}
+// issue names a crew. If the last was choked, this one is taken to be until it has shown otherwise.
+func (c *Carrier) issue(crew ...netip.AddrPort) { c.issueAs(c.roster.Choked && len(crew) > 0, crew) }
+
+func (c *Carrier) issueAs(choked bool, crew []netip.AddrPort) {
+	roster := frame.Roster{Term: c.roster.Term + 1, Choked: choked}
 	if copy(roster.Crew[:], crew); roster.Term <= c.lastTerm() {
 		c.adopt(roster)
 	}
@@ -221,8 +224,7 @@ func (d *duty) hearsOthers() bool {
 // improve hands over to a standby with shorter round trips. Every message crosses the carrier's
 // connection twice, so a quick one shortens every wait.
 func (d *duty) improve() {
-	if d.outclassed() && !d.links.Metered {
-		d.makeWay()
+	if d.easeLoad() {
 		return
 	}
 	if d.links.Now.Sub(d.changedAt) < settling+16*d.slowness || d.relieve() {

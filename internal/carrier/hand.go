@@ -109,7 +109,8 @@ func roleOf(rank int) frame.Role {
 	return frame.RoleStandby
 }
 
-// post sends so many copies of messages to one member. Half of them go only if the uplink can spare them.
+// post sends so many copies of messages to one member. Half of them go only if this uplink and the
+// carrier's downlink can spare them.
 func (c *Carrier) post(to netip.AddrPort, copies int, role frame.Role, messages []*wire.Bundle) {
 	var letter []byte
 	var pieces []frame.Piece
@@ -117,7 +118,7 @@ func (c *Carrier) post(to netip.AddrPort, copies int, role frame.Role, messages 
 		c.links.Post(to, letter, pieces...)
 		letter, pieces = letter[:0], pieces[:0]
 	}
-	for round := 0; round < (copies+1)/2 || round < copies && c.links.CanSpare() && !c.links.Jamming(); round++ {
+	for round := 0; round < (copies+1)/2 || round < copies && !c.roster.Choked && c.links.CanSpare() && !c.links.Jamming(); round++ {
 		for _, b := range messages {
 			// Each round of a long message sends other pieces, so any K of them do.
 			shape := piece.Shape{Size: len(b.Raw)}

@@ -3,6 +3,7 @@ package carrier
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"kestrel.example/skein/internal/neighbour"
 )
@@ -12,6 +13,9 @@ import (
 
 // stronger is the factor by which an uplink must be faster to count as such: more than the error in its measure.
 const stronger = 1.25
+
+// probation is how long a carrier that follows a choked one is in the crew before it asks for all copies again.
+const probation = 30 * time.Second
 
 // feeble is a strength that is far short of one copy of each stripe.
 const feeble = 0.15
@@ -39,6 +43,20 @@ func (c *Carrier) outclassed() bool {
 	return (c.links.WeakCarrier() || c.links.Choked()) && slices.ContainsFunc(c.links.All, func(link *neighbour.Link) bool {
 		return link.Public && !link.Relayed && link.Uplink() > stronger*c.links.Offer()
 	})
+}
+
+// easeLoad acts if the carrier's connection is too slow, and reports whether it is. A choked one first tries
+// with fewer copies, since its successor's downlink may be no faster.
+func (d *duty) easeLoad() bool {
+	switch choked := d.links.Choked(); {
+	case choked != d.roster.Choked && (choked || d.links.Now.Sub(d.since) >= probation):
+		d.issueAs(choked, d.roster.Crew[:])
+	case !d.outclassed() || d.links.Metered:
+		return false
+	case d.links.WeakCarrier() || d.links.Choking() && d.links.Now.Sub(d.changedAt) >= settling:
+		d.makeWay()
+	}
+	return true
 }
 
 // makeWay has an outclassed carrier hand over to a stronger standby, or else appoint one.

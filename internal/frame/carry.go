@@ -16,12 +16,23 @@ const CrewSize = 3
 
 // Roster says who carries a channel. Members keep the greatest that they have heard of.
 //
-//	term | count, addresses
+//	term | count + 4*choked, addresses
 type Roster struct {
 	// Term rises with every change.
 	Term uint64
 	// Crew holds the carrier's address, then the standbys'. The rest are zero.
 	Crew [CrewSize]netip.AddrPort
+	// Choked asks authors for half the copies, since the carrier's downlink does not take them all.
+	Choked bool
+}
+
+const chokedBit = 4
+
+func (r *Roster) head() int {
+	if r.Choked {
+		return r.Len() + chokedBit
+	}
+	return r.Len()
 }
 
 // Len returns how many members r names.
@@ -39,7 +50,7 @@ func (r *Roster) Compare(other *Roster) int {
 	for i := 0; order == 0 && i < CrewSize; i++ {
 		order = r.Crew[i].Compare(other.Crew[i])
 	}
-	return order
+	return cmp.Or(order, cmp.Compare(r.head(), other.head()))
 }
 
 // Notice is what all members of a channel come to agree on, apart from its history.
@@ -53,7 +64,7 @@ type Notice struct {
 // Append appends the frame.
 func (n *Notice) Append(b []byte) []byte {
 	b = binary.AppendUvarint(append(append(b, byte(KindNotice)), n.Census[:]...), n.Roster.Term)
-	b = append(b, byte(n.Roster.Len()))
+	b = append(b, byte(n.Roster.head()))
 	for _, addr := range n.Roster.Crew[:n.Roster.Len()] {
 		b = wire.AppendAddr(b, addr)
 	}
@@ -65,7 +76,9 @@ func ReadNotice(r *wire.Reader) Notice {
 	var n Notice
 	r.Fill(n.Census[:])
 	n.Roster.Term = r.Height()
-	for i := range r.Count(CrewSize) {
+	head := r.Count(CrewSize + chokedBit)
+	n.Roster.Choked = head >= chokedBit
+	for i := range head % chokedBit {
 		n.Roster.Crew[i] = r.Addr()
 	}
 	return n

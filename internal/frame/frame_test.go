@@ -111,6 +111,10 @@ var samples = map[string]appender{
 		Census: census.Sketch{0x12},
 		Roster: frame.Roster{Term: 6, Crew: [frame.CrewSize]netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7447")}},
 	},
+	"0e CENSUS 07 05 04 c0000201 1d17": &frame.Notice{
+		Census: census.Sketch{0x12},
+		Roster: frame.Roster{Term: 7, Crew: [frame.CrewSize]netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7447")}, Choked: true},
+	},
 	"0f 02 PIECE":       frame.Hand{Role: 2, Piece: stripe},
 	"10 5a 01 01020304": frame.Beat{Lag: 90, Marks: []frame.Mark{frame.MarkOf(ref)}},
 }

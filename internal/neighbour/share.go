@@ -79,10 +79,15 @@ func (p *Port) CarrierNeed() float64 {
 // Choked reports whether packets have lately queued on their way to this node. A carrier takes in several
 // copies of every message, so it needs its downlink as much as its uplink.
 func (s *Set) Choked() bool {
-	if s.Lazy && s.jammedNow() && !s.jam.outward && s.Now.Sub(s.capacity.cutAt) > jamHold {
+	if s.Choking() {
 		s.chokedUntil = s.Now.Add(forgetAfter)
 	}
 	return s.Now < s.chokedUntil
+}
+
+// Choking reports whether they do now.
+func (s *Set) Choking() bool {
+	return s.Lazy && s.jammedNow() && !s.jam.outward && s.Now.Sub(s.capacity.cutAt) > jamHold
 }
 
 // Offer returns the bytes a second that the node could carry with: what its uplink has been seen to carry,

@@ -142,3 +142,20 @@ func TestQuietChannelFlowsBesideOneThatOverloadsEveryUplink(t *testing.T) {
 		t.Errorf("the quiet one waits %v ms, and the one that should be overloaded %v", quiet, busy)
 	}
 }
+
+func TestAuthorsSendFewerCopiesWhenNoDownlinkTakesThemAll(t *testing.T) {
+	t.Parallel()
+	rep := simulate(t, Options{}, `
+warmup = "5s"
+duration = "12s"
+participants = 10
+[network]
+downlink_mbit = [3, 3]
+[[channels]]
+members = [10, 10]
+rate = [300.0, 300.0]
+`)
+	if last := rep.Timeline[len(rep.Timeline)-1]; rep.Broken() || last.WaitP99MS > 1500 || last.WaitP50MS > 400 {
+		t.Errorf("the last second: %+v, and the promises: %+v", last, rep.Promises)
+	}
+}
