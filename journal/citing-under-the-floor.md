@@ -22,8 +22,11 @@ Only the last was built. A receipt already means "delivered and on disk", so it 
 at the one place where bundles are delivered, so it covers both ways in. It costs a round trip for each
 such bundle, and nothing for a member with no floor. A carrier with a floor no longer carries a message with a dep under it.
 
+The first version went by the neighbours of the moment. The check then took the member offline for 15 s: with no
+neighbour left that kept so much, it delivered B after all. A member now remembers the two former neighbours that kept most.
+
 ## What remains
 
-A member asks only if one of its neighbours keeps history that low. If all of them have trimmed it, it delivers at
-once, since they would otherwise wait for each other. A member further off that keeps everything can then still be
-blocked, if A's only disk is lost.
+A member asks only if a neighbour keeps history that low, or did so before the member was cut off. If all its neighbours
+have trimmed it, it delivers at once, since they would otherwise wait for each other. So it does if it has met nobody
+but the publisher since it started. A member that keeps everything can then still be blocked, if A's only disk is lost.

@@ -53,9 +53,9 @@ type Channel struct {
 	// adriftUntil is how long it keeps its messages after losing the network.
 	adriftUntil mono.Time
 	// folds holds the empty bundles that this member has made for the messages in its outbox.
-	folds  []wire.ID
-	cited  citation
-	doubts []doubt
+	folds    []wire.ID
+	cited    citation
+	vouching vouching
 	// started is true once the member has caught up for the first time.
 	started   bool
 	starting  starting

@@ -31,6 +31,9 @@ func (l *listener) Down(_ mono.Time, peer *mesh.Peer) {
 		return
 	}
 	link := c.links.Of(peer)
+	if link.Known {
+		c.vouching.noteKeeper(link)
+	}
 	c.links.Remove(link)
 	c.fetcher.Down(link)
 	c.server.Down(link)

@@ -213,6 +213,7 @@ func (d *deliveries) Delivered(b *wire.Bundle) {
 	}
 	d.perBundle += (float64(len(b.Messages)) - d.perBundle) / 16
 	(*Channel)(d).noteSkippedIn(b)
+	d.vouching.noteCited(b, d.store.Floor())
 }
 
 func (d *deliveries) Needed(id wire.ID) {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -29,39 +30,79 @@ type doubt struct {
 	vouched    bool
 }
 
+// keeper is a former neighbour, and the height from which it kept history.
+type keeper struct {
+	key   wire.Key
+	floor uint64
+}
+
+// vouching is what a member with a floor knows of what lies under it.
+type vouching struct {
+	doubts  []doubt
+	keepers []keeper  // those that kept most
+	cited   []wire.ID // by the latest bundles that were delivered
+}
+
 func (d *deliveries) Withholds(b *wire.Bundle) bool {
 	c := (*Channel)(d)
 	if !c.doubtful(b) {
 		return false
 	}
-	now, at := c.links.Now, slices.IndexFunc(c.doubts, func(d doubt) bool { return d.id == b.ID })
-	if at < 0 && len(c.doubts) < maxDoubts {
-		c.doubts = append(c.doubts, doubt{id: b.ID, publisher: b.Publisher, since: now, due: now})
+	now, at := c.links.Now, slices.IndexFunc(c.vouching.doubts, func(d doubt) bool { return d.id == b.ID })
+	if at < 0 && len(c.vouching.doubts) < maxDoubts {
+		c.vouching.doubts = append(c.vouching.doubts, doubt{id: b.ID, publisher: b.Publisher, since: now, due: now})
 		c.planUpkeep(0)
 	}
-	return at < 0 || !c.doubts[at].vouched
+	return at < 0 || !c.vouching.doubts[at].vouched
 }
 
-// doubtful reports whether b cites something under the floor that a neighbour would need for it.
+// doubtful reports whether b cites something under the floor that another member would need for it.
 func (c *Channel) doubtful(b *wire.Bundle) bool {
 	for _, id := range b.Cites {
 		if id.Height >= c.store.Floor() || b.Publisher == c.node.Key() {
 			break
 		}
-		needs := func(link *neighbour.Link) bool {
-			return link.Key != b.Publisher && link.Known && link.Floor <= id.Height
-		}
-		if !slices.Contains(c.store.Heads(), id) && slices.ContainsFunc(c.links.All, needs) {
+		if !slices.Contains(c.store.Heads(), id) && !slices.Contains(c.vouching.cited, id) && c.keptByOther(id.Height, b.Publisher) {
 			return true
 		}
 	}
 	return false
 }
 
+// keptByOther reports whether a neighbour besides the publisher keeps history as low as height. A member
+// that is cut off from all such neighbours goes by those that it had.
+func (c *Channel) keptByOther(height uint64, publisher wire.Key) bool {
+	alone := true
+	for _, link := range c.links.All {
+		if link.Known && link.Key != publisher {
+			if alone = false; link.Floor <= height {
+				return true
+			}
+		}
+	}
+	return alone && slices.ContainsFunc(c.vouching.keepers, func(k keeper) bool { return k.key != publisher && k.floor <= height })
+}
+
+// noteKeeper takes a neighbour that has left. Two are enough for one to be another than any publisher.
+func (v *vouching) noteKeeper(link *neighbour.Link) {
+	v.keepers = append(slices.DeleteFunc(v.keepers, func(k keeper) bool { return k.key == link.Key }), keeper{link.Key, link.Floor})
+	slices.SortStableFunc(v.keepers, func(a, b keeper) int { return cmp.Compare(a.floor, b.floor) })
+	v.keepers = v.keepers[:min(len(v.keepers), 2)]
+}
+
+// noteCited takes a bundle that was delivered. What it cites needs no further word.
+func (v *vouching) noteCited(b *wire.Bundle, floor uint64) {
+	for _, id := range b.Cites {
+		if id.Height < floor && !slices.Contains(v.cited, id) {
+			v.cited = append(v.cited[max(0, len(v.cited)-maxDoubts):], id)
+		}
+	}
+}
+
 // vouch takes a neighbour's word that it has delivered id.
 func (c *Channel) vouch(from *neighbour.Link, id wire.ID) {
-	for i := range c.doubts {
-		if d := &c.doubts[i]; d.id == id && from.Key != d.publisher {
+	for i := range c.vouching.doubts {
+		if d := &c.vouching.doubts[i]; d.id == id && from.Key != d.publisher {
 			d.vouched = true
 			c.planUpkeep(0)
 		}
@@ -70,15 +111,15 @@ func (c *Channel) vouch(from *neighbour.Link, id wire.ID) {
 
 // settleDoubts delivers what has been vouched for, or needs it no more, and asks about the rest.
 func (c *Channel) settleDoubts() {
-	if len(c.doubts) == 0 {
+	if len(c.vouching.doubts) == 0 {
 		return
 	}
 	c.retryLaterIf(c.graph.Reconsider())
-	c.doubts = slices.DeleteFunc(c.doubts, func(d doubt) bool { return c.graph.Parked(d.id.Ref()) == nil })
+	c.vouching.doubts = slices.DeleteFunc(c.vouching.doubts, func(d doubt) bool { return c.graph.Parked(d.id.Ref()) == nil })
 	c.retryLaterIf(c.graph.Reconsider()) // those that there was no room to ask about
 	now := c.links.Now
-	for i := range c.doubts {
-		d := &c.doubts[i]
+	for i := range c.vouching.doubts {
+		d := &c.vouching.doubts[i]
 		if d.due <= now {
 			d.due = now.Add(max(leastDoubtGap, min(now.Sub(d.since)/2, mostDoubtGap)))
 			c.askAbout(d)

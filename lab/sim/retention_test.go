@@ -102,26 +102,43 @@ func TestManyWhoReturnLateFollowTheOneWhoStayed(t *testing.T) {
 }
 
 func TestMemberWithRetentionIsStillHeardAfterALostMessageUnderItsFloor(t *testing.T) {
-	s := newStory(t, setting{})
-	people := s.gather(4)
-	alice, writer := people[0], people[1]
-	s.invite.RetainBytes = storageCap
-	bob := s.join()
-	s.wait(5 * time.Second)
-	others := except(s.people, alice)
-	lift := s.blackhole(others...)
-	question := alice.say("question")
-	s.wait(2 * time.Second)
-	s.forget(question)
-	overrun(s, writer)
-	followUp := alice.say("follow-up")
-	s.wait(5 * time.Second)
-	alice.kill() // her phone falls into the sea
-	s.forget(followUp)
-	s.wait(inFlight)
-	lift()
-
-	writer.hears(5*time.Minute, bob.say("hello"))
+	for name, then := range map[string]func(s *story, bob *person){
+		"nothing":         func(*story, *person) {},
+		"bob in a tunnel": func(s *story, bob *person) { s.cut(bob); s.wait(2 * time.Minute); s.heal() },
+		"short tunnel":    func(s *story, bob *person) { s.cut(bob); s.wait(15 * time.Second); s.heal() },
+		"bob restarts":    func(_ *story, bob *person) { bob.kill(); bob.restart() },
+		"cut with alice":  nil,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, setting{})
+			people := s.gather(4)
+			alice, writer := people[0], people[1]
+			s.invite.RetainBytes = storageCap
+			bob := s.join()
+			s.wait(5 * time.Second)
+			lift := s.blackhole(except(s.people, alice)...)
+			s.forget(alice.say("question"))
+			s.wait(2 * time.Second)
+			overrun(s, writer)
+			if then == nil {
+				s.cut(alice, bob)
+				s.wait(time.Minute)
+			}
+			followUp := alice.say("follow-up")
+			s.wait(5 * time.Second)
+			alice.kill()
+			s.forget(followUp)
+			s.wait(inFlight)
+			lift()
+			s.heal()
+			if then != nil {
+				then(s, bob)
+			}
+			s.wait(3 * time.Minute)
+			s.expect(!bob.has(followUp), "Bob has not read what nobody else can")
+			writer.hears(5*time.Minute, bob.say("hello"))
+		})
+	}
 }
 
 func TestRisingFloorReleasesNothingThatWaitsForALostMessage(t *testing.T) {
