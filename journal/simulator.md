@@ -61,6 +61,10 @@ My wrong guess was prefetching. The hottest lines are all first touches of a lin
 node is about 500 cache lines, and loading them all costs nearly what it saves. A tenth did not pay for assembly
 and a walk by reflection. None of the losers was committed. What is left is flat: no function takes over 5%.
 
+Afterwards, on a loaded machine, `peak.toml` took 1,100 core-seconds, though by then the protocol also sent a quarter
+fewer packets. `headroom.toml` took 4,300 and 62 GB under `GOMEMLIMIT=64GiB`. A quarter of `kestrel.toml` took 3,600, with
+9.4 GB of live heap.
+
 ## What went wrong in the simulator itself
 
 Each of these showed as a broken promise that was not the product's.
