@@ -41,11 +41,13 @@ The five in bold, in order, say why Skein has its shape.
 | [storage-layout](storage-layout.md) | How to look up any ID in a long history, in little memory? |
 | [torn-or-damaged](torn-or-damaged.md) | Is a bad record a torn write, or rot? |
 | [driver](driver.md) | How seldom can the process wake? |
+| [cpu](cpu.md) | Where does a delivery's CPU time go? |
 
 | Measuring and checking | |
 | --- | --- |
 | **[gossipsub-comparison](gossipsub-comparison.md)** | Where does Skein win and lose against go-waku's relay? |
 | [simulator](simulator.md) | How to simulate 400,000 phones, with one result on any number of cores? |
+| [scaling](scaling.md) | What grows with a channel, and what with the network? |
 | [judging](judging.md) | How to check every one of 10^9 deliveries? |
 | [what-the-simulator-found](what-the-simulator-found.md) | Which bugs did stories and drawn seeds find? |
 | [independent-check](independent-check.md) | What does a check written from the documents alone find? |
