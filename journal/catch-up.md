@@ -74,3 +74,11 @@ and that all then release what they wrote meanwhile. I did not separate the two,
 
 In `village.toml` the worst catch-up after a kill is about 4 s on two seeds of eight, against 1.1 to 2.6 s on the rest. Traces
 showed no late link and no overdue request. The cause is not known.
+
+## After an outage
+
+In `field.toml` the p99 is decided by outages of about 0.8 s. That was a few bundles too short to count as falling
+behind, so the gap was walked down one cite at a time: a median of 550 ms to be up to date, against 290 after a
+longer outage. Now the first stripe after a silence starts a listing, and the median is 230. At 400 members the mean p99 over
+ten seeds fell from 1,727 ms to 1,650, and to between 1,603 and 1,664 with the listing asked of two neighbours that are
+relaying, by the details. Spare pieces from the first request, and preferring such neighbours as servers, gained nothing.
