@@ -26,7 +26,7 @@ func (f *Fetcher) Inside(from *neighbour.Link, inside frame.Inside) {
 	}
 	w.enclosed, w.awaited, w.silences, w.holders = true, 0, 0, w.holders|from.Mask()
 	f.standings.At(from).strikes = 0
-	if w.within = inside.Bundle.Height; f.host.AwaitedUpTo(w.id, w.within) {
+	if w.within = inside.Bundle.Height; f.onlyCopied(w) {
 		f.schedule(w, 0)
 		return
 	}
@@ -47,8 +47,7 @@ func (f *Fetcher) leftShadowed(w *want) bool {
 
 // leftEnclosed reports whether w, which is due, goes on waiting for the bundle that it is in.
 func (f *Fetcher) leftEnclosed(w *want) bool {
-	// A bundle that holds a copy of a solo message may itself wait for one that cites it.
-	if !w.enclosed || f.host.AwaitedUpTo(w.id, w.within) {
+	if !w.enclosed || f.onlyCopied(w) {
 		return false
 	}
 	if !f.sweep.active && !f.Lags() || f.AtDeadEnd() {
@@ -56,6 +55,12 @@ func (f *Fetcher) leftEnclosed(w *want) bool {
 	}
 	flowing := f.gettingOn() && f.links.Now.Sub(f.sweep.progress) < enclosedWait // so it holds up no history
 	return flowing || w.ref.Height > f.host.Top()+1 || !f.askingEnclosed.Take(f.links.Now, enclosedLimit, 1)
+}
+
+// onlyCopied reports whether the bundle that holds w may itself wait for something that cites w. Far above the
+// top that is not yet what holds up delivery, and it would fetch whole chains of one author's messages alone.
+func (f *Fetcher) onlyCopied(w *want) bool {
+	return w.within <= f.host.Top()+f.heightsOf(lagHeights) && f.host.AwaitedUpTo(w.id, w.within)
 }
 
 // noteUnheld notes a dead end if w, which something waits for, has long been asked for and nobody claims it.
