@@ -41,14 +41,17 @@ relayed before it is decoded, and the others' p99 stayed near 450 ms throughout.
 
 ## The stash's own bugs
 
-Both showed only on other seeds, since a history rises 16 heights a bundle and the live stream one or two.
+These showed only on some seeds. The first is because a history rises 16 heights a bundle and the live stream one or two.
 
 | Bug | Seen as | After |
 | --- | --- | --- |
 | "Near its turn" let the whole stash into parking behind one straggler (8ddbc11) | Seed 2: 3,107 evictions, p99.9 4,375 ms | None, 567 ms |
 | A needed bundle stayed in the stash until its 9 s limit (843edfd) | One newcomer of five took 42 s | 34 s |
+| A late message, fetched alone and then listed as history, held up the history behind it (a2622b9) | Seed 1: 623 to 5,153 evictions | None on three seeds |
 
-I first blamed newcomers' solo messages for the former. There were none after the first second.
+I first blamed newcomers' solo messages for the first. There were none after the first second.
+
+At a2622b9, on seeds 1, 2 and 3, catch-up p99 is 66.6 / 65.3 / 62.8 s and the wait p99 402 / 401 / 395 ms.
 
 ## Nine in ten
 
@@ -98,11 +101,18 @@ The third row was a wrong guess, kept since it is slightly better once the real 
 lengthened all waits by a quarter, so three late answers made every request wait two seconds. Exempting low bundles from
 waiting for a sweep changed nothing on six seeds, and was dropped.
 
+A heal still delays the larger side by about 2 s at 500 members, on most seeds, while everybody fetches the other side's branch.
+
 ## Two misses that were not repair
 
 **`pile-up.toml`.** Repair takes 0.25 s. But the 250 apps then send the replies that were waiting for something to reply to, about 675 in
 0.3 s. The carrier took the lowest first, so everybody's new messages queued behind them. With authors taking turns, among other
 changes to the carrier, the p99 is 565 / 484 / 458 ms.
+
+Later its catch-up p99 rose to 2.02 s on seed 3. Stuck members fetched whole chains of messages out of their bundles, and the
+requests for the gap waited among them. That is now done only within 24 bundles of the top (9ec9d82): 0.62 / 0.70 / 0.92 s, with waits of
+584 / 441 / 396 ms. Within 8 gave 0.61 s on seed 3, but tipped the story of a quiet channel beside an overloaded one over its limit,
+2,019 ms against 2,000. That story is marginal whatever is chosen: on 12 seeds, 2 are over the limit before the change, 3 with 24, and 4 with 8.
 
 **`village.toml`.** On 24 seeds, every catch-up after a kill that took over 1.7 s had a second hit on that phone within 1.2 s of its
 restart, one of them after 54 ms. No speed removes those. Starting a sweep just under the top, and asking two
