@@ -101,6 +101,7 @@ is 60 s and the sending 25 s. Three runs in turn on the idle machine, and no pro
 | Memory a phone, MB | 0.42 | 0.41 |
 
 They fit, but they did before too: the 1.3 cores of [real-machines.md](real-machines.md) were with two allowed. The new code
-is quicker here and uses **more** CPU, and I do not know why. A process that is late may do its work in larger batches. Or 400
-timer files may cost more than one heap of timers; a run to test that was spoilt by other load. In it, at a load of 175,
-the p99 was 8 s. This busy channel has 200 members and so the longer gap, and packets between real machines cost more.
+is quicker here and uses **more** CPU, which I had not expected. It is the timer file: at `5a4717c`, three shorter runs each took
+0.66-0.76 of the core with it and 0.61-0.66 with the runtime's timers, whose packets were 17-29 ms late against 8-13. It stays,
+since a phone has one node in its process. One run on a machine at a load of 175 had a p99 of 8 s. This busy channel has 200
+members and so the longer gap, and packets between real machines cost more than loopback's.
