@@ -101,7 +101,14 @@ if the bundle that is named is too high to help.
 
 A change to how uplinks are measured (a212b44) then undid the recovery from a shared queue, on six seeds of six. Every
 member took that queue for its own uplink, and cut its allowance for minutes. A queue in both directions now cancels
-the cut: a p99 of 13-24 s on the same seeds. No test in the suite has a shared queue, so only a private build showed this.
+the cut: a p99 of 13-24 s on the same seeds.
+
+Only a private build had shown this, so we wrote a story: 60 members, ten to a queue of 4,000 packets a second, where
+the stream needs about 5,500. It failed, on seven seeds of seven. A channel under 128 members floods several copies of each
+solo message, and so few came through that authors never saw it as busy: they published 900 alone. Then a dozen carriers appointed themselves.
+Now the first slow round trips are enough to turn to the crew, and to keep to it. All arrives 22 s after
+the load, but on two of six other seeds it takes over the story's 30 s. Under 200 ms of jitter the same signs are false: the p99 of
+two seeds went from 1.0 and 1.1 s to 1.2 and 3.7 s, measured with one more limit on requests that was then dropped.
 
 ## Messages that the carrier missed
 

@@ -132,7 +132,7 @@ func (c *Carrier) Working() bool {
 func (c *Carrier) Staffed() bool { return c.roster.Len() > 0 && c.currentInterest() >= forgetInterest }
 
 func (c *Carrier) failingFor(d time.Duration) bool {
-	if c.links.Jammed() {
+	if c.links.Crowded() {
 		d += jamPatience
 	}
 	return c.solos >= voidSolos && c.links.Now.Sub(c.carriedAt) >= d
@@ -160,7 +160,7 @@ func (c *Carrier) Observe(b *wire.Bundle, pushed bool) {
 	} else if count > 0 {
 		c.gauge(b)
 	}
-	if rate := c.rate.Rate(now, rateMemory); rate >= busyRate || c.Busy() && rate >= calmRate || c.burst.Count(now, burstMemory) >= burstCount {
+	if c.looksBusy() {
 		if !c.Busy() {
 			c.busyAt = now
 		}
@@ -179,6 +179,14 @@ func (c *Carrier) Observe(b *wire.Bundle, pushed bool) {
 		c.solos++
 	}
 	c.Reconsider()
+}
+
+// looksBusy judges by the messages that have come. A flood that jams the network lets few of them through.
+func (c *Carrier) looksBusy() bool {
+	now := c.links.Now
+	rate := c.rate.Rate(now, rateMemory)
+	return rate >= busyRate || rate >= calmRate && c.Busy() || c.burst.Count(now, burstMemory) >= burstCount ||
+		rate >= calmRate/2 && c.Staffed() && c.links.Crowded()
 }
 
 // Deadline returns when Tick is next due.

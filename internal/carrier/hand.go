@@ -85,7 +85,7 @@ func (c *Carrier) Copy(b *wire.Bundle) {
 }
 
 func (c *Carrier) copied(b *wire.Bundle) bool {
-	return b.Solo() && c.Staffed() && len(b.Raw) <= maxHanded && c.links.Members >= spread.SmallChannel
+	return b.Solo() && c.Staffed() && len(b.Raw) <= maxHanded && (c.links.Members >= spread.SmallChannel || c.links.Crowded())
 }
 
 // Overtakes reports whether b is one of the solo messages that began a burst, which a working carrier has in

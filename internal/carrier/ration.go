@@ -31,7 +31,7 @@ func (c *Carrier) Rations(b *wire.Bundle, behind bool) bool {
 	}
 	// The odds fall so steeply that thousands of waiting authors exceed soloRate only a few times over.
 	rate := float64(soloRate)
-	if c.links.Jammed() {
+	if c.links.Crowded() {
 		rate = jamSoloRate
 	}
 	odds := math.Pow(rate/c.soloed.Rate(now, rateMemory/4), 3)

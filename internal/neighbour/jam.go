@@ -27,6 +27,8 @@ type jam struct {
 	seenAt, since, until mono.Time
 	// outward is true if most were slow on the way out.
 	outward bool
+	// lateAt is when a third of the latest round trips were last slow, and not by the uplink alone.
+	lateAt mono.Time
 }
 
 // Jamming reports whether the jam is there now, and what this node sends stands in it.
@@ -37,12 +39,15 @@ func (s *Set) jammedNow() bool { return s.Jammed() && s.jam.since < s.jam.seenAt
 // Jammed reports whether packets queue on the way to most neighbours. Then sending more gets less through.
 func (s *Set) Jammed() bool {
 	if s.Now.Sub(s.jam.seenAt) >= jamCheck {
-		heard, slow, slowOut, slowIn := 0, 0, 0, 0
+		heard, slow, slowOut, slowIn, late := 0, 0, 0, 0, 0
 		for _, link := range s.All {
 			if s.Now.Sub(link.Heard) < jamSample {
 				out, in := link.Queues()
 				if heard++; link.Standing() > jamDelay {
 					slow++
+				}
+				if out+in > jamDelay && in > jamDelay/4 {
+					late++
 				}
 				if out > jamDelay/2 {
 					slowOut++
@@ -54,6 +59,9 @@ func (s *Set) Jammed() bool {
 		}
 		if s.jam.outward = 2*slowOut > heard; s.jam.outward && 2*slowIn > heard {
 			s.capacity.rate = 0 // a queue both ways is not the uplink's
+		}
+		if 3*late > heard {
+			s.jam.lateAt = s.Now
 		}
 		if 2*slow <= heard || s.Now.Sub(s.jam.seenAt) > jamOnset {
 			s.jam.since = s.Now
@@ -68,4 +76,9 @@ func (s *Set) Jammed() bool {
 // Recovering reports whether there is a jam, or one has ended so lately that all it held up is still wanted.
 func (s *Set) Recovering() bool {
 	return s.Jammed() || s.jam.until != 0 && s.Now.Sub(s.jam.until) < jamRecovery
+}
+
+// Crowded reports whether there is a jam or the first sign of one, which may be only jitter.
+func (s *Set) Crowded() bool {
+	return s.Jammed() || s.jam.lateAt != 0 && s.Now.Sub(s.jam.lateAt) < jamOnset
 }

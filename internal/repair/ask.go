@@ -59,7 +59,7 @@ func (f *Fetcher) ask(w *want) {
 			request.Flags |= frame.WantFromEnd
 			f.send(w, second, request)
 		}
-	case !w.history && !f.links.Jammed():
+	case !w.history && !f.links.Crowded():
 		f.links.Flush()
 		f.send(w, server, request)
 	}

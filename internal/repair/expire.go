@@ -59,7 +59,7 @@ func (f *Fetcher) expire(w *want) {
 		f.schedule(w, heldBackoff)
 		return
 	}
-	if needed && w.silences > 0 && f.links.Now.Sub(w.born) >= searchAfter && (!f.links.Jammed() || f.links.Now.Sub(w.born) >= 10*searchAfter) {
+	if needed && w.silences > 0 && f.links.Now.Sub(w.born) >= searchAfter && (!f.links.Crowded() || f.links.Now.Sub(w.born) >= 10*searchAfter) {
 		f.noteUnheld(w)
 		f.search(w.id)
 	}

@@ -92,6 +92,13 @@ func (h *host) send(to netip.AddrPort, data []byte, cargo []engine.Cargo) {
 	if !w.passes(h.index, index, h.clock) {
 		return
 	}
+	if w.queue != nil {
+		wait, fits := w.queue(h.index, index, h.clock)
+		if !fits {
+			return
+		}
+		times[0], times[1] = times[0].Add(wait), times[1].Add(wait)
+	}
 	for _, at := range times[:copies] {
 		p := packets.Get().(*packet)
 		p.from, p.to, p.cargo = from, to, append(p.cargo[:0], cargo...)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/engine"
+	"kestrel.example/skein/internal/mono"
 )
 
 // Three times what a 10 Mbit/s carrier can publish is offered. The stream must go on at its limit, and Send
@@ -74,4 +75,33 @@ func TestJammedDownlinksSlowTheChannelAndLoseNothing(t *testing.T) {
 	s.wait(6 * time.Second)
 	s.hush()
 	s.allArrive(20 * time.Second)
+}
+
+// crowd puts each ten phones behind one queue, which passes so many packets a second in both directions together.
+func (s *story) crowd(rate int) {
+	const longest = 270 * time.Millisecond
+	idleAt := make([]mono.Time, len(s.world.hosts)/10+1)
+	s.world.workers = 1
+	s.world.queue = func(from, to int, now mono.Time) (wait time.Duration, fits bool) {
+		for _, group := range []int{from / 10, to / 10} {
+			ahead := max(0, idleAt[group].Sub(now))
+			if ahead > longest {
+				return 0, false
+			}
+			idleAt[group], wait = now.Add(ahead+time.Second/time.Duration(rate)), wait+ahead
+		}
+		return wait, true
+	}
+}
+
+// The stream needs about 5,500 packets a second through each queue.
+func TestChannelRecoversFromQueuesThatItsMembersShare(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{phones: 60})
+	people := s.gather(60)
+	s.crowd(4000)
+	s.chatter(peakRate, people...)
+	s.wait(8 * time.Second)
+	s.hush()
+	s.allArrive(30 * time.Second)
 }

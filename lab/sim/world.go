@@ -39,6 +39,9 @@ type world struct {
 	workers    int
 	// passes reports whether a packet sent now may travel between two hosts.
 	passes func(from, to int, now mono.Time) bool
+	// queue, if set, returns how long it waits in a queue that hosts share, or false if it is dropped there.
+	// That takes a single worker.
+	queue func(from, to int, now mono.Time) (time.Duration, bool)
 	// customs is nil unless packets' cargo matters.
 	customs customs
 
