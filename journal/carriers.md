@@ -41,6 +41,15 @@ In `field.toml` a carrier is often deaf for a while, and then beats although it 
 caught up. Keeping it silent until it publishes made no difference: a mean p99 of 1,794 ms against 1,785, over eight
 seeds at 250 members. That was not committed.
 
+## A bundle that was never sent
+
+`peak.toml` then missed on one seed, at 659 ms, because of a second in which nobody was killed. The counts showed 20,000
+members fetching one bundle that no carrier had published in that second. It was the dead carrier's last, which it had
+written and never sent. Back after 5 s, it offered that as a head, the new carrier cited it, and it spread only by requests.
+
+The carrier now spreads as stripes a bundle that it has had to fetch whole, one a second at most. That second's p99 went
+from 1,114 ms to 418. Not citing the bundle would not do, since authors who have it cite it.
+
 ## Who is told of the crew
 
 The crew's addresses were first meant to ride in each bundle. That puts IP addresses in history for ever, and

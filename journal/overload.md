@@ -106,9 +106,10 @@ the cut: a p99 of 13-24 s on the same seeds.
 Only a private build had shown this, so we wrote a story: 60 members, ten to a queue of 4,000 packets a second, where
 the stream needs about 5,500. It failed, on seven seeds of seven. A channel under 128 members floods several copies of each
 solo message, and so few came through that authors never saw it as busy: they published 900 alone. Then a dozen carriers appointed themselves.
-Now the first slow round trips are enough to turn to the crew, and to keep to it. All arrives 22 s after
-the load, but on two of six other seeds it takes over the story's 30 s. Under 200 ms of jitter the same signs are false: the p99 of
-two seeds went from 1.0 and 1.1 s to 1.2 and 3.7 s, measured with one more limit on requests that was then dropped.
+Now the first slow round trips are enough to turn to the crew, and to keep to it. The story passes,
+but on two of six other seeds the channel needs over its 30 s. The first form also counted a queue on a member's own uplink,
+and failed the story of weak uplinks. Under 200 ms of jitter the same signs are false: the p99 of
+two seeds went from 1.0 and 1.1 s to 1.2 and 3.7 s, in that first form and with one more limit on requests, since dropped.
 
 ## Messages that the carrier missed
 

@@ -88,6 +88,7 @@ type Carrier struct {
 	soloed       flow.Meter  // by all authors
 	soloing      flow.Bucket // by this one
 	busyAt       mono.Time   // when the channel last became busy
+	reseeding    flow.Bucket
 	supplying    flow.Bucket
 	busyUntil    mono.Time
 	carriedAt    mono.Time // when a carried bundle or a new carrier last came, or the channel was not busy

@@ -4,13 +4,25 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/flow"
 	"kestrel.example/skein/internal/frame"
 	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/piece"
 	"kestrel.example/skein/internal/wire"
 )
 
 // leastReminded is how many messages are passed on at a time even if the uplink has nothing to spare.
 const leastReminded = 2
+
+// reseedLimit is how many of others' bundles a second a carrier spreads again.
+var reseedLimit = flow.Limit{Rate: 1, Burst: 2}
+
+// Reseeds reports whether the carrier should spread b, which it has had to fetch whole. A carrier that was
+// killed may come back with a bundle that it never sent. Once that is cited, all would have to fetch it.
+func (c *Carrier) Reseeds(b *wire.Bundle) bool {
+	return !b.Solo() && len(b.Messages) > 0 && len(b.Raw) <= piece.MaxStriped && c.Busy() && c.links.CanSpare() &&
+		c.reseeding.Take(c.links.Now, reseedLimit, 1)
+}
 
 // Two members that publish at once each wait for the other's bundles, since authors cite both. So a
 // member that is not the carrier passes messages on to it. A standby publishes only if the carrier has

@@ -134,6 +134,9 @@ func (m *member) Arrived(a repair.Arrival) {
 		c.emit(Event{Kind: Repaired, ID: b.ID, From: a.From.Key})
 	}
 	c.keep(b, causal.Source(a.From.Slot), a.History)
+	if a.Asked && !a.Striped && !a.History && m.carrier.Carrying() && m.store.Has(b.ID) && m.carrier.Reseeds(b) {
+		c.spreader.Seed(b, c.node.key)
+	}
 }
 
 // Unheld reports id as missing, unless neighbours have trimmed that height: then the member gives up
