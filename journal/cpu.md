@@ -100,7 +100,7 @@ is 60 s and the sending 25 s. Three runs in turn on the idle machine, and no pro
 | CPU a phone before the sending, ms a second | 0.30-0.43 | 0.38-0.58 |
 | Memory a phone, MB | 0.42 | 0.41 |
 
-They fit, but they did before too: the 1.3 cores of [real-machines.md](real-machines.md) were with two allowed. The new code
+They fit, but they did before too: an earlier figure of 1.3 cores was with two allowed. The new code
 is quicker here and uses **more** CPU, which I had not expected. It is the timer file: at `5a4717c`, three shorter runs each took
 0.66-0.76 of the core with it and 0.61-0.66 with the runtime's timers, whose packets were 17-29 ms late against 8-13. It stays,
 since a phone has one node in its process. One run on a machine at a load of 175 had a p99 of 8 s. This busy channel has 200

@@ -2,10 +2,51 @@
 
 The aims were 2x on bytes, CPU and memory at every size, a better p99 under loss at every size, and 2x on p99 from
 2,000 members up. The rival is go-libp2p-pubsub v0.19.0 over TCP with BBR, set up as go-waku's relay sets it.
-[bench/README.md](../bench/README.md) has the method. All figures are of real processes on one 32-core AMD EPYC
-virtual machine, at 300 messages/s.
+[bench/README.md](../bench/README.md) has the method. All figures are of real processes at 300 messages/s. Those up to 200
+members are from one 32-core AMD EPYC virtual machine, and those from 1,000 up from [many machines](real-machines.md), whose speeds vary.
 
-## Result
+## At 1,000 and 2,000 members
+
+`two-thousand.toml`, and a copy with half the members, under loss and kills, on seeds 1 to 3. The systems took turns on the same
+four-core machines: 69 for 1,000 members (Skein at `adaea98`), and 160 for 2,000 (`242fb4d`).
+
+| | 1,000: gossipsub | 1,000: Skein | Ratio | 2,000: gossipsub | 2,000: Skein | Ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| Wait, p50, ms | 729-733 | 246-247 | 3.0 | 807-827 | 279-282 | 2.9 |
+| Wait, p99, ms | 1,159-1,176 | 318-329 | 3.6 | 1,233-1,266 | 354-378 | 3.4 |
+| Bytes a delivery | 1,253-1,269 | 535-539 | 2.3 | 1,248-1,263 | 500-503 | 2.5 |
+| CPU s a million | 207-212 | 134-140 | 1.5 | 213-237 | 123-134 | 1.8 |
+| Peak memory, MB | 43-44 | 20 | 2.2 | 43-44 | 20 | 2.2 |
+
+The aims for the p99, bytes and memory are met, and **the one for CPU is missed**. Over all delivered pairs Skein's p99 is the worse, 2.9-3.5 s
+against 1.3-1.5, since it counts what restarted phones fetch. Gossipsub loses that: 1.2-1.4% of pairs.
+
+Gossipsub sends 950 packets a second a member, and these machines pay for each, so it had to be spread thinly. Its median machine was
+60-64% busy and its worst 79-88%. The forwarder added 0.6-0.8 ms to a hop, and under 4 ms on the worst machine. At 2,000 members no queue
+overflowed, and 85% of packets arrived for both systems, which is the scenario's own loss.
+
+**On a clean network** there was one run of each, at 1,000 members on 95 machines (`7d304f1`). Gossipsub's p50 was 25 ms against Skein's 57.
+Its p99 was 128 ms against 92, but it sent 1,600 packets a second and its worst machine was 91% busy, so I do not count that as a win.
+At 2,000 its machines would have been more crowded still, and that run was not made.
+
+| Run | Deliveries | Lost | Twice | Reordered | Live p50 / p99 ms | Delivered p99 ms | Bytes a delivery | CPU s a million | MB, mean / max | Machine busy | Packets late, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| two-thousand-lossy-1-gossipsub | 17616226 | 226848 | 2671 | 2090648 | 807 / 1233 | 1376 | 1248 | 213 | 40 / 43 | 60% | 0.6 |
+| two-thousand-lossy-1-skein | 17859066 | 0 | 0 | 0 | 282 / 378 | 3465 | 500 | 123 | 17 / 20 | 32% | 0.4 |
+| two-thousand-lossy-2-gossipsub | 17711872 | 219158 | 3267 | 2161244 | 827 / 1266 | 1487 | 1263 | 221 | 40 / 44 | 61% | 0.7 |
+| two-thousand-lossy-2-skein | 17953019 | 0 | 0 | 0 | 279 / 354 | 3432 | 503 | 125 | 17 / 20 | 33% | 0.4 |
+| two-thousand-lossy-3-gossipsub | 17298545 | 206698 | 1655 | 2066659 | 817 / 1249 | 1397 | 1263 | 237 | 39 / 43 | 64% | 0.8 |
+| two-thousand-lossy-3-skein | 17539226 | 0 | 0 | 0 | 280 / 355 | 2916 | 502 | 134 | 17 / 20 | 34% | 0.4 |
+| members-1000-lossy-1-gossipsub | 8821996 | 103070 | 816 | 1382151 | 731 / 1167 | 1352 | 1253 | 208 | 39 / 44 | 64% | 0.8 |
+| members-1000-lossy-1-skein | 8929062 | 0 | 0 | 0 | 247 / 329 | 3277 | 535 | 138 | 17 / 20 | 41% | 0.4 |
+| members-1000-lossy-2-gossipsub | 8842492 | 127529 | 787 | 1398684 | 733 / 1176 | 1323 | 1269 | 207 | 40 / 44 | 64% | 0.7 |
+| members-1000-lossy-2-skein | 8974017 | 0 | 0 | 0 | 246 / 318 | 3408 | 539 | 134 | 18 / 20 | 40% | 0.4 |
+| members-1000-lossy-3-gossipsub | 8655436 | 102797 | 2353 | 1351846 | 729 / 1159 | 1307 | 1262 | 212 | 39 / 43 | 63% | 0.7 |
+| members-1000-lossy-3-skein | 8770221 | 0 | 0 | 0 | 246 / 323 | 2884 | 539 | 140 | 17 / 20 | 41% | 0.4 |
+| members-1000-clean-1-gossipsub | 8866257 | 83784 | 3004 | 334942 | 25 / 128 | 169 | 1185 | 340 | 39 / 44 | 67% | 1.0 |
+| members-1000-clean-1-skein | 8945046 | 0 | 0 | 0 | 57 / 92 | 2253 | 378 | 110 | 17 / 20 | 21% | 0.6 |
+
+## At 50 and 200 members
 
 Commit 77303a0, under loss, seeds 1 to 3: `fifty.toml` and `peak-small.toml`. Waits are over live pairs, and a ratio is
 gossipsub's mean over Skein's.
@@ -21,21 +62,19 @@ gossipsub's mean over Skein's.
 Bytes, memory and the p99 under loss are met at both sizes. Skein lost and reordered nothing. Gossipsub gave 22 to 29% of
 deliveries before something that their author had seen, and with kills it lost about 1% of pairs.
 
-## Where Skein loses, or misses
+### Where Skein loses, or misses
 
 - **CPU is a miss:** 1.2 to 1.3x, not 2x. Skein checks every signature and syncs to disk, and gossipsub does neither.
 - **On a clean network gossipsub is far quicker:** at 50 members, a p50 of 4 ms and a p99 of 7 ms, against 46 and 61. A
   message waits for its carrier's next bundle however good the network is. There Skein does have 2.9x on bytes and 3.2x on CPU.
 - **Short of CPU, gossipsub slows down and Skein collapsed.** In run b below gossipsub's p99 was 2.2 s. In run h, on a
   machine that was more crowded still, Skein's packets rose from 400 to 1,400 a second a phone, and 87% of pairs had not
-  arrived 60 s after the last send. The overload fixes came after that run, and it was not repeated. The runs at 77303a0
-  had cores to spare, so they do not show that it is cured.
+  arrived 60 s after the last send. That run was not repeated. On saturated separate machines, later code
+  [delivers everything, but slowly](real-machines.md#would-a-one-core-machine-carry-400-phones).
 - **Over all delivered pairs its p99 at 200 members is worse:** 2.8-3.1 s against about 1 s. A restarted phone gets what
   it missed seconds late, where gossipsub never delivers it.
-- **Nothing was measured at 2,000 members,** since no machines could be had. The mode for many machines has only run as
-  three slices of four phones on this one.
 
-## Every run at 77303a0
+### Every run at 77303a0
 
 The machine's other users kept to about a core each. At 200 members the systems took turns, each starting once the run
 before had stopped sending. At 50 the two ran at the same time. There was time for only one clean run of each, and none
