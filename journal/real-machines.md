@@ -29,7 +29,7 @@ The first three rows went through the forwarder of `bench/`, and the others thro
   ran again. I take it for memory and disk blocks being touched for the first time, but did not measure that.
 - **A few crowded machines set the p99.** The ten two-core machines held a tenth of the members, and the worst took its packets 91 and 220 ms late.
   The median did not move.
-- **Catch-up after a kill is not explained.** Its p99 is that of the two slowest of 174 hits. It was over 5 s in two of these seven runs, and in two
+- **Catch-up after a kill is not explained.** Its p99 is the second slowest of 174 hits. It was over 5 s in two of these seven runs, and in two
   of three at 1,000 members, also with cores to spare. The simulator never passed 2 s here.
 
 ## Climbing kestrel.toml
