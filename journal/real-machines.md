@@ -29,8 +29,9 @@ The first three rows went through the forwarder of `bench/`, and the others thro
   ran again. I take it for memory and disk blocks being touched for the first time, but did not measure that.
 - **A few crowded machines set the p99.** The ten two-core machines held a tenth of the members, and the worst took its packets 91 and 220 ms late.
   The median did not move.
-- **Catch-up after a kill is not explained.** Its p99 is the second slowest of 174 hits. It was over 5 s in two of these seven runs, and in two
-  of three at 1,000 members, also with cores to spare. The simulator never passed 2 s here.
+- **A catch-up of over 5 s is a second kill.** Its p99 is the second slowest of 174 hits. Seed 2's plan kills one phone again 1.15 s after
+  its restart, and brings it back at 4.6 s. A catch-up takes about 1.0 s simulated and 1.07 s real, so that phone presumably just makes
+  it in one and not in the other. The two slow runs at 1,000 members have such a second kill too, and the third has none.
 
 ## Climbing kestrel.toml
 
