@@ -146,3 +146,21 @@ All are of seed 1, on a machine that others were loading. Run h also overflowed 
 - **Trials of the harness,** 5 s each, before Skein was tuned. With 10 phones and no carriers, Skein had a p99 of 99 ms
   for 2,921 bytes, against 298 ms for 1,385. With 12 phones in three slices and the first carriers, on a busy machine, it
   had 809 ms for 1,249 bytes, against 333 ms for 1,305.
+
+## After the work on CPU
+
+Commit `46476fc`, on an otherwise idle machine, seeds 1, 2 and 3 in turn. The changes are in [cpu.md](cpu.md).
+
+| | 50: gossipsub | 50: Skein | 200: gossipsub | 200: Skein |
+| --- | --- | --- | --- | --- |
+| Wait p50, ms | 244-251 | 186-198 | 471-511 | 230-242 |
+| Wait p99, ms | 494 / 463 / 470 | 273 / 278 / 278 | 920 / 856 / 905 | 322 / 311 / 342 |
+| Bytes a delivery | 1,294-1,417 | 537-546 | 1,296-1,317 | 497-500 |
+| Most memory, MB | 53-54 | 18-19 | 54-55 | 20-21 |
+| CPU s a million | 217 / 246 / 229 | 123 / 120 / 124 | 239 / 227 / 218 | 109 / 105 / 113 |
+| Deliveries out of order | 22-27% | none | 28-29% | none |
+| Machine busy | 13-15% | 6-7% | 55-67% | 25-26% |
+
+Skein takes half of gossipsub's CPU or less in three of the six pairs. At 50 members it paid for that with its lead in the
+p99, which fell from 2.0 times to 1.7. On a clean network the p99 at 50 members was 69-73 ms against gossipsub's 27-47, but
+that machine was 78-95% busy with other work.
