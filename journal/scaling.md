@@ -78,8 +78,9 @@ among 1,000 members: over 3 s, the p99 of three seeds rose from 2.4-2.6 s to 2.6
 Rationing at every size failed the story of an overloaded channel of 30, in which a straggler then stayed behind.
 It now applies from 128 members.
 
-On the last code (3470012), seeds 1 to 3 gave 655, 2,245 and 621 ms. On seed 2 the mean upload was about half of the usual for four
-seconds, and the backlog never drained. That run came too late to be traced.
+On the last code (3470012), seeds 1 to 3 gave 655, 2,245 and 621 ms. A trace of seed 2's first four seconds shows almost
+no deliveries in the second one: nearly all members were asking for something cited at the start of the burst. Which bundle that was, it
+does not show. The carrier saw them 1.6 s behind and braked, and was left with a backlog of 1,300 messages. This is not fixed.
 
 The carrier still has only about a tenth to spare at this rate. A faster channel needs a faster uplink under
 its carrier, or a second carrier, which was not built.
