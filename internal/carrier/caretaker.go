@@ -1,11 +1,11 @@
 package carrier
 
 import (
-	"math"
 	"math/bits"
 	"net/netip"
 	"time"
 
+	"kestrel.example/skein/internal/flow"
 	"kestrel.example/skein/internal/frame"
 	"kestrel.example/skein/internal/mono"
 	"kestrel.example/skein/internal/spread"
@@ -18,7 +18,7 @@ import (
 const (
 	// doubtfulChanges is how many changes of carrier in a row are more than an election usually takes.
 	doubtfulChanges = 4
-	// A carrier outbids another at most once in outbidGap, and only if it carries half of the most that is usual.
+	// A carrier outbids another at most once in outbidGap, and only if it still sees half the usual rate.
 	outbidGap, usualMemory = 10 * time.Second, 30 * time.Second
 	// spreadPerDoubling is about how much longer a bundle takes to reach twice the members.
 	spreadPerDoubling = 25 * time.Millisecond
@@ -36,13 +36,12 @@ type tenure struct {
 	relievedAt mono.Time
 	// outbidAt is when this member last kept its place against a greater roster.
 	outbidAt mono.Time
-	// usualRate is the most messages a second that the channel has had, fading by usualMemory, as of usualAt.
-	usualRate float64
-	usualAt   mono.Time
+	// usual is the most messages a second that the channel has had, fading by usualMemory.
+	usual flow.Meter
 }
 
 func (t *tenure) noteRate(now mono.Time, rate float64) {
-	t.usualRate, t.usualAt = max(rate, t.usualRate*math.Exp(-now.Sub(t.usualAt).Seconds()/usualMemory.Seconds())), now
+	t.usual.Add(now, usualMemory, max(0, rate-t.usual.Count(now, usualMemory)))
 }
 
 // outbids reports whether this member stays the carrier although a greater roster names a stranger. When a
@@ -52,7 +51,7 @@ func (c *Carrier) outbids(roster *frame.Roster) bool {
 	t, now := &c.tenure, c.links.Now
 	return c.Carrying() && c.duty != nil && roster.Len() > 0 && c.rankOf(roster.Crew[0]) < 0 && c.Busy() &&
 		now.Sub(t.seatedAt) >= settling && now.Sub(t.outbidAt) >= outbidGap && now.Sub(c.duty.publishedAt) < takeOver &&
-		2*c.rate.Rate(now, rateMemory) > t.usualRate && c.fit()
+		2*c.rate.Rate(now, rateMemory) > t.usual.Count(now, usualMemory) && c.fit()
 }
 
 // unseat notes that the roster is about to name another carrier.

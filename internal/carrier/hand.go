@@ -84,8 +84,13 @@ func (c *Carrier) Copy(b *wire.Bundle) {
 	}
 }
 
+// carriable reports whether b is a message that a crew is there to take.
+func (c *Carrier) carriable(b *wire.Bundle) bool {
+	return b.Solo() && c.Staffed() && len(b.Raw) <= maxHanded
+}
+
 func (c *Carrier) copied(b *wire.Bundle) bool {
-	return b.Solo() && c.Staffed() && len(b.Raw) <= maxHanded && (c.links.Members >= spread.SmallChannel || c.links.Crowded())
+	return c.carriable(b) && (c.links.Members >= spread.SmallChannel || c.links.Crowded())
 }
 
 // Overtakes reports whether b is one of the solo messages that began a burst, which a working carrier has in
@@ -97,7 +102,7 @@ func (c *Carrier) Overtakes(b *wire.Bundle) bool {
 
 // Supply gives the carrier a message that it has asked for.
 func (c *Carrier) Supply(b *wire.Bundle) {
-	if c.Staffed() && !c.Carrying() && b.Solo() && len(b.Raw) <= maxHanded && c.supplying.Take(c.links.Now, supplyLimit, len(b.Raw)) {
+	if c.carriable(b) && !c.Carrying() && c.supplying.Take(c.links.Now, supplyLimit, len(b.Raw)) {
 		c.post(c.roster.Crew[0], 2, frame.RoleCarrier, []*wire.Bundle{b})
 	}
 }
@@ -142,7 +147,7 @@ func (c *Carrier) post(to netip.AddrPort, copies int, role frame.Role, messages 
 func (c *Carrier) Takes(b *wire.Bundle, since mono.Time) bool {
 	now, patience := c.links.Now, handTries*c.returnTime()
 	switch {
-	case len(b.Raw) > maxHanded || !c.Staffed() || c.failingFor(patience) || c.Shunned():
+	case !c.carriable(b) || c.failingFor(patience) || c.Shunned():
 		return false
 	case since == mono.Never && !c.Busy():
 		return c.own.Count(now, burstMemory) >= ownBurst
