@@ -39,38 +39,51 @@ func (s *Set) jammedNow() bool { return s.Jammed() && s.jam.since < s.jam.seenAt
 // Jammed reports whether packets queue on the way to most neighbours. Then sending more gets less through.
 func (s *Set) Jammed() bool {
 	if s.Now.Sub(s.jam.seenAt) >= jamCheck {
-		heard, slow, slowOut, slowIn, late := 0, 0, 0, 0, 0
-		for _, link := range s.All {
-			if s.Now.Sub(link.Heard) < jamSample {
-				out, in := link.Queues()
-				if heard++; link.Standing() > jamDelay {
-					slow++
-				}
-				if out+in > jamDelay && in > jamDelay/4 {
-					late++
-				}
-				if out > jamDelay/2 {
-					slowOut++
-				}
-				if in > jamDelay/2 {
-					slowIn++
-				}
-			}
-		}
-		if s.jam.outward = 2*slowOut > heard; s.jam.outward && 2*slowIn > heard {
-			s.capacity.rate = 0 // a queue both ways is not the uplink's
-		}
-		if 3*late > heard {
-			s.jam.lateAt = s.Now
-		}
-		if 2*slow <= heard || s.Now.Sub(s.jam.seenAt) > jamOnset {
-			s.jam.since = s.Now
-		}
-		if s.jam.seenAt = s.Now; s.Now.Sub(s.jam.since) >= jamOnset {
-			s.jam.until = s.Now.Add(jamHold)
-		}
+		s.lookForJam()
 	}
 	return s.Now < s.jam.until
+}
+
+func (s *Set) lookForJam() {
+	j, q := &s.jam, s.countQueues()
+	if j.outward = 2*q.slowOut > q.heard; j.outward && 2*q.slowIn > q.heard {
+		s.capacity.rate = 0 // a queue both ways is not the uplink's
+	}
+	if 3*q.late > q.heard {
+		j.lateAt = s.Now
+	}
+	if 2*q.slow <= q.heard || s.Now.Sub(j.seenAt) > jamOnset {
+		j.since = s.Now
+	}
+	if j.seenAt = s.Now; s.Now.Sub(j.since) >= jamOnset {
+		j.until = s.Now.Add(jamHold)
+	}
+}
+
+// queues counts the links that were heard lately, and those among them on which packets queue: in the last
+// two round trips, in the latest, on the way out and on the way here.
+type queues struct{ heard, slow, late, slowOut, slowIn int }
+
+func (s *Set) countQueues() (q queues) {
+	for _, link := range s.All {
+		if s.Now.Sub(link.Heard) >= jamSample {
+			continue
+		}
+		out, in := link.Queues()
+		if q.heard++; link.Standing() > jamDelay {
+			q.slow++
+		}
+		if out+in > jamDelay && in > jamDelay/4 {
+			q.late++
+		}
+		if out > jamDelay/2 {
+			q.slowOut++
+		}
+		if in > jamDelay/2 {
+			q.slowIn++
+		}
+	}
+	return q
 }
 
 // Recovering reports whether there is a jam, or one has ended so lately that all it held up is still wanted.
