@@ -101,6 +101,20 @@ func TestManyWhoReturnLateFollowTheOneWhoStayed(t *testing.T) {
 	})
 }
 
+// loseQuestion gathers a channel in which only Bob trims, and has Alice write what nobody gets until lift.
+func loseQuestion(s *story) (alice, writer, bob *person, lift func()) {
+	s.Helper()
+	people := s.gather(4)
+	alice, writer = people[0], people[1]
+	s.invite.RetainBytes = storageCap
+	bob = s.join()
+	s.wait(5 * time.Second)
+	lift = s.blackhole(except(s.people, alice)...)
+	s.forget(alice.say("question"))
+	s.wait(2 * time.Second)
+	return alice, writer, bob, lift
+}
+
 func TestMemberWithRetentionIsStillHeardAfterALostMessageUnderItsFloor(t *testing.T) {
 	for name, then := range map[string]func(s *story, bob *person){
 		"nothing":         func(*story, *person) {},
@@ -111,14 +125,7 @@ func TestMemberWithRetentionIsStillHeardAfterALostMessageUnderItsFloor(t *testin
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStory(t, setting{})
-			people := s.gather(4)
-			alice, writer := people[0], people[1]
-			s.invite.RetainBytes = storageCap
-			bob := s.join()
-			s.wait(5 * time.Second)
-			lift := s.blackhole(except(s.people, alice)...)
-			s.forget(alice.say("question"))
-			s.wait(2 * time.Second)
+			alice, writer, bob, lift := loseQuestion(s)
 			overrun(s, writer)
 			if then == nil {
 				s.cut(alice, bob)
@@ -143,14 +150,7 @@ func TestMemberWithRetentionIsStillHeardAfterALostMessageUnderItsFloor(t *testin
 
 func TestRisingFloorReleasesNothingThatWaitsForALostMessage(t *testing.T) {
 	s := newStory(t, setting{})
-	people := s.gather(4)
-	alice, writer := people[0], people[1]
-	s.invite.RetainBytes = storageCap
-	bob := s.join()
-	s.wait(5 * time.Second)
-	lift := s.blackhole(except(s.people, alice)...)
-	s.forget(alice.say("question"))
-	s.wait(2 * time.Second)
+	alice, writer, bob, lift := loseQuestion(s)
 	var followUp wire.ID
 	for i := range 3000 { // so that the last stays above Bob's floor
 		followUp = alice.say(fmt.Sprint("follow-up ", i))
