@@ -5,8 +5,8 @@ import (
 	"net/netip"
 	"time"
 
-	"kestrel.example/skein/internal/engine"
-	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/proto/mono"
 )
 
 // Channel is a node's membership of one channel. Once the node is closed or has left, methods that

@@ -3,8 +3,8 @@ package skein
 import (
 	"net/netip"
 
-	"kestrel.example/skein/internal/engine"
-	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/proto/mono"
 )
 
 // The engine does no I/O and has no clock. Three goroutines drive it under one mutex: one feeds it

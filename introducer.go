@@ -8,8 +8,8 @@ import (
 	"net/netip"
 	"sync"
 
-	"kestrel.example/skein/internal/introducer"
-	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/net/introducer"
+	"kestrel.example/skein/internal/proto/mono"
 )
 
 // Introducer is a public node that tells the members of any channel of each other, helps them through

@@ -13,10 +13,10 @@ import (
 	"sync"
 	"time"
 
-	"kestrel.example/skein/internal/disk"
-	"kestrel.example/skein/internal/engine"
-	"kestrel.example/skein/internal/mono"
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/store/disk"
 )
 
 // Node is one member: an identity, a folder and a UDP socket, in any number of channels.

@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"kestrel.example/skein"
-	"kestrel.example/skein/internal/disk/memdisk"
 	. "kestrel.example/skein/internal/nodetest"
+	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
 func TestFolderServesOneNode(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"log/slog"
 	"time"
 
-	"kestrel.example/skein/internal/disk"
-	"kestrel.example/skein/internal/engine"
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/store/disk"
 )
 
 // Options adjusts a node. The zero value suits an app.

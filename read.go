@@ -6,10 +6,10 @@ import (
 	"iter"
 	"slices"
 
-	"kestrel.example/skein/internal/engine"
-	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/store"
-	"kestrel.example/skein/internal/wire"
 )
 
 // A read holds the node's mutex, so history is read in batches that take well under a millisecond.

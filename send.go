@@ -3,8 +3,8 @@ package skein
 import (
 	"context"
 
-	"kestrel.example/skein/internal/engine"
-	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/proto/mono"
 )
 
 // Send adds a message to the channel, and returns once it is on this node's disk. From then on the node

@@ -18,11 +18,11 @@ import (
 	"net/netip"
 	"strings"
 
-	"kestrel.example/skein/internal/disk"
-	"kestrel.example/skein/internal/engine"
-	"kestrel.example/skein/internal/invite"
+	"kestrel.example/skein/internal/format/invite"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/store"
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/store/disk"
 )
 
 const (

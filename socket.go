@@ -12,10 +12,10 @@ import (
 	"sync"
 	"time"
 
-	"kestrel.example/skein/internal/invite"
+	"kestrel.example/skein/internal/format/invite"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/udp"
 	"kestrel.example/skein/internal/store"
-	"kestrel.example/skein/internal/udp"
-	"kestrel.example/skein/internal/wire"
 )
 
 const (

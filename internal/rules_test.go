@@ -42,9 +42,9 @@ func dependencies(t *testing.T, packages ...string) []string {
 
 func TestProtocolOnlyComputes(t *testing.T) {
 	files, checked := token.NewFileSet(), 0
-	for _, name := range dependencies(t, "./engine", "./introducer") {
+	for _, name := range dependencies(t, "./proto/engine", "./net/introducer") {
 		dir, ours := strings.CutPrefix(name, module+"internal/")
-		if !ours || dir == "disk" { // it holds the real file system as well as the interface
+		if !ours || dir == "store/disk" { // it holds the real file system as well as the interface
 			continue
 		}
 		paths, _ := filepath.Glob(filepath.Join(dir, "*.go"))

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"kestrel.example/skein"
-	"kestrel.example/skein/internal/view"
+	"kestrel.example/skein/internal/app/view"
 )
 
 // Node is one member. Keep one for the life of the app.

@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/lab/fixture"
 	"kestrel.example/skein/lab/report"
 	"kestrel.example/skein/lab/scenario"

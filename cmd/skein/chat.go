@@ -15,7 +15,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"kestrel.example/skein"
-	"kestrel.example/skein/internal/chat"
+	"kestrel.example/skein/internal/app/chat"
 )
 
 // maxChats is how many chats one user may run at once without naming their folders.

@@ -8,7 +8,7 @@ import (
 	"net"
 
 	"kestrel.example/skein"
-	"kestrel.example/skein/internal/metrics"
+	"kestrel.example/skein/internal/app/metrics"
 )
 
 type introducerCommand struct {

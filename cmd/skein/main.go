@@ -12,7 +12,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"kestrel.example/skein/internal/chat"
+	"kestrel.example/skein/internal/app/chat"
 )
 
 type commands struct {

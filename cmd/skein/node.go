@@ -15,8 +15,8 @@ import (
 	"golang.org/x/term"
 
 	"kestrel.example/skein"
-	"kestrel.example/skein/internal/httpapi"
-	"kestrel.example/skein/internal/metrics"
+	"kestrel.example/skein/internal/app/httpapi"
+	"kestrel.example/skein/internal/app/metrics"
 )
 
 // Clients find a node through these files in its folder.

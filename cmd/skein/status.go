@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/term"
 
-	"kestrel.example/skein/internal/chat"
-	"kestrel.example/skein/internal/view"
+	"kestrel.example/skein/internal/app/chat"
+	"kestrel.example/skein/internal/app/view"
 )
 
 // statusTimeout is far longer than a healthy node takes to answer.

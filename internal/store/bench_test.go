@@ -8,9 +8,9 @@ import (
 	"runtime"
 	"testing"
 
-	"kestrel.example/skein/internal/disk"
-	"kestrel.example/skein/internal/disk/memdisk"
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
 // payloadSize is about the mean of Kestrel's payloads.

@@ -3,8 +3,8 @@ package store
 import (
 	"slices"
 
-	"kestrel.example/skein/internal/disk"
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk"
 )
 
 // logMarkValues counts the values in a log's mark: size, index, chain, oldest and newest.

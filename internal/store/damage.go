@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"slices"
 
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
 )
 
 // maxDamaged bounds the list of damaged records that reads add to. The others are met again later.

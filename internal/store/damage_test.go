@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"kestrel.example/skein/internal/disk/memdisk"
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
 // folder is a closed store with one of every file, and what it should hold.

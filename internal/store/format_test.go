@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"kestrel.example/skein/internal/disk/memdisk"
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
 var writeGolden = flag.Bool("write-golden", false, "write testdata/format1; only ever for a new format")

@@ -6,8 +6,8 @@ import (
 	"hash/crc32"
 	"io"
 
-	"kestrel.example/skein/internal/disk"
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk"
 )
 
 // Every file but an index is a run of frames:

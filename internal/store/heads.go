@@ -3,7 +3,7 @@ package store
 import (
 	"slices"
 
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
 )
 
 // below is a.Compare(b) < 0, but seldom looks past the first bytes of the hashes.

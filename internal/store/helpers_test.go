@@ -7,8 +7,8 @@ import (
 	"slices"
 	"testing"
 
-	"kestrel.example/skein/internal/disk"
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk"
 )
 
 const testDir = "channel"

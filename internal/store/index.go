@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sort"
 
-	"kestrel.example/skein/internal/disk"
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk"
 )
 
 // An index file holds three arrays of fixed-size rows, each starting on a new page:

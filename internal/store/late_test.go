@@ -3,8 +3,8 @@ package store
 import (
 	"testing"
 
-	"kestrel.example/skein/internal/disk/memdisk"
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
 // Members that are catching up write messages at any height, and a carrier packs them with new ones.

@@ -3,7 +3,7 @@ package store
 import (
 	"fmt"
 
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
 )
 
 // loadedBundles holds the bundles last read from disk, for readers that stop in the middle of one.

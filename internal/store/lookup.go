@@ -3,7 +3,7 @@ package store
 import (
 	"slices"
 
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
 )
 
 // spot names a record.

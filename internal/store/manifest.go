@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"path"
 
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
 )
 
 const (

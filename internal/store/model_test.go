@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"testing"
 
-	"kestrel.example/skein/internal/disk/memdisk"
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
 var modelSeeds = flag.Int("seeds", 200, "how many seeds TestAgainstTwin runs")

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
 )
 
 // mend asks for every bundle, and gives back those that have rotted.

@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"strings"
 
-	"kestrel.example/skein/internal/disk"
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk"
 )
 
 // Open opens the store in dir. A new one makes no file until it has something to keep. Open reads the

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
 )
 
 // keptKeys is how many idempotency keys outlive the confirmation of their messages.

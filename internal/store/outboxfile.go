@@ -5,8 +5,8 @@ import (
 	"path"
 	"slices"
 
-	"kestrel.example/skein/internal/disk"
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk"
 )
 
 const (

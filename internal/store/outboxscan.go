@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"slices"
 
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
 )
 
 // outboxScanner replays the outbox's file.

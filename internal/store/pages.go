@@ -3,7 +3,7 @@ package store
 import (
 	"encoding/binary"
 
-	"kestrel.example/skein/internal/disk"
+	"kestrel.example/skein/internal/store/disk"
 )
 
 const (

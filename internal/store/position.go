@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
 )
 
 // Position names an entry of one node's log, and the point just after it. The zero value is the start.

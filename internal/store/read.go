@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
 )
 
 // TrimmedError is ErrTrimmed with the position from which reading can go on.

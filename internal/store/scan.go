@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
 )
 
 // scanner fills a segment's table from its log.

@@ -4,7 +4,7 @@ import (
 	"path"
 	"slices"
 
-	"kestrel.example/skein/internal/disk"
+	"kestrel.example/skein/internal/store/disk"
 )
 
 // sealing is the part of a commit that writes indexes and the manifest. It covers only segments that an

@@ -6,7 +6,7 @@ import (
 	"path"
 	"slices"
 
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
 )
 
 // The log is cut into segments. Open scans the last one and lookups keep it in memory, so these limits

@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"path"
 
-	"kestrel.example/skein/internal/disk"
+	"kestrel.example/skein/internal/store/disk"
 )
 
 // copies is how often a file holds what no peer could give back.

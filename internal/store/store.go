@@ -11,8 +11,8 @@ import (
 	"slices"
 	"time"
 
-	"kestrel.example/skein/internal/disk"
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk"
 )
 
 var (

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/skein/internal/disk"
-	"kestrel.example/skein/internal/disk/memdisk"
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
 func TestEmptyStoreMakesNoFile(t *testing.T) {

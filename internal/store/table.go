@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
 )
 
 // table describes a segment's records in memory, until the segment has an index. It keeps nothing for

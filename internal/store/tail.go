@@ -1,6 +1,6 @@
 package store
 
-import "kestrel.example/skein/internal/disk"
+import "kestrel.example/skein/internal/store/disk"
 
 // tail is a file that grows by frames. Its header holds the mark: how much of it has been synced. A bad
 // frame before the mark is damage, and one after it is a write that a crash tore.

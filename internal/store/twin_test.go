@@ -3,7 +3,7 @@ package store
 import (
 	"slices"
 
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
 )
 
 // twin is the naive store: a list of bundles, from which it works out everything anew.

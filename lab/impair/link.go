@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/proto/mono"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/proto/mono"
 )
 
 // missingMemory is how long a fault between two phones excuses one from finding what the other holds.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/lab/scenario"
 )
 

@@ -3,8 +3,8 @@ package plan
 import (
 	"time"
 
-	"kestrel.example/skein/internal/invite"
-	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/format/invite"
+	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/lab/impair"
 )
 

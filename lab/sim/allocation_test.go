@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/skein/internal/frame"
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
 )
 
 // Most packets of a busy channel are copies and summaries, which must cost no memory. A new bundle does.

@@ -1,8 +1,8 @@
 package sim
 
 import (
-	"kestrel.example/skein/internal/disk/memdisk"
 	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/store/disk/memdisk"
 	"kestrel.example/skein/lab/fixture"
 )
 

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/skein/internal/disk/memdisk"
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store"
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/store/disk/memdisk"
 	"kestrel.example/skein/lab/fixture"
 )
 

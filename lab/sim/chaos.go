@@ -5,11 +5,11 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"kestrel.example/skein/internal/disk/memdisk"
-	"kestrel.example/skein/internal/engine"
-	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/store"
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/store/disk/memdisk"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/scenario"
 )

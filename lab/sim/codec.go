@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
 )
 
 // chargedCodec is one phone's view of the shared codec: each check takes time on the phone's core,

@@ -3,7 +3,7 @@ package sim
 import (
 	"reflect"
 
-	"kestrel.example/skein/internal/engine"
+	"kestrel.example/skein/internal/proto/engine"
 )
 
 // counters is a sum of engine.Counters.

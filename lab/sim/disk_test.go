@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/skein/internal/disk/memdisk"
-	"kestrel.example/skein/internal/engine"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/store"
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
 func TestFullOutboxRefusesSendsAndLosesNothing(t *testing.T) {

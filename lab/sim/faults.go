@@ -4,8 +4,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"kestrel.example/skein/internal/disk/memdisk"
-	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/store/disk/memdisk"
 	"kestrel.example/skein/lab/judge"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/scenario"

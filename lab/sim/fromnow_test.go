@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store"
-	"kestrel.example/skein/internal/wire"
 	"kestrel.example/skein/lab/fixture"
 )
 

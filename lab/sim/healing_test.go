@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
 )
 
 // healTime is more than members take to find each other again, however long they were apart.

@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/skein/internal/census"
-	"kestrel.example/skein/internal/frame"
-	"kestrel.example/skein/internal/piece"
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/piece"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/census"
 	"kestrel.example/skein/internal/store"
-	"kestrel.example/skein/internal/wire"
 )
 
 const (

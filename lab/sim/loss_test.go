@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/skein/internal/engine"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/store"
-	"kestrel.example/skein/internal/wire"
 )
 
 func TestMemberThatWasAwayGetsEverythingOnceAndInOrder(t *testing.T) {

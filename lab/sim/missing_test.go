@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
 )
 
 // searchTime is more than a search of a whole channel takes.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/skein/internal/engine"
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
 )
 
 func TestEqualTextsAreDifferentMessages(t *testing.T) {

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"kestrel.example/skein/internal/disk/memdisk"
-	"kestrel.example/skein/internal/engine"
-	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/store"
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
 // person is a phone in a story, with an app that reads all that comes.

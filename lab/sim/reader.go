@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"sync"
 
-	"kestrel.example/skein/internal/engine"
+	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/store"
 )
 

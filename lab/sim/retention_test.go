@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/skein/internal/engine"
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
 )
 
 const storageCap = 256 << 10

@@ -6,12 +6,12 @@ import (
 	"net/netip"
 	"time"
 
-	"kestrel.example/skein/internal/frame"
-	"kestrel.example/skein/internal/link"
-	"kestrel.example/skein/internal/mesh"
-	"kestrel.example/skein/internal/mono"
-	"kestrel.example/skein/internal/piece"
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/piece"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/mono"
 )
 
 // rogueTurn is how often a rogue acts.

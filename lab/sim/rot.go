@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strings"
 
-	"kestrel.example/skein/internal/disk/memdisk"
-	"kestrel.example/skein/internal/engine"
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
 // rottingPhone is the only one whose disk rots, so that others keep sound copies.

@@ -6,7 +6,7 @@ import (
 	"hash/crc32"
 	"slices"
 
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
 )
 
 // This file reads logs by the format in docs/storage.md, and not with the store that it checks.

@@ -7,9 +7,9 @@ import (
 	"runtime"
 	"time"
 
-	"kestrel.example/skein/internal/engine"
-	"kestrel.example/skein/internal/mono"
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/lab/fixture"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/report"

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/skein/internal/frame"
+	"kestrel.example/skein/internal/format/frame"
 )
 
 // Each false roster outbids whatever the members have issued since the one before.

@@ -16,8 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kestrel.example/skein/internal/mono"
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/lab/fixture"
 	"kestrel.example/skein/lab/judge"
 	"kestrel.example/skein/lab/plan"

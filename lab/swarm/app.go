@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"kestrel.example/skein"
-	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/scenario"
 	"kestrel.example/skein/lab/swarm/record"

@@ -5,8 +5,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"kestrel.example/skein/internal/disk"
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/lab/fixture"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/swarm/record"

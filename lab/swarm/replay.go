@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"kestrel.example/skein/internal/wire"
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/lab/judge"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/swarm/record"

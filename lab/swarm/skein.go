@@ -8,7 +8,7 @@ import (
 	"strconv"
 
 	"kestrel.example/skein"
-	"kestrel.example/skein/internal/engine"
+	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/swarm/record"
 )

@@ -9,7 +9,7 @@ import (
 	"path"
 	"sync"
 
-	"kestrel.example/skein/internal/disk"
+	"kestrel.example/skein/internal/store/disk"
 )
 
 var errUnplugged = errors.New("faultdisk: the phone was killed")

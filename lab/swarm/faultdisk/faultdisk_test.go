@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"kestrel.example/skein/internal/disk"
+	"kestrel.example/skein/internal/store/disk"
 )
 
 func must(t *testing.T, errs ...error) {

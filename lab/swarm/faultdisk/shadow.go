@@ -11,7 +11,7 @@ import (
 	"slices"
 	"sync"
 
-	"kestrel.example/skein/internal/disk"
+	"kestrel.example/skein/internal/store/disk"
 )
 
 // shadow holds what a folder would keep through a power loss. Each real file has a twin with its

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/skein/internal/mono"
+	"kestrel.example/skein/internal/proto/mono"
 )
 
 const perSecond = mono.Time(time.Second)

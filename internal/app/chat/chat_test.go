@@ -1,0 +1,72 @@
+package chat
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"kestrel.example/skein/internal/app/view"
+	. "kestrel.example/skein/internal/nodetest"
+)
+
+func TestPrintable(t *testing.T) {
+	for text, want := range map[string]string{
+		"plain\ttext, شكرا 👩\u200d👧 \ufffd": "plain\ttext, شكرا 👩\u200d👧 \ufffd",
+		"a\n[abcdef] bob: forged":           `a\n[abcdef] bob: forged`,
+		"\x1b]0;title\a\r\x7f":              `\x1b]0;title\x07\x0d\x7f`,
+		"\u009b2J\u202egnp.exe\u2028":       `\u009b2J\u202egnp.exe\u2028`,
+		"\x9b\xff":                          `\x9b\xff`,
+	} {
+		if got := Printable(text); got != want {
+			t.Errorf("%q became %q, want %q", text, got, want)
+		}
+	}
+}
+
+func FuzzAnyPayloadIsPrintable(f *testing.F) {
+	for _, seed := range []string{`{"name":"\u001b","text":"\n"}`, `{"text":7}`, `null`, "\x00"} {
+		f.Add([]byte(seed))
+	}
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		p := decode(payload)
+		shown := Printable(clip(p.Name, nameWidth) + *p.Text)
+		if !utf8.ValidString(shown) || strings.ContainsFunc(shown, func(r rune) bool { return r != '\t' && unicode.IsControl(r) }) {
+			t.Fatalf("%q is shown as %q", payload, shown)
+		}
+	})
+}
+
+func TestChanges(t *testing.T) {
+	current := view.Channel{ID: "c", Neighbours: make([]view.Neighbour, 1)}
+	behind := current
+	behind.CatchingUp, behind.Behind = true, 180000
+	if got := slices.Concat(changes(current, current), changes(current, behind), changes(behind, current)); !slices.Equal(got, []string{"catching up, 180000 behind", "up to date"}) {
+		t.Fatalf("got %q", got)
+	}
+}
+
+func TestPersonRepliesAndQuits(t *testing.T) {
+	ann := Found(t)
+	bob := Join(t, ann.Invite())
+	ann.Say("old", `{"name":"ann","text":"lunch?"}`)
+	bob.Hear(2)
+
+	var out, notes Output
+	typed := []string{"/invite", "/exit", "/reply yes <b>", "/Quit", "never read"}
+	room := Room{Channel: bob.Channel, Self: bob.Node.Key(), Name: "bob", History: 1, Wait: time.Minute}
+	room.Console = Console{Out: &out, Notes: &notes, Interactive: true, Restore: func() {}, ReadLine: func() (line string, _ error) {
+		out.Await(t, `lunch`)
+		line, typed = typed[0], typed[1:]
+		return line, nil
+	}}
+	Check(room.Run(Context(t)))
+	out.Await(t, `^\[\w+\] ann: lunch\?\n\[\w+\] bob \(to "lunch\?"\): yes <b>\n$`)
+	notes.Await(t, `(?s)1 earlier messages are not shown.*skein1.*/exit is no command`)
+	heard := ann.Hear(3)
+	if p := decode(heard[2].Payload); p.ReplyTo != heard[1].ID.String() {
+		t.Fatalf("sent %s", heard[2].Payload)
+	}
+}

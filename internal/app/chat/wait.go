@@ -1,0 +1,77 @@
+package chat
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"kestrel.example/skein/internal/app/view"
+)
+
+const (
+	// meetingSpell is long enough to link to a member in reach, even on a poor network.
+	meetingSpell = 3 * time.Second
+	// quietSpell is long enough to fetch a gap too small to count as a catch-up.
+	quietSpell = 500 * time.Millisecond
+)
+
+// arrive gives a pipe a moment to catch up, so that its lines follow what the others have said and History
+// applies to what it fetched. If no member is in reach it goes on without.
+func (r *Room) arrive(ctx context.Context) {
+	if r.Interactive || r.Founded {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.Wait)
+	defer cancel()
+	meeting, stopMeeting := context.WithTimeout(ctx, meetingSpell)
+	defer stopMeeting()
+	for s := range r.Channel.Watch(meeting) {
+		if len(s.Neighbours) > 0 {
+			_ = r.awaitHistory(ctx) // linger reports what is still lacking at the end
+			return
+		}
+	}
+}
+
+// linger stays for what is still to come once the input has ended.
+func (r *Room) linger(ctx context.Context) error {
+	if r.Follow {
+		<-ctx.Done()
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.Wait)
+	defer cancel()
+	if r.sent || r.Channel.Status().Outbox > 0 {
+		r.awaitConfirmation(ctx)
+	} else if !r.Interactive && !r.Founded && ctx.Err() == nil {
+		return r.awaitHistory(ctx)
+	}
+	return nil
+}
+
+// awaitConfirmation waits until all that was sent is confirmed, or ctx ends.
+func (r *Room) awaitConfirmation(ctx context.Context) {
+	told := !r.Interactive
+	for s := range r.Channel.Watch(ctx) {
+		if s.Outbox == 0 {
+			return
+		}
+		if !told {
+			r.Note("waiting for another member to confirm; Ctrl-C leaves now")
+			told = true
+		}
+	}
+}
+
+// awaitHistory waits until the node has had a neighbour for a while, and is not behind. It returns the reason if
+// ctx ends first.
+func (r *Room) awaitHistory(ctx context.Context) error {
+	for since := time.Now(); time.Since(since) < quietSpell; time.Sleep(retryPause) {
+		s := r.Channel.Status()
+		if len(s.Neighbours) == 0 || s.CatchingUp {
+			if since = time.Now(); ctx.Err() != nil {
+				return fmt.Errorf("the history may be incomplete: %s", view.ChannelOf(r.Channel, s).Summary())
+			}
+		}
+	}
+	return nil
+}

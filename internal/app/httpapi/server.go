@@ -1,0 +1,147 @@
+// Package httpapi serves a node's API over HTTP, with a chat page on top. openapi.json describes it.
+package httpapi
+
+import (
+	"crypto/subtle"
+	"embed"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strings"
+	"sync/atomic"
+
+	"kestrel.example/skein"
+	"kestrel.example/skein/internal/app/metrics"
+	"kestrel.example/skein/internal/app/view"
+)
+
+//go:embed openapi.json page
+var files embed.FS
+
+// pagePolicy lets the page run its own files and nothing else, whatever a message holds.
+const pagePolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; " +
+	"img-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+
+// publicFiles hold nothing of the node's, so they need no token.
+var publicFiles = map[string]string{
+	"GET /{$}":          "page/index.html",
+	"GET /page/{file}":  "page/",
+	"GET /openapi.json": "openapi.json",
+}
+
+type server struct {
+	node            *skein.Node
+	token           string
+	log             *slog.Logger
+	metered, asleep atomic.Bool
+}
+
+// handler writes a reply, or returns an error before it has written anything.
+type handler func(http.ResponseWriter, *http.Request) error
+
+func (s *server) routes() map[string]handler {
+	scrape := metrics.Node(s.node)
+	return map[string]handler{
+		"GET /v1/node":                  s.describeNode,
+		"PUT /v1/node/metered":          s.setMetered,
+		"POST /v1/node/sleep":           noContent(func() { s.node.Sleep(); s.asleep.Store(true) }),
+		"POST /v1/node/wake":            noContent(func() { s.node.Wake(); s.asleep.Store(false) }),
+		"POST /v1/node/network-changed": noContent(s.node.NetworkChanged),
+		"GET /v1/channels":              s.listChannels,
+		"POST /v1/channels":             s.create,
+		"POST /v1/join":                 s.join,
+
+		"GET /v1/channels/{channel}":               s.in(getChannel),
+		"DELETE /v1/channels/{channel}":            s.in(leave),
+		"GET /v1/channels/{channel}/invite":        s.in(getInvite),
+		"POST /v1/channels/{channel}/messages":     s.in(send),
+		"GET /v1/channels/{channel}/messages":      s.in(page),
+		"GET /v1/channels/{channel}/messages/{id}": s.in(getState),
+		"GET /v1/channels/{channel}/blocked":       s.in(blocked),
+		"GET /v1/channels/{channel}/stream":        s.in(streamMessages),
+		"GET /v1/channels/{channel}/events":        s.in(streamEvents),
+		"POST /v1/channels/{channel}/ephemeral":    s.in(sendEphemeral),
+
+		"GET /metrics": func(w http.ResponseWriter, r *http.Request) error {
+			scrape.ServeHTTP(w, r)
+			return nil
+		},
+	}
+}
+
+// New returns the API of node, for clients that show token.
+func New(node *skein.Node, token string, log *slog.Logger) http.Handler {
+	s := &server{node: node, token: token, log: log}
+	mux := http.NewServeMux()
+	for pattern, h := range s.routes() {
+		mux.Handle(pattern, s.guarded(h))
+	}
+	for pattern, name := range publicFiles {
+		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Content-Security-Policy", pagePolicy)
+			http.ServeFileFS(w, r, files, name+r.PathValue("file"))
+		})
+	}
+	mux.Handle("/", s.guarded(func(_ http.ResponseWriter, r *http.Request) error {
+		return fmt.Errorf("%w: no %s %s; /openapi.json lists the requests", view.ErrNotFound, r.Method, r.URL.Path)
+	}))
+	return mux
+}
+
+// guarded checks the token, and turns h's error into a reply.
+func (s *server) guarded(h handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Cache-Control", "no-store")
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		err := errNoToken
+		scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+		if strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare([]byte(token), []byte(s.token)) == 1 {
+			err = h(w, r)
+		} else {
+			w.Header().Set("WWW-Authenticate", "Bearer")
+		}
+		if err == nil {
+			return
+		}
+		status, body := problemOf(err)
+		if status == http.StatusInternalServerError {
+			s.log.Error("request failed", "request", r.Pattern, "error", err)
+		}
+		if status == http.StatusTooManyRequests {
+			w.Header().Set("Retry-After", "1")
+		}
+		_ = reply(w, status, body)
+	}
+}
+
+// in finds the channel that the path names.
+func (s *server) in(h func(http.ResponseWriter, *http.Request, *skein.Channel) error) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		id, err := skein.ParseChannelID(r.PathValue("channel"))
+		if err != nil {
+			return fmt.Errorf("%w: %w", view.ErrNotFound, err)
+		}
+		c, ok := s.node.Channel(id)
+		if !ok {
+			return fmt.Errorf("%w: this node is not in channel %v", view.ErrNotFound, id)
+		}
+		return h(w, r, c)
+	}
+}
+
+func noContent(do func()) handler {
+	return func(w http.ResponseWriter, _ *http.Request) error {
+		do()
+		w.WriteHeader(http.StatusNoContent)
+		return nil
+	}
+}
+
+// reply writes body as JSON. It returns nil, since a client that has gone can be told nothing.
+func reply(w http.ResponseWriter, status int, body any) error {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(body)
+	return nil
+}

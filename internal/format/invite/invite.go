@@ -1,0 +1,199 @@
+// Package invite turns what a newcomer needs to join a channel into text, and back.
+//
+// The text is "skein", a version digit, and these bytes in lower-case base32:
+//
+//	groups | secret[32] | length, name | count, addresses (introducers)
+//	       | count, addresses (members) | zeros | CRC-32C[4]
+//
+// groups is the whole length in units of 5 bytes, which the zeros round it up to. As the text states
+// its own length, a parser finds its end without relying on what follows it.
+package invite
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/base32"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"log/slog"
+	"net/netip"
+	"regexp"
+	"strings"
+	"unicode/utf8"
+
+	"kestrel.example/skein/internal/format/wire"
+)
+
+const (
+	// MaxName is the longest name of a channel, in bytes: a title, not a description.
+	MaxName = 100
+	// MaxAddrs is the most introducers, and the most members, in an invite. It keeps one to a few lines.
+	MaxAddrs = 8
+
+	prefix     = "skein1"
+	groupBytes = 5 // base32 writes 5 bytes as 8 characters
+	groupChars = 8
+)
+
+// ErrInvalid is wrapped by every error of this package.
+var ErrInvalid = errors.New("bad invite")
+
+var (
+	errAbsent  = fmt.Errorf("%w: the text holds no invite; one starts with %q", ErrInvalid, prefix)
+	errVersion = fmt.Errorf("%w: it is from another version of Skein", ErrInvalid)
+	errCut     = fmt.Errorf("%w: it is cut short; copy all of it", ErrInvalid)
+	errDamaged = fmt.Errorf("%w: it is damaged or incomplete; copy it again", ErrInvalid)
+	errSeveral = fmt.Errorf("%w: the text holds invites to several channels; give one", ErrInvalid)
+
+	encoding   = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	anyVersion = regexp.MustCompile(`(?i)skein[02-9][a-z2-7]{16}`)
+)
+
+// Invite is all that it takes to join a channel. Whoever has it is a member.
+type Invite struct {
+	Secret wire.Secret
+	// Name is a label for people. It does not identify the channel.
+	Name string
+	// Introducers are public nodes that tell members of each other.
+	Introducers []netip.AddrPort
+	// Members are addresses at which members could be reached when the invite was made.
+	Members []netip.AddrPort
+}
+
+// New returns an invite to a new channel.
+func New(name string, introducers ...netip.AddrPort) Invite {
+	inv := Invite{Name: name, Introducers: introducers}
+	rand.Read(inv.Secret[:])
+	return inv
+}
+
+// Channel returns the ID of the channel that inv opens.
+func (inv Invite) Channel() wire.ChannelID { return inv.Secret.Channel() }
+
+// LogValue keeps the secret out of logs.
+func (inv Invite) LogValue() slog.Value { return slog.StringValue(inv.Channel().String()) }
+
+// Check reports why inv cannot be joined or written as text, if so.
+func (inv Invite) Check() error {
+	switch {
+	case inv.Secret == wire.Secret{}:
+		return fmt.Errorf("%w: it has no secret", ErrInvalid)
+	case len(inv.Name) > MaxName || !utf8.ValidString(inv.Name):
+		return fmt.Errorf("%w: a channel's name is at most %d bytes of UTF-8", ErrInvalid, MaxName)
+	}
+	for _, addrs := range [][]netip.AddrPort{inv.Introducers, inv.Members} {
+		if len(addrs) > MaxAddrs {
+			return fmt.Errorf("%w: it may name at most %d introducers and %[2]d members", ErrInvalid, MaxAddrs)
+		}
+		for _, addr := range addrs {
+			if !addr.IsValid() {
+				return fmt.Errorf("%w: an address lacks its host", ErrInvalid)
+			}
+			if !Dialable(addr) {
+				return fmt.Errorf("%w: %v is not the address of one host and port", ErrInvalid, addr)
+			}
+		}
+	}
+	return nil
+}
+
+// Dialable reports whether addr names one host and one port.
+func Dialable(addr netip.AddrPort) bool {
+	ip := addr.Addr().Unmap()
+	return ip.IsValid() && !ip.IsUnspecified() && !ip.IsMulticast() && addr.Port() != 0
+}
+
+// String returns the text of an invite that passes Check.
+func (inv Invite) String() string {
+	b := append([]byte{0}, inv.Secret[:]...)
+	b = append(append(b, byte(len(inv.Name))), inv.Name...)
+	for _, addrs := range [][]netip.AddrPort{inv.Introducers, inv.Members} {
+		b = append(b, byte(len(addrs)))
+		for _, addr := range addrs {
+			b = wire.AppendAddr(b, addr)
+		}
+	}
+	for (len(b)+crc32.Size)%groupBytes != 0 {
+		b = append(b, 0)
+	}
+	b[0] = byte((len(b) + crc32.Size) / groupBytes)
+	return prefix + encoding.EncodeToString(binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli)))
+}
+
+// Parse finds the invite in text. It ignores case, the words around the invite, and all that mail and
+// chat programs put inside one: spaces, line breaks, hyphens and quotation marks.
+func Parse(text string) (Invite, error) {
+	var found Invite
+	failure := errAbsent
+	if anyVersion.MatchString(text) {
+		failure = errVersion
+	}
+	for rest := lettersAndDigits(text); ; {
+		var more bool
+		if _, rest, more = strings.Cut(rest, prefix); !more {
+			break
+		}
+		inv, err := decode(rest)
+		switch {
+		case err != nil:
+			failure = err
+		case found.Secret != wire.Secret{} && found.Secret != inv.Secret:
+			return Invite{}, errSeveral
+		default:
+			found = inv
+		}
+	}
+	if found.Secret == (wire.Secret{}) {
+		return Invite{}, failure
+	}
+	return found, nil
+}
+
+func lettersAndDigits(text string) string {
+	return strings.Map(func(r rune) rune {
+		if 'a' <= r && r <= 'z' || '0' <= r && r <= '9' {
+			return r
+		}
+		return -1
+	}, strings.ToLower(text))
+}
+
+// decode reads the invite at the start of text, which follows a prefix.
+func decode(text string) (Invite, error) {
+	if len(text) < groupChars {
+		return Invite{}, errCut
+	}
+	head, err := encoding.DecodeString(text[:groupChars])
+	if err != nil || head[0] == 0 {
+		return Invite{}, errDamaged
+	}
+	length := int(head[0]) * groupChars
+	if len(text) < length {
+		return Invite{}, errCut
+	}
+	b, err := encoding.DecodeString(text[:length])
+	if err != nil {
+		return Invite{}, errDamaged
+	}
+	body, sum := b[:len(b)-crc32.Size], b[len(b)-crc32.Size:]
+	if crc32.Checksum(body, castagnoli) != binary.BigEndian.Uint32(sum) {
+		return Invite{}, errDamaged
+	}
+
+	var inv Invite
+	r := wire.NewReader(body[1:])
+	r.Fill(inv.Secret[:])
+	inv.Name = string(r.Bytes(int(r.Byte())))
+	for _, addrs := range []*[]netip.AddrPort{&inv.Introducers, &inv.Members} {
+		for range r.Count(MaxAddrs) {
+			*addrs = append(*addrs, r.Addr())
+		}
+	}
+	if r.Err() != nil || len(bytes.TrimLeft(r.Bytes(r.Len()), "\x00")) > 0 {
+		return Invite{}, errDamaged
+	}
+	return inv, inv.Check()
+}

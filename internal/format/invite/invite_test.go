@@ -1,0 +1,118 @@
+package invite
+
+import (
+	"errors"
+	"net/netip"
+	"reflect"
+	"regexp"
+	"strings"
+	"testing"
+
+	"kestrel.example/skein/internal/format/wire"
+)
+
+var sample = Invite{
+	Secret:      wire.Secret{1, 2, 3, 31: 255},
+	Name:        "Café",
+	Introducers: []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7400")},
+	Members:     []netip.AddrPort{netip.MustParseAddrPort("[2001:db8::1]:9"), netip.MustParseAddrPort("127.0.0.1:65535")},
+}
+
+const sampleText = "skein1caaqeayaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaap6bkdmftmhkibataaaaqbdtuaeebaaeg3qaaaaaaaaaaaaaaaaaabaaeqi7yaaaa777yaacfuyilj"
+
+func TestTextIsFixed(t *testing.T) {
+	if got := sample.String(); got != sampleText {
+		t.Fatalf("got %s", got)
+	}
+}
+
+func wrapped(width, separator string) string {
+	return regexp.MustCompile(".{"+width+"}").ReplaceAllString(sampleText, "${0}"+separator)
+}
+
+func TestParseAsPeoplePaste(t *testing.T) {
+	for name, text := range map[string]string{
+		"plain":            sampleText,
+		"padded":           "\ufeff \t" + sampleText + "\r\n",
+		"upper case":       strings.ToUpper(sampleText),
+		"quoted":           "“" + sampleText + "”.",
+		"in a sentence":    "Try skein 1.0! Here: <" + sampleText + "> and see you there",
+		"wrapped":          wrapped("40", "\r\n"),
+		"spaced":           wrapped("4", " "),
+		"quoted mail":      "Ann wrote:\n> " + wrapped("30", "\n> "),
+		"hyphenated":       wrapped("25", "-\n"),
+		"invisible breaks": wrapped("10", "\u200b\u00ad"),
+		"twice":            sampleText + "\n" + sampleText,
+		"after a cut one":  sampleText[:30] + "... sorry, again: " + sampleText,
+	} {
+		if got, err := Parse(text); err != nil || !reflect.DeepEqual(got, sample) {
+			t.Errorf("%s: got %#v, %v", name, got, err)
+		}
+	}
+}
+
+func TestParseNamesTheFault(t *testing.T) {
+	for text, want := range map[string]error{
+		"":                                       errAbsent,
+		"hello":                                  errAbsent,
+		sampleText[3:]:                           errAbsent,
+		"skein2" + sampleText[len(prefix):]:      errVersion,
+		sampleText + " " + New("other").String(): errSeveral,
+	} {
+		if _, err := Parse(text); !errors.Is(err, want) {
+			t.Errorf("%q: got %v, want %v", text, err, want)
+		}
+	}
+}
+
+func TestEveryCutAndTypoIsCaught(t *testing.T) {
+	for i := len(prefix); i < len(sampleText); i++ {
+		if _, err := Parse(sampleText[:i]); !errors.Is(err, errCut) {
+			t.Fatalf("cut at %d: %v", i, err)
+		}
+		for _, typo := range "abcdefghijklmnopqrstuvwxyz0123456789 " {
+			text := sampleText[:i] + string(typo) + sampleText[i+1:]
+			if _, err := Parse(text); text != sampleText && !errors.Is(err, ErrInvalid) {
+				t.Fatalf("%q at %d: %v", typo, i, err)
+			}
+		}
+	}
+}
+
+func TestCheck(t *testing.T) {
+	nine := make([]netip.AddrPort, MaxAddrs+1)
+	for i := range nine {
+		nine[i] = sample.Members[0]
+	}
+	for name, inv := range map[string]Invite{
+		"no secret": {},
+		"long name": New(strings.Repeat("x", MaxName+1)),
+		"not UTF-8": New("\xff"),
+		"wildcard":  New("", netip.MustParseAddrPort("0.0.0.0:7400")),
+		"no port":   New("", netip.MustParseAddrPort("127.0.0.1:0")),
+		"too many":  New("", nine...),
+	} {
+		if err := inv.Check(); !errors.Is(err, ErrInvalid) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+	largest := New(strings.Repeat("x", MaxName), nine[1:]...)
+	largest.Members = nine[1:]
+	if got, err := Parse(largest.String()); err != nil || !reflect.DeepEqual(got, largest) {
+		t.Errorf("the largest invite came back as %#v, %v", got, err)
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add(sampleText)
+	f.Add("skein1aeaaaaaa")
+	f.Fuzz(func(t *testing.T, text string) {
+		inv, err := Parse(text)
+		if err != nil {
+			return
+		}
+		if again, err := Parse(inv.String()); err != nil || !reflect.DeepEqual(again, inv) {
+			t.Fatalf("%#v came back as %#v, %v", inv, again, err)
+		}
+	})
+}

@@ -1,0 +1,87 @@
+package piece_test
+
+import (
+	"bytes"
+	"encoding/hex"
+	"math/rand/v2"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"kestrel.example/skein/internal/format/piece"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+func noise(size int, seed byte) []byte {
+	raw := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(raw)
+	return raw
+}
+
+// One cutter and the pool of assemblies serve all cases, so bytes left from an earlier one would show.
+func TestAnyKPiecesRebuildTheBundle(t *testing.T) {
+	var cutter piece.Cutter
+	edges := []int{1, 7, 9, piece.MaxLen, piece.MaxLen + 1, piece.MaxStriped, wire.MaxBundle}
+	rapid.Check(t, func(t *rapid.T) {
+		size := rapid.OneOf(rapid.SampledFrom(edges), rapid.IntRange(1, wire.MaxBundle)).Draw(t, "size")
+		shape := piece.Shape{Size: size, Striped: size <= piece.MaxStriped && rapid.Bool().Draw(t, "striped")}
+		if !shape.Valid() || shape.Len() > piece.MaxLen || shape.N() <= shape.K() {
+			t.Fatalf("%+v has %d of %d pieces of %d bytes", shape, shape.K(), shape.N(), shape.Len())
+		}
+		raw, a := noise(size, rapid.Byte().Draw(t, "seed")), piece.NewAssembly(shape)
+		defer a.Release()
+		for i, index := range rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "order"), 0)).Perm(shape.N()) {
+			data := cutter.Piece(raw, shape.Striped, index)
+			if len(data) != shape.Len() || a.Add(index, data) != (i < shape.K()) || a.Add(index, data) {
+				t.Fatalf("piece %d, the %dth, has %d bytes, or is wrongly taken or refused", index, i, len(data))
+			}
+		}
+		if a.Short() != 0 || a.Have().Len() != shape.K() || !bytes.Equal(a.Bytes(), raw) {
+			t.Fatal("the pieces rebuild something else")
+		}
+	})
+}
+
+// Members with different versions of the coder must cut the same parity.
+func TestParityIsFixed(t *testing.T) {
+	var cutter piece.Cutter
+	var got []byte
+	for index := range piece.Stripes {
+		got = append(got, cutter.Piece([]byte("fifteen bytes.."), true, index)...)
+	}
+	if want := "6669667465656e2062797465732e2e00a3b0971a599d8fe01f7522f77020ef1f"; hex.EncodeToString(got) != want {
+		t.Errorf("the stripes are %x", got)
+	}
+}
+
+func TestCuttingAndCollectingAllocateNothing(t *testing.T) {
+	var cutter piece.Cutter
+	raw := noise(3000, 1)
+	a := piece.NewAssembly(piece.Shape{Size: len(raw), Striped: true})
+	index := 0
+	if allocations := testing.AllocsPerRun(100, func() {
+		a.Add(index, cutter.Piece(raw, true, index))
+		index = (index + 5) % piece.Stripes
+	}); allocations > 0 {
+		t.Errorf("%v allocations a piece", allocations)
+	}
+}
+
+func FuzzFalsePieces(f *testing.F) {
+	f.Add(3000, true, []byte{15, 3, 3, 9, 0, 1, 8, 12, 7})
+	f.Add(wire.MaxBundle, false, noise(1000, 1))
+	f.Fuzz(func(t *testing.T, size int, striped bool, indexes []byte) {
+		shape := piece.Shape{Size: size, Striped: striped}
+		if !shape.Valid() {
+			return
+		}
+		a := piece.NewAssembly(shape)
+		defer a.Release()
+		for _, index := range indexes {
+			a.Add(int(index)%shape.N(), noise(shape.Len(), index))
+		}
+		if a.Short() == 0 && len(a.Bytes()) != size {
+			t.Errorf("%d bytes, not %d", len(a.Bytes()), size)
+		}
+	})
+}

@@ -1,0 +1,101 @@
+package wire_test
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/hdevalence/ed25519consensus"
+
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// oddPoints are encodings on which Ed25519 libraries differ: of small order, not canonical, or off the curve.
+func oddPoints() (points [][32]byte) {
+	for _, text := range []string{
+		"26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+		"c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
+	} {
+		raw, _ := hex.DecodeString(text)
+		points = append(points, [32]byte(raw))
+	}
+	for y := range byte(3) { // y, and y-1 above the field's prime
+		high := [32]byte(slices.Repeat([]byte{0xff}, 32))
+		high[0], high[31] = 0xec+y, 0x7f
+		points = append(points, [32]byte{y}, high)
+	}
+	for _, point := range points {
+		point[31] |= 0x80
+		points = append(points, point)
+	}
+	return points
+}
+
+func TestSingleAndBatchChecksAgreeWithAnotherLibrary(t *testing.T) {
+	question, _, _ := sample()
+	order, _ := hex.DecodeString("edd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010")
+	verdicts := map[bool]int{}
+	for _, author := range oddPoints() {
+		for _, r := range oddPoints() {
+			for _, s := range [][32]byte{{}, {1}, [32]byte(order)} {
+				m := question.Messages[0]
+				m.Author, m.Signature = author, wire.Signature(slices.Concat(r[:], s[:]))
+				packed := wire.NewPacked(channel, key(3), nil, []*wire.Message{&m})
+				// Keys of small order sign every message or none.
+				want := ed25519consensus.Verify(author[:], nil, m.Signature[:])
+				alone, batched := wire.Direct{}.Verify(packed.Messages[0].Alone()), wire.Direct{}.Verify(packed)
+				if verdicts[want]++; alone != want || batched != want {
+					t.Errorf("key %x, signature %x: alone %v, in a batch %v, want %v", author, m.Signature, alone, batched, want)
+				}
+			}
+		}
+	}
+	if verdicts[true] != 14*14 {
+		t.Errorf("verdicts %v, but ZIP 215 accepts all pairs of the 14 encodings of small order", verdicts)
+	}
+}
+
+// crowd returns bundles of so many messages each, by authors who take turns.
+func crowd(authors, messages int) (bundles []*wire.Bundle) {
+	var pending []*wire.Message
+	for i := range max(authors, messages) {
+		seed := binary.BigEndian.AppendUint32(make([]byte, ed25519.SeedSize-4), uint32(i%authors))
+		solo := wire.NewSolo(channel, ed25519.NewKeyFromSeed(seed), wire.Nonce{byte(i)}, nil, make([]byte, 100))
+		if pending = append(pending, &solo.Messages[0]); len(pending) == messages {
+			bundles, pending = append(bundles, wire.NewPacked(channel, key(3), nil, pending)), nil
+		}
+	}
+	return bundles
+}
+
+// The library takes another path for large batches.
+func TestOneForgeryFailsABatchOfAnySize(t *testing.T) {
+	for _, size := range []int{1, 30, 93, 94, wire.MaxMessages} {
+		good := crowd(40, size)[0]
+		var messages []*wire.Message
+		for _, m := range good.Messages {
+			messages = append(messages, &m)
+		}
+		messages[size/2].Nonce[3]++
+		if forged := wire.NewPacked(channel, key(3), nil, messages); (wire.Direct{}).Verify(forged) || !(wire.Direct{}).Verify(good) {
+			t.Errorf("a wrong verdict on %d messages", size)
+		}
+	}
+}
+
+func BenchmarkVerify(b *testing.B) {
+	for _, authors := range []int{60, 3000} {
+		for _, messages := range []int{1, 15, 30} {
+			b.Run(fmt.Sprintf("authors=%d/messages=%d", authors, messages), func(b *testing.B) {
+				bundles := crowd(authors, messages)
+				for i := 0; b.Loop(); i++ {
+					wire.Direct{}.Verify(bundles[i%len(bundles)])
+				}
+				b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*messages), "µs/message")
+			})
+		}
+	}
+}

@@ -1,0 +1,187 @@
+// Package introducer is the public node that tells the members of a channel of each other, and
+// passes sealed packets between those that cannot meet. It holds no channel's secret, does no I/O,
+// and never sends an unproven address more bytes than came from it.
+package introducer
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"hash"
+	"io"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/proto/flow"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+const (
+	// Refresh is how often a member registers again.
+	Refresh = 30 * time.Minute
+	// memberLife lets a member miss one refresh.
+	memberLife = 2*Refresh + 5*time.Minute
+	// cookieLife is the least that a cookie lasts; the most is twice that.
+	cookieLife = 2 * time.Hour
+	// sweepEvery is how often expired members are removed, which visits the whole table.
+	sweepEvery = 5 * time.Minute
+
+	// smallPacket is the size, in bytes, of the calls and handshakes that may overdraw a quota by
+	// its burst, so that they still pass when relayed traffic has used it up.
+	smallPacket = 192
+)
+
+// The quotas on relaying, in bytes, with bursts of half a second.
+var (
+	// clientRelay carries one member's share of a busy channel.
+	clientRelay = flow.Limit{Rate: 2e6 / 8, Burst: 1e6 / 8}
+	// totalRelay leaves most of a 100 Mbit/s line for introductions.
+	totalRelay = flow.Limit{Rate: 40e6 / 8, Burst: 20e6 / 8}
+)
+
+// Output takes the packets that a Server sends. The data is valid only during the call.
+type Output interface {
+	Packet(to netip.AddrPort, data []byte)
+}
+
+// Stats describes a Server. The first three are present sizes, and the rest count from its start.
+type Stats struct {
+	Channels, Members, Clients int
+
+	Registrations  uint64 // answered with a roster
+	Unlisted       uint64 // of those, not stored because the table was full
+	RelayedPackets uint64
+	RelayedBytes   uint64
+	OverQuota      uint64 // packets not relayed
+}
+
+// Server is one introducer. It is not safe for concurrent use.
+type Server struct {
+	out     Output
+	cookies hash.Hash
+	table   table
+	relayed flow.Bucket
+	sweepAt mono.Time
+	stats   Stats
+	buffer  []byte
+}
+
+// New returns an introducer that knows nobody. It panics if entropy fails.
+func New(now mono.Time, entropy io.Reader, out Output) *Server {
+	var seeds [64]byte
+	if _, err := io.ReadFull(entropy, seeds[:]); err != nil {
+		panic(err)
+	}
+	return &Server{
+		out:     out,
+		cookies: hmac.New(sha256.New, seeds[:32]),
+		table:   newTable(rand.New(rand.NewChaCha8([32]byte(seeds[32:])))),
+		sweepAt: now.Add(sweepEvery),
+		buffer:  make([]byte, 0, link.MaxPacket),
+	}
+}
+
+// Receive handles one packet.
+func (s *Server) Receive(now mono.Time, from netip.AddrPort, data []byte) {
+	if len(data) == 0 || len(data) > link.MaxPacket || !from.IsValid() {
+		return
+	}
+	from = wire.Unmap(from)
+	switch link.Kind(data[0]) {
+	case link.KindRegister:
+		if m, err := parseRegister(data); err == nil {
+			s.register(now, from, &m)
+		}
+	case link.KindKeepAlive:
+		s.hear(now, from)
+	case link.KindRelay:
+		if sender := s.hear(now, from); len(data) > link.RelayHeader {
+			s.relay(now, sender, link.MemberID(binary.BigEndian.Uint64(data[1:])), data[link.RelayHeader:])
+		}
+	default:
+	}
+}
+
+// Tick does what is due.
+func (s *Server) Tick(now mono.Time) {
+	if now >= s.sweepAt {
+		s.table.sweep(now)
+		s.sweepAt = now.Add(sweepEvery)
+	}
+}
+
+// Deadline returns when Tick is next due.
+func (s *Server) Deadline() mono.Time { return s.sweepAt }
+
+// Stats returns the present figures.
+func (s *Server) Stats() Stats {
+	stats := s.stats
+	stats.Channels, stats.Members, stats.Clients = len(s.table.topics), len(s.table.members), len(s.table.clients)
+	return stats
+}
+
+// hear returns the client at an address. If there is none it says so, which is how members learn
+// that the introducer has restarted or that their own address has changed.
+func (s *Server) hear(now mono.Time, from netip.AddrPort) *client {
+	c := s.table.clients[from]
+	if c == nil {
+		s.out.Packet(from, append(s.buffer[:0], byte(link.KindUnknown)))
+		return nil
+	}
+	c.heard = now
+	return c
+}
+
+func (s *Server) register(now mono.Time, from netip.AddrPort, m *Register) {
+	answer := Answer{Kind: link.KindRoster, Nonce: m.Nonce, Seen: from}
+	epoch := uint64(now / mono.Time(cookieLife))
+	if cookie := s.cookie(epoch, from); m.Cookie != cookie && m.Cookie != s.cookie(epoch-1, from) {
+		answer.Kind, answer.Cookie = link.KindChallenge, cookie
+		s.out.Packet(from, answer.Append(s.buffer[:0]))
+		return
+	}
+	if m.WantRoster {
+		answer.Seniors, answer.Others = s.table.roster(now, from, m)
+	}
+	s.stats.Registrations++
+	var listed bool
+	if answer.Rank, listed = s.table.list(now, from, m); !listed {
+		s.stats.Unlisted++
+	}
+	s.out.Packet(from, answer.Append(s.buffer[:0]))
+}
+
+func (s *Server) cookie(epoch uint64, addr netip.AddrPort) uint64 {
+	s.cookies.Reset()
+	s.cookies.Write(wire.AppendAddr(binary.BigEndian.AppendUint64(s.buffer[:0], epoch), addr))
+	return binary.BigEndian.Uint64(s.cookies.Sum(s.buffer[:0]))
+}
+
+// relay passes a packet on. A member that has just moved is not a client yet, but may call others:
+// that is charged to the target.
+func (s *Server) relay(now mono.Time, sender *client, to link.MemberID, packet []byte) {
+	target := s.table.members[to]
+	if target == nil || sender == nil && (link.Kind(packet[0]) != link.KindCall || len(packet) > smallPacket) {
+		return
+	}
+	if sender == nil {
+		sender = target.client
+	}
+	if !spend(now, &sender.relayed, clientRelay, len(packet)) || !spend(now, &s.relayed, totalRelay, len(packet)) {
+		s.stats.OverQuota++
+		return
+	}
+	s.stats.RelayedPackets++
+	s.stats.RelayedBytes += uint64(len(packet))
+	s.out.Packet(target.client.addr, append(append(s.buffer[:0], byte(link.KindRelayed)), packet...))
+}
+
+func spend(now mono.Time, quota *flow.Bucket, limit flow.Limit, size int) bool {
+	if size <= smallPacket {
+		limit.Burst *= 2
+	}
+	return quota.Take(now, limit, size)
+}

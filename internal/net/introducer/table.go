@@ -1,0 +1,157 @@
+package introducer
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/proto/flow"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+const (
+	// maxMembers bounds the table, at about 250 bytes a member. A newcomer past it still gets a roster.
+	maxMembers = 1 << 20
+	// maxPerClient bounds what one address can take of the table, and lets an always-on member be
+	// in thousands of channels.
+	maxPerClient = 1 << 13
+	// draws is how many members are looked at for one list of a roster.
+	draws = 24
+	// recently is how long a NAT's mapping lasts. A client heard within it is there, and can be called.
+	recently = 30 * time.Second
+)
+
+// client is one proven address.
+type client struct {
+	addr    netip.AddrPort
+	heard   mono.Time
+	relayed flow.Bucket
+	members int
+}
+
+// member is one registration of a client under a topic.
+type member struct {
+	id      link.MemberID
+	topic   link.Topic
+	client  *client
+	rank    uint64
+	expires mono.Time
+	reach   link.Reach
+}
+
+// table lists every member, not a sample: rosters drawn from recent arrivals alone would string a
+// channel out in the order of joining.
+type table struct {
+	rng      *rand.Rand
+	clients  map[netip.AddrPort]*client
+	members  map[link.MemberID]*member
+	topics   map[link.Topic][]*member // by rank
+	nextRank uint64
+}
+
+func newTable(rng *rand.Rand) table {
+	return table{
+		rng:      rng,
+		clients:  map[netip.AddrPort]*client{},
+		members:  map[link.MemberID]*member{},
+		topics:   map[link.Topic][]*member{},
+		nextRank: 1 + rng.Uint64()>>1, // so that ranks from before a restart do not come again
+	}
+}
+
+// list stores or refreshes a registration, if there is room, and returns its rank.
+func (t *table) list(now mono.Time, from netip.AddrPort, r *Register) (rank uint64, listed bool) {
+	m, c := t.members[r.Member], t.clients[from]
+	if c == nil {
+		c = &client{addr: from}
+	}
+	arrives := m == nil || m.client != c
+	if m == nil && len(t.members) >= maxMembers || m != nil && m.topic != r.Topic || arrives && c.members >= maxPerClient {
+		return t.nextRank, false
+	}
+	if m == nil {
+		m = &member{id: r.Member, topic: r.Topic, rank: t.nextRank}
+		t.nextRank++
+		t.members[m.id] = m
+		t.topics[m.topic] = append(t.topics[m.topic], m)
+	} else if arrives {
+		t.release(m.client)
+	}
+	if arrives {
+		m.client, t.clients[from] = c, c
+		c.members++
+	}
+	m.reach, m.expires, c.heard = r.Reach, now.Add(memberLife), now
+	return m.rank, true
+}
+
+func (t *table) release(c *client) {
+	if c.members--; c.members == 0 {
+		delete(t.clients, c.addr)
+	}
+}
+
+// roster draws contacts for the sender of r.
+func (t *table) roster(now mono.Time, from netip.AddrPort, r *Register) (seniors, others []link.Contact) {
+	all := t.topics[r.Topic]
+	place := len(all)
+	if m := t.members[r.Member]; m != nil {
+		place, _ = slices.BinarySearchFunc(all, m.rank, func(m *member, rank uint64) int { return cmp.Compare(m.rank, rank) })
+	}
+	return t.draw(now, all[:place], from), t.draw(now, all, from)
+}
+
+// draw picks at random, preferring members that were heard lately and then public ones. The last
+// contact is picked without preference, so that no member is passed over for ever.
+func (t *table) draw(now mono.Time, from []*member, except netip.AddrPort) []link.Contact {
+	pool := make([]*member, 0, draws)
+	if len(from) <= draws {
+		pool = append(pool, from...)
+		t.rng.Shuffle(len(pool), func(i, j int) { pool[i], pool[j] = pool[j], pool[i] })
+	} else {
+		for range draws {
+			if m := from[t.rng.IntN(len(from))]; !slices.Contains(pool, m) {
+				pool = append(pool, m)
+			}
+		}
+	}
+	pool = slices.DeleteFunc(pool, func(m *member) bool { return m.client.addr == except })
+	slices.SortStableFunc(pool, func(a, b *member) int { return b.merit(now) - a.merit(now) })
+	if len(pool) > rosterHalf {
+		pool[rosterHalf-1] = pool[rosterHalf-1+t.rng.IntN(len(pool)-rosterHalf+1)]
+		pool = pool[:rosterHalf]
+	}
+	contacts := make([]link.Contact, len(pool))
+	for i, m := range pool {
+		contacts[i] = link.Contact{ID: m.id, Addr: m.client.addr, Reach: m.reach}
+	}
+	return contacts
+}
+
+func (m *member) merit(now mono.Time) int {
+	merit := [...]int{link.Symmetric: 0, link.Hidden: 1, link.Public: 2}[m.reach]
+	if now.Sub(m.client.heard) < recently {
+		merit += 3
+	}
+	return merit
+}
+
+// sweep removes expired members. Its result does not depend on the order of the topics.
+func (t *table) sweep(now mono.Time) {
+	for topic, members := range t.topics {
+		t.topics[topic] = slices.DeleteFunc(members, func(m *member) bool {
+			if m.expires > now {
+				return false
+			}
+			delete(t.members, m.id)
+			t.release(m.client)
+			return true
+		})
+		if len(t.topics[topic]) == 0 {
+			delete(t.topics, topic)
+		}
+	}
+}

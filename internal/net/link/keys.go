@@ -1,0 +1,98 @@
+package link
+
+import (
+	"crypto/cipher"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"io"
+
+	"golang.org/x/crypto/chacha20poly1305"
+
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// Tag tells a receiver which channel's keys to try on a hello or a letter.
+type Tag [8]byte
+
+// Topic names a channel to an introducer. It differs from the Tag, so that someone who sees two
+// members talk cannot ask for the others.
+type Topic [16]byte
+
+const (
+	taggedHeader = 1 + len(Tag{})
+	letterHeader = taggedHeader + chacha20poly1305.NonceSizeX
+
+	// MaxLetter is the most bytes that a letter can carry.
+	MaxLetter = MaxPacket - letterHeader - macSize
+)
+
+// Keys is all that is derived from a channel's secret.
+type Keys struct {
+	Tag   Tag
+	Topic Topic
+
+	handshake [32]byte
+	members   [32]byte
+	letters   cipher.AEAD
+	suite     Suite
+}
+
+// Derive returns the keys of the channel that secret opens.
+func Derive(suite Suite, secret wire.Secret) *Keys {
+	derive := func(purpose string) []byte { return keyedHash(secret[:], []byte("skein/1 "+purpose)) }
+	return &Keys{
+		Tag:       Tag(derive("tag")),
+		Topic:     Topic(derive("topic")),
+		handshake: [32]byte(derive("handshake")),
+		members:   [32]byte(derive("members")),
+		letters:   must(chacha20poly1305.NewX(derive("letters"))),
+		suite:     suite,
+	}
+}
+
+// Member returns the ID that key has in this channel.
+func (k *Keys) Member(key wire.Key) MemberID {
+	return max(1, MemberID(binary.BigEndian.Uint64(keyedHash(k.members[:], key[:]))))
+}
+
+// TagOf returns the tag of a hello or a letter, or zeros if the packet is too short.
+func TagOf(packet []byte) Tag {
+	if len(packet) < taggedHeader {
+		return Tag{}
+	}
+	return Tag(packet[1:])
+}
+
+// SealLetter writes over buffer a packet that any member can open.
+func (k *Keys) SealLetter(buffer []byte, kind Kind, entropy io.Reader, payload []byte) []byte {
+	header := append(append(buffer[:0], byte(kind)), k.Tag[:]...)
+	header = append(header, make([]byte, chacha20poly1305.NonceSizeX)...)
+	nonce := header[taggedHeader:]
+	must(io.ReadFull(entropy, nonce))
+	return k.letters.Seal(header, nonce, payload, header[:taggedHeader])
+}
+
+// OpenLetter decrypts a letter in place. It cannot tell a replay.
+func (k *Keys) OpenLetter(packet []byte) (payload []byte, ok bool) {
+	if len(packet) < letterHeader {
+		return nil, false
+	}
+	sealed := packet[letterHeader:]
+	payload, err := k.letters.Open(sealed[:0], packet[taggedHeader:letterHeader], sealed, packet[:taggedHeader])
+	return payload, err == nil
+}
+
+func keyedHash(key, data []byte) []byte {
+	mac := hmac.New(sha256.New, key)
+	mac.Write(data)
+	return mac.Sum(nil)
+}
+
+// must is for calls that fail only on a key of the wrong length or a broken source of entropy.
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

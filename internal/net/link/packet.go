@@ -1,0 +1,129 @@
+// Package link holds the formats and the cryptography of everything that a member puts on the
+// network: handshakes, the packets of a link, and letters. It keeps no timers and decides nothing.
+// docs/network.md draws each format.
+package link
+
+import (
+	"encoding/binary"
+	"net/netip"
+
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// Kind is the first byte of a packet. A later version of a format takes a new kind, and a receiver
+// ignores the kinds that it does not know.
+type Kind byte
+
+// The kinds of version 1. Every value from KindData up is a packet of a link.
+const (
+	KindKeepAlive Kind = 0x10 + iota // one byte that holds a NAT's mapping open
+	KindHello                        // opens a handshake
+	KindWelcome                      // completes it
+	KindLetter                       // the engine's bytes, outside any link
+	KindReferral                     // a letter: "I am full, try these"
+	KindCall                         // a letter: "dial me, so that your NAT lets me in"
+	KindRegister                     // member to introducer
+	KindChallenge                    // introducer to member: repeat that with this cookie
+	KindRoster                       // introducer to member: some other members
+	KindUnknown                      // introducer to member: nobody is registered from your address
+	KindRelay                        // member to introducer: pass this on
+	KindRelayed                      // introducer to member: this was passed on
+	KindNudge                        // "do you still have this link?"
+	KindNod                          // "I do"
+
+	KindData Kind = 0x80
+)
+
+// Sizes, in bytes.
+const (
+	// MaxPacket is IPv6's least MTU, less the IPv6 and UDP headers.
+	MaxPacket = 1280 - 48
+	// RelayHeader is what precedes a packet on its way to a relay: the kind and a MemberID.
+	RelayHeader = 1 + 8
+	// MaxPayload is what a packet of a link can carry, whether or not it is relayed.
+	MaxPayload = MaxPacket - RelayHeader - dataHeader - macSize
+
+	macSize = 16
+)
+
+// MemberID stands for a member within one channel. It is a keyed hash of the member's key, so it
+// tells an introducer nothing. Zero means that the member is not known.
+type MemberID uint64
+
+// Reach says who can send a member a first packet.
+type Reach uint8
+
+// A member is Hidden until it has evidence for one of the others.
+const (
+	Hidden    Reach = iota // only those that it has sent to
+	Public                 // anybody
+	Symmetric              // as Hidden, and each destination sees another port
+)
+
+// Meets reports whether two members can open a direct link, if need be by both dialling.
+func (r Reach) Meets(other Reach) bool {
+	return r == Public || other == Public || r == Hidden && other == Hidden
+}
+
+// ReadReach reads one byte as a Reach.
+func ReadReach(r *wire.Reader) Reach { return Reach(r.Count(int(Symmetric))) }
+
+// Contact is what it takes to dial a member.
+type Contact struct {
+	ID    MemberID
+	Addr  netip.AddrPort
+	Reach Reach
+}
+
+// AppendContact appends the ID, the reach and the address.
+func AppendContact(b []byte, c Contact) []byte {
+	b = binary.BigEndian.AppendUint64(b, uint64(c.ID))
+	return wire.AppendAddr(append(b, byte(c.Reach)), c.Addr)
+}
+
+// ReadContact reads what AppendContact wrote.
+func ReadContact(r *wire.Reader) Contact {
+	return Contact{ID: MemberID(r.Uint64()), Reach: ReadReach(r), Addr: r.Addr()}
+}
+
+// AppendContacts appends a count and that many contacts.
+func AppendContacts(b []byte, contacts []Contact) []byte {
+	b = binary.AppendUvarint(b, uint64(len(contacts)))
+	for _, c := range contacts {
+		b = AppendContact(b, c)
+	}
+	return b
+}
+
+// ReadContacts reads what AppendContacts wrote, if it is at most limit contacts.
+func ReadContacts(r *wire.Reader, limit int) []Contact {
+	var contacts []Contact
+	for range r.Count(limit) {
+		contacts = append(contacts, ReadContact(r))
+	}
+	return contacts
+}
+
+// ID names a link at one of its ends. It has 24 bits, and is never zero.
+type ID uint32
+
+// MaxID is the greatest ID.
+const MaxID ID = 1<<(8*idSize) - 1
+
+const idSize = 3
+
+func appendID(b []byte, id ID) []byte { return append(b, byte(id>>16), byte(id>>8), byte(id)) }
+
+func readID(r *wire.Reader) ID {
+	var b [4]byte
+	r.Fill(b[1:])
+	return ID(binary.BigEndian.Uint32(b[:]))
+}
+
+// Receiver returns the link that a welcome, a nudge, a nod or a link's packet is for, or zero if it is too short.
+func Receiver(packet []byte) ID {
+	if len(packet) < 1+idSize {
+		return 0
+	}
+	return ID(packet[1])<<16 | ID(packet[2])<<8 | ID(packet[3])
+}

@@ -1,0 +1,185 @@
+package mesh
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+// Demand is how much a channel asks of the mesh.
+type Demand uint8
+
+// The demands, in rising order.
+const (
+	// Idle keeps a few links, and sends next to nothing.
+	Idle Demand = iota
+	// Calm keeps about eight random links.
+	Calm
+	// Ready keeps about twelve siblings, which are neighbours of the node's own colour, and one
+	// neighbour of each other colour. It watches them no more closely than Calm.
+	Ready
+	// Busy is Ready, and expects a packet a second on each link.
+	Busy
+	// Carrier is Busy, with three neighbours of each other colour.
+	Carrier
+)
+
+// anyColour stands in for a colour where any will do.
+const anyColour = Colours
+
+// shape is the set of neighbours that a member aims for.
+type shape struct {
+	links     int // of any colour
+	siblings  int
+	perColour int // of each other colour
+	// public is how many should be public, so that the NAT at one end is the only one to hold open.
+	public int
+	// room is how many links the member has before it turns away those that could go elsewhere.
+	room int
+}
+
+const (
+	// hardRoom is the links at which everybody is turned away, with a margin for handshakes under way.
+	hardRoom = MaxPeers - 2
+	// scarceRoom is for members that have few others to go to. The rest is for carriers and for healing.
+	scarceRoom = hardRoom - 4
+	// hostRoom is for members behind an ordinary NAT, at one whose room others need more.
+	hostRoom = 28
+)
+
+func (g *Group) shapeFor(d Demand) shape {
+	n := g.node
+	s := [...]shape{
+		Idle:    {links: 4, room: 12},
+		Calm:    {links: 8, room: 16},
+		Ready:   {links: 8, siblings: 12, perColour: 1, room: 42},
+		Busy:    {links: 8, siblings: 12, perColour: 1, room: 42},
+		Carrier: {links: 8, siblings: 12, perColour: 3, room: hardRoom},
+	}[d]
+	if d == Idle && n.self.reach != link.Public {
+		s.links = 3 // each costs a keep-alive, 9 bit/s
+		if len(n.groups) > checksPerRound {
+			s.links = 2
+		}
+		s.public = s.links
+	}
+	if n.metered || n.self.reach == link.Symmetric {
+		// A symmetric member's links all end at public members, which are scarce.
+		s.links, s.siblings = min(s.links, 4), s.siblings/2
+	}
+	if n.metered {
+		s.room = s.links + s.siblings + s.perColour*(Colours-1)
+	}
+	return s
+}
+
+// Demand returns what SetDemand was last given.
+func (g *Group) Demand() Demand { return g.demand }
+
+// SetDemand changes the set of neighbours that the group aims for.
+func (g *Group) SetDemand(now mono.Time, d Demand) {
+	if d == g.demand {
+		return
+	}
+	before := g.shapeFor(g.demand)
+	g.demand = d
+	g.wake(now)
+	if g.shapeFor(d) != before {
+		g.reconsider(now)
+	}
+}
+
+// census counts neighbours.
+type census struct {
+	colours [Colours + 1]int // the last is the total
+	public  int
+}
+
+func (c *census) add(p *Peer, count int) {
+	c.colours[p.Colour] += count
+	c.colours[anyColour] += count
+	if p.reach == link.Public {
+		c.public += count
+	}
+}
+
+// hopeFor is how long a handshake counts as a link to come. Most that take longer never finish.
+const hopeFor = 500 * time.Millisecond
+
+// count takes the census of the direct links, and of those that are about to come up.
+func (g *Group) count(now mono.Time) (c census) {
+	for _, p := range g.peers {
+		if !p.Relayed && !p.shed {
+			c.add(p, 1)
+		}
+	}
+	for _, p := range g.pending {
+		if o := p.opening; p.id != 0 && !p.Relayed && o.resumes == nil && !g.due(now, o.started.Add(g.node.atPace(hopeFor))) {
+			c.add(p, 1)
+		}
+	}
+	return c
+}
+
+// shortfall returns how many more neighbours of a colour s asks for. It is negative for a surplus.
+func (g *Group) shortfall(s shape, c *census, colour int) int {
+	switch colour {
+	case anyColour:
+		return s.links - c.colours[anyColour]
+	case g.Colour():
+		return s.siblings - c.colours[colour]
+	default:
+		return s.perColour - c.colours[colour]
+	}
+}
+
+// roomFor returns how many links the group may have before it turns this member away.
+func (g *Group) roomFor(theirs link.State) int {
+	demand := min(Demand(theirs.Demand), Carrier)
+	switch {
+	case g.node.metered:
+		return g.shapeFor(g.demand).room
+	case demand == Carrier:
+		return hardRoom
+	case g.node.self.reach == link.Public && (theirs.Reach == link.Symmetric || theirs.Reach == link.Hidden && demand == Idle):
+		return scarceRoom
+	case g.rare():
+		return scarceRoom
+	case theirs.Reach == link.Hidden && g.hostsSymmetric():
+		return min(hostRoom, g.shapeFor(max(g.demand, min(demand, Busy))).room)
+	default:
+		return g.shapeFor(max(g.demand, min(demand, Busy))).room
+	}
+}
+
+// hostsSymmetric reports whether members that can link only to public ones lean on this one.
+func (g *Group) hostsSymmetric() bool {
+	return g.find(func(p *Peer) bool { return p.reach == link.Symmetric && !p.Relayed }) != nil
+}
+
+// rare reports whether the search has found few siblings. Those few must then serve everybody.
+func (g *Group) rare() bool {
+	siblings := 0
+	for _, p := range g.peers {
+		if p.Colour == g.Colour() {
+			siblings++
+		}
+	}
+	return g.search.rounds[g.Colour()] >= eagerRounds-1 && siblings < g.shapeFor(g.demand).siblings/2
+}
+
+// admits decides on a hello.
+func (g *Group) admits(id link.MemberID, theirs *link.Greeting) bool {
+	load := len(g.peers) + g.countPending(answered)/2 // some of those are replays or will fail
+	switch {
+	case g.knows(id):
+		return true
+	case theirs.Purpose == link.Enter:
+		return load < g.shapeFor(g.demand).room
+	case g.node.metered:
+		return load < g.roomFor(theirs.State)+4
+	default:
+		return len(g.peers) < hardRoom
+	}
+}

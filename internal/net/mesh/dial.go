@@ -1,0 +1,244 @@
+package mesh
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/proto/flow"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+const (
+	// helloEvery is a little over a usual round trip.
+	helloEvery = 150 * time.Millisecond
+	// helloRounds gives seven hellos in all, as the first round has two if the link matters. With
+	// 36% loss each way, one dial in 40 fails.
+	helloRounds = 6
+	// openingLife is how long a handshake may take. It allows for round trips of seconds.
+	openingLife = 4 * time.Second
+	// maxDialling and maxAnswered bound the handshakes under way in a group.
+	maxDialling = MaxPeers
+	maxAnswered = MaxPeers
+)
+
+// handshakeLimit is the handshakes that others can cause in a group, even with replays: about 4% of a core.
+var handshakeLimit = flow.Limit{Rate: 200, Burst: 200}
+
+// intent is why and how hard to dial.
+type intent struct {
+	purpose link.Purpose
+	rounds  int
+	// cold says that the member cannot have sent this one anything.
+	cold bool
+	// invited marks a dial to a member of the invite, or to one that it referred to.
+	invited bool
+	// call says to ask through an introducer that the member dial too, if it may be behind a NAT.
+	call bool
+	// relay says to go through the introducer at the contact's address.
+	relay bool
+	// resumes is the link under suspicion that the dial would replace.
+	resumes *Peer
+}
+
+// opening is the state of a handshake.
+type opening struct {
+	intent
+	handshake link.Handshake
+	hello     []byte
+	welcome   []byte
+	serial    uint64
+	sent      int // rounds
+	started   mono.Time
+	nextAt    mono.Time
+}
+
+// dial starts a handshake, unless one with that member is under way.
+func (g *Group) dial(now mono.Time, c link.Contact, why intent) {
+	n, to := g.node, route{c.Addr, why.relay}
+	same := func(p *Peer) bool { return p.phase == dialling && p.route() == to && (p.id == c.ID || !to.relayed) }
+	if i := slices.IndexFunc(g.pending, same); i >= 0 {
+		o := g.pending[i].opening
+		if o.sent >= o.rounds {
+			o.started, o.nextAt = now, now
+		}
+		o.rounds, o.invited = max(o.rounds, o.sent+why.rounds), o.invited || why.invited
+		g.wake(now)
+		return
+	}
+	if g.countPending(dialling) >= maxDialling || len(g.peers) == MaxPeers && why.resumes == nil {
+		return
+	}
+	p := g.newPeer(now, dialling, to, c.ID)
+	p.reach, p.opening.intent = c.Reach, why
+	own := g.greeting(p)
+	own.Purpose, own.Cold = why.purpose, why.cold && !n.self.mayHaveSentTo(c.Addr)
+	if why.resumes != nil {
+		own.Resume = why.resumes.session.Remote()
+	}
+	p.opening.handshake, p.opening.hello = g.keys.Dial(n.entropy, own)
+	n.self.sentTo(c.Addr)
+	if why.purpose != link.Fill {
+		n.send(to, c.ID, p.opening.hello)
+	}
+	g.repeatHello(now, p)
+}
+
+func (g *Group) newPeer(now mono.Time, ph phase, r route, id link.MemberID) *Peer {
+	g.node.serial++
+	p := &Peer{
+		group: g, phase: ph, Addr: r.addr, Relayed: r.relayed, id: id, Colour: colourOf(id),
+		waiting: mono.Never, probeAt: mono.Never, offeredAt: mono.LongAgo,
+		opening: &opening{serial: g.node.serial, started: now},
+	}
+	g.node.register(p)
+	g.pending = append(g.pending, p)
+	g.wake(now.Add(openingLife))
+	return p
+}
+
+func (g *Group) greeting(p *Peer) link.Greeting {
+	n := g.node
+	return link.Greeting{Key: n.key, Instance: n.instance, Serial: p.opening.serial, Link: p.local, State: g.state(), To: p.Addr}
+}
+
+// meet fills in p from the other end's greeting.
+func (g *Group) meet(p *Peer, theirs *link.Greeting) {
+	p.Key, p.instance, p.id = theirs.Key, theirs.Instance, g.keys.Member(theirs.Key)
+	p.Colour, p.rank = colourOf(p.id), p.opening.serial
+	if theirs.Instance < g.node.instance {
+		p.rank = theirs.Serial
+	}
+	p.setState(theirs.State)
+}
+
+func (g *Group) repeatHello(now mono.Time, p *Peer) {
+	o := p.opening
+	if p.reach != link.Symmetric || o.purpose != link.Fill {
+		g.node.send(p.route(), p.id, o.hello)
+	}
+	// A member that may yet prove public is given one round to answer by itself.
+	if o.call && p.reach != link.Public && (o.sent%2 == 1 || o.rounds == 1) {
+		g.call(p.id)
+	}
+	o.sent++
+	o.nextAt = now.Add(g.node.atPace(helloEvery))
+	g.wake(o.nextAt)
+}
+
+func (g *Group) tickPending(now mono.Time) {
+	for _, p := range g.pending {
+		switch o := p.opening; {
+		case o.resumes != nil && o.resumes.phase == up && o.resumes.probeAt == mono.Never:
+			g.abandon(p)
+		case o.sent < o.rounds:
+			if g.due(now, o.nextAt) {
+				g.repeatHello(now, p)
+			}
+		case g.due(now, o.started.Add(g.node.atPace(openingLife))):
+			g.abandon(p)
+		}
+	}
+}
+
+func (g *Group) abandon(p *Peer) {
+	p.phase = closed
+	delete(g.node.links, p.local)
+	g.pending = without(g.pending, p)
+}
+
+func (g *Group) countPending(ph phase) (count int) {
+	for _, p := range g.pending {
+		if p.phase == ph {
+			count++
+		}
+	}
+	return count
+}
+
+// knows reports whether a link to the member is up or on its way.
+func (g *Group) knows(id link.MemberID) bool {
+	return g.linkTo(id) != nil || slices.ContainsFunc(g.pending, func(p *Peer) bool { return p.id == id })
+}
+
+func (g *Group) receiveWelcome(now mono.Time, p *Peer, from route, packet []byte) {
+	session, theirs, ok := p.opening.handshake.ReadWelcome(packet)
+	if !ok {
+		return
+	}
+	p.session = session
+	g.meet(p, &theirs)
+	p.timing.Guess(min(now.Sub(p.opening.started), g.node.atPace(2*helloEvery))) // any copy may have been answered
+	g.hear(now, p)
+	// The other end is not up until it hears on the link, so ping until it answers.
+	g.ping(now, p)
+	p.probeAt = now.Add(p.RTT() + helloEvery/4)
+	g.establish(now, p)
+	if !from.relayed && !p.Relayed {
+		g.node.observe(now, &p.seenAs, theirs.To)
+	}
+}
+
+func (g *Group) receiveHello(now mono.Time, from route, hello []byte) {
+	n := g.node
+	for _, p := range g.pending {
+		if p.phase == answered && p.route() == from && bytes.Equal(p.opening.hello, hello) {
+			n.send(from, p.id, p.opening.welcome)
+			return
+		}
+	}
+	handshake, theirs, ok := g.keys.ReadHello(n.entropy, hello)
+	if !ok {
+		return
+	}
+	if theirs.Instance == n.instance { // an invite may name its reader
+		g.lost.entries = slices.DeleteFunc(g.lost.entries, func(e lostEntry) bool { return e.Addr == theirs.To })
+		return
+	}
+	if p := n.links[theirs.Resume]; p != nil && p.phase == up && p.instance == theirs.Instance {
+		g.pong(now, p)
+		return
+	}
+	id := g.keys.Member(theirs.Key)
+	if !g.admits(id, &theirs) {
+		if theirs.Purpose == link.Enter && !from.relayed {
+			g.refer(now, from)
+		}
+		return
+	}
+	if !g.ration(now) {
+		return
+	}
+	if g.countPending(answered) >= maxAnswered {
+		g.abandon(g.pending[slices.IndexFunc(g.pending, func(p *Peer) bool { return p.phase == answered })])
+	}
+	p := g.newPeer(now, answered, from, id)
+	g.meet(p, &theirs)
+	p.opening.hello, p.opening.purpose = bytes.Clone(hello), theirs.Purpose
+	if p.session, p.opening.welcome, ok = handshake.Welcome(theirs.Link, g.greeting(p)); !ok {
+		g.abandon(p)
+		return
+	}
+	p.timing.Guess(cmp.Or(n.rtt, helloEvery))
+	if !from.relayed {
+		n.observeHello(now, p, &theirs)
+	}
+	n.send(from, id, p.opening.welcome)
+	g.yield(p)
+}
+
+// yield gives up the dials that cross p's hello, at one of the two ends. Ranks would sort it out
+// anyway, but only by taking a link down again.
+func (g *Group) yield(p *Peer) {
+	for _, q := range g.pending {
+		if q.phase == dialling && q.route() == p.route() && !q.Relayed && p.instance < g.node.instance {
+			p.opening.invited = p.opening.invited || q.opening.invited
+			g.abandon(q)
+		}
+	}
+}
+
+// ration reports whether the group can afford one more handshake at somebody else's bidding.
+func (g *Group) ration(now mono.Time) bool { return g.handshakes.Take(now, handshakeLimit, 1) }

@@ -1,0 +1,218 @@
+package mesh
+
+import (
+	"net/netip"
+	"slices"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/proto/flow"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+// Handler hears what happens in a Group. It may call the Group's methods.
+type Handler interface {
+	Up(now mono.Time, p *Peer)
+	// Down is called after p has left Peers. A link that is opened again is a new Peer.
+	Down(now mono.Time, p *Peer)
+	// Receive gets an authenticated payload at most once. It is valid only during the call.
+	Receive(now mono.Time, p *Peer, payload []byte)
+	// Letter gets what a member posted. It may be a duplicate or a replay.
+	Letter(now mono.Time, from netip.AddrPort, payload []byte)
+}
+
+// Seeds are the ways into a channel. Any may be empty.
+type Seeds struct {
+	Introducers, Members []netip.AddrPort
+	// Remembered is from [Group.Remembered]. It is ignored if it cannot be read.
+	Remembered []byte
+}
+
+// Group is a node's part in one channel.
+type Group struct {
+	node    *Node
+	keys    *link.Keys
+	id      link.MemberID
+	handler Handler
+	demand  Demand
+
+	peers   []*Peer // up, oldest first
+	slots   uint64  // the slots in use
+	pending []*Peer // dialling or answered
+
+	search     search
+	pruning    pruning
+	lost       lostList
+	rendezvous rendezvous
+	// sponsor is the member of the invite that let this one in. That link is never pruned.
+	sponsor link.MemberID
+
+	expected, arrived float32 // link packets, decayed
+	handshakes        flow.Bucket
+	deadline          mono.Time
+	changed           bool // since Remembered
+	left              bool
+}
+
+// Join starts looking for neighbours in a channel that the node is not in yet. It neither sends
+// nor calls h before it returns.
+func (n *Node) Join(now mono.Time, secret wire.Secret, seeds Seeds, h Handler) *Group {
+	keys := link.Derive(n.suite, secret)
+	g := &Group{node: n, keys: keys, id: keys.Member(n.key), handler: h, deadline: mono.Never}
+	n.groups = append(n.groups, g)
+	n.byTag[keys.Tag] = g
+	g.recall(now, seeds.Remembered)
+	g.AddSeeds(now, seeds)
+	g.reconsider(now)
+	return g
+}
+
+// AddSeeds takes the introducers and members of another invite to the same channel. Introducers,
+// if it names any, replace the present ones.
+func (g *Group) AddSeeds(now mono.Time, seeds Seeds) {
+	g.useIntroducers(now, seeds.Introducers)
+	for _, addr := range seeds.Members {
+		g.lose(now, link.Contact{Addr: wire.Unmap(addr), Reach: link.Public}, 0)
+	}
+	g.lost.all = true
+	g.wake(now)
+}
+
+// Leave says goodbye for good. The handler is not called again.
+func (g *Group) Leave(now mono.Time) {
+	if g.left {
+		return
+	}
+	g.left = true
+	g.closeAll(now, byeForget)
+	n := g.node
+	n.groups = slices.DeleteFunc(slices.Clone(n.groups), func(other *Group) bool { return other == g })
+	delete(n.byTag, g.keys.Tag)
+}
+
+// Send sends one packet of at most MaxPayload bytes, which may be lost.
+func (g *Group) Send(now mono.Time, p *Peer, payload []byte) {
+	if p.phase == up {
+		g.seal(now, p, p.route(), false, payload)
+		g.expectAnswer(now, p)
+	}
+}
+
+// Post sends one packet of at most MaxLetter bytes to a member that need not be a neighbour.
+func (g *Group) Post(now mono.Time, to netip.AddrPort, payload []byte) {
+	if !g.node.asleep && !g.left {
+		g.node.odometer.count(now, len(payload)+LetterOverhead)
+		g.post(route{addr: wire.Unmap(to)}, 0, link.KindLetter, payload)
+	}
+}
+
+// Peers returns the links that are up, oldest first. The slice is valid until the next Up or Down.
+func (g *Group) Peers() []*Peer { return g.peers }
+
+// Colour returns the node's colour in this channel.
+func (g *Group) Colour() int { return colourOf(g.id) }
+
+// Contacts returns a few neighbours that anybody can dial, for an invite.
+func (g *Group) Contacts() []netip.AddrPort {
+	const enough = 3 // an invite should stay short enough to paste
+	var addrs []netip.AddrPort
+	for _, p := range g.peers {
+		if p.Public && !p.Relayed && len(addrs) < enough {
+			addrs = append(addrs, p.Addr)
+		}
+	}
+	return addrs
+}
+
+// LossIn returns the share of the last few hundred link packets to this node that were lost.
+func (g *Group) LossIn() float64 {
+	if g.arrived >= g.expected {
+		return 0
+	}
+	return float64(1 - g.arrived/g.expected)
+}
+
+func (g *Group) countArrival(advance uint32) {
+	const (
+		memory = 1024 // packets: within about 1.5 points at 15% loss
+		outage = 32   // packets in a row; a longer gap says nothing more about the usual loss
+	)
+	g.arrived++
+	if g.expected += float32(min(advance, outage)); g.expected > memory {
+		g.expected, g.arrived = g.expected/2, g.arrived/2
+	}
+}
+
+func colourOf(id link.MemberID) int { return int(id % Colours) }
+
+func (g *Group) state() link.State {
+	return link.State{Demand: uint8(g.demand), Reach: g.node.self.reach}
+}
+
+func (g *Group) contact() link.Contact {
+	return link.Contact{ID: g.id, Addr: g.node.self.addr, Reach: g.node.self.reach}
+}
+
+func (g *Group) post(r route, to link.MemberID, kind link.Kind, payload []byte) {
+	n := g.node
+	n.self.sentTo(r.addr)
+	header := n.begin(r, to)
+	n.out.Packet(r.addr, append(header, g.keys.SealLetter(header[len(header):], kind, n.entropy, payload)...))
+}
+
+func (g *Group) receiveTagged(now mono.Time, from route, packet []byte) {
+	kind := link.Kind(packet[0])
+	if kind == link.KindHello {
+		g.receiveHello(now, from, packet)
+		return
+	}
+	payload, ok := g.keys.OpenLetter(packet)
+	switch {
+	case !ok:
+	case kind == link.KindReferral:
+		g.receiveReferral(now, from, payload)
+	case kind == link.KindCall:
+		g.receiveCall(now, payload)
+	case !from.relayed:
+		g.handler.Letter(now, from.addr, payload)
+	}
+}
+
+// wake makes the group tick no later than at.
+func (g *Group) wake(at mono.Time) {
+	if at < g.deadline {
+		g.deadline = at
+		g.node.deadline = min(g.node.deadline, at)
+	}
+}
+
+// due reports whether at has come, and otherwise asks for a tick then.
+func (g *Group) due(now, at mono.Time) bool {
+	if now < at {
+		g.wake(at)
+	}
+	return now >= at
+}
+
+func (g *Group) tick(now mono.Time) {
+	g.deadline = mono.Never
+	g.tickPending(now)
+	g.tickLinks(now)
+	if g.left || g.node.asleep {
+		return
+	}
+	g.tickLost(now)
+	g.tickRendezvous(now)
+	g.tickSearch(now)
+	g.tickPrune(now)
+}
+
+// reconnect tries every way back into the channel at once.
+func (g *Group) reconnect(now mono.Time) {
+	for _, p := range g.peers {
+		g.suspect(now, p)
+	}
+	g.lost.all = g.lost.all || len(g.peers) == 0
+	g.registerAgain(now)
+	g.wake(now)
+}

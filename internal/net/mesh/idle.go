@@ -1,0 +1,122 @@
+package mesh
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+const (
+	// keepAliveEvery is within the 30 s for which the hastiest NATs keep a mapping.
+	keepAliveEvery = 27 * time.Second
+	// checksPerRound is how many channels have an Idle link checked in a round of keep-alives, so
+	// that the cost stops growing there. A phone whose neighbours have all vanished finds out within
+	// a round for every so many channels.
+	checksPerRound = 3
+	// nudgeTries is the nudges that a link gets before it is pinged, which costs twice as much.
+	nudgeTries = 4
+	// anchorWeight is how much sooner than others the links that hold the channel together are checked.
+	anchorWeight = 4
+	// guestWeight is how much later a public node checks a member behind a NAT, which checks for itself.
+	guestWeight = 128
+)
+
+// keepAlive holds the NAT's mappings open, with one packet for each address however many channels
+// share it, and all at once so that the radio wakes once.
+func (n *Node) keepAlive(now mono.Time) {
+	n.keepAliveAt = n.keepAliveAt.Add(now.Sub(n.keepAliveAt).Truncate(keepAliveEvery) + keepAliveEvery)
+	n.self.age(now)
+	nudged := n.checkSome(now)
+	var addrs []netip.AddrPort
+	for _, g := range n.groups {
+		addrs = g.appendKeptIntroducers(addrs)
+		for _, p := range g.peers {
+			n.self.sentTo(p.Addr)
+			if n.self.reach != link.Public || p.seenAs != n.self.addr {
+				addrs = append(addrs, p.Addr)
+			}
+		}
+	}
+	slices.SortFunc(addrs, netip.AddrPort.Compare)
+	for _, addr := range slices.Compact(addrs) {
+		if !slices.Contains(nudged, addr) {
+			n.sendKeepAlive(addr)
+		}
+	}
+}
+
+func (n *Node) sendKeepAlive(to netip.AddrPort) {
+	n.out.Packet(to, append(n.begin(route{}, 0), byte(link.KindKeepAlive)))
+}
+
+// checkSome checks one link in each of the next few channels, and returns the addresses nudged.
+func (n *Node) checkSome(now mono.Time) (nudged []netip.AddrPort) {
+	checks := 0
+	for range n.groups {
+		n.turn = (n.turn + 1) % len(n.groups)
+		p := n.groups[n.turn].stalest(now)
+		if p == nil || slices.Contains(nudged, p.Addr) {
+			continue
+		}
+		if p.group.check(now, p); !p.Relayed {
+			nudged = append(nudged, p.Addr)
+		}
+		if checks++; checks == checksPerRound {
+			break
+		}
+	}
+	return nudged
+}
+
+// stalest returns the Idle link that is most in need of a check, or nil.
+func (g *Group) stalest(now mono.Time) (stalest *Peer) {
+	worst := keepAliveEvery / 2
+	for _, p := range g.peers {
+		age := now.Sub(max(p.Heard, p.nodded))
+		if g.holdsTogether(p) {
+			age *= anchorWeight
+		} else if g.node.self.reach == link.Public && !p.Public {
+			age /= guestWeight
+		}
+		if age > worst && min(g.demand, p.demand) == Idle && p.probeAt == mono.Never {
+			stalest, worst = p, age
+		}
+	}
+	return stalest
+}
+
+// check asks in the cheapest way whether the other end still has the link.
+func (g *Group) check(now mono.Time, p *Peer) {
+	if p.probeAt == mono.Never {
+		g.suspect(now, p)
+		p.nudges = nudgeTries + 1
+	}
+}
+
+// receiveNudge takes a nudge or a nod. They are not authenticated, so they do no more than call off
+// a check, and only from the link's address and with its ID, which a stranger does not know.
+func (g *Group) receiveNudge(now mono.Time, p *Peer, from route, kind link.Kind) {
+	if p.phase != up || from != p.route() {
+		return
+	}
+	if kind == link.KindNudge {
+		g.node.send(from, p.id, p.session.Nudge(link.KindNod))
+	}
+	if p.nodded = now; kind == link.KindNod && p.nudges > 0 {
+		p.nudges, p.probeAt = 0, mono.Never
+		g.wake(now)
+	}
+}
+
+// withKeepAlive returns a time about d from now. If that is far off it is moved to a round of
+// keep-alives, when the radio is on anyway.
+func (n *Node) withKeepAlive(now mono.Time, d time.Duration) mono.Time {
+	at := now.Add(d)
+	if d < 2*keepAliveEvery {
+		return at
+	}
+	return n.keepAliveAt.Add(at.Sub(n.keepAliveAt).Round(keepAliveEvery))
+}

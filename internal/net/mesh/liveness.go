@@ -1,0 +1,186 @@
+package mesh
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+// pace is how closely a link is watched. It follows the lower demand of the two ends.
+type pace struct {
+	// silence without any packet puts the link under suspicion.
+	silence time.Duration
+	// So does grace without a packet after one was sent.
+	grace time.Duration
+	// The link is then pinged every so often, and is dead after so many pings.
+	every  time.Duration
+	probes uint8
+}
+
+// With 36% loss each way, nine rounds of pings all fail once in 2,600 times.
+var paces = [...]pace{
+	Idle:    {silence: 12 * time.Hour, grace: 3 * time.Second, every: 300 * time.Millisecond, probes: 12},
+	Calm:    {silence: 12 * time.Second, grace: 2 * time.Second, every: 250 * time.Millisecond, probes: 11},
+	Ready:   {silence: 24 * time.Second, grace: 2 * time.Second, every: 250 * time.Millisecond, probes: 11},
+	Busy:    {silence: 1100 * time.Millisecond, grace: time.Hour, every: 100 * time.Millisecond, probes: 9},
+	Carrier: {silence: 1100 * time.Millisecond, grace: time.Hour, every: 100 * time.Millisecond, probes: 9},
+}
+
+const (
+	// doubtAfter is the rounds of pings after which they are doubled, and the link is not counted on.
+	doubtAfter = 3
+	// resumeEvery is the rounds after which a link is also dialled afresh, in case the other end has
+	// restarted or dropped it. Nearly all live links have answered by then, even through an outage.
+	resumeEvery = 6
+	// outage is longer than any gap in what a Busy node receives. In one, the fault is probably
+	// here, and a link gets up to deafProbes rounds that do not count against it.
+	outage     = 300 * time.Millisecond
+	deafProbes = 30
+	// moveSettles is how long after a change of address the neighbours behind NATs are called.
+	moveSettles = 2 * time.Second
+)
+
+func (g *Group) pace(p *Peer) *pace { return &paces[min(g.demand, p.demand)] }
+
+func (g *Group) hear(now mono.Time, p *Peer) {
+	g.node.hear(now)
+	p.Heard, p.waiting, p.probeAt, p.probes = now, mono.Never, mono.Never, 0
+	p.excused, p.nudges = 0, 0
+}
+
+// hear notes that the network works. Groups that lost every link while it did not dial them all.
+func (n *Node) hear(now mono.Time) {
+	before := n.heard
+	n.heard = now
+	if now.Sub(before) < outage || before == mono.LongAgo {
+		return
+	}
+	for _, g := range n.groups {
+		if len(g.peers) == 0 && g.lost.newest > before {
+			g.reconnect(now)
+		}
+	}
+}
+
+// noticePause tests the links that neighbours may have dropped while the node was frozen. It first
+// lets the packets that queued up meanwhile be read, since they would pass for answers.
+func (n *Node) noticePause(now mono.Time) {
+	const pause, drain = 1500 * time.Millisecond, 50 * time.Millisecond
+	if now.Sub(n.deadline) > n.atPace(pause) {
+		n.recheckAt = now.Add(drain)
+	}
+	if now < n.recheckAt {
+		return
+	}
+	n.recheckAt = mono.Never
+	for _, g := range n.groups {
+		for _, p := range g.peers {
+			if min(g.demand, p.demand) > Idle {
+				g.suspect(now, p)
+				p.probes = max(p.probes, doubtAfter)
+			}
+		}
+	}
+}
+
+func (g *Group) expectAnswer(now mono.Time, p *Peer) {
+	if p.waiting == mono.Never {
+		p.waiting = now
+		g.wake(now.Add(g.pace(p).grace))
+	}
+}
+
+// suspect starts pinging p until it is heard.
+func (g *Group) suspect(now mono.Time, p *Peer) {
+	if p.probeAt == mono.Never || p.nudges > 0 {
+		p.probeAt, p.nudges = now, 0
+		g.wake(now)
+	}
+}
+
+func (g *Group) ping(now mono.Time, p *Peer) {
+	p.stampAt = now
+	g.control(now, p, controlPing)
+}
+
+func (g *Group) pong(now mono.Time, p *Peer) {
+	p.stampAt = now
+	g.control(now, p, wire.AppendAddr([]byte{controlPong}, p.Addr)...)
+}
+
+func (g *Group) tickLinks(now mono.Time) {
+	for _, p := range g.peers {
+		if p.phase == up && (p.probeAt != mono.Never || g.due(now, g.suspectAt(p))) {
+			g.probe(now, p)
+		}
+	}
+}
+
+// suspectAt returns when p falls under suspicion unless it is heard.
+func (g *Group) suspectAt(p *Peer) mono.Time {
+	pace := g.pace(p)
+	silence := pace.silence
+	if p.instance < g.node.instance {
+		silence += silence / 16 // so that only one end pings
+	}
+	at := p.Heard.Add(silence)
+	if p.waiting != mono.Never {
+		at = min(at, p.waiting.Add(pace.grace))
+	}
+	return at
+}
+
+// probe counts pings and not time, so a node that was paused condemns nobody when it resumes.
+func (g *Group) probe(now mono.Time, p *Peer) {
+	pace := g.pace(p)
+	if p.probeAt != mono.Never && !g.due(now, p.probeAt) {
+		return
+	}
+	p.probeAt = now.Add(max(pace.every, p.RTT()/2, g.node.rtt/2))
+	g.wake(p.probeAt)
+	if p.nudges = max(p.nudges, 1) - 1; p.nudges > 0 {
+		g.node.send(p.route(), p.id, p.session.Nudge(link.KindNudge))
+		return
+	}
+	if p.probes >= pace.probes+p.excused+g.lossAllowance() {
+		g.condemn(now, p)
+		return
+	}
+	n := g.node
+	deaf := now.Sub(n.heard) > outage
+	if deaf && min(g.demand, p.demand) >= Busy && p.excused < deafProbes {
+		p.excused++
+	}
+	g.ping(now, p)
+	if p.probes >= doubtAfter {
+		g.ping(now, p)
+	}
+	if now.Sub(n.self.movedAt) < moveSettles && !p.Public && !p.Relayed {
+		g.call(p.id)
+	}
+	if p.probes++; p.probes%resumeEvery == 0 {
+		g.dial(now, p.contact(), intent{purpose: link.Connect, rounds: 2, relay: p.Relayed, resumes: p})
+		if now.Sub(n.heard) > time.Second {
+			g.registerAgain(now) // its address may have changed
+		}
+	}
+}
+
+// condemn drops a dead link. Links that nothing else watches may have died with it.
+func (g *Group) condemn(now mono.Time, dead *Peer) {
+	g.loseLink(now, dead, 0)
+	g.drop(now, dead)
+	for _, p := range g.peers {
+		if min(g.demand, p.demand) == Idle {
+			g.check(now, p)
+		}
+	}
+}
+
+// lossAllowance returns the extra rounds of pings that unusual loss earns a link: 4 at 36%.
+func (g *Group) lossAllowance() uint8 {
+	const usual, roundsPerShare, most = 0.2, 30, 6
+	return uint8(min(max(g.LossIn()-usual, 0)*roundsPerShare, most))
+}

@@ -1,0 +1,210 @@
+package mesh
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+const (
+	// maxLost holds a whole Busy set of neighbours.
+	maxLost = 48
+	// lostLife is how long a lost neighbour is tried, by a member that has others.
+	lostLife = 7 * 24 * time.Hour
+	// sleeperAge is how long ago a neighbour that said goodbye counts as lost: it will dial first.
+	sleeperAge = 5 * time.Minute
+	// deafEvery is the pause between tries while nothing at all arrives, shared among the channels.
+	// It is what brings a phone back within a second or two of its network. After deafHaste it
+	// grows, since the phone may be out of coverage for days.
+	deafEvery = 400 * time.Millisecond
+	deafHaste = 15 * time.Minute
+
+	// rememberedVersion is the first byte of what Remembered returns.
+	rememberedVersion = 1
+)
+
+// lostList holds the neighbours that went away and the members of the invite that have not
+// answered. They are tried even by a member with neighbours enough, since they may be on the other
+// side of a split.
+type lostList struct {
+	entries []lostEntry
+	newest  mono.Time // when the last was lost
+	nextAt  mono.Time
+	// all says to dial every entry at the next tick.
+	all bool
+}
+
+// lostEntry is from an invite if its ID is zero.
+type lostEntry struct {
+	link.Contact
+	since, dueAt mono.Time
+	// referrals is how often this member of the invite has sent the node on to others.
+	referrals int
+}
+
+func (l *lostList) referred(by netip.AddrPort) {
+	for i := range l.entries {
+		if e := &l.entries[i]; e.ID == 0 && e.Addr == by {
+			e.referrals++
+		}
+	}
+}
+
+func (g *Group) loseLink(now mono.Time, p *Peer, age time.Duration) {
+	if !p.Relayed && g.find(func(q *Peer) bool { return q != p && q.id == p.id }) == nil {
+		g.lose(now, p.contact(), age)
+	}
+}
+
+func (g *Group) lose(now mono.Time, c link.Contact, age time.Duration) {
+	l := &g.lost
+	l.entries = slices.DeleteFunc(l.entries, func(e lostEntry) bool {
+		return e.ID == c.ID && (c.ID != 0 || e.Addr == c.Addr)
+	})
+	if len(l.entries) == maxLost {
+		// At random, so that later churn does not push out all of the other side of a split.
+		i := g.node.rng.IntN(maxLost)
+		l.entries = slices.Delete(l.entries, i, i+1)
+	}
+	since := now.Add(-age)
+	l.entries = append(l.entries, lostEntry{Contact: c, since: since, dueAt: now.Add(g.retryPause(age))})
+	l.newest = max(l.newest, since)
+	l.nextAt = min(l.nextAt, now.Add(g.retryPause(age)))
+}
+
+// regain strikes a new neighbour off the list. If it was there, others may be back too.
+func (g *Group) regain(now mono.Time, p *Peer) {
+	l := &g.lost
+	var since mono.Time
+	found := false
+	l.entries = slices.DeleteFunc(l.entries, func(e lostEntry) bool {
+		if e.ID == p.id {
+			since, found = e.since, true
+		}
+		return e.ID == p.id || e.Addr == p.Addr || e.referrals > 0 && p.id == g.sponsor
+	})
+	if !found {
+		return
+	}
+	const together = 5 * time.Second // the spread with which the links across one split are found dead
+	for i := range l.entries {
+		if e := &l.entries[i]; e.since.Sub(since).Abs() < together && now.Sub(e.since) > together {
+			e.dueAt, l.nextAt = min(e.dueAt, now), now
+		}
+	}
+}
+
+// retryPause returns the time between tries of a neighbour that was lost so long ago.
+func (g *Group) retryPause(age time.Duration) time.Duration {
+	limit := 30 * time.Second
+	if g.anchored() && len(g.peers) > 0 {
+		limit = 20 * time.Minute // the introducer's order already joins all that it can reach
+	}
+	return g.node.about(min(max(age/8, time.Second), limit))
+}
+
+func (g *Group) tickLost(now mono.Time) {
+	l, n := &g.lost, g.node
+	if l.all {
+		l.all, l.nextAt = false, now.Add(helloRounds*helloEvery)
+		for i := range l.entries {
+			g.retry(now, &l.entries[i], helloRounds)
+		}
+	}
+	if len(l.entries) == 0 || !g.due(now, l.nextAt) {
+		return
+	}
+	next := &l.entries[0]
+	for i := range l.entries {
+		if l.entries[i].dueAt < next.dueAt {
+			next = &l.entries[i]
+		}
+	}
+	switch age := now.Sub(l.newest); {
+	case g.deaf():
+		l.nextAt = now.Add(n.about(g.deafPause(now)))
+	case !g.due(now, next.dueAt):
+		return
+	case g.demand == Idle && len(g.peers) > 0:
+		l.nextAt = n.withKeepAlive(now, g.retryPause(age))
+	default:
+		l.nextAt = now.Add(g.retryPause(age/2) / 2)
+	}
+	g.wake(l.nextAt)
+	g.retry(now, next, 1)
+	if now.Sub(next.since) > lostLife && len(g.peers) > 0 {
+		gone := *next
+		l.entries = slices.DeleteFunc(l.entries, func(e lostEntry) bool { return e == gone })
+		g.changed = true
+	}
+}
+
+// deaf reports whether the group has no links and the node has heard nothing since it lost them.
+func (g *Group) deaf() bool { return len(g.peers) == 0 && g.node.heard <= g.lost.newest }
+
+func (g *Group) deafPause(now mono.Time) time.Duration {
+	pause := deafEvery * time.Duration(len(g.node.groups))
+	if now.Sub(g.lost.newest) > deafHaste {
+		pause *= 25
+	}
+	return pause
+}
+
+func (g *Group) retry(now mono.Time, e *lostEntry, rounds int) {
+	e.dueAt = g.node.withKeepAlive(now, g.retryPause(now.Sub(e.since)))
+	why := intent{purpose: link.Connect, rounds: rounds, call: true}
+	if e.ID == 0 {
+		why = intent{purpose: link.Enter, rounds: rounds, cold: true, invited: true}
+	}
+	if e.referrals%3 == 2 { // two led nowhere: the member of the invite may be the only one within reach
+		why.purpose = link.Connect
+		e.referrals++
+	}
+	if g.find(func(p *Peer) bool { return p.Addr == e.Addr }) == nil {
+		g.dial(now, e.Contact, why)
+	}
+}
+
+// Remembered returns what a later Join needs to find the channel again with no introducer, and
+// whether that has changed since the last call.
+func (g *Group) Remembered() (state []byte, changed bool) {
+	var contacts []link.Contact
+	for _, p := range g.peers {
+		if !p.Relayed {
+			contacts = append(contacts, p.contact())
+		}
+	}
+	for _, e := range slices.Backward(g.lost.entries) {
+		if e.ID != 0 && len(contacts) < maxLost {
+			contacts = append(contacts, e.Contact)
+		}
+	}
+	var own []link.Contact
+	if addr, reach := g.node.self.lasting(); addr.IsValid() {
+		own = append(own, link.Contact{Addr: addr, Reach: reach})
+	}
+	changed, g.changed = g.changed, false
+	return link.AppendContacts(link.AppendContacts([]byte{rememberedVersion}, own), contacts), changed
+}
+
+// recall reads what Remembered wrote.
+func (g *Group) recall(now mono.Time, state []byte) {
+	r := wire.NewReader(state)
+	version := r.Byte()
+	own, contacts := link.ReadContacts(&r, 1), link.ReadContacts(&r, MaxPeers)
+	if r.Err() != nil || version != rememberedVersion {
+		return
+	}
+	self := &g.node.self
+	if len(own) > 0 && !self.addr.IsValid() {
+		self.former = own[0]
+	}
+	for _, c := range contacts {
+		self.sentTo(c.Addr)
+		g.lose(now, c, 0)
+	}
+}

@@ -1,0 +1,206 @@
+// Package mesh keeps, for each channel, a small random set of neighbours and an authenticated link
+// to each, through loss, NAT, restarts and splits. It does no I/O: packets and time come in as
+// arguments, and the same inputs give the same outputs. docs/network.md describes the behaviour.
+package mesh
+
+import (
+	"io"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/introducer"
+	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+const (
+	// MaxPayload is the most bytes that Send takes.
+	MaxPayload = link.MaxPayload
+	// MaxLetter is the most bytes that Post takes.
+	MaxLetter = link.MaxLetter
+	// Colours is how many colours the members of a channel are divided into.
+	Colours = 16
+	// MaxPeers is the most links that a Group has up at once.
+	MaxPeers = 64
+)
+
+// Output takes the packets that a Node sends. The data is valid only during the call.
+type Output interface {
+	Packet(to netip.AddrPort, data []byte)
+}
+
+// Node is all that shares one socket. It is not safe for concurrent use.
+type Node struct {
+	key      wire.Key
+	instance uint64
+	serial   uint64 // handshakes so far
+	rng      *rand.Rand
+	entropy  io.Reader
+	suite    link.Suite
+	out      Output
+
+	groups []*Group
+	byTag  map[link.Tag]*Group
+	links  map[link.ID]*Peer // up or on their way
+
+	self        address
+	deadline    mono.Time
+	rtt         time.Duration // smoothed over all links
+	heard       mono.Time     // when anything genuine last arrived
+	ticked      mono.Time
+	keepAliveAt mono.Time
+	recheckAt   mono.Time // after a pause; otherwise Never
+	turn        int       // the group whose link was checked last
+	asleep      bool
+	metered     bool
+
+	buffer   []byte // the packet being sent
+	odometer odometer
+}
+
+// NewNode returns a node in no channel. Rng makes its choices, and entropy its keys.
+func NewNode(now mono.Time, key wire.Key, rng *rand.Rand, entropy io.Reader, suite link.Suite, out Output) *Node {
+	n := &Node{
+		key: key, instance: rng.Uint64(), rng: rng, entropy: entropy, suite: suite, out: out,
+		byTag: map[link.Tag]*Group{}, links: map[link.ID]*Peer{},
+		self:  address{started: now, movedAt: mono.LongAgo},
+		heard: mono.LongAgo, ticked: now, recheckAt: mono.Never,
+	}
+	n.keepAliveAt = now.Add(keepAliveEvery/2 + n.upTo(keepAliveEvery/2))
+	n.deadline = n.keepAliveAt
+	return n
+}
+
+// Receive handles one packet, and may overwrite it.
+func (n *Node) Receive(now mono.Time, from netip.AddrPort, data []byte) {
+	if n.asleep || len(data) == 0 || !from.IsValid() {
+		return
+	}
+	source := route{addr: wire.Unmap(from)}
+	if link.Kind(data[0]) == link.KindRelayed && len(data) > 1 {
+		source.relayed, data = true, data[1:]
+	}
+	switch kind := link.Kind(data[0]); {
+	case kind >= link.KindData || kind == link.KindWelcome:
+		if p := n.links[link.Receiver(data)]; p != nil {
+			p.group.receiveOn(now, p, source, data)
+		}
+	case kind == link.KindNudge || kind == link.KindNod:
+		if p := n.links[link.Receiver(data)]; p != nil {
+			p.group.receiveNudge(now, p, source, kind)
+		}
+	case kind >= link.KindHello && kind <= link.KindCall:
+		if g := n.byTag[link.TagOf(data)]; g != nil {
+			g.receiveTagged(now, source, data)
+		}
+	case !source.relayed:
+		n.receiveFromIntroducer(now, source.addr, data)
+	}
+}
+
+// Tick does what is due.
+func (n *Node) Tick(now mono.Time) {
+	if n.asleep || now < n.deadline {
+		return
+	}
+	n.ticked = now
+	n.noticePause(now)
+	if now >= n.keepAliveAt {
+		n.keepAlive(now)
+	}
+	n.deadline = min(n.keepAliveAt, n.recheckAt)
+	for _, g := range n.groups {
+		if now >= g.deadline {
+			g.tick(now)
+		}
+		n.deadline = min(n.deadline, g.deadline)
+	}
+}
+
+// Deadline returns when Tick is next due.
+func (n *Node) Deadline() mono.Time {
+	if n.asleep {
+		return mono.Never
+	}
+	return n.deadline
+}
+
+// Sleep says goodbye on every link. The node then sends and takes nothing until Wake.
+func (n *Node) Sleep(now mono.Time) {
+	n.asleep = true
+	for _, g := range n.groups {
+		g.closeAll(now, byeSleep)
+	}
+}
+
+// Wake ends a Sleep, and dials the neighbours from before it.
+func (n *Node) Wake(now mono.Time) {
+	if n.asleep {
+		n.asleep = false
+		n.NetworkChanged(now)
+	}
+}
+
+// NetworkChanged tests every link at once, which tells the neighbours of a new address.
+func (n *Node) NetworkChanged(now mono.Time) {
+	n.self.forget()
+	for _, g := range n.groups {
+		g.reconnect(now)
+	}
+}
+
+// SetMetered makes the node keep only the links that it needs itself.
+func (n *Node) SetMetered(metered bool) {
+	n.metered = metered
+	for _, g := range n.groups {
+		g.reconsider(n.ticked)
+	}
+}
+
+// route is where packets for a member go: to its address, or to an introducer that passes them on.
+type route struct {
+	addr    netip.AddrPort
+	relayed bool
+}
+
+// begin returns the buffer, ready to have a packet for the member appended.
+func (n *Node) begin(r route, to link.MemberID) []byte {
+	if n.buffer == nil {
+		n.buffer = make([]byte, 0, link.MaxPacket)
+	}
+	if r.relayed {
+		return introducer.AppendRelayHeader(n.buffer[:0], to)
+	}
+	return n.buffer[:0]
+}
+
+func (n *Node) send(r route, to link.MemberID, packet []byte) {
+	n.out.Packet(r.addr, append(n.begin(r, to), packet...))
+}
+
+// register gives p an unused link ID.
+func (n *Node) register(p *Peer) {
+	for p.local == 0 || n.links[p.local] != nil {
+		p.local = 1 + link.ID(n.rng.Uint32N(uint32(link.MaxID)))
+	}
+	n.links[p.local] = p
+}
+
+func (n *Node) upTo(d time.Duration) time.Duration { return time.Duration(n.rng.Int64N(int64(d) + 1)) }
+
+// about returns d, give or take a quarter, so that members that started together drift apart.
+func (n *Node) about(d time.Duration) time.Duration { return d - d/4 + n.upTo(d/2) }
+
+// atPace stretches a timeout that suits the usual round trip, when the network or the machine is
+// slower than that. Otherwise retries would add to the load that delays their answers.
+func (n *Node) atPace(d time.Duration) time.Duration {
+	const usual = 125 * time.Millisecond
+	return time.Duration(float64(d) * max(1, float64(n.rtt)/float64(usual)))
+}
+
+// backoff returns first, doubled so many times, up to limit.
+func backoff(first time.Duration, doublings int, limit time.Duration) time.Duration {
+	return min(first<<min(max(doublings, 0), 20), limit)
+}

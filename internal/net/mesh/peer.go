@@ -1,0 +1,217 @@
+package mesh
+
+import (
+	"net/netip"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/proto/flow"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+// stampEvery is the least time between timestamps on one link's payloads: 160 bit/s. A carrier must learn
+// of a queue sooner, since all wait for it.
+const stampEvery, carrierStampEvery = 400 * time.Millisecond, 150 * time.Millisecond
+
+// alarming is the queue on the way here at which a stamp is echoed at once, in a packet of its own.
+const alarming = 100 * time.Millisecond
+
+type phase uint8
+
+const (
+	closed   phase = iota
+	dialling       // a hello is out
+	answered       // a welcome is out, and the dialler has yet to prove itself
+	up
+)
+
+// Peer is a link to a neighbour. Its fields are for reading.
+type Peer struct {
+	// Slot is below MaxPeers, and unique among the links that are up.
+	Slot   int
+	Colour int
+	// Heard is when the last packet came.
+	Heard mono.Time
+	// Addr is the neighbour's address, or the introducer's if Relayed.
+	Addr netip.AddrPort
+	// Public says that anybody can reach the neighbour.
+	Public bool
+	// Relayed says that the link runs through an introducer, and should carry as little as it can.
+	Relayed bool
+
+	phase   phase
+	demand  Demand
+	reach   link.Reach
+	probes  uint8 // pings since the link fell under suspicion
+	excused uint8 // of those, the ones sent during an outage
+	nudges  uint8 // one more than are left before the pings start; zero unless it is being checked
+	offers  uint8 // times that this end has offered to close the link
+	shed    bool  // this end wants to replace the link
+	local   link.ID
+	id      link.MemberID
+	group   *Group
+	session link.Session
+	waiting mono.Time // when the first packet since Heard was sent; Never if none was
+	probeAt mono.Time // when the next ping is due; Never unless the link is under suspicion
+	stampAt mono.Time
+	timing  link.Timing
+	stamps  stamps
+
+	// Key is the key that the neighbour gave. Only its membership is proven.
+	Key      wire.Key
+	instance uint64
+	// rank orders the links between two instances in the same way at both ends. The greatest stays.
+	rank      uint64
+	offeredAt mono.Time
+	keepUntil mono.Time      // before which this end does not offer to close it
+	nodded    mono.Time      // when the last nudge or nod came
+	seenAs    netip.AddrPort // this node's address, to the neighbour
+	lastWalks [4]uint32      // to drop the second copy of a step
+	walks     flow.Bucket
+	opening   *opening // until the link is up
+}
+
+// RTT returns the smoothed round trip.
+func (p *Peer) RTT() time.Duration { return p.timing.RTT }
+
+// Queues returns how far the latest round trip was above the least, on the way out and on the way here.
+func (p *Peer) Queues() (out, in time.Duration) { return p.timing.Queue(), p.timing.InwardQueue() }
+
+// Standing returns the lesser of that, both ways together, for the last two round trips.
+func (p *Peer) Standing() time.Duration { return p.timing.Standing() }
+
+// MinRTT returns the least round trip seen.
+func (p *Peer) MinRTT() time.Duration { return p.timing.MinRTT }
+
+// Demand returns the neighbour's demand, as of its last packet.
+func (p *Peer) Demand() Demand { return p.demand }
+
+func (p *Peer) route() route { return route{p.Addr, p.Relayed} }
+
+func (p *Peer) contact() link.Contact { return link.Contact{ID: p.id, Addr: p.Addr, Reach: p.reach} }
+
+func (p *Peer) state() link.State { return link.State{Demand: uint8(p.demand), Reach: p.reach} }
+
+func (p *Peer) setState(s link.State) {
+	p.demand, p.reach, p.Public = min(Demand(s.Demand), Carrier), s.Reach, s.Reach == link.Public
+}
+
+// The first byte of a control payload.
+const (
+	controlPing byte = iota + 1
+	controlPong
+	controlBye
+	controlRelease
+	controlSeek
+	controlFound
+	controlOpen
+	controlShed
+)
+
+// The reasons in a goodbye.
+const (
+	byeForget byte = iota // the link is not needed
+	byeSleep              // the sender will be back
+)
+
+func (g *Group) seal(now mono.Time, p *Peer, r route, control bool, payload []byte) {
+	if p.session.Spent() {
+		return // the link falls silent, and is replaced like any dead one
+	}
+	f := link.Frame{State: g.state(), Control: control, Payload: payload}
+	g.node.odometer.count(now, len(payload)+PacketOverhead)
+	if now >= p.stampAt && len(payload)+link.StampSize <= MaxPayload {
+		f.Stamp, p.stampAt = p.timing.Stamp(now), now.Add(g.stampGap(p))
+		p.stamps.sent[f.Stamp.Sent%link.Serials] = tally{now, g.node.odometer.bytes}
+	}
+	g.node.out.Packet(r.addr, p.session.Seal(g.node.begin(r, p.id), f))
+}
+
+func (g *Group) stampGap(p *Peer) time.Duration {
+	if max(g.demand, p.demand) == Carrier {
+		return carrierStampEvery
+	}
+	return stampEvery
+}
+
+func (g *Group) control(now mono.Time, p *Peer, payload ...byte) {
+	g.seal(now, p, p.route(), true, payload)
+}
+
+func (g *Group) receiveOn(now mono.Time, p *Peer, from route, packet []byte) {
+	if isWelcome := link.Kind(packet[0]) == link.KindWelcome; isWelcome || p.phase == dialling {
+		if isWelcome && p.phase == dialling {
+			g.receiveWelcome(now, p, from, packet)
+		}
+		return
+	}
+	f, advance, ok := p.session.Open(packet)
+	if !ok {
+		return
+	}
+	g.countArrival(advance)
+	if f.Stamp.Sent != 0 {
+		if p.timing.Observe(now, f.Stamp) {
+			p.stamps.echo(f.Stamp, &g.node.odometer)
+		}
+		g.node.rtt += (p.RTT() - g.node.rtt) / 8
+	}
+	g.hear(now, p)
+	if advance > 0 {
+		g.follow(now, p, from, f.State)
+	}
+	if p.phase == answered {
+		g.establish(now, p)
+	}
+	switch {
+	case p.phase != up:
+	case f.Control:
+		g.receiveControl(now, p, f.Payload)
+	default:
+		g.handler.Receive(now, p, f.Payload)
+	}
+	// A neighbour that sends more than it gets, as a carrier does, would otherwise hear of its queue a second later.
+	if f.Stamp.Sent != 0 && !f.Control && p.phase == up && now >= p.stampAt && p.timing.InwardQueue() > alarming {
+		g.control(now, p)
+	}
+}
+
+// follow takes the address and state of a link's newest packet.
+func (g *Group) follow(now mono.Time, p *Peer, from route, s link.State) {
+	if s != p.state() {
+		p.setState(s)
+		g.changed = true
+		g.wake(now)
+	}
+	if from.addr != p.Addr && !from.relayed && !p.Relayed {
+		p.Addr, g.changed = from.addr, true
+		p.timing.Reset()
+		g.pong(now, p) // it may not know that it has moved
+	}
+}
+
+func (g *Group) receiveControl(now mono.Time, p *Peer, payload []byte) {
+	r := wire.NewReader(payload)
+	switch kind := r.Byte(); kind {
+	case controlPing:
+		g.pong(now, p)
+	case controlPong:
+		if seen := r.Addr(); r.Err() == nil && !p.Relayed {
+			g.node.observe(now, &p.seenAs, seen)
+		}
+	case controlBye:
+		if r.Byte() == byeSleep {
+			g.loseLink(now, p, sleeperAge)
+		}
+		g.drop(now, p)
+	case controlRelease, controlShed:
+		g.receiveRelease(now, p, kind == controlShed)
+	case controlSeek:
+		g.receiveSeek(now, p, &r)
+	case controlOpen:
+		g.receiveOpen(&r)
+	case controlFound:
+		g.receiveFound(now, p, &r)
+	}
+}

@@ -1,0 +1,137 @@
+package mesh
+
+import (
+	"math/bits"
+	"slices"
+
+	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+// establish puts a link up whose handshake is complete, unless a better one to the same instance is.
+func (g *Group) establish(now mono.Time, p *Peer) {
+	old := g.find(func(q *Peer) bool {
+		return q.instance == p.instance || q.id == p.id && q.route() == p.route()
+	})
+	if old != nil && old.instance == p.instance && old.rank > p.rank {
+		g.abandon(p)
+		return
+	}
+	if old != nil {
+		g.drop(now, old)
+	}
+	if p.phase == closed { // the handler left or slept
+		return
+	}
+	if len(g.peers) == MaxPeers {
+		g.control(now, p, controlBye, byeForget)
+		g.abandon(p)
+		return
+	}
+	o := p.opening
+	g.settle(now, p)
+	p.phase, p.opening, p.keepUntil, p.Slot = up, nil, now.Add(patientPrune), bits.TrailingZeros64(^g.slots)
+	if o.purpose == link.Fill {
+		p.keepUntil = now.Add(promptPrune)
+	}
+	g.slots |= 1 << p.Slot
+	g.peers = append(g.peers, p)
+	if o.invited {
+		g.sponsor = p.id
+	}
+	g.regain(now, p)
+	g.considerAnchor(p)
+	g.search.gained(now, p.Colour)
+	g.changed = true
+	g.wake(now)
+	g.handler.Up(now, p)
+}
+
+// settle takes p off the pending list with the dials that it makes needless, and tests the links
+// of an earlier life of the same member.
+func (g *Group) settle(now mono.Time, p *Peer) {
+	for _, q := range slices.Backward(g.pending) {
+		if q != p && q.phase == dialling && (q.id == p.id || q.route() == p.route() && !p.Relayed) {
+			p.opening.invited = p.opening.invited || q.opening.invited
+			g.abandon(q)
+		}
+	}
+	g.pending = without(g.pending, p)
+	for _, q := range g.peers {
+		if q.id == p.id {
+			g.suspect(now, q)
+		}
+	}
+}
+
+// drop takes a link down without a word.
+func (g *Group) drop(now mono.Time, p *Peer) {
+	if p.phase != up {
+		return
+	}
+	p.phase = closed
+	delete(g.node.links, p.local)
+	g.node.self.sentTo(p.Addr)
+	g.peers = without(g.peers, p)
+	g.slots &^= 1 << p.Slot
+	g.search.dropped(now, p.Colour)
+	g.changed = true
+	g.wake(now)
+	if !g.left {
+		g.handler.Down(now, p)
+	}
+}
+
+// goodbye closes a link. If both copies are lost, the other end finds out by probing.
+func (g *Group) goodbye(now mono.Time, p *Peer, reason byte) {
+	g.control(now, p, controlBye, reason)
+	g.control(now, p, controlBye, reason)
+	g.drop(now, p)
+}
+
+func (g *Group) closeAll(now mono.Time, reason byte) {
+	for len(g.pending) > 0 {
+		g.abandon(g.pending[0])
+	}
+	for len(g.peers) > 0 {
+		g.loseLink(now, g.peers[0], 0)
+		g.goodbye(now, g.peers[0], reason)
+	}
+}
+
+// find returns the oldest link that is up and matches, or nil.
+func (g *Group) find(match func(*Peer) bool) *Peer {
+	if i := slices.IndexFunc(g.peers, match); i >= 0 {
+		return g.peers[i]
+	}
+	return nil
+}
+
+func (g *Group) linkTo(id link.MemberID) *Peer {
+	return g.find(func(p *Peer) bool { return p.id == id })
+}
+
+// pick returns a random link that is up and matches, or nil.
+func (g *Group) pick(match func(*Peer) bool) *Peer {
+	if len(g.peers) == 0 {
+		return nil
+	}
+	if p := g.peers[g.node.rng.IntN(len(g.peers))]; match(p) {
+		return p // most picks end here, without touching every link
+	}
+	matches := make([]*Peer, 0, MaxPeers)
+	for _, p := range g.peers {
+		if match(p) {
+			matches = append(matches, p)
+		}
+	}
+	if len(matches) == 0 {
+		return nil
+	}
+	return matches[g.node.rng.IntN(len(matches))]
+}
+
+// without returns a new slice, so that a loop over the old one is not disturbed.
+func without(peers []*Peer, p *Peer) []*Peer {
+	return slices.DeleteFunc(slices.Clone(peers), func(q *Peer) bool { return q == p })
+}

@@ -1,0 +1,297 @@
+package mesh
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/proto/flow"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+const (
+	// mixHops is the least steps of a walk for a sibling or for any colour. With fewer, neighbours cluster.
+	mixHops = 4
+	// crossHops is the least for another colour. Nothing is flooded over those links, so they may cluster.
+	crossHops = 2
+	// maxHops ends a walk that finds nobody. So does having looked at maxSeen members: a colour
+	// with its fair share is missed among that many once in 60 times.
+	maxHops = 12
+	maxSeen = 64
+	// patience is how many members that fit, but need no link, a walk passes before it takes one.
+	patience = 2
+)
+
+// walkLimit is the steps that one link may bring, which is many times what a storm of joins does.
+// A step that ends in a dial counts as dialCost more, so that a member cannot aim many hellos at
+// an address of its choosing.
+var walkLimit = flow.Limit{Rate: 20, Burst: 280}
+
+const dialCost = 8
+
+// colourSet has a bit for each colour, and one for anyColour.
+type colourSet uint32
+
+func (s colourSet) has(colour int) bool { return s&(1<<colour) != 0 }
+
+// walk looks for new neighbours for its origin, by random steps over links. One that looks for
+// several colours sheds a branch for each as it comes within a step of it.
+type walk struct {
+	nonce   uint32
+	origin  link.Contact
+	demand  Demand
+	colours colourSet
+	// publicOnly says that the origin wants a public neighbour.
+	publicOnly bool
+	// splice asks the receiver to link to the origin in place of the sender.
+	splice       bool
+	passed, seen int
+	// path holds, for each member on the way, the slot of the link that the walk came in on.
+	path []byte
+}
+
+func (w *walk) encode() []byte {
+	b := binary.BigEndian.AppendUint32(append(make([]byte, 0, 64), controlSeek), w.nonce)
+	b = binary.AppendUvarint(link.AppendContact(b, w.origin), uint64(w.colours))
+	b = append(b, byte(w.demand), byte(w.passed), byte(w.seen), 0)
+	if w.publicOnly {
+		b[len(b)-1] |= 1
+	}
+	if w.splice {
+		b[len(b)-1] |= 2
+	}
+	return append(b, w.path...)
+}
+
+func readWalk(r *wire.Reader) (w walk) {
+	w.nonce, w.origin, w.colours = readNonce(r), link.ReadContact(r), colourSet(r.Count(1<<anyColour))
+	w.demand, w.passed, w.seen = Demand(r.Count(int(Carrier))), r.Count(maxHops), r.Count(maxSeen)
+	flags := r.Byte()
+	w.publicOnly, w.splice = flags&1 != 0, flags&2 != 0
+	w.path = r.Bytes(min(r.Len(), maxHops))
+	return w
+}
+
+// mixed reports whether the walk may end after so many steps.
+func (w *walk) mixed(hops int) bool {
+	return hops >= mixHops || hops >= crossHops && !w.colours.has(anyColour) && !w.colours.has(colourOf(w.origin.ID))
+}
+
+func readNonce(r *wire.Reader) uint32 {
+	var nonce [4]byte
+	r.Fill(nonce[:])
+	return binary.BigEndian.Uint32(nonce[:])
+}
+
+// fits reports whether a member is what the walk is looking for.
+func (w *walk) fits(c link.Contact) bool {
+	return !w.began(c) && (w.colours.has(anyColour) || w.colours.has(colourOf(c.ID))) && w.reaches(c.Reach)
+}
+
+func (w *walk) reaches(r link.Reach) bool {
+	return r.Meets(w.origin.Reach) && (r == link.Public || !w.publicOnly)
+}
+
+// began reports whether a member is the walk's origin, and not a clone of it.
+func (w *walk) began(c link.Contact) bool {
+	return c.ID == w.origin.ID && (c.Addr == w.origin.Addr || w.origin.Reach == link.Symmetric)
+}
+
+func (g *Group) seek(now mono.Time, colours colourSet, publicOnly bool) {
+	w := walk{nonce: g.node.rng.Uint32(), origin: g.contact(), demand: g.demand, colours: colours, publicOnly: publicOnly}
+	if next := g.anyStep(&w, nil); next != nil {
+		g.step(now, next, w.encode())
+	}
+}
+
+// step sends a step twice: at 15% loss, a walk of six single steps would mostly be lost.
+func (g *Group) step(now mono.Time, p *Peer, payload []byte) {
+	g.control(now, p, payload...)
+	g.control(now, p, payload...)
+}
+
+// repeated reports whether a step is the second copy.
+func (p *Peer) repeated(nonce uint32, hops int) bool {
+	mark := nonce + uint32(hops)
+	if slices.Contains(p.lastWalks[:], mark) {
+		return true
+	}
+	copy(p.lastWalks[1:], p.lastWalks[:])
+	p.lastWalks[0] = mark
+	return false
+}
+
+func (w *walk) mayStep(p, from *Peer) bool {
+	return p != from && p.probes < doubtAfter && !w.began(p.contact())
+}
+
+// anyStep picks a random link for the walk to go on by, or nil.
+func (g *Group) anyStep(w *walk, from *Peer) *Peer {
+	if p := g.pick(func(p *Peer) bool { return !p.Relayed && w.mayStep(p, from) }); p != nil {
+		return p
+	}
+	return g.pick(func(p *Peer) bool { return w.mayStep(p, from) })
+}
+
+// fittingStep picks a link to a member that the walk fits, or nil.
+func (g *Group) fittingStep(w *walk, from *Peer) *Peer {
+	if !w.mixed(len(w.path)+1) || len(w.path) == maxHops {
+		return nil
+	}
+	return g.pick(func(p *Peer) bool { return w.fits(p.contact()) && !p.Relayed && w.mayStep(p, from) })
+}
+
+func (g *Group) receiveSeek(now mono.Time, from *Peer, r *wire.Reader) {
+	trunk := readWalk(r)
+	if r.Err() != nil || len(trunk.path) >= maxHops || from.repeated(trunk.nonce+uint32(trunk.colours)<<4, len(trunk.path)) {
+		return
+	}
+	if !from.walks.Take(now, walkLimit, 1) {
+		return
+	}
+	trunk.path = append(trunk.path, byte(from.Slot))
+	if trunk.splice {
+		if !g.knows(trunk.origin.ID) && !g.holdsTogether(from) && len(g.peers) < hardRoom {
+			g.accept(now, &trunk, from)
+			g.replace(now, from)
+		}
+		return
+	}
+	next := g.anyStep(&trunk, from)
+	for colour := range anyColour + 1 {
+		if !trunk.colours.has(colour) {
+			continue
+		}
+		branch := trunk
+		branch.colours, branch.nonce = 1<<colour, trunk.nonce+uint32(colour)<<24
+		if g.advance(now, &branch, from, next == nil) {
+			trunk.colours &^= 1 << colour
+		}
+	}
+	if trunk.mixed(len(trunk.path) + 1) {
+		for _, p := range g.peers {
+			if trunk.reaches(p.reach) {
+				trunk.seen++
+			}
+		}
+	}
+	if next == nil && !trunk.began(from.contact()) {
+		next = from // a dead end
+	}
+	if next != nil && trunk.colours != 0 && len(trunk.path) < maxHops && trunk.seen <= maxSeen {
+		g.step(now, next, trunk.encode())
+	}
+}
+
+// advance ends a walk for one colour here, or sends it to a neighbour that fits. It reports false
+// if it can do neither.
+func (g *Group) advance(now mono.Time, w *walk, from *Peer, deadEnd bool) bool {
+	next := g.fittingStep(w, from)
+	if w.fits(g.contact()) && (deadEnd || w.mixed(len(w.path)) || g.sharesAddress(w)) {
+		if g.splices(now, w, from) {
+			return true
+		}
+		if g.takes(now, w, next != nil) {
+			g.accept(now, w, from)
+			return true
+		}
+		// When one after another is linked to the origin already, the channel has no more to give.
+		if w.passed++; w.passed > 2*patience {
+			return true
+		}
+	}
+	if next != nil {
+		g.step(now, next, w.encode())
+	}
+	return next != nil
+}
+
+// splices ends a walk for a sibling at a member that has enough of them, by putting the origin in the
+// middle of one of its links. Old members so keep their number of siblings, and the siblings' graph
+// stays as random as if all had joined together.
+func (g *Group) splices(now mono.Time, w *walk, from *Peer) bool {
+	s, c := g.shapeFor(g.demand), g.count(now)
+	if !w.colours.has(colourOf(w.origin.ID)) || s.siblings == 0 || g.shortfall(s, &c, g.Colour()) > 0 ||
+		g.knows(w.origin.ID) || len(g.peers) >= scarceRoom {
+		return false
+	}
+	other := g.pick(func(p *Peer) bool {
+		return w.fits(p.contact()) && w.mayStep(p, from) && g.dependable(now, p) && !g.holdsTogether(p) && p.reach != link.Symmetric
+	})
+	if other == nil {
+		return false
+	}
+	g.accept(now, w, from)
+	w.splice = true
+	g.step(now, other, w.encode())
+	return true
+}
+
+// sharesAddress reports whether the origin is Idle and already a neighbour in another channel, so
+// that one keep-alive would serve both links.
+func (g *Group) sharesAddress(w *walk) bool {
+	return w.demand == Idle && w.origin.Reach != link.Public && slices.ContainsFunc(g.node.groups, func(other *Group) bool {
+		return other != g && other.find(func(p *Peer) bool { return p.Addr == w.origin.Addr }) != nil
+	})
+}
+
+// takes decides whether the walk ends here. Members that lack such a link come first, which keeps
+// the number of links even. Alternative says that the next step would reach another that fits.
+func (g *Group) takes(now mono.Time, w *walk, alternative bool) bool {
+	if g.knows(w.origin.ID) {
+		return false
+	}
+	c := g.count(now)
+	links, room := c.colours[anyColour], g.roomFor(link.State{Demand: uint8(w.demand), Reach: w.origin.Reach})
+	if w.colours.has(colourOf(w.origin.ID)) && !g.node.metered {
+		room = max(room, scarceRoom) // siblings matter more than an even load
+	}
+	if links >= room {
+		return false
+	}
+	// The origin's demand is a forecast of this member's own.
+	s, colour := g.shapeFor(max(g.demand, min(w.demand, Busy))), anyColour
+	if !w.colours.has(anyColour) {
+		colour = colourOf(w.origin.ID)
+	}
+	scarce := w.publicOnly || w.origin.Reach == link.Symmetric || w.demand == Carrier
+	return !alternative || w.passed >= patience || g.shortfall(s, &c, colour) > 0 && s.public == 0 ||
+		scarce && g.node.rng.IntN(room) >= links
+}
+
+// accept dials the origin, and unless the origin is public tells it to dial too. Each end's hello
+// opens its own NAT to the other's. The word goes both back along the walk, which needs no
+// introducer, and as a call, which is far likelier to arrive when loss comes in outages.
+func (g *Group) accept(now mono.Time, w *walk, from *Peer) {
+	if !g.ration(now) {
+		return
+	}
+	from.walks.Spend(now, walkLimit, dialCost)
+	g.dial(now, w.origin, intent{rounds: helloRounds, cold: true, call: true})
+	if w.origin.Reach != link.Public && g.node.self.addr.IsValid() {
+		g.stepBack(now, w.nonce, g.contact(), w.path)
+	}
+}
+
+// stepBack sends what a walk found one step along its path towards the origin.
+func (g *Group) stepBack(now mono.Time, nonce uint32, found link.Contact, path []byte) {
+	rest, slot := path[:len(path)-1], int(path[len(path)-1])
+	if p := g.find(func(p *Peer) bool { return p.Slot == slot }); p != nil {
+		b := binary.BigEndian.AppendUint32(append(make([]byte, 0, 64), controlFound), nonce)
+		g.step(now, p, append(link.AppendContact(b, found), rest...))
+	}
+}
+
+func (g *Group) receiveFound(now mono.Time, from *Peer, r *wire.Reader) {
+	nonce, found := readNonce(r), link.ReadContact(r)
+	path := r.Bytes(min(r.Len(), maxHops))
+	switch {
+	case r.Err() != nil || from.repeated(^nonce, len(path)) || !from.walks.Take(now, walkLimit, 1):
+	case len(path) > 0:
+		g.stepBack(now, nonce, found, path)
+	case found.ID != g.id && !g.knows(found.ID) && g.ration(now):
+		from.walks.Spend(now, walkLimit, dialCost)
+		g.dial(now, found, intent{rounds: helloRounds})
+	}
+}

@@ -1,0 +1,45 @@
+package census_test
+
+import (
+	"encoding/binary"
+	"math"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/census"
+)
+
+func TestEstimateIsUsuallyWithinAFifth(t *testing.T) {
+	const channels = 40
+	for _, members := range []int{1, 6, 24, 100, 2000, 20_000} {
+		squares := 0.0
+		for channel := range byte(channels) {
+			var all census.Sketch
+			for member := range uint32(members) {
+				var key wire.Key
+				binary.BigEndian.PutUint32(key[:], member)
+				all = all.Merge(census.Of(wire.ChannelID{channel}, key))
+			}
+			squares += math.Pow(float64(all.Members())/float64(members)-1, 2)
+		}
+		if deviation := math.Sqrt(squares / channels); deviation > 0.25 {
+			t.Errorf("estimates of %d members are off by %.0f%%", members, 100*deviation)
+		}
+	}
+}
+
+// Members come to hold the same sketch only if the order and number of merges do not matter.
+func TestMergeIsAJoin(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		sketches := rapid.Make[census.Sketch]()
+		a, b, c := sketches.Draw(t, "a"), sketches.Draw(t, "b"), sketches.Draw(t, "c")
+		if a.Merge(a) != a || a.Merge(b) != b.Merge(a) || a.Merge(b).Merge(c) != a.Merge(b.Merge(c)) {
+			t.Fatal("the order matters")
+		}
+		if members := a.Merge(census.Of(wire.ChannelID{}, wire.Key{})).Members(); members < 1 || members > 1e6 {
+			t.Fatalf("a neighbour's sketch gives %d members", members)
+		}
+	})
+}

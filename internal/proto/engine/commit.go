@@ -1,0 +1,128 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/store/disk"
+)
+
+// Commit syncs what a node has written so far. The node goes on working while it runs.
+type Commit struct {
+	fs    disk.FS
+	parts []commitPart
+}
+
+// commitPart is one channel's share of a commit.
+type commitPart struct {
+	channel    *Channel
+	commit     *store.Commit
+	neighbours []byte
+	// How many of the channel's unsaved messages and unpublished bundles it covers.
+	messages, bundles int
+	err               error
+}
+
+// BeginCommit returns a commit if there is something to sync and none is running, or else nil.
+func (n *Node) BeginCommit(mono.Time) *Commit {
+	if n.committing || len(n.dirty) == 0 {
+		return nil
+	}
+	commit := &Commit{fs: n.config.FS}
+	for _, c := range n.dirty {
+		if c.dirty = false; c.left {
+			continue
+		}
+		part := commitPart{channel: c, neighbours: c.neighbours, messages: c.outbox.Unsaved(), bundles: len(c.unpublished)}
+		if c.neighbours = nil; c.store.Dirty() {
+			part.commit = c.store.Begin()
+		}
+		commit.parts = append(commit.parts, part)
+	}
+	n.dirty, n.committing = n.dirty[:0], true
+	return commit
+}
+
+// Run does the syncs. It may run on any goroutine. FinishCommit acts on its errors.
+func (c *Commit) Run() error {
+	var errs []error
+	for i := range c.parts {
+		part := &c.parts[i]
+		if part.commit != nil {
+			if part.err = part.commit.Run(); part.err != nil {
+				errs = append(errs, part.err)
+			}
+		}
+		if part.neighbours != nil {
+			if err := saveNeighbours(c.fs, part.channel.ID(), part.neighbours); err != nil {
+				errs = append(errs, err)
+			}
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// FinishCommit lets out all that waited for a commit that has run.
+func (n *Node) FinishCommit(now mono.Time, commit *Commit) {
+	n.port.Now, n.committing = now, false
+	for _, part := range commit.parts {
+		c := part.channel
+		c.touch()
+		if c.left || part.commit == nil {
+			continue
+		}
+		end := c.store.End()
+		if c.store.Finish(part.commit, part.err); part.err != nil {
+			c.commitFailed(part.err)
+			continue
+		}
+		c.committed(part)
+		if c.store.End() != end {
+			c.emit(Event{Kind: Readable})
+		}
+	}
+	n.settle()
+}
+
+func (c *Channel) committed(part commitPart) {
+	for _, b := range c.unpublished[:part.bundles] {
+		c.announce(b)
+		c.carrier.Published(b)
+	}
+	c.unpublished = slices.Delete(c.unpublished, 0, part.bundles)
+	for _, id := range c.outbox.Saved(part.messages) {
+		c.emit(Event{Kind: Saved, ID: id})
+	}
+	c.outbox.Committed()
+	c.summaries.Changed()
+	c.fetcher.Recheck()
+	c.chooseStart()
+	if c.trims() {
+		c.trim()
+	}
+}
+
+// commitFailed follows the store back to what is on disk. Sends that waited fail. Bundles that were
+// lost are fetched again, as neighbours' summaries show them to be lacking.
+func (c *Channel) commitFailed(err error) {
+	c.failSends(diskError(err))
+	c.unpublished, c.diskFailedAt = nil, c.links.Now
+	c.resetGraph()
+	c.summaries.Changed()
+}
+
+func (c *Channel) failSends(err error) {
+	for _, id := range c.outbox.Abandon() {
+		c.emit(Event{Kind: SendFailed, ID: id, Err: err})
+	}
+}
+
+func diskError(err error) error {
+	if errors.Is(err, disk.ErrFull) {
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return fmt.Errorf("saving the message: %w", err)
+}

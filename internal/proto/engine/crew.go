@@ -1,0 +1,105 @@
+package engine
+
+import (
+	"net/netip"
+	"time"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+)
+
+const (
+	// activityMemory and calmActivity: a channel is idle under about one message a minute.
+	activityMemory = 3 * time.Minute
+	calmActivity   = 3
+	// A demand that may have lapsed is looked at again after busyCheck while stripes flow, or else calmCheck.
+	busyCheck, calmCheck = time.Second, 10 * time.Second
+	// diskDoubt is how long after a failed write a member does not carry.
+	diskDoubt = time.Second
+)
+
+// crewman is a channel as its carrier sees it.
+type crewman Channel
+
+// Has is false under the floor: a carrier may cite only what it is sure that others can get.
+func (m *crewman) Has(id wire.ID) bool { return id.Height >= m.store.Floor() && m.store.Has(id) }
+
+func (m *crewman) Delivered(ref wire.Ref) bool { return m.store.HasRef(ref) }
+
+func (m *crewman) Heads() []wire.ID { return m.store.Heads() }
+
+func (m *crewman) Top() uint64 { return (*member)(m).Top() }
+
+func (m *crewman) Reachable() (netip.AddrPort, bool) { return m.node.mesh.Public() }
+
+func (m *crewman) Able() bool {
+	c := (*Channel)(m)
+	return !m.node.config.NoCarriers && c.informed() && !c.stale() && !c.choosingStart() &&
+		m.links.Now.Sub(m.diskFailedAt) > diskDoubt
+}
+
+func (m *crewman) Behind() bool { return (*Channel)(m).catchingUp() || m.fetcher.Lags() }
+
+func (m *crewman) AtDeadEnd() bool { return m.fetcher.AtDeadEnd() }
+
+func (m *crewman) Pack(heads []wire.ID, messages []*wire.Message) *wire.Bundle {
+	return wire.NewPacked(m.links.Channel, m.node.key, heads, messages)
+}
+
+func (m *crewman) Carry(b *wire.Bundle) error {
+	c := (*Channel)(m)
+	err := c.publishOnceSynced(b)
+	if c.retryLaterIf(err); err == nil {
+		c.noteActivity(b, true)
+	}
+	return err
+}
+
+func (m *crewman) RosterChanged() {
+	m.links.Counters.Rosters++
+	m.spreader.Reserved = m.carrier.Reserved()
+	m.summaries.NoticeChanged(true)
+	(*Channel)(m).setDemand()
+}
+
+func (c *Channel) receiveNotice(notice *frame.Notice) {
+	if merged := c.census.Merge(notice.Census); merged != c.census {
+		c.census, c.links.Members = merged, merged.Members()
+		c.summaries.NoticeChanged(false)
+		c.setDemand()
+	}
+	c.carrier.Hear(&notice.Roster)
+}
+
+// noteActivity takes a bundle that is spreading. Pushed says that its publisher has only just sent it.
+func (c *Channel) noteActivity(b *wire.Bundle, pushed bool) {
+	c.activity.Add(c.links.Now, activityMemory, float64(len(b.Messages)))
+	c.carrier.Observe(b, pushed)
+	c.setDemand()
+}
+
+// setDemand tells the mesh how many neighbours the channel's traffic calls for.
+func (c *Channel) setDemand() {
+	demand, check := mesh.Idle, calmCheck
+	c.links.Lazy = c.spreader.Streaming()
+	switch {
+	case c.carrier.InCrew():
+		demand = mesh.Carrier
+	case c.spreader.Streaming():
+		demand, check = mesh.Busy, busyCheck
+	case c.carrier.Crewed() && !c.node.config.NoCarriers:
+		demand = mesh.Ready
+	case c.activity.Count(c.links.Now, activityMemory) >= calmActivity:
+		demand = mesh.Calm
+	}
+	if demand != mesh.Idle {
+		c.planUpkeep(check)
+	}
+	if demand != c.upkeep.demand {
+		c.upkeep.demand = demand
+		c.carrier.Reconsider()
+		c.spreader.Reserved = c.carrier.Reserved()
+		c.links.Group().SetDemand(c.links.Now, demand)
+	}
+}

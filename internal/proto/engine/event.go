@@ -1,0 +1,79 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/neighbour"
+)
+
+const (
+	// MaxEphemeral is the largest payload of an ephemeral message, in bytes.
+	MaxEphemeral = frame.MaxEphemeral
+	// MaxKey is the longest idempotency key, in bytes.
+	MaxKey = 128
+)
+
+var (
+	// ErrFull means that the outbox or the disk has no room. Nothing was saved.
+	ErrFull = errors.New("no room for the message")
+	// ErrBusy means that the channel takes no more for now. It matches ErrFull too.
+	ErrBusy = fmt.Errorf("the channel is at its rate limit: %w", ErrFull)
+	// ErrTooLarge means that a payload or a key is over its limit.
+	ErrTooLarge = errors.New("too large")
+	// ErrLeft means that the node has left the channel, or is closed.
+	ErrLeft = errors.New("the node has left the channel")
+)
+
+// Output takes what a node emits. Its methods must not call back into the node.
+type Output interface {
+	// Packet sends a datagram. Data and cargo are valid only during the call.
+	Packet(to netip.AddrPort, data []byte, cargo []Cargo)
+	Event(Event)
+}
+
+// Cargo says how many bytes of one bundle a packet holds.
+type Cargo = neighbour.Cargo
+
+// Counters count what a channel has done since its node started.
+type Counters = neighbour.Counters
+
+// EventKind says what an Event reports, and which of its fields are set.
+type EventKind uint8
+
+const (
+	// Saved means that the message ID is on disk, so its Send may return.
+	Saved EventKind = iota + 1
+	// SendFailed means that the message ID was not saved, because of Err.
+	SendFailed
+	// Confirmed means that other members have the message ID on disk.
+	Confirmed
+	// Readable means that Read has more to give.
+	Readable
+	// Missing means that messages wait for ID, and no connected member holds it.
+	Missing
+	// Found withdraws Missing for ID.
+	Found
+	// Published means that this node has made Bundle public.
+	Published
+	// Repaired means that the bundle ID was lost on its way here, and fetched from the neighbour From.
+	Repaired
+	// Ephemeral carries an ephemeral message: its author From and its Payload.
+	Ephemeral
+	// StatusChanged means that the neighbours, the catch-up or the floor have changed.
+	StatusChanged
+)
+
+// Event is something that happened in a channel.
+type Event struct {
+	Kind    EventKind
+	Channel wire.ChannelID
+	ID      wire.ID
+	Err     error
+	Bundle  *wire.Bundle
+	From    wire.Key
+	Payload []byte
+}

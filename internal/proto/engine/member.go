@@ -1,0 +1,230 @@
+package engine
+
+import (
+	"slices"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/piece"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/causal"
+	"kestrel.example/skein/internal/proto/neighbour"
+	"kestrel.example/skein/internal/proto/repair"
+)
+
+// farBehind is how many bundles a member must lack to count as catching up: about a second's worth.
+const farBehind = 24
+
+// member is a channel as its repair sees it. author.go has what its outbox needs besides.
+type member Channel
+
+func (m *member) Holds(id wire.ID) bool {
+	if b := m.graph.Parked(id.Ref()); b != nil && b.ID == id {
+		return true
+	}
+	if stashed, raw := m.stash.Find(id.Ref()); raw != nil && stashed == id {
+		return true
+	}
+	return m.store.Has(id)
+}
+
+func (m *member) HoldsRef(ref wire.Ref) bool {
+	return m.graph.Parked(ref) != nil || m.Stashed(ref) || m.store.HasRef(ref)
+}
+
+func (m *member) Stashed(ref wire.Ref) bool {
+	_, raw := m.stash.Find(ref)
+	return raw != nil
+}
+
+func (m *member) Delivered(ref wire.Ref) bool { return m.store.HasRef(ref) }
+
+func (m *member) Top() uint64 { return max(m.store.Top(), max(m.store.Floor(), 1)-1) }
+
+func (m *member) Floor() uint64 { return m.store.Floor() }
+
+func (m *member) Needs(id wire.ID) bool {
+	if !m.graph.Awaits(id) {
+		return m.damaged(id)
+	}
+	if m.store.Has(id) { // damage or a failed read hid it when it was first looked for
+		(*Channel)(m).planRecheck()
+	}
+	return !m.Holds(id) || m.damaged(id)
+}
+
+func (m *member) Blocks(id wire.ID) bool {
+	_, message := m.graph.Enclosing(id.Ref())
+	return m.damaged(id) || (message == nil || message.ID != id) && m.graph.Blocks(id)
+}
+
+func (m *member) Abandon(id wire.ID) bool { return m.graph.Abandon(id) }
+
+func (m *member) damaged(id wire.ID) bool { return slices.Contains(m.store.Damaged(), id) }
+
+func (m *member) List(from wire.Ref, below uint64, into []wire.Ref) []wire.Ref {
+	return m.store.List(from, below, into)
+}
+
+func (m *member) Enclosing(ref wire.Ref) (wire.Ref, bool) {
+	if bundle, inside := m.store.Enclosing(ref); inside || m.HoldsRef(ref) {
+		return bundle, inside
+	}
+	if b, _ := m.graph.Enclosing(ref); b != nil {
+		return b.ID.Ref(), true
+	}
+	return wire.Ref{}, false
+}
+
+func (m *member) Servable(ref wire.Ref) *wire.Bundle {
+	if slices.ContainsFunc(m.unpublished, func(own *wire.Bundle) bool { return own.ID.Ref() == ref }) {
+		return nil
+	}
+	if b := m.graph.Parked(ref); b != nil {
+		return b
+	}
+	if _, raw := m.stash.Find(ref); raw != nil {
+		return (*Channel)(m).reparse(raw)
+	}
+	if b, saved := m.outbox.Find(ref); saved {
+		return b
+	}
+	if b := m.store.Get(ref); b != nil {
+		return b
+	}
+	if len(m.store.Damaged()) > 0 {
+		(*Channel)(m).planUpkeep(0)
+	}
+	if _, message := m.graph.Enclosing(ref); message != nil {
+		return message.Alone()
+	}
+	return nil
+}
+
+func (m *member) Arrived(a repair.Arrival) {
+	c, b := (*Channel)(m), a.Bundle
+	if m.damaged(b.ID) {
+		c.mend(b)
+		return
+	}
+	if m.Holds(b.ID) {
+		if m.graph.Awaits(b.ID) && m.store.Has(b.ID) {
+			c.planRecheck()
+		}
+		return
+	}
+	if !c.admits(a) {
+		return
+	}
+	if !b.Solo() && len(b.Messages) > 0 {
+		c.spreader.Whole(b)
+	}
+	holders := a.Holders | c.server.Obtained(b)
+	// A neighbour that lacks what only a cite named will come upon the same cite, in an order that it can use.
+	if cited := a.Hop == frame.FarHop && !a.Striped && m.graph.Awaits(b.ID); !a.History && !cited && (a.Striped || !c.fetcher.Doubts(b)) {
+		if a.Striped || c.spreader.Streaming() && a.Hop == frame.FarHop && !b.Solo() && len(b.Raw) <= piece.MaxStriped {
+			c.spreader.Rebuilt(b, a.Age, a.Asked, holders)
+		} else if !c.carrier.Overtakes(b) {
+			c.spreader.Gossip(b, a.Hop.Next(), holders)
+		}
+		c.noteActivity(b, a.Hop != frame.FarHop)
+	}
+	c.outbox.Returned(b)
+	if a.Asked {
+		c.links.Counters.Repaired++
+		c.emit(Event{Kind: Repaired, ID: b.ID, From: a.From.Key})
+	}
+	c.keep(b, causal.Source(a.From.Slot), a.History)
+	if a.Asked && !a.Striped && !a.History && m.carrier.Carrying() && m.store.Has(b.ID) && m.carrier.Reseeds(b) {
+		c.spreader.Seed(b, c.node.key)
+	}
+}
+
+// Unheld reports id as missing, unless neighbours have trimmed that height: then the member gives up
+// all as far as id, and says so in its status. One that trims its own history takes any neighbour's
+// word, since it may be among many that have come back late. Another needs that of half.
+func (m *member) Unheld(id wire.ID) {
+	c := (*Channel)(m)
+	p := c.pollFloors(id)
+	if p.trimmed > 0 && (p.trimmed >= p.untrimmed || c.trims()) && !m.damaged(id) && c.raiseFloor(id.Height+1) {
+		return
+	}
+	c.emit(Event{Kind: Missing, ID: id})
+	c.upkeep.missing = append(c.upkeep.missing, id)
+}
+
+func (m *member) Found(id wire.ID) {
+	if at := slices.Index(m.upkeep.missing, id); at >= 0 {
+		m.upkeep.missing = slices.Delete(m.upkeep.missing, at, at+1)
+		(*Channel)(m).emit(Event{Kind: Found, ID: id})
+	}
+}
+
+func (m *member) Pressed() bool { return m.carrier.Pressed() }
+
+func (m *member) AwaitedUpTo(id wire.ID, height uint64) bool { return m.graph.AwaitedUpTo(id, height) }
+
+func (m *member) Shadowed(id wire.ID) bool { return m.graph.Shadowed(id) }
+
+func (m *member) DurableHeads() []wire.ID { return (*Channel)(m).shownHeads() }
+
+func (m *member) Notice() frame.Notice {
+	return frame.Notice{Census: m.census, Roster: m.carrier.Roster()}
+}
+
+func (m *member) Order(to *neighbour.Link) frame.Order { return m.spreader.Order(to) }
+
+func (m *member) Streaming() bool { return m.spreader.Streaming() }
+
+// informed reports whether a neighbour has said how far the channel has come.
+func (c *Channel) informed() bool {
+	return slices.ContainsFunc(c.links.All, func(link *neighbour.Link) bool { return link.Known })
+}
+
+// stale reports whether the member is in the catch-up that follows its start. Later ones, as when a split
+// heals, hold nothing back: all members are in them at once.
+func (c *Channel) stale() bool {
+	if !c.started && c.informed() && !c.catchingUp() {
+		c.started = true
+	}
+	return !c.started && c.catchingUp()
+}
+
+// catchingUp reports whether the member is far behind. Then it does not carry, so one neighbour's word
+// is not enough where there are several.
+func (c *Channel) catchingUp() bool {
+	if c.fetcher.Behind() < farBehind {
+		return false
+	}
+	known, ahead := 0, 0
+	for _, link := range c.links.All {
+		if link.Known {
+			if known++; link.Top > (*member)(c).Top() {
+				ahead++
+			}
+		}
+	}
+	return 2*ahead > known || c.fetcher.Lags() || known <= fewNeighbours && ahead > 0
+}
+
+// deliveries is a channel as its causal graph sees it.
+type deliveries Channel
+
+func (d *deliveries) Delivered(b *wire.Bundle) {
+	d.links.Counters.Delivered++
+	if b.Solo() {
+		d.authors.Delivered(d.links.Now, b)
+	}
+	d.perBundle += (float64(len(b.Messages)) - d.perBundle) / 16
+	(*Channel)(d).noteSkippedIn(b)
+	d.vouching.noteCited(b, d.store.Floor())
+}
+
+func (d *deliveries) Needed(id wire.ID) {
+	d.fetcher.Need(id)
+	(*Channel)(d).watchFloors()
+}
+
+func (d *deliveries) Evicted(b *wire.Bundle) {
+	d.links.Counters.Evicted++
+	d.fetcher.Evicted(b.ID.Height)
+}

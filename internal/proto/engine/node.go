@@ -1,0 +1,244 @@
+// Package engine is a whole node as a state machine. It has no goroutines, sockets or clock: packets,
+// calls and the time go in, and packets, events and commits come out. The real node and the simulator
+// both drive it, in the same way:
+//
+//   - After every call, ask BeginCommit. Run the commit, on any goroutine, then call FinishCommit.
+//   - Call Tick once Deadline has come.
+//
+// Nothing is returned from Send, read by the app, published or acknowledged until a commit has synced it.
+// A Node is not safe for concurrent use.
+package engine
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/neighbour"
+	"kestrel.example/skein/internal/store/disk"
+)
+
+// Config is all that a node takes from its surroundings.
+type Config struct {
+	FS    disk.FS
+	Rand  *rand.ChaCha8
+	Codec wire.Codec
+	Out   Output
+	// Wall dates history for retention by age. Nothing else reads it.
+	Wall func() time.Time
+	// Key is stored and used if the folder has none. If it is nil, a new one is made.
+	Key ed25519.PrivateKey
+	// NoCarriers makes the node publish all its messages itself, and carry nobody else's.
+	NoCarriers bool
+	// OutboxLimit is the most unconfirmed messages in a channel, or 0 for the default.
+	OutboxLimit int
+	// Suite is link.Secure if it is nil. Only a simulation may set another.
+	Suite link.Suite
+	// Trace fills in the cargo of packets.
+	Trace bool
+}
+
+// Node is one member of any number of channels, behind one socket.
+type Node struct {
+	config   Config
+	key      ed25519.PrivateKey
+	port     neighbour.Port
+	mesh     *mesh.Node
+	channels []*Channel
+
+	touched    []*Channel // by the input being handled
+	dirty      []*Channel // with something to sync
+	committing bool
+	due        mono.Time // no later than any channel's deadline
+}
+
+// Open starts a node on a folder, and rejoins the channels stored there.
+func Open(now mono.Time, config Config) (*Node, error) {
+	n := &Node{config: config, due: mono.Never}
+	n.port = neighbour.Port{Now: now, Rand: rand.New(config.Rand), Codec: config.Codec, Trace: config.Trace}
+	var err error
+	if n.key, err = loadKey(config); err != nil {
+		return nil, fmt.Errorf("node key: %w", err)
+	}
+	stored, err := loadSettings(config.FS)
+	if err != nil {
+		return nil, err
+	}
+	n.mesh = mesh.NewNode(now, n.Key(), n.port.Rand, config.Rand, cmp.Or[link.Suite](config.Suite, link.Secure{}), (*socket)(n))
+	n.port.Gauge = n.mesh.Uplink
+	for _, settings := range stored {
+		if _, err := n.openChannel(settings); err != nil {
+			return nil, errors.Join(err, n.Close(now))
+		}
+	}
+	n.settle()
+	return n, nil
+}
+
+// socket is the node as the mesh sends through it.
+type socket Node
+
+func (s *socket) Packet(to netip.AddrPort, data []byte) { s.config.Out.Packet(to, data, s.port.Cargo) }
+
+// Key returns the node's public key.
+func (n *Node) Key() wire.Key { return wire.KeyOf(n.key) }
+
+// Addr returns the node's address as others see it, and whether strangers can reach it there.
+func (n *Node) Addr() (netip.AddrPort, bool) { return n.mesh.Public() }
+
+// Close says goodbye to all neighbours and closes the files. No commit may be running.
+func (n *Node) Close(now mono.Time) error {
+	n.port.Now = now
+	var errs []error
+	for _, c := range n.channels {
+		if state, changed := c.links.Group().Remembered(); changed {
+			// A node that cannot store its neighbours finds them again through older ones or the invite.
+			_ = saveNeighbours(n.config.FS, c.ID(), state)
+		}
+		errs = append(errs, c.close())
+	}
+	n.mesh.Sleep(now)
+	n.channels, n.touched, n.dirty = nil, nil, nil
+	return errors.Join(errs...)
+}
+
+// Join enters a channel, for good once it returns. For a channel that the node is in already, it
+// updates the settings.
+func (n *Node) Join(now mono.Time, settings Settings) (*Channel, error) {
+	n.port.Now = now
+	defer n.settle()
+	c := n.Channel(settings.Secret.Channel())
+	if settings.Start = nil; c != nil {
+		settings.FromNow, settings.Start = c.settings.FromNow, c.settings.Start
+	} else if err := finishLeaving(n.config.FS, settings.Secret.Channel()); err != nil {
+		return nil, err
+	}
+	if err := saveSettings(n.config.FS, settings); err != nil {
+		return nil, err
+	}
+	if c == nil {
+		c, err := n.openChannel(settings)
+		if err == nil {
+			c.carrier.Joined()
+		}
+		return c, err
+	}
+	c.settings = settings
+	c.links.Group().AddSeeds(now, mesh.Seeds{Introducers: settings.Introducers, Members: settings.Members})
+	c.planUpkeep(0)
+	c.touch()
+	return c, nil
+}
+
+// Leave leaves a channel and deletes its history and its outbox.
+func (n *Node) Leave(now mono.Time, id wire.ChannelID) error {
+	n.port.Now = now
+	c := n.Channel(id)
+	if c == nil {
+		return ErrLeft
+	}
+	if err := beginLeaving(n.config.FS, id); err != nil {
+		return err
+	}
+	closeErr := c.close()
+	c.links.Group().Leave(now)
+	n.channels = slices.DeleteFunc(n.channels, func(other *Channel) bool { return other == c })
+	return errors.Join(closeErr, finishLeaving(n.config.FS, id))
+}
+
+// Channel returns a channel that the node is in, or nil.
+func (n *Node) Channel(id wire.ChannelID) *Channel {
+	for _, c := range n.channels {
+		if c.ID() == id {
+			return c
+		}
+	}
+	return nil
+}
+
+// Channels returns the channels that the node is in.
+func (n *Node) Channels() []*Channel { return slices.Clone(n.channels) }
+
+// Receive handles a datagram, and may overwrite it.
+func (n *Node) Receive(now mono.Time, from netip.AddrPort, data []byte) {
+	n.port.Now = now
+	n.mesh.Receive(now, from, data)
+	n.settle()
+}
+
+// Deadline returns when Tick is next due.
+func (n *Node) Deadline() mono.Time { return min(n.due, n.mesh.Deadline()) }
+
+// Tick does what is due.
+func (n *Node) Tick(now mono.Time) {
+	n.port.Now = now
+	if n.mesh.Deadline() <= now {
+		n.mesh.Tick(now)
+	}
+	n.due = mono.Never
+	for _, c := range n.channels {
+		if c.due <= now {
+			c.touch()
+		} else {
+			n.due = min(n.due, c.due)
+		}
+	}
+	n.settle()
+}
+
+// SetMetered tells the node to relay as little as it can, or to stop sparing.
+func (n *Node) SetMetered(now mono.Time, metered bool) {
+	n.port.Now, n.port.Metered = now, metered
+	n.mesh.SetMetered(metered)
+	n.settle()
+}
+
+// Sleep says goodbye to all neighbours, and keeps the node silent until Wake. Send still saves.
+func (n *Node) Sleep(now mono.Time) { n.tellMesh(now, n.mesh.Sleep) }
+
+// Wake ends Sleep.
+func (n *Node) Wake(now mono.Time) { n.tellMesh(now, n.mesh.Wake) }
+
+// NetworkChanged tells all neighbours the node's new address at once.
+func (n *Node) NetworkChanged(now mono.Time) {
+	n.port.NetworkChanged()
+	n.tellMesh(now, n.mesh.NetworkChanged)
+}
+
+func (n *Node) tellMesh(now mono.Time, call func(mono.Time)) {
+	n.port.Now = now
+	call(now)
+	n.settle()
+}
+
+// settle ends the handling of an input. It runs what the input made due in the channels that it
+// touched, and sends the last packet.
+func (n *Node) settle() {
+	for i := 0; i < len(n.touched); i++ { //nolint:intrange // the list may grow meanwhile
+		c := n.touched[i]
+		if c.touched = false; c.left {
+			continue
+		}
+		if c.due = c.deadline(); c.due <= n.port.Now {
+			c.tick()
+			c.due = c.deadline()
+		}
+		if n.due = min(n.due, c.due); len(n.channels) == 1 {
+			n.due = c.due
+		}
+		if !c.dirty && (c.store.Dirty() || c.neighbours != nil) {
+			c.dirty, n.dirty = true, append(n.dirty, c)
+		}
+	}
+	n.touched = n.touched[:0]
+	n.port.Flush()
+}

@@ -1,0 +1,144 @@
+package engine
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+const (
+	// The outbox of one channel holds at most this many unconfirmed messages by default, and this many bytes.
+	defaultOutboxLimit = 10_000
+	outboxBytes        = 16 << 20
+	// foldWidth is the most heads that one empty bundle cites: what fits one packet.
+	foldWidth = 40
+	// maxFolds bounds the folds that are remembered as this member's own.
+	maxFolds = 256
+)
+
+// Send writes a message to the outbox. Unless saved is true, the caller waits for the event Saved or
+// SendFailed. A key that was used before returns the earlier message.
+func (c *Channel) Send(now mono.Time, key string, payload []byte) (id wire.ID, saved bool, err error) {
+	if err := c.checkSend(key, payload); err != nil {
+		return wire.ID{}, false, err
+	}
+	if earlier, ok := c.store.Sent(key); ok && key != "" {
+		b, saved := c.outbox.Find(earlier.Ref())
+		return earlier, saved || b == nil, nil
+	}
+	limit := cmp.Or(c.node.config.OutboxLimit, defaultOutboxLimit)
+	if messages, bytes := c.outbox.Size(); messages >= limit || bytes+len(payload) > outboxBytes {
+		return wire.ID{}, false, fmt.Errorf("%w: the outbox holds %d unconfirmed messages of %d bytes", ErrFull, messages, bytes)
+	}
+	c.links.Now = now
+	c.touch()
+	defer c.node.settle()
+
+	deps, err := c.deps(len(payload))
+	if err != nil {
+		return wire.ID{}, false, diskError(err)
+	}
+	var nonce wire.Nonce
+	binary.BigEndian.PutUint32(nonce[:], c.links.Rand.Uint32())
+	b := wire.NewSolo(c.ID(), c.node.key, nonce, deps, payload)
+	if err := c.store.Save(b, key); err != nil {
+		return wire.ID{}, false, diskError(err)
+	}
+	c.outbox.Add(b)
+	c.cited = citation{b.ID, append(c.cited.heads[:0], c.store.DurableHeads()...)}
+	return b.ID, false, nil
+}
+
+func (c *Channel) checkSend(key string, payload []byte) error {
+	switch {
+	case c.left:
+		return ErrLeft
+	case len(payload) > wire.MaxPayload:
+		return fmt.Errorf("%w: the payload has %d bytes, and the limit is %d", ErrTooLarge, len(payload), wire.MaxPayload)
+	case len(key) > MaxKey:
+		return fmt.Errorf("%w: the key has %d bytes, and the limit is %d", ErrTooLarge, len(key), MaxKey)
+	}
+	return nil
+}
+
+// citation is the heads that a message of this member's covers. The next one need not name them again.
+type citation struct {
+	by    wire.ID
+	heads []wire.ID // ascending
+}
+
+func (c *citation) covers(head wire.ID) bool {
+	_, found := slices.BinarySearchFunc(c.heads, head, wire.ID.Compare)
+	return found
+}
+
+// deps returns IDs that cover all that the app can have read, and all that it has sent. Heads that are
+// too many are folded into empty bundles first.
+func (c *Channel) deps(payload int) ([]wire.ID, error) {
+	deps, last := slices.Clone(c.store.DurableHeads()), c.outbox.Last()
+	follows := last != nil && !c.store.Durable(last.ID)
+	if follows && last.ID == c.cited.by {
+		deps = slices.DeleteFunc(deps, c.cited.covers)
+	}
+	maxHeads := wire.DepsWith(payload) - 1 // one is kept for the previous message
+	for len(deps) > maxHeads {
+		width := min(foldWidth, len(deps))
+		fold := wire.NewPacked(c.ID(), c.node.key, deps[:width], nil)
+		if err := c.publishOnceSynced(fold); err != nil {
+			return nil, err
+		}
+		deps, c.folds = append(deps[width:], fold.ID), append(c.folds, fold.ID)
+	}
+	if follows {
+		deps = append(deps, last.ID)
+	}
+	return deps, nil
+}
+
+// shownHeads returns the heads for a summary. It leaves out this member's folds until a message cites them.
+// As other members' heads they would be folded in turn, and each Send would leave more heads than it found.
+func (c *Channel) shownHeads() []wire.ID {
+	heads := c.store.DurableHeads()
+	if c.outbox.Last() == nil {
+		c.folds = nil
+	}
+	if len(c.folds) == 0 {
+		return heads
+	}
+	c.folds = c.folds[max(0, len(c.folds)-maxFolds):]
+	return slices.DeleteFunc(slices.Clone(heads), func(id wire.ID) bool { return slices.Contains(c.folds, id) })
+}
+
+// publishOnceSynced delivers a bundle that this member has made of what it has delivered, and spreads it
+// after the next commit.
+func (c *Channel) publishOnceSynced(b *wire.Bundle) error {
+	if c.store.Has(b.ID) {
+		return nil
+	}
+	err := c.graph.Deliver(b)
+	if err == nil {
+		c.unpublished = append(c.unpublished, b)
+		c.retryLaterIf(c.graph.Retry())
+	}
+	return err
+}
+
+// SendEphemeral sends a message that is not stored, ordered or repaired.
+func (c *Channel) SendEphemeral(now mono.Time, payload []byte) error {
+	if c.left {
+		return ErrLeft
+	}
+	if len(payload) > MaxEphemeral {
+		return fmt.Errorf("%w: the payload has %d bytes, and the limit is %d", ErrTooLarge, len(payload), MaxEphemeral)
+	}
+	c.links.Now = now
+	defer c.node.settle()
+	if !c.ephemerals.Send(&c.links, c.node.key, payload) {
+		return ErrBusy
+	}
+	return nil
+}

@@ -1,0 +1,136 @@
+package engine
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store"
+)
+
+// State is how far a message has come.
+type State uint8
+
+const (
+	// Unknown means that the message is neither saved in the outbox nor in the log.
+	Unknown State = iota
+	// StateSaved means that it is on this member's disk, and is being sent until others confirm it.
+	StateSaved
+	// StateConfirmed means that other members have had it on disk.
+	StateConfirmed
+)
+
+// Neighbour is a member that this one has a link to.
+type Neighbour struct {
+	Key     wire.Key
+	Addr    netip.AddrPort
+	RTT     time.Duration
+	Relayed bool
+}
+
+// Status is a snapshot of a channel.
+type Status struct {
+	Neighbours []Neighbour
+	// CatchingUp is true while the member is far behind, or has neighbours but has yet to hear how far they are.
+	CatchingUp bool
+	// Behind estimates the messages that a catch-up has still to deliver.
+	Behind int
+	// Missing holds what messages wait for and no connected member holds.
+	Missing []wire.ID
+	// Outbox and Parked count messages.
+	Outbox, Parked, Heads int
+	// Stranded counts the messages of the outbox that were written so long ago that no neighbour keeps
+	// history back to them. They stay saved, for a neighbour that does.
+	Stranded int
+	// Busy is true while the channel has a working crew, and Carrying if this member is its carrier.
+	Busy, Carrying bool
+	// Floor is the height under which history is not here and will not come, or 0.
+	Floor uint64
+	// Skipped counts the messages heard of since the start that were written so far behind that they are
+	// not delivered here. Of a run of them that this member was away for, it hears only of the last.
+	Skipped  uint64
+	Counters Counters
+}
+
+// Status returns a snapshot, which the caller may keep.
+func (c *Channel) Status() Status {
+	s := Status{
+		CatchingUp: c.catchingUp() || len(c.links.All) > 0 && (!c.informed() || c.hidesLog()), Stranded: c.outbox.Stranded(),
+		Missing: slices.Clone(c.upkeep.missing),
+		Busy:    c.carrier.Working(), Carrying: c.carrier.Carrying(),
+		Parked: c.graph.Messages() + c.stash.Messages(), Heads: len(c.store.Heads()), Skipped: c.skipped, Counters: c.links.Counters,
+	}
+	s.Outbox, _ = c.outbox.Size()
+	if s.CatchingUp {
+		s.Behind = int(float64(c.fetcher.Behind()) * max(1, c.perBundle))
+	}
+	if s.Floor = c.store.Floor(); c.settings.Start != nil {
+		s.Floor = max(s.Floor, c.settings.Start.Height)
+	}
+	if s.Floor <= 1 || c.hidesLog() {
+		s.Floor = 0
+	}
+	for _, link := range c.links.All {
+		s.Neighbours = append(s.Neighbours, Neighbour{link.Key, link.Addr, link.RTT(), link.Relayed})
+	}
+	return s
+}
+
+// State returns how far one of this member's messages has come.
+func (c *Channel) State(id wire.ID) State {
+	b, saved := c.outbox.Find(id.Ref())
+	switch {
+	case b != nil && b.ID == id && saved:
+		return StateSaved
+	case b == nil && c.Holds(id):
+		return StateConfirmed
+	}
+	return Unknown
+}
+
+// Holds reports whether id is in this member's log, on disk.
+func (c *Channel) Holds(id wire.ID) bool { return !c.left && c.store.Durable(id) }
+
+// Blocked returns up to limit messages that wait for a gap, lowest first. They are not in the log.
+func (c *Channel) Blocked(limit int) []*wire.Message { return c.graph.Blocked(limit) }
+
+// Contacts returns the addresses of a few reachable members, for an invite.
+func (c *Channel) Contacts() []netip.AddrPort { return c.links.Group().Contacts() }
+
+// Read appends the messages that follow a position, as far as into has room.
+func (c *Channel) Read(after store.Position, into []store.Entry) ([]store.Entry, error) {
+	if c.left {
+		return nil, ErrLeft
+	}
+	after, begun := c.visible(after)
+	if !begun {
+		return into, nil
+	}
+	return c.mendAfter(c.store.Read(after, into))
+}
+
+// ReadBefore appends the messages that precede a position, as far as into has room.
+func (c *Channel) ReadBefore(before store.Position, into []store.Entry) ([]store.Entry, error) {
+	if c.left {
+		return nil, ErrLeft
+	}
+	before, begun := c.visible(before)
+	if !begun {
+		return into, nil
+	}
+	had, first := len(into), c.First().Index
+	into, err := c.mendAfter(c.store.ReadBefore(before, into))
+	hidden := func(e store.Entry) bool { return e.Position.Index <= first }
+	return into[:had+len(slices.DeleteFunc(into[had:], hidden))], err
+}
+
+// mendAfter passes on the result of a read, and makes a Tick due at once if it met a damaged record.
+func (c *Channel) mendAfter(entries []store.Entry, err error) ([]store.Entry, error) {
+	if errors.Is(err, store.ErrDamaged) {
+		now := c.links.Now
+		c.upkeep.due, c.due, c.node.due = now, now, now
+	}
+	return entries, err
+}

@@ -1,0 +1,112 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+const (
+	// diskRetry is how soon a write that failed is tried again.
+	diskRetry = 250 * time.Millisecond
+	// statusEvery is how often the app hears of a catch-up's progress.
+	statusEvery = 250 * time.Millisecond
+	// trimsPerAge is how many times in its age limit an idle channel is trimmed.
+	trimsPerAge = 8
+	// Changed neighbours are stored after firstStore, then twice as rarely each time, up to rarestStore.
+	firstStore, rarestStore = 500 * time.Millisecond, 30 * time.Second
+)
+
+// upkeep is the state of a channel's slow chores.
+type upkeep struct {
+	due mono.Time
+	// moved is true if the neighbours have changed since storedAt.
+	moved    bool
+	storedAt mono.Time
+	storeGap time.Duration
+	behind   bool // as last reported
+	demand   mesh.Demand
+	missing  []wire.ID
+	// recheck is true if a parked bundle may wait for something that is in the log.
+	recheck bool
+	// gapTrimmed is true if parked bundles have waited since gapTrimmedAt for what the neighbours have trimmed.
+	gapTrimmed   bool
+	gapTrimmedAt mono.Time
+}
+
+func (c *Channel) planUpkeep(after time.Duration) {
+	c.upkeep.due = min(c.upkeep.due, c.links.Now.Add(after))
+	c.touch()
+}
+
+func (c *Channel) planRecheck() {
+	c.upkeep.recheck = true
+	c.planUpkeep(0)
+}
+
+func (c *Channel) retryLaterIf(err error) {
+	if err != nil {
+		c.diskFailedAt = c.links.Now
+		c.planUpkeep(diskRetry)
+	}
+}
+
+func (c *Channel) neighboursChanged() {
+	c.upkeep.moved = true
+	c.planUpkeep(firstStore)
+	c.emit(Event{Kind: StatusChanged})
+}
+
+// keepUp does the chores, each of which plans its own next turn.
+func (c *Channel) keepUp() {
+	u := &c.upkeep
+	u.due = mono.Never
+	if u.recheck {
+		u.recheck = false
+		c.retryLaterIf(c.graph.Recheck())
+	} else {
+		c.retryLaterIf(c.graph.Retry())
+	}
+	c.unstash()
+	for _, id := range c.store.Damaged() {
+		c.fetcher.Need(id)
+	}
+	c.settleDoubts()
+	c.chooseStart()
+	c.skipTrimmed()
+	c.trim()
+	c.storeNeighbours()
+	c.setDemand()
+	if behind := c.catchingUp(); behind || u.behind {
+		u.behind = behind
+		c.planUpkeep(statusEvery)
+		c.emit(Event{Kind: StatusChanged})
+	}
+}
+
+func (c *Channel) storeNeighbours() {
+	u := &c.upkeep
+	if !u.moved {
+		return
+	}
+	if wait := u.storedAt.Add(u.storeGap).Sub(c.links.Now); wait > 0 {
+		c.planUpkeep(wait)
+		return
+	}
+	u.moved, u.storedAt, u.storeGap = false, c.links.Now, min(max(firstStore, 2*u.storeGap), rarestStore)
+	if state, changed := c.links.Group().Remembered(); changed {
+		c.neighbours = slices.Clone(state)
+	}
+}
+
+func (c *Channel) mend(b *wire.Bundle) {
+	if err := c.store.Mend(b); err != nil {
+		c.planUpkeep(diskRetry)
+		return
+	}
+	c.planRecheck()
+	c.emit(Event{Kind: Readable})
+}

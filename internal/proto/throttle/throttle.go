@@ -1,0 +1,90 @@
+// Package throttle limits how fast one author's messages enter a channel.
+//
+// An author keeps to the limit itself, by leaving messages in its outbox. Relays and carriers hold to it
+// an author that does not, by turning away what is over. That loses nothing: the message stays with its
+// author, unconfirmed, and is fetched later. Keys are free, so a member that keeps changing its key is not held.
+package throttle
+
+import (
+	"encoding/binary"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/flow"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+// Limit is the bytes a second at which one author may publish in one channel.
+var Limit = flow.Limit{Rate: 400_000, Burst: 256 << 10}
+
+// granted is what others allow. Its larger burst covers messages that bunch up on the way.
+var granted = flow.Limit{Rate: Limit.Rate, Burst: 2 * Limit.Burst}
+
+const (
+	// forkCost is the bytes that a message counts as if it does not follow its author's last: ten a second.
+	// Each is one more head for everybody to cite, and only a restored or copied disk has reason to make one.
+	forkCost = 40_000
+	// maxDebt is the longest that an author is turned away after it has stopped, in seconds.
+	maxDebt = 5
+	// An author is forgotten after a silence of memory, or when maxAuthors others are louder.
+	memory     = time.Second
+	maxAuthors = 16
+)
+
+type author struct {
+	key    uint64
+	height uint64 // of its last delivered message
+	seenAt mono.Time
+	bucket flow.Bucket
+}
+
+// Authors keeps count of the loudest authors in one channel. The zero value is ready.
+// Its methods take solo bundles.
+type Authors []author
+
+// Over reports whether the author of b has used up its limit.
+func (all *Authors) Over(now mono.Time, b *wire.Bundle) bool {
+	return all.find(now, b).bucket.Left(now, granted) <= 0
+}
+
+// Charge counts a message that was let in.
+func (all *Authors) Charge(now mono.Time, b *wire.Bundle) { all.find(now, b).spend(now, len(b.Raw)) }
+
+// Delivered notes a message's place in its author's history.
+func (all *Authors) Delivered(now mono.Time, b *wire.Bundle) {
+	a := all.find(now, b)
+	if b.ID.Height <= a.height {
+		a.spend(now, forkCost)
+	}
+	a.height = max(a.height, b.ID.Height)
+}
+
+func (a *author) spend(now mono.Time, bytes int) {
+	if a.bucket.Left(now, granted) > -maxDebt*granted.Rate {
+		a.bucket.Spend(now, granted, bytes)
+	}
+}
+
+func (all *Authors) find(now mono.Time, b *wire.Bundle) *author {
+	key := binary.LittleEndian.Uint64(b.Publisher[:])
+	for i := range *all {
+		if a := &(*all)[i]; a.key == key {
+			a.seenAt = now
+			return a
+		}
+	}
+	var quietest *author
+	most := 0.0
+	for i := range *all {
+		a := &(*all)[i]
+		if left := a.bucket.Left(now, granted); quietest == nil || left > most || left == most && a.seenAt < quietest.seenAt {
+			quietest, most = a, left
+		}
+	}
+	if len(*all) < maxAuthors && (most < granted.Burst || now.Sub(quietest.seenAt) < memory) {
+		*all = append(*all, author{})
+		quietest = &(*all)[len(*all)-1]
+	}
+	*quietest = author{key: key, seenAt: now}
+	return quietest
+}
