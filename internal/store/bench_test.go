@@ -109,7 +109,7 @@ func (h *history) run(b *testing.B) {
 		}
 		b.ReportMetric(held/1024, "KiB-held")
 	})
-	count, refs, entries := len(h.bundles), make([]wire.Ref, 0, 100), make([]Entry, 0, 100)
+	count, refs, entries := len(h.bundles), make([]wire.ID, 0, 100), make([]Entry, 0, 100)
 	for _, query := range []struct {
 		name string
 		ask  func(i int) bool
@@ -118,8 +118,8 @@ func (h *history) run(b *testing.B) {
 		{"Has1000Back", func(i int) bool { return s.Has(h.messages[count-1000-i%100]) }},
 		{"Has", func(i int) bool { return s.Has(h.messages[i]) }},
 		{"HasNot", func(i int) bool { return !s.Has(wire.ID{Height: h.messages[i].Height}) }},
-		{"Get", func(i int) bool { return s.Get(h.bundles[i].Ref()) != nil }},
-		{"List100", func(i int) bool { return len(s.List(h.bundles[i].Ref(), s.Top()+1, refs)) == cap(refs) }},
+		{"Get", func(i int) bool { return s.Get(h.bundles[i]) != nil }},
+		{"List100", func(i int) bool { return len(s.List(h.bundles[i], s.Top()+1, refs)) == cap(refs) }},
 		{"Read100", func(i int) bool { got, _ := s.Read(h.positions[i], entries); return len(got) == cap(entries) }},
 	} {
 		b.Run(query.name, func(b *testing.B) {

@@ -56,7 +56,7 @@ func (f *folder) mend(t *testing.T, s *Store) []line {
 			t.Fatalf("%v, with nothing to do about it", err)
 		}
 		for _, id := range s.Damaged() {
-			if s.Durable(id) || s.Get(id.Ref()) != nil || !s.Has(id) {
+			if s.Durable(id) || s.Get(id) != nil || !s.Has(id) {
 				t.Fatalf("damaged %v must count as delivered, but be neither acknowledged nor served", id)
 			}
 			must(t, s.Mend(f.bundles[slices.Index(idsOf(f.bundles), id)]))

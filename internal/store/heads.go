@@ -23,7 +23,7 @@ func uncovered(heads []wire.ID, b *wire.Bundle, skipped *skips) []wire.ID {
 	if skipped == nil {
 		return heads
 	}
-	return slices.DeleteFunc(heads, func(id wire.ID) bool { return b.Contents.MayHold(id.Ref()) && b.Covers(id) })
+	return slices.DeleteFunc(heads, func(id wire.ID) bool { return b.Contents.MayHold(id) && b.Covers(id) })
 }
 
 // without removes gone from ids, in one pass. Both ascend.

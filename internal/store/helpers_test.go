@@ -37,7 +37,7 @@ type author struct{ count uint32 }
 
 func (a *author) solo(size int, deps ...wire.ID) *wire.Bundle {
 	a.count++
-	return wire.NewSolo(testChannel, testKey, wire.Nonce(binary.BigEndian.AppendUint32(nil, a.count)), deps, make([]byte, size))
+	return wire.NewSolo(testChannel, testKey, wire.Nonce(binary.BigEndian.AppendUint32(make([]byte, 2), a.count)), deps, make([]byte, size))
 }
 
 func pack(heads []wire.ID, solos ...*wire.Bundle) *wire.Bundle {

@@ -116,19 +116,19 @@ func (x *index) row(a array, i int) []byte {
 	return zeroRow[:]
 }
 
-func (x *index) rank(a array, k *key) int {
-	return sort.Search(a.rows, func(i int) bool { return fixedID(x.row(a, i)).Compare(k.id) >= 0 })
+func (x *index) rank(a array, k *wire.ID) int {
+	return sort.Search(a.rows, func(i int) bool { return fixedID(x.row(a, i)).Compare(*k) >= 0 })
 }
 
-func (x *index) find(k *key) (int, bool, error) {
+func (x *index) find(k *wire.ID) (int, bool, error) {
 	bundles, messages, _ := x.segment.arrays()
-	if k.ref.Height < x.segment.lowBundle {
+	if k.Height < x.segment.lowBundle {
 		bundles.rows = 0
 	}
 	for _, a := range [...]array{bundles, messages} {
 		if rank := x.rank(a, k); rank < a.rows {
 			row := x.row(a, rank)
-			if id := fixedID(row); k.matches(&id) {
+			if fixedID(row) == *k {
 				return int(binary.BigEndian.Uint16(row[idSize:])), true, x.err
 			}
 		}
@@ -136,10 +136,10 @@ func (x *index) find(k *key) (int, bool, error) {
 	return 0, false, x.err
 }
 
-func (x *index) walk(k *key, visit func(wire.Ref) bool) error {
+func (x *index) walk(k *wire.ID, visit func(wire.ID) bool) error {
 	bundles, _, _ := x.segment.arrays()
 	for rank := x.rank(bundles, k); rank < bundles.rows; rank++ {
-		if id := fixedID(x.row(bundles, rank)); x.err != nil || !visit(id.Ref()) {
+		if id := fixedID(x.row(bundles, rank)); x.err != nil || !visit(id) {
 			break
 		}
 	}

@@ -32,7 +32,7 @@ func TestLateMessagesAreFoundAndLoggedOnce(t *testing.T) {
 	}
 	check := func() {
 		for _, m := range logged {
-			if got := s.Get(m.ID.Ref()); !s.Has(m.ID) || got == nil || got.ID != m.ID {
+			if got := s.Get(m.ID); !s.Has(m.ID) || got == nil || got.ID != m.ID {
 				t.Fatalf("%v is not found", m.ID)
 			}
 		}

@@ -12,9 +12,9 @@ type spot struct {
 	record  int
 }
 
-// find returns the record that is, or that logged, what k names. Its segment is nil if there is none.
-func (s *Store) find(k *key) (at spot, failure error) {
-	height := k.ref.Height
+// find returns the record that is, or that logged, k. Its segment is nil if there is none.
+func (s *Store) find(k *wire.ID) (at spot, failure error) {
+	height := k.Height
 	for _, g := range s.reaching(height) {
 		if height < g.low || height > g.high {
 			continue
@@ -35,8 +35,8 @@ func (s *Store) reaching(height uint64) []*segment {
 	return s.segments[searchBack(len(s.segments), func(i int) bool { return s.segments[i].end.top >= height }):]
 }
 
-func (s *Store) has(k key) (bool, error) {
-	if k.ref.Height < s.floor {
+func (s *Store) has(k wire.ID) (bool, error) {
+	if k.Height < s.floor {
 		return true, nil
 	}
 	at, err := s.find(&k)
@@ -45,13 +45,7 @@ func (s *Store) has(k key) (bool, error) {
 
 // Has reports whether id is a delivered bundle or message, or is below the floor.
 func (s *Store) Has(id wire.ID) bool {
-	has, _ := s.has(idKey(id))
-	return has
-}
-
-// HasRef is Has for a Ref.
-func (s *Store) HasRef(r wire.Ref) bool {
-	has, _ := s.has(refKey(r))
+	has, _ := s.has(id)
 	return has
 }
 
@@ -60,8 +54,7 @@ func (s *Store) Durable(id wire.ID) bool {
 	if id.Height < s.floor {
 		return false
 	}
-	k := idKey(id)
-	at, _ := s.find(&k)
+	at, _ := s.find(&id)
 	return at.segment != nil && at.record < s.durableRecords(at.segment) && s.damageAt(at) < 0
 }
 
@@ -75,43 +68,39 @@ func (s *Store) durableRecords(g *segment) int {
 	return 0
 }
 
-// Get returns a delivered bundle, or a message of a packed bundle as a solo one. It returns nil if r is
+// Get returns a delivered bundle, or a message of a packed bundle as a solo one. It returns nil if id is
 // absent or damaged.
-func (s *Store) Get(r wire.Ref) *wire.Bundle {
-	k := refKey(r)
-	at, _ := s.find(&k)
+func (s *Store) Get(id wire.ID) *wire.Bundle {
+	at, _ := s.find(&id)
 	if at.segment == nil {
 		return nil
 	}
 	b, err := s.load(at)
-	if err != nil || k.matches(&b.ID) {
+	if err != nil || b.ID == id {
 		return b
 	}
-	for i := range b.Messages {
-		if m := &b.Messages[i]; k.matches(&m.ID) {
-			return m.Alone()
-		}
+	if m := b.Find(id); m != nil {
+		return m.Alone()
 	}
 	return nil
 }
 
-// Enclosing returns the packed bundle that logged the message r, if one did and it can be served.
-func (s *Store) Enclosing(r wire.Ref) (wire.Ref, bool) {
-	k := refKey(r)
-	at, _ := s.find(&k)
+// Enclosing returns the packed bundle that logged the message id, if one did and it can be served.
+func (s *Store) Enclosing(id wire.ID) (wire.ID, bool) {
+	at, _ := s.find(&id)
 	if at.segment == nil || s.damageAt(at) >= 0 {
-		return wire.Ref{}, false
+		return wire.ID{}, false
 	}
 	p, err := s.place(at.segment, at.record)
-	return p.id.Ref(), err == nil && !k.matches(&p.id)
+	return p.id, err == nil && p.id != id
 }
 
-// List appends to into, as far as its capacity, the lowest Refs of delivered bundles that are at least
+// List appends to into, as far as its capacity, the lowest IDs of delivered bundles that are at least
 // from and whose heights are less than below, in ascending order.
-func (s *Store) List(from wire.Ref, below uint64, into []wire.Ref) []wire.Ref {
-	k, found := refKey(from), into[len(into):]
-	// keep merges one segment's next Ref into found, and reports whether a later one could follow it.
-	keep := func(r wire.Ref) bool {
+func (s *Store) List(from wire.ID, below uint64, into []wire.ID) []wire.ID {
+	found := into[len(into):]
+	// keep merges one segment's next ID into found, and reports whether a later one could follow it.
+	keep := func(r wire.ID) bool {
 		i := searchBack(len(found), func(i int) bool { return found[i].Compare(r) >= 0 })
 		if r.Height >= below || i == cap(found) {
 			return false
@@ -126,7 +115,7 @@ func (s *Store) List(from wire.Ref, below uint64, into []wire.Ref) []wire.Ref {
 	}
 	for _, g := range s.reaching(from.Height) {
 		if g.high >= from.Height && g.lowBundle < below {
-			if err := s.walk(g, &k, keep); err != nil {
+			if err := s.walk(g, &from, keep); err != nil {
 				s.err = err
 			}
 		}

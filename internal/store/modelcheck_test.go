@@ -15,7 +15,7 @@ func (m *model) mend() {
 	}
 	m.disk.SetFull(false)
 	for _, r := range m.twin.records {
-		if m.store.Get(r.bundle.ID.Ref()) == nil || slices.Contains(m.store.Damaged(), r.bundle.ID) {
+		if m.store.Get(r.bundle.ID) == nil || slices.Contains(m.store.Damaged(), r.bundle.ID) {
 			must(m.t, m.store.Mend(r.bundle))
 		}
 	}
@@ -74,19 +74,19 @@ func (m *model) checkLookups() {
 		id, has := b.ID, m.twin.has(b.ID)
 		kept, twisted := has && id.Height >= m.twin.floor, id
 		twisted.Hash[wire.HashSize-1]++
-		got := fmt.Sprint(s.Has(id), s.HasRef(id.Ref()), s.Has(twisted), s.Durable(id))
+		got := fmt.Sprint(s.Has(id), s.Has(id), s.Has(twisted), s.Durable(id))
 		want := fmt.Sprint(has, has, id.Height < m.twin.floor, kept && holds(m.twin.records[:m.twin.durable], id))
 		if got != want {
 			m.t.Fatalf("%v: Has, HasRef, Has of a near miss and Durable are %s, want %s", id, got, want)
 		}
-		if outer, inside := s.Enclosing(id.Ref()); kept && inside != (outer != id.Ref()) || inside && s.Get(outer).Find(id) == nil {
+		if outer, inside := s.Enclosing(id); kept && inside != (outer != id) || inside && s.Get(outer).Find(id) == nil {
 			m.t.Fatalf("Enclosing(%v) = %v, %v", id, outer, inside)
 		}
-		if found := s.Get(id.Ref()); found == nil && kept || found != nil && (!has || !bytes.Equal(found.Raw, b.Raw)) {
+		if found := s.Get(id); found == nil && kept || found != nil && (!has || !bytes.Equal(found.Raw, b.Raw)) {
 			m.t.Fatalf("Get(%v) = %v", id, found)
 		}
 	}
-	from := wire.Ref{Height: m.twin.floor + m.rng.Uint64N(s.Top()+1), Prefix: m.rng.Uint64()}
+	from := wire.ID{Height: m.twin.floor + m.rng.Uint64N(s.Top()+1), Hash: [wire.HashSize]byte{byte(m.rng.Uint64())}}
 	below, limit := from.Height+m.rng.Uint64N(60), m.rng.IntN(40)
-	same(m.t, "list", s.List(from, below, make([]wire.Ref, 0, limit)), m.twin.list(from, below, limit))
+	same(m.t, "list", s.List(from, below, make([]wire.ID, 0, limit)), m.twin.list(from, below, limit))
 }

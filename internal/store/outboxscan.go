@@ -140,7 +140,7 @@ func (c *outboxScanner) lacks(id wire.ID) bool {
 			return false
 		}
 	}
-	has, err := c.store.has(idKey(id))
+	has, err := c.store.has(id)
 	if err != nil && !errors.Is(err, ErrDamaged) {
 		c.err = err
 	}

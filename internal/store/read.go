@@ -138,7 +138,7 @@ func (s *Store) skipsOf(at spot, b *wire.Bundle) (skipped *skips, err error) {
 	}
 	ids := b.Contents.Messages
 	for i, id := range ids {
-		k := idKey(id)
+		k := id
 		n, found, err := s.findIn(at.segment, &k)
 		if err != nil {
 			return nil, err

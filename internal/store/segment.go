@@ -96,7 +96,7 @@ func (s *Store) rotate() error {
 // The methods below answer from a segment's table or its index, whichever it has. If the index is bad
 // they build a table from the log and ask that.
 
-func (s *Store) findIn(g *segment, k *key) (int, bool, error) {
+func (s *Store) findIn(g *segment, k *wire.ID) (int, bool, error) {
 	if g.table == nil {
 		n, found, err := s.index(g).find(k)
 		if err == nil {
@@ -107,7 +107,7 @@ func (s *Store) findIn(g *segment, k *key) (int, bool, error) {
 		}
 	}
 	n, found := g.table.find(k)
-	if !found && g.table.hides(k.ref.Height) {
+	if !found && g.table.hides(k.Height) {
 		return 0, false, errUnsure
 	}
 	return n, found, nil
@@ -126,9 +126,9 @@ func (s *Store) place(g *segment, n int) (place, error) {
 	return g.table.place(n, g.start.last.Index), nil
 }
 
-// walk calls visit with the Ref of each bundle from k on, in ascending order, until it returns false.
+// walk calls visit with the ID of each bundle from k on, in ascending order, until it returns false.
 // It may start again after a bad index.
-func (s *Store) walk(g *segment, k *key, visit func(wire.Ref) bool) error {
+func (s *Store) walk(g *segment, k *wire.ID, visit func(wire.ID) bool) error {
 	if g.table == nil {
 		if s.index(g).walk(k, visit) == nil {
 			return nil
@@ -137,7 +137,7 @@ func (s *Store) walk(g *segment, k *key, visit func(wire.Ref) bool) error {
 			return err
 		}
 	}
-	for rank := g.table.rank(&k.id); rank < g.records && visit(g.table.at(rank).ID.Ref()); {
+	for rank := g.table.rank(k); rank < g.records && visit(g.table.at(rank).ID); {
 		rank++
 	}
 	return nil

@@ -78,7 +78,7 @@ type Store struct {
 // Append delivers b, and logs those of its messages that were not delivered before. The caller has
 // checked that all b.Cites are delivered. After an error nothing has changed.
 func (s *Store) Append(b *wire.Bundle) error {
-	switch has, err := s.has(idKey(b.ID)); {
+	switch has, err := s.has(b.ID); {
 	// Opaque records hide only messages.
 	case err != nil && (b.Solo() || !errors.Is(err, errUnsure)):
 		return err
@@ -93,7 +93,7 @@ func (s *Store) Append(b *wire.Bundle) error {
 	if err != nil {
 		return err
 	}
-	h.before, h.chain = g.end.link(), mix(g.end.chain^s.options.Salt, b.ID.Ref().Prefix)
+	h.before, h.chain = g.end.link(), mix(g.end.chain^s.options.Salt, b.ID.Prefix())
 	var body extent
 	if err := s.appendFrame(&g.log, h.append(beginFrame(s.scratch)), b.Raw, &body); err != nil {
 		return err
@@ -110,7 +110,7 @@ func (s *Store) headFor(b *wire.Bundle) (recordHead, error) {
 	h := recordHead{solo: b.Solo(), id: b.ID}
 	ids := b.Contents.Messages
 	for i, id := range ids {
-		has, err := s.has(idKey(id))
+		has, err := s.has(id)
 		if err != nil {
 			return h, err
 		}

@@ -100,7 +100,7 @@ func TestTrimBoundsTheDisk(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, b := range all {
-		if err := s.Append(b); !errors.Is(err, ErrDelivered) || s.Durable(b.ID) != (s.Get(b.ID.Ref()) != nil) {
+		if err := s.Append(b); !errors.Is(err, ErrDelivered) || s.Durable(b.ID) != (s.Get(b.ID) != nil) {
 			t.Fatalf("%v: %v", b.ID, err)
 		}
 	}

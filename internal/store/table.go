@@ -47,25 +47,6 @@ const (
 
 func cost(b *wire.Bundle) int { return len(b.Raw) + messageCost*(1+len(b.Messages)) }
 
-// key is an ID to look for. If only a Ref is known, the rest of the hash is zero and matches any.
-type key struct {
-	id    wire.ID
-	ref   wire.Ref
-	exact bool
-}
-
-func idKey(id wire.ID) key { return key{id, id.Ref(), true} }
-
-func refKey(r wire.Ref) key {
-	k := key{id: wire.ID{Height: r.Height}, ref: r}
-	binary.BigEndian.PutUint64(k.id.Hash[:], r.Prefix)
-	return k
-}
-
-func (k *key) matches(id *wire.ID) bool {
-	return id.Height == k.ref.Height && binary.BigEndian.Uint64(id.Hash[:]) == k.ref.Prefix && (!k.exact || *id == k.id)
-}
-
 // searchBack is sort.Search for answers that are likely near n: its cost follows their distance from it.
 func searchBack(n int, atOrAbove func(int) bool) int {
 	low, high := 0, n
@@ -176,23 +157,23 @@ func (t *table) cut(count int) {
 	t.opaque = slices.DeleteFunc(t.opaque, func(n uint16) bool { return int(n) >= count })
 }
 
-// find returns the number of the record that is, or that logged, what k names.
-func (t *table) find(k *key) (int, bool) {
-	rank := t.rank(&k.id)
-	if tied(t.sorted, rank, &k.id) && k.matches(&t.at(rank).ID) {
+// find returns the number of the record that is, or that logged, k.
+func (t *table) find(k *wire.ID) (int, bool) {
+	rank := t.rank(k)
+	if tied(t.sorted, rank, k) && t.at(rank).ID == *k {
 		return int(t.sorted[rank].record), true
 	}
 	// A packed bundle is higher than its messages, by at most spread.
-	for _, s := range t.packed[t.above(k.ref.Height):] {
-		distance := s.height - k.ref.Height
+	for _, s := range t.packed[t.above(k.Height):] {
+		distance := s.height - k.Height
 		if distance > t.spread {
 			break
 		}
-		if r := &t.records[s.record]; distance <= uint64(s.depth) && r.contents.MayHold(k.ref) && r.logged(k) {
+		if r := &t.records[s.record]; distance <= uint64(s.depth) && r.contents.MayHold(*k) && r.logged(k) {
 			return int(s.record), true
 		}
 	}
-	for i := firstSlot(t.late, &k.id); tied(t.late, i, &k.id); i++ {
+	for i := firstSlot(t.late, k); tied(t.late, i, k); i++ {
 		if n := int(t.late[i].record); t.records[n].logged(k) {
 			return n, true
 		}
@@ -200,9 +181,9 @@ func (t *table) find(k *key) (int, bool) {
 	return 0, false
 }
 
-func (r *record) logged(k *key) bool {
+func (r *record) logged(k *wire.ID) bool {
 	for i := range r.contents.Messages {
-		if k.matches(&r.contents.Messages[i]) {
+		if r.contents.Messages[i] == *k {
 			return !r.skips.has(i)
 		}
 	}

@@ -53,12 +53,12 @@ func (w *twin) log() (ids []wire.ID) {
 	return ids
 }
 
-func (w *twin) list(from wire.Ref, below uint64, limit int) (refs []wire.Ref) {
+func (w *twin) list(from wire.ID, below uint64, limit int) (refs []wire.ID) {
 	for _, r := range w.records {
-		if ref := r.bundle.ID.Ref(); ref.Compare(from) >= 0 && ref.Height < below {
+		if ref := r.bundle.ID; ref.Compare(from) >= 0 && ref.Height < below {
 			refs = append(refs, ref)
 		}
 	}
-	slices.SortFunc(refs, wire.Ref.Compare)
+	slices.SortFunc(refs, wire.ID.Compare)
 	return refs[:min(limit, len(refs))]
 }

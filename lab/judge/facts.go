@@ -24,7 +24,7 @@ type send struct {
 	Author            int
 	Due, Confirmed    int64
 	Returned, Refused bool
-	Ref               int64
+	ID                int64
 	Evidence          Evidence
 	// Learnt is what the author sent or got since its last send, as the words of a set from word
 	// LearntFrom on. If Afresh is set, it is all that the author knew.
@@ -36,7 +36,7 @@ type send struct {
 // declaration is an app being told that something is missing.
 type declaration struct {
 	Phone, Channel int
-	At, Ref        int64
+	At, ID         int64
 	// Looked says that the driver looked at the disks, and Wrong that it found a holder within reach.
 	Looked, Wrong bool
 }

@@ -106,7 +106,7 @@ func (c *ledger) due(seq uint32, side uint64, at int64) bool {
 
 // charge ties a declaration of missing to the message that it names, and reports whether there is one.
 func (c *ledger) charge(index int, d *declaration) bool {
-	i := slices.IndexFunc(c.Sends, func(s send) bool { return s.Ref == d.Ref && s.Ref != 0 })
+	i := slices.IndexFunc(c.Sends, func(s send) bool { return s.ID == d.ID && s.ID != 0 })
 	if i >= 0 {
 		c.declared = append(c.declared, charge{index, c.Sends[i].Seq})
 	}

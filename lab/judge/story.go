@@ -98,7 +98,7 @@ func (s *story) apply(code op, args [4]int64, at int64, t *thread) bool {
 		if t == nil {
 			return false
 		}
-		s.missing = append(s.missing, declaration{Phone: s.node, Channel: t.channel, At: at, Ref: args[1], Looked: args[0] != 0})
+		s.missing = append(s.missing, declaration{Phone: s.node, Channel: t.channel, At: at, ID: args[1], Looked: args[0] != 0})
 	case opHolder:
 		if len(s.missing) == 0 || uint64(args[0]) >= uint64(s.plan.Phones) {
 			return false
@@ -140,7 +140,7 @@ func (t *thread) applySend(code op, author int, seq uint32, at, detail int64) bo
 	case s == nil:
 		return false
 	case code == opSent:
-		s.Returned, s.Ref = true, detail
+		s.Returned, s.ID = true, detail
 		t.events = append(t.events, event{at, seq, returned})
 	case code == opRefused:
 		s.Refused = true

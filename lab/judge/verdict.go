@@ -34,7 +34,7 @@ func (x *Examiner) Report() *report.Report {
 		if d.Wrong || slices.Contains(t.WronglyMissing, i) {
 			r.Promises.WronglyMissing++
 			t.cite(fmt.Sprintf("phone %d declared %x of channel %d missing at %v, while a member in reach held it",
-				d.Phone, uint64(d.Ref), d.Channel, asDuration(d.At)))
+				d.Phone, uint64(d.ID), d.Channel, asDuration(d.At)))
 		}
 	}
 	r.Examples = t.Examples

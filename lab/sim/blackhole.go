@@ -22,7 +22,7 @@ type blackhole struct {
 	message *wire.ID // the first one sent in the first channel from at on
 	// unit has the bundle in which the message was published, and each message of that bundle, which
 	// may also travel alone. The value is the share of a copy of the message that one byte of it is.
-	unit map[wire.Ref]float64
+	unit map[wire.ID]float64
 }
 
 func (holes *blackholes) add(hit plan.Hit) {
@@ -64,12 +64,12 @@ func (hole *blackhole) consider(b *wire.Bundle) {
 	if hole.unit != nil || hole.message == nil || b.Find(*hole.message) == nil {
 		return
 	}
-	hole.unit = map[wire.Ref]float64{}
+	hole.unit = map[wire.ID]float64{}
 	for i := range b.Messages {
-		hole.unit[b.Messages[i].ID.Ref()] = 0
+		hole.unit[b.Messages[i].ID] = 0
 	}
-	hole.unit[hole.message.Ref()] = 1 / float64(len(b.Find(*hole.message).Alone().Raw))
-	hole.unit[b.ID.Ref()] = 1 / float64(len(b.Raw))
+	hole.unit[*hole.message] = 1 / float64(len(b.Find(*hole.message).Alone().Raw))
+	hole.unit[b.ID] = 1 / float64(len(b.Raw))
 }
 
 func (holes *blackholes) departs(from *host, to int, cargo []engine.Cargo) {
@@ -78,7 +78,7 @@ func (holes *blackholes) departs(from *host, to int, cargo []engine.Cargo) {
 			continue
 		}
 		for _, c := range cargo {
-			if share := hole.unit[c.Ref]; share > 0 {
+			if share := hole.unit[c.ID]; share > 0 {
 				from.recorder.Repair(hole.fault, share*float64(c.Bytes))
 			}
 		}
@@ -88,7 +88,7 @@ func (holes *blackholes) departs(from *host, to int, cargo []engine.Cargo) {
 func (holes *blackholes) admits(to int, now mono.Time, cargo []engine.Cargo) bool {
 	for _, hole := range *holes {
 		for _, c := range cargo {
-			if _, inside := hole.unit[c.Ref]; inside && now < hole.ends[to] {
+			if _, inside := hole.unit[c.ID]; inside && now < hole.ends[to] {
 				return false
 			}
 		}

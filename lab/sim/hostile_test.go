@@ -82,10 +82,10 @@ var misdeeds = map[string]func(s *story, r *rogue){
 		}
 	},
 	"shouts": func(_ *story, r *rogue) {
-		last, serve := r.write(8), map[wire.Ref]*wire.Bundle{}
+		last, serve := r.write(8), map[wire.ID]*wire.Bundle{}
 		r.hear = func(frames []byte) {
 			if in := wire.NewReader(frames); frame.Kind(in.Byte()) == frame.KindWant {
-				if b := serve[frame.ReadWant(&in).Ref]; b != nil {
+				if b := serve[frame.ReadWant(&in).ID]; b != nil {
 					r.push(b, func(frames []byte) { r.group.Send(r.clock, r.speaker, frames) })
 				}
 			}
@@ -93,47 +93,47 @@ var misdeeds = map[string]func(s *story, r *rogue){
 		r.act = func() {
 			for range 2 {
 				r.push(last, r.tell)
-				serve[last.ID.Ref()], last = last, r.write(4000, last.ID)
+				serve[last.ID], last = last, r.write(4000, last.ID)
 			}
 		}
 	},
 	"advertises and never serves": func(_ *story, r *rogue) {
 		r.hear = func(frames []byte) {
 			if p, ok := firstPiece(frames); ok {
-				r.tell(frame.Have{Ref: p.Ref}.Append(nil))
+				r.tell(frame.Have{ID: p.ID}.Append(nil))
 			}
 		}
 		r.act = func() {
-			r.tell(fill(func() []byte { return frame.Have{Ref: r.invent(1 + r.rng.Uint64N(200)).Ref()}.Append(nil) }))
+			r.tell(fill(func() []byte { return frame.Have{ID: r.invent(1 + r.rng.Uint64N(200))}.Append(nil) }))
 		}
 	},
 	"asks for everything": func(_ *story, r *rogue) {
-		var refs []wire.Ref
+		var refs []wire.ID
 		r.hear = func(frames []byte) {
 			if p, ok := firstPiece(frames); ok {
-				refs = append(refs, p.Ref)
+				refs = append(refs, p.ID)
 			}
 		}
 		r.act = func() {
 			if len(refs) > 0 {
-				r.tell(fill(func() []byte { return frame.Want{Ref: refs[r.rng.IntN(len(refs))], Spare: frame.MaxSpare}.Append(nil) }))
+				r.tell(fill(func() []byte { return frame.Want{ID: refs[r.rng.IntN(len(refs))], Spare: frame.MaxSpare}.Append(nil) }))
 				r.tell(frame.Order{Flags: frame.OrderStripes | frame.OrderHungry, Stripes: 1<<piece.Stripes - 1, WholeReach: 255}.Append(nil))
 			}
 		}
 	},
 	"spoils real bundles with false stripes": func(_ *story, r *rogue) {
-		spoilt := map[wire.Ref]bool{}
+		spoilt := map[wire.ID]bool{}
 		r.hear = func(frames []byte) {
-			if p, ok := firstPiece(frames); ok && !spoilt[p.Ref] && p.Shape.Size <= piece.MaxStriped {
-				spoilt[p.Ref] = true
-				r.tellAll(r.stripe(p.Ref, p.Shape.Size))
+			if p, ok := firstPiece(frames); ok && !spoilt[p.ID] && p.Shape.Size <= piece.MaxStriped {
+				spoilt[p.ID] = true
+				r.tellAll(r.stripe(p.ID, p.Shape.Size))
 			}
 		}
 	},
 	"signs stripes of nothing": func(_ *story, r *rogue) {
 		r.act = func() {
 			for range 5 {
-				r.tell(r.stripe(r.invent(1+r.rng.Uint64N(200)).Ref(), piece.MaxStriped))
+				r.tell(r.stripe(r.invent(1+r.rng.Uint64N(200)), piece.MaxStriped))
 			}
 		}
 	},
@@ -225,11 +225,11 @@ func TestCarrierThatLeavesOutOneAuthorOnlyDelaysIt(t *testing.T) {
 // carry makes the rogue a carrier that works for all authors but one.
 func (r *rogue) carry(roster frame.Roster, snubbed wire.Key) {
 	var pool []*wire.Message
-	seen := map[wire.Ref]bool{}
+	seen := map[wire.ID]bool{}
 	r.post = func(frames []byte) {
-		if p, ok := firstPiece(frames); ok && !seen[p.Ref] {
+		if p, ok := firstPiece(frames); ok && !seen[p.ID] {
 			if b, err := wire.Parse(storySecret.Channel(), p.Data); err == nil && b.Publisher != snubbed {
-				seen[p.Ref], pool = true, append(pool, &b.Messages[0])
+				seen[p.ID], pool = true, append(pool, &b.Messages[0])
 			}
 		}
 	}
@@ -240,7 +240,7 @@ func (r *rogue) carry(roster frame.Roster, snubbed wire.Key) {
 			slices.SortFunc(pool, func(a, b *wire.Message) int { return a.ID.Compare(b.ID) })
 			r.push(wire.NewPacked(storySecret.Channel(), r.key, nil, pool), r.tellAll)
 			for _, m := range pool {
-				beat.Marks = append(beat.Marks, frame.MarkOf(m.ID.Ref()))
+				beat.Marks = append(beat.Marks, frame.MarkOf(m.ID))
 			}
 			pool = nil
 		}

@@ -141,7 +141,7 @@ func (m *member) event(e *engine.Event) {
 	case engine.Missing:
 		now, id, room := m.clock, e.ID, m.seat(e.Channel).room
 		m.world.later(m.host, func() error {
-			m.recorder.Missing(now, room.index, id.Ref().Prefix, m.run.runningHolders(room, id), true)
+			m.recorder.Missing(now, room.index, id.Prefix(), m.run.runningHolders(room, id), true)
 			return nil
 		})
 	case engine.Published:
@@ -159,7 +159,7 @@ func (m *member) sendEvent(e *engine.Event) {
 	switch e.Kind {
 	case engine.Saved:
 		s.returned = true
-		m.recorder.Sent(m.clock, s.room.index, s.seq, s.id.Ref().Prefix)
+		m.recorder.Sent(m.clock, s.room.index, s.seq, s.id.Prefix())
 		return
 	case engine.SendFailed:
 		m.refused(s.room.index, s.seq, e.Err)
@@ -213,7 +213,7 @@ func (m *member) read(s *seat) {
 		seq := m.script.Got(m.clock, s.index, e.Message.Payload)
 		m.recorder.Got(m.clock, s.index, seq)
 		if int(seq) >= backlog {
-			s.sum += e.Message.ID.Ref().Prefix
+			s.sum += e.Message.ID.Prefix()
 		}
 	})
 	if m.crashed {

@@ -138,9 +138,9 @@ func (r *rogue) forge(author wire.Key) *wire.Bundle {
 }
 
 // stripe returns a rightly signed stripe of noise.
-func (r *rogue) stripe(ref wire.Ref, size int) []byte {
+func (r *rogue) stripe(ref wire.ID, size int) []byte {
 	shape := piece.Shape{Size: size, Striped: true}
-	s := frame.Stripe{Publisher: wire.KeyOf(r.key), Piece: frame.Piece{Ref: ref, Shape: shape, Index: r.rng.IntN(piece.Stripes), Data: r.noise(shape.Len())}}
+	s := frame.Stripe{Publisher: wire.KeyOf(r.key), Piece: frame.Piece{ID: ref, Shape: shape, Index: r.rng.IntN(piece.Stripes), Data: r.noise(shape.Len())}}
 	s.Signature = wire.Signature(ed25519.Sign(r.key, s.AppendSigned(nil, storySecret.Channel())))
 	return s.Append(nil)
 }

@@ -42,7 +42,7 @@ func enter(r *judge.Recorder, e record.Event, seqs map[wire.ID]plan.Seq) {
 	case record.Sending:
 		r.Sending(e.At, plan.Send{Channel: channel, Seq: e.Seq, Due: e.Then})
 	case record.Saved:
-		r.Sent(e.At, channel, e.Seq, e.ID.Ref().Prefix)
+		r.Sent(e.At, channel, e.Seq, e.ID.Prefix())
 	case record.Refused:
 		r.Refused(e.At, channel, e.Seq)
 	case record.Got:
@@ -54,7 +54,7 @@ func enter(r *judge.Recorder, e record.Event, seqs map[wire.ID]plan.Seq) {
 			r.Confirmed(e.At, channel, seq, judge.Unseen)
 		}
 	case record.Missing:
-		r.Missing(e.At, channel, e.ID.Ref().Prefix, nil, false)
+		r.Missing(e.At, channel, e.ID.Prefix(), nil, false)
 	case record.SetBack:
 		r.SetBack(e.At, e.Then)
 	case record.Repaired: // only shown, not judged

@@ -3,12 +3,17 @@ package frame
 import (
 	"cmp"
 	"encoding/binary"
-	"math"
 	"net/netip"
 
-	"kestrel.example/skein/internal/format/piece"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/census"
+)
+
+// The frames that get messages to a carrier.
+const (
+	KindNotice Kind = 14
+	KindHand   Kind = 15
+	KindBeat   Kind = 16
 )
 
 // CrewSize is a carrier and its standbys.
@@ -113,13 +118,13 @@ func (h Hand) Append(b []byte) []byte {
 func ReadHand(r *wire.Reader) Hand { return Hand{Role(r.Count(int(RoleOnlooker))), ReadPiece(r)} }
 
 // MaxBeatMarks is the most marks in one Beat.
-const MaxBeatMarks = 256
+const MaxBeatMarks = 250
 
 // Mark stands for a message in a Beat. Two messages with one mark cost a standby's help, nothing more.
 type Mark uint32
 
 // MarkOf returns the mark of the message that ref names.
-func MarkOf(ref wire.Ref) Mark { return Mark(ref.Prefix >> 32) }
+func MarkOf(ref wire.ID) Mark { return Mark(ref.Prefix() >> 32) }
 
 // Beat tells the rest of a crew that its sender works, and what it has just published. It travels in a letter.
 //
@@ -146,92 +151,4 @@ func ReadBeat(r *wire.Reader, marks []Mark) Beat {
 		marks = append(marks, Mark(r.Uint32()))
 	}
 	return Beat{lag, marks}
-}
-
-// Stripe is a piece that its publisher has signed, so that it can be relayed before the bundle is whole.
-//
-//	hop | publisher[32] | signature[64] | piece
-type Stripe struct {
-	Hop       Hop
-	Publisher wire.Key
-	Signature wire.Signature
-	Piece     Piece
-}
-
-// AppendSigned appends the bytes that the publisher signs.
-func (s *Stripe) AppendSigned(b []byte, channel wire.ChannelID) []byte {
-	return s.Piece.appendFields(append(append(b, "skein/1 stripe "...), channel[:]...))
-}
-
-// Append appends the frame.
-func (s *Stripe) Append(b []byte) []byte {
-	b = append(append(append(b, byte(KindStripe), byte(s.Hop)), s.Publisher[:]...), s.Signature[:]...)
-	return s.Piece.appendFields(b)
-}
-
-// ReadStripe reads the frame after its kind.
-func ReadStripe(r *wire.Reader) Stripe {
-	s := Stripe{Hop: readHop(r)}
-	r.Fill(s.Publisher[:])
-	r.Fill(s.Signature[:])
-	if s.Piece = ReadPiece(r); !s.Piece.Shape.Striped {
-		r.Fail()
-	}
-	return s
-}
-
-// OrderFlags qualify an Order.
-type OrderFlags uint8
-
-const (
-	// OrderStripes means that Stripes is set. Without it, a neighbour sends the stripe of its own colour.
-	OrderStripes OrderFlags = 1 << iota
-	// OrderHungry asks for announcements of striped bundles, since too few stripes reach the sender.
-	OrderHungry
-	// OrderSpent asks to be spared requests and orders, since the sender has no upload to spare.
-	OrderSpent
-	// The other five bits grade the sender's uplink: 0 is unknown, and each step up is a fourth root of two.
-	orderGrade
-)
-
-// gradeBase is the bytes a second that the grades start from: 128 kbit/s. The highest is 27 Mbit/s.
-const gradeBase, topGrade = 16_000, 31
-
-// UplinkFlags returns the flags that tell of an uplink that carries at least so many bytes a second.
-func UplinkFlags(rate float64) OrderFlags {
-	return orderGrade * OrderFlags(min(topGrade, 4*math.Log2(max(1, rate/gradeBase))))
-}
-
-// Uplink returns the bytes a second that the sender's uplink carries at least, or 0.
-func (f OrderFlags) Uplink() float64 {
-	if f < orderGrade {
-		return 0
-	}
-	return gradeBase * math.Exp2(float64(f/orderGrade)/4)
-}
-
-// Reach is a hop count in sixteenths. A member is sent what has come fewer hops than its reach, and at
-// the fraction, that share of it. Zero leaves it to the sender.
-type Reach uint8
-
-// Order says what its sender wants to be sent unasked. It holds until the next one.
-//
-//	flags[1] | stripes[2] | reach for whole bundles[1] | reach for stripes[1] | depth[1]
-type Order struct {
-	Flags                   OrderFlags
-	Stripes                 piece.Set
-	WholeReach, StripeReach Reach
-	// Depth is the mean hop count at which the sender gets its own stripe.
-	Depth Reach
-}
-
-// Append appends the frame.
-func (o Order) Append(b []byte) []byte {
-	b = binary.BigEndian.AppendUint16(append(b, byte(KindOrder), byte(o.Flags)), uint16(o.Stripes))
-	return append(b, byte(o.WholeReach), byte(o.StripeReach), byte(o.Depth))
-}
-
-// ReadOrder reads the frame after its kind.
-func ReadOrder(r *wire.Reader) Order {
-	return Order{OrderFlags(r.Byte()), piece.Set(r.Byte())<<8 | piece.Set(r.Byte()), Reach(r.Byte()), Reach(r.Byte()), Reach(r.Byte())}
 }

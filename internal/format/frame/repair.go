@@ -7,6 +7,33 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 )
 
+// The frames that fetch what a member lacks.
+const (
+	KindPiece   Kind = 1
+	KindHave    Kind = 3
+	KindWant    Kind = 4
+	KindSummary Kind = 5
+	KindList    Kind = 6
+	KindListing Kind = 7
+	KindInside  Kind = 17
+)
+
+// Have says that its sender holds a bundle and will serve it.
+//
+//	hop | ref
+type Have struct {
+	Hop Hop
+	ID  wire.ID
+}
+
+// Append appends the frame.
+func (h Have) Append(b []byte) []byte {
+	return wire.AppendID(append(b, byte(KindHave), byte(h.Hop)), h.ID)
+}
+
+// ReadHave reads the frame after its kind.
+func ReadHave(r *wire.Reader) Have { return Have{readHop(r), r.ID()} }
+
 // WantFlags qualify a Want.
 type WantFlags uint8
 
@@ -27,44 +54,44 @@ const MaxSpare = 7
 
 // Want asks for enough pieces to complete a bundle.
 //
-//	flags[1] | spare | ref | set of pieces held
+//	flags[1] | spare | ref | pieces held, as bits: the first 64 | the rest
 type Want struct {
 	Flags WantFlags
 	// Spare is how many more pieces to send against loss.
 	Spare int
-	Ref   wire.Ref
-	Have  piece.Set
+	ID    wire.ID
+	Have  piece.Held
 }
 
 // Append appends the frame.
 func (w Want) Append(b []byte) []byte {
-	b = wire.AppendRef(append(b, byte(KindWant), byte(w.Flags), byte(w.Spare)), w.Ref)
-	return binary.AppendUvarint(b, uint64(w.Have))
+	b = wire.AppendID(append(b, byte(KindWant), byte(w.Flags), byte(w.Spare)), w.ID)
+	return binary.AppendUvarint(binary.AppendUvarint(b, w.Have[0]), w.Have[1])
 }
 
 // ReadWant reads the frame after its kind.
 func ReadWant(r *wire.Reader) Want {
-	return Want{WantFlags(r.Byte()), r.Count(MaxSpare), r.Ref(), piece.Set(r.Uvarint())}
+	return Want{WantFlags(r.Byte()), r.Count(MaxSpare), r.ID(), piece.Held{r.Uvarint(), r.Uvarint()}}
 }
 
 // Inside answers a Want for a message that its sender has in a packed bundle, which the asker needs anyway.
 //
 //	ref of the message | ref of the bundle
-type Inside struct{ Message, Bundle wire.Ref }
+type Inside struct{ Message, Bundle wire.ID }
 
 // Append appends the frame.
 func (i Inside) Append(b []byte) []byte {
-	return wire.AppendRef(wire.AppendRef(append(b, byte(KindInside)), i.Message), i.Bundle)
+	return wire.AppendID(wire.AppendID(append(b, byte(KindInside)), i.Message), i.Bundle)
 }
 
 // ReadInside reads the frame after its kind.
-func ReadInside(r *wire.Reader) Inside { return Inside{r.Ref(), r.Ref()} }
+func ReadInside(r *wire.Reader) Inside { return Inside{r.ID(), r.ID()} }
 
-// List asks which bundles the receiver has from one Ref up to a height.
+// List asks which bundles the receiver has from one ID up to a height.
 //
 //	from | below
 type List struct {
-	From  wire.Ref
+	From  wire.ID
 	Below uint64
 }
 
@@ -72,29 +99,29 @@ type List struct {
 func (l List) Append(b []byte) []byte { return l.appendFields(append(b, byte(KindList))) }
 
 func (l List) appendFields(b []byte) []byte {
-	return binary.AppendUvarint(wire.AppendRef(b, l.From), l.Below)
+	return binary.AppendUvarint(wire.AppendID(b, l.From), l.Below)
 }
 
 // ReadList reads the frame after its kind.
-func ReadList(r *wire.Reader) List { return List{r.Ref(), r.Height()} }
+func ReadList(r *wire.Reader) List { return List{r.ID(), r.Height()} }
 
-// MaxListing is the most Refs in a Listing: what fits one packet. A full one may have been cut short.
-const MaxListing = 112
+// MaxListing is the most IDs in a Listing: what fits one packet. A full one may have been cut short.
+const MaxListing = 44
 
 // Listing answers a List, in ascending order.
 //
-//	from | below | count, { rise in height | prefix[8] }
+//	from | below | count, { rise in height | hash[20] }
 type Listing struct {
 	List List
-	Refs []wire.Ref
+	IDs  []wire.ID
 }
 
 // Append appends the frame.
 func (l Listing) Append(b []byte) []byte {
-	b = append(l.List.appendFields(append(b, byte(KindListing))), byte(len(l.Refs)))
+	b = append(l.List.appendFields(append(b, byte(KindListing))), byte(len(l.IDs)))
 	height := l.List.From.Height
-	for _, ref := range l.Refs {
-		b = wire.AppendRef(b, wire.Ref{Height: ref.Height - height, Prefix: ref.Prefix})
+	for _, ref := range l.IDs {
+		b = wire.AppendID(b, wire.ID{Height: ref.Height - height, Hash: ref.Hash})
 		height = ref.Height
 	}
 	return b
@@ -103,53 +130,15 @@ func (l Listing) Append(b []byte) []byte {
 // ReadListing reads the frame after its kind.
 func ReadListing(r *wire.Reader) Listing {
 	l := Listing{List: ReadList(r)}
-	l.Refs = make([]wire.Ref, r.Count(MaxListing))
+	l.IDs = make([]wire.ID, r.Count(MaxListing))
 	last := l.List.From
-	for i := range l.Refs {
-		ref := r.Ref()
+	for i := range l.IDs {
+		ref := r.ID()
 		ref.Height += last.Height
 		if ref.Height >= l.List.Below || ref.Compare(last) < 0 {
 			r.Fail()
 		}
-		l.Refs[i], last = ref, ref
+		l.IDs[i], last = ref, ref
 	}
 	return l
 }
-
-// Search says that no member within Radius links of its sender holds ID.
-//
-//	radius[1] | ID
-type Search struct {
-	Radius uint8
-	ID     wire.ID
-}
-
-// Append appends the frame.
-func (s Search) Append(b []byte) []byte {
-	return wire.AppendID(append(b, byte(KindSearch), s.Radius), s.ID)
-}
-
-// ReadSearch reads the frame after its kind.
-func ReadSearch(r *wire.Reader) Search { return Search{r.Byte(), r.ID()} }
-
-// AppendQuery appends a frame that asks for a receipt for id, now or once it is true.
-//
-//	ID
-func AppendQuery(b []byte, id wire.ID) []byte { return wire.AppendID(append(b, byte(KindQuery)), id) }
-
-// Receipt says that its sender has delivered ID, and has it on disk. So it has delivered all that ID
-// depends on, from the height Floor up.
-//
-//	ID | floor
-type Receipt struct {
-	ID    wire.ID
-	Floor uint64
-}
-
-// Append appends the frame.
-func (f Receipt) Append(b []byte) []byte {
-	return binary.AppendUvarint(wire.AppendID(append(b, byte(KindReceipt)), f.ID), f.Floor)
-}
-
-// ReadReceipt reads what follows the kind.
-func ReadReceipt(r *wire.Reader) Receipt { return Receipt{r.ID(), r.Height()} }

@@ -13,7 +13,7 @@ type SummaryFlags uint8
 const SummaryAsks SummaryFlags = 1
 
 // MaxSummaryHeads is the most heads in one Summary. A member with more takes them in turn.
-const MaxSummaryHeads = 32
+const MaxSummaryHeads = 28
 
 // Summary says exactly what its sender has on disk: its heads, and so all that they depend on.
 //

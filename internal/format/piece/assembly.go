@@ -8,7 +8,7 @@ import (
 // Assembly collects the pieces of one bundle.
 type Assembly struct {
 	shape  Shape
-	have   Set
+	have   Held
 	order  []uint8 // the index of each piece in buffer
 	buffer []byte  // pieces as they came
 	bench  *bench  // from Bytes until Release
@@ -28,7 +28,7 @@ var (
 // NewAssembly returns an empty assembly for a valid shape. Release it when done.
 func NewAssembly(shape Shape) *Assembly {
 	a := assemblies.Get().(*Assembly)
-	a.shape, a.have, a.order, a.buffer = shape, 0, a.order[:0], a.buffer[:0]
+	a.shape, a.have, a.order, a.buffer = shape, Held{}, a.order[:0], a.buffer[:0]
 	return a
 }
 
@@ -45,7 +45,7 @@ func (a *Assembly) Release() {
 func (a *Assembly) Shape() Shape { return a.shape }
 
 // Have returns the pieces that a holds.
-func (a *Assembly) Have() Set { return a.have }
+func (a *Assembly) Have() Held { return a.have }
 
 // Short returns how many more pieces a needs.
 func (a *Assembly) Short() int { return a.shape.K() - len(a.order) }

@@ -15,7 +15,7 @@ import (
 
 const (
 	// MaxLen is the largest piece in bytes. It leaves room in a packet for a signature and all headers.
-	MaxLen = 1080
+	MaxLen = 928
 	// Needed is how many stripes rebuild a striped bundle. More would mean more packets and headers;
 	// fewer would need a greater share of parity for the same odds.
 	Needed = 8
@@ -25,10 +25,10 @@ const (
 	MaxStriped = Needed * MaxLen
 
 	parity    = Stripes - Needed
-	maxPieces = 64
+	maxPieces = (wire.MaxBundle+MaxLen-1)/MaxLen + parity
 )
 
-// Set is a set of piece indexes.
+// Set is a set of stripes.
 type Set uint64
 
 // Has reports whether index is in s.
@@ -39,6 +39,21 @@ func (s Set) With(index int) Set { return s | 1<<index }
 
 // Len returns the number of indexes in s.
 func (s Set) Len() int { return bits.OnesCount64(uint64(s)) }
+
+// Held is a set of the pieces of a bundle of any size.
+type Held [2]uint64
+
+// Has reports whether index is in h.
+func (h Held) Has(index int) bool { return h[index/64]>>(index%64)&1 != 0 }
+
+// With returns h with index added.
+func (h Held) With(index int) Held {
+	h[index/64] |= 1 << (index % 64)
+	return h
+}
+
+// Len returns the number of indexes in h.
+func (h Held) Len() int { return bits.OnesCount64(h[0]) + bits.OnesCount64(h[1]) }
 
 // Shape says how a bundle is cut.
 type Shape struct {
@@ -67,7 +82,7 @@ func (s Shape) N() int { return total(s.K()) }
 // Len returns the length of each piece.
 func (s Shape) Len() int { return (s.Size + s.K() - 1) / s.K() }
 
-func total(k int) int { return min(k+parity, maxPieces) }
+func total(k int) int { return k + parity }
 
 // coders holds the code for each K. Each is built at its first use and never changes.
 var coders = func() (all [maxPieces]func() reedsolomon.Encoder) {

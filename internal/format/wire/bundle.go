@@ -1,21 +1,26 @@
 // Package wire defines messages, bundles and their IDs, and the bytes that stand for them on the
 // network and on disk.
 //
-// A bundle starts with a byte that gives its format. A later format takes a new value; a parser
-// refuses values that it does not know. Counts and heights are varints in their shortest form.
+// A bundle starts with a byte that gives its format. A parser refuses values that it does not know.
+// Counts and heights are varints in their shortest form.
 //
-//	solo     0x01 | count, IDs (deps) | body
-//	packed   0x02 | publisher[32] | count, IDs (cites)
+//	solo     0x03 | count, IDs (deps) | body
+//	packed   0x04 | publisher[32] | count, IDs (cites) | count, indexes of the parents among them
 //	              | count, messages | signature[64]
-//	message  count + 256*again, dep indexes | body
-//	body     author[32] | nonce[4] | length, payload | signature[64]
+//	message  count + 256*again + 512*format1, dep indexes | body
+//	body     author[32] | nonce[6] | length, payload | signature[64]
 //	ID       height | hash[20]
 //
-// Lists of IDs ascend, with no repeats. A dep index counts through the cites and then through the
-// earlier messages of the bundle. If again is 1, the body has the index of an earlier message in
-// place of its author, and the author is that message's. A hash is SHA-256, cut to 160 bits, of the channel ID and the
-// bytes before the last signature; a message is hashed in its solo form wherever it travels. A
-// signature signs the whole SHA-256 sum.
+// Lists of IDs and of parents ascend, with no repeats. A dep index counts through the cites and then
+// through the earlier messages of the bundle. If again is 1, the body has the index of an earlier message
+// in place of its author, and the author is that message's.
+//
+// A hash is SHA-256, cut to 160 bits, of the channel ID and the bytes before the last signature, with each
+// payload's own SHA-256 in its place. So a payload can be erased and the order still checked. A message is
+// hashed in its solo form wherever it travels. A signature signs the whole SHA-256 sum.
+//
+// History and outboxes also hold bundles of format 1, whose first bytes are 0x01 and 0x02. They have a
+// nonce of four bytes and no list of parents, and their payloads are hashed in place.
 package wire
 
 import (
@@ -24,11 +29,12 @@ import (
 )
 
 const (
-	formatSolo   = 0x01
-	formatPacked = 0x02
+	formatSolo1, formatPacked1 = 0x01, 0x02
+	formatSolo, formatPacked   = 0x03, 0x04
 
-	// authorAgain marks, in a count of deps, a message whose author wrote an earlier one in the bundle.
-	authorAgain = 256
+	// In a count of deps, authorAgain marks a message whose author wrote an earlier one in the bundle, and
+	// ofFormat1 a message of format 1.
+	authorAgain, ofFormat1 = 256, 512
 )
 
 const (
@@ -46,12 +52,33 @@ const (
 
 // DepsWith returns the most IDs that a message with a payload of so many bytes may cite.
 func DepsWith(payload int) int {
-	const header, longestID = 112, 9 + HashSize
+	const header, longestID = 114, 9 + HashSize
 	return min(MaxDeps, (MaxBundle-header-payload)/longestID)
 }
 
-// Nonce tells apart messages that are otherwise equal, such as those of a cloned disk.
-type Nonce [4]byte
+// Nonce is a FolderMark and four random bytes. Those tell apart messages that are otherwise equal, such as
+// those of a cloned disk.
+type Nonce [6]byte
+
+// FolderMark is drawn when a folder joins a channel. It keeps apart the chains that one key writes on two
+// devices, or before and after a wipe. In format 1 it is zero.
+type FolderMark [2]byte
+
+// Chain names a sequence in which each element depends on the one before, so that its heights only rise:
+// the messages that one key writes from one folder, or the bundles that one key packs.
+type Chain [16]byte
+
+// The last byte of a Chain.
+const (
+	chainOfMessages = iota
+	chainOfBundles
+)
+
+func chainOf(key *Key, mark FolderMark, kind byte) Chain {
+	c := Chain(key[:])
+	c[13], c[14], c[15] = mark[0], mark[1], kind
+	return c
+}
 
 // Message is one signed message. It is immutable.
 type Message struct {
@@ -61,9 +88,14 @@ type Message struct {
 	Deps      []ID
 	Payload   []byte
 	Signature Signature
+	// Format1 is true of a message that was signed in format 1, which its ID depends on.
+	Format1 bool
 
 	sum [sha256.Size]byte
 }
+
+// Chain returns the chain of m's author.
+func (m *Message) Chain() Chain { return chainOf(&m.Author, FolderMark(m.Nonce[:]), chainOfMessages) }
 
 // Bundle is the unit that is spread, stored, summarised and repaired. It is immutable, so any number
 // of nodes and goroutines may share one.
@@ -72,9 +104,12 @@ type Bundle struct {
 	Publisher Key
 	// Cites holds all that must be delivered before the bundle, in ascending order: its publisher's
 	// heads, and every dep of its messages that is not an earlier message of the bundle.
-	Cites    []ID
+	Cites []ID
+	// Parents holds those of Cites that were its publisher's heads, in ascending order. They are bundles, and
+	// the other cites usually lie inside their ancestors. In a solo bundle and in format 1, all cites count.
+	Parents  []ID
 	Messages []Message
-	// Prefixes holds the Ref prefix of each message, for quick scans.
+	// Prefixes holds the Prefix of each message, for quick scans.
 	Prefixes []uint64
 	// Contents is what a store keeps of the bundle.
 	Contents *Contents
@@ -85,7 +120,19 @@ type Bundle struct {
 }
 
 // Solo reports whether b is one message that stands for itself, with one ID and one signature.
-func (b *Bundle) Solo() bool { return b.Raw[0] == formatSolo }
+func (b *Bundle) Solo() bool { return b.Raw[0] == formatSolo || b.Raw[0] == formatSolo1 }
+
+// Format1 reports whether b was signed in format 1.
+func (b *Bundle) Format1() bool { return b.Raw[0] <= formatPacked1 }
+
+// Chain returns the chain of b's one message, or of the bundles that its publisher packs. A bundle with no
+// messages need not follow its publisher's last, and is no part of that chain.
+func (b *Bundle) Chain() Chain {
+	if b.Solo() {
+		return b.Messages[0].Chain()
+	}
+	return chainOf(&b.Publisher, FolderMark{}, chainOfBundles)
+}
 
 // Signatures returns how many signatures it takes to verify b.
 func (b *Bundle) Signatures() int {
@@ -97,7 +144,7 @@ func (b *Bundle) Signatures() int {
 
 // Find returns the message of b with the given ID, or nil.
 func (b *Bundle) Find(id ID) *Message {
-	prefix := id.Ref().Prefix
+	prefix := id.Prefix()
 	for i, p := range b.Prefixes {
 		if p == prefix && b.Messages[i].ID == id {
 			return &b.Messages[i]
@@ -112,12 +159,12 @@ func (b *Bundle) Covers(id ID) bool {
 	return cited || b.Find(id) != nil
 }
 
-// digest returns the sum that is signed and the ID, given the bytes before the signature and the
+// digest returns the sum that is signed and the ID, given the bytes that are hashed and the
 // greatest height that they cite.
-func digest(channel ChannelID, unsigned []byte, above uint64) (sum [sha256.Size]byte, id ID) {
+func digest(channel ChannelID, hashed []byte, above uint64) (sum [sha256.Size]byte, id ID) {
 	h := sha256.New()
 	h.Write(channel[:])
-	h.Write(unsigned)
+	h.Write(hashed)
 	h.Sum(sum[:0])
 	return sum, ID{above + 1, [HashSize]byte(sum[:])}
 }

@@ -27,23 +27,24 @@ func packedContents(id ID, messages []Message) *Contents {
 	}
 	for i := range messages {
 		id := messages[i].ID
-		c.Repeats = c.Repeats || c.MayHold(id.Ref()) && slices.Contains(c.Messages, id)
+		c.Repeats = c.Repeats || c.MayHold(id) && slices.Contains(c.Messages, id)
 		c.Low, c.Messages = min(c.Low, id.Height), append(c.Messages, id)
-		word, bits := c.probe(id.Ref())
+		word, bits := c.probe(id)
 		c.filter[word] |= bits
 	}
 	return c
 }
 
-func (c *Contents) probe(r Ref) (word, bits uint64) {
-	return r.Prefix >> 32 * uint64(len(c.filter)) >> 32, 1<<(r.Prefix&63) | 1<<(r.Prefix>>6&63) | 1<<(r.Prefix>>12&63)
+func (c *Contents) probe(id ID) (word, bits uint64) {
+	p := id.Prefix()
+	return p >> 32 * uint64(len(c.filter)) >> 32, 1<<(p&63) | 1<<(p>>6&63) | 1<<(p>>12&63)
 }
 
-// MayHold is true if r is among Messages, and seldom otherwise.
-func (c *Contents) MayHold(r Ref) bool {
-	if r.Height < c.Low || len(c.filter) == 0 {
+// MayHold is true if id is among Messages, and seldom otherwise.
+func (c *Contents) MayHold(id ID) bool {
+	if id.Height < c.Low || len(c.filter) == 0 {
 		return false
 	}
-	word, bits := c.probe(r)
+	word, bits := c.probe(id)
 	return c.filter[word]&bits == bits
 }

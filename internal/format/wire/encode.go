@@ -7,13 +7,13 @@ import (
 )
 
 // NewSolo signs a message and returns it as a bundle of its own. The caller keeps deps within
-// DepsWith and payload within MaxPayload.
+// DepsWith and MaxHeight, and payload within MaxPayload.
 func NewSolo(channel ChannelID, author ed25519.PrivateKey, nonce Nonce, deps []ID, payload []byte) *Bundle {
 	m := Message{Author: KeyOf(author), Nonce: nonce, Deps: ascending(slices.Clone(deps)), Payload: payload}
 	return sign(channel, author, m.appendUnsignedSolo(nil))
 }
 
-// NewPacked signs a bundle that cites heads and holds messages, which may be none. A message must
+// NewPacked signs a bundle whose parents are heads, and that holds messages, which may be none. A message must
 // follow those of its deps that are in the bundle. The caller keeps the bundle within MaxCites,
 // MaxMessages and MaxBundle.
 func NewPacked(channel ChannelID, publisher ed25519.PrivateKey, heads []ID, messages []*Message) *Bundle {
@@ -33,12 +33,21 @@ func NewPacked(channel ChannelID, publisher ed25519.PrivateKey, heads []ID, mess
 
 	key := KeyOf(publisher)
 	b := append([]byte{formatPacked}, key[:]...)
-	b = binary.AppendUvarint(AppendIDs(b, cites), uint64(len(messages)))
+	parents := ascending(slices.Clone(heads))
+	b = binary.AppendUvarint(AppendIDs(b, cites), uint64(len(parents)))
+	for _, parent := range parents {
+		index, _ := slices.BinarySearchFunc(cites, parent, ID.Compare)
+		b = binary.AppendUvarint(b, uint64(index))
+	}
+	b = binary.AppendUvarint(b, uint64(len(messages)))
 	for i, m := range messages {
 		earlier := slices.IndexFunc(messages[:i], func(other *Message) bool { return other.Author == m.Author })
 		header := uint64(len(m.Deps))
 		if earlier >= 0 {
 			header += authorAgain
+		}
+		if m.Format1 {
+			header += ofFormat1
 		}
 		b = binary.AppendUvarint(b, header)
 		for _, dep := range m.Deps {
@@ -53,7 +62,7 @@ func NewPacked(channel ChannelID, publisher ed25519.PrivateKey, heads []ID, mess
 		} else {
 			b = append(b, m.Author[:]...)
 		}
-		b = append(m.appendContent(b), m.Signature[:]...)
+		b = append(append(m.appendNonceAndLength(b), m.Payload...), m.Signature[:]...)
 	}
 	return sign(channel, publisher, b)
 }
@@ -77,19 +86,43 @@ func AppendIDs(b []byte, ids []ID) []byte {
 }
 
 func (m *Message) appendUnsignedSolo(b []byte) []byte {
-	return m.appendContent(append(AppendIDs(append(b, formatSolo), m.Deps), m.Author[:]...))
+	return append(m.appendPreamble(b), m.Payload...)
 }
 
-func (m *Message) appendContent(b []byte) []byte {
-	b = append(b, m.Nonce[:]...)
-	return append(binary.AppendUvarint(b, uint64(len(m.Payload))), m.Payload...)
+// appendPreamble appends what precedes the payload in m's solo form.
+func (m *Message) appendPreamble(b []byte) []byte {
+	format := byte(formatSolo)
+	if m.Format1 {
+		format = formatSolo1
+	}
+	return m.appendNonceAndLength(append(AppendIDs(append(b, format), m.Deps), m.Author[:]...))
+}
+
+func (m *Message) appendNonceAndLength(b []byte) []byte {
+	return binary.AppendUvarint(append(b, m.sentNonce()...), uint64(len(m.Payload)))
+}
+
+// sentNonce returns the part of the nonce that m's format has.
+func (m *Message) sentNonce() []byte {
+	if m.Format1 {
+		return m.Nonce[len(FolderMark{}):]
+	}
+	return m.Nonce[:]
 }
 
 func sign(channel ChannelID, key ed25519.PrivateKey, unsigned []byte) *Bundle {
-	sum, _ := digest(channel, unsigned, 0)
-	b, err := Parse(channel, append(unsigned, ed25519.Sign(key, sum[:])...))
+	b, err := Parse(channel, append(unsigned, make([]byte, ed25519.SignatureSize)...))
 	if err != nil {
 		panic("wire: the caller exceeded a limit of the bundle format")
+	}
+	sum := &b.sum
+	if b.Solo() {
+		sum = &b.Messages[0].sum
+	}
+	signature := ed25519.Sign(key, sum[:])
+	copy(b.Raw[len(unsigned):], signature)
+	if b.Solo() {
+		b.Messages[0].Signature = Signature(signature)
 	}
 	return b
 }

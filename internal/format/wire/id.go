@@ -55,8 +55,20 @@ func (id ID) Compare(other ID) int {
 	return bytes.Compare(id.Hash[:], other.Hash[:])
 }
 
-// Ref returns the short form of id.
-func (id ID) Ref() Ref { return Ref{id.Height, binary.BigEndian.Uint64(id.Hash[:])} }
+// Prefix returns the first 64 bits of the hash, for filters and quick scans. An author can make two IDs
+// with one prefix, so a match is always confirmed on the whole ID.
+func (id ID) Prefix() uint64 { return binary.BigEndian.Uint64(id.Hash[:]) }
+
+// Next returns the least ID that follows id.
+func (id ID) Next() ID {
+	for i := HashSize - 1; i >= 0; i-- {
+		if id.Hash[i]++; id.Hash[i] != 0 {
+			return id
+		}
+	}
+	id.Height++
+	return id
+}
 
 // String returns the height in decimal, a hyphen and the hash in hex.
 func (id ID) String() string { return fmt.Sprintf("%d-%x", id.Height, id.Hash) }
@@ -70,19 +82,4 @@ func ParseID(text string) (ID, error) {
 		return ID{}, fmt.Errorf("%q is not a message ID: want a height, a hyphen and %d hex digits", text, 2*HashSize)
 	}
 	return ID{height, [HashSize]byte(hash)}, nil
-}
-
-// Ref is an ID with only 64 bits of its hash. It labels pieces and hints in transit. Order,
-// exactly-once and confirmation never rest on one.
-type Ref struct {
-	Height uint64
-	Prefix uint64
-}
-
-// Compare orders Refs as their IDs are ordered.
-func (r Ref) Compare(other Ref) int {
-	if r.Height != other.Height {
-		return cmp.Compare(r.Height, other.Height)
-	}
-	return cmp.Compare(r.Prefix, other.Prefix)
 }

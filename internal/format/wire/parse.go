@@ -3,10 +3,11 @@ package wire
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 )
 
 // minBody is the size of a message with no deps and no payload inside a packed bundle.
-const minBody = 2 + len(Nonce{}) + 1 + ed25519.SignatureSize
+const minBody = 2 + len(Nonce{}) - len(FolderMark{}) + 1 + ed25519.SignatureSize
 
 // Parse decodes a bundle and computes its IDs. It checks no signature and keeps no reference to raw.
 func Parse(channel ChannelID, raw []byte) (*Bundle, error) {
@@ -17,9 +18,9 @@ func Parse(channel ChannelID, raw []byte) (*Bundle, error) {
 	r := NewReader(raw)
 	var b *Bundle
 	switch r.Byte() {
-	case formatSolo:
+	case formatSolo, formatSolo1:
 		b = parseSolo(channel, &r, raw)
-	case formatPacked:
+	case formatPacked, formatPacked1:
 		b = parsePacked(channel, &r, raw)
 	}
 	if b == nil || r.Len() != 0 {
@@ -46,26 +47,40 @@ func (r *Reader) IDs(ids []ID, limit int) []ID {
 
 // content reads what follows the author.
 func (r *Reader) content(m *Message) {
-	r.Fill(m.Nonce[:])
+	r.Fill(m.sentNonce())
 	m.Payload = r.Bytes(r.Count(MaxPayload))
 	r.Fill(m.Signature[:])
 }
 
 func parseSolo(channel ChannelID, r *Reader, raw []byte) *Bundle {
-	m := Message{Deps: r.IDs(nil, MaxDeps)}
+	m := Message{Deps: r.IDs(nil, MaxDeps), Format1: raw[0] == formatSolo1}
 	r.Fill(m.Author[:])
 	r.content(&m)
 	if r.Err() != nil {
 		return nil
 	}
-	m.sum, m.ID = digest(channel, raw[:len(raw)-ed25519.SignatureSize], top(m.Deps))
+	m.identify(channel, make([]byte, 0, 256))
 	return soloBundle(m, raw)
+}
+
+// identify works out m's ID in the buffer, and returns what stands for the payload in a hash.
+func (m *Message) identify(channel ChannelID, buffer []byte) (standIn []byte) {
+	hashed := m.appendPreamble(buffer)
+	preamble := len(hashed)
+	if m.Format1 {
+		hashed = append(hashed, m.Payload...)
+	} else {
+		sum := sha256.Sum256(m.Payload)
+		hashed = append(hashed, sum[:]...)
+	}
+	m.sum, m.ID = digest(channel, hashed, top(m.Deps))
+	return hashed[preamble:]
 }
 
 func soloBundle(m Message, raw []byte) *Bundle {
 	return &Bundle{
-		ID: m.ID, Publisher: m.Author, Cites: m.Deps, Raw: raw,
-		Messages: []Message{m}, Prefixes: []uint64{m.ID.Ref().Prefix},
+		ID: m.ID, Publisher: m.Author, Cites: m.Deps, Parents: m.Deps, Raw: raw,
+		Messages: []Message{m}, Prefixes: []uint64{m.ID.Prefix()},
 		Contents: &Contents{ID: m.ID, Low: m.ID.Height},
 	}
 }
@@ -74,21 +89,25 @@ func parsePacked(channel ChannelID, r *Reader, raw []byte) *Bundle {
 	b := &Bundle{Raw: raw}
 	r.Fill(b.Publisher[:])
 	b.Cites = r.IDs(nil, MaxCites)
+	flags := authorAgain
+	if b.Parents = b.Cites; !b.Format1() {
+		b.Parents, flags = r.deps(nil, r.Count(len(b.Cites)), b.Cites, nil), authorAgain+ofFormat1
+	}
 	count := r.Count(min(MaxMessages, r.Len()/minBody))
 	b.Messages, b.Prefixes = make([]Message, count), make([]uint64, count)
 
 	above := top(b.Cites)
 	deps := make([]ID, 0, 2*count)
-	solo := make([]byte, 0, 1024)
+	solo, hashed, copied := make([]byte, 0, 1024), make([]byte, 0, len(raw)+sha256.Size*count), 0
 	for i := range b.Messages {
 		m := &b.Messages[i]
-		first, header := len(deps), r.Count(authorAgain+MaxDeps)
+		first, header := len(deps), r.Count(flags+MaxDeps)
 		if header%authorAgain > MaxDeps {
 			return nil
 		}
 		deps = r.deps(deps, header%authorAgain, b.Cites, b.Messages[:i])
-		m.Deps = deps[first:len(deps):len(deps)]
-		if header < authorAgain {
+		m.Deps, m.Format1 = deps[first:len(deps):len(deps)], b.Format1() || header&ofFormat1 != 0
+		if header&authorAgain == 0 {
 			r.Fill(m.Author[:])
 		} else if earlier := r.Count(MaxMessages); earlier < i {
 			m.Author = b.Messages[earlier].Author
@@ -99,21 +118,22 @@ func parsePacked(channel ChannelID, r *Reader, raw []byte) *Bundle {
 		if r.Err() != nil {
 			return nil
 		}
-		solo = m.appendUnsignedSolo(solo[:0])
-		m.sum, m.ID = digest(channel, solo, top(m.Deps))
-		b.Prefixes[i] = m.ID.Ref().Prefix
+		payloadEnd := len(raw) - r.Len() - ed25519.SignatureSize
+		hashed = append(append(hashed, raw[copied:payloadEnd-len(m.Payload)]...), m.identify(channel, solo)...)
+		copied = payloadEnd
+		b.Prefixes[i] = m.ID.Prefix()
 		above = max(above, m.ID.Height)
 	}
 	r.Bytes(ed25519.SignatureSize)
 	if r.Err() != nil {
 		return nil
 	}
-	b.sum, b.ID = digest(channel, raw[:len(raw)-ed25519.SignatureSize], above)
+	b.sum, b.ID = digest(channel, append(hashed, raw[copied:len(raw)-ed25519.SignatureSize]...), above)
 	b.Contents = packedContents(b.ID, b.Messages)
 	return b
 }
 
-// deps reads one message's dep indexes, and appends the IDs that they stand for.
+// deps reads a list of indexes, and appends the IDs that they stand for.
 func (r *Reader) deps(deps []ID, count int, cites []ID, earlier []Message) []ID {
 	for i := range count {
 		var dep ID

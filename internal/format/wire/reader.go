@@ -9,8 +9,8 @@ import (
 // ErrMalformed means that bytes do not follow their format.
 var ErrMalformed = errors.New("malformed")
 
-// maxHeight keeps arithmetic on heights from a peer clear of overflow.
-const maxHeight = 1 << 56
+// MaxHeight is the greatest height that can be cited. It keeps arithmetic on heights from a peer clear of overflow.
+const MaxHeight = 1 << 56
 
 // Reader takes values from the front of untrusted bytes. After the first failure every method
 // returns a zero value, so a parser checks Err once, at its end.
@@ -95,7 +95,7 @@ func (r *Reader) Count(limit int) int {
 // Height returns the next varint as a height.
 func (r *Reader) Height() uint64 {
 	height := r.Uvarint()
-	if height > maxHeight {
+	if height > MaxHeight {
 		r.Fail()
 		return 0
 	}
@@ -108,9 +108,6 @@ func (r *Reader) ID() ID {
 	r.Fill(id.Hash[:])
 	return id
 }
-
-// Ref reads what AppendRef wrote.
-func (r *Reader) Ref() Ref { return Ref{r.Height(), r.Uint64()} }
 
 // Addr reads what AppendAddr wrote.
 func (r *Reader) Addr() netip.AddrPort {
@@ -127,11 +124,6 @@ func (r *Reader) Addr() netip.AddrPort {
 // AppendID appends the height as a varint, then the hash.
 func AppendID(b []byte, id ID) []byte {
 	return append(binary.AppendUvarint(b, id.Height), id.Hash[:]...)
-}
-
-// AppendRef appends the height as a varint, then the prefix.
-func AppendRef(b []byte, ref Ref) []byte {
-	return binary.BigEndian.AppendUint64(binary.AppendUvarint(b, ref.Height), ref.Prefix)
 }
 
 // AppendAddr appends the length of the IP address (4 or 16), the address and the port.

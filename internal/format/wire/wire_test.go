@@ -27,32 +27,52 @@ func sample() (question, answer, packed *wire.Bundle) {
 	question = wire.NewSolo(channel, key(1), wire.Nonce{1, 2, 3, 4}, nil, []byte("hi"))
 	answer = wire.NewSolo(channel, key(2), wire.Nonce{}, []wire.ID{question.ID}, []byte("ok"))
 	remark := wire.NewSolo(channel, key(1), wire.Nonce{}, []wire.ID{answer.ID}, nil)
-	return question, answer, wire.NewPacked(channel, key(3), nil, []*wire.Message{&answer.Messages[0], &remark.Messages[0]})
+	return question, answer, wire.NewPacked(channel, key(3), []wire.ID{question.ID}, []*wire.Message{&answer.Messages[0], &remark.Messages[0]})
 }
 
 // The bytes are built here from the layout in the package comment, without the package's help.
 func TestBundlesFollowTheirLayout(t *testing.T) {
 	join := func(parts ...[]byte) []byte { return bytes.Join(parts, nil) }
 	public := func(n byte) []byte { return key(n)[ed25519.SeedSize:] }
-	seal := func(n byte, unsigned []byte) (hash, signature []byte) {
-		sum := sha256.Sum256(join(channel[:], unsigned))
+	seal := func(n byte, hashed ...[]byte) (hash, signature []byte) {
+		sum := sha256.Sum256(join(channel[:], join(hashed...)))
 		return sum[:20], ed25519.Sign(key(n), sum[:])
 	}
-	question := join([]byte{1, 0}, public(1), []byte{1, 2, 3, 4, 2, 'h', 'i'})
-	questionHash, questionSignature := seal(1, question)
-	answerBody, remarkBody := join(public(2), []byte{0, 0, 0, 0, 2, 'o', 'k'}), join(public(1), []byte{0, 0, 0, 0, 0})
-	answerHash, answerSignature := seal(2, join([]byte{1, 1, 1}, questionHash, answerBody))
-	_, remarkSignature := seal(1, join([]byte{1, 1, 2}, answerHash, remarkBody))
-	packed := join([]byte{2}, public(3), []byte{1, 1}, questionHash, []byte{2},
-		[]byte{1, 0}, answerBody, answerSignature, []byte{1, 1}, remarkBody, remarkSignature)
-	packedHash, packedSignature := seal(3, packed)
+	sumOf := func(payload string) []byte { return new(sha256.Sum256([]byte(payload)))[:] }
+	question := join([]byte{3, 0}, public(1), []byte{1, 2, 3, 4, 0, 0, 2})
+	questionHash, questionSignature := seal(1, question, sumOf("hi"))
+	answerBody, remarkBody := join(public(2), []byte{0, 0, 0, 0, 0, 0, 2}), join(public(1), make([]byte, 7))
+	answerHash, answerSignature := seal(2, []byte{3, 1, 1}, questionHash, answerBody, sumOf("ok"))
+	_, remarkSignature := seal(1, []byte{3, 1, 2}, answerHash, remarkBody, sumOf(""))
+	packed := func(answer, remark []byte) []byte {
+		return join([]byte{4}, public(3), []byte{1, 1}, questionHash, []byte{1, 0, 2},
+			[]byte{1, 0}, answerBody, answer, answerSignature, []byte{1, 1}, remarkBody, remark, remarkSignature)
+	}
+	packedHash, packedSignature := seal(3, packed(sumOf("ok"), sumOf("")))
 
 	gotQuestion, _, gotPacked := sample()
-	if !bytes.Equal(gotQuestion.Raw, join(question, questionSignature)) || !bytes.Equal(gotPacked.Raw, join(packed, packedSignature)) {
+	if !bytes.Equal(gotQuestion.Raw, join(question, []byte("hi"), questionSignature)) || !bytes.Equal(gotPacked.Raw, join(packed([]byte("ok"), nil), packedSignature)) {
 		t.Errorf("got\n%x\n%x", gotQuestion.Raw, gotPacked.Raw)
 	}
 	if want := "4-" + hex.EncodeToString(packedHash); gotPacked.ID.String() != want {
 		t.Errorf("the ID is %v, want %s", gotPacked.ID, want)
+	}
+
+	// Format 1 keeps its IDs, alone, in a bundle of its own format and in one of today's.
+	oldBody := join(public(2), []byte{1, 2, 3, 4, 2, 'o', 'k'})
+	old := join([]byte{1, 1, 1}, questionHash, oldBody)
+	oldHash, oldSignature := seal(2, old)
+	oldPacked := join([]byte{2}, public(3), []byte{1, 1}, questionHash, []byte{1, 1, 0}, oldBody, oldSignature)
+	oldPackedHash, oldPackedSignature := seal(3, oldPacked)
+	for raw, hash := range map[string][]byte{string(join(old, oldSignature)): oldHash, string(join(oldPacked, oldPackedSignature)): oldPackedHash} {
+		b, err := wire.Parse(channel, []byte(raw))
+		if err != nil || !bytes.Equal(b.ID.Hash[:], hash) || !(wire.Direct{}).Verify(b) {
+			t.Fatalf("%x reads as %+v: %v", raw, b, err)
+		}
+		again := wire.NewPacked(channel, key(3), nil, []*wire.Message{&b.Messages[0]})
+		if !(wire.Direct{}).Verify(again) || !bytes.Equal(again.Messages[0].Alone().Raw, join(old, oldSignature)) {
+			t.Errorf("packed again, the message is %x", again.Messages[0].Alone().Raw)
+		}
 	}
 	if sum := sha256.Sum256(append([]byte("skein/1 channel \x01"), make([]byte, 31)...)); !bytes.Equal(channel[:], sum[:16]) {
 		t.Error("the channel's ID is", channel)
@@ -136,7 +156,7 @@ func checkBundle(t interface{ Fatalf(string, ...any) }, b *wire.Bundle) {
 		}
 		if !b.Solo() {
 			before = append(before, m.ID)
-			if !b.Contents.MayHold(m.ID.Ref()) {
+			if !b.Contents.MayHold(m.ID) {
 				t.Fatalf("the contents deny %v", m.ID)
 			}
 		}

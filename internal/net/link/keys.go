@@ -24,7 +24,7 @@ const (
 	letterHeader = taggedHeader + chacha20poly1305.NonceSizeX
 
 	// MaxLetter is the most bytes that a letter can carry.
-	MaxLetter = MaxPacket - letterHeader - macSize
+	MaxLetter = UsualPacket - letterHeader - macSize
 )
 
 // Keys is all that is derived from a channel's secret.

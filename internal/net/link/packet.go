@@ -36,12 +36,14 @@ const (
 
 // Sizes, in bytes.
 const (
-	// MaxPacket is IPv6's least MTU, less the IPv6 and UDP headers.
+	// MaxPacket is IPv6's least MTU, less the IPv6 and UDP headers. Only a long ephemeral message needs it.
 	MaxPacket = 1280 - 48
+	// UsualPacket is the most that any other packet takes. It fits an IPv4 tunnel with an MTU of 1,124.
+	UsualPacket = 1124 - 28
 	// RelayHeader is what precedes a packet on its way to a relay: the kind and a MemberID.
 	RelayHeader = 1 + 8
-	// MaxPayload is what a packet of a link can carry, whether or not it is relayed.
-	MaxPayload = MaxPacket - RelayHeader - dataHeader - macSize
+	// MaxPayload is what a packet of a link carries within UsualPacket, whether or not it is relayed.
+	MaxPayload = UsualPacket - RelayHeader - dataHeader - macSize
 
 	macSize = 16
 )

@@ -22,9 +22,9 @@ import (
 
 // Host is the member that may carry.
 type Host interface {
-	// Has reports whether id is delivered, and Delivered the same for a Ref.
+	// Has reports whether id is delivered, and Delivered the same for a ID.
 	Has(id wire.ID) bool
-	Delivered(ref wire.Ref) bool
+	Delivered(ref wire.ID) bool
 	Heads() []wire.ID
 	Top() uint64
 	// Reachable returns the member's address, and whether strangers can reach it there.

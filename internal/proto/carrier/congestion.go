@@ -30,7 +30,7 @@ const (
 type congestion struct {
 	filled flow.Meter
 	// probe is a carried bundle that came at probedAt. The next that comes once it is delivered takes its place.
-	probe       wire.Ref
+	probe       wire.ID
 	probedAt    mono.Time
 	trailsUntil mono.Time
 }
@@ -46,14 +46,14 @@ func (c *Carrier) gauge(b *wire.Bundle) {
 	case c.probeWaits():
 		g.trailsUntil = now.Add(trailMemory)
 	default:
-		g.probe, g.probedAt = b.ID.Ref(), now
+		g.probe, g.probedAt = b.ID, now
 	}
 }
 
 func (c *Carrier) probeWaits() bool {
 	g := &c.congestion
 	age := c.links.Now.Sub(g.probedAt)
-	return g.probe != wire.Ref{} && age >= longParked && age < congestedPatience && !c.host.Delivered(g.probe) &&
+	return g.probe != wire.ID{} && age >= longParked && age < congestedPatience && !c.host.Delivered(g.probe) &&
 		age >= longParked+3*c.distance() && !c.host.AtDeadEnd()
 }
 

@@ -16,7 +16,7 @@ const (
 	maxHeads = 64
 	// bundleHeader is the most that a packed bundle takes besides cites and messages, and a message besides
 	// deps and payload.
-	bundleHeader = 104
+	bundleHeader = 106
 	// shortIndexes is how many cites and messages a bundle can have while a dep takes one byte, and not two.
 	shortIndexes = 128
 	// reordering is how long after a message the one before it may still come.
@@ -57,8 +57,8 @@ func (d *duty) askForDeps(p *pooled) {
 	p.askedAt = now
 	letter, count := d.links.Scratch(), 0
 	for _, dep := range slices.Backward(p.message.Messages[0].Deps) {
-		if count < maxAsked && d.place(dep.Ref()) < 0 && !d.host.Has(dep) {
-			letter, count = frame.Want{Ref: dep.Ref()}.Append(letter), count+1
+		if count < maxAsked && d.place(dep) < 0 && !d.host.Has(dep) {
+			letter, count = frame.Want{ID: dep}.Append(letter), count+1
 		}
 	}
 	if count > 0 {
@@ -70,13 +70,13 @@ func (d *duty) askForDeps(p *pooled) {
 func (d *duty) gather() (heads []wire.ID, messages []*wire.Message, full bool) {
 	d.lineUp()
 	heads = slices.DeleteFunc(slices.Clone(d.host.Heads()), func(head wire.ID) bool {
-		at := d.place(head.Ref())
+		at := d.place(head)
 		return at >= 0 && d.turn(d.pool[at]) <= d.links.Now
 	})
 	heads = heads[:min(len(heads), maxHeads)]
 	named, size, deps := slices.Clone(heads), bundleHeader, 0 // named is what is cited or held
 	for _, head := range heads {
-		size += citeSize(head)
+		size += citeSize(head) + 2
 	}
 	for i, p := range d.pool {
 		m := &p.message.Messages[0]

@@ -41,7 +41,7 @@ type pooled struct {
 }
 
 type partial struct {
-	ref      wire.Ref
+	ref      wire.ID
 	assembly *piece.Assembly
 }
 
@@ -77,23 +77,23 @@ func (c *Carrier) onDuty() *duty {
 // Handed takes a piece of a message from its author.
 func (c *Carrier) Handed(from netip.AddrPort, hand frame.Hand) {
 	p := hand.Piece
-	if p.Shape.Size > maxHanded || c.host.Delivered(p.Ref) || hand.Role == frame.RoleOnlooker && !c.Carrying() {
+	if p.Shape.Size > maxHanded || c.host.Delivered(p.ID) || hand.Role == frame.RoleOnlooker && !c.Carrying() {
 		return
 	}
 	d := c.onDuty()
-	if at := d.place(p.Ref); at >= 0 {
+	if at := d.place(p.ID); at >= 0 {
 		d.pool[at].seenAt = c.links.Now
 		return
 	}
-	if d.heardOf(p.Ref) {
+	if d.heardOf(p.ID) {
 		return
 	}
-	at := slices.IndexFunc(d.partials, func(other partial) bool { return other.ref == p.Ref && other.assembly.Shape() == p.Shape })
+	at := slices.IndexFunc(d.partials, func(other partial) bool { return other.ref == p.ID && other.assembly.Shape() == p.Shape })
 	if at < 0 {
 		if len(d.partials) == maxPartial {
 			d.dropPartial(0)
 		}
-		at, d.partials = len(d.partials), append(d.partials, partial{p.Ref, piece.NewAssembly(p.Shape)})
+		at, d.partials = len(d.partials), append(d.partials, partial{p.ID, piece.NewAssembly(p.Shape)})
 	}
 	assembly := d.partials[at].assembly
 	if assembly.Add(p.Index, p.Data); assembly.Short() > 0 {
@@ -101,7 +101,7 @@ func (c *Carrier) Handed(from netip.AddrPort, hand frame.Hand) {
 	}
 	b, err := c.links.Codec.Parse(c.links.Channel, assembly.Bytes())
 	d.dropPartial(at)
-	if err != nil || !b.Solo() || b.ID.Ref() != p.Ref {
+	if err != nil || !b.Solo() || b.ID != p.ID {
 		c.links.Counters.Rejected++
 		return
 	}
@@ -120,8 +120,8 @@ func (d *duty) dropPartial(at int) {
 }
 
 // place returns where a message is in the pool, or -1.
-func (d *duty) place(ref wire.Ref) int {
-	return slices.IndexFunc(d.pool, func(p pooled) bool { return p.message.Prefixes[0] == ref.Prefix })
+func (d *duty) place(ref wire.ID) int {
+	return slices.IndexFunc(d.pool, func(p pooled) bool { return p.message.ID == ref })
 }
 
 // take pools a message. Its signature is checked only if this member comes to publish it.
@@ -130,7 +130,7 @@ func (d *duty) take(from netip.AddrPort, b *wire.Bundle, role frame.Role) {
 	if role == frame.RoleOnlooker {
 		d.pool = slices.DeleteFunc(d.pool, d.expired)
 	}
-	if len(d.pool) >= maxPooled || d.place(b.ID.Ref()) >= 0 {
+	if len(d.pool) >= maxPooled || d.place(b.ID) >= 0 {
 		return
 	}
 	d.pool = append(d.pool, pooled{message: b, from: from, askedAt: mono.LongAgo, at: now, seenAt: now, role: role, remindedAt: mono.Never})

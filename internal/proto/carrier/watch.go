@@ -64,7 +64,7 @@ func (d *duty) cover() time.Duration {
 	return usualCover + d.slowness
 }
 
-func (d *duty) heardOf(ref wire.Ref) bool {
+func (d *duty) heardOf(ref wire.ID) bool {
 	mark := frame.MarkOf(ref)
 	return slices.ContainsFunc(d.heard, func(h dated) bool { return h.mark == mark })
 }
@@ -91,7 +91,7 @@ func (c *Carrier) Published(b *wire.Bundle) {
 	}
 	d, now := c.duty, c.links.Now
 	for i := range b.Messages {
-		d.told = append(d.told, dated{frame.MarkOf(b.Messages[i].ID.Ref()), now})
+		d.told = append(d.told, dated{frame.MarkOf(b.Messages[i].ID), now})
 	}
 	if d.activeAt, d.beatAt = now, now; d.overflows {
 		d.overflow()
@@ -118,7 +118,7 @@ func (c *Carrier) Beat(from netip.AddrPort, beat frame.Beat) {
 		}
 	}
 	d.pool = slices.DeleteFunc(d.pool, func(p pooled) bool {
-		return slices.Contains(beat.Marks, frame.MarkOf(p.message.ID.Ref()))
+		return slices.Contains(beat.Marks, frame.MarkOf(p.message.ID))
 	})
 }
 

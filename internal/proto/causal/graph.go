@@ -41,7 +41,7 @@ type Graph struct {
 	observer Observer
 	limit    int
 
-	parked   map[wire.Ref]*parked
+	parked   map[wire.ID]*parked
 	waiting  map[wire.ID][]*parked // by what they wait for
 	ready    []*parked             // lacking nothing, oldest first; they stay while the log fails
 	surfaced []*parked             // their highest cite has just been delivered, and others not
@@ -59,7 +59,7 @@ func New(log Log, observer Observer, limit int) *Graph {
 // Add delivers a verified bundle and all that waited for it, or parks it. An error is the log's: the
 // bundles stay parked until Retry.
 func (g *Graph) Add(b *wire.Bundle, from Source) error {
-	if g.log.Has(b.ID) || g.parked[b.ID.Ref()] != nil {
+	if g.log.Has(b.ID) || g.parked[b.ID] != nil {
 		return nil
 	}
 	var lacks []wire.ID

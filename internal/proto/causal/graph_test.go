@@ -82,7 +82,7 @@ func (m *member) add(b *wire.Bundle, from causal.Source) {
 func (m *member) checkAtRest() {
 	for id, b := range m.held {
 		lacks := m.lacks(b)
-		if len(lacks) == 0 && !m.has[id] || len(lacks) > 0 && m.graph.Parked(id.Ref()) == nil {
+		if len(lacks) == 0 && !m.has[id] || len(lacks) > 0 && m.graph.Parked(id) == nil {
 			m.Fatalf("%v lacks %v, and is neither delivered nor rightly parked", id, lacks)
 		}
 		for _, gap := range lacks {
@@ -171,7 +171,7 @@ func TestOneLinkCannotCrowdOutAnother(t *testing.T) {
 	for n := range 1000 { // lower, so they would be kept first
 		m.add(solo(n, wire.ID{Height: 1}), 1)
 	}
-	if m.graph.Parked(honest.ID.Ref()) == nil || m.graph.Messages() > 50 || m.evicted != 1001-m.graph.Messages() {
+	if m.graph.Parked(honest.ID) == nil || m.graph.Messages() > 50 || m.evicted != 1001-m.graph.Messages() {
 		t.Errorf("%d parked, %d evicted", m.graph.Messages(), m.evicted)
 	}
 }

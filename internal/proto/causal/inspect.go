@@ -7,7 +7,7 @@ import (
 )
 
 // Parked returns the parked bundle that ref names, or nil.
-func (g *Graph) Parked(ref wire.Ref) *wire.Bundle {
+func (g *Graph) Parked(ref wire.ID) *wire.Bundle {
 	if p := g.parked[ref]; p != nil {
 		return p.bundle
 	}
@@ -15,11 +15,11 @@ func (g *Graph) Parked(ref wire.Ref) *wire.Bundle {
 }
 
 // Enclosing returns a parked, packed bundle that holds the message ref, and that message; or nils.
-func (g *Graph) Enclosing(ref wire.Ref) (*wire.Bundle, *wire.Message) {
+func (g *Graph) Enclosing(ref wire.ID) (*wire.Bundle, *wire.Message) {
 	for i := range g.accounts {
 		for _, p := range g.accounts[i].parked {
 			if b := p.bundle; b.ID.Height > ref.Height && b.Contents.MayHold(ref) {
-				if at := slices.IndexFunc(b.Messages, func(m wire.Message) bool { return m.ID.Ref() == ref }); at >= 0 {
+				if at := slices.IndexFunc(b.Messages, func(m wire.Message) bool { return m.ID == ref }); at >= 0 {
 					return b, &b.Messages[at]
 				}
 			}

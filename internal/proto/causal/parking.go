@@ -54,14 +54,14 @@ func (a *account) Pop() any {
 
 func (g *Graph) park(b *wire.Bundle, from Source, lacks []wire.ID) {
 	if g.parked == nil {
-		g.parked, g.waiting = map[wire.Ref]*parked{}, map[wire.ID][]*parked{}
+		g.parked, g.waiting = map[wire.ID]*parked{}, map[wire.ID][]*parked{}
 	}
 	for int(from) >= len(g.accounts) {
 		g.accounts = append(g.accounts, account{})
 	}
 	p := &parked{bundle: b, lacks: len(lacks), source: from}
 	p.cost = len(b.Raw) + bundleCost + messageCost*len(b.Messages) + citeCost*len(b.Cites) + lackCost*len(lacks)
-	g.parked[b.ID.Ref()] = p
+	g.parked[b.ID] = p
 	heap.Push(&g.accounts[from], p)
 	g.charge(p, 1)
 	if len(lacks) == 0 {
@@ -69,14 +69,14 @@ func (g *Graph) park(b *wire.Bundle, from Source, lacks []wire.ID) {
 	}
 	for _, id := range lacks {
 		g.waiting[id] = append(g.waiting[id], p)
-		if held := g.Parked(id.Ref()); held == nil || held.ID != id {
+		if held := g.Parked(id); held == nil || held.ID != id {
 			g.observer.Needed(id)
 		}
 	}
 }
 
 func (g *Graph) unpark(p *parked) {
-	delete(g.parked, p.bundle.ID.Ref())
+	delete(g.parked, p.bundle.ID)
 	heap.Remove(&g.accounts[p.source], p.place)
 	g.charge(p, -1)
 }

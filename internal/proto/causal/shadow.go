@@ -28,14 +28,14 @@ func (g *Graph) shadows(waiter *parked, id wire.ID) bool {
 	queue := append(make([]*parked, 0, maxLooked), waiter)
 	for i := 0; i < len(queue); i++ {
 		b := queue[i].bundle
-		if i > 0 && b.Contents.MayHold(id.Ref()) && b.Find(id) != nil {
+		if i > 0 && b.Contents.MayHold(id) && b.Find(id) != nil {
 			return true
 		}
 		for _, cite := range slices.Backward(b.Cites) {
 			if cite.Height <= id.Height {
 				break
 			}
-			if p := g.parked[cite.Ref()]; p != nil {
+			if p := g.parked[cite]; p != nil {
 				if len(queue) < maxLooked && !slices.Contains(queue, p) {
 					queue = append(queue, p)
 				}
@@ -51,7 +51,7 @@ func (g *Graph) shadows(waiter *parked, id wire.ID) bool {
 func (g *Graph) remind() {
 	for _, p := range g.surfaced {
 		for _, id := range p.bundle.Cites {
-			if p.lacks > 0 && g.Awaits(id) && g.Parked(id.Ref()) == nil {
+			if p.lacks > 0 && g.Awaits(id) && g.Parked(id) == nil {
 				g.observer.Needed(id)
 			}
 		}

@@ -29,13 +29,13 @@ type stashed struct {
 // NewStash returns a stash that takes at most about limit bytes of memory.
 func NewStash(limit int) Stash { return Stash{limit: limit} }
 
-func (s *Stash) search(ref wire.Ref) (at int, found bool) {
-	return slices.BinarySearchFunc(s.bundles, ref, func(b stashed, ref wire.Ref) int { return b.id.Ref().Compare(ref) })
+func (s *Stash) search(ref wire.ID) (at int, found bool) {
+	return slices.BinarySearchFunc(s.bundles, ref, func(b stashed, ref wire.ID) int { return b.id.Compare(ref) })
 }
 
 // Put keeps b, and reports whether there was room.
 func (s *Stash) Put(b *wire.Bundle, from Source) bool {
-	at, found := s.search(b.ID.Ref())
+	at, found := s.search(b.ID)
 	if found || s.cost+len(b.Raw)+stashedCost > s.limit {
 		return false
 	}
@@ -45,7 +45,7 @@ func (s *Stash) Put(b *wire.Bundle, from Source) bool {
 }
 
 // Find returns the ID and the bytes of the bundle that ref names. The bytes are nil if there is none.
-func (s *Stash) Find(ref wire.Ref) (wire.ID, []byte) {
+func (s *Stash) Find(ref wire.ID) (wire.ID, []byte) {
 	if at, found := s.search(ref); found {
 		return s.bundles[at].id, s.bundles[at].raw
 	}

@@ -22,7 +22,7 @@ func TestStashAgreesWithASortedList(t *testing.T) {
 		for _, kept := range twin {
 			cost, messages = cost+len(kept.Raw)+stashedCost, messages+len(kept.Messages)
 		}
-		if found, raw := stash.Find(id.Ref()); held != (raw != nil) || held && found != id || stash.Messages() != messages {
+		if found, raw := stash.Find(id); held != (raw != nil) || held && found != id || stash.Messages() != messages {
 			t.Fatalf("%v: found %v among %d messages, want %v among %d", id, raw != nil, stash.Messages(), held, messages)
 		}
 		if put := stash.Put(b, Source(id.Height)); put != (!held && cost <= limit) {

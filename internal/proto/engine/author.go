@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/causal"
@@ -22,8 +21,6 @@ const (
 	// A member that hears nothing for deafAfter, while stripes flowed, keeps its messages for at most adriftFor.
 	deafAfter, adriftFor = 1500 * time.Millisecond, 45 * time.Second
 )
-
-func (m *member) Durable(id wire.ID) bool { return m.store.Durable(id) }
 
 func (m *member) HoldsBack() bool {
 	c := (*Channel)(m)
@@ -74,33 +71,17 @@ func (m *member) Publish(b *wire.Bundle) {
 		c.retryLaterIf(c.graph.Add(b, ownSource))
 	} else if b.ID.Height < m.Floor() {
 		c.announce(b)
-		c.noteSkipped(b.ID.Ref())
+		c.noteSkipped(b.ID)
 	}
 }
 
-func (m *member) Confirmed(id wire.ID) { (*Channel)(m).emit(Event{Kind: Confirmed, ID: id}) }
-
-func (m *member) Forget(id wire.ID) { m.store.Confirm(id) }
-
 // supplyCarrier answers a carrier's request for a dep. One that came in a packed bundle it must get that way.
-func (c *Channel) supplyCarrier(ref wire.Ref) {
+func (c *Channel) supplyCarrier(ref wire.ID) {
 	m := (*member)(c)
 	if _, inside := m.Enclosing(ref); inside {
 		return
 	}
 	if b := m.Servable(ref); b != nil {
 		c.carrier.Supply(b)
-	}
-}
-
-// announce makes public a bundle of this member's own, which is on disk.
-func (c *Channel) announce(b *wire.Bundle) {
-	c.links.Counters.Published++
-	c.emit(Event{Kind: Published, ID: b.ID, Bundle: b})
-	switch {
-	case b.Solo():
-		c.spreader.Gossip(b, frame.Hop(0), 0)
-	case len(b.Messages) > 0: // a fold is only fetched
-		c.spreader.Seed(b, c.node.key)
 	}
 }

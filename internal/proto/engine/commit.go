@@ -3,7 +3,6 @@ package engine
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/store"
@@ -88,21 +87,9 @@ func (n *Node) FinishCommit(now mono.Time, commit *Commit) {
 }
 
 func (c *Channel) committed(part commitPart) {
-	for _, b := range c.unpublished[:part.bundles] {
-		c.announce(b)
-		c.carrier.Published(b)
-	}
-	c.unpublished = slices.Delete(c.unpublished, 0, part.bundles)
-	for _, id := range c.outbox.Saved(part.messages) {
-		c.emit(Event{Kind: Saved, ID: id})
-	}
-	c.outbox.Committed()
-	c.summaries.Changed()
-	c.fetcher.Recheck()
-	c.chooseStart()
-	if c.trims() {
-		c.trim()
-	}
+	c.committedCarrying(part.bundles)
+	c.committedFetching()
+	c.committedKeeping(part.messages)
 }
 
 // commitFailed follows the store back to what is on disk. Sends that waited fail. Bundles that were

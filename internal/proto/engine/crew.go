@@ -6,15 +6,9 @@ import (
 
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/net/mesh"
 )
 
 const (
-	// activityMemory and calmActivity: a channel is idle under about one message a minute.
-	activityMemory = 3 * time.Minute
-	calmActivity   = 3
-	// A demand that may have lapsed is looked at again after busyCheck while stripes flow, or else calmCheck.
-	busyCheck, calmCheck = time.Second, 10 * time.Second
 	// diskDoubt is how long after a failed write a member does not carry.
 	diskDoubt = time.Second
 )
@@ -25,7 +19,7 @@ type crewman Channel
 // Has is false under the floor: a carrier may cite only what it is sure that others can get.
 func (m *crewman) Has(id wire.ID) bool { return id.Height >= m.store.Floor() && m.store.Has(id) }
 
-func (m *crewman) Delivered(ref wire.Ref) bool { return m.store.HasRef(ref) }
+func (m *crewman) Delivered(ref wire.ID) bool { return m.store.Has(ref) }
 
 func (m *crewman) Heads() []wire.ID { return m.store.Heads() }
 
@@ -70,36 +64,4 @@ func (c *Channel) receiveNotice(notice *frame.Notice) {
 		c.setDemand()
 	}
 	c.carrier.Hear(&notice.Roster)
-}
-
-// noteActivity takes a bundle that is spreading. Pushed says that its publisher has only just sent it.
-func (c *Channel) noteActivity(b *wire.Bundle, pushed bool) {
-	c.activity.Add(c.links.Now, activityMemory, float64(len(b.Messages)))
-	c.carrier.Observe(b, pushed)
-	c.setDemand()
-}
-
-// setDemand tells the mesh how many neighbours the channel's traffic calls for.
-func (c *Channel) setDemand() {
-	demand, check := mesh.Idle, calmCheck
-	c.links.Lazy = c.spreader.Streaming()
-	switch {
-	case c.carrier.InCrew():
-		demand = mesh.Carrier
-	case c.spreader.Streaming():
-		demand, check = mesh.Busy, busyCheck
-	case c.carrier.Crewed() && !c.node.config.NoCarriers:
-		demand = mesh.Ready
-	case c.activity.Count(c.links.Now, activityMemory) >= calmActivity:
-		demand = mesh.Calm
-	}
-	if demand != mesh.Idle {
-		c.planUpkeep(check)
-	}
-	if demand != c.upkeep.demand {
-		c.upkeep.demand = demand
-		c.carrier.Reconsider()
-		c.spreader.Reserved = c.carrier.Reserved()
-		c.links.Group().SetDemand(c.links.Now, demand)
-	}
 }

@@ -17,7 +17,7 @@ const (
 )
 
 // noteSkipped counts a message that has been written lately, if it lies under the floor.
-func (c *Channel) noteSkipped(ref wire.Ref) {
+func (c *Channel) noteSkipped(ref wire.ID) {
 	if ref.Height >= c.store.Floor() || c.hidesLog() || slices.Contains(c.lastSkipped, ref) {
 		return
 	}
@@ -32,7 +32,7 @@ func (c *Channel) noteSkippedHeads(summary *frame.Summary) {
 	floor := c.store.Floor()
 	for _, id := range summary.Heads {
 		if id.Height < floor && summary.Top >= floor && !slices.Contains(c.store.Heads(), id) {
-			c.noteSkipped(id.Ref())
+			c.noteSkipped(id)
 		}
 	}
 }
@@ -44,11 +44,11 @@ func (c *Channel) noteSkippedIn(b *wire.Bundle) {
 		return
 	}
 	for i := range b.Messages {
-		c.noteSkipped(b.Messages[i].ID.Ref())
+		c.noteSkipped(b.Messages[i].ID)
 	}
 	if c.settings.FromNow && !c.trims() {
 		for _, id := range b.Cites {
-			c.noteSkipped(id.Ref())
+			c.noteSkipped(id)
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"kestrel.example/skein/internal/format/frame"
-	"kestrel.example/skein/internal/format/piece"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/causal"
 	"kestrel.example/skein/internal/proto/neighbour"
@@ -18,25 +17,25 @@ const farBehind = 24
 type member Channel
 
 func (m *member) Holds(id wire.ID) bool {
-	if b := m.graph.Parked(id.Ref()); b != nil && b.ID == id {
+	if b := m.graph.Parked(id); b != nil && b.ID == id {
 		return true
 	}
-	if stashed, raw := m.stash.Find(id.Ref()); raw != nil && stashed == id {
+	if stashed, raw := m.stash.Find(id); raw != nil && stashed == id {
 		return true
 	}
 	return m.store.Has(id)
 }
 
-func (m *member) HoldsRef(ref wire.Ref) bool {
-	return m.graph.Parked(ref) != nil || m.Stashed(ref) || m.store.HasRef(ref)
+func (m *member) HoldsRef(ref wire.ID) bool {
+	return m.graph.Parked(ref) != nil || m.Stashed(ref) || m.store.Has(ref)
 }
 
-func (m *member) Stashed(ref wire.Ref) bool {
+func (m *member) Stashed(ref wire.ID) bool {
 	_, raw := m.stash.Find(ref)
 	return raw != nil
 }
 
-func (m *member) Delivered(ref wire.Ref) bool { return m.store.HasRef(ref) }
+func (m *member) Delivered(ref wire.ID) bool { return m.store.Has(ref) }
 
 func (m *member) Top() uint64 { return max(m.store.Top(), max(m.store.Floor(), 1)-1) }
 
@@ -53,7 +52,7 @@ func (m *member) Needs(id wire.ID) bool {
 }
 
 func (m *member) Blocks(id wire.ID) bool {
-	_, message := m.graph.Enclosing(id.Ref())
+	_, message := m.graph.Enclosing(id)
 	return m.damaged(id) || (message == nil || message.ID != id) && m.graph.Blocks(id)
 }
 
@@ -61,22 +60,22 @@ func (m *member) Abandon(id wire.ID) bool { return m.graph.Abandon(id) }
 
 func (m *member) damaged(id wire.ID) bool { return slices.Contains(m.store.Damaged(), id) }
 
-func (m *member) List(from wire.Ref, below uint64, into []wire.Ref) []wire.Ref {
+func (m *member) List(from wire.ID, below uint64, into []wire.ID) []wire.ID {
 	return m.store.List(from, below, into)
 }
 
-func (m *member) Enclosing(ref wire.Ref) (wire.Ref, bool) {
+func (m *member) Enclosing(ref wire.ID) (wire.ID, bool) {
 	if bundle, inside := m.store.Enclosing(ref); inside || m.HoldsRef(ref) {
 		return bundle, inside
 	}
 	if b, _ := m.graph.Enclosing(ref); b != nil {
-		return b.ID.Ref(), true
+		return b.ID, true
 	}
-	return wire.Ref{}, false
+	return wire.ID{}, false
 }
 
-func (m *member) Servable(ref wire.Ref) *wire.Bundle {
-	if slices.ContainsFunc(m.unpublished, func(own *wire.Bundle) bool { return own.ID.Ref() == ref }) {
+func (m *member) Servable(ref wire.ID) *wire.Bundle {
+	if slices.ContainsFunc(m.unpublished, func(own *wire.Bundle) bool { return own.ID == ref }) {
 		return nil
 	}
 	if b := m.graph.Parked(ref); b != nil {
@@ -115,48 +114,14 @@ func (m *member) Arrived(a repair.Arrival) {
 	if !c.admits(a) {
 		return
 	}
-	if !b.Solo() && len(b.Messages) > 0 {
-		c.spreader.Whole(b)
-	}
-	holders := a.Holders | c.server.Obtained(b)
-	// A neighbour that lacks what only a cite named will come upon the same cite, in an order that it can use.
-	if cited := a.Hop == frame.FarHop && !a.Striped && m.graph.Awaits(b.ID); !a.History && !cited && (a.Striped || !c.fetcher.Doubts(b)) {
-		if a.Striped || c.spreader.Streaming() && a.Hop == frame.FarHop && !b.Solo() && len(b.Raw) <= piece.MaxStriped {
-			c.spreader.Rebuilt(b, a.Age, a.Asked, holders)
-		} else if !c.carrier.Overtakes(b) {
-			c.spreader.Gossip(b, a.Hop.Next(), holders)
-		}
-		c.noteActivity(b, a.Hop != frame.FarHop)
-	}
-	c.outbox.Returned(b)
+	c.relay(a, c.server.Obtained(b))
+	c.handover.Returned(b)
 	if a.Asked {
 		c.links.Counters.Repaired++
 		c.emit(Event{Kind: Repaired, ID: b.ID, From: a.From.Key})
 	}
 	c.keep(b, causal.Source(a.From.Slot), a.History)
-	if a.Asked && !a.Striped && !a.History && m.carrier.Carrying() && m.store.Has(b.ID) && m.carrier.Reseeds(b) {
-		c.spreader.Seed(b, c.node.key)
-	}
-}
-
-// Unheld reports id as missing, unless neighbours have trimmed that height: then the member gives up
-// all as far as id, and says so in its status. One that trims its own history takes any neighbour's
-// word, since it may be among many that have come back late. Another needs that of half.
-func (m *member) Unheld(id wire.ID) {
-	c := (*Channel)(m)
-	p := c.pollFloors(id)
-	if p.trimmed > 0 && (p.trimmed >= p.untrimmed || c.trims()) && !m.damaged(id) && c.raiseFloor(id.Height+1) {
-		return
-	}
-	c.emit(Event{Kind: Missing, ID: id})
-	c.upkeep.missing = append(c.upkeep.missing, id)
-}
-
-func (m *member) Found(id wire.ID) {
-	if at := slices.Index(m.upkeep.missing, id); at >= 0 {
-		m.upkeep.missing = slices.Delete(m.upkeep.missing, at, at+1)
-		(*Channel)(m).emit(Event{Kind: Found, ID: id})
-	}
+	c.reseed(a)
 }
 
 func (m *member) Pressed() bool { return m.carrier.Pressed() }

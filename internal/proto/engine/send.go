@@ -27,7 +27,7 @@ func (c *Channel) Send(now mono.Time, key string, payload []byte) (id wire.ID, s
 		return wire.ID{}, false, err
 	}
 	if earlier, ok := c.store.Sent(key); ok && key != "" {
-		b, saved := c.outbox.Find(earlier.Ref())
+		b, saved := c.outbox.Find(earlier)
 		return earlier, saved || b == nil, nil
 	}
 	limit := cmp.Or(c.node.config.OutboxLimit, defaultOutboxLimit)
@@ -43,7 +43,7 @@ func (c *Channel) Send(now mono.Time, key string, payload []byte) (id wire.ID, s
 		return wire.ID{}, false, diskError(err)
 	}
 	var nonce wire.Nonce
-	binary.BigEndian.PutUint32(nonce[:], c.links.Rand.Uint32())
+	binary.BigEndian.PutUint32(nonce[len(wire.FolderMark{}):], c.links.Rand.Uint32())
 	b := wire.NewSolo(c.ID(), c.node.key, nonce, deps, payload)
 	if err := c.store.Save(b, key); err != nil {
 		return wire.ID{}, false, diskError(err)

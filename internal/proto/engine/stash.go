@@ -19,7 +19,7 @@ func (c *Channel) keep(b *wire.Bundle, from causal.Source, history bool) {
 	case !c.fetcher.WillReach(causal.Base(b)) || c.graph.Awaits(b.ID):
 		c.retryLaterIf(c.graph.Add(b, from))
 	case c.stash.Put(b, from):
-		c.fetcher.Extend(b.ID.Ref())
+		c.fetcher.Extend(b.ID)
 	case history:
 		c.retryLaterIf(c.graph.Add(b, from))
 	default:
@@ -37,7 +37,7 @@ func (c *Channel) unstash() {
 		}
 		raw, from := c.stash.Take()
 		b := c.reparse(raw)
-		c.unstashed = b.ID.Ref()
+		c.unstashed = b.ID
 		c.retryLaterIf(c.graph.Add(b, from))
 	}
 }

@@ -80,7 +80,7 @@ func (c *Channel) Status() Status {
 
 // State returns how far one of this member's messages has come.
 func (c *Channel) State(id wire.ID) State {
-	b, saved := c.outbox.Find(id.Ref())
+	b, saved := c.outbox.Find(id)
 	switch {
 	case b != nil && b.ID == id && saved:
 		return StateSaved

@@ -115,7 +115,7 @@ func (c *Channel) settleDoubts() {
 		return
 	}
 	c.retryLaterIf(c.graph.Reconsider())
-	c.vouching.doubts = slices.DeleteFunc(c.vouching.doubts, func(d doubt) bool { return c.graph.Parked(d.id.Ref()) == nil })
+	c.vouching.doubts = slices.DeleteFunc(c.vouching.doubts, func(d doubt) bool { return c.graph.Parked(d.id) == nil })
 	c.retryLaterIf(c.graph.Reconsider()) // those that there was no room to ask about
 	now := c.links.Now
 	for i := range c.vouching.doubts {

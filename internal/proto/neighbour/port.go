@@ -11,7 +11,7 @@ import (
 
 // Cargo says how many bytes of one bundle, plain or coded, a packet holds.
 type Cargo struct {
-	Ref   wire.Ref
+	ID    wire.ID
 	Bytes int
 }
 

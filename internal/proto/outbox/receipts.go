@@ -88,7 +88,7 @@ func (o *Outbox) answer(link *neighbour.Link) {
 
 // Receipt takes a neighbour's word that it has a message on disk.
 func (o *Outbox) Receipt(from *neighbour.Link, receipt frame.Receipt) {
-	at, found := o.search(receipt.ID.Ref())
+	at, found := o.search(receipt.ID)
 	if !found || o.entries[at].bundle.ID != receipt.ID || receipt.Floor > receipt.ID.Height {
 		return
 	}
@@ -141,7 +141,7 @@ func (o *Outbox) outstanding(w *witness) bool {
 	if w.asked.Height <= w.proven {
 		return false
 	}
-	_, unconfirmed := o.search(w.asked.Ref())
+	_, unconfirmed := o.search(w.asked)
 	return unconfirmed
 }
 

@@ -100,7 +100,7 @@ func (f *Fetcher) urgent(w *want, requests int) bool {
 }
 
 func (f *Fetcher) request(w *want) frame.Want {
-	request := frame.Want{Ref: w.ref, Spare: 1}
+	request := frame.Want{ID: w.ref, Spare: 1}
 	if a := w.assembly; a != nil {
 		request.Have, request.Spare = a.Have(), min(frame.MaxSpare, a.Short()/3+1)
 		if a.Shape().Striped {

@@ -37,7 +37,7 @@ func (f *Fetcher) probeUnder(w *want) {
 		return 1
 	})
 	if link != nil {
-		f.sendProbe(link, frame.List{From: wire.Ref{Height: w.ref.Height - min(w.ref.Height, probeSpan)}, Below: w.ref.Height}, w.depth)
+		f.sendProbe(link, frame.List{From: wire.ID{Height: w.ref.Height - min(w.ref.Height, probeSpan)}, Below: w.ref.Height}, w.depth)
 	}
 }
 
@@ -57,15 +57,12 @@ func (f *Fetcher) probed(from *neighbour.Link, listing frame.Listing) {
 		return
 	}
 	p.rest = frame.List{}
-	for _, ref := range listing.Refs {
+	for _, ref := range listing.IDs {
 		if w := f.hinted(from, ref, 0); w != nil {
 			w.holders, w.depth = w.holders|from.Mask(), max(w.depth, p.depth)
 		}
 	}
-	if count := len(listing.Refs); count == frame.MaxListing {
-		f.sendProbe(from, frame.List{From: after(listing.Refs[count-1]), Below: listing.List.Below}, p.depth)
+	if count := len(listing.IDs); count == frame.MaxListing {
+		f.sendProbe(from, frame.List{From: listing.IDs[count-1].Next(), Below: listing.List.Below}, p.depth)
 	}
 }
-
-// after returns the least Ref above ref at its height.
-func after(ref wire.Ref) wire.Ref { return wire.Ref{Height: ref.Height, Prefix: ref.Prefix + 1} }

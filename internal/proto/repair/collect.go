@@ -17,7 +17,7 @@ const scarceRequests = 3
 
 // Push takes a piece from a neighbour that holds the whole bundle.
 func (f *Fetcher) Push(from *neighbour.Link, push frame.Push) {
-	if w := f.hinted(from, push.Piece.Ref, trailing); w != nil {
+	if w := f.hinted(from, push.Piece.ID, trailing); w != nil {
 		w.holders, w.hop = w.holders|from.Mask(), min(w.hop, push.Hop)
 		f.collect(w, from, push.Piece)
 	}
@@ -25,7 +25,7 @@ func (f *Fetcher) Push(from *neighbour.Link, push frame.Push) {
 
 // Piece takes any other piece.
 func (f *Fetcher) Piece(from *neighbour.Link, p frame.Piece) {
-	w := f.hinted(from, p.Ref, trailing)
+	w := f.hinted(from, p.ID, trailing)
 	if w == nil {
 		return
 	}
@@ -91,7 +91,7 @@ func (f *Fetcher) complete(w *want, from *neighbour.Link) {
 	shape := w.assembly.Shape()
 	b, err := f.links.Codec.Parse(f.links.Channel, w.assembly.Bytes())
 	w.dropPieces()
-	if err != nil || b.ID.Ref() != w.ref || !f.links.Codec.Verify(b) {
+	if err != nil || b.ID != w.ref || !f.links.Codec.Verify(b) {
 		f.links.Counters.Rejected++
 		w.wary = true
 		w.silences++
@@ -131,7 +131,7 @@ func (f *Fetcher) offer(w *want) {
 	}
 	for _, link := range f.links.All {
 		if (w.asked &^ w.holders).Has(link) {
-			link.Put(frame.Have{Hop: frame.FarHop, Ref: w.ref}.Append(f.links.Scratch()))
+			link.Put(frame.Have{Hop: frame.FarHop, ID: w.ref}.Append(f.links.Scratch()))
 		}
 	}
 }

@@ -20,17 +20,17 @@ import (
 
 // Host is the member that a Fetcher works for.
 type Host interface {
-	// Holds reports whether id is delivered or parked, and HoldsRef the same for a Ref.
+	// Holds reports whether id is delivered or parked, and HoldsRef the same for a ID.
 	Holds(id wire.ID) bool
-	HoldsRef(ref wire.Ref) bool
+	HoldsRef(ref wire.ID) bool
 	// Stashed reports whether ref is held, and set aside until a catch-up comes near it.
-	Stashed(ref wire.Ref) bool
+	Stashed(ref wire.ID) bool
 	// Shadowed reports whether id should come inside another bundle that is parked or needed.
 	Shadowed(id wire.ID) bool
 	// AwaitedUpTo reports whether a parked bundle of at most that height waits for id.
 	AwaitedUpTo(id wire.ID, height uint64) bool
 	// Delivered reports whether ref is in the log.
-	Delivered(ref wire.Ref) bool
+	Delivered(ref wire.ID) bool
 	// Top returns the greatest delivered height.
 	Top() uint64
 	// Needs reports whether a parked bundle or a damaged record waits for id.
@@ -41,7 +41,7 @@ type Host interface {
 	// Abandon drops the parked bundles that wait for id, and reports whether there were any.
 	Abandon(id wire.ID) bool
 	// Servable returns a bundle that may be sent to a neighbour, or nil.
-	Servable(ref wire.Ref) *wire.Bundle
+	Servable(ref wire.ID) *wire.Bundle
 
 	// Arrived takes a verified bundle.
 	Arrived(Arrival)
@@ -82,7 +82,7 @@ const (
 
 // want is a bundle that this member knows of and lacks.
 type want struct {
-	ref      wire.Ref
+	ref      wire.ID
 	id       wire.ID // zero while only ref is known
 	assembly *piece.Assembly
 	holders  neighbour.Mask
@@ -143,7 +143,7 @@ type Fetcher struct {
 	links *neighbour.Set
 	host  Host
 
-	wants     map[wire.Ref]*want
+	wants     map[wire.ID]*want
 	timers    timers
 	standings neighbour.Table[standing]
 	sweep     sweep
@@ -209,9 +209,9 @@ func (f *Fetcher) Down(link *neighbour.Link) {
 
 // Need fetches id, and keeps at it for as long as the host needs it.
 func (f *Fetcher) Need(id wire.ID) {
-	w := f.wants[id.Ref()]
+	w := f.wants[id]
 	if w == nil {
-		w = f.add(id.Ref())
+		w = f.add(id)
 		f.schedule(w, enRoute)
 	}
 	if w.id = id; w.shadowed {
@@ -240,7 +240,7 @@ func (f *Fetcher) Head(from *neighbour.Link, id wire.ID) {
 	if f.host.Holds(id) {
 		return
 	}
-	w := f.hinted(from, id.Ref(), enRoute)
+	w := f.hinted(from, id, enRoute)
 	if w == nil {
 		return
 	}
@@ -258,7 +258,7 @@ func (f *Fetcher) Have(from *neighbour.Link, have frame.Have) {
 	if have.Hop == frame.FarHop {
 		patience = 0
 	}
-	w := f.hinted(from, have.Ref, patience)
+	w := f.hinted(from, have.ID, patience)
 	if w == nil {
 		return
 	}
@@ -271,7 +271,7 @@ func (f *Fetcher) Have(from *neighbour.Link, have frame.Have) {
 
 // hinted returns the want for a bundle that only a neighbour's word vouches for, and makes one that is
 // due after patience if there is none. It returns nil if the bundle is held, or the link over its quota.
-func (f *Fetcher) hinted(from *neighbour.Link, ref wire.Ref, patience time.Duration) *want {
+func (f *Fetcher) hinted(from *neighbour.Link, ref wire.ID, patience time.Duration) *want {
 	if w := f.wants[ref]; w != nil {
 		if w.named = true; w.shadowed {
 			w.shadowed = false
@@ -303,9 +303,9 @@ func (f *Fetcher) bill(w *want, payer *neighbour.Link, cost int) {
 	}
 }
 
-func (f *Fetcher) add(ref wire.Ref) *want {
+func (f *Fetcher) add(ref wire.ID) *want {
 	if f.wants == nil {
-		f.wants = map[wire.Ref]*want{}
+		f.wants = map[wire.ID]*want{}
 	}
 	w := &want{ref: ref, hop: frame.FarHop, born: f.links.Now, place: -1}
 	f.wants[ref] = w

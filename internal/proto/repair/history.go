@@ -46,7 +46,7 @@ const (
 
 // leads reports whether r is to be served first, as the leader's.
 func (h *history) leads(r request) bool {
-	switch height := r.want.Ref.Height; {
+	switch height := r.want.ID.Height; {
 	case r.at.Sub(h.ledAt) > leadFor:
 		h.lead = height
 	case r.from == h.leader || height > h.lead:
@@ -94,7 +94,7 @@ func (s *Server) Tick() {
 			s.links.Counters.OverQuota++
 		} else if h.due = s.links.HistoryAt(); h.due > now {
 			return
-		} else if b := s.shelf.Servable(r.want.Ref); b != nil {
+		} else if b := s.shelf.Servable(r.want.ID); b != nil {
 			if s.answer(r, b); r.urgency == leading {
 				h.favour.Spend(now, linkLimit, len(b.Raw))
 			}

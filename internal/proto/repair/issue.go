@@ -73,7 +73,7 @@ func (f *Fetcher) undelivered() float64 {
 	return float64(len(issued)) * each
 }
 
-func (f *Fetcher) fetchHistory(ref wire.Ref, holders neighbour.Mask, server *neighbour.Link) {
+func (f *Fetcher) fetchHistory(ref wire.ID, holders neighbour.Mask, server *neighbour.Link) {
 	if f.host.Delivered(ref) {
 		return
 	}

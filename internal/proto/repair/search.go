@@ -122,9 +122,9 @@ func (f *Fetcher) join(id wire.ID, own bool, radius uint8) *search {
 
 // Search takes a neighbour's report.
 func (f *Fetcher) Search(from *neighbour.Link, said frame.Search) {
-	ref := said.ID.Ref()
+	ref := said.ID
 	if b := f.host.Servable(ref); b != nil && b.ID == said.ID {
-		from.Put(frame.Have{Hop: frame.FarHop, Ref: ref}.Append(f.links.Scratch()))
+		from.Put(frame.Have{Hop: frame.FarHop, ID: ref}.Append(f.links.Scratch()))
 		return
 	}
 	if w := f.wants[ref]; w != nil {
@@ -174,7 +174,7 @@ func (f *Fetcher) advanceSearches() {
 	var unheld []wire.ID
 	s.running = slices.DeleteFunc(s.running, func(q *search) bool {
 		q.own = q.own && f.host.Needs(q.id)
-		if !q.own && (q.rounds >= searchRounds || f.host.Servable(q.id.Ref()) != nil) {
+		if !q.own && (q.rounds >= searchRounds || f.host.Servable(q.id) != nil) {
 			return true
 		}
 		if f.widen(q) && q.own && f.Behind() == 0 {
@@ -209,7 +209,7 @@ func (f *Fetcher) repeatReports() {
 func (f *Fetcher) widen(q *search) bool {
 	q.rounds++
 	var holders neighbour.Mask
-	if w := f.wants[q.id.Ref()]; w != nil {
+	if w := f.wants[q.id]; w != nil {
 		holders = w.holders
 	}
 	least, leastSaid, heard := uint8(diameter), uint8(diameter), false

@@ -15,11 +15,11 @@ import (
 // Shelf is what a Server serves from.
 type Shelf interface {
 	// Servable returns a bundle that may be sent to a neighbour, or nil.
-	Servable(ref wire.Ref) *wire.Bundle
+	Servable(ref wire.ID) *wire.Bundle
 	// Enclosing returns the packed bundle in which the message ref was delivered or is parked, if any.
-	Enclosing(ref wire.Ref) (wire.Ref, bool)
-	// List appends the delivered bundles from one Ref up to a height, as far as into has room.
-	List(from wire.Ref, below uint64, into []wire.Ref) []wire.Ref
+	Enclosing(ref wire.ID) (wire.ID, bool)
+	// List appends the delivered bundles from one ID up to a height, as far as into has room.
+	List(from wire.ID, below uint64, into []wire.ID) []wire.ID
 	// Pressed reports whether the member carries a stream that takes all its upload.
 	Pressed() bool
 }
@@ -104,12 +104,12 @@ func (s *Server) Want(from *neighbour.Link, want frame.Want) {
 		s.links.Counters.OverQuota++
 		return
 	}
-	if bundle, inside := s.shelf.Enclosing(want.Ref); inside && want.Flags&frame.WantAgain == 0 {
-		from.Put(frame.Inside{Message: want.Ref, Bundle: bundle}.Append(s.links.Scratch()))
+	if bundle, inside := s.shelf.Enclosing(want.ID); inside && want.Flags&frame.WantAgain == 0 {
+		from.Put(frame.Inside{Message: want.ID, Bundle: bundle}.Append(s.links.Scratch()))
 		s.charge(c, neighbour.PacketOverhead)
 		return
 	}
-	if b := s.shelf.Servable(want.Ref); b != nil {
+	if b := s.shelf.Servable(want.ID); b != nil {
 		s.answer(c.last, b)
 		return
 	}
@@ -122,9 +122,9 @@ func (s *Server) Want(from *neighbour.Link, want frame.Want) {
 // Obtained answers the requests that came before b did, and returns who sent them.
 func (s *Server) Obtained(b *wire.Bundle) (served neighbour.Mask) {
 	s.dropStale()
-	ref := b.ID.Ref()
+	ref := b.ID
 	s.deferred = slices.DeleteFunc(s.deferred, func(r request) bool {
-		if r.want.Ref != ref {
+		if r.want.ID != ref {
 			return false
 		}
 		if !served.Has(r.from) {
@@ -163,7 +163,7 @@ func (s *Server) answer(r request, b *wire.Bundle) {
 	to, want := r.from, r.want
 	shape := piece.Shape{Size: len(b.Raw), Striped: want.Flags&frame.WantStriped != 0}
 	if !shape.Valid() {
-		shape.Striped, want.Have = false, 0
+		shape.Striped, want.Have = false, piece.Held{}
 	}
 	count := max(1, shape.K()-want.Have.Len())
 	if shape.K() > 1 {
@@ -201,8 +201,8 @@ func (s *Server) List(from *neighbour.Link, list frame.List) {
 		s.links.Counters.OverQuota++
 		return
 	}
-	refs := s.shelf.List(list.From, list.Below, make([]wire.Ref, 0, frame.MaxListing))
-	listing := frame.Listing{List: list, Refs: refs}.Append(s.links.Scratch())
+	refs := s.shelf.List(list.From, list.Below, make([]wire.ID, 0, frame.MaxListing))
+	listing := frame.Listing{List: list, IDs: refs}.Append(s.links.Scratch())
 	s.charge(s.clients.At(from), len(listing)+neighbour.PacketOverhead)
 	from.Put(listing)
 }

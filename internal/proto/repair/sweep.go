@@ -39,7 +39,7 @@ const (
 // heights is a range of heights that is being listed.
 type heights struct {
 	rest   frame.List // what is not listed yet; empty once From reaches Below
-	refs   []wire.Ref // listed, and not yet asked for
+	refs   []wire.ID  // listed, and not yet asked for
 	lister *neighbour.Link
 	due    mono.Time
 	tries  int
@@ -57,7 +57,7 @@ type sweep struct {
 	guides      neighbour.Mask
 
 	ranges []*heights
-	issued []wire.Ref // asked for and not delivered, in order
+	issued []wire.ID // asked for and not delivered, in order
 	// flying counts those of them that are not complete, and delivered those that have left issued.
 	flying, delivered int
 
@@ -178,16 +178,16 @@ func (f *Fetcher) Listing(from *neighbour.Link, listing frame.Listing) {
 	if at < 0 || len(s.ranges[at].refs) > maxListed {
 		return
 	}
-	r, count := s.ranges[at], len(listing.Refs)
+	r, count := s.ranges[at], len(listing.IDs)
 	width := r.rest.Below - r.rest.From.Height
-	r.rest.From, r.lister, r.due, r.tries = wire.Ref{Height: r.rest.Below}, from, f.links.Now, 0
+	r.rest.From, r.lister, r.due, r.tries = wire.ID{Height: r.rest.Below}, from, f.links.Now, 0
 	if count == frame.MaxListing {
-		last := listing.Refs[count-1]
-		r.rest.From = after(last)
+		last := listing.IDs[count-1]
+		r.rest.From = last.Next()
 		width = last.Height - listing.List.From.Height + 1
 	} else if reached := reachOf(from, listing); reached < r.rest.Below {
 		// It has not come that far, so the rest is for later, or for another.
-		if r.rest.From = (wire.Ref{Height: reached}); reached <= listing.List.From.Height {
+		if r.rest.From = (wire.ID{Height: reached}); reached <= listing.List.From.Height {
 			r.rest.From = listing.List.From
 		}
 		r.due, width = f.links.Now.Add(heldBackoff/2), 0
@@ -195,7 +195,7 @@ func (f *Fetcher) Listing(from *neighbour.Link, listing frame.Listing) {
 	if width > 0 && width >= s.span/2 || count == frame.MaxListing {
 		s.span = max(1, min(width*frame.MaxListing*3/4/uint64(count+1), 8*s.span, maxSpan))
 	}
-	for _, ref := range listing.Refs {
+	for _, ref := range listing.IDs {
 		if !f.host.Stashed(ref) && !f.host.Delivered(ref) {
 			r.refs = append(r.refs, ref)
 		}
@@ -220,8 +220,8 @@ func (f *Fetcher) sound(r *heights, listed frame.List) {
 
 // reachOf returns the first height that a listing cannot speak for.
 func reachOf(from *neighbour.Link, listing frame.Listing) uint64 {
-	if count := len(listing.Refs); count > 0 {
-		return max(from.Top, listing.Refs[count-1].Height) + 1
+	if count := len(listing.IDs); count > 0 {
+		return max(from.Top, listing.IDs[count-1].Height) + 1
 	}
 	return from.Top + 1
 }
@@ -235,7 +235,7 @@ func (f *Fetcher) advanceSweep() {
 	f.issue()
 	for f.listsMore() {
 		below := min(s.next+s.span, s.until+1)
-		s.ranges = append(s.ranges, &heights{rest: frame.List{From: wire.Ref{Height: s.next}, Below: below}, due: now})
+		s.ranges = append(s.ranges, &heights{rest: frame.List{From: wire.ID{Height: s.next}, Below: below}, due: now})
 		s.next = below
 	}
 	s.due = now.Add(heldBackoff)
@@ -295,13 +295,13 @@ func (f *Fetcher) overtaken() bool {
 }
 
 // underWay reports whether a bundle that the sweep has asked for is parked, or still being fetched for it.
-func (f *Fetcher) underWay(ref wire.Ref) bool {
+func (f *Fetcher) underWay(ref wire.ID) bool {
 	w := f.wants[ref]
 	return w != nil && (w.history || w.awaited != 0) || f.host.HoldsRef(ref)
 }
 
 // Extend makes the catch-up go on as far as a bundle that is stashed.
-func (f *Fetcher) Extend(to wire.Ref) {
+func (f *Fetcher) Extend(to wire.ID) {
 	if s := &f.sweep; s.active {
 		s.until = max(s.until, to.Height)
 	} else {

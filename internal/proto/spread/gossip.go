@@ -77,7 +77,7 @@ func (s *Spreader) Gossip(b *wire.Bundle, hop frame.Hop, holders neighbour.Mask)
 	}
 	holders |= s.announce(b, hop, ^holders, min(max(1, int(heard-copies+0.5))+unsent, calmLinks))
 	copy(s.latest[1:], s.latest[:])
-	s.latest[0] = gossiped{frame.Have{Hop: hop, Ref: b.ID.Ref()}, holders, now}
+	s.latest[0] = gossiped{frame.Have{Hop: hop, ID: b.ID}, holders, now}
 }
 
 // gossiped is a bundle that was passed on lately, and the neighbours that know of it.
@@ -91,7 +91,7 @@ type gossiped struct {
 // fifth of a packet of their own, and reach the members that a flood passed by.
 func (s *Spreader) mention(link *neighbour.Link) {
 	for i := range s.latest {
-		if g := &s.latest[i]; !g.told.Has(link) && s.links.Now.Sub(g.at) < mentionFor && g.have.Ref.Height > 0 {
+		if g := &s.latest[i]; !g.told.Has(link) && s.links.Now.Sub(g.at) < mentionFor && g.have.ID.Height > 0 {
 			g.told |= link.Mask()
 			link.Put(g.have.Append(s.links.Scratch()))
 		}
@@ -137,7 +137,7 @@ func (s *Spreader) announce(b *wire.Bundle, hop frame.Hop, among neighbour.Mask,
 			break
 		}
 		told |= link.Mask()
-		link.Put(frame.Have{Hop: hop, Ref: b.ID.Ref()}.Append(s.links.Scratch()))
+		link.Put(frame.Have{Hop: hop, ID: b.ID}.Append(s.links.Scratch()))
 		s.mention(link)
 	}
 	return told

@@ -25,7 +25,7 @@ const fewTakers = 5
 
 // Seed publishes b as stripes. Every colour gets one copy, and more as far as the uplink allows.
 func (s *Spreader) Seed(b *wire.Bundle, key ed25519.PrivateKey) {
-	s.newRecord(b.ID.Ref(), len(b.Raw)).stripes = 1<<piece.Stripes - 1
+	s.newRecord(b.ID, len(b.Raw)).stripes = 1<<piece.Stripes - 1
 	seeds := s.seeds()
 	var stripes [piece.Stripes]frame.Stripe
 	start := s.links.Rand.IntN(piece.Stripes) // so that the same colours do not always go short

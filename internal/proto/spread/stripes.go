@@ -30,12 +30,12 @@ const (
 
 // relayed is the stripes of one bundle that this member has passed on.
 type relayed struct {
-	ref     wire.Ref
+	ref     wire.ID
 	stripes piece.Set
 }
 
 // record returns what has been passed on of a bundle, or nil.
-func (s *Spreader) record(ref wire.Ref) *relayed {
+func (s *Spreader) record(ref wire.ID) *relayed {
 	for i := range s.recent {
 		if r := &s.recent[(s.newest-i)&(recentBundles-1)]; r.ref == ref {
 			return r
@@ -44,7 +44,7 @@ func (s *Spreader) record(ref wire.Ref) *relayed {
 	return nil
 }
 
-func (s *Spreader) newRecord(ref wire.Ref, size int) *relayed {
+func (s *Spreader) newRecord(ref wire.ID, size int) *relayed {
 	if s.recent == nil {
 		s.recent = make([]relayed, recentBundles)
 	}
@@ -86,7 +86,7 @@ func (s *Spreader) Stripe(from *neighbour.Link, stripe *frame.Stripe, held bool)
 	if p.Index == mine {
 		s.stripe.copies++
 	}
-	r := s.record(p.Ref)
+	r := s.record(p.ID)
 	if held || r != nil && r.stripes.Has(p.Index) {
 		return
 	}
@@ -99,7 +99,7 @@ func (s *Spreader) Stripe(from *neighbour.Link, stripe *frame.Stripe, held bool)
 			s.links.Counters.OverQuota++
 			return
 		}
-		r = s.newRecord(p.Ref, p.Shape.Size)
+		r = s.newRecord(p.ID, p.Shape.Size)
 	}
 	r.stripes = r.stripes.With(p.Index)
 	if p.Index == mine {
@@ -171,9 +171,9 @@ func (s *Spreader) Rebuilt(b *wire.Bundle, age time.Duration, asked bool, holder
 	if s.pulled -= s.pulled / 8; asked {
 		s.pulled += 1.0 / 8
 	}
-	r := s.record(b.ID.Ref())
+	r := s.record(b.ID)
 	if r == nil {
-		r = s.newRecord(b.ID.Ref(), len(b.Raw))
+		r = s.newRecord(b.ID, len(b.Raw))
 	}
 	var owed piece.Set
 	for _, link := range s.links.All {

@@ -1,4 +1,4 @@
-package outbox
+package handover
 
 import (
 	"time"
@@ -27,9 +27,9 @@ const (
 )
 
 // release sends saved messages for the first time, as far as the pace and the window allow.
-func (o *Outbox) release() {
+func (o *Queue) release() {
 	now, handed := o.links.Now, o.handed()
-	for ; o.released < o.saved; o.released++ {
+	for ; o.released < len(o.entries); o.released++ {
 		e := &o.entries[o.released]
 		switch {
 		case o.host.Durable(e.bundle.ID):
@@ -49,8 +49,8 @@ func (o *Outbox) release() {
 }
 
 // widen follows a message that has come back. A window that is not used has proved nothing.
-func (o *Outbox) widen() {
-	if o.window >= max(firstWindow, float64(2*(o.released-o.logged))) {
+func (o *Queue) widen() {
+	if o.window >= max(firstWindow, float64(2*o.released)) {
 		return
 	}
 	gain := float64(windowGain)
@@ -61,8 +61,8 @@ func (o *Outbox) widen() {
 }
 
 // handed counts the messages that are with the crew.
-func (o *Outbox) handed() (count int) {
-	for _, e := range o.entries[o.logged:o.released] {
+func (o *Queue) handed() (count int) {
+	for _, e := range o.entries[:o.released] {
 		if !e.out && !o.host.Durable(e.bundle.ID) {
 			count++
 		}
@@ -72,10 +72,10 @@ func (o *Outbox) handed() (count int) {
 
 // republish sends again the released messages that are overdue. If the crew had one, the window narrows,
 // and all that it has room for follow at once: they have waited for that one, and the crew may have let them go.
-func (o *Outbox) republish() {
+func (o *Queue) republish() {
 	now := o.links.Now
 	overdue, fellBack, room := false, false, 0
-	for i := o.logged; i < o.released; i++ {
+	for i := range o.released {
 		e := &o.entries[i]
 		switch {
 		case e.due > now && (e.out || !fellBack && !overdue) || o.host.Durable(e.bundle.ID):
@@ -103,11 +103,11 @@ func (o *Outbox) republish() {
 }
 
 // send marks an entry to be handed over, or else publishes it. It reports whether it could do either.
-func (o *Outbox) send(at int) bool {
+func (o *Queue) send(at int) bool {
 	e, now := &o.entries[at], o.links.Now
 	hand := !e.out && o.host.Carriable(e.bundle, e.handedAt)
 	if !hand {
-		behind := at > o.logged && !o.entries[at-1].out && !o.host.Durable(o.entries[at-1].bundle.ID)
+		behind := at > 0 && !o.entries[at-1].out && !o.host.Durable(o.entries[at-1].bundle.ID)
 		waits, crewed := o.host.Rations(e.bundle, behind)
 		if hand = waits && crewed && !e.out; waits && !hand {
 			return false
@@ -128,7 +128,7 @@ func (o *Outbox) send(at int) bool {
 	return true
 }
 
-func (o *Outbox) handOver() {
+func (o *Queue) handOver() {
 	if len(o.handing) == 0 {
 		return
 	}
@@ -137,7 +137,7 @@ func (o *Outbox) handOver() {
 		messages[i] = o.entries[at].bundle
 	}
 	since := o.links.Now
-	for _, e := range o.entries[o.logged:o.released] {
+	for _, e := range o.entries[:o.released] {
 		since = min(since, e.handedAt)
 	}
 	due := o.links.Now.Add(o.host.Hand(messages, o.links.Now.Sub(since)))
@@ -151,10 +151,10 @@ func (o *Outbox) handOver() {
 
 // Returned notes which of this member's messages a carried bundle holds. They need no more handing over,
 // even if the bundle is parked.
-func (o *Outbox) Returned(b *wire.Bundle) {
-	for i := 0; i < len(b.Messages) && o.logged < o.released; i++ {
+func (o *Queue) Returned(b *wire.Bundle) {
+	for i := 0; i < len(b.Messages) && o.released > 0; i++ {
 		if m := &b.Messages[i]; m.Author == o.self {
-			if at, found := o.search(m.ID.Ref()); found {
+			if at, found := o.search(m.ID); found {
 				e := &o.entries[at]
 				o.widen()
 				e.due, e.handedAt, e.out, e.waits = o.links.Now.Add(logWait), mono.Never, true, parkedWaits
