@@ -7,6 +7,7 @@ import (
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/proto/neighbour"
+	"kestrel.example/skein/internal/proto/pace"
 	"kestrel.example/skein/internal/store"
 )
 
@@ -61,6 +62,15 @@ func (n *Node) openChannel(settings Settings) (*Channel, error) {
 	c.touch()
 	return c, nil
 }
+
+// out returns where the channel's parts queue their frames.
+func (c *Channel) out() pace.Sender { return (*neighbour.Sender)(&c.links) }
+
+// now returns the time of the input that is being handled.
+func (c *Channel) now() mono.Time { return c.links.Now }
+
+// peers returns the links that are up, oldest first.
+func (c *Channel) peers() []*mesh.Peer { return c.links.Group().Peers() }
 
 func (c *Channel) close() error {
 	c.left = true

@@ -76,7 +76,7 @@ func (l *Link) PutPiece(encoded []byte, p frame.Piece) {
 	port := l.set.Port
 	port.put(l, encoded)
 	if port.Trace {
-		port.loaded = append(port.loaded, Cargo{p.ID, len(p.Data)})
+		port.loaded = append(port.loaded, Cargo{ID: p.ID, Bytes: len(p.Data)})
 	}
 }
 

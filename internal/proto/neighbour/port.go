@@ -7,13 +7,11 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/pace"
 )
 
 // Cargo says how many bytes of one bundle, plain or coded, a packet holds.
-type Cargo struct {
-	ID    wire.ID
-	Bytes int
-}
+type Cargo = pace.Cargo
 
 // Counters count what a channel has done since its node started.
 type Counters struct {

@@ -81,7 +81,7 @@ func (s *Set) Group() *mesh.Group { return s.group }
 // Post sends frames in a letter, to a member that need not be a neighbour. Pieces are those in the frames.
 func (s *Set) Post(to netip.AddrPort, frames []byte, pieces ...frame.Piece) {
 	for i := 0; s.Trace && i < len(pieces); i++ {
-		s.Cargo = append(s.Cargo, Cargo{pieces[i].ID, len(pieces[i].Data)})
+		s.Cargo = append(s.Cargo, Cargo{ID: pieces[i].ID, Bytes: len(pieces[i].Data)})
 	}
 	s.spend(len(frames) + mesh.LetterOverhead - PacketOverhead)
 	s.group.Post(s.Now, to, frames)

@@ -1,0 +1,73 @@
+// Package pace is a node's one scheduler. Every frame enters it with a class and a deadline.
+package pace
+
+import (
+	"net/netip"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+// Class says what a frame is for. An earlier class goes first, but none starves.
+type Class uint8
+
+const (
+	// Control is a small frame that steers others: a request, an ack, a summary.
+	Control Class = iota
+	// Publish is the first copy of what only this member has.
+	Publish
+	// Answer repairs a live gap.
+	Answer
+	// Relay is what a neighbour counts on getting unasked.
+	Relay
+	// Spare is a further copy, against loss.
+	Spare
+	// History is catch-up.
+	History
+)
+
+// Cargo says how many bytes of one bundle, plain or coded, a frame or a packet holds.
+type Cargo struct {
+	ID    wire.ID
+	Bytes int
+}
+
+// Terms say how a frame is to be sent.
+type Terms struct {
+	Class Class
+	// Life is how long the frame is worth sending. After that it is dropped.
+	Life time.Duration
+	// Linger is how long it may wait for a packet that goes the same way.
+	Linger time.Duration
+	// Apart keeps it out of the packet of the frame before it, so that the two are not lost together.
+	Apart bool
+	// Key, unless zero, makes it replace a frame of that key that still waits for the same receiver.
+	Key   uint64
+	Cargo Cargo
+}
+
+// Sender takes one channel's frames. It copies them.
+type Sender interface {
+	// Send queues a frame for a neighbour.
+	Send(now mono.Time, to *mesh.Peer, terms Terms, frame []byte)
+	// Post queues a frame for a letter, to a member that need not be a neighbour.
+	Post(now mono.Time, to netip.AddrPort, terms Terms, frame []byte)
+	// Wait returns about how long a frame of that class would wait if it were queued now.
+	Wait(now mono.Time, class Class) time.Duration
+	// Uplink returns what is known of the node's uplink.
+	Uplink() Uplink
+}
+
+// Uplink describes a node's uplink, in bytes a second on the wire.
+type Uplink struct {
+	// Rate is what the scheduler lets out at most, and Share is this channel's part of it.
+	Rate, Share float64
+	// Proven is what the uplink has been seen to carry, or 0.
+	Proven float64
+	// Limited is true if a queue has shown that it carries little more than Proven.
+	Limited bool
+	// Metered is true if the member should relay as little as it can.
+	Metered bool
+}
