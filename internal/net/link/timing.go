@@ -18,8 +18,10 @@ const (
 	// baseLife is how long a least delay stands: one to two of these. Clocks that differ by 100 ppm
 	// drift 6 ms in that time.
 	baseLife = 30 * time.Second
-	// Samples that exceed twice the round trip by leap count only once they have for leapDoubt.
+	// Samples that exceed twice the timeout by leap count only once they have for leapDoubt.
 	leap, leapDoubt = 100 * time.Millisecond, time.Second
+	// leastMargin is the least that a timeout exceeds the round trip by, for timers and the neighbour's own work.
+	leastMargin = 10 * time.Millisecond
 )
 
 // Stamp lets both ends measure a link with no packets of their own. Both times are in microseconds
@@ -40,6 +42,8 @@ func bare(stamped uint32) uint32 { return stamped &^ (Serials - 1) }
 type Timing struct {
 	// RTT is smoothed, and MinRTT is the least seen. Both are zero before the first guess or sample.
 	RTT, MinRTT time.Duration
+	// variation is the smoothed distance of the samples from RTT.
+	variation time.Duration
 
 	heardAt, sampledAt, baseAt mono.Time
 	leaptAt                    mono.Time // when the samples leapt up, or 0
@@ -71,6 +75,7 @@ func (t *Timing) Observe(now mono.Time, s Stamp) bool {
 		t.Guess(rtt)
 	}
 	if t.believes(now, rtt) {
+		t.variation += ((rtt - t.RTT).Abs() - t.variation) / 8
 		t.RTT += (rtt - t.RTT) / 4
 	}
 	t.MinRTT = min(t.MinRTT, rtt)
@@ -90,7 +95,7 @@ func (t *Timing) Observe(now mono.Time, s Stamp) bool {
 // believes reports whether a sample says something of the link. Stamps that waited while either end was
 // paused give samples of seconds, and every timeout would follow them.
 func (t *Timing) believes(now mono.Time, rtt time.Duration) bool {
-	if rtt <= 2*t.RTT+leap {
+	if rtt <= 2*t.Timeout()+leap {
 		t.leaptAt = 0
 		return true
 	}
@@ -103,8 +108,11 @@ func (t *Timing) believes(now mono.Time, rtt time.Duration) bool {
 // Guess sets the round trip until the first stamp comes back.
 func (t *Timing) Guess(rtt time.Duration) {
 	t.RTT = max(rtt, time.Microsecond)
-	t.MinRTT = t.RTT
+	t.MinRTT, t.variation = t.RTT, t.RTT/4
 }
+
+// Timeout returns how long an answer may take before it is likely lost, as in RFC 6298.
+func (t *Timing) Timeout() time.Duration { return t.RTT + max(4*t.variation, leastMargin) }
 
 // Reset makes the next sample the first, for a link whose path has changed.
 func (t *Timing) Reset() { t.sampledAt = 0 }

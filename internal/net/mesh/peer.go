@@ -75,6 +75,17 @@ type Peer struct {
 // RTT returns the smoothed round trip.
 func (p *Peer) RTT() time.Duration { return p.timing.RTT }
 
+// Timeout returns the round trip plus its variation: how long an answer may take before it is likely lost.
+// It does not count the time that the question or the answer lingers or waits for its turn.
+func (p *Peer) Timeout() time.Duration { return p.timing.Timeout() }
+
+// NewPeer returns a link that belongs to no group, whose timeout is twice rtt. It is for scripted tests.
+func NewPeer(slot int, rtt time.Duration) *Peer {
+	p := &Peer{Slot: slot, Colour: slot % Colours}
+	p.timing.Guess(rtt)
+	return p
+}
+
 // Queues returns how far the latest round trip was above the least, on the way out and on the way here.
 func (p *Peer) Queues() (out, in time.Duration) { return p.timing.Queue(), p.timing.InwardQueue() }
 
