@@ -77,11 +77,11 @@ func TestQueueHolds200Milliseconds(t *testing.T) {
 
 func TestNAT(t *testing.T) {
 	a, b := netip.MustParseAddrPort("192.0.2.1:1"), netip.MustParseAddrPort("192.0.2.1:2")
-	if !NewNAT(Public, 7).In(0, a, 7) {
+	if !new(Profile).NewNAT(7).In(0, a, 7) {
 		t.Error("a public node does not hear a stranger")
 	}
 	for _, kind := range []NATKind{Cone, Symmetric} {
-		n := NewNAT(kind, 7)
+		n := (&Profile{NAT: kind, NATTimeout: 30 * time.Second}).NewNAT(7)
 		toA := n.Out(0, a)
 		if n.In(0, b, toA) || !n.In(30_000*ms, a, toA) || n.In(30_001*ms, a, toA) {
 			t.Errorf("kind %d: it should hear a, alone, for 30 s", kind)

@@ -30,6 +30,8 @@ type Profile struct {
 	// Uplink and Downlink are in bits a second.
 	Uplink, Downlink float64
 	NAT              NATKind
+	// NATTimeout is how long after a packet to an address the NAT lets that address answer.
+	NATTimeout time.Duration
 }
 
 // Link is the state of one node's access. Its two directions share nothing, so one goroutine may

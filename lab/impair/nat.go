@@ -21,8 +21,6 @@ const (
 )
 
 const (
-	// MappingLife is how long after a packet to an address a NAT lets that address answer.
-	MappingLife = 30 * time.Second
 	// firstPort is the lowest port that a symmetric NAT hands out.
 	firstPort = 1024
 	// portStride scatters a symmetric NAT's ports, so that the next is not the last plus one. It shares
@@ -33,6 +31,7 @@ const (
 // NAT is the state of one node's address translation. A node that changes address gets a new one.
 type NAT struct {
 	kind     NATKind
+	timeout  time.Duration
 	port     uint16 // for a symmetric NAT, the one handed out last
 	mappings map[netip.AddrPort]mapping
 	sweepAt  mono.Time
@@ -44,22 +43,23 @@ type mapping struct {
 }
 
 // NewNAT returns a NAT with no mappings for a node that listens on port.
-func NewNAT(kind NATKind, port uint16) *NAT {
-	n := &NAT{kind: kind, port: port}
-	if kind != Public {
+func (p *Profile) NewNAT(port uint16) *NAT {
+	n := &NAT{kind: p.NAT, timeout: p.NATTimeout, port: port}
+	if n.kind != Public {
 		n.mappings = make(map[netip.AddrPort]mapping)
 	}
 	return n
 }
 
-// Out notes a packet to an address, and returns the port that it seems to come from.
+// Out notes a packet to an address, and returns the port that it seems to come from. A packet that is
+// lost on the uplink never reaches the NAT, and must not be noted.
 func (n *NAT) Out(now mono.Time, to netip.AddrPort) uint16 {
 	if n.kind == Public {
 		return n.port
 	}
 	if now >= n.sweepAt {
 		maps.DeleteFunc(n.mappings, func(_ netip.AddrPort, m mapping) bool { return now > m.expires })
-		n.sweepAt = now.Add(MappingLife)
+		n.sweepAt = now.Add(n.timeout)
 	}
 	m, ok := n.mappings[to]
 	if !ok || now > m.expires {
@@ -68,7 +68,7 @@ func (n *NAT) Out(now mono.Time, to netip.AddrPort) uint16 {
 		}
 		m.port = n.port
 	}
-	m.expires = now.Add(MappingLife)
+	m.expires = now.Add(n.timeout)
 	n.mappings[to] = m
 	return m.port
 }

@@ -44,9 +44,13 @@ func (w *worker) cite(format string, args ...any) {
 
 func (w *worker) countTraffic() {
 	total := &w.sheet.Tally
-	if w.node >= w.plan.Phones {
+	if w.node >= w.plan.Scenario.Participants {
+		apart := &total.Introducers
+		if w.plan.Server(w.node) {
+			apart = &total.Servers
+		}
 		for _, s := range w.traffic {
-			total.Introducers.add(8 * s.up)
+			apart.add(8 * s.up)
 		}
 		total.addCosts(w.repairs, w.cpu, 0, 0)
 		return

@@ -279,8 +279,8 @@ func TestTrafficCoversTheSendingPeriod(t *testing.T) {
 	for _, now := range []float64{3.1, 3.9, 7.5, 100} {
 		s.phones[ann].Upload(at(now), 972)
 		s.phones[ann].Download(at(now), 472)
-		if now == 7.5 && s.phones[ann].RecentUpload(at(8.5)) != 2000 { // half of the second from 3 to 4 counts
-			t.Error("recent upload is", s.phones[ann].RecentUpload(at(8.5)))
+		if now == 7.5 && s.phones[ann].Load(at(8.5)).Uploaded != 2000 { // half of the second from 3 to 4 counts
+			t.Error("recent upload is", s.phones[ann].Load(at(8.5)).Uploaded)
 		}
 	}
 	s.phones[3].Upload(at(5), 972)

@@ -25,8 +25,26 @@ const (
 	NotHeld
 )
 
-// recentSeconds is how far back RecentUpload looks.
+// recentSeconds is how far back Load looks.
 const recentSeconds = 5
+
+// recent holds a count for each second, the current one first.
+type recent [recentSeconds + 1]uint32
+
+// sum takes only a share of the oldest second.
+func (r *recent) sum(oldest float64) uint64 {
+	total := uint64(oldest * float64(r[recentSeconds]))
+	for _, count := range r[:recentSeconds] {
+		total += uint64(count)
+	}
+	return total
+}
+
+func (r *recent) shift(seconds int64) {
+	seconds = min(seconds, int64(len(r)))
+	copy(r[seconds:], r[:])
+	clear(r[:seconds])
+}
 
 // Recorder writes down what one node's app sent and got, and its traffic, in about two bytes a
 // delivery. It judges nothing and shares nothing, so it can live wherever the app does.
@@ -39,7 +57,7 @@ type Recorder struct {
 	second            int64 // counted from start
 	secondEnds        mono.Time
 	up, down, packets int64
-	recent            [recentSeconds + 1]uint32 // bytes uploaded, by second, the current one first
+	uploaded, carried recent
 }
 
 // NewRecorder returns a recorder for a run whose sending period is from start to end.
@@ -110,7 +128,7 @@ func (r *Recorder) Traffic(now mono.Time, upBytes, downBytes, packets int) {
 	if now >= r.secondEnds {
 		r.turn(now)
 	}
-	r.recent[0] += uint32(upBytes)
+	r.uploaded[0] += uint32(upBytes)
 	// A caller may step back a little in time, into a second that is already written.
 	if now >= r.start && max(now, r.secondEnds.Add(-time.Second)) < r.end {
 		r.up += int64(upBytes)
@@ -119,16 +137,21 @@ func (r *Recorder) Traffic(now mono.Time, upBytes, downBytes, packets int) {
 	}
 }
 
-// RecentUpload returns the bytes sent in the last five seconds, taking the oldest second as even.
-func (r *Recorder) RecentUpload(now mono.Time) uint64 {
+// Carried counts messages of other authors that the node has published. It only bears on Load.
+func (r *Recorder) Carried(now mono.Time, messages int) {
 	if now >= r.secondEnds {
 		r.turn(now)
 	}
-	total := uint64(min(1, r.secondEnds.Sub(now).Seconds()) * float64(r.recent[recentSeconds]))
-	for _, bytes := range r.recent[:recentSeconds] {
-		total += uint64(bytes)
+	r.carried[0] += uint32(messages)
+}
+
+// Load returns what the node did in the last five seconds, taking the oldest second as even.
+func (r *Recorder) Load(now mono.Time) plan.Load {
+	if now >= r.secondEnds {
+		r.turn(now)
 	}
-	return total
+	oldest := min(1, r.secondEnds.Sub(now).Seconds())
+	return plan.Load{Uploaded: r.uploaded.sum(oldest), Carried: r.carried.sum(oldest)}
 }
 
 // Repair counts copies of a blackhole's message that this node sent after the fault ended.
@@ -152,9 +175,8 @@ func (r *Recorder) Take() []byte {
 func (r *Recorder) turn(now mono.Time) {
 	r.flushTraffic()
 	second := int64(math.Floor(now.Sub(r.start).Seconds()))
-	passed := min(second-r.second, int64(len(r.recent)))
-	copy(r.recent[passed:], r.recent[:])
-	clear(r.recent[:passed])
+	r.uploaded.shift(second - r.second)
+	r.carried.shift(second - r.second)
 	r.second, r.secondEnds = second, r.start.Add(time.Duration(second+1)*time.Second)
 }
 

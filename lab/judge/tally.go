@@ -17,10 +17,10 @@ type tally struct {
 	Tables         []waits
 	Steps          []step
 	// Rates are in bits or packets a second. ByPhone counts each phone's mean upload.
-	Upload, Download, Packets, Introducers rate
-	ByPhone                                histogram
-	Repairs                                []int64
-	CPU, RSS, MaxRSS                       int64
+	Upload, Download, Packets, Introducers, Servers rate
+	ByPhone                                         histogram
+	Repairs                                         []int64
+	CPU, RSS, MaxRSS                                int64
 }
 
 // waits belong to one [[channels]] table.
@@ -87,6 +87,7 @@ func (t *tally) merge(other *tally) {
 	t.Download.merge(&other.Download)
 	t.Packets.merge(&other.Packets)
 	t.Introducers.merge(&other.Introducers)
+	t.Servers.merge(&other.Servers)
 	t.ByPhone.merge(&other.ByPhone)
 	t.addCosts(other.Repairs, other.CPU, other.RSS, other.MaxRSS)
 }

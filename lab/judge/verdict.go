@@ -139,7 +139,7 @@ func (x *Examiner) timeline() []report.Step {
 		steps[i] = report.Step{
 			AtS: from, Pairs: s.Waits.Total,
 			WaitP50MS: s.Waits.figure(500, millisecond), WaitP99MS: s.Waits.figure(990, millisecond),
-			UploadMeanMbit: ratio(float64(s.Upload)/megabit, seconds*float64(x.plan.Phones)),
+			UploadMeanMbit: ratio(float64(s.Upload)/megabit, seconds*float64(x.plan.Scenario.Participants)),
 			UploadMaxMbit:  report.Figure(s.MaxUp) / megabit,
 		}
 	}
@@ -156,6 +156,7 @@ func (x *Examiner) reportCosts(r *report.Report) {
 	}
 	r.UploadMbit, r.DownloadMbit = describe(&t.Upload, s.Participants, megabit), describe(&t.Download, s.Participants, megabit)
 	r.PacketsPerS, r.IntroducerMbit = describe(&t.Packets, s.Participants, 1), describe(&t.Introducers, s.Introducers, megabit)
+	r.ServerMbit = describe(&t.Servers, s.Servers(), megabit)
 	r.BytesPerDelivery = ratio(float64(t.Upload.Total+t.Introducers.Total)/8, float64(t.Deliveries))
 	r.CPUSPerMillion = ratio(float64(t.CPU)/1e9, float64(t.Deliveries)/1e6)
 	r.RSSMB = report.Memory{Mean: ratio(float64(t.RSS)/megabyte, float64(s.Participants)), Max: report.Figure(t.MaxRSS) / megabyte}

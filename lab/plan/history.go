@@ -16,9 +16,9 @@ type Hit struct {
 	Kind               scenario.Kind
 	// At and End are equal for Readdress, and for Join, which lasts from the start of the run to then.
 	// Vanish ends at mono.Never.
-	At, End     mono.Time
-	OneWay      bool
-	Age, Offset time.Duration
+	At, End            mono.Time
+	OneWay, ClockStops bool
+	Age, Offset        time.Duration
 }
 
 // From is when the node begins to suffer the hit.
@@ -112,6 +112,11 @@ func (h *History) Skew(node int, now mono.Time) time.Duration {
 		}
 	}
 	return skew
+}
+
+// ClockStopped reports whether a node is frozen with its monotonic clock standing still.
+func (h *History) ClockStopped(node int, now mono.Time) bool {
+	return h.any(node, func(hit *Hit) bool { return hit.ClockStops && hit.Covers(now) })
 }
 
 // Passes reports whether the Offline and Partition faults let a packet through.

@@ -2,7 +2,7 @@
 // members, who sends what when, and whom each fault hits. All of it follows from the seed, so every
 // machine of a run works out the same plan.
 //
-// Nodes are numbered from zero, phones before introducers. Channels are numbered across all tables.
+// Nodes are numbered from zero: phones, then servers, then introducers. Channels are numbered across all tables.
 package plan
 
 import (
@@ -17,12 +17,17 @@ import (
 	"kestrel.example/skein/lab/scenario"
 )
 
-// introducerBits is an introducer's rate each way, in bits a second.
-const introducerBits = 100e6
+const (
+	// introducerBits and serverBits are rates each way, in bits a second.
+	introducerBits, serverBits = 100e6, 1e9
+	// ServerDelay is a server's access delay, and ServerSync the time that its disk takes to sync.
+	ServerDelay, ServerSync = 2 * time.Millisecond, time.Millisecond
+)
 
 // Plan is the part of a run that does not depend on how it goes. It never changes.
 type Plan struct {
 	Scenario *scenario.Scenario
+	// Phones counts the servers too, which run the same program.
 	Phones   int
 	Channels []Channel
 
@@ -34,25 +39,30 @@ type Plan struct {
 type Channel struct {
 	// Table is the index of the [[channels]] table that it was drawn from.
 	Table int
-	// Members are in order of how much they write, most first.
+	// Members are in order of how much they write, most first. Servers come last.
 	Members []int32
 	// Rate is in messages a second, outside bursts.
 	Rate    float64
 	Backlog int
 
-	weights []float64 // running sum of the members' shares of the traffic
-	slots   []Slot
+	weights   []float64 // running sum of the members' shares of the traffic
+	slots     []Slot
+	retaining map[int32]bool
 }
+
+// writers returns the members that are not servers.
+func (c *Channel) writers() []int32 { return c.Members[:len(c.weights)] }
 
 // Messages is one more than the greatest Seq that the channel can see.
 func (c *Channel) Messages() int { return c.Backlog + len(c.slots) }
 
 // New draws the plan of a valid scenario.
 func New(s *scenario.Scenario) *Plan {
-	p := &Plan{Scenario: s, Phones: s.Participants, channelsOf: make([][]int32, s.Participants)}
+	p := &Plan{Scenario: s, Phones: s.Participants + s.Servers()}
+	p.channelsOf = make([][]int32, p.Phones)
 	p.drawNATs()
 	rng := p.rand(forMembers, 0)
-	unplaced := rng.Perm(p.Phones)
+	unplaced, firstServer := rng.Perm(s.Participants), s.Participants
 	for table, spec := range s.Channels {
 		for range spec.Count {
 			size := logUniform(rng, float64(spec.Members.Low), float64(spec.Members.High))
@@ -60,8 +70,13 @@ func New(s *scenario.Scenario) *Plan {
 			c.Members, unplaced = p.drawMembers(rng, int(math.Round(size)), unplaced)
 			c.weights = zipf(len(c.Members), spec.AuthorSkew)
 			c.slots = p.drawSlots(len(p.Channels), &c)
+			c.retaining = p.drawRetaining(len(p.Channels), c.Members, spec.RetainShare)
+			for server := firstServer; server < firstServer+spec.Servers; server++ {
+				c.Members, p.channelsOf[server] = append(c.Members, int32(server)), append(p.channelsOf[server], int32(len(p.Channels)))
+			}
 			p.Channels = append(p.Channels, c)
 		}
+		firstServer += spec.Servers
 	}
 	return p
 }
@@ -74,7 +89,7 @@ func (p *Plan) drawMembers(rng *rand.Rand, size int, unplaced []int) (members []
 		if len(unplaced) > 0 {
 			phone, unplaced = unplaced[0], unplaced[1:]
 		} else {
-			phone = rng.IntN(p.Phones)
+			phone = rng.IntN(p.Scenario.Participants)
 		}
 		if in := p.channelsOf[phone]; len(in) == 0 || in[len(in)-1] != channel {
 			p.channelsOf[phone] = append(in, channel)
@@ -87,10 +102,10 @@ func (p *Plan) drawMembers(rng *rand.Rand, size int, unplaced []int) (members []
 
 // drawNATs gives each kind its exact share of the phones.
 func (p *Plan) drawNATs() {
-	network := p.Scenario.Network
-	symmetric, behind := shareOf(network.SymmetricNAT, p.Phones), shareOf(network.NAT, p.Phones)
+	network, phones := p.Scenario.Network, p.Scenario.Participants
+	symmetric, behind := shareOf(network.SymmetricNAT, phones), shareOf(network.NAT, phones)
 	p.nats = make([]impair.NATKind, p.Phones)
-	for i, phone := range p.rand(forNATs, 0).Perm(p.Phones)[:behind] {
+	for i, phone := range p.rand(forNATs, 0).Perm(phones)[:behind] {
 		p.nats[phone] = impair.Cone
 		if i < symmetric {
 			p.nats[phone] = impair.Symmetric
@@ -98,7 +113,35 @@ func (p *Plan) drawNATs() {
 	}
 }
 
-// Nodes is the number of phones and introducers.
+func (p *Plan) drawRetaining(channel int, members []int32, share float64) map[int32]bool {
+	if share == 0 {
+		return nil
+	}
+	retaining := map[int32]bool{}
+	for _, rank := range p.rand(forRetention, channel).Perm(len(members))[:shareOf(share, len(members))] {
+		retaining[members[rank]] = true
+	}
+	return retaining
+}
+
+// RetainBytes returns how much of a channel's history a member keeps, or 0 if it keeps all.
+func (p *Plan) RetainBytes(channel, phone int) int64 {
+	if c := &p.Channels[channel]; c.retaining[int32(phone)] {
+		return int64(p.Scenario.Channels[c.Table].RetainBytes)
+	}
+	return 0
+}
+
+// FromNow reports whether a member skips a channel's history whenever it joins with an empty disk.
+func (p *Plan) FromNow(channel, phone int, h *History) bool {
+	share := p.Scenario.Channels[p.Channels[channel].Table].FromNowShare
+	return share > 0 && h.Joiner(phone) && p.rand(forFromNow, channel<<32|phone).Float64() < share
+}
+
+// Server reports whether a node is a server.
+func (p *Plan) Server(node int) bool { return p.Scenario.Participants <= node && node < p.Phones }
+
+// Nodes is the number of phones, servers and introducers.
 func (p *Plan) Nodes() int { return p.Phones + p.Scenario.Introducers }
 
 // ChannelsOf returns the channels that a node is a member of, in ascending order.
@@ -115,12 +158,15 @@ func (p *Plan) Link(node int) impair.Profile {
 	if node >= p.Phones {
 		return impair.Profile{Jitter: n.Jitter, Duplicate: n.Duplicate, Uplink: introducerBits, Downlink: introducerBits}
 	}
+	if p.Server(node) {
+		return impair.Profile{Delay: ServerDelay, Jitter: n.Jitter, Duplicate: n.Duplicate, Uplink: serverBits, Downlink: serverBits}
+	}
 	rng := p.rand(forLinks, node)
 	return impair.Profile{
 		LossIn: between(rng, n.LossIn), LossOut: between(rng, n.LossOut), LossBurst: n.LossBurst,
 		Delay: between(rng, n.Delay), Jitter: n.Jitter, Duplicate: n.Duplicate,
 		Uplink: between(rng, n.UplinkMbit) * 1e6, Downlink: between(rng, n.DownlinkMbit) * 1e6,
-		NAT: p.nats[node],
+		NAT: p.nats[node], NATTimeout: between(rng, n.NATTimeout),
 	}
 }
 
@@ -165,6 +211,8 @@ const (
 	forSlots
 	forAuthors
 	forFaults
+	forRetention
+	forFromNow
 )
 
 func (p *Plan) rand(use purpose, index int) *rand.Rand {

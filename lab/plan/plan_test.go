@@ -101,7 +101,7 @@ func playOut(t *testing.T, p *Plan) *Schedule {
 	if at, ok := s.Pending(); !ok || at != 60*second {
 		t.Fatal("the pending round is at", at)
 	}
-	top := s.TopUploaders(func(phone int) uint64 { return uint64(phone) })
+	top := s.TopUploaders(func(phone int) Load { return Load{Uploaded: uint64(phone)} })
 	for phone := top[1]; phone < p.Phones; phone++ {
 		if s.Down(phone, 60*second) == slices.Contains(top, phone) {
 			t.Errorf("top uploaders are %v, which is wrong about %d", top, phone)

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"kestrel.example/skein/internal/proto/mono"
@@ -74,9 +75,28 @@ func (s *Schedule) Pending() (at mono.Time, ok bool) {
 	return s.rounds[0].at, true
 }
 
-// TopUploaders returns the phones that the pending round hits, given what each has uploaded lately.
-func (s *Schedule) TopUploaders(uploaded func(phone int) uint64) []int {
-	return s.top(s.rounds[0], func(phone int) float64 { return float64(uploaded(phone)) })
+// Load is what a phone has done in the last five seconds.
+type Load struct {
+	// Uploaded counts bytes, and Carried the messages of other authors that it published.
+	Uploaded, Carried uint64
+}
+
+// TopUploaders returns the phones that the pending round hits: first the one that has carried most, if
+// any has carried, and then those that have uploaded most.
+func (s *Schedule) TopUploaders(load func(phone int) Load) []int {
+	phones, _ := s.candidates(s.rounds[0])
+	loads, carrier, most := make([]Load, s.plan.Phones), nobody, uint64(0)
+	for _, phone := range phones {
+		if loads[phone] = load(phone); loads[phone].Carried > most {
+			carrier, most = phone, loads[phone].Carried
+		}
+	}
+	return s.top(s.rounds[0], func(phone int) float64 {
+		if phone == carrier {
+			return math.Inf(1)
+		}
+		return float64(loads[phone].Uploaded)
+	})
 }
 
 // Resolve lets the pending round hit the given phones, and draws on.
@@ -116,7 +136,7 @@ func (s *Schedule) strike(r round, nodes []int) {
 		hit := Hit{
 			Fault: r.table, Round: r.number, Node: node, Kind: r.Kind,
 			At: r.at, End: min(r.at.Add(lasts), s.plan.Scenario.End()),
-			OneWay: r.OneWay, Age: r.Age, Offset: between(rng, r.Offset),
+			OneWay: r.OneWay, ClockStops: r.ClockStops, Age: r.Age, Offset: between(rng, r.Offset),
 		}
 		switch r.Kind {
 		case scenario.Join, scenario.Readdress:
@@ -137,7 +157,7 @@ func (s *Schedule) choose(r round) []int {
 		rates := make([]float64, s.plan.Phones)
 		for i := range s.plan.Channels {
 			c := &s.plan.Channels[i]
-			for rank, phone := range c.Members {
+			for rank, phone := range c.writers() {
 				rates[phone] += c.Rate * c.share(rank)
 			}
 		}
@@ -164,19 +184,22 @@ func (s *Schedule) top(r round, score func(phone int) float64) []int {
 
 // candidates returns the nodes that a round may hit, and how many of them it does.
 func (s *Schedule) candidates(r round) (nodes []int, count int) {
-	first, end := 0, s.plan.Phones
+	first, end := 0, s.plan.Scenario.Participants
 	if r.Who == scenario.Introducers {
 		first, end = s.plan.Phones, s.plan.Nodes()
+	}
+	count = r.Count
+	if count == 0 && r.Share > 0 {
+		count = max(1, shareOf(r.Share, end-first))
+	}
+	if r.Who == scenario.TopUploaders {
+		end = s.plan.Phones // nothing else hits servers
 	}
 	nodes = make([]int, 0, end-first)
 	for node := first; node < end; node++ {
 		if !s.Down(node, r.at) && (r.Kind != scenario.Join || !s.Joiner(node)) {
 			nodes = append(nodes, node)
 		}
-	}
-	count = r.Count
-	if count == 0 && r.Share > 0 {
-		count = max(1, shareOf(r.Share, end-first))
 	}
 	return nodes, min(count, len(nodes))
 }

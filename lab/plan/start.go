@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/format/invite"
@@ -15,19 +16,22 @@ const (
 	inviteContacts = 3
 )
 
-// StartOf returns when a node first starts, unless it joins later: the introducers at once, and the
-// phones one after another.
+// StartOf returns when a node first starts, unless it joins later: the introducers and servers at
+// once, and the phones one after another.
 func (p *Plan) StartOf(node int) mono.Time {
-	if node >= p.Phones {
+	phones := p.Scenario.Participants
+	if node >= phones {
 		return 0
 	}
-	return mono.Time(p.Scenario.Warmup / startShare / time.Duration(p.Phones) * time.Duration(node))
+	return mono.Time(p.Scenario.Warmup / startShare / time.Duration(phones) * time.Duration(node))
 }
 
 // Contacts returns the members that a channel's invite names. There are none if it names introducers.
 func (p *Plan) Contacts(channel int, h *History) (phones []int) {
-	for _, joiners := range []bool{false, true} { // those who are there from the start come first
-		for _, member := range p.Channels[channel].Members {
+	c := &p.Channels[channel]
+	members := slices.Concat(c.Members[len(c.writers()):], c.writers()) // servers first
+	for _, joiners := range []bool{false, true} {                       // those who are there from the start come first
+		for _, member := range members {
 			if p.Scenario.Introducers > 0 || len(phones) == inviteContacts {
 				return phones
 			}

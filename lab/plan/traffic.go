@@ -91,7 +91,7 @@ func (c *Channel) drawAbleAuthor(rng *rand.Rand, able func(phone int) bool) int 
 		}
 	}
 	chosen, total := nobody, 0.0
-	for rank, phone := range c.Members {
+	for rank, phone := range c.writers() {
 		if able(int(phone)) {
 			total += c.share(rank)
 			if rng.Float64()*total <= c.share(rank) {

@@ -57,6 +57,7 @@ type Report struct {
 	DownloadMbit     Rate   `json:"download_mbit"`
 	PacketsPerS      Rate   `json:"packets_per_s"`
 	IntroducerMbit   Rate   `json:"introducer_mbit"`
+	ServerMbit       Rate   `json:"server_mbit"`
 	BytesPerDelivery Figure `json:"bytes_per_delivery"`
 	// CPUSPerMillion and RSSMB are zero unless the driver measured them.
 	CPUSPerMillion Figure `json:"cpu_s_per_million"`

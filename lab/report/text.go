@@ -82,11 +82,15 @@ func (r *Report) faultRows() [][]any {
 
 func (r *Report) trafficRows() [][]any {
 	row := func(name string, rate Rate) []any { return []any{name, rate.Mean, rate.P99, rate.Max} }
-	return [][]any{
+	rows := [][]any{
 		{"traffic", "mean", "p99", "max"},
 		row("upload, Mbit/s", r.UploadMbit), row("download, Mbit/s", r.DownloadMbit),
 		row("packets sent a second", r.PacketsPerS), row("introducers, Mbit/s", r.IntroducerMbit),
 	}
+	if r.ServerMbit.Max > 0 {
+		rows = append(rows, row("servers, Mbit/s", r.ServerMbit))
+	}
+	return rows
 }
 
 func (r *Report) costRows() [][]any {

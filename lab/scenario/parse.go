@@ -83,20 +83,25 @@ func readNetwork(t *table) Network {
 		DownlinkMbit: get(t, "downlink_mbit", pair(number), Range[float64]{30, 30}),
 		NAT:          get(t, "nat", number, 0),
 		SymmetricNAT: get(t, "symmetric_nat", number, 0),
+		NATTimeout:   get(t, "nat_timeout", pair(duration), Range[time.Duration]{30 * time.Second, 30 * time.Second}),
 	}
 }
 
 func readChannels(t *table) Channels {
 	c := Channels{
-		Count:      get(t, "count", whole, 1),
-		Members:    need(t, "members", pair(whole)),
-		Rate:       need(t, "rate", pair(number)),
-		AuthorSkew: get(t, "author_skew", number, 1),
-		ReplyShare: get(t, "reply_share", number, 0.3),
-		SizeMedian: get(t, "size_median", whole, 60),
-		SizeMax:    get(t, "size_max", whole, 4096),
-		Backlog:    get(t, "backlog", whole, 0),
-		Bursts:     children(t, "bursts", readBurst),
+		Count:        get(t, "count", whole, 1),
+		Members:      need(t, "members", pair(whole)),
+		Rate:         need(t, "rate", pair(number)),
+		AuthorSkew:   get(t, "author_skew", number, 1),
+		ReplyShare:   get(t, "reply_share", number, 0.3),
+		SizeMedian:   get(t, "size_median", whole, 60),
+		SizeMax:      get(t, "size_max", whole, 4096),
+		Backlog:      get(t, "backlog", whole, 0),
+		Bursts:       children(t, "bursts", readBurst),
+		RetainShare:  get(t, "retain_share", number, 0),
+		RetainBytes:  get(t, "retain_bytes", whole, 0),
+		FromNowShare: get(t, "from_now_share", number, 0),
+		Servers:      get(t, "servers", whole, 0),
 	}
 	c.SizeP99 = get(t, "size_p99", whole, max(600, c.SizeMedian))
 	return c
@@ -133,6 +138,8 @@ func readFault(t *table) Fault {
 	switch f.Kind {
 	case Partition:
 		f.OneWay = get(t, "one_way", as[bool]("true or false"), false)
+	case Pause:
+		f.ClockStops = get(t, "clock_stops", as[bool]("true or false"), false)
 	case Rollback:
 		f.Age = need(t, "age", duration)
 	case ClockSkew:

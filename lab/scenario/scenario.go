@@ -30,6 +30,14 @@ func (s *Scenario) End() mono.Time { return s.Start().Add(s.Duration) }
 // Deadline is when everything must have arrived.
 func (s *Scenario) Deadline() mono.Time { return s.End().Add(s.Settle) }
 
+// Servers returns the number of servers in all channels.
+func (s *Scenario) Servers() (n int) {
+	for i := range s.Channels {
+		n += s.Channels[i].Servers
+	}
+	return n
+}
+
 // Range is a pair of bounds to draw between.
 type Range[T int | float64 | time.Duration] struct{ Low, High T }
 
@@ -47,6 +55,8 @@ type Network struct {
 	UplinkMbit, DownlinkMbit Range[float64]
 	// NAT and SymmetricNAT are both shares of all phones. The second is part of the first.
 	NAT, SymmetricNAT float64
+	// NATTimeout is how long a NAT keeps a mapping.
+	NATTimeout Range[time.Duration]
 }
 
 // Channels describes Count channels of one sort.
@@ -59,6 +69,13 @@ type Channels struct {
 	SizeMedian, SizeP99, SizeMax int
 	Backlog                      int
 	Bursts                       []Burst
+	// RetainShare of each channel's members keep only RetainBytes of its history.
+	RetainShare float64
+	RetainBytes int
+	// FromNowShare of the members that a Join hits skip the history.
+	FromNowShare float64
+	// Servers are further members of all Count channels. They are not among the participants, and never write.
+	Servers int
 }
 
 // Burst multiplies a channel's rate for a while.
@@ -74,12 +91,13 @@ type Fault struct {
 	At, Until, Every time.Duration
 	For              Range[time.Duration]
 	// Count is the number of nodes hit in a round. If it is zero, Share says.
-	Count  int
-	Share  float64
-	Who    Who
-	OneWay bool                 // Partition only
-	Age    time.Duration        // Rollback only
-	Offset Range[time.Duration] // ClockSkew only
+	Count      int
+	Share      float64
+	Who        Who
+	OneWay     bool                 // Partition only
+	ClockStops bool                 // Pause only
+	Age        time.Duration        // Rollback only
+	Offset     Range[time.Duration] // ClockSkew only
 }
 
 // Kind is what a fault does to a node.

@@ -32,6 +32,7 @@ func TestDefaults(t *testing.T) {
 		Network: Network{
 			LossIn: Range[float64]{0.1, 0.2}, Delay: Range[time.Duration]{10 * ms, 30 * ms}, Jitter: 10 * ms,
 			UplinkMbit: Range[float64]{10, 10}, DownlinkMbit: Range[float64]{30, 30},
+			NATTimeout: Range[time.Duration]{30 * time.Second, 30 * time.Second},
 		},
 		Channels: []Channels{{
 			Count: 1, Members: Range[int]{2, 10}, Rate: Range[float64]{1, 2},
@@ -74,6 +75,11 @@ func TestErrorsNameTheKey(t *testing.T) {
 		least + "[network]\nnat = 0.1\nsymmetric_nat = 0.2":   "network.symmetric_nat",
 		least + "[[channels]]\nmembers = 11\nrate = 1":        "channels[1].members: 11 is out of range",
 		least + "[[channels]]\nmembers = 2\nrate = [0, 1]":    "channels[1].rate",
+		least + "retain_share = 0.5":                          "channels[0].retain_bytes: must be above 0",
+		least + "from_now_share = 2":                          "channels[0].from_now_share: 2 is out of range",
+		least + "servers = -1":                                "channels[0].servers: -1 is out of range",
+		least + "[network]\nnat_timeout = '0s'":               "network.nat_timeout: 0s is out of range",
+		fault + "kind = 'kill'\nclock_stops = true":           "faults[0].clock_stops: unknown key",
 		least + "reply_share = 1":                             "channels[0].reply_share",
 		least + "bursts = [{at = '1s', factr = 2}]":           "channels[0].bursts[0].factr: unknown key",
 		least + "[faults]\nkind = 'kill'":                     "faults: want a list of tables",

@@ -3,6 +3,7 @@ package scenario
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 )
 
@@ -12,6 +13,7 @@ const (
 	maxTime     = 10_000 * time.Hour
 	maxOffset   = 100 * maxTime
 	maxNodes    = 10_000_000
+	maxServers  = 10_000
 	maxMessages = 100_000_000
 	maxRounds   = 1_000_000
 	maxPayload  = 1 << 24 // bytes
@@ -53,6 +55,7 @@ func (n Network) validate(p *problems) {
 	within(p, "network.duplicate", n.Duplicate, 0, 1)
 	rangeWithin(p, "network.uplink_mbit", n.UplinkMbit, minMbit, maxMbit)
 	rangeWithin(p, "network.downlink_mbit", n.DownlinkMbit, minMbit, maxMbit)
+	rangeWithin(p, "network.nat_timeout", n.NATTimeout, time.Millisecond, maxTime)
 	if within(p, "network.nat", n.NAT, 0, 1) {
 		within(p, "network.symmetric_nat", n.SymmetricNAT, 0, n.NAT)
 	}
@@ -74,6 +77,12 @@ func (c Channels) validate(p *problems, path string, s *Scenario) {
 	}
 	within(p, path+"size_max", c.SizeMax, 1, maxPayload)
 	within(p, path+"backlog", c.Backlog, 0, maxMessages)
+	within(p, path+"retain_share", c.RetainShare, 0, 1)
+	if within(p, path+"retain_bytes", c.RetainBytes, 0, math.MaxInt) && c.RetainShare > 0 && c.RetainBytes == 0 {
+		p.add(path+"retain_bytes", "must be above 0 if retain_share is")
+	}
+	within(p, path+"from_now_share", c.FromNowShare, 0, 1)
+	within(p, path+"servers", c.Servers, 0, maxServers)
 	seconds := s.Duration.Seconds()
 	for i, b := range c.Bursts {
 		burst := fmt.Sprintf("%sbursts[%d].", path, i)
@@ -98,8 +107,12 @@ func (f Fault) validate(p *problems, path string, s *Scenario) {
 	within(p, path+"age", f.Age, 0, maxTime)
 	rangeWithin(p, path+"offset", f.Offset, -maxOffset, maxOffset)
 	nodes := s.Participants
-	if f.Who == Introducers {
+	switch f.Who {
+	case Introducers:
 		nodes = s.Introducers
+	case TopUploaders:
+		nodes += s.Servers()
+	default:
 	}
 	within(p, path+"count", f.Count, 0, nodes)
 	if f.Kind == Join && f.Who == TopUploaders {

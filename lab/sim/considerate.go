@@ -19,7 +19,7 @@ func (c *chaos) key(send plan.Send) string {
 func (c *chaos) opened() {
 	if c != nil && c.considerate {
 		c.asleep = false
-		c.m.node.SetMetered(c.m.clock, c.metered)
+		c.m.node.SetMetered(c.m.mono(), c.metered)
 	}
 }
 
@@ -29,9 +29,9 @@ func (c *chaos) conform(now mono.Time) {
 		return
 	}
 	if c.asleep = !c.asleep; c.asleep {
-		c.m.node.Sleep(c.m.clock)
+		c.m.node.Sleep(c.m.mono())
 	} else {
-		c.m.node.Wake(c.m.clock)
+		c.m.node.Wake(c.m.mono())
 	}
 }
 
@@ -43,14 +43,14 @@ func (c *chaos) forewarn(kind scenario.Kind) {
 	case kind == scenario.Readdress:
 		m.at(m.clock+1, func(mono.Time) { c.networkChanged() })
 	case kind == scenario.Kill && m.commit == nil:
-		_ = m.node.Close(m.clock) // whatever it says, the process ends
+		_ = m.node.Close(m.mono()) // whatever it says, the process ends
 		m.stop()
 	}
 }
 
 func (c *chaos) networkChanged() {
 	if m := c.m; m.node != nil && !m.frozen {
-		m.node.NetworkChanged(m.clock)
+		m.node.NetworkChanged(m.mono())
 		m.settle()
 	}
 }

@@ -112,6 +112,7 @@ func (r *run) conform(h *host, now mono.Time) {
 	}
 	m := r.members[h.index]
 	m.disk.SetFull(under(scenario.DiskFull))
+	m.stopClock(r.schedule.ClockStopped(h.index, now))
 	m.skew = r.schedule.Skew(h.index, now)
 	m.stalled = under(scenario.SlowApp)
 	switch {

@@ -62,7 +62,7 @@ func newHost(w *world, index int, link *impair.Link, recorder *judge.Recorder) *
 	w.due[index].Store(int64(mono.Never))
 	return &host{
 		mail: mailbox{first: mono.Never}, delay: link.Delay, world: w, index: index,
-		link: link, nat: impair.NewNAT(link.NAT, listenPort), addr: hostAddr(index, 0),
+		link: link, nat: link.NewNAT(listenPort), addr: hostAddr(index, 0),
 		serial: uint64(index) << serialBits, recorder: recorder,
 	}
 }
@@ -73,7 +73,7 @@ func (h *host) socketAddr() netip.AddrPort { return netip.AddrPortFrom(h.addr, l
 // readdress moves the host to another address, without telling its program.
 func (h *host) readdress() {
 	h.moves++
-	h.addr, h.nat = hostAddr(h.index, h.moves), impair.NewNAT(h.link.NAT, listenPort)
+	h.addr, h.nat = hostAddr(h.index, h.moves), h.link.NewNAT(listenPort)
 }
 
 // halt ends the host's program, and closes its socket.

@@ -80,7 +80,7 @@ func (m *member) opened() error {
 		s := &m.seats[i]
 		if s.channel = m.node.Channel(s.id); s.channel == nil {
 			var err error
-			if s.channel, err = m.node.Join(m.clock, s.settings); err != nil {
+			if s.channel, err = m.node.Join(m.mono(), m.settingsFor(s.room)); err != nil {
 				return err
 			}
 		}
@@ -95,6 +95,13 @@ func (m *member) opened() error {
 	m.unread = true
 	m.chaos.opened()
 	return nil
+}
+
+// settingsFor returns a room's invite, with this member's choices.
+func (m *member) settingsFor(r *room) engine.Settings {
+	settings, p := r.settings, m.run.plan
+	settings.RetainBytes, settings.FromNow = p.RetainBytes(r.index, m.index), p.FromNow(r.index, m.index, m.run.schedule.History)
+	return settings
 }
 
 func (m *member) next() mono.Time {
@@ -116,7 +123,7 @@ func (m *member) act() {
 	}
 	room := &m.run.rooms[send.Channel]
 	m.recorder.Sending(m.clock, send)
-	id, _, err := m.seat(room.id).channel.Send(m.clock, m.chaos.key(send), send.Payload)
+	id, _, err := m.seat(room.id).channel.Send(m.mono(), m.chaos.key(send), send.Payload)
 	switch {
 	case m.crashed:
 	case err != nil:
@@ -146,6 +153,13 @@ func (m *member) event(e *engine.Event) {
 		})
 	case engine.Published:
 		m.run.blackholes.published(m.host, e.Bundle)
+		carried, self := 0, m.node.Key()
+		for i := range e.Bundle.Messages {
+			if e.Bundle.Messages[i].Author != self {
+				carried++
+			}
+		}
+		m.recorder.Carried(m.clock, carried)
 	default:
 	}
 }
@@ -221,6 +235,8 @@ func (m *member) read(s *seat) {
 	}
 	switch mayBeStale := m.chaos.mayBeStale(s); {
 	case err == nil:
+	case errors.Is(err, store.ErrTrimmed):
+		s.position, m.unread = s.channel.First(), true
 	case errors.Is(err, store.ErrStalePosition) && mayBeStale:
 		m.run.complain(m.host, "read", store.ErrStalePosition)
 		m.startOver()

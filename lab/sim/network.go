@@ -87,9 +87,13 @@ func (h *host) send(to netip.AddrPort, data []byte, cargo []engine.Cargo) {
 	if len(cargo) > 0 {
 		w.customs.departs(h, index, cargo)
 	}
-	from := netip.AddrPortFrom(h.addr, h.nat.Out(h.clock, to))
 	times, copies := h.link.Send(h.clock, len(data))
-	if !w.passes(h.index, index, h.clock) {
+	passes := w.passes(h.index, index, h.clock)
+	if copies == 0 || !passes && !w.passes(h.index, h.index, h.clock) {
+		return // lost on the uplink, or the phone is offline: its NAT sees nothing
+	}
+	from := netip.AddrPortFrom(h.addr, h.nat.Out(h.clock, to))
+	if !passes {
 		return
 	}
 	if w.queue != nil {

@@ -41,6 +41,10 @@ type phone struct {
 	keySeed [32]byte
 	boots   uint64
 	skew    time.Duration // of the wall clock
+	// The monotonic clock has stood still for stood in all. While stopped is set, it has since stoppedAt.
+	stood     time.Duration
+	stopped   bool
+	stoppedAt mono.Time
 
 	disk *memdisk.Disk
 	// sabotage, if set, comes before each disk operation and may fail it.
@@ -71,6 +75,22 @@ const (
 	commitRan
 )
 
+// mono returns the time on the node's monotonic clock.
+func (p *phone) mono() mono.Time { return p.clock.Add(-p.stood) }
+
+// nodeDeadline returns the node's deadline on the world's clock.
+func (p *phone) nodeDeadline() mono.Time {
+	return min(p.node.Deadline(), mono.Never.Add(-p.stood)).Add(p.stood)
+}
+
+// stopClock stops the monotonic clock of a frozen phone, or lets it run on.
+func (p *phone) stopClock(stop bool) {
+	if p.stopped {
+		p.stood += p.clock.Sub(p.stoppedAt)
+	}
+	p.stopped, p.stoppedAt = stop, p.clock
+}
+
 // start opens the node on the phone's disk, and its app. On an error the phone stays down.
 func (p *phone) start() error {
 	p.boots++
@@ -81,7 +101,7 @@ func (p *phone) start() error {
 	c.Rand = rand.NewChaCha8(sha256.Sum256(binary.AppendUvarint(binary.AppendUvarint(p.keySeed[:], p.boots), uint64(p.index))))
 	c.Key, c.Trace = ed25519.NewKeyFromSeed(p.keySeed[:]), p.world.customs != nil
 	c.Wall = func() time.Time { return epoch.Add(time.Duration(p.clock)).Add(p.skew) }
-	node, err := engine.Open(p.clock, c)
+	node, err := engine.Open(p.mono(), c)
 	if err != nil {
 		return err
 	}
@@ -142,7 +162,7 @@ func (p *phone) Event(e engine.Event) {
 func (p *phone) deadline() mono.Time { return p.due }
 
 func (p *phone) receive(in arrival) {
-	p.node.Receive(p.clock, in.from, in.data[:in.size])
+	p.node.Receive(p.mono(), in.from, in.data[:in.size])
 	p.settle()
 }
 
@@ -152,8 +172,8 @@ func (p *phone) step() {
 		p.advanceCommit()
 	case p.app.next() <= p.clock:
 		p.app.act()
-	case p.node.Deadline() <= p.clock:
-		p.node.Tick(p.clock)
+	case p.nodeDeadline() <= p.clock:
+		p.node.Tick(p.mono())
 	}
 	p.settle()
 }
@@ -167,7 +187,7 @@ func (p *phone) advanceCommit() {
 	if p.commitAt <= p.clock {
 		commit := p.commit
 		p.commit = nil
-		p.node.FinishCommit(p.clock, commit)
+		p.node.FinishCommit(p.mono(), commit)
 	}
 }
 
@@ -182,7 +202,7 @@ func (p *phone) settle() {
 		clear(p.events)
 		p.events = p.events[:0]
 		if p.commit == nil {
-			p.commit = p.node.BeginCommit(p.clock)
+			p.commit = p.node.BeginCommit(p.mono())
 			p.stage, p.commitAt = commitWaiting, p.clock.Add(p.cost.Sync)
 		}
 		again = len(p.events) > 0
@@ -191,7 +211,7 @@ func (p *phone) settle() {
 		p.stop()
 		return
 	}
-	p.due = min(p.node.Deadline(), p.app.next())
+	p.due = min(p.nodeDeadline(), p.app.next())
 	if p.commit != nil {
 		p.due = min(p.due, p.commitAt)
 	}

@@ -135,6 +135,9 @@ func (r *run) newMember(h *host, o Options) *member {
 		host: h, app: m, cost: r.scenario.Phone, keySeed: r.plan.KeySeed(h.index),
 		config: engine.Config{NoCarriers: o.NoCarriers},
 	}
+	if r.plan.Server(h.index) {
+		m.cost.Sync = plan.ServerSync
+	}
 	if o.MockCiphers {
 		m.config.Suite = mockSuite{}
 	}
@@ -172,9 +175,7 @@ func (r *run) advance(ctx context.Context, end mono.Time) error {
 		if err := r.runUntil(ctx, min(pending, end)); err != nil || pending >= end {
 			return err
 		}
-		r.schedule.Resolve(r.schedule.TopUploaders(func(phone int) uint64 {
-			return r.hosts[phone].recorder.RecentUpload(pending)
-		}))
+		r.schedule.Resolve(r.schedule.TopUploaders(func(phone int) plan.Load { return r.hosts[phone].recorder.Load(pending) }))
 		r.takeSchedule()
 	}
 }

@@ -32,8 +32,9 @@ const (
 
 // world is a set of hosts and the network between them.
 type world struct {
-	hosts      []*host // phones, then introducers
-	phones     int
+	hosts      []*host       // phones, then servers, then introducers
+	phones     int           // with the servers
+	firstFast  int           // the first host with next to no access delay: a server or an introducer
 	leastDelay time.Duration // of any phone's link
 	codec      wire.Codec
 	workers    int
@@ -63,12 +64,12 @@ type errand struct {
 // newWorld returns the hosts of a plan, with nothing running on them.
 func newWorld(p *plan.Plan, workers int) *world {
 	w := &world{
-		codec: fixture.NewSharedCodec(), workers: workers, phones: p.Phones, leastDelay: time.Hour,
+		codec: fixture.NewSharedCodec(), workers: workers, phones: p.Phones, firstFast: p.Scenario.Participants, leastDelay: time.Hour,
 		hosts: make([]*host, p.Nodes()), due: make([]atomic.Int64, p.Nodes()),
 	}
 	for i := range w.hosts {
 		w.hosts[i] = newHost(w, i, p.NewLink(i), judge.NewRecorder(p.Scenario.Start(), p.Scenario.End()))
-		if i < w.phones {
+		if i < w.firstFast {
 			w.leastDelay = min(w.leastDelay, w.hosts[i].link.Delay)
 		}
 	}
@@ -78,20 +79,37 @@ func newWorld(p *plan.Plan, workers int) *world {
 // runUntil does all that is due on the phones before end. Between two calls, hosts may be read and
 // changed.
 //
-// Introducers have no access delay, which would halve the window. So they run half a window behind:
+// Introducers and servers have next to no access delay, which would shrink the window.
+// So they run half a window behind:
 // by then they have every packet that they can get, and send every packet that the phones can get.
 func (w *world) runUntil(ctx context.Context, end mono.Time) error {
 	window := max(2*w.leastDelay, time.Nanosecond)
 	for w.now < end {
 		until := min(w.now.Add(window), end)
-		first := w.runHosts(w.phones, len(w.hosts), until.Add(-w.leastDelay))
-		first = min(first, w.runHosts(0, w.phones, until))
+		first, err := w.runFast(until.Add(-w.leastDelay))
+		if err != nil {
+			return err
+		}
+		first = min(first, w.runHosts(0, w.firstFast, until))
 		w.now = max(until, min(first, end))
 		if err := cmp.Or(w.runErrands(), ctx.Err()); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// runFast runs the introducers and servers up to until, in windows of their own, since a server's packet
+// may reach another of them after plan.ServerDelay. It returns the first time at which one had work.
+func (w *world) runFast(until mono.Time) (mono.Time, error) {
+	first := w.runHosts(w.firstFast, len(w.hosts), mono.LongAgo)
+	for next := first; next < until; next = w.runHosts(w.firstFast, len(w.hosts), mono.LongAgo) {
+		w.runHosts(w.firstFast, len(w.hosts), min(next.Add(plan.ServerDelay), until))
+		if err := w.runErrands(); err != nil {
+			return first, err
+		}
+	}
+	return first, nil
 }
 
 // runHosts runs a range of hosts up to until. It returns the first time at which one had work.

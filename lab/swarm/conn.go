@@ -86,7 +86,7 @@ func (c *conn) move(now mono.Time) {
 		}
 	}
 	if addr := madeUpAddr(c.Node, moves); addr != c.addr {
-		c.addr, c.nat = addr, impair.NewNAT(c.link.NAT, madeUpPort)
+		c.addr, c.nat = addr, c.link.NewNAT(madeUpPort)
 	}
 }
 
@@ -113,8 +113,11 @@ func (c *conn) WriteToUDPAddrPort(data []byte, to netip.AddrPort) (int, error) {
 	c.move(now)
 	c.meter.Sent(now, len(data)+impair.HeaderBytes)
 	to = wire.Unmap(to)
-	from := netip.AddrPortFrom(c.addr, c.nat.Out(now, to))
 	at, copies := c.link.Send(now, len(data))
+	if copies == 0 || c.history.Load().Under(c.Node, scenario.Offline, now) {
+		return len(data), nil
+	}
+	from := netip.AddrPortFrom(c.addr, c.nat.Out(now, to))
 	target, known := nodeAt(to.Addr(), c.Nodes)
 	if !known || !c.history.Load().Passes(c.Node, target, now) {
 		return len(data), nil

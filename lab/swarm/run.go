@@ -38,7 +38,7 @@ func RunSlice(ctx context.Context, c Config) error {
 	if err := c.checkIndex(); err != nil {
 		return err
 	}
-	perMachine := (c.Scenario.Participants + c.Scenario.Introducers) / len(c.Hosts)
+	perMachine := (c.Scenario.Participants + c.Scenario.Servers() + c.Scenario.Introducers) / len(c.Hosts)
 	switch {
 	case c.Port == 0 || int(c.Port)+perMachine > math.MaxUint16:
 		return fmt.Errorf("there is no room for %d ports from %d on", perMachine+1, c.Port)

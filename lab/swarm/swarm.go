@@ -296,7 +296,7 @@ func (s *swarm) pick(ctx context.Context) {
 	for at := s.knownUntil(); at != mono.Never && s.sleep(ctx, at.Add(-pickAhead)); at = s.knownUntil() {
 		s.mu.Lock()
 		now := s.now()
-		s.schedule.Resolve(s.schedule.TopUploaders(func(phone int) uint64 { return s.keepers[phone].meter.RecentUpload(now) }))
+		s.schedule.Resolve(s.schedule.TopUploaders(func(phone int) plan.Load { return plan.Load{Uploaded: s.keepers[phone].meter.RecentUpload(now)} }))
 		s.history.Store(plan.NewHistory(s.plan.Nodes(), s.schedule.Hits))
 		s.mu.Unlock()
 		for _, k := range s.keepers {
