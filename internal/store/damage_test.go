@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk/memdisk"
 )
@@ -26,7 +27,9 @@ type folder struct {
 func newFolder(t testing.TB) *folder {
 	f := &folder{disk: memdisk.New()}
 	s := open(t, f.disk, 1)
-	must(t, s.RaiseFloor(1))
+	var elsewhere cut.Cut
+	elsewhere.Add(wire.Chain{1}, 1)
+	must(t, s.Adopt(elsewhere, []wire.ID{{Height: 1}}))
 	s.segmentBytes = 1400
 	f.bundles = f.author.chain(t, s, 12)
 	for i := range 3 {
@@ -51,7 +54,7 @@ func (f *folder) mend(t *testing.T, s *Store) []line {
 		}
 		damaged := s.Damaged()
 		first := s.First()
-		must(t, s.Trim(0, 0))
+		must(t, s.Trim(0, 0, s.End(), nil))
 		if !errors.Is(err, ErrDamaged) || len(damaged) == 0 && s.First() == first {
 			t.Fatalf("%v, with nothing to do about it", err)
 		}
@@ -68,6 +71,9 @@ func (f *folder) mend(t *testing.T, s *Store) []line {
 // offerAgain offers every message again, alone and in a new bundle. Those still delivered must not be taken.
 func (f *folder) offerAgain(s *Store) {
 	for _, b := range f.bundles {
+		if s.Old(b) {
+			_ = s.Pass(append(s.Unclassified(b), b.ID), false)
+		}
 		if !slices.ContainsFunc(b.Cites, func(id wire.ID) bool { return !s.Has(id) }) {
 			_ = s.Append(b)
 		}
@@ -207,7 +213,7 @@ func TestSegmentBeyondRepairCountsAsTrimmed(t *testing.T) {
 	if err := s.Append(f.bundles[0]); !errors.Is(err, ErrDamaged) || s.Err() == nil {
 		t.Fatalf("Append must not guess: %v", err)
 	}
-	must(t, s.Trim(0, 0))
+	must(t, s.Trim(0, 0, s.End(), nil))
 	var trimmed *TrimmedError
 	if _, err := readFrom(s, Position{}); !errors.As(err, &trimmed) {
 		t.Fatal(err)

@@ -30,10 +30,12 @@ func put(t testing.TB, d *memdisk.Disk, name string, data []byte) {
 // A folder that format 1 wrote opens with all its positions.
 func TestFormat1(t *testing.T) {
 	f, old := newFolder(t), memdisk.New()
-	for _, name := range f.disk.Files() {
-		data, err := os.ReadFile(filepath.Join(golden, path.Base(name)))
+	files, err := os.ReadDir(golden)
+	must(t, err)
+	for _, file := range files {
+		data, err := os.ReadFile(filepath.Join(golden, file.Name()))
 		must(t, err)
-		put(t, old, name, data)
+		put(t, old, path.Join(testDir, file.Name()), data)
 	}
 	s := open(t, old, 2)
 	if end := s.End().String(); end != "15.ab98004f4fe4757e" || s.Dirty() || len(readAll(t, s)) != len(f.log) {

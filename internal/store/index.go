@@ -3,7 +3,6 @@ package store
 import (
 	"encoding/binary"
 	"slices"
-	"sort"
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk"
@@ -95,29 +94,14 @@ func (t *table) sortedMessages(count int) []loggedMessage {
 	return all
 }
 
-// index reads one segment's index. After a failure it reads zeros, and its methods return the error.
+// index reads one segment's index.
 type index struct {
-	store   *Store
+	pageReader
 	segment *segment
-	err     error
 }
 
-var zeroRow [recordRow]byte
-
-func (s *Store) index(g *segment) *index { return &index{store: s, segment: g} }
-
-func (x *index) row(a array, i int) []byte {
-	if x.err == nil {
-		var page []byte
-		if page, x.err = x.store.page(x.segment, a.firstPage+i/a.perPage()); x.err == nil {
-			return page[i%a.perPage()*a.width:]
-		}
-	}
-	return zeroRow[:]
-}
-
-func (x *index) rank(a array, k *wire.ID) int {
-	return sort.Search(a.rows, func(i int) bool { return fixedID(x.row(a, i)).Compare(*k) >= 0 })
+func (s *Store) index(g *segment) *index {
+	return &index{pageReader{store: s, file: fileKey{g.number, indexSuffix}, chain: g.end.chain}, g}
 }
 
 func (x *index) find(k *wire.ID) (int, bool, error) {
@@ -126,11 +110,8 @@ func (x *index) find(k *wire.ID) (int, bool, error) {
 		bundles.rows = 0
 	}
 	for _, a := range [...]array{bundles, messages} {
-		if rank := x.rank(a, k); rank < a.rows {
-			row := x.row(a, rank)
-			if fixedID(row) == *k {
-				return int(binary.BigEndian.Uint16(row[idSize:])), true, x.err
-			}
+		if row := x.search(a, k); row != nil {
+			return int(binary.BigEndian.Uint16(row[idSize:])), true, nil
 		}
 	}
 	return 0, false, x.err

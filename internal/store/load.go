@@ -48,7 +48,7 @@ func (s *Store) readBody(g *segment, p *place) *wire.Bundle {
 	if g.log.file != nil {
 		err = readFull(g.log.file, raw, int64(p.body.offset))
 	} else {
-		err = s.readAt(&a.log, g, logSuffix, raw, int64(p.body.offset))
+		err = s.readAt(&a.log, fileKey{g.number, logSuffix}, raw, int64(p.body.offset))
 	}
 	if err != nil {
 		return nil

@@ -35,27 +35,14 @@ func (s *Store) reaching(height uint64) []*segment {
 	return s.segments[searchBack(len(s.segments), func(i int) bool { return s.segments[i].end.top >= height }):]
 }
 
-func (s *Store) has(k wire.ID) (bool, error) {
-	if k.Height < s.floor {
-		return true, nil
-	}
-	at, err := s.find(&k)
-	return at.segment != nil, err
-}
-
-// Has reports whether id is a delivered bundle or message, or is below the floor.
-func (s *Store) Has(id wire.ID) bool {
-	has, _ := s.has(id)
-	return has
-}
-
-// Durable reports whether id is delivered and synced, and neither below the floor nor known to be damaged.
+// Durable reports whether the log holds id, synced and not known to be damaged.
 func (s *Store) Durable(id wire.ID) bool {
-	if id.Height < s.floor {
-		return false
-	}
 	at, _ := s.find(&id)
-	return at.segment != nil && at.record < s.durableRecords(at.segment) && s.damageAt(at) < 0
+	return at.segment != nil && s.durableAt(at)
+}
+
+func (s *Store) durableAt(at spot) bool {
+	return at.record < s.durableRecords(at.segment) && s.damageAt(at) < 0
 }
 
 func (s *Store) durableRecords(g *segment) int {

@@ -3,19 +3,13 @@ package store
 import (
 	"encoding/binary"
 	"errors"
-	"io/fs"
-	"path"
+	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
 )
 
-const (
-	// manifestName is the small file that lists the sealed segments, and the heads after them.
-	manifestName = "manifest"
-	// floorName is the small file that holds the floor, and says where the log starts. The caller's
-	// goroutine writes it, and commits write the manifest.
-	floorName = "floor"
-)
+// manifestName is the small file that lists the sealed segments, and the heads after them.
+const manifestName = "manifest"
 
 // origin is where a log starts.
 type origin struct {
@@ -58,38 +52,32 @@ func parseManifest(data []byte) (segments []*segment, heads []wire.ID, ok bool) 
 	return segments, heads, r.Err() == nil && len(segments) > 0
 }
 
-func (s *Store) writeFloor(floor uint64, first origin) error {
-	return WriteFile(s.fs, path.Join(s.dir, floorName), first.append(binary.AppendUvarint(nil, floor)))
-}
-
 // readOptional returns nil for a small file that is absent or beyond repair: the other files stand in.
-func (s *Store) readOptional(name string) ([]byte, error) {
-	data, err := ReadFile(s.fs, path.Join(s.dir, name))
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) {
+func (s *Store) readOptional(names []string, name string) ([]byte, error) {
+	if !slices.Contains(names, name) {
+		return nil, nil
+	}
+	data, err := ReadFile(s.fs, s.path(name))
+	if errors.Is(err, ErrDamaged) {
 		return nil, nil
 	}
 	return data, err
 }
 
-// loadSealed reads the floor and the manifest, and returns where the unsealed segments start.
-func (s *Store) loadSealed() (origin, error) {
-	floorData, floorErr := s.readOptional(floorName)
-	manifestData, manifestErr := s.readOptional(manifestName)
-	if err := errors.Join(floorErr, manifestErr); err != nil {
+// loadSealed reads the past and the manifest, and returns where the unsealed segments start.
+func (s *Store) loadSealed(names []string) (origin, error) {
+	first, pastErr := s.loadPast(names)
+	manifestData, manifestErr := s.readOptional(names, manifestName)
+	if err := errors.Join(pastErr, manifestErr); err != nil {
 		return origin{}, err
 	}
-	r := wire.NewReader(floorData)
-	floor, first := r.Uvarint(), readOrigin(&r)
-	if r.Err() != nil {
-		floor, first = 0, origin{number: 1}
-	}
-	s.floor = floor
 	segments, heads, ok := parseManifest(manifestData)
 	if !ok {
 		return first, nil
 	}
 	if g := segments[0]; g.number > first.number {
-		s.floor, first = max(s.floor, g.start.top+1), g.origin()
+		s.past.lose(g.start.top + 1)
+		first = g.origin()
 	}
 	s.heads = heads
 	if trimmed := first.number - segments[0].number; trimmed < uint64(len(segments)) {

@@ -204,10 +204,13 @@ func (m *model) forgetUnaccepted() {
 
 func (m *model) trim() {
 	if m.rng.IntN(10) == 0 {
-		_ = m.store.RaiseFloor(m.store.Top() / 2)
+		b := m.author.solo(1, m.deps()...)
+		if m.store.Pass([]wire.ID{b.ID}, true) == nil {
+			m.messages, m.twin.passed = append(m.messages, b), append(m.twin.passed, b.ID)
+		}
 	} else {
 		size := m.store.segmentBytes
-		_ = m.store.Trim(20_000, 0)
+		_ = m.store.Trim(20_000, 0, m.store.End(), nil)
 		m.store.segmentBytes = size
 	}
 	m.noteFloor()

@@ -72,12 +72,13 @@ func (m *model) checkLookups() {
 	}
 	for _, b := range probes {
 		id, has := b.ID, m.twin.has(b.ID)
-		kept, twisted := has && id.Height >= m.twin.floor, id
+		kept, twisted := holds(m.twin.records, id) && (id.Height >= m.twin.floor || s.Lookup(id) == Held), id
 		twisted.Hash[wire.HashSize-1]++
-		got := fmt.Sprint(s.Has(id), s.Has(id), s.Has(twisted), s.Durable(id))
-		want := fmt.Sprint(has, has, id.Height < m.twin.floor, kept && holds(m.twin.records[:m.twin.durable], id))
+		synced := holds(m.twin.records[:m.twin.durable], id)
+		got := fmt.Sprint(s.Has(id), s.Had(id), s.Lookup(twisted), s.Durable(id))
+		want := fmt.Sprint(has, synced, Absent, kept && synced)
 		if got != want {
-			m.t.Fatalf("%v: Has, HasRef, Has of a near miss and Durable are %s, want %s", id, got, want)
+			m.t.Fatalf("%v: Has, Had, Lookup of a near miss and Durable are %s, want %s", id, got, want)
 		}
 		if outer, inside := s.Enclosing(id); kept && inside != (outer != id) || inside && s.Get(outer).Find(id) == nil {
 			m.t.Fatalf("Enclosing(%v) = %v, %v", id, outer, inside)

@@ -24,27 +24,27 @@ func Open(fsys disk.FS, dir string, o Options) (*Store, error) {
 		err = s.recover(names)
 	} else {
 		s.segments = []*segment{newSegment(1, state{})}
+		s.durable = s.active().summary
 	}
 	if err != nil {
 		s.closeFiles()
 		return nil, err
 	}
-	s.durable, s.durableHeads = s.active().summary, slices.Clone(s.heads)
-	s.choresDue = s.outbox.stale || s.sealed < len(s.segments)-1
+	s.choresDue = s.choresDue || s.outbox.stale || s.sealed < len(s.segments)-1
 	return s, nil
 }
 
-// segmentNumber returns the number in the name of a log or an index.
+// segmentNumber returns the number in the name of a log, an index or a ledger.
 func segmentNumber(name string) (uint64, bool) {
 	suffix := path.Ext(name)
 	number, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 10, 64)
-	return number, err == nil && (suffix == logSuffix || suffix == indexSuffix)
+	return number, err == nil && (suffix == logSuffix || suffix == indexSuffix || suffix == ledgerSuffix)
 }
 
 // owned reports whether a store could have made a file of that name. Other files may share its folder.
 func owned(name string) bool {
 	_, isSegment := segmentNumber(name)
-	return isSegment || slices.ContainsFunc([]string{manifestName, floorName, outboxName}, func(small string) bool {
+	return isSegment || slices.ContainsFunc([]string{manifestName, floorName, forgottenName, passedName, chainsName, outboxName}, func(small string) bool {
 		return name == small || name == temporary(small)
 	})
 }
@@ -54,20 +54,27 @@ func (s *Store) recover(names []string) error {
 	if err := s.fs.SyncDir(s.dir); err != nil {
 		return err
 	}
-	next, err := s.loadSealed()
-	if err != nil {
+	next, sealedErr := s.loadSealed(names)
+	passedLost, passedErr := s.loadPassed(names)
+	if err := errors.Join(sealedErr, passedErr); err != nil {
 		return err
 	}
 	if err := s.recoverLog(next); err != nil {
 		return err
 	}
+	if passedLost {
+		s.passed.under = s.Top()
+	}
+	s.durable, s.durableHeads = s.active().summary, slices.Clone(s.heads)
+	if !slices.Contains(names, chainsName) {
+		s.noteUnfolded(s.summaries(s.sealed))
+	}
 	if err := s.recoverOutbox(); err != nil {
 		return err
 	}
 	for _, name := range names {
-		number, isSegment := segmentNumber(name)
-		if isSegment && (number < s.segments[0].number || number > s.active().number) {
-			if err := s.discard(path.Join(s.dir, name)); err != nil {
+		if s.leftOver(name) {
+			if err := s.removeDurably(path.Join(s.dir, name)); err != nil {
 				return err
 			}
 		}
@@ -75,8 +82,17 @@ func (s *Store) recover(names []string) error {
 	return nil
 }
 
-// discard removes a leftover for good, so that no power loss brings back what Open did not find.
-func (s *Store) discard(name string) error {
+// leftOver reports whether name is a numbered file that the store no longer counts on.
+func (s *Store) leftOver(name string) bool {
+	number, numbered := segmentNumber(name)
+	if path.Ext(name) == ledgerSuffix {
+		return numbered && !s.past.hasLedger(number)
+	}
+	return numbered && (number < s.segments[0].number || number > s.active().number)
+}
+
+// removeDurably removes a leftover for good, so that no power loss brings back what Open did not find.
+func (s *Store) removeDurably(name string) error {
 	if err := remove(s.fs, name); err != nil {
 		return err
 	}
@@ -132,7 +148,7 @@ func (s *Store) recoverSegment(g *segment) error {
 	s.damaged = append(s.damaged, scan.damaged...)
 	if g.records == 0 {
 		g.log.close()
-		return s.discard(name)
+		return s.removeDurably(name)
 	}
 	if err := g.log.adopt(g.size); err != nil {
 		return err

@@ -111,22 +111,27 @@ func (s *Store) LostFromOutbox() int { return s.outbox.lost }
 
 // Confirm takes a message out of the outbox. That needs no sync and no room on the disk: if the note of
 // it is lost, the message is back after a restart, and is confirmed again.
-func (s *Store) Confirm(id wire.ID) {
+func (s *Store) Confirm(id wire.ID) { s.cancel(id, kindConfirmed) }
+
+// Discard is Confirm for a message that will never be sent. Its key is free again.
+func (s *Store) Discard(id wire.ID) { s.cancel(id, kindDiscarded) }
+
+func (s *Store) cancel(id wire.ID, kind byte) {
 	o := &s.outbox
 	i := slices.IndexFunc(o.bundles, func(b *wire.Bundle) bool { return b.ID == id })
 	if i < 0 {
 		return
 	}
 	size, unsynced := o.log.size, o.log.unsynced
-	head := entryHead{kind: kindConfirmed, serial: o.notes[i].serial}
+	head := entryHead{kind: kind, serial: o.notes[i].serial}
 	if s.writableOutbox() != nil || s.appendFrame(&o.log, head.append(beginFrame(s.scratch)), nil, nil) != nil {
 		o.stale = true
 	}
 	o.log.unsynced, o.garbage = unsynced, o.garbage+o.log.size-size
-	o.confirm(i)
+	o.cancel(i, kind)
 }
 
-func (o *outbox) confirm(i int) {
+func (o *outbox) cancel(i int, kind byte) {
 	b, key := o.bundles[i], o.notes[i].key
 	o.garbage += copies * int64(entryOverhead+len(b.Raw))
 	if i == 0 { // the usual case, which must not move thousands of others
@@ -135,7 +140,11 @@ func (o *outbox) confirm(i int) {
 	} else {
 		o.bundles, o.notes = slices.Delete(o.bundles, i, i+1), slices.Delete(o.notes, i, i+1)
 	}
-	if o.keys[key] == b.ID {
+	switch {
+	case o.keys[key] != b.ID:
+	case kind == kindDiscarded:
+		delete(o.keys, key)
+	default:
 		o.retire(key)
 	}
 }

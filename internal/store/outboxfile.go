@@ -27,6 +27,7 @@ const (
 	kindEarly     = 2 // the same, for an early note
 	kindKeys      = 3 // an entry whose body is retired keys, each with its ID
 	kindConfirmed = 4 // no entry: it cancels the one with its serial number
+	kindDiscarded = 5 // the same, for a message that was never sent
 )
 
 // entryHead is the meta of a frame in the outbox:

@@ -81,8 +81,8 @@ func (c *outboxScanner) run() (size int64) {
 func (c *outboxScanner) replay(h entryHead, body []byte) bool {
 	o := &c.store.outbox
 	switch {
-	case h.kind == kindConfirmed:
-		c.confirm(h.serial)
+	case h.kind == kindConfirmed || h.kind == kindDiscarded:
+		c.cancel(h.serial, h.kind)
 		return true
 	case h.serial <= o.serial:
 		c.seen++
@@ -107,10 +107,10 @@ func (c *outboxScanner) skipTo(serial uint64) {
 	}
 }
 
-func (c *outboxScanner) confirm(serial uint64) {
+func (c *outboxScanner) cancel(serial uint64, kind byte) {
 	o := &c.store.outbox
 	if i, found := slices.BinarySearchFunc(o.notes, serial, func(n note, serial uint64) int { return cmp.Compare(n.serial, serial) }); found {
-		o.confirm(i)
+		o.cancel(i, kind)
 		return
 	}
 	if serial <= c.synced {
@@ -140,11 +140,11 @@ func (c *outboxScanner) lacks(id wire.ID) bool {
 			return false
 		}
 	}
-	has, err := c.store.has(id)
+	verdict, err := c.store.lookup(id)
 	if err != nil && !errors.Is(err, ErrDamaged) {
 		c.err = err
 	}
-	return !has && err == nil
+	return verdict == Absent
 }
 
 func (o *outbox) replayKeys(body []byte) {

@@ -2,7 +2,9 @@ package store
 
 import (
 	"encoding/binary"
+	"sort"
 
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk"
 )
 
@@ -63,16 +65,22 @@ type archive struct {
 	loaded     loadedBundles
 }
 
-type cachedPage struct {
-	segment *segment
-	number  int
-	data    [pageSize]byte
+// fileKey names a numbered file.
+type fileKey struct {
+	number uint64
+	suffix string
 }
 
-// handle is the file of some segment that was read last.
+type cachedPage struct {
+	file   fileKey
+	number int
+	data   [pageSize]byte
+}
+
+// handle is the file that was read last.
 type handle struct {
-	segment *segment
-	file    disk.File
+	key  fileKey
+	file disk.File
 }
 
 func (h *handle) close() {
@@ -96,36 +104,71 @@ func (s *Store) dropArchive() {
 	}
 }
 
-// readAt reads from one of g's files through h.
-func (s *Store) readAt(h *handle, g *segment, suffix string, into []byte, offset int64) error {
-	if h.segment != g {
+// readAt reads from a file through h.
+func (s *Store) readAt(h *handle, key fileKey, into []byte, offset int64) error {
+	if h.key != key {
 		h.close()
-		file, err := s.fs.Open(s.name(g.number, suffix))
+		file, err := s.fs.Open(s.name(key.number, key.suffix))
 		if err != nil {
 			return err
 		}
-		*h = handle{g, file}
+		*h = handle{key, file}
 	}
 	return readFull(h.file, into, offset)
 }
 
-// page returns a page of g's index, checked. It is valid until the next call.
-func (s *Store) page(g *segment, number int) ([]byte, error) {
-	a := s.archive()
-	slot := &a.pages[mix(g.number, uint64(number))%cachedPages]
+// pageReader reads the arrays of one file. After a failure it reads zeros, and keeps the error.
+type pageReader struct {
+	store *Store
+	file  fileKey
+	chain uint64
+	err   error
+}
+
+// page returns a page, checked. It is valid until the next call.
+func (x *pageReader) page(number int) ([]byte, error) {
+	a := x.store.archive()
+	slot := &a.pages[mix(x.file.number, uint64(number))%cachedPages]
 	if *slot == nil {
 		*slot = new(cachedPage)
 	}
 	p := *slot
-	if p.segment != g || p.number != number {
-		p.segment = nil
-		if err := s.readAt(&a.index, g, indexSuffix, p.data[:], int64(number)*pageSize); err != nil {
+	if p.file != x.file || p.number != number {
+		p.file = fileKey{}
+		if err := x.store.readAt(&a.index, x.file, p.data[:], int64(number)*pageSize); err != nil {
 			return nil, err
 		}
-		if binary.BigEndian.Uint32(p.data[pageRoom:]) != pageSum(p.data[:], number, g.end.chain) {
+		if binary.BigEndian.Uint32(p.data[pageRoom:]) != pageSum(p.data[:], number, x.chain) {
 			return nil, ErrDamaged
 		}
-		p.segment, p.number = g, number
+		p.file, p.number = x.file, number
 	}
 	return p.data[:], nil
+}
+
+var zeroRow [pageRoom]byte
+
+func (x *pageReader) row(a array, i int) []byte {
+	if x.err == nil {
+		var page []byte
+		if page, x.err = x.page(a.firstPage + i/a.perPage()); x.err == nil {
+			return page[i%a.perPage()*a.width:]
+		}
+	}
+	return zeroRow[:]
+}
+
+// rank returns how many rows have an ID below k.
+func (x *pageReader) rank(a array, k *wire.ID) int {
+	return sort.Search(a.rows, func(i int) bool { return fixedID(x.row(a, i)).Compare(*k) >= 0 })
+}
+
+// search returns the row that starts with k, or nil.
+func (x *pageReader) search(a array, k *wire.ID) []byte {
+	if rank := x.rank(a, k); rank < a.rows {
+		if row := x.row(a, rank); x.err == nil && fixedID(row) == *k {
+			return row
+		}
+	}
+	return nil
 }

@@ -76,11 +76,7 @@ type recordHead struct {
 }
 
 func (h *recordHead) append(b []byte) []byte {
-	var solo byte
-	if h.solo {
-		solo = 1
-	}
-	b = binary.AppendUvarint(wire.AppendID(append(b, solo), h.id), h.before.index)
+	b = binary.AppendUvarint(wire.AppendID(append(b, boolByte(h.solo)), h.id), h.before.index)
 	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, h.before.chain), h.chain)
 	b = binary.AppendUvarint(b, uint64(h.entries))
 	if h.skips != nil {

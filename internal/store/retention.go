@@ -4,6 +4,9 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"kestrel.example/skein/internal/format/cut"
+	"kestrel.example/skein/internal/format/wire"
 )
 
 const (
@@ -14,29 +17,22 @@ const (
 	minSegmentBytes = 8 << 10
 )
 
-// Floor returns the height below which every ID counts as delivered, whether or not it ever was.
-func (s *Store) Floor() uint64 { return s.floor }
-
-// RaiseFloor raises the floor, durably, so that a newcomer skips the history below height.
-func (s *Store) RaiseFloor(height uint64) error {
-	if height <= s.floor {
-		return nil
-	}
-	if err := s.writeFloor(height, s.segments[0].origin()); err != nil {
-		return err
-	}
-	s.floor = height
-	return nil
+// pin is a bundle that a segment holds.
+type pin struct {
+	segment *segment
+	bundle  *wire.Bundle
 }
 
 // Trim removes the oldest segments while the log takes more than maxBytes, or while they are older than
-// maxAge, and raises the floor above all that they held. Zero is no limit. Size alone never takes the
-// newest segment. Only sealed segments go, so Trim may leave the store Dirty, and finish after the
-// commits that follow: call it after each of them, and now and then for age.
+// maxAge. Zero is no limit. It raises the floor above all that they held, and keeps their IDs and their
+// chains' heights. It removes no entry after upTo, and stops before a segment with a bundle for which keep,
+// unless nil, is true. Size alone never takes the newest segment. Only sealed segments go, a few at a time,
+// so Trim may leave the store Dirty, and finish after the commits that follow: call it after each of them,
+// and now and then for age.
 //
 // Whatever the limits, Trim also removes the log through a segment that has lost both its index and some
 // of its records, since Has cannot answer for it. So call it after ErrDamaged too.
-func (s *Store) Trim(maxBytes int64, maxAge time.Duration) error {
+func (s *Store) Trim(maxBytes int64, maxAge time.Duration, upTo Position, keep func(*wire.Bundle) bool) error {
 	s.segmentBytes = segmentBytes
 	if maxBytes > 0 {
 		s.segmentBytes = max(minSegmentBytes, min(segmentBytes, maxBytes/trimSteps))
@@ -56,32 +52,83 @@ func (s *Store) Trim(maxBytes int64, maxAge time.Duration) error {
 	count := 0
 	for i, g := range s.segments[:s.sealed] {
 		tooBig := total > maxBytes && s.segments[i+1].records > 0
-		if g.lost || count == i && (tooBig || olderThan(g.newest, maxAge)) {
+		if g.lost {
+			count, keep = i+1, nil
+		} else if count == i && g.end.last.Index <= upTo.Index && (tooBig || olderThan(g.newest, maxAge)) {
 			count = i + 1
 		}
 		total -= g.bytes()
 	}
-	return s.drop(count)
-}
-
-// drop removes the first count segments, which are sealed.
-func (s *Store) drop(count int) error {
-	// A running commit may be writing their indexes.
+	// A running commit may be reading them, or writing their indexes.
 	if count == 0 || s.commit.seal != nil {
 		return nil
 	}
-	last := s.segments[count-1]
-	floor := max(s.floor, last.end.top+1)
-	if err := s.writeFloor(floor, last.next()); err != nil {
+	t, err := s.gather(s.segments[:count], keep)
+	if err != nil || t.count == 0 {
 		return err
 	}
-	s.dropArchive()
-	var err error
-	for _, g := range s.segments[:count] {
+	return s.drop(t, ledgerBound(maxBytes))
+}
+
+// trimming is what remains of the first count segments once they are gone.
+type trimming struct {
+	count  int
+	ids    []wire.ID
+	chains cut.Cut
+	// horizon is above all that damage has kept out of ids.
+	horizon uint64
+}
+
+// gather reads segments until one holds a bundle to keep, or it has read enough for one call.
+func (s *Store) gather(segments []*segment, keep func(*wire.Bundle) bool) (t trimming, err error) {
+	var read int64
+	for _, g := range segments {
+		if keep != nil && s.pinned.segment == g && keep(s.pinned.bundle) {
+			break
+		}
+		if read >= segmentBytes {
+			s.choresDue = true
+			break
+		}
+		var chains cut.Cut
+		s.pinned = pin{}
+		found, err := s.survey(&g.summary, func(b *wire.Bundle) {
+			if chains.AddBundle(b); keep != nil && keep(b) {
+				s.pinned = pin{g, b}
+			}
+		})
+		if err != nil || s.pinned.segment == g {
+			return t, err
+		}
+		t.chains.Merge(chains)
+		t.chains.Blind(found.blind)
+		t.ids, t.horizon = found.table.appendIDs(t.ids), max(t.horizon, found.blind)
+		t.count, read = t.count+1, read+g.size
+	}
+	return t, nil
+}
+
+// drop removes the segments that t stands for. The floor file makes the change in one step.
+func (s *Store) drop(t trimming, bound int64) error {
+	last, before, next := s.segments[t.count-1], s.past, s.past
+	next.floor, next.horizon = max(next.floor, last.end.top+1), max(next.horizon, t.horizon)
+	err := s.addLedger(&next, &last.summary, t.ids, bound)
+	if s.dropArchive(); err != nil {
+		return err
+	}
+	if err := s.forget(next, t.chains, last.next()); err != nil {
+		return err
+	}
+	for _, l := range before.ledgers {
+		if !next.hasLedger(l.number) {
+			err = errors.Join(err, remove(s.fs, s.name(l.number, ledgerSuffix)))
+		}
+	}
+	for _, g := range s.segments[:t.count] {
 		err = errors.Join(err, remove(s.fs, s.name(g.number, logSuffix)), remove(s.fs, s.name(g.number, indexSuffix)))
 	}
-	s.floor, s.sealed, s.reading = floor, s.sealed-count, spot{}
-	s.segments = slices.Delete(s.segments, 0, count)
+	s.sealed, s.reading = s.sealed-t.count, spot{}
+	s.segments = slices.Delete(s.segments, 0, t.count)
 	s.damaged = slices.DeleteFunc(s.damaged, func(d damage) bool { return d.at.segment.number <= last.number })
 	return err
 }

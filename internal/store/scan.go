@@ -19,6 +19,8 @@ type scanner struct {
 	// live is true if the segment is the store's last, so that its records change the heads.
 	live    bool
 	damaged []damage
+	// visit, unless nil, is shown each good bundle.
+	visit func(*wire.Bundle)
 }
 
 // run stops at a torn tail, or at damage that leaves too little to ask for the bundle again.
@@ -31,6 +33,8 @@ func (c *scanner) run() error {
 		}
 		if b == nil {
 			c.damaged = append(c.damaged, damage{spot{g, g.records}, h.id})
+		} else if c.visit != nil {
+			c.visit(b)
 		}
 		g.add(&h, body, b)
 		if c.live {
@@ -107,34 +111,53 @@ func (c *scanner) bundleBefore(from, end int64) *wire.Bundle {
 
 // rebuild gives a sealed segment whose index is bad a table again. The next commit writes a new index.
 func (s *Store) rebuild(g *segment) error {
-	name := s.name(g.number, logSuffix)
 	if !g.lost {
 		s.dropArchive()
-		fresh, damaged, err := s.rescan(g, name)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		found, err := s.survey(&g.summary, nil)
+		if err != nil {
 			return err
 		}
-		if g.lost = fresh.end != g.end || fresh.records != g.records; !g.lost {
-			g.table, s.choresDue, s.indexDue = fresh.table, true, true
+		if g.lost = !found.whole; !g.lost {
+			g.table, s.choresDue, s.indexDue = found.table, true, true
 			g.table.evict(0)
-			for _, d := range damaged {
+			for _, d := range found.damaged {
 				s.noteDamage(spot{g, d.at.record}, d.id)
 			}
 			return nil
 		}
 	}
-	return fmt.Errorf("%w: neither %s nor its index can be read", ErrDamaged, name)
+	return fmt.Errorf("%w: neither %s nor its index can be read", ErrDamaged, s.name(g.number, logSuffix))
 }
 
-func (s *Store) rescan(g *segment, name string) (*segment, []damage, error) {
-	fresh := newSegment(g.number, g.start)
-	file, err := s.fs.Open(name)
-	if err != nil {
-		return fresh, nil, err
+// findings is what the log of a segment turned out to hold.
+type findings struct {
+	table   *table
+	damaged []damage
+	// whole is true if every record is there, damaged or not.
+	whole bool
+	// blind is above every bundle that could not be read, or 0.
+	blind uint64
+}
+
+// survey reads the durable records that g sums up. It changes nothing in the store.
+func (s *Store) survey(g *summary, visit func(*wire.Bundle)) (findings, error) {
+	scan := scanner{store: s, segment: newSegment(g.number, g.start), synced: g.size, syncedLink: g.end.link(), visit: visit}
+	file, err := s.fs.Open(s.name(g.number, logSuffix))
+	if err == nil {
+		defer release(file)
+		scan.window = newWindow(file)
+		scan.size = min(scan.size, g.size)
+		err = scan.run()
 	}
-	defer release(file)
-	scan := scanner{store: s, segment: fresh, window: newWindow(file), synced: g.size, syncedLink: g.end.link()}
-	scan.size = min(scan.size, g.size)
-	err = scan.run()
-	return fresh, scan.damaged, err
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return findings{}, err
+	}
+	found := findings{table: scan.segment.table, damaged: scan.damaged, whole: scan.segment.end == g.end && scan.segment.records == g.records}
+	for _, d := range found.damaged {
+		found.blind = max(found.blind, d.id.Height+1)
+	}
+	if !found.whole {
+		found.blind = g.high + 1
+	}
+	return found, nil
 }

@@ -16,6 +16,9 @@ type sealing struct {
 	manifestName string
 	through      uint64
 	err          error
+	// unfolded, unless nil, holds the segments for the table of chains, and afterwards those that it lacks.
+	unfolded []summary
+	store    *Store
 }
 
 type indexJob struct {
@@ -28,10 +31,13 @@ type indexJob struct {
 // planSealing returns nil if there is nothing to seal.
 func (s *Store) planSealing() *sealing {
 	closed := len(s.segments) - 1 - int(s.active().number-s.durable.number)
-	if closed == s.sealed && !s.indexDue {
+	if closed == s.sealed && !s.indexDue && s.unfolded < foldBytes {
 		return nil
 	}
-	plan := new(sealing)
+	plan := &sealing{store: s}
+	if s.unfolded >= foldBytes {
+		plan.unfolded = s.summaries(s.sealed)
+	}
 	for _, g := range s.segments[:closed] {
 		// A segment with opaque records keeps its table: an index could not list their messages.
 		if g.table != nil && len(g.table.opaque) == 0 {
@@ -61,6 +67,11 @@ func (p *sealing) run(fsys disk.FS) {
 	if p.manifest != nil {
 		p.err = WriteFile(fsys, p.manifestName, p.manifest)
 	}
+	if p.err == nil && p.unfolded != nil {
+		if p.unfolded, p.err = p.store.fold(p.unfolded); p.unfolded == nil {
+			p.unfolded = []summary{}
+		}
+	}
 }
 
 func (s *Store) finishSealing(p *sealing) {
@@ -71,12 +82,17 @@ func (s *Store) finishSealing(p *sealing) {
 		s.err, s.indexDue = p.err, true
 		return
 	}
+	if p.unfolded != nil {
+		s.noteUnfolded(p.unfolded)
+	}
 	for _, job := range p.indexes {
 		job.segment.table = nil
 	}
 	if i := slices.IndexFunc(s.segments, func(g *segment) bool { return g.number == p.through }); i >= 0 {
 		for ; s.sealed <= i; s.sealed++ {
 			s.segments[s.sealed].heads = nil
+			s.unfolded += s.segments[s.sealed].size
 		}
+		s.choresDue = s.choresDue || s.unfolded >= foldBytes
 	}
 }

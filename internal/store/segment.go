@@ -53,8 +53,10 @@ func newSegment(number uint64, start state) *segment {
 	}
 }
 
+func (s *Store) path(name string) string { return path.Join(s.dir, name) }
+
 func (s *Store) name(number uint64, suffix string) string {
-	return path.Join(s.dir, fmt.Sprintf("%08d%s", number, suffix))
+	return s.path(fmt.Sprintf("%08d%s", number, suffix))
 }
 
 func (s *Store) active() *segment { return s.segments[len(s.segments)-1] }

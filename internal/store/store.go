@@ -24,7 +24,7 @@ var (
 	ErrDamaged = errors.New("stored data is damaged")
 	// ErrNewerFormat means that a later version of Skein wrote the folder.
 	ErrNewerFormat = errors.New("the folder was written by a newer version of Skein")
-	// ErrDelivered means that Append was given a bundle for which Has is true.
+	// ErrDelivered means that Append was given a bundle for which Has or Old is true.
 	ErrDelivered = errors.New("the bundle has already been delivered")
 
 	errUnsure = fmt.Errorf("%w: cannot tell whether a message is new until a damaged bundle is fetched again", ErrDamaged)
@@ -50,8 +50,14 @@ type Store struct {
 	// segments is never empty. The first sealed are in the manifest, and the last is active.
 	segments []*segment
 	sealed   int
-	floor    uint64
 	heads    []wire.ID
+
+	past   past
+	passed passed
+	// pinned is the bundle that last kept Trim from a segment.
+	pinned pin
+	// unfolded is about how many bytes of sealed log the table of chains leaves out.
+	unfolded int64
 
 	// durable is the last segment as the last commit found it.
 	durable      summary
@@ -75,14 +81,14 @@ type Store struct {
 	err     error
 }
 
-// Append delivers b, and logs those of its messages that were not delivered before. The caller has
-// checked that all b.Cites are delivered. After an error nothing has changed.
+// Append delivers b, and logs its messages, but for those that it Has and those that are Unclassified. The
+// caller has checked that all b.Cites are delivered. After an error nothing has changed.
 func (s *Store) Append(b *wire.Bundle) error {
 	switch has, err := s.has(b.ID); {
 	// Opaque records hide only messages.
 	case err != nil && (b.Solo() || !errors.Is(err, errUnsure)):
 		return err
-	case has:
+	case has || s.Old(b):
 		return ErrDelivered
 	}
 	h, err := s.headFor(b)
@@ -110,7 +116,7 @@ func (s *Store) headFor(b *wire.Bundle) (recordHead, error) {
 	h := recordHead{solo: b.Solo(), id: b.ID}
 	ids := b.Contents.Messages
 	for i, id := range ids {
-		has, err := s.has(id)
+		has, err := s.skips(&b.Messages[i])
 		if err != nil {
 			return h, err
 		}

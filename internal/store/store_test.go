@@ -15,7 +15,7 @@ import (
 func TestEmptyStoreMakesNoFile(t *testing.T) {
 	d := memdisk.New()
 	s := open(t, d, 1)
-	must(t, errors.Join(s.Trim(1, time.Second), s.Flush(), s.Close()))
+	must(t, errors.Join(s.Trim(1, time.Second, s.End(), nil), s.Flush(), s.Close()))
 	same(t, "files", d.Files(), nil)
 	if err := s.Append(new(author).solo(1)); !errors.Is(err, fs.ErrClosed) {
 		t.Fatalf("Append after Close: %v", err)
@@ -90,8 +90,8 @@ func TestTrimBoundsTheDisk(t *testing.T) {
 	var all []*wire.Bundle
 	for round := range 200 {
 		all = append(all, a.chain(t, s, 8)...)
-		must(t, s.Trim(limit, 0))
-		if used := d.Usage(); used > limit*1.05 || round > 50 && used < limit*0.7 {
+		must(t, s.Trim(limit, 0, s.End(), nil))
+		if used := d.Usage() - s.past.ledgerBytes(); used > limit*1.05 || round > 50 && used < limit*0.7 {
 			t.Fatalf("round %d: %d bytes on disk", round, used)
 		}
 	}
@@ -115,7 +115,7 @@ func TestTrimByAge(t *testing.T) {
 	for hour := range 60 {
 		s, err := Open(d, testDir, options)
 		must(t, err)
-		must(t, errors.Join(s.Trim(0, 24*time.Hour), s.Flush(), s.Trim(0, 24*time.Hour)))
+		must(t, errors.Join(s.Trim(0, 24*time.Hour, s.End(), nil), s.Flush(), s.Trim(0, 24*time.Hour, s.End(), nil)))
 		young := min(hour, 30) - max(0, min(hour-24, 30)) // one message an hour for 30 hours, then silence
 		if kept := len(readAll(t, s)); kept < young || kept > young+24/trimSteps+1 {
 			t.Fatalf("hour %d: %d kept, of which %d should be young", hour, kept, young)
@@ -126,7 +126,7 @@ func TestTrimByAge(t *testing.T) {
 		same(t, "heads", s.Heads(), []wire.ID{last.ID})
 		now = now.Add(time.Hour)
 	}
-	same(t, "files", d.Files(), []string{"channel/floor", "channel/manifest"})
+	same(t, "files", d.Files(), []string{"channel/00000008.ids", "channel/floor", "channel/manifest"})
 }
 
 func TestKeysOutliveConfirmationWithinABound(t *testing.T) {

@@ -190,6 +190,17 @@ func (r *record) logged(k *wire.ID) bool {
 	return false
 }
 
+// appendIDs appends the ID of each bundle, and of each message that one logged.
+func (t *table) appendIDs(ids []wire.ID) []wire.ID {
+	for n := range t.records {
+		ids = append(ids, t.records[n].contents.ID)
+	}
+	for _, m := range t.sortedMessages(0) {
+		ids = append(ids, *m.id)
+	}
+	return ids
+}
+
 // hides reports whether an opaque record could hold a message of that height.
 func (t *table) hides(height uint64) bool {
 	return slices.ContainsFunc(t.opaque, func(n uint16) bool { return t.records[n].contents.ID.Height > height })

@@ -13,6 +13,7 @@ type twin struct {
 	// trimmed counts the entries that are gone, and floor is the store's.
 	trimmed uint64
 	floor   uint64
+	passed  []wire.ID
 }
 
 type twinRecord struct {
@@ -20,7 +21,7 @@ type twinRecord struct {
 	entries []wire.ID
 }
 
-func (w *twin) has(id wire.ID) bool { return id.Height < w.floor || holds(w.records, id) }
+func (w *twin) has(id wire.ID) bool { return slices.Contains(w.passed, id) || holds(w.records, id) }
 
 func holds(records []twinRecord, id wire.ID) bool {
 	return slices.ContainsFunc(records, func(r twinRecord) bool { return r.bundle.ID == id || slices.Contains(r.entries, id) })

@@ -132,7 +132,7 @@ func (c *Channel) trims() bool { return c.settings.RetainBytes > 0 || c.settings
 func (c *Channel) trim() {
 	bytes, age := c.settings.RetainBytes, c.settings.RetainAge
 	floor, first := c.store.Floor(), c.store.First()
-	c.retryLaterIf(c.store.Trim(bytes, age))
+	c.retryLaterIf(c.store.Trim(bytes, age, c.store.End(), nil))
 	if c.store.Floor() != floor {
 		c.floorRose()
 	}

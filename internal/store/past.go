@@ -1,0 +1,164 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"kestrel.example/skein/internal/format/cut"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+const (
+	// floorName is the small file that holds the past, and says where the log starts. The caller's
+	// goroutine writes it, and commits write the manifest.
+	floorName = "floor"
+	// forgottenName is the small file that holds the forgotten cut, but for what the floor file adds.
+	forgottenName = "forgotten"
+	// maxRecent is how many chains the floor file takes before the whole cut is written anew. It keeps a
+	// trim at about 40 KB of writes, however many authors the channel has had.
+	maxRecent = 1024
+)
+
+// past is what a store knows of the history that its log does not hold. A change makes a new one.
+type past struct {
+	floor, horizon uint64
+	// ledgers hold the IDs that were trimmed last, oldest first.
+	ledgers []ledger
+	// recent is the part of forgotten that the floor file holds. If split is true, another file has the rest.
+	forgotten, recent cut.Cut
+	split             bool
+}
+
+// Floor returns the height under which the log is not whole.
+func (s *Store) Floor() uint64 { return s.past.floor }
+
+// Horizon returns the height under which an unknown ID may have been had.
+func (s *Store) Horizon() uint64 { return max(s.past.horizon, s.passed.under) }
+
+// Forgotten returns the chains' heights in all that was trimmed or adopted. The caller must not change it.
+func (s *Store) Forgotten() cut.Cut { return s.past.forgotten }
+
+// RaiseFloor adopts a cut that covers all under height.
+func (s *Store) RaiseFloor(height uint64) error {
+	if height <= s.Floor() {
+		return nil
+	}
+	var c cut.Cut
+	c.Blind(height)
+	return s.Adopt(c, nil)
+}
+
+// Adopt takes the history that c covers as forgotten, durably, and heads with it. The floor and the
+// horizon rise above both. After an error it may be called again.
+func (s *Store) Adopt(c cut.Cut, heads []wire.ID) error {
+	top := c.Top()
+	for _, id := range heads {
+		top = max(top, id.Height)
+	}
+	if top == 0 {
+		return nil
+	}
+	next := s.past
+	next.floor, next.horizon = max(next.floor, top+1), max(next.horizon, top+1)
+	// The cut goes first: without it, what precedes the heads would seem new.
+	if err := s.forget(next, c, s.segments[0].origin()); err != nil {
+		return err
+	}
+	return s.passDurably(heads, passAdopted)
+}
+
+// forget makes next the past, with c added to its cut, and first the start of the log on disk.
+func (s *Store) forget(next past, c cut.Cut, first origin) error {
+	next.forgotten, next.recent = next.forgotten.Clone(), next.recent.Clone()
+	next.forgotten.Merge(c)
+	if next.recent.Merge(c); next.recent.Len() > maxRecent {
+		if err := WriteFile(s.fs, s.path(forgottenName), next.forgotten.Append(nil)); err != nil {
+			return err
+		}
+		next.recent, next.split = cut.Cut{}, true
+	}
+	if err := WriteFile(s.fs, s.path(floorName), next.append(nil, first)); err != nil {
+		return err
+	}
+	s.past = next
+	return nil
+}
+
+// append encodes the floor file. In format 1 it ends after the origin.
+//
+//	floor | origin | horizon | split[1] | recent cut | ledgers
+func (p *past) append(b []byte, first origin) []byte {
+	b = binary.AppendUvarint(first.append(binary.AppendUvarint(b, p.floor)), p.horizon)
+	b = p.recent.Append(append(b, boolByte(p.split)))
+	for _, l := range p.ledgers {
+		b = l.append(b)
+	}
+	return b
+}
+
+func parsePast(data []byte) (p past, first origin, ok bool) {
+	r := wire.NewReader(data)
+	p.floor, first = r.Uvarint(), readOrigin(&r)
+	if r.Len() == 0 {
+		p.horizon = p.floor
+		p.recent.BlindFormat1(p.floor)
+	} else {
+		p.horizon, p.split, p.recent = r.Uvarint(), r.Count(1) == 1, cut.Read(&r)
+	}
+	for r.Len() > 0 {
+		p.ledgers = append(p.ledgers, readLedger(&r))
+	}
+	p.forgotten = p.recent
+	return p, first, r.Err() == nil
+}
+
+// loadPast returns where the log starts, as far as the floor file says.
+func (s *Store) loadPast(names []string) (origin, error) {
+	data, floorErr := s.readOptional(names, floorName)
+	whole, cutErr := s.readOptional(names, forgottenName)
+	if err := errors.Join(floorErr, cutErr); err != nil {
+		return origin{}, err
+	}
+	p, first, ok := parsePast(data)
+	if !ok {
+		p, first = past{}, origin{number: 1}
+	}
+	switch c, err := cut.Parse(whole); {
+	case err == nil:
+		if !ok {
+			p.lose(c.Top() + 1)
+		}
+		c.Merge(p.recent)
+		p.forgotten, p.split = c, true
+	case p.split:
+		p.split = false
+		p.blind(p.floor)
+	}
+	s.past = p
+	return first, nil
+}
+
+// blind stands in for chains that damage has taken, all of which were under a height.
+func (p *past) blind(under uint64) {
+	p.forgotten, p.recent = p.forgotten.Clone(), p.recent.Clone()
+	p.forgotten.Blind(under)
+	p.recent.Blind(under)
+}
+
+// lose notes that nothing is known of some history under a height.
+func (p *past) lose(under uint64) {
+	p.floor, p.horizon = max(p.floor, under), max(p.horizon, under)
+	p.blind(under)
+}
+
+func (p *past) hasLedger(number uint64) bool {
+	return slices.ContainsFunc(p.ledgers, func(l ledger) bool { return l.number == number })
+}
+
+func boolByte(b bool) byte {
+	if b {
+		return 1
+	}
+	return 0
+}
