@@ -63,7 +63,7 @@ func (s *Store) recover(names []string) error {
 		return err
 	}
 	if passedLost {
-		s.passed.under = s.Top()
+		s.passed.under, s.passed.above = s.Top(), s.Top()
 	}
 	s.durable, s.durableHeads = s.active().summary, slices.Clone(s.heads)
 	if !slices.Contains(names, chainsName) {

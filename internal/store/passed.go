@@ -36,6 +36,8 @@ type passed struct {
 	skipped uint64
 	// under is above every reported ID that has lost its entry. No unknown message under it is appended.
 	under uint64
+	// above is above every ID that was ever reported.
+	above uint64
 }
 
 // Skipped returns how many IDs have been passed with a report.
@@ -84,7 +86,7 @@ func (s *Store) passDurably(ids []wire.ID, kind passKind) error {
 			next.kinds, next.gaps, changed = maps.Clone(next.kinds), slices.Clone(next.gaps), true
 		}
 		if next.set(id, kind); kind == passReported {
-			next.skipped, next.gaps = next.skipped+1, append(next.gaps, id)
+			next.skipped, next.gaps, next.above = next.skipped+1, append(next.gaps, id), max(next.above, id.Height+1)
 		}
 	}
 	if !changed {
@@ -121,9 +123,10 @@ func (p *passed) shed(top uint64) []wire.ID {
 
 // append encodes the file:
 //
-//	skipped | under | count, IDs (gaps) | (ID | kind[1]) ...
+//	skipped | under | above | count, IDs (gaps) | (ID | kind[1]) ...
 func (p *passed) append(b []byte, ids []wire.ID) []byte {
-	b = wire.AppendIDs(binary.AppendUvarint(binary.AppendUvarint(b, p.skipped), p.under), p.gaps)
+	b = binary.AppendUvarint(binary.AppendUvarint(b, p.skipped), p.under)
+	b = wire.AppendIDs(binary.AppendUvarint(b, p.above), p.gaps)
 	for _, id := range ids {
 		b = append(wire.AppendID(b, id), byte(p.kinds[id]))
 	}
@@ -132,7 +135,7 @@ func (p *passed) append(b []byte, ids []wire.ID) []byte {
 
 func parsePassed(data []byte) (passed, bool) {
 	r := wire.NewReader(data)
-	p := passed{skipped: r.Uvarint(), under: r.Uvarint()}
+	p := passed{skipped: r.Uvarint(), under: r.Uvarint(), above: r.Uvarint()}
 	for range r.Count(maxGaps) {
 		p.gaps = append(p.gaps, r.ID())
 	}

@@ -23,6 +23,8 @@ const (
 // past is what a store knows of the history that its log does not hold. A change makes a new one.
 type past struct {
 	floor, horizon uint64
+	// adopted is above all history that was skipped and not trimmed.
+	adopted uint64
 	// ledgers hold the IDs that were trimmed last, oldest first.
 	ledgers []ledger
 	// recent is the part of forgotten that the floor file holds. If split is true, another file has the rest.
@@ -35,6 +37,10 @@ func (s *Store) Floor() uint64 { return s.past.floor }
 
 // Horizon returns the height under which an unknown ID may have been had.
 func (s *Store) Horizon() uint64 { return max(s.past.horizon, s.passed.under) }
+
+// WholeFrom returns one more than the greatest height that was ever adopted or passed with a report, or 0.
+// From there up, all that a delivered bundle cites was really delivered here.
+func (s *Store) WholeFrom() uint64 { return max(s.past.adopted, s.passed.above) }
 
 // Forgotten returns the chains' heights in all that was trimmed or adopted. The caller must not change it.
 func (s *Store) Forgotten() cut.Cut { return s.past.forgotten }
@@ -60,7 +66,7 @@ func (s *Store) Adopt(c cut.Cut, heads []wire.ID) error {
 		return nil
 	}
 	next := s.past
-	next.floor, next.horizon = max(next.floor, top+1), max(next.horizon, top+1)
+	next.skip(top + 1)
 	// The cut goes first: without it, what precedes the heads would seem new.
 	if err := s.forget(next, c, s.segments[0].origin()); err != nil {
 		return err
@@ -87,10 +93,10 @@ func (s *Store) forget(next past, c cut.Cut, first origin) error {
 
 // append encodes the floor file. In format 1 it ends after the origin.
 //
-//	floor | origin | horizon | split[1] | recent cut | ledgers
+//	floor | origin | horizon | adopted | split[1] | recent cut | ledgers
 func (p *past) append(b []byte, first origin) []byte {
 	b = binary.AppendUvarint(first.append(binary.AppendUvarint(b, p.floor)), p.horizon)
-	b = p.recent.Append(append(b, boolByte(p.split)))
+	b = p.recent.Append(append(binary.AppendUvarint(b, p.adopted), boolByte(p.split)))
 	for _, l := range p.ledgers {
 		b = l.append(b)
 	}
@@ -101,10 +107,10 @@ func parsePast(data []byte) (p past, first origin, ok bool) {
 	r := wire.NewReader(data)
 	p.floor, first = r.Uvarint(), readOrigin(&r)
 	if r.Len() == 0 {
-		p.horizon = p.floor
+		p.skip(p.floor)
 		p.recent.BlindFormat1(p.floor)
 	} else {
-		p.horizon, p.split, p.recent = r.Uvarint(), r.Count(1) == 1, cut.Read(&r)
+		p.horizon, p.adopted, p.split, p.recent = r.Uvarint(), r.Uvarint(), r.Count(1) == 1, cut.Read(&r)
 	}
 	for r.Len() > 0 {
 		p.ledgers = append(p.ledgers, readLedger(&r))
@@ -148,8 +154,12 @@ func (p *past) blind(under uint64) {
 
 // lose notes that nothing is known of some history under a height.
 func (p *past) lose(under uint64) {
-	p.floor, p.horizon = max(p.floor, under), max(p.horizon, under)
+	p.skip(under)
 	p.blind(under)
+}
+
+func (p *past) skip(under uint64) {
+	p.floor, p.horizon, p.adopted = max(p.floor, under), max(p.horizon, under), max(p.adopted, under)
 }
 
 func (p *past) hasLedger(number uint64) bool {

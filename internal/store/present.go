@@ -22,27 +22,97 @@ const (
 	foldBytes = segmentBytes / 2
 )
 
-// Present returns the cut of all that is forgotten or durable, and the durable heads. It reads the table
-// of chains and the log after it, which is at most 12 MB once commits have caught up.
-func (s *Store) Present() (cut.Cut, []wire.ID, error) {
-	durable := s.summaries(len(s.segments) - 1 - int(s.active().number-s.durable.number))
-	c, rest, err := s.readChains(append(durable, s.durable))
-	if err != nil {
-		return cut.Cut{}, nil, err
-	}
-	for i := range rest {
-		found, err := s.survey(&rest[i], c.AddBundle)
+// Present describes all that is forgotten, and the records that precede the one with the entry at before.
+// It returns their cut and, in ascending order, about recent IDs of the last of them and the durable heads
+// among them. It reads the table of chains and the log after it: up to 12 MB once commits have caught up.
+func (s *Store) Present(before Position, recent int) (cut.Cut, []wire.ID, error) {
+	end, c := spot{s.segments[0], 0}, cut.Cut{}
+	if before.Index > s.First().Index {
+		err := s.check(before)
+		if err == nil {
+			end, _, err = s.holder(before.Index)
+		}
+		if err == nil {
+			c, err = s.chainsBefore(end)
+		}
 		if err != nil {
 			return cut.Cut{}, nil, err
 		}
-		c.Blind(found.blind)
-		for _, d := range found.damaged {
-			s.noteDamage(spot{s.segments[rest[i].number-s.segments[0].number], d.at.record}, d.id)
+	}
+	c.Merge(s.past.forgotten)
+	ids := s.idsBefore(end, recent)
+	for _, id := range s.durableHeads {
+		if at, err := s.find(&id); err == nil && (at.segment == nil || at.precedes(end)) {
+			ids = append(ids, id)
 		}
 	}
-	s.noteUnfolded(rest[:max(0, len(rest)-(len(durable)+1-s.sealed))])
-	c.Merge(s.past.forgotten)
-	return c, slices.Clone(s.durableHeads), nil
+	slices.SortFunc(ids, wire.ID.Compare)
+	return c, slices.Compact(ids), nil
+}
+
+func (at spot) precedes(other spot) bool {
+	return at.segment.number < other.segment.number || at.segment == other.segment && at.record < other.record
+}
+
+// chainsBefore returns the cut of the records that precede end.
+func (s *Store) chainsBefore(end spot) (cut.Cut, error) {
+	all := append(s.summaries(s.rank(s.durable.number)), s.durable)
+	c, rest, err := s.readChains(all)
+	if err != nil {
+		return c, err
+	}
+	folded, last := len(all)-len(rest), s.rank(end.segment.number)
+	s.noteUnfolded(all[folded:max(folded, s.sealed)])
+	for i := min(folded, last); i < max(folded, last+1); i++ {
+		g := s.segments[i]
+		found, err := s.survey(&all[i], func(record int, b *wire.Bundle, skipped *skips) {
+			if (spot{g, record}).precedes(end) {
+				c.AddBundle(b)
+			} else if i < folded {
+				retract(&c, b, skipped)
+			}
+		})
+		if err != nil {
+			return c, err
+		}
+		c.Blind(found.blind)
+		for _, d := range found.damaged {
+			s.noteDamage(spot{g, d.at.record}, d.id)
+		}
+	}
+	return c, nil
+}
+
+// retract takes a record out of a cut that it was added to.
+func retract(c *cut.Cut, b *wire.Bundle, skipped *skips) {
+	for i := range b.Messages {
+		if m := &b.Messages[i]; !skipped.has(i) {
+			c.Lower(m.Chain(), m.ID.Height-1)
+		}
+	}
+	if len(b.Messages) > 0 {
+		c.Lower(b.Chain(), b.ID.Height-1)
+	}
+}
+
+// idsBefore returns about count IDs of the records that directly precede at, as far as they can be read.
+func (s *Store) idsBefore(at spot, count int) (ids []wire.ID) {
+	for len(ids) < count {
+		if at.record == 0 {
+			i := s.rank(at.segment.number)
+			if i == 0 {
+				break
+			}
+			at = spot{s.segments[i-1], s.segments[i-1].records}
+		}
+		at.record--
+		b, err := s.load(at)
+		if err != nil {
+			break
+		}
+		ids = append(append(ids, b.ID), b.Contents.Messages...)
+	}
+	return ids
 }
 
 // summaries returns copies of those of the first count segments.
@@ -98,7 +168,7 @@ func (s *Store) fold(sealed []summary) (rest []summary, err error) {
 	var last *summary
 	for read := int64(0); read < foldBytes; read += last.size {
 		last, rest = &rest[0], rest[1:]
-		found, err := s.survey(last, c.AddBundle)
+		found, err := s.survey(last, func(_ int, b *wire.Bundle, _ *skips) { c.AddBundle(b) })
 		if err != nil || found.blind > 0 {
 			return nil, err
 		}

@@ -92,7 +92,7 @@ func (s *Store) gather(segments []*segment, keep func(*wire.Bundle) bool) (t tri
 		}
 		var chains cut.Cut
 		s.pinned = pin{}
-		found, err := s.survey(&g.summary, func(b *wire.Bundle) {
+		found, err := s.survey(&g.summary, func(_ int, b *wire.Bundle, _ *skips) {
 			if chains.AddBundle(b); keep != nil && keep(b) {
 				s.pinned = pin{g, b}
 			}

@@ -8,6 +8,9 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 )
 
+// visitor is shown a record's number and bundle, and which of its messages it skips.
+type visitor func(record int, b *wire.Bundle, skipped *skips)
+
 // scanner fills a segment's table from its log.
 type scanner struct {
 	*window
@@ -20,7 +23,7 @@ type scanner struct {
 	live    bool
 	damaged []damage
 	// visit, unless nil, is shown each good bundle.
-	visit func(*wire.Bundle)
+	visit visitor
 }
 
 // run stops at a torn tail, or at damage that leaves too little to ask for the bundle again.
@@ -34,7 +37,7 @@ func (c *scanner) run() error {
 		if b == nil {
 			c.damaged = append(c.damaged, damage{spot{g, g.records}, h.id})
 		} else if c.visit != nil {
-			c.visit(b)
+			c.visit(g.records, b, h.skips)
 		}
 		g.add(&h, body, b)
 		if c.live {
@@ -140,7 +143,7 @@ type findings struct {
 }
 
 // survey reads the durable records that g sums up. It changes nothing in the store.
-func (s *Store) survey(g *summary, visit func(*wire.Bundle)) (findings, error) {
+func (s *Store) survey(g *summary, visit visitor) (findings, error) {
 	scan := scanner{store: s, segment: newSegment(g.number, g.start), synced: g.size, syncedLink: g.end.link(), visit: visit}
 	file, err := s.fs.Open(s.name(g.number, logSuffix))
 	if err == nil {

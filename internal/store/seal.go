@@ -30,7 +30,7 @@ type indexJob struct {
 
 // planSealing returns nil if there is nothing to seal.
 func (s *Store) planSealing() *sealing {
-	closed := len(s.segments) - 1 - int(s.active().number-s.durable.number)
+	closed := s.rank(s.durable.number)
 	if closed == s.sealed && !s.indexDue && s.unfolded < foldBytes {
 		return nil
 	}

@@ -59,6 +59,9 @@ func (s *Store) name(number uint64, suffix string) string {
 	return s.path(fmt.Sprintf("%08d%s", number, suffix))
 }
 
+// rank returns the place in segments of the one with that number.
+func (s *Store) rank(number uint64) int { return int(number - s.segments[0].number) }
+
 func (s *Store) active() *segment { return s.segments[len(s.segments)-1] }
 
 // add notes a record that is in the log file. b is nil if its body is damaged.

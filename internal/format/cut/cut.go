@@ -49,6 +49,14 @@ func (c *Cut) Add(chain wire.Chain, height uint64) {
 	}
 }
 
+// Lower takes a chain back to at most height, as far as the blind height allows.
+func (c *Cut) Lower(chain wire.Chain, height uint64) {
+	if c.heights[chain] > height {
+		delete(c.heights, chain)
+		c.Add(chain, height)
+	}
+}
+
 // AddBundle adds b and each of its messages. A bundle with no messages is part of no chain.
 func (c *Cut) AddBundle(b *wire.Bundle) {
 	for i := range b.Messages {
