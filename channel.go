@@ -7,6 +7,7 @@ import (
 
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/store"
 )
 
 // Channel is a node's membership of one channel. Once the node is closed or has left, methods that
@@ -23,11 +24,10 @@ type Channel struct {
 	confirming outcomes
 	readable   signal
 	changed    signal
-	listeners  []chan Ephemeral
-}
-
-func newChannel(n *Node, inner *engine.Channel) *Channel {
-	return &Channel{node: n, id: inner.ID(), inner: inner, done: make(chan struct{})}
+	listeners  listeners
+	// authors tallies the log as far as counted.
+	authors tally
+	counted store.Position
 }
 
 // with runs call under the node's mutex, unless the channel has ended.
@@ -56,32 +56,45 @@ func query[T any](c *Channel, get func(*engine.Channel) T) (value T) {
 	return value
 }
 
-func (c *Channel) handle(e Event) {
+func (c *Channel) handle(e engine.Event) {
+	id := ID(e.ID)
 	switch e.Kind {
 	case engine.Saved:
-		c.saving.settle(e.ID, nil)
+		c.saving.settle(id, nil)
 	case engine.SendFailed:
 		if !errors.Is(e.Err, engine.ErrLeft) { // end tells closing from leaving
-			c.saving.settle(e.ID, e.Err)
+			c.saving.settle(id, e.Err)
 		}
 	case engine.Confirmed:
-		c.confirming.settle(e.ID, nil)
+		c.confirming.settle(id, nil)
 	case engine.Readable:
 		c.readable.raise()
+		c.node.grown = append(c.node.grown, c)
 	case engine.Missing:
 		c.node.log.Warn("no reachable member holds a message", "channel", c.id.String(), "id", e.ID.String())
 	case engine.Found:
 		c.node.log.Info("a missing message turned up", "channel", c.id.String(), "id", e.ID.String())
 	case engine.Ephemeral:
-		c.offer(e.From, e.Payload)
+		heard := Ephemeral{Key(e.From), e.Payload, c.id}
+		c.listeners.offer(heard)
+		c.node.listeners.offer(heard)
 		return
 	}
+	c.announce()
+}
+
+// announce wakes all who wait for the channel to change.
+func (c *Channel) announce() {
 	c.changed.raise()
+	for _, f := range c.node.followers {
+		f.add(c)
+	}
 }
 
 func (c *Channel) end(err error) {
 	c.err = err
 	close(c.done)
+	c.announce()
 }
 
 // ID returns the channel's ID, which is the same on every member.
@@ -113,19 +126,22 @@ func (c *Channel) Invite() Invite {
 	})
 }
 
-// Leave quits the channel and deletes this node's copy of it, with any messages that are not yet
-// confirmed. Wait for those first if they matter.
-func (c *Channel) Leave() error {
-	now := c.node.lockDisk()
-	defer c.node.unlock(now)
-	if err := c.ended(); err != nil {
-		return err
-	}
-	err := c.node.engine.Leave(now, c.id)
-	if c.node.engine.Channel(c.id) == nil {
-		delete(c.node.channels, c.id)
-		c.end(ErrLeft)
-		c.node.log.Info("left", "channel", c.id.String())
-	}
-	return err
+// Pause takes the channel off the network until [Channel.Resume], across restarts. It then costs no data.
+// Send still saves, and reading still works.
+func (c *Channel) Pause() error {
+	return c.with(func(now mono.Time) error { return c.inner.SetPaused(now, true) })
+}
+
+// Resume ends [Channel.Pause]. The channel catches up, and sends what was saved.
+func (c *Channel) Resume() error {
+	return c.with(func(now mono.Time) error { return c.inner.SetPaused(now, false) })
+}
+
+// Wake connects this one channel although it is paused or the node sleeps, as after a push notification.
+// That lasts until the next [Channel.Pause], [Node.Sleep] or restart.
+func (c *Channel) Wake() error {
+	return c.with(func(now mono.Time) error {
+		c.inner.Wake(now)
+		return nil
+	})
 }

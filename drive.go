@@ -82,7 +82,12 @@ func (n *Node) runCommits() {
 		}
 		now := n.lock()
 		n.engine.FinishCommit(now, commit)
-		n.syncing = false
+		for _, c := range n.grown {
+			if c.err == nil {
+				c.countAuthors(now)
+			}
+		}
+		n.grown, n.syncing = nil, false
 		n.synced.Broadcast()
 		n.unlock(now)
 	}
@@ -95,11 +100,11 @@ func (o output) Packet(to netip.AddrPort, data []byte, _ []engine.Cargo) {
 	o.node.socket.Packet(to, data)
 }
 
-func (o output) Event(e Event) {
+func (o output) Event(e engine.Event) {
 	if o.node.observe != nil {
 		o.node.observe(e)
 	}
-	if c := o.node.channels[e.Channel]; c != nil {
+	if c := o.node.channels[ChannelID(e.Channel)]; c != nil {
 		c.handle(e)
 	}
 }

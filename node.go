@@ -24,7 +24,7 @@ type Node struct {
 	socket  socket
 	folder  io.Closer // nil if the caller owns the file system
 	log     *slog.Logger
-	observe func(Event)
+	observe func(engine.Event)
 	commits chan *engine.Commit
 	done    chan struct{} // closed when Close begins
 	workers sync.WaitGroup
@@ -35,6 +35,12 @@ type Node struct {
 	alarm    alarm
 	channels map[ChannelID]*Channel
 	closed   bool
+	metered  bool
+	// followers and listeners hear of all channels.
+	followers []*follower
+	listeners listeners
+	// grown holds the channels whose logs have messages that are not yet tallied.
+	grown []*Channel
 	// syncing is true from the start of a commit to its end, which synced announces. No commit starts
 	// while a caller holds them back.
 	syncing bool
@@ -52,7 +58,7 @@ func Open(dir string, o Options) (*Node, error) {
 	n := &Node{
 		socket:   socket{conn: tuned(o.Conn)},
 		log:      cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
-		observe:  o.Observe,
+		observe:  o.hooks.Observe,
 		commits:  make(chan *engine.Commit, 1),
 		done:     make(chan struct{}),
 		alarm:    alarm,
@@ -76,7 +82,8 @@ func (n *Node) open(dir string, o Options) (err error) {
 	if o.OutboxLimit < 0 {
 		return fmt.Errorf("the outbox limit, %d, is negative", o.OutboxLimit)
 	}
-	if o.FS == nil {
+	hooks := o.hooks
+	if hooks.FS == nil {
 		if dir == "" {
 			return errors.New("no folder given")
 		}
@@ -84,27 +91,29 @@ func (n *Node) open(dir string, o Options) (err error) {
 		if err != nil {
 			return err
 		}
-		o.FS, n.folder = folder, folder
+		hooks.FS, n.folder = folder, folder
 	}
 	if o.Conn == nil {
-		if n.socket.conn, err = listen(o.Listen, o.FS, n.log); err != nil {
+		if n.socket.conn, err = listen(o.Listen, hooks.FS, n.log); err != nil {
 			return err
 		}
 	}
-	if o.Wall == nil {
-		o.Wall = time.Now
+	if hooks.Wall == nil {
+		hooks.Wall = time.Now
 	}
 	var seed [32]byte
 	rand.Read(seed[:])
 	n.engine, err = engine.Open(n.alarm.now(), engine.Config{
-		FS: o.FS, Rand: mathrand.NewChaCha8(seed), Codec: cmp.Or[Codec](o.Codec, wire.Direct{}), Out: output{n},
-		Wall: o.Wall, Key: o.Key, NoCarriers: o.NoCarriers, OutboxLimit: o.OutboxLimit,
+		FS: hooks.FS, Rand: mathrand.NewChaCha8(seed), Codec: cmp.Or[wire.Codec](hooks.Codec, wire.Direct{}), Out: output{n},
+		Wall: hooks.Wall, Key: o.Key, NoCarriers: hooks.NoCarriers, OutboxLimit: o.OutboxLimit,
 	})
 	if err != nil {
 		return err
 	}
 	for _, inner := range n.engine.Channels() {
-		n.channels[inner.ID()] = newChannel(n, inner)
+		if !inner.Settings().Departing {
+			n.admit(inner)
+		}
 		if lost := inner.Status().Counters.OutboxLost; lost > 0 {
 			n.log.Error("disk damage has destroyed unconfirmed messages", "channel", inner.ID().String(), "count", lost)
 		}
@@ -147,76 +156,11 @@ func (n *Node) release() (err error) {
 	return err
 }
 
-// Create starts a new channel. Members behind NAT need introducers to meet; on one network, or with
-// one member that all can reach, they need none.
-func (n *Node) Create(name string, introducers ...netip.AddrPort) (*Channel, error) {
-	return n.Join(NewInvite(name, introducers...))
-}
-
-// Join enters the channel of an invite. It returns once that is on disk, and finds the other members
-// and fetches the history in the background. Joining again returns the same Channel, which tries the
-// new invite's addresses and keeps its retention unless that is given anew.
-func (n *Node) Join(inv Invite, options ...JoinOption) (*Channel, error) {
-	if err := inv.Check(); err != nil {
-		return nil, err
-	}
-	now := n.lock()
-	defer n.unlock(now)
-	if n.closed {
-		return nil, ErrClosed
-	}
-	var s engine.Settings
-	c := n.channels[inv.Channel()]
-	if c != nil {
-		s = c.inner.Settings()
-	}
-	s.Secret, s.Name = inv.Secret, cmp.Or(inv.Name, s.Name)
-	s.Introducers, s.Members = mergeAddrs(inv.Introducers, s.Introducers), mergeAddrs(inv.Members, s.Members)
-	for _, option := range options {
-		option(&s)
-	}
-	if s.RetainBytes < 0 || s.RetainAge < 0 {
-		return nil, errors.New("a retention limit is negative")
-	}
-	inner, err := n.engine.Join(now, s)
-	if err != nil {
-		return nil, err
-	}
-	if c == nil {
-		c = newChannel(n, inner)
-		n.channels[c.id] = c
-		n.log.Info("joined", "channel", c.id.String())
-	}
-	return c, nil
-}
-
-// Channel returns the channel with the given ID, if the node is in it.
-func (n *Node) Channel(id ChannelID) (*Channel, bool) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	c, ok := n.channels[id]
-	return c, ok
-}
-
-// Channels returns the channels that the node is in.
-func (n *Node) Channels() []*Channel {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.closed {
-		return nil
-	}
-	var all []*Channel
-	for _, inner := range n.engine.Channels() {
-		all = append(all, n.channels[inner.ID()])
-	}
-	return all
-}
-
 // Key returns the node's identity, which is the Author of its messages.
 func (n *Node) Key() Key {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.engine.Key()
+	return Key(n.engine.Key())
 }
 
 // LocalAddr returns the address of the node's socket.
@@ -240,7 +184,10 @@ func (n *Node) Traffic() Traffic {
 // SetMetered tells the node that data or battery is dear, so that it relays as little as it can. It
 // still gets every message.
 func (n *Node) SetMetered(metered bool) {
-	n.step(func(e *engine.Node, now mono.Time) { e.SetMetered(now, metered) })
+	n.step(func(e *engine.Node, now mono.Time) {
+		n.metered = metered
+		e.SetMetered(now, metered)
+	})
 }
 
 // Sleep says goodbye to the neighbours and goes silent until [Node.Wake]. Send and reading still work.

@@ -12,6 +12,7 @@ import (
 
 	"kestrel.example/skein"
 	. "kestrel.example/skein/internal/nodetest"
+	"kestrel.example/skein/internal/rig"
 	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
@@ -141,7 +142,7 @@ func TestContextsEndCalls(t *testing.T) {
 func TestFullOutboxAndFullDiskRefuseAndRecover(t *testing.T) {
 	t.Parallel()
 	disk := memdisk.New()
-	channel := Must(Open(t, "", skein.Options{FS: disk, OutboxLimit: 2}).Create("small"))
+	channel := Must(Open(t, "", rig.With(skein.Options{OutboxLimit: 2}, rig.Hooks{FS: disk})).Create("small"))
 	send := func(text string) error {
 		_, err := channel.Send(Context(t), text, []byte(text))
 		return err

@@ -5,9 +5,8 @@ import (
 	"log/slog"
 	"time"
 
-	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/rig"
 )
 
 // Options adjusts a node. The zero value suits an app.
@@ -22,32 +21,15 @@ type Options struct {
 	OutboxLimit int
 	// Key is the node's identity, used and stored if the folder has none yet. Nil means a new one.
 	Key ed25519.PrivateKey
-
-	// The rest is for test rigs.
-
 	// Conn replaces the socket. The node closes it.
 	Conn Conn
-	// FS replaces the folder. The node neither locks nor closes it.
-	FS FS
-	// Codec lets the nodes of one process share parsing and signature checks.
-	Codec Codec
-	// Wall replaces the wall clock, which only retention by age reads.
-	Wall func() time.Time
-	// NoCarriers makes the node publish each of its messages itself, however busy the channel.
-	NoCarriers bool
-	// Observe sees every protocol event. The node waits for it, so it must be quick and must not call
-	// the node.
-	Observe func(Event)
+
+	hooks rig.Hooks
 }
 
-type (
-	// FS is the file system under a node.
-	FS = disk.FS
-	// Codec parses messages and checks their signatures.
-	Codec = wire.Codec
-	// Event is something that the protocol did.
-	Event = engine.Event
-)
+func init() {
+	rig.Install = func(options any, hooks rig.Hooks) { options.(*Options).hooks = hooks }
+}
 
 // JoinOption adjusts how a node keeps a channel. The choice is stored with the channel.
 type JoinOption func(*engine.Settings)

@@ -14,9 +14,10 @@ import (
 
 // A read holds the node's mutex, so history is read in batches that take well under a millisecond.
 const (
-	minBatch   = 8         // messages: the first batch, before their size is known
-	maxBatch   = 256       // messages
-	batchBytes = 256 << 10 // of payload
+	minBatch = 4   // messages: the first batch, before their size is known
+	maxBatch = 256 // messages
+	// batchBytes ends a batch, so a reader that stalls holds no more than this and one message.
+	batchBytes = 64 << 10
 )
 
 // Message is one message of a channel.
@@ -28,6 +29,35 @@ type Message struct {
 	Author Key
 	// Payload is the caller's own copy.
 	Payload []byte
+	// Channel is the channel that the message is in.
+	Channel ChannelID
+}
+
+// size returns about how much memory the message takes, in bytes.
+func (m *Message) size() int { return len(m.Payload) + messageOverhead }
+
+// message returns a copy of m that has no place in the log.
+func (c *Channel) message(m *wire.Message) Message {
+	return Message{ID: ID(m.ID), Author: Key(m.Author), Payload: slices.Clone(m.Payload), Channel: c.id}
+}
+
+// entry returns a copy of a message of the log.
+func (c *Channel) entry(e store.Entry) Message {
+	m := c.message(e.Message)
+	m.Position = Position(e.Position)
+	return m
+}
+
+// unlogged returns copies of as many of messages as a page holds.
+func (c *Channel) unlogged(messages []*wire.Message) (page []Message) {
+	bytes := 0
+	for _, m := range messages {
+		if bytes += len(m.Payload) + messageOverhead; bytes > MaxPage {
+			break
+		}
+		page = append(page, c.message(m))
+	}
+	return page
 }
 
 // Messages yields every message that follows a position, this node's own included, in causal order, and
@@ -68,22 +98,22 @@ func (c *Channel) Batches(ctx context.Context, after Position) iter.Seq2[[]Messa
 	}
 }
 
-// After returns up to limit messages that follow a position, oldest first. It returns fewer only at the
-// end of the log, or if the next read would fail.
+// After returns up to limit messages that follow a position, oldest first. It returns fewer at the end of
+// the log, at [MaxPage] bytes, or if the next read would fail, so only an empty page shows the end.
 func (c *Channel) After(after Position, limit int) ([]Message, error) {
 	r := reader{channel: c, position: after, size: minBatch}
 	return r.page(limit)
 }
 
-// Before returns up to limit messages that directly precede the message at a position, oldest first. It
-// returns fewer only at the start of the log, or if the next read would fail. The log grows only at its
-// end, so pages never shift, even during a catch-up.
+// Before returns up to limit messages that directly precede the message at a position, oldest first. Only
+// an empty page shows the start of the log, as with [Channel.After]. The log grows only at its end, so
+// pages never shift, even during a catch-up.
 func (c *Channel) Before(before Position, limit int) ([]Message, error) {
 	r := reader{channel: c, position: before, size: minBatch, backward: true}
 	return r.page(limit)
 }
 
-// Latest returns the last limit messages, oldest first.
+// Latest returns the last limit messages, oldest first, or as many as [MaxPage] allows.
 func (c *Channel) Latest(limit int) ([]Message, error) {
 	end := c.End()
 	earlier, err := c.Before(end, limit)
@@ -102,19 +132,15 @@ func (c *Channel) Latest(limit int) ([]Message, error) {
 
 // Start returns the position that precedes the oldest message kept. It is zero until retention removes one,
 // unless the node joined with [FromNow].
-func (c *Channel) Start() Position { return query(c, (*engine.Channel).First) }
+func (c *Channel) Start() Position { return Position(query(c, (*engine.Channel).First)) }
 
 // End returns the position of the newest message.
-func (c *Channel) End() Position { return query(c, (*engine.Channel).End) }
+func (c *Channel) End() Position { return Position(query(c, (*engine.Channel).End)) }
 
 // Blocked returns up to limit messages that have arrived but wait for an earlier one. They are not in
 // the log and have no Position. They will be, in order, if the gap is filled.
 func (c *Channel) Blocked(limit int) []Message {
-	var blocked []Message
-	for _, m := range query(c, func(inner *engine.Channel) []*wire.Message { return inner.Blocked(max(limit, 0)) }) {
-		blocked = append(blocked, Message{ID: m.ID, Author: m.Author, Payload: slices.Clone(m.Payload)})
-	}
-	return blocked
+	return c.unlogged(query(c, func(inner *engine.Channel) []*wire.Message { return inner.Blocked(max(limit, 0)) }))
 }
 
 // reader walks the log in one direction.
@@ -123,6 +149,7 @@ type reader struct {
 	position Position
 	backward bool
 	size     int // of the next batch, in messages
+	bytes    int // read so far
 	entries  []store.Entry
 }
 
@@ -145,7 +172,9 @@ func (r *reader) follow(ctx context.Context, into []Message) ([]Message, error) 
 }
 
 func (r *reader) page(limit int) (page []Message, err error) {
-	for had := -1; had < len(page) && len(page) < limit && err == nil; {
+	// The room is for one more batch, and for the message that Latest adds.
+	const room = batchBytes + 2*(MaxPayload+messageOverhead)
+	for had := -1; had < len(page) && len(page) < limit && r.bytes+room <= MaxPage && err == nil; {
 		had = len(page)
 		page, err = r.read(page, min(r.size, limit-had), func() {})
 	}
@@ -158,8 +187,8 @@ func (r *reader) page(limit int) (page []Message, err error) {
 	return page, nil
 }
 
-// read appends up to count messages to into, in the order of the walk. If there are none it calls empty,
-// before the log can grow.
+// read appends up to count messages to into, in the order of the walk, and stops at batchBytes. If there
+// are none it calls empty, before the log can grow.
 func (r *reader) read(into []Message, count int, empty func()) ([]Message, error) {
 	if len(r.entries) < count {
 		r.entries = make([]store.Entry, count)
@@ -170,7 +199,7 @@ func (r *reader) read(into []Message, count int, empty func()) ([]Message, error
 		if r.backward {
 			read = r.channel.inner.ReadBefore
 		}
-		if entries, err = read(r.position, r.entries[:0:count]); len(entries) == 0 {
+		if entries, err = read(store.Position(r.position), r.entries[:0:count]); len(entries) == 0 {
 			empty()
 		}
 		return err
@@ -181,14 +210,13 @@ func (r *reader) read(into []Message, count int, empty func()) ([]Message, error
 	if r.backward {
 		slices.Reverse(entries)
 	}
-	r.position = entries[len(entries)-1].Position
-	bytes := 0
-	for _, e := range entries {
-		m := e.Message
-		into = append(into, Message{e.Position, m.ID, m.Author, slices.Clone(m.Payload)})
-		bytes += len(m.Payload)
+	taken, bytes := 0, 0
+	for ; taken < len(entries) && bytes < batchBytes; taken++ {
+		into = append(into, r.channel.entry(entries[taken]))
+		bytes += into[len(into)-1].size()
 	}
-	r.size = max(minBatch, min(maxBatch, max(r.size, 4*len(entries)), batchBytes*len(entries)/max(bytes, 1)))
+	r.position, r.bytes = Position(entries[taken-1].Position), r.bytes+bytes
+	r.size = max(1, min(maxBatch, max(r.size, 4*taken), 1+batchBytes*taken/bytes))
 	clear(entries)
 	return into, nil
 }

@@ -3,6 +3,7 @@ package skein
 import (
 	"context"
 
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/mono"
 )
@@ -16,7 +17,7 @@ import (
 // A message whose Send failed or never returned may still have reached the disk, if ctx ended, the node
 // was closed or crashed, or a sync failed. So give each message a key, and retry with the same one.
 func (c *Channel) Send(ctx context.Context, key string, payload []byte) (ID, error) {
-	var id ID
+	var id wire.ID
 	var saving *outcome
 	err := c.with(func(now mono.Time) (err error) {
 		if err := ctx.Err(); err != nil {
@@ -24,7 +25,7 @@ func (c *Channel) Send(ctx context.Context, key string, payload []byte) (ID, err
 		}
 		var saved bool
 		if id, saved, err = c.inner.Send(now, key, payload); err == nil && !saved {
-			saving = c.saving.of(id)
+			saving = c.saving.of(ID(id))
 		}
 		return err
 	})
@@ -34,7 +35,7 @@ func (c *Channel) Send(ctx context.Context, key string, payload []byte) (ID, err
 	if err != nil {
 		return ID{}, err
 	}
-	return id, nil
+	return ID(id), nil
 }
 
 // State is how far a message has come.
@@ -57,7 +58,7 @@ func (c *Channel) State(id ID) State {
 }
 
 func (c *Channel) state(id ID) State {
-	switch c.inner.State(id) {
+	switch c.inner.State(wire.ID(id)) {
 	case engine.StateSaved:
 		return Saved
 	case engine.StateConfirmed:

@@ -12,11 +12,8 @@
 package skein
 
 import (
-	"encoding/hex"
 	"errors"
 	"fmt"
-	"net/netip"
-	"strings"
 
 	"kestrel.example/skein/internal/format/invite"
 	"kestrel.example/skein/internal/format/wire"
@@ -32,6 +29,8 @@ const (
 	MaxEphemeral = engine.MaxEphemeral
 	// MaxKey is the longest idempotency key, in bytes.
 	MaxKey = engine.MaxKey
+	// MaxPage is the most memory, in bytes, that one page of messages takes, whatever its limit.
+	MaxPage = 8 << 20
 )
 
 // Test for these errors with [errors.Is].
@@ -43,6 +42,8 @@ var (
 	ErrBusy = engine.ErrBusy
 	// ErrTooLarge means that a payload or an idempotency key is over its limit.
 	ErrTooLarge = engine.ErrTooLarge
+	// ErrKeyReused means that an idempotency key was used before, with another payload or name.
+	ErrKeyReused = errors.New("the idempotency key was used for something else")
 	// ErrClosed means that the node was closed.
 	ErrClosed = errors.New("closed")
 	// ErrLeft means that the node has left the channel. It is also an ErrClosed.
@@ -62,54 +63,3 @@ var (
 	// ErrUnknownMessage means that the node does not hold a message.
 	ErrUnknownMessage = errors.New("this node holds no such message")
 )
-
-type (
-	// ID names a message, the same on every member.
-	ID = wire.ID
-	// Key is a member's Ed25519 public key.
-	Key = wire.Key
-	// ChannelID names a channel without revealing its secret.
-	ChannelID = wire.ChannelID
-	// Position is a place in one node's log of one channel. The zero Position precedes all messages.
-	// Store its String, and read that back with [ParsePosition].
-	Position = store.Position
-	// Invite holds a channel's Secret, its Name, and the addresses of some Introducers and Members.
-	// Whoever has it can read and write the channel. Its String is the text to pass on.
-	Invite = invite.Invite
-	// Status describes a channel as this node sees it: its Neighbours, whether it is CatchingUp and how
-	// far Behind, which messages are Missing, how many wait in the Outbox, and what it will never get
-	// (Floor, Skipped).
-	Status = engine.Status
-	// Neighbour is a member to which this node has a link.
-	Neighbour = engine.Neighbour
-)
-
-// NewInvite returns an invite to a new channel, with a random secret.
-func NewInvite(name string, introducers ...netip.AddrPort) Invite {
-	return invite.New(name, introducers...)
-}
-
-// ParseInvite finds an invite in text as people paste it: in any case, with spaces, line breaks and
-// other words. Its errors wrap [ErrBadInvite].
-func ParseInvite(text string) (Invite, error) { return invite.Parse(text) }
-
-// ParseID is the inverse of an ID's String method.
-func ParseID(text string) (ID, error) { return wire.ParseID(strings.TrimSpace(text)) }
-
-// ParseChannelID is the inverse of a ChannelID's String method.
-func ParseChannelID(text string) (id ChannelID, err error) {
-	raw, err := hex.DecodeString(strings.TrimSpace(text))
-	if err != nil || len(raw) != len(id) {
-		return id, fmt.Errorf("%q is not a channel ID: want %d hex digits", text, 2*len(id))
-	}
-	return ChannelID(raw), nil
-}
-
-// ParsePosition is the inverse of a Position's String method. Like the others it ignores space around
-// the text. Empty text is the zero Position.
-func ParsePosition(text string) (Position, error) {
-	if text = strings.TrimSpace(text); text == "" {
-		return Position{}, nil
-	}
-	return store.ParsePosition(text)
-}

@@ -16,6 +16,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/udp"
 	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/store/disk"
 )
 
 const (
@@ -95,7 +96,7 @@ func (s *socket) dialAddrs() []netip.AddrPort {
 }
 
 // listen binds address. Where that leaves the port open, it prefers the one stored in fsys.
-func listen(address string, fsys FS, log *slog.Logger) (Conn, error) {
+func listen(address string, fsys disk.FS, log *slog.Logger) (Conn, error) {
 	addr, err := net.ResolveUDPAddr("udp", cmp.Or(address, ":0"))
 	if err != nil {
 		return nil, fmt.Errorf("listen: %w", err)

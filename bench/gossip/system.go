@@ -18,7 +18,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
 
-	"kestrel.example/skein"
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/swarm"
 	"kestrel.example/skein/lab/swarm/record"
@@ -105,8 +105,8 @@ func candidateLists(p *swarm.Phone, c swarm.Channel) [][]netip.AddrPort {
 	return lists
 }
 
-func (n *node) Send(ctx context.Context, send plan.Send) (skein.ID, error) {
-	return skein.ID{}, n.channels[send.Channel].topic.Publish(ctx, send.Payload)
+func (n *node) Send(ctx context.Context, send plan.Send) (wire.ID, error) {
+	return wire.ID{}, n.channels[send.Channel].topic.Publish(ctx, send.Payload)
 }
 
 func (n *node) Follow(ctx context.Context, index int, _ record.Position, got func(swarm.Delivery)) error {
@@ -124,7 +124,7 @@ func (n *node) Follow(ctx context.Context, index int, _ record.Position, got fun
 	}
 }
 
-func (*node) Confirmed(int, skein.ID) bool { return false }
+func (*node) Confirmed(int, wire.ID) bool { return false }
 
 func (n *node) Close() error {
 	n.stop()

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"kestrel.example/skein"
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/scenario"
@@ -80,7 +80,7 @@ func (a *app) record(e record.Event) {
 	a.write(e)
 }
 
-func (a *app) note(kind record.Kind, channel int, id skein.ID) {
+func (a *app) note(kind record.Kind, channel int, id wire.ID) {
 	a.record(record.Event{Kind: kind, Channel: int32(channel), ID: id})
 }
 

@@ -8,7 +8,9 @@ import (
 	"strconv"
 
 	"kestrel.example/skein"
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/rig"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/swarm/record"
 )
@@ -18,7 +20,7 @@ type Skein struct {
 	// NoCarriers makes every author publish its own messages.
 	NoCarriers bool
 	// Codec, if set, is shared by the phones of one process.
-	Codec skein.Codec
+	Codec wire.Codec
 }
 
 var noted = map[engine.EventKind]record.Kind{
@@ -35,15 +37,14 @@ func (s Skein) Open(p *Phone) (Node, error) {
 	for _, c := range p.Channels {
 		numbers[invitation(p, c).Channel()] = c.Index
 	}
-	node, err := skein.Open("", skein.Options{
-		Key: ed25519.NewKeyFromSeed(p.KeySeed[:]), Conn: conn, FS: p.FS, Wall: p.Wall,
-		Codec: s.Codec, NoCarriers: s.NoCarriers,
-		Observe: func(e skein.Event) {
+	node, err := skein.Open("", rig.With(skein.Options{Key: ed25519.NewKeyFromSeed(p.KeySeed[:]), Conn: conn}, rig.Hooks{
+		FS: p.FS, Wall: p.Wall, Codec: s.Codec, NoCarriers: s.NoCarriers,
+		Observe: func(e engine.Event) {
 			if kind, ok := noted[e.Kind]; ok {
-				p.Note(kind, numbers[e.Channel], e.ID)
+				p.Note(kind, numbers[skein.ChannelID(e.Channel)], e.ID)
 			}
 		},
-	})
+	}))
 	if err != nil {
 		return nil, err
 	}
@@ -91,8 +92,9 @@ type skeinNode struct {
 	channels map[int]*skein.Channel
 }
 
-func (n skeinNode) Send(ctx context.Context, send plan.Send) (skein.ID, error) {
-	return n.channels[send.Channel].Send(ctx, strconv.Itoa(int(send.Seq)), send.Payload)
+func (n skeinNode) Send(ctx context.Context, send plan.Send) (wire.ID, error) {
+	id, err := n.channels[send.Channel].Send(ctx, strconv.Itoa(int(send.Seq)), send.Payload)
+	return wire.ID(id), err
 }
 
 func (n skeinNode) Follow(ctx context.Context, channel int, after record.Position, got func(Delivery)) error {
@@ -100,11 +102,11 @@ func (n skeinNode) Follow(ctx context.Context, channel int, after record.Positio
 		if err != nil {
 			return err
 		}
-		got(Delivery{record.Position(m.Position), m.ID, m.Payload})
+		got(Delivery{record.Position(m.Position), wire.ID(m.ID), m.Payload})
 	}
 	return nil
 }
 
-func (n skeinNode) Confirmed(channel int, id skein.ID) bool {
-	return n.channels[channel].State(id) == skein.Confirmed
+func (n skeinNode) Confirmed(channel int, id wire.ID) bool {
+	return n.channels[channel].State(skein.ID(id)) == skein.Confirmed
 }

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"kestrel.example/skein"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/swarm/record"
 )
@@ -30,18 +32,18 @@ type System interface {
 // Node is one running phone of a [System]. Channels have their numbers in the plan.
 type Node interface {
 	// Send returns once the message is saved. A system without confirmations returns the zero ID.
-	Send(ctx context.Context, send plan.Send) (skein.ID, error)
+	Send(ctx context.Context, send plan.Send) (wire.ID, error)
 	// Follow calls got for each message after a position, the phone's own too, until it fails or ctx ends.
 	Follow(ctx context.Context, channel int, after record.Position, got func(Delivery)) error
 	// Confirmed reports whether a message that this phone sent is confirmed.
-	Confirmed(channel int, id skein.ID) bool
+	Confirmed(channel int, id wire.ID) bool
 	Close() error
 }
 
 // Delivery is a message on its way to the app. A system without a log sets only the payload.
 type Delivery struct {
 	Position record.Position
-	ID       skein.ID
+	ID       wire.ID
 	Payload  []byte
 }
 
@@ -54,10 +56,10 @@ type Phone struct {
 	Addr func(node int) netip.AddrPort
 	// Conn is the impaired socket. It is nil under a [Network]: then listen on Addr(Index).
 	Conn skein.Conn
-	FS   skein.FS
+	FS   disk.FS
 	Wall func() time.Time
 	// Note records that id was Confirmed, Missing or Repaired.
-	Note func(kind record.Kind, channel int, id skein.ID)
+	Note func(kind record.Kind, channel int, id wire.ID)
 }
 
 // Channel is one of a phone's channels.

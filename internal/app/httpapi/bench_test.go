@@ -23,15 +23,15 @@ import (
 func withHistory(b *testing.B, count, size int) *Member {
 	inv, key, payload := skein.NewInvite("bench"), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), make([]byte, size)
 	m := &Member{Dir: b.TempDir()}
-	folder := Must(disk.OS(m.Dir))
-	Check(engine.Preload(folder, wire.Direct{}, inv.Channel(), func(yield func(*wire.Bundle) bool) {
+	folder, channel := Must(disk.OS(m.Dir)), wire.ChannelID(inv.Channel())
+	Check(engine.Preload(folder, wire.Direct{}, channel, func(yield func(*wire.Bundle) bool) {
 		var heads []wire.ID
 		for made := 0; made < count; {
 			var messages []*wire.Message
 			for ; made < count && len(messages) < min(15, wire.MaxPayload/size); made++ {
-				messages = append(messages, &wire.NewSolo(inv.Channel(), key, wire.Nonce{byte(made)}, heads, payload).Messages[0])
+				messages = append(messages, &wire.NewSolo(channel, key, wire.Nonce{byte(made)}, heads, payload).Messages[0])
 			}
-			bundle := wire.NewPacked(inv.Channel(), key, heads, messages)
+			bundle := wire.NewPacked(channel, key, heads, messages)
 			if heads = []wire.ID{bundle.ID}; !yield(bundle) {
 				return
 			}

@@ -2,7 +2,6 @@ package mesh
 
 import (
 	"net/netip"
-	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
@@ -51,7 +50,7 @@ type Group struct {
 	handshakes        flow.Bucket
 	deadline          mono.Time
 	changed           bool // since Remembered
-	left              bool
+	left, asleep      bool
 }
 
 // Join starts looking for neighbours in a channel that the node is not in yet. It neither sends
@@ -59,8 +58,7 @@ type Group struct {
 func (n *Node) Join(now mono.Time, secret wire.Secret, seeds Seeds, h Handler) *Group {
 	keys := link.Derive(n.suite, secret)
 	g := &Group{node: n, keys: keys, id: keys.Member(n.key), handler: h, deadline: mono.Never}
-	n.groups = append(n.groups, g)
-	n.byTag[keys.Tag] = g
+	g.attach()
 	g.recall(now, seeds.Remembered)
 	g.AddSeeds(now, seeds)
 	g.reconsider(now)
@@ -85,9 +83,7 @@ func (g *Group) Leave(now mono.Time) {
 	}
 	g.left = true
 	g.closeAll(now, byeForget)
-	n := g.node
-	n.groups = slices.DeleteFunc(slices.Clone(n.groups), func(other *Group) bool { return other == g })
-	delete(n.byTag, g.keys.Tag)
+	g.detach()
 }
 
 // Send sends one packet of at most MaxPayload bytes, which may be lost.
@@ -100,7 +96,7 @@ func (g *Group) Send(now mono.Time, p *Peer, payload []byte) {
 
 // Post sends one packet of at most MaxLetter bytes to a member that need not be a neighbour.
 func (g *Group) Post(now mono.Time, to netip.AddrPort, payload []byte) {
-	if !g.node.asleep && !g.left {
+	if !g.node.asleep && !g.asleep && !g.left {
 		g.node.odometer.count(now, len(payload)+LetterOverhead)
 		g.post(route{addr: wire.Unmap(to)}, 0, link.KindLetter, payload)
 	}

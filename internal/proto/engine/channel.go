@@ -18,6 +18,8 @@ type Channel struct {
 
 	links neighbour.Set
 	store *store.Store
+	// woken is true if the app has connected this channel by itself.
+	woken bool
 
 	fetching
 	spreading

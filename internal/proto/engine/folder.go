@@ -46,6 +46,12 @@ type Settings struct {
 	// RetainBytes and RetainAge bound the history that is kept. Zero means no bound.
 	RetainBytes int64         `json:"retain_bytes"`
 	RetainAge   time.Duration `json:"retain_age"`
+	// Paused keeps the channel off the network.
+	Paused bool `json:"paused,omitempty"`
+	// Departing is true if the app has left the channel, which stays until its outbox is empty.
+	Departing bool `json:"departing,omitempty"`
+	// CreateKey is the idempotency key with which the app created the channel, if any.
+	CreateKey []byte `json:"create_key,omitempty"`
 }
 
 func channelFile(id wire.ChannelID, ext string) string {

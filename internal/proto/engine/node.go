@@ -54,6 +54,9 @@ type Node struct {
 	port     neighbour.Port
 	mesh     *mesh.Node
 	channels []*Channel
+	// departing holds the channels that the app has left, until their outboxes are empty.
+	departing []*Channel
+	asleep    bool
 
 	touched    []*Channel // by the input being handled
 	dirty      []*Channel // with something to sync
@@ -80,7 +83,8 @@ func Open(now mono.Time, config Config) (*Node, error) {
 			return nil, errors.Join(err, n.Close(now))
 		}
 	}
-	n.settle()
+	n.departing = slices.DeleteFunc(n.Channels(), func(c *Channel) bool { return !c.settings.Departing })
+	n.connect(now)
 	return n, nil
 }
 
@@ -115,7 +119,7 @@ func (n *Node) Close(now mono.Time) error {
 // updates the settings.
 func (n *Node) Join(now mono.Time, settings Settings) (*Channel, error) {
 	n.port.Now = now
-	defer n.settle()
+	defer n.connect(now)
 	c := n.Channel(settings.Secret.Channel())
 	if settings.Start = nil; c != nil {
 		settings.FromNow, settings.Start = c.settings.FromNow, c.settings.Start
@@ -139,7 +143,7 @@ func (n *Node) Join(now mono.Time, settings Settings) (*Channel, error) {
 	return c, nil
 }
 
-// Leave leaves a channel and deletes its history and its outbox.
+// Leave leaves a channel at once, and deletes its history and its outbox. No commit may be running.
 func (n *Node) Leave(now mono.Time, id wire.ChannelID) error {
 	n.port.Now = now
 	c := n.Channel(id)
@@ -202,12 +206,6 @@ func (n *Node) SetMetered(now mono.Time, metered bool) {
 	n.settle()
 }
 
-// Sleep says goodbye to all neighbours, and keeps the node silent until Wake. Send still saves.
-func (n *Node) Sleep(now mono.Time) { n.tellMesh(now, n.mesh.Sleep) }
-
-// Wake ends Sleep.
-func (n *Node) Wake(now mono.Time) { n.tellMesh(now, n.mesh.Wake) }
-
 // NetworkChanged tells all neighbours the node's new address at once.
 func (n *Node) NetworkChanged(now mono.Time) {
 	n.port.NetworkChanged()
@@ -240,5 +238,6 @@ func (n *Node) settle() {
 		}
 	}
 	n.touched = n.touched[:0]
+	n.finishDepartures(n.port.Now)
 	n.port.Flush()
 }

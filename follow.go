@@ -1,0 +1,176 @@
+package skein
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+// follower queues the channels that have changed, each once, for one reader of all channels. So the
+// reader's work follows the traffic, and not the number of channels. The node's mutex guards it.
+type follower struct {
+	queue   []*Channel
+	queued  map[*Channel]bool
+	nonzero signal
+}
+
+func (f *follower) add(c *Channel) {
+	if !f.queued[c] {
+		f.queued[c], f.queue = true, append(f.queue, c)
+		f.nonzero.raise()
+	}
+}
+
+// follow returns a follower with every channel queued, and the function that ends it.
+func (n *Node) follow() (f *follower, stop func()) {
+	f = &follower{queued: map[*Channel]bool{}}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, c := range n.joined() {
+		f.add(c)
+	}
+	n.followers = append(n.followers, f)
+	return f, func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.followers = slices.DeleteFunc(n.followers, func(other *follower) bool { return other == f })
+	}
+}
+
+// changes waits until f has channels queued, and takes them.
+func (n *Node) changes(ctx context.Context, f *follower) (changed []*Channel, err error) {
+	for ctx.Err() == nil {
+		var ready <-chan struct{}
+		n.step(func(*engine.Node, mono.Time) {
+			changed, f.queue, ready = f.queue, nil, f.nonzero.next()
+			for _, c := range changed {
+				delete(f.queued, c)
+			}
+		})
+		if len(changed) > 0 {
+			return changed, nil
+		}
+		select {
+		case <-ready:
+		case <-ctx.Done():
+		case <-n.done:
+			return nil, ErrClosed
+		}
+	}
+	return nil, ctx.Err()
+}
+
+// ChannelError is an error of one channel, among several.
+type ChannelError struct {
+	Channel ChannelID
+	// Start is set with [ErrTrimmed]: what is left of the log follows it.
+	Start Position
+	Err   error
+}
+
+func (e *ChannelError) Error() string { return fmt.Sprintf("channel %v: %v", e.Channel, e.Err) }
+
+// Unwrap returns Err.
+func (e *ChannelError) Unwrap() error { return e.Err }
+
+// Batches is [Channel.Batches] for all of the node's channels, those joined later included. after holds
+// the position stored for each, and a channel that is not in it is read from the zero Position. A batch is
+// of one channel, and channels take turns.
+//
+// A [*ChannelError] concerns one channel, and the loop may go on. After [ErrTrimmed] that channel goes on
+// from the error's Start. After any other, such as [ErrStalePosition], it yields nothing more. An error of
+// another type is the last: that of ctx, or [ErrClosed].
+func (n *Node) Batches(ctx context.Context, after map[ChannelID]Position) iter.Seq2[[]Message, error] {
+	after = maps.Clone(after)
+	return func(yield func([]Message, error) bool) {
+		f, stop := n.follow()
+		defer stop()
+		all := nodeReader{follower: f, positions: map[ChannelID]Position{}, failed: map[*Channel]bool{}, reader: reader{size: minBatch}}
+		maps.Copy(all.positions, after)
+		for {
+			changed, err := n.changes(ctx, f)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, c := range changed {
+				if ctx.Err() != nil {
+					break
+				}
+				if batch, err := all.read(c); (len(batch) > 0 || err != nil) && !yield(batch, err) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// nodeReader walks the logs of all channels.
+type nodeReader struct {
+	follower *follower
+	// positions outlast a Leave, so that a channel that is joined again is never repeated unasked.
+	positions map[ChannelID]Position
+	failed    map[*Channel]bool
+	reader    reader
+	batch     []Message
+}
+
+// read returns the next batch of c, which may be empty, and queues c again if more may follow.
+func (r *nodeReader) read(c *Channel) (_ []Message, err error) {
+	if r.failed[c] {
+		return nil, nil
+	}
+	clear(r.batch)
+	r.reader.channel, r.reader.position = c, r.positions[c.id]
+	r.batch, err = r.reader.read(r.batch[:0], r.reader.size, func() {})
+	switch {
+	case len(r.batch) > 0:
+		r.positions[c.id] = r.reader.position
+	case err == nil || errors.Is(err, ErrDamaged) || errors.Is(err, ErrClosed):
+		return nil, nil // the channel announces a repair, and its end is no fault
+	case errors.Is(err, ErrTrimmed):
+		r.positions[c.id] = c.Start()
+		err = &ChannelError{c.id, r.positions[c.id], err}
+	default:
+		r.failed[c] = true
+		return nil, &ChannelError{Channel: c.id, Err: err}
+	}
+	c.node.mu.Lock()
+	defer c.node.mu.Unlock()
+	r.follower.add(c)
+	return r.batch, err
+}
+
+// Watch is [Channel.Watch] for all of the node's channels. It yields each of them now, when it is joined
+// and after it may have changed. It yields a channel that is left once more, with [Status.Left] set. It
+// ends with ctx or the node.
+func (n *Node) Watch(ctx context.Context) iter.Seq2[*Channel, Status] {
+	return func(yield func(*Channel, Status) bool) {
+		f, stop := n.follow()
+		defer stop()
+		for {
+			changed, err := n.changes(ctx, f)
+			if err != nil {
+				return
+			}
+			pause := time.After(watchPause)
+			for _, c := range changed {
+				status, _, err := c.snapshot()
+				if err != nil && !status.Left || !yield(c, status) {
+					return
+				}
+			}
+			select {
+			case <-pause:
+			case <-ctx.Done():
+			}
+		}
+	}
+}

@@ -1,0 +1,39 @@
+package mesh
+
+import (
+	"slices"
+
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+// Sleep says goodbye on the group's links, and takes it out of its node's rounds. It then sends and
+// takes nothing until Wake, whatever the node's other groups do.
+func (g *Group) Sleep(now mono.Time) {
+	if !g.asleep && !g.left {
+		g.asleep = true
+		g.closeAll(now, byeSleep)
+		g.detach()
+	}
+}
+
+// Wake ends a Sleep, and dials the neighbours from before it.
+func (g *Group) Wake(now mono.Time) {
+	if g.asleep && !g.left {
+		g.asleep, g.deadline = false, mono.Never
+		g.attach()
+		g.reconnect(now)
+	}
+}
+
+// attach lets packets and ticks reach the group.
+func (g *Group) attach() {
+	g.node.groups = append(g.node.groups, g)
+	g.node.byTag[g.keys.Tag] = g
+}
+
+func (g *Group) detach() {
+	n := g.node
+	// The caller may be ranging over the old slice.
+	n.groups = slices.DeleteFunc(slices.Clone(n.groups), func(other *Group) bool { return other == g })
+	delete(n.byTag, g.keys.Tag)
+}

@@ -1,0 +1,35 @@
+// Package rig lets this project's own tests and tools replace a node's surroundings. Apps cannot import
+// it, since a Codec can turn off the signature checks.
+package rig
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/store/disk"
+)
+
+// Hooks are the replacements. Each may be left zero.
+type Hooks struct {
+	// FS replaces the folder. The node neither locks nor closes it.
+	FS disk.FS
+	// Codec lets the nodes of one process share parsing and signature checks.
+	Codec wire.Codec
+	// Wall replaces the wall clock.
+	Wall func() time.Time
+	// NoCarriers makes the node publish each of its messages itself, however busy the channel.
+	NoCarriers bool
+	// Observe sees every protocol event. The node waits for it, so it must be quick and must not call
+	// the node.
+	Observe func(engine.Event)
+}
+
+// Install stores hooks in a *skein.Options. Package skein sets it, as this one cannot import that.
+var Install func(options any, hooks Hooks)
+
+// With returns a skein.Options that holds hooks.
+func With[Options any](options Options, hooks Hooks) Options {
+	Install(&options, hooks)
+	return options
+}

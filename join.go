@@ -1,0 +1,153 @@
+package skein
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+// Create starts a new channel. Members behind NAT need introducers to meet; on one network, or with
+// one member that all can reach, they need none.
+func (n *Node) Create(name string, introducers ...netip.AddrPort) (*Channel, error) {
+	return n.Join(NewInvite(name, introducers...))
+}
+
+// CreateOnce is [Node.Create] with an idempotency key, which makes a retry safe. While the node is in the
+// channel that it created with that key, it returns that channel, or [ErrKeyReused] for another name.
+// An empty key is never a repeat.
+func (n *Node) CreateOnce(key, name string, introducers ...netip.AddrPort) (*Channel, error) {
+	if len(key) > MaxKey {
+		return nil, fmt.Errorf("%w: the key has %d bytes, and the limit is %d", ErrTooLarge, len(key), MaxKey)
+	}
+	now := n.lock()
+	defer n.unlock(now)
+	if key != "" && !n.closed {
+		for _, c := range n.channels {
+			switch s := c.inner.Settings(); {
+			case string(s.CreateKey) != key:
+			case s.Name != name:
+				return nil, fmt.Errorf("%w: it created the channel %q", ErrKeyReused, s.Name)
+			default:
+				return c, nil
+			}
+		}
+	}
+	return n.join(now, NewInvite(name, introducers...), func(s *engine.Settings) { s.CreateKey = []byte(key) })
+}
+
+// Join enters the channel of an invite. It returns once that is on disk, and finds the other members
+// and fetches the history in the background. Joining again returns the same Channel, which tries the
+// new invite's addresses and keeps its retention unless that is given anew.
+func (n *Node) Join(inv Invite, options ...JoinOption) (*Channel, error) {
+	now := n.lock()
+	defer n.unlock(now)
+	return n.join(now, inv, options...)
+}
+
+func (n *Node) join(now mono.Time, inv Invite, options ...JoinOption) (*Channel, error) {
+	if err := inv.Check(); err != nil {
+		return nil, err
+	}
+	if n.closed {
+		return nil, ErrClosed
+	}
+	var s engine.Settings
+	if inner := n.engine.Channel(wire.ChannelID(inv.Channel())); inner != nil {
+		s = inner.Settings()
+	}
+	s.Secret, s.Name, s.Departing = inv.Secret, cmp.Or(inv.Name, s.Name), false
+	s.Introducers, s.Members = mergeAddrs(inv.Introducers, s.Introducers), mergeAddrs(inv.Members, s.Members)
+	for _, option := range options {
+		option(&s)
+	}
+	if s.RetainBytes < 0 || s.RetainAge < 0 {
+		return nil, errors.New("a retention limit is negative")
+	}
+	inner, err := n.engine.Join(now, s)
+	if err != nil {
+		return nil, err
+	}
+	c := n.channels[inv.Channel()]
+	if c == nil {
+		c = n.admit(inner)
+		n.log.Info("joined", "channel", c.id.String())
+	}
+	c.announce()
+	return c, nil
+}
+
+// admit shows one of the engine's channels to the app.
+func (n *Node) admit(inner *engine.Channel) *Channel {
+	c := &Channel{node: n, id: ChannelID(inner.ID()), inner: inner, done: make(chan struct{}), counted: inner.End()}
+	n.channels[c.id] = c
+	return c
+}
+
+// Channel returns the channel with the given ID, if the node is in it.
+func (n *Node) Channel(id ChannelID) (*Channel, bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	c, ok := n.channels[id]
+	return c, ok
+}
+
+// Channels returns the channels that the node is in.
+func (n *Node) Channels() []*Channel {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.joined()
+}
+
+func (n *Node) joined() []*Channel {
+	if n.closed {
+		return nil
+	}
+	all := convert(n.engine.Channels(), func(inner *engine.Channel) *Channel { return n.channels[ChannelID(inner.ID())] })
+	return slices.DeleteFunc(all, func(c *Channel) bool { return c == nil })
+}
+
+// Leave quits the channel, and deletes this node's copy of it. If some of its own messages are not yet
+// confirmed, the node first goes on sending them, across restarts, and lists the channel in
+// [NodeStatus.Leaving] meanwhile. Joining again before that ends finds the log as it was.
+func (c *Channel) Leave() error {
+	now := c.node.lockDisk()
+	defer c.node.unlock(now)
+	if err := c.ended(); err != nil {
+		return err
+	}
+	defer c.node.dismiss(c.id)
+	return c.inner.Depart(now)
+}
+
+// Discard quits a channel and deletes this node's copy at once, with any messages that are not yet
+// confirmed. The channel may be one that the node is in, is leaving or has set aside. For any other
+// Discard returns [ErrLeft].
+func (n *Node) Discard(id ChannelID) error {
+	now := n.lockDisk()
+	defer n.unlock(now)
+	if n.closed {
+		return ErrClosed
+	}
+	defer n.dismiss(id)
+	err := n.engine.Leave(now, wire.ChannelID(id))
+	if errors.Is(err, engine.ErrLeft) {
+		return ErrLeft
+	}
+	return err
+}
+
+// dismiss ends a channel for the app, if the engine has left it or is about to.
+func (n *Node) dismiss(id ChannelID) {
+	c, inner := n.channels[id], n.engine.Channel(wire.ChannelID(id))
+	if c != nil && (inner == nil || inner.Settings().Departing) {
+		delete(n.channels, id)
+		c.end(ErrLeft)
+		n.log.Info("left", "channel", id.String(), "still_sending", inner != nil)
+	}
+}

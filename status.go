@@ -1,0 +1,108 @@
+package skein
+
+import (
+	"net/netip"
+	"time"
+
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+// Status describes a channel as this node sees it. As JSON, its IDs and keys are text.
+type Status struct {
+	// Neighbours are the members that the node has a link to. There are none while it is offline.
+	Neighbours []Neighbour
+	// CatchingUp is true while the node is far behind, or has yet to hear how far its neighbours are.
+	CatchingUp bool
+	// Behind estimates the messages that a catch-up has still to deliver.
+	Behind int
+	// Paused is true between [Channel.Pause] and [Channel.Resume].
+	Paused bool
+	// Left is true once the node has left the channel. All else is then zero.
+	Left bool
+
+	// Missing holds the messages that others wait for, and that no reachable member holds. One is
+	// withdrawn if it turns up.
+	Missing []ID
+	// Parked counts the messages that wait for an earlier one.
+	Parked int
+	// Floor is above zero if older history is not here and will not come.
+	Floor uint64
+	// Skipped counts the messages that will never be delivered here.
+	Skipped uint64
+
+	// Outbox counts this node's messages that are not yet confirmed.
+	Outbox int
+	// Stranded counts those of them that no neighbour can take. They stay saved.
+	Stranded int
+
+	// TopAuthors holds the five members who have lately added most bytes to the log, greatest first.
+	TopAuthors []Author
+
+	// The rest shows the protocol at work, for diagnosis. It may change between versions.
+
+	// Heads counts the bundles that no other cites yet.
+	Heads int
+	// Busy is true while the channel's messages go through a carrier, and Carrying if that is this node.
+	Busy, Carrying bool
+	// Counters count what the protocol has done since the node started. Its OutboxLost counts the
+	// unconfirmed messages that disk damage has destroyed.
+	Counters engine.Counters
+}
+
+// Neighbour is a member to which this node has a link.
+type Neighbour struct {
+	Key  Key
+	Addr netip.AddrPort
+	// RTT is the link's smoothed round trip.
+	RTT time.Duration
+	// Relayed is true if the link goes through an introducer.
+	Relayed bool
+}
+
+// Status returns the state of the channel as this node sees it.
+func (c *Channel) Status() Status {
+	status, _, _ := c.snapshot()
+	return status
+}
+
+func (c *Channel) status(now mono.Time) Status {
+	s := c.inner.Status()
+	return Status{
+		Neighbours: convert(s.Neighbours, func(n engine.Neighbour) Neighbour { return Neighbour{Key(n.Key), n.Addr, n.RTT, n.Relayed} }),
+		CatchingUp: s.CatchingUp, Behind: s.Behind, Paused: c.inner.Settings().Paused,
+		Missing: convert(s.Missing, publicID), Parked: s.Parked, Floor: s.Floor, Skipped: s.Skipped,
+		Outbox: s.Outbox, Stranded: s.Stranded,
+		TopAuthors: c.authors.top(now),
+		Heads:      s.Heads, Busy: s.Busy, Carrying: s.Carrying, Counters: s.Counters,
+	}
+}
+
+// NodeStatus describes what is not part of one [Channel].
+type NodeStatus struct {
+	// Asleep and Metered are as [Node.Sleep], [Node.Wake] and [Node.SetMetered] left them.
+	Asleep, Metered bool
+	// Leaving holds the channels that the app has left, and in which the node is still sending.
+	Leaving []Leaving
+}
+
+// Leaving is a channel that is deleted once its outbox is empty, or by [Node.Discard].
+type Leaving struct {
+	ID   ChannelID
+	Name string
+	// Outbox counts the messages that are not yet confirmed.
+	Outbox int
+}
+
+// Status returns the state of the node, which is zero once it is closed.
+func (n *Node) Status() (s NodeStatus) {
+	n.step(func(e *engine.Node, _ mono.Time) {
+		s = NodeStatus{Asleep: e.Asleep(), Metered: n.metered}
+		for _, inner := range e.Channels() {
+			if settings := inner.Settings(); settings.Departing {
+				s.Leaving = append(s.Leaving, Leaving{ChannelID(inner.ID()), settings.Name, inner.Status().Outbox})
+			}
+		}
+	})
+	return s
+}
