@@ -5,10 +5,8 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/lab/plan"
 )
-
-// missingMemory is how long a fault between two phones excuses one from finding what the other holds.
-const missingMemory = 30 * time.Second
 
 // count does the last round for the worker's story.
 func (w *worker) count() {
@@ -74,11 +72,14 @@ func (w *worker) countPairs(t *thread) {
 	w.markOwn(t)
 	w.waited = w.waited.empty(t.messages)
 	w.waits.reset()
+	w.unowed = w.unowed.empty(t.messages)
 	for life := range t.lives {
+		w.waive(t, life)
+		w.unowed.addAll(w.waived.free)
 		w.replay(t, life, table)
 	}
 	for rank := range c.attempted.without(w.waited) {
-		if m := &c.byRank[rank]; m.live && !w.own.has(m.seq) && live(outs, m.due) {
+		if m := &c.byRank[rank]; m.live && !w.own.has(m.seq) && !w.unowed.has(rank) && live(outs, m.due) {
 			w.waits.add(never, 1)
 			total.Steps[m.step].Waits.add(never, 1)
 		}
@@ -89,11 +90,7 @@ func (w *worker) countPairs(t *thread) {
 		table.MemberP99.add(w.waits.quantile(990), 1)
 	}
 	if w.history.Remains(w.node) {
-		for rank := range c.owed.without(w.reader.got) {
-			if total.Lost++; !w.cited {
-				w.cite("never got message %d of channel %d", c.byRank[rank].seq, t.channel)
-			}
-		}
+		w.countAbsent(t)
 	}
 }
 
@@ -134,7 +131,7 @@ func (w *worker) recall(c *ledger, l *life) {
 	if l.backlog {
 		backlog = c.backlog
 	}
-	w.reader.reset(c.messages, backlog)
+	w.reader.reset(c.messages, backlog, w.waived.all)
 	for _, e := range l.kept {
 		if e.kind == got {
 			w.reader.add(c.bySeq[e.seq])
@@ -188,7 +185,7 @@ func (w *worker) checkDeclarations(t *thread) {
 // shouldServe reports whether a declaration is wrong if the given phone held what it names.
 func (x *Examiner) shouldServe(holder int, d *declaration) bool {
 	at := mono.Time(asDuration(d.At))
-	return holder != d.Phone && !x.history.CutOff(holder, d.Phone, at.Add(-missingMemory), at)
+	return holder != d.Phone && !x.history.CutOff(holder, d.Phone, at.Add(-plan.FaultMemory), at)
 }
 
 func asDuration(micros int64) time.Duration { return time.Duration(micros) * time.Microsecond }

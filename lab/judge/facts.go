@@ -44,7 +44,7 @@ type declaration struct {
 func (f *facts) channel(index, messages int) *channelFacts {
 	c := f.Channels[index]
 	if c == nil {
-		c = &channelFacts{Holdings: slices.Repeat(holdings{{first: never, always: never}}, messages+1)}
+		c = &channelFacts{Holdings: slices.Repeat(holdings{{first: never, always: never, anyone: never, steady: never}}, messages+1)}
 		if f.Channels == nil {
 			f.Channels = make(map[int]*channelFacts)
 		}
@@ -60,7 +60,7 @@ func (f *facts) merge(other *facts) {
 		ours.Sends = append(ours.Sends, theirs.Sends...)
 		for seq, h := range theirs.Holdings {
 			our := &ours.Holdings[seq]
-			*our = holding{min(our.first, h.first), min(our.always, h.always), our.survives || h.survives}
+			*our = holding{min(our.first, h.first), min(our.always, h.always), min(our.anyone, h.anyone), min(our.steady, h.steady), our.survives || h.survives}
 		}
 		for seq, spans := range theirs.Spans {
 			for _, s := range spans {
@@ -124,6 +124,7 @@ func (w *worker) markOwn(t *thread) {
 
 func (w *worker) gatherHoldings(c *channelFacts, t *thread, index int, presence []span, survives bool) {
 	l := &t.lives[index]
+	steady := w.history.Spared(w.node) && w.plan.KeepsAll(t.channel, w.node, w.history)
 	var handedOut []event
 	if l.backlog {
 		handedOut = []event{{seq: uint32(t.messages), kind: returned}}
@@ -134,7 +135,10 @@ func (w *worker) gatherHoldings(c *channelFacts, t *thread, index int, presence 
 				continue
 			}
 			h := &c.Holdings[e.seq]
-			h.survives = h.survives || survives
+			h.survives, h.anyone = h.survives || survives, min(h.anyone, e.at)
+			if steady {
+				h.steady = min(h.steady, e.at)
+			}
 			if e.at < h.first && e.kind == got && !w.own.has(e.seq) {
 				h.first = e.at
 			}

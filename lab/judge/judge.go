@@ -114,6 +114,8 @@ type worker struct {
 	sheet sheet
 	// The rest is scratch space for the node at hand.
 	own, waited set
+	unowed      set // ranks that were waived in any life
+	waived      waived
 	learnt      growth
 	reader      reader
 	times       []int64
@@ -128,7 +130,7 @@ func (x *Examiner) examine(nodes []int, logs Logs) (*sheet, error) {
 	count := len(nodes)
 	if x.round == 1 { // only phones that were hit have anything to catch up
 		nodes = slices.DeleteFunc(slices.Clone(nodes), func(node int) bool {
-			return node >= x.plan.Phones || len(slices.Collect(x.history.Of(node))) == 0
+			return node >= x.plan.Phones || x.history.Spared(node)
 		})
 	}
 	task := [Rounds]func(*worker){(*worker).gather, (*worker).follow, (*worker).count}[x.round]

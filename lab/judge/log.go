@@ -27,6 +27,7 @@ const (
 	opRepair              // fault, 0, copies in repairUnits
 	opUsage               // 0, CPU nanoseconds, resident bytes
 	opTraffic             // second, bytes up, bytes down, packets sent
+	opWaived              // first Seq, count, Grounds
 	firstGot
 )
 
@@ -41,7 +42,7 @@ func micros(t mono.Time) int64 { return int64(t) / 1000 }
 // operands says how many each op has.
 var operands = [firstGot]int{
 	opTime: 1, opChannel: 1, opSending: 2, opSent: 2, opRefused: 2, opConfirmed: 2, opMissing: 2, opSetBack: 2,
-	opHolder: 1, opStored: 3, opRepair: 3, opUsage: 3, opTraffic: 4,
+	opHolder: 1, opStored: 3, opRepair: 3, opUsage: 3, opTraffic: 4, opWaived: 3,
 }
 
 // parse reads a log into s. It ignores a last record that is cut short.

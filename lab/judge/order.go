@@ -31,7 +31,7 @@ func (c *ledger) rank() {
 	c.bySeq = make([]uint32, c.messages)
 	c.byRank = make([]message, c.messages)
 	for seq := range c.byRank {
-		c.byRank[seq] = message{seq: uint32(seq), past: past{floor: uint32(min(seq, c.backlog)), previous: none}}
+		c.byRank[seq] = message{seq: uint32(seq), author: -1, past: past{floor: uint32(min(seq, c.backlog)), previous: none}}
 	}
 	slices.SortStableFunc(c.byRank[c.backlog:], func(a, b message) int {
 		return cmp.Compare(c.Holdings[a.seq].first, c.Holdings[b.seq].first)
@@ -97,25 +97,30 @@ func nonZero(first int, words set) []word {
 
 // reader is what one app has got in one channel, by rank.
 type reader struct {
-	got   set
-	floor uint32 // the least rank that got lacks
-	// sound holds messages whose past is known to be within got.
+	got set
+	// passed holds got, and the messages that the app will never get and knows it.
+	passed set
+	floor  uint32 // the least rank that passed lacks
+	// sound holds messages whose past is known to be within passed.
 	sound set
 }
 
-func (r *reader) reset(messages, backlog int) {
-	r.got, r.sound, r.floor = r.got.empty(messages), r.sound.empty(messages), uint32(backlog)
+func (r *reader) reset(messages, backlog int, waived set) {
+	r.got, r.sound, r.passed = r.got.empty(messages), r.sound.empty(messages), append(r.passed[:0], waived...)
 	r.got.addBelow(backlog)
+	r.passed.addBelow(backlog)
+	r.floor = r.passed.firstGap(uint32(backlog))
 }
 
 func (r *reader) add(rank uint32) {
 	r.got.add(rank)
+	r.passed.add(rank)
 	if rank == r.floor {
-		r.floor = r.got.firstGap(rank)
+		r.floor = r.passed.firstGap(rank)
 	}
 }
 
-// lacks returns the rank of something in a message's past that the reader has not got, or none.
+// lacks returns the rank of something in a message's past that the reader has not passed, or none.
 func (r *reader) lacks(c *ledger, rank uint32) uint32 {
 	for at := rank; at != none && !r.sound.has(at); at = c.byRank[at].previous {
 		p := &c.byRank[at].past
@@ -123,7 +128,7 @@ func (r *reader) lacks(c *ledger, rank uint32) uint32 {
 			return r.floor
 		}
 		for _, w := range p.words {
-			if absent := w.bits &^ r.got[w.index]; absent != 0 {
+			if absent := w.bits &^ r.passed[w.index]; absent != 0 {
 				return uint32(w.index*64 + bits.TrailingZeros64(absent))
 			}
 		}

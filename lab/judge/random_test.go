@@ -27,6 +27,8 @@ type toy struct {
 	payloads map[name][]byte
 	chunks   [][]byte
 	mischief float64
+	// forgetful is the chance that a phone waives some messages instead of reading the next.
+	forgetful float64
 }
 
 func randomScenario(rng *rand.Rand, seed int) string {
@@ -39,6 +41,8 @@ func randomScenario(rng *rand.Rand, seed int) string {
 		members = [4, 6]
 		rate = [1, %d]
 		backlog = %d
+		retain_share = 0.5
+		retain_bytes = 1
 		[[channels]]
 		count = 2
 		members = [2, 4]
@@ -62,6 +66,7 @@ func playToy(t *testing.T, seed int) *toy {
 		hit.End -= hit.End % mono.Time(tick) * min(mono.Never-hit.End, 1)
 		y.history.Add(hit)
 	}
+	y.forgetful = float64(seed%2) * 0.02
 	y.twin = newTwin(p, y.history)
 	for channel := range p.Channels {
 		for _, payload := range p.Backlog(channel) {
@@ -113,11 +118,15 @@ func (y *toy) step(now mono.Time, phone int) {
 
 func (y *toy) copyFrom(now mono.Time, phone, peer int) {
 	mine := y.twin.memory[phone]
-	for _, m := range y.twin.memory[peer].order {
+	for i, m := range y.twin.memory[peer].order {
 		if !slices.Contains(y.plan.ChannelsOf(phone), int32(m.channel)) {
 			continue
 		}
-		if mine.got[m] && y.rng.IntN(100) == 0 && y.errs() || !mine.got[m] && !y.errs() {
+		waived := slices.ContainsFunc(mine.waivers, func(v waiver) bool { return v.name == m })
+		if !mine.got[m] && !waived && y.rng.Float64() < y.forgetful {
+			order := y.twin.memory[peer].order
+			y.waive(now, phone, order[i:min(i+1+y.rng.IntN(4), len(order))])
+		} else if (mine.got[m] || waived) && y.rng.IntN(100) == 0 && y.errs() || !mine.got[m] && !waived && !y.errs() {
 			y.read(now, phone, m)
 		}
 		if s := y.twin.sends[m]; s != nil && s.author == phone && s.confirmed == mono.Never && (peer != phone || y.errs()) {
@@ -125,6 +134,19 @@ func (y *toy) copyFrom(now mono.Time, phone, peer int) {
 			s.confirmed = now
 		}
 	}
+}
+
+// waive notes those of the messages that are in the first one's channel, on any grounds.
+func (y *toy) waive(now mono.Time, phone int, messages []name) {
+	grounds, mine := judge.Grounds(y.rng.IntN(3)), y.twin.memory[phone]
+	var seqs []plan.Seq
+	for _, m := range messages {
+		if m.channel == messages[0].channel {
+			seqs, mine.waivers = append(seqs, m.seq), append(mine.waivers, waiver{m, now, grounds})
+		}
+	}
+	slices.Sort(seqs)
+	y.phones[phone].Waived(now, messages[0].channel, seqs, grounds)
 }
 
 func (y *toy) read(now mono.Time, phone int, m name) {
@@ -196,13 +218,14 @@ func TestJudgeEqualsItsNaiveTwin(t *testing.T) {
 				t.Errorf("one machine reports\n%+v\nbut three report\n%+v", r, spread)
 			}
 			seen.Excused += r.Excused
+			seen.Skipped += r.Skipped
 			seen.Promises.Lost += r.Promises.Lost
 			seen.Promises.Duplicated += r.Promises.Duplicated
 			seen.Promises.Reordered += r.Promises.Reordered
 			seen.Promises.FalselyConfirmed += r.Promises.FalselyConfirmed
 		})
 	}
-	if p := seen.Promises; min(seen.Excused, p.Lost, p.Duplicated, p.Reordered, p.FalselyConfirmed) == 0 {
+	if p := seen.Promises; min(seen.Excused, seen.Skipped, p.Lost, p.Duplicated, p.Reordered, p.FalselyConfirmed) == 0 {
 		t.Errorf("the histories are too tame: %+v, %d excused", p, seen.Excused)
 	}
 }

@@ -75,6 +75,8 @@ type holding struct {
 	first int64
 	// always is the time from which some app on side zero had it for good.
 	always int64
+	// anyone is when any app first had it, and steady when one did that keeps everything and is never hit.
+	anyone, steady int64
 	// survives says that a member that remains has it at the end.
 	survives bool
 }
@@ -91,7 +93,10 @@ func (all holdings) GobEncode() ([]byte, error) {
 		if h.survives {
 			survives = 1
 		}
-		data = binary.AppendVarint(binary.AppendVarint(append(data, survives), h.first-last), h.always-h.first)
+		data = append(data, survives)
+		for _, step := range [...]int64{h.first - last, h.always - h.first, h.anyone - h.first, h.steady - h.first} {
+			data = binary.AppendVarint(data, step)
+		}
 		last = h.first
 	}
 	return data, nil
@@ -101,14 +106,15 @@ func (all holdings) GobEncode() ([]byte, error) {
 func (all *holdings) GobDecode(data []byte) error {
 	var last int64
 	for len(data) > 0 {
-		step, n := binary.Varint(data[1:])
-		lag, m := binary.Varint(data[1+max(n, 0):])
-		if n <= 0 || m <= 0 {
-			return errors.New("damaged list of holdings")
+		survives, steps, n := data[0] == 1, [4]int64{}, 1
+		for i := range steps {
+			data = data[n:]
+			if steps[i], n = binary.Varint(data); n <= 0 {
+				return errors.New("damaged list of holdings")
+			}
 		}
-		last += step
-		*all = append(*all, holding{last, last + lag, data[0] == 1})
-		data = data[1+n+m:]
+		data, last = data[n:], last+steps[0]
+		*all = append(*all, holding{last, last + steps[1], last + steps[2], last + steps[3], survives})
 	}
 	return nil
 }

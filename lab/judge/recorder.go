@@ -112,6 +112,37 @@ func (r *Recorder) Missing(now mono.Time, channel int, ref uint64, holders []int
 	}
 }
 
+// Waived notes that the app may not get some messages, which must be in ascending order.
+func (r *Recorder) Waived(now mono.Time, channel int, seqs []plan.Seq, grounds Grounds) {
+	for len(seqs) > 0 {
+		run := 1
+		for run < len(seqs) && seqs[run] == seqs[run-1]+1 {
+			run++
+		}
+		r.waive(now, channel, seqs[0], run, grounds)
+		seqs = seqs[run:]
+	}
+}
+
+// Began notes that an app that joined from now has started. It is for a driver that cannot tell what the
+// members it met had, and waives all that anybody had.
+func (r *Recorder) Began(now mono.Time, channel int) { r.waive(now, channel, 0, 0, began) }
+
+// Gap notes that the app was told of messages that it will not get. It is for a driver that cannot tell
+// which, or who holds them, and waives all but those of members that keep everything and are never hit.
+func (r *Recorder) Gap(now mono.Time, channel int) { r.waive(now, channel, 0, 0, gap) }
+
+// Trimmed notes that so many entries left the log while the app could not read. A driver must not note
+// those that an app missed though it read promptly.
+func (r *Recorder) Trimmed(now mono.Time, channel, entries int) {
+	r.waive(now, channel, 0, entries, trimmed)
+}
+
+func (r *Recorder) waive(now mono.Time, channel int, first plan.Seq, count int, grounds Grounds) {
+	r.seek(now, channel)
+	r.put(opWaived, int64(first), int64(count), int64(grounds))
+}
+
 // SetBack notes that the app is again as it was at the time to, which may be Wiped.
 func (r *Recorder) SetBack(now, to mono.Time) {
 	r.note(now, opSetBack, int(r.cursor.channel), 0, micros(to))

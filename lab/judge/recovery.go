@@ -40,7 +40,8 @@ func (w *worker) recovery(hit plan.Hit) recovery {
 	return r
 }
 
-// caughtUp returns when the app first had, all at once, what the apps on its side had at end.
+// caughtUp returns when the app first had, all at once, what the apps on its side had at end, but for
+// what it was not owed.
 func (w *worker) caughtUp(side uint64, end int64) int64 {
 	lives := w.threads[0].lives
 	for life := w.threads[0].lifeAt(end); life < len(lives); life++ {
@@ -48,8 +49,10 @@ func (w *worker) caughtUp(side uint64, end int64) int64 {
 		for i := range w.threads {
 			t := &w.threads[i]
 			w.times = w.hadSince(t, life, w.times)
+			c := w.ledgers[t.channel]
+			w.waive(t, life)
 			for seq, since := range w.times {
-				if since > done && w.ledgers[t.channel].due(uint32(seq), side, end) {
+				if since > done && c.due(uint32(seq), side, end) && !w.waived.free.has(c.bySeq[seq]) {
 					done = since
 				}
 			}

@@ -15,6 +15,12 @@ func (s set) has(i uint32) bool { return s[i/64]&(1<<(i%64)) != 0 }
 
 func (s set) add(i uint32) { s[i/64] |= 1 << (i % 64) }
 
+func (s set) addAll(other set) {
+	for w, word := range other {
+		s[w] |= word
+	}
+}
+
 func (s set) addBelow(n int) {
 	for w := range n / 64 {
 		s[w] = ^uint64(0)

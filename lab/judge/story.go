@@ -51,6 +51,8 @@ type life struct {
 	// backlog says that the app starts with the channel's backlog, and kept what else it remembers.
 	backlog bool
 	kept    []event
+	// waivers are those that it remembers, and those of this life.
+	waivers []waiver
 	// first is the index of the thread's first event in this life.
 	first int
 }
@@ -99,6 +101,13 @@ func (s *story) apply(code op, args [4]int64, at int64, t *thread) bool {
 			return false
 		}
 		s.missing = append(s.missing, declaration{Phone: s.node, Channel: t.channel, At: at, ID: args[1], Looked: args[0] != 0})
+	case opWaived:
+		record := waiver{at, uint32(args[0]), uint32(args[1]), Grounds(args[2])}
+		if t == nil || uint64(args[2]) > uint64(trimmed) || args[1] < 0 || record.grounds < began && !(t.knows(args[0]) && t.knows(args[0]+args[1]-1)) {
+			return false
+		}
+		l := &t.lives[len(t.lives)-1]
+		l.waivers = append(l.waivers, record)
 	case opHolder:
 		if len(s.missing) == 0 || uint64(args[0]) >= uint64(s.plan.Phones) {
 			return false
@@ -167,6 +176,7 @@ func (t *thread) setBack(at, to int64) {
 	if to != micros(Wiped) {
 		then := t.lifeAt(to)
 		next.backlog, next.kept = t.lives[then].backlog, slices.Clone(t.lives[then].kept)
+		next.waivers = slices.DeleteFunc(slices.Clone(t.lives[then].waivers), func(w waiver) bool { return w.at > to })
 		for _, e := range t.fresh(then) {
 			if e.at <= to && e.kind != calling {
 				next.kept = append(next.kept, e)

@@ -9,13 +9,15 @@ const maxExamples = 10
 
 // tally holds the last round's findings. All of it adds up over nodes.
 type tally struct {
-	Deliveries, Unconfirmed                int64
+	Deliveries, Unconfirmed, Skipped       int64
 	Lost, Duplicated, Reordered, Corrupted int64
 	Examples                               []string
 	// WronglyMissing lists indexes of declarations, in order.
 	WronglyMissing []int
-	Tables         []waits
-	Steps          []step
+	// Excused lists, in order, the messages that a short memory could not classify: channel, then Seq, in 32 bits each.
+	Excused []int64
+	Tables  []waits
+	Steps   []step
 	// Rates are in bits or packets a second. ByPhone counts each phone's mean upload.
 	Upload, Download, Packets, Introducers, Servers rate
 	ByPhone                                         histogram
@@ -65,6 +67,8 @@ func (t *tally) merge(other *tally) {
 	t.resize(len(other.Tables), len(other.Steps), len(other.Repairs))
 	t.Deliveries += other.Deliveries
 	t.Unconfirmed += other.Unconfirmed
+	t.Skipped += other.Skipped
+	t.excuse(other.Excused...)
 	t.Lost += other.Lost
 	t.Duplicated += other.Duplicated
 	t.Reordered += other.Reordered
@@ -107,9 +111,17 @@ func (t *tally) cite(examples ...string) {
 }
 
 func (t *tally) convict(declarations ...int) {
-	for _, index := range declarations {
-		if at, found := slices.BinarySearch(t.WronglyMissing, index); !found {
-			t.WronglyMissing = slices.Insert(t.WronglyMissing, at, index)
+	t.WronglyMissing = insertSorted(t.WronglyMissing, declarations)
+}
+
+func (t *tally) excuse(messages ...int64) { t.Excused = insertSorted(t.Excused, messages) }
+
+// insertSorted adds to a sorted list the items that it lacks.
+func insertSorted[T int | int64](list, items []T) []T {
+	for _, item := range items {
+		if at, found := slices.BinarySearch(list, item); !found {
+			list = slices.Insert(list, at, item)
 		}
 	}
+	return list
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/lab/judge"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/report"
 	"kestrel.example/skein/lab/scenario"
@@ -44,11 +45,21 @@ type call struct {
 }
 
 type memory struct {
-	from  mono.Time
-	notes []note
-	order []name
-	got   map[name]bool
-	since map[name]mono.Time // sent or got
+	from        mono.Time
+	notes       []note
+	order       []name
+	got, called map[name]bool
+	since       map[name]mono.Time // sent or got
+	waivers     []waiver
+	// early lists, for each delivery in this era, what it came before.
+	early [][]name
+}
+
+// waiver is a message that an app was told, or chose, not to get.
+type waiver struct {
+	name
+	at      mono.Time
+	grounds judge.Grounds
 }
 
 type note struct {
@@ -58,7 +69,7 @@ type note struct {
 }
 
 func newMemory(from mono.Time) *memory {
-	return &memory{from: from, got: map[name]bool{}, since: map[name]mono.Time{}}
+	return &memory{from: from, got: map[name]bool{}, called: map[name]bool{}, since: map[name]mono.Time{}}
 }
 
 func (m *memory) add(n note) {
@@ -75,6 +86,15 @@ func (m *memory) has(n name, at mono.Time) bool {
 	since, ok := m.since[n]
 	return ok && since <= at
 }
+
+// waives reports whether the app never gets a message, on one of the given grounds.
+func (m *memory) waives(n name, grounds ...judge.Grounds) bool {
+	return !m.got[n] && slices.ContainsFunc(m.waivers, func(v waiver) bool {
+		return v.name == n && slices.Contains(grounds, v.grounds) && (v.grounds != judge.Before || !m.has(n, mono.Never) && !m.called[n])
+	})
+}
+
+func (m *memory) notOwed(n name) bool { return m.waives(n, judge.Before, judge.Unheld) }
 
 func newTwin(p *plan.Plan, history *plan.History) *twin {
 	w := &twin{plan: p, history: history, sends: map[name]*call{}, pasts: map[name][]name{}, first: map[pair]mono.Time{}}
@@ -113,10 +133,16 @@ func (w *twin) setBack(now mono.Time, phone int, to mono.Time) {
 			next.add(n)
 		}
 	}
+	for _, v := range w.memoryAt(phone, to).waivers {
+		if v.at <= to {
+			next.waivers = append(next.waivers, v)
+		}
+	}
 	w.memory[phone], w.eras[phone] = next, append(w.eras[phone], next)
 }
 
 func (w *twin) call(phone int, m name, due mono.Time) *call {
+	w.memory[phone].called[m] = true
 	w.sends[m] = &call{author: phone, due: due / 1000 * 1000, confirmed: mono.Never}
 	w.pasts[m] = slices.DeleteFunc(slices.Collect(maps.Keys(w.memory[phone].since)), func(n name) bool { return n.channel != m.channel })
 	return w.sends[m]
@@ -133,9 +159,7 @@ func (w *twin) get(now mono.Time, phone int, m name) {
 		w.want.Promises.Duplicated++
 		return
 	}
-	if slices.ContainsFunc(w.pasts[m], func(n name) bool { return !mine.got[n] }) {
-		w.want.Promises.Reordered++
-	}
+	mine.early = append(mine.early, slices.DeleteFunc(slices.Clone(w.pasts[m]), func(n name) bool { return mine.got[n] }))
 	mine.add(note{m, now, false})
 	if s := w.sends[m]; s == nil || s.author != phone {
 		w.want.Deliveries++
@@ -190,7 +214,10 @@ func (w *twin) caughtUp(hit plan.Hit, excused map[name]bool) mono.Time {
 		}
 	}
 	for now := hit.End; now < w.plan.Scenario.Deadline(); now = now.Add(tick) {
-		if !slices.ContainsFunc(owed, func(m name) bool { return !w.memoryAt(hit.Node, now).has(m, now) }) {
+		if !slices.ContainsFunc(owed, func(m name) bool {
+			then := w.memoryAt(hit.Node, now)
+			return !then.has(m, now) && !then.notOwed(m)
+		}) {
 			return now
 		}
 	}
@@ -269,6 +296,9 @@ func (w *twin) compareWaits(t *testing.T, r *report.Report, live func(phone int,
 		confirms[c.Table].add(s.due, s.confirmed, time.Millisecond)
 		for _, phone := range c.Members {
 			arrived, ok := w.first[pair{m, int(phone)}]
+			if !ok && slices.ContainsFunc(w.eras[phone], func(era *memory) bool { return era.notOwed(m) }) {
+				continue
+			}
 			if !ok {
 				arrived = mono.Never
 			}
@@ -284,6 +314,16 @@ func (w *twin) compareWaits(t *testing.T, r *report.Report, live func(phone int,
 	}
 }
 
+// cannotClassify reports whether a short memory gave up a message whose author had been rolled back.
+func (w *twin) cannotClassify(phone int, m name) bool {
+	s, mine := w.sends[m], w.memory[phone]
+	return s != nil && !mine.got[m] && !w.plan.KeepsAll(m.channel, phone, w.history) && slices.ContainsFunc(mine.waivers, func(v waiver) bool {
+		return v.name == m && v.grounds == judge.Withheld && slices.ContainsFunc(w.history.Hits, func(hit plan.Hit) bool {
+			return hit.Node == s.author && hit.Kind == scenario.Rollback && hit.At <= v.at
+		})
+	})
+}
+
 func (w *twin) compareCounts(t *testing.T, r *report.Report, excused map[name]bool) {
 	want := w.want
 	count := func(total *int64, counts bool) {
@@ -296,7 +336,11 @@ func (w *twin) compareCounts(t *testing.T, r *report.Report, excused map[name]bo
 		promised := s == nil || s.returned
 		count(&want.Excused, promised && excused[m])
 		if promised && !excused[m] {
-			want.Promises.Lost += w.members(m, func(p int) bool { return w.history.Remains(p) && !w.memory[p].got[m] })
+			absent := w.members(m, func(p int) bool { return w.history.Remains(p) && !w.memory[p].got[m] })
+			skipped := w.members(m, func(p int) bool { return w.history.Remains(p) && w.memory[p].notOwed(m) })
+			unclassified := w.members(m, func(p int) bool { return w.history.Remains(p) && !w.memory[p].notOwed(m) && w.cannotClassify(p, m) })
+			want.Promises.Lost, want.Skipped = want.Promises.Lost+absent-skipped-unclassified, want.Skipped+skipped
+			count(&want.Excused, unclassified > 0)
 		}
 		if s != nil {
 			remembered := slices.ContainsFunc(w.memory[s.author].notes, func(n note) bool { return n.sent && n.name == m })
@@ -307,9 +351,14 @@ func (w *twin) compareCounts(t *testing.T, r *report.Report, excused map[name]bo
 			count(&want.Promises.FalselyConfirmed, s.confirmed != mono.Never && holders == 0)
 		}
 	}
+	for _, era := range slices.Concat(w.eras...) {
+		for _, before := range era.early {
+			count(&want.Promises.Reordered, slices.ContainsFunc(before, func(n name) bool { return !era.waives(n, judge.Before, judge.Unheld, judge.Withheld) }))
+		}
+	}
 	describe := func(r *report.Report) string {
-		return fmt.Sprintf("%+v, %d sent, %d refused, %d excused, %d deliveries, %d unconfirmed",
-			r.Promises, r.Sent, r.Refused, r.Excused, r.Deliveries, r.Unconfirmed)
+		return fmt.Sprintf("%+v, %d sent, %d refused, %d excused, %d deliveries, %d unconfirmed, %d skipped",
+			r.Promises, r.Sent, r.Refused, r.Excused, r.Deliveries, r.Unconfirmed, r.Skipped)
 	}
 	if describe(r) != describe(&want) {
 		t.Errorf("got  %s\nwant %s", describe(r), describe(&want))

@@ -8,6 +8,9 @@ import (
 	"kestrel.example/skein/lab/scenario"
 )
 
+// FaultMemory is how long a fault between two phones excuses one from finding what the other holds.
+const FaultMemory = 30 * time.Second
+
 // Hit is one fault striking one node.
 type Hit struct {
 	// Fault is the index of the [[faults]] table. Round is shared by the hits that one table deals at
@@ -31,6 +34,8 @@ func (h Hit) From() mono.Time {
 
 // Covers reports whether the node is under the hit at a time.
 func (h Hit) Covers(now mono.Time) bool { return h.From() <= now && now < h.End }
+
+func (h Hit) overlaps(since, now mono.Time) bool { return h.From() <= now && h.End > since }
 
 // History is a run's hits, and answers what state they put a node in. Between calls of Add, any number
 // of goroutines may use it.
@@ -98,6 +103,9 @@ func (h *History) Joiner(node int) bool {
 	return h.any(node, func(hit *Hit) bool { return hit.Kind == scenario.Join })
 }
 
+// Spared reports whether no fault ever hits a node.
+func (h *History) Spared(node int) bool { return len(h.byNode[node]) == 0 }
+
 // Remains reports whether a node is still there at the end.
 func (h *History) Remains(node int) bool {
 	return !h.any(node, func(hit *Hit) bool { return hit.Kind == scenario.Vanish })
@@ -129,11 +137,34 @@ func (h *History) Passes(from, to int, now mono.Time) bool {
 func (h *History) CutOff(a, b int, since, now mono.Time) bool {
 	cuts := func(node, other int) bool {
 		return h.any(node, func(hit *Hit) bool {
-			return hit.From() <= now && hit.End > since &&
+			return hit.overlaps(since, now) &&
 				(hit.Kind.Stops() || hit.Kind == scenario.Pause || h.separates(hit, other))
 		})
 	}
 	return cuts(a, b) || cuts(b, a)
+}
+
+// Connected reports whether a member that gives up on a message now should have found it at holder. Both are
+// within reach, and for FaultMemory nothing has hit the holder or come between them. The member's own
+// absence is no excuse, since it must compare with others before it gives anything up.
+func (h *History) Connected(member, holder int, now mono.Time) bool {
+	since := now.Add(-FaultMemory)
+	return h.Running(member, now) && h.Passes(member, holder, now) && !h.CutOff(holder, holder, since, now) &&
+		!h.parted(member, holder, since, now) && !h.parted(holder, member, since, now)
+}
+
+// InReach is Connected for a holder that no fault ever hits.
+func (h *History) InReach(member int, now mono.Time) bool {
+	return h.Running(member, now) && !h.Under(member, scenario.Offline, now) && !h.any(member, func(hit *Hit) bool {
+		return hit.Kind == scenario.Partition && hit.overlaps(now.Add(-FaultMemory), now)
+	})
+}
+
+// parted reports whether a partition has hit a node and not another, at any time from since to now.
+func (h *History) parted(node, other int, since, now mono.Time) bool {
+	return h.any(node, func(hit *Hit) bool {
+		return hit.Kind == scenario.Partition && hit.overlaps(since, now) && h.separates(hit, other)
+	})
 }
 
 // separates reports whether a hit stops its node's packets to another node.

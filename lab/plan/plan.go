@@ -124,12 +124,18 @@ func (p *Plan) drawRetaining(channel int, members []int32, share float64) map[in
 	return retaining
 }
 
-// RetainBytes returns how much of a channel's history a member keeps, or 0 if it keeps all.
-func (p *Plan) RetainBytes(channel, phone int) int64 {
+// Retain returns how much of a channel's history a member keeps. Zero is no bound.
+func (p *Plan) Retain(channel, phone int) (bytes int64, age time.Duration) {
 	if c := &p.Channels[channel]; c.retaining[int32(phone)] {
-		return int64(p.Scenario.Channels[c.Table].RetainBytes)
+		spec := &p.Scenario.Channels[c.Table]
+		return int64(spec.RetainBytes), spec.RetainAge
 	}
-	return 0
+	return 0, 0
+}
+
+// KeepsAll reports whether a member has neither retention nor skips the history.
+func (p *Plan) KeepsAll(channel, phone int, h *History) bool {
+	return !p.Channels[channel].retaining[int32(phone)] && !p.FromNow(channel, phone, h)
 }
 
 // FromNow reports whether a member skips a channel's history whenever it joins with an empty disk.

@@ -43,6 +43,8 @@ type Report struct {
 	Excused       int64 `json:"excused"`
 	Deliveries    int64 `json:"deliveries"`
 	MissingEvents int64 `json:"missing_events"`
+	// Skipped counts the (message, member) pairs that short memories were not owed, and did not get.
+	Skipped int64 `json:"skipped"`
 	// MissingUnjudged counts the missing events for which the driver could not tell who held the thing.
 	MissingUnjudged int64    `json:"missing_unjudged"`
 	Unconfirmed     int64    `json:"unconfirmed"`

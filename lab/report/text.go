@@ -32,6 +32,9 @@ func (r *Report) WriteText(w io.Writer) error {
 	if r.MissingUnjudged > 0 {
 		fmt.Fprintf(&text, " (%d of them could not be judged)", r.MissingUnjudged)
 	}
+	if r.Skipped > 0 {
+		fmt.Fprintf(&text, "; short memories skipped %d deliveries", r.Skipped)
+	}
 	text.WriteString("\n")
 	for _, rows := range [][][]any{r.channelRows(), r.faultRows(), r.trafficRows(), r.costRows()} {
 		writeTable(&text, rows)

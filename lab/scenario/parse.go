@@ -100,6 +100,7 @@ func readChannels(t *table) Channels {
 		Bursts:       children(t, "bursts", readBurst),
 		RetainShare:  get(t, "retain_share", number, 0),
 		RetainBytes:  get(t, "retain_bytes", whole, 0),
+		RetainAge:    get(t, "retain_age", duration, 0),
 		FromNowShare: get(t, "from_now_share", number, 0),
 		Servers:      get(t, "servers", whole, 0),
 	}

@@ -69,14 +69,19 @@ type Channels struct {
 	SizeMedian, SizeP99, SizeMax int
 	Backlog                      int
 	Bursts                       []Burst
-	// RetainShare of each channel's members keep only RetainBytes of its history.
+	// RetainShare of each channel's members keep only RetainBytes of its history, and only for RetainAge.
+	// Zero is no bound.
 	RetainShare float64
 	RetainBytes int
+	RetainAge   time.Duration
 	// FromNowShare of the members that a Join hits skip the history.
 	FromNowShare float64
 	// Servers are further members of all Count channels. They are not among the participants, and never write.
 	Servers int
 }
+
+// ShortMemories reports whether some members may keep or fetch less than the whole history.
+func (c *Channels) ShortMemories() bool { return c.RetainShare > 0 || c.FromNowShare > 0 }
 
 // Burst multiplies a channel's rate for a while.
 type Burst struct {

@@ -78,9 +78,10 @@ func (c Channels) validate(p *problems, path string, s *Scenario) {
 	within(p, path+"size_max", c.SizeMax, 1, maxPayload)
 	within(p, path+"backlog", c.Backlog, 0, maxMessages)
 	within(p, path+"retain_share", c.RetainShare, 0, 1)
-	if within(p, path+"retain_bytes", c.RetainBytes, 0, math.MaxInt) && c.RetainShare > 0 && c.RetainBytes == 0 {
-		p.add(path+"retain_bytes", "must be above 0 if retain_share is")
+	if within(p, path+"retain_bytes", c.RetainBytes, 0, math.MaxInt) && c.RetainShare > 0 && c.RetainBytes == 0 && c.RetainAge == 0 {
+		p.add(path+"retain_bytes", "must be above 0 if retain_share is, unless retain_age is given")
 	}
+	within(p, path+"retain_age", c.RetainAge, 0, maxTime)
 	within(p, path+"from_now_share", c.FromNowShare, 0, 1)
 	within(p, path+"servers", c.Servers, 0, maxServers)
 	seconds := s.Duration.Seconds()

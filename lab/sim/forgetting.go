@@ -1,0 +1,158 @@
+package sim
+
+import (
+	"slices"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/lab/judge"
+	"kestrel.example/skein/lab/plan"
+)
+
+// This file tells the judge which messages an app may go without, and on what grounds. It only applies
+// to rooms that have a lineage. All that looks at other phones runs between windows.
+
+// recollection is what the simulator keeps on a seat in such a room.
+type recollection struct {
+	// ever holds all that the phone's log has had or gone without, whatever became of its disk.
+	ever bitset
+	// walked is how much of the lineage has been reported since the app was last set back.
+	walked *bitset
+	// met lists the neighbours that a member from now has had, until it has begun.
+	met []int
+	// late is true from a stall or a start until the app has read to the end of the log.
+	late bool
+}
+
+// noteRead follows each entry that the app reads.
+func (m *member) noteRead(s *seat, seq plan.Seq, message *wire.Message) {
+	if s.lineage == nil || seq == plan.Corrupt {
+		return
+	}
+	s.ever.add(int(seq))
+	s.settled.add(int(seq))
+	if message.Author == m.node.Key() {
+		s.lineage.addMessage(message) // it may never be published
+	}
+}
+
+// watchStart follows a member that joins from now until it has begun, which is when it first has
+// neighbours and is not catching up, or has something to read. It is not owed what they had by then.
+func (m *member) watchStart(s *seat) {
+	if s.lineage == nil || s.begun || m.node == nil || !m.run.plan.FromNow(s.index, m.index, m.run.schedule.History) {
+		return
+	}
+	status := s.channel.Status()
+	for _, n := range status.Neighbours {
+		for _, phone := range m.run.byKey[n.Key] {
+			if phone != m.index && !slices.Contains(s.met, phone) {
+				s.met = append(s.met, phone)
+			}
+		}
+	}
+	if len(s.met) == 0 || status.CatchingUp && s.channel.End() == s.channel.First() {
+		return
+	}
+	s.begun = true
+	m.waiveLater(s, func(waive func([]plan.Seq, judge.Grounds)) {
+		var had bitset
+		m.run.gatherHad(s.room, s.met, &had, map[int]bool{m.index: true})
+		s.met = nil
+		waive(had.without(new(bitset)), judge.Before)
+	})
+}
+
+// gatherHad adds what some phones' logs have had. One that is itself just beginning may have taken over
+// the history of those that it has met.
+func (r *run) gatherHad(room *room, phones []int, had *bitset, asked map[int]bool) {
+	for _, phone := range phones {
+		if asked[phone] {
+			continue
+		}
+		asked[phone] = true
+		m := r.members[phone]
+		s := m.seat(room.id)
+		had.addAll(&s.ever)
+		for seq, id := range room.lineage.bySeq {
+			if id != (wire.ID{}) && !had.has(seq) && m.node != nil && m.holds(room.id, id) {
+				had.add(seq) // on its disk, and not read yet
+			}
+		}
+		r.gatherHad(room, s.met, had, asked)
+	}
+}
+
+// noteReport follows the app's being told that it will not get id, nor what id follows.
+func (m *member) noteReport(s *seat, id wire.ID) {
+	if s.lineage == nil {
+		return
+	}
+	now, walked, settled := m.clock, s.walked, s.settled
+	m.waiveLater(s, func(waive func([]plan.Seq, judge.Grounds)) {
+		var holders []*member
+		for _, phone := range s.members {
+			if other := m.run.members[phone]; other != m && other.node != nil && m.run.schedule.Connected(m.index, other.index, now) {
+				holders = append(holders, other)
+			}
+		}
+		var unheld, withheld []plan.Seq
+		for _, seq := range s.lineage.ancestors(id, walked) {
+			switch {
+			case settled.has(int(seq)):
+			case slices.ContainsFunc(holders, func(other *member) bool { return other.holds(s.id, s.lineage.bySeq[seq]) }):
+				withheld = append(withheld, seq)
+			default:
+				unheld = append(unheld, seq)
+			}
+		}
+		waive(unheld, judge.Unheld)
+		waive(withheld, judge.Withheld)
+	})
+}
+
+// waiveLater calls find at the end of the window, and records what it finds as of now.
+func (m *member) waiveLater(s *seat, find func(waive func([]plan.Seq, judge.Grounds))) {
+	now, settled := m.clock, s.settled
+	m.world.later(m.host, func() error {
+		find(func(seqs []plan.Seq, grounds judge.Grounds) {
+			if s.settled == settled { // otherwise the app was set back within the window
+				m.recorder.Waived(now, s.index, seqs, grounds)
+			}
+			for _, seq := range slices.Backward(seqs) { // the greatest first, so that the sets grow once
+				s.ever.add(int(seq))
+				settled.add(int(seq))
+			}
+		})
+		return nil
+	})
+}
+
+// noteTrimmed follows the app's finding that entries left the log before it read them. That is no loss
+// only if the app could not read meanwhile.
+func (m *member) noteTrimmed(s *seat, entries uint64) {
+	if s.late && entries > 0 {
+		m.recorder.Trimmed(m.clock, s.index, int(entries))
+	}
+}
+
+// noteStandingMissing takes what is still declared missing at the end, and is on no disk, as reported.
+// So is all that follows it, since it waits for the app to give that up.
+func (r *run) noteStandingMissing(now mono.Time) error {
+	for _, m := range r.members {
+		for i := range m.seats {
+			s := &m.seats[i]
+			if s.lineage == nil || m.node == nil {
+				continue
+			}
+			m.clock = max(m.clock, now)
+			gone := slices.DeleteFunc(s.channel.Status().Missing, func(id wire.ID) bool { return r.heldByAnother(s.room, id, m.index, (*member).holds) })
+			for _, id := range gone {
+				m.noteReport(s, id)
+			}
+			if len(gone) > 0 {
+				m.waiveLater(s, func(waive func([]plan.Seq, judge.Grounds)) { waive(s.lineage.descendants(gone), judge.Unheld) })
+			}
+		}
+	}
+	return r.runErrands()
+}

@@ -1,0 +1,130 @@
+package sim
+
+import (
+	"math/big"
+	"slices"
+	"sync"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/lab/plan"
+)
+
+// lineage knows what each message and bundle of a channel follows. A report to an app names one ID and
+// stands for all that it follows, so the simulator needs this to tell which messages were reported.
+// Any host may add to it, but it is only asked between windows.
+type lineage struct {
+	identify func(payload []byte) plan.Seq
+
+	mu    sync.Mutex
+	kin   map[wire.ID]*kin
+	bySeq []wire.ID
+}
+
+// kin is a message or a packed bundle.
+type kin struct {
+	number  int      // from zero, in the order of adding
+	seq     plan.Seq // plan.Corrupt for a packed bundle
+	follows []wire.ID
+}
+
+func newLineage(p *plan.Plan, channel int) *lineage {
+	return &lineage{
+		identify: func(payload []byte) plan.Seq { return plan.Identify(p.Scenario.Seed, channel, payload) },
+		kin:      map[wire.ID]*kin{}, bySeq: make([]wire.ID, p.Channels[channel].Messages()),
+	}
+}
+
+func (l *lineage) addBundle(b *wire.Bundle) {
+	follows := slices.Clone(b.Cites)
+	for i := range b.Messages {
+		l.addMessage(&b.Messages[i])
+		follows = append(follows, b.Messages[i].ID)
+	}
+	l.add(b.ID, plan.Corrupt, follows)
+}
+
+func (l *lineage) addMessage(m *wire.Message) { l.add(m.ID, l.identify(m.Payload), m.Deps) }
+
+func (l *lineage) add(id wire.ID, seq plan.Seq, follows []wire.ID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.kin[id] == nil {
+		if l.kin[id] = (&kin{len(l.kin), seq, slices.Clone(follows)}); seq != plan.Corrupt {
+			l.bySeq[seq] = id
+		}
+	}
+}
+
+// ancestors returns, in order, the messages that id is or follows. It leaves out those that an earlier
+// call with the same walked has returned.
+func (l *lineage) ancestors(id wire.ID, walked *bitset) (seqs []plan.Seq) {
+	for stack := []wire.ID{id}; len(stack) > 0; {
+		k := l.kin[stack[len(stack)-1]]
+		if stack = stack[:len(stack)-1]; k == nil || walked.has(k.number) {
+			continue
+		}
+		walked.add(k.number)
+		if stack = append(stack, k.follows...); k.seq != plan.Corrupt {
+			seqs = append(seqs, k.seq)
+		}
+	}
+	slices.Sort(seqs)
+	return seqs
+}
+
+// descendants returns, in order, the messages that are or follow one of ids.
+func (l *lineage) descendants(ids []wire.ID) (seqs []plan.Seq) {
+	known := map[wire.ID]bool{}
+	for _, id := range ids {
+		known[id] = true
+	}
+	var descends func(id wire.ID) bool
+	descends = func(id wire.ID) bool {
+		answer, ok := known[id]
+		if k := l.kin[id]; !ok && k != nil {
+			answer = slices.ContainsFunc(k.follows, descends)
+			known[id] = answer
+		}
+		return answer
+	}
+	for seq, id := range l.bySeq {
+		if descends(id) {
+			seqs = append(seqs, plan.Seq(seq))
+		}
+	}
+	return seqs
+}
+
+// bitset is a set of small numbers. Its zero value is empty, and it must not be copied.
+type bitset struct{ bits big.Int }
+
+func (s *bitset) has(n int) bool { return s.bits.Bit(n) == 1 }
+
+func (s *bitset) add(n int) { s.bits.SetBit(&s.bits, n, 1) }
+
+func (s *bitset) addAll(other *bitset) { s.bits.Or(&s.bits, &other.bits) }
+
+func (s *bitset) addBelow(n int) {
+	var below big.Int
+	below.SetBit(&below, n, 1).Sub(&below, big.NewInt(1))
+	s.bits.Or(&s.bits, &below)
+}
+
+func (s *bitset) clone() *bitset {
+	c := new(bitset)
+	c.addAll(s)
+	return c
+}
+
+func (s *bitset) equal(other *bitset) bool { return s.bits.Cmp(&other.bits) == 0 }
+
+// without returns, in order, the numbers of s that other lacks.
+func (s *bitset) without(other *bitset) (seqs []plan.Seq) {
+	rest := new(big.Int).AndNot(&s.bits, &other.bits)
+	for n := int(rest.TrailingZeroBits()); n < rest.BitLen(); n++ {
+		if rest.Bit(n) == 1 {
+			seqs = append(seqs, plan.Seq(n))
+		}
+	}
+	return seqs
+}
