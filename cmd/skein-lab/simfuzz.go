@@ -24,7 +24,9 @@ func fuzzCommand(ctx context.Context, args []string) error {
 	count := flags.Int64("count", 1, "how many seeds to try; with 1, the scenario and its report are printed")
 	size := flags.Int("size", 1, "multiply the phones and the messages of each scenario")
 	asJSON := flags.Bool("json", false, "print a single seed's report as JSON")
+	noCarriers := flags.Bool("no-carriers", false, "have every author publish its own messages, whatever the seed draws")
 	rest, err := parseFlags(flags, args)
+	draw := sim.Drawing{Size: *size, NoCarriers: *noCarriers}
 	switch {
 	case err != nil:
 		return err
@@ -35,16 +37,16 @@ func fuzzCommand(ctx context.Context, args []string) error {
 	case *size < 1 || *size > maxFuzzSize:
 		return fmt.Errorf("--size must be from 1 to %d", maxFuzzSize)
 	case *count == 1:
-		return replaySeed(ctx, *first, *size, *asJSON)
+		return replaySeed(ctx, *first, draw, *asJSON)
 	}
-	return trySeeds(ctx, *first, *count, *size)
+	return trySeeds(ctx, *first, *count, draw)
 }
 
-func replaySeed(ctx context.Context, seed int64, size int, asJSON bool) error {
-	if s, o := sim.Draw(seed, size); !asJSON {
+func replaySeed(ctx context.Context, seed int64, draw sim.Drawing, asJSON bool) error {
+	if s, o := draw.Draw(seed); !asJSON {
 		fmt.Printf("%+v\ncarriers: %v, %+v\n\n", *s, !o.NoCarriers, o.Chaos)
 	}
-	rep, failure := sim.TrySeed(ctx, seed, size)
+	rep, failure := draw.Try(ctx, seed)
 	if rep == nil {
 		return failure
 	}
@@ -54,19 +56,23 @@ func replaySeed(ctx context.Context, seed int64, size int, asJSON bool) error {
 	return fmt.Errorf("%w: %w", errBroken, failure)
 }
 
-func trySeeds(ctx context.Context, first, count int64, size int) error {
+func trySeeds(ctx context.Context, first, count int64, draw sim.Drawing) error {
+	flags := fmt.Sprint("--size ", draw.Size)
+	if draw.NoCarriers {
+		flags += " --no-carriers"
+	}
 	var taken, failed, deliveries atomic.Int64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for n := taken.Add(1); n <= count && ctx.Err() == nil; n = taken.Add(1) {
 				seed := first + n - 1
-				rep, err := sim.TrySeed(ctx, seed, size)
+				rep, err := draw.Try(ctx, seed)
 				if err == nil {
 					deliveries.Add(rep.Deliveries)
 				} else if ctx.Err() == nil {
 					failed.Add(1)
-					fmt.Printf("skein-lab fuzz --seed %d --size %d  # %v\n", seed, size, err)
+					fmt.Printf("skein-lab fuzz --seed %d %s  # %v\n", seed, flags, err)
 				}
 				if n%fuzzProgressEvery == 0 && n < count {
 					fmt.Printf("about %d seeds tried\n", n)

@@ -162,6 +162,9 @@ func (w *worker) admit(c *ledger, channel int, rank uint32, e event) bool {
 
 // checkDeclarations finds the messages that were declared missing while this phone could have served them.
 func (w *worker) checkDeclarations(t *thread) {
+	if bytes, age := w.plan.Retain(t.channel, w.node); bytes > 0 || age > 0 {
+		return // what its app has had, its disk may not hold
+	}
 	loaded := -1
 	for _, charge := range w.ledgers[t.channel].declared {
 		d := &w.facts.Missing[charge.index]

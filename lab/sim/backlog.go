@@ -31,7 +31,10 @@ func (r *run) loadBacklogs() (err error) {
 		}
 		m.disk = images[name].disk.Clone()
 		for i, s := range seats {
-			s.position = images[name].ends[i]
+			if s.position = images[name].ends[i]; s.lineage != nil {
+				s.settled.addBelow(r.plan.Channels[s.index].Backlog)
+				s.ever.addAll(s.settled)
+			}
 		}
 	}
 	return nil

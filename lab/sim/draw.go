@@ -52,9 +52,17 @@ func upTo[T float64 | time.Duration](high T) scenario.Range[T] {
 	return scenario.Range[T]{Low: high / 4, High: high}
 }
 
-// Draw returns the scenario, with its faults and options, that a seed stands for. Size multiplies its
-// phones and its messages: 1 is small.
-func Draw(seed int64, size int) (*scenario.Scenario, Options) {
+// Drawing is a way to draw runs from seeds.
+type Drawing struct {
+	// Size multiplies the phones and the messages: 1 is small.
+	Size int
+	// NoCarriers turns carriers off, whatever a seed draws.
+	NoCarriers bool
+}
+
+// Draw returns the scenario, with its faults and options, that a seed stands for.
+func (how Drawing) Draw(seed int64) (*scenario.Scenario, Options) {
+	size := how.Size
 	d := dice{rand.New(rand.NewPCG(uint64(seed), 0x736b65696e)), size}
 	s := &scenario.Scenario{
 		Name: "fuzz", Seed: seed, Settle: drawnSettle,
@@ -79,7 +87,7 @@ func Draw(seed int64, size int) (*scenario.Scenario, Options) {
 		FailedSyncs:  sometimes(d, 0.25, d.scale(0.002, 0.2)),
 		Damage:       sometimes(d, 0.4, int(d.scale(1, 6))),
 	}
-	noCarriers := d.chance(0.25)
+	noCarriers := d.chance(0.25) || how.NoCarriers
 	chaos.Considerate = sometimes(d, 0.4, d.Float64())
 	if s.Participants >= leastPlotted && d.chance(plotShare) {
 		s.Faults = append(s.Faults, d.destruction(s)...)
@@ -87,7 +95,24 @@ func Draw(seed int64, size int) (*scenario.Scenario, Options) {
 	if hasFault(s, scenario.Wipe, scenario.Rollback, scenario.Vanish) {
 		chaos.Damage = 0 // the judge would not know that a lost disk held the only sound copy
 	}
+	// Later features have a stream of their own, so that a seed keeps its phones, traffic and faults.
+	d.Rand = rand.New(rand.NewPCG(uint64(seed), 1))
+	d.surroundings(s)
 	return s, Options{NoCarriers: noCarriers, Chaos: chaos}
+}
+
+// surroundings draws NAT timeouts, servers and clocks that stop.
+func (d dice) surroundings(s *scenario.Scenario) {
+	s.Network.NATTimeout = scenario.Range[time.Duration]{Low: 30 * time.Second, High: 30 * time.Second}
+	if d.chance(0.5) {
+		s.Network.NATTimeout = upTo(d.span(40*time.Second, 5*time.Minute))
+	}
+	for i := range s.Channels {
+		s.Channels[i].Servers = sometimes(d, 0.12, 1+d.IntN(2))
+	}
+	for i := range s.Faults {
+		s.Faults[i].ClockStops = s.Faults[i].Kind == scenario.Pause && d.chance(0.5)
+	}
 }
 
 // destruction draws faults that keep some bundles from nearly everyone, and then wipe those who may hold
@@ -187,10 +212,10 @@ func (d dice) fault(s *scenario.Scenario) scenario.Fault {
 	return f
 }
 
-// TrySeed runs what a seed draws on one core. It returns an error if a promise was broken, or if
+// Try runs what a seed draws on one core. It returns an error if a promise was broken, or if
 // something happened that none of the drawn faults accounts for.
-func TrySeed(ctx context.Context, seed int64, size int) (*report.Report, error) {
-	s, o := Draw(seed, size)
+func (how Drawing) Try(ctx context.Context, seed int64) (*report.Report, error) {
+	s, o := how.Draw(seed)
 	o.Workers = 1
 	if err := s.Validate(); err != nil {
 		return nil, err

@@ -45,7 +45,7 @@ func (m *member) watchStart(s *seat) {
 	status := s.channel.Status()
 	for _, n := range status.Neighbours {
 		for _, phone := range m.run.byKey[n.Key] {
-			if phone != m.index && !slices.Contains(s.met, phone) {
+			if phone != m.index && slices.Contains(m.run.plan.ChannelsOf(phone), int32(s.index)) && !slices.Contains(s.met, phone) {
 				s.met = append(s.met, phone)
 			}
 		}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -36,6 +37,7 @@ type seat struct {
 	*room
 	channel *engine.Channel // of the running node
 	progress
+	recollection
 }
 
 // progress is how far an app has read.
@@ -43,10 +45,32 @@ type progress struct {
 	position store.Position
 	peeked   store.Position // by the simulator, while the app was slow
 	sum      uint64         // of the IDs read, without the backlog's
+	// In a room with a lineage, settled holds what the app has read or knows that it will not get, and begun
+	// says that a member from now has found its start.
+	settled *bitset
+	begun   bool
 }
 
-// sameAs reports whether two apps have read the same messages, in any order.
+func (p progress) clone() progress {
+	if p.settled != nil {
+		p.settled = p.settled.clone()
+	}
+	return p
+}
+
+// setProgress starts the app from where it was at some time, or from nothing.
+func (s *seat) setProgress(p progress) {
+	if s.progress = p.clone(); s.lineage != nil {
+		s.settled, s.walked, s.met = cmp.Or(s.settled, new(bitset)), new(bitset), nil
+	}
+}
+
+// sameAs reports whether two apps have read the same messages, in any order, but for those that one
+// will never get.
 func (p progress) sameAs(other progress) bool {
+	if p.settled != nil {
+		return p.settled.equal(other.settled)
+	}
 	return p.position.Index == other.position.Index && p.sum == other.sum
 }
 
@@ -84,6 +108,7 @@ func (m *member) opened() error {
 				return err
 			}
 		}
+		s.late = true
 	}
 	m.unacked = slices.DeleteFunc(m.unacked, func(s sending) bool {
 		confirmed := s.returned && !m.crashed && m.seat(s.room.id).channel.State(s.id) == engine.StateConfirmed
@@ -100,7 +125,8 @@ func (m *member) opened() error {
 // settingsFor returns a room's invite, with this member's choices.
 func (m *member) settingsFor(r *room) engine.Settings {
 	settings, p := r.settings, m.run.plan
-	settings.RetainBytes, settings.FromNow = p.RetainBytes(r.index, m.index), p.FromNow(r.index, m.index, m.run.schedule.History)
+	settings.RetainBytes, settings.RetainAge = p.Retain(r.index, m.index)
+	settings.FromNow = p.FromNow(r.index, m.index, m.run.schedule.History)
 	return settings
 }
 
@@ -143,6 +169,9 @@ func (m *member) event(e *engine.Event) {
 	switch e.Kind {
 	case engine.Readable:
 		m.unread = true
+		m.watchStart(m.seat(e.Channel))
+	case engine.StatusChanged:
+		m.watchStart(m.seat(e.Channel))
 	case engine.Saved, engine.SendFailed, engine.Confirmed:
 		m.sendEvent(e)
 	case engine.Missing:
@@ -152,16 +181,23 @@ func (m *member) event(e *engine.Event) {
 			return nil
 		})
 	case engine.Published:
-		m.run.blackholes.published(m.host, e.Bundle)
-		carried, self := 0, m.node.Key()
-		for i := range e.Bundle.Messages {
-			if e.Bundle.Messages[i].Author != self {
-				carried++
-			}
-		}
-		m.recorder.Carried(m.clock, carried)
+		m.published(m.seat(e.Channel), e.Bundle)
 	default:
 	}
+}
+
+func (m *member) published(s *seat, b *wire.Bundle) {
+	m.run.blackholes.published(m.host, b)
+	if s.lineage != nil {
+		s.lineage.addBundle(b)
+	}
+	carried, self := 0, m.node.Key()
+	for i := range b.Messages {
+		if b.Messages[i].Author != self {
+			carried++
+		}
+	}
+	m.recorder.Carried(m.clock, carried)
 }
 
 func (m *member) sendEvent(e *engine.Event) {
@@ -216,27 +252,33 @@ func (m *member) peek(s *seat) {
 	if s.peeked.Index < s.position.Index {
 		s.peeked = s.position
 	}
-	_ = follow(s.channel, &s.peeked, func(e store.Entry) { // the app will meet any error itself
-		m.recorder.Stored(m.clock, s.index, plan.Identify(m.run.scenario.Seed, s.index, e.Message.Payload))
+	s.late = true
+	_, _ = followOn(s.channel, &s.peeked, func(e store.Entry) { // the app will meet any error itself
+		seq := plan.Identify(m.run.scenario.Seed, s.index, e.Message.Payload)
+		m.recorder.Stored(m.clock, s.index, seq)
+		if s.lineage != nil {
+			s.ever.add(int(seq))
+		}
 	})
 }
 
 func (m *member) read(s *seat) {
 	backlog := m.run.plan.Channels[s.index].Backlog
-	err := follow(s.channel, &s.position, func(e store.Entry) {
+	trimmed, err := followOn(s.channel, &s.position, func(e store.Entry) {
 		seq := m.script.Got(m.clock, s.index, e.Message.Payload)
 		m.recorder.Got(m.clock, s.index, seq)
+		m.noteRead(s, seq, e.Message)
 		if int(seq) >= backlog {
 			s.sum += e.Message.ID.Prefix()
 		}
 	})
+	m.noteTrimmed(s, trimmed)
 	if m.crashed {
 		return
 	}
+	s.late = s.late && s.position != s.channel.End()
 	switch mayBeStale := m.chaos.mayBeStale(s); {
 	case err == nil:
-	case errors.Is(err, store.ErrTrimmed):
-		s.position, m.unread = s.channel.First(), true
 	case errors.Is(err, store.ErrStalePosition) && mayBeStale:
 		m.run.complain(m.host, "read", store.ErrStalePosition)
 		m.startOver()
@@ -250,7 +292,7 @@ func (m *member) startOver() {
 	m.recorder.SetBack(m.clock, judge.Wiped)
 	m.unacked = nil
 	for i := range m.seats {
-		m.seats[i].progress = progress{}
+		m.seats[i].setProgress(progress{})
 	}
 	m.unread = true
 }
@@ -259,8 +301,8 @@ func (m *member) startOver() {
 func (m *member) backUp(when mono.Time) {
 	b := backup{at: when, disk: m.disk.Clone(), unacked: slices.Clone(m.unacked)}
 	m.clock = max(m.clock, when.Add(time.Microsecond)) // so that no later record has the same time
-	for _, s := range m.seats {
-		b.progress = append(b.progress, s.progress)
+	for i := range m.seats {
+		b.progress = append(b.progress, m.seats[i].clone())
 	}
 	if m.backups == nil {
 		m.backups = make(map[mono.Time]backup)
@@ -272,7 +314,7 @@ func (m *member) backUp(when mono.Time) {
 func (m *member) restore(b backup) {
 	m.disk, m.unacked = b.disk.Clone(), slices.Clone(b.unacked)
 	for i := range m.seats {
-		m.seats[i].progress = b.progress[i]
+		m.seats[i].setProgress(b.progress[i])
 	}
 	m.recorder.SetBack(m.clock, b.at)
 }

@@ -38,6 +38,8 @@ type memory struct {
 	past []wire.ID
 	// checked says how much of another app's past this one is known to have read.
 	checked map[*memory]int
+	// passed holds what the app went without, while it read something that follows.
+	passed map[wire.ID]bool
 }
 
 // utterance is what a story knows about a message.
@@ -51,14 +53,16 @@ type utterance struct {
 	err      error
 }
 
-func newMemory() *memory { return &memory{readAt: map[wire.ID]mono.Time{}, checked: map[*memory]int{}} }
+func newMemory() *memory {
+	return &memory{readAt: map[wire.ID]mono.Time{}, checked: map[*memory]int{}, passed: map[wire.ID]bool{}}
+}
 
 func (m *memory) has(ids ...wire.ID) bool {
 	return !slices.ContainsFunc(ids, func(id wire.ID) bool { _, read := m.readAt[id]; return !read })
 }
 
 func (m *memory) clone() *memory {
-	return &memory{m.position, slices.Clone(m.log), maps.Clone(m.readAt), slices.Clone(m.past), maps.Clone(m.checked)}
+	return &memory{m.position, slices.Clone(m.log), maps.Clone(m.readAt), slices.Clone(m.past), maps.Clone(m.checked), maps.Clone(m.passed)}
 }
 
 func (p *person) opened() (err error) {
@@ -116,24 +120,39 @@ func (p *person) read() {
 			panic(fmt.Sprintf("the app got %q twice", e.Message.Payload))
 		}
 		if u := p.story.said[id]; u != nil {
-			p.check(u, e.Message.Payload)
+			p.check(id, u, e.Message.Payload)
 		}
 		p.log, p.past, p.readAt[id] = append(p.log, id), append(p.past, id), p.clock
 	})
 }
 
-func (p *person) check(u *utterance, payload []byte) {
+// check fails if the app gets a message before one that its author had sent or read. An app may go without
+// the earlier one only if its node reports a gap, and must then never get it.
+func (p *person) check(id wire.ID, u *utterance, payload []byte) {
 	if !bytes.Equal(payload, u.text) {
 		panic(fmt.Sprintf("the app got %q for %q", payload, u.text))
 	}
-	if done := p.checked[u.author]; done < len(u.after) && p.channel.Status().Floor == 0 {
-		// A history that was put on disks before the story began is in nobody's memory.
-		lacks := func(id wire.ID) bool { return p.story.said[id] != nil && !p.has(id) }
-		if slices.ContainsFunc(u.after[done:], lacks) {
-			panic(fmt.Sprintf("the app got %q before something that its author had sent or read", payload))
+	if p.passed[id] {
+		panic(fmt.Sprintf("the app got %q after something whose author had sent or read it", payload))
+	}
+	if done := p.checked[u.author]; done < len(u.after) {
+		for _, earlier := range u.after[done:] {
+			// A history that was put on disks before the story began is in nobody's memory.
+			if p.story.said[earlier] == nil || p.has(earlier) || p.passed[earlier] {
+				continue
+			}
+			if !p.reportsGap() {
+				panic(fmt.Sprintf("the app got %q before something that its author had sent or read", payload))
+			}
+			p.passed[earlier] = true
 		}
 		p.checked[u.author] = len(u.after)
 	}
+}
+
+func (p *person) reportsGap() bool {
+	status := p.channel.Status()
+	return status.Floor > 0 || status.Skipped > 0
 }
 
 // do runs f on the phone's core, now.

@@ -35,3 +35,11 @@ func follow(c *engine.Channel, position *store.Position, got func(store.Entry)) 
 	}
 	return nil
 }
+
+// followOn is follow for an app that reads on past entries that were trimmed. It counts them.
+func followOn(c *engine.Channel, position *store.Position, got func(store.Entry)) (trimmed uint64, err error) {
+	if first := c.First(); first.Index > position.Index {
+		trimmed, *position = first.Index-position.Index, first
+	}
+	return trimmed, follow(c, position, got)
+}

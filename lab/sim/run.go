@@ -3,8 +3,10 @@ package sim
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -50,6 +52,7 @@ type run struct {
 	members     []*member
 	introducers []*introducerProgram
 	blackholes  blackholes
+	byKey       map[wire.Key][]int // phones
 	complaints  map[string]int
 	costs       *costMeter
 }
@@ -61,6 +64,8 @@ type room struct {
 	settings engine.Settings
 	members  []int32
 	backlog  []*wire.Bundle
+	// lineage is nil unless an app may go without some messages.
+	lineage *lineage
 }
 
 // Run simulates a valid scenario and judges it. A broken promise is in the report. An error means that
@@ -83,6 +88,9 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report, 
 	if o.Finished != nil {
 		o.Finished()
 	}
+	if err := r.noteStandingMissing(r.now); err != nil {
+		return nil, err
+	}
 	return r.judge()
 }
 
@@ -90,7 +98,7 @@ func newRun(s *scenario.Scenario, o Options) (*run, error) {
 	p := plan.New(s)
 	r := &run{
 		world:    newWorld(p, cmp.Or(o.Workers, runtime.GOMAXPROCS(0))),
-		scenario: s, plan: p, schedule: p.NewSchedule(), complaints: map[string]int{},
+		scenario: s, plan: p, schedule: p.NewSchedule(), complaints: map[string]int{}, byKey: map[wire.Key][]int{},
 	}
 	r.passes = r.schedule.Passes
 	if o.Costs {
@@ -103,10 +111,16 @@ func newRun(s *scenario.Scenario, o Options) (*run, error) {
 		r.introducers = append(r.introducers, &introducerProgram{host: h, entropy: rand.NewChaCha8(p.KeySeed(h.index))})
 	}
 	for i := range p.Channels {
-		r.rooms = append(r.rooms, r.newRoom(i))
+		r.rooms = append(r.rooms, r.newRoom(i, o))
 	}
 	for _, h := range r.hosts[:r.phones] {
 		r.members = append(r.members, r.newMember(h, o))
+	}
+	if slices.ContainsFunc(r.rooms, func(room room) bool { return room.lineage != nil }) {
+		for _, m := range r.members {
+			key := wire.KeyOf(ed25519.NewKeyFromSeed(m.keySeed[:]))
+			r.byKey[key] = append(r.byKey[key], m.index)
+		}
 	}
 	if err := r.loadBacklogs(); err != nil {
 		return nil, err
@@ -117,7 +131,7 @@ func newRun(s *scenario.Scenario, o Options) (*run, error) {
 	return r, nil
 }
 
-func (r *run) newRoom(index int) room {
+func (r *run) newRoom(index int, o Options) room {
 	members := r.plan.Channels[index].Members
 	settings := engine.Settings{Secret: r.plan.Secret(index)}
 	for _, node := range r.plan.Introducers(index) {
@@ -126,7 +140,14 @@ func (r *run) newRoom(index int) room {
 	for _, phone := range r.plan.Contacts(index, r.schedule.History) {
 		settings.Members = append(settings.Members, r.hosts[phone].socketAddr())
 	}
-	return room{index, settings.Secret.Channel(), settings, members, fixture.Backlog(r.plan, index)}
+	made := room{index: index, id: settings.Secret.Channel(), settings: settings, members: members, backlog: fixture.Backlog(r.plan, index)}
+	if r.scenario.Channels[r.plan.Channels[index].Table].ShortMemories() || o.Chaos != (Chaos{}) {
+		made.lineage = newLineage(r.plan, index)
+		for _, b := range made.backlog {
+			made.lineage.addBundle(b)
+		}
+	}
+	return made
 }
 
 func (r *run) newMember(h *host, o Options) *member {
@@ -143,6 +164,7 @@ func (r *run) newMember(h *host, o Options) *member {
 	}
 	for _, channel := range r.plan.ChannelsOf(h.index) {
 		m.seats = append(m.seats, seat{room: &r.rooms[channel]})
+		m.seats[len(m.seats)-1].setProgress(progress{})
 	}
 	if o.Chaos != (Chaos{}) {
 		m.chaos = newChaos(m, o.Chaos)

@@ -29,7 +29,7 @@ var onceFailed = map[int64]string{
 
 func trySeed(t *testing.T, seed int64) {
 	t.Parallel()
-	if _, err := TrySeed(t.Context(), seed, 1); err != nil {
+	if _, err := (Drawing{Size: 1}).Try(t.Context(), seed); err != nil {
 		t.Errorf("%v\nreplay: go run ./cmd/skein-lab fuzz --seed %d", err, seed)
 	}
 }

@@ -12,6 +12,10 @@ type content struct {
 	extents []extent
 }
 
+// ownExtent is the size from which appended bytes get an extent, so that they are not copied again each
+// time that own grows or the disk is cloned.
+const ownExtent = 2048
+
 type extent struct {
 	shared []byte
 	ownEnd uint32 // where in own the run before shared ends
@@ -51,7 +55,11 @@ func (c *content) size() int64 {
 }
 
 func (c *content) append(head, shared []byte) {
-	c.own = append(c.own, head...)
+	if len(head) >= ownExtent {
+		c.append(nil, bytes.Clone(head))
+	} else {
+		c.own = append(c.own, head...)
+	}
 	if len(shared) > 0 {
 		c.extents = append(c.extents, extent{shared, uint32(len(c.own)), uint32(c.size()) + uint32(len(shared))})
 	}
