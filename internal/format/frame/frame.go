@@ -62,6 +62,21 @@ func ReadPiece(r *wire.Reader) Piece {
 	return p
 }
 
+// appendHeld appends a set of pieces, as one number for each 64 of them.
+func appendHeld(b []byte, held piece.Held) []byte {
+	for _, word := range held {
+		b = binary.AppendUvarint(b, word)
+	}
+	return b
+}
+
+func readHeld(r *wire.Reader) (held piece.Held) {
+	for i := range held {
+		held[i] = r.Uvarint()
+	}
+	return held
+}
+
 func bit(set bool) uint64 {
 	if set {
 		return 1

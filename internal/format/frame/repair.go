@@ -66,12 +66,12 @@ type Want struct {
 // Append appends the frame.
 func (w Want) Append(b []byte) []byte {
 	b = wire.AppendID(append(b, byte(KindWant), byte(w.Flags), byte(w.Spare)), w.ID)
-	return binary.AppendUvarint(binary.AppendUvarint(b, w.Have[0]), w.Have[1])
+	return appendHeld(b, w.Have)
 }
 
 // ReadWant reads the frame after its kind.
 func ReadWant(r *wire.Reader) Want {
-	return Want{WantFlags(r.Byte()), r.Count(MaxSpare), r.ID(), piece.Held{r.Uvarint(), r.Uvarint()}}
+	return Want{WantFlags(r.Byte()), r.Count(MaxSpare), r.ID(), readHeld(r)}
 }
 
 // Inside answers a Want for a message that its sender has in a packed bundle, which the asker needs anyway.

@@ -15,7 +15,7 @@ func init() {
 	pin("01 PIECE", stripe, frame.ReadPiece)
 	pin("11 REF REF", frame.Inside{Message: ref, Bundle: ref}, frame.ReadInside)
 	pin("03 0f REF", frame.Have{Hop: frame.FarHop, ID: ref}, frame.ReadHave)
-	pin("04 05 02 REF 0a 00", frame.Want{Flags: frame.WantStriped | frame.WantHistory, Spare: 2, ID: ref, Have: piece.Held{0b1010}}, frame.ReadWant)
+	pin("04 05 02 REF 0a 00 00", frame.Want{Flags: frame.WantStriped | frame.WantHistory, Spare: 2, ID: ref, Have: piece.Held{0b1010}}, frame.ReadWant)
 	pin("05 01 07 02 0000000000000009 00000003 01 ID",
 		&frame.Summary{Flags: frame.SummaryAsks, Top: 7, Floor: 2, Digest: 9, Notice: 3, Heads: []wire.ID{id}},
 		func(r *wire.Reader) *frame.Summary { return new(frame.ReadSummary(r, nil)) })
@@ -28,7 +28,6 @@ func TestMalformedRepairFrames(t *testing.T) {
 	expectRefused(t, map[string]string{
 		"piece of nothing":          "01 REF 00 00",
 		"index past the last piece": "01 REF 1f 10 dead",
-		"stripe of too much":        "01 REF 838801 00" + strings.Repeat("00", piece.MaxLen+1),
 		"hop past the last":         "03 10 REF",
 		"listing above its range":   "07 REF b002 01 04 HASH",
 		"listing below its range":   "07 REF b002 01 00" + strings.Repeat("00", wire.HashSize),

@@ -83,7 +83,7 @@ func (a *Assembly) Bytes() []byte {
 	for at, index := range a.order {
 		b.shards[index] = a.buffer[at*step : (at+1)*step]
 	}
-	must(coders[k]().ReconstructData(b.shards))
+	must(a.shape.coder().ReconstructData(b.shards))
 	for _, shard := range b.shards[:k] {
 		whole = append(whole, shard[:length]...)
 	}

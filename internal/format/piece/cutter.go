@@ -39,5 +39,5 @@ func (c *Cutter) code(raw []byte, shape Shape) {
 		c.shards = append(c.shards, shard)
 		raw = raw[copy(shard[:length], raw):]
 	}
-	must(coders[shape.K()]().Encode(c.shards))
+	must(shape.coder().Encode(c.shards))
 }

@@ -1,7 +1,8 @@
 // Package piece cuts a bundle into pieces that fit a packet, and rebuilds it from any sufficient few.
 //
 // The first K pieces are the bundle's own bytes, the last padded with zeros. The rest are Reed-Solomon
-// parity over GF(256), so any K distinct pieces rebuild the bundle.
+// parity over GF(256), so any K distinct pieces rebuild the bundle. A striped bundle has as much parity as
+// data, dealt out in turn to Stripes stripes, so that any Needed of those rebuild it whatever its size.
 package piece
 
 import (
@@ -21,15 +22,18 @@ const (
 	Needed = 8
 	// Stripes is how many stripes a striped bundle has: one for each colour of member.
 	Stripes = 16
-	// MaxStriped is the largest bundle that can be striped, in bytes.
+	// MaxStriped is the largest bundle whose stripes are one piece each, in bytes.
 	MaxStriped = Needed * MaxLen
 
-	parity    = Stripes - Needed
-	maxPieces = (wire.MaxBundle+MaxLen-1)/MaxLen + parity
+	// parity is how many further pieces a bundle has that is not striped.
+	parity = 8
 )
 
 // Set is a set of stripes.
-type Set uint64
+type Set uint16
+
+// All holds every stripe.
+const All Set = 1<<Stripes - 1
 
 // Has reports whether index is in s.
 func (s Set) Has(index int) bool { return s>>index&1 != 0 }
@@ -38,10 +42,10 @@ func (s Set) Has(index int) bool { return s>>index&1 != 0 }
 func (s Set) With(index int) Set { return s | 1<<index }
 
 // Len returns the number of indexes in s.
-func (s Set) Len() int { return bits.OnesCount64(uint64(s)) }
+func (s Set) Len() int { return bits.OnesCount16(uint16(s)) }
 
 // Held is a set of the pieces of a bundle of any size.
-type Held [2]uint64
+type Held [3]uint64
 
 // Has reports whether index is in h.
 func (h Held) Has(index int) bool { return h[index/64]>>(index%64)&1 != 0 }
@@ -53,48 +57,56 @@ func (h Held) With(index int) Held {
 }
 
 // Len returns the number of indexes in h.
-func (h Held) Len() int { return bits.OnesCount64(h[0]) + bits.OnesCount64(h[1]) }
+func (h Held) Len() int {
+	return bits.OnesCount64(h[0]) + bits.OnesCount64(h[1]) + bits.OnesCount64(h[2])
+}
 
 // Shape says how a bundle is cut.
 type Shape struct {
 	// Size is the bundle's length in bytes.
 	Size int
-	// Striped means Needed pieces, and not the fewest that fit.
+	// Striped means a multiple of Needed pieces, and not the fewest that fit.
 	Striped bool
 }
 
 // Valid reports whether a bundle can be cut this way.
-func (s Shape) Valid() bool {
-	return s.Size > 0 && s.Size <= wire.MaxBundle && (!s.Striped || s.Size <= MaxStriped)
-}
+func (s Shape) Valid() bool { return s.Size > 0 && s.Size <= wire.MaxBundle }
 
 // K returns how many pieces rebuild the bundle.
 func (s Shape) K() int {
 	if s.Striped {
-		return Needed
+		return (s.Size + MaxStriped - 1) / MaxStriped * Needed
 	}
 	return (s.Size + MaxLen - 1) / MaxLen
 }
 
 // N returns how many pieces there are.
-func (s Shape) N() int { return total(s.K()) }
+func (s Shape) N() int {
+	if s.Striped {
+		return s.K() / Needed * Stripes
+	}
+	return s.K() + parity
+}
 
 // Len returns the length of each piece.
 func (s Shape) Len() int { return (s.Size + s.K() - 1) / s.K() }
 
-func total(k int) int { return k + parity }
+// StripeOf returns the stripe that a piece of a striped bundle belongs to.
+func StripeOf(index int) int { return index % Stripes }
 
-// coders holds the code for each K. Each is built at its first use and never changes.
-var coders = func() (all [maxPieces]func() reedsolomon.Encoder) {
-	for k := range all {
-		all[k] = sync.OnceValue(func() reedsolomon.Encoder {
-			coder, err := reedsolomon.New(k, total(k)-k, reedsolomon.WithInversionCache(false), reedsolomon.WithMaxGoroutines(1))
-			must(err)
-			return coder
-		})
+// coders holds the code for each K and N. Each is built at its first use and never changes.
+var coders sync.Map
+
+func (s Shape) coder() reedsolomon.Encoder {
+	key := [2]uint8{uint8(s.K()), uint8(s.N())}
+	if coder, ok := coders.Load(key); ok {
+		return coder.(reedsolomon.Encoder)
 	}
-	return all
-}()
+	coder, err := reedsolomon.New(s.K(), s.N()-s.K(), reedsolomon.WithInversionCache(false), reedsolomon.WithMaxGoroutines(1))
+	must(err)
+	coders.Store([2]uint8{uint8(s.K()), uint8(s.N())}, coder)
+	return coder
+}
 
 // must stops on an error that only a wrong count or length of shards causes, which Shape rules out.
 func must(err error) {

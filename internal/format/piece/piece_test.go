@@ -21,10 +21,10 @@ func noise(size int, seed byte) []byte {
 // One cutter and the pool of assemblies serve all cases, so bytes left from an earlier one would show.
 func TestAnyKPiecesRebuildTheBundle(t *testing.T) {
 	var cutter piece.Cutter
-	edges := []int{1, 7, 9, piece.MaxLen, piece.MaxLen + 1, piece.MaxStriped, wire.MaxBundle}
+	edges := []int{1, 7, 9, piece.MaxLen, piece.MaxLen + 1, piece.MaxStriped, piece.MaxStriped + 1, wire.MaxBundle}
 	rapid.Check(t, func(t *rapid.T) {
 		size := rapid.OneOf(rapid.SampledFrom(edges), rapid.IntRange(1, wire.MaxBundle)).Draw(t, "size")
-		shape := piece.Shape{Size: size, Striped: size <= piece.MaxStriped && rapid.Bool().Draw(t, "striped")}
+		shape := piece.Shape{Size: size, Striped: rapid.Bool().Draw(t, "striped")}
 		if !shape.Valid() || shape.Len() > piece.MaxLen || shape.N() <= shape.K() {
 			t.Fatalf("%+v has %d of %d pieces of %d bytes", shape, shape.K(), shape.N(), shape.Len())
 		}
