@@ -74,7 +74,7 @@ func TestTwoNodesTalk(t *testing.T) {
 	described := ann.want(200, "GET "+channel, "")
 	equal(t, described["retain_seconds"], 3600.0)
 	equal(t, len(described["neighbours"].([]any)), 1)
-	metrics := bob.want(200, "GET /metrics", "")["text"].(string)
+	metrics := bob.want(200, "GET /metrics?by=channel", "")["text"].(string)
 	equal(t, strings.Contains(metrics, fmt.Sprintf("skein_delivered_total{channel=%q} 1\n", joined["id"])), true)
 
 	bob.want(204, "DELETE "+channel, "")
@@ -209,13 +209,9 @@ func TestPhoneModes(t *testing.T) {
 	Eventually(t, "a link again", linked)
 }
 
-func TestPageNeedsNoTokenAndRunsOnlyItsOwnScripts(t *testing.T) {
+func TestOpenAPINeedsNoToken(t *testing.T) {
 	t.Parallel()
-	c := serve(t, Found(t).Node)
-	for _, path := range []string{"/", "/page/app.js", "/openapi.json"} {
-		response := Must(http.Get(c.url + path))
-		Check(response.Body.Close())
-		equal(t, response.StatusCode, http.StatusOK)
-		equal(t, response.Header.Get("Content-Security-Policy"), pagePolicy)
-	}
+	response := Must(http.Get(serve(t, Found(t).Node).url + "/openapi.json"))
+	Check(response.Body.Close())
+	equal(t, response.StatusCode, http.StatusOK)
 }

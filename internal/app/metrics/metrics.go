@@ -3,9 +3,9 @@ package metrics
 
 import (
 	"net/http"
-	"reflect"
-	"regexp"
-	"strings"
+	"runtime"
+	"runtime/debug"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -14,92 +14,109 @@ import (
 	"kestrel.example/skein"
 )
 
-// Node returns the handler that reports on node and each of its channels.
+// Version returns the version that the Go tools gave this build: its tag, or else its commit and date.
+func Version() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		return info.Main.Version
+	}
+	return "unknown"
+}
+
+// Node returns the handler that reports on node. It adds up the channels' figures, unless the request has
+// ?by=channel: a label for each multiplies the series by the number of channels.
 func Node(node *skein.Node) http.Handler {
-	return handler(func(r report) {
-		r.fields("skein_", "Of the node's socket.", node.Traffic())
-		channels := node.Channels()
-		r.gauge("skein_channels", "Channels that the node is in.", float64(len(channels)))
-		for _, c := range channels {
-			r.labels = prometheus.Labels{"channel": c.ID().String()}
-			r.channel(c)
+	whole := func(out chan<- prometheus.Metric) {
+		report(out, socketFigures, node.Traffic(), nil)
+		report(out, nodeFigures, nodeState{node.Status(), len(node.Channels())}, nil)
+	}
+	totals := &totals{node: node, sums: make([]float64, len(channelFigures))}
+	handlers := map[string]http.Handler{
+		"": handler(whole, totals.collect),
+		"channel": handler(whole, func(out chan<- prometheus.Metric) {
+			for _, c := range node.Channels() {
+				s, labels := stateOf(c), prometheus.Labels{"channel": c.ID().String()}
+				report(out, channelFigures, s, labels)
+				report(out, labelledFigures, s, labels)
+			}
+		}),
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if h, ok := handlers[r.URL.Query().Get("by")]; ok {
+			h.ServeHTTP(w, r)
+		} else {
+			http.Error(w, `the parameter "by" can only be "channel"`, http.StatusBadRequest)
 		}
 	})
 }
 
 // Introducer returns the handler that reports on in.
 func Introducer(in *skein.Introducer) http.Handler {
-	return handler(func(r report) {
+	return handler(func(out chan<- prometheus.Metric) {
 		stats, traffic := in.Stats()
-		r.fields("skein_", "Of the introducer's socket.", traffic)
-		r.fields("skein_introducer_", "Of the introducer.", stats)
+		report(out, socketFigures, traffic, nil)
+		report(out, introducerFigures, stats, nil)
 	})
 }
 
-func (r report) channel(c *skein.Channel) {
-	s := c.Status()
-	r.counter("skein_delivered_total", "Messages that have entered the log.", float64(c.End().Index))
-	r.counter("skein_trimmed_total", "Messages that retention has removed, or a start from now has hidden.", float64(c.Start().Index))
-	r.counter("skein_skipped_total", "Messages seen, but under the floor.", float64(s.Skipped))
-	r.gauge("skein_neighbours", "Links to other members.", float64(len(s.Neighbours)))
-	r.gauge("skein_behind", "Messages still to fetch, estimated.", float64(s.Behind))
-	r.gauge("skein_missing", "Messages that no reachable member holds.", float64(len(s.Missing)))
-	r.gauge("skein_outbox", "Own messages that are not yet confirmed.", float64(s.Outbox))
-	r.gauge("skein_stranded", "Own messages too old for any neighbour to take.", float64(s.Stranded))
-	r.gauge("skein_parked", "Messages that wait for an earlier one.", float64(s.Parked))
-	r.gauge("skein_heads", "Bundles that no other cites yet.", float64(s.Heads))
-	r.gauge("skein_floor", "The height below which history will not come.", float64(s.Floor))
-	r.flag("skein_catching_up", "1 while the node is catching up.", s.CatchingUp)
-	r.flag("skein_busy", "1 while the channel has a working crew of carriers.", s.Busy)
-	r.flag("skein_carrying", "1 while this node is the channel's carrier.", s.Carrying)
-	r.fields("skein_channel_", "Of the protocol, since the node started.", s.Counters)
+// totals adds up the channels. A counter keeps the share of a channel that was left, since a fall would read as a restart.
+type totals struct {
+	node *skein.Node
+
+	mu   sync.Mutex
+	sums []float64
+	last map[skein.ChannelID][]float64 // each channel's counters at the last scrape
 }
 
-func handler(collect collector) http.Handler {
+func (t *totals) collect(out chan<- prometheus.Metric) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	gauges, now := make([]float64, len(channelFigures)), map[skein.ChannelID][]float64{}
+	for _, c := range t.node.Channels() {
+		s, last := stateOf(c), t.last[c.ID()]
+		if last == nil {
+			last = make([]float64, len(channelFigures))
+		}
+		for i, f := range channelFigures {
+			value := f.read(s)
+			gauges[i] += value
+			t.sums[i] += max(value-last[i], 0)
+			last[i] = value
+		}
+		now[c.ID()] = last
+	}
+	t.last = now
+	for i, f := range channelFigures {
+		if f.kind() == prometheus.CounterValue {
+			out <- f.metric(t.sums[i], nil)
+		} else {
+			out <- f.metric(gauges[i], nil)
+		}
+	}
+}
+
+func handler(parts ...collector) http.Handler {
+	build := prometheus.NewGauge(prometheus.GaugeOpts{
+		Name: "skein_build_info", Help: "Always 1. Its labels give the version of Skein, and of Go.",
+		ConstLabels: prometheus.Labels{"version": Version(), "go_version": runtime.Version()},
+	})
+	build.Set(1)
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collect, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(build, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	for _, part := range parts {
+		registry.MustRegister(part)
+	}
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }
 
 // collector reads its figures at each scrape, so that they cost nothing in between.
-type collector func(report)
+type collector func(chan<- prometheus.Metric)
 
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
-func (c collector) Collect(out chan<- prometheus.Metric) { c(report{out: out}) }
+func (c collector) Collect(out chan<- prometheus.Metric) { c(out) }
 
-type report struct {
-	out    chan<- prometheus.Metric
-	labels prometheus.Labels
-}
-
-func (r report) counter(name, help string, value float64) {
-	r.out <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, r.labels), prometheus.CounterValue, value)
-}
-
-func (r report) gauge(name, help string, value float64) {
-	r.out <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, r.labels), prometheus.GaugeValue, value)
-}
-
-func (r report) flag(name, help string, set bool) {
-	value := 0.0
-	if set {
-		value = 1
-	}
-	r.gauge(name, help, value)
-}
-
-var wordStart = regexp.MustCompile(`([a-z])([A-Z])`)
-
-// fields reports each unsigned field of a struct as a counter, and each signed one as a gauge.
-func (r report) fields(prefix, help string, figures any) {
-	for field, value := range reflect.ValueOf(figures).Fields() {
-		name := prefix + strings.ToLower(wordStart.ReplaceAllString(field.Name, "${1}_${2}"))
-		switch {
-		case value.CanUint():
-			r.counter(name+"_total", help, float64(value.Uint()))
-		case value.CanInt():
-			r.gauge(name, help, float64(value.Int()))
-		}
+func report[T any](out chan<- prometheus.Metric, figures []figure[T], of T, labels prometheus.Labels) {
+	for _, f := range figures {
+		out <- f.metric(f.read(of), labels)
 	}
 }

@@ -1,0 +1,156 @@
+package metrics
+
+import (
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kestrel.example/skein"
+)
+
+// figure is one metric of a T. It is a counter if its name ends in _total, and else a gauge.
+type figure[T any] struct {
+	name, help string
+	read       func(T) float64
+}
+
+func (f figure[T]) kind() prometheus.ValueType {
+	if strings.HasSuffix(f.name, "_total") {
+		return prometheus.CounterValue
+	}
+	return prometheus.GaugeValue
+}
+
+func (f figure[T]) metric(value float64, labels prometheus.Labels) prometheus.Metric {
+	return prometheus.MustNewConstMetric(prometheus.NewDesc(f.name, f.help, nil, labels), f.kind(), value)
+}
+
+func flag(set bool) float64 {
+	if set {
+		return 1
+	}
+	return 0
+}
+
+type nodeState struct {
+	skein.NodeStatus
+	channels int
+}
+
+type channelState struct {
+	skein.Status
+	start, end skein.Position
+}
+
+func stateOf(c *skein.Channel) channelState { return channelState{c.Status(), c.Start(), c.End()} }
+
+var socketFigures = []figure[skein.Traffic]{
+	{"skein_packets_in_total", "UDP packets received.",
+		func(t skein.Traffic) float64 { return float64(t.PacketsIn) }},
+	{"skein_packets_out_total", "UDP packets sent.",
+		func(t skein.Traffic) float64 { return float64(t.PacketsOut) }},
+	{"skein_bytes_in_total", "Bytes received in UDP packets, without their headers.",
+		func(t skein.Traffic) float64 { return float64(t.BytesIn) }},
+	{"skein_bytes_out_total", "Bytes sent in UDP packets, without their headers.",
+		func(t skein.Traffic) float64 { return float64(t.BytesOut) }},
+	{"skein_write_errors_total", "Packets that the operating system refused to send.",
+		func(t skein.Traffic) float64 { return float64(t.WriteErrors) }},
+}
+
+var nodeFigures = []figure[nodeState]{
+	{"skein_channels", "Channels that the node is in.",
+		func(s nodeState) float64 { return float64(s.channels) }},
+	{"skein_channels_leaving", "Channels that were left, in which the node is still sending unconfirmed messages.",
+		func(s nodeState) float64 { return float64(len(s.Leaving)) }},
+}
+
+// channelFigures have help texts that are true of one channel, and of the sum of all.
+var channelFigures = []figure[channelState]{
+	{"skein_delivered_total", "Messages that have entered the log.",
+		func(s channelState) float64 { return float64(s.end.Index) }},
+	{"skein_trimmed_total", "Messages that retention has removed, or a start from now has hidden.",
+		func(s channelState) float64 { return float64(s.start.Index) }},
+	{"skein_skipped_total", "Messages that were given up or skipped, and will not be delivered here.",
+		func(s channelState) float64 { return float64(s.Skipped) }},
+	{"skein_neighbours", "Links to other members.",
+		func(s channelState) float64 { return float64(len(s.Neighbours)) }},
+	{"skein_behind", "Messages still to fetch, estimated.",
+		func(s channelState) float64 { return float64(s.Behind) }},
+	{"skein_missing", "Messages that no reachable member holds.",
+		func(s channelState) float64 { return float64(len(s.Missing)) }},
+	{"skein_outbox", "Own messages that are not yet confirmed.",
+		func(s channelState) float64 { return float64(s.Outbox) }},
+	{"skein_stranded", "Own unconfirmed messages that no neighbour can take.",
+		func(s channelState) float64 { return float64(s.Stranded) }},
+	{"skein_parked", "Messages that wait for an earlier one.",
+		func(s channelState) float64 { return float64(s.Parked) }},
+	{"skein_heads", "Bundles that no other cites yet.",
+		func(s channelState) float64 { return float64(s.Heads) }},
+	{"skein_alone", "Channels with no link to another member.",
+		func(s channelState) float64 { return flag(len(s.Neighbours) == 0) }},
+	{"skein_paused", "Channels that are paused.",
+		func(s channelState) float64 { return flag(s.Paused) }},
+	{"skein_catching_up", "Channels in which the node is catching up.",
+		func(s channelState) float64 { return flag(s.CatchingUp) }},
+	{"skein_busy", "Channels whose messages go through a carrier.",
+		func(s channelState) float64 { return flag(s.Busy) }},
+	{"skein_carrying", "Channels whose carrier is this node.",
+		func(s channelState) float64 { return flag(s.Carrying) }},
+	{"skein_channel_delivered_total", "Bundles delivered.",
+		func(s channelState) float64 { return float64(s.Counters.Delivered) }},
+	{"skein_channel_published_total", "Bundles that this node published.",
+		func(s channelState) float64 { return float64(s.Counters.Published) }},
+	{"skein_channel_repaired_total", "Bundles that came only after a request.",
+		func(s channelState) float64 { return float64(s.Counters.Repaired) }},
+	{"skein_channel_requests_total", "Requests sent for what this node lacks.",
+		func(s channelState) float64 { return float64(s.Counters.Requests) }},
+	{"skein_channel_repair_bytes_total", "Bytes sent to fill other members' live gaps.",
+		func(s channelState) float64 { return float64(s.Counters.RepairBytes) }},
+	{"skein_channel_history_bytes_total", "Bytes of history sent to members that are catching up.",
+		func(s channelState) float64 { return float64(s.Counters.HistoryBytes) }},
+	{"skein_channel_spread_bytes_total", "Bytes sent to spread new bundles.",
+		func(s channelState) float64 { return float64(s.Counters.SpreadBytes) }},
+	{"skein_channel_summary_bytes_total", "Bytes sent to compare holdings with neighbours.",
+		func(s channelState) float64 { return float64(s.Counters.SummaryBytes) }},
+	{"skein_channel_handed_total", "Own messages handed to a carrier.",
+		func(s channelState) float64 { return float64(s.Counters.Handed) }},
+	{"skein_channel_fallbacks_total", "Own messages that were handed to a carrier, and that this node had to publish after all.",
+		func(s channelState) float64 { return float64(s.Counters.Fallbacks) }},
+	{"skein_channel_rosters_total", "Rosters of carriers heard of or issued.",
+		func(s channelState) float64 { return float64(s.Counters.Rosters) }},
+	{"skein_channel_evicted_total", "Parked bundles dropped for want of room, to be fetched again.",
+		func(s channelState) float64 { return float64(s.Counters.Evicted) }},
+	{"skein_channel_rejected_total", "Frames and bundles that were malformed or badly signed.",
+		func(s channelState) float64 { return float64(s.Counters.Rejected) }},
+	{"skein_channel_over_quota_total", "Requests ignored because their link was over its quota.",
+		func(s channelState) float64 { return float64(s.Counters.OverQuota) }},
+	{"skein_channel_throttled_total", "Messages turned away for now, because their author was over its limit.",
+		func(s channelState) float64 { return float64(s.Counters.Throttled) }},
+	{"skein_channel_outbox_lost_total", "Saved messages that disk damage destroyed before they were confirmed.",
+		func(s channelState) float64 { return float64(s.Counters.OutboxLost) }},
+}
+
+// labelledFigures have no sum.
+var labelledFigures = []figure[channelState]{
+	{"skein_floor", "The height below which history will not come.",
+		func(s channelState) float64 { return float64(s.Floor) }},
+}
+
+var introducerFigures = []figure[skein.IntroducerStats]{
+	{"skein_introducer_channels", "Channels that have a member registered.",
+		func(s skein.IntroducerStats) float64 { return float64(s.Channels) }},
+	{"skein_introducer_members", "Registrations held, over all channels.",
+		func(s skein.IntroducerStats) float64 { return float64(s.Members) }},
+	{"skein_introducer_clients", "Addresses that have a registration.",
+		func(s skein.IntroducerStats) float64 { return float64(s.Clients) }},
+	{"skein_introducer_registrations_total", "Registrations answered.",
+		func(s skein.IntroducerStats) float64 { return float64(s.Registrations) }},
+	{"skein_introducer_unlisted_total", "Registrations answered but not stored, because the table was full.",
+		func(s skein.IntroducerStats) float64 { return float64(s.Unlisted) }},
+	{"skein_introducer_relayed_packets_total", "Packets relayed between members.",
+		func(s skein.IntroducerStats) float64 { return float64(s.RelayedPackets) }},
+	{"skein_introducer_relayed_bytes_total", "Bytes relayed between members.",
+		func(s skein.IntroducerStats) float64 { return float64(s.RelayedBytes) }},
+	{"skein_introducer_over_quota_total", "Packets not relayed, because a quota was used up.",
+		func(s skein.IntroducerStats) float64 { return float64(s.OverQuota) }},
+}
