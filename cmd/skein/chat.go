@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 
@@ -47,6 +48,9 @@ Each line of input is a message. Messages go to standard output and all else to 
 }
 
 func (c *chatCommand) Run(ctx context.Context, parsed *kong.Context) (err error) {
+	if !utf8.ValidString(c.Name) || !utf8.ValidString(c.Channel) {
+		return errors.New("--name and --channel must be UTF-8 text")
+	}
 	inv, err := c.invite()
 	if err != nil {
 		return err

@@ -2,18 +2,30 @@ package chat
 
 import (
 	"bufio"
+	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
-	"strings"
-	"sync"
 
 	"golang.org/x/term"
+
+	"kestrel.example/skein"
+)
+
+// cookedLine is the longest line, in bytes, that is taken from a terminal that edits lines itself. Linux drops
+// what follows the first 4,095 in silence, so a line near that length may have been cut.
+const cookedLine = 4000
+
+// These errors refuse one line. The next can be read.
+var (
+	errTooLong = errors.New("it is too long")
+	errNotUTF8 = errors.New("it is not UTF-8 text; convert it, as with iconv")
 )
 
 // Console is where a person or a program types and reads.
 type Console struct {
-	// ReadLine returns the next line without its ending, or io.EOF.
+	// ReadLine returns the next line without its ending, errTooLong, or io.EOF.
 	ReadLine func() (string, error)
 	// Out takes the messages, and Notes all else.
 	Out, Notes io.Writer
@@ -23,56 +35,37 @@ type Console struct {
 	Restore func()
 }
 
-// Pipes returns a console on plain streams.
-func Pipes(in io.Reader, out, notes io.Writer) Console {
-	lines := bufio.NewReader(in)
+// Standard returns the process's console.
+func Standard() (Console, error) {
+	switch {
+	case !term.IsTerminal(int(os.Stdin.Fd())):
+		return pipes(os.Stdin, os.Stdout, os.Stderr, skein.MaxPayload), nil
+	case !term.IsTerminal(int(os.Stdout.Fd())):
+		return pipes(os.Stdin, os.Stdout, os.Stderr, cookedLine), nil
+	}
+	return terminal(os.Stdin, os.Stdout)
+}
+
+// pipes returns a console on plain streams. It holds no more than limit bytes of a line.
+func pipes(in io.Reader, out, notes io.Writer, limit int) Console {
+	const byteOrderMark = "\ufeff"
+	lines, first := bufio.NewReaderSize(in, len(byteOrderMark)+limit+len("\r\n")), true
 	return Console{Out: out, Notes: notes, Restore: func() {}, ReadLine: func() (string, error) {
-		line, err := lines.ReadString('\n')
-		if line != "" {
-			err = nil
+		line, more, err := lines.ReadLine()
+		if first {
+			line, first = bytes.TrimPrefix(line, []byte(byteOrderMark)), false
 		}
-		return strings.TrimPrefix(strings.TrimRight(line, "\r\n"), "\ufeff"), err
+		if !more && len(line) <= limit {
+			return string(line), err
+		}
+		for more {
+			_, more, _ = lines.ReadLine()
+		}
+		return "", tooLong(limit)
 	}}
 }
 
-// Standard returns the process's console. On a terminal it edits lines itself, so that an arriving
-// message does not break into one that is being typed.
-func Standard() (Console, error) {
-	in, out := int(os.Stdin.Fd()), int(os.Stdout.Fd())
-	if !term.IsTerminal(in) || !term.IsTerminal(out) {
-		return Pipes(os.Stdin, os.Stdout, os.Stderr), nil
-	}
-	before, err := term.MakeRaw(in)
-	if err != nil {
-		return Console{}, fmt.Errorf("set up the terminal: %w", err)
-	}
-	terminal := term.NewTerminal(struct {
-		io.Reader
-		io.Writer
-	}{os.Stdin, os.Stdout}, "> ")
-	return Console{
-		Out: terminal, Notes: terminal, Interactive: true,
-		Restore: sync.OnceFunc(func() {
-			terminal.SetPrompt("")
-			_, _ = terminal.Write(nil) // erases the prompt
-			_ = term.Restore(in, before)
-		}),
-		ReadLine: func() (string, error) {
-			if width, height, err := term.GetSize(out); err == nil && width > 0 {
-				_ = terminal.SetSize(width, height)
-			}
-			line, err := terminal.ReadLine()
-			if err == nil { // the message is shown when it comes back from the log
-				rows := 1
-				if width, _, _ := term.GetSize(out); width > 0 {
-					rows += (len([]rune(line)) + len("> ")) / width
-				}
-				_, _ = fmt.Fprintf(terminal, "\x1b[%dA\x1b[J", rows)
-			}
-			return line, err
-		},
-	}, nil
-}
+func tooLong(limit int) error { return fmt.Errorf("%w: the limit here is %d bytes", errTooLong, limit) }
 
 // Note tells the user something that is not a message.
 func (c Console) Note(format string, args ...any) {

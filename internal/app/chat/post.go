@@ -27,7 +27,7 @@ func (p post) encode() []byte {
 // decode reads a post. Any other payload is taken as plain text.
 func decode(payload []byte) post {
 	var p post
-	if json.Unmarshal(payload, &p) != nil || p.Text == nil {
+	if !utf8.Valid(payload) || json.Unmarshal(payload, &p) != nil || p.Text == nil {
 		return post{Text: new(string(payload))}
 	}
 	return p

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"kestrel.example/skein"
 	"kestrel.example/skein/internal/app/view"
@@ -105,16 +106,14 @@ func (r *Room) sendLines(ctx context.Context) error {
 		}
 		if in.err == nil {
 			in.err = r.obey(ctx, in.line)
-			if in.err != nil && !errors.Is(in.err, io.EOF) {
-				r.Note("line %d was not sent: %v", number, in.err)
-				failed++
-				continue
-			}
+		} else if !errors.Is(in.err, io.EOF) && !errors.Is(in.err, errTooLong) {
+			return fmt.Errorf("read the input: %w", in.err)
 		}
 		switch {
 		case in.err == nil:
 		case !errors.Is(in.err, io.EOF):
-			return fmt.Errorf("read the input: %w", in.err)
+			r.Note("line %d was not sent: %v", number, in.err)
+			failed++
 		case failed > 0 && !r.Interactive:
 			return fmt.Errorf("%d of the lines were not sent", failed)
 		default:
@@ -125,6 +124,9 @@ func (r *Room) sendLines(ctx context.Context) error {
 
 // obey sends a line or carries out its command. io.EOF means that the user is leaving.
 func (r *Room) obey(ctx context.Context, line string) error {
+	if !utf8.ValidString(line) { // JSON would replace the bytes
+		return errNotUTF8
+	}
 	p := post{Name: r.Name, Text: &line}
 	if command, rest, _ := strings.Cut(line, " "); r.Interactive && commandWord.MatchString(command) {
 		switch strings.ToLower(command) {

@@ -1,0 +1,165 @@
+package chat
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+	"strings"
+	"sync"
+	"unicode/utf8"
+
+	"golang.org/x/term"
+
+	"kestrel.example/skein"
+)
+
+const (
+	prompt = "> "
+	escape = '\x1b'
+	// A terminal puts these round what is pasted.
+	pasteStart, pasteEnd = "\x1b[200~", "\x1b[201~"
+)
+
+// Noncharacters, which Unicode leaves to programs, stand in the line for what the editor cannot hold.
+const (
+	markInvalid = '\ufdd0' + iota
+	markReplacement
+	markEscape
+	markCut
+)
+
+// keySequence matches what follows the escape of an arrow or a function key.
+var keySequence = regexp.MustCompile(`^(\[[0-9;]*[A-Za-z~]|O[A-S])`)
+
+var unmark = strings.NewReplacer(string(markInvalid), "\xff", string(markReplacement), "\ufffd", string(markEscape), "\x1b")
+
+// terminal returns a console that edits lines itself, so that an arriving message does not break into one that
+// is being typed.
+func terminal(in, out *os.File) (Console, error) {
+	before, err := term.MakeRaw(int(in.Fd()))
+	if err != nil {
+		return Console{}, fmt.Errorf("set up the terminal: %w", err)
+	}
+	editor := newEditor(in, out)
+	editor.SetBracketedPasteMode(true)
+	return Console{
+		Out: editor, Notes: editor, Interactive: true,
+		Restore: sync.OnceFunc(func() {
+			editor.SetBracketedPasteMode(false)
+			editor.SetPrompt("")
+			_, _ = editor.Write(nil) // erases the prompt
+			_ = term.Restore(int(in.Fd()), before)
+		}),
+		ReadLine: func() (string, error) {
+			if width, height, err := term.GetSize(int(out.Fd())); err == nil && width > 0 {
+				_ = editor.SetSize(width, height)
+			}
+			line, err := editor.ReadLine()
+			if err != nil {
+				return "", err
+			}
+			rows := 1
+			if width, _, _ := term.GetSize(int(out.Fd())); width > 0 {
+				rows += (utf8.RuneCountInString(line) + len(prompt)) / width
+			}
+			_, _ = fmt.Fprintf(editor, "\x1b[%dA\x1b[J", rows) // the message is shown when it comes back from the log
+			return typed(line)
+		},
+	}, nil
+}
+
+func newEditor(in io.Reader, out io.Writer) *term.Terminal {
+	return term.NewTerminal(struct {
+		io.Reader
+		io.Writer
+	}{&keyboard{in: bufio.NewReader(in)}, out}, prompt)
+}
+
+// typed returns the text that a line of the editor stands for.
+func typed(line string) (string, error) {
+	if strings.ContainsRune(line, markCut) {
+		return "", tooLong(skein.MaxPayload)
+	}
+	return unmark.Replace(line), nil
+}
+
+// keyboard feeds the editor, which would drop tabs, bytes that are not UTF-8, and all of a line after 4,096
+// characters, in silence. It keeps whatever is pasted, so each character of text reaches it as a paste of its own.
+type keyboard struct {
+	in      *bufio.Reader
+	ready   bytes.Buffer
+	pasting bool
+	length  int // the bytes of text entered since the line began
+}
+
+func (k *keyboard) Read(p []byte) (int, error) {
+	for k.ready.Len() == 0 {
+		if err := k.next(); err != nil {
+			return 0, err
+		}
+	}
+	return k.ready.Read(p)
+}
+
+func (k *keyboard) next() error {
+	r, size, err := k.in.ReadRune()
+	switch {
+	case err != nil:
+		return err
+	case r == escape && k.skip(pasteStart[1:]):
+		k.pasting = true
+	case r == escape && k.skip(pasteEnd[1:]):
+		k.pasting = false
+	case r == '\r' || r == '\n':
+		k.length = 0
+		k.ready.WriteRune(r)
+	case r == escape && !k.pasting:
+		k.sequence()
+	case !k.pasting && r != '\t' && (r < ' ' || r == '\x7f'):
+		k.length = min(k.length, skein.MaxPayload/2) // it may have erased some text, and a cut line's mark with it
+		k.ready.WriteRune(r)
+	default:
+		k.text(r, size)
+	}
+	return nil
+}
+
+// sequence passes on the key whose escape has just been read. The Escape key alone does nothing, and takes no text with it.
+func (k *keyboard) sequence() {
+	waiting, _ := k.in.Peek(k.in.Buffered())
+	if key := keySequence.Find(waiting); key != nil {
+		k.ready.WriteString("\x1b[" + string(key[1:]))
+		_, _ = k.in.Discard(len(key))
+	}
+}
+
+// skip reads text if it comes next. It waits for more input only while what has come is the start of text.
+func (k *keyboard) skip(text string) bool {
+	for n := range len(text) {
+		if next, _ := k.in.Peek(n + 1); string(next) != text[:n+1] {
+			return false
+		}
+	}
+	_, _ = k.in.Discard(len(text))
+	return true
+}
+
+func (k *keyboard) text(r rune, size int) {
+	if k.length > skein.MaxPayload {
+		return // the line has its mark
+	}
+	switch k.length += size; {
+	case k.length > skein.MaxPayload:
+		r = markCut
+	case r == utf8.RuneError && size == 1, r >= markInvalid && r <= markCut:
+		r = markInvalid
+	case r == utf8.RuneError:
+		r = markReplacement
+	case r == escape:
+		r = markEscape
+	}
+	k.ready.WriteString(pasteStart + string(r) + pasteEnd)
+}
