@@ -13,9 +13,12 @@ import (
 	"github.com/alecthomas/kong"
 
 	"kestrel.example/skein/internal/app/chat"
+	"kestrel.example/skein/internal/app/metrics"
 )
 
 type commands struct {
+	Version kong.VersionFlag `help:"Print the version."`
+
 	Chat       chatCommand       `cmd:"" help:"Chat in this terminal, or through pipes."`
 	Node       nodeCommand       `cmd:"" help:"Run a node with an HTTP API and a chat page."`
 	Status     statusCommand     `cmd:"" help:"Show how a running node and its channels are doing."`
@@ -27,7 +30,7 @@ func main() {
 	parser := kong.Must(&commands{},
 		kong.Name("skein"),
 		kong.Description("Peer-to-peer group chat: every member gets every message once, and no reply before its question."),
-		kong.Vars{"folders": filepath.Join(config, "skein"), "user": os.Getenv("USER")},
+		kong.Vars{"folders": filepath.Join(config, "skein"), "user": os.Getenv("USER"), "version": "skein " + metrics.Version()},
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, WrapUpperBound: 100}),
 	)
 	args := os.Args[1:]
@@ -48,7 +51,7 @@ func main() {
 
 // serviceFlags are those of the commands that run unattended.
 type serviceFlags struct {
-	Metrics   string     `placeholder:"HOST:PORT" help:"Serve Prometheus metrics at /metrics on this address, with no token."`
+	Metrics   string     `placeholder:"HOST:PORT" help:"Serve Prometheus metrics at /metrics on this address, with no token. /metrics?by=channel labels them by channel."`
 	LogLevel  slog.Level `default:"info" placeholder:"LEVEL" help:"Log at this level and above: debug, info (the default), warn or error."`
 	LogFormat string     `default:"text" enum:"text,json" help:"Write the log, to standard error, as text or json."`
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -288,4 +289,39 @@ func TestExampleClientIsExactlyOnceAcrossKills(t *testing.T) {
 	if want := fmt.Sprintln(total+1, total+1, pings); got != want {
 		t.Fatalf("rows, distinct IDs and pongs: got %q, want %q", got, want)
 	}
+}
+
+func TestStatusGivesNothingToAProgramOnAStoppedNodesPort(t *testing.T) {
+	t.Parallel()
+	node := startNode(t, t.TempDir())
+	node.kill()
+	var heard Output
+	defer serve(Must(net.Listen("tcp", strings.TrimPrefix(node.url, "http://"))), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		Check(r.Write(&heard))
+		fmt.Fprint(w, `{"run": "1", "proof": "", "channels": []}`)
+	}))()
+	start(t, "status", "--dir", node.dir).exits(t, 1, "another program has its port")
+	if got := heard.String(); got == "" || strings.Contains(got, "Authorization") || strings.Contains(got, Must(readSetting(node.dir, tokenFile))) {
+		t.Errorf("it heard %q", got)
+	}
+}
+
+func TestChatRefusesLinesThatItCannotSendWhole(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	p := start(t, "chat", "--listen", Loopback, "--name", "", ann.Invite().String())
+	fmt.Fprintf(p.in, "caf\xe9\n%s\n%s\nfine\n", strings.Repeat("x", 1<<20), strings.Repeat(`"`, 40_000))
+	Check(p.in.Close())
+	p.exits(t, 1, "3 of the lines were not sent")
+	p.err.Await(t, `(?s)line 1 .* not UTF-8.*line 2 .* too long.*line 3 .*too large`)
+	if got := Texts(ann.Hear(1))[0]; got != `{"text":"fine"}` {
+		t.Fatalf("got %.40s", got)
+	}
+}
+
+func TestVersion(t *testing.T) {
+	t.Parallel()
+	p := start(t, "--version")
+	p.exits(t, 0, "")
+	p.out.Await(t, `^skein \S+\n$`)
 }

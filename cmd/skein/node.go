@@ -17,6 +17,7 @@ import (
 	"kestrel.example/skein"
 	"kestrel.example/skein/internal/app/httpapi"
 	"kestrel.example/skein/internal/app/metrics"
+	"kestrel.example/skein/internal/app/page"
 )
 
 // Clients find a node through these files in its folder.
@@ -30,6 +31,7 @@ type nodeCommand struct {
 	Listen      string `placeholder:"HOST:PORT" help:"The UDP address for other members (default: all interfaces, and the port used last)."`
 	HTTP        string `name:"http" placeholder:"HOST:PORT" help:"The loopback address of the API (default: 127.0.0.1, and the port used last)."`
 	OutboxLimit int    `placeholder:"N" help:"Refuse to send once a channel has this many unconfirmed messages."`
+	KeyFile     string `type:"existingfile" placeholder:"FILE" help:"Take the node's identity from this Ed25519 private key, in PEM (default: the folder's key, or a new one)."`
 	serviceFlags
 }
 
@@ -44,7 +46,13 @@ func (*nodeCommand) Help() string {
 func (c *nodeCommand) Run(ctx context.Context) (err error) {
 	log := c.logger()
 	slog.SetDefault(log)
-	node, err := skein.Open(c.Dir, skein.Options{Listen: c.Listen, Logger: log, OutboxLimit: c.OutboxLimit})
+	options := skein.Options{Listen: c.Listen, Logger: log, OutboxLimit: c.OutboxLimit}
+	if c.KeyFile != "" {
+		if options.Key, err = readKey(c.KeyFile); err != nil {
+			return fmt.Errorf("--key-file: %w", err)
+		}
+	}
+	node, err := skein.Open(c.Dir, options)
 	if err != nil {
 		return err
 	}
@@ -67,11 +75,12 @@ func (c *nodeCommand) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	defer serve(listener, httpapi.New(node, token, log))()
+	gate := page.NewGate(httpapi.New(node, token, log), token, listener.Addr())
+	defer serve(listener, gate)()
 
 	fmt.Println(url)
-	if term.IsTerminal(int(os.Stdout.Fd())) { // the token stays out of logs
-		fmt.Println("chat page:", pageLink(url, token))
+	if term.IsTerminal(int(os.Stdout.Fd())) { // the pass stays out of logs
+		fmt.Println("chat page:", page.Link(url, gate.Pass()))
 	}
 	<-ctx.Done()
 	return nil
@@ -110,8 +119,6 @@ func listenLoopback(address string) (net.Listener, error) {
 	}
 	return net.ListenTCP("tcp", addr)
 }
-
-func pageLink(url, token string) string { return url + "/#token=" + token }
 
 func readSetting(dir, name string) (string, error) {
 	text, err := os.ReadFile(filepath.Join(dir, name))

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/term"
 
 	"kestrel.example/skein/internal/app/chat"
+	"kestrel.example/skein/internal/app/page"
 	"kestrel.example/skein/internal/app/view"
 )
 
@@ -39,26 +40,28 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	var s nodeStatus
-	for _, path := range []string{"/v1/node", "/v1/channels"} {
-		if err := get(ctx, url+path, token, &s); err != nil {
-			return fmt.Errorf("the node in %s does not answer: %w", c.Dir, err)
-		}
+	pass, err := page.Pass(ctx, url, token)
+	if err == nil {
+		err = cmp.Or(get(ctx, url+"/v1/node", pass, &s), get(ctx, url+"/v1/channels", pass, &s))
+	}
+	if err != nil {
+		return fmt.Errorf("the node in %s does not answer: %w", c.Dir, err)
 	}
 	if c.JSON {
 		return json.NewEncoder(os.Stdout).Encode(s)
 	}
-	if term.IsTerminal(int(os.Stdout.Fd())) { // the token stays out of logs
-		url = pageLink(url, token)
+	if term.IsTerminal(int(os.Stdout.Fd())) { // the pass stays out of logs
+		url = page.Link(url, pass)
 	}
 	return s.print(url)
 }
 
-func get(ctx context.Context, url, token string, into any) error {
+func get(ctx context.Context, url, pass string, into any) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err
 	}
-	request.Header.Set("Authorization", "Bearer "+token)
+	request.Header.Set("Authorization", "Bearer "+pass)
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return err

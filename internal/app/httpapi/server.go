@@ -1,4 +1,4 @@
-// Package httpapi serves a node's API over HTTP, with a chat page on top. openapi.json describes it.
+// Package httpapi serves a node's API over HTTP. openapi.json describes it.
 package httpapi
 
 import (
@@ -16,19 +16,8 @@ import (
 	"kestrel.example/skein/internal/app/view"
 )
 
-//go:embed openapi.json page
+//go:embed openapi.json
 var files embed.FS
-
-// pagePolicy lets the page run its own files and nothing else, whatever a message holds.
-const pagePolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; " +
-	"img-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
-
-// publicFiles hold nothing of the node's, so they need no token.
-var publicFiles = map[string]string{
-	"GET /{$}":          "page/index.html",
-	"GET /page/{file}":  "page/",
-	"GET /openapi.json": "openapi.json",
-}
 
 type server struct {
 	node            *skein.Node
@@ -77,12 +66,7 @@ func New(node *skein.Node, token string, log *slog.Logger) http.Handler {
 	for pattern, h := range s.routes() {
 		mux.Handle(pattern, s.guarded(h))
 	}
-	for pattern, name := range publicFiles {
-		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-			w.Header().Set("Content-Security-Policy", pagePolicy)
-			http.ServeFileFS(w, r, files, name+r.PathValue("file"))
-		})
-	}
+	mux.Handle("GET /openapi.json", http.FileServerFS(files)) // it holds nothing of the node's, so it needs no token
 	mux.Handle("/", s.guarded(func(_ http.ResponseWriter, r *http.Request) error {
 		return fmt.Errorf("%w: no %s %s; /openapi.json lists the requests", view.ErrNotFound, r.Method, r.URL.Path)
 	}))

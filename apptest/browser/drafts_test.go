@@ -1,0 +1,167 @@
+package browser
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	. "kestrel.example/skein/internal/nodetest"
+)
+
+func TestEachChannelKeepsItsOwnDraft(t *testing.T) {
+	t.Parallel()
+	family, work := found(t, "family"), found(t, "work")
+	family.Say(post("Mum", "how is the job?"))
+	b := openTab(t, startNode(t, family, work).link())
+	b.choose("family")
+	b.click(".answer")
+	b.write("#text", "my boss is awful")
+	b.choose("work")
+	equal(t, b.texts("#text, #replying"), "")
+	b.write("#text", "good")
+	b.do(chromedp.Reload())
+	b.shows("#title, #text", "work|good")
+	b.say(" morning")
+	hears(t, work, "good morning")
+
+	b.choose("family")
+	equal(t, b.texts("#replying-to, #text"), "how is the job?|my boss is awful")
+	b.say("")
+	hears(t, family, "how is the job?", "my boss is awful")
+}
+
+func TestTextOutlivesANodeThatIsDownOrHung(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	n := startNode(t, ann)
+	b := openTab(t, n.link())
+	b.shows("#state", "up to date")
+
+	Check(n.Process.Signal(syscall.SIGSTOP))
+	b.say("while hung")
+	b.shows("#state", "does not answer")
+	b.shows("#channels .current", "")
+	b.shows("#unsent :is(p, .fate)", "while hung|Not saved yet")
+	Check(n.Process.Signal(syscall.SIGCONT))
+	b.shows("#log p", "while hung")
+	b.shows("#state", "up to date")
+
+	n.kill()
+	b.shows("#state", "does not answer")
+	b.say("while down")
+	b.say("while down")
+	b.write("#text", "half a thought")
+	b.picture("down")
+	b.do(chromedp.Navigate("about:blank"))
+	n.start()
+	b.do(chromedp.Navigate(n.url))
+	b.shows("#text", "half a thought")
+	b.say("")
+	hears(t, ann, "while hung", "while down", "while down", "half a thought")
+	b.shows("#problem, #unsent p", "")
+}
+
+func TestRetryAfterALostReplyPostsOnce(t *testing.T) {
+	t.Parallel()
+	ann, bob := found(t, "one"), found(t, "two")
+	n := startNode(t, ann, bob)
+	var lost atomic.Int32
+	var healed atomic.Bool
+	link := n.tunnel(func(r *http.Response) error {
+		if r.Request.Method == http.MethodPost && strings.HasSuffix(r.Request.URL.Path, ann.ID().String()+"/messages") && !healed.Load() {
+			lost.Add(1)
+			return errors.New("lost")
+		}
+		return nil
+	})
+	b := openTab(t, link)
+	b.choose("one")
+	b.say("once")
+	b.choose("two")
+	b.say("not held up")
+	hears(t, bob, "not held up")
+	b.do(chromedp.Reload())
+	second, before := b.another(link), lost.Load()
+	Eventually(t, "more retries", func() bool { return lost.Load() > before+2 })
+	healed.Store(true)
+	second.choose("one")
+	second.say("last")
+	hears(t, ann, "once", "last")
+}
+
+// Two tabs write to two channels while the node is killed and paused, and the tabs are reloaded.
+func TestEveryLineArrivesOnceInItsChannelThroughFaults(t *testing.T) {
+	t.Parallel()
+	members := []*Member{found(t, "one"), found(t, "two")}
+	n := startNode(t, members...)
+	first := openTab(t, n.link())
+	first.choose("one")
+	tabs := []tab{first, first.another(n.url)}
+	tabs[1].choose("two")
+	random, sent := rand.New(rand.NewPCG(1, 2)), [2][]string{}
+	write := func() {
+		b, to, text := tabs[random.IntN(2)], random.IntN(2), fmt.Sprint("line ", len(sent[0])+len(sent[1]))
+		b.choose(members[to].Name())
+		b.paste(text)
+		b.say("")
+		sent[to] = append(sent[to], text)
+	}
+	for range 15 {
+		write()
+		switch random.IntN(3) {
+		case 0:
+			n.kill()
+			write()
+			n.start()
+		case 1:
+			Check(n.Process.Signal(syscall.SIGSTOP))
+			write()
+			Check(n.Process.Signal(syscall.SIGCONT))
+		case 2:
+			tabs[random.IntN(2)].do(chromedp.Reload())
+		}
+	}
+	for i, m := range members {
+		first.choose(m.Name())
+		first.say("end")
+		hears(t, m, append(sent[i], "end")...)
+	}
+}
+
+func TestRefusedTextCanBeEditedAndHoldsNothingUp(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	b := openTab(t, startNode(t, ann).link())
+	long := strings.Repeat("long ", 14_000)
+	b.paste(long)
+	b.say("")
+	b.shows(".refused .fate", "too long")
+	b.say("short")
+	hears(t, ann, "short")
+	b.click(".refused .edit")
+	equal(t, b.texts("#text") == long, true)
+	b.shows(".refused", "")
+}
+
+func TestReplyNamesWhatItAnswers(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	question := ann.Say(post("Ann", "lunch?"))
+	n := startNode(t, ann)
+	var named Output
+	b := openTab(t, n.tunnel(func(r *http.Response) error {
+		fmt.Fprint(&named, r.Request.URL.Query().Get("answers"))
+		return nil
+	}))
+	b.click(".answer")
+	b.say("yes")
+	named.Await(t, "^"+question.String())
+	hears(t, ann, "lunch?", "yes")
+}

@@ -1,0 +1,98 @@
+package browser
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	. "kestrel.example/skein/internal/nodetest"
+)
+
+func TestJoinsAndShowsMissing(t *testing.T) {
+	t.Parallel()
+	gap, n := NewGap(t), startNode(t)
+	b := openTab(t, n.url)
+	b.shows("#problem", "no access to the node")
+	b.do(chromedp.Navigate(n.url + "/?#token=" + n.token))
+
+	invite := gap.Invite.String()
+	b.click("#join")
+	b.write("#join-dialog textarea", invite[:50])
+	b.click("#join-dialog .primary")
+	b.shows("#join-dialog output", "cut short")
+	b.write("#join-dialog textarea", "\r"+invite[50:])
+	b.shows("#join-dialog output", "")
+	b.click("#join-dialog .primary")
+	b.shows("#missing summary", "1 message missing")
+	b.click("#missing summary")
+	b.shows("#blocked p", BlockedText)
+	b.picture("missing")
+
+	gap.Holder.Restart()
+	b.shows("#log p", LostText+"|"+BlockedText)
+	b.shows("#state", "up to date")
+	equal(t, b.texts("#missing"), "")
+}
+
+func TestGivesUpWhatIsMissing(t *testing.T) {
+	t.Parallel()
+	n := startNode(t)
+	n.call("POST /v1/join", `{"invite": "`+NewGap(t).Invite.String()+`"}`)
+	b := openTab(t, n.link())
+	b.click("#give-up")
+	b.shows("#give-up-dialog h2", "Give up 1 missing message in test?")
+	equal(t, b.texts("#log p"), "")
+	b.click("#give-up-dialog .primary")
+	b.shows("#log p", BlockedText)
+	b.shows("#troubles", "gaps: 1 message")
+	b.shows("#missing", "")
+}
+
+func TestShowsAChannelThatIsSetAside(t *testing.T) {
+	t.Parallel()
+	n := startNode(t)
+	id := n.call("POST /v1/channels", `{"name": "damaged"}`)["id"].(string)
+	n.kill()
+	Check(os.WriteFile(filepath.Join(n.dir, "channels", id+".settings"), []byte("not settings"), 0o600))
+	n.start()
+	openTab(t, n.link()).shows("#node-troubles", "Channel "+id[:6]+" is set aside")
+}
+
+// These states are over too soon on loopback, or need root, so they are written into the node's replies.
+func TestHeaderAndBannersFollowTheStatus(t *testing.T) {
+	t.Parallel()
+	var fields atomic.Value
+	fields.Store(`{}`)
+	b := openTab(t, startNode(t, Found(t)).tunnel(func(r *http.Response) error {
+		if r.Request.URL.Path != "/v1/channels" {
+			return nil
+		}
+		var reply struct{ Channels []map[string]any }
+		if err := json.NewDecoder(r.Body).Decode(&reply); err != nil {
+			return err
+		}
+		Check(json.Unmarshal([]byte(fields.Load().(string)), &reply.Channels[0]))
+		r.Header.Del("Content-Length")
+		r.Body = io.NopCloser(bytes.NewReader(Must(json.Marshal(map[string]any{"channels": reply.Channels}))))
+		return nil
+	}))
+	for _, c := range []struct{ fields, want string }{
+		{`{}`, "up to date"},
+		{`{"synced": false}`, "catching up"},
+		{`{"disk_error": "no space left"}`, "cannot store messages|New messages cannot be stored: no space left"},
+		{`{"other_versions": [{"addr": "192.0.2.1:1", "version": 1}]}`, "1 member with another version"},
+		{`{"floor": 9, "stranded": 2}`, "2 messages of yours waited so long that no neighbour keeps history that far back.|Earlier history is not"},
+		{`{"synced": false, "catching_up": true, "behind": 135000, "messages": 45000}`, "catching up, 135,000 behind"},
+	} {
+		fields.Store(c.fields)
+		b.shows("#state, #troubles p, #gone", c.want)
+	}
+	equal(t, eval[float64](b, `document.getElementById("progress").position`), 0.25)
+}

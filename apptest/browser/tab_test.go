@@ -1,0 +1,124 @@
+// Package browser tests the chat page in a real Chromium, against real nodes.
+package browser
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/cdproto/cdp"
+	"github.com/chromedp/cdproto/page"
+	"github.com/chromedp/chromedp"
+
+	. "kestrel.example/skein/internal/nodetest"
+)
+
+var pictures = flag.String("pictures", "", "write pictures of the page to this folder")
+
+// tab is the chat page in a real Chromium.
+type tab struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+// openTab starts a browser with empty storage.
+func openTab(t *testing.T, url string) tab {
+	options := append(slices.Clone(chromedp.DefaultExecAllocatorOptions[:]),
+		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true))
+	ctx, stopBrowser := chromedp.NewExecAllocator(Context(t), options...)
+	t.Cleanup(stopBrowser)
+	return tab{t, ctx}.another(url)
+}
+
+// another opens a tab in the same browser.
+func (b tab) another(url string) tab {
+	ctx, closeTab := chromedp.NewContext(b.ctx)
+	b.t.Cleanup(closeTab)
+	b.ctx = ctx
+	b.do(chromedp.EmulateViewport(1100, 620, chromedp.EmulateScale(1.5)), chromedp.Navigate(url))
+	return b
+}
+
+// do brings the tab to the front, as a user would, and acts in it.
+func (b tab) do(steps ...chromedp.Action[chromedp.Void]) {
+	b.t.Helper()
+	_, err := chromedp.Call(b.ctx, page.BringToFront, cdp.Empty{})
+	if err == nil {
+		err = chromedp.Do(b.ctx, steps...)
+	}
+	if err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+func (b tab) click(selector string) { b.t.Helper(); b.do(chromedp.Click(chromedp.CSS(selector))) }
+
+func (b tab) write(selector, text string) {
+	b.t.Helper()
+	b.do(chromedp.SendKeys(chromedp.CSS(selector), text))
+}
+
+func (b tab) say(text string) { b.t.Helper(); b.write("#text", text+"\r") }
+
+// paste enters text in one piece.
+func (b tab) paste(text string) {
+	b.click("#text")
+	eval[bool](b, `document.execCommand("insertText", false, %q)`, text)
+}
+
+// choose opens the channel of that name.
+func (b tab) choose(name string) {
+	b.t.Helper()
+	b.shows("#channels .name", name)
+	at := slices.Index(strings.Split(b.texts("#channels .name"), "|"), name)
+	b.click(fmt.Sprintf("#channels button:nth-child(%d)", at+1))
+	equal(b.t, b.texts("#title"), name)
+}
+
+func eval[T any](b tab, script string, args ...any) T {
+	b.t.Helper()
+	value, err := chromedp.Run(b.ctx, chromedp.Evaluate[T](fmt.Sprintf(script, args...), chromedp.EvalAwaitPromise))
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	return value
+}
+
+// texts returns what the visible elements that match say, joined by "|".
+func (b tab) texts(selector string) string {
+	b.t.Helper()
+	return eval[string](b, `[...document.querySelectorAll(%q)].filter(e => e.localName == "title" || e.checkVisibility()).map(e => e.value || e.textContent).join("|")`, selector)
+}
+
+// shows waits until the elements say want among other things or, if want is empty, nothing.
+func (b tab) shows(selector, want string) {
+	b.t.Helper()
+	var got string
+	good := func() bool { return strings.Contains(got, want) && (want != "" || got == "") }
+	defer func() {
+		if !good() {
+			b.t.Logf("%s shows %.500q, not %q", selector, got, want)
+		}
+	}()
+	Eventually(b.t, selector, func() bool {
+		got = b.texts(selector)
+		return good()
+	})
+}
+
+// inSight reports whether the element is there, and wholly within the window and its scrolling box.
+func (b tab) inSight(selector string) bool {
+	return eval[bool](b, `new Promise((done) => { const e = document.querySelector(%q);
+		e ? new IntersectionObserver(([seen]) => done(seen.intersectionRatio > 0.98)).observe(e) : done(false) })`, selector)
+}
+
+func (b tab) picture(name string) {
+	if *pictures != "" {
+		Check(os.WriteFile(filepath.Join(*pictures, name+".png"), Must(chromedp.Run(b.ctx, chromedp.CaptureScreenshot())), 0o644))
+	}
+}

@@ -1,0 +1,56 @@
+// The node's HTTP API, and the payload that this page shares with "skein chat".
+
+import { pass } from "./access.js";
+import { clip } from "./dom.js";
+
+// A browser has about six connections to a host, for all its tabs, so no request may hold one for long.
+const TIMEOUT_MS = 10_000;
+const NAME_WIDTH = 32;
+
+async function request(method, path, { headers, signal, body }) {
+  const response = await fetch(`/v1${path}`, { method, body, signal, headers: { ...headers, Authorization: `Bearer ${await pass(signal)}` } });
+  if (response.ok) return response;
+  const problem = await response.json();
+  throw Object.assign(new Error(problem.error), { code: problem.code });
+}
+
+/** Makes a request and returns its JSON, if any. A refusal has a `code` that is a string; silence has none. */
+export async function call(method, path, { signal, ...options } = {}) {
+  const response = await request(method, path, { ...options, signal: AbortSignal.any([AbortSignal.timeout(TIMEOUT_MS), signal].filter(Boolean)) });
+  const reply = response.status === 204 ? null : await response.json();
+  signal?.throwIfAborted();
+  return reply;
+}
+
+/** Yields the server-sent events at path as [name, data]. EventSource cannot send a header. */
+export async function* events(path, signal) {
+  const reader = (await request("GET", path, { signal })).body.pipeThrough(new TextDecoderStream()).getReader();
+  for (let rest = ""; ; ) {
+    const { done, value } = await reader.read();
+    if (done) return;
+    const blocks = (rest + value).split("\n\n");
+    rest = blocks.pop();
+    for (const block of blocks) {
+      const data = block.split("\ndata: ")[1];
+      if (data) yield [block.match(/^event: (.*)/)?.[1], JSON.parse(data)];
+    }
+  }
+}
+
+/** Reads a base64 payload as {name, text, reply_to}. Anything else is plain text. */
+export function decode(payload) {
+  const text = new TextDecoder().decode(Uint8Array.from(atob(payload), (c) => c.charCodeAt(0)));
+  const string = (value) => (typeof value === "string" ? value : "");
+  try {
+    const post = JSON.parse(text);
+    if (typeof post.text === "string") {
+      return { name: clip(string(post.name), NAME_WIDTH), text: post.text, reply_to: string(post.reply_to) };
+    }
+  } catch {
+    // not JSON
+  }
+  return { name: "", text, reply_to: "" };
+}
+
+/** The number of messages up to a position. */
+export const indexOf = (position) => parseInt(position, 10);

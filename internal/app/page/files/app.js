@@ -1,0 +1,141 @@
+// Asks the node how it is, again and again, and draws the page from the last answer.
+
+import { call, decode, indexOf } from "./api.js";
+import { compose, startComposer } from "./composer.js";
+import { startDialogs, updateDialogs } from "./dialogs.js";
+import { $, button, element, isolated, list, nameOf, say, short, sleep } from "./dom.js";
+import { explain } from "./errors.js";
+import { drafts, read, unsent } from "./kept.js";
+import { listen } from "./live.js";
+import { Room } from "./room.js";
+import { unsentRow } from "./rows.js";
+import { send, waiting } from "./sender.js";
+import { showNode, showStatus, stateOf } from "./status.js";
+import { began } from "./typing.js";
+
+const REFRESH_MS = 1000; // at the latest; an event brings a refresh on sooner
+const REST_MS = 50; // the least pause between two
+const OVERDUE_MS = 2000; // a node that takes longer counts as not answering
+
+let node;
+let channels = [];
+let problem = ""; // why the last answer may be out of date
+let room;
+let chosen = false;
+let entries = 0; // counts the channels entered here, so that a list from before one is not taken for its end
+let wake = () => {};
+
+const current = () => channels.find(({ id }) => id === room?.id);
+
+// Only the user changes the channel. If the page did, the rest of what they are typing would go to other people.
+function choose(channel) {
+  room?.close();
+  room = new Room(channel, node.key, show);
+  chosen = true;
+  sessionStorage.channel = localStorage.channel = channel.id;
+  compose(channel);
+  document.body.classList.remove("choosing");
+  show();
+  room.update(channel);
+}
+
+const unreadIn = ({ id, start, end }) => Math.max(0, indexOf(end) - Math.max(read.get(id) ?? 0, indexOf(start)));
+
+function showChannels() {
+  const rows = channels.map((c) => ({ id: c.id, name: nameOf(c), state: stateOf(c, !problem)[0], open: c.id === room?.id, unread: unreadIn(c) }));
+  // The buttons outlive their counts, so that a busy channel does not take a click or the focus away.
+  list($("channels"), rows.map(({ id, name }) => ({ id, name })), ({ id, name }) =>
+    button("", () => choose(channels.find((c) => c.id === id)), element("bdi", "name", name), element("span", "unread")));
+  rows.forEach(({ state, open, unread }, i) => {
+    const made = Object.assign($("channels").children[i], { className: state, ariaCurrent: open });
+    Object.assign(made.lastChild, { hidden: unread === 0, textContent: unread.toLocaleString("en") });
+  });
+  const total = rows.reduce((sum, { unread }) => sum + unread, 0);
+  document.title = total > 0 ? `(${total}) Skein` : "Skein";
+  say("unread", total > 0 && total.toLocaleString("en"));
+}
+
+/** Shows text that was written for a channel that the node has left. It is there again if the node rejoins. */
+function showOrphans() {
+  const orphans = [...waiting(), ...drafts.all()].filter(({ channel, text }) => text && !channels.some(({ id }) => id === channel));
+  list($("orphans"), orphans, ({ channel, title, text, key, at }) => element("div", "banner warn",
+    "Not sent, since this node is no longer in ", isolated(title), ":", element("p", "", text),
+    button("", () => { (at ? unsent.delete(key) : drafts.delete(channel)); show(); }, "Discard")));
+}
+
+function show() {
+  say("problem", problem);
+  if (!node) return;
+  const channel = current();
+  $("room").hidden = $("details").hidden = !channel;
+  say("empty", !channel && (channels.length > 0 ? "Choose a channel." : "Start a channel with New, or paste an invite into Join."));
+  showNode(node);
+  showChannels();
+  showOrphans();
+  updateDialogs(channels);
+  if (!channel) return;
+  showStatus(channel, room.names, !problem);
+  list($("unsent"), waiting().filter((message) => message.channel === channel.id), (message) => unsentRow(message, show));
+}
+
+function changed() {
+  show();
+  wake();
+}
+
+function fail(error) {
+  problem = `${explain(error)} What you write is kept, and the page keeps trying.`;
+  show();
+}
+
+async function refresh() {
+  const before = entries;
+  const marks = new Map(channels.map(({ id }) => [id, read.get(id)]));
+  const overdue = setTimeout(fail, OVERDUE_MS, new Error());
+  const [itsNode, its] = await Promise.all([call("GET", "/node"), call("GET", "/channels")]).finally(() => clearTimeout(overdue));
+  if (entries !== before) return;
+  [node, channels, problem] = [itsNode, its.channels, ""];
+  for (const { id, end } of channels) if (marks.get(id) > indexOf(end)) read.set(id, indexOf(end)); // the log was restored or made anew
+  if (room && (!current() || room.self !== node.key)) {
+    room.close();
+    room = undefined;
+  }
+  if (!chosen && channels.length > 0) {
+    choose(channels.find(({ id }) => id === (sessionStorage.channel ?? localStorage.channel)) ?? channels[0]);
+  }
+  show();
+  room?.update(current());
+  send(node.key, channels, changed);
+}
+
+startComposer(() => node.key, () => {
+  changed();
+  room.showLatest();
+  if (!problem) send(node.key, channels, changed);
+});
+startDialogs(current, (channel) => {
+  entries++;
+  if (!channels.some(({ id }) => id === channel.id)) channels.push(channel);
+  if (node) choose(channel);
+  wake();
+}, changed);
+listen((name, data) => {
+  if (name !== "ephemeral") return wake();
+  const post = decode(data.payload);
+  if (data.channel === room?.id && post.text === "") began(data.from, post.name || short(data.from));
+});
+$("menu").onclick = () => document.body.classList.toggle("choosing");
+$("earlier").onclick = () => room.showEarlier();
+$("later").onclick = () => room.showLater();
+$("below").onclick = () => room.showLatest();
+$("scroller").onscroll = () => room?.scrolled();
+addEventListener("storage", show);
+document.onvisibilitychange = () => wake();
+
+for (;;) {
+  const woken = new Promise((resolve) => { wake = resolve; });
+  const start = performance.now();
+  await refresh().catch(fail);
+  // Resting as long as the refresh took keeps many tabs, or many channels, from loading the node.
+  await Promise.all([sleep(Math.min(REFRESH_MS, REST_MS + performance.now() - start)), Promise.race([woken, sleep(REFRESH_MS)])]);
+}

@@ -1,0 +1,83 @@
+// The composer. It always holds the draft of one channel, which is stored at each keystroke and shared by all tabs.
+
+import { call } from "./api.js";
+import { $, isolated, list, nameOf } from "./dom.js";
+import { report } from "./errors.js";
+import { drafts, unsent } from "./kept.js";
+import { submit } from "./sender.js";
+import { TYPING_MS } from "./typing.js";
+
+let draft;
+let typedAt = 0;
+
+function show(next) {
+  draft = next;
+  if ($("text").value !== draft.text) $("text").value = draft.text;
+  $("replying").hidden = !draft.answers;
+  list($("replying-to"), [draft.quote], isolated);
+}
+
+const stored = ({ channel, title }) => drafts.get(channel) ?? { channel, title, text: "", answers: "", quote: "" };
+
+function edit(change) {
+  show({ ...draft, ...change, key: crypto.randomUUID() });
+  try {
+    if (draft.text || draft.answers) drafts.set(draft.channel, draft);
+    else drafts.delete(draft.channel);
+  } catch (error) {
+    report(error);
+  }
+}
+
+/** Turns the composer to a channel. */
+export const compose = (channel) => show(stored({ channel: channel.id, title: nameOf(channel) }));
+
+/** Makes the draft a reply to a message, or with no ID to none. */
+export function answer(id = "", quote = "") {
+  edit({ answers: id, quote });
+  $("text").focus();
+}
+
+/** Brings a message that the node refused back into the composer. */
+export function rewrite(message) {
+  edit({ text: [message.text, draft.text].filter(Boolean).join("\n") });
+  unsent.delete(message.key);
+  $("text").focus();
+}
+
+/** Tells the others that the user is typing: an ephemeral post with no text. */
+function typed() {
+  if (Date.now() - typedAt < TYPING_MS / 2) return;
+  typedAt = Date.now();
+  call("POST", `/channels/${draft.channel}/ephemeral`, { body: JSON.stringify({ name: $("name").value, text: "" }) }).catch(() => {});
+}
+
+/** Connects the controls. node returns the node's key, and sent follows each message. */
+export function startComposer(node, sent) {
+  $("name").value = localStorage.name ?? "";
+  $("name").oninput = () => { localStorage.name = $("name").value; };
+  $("cancel-reply").onclick = () => answer();
+  $("text").oninput = () => {
+    edit({ text: $("text").value });
+    typed();
+  };
+  $("text").onkeydown = (event) => {
+    if (event.key === "Escape") answer();
+    if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+    event.preventDefault();
+    $("composer").requestSubmit();
+  };
+  $("composer").onsubmit = (event) => {
+    event.preventDefault();
+    if ($("text").value !== draft.text) edit({ text: $("text").value });
+    if (!draft.text.trim()) return;
+    try {
+      submit(draft, $("name").value, node());
+      edit({ text: "", answers: "", quote: "" });
+      sent();
+    } catch (error) {
+      report(error);
+    }
+  };
+  addEventListener("storage", ({ key }) => draft && key?.endsWith(`draft:${draft.channel}`) && show(stored(draft)));
+}

@@ -1,0 +1,59 @@
+// What the page says about the health of the node and of a channel.
+
+import { $, avatar, element, isolated, list, nameOf, plural, say, short } from "./dom.js";
+
+/** Returns a class and a few words. "Up to date" takes a node that is answering, and that says so itself. */
+export function stateOf(channel, answering) {
+  if (!answering) return ["alone", "the node does not answer"];
+  if (channel.disk_error) return ["behind", "cannot store messages"];
+  if (channel.paused) return ["alone", "paused"];
+  if (channel.neighbours.length === 0) return ["alone", "no other member in reach"];
+  if (channel.catching_up && channel.behind > 0) return ["behind", `catching up, ${channel.behind.toLocaleString("en")} behind`];
+  if (channel.missing.length > 0) return ["behind", `${channel.missing.length} missing`];
+  return channel.synced ? ["current", "up to date"] : ["behind", "catching up"];
+}
+
+const banner = ([kind, text]) => element("p", `banner ${kind}`, text);
+
+/** Shows what is wrong with the node as a whole. */
+export function showNode(node) {
+  list($("node-troubles"), [
+    ...(node.disk_error ? [["bad", `The node cannot write to its disk: ${node.disk_error}`]] : []),
+    ...node.set_aside.map(({ id, reason }) => ["bad", `Channel ${short(id)} is set aside, since its files cannot be used: ${reason}`]),
+  ], banner);
+  list($("leaving"), node.leaving, (channel) =>
+    element("p", "note", "Left ", isolated(nameOf(channel)), `, and still sending ${plural(channel.outbox, "message")}.`));
+}
+
+/** Shows a channel's status. names maps keys to the names that they have used. */
+export function showStatus(channel, names, answering) {
+  const [kind, state] = stateOf(channel, answering);
+  say("title", nameOf(channel));
+  say("state", state);
+  $("state").className = kind;
+  Object.assign($("progress"), {
+    hidden: !(answering && channel.catching_up && channel.behind > 0), max: channel.messages + channel.behind || 1, value: channel.messages,
+  });
+  say("count", channel.messages.toLocaleString("en"));
+  say("outbox", String(channel.outbox));
+  say("missing-count", String(channel.missing.length));
+
+  say("gone", (channel.floor > 0 || channel.trimmed > 0) && "Earlier history is not kept on this node.");
+  list($("troubles"), [
+    channel.disk_error && ["bad", `New messages cannot be stored: ${channel.disk_error}`],
+    channel.stranded > 0 && ["bad", `${plural(channel.stranded, "message")} of yours waited so long that no neighbour keeps history that far back.`],
+    channel.outbox_lost > 0 && ["bad", `Disk damage destroyed ${plural(channel.outbox_lost, "unconfirmed message")} of yours.`],
+    channel.skipped > 0 && ["warn", `This history has gaps: ${plural(channel.skipped, "message")} given up or skipped.`],
+    channel.other_versions.length > 0 &&
+      ["warn", `This node cannot talk to ${plural(channel.other_versions.length, "member")} with another version of Skein. All members need the same one.`],
+  ].filter(Boolean), banner);
+  $("troubles").title = [...channel.gaps, ...channel.other_versions.map(({ addr, version }) => `${addr}: version ${version}`)].join("\n");
+  $("missing").hidden = channel.missing.length === 0;
+  say("missing-text", `${plural(channel.missing.length, "message")} missing: no member in reach has a copy. Those that depend on one wait here.`);
+
+  const neighbours = (answering ? channel.neighbours : []).map((n) => ({ ...n, name: names.get(n.key), rtt_ms: Math.round(n.rtt_ms) }));
+  list($("neighbours"), neighbours, (n) => Object.assign(
+    element("div", "neighbour", avatar(n.key, n.name), element("bdi", "who", n.name || short(n.key)),
+      element("span", "rtt", `${n.relayed ? "relayed, " : ""}${n.rtt_ms || "<1"} ms`)),
+    { title: `${n.key}\n${n.addr}` }));
+}
