@@ -13,17 +13,18 @@ const alarmSlack = 20 * time.Millisecond
 
 // alarm is a protocol's clock and its one timer. Its owner's mutex guards ringBy and rang.
 type alarm struct {
-	epoch time.Time
-	timer *timer.Timer
-	due   mono.Time
+	timer  *timer.Timer
+	due    mono.Time
+	uptime func() time.Duration
 }
 
 func newAlarm() (alarm, error) {
 	t, err := timer.New()
-	return alarm{epoch: time.Now(), timer: t, due: mono.Never}, err
+	epoch := time.Now()
+	return alarm{timer: t, due: mono.Never, uptime: func() time.Duration { return time.Since(epoch) }}, err
 }
 
-func (a *alarm) now() mono.Time { return mono.Time(time.Since(a.epoch)) }
+func (a *alarm) now() mono.Time { return mono.Time(a.uptime()) }
 
 // ringBy makes the alarm ring no later than deadline.
 func (a *alarm) ringBy(now, deadline mono.Time) {

@@ -101,6 +101,9 @@ func (n *Node) open(dir string, o Options) (err error) {
 	if hooks.Wall == nil {
 		hooks.Wall = time.Now
 	}
+	if hooks.Uptime != nil {
+		n.alarm.uptime = hooks.Uptime
+	}
 	var seed [32]byte
 	rand.Read(seed[:])
 	n.engine, err = engine.Open(n.alarm.now(), engine.Config{

@@ -152,7 +152,7 @@ delay = ["0s", "0s"]`, Machines{}, plan.Hit{Node: 0, Kind: scenario.Offline, End
 	if got := read(listener); got != "online" {
 		t.Errorf("heard %q", got)
 	}
-	if got, want := n.nodes[0].meter.RecentUpload(n.now()), uint64(len("offline")+impair.HeaderBytes); got != want {
+	if got, want := n.nodes[0].meter.Load(n.now()).Uploaded, uint64(len("offline")+impair.HeaderBytes); got != want {
 		t.Errorf("counted %d bytes, want %d", got, want)
 	}
 }

@@ -18,6 +18,8 @@ type Hooks struct {
 	Codec wire.Codec
 	// Wall replaces the wall clock.
 	Wall func() time.Time
+	// Uptime replaces the monotonic clock. It must never fall, nor run faster than real time.
+	Uptime func() time.Duration
 	// NoCarriers makes the node publish each of its messages itself, however busy the channel.
 	NoCarriers bool
 	// Observe sees every protocol event. The node waits for it, so it must be quick and must not call

@@ -127,6 +127,16 @@ func (h *History) ClockStopped(node int, now mono.Time) bool {
 	return h.any(node, func(hit *Hit) bool { return hit.ClockStops && hit.Covers(now) })
 }
 
+// Stood returns how long a node's monotonic clock stood still from since to now.
+func (h *History) Stood(node int, since, now mono.Time) (total time.Duration) {
+	for hit := range h.Of(node) {
+		if from, to := max(hit.At, since), min(hit.End, now); hit.ClockStops && from < to {
+			total, since = total+to.Sub(from), to
+		}
+	}
+	return total
+}
+
 // Passes reports whether the Offline and Partition faults let a packet through.
 func (h *History) Passes(from, to int, now mono.Time) bool {
 	return !h.cuts || (!h.any(from, func(hit *Hit) bool { return hit.Covers(now) && h.separates(hit, to) }) &&

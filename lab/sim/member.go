@@ -12,6 +12,7 @@ import (
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/lab/fixture"
 	"kestrel.example/skein/lab/judge"
 	"kestrel.example/skein/lab/plan"
 )
@@ -191,13 +192,7 @@ func (m *member) published(s *seat, b *wire.Bundle) {
 	if s.lineage != nil {
 		s.lineage.addBundle(b)
 	}
-	carried, self := 0, m.node.Key()
-	for i := range b.Messages {
-		if b.Messages[i].Author != self {
-			carried++
-		}
-	}
-	m.recorder.Carried(m.clock, carried)
+	m.recorder.Carried(m.clock, fixture.Carried(b, m.node.Key()))
 }
 
 func (m *member) sendEvent(e *engine.Event) {

@@ -81,6 +81,10 @@ func (a *app) record(e record.Event) {
 }
 
 func (a *app) note(kind record.Kind, channel int, id wire.ID) {
+	// A node that starts says again what the app has on record, and a later time would waive more.
+	if _, began := a.ledger.Began[int32(channel)]; kind == record.Began && began || kind == record.Gap && a.ledger.Gaps[id] {
+		return
+	}
 	a.record(record.Event{Kind: kind, Channel: int32(channel), ID: id})
 }
 
@@ -144,9 +148,12 @@ func (a *app) read(ctx context.Context, node Node, c Channel) {
 		if a.under(scenario.SlowApp) {
 			a.stall(ctx, node, c.Index, position)
 		}
-		position = d.Position
 		a.mu.Lock()
 		defer a.mu.Unlock()
+		if (c.RetainBytes > 0 || c.RetainAge > 0) && d.Position.Index > position.Index+1 {
+			a.write(record.Event{Kind: record.Trimmed, Channel: int32(c.Index), Seq: plan.Seq(d.Position.Index - position.Index - 1)})
+		}
+		position = d.Position
 		seq := a.script.Got(a.now(), c.Index, d.Payload)
 		a.write(record.Event{Kind: record.Got, Channel: int32(c.Index), Seq: seq, ID: d.ID, Position: d.Position})
 		a.arm()

@@ -1,12 +1,16 @@
 package swarm
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/lab/fixture"
+	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/swarm/record"
 )
 
@@ -30,6 +34,13 @@ type tally struct {
 	*record.Ledger
 	// digests holds, by channel, a sum over the messages got, whatever their order.
 	digests map[int32]uint64
+	// had holds when the app first sent or got each message, in channels that some join from now.
+	had map[message]mono.Time
+}
+
+type message struct {
+	channel int32
+	seq     plan.Seq
 }
 
 // monitor reports progress until the run is over, and returns why if it was cut short.
@@ -103,10 +114,13 @@ func (s *swarm) follow(tallies map[int]*tally, p *Progress) error {
 func (s *swarm) followApp(tallies map[int]*tally, node int, p *Progress) (err error) {
 	t, path := tallies[node], recordPath(s.Records, node)
 	if t == nil {
-		t = &tally{record.NewLedger(), map[int32]uint64{}}
+		t = &tally{record.NewLedger(), map[int32]uint64{}, map[message]mono.Time{}}
 		tallies[node] = t
 	}
 	digest := func(e record.Event) {
+		if m := (message{e.Channel, e.Seq}); (e.Kind == record.Got || e.Kind == record.Saved) && s.Scenario.Channels[s.plan.Channels[e.Channel].Table].FromNowShare > 0 {
+			t.had[m] = cmp.Or(t.had[m], e.At)
+		}
 		if e.Kind == record.Got && int(e.Seq) >= s.plan.Channels[e.Channel].Backlog {
 			t.digests[e.Channel] += uint64(e.Seq+1) * uint64(e.Seq+1) * 0x9e3779b97f4a7c15 >> 7
 		}
@@ -129,12 +143,14 @@ func (s *swarm) followApp(tallies map[int]*tally, node int, p *Progress) (err er
 	})
 	if err == nil && setBack {
 		clear(t.digests)
+		clear(t.had)
 		t.Ledger, err = record.Load(path, digest)
 	}
 	return err
 }
 
-// level reports whether, in each channel, the apps of all remaining members have got the same.
+// level reports whether, in each channel, the apps of all remaining members have got the same, but for
+// the history that one has skipped.
 func (s *swarm) level(tallies map[int]*tally) bool {
 	history := s.history.Load()
 	for i, c := range s.plan.Channels {
@@ -146,8 +162,12 @@ func (s *swarm) level(tallies map[int]*tally) bool {
 			if !read && !t.Wiped && !history.Joiner(node) {
 				position = s.diary.Starts[i]
 			}
-			if history.Remains(node) {
+			switch {
+			case !history.Remains(node):
+			case !s.plan.FromNow(i, node, history):
 				states[[2]uint64{position.Index, t.digests[int32(i)]}] = true
+			case !t.hasNews(int32(i), tallies):
+				return false
 			}
 		}
 		if len(states) > 1 {
@@ -155,4 +175,18 @@ func (s *swarm) level(tallies map[int]*tally) bool {
 		}
 	}
 	return true
+}
+
+// hasNews reports whether an app that joined from now has begun, and has all that nobody had by then.
+func (t *tally) hasNews(channel int32, tallies map[int]*tally) bool {
+	began, ok := t.Began[channel]
+	lacked := map[message]mono.Time{}
+	for _, other := range tallies {
+		for m, at := range other.had {
+			if m.channel == channel && t.had[m] == 0 {
+				lacked[m] = min(at, cmp.Or(lacked[m], at))
+			}
+		}
+	}
+	return ok && !slices.ContainsFunc(slices.Collect(maps.Values(lacked)), func(at mono.Time) bool { return at > began })
 }

@@ -57,6 +57,12 @@ func enter(r *judge.Recorder, e record.Event, seqs map[wire.ID]plan.Seq) {
 		r.Missing(e.At, channel, e.ID.Prefix(), nil, false)
 	case record.SetBack:
 		r.SetBack(e.At, e.Then)
+	case record.Began:
+		r.Began(e.At, channel)
+	case record.Gap:
+		r.Gap(e.At, channel)
+	case record.Trimmed:
+		r.Trimmed(e.At, channel, int(e.Seq))
 	case record.Repaired: // only shown, not judged
 	}
 }

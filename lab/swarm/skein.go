@@ -11,6 +11,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/rig"
+	"kestrel.example/skein/lab/fixture"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/swarm/record"
 )
@@ -37,11 +38,14 @@ func (s Skein) Open(p *Phone) (Node, error) {
 	for _, c := range p.Channels {
 		numbers[invitation(p, c).Channel()] = c.Index
 	}
-	node, err := skein.Open("", rig.With(skein.Options{Key: ed25519.NewKeyFromSeed(p.KeySeed[:]), Conn: conn}, rig.Hooks{
-		FS: p.FS, Wall: p.Wall, Codec: s.Codec, NoCarriers: s.NoCarriers,
+	key := ed25519.NewKeyFromSeed(p.KeySeed[:])
+	node, err := skein.Open("", rig.With(skein.Options{Key: key, Conn: conn}, rig.Hooks{
+		FS: p.FS, Wall: p.Wall, Uptime: p.Uptime, Codec: s.Codec, NoCarriers: s.NoCarriers,
 		Observe: func(e engine.Event) {
 			if kind, ok := noted[e.Kind]; ok {
 				p.Note(kind, numbers[skein.ChannelID(e.Channel)], e.ID)
+			} else if e.Kind == engine.Published {
+				p.Carried(fixture.Carried(e.Bundle, wire.KeyOf(key)))
 			}
 		},
 	}))
@@ -53,11 +57,33 @@ func (s Skein) Open(p *Phone) (Node, error) {
 		invite := invitation(p, c)
 		if stored, ok := node.Channel(invite.Channel()); ok {
 			n.channels[c.Index] = stored
-		} else if n.channels[c.Index], err = node.Join(invite); err != nil {
+		} else if n.channels[c.Index], err = node.Join(invite, joinOptions(c)...); err != nil {
 			return nil, errors.Join(err, node.Close())
+		}
+		if c.FromNow {
+			go noteStart(p, c.Index, n.channels[c.Index])
 		}
 	}
 	return n, nil
+}
+
+func joinOptions(c Channel) []skein.JoinOption {
+	options := []skein.JoinOption{skein.Retain(c.RetainBytes, c.RetainAge)}
+	if c.FromNow {
+		options = append(options, skein.FromNow())
+	}
+	return options
+}
+
+// noteStart waits until a member from now has neighbours and is not catching up, or has something to read.
+// It also ends when the node closes.
+func noteStart(p *Phone, index int, c *skein.Channel) {
+	for status := range c.Watch(context.Background()) {
+		if len(status.Neighbours) > 0 && !status.CatchingUp || c.End() != c.Start() {
+			p.Note(record.Began, index, wire.ID{})
+			return
+		}
+	}
 }
 
 // Introduce implements System.
@@ -99,7 +125,9 @@ func (n skeinNode) Send(ctx context.Context, send plan.Send) (wire.ID, error) {
 
 func (n skeinNode) Follow(ctx context.Context, channel int, after record.Position, got func(Delivery)) error {
 	for m, err := range n.channels[channel].Messages(ctx, skein.Position(after)) {
-		if err != nil {
+		if errors.Is(err, skein.ErrTrimmed) {
+			return n.Follow(ctx, channel, record.Position(n.channels[channel].Start()), got)
+		} else if err != nil {
 			return err
 		}
 		got(Delivery{record.Position(m.Position), wire.ID(m.ID), m.Payload})

@@ -233,6 +233,8 @@ func (s *swarm) setupOf(node int) setup {
 		if !history.Joiner(node) {
 			c.Start = s.diary.Starts[c.Index]
 		}
+		c.RetainBytes, c.RetainAge = p.Retain(c.Index, node)
+		c.FromNow = p.FromNow(c.Index, node, history)
 		c.Introducers, c.Contacts = p.Introducers(c.Index), p.Contacts(c.Index, history)
 		out.Channels = append(out.Channels, c)
 	}
@@ -296,7 +298,7 @@ func (s *swarm) pick(ctx context.Context) {
 	for at := s.knownUntil(); at != mono.Never && s.sleep(ctx, at.Add(-pickAhead)); at = s.knownUntil() {
 		s.mu.Lock()
 		now := s.now()
-		s.schedule.Resolve(s.schedule.TopUploaders(func(phone int) plan.Load { return plan.Load{Uploaded: s.keepers[phone].meter.RecentUpload(now)} }))
+		s.schedule.Resolve(s.schedule.TopUploaders(func(phone int) plan.Load { return s.keepers[phone].meter.Load(now) }))
 		s.history.Store(plan.NewHistory(s.plan.Nodes(), s.schedule.Hits))
 		s.mu.Unlock()
 		for _, k := range s.keepers {

@@ -88,6 +88,17 @@ func TestPromisesHoldThroughEveryFault(t *testing.T) {
 	}
 }
 
+func TestShortMemoriesServersAndStoppedClocksRunOnRealNodes(t *testing.T) {
+	t.Parallel()
+	s := small(t, "60s", "retain_share = 0.5", "retain_bytes = 100000", "from_now_share = 1.0", "servers = 1",
+		fault("join", "1s"), fault("pause", "400ms", briefly, "clock_stops = true"), fault("kill", "2s", briefly, `who = "top-uploaders"`))
+	r, err := Run(t.Context(), Config{Scenario: s, System: Skein{}, Command: testPhone})
+	wantKept(t, r, err)
+	if r.Skipped < 20 || r.ServerMbit.Mean == 0 {
+		t.Errorf("%d deliveries were skipped, and the server sent %v Mbit/s: want the backlog, and some", r.Skipped, r.ServerMbit.Mean)
+	}
+}
+
 func TestAnAppIsSetBackWithItsDisk(t *testing.T) {
 	t.Parallel()
 	s := small(t, "60s", fault("wipe", "2500ms", briefly), fault("rollback", "2500ms", briefly, `age = "2s"`))

@@ -34,6 +34,7 @@ type Node interface {
 	// Send returns once the message is saved. A system without confirmations returns the zero ID.
 	Send(ctx context.Context, send plan.Send) (wire.ID, error)
 	// Follow calls got for each message after a position, the phone's own too, until it fails or ctx ends.
+	// It goes on past messages that were trimmed.
 	Follow(ctx context.Context, channel int, after record.Position, got func(Delivery)) error
 	// Confirmed reports whether a message that this phone sent is confirmed.
 	Confirmed(channel int, id wire.ID) bool
@@ -58,7 +59,11 @@ type Phone struct {
 	Conn skein.Conn
 	FS   disk.FS
 	Wall func() time.Time
-	// Note records that id was Confirmed, Missing or Repaired.
+	// Uptime is the monotonic clock, which stands still in some pauses.
+	Uptime func() time.Duration
+	// Carried counts messages of other authors that the node has just published.
+	Carried func(messages int)
+	// Note records that id was Confirmed, Missing, Repaired or a Gap, or that the phone Began.
 	Note func(kind record.Kind, channel int, id wire.ID)
 }
 
@@ -72,6 +77,10 @@ type Channel struct {
 	Introducers, Contacts []int
 	// Start is the position after the backlog that the phone was given.
 	Start record.Position
+	// RetainBytes and RetainAge bound the history that the phone keeps, unless they are zero.
+	RetainBytes int64
+	RetainAge   time.Duration
+	FromNow     bool
 }
 
 // Network replaces the impaired sockets with a network of the caller's own, such as namespaces.

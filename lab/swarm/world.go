@@ -111,9 +111,15 @@ func (w *world) tell(history *plan.History, slots []plan.Slot) {
 
 // live runs the node until it fails or ctx ends.
 func (w *world) live(ctx context.Context, system System) error {
+	opened := w.now()
 	p := &Phone{
 		Index: w.Node, KeySeed: w.KeySeed, Channels: w.Channels, Addr: firstAddr, FS: w.disk, Note: w.app.note,
 		Wall: func() time.Time { return time.Now().Add(w.history.Load().Skew(w.Node, w.now())) },
+		Uptime: func() time.Duration {
+			now := w.now()
+			return now.Sub(opened) - w.history.Load().Stood(w.Node, opened, now)
+		},
+		Carried: func(messages int) { w.meter.At(w.now()).Carried.Add(uint32(messages)) },
 	}
 	if w.conn == nil {
 		p.Addr = func(node int) netip.AddrPort { return w.Addrs[node] }

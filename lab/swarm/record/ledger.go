@@ -17,13 +17,20 @@ type Ledger struct {
 	Positions map[int32]Position
 	// Unconfirmed holds the channel of each message that was saved and is not known to be confirmed.
 	Unconfirmed map[wire.ID]int32
+	// Began holds when the app found its start in the channels that it joined from now, and Gaps what it
+	// was told that it will not get.
+	Began map[int32]mono.Time
+	Gaps  map[wire.ID]bool
 
 	early map[wire.ID]bool // confirmed before its Send had returned
 }
 
 // NewLedger returns the ledger of an empty record.
 func NewLedger() *Ledger {
-	return &Ledger{Positions: map[int32]Position{}, Unconfirmed: map[wire.ID]int32{}, early: map[wire.ID]bool{}}
+	return &Ledger{
+		Positions: map[int32]Position{}, Unconfirmed: map[wire.ID]int32{}, early: map[wire.ID]bool{},
+		Began: map[int32]mono.Time{}, Gaps: map[wire.ID]bool{},
+	}
 }
 
 // Load works out the ledger from the whole record at path, and passes to visit the events that no
@@ -62,6 +69,10 @@ func (l *Ledger) Enter(e Event) {
 	switch e.Kind {
 	case Got:
 		l.Positions[e.Channel] = e.Position
+	case Began:
+		l.Began[e.Channel] = e.At
+	case Gap:
+		l.Gaps[e.ID] = true
 	case Saved:
 		if !l.early[e.ID] && e.ID != (wire.ID{}) {
 			l.Unconfirmed[e.ID] = e.Channel

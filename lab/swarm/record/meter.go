@@ -9,16 +9,19 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/lab/plan"
 )
 
 const perSecond = mono.Time(time.Second)
 
-// Recent is how far back RecentUpload looks.
+// Recent is how far back Load looks.
 const Recent = 5 * time.Second
 
 // Second is what one phone sent and received in one second. Bytes include IP and UDP headers.
 type Second struct {
 	BytesOut, BytesIn, PacketsOut, PacketsIn atomic.Uint32
+	// Carried counts the messages of other authors that it published.
+	Carried atomic.Uint32
 	// Late sums the nanoseconds for which packets that had arrived waited for the node to take them.
 	Late atomic.Int64
 }
@@ -66,10 +69,11 @@ func (m *Meter) Received(at mono.Time, bytes int, late time.Duration) {
 // Close unmaps the meter, which must not be used again.
 func (m *Meter) Close() error { return unix.Munmap(bytesOf(m.seconds)) }
 
-// RecentUpload returns the bytes sent from the second that was under way [Recent] ago until now.
-func (m *Meter) RecentUpload(now mono.Time) (bytes uint64) {
+// Load returns what the phone did from the second that was under way [Recent] ago until now.
+func (m *Meter) Load(now mono.Time) (load plan.Load) {
 	for at := now; at >= max(m.origin, now.Add(-Recent)); at -= perSecond {
-		bytes += uint64(m.At(at).BytesOut.Load())
+		load.Uploaded += uint64(m.At(at).BytesOut.Load())
+		load.Carried += uint64(m.At(at).Carried.Load())
 	}
-	return bytes
+	return load
 }

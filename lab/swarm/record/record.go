@@ -32,6 +32,9 @@ const (
 	Missing                   // ID was declared missing
 	Repaired                  // ID came by repair
 	SetBack                   // the app is again as it was at Then
+	Began                     // the app, which joined from now, has found its start
+	Gap                       // the app was told that it will not get ID
+	Trimmed                   // so many entries as Seq says left the log unread
 )
 
 // Position is where an app stands in a channel's log.
