@@ -36,50 +36,45 @@ func (c tappedCipher) Seal(to, nonce, plain, header []byte) []byte {
 	return c.AEAD.Seal(to, nonce, c.outgoing(plain), header)
 }
 
-// A stripe is relayed before its bundle is whole, so only its own signature keeps an altered one from spreading.
+// A stripe is relayed before its bundle is whole, so only its own signature keeps an altered one from
+// spreading. Here the carrier's packets are altered after signing, which reaches every first relay.
 func TestSkippedSignatureCheckOnStripesIsCaught(t *testing.T) {
 	t.Parallel()
-	const members, meddlers = 32, 4
+	const members = 32
 	written, altered := []byte("as written, "), []byte("an ALTERED, ")
-	var meddling atomic.Bool
 	var meddled, passedOn atomic.Int64
-	meddle := func(plain []byte) []byte {
-		if !meddling.Load() || !bytes.Contains(plain, written) {
-			return plain
-		}
-		meddled.Add(1)
-		return bytes.ReplaceAll(plain, written, altered)
-	}
-	watch := func(plain []byte) []byte {
-		if bytes.Contains(plain, altered) {
-			passedOn.Add(1)
-		}
-		return plain
-	}
+	var meddler *person
 	s := newStory(t, setting{phones: members, noLoss: true})
-	for i := range members {
+	for range members {
 		p := s.newcomer()
-		if p.config.Suite = (tap{outgoing: watch}); i >= members-meddlers {
-			p.config.Suite = tap{outgoing: meddle}
-		}
+		p.config.Suite = tap{outgoing: func(plain []byte) []byte {
+			switch {
+			case p == meddler && bytes.Contains(plain, written):
+				meddled.Add(1)
+				return bytes.ReplaceAll(plain, written, altered)
+			case bytes.Contains(plain, altered):
+				passedOn.Add(1)
+			}
+			return plain
+		}}
 		p.restart()
 	}
-	honest := s.people[:members-meddlers]
 	talk := func(d time.Duration) {
 		for range d / (time.Second / busyRate) {
-			honest[s.rng.IntN(len(honest))].post(strings.Repeat(string(written), 40))
+			s.people[s.rng.IntN(members)].post(strings.Repeat(string(written), 40))
 			s.wait(time.Second / busyRate)
 		}
 	}
 	s.wait(5 * time.Second)
-	talk(4 * time.Second)
-	s.expect(slices.ContainsFunc(s.people, func(p *person) bool { return p.status().Carrying }), "the channel has a carrier")
-	meddling.Store(true)
-	talk(3 * time.Second)
-	meddling.Store(false)
+	talk(5 * time.Second)
+	carrier := slices.IndexFunc(s.people, func(p *person) bool { return p.status().Carrying })
+	s.expect(carrier >= 0, "the channel has a carrier")
+	meddler = s.people[carrier]
+	talk(time.Second)
+	meddler = nil
 	s.allArrive(time.Minute)
-	s.expect(meddled.Load() > 100, "the meddlers altered many packets: %d", meddled.Load())
-	s.expect(passedOn.Load() == 0, "no honest member passed on altered bytes, as %d packets did", passedOn.Load())
+	s.expect(meddled.Load() > 20, "many of the carrier's packets were altered: %d", meddled.Load())
+	s.expect(passedOn.Load() == 0, "nobody passed on altered bytes, as %d packets did", passedOn.Load())
 }
 
 // impersonate returns a message in the name of key's owner, with a signature that is not theirs.
