@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"time"
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
@@ -31,6 +32,9 @@ type Message struct {
 	Payload []byte
 	// Channel is the channel that the message is in.
 	Channel ChannelID
+	// Arrived is when the message entered this node's log, by this node's clock. It is zero for a message
+	// that is not in the log, or that an older version stored. It plays no part in the order.
+	Arrived time.Time
 }
 
 // size returns about how much memory the message takes, in bytes.

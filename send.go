@@ -2,6 +2,7 @@ package skein
 
 import (
 	"context"
+	"fmt"
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
@@ -12,16 +13,26 @@ import (
 // resends it, across any number of restarts, until other members confirm it. Send works offline.
 //
 // key makes a retry safe: Send with a key that this node has used in this channel sends nothing and
-// returns the first message's ID, whatever the payload. An empty key is never a repeat.
+// returns the first message's ID, or [ErrKeyReused] if the payload differs. Use a random key, stored with
+// the draft. An empty key is never a repeat.
+//
+// answers names the messages that this one answers. Every member gets those first, or else Send fails
+// with [ErrUnknownAnswer]. A message follows all that is in this node's log anyway, but only the app knows
+// what it read before the node's folder was wiped or restored.
 //
 // A message whose Send failed or never returned may still have reached the disk, if ctx ended, the node
-// was closed or crashed, or a sync failed. So give each message a key, and retry with the same one.
-func (c *Channel) Send(ctx context.Context, key string, payload []byte) (ID, error) {
+// was closed, left or crashed, or a sync failed. So give each message a key, and retry with the same one.
+func (c *Channel) Send(ctx context.Context, key string, payload []byte, answers ...ID) (ID, error) {
 	var id wire.ID
 	var saving *outcome
 	err := c.with(func(now mono.Time) (err error) {
 		if err := ctx.Err(); err != nil {
 			return err
+		}
+		for _, answered := range answers {
+			if c.state(answered) == Unknown {
+				return fmt.Errorf("%w: %v", ErrUnknownAnswer, answered)
+			}
 		}
 		var saved bool
 		if id, saved, err = c.inner.Send(now, key, payload); err == nil && !saved {

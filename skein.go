@@ -44,6 +44,14 @@ var (
 	ErrTooLarge = engine.ErrTooLarge
 	// ErrKeyReused means that an idempotency key was used before, with another payload or name.
 	ErrKeyReused = errors.New("the idempotency key was used for something else")
+	// ErrUnknownAnswer means that a message was refused because the node lacks one that it answers.
+	ErrUnknownAnswer = errors.New("the message answers one that this node does not have")
+	// ErrNotSynced means that the context of a Sync ended first.
+	ErrNotSynced = errors.New("not up to date")
+	// ErrAsleep means that a channel cannot sync, since it is paused or its node sleeps.
+	ErrAsleep = errors.New("paused or asleep")
+	// ErrForeignFolder means that a folder holds other things than a node's.
+	ErrForeignFolder = errors.New("the folder is not a node's")
 	// ErrClosed means that the node was closed.
 	ErrClosed = errors.New("closed")
 	// ErrLeft means that the node has left the channel. It is also an ErrClosed.

@@ -16,6 +16,9 @@ type Status struct {
 	CatchingUp bool
 	// Behind estimates the messages that a catch-up has still to deliver.
 	Behind int
+	// Synced is true while the log has all that the neighbours are known to have. It is false with no
+	// neighbour, and from a start or a wake until they have been heard.
+	Synced bool
 	// Paused is true between [Channel.Pause] and [Channel.Resume].
 	Paused bool
 	// Left is true once the node has left the channel. All else is then zero.
@@ -30,12 +33,20 @@ type Status struct {
 	Floor uint64
 	// Skipped counts the messages that will never be delivered here.
 	Skipped uint64
+	// Gaps holds the latest of those. Each stands also for whatever it follows that the log lacks.
+	Gaps []ID
 
 	// Outbox counts this node's messages that are not yet confirmed.
 	Outbox int
 	// Stranded counts those of them that no neighbour can take. They stay saved.
 	Stranded int
 
+	// DiskBytes is what the channel takes on disk.
+	DiskBytes int64
+	// DiskError says why the channel cannot write to its disk, until it can again. It is empty otherwise.
+	DiskError string
+	// OtherVersions holds the members that cannot be linked to, since they run another version of Skein.
+	OtherVersions []OtherVersion
 	// TopAuthors holds the five members who have lately added most bytes to the log, greatest first.
 	TopAuthors []Author
 
@@ -60,6 +71,12 @@ type Neighbour struct {
 	Relayed bool
 }
 
+// OtherVersion is a member that speaks another version of the protocol.
+type OtherVersion struct {
+	Addr    netip.AddrPort
+	Version int
+}
+
 // Status returns the state of the channel as this node sees it.
 func (c *Channel) Status() Status {
 	status, _, _ := c.snapshot()
@@ -70,7 +87,7 @@ func (c *Channel) status(now mono.Time) Status {
 	s := c.inner.Status()
 	return Status{
 		Neighbours: convert(s.Neighbours, func(n engine.Neighbour) Neighbour { return Neighbour{Key(n.Key), n.Addr, n.RTT, n.Relayed} }),
-		CatchingUp: s.CatchingUp, Behind: s.Behind, Paused: c.inner.Settings().Paused,
+		CatchingUp: s.CatchingUp, Behind: s.Behind, Synced: len(s.Neighbours) > 0 && !s.CatchingUp, Paused: c.inner.Settings().Paused,
 		Missing: convert(s.Missing, publicID), Parked: s.Parked, Floor: s.Floor, Skipped: s.Skipped,
 		Outbox: s.Outbox, Stranded: s.Stranded,
 		TopAuthors: c.authors.top(now),
@@ -82,8 +99,23 @@ func (c *Channel) status(now mono.Time) Status {
 type NodeStatus struct {
 	// Asleep and Metered are as [Node.Sleep], [Node.Wake] and [Node.SetMetered] left them.
 	Asleep, Metered bool
+	// Closed is true once the node is closed. All else is then zero.
+	Closed bool
+	// DiskBytes is what all channels take on disk, and DiskBudget the limit set by [Node.SetDiskBudget].
+	DiskBytes, DiskBudget int64
+	// DiskError is that of some channel that cannot write to its disk, or empty.
+	DiskError string
 	// Leaving holds the channels that the app has left, and in which the node is still sending.
 	Leaving []Leaving
+	// SetAside holds the channels whose files could not be opened.
+	SetAside []SetAside
+}
+
+// SetAside is a channel that the node does not take part in, since its files could not be opened. They
+// are left as they are, until [Node.Discard].
+type SetAside struct {
+	ID     ChannelID
+	Reason string
 }
 
 // Leaving is a channel that is deleted once its outbox is empty, or by [Node.Discard].
@@ -94,8 +126,9 @@ type Leaving struct {
 	Outbox int
 }
 
-// Status returns the state of the node, which is zero once it is closed.
-func (n *Node) Status() (s NodeStatus) {
+// Status returns the state of the node.
+func (n *Node) Status() NodeStatus {
+	s := NodeStatus{Closed: true}
 	n.step(func(e *engine.Node, _ mono.Time) {
 		s = NodeStatus{Asleep: e.Asleep(), Metered: n.metered}
 		for _, inner := range e.Channels() {

@@ -9,8 +9,10 @@ package mobile
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"strings"
 	"time"
 
@@ -48,17 +50,43 @@ func (n *Node) Wake() { n.node.Wake() }
 // NetworkChanged says that the phone has moved to another network.
 func (n *Node) NetworkChanged() { n.node.NetworkChanged() }
 
+// Status returns the node's status, as the JSON that the HTTP API calls Node.
+func (n *Node) Status() string { return asJSON(view.NodeOf(n.node)) }
+
+// SetDiskBudget bounds the bytes of history in all channels together. Zero means no limit.
+func (n *Node) SetDiskBudget(bytes int64) error { return coded(view.SetDiskBudget(n.node, bytes)) }
+
+// Sync is [Channel.Sync] for all channels that are awake.
+func (n *Node) Sync(waitMillis int32) error { return within(waitMillis, n.node.Sync) }
+
+// Backup writes the node's folder to a new tar file, while the node runs.
+func (n *Node) Backup(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return coded(view.BadRequest(err))
+	}
+	if err := errors.Join(n.node.Backup(context.Background(), file), file.Sync(), file.Close()); err != nil {
+		return coded(errors.Join(err, os.Remove(path)))
+	}
+	return nil
+}
+
 // Create starts a channel. introducers holds "ip:port" addresses, separated by commas or spaces.
 func (n *Node) Create(name, introducers string) (*Channel, error) {
-	inv := skein.NewInvite(name)
-	for _, text := range strings.Fields(strings.ReplaceAll(introducers, ",", " ")) {
+	return n.CreateOnce("", name, introducers)
+}
+
+// CreateOnce is Create with an idempotency key: a repeat returns the same channel.
+func (n *Node) CreateOnce(key, name, introducers string) (*Channel, error) {
+	var addrs []netip.AddrPort
+	for _, text := range view.Fields(introducers) {
 		addr, err := netip.ParseAddrPort(text)
 		if err != nil {
-			return nil, badInput(fmt.Errorf("introducer %q: %w", text, err))
+			return nil, coded(view.BadRequest(fmt.Errorf("introducer %q: %w", text, err)))
 		}
-		inv.Introducers = append(inv.Introducers, addr)
+		addrs = append(addrs, addr)
 	}
-	return wrap(n.node.Join(inv))
+	return wrap(n.node.CreateOnce(key, name, addrs...))
 }
 
 // Join enters the channel of an invite. With fromNow, a newcomer skips the history.
@@ -75,6 +103,29 @@ func (n *Node) Join(invite string, fromNow bool) (*Channel, error) {
 
 // Channels returns the channels that the node is in.
 func (n *Node) Channels() *ChannelList { return &ChannelList{n.node.Channels()} }
+
+// Channel returns the channel with an ID.
+func (n *Node) Channel(id string) (*Channel, error) {
+	parsed, err := parseChannelID(id)
+	if err != nil {
+		return nil, err
+	}
+	return wrap(view.Find(n.node, parsed))
+}
+
+// Discard quits a channel and deletes it at once, with any messages that are not yet confirmed.
+func (n *Node) Discard(id string) error {
+	parsed, err := parseChannelID(id)
+	if err != nil {
+		return err
+	}
+	return coded(n.node.Discard(parsed))
+}
+
+func parseChannelID(text string) (skein.ChannelID, error) {
+	id, err := skein.ParseChannelID(text)
+	return id, coded(view.BadRequest(err))
+}
 
 // ChannelList is a list of channels.
 type ChannelList struct{ channels []*skein.Channel }
@@ -112,8 +163,26 @@ func (c *Channel) Invite() (string, error) {
 	return invite, coded(err)
 }
 
-// Leave quits the channel and deletes this node's copy of it.
+// InviteText is Invite, in a form that throws in Swift.
+func (c *Channel) InviteText() (*Text, error) { return boxed(c.Invite()) }
+
+// Leave quits the channel, and deletes this node's copy of it once all that it has sent is confirmed.
 func (c *Channel) Leave() error { return coded(c.channel.Leave()) }
+
+// Pause takes the channel off the network until Resume, across restarts.
+func (c *Channel) Pause() error { return coded(c.channel.Pause()) }
+
+// Resume ends Pause.
+func (c *Channel) Resume() error { return coded(c.channel.Resume()) }
+
+// Wake connects this one channel although it is paused or the node sleeps, until the next Pause or Sleep.
+func (c *Channel) Wake() error { return coded(c.channel.Wake()) }
+
+// Sync returns once the log has all that the neighbours have now. It fails after waitMillis.
+func (c *Channel) Sync(waitMillis int32) error { return within(waitMillis, c.channel.Sync) }
+
+// GiveUp gives up the messages that the status lists as missing, so that those behind them are delivered.
+func (c *Channel) GiveUp() error { return coded(c.channel.GiveUp()) }
 
 // SetRetention bounds the history kept, by bytes of disk and by age. Zero means no limit.
 func (n *Node) SetRetention(c *Channel, bytes, seconds int64) error {
@@ -126,12 +195,24 @@ func (n *Node) SetRetention(c *Channel, bytes, seconds int64) error {
 }
 
 // Send returns the message's ID once it is on disk. A repeat of a key that is not empty sends nothing.
+// Swift should call Post.
 func (c *Channel) Send(key string, payload []byte) (string, error) {
-	id, err := c.channel.Send(context.Background(), key, payload)
+	id, err := c.Post(key, payload, "")
 	if err != nil {
-		return "", coded(err)
+		return "", err
 	}
-	return id.String(), nil
+	return id.Value, nil
+}
+
+// Post is Send with the IDs that the message answers, separated by commas or spaces. It fails if the
+// node lacks one of them, and throws in Swift.
+func (c *Channel) Post(key string, payload []byte, answers string) (*Text, error) {
+	ids, err := view.ParseIDs(answers)
+	if err != nil {
+		return nil, coded(err)
+	}
+	id, err := c.channel.Send(context.Background(), key, payload, ids...)
+	return boxed(id.String(), coded(err))
 }
 
 // SendEphemeral offers a payload to the members who are online now.
@@ -139,19 +220,38 @@ func (c *Channel) SendEphemeral(payload []byte) error { return coded(c.channel.S
 
 // State returns "unknown", "saved" or "confirmed". It first waits up to waitMillis for confirmation.
 func (c *Channel) State(id string, waitMillis int32) (string, error) {
-	parsed, err := skein.ParseID(id)
+	parsed, err := view.ParseID(id)
 	if err != nil {
-		return "", badInput(err)
+		return "", coded(err)
 	}
 	state, err := view.State(context.Background(), c.channel, parsed, time.Duration(waitMillis)*time.Millisecond)
 	return state, coded(err)
 }
 
-// Status returns the channel's status, as the JSON that the HTTP API calls Channel.
-func (c *Channel) Status() string { return c.describe(c.channel.Status()) }
+// StateText is State, in a form that throws in Swift.
+func (c *Channel) StateText(id string, waitMillis int32) (*Text, error) {
+	return boxed(c.State(id, waitMillis))
+}
 
-func (c *Channel) describe(s skein.Status) string {
-	text, _ := json.Marshal(view.ChannelOf(c.channel, s)) // strings and numbers always encode
+// Status returns the channel's status, as the JSON that the HTTP API calls Channel.
+func (c *Channel) Status() string { return asJSON(view.ChannelOf(c.channel, c.channel.Status())) }
+
+// Text holds a string. Swift throws an error only from a method that returns an object or nothing.
+type Text struct{ Value string }
+
+func boxed(value string, err error) (*Text, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &Text{value}, nil
+}
+
+func within(waitMillis int32, call func(context.Context) error) error {
+	return coded(view.Within(context.Background(), time.Duration(waitMillis)*time.Millisecond, call))
+}
+
+func asJSON(value any) string {
+	text, _ := json.Marshal(value) // strings and numbers always encode
 	return string(text)
 }
 
@@ -162,8 +262,6 @@ func coded(err error) error {
 	}
 	return fmt.Errorf("%s: %w", view.Code(err), err)
 }
-
-func badInput(err error) error { return coded(fmt.Errorf("%w: %w", view.ErrBadRequest, err)) }
 
 // ErrorCode returns the code in the message of an error from this package: one of those of the HTTP API,
 // such as "full", "busy", "stale_position" or "trimmed".

@@ -10,16 +10,22 @@ import (
 // recorder is a Listener that writes a line for each call.
 type recorder struct{ nodetest.Output }
 
-func (r *recorder) line(text string) { _, _ = r.Write([]byte(text + "\n")) }
-
-func (r *recorder) OnMessages(page *Page) {
-	for i := range page.Len() {
-		r.line("message " + string(page.Get(i).Payload))
-	}
+func (r *recorder) line(text string) error {
+	_, err := r.Write([]byte(text + "\n"))
+	return err
 }
-func (r *recorder) OnStatus(status string)               { r.line("status " + status) }
-func (r *recorder) OnEphemeral(_ string, payload []byte) { r.line("ephemeral " + string(payload)) }
-func (r *recorder) OnEnd(message string)                 { r.line("end " + ErrorCode(message)) }
+
+func (r *recorder) OnMessages(page *Page) error {
+	for i := range page.Len() {
+		nodetest.Check(r.line("message " + string(page.Get(i).Payload)))
+	}
+	return nil
+}
+func (r *recorder) OnStatus(status string) error { return r.line("status " + status) }
+func (r *recorder) OnEphemeral(_ string, payload []byte) error {
+	return r.line("ephemeral " + string(payload))
+}
+func (r *recorder) OnEnd(message string) error { return r.line("end " + ErrorCode(message)) }
 
 func open(t *testing.T) *Node {
 	node := nodetest.Must(Open(t.TempDir(), nodetest.Loopback))

@@ -1,26 +1,34 @@
 package mobile
 
 import (
-	"context"
+	"cmp"
 
 	"kestrel.example/skein"
+	"kestrel.example/skein/internal/app/view"
 )
 
 // Message is one message. Store its Position together with whatever the app does with it.
 type Message struct {
 	Position, ID, Author string
 	Payload              []byte
+	// Channel is the ID of the channel that it is in.
+	Channel string
+	// ArrivedMillis is when it entered this node's log, since 1970, or 0 if that is not known.
+	ArrivedMillis int64
 }
 
 func messageOf(m skein.Message) *Message {
-	converted := &Message{ID: m.ID.String(), Author: m.Author.String(), Payload: m.Payload}
+	converted := &Message{ID: m.ID.String(), Author: m.Author.String(), Payload: m.Payload, Channel: m.Channel.String()}
+	if !m.Arrived.IsZero() {
+		converted.ArrivedMillis = m.Arrived.UnixMilli()
+	}
 	if m.Position != (skein.Position{}) {
 		converted.Position = m.Position.String()
 	}
 	return converted
 }
 
-// Page is a list of messages, oldest first.
+// Page is a list of messages, oldest first, of at most 8 MiB. Only an empty one shows the end of the log.
 type Page struct{ messages []skein.Message }
 
 // Len returns the number of messages.
@@ -35,9 +43,9 @@ func (p *Page) Get(index int) *Message {
 }
 
 func page(read func(skein.Position, int) ([]skein.Message, error), position string, limit int) (*Page, error) {
-	parsed, err := skein.ParsePosition(position)
+	parsed, err := view.ParsePosition(position)
 	if err != nil {
-		return nil, badInput(err)
+		return nil, coded(err)
 	}
 	messages, err := read(parsed, limit)
 	if err != nil {
@@ -61,6 +69,29 @@ func (c *Channel) Latest(limit int) (*Page, error) {
 	return page(func(skein.Position, int) ([]skein.Message, error) { return c.channel.Latest(limit) }, "", limit)
 }
 
+// Message returns the message with an ID, from the log or the outbox.
+func (c *Channel) Message(id string) (*Message, error) {
+	parsed, err := view.ParseID(id)
+	if err != nil {
+		return nil, coded(err)
+	}
+	m, err := c.channel.Message(parsed)
+	if err != nil {
+		return nil, coded(err)
+	}
+	return messageOf(m), nil
+}
+
+// Outbox returns up to limit of this node's unconfirmed messages that follow the one with an ID. An empty
+// ID is the start.
+func (c *Channel) Outbox(after string, limit int) (*Page, error) {
+	parsed, err := view.ParseID(cmp.Or(after, skein.ID{}.String()))
+	if err != nil {
+		return nil, coded(err)
+	}
+	return &Page{c.channel.Outbox(parsed, limit)}, nil
+}
+
 // Blocked returns up to limit messages that wait for an earlier one.
 func (c *Channel) Blocked(limit int) *Page { return &Page{c.channel.Blocked(limit)} }
 
@@ -69,52 +100,3 @@ func (c *Channel) Start() string { return c.channel.Start().String() }
 
 // End returns the position of the newest message.
 func (c *Channel) End() string { return c.channel.End().String() }
-
-// Listener is implemented by the app. Its methods are called on background threads. Calls of one method
-// never overlap, and a slow one delays only itself.
-type Listener interface {
-	// OnMessages takes the next messages in order, at least one.
-	OnMessages(page *Page)
-	// OnStatus takes the JSON of [Channel.Status], at once and after each change.
-	OnStatus(status string)
-	// OnEphemeral takes an ephemeral message and its sender's key.
-	OnEphemeral(from string, payload []byte)
-	// OnEnd says why no more messages follow, unless the reason is Cancel. See [ErrorCode].
-	OnEnd(message string)
-}
-
-// Subscription is a running [Channel.Follow].
-type Subscription struct{ cancel context.CancelFunc }
-
-// Cancel ends the subscription. A call of the listener that is under way may still finish.
-func (s *Subscription) Cancel() { s.cancel() }
-
-// Follow passes the listener all that follows a position, and then all that arrives.
-func (c *Channel) Follow(position string, listener Listener) (*Subscription, error) {
-	after, err := skein.ParsePosition(position)
-	if err != nil {
-		return nil, badInput(err)
-	}
-	ctx, cancel := context.WithCancel(context.Background())
-	go func() {
-		defer cancel()
-		for batch, err := range c.channel.Batches(ctx, after) {
-			if err == nil {
-				listener.OnMessages(&Page{append([]skein.Message(nil), batch...)})
-			} else if ctx.Err() == nil {
-				listener.OnEnd(coded(err).Error())
-			}
-		}
-	}()
-	go func() {
-		for status := range c.channel.Watch(ctx) {
-			listener.OnStatus(c.describe(status))
-		}
-	}()
-	go func() {
-		for e := range c.channel.Ephemerals(ctx) {
-			listener.OnEphemeral(e.From.String(), e.Payload)
-		}
-	}()
-	return &Subscription{cancel}, nil
-}

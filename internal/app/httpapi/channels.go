@@ -1,37 +1,16 @@
 package httpapi
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"net/http"
 	"net/netip"
+	"strconv"
 
 	"kestrel.example/skein"
 	"kestrel.example/skein/internal/app/view"
 )
-
-func (s *server) describeNode(w http.ResponseWriter, _ *http.Request) error {
-	v := view.Node{Key: s.node.Key().String(), Listen: s.node.LocalAddr().String(), Metered: s.metered.Load(), Asleep: s.asleep.Load()}
-	if addr, reachable := s.node.PublicAddr(); addr.IsValid() {
-		v.Public, v.Reachable = addr.String(), reachable
-	}
-	return reply(w, http.StatusOK, v)
-}
-
-func (s *server) setMetered(w http.ResponseWriter, r *http.Request) error {
-	var body struct {
-		Metered *bool `json:"metered"`
-	}
-	if err := decode(w, r, &body); err != nil {
-		return err
-	}
-	if body.Metered == nil {
-		return fmt.Errorf(`%w: the body must set "metered"`, view.ErrBadRequest)
-	}
-	s.node.SetMetered(*body.Metered)
-	s.metered.Store(*body.Metered)
-	w.WriteHeader(http.StatusNoContent)
-	return nil
-}
 
 func (s *server) listChannels(w http.ResponseWriter, _ *http.Request) error {
 	channels := []view.Channel{}
@@ -71,7 +50,22 @@ func (s *server) create(w http.ResponseWriter, r *http.Request) error {
 	if err := decode(w, r, &body); err != nil {
 		return err
 	}
-	return s.enter(w, http.StatusCreated, skein.NewInvite(body.Name, body.Introducers...), body.retention)
+	key, err := idempotencyKey(r)
+	if err != nil {
+		return err
+	}
+	options, err := body.options()
+	if err != nil {
+		return err
+	}
+	c, err := s.node.CreateOnce(key, body.Name, body.Introducers...)
+	if err == nil && options != nil {
+		_, err = s.node.Join(skein.Invite{Secret: c.Invite().Secret}, options...)
+	}
+	if err != nil {
+		return err
+	}
+	return reply(w, http.StatusCreated, view.ChannelOf(c, c.Status()))
 }
 
 func (s *server) join(w http.ResponseWriter, r *http.Request) error {
@@ -91,34 +85,53 @@ func (s *server) join(w http.ResponseWriter, r *http.Request) error {
 	if body.Members != nil {
 		inv.Members = body.Members
 	}
+	options, err := body.options()
+	if err != nil {
+		return err
+	}
 	if body.FromNow {
-		return s.enter(w, http.StatusOK, inv, body.retention, skein.FromNow())
+		options = append(options, skein.FromNow())
 	}
-	return s.enter(w, http.StatusOK, inv, body.retention)
-}
-
-func (s *server) enter(w http.ResponseWriter, status int, inv skein.Invite, keep retention, more ...skein.JoinOption) error {
-	options, err := keep.options()
+	c, err := s.node.Join(inv, options...)
 	if err != nil {
 		return err
 	}
-	c, err := s.node.Join(inv, append(options, more...)...)
-	if err != nil {
-		return err
-	}
-	return reply(w, status, view.ChannelOf(c, c.Status()))
+	return getChannel(w, r, c)
 }
 
 func getChannel(w http.ResponseWriter, _ *http.Request, c *skein.Channel) error {
 	return reply(w, http.StatusOK, view.ChannelOf(c, c.Status()))
 }
 
-func leave(w http.ResponseWriter, _ *http.Request, c *skein.Channel) error {
-	if err := c.Leave(); err != nil {
+func (s *server) leave(w http.ResponseWriter, r *http.Request) error {
+	query, err := parameters(r, "discard")
+	if err != nil {
 		return err
 	}
-	w.WriteHeader(http.StatusNoContent)
-	return nil
+	discard, err := strconv.ParseBool(cmp.Or(query.Get("discard"), "false"))
+	if err != nil {
+		return fmt.Errorf("%w: discard is %q, not true or false", view.ErrBadRequest, query.Get("discard"))
+	}
+	if !discard {
+		return s.in(act((*skein.Channel).Leave))(w, r)
+	}
+	id, err := channelID(r)
+	if err != nil {
+		return err
+	}
+	return done(w, s.node.Discard(id))
+}
+
+func syncChannel(w http.ResponseWriter, r *http.Request, c *skein.Channel) error {
+	return awaitSync(w, r, c.Sync)
+}
+
+func awaitSync(w http.ResponseWriter, r *http.Request, sync func(context.Context) error) error {
+	wait, err := waitOf(r, defaultSyncWait)
+	if err != nil {
+		return err
+	}
+	return done(w, view.Within(r.Context(), wait, sync))
 }
 
 func getInvite(w http.ResponseWriter, _ *http.Request, c *skein.Channel) error {

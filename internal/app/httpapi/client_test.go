@@ -119,7 +119,7 @@ func (c client) follow(path string, headers ...string) func() event {
 			case field == "data":
 				Check(json.Unmarshal([]byte(value), &e.data))
 			case e.data != nil:
-				schema := map[string]string{"": "Message", "status": "Channel", "ephemeral": "Ephemeral", "error": "Problem"}[e.name]
+				schema := map[string]string{"": "Message", "status": "Channel", "ephemeral": "Ephemeral", "error": "Problem", "left": "Left"}[e.name]
 				Check(spec().Components.Schemas[schema].Value.VisitJSON(e.data))
 				return e
 			}

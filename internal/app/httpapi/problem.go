@@ -16,6 +16,8 @@ var errNoToken = fmt.Errorf(`%w: send "Authorization: Bearer TOKEN", with the fi
 type problem struct {
 	Code  string `json:"code"`
 	Error string `json:"error"`
+	// Channel is the channel at fault, in a request about several.
+	Channel string `json:"channel,omitempty"`
 	// Start is where what is left of a trimmed log begins.
 	Start string `json:"start,omitempty"`
 }
@@ -26,6 +28,11 @@ var statusOfCode = map[string]int{
 	"unauthorized":   http.StatusUnauthorized,
 	"not_found":      http.StatusNotFound,
 	"stale_position": http.StatusConflict,
+	"unknown_answer": http.StatusConflict,
+	"asleep":         http.StatusConflict,
+	"key_reused":     http.StatusUnprocessableEntity,
+	"not_synced":     http.StatusGatewayTimeout,
+	"set_aside":      http.StatusServiceUnavailable,
 	"trimmed":        http.StatusGone,
 	"too_large":      http.StatusRequestEntityTooLarge,
 	"busy":           http.StatusTooManyRequests,
@@ -36,23 +43,18 @@ var statusOfCode = map[string]int{
 
 func problemOf(err error) (status int, p problem) {
 	p = problem{Code: view.Code(err), Error: err.Error()}
-	if t, ok := errors.AsType[trimmedError](err); ok {
-		p.Start = t.start.String()
+	if in, ok := errors.AsType[*skein.ChannelError](err); ok {
+		if p.Channel = in.Channel.String(); errors.Is(err, skein.ErrTrimmed) {
+			p.Start = in.Start.String()
+		}
 	}
 	return cmp.Or(statusOfCode[p.Code], http.StatusInternalServerError), p
 }
 
-type trimmedError struct {
-	error
-	start skein.Position
-}
-
-func (t trimmedError) Unwrap() error { return t.error }
-
 // withStart adds to an ErrTrimmed where the reader can go on.
 func withStart(err error, c *skein.Channel) error {
 	if errors.Is(err, skein.ErrTrimmed) {
-		return trimmedError{err, c.Start()}
+		return &skein.ChannelError{Channel: c.ID(), Start: c.Start(), Err: err}
 	}
 	return err
 }

@@ -11,24 +11,34 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
 
 	"kestrel.example/skein"
 	"kestrel.example/skein/internal/app/view"
 )
 
 const (
-	// maxJSON bounds a request's JSON, in bytes: room for an invite inside a long mail.
+	// maxJSON bounds a request's JSON, in bytes: room for an invite inside a long mail, or for the
+	// positions of 15,000 channels.
 	maxJSON = 1 << 20
 	// A page holds defaultLimit messages unless asked, and at most maxLimit.
 	defaultLimit = 100
 	maxLimit     = 1000
+	// A request waits for at most maxWait, and a sync for defaultSyncWait unless asked.
+	maxWait         = time.Hour
+	defaultSyncWait = 30 * time.Second
 )
 
 // decode reads a JSON body. An unknown key is an error, so that a misspelt one cannot pass for a default.
 func decode(w http.ResponseWriter, r *http.Request, into any) error {
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxJSON))
+	body, err := readPayload(w, r, maxJSON)
 	if err != nil {
-		return fmt.Errorf("%w: reading the body: %w", view.ErrBadRequest, err)
+		return err
+	}
+	if !utf8.Valid(body) { // the decoder would replace such bytes in silence
+		return fmt.Errorf("%w: the body is not UTF-8", view.ErrBadRequest)
 	}
 	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(body, []byte("\ufeff"))))
 	decoder.DisallowUnknownFields()
@@ -43,7 +53,7 @@ func decode(w http.ResponseWriter, r *http.Request, into any) error {
 
 // readPayload reads a raw body of at most limit bytes.
 func readPayload(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, error) {
-	body := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), limit)+bytes.MinRead))
+	body := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), skein.MaxPayload)+bytes.MinRead))
 	_, err := body.ReadFrom(http.MaxBytesReader(w, r.Body, limit))
 	if _, over := errors.AsType[*http.MaxBytesError](err); over {
 		return nil, fmt.Errorf("%w: the limit is %d bytes", skein.ErrTooLarge, limit)
@@ -55,18 +65,54 @@ func readPayload(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, e
 }
 
 // parameters returns the query, which may hold only the names given: a misspelt "after" that was ignored
-// would deliver the whole log again.
+// would deliver the whole log again. Only "answers" is a list.
 func parameters(r *http.Request, names ...string) (url.Values, error) {
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", view.ErrBadRequest, err)
 	}
 	for name, values := range query {
-		if !slices.Contains(names, name) || len(values) > 1 {
+		if !slices.Contains(names, name) || len(values) > 1 && name != "answers" {
 			return nil, fmt.Errorf("%w: parameter %q is unknown or repeated; this request takes %q", view.ErrBadRequest, name, names)
 		}
 	}
 	return query, nil
+}
+
+// idempotencyKey returns the key of a request. The header's standard quotes it, and most clients do not,
+// so both forms name one key.
+func idempotencyKey(r *http.Request) (string, error) {
+	if len(r.Header.Values("Idempotency-Key")) > 1 {
+		return "", fmt.Errorf("%w: the request has several Idempotency-Key headers", view.ErrBadRequest)
+	}
+	key := r.Header.Get("Idempotency-Key")
+	if len(key) >= 2 && key[0] == '"' && key[len(key)-1] == '"' {
+		key = unescape.Replace(key[1 : len(key)-1])
+	}
+	return key, nil
+}
+
+var unescape = strings.NewReplacer(`\"`, `"`, `\\`, `\`)
+
+func channelID(r *http.Request) (skein.ChannelID, error) {
+	id, err := skein.ParseChannelID(r.PathValue("channel"))
+	if err != nil {
+		return id, fmt.Errorf("%w: %w", view.ErrNotFound, err)
+	}
+	return id, nil
+}
+
+// waitOf returns the time that a request whose only parameter is "wait" asks for, or else usual.
+func waitOf(r *http.Request, usual time.Duration) (time.Duration, error) {
+	query, err := parameters(r, "wait")
+	if err != nil || query.Get("wait") == "" {
+		return usual, err
+	}
+	seconds, err := strconv.ParseFloat(query.Get("wait"), 64)
+	if inRange := seconds >= 0 && seconds <= maxWait.Seconds(); err != nil || !inRange {
+		return 0, fmt.Errorf("%w: wait is %q, not a number of seconds from 0 to %v", view.ErrBadRequest, query.Get("wait"), maxWait.Seconds())
+	}
+	return time.Duration(seconds * float64(time.Second)), nil
 }
 
 func limitOf(query url.Values) (int, error) {
@@ -75,12 +121,4 @@ func limitOf(query url.Values) (int, error) {
 		return 0, fmt.Errorf("%w: limit is %q, not a number from 1 to %d", view.ErrBadRequest, query.Get("limit"), maxLimit)
 	}
 	return limit, nil
-}
-
-func parsePosition(text string) (skein.Position, error) {
-	position, err := skein.ParsePosition(text)
-	if err != nil {
-		return position, fmt.Errorf("%w: %w", view.ErrBadRequest, err)
-	}
-	return position, nil
 }

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net/http"
 	"strings"
-	"sync/atomic"
 
 	"kestrel.example/skein"
 	"kestrel.example/skein/internal/app/metrics"
@@ -20,10 +19,9 @@ import (
 var files embed.FS
 
 type server struct {
-	node            *skein.Node
-	token           string
-	log             *slog.Logger
-	metered, asleep atomic.Bool
+	node  *skein.Node
+	token string
+	log   *slog.Logger
 }
 
 // handler writes a reply, or returns an error before it has written anything.
@@ -34,23 +32,34 @@ func (s *server) routes() map[string]handler {
 	return map[string]handler{
 		"GET /v1/node":                  s.describeNode,
 		"PUT /v1/node/metered":          s.setMetered,
-		"POST /v1/node/sleep":           noContent(func() { s.node.Sleep(); s.asleep.Store(true) }),
-		"POST /v1/node/wake":            noContent(func() { s.node.Wake(); s.asleep.Store(false) }),
+		"POST /v1/node/sleep":           noContent(s.node.Sleep),
+		"POST /v1/node/wake":            noContent(s.node.Wake),
 		"POST /v1/node/network-changed": noContent(s.node.NetworkChanged),
+		"PUT /v1/node/disk-budget":      s.setDiskBudget,
+		"POST /v1/node/sync":            s.syncNode,
+		"GET /v1/node/backup":           s.backup,
+		"POST /v1/stream":               s.streamAll,
+		"GET /v1/events":                s.streamAllEvents,
 		"GET /v1/channels":              s.listChannels,
 		"POST /v1/channels":             s.create,
 		"POST /v1/join":                 s.join,
 
 		"GET /v1/channels/{channel}":               s.in(getChannel),
-		"DELETE /v1/channels/{channel}":            s.in(leave),
+		"DELETE /v1/channels/{channel}":            s.leave,
 		"GET /v1/channels/{channel}/invite":        s.in(getInvite),
 		"POST /v1/channels/{channel}/messages":     s.in(send),
 		"GET /v1/channels/{channel}/messages":      s.in(page),
-		"GET /v1/channels/{channel}/messages/{id}": s.in(getState),
+		"GET /v1/channels/{channel}/messages/{id}": s.in(getMessage),
 		"GET /v1/channels/{channel}/blocked":       s.in(blocked),
 		"GET /v1/channels/{channel}/stream":        s.in(streamMessages),
 		"GET /v1/channels/{channel}/events":        s.in(streamEvents),
 		"POST /v1/channels/{channel}/ephemeral":    s.in(sendEphemeral),
+		"GET /v1/channels/{channel}/outbox":        s.in(listOutbox),
+		"POST /v1/channels/{channel}/sync":         s.in(syncChannel),
+		"POST /v1/channels/{channel}/give-up":      s.in(act((*skein.Channel).GiveUp)),
+		"POST /v1/channels/{channel}/pause":        s.in(act((*skein.Channel).Pause)),
+		"POST /v1/channels/{channel}/resume":       s.in(act((*skein.Channel).Resume)),
+		"POST /v1/channels/{channel}/wake":         s.in(act((*skein.Channel).Wake)),
 
 		"GET /metrics": func(w http.ResponseWriter, r *http.Request) error {
 			scrape.ServeHTTP(w, r)
@@ -67,6 +76,7 @@ func New(node *skein.Node, token string, log *slog.Logger) http.Handler {
 		mux.Handle(pattern, s.guarded(h))
 	}
 	mux.Handle("GET /openapi.json", http.FileServerFS(files)) // it holds nothing of the node's, so it needs no token
+	mux.HandleFunc("GET /healthz", s.health)
 	mux.Handle("/", s.guarded(func(_ http.ResponseWriter, r *http.Request) error {
 		return fmt.Errorf("%w: no %s %s; /openapi.json lists the requests", view.ErrNotFound, r.Method, r.URL.Path)
 	}))
@@ -99,16 +109,19 @@ func (s *server) guarded(h handler) http.HandlerFunc {
 	}
 }
 
+// channelHandler is a handler for one channel.
+type channelHandler func(http.ResponseWriter, *http.Request, *skein.Channel) error
+
 // in finds the channel that the path names.
-func (s *server) in(h func(http.ResponseWriter, *http.Request, *skein.Channel) error) handler {
+func (s *server) in(h channelHandler) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		id, err := skein.ParseChannelID(r.PathValue("channel"))
+		id, err := channelID(r)
 		if err != nil {
-			return fmt.Errorf("%w: %w", view.ErrNotFound, err)
+			return err
 		}
-		c, ok := s.node.Channel(id)
-		if !ok {
-			return fmt.Errorf("%w: this node is not in channel %v", view.ErrNotFound, id)
+		c, err := view.Find(s.node, id)
+		if err != nil {
+			return err
 		}
 		return h(w, r, c)
 	}
@@ -117,9 +130,20 @@ func (s *server) in(h func(http.ResponseWriter, *http.Request, *skein.Channel) e
 func noContent(do func()) handler {
 	return func(w http.ResponseWriter, _ *http.Request) error {
 		do()
-		w.WriteHeader(http.StatusNoContent)
-		return nil
+		return done(w, nil)
 	}
+}
+
+func act(do func(*skein.Channel) error) channelHandler {
+	return func(w http.ResponseWriter, _ *http.Request, c *skein.Channel) error { return done(w, do(c)) }
+}
+
+// done ends a request whose success has nothing to tell.
+func done(w http.ResponseWriter, err error) error {
+	if err == nil {
+		w.WriteHeader(http.StatusNoContent)
+	}
+	return err
 }
 
 // reply writes body as JSON. It returns nil, since a client that has gone can be told nothing.

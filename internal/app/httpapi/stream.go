@@ -3,9 +3,11 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"net/http"
 	"sync"
 	"time"
@@ -14,12 +16,8 @@ import (
 	"kestrel.example/skein/internal/app/view"
 )
 
-const (
-	// keepAlive is how often a stream carries a comment, so that a client can tell quiet from dead.
-	keepAlive = 15 * time.Second
-	// flushBytes is how much of a page goes into one write.
-	flushBytes = 64 << 10
-)
+// keepAlive is how often a stream carries a comment, so that a client can tell quiet from dead.
+const keepAlive = 15 * time.Second
 
 // stream writes server-sent events, from any goroutine.
 type stream struct {
@@ -73,7 +71,7 @@ func streamMessages(w http.ResponseWriter, r *http.Request, c *skein.Channel) er
 	if err != nil {
 		return err
 	}
-	after, err := parsePosition(cmp.Or(r.Header.Get("Last-Event-ID"), query.Get("after")))
+	after, err := view.ParsePosition(cmp.Or(r.Header.Get("Last-Event-ID"), query.Get("after")))
 	if err != nil {
 		return err
 	}
@@ -101,21 +99,71 @@ func streamMessages(w http.ResponseWriter, r *http.Request, c *skein.Channel) er
 	return nil
 }
 
+// streamAll streams the messages of all channels. Its events have no ID, since no one position resumes it.
+func (s *server) streamAll(w http.ResponseWriter, r *http.Request) error {
+	if _, err := parameters(r); err != nil {
+		return err
+	}
+	var body struct {
+		After map[skein.ChannelID]skein.Position `json:"after"`
+	}
+	if err := decode(w, r, &body); err != nil {
+		return err
+	}
+	out := openStream(w, r)
+	defer out.close()
+	var events []byte
+	for batch, err := range s.node.Batches(out.ctx, body.After) {
+		if err != nil {
+			_, problem := problemOf(err)
+			out.event("error", problem)
+			continue
+		}
+		events = events[:0]
+		for _, m := range batch {
+			events = hex.AppendEncode(append(events, `data: {"channel":"`...), m.Channel[:])
+			events = append(appendFields(append(events, `",`...), m), "}\n\n"...)
+		}
+		out.write(events)
+	}
+	return nil
+}
+
 type ephemeralEvent struct {
-	From    string `json:"from"`
-	Payload []byte `json:"payload"`
+	Channel skein.ChannelID `json:"channel"`
+	From    skein.Key       `json:"from"`
+	Payload []byte          `json:"payload"`
+}
+
+// relay writes each of ephemerals as an event, in the background.
+func (s *stream) relay(ephemerals iter.Seq[skein.Ephemeral]) {
+	s.writers.Go(func() {
+		for e := range ephemerals {
+			s.event("ephemeral", ephemeralEvent{e.Channel, e.From, append([]byte{}, e.Payload...)})
+		}
+	})
 }
 
 func streamEvents(w http.ResponseWriter, r *http.Request, c *skein.Channel) error {
 	s := openStream(w, r)
 	defer s.close()
-	s.writers.Go(func() {
-		for e := range c.Ephemerals(s.ctx) {
-			s.event("ephemeral", ephemeralEvent{e.From.String(), append([]byte{}, e.Payload...)})
-		}
-	})
+	s.relay(c.Ephemerals(s.ctx))
 	for status := range c.Watch(s.ctx) {
 		s.event("status", view.ChannelOf(c, status))
+	}
+	return nil
+}
+
+func (s *server) streamAllEvents(w http.ResponseWriter, r *http.Request) error {
+	out := openStream(w, r)
+	defer out.close()
+	out.relay(s.node.Ephemerals(out.ctx))
+	for c, status := range s.node.Watch(out.ctx) {
+		if status.Left {
+			out.event("left", map[string]skein.ChannelID{"id": c.ID()})
+		} else {
+			out.event("status", view.ChannelOf(c, status))
+		}
 	}
 	return nil
 }

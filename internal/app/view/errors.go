@@ -12,7 +12,11 @@ var (
 	ErrBadRequest   = errors.New("bad request")
 	ErrNotFound     = errors.New("not found")
 	ErrUnauthorized = errors.New("unauthorized")
+	ErrListener     = errors.New("the listener failed")
 )
+
+// ErrSetAside means that a channel cannot be used, since its files could not be opened.
+var ErrSetAside = errors.New("the channel is set aside")
 
 // kinds is searched in order, since some errors are also others.
 var kinds = []struct {
@@ -22,8 +26,16 @@ var kinds = []struct {
 	{skein.ErrBadInvite, "bad_invite"},
 	{ErrBadRequest, "bad_request"},
 	{ErrUnauthorized, "unauthorized"},
+	{ErrListener, "listener"},
 	{ErrNotFound, "not_found"},
 	{skein.ErrLeft, "not_found"},
+	{skein.ErrUnknownMessage, "not_found"},
+	{ErrSetAside, "set_aside"},
+	{skein.ErrKeyReused, "key_reused"},
+	{skein.ErrUnknownAnswer, "unknown_answer"},
+	{skein.ErrAsleep, "asleep"},
+	{skein.ErrNotSynced, "not_synced"},
+	{skein.ErrForeignFolder, "foreign_folder"},
 	{skein.ErrStalePosition, "stale_position"},
 	{skein.ErrLocked, "locked"},
 	{skein.ErrTrimmed, "trimmed"},

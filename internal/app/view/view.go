@@ -4,6 +4,7 @@ package view
 
 import (
 	"fmt"
+	"net/netip"
 	"time"
 
 	"kestrel.example/skein"
@@ -18,6 +19,49 @@ type Node struct {
 	Reachable bool   `json:"reachable"`
 	Metered   bool   `json:"metered"`
 	Asleep    bool   `json:"asleep"`
+
+	DiskBytes  int64      `json:"disk_bytes"`
+	DiskBudget int64      `json:"disk_budget"`
+	DiskError  string     `json:"disk_error"`
+	Leaving    []Leaving  `json:"leaving"`
+	SetAside   []SetAside `json:"set_aside"`
+}
+
+// Leaving describes a channel that the app has left, and in which the node is still sending.
+type Leaving struct {
+	ID     skein.ChannelID `json:"id"`
+	Name   string          `json:"name"`
+	Outbox int             `json:"outbox"`
+}
+
+// SetAside describes a channel whose files could not be opened.
+type SetAside struct {
+	ID     skein.ChannelID `json:"id"`
+	Reason string          `json:"reason"`
+}
+
+// NodeOf describes node.
+func NodeOf(node *skein.Node) Node {
+	s := node.Status()
+	v := Node{
+		Key: node.Key().String(), Listen: node.LocalAddr().String(), Metered: s.Metered, Asleep: s.Asleep,
+		DiskBytes: s.DiskBytes, DiskBudget: s.DiskBudget, DiskError: s.DiskError,
+		Leaving:  list(s.Leaving, func(l skein.Leaving) Leaving { return Leaving(l) }),
+		SetAside: list(s.SetAside, func(a skein.SetAside) SetAside { return SetAside(a) }),
+	}
+	if addr, reachable := node.PublicAddr(); addr.IsValid() {
+		v.Public, v.Reachable = addr.String(), reachable
+	}
+	return v
+}
+
+// list converts each of from. It never returns nil, which JSON would show as null.
+func list[From, To any](from []From, one func(From) To) []To {
+	to := make([]To, len(from))
+	for i, value := range from {
+		to[i] = one(value)
+	}
+	return to
 }
 
 // Channel describes a channel.
@@ -43,6 +87,27 @@ type Channel struct {
 	Skipped       uint64      `json:"skipped"`
 	RetainBytes   int64       `json:"retain_bytes"`
 	RetainSeconds int64       `json:"retain_seconds"`
+
+	Synced        bool           `json:"synced"`
+	Paused        bool           `json:"paused"`
+	Gaps          []string       `json:"gaps"`
+	DiskBytes     int64          `json:"disk_bytes"`
+	DiskError     string         `json:"disk_error"`
+	OtherVersions []OtherVersion `json:"other_versions"`
+	TopAuthors    []Author       `json:"top_authors"`
+}
+
+// OtherVersion describes a member that speaks another version of the protocol.
+type OtherVersion struct {
+	Addr    netip.AddrPort `json:"addr"`
+	Version int            `json:"version"`
+}
+
+// Author describes what a member has lately added to the log.
+type Author struct {
+	Key      skein.Key `json:"key"`
+	Messages uint64    `json:"messages"`
+	Bytes    uint64    `json:"bytes"`
 }
 
 // Neighbour describes a link.
@@ -57,33 +122,46 @@ type Neighbour struct {
 func ChannelOf(c *skein.Channel, s skein.Status) Channel {
 	start, end := c.Start(), c.End()
 	bytes, age := c.Retention()
-	v := Channel{
+	return Channel{
 		ID: c.ID().String(), Name: c.Name(), Start: start.String(), End: end.String(),
 		Messages: max(end.Index, start.Index) - start.Index, Trimmed: start.Index,
-		Neighbours: []Neighbour{}, CatchingUp: s.CatchingUp, Behind: s.Behind, Missing: []string{},
+		Neighbours: list(s.Neighbours, neighbourOf), CatchingUp: s.CatchingUp, Behind: s.Behind, Missing: list(s.Missing, skein.ID.String),
 		Outbox: s.Outbox, Stranded: s.Stranded, OutboxLost: s.Counters.OutboxLost,
 		Parked: s.Parked, Heads: s.Heads, Busy: s.Busy, Carrying: s.Carrying,
 		Floor: s.Floor, Skipped: s.Skipped, RetainBytes: bytes, RetainSeconds: int64(age / time.Second),
+		Synced: s.Synced, Paused: s.Paused, Gaps: list(s.Gaps, skein.ID.String), DiskBytes: s.DiskBytes, DiskError: s.DiskError,
+		OtherVersions: list(s.OtherVersions, func(o skein.OtherVersion) OtherVersion { return OtherVersion(o) }),
+		TopAuthors:    list(s.TopAuthors, func(a skein.Author) Author { return Author(a) }),
 	}
-	for _, n := range s.Neighbours {
-		v.Neighbours = append(v.Neighbours, Neighbour{n.Key.String(), n.Addr.String(), float64(n.RTT.Microseconds()) / 1000, n.Relayed})
-	}
-	for _, id := range s.Missing {
-		v.Missing = append(v.Missing, id.String())
-	}
-	return v
+}
+
+func neighbourOf(n skein.Neighbour) Neighbour {
+	return Neighbour{n.Key.String(), n.Addr.String(), float64(n.RTT.Microseconds()) / 1000, n.Relayed}
 }
 
 // Summary says in a few words how the channel is doing.
 func (c Channel) Summary() string {
 	text := "up to date"
 	switch {
+	case c.Paused && len(c.Neighbours) == 0:
+		text = "paused"
 	case len(c.Neighbours) == 0:
 		text = "no other member in reach"
 	case c.CatchingUp && c.Behind > 0:
 		text = fmt.Sprintf("catching up, %d behind", c.Behind)
 	case c.CatchingUp:
 		text = "catching up"
+	case !c.Synced:
+		text = "not yet up to date"
+	}
+	if c.DiskError != "" {
+		text += "; the disk fails: " + c.DiskError
+	}
+	if len(c.OtherVersions) > 0 {
+		text += fmt.Sprintf("; %d out of reach, on another version of Skein", len(c.OtherVersions))
+	}
+	if c.Skipped > 0 {
+		text += fmt.Sprintf("; %d skipped or given up", c.Skipped)
 	}
 	if len(c.Missing) > 0 {
 		text += fmt.Sprintf("; %d missing", len(c.Missing))

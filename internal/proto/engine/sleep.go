@@ -11,6 +11,7 @@ func (n *Node) Sleep(now mono.Time) {
 	n.asleep = true
 	for _, c := range n.channels {
 		c.woken = false
+		c.emit(Event{Kind: StatusChanged})
 	}
 	n.connect(now)
 }

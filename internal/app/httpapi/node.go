@@ -1,0 +1,79 @@
+package httpapi
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+
+	"kestrel.example/skein/internal/app/view"
+)
+
+func (s *server) describeNode(w http.ResponseWriter, _ *http.Request) error {
+	return reply(w, http.StatusOK, view.NodeOf(s.node))
+}
+
+func (s *server) setMetered(w http.ResponseWriter, r *http.Request) error {
+	var body struct {
+		Metered *bool `json:"metered"`
+	}
+	if err := decode(w, r, &body); err != nil {
+		return err
+	}
+	if body.Metered == nil {
+		return fmt.Errorf(`%w: the body must set "metered"`, view.ErrBadRequest)
+	}
+	s.node.SetMetered(*body.Metered)
+	return done(w, nil)
+}
+
+func (s *server) setDiskBudget(w http.ResponseWriter, r *http.Request) error {
+	var body struct {
+		Bytes *int64 `json:"bytes"`
+	}
+	if err := decode(w, r, &body); err != nil {
+		return err
+	}
+	if body.Bytes == nil {
+		return fmt.Errorf(`%w: the body must set "bytes"`, view.ErrBadRequest)
+	}
+	return done(w, view.SetDiskBudget(s.node, *body.Bytes))
+}
+
+func (s *server) syncNode(w http.ResponseWriter, r *http.Request) error {
+	return awaitSync(w, r, s.node.Sync)
+}
+
+func (s *server) backup(w http.ResponseWriter, r *http.Request) error {
+	w.Header().Set("Content-Type", "application/x-tar")
+	out := &begun{Writer: w}
+	err := s.node.Backup(r.Context(), out)
+	if err != nil && out.written {
+		s.log.Error("a backup failed", "error", err)
+		panic(http.ErrAbortHandler) // a backup that is cut short must not pass for a whole one
+	}
+	return err
+}
+
+// begun notes whether anything was written.
+type begun struct {
+	io.Writer
+	written bool
+}
+
+func (b *begun) Write(data []byte) (int, error) {
+	b.written = true
+	return b.Writer.Write(data)
+}
+
+// health needs no token, so it tells nothing of the node but whether it works.
+func (s *server) health(w http.ResponseWriter, _ *http.Request) {
+	status, text := http.StatusOK, "ok"
+	switch node := s.node.Status(); {
+	case node.Closed:
+		status, text = http.StatusServiceUnavailable, "closed"
+	case node.DiskError != "":
+		status, text = http.StatusServiceUnavailable, "disk_error"
+	}
+	w.Header().Set("Cache-Control", "no-store")
+	_ = reply(w, status, map[string]string{"status": text})
+}

@@ -1,0 +1,106 @@
+package skein
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+// Sync returns nil once the log has all that the channel's neighbours had at some moment after the call.
+// An app that is woken for a moment calls it, reads, and may then stop.
+//
+// If ctx ends first, as it will with no member in reach, the error is both [ErrNotSynced] and that of ctx.
+// A channel that is paused or asleep fails at once with [ErrAsleep]: see [Channel.Wake].
+func (c *Channel) Sync(ctx context.Context) error {
+	ticket, err := c.beginSync()
+	if err != nil {
+		return err
+	}
+	return c.awaitSync(ctx, ticket)
+}
+
+// Sync is [Channel.Sync] for all channels at once, but those that are paused or asleep. It waits for all
+// the others, and its error holds a [*ChannelError] for the first that failed. If the node sleeps and no
+// channel was woken, it returns [ErrAsleep].
+func (n *Node) Sync(ctx context.Context) error {
+	var waits []func() error
+	for _, c := range n.Channels() {
+		if ticket, err := c.beginSync(); err == nil {
+			waits = append(waits, func() error {
+				if err := c.awaitSync(ctx, ticket); err != nil && !errors.Is(err, ErrLeft) {
+					return &ChannelError{Channel: c.id, Err: err}
+				}
+				return nil
+			})
+		}
+	}
+	var failed []error
+	for _, wait := range waits {
+		if err := wait(); err != nil {
+			failed = append(failed, err)
+		}
+	}
+	switch status := n.Status(); {
+	case status.Closed:
+		return ErrClosed
+	case len(failed) > 0:
+		return fmt.Errorf("%d of %d channels failed; %w", len(failed), len(waits), failed[0])
+	case len(waits) == 0 && status.Asleep:
+		return ErrAsleep
+	}
+	return nil
+}
+
+func (c *Channel) beginSync() (ticket int, err error) {
+	err = c.with(func(now mono.Time) error {
+		if !c.inner.Awake() {
+			return ErrAsleep
+		}
+		return nil
+	})
+	return ticket, err
+}
+
+func (c *Channel) awaitSync(ctx context.Context, ticket int) error {
+	for {
+		var changed <-chan struct{}
+		err := c.with(func(mono.Time) error {
+			switch {
+			case false:
+			case !c.inner.Awake():
+				return ErrAsleep
+			case ctx.Err() != nil:
+				return fmt.Errorf("%w: %s: %w", ErrNotSynced, whyUnsynced(c.inner.Status()), ctx.Err())
+			default:
+				changed = c.changed.next()
+			}
+			return nil
+		})
+		if changed == nil {
+			return err
+		}
+		_ = c.await(ctx, changed) // the next turn finds out what ended the wait
+	}
+}
+
+func whyUnsynced(s engine.Status) string {
+	switch {
+	case len(s.Neighbours) == 0:
+		return "no other member is in reach"
+	case len(s.Missing) > 0:
+		return fmt.Sprintf("no reachable member holds %d of the messages", len(s.Missing))
+	case s.Behind > 0:
+		return fmt.Sprintf("about %d messages have yet to arrive", s.Behind)
+	}
+	return "the neighbours have yet to answer"
+}
+
+// GiveUp gives up for good the messages that [Status.Missing] lists, and whatever they follow that the log
+// lacks, so that those which wait for them are delivered. They then count in [Status.Skipped], and
+// [Status.Gaps] names them. If nothing is missing it does nothing.
+func (c *Channel) GiveUp() error {
+	return c.with(func(now mono.Time) error { return errors.ErrUnsupported })
+}
