@@ -40,7 +40,7 @@ func FuzzAnyPayloadIsPrintable(f *testing.F) {
 }
 
 func TestChanges(t *testing.T) {
-	current := view.Channel{ID: "c", Neighbours: make([]view.Neighbour, 1)}
+	current := view.Channel{ID: "c", Neighbours: make([]view.Neighbour, 1), Synced: true}
 	behind := current
 	behind.CatchingUp, behind.Behind = true, 180000
 	if got := slices.Concat(changes(current, current), changes(current, behind), changes(behind, current)); !slices.Equal(got, []string{"catching up, 180000 behind", "up to date"}) {
