@@ -124,6 +124,22 @@ func (m *Member) Hear(count int) (messages []skein.Message) {
 	return messages
 }
 
+// Stores reports whether any file in the member's folder holds text.
+func (m *Member) Stores(text string) (found bool) {
+	m.EachFile(func(_ string, data []byte) { found = found || bytes.Contains(data, []byte(text)) })
+	return found
+}
+
+// EachFile calls visit with the path and the content of each file in the member's folder.
+func (m *Member) EachFile(visit func(path string, data []byte)) {
+	Check(filepath.WalkDir(m.Dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			visit(path, Must(os.ReadFile(path)))
+		}
+		return err
+	}))
+}
+
 // Texts returns the payloads of messages.
 func Texts(messages []skein.Message) (texts []string) {
 	for _, m := range messages {
@@ -156,13 +172,9 @@ func NewGap(t testing.TB) Gap {
 	author.Confirm()
 	holder.Stop()
 	author.Stop()
-	Check(filepath.WalkDir(author.Dir, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
-		}
-		damaged := bytes.ReplaceAll(Must(os.ReadFile(path)), []byte(LostText), bytes.ToUpper([]byte(LostText)))
-		return os.WriteFile(path, damaged, 0o600)
-	}))
+	author.EachFile(func(path string, data []byte) {
+		Check(os.WriteFile(path, bytes.ReplaceAll(data, []byte(LostText), bytes.ToUpper([]byte(LostText))), 0o600))
+	})
 	author.Restart()
 	return Gap{author.Invite(), lost, holder}
 }

@@ -3,7 +3,6 @@ package httpapi
 import (
 	"bufio"
 	"bytes"
-	"crypto/ed25519"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,37 +10,10 @@ import (
 	"testing"
 
 	"kestrel.example/skein"
-	"kestrel.example/skein/internal/format/wire"
 	. "kestrel.example/skein/internal/nodetest"
-	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/store/disk"
 )
 
 // Each benchmark does one job through Go and through HTTP, on a real folder.
-
-// withHistory returns a member whose log holds count messages, bundled as a busy channel's are.
-func withHistory(b *testing.B, count, size int) *Member {
-	inv, key, payload := skein.NewInvite("bench"), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), make([]byte, size)
-	m := &Member{Dir: b.TempDir()}
-	folder, channel := Must(disk.OS(m.Dir)), wire.ChannelID(inv.Channel())
-	Check(engine.Preload(folder, wire.Direct{}, channel, func(yield func(*wire.Bundle) bool) {
-		var heads []wire.ID
-		for made := 0; made < count; {
-			var messages []*wire.Message
-			for ; made < count && len(messages) < min(15, wire.MaxPayload/size); made++ {
-				messages = append(messages, &wire.NewSolo(channel, key, wire.Nonce{byte(made)}, heads, payload).Messages[0])
-			}
-			bundle := wire.NewPacked(channel, key, heads, messages)
-			if heads = []wire.ID{bundle.ID}; !yield(bundle) {
-				return
-			}
-		}
-	}))
-	Check(folder.Close())
-	m.Node = Open(b, m.Dir, skein.Options{})
-	m.Channel = Must(m.Node.Join(inv))
-	return m
-}
 
 // fetch returns the reply to a request, unchecked, since checking would be most of the time.
 func (c client) fetch(line, body string) *http.Response {
@@ -66,7 +38,7 @@ func BenchmarkSend(b *testing.B) {
 					if sent%burst(size) == 0 { // a new channel, so that no limit is reached
 						b.StopTimer()
 						if m.Channel != nil {
-							Check(m.Leave())
+							Check(node.Discard(m.ID()))
 						}
 						m.Channel = Must(node.Create("bench"))
 						Must(m.Send(b.Context(), "", nil))
@@ -89,7 +61,7 @@ func burst(size int) int { return min(100, (1<<20)/size) }
 func BenchmarkRead(b *testing.B) {
 	for _, history := range []struct{ count, size int }{{1_000, 100}, {180_000, 100}, {1_000, skein.MaxPayload}} {
 		b.Run(fmt.Sprintf("%dx%dB", history.count, history.size), func(b *testing.B) {
-			m := withHistory(b, history.count, history.size)
+			m := WithHistory(b, history.count, history.size)
 			c := serve(b, m.Node)
 			run := func(name string, count int, read func()) {
 				b.Run(name, func(b *testing.B) {
