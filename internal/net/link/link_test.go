@@ -3,7 +3,6 @@ package link
 import (
 	"bytes"
 	"encoding/hex"
-	"math"
 	"math/rand/v2"
 	"net/netip"
 	"testing"
@@ -59,7 +58,7 @@ func TestFormatsAreFixed(t *testing.T) {
 	}{
 		{"hello", e.hello, "11ee9ebadbc1d02ee02a92b7344e112cbbc2c1674b413a5a35399a978e14abc40dfd36b4affbe24264fb4c421d825d68b0dc05cecba72f2ff026defa97bed90d00a4f4a00dfe40a1a739ed4ad4233dc5e396c860b88d506cdbe2b16a8a9c1d36e7aaa3d3088393008c8a2982c119974245f025f413d33e87baf31bf07c7d577a537ac3853e"},
 		{"welcome", e.welcome, "12000004642d4a3ddb0d4b641a0b14446f1cec1791e1a504d791e694f3c1bc169714ab691326df919a332a9ef038144f6e66668045861531d0dcabcb72bd1aac846ed7204eb971e85e5b09bbef5c7970fb3580d10e64c5f5c0e636a09ffc58bdfc3b5f17ccf817c80f160336e8338d9f2c946d761a2d905922216e22be030d0e"},
-		{"data", s.Seal(nil, Frame{State: State{Demand: 1, Reach: Public}, Stamp: Stamp{1, 2}, Payload: []byte("hi")}), "a90000090000000153d38dcc5ecc10b147528cbc455880afcb40165a6d9bcba7e48a"},
+		{"data", s.Seal(nil, Frame{State: State{Demand: 1, Reach: Public}, Stamp: 1<<32 | 2, Payload: []byte("hi")}), "a90000090000000153d38dcc5ecc10b147528cbc455880afcb40165a6d9bcba7e48a"},
 		{"letter", keys.SealLetter(nil, KindLetter, entropy(3), []byte("hi")), "13ee9ebadbc1d02ee0c6c150a912520b1c7c69c20d48c464e39aad038be1ff290506367329a95075d1bea6134ca553d8a9856c"},
 		{"contact", AppendContact(nil, Contact{keys.Member(dialler.Key), dialler.To, Public}), "bf48d428b14474c50104c00002010007"},
 	} {
@@ -125,16 +124,17 @@ func TestTheWindowAgreesWithASet(t *testing.T) {
 func TestTimingSurvivesOffsetAndWrappingClocks(t *testing.T) {
 	var near, far Timing
 	near.Guess(time.Millisecond)
-	now := mono.Time(math.MaxUint32*time.Microsecond - time.Second)
+	now := mono.Time(1<<32*Tick - time.Second)
 	const offset, each = 1234 * time.Hour, 20 * time.Millisecond
 	for round := range 40 {
 		queue := time.Duration(round/39) * 70 * time.Millisecond
-		far.Observe(now.Add(offset+each+queue), near.Stamp(now))
+		sent := now
+		far.Observe(now.Add(offset+each+queue), Frame{Stamp: near.Stamp(now, false), Arrived: 7})
 		now = now.Add(each + queue + 33*time.Millisecond)
-		near.Observe(now.Add(each), far.Stamp(now.Add(offset)))
+		got, ok := near.Observe(now.Add(each), Frame{Stamp: far.Stamp(now.Add(offset), false)})
 		now = now.Add(each)
-		if got := near.Queue(); got != queue || near.MinRTT != 2*each {
-			t.Fatalf("round %d: queue %v, least round trip %v", round, got, near.MinRTT)
+		if ok != (round >= 2) || got != (Sample{sent, queue, 1}) || near.MinRTT != 2*each {
+			t.Fatalf("round %d: %+v, least round trip %v", round, got, near.MinRTT)
 		}
 	}
 }
@@ -185,7 +185,7 @@ func TestRoundTripIgnoresAPauseButFollowsALastingChange(t *testing.T) {
 	observe := func(gap, trip time.Duration, count int) {
 		for range count {
 			now = now.Add(gap)
-			timing.Observe(now, Stamp{Sent: 1, Echo: micros(now.Add(-trip))})
+			timing.Observe(now, Frame{Stamp: Stamp(ticksAt(now.Add(-trip))&clockMask) << echoShift})
 		}
 	}
 	observe(400*time.Millisecond, 90*time.Millisecond, 5)

@@ -47,6 +47,8 @@ type Frame struct {
 	// Stamp is left out if it is zero.
 	Stamp   Stamp
 	Payload []byte
+	// Arrived is set by Open, with a stamp: how many of the seven packets before this one have come.
+	Arrived uint8
 }
 
 // Session seals and opens the packets of one link, without allocating.
@@ -78,12 +80,12 @@ func (s *Session) Nudge(kind Kind) []byte { return appendID([]byte{byte(kind)}, 
 // Seal appends a packet to b. The session must not be spent.
 func (s *Session) Seal(b []byte, f Frame) []byte {
 	s.sent++
-	start, stamped := len(b), f.Stamp != Stamp{}
+	start, stamped := len(b), f.Stamp != 0
 	b = append(b, byte(KindData)|flag(f.Control, controlBit)|flag(stamped, stampBit)|f.State.bits())
 	b = binary.BigEndian.AppendUint32(appendID(b, s.remote), s.sent)
 	body := len(b)
 	if stamped {
-		b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, f.Stamp.Sent), f.Stamp.Echo)
+		b = binary.BigEndian.AppendUint64(b, uint64(f.Stamp))
 	}
 	b = append(b, f.Payload...)
 	binary.LittleEndian.PutUint32(s.nonce[4:], s.sent)
@@ -110,11 +112,14 @@ func (s *Session) Open(packet []byte) (f Frame, advance uint32, ok bool) {
 		if len(body) < StampSize {
 			return f, 0, false
 		}
-		f.Stamp = Stamp{binary.BigEndian.Uint32(body), binary.BigEndian.Uint32(body[4:])}
+		f.Stamp = Stamp(binary.BigEndian.Uint64(body))
 		body = body[StampSize:]
 	}
 	f.State, f.Control, f.Payload = stateOf(packet[0]), packet[0]&controlBit != 0, body
-	return f, s.window.mark(counter), true
+	if advance = s.window.mark(counter); f.Stamp != 0 {
+		f.Arrived = s.window.arrivedBefore(counter)
+	}
+	return f, advance, true
 }
 
 // windowSize is how many packets may overtake one before it counts as a replay. Jitter shuffles a
@@ -137,6 +142,15 @@ func (w *window) fresh(counter uint32) bool {
 	}
 	word, mask := w.bit(counter)
 	return counter != 0 && w.newest-counter < windowSize && *word&mask == 0
+}
+
+func (w *window) arrivedBefore(counter uint32) (count uint8) {
+	for back := uint32(1); back <= arrivedOf; back++ {
+		if back >= counter || !w.fresh(counter-back) {
+			count++
+		}
+	}
+	return count
 }
 
 func (w *window) mark(counter uint32) (advance uint32) {

@@ -9,87 +9,131 @@ import (
 // StampSize is what a Stamp adds to a packet, in bytes.
 const StampSize = 8
 
-// Serials is how many numbers stamps go through.
-const Serials = 4
+// Tick is the unit of a stamp's times.
+const Tick = 250 * time.Microsecond
 
 const (
 	// maxEcho is the longest that a stamp is held for echoing, and the longest round trip believed.
-	maxEcho = 10 * time.Second
-	// baseLife is how long a least delay stands: one to two of these. Clocks that differ by 100 ppm
-	// drift 6 ms in that time.
-	baseLife = 30 * time.Second
+	maxEcho = 8 * time.Second
+	// The least round trip is forgotten after one to two periods, so that it follows a change of route.
+	// A period lasts minPeriod and minSamples at least, so that a quiet link keeps what it knows.
+	minPeriod, minSamples = 10 * time.Second, 24
 	// Samples that exceed twice the timeout by leap count only once they have for leapDoubt.
 	leap, leapDoubt = 100 * time.Millisecond, time.Second
 	// leastMargin is the least that a timeout exceeds the round trip by, for timers and the neighbour's own work.
 	leastMargin = 10 * time.Millisecond
 )
 
-// Stamp lets both ends measure a link with no packets of their own. Both times are in microseconds
-// and wrap. Their lowest bits number the stamps in turn, so that an echo says which one it is of.
-type Stamp struct {
-	// Sent is the sender's clock.
-	Sent uint32
-	// Echo is the last Sent that the sender received, plus how long it has held it. Zero is none.
-	Echo uint32
+// Stamp lets both ends measure a link with no packets of their own. Zero is none. From the top, its bits hold:
+//
+//	22  the sender's clock, in ticks
+//	22  the clock in the last stamp that the sender received
+//	16  the ticks for which it has held that one, or all ones if there is none
+//	 3  how many of the seven packets before that one had arrived
+//	 1  whether this stamp is to be echoed at once
+type Stamp uint64
+
+const (
+	clockBits, heldBits                = 22, 16
+	sentShift, echoShift, heldShift    = 42, 20, 4
+	clockMask, noEcho                  = 1<<clockBits - 1, 1<<heldBits - 1
+	arrivedShift, arrivedOf, urgentBit = 1, 7, 1
+)
+
+// Urgent reports whether the sender asks for an echo at once.
+func (s Stamp) Urgent() bool { return s&urgentBit != 0 }
+
+// ticks is a time or a difference of times. Only its lowest clockBits count.
+type ticks uint32
+
+func ticksAt(t mono.Time) ticks { return ticks(t / mono.Time(Tick)) }
+
+// span returns a difference of clocks, which may be negative.
+func (t ticks) span() time.Duration {
+	const unused = 32 - clockBits
+	return time.Duration(int32(t<<unused)>>unused) * Tick
 }
 
-func micros(t mono.Time) uint32 { return bare(uint32(t / mono.Time(time.Microsecond))) }
+// Sample is what an echo says of the way out.
+type Sample struct {
+	// Sent is when the stamp was sent, rounded down to a tick.
+	Sent mono.Time
+	// Queue is how far its delay was above the least.
+	Queue time.Duration
+	// Arrived is the share of the packets just before it that had arrived.
+	Arrived float64
+}
 
-// bare returns a time without its serial.
-func bare(stamped uint32) uint32 { return stamped &^ (Serials - 1) }
-
-// Timing estimates a link's round trip, and the queue on the way out, from stamps.
+// Timing estimates a link's round trip, and the queues on it, from stamps.
 type Timing struct {
-	// RTT is smoothed, and MinRTT is the least seen. Both are zero before the first guess or sample.
+	// RTT is smoothed, and MinRTT is the least seen lately. Both are zero before the first guess or sample.
 	RTT, MinRTT time.Duration
 	// variation is the smoothed distance of the samples from RTT.
 	variation time.Duration
+	nextMin   time.Duration
 
-	heardAt, sampledAt, baseAt mono.Time
-	leaptAt                    mono.Time // when the samples leapt up, or 0
-	// inward is the last queue on the way here, and before the one before it, both ways together.
-	inward, before time.Duration
-	heard, serial  uint32
-	// The delays on the way out include the unknown offset between the clocks.
-	outward, base, nextBase uint32
+	heardAt, periodAt mono.Time
+	leaptAt           mono.Time // when the samples leapt up, or 0
+	heard, echoed     ticks
+	// base is the least delay on the way out, plus the unknown offset between the clocks.
+	base ticks
+	// samples counts those of this period, and total all, each up to minSamples.
+	samples, total uint8
+	arrived        uint8
+	hasHeard       bool
 }
 
 // Stamp returns the stamp for a packet sent now.
-func (t *Timing) Stamp(now mono.Time) Stamp {
-	t.serial = (t.serial + 1) % Serials
-	s := Stamp{Sent: max(Serials, micros(now)) | t.serial}
-	if t.heard != 0 && now.Sub(t.heardAt) < maxEcho {
-		s.Echo = t.heard + micros(now) - micros(t.heardAt)
+func (t *Timing) Stamp(now mono.Time, urgent bool) Stamp {
+	held := ticks(noEcho)
+	if t.hasHeard && now.Sub(t.heardAt) < maxEcho {
+		held = ticksAt(now) - ticksAt(t.heardAt)
 	}
-	return s
+	return Stamp(ticksAt(now))<<sentShift | Stamp(t.heard)<<echoShift | Stamp(held)<<heldShift |
+		Stamp(t.arrived)<<arrivedShift | Stamp(flag(urgent, urgentBit))
 }
 
-// Observe takes the stamp of a packet received now. It reports whether that holds an echo.
-func (t *Timing) Observe(now mono.Time, s Stamp) bool {
-	t.heard, t.heardAt = s.Sent, now
-	rtt := time.Duration(micros(now)-bare(s.Echo)) * time.Microsecond
-	if s.Echo == 0 || rtt > maxEcho {
-		return false
+// Observe takes the stamp of a packet received now. It returns a sample if that echoes a stamp for the first
+// time, on a link that has had others to compare it with.
+func (t *Timing) Observe(now mono.Time, f Frame) (Sample, bool) {
+	s := f.Stamp
+	sent, echo, held := ticks(s>>sentShift), ticks(s>>echoShift&clockMask), ticks(s>>heldShift&noEcho)
+	t.heard, t.heardAt, t.arrived, t.hasHeard = sent, now, f.Arrived, true
+	age := (ticksAt(now) - echo).span()
+	rtt := age - held.span()
+	if held == noEcho || rtt < -Tick || rtt > maxEcho {
+		return Sample{}, false
 	}
-	if rtt = max(rtt, time.Microsecond); t.sampledAt == 0 {
+	rtt = max(rtt, Tick)
+	fresh := t.Calibrated() && echo != t.echoed
+	t.echoed = echo
+	t.observeTrip(now, rtt)
+
+	// The queue on the way out is at least nothing, and at most all that the round trip has over the least.
+	// Keeping base within those bounds also follows clocks that drift, stop or jump.
+	outward := sent - held - echo
+	queue := min(max((outward-t.base).span(), 0), rtt-t.MinRTT)
+	t.base = outward - ticks(queue/Tick)
+	return Sample{
+		Sent:  (now - now%mono.Time(Tick)).Add(-age),
+		Queue: queue, Arrived: float64(s>>arrivedShift&arrivedOf) / arrivedOf,
+	}, fresh
+}
+
+func (t *Timing) observeTrip(now mono.Time, rtt time.Duration) {
+	if t.total == 0 {
 		t.Guess(rtt)
+		t.nextMin, t.periodAt, t.samples = rtt, now, 0
 	}
 	if t.believes(now, rtt) {
 		t.variation += ((rtt - t.RTT).Abs() - t.variation) / 8
 		t.RTT += (rtt - t.RTT) / 4
 	}
-	t.MinRTT = min(t.MinRTT, rtt)
-	t.before = t.Queue() + t.inward
-	t.outward = bare(s.Sent) - bare(s.Echo)
-	switch age := now.Sub(t.baseAt); {
-	case t.sampledAt == 0 || age > 2*baseLife:
-		t.base, t.nextBase, t.baseAt = t.outward, t.outward, now
-	case age > baseLife:
-		t.base, t.nextBase, t.baseAt = t.nextBase, t.outward, now
+	if t.samples == minSamples && now.Sub(t.periodAt) >= minPeriod {
+		t.MinRTT, t.nextMin, t.periodAt, t.samples = t.nextMin, rtt, now, 0
 	}
-	t.base, t.nextBase = earlier(t.base, t.outward), earlier(t.nextBase, t.outward)
-	t.sampledAt, t.inward = now, rtt-t.MinRTT-t.Queue()
-	return true
+	t.MinRTT, t.nextMin = min(t.MinRTT, rtt), min(t.nextMin, rtt)
+	t.samples, t.total = min(t.samples+1, minSamples), min(t.total+1, minSamples)
 }
 
 // believes reports whether a sample says something of the link. Stamps that waited while either end was
@@ -107,28 +151,23 @@ func (t *Timing) believes(now mono.Time, rtt time.Duration) bool {
 
 // Guess sets the round trip until the first stamp comes back.
 func (t *Timing) Guess(rtt time.Duration) {
-	t.RTT = max(rtt, time.Microsecond)
+	t.RTT = max(rtt, Tick)
 	t.MinRTT, t.variation = t.RTT, t.RTT/4
 }
 
 // Timeout returns how long an answer may take before it is likely lost, as in RFC 6298.
 func (t *Timing) Timeout() time.Duration { return t.RTT + max(4*t.variation, leastMargin) }
 
+// Calibrated reports whether enough stamps have come back to tell a queue from the path's own delay.
+func (t *Timing) Calibrated() bool { return t.total >= 2 }
+
 // Reset makes the next sample the first, for a link whose path has changed.
-func (t *Timing) Reset() { t.sampledAt = 0 }
+func (t *Timing) Reset() { t.total = 0 }
 
-// Queue returns how far the last delay on the way out was above the least.
-func (t *Timing) Queue() time.Duration { return time.Duration(t.outward-t.base) * time.Microsecond }
-
-// InwardQueue returns about the same for the way here.
-func (t *Timing) InwardQueue() time.Duration { return t.inward }
-
-// Standing returns how far both of the last two round trips were above the least. Jitter seldom lasts that long.
-func (t *Timing) Standing() time.Duration { return min(t.before, t.Queue()+t.inward) }
-
-func earlier(a, b uint32) uint32 {
-	if int32(a-b) < 0 {
-		return a
+// Late returns by how much the last stamp took longer to come here than the least delay and jitter explain.
+func (t *Timing) Late() time.Duration {
+	if !t.Calibrated() {
+		return 0
 	}
-	return b
+	return (ticksAt(t.heardAt) - t.heard + t.base).span() - t.MinRTT - 2*t.variation
 }

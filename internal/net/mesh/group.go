@@ -97,7 +97,7 @@ func (g *Group) Send(now mono.Time, p *Peer, payload []byte) {
 // Post sends one packet of at most MaxLetter bytes to a member that need not be a neighbour.
 func (g *Group) Post(now mono.Time, to netip.AddrPort, payload []byte) {
 	if !g.node.asleep && !g.asleep && !g.left {
-		g.node.odometer.count(now, len(payload)+LetterOverhead)
+		g.node.gauge.Sent(now, nil, len(payload)+LetterOverhead, 0)
 		g.post(route{addr: wire.Unmap(to)}, 0, link.KindLetter, payload)
 	}
 }

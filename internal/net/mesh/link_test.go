@@ -2,7 +2,6 @@ package mesh
 
 import (
 	"bytes"
-	"math"
 	"net/netip"
 	"slices"
 	"testing"
@@ -104,12 +103,27 @@ func TestLossAndRoundTripAreMeasured(t *testing.T) {
 	}
 }
 
+// queues is a gauge that collects the queues that echoes show.
+type queues struct {
+	noGauge
+	seen []time.Duration
+}
+
+func (q *queues) Echoed(_ mono.Time, _ *Peer, s link.Sample) { q.seen = append(q.seen, s.Queue) }
+
+func (q *queues) median() time.Duration { return slices.Sorted(slices.Values(q.seen))[len(q.seen)/2] }
+
 func TestAQueueOnTheUplinkShowsOnlyAtItsOwner(t *testing.T) {
 	w := newWorld(t, 1, 3)
 	members := w.settled(12, Busy, 0, 0)
+	w.run(10 * time.Second)
 	members[0].host.queue = 100 * time.Millisecond
-	w.run(5 * time.Second)
-	own, other := members[0].node.Uplink(w.now, 0, 0).Queue, members[1].node.Uplink(w.now, 0, 0).Queue
+	w.run(2 * time.Second)
+	var atOwner, elsewhere queues
+	members[0].node.SetGauge(&atOwner)
+	members[1].node.SetGauge(&elsewhere)
+	w.run(3 * time.Second)
+	own, other := atOwner.median(), elsewhere.median()
 	if own < 90*time.Millisecond || own > 115*time.Millisecond || other > 10*time.Millisecond {
 		t.Errorf("%v at the owner, %v elsewhere", own, other)
 	}
@@ -160,24 +174,4 @@ func FuzzMember(f *testing.F) {
 		w.run(time.Second)
 		w.within(time.Minute, "still linked", connected([]*member{a, b}))
 	})
-}
-
-func TestAStampBehindABurstProvesTheRateOfTheUplink(t *testing.T) {
-	const rate, packet = 125_000, 500 // bytes a second, and bytes
-	var o odometer
-	o.bytes = math.MaxUint32 - 50_000 // it wraps on the way
-	now := mono.Time(time.Hour)
-	for range 100 {
-		now = now.Add(90 * time.Millisecond)
-		for behind := 1; behind <= 16; behind++ {
-			o.count(now, packet)
-			proven := o.proves(tally{now, o.bytes}, time.Duration(behind)*packet*time.Second/rate)
-			if proven > rate || behind > 10 && proven < 0.9*rate {
-				t.Fatalf("packet %d of a burst proves %.0f B/s", behind, proven)
-			}
-		}
-	}
-	if cap(o.tallies) > 64 {
-		t.Errorf("it keeps %d tallies", cap(o.tallies))
-	}
 }

@@ -56,14 +56,14 @@ type Node struct {
 	asleep      bool
 	metered     bool
 
-	buffer   []byte // the packet being sent
-	odometer odometer
+	buffer []byte // the packet being sent
+	gauge  Gauge
 }
 
 // NewNode returns a node in no channel. Rng makes its choices, and entropy its keys.
 func NewNode(now mono.Time, key wire.Key, rng *rand.Rand, entropy io.Reader, suite link.Suite, out Output) *Node {
 	n := &Node{
-		key: key, instance: rng.Uint64(), rng: rng, entropy: entropy, suite: suite, out: out,
+		key: key, instance: rng.Uint64(), rng: rng, entropy: entropy, suite: suite, out: out, gauge: noGauge{},
 		byTag: map[link.Tag]*Group{}, links: map[link.ID]*Peer{},
 		self:  address{started: now, movedAt: mono.LongAgo},
 		heard: mono.LongAgo, ticked: now, recheckAt: mono.Never,

@@ -10,13 +10,6 @@ import (
 	"kestrel.example/skein/internal/proto/mono"
 )
 
-// stampEvery is the least time between timestamps on one link's payloads: 160 bit/s. A carrier must learn
-// of a queue sooner, since all wait for it.
-const stampEvery, carrierStampEvery = 400 * time.Millisecond, 150 * time.Millisecond
-
-// alarming is the queue on the way here at which a stamp is echoed at once, in a packet of its own.
-const alarming = 100 * time.Millisecond
-
 type phase uint8
 
 const (
@@ -56,7 +49,7 @@ type Peer struct {
 	probeAt mono.Time // when the next ping is due; Never unless the link is under suspicion
 	stampAt mono.Time
 	timing  link.Timing
-	stamps  stamps
+	asks    bool // its next packet asks for an echo at once
 
 	// Key is the key that the neighbour gave. Only its membership is proven.
 	Key      wire.Key
@@ -86,11 +79,8 @@ func NewPeer(slot int, rtt time.Duration) *Peer {
 	return p
 }
 
-// Queues returns how far the latest round trip was above the least, on the way out and on the way here.
-func (p *Peer) Queues() (out, in time.Duration) { return p.timing.Queue(), p.timing.InwardQueue() }
-
-// Standing returns the lesser of that, both ways together, for the last two round trips.
-func (p *Peer) Standing() time.Duration { return p.timing.Standing() }
+// Gone reports whether the link has been closed.
+func (p *Peer) Gone() bool { return p.group != nil && p.phase != up }
 
 // MinRTT returns the least round trip seen.
 func (p *Peer) MinRTT() time.Duration { return p.timing.MinRTT }
@@ -131,19 +121,8 @@ func (g *Group) seal(now mono.Time, p *Peer, r route, control bool, payload []by
 		return // the link falls silent, and is replaced like any dead one
 	}
 	f := link.Frame{State: g.state(), Control: control, Payload: payload}
-	g.node.odometer.count(now, len(payload)+PacketOverhead)
-	if now >= p.stampAt && len(payload)+link.StampSize <= MaxPayload {
-		f.Stamp, p.stampAt = p.timing.Stamp(now), now.Add(g.stampGap(p))
-		p.stamps.sent[f.Stamp.Sent%link.Serials] = tally{now, g.node.odometer.bytes}
-	}
+	g.stamp(now, p, r, &f)
 	g.node.out.Packet(r.addr, p.session.Seal(g.node.begin(r, p.id), f))
-}
-
-func (g *Group) stampGap(p *Peer) time.Duration {
-	if max(g.demand, p.demand) == Carrier {
-		return carrierStampEvery
-	}
-	return stampEvery
 }
 
 func (g *Group) control(now mono.Time, p *Peer, payload ...byte) {
@@ -162,12 +141,6 @@ func (g *Group) receiveOn(now mono.Time, p *Peer, from route, packet []byte) {
 		return
 	}
 	g.countArrival(advance)
-	if f.Stamp.Sent != 0 {
-		if p.timing.Observe(now, f.Stamp) {
-			p.stamps.echo(f.Stamp, &g.node.odometer)
-		}
-		g.node.rtt += (p.RTT() - g.node.rtt) / 8
-	}
 	g.hear(now, p)
 	if advance > 0 {
 		g.follow(now, p, from, f.State)
@@ -175,16 +148,15 @@ func (g *Group) receiveOn(now mono.Time, p *Peer, from route, packet []byte) {
 	if p.phase == answered {
 		g.establish(now, p)
 	}
+	if f.Stamp != 0 {
+		g.observeStamp(now, p, f)
+	}
 	switch {
 	case p.phase != up:
 	case f.Control:
 		g.receiveControl(now, p, f.Payload)
 	default:
 		g.handler.Receive(now, p, f.Payload)
-	}
-	// A neighbour that sends more than it gets, as a carrier does, would otherwise hear of its queue a second later.
-	if f.Stamp.Sent != 0 && !f.Control && p.phase == up && now >= p.stampAt && p.timing.InwardQueue() > alarming {
-		g.control(now, p)
 	}
 }
 

@@ -17,6 +17,7 @@ type Channel struct {
 	settings Settings
 
 	links neighbour.Set
+	queue *pace.Queue
 	store *store.Store
 	// woken is true if the app has connected this channel by itself.
 	woken bool
@@ -59,14 +60,16 @@ func (n *Node) openChannel(settings Settings) (*Channel, error) {
 	if len(seeds.Members)+len(seeds.Remembered) > 0 {
 		c.expectsUntil = now.Add(startWait)
 	}
-	c.links.Attach(n.mesh.Join(now, settings.Secret, seeds, (*listener)(c)))
+	group := n.mesh.Join(now, settings.Secret, seeds, (*listener)(c))
+	c.queue = n.scheduler.Open(group)
+	c.links.Attach(group, c.queue)
 	n.channels = append(n.channels, c)
 	c.touch()
 	return c, nil
 }
 
 // out returns where the channel's parts queue their frames.
-func (c *Channel) out() pace.Sender { return (*neighbour.Sender)(&c.links) }
+func (c *Channel) out() pace.Sender { return c.queue }
 
 // now returns the time of the input that is being handled.
 func (c *Channel) now() mono.Time { return c.links.Now }
@@ -76,6 +79,7 @@ func (c *Channel) peers() []*mesh.Peer { return c.links.Group().Peers() }
 
 func (c *Channel) close() error {
 	c.left = true
+	c.queue.Close()
 	c.failSends(ErrLeft)
 	return c.store.Close()
 }
@@ -99,7 +103,7 @@ func (c *Channel) emit(e Event) {
 }
 
 func (c *Channel) deadline() mono.Time {
-	return min(c.keepingDeadline(), c.carryingDeadline(), c.fetchingDeadline(), c.links.Deadline(), c.upkeep.due)
+	return min(c.keepingDeadline(), c.carryingDeadline(), c.fetchingDeadline(), c.upkeep.due)
 }
 
 func (c *Channel) tick() {
@@ -109,5 +113,4 @@ func (c *Channel) tick() {
 	c.tickCarrying()
 	c.tickKeeping()
 	c.tickFetching()
-	c.links.Tick()
 }

@@ -28,6 +28,7 @@ func (l *listener) Down(_ mono.Time, peer *mesh.Peer) {
 	if c.left {
 		return
 	}
+	c.queue.Down(peer)
 	link := c.links.Of(peer)
 	c.links.Remove(link)
 	c.downFetching(link)

@@ -24,6 +24,7 @@ import (
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/proto/neighbour"
+	"kestrel.example/skein/internal/proto/pace"
 	"kestrel.example/skein/internal/store/disk"
 )
 
@@ -49,11 +50,12 @@ type Config struct {
 
 // Node is one member of any number of channels, behind one socket.
 type Node struct {
-	config   Config
-	key      ed25519.PrivateKey
-	port     neighbour.Port
-	mesh     *mesh.Node
-	channels []*Channel
+	config    Config
+	key       ed25519.PrivateKey
+	port      neighbour.Port
+	mesh      *mesh.Node
+	scheduler *pace.Scheduler
+	channels  []*Channel
 	// departing holds the channels that the app has left, until their outboxes are empty.
 	departing []*Channel
 	asleep    bool
@@ -66,8 +68,8 @@ type Node struct {
 
 // Open starts a node on a folder, and rejoins the channels stored there.
 func Open(now mono.Time, config Config) (*Node, error) {
-	n := &Node{config: config, due: mono.Never}
-	n.port = neighbour.Port{Now: now, Rand: rand.New(config.Rand), Codec: config.Codec, Trace: config.Trace}
+	n := &Node{config: config, scheduler: pace.New(config.Trace), due: mono.Never}
+	n.port = neighbour.Port{Now: now, Rand: rand.New(config.Rand), Codec: config.Codec}
 	var err error
 	if n.key, err = loadKey(config); err != nil {
 		return nil, fmt.Errorf("node key: %w", err)
@@ -77,7 +79,7 @@ func Open(now mono.Time, config Config) (*Node, error) {
 		return nil, err
 	}
 	n.mesh = mesh.NewNode(now, n.Key(), n.port.Rand, config.Rand, cmp.Or[link.Suite](config.Suite, link.Secure{}), (*socket)(n))
-	n.port.Gauge = n.mesh.Uplink
+	n.mesh.SetGauge(n.scheduler)
 	for _, settings := range stored {
 		if _, err := n.openChannel(settings); err != nil {
 			return nil, errors.Join(err, n.Close(now))
@@ -91,7 +93,9 @@ func Open(now mono.Time, config Config) (*Node, error) {
 // socket is the node as the mesh sends through it.
 type socket Node
 
-func (s *socket) Packet(to netip.AddrPort, data []byte) { s.config.Out.Packet(to, data, s.port.Cargo) }
+func (s *socket) Packet(to netip.AddrPort, data []byte) {
+	s.config.Out.Packet(to, data, s.scheduler.Cargo())
+}
 
 // Key returns the node's public key.
 func (n *Node) Key() wire.Key { return wire.KeyOf(n.key) }
@@ -180,7 +184,7 @@ func (n *Node) Receive(now mono.Time, from netip.AddrPort, data []byte) {
 }
 
 // Deadline returns when Tick is next due.
-func (n *Node) Deadline() mono.Time { return min(n.due, n.mesh.Deadline()) }
+func (n *Node) Deadline() mono.Time { return min(n.due, n.mesh.Deadline(), n.scheduler.Deadline()) }
 
 // Tick does what is due.
 func (n *Node) Tick(now mono.Time) {
@@ -203,12 +207,13 @@ func (n *Node) Tick(now mono.Time) {
 func (n *Node) SetMetered(now mono.Time, metered bool) {
 	n.port.Now, n.port.Metered = now, metered
 	n.mesh.SetMetered(metered)
+	n.scheduler.SetMetered(metered)
 	n.settle()
 }
 
 // NetworkChanged tells all neighbours the node's new address at once.
 func (n *Node) NetworkChanged(now mono.Time) {
-	n.port.NetworkChanged()
+	n.scheduler.NetworkChanged(now)
 	n.tellMesh(now, n.mesh.NetworkChanged)
 }
 
@@ -219,7 +224,7 @@ func (n *Node) tellMesh(now mono.Time, call func(mono.Time)) {
 }
 
 // settle ends the handling of an input. It runs what the input made due in the channels that it
-// touched, and sends the last packet.
+// touched, and sends what the uplink has room for.
 func (n *Node) settle() {
 	for i := 0; i < len(n.touched); i++ { //nolint:intrange // the list may grow meanwhile
 		c := n.touched[i]
@@ -239,5 +244,5 @@ func (n *Node) settle() {
 	}
 	n.touched = n.touched[:0]
 	n.finishDepartures(n.port.Now)
-	n.port.Flush()
+	n.scheduler.Flush(n.port.Now)
 }

@@ -30,6 +30,9 @@ func (b *Bucket) Spend(now mono.Time, limit Limit, amount int) {
 	b.used += float64(amount)
 }
 
+// Reset leaves the bucket owing debt, whatever it held.
+func (b *Bucket) Reset(now mono.Time, limit Limit, debt float64) { b.used, b.at = limit.Burst+debt, now }
+
 // Take spends amount if anything is left, and reports whether it did.
 func (b *Bucket) Take(now mono.Time, limit Limit, amount int) bool {
 	if b.Left(now, limit) <= 0 {

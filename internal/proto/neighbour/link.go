@@ -1,16 +1,17 @@
 package neighbour
 
 import (
+	"cmp"
 	"time"
 
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/pace"
 )
 
-// A frame that is in no hurry waits at most laterBy, which is just over the usual time between two stripes,
-// among at most maxLater bytes of such frames.
-const laterBy, maxLater = 110 * time.Millisecond, 128
+// laterBy is how long a frame that is in no hurry waits: just over the usual time between two stripes.
+const laterBy = 110 * time.Millisecond
 
 // Link is one neighbour in one channel.
 type Link struct {
@@ -23,9 +24,6 @@ type Link struct {
 	Order frame.Order
 
 	set *Set
-	// later holds frames that wait for a packet to share, until laterAt.
-	later   []byte
-	laterAt mono.Time
 }
 
 // Spent reports whether the neighbour has no upload to spare.
@@ -34,8 +32,14 @@ func (l *Link) Spent() bool { return l.Order.Flags&frame.OrderSpent != 0 }
 // Uplink returns the bytes a second that the neighbour says its uplink has carried, or 0.
 func (l *Link) Uplink() float64 { return l.Order.Flags.Uplink() }
 
-// Put adds a frame to the packet for l. Frames put on one link in a row share a packet.
-func (l *Link) Put(frame []byte) { l.set.put(l, frame) }
+// Put queues a frame for l.
+func (l *Link) Put(frame []byte) { l.put(pace.Terms{}, frame) }
+
+func (l *Link) put(terms pace.Terms, frame []byte) {
+	s := l.set
+	terms.Life, terms.Apart, s.apart = cmp.Or(terms.Life, time.Second), s.apart, false
+	s.Out.Send(s.Now, l.Peer, terms, frame)
+}
 
 // Fed reports whether a stripe of each bundle goes to l.
 func (l *Link) Fed() bool { return l.set.Lazy && l.Order.Stripes != 0 }
@@ -53,31 +57,25 @@ func (l *Link) Rides() (ways int) {
 
 // PutLater is Put for a small frame that is in no hurry. If l is fed, the frame waits for the next stripe.
 func (l *Link) PutLater(frame []byte) {
-	s := l.set
-	if !l.Fed() || len(l.later)+len(frame) > maxLater {
+	if l.Fed() {
+		l.put(pace.Terms{Linger: laterBy}, frame)
+	} else {
 		l.Put(frame)
-		return
 	}
-	if len(l.later) == 0 {
-		l.laterAt = s.Now.Add(laterBy)
-	}
-	l.later, s.laterAt = append(l.later, frame...), min(s.laterAt, l.laterAt)
 }
 
 // Hurry sends the frames that wait for l.
-func (l *Link) Hurry() {
-	if len(l.later) > 0 {
-		l.Put(nil)
-	}
-}
+func (l *Link) Hurry() {}
 
 // PutPiece is Put for an encoded frame that holds p.
 func (l *Link) PutPiece(encoded []byte, p frame.Piece) {
-	port := l.set.Port
-	port.put(l, encoded)
-	if port.Trace {
-		port.loaded = append(port.loaded, Cargo{ID: p.ID, Bytes: len(p.Data)})
+	class := pace.Relay
+	if l.set.serving {
+		class = pace.History
+	} else if frame.Kind(encoded[0]) == frame.KindPiece {
+		class = pace.Answer
 	}
+	l.put(pace.Terms{Class: class, Cargo: Cargo{ID: p.ID, Bytes: len(p.Data)}}, encoded)
 }
 
 // Mask is a set of links, by slot.

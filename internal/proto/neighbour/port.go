@@ -48,16 +48,10 @@ type Port struct {
 	Cutter piece.Cutter
 	// Metered says that the member should relay as little as it can.
 	Metered bool
-	// Trace turns on Cargo.
-	Trace bool
-	// Cargo describes the packet that is being sent.
-	Cargo []Cargo
 
-	uplink
 	scratch []byte
-	packet  []byte
-	loaded  []Cargo
-	link    *Link
+	// apart keeps the next frame out of the packet of the one before.
+	apart bool
 }
 
 // Scratch returns an empty buffer to encode one frame in. It is valid until the next call.
@@ -68,25 +62,5 @@ func (p *Port) Scratch() []byte {
 	return p.scratch
 }
 
-// Flush sends the packet being filled, if any.
-func (p *Port) Flush() {
-	if p.link == nil {
-		return
-	}
-	link := p.link
-	p.link, p.Cargo = nil, p.loaded
-	if len(link.later) > 0 && len(p.packet)+len(link.later) <= mesh.MaxPayload {
-		p.packet, link.later = append(p.packet, link.later...), link.later[:0]
-		link.set.planLater()
-	}
-	link.set.spend(len(p.packet))
-	link.set.group.Send(p.Now, link.Peer, p.packet)
-	p.packet, p.loaded, p.Cargo = p.packet[:0], p.loaded[:0], nil
-}
-
-func (p *Port) put(link *Link, frame []byte) {
-	if link != p.link || len(p.packet)+len(frame) > mesh.MaxPayload {
-		p.Flush()
-	}
-	p.link, p.packet = link, append(p.packet, frame...)
-}
+// Flush keeps the next frame out of the packet of the one before.
+func (p *Port) Flush() { p.apart = true }

@@ -10,8 +10,7 @@ import (
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
-	"kestrel.example/skein/internal/proto/flow"
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/pace"
 )
 
 // Set is the links of one channel.
@@ -27,16 +26,18 @@ type Set struct {
 	// Lazy says that packets go to most neighbours many times a second.
 	Lazy bool
 
-	jam     jam
-	laterAt mono.Time
+	// Out is where the channel's frames are queued.
+	Out *pace.Queue
+
+	stream  float64
+	serving bool // history, from HistoryAt to SentHistory
 	group   *mesh.Group
-	own     flow.Bucket // its own part of the allowance
 	slots   Table[*Link]
 }
 
 // Attach gives s the group that it sends through.
-func (s *Set) Attach(group *mesh.Group) {
-	s.group, s.Colour, s.laterAt = group, group.Colour(), mono.Never
+func (s *Set) Attach(group *mesh.Group, out *pace.Queue) {
+	s.group, s.Colour, s.Out = group, group.Colour(), out
 }
 
 // Delay returns about how much PutLater adds to a question and its answer.
@@ -47,45 +48,16 @@ func (s *Set) Delay() time.Duration {
 	return 0
 }
 
-// Deadline returns when Tick is next due.
-func (s *Set) Deadline() mono.Time { return s.laterAt }
-
-// Tick sends the frames that have waited long enough.
-func (s *Set) Tick() {
-	if s.laterAt > s.Now {
-		return
-	}
-	for _, link := range s.All {
-		if len(link.later) > 0 && link.laterAt <= s.Now {
-			s.Flush() // the packet being filled may be for link, and full
-			link.Hurry()
-			s.Flush()
-		}
-	}
-	s.planLater()
-}
-
-// planLater sets the deadline by the frames that still wait, so that those that have left wake nobody.
-func (s *Set) planLater() {
-	s.laterAt = mono.Never
-	for _, link := range s.All {
-		if len(link.later) > 0 {
-			s.laterAt = min(s.laterAt, link.laterAt)
-		}
-	}
-}
-
 // Group returns the group that s sends through.
 func (s *Set) Group() *mesh.Group { return s.group }
 
 // Post sends frames in a letter, to a member that need not be a neighbour. Pieces are those in the frames.
 func (s *Set) Post(to netip.AddrPort, frames []byte, pieces ...frame.Piece) {
-	for i := 0; s.Trace && i < len(pieces); i++ {
-		s.Cargo = append(s.Cargo, Cargo{ID: pieces[i].ID, Bytes: len(pieces[i].Data)})
+	terms := pace.Terms{Life: time.Second, Apart: true}
+	if len(pieces) > 0 {
+		terms.Class, terms.Cargo = pace.Publish, Cargo{ID: pieces[0].ID, Bytes: len(pieces[0].Data)}
 	}
-	s.spend(len(frames) + mesh.LetterOverhead - PacketOverhead)
-	s.group.Post(s.Now, to, frames)
-	s.Cargo = nil
+	s.Out.Post(s.Now, to, terms, frames)
 }
 
 // Add makes a link for a peer that came up.
@@ -98,9 +70,6 @@ func (s *Set) Add(peer *mesh.Peer) *Link {
 
 // Remove forgets a link, with any frames that wait for it.
 func (s *Set) Remove(link *Link) {
-	if s.link == link {
-		s.link, s.packet, s.loaded = nil, s.packet[:0], s.loaded[:0]
-	}
 	s.All = slices.DeleteFunc(s.All, func(l *Link) bool { return l == link })
 	s.slots.Reset(link)
 }

@@ -58,6 +58,9 @@ type Sender interface {
 	Wait(now mono.Time, class Class) time.Duration
 	// Uplink returns what is known of the node's uplink.
 	Uplink() Uplink
+	// Probe finds out whether the uplink carries so many bytes a second, unless that is known. It sends a few
+	// bursts of padding over this channel's links, and Uplink shows the result within a second or two.
+	Probe(now mono.Time, rate float64)
 }
 
 // Uplink describes a node's uplink, in bytes a second on the wire.

@@ -29,6 +29,8 @@ type Sender struct {
 	Waits [pace.History + 1]time.Duration
 	// Link is what Uplink returns, unless it is zero.
 	Link pace.Uplink
+	// Probed is the rate of the last Probe.
+	Probed float64
 }
 
 // Send implements pace.Sender.
@@ -62,6 +64,9 @@ func (s *Sender) Uplink() pace.Uplink {
 	}
 	return s.Link
 }
+
+// Probe implements pace.Sender.
+func (s *Sender) Probe(_ mono.Time, rate float64) { s.Probed = rate }
 
 // Take returns the frames that wait, as if they had left.
 func (s *Sender) Take() []Frame {

@@ -1,0 +1,97 @@
+package pace
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+const (
+	// grain is how finely sending is recorded, and mostTallies how much of it: over a second on a phone.
+	grain, mostTallies = 4 * time.Millisecond, 256
+	// tallyLife is longer than any queue.
+	tallyLife = 8 * time.Second
+)
+
+// tally is how many bytes had been sent before a packet. The count wraps.
+type tally struct {
+	at    mono.Time
+	bytes uint32
+	// For a stamped packet, link is one more than its link's slot, and size is its own bytes.
+	link, size uint16
+}
+
+// odometer records the latest sending on a line, so that an echo can be set against what went before its stamp.
+type odometer struct {
+	tallies []tally // oldest first
+	bytes   uint32
+	marked  tally // the last of a stamped packet
+}
+
+// count records a packet.
+func (o *odometer) count(now mono.Time, bytes int) {
+	if len(o.tallies) == 0 || now.Sub(o.tallies[len(o.tallies)-1].at) >= grain {
+		o.add(tally{at: now, bytes: o.bytes})
+	}
+	o.bytes += uint32(bytes)
+}
+
+// mark records a stamped packet, so that find finds it.
+func (o *odometer) mark(now mono.Time, slot, bytes int) {
+	o.marked = tally{now, o.bytes, uint16(slot + 1), uint16(bytes)}
+	o.add(o.marked)
+	o.bytes += uint32(bytes)
+}
+
+func (o *odometer) add(t tally) {
+	if n := len(o.tallies); n > 0 && t.at.Sub(o.tallies[n-1].at) > tallyLife {
+		o.tallies = nil
+	} else if n == cap(o.tallies) {
+		o.tallies = slices.Delete(o.tallies, 0, max(o.firstFrom(t.at.Add(-tallyLife)), n-mostTallies*7/8))
+	}
+	o.tallies = append(o.tallies, t)
+}
+
+func (o *odometer) firstFrom(at mono.Time) int {
+	i, _ := slices.BinarySearchFunc(o.tallies, at, func(t tally, at mono.Time) int { return cmp.Compare(t.at, at) })
+	return i
+}
+
+// find returns the record up to and including the stamp that was sent on a link in the tick from sent, or nil.
+func (o *odometer) find(sent mono.Time, slot int) past {
+	for i := o.firstFrom(sent); i < len(o.tallies) && o.tallies[i].at.Sub(sent) < link.Tick; i++ {
+		if o.tallies[i].link == uint16(slot+1) {
+			return o.tallies[:i+1]
+		}
+	}
+	return nil
+}
+
+// past is a record of sending that ends in a stamped packet.
+type past []tally
+
+// sent returns the count of bytes once the stamped packet had gone.
+func (p past) sent() uint32 { return p[len(p)-1].bytes + uint32(p[len(p)-1].size) }
+
+// explain sets a stamp's wait against what was sent before it. A packet leaves only after all that went before,
+// so the line carried the bytes of any time w before the stamp within w + waited. The greatest such rate is a
+// lower bound on the line's, and is exact if the line was busy throughout. Backlog is the wait that a line of
+// the known rate would have caused.
+func (p past) explain(waited time.Duration, known float64) (rate float64, backlog time.Duration) {
+	at, sent, seconds := p[len(p)-1].at, p.sent(), 0.0
+	for _, t := range slices.Backward(p) {
+		w := at.Sub(t.at)
+		if w > max(time.Second, 4*waited) {
+			break
+		}
+		bytes := float64(sent - t.bytes)
+		rate = max(rate, bytes*float64(time.Second)/float64(w+waited))
+		seconds = max(seconds, bytes/known-float64(w)/float64(time.Second))
+	}
+	return rate, duration(seconds)
+}
+
+func duration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }

@@ -1,0 +1,81 @@
+package pace
+
+import (
+	"slices"
+
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+// packet is the packet being filled.
+type packet struct {
+	data   []byte
+	frames []*frame
+	cargo  []Cargo
+}
+
+// takes reports whether f fits, and need not be kept apart from a frame in the packet. An oversized frame goes alone.
+func (p *packet) takes(f *frame, room int) bool {
+	return len(p.frames) == 0 || len(p.data)+len(f.data) <= room &&
+		!slices.ContainsFunc(p.frames, func(other *frame) bool { return other.born == f.born && other.turn != f.turn })
+}
+
+// serve gives o its turn in a class. It sends one packet, which begins with that class's oldest frame and is
+// filled with whatever else waits for the receiver. It returns the bytes sent, on the wire.
+func (s *Scheduler) serve(now mono.Time, o *outlet, class Class) (bytes int) {
+	q, p := o.queue, &s.packet
+	if path := s.paths[o.peer]; path != nil && o.heldUntil == 0 && path.bucket.Left(now, path.pace()) <= 0 {
+		path.held = true
+		q.hold(o, path.bucket.Refilled(now, path.pace()))
+	}
+	if o.ready(class) {
+		s.fill(now, o, class)
+	}
+	if len(p.frames) > 0 {
+		for list := range lingering + 1 {
+			if o.lists[list].head != nil && list != class && (o.ready(list) || list == lingering) {
+				s.fill(now, o, list)
+			}
+		}
+		bytes = s.transmit(now, o)
+	}
+	q.enrol(o, class)
+	q.settle(o)
+	return bytes
+}
+
+// fill moves frames from the front of a list to the packet, and drops those that are late.
+func (s *Scheduler) fill(now mono.Time, o *outlet, list Class) {
+	p := &s.packet
+	for f := o.lists[list].head; f != nil && (f.expires < now || p.takes(f, o.room())); f = o.lists[list].head {
+		if o.queue.remove(o, list, nil, f); f.expires < now {
+			s.dropped++
+			f.free()
+			continue
+		}
+		p.data, p.frames = append(p.data, f.data...), append(p.frames, f)
+		if s.trace && f.cargo.Bytes > 0 {
+			p.cargo = append(p.cargo, f.cargo)
+		}
+	}
+}
+
+func (s *Scheduler) transmit(now mono.Time, o *outlet) (bytes int) {
+	p := &s.packet
+	if o.peer == nil {
+		o.queue.wire.Post(now, o.addr, p.data)
+		bytes = len(p.data) + mesh.LetterOverhead
+	} else {
+		o.queue.wire.Send(now, o.peer, p.data)
+		bytes = len(p.data) + mesh.PacketOverhead
+	}
+	for _, f := range p.frames {
+		f.free()
+	}
+	clear(p.frames)
+	p.data, p.frames, p.cargo = p.data[:0], p.frames[:0], p.cargo[:0]
+	return bytes
+}
+
+// Cargo describes the packet that is leaving, if the scheduler traces.
+func (s *Scheduler) Cargo() []Cargo { return s.packet.cargo }

@@ -1,0 +1,266 @@
+package pace
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/flow"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+// Scheduler decides what leaves a node, and when. Frames enter by the channels' queues, and leave in Flush, which
+// must follow every input and be called at Deadline. It is the mesh's Gauge.
+//
+// Live frames and history take turns by historyShare. Channels take equal turns in the live part, classes take
+// turns in a channel by their cost, and receivers take equal turns in a class.
+type Scheduler struct {
+	trace, metered bool
+
+	uplink line
+	// paths holds a controller for each link that has shown a queue of its own.
+	paths  map[*mesh.Peer]*path
+	trains trains
+	// wary counts what is sent against what the uplink has proved. Beyond that, history waits.
+	wary  flow.Bucket
+	usage nodeUsage
+
+	// first and last are the ends of the list of active channels.
+	first, last *Queue
+	activeCount int
+	history     ring
+	// owed is the bytes that history may send before live frames go on.
+	owed float64
+	// History has had to wait from backlogFrom to backlogAt.
+	backlogFrom, backlogAt mono.Time
+
+	// bytes counts all frames. Those that linger or are held are not in liveBytes or historyBytes.
+	bytes, liveBytes, historyBytes int
+	outlets                        int
+	dropped                        uint64
+
+	timers timers
+	due    mono.Time // when the backlog can move again
+	packet packet
+}
+
+// path is the way to one neighbour, beyond the uplink.
+type path struct {
+	line
+	busyAt mono.Time
+}
+
+// New returns a scheduler that knows nothing of its uplink. Trace turns on Cargo.
+func New(trace bool) *Scheduler {
+	s := &Scheduler{trace: trace, due: mono.Never, backlogAt: mono.LongAgo, trains: trains{due: mono.Never}}
+	s.NetworkChanged(0)
+	return s
+}
+
+// Open returns the queue of a channel whose packets leave by wire.
+func (s *Scheduler) Open(wire Wire) *Queue { return &Queue{scheduler: s, wire: wire} }
+
+// SetMetered holds the node to Allowance, and has it send no padding.
+func (s *Scheduler) SetMetered(metered bool) { s.metered = metered }
+
+// NetworkChanged forgets what the last uplink could carry.
+func (s *Scheduler) NetworkChanged(now mono.Time) {
+	s.uplink, s.paths = newLine(Allowance, uplinkTarget, witnesses), nil
+	s.trains.restart(now)
+}
+
+// Dropped returns how many frames were late, or found no room.
+func (s *Scheduler) Dropped() uint64 { return s.dropped }
+
+// Deadline returns when Flush is next due.
+func (s *Scheduler) Deadline() mono.Time {
+	due := min(s.due, s.trains.due)
+	if len(s.timers) > 0 {
+		due = min(due, s.timers[0].due)
+	}
+	return due
+}
+
+// Flush sends what the uplink has room for.
+func (s *Scheduler) Flush(now mono.Time) {
+	s.usage.advance(now)
+	for len(s.timers) > 0 && s.timers[0].due <= now {
+		s.timers[0].queue.wake(now, s.timers[0])
+	}
+	for s.due = mono.Never; s.first != nil || s.history.head != nil; {
+		pace := s.pace()
+		if s.uplink.bucket.Left(now, pace) <= 0 {
+			s.uplink.held, s.due = true, s.uplink.bucket.Refilled(now, pace)
+			break
+		}
+		if s.history.head != nil && s.historyGoes(now, pace) {
+			s.owed = max(s.owed-float64(s.serve(now, s.history.pop(History), History)), -mesh.MaxPayload)
+		} else if s.first != nil {
+			s.owed = min(s.owed+historyShare*float64(s.serveLive(now)), mesh.MaxPayload)
+		} else {
+			s.holdHistory(now, pace)
+			break
+		}
+	}
+	s.due = max(s.due, now.Add(quantum))
+	if s.trains.due <= now {
+		s.runTrains(now)
+	}
+}
+
+// pace returns the rate at which the node sends at most.
+func (s *Scheduler) pace() flow.Limit {
+	pace := s.uplink.pace()
+	if s.uplink.knee == 0 {
+		pace.Burst = pace.Rate * burstTime.Seconds()
+	}
+	if s.uplink.proven < roomy || s.metered {
+		allowed := max(Allowance, publishRoom*s.usage.published.rate(s.usage.epoch))
+		pace = flow.Limit{Rate: min(pace.Rate, allowed), Burst: min(pace.Burst, allowed*burstTime.Seconds())}
+	}
+	return pace
+}
+
+// waryPace returns what the node may send in all, and still send history. History can wait, so it finds the
+// uplink's limit from below, as in TCP's slow start.
+func (s *Scheduler) waryPace(now mono.Time) flow.Limit {
+	rate := daring * max(s.uplink.proven, surely)
+	if s.historyBytes > 0 && (now.Sub(s.backlogAt) > longHistory || now.Sub(s.backlogFrom) < longHistory) {
+		rate = min(rate, Allowance)
+	}
+	return flow.Limit{Rate: rate, Burst: max(leastQueued, rate*uplinkTarget.Seconds())}
+}
+
+// historyGoes reports whether it is history's turn. Beyond its share it leaves half a burst for live frames to come.
+func (s *Scheduler) historyGoes(now mono.Time, pace flow.Limit) bool {
+	if s.owed > 0 && (s.first == nil || s.uplink.held) {
+		return true
+	}
+	return s.first == nil && s.uplink.bucket.Left(now, pace) > pace.Burst/2 && s.wary.Left(now, s.waryPace(now)) > 0
+}
+
+func (s *Scheduler) holdHistory(now mono.Time, pace flow.Limit) {
+	if now.Sub(s.backlogAt) > epoch {
+		s.backlogFrom = now
+	}
+	pace.Burst /= 2
+	s.backlogAt, s.uplink.held = now, true
+	s.due = max(s.uplink.bucket.Refilled(now, pace), s.wary.Refilled(now, s.waryPace(now)))
+}
+
+func (s *Scheduler) activate(q *Queue) {
+	if q.active {
+		return
+	}
+	if q.active, q.behind = true, nil; s.first == nil {
+		s.first = q
+	} else {
+		s.last.behind = q
+	}
+	s.last = q
+	s.activeCount++
+}
+
+// serveLive gives the next channel a turn, by deficit round robin. It returns the bytes sent.
+func (s *Scheduler) serveLive(now mono.Time) (bytes int) {
+	q := s.first
+	class, ok := q.nextClass()
+	if ok && (q.credit >= 0 || q.behind == nil) {
+		bytes = s.serve(now, q.rings[class].pop(class), class)
+		q.clock = max(q.clock, q.spent[class])
+		q.spent[class] += cost[class] * int64(bytes)
+		q.credit = max(q.credit, 0) - bytes
+		s.usage.send(&q.usage, bytes)
+		if q.rings != ([History]ring{}) {
+			return bytes
+		}
+		ok = false
+	}
+	s.first, q.active, q.credit = q.behind, false, min(q.credit, 0)+mesh.MaxPayload
+	if s.activeCount--; ok {
+		s.activate(q)
+	}
+	return bytes
+}
+
+// admits reports whether there is room for another frame of a class for o.
+func (s *Scheduler) admits(o *outlet, class Class) bool {
+	if s.bytes < leastRoom {
+		return true
+	}
+	room := max(leastRoom, int(s.pace().Rate*queueTime.Seconds()))
+	return s.bytes < room || s.bytes < 2*room && o.lists[class].bytes+o.lists[lingering].bytes < room/(2*s.outlets)
+}
+
+// waitFor returns how long a bucket takes to let so many bytes through.
+func waitFor(now mono.Time, bucket flow.Bucket, pace flow.Limit, bytes int) time.Duration {
+	return duration(max(0, float64(bytes)-bucket.Left(now, pace)) / pace.Rate)
+}
+
+// Watches implements mesh.Gauge. Prompt echoes are worth their packets while the node sends more than it has
+// proved, or near a limit that it has met.
+func (s *Scheduler) Watches(now mono.Time, p *mesh.Peer) bool {
+	if path := s.paths[p]; path != nil && path.mayAsk(now) {
+		return true
+	}
+	l := &s.uplink
+	if !l.mayAsk(now) {
+		return false
+	}
+	wary := s.waryPace(now)
+	wary.Burst /= 2
+	return waitFor(now, s.wary, wary, 0) > 0 || l.held && l.limit <= s.pace().Rate
+}
+
+// Sent implements mesh.Gauge. The mesh's own packets count against the rate, but never wait.
+func (s *Scheduler) Sent(now mono.Time, p *mesh.Peer, bytes int, stamp link.Stamp) {
+	s.uplink.sent(now, p, bytes, stamp)
+	borrow(now, &s.uplink.bucket, s.pace(), bytes)
+	borrow(now, &s.wary, s.waryPace(now), bytes)
+	if path := s.paths[p]; path != nil {
+		path.sent(now, p, bytes, stamp)
+		borrow(now, &path.bucket, path.pace(), bytes)
+	}
+}
+
+// borrow spends bytes, unless the debt is as great as the burst already. So frames never starve behind the mesh.
+func borrow(now mono.Time, bucket *flow.Bucket, pace flow.Limit, bytes int) {
+	if bucket.Left(now, pace) > -pace.Burst {
+		bucket.Spend(now, pace, bytes)
+	}
+}
+
+// Echoed implements mesh.Gauge.
+func (s *Scheduler) Echoed(now mono.Time, p *mesh.Peer, sample link.Sample) {
+	if backlog, cut := s.uplink.echoed(now, p, sample); cut {
+		s.uplink.bucket.Reset(now, s.pace(), backlog)
+		s.trains.retry(now)
+	}
+	s.echoedOnPath(now, p, sample)
+}
+
+func (s *Scheduler) echoedOnPath(now mono.Time, p *mesh.Peer, sample link.Sample) {
+	w, queued := s.paths[p], sample.Queue-s.uplink.jitter.luck(witnesses) > pathTarget
+	switch {
+	case w == nil && !queued:
+		return
+	case w == nil:
+		if s.paths == nil {
+			s.paths = map[*mesh.Peer]*path{}
+		}
+		w = &path{line: newLine(daring*s.uplink.limit, pathTarget, 1)}
+		s.paths[p] = w
+	case !queued && !w.held && now.Sub(w.busyAt) > forgetPath:
+		delete(s.paths, p)
+		return
+	}
+	if queued || w.held {
+		w.busyAt = now
+	}
+	if s.uplink.stands(sample.Sent) {
+		return
+	}
+	if backlog, cut := w.echoed(now, p, sample); cut {
+		w.bucket.Reset(now, w.pace(), backlog)
+	}
+}
