@@ -54,6 +54,7 @@ func simulate(t *testing.T, o Options, text string) *report.Report {
 	if err != nil {
 		t.Fatal(err)
 	}
+	s.Seed += *seedOffset
 	rep, err := Run(t.Context(), s, o)
 	if err != nil {
 		t.Fatal(err)

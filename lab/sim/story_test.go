@@ -70,6 +70,7 @@ func newStory(t *testing.T, set setting) *story {
 	if err != nil {
 		t.Fatal(err)
 	}
+	set.seed += *seedOffset
 	sc.Seed, sc.Participants, sc.Introducers = set.seed, max(set.phones, 12), 1
 	if set.noLoss {
 		sc.Network.LossIn = scenario.Range[float64]{}
