@@ -2,6 +2,7 @@ package sim
 
 import (
 	"crypto/ed25519"
+	"net/netip"
 	"slices"
 	"sync"
 	"testing"
@@ -12,7 +13,7 @@ import (
 	"kestrel.example/skein/lab/fixture"
 )
 
-// deepHistory is a phone that holds more heights than a member that joins from now fetches.
+// deepHistory is a phone that holds a long history of single messages.
 var deepHistory = sync.OnceValue(func() copyOfPhone {
 	return phoneWith(storyCodec, fixture.Pack(storySecret.Channel(), 1, func(yield func(ed25519.PrivateKey, []byte) bool) {
 		for i := 0; i < 5000 && yield(historian, []byte("old news")); i++ {
@@ -26,7 +27,7 @@ func (s *story) joinFromNow() *person {
 	p := s.newcomer()
 	p.invite.FromNow = true
 	p.restart()
-	s.within(time.Minute, "its log has begun", func() bool { return p.status().Floor > 0 })
+	s.within(time.Minute, "its log has begun", func() bool { return p.status().Floor > 0 && p.status().Synced })
 	return p
 }
 
@@ -53,7 +54,7 @@ func TestMemberThatJoinsFromNowGetsWhatAuthorsWhoAreBehindWriteLater(t *testing.
 	s.expect(err == nil && len(page) == 3, "paging back stops where his log begins: %d, %v", len(page), err)
 }
 
-func TestMemberThatJoinsFromNowCountsWhatIsWrittenTooFarBehind(t *testing.T) {
+func TestMemberThatJoinsFromNowGetsWhatANewcomerToALongHistoryWrites(t *testing.T) {
 	for _, present := range []bool{true, false} {
 		s := newStory(t, setting{})
 		alice := s.newcomer()
@@ -75,8 +76,8 @@ func TestMemberThatJoinsFromNowCountsWhatIsWrittenTooFarBehind(t *testing.T) {
 		if !present {
 			bob.restart()
 		}
-		bob.hears(time.Minute, reply)
-		s.expect(!bob.has(early) && bob.status().Skipped == 1, "Bob is told of the one that he will not get: %d", bob.status().Skipped)
+		bob.hears(time.Minute, early, reply)
+		s.expect(len(bob.log) == 3 && bob.status().Skipped == 0, "Bob has no history, and skipped nothing new: %d", bob.status().Skipped)
 	}
 }
 
@@ -87,7 +88,7 @@ func TestMemberThatJoinsFromNowKeepsItsOwnMessagesInOrder(t *testing.T) {
 	bob := s.newcomer()
 	bob.invite.FromNow = true
 	bob.restart()
-	first := bob.say("written with nothing to cite, so below his own floor")
+	first := bob.say("written with nothing to cite, so under the history that he skips")
 	s.within(time.Minute, "it is confirmed", func() bool { return bob.status().Outbox == 0 })
 	bob.kill()
 	bob.restart()
@@ -95,5 +96,35 @@ func TestMemberThatJoinsFromNowKeepsItsOwnMessagesInOrder(t *testing.T) {
 
 	alice.hears(time.Minute, first, second)
 	page, err := alice.channel.Read(alice.channel.First(), make([]store.Entry, 0, 6000))
-	s.expect(err == nil && slices.Contains(page[len(page)-1].Message.Deps, first), "the second cites the first, which no head of Bob's covers")
+	s.expect(err == nil && slices.Contains(page[len(page)-1].Message.Deps, first), "the second cites the first")
+}
+
+func TestMemberThatJoinsABusyChannelFromNowGetsAllThatFollows(t *testing.T) {
+	s := newStory(t, setting{phones: 16})
+	people := s.gather(12)
+	s.chatter(busyRate, people...)
+	s.wait(20 * time.Second)
+	before := len(s.saved)
+	bob := s.newcomer()
+	bob.invite.FromNow = true
+	bob.restart()
+	s.within(10*time.Second, "Bob has a neighbour", func() bool { return len(bob.status().Neighbours) > 0 })
+	owed := len(s.saved)
+	s.wait(10 * time.Second)
+	s.hush()
+	bob.hears(10*time.Second, s.saved[owed:]...)
+	s.expect(!bob.has(s.saved[before/2]) && bob.status().Skipped == 0, "he has no history, and no gap: %d", bob.status().Skipped)
+}
+
+func TestHistoryReachesANewcomerThroughAMemberThatSkippedIt(t *testing.T) {
+	s := newStory(t, setting{noIntroducer: true})
+	alice := s.newcomer()
+	alice.restore(deepHistory())
+	between := s.joinFromNow()
+	newcomer := s.newcomer()
+	s.reaches = func(from, to int) bool { return from == between.index || to == between.index }
+	newcomer.invite.Members = []netip.AddrPort{between.socketAddr()}
+	newcomer.restart()
+	s.within(3*time.Minute, "the newcomer has it all", func() bool { return len(newcomer.log) == len(alice.log) })
+	s.expect(newcomer.alarms == 0 && newcomer.status().Floor == 0, "nothing was missing or given up")
 }

@@ -2,12 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/engine"
 )
 
 const storageCap = 256 << 10
@@ -47,7 +47,7 @@ func TestStorageCapBoundsTheDiskAndLateMembersAreToldWhatIsGone(t *testing.T) {
 	}
 }
 
-func TestMessageTooOldForEveryNeighbourStaysSavedAndHoldsUpNoOther(t *testing.T) {
+func TestMessageFromBeforeEverybodysFloorArrives(t *testing.T) {
 	s := newStory(t, setting{})
 	s.invite.RetainBytes = storageCap
 	alice, bob, carol := s.trio()
@@ -60,9 +60,116 @@ func TestMessageTooOldForEveryNeighbourStaysSavedAndHoldsUpNoOther(t *testing.T)
 	s.heal()
 	carol.hears(time.Minute, last)
 	fresh := carol.say("out again")
-	s.within(10*time.Second, "her new message is confirmed", func() bool { return carol.state(fresh) == engine.StateConfirmed })
-	s.throughout(time.Minute, "the old one is kept, shown as stranded, and not confirmed", func() bool {
-		return carol.state(old) == engine.StateSaved && carol.status().Stranded == 1 && !bob.has(old)
+	s.within(10*time.Second, "both are read and confirmed", func() bool {
+		return alice.has(old, fresh) && bob.has(old, fresh) && carol.status().Outbox == 0
+	})
+	s.expect(bob.status().Skipped == 0, "Bob skipped nothing")
+}
+
+// forgetIDs has Alice write more than a member with a storage cap keeps even the IDs of.
+func forgetIDs(s *story, alice *person) {
+	s.Helper()
+	s.chatter(400, alice)
+	s.wait(50 * time.Second)
+	s.hush()
+	s.wait(5 * time.Second)
+}
+
+func TestMemberThatHasForgottenEvenTheIDsGetsEachNewMessageOnce(t *testing.T) {
+	s := newStory(t, setting{})
+	archive := s.join()
+	s.invite.RetainBytes = storageCap
+	alice, bob, away := s.trio()
+	first := away.say("see you")
+	s.allArrive(10 * time.Second)
+	backup := away.backUp()
+	away.kill()
+	forgetIDs(s, alice)
+	s.expect(!bob.channel.Holds(first) && bob.disk.Usage() < 3*storageCap, "Bob has trimmed, and his record of IDs is bounded: %d bytes", bob.disk.Usage())
+
+	// Each writes before it has caught up: a newcomer, one that was away, and the same key on an empty disk.
+	s.cut(away)
+	away.restore(backup)
+	newcomer := s.newcomer()
+	s.cut(newcomer)
+	newcomer.restart()
+	said := []wire.ID{newcomer.say("hello"), away.say("back again")}
+	s.heal()
+	bob.hears(time.Minute, said...)
+	s.cut(away)
+	away.restore(emptyPhone())
+	anew := away.say("new phone, same key")
+	s.heal()
+	archive.hears(time.Minute, anew)
+	bob.hears(time.Minute, anew, archive.say("welcome, all"))
+}
+
+func TestRestoredAuthorThatIsOlderThanTheRecordIsReportedByID(t *testing.T) {
+	s := newStory(t, setting{})
+	archive := s.join()
+	s.invite.RetainBytes = storageCap
+	alice, bob := s.pair()
+	backup := alice.backUp()
+	forgetIDs(s, alice)
+
+	s.cut(alice)
+	alice.restore(backup)
+	stale := alice.say("from an old backup")
+	s.heal()
+	archive.hears(time.Minute, stale)
+	bob.hears(time.Minute, archive.say("reply"))
+	bob.losePower()
+	bob.restart()
+	s.expect(!bob.has(stale) && slices.Contains(bob.status().Gaps, stale), "Bob is told of it, for good: %v", bob.status().Gaps)
+}
+
+func TestCarrierWithRetentionIsHeardAgainAfterAnOutage(t *testing.T) {
+	for seed := range int64(3) {
+		s := newStory(t, setting{seed: seed})
+		people := s.gather(8)
+		s.chatter(100, people...)
+		s.wait(10 * time.Second)
+		at := slices.IndexFunc(people, func(p *person) bool { return p.status().Carrying })
+		s.expect(at >= 0, "there is a carrier")
+		carrier, others := people[at], except(people, people[at])
+		carrier.retain(0, time.Hour)
+		s.chatter(100, others...)
+		s.wait(2 * time.Second)
+		s.cut(carrier)
+		s.wait(5 * time.Second)
+		s.hush()
+		s.wait(2 * time.Hour)
+		s.heal()
+		s.wait(20 * time.Minute)
+		others[0].hears(time.Hour, carrier.say("I am back"))
+		s.expect(carrier.status().Floor > 0, "it has trimmed since")
+	}
+}
+
+func TestFoldOfTrimmedHeadsIsServed(t *testing.T) {
+	s := newStory(t, setting{phones: 72})
+	people := s.gather(70)
+	s.invite.RetainAge = time.Hour
+	bob := s.join()
+	s.wait(10 * time.Second)
+	for _, p := range people {
+		s.cut(p)
+		p.say("written offline")
+	}
+	people[0].say("and another")
+	s.heal()
+	s.allArrive(10 * time.Minute)
+	s.wait(2 * time.Hour)
+	bob.say(strings.Repeat("x", wire.MaxPayload))
+	people[1].hears(10*time.Minute, bob.say("hello"))
+}
+
+// retain sets the limits of a member that has joined already.
+func (p *person) retain(bytes int64, age time.Duration) {
+	p.do(func() {
+		p.invite.RetainBytes, p.invite.RetainAge = bytes, age
+		_, err := p.node.Join(p.clock, p.invite)
+		p.story.expect(err == nil, "phone %d can change its limits: %v", p.index, err)
 	})
 }
 

@@ -4,49 +4,235 @@ import (
 	"encoding/binary"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/link"
 )
 
 // The frames that settle who holds what.
 const (
-	KindQuery   Kind = 8
-	KindReceipt Kind = 9
-	KindSearch  Kind = 10
+	KindQuery    Kind = 8
+	KindReceipt  Kind = 9
+	KindSearch   Kind = 10
+	KindHolder   Kind = 40
+	KindAskHeads Kind = 41
+	KindHeads    Kind = 42
+	KindAskCut   Kind = 43
+	KindCutPage  Kind = 44
 )
 
-// Search says that no member within Radius links of its sender holds ID.
-//
-//	radius[1] | ID
-type Search struct {
-	Radius uint8
-	ID     wire.ID
-}
-
-// Append appends the frame.
-func (s Search) Append(b []byte) []byte {
-	return wire.AppendID(append(b, byte(KindSearch), s.Radius), s.ID)
-}
-
-// ReadSearch reads the frame after its kind.
-func ReadSearch(r *wire.Reader) Search { return Search{r.Byte(), r.ID()} }
-
-// AppendQuery appends a frame that asks for a receipt for id, now or once it is true.
+// AppendQuery appends a frame that asks for a receipt for id, now or once there is one to give.
 //
 //	ID
 func AppendQuery(b []byte, id wire.ID) []byte { return wire.AppendID(append(b, byte(KindQuery)), id) }
 
-// Receipt says that its sender has delivered ID, and has it on disk. So it has delivered all that ID
-// depends on, from the height Floor up.
+// Receipt says that its sender has had ID on disk, or never will.
 //
-//	ID | floor
+//	ID | from | folder mark[2] | others*2 + skipped
 type Receipt struct {
-	ID    wire.ID
-	Floor uint64
+	ID wire.ID
+	// From is the height from which the sender has also had all that ID depends on.
+	From uint64
+	// Mark tells the sender's folder from others with its key.
+	Mark wire.FolderMark
+	// Others is how many members the sender has links to, up to MaxOthers.
+	Others int
+	// Skipped says that the sender has given ID up, or cannot tell whether it had it.
+	Skipped bool
 }
+
+// MaxOthers is where Receipt.Others stops counting.
+const MaxOthers = 63
 
 // Append appends the frame.
 func (f Receipt) Append(b []byte) []byte {
-	return binary.AppendUvarint(wire.AppendID(append(b, byte(KindReceipt)), f.ID), f.Floor)
+	b = append(binary.AppendUvarint(wire.AppendID(append(b, byte(KindReceipt)), f.ID), f.From), f.Mark[:]...)
+	return append(b, byte(f.Others<<1)|byte(bit(f.Skipped)))
 }
 
-// ReadReceipt reads what follows the kind.
-func ReadReceipt(r *wire.Reader) Receipt { return Receipt{r.ID(), r.Height()} }
+// ReadReceipt reads the frame after its kind.
+func ReadReceipt(r *wire.Reader) Receipt {
+	f := Receipt{ID: r.ID(), From: r.Height()}
+	r.Fill(f.Mark[:])
+	last := r.Count(2*MaxOthers + 1)
+	f.Others, f.Skipped = last>>1, last&1 != 0
+	return f
+}
+
+// Stance is what a member that cannot serve an ID knows of it.
+type Stance uint8
+
+const (
+	// Unaware says nothing either way.
+	Unaware Stance = iota
+	// Forgot means that the ID lies in history that the member no longer keeps.
+	Forgot
+	// NeverHad means that the member would know if it had had the ID, and will not go on without it.
+	NeverHad
+)
+
+// Search says that no member within Radius links of its sender holds ID.
+//
+//	radius | life | stance | ID
+type Search struct {
+	Radius int
+	// Life is how many more rounds the search is wanted for.
+	Life   int
+	Stance Stance
+	ID     wire.ID
+}
+
+// maxSearchCount bounds a radius, a life and a count of hops, each to one byte.
+const maxSearchCount = 127
+
+// Append appends the frame.
+func (s Search) Append(b []byte) []byte {
+	return wire.AppendID(append(b, byte(KindSearch), byte(s.Radius), byte(s.Life), byte(s.Stance)), s.ID)
+}
+
+// ReadSearch reads the frame after its kind.
+func ReadSearch(r *wire.Reader) Search {
+	return Search{r.Count(maxSearchCount), r.Count(maxSearchCount), Stance(r.Count(int(NeverHad))), r.ID()}
+}
+
+// Holder answers a Search: a member that is Hops links from the sender holds ID.
+//
+//	hops | ID | count, contacts
+type Holder struct {
+	Hops int
+	ID   wire.ID
+	// Way holds the sender's next neighbour towards that member, and then the member, as far as they can be dialled.
+	Way []link.Contact
+}
+
+// Append appends the frame.
+func (h Holder) Append(b []byte) []byte {
+	return link.AppendContacts(wire.AppendID(append(b, byte(KindHolder), byte(h.Hops)), h.ID), h.Way)
+}
+
+// ReadHolder reads the frame after its kind.
+func ReadHolder(r *wire.Reader) Holder {
+	return Holder{r.Count(maxSearchCount), r.ID(), link.ReadContacts(r, 2)}
+}
+
+// AskHeads asks for the receiver's heads that follow After.
+//
+//	serial | after
+type AskHeads struct {
+	Serial uint64
+	After  wire.ID
+}
+
+// Append appends the frame.
+func (a AskHeads) Append(b []byte) []byte {
+	b = binary.AppendUvarint(append(b, byte(KindAskHeads)), a.Serial)
+	if a.After == (wire.ID{}) {
+		return wire.AppendIDs(b, nil)
+	}
+	return wire.AppendIDs(b, []wire.ID{a.After})
+}
+
+// ReadAskHeads reads the frame after its kind.
+func ReadAskHeads(r *wire.Reader) AskHeads {
+	a := AskHeads{Serial: r.Uvarint()}
+	for _, id := range r.IDs(nil, 1) {
+		a.After = id
+	}
+	return a
+}
+
+// HeadsFlags qualify a Heads.
+type HeadsFlags uint8
+
+const (
+	// HeadsMore means that further heads follow the last of these.
+	HeadsMore HeadsFlags = 1 << iota
+	// HeadsBehind means that the sender knows of much that it has yet to fetch.
+	HeadsBehind
+	// HeadsSynced means that it has compared with its own neighbours since it woke.
+	HeadsSynced
+)
+
+// MaxHeads is the most IDs in a Heads: what fits one packet.
+const MaxHeads = 32
+
+// Heads answers the AskHeads of that serial.
+//
+//	serial | flags[1] | top | count, IDs
+type Heads struct {
+	Serial uint64
+	Flags  HeadsFlags
+	Top    uint64
+	IDs    []wire.ID
+}
+
+// Append appends the frame.
+func (h Heads) Append(b []byte) []byte {
+	b = append(binary.AppendUvarint(append(b, byte(KindHeads)), h.Serial), byte(h.Flags))
+	return wire.AppendIDs(binary.AppendUvarint(b, h.Top), h.IDs)
+}
+
+// ReadHeads reads the frame after its kind.
+func ReadHeads(r *wire.Reader) Heads {
+	return Heads{r.Uvarint(), HeadsFlags(r.Byte()), r.Height(), r.IDs(nil, MaxHeads)}
+}
+
+// CutKind says which stretch of a member's history a cut sums up.
+type CutKind uint8
+
+const (
+	// CutForgotten is all that the member no longer keeps.
+	CutForgotten CutKind = iota
+	// CutAtMeeting is all that it had when the asker linked to it.
+	CutAtMeeting
+)
+
+// CutPageLen is the bytes in each page of a cut but the last.
+const CutPageLen = 1000
+
+// AskCut asks for one page of a cut. Its edition is zero until a page has named one.
+//
+//	kind | edition[8] | page
+type AskCut struct {
+	Kind    CutKind
+	Edition uint64
+	Page    int
+}
+
+// maxCutPages is more pages than the largest cut has.
+const maxCutPages = 1 << 13
+
+// Append appends the frame.
+func (a AskCut) Append(b []byte) []byte {
+	b = binary.BigEndian.AppendUint64(append(b, byte(KindAskCut), byte(a.Kind)), a.Edition)
+	return binary.AppendUvarint(b, uint64(a.Page))
+}
+
+// ReadAskCut reads the frame after its kind.
+func ReadAskCut(r *wire.Reader) AskCut {
+	return AskCut{CutKind(r.Count(int(CutAtMeeting))), r.Uint64(), r.Count(maxCutPages)}
+}
+
+// CutPage answers an AskCut. The edition is a checksum of all the pages.
+//
+//	kind | edition[8] | pages | page | length, data
+type CutPage struct {
+	Kind        CutKind
+	Edition     uint64
+	Pages, Page int
+	Data        []byte
+}
+
+// Append appends the frame.
+func (p CutPage) Append(b []byte) []byte {
+	b = binary.BigEndian.AppendUint64(append(b, byte(KindCutPage), byte(p.Kind)), p.Edition)
+	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(p.Pages)), uint64(p.Page))
+	return append(binary.AppendUvarint(b, uint64(len(p.Data))), p.Data...)
+}
+
+// ReadCutPage reads the frame after its kind.
+func ReadCutPage(r *wire.Reader) CutPage {
+	p := CutPage{CutKind(r.Count(int(CutAtMeeting))), r.Uint64(), r.Count(maxCutPages), r.Count(maxCutPages), r.Bytes(r.Count(CutPageLen))}
+	if p.Page >= p.Pages {
+		r.Fail()
+	}
+	return p
+}

@@ -20,9 +20,15 @@ const (
 	Connect                // the link may be all that joins two parts of the channel
 )
 
+// Version is the version of all that travels on a link. The handshake is the same in every version, so that
+// members of different ones can name each other.
+const Version = 2
+
 // Greeting is what each end of a handshake says about itself.
 type Greeting struct {
-	Key wire.Key
+	// Version is the last field on the wire. Version 1 has a zero there, or nothing.
+	Version uint8
+	Key     wire.Key
 	// Instance is drawn at each start. It tells a restart or a clone from a second dial.
 	Instance uint64
 	// Serial counts the handshakes of an instance.
@@ -53,7 +59,7 @@ func (g *Greeting) encode() []byte {
 	b = binary.BigEndian.AppendUint64(b, g.Serial)
 	b = appendID(appendID(b, g.Link), g.Resume)
 	b = append(b, g.State.bits(), byte(g.Purpose), flag(g.Cold, 1))
-	return wire.AppendAddr(b, g.To)
+	return append(wire.AppendAddr(b, g.To), g.Version)
 }
 
 // parseGreeting ignores what follows the fields that it knows.
@@ -65,7 +71,9 @@ func parseGreeting(data []byte) (g Greeting, ok bool) {
 	g.State = stateOf(r.Byte())
 	g.Purpose = Purpose(r.Count(int(Connect)))
 	g.Cold = r.Byte()&1 != 0
-	g.To = r.Addr()
+	if g.To, g.Version = r.Addr(), 1; r.Len() > 0 {
+		g.Version = max(1, r.Byte())
+	}
 	return g, r.Err() == nil && g.Link != 0
 }
 

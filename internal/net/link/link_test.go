@@ -14,8 +14,8 @@ import (
 
 var (
 	keys     = Derive(Secure{}, wire.Secret{1})
-	dialler  = Greeting{Key: wire.Key{1}, Instance: 2, Serial: 3, Link: 4, To: netip.MustParseAddrPort("192.0.2.1:7"), Purpose: Connect, Cold: true, Resume: 5}
-	answerer = Greeting{Key: wire.Key{6}, Instance: 7, Serial: 8, Link: 9, To: netip.MustParseAddrPort("[2001:db8::1]:7"), State: State{Demand: 3, Reach: Symmetric}}
+	dialler  = Greeting{Version: 2, Key: wire.Key{1}, Instance: 2, Serial: 3, Link: 4, To: netip.MustParseAddrPort("192.0.2.1:7"), Purpose: Connect, Cold: true, Resume: 5}
+	answerer = Greeting{Version: 2, Key: wire.Key{6}, Instance: 7, Serial: 8, Link: 9, To: netip.MustParseAddrPort("[2001:db8::1]:7"), State: State{Demand: 3, Reach: Symmetric}}
 )
 
 func entropy(seed byte) *rand.ChaCha8 { return rand.NewChaCha8([32]byte{seed}) }
@@ -56,8 +56,8 @@ func TestFormatsAreFixed(t *testing.T) {
 		got  []byte
 		want string
 	}{
-		{"hello", e.hello, "11ee9ebadbc1d02ee02a92b7344e112cbbc2c1674b413a5a35399a978e14abc40dfd36b4affbe24264fb4c421d825d68b0dc05cecba72f2ff026defa97bed90d00a4f4a00dfe40a1a739ed4ad4233dc5e396c860b88d506cdbe2b16a8a9c1d36e7aaa3d3088393008c8a2982c119974245f025f413d33e87baf31bf07c7d577a537ac3853e"},
-		{"welcome", e.welcome, "12000004642d4a3ddb0d4b641a0b14446f1cec1791e1a504d791e694f3c1bc169714ab691326df919a332a9ef038144f6e66668045861531d0dcabcb72bd1aac846ed7204eb971e85e5b09bbef5c7970fb3580d10e64c5f5c0e636a09ffc58bdfc3b5f17ccf817c80f160336e8338d9f2c946d761a2d905922216e22be030d0e"},
+		{"hello", e.hello, "11ee9ebadbc1d02ee02a92b7344e112cbbc2c1674b413a5a35399a978e14abc40dfd36b4affbe24264fb4c421d825d68b0dc05cecba72f2ff026defa97bed90d00a4f4a00dfe40a1a739ed4ad4233dc5e396c860b88d506cdbe2b16a8a9c1d36e7aaa3d3088393008c882982c119974245f025f41349d36a0b4cce3641f8b641c5cab666096e"},
+		{"welcome", e.welcome, "12000004642d4a3ddb0d4b641a0b14446f1cec1791e1a504d791e694f3c1bc169714ab691326df919a332a9ef038144f6e66668045861531d0dcabcb72bd1aac846ed7204eb971e85e5b09bbef5c7970fb3580d10e64c5f5c0e636a09ffc58bdfc3b5f17ccf817c80f160336e8338d9f614d430beb51cf010e0f43dc62a59dc7c3"},
 		{"data", s.Seal(nil, Frame{State: State{Demand: 1, Reach: Public}, Stamp: 1<<32 | 2, Payload: []byte("hi")}), "a90000090000000153d38dcc5ecc10b147528cbc455880afcb40165a6d9bcba7e48a"},
 		{"letter", keys.SealLetter(nil, KindLetter, entropy(3), []byte("hi")), "13ee9ebadbc1d02ee0c6c150a912520b1c7c69c20d48c464e39aad038be1ff290506367329a95075d1bea6134ca553d8a9856c"},
 		{"contact", AppendContact(nil, Contact{keys.Member(dialler.Key), dialler.To, Public}), "bf48d428b14474c50104c00002010007"},

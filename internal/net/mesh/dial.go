@@ -101,7 +101,7 @@ func (g *Group) newPeer(now mono.Time, ph phase, r route, id link.MemberID) *Pee
 
 func (g *Group) greeting(p *Peer) link.Greeting {
 	n := g.node
-	return link.Greeting{Key: n.key, Instance: n.instance, Serial: p.opening.serial, Link: p.local, State: g.state(), To: p.Addr}
+	return link.Greeting{Version: link.Version, Key: n.key, Instance: n.instance, Serial: p.opening.serial, Link: p.local, State: g.state(), To: p.Addr}
 }
 
 // meet fills in p from the other end's greeting.
@@ -168,6 +168,10 @@ func (g *Group) receiveWelcome(now mono.Time, p *Peer, from route, packet []byte
 	if !ok {
 		return
 	}
+	if !g.compatible(now, from, &theirs) {
+		g.abandon(p)
+		return
+	}
 	p.session = session
 	g.meet(p, &theirs)
 	p.timing.Guess(min(now.Sub(p.opening.started), g.node.atPace(2*helloEvery))) // any copy may have been answered
@@ -195,6 +199,15 @@ func (g *Group) receiveHello(now mono.Time, from route, hello []byte) {
 	}
 	if theirs.Instance == n.instance { // an invite may name its reader
 		g.lost.entries = slices.DeleteFunc(g.lost.entries, func(e lostEntry) bool { return e.Addr == theirs.To })
+		return
+	}
+	if !g.compatible(now, from, &theirs) {
+		// A later version learns this one's from the welcome. An earlier one would take it for a link.
+		if theirs.Version > link.Version && g.ration(now) {
+			if _, welcome, ok := handshake.Welcome(theirs.Link, link.Greeting{Version: link.Version, Key: n.key, Link: 1, To: from.addr}); ok {
+				n.send(from, g.keys.Member(theirs.Key), welcome)
+			}
+		}
 		return
 	}
 	if p := n.links[theirs.Resume]; p != nil && p.phase == up && p.instance == theirs.Instance {

@@ -36,6 +36,10 @@ type lostList struct {
 	nextAt  mono.Time
 	// all says to dial every entry at the next tick.
 	all bool
+	// others holds the members that answered in another version.
+	others []OtherVersion
+	// approached is the last member that was dialled for what it holds.
+	approached link.MemberID
 }
 
 // lostEntry is from an invite if its ID is zero.

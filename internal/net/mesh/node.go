@@ -12,6 +12,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/introducer"
 	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/proto/flow"
 	"kestrel.example/skein/internal/proto/mono"
 )
 
@@ -55,6 +56,7 @@ type Node struct {
 	turn        int       // the group whose link was checked last
 	asleep      bool
 	metered     bool
+	forwarded   flow.Bucket
 
 	buffer []byte // the packet being sent
 	gauge  Gauge
@@ -95,6 +97,8 @@ func (n *Node) Receive(now mono.Time, from netip.AddrPort, data []byte) {
 		if g := n.byTag[link.TagOf(data)]; g != nil {
 			g.receiveTagged(now, source, data)
 		}
+	case kind == link.KindRelay && !source.relayed:
+		n.forward(now, source.addr, data)
 	case !source.relayed:
 		n.receiveFromIntroducer(now, source.addr, data)
 	}

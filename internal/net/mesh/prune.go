@@ -29,8 +29,10 @@ type pruning struct {
 	dueAt    mono.Time
 }
 
-// holdsTogether reports whether p is a link by which the node hangs from those that came before it.
-func (g *Group) holdsTogether(p *Peer) bool { return p.id == g.sponsor || p.id == g.rendezvous.anchor }
+// holdsTogether reports whether p is a link by which the node hangs from those that came before it, or gets old history.
+func (g *Group) holdsTogether(p *Peer) bool {
+	return p.id == g.sponsor || p.id == g.rendezvous.anchor || p.id == g.lost.approached
+}
 
 // dependable reports whether p counts among the links that will stay.
 func (g *Group) dependable(now mono.Time, p *Peer) bool {

@@ -21,8 +21,6 @@ type Observer interface {
 	// Needed says that a parked bundle waits for id, which is neither delivered nor parked. It says so
 	// again when the highest cite of that bundle is delivered.
 	Needed(id wire.ID)
-	// Withholds reports whether b, which lacks nothing, must stay parked until Reconsider.
-	Withholds(b *wire.Bundle) bool
 	// Evicted says that a parked bundle was dropped for want of room, or abandoned.
 	Evicted(b *wire.Bundle)
 }
@@ -45,7 +43,6 @@ type Graph struct {
 	waiting  map[wire.ID][]*parked // by what they wait for
 	ready    []*parked             // lacking nothing, oldest first; they stay while the log fails
 	surfaced []*parked             // their highest cite has just been delivered, and others not
-	withheld []*parked
 	accounts []account
 	cost     int
 	messages int // or uncounted
@@ -68,7 +65,7 @@ func (g *Graph) Add(b *wire.Bundle, from Source) error {
 			lacks = append(lacks, id)
 		}
 	}
-	if lacks == nil && !g.observer.Withholds(b) && g.Deliver(b) == nil {
+	if lacks == nil && g.Deliver(b) == nil {
 		return g.Retry()
 	}
 	g.park(b, from, lacks)
@@ -86,10 +83,6 @@ func (g *Graph) Retry() (err error) {
 		p := g.ready[0]
 		g.ready[0], g.ready = nil, g.ready[1:]
 		if !g.log.Has(p.bundle.ID) {
-			if g.observer.Withholds(p.bundle) {
-				g.withheld = append(g.withheld, p)
-				continue
-			}
 			if refusal := g.Deliver(p.bundle); refusal != nil {
 				g.ready, err = append(g.ready, p), refusal
 				failures++
@@ -103,12 +96,6 @@ func (g *Graph) Retry() (err error) {
 		return nil
 	}
 	return err
-}
-
-// Reconsider is Retry for the bundles that were withheld too.
-func (g *Graph) Reconsider() error {
-	g.ready, g.withheld = append(g.ready, g.withheld...), nil
-	return g.Retry()
 }
 
 // Recheck releases what waits for IDs that the log now counts as delivered, as after its floor rose.

@@ -19,14 +19,13 @@ var (
 // member is a log that fails its test on a delivery that is early or repeated.
 type member struct {
 	*testing.T
-	graph    *causal.Graph
-	has      map[wire.ID]bool
-	needed   map[wire.ID]bool
-	held     map[wire.ID]*wire.Bundle // added, and neither delivered nor evicted
-	asked    int                      // calls of Has
-	evicted  int
-	failing  bool
-	withheld wire.ID
+	graph   *causal.Graph
+	has     map[wire.ID]bool
+	needed  map[wire.ID]bool
+	held    map[wire.ID]*wire.Bundle // added, and neither delivered nor evicted
+	asked   int                      // calls of Has
+	evicted int
+	failing bool
 }
 
 func newMember(t *testing.T, limit int) *member {
@@ -59,8 +58,6 @@ func (m *member) Append(b *wire.Bundle) error {
 }
 
 func (m *member) Delivered(b *wire.Bundle) { delete(m.held, b.ID) }
-
-func (m *member) Withholds(b *wire.Bundle) bool { return b.ID == m.withheld }
 
 func (m *member) Needed(id wire.ID) { m.needed[id] = true }
 
@@ -214,20 +211,5 @@ func TestOnlyWhatAnotherBundleWillBringIsShadowed(t *testing.T) {
 	clear(m.needed)
 	if m.add(gap, 0); !m.needed[alone] || m.needed[inside] {
 		t.Errorf("once it is delivered, what is left should be named again: %v", m.needed)
-	}
-}
-
-func TestWithheldBundleHoldsUpOnlyWhatCitesIt(t *testing.T) {
-	m, doubted, other := newMember(t, 1<<30), solo(0), solo(1)
-	reply := solo(2, doubted.ID)
-	m.withheld = doubted.ID
-	for _, b := range []*wire.Bundle{doubted, reply, other} {
-		m.add(b, 0)
-	}
-	if m.graph.Reconsider() != nil || len(m.has) != 1 || !m.has[other.ID] || m.graph.Messages() != 2 {
-		t.Fatal("only the other should be delivered:", m.has)
-	}
-	if m.withheld = (wire.ID{}); m.graph.Reconsider() != nil || !m.has[reply.ID] || m.graph.Messages() != 0 {
-		t.Error("all should be delivered:", m.has)
 	}
 }

@@ -108,7 +108,7 @@ func (g *Graph) drop(p *parked) {
 	g.unpark(p)
 	same := func(other *parked) bool { return other == p }
 	if p.lacks == 0 {
-		g.ready, g.withheld = slices.DeleteFunc(g.ready, same), slices.DeleteFunc(g.withheld, same)
+		g.ready = slices.DeleteFunc(g.ready, same)
 	}
 	for _, id := range p.bundle.Cites {
 		if rest := slices.DeleteFunc(g.waiting[id], same); len(rest) > 0 {

@@ -22,9 +22,13 @@ const (
 	deafAfter, adriftFor = 1500 * time.Millisecond, 45 * time.Second
 )
 
+func (m *member) Durable(id wire.ID) bool { return m.store.Durable(id) }
+
+func (m *member) Settled(id wire.ID) bool { return (*history)(m).Settled(id) }
+
 func (m *member) HoldsBack() bool {
 	c := (*Channel)(m)
-	return m.links.Now < m.expectsUntil && !c.informed() || c.hidesLog()
+	return m.links.Now < m.expectsUntil && !c.informed() || c.choosingStart()
 }
 
 // Adrift reports whether the member has lost the network in the middle of a stream, or only just has it
@@ -54,7 +58,7 @@ func (m *member) Rations(b *wire.Bundle, behind bool) (waits, crewed bool) {
 }
 
 func (m *member) mayHand(b *wire.Bundle) bool {
-	return !m.node.config.NoCarriers && len(m.links.All) > 0 && b.ID.Height >= m.Floor() &&
+	return !m.node.config.NoCarriers && len(m.links.All) > 0 &&
 		!slices.ContainsFunc(m.folds, b.Covers) // a carrier could not get them
 }
 
@@ -69,9 +73,6 @@ func (m *member) Publish(b *wire.Bundle) {
 		c.announce(b)
 		c.noteActivity(b, len(c.links.All) > 0)
 		c.retryLaterIf(c.graph.Add(b, ownSource))
-	} else if b.ID.Height < m.Floor() {
-		c.announce(b)
-		c.noteSkipped(b.ID)
 	}
 }
 

@@ -29,9 +29,6 @@ type carrying struct {
 
 func (c *Channel) openCarrying() {
 	c.handover = handover.New(&c.links, (*member)(c), c.node.Key())
-	for _, b := range c.store.Outbox() {
-		c.handover.Add(b)
-	}
 	c.carrier = carrier.New(&c.links, (*crewman)(c), c.node.Key())
 	c.census = census.Of(c.ID(), c.node.Key())
 }

@@ -50,10 +50,6 @@ func (n *Node) openChannel(settings Settings) (*Channel, error) {
 	c := &Channel{node: n, settings: settings, store: log, diskFailedAt: mono.LongAgo}
 	c.links = neighbour.Set{Port: &n.port, Channel: id, Members: 1}
 	c.links.Counters.OutboxLost = uint64(log.LostFromOutbox())
-	c.openKeeping()
-	c.openFetching()
-	c.openSpreading()
-	c.openCarrying()
 	c.upkeep = upkeep{due: now, storedAt: now}
 
 	seeds := mesh.Seeds{Introducers: settings.Introducers, Members: settings.Members, Remembered: loadNeighbours(n.config.FS, id)}
@@ -63,6 +59,11 @@ func (n *Node) openChannel(settings Settings) (*Channel, error) {
 	group := n.mesh.Join(now, settings.Secret, seeds, (*listener)(c))
 	c.queue = n.scheduler.Open(group)
 	c.links.Attach(group, c.queue)
+	c.openKeeping()
+	c.openFetching()
+	c.openSpreading()
+	c.openCarrying()
+	c.resumeOutbox()
 	n.channels = append(n.channels, c)
 	c.touch()
 	return c, nil

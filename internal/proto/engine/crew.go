@@ -16,8 +16,7 @@ const (
 // crewman is a channel as its carrier sees it.
 type crewman Channel
 
-// Has is false under the floor: a carrier may cite only what it is sure that others can get.
-func (m *crewman) Has(id wire.ID) bool { return id.Height >= m.store.Floor() && m.store.Has(id) }
+func (m *crewman) Has(id wire.ID) bool { return m.store.Has(id) }
 
 func (m *crewman) Delivered(ref wire.ID) bool { return m.store.Has(ref) }
 

@@ -24,6 +24,8 @@ var (
 	ErrBusy = fmt.Errorf("the channel is at its rate limit: %w", ErrFull)
 	// ErrTooLarge means that a payload or a key is over its limit.
 	ErrTooLarge = errors.New("too large")
+	// ErrUnknownAnswer means that a message was to answer one that this member does not have. Nothing was saved.
+	ErrUnknownAnswer = errors.New("the message answers one that this node does not have")
 	// ErrLeft means that the node has left the channel, or is closed.
 	ErrLeft = errors.New("the node has left the channel")
 )
@@ -65,6 +67,10 @@ const (
 	Ephemeral
 	// StatusChanged means that the neighbours, the catch-up or the floor have changed.
 	StatusChanged
+	// Skipped means that ID will never enter the log, nor will whatever it follows that the log lacks.
+	Skipped
+	// OtherVersion means that Status.OtherVersions has a new entry, which Err describes.
+	OtherVersion
 )
 
 // Event is something that happened in a channel.

@@ -35,7 +35,7 @@ func (c *Channel) openFetching() {
 	c.summaries = repair.NewSummaries(&c.links, (*member)(c))
 }
 
-func (c *Channel) resetGraph() { c.graph = causal.New(c.store, (*deliveries)(c), parkingLimit) }
+func (c *Channel) resetGraph() { c.graph = causal.New(c.log(), (*deliveries)(c), parkingLimit) }
 
 func (c *Channel) fetchingDeadline() mono.Time {
 	return min(c.fetcher.Deadline(), c.server.Deadline(), c.summaries.Deadline())
@@ -52,7 +52,6 @@ func (c *Channel) tickFetching() {
 // committedFetching notes that more of the log is on disk.
 func (c *Channel) committedFetching() {
 	c.summaries.Changed()
-	c.fetcher.Recheck()
 }
 
 func (c *Channel) upFetching(link *neighbour.Link) { c.summaries.Up(link) }
@@ -95,10 +94,6 @@ func (c *Channel) receiveFetching(kind frame.Kind, from *neighbour.Link, r *wire
 		if f := frame.ReadListing(r); r.Err() == nil {
 			c.fetcher.Listing(from, f)
 		}
-	case frame.KindSearch:
-		if f := frame.ReadSearch(r); r.Err() == nil {
-			c.fetcher.Search(from, f)
-		}
 	default:
 		return false
 	}
@@ -109,16 +104,10 @@ func (c *Channel) receiveSummary(from *neighbour.Link, summary *frame.Summary) {
 	if !c.informed() {
 		c.emit(Event{Kind: StatusChanged})
 	}
-	floor := from.Floor
 	c.summaries.Receive(from, summary)
-	if from.Floor != floor {
-		c.outbox.Up()
-		c.watchFloors()
-	}
-	if c.chooseStart(); c.choosingStart() {
+	if c.choosingStart() {
 		return
 	}
-	c.noteSkippedHeads(summary)
 	for _, id := range summary.Heads {
 		c.fetcher.Head(from, id)
 	}

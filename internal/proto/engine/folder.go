@@ -41,11 +41,10 @@ type Settings struct {
 	Members     []netip.AddrPort `json:"members"`
 	// FromNow skips the history from before the first join.
 	FromNow bool `json:"from_now"`
-	// Start is set by the node, once a member that joined from now has got there.
-	Start *Start `json:"start,omitempty"`
 	// RetainBytes and RetainAge bound the history that is kept. Zero means no bound.
 	RetainBytes int64         `json:"retain_bytes"`
 	RetainAge   time.Duration `json:"retain_age"`
+	Membership
 	// Paused keeps the channel off the network.
 	Paused bool `json:"paused,omitempty"`
 	// Departing is true if the app has left the channel, which stays until its outbox is empty.

@@ -1,113 +1,79 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/retain"
 	"kestrel.example/skein/internal/store"
 )
 
-// A member that starts from now cannot simply put its floor at the channel's top. A message's height
-// says how far its author had come, not when it was written, so all that is written later by authors who
-// are behind would fall under the floor. It fetches the last startMargin heights like any other member,
-// and its app's log begins at a stored position after them.
+// A member that starts from now adopts one neighbour's cut of what that had when they met. A message's height
+// says how far its author had come, not when it was written. So only its author's height in the cut can tell
+// history from what is written later by one who is behind.
 
 const (
-	// startMargin is over a minute and a few MB of the busiest channel, and 4,096 messages of a quiet one.
-	startMargin = 4096
-	// The top is taken from startVoters neighbours, so that one liar cannot set it, or from those that
-	// have spoken within startPoll of the first.
+	// The cut may reach no higher than most of startVoters neighbours say the channel has come, so that one
+	// liar cannot hide the future. Fewer do once startPoll has passed.
 	startVoters = 3
 	startPoll   = 500 * time.Millisecond
 )
 
 // Start is where the app's log begins for a member that joined from now.
 type Start struct {
-	// Height was the channel's top, and Index and Hash are the position before the first entry that high.
+	// Height is the least height above the history that it skipped.
 	Height uint64 `json:"height"`
-	Index  uint64 `json:"index"`
-	Hash   uint64 `json:"hash"`
+	// Index and Hash are the position before the app's first entry. Only a folder of format 1 has entries before it.
+	Index uint64 `json:"index"`
+	Hash  uint64 `json:"hash"`
 }
-
-// starting is the state of a member that is to start from now, until it has.
-type starting struct {
-	firstSummary mono.Time
-	polled       bool
-	top          uint64
-}
-
-// hidesLog reports whether the app's log has yet to begin.
-func (c *Channel) hidesLog() bool { return c.settings.FromNow && c.settings.Start == nil }
 
 // choosingStart reports whether the member is to start from now, and does not yet know where that is.
-func (c *Channel) choosingStart() bool { return c.hidesLog() && !c.starting.polled }
+func (c *Channel) choosingStart() bool {
+	return c.settings.FromNow && c.settings.Start == nil && c.store.WholeFrom() == 0
+}
 
-// chooseStart takes the steps towards a start from now that are due.
+// chooseStart fetches the cut, from the oldest link first, once the neighbours have said how far they are.
 func (c *Channel) chooseStart() {
-	if c.choosingStart() {
-		c.pollTop()
-	}
-	if !c.hidesLog() || !c.starting.polled {
+	if !c.choosingStart() || c.download != nil {
 		return
 	}
-	var top uint64
-	if heads := c.store.DurableHeads(); len(heads) > 0 {
-		top = heads[len(heads)-1].Height
-	}
-	// The neighbours that were polled may have gone, with what only they had.
-	if top >= c.starting.top || c.informed() && top > 0 && top >= c.links.UsualTop() && !c.catchingUp() {
-		c.retryLaterIf(c.beginLog(min(top, c.starting.top)))
+	tops, peers := c.syncer.Tops(), c.peers()
+	switch {
+	case c.syncer.Synced(): // the neighbours have nothing to skip
+		c.start(retain.History{})
+	case len(tops) == 0:
+	case len(tops) < startVoters && c.now().Sub(c.meetings.At(peers[0]).at) < startPoll:
+		c.startAt = c.meetings.At(peers[0]).at.Add(startPoll)
+	default:
+		// Of two, the higher is believed: the other is more likely a newcomer than this one a liar.
+		c.ceiling = min(tops[len(tops)/2], wire.MaxHeight/4)
+		c.fetchCut(peers[c.starts%len(peers)], frame.CutAtMeeting)
 	}
 }
 
-func (c *Channel) pollTop() {
-	tops := c.links.Tops(nil)
-	if len(tops) == 0 {
+func (c *Channel) start(h retain.History) {
+	if !c.choosingStart() {
 		return
 	}
-	s := &c.starting
-	s.firstSummary = min(s.firstSummary, c.links.Now)
-	if wait := s.firstSummary.Add(startPoll).Sub(c.links.Now); wait > 0 && len(tops) < startVoters {
-		c.planUpkeep(wait)
+	recent := slices.DeleteFunc(h.Recent, func(id wire.ID) bool { return id.Height > c.ceiling })
+	err := c.store.Adopt(h.Cut.Capped(c.ceiling), recent[max(0, len(recent)-2*recentIDs):])
+	if err == nil {
+		err = c.amend(func(s *Settings) { s.Start = &Start{Height: c.store.WholeFrom()} })
+	}
+	if c.retryLaterIf(err); c.choosingStart() {
+		c.startAt = c.now().Add(diskRetry)
 		return
 	}
-	s.top = tops[(len(tops)-1)/2]
-	if s.polled = s.top <= startMargin || c.raiseFloor(s.top-startMargin); !s.polled {
-		c.planUpkeep(diskRetry)
-	}
-}
-
-// beginLog stores the position before the first entry of at least that height.
-func (c *Channel) beginLog(height uint64) error {
-	before, page := c.store.First(), make([]store.Entry, 0, 256)
-	for found := false; !found && before != c.store.End(); {
-		entries, err := c.store.Read(before, page)
-		if err != nil {
-			return err
-		}
-		for _, e := range entries {
-			if found = e.Message.ID.Height >= height; found {
-				break
-			}
-			before = e.Position
-		}
-	}
-	settings := c.settings
-	settings.Start = &Start{height, before.Index, before.Hash}
-	if err := saveSettings(c.node.config.FS, settings); err != nil {
-		return err
-	}
-	c.settings = settings
-	c.emit(Event{Kind: Readable})
-	c.emit(Event{Kind: StatusChanged})
-	return nil
+	// What neighbours have said so far was not acted on.
+	c.syncer.LostTouch(c.now())
+	c.historyGivenUp()
 }
 
 // First returns the position before the oldest message that the app can read.
 func (c *Channel) First() store.Position {
-	if c.hidesLog() {
-		return store.Position{}
-	}
 	first := c.store.First()
 	if s := c.settings.Start; s != nil && s.Index > first.Index {
 		return store.Position{Index: s.Index, Hash: s.Hash}
@@ -117,16 +83,13 @@ func (c *Channel) First() store.Position {
 
 // End returns the position of the newest message.
 func (c *Channel) End() store.Position {
-	if c.hidesLog() {
-		return store.Position{}
-	}
 	return c.store.End()
 }
 
-// visible returns the position that one from the app stands for, and false if nothing follows it yet.
-func (c *Channel) visible(p store.Position) (store.Position, bool) {
+// visible returns the position that one from the app stands for.
+func (c *Channel) visible(p store.Position) store.Position {
 	if s := c.settings.Start; s != nil && p == (store.Position{}) {
-		return store.Position{Index: s.Index, Hash: s.Hash}, true
+		return store.Position{Index: s.Index, Hash: s.Hash}
 	}
-	return p, !c.hidesLog() || p != store.Position{}
+	return p
 }

@@ -5,42 +5,96 @@ import (
 
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/mono"
-	"kestrel.example/skein/internal/proto/neighbour"
 	"kestrel.example/skein/internal/proto/outbox"
+	"kestrel.example/skein/internal/proto/search"
+	"kestrel.example/skein/internal/proto/syncer"
+	"kestrel.example/skein/internal/store"
 )
 
-// keeping is the parts that decide what a member must keep, and what it may give up.
+// keeping is the parts that decide what a member must keep, what it may give up, and whether it is up to date.
 type keeping struct {
-	outbox *outbox.Outbox
+	outbox   *outbox.Outbox
+	syncer   *syncer.Syncer
+	searcher *search.Searcher
 
-	// folds holds the empty bundles that this member has made for the messages in its outbox.
-	folds    []wire.ID
-	cited    citation
-	vouching vouching
-	starting starting
-	// skipped counts the messages that lay under the floor, of which lastSkipped are the latest.
-	skipped     uint64
-	lastSkipped []wire.ID
+	citing
+	stranding
+	trimming
+	gaps
+	cuts
+	// synced is the last round of the syncer whose end was reported.
+	synced syncer.Ticket
 }
+
+// history is a channel's log as the parts see it.
+type history Channel
+
+func (h *history) Has(id wire.ID) bool { return h.store.Has(id) }
+
+func (h *history) Had(id wire.ID) bool { return h.store.Had(id) }
+
+func (h *history) WholeFrom() uint64 { return h.store.WholeFrom() }
+
+func (h *history) Settled(id wire.ID) bool {
+	return h.store.Durable(id) || h.store.Lookup(id) == store.Forgotten
+}
+
+func (c *Channel) log() *history { return (*history)(c) }
 
 func (c *Channel) openKeeping() {
-	c.outbox = outbox.New(&c.links, (*member)(c), c.node.Key(), c.store.Outbox())
-	c.starting.firstSummary = mono.Never
-	c.outbox.Committed()
+	c.outbox = outbox.New(c.out(), c.log(), c.settings.Mark)
+	c.syncer = syncer.New(c.out(), c.log())
+	c.searcher = search.New(c.out(), c.log())
+	c.gaps.due, c.cuts.startAt = mono.Never, mono.Never
 }
 
-func (c *Channel) keepingDeadline() mono.Time { return c.outbox.Deadline() }
+func (c *Channel) keepingDeadline() mono.Time {
+	return min(c.outbox.Deadline(), c.syncer.Deadline(), c.searcher.Deadline(), c.gaps.due, c.cuts.deadline())
+}
 
-func (c *Channel) tickKeeping() { c.outbox.Tick() }
-
-func (c *Channel) upKeeping(*neighbour.Link) { c.outbox.Up() }
-
-func (c *Channel) downKeeping(link *neighbour.Link) {
-	if link.Known {
-		c.vouching.noteKeeper(link)
+func (c *Channel) tickKeeping() {
+	now := c.now()
+	if c.outbox.Deadline() <= now {
+		messages, pins := c.outbox.Tick(now, c.peers(), c.unreached())
+		for _, id := range messages {
+			c.confirmed(id)
+		}
+		for _, id := range pins {
+			c.unpin(id)
+		}
 	}
-	c.outbox.Down(link)
+	c.tickSync()
+	c.tickCuts()
+	c.follow(c.searcher.Tick(now, c.peers()))
+	if c.gaps.due <= now {
+		c.reviewGaps()
+	}
+}
+
+func (c *Channel) unreached() bool { return c.links.Group().Unreached() }
+
+func (c *Channel) confirmed(id wire.ID) {
+	c.unpin(id)
+	c.store.Confirm(id)
+	c.unstrand(id)
+	c.emit(Event{Kind: Confirmed, ID: id})
+}
+
+func (c *Channel) upKeeping(p *mesh.Peer) {
+	c.outbox.Up(c.now(), c.peers())
+	c.syncer.Up(c.now(), c.peers())
+	c.meet(p)
+}
+
+func (c *Channel) downKeeping(p *mesh.Peer) {
+	c.outbox.Down(c.now(), p)
+	c.syncer.Down(c.now(), p, c.peers())
+	c.searcher.Down(p)
+	if c.download != nil && c.download.From() == p {
+		c.downloadFailed()
+	}
 }
 
 // committedKeeping notes that more of the log is on disk, and the first count of the unsaved messages.
@@ -49,26 +103,54 @@ func (c *Channel) committedKeeping(count int) {
 		c.saved(b)
 		c.emit(Event{Kind: Saved, ID: b.ID})
 	}
-	c.outbox.Committed()
-	c.chooseStart()
+	c.settled()
 	if c.trims() {
 		c.trim()
 	}
 }
 
+// settled tells the parts that more IDs are in the log on disk, or given up.
+func (c *Channel) settled() {
+	c.outbox.Committed(c.now(), c.peers())
+	c.syncer.Changed(c.now())
+	c.gaps.list = slices.DeleteFunc(c.gaps.list, func(g *gap) bool { return g.missing && c.store.Has(g.id) && c.closeIfFilled(g) })
+}
+
 // receiveKeeping handles a frame, and reports whether its kind is one of this part's.
-func (c *Channel) receiveKeeping(kind frame.Kind, from *neighbour.Link, r *wire.Reader) bool {
-	fetching := !c.choosingStart()
+func (c *Channel) receiveKeeping(kind frame.Kind, from *mesh.Peer, r *wire.Reader) bool {
+	now := c.now()
 	switch kind {
 	case frame.KindQuery:
-		// A message that is asked about twice is not on its way here.
-		if id := r.ID(); r.Err() == nil && c.outbox.Query(from, id) && fetching {
-			c.fetcher.Head(from, id)
+		if id := r.ID(); r.Err() == nil && c.outbox.Query(now, from, id, c.peers()) {
+			c.heldBy(from, id)
 		}
 	case frame.KindReceipt:
 		if f := frame.ReadReceipt(r); r.Err() == nil {
-			c.outbox.Receipt(from, f)
-			c.vouch(from, f.ID)
+			c.outbox.Receipt(now, from, f)
+		}
+	case frame.KindSearch:
+		if f := frame.ReadSearch(r); r.Err() == nil {
+			c.searcher.Report(now, from, f)
+		}
+	case frame.KindHolder:
+		if f := frame.ReadHolder(r); r.Err() == nil {
+			c.follow(c.searcher.Holder(now, from, f))
+		}
+	case frame.KindAskHeads:
+		if f := frame.ReadAskHeads(r); r.Err() == nil {
+			c.answerHeads(from, f)
+		}
+	case frame.KindHeads:
+		if f := frame.ReadHeads(r); r.Err() == nil {
+			c.syncer.Heads(now, from, f)
+		}
+	case frame.KindAskCut:
+		if f := frame.ReadAskCut(r); r.Err() == nil {
+			c.serveCut(from, f)
+		}
+	case frame.KindCutPage:
+		if f := frame.ReadCutPage(r); r.Err() == nil {
+			c.takeCutPage(from, f)
 		}
 	default:
 		return false
@@ -76,30 +158,9 @@ func (c *Channel) receiveKeeping(kind frame.Kind, from *neighbour.Link, r *wire.
 	return true
 }
 
-func (m *member) Confirmed(id wire.ID) { (*Channel)(m).emit(Event{Kind: Confirmed, ID: id}) }
-
-func (m *member) Forget(id wire.ID) { m.store.Confirm(id) }
-
-func (m *member) Durable(id wire.ID) bool { return m.store.Durable(id) }
-
-func (m *member) Settled(id wire.ID) bool { return m.store.Durable(id) || id.Height < m.Floor() }
-
-// Unheld reports id as missing, unless neighbours have trimmed that height: then the member gives up
-// all as far as id, and says so in its status. One that trims its own history takes any neighbour's
-// word, since it may be among many that have come back late. Another needs that of half.
-func (m *member) Unheld(id wire.ID) {
-	c := (*Channel)(m)
-	p := c.pollFloors(id)
-	if p.trimmed > 0 && (p.trimmed >= p.untrimmed || c.trims()) && !m.damaged(id) && c.raiseFloor(id.Height+1) {
-		return
-	}
-	c.emit(Event{Kind: Missing, ID: id})
-	c.upkeep.missing = append(c.upkeep.missing, id)
-}
-
-func (m *member) Found(id wire.ID) {
-	if at := slices.Index(m.upkeep.missing, id); at >= 0 {
-		m.upkeep.missing = slices.Delete(m.upkeep.missing, at, at+1)
-		(*Channel)(m).emit(Event{Kind: Found, ID: id})
+// heldBy has id fetched from a neighbour that says it holds it.
+func (c *Channel) heldBy(from *mesh.Peer, id wire.ID) {
+	if !c.choosingStart() {
+		c.fetcher.Head(c.links.Of(from), id)
 	}
 }

@@ -1,10 +1,12 @@
 package engine
 
 import (
+	"fmt"
 	"net/netip"
 
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/mono"
 )
@@ -19,7 +21,7 @@ func (l *listener) Up(_ mono.Time, peer *mesh.Peer) {
 	}
 	link := c.links.Add(peer)
 	c.upFetching(link)
-	c.upKeeping(link)
+	c.upKeeping(peer)
 	c.neighboursChanged()
 }
 
@@ -32,9 +34,14 @@ func (l *listener) Down(_ mono.Time, peer *mesh.Peer) {
 	link := c.links.Of(peer)
 	c.links.Remove(link)
 	c.downFetching(link)
-	c.downKeeping(link)
+	c.downKeeping(peer)
 	c.downSpreading(link)
 	c.neighboursChanged()
+}
+
+func (l *listener) OtherVersion(_ mono.Time, other mesh.OtherVersion) {
+	err := fmt.Errorf("the member at %v speaks version %d of the protocol, and this node version %d", other.Addr, other.Version, link.Version)
+	(*Channel)(l).emit(Event{Kind: OtherVersion, Err: err})
 }
 
 func (l *listener) Letter(_ mono.Time, from netip.AddrPort, payload []byte) {
@@ -55,7 +62,7 @@ func (l *listener) Receive(_ mono.Time, peer *mesh.Peer, payload []byte) {
 	from, r := c.links.Of(peer), wire.NewReader(payload)
 	for r.Len() > 0 {
 		kind := frame.Kind(r.Byte())
-		if !c.receiveSpreading(kind, from, &r) && !c.receiveFetching(kind, from, &r) && !c.receiveKeeping(kind, from, &r) && !c.receiveCarrying(kind, from, &r) {
+		if !c.receiveSpreading(kind, from, &r) && !c.receiveFetching(kind, from, &r) && !c.receiveKeeping(kind, peer, &r) && !c.receiveCarrying(kind, from, &r) {
 			r.Fail()
 		}
 	}

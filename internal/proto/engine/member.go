@@ -111,7 +111,7 @@ func (m *member) Arrived(a repair.Arrival) {
 		}
 		return
 	}
-	if !c.admits(a) {
+	if c.forgoes(b) || !c.admits(a) {
 		return
 	}
 	c.relay(a, c.server.Obtained(b))
@@ -123,6 +123,8 @@ func (m *member) Arrived(a repair.Arrival) {
 	c.keep(b, causal.Source(a.From.Slot), a.History)
 	c.reseed(a)
 }
+
+func (m *member) Unanswered(id wire.ID) { (*Channel)(m).unanswered(id) }
 
 func (m *member) Pressed() bool { return m.carrier.Pressed() }
 
@@ -180,13 +182,10 @@ func (d *deliveries) Delivered(b *wire.Bundle) {
 		d.authors.Delivered(d.links.Now, b)
 	}
 	d.perBundle += (float64(len(b.Messages)) - d.perBundle) / 16
-	(*Channel)(d).noteSkippedIn(b)
-	d.vouching.noteCited(b, d.store.Floor())
 }
 
 func (d *deliveries) Needed(id wire.ID) {
 	d.fetcher.Need(id)
-	(*Channel)(d).watchFloors()
 }
 
 func (d *deliveries) Evicted(b *wire.Bundle) {

@@ -60,10 +60,11 @@ type Node struct {
 	departing []*Channel
 	asleep    bool
 
-	touched    []*Channel // by the input being handled
-	dirty      []*Channel // with something to sync
-	committing bool
-	due        mono.Time // no later than any channel's deadline
+	touched     []*Channel // by the input being handled
+	dirty       []*Channel // with something to sync
+	committing  bool
+	pausedUntil mono.Time // when the last long pause ended
+	due         mono.Time // no later than any channel's deadline
 }
 
 // Open starts a node on a folder, and rejoins the channels stored there.
@@ -125,8 +126,8 @@ func (n *Node) Join(now mono.Time, settings Settings) (*Channel, error) {
 	n.port.Now = now
 	defer n.connect(now)
 	c := n.Channel(settings.Secret.Channel())
-	if settings.Start = nil; c != nil {
-		settings.FromNow, settings.Start = c.settings.FromNow, c.settings.Start
+	if settings.Membership = n.newMembership(); c != nil {
+		settings.FromNow, settings.Membership = c.settings.FromNow, c.settings.Membership
 	} else if err := finishLeaving(n.config.FS, settings.Secret.Channel()); err != nil {
 		return nil, err
 	}
@@ -179,6 +180,7 @@ func (n *Node) Channels() []*Channel { return slices.Clone(n.channels) }
 // Receive handles a datagram, and may overwrite it.
 func (n *Node) Receive(now mono.Time, from netip.AddrPort, data []byte) {
 	n.port.Now = now
+	n.noticePause(now)
 	n.mesh.Receive(now, from, data)
 	n.settle()
 }
@@ -189,6 +191,7 @@ func (n *Node) Deadline() mono.Time { return min(n.due, n.mesh.Deadline(), n.sch
 // Tick does what is due.
 func (n *Node) Tick(now mono.Time) {
 	n.port.Now = now
+	n.noticePause(now)
 	if n.mesh.Deadline() <= now {
 		n.mesh.Tick(now)
 	}
@@ -214,6 +217,7 @@ func (n *Node) SetMetered(now mono.Time, metered bool) {
 // NetworkChanged tells all neighbours the node's new address at once.
 func (n *Node) NetworkChanged(now mono.Time) {
 	n.scheduler.NetworkChanged(now)
+	n.lostTouch(now)
 	n.tellMesh(now, n.mesh.NetworkChanged)
 }
 

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -21,14 +22,17 @@ const (
 )
 
 // Send writes a message to the outbox. Unless saved is true, the caller waits for the event Saved or
-// SendFailed. A key that was used before returns the earlier message.
-func (c *Channel) Send(now mono.Time, key string, payload []byte) (id wire.ID, saved bool, err error) {
+// SendFailed. It fails unless the log has the messages that it answers. A key that was used before returns the earlier message.
+func (c *Channel) Send(now mono.Time, key string, payload []byte, answers ...wire.ID) (id wire.ID, saved bool, err error) {
 	if err := c.checkSend(key, payload); err != nil {
 		return wire.ID{}, false, err
 	}
 	if earlier, ok := c.store.Sent(key); ok && key != "" {
 		b, saved := c.outbox.Find(earlier)
 		return earlier, saved || b == nil, nil
+	}
+	if err := c.checkOrder(answers); err != nil {
+		return wire.ID{}, false, err
 	}
 	limit := cmp.Or(c.node.config.OutboxLimit, defaultOutboxLimit)
 	if messages, bytes := c.outbox.Size(); messages >= limit || bytes+len(payload) > outboxBytes {
@@ -43,6 +47,7 @@ func (c *Channel) Send(now mono.Time, key string, payload []byte) (id wire.ID, s
 		return wire.ID{}, false, diskError(err)
 	}
 	var nonce wire.Nonce
+	copy(nonce[:], c.settings.Mark[:])
 	binary.BigEndian.PutUint32(nonce[len(wire.FolderMark{}):], c.links.Rand.Uint32())
 	b := wire.NewSolo(c.ID(), c.node.key, nonce, deps, payload)
 	if err := c.store.Save(b, key); err != nil {
@@ -65,6 +70,28 @@ func (c *Channel) checkSend(key string, payload []byte) error {
 	return nil
 }
 
+// checkOrder returns an error unless a new message would follow all that the app has sent, and the messages
+// that it answers. Its deps cover the whole log, so those need only be there.
+func (c *Channel) checkOrder(answers []wire.ID) error {
+	for _, id := range answers {
+		own, _ := c.outbox.Find(id)
+		if !c.store.Had(id) && (own == nil || slices.Contains(c.stranded, own)) {
+			return fmt.Errorf("%w: %v", ErrUnknownAnswer, id)
+		}
+	}
+	if c.orphaned() {
+		return fmt.Errorf("%w: a saved message follows one that disk damage destroyed, which the other members are being asked for", ErrBusy)
+	}
+	return nil
+}
+
+// citing is what a member remembers of its own last cites.
+type citing struct {
+	// folds holds the empty bundles that it has made for the messages in its outbox.
+	folds []wire.ID
+	cited citation
+}
+
 // citation is the heads that a message of this member's covers. The next one need not name them again.
 type citation struct {
 	by    wire.ID
@@ -83,6 +110,9 @@ func (c *Channel) deps(payload int) ([]wire.ID, error) {
 	follows := last != nil && !c.store.Durable(last.ID)
 	if follows && last.ID == c.cited.by {
 		deps = slices.DeleteFunc(deps, c.cited.covers)
+	}
+	if len(deps) > 0 && deps[len(deps)-1].Height > wire.MaxHeight-uint64(len(deps)) || follows && last.ID.Height >= wire.MaxHeight {
+		return nil, errors.New("the channel has reached its greatest height")
 	}
 	maxHeads := wire.DepsWith(payload) - 1 // one is kept for the previous message
 	for len(deps) > maxHeads {

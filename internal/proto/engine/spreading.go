@@ -39,9 +39,6 @@ func (c *Channel) receiveSpreading(kind frame.Kind, from *neighbour.Link, r *wir
 	switch kind {
 	case frame.KindPush:
 		if f := frame.ReadPush(r); r.Err() == nil && fetching {
-			if f.Hop != frame.FarHop {
-				c.noteSkipped(f.Piece.ID)
-			}
 			c.spreader.Pushed(f)
 			c.fetcher.Push(from, f)
 		}

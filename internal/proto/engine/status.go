@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/store"
 )
 
@@ -35,41 +36,48 @@ type Status struct {
 	Neighbours []Neighbour
 	// CatchingUp is true while the member is far behind, or has neighbours but has yet to hear how far they are.
 	CatchingUp bool
+	// Synced is true once the member has had all that its neighbours had since it last lost touch, and keeps up.
+	Synced bool
 	// Behind estimates the messages that a catch-up has still to deliver.
 	Behind int
 	// Missing holds what messages wait for and no connected member holds.
 	Missing []wire.ID
 	// Outbox and Parked count messages.
 	Outbox, Parked, Heads int
-	// Stranded counts the messages of the outbox that were written so long ago that no neighbour keeps
-	// history back to them. They stay saved, for a neighbour that does.
+	// Stranded counts the messages of the outbox that every neighbour has given up, or that follow one that
+	// disk damage destroyed. They stay saved.
 	Stranded int
 	// Busy is true while the channel has a working crew, and Carrying if this member is its carrier.
 	Busy, Carrying bool
 	// Floor is the height under which history is not here and will not come, or 0.
 	Floor uint64
-	// Skipped counts the messages heard of since the start that were written so far behind that they are
-	// not delivered here. Of a run of them that this member was away for, it hears only of the last.
-	Skipped  uint64
-	Counters Counters
+	// Skipped counts the IDs that were given up, or that could not be told from forgotten history, and Gaps
+	// holds the latest. Each stands for itself and for whatever it follows that the log lacks.
+	Skipped uint64
+	Gaps    []wire.ID
+	// OtherVersions holds the members that cannot be linked to, since they speak another version.
+	OtherVersions []mesh.OtherVersion
+	Counters      Counters
 }
 
 // Status returns a snapshot, which the caller may keep.
 func (c *Channel) Status() Status {
 	s := Status{
-		CatchingUp: c.catchingUp() || len(c.links.All) > 0 && (!c.informed() || c.hidesLog()), Stranded: c.outbox.Stranded(),
-		Missing: slices.Clone(c.upkeep.missing),
-		Busy:    c.carrier.Working(), Carrying: c.carrier.Carrying(),
-		Parked: c.graph.Messages() + c.stash.Messages(), Heads: len(c.store.Heads()), Skipped: c.skipped, Counters: c.links.Counters,
+		CatchingUp: c.catchingUp() || len(c.links.All) > 0 && (!c.informed() || c.choosingStart()), Stranded: c.outbox.Stranded(c.peers()),
+		Missing: c.missing(), Gaps: slices.Clone(c.store.Gaps()),
+		Busy: c.carrier.Working(), Carrying: c.carrier.Carrying(),
+		Parked: c.graph.Messages() + c.stash.Messages(), Heads: len(c.store.Heads()), Skipped: c.store.Skipped(), Counters: c.links.Counters,
 	}
+	s.OtherVersions = c.links.Group().OtherVersions(c.now())
 	s.Outbox, _ = c.outbox.Size()
+	s.Synced = c.syncer.Synced() && !s.CatchingUp && len(s.Missing) == 0
 	if s.CatchingUp {
 		s.Behind = int(float64(c.fetcher.Behind()) * max(1, c.perBundle))
 	}
 	if s.Floor = c.store.Floor(); c.settings.Start != nil {
 		s.Floor = max(s.Floor, c.settings.Start.Height)
 	}
-	if s.Floor <= 1 || c.hidesLog() {
+	if s.Floor <= 1 {
 		s.Floor = 0
 	}
 	for _, link := range c.links.All {
@@ -82,7 +90,7 @@ func (c *Channel) Status() Status {
 func (c *Channel) State(id wire.ID) State {
 	b, saved := c.outbox.Find(id)
 	switch {
-	case b != nil && b.ID == id && saved:
+	case saved:
 		return StateSaved
 	case b == nil && c.Holds(id):
 		return StateConfirmed
@@ -104,11 +112,7 @@ func (c *Channel) Read(after store.Position, into []store.Entry) ([]store.Entry,
 	if c.left {
 		return nil, ErrLeft
 	}
-	after, begun := c.visible(after)
-	if !begun {
-		return into, nil
-	}
-	return c.mendAfter(c.store.Read(after, into))
+	return c.mendAfter(c.store.Read(c.visible(after), into))
 }
 
 // ReadBefore appends the messages that precede a position, as far as into has room.
@@ -116,12 +120,8 @@ func (c *Channel) ReadBefore(before store.Position, into []store.Entry) ([]store
 	if c.left {
 		return nil, ErrLeft
 	}
-	before, begun := c.visible(before)
-	if !begun {
-		return into, nil
-	}
 	had, first := len(into), c.First().Index
-	into, err := c.mendAfter(c.store.ReadBefore(before, into))
+	into, err := c.mendAfter(c.store.ReadBefore(c.visible(before), into))
 	hidden := func(e store.Entry) bool { return e.Position.Index <= first }
 	return into[:had+len(slices.DeleteFunc(into[had:], hidden))], err
 }

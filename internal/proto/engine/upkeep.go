@@ -14,8 +14,6 @@ const (
 	diskRetry = 250 * time.Millisecond
 	// statusEvery is how often the app hears of a catch-up's progress.
 	statusEvery = 250 * time.Millisecond
-	// trimsPerAge is how many times in its age limit an idle channel is trimmed.
-	trimsPerAge = 8
 	// Changed neighbours are stored after firstStore, then twice as rarely each time, up to rarestStore.
 	firstStore, rarestStore = 500 * time.Millisecond, 30 * time.Second
 )
@@ -29,12 +27,8 @@ type upkeep struct {
 	storeGap time.Duration
 	behind   bool // as last reported
 	demand   mesh.Demand
-	missing  []wire.ID
 	// recheck is true if a parked bundle may wait for something that is in the log.
 	recheck bool
-	// gapTrimmed is true if parked bundles have waited since gapTrimmedAt for what the neighbours have trimmed.
-	gapTrimmed   bool
-	gapTrimmedAt mono.Time
 }
 
 func (c *Channel) planUpkeep(after time.Duration) {
@@ -74,9 +68,7 @@ func (c *Channel) keepUp() {
 	for _, id := range c.store.Damaged() {
 		c.fetcher.Need(id)
 	}
-	c.settleDoubts()
-	c.chooseStart()
-	c.skipTrimmed()
+	c.parkOrphans()
 	c.trim()
 	c.storeNeighbours()
 	c.setDemand()

@@ -1,173 +1,200 @@
-// Package outbox sees a member's own messages from its disk to its neighbours' disks.
+// Package outbox holds what a member has published until other members have it on disk.
 //
-// A message is saved, then delivered to the author's own
-// log, then confirmed by neighbours' receipts. Only then does it leave the outbox.
+// A message is saved, then enters its author's own log, and is then confirmed by neighbours' receipts. Only
+// then does it leave the outbox.
 package outbox
 
 import (
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/mono"
-	"kestrel.example/skein/internal/proto/neighbour"
+	"kestrel.example/skein/internal/proto/pace"
 )
 
-// Host is the member whose outbox this is.
-type Host interface {
-	// Durable reports whether id is in this member's log, on disk.
-	Durable(id wire.ID) bool
-	// Floor returns the height under which this member's log takes nothing.
-	Floor() uint64
-	// Confirmed says that neighbours have the message on disk, and that it has left the outbox.
-	Confirmed(id wire.ID)
-	// Forget takes a confirmed message out of the outbox on disk.
-	Forget(id wire.ID)
+// Log is what an outbox asks of the member's own history.
+type Log interface {
+	// Settled reports whether id is in the log on disk, or will never enter it.
+	Settled(id wire.ID) bool
+	// Had reports whether id is or was in the log on disk.
+	Had(id wire.ID) bool
+	// WholeFrom returns the height from which the member has given nothing up.
+	WholeFrom() uint64
 }
 
 type entry struct {
-	bundle *wire.Bundle
-	// skipped is true if it lay under this member's floor before it reached the log.
-	skipped bool
+	id     wire.ID
+	bundle *wire.Bundle // nil for a pin
+	// apart is true if later entries do not depend on this one, nor it on earlier ones.
+	apart bool
+	// saved is true once it is on disk, and logged once it is settled in the log.
+	saved, logged bool
+	// answers holds the neighbours that have given a receipt for it, and whether they have had it.
+	answers []answer
 }
 
-// Outbox holds one member's unconfirmed messages in one channel. Each depends on the one before.
+// Outbox holds one member's unconfirmed messages in one channel.
 type Outbox struct {
-	links *neighbour.Set
-	host  Host
-	self  wire.Key
+	out  pace.Sender
+	log  Log
+	mark wire.FolderMark
 
-	// entries[:logged] are in the log, and entries[:saved] are on disk.
-	entries       []entry
-	logged, saved int
-	bytes         int
-	// uncovered is the newest message if that is confirmed, and lay under this member's floor. No head
-	// covers it, so it stays on disk for the next message to cite.
-	uncovered *wire.Bundle
+	// chain holds the messages of which each depends on the one before, so their IDs ascend. The first
+	// logged of them are in the log, and the last unsaved are not yet on disk.
+	chain           []*entry
+	logged, unsaved int
+	// apart holds the pins, and the messages that later ones have bypassed.
+	apart    []*entry
+	messages int
+	bytes    int
 
-	receipts receipts
+	receipts
 }
 
-// New returns an outbox that holds the messages found on disk.
-func New(links *neighbour.Set, host Host, self wire.Key, saved []*wire.Bundle) *Outbox {
-	o := &Outbox{links: links, host: host, self: self}
-	o.receipts.due = mono.Never
-	for _, b := range saved {
-		o.Add(b)
-	}
-	o.Saved(len(saved))
-	return o
+// New returns an empty outbox for the folder with that mark.
+func New(out pace.Sender, log Log, mark wire.FolderMark) *Outbox {
+	return &Outbox{out: out, log: log, mark: mark, receipts: receipts{due: mono.Never, shortSince: mono.Never}}
 }
 
 // Size returns how many messages the outbox holds, and their bytes.
-func (o *Outbox) Size() (messages, bytes int) { return len(o.entries), o.bytes }
+func (o *Outbox) Size() (messages, bytes int) { return o.messages, o.bytes }
 
-// Last returns the newest message that the log may lack, or nil.
+// Last returns the message that the next one must depend on, or nil.
 func (o *Outbox) Last() *wire.Bundle {
-	if last := len(o.entries) - 1; last >= 0 && (o.uncovered == nil || o.height(last) > o.uncovered.ID.Height) {
-		return o.entries[last].bundle
+	if len(o.chain) == 0 {
+		return nil
 	}
-	return o.uncovered
+	return o.chain[len(o.chain)-1].bundle
 }
 
-// Find returns the message that ref names, or nil, and whether it is on disk.
-func (o *Outbox) Find(ref wire.ID) (b *wire.Bundle, saved bool) {
-	at, found := o.search(ref)
-	if !found {
-		return nil, false
+// Find returns the message with that ID, or nil, and whether it is on disk.
+func (o *Outbox) Find(id wire.ID) (b *wire.Bundle, saved bool) {
+	if e := o.find(id); e != nil {
+		return e.bundle, e.saved && e.bundle != nil
 	}
-	return o.entries[at].bundle, at < o.saved
+	return nil, false
 }
 
-// search relies on each entry being higher than the one before, which it depends on.
-func (o *Outbox) search(ref wire.ID) (at int, found bool) {
-	return slices.BinarySearchFunc(o.entries, ref, func(e entry, ref wire.ID) int { return e.bundle.ID.Compare(ref) })
+func (o *Outbox) search(id wire.ID) (at int, found bool) {
+	return slices.BinarySearchFunc(o.chain, id, func(e *entry, id wire.ID) int { return e.id.Compare(id) })
 }
 
-func (o *Outbox) height(at int) uint64 { return o.entries[at].bundle.ID.Height }
-
-// firstFrom returns the place of the first entry at a height or above.
-func (o *Outbox) firstFrom(height uint64) int {
-	at, _ := o.search(wire.ID{Height: height})
-	return at
-}
-
-// remove takes out an entry that is confirmed.
-func (o *Outbox) remove(at int) {
-	e := o.entries[at]
-	copy(o.entries[1:], o.entries[:at])
-	o.entries[0], o.entries = entry{}, o.entries[1:]
-	o.logged, o.saved = o.logged-1, o.saved-1
-	o.bytes -= len(e.bundle.Raw)
-	if o.uncovered != nil && o.uncovered.ID.Height < e.bundle.ID.Height {
-		o.host.Forget(o.uncovered.ID)
-		o.uncovered = nil
+func (o *Outbox) find(id wire.ID) *entry {
+	if at, found := o.search(id); found {
+		return o.chain[at]
 	}
-	if e.skipped && at == o.saved && o.uncovered == nil {
-		o.uncovered = e.bundle
-	} else {
-		o.host.Forget(e.bundle.ID)
+	if at := slices.IndexFunc(o.apart, func(e *entry) bool { return e.id == id }); at >= 0 {
+		return o.apart[at]
 	}
-	o.host.Confirmed(e.bundle.ID)
+	return nil
 }
 
-// Add takes a message that is written but not yet synced.
+// Unlogged yields the saved messages that the log lacks, oldest first, apart from the bypassed ones.
+func (o *Outbox) Unlogged(yield func(*wire.Bundle) bool) {
+	for _, e := range o.chain[o.logged : len(o.chain)-o.unsaved] {
+		if !yield(e.bundle) {
+			return
+		}
+	}
+}
+
+// Add takes a message that is written but not yet synced. It must depend on Last.
 func (o *Outbox) Add(b *wire.Bundle) {
-	o.entries = append(o.entries, entry{bundle: b})
-	o.bytes += len(b.Raw)
+	o.chain, o.unsaved = append(o.chain, &entry{id: b.ID, bundle: b}), o.unsaved+1
+	o.messages, o.bytes = o.messages+1, o.bytes+len(b.Raw)
+}
+
+// Restore takes a message that was saved before the start. One that later ones have bypassed stays apart
+// from the chain, and so does one that cannot depend on Last.
+func (o *Outbox) Restore(b *wire.Bundle, bypassed bool) {
+	e := &entry{id: b.ID, bundle: b, saved: true}
+	o.messages, o.bytes = o.messages+1, o.bytes+len(b.Raw)
+	if last := o.Last(); bypassed || last != nil && b.ID.Height <= last.ID.Height {
+		e.apart, o.apart = true, append(o.apart, e)
+	} else {
+		o.chain = append(o.chain, e)
+	}
 }
 
 // Unsaved returns how many messages are not yet synced.
-func (o *Outbox) Unsaved() int { return len(o.entries) - o.saved }
+func (o *Outbox) Unsaved() int { return o.unsaved }
 
 // Saved notes that the oldest count of the unsaved messages are on disk, and returns them.
 func (o *Outbox) Saved(count int) (saved []*wire.Bundle) {
-	o.saved += count
-	for _, e := range o.entries[o.saved-count : o.saved] {
-		saved = append(saved, e.bundle)
+	for _, e := range o.chain[len(o.chain)-o.unsaved:][:count] {
+		e.saved, saved = true, append(saved, e.bundle)
 	}
+	o.unsaved -= count
 	return saved
 }
 
 // Abandon drops the unsaved messages after a failed sync, and returns their IDs.
-func (o *Outbox) Abandon() []wire.ID {
-	lost := o.entries[o.saved:]
-	for _, e := range lost {
-		o.bytes -= len(e.bundle.Raw)
+func (o *Outbox) Abandon() (ids []wire.ID) {
+	kept := len(o.chain) - o.unsaved
+	for _, e := range o.chain[kept:] {
+		ids = append(ids, e.id)
+		o.uncount(e)
 	}
-	o.entries = o.entries[:o.saved]
-	return ids(lost)
+	o.chain, o.unsaved = o.chain[:kept], 0
+	return ids
 }
 
-func ids(entries []entry) []wire.ID {
-	var all []wire.ID
-	for _, e := range entries {
-		all = append(all, e.bundle.ID)
+func (o *Outbox) uncount(e *entry) {
+	if e.bundle != nil {
+		o.messages, o.bytes = o.messages-1, o.bytes-len(e.bundle.Raw)
 	}
-	return all
 }
 
-// Deadline returns when Tick is next due.
-func (o *Outbox) Deadline() mono.Time { return o.receipts.due }
+// Bypass takes a saved message that the log lacks out of the chain, so that later ones do not depend on it.
+func (o *Outbox) Bypass(id wire.ID) {
+	if at, found := o.search(id); found && at >= o.logged && o.chain[at].saved {
+		e := o.chain[at]
+		e.apart, o.apart, o.chain = true, append(o.apart, e), slices.Delete(o.chain, at, at+1)
+	}
+}
 
-// Tick asks for receipts, as due.
-func (o *Outbox) Tick() {
-	if o.receipts.due <= o.links.Now {
-		o.query()
+// Discard drops a bypassed message.
+func (o *Outbox) Discard(id wire.ID) {
+	if e := o.find(id); e != nil && e.apart {
+		o.uncount(e)
+		o.apart = slices.DeleteFunc(o.apart, func(other *entry) bool { return other == e })
+	}
+}
+
+// Pin asks for one receipt for a bundle in the log. It is confirmed like a message.
+func (o *Outbox) Pin(now mono.Time, id wire.ID) {
+	if o.find(id) == nil {
+		o.apart, o.due = append(o.apart, &entry{id: id, apart: true, saved: true, logged: true}), now
 	}
 }
 
 // Committed notes that more of the log is on disk.
-func (o *Outbox) Committed() {
-	before := o.logged
-	for o.logged < o.saved {
-		e := &o.entries[o.logged]
-		if e.skipped = !o.host.Durable(e.bundle.ID); e.skipped && e.bundle.ID.Height >= o.host.Floor() {
+func (o *Outbox) Committed(now mono.Time, peers []*mesh.Peer) {
+	for ; o.logged < len(o.chain)-o.unsaved && o.log.Settled(o.chain[o.logged].id); o.logged++ {
+		o.chain[o.logged].logged, o.due = true, now
+	}
+	for _, e := range o.apart {
+		if !e.logged && o.log.Settled(e.id) {
+			e.logged, o.due = true, now
+		}
+	}
+	o.answerWaiting(now, peers)
+}
+
+// Stranded returns how many messages cannot be confirmed as things stand: those that were bypassed, and
+// those that every neighbour has given up.
+func (o *Outbox) Stranded(peers []*mesh.Peer) (count int) {
+	for _, e := range o.apart {
+		if e.bundle != nil && !e.logged {
+			count++
+		}
+	}
+	for _, e := range o.chain[:o.logged] {
+		if !e.refusedByAll(peers) {
 			break
 		}
-		o.logged++
+		count++
 	}
-	if o.logged > before {
-		o.query()
-	}
-	o.answerWaiting()
+	return count
 }

@@ -1,220 +1,305 @@
 package outbox
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/mono"
-	"kestrel.example/skein/internal/proto/neighbour"
+	"kestrel.example/skein/internal/proto/pace"
 )
 
 const (
-	// quorum is how many other members must have a message on disk, if this one has so many neighbours.
+	// quorum is how many other folders must have had a message on disk.
 	quorum = 3
+	// dialling is how long a member that knows of further members tries to reach them, before fewer do.
+	dialling = 10 * time.Second
 	// queried is how many neighbours are asked at once: enough that a quorum answers despite loss.
 	queried = 6
-	// querySlack is added to a round trip for the neighbour to get the message and sync it.
-	querySlack = 100 * time.Millisecond
+	// linger is how long a first query and its receipt wait for a packet to share: about one bundle's interval.
+	linger = 80 * time.Millisecond
 	// maxQueryWait caps the wait between queries that get no answer.
 	maxQueryWait = 2 * time.Second
+	// maxQueries is how many messages one neighbour is asked about at once, where one receipt does not cover them.
+	maxQueries = 32
 )
+
+// answer is one neighbour's receipt for an entry.
+type answer struct {
+	from *mesh.Peer
+	// mark is of its folder. Two links with one key and mark may be one folder before and after a restart.
+	mark wire.FolderMark
+	had  bool
+}
 
 // witness is one neighbour's part in confirming.
 type witness struct {
-	// proven is the height of the newest message that it has given a receipt for. It could not have
-	// delivered that one without all earlier ones from the height provenFrom up.
-	provenFrom, proven uint64
-	// asked is the message that it is being asked about, until due.
+	// asked is the newest message that it is being asked about, until due.
 	asked wire.ID
 	due   mono.Time
 	tries int
-	// waitsFor is what it has asked this member about, and is owed a receipt for once that is true.
+	// from and others are from its last receipt.
+	from   uint64
+	others int
+	// waitsFor is what it has asked this member about, and is owed a receipt for if owed.
 	waitsFor wire.ID
+	owed     bool
 }
-
-func (w *witness) proves(height uint64) bool { return w.provenFrom <= height && height <= w.proven }
 
 type receipts struct {
-	witnesses neighbour.Table[witness]
-	owed      neighbour.Mask
-	due       mono.Time
+	witnesses mesh.Table[witness]
+	// owed holds the neighbours that wait for a receipt.
+	owed []*mesh.Peer
+	// shortSince is when the member last lost a neighbour, or gained its first.
+	shortSince mono.Time
+	due        mono.Time
 }
 
-// Up notes a new neighbour, or a change of one's floor.
-func (o *Outbox) Up() {
-	if o.logged > 0 {
-		o.receipts.due = o.links.Now
+func (e *entry) answeredBy(p *mesh.Peer) bool {
+	return slices.ContainsFunc(e.answers, func(a answer) bool { return a.from == p })
+}
+
+func (e *entry) refusedByAll(peers []*mesh.Peer) bool {
+	return len(peers) > 0 && len(e.answers) == len(peers) && e.folders() == 0
+}
+
+// folders counts the different folders that have had e.
+func (e *entry) folders() (count int) {
+	for i, a := range e.answers {
+		same := func(b answer) bool { return b.had && b.from.Key == a.from.Key && b.mark == a.mark }
+		if a.had && !slices.ContainsFunc(e.answers[:i], same) {
+			count++
+		}
+	}
+	return count
+}
+
+// Up notes a new neighbour, which is among peers.
+func (o *Outbox) Up(now mono.Time, peers []*mesh.Peer) {
+	if len(peers) == 1 {
+		o.shortSince = now
+	}
+	if o.logged+len(o.apart) > 0 {
+		o.due = now
 	}
 }
 
-// Down forgets a neighbour. Those that remain may be a quorum now.
-func (o *Outbox) Down(link *neighbour.Link) {
-	o.receipts.witnesses.Reset(link)
-	o.receipts.owed &^= link.Mask()
-	o.Up()
+// Down forgets a neighbour with its receipts, since it may come back with an older disk.
+func (o *Outbox) Down(now mono.Time, p *mesh.Peer) {
+	o.witnesses.Reset(p)
+	o.owed, o.shortSince = slices.DeleteFunc(o.owed, func(q *mesh.Peer) bool { return q == p }), now
+	for e := range o.awaiting {
+		e.answers, o.due = slices.DeleteFunc(e.answers, func(a answer) bool { return a.from == p }), now
+	}
 }
 
-// Query answers a neighbour's request for a receipt, now or once it can. It reports whether the
-// neighbour has asked the same before.
-func (o *Outbox) Query(from *neighbour.Link, id wire.ID) (again bool) {
-	w := o.receipts.witnesses.At(from)
-	again, w.waitsFor = w.waitsFor == id, id
-	o.receipts.owed |= from.Mask()
-	if o.answer(from); again {
-		from.Hurry()
+// awaiting yields the entries that wait for receipts, the chain first.
+func (o *Outbox) awaiting(yield func(*entry) bool) {
+	for _, list := range [...][]*entry{o.chain[:o.logged], o.apart} {
+		for _, e := range list {
+			if e.logged && !yield(e) {
+				return
+			}
+		}
+	}
+}
+
+// Query answers a neighbour's request for a receipt, now or once it can. It reports whether the neighbour
+// was waiting already, so that what this member lacks is not on its way here.
+func (o *Outbox) Query(now mono.Time, from *mesh.Peer, id wire.ID, peers []*mesh.Peer) (lacking bool) {
+	w := o.witnesses.At(from)
+	again := w.owed || w.waitsFor == id
+	if w.waitsFor = id; o.answer(now, from, id, len(peers), again) {
+		return false
+	}
+	if !w.owed {
+		w.owed, o.owed = true, append(o.owed, from)
 	}
 	return again
 }
 
-func (o *Outbox) answerWaiting() {
-	if o.receipts.owed == 0 {
-		return
-	}
-	for _, link := range o.links.All {
-		if o.receipts.owed.Has(link) {
-			o.answer(link)
-		}
-	}
+func (o *Outbox) answerWaiting(now mono.Time, peers []*mesh.Peer) {
+	o.owed = slices.DeleteFunc(o.owed, func(p *mesh.Peer) bool {
+		w := o.witnesses.At(p)
+		w.owed = !o.answer(now, p, w.waitsFor, len(peers), false)
+		return !w.owed
+	})
 }
 
-func (o *Outbox) answer(link *neighbour.Link) {
-	if id := o.receipts.witnesses.At(link).waitsFor; o.host.Durable(id) {
-		o.receipts.owed &^= link.Mask()
-		link.PutLater(frame.Receipt{ID: id, Floor: o.host.Floor()}.Append(o.links.Scratch()))
-	}
-}
-
-// Receipt takes a neighbour's word that it has a message on disk.
-func (o *Outbox) Receipt(from *neighbour.Link, receipt frame.Receipt) {
-	at, found := o.search(receipt.ID)
-	if !found || o.entries[at].bundle.ID != receipt.ID || receipt.Floor > receipt.ID.Height {
-		return
-	}
-	w := o.receipts.witnesses.At(from)
-	if next := o.firstFrom(w.proven + 1); w.proven == 0 || next < at && o.height(next) < receipt.Floor {
-		w.provenFrom = receipt.Floor // its earlier receipts do not reach up to this one's floor
-	}
-	w.proven, w.tries = max(w.proven, receipt.ID.Height), 0
-	o.query()
-}
-
-// query confirms what it can, and asks neighbours about the rest.
-func (o *Outbox) query() {
-	o.confirm()
-	r, now := &o.receipts, o.links.Now
-	r.due = mono.Never
-	if o.logged == 0 {
-		return
-	}
-	newest, busy, overdue := o.height(o.logged-1), 0, false
-	awaited := func(w *witness) bool { return w.due > now && o.outstanding(w) }
-	for _, link := range o.links.All {
-		switch w := r.witnesses.At(link); {
-		case w.proven >= newest:
-			busy++
-		case awaited(w):
-			busy++
-			r.due = min(r.due, w.due)
-		case o.outstanding(w):
-			overdue = true
-		}
-	}
-	for ; busy < queried || r.due == mono.Never; busy++ {
-		link := o.links.Best(func(link *neighbour.Link) int {
-			w := r.witnesses.At(link)
-			if link.Key == o.self || link.Floor > newest || w.proven >= newest || awaited(w) {
-				return 0
-			}
-			return 1 + max(0, 16-w.tries) + 2*link.Rides()
-		})
-		if link == nil {
-			return
-		}
-		o.ask(link, overdue)
-	}
-}
-
-// outstanding reports whether the last query to w is unanswered, and still matters.
-func (o *Outbox) outstanding(w *witness) bool {
-	if w.asked.Height <= w.proven {
+func (o *Outbox) answer(now mono.Time, to *mesh.Peer, id wire.ID, others int, urgent bool) bool {
+	if !o.log.Settled(id) {
 		return false
 	}
-	_, unconfirmed := o.search(w.asked)
-	return unconfirmed
+	receipt := frame.Receipt{ID: id, From: o.log.WholeFrom(), Mark: o.mark, Others: min(others, frame.MaxOthers), Skipped: !o.log.Had(id)}
+	o.send(now, to, receipt.Append(nil), urgent || others <= quorum)
+	return true
 }
 
-func (o *Outbox) ask(link *neighbour.Link, overdue bool) {
-	w := o.receipts.witnesses.At(link)
-	// A neighbour that lags is asked about the same message until it has it, so that it cannot be outrun.
-	if !o.outstanding(w) || w.asked.Height < link.Floor {
-		w.asked = o.entries[o.logged-1].bundle.ID
+func (o *Outbox) send(now mono.Time, to *mesh.Peer, encoded []byte, urgent bool) {
+	terms := pace.Terms{Class: pace.Control, Life: maxQueryWait, Linger: linger}
+	if urgent {
+		terms.Linger = 0
 	}
-	w.due = o.links.Now.Add(min((link.RTT()+querySlack+o.links.Delay())<<min(w.tries/3, 8), maxQueryWait))
-	w.tries++
-	o.receipts.due = min(o.receipts.due, w.due)
-	query := frame.AppendQuery(o.links.Scratch(), w.asked)
-	if !overdue {
-		link.PutLater(query)
+	o.out.Send(now, to, terms, encoded)
+}
+
+// Receipt takes a neighbour's word on an entry. One that has had a message has had all before it in the chain,
+// as far down as it has given nothing up.
+func (o *Outbox) Receipt(now mono.Time, from *mesh.Peer, receipt frame.Receipt) {
+	e := o.find(receipt.ID)
+	if e == nil || !e.logged || e.answeredBy(from) {
 		return
 	}
-	// An author that has to ask again is near its quorum and waits for this neighbour, so it asks twice.
-	if link.Put(query); w.tries > 1 {
-		o.links.Flush()
-		link.Put(query)
+	w, word := o.witnesses.At(from), answer{from, receipt.Mark, !receipt.Skipped}
+	w.from, w.others, w.tries, o.due = receipt.From, receipt.Others, 0, now
+	if e.answers = append(e.answers, word); e.apart || receipt.Skipped {
+		return
 	}
-}
-
-// confirm removes the messages that a quorum of other members have given receipts for. It passes over
-// those that no neighbour can take, so that they hold up no later ones.
-func (o *Outbox) confirm() {
-	for at := o.Stranded(); at < o.logged && o.witnessed(o.height(at)); at = o.Stranded() {
-		o.remove(at)
-	}
-}
-
-// Stranded returns how many messages lie below the history that any neighbour keeps. They stay in the
-// outbox, for a neighbour that keeps more.
-func (o *Outbox) Stranded() int {
-	if o.logged == 0 {
-		return 0
-	}
-	stranded, others := o.logged, false
-	for _, link := range o.links.All {
-		if link.Key == o.self {
-			continue
+	at, _ := o.search(e.id)
+	for _, earlier := range slices.Backward(o.chain[:at]) {
+		if earlier.id.Height < receipt.From || earlier.answeredBy(from) {
+			return
 		}
-		w := o.receipts.witnesses.At(link)
-		if stranded, others = min(stranded, o.firstFrom(link.Floor)), true; stranded == 0 {
+		earlier.answers = append(earlier.answers, word)
+	}
+}
+
+// Deadline returns when Tick is next due.
+func (o *Outbox) Deadline() mono.Time { return o.due }
+
+// Tick removes and returns what is confirmed, and asks about the rest. Unreached says that the member is
+// dialling others that it knows.
+func (o *Outbox) Tick(now mono.Time, peers []*mesh.Peer, unreached bool) (messages, pins []wire.ID) {
+	if o.due > now {
+		return nil, nil
+	}
+	o.due = mono.Never
+	fewerDo := o.fewerDo(now, peers, unreached)
+	take := func(e *entry) bool {
+		folders := e.folders()
+		everyone := len(e.answers) == len(peers) && len(peers) > 0
+		switch {
+		case e.bundle == nil && (folders > 0 || everyone):
+			pins = append(pins, e.id)
+		case folders >= quorum || folders > 0 && everyone && fewerDo:
+			messages = append(messages, e.id)
+			o.uncount(e)
+		default:
+			return false
+		}
+		return true
+	}
+	// Messages are confirmed in order, but one that no neighbour can take holds up no other.
+	var stranded []*entry
+	looked := 0
+	for ; looked < o.logged; looked++ {
+		if e := o.chain[looked]; e.refusedByAll(peers) {
+			stranded = append(stranded, e)
+		} else if !take(e) {
 			break
 		}
-		if at := o.firstFrom(w.provenFrom); at < stranded && w.proves(o.height(at)) {
-			stranded = at
-		}
 	}
-	if !others {
-		return 0
+	gone := looked - len(stranded)
+	clear(o.chain[:gone])
+	copy(o.chain[gone:], stranded)
+	o.chain, o.logged = o.chain[gone:], o.logged-gone
+	o.apart = slices.DeleteFunc(o.apart, take)
+	if o.logged+len(o.apart) > 0 {
+		o.query(now, peers)
 	}
-	return stranded
+	return messages, pins
 }
 
-// witnessed reports whether the message at a height has its quorum. A neighbour that can no longer take
-// it counts only if it has had it, and several links to one member count once.
-func (o *Outbox) witnessed(height uint64) bool {
-	members := make([]wire.Key, 0, quorum)
-	witnesses := make([]wire.Key, 0, quorum)
-	for _, link := range o.links.All {
-		proves := o.receipts.witnesses.At(link).proves(height)
-		if link.Key == o.self || link.Floor > height && !proves {
-			continue
+// fewerDo reports whether receipts from all neighbours are enough, however few those are: no further member
+// is known, here or to a neighbour, or none could be reached in time.
+func (o *Outbox) fewerDo(now mono.Time, peers []*mesh.Peer, unreached bool) bool {
+	if len(peers) == 0 || len(peers) > queried {
+		return len(peers) > 0
+	}
+	further := unreached || slices.ContainsFunc(peers, func(p *mesh.Peer) bool { return o.witnesses.At(p).others > len(peers) })
+	if until := o.shortSince.Add(dialling); further && now < until {
+		if o.logged > 0 {
+			o.due = until
 		}
-		if len(members) < quorum && !slices.Contains(members, link.Key) {
-			members = append(members, link.Key)
-		}
-		if proves && len(witnesses) < quorum && !slices.Contains(witnesses, link.Key) {
-			witnesses = append(witnesses, link.Key)
+		return false
+	}
+	return true
+}
+
+// query keeps enough neighbours asked about the newest message. It prefers those that have answered, and that
+// packets flow to and from anyway.
+func (o *Outbox) query(now mono.Time, peers []*mesh.Peer) {
+	type candidate struct {
+		peer  *mesh.Peer
+		tries int
+	}
+	var idle []candidate
+	busy, waiting := 0, false
+	for _, p := range peers {
+		switch w := o.witnesses.At(p); {
+		case w.due > now && o.lacksAnswer(w.asked, p):
+			busy, waiting, o.due = busy+1, true, min(o.due, w.due)
+		case len(o.questions(p, 1)) > 0:
+			idle = append(idle, candidate{p, w.tries})
+		default:
+			busy++
 		}
 	}
-	return len(witnesses) >= max(1, len(members))
+	if busy >= queried && waiting {
+		return
+	}
+	slices.SortStableFunc(idle, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(a.tries, b.tries), cmp.Compare(b.peer.Heard, a.peer.Heard))
+	})
+	for _, c := range idle[:min(len(idle), max(1, queried-busy))] {
+		o.ask(now, c.peer, len(peers) <= quorum)
+	}
+}
+
+func (o *Outbox) lacksAnswer(id wire.ID, p *mesh.Peer) bool {
+	e := o.find(id)
+	return e != nil && !e.answeredBy(p)
+}
+
+// questions returns up to limit entries to ask p about, ending with the one whose receipt says most.
+func (o *Outbox) questions(p *mesh.Peer, limit int) (ids []wire.ID) {
+	w := o.witnesses.At(p)
+	for _, e := range o.apart {
+		if len(ids) < limit && e.logged && !e.answeredBy(p) {
+			ids = append(ids, e.id)
+		}
+	}
+	// Under its From, and under what it has skipped, a receipt speaks for one message only.
+	var newest *entry
+	if o.logged > 0 {
+		newest = o.chain[o.logged-1]
+	}
+	for _, e := range o.chain[:o.logged] {
+		if len(ids) >= limit || e.id.Height >= w.from {
+			break
+		}
+		if !e.answeredBy(p) {
+			ids = append(ids, e.id)
+		}
+	}
+	switch {
+	case len(ids) > 0 || newest == nil:
+	case w.tries > 0 && o.lacksAnswer(w.asked, p): // a neighbour that lags is not outrun
+		ids = append(ids, w.asked)
+	case !newest.answeredBy(p):
+		ids = append(ids, newest.id)
+	}
+	return ids
+}
+
+func (o *Outbox) ask(now mono.Time, p *mesh.Peer, urgent bool) {
+	w, ids := o.witnesses.At(p), o.questions(p, maxQueries)
+	for _, id := range ids {
+		o.send(now, p, frame.AppendQuery(nil, id), urgent || w.tries > 0)
+	}
+	w.asked, w.due = ids[len(ids)-1], now.Add(min((p.Timeout()+2*linger)<<min(w.tries/3, 8), max(maxQueryWait, p.Timeout())))
+	w.tries, o.due = w.tries+1, min(o.due, w.due)
 }

@@ -139,7 +139,7 @@ func (f *Fetcher) timeout(w *want, server *neighbour.Link) time.Duration {
 		}
 	}
 	limit := heldBackoff
-	if w.holders == 0 && f.links.Now.Sub(w.born) >= searchAfter && !f.searches.claimed(w.id) {
+	if w.holders == 0 && f.links.Now.Sub(w.born) >= searchAfter {
 		limit = unheldBackoff
 	}
 	return max(wait, min(wait<<min(w.silences/2, 8), limit))

@@ -8,6 +8,8 @@ import (
 )
 
 const (
+	// searchAfter is how long plain requests get before a search, which involves the whole channel.
+	searchAfter = 3 * time.Second
 	// hintSilences is how many requests a bundle that nothing waits for is worth. If it exists, a
 	// summary names it again.
 	hintSilences = 6
@@ -61,7 +63,7 @@ func (f *Fetcher) expire(w *want) {
 	}
 	if needed && w.silences > 0 && f.links.Now.Sub(w.born) >= searchAfter && (!f.links.Crowded() || f.links.Now.Sub(w.born) >= 10*searchAfter) {
 		f.noteUnheld(w)
-		f.search(w.id)
+		f.host.Unanswered(w.id)
 	}
 	f.ask(w)
 }

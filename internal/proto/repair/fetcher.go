@@ -45,9 +45,8 @@ type Host interface {
 
 	// Arrived takes a verified bundle.
 	Arrived(Arrival)
-	// Unheld says that no connected member holds id, and Found that it came after all.
-	Unheld(id wire.ID)
-	Found(id wire.ID)
+	// Unanswered says that id is needed, and that no neighbour answers for it.
+	Unanswered(id wire.ID)
 }
 
 // Arrival is a bundle that is complete and verified, and how it came.
@@ -147,7 +146,6 @@ type Fetcher struct {
 	timers    timers
 	standings neighbour.Table[standing]
 	sweep     sweep
-	searches  searches
 	pursuit   pursuit
 
 	asking, askingNext, askingEnclosed, askingInJam flow.Bucket
@@ -177,7 +175,7 @@ func NewFetcher(links *neighbour.Set, host Host) *Fetcher {
 
 // Deadline returns when Tick is next due.
 func (f *Fetcher) Deadline() mono.Time {
-	return min(f.timers.next(), f.sweep.deadline(), f.searches.deadline())
+	return min(f.timers.next(), f.sweep.deadline())
 }
 
 // Tick sends the requests that are due.
@@ -186,7 +184,6 @@ func (f *Fetcher) Tick() {
 		f.expire(f.timers[0])
 	}
 	f.advanceSweep()
-	f.advanceSearches()
 }
 
 // Down forgets a neighbour.
@@ -204,7 +201,6 @@ func (f *Fetcher) Down(link *neighbour.Link) {
 	}
 	f.standings.Reset(link)
 	f.sweep.guides &^= link.Mask()
-	f.searches.forget(link)
 }
 
 // Need fetches id, and keeps at it for as long as the host needs it.

@@ -1,0 +1,285 @@
+package engine
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/format/cut"
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/search"
+	"kestrel.example/skein/internal/store"
+)
+
+// An ID that no neighbour answers for is searched for. If nobody holds it, it is reported missing, which
+// releases nothing. It is given up only with the app's consent: a call of GiveUp, a retention limit, a start
+// from now above it, or a first join, which starts at the oldest history that there is.
+
+const (
+	// headPatience is how long plain requests for a neighbour's head get before a search.
+	headPatience = 3 * time.Second
+	// missingAfter is the least time that an ID is searched for before it is missing: time for members that
+	// were briefly away to come back.
+	missingAfter = 25 * time.Second
+	// A missing ID is searched for again after as long as it has been missing, up to rarestSearch.
+	rarestSearch = 10 * time.Minute
+	// gapReview is how often the searches are looked at.
+	gapReview = 150 * time.Millisecond
+	// nearby is the radius that is searched for an ID that lies in history which the member has given up already.
+	nearby = 3
+	// maxGaps bounds the IDs that are searched for or missing. The lowest are kept.
+	maxGaps = 256
+	// maxLeap is how far above its log a member follows a cite that nobody holds: seven years of the busiest
+	// channel. So no liar can use up the heights.
+	maxLeap = 1 << 36
+)
+
+type gap struct {
+	id wire.ID
+	// since is when it was first searched for, and searchAt when it is next.
+	since, searchAt mono.Time
+	missing         bool
+	// cut is a neighbour's cut of the history that holds id, once fetched. Tried counts the neighbours that gave none.
+	cut   *cut.Cut
+	tried int
+}
+
+type gaps struct {
+	list []*gap // ascending
+	due  mono.Time
+	// consent is the height under which the app's last call of GiveUp covers gaps that are found later.
+	consent uint64
+	// top is the log's greatest height, since toppedAt.
+	top      uint64
+	toppedAt mono.Time
+}
+
+// Serves reports whether the member would answer a request for id.
+func (h *history) Serves(id wire.ID) bool { return (*member)(h).Servable(id) != nil }
+
+// Stance returns what the member knows of an ID that it does not serve.
+func (h *history) Stance(id wire.ID) frame.Stance {
+	switch c := (*Channel)(h); h.store.Lookup(id) {
+	case store.Forgotten, store.Unsure:
+		return frame.Forgot
+	case store.Absent:
+		if id.Height < h.store.Floor() || !c.trims() && !c.settings.Joining {
+			return frame.NeverHad
+		}
+	}
+	return frame.Unaware
+}
+
+// unanswered takes an ID that is waited for, and that no neighbour has answered for.
+func (c *Channel) unanswered(id wire.ID) {
+	g := &c.gaps
+	at, found := slices.BinarySearchFunc(g.list, id, func(g *gap, id wire.ID) int { return g.id.Compare(id) })
+	if found || !c.waitsFor(id) {
+		return
+	}
+	g.list, g.due = slices.Insert(g.list, at, &gap{id: id, since: c.now(), searchAt: c.now()}), c.now()
+	if len(g.list) > maxGaps {
+		at := slices.IndexFunc(g.list, func(old *gap) bool { return !c.waitsFor(old.id) })
+		if at < 0 {
+			at = maxGaps
+		}
+		c.searcher.End(g.list[at].id)
+		g.list = slices.Delete(g.list, at, at+1)
+	}
+}
+
+// waitsFor reports whether a message, a damaged record or a Sync waits for id.
+func (c *Channel) waitsFor(id wire.ID) bool {
+	m := (*member)(c)
+	return m.Needs(id) && m.Blocks(id) || c.syncer.Awaits(id) && !m.Holds(id)
+}
+
+func (c *Channel) follow(e search.Effects) {
+	for _, offer := range e.Offers {
+		c.heldBy(offer.From, offer.ID)
+	}
+	for _, dial := range e.Dials {
+		c.links.Group().Approach(c.now(), dial.To, dial.Via)
+	}
+}
+
+// reviewGaps closes the gaps that have been filled, and acts on the searches that have ended.
+func (c *Channel) reviewGaps() {
+	g, now := &c.gaps, c.now()
+	if top := c.store.Top(); top != g.top {
+		g.top, g.toppedAt = top, now
+	}
+	// A catch-up that makes progress may yet bring what is lacking.
+	patient := !c.informed() || c.catchingUp() && now.Sub(g.toppedAt) < headPatience
+	g.due = mono.Never
+	g.list = slices.DeleteFunc(g.list, c.closeIfFilled)
+	// Ancestors are lower. So giving up from the bottom delivers all that can be had, in order.
+	lowest := true
+	for _, open := range slices.Clone(g.list) {
+		if open.searchAt <= now {
+			if c.searcher.Begin(now, open.id); !patient && c.conclude(open, lowest) {
+				continue
+			}
+			lowest = lowest && (open.missing || now.Sub(open.since) > 3*missingAfter)
+		}
+		g.due = min(g.due, max(open.searchAt, now.Add(gapReview)))
+	}
+}
+
+func (c *Channel) closeIfFilled(g *gap) bool {
+	m := (*member)(c)
+	filled := m.Holds(g.id) && !m.Needs(g.id)
+	if !filled && (g.missing || m.Needs(g.id) || c.syncer.Awaits(g.id)) {
+		return false
+	}
+	if c.searcher.End(g.id); g.missing {
+		c.emit(Event{Kind: Found, ID: g.id})
+	}
+	return true
+}
+
+// conclude acts on the search for g if that has gone far enough, and reports whether it has given g up.
+func (c *Channel) conclude(g *gap, lowest bool) bool {
+	now, f := c.now(), c.searcher.Finding(g.id, c.peers())
+	forgone := g.id.Height < max(c.store.WholeFrom(), c.gaps.consent)
+	if g.tried >= len(f.Forgot) && g.cut == nil && g.tried > 0 {
+		f.Forgot = nil // none of them could back its word
+	}
+	consents := c.consents(g.id, f, forgone)
+	// A known member that is out of reach may be the one that holds it.
+	prompt := consents && (forgone || c.settings.Joining || !c.unreached())
+	switch {
+	case f.Radius < search.Everywhere && (f.Radius < nearby || !forgone || !consents):
+	case !prompt && now.Sub(g.since) < missingAfter:
+	case !c.waitsFor(g.id):
+		c.searcher.End(g.id)
+		g.searchAt = now.Add(missingAfter)
+	case g.cut == nil && g.tried < len(f.Forgot):
+		c.fetchCut(f.Forgot[g.tried], frame.CutForgotten)
+	case consents && lowest:
+		err := c.giveUp(g)
+		c.retryLaterIf(err)
+		return err == nil
+	case !consents:
+		c.searcher.End(g.id)
+		g.searchAt, g.tried = now.Add(min(now.Sub(g.since), rarestSearch)), 0
+		c.declareMissing(g, len(f.Forgot) == 0)
+	}
+	return false
+}
+
+// consents reports whether the app's choices cover giving up an ID that nobody holds. They cover only history
+// that members have had and forgotten. Past a message that never spread, this member's own messages would
+// depend on what those who keep everything can never get.
+func (c *Channel) consents(id wire.ID, f search.Finding, forgone bool) bool {
+	verdict := c.store.Lookup(id)
+	if verdict == store.Absent && id.Height < c.store.Floor() {
+		f.NeverHad++
+	}
+	switch {
+	case !c.mayGiveUp(id) || c.strands(id):
+		return false
+	case c.settings.Joining && len(f.Forgot) > 0:
+		return true
+	}
+	return (forgone || c.trims()) && len(f.Forgot) >= f.NeverHad && (len(f.Forgot) > 0 || verdict == store.Unsure)
+}
+
+// mayGiveUp is false of a damaged record, which has its place in the log, and of a height that no channel reaches.
+func (c *Channel) mayGiveUp(id wire.ID) bool {
+	return !c.store.Has(id) && id.Height <= min(max(c.store.Top(), c.store.Horizon())+maxLeap, wire.MaxHeight/2)
+}
+
+func (c *Channel) declareMissing(g *gap, neverSpread bool) {
+	if neverSpread {
+		c.bypassOrphansOf(g.id)
+	}
+	if !g.missing {
+		g.missing = true
+		c.emit(Event{Kind: Missing, ID: g.id})
+	}
+}
+
+// cutFetched gives a neighbour's forgotten cut to the gaps that it has said it forgot. Nil says that it gave none.
+func (c *Channel) cutFetched(from *mesh.Peer, forgotten *cut.Cut) {
+	for _, g := range c.gaps.list {
+		if g.cut == nil && slices.Contains(c.searcher.Finding(g.id, c.peers()).Forgot, from) {
+			if g.cut = forgotten; forgotten == nil {
+				g.tried++
+			}
+			c.gaps.due = c.now()
+		}
+	}
+}
+
+// GiveUp gives up every ID that is missing, with whatever it follows that the log lacks. What waited for
+// them is delivered, and they never are.
+func (c *Channel) GiveUp(now mono.Time) error {
+	if c.left {
+		return ErrLeft
+	}
+	c.links.Now = now
+	defer c.node.settle()
+	c.touch()
+	for _, g := range slices.Clone(c.gaps.list) {
+		if !g.missing || !c.mayGiveUp(g.id) {
+			continue
+		}
+		if g.cut != nil {
+			c.gaps.consent = max(c.gaps.consent, g.cut.Top()+1)
+		}
+		if err := c.giveUp(g); err != nil {
+			return fmt.Errorf("giving up %v: %w", g.id, err)
+		}
+	}
+	return nil
+}
+
+// giveUp first adopts a cut of all that may precede g, so that none of it is delivered after what follows.
+func (c *Channel) giveUp(g *gap) error {
+	var before cut.Cut
+	if g.cut != nil {
+		before = g.cut.Capped(g.id.Height)
+	}
+	for _, m := range c.Blocked(math.MaxInt) {
+		if slices.Contains(m.Deps, g.id) {
+			before.Add(m.Chain(), g.id.Height)
+		}
+	}
+	if err := c.discardStranded(g.id); err != nil {
+		return err
+	}
+	if err := c.store.Adopt(before, nil); err != nil {
+		return err
+	}
+	if err := c.skip(g.id); err != nil {
+		return err
+	}
+	c.searcher.End(g.id)
+	c.gaps.list = slices.DeleteFunc(c.gaps.list, func(other *gap) bool { return other == g })
+	c.historyGivenUp()
+	return nil
+}
+
+// historyGivenUp delivers what waited for history that now counts as delivered.
+func (c *Channel) historyGivenUp() {
+	c.passOwnDeps()
+	c.retryLaterIf(c.graph.Recheck())
+	c.committedFetching()
+	c.settled()
+	c.emit(Event{Kind: StatusChanged})
+}
+
+// missing returns the IDs that no connected member holds.
+func (c *Channel) missing() (ids []wire.ID) {
+	for _, g := range c.gaps.list {
+		if g.missing {
+			ids = append(ids, g.id)
+		}
+	}
+	return ids
+}

@@ -1,0 +1,139 @@
+package engine
+
+import (
+	"slices"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store"
+)
+
+// Disk damage can destroy something that a saved message depends on. Such an orphan is parked, so that what
+// it lacks is fetched or searched for. Until that is settled nothing new is sent, since it could be neither
+// after the orphan nor before it. If nobody ever had what was lost, later messages bypass the orphans, which
+// are then stranded until it turns up or the app gives it up.
+
+// stranding is the saved messages that the log cannot take as yet.
+type stranding struct {
+	orphans, stranded []*wire.Bundle
+}
+
+// resumeOutbox takes up the messages that were saved before the start.
+func (c *Channel) resumeOutbox() {
+	for _, b := range c.store.Outbox() {
+		bypassed := slices.Contains(c.settings.Bypassed, b.ID)
+		if c.outbox.Restore(b, bypassed); bypassed {
+			c.stranded = append(c.stranded, b)
+		}
+	}
+	c.outbox.Committed(c.now(), nil)
+	if c.store.LostFromOutbox() == 0 {
+		c.passOwnDeps()
+	}
+	sendable := map[wire.ID]bool{}
+	lacks := func(dep wire.ID) bool { return !sendable[dep] && !c.store.Has(dep) }
+	for b := range c.outbox.Unlogged {
+		if len(c.orphans) > 0 || slices.ContainsFunc(b.Cites, lacks) && !c.store.Has(b.ID) {
+			c.orphans = append(c.orphans, b)
+		} else {
+			sendable[b.ID] = true
+			c.saved(b)
+		}
+	}
+	c.parkOrphans()
+}
+
+// passOwnDeps keeps the deps of the saved messages from becoming unknown. This member had them when it cited them.
+func (c *Channel) passOwnDeps() {
+	if c.orphaned() {
+		return
+	}
+	var had []wire.ID
+	for b := range c.outbox.Unlogged {
+		for _, dep := range b.Cites {
+			if own, _ := c.outbox.Find(dep); own == nil && c.store.Lookup(dep) == store.Unsure {
+				had = append(had, dep)
+			}
+		}
+	}
+	c.retryLaterIf(c.store.Pass(had, false))
+}
+
+// parkOrphans parks them, or again if they were evicted.
+func (c *Channel) parkOrphans() {
+	if !c.orphaned() {
+		c.orphans = nil
+	}
+	for _, b := range slices.Concat(c.orphans, c.stranded) {
+		if !c.store.Has(b.ID) {
+			c.retryLaterIf(c.graph.Add(b, ownSource))
+			c.planUpkeep(missingAfter)
+		}
+	}
+}
+
+// orphaned reports whether the next message would depend on one that may never be delivered.
+func (c *Channel) orphaned() bool {
+	return len(c.orphans) > 0 && !c.store.Has(c.orphans[len(c.orphans)-1].ID)
+}
+
+func cites(id wire.ID) func(*wire.Bundle) bool {
+	return func(b *wire.Bundle) bool { return slices.Contains(b.Cites, id) }
+}
+
+// strands reports whether messages were bypassed for want of id.
+func (c *Channel) strands(id wire.ID) bool { return slices.ContainsFunc(c.stranded, cites(id)) }
+
+// bypassOrphansOf lets later messages pass the orphans that depend on id, which nobody ever had.
+func (c *Channel) bypassOrphansOf(id wire.ID) {
+	from := slices.IndexFunc(c.orphans, cites(id))
+	if from < 0 {
+		return
+	}
+	if err := c.setStranded(slices.Concat(c.stranded, c.orphans[from:])); err != nil {
+		c.retryLaterIf(err)
+		return
+	}
+	for _, b := range c.orphans[from:] {
+		c.outbox.Bypass(b.ID)
+	}
+	c.orphans = c.orphans[:from]
+}
+
+func (c *Channel) setStranded(stranded []*wire.Bundle) error {
+	err := c.amend(func(s *Settings) {
+		s.Bypassed = nil
+		for _, b := range stranded {
+			s.Bypassed = append(s.Bypassed, b.ID)
+		}
+	})
+	if err == nil {
+		c.stranded = stranded
+	}
+	return err
+}
+
+// unstrand forgets a message that is confirmed. Its ID may stay in the settings, where it does no harm.
+func (c *Channel) unstrand(id wire.ID) {
+	c.stranded = slices.DeleteFunc(c.stranded, func(b *wire.Bundle) bool { return b.ID == id })
+}
+
+// discardStranded gives up the stranded messages that depend on id. Delivered here, they would make all that
+// this member writes later depend on id.
+func (c *Channel) discardStranded(id wire.ID) error {
+	lost := []wire.ID{id}
+	for _, b := range c.stranded {
+		if slices.ContainsFunc(b.Cites, func(dep wire.ID) bool { return slices.Contains(lost, dep) }) {
+			lost = append(lost, b.ID)
+		}
+	}
+	if err := c.skip(lost[1:]...); err != nil {
+		return err
+	}
+	for _, id := range lost[1:] {
+		c.store.Discard(id)
+		c.outbox.Discard(id)
+		c.unstrand(id)
+		c.links.Counters.OutboxLost++
+	}
+	return nil
+}

@@ -1,0 +1,88 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/syncer"
+)
+
+// longPause is how late a node must be woken for it to doubt that it is up to date.
+const longPause = 2 * time.Second
+
+// Ticket stands for one call of Sync.
+type Ticket = syncer.Ticket
+
+// Sync has the member compare with its neighbours afresh. The event StatusChanged follows when it has.
+func (c *Channel) Sync(now mono.Time) Ticket {
+	c.links.Now = now
+	defer c.node.settle()
+	c.touch()
+	return c.syncer.Request(now)
+}
+
+// Synced reports whether the log has, on disk, all that the neighbours had after that call of Sync.
+func (c *Channel) Synced(t Ticket) bool { return c.syncer.Finished(t) && !c.choosingStart() }
+
+// lostTouch has every channel compare with its neighbours again.
+func (n *Node) lostTouch(now mono.Time) {
+	for _, c := range n.channels {
+		c.syncer.LostTouch(now)
+		c.touch()
+		c.emit(Event{Kind: StatusChanged})
+	}
+}
+
+// noticePause calls lostTouch if the node has been frozen for long.
+func (n *Node) noticePause(now mono.Time) {
+	if due := max(n.Deadline(), n.pausedUntil); now > due && now.Sub(due) > longPause {
+		n.pausedUntil = now
+		n.lostTouch(now)
+	}
+}
+
+func (c *Channel) tickSync() {
+	now := c.now()
+	if c.syncer.Deadline() > now {
+		return
+	}
+	for _, lack := range c.syncer.Tick(now, c.peers(), c.unreached()) {
+		c.heldBy(lack.From, lack.ID)
+		// No parked bundle waits for a head, so nothing else would find that everybody has trimmed it.
+		if now.Sub(lack.Since) >= headPatience && !c.choosingStart() && !c.catchingUp() {
+			c.unanswered(lack.ID)
+		}
+	}
+	c.chooseStart()
+	if !c.syncer.Finished(c.synced + 1) {
+		return
+	}
+	for c.syncer.Finished(c.synced + 1) {
+		c.synced++
+	}
+	if c.settings.Joining {
+		c.retryLaterIf(c.amend(func(s *Settings) { s.Joining = false }))
+	}
+	c.emit(Event{Kind: StatusChanged})
+}
+
+// answerHeads tells a neighbour of all that this member has, with what it has saved and yet to publish.
+func (c *Channel) answerHeads(to *mesh.Peer, ask frame.AskHeads) {
+	heads, flags := c.shownHeads(), frame.HeadsFlags(0)
+	if last := c.outbox.Last(); last != nil && !c.orphaned() && !c.store.Has(last.ID) {
+		if _, saved := c.outbox.Find(last.ID); saved {
+			at, _ := slices.BinarySearchFunc(heads, last.ID, wire.ID.Compare)
+			heads = slices.Insert(slices.Clone(heads), at, last.ID)
+		}
+	}
+	if c.catchingUp() || c.choosingStart() {
+		flags = frame.HeadsBehind
+	} else if c.syncer.Synced() {
+		flags = frame.HeadsSynced
+	}
+	c.syncer.Answer(c.now(), to, ask, heads, flags)
+}

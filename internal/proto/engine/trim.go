@@ -1,0 +1,137 @@
+package engine
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/store"
+)
+
+const (
+	// readingTime is the least time that an entry can be read before retention takes it.
+	readingTime = time.Second
+	// trimsPerAge is how many times in its age limit an idle channel is trimmed.
+	trimsPerAge = 8
+)
+
+// trimming is the state of a member with a retention limit.
+//
+// Whoever cites holds: a member's own messages stay in its outbox, and the bundles that it has packed stay in
+// its log, until others have them. For the latter it pins its heads. Their receipts prove the whole log so far.
+type trimming struct {
+	// readable was the log's end over readingTime ago, and nextReadable at markedAt.
+	readable, nextReadable store.Position
+	markedAt               mono.Time
+	// proven is how far others have the log. Once all pins are confirmed, proving is.
+	proven, proving store.Position
+	pins            []wire.ID
+}
+
+// trims reports whether the member has a retention limit.
+func (c *Channel) trims() bool { return c.settings.RetainBytes > 0 || c.settings.RetainAge > 0 }
+
+// trim applies the channel's retention limits, and drops history that is damaged beyond repair.
+func (c *Channel) trim() {
+	t, now := &c.trimming, c.now()
+	bytes, age := c.settings.RetainBytes, c.settings.RetainAge
+	if now.Sub(t.markedAt) >= readingTime {
+		t.readable, t.nextReadable, t.markedAt = t.nextReadable, c.store.End(), now
+	}
+	floor, horizon, first, pinned := c.store.Floor(), c.store.Horizon(), c.store.First(), false
+	if t.proven.Index > first.Index && t.readable.Index > first.Index {
+		upTo := slices.MinFunc([]store.Position{t.proven, t.readable}, func(a, b store.Position) int { return cmp.Compare(a.Index, b.Index) })
+		c.retryLaterIf(c.store.Trim(bytes, age, upTo, nil))
+	}
+	c.retryLaterIf(c.store.Trim(bytes, age, t.readable, func(b *wire.Bundle) bool {
+		own := !b.Solo() && b.Publisher == c.node.Key()
+		pinned = pinned || own
+		return own
+	}))
+	if pinned && len(t.pins) == 0 {
+		t.pins, t.proving = slices.Clone(c.store.DurableHeads()), c.store.End()
+		for _, id := range t.pins {
+			c.outbox.Pin(now, id)
+		}
+	}
+	if c.store.Horizon() != horizon {
+		c.passOwnDeps()
+	}
+	if c.store.Floor() != floor {
+		c.committedFetching()
+		c.emit(Event{Kind: StatusChanged})
+	}
+	if c.store.First() != first {
+		c.emit(Event{Kind: Readable}) // a reader may be waiting at damage that is now gone
+	}
+	if c.trims() && t.readable != c.store.End() {
+		c.planUpkeep(readingTime)
+	} else if age > 0 {
+		c.planUpkeep(max(time.Second, age/trimsPerAge))
+	}
+}
+
+// unpin takes an ID that is confirmed.
+func (c *Channel) unpin(id wire.ID) {
+	t := &c.trimming
+	if at := slices.Index(t.pins, id); at >= 0 {
+		if t.pins = slices.Delete(t.pins, at, at+1); len(t.pins) == 0 {
+			t.proven = t.proving
+			c.planUpkeep(0)
+		}
+	}
+}
+
+// Append logs b, as far as it is certainly new. What the member may have had before it forgot is left out
+// and reported, so that nothing comes twice and nothing is dropped in silence.
+func (h *history) Append(b *wire.Bundle) error {
+	c := (*Channel)(h)
+	if b.Contents.Low >= c.store.Horizon() {
+		return c.store.Append(b)
+	}
+	if c.store.Old(b) {
+		return c.passOld(b)
+	}
+	if err := c.skip(c.store.Unclassified(b)...); err != nil {
+		return err
+	}
+	return c.store.Append(b)
+}
+
+// passOld counts a bundle of forgotten history as delivered. Only a member that has caught up packs bundles,
+// so a packed one is certainly old. A message may be by an author whose folder was restored.
+func (c *Channel) passOld(b *wire.Bundle) error {
+	if b.Solo() {
+		return c.skip(b.ID)
+	}
+	defer c.settled()
+	return c.store.Pass(append(slices.Clone(b.Contents.Messages), b.ID), false)
+}
+
+// forgoes reports whether a bundle that has arrived is part of forgotten history, and then releases what
+// waited for it. Its own cites are not followed.
+func (c *Channel) forgoes(b *wire.Bundle) bool {
+	if b.ID.Height >= c.store.Horizon() || !c.store.Old(b) {
+		return false
+	}
+	c.retryLaterIf(c.passOld(b))
+	c.planRecheck()
+	return true
+}
+
+// skip records for good that messages will never be delivered here, and tells the app.
+func (c *Channel) skip(ids ...wire.ID) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	if err := c.store.Pass(ids, true); err != nil {
+		return err
+	}
+	for _, id := range ids {
+		c.emit(Event{Kind: Skipped, ID: id})
+	}
+	c.settled()
+	return nil
+}

@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/proto/engine"
+)
+
+// sync calls Sync, and returns how to ask whether it has ended.
+func (p *person) sync() (ended func() bool) {
+	var ticket engine.Ticket
+	p.do(func() { ticket = p.channel.Sync(p.clock) })
+	return func() bool { return p.channel.Synced(ticket) }
+}
+
+func TestSyncEndsOnlyWithWhatWasWaiting(t *testing.T) {
+	for _, members := range []int{2, 3, 12} {
+		s := newStory(t, setting{})
+		people := s.gather(members)
+		phone, author := people[0], people[members-1]
+		for i := range 20 {
+			wake := phone.restart
+			if i%2 == 0 {
+				phone.kill()
+			} else {
+				s.cut(phone)
+				wake = func() { s.heal() }
+			}
+			id := author.say("while you were out")
+			s.wait(2 * time.Second)
+			wake()
+			s.within(15*time.Second, "Sync ends", phone.sync())
+			s.expect(phone.has(id) && phone.status().Synced, "wake %d of %d members ends with the message", i, members)
+		}
+	}
+}
+
+func TestMemberThatReachesNobodyIsNeverSynced(t *testing.T) {
+	s := newStory(t, setting{})
+	alice, _, _ := s.trio()
+	s.within(5*time.Second, "she is synced", func() bool { return alice.status().Synced })
+	s.cut(alice)
+	ended := alice.sync()
+	s.throughout(2*time.Minute, "Sync does not end", func() bool { return !ended() })
+	s.expect(!alice.status().Synced, "nor does her status claim it")
+	s.heal()
+	s.within(time.Minute, "it ends once she is back", ended)
+}
+
+func TestSyncWaitsForTheOnlyHolderAndAllItsHeads(t *testing.T) {
+	s := newStory(t, setting{phones: 42})
+	people := s.gather(42)
+	phone, holder, stale := people[0], people[1], people[2]
+	phone.kill()
+	stale.kill()
+	for _, p := range people[3:] {
+		s.cut(p)
+		p.say("a head of its own")
+	}
+	s.heal()
+	holder.hears(2*time.Minute, s.saved...)
+	s.cut(people[3:]...)
+	stale.restart()
+	phone.restart()
+	s.within(time.Minute, "Sync ends", phone.sync())
+	s.expect(phone.has(s.saved...), "with everything")
+}
+
+func TestSyncEndsInABusyChannelAndAfterAPause(t *testing.T) {
+	s := newStory(t, setting{})
+	people := s.gather(8)
+	phone := people[0]
+	s.chatter(busyRate, people[1:]...)
+	s.wait(5 * time.Second)
+	s.within(2*time.Second, "Sync ends though the heads keep moving", phone.sync())
+	phone.pause(true)
+	s.wait(20 * time.Second)
+	owed := slices.Clone(people[1].log)
+	phone.pause(false)
+	s.wait(beat)
+	s.within(30*time.Second, "the status says synced again", func() bool { return phone.status().Synced })
+	s.expect(phone.has(owed...), "and not before it is true")
+}
