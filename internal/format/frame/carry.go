@@ -60,15 +60,16 @@ func (r *Roster) Compare(other *Roster) int {
 
 // Notice is what all members of a channel come to agree on, apart from its history.
 //
-//	census[16] | roster
+//	epoch | census[16] | roster
 type Notice struct {
+	Epoch  uint64
 	Census census.Sketch
 	Roster Roster
 }
 
 // Append appends the frame.
 func (n *Notice) Append(b []byte) []byte {
-	b = binary.AppendUvarint(append(append(b, byte(KindNotice)), n.Census[:]...), n.Roster.Term)
+	b = binary.AppendUvarint(append(binary.AppendUvarint(append(b, byte(KindNotice)), n.Epoch), n.Census[:]...), n.Roster.Term)
 	b = append(b, byte(n.Roster.head()))
 	for _, addr := range n.Roster.Crew[:n.Roster.Len()] {
 		b = wire.AppendAddr(b, addr)
@@ -78,7 +79,7 @@ func (n *Notice) Append(b []byte) []byte {
 
 // ReadNotice reads the frame after its kind.
 func ReadNotice(r *wire.Reader) Notice {
-	var n Notice
+	n := Notice{Epoch: r.Height()}
 	r.Fill(n.Census[:])
 	n.Roster.Term = r.Height()
 	head := r.Count(CrewSize + chokedBit)

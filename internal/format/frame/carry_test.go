@@ -13,8 +13,8 @@ import (
 func init() {
 	readNotice := func(r *wire.Reader) *frame.Notice { return new(frame.ReadNotice(r)) }
 	crew := [frame.CrewSize]netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7447")}
-	pin("0e CENSUS 06 01 04 c0000201 1d17", &frame.Notice{Census: census.Sketch{0x12}, Roster: frame.Roster{Term: 6, Crew: crew}}, readNotice)
-	pin("0e CENSUS 07 05 04 c0000201 1d17", &frame.Notice{Census: census.Sketch{0x12}, Roster: frame.Roster{Term: 7, Crew: crew, Choked: true}}, readNotice)
+	pin("0e 00 CENSUS 06 01 04 c0000201 1d17", &frame.Notice{Census: census.Sketch{0x12}, Roster: frame.Roster{Term: 6, Crew: crew}}, readNotice)
+	pin("0e 00 CENSUS 07 05 04 c0000201 1d17", &frame.Notice{Census: census.Sketch{0x12}, Roster: frame.Roster{Term: 7, Crew: crew, Choked: true}}, readNotice)
 	pin("0f 02 PIECE", frame.Hand{Role: 2, Piece: stripe}, frame.ReadHand)
 	pin("10 5a 01 01020304", frame.Beat{Lag: 90, Marks: []frame.Mark{frame.MarkOf(ref)}}, func(r *wire.Reader) frame.Beat { return frame.ReadBeat(r, nil) })
 }

@@ -1,8 +1,8 @@
 // Package census estimates how many members a channel has, with no list of them.
 //
 // It is a HyperLogLog sketch. Members merge their neighbours' sketches, and so all come to hold the same.
-// The estimate is within about 20%, and counts members that have gone for as long as anyone remembers
-// them. It only guides how eagerly bundles are spread.
+// The estimate is within about 20%. It guides how eagerly bundles are spread, whether a silent channel keeps
+// a crew, and the timers that keep members from all acting at once. Nothing about order rests on it.
 package census
 
 import (

@@ -18,7 +18,7 @@ import (
 type carrying struct {
 	handover *handover.Queue
 	carrier  *carrier.Carrier
-	census   census.Sketch
+	census   census.Count
 	authors  throttle.Authors
 
 	// expectsUntil is how long after its start the member waits to hear of neighbours before it publishes.
@@ -30,7 +30,7 @@ type carrying struct {
 func (c *Channel) openCarrying() {
 	c.handover = handover.New(&c.links, (*member)(c), c.node.Key())
 	c.carrier = carrier.New(&c.links, (*crewman)(c), c.node.Key())
-	c.census = census.Of(c.ID(), c.node.Key())
+	c.census = census.NewCount(c.now(), census.Of(c.ID(), c.node.Key()))
 }
 
 func (c *Channel) carryingDeadline() mono.Time {

@@ -57,10 +57,22 @@ func (m *crewman) RosterChanged() {
 }
 
 func (c *Channel) receiveNotice(notice *frame.Notice) {
-	if merged := c.census.Merge(notice.Census); merged != c.census {
-		c.census, c.links.Members = merged, merged.Members()
+	if notice.Epoch <= c.lastEpoch() && c.census.Hear(c.now(), notice.Epoch, notice.Census) {
+		c.links.Members = c.census.Members(c.now())
 		c.summaries.NoticeChanged(false)
 		c.setDemand()
 	}
 	c.carrier.Hear(&notice.Roster)
+}
+
+// lastEpoch grows with the log, so that a liar cannot name an epoch that has no next.
+func (c *Channel) lastEpoch() uint64 { return 1<<16 + c.store.Top() }
+
+// deliveredCarrying takes each bundle that enters the log.
+func (c *Channel) deliveredCarrying(b *wire.Bundle) {
+	c.authors.Delivered(c.now(), b)
+	if c.census.Renew(c.now(), c.lastEpoch()) {
+		c.summaries.NoticeChanged(false)
+	}
+	c.links.Members = c.census.Members(c.now())
 }

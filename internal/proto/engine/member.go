@@ -135,7 +135,8 @@ func (m *member) Shadowed(id wire.ID) bool { return m.graph.Shadowed(id) }
 func (m *member) DurableHeads() []wire.ID { return (*Channel)(m).shownHeads() }
 
 func (m *member) Notice() frame.Notice {
-	return frame.Notice{Census: m.census, Roster: m.carrier.Roster()}
+	epoch, sketch := m.census.Current()
+	return frame.Notice{Epoch: epoch, Census: sketch, Roster: m.carrier.Roster()}
 }
 
 func (m *member) Order(to *neighbour.Link) frame.Order { return m.spreader.Order(to) }
@@ -178,9 +179,7 @@ type deliveries Channel
 
 func (d *deliveries) Delivered(b *wire.Bundle) {
 	d.links.Counters.Delivered++
-	if b.Solo() {
-		d.authors.Delivered(d.links.Now, b)
-	}
+	(*Channel)(d).deliveredCarrying(b)
 	d.perBundle += (float64(len(b.Messages)) - d.perBundle) / 16
 }
 

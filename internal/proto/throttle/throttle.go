@@ -32,14 +32,15 @@ const (
 )
 
 type author struct {
-	key    uint64
-	height uint64 // of its last delivered message
-	seenAt mono.Time
-	bucket flow.Bucket
+	key uint64
+	// The heights of its last delivered bundles. A message is written before it is published, so the two kinds do not rise together.
+	solo, packed uint64
+	seenAt       mono.Time
+	bucket       flow.Bucket
 }
 
 // Authors keeps count of the loudest authors in one channel. The zero value is ready.
-// Its methods take solo bundles.
+// A packed bundle counts against its publisher, whoever wrote its messages.
 type Authors []author
 
 // Over reports whether the author of b has used up its limit.
@@ -50,13 +51,17 @@ func (all *Authors) Over(now mono.Time, b *wire.Bundle) bool {
 // Charge counts a message that was let in.
 func (all *Authors) Charge(now mono.Time, b *wire.Bundle) { all.find(now, b).spend(now, len(b.Raw)) }
 
-// Delivered notes a message's place in its author's history.
+// Delivered notes a bundle's place in its publisher's history.
 func (all *Authors) Delivered(now mono.Time, b *wire.Bundle) {
 	a := all.find(now, b)
-	if b.ID.Height <= a.height {
+	last := &a.packed
+	if b.Solo() {
+		last = &a.solo
+	}
+	if b.ID.Height <= *last {
 		a.spend(now, forkCost)
 	}
-	a.height = max(a.height, b.ID.Height)
+	*last = max(*last, b.ID.Height)
 }
 
 func (a *author) spend(now mono.Time, bytes int) {
