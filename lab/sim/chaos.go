@@ -36,15 +36,22 @@ type Chaos struct {
 	Damage int
 	// Considerate is the share of apps that tell their nodes what they can. They use idempotency keys,
 	// close before a kill, sleep while offline and report a change of address, and half are metered.
+	// They also name what they answer, repeat sends under their keys, and misuse both.
 	Considerate float64
+	// GivesUp is the share of apps that give up a missing message once it is on no disk.
+	GivesUp float64
+	// Syncs is how many times each app calls Sync, each at a random time.
+	Syncs int
+	// Twins gives the second phone the first one's key.
+	Twins bool
 }
 
 // chaos applies a Chaos to one phone.
 type chaos struct {
 	Chaos
-	m                            *member
-	rng                          *rand.Rand
-	considerate, metered, asleep bool
+	m                                     *member
+	rng                                   *rand.Rand
+	considerate, metered, asleep, givesUp bool
 	// fuse is how many more disk operations the process lives to begin; zero if it is not lit.
 	fuse     int
 	survivor survivor
@@ -59,6 +66,13 @@ func newChaos(m *member, c Chaos) *chaos {
 	s := m.run.scenario
 	for i := 0; i < c.Damage && m.index == rottingPhone; i++ {
 		m.at(s.Start().Add(time.Duration(ch.rng.Int64N(int64(s.Duration)))), func(mono.Time) { m.world.later(m.host, ch.rot) })
+	}
+	ch.givesUp = ch.rng.Float64() < c.GivesUp
+	for range c.Syncs {
+		m.at(mono.Time(ch.rng.Int64N(int64(s.End()+s.End()/4))), func(mono.Time) { ch.sync() })
+	}
+	if c.Twins && m.index == 1 {
+		m.keySeed = m.run.plan.KeySeed(0)
 	}
 	return ch
 }

@@ -98,6 +98,10 @@ func (how Drawing) Draw(seed int64) (*scenario.Scenario, Options) {
 	// Later features have a stream of their own, so that a seed keeps its phones, traffic and faults.
 	d.Rand = rand.New(rand.NewPCG(uint64(seed), 1))
 	d.surroundings(s)
+	if d.memories(s) {
+		chaos.Damage = 0 // likewise, if the others have trimmed it
+	}
+	chaos.GivesUp, chaos.Syncs, chaos.Twins = sometimes(d, 0.5, min(1, 2*d.Float64())), sometimes(d, 0.5, 1+d.IntN(4)), d.chance(0.1)
 	return s, Options{NoCarriers: noCarriers, Chaos: chaos}
 }
 
@@ -113,6 +117,28 @@ func (d dice) surroundings(s *scenario.Scenario) {
 	for i := range s.Faults {
 		s.Faults[i].ClockStops = s.Faults[i].Kind == scenario.Pause && d.chance(0.5)
 	}
+}
+
+// memories draws retention and joins from now, and reports whether there are any.
+func (d dice) memories(s *scenario.Scenario) (short bool) {
+	for i := range s.Channels {
+		c := &s.Channels[i]
+		if d.chance(0.35) {
+			c.RetainShare = min(1, d.scale(0.2, 1.5))
+			c.RetainAge = sometimes(d, 0.35, d.span(s.Duration/20, s.Duration))
+			c.RetainBytes = sometimes(d, 0.5, int(d.scale(2e3, 1e5)))
+			if c.RetainAge == 0 {
+				c.RetainBytes = int(d.scale(2e3, 1e5))
+			}
+		}
+		c.FromNowShare = sometimes(d, 0.25, min(1, d.scale(0.4, 2)))
+		if c.FromNowShare > 0 || c.RetainShare > 0 && d.chance(0.3) {
+			at := time.Duration(d.Int64N(int64(s.Duration)))
+			s.Faults = append(s.Faults, scenario.Fault{Kind: scenario.Join, At: at, Count: 1 + d.IntN(1+s.Participants/3)})
+		}
+		short = short || c.ShortMemories()
+	}
+	return short
 }
 
 // destruction draws faults that keep some bundles from nearly everyone, and then wipe those who may hold

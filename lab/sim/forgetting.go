@@ -16,6 +16,8 @@ import (
 type recollection struct {
 	// ever holds all that the phone's log has had or gone without, whatever became of its disk.
 	ever bitset
+	// read holds what the app has read since it was last set back.
+	read *bitset
 	// walked is how much of the lineage has been reported since the app was last set back.
 	walked *bitset
 	// met lists the neighbours that a member from now has had, until it has begun.
@@ -31,26 +33,20 @@ func (m *member) noteRead(s *seat, seq plan.Seq, message *wire.Message) {
 	}
 	s.ever.add(int(seq))
 	s.settled.add(int(seq))
+	s.read.add(int(seq))
 	if message.Author == m.node.Key() {
 		s.lineage.addMessage(message) // it may never be published
 	}
 }
 
-// watchStart follows a member that joins from now until it has begun, which is when it first has
-// neighbours and is not catching up, or has something to read. It is not owed what they had by then.
+// watchStart follows a member that joins from now until it has begun, which is when it first shows
+// a floor, is synced or has something to read. It is not owed what its neighbours so far had by then.
 func (m *member) watchStart(s *seat) {
 	if s.lineage == nil || s.begun || m.node == nil || !m.run.plan.FromNow(s.index, m.index, m.run.schedule.History) {
 		return
 	}
-	status := s.channel.Status()
-	for _, n := range status.Neighbours {
-		for _, phone := range m.run.byKey[n.Key] {
-			if phone != m.index && slices.Contains(m.run.plan.ChannelsOf(phone), int32(s.index)) && !slices.Contains(s.met, phone) {
-				s.met = append(s.met, phone)
-			}
-		}
-	}
-	if len(s.met) == 0 || status.CatchingUp && s.channel.End() == s.channel.First() {
+	s.met = slices.Compact(slices.Sorted(slices.Values(append(s.met, m.neighbours(s)...))))
+	if status := s.channel.Status(); len(s.met) == 0 || status.Floor == 0 && !status.Synced && s.channel.End() == s.channel.First() {
 		return
 	}
 	s.begun = true
@@ -60,6 +56,18 @@ func (m *member) watchStart(s *seat) {
 		s.met = nil
 		waive(had.without(new(bitset)), judge.Before)
 	})
+}
+
+// neighbours returns the phones that have a neighbour's key.
+func (m *member) neighbours(s *seat) (phones []int) {
+	for _, n := range s.channel.Status().Neighbours {
+		for _, phone := range m.run.byKey[n.Key] {
+			if phone != m.index && slices.Contains(m.run.plan.ChannelsOf(phone), int32(s.index)) {
+				phones = append(phones, phone)
+			}
+		}
+	}
+	return phones
 }
 
 // gatherHad adds what some phones' logs have had. One that is itself just beginning may have taken over
@@ -132,6 +140,9 @@ func (m *member) waiveLater(s *seat, find func(waive func([]plan.Seq, judge.Grou
 func (m *member) noteTrimmed(s *seat, entries uint64) {
 	if s.late && entries > 0 {
 		m.recorder.Trimmed(m.clock, s.index, int(entries))
+		if s.lineage != nil {
+			s.settled.addAll(&s.ever)
+		}
 	}
 }
 

@@ -39,6 +39,11 @@ type seat struct {
 	channel *engine.Channel // of the running node
 	progress
 	recollection
+
+	lastRead    wire.ID
+	lastSent    *sending // that has returned, since the app was last set back
+	syncing     []*syncing
+	considering bool // whether to give up
 }
 
 // progress is how far an app has read.
@@ -62,7 +67,7 @@ func (p progress) clone() progress {
 // setProgress starts the app from where it was at some time, or from nothing.
 func (s *seat) setProgress(p progress) {
 	if s.progress = p.clone(); s.lineage != nil {
-		s.settled, s.walked, s.met = cmp.Or(s.settled, new(bitset)), new(bitset), nil
+		s.settled, s.read, s.walked, s.met, s.lastSent = cmp.Or(s.settled, new(bitset)), new(bitset), new(bitset), nil, nil
 	}
 }
 
@@ -77,9 +82,9 @@ func (p progress) sameAs(other progress) bool {
 
 // sending is a message that is not yet confirmed.
 type sending struct {
+	plan.Send
 	id       wire.ID
 	room     *room
-	seq      plan.Seq
 	returned bool
 }
 
@@ -109,8 +114,15 @@ func (m *member) opened() error {
 				return err
 			}
 		}
-		s.late = true
+		s.late, s.syncing = true, nil
+		if s.lineage != nil {
+			for _, id := range s.channel.Status().Gaps { // a crash may have come before the event
+				m.noteReport(s, id)
+			}
+			m.watchStart(s)
+		}
 	}
+	unanswered := slices.DeleteFunc(slices.Clone(m.unacked), func(s sending) bool { return s.returned || !m.chaos.retries() })
 	m.unacked = slices.DeleteFunc(m.unacked, func(s sending) bool {
 		confirmed := s.returned && !m.crashed && m.seat(s.room.id).channel.State(s.id) == engine.StateConfirmed
 		if confirmed {
@@ -120,6 +132,9 @@ func (m *member) opened() error {
 	})
 	m.unread = true
 	m.chaos.opened()
+	for _, s := range unanswered {
+		m.send(s.Send)
+	}
 	return nil
 }
 
@@ -148,16 +163,33 @@ func (m *member) act() {
 	if !due {
 		return
 	}
-	room := &m.run.rooms[send.Channel]
-	m.recorder.Sending(m.clock, send)
-	id, _, err := m.seat(room.id).channel.Send(m.mono(), m.chaos.key(send), send.Payload)
+	m.chaos.probe(m.seat(m.run.rooms[send.Channel].id))
+	if !m.crashed {
+		m.recorder.Sending(m.clock, send)
+		m.send(send)
+	}
+}
+
+func (m *member) send(send plan.Send) {
+	s := m.seat(m.run.rooms[send.Channel].id)
+	id, saved, err := s.channel.Send(m.mono(), m.chaos.key(send), send.Payload, m.chaos.answers(s)...)
 	switch {
 	case m.crashed:
+		m.unacked = append(m.unacked, sending{Send: send, room: s.room})
+		return
+	case errors.Is(err, engine.ErrUnknownAnswer), errors.Is(err, engine.ErrKeyReused):
+		panic(fmt.Sprintf("sending message %d of channel %d: %v", send.Seq, send.Channel, err))
 	case err != nil:
 		m.refused(send.Channel, send.Seq, err)
-	default:
-		m.unacked = append(m.unacked, sending{id: id, room: room, seq: send.Seq})
-		m.run.blackholes.sent(m.host, send.Channel, id)
+		return
+	}
+	m.unacked = append(m.unacked, sending{Send: send, id: id, room: s.room})
+	m.run.blackholes.sent(m.host, send.Channel, id)
+	if saved { // by a call that a crash cut short
+		m.sendEvent(&engine.Event{Kind: engine.Saved, ID: id})
+		if s.channel.State(id) == engine.StateConfirmed {
+			m.sendEvent(&engine.Event{Kind: engine.Confirmed, ID: id})
+		}
 	}
 }
 
@@ -173,6 +205,9 @@ func (m *member) event(e *engine.Event) {
 		m.watchStart(m.seat(e.Channel))
 	case engine.StatusChanged:
 		m.watchStart(m.seat(e.Channel))
+		m.checkSyncs(m.seat(e.Channel))
+	case engine.Skipped:
+		m.noteReport(m.seat(e.Channel), e.ID)
 	case engine.Saved, engine.SendFailed, engine.Confirmed:
 		m.sendEvent(e)
 	case engine.Missing:
@@ -181,6 +216,7 @@ func (m *member) event(e *engine.Event) {
 			m.recorder.Missing(now, room.index, id.Prefix(), m.run.runningHolders(room, id), true)
 			return nil
 		})
+		m.chaos.considerGivingUp(m.seat(e.Channel))
 	case engine.Published:
 		m.published(m.seat(e.Channel), e.Bundle)
 	default:
@@ -204,10 +240,13 @@ func (m *member) sendEvent(e *engine.Event) {
 	switch e.Kind {
 	case engine.Saved:
 		s.returned = true
-		m.recorder.Sent(m.clock, s.room.index, s.seq, s.id.Prefix())
+		if m.chaos != nil {
+			m.seat(s.room.id).lastSent = new(*s)
+		}
+		m.recorder.Sent(m.clock, s.room.index, s.Seq, s.id.Prefix())
 		return
 	case engine.SendFailed:
-		m.refused(s.room.index, s.seq, e.Err)
+		m.refused(s.room.index, s.Seq, e.Err)
 	default:
 		m.confirmed(*s)
 	}
@@ -226,7 +265,7 @@ func (m *member) confirmed(s sending) {
 		if m.run.heldByAnother(s.room, s.id, m.index, holds) {
 			evidence = judge.Held
 		}
-		m.recorder.Confirmed(now, s.room.index, s.seq, evidence)
+		m.recorder.Confirmed(now, s.room.index, s.Seq, evidence)
 		return nil
 	})
 }
@@ -262,6 +301,7 @@ func (m *member) read(s *seat) {
 	trimmed, err := followOn(s.channel, &s.position, func(e store.Entry) {
 		seq := m.script.Got(m.clock, s.index, e.Message.Payload)
 		m.recorder.Got(m.clock, s.index, seq)
+		s.lastRead = e.Message.ID
 		m.noteRead(s, seq, e.Message)
 		if int(seq) >= backlog {
 			s.sum += e.Message.ID.Prefix()
@@ -308,6 +348,8 @@ func (m *member) backUp(when mono.Time) {
 // restore sets a stopped phone back to a backup.
 func (m *member) restore(b backup) {
 	m.disk, m.unacked = b.disk.Clone(), slices.Clone(b.unacked)
+	// A send that was open at the backup may have gone through since, and its key is not on this disk.
+	m.unacked = slices.DeleteFunc(m.unacked, func(s sending) bool { return !s.returned })
 	for i := range m.seats {
 		m.seats[i].setProgress(b.progress[i])
 	}

@@ -26,6 +26,7 @@ type Skein struct {
 
 var noted = map[engine.EventKind]record.Kind{
 	engine.Confirmed: record.Confirmed, engine.Missing: record.Missing, engine.Repaired: record.Repaired,
+	engine.Skipped: record.Gap,
 }
 
 // Open implements System.
@@ -60,6 +61,9 @@ func (s Skein) Open(p *Phone) (Node, error) {
 		} else if n.channels[c.Index], err = node.Join(invite, joinOptions(c)...); err != nil {
 			return nil, errors.Join(err, node.Close())
 		}
+		for _, id := range n.channels[c.Index].Status().Gaps { // a kill may have come before the event
+			p.Note(record.Gap, c.Index, wire.ID(id))
+		}
 		if c.FromNow {
 			go noteStart(p, c.Index, n.channels[c.Index])
 		}
@@ -75,11 +79,11 @@ func joinOptions(c Channel) []skein.JoinOption {
 	return options
 }
 
-// noteStart waits until a member from now has neighbours and is not catching up, or has something to read.
+// noteStart waits until a member from now shows a floor, is synced or has something to read.
 // It also ends when the node closes.
 func noteStart(p *Phone, index int, c *skein.Channel) {
 	for status := range c.Watch(context.Background()) {
-		if len(status.Neighbours) > 0 && !status.CatchingUp || c.End() != c.Start() {
+		if status.Floor > 0 || status.Synced || c.End() != c.Start() {
 			p.Note(record.Began, index, wire.ID{})
 			return
 		}

@@ -1,0 +1,139 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/lab/plan"
+)
+
+// This file has the calls that only some apps make. A wrong answer to one ends the run with an error.
+
+const (
+	// probeShare of a considerate app's sends come after calls that must send nothing.
+	probeShare = 0.2
+	// giveUpAgain is how long an app waits before it looks again whether it may give up.
+	giveUpAgain = 5 * time.Second
+)
+
+// answers returns what a considerate app's next message answers: the last that it read, if the log has it.
+func (c *chaos) answers(s *seat) []wire.ID {
+	if c == nil || !c.considerate || !s.channel.Holds(s.lastRead) {
+		return nil
+	}
+	return []wire.ID{s.lastRead}
+}
+
+// probe sometimes repeats the app's last send, uses its key for another payload, and answers nothing real.
+func (c *chaos) probe(s *seat) {
+	if c == nil || !c.considerate || s.lastSent == nil || c.rng.Float64() >= probeShare {
+		return
+	}
+	last, m := s.lastSent, c.m
+	key := c.key(last.Send)
+	id, saved, replayed := s.channel.Send(m.mono(), key, last.Payload)
+	_, _, reused := s.channel.Send(m.mono(), key, append(slices.Clone(last.Payload), 0))
+	_, _, unknown := s.channel.Send(m.mono(), "", nil, wire.ID{Height: last.id.Height})
+	switch {
+	case m.crashed:
+	case replayed != nil || id != last.id || !saved:
+		panic(fmt.Sprintf("key %s gave %v, and now gives %v, saved %v, %v", key, last.id, id, saved, replayed))
+	case !errors.Is(reused, engine.ErrKeyReused):
+		panic(fmt.Sprintf("key %s with another payload: %v", key, reused))
+	case !errors.Is(unknown, engine.ErrUnknownAnswer):
+		panic(fmt.Sprintf("an answer to a message that does not exist: %v", unknown))
+	}
+}
+
+// retries reports whether the app repeats, under their keys, the sends that a crash left unanswered.
+func (c *chaos) retries() bool { return c != nil && c.considerate }
+
+// considerGivingUp gives up what is missing as soon as no disk has any of it. The app could not know that.
+// It stands for a user who has asked around, and keeps the judge exact about what is still owed.
+func (c *chaos) considerGivingUp(s *seat) {
+	if c == nil || !c.givesUp || s.considering {
+		return
+	}
+	m := c.m
+	s.considering = true
+	m.world.later(m.host, func() error {
+		if s.considering = false; m.node == nil {
+			return nil
+		}
+		missing := s.channel.Status().Missing
+		held := slices.ContainsFunc(missing, func(id wire.ID) bool { return m.run.heldByAnother(s.room, id, m.index, (*member).holds) })
+		if !held && !m.frozen {
+			m.clock = max(m.clock, m.world.now)
+			if err := s.channel.GiveUp(m.mono()); err != nil && !m.crashed {
+				m.run.complain(m.host, "give up", err)
+			}
+			m.settle()
+		}
+		if s.considering = len(missing) > 0; s.considering {
+			m.at(m.clock.Add(giveUpAgain), func(mono.Time) { s.considering = false; c.considerGivingUp(s) })
+		}
+		m.reschedule()
+		return nil
+	})
+}
+
+// syncing is a call of Sync that has not returned.
+type syncing struct {
+	ticket engine.Ticket
+	// had is what each member's app had read at the call.
+	had map[int]*bitset
+}
+
+// sync calls Sync on one of the phone's channels.
+func (c *chaos) sync() {
+	m := c.m
+	if m.node == nil || m.frozen || len(m.seats) == 0 {
+		return
+	}
+	s := &m.seats[c.rng.IntN(len(m.seats))]
+	call := &syncing{ticket: s.channel.Sync(m.mono()), had: map[int]*bitset{}}
+	s.syncing = append(s.syncing, call)
+	m.world.later(m.host, func() error { // no question can have reached anyone by then
+		for _, phone := range s.members {
+			call.had[int(phone)] = m.run.members[phone].seat(s.id).read.clone()
+		}
+		return nil
+	})
+	m.settle()
+}
+
+// checkSyncs follows each change of status. A Sync that has returned must have brought all that at least one
+// of the present neighbours had at the call, and so whatever they all had.
+func (m *member) checkSyncs(s *seat) {
+	s.syncing = slices.DeleteFunc(s.syncing, func(call *syncing) bool {
+		if !s.channel.Synced(call.ticket) {
+			return false
+		}
+		now, settled, late, neighbours := m.clock, s.settled, s.late, m.neighbours(s)
+		m.world.later(m.host, func() error {
+			if late || m.node == nil || s.settled != settled {
+				return nil // the simulator cannot tell what the log has had
+			}
+			lacks := func(phone int) []plan.Seq {
+				still := m.run.members[phone].seat(s.id).read
+				return slices.DeleteFunc(call.had[phone].without(settled), func(seq plan.Seq) bool {
+					return !still.has(int(seq)) || m.holds(s.id, s.lineage.bySeq[seq])
+				})
+			}
+			if slices.ContainsFunc(neighbours, func(phone int) bool { return len(lacks(phone)) == 0 }) {
+				return nil
+			}
+			problem := fmt.Sprintf("phone %d: Sync of channel %d returned at %v, with neighbours %v", m.index, s.index, time.Duration(now), neighbours)
+			for _, phone := range neighbours {
+				problem += fmt.Sprintf(", but without message %d that phone %d had at the call", lacks(phone)[0], phone)
+			}
+			return errors.New(problem)
+		})
+		return true
+	})
+}
