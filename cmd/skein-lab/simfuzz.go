@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -25,8 +26,12 @@ func fuzzCommand(ctx context.Context, args []string) error {
 	size := flags.Int("size", 1, "multiply the phones and the messages of each scenario")
 	asJSON := flags.Bool("json", false, "print a single seed's report as JSON")
 	noCarriers := flags.Bool("no-carriers", false, "have every author publish its own messages, whatever the seed draws")
+	trace := flags.Bool("trace", false, "print all that a single seed's apps do and are told, to standard error")
 	rest, err := parseFlags(flags, args)
 	draw := sim.Drawing{Size: *size, NoCarriers: *noCarriers}
+	if *trace && *count == 1 {
+		draw.Trace = os.Stderr
+	}
 	switch {
 	case err != nil:
 		return err

@@ -31,6 +31,10 @@ const (
 	trimmed
 )
 
+func (g Grounds) String() string {
+	return [...]string{"before", "unheld", "withheld", "began", "gap", "trimmed"}[g]
+}
+
 // waiver is a record of messages that an app may not get: those from Seq first on, count in all.
 type waiver struct {
 	at           int64

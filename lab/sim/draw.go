@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -58,6 +59,8 @@ type Drawing struct {
 	Size int
 	// NoCarriers turns carriers off, whatever a seed draws.
 	NoCarriers bool
+	// Trace is as in Options.
+	Trace io.Writer
 }
 
 // Draw returns the scenario, with its faults and options, that a seed stands for.
@@ -102,7 +105,7 @@ func (how Drawing) Draw(seed int64) (*scenario.Scenario, Options) {
 		chaos.Damage = 0 // likewise, if the others have trimmed it
 	}
 	chaos.GivesUp, chaos.Syncs, chaos.Twins = sometimes(d, 0.5, min(1, 2*d.Float64())), sometimes(d, 0.5, 1+d.IntN(4)), d.chance(0.1)
-	return s, Options{NoCarriers: noCarriers, Chaos: chaos}
+	return s, Options{NoCarriers: noCarriers, Trace: how.Trace, Chaos: chaos}
 }
 
 // surroundings draws NAT timeouts, servers and clocks that stop.

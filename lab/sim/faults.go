@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -73,6 +74,9 @@ func (r *run) cueBlindBackups() {
 
 // strike does what a hit does once, at its start.
 func (r *run) strike(h *host, hit plan.Hit) {
+	if r.trace != nil {
+		_, _ = fmt.Fprintf(r.trace, "%.3f phone %d: %v until %.3f\n", time.Duration(hit.At).Seconds(), h.index, hit.Kind, time.Duration(hit.End).Seconds())
+	}
 	if hit.Kind == scenario.Readdress {
 		h.readdress()
 	}

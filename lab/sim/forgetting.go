@@ -123,6 +123,9 @@ func (m *member) waiveLater(s *seat, find func(waive func([]plan.Seq, judge.Grou
 	now, settled := m.clock, s.settled
 	m.world.later(m.host, func() error {
 		find(func(seqs []plan.Seq, grounds judge.Grounds) {
+			if m.run.trace != nil && len(seqs) > 0 {
+				m.trace(s, "may go without, as %v: %v", grounds, seqs)
+			}
 			if s.settled == settled { // otherwise the app was set back within the window
 				m.recorder.Waived(now, s.index, seqs, grounds)
 			}
@@ -138,6 +141,9 @@ func (m *member) waiveLater(s *seat, find func(waive func([]plan.Seq, judge.Grou
 // noteTrimmed follows the app's finding that entries left the log before it read them. That is no loss
 // only if the app could not read meanwhile.
 func (m *member) noteTrimmed(s *seat, entries uint64) {
+	if m.run.trace != nil && entries > 0 {
+		m.trace(s, "%d entries were trimmed unread; the app was late: %v", entries, s.late)
+	}
 	if s.late && entries > 0 {
 		m.recorder.Trimmed(m.clock, s.index, int(entries))
 		if s.lineage != nil {

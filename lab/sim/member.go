@@ -177,13 +177,16 @@ func (m *member) send(send plan.Send) {
 	case m.crashed:
 		m.unacked = append(m.unacked, sending{Send: send, room: s.room})
 		return
-	case errors.Is(err, engine.ErrUnknownAnswer), errors.Is(err, engine.ErrKeyReused):
+	case errors.Is(err, engine.ErrUnknownAnswer):
 		panic(fmt.Sprintf("sending message %d of channel %d: %v", send.Seq, send.Channel, err))
 	case err != nil:
 		m.refused(send.Channel, send.Seq, err)
 		return
 	}
 	m.unacked = append(m.unacked, sending{Send: send, id: id, room: s.room})
+	if m.run.trace != nil {
+		m.trace(s, "sends message %d, %v", send.Seq, id)
+	}
 	m.run.blackholes.sent(m.host, send.Channel, id)
 	if saved { // by a call that a crash cut short
 		m.sendEvent(&engine.Event{Kind: engine.Saved, ID: id})
@@ -199,6 +202,9 @@ func (m *member) refused(channel int, seq plan.Seq, err error) {
 }
 
 func (m *member) event(e *engine.Event) {
+	if m.run.trace != nil {
+		m.traceEvent(e)
+	}
 	switch e.Kind {
 	case engine.Readable:
 		m.unread = true
@@ -301,6 +307,9 @@ func (m *member) read(s *seat) {
 	trimmed, err := followOn(s.channel, &s.position, func(e store.Entry) {
 		seq := m.script.Got(m.clock, s.index, e.Message.Payload)
 		m.recorder.Got(m.clock, s.index, seq)
+		if m.run.trace != nil {
+			m.trace(s, "got message %d, %v, after %v", seq, e.Message.ID, e.Message.Deps)
+		}
 		s.lastRead = e.Message.ID
 		m.noteRead(s, seq, e.Message)
 		if int(seq) >= backlog {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"io"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -35,6 +36,8 @@ type Options struct {
 	Costs bool
 	// Chaos adds faults that a scenario cannot describe.
 	Chaos Chaos
+	// Trace, if set, gets a line for each hit, and for all that each app does and is told. It takes one worker.
+	Trace io.Writer
 	// Progress, if set, is called as simulated time passes.
 	Progress func(now time.Duration)
 	// Finished, if set, is called when the run has ended, while all the phones are still in memory.
@@ -55,6 +58,7 @@ type run struct {
 	byKey       map[wire.Key][]int // phones
 	complaints  map[string]int
 	costs       *costMeter
+	trace       io.Writer
 }
 
 // room is one channel of the plan.
@@ -100,6 +104,7 @@ func newRun(s *scenario.Scenario, o Options) (*run, error) {
 		world:    newWorld(p, cmp.Or(o.Workers, runtime.GOMAXPROCS(0))),
 		scenario: s, plan: p, schedule: p.NewSchedule(), complaints: map[string]int{}, byKey: map[wire.Key][]int{},
 	}
+	r.trace = o.Trace
 	r.passes = r.schedule.Passes
 	if o.Costs {
 		r.costs = &costMeter{run: r}
