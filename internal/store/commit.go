@@ -10,6 +10,9 @@ import (
 // logMarkValues counts the values in a log's mark: size, index, chain, oldest and newest.
 const logMarkValues = 5
 
+// markArrived is set in newest if that is the last record's arrival, in milliseconds.
+const markArrived = 1 << 63
+
 // Commit makes durable what a store had taken when it began. It is valid until Finish.
 type Commit struct {
 	fs    disk.FS
@@ -22,6 +25,13 @@ type Commit struct {
 	heads  []wire.ID
 	outbox outboxPoint
 	seal   *sealing
+	keys   *keyJob
+	store  *Store // only for what never changes
+
+	// probeName, unless empty, is the file for a probe. If probes stays true, its success ends the fault.
+	probeName string
+	probeErr  error
+	probes    bool
 }
 
 // Dirty reports whether a commit has work to do.
@@ -31,18 +41,21 @@ func (s *Store) Dirty() bool {
 
 // Begin starts a commit. The last one must be finished. All other calls but Close may go on meanwhile.
 func (s *Store) Begin() *Commit {
-	s.compactOutbox()
+	compactErr := s.compactOutbox()
 	c := &s.commit
-	*c = Commit{fs: s.fs, dir: s.dir, files: c.files[:0], heads: append(c.heads[:0], s.heads...)}
+	*c = Commit{store: s, fs: s.fs, dir: s.dir, files: c.files[:0], heads: append(c.heads[:0], s.heads...)}
 	for _, g := range s.segments[s.sealed:] {
 		if c.take(&g.log) {
 			s.date(g)
 		}
 	}
-	if o := &s.outbox; o.serial != o.durable.serial || o.log.unsynced {
+	if o := &s.outbox; !o.rescued && (o.serial != o.durable.serial || o.log.unsynced) {
 		c.err = s.writableOutbox()
 	}
 	c.take(&s.outbox.log)
+	s.planProbe(c)
+	c.keys = s.planKeys()
+	_ = s.failed(compactErr)
 	c.last, c.outbox, c.seal = s.active().summary, s.outbox.point(), s.planSealing()
 	c.names, s.namesUnsynced, s.choresDue = s.namesUnsynced, false, false
 	return c
@@ -64,11 +77,13 @@ func (s *Store) date(g *segment) {
 	}
 }
 
-func (s *Store) now() int64 {
+func (s *Store) now() int64 { return s.nowMilli() / 1000 }
+
+func (s *Store) nowMilli() int64 {
 	if s.options.Wall == nil {
 		return 0
 	}
-	return s.options.Wall().Unix()
+	return max(0, s.options.Wall().UnixMilli())
 }
 
 // Run does the syncs. It touches nothing that the store changes, so any goroutine may call it.
@@ -86,14 +101,18 @@ func (c *Commit) Run() error {
 			return err
 		}
 	}
-	c.seal.run(c.fs)
+	c.seal.run(c.store)
+	c.keys.run(c.store)
+	if c.probeName != "" {
+		c.probeErr = probe(c.fs, c.probeName)
+	}
 	return nil
 }
 
 // Finish ends a commit, given what Run returned. If that is nil, all that came before Begin is durable.
 // Otherwise the store forgets all that is not durable, also what came after Begin, and carries on.
 func (s *Store) Finish(c *Commit, err error) {
-	if err != nil {
+	if s.failed(err) != nil {
 		s.namesUnsynced = s.namesUnsynced || c.names
 		s.rollBack()
 		s.rollBackOutbox()
@@ -101,8 +120,12 @@ func (s *Store) Finish(c *Commit, err error) {
 		s.advance(c)
 		s.advanceOutbox(c.outbox)
 		s.finishSealing(c.seal)
+		s.finishKeys(c.keys)
+		if c.probes {
+			s.fault = c.probeErr
+		}
 	}
-	c.seal = nil
+	c.seal, c.keys = nil, nil
 }
 
 func (s *Store) advance(c *Commit) {
@@ -121,8 +144,23 @@ func (s *Store) advance(c *Commit) {
 	s.durable, s.durableHeads, c.heads = c.last, c.heads, s.durableHeads
 }
 
-func (s *Store) markLog(t *tail, g *summary) {
-	s.mark(t, uint64(g.size), g.end.last.Index, g.end.chain, uint64(g.oldest), uint64(g.newest))
+func (s *Store) markLog(t *tail, g *summary) { s.mark(t, g.mark()...) }
+
+func (g *summary) mark() []uint64 {
+	newest := uint64(g.newest)
+	if g.arrived != 0 {
+		newest = markArrived | uint64(g.arrived)
+	}
+	return []uint64{uint64(g.size), g.end.last.Index, g.end.chain, uint64(g.oldest), newest}
+}
+
+// parseNewest returns the seconds in the last value of a mark, and the last record's arrival if it has that.
+func parseNewest(value uint64) (newest, arrived int64) {
+	if value&markArrived == 0 {
+		return int64(value), 0
+	}
+	arrived = int64(value &^ markArrived)
+	return arrived / 1000, arrived
 }
 
 // rollBack returns the log to its durable state. After a failed sync the system may show bytes that it
@@ -138,6 +176,7 @@ func (s *Store) rollBack() {
 	g.log.cut(max(s.durable.size, headerSize(logMarkValues)))
 	// The ranges of heights may stay wide: Mend can have widened them since.
 	g.end, g.size, g.records, g.messages, g.heads = s.durable.end, s.durable.size, s.durable.records, s.durable.messages, nil
+	g.arrived = s.durable.arrived
 	g.table.cut(g.records)
 	s.heads, s.reading = append(s.heads[:0], s.durableHeads...), spot{}
 	s.damaged = slices.DeleteFunc(s.damaged, func(d damage) bool { return d.at.record >= s.durableRecords(d.at.segment) })

@@ -78,7 +78,7 @@ func (s *Store) Mend(b *wire.Bundle) error {
 	if err == nil {
 		err = s.overwrite(s.name(at.segment.number, logSuffix), b.Raw, int64(p.body.offset))
 	}
-	if err != nil {
+	if s.failed(err) != nil {
 		return fmt.Errorf("mending bundle %v: %w", b.ID, err)
 	}
 	s.archive().log.close()

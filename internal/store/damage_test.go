@@ -91,7 +91,7 @@ func (f *folder) checkOutbox(t *testing.T, s *Store) {
 	t.Helper()
 	s.Confirm(f.retired) // its note stands only once
 	same(t, "outbox", idsOf(s.Outbox()), idsOf(f.outbox))
-	if id, _ := s.Sent("key0"); id != f.retired || s.LostFromOutbox() != 0 {
+	if id, _, _ := s.Recall("key0", make([]byte, 10)); id != f.retired || s.LostFromOutbox() != 0 {
 		t.Fatalf("key0 gives %v, and %d are lost", id, s.LostFromOutbox())
 	}
 }
@@ -245,7 +245,7 @@ func TestNewMessagesFlowPastDamage(t *testing.T) {
 	}
 }
 
-func TestLossOfBothCopiesIsReported(t *testing.T) {
+func TestLossOfAllCopiesIsReported(t *testing.T) {
 	for lost := range 3 {
 		var a author
 		d := memdisk.New()
@@ -258,6 +258,7 @@ func TestLossOfBothCopiesIsReported(t *testing.T) {
 		must(t, s.Flush())
 		want := slices.Delete(idsOf(s.Outbox()), lost, lost+1)
 		zero(t, d, s.outboxPath(), ends[lost], ends[lost+1])
+		must(t, d.Remove(s.path(spareName)))
 
 		s = open(t, d, 2)
 		same(t, "outbox", idsOf(s.Outbox()), want)

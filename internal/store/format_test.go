@@ -38,6 +38,7 @@ func TestFormat1(t *testing.T) {
 		put(t, old, path.Join(testDir, file.Name()), data)
 	}
 	s := open(t, old, 2)
+	must(t, s.Flush())
 	if end := s.End().String(); end != "15.ab98004f4fe4757e" || s.Dirty() || len(readAll(t, s)) != len(f.log) {
 		t.Fatalf("the log ends at %s, and Dirty is %v", end, s.Dirty())
 	}
@@ -102,8 +103,8 @@ func FuzzParsers(f *testing.F) {
 			same(t, "position", []Position{again}, []Position{p})
 		}
 		var o outbox
-		if o.replayKeys(data); len(o.keys) > len(data)/(2*wire.HashSize) {
-			t.Fatalf("%d keys in %d bytes", len(o.keys), len(data))
+		if o.replayKeys(data); len(o.uses) > len(data)/(2*wire.HashSize) {
+			t.Fatalf("%d keys in %d bytes", len(o.uses), len(data))
 		}
 	})
 }

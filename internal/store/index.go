@@ -8,15 +8,17 @@ import (
 	"kestrel.example/skein/internal/store/disk"
 )
 
-// An index file holds three arrays of fixed-size rows, each starting on a new page:
+// An index file holds four arrays of fixed-size rows, each starting on a new page:
 //
 //	bundles, by ID    height[8] | hash[20] | record[2]
 //	messages, by ID   the same, for the entries that came in packed bundles
 //	records, in order height[8] | hash[20] | offset[4] | length[4] | sum[4] | chain[8] | after[4] | through[4]
+//	arrivals, in order Unix milliseconds[8]; format 1 lacks this one
 const (
-	idSize    = 8 + wire.HashSize
-	keyRow    = idSize + 2
-	recordRow = idSize + 28
+	idSize     = 8 + wire.HashSize
+	keyRow     = idSize + 2
+	recordRow  = idSize + 28
+	arrivalRow = 8
 )
 
 // array is where rows of one kind lie in an index.
@@ -32,11 +34,13 @@ func (g *summary) arrays() (bundles, messages, records array) {
 	return bundles, messages, array{messages.endPage(), g.records, recordRow}
 }
 
-// bytes returns the room that the segment takes once it is sealed.
-func (g *summary) bytes() int64 {
+func (g *summary) arrivals() array {
 	_, _, records := g.arrays()
-	return g.size + int64(records.endPage())*pageSize
+	return array{records.endPage(), g.records, arrivalRow}
 }
+
+// bytes returns the room that the segment takes once it is sealed.
+func (g *summary) bytes() int64 { return g.size + int64(g.arrivals().endPage())*pageSize }
 
 func appendFixedID(b []byte, id *wire.ID) []byte {
 	return append(binary.BigEndian.AppendUint64(b, id.Height), id.Hash[:]...)
@@ -69,6 +73,11 @@ func writeIndex(file disk.File, g *summary, t *table) error {
 		row = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(row, p.body.length), p.body.sum)
 		row = binary.BigEndian.AppendUint64(row, p.chain)
 		row = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(row, uint32(p.after)), uint32(p.through))
+		w.add(row)
+	}
+	w.endPage()
+	for n := range t.records {
+		row = binary.BigEndian.AppendUint64(row[:0], uint64(t.records[n].arrived))
 		w.add(row)
 	}
 	w.endPage()
@@ -136,4 +145,13 @@ func (x *index) place(n int) (place, error) {
 		fixedID(row), extent{word(0), word(4), word(8)}, binary.BigEndian.Uint64(row[idSize+12:]),
 		base + uint64(word(20)), base + uint64(word(24)),
 	}, x.err
+}
+
+func (x *index) arrival(n int) (int64, error) {
+	a := x.segment.arrivals()
+	milli := binary.BigEndian.Uint64(x.row(a, n))
+	if h := &x.store.archive().index; x.err != nil && h.key == x.file && h.file.Size() == int64(a.firstPage)*pageSize {
+		return 0, nil
+	}
+	return int64(milli), x.err
 }

@@ -47,8 +47,8 @@ func (s *Store) readBody(g *segment, p *place) *wire.Bundle {
 	var err error
 	if g.log.file != nil {
 		err = readFull(g.log.file, raw, int64(p.body.offset))
-	} else {
-		err = s.readAt(&a.log, fileKey{g.number, logSuffix}, raw, int64(p.body.offset))
+	} else if err = s.hold(&a.log, fileKey{g.number, logSuffix}); err == nil {
+		err = readFull(a.log.file, raw, int64(p.body.offset))
 	}
 	if err != nil {
 		return nil

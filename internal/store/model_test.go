@@ -20,7 +20,7 @@ func TestAgainstTwin(t *testing.T) {
 	for seed := range *modelSeeds {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
 			t.Parallel()
-			m := &model{t: t, rng: seeded(uint64(seed)), disk: memdisk.New(), keys: map[string]wire.ID{}}
+			m := &model{t: t, rng: seeded(uint64(seed)), disk: memdisk.New(), keys: map[string]*wire.Bundle{}}
 			m.trims, m.failOneIn = seed%3 == 0, []int{0, 200, 20, 8}[seed%4]
 			m.rots = seed%3 == 1
 			m.reopen()
@@ -50,7 +50,7 @@ type model struct {
 
 	saved     []*wire.Bundle // the outbox
 	accepted  int            // how many of them are durable
-	keys      map[string]wire.ID
+	keys      map[string]*wire.Bundle
 	everSaved []wire.ID
 
 	commit                     *Commit
@@ -154,7 +154,7 @@ func (m *model) save() {
 	if m.store.Save(b, key) == nil {
 		m.saved = append(m.saved, b)
 		if key != "" {
-			m.keys[key] = b.ID
+			m.keys[key] = b
 		}
 	}
 }

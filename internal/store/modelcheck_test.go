@@ -33,7 +33,7 @@ func (m *model) check() {
 	same(m.t, "damaged", s.Damaged(), nil)
 	same(m.t, "outbox", idsOf(s.Outbox()), idsOf(m.saved))
 	for key, want := range m.keys {
-		if id, _ := s.Sent(key); id != want {
+		if id, _, _ := s.Recall(key, want.Messages[0].Payload); id != want.ID {
 			m.t.Fatalf("key %s gives %v", key, id)
 		}
 	}

@@ -20,6 +20,11 @@ func Open(fsys disk.FS, dir string, o Options) (*Store, error) {
 	}
 	s := &Store{fs: fsys, dir: dir, options: o, segmentBytes: segmentBytes}
 	names, err := fsys.List(dir)
+	for _, name := range names {
+		if path.Ext(name) == shelvedSuffix {
+			s.shelved++
+		}
+	}
 	if err == nil && slices.ContainsFunc(names, owned) {
 		err = s.recover(names)
 	} else {
@@ -34,19 +39,18 @@ func Open(fsys disk.FS, dir string, o Options) (*Store, error) {
 	return s, nil
 }
 
-// segmentNumber returns the number in the name of a log, an index or a ledger.
+// segmentNumber returns the number in the name of a log, an index, a ledger or a key table.
 func segmentNumber(name string) (uint64, bool) {
 	suffix := path.Ext(name)
 	number, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 10, 64)
-	return number, err == nil && (suffix == logSuffix || suffix == indexSuffix || suffix == ledgerSuffix)
+	return number, err == nil && (suffix == logSuffix || suffix == indexSuffix || suffix == ledgerSuffix || isKeyTable(name))
 }
 
 // owned reports whether a store could have made a file of that name. Other files may share its folder.
 func owned(name string) bool {
-	_, isSegment := segmentNumber(name)
-	return isSegment || slices.ContainsFunc([]string{manifestName, floorName, forgottenName, passedName, chainsName, outboxName}, func(small string) bool {
-		return name == small || name == temporary(small)
-	})
+	name = strings.TrimSuffix(name, temporarySuffix)
+	_, numbered := segmentNumber(name)
+	return numbered || slices.Contains([]string{manifestName, floorName, forgottenName, passedName, chainsName, outboxName, spareName, probeName}, name)
 }
 
 func (s *Store) recover(names []string) error {
@@ -59,7 +63,11 @@ func (s *Store) recover(names []string) error {
 	if err := errors.Join(sealedErr, passedErr); err != nil {
 		return err
 	}
-	if err := s.recoverLog(next); err != nil {
+	var ownInLog bool
+	if err := s.recoverLog(next, func(_ int, b *wire.Bundle, _ *skips) { ownInLog = ownInLog || s.holdsOwn(b) }); err != nil {
+		return err
+	}
+	if err := s.checkSealed(); err != nil {
 		return err
 	}
 	if passedLost {
@@ -69,7 +77,10 @@ func (s *Store) recover(names []string) error {
 	if !slices.Contains(names, chainsName) {
 		s.noteUnfolded(s.summaries(s.sealed))
 	}
-	if err := s.recoverOutbox(); err != nil {
+	if err := s.loadKeyTables(names); err != nil {
+		return err
+	}
+	if err := s.recoverOutbox(ownInLog || len(s.keyTables) > 0); err != nil {
 		return err
 	}
 	for _, name := range names {
@@ -82,13 +93,34 @@ func (s *Store) recover(names []string) error {
 	return nil
 }
 
+// checkSealed looks at one sealed record, if no other has shown that the log is this channel's.
+func (s *Store) checkSealed() error {
+	if s.sealed == 0 || s.segments[s.sealed].records > 0 {
+		return nil
+	}
+	g := s.segments[s.sealed-1]
+	file, err := s.fs.Open(s.name(g.number, logSuffix))
+	if err != nil {
+		return nil //nolint:nilerr // damage, which a read will find
+	}
+	defer release(file)
+	scan := scanner{store: s, segment: newSegment(g.number, g.start), window: newWindow(file), live: true}
+	scan.record(headerSize(logMarkValues))
+	return scan.err
+}
+
 // leftOver reports whether name is a numbered file that the store no longer counts on.
 func (s *Store) leftOver(name string) bool {
 	number, numbered := segmentNumber(name)
-	if path.Ext(name) == ledgerSuffix {
+	switch {
+	case path.Ext(name) == ledgerSuffix:
 		return numbered && !s.past.hasLedger(number)
+	case isKeyTable(name):
+		return numbered && !s.hasKeyTable(number)
+	case path.Ext(name) == temporarySuffix:
+		return owned(name)
 	}
-	return numbered && (number < s.segments[0].number || number > s.active().number)
+	return name == probeName || numbered && (number < s.segments[0].number || number > s.active().number)
 }
 
 // removeDurably removes a leftover for good, so that no power loss brings back what Open did not find.
@@ -100,11 +132,11 @@ func (s *Store) removeDurably(name string) error {
 }
 
 // recoverLog scans segments for as long as each follows the last, and leaves an active one.
-func (s *Store) recoverLog(next origin) error {
+func (s *Store) recoverLog(next origin, visit visitor) error {
 	for {
 		g := newSegment(next.number, next.start)
 		s.segments = append(s.segments, g)
-		if err := s.recoverSegment(g); err != nil {
+		if err := s.recoverSegment(g, visit); err != nil {
 			return err
 		}
 		if g.records == 0 {
@@ -126,7 +158,7 @@ func (s *Store) recoverLog(next origin) error {
 }
 
 // recoverSegment scans g's log, cuts off what it cannot use, and syncs the rest.
-func (s *Store) recoverSegment(g *segment) error {
+func (s *Store) recoverSegment(g *segment, visit visitor) error {
 	name := s.name(g.number, logSuffix)
 	file, err := s.fs.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -135,13 +167,14 @@ func (s *Store) recoverSegment(g *segment) error {
 		return err
 	}
 	g.log.file = file
-	scan := scanner{store: s, segment: g, window: newWindow(file), live: true}
+	scan := scanner{store: s, segment: g, window: newWindow(file), live: true, visit: visit}
 	var mark [logMarkValues]uint64
 	if err := scan.header(name, mark[:]); err != nil {
 		return err
 	}
 	scan.synced, scan.syncedLink = int64(mark[0]), link{mark[1], mark[2]}
-	g.oldest, g.newest = int64(mark[3]), int64(mark[4])
+	g.oldest = int64(mark[3])
+	g.newest, scan.syncedArrival = parseNewest(mark[4])
 	if err := scan.run(); err != nil {
 		return err
 	}
@@ -172,6 +205,7 @@ func (s *Store) closeFiles() {
 		g.log.close()
 	}
 	s.outbox.log.close()
+	s.outbox.spare.close()
 	s.dropArchive()
 	s.fs = closedFS{}
 }
@@ -185,22 +219,3 @@ func (closedFS) Remove(string) error              { return fs.ErrClosed }
 func (closedFS) Rename(_, _ string) error         { return fs.ErrClosed }
 func (closedFS) List(string) ([]string, error)    { return nil, fs.ErrClosed }
 func (closedFS) SyncDir(string) error             { return fs.ErrClosed }
-
-// Destroy removes dir and every file in it. The store must be closed. Each step leaves a folder that
-// opens, so a crash on the way does no harm.
-func Destroy(fsys disk.FS, dir string) error {
-	names, err := fsys.List(dir)
-	if err != nil || len(names) == 0 {
-		return err
-	}
-	// Descending order takes the outbox and the manifest first, and then the log from its end.
-	for _, name := range slices.Backward(names) {
-		if err := remove(fsys, path.Join(dir, name)); err != nil {
-			return err
-		}
-	}
-	if err := errors.Join(fsys.SyncDir(dir), remove(fsys, dir)); err != nil {
-		return err
-	}
-	return fsys.SyncDir(path.Dir(dir))
-}

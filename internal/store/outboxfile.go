@@ -1,8 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
-	"path"
+	"fmt"
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -11,6 +12,7 @@ import (
 
 const (
 	outboxName = "outbox"
+	spareName  = "spare"
 	// outboxMarkValues counts the values in the outbox's mark: the last synced serial number.
 	outboxMarkValues = 1
 	// entryOverhead is about the size of an entry's head, in bytes.
@@ -21,13 +23,15 @@ const (
 	keysPerEntry = 1000
 )
 
-// The kinds of frame in the outbox. Entries have serial numbers from 1 up, and stand twice.
+// The kinds of frame in the outbox. Entries have serial numbers from 1 up, and stand twice in its log.
 const (
 	kindSaved     = 1 // an entry whose body is a bundle
 	kindEarly     = 2 // the same, for an early note
-	kindKeys      = 3 // an entry whose body is retired keys, each with its ID
+	kindKeys      = 3 // an entry whose body is retired keys, each with its ID; only in format 1
 	kindConfirmed = 4 // no entry: it cancels the one with its serial number
 	kindDiscarded = 5 // the same, for a message that was never sent
+	kindKeyRows   = 6 // an entry whose body is retired keys, as rows of a key table
+	kindSince     = 7 // an entry whose body is the outbox's since
 )
 
 // entryHead is the meta of a frame in the outbox:
@@ -63,10 +67,10 @@ func parseEntryHead(meta []byte) (entryHead, bool) {
 	return h, r.Err() == nil && r.Len() == 0
 }
 
-// writeEntry writes both copies, or neither.
-func (s *Store) writeEntry(t *tail, h entryHead, body []byte) error {
+// writeEntry writes so many copies, or none.
+func (s *Store) writeEntry(t *tail, times int, h entryHead, body []byte) error {
 	size := t.size
-	for range copies {
+	for range times {
 		if err := s.appendFrame(t, h.append(beginFrame(s.scratch)), body, nil); err != nil {
 			t.cut(size)
 			return err
@@ -75,73 +79,119 @@ func (s *Store) writeEntry(t *tail, h entryHead, body []byte) error {
 	return nil
 }
 
-func (s *Store) outboxPath() string { return path.Join(s.dir, outboxName) }
+// writeSpare adds a frame to the spare. One that falls out of step waits for the next rewrite.
+func (s *Store) writeSpare(h entryHead, body []byte) {
+	if o := &s.outbox; o.spare.file == nil || s.writeEntry(&o.spare, 1, h, body) != nil {
+		o.spare.close()
+		o.stale = true
+	}
+}
 
-// writableOutbox creates the file, or opens it again after a rewrite.
+func (s *Store) outboxPath() string { return s.path(outboxName) }
+
+// writableOutbox creates the files, or opens the log again after a rewrite.
 func (s *Store) writableOutbox() (err error) {
-	switch t := &s.outbox.log; {
-	case t.file != nil:
-	case t.size == 0:
-		err = s.createTail(t, s.outboxPath(), outboxMarkValues)
+	switch o := &s.outbox; {
+	case o.rescued:
+		s.choresDue = true
+		return cmp.Or(s.fault, errRescued)
+	case o.log.file != nil:
+	case o.log.size == 0:
+		if err = s.createTail(&o.log, s.outboxPath(), outboxMarkValues); err == nil {
+			o.spare.close()
+			_ = s.createTail(&o.spare, s.path(spareName), outboxMarkValues) // writeSpare sees to a failure
+		}
 	default:
-		t.file, err = s.fs.Open(s.outboxPath())
+		o.log.file, err = s.fs.Open(s.outboxPath())
 	}
 	return err
 }
 
-// compactOutbox rewrites the file if that is due. No commit may be running. If it fails, the old file
-// stays, and the next commit tries again.
-func (s *Store) compactOutbox() {
+var errRescued = fmt.Errorf("%w: the outbox has yet to be written anew", ErrDamaged)
+
+// compactOutbox rewrites the files if that is due. No commit may be running. If it fails, the old ones
+// stay, and the next commit tries again.
+func (s *Store) compactOutbox() error {
 	o := &s.outbox
-	if !o.stale && o.garbage < max(minGarbage, o.log.size/2) {
-		return
+	if s.frozen > 0 || !o.stale && o.garbage < max(minGarbage, o.log.size/2) {
+		return nil
 	}
-	name := s.outboxPath()
+	name, since := s.outboxPath(), s.End().Index
+	for _, b := range o.bundles {
+		since = min(since, s.indexBefore(b.ID))
+	}
 	var durable, end outboxPoint
 	err := writeSynced(s.fs, temporary(name), func(file disk.File) (err error) {
-		durable, end, err = s.writeOutbox(&tail{file: file})
+		durable, end, err = s.writeOutbox(&tail{file: file}, copies, since)
 		return err
 	})
 	if err != nil {
-		return
+		return err
 	}
 	release(o.log.file) // Windows renames no open file
 	o.log.file = nil
-	if s.fs.Rename(temporary(name), name) != nil {
-		return
+	if err := s.fs.Rename(temporary(name), name); err != nil {
+		return err
 	}
+	// The old spare may be all that holds a rescued entry, until the new name is durable.
+	if o.rescued {
+		if err := s.fs.SyncDir(s.dir); err != nil {
+			return err
+		}
+	}
+	durable.spare = s.rewriteSpare(since)
 	for i := range o.notes {
 		o.notes[i].serial = end.serial - uint64(len(o.notes)-1-i)
 	}
-	o.serial, o.durable, o.garbage, o.stale = end.serial, durable, 0, false
+	o.serial, o.durable, o.since, o.garbage, o.stale, o.rescued = end.serial, durable, since, 0, false, false
 	o.log, s.namesUnsynced = tail{size: end.size}, true
+	return nil
+}
+
+// rewriteSpare returns how far the durable entries go in it. After a failure there is none.
+func (s *Store) rewriteSpare(since uint64) int64 {
+	t := &s.outbox.spare
+	t.close()
+	file, err := s.fs.Create(s.path(spareName))
+	if err != nil {
+		return 0
+	}
+	t.file = file
+	durable, _, err := s.writeOutbox(t, 1, since)
+	if err != nil {
+		t.close()
+		_ = remove(s.fs, s.path(spareName)) // what is left has no mark, so Open will not rely on it
+	}
+	return durable.size
 }
 
 // writeOutbox writes the whole outbox, numbered anew. It returns how far the durable entries go, and all.
-func (s *Store) writeOutbox(t *tail) (durable, end outboxPoint, err error) {
+func (s *Store) writeOutbox(t *tail, times int, since uint64) (durable, end outboxPoint, err error) {
 	o := &s.outbox
 	err = s.appendFrame(t, beginHeader(s.scratch, make([]uint64, outboxMarkValues)), nil, nil)
 	write := func(h entryHead, body []byte, isDurable bool) {
 		if h.serial = end.serial + 1; err == nil {
-			err = s.writeEntry(t, h, body)
+			err = s.writeEntry(t, times, h, body)
 		}
-		if end = (outboxPoint{h.serial, t.size}); isDurable {
+		if end = (outboxPoint{serial: h.serial, size: t.size}); isDurable {
 			durable = end
 		}
 	}
-	end.size = t.size
+	write(entryHead{kind: kindSince}, binary.AppendUvarint(nil, since), true)
 	for keys := range slices.Chunk(o.retired, keysPerEntry) {
 		var body []byte
 		for _, key := range keys {
-			body = wire.AppendID(append(body, key[:]...), o.keys[key])
+			body = o.uses[key].appendRow(body, key)
 		}
-		write(entryHead{kind: kindKeys}, body, true)
+		write(entryHead{kind: kindKeyRows}, body, true)
 	}
 	for i, n := range o.notes {
 		isDurable := n.serial <= o.durable.serial
 		n.early = n.early && !isDurable
 		write(n.head(), o.bundles[i].Raw, isDurable)
 	}
-	s.mark(t, durable.serial)
+	if err == nil {
+		s.mark(t, durable.serial)
+	}
 	return durable, end, err
 }

@@ -2,57 +2,66 @@ package store
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
 )
 
-// outboxScanner replays the outbox's file.
+// outboxScanner replays one of the outbox's files.
 type outboxScanner struct {
 	*window
-	store *Store
-	// synced is the serial number in the mark.
-	synced uint64
-	// seen counts the good copies of the last entry.
-	seen int
+	store  *Store
+	outbox *outbox
+	// exists is true if there is a file, and marked if that has a header. synced is the serial number in it.
+	exists, marked bool
+	synced         uint64
+	// seen counts the good copies of the last entry, of the wanted that there should be.
+	seen, wanted int
+	// known holds the messages that the file accounts for, in the outbox or confirmed.
+	known map[wire.ID]bool
+	// gaps is true if a synced entry is missing, and added if the outbox has more than the file does.
+	gaps, added bool
 }
 
-func (s *Store) recoverOutbox() error {
-	o := &s.outbox
-	file, err := s.fs.Open(s.outboxPath())
+// whole reports whether the file has all that it ever had synced.
+func (c *outboxScanner) whole() bool { return c.marked && !c.gaps }
+
+// scanOutbox fills o from a file, which it leaves open as o.log unless it is too short for a header.
+func (s *Store) scanOutbox(name string, o *outbox) (*outboxScanner, error) {
+	scan := &outboxScanner{store: s, outbox: o, known: map[wire.ID]bool{}, seen: copies, wanted: copies}
+	if name == spareName {
+		scan.wanted = 1
+	}
+	file, err := s.fs.Open(s.path(name))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return scan, nil
 	} else if err != nil {
-		return err
+		return nil, err
 	}
-	o.log.file = file
-	scan := outboxScanner{window: newWindow(file), store: s, seen: copies}
-	var mark [outboxMarkValues]uint64
-	if err := scan.header(s.outboxPath(), mark[:]); err != nil {
-		return err
+	o.log.file, scan.window, scan.exists = file, newWindow(file), true
+	mark := [outboxMarkValues]uint64{math.MaxUint64}
+	if err := scan.header(s.path(name), mark[:]); err != nil {
+		return nil, err
 	}
-	scan.synced = mark[0]
+	if scan.marked = mark[0] != math.MaxUint64; scan.marked {
+		scan.synced = mark[0]
+	}
 	if o.log.size = scan.run(); scan.err != nil {
-		return scan.err
+		return nil, scan.err
 	}
-	o.stale = o.stale || scan.seen < copies
-	if o.serial < scan.synced {
-		scan.skipTo(scan.synced)
+	if n := len(o.bundles); n > 0 && !s.options.Codec.Verify(o.bundles[n-1]) {
+		return nil, fmt.Errorf("%s: %w", s.path(name), ErrForeign)
 	}
-	if o.log.size > file.Size() { // not even a header
-		*o = outbox{}
-		return file.Close()
+	o.stale = o.stale || scan.seen < scan.wanted
+	if scan.skipTo(scan.synced); o.log.size > file.Size() {
+		o.log.close()
 	}
-	o.durable = o.point()
-	if err := o.log.adopt(o.log.size); err != nil {
-		return err
-	}
-	if o.serial != scan.synced {
-		s.mark(&o.log, o.serial)
-	}
-	return nil
+	return scan, nil
 }
 
 // run returns the end of the last frame that counts.
@@ -72,14 +81,14 @@ func (c *outboxScanner) run() (size int64) {
 		if !c.replay(h, body) {
 			return size
 		}
-		c.store.outbox.stale = c.store.outbox.stale || offset != size
+		c.outbox.stale = c.outbox.stale || offset != size
 		size = from
 	}
 }
 
 // replay returns false for an entry of a commit that never finished, and that lacks what it follows.
 func (c *outboxScanner) replay(h entryHead, body []byte) bool {
-	o := &c.store.outbox
+	o := c.outbox
 	switch {
 	case h.kind == kindConfirmed || h.kind == kindDiscarded:
 		c.cancel(h.serial, h.kind)
@@ -91,10 +100,17 @@ func (c *outboxScanner) replay(h entryHead, body []byte) bool {
 		return false
 	}
 	c.skipTo(h.serial - 1)
-	if h.kind == kindKeys {
+	switch h.kind {
+	case kindKeys:
 		o.replayKeys(body)
-	} else if !c.save(h, body) {
-		return false
+	case kindKeyRows:
+		o.replayKeyRows(body)
+	case kindSince:
+		o.since, _ = binary.Uvarint(body)
+	default:
+		if !c.save(h, body) {
+			return false
+		}
 	}
 	o.serial, c.seen = h.serial, 1
 	return true
@@ -102,13 +118,14 @@ func (c *outboxScanner) replay(h entryHead, body []byte) bool {
 
 // skipTo counts the entries through serial that were synced and are not there.
 func (c *outboxScanner) skipTo(serial uint64) {
-	if o := &c.store.outbox; serial > o.serial {
+	if o := c.outbox; serial > o.serial {
 		o.lost, o.serial, o.stale = o.lost+int(serial-o.serial), serial, true
+		c.gaps = true
 	}
 }
 
 func (c *outboxScanner) cancel(serial uint64, kind byte) {
-	o := &c.store.outbox
+	o := c.outbox
 	if i, found := slices.BinarySearchFunc(o.notes, serial, func(n note, serial uint64) int { return cmp.Compare(n.serial, serial) }); found {
 		o.cancel(i, kind)
 		return
@@ -129,13 +146,14 @@ func (c *outboxScanner) save(h entryHead, body []byte) bool {
 	if h.kind == kindEarly && h.serial > c.synced && slices.ContainsFunc(b.Cites, c.lacks) {
 		return false
 	}
-	s.outbox.add(b, note{serial: h.serial, key: h.key})
+	c.outbox.add(b, note{serial: h.serial, key: h.key})
+	c.known[b.ID] = true
 	return true
 }
 
 // lacks reports whether id is surely in neither the log nor the outbox.
 func (c *outboxScanner) lacks(id wire.ID) bool {
-	for _, b := range slices.Backward(c.store.outbox.bundles) {
+	for _, b := range slices.Backward(c.outbox.bundles) {
 		if b.ID == id {
 			return false
 		}
@@ -152,8 +170,16 @@ func (o *outbox) replayKeys(body []byte) {
 		var key keyHash
 		r.Fill(key[:])
 		if id := r.ID(); r.Err() == nil {
-			o.remember(key, id)
-			o.retire(key)
+			o.remember(key, use{id: id})
+			o.retired = append(o.retired, key)
 		}
+	}
+}
+
+func (o *outbox) replayKeyRows(body []byte) {
+	for ; len(body) >= keyRowSize; body = body[keyRowSize:] {
+		key, u := parseKeyRow(body)
+		o.remember(key, u)
+		o.retired = append(o.retired, key)
 	}
 }

@@ -104,8 +104,8 @@ func (s *Store) dropArchive() {
 	}
 }
 
-// readAt reads from a file through h.
-func (s *Store) readAt(h *handle, key fileKey, into []byte, offset int64) error {
+// hold makes h the handle of a file.
+func (s *Store) hold(h *handle, key fileKey) error {
 	if h.key != key {
 		h.close()
 		file, err := s.fs.Open(s.name(key.number, key.suffix))
@@ -114,7 +114,16 @@ func (s *Store) readAt(h *handle, key fileKey, into []byte, offset int64) error 
 		}
 		*h = handle{key, file}
 	}
-	return readFull(h.file, into, offset)
+	return nil
+}
+
+// readPage reads a page and checks it.
+func readPage(file disk.File, page []byte, number int, chain uint64) error {
+	err := readFull(file, page, int64(number)*pageSize)
+	if err == nil && binary.BigEndian.Uint32(page[pageRoom:]) != pageSum(page, number, chain) {
+		return ErrDamaged
+	}
+	return err
 }
 
 // pageReader reads the arrays of one file. After a failure it reads zeros, and keeps the error.
@@ -135,11 +144,12 @@ func (x *pageReader) page(number int) ([]byte, error) {
 	p := *slot
 	if p.file != x.file || p.number != number {
 		p.file = fileKey{}
-		if err := x.store.readAt(&a.index, x.file, p.data[:], int64(number)*pageSize); err != nil {
-			return nil, err
+		err := x.store.hold(&a.index, x.file)
+		if err == nil {
+			err = readPage(a.index.file, p.data[:], number, x.chain)
 		}
-		if binary.BigEndian.Uint32(p.data[pageRoom:]) != pageSum(p.data[:], number, x.chain) {
-			return nil, ErrDamaged
+		if err != nil {
+			return nil, err
 		}
 		p.file, p.number = x.file, number
 	}

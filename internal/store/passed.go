@@ -94,7 +94,7 @@ func (s *Store) passDurably(ids []wire.ID, kind passKind) error {
 	}
 	next.gaps = next.gaps[max(0, len(next.gaps)-maxGaps):]
 	if err := WriteFile(s.fs, s.path(passedName), next.append(nil, next.shed(s.Top()))); err != nil {
-		return err
+		return s.failed(err)
 	}
 	s.passed = next
 	return nil

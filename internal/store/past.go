@@ -69,7 +69,7 @@ func (s *Store) Adopt(c cut.Cut, heads []wire.ID) error {
 	next.skip(top + 1)
 	// The cut goes first: without it, what precedes the heads would seem new.
 	if err := s.forget(next, c, s.segments[0].origin()); err != nil {
-		return err
+		return s.failed(err)
 	}
 	return s.passDurably(heads, passAdopted)
 }
@@ -161,6 +161,9 @@ func (p *past) lose(under uint64) {
 func (p *past) skip(under uint64) {
 	p.floor, p.horizon, p.adopted = max(p.floor, under), max(p.horizon, under), max(p.adopted, under)
 }
+
+// cutBytes returns about what the cut takes on disk.
+func (p *past) cutBytes() int64 { return int64(copies * p.forgotten.Len() * (len(wire.Chain{}) + 3)) }
 
 func (p *past) hasLedger(number uint64) bool {
 	return slices.ContainsFunc(p.ledgers, func(l ledger) bool { return l.number == number })

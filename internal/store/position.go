@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"kestrel.example/skein/internal/format/wire"
 )
@@ -44,6 +45,8 @@ func ParsePosition(text string) (Position, error) {
 type Entry struct {
 	Position Position
 	Message  *wire.Message
+	// Arrived is when the log took it, by this node's wall clock. It is zero for an entry of format 1.
+	Arrived time.Time
 }
 
 // mix folds a value into a running hash, with the finaliser of SplitMix64. It guards against accidents

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -53,6 +54,23 @@ func (s *Store) ReadBefore(before Position, into []Entry) ([]Entry, error) {
 		return into, nil
 	}
 	return into, err
+}
+
+// Entry returns the durable entry of a message, or ErrNotInLog.
+func (s *Store) Entry(id wire.ID) (Entry, error) {
+	at, err := s.find(&id)
+	if at.segment == nil || at.record >= s.durableRecords(at.segment) {
+		return Entry{}, cmp.Or(err, ErrNotInLog)
+	}
+	var entries []Entry
+	p, err := s.place(at.segment, at.record)
+	if err == nil && p.through > p.after {
+		entries, err = s.appendEntries(nil, p.through, p.after+1, p.through)
+	}
+	if i := slices.IndexFunc(entries, func(e Entry) bool { return e.Message.ID == id }); i >= 0 {
+		return entries[i], nil
+	}
+	return Entry{}, cmp.Or(err, ErrNotInLog)
 }
 
 // check returns an error unless p is a position of this log.
@@ -119,13 +137,17 @@ func (s *Store) appendEntries(into []Entry, index, first, last uint64) ([]Entry,
 			return into, fmt.Errorf("%w: the record of bundle %v does not match it", ErrDamaged, b.ID)
 		}
 	}
+	arrived, err := s.arrival(at.segment, at.record)
+	if err != nil {
+		return into, err
+	}
 	index = p.after
 	for i := range b.Messages {
 		if skipped.has(i) {
 			continue
 		}
 		if index++; first <= index && index <= last {
-			into = append(into, Entry{positionOf(index, p.chain), &b.Messages[i]})
+			into = append(into, Entry{positionOf(index, p.chain), &b.Messages[i], arrived})
 		}
 	}
 	return into, nil

@@ -61,24 +61,39 @@ type link struct{ index, chain uint64 }
 
 func (s state) link() link { return link{s.last.Index, s.chain} }
 
+// The flags of a record.
+const (
+	flagSolo  = 1
+	flagTimed = 2
+)
+
 // recordHead is the meta of a frame whose body is a bundle:
 //
-//	solo[1] | ID | index before | chain before[8] | chain[8] | entries | skips
+//	flags[1] | ID | index before | chain before[8] | chain[8] | entries | arrived, step if timed | skips
 //
-// It says enough to keep every position valid, and to ask for the bundle, if the body is lost.
+// It says enough to keep every position valid, and to ask for the bundle, if the body is lost. It also
+// says what the head before it would have.
 type recordHead struct {
 	solo    bool
 	id      wire.ID
 	before  link
 	chain   uint64
 	entries int
-	skips   *skips
+	// arrived and previous are the wall times of this record and of the one before in its segment, in Unix
+	// milliseconds, or 0. The step is their XOR.
+	arrived, previous int64
+	skips             *skips
 }
 
 func (h *recordHead) append(b []byte) []byte {
-	b = binary.AppendUvarint(wire.AppendID(append(b, boolByte(h.solo)), h.id), h.before.index)
+	timed := h.arrived != 0 || h.previous != 0
+	b = append(b, flagSolo*boolByte(h.solo)|flagTimed*boolByte(timed))
+	b = binary.AppendUvarint(wire.AppendID(b, h.id), h.before.index)
 	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, h.before.chain), h.chain)
 	b = binary.AppendUvarint(b, uint64(h.entries))
+	if timed {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(h.arrived)), uint64(h.arrived^h.previous))
+	}
 	if h.skips != nil {
 		b = append(b, bytes.TrimRight(h.skips[:], "\x00")...)
 	}
@@ -87,7 +102,12 @@ func (h *recordHead) append(b []byte) []byte {
 
 func parseRecordHead(meta []byte) (recordHead, bool) {
 	r := wire.NewReader(meta)
-	h := recordHead{r.Count(1) == 1, r.ID(), link{r.Uvarint(), r.Uint64()}, r.Uint64(), r.Count(wire.MaxMessages), nil}
+	flags := r.Count(flagSolo | flagTimed)
+	h := recordHead{solo: flags&flagSolo != 0, id: r.ID(), before: link{r.Uvarint(), r.Uint64()}, chain: r.Uint64(), entries: r.Count(wire.MaxMessages)}
+	if flags&flagTimed != 0 {
+		h.arrived = int64(r.Uvarint())
+		h.previous = h.arrived ^ int64(r.Uvarint())
+	}
 	if r.Len() > len(skips{}) {
 		return h, false
 	}

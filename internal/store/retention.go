@@ -59,15 +59,15 @@ func (s *Store) Trim(maxBytes int64, maxAge time.Duration, upTo Position, keep f
 		}
 		total -= g.bytes()
 	}
-	// A running commit may be reading them, or writing their indexes.
-	if count == 0 || s.commit.seal != nil {
+	// A running commit or a backup may be reading them.
+	if count == 0 || s.commit.seal != nil || s.commit.keys != nil || s.frozen > 0 {
 		return nil
 	}
 	t, err := s.gather(s.segments[:count], keep)
 	if err != nil || t.count == 0 {
 		return err
 	}
-	return s.drop(t, ledgerBound(maxBytes))
+	return s.failed(s.drop(t, ledgerBound(maxBytes)))
 }
 
 // trimming is what remains of the first count segments once they are gone.
@@ -129,6 +129,7 @@ func (s *Store) drop(t trimming, bound int64) error {
 	}
 	s.sealed, s.reading = s.sealed-t.count, spot{}
 	s.segments = slices.Delete(s.segments, 0, t.count)
+	s.expireKeys()
 	s.damaged = slices.DeleteFunc(s.damaged, func(d damage) bool { return d.at.segment.number <= last.number })
 	return err
 }

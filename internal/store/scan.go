@@ -17,8 +17,9 @@ type scanner struct {
 	store   *Store
 	segment *segment
 	// synced is how much of the file was synced, and syncedLink what a record there would follow.
-	synced     int64
-	syncedLink link
+	synced        int64
+	syncedLink    link
+	syncedArrival int64
 	// live is true if the segment is the store's last, so that its records change the heads.
 	live    bool
 	damaged []damage
@@ -61,7 +62,9 @@ func (c *scanner) record(offset int64) (h recordHead, body extent, b *wire.Bundl
 		return h, f.body, nil, false
 	}
 	raw, summed := c.body(f.body)
-	b = c.store.parse(raw, h.id, summed)
+	if b = c.store.parse(raw, h.id, summed); b == nil && summed && c.live {
+		c.err = fmt.Errorf("%s: %w", c.store.name(c.segment.number, logSuffix), ErrForeign)
+	}
 	return h, f.body, b, b != nil || f.body.end() <= c.synced
 }
 
@@ -71,11 +74,11 @@ func (c *scanner) salvage(offset int64) (h recordHead, body extent, b *wire.Bund
 	if offset >= c.synced {
 		return h, body, nil, false
 	}
-	after := c.syncedLink
+	after, arrived := c.syncedLink, c.syncedArrival
 	f, end := c.seek(offset+1, c.synced)
 	if end < c.synced {
 		next, _ := parseRecordHead(f.meta)
-		after = next.before
+		after, arrived = next.before, next.previous
 	}
 	if b = c.bundleBefore(offset+frameFixed, end); b == nil {
 		return h, body, nil, false
@@ -88,7 +91,7 @@ func (c *scanner) salvage(offset int64) (h recordHead, body extent, b *wire.Bund
 			h.entries, c.err = -1, nil
 		}
 	}
-	h.before, h.chain = before, after.chain
+	h.before, h.chain, h.arrived, h.previous = before, after.chain, arrived, c.segment.arrived
 	head := h.append(beginFrame(nil))
 	if body = endFrame(head, offset, b.Raw); after.index-before.index != uint64(h.entries) || body.end() != end {
 		return h, body, nil, false
@@ -150,7 +153,11 @@ func (s *Store) survey(g *summary, visit visitor) (findings, error) {
 		defer release(file)
 		scan.window = newWindow(file)
 		scan.size = min(scan.size, g.size)
-		err = scan.run()
+		var mark [logMarkValues]uint64
+		if err = scan.header(s.name(g.number, logSuffix), mark[:]); err == nil {
+			_, scan.syncedArrival = parseNewest(mark[4])
+			err = scan.run()
+		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return findings{}, err

@@ -18,7 +18,6 @@ type sealing struct {
 	err          error
 	// unfolded, unless nil, holds the segments for the table of chains, and afterwards those that it lacks.
 	unfolded []summary
-	store    *Store
 }
 
 type indexJob struct {
@@ -34,7 +33,7 @@ func (s *Store) planSealing() *sealing {
 	if closed == s.sealed && !s.indexDue && s.unfolded < foldBytes {
 		return nil
 	}
-	plan := &sealing{store: s}
+	plan := new(sealing)
 	if s.unfolded >= foldBytes {
 		plan.unfolded = s.summaries(s.sealed)
 	}
@@ -53,22 +52,22 @@ func (s *Store) planSealing() *sealing {
 	return plan
 }
 
-func (p *sealing) run(fsys disk.FS) {
+func (p *sealing) run(s *Store) {
 	if p == nil {
 		return
 	}
 	for i := range p.indexes {
 		job := &p.indexes[i]
-		p.err = writeSynced(fsys, job.name, func(file disk.File) error { return writeIndex(file, &job.summary, job.table) })
+		p.err = writeSynced(s.fs, job.name, func(file disk.File) error { return writeIndex(file, &job.summary, job.table) })
 		if p.err != nil {
 			return
 		}
 	}
 	if p.manifest != nil {
-		p.err = WriteFile(fsys, p.manifestName, p.manifest)
+		p.err = WriteFile(s.fs, p.manifestName, p.manifest)
 	}
 	if p.err == nil && p.unfolded != nil {
-		if p.unfolded, p.err = p.store.fold(p.unfolded); p.unfolded == nil {
+		if p.unfolded, p.err = s.fold(p.unfolded); p.unfolded == nil {
 			p.unfolded = []summary{}
 		}
 	}
@@ -78,7 +77,7 @@ func (s *Store) finishSealing(p *sealing) {
 	if p == nil {
 		return
 	}
-	if p.err != nil {
+	if s.failed(p.err) != nil {
 		s.err, s.indexDue = p.err, true
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"path"
 	"slices"
+	"time"
 
 	"kestrel.example/skein/internal/format/wire"
 )
@@ -32,6 +33,8 @@ type summary struct {
 	low, lowBundle, high uint64
 	// oldest and newest are the wall times of its first and last commits, in Unix seconds.
 	oldest, newest int64
+	// arrived is that of its last record. The manifest leaves it out.
+	arrived int64
 }
 
 // segment is one log file. It is active while it takes appends, closed once another does, and sealed
@@ -67,7 +70,7 @@ func (s *Store) active() *segment { return s.segments[len(s.segments)-1] }
 // add notes a record that is in the log file. b is nil if its body is damaged.
 func (g *segment) add(h *recordHead, body extent, b *wire.Bundle) {
 	g.end = g.end.after(h)
-	r := record{skips: h.skips, bundle: b, chain: h.chain, body: body, entries: uint32(g.end.last.Index - g.start.last.Index)}
+	r := record{skips: h.skips, bundle: b, chain: h.chain, arrived: h.arrived, body: body, entries: uint32(g.end.last.Index - g.start.last.Index)}
 	if b != nil {
 		r.contents = b.Contents
 	} else {
@@ -80,7 +83,7 @@ func (g *segment) add(h *recordHead, body extent, b *wire.Bundle) {
 		}
 	}
 	g.table.add(r)
-	g.records, g.size = g.records+1, body.end()
+	g.records, g.size, g.arrived = g.records+1, body.end(), h.arrived
 	g.low, g.lowBundle, g.high = min(g.low, r.contents.Low), min(g.lowBundle, h.id.Height), max(g.high, h.id.Height)
 }
 
@@ -129,6 +132,24 @@ func (s *Store) place(g *segment, n int) (place, error) {
 		}
 	}
 	return g.table.place(n, g.start.last.Index), nil
+}
+
+// arrival returns when a record was appended, or the zero time if it does not say.
+func (s *Store) arrival(g *segment, n int) (time.Time, error) {
+	var milli int64
+	var err error
+	if g.table == nil {
+		if milli, err = s.index(g).arrival(n); err != nil {
+			err = s.rebuild(g)
+		}
+	}
+	if g.table != nil {
+		milli = g.table.records[n].arrived
+	}
+	if milli == 0 {
+		return time.Time{}, err
+	}
+	return time.UnixMilli(milli), nil
 }
 
 // walk calls visit with the ID of each bundle from k on, in ascending order, until it returns false.

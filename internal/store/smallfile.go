@@ -20,7 +20,12 @@ func WriteFile(fsys disk.FS, name string, data []byte) error {
 		endFrame(head, int64(len(whole)), data)
 		whole = append(append(whole, head...), data...)
 	}
-	err := writeSynced(fsys, temporary(name), func(file disk.File) error { return file.Append(whole, nil) })
+	return replaceFile(fsys, name, func(file disk.File) error { return file.Append(whole, nil) })
+}
+
+// replaceFile has write fill a new file, which then takes the name in one step, durably.
+func replaceFile(fsys disk.FS, name string, write func(disk.File) error) error {
+	err := writeSynced(fsys, temporary(name), write)
 	if err == nil {
 		err = fsys.Rename(temporary(name), name)
 	}
@@ -43,6 +48,25 @@ func ReadFile(fsys disk.FS, name string) ([]byte, error) {
 		_ = WriteFile(fsys, name, good[0]) // the good copy stays if this fails
 	}
 	return good[0], nil
+}
+
+// Renew writes a small file anew if its format is an older one, so that older versions refuse it.
+func Renew(fsys disk.FS, name string) error {
+	m, err := ImageOf(fsys, name)
+	if at := frameFixed + len(magic); err != nil || len(m.Head) > at && m.Head[at] == version {
+		return err
+	}
+	data, err := ReadFile(fsys, name)
+	if err != nil {
+		return err
+	}
+	return WriteFile(fsys, name, data)
+}
+
+// IsSmallFile reports whether some version of WriteFile wrote the file. It changes nothing.
+func IsSmallFile(fsys disk.FS, name string) bool {
+	good, err := readCopies(fsys, name)
+	return len(good) > 0 || errors.Is(err, ErrNewerFormat)
 }
 
 func readCopies(fsys disk.FS, name string) (good [][]byte, err error) {
@@ -71,7 +95,9 @@ func readCopies(fsys disk.FS, name string) (good [][]byte, err error) {
 	return good, nil
 }
 
-func temporary(name string) string { return name + ".new" }
+const temporarySuffix = ".new"
+
+func temporary(name string) string { return name + temporarySuffix }
 
 // writeSynced creates a file, has write fill it, and syncs it. It leaves no file if that fails.
 func writeSynced(fsys disk.FS, name string, write func(disk.File) error) error {

@@ -24,6 +24,10 @@ var (
 	ErrDamaged = errors.New("stored data is damaged")
 	// ErrNewerFormat means that a later version of Skein wrote the folder.
 	ErrNewerFormat = errors.New("the folder was written by a newer version of Skein")
+	// ErrForeign means that a file is another channel's.
+	ErrForeign = errors.New("the file belongs to another channel")
+	// ErrNotInLog means that no durable entry has that ID.
+	ErrNotInLog = errors.New("the message is not in the log")
 	// ErrDelivered means that Append was given a bundle for which Has or Old is true.
 	ErrDelivered = errors.New("the bundle has already been delivered")
 
@@ -33,11 +37,13 @@ var (
 // Options configures a Store.
 type Options struct {
 	Channel wire.ChannelID
+	// Author is this node's key. Its messages in the log return to an outbox that damage has cut.
+	Author wire.Key
 	// Codec parses what is read back. It defaults to wire.Direct.
 	Codec wire.Codec
 	// Salt must be random at each Open. It keeps a restored log from regrowing the positions that it lost.
 	Salt uint64
-	// Wall dates segments for Trim. Without it they never age.
+	// Wall dates entries, and segments for Trim. Without it they never age.
 	Wall func() time.Time
 }
 
@@ -73,12 +79,21 @@ type Store struct {
 	// segmentBytes is the size at which a segment closes. A small retention limit lowers it.
 	segmentBytes int64
 
-	outbox  outbox
+	outbox outbox
+	// keyTables are in the order of their numbers, and lastKeyTable is the greatest number used.
+	keyTables    []keyTable
+	lastKeyTable uint64
+
 	damaged []damage
 	cold    *archive
 	reading spot // the record that a reader wanted last
 	scratch []byte
 	err     error
+
+	fault    error
+	probeDue bool
+	// frozen counts the snapshots that are being read, and shelved the files that Shelve has renamed.
+	frozen, shelved int
 }
 
 // Append delivers b, and logs its messages, but for those that it Has and those that are Unclassified. The
@@ -97,16 +112,21 @@ func (s *Store) Append(b *wire.Bundle) error {
 	}
 	g, err := s.writable()
 	if err != nil {
-		return err
+		return s.failed(err)
 	}
+	h.arrived, h.previous = s.nowMilli(), g.arrived
 	h.before, h.chain = g.end.link(), mix(g.end.chain^s.options.Salt, b.ID.Prefix())
 	var body extent
 	if err := s.appendFrame(&g.log, h.append(beginFrame(s.scratch)), b.Raw, &body); err != nil {
-		return err
+		return s.failed(err)
 	}
 	g.add(&h, body, b)
 	s.heads = uncovered(s.heads, b, h.skips)
 	s.addHead(b.ID)
+	// Own messages with no outbox would look as if it had been lost, so those from elsewhere bring one about.
+	if o := &s.outbox; o.log.size == 0 && s.holdsOwn(b) {
+		o.stale = true
+	}
 	s.err = nil
 	return nil
 }

@@ -30,6 +30,7 @@ type record struct {
 	skips    *skips
 	bundle   *wire.Bundle // while it is recent
 	chain    uint64
+	arrived  int64
 	body     extent
 	entries  uint32 // in the segment, up to and including this record
 }

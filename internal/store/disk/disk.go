@@ -10,6 +10,10 @@ import (
 var (
 	// ErrFull means that the disk has no room for a write.
 	ErrFull = errors.New("the disk is full")
+	// ErrTooManyFiles means that the process or the system may open no more files.
+	ErrTooManyFiles = errors.New("no more files can be opened: raise the limit (ulimit -n, or LimitNOFILE in a systemd unit)")
+	// ErrGone means that the folder, or a file in it, was deleted or moved while the node ran.
+	ErrGone = errors.New("it was deleted or moved while the node ran")
 	// ErrLocked means that another node has the folder open.
 	ErrLocked = errors.New("the folder is in use by another node")
 )

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 
 	"github.com/gofrs/flock"
 )
@@ -20,9 +19,14 @@ const (
 
 // Dir is a real folder, locked against other nodes until Close or the end of the process.
 type Dir struct {
-	root string
-	lock *flock.Flock
+	root     string
+	identity fs.FileInfo
+	lock     *flock.Flock
+	files    descriptors
 }
+
+// Peek returns the folder dir for reading only. It makes nothing, and takes no lock.
+func Peek(dir string) FS { return &Dir{root: dir} }
 
 // OS opens the folder dir, and makes it if need be. It fails with ErrLocked if a node has it open.
 func OS(dir string) (*Dir, error) {
@@ -33,6 +37,10 @@ func OS(dir string) (*Dir, error) {
 	if err := makeFolders(root); err != nil {
 		return nil, err
 	}
+	identity, err := os.Stat(root)
+	if err != nil {
+		return nil, err
+	}
 	lock := flock.New(filepath.Join(root, "lock"), flock.SetPermissions(fileMode))
 	switch locked, err := lock.TryLock(); {
 	case err != nil:
@@ -40,7 +48,7 @@ func OS(dir string) (*Dir, error) {
 	case !locked:
 		return nil, fmt.Errorf("%s: %w", dir, ErrLocked)
 	}
-	return &Dir{root, lock}, nil
+	return &Dir{root: root, identity: identity, lock: lock}, nil
 }
 
 // Close releases the lock.
@@ -49,15 +57,19 @@ func (d *Dir) Close() error { return d.lock.Close() }
 func (d *Dir) path(name string) string { return filepath.Join(d.root, filepath.FromSlash(name)) }
 
 // Open implements FS.
-func (d *Dir) Open(name string) (File, error) { return openFile(d.path(name), 0) }
+func (d *Dir) Open(name string) (File, error) { return d.files.open(d.path(name), 0) }
 
 // Create implements FS.
 func (d *Dir) Create(name string) (File, error) {
+	// A folder made anew would hold this file, but not the key, the settings or the lock.
+	if err := stillThere(d.root, d.identity); err != nil {
+		return nil, err
+	}
 	path := d.path(name)
 	if err := makeFolders(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
-	return openFile(path, os.O_CREATE|os.O_TRUNC)
+	return d.files.open(path, os.O_CREATE|os.O_TRUNC)
 }
 
 // Remove implements FS.
@@ -76,7 +88,7 @@ func (d *Dir) List(dir string) ([]string, error) {
 	for i, entry := range entries {
 		names[i] = entry.Name()
 	}
-	return names, err
+	return names, named(err)
 }
 
 // SyncDir implements FS.
@@ -97,62 +109,23 @@ func makeFolders(path string) error {
 	return named(syncFolder(parent))
 }
 
-// named marks the system's errors for a full disk as ErrFull.
+// named marks the system's errors for a full disk and for a lack of descriptors.
 func named(err error) error {
-	if slices.ContainsFunc(fullErrors, func(full error) bool { return errors.Is(err, full) }) {
+	is := func(target error) bool { return errors.Is(err, target) }
+	switch {
+	case slices.ContainsFunc(fullErrors, is):
 		return fmt.Errorf("%w: %w", ErrFull, err)
+	case slices.ContainsFunc(tooManyErrors, is):
+		return fmt.Errorf("%w: %w", ErrTooManyFiles, err)
 	}
 	return err
 }
 
-type osFile struct {
-	*os.File
-	size int64
-}
-
-func openFile(path string, flags int) (File, error) {
-	f, err := os.OpenFile(path, os.O_RDWR|flags, fileMode)
-	if err != nil {
-		return nil, named(err)
+// stillThere returns ErrGone unless path names the file that it did.
+func stillThere(path string, identity fs.FileInfo) error {
+	info, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(info, identity) {
+		return fmt.Errorf("%s: %w", path, ErrGone)
 	}
-	info, err := f.Stat()
-	if err != nil {
-		return nil, errors.Join(err, f.Close())
-	}
-	return &osFile{f, info.Size()}, nil
+	return err
 }
-
-// joins holds the buffers in which Append joins its two parts, to write them in one system call.
-var joins = sync.Pool{New: func() any { return new([]byte) }}
-
-func (f *osFile) Append(head, shared []byte) error {
-	joined := joins.Get().(*[]byte)
-	defer joins.Put(joined)
-	*joined = append(append((*joined)[:0], head...), shared...)
-	if _, err := f.WriteAt(*joined, f.size); err != nil {
-		return errors.Join(err, f.File.Truncate(f.size))
-	}
-	return nil
-}
-
-func (f *osFile) WriteAt(data []byte, offset int64) (int, error) {
-	n, err := f.File.WriteAt(data, offset)
-	if err != nil {
-		return n, named(err)
-	}
-	f.size = max(f.size, offset+int64(n))
-	return n, nil
-}
-
-func (f *osFile) Size() int64 { return f.size }
-
-func (f *osFile) Truncate(size int64) error {
-	size = min(size, f.size)
-	if err := f.File.Truncate(size); err != nil {
-		return named(err)
-	}
-	f.size = size
-	return nil
-}
-
-func (f *osFile) Sync() error { return named(f.File.Sync()) }

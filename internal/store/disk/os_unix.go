@@ -10,6 +10,8 @@ import (
 
 var fullErrors = []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG}
 
+var tooManyErrors = []error{syscall.EMFILE, syscall.ENFILE}
+
 func syncFolder(path string) error {
 	folder, err := os.Open(path)
 	if err != nil {

@@ -4,5 +4,7 @@ import "golang.org/x/sys/windows"
 
 var fullErrors = []error{windows.ERROR_DISK_FULL, windows.ERROR_HANDLE_DISK_FULL}
 
+var tooManyErrors = []error{windows.ERROR_TOO_MANY_OPEN_FILES}
+
 // syncFolder does nothing: Windows cannot sync a folder, and NTFS journals changes of names.
 func syncFolder(string) error { return nil }

@@ -1,0 +1,162 @@
+package disk
+
+import (
+	"container/list"
+	"errors"
+	"io/fs"
+	"os"
+	"sync"
+)
+
+// maxDescriptors is how many descriptors a folder holds, besides those in use at that moment: half of the
+// least usual limit (256, on macOS and iOS), and enough for thirty busy channels.
+const maxDescriptors = 128
+
+// descriptors keeps the files that were used last open, so that quiet channels hold none.
+type descriptors struct {
+	mu   sync.Mutex
+	idle list.List // of *osFile, the last used first
+}
+
+// osFile opens its file again when it has lost its descriptor. A sync covers the writes through any
+// descriptor of a file.
+type osFile struct {
+	pool     *descriptors
+	path     string
+	identity fs.FileInfo
+	size     int64
+
+	// The pool's mutex guards the rest.
+	file   *os.File
+	users  int
+	place  *list.Element // while it has a descriptor and no users
+	closed bool
+}
+
+func (p *descriptors) open(path string, flags int) (File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|flags, fileMode)
+	if err != nil {
+		return nil, named(err)
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	f := &osFile{pool: p, path: path, identity: info, size: info.Size(), file: file, users: 1}
+	f.release()
+	return f, nil
+}
+
+// acquire returns the descriptor, which stays open until release.
+func (f *osFile) acquire() (*os.File, error) {
+	f.pool.mu.Lock()
+	defer f.pool.mu.Unlock()
+	switch {
+	case f.closed:
+		return nil, fs.ErrClosed
+	case f.place != nil:
+		f.pool.idle.Remove(f.place)
+		f.place = nil
+	case f.file == nil:
+		if err := stillThere(f.path, f.identity); err != nil {
+			return nil, err
+		}
+		file, err := os.OpenFile(f.path, os.O_RDWR, 0)
+		if err != nil {
+			return nil, named(err)
+		}
+		f.file = file
+	}
+	f.users++
+	return f.file, nil
+}
+
+func (f *osFile) release() {
+	p := f.pool
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if f.users--; f.users > 0 || f.closed {
+		return
+	}
+	if f.place = p.idle.PushFront(f); p.idle.Len() > maxDescriptors {
+		_ = p.idle.Back().Value.(*osFile).dropDescriptor() // the next sync reports a write that failed
+	}
+}
+
+func (f *osFile) dropDescriptor() error {
+	if f.place != nil {
+		f.pool.idle.Remove(f.place)
+	}
+	file := f.file
+	if f.file, f.place = nil, nil; file == nil {
+		return nil
+	}
+	return file.Close()
+}
+
+func (f *osFile) Close() error {
+	f.pool.mu.Lock()
+	defer f.pool.mu.Unlock()
+	f.closed = true
+	return f.dropDescriptor()
+}
+
+func (f *osFile) use(do func(*os.File) error) error {
+	file, err := f.acquire()
+	if err != nil {
+		return err
+	}
+	defer f.release()
+	return named(do(file))
+}
+
+func (f *osFile) ReadAt(into []byte, offset int64) (n int, err error) {
+	err = f.use(func(file *os.File) error {
+		n, err = file.ReadAt(into, offset)
+		return err
+	})
+	return n, err
+}
+
+// joins holds the buffers in which Append joins its two parts, to write them in one system call.
+var joins = sync.Pool{New: func() any { return new([]byte) }}
+
+func (f *osFile) Append(head, shared []byte) error {
+	joined := joins.Get().(*[]byte)
+	defer joins.Put(joined)
+	*joined = append(append((*joined)[:0], head...), shared...)
+	if _, err := f.WriteAt(*joined, f.size); err != nil {
+		return errors.Join(err, f.Truncate(f.size))
+	}
+	return nil
+}
+
+func (f *osFile) WriteAt(data []byte, offset int64) (n int, err error) {
+	err = f.use(func(file *os.File) error {
+		n, err = file.WriteAt(data, offset)
+		return err
+	})
+	if err == nil {
+		f.size = max(f.size, offset+int64(n))
+	}
+	return n, err
+}
+
+func (f *osFile) Size() int64 { return f.size }
+
+func (f *osFile) Truncate(size int64) error {
+	size = min(size, f.size)
+	err := f.use(func(file *os.File) error { return file.Truncate(size) })
+	if err == nil {
+		f.size = size
+	}
+	return err
+}
+
+// Sync fails for a file that has lost its name, since the next start would not find what it holds.
+func (f *osFile) Sync() error {
+	if err := f.use((*os.File).Sync); err != nil {
+		return err
+	}
+	return stillThere(f.path, f.identity)
+}

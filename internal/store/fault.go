@@ -1,0 +1,63 @@
+package store
+
+import (
+	"errors"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk"
+)
+
+const (
+	// probeName is the file that a commit writes and removes, to see whether the disk works again.
+	probeName = "probe"
+	// probeBytes is what the largest message takes in the outbox, its spare and the log.
+	probeBytes = (copies + 2) * wire.MaxBundle
+)
+
+// Fault returns why a write or a sync last failed, until a probe has found that the disk works again.
+func (s *Store) Fault() error { return s.fault }
+
+// Probe has the next commit try the disk, if there is a Fault.
+func (s *Store) Probe() {
+	if s.fault != nil {
+		s.probeDue, s.choresDue = true, true
+	}
+}
+
+// failed notes the error of a write or a sync, if any, and returns it.
+func (s *Store) failed(err error) error {
+	if err != nil {
+		s.fault, s.commit.probes = err, false
+	}
+	return err
+}
+
+// planProbe has c sync the open files too, since the fault may lie in one of them.
+func (s *Store) planProbe(c *Commit) {
+	if c.probes, s.probeDue = s.probeDue, false; c.probes {
+		c.probeName = s.path(probeName)
+		for _, t := range [...]*tail{&s.active().log, &s.outbox.log} {
+			if t.file != nil {
+				c.files = append(c.files, t.file)
+			}
+		}
+	}
+}
+
+func probe(fsys disk.FS, name string) error {
+	err := writeSynced(fsys, name, func(file disk.File) error { return file.Append(make([]byte, probeBytes), nil) })
+	return errors.Join(err, remove(fsys, name))
+}
+
+// Bytes returns about how much of the disk the store takes.
+func (s *Store) Bytes() int64 {
+	total := s.outbox.log.size + s.outbox.spare.size + s.keyBytes() + s.past.ledgerBytes() + s.past.cutBytes()
+	for i, g := range s.segments {
+		if i < s.sealed {
+			total += g.bytes()
+		} else {
+			total += g.size
+		}
+	}
+	return total
+}

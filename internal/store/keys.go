@@ -1,0 +1,107 @@
+package store
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// keptKeys is how many idempotency keys outlive the trimming of their messages.
+const keptKeys = 10_000
+
+// ErrKeyReused means that an idempotency key came again with another payload.
+var ErrKeyReused = errors.New("the idempotency key was used for another payload")
+
+// keyHash stands for an idempotency key of any length. Zero is no key.
+type keyHash [wire.HashSize]byte
+
+func hashKey(key string) keyHash {
+	if key == "" {
+		return keyHash{}
+	}
+	sum := sha256.Sum256([]byte(key))
+	return keyHash(sum[:])
+}
+
+// payloadHash is zero for a key of format 1, which did not keep one.
+type payloadHash [20]byte
+
+func hashPayload(payload []byte) payloadHash {
+	sum := sha256.Sum256(payload)
+	return payloadHash(sum[:])
+}
+
+// use is the message that was saved under a key.
+type use struct {
+	id      wire.ID
+	payload payloadHash
+}
+
+// keyRowSize is the length of key[20] | height[8] | hash[20] | payload hash[20].
+const keyRowSize = len(keyHash{}) + idSize + len(payloadHash{})
+
+func (u use) appendRow(b []byte, key keyHash) []byte {
+	return append(appendFixedID(append(b, key[:]...), &u.id), u.payload[:]...)
+}
+
+func parseKeyRow(row []byte) (keyHash, use) {
+	rest := row[len(keyHash{}):]
+	return keyHash(row), use{fixedID(rest), payloadHash(rest[idSize:])}
+}
+
+// keyring holds the keys that the outbox's file does: those of its messages, and of the last confirmed ones.
+type keyring struct {
+	uses map[keyHash]use
+	// retired holds the keys of confirmed messages, oldest first, until a table has them.
+	retired []keyHash
+}
+
+func (k *keyring) remember(key keyHash, u use) {
+	if key == (keyHash{}) {
+		return
+	}
+	if k.uses == nil {
+		k.uses = make(map[keyHash]use)
+	}
+	if _, known := k.uses[key]; known { // a key that had expired, by confirmations that the file lacks
+		k.retired = slices.DeleteFunc(k.retired, func(other keyHash) bool { return other == key })
+	}
+	k.uses[key] = u
+}
+
+// Sent is Recall, whatever the payload.
+func (s *Store) Sent(key string) (wire.ID, bool) {
+	u, found := s.outbox.uses[hashKey(key)]
+	if !found && key != "" {
+		u, found, _ = s.findKey(hashKey(key))
+	}
+	return u.id, found
+}
+
+// Recall returns the message saved under key, durable or not. It fails with ErrKeyReused if that has another
+// payload. A key lasts while its message is in the outbox or the log, or among the last 10,000 confirmed.
+func (s *Store) Recall(key string, payload []byte) (id wire.ID, found bool, err error) {
+	if key == "" {
+		return wire.ID{}, false, nil
+	}
+	u, found := s.outbox.uses[hashKey(key)]
+	if !found {
+		if u, found, err = s.findKey(hashKey(key)); !found {
+			return wire.ID{}, false, err
+		}
+	}
+	if u.payload == (payloadHash{}) {
+		b := s.Get(u.id)
+		if b == nil {
+			return u.id, true, nil
+		}
+		u.payload = hashPayload(b.Messages[0].Payload)
+	}
+	if u.payload != hashPayload(payload) {
+		return wire.ID{}, false, fmt.Errorf("%w, in message %v", ErrKeyReused, u.id)
+	}
+	return u.id, true, nil
+}

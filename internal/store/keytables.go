@@ -1,0 +1,165 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+)
+
+const (
+	// tableKeys is how many retired keys memory holds before they go to a table: 0.5 MB.
+	tableKeys = 4096
+	// mergeWidth tables of one size become one, until they reach maxMergeRows. So a commit writes at most
+	// 36 MB of keys, and 3 million keys are in at most 25 tables.
+	mergeWidth   = 8
+	maxMergeRows = tableKeys * mergeWidth * mergeWidth
+)
+
+// keyJob is the part of a commit that writes a key table.
+type keyJob struct {
+	table keyTable
+	// fresh holds the rows of the first retired keys.
+	fresh []byte
+	older []keyTable
+	err   error
+}
+
+func isKeyTable(name string) bool { return slices.Contains(keySuffixes[:], path.Ext(name)) }
+
+// loadKeyTables finds the tables that no later one replaces.
+func (s *Store) loadKeyTables(names []string) error {
+	for _, name := range names {
+		number, numbered := segmentNumber(name)
+		if !numbered || !isKeyTable(name) || number == s.lastKeyTable {
+			continue
+		}
+		s.lastKeyTable = max(s.lastKeyTable, number)
+		r := keyReader{store: s, keyTable: keyTable{number: number}}
+		err := r.loadHeader()
+		if r.close(); errors.Is(err, ErrDamaged) {
+			s.keysLost()
+			continue
+		} else if err != nil {
+			return err
+		}
+		r.worn = r.worn || !slices.Contains(names, path.Base(s.name(number, keySuffixes[1])))
+		s.addKeyTable(r.keyTable, func(old keyTable) bool { return r.first <= old.first && old.number < number })
+	}
+	return nil
+}
+
+func (s *Store) addKeyTable(t keyTable, replaces func(keyTable) bool) {
+	s.keyTables = append(slices.DeleteFunc(s.keyTables, replaces), t)
+}
+
+func (s *Store) hasKeyTable(number uint64) bool {
+	return slices.ContainsFunc(s.keyTables, func(t keyTable) bool { return t.number == number })
+}
+
+// keysLost shows as a fault. To refuse the keys that may have been there would stop their sender for good.
+func (s *Store) keysLost() {
+	_ = s.failed(fmt.Errorf("%w: some idempotency keys in %s are lost in both their copies", ErrDamaged, s.dir))
+}
+
+func (s *Store) findKey(key keyHash) (use, bool, error) {
+	for i, t := range slices.Backward(s.keyTables) {
+		r := keyReader{store: s, keyTable: t}
+		u, found, err := r.find(key)
+		if r.close(); r.worn {
+			s.keyTables[i].worn, s.choresDue = true, true
+		}
+		if errors.Is(err, ErrDamaged) {
+			s.keysLost()
+		} else if found || err != nil {
+			return u, found, err
+		}
+	}
+	return use{}, false, nil
+}
+
+// planKeys returns nil if no table is due.
+func (s *Store) planKeys() *keyJob {
+	o, tables := &s.outbox, s.keyTables
+	worn := slices.IndexFunc(tables, func(t keyTable) bool { return t.worn })
+	if s.frozen > 0 || worn < 0 && len(o.retired) < tableKeys {
+		return nil
+	}
+	s.lastKeyTable++
+	job := &keyJob{table: keyTable{number: s.lastKeyTable, first: s.lastKeyTable, segment: s.active().number}}
+	if worn >= 0 {
+		job.older, job.table.segment = []keyTable{tables[worn]}, tables[worn].segment
+		return job
+	}
+	for _, key := range slices.SortedFunc(slices.Values(o.retired[:tableKeys]), func(a, b keyHash) int { return bytes.Compare(a[:], b[:]) }) {
+		job.fresh = o.uses[key].appendRow(job.fresh, key)
+	}
+	// As in counting, each size carries into the next once it has mergeWidth tables.
+	from := len(tables)
+	for rows := tableKeys; rows < maxMergeRows && from >= mergeWidth-1; rows *= mergeWidth {
+		if slices.ContainsFunc(tables[from-mergeWidth+1:from], func(t keyTable) bool { return t.rows > rows }) {
+			break
+		}
+		from -= mergeWidth - 1
+	}
+	if job.older = slices.Clone(tables[from:]); len(job.older) > 0 {
+		job.table.first = job.older[0].first
+	}
+	return job
+}
+
+func (job *keyJob) run(s *Store) {
+	if job != nil {
+		job.err = s.writeKeyTable(&job.table, job.fresh, job.older)
+	}
+}
+
+func (s *Store) finishKeys(job *keyJob) {
+	if job == nil || s.failed(job.err) != nil {
+		return
+	}
+	s.addKeyTable(job.table, func(t keyTable) bool {
+		return slices.ContainsFunc(job.older, func(old keyTable) bool { return old.number == t.number })
+	})
+	for _, old := range job.older {
+		s.removeKeyTable(old)
+	}
+	if o := &s.outbox; len(job.fresh) > 0 {
+		for row := range slices.Chunk(job.fresh, keyRowSize) {
+			delete(o.uses, keyHash(row))
+		}
+		o.retired = slices.DeleteFunc(o.retired, func(key keyHash) bool { _, kept := o.uses[key]; return !kept })
+		o.stale, s.choresDue = true, true
+	}
+	s.expireKeys()
+}
+
+// expireKeys removes the oldest tables while their messages are trimmed, and keptKeys are newer.
+func (s *Store) expireKeys() {
+	rows := len(s.outbox.retired)
+	for _, t := range s.keyTables {
+		rows += t.rows
+	}
+	for len(s.keyTables) > 0 {
+		t := s.keyTables[0]
+		if rows -= t.rows; t.segment >= s.segments[0].number || rows < keptKeys {
+			return
+		}
+		s.removeKeyTable(t)
+		s.keyTables = s.keyTables[1:]
+	}
+}
+
+func (s *Store) removeKeyTable(t keyTable) {
+	for _, suffix := range keySuffixes {
+		_ = remove(s.fs, s.name(t.number, suffix)) // a leftover holds only true rows
+	}
+}
+
+func (s *Store) keyBytes() (total int64) {
+	for _, t := range s.keyTables {
+		total += copies * int64(t.pages()) * pageSize
+	}
+	return total
+}

@@ -1,0 +1,97 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"path"
+
+	"kestrel.example/skein/internal/store/disk"
+)
+
+// Image is a file as it was at some time. Head was copied then, and the rest no longer changes.
+type Image struct {
+	Name string
+	Head []byte
+	// Size is its length, or -1 for whatever the file holds, if it is there.
+	Size int64
+}
+
+// ImageOf returns an image that holds the whole file.
+func ImageOf(fsys disk.FS, name string) (Image, error) {
+	file, err := fsys.Open(name)
+	if err != nil {
+		return Image{}, err
+	}
+	defer release(file)
+	w := newWindow(file)
+	return Image{name, w.at(0, w.size), w.size}, w.err
+}
+
+// Visit calls visit with the image's name, length and bytes. It may run on any goroutine.
+func (m Image) Visit(fsys disk.FS, visit func(name string, size int64, content io.Reader) error) error {
+	head := int64(len(m.Head))
+	if m.Size == head {
+		return visit(m.Name, m.Size, bytes.NewReader(m.Head))
+	}
+	file, err := fsys.Open(m.Name)
+	if m.Size < 0 && errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer release(file)
+	if m.Size < 0 {
+		m.Size = file.Size()
+	} else if m.Size > file.Size() {
+		return &fs.PathError{Op: "copy", Path: m.Name, Err: ErrDamaged}
+	}
+	return visit(m.Name, m.Size, io.MultiReader(bytes.NewReader(m.Head), io.NewSectionReader(file, head, m.Size-head)))
+}
+
+// Freeze returns images of all that is durable. Until Thaw the store removes and rewrites none of the
+// files that they read, so Trim waits. No commit may be running.
+func (s *Store) Freeze() ([]Image, error) {
+	names, err := s.fs.List(s.dir)
+	if err != nil {
+		return nil, err
+	}
+	var images []Image
+	for _, name := range names {
+		m := Image{Name: s.path(name), Size: -1}
+		switch number, numbered := segmentNumber(name); {
+		case name == manifestName || name == floorName || name == forgottenName || name == passedName:
+			if m, err = ImageOf(s.fs, m.Name); err != nil {
+				return nil, err
+			}
+		case s.outbox.rescued && (name == outboxName || name == spareName):
+		case name == outboxName:
+			if m = marked(m.Name, s.outbox.durable.size, s.outbox.durable.serial); s.outbox.durable.size == 0 {
+				continue
+			}
+		case !numbered || s.leftOver(name) || number > s.durable.number && path.Ext(name) == logSuffix:
+			continue
+		case number == s.durable.number && path.Ext(name) == logSuffix:
+			if m = marked(m.Name, s.durable.size, s.durable.mark()...); s.durable.records == 0 {
+				continue
+			}
+		}
+		images = append(images, m)
+	}
+	s.frozen++
+	return images, nil
+}
+
+// marked returns an image of the first size bytes of a tail, with that mark.
+func marked(name string, size int64, values ...uint64) Image {
+	head := beginHeader(nil, values)
+	endFrame(head, 0, nil)
+	return Image{name, head, size}
+}
+
+// Thaw ends a Freeze.
+func (s *Store) Thaw() {
+	s.frozen--
+	s.choresDue = true
+}
