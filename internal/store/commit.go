@@ -1,7 +1,7 @@
 package store
 
 import (
-	"slices"
+	"errors"
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk"
@@ -41,7 +41,7 @@ func (s *Store) Dirty() bool {
 
 // Begin starts a commit. The last one must be finished. All other calls but Close may go on meanwhile.
 func (s *Store) Begin() *Commit {
-	compactErr := s.compactOutbox()
+	choresErr := errors.Join(s.syncMended(), s.compactOutbox())
 	c := &s.commit
 	*c = Commit{store: s, fs: s.fs, dir: s.dir, files: c.files[:0], heads: append(c.heads[:0], s.heads...)}
 	for _, g := range s.segments[s.sealed:] {
@@ -55,7 +55,7 @@ func (s *Store) Begin() *Commit {
 	c.take(&s.outbox.log)
 	s.planProbe(c)
 	c.keys = s.planKeys()
-	_ = s.failed(compactErr)
+	_ = s.failed(choresErr)
 	c.last, c.outbox, c.seal = s.active().summary, s.outbox.point(), s.planSealing()
 	c.names, s.namesUnsynced, s.choresDue = s.namesUnsynced, false, false
 	return c
@@ -179,7 +179,8 @@ func (s *Store) rollBack() {
 	g.arrived = s.durable.arrived
 	g.table.cut(g.records)
 	s.heads, s.reading = append(s.heads[:0], s.durableHeads...), spot{}
-	s.damaged = slices.DeleteFunc(s.damaged, func(d damage) bool { return d.at.record >= s.durableRecords(d.at.segment) })
+	s.forgetDamage(func(at spot) bool { return at.record >= s.durableRecords(at.segment) })
+	s.remnants.next, s.remnants.offset = nil, 0
 }
 
 // Flush commits on the caller's goroutine until nothing is left to do. No commit may be running.

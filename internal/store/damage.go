@@ -7,9 +7,10 @@ import (
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk"
 )
 
-// maxDamaged bounds the list of damaged records that reads add to. The others are met again later.
+// maxDamaged bounds the list of damaged records that reads add to. It is refilled as they are mended.
 const maxDamaged = 1024
 
 // damage is a record whose bundle must be fetched again.
@@ -18,9 +19,17 @@ type damage struct {
 	id wire.ID
 }
 
-func (s *Store) damageAt(at spot) int {
-	return slices.IndexFunc(s.damaged, func(d damage) bool { return d.at == at })
+// mending is a log file that Mend has written to and not yet synced.
+type mending struct {
+	file    disk.File
+	records []damage
 }
+
+func indexOfSpot(all []damage, at spot) int {
+	return slices.IndexFunc(all, func(d damage) bool { return d.at == at })
+}
+
+func (s *Store) damageAt(at spot) int { return indexOfSpot(s.damaged, at) }
 
 func (s *Store) noteDamage(at spot, id wire.ID) {
 	t := at.segment.table
@@ -28,6 +37,36 @@ func (s *Store) noteDamage(at spot, id wire.ID) {
 	if s.damageAt(at) < 0 && (opaque || len(s.damaged) < maxDamaged) {
 		s.damaged = append(s.damaged, damage{at, id})
 	}
+}
+
+// suspect has all of a segment's records looked at, so that a lost stretch is fetched at once and whole.
+func (s *Store) suspect(g *segment) {
+	if g.table == nil && !slices.ContainsFunc(s.suspects, func(at spot) bool { return at.segment == g }) {
+		s.suspects = append(s.suspects, spot{g, 0})
+	}
+}
+
+// inspect reads on through the suspect segments while the list of damaged records is under half full.
+func (s *Store) inspect() {
+	if len(s.damaged) > maxDamaged/2 {
+		return
+	}
+	for len(s.suspects) > 0 && len(s.damaged) < maxDamaged {
+		at := s.suspects[0]
+		p, err := s.place(at.segment, at.record)
+		if s.suspects[0].record++; err != nil || at.record+1 == at.segment.records {
+			s.suspects = s.suspects[1:]
+		}
+		if err == nil && s.readBody(at.segment, &p) == nil {
+			s.noteDamage(at, p.id)
+		}
+	}
+}
+
+// forgetDamage drops the notes on records that are no longer in the log.
+func (s *Store) forgetDamage(gone func(spot) bool) {
+	s.damaged = slices.DeleteFunc(s.damaged, func(d damage) bool { return gone(d.at) })
+	s.suspects = slices.DeleteFunc(s.suspects, gone)
 }
 
 // clearDamage notes that a record's bundle, b, can be read.
@@ -66,39 +105,106 @@ func (s *Store) Damaged() []wire.ID {
 	return ids
 }
 
-// Mend writes a verified bundle over its damaged record, durably. Every position stays valid. It does
-// nothing if b is not among Damaged.
+// Mend writes a verified bundle over its damaged record. Every position stays valid. It does nothing if b
+// is not among Damaged. The record is Durable again after the next commit, or at once if it was the last.
 func (s *Store) Mend(b *wire.Bundle) error {
 	i := slices.IndexFunc(s.damaged, func(d damage) bool { return d.id == b.ID })
 	if i < 0 {
 		return nil
 	}
-	at := s.damaged[i].at
-	p, err := s.place(at.segment, at.record)
-	if err == nil {
-		err = s.overwrite(s.name(at.segment.number, logSuffix), b.Raw, int64(p.body.offset))
-	}
-	if s.failed(err) != nil {
+	d := s.damaged[i]
+	if err := s.failed(s.overwrite(d, b)); err != nil {
 		return fmt.Errorf("mending bundle %v: %w", b.ID, err)
 	}
 	s.archive().log.close()
-	s.clearDamage(at, b)
+	s.clearDamage(d.at, b)
+	s.choresDue = true
+	if s.inspect(); len(s.damaged) == 0 {
+		return s.syncMended()
+	}
 	return nil
 }
 
 // overwrite opens the file anew, because a sync through the commit's handle could use up an error that
 // the commit must see.
-func (s *Store) overwrite(name string, data []byte, offset int64) error {
-	file, err := s.fs.Open(name)
-	if errors.Is(err, fs.ErrNotExist) {
-		file, err = s.fs.Create(name)
-		s.namesUnsynced = true
+func (s *Store) overwrite(d damage, b *wire.Bundle) error {
+	m, g := &s.mending, d.at.segment
+	if len(m.records) > 0 && m.records[0].at.segment != g {
+		if err := s.syncMended(); err != nil {
+			return err
+		}
 	}
+	p, err := s.place(g, d.at.record)
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(data, offset); err == nil {
-		err = file.Sync()
+	if len(m.records) == 0 {
+		release(m.file)
+		name := s.name(g.number, logSuffix)
+		if m.file, err = s.fs.Open(name); errors.Is(err, fs.ErrNotExist) {
+			m.file, err = s.fs.Create(name)
+			s.namesUnsynced = true
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return errors.Join(err, file.Close())
+	if _, err := m.file.WriteAt(b.Raw, int64(p.body.offset)); err != nil {
+		return err
+	}
+	m.records = append(m.records, d)
+	if g.table != nil {
+		return nil
+	}
+	// The heads around it may have gone too, and the log must be able to stand in for its index again.
+	if err := s.rewriteHead(d.at, b); err != nil || d.at.record+1 == g.records {
+		return err
+	}
+	if next := (spot{g, d.at.record + 1}); s.damageAt(next) < 0 {
+		if following, err := s.load(next); err == nil {
+			return s.rewriteHead(next, following)
+		}
+	}
+	return nil
+}
+
+// rewriteHead writes a sealed record's head from the index, and with the first the file's header.
+func (s *Store) rewriteHead(at spot, b *wire.Bundle) error {
+	g, x := at.segment, s.index(at.segment)
+	before, previous := place{body: extent{offset: uint32(headerSize(logMarkValues))}, chain: g.start.chain}, int64(0)
+	if at.record > 0 {
+		before, _ = x.place(at.record - 1)
+		previous, _ = x.arrival(at.record - 1)
+	}
+	p, _ := x.place(at.record)
+	arrived, _ := x.arrival(at.record)
+	skipped, err := s.skipsOf(at, b)
+	if err != nil || x.err != nil {
+		return nil //nolint:nilerr // the index is bad too, and the next read sees to that
+	}
+	h := recordHead{b.Solo(), b.ID, link{p.after, before.chain}, p.chain, int(p.through - p.after), arrived, previous, skipped}
+	head := h.append(beginFrame(nil))
+	if endFrame(head, before.body.end(), b.Raw).offset != p.body.offset {
+		return nil
+	}
+	if at.record == 0 {
+		s.mark(&tail{file: s.mending.file}, g.mark()...)
+	}
+	_, err = s.mending.file.WriteAt(head, before.body.end())
+	return err
+}
+
+// syncMended makes the mended records durable, or lists them as damaged again.
+func (s *Store) syncMended() error {
+	m := s.mending
+	if s.mending = (mending{}); m.file == nil {
+		return nil
+	}
+	err := errors.Join(m.file.Sync(), m.file.Close())
+	if err != nil {
+		for _, d := range m.records {
+			s.noteDamage(d.at, d.id)
+		}
+	}
+	return s.failed(err)
 }

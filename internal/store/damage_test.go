@@ -53,16 +53,20 @@ func (f *folder) mend(t *testing.T, s *Store) []line {
 			return all
 		}
 		damaged := s.Damaged()
-		first := s.First()
-		must(t, s.Trim(0, 0, s.End(), nil))
-		if !errors.Is(err, ErrDamaged) || len(damaged) == 0 && s.First() == first {
+		if !errors.Is(err, ErrDamaged) || len(damaged) == 0 && !s.Lost() {
 			t.Fatalf("%v, with nothing to do about it", err)
+		}
+		if s.Lost() {
+			must(t, s.CutBack())
+			f.offerAgain(s)
 		}
 		for _, id := range s.Damaged() {
 			if s.Durable(id) || s.Get(id) != nil || !s.Has(id) {
 				t.Fatalf("damaged %v must count as delivered, but be neither acknowledged nor served", id)
 			}
-			must(t, s.Mend(f.bundles[slices.Index(idsOf(f.bundles), id)]))
+			if err := s.Mend(f.bundles[slices.Index(idsOf(f.bundles), id)]); !s.Lost() {
+				must(t, err)
+			}
 		}
 		must(t, s.Flush())
 	}
@@ -205,22 +209,77 @@ func TestRecordBeyondRepairCutsTheLog(t *testing.T) {
 	}
 }
 
-func TestSegmentBeyondRepairCountsAsTrimmed(t *testing.T) {
-	f := newFolder(t)
-	s := open(t, f.disk, 2)
-	must(t, f.disk.Remove(s.name(1, indexSuffix)))
-	zero(t, f.disk, s.name(1, logSuffix), 100, 700)
-	if err := s.Append(f.bundles[0]); !errors.Is(err, ErrDamaged) || s.Err() == nil {
-		t.Fatalf("Append must not guess: %v", err)
+func TestSegmentBeyondRepairIsFetchedAgain(t *testing.T) {
+	for _, gone := range []bool{false, true} {
+		f := newFolder(t)
+		s := open(t, f.disk, 2)
+		inFirst := s.segments[0].records
+		must(t, f.disk.Remove(s.name(1, indexSuffix)))
+		if gone {
+			must(t, f.disk.Remove(s.name(1, logSuffix)))
+			s = open(t, f.disk, 3)
+		} else {
+			zero(t, f.disk, s.name(1, logSuffix), 100, 700)
+			if err := s.Append(f.bundles[0]); !errors.Is(err, ErrDamaged) || s.Err() == nil || !s.Lost() {
+				t.Fatalf("Append must not guess: %v", err)
+			}
+			must(t, s.CutBack())
+		}
+		if _, err := readFrom(s, f.log[len(f.log)-1].position); !errors.Is(err, ErrStalePosition) {
+			t.Fatalf("a position after the cut: %v", err)
+		}
+		// Neighbours give only the lost segment. The others come back from this disk, also after a restart.
+		for _, b := range f.bundles[:inFirst] {
+			must(t, s.Append(b))
+		}
+		must(t, s.Flush())
+		s = open(t, f.disk, 4)
+		for {
+			b, err := s.Remnant()
+			if must(t, err); b == nil {
+				break
+			}
+			must(t, errors.Join(s.Append(b), s.Flush()))
+		}
+		all := readAll(t, s)
+		if !slices.EqualFunc(all, f.log, func(a, b line) bool { return a.id == b.id }) || len(s.remnants.numbers) > 0 {
+			t.Fatalf("the log came back as %v, with the files %v", all, f.disk.Files())
+		}
 	}
-	must(t, s.Trim(0, 0, s.End(), nil))
-	var trimmed *TrimmedError
-	if _, err := readFrom(s, Position{}); !errors.As(err, &trimmed) {
-		t.Fatal(err)
+}
+
+func TestCutSegmentIsListedWholeAndMendedInPlace(t *testing.T) {
+	var a author
+	sound := memdisk.New()
+	s := open(t, sound, 1)
+	s.segmentBytes = 600_000
+	bundles, name := a.chain(t, s, 2*maxDamaged+500), s.name(1, logSuffix)
+	log, records, content := readAll(t, s), s.segments[0].records, contentOf(t, sound, name)
+	for _, keep := range []int64{-1, 0, int64(len(content)) / 3} {
+		d := sound.Clone()
+		if put(t, d, name, content[:max(0, keep)]); keep < 0 {
+			must(t, d.Remove(name))
+		}
+		s, syncs, rounds := open(t, d, 2), d.Syncs(), 0
+		if keep >= 0 {
+			_, _ = readFrom(s, Position{})
+		}
+		for ; len(s.Damaged()) > 0; rounds++ {
+			for _, id := range s.Damaged() {
+				must(t, s.Mend(bundles[slices.IndexFunc(bundles, func(b *wire.Bundle) bool { return b.ID == id })]))
+				if s.Durable(id) && len(s.damaged) > 0 {
+					t.Fatalf("%v counts as durable before a sync", id)
+				}
+			}
+			must(t, s.Flush())
+		}
+		if syncs = d.Syncs() - syncs; rounds > records/maxDamaged+2 || syncs > 10 {
+			t.Errorf("%d records took %d rounds and %d syncs", records, rounds, syncs)
+		}
+		d.PowerLoss(nil)
+		must(t, d.Remove(s.name(1, indexSuffix)))
+		same(t, "log, from the mended file alone", readAll(t, open(t, d, 3)), log)
 	}
-	rest, err := readFrom(s, trimmed.First)
-	must(t, err)
-	same(t, "log", rest, f.log[trimmed.First.Index:])
 }
 
 func TestNewMessagesFlowPastDamage(t *testing.T) {

@@ -31,7 +31,11 @@ func (s *Store) load(at spot) (*wire.Bundle, error) {
 	}
 	b := s.readBody(at.segment, &p)
 	if b == nil {
-		s.noteDamage(at, p.id)
+		if s.damageAt(at) < 0 {
+			s.noteDamage(at, p.id)
+			s.suspect(at.segment)
+			s.inspect()
+		}
 		return nil, fmt.Errorf("%w: bundle %v in %s must be fetched again", ErrDamaged, p.id, s.name(at.segment.number, logSuffix))
 	}
 	s.clearDamage(at, b)

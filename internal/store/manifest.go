@@ -79,10 +79,12 @@ func (s *Store) loadSealed(names []string) (origin, error) {
 		s.past.lose(g.start.top + 1)
 		first = g.origin()
 	}
-	s.heads = heads
-	if trimmed := first.number - segments[0].number; trimmed < uint64(len(segments)) {
-		s.segments = segments[trimmed:]
-		s.sealed = len(s.segments)
+	segments = segments[min(first.number-segments[0].number, uint64(len(segments))):]
+	if slices.ContainsFunc(segments, func(g *segment) bool { return !s.listed(names, g, logSuffix) && !s.listed(names, g, indexSuffix) }) {
+		// A scan from the start finds where the log stops being whole.
+		return first, s.removeDurably(s.path(manifestName))
+	}
+	if s.segments, s.sealed, s.heads = segments, len(segments), heads; s.sealed > 0 {
 		return s.active().next(), nil
 	}
 	return first, nil

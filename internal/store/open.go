@@ -18,7 +18,7 @@ func Open(fsys disk.FS, dir string, o Options) (*Store, error) {
 	if o.Codec == nil {
 		o.Codec = wire.Direct{}
 	}
-	s := &Store{fs: fsys, dir: dir, options: o, segmentBytes: segmentBytes}
+	s := &Store{fs: fsys, home: fsys, dir: dir, options: o, segmentBytes: segmentBytes}
 	names, err := fsys.List(dir)
 	for _, name := range names {
 		if path.Ext(name) == shelvedSuffix {
@@ -39,11 +39,11 @@ func Open(fsys disk.FS, dir string, o Options) (*Store, error) {
 	return s, nil
 }
 
-// segmentNumber returns the number in the name of a log, an index, a ledger or a key table.
+// segmentNumber returns the number in the name of one of a store's numbered files.
 func segmentNumber(name string) (uint64, bool) {
 	suffix := path.Ext(name)
 	number, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 10, 64)
-	return number, err == nil && (suffix == logSuffix || suffix == indexSuffix || suffix == ledgerSuffix || isKeyTable(name))
+	return number, err == nil && (suffix == logSuffix || suffix == indexSuffix || suffix == ledgerSuffix || suffix == remnantSuffix || isKeyTable(name))
 }
 
 // owned reports whether a store could have made a file of that name. Other files may share its folder.
@@ -83,11 +83,37 @@ func (s *Store) recover(names []string) error {
 	if err := s.recoverOutbox(ownInLog || len(s.keyTables) > 0); err != nil {
 		return err
 	}
+	for _, g := range s.segments[:s.sealed] {
+		if !s.listed(names, g, logSuffix) {
+			s.suspect(g)
+		}
+	}
+	s.inspect()
+	return s.tidy(names)
+}
+
+// listed reports whether one of g's files is among names, which are sorted.
+func (s *Store) listed(names []string, g *segment, suffix string) bool {
+	_, found := slices.BinarySearch(names, path.Base(s.name(g.number, suffix)))
+	return found
+}
+
+// tidy removes what a crash or damage has left over, or keeps it as a remnant.
+func (s *Store) tidy(names []string) (err error) {
+	s.loadRemnants(names)
 	for _, name := range names {
-		if s.leftOver(name) {
-			if err := s.removeDurably(path.Join(s.dir, name)); err != nil {
-				return err
-			}
+		if !s.leftOver(name) {
+			continue
+		}
+		var kept bool
+		if number, _ := segmentNumber(name); path.Ext(name) == logSuffix && number > s.active().number {
+			kept, err = s.keepRemnant(number)
+		}
+		if !kept && (err == nil || ruined(err)) {
+			err = s.removeDurably(s.path(name))
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
@@ -115,6 +141,8 @@ func (s *Store) leftOver(name string) bool {
 	switch {
 	case path.Ext(name) == ledgerSuffix:
 		return numbered && !s.past.hasLedger(number)
+	case path.Ext(name) == remnantSuffix:
+		return false
 	case isKeyTable(name):
 		return numbered && !s.hasKeyTable(number)
 	case path.Ext(name) == temporarySuffix:
@@ -206,6 +234,8 @@ func (s *Store) closeFiles() {
 	}
 	s.outbox.log.close()
 	s.outbox.spare.close()
+	release(s.mending.file)
+	s.mending = mending{}
 	s.dropArchive()
 	s.fs = closedFS{}
 }

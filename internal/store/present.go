@@ -79,6 +79,10 @@ func (s *Store) chainsBefore(end spot) (cut.Cut, error) {
 		for _, d := range found.damaged {
 			s.noteDamage(spot{g, d.at.record}, d.id)
 		}
+		if !found.whole {
+			s.suspect(g)
+			s.inspect()
+		}
 	}
 	return c, nil
 }

@@ -29,9 +29,6 @@ type pin struct {
 // unless nil, is true. Size alone never takes the newest segment. Only sealed segments go, a few at a time,
 // so Trim may leave the store Dirty, and finish after the commits that follow: call it after each of them,
 // and now and then for age.
-//
-// Whatever the limits, Trim also removes the log through a segment that has lost both its index and some
-// of its records, since Has cannot answer for it. So call it after ErrDamaged too.
 func (s *Store) Trim(maxBytes int64, maxAge time.Duration, upTo Position, keep func(*wire.Bundle) bool) error {
 	s.segmentBytes = segmentBytes
 	if maxBytes > 0 {
@@ -52,9 +49,7 @@ func (s *Store) Trim(maxBytes int64, maxAge time.Duration, upTo Position, keep f
 	count := 0
 	for i, g := range s.segments[:s.sealed] {
 		tooBig := total > maxBytes && s.segments[i+1].records > 0
-		if g.lost {
-			count, keep = i+1, nil
-		} else if count == i && g.end.last.Index <= upTo.Index && (tooBig || olderThan(g.newest, maxAge)) {
+		if count == i && g.end.last.Index <= upTo.Index && (tooBig || olderThan(g.newest, maxAge)) {
 			count = i + 1
 		}
 		total -= g.bytes()
@@ -110,6 +105,9 @@ func (s *Store) gather(segments []*segment, keep func(*wire.Bundle) bool) (t tri
 
 // drop removes the segments that t stands for. The floor file makes the change in one step.
 func (s *Store) drop(t trimming, bound int64) error {
+	if err := s.syncMended(); err != nil {
+		return err
+	}
 	last, before, next := s.segments[t.count-1], s.past, s.past
 	next.floor, next.horizon = max(next.floor, last.end.top+1), max(next.horizon, t.horizon)
 	err := s.addLedger(&next, &last.summary, t.ids, bound)
@@ -130,6 +128,6 @@ func (s *Store) drop(t trimming, bound int64) error {
 	s.sealed, s.reading = s.sealed-t.count, spot{}
 	s.segments = slices.Delete(s.segments, 0, t.count)
 	s.expireKeys()
-	s.damaged = slices.DeleteFunc(s.damaged, func(d damage) bool { return d.at.segment.number <= last.number })
+	s.forgetDamage(func(at spot) bool { return at.segment.number <= last.number })
 	return err
 }

@@ -131,6 +131,7 @@ func (s *Store) rebuild(g *segment) error {
 			}
 			return nil
 		}
+		s.lost = true
 	}
 	return fmt.Errorf("%w: neither %s nor its index can be read", ErrDamaged, s.name(g.number, logSuffix))
 }

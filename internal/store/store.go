@@ -49,9 +49,10 @@ type Options struct {
 
 // Store is one channel's state.
 type Store struct {
-	fs      disk.FS
-	dir     string
-	options Options
+	// fs is home until the store is closed.
+	fs, home disk.FS
+	dir      string
+	options  Options
 
 	// segments is never empty. The first sealed are in the manifest, and the last is active.
 	segments []*segment
@@ -85,6 +86,12 @@ type Store struct {
 	lastKeyTable uint64
 
 	damaged []damage
+	// suspects are the next records to look at in segments that have shown damage.
+	suspects []spot
+	mending  mending
+	remnants remnants
+	lost     bool
+
 	cold    *archive
 	reading spot // the record that a reader wanted last
 	scratch []byte
