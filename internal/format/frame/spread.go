@@ -2,7 +2,7 @@ package frame
 
 import (
 	"encoding/binary"
-	"math"
+	"time"
 
 	"kestrel.example/skein/internal/format/piece"
 	"kestrel.example/skein/internal/format/wire"
@@ -105,54 +105,66 @@ func ReadStripe(r *wire.Reader) Stripe {
 type OrderFlags uint8
 
 const (
-	// OrderStripes means that Stripes is set. Without it, a neighbour sends the stripe of its own colour.
-	OrderStripes OrderFlags = 1 << iota
-	// OrderHungry asks for announcements of striped bundles, since too few stripes reach the sender.
-	OrderHungry
-	// OrderSpent asks to be spared requests and orders, since the sender has no upload to spare.
+	// OrderUnacked asks for an Order in return, since the sender has no ack of its Serial.
+	OrderUnacked OrderFlags = 1 << iota
+	// OrderFed says that the sender needs no offers of striped bundles from the receiver.
+	OrderFed
+	// OrderSpent asks to be spared requests, since the sender is metered or keeps its uplink for publishing.
 	OrderSpent
-	// The other five bits grade the sender's uplink: 0 is unknown, and each step up is a fourth root of two.
-	orderGrade
 )
-
-// gradeBase is the bytes a second that the grades start from: 128 kbit/s. The highest is 27 Mbit/s.
-const gradeBase, topGrade = 16_000, 31
-
-// UplinkFlags returns the flags that tell of an uplink that carries at least so many bytes a second.
-func UplinkFlags(rate float64) OrderFlags {
-	return orderGrade * OrderFlags(min(topGrade, 4*math.Log2(max(1, rate/gradeBase))))
-}
-
-// Uplink returns the bytes a second that the sender's uplink carries at least, or 0.
-func (f OrderFlags) Uplink() float64 {
-	if f < orderGrade {
-		return 0
-	}
-	return gradeBase * math.Exp2(float64(f/orderGrade)/4)
-}
 
 // Reach is a hop count in sixteenths. A member is sent what has come fewer hops than its reach, and at
 // the fraction, that share of it. Zero leaves it to the sender.
 type Reach uint8
 
-// Order says what its sender wants to be sent unasked. It holds until the next one.
+// Standing is how well a member is placed to relay. Zeros mean that it does not know.
 //
-//	flags[1] | stripes[2] | reach for whole bundles[1] | reach for stripes[1] | depth[1]
+//	uplink in kB/s | near in ms | slots | load
+type Standing struct {
+	// Uplink is the bytes a second that its uplink has proved to carry.
+	Uplink float64
+	// Near is its median round trip to other members.
+	Near time.Duration
+	// Slots is how many stripes it can supply with ease at the peak rate, and Load how many it has granted.
+	Slots, Load int
+}
+
+// maxStanding bounds each number of a Standing on the wire.
+const maxStanding = 1<<21 - 1
+
+// Order is all that one end of a link has to say about relaying. It holds until the next one.
+//
+//	serial[1] | ack[1] | flags[1] | stripes[2] | granted[2] | reach for whole bundles[1] | for stripes[1] | depth[1] | standing
 type Order struct {
-	Flags                   OrderFlags
-	Stripes                 piece.Set
+	// Serial counts the changes that need an ack, and Ack is the latest Serial of the other end.
+	Serial, Ack uint8
+	Flags       OrderFlags
+	// Stripes is what the sender wants of each bundle, and Granted what it will send of what the receiver wants.
+	Stripes, Granted        piece.Set
 	WholeReach, StripeReach Reach
-	// Depth is the mean hop count at which the sender gets its own stripe.
-	Depth Reach
+	// Depth is the mean hop count at which the sender gets the stripe of its own colour.
+	Depth    Reach
+	Standing Standing
 }
 
 // Append appends the frame.
 func (o Order) Append(b []byte) []byte {
-	b = binary.BigEndian.AppendUint16(append(b, byte(KindOrder), byte(o.Flags)), uint16(o.Stripes))
-	return append(b, byte(o.WholeReach), byte(o.StripeReach), byte(o.Depth))
+	b = append(b, byte(KindOrder), o.Serial, o.Ack, byte(o.Flags))
+	b = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(b, uint16(o.Stripes)), uint16(o.Granted))
+	b = append(b, byte(o.WholeReach), byte(o.StripeReach), byte(o.Depth))
+	s := &o.Standing
+	for _, number := range [...]int{int(s.Uplink / 1000), int(s.Near.Milliseconds()), s.Slots, s.Load} {
+		b = binary.AppendUvarint(b, uint64(min(number, maxStanding)))
+	}
+	return b
 }
 
 // ReadOrder reads the frame after its kind.
 func ReadOrder(r *wire.Reader) Order {
-	return Order{OrderFlags(r.Byte()), piece.Set(r.Byte())<<8 | piece.Set(r.Byte()), Reach(r.Byte()), Reach(r.Byte()), Reach(r.Byte())}
+	return Order{
+		r.Byte(), r.Byte(), OrderFlags(r.Byte()), readSet(r), readSet(r), Reach(r.Byte()), Reach(r.Byte()), Reach(r.Byte()),
+		Standing{1000 * float64(r.Count(maxStanding)), time.Duration(r.Count(maxStanding)) * time.Millisecond, r.Count(maxStanding), r.Count(maxStanding)},
+	}
 }
+
+func readSet(r *wire.Reader) piece.Set { return piece.Set(r.Byte())<<8 | piece.Set(r.Byte()) }

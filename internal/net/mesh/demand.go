@@ -16,14 +16,18 @@ const (
 	Idle Demand = iota
 	// Calm keeps about eight random links.
 	Calm
-	// Ready keeps about twelve siblings, which are neighbours of the node's own colour, and one
-	// neighbour of each other colour. It watches them no more closely than Calm.
+	// Leaf keeps one relay of each colour, and is no relay itself. It watches them no more closely than Calm.
+	Leaf
+	// Ready is a relay. It also keeps about twelve siblings, which are relays of its own colour.
 	Ready
 	// Busy is Ready, and expects a packet a second on each link.
 	Busy
-	// Carrier is Busy, with three neighbours of each other colour.
+	// Carrier keeps three relays of each colour, and is no relay itself.
 	Carrier
 )
+
+// relays reports whether a member with this demand relays stripes, or would if the channel had any.
+func (d Demand) relays() bool { return d != Leaf && d != Carrier }
 
 // anyColour stands in for a colour where any will do.
 const anyColour = Colours
@@ -53,9 +57,10 @@ func (g *Group) shapeFor(d Demand) shape {
 	s := [...]shape{
 		Idle:    {links: 4, room: 12},
 		Calm:    {links: 8, room: 16},
+		Leaf:    {links: 8, siblings: 1, perColour: 1, room: 28},
 		Ready:   {links: 8, siblings: 12, perColour: 1, room: 42},
 		Busy:    {links: 8, siblings: 12, perColour: 1, room: 42},
-		Carrier: {links: 8, siblings: 12, perColour: 3, room: hardRoom},
+		Carrier: {links: 8, siblings: 3, perColour: 3, room: hardRoom},
 	}[d]
 	if d == Idle && n.self.reach != link.Public {
 		s.links = 3 // each costs a keep-alive, 9 bit/s
@@ -66,7 +71,7 @@ func (g *Group) shapeFor(d Demand) shape {
 	}
 	if n.metered || n.self.reach == link.Symmetric {
 		// A symmetric member's links all end at public members, which are scarce.
-		s.links, s.siblings = min(s.links, 4), s.siblings/2
+		s.links, s.siblings = min(s.links, 4), min(s.siblings, s.perColour)
 	}
 	if n.metered {
 		s.room = s.links + s.siblings + s.perColour*(Colours-1)
@@ -92,12 +97,14 @@ func (g *Group) SetDemand(now mono.Time, d Demand) {
 
 // census counts neighbours.
 type census struct {
-	colours [Colours + 1]int // the last is the total
+	colours [Colours + 1]int // the relays of each colour, and last all neighbours
 	public  int
 }
 
 func (c *census) add(p *Peer, count int) {
-	c.colours[p.Colour] += count
+	if p.Relays && p.use != Useless {
+		c.colours[p.Colour] += count
+	}
 	c.colours[anyColour] += count
 	if p.reach == link.Public {
 		c.public += count
@@ -134,23 +141,32 @@ func (g *Group) shortfall(s shape, c *census, colour int) int {
 	}
 }
 
+// forecast returns the demand that this member is likely to have, given that of another.
+func (g *Group) forecast(theirs Demand) Demand {
+	switch {
+	case g.demand >= Leaf:
+		return g.demand
+	case theirs >= Leaf:
+		return Ready
+	}
+	return max(g.demand, theirs)
+}
+
 // roomFor returns how many links the group may have before it turns this member away.
 func (g *Group) roomFor(theirs link.State) int {
 	demand := min(Demand(theirs.Demand), Carrier)
+	room := g.shapeFor(g.forecast(demand)).room
 	switch {
 	case g.node.metered:
 		return g.shapeFor(g.demand).room
 	case demand == Carrier:
 		return hardRoom
-	case g.node.self.reach == link.Public && (theirs.Reach == link.Symmetric || theirs.Reach == link.Hidden && demand == Idle):
-		return scarceRoom
-	case g.rare():
-		return scarceRoom
+	case g.node.self.reach == link.Public && (theirs.Reach == link.Symmetric || theirs.Reach == link.Hidden && demand == Idle) || g.rare():
+		room = scarceRoom
 	case theirs.Reach == link.Hidden && g.hostsSymmetric():
-		return min(hostRoom, g.shapeFor(max(g.demand, min(demand, Busy))).room)
-	default:
-		return g.shapeFor(max(g.demand, min(demand, Busy))).room
+		return min(hostRoom, room)
 	}
+	return min(room+g.wishes.Slots, hardRoom-4)
 }
 
 // hostsSymmetric reports whether members that can link only to public ones lean on this one.
@@ -162,7 +178,7 @@ func (g *Group) hostsSymmetric() bool {
 func (g *Group) rare() bool {
 	siblings := 0
 	for _, p := range g.peers {
-		if p.Colour == g.Colour() {
+		if p.Colour == g.Colour() && p.Relays {
 			siblings++
 		}
 	}
@@ -176,7 +192,7 @@ func (g *Group) admits(id link.MemberID, theirs *link.Greeting) bool {
 	case g.knows(id):
 		return true
 	case theirs.Purpose == link.Enter:
-		return load < g.shapeFor(g.demand).room
+		return load < g.shapeFor(g.demand).room+g.wishes.Slots
 	case g.node.metered:
 		return load < g.roomFor(theirs.State)+4
 	default:

@@ -89,7 +89,7 @@ func (g *Group) dial(now mono.Time, c link.Contact, why intent) {
 func (g *Group) newPeer(now mono.Time, ph phase, r route, id link.MemberID) *Peer {
 	g.node.serial++
 	p := &Peer{
-		group: g, phase: ph, Addr: r.addr, Relayed: r.relayed, id: id, Colour: colourOf(id),
+		group: g, phase: ph, Addr: r.addr, Relayed: r.relayed, id: id, Colour: colourOf(id), Relays: true,
 		waiting: mono.Never, probeAt: mono.Never, offeredAt: mono.LongAgo,
 		opening: &opening{serial: g.node.serial, started: now},
 	}

@@ -34,6 +34,7 @@ type Group struct {
 	id      link.MemberID
 	handler Handler
 	demand  Demand
+	wishes  Wishes
 
 	peers   []*Peer // up, oldest first
 	slots   uint64  // the slots in use

@@ -23,6 +23,7 @@ type pace struct {
 var paces = [...]pace{
 	Idle:    {silence: 12 * time.Hour, grace: 3 * time.Second, every: 300 * time.Millisecond, probes: 12},
 	Calm:    {silence: 12 * time.Second, grace: 2 * time.Second, every: 250 * time.Millisecond, probes: 11},
+	Leaf:    {silence: 24 * time.Second, grace: 2 * time.Second, every: 250 * time.Millisecond, probes: 11},
 	Ready:   {silence: 24 * time.Second, grace: 2 * time.Second, every: 250 * time.Millisecond, probes: 11},
 	Busy:    {silence: 1100 * time.Millisecond, grace: time.Hour, every: 100 * time.Millisecond, probes: 9},
 	Carrier: {silence: 1100 * time.Millisecond, grace: time.Hour, every: 100 * time.Millisecond, probes: 9},
@@ -47,7 +48,7 @@ func (g *Group) pace(p *Peer) *pace { return &paces[min(g.demand, p.demand)] }
 func (g *Group) hear(now mono.Time, p *Peer) {
 	g.node.hear(now)
 	p.Heard, p.waiting, p.probeAt, p.probes = now, mono.Never, mono.Never, 0
-	p.excused, p.nudges = 0, 0
+	p.excused, p.nudges, p.Doubted = 0, 0, false
 }
 
 // hear notes that the network works. Groups that lost every link while it did not dial them all.
@@ -154,7 +155,7 @@ func (g *Group) probe(now mono.Time, p *Peer) {
 		p.excused++
 	}
 	g.ping(now, p)
-	if p.probes >= doubtAfter {
+	if p.Doubted = p.probes >= doubtAfter; p.Doubted {
 		g.ping(now, p)
 	}
 	if now.Sub(n.self.movedAt) < moveSettles && !p.Public && !p.Relayed {

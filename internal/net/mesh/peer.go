@@ -32,9 +32,14 @@ type Peer struct {
 	Public bool
 	// Relayed says that the link runs through an introducer, and should carry as little as it can.
 	Relayed bool
+	// Symmetric says that the neighbour can link only to public members, and Relays that it passes on stripes.
+	Symmetric, Relays bool
+	// Doubted says that it has left several pings unanswered.
+	Doubted bool
 
 	phase   phase
 	demand  Demand
+	use     Use
 	reach   link.Reach
 	probes  uint8 // pings since the link fell under suspicion
 	excused uint8 // of those, the ones sent during an outage
@@ -74,7 +79,7 @@ func (p *Peer) Timeout() time.Duration { return p.timing.Timeout() }
 
 // NewPeer returns a link that belongs to no group, whose timeout is twice rtt. It is for scripted tests.
 func NewPeer(slot int, rtt time.Duration) *Peer {
-	p := &Peer{Slot: slot, Colour: slot % Colours}
+	p := &Peer{Slot: slot, Colour: slot % Colours, Relays: true}
 	p.timing.Guess(rtt)
 	return p
 }
@@ -96,6 +101,7 @@ func (p *Peer) state() link.State { return link.State{Demand: uint8(p.demand), R
 
 func (p *Peer) setState(s link.State) {
 	p.demand, p.reach, p.Public = min(Demand(s.Demand), Carrier), s.Reach, s.Reach == link.Public
+	p.Symmetric, p.Relays = s.Reach == link.Symmetric, p.demand.relays()
 }
 
 // The first byte of a control payload.
@@ -163,7 +169,11 @@ func (g *Group) receiveOn(now mono.Time, p *Peer, from route, packet []byte) {
 // follow takes the address and state of a link's newest packet.
 func (g *Group) follow(now mono.Time, p *Peer, from route, s link.State) {
 	if s != p.state() {
+		if p.Relays && !Demand(s.Demand).relays() {
+			g.search.dropped(now, p.Colour)
+		}
 		p.setState(s)
+		p.offers = 0
 		g.changed = true
 		g.wake(now)
 	}

@@ -54,7 +54,7 @@ func (g *Group) spare(now mono.Time, p *Peer, s shape, rest census) bool {
 		rest.add(p, -1)
 	}
 	return g.shortfall(s, &rest, p.Colour) <= 0 && g.shortfall(s, &rest, anyColour) <= 0 &&
-		(!p.Public || rest.public >= max(s.public, 1)) && !g.holdsTogether(p)
+		(!p.Public || rest.public >= max(s.public, 1)) && !g.holdsTogether(p) && p.use != Used
 }
 
 // tickPrune offers to close one surplus link.

@@ -40,7 +40,7 @@ func (s *search) dropped(now mono.Time, colour int) {
 func (g *Group) reconsider(now mono.Time) {
 	g.search = search{}
 	g.pruning = pruning{steadyAt: now.Add(patientPrune)}
-	if g.demand >= Ready {
+	if g.demand >= Leaf {
 		g.pruning.steadyAt = now.Add(promptPrune) // it will hardly want more than this
 	}
 	for _, p := range g.peers {
@@ -57,8 +57,8 @@ func (g *Group) tickSearch(now mono.Time) {
 	var others [3]colourSet // the other colours share walks: one for each neighbour wanted of each
 	for colour := range Colours {
 		for i := range g.round(now, colour, g.shortfall(s, &c, colour)) {
-			if colour == g.Colour() {
-				g.seek(now, 1<<colour, false)
+			if colour == g.Colour() && g.demand.relays() {
+				g.seek(now, 1<<colour, anybody)
 			} else {
 				others[i] |= 1 << colour
 			}
@@ -66,7 +66,7 @@ func (g *Group) tickSearch(now mono.Time) {
 	}
 	for _, colours := range others {
 		if colours != 0 {
-			g.seek(now, colours, false)
+			g.seek(now, colours, anybody)
 		}
 	}
 	g.seekAnyColour(now, s, &c)
@@ -78,6 +78,15 @@ func (g *Group) seekAnyColour(now mono.Time, s shape, c *census) {
 	if publicOnly {
 		short = s.public - c.public
 	}
+	want := anybody
+	if publicOnly {
+		want = publicMember
+	}
+	if short <= 0 && g.wishes.Short && g.search.rounds[anyColour] > 0 {
+		short, want = 2, freeSlots
+	} else if g.wishes.Short {
+		short = max(short, 1)
+	}
 	trial := short <= 0 && self.reach == link.Hidden && self.trials < maxTrials
 	if trial {
 		short = 1
@@ -86,7 +95,7 @@ func (g *Group) seekAnyColour(now mono.Time, s shape, c *census) {
 		if trial {
 			self.trials++
 		}
-		g.seek(now, 1<<anyColour, publicOnly)
+		g.seek(now, 1<<anyColour, want)
 	}
 }
 
@@ -108,16 +117,18 @@ func (g *Group) round(now mono.Time, colour, short int) int {
 func (g *Group) walksFor(colour, short, rounds int) int {
 	ahead := (colour - g.Colour() + Colours) % Colours
 	switch {
+	case colour != anyColour && rounds < eagerRounds && !g.demand.relays():
+		return short // nobody looks for this member
 	case rounds >= eagerRounds || colour == g.Colour() && rounds > 0 && short >= g.shapeFor(g.demand).siblings*3/4:
 		return 1
-	case colour == anyColour && g.demand >= Ready && rounds == 0:
+	case colour == anyColour && g.demand >= Leaf && rounds == 0:
 		return 0
 	case colour == anyColour || ahead == 0:
 		if rounds == 0 || colour != anyColour { // and a sibling that needs no link hands over a second
 			return (short + 1) / 2
 		}
 		return min(short, (short+3)/2)
-	case rounds == 0 && g.demand != Carrier && (ahead > Colours/2 || ahead == Colours/2 && colour < ahead):
+	case rounds == 0 && (ahead > Colours/2 || ahead == Colours/2 && colour < ahead):
 		return 0
 	default:
 		return short

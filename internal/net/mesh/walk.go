@@ -35,6 +35,15 @@ type colourSet uint32
 
 func (s colourSet) has(colour int) bool { return s&(1<<colour) != 0 }
 
+// want is what a walk asks of a member besides its colour.
+type want uint8
+
+const (
+	anybody want = iota
+	publicMember
+	freeSlots
+)
+
 // walk looks for new neighbours for its origin, by random steps over links. One that looks for
 // several colours sheds a branch for each as it comes within a step of it.
 type walk struct {
@@ -42,8 +51,7 @@ type walk struct {
 	origin  link.Contact
 	demand  Demand
 	colours colourSet
-	// publicOnly says that the origin wants a public neighbour.
-	publicOnly bool
+	want    want
 	// splice asks the receiver to link to the origin in place of the sender.
 	splice       bool
 	passed, seen int
@@ -54,12 +62,9 @@ type walk struct {
 func (w *walk) encode() []byte {
 	b := binary.BigEndian.AppendUint32(append(make([]byte, 0, 64), controlSeek), w.nonce)
 	b = binary.AppendUvarint(link.AppendContact(b, w.origin), uint64(w.colours))
-	b = append(b, byte(w.demand), byte(w.passed), byte(w.seen), 0)
-	if w.publicOnly {
-		b[len(b)-1] |= 1
-	}
+	b = append(b, byte(w.demand), byte(w.passed), byte(w.seen), byte(w.want)<<1)
 	if w.splice {
-		b[len(b)-1] |= 2
+		b[len(b)-1] |= 1
 	}
 	return append(b, w.path...)
 }
@@ -68,15 +73,17 @@ func readWalk(r *wire.Reader) (w walk) {
 	w.nonce, w.origin, w.colours = readNonce(r), link.ReadContact(r), colourSet(r.Count(1<<anyColour))
 	w.demand, w.passed, w.seen = Demand(r.Count(int(Carrier))), r.Count(maxHops), r.Count(maxSeen)
 	flags := r.Byte()
-	w.publicOnly, w.splice = flags&1 != 0, flags&2 != 0
+	w.want, w.splice = want(flags>>1), flags&1 != 0
 	w.path = r.Bytes(min(r.Len(), maxHops))
 	return w
 }
 
 // mixed reports whether the walk may end after so many steps.
 func (w *walk) mixed(hops int) bool {
-	return hops >= mixHops || hops >= crossHops && !w.colours.has(anyColour) && !w.colours.has(colourOf(w.origin.ID))
+	return hops >= mixHops || hops >= crossHops && !w.colours.has(anyColour) && !w.forSibling()
 }
+
+func (w *walk) forSibling() bool { return w.demand.relays() && w.colours.has(colourOf(w.origin.ID)) }
 
 func readNonce(r *wire.Reader) uint32 {
 	var nonce [4]byte
@@ -85,12 +92,18 @@ func readNonce(r *wire.Reader) uint32 {
 }
 
 // fits reports whether a member is what the walk is looking for.
-func (w *walk) fits(c link.Contact) bool {
-	return !w.began(c) && (w.colours.has(anyColour) || w.colours.has(colourOf(c.ID))) && w.reaches(c.Reach)
+func (w *walk) fits(c link.Contact, d Demand) bool {
+	if w.began(c) || !w.reaches(c.Reach) {
+		return false
+	}
+	if w.colours.has(anyColour) {
+		return w.want != freeSlots || d.relays()
+	}
+	return w.colours.has(colourOf(c.ID)) && d.relays()
 }
 
 func (w *walk) reaches(r link.Reach) bool {
-	return r.Meets(w.origin.Reach) && (r == link.Public || !w.publicOnly)
+	return r.Meets(w.origin.Reach) && (r == link.Public || w.want != publicMember)
 }
 
 // began reports whether a member is the walk's origin, and not a clone of it.
@@ -98,8 +111,8 @@ func (w *walk) began(c link.Contact) bool {
 	return c.ID == w.origin.ID && (c.Addr == w.origin.Addr || w.origin.Reach == link.Symmetric)
 }
 
-func (g *Group) seek(now mono.Time, colours colourSet, publicOnly bool) {
-	w := walk{nonce: g.node.rng.Uint32(), origin: g.contact(), demand: g.demand, colours: colours, publicOnly: publicOnly}
+func (g *Group) seek(now mono.Time, colours colourSet, want want) {
+	w := walk{nonce: g.node.rng.Uint32(), origin: g.contact(), demand: g.demand, colours: colours, want: want}
 	if next := g.anyStep(&w, nil); next != nil {
 		g.step(now, next, w.encode())
 	}
@@ -139,7 +152,7 @@ func (g *Group) fittingStep(w *walk, from *Peer) *Peer {
 	if !w.mixed(len(w.path)+1) || len(w.path) == maxHops {
 		return nil
 	}
-	return g.pick(func(p *Peer) bool { return w.fits(p.contact()) && !p.Relayed && w.mayStep(p, from) })
+	return g.pick(func(p *Peer) bool { return w.fits(p.contact(), p.demand) && !p.Relayed && w.mayStep(p, from) })
 }
 
 func (g *Group) receiveSeek(now mono.Time, from *Peer, r *wire.Reader) {
@@ -188,7 +201,7 @@ func (g *Group) receiveSeek(now mono.Time, from *Peer, r *wire.Reader) {
 // if it can do neither.
 func (g *Group) advance(now mono.Time, w *walk, from *Peer, deadEnd bool) bool {
 	next := g.fittingStep(w, from)
-	if w.fits(g.contact()) && (deadEnd || w.mixed(len(w.path)) || g.sharesAddress(w)) {
+	if w.fits(g.contact(), g.demand) && (deadEnd || w.mixed(len(w.path)) || g.sharesAddress(w)) {
 		if g.splices(now, w, from) {
 			return true
 		}
@@ -212,12 +225,12 @@ func (g *Group) advance(now mono.Time, w *walk, from *Peer, deadEnd bool) bool {
 // stays as random as if all had joined together.
 func (g *Group) splices(now mono.Time, w *walk, from *Peer) bool {
 	s, c := g.shapeFor(g.demand), g.count(now)
-	if !w.colours.has(colourOf(w.origin.ID)) || s.siblings == 0 || g.shortfall(s, &c, g.Colour()) > 0 ||
-		g.knows(w.origin.ID) || len(g.peers) >= scarceRoom {
+	if !w.forSibling() || s.siblings == 0 || g.shortfall(s, &c, g.Colour()) > 0 ||
+		g.knows(w.origin.ID) || len(g.peers) >= min(scarceRoom+g.wishes.Slots, hardRoom-4) {
 		return false
 	}
 	other := g.pick(func(p *Peer) bool {
-		return w.fits(p.contact()) && w.mayStep(p, from) && g.dependable(now, p) && !g.holdsTogether(p) && p.reach != link.Symmetric
+		return w.fits(p.contact(), p.demand) && w.mayStep(p, from) && g.dependable(now, p) && !g.holdsTogether(p) && p.reach != link.Symmetric
 	})
 	if other == nil {
 		return false
@@ -244,20 +257,31 @@ func (g *Group) takes(now mono.Time, w *walk, alternative bool) bool {
 	}
 	c := g.count(now)
 	links, room := c.colours[anyColour], g.roomFor(link.State{Demand: uint8(w.demand), Reach: w.origin.Reach})
-	if w.colours.has(colourOf(w.origin.ID)) && !g.node.metered {
+	if w.forSibling() && !g.node.metered {
 		room = max(room, scarceRoom) // siblings matter more than an even load
 	}
 	if links >= room {
 		return false
 	}
-	// The origin's demand is a forecast of this member's own.
-	s, colour := g.shapeFor(max(g.demand, min(w.demand, Busy))), anyColour
+	s, colour := g.shapeFor(g.forecast(w.demand)), anyColour
 	if !w.colours.has(anyColour) {
 		colour = colourOf(w.origin.ID)
 	}
-	scarce := w.publicOnly || w.origin.Reach == link.Symmetric || w.demand == Carrier
-	return !alternative || w.passed >= patience || g.shortfall(s, &c, colour) > 0 && s.public == 0 ||
-		scarce && g.node.rng.IntN(room) >= links
+	mutual := g.shortfall(s, &c, colour) > 0 && s.public == 0 && w.demand.relays()
+	if w.want == freeSlots || colour != anyColour && !w.forSibling() && w.demand != Carrier {
+		// The origin looks for a parent. The more of its slots a member has free, the likelier it is to be that.
+		free, slots := g.freeFor(w.origin.Reach), g.wishes.Slots
+		switch {
+		case free > 0:
+			return !alternative || mutual || w.passed >= patience || g.node.rng.IntN(max(slots, free)) < free
+		case g.wishes.Full || slots > 0 && (w.want == freeSlots || w.origin.Reach == link.Symmetric):
+			return false
+		case slots > 0:
+			return !alternative || w.passed >= 2*patience || mutual
+		}
+	}
+	scarce := w.want == publicMember || w.origin.Reach == link.Symmetric || w.demand == Carrier
+	return !alternative || w.passed >= patience || mutual || scarce && g.node.rng.IntN(room) >= links
 }
 
 // accept dials the origin, and unless the origin is public tells it to dial too. Each end's hello

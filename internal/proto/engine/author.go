@@ -36,7 +36,7 @@ func (m *member) HoldsBack() bool {
 func (m *member) Adrift() bool {
 	now := m.links.Now
 	deaf := !slices.ContainsFunc(m.links.All, func(link *neighbour.Link) bool { return now.Sub(link.Heard) < deafAfter })
-	if deaf && m.carrier.Staffed() && m.spreader.StreamedWithin(adriftFor) {
+	if deaf && m.carrier.Staffed() && m.spreader.StreamedWithin(now, adriftFor) {
 		m.adriftUntil = now.Add(startWait)
 	}
 	return now < m.adriftUntil

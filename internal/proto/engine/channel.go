@@ -104,7 +104,7 @@ func (c *Channel) emit(e Event) {
 }
 
 func (c *Channel) deadline() mono.Time {
-	return min(c.keepingDeadline(), c.carryingDeadline(), c.fetchingDeadline(), c.upkeep.due)
+	return min(c.keepingDeadline(), c.carryingDeadline(), c.fetchingDeadline(), c.spreader.Deadline(), c.upkeep.due)
 }
 
 func (c *Channel) tick() {
@@ -114,4 +114,5 @@ func (c *Channel) tick() {
 	c.tickCarrying()
 	c.tickKeeping()
 	c.tickFetching()
+	c.tickSpreading()
 }

@@ -51,7 +51,6 @@ func (m *crewman) Carry(b *wire.Bundle) error {
 
 func (m *crewman) RosterChanged() {
 	m.links.Counters.Rosters++
-	m.spreader.Reserved = m.carrier.Reserved()
 	m.summaries.NoticeChanged(true)
 	(*Channel)(m).setDemand()
 }

@@ -67,6 +67,7 @@ func (c *Channel) receiveFetching(kind frame.Kind, from *neighbour.Link, r *wire
 	switch kind {
 	case frame.KindPiece:
 		if f := frame.ReadPiece(r); r.Err() == nil && fetching {
+			c.spreader.Piece(from.Peer, f)
 			c.fetcher.Piece(from, f)
 		}
 	case frame.KindHave:

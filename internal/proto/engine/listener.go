@@ -22,6 +22,7 @@ func (l *listener) Up(_ mono.Time, peer *mesh.Peer) {
 	link := c.links.Add(peer)
 	c.upFetching(link)
 	c.upKeeping(peer)
+	c.spreader.Up(c.now(), peer)
 	c.neighboursChanged()
 }
 
@@ -35,7 +36,7 @@ func (l *listener) Down(_ mono.Time, peer *mesh.Peer) {
 	c.links.Remove(link)
 	c.downFetching(link)
 	c.downKeeping(peer)
-	c.downSpreading(link)
+	c.spreader.Down(c.now(), peer)
 	c.neighboursChanged()
 }
 

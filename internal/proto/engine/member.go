@@ -139,9 +139,7 @@ func (m *member) Notice() frame.Notice {
 	return frame.Notice{Epoch: epoch, Census: sketch, Roster: m.carrier.Roster()}
 }
 
-func (m *member) Order(to *neighbour.Link) frame.Order { return m.spreader.Order(to) }
-
-func (m *member) Streaming() bool { return m.spreader.Streaming() }
+func (m *member) Streaming() bool { return m.spreader.Streaming(m.links.Now) }
 
 // informed reports whether a neighbour has said how far the channel has come.
 func (c *Channel) informed() bool {

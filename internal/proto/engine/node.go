@@ -25,6 +25,7 @@ import (
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/proto/neighbour"
 	"kestrel.example/skein/internal/proto/pace"
+	"kestrel.example/skein/internal/proto/spread"
 	"kestrel.example/skein/internal/store/disk"
 )
 
@@ -59,6 +60,8 @@ type Node struct {
 	// departing holds the channels that the app has left, until their outboxes are empty.
 	departing []*Channel
 	asleep    bool
+
+	spreading spread.Node
 
 	touched     []*Channel // by the input being handled
 	dirty       []*Channel // with something to sync
@@ -210,6 +213,9 @@ func (n *Node) Tick(now mono.Time) {
 func (n *Node) SetMetered(now mono.Time, metered bool) {
 	n.port.Now, n.port.Metered = now, metered
 	n.mesh.SetMetered(metered)
+	for _, c := range n.channels {
+		c.planUpkeep(0)
+	}
 	n.scheduler.SetMetered(metered)
 	n.settle()
 }

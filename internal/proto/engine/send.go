@@ -167,7 +167,7 @@ func (c *Channel) SendEphemeral(now mono.Time, payload []byte) error {
 	}
 	c.links.Now = now
 	defer c.node.settle()
-	if !c.ephemerals.Send(&c.links, c.node.key, payload) {
+	if !c.spreader.SendEphemeral(now, payload) {
 		return ErrBusy
 	}
 	return nil

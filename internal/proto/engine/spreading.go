@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/frame"
-	"kestrel.example/skein/internal/format/piece"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/flow"
@@ -18,20 +17,48 @@ const (
 	// activityMemory and calmActivity: a channel is idle under about one message a minute.
 	activityMemory = 3 * time.Minute
 	calmActivity   = 3
-	// A demand that may have lapsed is looked at again after busyCheck while stripes flow, or else calmCheck.
-	busyCheck, calmCheck = time.Second, 10 * time.Second
+	// calmCheck is how soon a demand that may have lapsed is looked at again.
+	calmCheck = 10 * time.Second
 )
 
-// spreading is the parts that pass new bundles on unasked.
+// spreading is the part that passes new bundles on unasked.
 type spreading struct {
-	spreader   *spread.Spreader
-	ephemerals spread.Ephemerals
-	activity   flow.Meter
+	spreader *spread.Spreader
+	activity flow.Meter
 }
 
-func (c *Channel) openSpreading() { c.spreader = spread.New(&c.links, c.summaries.Ride) }
+// group is a channel as its spreader sees it.
+type group Channel
 
-func (c *Channel) downSpreading(link *neighbour.Link) { c.spreader.Down(link) }
+func (g *group) Peers() []*mesh.Peer { return (*Channel)(g).peers() }
+func (g *group) Colour() int         { return g.links.Group().Colour() }
+func (g *group) LossIn() float64     { return g.links.Group().LossIn() }
+func (g *group) Symmetric() bool     { return g.links.Group().Symmetric() }
+
+func (c *Channel) openSpreading() {
+	n := c.node
+	n.spreading.Key, n.spreading.Codec, n.spreading.Rand = n.key, n.config.Codec, n.port.Rand
+	c.spreader = spread.New(&n.spreading, c.ID(), (*group)(c), c.out())
+}
+
+func (c *Channel) tickSpreading() {
+	if c.spreader.Deadline() > c.now() {
+		return
+	}
+	c.spreader.Tick(c.now())
+	for _, peer := range c.peers() {
+		c.links.Group().SetUse(c.now(), peer, c.spreader.Use(peer))
+	}
+	c.setDemand()
+}
+
+// countSpreading adds this part's counts to the channel's.
+func (c *Channel) countSpreading(total *Counters) {
+	own := &c.spreader.Counters
+	total.SpreadBytes += own.Bytes
+	total.Rejected += own.Rejected
+	total.OverQuota += own.OverQuota
+}
 
 // receiveSpreading handles a frame, and reports whether its kind is one of this part's.
 func (c *Channel) receiveSpreading(kind frame.Kind, from *neighbour.Link, r *wire.Reader) bool {
@@ -44,15 +71,16 @@ func (c *Channel) receiveSpreading(kind frame.Kind, from *neighbour.Link, r *wir
 		}
 	case frame.KindStripe:
 		if f := frame.ReadStripe(r); r.Err() == nil && fetching {
-			c.spreader.Stripe(from, &f, (*member)(c).HoldsRef(f.Piece.ID))
+			c.spreader.Stripe(c.now(), from.Peer, &f, (*member)(c).HoldsRef(f.Piece.ID))
 			c.fetcher.Piece(from, f.Piece)
 		}
 	case frame.KindOrder:
 		if f := frame.ReadOrder(r); r.Err() == nil {
 			from.Order = f
+			c.spreader.Order(c.now(), from.Peer, f)
 		}
 	case frame.KindEphemeral:
-		if f := frame.ReadEphemeral(r); r.Err() == nil && c.ephemerals.Receive(&c.links, from, &f) {
+		if f := frame.ReadEphemeral(r); r.Err() == nil && c.spreader.Ephemeral(c.now(), from.Peer, &f) {
 			c.emit(Event{Kind: Ephemeral, From: f.Author, Payload: bytes.Clone(f.Payload)})
 		}
 	default:
@@ -64,16 +92,16 @@ func (c *Channel) receiveSpreading(kind frame.Kind, from *neighbour.Link, r *wir
 // relay passes on a bundle that has arrived. Served are the neighbours that had asked for it.
 func (c *Channel) relay(a repair.Arrival, served neighbour.Mask) {
 	b := a.Bundle
-	if !b.Solo() && len(b.Messages) > 0 {
-		c.spreader.Whole(b)
+	var holders []*mesh.Peer
+	for _, link := range c.links.All {
+		if (a.Holders | served).Has(link) {
+			holders = append(holders, link.Peer)
+		}
 	}
-	holders := a.Holders | served
 	// A neighbour that lacks what only a cite named will come upon the same cite, in an order that it can use.
 	if cited := a.Hop == frame.FarHop && !a.Striped && c.graph.Awaits(b.ID); !a.History && !cited && (a.Striped || !c.fetcher.Doubts(b)) {
-		if a.Striped || c.spreader.Streaming() && a.Hop == frame.FarHop && !b.Solo() && len(b.Raw) <= piece.MaxStriped {
-			c.spreader.Rebuilt(b, a.Age, a.Asked, holders)
-		} else if !c.carrier.Overtakes(b) {
-			c.spreader.Gossip(b, a.Hop.Next(), holders)
+		if a.Striped || !b.Solo() || !c.carrier.Overtakes(b) {
+			c.spreader.Arrived(c.now(), spread.Arrival{Bundle: b, Hop: a.Hop, Holders: holders, Striped: a.Striped, Age: a.Age})
 		}
 		c.noteActivity(b, a.Hop != frame.FarHop)
 	}
@@ -83,7 +111,7 @@ func (c *Channel) relay(a repair.Arrival, served neighbour.Mask) {
 func (c *Channel) reseed(a repair.Arrival) {
 	b := a.Bundle
 	if a.Asked && !a.Striped && !a.History && c.carrier.Carrying() && c.store.Has(b.ID) && c.carrier.Reseeds(b) {
-		c.spreader.Seed(b, c.node.key)
+		c.spreader.Publish(c.now(), b)
 	}
 }
 
@@ -91,12 +119,7 @@ func (c *Channel) reseed(a repair.Arrival) {
 func (c *Channel) announce(b *wire.Bundle) {
 	c.links.Counters.Published++
 	c.emit(Event{Kind: Published, ID: b.ID, Bundle: b})
-	switch {
-	case b.Solo():
-		c.spreader.Gossip(b, frame.Hop(0), 0)
-	case len(b.Messages) > 0: // a fold is only fetched
-		c.spreader.Seed(b, c.node.key)
-	}
+	c.spreader.Publish(c.now(), b)
 }
 
 // noteActivity takes a bundle that is spreading. Pushed says that its publisher has only just sent it.
@@ -108,25 +131,22 @@ func (c *Channel) noteActivity(b *wire.Bundle, pushed bool) {
 
 // setDemand tells the mesh how many neighbours the channel's traffic calls for.
 func (c *Channel) setDemand() {
-	demand, check := mesh.Idle, calmCheck
-	c.links.Lazy = c.spreader.Streaming()
+	c.links.Lazy = c.spreader.Streaming(c.now())
+	crewed := c.carrier.Crewed() && !c.node.config.NoCarriers
+	c.spreader.Set(c.now(), spread.Setting{Members: c.links.Members, Crewed: crewed, Reserved: c.carrier.InCrew()})
+	wishes := c.spreader.Wishes()
 	switch {
 	case c.carrier.InCrew():
-		demand = mesh.Carrier
-	case c.spreader.Streaming():
-		demand, check = mesh.Busy, busyCheck
-	case c.carrier.Crewed() && !c.node.config.NoCarriers:
-		demand = mesh.Ready
-	case c.activity.Count(c.links.Now, activityMemory) >= calmActivity:
-		demand = mesh.Calm
+		wishes.Demand = mesh.Carrier
+	case wishes.Demand == mesh.Idle && c.activity.Count(c.now(), activityMemory) >= calmActivity:
+		wishes.Demand = mesh.Calm
 	}
-	if demand != mesh.Idle {
-		c.planUpkeep(check)
+	if wishes.Demand != mesh.Idle {
+		c.planUpkeep(calmCheck)
 	}
-	if demand != c.upkeep.demand {
-		c.upkeep.demand = demand
+	c.links.Group().SetWishes(c.now(), wishes)
+	if wishes.Demand != c.upkeep.demand {
+		c.upkeep.demand = wishes.Demand
 		c.carrier.Reconsider()
-		c.spreader.Reserved = c.carrier.Reserved()
-		c.links.Group().SetDemand(c.links.Now, demand)
 	}
 }

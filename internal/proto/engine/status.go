@@ -69,6 +69,7 @@ func (c *Channel) Status() Status {
 		Parked: c.graph.Messages() + c.stash.Messages(), Heads: len(c.store.Heads()), Skipped: c.store.Skipped(), Counters: c.links.Counters,
 	}
 	s.OtherVersions = c.links.Group().OtherVersions(c.now())
+	c.countSpreading(&s.Counters)
 	s.Outbox, _ = c.outbox.Size()
 	s.Synced = c.syncer.Synced() && !s.CatchingUp && len(s.Missing) == 0
 	if s.CatchingUp {

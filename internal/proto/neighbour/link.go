@@ -30,7 +30,7 @@ type Link struct {
 func (l *Link) Spent() bool { return l.Order.Flags&frame.OrderSpent != 0 }
 
 // Uplink returns the bytes a second that the neighbour says its uplink has carried, or 0.
-func (l *Link) Uplink() float64 { return l.Order.Flags.Uplink() }
+func (l *Link) Uplink() float64 { return l.Order.Standing.Uplink }
 
 // Put queues a frame for l.
 func (l *Link) Put(frame []byte) { l.put(pace.Terms{}, frame) }

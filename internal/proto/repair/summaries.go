@@ -45,9 +45,8 @@ type Contents interface {
 	// DurableHeads returns the heads of what is on disk, in ascending order.
 	DurableHeads() []wire.ID
 	Floor() uint64
-	// Notice and Order return the frames that travel with a summary.
+	// Notice returns the frame that travels with a summary.
 	Notice() frame.Notice
-	Order(to *neighbour.Link) frame.Order
 	// Streaming reports whether stripes flow.
 	Streaming() bool
 }
@@ -112,19 +111,6 @@ func (s *Summaries) NoticeChanged(urgent bool) {
 		for _, link := range s.links.All {
 			s.send(link, false)
 		}
-	}
-}
-
-// Ride adds a summary to the packet that is being filled for link if one is due soon, or else an order.
-func (s *Summaries) Ride(link *neighbour.Link) {
-	now, e := s.links.Now, s.exchanges.At(link)
-	switch age := now.Sub(e.sentAt); {
-	case age < busyPeriod*3/4:
-	case s.contents.Streaming() || age >= slowPeriod*3/4 || age >= period*3/4 && s.watches(link):
-		s.send(link, false)
-	case now.Sub(e.orderedAt) >= busyPeriod:
-		e.orderedAt = now
-		link.Put(s.contents.Order(link).Append(s.links.Scratch()))
 	}
 }
 
@@ -224,7 +210,7 @@ func (s *Summaries) send(link *neighbour.Link, asks bool) {
 		notice := s.contents.Notice()
 		encoded = notice.Append(encoded)
 	}
-	encoded = summary.Append(s.contents.Order(link).Append(encoded))
+	encoded = summary.Append(encoded)
 	s.links.Counters.SummaryBytes += uint64(len(encoded))
 	link.Put(encoded)
 	s.due = min(s.due, s.next(link))

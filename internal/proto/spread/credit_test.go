@@ -4,23 +4,27 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/format/piece"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/neighbour"
+	"kestrel.example/skein/internal/proto/mono"
 )
 
 func TestCreditLastsOnlyWhileBundlesBecomeWhole(t *testing.T) {
-	s := &Spreader{links: &neighbour.Set{Port: new(neighbour.Port)}}
-	carrier, liar := &wire.Bundle{Publisher: wire.Key{1}}, &wire.Bundle{Publisher: wire.Key{2}}
-	s.Whole(liar)
+	var (
+		c   credit
+		now mono.Time
+	)
+	carrier, liar, shape := wire.Key{1}, wire.Key{2}, piece.Shape{Size: 1000, Striped: true}
+	c.repay(now, liar, shape)
 	granted := map[string]int{}
 	for i := range 1000 { // for 20 s
-		s.links.Now = s.links.Now.Add(20 * time.Millisecond)
-		for name, key := range map[string]wire.Key{"carrier": carrier.Publisher, "liar": liar.Publisher, "strangers": {3, byte(i)}} {
-			if s.credit.take(s.links.Now, key) {
+		now = now.Add(20 * time.Millisecond)
+		for name, key := range map[string]wire.Key{"carrier": carrier, "liar": liar, "strangers": {3, byte(i)}} {
+			if c.take(now, key, shape) {
 				granted[name]++
 			}
 		}
-		s.Whole(carrier)
+		c.repay(now, carrier, shape)
 	}
 	if granted["carrier"] != 1000 || granted["liar"] > 130 || granted["strangers"] > 130 {
 		t.Error(granted)

@@ -7,8 +7,10 @@ import (
 
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/flow"
-	"kestrel.example/skein/internal/proto/neighbour"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/pace"
 )
 
 const (
@@ -20,69 +22,63 @@ const (
 	ephemeralCost = 256
 )
 
-// ephemeralLimit is the bytes a second of ephemeral messages that a member takes in one channel.
-// A single link gets half.
-var ephemeralLimit = flow.Limit{Rate: 12_000, Burst: 24_000}
-
-// Ephemerals floods messages that are not stored, ordered or repaired. The zero value is ready.
-type Ephemerals struct {
-	seen   []uint64
+// ephemerals is the state of the messages that are not stored, ordered or repaired.
+type ephemerals struct {
+	seen   []uint64 // a ring
 	oldest int
 	quota  flow.Bucket
-	quotas neighbour.Table[flow.Bucket]
+	quotas mesh.Table[flow.Bucket]
 }
 
-// Send signs and sends payload. It reports false if the channel's ephemeral traffic is at its limit.
-func (e *Ephemerals) Send(links *neighbour.Set, key ed25519.PrivateKey, payload []byte) bool {
-	if !e.quota.Take(links.Now, ephemeralLimit, ephemeralCost+len(payload)) {
+// SendEphemeral signs and floods payload. It reports false if the channel's ephemeral traffic is at its limit.
+func (s *Spreader) SendEphemeral(now mono.Time, payload []byte) bool {
+	if !s.ephemerals.quota.Take(now, ephemeralLimit, ephemeralCost+len(payload)) {
 		return false
 	}
-	m := frame.Ephemeral{Author: wire.KeyOf(key), Nonce: links.Rand.Uint64(), Payload: payload}
-	m.Signature = wire.Signature(ed25519.Sign(key, m.AppendSigned(links.Scratch(), links.Channel)))
-	e.relay(links, &m, nil, 2*ephemeralFanOut)
+	m := frame.Ephemeral{Author: wire.KeyOf(s.node.Key), Nonce: s.node.Rand.Uint64(), Payload: payload}
+	m.Signature = wire.Signature(ed25519.Sign(s.node.Key, m.AppendSigned(s.node.buffer(), s.channel)))
+	s.floodEphemeral(now, &m, nil, 2*ephemeralFanOut)
 	return true
 }
 
-// Receive passes on a neighbour's message, and reports whether it is new and rightly signed.
-func (e *Ephemerals) Receive(links *neighbour.Set, from *neighbour.Link, m *frame.Ephemeral) bool {
+// Ephemeral passes on a neighbour's message, and reports whether it is new and rightly signed.
+func (s *Spreader) Ephemeral(now mono.Time, from *mesh.Peer, m *frame.Ephemeral) bool {
+	e := &s.ephemerals
 	if slices.Contains(e.seen, label(m)) {
 		return false
 	}
 	cost := ephemeralCost + len(m.Payload)
-	if !e.quotas.At(from).Take(links.Now, ephemeralLimit, 2*cost) || !e.quota.Take(links.Now, ephemeralLimit, cost) {
-		links.Counters.OverQuota++
+	if !e.quotas.At(from).Take(now, ephemeralLimit, 2*cost) || !e.quota.Take(now, ephemeralLimit, cost) {
+		s.Counters.OverQuota++
 		return false
 	}
-	if !links.Codec.VerifySignature(m.Author, m.AppendSigned(links.Scratch(), links.Channel), m.Signature) {
-		links.Counters.Rejected++
+	if !s.node.Codec.VerifySignature(m.Author, m.AppendSigned(s.node.buffer(), s.channel), m.Signature) {
+		s.Counters.Rejected++
 		return false
 	}
 	fanOut := ephemeralFanOut
 	if m.Hop = m.Hop.Next(); m.Hop == frame.FarHop {
 		fanOut = 0
 	}
-	e.relay(links, m, from, fanOut)
+	s.floodEphemeral(now, m, from, fanOut)
 	return true
 }
 
-func (e *Ephemerals) relay(links *neighbour.Set, m *frame.Ephemeral, from *neighbour.Link, fanOut int) {
-	if len(e.seen) < remembered {
+func (s *Spreader) floodEphemeral(now mono.Time, m *frame.Ephemeral, from *mesh.Peer, fanOut int) {
+	if e := &s.ephemerals; len(e.seen) < remembered {
 		e.seen = append(e.seen, label(m))
 	} else {
 		e.seen[e.oldest], e.oldest = label(m), (e.oldest+1)%remembered
 	}
-	var told neighbour.Mask
-	if from != nil {
-		told = from.Mask()
-	}
-	encoded := m.Append(links.Scratch())
-	for range fanOut {
-		link := links.Any(^told)
-		if link == nil {
+	encoded := m.Append(s.node.buffer())
+	for peer := range s.shuffled() {
+		if fanOut == 0 {
 			return
 		}
-		told |= link.Mask()
-		link.Put(encoded)
+		if peer != from {
+			s.out.Send(now, peer, pace.Terms{Class: pace.Relay, Life: fresh}, encoded)
+			fanOut--
+		}
 	}
 }
 

@@ -1,144 +1,191 @@
 package spread
 
 import (
+	"cmp"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/piece"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/flow"
 	"kestrel.example/skein/internal/proto/mono"
-	"kestrel.example/skein/internal/proto/neighbour"
+	"kestrel.example/skein/internal/proto/pace"
 )
 
 const (
-	// maxPushed is the most pieces that a bundle may have and still be pushed. A larger one is announced.
-	maxPushed = 5
-
-	// SmallChannel is the size under which a flood is over in three hops, so that a pull costs as much
-	// time as the flood itself.
-	SmallChannel = 128
-	// gossipBudget and smallBudget are the bytes a second that a member would like to be pushed, in a
-	// large channel and in a small one. They set the copies of each bundle, within these bounds.
-	gossipBudget, smallBudget = 3000, 30_000
+	offerFanOut               = 8
+	smallBudget               = 30_000
 	leastCopies, mostCopies   = 1.1, 3.5
 	leastParents, mostParents = 2, 4
-	gossipMemory              = 5 * time.Second
-	// cleanLoss is the loss under which one parent fewer than the most will do: three then fail together less
-	// often than four do at 10%. Fewer would lengthen the paths.
-	cleanLoss = 0.04
-	// heard is how many neighbours get a copy or an announcement. With fewer, over 2% of members get neither.
-	heard = 4.5
-	// mentionFor is how long a bundle is announced in packets that go out anyway.
-	mentionFor = 200 * time.Millisecond
+	cleanLoss                 = 0.04
+	mentionFor                = 200 * time.Millisecond
 )
+
+// gossip is the state of a channel's whole bundles.
+type gossip struct {
+	reach reachControl
+	salt  uint64
+	// traffic counts the bytes of all live bundles, and busyAt is when their rate was last over busyRate.
+	traffic flow.Meter
+	busyAt  mono.Time
+	active  bool
+	latest  [2]mention
+}
+
+// mention is a bundle that was passed on lately, and the neighbours that know of it.
+type mention struct {
+	have frame.Have
+	told []*mesh.Peer
+	at   mono.Time
+}
+
+func (g *gossip) busy(now mono.Time) bool { return now.Sub(g.busyAt) < 16*streamLinger }
+
+func (s *Spreader) noteTraffic(now mono.Time, b *wire.Bundle) {
+	g := &s.gossip
+	if g.traffic.Add(now, gossipMemory, float64(len(b.Raw))); g.traffic.Rate(now, gossipMemory) > busyRate {
+		if g.busyAt = now; !s.role.ready {
+			s.replan(now)
+		}
+	}
+}
 
 // Pushed counts a copy that a neighbour has pushed.
 func (s *Spreader) Pushed(push frame.Push) {
 	if push.Piece.Index == 0 {
-		s.whole.copies++
+		s.gossip.reach.copies++
 	}
 }
 
-// Gossip passes on a whole bundle, which has come so many hops, to neighbours not known to hold it.
-func (s *Spreader) Gossip(b *wire.Bundle, hop frame.Hop, holders neighbour.Mask) {
-	now, shape := s.links.Now, piece.Shape{Size: len(b.Raw)}
+// pass passes on a whole bundle, which has come so many hops, to neighbours not known to hold it.
+func (s *Spreader) pass(now mono.Time, b *wire.Bundle, hop frame.Hop, holders []*mesh.Peer) {
+	g, peers := &s.gossip, s.group.Peers()
+	have, shape := frame.Have{Hop: hop, ID: b.ID}, piece.Shape{Size: len(b.Raw)}
+	told := append(g.latest[len(g.latest)-1].told[:0], holders...)
+	untold := func(peer *mesh.Peer) bool { return !slices.Contains(told, peer) }
 	if hop == frame.FarHop || shape.K() > maxPushed {
 		// No flood brought it here, so none may have reached the neighbours.
-		s.announce(b, hop, ^holders, calmLinks)
+		g.latest[len(g.latest)-1] = mention{}
+		s.offer(now, have, offerFanOut, untold)
 		return
 	}
-	s.gossiped.Add(now, gossipMemory, float64(len(b.Raw)+neighbour.PacketOverhead))
+	g.latest[len(g.latest)-1] = mention{}
+	s.node.gossiped.Add(now, gossipMemory, float64(len(b.Raw)+mesh.PacketOverhead))
 	budget := float64(gossipBudget)
-	if s.links.Members < SmallChannel {
+	if s.setting.Members < SmallChannel {
 		budget = smallBudget
 	}
-	copies := max(leastCopies, min(mostCopies, budget/s.gossiped.Rate(now, gossipMemory)))
-	guess := flood{s.links.Members, len(s.links.All), len(s.links.All)}.reach(copies)
-	if hop > 0 {
-		s.whole.first(hop - 1)
-		s.whole.bundle(now, copies, func() frame.Reach { return guess })
+	copies := max(leastCopies, min(mostCopies, budget/s.node.gossiped.Rate(now, gossipMemory)))
+	guess := flood{float64(s.setting.Members), len(peers), len(peers)}.reach(copies)
+	if g.active = true; hop > 0 {
+		g.reach.first(hop - 1)
+		g.reach.bundle(now, copies, func() frame.Reach { return guess })
 	}
+	s.wake(max(now, s.plannedAt.Add(news)))
 	unsent := 0
-	for _, link := range s.links.All {
-		reach := link.Order.WholeReach
-		if reach == 0 {
-			reach = guess
-		}
+	for _, peer := range peers {
 		switch {
-		case holders.Has(link) || hop > 0 && !within(s.links.Rand, hop, reach):
-		case !s.links.CanSpare() || hop > 0 && s.links.Metered:
+		case hop > 0 && !within(s.node.Rand, hop, cmp.Or(s.links.At(peer).heard.WholeReach, guess)) || peer.Doubted || !untold(peer):
+		case hop > 0 && s.role.metered || s.out.Wait(now, pace.Relay) > peer.RTT():
 			unsent++
 		default:
-			s.push(link, b, hop, shape)
-			s.mention(link)
-			holders |= link.Mask()
+			s.push(now, peer, b, hop, shape)
+			s.mention(now, peer)
+			told = append(told, peer)
 		}
 	}
-	holders |= s.announce(b, hop, ^holders, min(max(1, int(heard-copies+0.5))+unsent, calmLinks))
-	copy(s.latest[1:], s.latest[:])
-	s.latest[0] = gossiped{frame.Have{Hop: hop, ID: b.ID}, holders, now}
+	s.offer(now, have, min(max(1, int(heard-copies+0.5))+unsent, offerFanOut), func(peer *mesh.Peer) bool {
+		if !untold(peer) {
+			return false
+		}
+		told = append(told, peer)
+		return true
+	})
+	copy(g.latest[1:], g.latest[:])
+	g.latest[0] = mention{have, told, now}
 }
 
-// gossiped is a bundle that was passed on lately, and the neighbours that know of it.
-type gossiped struct {
-	have frame.Have
-	told neighbour.Mask
-	at   mono.Time
-}
-
-// mention adds announcements of the latest bundles to a packet that goes to link anyway. They cost a
-// fifth of a packet of their own, and reach the members that a flood passed by.
-func (s *Spreader) mention(link *neighbour.Link) {
-	for i := range s.latest {
-		if g := &s.latest[i]; !g.told.Has(link) && s.links.Now.Sub(g.at) < mentionFor && g.have.ID.Height > 0 {
-			g.told |= link.Mask()
-			link.Put(g.have.Append(s.links.Scratch()))
+// mention adds offers of the latest bundles to a packet that goes to peer anyway. They cost a third of a
+// packet of their own, and reach the members that a flood passed by.
+func (s *Spreader) mention(now mono.Time, peer *mesh.Peer) {
+	for i := range s.gossip.latest {
+		if m := &s.gossip.latest[i]; now.Sub(m.at) < mentionFor && m.have.ID.Height > 0 && !slices.Contains(m.told, peer) {
+			m.told = append(m.told, peer)
+			s.out.Send(now, peer, pace.Terms{Class: pace.Relay, Life: fresh}, m.have.Append(s.node.buffer()))
 		}
 	}
-	s.rider(link)
 }
 
-// parentReach returns the reach to order from link in a small channel. A flood there is over in three hops,
-// so a few fixed neighbours that send everything leave fewer members out than as many copies drawn by lot.
-func (s *Spreader) parentReach(link *neighbour.Link) frame.Reach {
+// chooseParents sets the reach for whole bundles on each link of a small channel. A flood there is over in three
+// hops, so a few fixed neighbours that send everything leave fewer members out than as many copies drawn by lot.
+func (g *gossip) chooseParents(now mono.Time, s *Spreader) {
+	peers := s.group.Peers()
+	if !g.active || s.setting.Members >= SmallChannel {
+		for _, peer := range peers {
+			s.links.At(peer).wholeReach = 0
+		}
+		return
+	}
 	most := float64(mostParents)
-	if s.links.Group().LossIn() < cleanLoss {
+	if s.group.LossIn() < cleanLoss {
 		most--
 	}
-	parents := max(leastParents, min(most, smallBudget/s.gossiped.Rate(s.links.Now, gossipMemory)))
-	lot := func(l *neighbour.Link) uint64 { return binary.BigEndian.Uint64(l.Key[:]) * (2*s.salt + 1) }
-	for _, other := range s.links.All {
-		if lot(other) < lot(link) && !other.Spent() {
-			parents--
+	parents := int(max(leastParents, min(most, smallBudget/s.node.gossiped.Rate(now, gossipMemory))))
+	lot := func(peer *mesh.Peer) uint64 {
+		lot := binary.BigEndian.Uint64(peer.Key[:]) * (2*g.salt + 1) >> 1
+		if s.Spent(peer) || peer.Doubted {
+			lot |= 1 << 63
+		}
+		return lot
+	}
+	ranked := append(make([]*mesh.Peer, 0, 64), peers...)
+	slices.SortFunc(ranked, func(a, b *mesh.Peer) int { return cmp.Compare(lot(a), lot(b)) })
+	for i, peer := range ranked {
+		if s.links.At(peer).wholeReach = perHop; i < parents {
+			s.links.At(peer).wholeReach = frame.Reach(maxReach)
 		}
 	}
-	if parents < 1 || link.Spent() && len(s.links.All) > mostParents {
-		return perHop
-	}
-	return frame.Reach(maxReach)
 }
 
-func (s *Spreader) push(link *neighbour.Link, b *wire.Bundle, hop frame.Hop, shape piece.Shape) {
+func (s *Spreader) push(now mono.Time, to *mesh.Peer, b *wire.Bundle, hop frame.Hop, shape piece.Shape) {
+	class := pace.Relay
+	if hop == 0 {
+		class = pace.Publish
+	}
 	for index := range shape.K() {
-		p := frame.Cut(&s.links.Cutter, b, false, index)
-		s.send(link, frame.Push{Hop: hop, Piece: p}.Append(s.links.Scratch()), p)
+		p := frame.Cut(&s.node.cutter, b, false, index)
+		s.sendPiece(now, to, class, frame.Push{Hop: hop, Piece: p}.Append(s.node.buffer()), p)
 	}
 }
 
-// announce tells up to count neighbours from among that this member holds b.
-func (s *Spreader) announce(b *wire.Bundle, hop frame.Hop, among neighbour.Mask, count int) (told neighbour.Mask) {
-	if s.links.Jammed() {
-		count = min(count, 1)
-	}
-	for range count {
-		link := s.links.Any(among &^ told)
-		if link == nil {
-			break
+// offer tells up to count neighbours, drawn from those that take, that this member holds a bundle.
+func (s *Spreader) offer(now mono.Time, have frame.Have, count int, takes func(*mesh.Peer) bool) {
+	for peer := range s.shuffled() {
+		if count > 0 && takes(peer) {
+			s.out.Send(now, peer, pace.Terms{Class: pace.Relay, Life: fresh}, have.Append(s.node.buffer()))
+			s.mention(now, peer)
+			count--
 		}
-		told |= link.Mask()
-		link.Put(frame.Have{Hop: hop, ID: b.ID}.Append(s.links.Scratch()))
-		s.mention(link)
 	}
-	return told
+}
+
+// shuffled yields each neighbour once, from a random start and with a random stride.
+func (s *Spreader) shuffled() func(yield func(*mesh.Peer) bool) {
+	return func(yield func(*mesh.Peer) bool) {
+		peers := s.group.Peers()
+		if len(peers) == 0 {
+			return
+		}
+		// A prime over any number of links has no factor in common with it.
+		strides := [...]int{65537, 65539, 65543, 65551, 65557, 65563, 65579, 65581}
+		at, stride := s.node.Rand.IntN(len(peers)), strides[s.node.Rand.IntN(len(strides))]
+		for range peers {
+			if at = (at + stride) % len(peers); !yield(peers[at]) {
+				return
+			}
+		}
+	}
 }

@@ -35,14 +35,15 @@ func within(rng *rand.Rand, hop frame.Hop, reach frame.Reach) bool {
 
 // flood describes a flood well enough to guess a reach for it.
 type flood struct {
-	members, degree int
+	members float64
+	degree  int
 	// seeds is how many members the source sends to.
 	seeds int
 }
 
 // reach returns the reach at which members get about so many copies.
 func (f flood) reach(copies float64) frame.Reach {
-	members, fanOut := float64(f.members), arrival*float64(f.degree-1)
+	members, fanOut := max(f.members, 1), arrival*float64(f.degree-1)
 	if copies >= fanOut {
 		return frame.Reach(maxReach)
 	}
@@ -63,6 +64,8 @@ type reachControl struct {
 	bundles, copies int
 	depth           float64 // the hop count of first copies, in sixteenths, smoothed
 	since           mono.Time
+	// told and toldDepth follow reach and depth, by changes that are worth telling.
+	told, toldDepth frame.Reach
 }
 
 func (r *reachControl) first(hop frame.Hop) {
@@ -90,4 +93,10 @@ func (r *reachControl) bundle(now mono.Time, wanted float64, guess func() frame.
 	// Beyond a few hops past the first copy there is nothing more to get, and no way back in good time.
 	r.reach = max(perHop, min(r.reach, maxReach, r.depth+3*perHop))
 	r.bundles, r.copies = 0, 0
+	if math.Abs(r.reach-float64(r.told)) > 2 {
+		r.told = frame.Reach(r.reach)
+	}
+	if math.Abs(r.depth-float64(r.toldDepth)) > perHop/2 {
+		r.toldDepth = frame.Reach(r.depth)
+	}
 }

@@ -1,63 +1,212 @@
 // Package spread passes new bundles on to neighbours that have not asked for them.
 //
-// In a quiet channel bundles travel whole: pushed to a few neighbours, and announced to a few more
-// (gossip.go). In a busy one they travel as stripes (stripes.go), which members order from each other
-// (orders.go). Neither has to reach everybody, since what is missed is fetched.
+// A lone message travels whole: pushed to a few neighbours, and offered to a few more (gossip.go). All else
+// travels as stripes (stripes.go). Each member orders enough of those from its neighbours (parents.go), and
+// grants as many orders as its uplink carries (slots.go). The two ends of a link agree on that by orders
+// (orders.go). Nothing here has to reach everybody, since what is missed is fetched. docs/spreading.md has
+// the state machines.
 package spread
 
 import (
+	"crypto/ed25519"
+	"math/rand/v2"
 	"time"
 
 	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/piece"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/flow"
 	"kestrel.example/skein/internal/proto/mono"
-	"kestrel.example/skein/internal/proto/neighbour"
+	"kestrel.example/skein/internal/proto/pace"
 )
 
-const (
-	// calmLinks is how many neighbours a member of a quiet channel has.
-	calmLinks = 8
-	// streamLinger is how long after the last striped bundle a channel counts as busy.
-	streamLinger = 2 * time.Second
-)
+// Group is a view of the member's links in one channel.
+type Group interface {
+	Peers() []*mesh.Peer
+	Colour() int
+	LossIn() float64
+	// Symmetric reports whether the member can link only to public ones.
+	Symmetric() bool
+}
+
+// Node is what the spreaders of one node share.
+type Node struct {
+	Key   ed25519.PrivateKey
+	Codec wire.Codec
+	Rand  *rand.Rand
+
+	gossiped flow.Meter // bytes
+	cutter   piece.Cutter
+	scratch  []byte
+}
+
+func (n *Node) buffer() []byte {
+	if n.scratch == nil {
+		n.scratch = make([]byte, 0, 2*mesh.MaxPayload)
+	}
+	return n.scratch[:0]
+}
+
+// Setting is what the rest of the channel says about it.
+type Setting struct {
+	// Members estimates its size.
+	Members int
+	// Crewed says that a stream may start at any moment, and Reserved that this member may have to publish it.
+	Crewed, Reserved bool
+}
+
+// Counters count since the start.
+type Counters struct {
+	// Bytes counts the bundles' bytes that were queued, plain or coded.
+	Bytes uint64
+	// Rejected counts false signatures, and OverQuota frames that were past a limit.
+	Rejected, OverQuota uint64
+}
+
+// Arrival is a verified bundle that is new to the member, and how it came.
+type Arrival struct {
+	Bundle *wire.Bundle
+	// Hop is the least hop count that it was pushed or offered with.
+	Hop frame.Hop
+	// Holders are the neighbours known to have it.
+	Holders []*mesh.Peer
+	Striped bool
+	// Age is how long ago the member first heard of it.
+	Age time.Duration
+}
 
 // Spreader spreads one channel's bundles.
 type Spreader struct {
-	links *neighbour.Set
-	// rider may add frames to the packet that is being filled for a link.
-	rider func(*neighbour.Link)
+	Counters Counters
 
-	gossiped      flow.Meter // bytes
-	salt          uint64
-	latest        [2]gossiped
-	whole, stripe reachControl
+	node    *Node
+	channel wire.ChannelID
+	group   Group
+	out     pace.Sender
+	setting Setting
 
+	links mesh.Table[link]
+	role  role
+	// standing is what the neighbours are told, and wishes what the mesh is.
+	standing frame.Standing
+	wishes   mesh.Wishes
+
+	stream     stream
+	gossip     gossip
 	credit     credit
-	recent     []relayed
-	newest     int
-	streamedAt mono.Time
-	streamed   flow.Meter // bytes
-	pulled     float64    // the share of striped bundles that took a request, smoothed
+	ephemerals ephemerals
 
-	supplies  neighbour.Table[supply]
-	orderedAt mono.Time
-	flags     frame.OrderFlags
-	// Reserved says that this member may have to publish stripes, and keeps its upload for that.
-	Reserved bool
+	plannedAt, planAt mono.Time
+	// pause is the time between plans while nothing happens. It doubles.
+	pause time.Duration
 }
 
 // New returns the spreader of one channel.
-func New(links *neighbour.Set, rider func(*neighbour.Link)) *Spreader {
-	return &Spreader{links: links, rider: rider, salt: links.Rand.Uint64(), streamedAt: mono.LongAgo, orderedAt: mono.LongAgo}
+func New(node *Node, channel wire.ChannelID, group Group, out pace.Sender) *Spreader {
+	return &Spreader{
+		node: node, channel: channel, group: group, out: out, setting: Setting{Members: 1},
+		stream: stream{at: mono.LongAgo}, gossip: gossip{salt: node.Rand.Uint64(), busyAt: mono.LongAgo},
+		plannedAt: mono.LongAgo, planAt: mono.Never,
+	}
+}
+
+// Set takes the channel's setting. It is also the call to make when the node has become metered, or ceased to be.
+func (s *Spreader) Set(now mono.Time, setting Setting) {
+	if setting != s.setting || s.out.Uplink().Metered != s.role.metered {
+		s.setting = setting
+		s.replan(now)
+	}
+}
+
+// Up takes a new link.
+func (s *Spreader) Up(now mono.Time, peer *mesh.Peer) {
+	*s.links.At(peer) = link{shunnedAt: mono.LongAgo, toldAt: mono.LongAgo}
+	s.replan(now)
+}
+
+// Down forgets a link.
+func (s *Spreader) Down(now mono.Time, peer *mesh.Peer) {
+	s.stream.forget(peer)
+	s.replan(now)
+}
+
+// Publish spreads a bundle that this member holds, in the cheapest way that is quick.
+func (s *Spreader) Publish(now mono.Time, b *wire.Bundle) {
+	s.noteTraffic(now, b)
+	switch {
+	case len(b.Messages) == 0: // a fold is only fetched
+	case !b.Solo() || len(b.Raw) > piece.MaxLen && s.role.ready:
+		s.seed(now, b)
+	default:
+		s.pass(now, b, 0, nil)
+	}
+}
+
+// Arrived passes on a live bundle.
+func (s *Spreader) Arrived(now mono.Time, a Arrival) {
+	b := a.Bundle
+	s.noteTraffic(now, b)
+	if a.Striped || s.stream.find(b.ID) != nil || a.Hop == frame.FarHop && !b.Solo() && s.Streaming(now) {
+		s.rebuilt(now, a)
+	} else {
+		s.pass(now, b, a.Hop.Next(), a.Holders)
+	}
 }
 
 // Streaming reports whether striped bundles are flowing.
-func (s *Spreader) Streaming() bool { return s.StreamedWithin(streamLinger) }
+func (s *Spreader) Streaming(now mono.Time) bool { return s.StreamedWithin(now, streamLinger) }
 
 // StreamedWithin reports whether a striped bundle has come within the last d.
-func (s *Spreader) StreamedWithin(d time.Duration) bool { return s.links.Now.Sub(s.streamedAt) < d }
+func (s *Spreader) StreamedWithin(now mono.Time, d time.Duration) bool {
+	return now.Sub(s.stream.at) < d
+}
 
-func (s *Spreader) send(link *neighbour.Link, encoded []byte, p frame.Piece) {
-	link.PutPiece(encoded, p)
-	s.links.Counters.SpreadBytes += uint64(len(p.Data))
+// Own returns how well this member is placed to relay, once the channel is ready for stripes.
+func (s *Spreader) Own() frame.Standing { return s.standing }
+
+// Neighbour returns the same of a neighbour.
+func (s *Spreader) Neighbour(peer *mesh.Peer) frame.Standing { return s.links.At(peer).heard.Standing }
+
+// Spent reports whether a neighbour has asked to be spared requests.
+func (s *Spreader) Spent(peer *mesh.Peer) bool {
+	return s.links.At(peer).heard.Flags&frame.OrderSpent != 0
+}
+
+// Wishes returns what the last Tick asks of the mesh. Its demand is Idle unless stripes call for more.
+func (s *Spreader) Wishes() mesh.Wishes { return s.wishes }
+
+// Use returns what the last Tick makes of a link.
+func (s *Spreader) Use(peer *mesh.Peer) mesh.Use { return s.links.At(peer).use }
+
+// Deadline returns when Tick is next due.
+func (s *Spreader) Deadline() mono.Time { return s.planAt }
+
+// Tick plans afresh whom this member takes from and gives to, and tells the neighbours that it concerns.
+func (s *Spreader) Tick(now mono.Time) {
+	s.plannedAt, s.planAt = now, mono.Never
+	s.chooseRole(now)
+	s.chooseParents(now)
+	s.grant(now)
+	s.gossip.chooseParents(now, s)
+	for _, peer := range s.group.Peers() {
+		s.tell(now, peer)
+	}
+	if s.role.ready { // round trips and the uplink change with no event
+		s.pause = min(max(2*s.pause, news/2), 16*news)
+		s.wake(now.Add(s.pause))
+	}
+}
+
+func (s *Spreader) wake(at mono.Time) { s.planAt = min(s.planAt, at) }
+
+// replan has a plan made soon. A plan visits every link, so a member with thousands makes them more rarely.
+func (s *Spreader) replan(now mono.Time) {
+	s.pause = 0
+	s.wake(max(now, s.plannedAt.Add(planGap*time.Duration(1+len(s.group.Peers())/256))))
+}
+
+func (s *Spreader) sendPiece(now mono.Time, to *mesh.Peer, class pace.Class, encoded []byte, p frame.Piece) {
+	s.out.Send(now, to, pace.Terms{Class: class, Life: fresh, Apart: true, Cargo: pace.Cargo{ID: p.ID, Bytes: len(p.Data)}}, encoded)
+	s.Counters.Bytes += uint64(len(p.Data))
 }

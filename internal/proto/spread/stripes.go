@@ -1,6 +1,10 @@
 package spread
 
 import (
+	"cmp"
+	"crypto/ed25519"
+	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -8,200 +12,294 @@ import (
 	"kestrel.example/skein/internal/format/piece"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
-	"kestrel.example/skein/internal/proto/neighbour"
+	"kestrel.example/skein/internal/proto/flow"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/pace"
 )
 
-// A striped bundle is cut into one stripe for each colour of member. Its publisher signs each stripe and
-// sends it to a few neighbours of that colour. It floods among the members of that colour, and each of
-// them passes it to its neighbours of the other colours. So everybody uploads about what it downloads,
-// and a lost packet or a dead neighbour costs no round trip.
+// A striped bundle has one stripe for each colour of member. Its publisher signs each piece, and sends it to a
+// few relays of that colour. It floods among those relays, and each passes it to its children without the
+// signature. The flood has no root, so anybody can publish at any time.
 
-const (
-	// recentBundles is how many bundles' stripes are known again: three seconds' worth.
-	recentBundles = 64
-	// fresh is how long after its first piece a bundle is still worth passing on unasked.
-	fresh = 600 * time.Millisecond
-	// streamMemory is the time over which the stream's rate is measured.
-	streamMemory = time.Second
-	// stripeCopies is how many copies of its own stripe a member aims to get. Each costs 0.1 Mbit/s at 300
-	// messages a second. At 2, so many members get none that the p99 wait rises by a tenth.
-	stripeCopies = 2.4
-)
+// stream is the state of a channel's striped bundles.
+type stream struct {
+	// children and siblings are the last plan's.
+	children []child
+	siblings []*mesh.Peer
+	reach    reachControl
+	// wanted is how many stripes the last plan aimed for.
+	wanted int
 
-// relayed is the stripes of one bundle that this member has passed on.
-type relayed struct {
-	ref     wire.ID
+	recent []record // a ring
+	newest int
+	at     mono.Time // of the newest
+	// gifted has a bit for each of the last eight bundles of which that stripe came signed, and so unordered.
+	gifted [piece.Stripes]uint8
+	// slot counts the bytes that one stripe takes on the wire, and seeded all that this member has published.
+	slot, seeded flow.Meter
+}
+
+type child struct {
+	peer    *mesh.Peer
 	stripes piece.Set
 }
 
-// record returns what has been passed on of a bundle, or nil.
-func (s *Spreader) record(ref wire.ID) *relayed {
-	for i := range s.recent {
-		if r := &s.recent[(s.newest-i)&(recentBundles-1)]; r.ref == ref {
+// record is what this member has done about one bundle.
+type record struct {
+	id wire.ID
+	// passed holds the pieces that it has passed on, and whole says that it has passed on all.
+	passed piece.Held
+	whole  bool
+	// publisher signed the first piece, and was charged for it.
+	publisher wire.Key
+}
+
+func (st *stream) find(id wire.ID) *record {
+	for i := range st.recent {
+		if r := &st.recent[(st.newest-i+recentBundles)%recentBundles]; r.id == id {
 			return r
 		}
 	}
 	return nil
 }
 
-func (s *Spreader) newRecord(ref wire.ID, size int) *relayed {
-	if s.recent == nil {
-		s.recent = make([]relayed, recentBundles)
-	}
-	now := s.links.Now
-	s.streamedAt, s.newest = now, (s.newest+1)%recentBundles
-	s.streamed.Add(now, streamMemory, float64(size))
-	s.links.Need(s.streamed.Rate(now, streamMemory))
-	s.stripe.bundle(now, stripeCopies, s.guessStripeReach)
-	s.recent[s.newest] = relayed{ref: ref}
-	s.reorder()
-	return &s.recent[s.newest]
-}
+func (st *stream) slotRate(now mono.Time) float64 { return st.slot.Rate(now, streamMemory) }
 
-func (s *Spreader) guessStripeReach() frame.Reach {
-	siblings := 0
-	for _, link := range s.links.All {
-		if link.Colour == s.links.Colour {
-			siblings++
+// gifts returns the stripes that have lately come without an order, as they do to a stand-in.
+func (st *stream) gifts() (gifts piece.Set) {
+	for stripe, history := range st.gifted {
+		if bits.OnesCount8(history) > 4 {
+			gifts = gifts.With(stripe)
 		}
 	}
-	return flood{s.links.Members / mesh.Colours, siblings, maxSeeds - 1}.reach(stripeCopies)
+	return gifts
 }
 
-// standIn returns the colour that does the work of a colour: itself if it is present, or else the nearest
-// one below. Only small channels lack colours, and there all members see the same ones.
-func standIn(colour int, present func(int) bool) int {
-	for range mesh.Colours {
-		if present(colour) {
-			break
-		}
-		colour = (colour + mesh.Colours - 1) % mesh.Colours
-	}
-	return colour
+func (st *stream) forget(peer *mesh.Peer) {
+	st.children = slices.DeleteFunc(st.children, func(c child) bool { return c.peer == peer })
+	st.siblings = slices.DeleteFunc(st.siblings, func(sibling *mesh.Peer) bool { return sibling == peer })
 }
 
-// Stripe relays a signed stripe if it is new. Held says that this member has the bundle already.
-func (s *Spreader) Stripe(from *neighbour.Link, stripe *frame.Stripe, held bool) {
-	p, mine := stripe.Piece, s.links.Colour
-	if p.Index == mine {
-		s.stripe.copies++
+// begin starts the record of a bundle.
+func (s *Spreader) begin(now mono.Time, id wire.ID) *record {
+	st := &s.stream
+	if st.recent == nil {
+		st.recent = make([]record, recentBundles)
 	}
-	r := s.record(p.ID)
-	if held || r != nil && r.stripes.Has(p.Index) {
+	st.newest = (st.newest + 1) % recentBundles
+	st.recent[st.newest] = record{id: id}
+	return &st.recent[st.newest]
+}
+
+// count adds a verified bundle to the stream. Only those count, so a liar cannot make parents look silent.
+func (s *Spreader) count(now mono.Time, shape piece.Shape) {
+	st := &s.stream
+	if !s.Streaming(now) {
+		s.replan(now)
+	}
+	st.at = now
+	st.slot.Add(now, streamMemory, float64(shape.K()/piece.Needed*(shape.Len()+stripeHeader)))
+	for stripe := range st.gifted {
+		st.gifted[stripe] <<= 1
+	}
+	s.wake(s.plannedAt.Add(streamMemory / 2))
+}
+
+// Piece notes a piece that came without a signature.
+func (s *Spreader) Piece(from *mesh.Peer, p frame.Piece) {
+	if l := s.links.At(from); p.Shape.Striped && l.told.Stripes.Has(piece.StripeOf(p.Index)) {
+		l.missed = 0
+	}
+}
+
+// Stripe relays a signed piece if it is new. Held says that this member has the bundle already.
+func (s *Spreader) Stripe(now mono.Time, from *mesh.Peer, f *frame.Stripe, held bool) {
+	p, st := f.Piece, &s.stream
+	stripe := piece.StripeOf(p.Index)
+	mine := stripe == s.group.Colour()
+	if st.gifted[stripe] |= 1; mine && p.Index < piece.Stripes {
+		st.reach.copies++
+	}
+	s.Piece(from, p)
+	r := st.find(p.ID)
+	if held || r != nil && (r.whole || r.passed.Has(p.Index)) {
 		return
 	}
-	if !s.links.Codec.VerifySignature(stripe.Publisher, stripe.AppendSigned(s.links.Scratch(), s.links.Channel), stripe.Signature) {
-		s.links.Counters.Rejected++
+	if !s.node.Codec.VerifySignature(f.Publisher, f.AppendSigned(s.node.buffer(), s.channel), f.Signature) {
+		s.Counters.Rejected++
 		return
 	}
 	if r == nil {
-		if !s.credit.take(s.links.Now, stripe.Publisher) {
-			s.links.Counters.OverQuota++
+		if !s.credit.take(now, f.Publisher, p.Shape) {
+			s.Counters.OverQuota++
 			return
 		}
-		r = s.newRecord(p.ID, p.Shape.Size)
+		r = s.begin(now, p.ID)
+		r.publisher = f.Publisher
 	}
-	r.stripes = r.stripes.With(p.Index)
-	if p.Index == mine {
-		s.stripe.first(stripe.Hop)
+	if r.passed = r.passed.With(p.Index); mine {
+		st.reach.first(f.Hop)
 	}
-	stripe.Hop = stripe.Hop.Next()
-	sent := from.Mask()
-	if stripe.Hop < frame.FarHop && !s.links.Metered {
-		sent |= s.flood(stripe, from)
+	if f.Hop = f.Hop.Next(); f.Hop < frame.FarHop && !s.role.metered {
+		s.flood(now, from, f)
 	}
-	s.supply(p, sent)
+	s.supply(now, p, from)
 }
 
-// flood passes a signed stripe to the neighbours of its colour, or if there are none, of this member's.
-func (s *Spreader) flood(stripe *frame.Stripe, from *neighbour.Link) (sent neighbour.Mask) {
-	colour, guess := stripe.Piece.Index, frame.Reach(0)
-	if !slices.ContainsFunc(s.links.All, func(link *neighbour.Link) bool { return link.Colour == colour && !link.Spent() }) {
-		colour = s.links.Colour
-	}
-	for _, link := range s.links.All {
-		if link.Colour != colour || link == from {
-			continue
-		}
-		reach := link.Order.StripeReach
-		if reach == 0 {
-			if guess == 0 {
-				guess = s.guessStripeReach()
+// flood passes a signed piece to the relays of its colour.
+func (s *Spreader) flood(now mono.Time, from *mesh.Peer, f *frame.Stripe) {
+	encoded, stripe := f.Append(s.node.buffer()), piece.StripeOf(f.Piece.Index)
+	if stripe != s.group.Colour() { // this member stands in, and may know relays that the publisher does not
+		for _, peer := range s.group.Peers() {
+			if f.Hop == 1 && peer.Colour == stripe && peer.Relays && !peer.Relayed {
+				s.sendPiece(now, peer, pace.Relay, encoded, f.Piece)
 			}
-			reach = guess
 		}
-		if (colour != s.links.Colour || within(s.links.Rand, stripe.Hop, reach)) && s.links.CanSpare() {
-			s.send(link, stripe.Append(s.links.Scratch()), stripe.Piece)
-			s.rider(link)
-			sent |= link.Mask()
-		}
-	}
-	return sent
-}
-
-// supply sends one stripe to the neighbours that have ordered it.
-func (s *Spreader) supply(p frame.Piece, except neighbour.Mask) {
-	for _, link := range s.links.All {
-		if s.ordered(link).Has(p.Index) && !except.Has(link) && s.links.CanSpare() {
-			s.send(link, p.Append(s.links.Scratch()), p)
-			s.rider(link)
-		}
-	}
-}
-
-// ordered returns the stripes that link is to be sent.
-func (s *Spreader) ordered(link *neighbour.Link) piece.Set {
-	switch {
-	case s.Reserved || s.supplies.At(link).declined:
-		return 0
-	case link.Order.Flags&frame.OrderStripes != 0:
-		return link.Order.Stripes
-	case link.Colour == s.links.Colour || s.links.Metered:
-		return 0
-	}
-	return 1 << s.links.Colour
-}
-
-// Rebuilt takes a bundle of the stream that this member now holds, age after it first heard of it.
-// Stripes that were ordered and have not come this way are cut from it.
-func (s *Spreader) Rebuilt(b *wire.Bundle, age time.Duration, asked bool, holders neighbour.Mask) {
-	if age > fresh {
 		return
 	}
-	if s.pulled -= s.pulled / 8; asked {
-		s.pulled += 1.0 / 8
-	}
-	r := s.record(b.ID)
-	if r == nil {
-		r = s.newRecord(b.ID, len(b.Raw))
-	}
-	var owed piece.Set
-	for _, link := range s.links.All {
-		owed |= s.ordered(link)
-	}
-	owed, r.stripes = owed&^r.stripes, 1<<piece.Stripes-1
-	for index := range piece.Stripes {
-		if owed.Has(index) {
-			s.supply(frame.Cut(&s.links.Cutter, b, true, index), holders)
+	guess := frame.Reach(0)
+	for _, peer := range s.stream.siblings {
+		reach := s.links.At(peer).heard.StripeReach
+		if reach == 0 && guess == 0 {
+			guess = s.guessStripeReach()
+		}
+		if peer != from && !peer.Doubted && within(s.node.Rand, f.Hop, cmp.Or(reach, guess)) {
+			s.sendPiece(now, peer, pace.Relay, encoded, f.Piece)
 		}
 	}
-	s.feedHungry(b, holders)
 }
 
-// feedHungry announces b to the neighbours that stripes do not reach. A neighbour that has not said is
-// taken to be as well placed as this member.
-func (s *Spreader) feedHungry(b *wire.Bundle, holders neighbour.Mask) {
-	var hungry neighbour.Mask
-	for _, link := range s.links.All {
-		flags := link.Order.Flags
-		if flags&frame.OrderStripes == 0 {
-			flags = s.flags
-		}
-		if flags&frame.OrderHungry != 0 || link.Demand() < mesh.Ready {
-			hungry |= link.Mask()
+// guessStripeReach estimates the relays of a colour from the load of those at hand, since all members order
+// about as much.
+func (s *Spreader) guessStripeReach() frame.Reach {
+	load := s.standing.Load
+	for _, peer := range s.stream.siblings {
+		load += s.links.At(peer).heard.Standing.Load
+	}
+	degree := len(s.stream.siblings)
+	share := min(1, float64(s.stream.wanted*(degree+1))/float64(max(load, 1)))
+	return flood{share * float64(s.setting.Members) / mesh.Colours, degree, maxSeeds}.reach(floodCopies)
+}
+
+// supply sends one piece to the children that have been granted its stripe, but for the one that it came from.
+func (s *Spreader) supply(now mono.Time, p frame.Piece, except ...*mesh.Peer) {
+	encoded := p.Append(s.node.buffer())
+	for _, c := range s.stream.children {
+		if c.stripes.Has(piece.StripeOf(p.Index)) && !c.peer.Doubted && !slices.Contains(except, c.peer) {
+			s.sendPiece(now, c.peer, pace.Relay, encoded, p)
 		}
 	}
-	if hungry &^= holders; hungry != 0 && s.links.CanSpare() {
-		s.announce(b, frame.FarHop, hungry, calmLinks)
+}
+
+// rebuilt takes a bundle of the stream that this member now holds.
+func (s *Spreader) rebuilt(now mono.Time, a Arrival) {
+	b, st := a.Bundle, &s.stream
+	shape, r := piece.Shape{Size: len(b.Raw), Striped: true}, st.find(b.ID)
+	if r != nil && r.publisher != (wire.Key{}) {
+		s.credit.repay(now, r.publisher, shape)
 	}
+	if a.Age > fresh || r != nil && r.whole {
+		return
+	}
+	if r == nil {
+		r = s.begin(now, b.ID)
+	}
+	s.count(now, shape)
+	if s.role.relays {
+		st.reach.bundle(now, floodCopies, s.guessStripeReach)
+	}
+	for _, peer := range s.group.Peers() {
+		if l := s.links.At(peer); l.told.Stripes&l.heard.Granted != 0 && l.missed < math.MaxUint8 {
+			if l.missed++; l.missed == silentBundles {
+				s.replan(now)
+			}
+		}
+	}
+	s.finish(now, b, r, a.Holders)
+}
+
+// finish cuts from b the pieces that children are still owed, and offers b to neighbours that get no stripes.
+func (s *Spreader) finish(now mono.Time, b *wire.Bundle, r *record, holders []*mesh.Peer) {
+	var owed piece.Set
+	for _, c := range s.stream.children {
+		owed |= c.stripes
+	}
+	for index := range (piece.Shape{Size: len(b.Raw), Striped: true}).N() {
+		if owed.Has(piece.StripeOf(index)) && !r.passed.Has(index) {
+			s.supply(now, frame.Cut(&s.node.cutter, b, true, index), holders...)
+		}
+	}
+	r.whole = true
+	s.offer(now, frame.Have{Hop: frame.FarHop, ID: b.ID}, offerFanOut, func(peer *mesh.Peer) bool {
+		return s.links.At(peer).heard.Flags&frame.OrderFed == 0 && !slices.Contains(holders, peer)
+	})
+}
+
+// SeedCost returns the least bytes on the wire that publishing a bundle of so many bytes takes.
+func SeedCost(size int) int {
+	shape := piece.Shape{Size: max(size, 1), Striped: true}
+	return shape.N() * (shape.Len() + stripeHeader + len(wire.Key{}) + len(wire.Signature{}))
+}
+
+// seed publishes b as stripes. Every colour gets one copy before any gets a second.
+func (s *Spreader) seed(now mono.Time, b *wire.Bundle) {
+	shape := piece.Shape{Size: len(b.Raw), Striped: true}
+	r := s.begin(now, b.ID)
+	s.count(now, shape)
+	takers := s.takers(now)
+	pieces := make([][]byte, shape.N())
+	// A piece that is lost on its first hop is lost to everybody, so copies go until that is rare.
+	copies := 1
+	for lost := s.group.LossIn(); lost > absence/2 && copies < maxSeeds; lost *= s.group.LossIn() {
+		copies++
+	}
+	start := s.node.Rand.IntN(piece.Stripes) // so that the same colours are not always last
+	for round := range maxSeeds {
+		class := pace.Publish
+		if round > 0 {
+			class = pace.Spare
+		}
+		for i := range pieces {
+			index := (start + i) % len(pieces)
+			to := takers[piece.StripeOf(index)]
+			if len(to) == 0 || round >= max(copies, len(to)) || round > 0 && s.out.Wait(now, class) > s.hop() {
+				continue
+			}
+			p := frame.Cut(&s.node.cutter, b, true, index)
+			if round == 0 {
+				f := frame.Stripe{Publisher: wire.KeyOf(s.node.Key), Piece: p}
+				f.Signature = wire.Signature(ed25519.Sign(s.node.Key, f.AppendSigned(s.node.buffer(), s.channel)))
+				pieces[index] = f.Append(nil)
+				s.stream.seeded.Add(now, streamMemory, float64(len(pieces[index])+mesh.PacketOverhead))
+			}
+			s.sendPiece(now, to[round%len(to)], class, pieces[index], p)
+		}
+	}
+	s.finish(now, b, r, nil)
+}
+
+// takers returns for each stripe the neighbours to seed it to, best first: relays of its colour, or a stand-in.
+func (s *Spreader) takers(now mono.Time) (takers [piece.Stripes][]*mesh.Peer) {
+	for _, peer := range s.group.Peers() {
+		if peer.Relays && !peer.Relayed && !peer.Doubted {
+			takers[peer.Colour] = append(takers[peer.Colour], peer)
+		}
+	}
+	delay := func(peer *mesh.Peer) time.Duration {
+		standing := s.links.At(peer).heard.Standing
+		if standing.Near = peer.RTT(); standing.Uplink == 0 {
+			standing.Uplink = pace.Allowance
+		}
+		return lag(standing)
+	}
+	for stripe := range takers {
+		slices.SortStableFunc(takers[stripe], func(a, b *mesh.Peer) int { return cmp.Compare(delay(a), delay(b)) })
+		if len(takers[stripe]) > 0 {
+			continue
+		}
+		if standIn := s.standIn(now, stripe); standIn.rank < none {
+			takers[stripe] = append(takers[stripe], standIn.peer)
+		}
+	}
+	return takers
 }

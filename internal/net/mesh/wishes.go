@@ -1,0 +1,65 @@
+package mesh
+
+import (
+	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+// Wishes are what relaying asks of the mesh. A slot is one stripe for one neighbour.
+type Wishes struct {
+	Demand Demand
+	// Slots is how many the member can supply with ease, or 0 if it does not know. It has room for as many more links.
+	Slots int
+	// Free is how many of those are left, and Scarce how many for members that can reach only public ones.
+	Free, Scarce int
+	// Full says that the member could not supply one more at all.
+	Full bool
+	// Short asks for more neighbours with free slots, of any colour.
+	Short bool
+}
+
+// Use is what relaying makes of a link.
+type Use uint8
+
+const (
+	// Unused leaves the link to the mesh.
+	Unused Use = iota
+	// Used keeps it from being closed as surplus.
+	Used
+	// Useless has another neighbour of its colour looked for.
+	Useless
+)
+
+// SetWishes changes the set of neighbours that the group aims for.
+func (g *Group) SetWishes(now mono.Time, w Wishes) {
+	if w.Short && !g.wishes.Short {
+		g.wake(now)
+	}
+	g.wishes = w
+	g.SetDemand(now, w.Demand)
+}
+
+// SetUse says what relaying makes of a link.
+func (g *Group) SetUse(now mono.Time, p *Peer, use Use) {
+	if use == p.use {
+		return
+	}
+	if use == Useless {
+		g.search.dropped(now, p.Colour)
+	}
+	if p.use = use; use != Used {
+		p.offers = 0
+		g.wake(now)
+	}
+}
+
+// Symmetric reports whether the node can link only to public members.
+func (g *Group) Symmetric() bool { return g.node.self.reach == link.Symmetric }
+
+// freeFor returns the slots that are left for a member, once the links on their way have taken one each.
+func (g *Group) freeFor(reach link.Reach) int {
+	if reach == link.Symmetric {
+		return g.wishes.Scarce - len(g.pending)
+	}
+	return g.wishes.Free - len(g.pending)
+}

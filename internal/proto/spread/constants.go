@@ -1,0 +1,84 @@
+package spread
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/proto/flow"
+)
+
+// Stripes.
+const (
+	// fresh is how long a bundle is worth passing on unasked. By then whoever lacks it has asked.
+	fresh = 600 * time.Millisecond
+	// recentBundles is how many bundles' stripes are known again: well over fresh at the highest rate.
+	recentBundles = 32
+	// streamLinger is how long after its last striped bundle a channel counts as streaming.
+	streamLinger = 2 * time.Second
+	// streamMemory is the time over which the stream's rate is measured. A burst must show within a few bundles.
+	streamMemory = 500 * time.Millisecond
+	// stripeHeader is what IP, UDP, the link and the frame add to a piece, in bytes.
+	stripeHeader = 85
+	// floodCopies is how many copies of its own stripe a relay aims to get. One in ten then gets none.
+	floodCopies = 2.4
+	// maxSeeds is the most copies of a stripe that its publisher sends.
+	maxSeeds = 3
+)
+
+// Parents.
+const (
+	// absence is the share of stripes that a parent is taken not to have in time.
+	absence = 0.02
+	// askCost prices a request in bytes a second: one more stripe is ordered if the share of bundles that it
+	// saves from a request, times this, exceeds the stripe's rate. At the peak that share is 2%.
+	askCost = 450_000
+	// silentBundles in a row without a stripe mean that a parent has failed. Loss does that once in 7,000 times.
+	silentBundles = 6
+	// shunFor is how long a parent that failed or refused is the last choice: time enough to find another.
+	shunFor = 5 * time.Second
+)
+
+// Slots.
+const (
+	// peakSlot is the bytes a second of one stripe at 300 messages a second, by which a silent channel plans.
+	peakSlot = 9000
+	// surge is how many times that rate the planned slots leave room for, since leaves take seconds to become relays.
+	surge = 3.5
+	// usable is the part of an uplink that grants may fill. The rest is for repair and for swings.
+	usable = 0.8
+	// phoneUplink is the bytes a second, 20 Mbit/s, beyond which an uplink is taken to be a server's.
+	phoneUplink = 2_500_000
+	// comfortable is the share of their slots that better siblings may have to fill for a relay to retire.
+	comfortable = 0.8
+)
+
+// Whole bundles.
+const (
+	// SmallChannel is the size under which a flood is over in three hops, so that a pull costs as much as the flood.
+	SmallChannel = 128
+	// maxPushed is the most pieces that a bundle may have and still be pushed whole. A larger one is offered.
+	maxPushed = 5
+	// gossipBudget is the bytes a second that a node would like to be pushed, in all its channels.
+	gossipBudget = 3000
+	// heard is how many neighbours get a copy or an offer. With fewer, over 2% of members get neither.
+	heard = 4.5
+	// busyRate is the bytes a second of bundles from which a channel keeps the links that stripes need.
+	busyRate = 8000
+	// gossipMemory is the time over which those rates are measured.
+	gossipMemory = 5 * time.Second
+)
+
+// Planning.
+const (
+	// planGap is the least time between two plans, so that one plan answers many events.
+	planGap = 20 * time.Millisecond
+	// news is how often a neighbour is told of what needs no ack, and how long a role is kept at least.
+	news = 2 * time.Second
+)
+
+// creditLimit is in bundles. The burst is over two seconds of the stream, and the rate makes up for the
+// bundles of a publisher that died while sending them.
+var creditLimit = flow.Limit{Rate: 4, Burst: 48}
+
+// ephemeralLimit is the bytes a second of ephemeral messages that a member takes in one channel.
+// A single link gets half.
+var ephemeralLimit = flow.Limit{Rate: 12_000, Burst: 24_000}

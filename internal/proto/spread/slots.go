@@ -1,0 +1,213 @@
+package spread
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/piece"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/pace"
+)
+
+// A slot is one stripe of each bundle, to one child. A relay also takes part in its colour's flood, which
+// costs copies and time, so a channel does best with few relays that are near and strong. The others retire,
+// and become leaves.
+
+// role is the member's part in a stream.
+type role struct {
+	// ready says that the member keeps the links and the orders that stripes need, and relays that it is no leaf.
+	ready, relays bool
+	metered       bool
+	// retired says that better siblings do its work.
+	retired bool
+	// since is when the grounds for retired were last in doubt.
+	since mono.Time
+}
+
+// plannedSlots returns the slots that an uplink is good for at the peak rate.
+func plannedSlots(uplink float64) int { return int(min(uplink/surge, pace.Allowance) / peakSlot) }
+
+// scarceSlots is the same for children that can reach few others. For them a server gives all that it has.
+func scarceSlots(uplink float64) int {
+	return max(plannedSlots(uplink), int(usable*(uplink-phoneUplink)/peakSlot))
+}
+
+func (s *Spreader) chooseRole(now mono.Time) {
+	r, uplink := &s.role, s.out.Uplink()
+	ready := s.setting.Crewed || s.setting.Reserved || s.gossip.busy(now) || s.StreamedWithin(now, 16*streamLinger)
+	if ready != r.ready {
+		*r = role{ready: ready, since: now}
+	}
+	r.metered = uplink.Metered
+	if s.wishes.Demand = mesh.Idle; !ready {
+		return
+	}
+	s.measure(uplink)
+	if s.surplus() == r.retired {
+		r.since = now
+	} else if s.due(now, r.since.Add(news)) {
+		r.retired, r.since = !r.retired, now
+	}
+	r.relays = !r.retired && !r.metered && !s.setting.Reserved && !s.group.Symmetric()
+	if s.wishes.Demand = mesh.Leaf; r.relays {
+		s.wishes.Demand = mesh.Ready
+	}
+}
+
+// measure updates the standing, but only by changes that are worth telling.
+func (s *Spreader) measure(uplink pace.Uplink) {
+	rtts := make([]time.Duration, 0, 64)
+	for _, peer := range s.group.Peers() {
+		if peer.Relays && !peer.Relayed && len(rtts) < cap(rtts) {
+			rtts = append(rtts, peer.RTT())
+		}
+	}
+	if slices.Sort(rtts); len(rtts) > 0 {
+		follow(&s.standing.Near, rtts[len(rtts)/2].Truncate(time.Millisecond), 16)
+	}
+	follow(&s.standing.Uplink, float64(int(uplink.Proven/1000)*1000), 8)
+	s.standing.Slots = plannedSlots(s.standing.Uplink)
+}
+
+// follow sets told to value if they differ by over one part in so many.
+func follow[T int | float64 | time.Duration](told *T, value, parts T) {
+	if max(value, *told)-min(value, *told) > *told/parts {
+		*told = value
+	}
+}
+
+// lag is what a relay adds to a stripe's way: its access delay twice, and half of a round of its children.
+func lag(standing frame.Standing) time.Duration {
+	const halfRound = 12_000 // bytes
+	return standing.Near + time.Duration(halfRound/max(standing.Uplink, 1)*float64(time.Second))
+}
+
+// surplus reports whether the member's colour can do without it. A relay is surplus if its better siblings
+// have slots for the load of all. A leaf stays so while a relay of its colour has a slot for it.
+func (s *Spreader) surplus() bool {
+	load, better, served := s.standing.Load, 0, false
+	for _, peer := range s.group.Peers() {
+		l := s.links.At(peer)
+		theirs := l.heard.Standing
+		if peer.Symmetric && l.granted != 0 && s.standing.Slots >= piece.Needed {
+			return false // siblings behind NAT could not take this child
+		}
+		if peer.Colour != s.group.Colour() || peer.Relayed {
+			continue
+		}
+		if load += theirs.Load; !peer.Relays || l.use == mesh.Useless {
+			continue
+		}
+		served = served || theirs.Load <= theirs.Slots
+		if cmp.Or(cmp.Compare(lag(theirs), lag(s.standing)), slices.Compare(peer.Key[:], s.node.Key[32:])) < 0 {
+			better += theirs.Slots
+		}
+	}
+	if s.role.retired {
+		return served
+	}
+	return s.standing.Uplink > 0 && !s.wishes.Short && better > 0 && comfortable*float64(better) >= float64(load)
+}
+
+// budget returns how many slots the uplink carries at the stream's present rate: for children that can reach
+// few others, and for any.
+func (s *Spreader) budget(now mono.Time) (scarce, ordinary int) {
+	uplink, rate := s.out.Uplink(), max(1, s.stream.slotRate(now))
+	capacity := max(uplink.Proven, pace.Allowance)
+	if uplink.Limited {
+		capacity = uplink.Proven
+	}
+	free := (usable*capacity*uplink.Share/uplink.Rate - s.stream.seeded.Rate(now, streamMemory)) / rate
+	if s.role.relays {
+		free -= floodCopies
+	}
+	if s.role.metered {
+		free = min(free, piece.Stripes)
+	}
+	allowed := usable * pace.Allowance / rate
+	return int(min(free, max(allowed, float64(scarceSlots(uplink.Proven))))), int(min(free, max(allowed, float64(s.standing.Slots))))
+}
+
+// grant shares the slots among the orders. Children that can reach few others come first. Within each kind
+// the shares are max-min fair, so no child can use up a relay by ordering much.
+func (s *Spreader) grant(now mono.Time) {
+	scarce, ordinary := s.budget(now)
+	scarceLoad := s.share(true, scarce)
+	load := scarceLoad + s.share(false, ordinary-scarceLoad)
+	follow(&s.standing.Load, load, 8)
+
+	st := &s.stream
+	st.children, st.siblings = st.children[:0], st.siblings[:0]
+	for _, peer := range s.group.Peers() {
+		l := s.links.At(peer)
+		if l.granted != 0 {
+			if st.children = append(st.children, child{peer, l.granted}); l.use == mesh.Unused && s.role.relays {
+				l.use = mesh.Used
+			}
+		}
+		if peer.Relays && peer.Colour == s.group.Colour() && !peer.Relayed {
+			st.siblings = append(st.siblings, peer)
+		}
+	}
+	// The farthest are sent to first, which evens out the arrivals.
+	slices.SortStableFunc(st.children, func(a, b child) int { return cmp.Compare(b.peer.RTT(), a.peer.RTT()) })
+
+	w := &s.wishes
+	w.Slots, w.Free, w.Scarce, w.Full = 0, 0, 0, load >= ordinary
+	if s.role.ready && s.role.relays {
+		w.Slots, w.Free, w.Scarce = scarceSlots(s.standing.Uplink), s.standing.Slots-load, scarceSlots(s.standing.Uplink)-scarceLoad
+		if s.Streaming(now) {
+			w.Free, w.Scarce = min(w.Free, ordinary-load), scarce-scarceLoad
+		}
+	}
+}
+
+// share grants up to so many slots to the children of one kind, and returns how many it has granted.
+func (s *Spreader) share(symmetric bool, slots int) (granted int) {
+	// atLeast[n] counts the children that want over n stripes.
+	var atLeast [piece.Stripes]int
+	held := 0
+	for _, peer := range s.group.Peers() {
+		if l := s.links.At(peer); peer.Symmetric == symmetric && !peer.Relayed {
+			for n := range l.heard.Stripes.Len() {
+				atLeast[n]++
+			}
+			held += (l.granted & l.heard.Stripes).Len()
+		}
+	}
+	// The rate is noisy, and a child that loses its slot must find another. So grants may stand a little over.
+	left, each := max(slots, min(held, slots+slots/8)), 0
+	for ; each < piece.Stripes && atLeast[each] <= left; each++ {
+		left -= atLeast[each]
+	}
+	// What is left of a round goes to those that have it already, and then to the oldest links.
+	for _, incumbents := range [...]bool{true, false} {
+		for _, peer := range s.group.Peers() {
+			l := s.links.At(peer)
+			if peer.Symmetric != symmetric || peer.Relayed || (l.told.Granted.Len() > each) != incumbents {
+				continue
+			}
+			count := each
+			if left > 0 && l.heard.Stripes.Len() > each {
+				count, left = count+1, left-1
+			}
+			l.granted = some(l.heard.Stripes, count, piece.Set(0).With(s.group.Colour()), l.told.Granted)
+			granted += l.granted.Len()
+		}
+	}
+	return granted
+}
+
+// some returns up to count of the stripes: first those that are in best, and then those in good.
+func some(stripes piece.Set, count int, best, good piece.Set) (chosen piece.Set) {
+	for _, tier := range [...]piece.Set{best, good, piece.All} {
+		for tier &= stripes &^ chosen; tier != 0 && chosen.Len() < count; tier &= tier - 1 {
+			chosen = chosen.With(bits.TrailingZeros16(uint16(tier)))
+		}
+	}
+	return chosen
+}
