@@ -46,6 +46,9 @@ func (s *Spreader) chooseRole(now mono.Time) {
 	if s.wishes.Demand = mesh.Idle; !ready {
 		return
 	}
+	if !r.metered && !s.group.Symmetric() {
+		s.out.Probe(now, max(surge*pace.Allowance, s.scarceDemand()))
+	}
 	s.measure(uplink)
 	if s.surplus() == r.retired {
 		r.since = now
@@ -56,6 +59,17 @@ func (s *Spreader) chooseRole(now mono.Time) {
 	if s.wishes.Demand = mesh.Leaf; r.relays {
 		s.wishes.Demand = mesh.Ready
 	}
+}
+
+// scarceDemand returns the uplink that would leave room for as many again of the neighbours that can reach few others.
+func (s *Spreader) scarceDemand() float64 {
+	symmetric := 0
+	for _, peer := range s.group.Peers() {
+		if peer.Symmetric {
+			symmetric++
+		}
+	}
+	return float64(2*symmetric*piece.Stripes) * peakSlot
 }
 
 // measure updates the standing, but only by changes that are worth telling.
@@ -117,10 +131,7 @@ func (s *Spreader) surplus() bool {
 // few others, and for any.
 func (s *Spreader) budget(now mono.Time) (scarce, ordinary int) {
 	uplink, rate := s.out.Uplink(), max(1, s.stream.slotRate(now))
-	capacity := max(uplink.Proven, pace.Allowance)
-	if uplink.Limited {
-		capacity = uplink.Proven
-	}
+	capacity := max(uplink.Proven, uplink.Rate)
 	free := (usable*capacity*uplink.Share/uplink.Rate - s.stream.seeded.Rate(now, streamMemory)) / rate
 	if s.role.relays {
 		free -= floodCopies
