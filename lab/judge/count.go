@@ -26,6 +26,9 @@ func (w *worker) count() {
 			for _, s := range t.remembered(len(t.lives)-1, never) {
 				if s.Confirmed == never {
 					total.Unconfirmed++
+					if w.ledgers[t.channel].Holdings[s.Seq].first == never {
+						total.Unshared++
+					}
 				}
 			}
 		}

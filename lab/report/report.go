@@ -46,9 +46,11 @@ type Report struct {
 	// Skipped counts the (message, member) pairs that short memories were not owed, and did not get.
 	Skipped int64 `json:"skipped"`
 	// MissingUnjudged counts the missing events for which the driver could not tell who held the thing.
-	MissingUnjudged int64    `json:"missing_unjudged"`
-	Unconfirmed     int64    `json:"unconfirmed"`
-	Promises        Promises `json:"promises"`
+	MissingUnjudged int64 `json:"missing_unjudged"`
+	Unconfirmed     int64 `json:"unconfirmed"`
+	// Unshared counts those of Unconfirmed that no other member ever had, and so could not confirm.
+	Unshared int64    `json:"unshared"`
+	Promises Promises `json:"promises"`
 	// Examples describe a few of the broken promises.
 	Examples []string `json:"examples,omitempty"`
 

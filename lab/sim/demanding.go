@@ -66,6 +66,7 @@ func (c *chaos) considerGivingUp(s *seat) {
 		held := slices.ContainsFunc(missing, func(id wire.ID) bool { return m.run.heldByAnother(s.room, id, m.index, (*member).holds) })
 		if !held && !m.frozen {
 			m.clock = max(m.clock, m.world.now)
+			m.stepAt = m.clock
 			if err := s.channel.GiveUp(m.mono()); err != nil && !m.crashed {
 				m.run.complain(m.host, "give up", err)
 			}
@@ -116,6 +117,7 @@ func (m *member) checkSyncs(s *seat) {
 			if late || m.node == nil || s.settled != settled {
 				return nil // the simulator cannot tell what the log has had
 			}
+			s.lineage.refresh()
 			lacks := func(phone int) []plan.Seq {
 				still := m.run.members[phone].seat(s.id).read
 				return slices.DeleteFunc(call.had[phone].without(settled), func(seq plan.Seq) bool {

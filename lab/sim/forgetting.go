@@ -120,8 +120,10 @@ func (m *member) noteReport(s *seat, id wire.ID) {
 
 // waiveLater calls find at the end of the window, and records what it finds as of now.
 func (m *member) waiveLater(s *seat, find func(waive func([]plan.Seq, judge.Grounds))) {
-	now, settled := m.clock, s.settled
+	// A backup has all that the phone's present step does, so the record bears the time at which that began.
+	now, settled := m.stepAt, s.settled
 	m.world.later(m.host, func() error {
+		s.lineage.refresh()
 		find(func(seqs []plan.Seq, grounds judge.Grounds) {
 			if m.run.trace != nil && len(seqs) > 0 {
 				m.trace(s, "may go without, as %v: %v", grounds, seqs)
@@ -161,7 +163,7 @@ func (r *run) noteStandingMissing(now mono.Time) error {
 			if s.lineage == nil || m.node == nil {
 				continue
 			}
-			m.clock = max(m.clock, now)
+			m.clock, m.stepAt = max(m.clock, now), max(m.clock, now)
 			gone := slices.DeleteFunc(s.channel.Status().Missing, func(id wire.ID) bool { return r.heldByAnother(s.room, id, m.index, (*member).holds) })
 			for _, id := range gone {
 				m.noteReport(s, id)

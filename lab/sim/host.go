@@ -47,6 +47,7 @@ type host struct {
 	program program // nil while the host is down
 	frozen  bool
 	clock   mono.Time // the core is busy until then
+	stepAt  mono.Time // when its present work or cue began
 	socket  []arrival // packets from unread on wait for the downlink or the program
 	unread  int
 	cues    []cue // in order of time
@@ -104,6 +105,7 @@ func (h *host) run(until mono.Time) {
 		if spins++; now > h.clock {
 			h.clock, spins = now, 0
 		}
+		h.stepAt = now
 		switch {
 		case now == cueAt:
 			do := h.cues[0].do

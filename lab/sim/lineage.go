@@ -14,6 +14,9 @@ import (
 // Any host may add to it, but it is only asked between windows.
 type lineage struct {
 	identify func(payload []byte) plan.Seq
+	// parsed returns every bundle that a phone has parsed. Those before taken have been added.
+	parsed func() []*wire.Bundle
+	taken  int
 
 	mu    sync.Mutex
 	kin   map[wire.ID]*kin
@@ -27,10 +30,19 @@ type kin struct {
 	follows []wire.ID
 }
 
-func newLineage(p *plan.Plan, channel int) *lineage {
+func newLineage(p *plan.Plan, channel int, parsed func() []*wire.Bundle) *lineage {
 	return &lineage{
 		identify: func(payload []byte) plan.Seq { return plan.Identify(p.Scenario.Seed, channel, payload) },
+		parsed:   parsed,
 		kin:      map[wire.ID]*kin{}, bySeq: make([]wire.ID, p.Channels[channel].Messages()),
+	}
+}
+
+// refresh adds what has reached any phone since the last call. It must come before each question.
+func (l *lineage) refresh() {
+	for _, b := range l.parsed()[l.taken:] {
+		l.addBundle(b)
+		l.taken++
 	}
 }
 
@@ -45,12 +57,20 @@ func (l *lineage) addBundle(b *wire.Bundle) {
 
 func (l *lineage) addMessage(m *wire.Message) { l.add(m.ID, l.identify(m.Payload), m.Deps) }
 
+// add notes that id follows some IDs, beside any that it is known to follow.
 func (l *lineage) add(id wire.ID, seq plan.Seq, follows []wire.ID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.kin[id] == nil {
-		if l.kin[id] = (&kin{len(l.kin), seq, slices.Clone(follows)}); seq != plan.Corrupt {
+	k := l.kin[id]
+	if k == nil {
+		k = &kin{number: len(l.kin), seq: seq}
+		if l.kin[id] = k; seq != plan.Corrupt {
 			l.bySeq[seq] = id
+		}
+	}
+	for _, earlier := range follows {
+		if earlier != id && !slices.Contains(k.follows, earlier) {
+			k.follows = append(k.follows, earlier)
 		}
 	}
 }

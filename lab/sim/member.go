@@ -40,10 +40,10 @@ type seat struct {
 	progress
 	recollection
 
-	lastRead    wire.ID
-	lastSent    *sending // that has returned, since the app was last set back
-	syncing     []*syncing
-	considering bool // whether to give up
+	lastRead, lastWritten wire.ID
+	lastSent              *sending // that has returned, since the app was last set back
+	syncing               []*syncing
+	considering           bool // whether to give up
 }
 
 // progress is how far an app has read.
@@ -114,7 +114,7 @@ func (m *member) opened() error {
 				return err
 			}
 		}
-		s.late, s.syncing = true, nil
+		s.late, s.syncing, s.lastWritten = true, nil, wire.ID{}
 		if s.lineage != nil {
 			for _, id := range s.channel.Status().Gaps { // a crash may have come before the event
 				m.noteReport(s, id)
@@ -187,6 +187,10 @@ func (m *member) send(send plan.Send) {
 	if m.run.trace != nil {
 		m.trace(s, "sends message %d, %v", send.Seq, id)
 	}
+	if s.lineage != nil { // it may never be read or published
+		s.lineage.add(id, send.Seq, []wire.ID{s.lastWritten})
+		s.lastWritten = id
+	}
 	m.run.blackholes.sent(m.host, send.Channel, id)
 	if saved { // by a call that a crash cut short
 		m.sendEvent(&engine.Event{Kind: engine.Saved, ID: id})
@@ -252,6 +256,7 @@ func (m *member) sendEvent(e *engine.Event) {
 		m.recorder.Sent(m.clock, s.room.index, s.Seq, s.id.Prefix())
 		return
 	case engine.SendFailed:
+		m.seat(s.room.id).lastWritten = wire.ID{}
 		m.refused(s.room.index, s.Seq, e.Err)
 	default:
 		m.confirmed(*s)

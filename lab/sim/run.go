@@ -47,6 +47,7 @@ type Options struct {
 // run is a world that follows a scenario.
 type run struct {
 	*world
+	shared      *fixture.SharedCodec
 	scenario    *scenario.Scenario
 	plan        *plan.Plan
 	schedule    *plan.Schedule
@@ -104,6 +105,8 @@ func newRun(s *scenario.Scenario, o Options) (*run, error) {
 		world:    newWorld(p, cmp.Or(o.Workers, runtime.GOMAXPROCS(0))),
 		scenario: s, plan: p, schedule: p.NewSchedule(), complaints: map[string]int{}, byKey: map[wire.Key][]int{},
 	}
+	r.shared = fixture.NewSharedCodec()
+	r.codec = r.shared
 	r.trace = o.Trace
 	r.passes = r.schedule.Passes
 	if o.Costs {
@@ -147,10 +150,7 @@ func (r *run) newRoom(index int, o Options) room {
 	}
 	made := room{index: index, id: settings.Secret.Channel(), settings: settings, members: members, backlog: fixture.Backlog(r.plan, index)}
 	if r.scenario.Channels[r.plan.Channels[index].Table].ShortMemories() || o.Chaos != (Chaos{}) {
-		made.lineage = newLineage(r.plan, index)
-		for _, b := range made.backlog {
-			made.lineage.addBundle(b)
-		}
+		made.lineage = newLineage(r.plan, index, func() []*wire.Bundle { return r.shared.Parsed(made.id) })
 	}
 	return made
 }
