@@ -27,8 +27,9 @@ const (
 	queueTime, leastRoom = time.Second, 256 << 10
 	// historyShare is the bytes of history that may go for each byte of live frames, when both wait.
 	historyShare = 1.0 / 6
-	// longHistory is how long history must have waited before it may exceed Allowance. A short catch-up never does.
-	longHistory = 2 * time.Second
+	// longBacklog is how long frames must have waited before a roomy uplink is looked for, or used for history.
+	// A short catch-up never gets that far.
+	longBacklog = 1500 * time.Millisecond
 	// epoch is the time over which the channels' use of the uplink is counted.
 	epoch = 500 * time.Millisecond
 )
@@ -49,11 +50,16 @@ const (
 	// lasting is how long a queue must stand if what was sent cannot explain it. A radio's stall is shorter.
 	lasting = 300 * time.Millisecond
 	// After a cut, the rate rises by firstStep in a round trip, and each further step is half as large again.
-	firstStep = 0.01
+	// It is leastStep bytes a second at least, so that senders that share a queue tend to equal parts.
+	firstStep, leastStep = 0.01, 500
+	// usable is the part of what a line has carried that is sent after a cut.
+	usable = 0.95
 	// daring is how many times its proven rate a line is tried with, unless a queue has shown its limit.
 	daring = 1.5
-	// surely is the bytes a second that an uplink is taken to carry until it has proved more: 0.3 Mbit/s.
-	surely = 40_000
+	// surely is the bytes a second that an uplink is taken to carry until it has proved more: 32 kbit/s.
+	surely = 4000
+	// firstWindow is the bytes of history that are sent before anything has been proved, as in TCP.
+	firstWindow = 12_000
 	// forgetPath is how long a neighbour's path is watched after its last queue.
 	forgetPath = 10 * time.Second
 )
@@ -61,7 +67,7 @@ const (
 // Packet trains.
 const (
 	// A train lasts trainTime at the proven rate, so it cannot overflow a queue. The first has firstTrain bytes.
-	trainTime, firstTrain = 50 * time.Millisecond, 6000
+	trainTime, firstTrain = 40 * time.Millisecond, 6000
 	// trainPerLink is the most bytes of one train that go to one neighbour.
 	trainPerLink = 16_000
 	// A busy node that has met a limit tries again after firstRetrain, then half as often each time, up to rarestRetrain.

@@ -1,7 +1,6 @@
 package pace
 
 import (
-	"net/netip"
 	"slices"
 	"time"
 
@@ -25,10 +24,12 @@ type line struct {
 	target    time.Duration
 	witnesses int
 
-	// limit is the bytes a second that may be sent, and proven what the line has been seen to carry.
-	limit, proven float64
-	// knee is what it carried at the last cut, or 0 once it has carried clearly more.
-	knee float64
+	estimate
+	// uncut is the estimate from before the present queue, and cutFor that queue at the last cut.
+	uncut  estimate
+	cutFor time.Duration
+	// foreign is a delay that this sender does not cause. It is taken off all samples, until one is less.
+	foreign time.Duration
 	// step is the part by which limit next rises.
 	step float64
 	// held is true if frames have had to wait since changedAt.
@@ -37,7 +38,7 @@ type line struct {
 	bucket           flow.Bucket
 
 	// queued holds the samples over the target that were sent after clearAt, when the last one under it was.
-	queued  []sample
+	queued  samples
 	clearAt mono.Time
 	proofs  proofs
 	jitter  jitter
@@ -49,16 +50,15 @@ type line struct {
 	askedAfter uint32
 }
 
-type sample struct {
-	link.Sample
-	from netip.AddrPort
-	// rate is the delivery rate that it shows, and after the odometer's count once it had been sent.
-	rate  float64
-	after uint32
+type estimate struct {
+	// limit is the bytes a second that may be sent, and proven what the line has been seen to carry.
+	limit, proven float64
+	// knee is what it carried at the last cut, or 0 once it has carried clearly more.
+	knee float64
 }
 
 func newLine(limit float64, target time.Duration, witnesses int) line {
-	return line{limit: limit, target: target, witnesses: witnesses, step: firstStep, arrived: 1, lately: 1, askedAt: mono.LongAgo}
+	return line{estimate: estimate{limit: limit}, jitter: jitter{mean: uplinkTarget / 4, count: 2}, target: target, witnesses: witnesses, step: firstStep, arrived: 1, lately: 1, askedAt: mono.LongAgo}
 }
 
 // pace returns the limit as a token bucket's.
@@ -83,7 +83,8 @@ func (l *line) sent(now mono.Time, p *mesh.Peer, bytes int, stamp link.Stamp) {
 // mayAsk reports whether another urgent stamp is worth its echo. They cost the neighbours 2% of what is sent, at most.
 func (l *line) mayAsk(now mono.Time) bool {
 	bytes := float64(l.bytes - l.askedAfter)
-	return bytes >= leastQueued && (now.Sub(l.askedAt) >= uplinkTarget || bytes >= l.proven*uplinkTarget.Seconds()/2)
+	return bytes >= leastQueued && (now.Sub(l.askedAt) >= uplinkTarget || bytes >= l.proven*uplinkTarget.Seconds()/2) ||
+		l.held && now.Sub(l.askedAt) >= burstTime
 }
 
 // echoed takes a sample. After a cut, it returns the bytes that are still queued on the line.
@@ -92,7 +93,10 @@ func (l *line) echoed(now mono.Time, p *mesh.Peer, s link.Sample) (backlog float
 	if before == nil {
 		return 0, false
 	}
-	rate, expected := before.explain(s.Queue+l.jitter.error(), max(l.proven, surely))
+	l.foreign = min(l.foreign, s.Queue)
+	s.Queue -= l.foreign
+	// What was sent before a cut may have been dropped, and proves nothing.
+	rate, expected := before.explain(l.cutAt, s.Queue+l.jitter.error(), max(l.proven, surely))
 	l.jitter.add(s.Queue, expected)
 	if l.lately += (s.Arrived - l.lately) / batch; s.Queue <= l.target {
 		l.arrived += (s.Arrived - l.arrived) / (4 * batch)
@@ -103,17 +107,12 @@ func (l *line) echoed(now mono.Time, p *mesh.Peer, s link.Sample) (backlog float
 	if s.Queue <= l.target {
 		l.clear(now, s.Sent)
 	} else if s.Sent > l.clearAt {
-		if len(l.queued) == 4*batch {
-			l.queued = slices.Delete(l.queued, 1, 2) // the first says for how long the queue has stood
-		}
-		l.queued = append(l.queued, sample{s, p.Addr, rate, before.sent()})
+		l.queued.add(sample{s, p.Addr, rate, before.sent()})
 		if backlog, cut = l.cutIfCongested(now); cut {
 			return backlog, true
 		}
 	}
-	if l.proofs.add(rate*l.delivered(s.Queue)) == batch {
-		l.prove()
-	}
+	l.prove(l.proofs.add(rate * l.delivered(s.Queue)))
 	return 0, false
 }
 
@@ -130,55 +129,47 @@ func (l *line) clear(now, sent mono.Time) {
 	l.clearAt = max(l.clearAt, sent)
 	l.queued = slices.DeleteFunc(l.queued, func(s sample) bool { return s.Sent <= sent })
 	if l.held && sent > l.changedAt && len(l.queued) == 0 {
-		l.limit = max(l.limit, min(l.limit*(1+l.step), daring*l.proven))
+		l.limit = max(l.limit, min(l.limit+max(l.limit*l.step, leastStep), daring*l.proven))
 		l.step, l.held, l.changedAt = min(l.step*daring, daring-1), false, now
 	}
 }
 
-// prove takes the latest samples' word for what the line carries.
-func (l *line) prove() {
-	rate := l.proofs.take()
+// prove notes that the line has carried a rate.
+func (l *line) prove(rate float64) {
 	if l.proven = max(l.proven, rate); l.proven > l.knee*daring {
 		l.knee, rate = 0, daring*rate
 	}
-	l.limit = max(l.limit, rate)
+	l.limit = max(l.limit, rate*usable)
 }
 
 // stands reports whether a queue on this line may explain the wait of a stamp that was sent at that time.
 func (l *line) stands(sent mono.Time) bool {
-	return sent <= l.cutAt || slices.ContainsFunc(l.queued, func(s sample) bool { return s.from != l.queued[0].from })
+	return sent <= l.cutAt || l.queued.seenBy(l.witnesses)
 }
 
 func (l *line) cutIfCongested(now mono.Time) (backlog float64, cut bool) {
-	n := len(l.queued)
-	if n < witnesses {
+	run, standing := l.queued.standing(&l.jitter)
+	if standing <= l.target || !run.seenBy(l.witnesses) {
 		return 0, false
 	}
-	first, last, least := l.queued[0], l.queued[0], l.queued[0].Queue
-	rates, from := make([]float64, 0, 4*batch), make([]netip.AddrPort, 0, witnesses)
-	for _, s := range l.queued {
-		if s.Sent >= last.Sent {
-			last = s
-		}
-		least, rates = min(least, s.Queue), append(rates, s.rate)
-		if len(from) < l.witnesses && !slices.Contains(from, s.from) {
-			from = append(from, s.from)
-		}
-	}
-	standing := least - l.jitter.luck(n)
-	if standing <= l.target || len(from) < l.witnesses {
+	rate, floor, last := run.rate(), leastQueued/standing.Seconds(), run[len(run)-1]
+	if l.limit <= floor || l.knee == 0 && rate <= floor || rate*daring < l.proven && l.clearAt >= l.cutAt && last.Sent.Sub(l.queued[0].Sent) < lasting {
 		return 0, false
 	}
-	slices.Sort(rates)
-	rate, floor := rates[n/2]*l.delivered(standing), leastQueued/standing.Seconds()
-	if rates[n/2] <= floor || rate*daring < l.proven && last.Sent.Sub(first.Sent) < lasting {
+	least, delivered, again := run.least(), l.delivered(standing), l.clearAt < l.cutAt
+	l.cutAt, l.changedAt, l.held, l.queued, l.proofs, l.step = now, now, false, l.queued[:0], proofs{}, firstStep
+	// A delay that a cut has not changed, and that drops nothing, is a longer route or somebody else's queue.
+	if again && (least-l.cutFor).Abs() < l.cutFor/8+l.jitter.mean && delivered > usable*usable {
+		l.foreign, l.estimate = l.foreign+least, l.uncut
 		return 0, false
 	}
-	rate = max(rate, floor)
-	l.limit, l.proven, l.knee, l.step = rate, rate, rate, firstStep
-	l.cutAt, l.changedAt, l.held, l.queued, l.proofs = now, now, false, l.queued[:0], proofs{}
-	backlog = rate*(standing-now.Sub(last.Sent)).Seconds() + float64(l.bytes-last.after)
-	return min(max(backlog, 0), rate*standing.Seconds()), true
+	if l.cutFor = least; !again {
+		l.uncut = l.estimate
+	}
+	rate = min(l.limit, max(rate*delivered, floor))
+	l.estimate = estimate{limit: usable * rate, proven: rate, knee: rate}
+	backlog = rate*(last.Queue-now.Sub(last.Sent)).Seconds() + float64(l.bytes-last.after)
+	return min(max(backlog, 0), daring*rate*last.Queue.Seconds()), true
 }
 
 // proofs keeps the two greatest rates of a batch of samples. One alone may come from a link that errs or lies.
@@ -187,15 +178,14 @@ type proofs struct {
 	count        int
 }
 
-func (p *proofs) add(rate float64) (count int) {
+// add returns the rate that two samples of the batch have proved.
+func (p *proofs) add(rate float64) float64 {
+	if p.count%batch == 0 {
+		p.best, p.second = 0, 0
+	}
 	p.best, p.second = max(p.best, rate), max(p.second, min(p.best, rate))
 	p.count++
-	return p.count
-}
-
-func (p *proofs) take() (rate float64) {
-	rate, *p = p.second, proofs{}
-	return rate
+	return p.second
 }
 
 // jitter measures how much delays differ from one sample to the next, apart from the node's own bursts.
@@ -211,15 +201,9 @@ func (j *jitter) add(queue, expected time.Duration) {
 	if j.count >= batch {
 		change = min(change, 4*j.mean+uplinkTarget) // one slow neighbour is not jitter
 	}
-	if j.count > 0 {
-		j.mean += (change - j.mean) / time.Duration(j.count)
-	}
+	j.mean += (change - j.mean) / time.Duration(j.count)
 	j.last, j.expected, j.count = queue, expected, min(j.count+1, 4*batch)
 }
 
 // error returns by how much a sample may understate its wait, since a link's least delay is only the least seen.
 func (j *jitter) error() time.Duration { return j.mean + 4*link.Tick }
-
-// luck returns the delay that all of n samples exceed by jitter alone once in a thousand times. For delays
-// spread evenly over a width of three times mean, that is about 7 widths over n + 4.
-func (j *jitter) luck(n int) time.Duration { return 21 * j.mean / time.Duration(n+4) }

@@ -80,11 +80,11 @@ func (p past) sent() uint32 { return p[len(p)-1].bytes + uint32(p[len(p)-1].size
 // so the line carried the bytes of any time w before the stamp within w + waited. The greatest such rate is a
 // lower bound on the line's, and is exact if the line was busy throughout. Backlog is the wait that a line of
 // the known rate would have caused.
-func (p past) explain(waited time.Duration, known float64) (rate float64, backlog time.Duration) {
+func (p past) explain(since mono.Time, waited time.Duration, known float64) (rate float64, backlog time.Duration) {
 	at, sent, seconds := p[len(p)-1].at, p.sent(), 0.0
 	for _, t := range slices.Backward(p) {
 		w := at.Sub(t.at)
-		if w > max(time.Second, 4*waited) {
+		if w > max(time.Second, 4*waited) || t.at < since {
 			break
 		}
 		bytes := float64(sent - t.bytes)

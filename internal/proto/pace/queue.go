@@ -89,7 +89,7 @@ func (q *Queue) Uplink() Uplink {
 }
 
 // Probe implements Sender.
-func (q *Queue) Probe(now mono.Time, rate float64) { q.scheduler.trains.request(now, q, rate) }
+func (q *Queue) Probe(now mono.Time, rate float64) { q.scheduler.probe(now, q, rate) }
 
 // Down drops what waits for a link that has gone.
 func (q *Queue) Down(p *mesh.Peer) {

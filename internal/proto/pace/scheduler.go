@@ -31,7 +31,7 @@ type Scheduler struct {
 	history     ring
 	// owed is the bytes that history may send before live frames go on.
 	owed float64
-	// History has had to wait from backlogFrom to backlogAt.
+	// Frames have had to wait from backlogFrom to backlogAt.
 	backlogFrom, backlogAt mono.Time
 
 	// bytes counts all frames. Those that linger or are held are not in liveBytes or historyBytes.
@@ -52,7 +52,7 @@ type path struct {
 
 // New returns a scheduler that knows nothing of its uplink. Trace turns on Cargo.
 func New(trace bool) *Scheduler {
-	s := &Scheduler{trace: trace, due: mono.Never, backlogAt: mono.LongAgo, trains: trains{due: mono.Never}}
+	s := &Scheduler{trace: trace, due: mono.Never, backlogAt: mono.LongAgo}
 	s.NetworkChanged(0)
 	return s
 }
@@ -66,7 +66,8 @@ func (s *Scheduler) SetMetered(metered bool) { s.metered = metered }
 // NetworkChanged forgets what the last uplink could carry.
 func (s *Scheduler) NetworkChanged(now mono.Time) {
 	s.uplink, s.paths = newLine(Allowance, uplinkTarget, witnesses), nil
-	s.trains.restart(now)
+	s.trains = trains{queue: s.trains.queue, wanted: s.trains.wanted, due: mono.Never, before: -1, gap: firstRetrain}
+	s.retrainLater(now)
 }
 
 // Dropped returns how many frames were late, or found no room.
@@ -103,6 +104,7 @@ func (s *Scheduler) Flush(now mono.Time) {
 		}
 	}
 	s.due = max(s.due, now.Add(quantum))
+	s.noteBacklog(now)
 	if s.trains.due <= now {
 		s.runTrains(now)
 	}
@@ -125,8 +127,11 @@ func (s *Scheduler) pace() flow.Limit {
 // uplink's limit from below, as in TCP's slow start.
 func (s *Scheduler) waryPace(now mono.Time) flow.Limit {
 	rate := daring * max(s.uplink.proven, surely)
-	if s.historyBytes > 0 && (now.Sub(s.backlogAt) > longHistory || now.Sub(s.backlogFrom) < longHistory) {
+	if s.historyBytes > 0 && !s.backlogged(now) {
 		rate = min(rate, Allowance)
+	}
+	if s.uplink.proven == 0 && s.historyBytes > 0 {
+		return flow.Limit{Rate: rate, Burst: firstWindow}
 	}
 	return flow.Limit{Rate: rate, Burst: max(leastQueued, rate*uplinkTarget.Seconds())}
 }
@@ -139,12 +144,31 @@ func (s *Scheduler) historyGoes(now mono.Time, pace flow.Limit) bool {
 	return s.first == nil && s.uplink.bucket.Left(now, pace) > pace.Burst/2 && s.wary.Left(now, s.waryPace(now)) > 0
 }
 
-func (s *Scheduler) holdHistory(now mono.Time, pace flow.Limit) {
+// noteBacklog keeps track of how long frames have had to wait. If that lasts, the uplink may be worth measuring.
+func (s *Scheduler) noteBacklog(now mono.Time) {
+	if s.due == mono.Never {
+		return
+	}
 	if now.Sub(s.backlogAt) > epoch {
 		s.backlogFrom = now
 	}
+	if s.backlogAt = now; !s.backlogged(now) {
+		return
+	}
+	if s.first != nil {
+		s.first.Probe(now, daring*roomy)
+	} else {
+		s.history.head.queue.Probe(now, daring*roomy)
+	}
+}
+
+func (s *Scheduler) backlogged(now mono.Time) bool {
+	return now.Sub(s.backlogAt) <= epoch && now.Sub(s.backlogFrom) >= longBacklog
+}
+
+func (s *Scheduler) holdHistory(now mono.Time, pace flow.Limit) {
 	pace.Burst /= 2
-	s.backlogAt, s.uplink.held = now, true
+	s.uplink.held = true
 	s.due = max(s.uplink.bucket.Refilled(now, pace), s.wary.Refilled(now, s.waryPace(now)))
 }
 
@@ -208,7 +232,9 @@ func (s *Scheduler) Watches(now mono.Time, p *mesh.Peer) bool {
 		return false
 	}
 	wary := s.waryPace(now)
-	wary.Burst /= 2
+	if wary.Burst /= 2; l.proven == 0 {
+		wary.Burst = leastQueued
+	}
 	return waitFor(now, s.wary, wary, 0) > 0 || l.held && l.limit <= s.pace().Rate
 }
 
@@ -234,13 +260,13 @@ func borrow(now mono.Time, bucket *flow.Bucket, pace flow.Limit, bytes int) {
 func (s *Scheduler) Echoed(now mono.Time, p *mesh.Peer, sample link.Sample) {
 	if backlog, cut := s.uplink.echoed(now, p, sample); cut {
 		s.uplink.bucket.Reset(now, s.pace(), backlog)
-		s.trains.retry(now)
+		s.retrainLater(now)
 	}
 	s.echoedOnPath(now, p, sample)
 }
 
 func (s *Scheduler) echoedOnPath(now mono.Time, p *mesh.Peer, sample link.Sample) {
-	w, queued := s.paths[p], sample.Queue-s.uplink.jitter.luck(witnesses) > pathTarget
+	w, queued := s.paths[p], sample.Queue-luck(s.uplink.jitter.mean, 1)-s.uplink.foreign > pathTarget
 	switch {
 	case w == nil && !queued:
 		return

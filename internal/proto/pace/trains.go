@@ -16,77 +16,77 @@ type trains struct {
 	queue  *Queue
 	wanted float64
 	due    mono.Time
-	// before is what had been proved before the last train, and fruitless how many rounds in a row have added little.
-	before    float64
-	fruitless int
-	// gap is the time to the next try, on an uplink that has met a limit.
-	gap time.Duration
+	// before is what had been proved before the last train, or -1 if none is out. Tries counts the rounds of a
+	// series that have had no result.
+	before float64
+	tries  int
+	// sentAt is when the last train was sent, and proofs how many samples had come by then.
+	sentAt mono.Time
+	proofs int
+	// The next series begins no sooner than restUntil, and the rest after it lasts gap.
+	restUntil mono.Time
+	gap       time.Duration
 	// turn is where in the links the next train begins.
 	turn int
 }
 
-func (t *trains) request(now mono.Time, q *Queue, rate float64) {
+// probe starts a series of trains, unless the rate is proved or a series has lately failed to prove it.
+func (s *Scheduler) probe(now mono.Time, q *Queue, rate float64) {
+	t := &s.trains
 	if t.queue == nil || t.queue.closed || len(q.wire.Peers()) > len(t.queue.wire.Peers()) {
 		t.queue = q
 	}
-	if rate > t.wanted {
-		t.wanted = rate
-		if q.scheduler.uplink.knee == 0 {
-			t.fruitless, t.due = 0, min(t.due, now.Add(quantum))
-		}
+	if t.wanted = max(t.wanted, rate); t.due == mono.Never && s.uplink.proven < rate && s.backlogged(now) {
+		t.due = max(t.restUntil, now.Add(quantum))
+	} else if t.due == mono.Never && s.uplink.proven < rate && t.restUntil == 0 {
+		t.due = now.Add(quantum)
 	}
 }
 
-func (t *trains) restart(now mono.Time) {
-	if t.before, t.fruitless, t.gap = 0, 0, firstRetrain; t.queue != nil {
-		t.due = now.Add(firstRetrain)
+// retrainLater plans another series if the uplink seems to carry less than a phone may send. It may have changed,
+// or the queue that showed its limit may have been a passing one.
+func (s *Scheduler) retrainLater(now mono.Time) {
+	if t := &s.trains; t.queue != nil && t.due == mono.Never && s.uplink.proven < Allowance {
+		t.due = max(t.restUntil, now.Add(firstRetrain))
 	}
 }
 
-// retry plans another try after a cut, in case the queue was a passing one.
-func (t *trains) retry(now mono.Time) {
-	if t.queue != nil {
-		t.due = min(t.due, now.Add(t.gap))
-	}
-}
-
-// runTrains judges the last train, and sends the next if one is needed.
+// runTrains judges the last train, and sends the next if that proved much more than the one before.
 func (s *Scheduler) runTrains(now mono.Time) {
 	t, l := &s.trains, &s.uplink
-	l.prove()
-	gained := l.proven > daring*t.before
-	if t.before, t.due = l.proven, mono.Never; gained {
-		t.fruitless = 0
-	}
-	if t.queue.closed || s.metered || l.proven >= t.wanted {
+	answered := t.before >= 0 && (l.proofs.count >= t.proofs+2 || l.cutAt > t.sentAt)
+	if t.due = mono.Never; t.queue.closed || s.metered || l.proven >= t.wanted {
+		t.before, t.tries = -1, 0
 		return
 	}
-	if l.knee > 0 && now.Sub(l.cutAt) < t.gap || t.fruitless >= witnesses {
-		t.rest(now, s.usage.live.rate(s.usage.epoch) >= trifle || l.proven == 0)
+	if answered && (l.proven < daring*t.before || l.cutAt > t.sentAt) || t.tries > witnesses {
+		t.before, t.tries, t.restUntil, t.gap = -1, 0, now.Add(t.gap), min(2*t.gap, rarestRetrain)
+		if t.turn += batch; s.usage.live.rate(s.usage.epoch) >= trifle || l.proven == 0 {
+			s.retrainLater(now)
+		}
 		return
 	}
 	peers := slices.DeleteFunc(slices.Clone(t.queue.wire.Peers()), func(p *mesh.Peer) bool { return p.Relayed })
+	if t.tries++; answered {
+		t.tries = 1
+	}
 	if len(peers) == 0 {
 		t.due = now.Add(firstRetrain)
 		return
 	}
 	turn := t.turn % len(peers)
-	t.send(now, slices.Concat(peers[turn:], peers[:turn]), max(firstTrain, int(min(l.proven, t.wanted)*trainTime.Seconds())))
-}
-
-// rest ends a series of trains. A busy node tries another later, and a quiet one after its next cut.
-func (t *trains) rest(now mono.Time, busy bool) {
-	if t.turn += batch; busy {
-		t.due, t.gap, t.fruitless = now.Add(t.gap), min(2*t.gap, rarestRetrain), witnesses-1
+	t.before, t.proofs, t.sentAt = -1, l.proofs.count, now
+	if t.send(now, slices.Concat(peers[turn:], peers[:turn]), max(firstTrain, int(min(l.proven, t.wanted)*trainTime.Seconds()))) {
+		t.before = l.proven
 	}
 }
 
 // send sends one train, or only its stamps while their links have too few samples to compare with.
-func (t *trains) send(now mono.Time, peers []*mesh.Peer, bytes int) {
+func (t *trains) send(now mono.Time, peers []*mesh.Peer, bytes int) (padded bool) {
 	// Padding would delay a stamp on its neighbour's downlink too, so the two go to different ones where they can.
-	stamped, padded := peers[:min(batch, max(len(peers)*2/3, min(len(peers), witnesses)))], peers
+	stamped, others := peers[:min(batch, max(len(peers)*2/3, min(len(peers), witnesses)))], peers
 	if len(peers) >= len(stamped)+witnesses {
-		padded = peers[len(stamped):]
+		others = peers[len(stamped):]
 	}
 	wire, calibrated, timeout := t.queue.wire, 0, time.Duration(0)
 	for _, p := range stamped {
@@ -94,13 +94,14 @@ func (t *trains) send(now mono.Time, peers []*mesh.Peer, bytes int) {
 			calibrated++
 		}
 	}
-	if t.fruitless++; 4*calibrated >= 3*len(stamped) || t.fruitless == witnesses {
-		for i := range min(bytes, trainPerLink*len(padded)) / mesh.MaxPayload {
-			wire.Pad(now, padded[i%len(padded)], mesh.MaxPayload)
+	if padded = 4*calibrated >= 3*len(stamped) || t.tries >= witnesses; padded {
+		for i := range min(bytes, trainPerLink*len(others)) / mesh.MaxPayload {
+			wire.Pad(now, others[i%len(others)], mesh.MaxPayload)
 		}
 	}
 	for i := range max(len(stamped), witnesses) {
 		wire.Pad(now, stamped[i%len(stamped)], 0)
 	}
 	t.due = now.Add(timeout + 3*trainTime)
+	return padded
 }

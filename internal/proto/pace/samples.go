@@ -1,0 +1,81 @@
+package pace
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/net/link"
+)
+
+type sample struct {
+	link.Sample
+	from netip.AddrPort
+	// rate is the delivery rate that it shows, and after the odometer's count once it had been sent.
+	rate  float64
+	after uint32
+}
+
+// samples is a run of samples that all waited, in the order in which they were sent.
+type samples []sample
+
+// mostSamples is the longest run that is kept. It tells a queue of 70 ms from jitter of 300.
+const mostSamples = 32
+
+func (run *samples) add(s sample) {
+	if len(*run) == mostSamples {
+		*run = slices.Delete(*run, 1, 2) // the first says for how long the queue has stood
+	}
+	i, _ := slices.BinarySearchFunc(*run, s, func(a, b sample) int { return cmp.Compare(a.Sent, b.Sent) })
+	*run = slices.Insert(*run, i, s)
+}
+
+// standing returns the greatest wait that the latest samples have in common beyond what jitter explains, and those samples.
+func (run samples) standing(j *jitter) (latest samples, standing time.Duration) {
+	least, changes := time.Duration(1<<62), time.Duration(0)
+	for i, s := range slices.Backward(run) {
+		n := len(run) - i
+		if least = min(least, s.Queue); n > 1 {
+			changes += (s.Queue - run[i+1].Queue).Abs()
+		}
+		// Jitter that has only just begun shows in the run itself.
+		if sure := least - luck(max(j.mean, changes/time.Duration(n)), n); n >= witnesses && sure > standing {
+			latest, standing = run[i:], sure
+		}
+	}
+	return latest, standing
+}
+
+// luck returns the delay that all of n samples exceed by jitter alone, once in about ten thousand times. Delays
+// that differ by jitter on average are spread over three times that, and (1 - 9/(n+4))^n is about that rare.
+func luck(jitter time.Duration, n int) time.Duration {
+	return min(3*jitter, 27*jitter/time.Duration(n+4))
+}
+
+// seenBy reports whether the run comes from so many neighbours.
+func (run samples) seenBy(neighbours int) bool {
+	from := make([]netip.AddrPort, 0, witnesses)
+	for _, s := range run {
+		if !slices.Contains(from, s.from) {
+			if from = append(from, s.from); len(from) == neighbours {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (run samples) least() time.Duration {
+	return slices.MinFunc(run, func(a, b sample) int { return cmp.Compare(a.Queue, b.Queue) }).Queue
+}
+
+// rate returns the median of the delivery rates.
+func (run samples) rate() float64 {
+	rates := make([]float64, 0, mostSamples)
+	for _, s := range run {
+		rates = append(rates, s.rate)
+	}
+	slices.Sort(rates)
+	return rates[len(rates)/2]
+}
