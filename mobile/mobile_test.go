@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"kestrel.example/skein"
 	"kestrel.example/skein/internal/nodetest"
 )
 
@@ -67,9 +68,12 @@ func TestErrorsCarryCodes(t *testing.T) {
 	channel := nodetest.Must(node.Create("", ""))
 	second := func(_ any, err error) error { return err }
 	for code, err := range map[string]error{
-		"bad_invite":  second(node.Join("skein1abc", false)),
-		"bad_request": second(node.Create("", "no port")),
-		"too_large":   second(channel.Send("", []byte(strings.Repeat("x", 1<<17)))),
+		"bad_invite":     second(node.Join("skein1abc", false)),
+		"bad_request":    second(node.Create("", "no port")),
+		"not_found":      second(channel.Message(skein.ID{}.String())),
+		"not_synced":     channel.Sync(1),
+		"unknown_answer": second(channel.Post("", nil, skein.ID{Height: 1}.String())),
+		"too_large":      second(channel.Send("", []byte(strings.Repeat("x", 1<<17)))),
 	} {
 		if err == nil || ErrorCode(err.Error()) != code {
 			t.Errorf("got %v, want %s", err, code)

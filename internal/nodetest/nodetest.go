@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"kestrel.example/skein"
+	"kestrel.example/skein/internal/rig"
+	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
 // Loopback keeps a test's packets, and the addresses in its invites, on this machine.
@@ -67,6 +69,11 @@ func Open(t testing.TB, dir string, o skein.Options) *skein.Node {
 	node := Must(skein.Open(dir, o))
 	t.Cleanup(func() { _ = node.Close() })
 	return node
+}
+
+// OpenInMemory opens a node with no real disk, for a test that makes thousands of syncs.
+func OpenInMemory(t testing.TB) *skein.Node {
+	return Open(t, "", rig.With(skein.Options{}, rig.Hooks{FS: memdisk.New()}))
 }
 
 // Found starts a member in a new channel.

@@ -1,220 +1,169 @@
 package httpapi
 
 import (
-	"encoding/base64"
+	"bufio"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
+	"log/slog"
 	"maps"
+	"net"
 	"net/http"
+	"net/http/httptest"
+	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrel.example/skein"
 	. "kestrel.example/skein/internal/nodetest"
 )
 
-func payload(message any) string {
-	return string(Must(base64.StdEncoding.DecodeString(message.(object)["payload"].(string))))
-}
-
-func payloads(page object) string {
-	var texts []string
-	for _, m := range page["messages"].([]any) {
-		texts = append(texts, payload(m))
+// The module apptest checks each request and reply against openapi.json.
+func TestOpenAPIListsEveryRoute(t *testing.T) {
+	var spec struct {
+		Paths map[string]map[string]json.RawMessage
 	}
-	return strings.Join(texts, " ")
-}
-
-func equal(t *testing.T, got, want any) {
-	t.Helper()
-	if got != want {
-		t.Fatalf("got %v, want %v", got, want)
-	}
-}
-
-func TestOpenAPIListsEveryRouteAndEachNeedsTheToken(t *testing.T) {
-	t.Parallel()
-	ann := Found(t)
-	c := serve(t, ann.Node)
+	Check(json.Unmarshal(Must(files.ReadFile("openapi.json")), &spec))
 	var described []string
-	for path, item := range spec().Paths.Map() {
-		for method, operation := range item.Operations() {
-			if operation.Security != nil { // it needs no token
-				continue
-			}
-			described = append(described, method+" "+path)
-			line := strings.NewReplacer("{channel}", ann.ID().String(), "{id}", "1").Replace(method + " " + path)
-			for _, header := range []string{"", "Bearer ", "Bearer " + testToken + "x", "Basic " + testToken} {
-				equal(t, c.want(401, line, "", "Authorization", header)["code"], "unauthorized")
+	for path, item := range spec.Paths {
+		for method := range item {
+			if method != "parameters" {
+				described = append(described, strings.ToUpper(method)+" "+path)
 			}
 		}
 	}
-	slices.Sort(described)
-	if served := slices.Sorted(maps.Keys((&server{node: ann.Node}).routes())); !slices.Equal(served, described) {
+	served := slices.AppendSeq([]string{"GET /healthz"}, maps.Keys((&server{node: Found(t).Node}).routes()))
+	slices.Sort(served)
+	if slices.Sort(described); !slices.Equal(served, described) {
 		t.Fatalf("served %q\ndescribed %q", served, described)
 	}
 }
 
-func TestTwoNodesTalk(t *testing.T) {
-	t.Parallel()
-	ann, bob := serve(t, Open(t, t.TempDir(), skein.Options{})), serve(t, Open(t, t.TempDir(), skein.Options{}))
-	channel := "/v1/channels/" + ann.want(201, "POST /v1/channels", `{"name": "lunch", "retain_seconds": 3600}`)["id"].(string)
-	sent := ann.want(200, "POST "+channel+"/messages", "a\x00\xff", "Idempotency-Key", "k")
-	equal(t, sent["state"], "saved")
-	equal(t, ann.want(200, "POST "+channel+"/messages", "a\x00\xff", "Idempotency-Key", "k")["id"], sent["id"])
-	state := fmt.Sprint("GET ", channel, "/messages/", sent["id"])
-	equal(t, ann.want(200, state+"?wait=0.01", "")["state"], "saved")
-
-	invite := ann.want(200, "GET "+channel+"/invite", "")["invite"].(string)
-	joined := bob.want(200, "POST /v1/join", fmt.Sprintf(`{"invite": %q}`, "Here: "+invite[:30]+"\n  "+invite[30:]))
-	equal(t, joined["name"], "lunch")
-	got := bob.follow(channel + "/stream")()
-	equal(t, payload(got.data), "a\x00\xff")
-	equal(t, got.data["author"], ann.want(200, "GET /v1/node", "")["key"])
-	equal(t, got.data["id"], sent["id"])
-	equal(t, ann.want(200, state+"?wait=60", "")["state"], "confirmed")
-
-	described := ann.want(200, "GET "+channel, "")
-	equal(t, described["retain_seconds"], 3600.0)
-	equal(t, len(described["neighbours"].([]any)), 1)
-	metrics := bob.want(200, "GET /metrics?by=channel", "")["text"].(string)
-	equal(t, strings.Contains(metrics, fmt.Sprintf("skein_delivered_total{channel=%q} 1\n", joined["id"])), true)
-
-	bob.want(204, "DELETE "+channel, "")
-	bob.want(404, "GET "+channel, "")
-	equal(t, len(bob.want(200, "GET /v1/channels", "")["channels"].([]any)), 0)
+// rawClient talks to a server without a client's good manners.
+type rawClient struct {
+	t       *testing.T
+	address string
+	// ended gets a value for each request that the handler has finished with.
+	ended chan struct{}
 }
 
-func TestStreamResumesExactly(t *testing.T) {
-	t.Parallel()
-	ann := Found(t)
-	c, stream := serve(t, ann.Node), pathOf(ann)+"/stream"
-	ann.Say("a", "b", "c")
-	next := c.follow(stream)
-	a, b := next(), next()
-	equal(t, b.id, b.data["position"])
-	equal(t, payload(c.follow(stream+"?after="+a.id)().data), "b")
-
-	next = c.follow(stream+"?after="+a.id, "Last-Event-ID", b.id)
-	equal(t, payload(next().data), "c")
-	ann.Say("live")
-	equal(t, payload(next().data), "live")
-	ann.Stop()
-	last := next()
-	equal(t, last.name, "error")
-	equal(t, last.data["code"], "closed")
+func (l limits) serve(t *testing.T, m *Member) rawClient {
+	api, server, ended := New(m.Node, "sesame", slog.New(slog.DiscardHandler)), httptest.NewUnstartedServer(nil), make(chan struct{}, 1000)
+	server.Config = l.server(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		defer func() { ended <- struct{}{} }()
+		api.ServeHTTP(w, r)
+	}))
+	server.Start()
+	t.Cleanup(server.Close)
+	return rawClient{t, server.Listener.Addr().String(), ended}
 }
 
-func TestPages(t *testing.T) {
-	t.Parallel()
-	ann := Found(t)
-	c, get := serve(t, ann.Node), "GET "+pathOf(ann)+"/messages"
-	equal(t, payloads(c.want(200, get+"?before=end", "")), "")
-	ann.Say("a", "b", "c", "d", "e")
-	third := ann.Hear(5)[2].Position.String()
-	for query, want := range map[string]string{
-		"":                             "a b c d e",
-		"?after=&limit=2":              "a b",
-		"?after=" + third:              "d e",
-		"?before=" + third:             "a b",
-		"?limit=1&before=" + third:     "b",
-		"?before=end&limit=2":          "d e",
-		"?after=" + ann.End().String(): "",
+func (c rawClient) write(text string) net.Conn {
+	conn := Must(net.Dial("tcp", c.address))
+	c.t.Cleanup(func() { conn.Close() })
+	deadline, _ := Context(c.t).Deadline()
+	Check(conn.SetDeadline(deadline))
+	Must(io.WriteString(conn, text))
+	return conn
+}
+
+func head(method string, m *Member, path string) string {
+	return fmt.Sprintf("%s /v1/channels/%v%s HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer sesame\r\n", method, m.ID(), path)
+}
+
+func heapInUse() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+// It is not parallel, since it weighs the whole process.
+func TestReadersThatStopHoldLittleMemory(t *testing.T) {
+	const each, allowed = 10, 512 << 10
+	ann := WithHistory(t, 240, skein.MaxPayload)
+	c := usual.serve(t, ann)
+	for _, request := range []string{
+		head("GET", ann, "/messages?limit=1000") + "\r\n",
+		head("GET", ann, "/messages?limit=1000&before=end") + "\r\n",
+		head("GET", ann, "/stream") + "\r\n",
+		"POST /v1/stream HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer sesame\r\n\r\n",
 	} {
-		equal(t, payloads(c.want(200, get+query, "")), want)
-	}
-}
-
-func TestErrorsNameTheirCause(t *testing.T) {
-	t.Parallel()
-	node := Open(t, t.TempDir(), skein.Options{OutboxLimit: 1})
-	joined := Must(node.Create("small"))
-	c, channel, other := serve(t, node), "/v1/channels/"+joined.ID().String(), Found(t)
-	other.Say("elsewhere")
-	foreign := other.Hear(1)[0].Position.String()
-	c.want(200, "POST "+channel+"/messages", "fills the outbox")
-	for _, test := range []struct{ line, body, code, mention string }{
-		{"POST " + channel + "/messages", "one too many", "full", "outbox"},
-		{"POST " + channel + "/messages", strings.Repeat("x", skein.MaxPayload+1), "too_large", "65536"},
-		{"POST " + channel + "/messages?key=k", "", "bad_request", "key"},
-		{"POST " + channel + "/ephemeral", strings.Repeat("x", skein.MaxEphemeral+1), "too_large", "limit"},
-		{"GET " + channel + "/stream?after=" + foreign, "", "stale_position", "position"},
-		{"GET " + channel + "/messages?before=" + foreign, "", "stale_position", "position"},
-		{"GET " + channel + "/stream?after=7", "", "bad_request", "position"},
-		{"GET " + channel + "/stream?aftr=1", "", "bad_request", "aftr"},
-		{"GET " + channel + "/messages?limit=0", "", "bad_request", "limit"},
-		{"GET " + channel + "/messages?after=&before=end", "", "bad_request", "both"},
-		{"GET " + channel + "/messages/7", "", "bad_request", "message ID"},
-		{"GET " + channel + "/messages/" + skein.ID{}.String() + "?wait=NaN", "", "bad_request", "seconds"},
-		{"GET " + pathOf(other), "", "not_found", "not in channel"},
-		{"GET /v1/channels/lunch", "", "not_found", "channel ID"},
-		{"POST /v1/channels", `{"title": "x"}`, "bad_request", "title"},
-		{"POST /v1/channels", "\ufeff" + `{"name": "x"}}`, "bad_request", "goes on"},
-		{"POST /v1/channels", `{"introducers": [""]}`, "bad_invite", "lacks its host"},
-		{"POST /v1/channels", `{"retain_bytes": -1}`, "bad_request", "negative"},
-		{"POST /v1/channels", `{"introducers": ["0.0.0.0:1"]}`, "bad_invite", "0.0.0.0"},
-		{"POST /v1/join", fmt.Sprintf(`{"invite": %q}`, other.Invite().String()[:40]), "bad_invite", "cut short"},
-		{"PUT /v1/node/metered", `{}`, "bad_request", "metered"},
-	} {
-		reply := c.want(statusOfCode[test.code], test.line, test.body)
-		if reply["code"] != test.code || !strings.Contains(reply["error"].(string), test.mention) {
-			t.Errorf("%s: got %v", test.line, reply)
+		stall := func() { Must(io.CopyN(io.Discard, c.write(request), 100<<10)) }
+		stall() // it fills the store's cache
+		before := heapInUse()
+		for range each {
+			stall()
+		}
+		if held := (heapInUse() - before) / each; held > allowed {
+			t.Errorf("each reader holds %d bytes: %.60s", held, request)
 		}
 	}
 }
 
-func TestTrimmedSaysWhereToGoOn(t *testing.T) {
+func TestClientsThatStopAreCutOff(t *testing.T) {
 	t.Parallel()
-	ann := Found(t)
-	bob := Join(t, ann.Invite(), skein.Retain(256<<10, 0))
-	ann.Say(slices.Repeat([]string{strings.Repeat("x", 16<<10)}, 80)...)
-	Eventually(t, "a trim", func() bool { return bob.End().Index == 80 && bob.Start().Index > 0 })
-	start := Must(skein.ParsePosition(serve(t, bob.Node).want(410, "GET "+pathOf(bob)+"/stream", "")["start"].(string)))
-	equal(t, start.Index > 0 && start.Index <= bob.Start().Index, true)
+	const brief = 100 * time.Millisecond
+	ann := WithHistory(t, 240, skein.MaxPayload)
+	c := limits{header: brief, request: brief, write: brief, idle: brief, connections: 10}.serve(t, ann)
+	for name, request := range map[string]string{
+		"half a head":    head("GET", ann, ""),
+		"half a body":    head("POST", ann, "/messages") + "Content-Length: 100\r\n\r\ncut",
+		"no next":        head("GET", ann, "") + "\r\n",
+		"an unread page": head("GET", ann, "/messages?limit=1000") + "\r\n",
+		"unread events":  head("GET", ann, "/stream") + "\r\n",
+	} {
+		conn := c.write(request)
+		if name != "half a head" {
+			select {
+			case <-c.ended:
+			case <-Context(t).Done():
+				t.Fatalf("%s: the request never ended", name)
+			}
+		}
+		if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Fatalf("%s: the connection stayed open", name)
+		}
+	}
+	if ann.Status().Outbox > 0 {
+		t.Fatal("half a body was sent as a message")
+	}
 }
 
-func TestMissingAndEphemeralAreEvents(t *testing.T) {
+func TestQuietStreamOutlastsTheTimeouts(t *testing.T) {
 	t.Parallel()
-	gap := NewGap(t)
-	reader := Join(t, gap.Invite)
-	c := serve(t, reader.Node)
-	next := c.follow(pathOf(reader) + "/events")
-	for fmt.Sprint(next().data["missing"]) != fmt.Sprint([]skein.ID{gap.Lost}) {
+	ann, short := Found(t), usual
+	short.request, short.write, short.idle = time.Second, time.Second, time.Second
+	lines := bufio.NewReader(short.serve(t, ann).write(head("GET", ann, "/stream") + "\r\n"))
+	time.Sleep(2 * short.request)
+	for id := ann.Say("late").String(); !strings.Contains(Must(lines.ReadString('\n')), id); {
 	}
-	equal(t, payloads(c.want(200, "GET "+pathOf(reader)+"/blocked", "")), BlockedText)
-	gap.Holder.Restart()
-	for len(next().data["missing"].([]any)) > 0 {
-	}
-
-	Eventually(t, "a link", func() bool { return len(gap.Holder.Status().Neighbours) > 0 })
-	serve(t, gap.Holder.Node).want(204, "POST "+pathOf(reader)+"/ephemeral", "typing")
-	e := next()
-	for e.name != "ephemeral" {
-		e = next()
-	}
-	equal(t, payload(e.data), "typing")
-	equal(t, e.data["from"], gap.Holder.Node.Key().String())
 }
 
-func TestPhoneModes(t *testing.T) {
+func TestOneConnectionTooManyIsRefused(t *testing.T) {
 	t.Parallel()
-	ann := Found(t)
-	bob := Join(t, ann.Invite())
-	c := serve(t, bob.Node)
-	linked := func() bool { return len(bob.Status().Neighbours) > 0 }
-	Eventually(t, "a link", linked)
-	c.want(204, "PUT /v1/node/metered", `{"metered": true}`)
-	c.want(204, "POST /v1/node/sleep", "")
-	node := c.want(200, "GET /v1/node", "")
-	equal(t, fmt.Sprint(node["metered"], node["asleep"], linked()), "true true false")
-	c.want(204, "POST /v1/node/wake", "")
-	c.want(204, "POST /v1/node/network-changed", "")
-	Eventually(t, "a link again", linked)
-}
-
-func TestOpenAPINeedsNoToken(t *testing.T) {
-	t.Parallel()
-	response := Must(http.Get(serve(t, Found(t).Node).url + "/openapi.json"))
-	Check(response.Body.Close())
-	equal(t, response.StatusCode, http.StatusOK)
+	ann, few := Found(t), usual
+	few.connections = 1
+	c := few.serve(t, ann)
+	status := func(conn net.Conn) int {
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		if err != nil {
+			return 0
+		}
+		return response.StatusCode
+	}
+	first := c.write(head("GET", ann, "") + "\r\n")
+	if got := [2]int{status(first), status(c.write(""))}; got != [2]int{200, 429} {
+		t.Fatalf("got %d", got)
+	}
+	first.Close()
+	Eventually(t, "room", func() bool {
+		conn := c.write(head("GET", ann, "") + "\r\n")
+		defer conn.Close()
+		return status(conn) == 200
+	})
 }

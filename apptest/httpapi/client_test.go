@@ -1,4 +1,4 @@
-package httpapi
+package httpapi_test
 
 import (
 	"bufio"
@@ -18,13 +18,17 @@ import (
 	"github.com/getkin/kin-openapi/routers/legacy"
 
 	"kestrel.example/skein"
+	"kestrel.example/skein/internal/app/httpapi"
 	. "kestrel.example/skein/internal/nodetest"
 )
 
 const testToken = "sesame"
 
+// A backup is checked as a file of bytes.
+func init() { openapi3filter.RegisterBodyDecoder("application/x-tar", openapi3filter.FileBodyDecoder) }
+
 var spec = sync.OnceValue(func() *openapi3.T {
-	return Must(openapi3.NewLoader().LoadFromData(Must(files.ReadFile("openapi.json"))))
+	return Must(openapi3.NewLoader().LoadFromFile("../../internal/app/httpapi/openapi.json"))
 })
 
 // specRouter also validates the file.
@@ -37,7 +41,9 @@ type client struct {
 }
 
 func serve(t testing.TB, node *skein.Node) client {
-	server := httptest.NewServer(New(node, testToken, slog.New(slog.DiscardHandler)))
+	server := httptest.NewUnstartedServer(nil)
+	server.Config = httpapi.NewServer(httpapi.New(node, testToken, slog.New(slog.DiscardHandler)))
+	server.Start()
 	t.Cleanup(func() {
 		server.CloseClientConnections()
 		server.Close()
@@ -103,10 +109,15 @@ type event struct {
 
 // follow opens a stream, and returns the function that reads its next event.
 func (c client) follow(path string, headers ...string) func() event {
-	response := Must(http.DefaultClient.Do(c.request("GET "+path, "", headers...)))
+	return c.events("GET "+path, "", headers...)
+}
+
+// events is follow for any request.
+func (c client) events(line, body string, headers ...string) func() event {
+	response := Must(http.DefaultClient.Do(c.request(line, body, headers...)))
 	c.t.Cleanup(func() { response.Body.Close() })
 	if response.StatusCode != http.StatusOK || response.Header.Get("Content-Type") != "text/event-stream" {
-		c.t.Fatalf("%s: got %s", path, response.Status)
+		c.t.Fatalf("%s: got %s", line, response.Status)
 	}
 	lines := bufio.NewReader(response.Body)
 	return func() (e event) {

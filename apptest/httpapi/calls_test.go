@@ -1,0 +1,126 @@
+package httpapi_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrel.example/skein"
+	. "kestrel.example/skein/internal/nodetest"
+)
+
+func TestLongPagesAreWholeWhateverTheSizes(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	var texts []string
+	for i, size := range slices.Concat(slices.Repeat([]int{1}, 70), slices.Repeat([]int{60_000}, 8), slices.Repeat([]int{1, 9000}, 10)) {
+		texts = append(texts, fmt.Sprint(i, strings.Repeat(".", size)))
+	}
+	ann.Say(texts...)
+	c, get, all := serve(t, ann.Node), "GET "+pathOf(ann)+"/messages", ann.Hear(len(texts))
+	for _, limit := range []int{1, 4, 5, 21, 75, 1000} {
+		for _, at := range []int{0, 69, 73, len(texts) - 1} {
+			for query, want := range map[string][]string{
+				"after=" + all[at].Position.String():  texts[at+1 : min(at+1+limit, len(texts))],
+				"before=" + all[at].Position.String(): texts[max(0, at-limit):at],
+				"before=end":                          texts[max(0, len(texts)-limit):],
+			} {
+				if payloads(c.want(200, fmt.Sprint(get, "?limit=", limit, "&", query), "")) != strings.Join(want, " ") {
+					t.Errorf("limit %d, %s: the page is wrong", limit, query)
+				}
+			}
+		}
+	}
+}
+
+func TestCreatingTwiceWithAKey(t *testing.T) {
+	t.Parallel()
+	c := serve(t, Open(t, t.TempDir(), skein.Options{}))
+	first := c.want(201, "POST /v1/channels", `{"name": "lunch", "retain_bytes": 1000000}`, "Idempotency-Key", `a"b`)
+	again := c.want(201, "POST /v1/channels", `{"name": "lunch", "retain_bytes": 1000000}`, "Idempotency-Key", `"a\"b"`)
+	equal(t, fmt.Sprint(again["id"], again["name"], again["retain_bytes"]), fmt.Sprint(first["id"], "lunch", 1e6))
+	equal(t, c.want(422, "POST /v1/channels", `{"name": "dinner"}`, "Idempotency-Key", `a"b`)["code"], "key_reused")
+}
+
+func TestLeavingShowsUntilDiscarded(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	c := serve(t, ann.Node)
+	ann.Say("unconfirmed")
+	c.want(204, "DELETE "+pathOf(ann), "")
+	c.want(404, "GET "+pathOf(ann), "")
+	equal(t, fmt.Sprint(c.want(200, "GET /v1/node", "")["leaving"]), fmt.Sprintf("[map[id:%v name:test outbox:1]]", ann.ID()))
+	c.want(204, "DELETE "+pathOf(ann)+"?discard=true", "")
+	equal(t, fmt.Sprint(c.want(200, "GET /v1/node", "")["leaving"]), "[]")
+}
+
+func TestOneStreamForTwoThousandChannels(t *testing.T) {
+	t.Parallel()
+	const channels = 2000
+	node := OpenInMemory(t)
+	c, after := serve(t, node), []string{}
+	for i := range channels {
+		channel := Must(node.Create("one of many"))
+		Must(channel.Send(t.Context(), "", fmt.Append(nil, "first ", i)))
+	}
+	next := c.events("POST /v1/stream", "")
+	for range channels {
+		m := next().data
+		after = append(after, fmt.Sprintf("%q: %q", m["channel"], m["position"]))
+	}
+	want := map[string]string{}
+	for i, channel := range node.Channels() {
+		want[channel.ID().String()] = fmt.Sprint("second ", i)
+		Must(channel.Send(t.Context(), "", fmt.Append(nil, "second ", i)))
+	}
+	next = c.events("POST /v1/stream", `{"after": {`+strings.Join(after, ",")+`}}`)
+	for range channels {
+		m := next().data
+		equal(t, payload(m), want[m["channel"].(string)])
+		delete(want, m["channel"].(string))
+	}
+	Check(node.Close())
+	last := next()
+	equal(t, fmt.Sprintln(last.name, last.data["code"], last.data["channel"]), "error closed <nil>\n")
+}
+
+func TestStreamOfAllNamesTheChannelAtFault(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	next := serve(t, ann.Node).events("POST /v1/stream", fmt.Sprintf(`{"after": {"%v": "7.0000000000000007"}}`, ann.ID()))
+	e := next()
+	equal(t, fmt.Sprintln(e.name, e.data["code"], e.data["channel"]), fmt.Sprintln("error stale_position", ann.ID()))
+	Must(Must(ann.Node.Create("other")).Send(t.Context(), "", []byte("goes on")))
+	equal(t, payload(next().data), "goes on")
+}
+
+func TestEventsOfAllChannels(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	bob := Join(t, ann.Invite())
+	next := serve(t, bob.Node).follow("/v1/events")
+	until := func(name string) object {
+		for {
+			if e := next(); e.name == name {
+				return e.data
+			}
+		}
+	}
+	ann.Say("one")
+	for until("status")["messages"] != 1.0 {
+	}
+	Check(ann.SendEphemeral([]byte("typing")))
+	equal(t, until("ephemeral")["channel"], ann.ID().String())
+	Check(bob.Leave())
+	equal(t, until("left")["id"], ann.ID().String())
+}
+
+func TestHealthNeedsNoToken(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	c := serve(t, ann.Node)
+	equal(t, c.want(200, "GET /healthz", "", "Authorization", "")["status"], "ok")
+	ann.Stop()
+	equal(t, c.want(503, "GET /healthz", "", "Authorization", "")["status"], "closed")
+}

@@ -1,0 +1,166 @@
+#!/usr/bin/env python3
+"""A chat client's store: a SQLite inbox for all of a node's channels, with unread counts and drafts.
+
+    inbox.py NODE_FOLDER DATABASE follow                keep the inbox up to date, and send the drafts
+    inbox.py NODE_FOLDER DATABASE unread                print each channel's unread count
+    inbox.py NODE_FOLDER DATABASE read CHANNEL          print a channel's unread messages, and mark them read
+    inbox.py NODE_FOLDER DATABASE say CHANNEL TEXT [ID] save a draft, which may answer a message
+
+Kill it or the node at any moment: each message is stored and counted once, and each draft is sent once.
+If the node's folder is wiped or restored, it reads the channels again and passes over what it has.
+"""
+import base64
+import http.client
+import json
+import sqlite3
+import sys
+import threading
+import time
+import urllib.error
+import urllib.request
+import uuid
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+SCHEMA = """
+PRAGMA journal_mode = WAL;
+-- position is where to read on from. gap is 1 if retention removed messages before they were read.
+CREATE TABLE IF NOT EXISTS channels (id TEXT PRIMARY KEY, position TEXT NOT NULL, gap INTEGER NOT NULL DEFAULT 0);
+CREATE TABLE IF NOT EXISTS messages (
+    seq INTEGER PRIMARY KEY AUTOINCREMENT, channel TEXT NOT NULL, id TEXT NOT NULL, author TEXT NOT NULL,
+    arrived TEXT, payload BLOB NOT NULL, unread INTEGER NOT NULL, UNIQUE (channel, id));
+CREATE INDEX IF NOT EXISTS unread ON messages (channel) WHERE unread;
+-- key is random, since a row's number comes again once the row is deleted.
+CREATE TABLE IF NOT EXISTS drafts (
+    key TEXT PRIMARY KEY, channel TEXT NOT NULL, payload BLOB NOT NULL, answers TEXT NOT NULL, refusal TEXT);
+"""
+RETRY_SECONDS = 0.2
+# The stream carries a comment every 15 s, so a longer silence means that the node is gone.
+SILENCE_SECONDS = 40
+
+Json = dict[str, Any]
+
+
+class Inbox:
+    """One connection to the database. Each thread has its own."""
+
+    def __init__(self, folder: str, database: str) -> None:
+        self.folder = Path(folder)
+        self.db = sqlite3.connect(database, timeout=60)
+        self.db.executescript(SCHEMA)
+
+    def request(self, path: str, body: bytes | None = None, key: str = "") -> http.client.HTTPResponse:
+        headers = {"Authorization": "Bearer " + (self.folder / "token").read_text(), "Idempotency-Key": key}
+        request = urllib.request.Request((self.folder / "url").read_text() + path, body, headers)
+        response: http.client.HTTPResponse = urllib.request.urlopen(request, timeout=SILENCE_SECONDS)
+        return response
+
+    def receive(self) -> None:
+        """Stores what follows the stored positions, until the stream ends."""
+        with self.request("/v1/node") as node:
+            me = json.load(node)["key"]
+        after = dict(self.db.execute("SELECT id, position FROM channels"))
+        with self.request("/v1/stream", json.dumps({"after": after}).encode()) as stream:
+            for line in stream:
+                if not line.startswith(b"data: ") or not line.endswith(b"\n"):
+                    continue  # a comment, an event's name, or the cut end of a stream
+                event = json.loads(line.removeprefix(b"data: "))
+                if "code" not in event:
+                    self.store(event, me)
+                elif not self.recover(event):
+                    return
+
+    def store(self, message: Json, me: str) -> None:
+        channel, author = message["channel"], message["author"]
+        row = (channel, message["id"], author, message.get("arrived"), base64.b64decode(message["payload"]), author != me)
+        with self.db:  # The message, its unread mark and the position are one transaction.
+            # Only a channel that is read again from its start, after a stale position, repeats an ID.
+            self.db.execute("INSERT OR IGNORE INTO messages VALUES (NULL, ?, ?, ?, ?, ?, ?)", row)
+            self.move(channel, message["position"])
+        print(channel, message["id"], flush=True)
+
+    def move(self, channel: str, position: str) -> None:
+        self.db.execute(
+            "INSERT INTO channels (id, position) VALUES (?, ?) ON CONFLICT DO UPDATE SET position = excluded.position",
+            (channel, position))
+
+    def recover(self, problem: Json) -> bool:
+        """Acts on an error in the stream, and returns whether this stream is still of use."""
+        print(problem["error"], file=sys.stderr)
+        with self.db:
+            if problem["code"] == "trimmed":
+                self.move(problem["channel"], problem["start"])
+                self.db.execute("UPDATE channels SET gap = 1 WHERE id = ?", (problem["channel"],))
+                return True
+            if problem["code"] == "stale_position":
+                self.move(problem["channel"], "")
+                return False
+        return "channel" in problem  # one channel's fault must not hold up the others
+
+    def send_drafts(self) -> None:
+        """Sends each channel's drafts in order, up to the first that must wait."""
+        waiting: set[str] = set()
+        drafts = self.db.execute("SELECT key, channel, payload, answers FROM drafts WHERE refusal IS NULL ORDER BY rowid")
+        for key, channel, payload, answers in drafts.fetchall():
+            if channel in waiting:
+                continue
+            try:
+                self.request(f"/v1/channels/{channel}/messages?answers={answers}", payload, key).close()
+                with self.db:  # A crash before this sends the draft again, and its key makes that harmless.
+                    self.db.execute("DELETE FROM drafts WHERE key = ?", (key,))
+            except urllib.error.HTTPError as error:
+                if error.code in (401, 409, 429) or error.code >= 500:  # 409: what it answers has yet to come back
+                    waiting.add(channel)
+                    continue
+                refusal = json.load(error)["error"]
+                print("a draft was refused:", refusal, file=sys.stderr)
+                with self.db:
+                    self.db.execute("UPDATE drafts SET refusal = ? WHERE key = ?", (refusal, key))
+
+    def unread(self) -> None:
+        counts = "SELECT id, (SELECT count(*) FROM messages WHERE channel = c.id AND unread), gap FROM channels c ORDER BY id"
+        for channel, count, gap in self.db.execute(counts):
+            print(channel, count, *["(some messages were removed unread)"] * gap)
+
+    def read(self, channel: str) -> None:
+        unread = "SELECT seq, id, author, payload FROM messages WHERE channel = ? AND unread ORDER BY seq"
+        last = 0
+        for last, message, author, payload in self.db.execute(unread, (channel,)).fetchall():
+            print(message, author[:8], repr(payload.decode(errors="backslashreplace")))
+        with self.db:  # only as far as was shown, since more may have arrived
+            self.db.execute("UPDATE messages SET unread = 0 WHERE channel = ? AND unread AND seq <= ?", (channel, last))
+
+    def say(self, channel: str, text: str, answers: str = "") -> None:
+        with self.db:
+            self.db.execute("INSERT INTO drafts VALUES (?, ?, ?, ?, NULL)", (str(uuid.uuid4()), channel, text.encode(), answers))
+
+
+def repeat(folder: str, database: str, step: Callable[[Inbox], None]) -> None:
+    inbox = Inbox(folder, database)
+    while True:
+        try:
+            step(inbox)
+        except (OSError, http.client.HTTPException) as error:
+            print("trying again:", error, file=sys.stderr)
+        time.sleep(RETRY_SECONDS)
+
+
+def main(arguments: list[str]) -> None:
+    match arguments:
+        case [folder, database, "follow"]:
+            Inbox(folder, database).db.close()  # the tables are made before two threads race to
+            threading.Thread(target=repeat, args=(folder, database, Inbox.send_drafts), daemon=True).start()
+            repeat(folder, database, Inbox.receive)
+        case [folder, database, "unread"]:
+            Inbox(folder, database).unread()
+        case [folder, database, "read", channel]:
+            Inbox(folder, database).read(channel)
+        case [folder, database, "say", channel, text, *answers] if len(answers) <= 1:
+            Inbox(folder, database).say(channel, text, *answers)
+        case _:
+            sys.exit(__doc__)
+
+
+if __name__ == "__main__":
+    main(sys.argv[1:])
