@@ -80,8 +80,7 @@ func TestLeavingSendsWhatWasSavedAcrossRestarts(t *testing.T) {
 		if leaving := bob.Node.Status().Leaving; found || len(bob.Node.Channels()) > 0 || !slices.Equal(leaving, want) {
 			t.Fatalf("found %t, leaving %v", found, leaving)
 		}
-		bob.Stop()
-		bob.Node = Open(t, bob.Dir, skein.Options{})
+		bob.Reopen()
 	}
 	ann.Restart()
 	wantTexts(t, ann.Hear(2), "goodbye", "all")
@@ -133,8 +132,7 @@ func TestPausedChannelIsOffTheNetworkAcrossRestarts(t *testing.T) {
 	t.Parallel()
 	phone, ann, bob, _ := twoChannels(t)
 	Check(phone.Pause())
-	phone.Stop()
-	phone.Node = Open(t, phone.Dir, skein.Options{})
+	phone.Reopen()
 	phone.Channel, _ = phone.Node.Channel(ann.ID())
 	phone.Node.Sleep()
 	phone.Node.Wake()

@@ -2,7 +2,6 @@ package skein
 
 import (
 	"context"
-	"fmt"
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
@@ -29,13 +28,8 @@ func (c *Channel) Send(ctx context.Context, key string, payload []byte, answers 
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		for _, answered := range answers {
-			if c.state(answered) == Unknown {
-				return fmt.Errorf("%w: %v", ErrUnknownAnswer, answered)
-			}
-		}
 		var saved bool
-		if id, saved, err = c.inner.Send(now, key, payload); err == nil && !saved {
+		if id, saved, err = c.inner.Send(now, key, payload, convert(answers, wireID)...); err == nil && !saved {
 			saving = c.saving.of(ID(id))
 		}
 		return err

@@ -45,7 +45,7 @@ var (
 	// ErrKeyReused means that an idempotency key was used before, with another payload or name.
 	ErrKeyReused = errors.New("the idempotency key was used for something else")
 	// ErrUnknownAnswer means that a message was refused because the node lacks one that it answers.
-	ErrUnknownAnswer = errors.New("the message answers one that this node does not have")
+	ErrUnknownAnswer = engine.ErrUnknownAnswer
 	// ErrNotSynced means that the context of a Sync ended first.
 	ErrNotSynced = errors.New("not up to date")
 	// ErrAsleep means that a channel cannot sync, since it is paused or its node sleeps.

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/mono"
 )
@@ -87,9 +88,10 @@ func (c *Channel) status(now mono.Time) Status {
 	s := c.inner.Status()
 	return Status{
 		Neighbours: convert(s.Neighbours, func(n engine.Neighbour) Neighbour { return Neighbour{Key(n.Key), n.Addr, n.RTT, n.Relayed} }),
-		CatchingUp: s.CatchingUp, Behind: s.Behind, Synced: len(s.Neighbours) > 0 && !s.CatchingUp, Paused: c.inner.Settings().Paused,
-		Missing: convert(s.Missing, publicID), Parked: s.Parked, Floor: s.Floor, Skipped: s.Skipped,
-		Outbox: s.Outbox, Stranded: s.Stranded,
+		CatchingUp: s.CatchingUp, Behind: s.Behind, Synced: s.Synced, Paused: c.inner.Settings().Paused,
+		Missing: convert(s.Missing, publicID), Parked: s.Parked, Floor: s.Floor, Skipped: s.Skipped, Gaps: convert(s.Gaps, publicID),
+		OtherVersions: convert(s.OtherVersions, func(o mesh.OtherVersion) OtherVersion { return OtherVersion{o.Addr, int(o.Version)} }),
+		Outbox:        s.Outbox, Stranded: s.Stranded,
 		TopAuthors: c.authors.top(now),
 		Heads:      s.Heads, Busy: s.Busy, Carrying: s.Carrying, Counters: s.Counters,
 	}

@@ -54,22 +54,23 @@ func (n *Node) Sync(ctx context.Context) error {
 	return nil
 }
 
-func (c *Channel) beginSync() (ticket int, err error) {
+func (c *Channel) beginSync() (ticket engine.Ticket, err error) {
 	err = c.with(func(now mono.Time) error {
 		if !c.inner.Awake() {
 			return ErrAsleep
 		}
+		ticket = c.inner.Sync(now)
 		return nil
 	})
 	return ticket, err
 }
 
-func (c *Channel) awaitSync(ctx context.Context, ticket int) error {
+func (c *Channel) awaitSync(ctx context.Context, ticket engine.Ticket) error {
 	for {
 		var changed <-chan struct{}
 		err := c.with(func(mono.Time) error {
 			switch {
-			case false:
+			case c.inner.Synced(ticket):
 			case !c.inner.Awake():
 				return ErrAsleep
 			case ctx.Err() != nil:
@@ -102,5 +103,5 @@ func whyUnsynced(s engine.Status) string {
 // lacks, so that those which wait for them are delivered. They then count in [Status.Skipped], and
 // [Status.Gaps] names them. If nothing is missing it does nothing.
 func (c *Channel) GiveUp() error {
-	return c.with(func(now mono.Time) error { return errors.ErrUnsupported })
+	return c.with(func(now mono.Time) error { return c.inner.GiveUp(now) })
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -60,7 +61,9 @@ type Member struct {
 	*skein.Channel
 	Node *skein.Node
 	Dir  string
-	t    testing.TB
+	// Log holds what its nodes have logged.
+	Log Output
+	t   testing.TB
 }
 
 // Open opens a node until the test ends.
@@ -82,7 +85,7 @@ func Found(t testing.TB) *Member { return Join(t, skein.NewInvite("test")) }
 // Join starts a member of the channel of inv.
 func Join(t testing.TB, inv skein.Invite, options ...skein.JoinOption) *Member {
 	m := &Member{Dir: t.TempDir(), t: t}
-	m.Node = Open(t, m.Dir, skein.Options{})
+	m.Reopen()
 	m.Channel = Must(m.Node.Join(inv, options...))
 	return m
 }
@@ -92,9 +95,23 @@ func (m *Member) Stop() { Check(m.Node.Close()) }
 
 // Restart opens the member's folder again.
 func (m *Member) Restart() {
-	m.Stop()
-	m.Node = Open(m.t, m.Dir, skein.Options{})
+	m.Reopen()
 	m.Channel = m.Node.Channels()[0]
+}
+
+// Reopen is Restart for a member that may be in no channel.
+func (m *Member) Reopen() {
+	if m.Node != nil {
+		m.Stop()
+	}
+	m.Node = Open(m.t, m.Dir, skein.Options{Logger: slog.New(slog.NewTextHandler(&m.Log, nil))})
+}
+
+// Twin returns a stopped member with a copy of the folder of this one, which is stopped too.
+func (m *Member) Twin() *Member {
+	twin := &Member{Dir: m.t.TempDir(), t: m.t}
+	Check(os.CopyFS(twin.Dir, os.DirFS(m.Dir)))
+	return twin
 }
 
 // Say sends each text in turn, as fast as the channel allows, and returns the last one's ID.
