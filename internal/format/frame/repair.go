@@ -2,6 +2,7 @@ package frame
 
 import (
 	"encoding/binary"
+	"time"
 
 	"kestrel.example/skein/internal/format/piece"
 	"kestrel.example/skein/internal/format/wire"
@@ -12,15 +13,15 @@ const (
 	KindPiece   Kind = 1
 	KindHave    Kind = 3
 	KindWant    Kind = 4
-	KindSummary Kind = 5
-	KindList    Kind = 6
-	KindListing Kind = 7
-	KindInside  Kind = 17
+	KindAnswer  Kind = 17
+	KindDecline Kind = 18
+	KindOffer   Kind = 19
+	KindInside  Kind = 20
 )
 
-// Have says that its sender holds a bundle and will serve it.
+// Have says that its sender holds a new bundle and will serve it.
 //
-//	hop | ref
+//	hop | ID
 type Have struct {
 	Hop Hop
 	ID  wire.ID
@@ -44,39 +45,104 @@ const (
 	WantFromEnd
 	// WantHistory marks catch-up, which is served behind live traffic.
 	WantHistory
-	// WantAgain marks history that was asked for before, and holds up what came since. Outside history it
-	// asks for a message even if it is inside a packed bundle.
-	WantAgain
+	// WantAlone asks for a message by itself, even if it travelled inside a packed bundle.
+	WantAlone
 )
 
 // MaxSpare is the most pieces that a Want may ask for beyond those it needs.
 const MaxSpare = 7
 
+// Stamp is the asker's clock in milliseconds, which wraps. An answer echoes it, and so can be timed whichever
+// request it is to.
+type Stamp uint16
+
+func (s Stamp) append(b []byte) []byte { return binary.BigEndian.AppendUint16(b, uint16(s)) }
+
+func readStamp(r *wire.Reader) Stamp { return Stamp(r.Byte())<<8 | Stamp(r.Byte()) }
+
+// MaxWait is the longest time that a frame can name.
+const MaxWait = 30 * time.Second
+
+func appendWait(b []byte, d time.Duration) []byte {
+	return binary.AppendUvarint(b, uint64(min(d, MaxWait).Milliseconds()))
+}
+
+func readWait(r *wire.Reader) time.Duration {
+	return time.Duration(r.Count(int(MaxWait.Milliseconds()))) * time.Millisecond
+}
+
 // Want asks for enough pieces to complete a bundle.
 //
-//	flags[1] | spare | ref | pieces held, as bits: the first 64 | the rest
+//	flags[1] | spare | most[1] | stamp[2] | patience in ms | ID | pieces held
 type Want struct {
 	Flags WantFlags
-	// Spare is how many more pieces to send against loss.
+	// Spare is how many more pieces to send against loss, and Most how many to send in all.
 	Spare int
-	ID    wire.ID
-	Have  piece.Held
+	Most  uint8
+	Stamp Stamp
+	// Patience is how long the answer may wait at the server before the asker turns elsewhere.
+	Patience time.Duration
+	ID       wire.ID
+	Have     piece.Held
 }
 
 // Append appends the frame.
 func (w Want) Append(b []byte) []byte {
-	b = wire.AppendID(append(b, byte(KindWant), byte(w.Flags), byte(w.Spare)), w.ID)
-	return appendHeld(b, w.Have)
+	b = appendWait(w.Stamp.append(append(b, byte(KindWant), byte(w.Flags), byte(w.Spare), w.Most)), w.Patience)
+	return appendHeld(wire.AppendID(b, w.ID), w.Have)
 }
 
 // ReadWant reads the frame after its kind.
 func ReadWant(r *wire.Reader) Want {
-	return Want{WantFlags(r.Byte()), r.Count(MaxSpare), r.ID(), readHeld(r)}
+	return Want{WantFlags(r.Byte()), r.Count(MaxSpare), r.Byte(), readStamp(r), readWait(r), r.ID(), readHeld(r)}
 }
 
-// Inside answers a Want for a message that its sender has in a packed bundle, which the asker needs anyway.
+// AnswerFlags qualify an Answer.
+type AnswerFlags uint8
+
+// AnswerHistory marks the answer to a Want for history.
+const AnswerHistory AnswerFlags = 1
+
+// Answer is one of the pieces that a Want asked for.
 //
-//	ref of the message | ref of the bundle
+//	flags[1] | stamp[2] | pieces in the answer[1] | piece
+type Answer struct {
+	Flags AnswerFlags
+	Stamp Stamp
+	Of    uint8
+	Piece Piece
+}
+
+// Append appends the frame.
+func (a Answer) Append(b []byte) []byte {
+	return a.Piece.appendFields(append(a.Stamp.append(append(b, byte(KindAnswer), byte(a.Flags))), a.Of))
+}
+
+// ReadAnswer reads the frame after its kind.
+func ReadAnswer(r *wire.Reader) Answer {
+	return Answer{AnswerFlags(r.Byte()), readStamp(r), r.Byte(), ReadPiece(r)}
+}
+
+// Decline says that a Want will not be answered.
+//
+//	wait in ms | ID
+type Decline struct {
+	// Wait is how long the answer would have had to wait, or 0 if the sender lacks the bundle.
+	Wait time.Duration
+	ID   wire.ID
+}
+
+// Append appends the frame.
+func (d Decline) Append(b []byte) []byte {
+	return wire.AppendID(appendWait(append(b, byte(KindDecline)), d.Wait), d.ID)
+}
+
+// ReadDecline reads the frame after its kind.
+func ReadDecline(r *wire.Reader) Decline { return Decline{readWait(r), r.ID()} }
+
+// Inside answers a Want for a message with the packed bundle in which its sender delivered it.
+//
+//	ID of the message | ID of the bundle
 type Inside struct{ Message, Bundle wire.ID }
 
 // Append appends the frame.
@@ -87,58 +153,16 @@ func (i Inside) Append(b []byte) []byte {
 // ReadInside reads the frame after its kind.
 func ReadInside(r *wire.Reader) Inside { return Inside{r.ID(), r.ID()} }
 
-// List asks which bundles the receiver has from one ID up to a height.
+// MaxOffer is the most IDs in an Offer.
+const MaxOffer = 32
+
+// Offer names history that its sender has just fetched, and will serve.
 //
-//	from | below
-type List struct {
-	From  wire.ID
-	Below uint64
-}
+//	count, IDs
+type Offer struct{ IDs []wire.ID }
 
 // Append appends the frame.
-func (l List) Append(b []byte) []byte { return l.appendFields(append(b, byte(KindList))) }
+func (o Offer) Append(b []byte) []byte { return wire.AppendIDs(append(b, byte(KindOffer)), o.IDs) }
 
-func (l List) appendFields(b []byte) []byte {
-	return binary.AppendUvarint(wire.AppendID(b, l.From), l.Below)
-}
-
-// ReadList reads the frame after its kind.
-func ReadList(r *wire.Reader) List { return List{r.ID(), r.Height()} }
-
-// MaxListing is the most IDs in a Listing: what fits one packet. A full one may have been cut short.
-const MaxListing = 44
-
-// Listing answers a List, in ascending order.
-//
-//	from | below | count, { rise in height | hash[20] }
-type Listing struct {
-	List List
-	IDs  []wire.ID
-}
-
-// Append appends the frame.
-func (l Listing) Append(b []byte) []byte {
-	b = append(l.List.appendFields(append(b, byte(KindListing))), byte(len(l.IDs)))
-	height := l.List.From.Height
-	for _, ref := range l.IDs {
-		b = wire.AppendID(b, wire.ID{Height: ref.Height - height, Hash: ref.Hash})
-		height = ref.Height
-	}
-	return b
-}
-
-// ReadListing reads the frame after its kind.
-func ReadListing(r *wire.Reader) Listing {
-	l := Listing{List: ReadList(r)}
-	l.IDs = make([]wire.ID, r.Count(MaxListing))
-	last := l.List.From
-	for i := range l.IDs {
-		ref := r.ID()
-		ref.Height += last.Height
-		if ref.Height >= l.List.Below || ref.Compare(last) < 0 {
-			r.Fail()
-		}
-		l.IDs[i], last = ref, ref
-	}
-	return l
-}
+// ReadOffer reads the frame after its kind.
+func ReadOffer(r *wire.Reader) Offer { return Offer{r.IDs(nil, MaxOffer)} }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/piece"
@@ -13,15 +14,22 @@ import (
 
 func init() {
 	pin("01 PIECE", stripe, frame.ReadPiece)
-	pin("11 REF REF", frame.Inside{Message: ref, Bundle: ref}, frame.ReadInside)
+	pin("14 REF REF", frame.Inside{Message: ref, Bundle: ref}, frame.ReadInside)
 	pin("03 0f REF", frame.Have{Hop: frame.FarHop, ID: ref}, frame.ReadHave)
-	pin("04 05 02 REF 0a 00 00", frame.Want{Flags: frame.WantStriped | frame.WantHistory, Spare: 2, ID: ref, Have: piece.Held{0b1010}}, frame.ReadWant)
+	pin("04 05 02 09 0102 64 REF 0a 00 00", frame.Want{
+		Flags: frame.WantStriped | frame.WantHistory, Spare: 2, Most: 9, Stamp: 0x102, Patience: 100 * time.Millisecond, ID: ref, Have: piece.Held{0b1010},
+	}, frame.ReadWant)
+	pin("11 01 0102 03 PIECE", frame.Answer{Flags: frame.AnswerHistory, Stamp: 0x102, Of: 3, Piece: stripe}, frame.ReadAnswer)
+	pin("12 64 REF", frame.Decline{Wait: 100 * time.Millisecond, ID: ref}, frame.ReadDecline)
+	pin("13 02 ID REF", frame.Offer{IDs: []wire.ID{id, ref}}, frame.ReadOffer)
 	pin("05 01 07 02 0000000000000009 00000003 01 ID",
 		&frame.Summary{Flags: frame.SummaryAsks, Top: 7, Floor: 2, Digest: 9, Notice: 3, Heads: []wire.ID{id}},
 		func(r *wire.Reader) *frame.Summary { return new(frame.ReadSummary(r, nil)) })
-	pin("06 REF b002", frame.List{From: ref, Below: 304}, frame.ReadList)
-	pin("07 REF b002 02 00 HASH 03 HASH",
-		frame.Listing{List: frame.List{From: ref, Below: 304}, IDs: []wire.ID{ref, {Height: 303, Hash: ref.Hash}}}, frame.ReadListing)
+	span := frame.Span{From: id, To: wire.ID{Height: 304}}
+	pin("06 07 02 02 0501aa b00200 00 0501aa b00200 03 0000000000000009",
+		frame.Compare{Serial: 7, Pages: 2, Ranges: []frame.Range{{Span: span}, {Span: span, Count: 3, Sum: 9}}}, frame.ReadCompare)
+	pin("07 07 02 0501aa b00200 02 a702 HASH 03 HASH",
+		frame.Verdict{Serial: 7, Flags: frame.VerdictLast, Span: span, IDs: []wire.ID{ref, {Height: 303, Hash: ref.Hash}}}, frame.ReadVerdict)
 }
 
 func TestMalformedRepairFrames(t *testing.T) {
@@ -29,14 +37,23 @@ func TestMalformedRepairFrames(t *testing.T) {
 		"piece of nothing":          "01 REF 00 00",
 		"index past the last piece": "01 REF 1f 10 dead",
 		"hop past the last":         "03 10 REF",
-		"listing above its range":   "07 REF b002 01 04 HASH",
-		"listing below its range":   "07 REF b002 01 00" + strings.Repeat("00", wire.HashSize),
-		"too many spare pieces":     "04 00 08 REF 00 00",
+		"listing above its range":   "07 00 00 ac0200 b00200 01 04 HASH",
+		"listing below its range":   "07 00 00 0501aa b00200 01 00" + strings.Repeat("00", wire.HashSize),
+		"too many spare pieces":     "04 00 08 09 0000 01 REF 00 00 00",
+		"empty span":                "07 00 00 b00200 b00200 00",
 	})
 }
 
 func TestLargestRepairFramesFitAPacket(t *testing.T) {
+	long := wire.ID{Height: high.Height, Hash: [wire.HashSize]byte{wire.HashSize - 1: 1}}
+	widest, rising := frame.Span{From: long, To: long}, make([]wire.ID, frame.PageSize)
+	for i := range rising {
+		rising[i].Height = 2*high.Height + uint64(i)*frame.MaxRise
+	}
 	expectFit(t, mesh.MaxPayload,
 		&frame.Summary{Top: high.Height, Floor: high.Height, Heads: slices.Repeat([]wire.ID{high}, frame.MaxSummaryHeads)},
-		frame.Listing{List: frame.List{From: high, Below: high.Height + 1}, IDs: slices.Repeat([]wire.ID{high}, frame.MaxListing)})
+		frame.Offer{IDs: slices.Repeat([]wire.ID{high}, frame.MaxOffer)},
+		frame.Answer{Piece: largest},
+		frame.Compare{Ranges: slices.Repeat([]frame.Range{{Span: widest, Count: frame.MaxCount}}, frame.MaxRanges)},
+		frame.Verdict{Span: widest, IDs: rising})
 }

@@ -6,6 +6,9 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 )
 
+// KindSummary is the frame that says how far a member has come.
+const KindSummary Kind = 5
+
 // SummaryFlags qualify a Summary.
 type SummaryFlags uint8
 

@@ -1,9 +1,12 @@
 // Package causal applies the delivery rule: a bundle enters the log only after all that it cites.
-// Until then it is parked.
+// Until then it is parked, as its bytes, in one bounded buffer.
 package causal
 
 import (
+	"slices"
+
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/mono"
 )
 
 // Log is where delivered bundles go.
@@ -14,66 +17,142 @@ type Log interface {
 	Append(b *wire.Bundle) error
 }
 
-// Observer hears what a Graph does. It must not call Add or Retry.
-type Observer interface {
-	// Delivered follows each Append that succeeded.
-	Delivered(b *wire.Bundle)
-	// Needed says that a parked bundle waits for id, which is neither delivered nor parked. It says so
-	// again when the highest cite of that bundle is delivered.
-	Needed(id wire.ID)
-	// Evicted says that a parked bundle was dropped for want of room, or abandoned.
-	Evicted(b *wire.Bundle)
-}
-
 // Source is the account that a parked bundle is charged to: the slot of the link that it came on.
 type Source int
 
-// maxFailures is how many refusals in a row end a Retry, since a full disk refuses every bundle.
-const maxFailures = 4
+// Own is the source of the bundles that this member makes.
+const Own Source = -1
 
-const uncounted = -1
+// Origin says how a bundle came.
+type Origin struct {
+	Source Source
+	// History is true if a catch-up fetched it.
+	History bool
+	// Until, unless zero, keeps it parked until Release is called with that time, or an urgent bundle needs it.
+	Until mono.Time
+	// Urgent frees all that it depends on from their Until.
+	Urgent bool
+}
+
+// Gap is a cite that is neither delivered nor parked, and the bundle that waits for it.
+type Gap struct {
+	ID, Of wire.ID
+	Source Source
+}
 
 // Graph parks bundles and delivers them in causal order.
 type Graph struct {
-	log      Log
-	observer Observer
-	limit    int
+	// Opened holds the gaps that have opened since the caller last emptied it.
+	Opened []Gap
+	// Evicted counts the bundles that were dropped for want of room.
+	Evicted uint64
+
+	log     Log
+	codec   wire.Codec
+	channel wire.ChannelID
 
 	parked   map[wire.ID]*parked
 	waiting  map[wire.ID][]*parked // by what they wait for
-	ready    []*parked             // lacking nothing, oldest first; they stay while the log fails
-	surfaced []*parked             // their highest cite has just been delivered, and others not
-	accounts []account
-	cost     int
-	messages int // or uncounted
+	ready    []*parked             // to be looked at again, oldest first; they stay while the log fails
+	held     []*parked             // lacking nothing, and waiting for their Until
+	due      mono.Time             // the least Until in held
+	released mono.Time             // the argument of a running Release
+	buffer
 }
 
-// New returns a graph whose parked bundles take at most about limit bytes of memory.
-func New(log Log, observer Observer, limit int) *Graph {
-	return &Graph{log: log, observer: observer, limit: limit}
+// New returns an empty graph.
+func New(log Log, codec wire.Codec, channel wire.ChannelID) *Graph {
+	return &Graph{log: log, codec: codec, channel: channel, due: mono.Never, buffer: buffer{limit: 1}}
 }
 
 // Add delivers a verified bundle and all that waited for it, or parks it. An error is the log's: the
 // bundles stay parked until Retry.
-func (g *Graph) Add(b *wire.Bundle, from Source) error {
+func (g *Graph) Add(b *wire.Bundle, origin Origin) error {
 	if g.log.Has(b.ID) || g.parked[b.ID] != nil {
 		return nil
 	}
-	var lacks []wire.ID
-	for _, id := range b.Cites {
-		if !g.log.Has(id) {
-			lacks = append(lacks, id)
-		}
-	}
-	if lacks == nil && g.Deliver(b) == nil {
+	origin.Urgent = origin.Urgent || slices.ContainsFunc(g.waiting[b.ID], func(p *parked) bool { return p.Urgent })
+	lacks := g.lacking(b)
+	if lacks == nil && !origin.delayed() && g.Deliver(b) == nil {
 		return g.Retry()
 	}
-	g.park(b, from, lacks)
+	if p := g.park(b, origin); lacks == nil {
+		g.ready = append(g.ready, p)
+	} else {
+		g.watch(p, lacks)
+	}
 	err := g.Retry()
-	for g.cost > g.limit {
-		g.evict()
+	for g.all.load() > g.limit {
+		g.drop(g.victim())
+		g.Evicted++
 	}
 	return err
+}
+
+func (o Origin) delayed() bool { return o.Until != 0 && !o.Urgent }
+
+// lacking returns the highest few cites of b that the log lacks. Its other cites count only once its parents
+// are delivered, because they usually lie inside the parents' ancestors.
+func (g *Graph) lacking(b *wire.Bundle) (lacks []wire.ID) {
+	for _, cites := range [...][]wire.ID{b.Parents, b.Cites} {
+		for _, id := range slices.Backward(cites) {
+			if len(lacks) < maxWatched && !g.log.Has(id) {
+				lacks = append(lacks, id)
+			}
+		}
+		if lacks != nil || len(b.Parents) == len(b.Cites) {
+			break
+		}
+	}
+	return lacks
+}
+
+func (g *Graph) watch(p *parked, lacks []wire.ID) {
+	p.watched, p.lacks = lacks, len(lacks)
+	for _, id := range lacks {
+		if g.waiting[id] = append(g.waiting[id], p); g.parked[id] == nil {
+			g.Opened = append(g.Opened, Gap{id, p.ID, p.Source})
+		}
+	}
+	if p.Urgent {
+		g.hasten(p)
+	}
+}
+
+// hasten makes urgent all the parked bundles that p waits for, however indirectly.
+func (g *Graph) hasten(p *parked) {
+	for stack := []*parked{p}; len(stack) > 0; {
+		p, stack = stack[len(stack)-1], stack[:len(stack)-1]
+		for _, id := range p.watched {
+			if cited := g.parked[id]; cited != nil && !cited.Urgent {
+				cited.Urgent, stack = true, append(stack, cited)
+			}
+		}
+	}
+	g.free(0)
+}
+
+// Deadline returns the least Until of the bundles that wait for nothing else.
+func (g *Graph) Deadline() mono.Time { return g.due }
+
+// Release delivers the bundles that were kept parked until now or earlier.
+func (g *Graph) Release(now mono.Time) error {
+	g.released = now
+	defer func() { g.released = 0 }()
+	g.free(now)
+	return g.Retry()
+}
+
+func (g *Graph) free(now mono.Time) {
+	g.due = mono.Never
+	g.held = slices.DeleteFunc(g.held, func(p *parked) bool {
+		if p.Urgent || p.Until <= now {
+			g.ready = append(g.ready, p)
+			return true
+		}
+		g.due = min(g.due, p.Until)
+		return false
+	})
 }
 
 // Retry delivers the parked bundles that lack nothing. The log may refuse one and take the next, so
@@ -82,27 +161,50 @@ func (g *Graph) Retry() (err error) {
 	for failures := 0; failures < min(len(g.ready), maxFailures); {
 		p := g.ready[0]
 		g.ready[0], g.ready = nil, g.ready[1:]
-		if !g.log.Has(p.bundle.ID) {
-			if refusal := g.Deliver(p.bundle); refusal != nil {
-				g.ready, err = append(g.ready, p), refusal
-				failures++
-				continue
-			}
+		if refusal := g.advance(p); refusal != nil {
+			g.ready, err = append(g.ready, p), refusal
+			failures++
+		} else {
+			failures = 0
 		}
-		g.unpark(p)
-		failures = 0
 	}
-	if g.remind(); len(g.ready) == 0 {
+	if len(g.ready) == 0 {
 		return nil
 	}
 	return err
 }
 
-// Recheck releases what waits for IDs that the log now counts as delivered, as after its floor rose.
+// advance delivers p, whose watched cites have come, or finds what else it waits for.
+func (g *Graph) advance(p *parked) error {
+	if g.log.Has(p.ID) {
+		g.unpark(p)
+		return nil
+	}
+	b := g.parse(p)
+	switch lacks := g.lacking(b); {
+	case lacks != nil:
+		g.watch(p, lacks)
+	case p.delayed() && p.Until > g.released:
+		g.held, g.due = append(g.held, p), min(g.due, p.Until)
+	default:
+		if err := g.Deliver(b); err != nil {
+			return err
+		}
+		g.unpark(p)
+	}
+	return nil
+}
+
+func (g *Graph) parse(p *parked) *wire.Bundle {
+	b, _ := g.codec.Parse(g.channel, p.raw) // these bytes have parsed before
+	return b
+}
+
+// Recheck releases what waits for IDs that the log has come to count as delivered without an Append.
 func (g *Graph) Recheck() error {
 	for _, id := range g.Gaps() {
 		if g.log.Has(id) {
-			g.release(id)
+			g.resolve(id)
 		}
 	}
 	return g.Retry()
@@ -115,16 +217,15 @@ func (g *Graph) Deliver(b *wire.Bundle) error {
 		return err
 	}
 	if len(g.waiting) > 0 {
-		g.release(b.ID)
-		for i := range b.Messages {
-			g.release(b.Messages[i].ID)
+		g.resolve(b.ID)
+		for _, id := range b.Contents.Messages {
+			g.resolve(id)
 		}
 	}
-	g.observer.Delivered(b)
 	return nil
 }
 
-func (g *Graph) release(id wire.ID) {
+func (g *Graph) resolve(id wire.ID) {
 	waiters, ok := g.waiting[id]
 	if !ok {
 		return
@@ -133,8 +234,6 @@ func (g *Graph) release(id wire.ID) {
 	for _, p := range waiters {
 		if p.lacks--; p.lacks == 0 {
 			g.ready = append(g.ready, p)
-		} else if id == highest(p.bundle) {
-			g.surfaced = append(g.surfaced, p)
 		}
 	}
 }

@@ -3,12 +3,15 @@ package causal_test
 import (
 	"crypto/ed25519"
 	"errors"
+	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/causal"
+	"kestrel.example/skein/internal/proto/mono"
 )
 
 var (
@@ -30,7 +33,8 @@ type member struct {
 
 func newMember(t *testing.T, limit int) *member {
 	m := &member{T: t, has: map[wire.ID]bool{}, needed: map[wire.ID]bool{}, held: map[wire.ID]*wire.Bundle{}}
-	m.graph = causal.New(m, m, limit)
+	m.graph = causal.New(m, wire.Direct{}, wire.ChannelID{})
+	m.graph.Shrink(limit)
 	return m
 }
 
@@ -54,36 +58,50 @@ func (m *member) Append(b *wire.Bundle) error {
 	for i := range b.Messages {
 		m.has[b.Messages[i].ID] = true
 	}
+	delete(m.held, b.ID)
 	return nil
 }
 
-func (m *member) Delivered(b *wire.Bundle) { delete(m.held, b.ID) }
+func (m *member) add(b *wire.Bundle, from causal.Source) { m.addAs(b, causal.Origin{Source: from}) }
 
-func (m *member) Needed(id wire.ID) { m.needed[id] = true }
-
-func (m *member) Evicted(b *wire.Bundle) {
-	delete(m.held, b.ID)
-	m.evicted++
-}
-
-func (m *member) add(b *wire.Bundle, from causal.Source) {
+func (m *member) addAs(b *wire.Bundle, origin causal.Origin) {
 	if !m.has[b.ID] {
 		m.held[b.ID] = b
 	}
-	if err := m.graph.Add(b, from); err != nil && !m.failing {
+	evicted := m.graph.Evicted
+	if err := m.graph.Add(b, origin); err != nil && !m.failing {
 		m.Fatal(err)
 	}
+	if m.graph.Evicted > evicted {
+		maps.DeleteFunc(m.held, func(id wire.ID, _ *wire.Bundle) bool { return !m.graph.Holds(id) })
+	}
+}
+
+// opened returns the gaps that have opened since the last call.
+func (m *member) opened() (ids []wire.ID) {
+	for _, gap := range m.graph.Opened {
+		ids, m.needed[gap.ID] = append(ids, gap.ID), true
+	}
+	m.graph.Opened = nil
+	slices.SortFunc(ids, wire.ID.Compare)
+	return ids
 }
 
 // checkAtRest is the naive twin: it looks at each held bundle afresh.
 func (m *member) checkAtRest() {
+	m.opened()
+	gaps := m.graph.Gaps()
 	for id, b := range m.held {
 		lacks := m.lacks(b)
 		if len(lacks) == 0 && !m.has[id] || len(lacks) > 0 && m.graph.Parked(id) == nil {
 			m.Fatalf("%v lacks %v, and is neither delivered nor rightly parked", id, lacks)
 		}
+		if parents := slices.DeleteFunc(slices.Clone(b.Parents), func(id wire.ID) bool { return m.has[id] }); len(parents) > 0 {
+			lacks = parents
+		}
 		for _, gap := range lacks {
-			if !m.graph.Awaits(gap) || m.held[gap] == nil && !m.needed[gap] {
+			named := slices.Contains(gaps, gap) && (m.needed[gap] || m.graph.Evicted > 0)
+			if !m.graph.Awaits(gap) || m.held[gap] == nil && !named {
 				m.Fatalf("%v waits for %v, which nobody is told to fetch", id, gap)
 			}
 		}
@@ -121,7 +139,7 @@ func tangle(rng *rand.Rand) (history []*wire.Bundle) {
 }
 
 func TestAnyArrivalOrderGivesCausalOrder(t *testing.T) {
-	evicted := 0
+	var evicted uint64
 	for seed := range uint64(200) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		history, m := tangle(rng), newMember(t, []int{0, 4000, 20_000, 1 << 30}[seed%4])
@@ -140,7 +158,7 @@ func TestAnyArrivalOrderGivesCausalOrder(t *testing.T) {
 		if m.graph.Messages() != 0 || len(m.graph.Gaps()) != 0 {
 			t.Fatalf("seed %d: %d messages are left, behind %v", seed, m.graph.Messages(), m.graph.Gaps())
 		}
-		evicted += m.evicted
+		evicted += m.graph.Evicted
 	}
 	if evicted == 0 {
 		t.Error("nothing was ever evicted")
@@ -162,14 +180,14 @@ func TestPileUpDrainsInLinearWork(t *testing.T) {
 }
 
 func TestOneLinkCannotCrowdOutAnother(t *testing.T) {
-	m, gap := newMember(t, 50_000), wire.ID{Height: 1000}
+	m, gap := newMember(t, 20_000), wire.ID{Height: 1000}
 	honest := solo(0, gap)
 	m.add(honest, 0)
 	for n := range 1000 { // lower, so they would be kept first
 		m.add(solo(n, wire.ID{Height: 1}), 1)
 	}
-	if m.graph.Parked(honest.ID) == nil || m.graph.Messages() > 50 || m.evicted != 1001-m.graph.Messages() {
-		t.Errorf("%d parked, %d evicted", m.graph.Messages(), m.evicted)
+	if m.graph.Parked(honest.ID) == nil || m.graph.Messages() > 50 || m.graph.Evicted != uint64(1001-m.graph.Messages()) {
+		t.Errorf("%d parked, %d evicted", m.graph.Messages(), m.graph.Evicted)
 	}
 }
 
@@ -182,34 +200,81 @@ func TestGapBlocksOnlyWhileAMessageWaitsBehindIt(t *testing.T) {
 		t.Fatal("the message should be blocked:", blocked)
 	}
 	m.add(message, 0)
-	if m.graph.Blocks(gap) || len(m.graph.Gaps()) != 0 || m.graph.Messages() != 0 {
-		t.Error("the bundles should be let go, now that their message has come alone")
+	if m.graph.Blocks(gap) || len(m.graph.Blocked(10)) != 0 {
+		t.Error("nothing should be blocked, now that the message has come alone")
+	}
+	if m.graph.Abandon(gap); len(m.graph.Gaps()) != 0 || m.graph.Messages() != 0 {
+		t.Error("the bundles should be let go")
 	}
 }
 
-func TestOnlyWhatAnotherBundleWillBringIsShadowed(t *testing.T) {
+func TestOtherDepsAreFetchedOnlyOnceTheParentsAreDelivered(t *testing.T) {
 	var firsts, seconds []*wire.Bundle
 	for n := range 5 {
 		firsts = append(firsts, solo(n))
 		seconds = append(seconds, solo(n, firsts[n].ID))
 	}
-	gap := solo(100)
-	lost := pack([]wire.ID{gap.ID}, firsts[1:]...)
-	m, alone, inside := newMember(t, 1<<30), firsts[0].ID, firsts[1].ID
+	m, lost := newMember(t, 1<<30), pack(nil, firsts[1:]...)
 	m.add(pack([]wire.ID{lost.ID}, seconds...), 0)
-	if !m.graph.Shadowed(inside) || !m.graph.Shadowed(alone) || m.graph.Shadowed(lost.ID) {
-		t.Error("the lost bundle should be asked for before all that it may hold")
+	if gaps := m.opened(); !slices.Equal(gaps, []wire.ID{lost.ID}) {
+		t.Error("one lost bundle should be one gap:", gaps)
 	}
 	m.add(lost, 0)
-	if !m.graph.Shadowed(inside) || m.graph.Shadowed(alone) || m.graph.Shadowed(gap.ID) {
-		t.Error("once it is parked, only what it holds should be shadowed")
+	if gaps := m.opened(); !slices.Equal(gaps, []wire.ID{firsts[0].ID}) {
+		t.Error("what it did not bring should be named next:", gaps)
 	}
-	m.add(solo(101, inside), 0)
-	if m.graph.Shadowed(inside) {
-		t.Error("a waiter that does not need that bundle should not wait for it")
+}
+
+func TestOneMessageOpensOnlyAFewGapsAtATime(t *testing.T) {
+	m, cited := newMember(t, 1<<30), map[wire.ID]*wire.Bundle{}
+	for n := range wire.MaxDeps {
+		cited[solo(n).ID] = solo(n)
 	}
-	clear(m.needed)
-	if m.add(gap, 0); !m.needed[alone] || m.needed[inside] {
-		t.Errorf("once it is delivered, what is left should be named again: %v", m.needed)
+	wide := solo(0, slices.Collect(maps.Keys(cited))...)
+	m.add(wide, 0)
+	for gaps := m.opened(); len(gaps) > 0; gaps = m.opened() {
+		if len(gaps) > 8 {
+			t.Fatal(len(gaps), "gaps at once")
+		}
+		for _, id := range gaps {
+			m.add(cited[id], 0)
+		}
+	}
+	if !m.has[wide.ID] {
+		t.Error("it should be delivered in the end")
+	}
+}
+
+func TestLateBranchWaitsForItsTimeOrForTheStream(t *testing.T) {
+	m, foot, other := newMember(t, 1<<30), solo(0), solo(1)
+	tip := solo(2, foot.ID)
+	for i, b := range []*wire.Bundle{foot, tip, other} {
+		m.addAs(b, causal.Origin{History: true, Until: mono.Time(10 + i)})
+	}
+	m.add(solo(3, tip.ID), 0)
+	if m.graph.Release(9) != nil || len(m.has) != 0 || m.graph.Deadline() != 10 {
+		t.Fatal("nothing should be delivered early:", m.has)
+	}
+	stream := pack([]wire.ID{tip.ID})
+	if m.addAs(stream, causal.Origin{Urgent: true}); !m.has[stream.ID] || m.has[other.ID] || m.graph.Deadline() != 12 {
+		t.Fatal("the stream should release all that it depends on, and no more:", m.has)
+	}
+	if m.graph.Release(12) != nil || m.graph.Messages() != 0 || m.graph.Deadline() != mono.Never {
+		t.Error("the rest should be delivered when its time is up")
+	}
+}
+
+func TestHistoryThatFillsItsShareLetsInOnlyWhatItWaitsFor(t *testing.T) {
+	m, last := newMember(t, 50_000), wire.ID{Height: 5}
+	for n := 0; m.graph.Ceiling() > 6; n++ {
+		b := solo(n, last)
+		m.addAs(b, causal.Origin{History: true})
+		last = b.ID
+	}
+	if m.graph.Evicted > 0 || m.graph.Ceiling() != 6 {
+		t.Error("the ceiling should fall before anything is evicted")
+	}
+	if m.graph.WriteOff(); m.graph.Ceiling() != math.MaxUint64 {
+		t.Error("history that is written off should hold nothing back")
 	}
 }

@@ -6,83 +6,113 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 )
 
-// Parked returns the parked bundle that ref names, or nil.
-func (g *Graph) Parked(ref wire.ID) *wire.Bundle {
-	if p := g.parked[ref]; p != nil {
-		return p.bundle
+// Holds reports whether the bundle id is parked.
+func (g *Graph) Holds(id wire.ID) bool { return g.parked[id] != nil }
+
+// Parked returns the parked bundle id, or nil.
+func (g *Graph) Parked(id wire.ID) *wire.Bundle {
+	if p := g.parked[id]; p != nil {
+		return g.parse(p)
 	}
 	return nil
 }
 
-// Enclosing returns a parked, packed bundle that holds the message ref, and that message; or nils.
-func (g *Graph) Enclosing(ref wire.ID) (*wire.Bundle, *wire.Message) {
+// Enclosed returns the message id if a parked, packed bundle holds it, or else nil.
+func (g *Graph) Enclosed(id wire.ID) *wire.Message {
 	for i := range g.accounts {
 		for _, p := range g.accounts[i].parked {
-			if b := p.bundle; b.ID.Height > ref.Height && b.Contents.MayHold(ref) {
-				if at := slices.IndexFunc(b.Messages, func(m wire.Message) bool { return m.ID == ref }); at >= 0 {
-					return b, &b.Messages[at]
-				}
+			if p.ID.Height > id.Height && p.MayHold(id) && slices.Contains(p.Messages, id) {
+				return g.parse(p).Find(id)
 			}
 		}
 	}
-	return nil, nil
+	return nil
 }
 
 // Awaits reports whether a parked bundle waits for id.
 func (g *Graph) Awaits(id wire.ID) bool { return len(g.waiting[id]) > 0 }
 
-// AwaitedUpTo reports whether one of at most that height does.
-func (g *Graph) AwaitedUpTo(id wire.ID, height uint64) bool {
-	return slices.ContainsFunc(g.waiting[id], func(p *parked) bool { return p.bundle.ID.Height <= height })
+// Waiter returns the gap id as the first bundle that waits for it sees it. One must wait.
+func (g *Graph) Waiter(id wire.ID) Gap {
+	p := g.waiting[id][0]
+	return Gap{id, p.ID, p.Source}
 }
 
-// Gaps returns all that parked bundles wait for, in ascending order.
-func (g *Graph) Gaps() []wire.ID {
-	gaps := make([]wire.ID, 0, len(g.waiting))
+// Gaps returns all that parked bundles wait for and is not parked itself, in ascending order.
+func (g *Graph) Gaps() (gaps []wire.ID) {
 	for id := range g.waiting {
-		gaps = append(gaps, id)
+		if g.parked[id] == nil || g.log.Has(id) {
+			gaps = append(gaps, id)
+		}
 	}
 	slices.SortFunc(gaps, wire.ID.Compare)
 	return gaps
 }
 
-// Load returns the share of its limit that is parked.
-func (g *Graph) Load() float64 { return float64(g.cost) / float64(g.limit) }
+// Bundles returns how many bundles are parked.
+func (g *Graph) Bundles() int { return len(g.parked) }
 
-// Messages returns how many messages are parked. One may be in several bundles.
-func (g *Graph) Messages() int {
-	if g.messages == uncounted {
-		var prefixes []uint64
-		for _, p := range g.parked {
-			prefixes = append(prefixes, p.bundle.Prefixes...)
-		}
-		slices.Sort(prefixes)
-		g.messages = len(slices.Compact(prefixes))
-	}
-	return g.messages
-}
+// Messages returns how many messages are parked. One that is in several bundles counts for each.
+func (g *Graph) Messages() int { return g.all.messages }
 
 // Blocked returns up to limit parked messages that the log lacks, lowest first.
-func (g *Graph) Blocked(limit int) []*wire.Message {
-	var blocked []*wire.Message
-	for _, p := range g.parked {
-		for i := range p.bundle.Messages {
-			if m := &p.bundle.Messages[i]; !g.log.Has(m.ID) {
-				blocked = append(blocked, m)
+func (g *Graph) Blocked(limit int) (blocked []*wire.Message) {
+	within := map[wire.ID]*parked{}
+	var ids []wire.ID
+	for i := range g.accounts {
+		for _, p := range g.accounts[i].parked {
+			for _, id := range p.messageIDs() {
+				if within[id] == nil && !g.log.Has(id) {
+					within[id], ids = p, append(ids, id)
+				}
 			}
 		}
 	}
-	slices.SortFunc(blocked, func(a, b *wire.Message) int { return a.ID.Compare(b.ID) })
-	blocked = slices.CompactFunc(blocked, func(a, b *wire.Message) bool { return a.ID == b.ID })
-	return blocked[:max(0, min(limit, len(blocked)))]
+	slices.SortFunc(ids, wire.ID.Compare)
+	parsed := map[*parked]*wire.Bundle{}
+	for _, id := range ids[:max(0, min(limit, len(ids)))] {
+		p := within[id]
+		if parsed[p] == nil {
+			parsed[p] = g.parse(p)
+		}
+		blocked = append(blocked, parsed[p].Find(id))
+	}
+	return blocked
 }
 
-// HasMessages is Messages() > 0, without the sort that counting takes.
-func (g *Graph) HasMessages() bool {
-	for _, p := range g.parked {
-		if len(p.bundle.Messages) > 0 {
-			return true
+func (p *parked) messageIDs() []wire.ID {
+	if len(p.Messages) < p.messages {
+		return []wire.ID{p.ID}
+	}
+	return p.Messages
+}
+
+// Blocks reports whether a message that the log lacks waits for id, however indirectly.
+func (g *Graph) Blocks(id wire.ID) bool {
+	return slices.ContainsFunc(g.behind(id), func(p *parked) bool {
+		return slices.ContainsFunc(p.messageIDs(), func(id wire.ID) bool { return !g.log.Has(id) })
+	})
+}
+
+// Abandon drops the bundles that wait for id, however indirectly.
+func (g *Graph) Abandon(id wire.ID) {
+	for _, p := range g.behind(id) {
+		g.drop(p)
+	}
+}
+
+// behind returns each bundle that waits for id, or for another that does.
+func (g *Graph) behind(id wire.ID) []*parked {
+	found, seen := slices.Clone(g.waiting[id]), map[*parked]bool{}
+	for _, p := range found {
+		seen[p] = true
+	}
+	for i := 0; i < len(found); i++ {
+		for _, p := range g.waiting[found[i].ID] {
+			if !seen[p] {
+				seen[p], found = true, append(found, p)
+			}
 		}
 	}
-	return false
+	return found
 }

@@ -2,39 +2,53 @@ package causal
 
 import (
 	"container/heap"
-	"iter"
+	"math"
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
 )
 
-// What a parked bundle takes in memory beyond its encoded bytes, with what is kept to fetch its cites.
-const (
-	bundleCost  = 400
-	messageCost = 300
-	citeCost    = 32
-	lackCost    = 150
-)
-
+// parked is a bundle that waits. Its parsed form would take three times the memory.
 type parked struct {
-	bundle *wire.Bundle
-	lacks  int
-	cost   int
-	source Source
-	place  int // in its account's heap
+	*wire.Contents
+	Origin
+	raw      []byte
+	messages int
+	// watched holds the cites that it was last found to lack, and lacks counts those still to come.
+	watched []wire.ID
+	lacks   int
+	place   int // in its account's heap
+}
+
+// usage is an amount of the buffer.
+type usage struct{ bytes, messages int }
+
+func (u *usage) add(p *parked, sign int) {
+	u.bytes += sign * (len(p.raw) + bundleCost + messageCost*p.messages)
+	u.messages += sign * p.messages
+}
+
+// load returns u as a share of the buffer.
+func (u usage) load() float64 { return max(float64(u.bytes)/maxBytes, float64(u.messages)/maxMessages) }
+
+// buffer keeps the accounts of what is parked.
+type buffer struct {
+	limit        float64 // as a load
+	all, history usage
+	accounts     []account // by source, from Own up
+	// lowest is the lowest parked history, found while that is over its share, or nil.
+	lowest *parked
 }
 
 // account holds what one source has parked, as a heap with the highest bundle on top.
 type account struct {
 	parked []*parked
-	cost   int
+	usage
 }
 
 func (a *account) Len() int { return len(a.parked) }
 
-func (a *account) Less(i, j int) bool {
-	return a.parked[i].bundle.ID.Compare(a.parked[j].bundle.ID) > 0
-}
+func (a *account) Less(i, j int) bool { return a.parked[i].ID.Compare(a.parked[j].ID) > 0 }
 
 func (a *account) Swap(i, j int) {
 	a.parked[i], a.parked[j] = a.parked[j], a.parked[i]
@@ -52,65 +66,55 @@ func (a *account) Pop() any {
 	return nil
 }
 
-func (g *Graph) park(b *wire.Bundle, from Source, lacks []wire.ID) {
+func (g *Graph) park(b *wire.Bundle, origin Origin) *parked {
 	if g.parked == nil {
 		g.parked, g.waiting = map[wire.ID]*parked{}, map[wire.ID][]*parked{}
 	}
-	for int(from) >= len(g.accounts) {
+	for int(origin.Source-Own) >= len(g.accounts) {
 		g.accounts = append(g.accounts, account{})
 	}
-	p := &parked{bundle: b, lacks: len(lacks), source: from}
-	p.cost = len(b.Raw) + bundleCost + messageCost*len(b.Messages) + citeCost*len(b.Cites) + lackCost*len(lacks)
+	p := &parked{Contents: b.Contents, Origin: origin, raw: b.Raw, messages: len(b.Messages)}
 	g.parked[b.ID] = p
-	heap.Push(&g.accounts[from], p)
+	heap.Push(&g.accounts[p.Source-Own], p)
 	g.charge(p, 1)
-	if len(lacks) == 0 {
-		g.ready = append(g.ready, p)
-	}
-	for _, id := range lacks {
-		g.waiting[id] = append(g.waiting[id], p)
-		if held := g.Parked(id); held == nil || held.ID != id {
-			g.observer.Needed(id)
-		}
-	}
+	return p
 }
 
 func (g *Graph) unpark(p *parked) {
-	delete(g.parked, p.bundle.ID)
-	heap.Remove(&g.accounts[p.source], p.place)
+	delete(g.parked, p.ID)
+	heap.Remove(&g.accounts[p.Source-Own], p.place)
 	g.charge(p, -1)
 }
 
-func (g *Graph) charge(p *parked, sign int) {
-	g.accounts[p.source].cost += sign * p.cost
-	g.cost += sign * p.cost
-	g.messages = uncounted
+func (b *buffer) charge(p *parked, sign int) {
+	b.accounts[p.Source-Own].add(p, sign)
+	if b.all.add(p, sign); !p.History {
+		return
+	}
+	if b.history.add(p, sign); b.lowest != nil && p.ID.Height <= b.lowest.ID.Height {
+		b.lowest = nil
+	}
 }
 
-// evict drops the highest bundle of the source that has parked most. So one link cannot crowd out the
+// victim returns the highest bundle of the source that has parked most. So one link cannot crowd out the
 // others, and what is nearest to delivery stays.
-func (g *Graph) evict() {
-	largest := &g.accounts[0]
-	for i := range g.accounts {
-		if g.accounts[i].cost > largest.cost {
-			largest = &g.accounts[i]
+func (b *buffer) victim() *parked {
+	largest := &b.accounts[0]
+	for i := range b.accounts {
+		if b.accounts[i].load() > largest.load() {
+			largest = &b.accounts[i]
 		}
 	}
-	p := largest.parked[0]
-	g.drop(p)
-	g.observer.Evicted(p.bundle)
-	if g.Awaits(p.bundle.ID) {
-		g.observer.Needed(p.bundle.ID)
-	}
+	return largest.parked[0]
 }
 
 func (g *Graph) drop(p *parked) {
 	g.unpark(p)
 	same := func(other *parked) bool { return other == p }
 	if p.lacks == 0 {
-		g.ready = slices.DeleteFunc(g.ready, same)
+		g.ready, g.held = slices.DeleteFunc(g.ready, same), slices.DeleteFunc(g.held, same)
 	}
-	for _, id := range p.bundle.Cites {
+	for _, id := range p.watched {
 		if rest := slices.DeleteFunc(g.waiting[id], same); len(rest) > 0 {
 			g.waiting[id] = rest
 		} else {
@@ -119,45 +123,29 @@ func (g *Graph) drop(p *parked) {
 	}
 }
 
-// Blocks reports whether a message that the log lacks waits for id, however indirectly. If none does,
-// it drops the bundles that wait: all their messages have come another way.
-func (g *Graph) Blocks(id wire.ID) bool {
-	var idle []*parked
-	for p := range g.behind(id) {
-		for i := range p.bundle.Messages {
-			if !g.log.Has(p.bundle.Messages[i].ID) {
-				return true
-			}
-		}
-		idle = append(idle, p)
+// Ceiling returns the greatest height at which more history is welcome. Once history fills its share of the
+// buffer, that is only what the parked history may be waiting for.
+func (b *buffer) Ceiling() uint64 {
+	if b.history.load() <= historyShare*b.limit {
+		return math.MaxUint64
 	}
-	for _, p := range idle {
-		g.drop(p)
-	}
-	return false
-}
-
-// Abandon evicts the bundles that wait for id, however indirectly, and reports whether there were any.
-func (g *Graph) Abandon(id wire.ID) bool {
-	abandoned := slices.Collect(g.behind(id))
-	for _, p := range abandoned {
-		g.drop(p)
-		g.observer.Evicted(p.bundle)
-	}
-	return len(abandoned) > 0
-}
-
-// behind yields each bundle that waits for id, or for another that does.
-func (g *Graph) behind(id wire.ID) iter.Seq[*parked] {
-	return func(yield func(*parked) bool) {
-		queue, seen := slices.Clone(g.waiting[id]), map[*parked]bool{}
-		for i := 0; i < len(queue); i++ {
-			if p := queue[i]; !seen[p] {
-				if seen[p] = true; !yield(p) {
-					return
+	if b.lowest == nil {
+		for i := range b.accounts {
+			for _, p := range b.accounts[i].parked {
+				if p.History && (b.lowest == nil || p.ID.Height < b.lowest.ID.Height) {
+					b.lowest = p
 				}
-				queue = append(queue, g.waiting[p.bundle.ID]...)
 			}
 		}
 	}
+	return b.lowest.ID.Height
+}
+
+// WriteOff stops counting what is parked as history, so that a branch that will never be delivered does not
+// hold the Ceiling down.
+func (g *Graph) WriteOff() {
+	for _, p := range g.parked {
+		p.History = false
+	}
+	g.history, g.lowest = usage{}, nil
 }

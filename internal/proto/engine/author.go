@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/net/mesh"
-	"kestrel.example/skein/internal/proto/causal"
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/proto/neighbour"
 )
@@ -14,8 +12,6 @@ import (
 // A member's own messages go from the outbox to the crew, or straight to the neighbours.
 
 const (
-	// ownSource is the parking account of the bundles that this member makes.
-	ownSource = causal.Source(mesh.MaxPeers)
 	// startWait is how long a node that starts, or has its network back, waits for neighbours before it publishes.
 	startWait = time.Second
 	// A member that hears nothing for deafAfter, while stripes flowed, keeps its messages for at most adriftFor.
@@ -42,7 +38,7 @@ func (m *member) Adrift() bool {
 	return now < m.adriftUntil
 }
 
-func (m *member) Lags() bool { return m.fetcher.Lags() || m.carrier.Congested() }
+func (m *member) Lags() bool { return m.CatchingUp() || m.carrier.Congested() }
 
 func (m *member) Carriable(b *wire.Bundle, since mono.Time) bool {
 	return m.mayHand(b) && m.carrier.Takes(b, since)
@@ -51,7 +47,7 @@ func (m *member) Carriable(b *wire.Bundle, since mono.Time) bool {
 func (m *member) Rations(b *wire.Bundle, behind bool) (waits, crewed bool) {
 	// A member that is far behind publishes nothing itself. But the crew has all that its messages cite, and
 	// if it kept them, its later ones would queue behind them when it has caught up.
-	if c := (*Channel)(m); c.stale() || m.fetcher.FarBehind() && m.Carriable(b, mono.Never) {
+	if c := (*Channel)(m); c.stale() || c.catchingUp() && m.Carriable(b, mono.Never) {
 		return true, m.Carriable(b, mono.Never)
 	}
 	return m.mayHand(b) && m.carrier.Rations(b, behind), m.carrier.Staffed() && !m.carrier.Shunned()
@@ -72,14 +68,14 @@ func (m *member) Publish(b *wire.Bundle) {
 		c.carrier.Copy(b)
 		c.announce(b)
 		c.noteActivity(b, len(c.links.All) > 0)
-		c.retryLaterIf(c.graph.Add(b, ownSource))
+		c.keepOwn(b)
 	}
 }
 
 // supplyCarrier answers a carrier's request for a dep. One that came in a packed bundle it must get that way.
 func (c *Channel) supplyCarrier(ref wire.ID) {
 	m := (*member)(c)
-	if _, inside := m.Enclosing(ref); inside {
+	if _, inside := m.store.Enclosing(ref); inside {
 		return
 	}
 	if b := m.Servable(ref); b != nil {

@@ -32,9 +32,9 @@ func (m *crewman) Able() bool {
 		m.links.Now.Sub(m.diskFailedAt) > diskDoubt
 }
 
-func (m *crewman) Behind() bool { return (*Channel)(m).catchingUp() || m.fetcher.Lags() }
+func (m *crewman) Behind() bool { return (*Channel)(m).catchingUp() }
 
-func (m *crewman) AtDeadEnd() bool { return m.fetcher.AtDeadEnd() }
+func (m *crewman) AtDeadEnd() bool { return len(m.gaps.list) > 0 }
 
 func (m *crewman) Pack(heads []wire.ID, messages []*wire.Message) *wire.Bundle {
 	return wire.NewPacked(m.links.Channel, m.node.key, heads, messages)

@@ -1,99 +1,188 @@
 package engine
 
 import (
+	"slices"
+	"time"
+
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/causal"
+	"kestrel.example/skein/internal/proto/fetch"
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/proto/neighbour"
+	"kestrel.example/skein/internal/proto/reconcile"
 	"kestrel.example/skein/internal/proto/repair"
 )
 
-// parkingLimit is the memory in bytes for one channel's parked bundles: about 15,000 short messages.
-const parkingLimit = 10 << 20
+// unansweredAfter is how long plain requests for a needed ID get before a search, which involves the whole channel.
+const unansweredAfter = 3 * time.Second
 
 // fetching is the parts that get a member what it lacks, and deliver it in order.
 type fetching struct {
-	graph     *causal.Graph
-	stash     causal.Stash
-	fetcher   *repair.Fetcher
-	server    *repair.Server
-	summaries *repair.Summaries
+	graph      *causal.Graph
+	fetcher    *fetch.Fetcher
+	server     *fetch.Server
+	reconciler *reconcile.Reconciler
+	summaries  *repair.Summaries
+	claims     reconcile.Claims
 
-	// unstashed is the last bundle that was taken from the stash.
-	unstashed wire.ID
-	// started is true once the member has caught up for the first time.
-	started   bool
-	perBundle float64 // messages, smoothed
+	parking
+	progress
 }
 
 func (c *Channel) openFetching() {
-	c.resetGraph()
-	c.stash, c.perBundle = causal.NewStash(stashLimit), 1
-	c.fetcher = repair.NewFetcher(&c.links, (*member)(c))
-	c.server = repair.NewServer(&c.links, (*member)(c))
+	c.graph, c.parking, c.progress = c.newGraph(), parking{reviewAt: mono.Never, streamAt: mono.LongAgo}, progress{stride: 1, perHeight: 1}
+	c.fetcher = fetch.New(fetch.Config{Channel: c.ID(), Codec: c.node.config.Codec, Rand: c.links.Rand, Out: c.out(), View: (*member)(c)})
+	c.server = fetch.NewServer(c.out(), (*member)(c), &c.links.Cutter)
+	c.reconciler = reconcile.New(c.out(), (*member)(c))
 	c.summaries = repair.NewSummaries(&c.links, (*member)(c))
 }
 
-func (c *Channel) resetGraph() { c.graph = causal.New(c.log(), (*deliveries)(c), parkingLimit) }
-
 func (c *Channel) fetchingDeadline() mono.Time {
-	return min(c.fetcher.Deadline(), c.server.Deadline(), c.summaries.Deadline())
+	if len(c.graph.Opened) > 0 {
+		return c.now()
+	}
+	return min(c.fetcher.Deadline(), c.reconciler.Deadline(), c.summaries.Deadline(), c.parkingDeadline())
 }
 
 func (c *Channel) tickFetching() {
-	if c.fetcher.Deadline() <= c.links.Now {
-		c.fetcher.Tick()
-	}
+	now := c.now()
+	c.tickParking()
+	c.drainFetching()
+	c.fetcher.Tick(now)
+	c.drainFetching()
+	c.reconciler.Tick(now)
 	c.summaries.Tick()
-	c.server.Tick()
 }
 
-// committedFetching notes that more of the log is on disk.
-func (c *Channel) committedFetching() {
-	c.summaries.Changed()
+// drainFetching acts on the effects of the graph and the fetcher.
+func (c *Channel) drainFetching() {
+	f := c.fetcher
+	for i := range f.Arrivals {
+		c.arrived(&f.Arrivals[i])
+	}
+	clear(f.Arrivals)
+	c.needOpened(nil)
+	for _, lead := range f.Leads {
+		// A cite just above the log is one lost bundle, unless that bundle shows otherwise.
+		if lead.Deep || lead.ID.Height > c.store.Top()+1 {
+			c.reconciler.Lead(lead.Peer, lead.ID)
+		}
+	}
+	for _, gap := range f.Unanswered {
+		if c.graph.Awaits(gap.ID) && c.store.Has(gap.ID) { // a failed read hid it when it was first looked for
+			c.planRecheck()
+		} else if c.now().Sub(gap.Since) >= unansweredAfter {
+			c.unanswered(gap.ID)
+		}
+	}
+	if f.Shed {
+		c.planReview()
+	}
+	f.Effects = fetch.Effects{Arrivals: f.Arrivals[:0], Leads: f.Leads[:0]}
 }
+
+// takePiece takes a piece that has come unasked.
+func (c *Channel) takePiece(from *mesh.Peer, p frame.Piece) {
+	c.fetcher.Piece(c.now(), from, p)
+	c.drainFetching()
+}
+
+// takePush is takePiece for a neighbour that holds the whole bundle.
+func (c *Channel) takePush(from *mesh.Peer, p frame.Piece, hop frame.Hop) {
+	c.fetcher.Push(c.now(), from, p, hop)
+	c.drainFetching()
+}
+
+// offered has id fetched from a neighbour that holds it, unless it comes unasked.
+func (c *Channel) offered(from *mesh.Peer, id wire.ID, hop frame.Hop) {
+	c.fetcher.Offered(c.now(), from, id, hop)
+}
+
+// need has id fetched from whichever neighbour has it.
+func (c *Channel) need(id wire.ID) {
+	if !c.holds(id) || c.damaged(id) {
+		c.fetcher.Need(c.now(), id, fetch.Own, nil)
+	}
+}
+
+// claim returns what a neighbour said in its last summary.
+func (c *Channel) claim(p *mesh.Peer) reconcile.Claim { return c.claims.Of(p) }
+
+// committedFetching notes that more of the log is on disk.
+func (c *Channel) committedFetching() { c.summaries.Changed() }
 
 func (c *Channel) upFetching(link *neighbour.Link) { c.summaries.Up(link) }
 
 func (c *Channel) downFetching(link *neighbour.Link) {
-	c.fetcher.Down(link)
-	c.server.Down(link)
+	p := link.Peer
+	c.fetcher.Down(c.now(), p)
+	c.server.Down(p)
+	c.reconciler.Down(p)
+	c.claims.Down(p)
+}
+
+// countFetching adds this part's counters to sum.
+func (c *Channel) countFetching(sum *Counters) {
+	sum.Requests += c.fetcher.Requests
+	sum.Rejected += c.fetcher.Rejected
+	sum.OverQuota += c.fetcher.OverQuota + c.server.OverQuota + c.reconciler.OverQuota
+	sum.RepairBytes += c.server.RepairBytes
+	sum.HistoryBytes += c.server.HistoryBytes
+	sum.SummaryBytes += c.reconciler.Bytes
+	sum.Evicted += c.graph.Evicted
 }
 
 // receiveFetching handles a frame, and reports whether its kind is one of this part's.
-func (c *Channel) receiveFetching(kind frame.Kind, from *neighbour.Link, r *wire.Reader) bool {
-	fetching := !c.choosingStart()
+func (c *Channel) receiveFetching(kind frame.Kind, link *neighbour.Link, r *wire.Reader) bool {
+	now, from := c.now(), link.Peer
+	// A member that has yet to choose where it starts serves, but fetches nothing.
+	fetches := func() bool { return r.Err() == nil && !c.choosingStart() }
 	switch kind {
 	case frame.KindPiece:
-		if f := frame.ReadPiece(r); r.Err() == nil && fetching {
-			c.spreader.Piece(from.Peer, f)
-			c.fetcher.Piece(from, f)
+		if f := frame.ReadPiece(r); fetches() {
+			c.spreader.Piece(from, f)
+			c.takePiece(from, f)
 		}
 	case frame.KindHave:
-		if f := frame.ReadHave(r); r.Err() == nil && fetching {
-			c.fetcher.Have(from, f)
+		if f := frame.ReadHave(r); fetches() {
+			c.offered(from, f.ID, f.Hop)
 		}
-	case frame.KindInside:
-		if f := frame.ReadInside(r); r.Err() == nil && fetching {
-			c.fetcher.Inside(from, f)
+	case frame.KindOffer:
+		if f := frame.ReadOffer(r); fetches() {
+			c.fetcher.Offer(now, from, f)
 		}
 	case frame.KindWant:
 		if f := frame.ReadWant(r); r.Err() == nil {
-			c.server.Want(from, f)
+			c.server.Want(now, from, f)
+		}
+	case frame.KindAnswer:
+		if f := frame.ReadAnswer(r); fetches() {
+			c.fetcher.Answer(now, from, f)
+			c.drainFetching()
+		}
+	case frame.KindDecline:
+		if f := frame.ReadDecline(r); fetches() {
+			c.fetcher.Decline(now, from, f)
+		}
+	case frame.KindInside:
+		if f := frame.ReadInside(r); fetches() {
+			c.fetcher.Inside(now, from, f)
 		}
 	case frame.KindSummary:
 		var heads [frame.MaxSummaryHeads]wire.ID
 		if f := frame.ReadSummary(r, heads[:0]); r.Err() == nil {
+			c.summaries.Receive(link, &f)
 			c.receiveSummary(from, &f)
 		}
-	case frame.KindList:
-		if f := frame.ReadList(r); r.Err() == nil {
-			c.server.List(from, f)
+	case frame.KindCompare:
+		if f := frame.ReadCompare(r); r.Err() == nil {
+			c.reconciler.Compare(now, from, f)
 		}
-	case frame.KindListing:
-		if f := frame.ReadListing(r); r.Err() == nil {
-			c.fetcher.Listing(from, f)
+	case frame.KindVerdict:
+		if f := frame.ReadVerdict(r); fetches() {
+			c.fetcher.Listed(now, from, c.reconciler.Verdict(now, from, f))
 		}
 	default:
 		return false
@@ -101,18 +190,18 @@ func (c *Channel) receiveFetching(kind frame.Kind, from *neighbour.Link, r *wire
 	return true
 }
 
-func (c *Channel) receiveSummary(from *neighbour.Link, summary *frame.Summary) {
+func (c *Channel) receiveSummary(from *mesh.Peer, summary *frame.Summary) {
 	if !c.informed() {
 		c.emit(Event{Kind: StatusChanged})
 	}
-	c.summaries.Receive(from, summary)
+	c.claims.Take(c.now(), from, summary)
 	if c.choosingStart() {
 		return
 	}
-	for _, id := range summary.Heads {
-		c.fetcher.Head(from, id)
+	c.fetcher.Claimed(c.now(), from, summary.Floor, summary.Heads)
+	// A head far above the log need not be fetched to show that much lies between.
+	if heads := summary.Heads; len(heads) > 0 && c.farAbove(heads[len(heads)-1].Height) {
+		c.reconciler.Lead(from, slices.MaxFunc(heads, wire.ID.Compare))
 	}
-	if c.catchingUp() {
-		c.planUpkeep(statusEvery)
-	}
+	c.noteClaim()
 }

@@ -161,6 +161,6 @@ func (c *Channel) receiveKeeping(kind frame.Kind, from *mesh.Peer, r *wire.Reade
 // heldBy has id fetched from a neighbour that says it holds it.
 func (c *Channel) heldBy(from *mesh.Peer, id wire.ID) {
 	if !c.choosingStart() {
-		c.fetcher.Head(c.links.Of(from), id)
+		c.offered(from, id, frame.FarHop)
 	}
 }

@@ -7,9 +7,9 @@ import (
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/fetch"
 	"kestrel.example/skein/internal/proto/flow"
 	"kestrel.example/skein/internal/proto/neighbour"
-	"kestrel.example/skein/internal/proto/repair"
 	"kestrel.example/skein/internal/proto/spread"
 )
 
@@ -67,12 +67,12 @@ func (c *Channel) receiveSpreading(kind frame.Kind, from *neighbour.Link, r *wir
 	case frame.KindPush:
 		if f := frame.ReadPush(r); r.Err() == nil && fetching {
 			c.spreader.Pushed(f)
-			c.fetcher.Push(from, f)
+			c.takePush(from.Peer, f.Piece, f.Hop)
 		}
 	case frame.KindStripe:
 		if f := frame.ReadStripe(r); r.Err() == nil && fetching {
-			c.spreader.Stripe(c.now(), from.Peer, &f, (*member)(c).HoldsRef(f.Piece.ID))
-			c.fetcher.Piece(from, f.Piece)
+			c.spreader.Stripe(c.now(), from.Peer, &f, c.holds(f.Piece.ID))
+			c.takePiece(from.Peer, f.Piece)
 		}
 	case frame.KindOrder:
 		if f := frame.ReadOrder(r); r.Err() == nil {
@@ -89,26 +89,17 @@ func (c *Channel) receiveSpreading(kind frame.Kind, from *neighbour.Link, r *wir
 	return true
 }
 
-// relay passes on a bundle that has arrived. Served are the neighbours that had asked for it.
-func (c *Channel) relay(a repair.Arrival, served neighbour.Mask) {
+// relay passes on a live bundle that has arrived.
+func (c *Channel) relay(a fetch.Arrival) {
 	b := a.Bundle
-	var holders []*mesh.Peer
-	for _, link := range c.links.All {
-		if (a.Holders | served).Has(link) {
-			holders = append(holders, link.Peer)
-		}
+	if a.Striped || !b.Solo() || !c.carrier.Overtakes(b) {
+		c.spreader.Arrived(c.now(), spread.Arrival{Bundle: b, Hop: a.Hop, Holders: a.Holders, Striped: a.Striped, Age: a.Age})
 	}
-	// A neighbour that lacks what only a cite named will come upon the same cite, in an order that it can use.
-	if cited := a.Hop == frame.FarHop && !a.Striped && c.graph.Awaits(b.ID); !a.History && !cited && (a.Striped || !c.fetcher.Doubts(b)) {
-		if a.Striped || !b.Solo() || !c.carrier.Overtakes(b) {
-			c.spreader.Arrived(c.now(), spread.Arrival{Bundle: b, Hop: a.Hop, Holders: holders, Striped: a.Striped, Age: a.Age})
-		}
-		c.noteActivity(b, a.Hop != frame.FarHop)
-	}
+	c.noteActivity(b, a.Hop != frame.FarHop)
 }
 
 // reseed spreads again a bundle that the carrier has had to fetch whole.
-func (c *Channel) reseed(a repair.Arrival) {
+func (c *Channel) reseed(a fetch.Arrival) {
 	b := a.Bundle
 	if a.Asked && !a.Striped && !a.History && c.carrier.Carrying() && c.store.Has(b.ID) && c.carrier.Reseeds(b) {
 		c.spreader.Publish(c.now(), b)

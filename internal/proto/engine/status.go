@@ -66,14 +66,15 @@ func (c *Channel) Status() Status {
 		CatchingUp: c.catchingUp() || len(c.links.All) > 0 && (!c.informed() || c.choosingStart()), Stranded: c.outbox.Stranded(c.peers()),
 		Missing: c.missing(), Gaps: slices.Clone(c.store.Gaps()),
 		Busy: c.carrier.Working(), Carrying: c.carrier.Carrying(),
-		Parked: c.graph.Messages() + c.stash.Messages(), Heads: len(c.store.Heads()), Skipped: c.store.Skipped(), Counters: c.links.Counters,
+		Parked: c.graph.Messages(), Heads: len(c.store.Heads()), Skipped: c.store.Skipped(), Counters: c.links.Counters,
 	}
 	s.OtherVersions = c.links.Group().OtherVersions(c.now())
 	c.countSpreading(&s.Counters)
+	c.countFetching(&s.Counters)
 	s.Outbox, _ = c.outbox.Size()
 	s.Synced = c.syncer.Synced() && !s.CatchingUp && len(s.Missing) == 0
 	if s.CatchingUp {
-		s.Behind = int(float64(c.fetcher.Behind()) * max(1, c.perBundle))
+		s.Behind = c.messagesBehind()
 	}
 	if s.Floor = c.store.Floor(); c.settings.Start != nil {
 		s.Floor = max(s.Floor, c.settings.Start.Height)

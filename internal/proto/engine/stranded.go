@@ -65,7 +65,7 @@ func (c *Channel) parkOrphans() {
 	}
 	for _, b := range slices.Concat(c.orphans, c.stranded) {
 		if !c.store.Has(b.ID) {
-			c.retryLaterIf(c.graph.Add(b, ownSource))
+			c.keepOwn(b)
 			c.planUpkeep(missingAfter)
 		}
 	}

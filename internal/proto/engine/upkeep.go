@@ -64,9 +64,8 @@ func (c *Channel) keepUp() {
 	} else {
 		c.retryLaterIf(c.graph.Retry())
 	}
-	c.unstash()
 	for _, id := range c.store.Damaged() {
-		c.fetcher.Need(id)
+		c.need(id)
 	}
 	c.parkOrphans()
 	c.trim()

@@ -1,3 +1,4 @@
+// Package repair compares heads with neighbours.
 package repair
 
 import (
@@ -157,7 +158,7 @@ func (s *Summaries) next(link *neighbour.Link) mono.Time {
 
 func (s *Summaries) owed(link *neighbour.Link) mono.Time {
 	e := s.exchanges.At(link)
-	retry := e.sentAt.Add(min((link.RTT()+answerSlack)<<min(max(0, e.tries-3), 12), maxRetry))
+	retry := e.sentAt.Add(min((link.Timeout())<<min(max(0, e.tries-3), 12), maxRetry))
 	due := mono.Never
 	switch {
 	case !link.Known:

@@ -1,0 +1,16 @@
+package causal
+
+const (
+	// maxBytes and maxMessages bound what one channel parks: 100 s of the busiest channel.
+	maxBytes, maxMessages = 16 << 20, 30_000
+	// bundleCost and messageCost are the bytes that a parked bundle takes beyond its encoding.
+	bundleCost, messageCost = 300, 36
+	// historyShare is the part of the buffer that a catch-up fills before it waits for its stragglers. The
+	// rest is for the requests that are out by then.
+	historyShare = 0.8
+	// maxWatched is how many cites of one bundle are waited for at a time, so that one message cannot set off
+	// hundreds of requests.
+	maxWatched = 8
+	// maxFailures is how many refusals in a row end a Retry, since a full disk refuses every bundle.
+	maxFailures = 4
+)

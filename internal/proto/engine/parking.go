@@ -1,0 +1,218 @@
+package engine
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/causal"
+	"kestrel.example/skein/internal/proto/fetch"
+	"kestrel.example/skein/internal/proto/flow"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+// A branch that comes late, as after a partition, would hold up the stream for everybody who lacked it once
+// anybody cited it. So while a stream flows, fetched history stays parked and is offered to the neighbours. It is
+// delivered when the stream cites it, or when its time is up, which is soonest on the carrier.
+
+const (
+	// lateFor is how long the carrier keeps a late bundle parked: time for offers to reach a large channel. Others
+	// wait lateForOthers, so that none cites it before the carrier can.
+	lateFor, lateForOthers = 2 * time.Second, 3 * time.Second
+	// streamSilence is after how long without a bundle there is no stream to protect.
+	streamSilence = 600 * time.Millisecond
+	// gapsReviewed is how soon gaps that the fetcher had no room for are named again.
+	gapsReviewed = time.Second
+	// writeOffAfter is how long parked history may stand still and hold back further history.
+	writeOffAfter = 30 * time.Second
+)
+
+// doubtLimit is how many unknown cites a second the bundles that a member relays may have. Anyone can sign bundles
+// that cite what does not exist, and every member that got them would ask for it.
+var doubtLimit = flow.Limit{Rate: 40, Burst: 80}
+
+// parking is the state of what waits in the graph.
+type parking struct {
+	// stream is the publisher of the last packed bundle that was delivered as it came, at streamAt.
+	stream   wire.Key
+	streamAt mono.Time
+	doubts   flow.Bucket
+	reviewAt mono.Time
+	// fullSince is since when parked history has filled its share of the buffer, or 0.
+	fullSince mono.Time
+}
+
+func (c *Channel) newGraph() *causal.Graph {
+	return causal.New((*deliveries)(c), c.node.config.Codec, c.ID())
+}
+
+// resetGraph drops all that is parked.
+func (c *Channel) resetGraph() {
+	evicted := c.graph.Evicted
+	c.graph = c.newGraph()
+	c.graph.Evicted = evicted
+}
+
+// streamFlows reports whether packed bundles are being delivered as they come.
+func (c *Channel) streamFlows() bool { return c.now().Sub(c.streamAt) < streamSilence }
+
+// arrived takes a verified bundle.
+func (c *Channel) arrived(a *fetch.Arrival) {
+	b := a.Bundle
+	switch {
+	case c.damaged(b.ID):
+		c.mend(b)
+		return
+	case c.holds(b.ID):
+		if c.graph.Awaits(b.ID) && c.store.Has(b.ID) {
+			c.planRecheck()
+		}
+		return
+	case c.forgoes(b):
+		return
+	case !c.admits(*a):
+		c.planReview()
+		return
+	}
+	if a.Holders = c.server.Obtained(c.now(), b, a.Holders); c.relays(a) {
+		c.relay(*a)
+	}
+	c.handover.Returned(b)
+	if a.Asked {
+		c.links.Counters.Repaired++
+		c.emit(Event{Kind: Repaired, ID: b.ID, From: a.From.Key})
+	}
+	c.keep(a)
+	c.reseed(*a)
+}
+
+// relays reports whether a is live traffic. Neighbours fetch history and missing parents for themselves.
+func (c *Channel) relays(a *fetch.Arrival) bool {
+	if a.History || a.Striped {
+		return !a.History
+	}
+	if a.Hop == frame.FarHop && c.graph.Awaits(a.Bundle.ID) {
+		return false
+	}
+	unknown := 0
+	for _, id := range a.Bundle.Parents {
+		if !c.holds(id) {
+			unknown++
+		}
+	}
+	return unknown == 0 || c.doubts.Take(c.now(), doubtLimit, unknown)
+}
+
+// keep delivers or parks a bundle that has arrived.
+func (c *Channel) keep(a *fetch.Arrival) {
+	b, now := a.Bundle, c.now()
+	packed := !b.Solo() && len(b.Messages) > 0
+	origin := causal.Origin{Source: causal.Source(a.From.Slot), History: a.History, Urgent: packed && b.Publisher == c.stream}
+	if a.History && c.streamFlows() {
+		if origin.Until = now.Add(lateForOthers); c.stream == c.node.Key() {
+			origin.Until = now.Add(lateFor)
+		}
+	}
+	evicted := c.graph.Evicted
+	c.retryLaterIf(c.graph.Add(b, origin))
+	if packed && !a.History && !c.graph.Holds(b.ID) && c.graph.Evicted == evicted {
+		c.stream, c.streamAt = b.Publisher, now
+	}
+	if c.needOpened(a); c.graph.Evicted > evicted {
+		c.planReview()
+	}
+	if a.History {
+		c.noteClaim()
+		c.watchCeiling()
+	}
+}
+
+// keepOwn delivers or parks a bundle that this member has made.
+func (c *Channel) keepOwn(b *wire.Bundle) {
+	c.retryLaterIf(c.graph.Add(b, causal.Origin{Source: causal.Own}))
+}
+
+// needOpened has the gaps fetched that have opened, perhaps by an arrival.
+func (c *Channel) needOpened(a *fetch.Arrival) {
+	for _, gap := range c.graph.Opened {
+		by := a
+		if a != nil && gap.Of != a.Bundle.ID {
+			by = nil
+		}
+		if c.graph.Awaits(gap.ID) && !c.graph.Holds(gap.ID) {
+			c.fetcher.Need(c.now(), gap.ID, int(gap.Source), by)
+		}
+	}
+	c.graph.Opened = c.graph.Opened[:0]
+}
+
+func (c *Channel) planReview() { c.reviewAt = min(c.reviewAt, c.now().Add(gapsReviewed)) }
+
+// watchCeiling notes whether parked history holds back more, and has the fetcher go on once it does not.
+func (c *Channel) watchCeiling() {
+	switch full := c.graph.Ceiling() < math.MaxUint64; {
+	case full && c.fullSince == 0:
+		c.fullSince = c.now()
+	case full && c.now().Sub(c.fullSince) >= writeOffAfter:
+		c.graph.WriteOff()
+		fallthrough
+	case !full && c.fullSince != 0:
+		c.fullSince = 0
+		c.fetcher.Wake(c.now())
+	}
+	if c.fullSince != 0 {
+		c.planReview()
+	}
+}
+
+func (c *Channel) parkingDeadline() mono.Time {
+	if due := c.graph.Deadline(); due != mono.Never {
+		return min(due, c.streamAt.Add(streamSilence), c.reviewAt)
+	}
+	return c.reviewAt
+}
+
+func (c *Channel) tickParking() {
+	now := c.now()
+	if due := c.graph.Deadline(); due != mono.Never && (due <= now || !c.streamFlows()) {
+		until := now.Add(lateFor / 64) // so that a long branch takes few ticks
+		if !c.streamFlows() {
+			until = mono.Never
+		}
+		c.retryLaterIf(c.graph.Release(until))
+		c.watchCeiling()
+	}
+	if c.reviewAt <= now {
+		c.reviewAt = mono.Never
+		c.watchCeiling()
+		for _, id := range slices.DeleteFunc(c.graph.Gaps(), c.fetcher.Wants) {
+			c.graph.Opened = append(c.graph.Opened, c.graph.Waiter(id))
+		}
+	}
+}
+
+// deliveries is a channel's log as its causal graph sees it.
+type deliveries Channel
+
+func (d *deliveries) Has(id wire.ID) bool { return d.store.Has(id) }
+
+func (d *deliveries) Append(b *wire.Bundle) error {
+	c, top := (*Channel)(d), d.store.Top()
+	if err := c.log().Append(b); err != nil {
+		return err
+	}
+	c.noteProgress(b, top)
+	c.delivered(b)
+	return nil
+}
+
+// delivered follows each delivery.
+func (c *Channel) delivered(b *wire.Bundle) {
+	c.links.Counters.Delivered++
+	if !b.Solo() && len(b.Messages) > 0 && b.Publisher == c.node.Key() {
+		c.stream, c.streamAt = b.Publisher, c.now()
+	}
+	c.deliveredCarrying(b)
+}

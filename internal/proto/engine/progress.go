@@ -1,0 +1,89 @@
+package engine
+
+import (
+	"math"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+)
+
+const (
+	// farBehind is how many bundles a member must lack to count as catching up: about two seconds' worth.
+	farBehind = 24
+	// fruitFor is how long after history last arrived a catch-up counts as going on.
+	fruitFor = 5 * time.Second
+)
+
+// progress is what a member knows of how far it is from the channel's top.
+type progress struct {
+	// stride is the heights that one bundle adds to the log, and perHeight the messages in one height, smoothed.
+	stride, perHeight float64
+	messages          int // delivered since the top last rose
+	// goal is the greatest height that a neighbour has claimed during this catch-up.
+	goal uint64
+	// started is true once the member has caught up for the first time.
+	started bool
+}
+
+// noteProgress takes a bundle that was delivered onto a log of that top.
+func (c *Channel) noteProgress(b *wire.Bundle, top uint64) {
+	p := &c.progress
+	if p.messages += len(b.Messages); b.ID.Height <= top {
+		return
+	}
+	rise := float64(min(b.ID.Height-top, wire.MaxMessages+1))
+	messages := p.perHeight*p.stride + (float64(min(p.messages, wire.MaxMessages))-p.perHeight*p.stride)/16
+	p.stride += (rise - p.stride) / 16
+	p.perHeight, p.messages = messages/p.stride, 0
+}
+
+// noteClaim follows a summary, or an arrival of history.
+func (c *Channel) noteClaim() {
+	if !c.fetchingHistory() {
+		c.goal = 0
+	}
+	c.goal = max(c.goal, c.claims.Highest())
+	if c.catchingUp() {
+		c.planUpkeep(statusEvery)
+	} else {
+		c.started = true
+	}
+}
+
+// fetchingHistory reports whether history arrives while no stream is being delivered.
+func (c *Channel) fetchingHistory() bool {
+	at := c.fetcher.FruitAt()
+	return at != 0 && c.now().Sub(at) < fruitFor && !c.streamFlows()
+}
+
+// bundlesUpTo returns about how many bundles lie between the log's top and a height.
+func (c *Channel) bundlesUpTo(height uint64) int {
+	top := (*member)(c).Top()
+	return int(min(float64(height-min(height, top))/c.stride, math.MaxInt32))
+}
+
+func (c *Channel) farAbove(height uint64) bool { return c.bundlesUpTo(height) >= farBehind }
+
+// behind returns about how many bundles the member lacks. It goes by the word of most neighbours, so that one
+// liar cannot stop it from carrying. But most may be catching up themselves, so while history comes one will do.
+func (c *Channel) behind() int {
+	if c.fetchingHistory() {
+		return max(c.bundlesUpTo(c.goal), c.fetcher.Behind())
+	}
+	return c.bundlesUpTo(c.claims.Usual())
+}
+
+// messagesBehind is behind in messages.
+func (c *Channel) messagesBehind() int {
+	return int(min(float64(c.behind())*max(1, c.stride*c.perHeight), math.MaxInt32))
+}
+
+// catchingUp reports whether the member is far behind.
+func (c *Channel) catchingUp() bool { return c.behind() >= farBehind }
+
+// informed reports whether a neighbour has said how far the channel has come.
+func (c *Channel) informed() bool { return c.claims.Any() }
+
+// stale reports whether the member is in the catch-up that follows its start. Later ones, as when a split
+// heals, hold nothing back: all members are in them at once.
+func (c *Channel) stale() bool { return !c.started && c.catchingUp() }

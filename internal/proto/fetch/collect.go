@@ -1,0 +1,147 @@
+package fetch
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/piece"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+// Push takes an unasked piece from a neighbour that holds the whole bundle, which has come so many hops.
+func (f *Fetcher) Push(now mono.Time, from *mesh.Peer, p frame.Piece, hop frame.Hop) {
+	if w := f.unasked(now, from, p); w != nil {
+		w.hold(from)
+		w.hop = min(w.hop, hop)
+		f.collect(now, w, from, p)
+	}
+}
+
+// Piece takes any other unasked piece.
+func (f *Fetcher) Piece(now mono.Time, from *mesh.Peer, p frame.Piece) {
+	if w := f.unasked(now, from, p); w != nil {
+		f.collect(now, w, from, p)
+	}
+}
+
+// unasked returns the want that p may be added to, or nil.
+func (f *Fetcher) unasked(now mono.Time, from *mesh.Peer, p frame.Piece) *want {
+	w := f.wants[p.ID]
+	if w == nil {
+		if f.View.Holds(p.ID) {
+			return nil
+		}
+		if w = f.add(now, p.ID, from.Slot, false, true); w == nil {
+			return nil
+		}
+	}
+	if w.hear(from); w.wary {
+		return nil
+	}
+	if w.assembly != nil {
+		if w.assembly.Shape() != p.Shape {
+			return nil
+		}
+		return w
+	}
+	if w.cost > 0 {
+		f.bill(w, wantBytes+p.Shape.Size)
+	}
+	w.assembly = piece.NewAssembly(p.Shape)
+	return w
+}
+
+// collect adds an unasked piece to w, and sets how long the next is waited for.
+func (f *Fetcher) collect(now mono.Time, w *want, from *mesh.Peer, p frame.Piece) {
+	switch a := w.assembly; {
+	case !a.Add(p.Index, p.Data):
+	case a.Short() == 0:
+		f.complete(now, w, from)
+	case w.asked || w.queued:
+	case a.Short() > hedgedPieces:
+		f.await(now, w, begun, from)
+	default:
+		f.await(now, w, nearlyWhole, from)
+	}
+}
+
+// Answer takes a piece that was asked for.
+func (f *Fetcher) Answer(now mono.Time, from *mesh.Peer, answer frame.Answer) {
+	p, l := answer.Piece, f.links.At(from)
+	w := f.wants[p.ID]
+	// Even an answer that comes too late to be of use says how long answers take.
+	if history := answer.Flags&frame.AnswerHistory != 0; history || w != nil && w.asked {
+		l.answered(now, from, answer.Stamp, len(p.Data), history)
+	}
+	if w == nil || !w.asked || w.wary && from != w.last {
+		return
+	}
+	if w.assembly != nil && w.assembly.Shape() != p.Shape {
+		if from != w.server {
+			return
+		}
+		w.dropPieces() // a server that cuts it otherwise sends a full set
+	}
+	if w.assembly == nil {
+		w.assembly = piece.NewAssembly(p.Shape)
+	}
+	w.hold(from)
+	if w.assembly.Add(p.Index, p.Data) {
+		w.gained, w.answered = true, true
+		if !w.wary {
+			w.silences = 0
+		}
+	}
+	if w.assembly.Short() == 0 {
+		f.complete(now, w, from)
+	} else if answer.Stamp == stampOf(w.askedAt) && (from == w.server || from == w.second) {
+		f.awaitRest(now, w, from, int(answer.Of))
+	}
+}
+
+// awaitRest sets how long the rest of an answer of so many pieces is waited for.
+func (f *Fetcher) awaitRest(now mono.Time, w *want, from *mesh.Peer, pieces int) {
+	if !w.gained {
+		return // copies of what is held must not put off the timeout
+	}
+	var wait time.Duration
+	if w.got++; w.got < pieces || w.second != nil {
+		wait = from.Timeout() - from.RTT() + f.links.At(from).spacing*time.Duration(min(max(pieces-w.got, 1), 3)+1)
+	}
+	f.timers.set(w, now.Add(wait))
+}
+
+// complete checks the bundle that w's pieces make.
+func (f *Fetcher) complete(now mono.Time, w *want, from *mesh.Peer) {
+	shape := w.assembly.Shape()
+	b, err := f.Codec.Parse(f.Channel, w.assembly.Bytes())
+	w.dropPieces()
+	if err != nil || b.ID != w.id || !f.Codec.Verify(b) {
+		f.Rejected++
+		f.land(w)
+		f.dequeue(w)
+		if w.wary || w.asked && !shape.Striped {
+			w.silences, w.shunned = w.silences+1, from
+		}
+		w.wary = true
+		f.timers.set(w, now)
+		return
+	}
+	server := w.server
+	f.remove(w)
+	f.refund(now, w)
+	if w.answered && (w.history || !shape.Striped) {
+		f.typical += (float64(shape.Size) - f.typical) / 16
+	}
+	if w.history {
+		f.fruitAt = now
+		f.offer(now, w)
+	} else {
+		f.learn(w, from)
+	}
+	f.Arrivals = append(f.Arrivals, Arrival{b, from, w.hop, w.holders, w.answered, w.history, shape.Striped, now.Sub(w.born), w.walked})
+	if server != nil && f.links.At(server).hasRoom() {
+		f.wake(now)
+	}
+}

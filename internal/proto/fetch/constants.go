@@ -1,0 +1,69 @@
+package fetch
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/format/piece"
+	"kestrel.example/skein/internal/proto/flow"
+)
+
+const (
+	// hintBytes is the memory that the unproven hints and pieces of one link may take: several of the largest
+	// bundles. A want counts for wantBytes, so that there are at most 256.
+	hintBytes, wantBytes = 512 << 10, 2 << 10
+	// maxListed is how many bundles one link may add to the queue: twice what a 30 Mbit/s line has on its way,
+	// if each holds one short message. All links together may add twice as many.
+	maxListed = 8192
+	// listedAhead is how many bundles, beyond twice those on their way, are listed before they are asked for.
+	listedAhead = 256
+	// maxHolders is how many holders of one bundle are remembered.
+	maxHolders = 4
+
+	// spuriousShare is the share of bundles for which a request may prove needless, since the rest of the pieces
+	// came by themselves. The wait before a request settles at the quantile that gives it.
+	spuriousShare = 0.04
+	// maxLive is how many live requests are out at once. Further wants join the queue, which goes lowest first.
+	maxLive = 32
+	// hedgedPieces is the most pieces that are asked of two neighbours at once.
+	hedgedPieces = 3
+	// sampled is how many neighbours are drawn as candidates for a live request, beside the known holders.
+	sampled = 4
+	// stragglerSilences is after how many silences history that others wait for is asked for as a live gap.
+	stragglerSilences = 2
+	// hintSilences is how many unanswered requests a bundle that nothing waits for is worth. If it exists,
+	// a summary names it again.
+	hintSilences = 6
+	// enclosedAnswers is how often a message that is needed is left to its packed bundle, before it is fetched alone.
+	enclosedAnswers = 2
+	// heldBackoff is the most timeouts between requests for a bundle that a neighbour seems to hold. It bounds
+	// how long a member stays stuck after the network recovers.
+	heldBackoff = 2
+	// unheldBackoff is the longest time between requests for one that no neighbour claims.
+	unheldBackoff = time.Minute
+	// reviewEvery is how often the front of the queue is checked for bundles that have lost their sources.
+	reviewEvery, reviewed = time.Second, 256
+
+	// A link's window starts at firstWindow bytes, which a 32 kbit/s line carries in 2 s, and stays within the others.
+	firstWindow, leastWindow, mostWindow = 8 * piece.MaxLen, 2 * piece.MaxLen, 4 << 20
+	// queueTarget is the queueing delay, beyond jitter, that a catch-up keeps up. It keeps the bottleneck busy
+	// through a lost request, and is added to the wait of live messages that share it.
+	queueTarget = 50 * time.Millisecond
+	// deadStrikes is after how many timeouts in a row a link no longer counts as a source.
+	deadStrikes = 5
+
+	// offerEvery gathers the offers of fetched history, so that each packet holds several.
+	offerEvery = 40 * time.Millisecond
+
+	// maxDeferred is how many requests for bundles that are not here yet a server keeps.
+	maxDeferred = 128
+	// maxPatience bounds how long an asker can have its answer wait in the scheduler.
+	maxPatience = 4 * time.Second
+)
+
+// requestBudget limits the live requests a second that bring nothing, for the wants that one link has caused.
+// Retries get only half of the burst, so that new gaps are still asked for while old ones go unanswered.
+var requestBudget = flow.Limit{Rate: 20, Burst: 60}
+
+// liveShare is the bytes a second that one neighbour is sent ahead of relaying: a whole stream. Beyond it a
+// neighbour ranks with history, so one that asks for everything takes little from live traffic.
+var liveShare = flow.Limit{Rate: 80_000, Burst: 96 << 10}

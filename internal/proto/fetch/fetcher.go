@@ -1,0 +1,354 @@
+// Package fetch gets a member the bundles that it lacks, and serves those that its neighbours lack.
+//
+// A bundle that is known and lacking is a want. A live want is asked for as soon as it seems lost, with spare
+// pieces (live.go). All others wait in one queue, from which each link takes the lowest that it holds as far
+// as its window allows (queue.go, window.go). Pieces are put together and verified in collect.go.
+package fetch
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/piece"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/pace"
+)
+
+// View is what a Fetcher may ask about its member.
+type View interface {
+	// Delivered reports whether id is in the log, and Holds whether it is there or parked.
+	Delivered(id wire.ID) bool
+	Holds(id wire.ID) bool
+	// Needs reports whether a parked bundle or a damaged record waits for id, which is not held.
+	Needs(id wire.ID) bool
+	// Ceiling returns the greatest height at which there is room for history.
+	Ceiling() uint64
+	// CatchingUp reports whether the member is so far behind that nothing new could be delivered soon.
+	CatchingUp() bool
+	// Peers returns the links that are up, and Loss the share of their packets that do not arrive.
+	Peers() []*mesh.Peer
+	Loss() float64
+}
+
+// Config is what a Fetcher works with.
+type Config struct {
+	Channel wire.ChannelID
+	Codec   wire.Codec
+	Rand    *rand.Rand
+	Out     pace.Sender
+	View    View
+}
+
+// Arrival is a bundle that is complete and verified, and how it came.
+type Arrival struct {
+	Bundle *wire.Bundle
+	From   *mesh.Peer
+	// Hop is the least hop count that it was pushed or announced with.
+	Hop frame.Hop
+	// Holders are some neighbours that have it.
+	Holders []*mesh.Peer
+	// Asked is true if it took a request, and History if it is not live traffic.
+	Asked, History bool
+	// Striped is true if it came as stripes.
+	Striped bool
+	// Age is how long ago this member first heard of it.
+	Age time.Duration
+
+	walked bool
+}
+
+// Lead is a lacking ID and a neighbour that probably has it, with its ancestors.
+type Lead struct {
+	Peer *mesh.Peer
+	ID   wire.ID
+	// Deep is true if a bundle that was fetched cites it, so that the gap is more than one bundle deep.
+	Deep bool
+}
+
+// Gap is an ID, and since when it has been wanted.
+type Gap struct {
+	ID    wire.ID
+	Since mono.Time
+}
+
+// Effects is what a Fetcher has for its caller, who empties the lists.
+type Effects struct {
+	Arrivals []Arrival
+	// Leads holds the cites that may be the top of a longer gap.
+	Leads []Lead
+	// Unanswered holds needed IDs for which one more request has brought nothing, after several that did not.
+	Unanswered []Gap
+	// Shed is true if a needed ID was let go for want of room, and must be named again.
+	Shed bool
+}
+
+// Counters count what a Fetcher has done.
+type Counters struct{ Requests, Rejected, OverQuota uint64 }
+
+// Fetcher gets the bundles that one member of one channel lacks.
+type Fetcher struct {
+	Effects
+	Counters
+	Config
+
+	wants    map[wire.ID]*want
+	timers   timers
+	links    mesh.Table[link]
+	accounts []account // by payer, from Own up
+	queue
+	offers
+
+	live     int // requests that are out
+	patience [causes]time.Duration
+	typical  float64 // bytes of a bundle that was asked for, smoothed
+	scratch  []byte
+}
+
+// New returns a Fetcher that lacks nothing.
+func New(config Config) *Fetcher {
+	return &Fetcher{Config: config, typical: piece.MaxLen, queue: queue{due: mono.Never}, offers: offers{due: mono.Never}}
+}
+
+// Deadline returns when Tick is next due.
+func (f *Fetcher) Deadline() mono.Time { return min(f.timers.next(), f.queue.due, f.offers.due) }
+
+// Tick sends the requests and offers that are due.
+func (f *Fetcher) Tick(now mono.Time) {
+	for f.timers.next() <= now {
+		f.expire(now, f.timers[0])
+	}
+	if f.queue.due <= now {
+		f.serveQueue(now)
+	}
+	if f.offers.due <= now {
+		f.sendOffers(now)
+	}
+}
+
+// Down forgets a neighbour.
+func (f *Fetcher) Down(now mono.Time, p *mesh.Peer) {
+	for _, w := range slices.Concat(f.timers, f.ready) {
+		if w.server == p {
+			f.land(w)
+			f.timers.set(w, now)
+		}
+		w.forget(p)
+	}
+	f.links.Reset(p)
+}
+
+// Need fetches id, and keeps at it for as long as the view needs it. Payer is the slot of the link that caused
+// the need, or Own. If a bundle that has just arrived cites id, by is its arrival.
+func (f *Fetcher) Need(now mono.Time, id wire.ID, payer int, by *Arrival) {
+	w, known := f.wants[id]
+	if !known {
+		if w = f.add(now, id, payer, by != nil && by.History, by != nil); w == nil {
+			f.Shed = true
+			return
+		}
+	}
+	if by == nil {
+		if !known {
+			f.timers.set(w, now)
+		}
+		return
+	}
+	switch w.hear(by.From); {
+	case known:
+	case by.Asked: // what it cites is older still, so it is not on its way
+		w.history = w.history || by.walked // a long walk takes its turn in the queue
+		w.walked = true
+		w.hold(by.From)
+		f.Leads = append(f.Leads, Lead{by.From, id, true})
+		f.timers.set(w, now)
+	default:
+		f.await(now, w, cited, by.From)
+	}
+}
+
+// Offered notes that a neighbour holds a new bundle, which has come so many hops.
+func (f *Fetcher) Offered(now mono.Time, from *mesh.Peer, id wire.ID, hop frame.Hop) {
+	cause := announced
+	if hop == frame.FarHop {
+		cause = immediate // no flood is passing, so no push is just behind
+	}
+	if w := f.named(now, from, id, cause); w != nil {
+		w.hop = min(w.hop, hop)
+	}
+}
+
+// Claimed takes a neighbour's summary: the height under which it keeps nothing, and its heads, ascending.
+func (f *Fetcher) Claimed(now mono.Time, from *mesh.Peer, floor uint64, heads []wire.ID) {
+	var highest wire.ID
+	for _, id := range heads {
+		if !f.View.Delivered(id) {
+			highest = id
+			f.named(now, from, id, summarised)
+		}
+	}
+	l := f.links.At(from)
+	l.known, l.floor, l.head, l.reach = true, floor, highest, highest.Height
+	f.wake(now)
+}
+
+// named notes that from holds id, and returns its want, unless it is held or the link is over its quota.
+func (f *Fetcher) named(now mono.Time, from *mesh.Peer, id wire.ID, why cause) *want {
+	w, known := f.wants[id]
+	if !known {
+		if f.View.Holds(id) {
+			return nil
+		}
+		if w = f.add(now, id, from.Slot, false, true); w == nil {
+			return nil
+		}
+	}
+	first := len(w.holders) == 0
+	switch w.hold(from); {
+	case w.queued:
+		f.wake(now)
+	case !known:
+		f.await(now, w, why, from)
+	case first && w.server == nil && w.assembly == nil:
+		f.timers.set(w, min(w.due, now.Add(f.wait(why, from))))
+	}
+	return w
+}
+
+// Inside takes the answer that a wanted message is in a packed bundle, and fetches that. Fetched alone, the message
+// would be sent and stored twice, and become a head that all others had to fetch. It is asked for alone in the
+// end, since the bundle's ancestors may be gone.
+func (f *Fetcher) Inside(now mono.Time, from *mesh.Peer, inside frame.Inside) {
+	w := f.wants[inside.Message]
+	if w == nil || from != w.server && from != w.second {
+		return
+	}
+	f.land(w)
+	f.refund(now, w)
+	f.wake(now)
+	w.hold(from)
+	if outer := f.named(now, from, inside.Bundle, announced); outer != nil && w.history {
+		outer.history = true
+	}
+	if w.enclosed++; f.View.Needs(w.id) {
+		f.timers.set(w, now.Add(4*from.Timeout()<<min(w.enclosed, enclosedAnswers)))
+	} else {
+		f.remove(w)
+	}
+}
+
+// Wants reports whether id is being fetched.
+func (f *Fetcher) Wants(id wire.ID) bool { return f.wants[id] != nil }
+
+// Expects reports whether id is being fetched from a neighbour that has listed it.
+func (f *Fetcher) Expects(id wire.ID) bool {
+	w := f.wants[id]
+	return w != nil && w.listed
+}
+
+// expire acts on a want that is due: it gives up, queues it, or asks.
+func (f *Fetcher) expire(now mono.Time, w *want) {
+	if w.server != nil {
+		f.timedOut(now, w)
+	}
+	needed := f.View.Needs(w.id)
+	if !needed && (w.silences >= hintSilences || f.View.Holds(w.id)) {
+		f.remove(w)
+		return
+	}
+	if needed && w.silences >= hintSilences/2 && w.silences != w.reported {
+		w.reported, f.Unanswered = w.silences, append(f.Unanswered, Gap{w.id, w.born})
+	}
+	sourced := f.sourced(w)
+	straggles := needed && w.silences >= stragglerSilences
+	hurries := straggles || !w.history && !f.View.CatchingUp()
+	switch {
+	case (hurries || needed && !sourced) && f.live < maxLive && f.askLive(now, w, sourced):
+	case sourced:
+		f.enqueue(now, w)
+	case !needed && !hurries:
+		f.remove(w)
+	default: // no link, or no budget
+		if !needed {
+			w.silences++
+		}
+		f.timers.set(w, now.Add(f.jittered(min(max(reviewEvery/4, now.Sub(w.born)/4), unheldBackoff))))
+	}
+}
+
+func (f *Fetcher) jittered(d time.Duration) time.Duration {
+	return d/2 + time.Duration(f.Rand.Int64N(int64(d)))
+}
+
+// request sends r, with what w has so far.
+func (f *Fetcher) request(now mono.Time, w *want, to *mesh.Peer, r frame.Want, terms pace.Terms) {
+	r.ID, r.Stamp = w.id, stampOf(now)
+	if w.enclosed >= enclosedAnswers {
+		r.Flags |= frame.WantAlone
+	}
+	if w.wary && to != w.last {
+		w.dropPieces()
+	}
+	if a := w.assembly; a != nil {
+		if r.Have = a.Have(); a.Shape().Striped {
+			r.Flags |= frame.WantStriped
+		}
+	}
+	f.Requests++
+	f.scratch = r.Append(f.scratch[:0])
+	terms.Life = r.Patience + to.RTT()
+	f.Out.Send(now, to, terms, f.scratch)
+}
+
+// keyOf returns the key under which a frame about id replaces an earlier one in the scheduler.
+func keyOf(kind frame.Kind, id wire.ID, index int) uint64 {
+	return uint64(kind)<<56 | uint64(index)<<48 | id.Prefix()>>16
+}
+
+func stampOf(now mono.Time) frame.Stamp { return frame.Stamp(now / mono.Time(time.Millisecond)) }
+
+// short returns about how many pieces w still takes, and of how many bytes.
+func (f *Fetcher) short(w *want) (pieces, length int) {
+	if a := w.assembly; a != nil {
+		return a.Short(), a.Shape().Len()
+	}
+	shape := piece.Shape{Size: int(f.typical)}
+	return shape.K(), shape.Len()
+}
+
+// takeOff notes that w has been asked of server, until a timeout.
+func (f *Fetcher) takeOff(now mono.Time, w *want, server *mesh.Peer, bytes int, timeout time.Duration) {
+	w.server, w.last, w.askedAt, w.bytes, w.got, w.gained, w.asked = server, server, now, bytes, 0, false, true
+	if bytes == 0 {
+		f.live++
+	} else {
+		f.flying++
+		f.links.At(server).flying += bytes
+	}
+	f.timers.set(w, now.Add(timeout))
+}
+
+// land ends w's request, if one is out.
+func (f *Fetcher) land(w *want) {
+	switch {
+	case w.server == nil:
+	case w.bytes == 0:
+		f.live--
+	default:
+		f.flying--
+		f.links.At(w.server).flying -= w.bytes
+	}
+	w.server, w.second = nil, nil
+}
+
+func (f *Fetcher) timedOut(now mono.Time, w *want) {
+	server := w.server
+	if f.land(w); !w.gained {
+		w.silences, w.shunned = w.silences+1, server
+		f.links.At(server).silent(now, server, w.askedAt)
+	}
+	f.wake(now)
+}

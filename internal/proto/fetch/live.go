@@ -1,0 +1,160 @@
+package fetch
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/pace"
+)
+
+// cause is the last sign of a bundle that may still come unasked. Each has its own wait.
+type cause uint8
+
+const (
+	immediate cause = iota
+	cited
+	announced
+	summarised
+	begun
+	nearlyWhole
+	causes
+)
+
+// wait returns how long after such a sign from p a bundle is asked for.
+func (f *Fetcher) wait(why cause, p *mesh.Peer) time.Duration {
+	if why == immediate {
+		return 0
+	}
+	if f.patience[why] == 0 {
+		// Asking too soon adds load just as a stream starts, so the wait starts long unless a flood is passing.
+		if f.patience[why] = p.Timeout(); why == announced || why == cited {
+			f.patience[why] /= 3
+		}
+	}
+	return min(f.patience[why], 2*p.Timeout())
+}
+
+func (f *Fetcher) await(now mono.Time, w *want, why cause, p *mesh.Peer) {
+	w.cause = why
+	f.timers.set(w, now.Add(f.wait(why, p)))
+}
+
+// learn moves the wait that w had towards the quantile at which spuriousShare of the bundles are asked for in vain.
+func (f *Fetcher) learn(w *want, from *mesh.Peer) {
+	const step = 1.0 / 8
+	shorten := func(why cause) { f.patience[why] -= time.Duration(float64(f.patience[why]) * step * spuriousShare) }
+	if w.asked && !w.answered {
+		f.patience[w.cause] = time.Duration(float64(f.wait(w.cause, from))*(1+step)) + time.Millisecond
+	} else if shorten(w.cause); w.cause == nearlyWhole {
+		shorten(begun)
+	}
+}
+
+// askLive asks for w at once, so that one round trip will very likely do. It reports false if there is no link
+// or no budget.
+func (f *Fetcher) askLive(now mono.Time, w *want, sourced bool) bool {
+	budget, reserve := &f.account(w.payer).budget, 0.0
+	if w.silences > 0 {
+		reserve = requestBudget.Burst / 2
+	}
+	left := budget.Left(now, requestBudget) - reserve
+	if left <= 0 {
+		return false
+	}
+	server := f.choose(w, nil)
+	if server == nil {
+		return false
+	}
+	budget.Spend(now, requestBudget, 1)
+	w.spent++
+
+	short, _ := f.short(w)
+	timeout := server.Timeout() + server.RTT()/4
+	if backoff := timeout << min(w.silences/2, 10); sourced {
+		timeout = min(backoff, heldBackoff*timeout)
+	} else {
+		timeout = min(backoff, unheldBackoff)
+	}
+	l := f.links.At(server)
+	r := frame.Want{Spare: spareFor(short, f.View.Loss()), Most: l.pieces(3), Patience: timeout - server.RTT()/2}
+	terms := pace.Terms{Key: keyOf(frame.KindWant, w.id, 0)}
+	f.request(now, w, server, r, terms)
+
+	// The request may be lost too. A few pieces are asked of a second neighbour, and more of the same one twice.
+	var second *mesh.Peer
+	if left > requestBudget.Burst/4 && (sourced || w.silences < hintSilences) {
+		if short <= hedgedPieces && !w.wary && (w.assembly != nil || w.silences > 0) {
+			second = f.choose(w, server)
+		}
+		if w.last = server; second != nil {
+			r.Flags |= frame.WantFromEnd
+			f.request(now, w, second, r, terms)
+		} else if r.Spare > 0 {
+			f.request(now, w, server, r, pace.Terms{Apart: true, Key: keyOf(frame.KindWant, w.id, 1)})
+		}
+	}
+	if w.cause == cited && !w.asked {
+		f.Leads = append(f.Leads, Lead{Peer: server, ID: w.id})
+	}
+	f.takeOff(now, w, server, 0, timeout+f.Out.Wait(now, pace.Control))
+	w.second = second
+	return true
+}
+
+// refund gives back to the budget what the requests for w took, now that one has been answered.
+func (f *Fetcher) refund(now mono.Time, w *want) {
+	f.account(w.payer).budget.Spend(now, requestBudget, -w.spent)
+	w.spent = 0
+}
+
+// spareFor returns how many more pieces it takes for short of them to arrive about 19 times in 20.
+func spareFor(short int, loss float64) int {
+	loss = min(loss, 0.5)
+	lost := float64(short) * loss
+	return min(int(math.Round((lost+2*math.Sqrt(lost))/(1-loss))), frame.MaxSpare)
+}
+
+// choose returns the neighbour most likely to answer for w, other than except. Since a claim may be false, or
+// the only holder silent about it, each retry passes over the last one asked and draws new candidates.
+func (f *Fetcher) choose(w *want, except *mesh.Peer) (best *mesh.Peer) {
+	var least float64
+	consider := func(p *mesh.Peer, cost float64) {
+		if p == nil || p == except {
+			return
+		}
+		l := f.links.At(p)
+		if cost *= p.RTT().Seconds() * float64(1+l.strikes); p == w.shunned {
+			cost *= 16
+		}
+		if p.Relayed {
+			cost *= 2
+		}
+		if w.silences > 1 {
+			cost *= 1 + 7*f.Rand.Float64()
+		}
+		if best == nil || cost < least {
+			best, least = p, cost
+		}
+	}
+	for _, p := range w.holders {
+		consider(p, 1)
+	}
+	for _, p := range w.near {
+		consider(p, 2)
+	}
+	peers := f.View.Peers()
+	for range min(sampled, len(peers)) {
+		p := peers[f.Rand.IntN(len(peers))]
+		switch l := f.links.At(p); {
+		case l.reaches(w.id.Height):
+			consider(p, 2)
+		case l.floor <= w.id.Height && !slices.Contains(w.holders, p):
+			consider(p, 5)
+		}
+	}
+	return best
+}

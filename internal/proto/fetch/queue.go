@@ -1,0 +1,248 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/pace"
+)
+
+// queue holds the wants that wait for room in a window.
+type queue struct {
+	ready    []*want // ascending
+	flying   int
+	due      mono.Time
+	reviewAt mono.Time
+	fruitAt  mono.Time
+}
+
+// Behind returns how many bundles are queued or on their way as history.
+func (f *Fetcher) Behind() int { return len(f.ready) + f.flying }
+
+// FruitAt returns when history last arrived, or 0.
+func (f *Fetcher) FruitAt() mono.Time { return f.fruitAt }
+
+// Listed takes history that a neighbour was found to hold. Other neighbours that have come as far are asked too.
+func (f *Fetcher) Listed(now mono.Time, from *mesh.Peer, ids []wire.ID) {
+	f.list(now, from, ids, false)
+}
+
+// Offer takes history that a neighbour has just fetched, and that few others may have yet.
+func (f *Fetcher) Offer(now mono.Time, from *mesh.Peer, offer frame.Offer) {
+	f.list(now, from, offer.IDs, true)
+}
+
+func (f *Fetcher) list(now mono.Time, from *mesh.Peer, ids []wire.ID, exact bool) {
+	for _, id := range ids {
+		w := f.wants[id]
+		switch {
+		case w != nil:
+			w.exact = w.exact && exact
+		case f.View.Holds(id):
+			continue
+		case f.account(from.Slot).listed >= maxListed || len(f.wants) >= 2*maxListed:
+			f.OverQuota++
+			continue
+		default:
+			w = f.insert(now, id, from.Slot)
+			w.history, w.exact = true, exact
+		}
+		first := len(w.holders) == 0
+		w.hold(from)
+		if w.listed = true; w.server == nil && (w.history || first && w.silences > 0) {
+			f.enqueue(now, w)
+		}
+	}
+}
+
+// Full reports whether enough of what p has listed waits its turn, unless more would come in under from.
+func (f *Fetcher) Full(p *mesh.Peer, from wire.ID) bool {
+	return p.Slot-Own < len(f.accounts) && f.accounts[p.Slot-Own].listed >= min(listedAhead+3*f.flying, maxListed*3/4) &&
+		len(f.ready) > 0 && f.ready[0].id.Compare(from) < 0
+}
+
+// Decline takes a neighbour's word that it lacks a bundle, or is too busy to send it in time.
+func (f *Fetcher) Decline(now mono.Time, from *mesh.Peer, decline frame.Decline) {
+	w := f.wants[decline.ID]
+	if w == nil || w.server != from {
+		return
+	}
+	l := f.links.At(from)
+	if decline.Wait > 0 {
+		l.sample(from, from.RTT()+decline.Wait, w.bytes)
+		l.strikes, l.restUntil = 0, now.Add(min(decline.Wait, maxPatience)/2)
+	} else {
+		l.reach = min(l.reach, w.id.Height-1)
+		w.forget(from)
+		w.exact = len(w.holders) > 0
+		if !w.exact {
+			w.silences++
+		}
+	}
+	f.land(w)
+	f.timers.set(w, now)
+}
+
+func (q *queue) search(id wire.ID) int {
+	at, _ := slices.BinarySearchFunc(q.ready, id, func(w *want, id wire.ID) int { return w.id.Compare(id) })
+	return at
+}
+
+func (f *Fetcher) enqueue(now mono.Time, w *want) {
+	if f.queue.due = now; w.queued {
+		return
+	}
+	// It may wait for minutes, and must not take up the room that live pieces need meanwhile.
+	if a := f.account(w.payer); w.cost > 0 && a.bytes > hintBytes/2 && a.listed < maxListed {
+		w.dropPieces()
+		f.bill(w, 0)
+	}
+	f.timers.remove(w)
+	w.queued, f.ready = true, slices.Insert(f.ready, f.search(w.id), w)
+}
+
+func (q *queue) dequeue(w *want) {
+	if !w.queued {
+		return
+	}
+	at := q.search(w.id)
+	copy(q.ready[1:at+1], q.ready[:at])
+	w.queued, q.ready[0], q.ready = false, nil, q.ready[1:]
+}
+
+// Wake has the queue looked at again, as when the view's Ceiling has risen.
+func (f *Fetcher) Wake(now mono.Time) { f.wake(now) }
+
+func (q *queue) wake(now mono.Time) {
+	if len(q.ready) > 0 {
+		q.due = now
+	}
+}
+
+// source returns the state of p, with a claim that has been caught up with forgotten.
+func (f *Fetcher) source(p *mesh.Peer) *link {
+	l := f.links.At(p)
+	if l.reach > 0 && f.View.Delivered(l.head) {
+		l.reach = 0
+	}
+	return l
+}
+
+func (w *want) heldBy(p *mesh.Peer, l *link) bool {
+	return slices.Contains(w.holders, p) || (!w.exact || len(w.holders) == 0) && l.reaches(w.id.Height)
+}
+
+// sourced reports whether a neighbour that answers seems to hold w. If only the one that failed it does, that
+// one is asked again.
+func (f *Fetcher) sourced(w *want) bool {
+	serves := func(p *mesh.Peer) bool {
+		l := f.links.At(p)
+		return l.strikes < deadStrikes && w.heldBy(p, l)
+	}
+	other := func(p *mesh.Peer) bool { return p != w.shunned && serves(p) }
+	if w.exact = w.exact && w.silences < stragglerSilences; slices.ContainsFunc(w.holders, other) || slices.ContainsFunc(f.View.Peers(), other) {
+		return true
+	}
+	if w.shunned == nil || !serves(w.shunned) {
+		return false
+	}
+	if w.silences < stragglerSilences || w.silences%2 == 0 {
+		w.shunned = nil
+	}
+	return true
+}
+
+// serveQueue gives each link that has room the lowest wants that it holds.
+func (f *Fetcher) serveQueue(now mono.Time) {
+	if now >= f.reviewAt {
+		f.reviewAt = now.Add(reviewEvery)
+		f.review(now)
+	}
+	peers, ceiling := f.View.Peers(), f.View.Ceiling()
+	due, first := f.reviewAt, f.Rand.IntN(max(1, len(peers)))
+	for i := range peers {
+		p := peers[(first+i)%len(peers)]
+		if l := f.links.At(p); l.restUntil > now {
+			due = min(due, l.restUntil)
+		} else if l.hasRoom() && len(f.ready) > 0 {
+			f.fill(now, p, f.source(p), ceiling)
+		}
+	}
+	if f.queue.due = due; len(f.ready) == 0 {
+		f.ready, f.queue.due = nil, mono.Never
+	}
+}
+
+// review takes out the wants at the front that no link would ever take.
+func (f *Fetcher) review(now mono.Time) {
+	for _, w := range slices.Clone(f.ready[:min(len(f.ready), reviewed)]) {
+		if w.shunned = nil; !f.sourced(w) {
+			f.dequeue(w)
+			f.timers.set(w, now)
+		}
+	}
+}
+
+func (f *Fetcher) fill(now mono.Time, p *mesh.Peer, l *link, ceiling uint64) {
+	for at := 0; at < min(len(f.ready), 4*listedAhead) && float64(l.flying) < l.size(); {
+		switch w := f.ready[at]; {
+		case w.id.Height > ceiling && !w.asked || p == w.shunned || !w.heldBy(p, l):
+			at++
+		case f.View.Holds(w.id) && !f.View.Needs(w.id): // it has come inside another bundle
+			f.remove(w)
+		default:
+			f.dequeue(w)
+			f.askHistory(now, w, p, l)
+		}
+	}
+}
+
+// askHistory asks for no more pieces than w lacks, since a catch-up is bound by bytes. Only one that has been
+// lost before is worth a spare.
+func (f *Fetcher) askHistory(now mono.Time, w *want, p *mesh.Peer, l *link) {
+	short, length := f.short(w)
+	timeout := l.timeout(p)
+	r := frame.Want{Flags: frame.WantHistory, Most: l.pieces(1), Patience: timeout - p.RTT()/2}
+	if w.tries++; w.tries > 2 || len(f.ready) == 0 && f.flying < maxLive {
+		r.Spare = spareFor(short, f.View.Loss())
+	}
+	f.request(now, w, p, r, pace.Terms{Key: keyOf(frame.KindWant, w.id, 0)})
+	f.takeOff(now, w, p, min(short+r.Spare, int(r.Most))*length, timeout+f.Out.Wait(now, pace.Control))
+}
+
+// offers holds the history that has come since neighbours were last told. So a late branch spreads while it is
+// parked, and members that catch up together serve each other.
+type offers struct {
+	fetched []*want
+	due     mono.Time
+}
+
+func (f *Fetcher) offer(now mono.Time, w *want) {
+	f.fetched, f.offers.due = append(f.fetched, w), min(f.offers.due, now.Add(offerEvery))
+}
+
+func (f *Fetcher) sendOffers(now mono.Time) {
+	slices.SortFunc(f.fetched, func(a, b *want) int { return a.id.Compare(b.id) })
+	fetched := slices.DeleteFunc(slices.CompactFunc(f.fetched, func(a, b *want) bool { return a.id == b.id }), func(w *want) bool { return !f.View.Holds(w.id) })
+	var ids []wire.ID
+	for _, p := range f.View.Peers() {
+		l := f.source(p)
+		if ids = ids[:0]; !l.known {
+			continue
+		}
+		for _, w := range fetched {
+			if w.id.Height > l.reach && !slices.Contains(w.holders, p) {
+				ids = append(ids, w.id)
+			}
+		}
+		for some := range slices.Chunk(ids, frame.MaxOffer) {
+			f.scratch = frame.Offer{IDs: some}.Append(f.scratch[:0])
+			f.Out.Send(now, p, pace.Terms{Class: pace.Spare, Life: time.Second}, f.scratch)
+		}
+	}
+	f.offers = offers{due: mono.Never}
+}

@@ -1,0 +1,102 @@
+package fetch
+
+import (
+	"cmp"
+	"time"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/piece"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+// link is what is known of one neighbour as a source.
+type link struct {
+	// From its last summary: head is the highest of its heads that was not delivered here. While that is so, it is
+	// taken to hold what lies from floor to reach.
+	known        bool
+	floor, reach uint64
+	head         wire.ID
+
+	// window is how many bytes of history may be on their way, or 0 before the first answer. It follows the
+	// queueing delay, as LEDBAT's does, and never loss: a radio loses packets on an idle link.
+	window   float64
+	flying   int
+	cruising bool // once a queue has shown, it stops doubling
+
+	// Of answers for history: the least delay, the smoothed one and its variation, the last, and the
+	// smoothed difference from one to the next.
+	base, delay, variation, latest, jitter time.Duration
+	// spacing is the smoothed time between the pieces of one answer.
+	spacing time.Duration
+	heardAt mono.Time
+	stamp   frame.Stamp
+
+	// strikes counts timeouts in a row. The link rests until restUntil.
+	strikes             int
+	struckAt, restUntil mono.Time
+}
+
+func (l *link) reaches(height uint64) bool { return l.floor <= height && height <= l.reach }
+
+func (l *link) size() float64 { return cmp.Or(l.window, firstWindow) }
+
+// hasRoom reports whether a quarter of the window is free, so that several requests share a packet.
+func (l *link) hasRoom() bool { return float64(l.flying) <= l.size()*3/4 }
+
+// pieces returns how many pieces so many windows hold.
+func (l *link) pieces(windows float64) uint8 { return uint8(min(windows*l.size()/piece.MaxLen, 255)) }
+
+// timeout returns how long an answer for history may take.
+func (l *link) timeout(p *mesh.Peer) time.Duration {
+	if l.delay == 0 {
+		return p.Timeout() + 2*queueTarget
+	}
+	return max(p.Timeout(), l.delay+max(4*l.variation, queueTarget))
+}
+
+// answered takes a piece of so many bytes, which was asked for at stamp.
+func (l *link) answered(now mono.Time, p *mesh.Peer, stamp frame.Stamp, bytes int, history bool) {
+	took := time.Duration(stampOf(now)-stamp) * time.Millisecond
+	if gap := now.Sub(l.heardAt); stamp == l.stamp && gap <= took {
+		l.spacing += (gap - l.spacing) / 4
+	}
+	l.heardAt, l.stamp, l.strikes, l.restUntil = now, stamp, 0, 0
+	if history && took <= frame.MaxWait {
+		l.sample(p, took, bytes)
+	}
+}
+
+// sample takes the delay of so many bytes of history.
+func (l *link) sample(p *mesh.Peer, took time.Duration, bytes int) {
+	if took = max(took, time.Millisecond); l.delay == 0 {
+		l.base, l.delay, l.variation, l.latest = took, took, took/4, took
+	}
+	l.base = min(l.base, took)
+	l.jitter += ((took - l.latest).Abs() - l.jitter) / 16
+	l.variation += ((took - l.delay).Abs() - l.variation) / 8
+	l.delay, l.latest = l.delay+(took-l.delay)/8, took
+
+	base, target := min(l.base, p.RTT()), queueTarget+2*l.jitter
+	off := max(1-float64(took-base)/float64(target), -2)
+	// A change shows a round trip later, so this gain is the greatest that does not overshoot.
+	gain := float64(target) / float64(base+target)
+	if l.cruising = l.cruising || off < 0.25; !l.cruising {
+		gain = 1
+	}
+	if off < 0 || float64(l.flying) >= l.size()/2 {
+		l.window = min(max(l.size()+gain*min(off, 1)*float64(bytes), leastWindow), mostWindow)
+	}
+}
+
+// silent takes the timeout of a request. Only a link that has answered nothing since, twice, is backed off from.
+func (l *link) silent(now mono.Time, p *mesh.Peer, askedAt mono.Time) {
+	if l.heardAt > askedAt || l.struckAt > askedAt {
+		return
+	}
+	if l.strikes, l.struckAt = min(l.strikes+1, deadStrikes), now; l.strikes > 1 {
+		l.window = max(l.size()/2, leastWindow)
+		l.restUntil = now.Add(p.Timeout() * time.Duration(l.strikes-2))
+	}
+}

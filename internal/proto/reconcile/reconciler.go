@@ -1,0 +1,265 @@
+// Package reconcile finds out which bundles a neighbour has and this member lacks.
+//
+// Summaries show that two neighbours differ (summaries.go). When a gap proves deeper than one bundle, the member
+// that has it compares fingerprints of ranges of IDs with one neighbour, downwards from the gap until a range
+// agrees. The neighbour lists a range that differs, or has it split if both hold much of it. It keeps no state,
+// and each verdict stands by itself, so a lost packet costs only its own span.
+package reconcile
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/flow"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/pace"
+)
+
+// View is what a Reconciler may ask about its member.
+type View interface {
+	// List appends the delivered bundles from one ID up to a height, as far as into has room.
+	List(from wire.ID, below uint64, into []wire.ID) []wire.ID
+	// Delivered reports whether id is in the log, and Top returns the greatest height there.
+	Delivered(id wire.ID) bool
+	Top() uint64
+	// Horizon returns the height under which the member cannot tell what it has had.
+	Horizon() uint64
+	// Explained reports whether id is delivered, or is being fetched because a neighbour listed it.
+	Explained(id wire.ID) bool
+	// Full reports whether IDs that p lists, from one up, would have long to wait.
+	Full(p *mesh.Peer, from wire.ID) bool
+	// FruitAt returns when history last arrived.
+	FruitAt() mono.Time
+}
+
+// Reconciler compares one channel's log with those of its neighbours, one at a time.
+type Reconciler struct {
+	// Bytes counts the frames that it has queued, and OverQuota the comparisons that it has ignored.
+	Bytes, OverQuota uint64
+
+	out     pace.Sender
+	view    View
+	links   mesh.Table[link]
+	turns   []*mesh.Peer // those with a lead, in the order of their turns
+	session *session
+	serial  uint8
+	scratch []byte
+}
+
+type link struct {
+	lead    wire.ID // zero unless it is in turns
+	scanned flow.Bucket
+}
+
+// session is one comparison. One frame of it is out at a time.
+type session struct {
+	peer  *mesh.Peer
+	began mono.Time
+	// pending holds the spans that have no verdict yet, ascending.
+	pending []frame.Span
+	// lowest is the lowest range so far, and span the width of the next under it. If the neighbour has
+	// something new in it, the comparison goes further down.
+	lowest frame.Span
+	span   uint64
+
+	// due is when the frame that is out times out. If none is, it is when Full is asked again.
+	due             mono.Time
+	out             bool
+	pages, listed   int
+	heard, silences int
+}
+
+// New returns a Reconciler.
+func New(out pace.Sender, view View) *Reconciler { return &Reconciler{out: out, view: view} }
+
+// Peer returns the neighbour that is being compared with, or nil.
+func (r *Reconciler) Peer() *mesh.Peer {
+	if r.session == nil {
+		return nil
+	}
+	return r.session.peer
+}
+
+// Lead notes that p probably holds id, and that ancestors of id may be lacking too.
+func (r *Reconciler) Lead(p *mesh.Peer, id wire.ID) {
+	l := r.links.At(p)
+	if l.lead == (wire.ID{}) {
+		r.turns = append(r.turns, p)
+	}
+	l.lead = id
+}
+
+// Down forgets a neighbour.
+func (r *Reconciler) Down(p *mesh.Peer) {
+	r.links.Reset(p)
+	r.turns = slices.DeleteFunc(r.turns, func(other *mesh.Peer) bool { return other == p })
+	if r.Peer() == p {
+		r.session = nil
+	}
+}
+
+// Deadline returns when Tick is next due.
+func (r *Reconciler) Deadline() mono.Time {
+	switch s := r.session; {
+	case s == nil && len(r.turns) == 0:
+		return mono.Never
+	case s == nil || !s.out && !r.view.Full(s.peer, s.pending[0].From):
+		return 0
+	default:
+		return s.due
+	}
+}
+
+// Tick sends the comparison that is due.
+func (r *Reconciler) Tick(now mono.Time) {
+	if r.Deadline() > now {
+		return
+	}
+	if s := r.session; s != nil {
+		if s.out && s.heard == 0 {
+			s.silences, s.pages = s.silences+1, max(s.pages/2, 1)
+		}
+		idle := now.Sub(max(s.began, r.view.FruitAt())) > idleTimeouts*s.peer.Timeout()
+		if s.out = false; s.silences >= maxSilences || len(r.turns) > 0 && (idle || s.silences > 1 || now.Sub(s.began) > longestTurn) {
+			r.session = nil
+		}
+	}
+	for r.session == nil && len(r.turns) > 0 {
+		r.begin(now)
+	}
+	if s := r.session; s == nil {
+		r.turns = nil
+	} else if r.view.Full(s.peer, s.pending[0].From) {
+		s.due = now.Add(idleTimeouts * s.peer.Timeout())
+	} else {
+		r.ask(now, s)
+	}
+}
+
+// begin takes the next lead, and opens a session unless it has been explained meanwhile.
+func (r *Reconciler) begin(now mono.Time) {
+	p := r.turns[0]
+	l := r.links.At(p)
+	id := l.lead
+	l.lead, r.turns = wire.ID{}, r.turns[1:]
+	lowest := r.view.Horizon()
+	if id.Height < lowest || r.view.Explained(id) {
+		return
+	}
+	anchor := wire.ID{Height: max(min(r.view.Top(), id.Height)+1, lowest)}
+	s := &session{peer: p, began: now, lowest: frame.Span{From: anchor}, span: firstSpan, pages: firstPages}
+	if anchor.Height <= id.Height {
+		s.pending = []frame.Span{{From: anchor, To: wire.ID{Height: id.Height + 1}}}
+	}
+	s.deepen(firstSpans, lowest)
+	r.session = s
+}
+
+// deepen adds up to count ranges under the lowest, down to a height.
+func (s *session) deepen(count int, bottom uint64) {
+	for ; count > 0 && s.lowest.From.Height > max(bottom, 1); count-- {
+		top := s.lowest.From
+		s.lowest = frame.Span{From: wire.ID{Height: max(top.Height-min(top.Height, s.span), bottom, 1)}, To: top}
+		s.pending, s.span = slices.Insert(s.pending, 0, s.lowest), min(4*s.span, widestSpan)
+	}
+}
+
+func (r *Reconciler) ask(now mono.Time, s *session) {
+	r.serial++
+	c := frame.Compare{Serial: r.serial, Pages: s.pages}
+	for i, scanned := 0, 0; i < min(len(s.pending), frame.MaxRanges) && scanned < maxScanned/2; i++ {
+		span := &s.pending[i]
+		ids := r.scan(*span, frame.MaxCount+1)
+		if len(ids) > frame.MaxCount {
+			rest := frame.Span{From: ids[frame.MaxCount], To: span.To}
+			span.To, ids = rest.From, ids[:frame.MaxCount]
+			s.pending = slices.Insert(s.pending, i+1, rest)
+		}
+		c.Ranges, scanned = append(c.Ranges, frame.Range{Span: s.pending[i], Count: len(ids), Sum: sum(ids)}), scanned+len(ids)
+	}
+	timeout := (s.peer.Timeout() + s.peer.RTT()/4) << (s.silences / 2)
+	s.out, s.heard, s.listed, s.due = true, 0, 0, now.Add(timeout+r.out.Wait(now, pace.Control))
+	r.scratch = c.Append(r.scratch[:0])
+	r.Bytes += uint64(len(r.scratch))
+	r.out.Send(now, s.peer, pace.Terms{Life: timeout, Key: uint64(frame.KindCompare) << 56}, r.scratch)
+}
+
+// Verdict takes part of a reply, and returns the IDs in it that the log lacks.
+func (r *Reconciler) Verdict(now mono.Time, from *mesh.Peer, v frame.Verdict) []wire.ID {
+	s := r.session
+	if s == nil || s.peer != from || !s.settle(v.Span) {
+		return nil
+	}
+	s.silences = 0
+	listed := len(v.IDs)
+	lacking := slices.DeleteFunc(v.IDs, r.view.Delivered)
+	first := v.From
+	if v.Flags&frame.VerdictSplit != 0 {
+		r.split(s, v.Span)
+	} else if first = s.lowest.To; len(lacking) > 0 {
+		first = lacking[0]
+	}
+	if first.Compare(s.lowest.To) < 0 {
+		s.deepen(frame.MaxRanges, r.view.Horizon())
+	}
+	if v.Serial == r.serial && s.out {
+		s.heard, s.listed = s.heard+1, s.listed+listed
+		s.due = max(s.due, now.Add(from.Timeout()/2))
+		if v.Flags&frame.VerdictLast != 0 {
+			s.endRound(now, from)
+		}
+	}
+	if len(s.pending) == 0 || len(s.pending) > maxPending {
+		r.session = nil
+	}
+	return lacking
+}
+
+// endRound takes the last verdict of a reply. Others may be just behind it.
+func (s *session) endRound(now mono.Time, p *mesh.Peer) {
+	var reordering time.Duration
+	if s.listed >= s.pages*frame.PageSize/2 {
+		s.pages = min(2*s.pages, frame.MaxPages)
+	}
+	if s.pages > firstPages {
+		reordering = (p.Timeout() - p.RTT()) / 2
+	}
+	s.due = now.Add(reordering)
+}
+
+// settle takes a span out of those pending, and reports whether any of it was there.
+func (s *session) settle(done frame.Span) bool {
+	first, _ := slices.BinarySearchFunc(s.pending, done.From.Next(), func(p frame.Span, from wire.ID) int { return p.To.Compare(from) })
+	end := first
+	for end < len(s.pending) && s.pending[end].From.Compare(done.To) < 0 {
+		end++
+	}
+	if end == first {
+		return false
+	}
+	var rest []frame.Span
+	if from := s.pending[first].From; from.Compare(done.From) < 0 {
+		rest = append(rest, frame.Span{From: from, To: done.From})
+	}
+	if to := s.pending[end-1].To; done.To.Compare(to) < 0 {
+		rest = append(rest, frame.Span{From: done.To, To: to})
+	}
+	s.pending = slices.Replace(s.pending, first, end, rest...)
+	return true
+}
+
+// split makes a span pending again, in parts with equal shares of this member's IDs.
+func (r *Reconciler) split(s *session, span frame.Span) {
+	ids := r.scan(span, frame.MaxCount)
+	var parts []frame.Span
+	step := max(frame.PageSize/4, (len(ids)+frame.MaxRanges-1)/frame.MaxRanges)
+	for at := step; at < len(ids); at += step {
+		bound := between(ids[at-1], ids[at])
+		parts, span.From = append(parts, frame.Span{From: span.From, To: bound}), bound
+	}
+	at, _ := slices.BinarySearchFunc(s.pending, span.From, func(p frame.Span, from wire.ID) int { return p.From.Compare(from) })
+	s.pending = slices.Insert(s.pending, at, append(parts, span)...)
+}
