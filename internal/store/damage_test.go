@@ -165,7 +165,11 @@ func TestHeavyDamageNeverMisleads(t *testing.T) {
 }
 
 func wreck(t *testing.T, d *memdisk.Disk, rng *rand.Rand) {
-	name := d.Files()[rng.IntN(len(d.Files()))]
+	harm(t, d, d.Files()[rng.IntN(len(d.Files()))], rng)
+}
+
+// harm removes a file, cuts it or zeroes a run of it.
+func harm(t *testing.T, d *memdisk.Disk, name string, rng *rand.Rand) {
 	file, err := d.Open(name)
 	must(t, err)
 	from := rng.Int64N(file.Size() + 1)

@@ -2,16 +2,17 @@ package store
 
 import (
 	"errors"
+	"flag"
+	"fmt"
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk/memdisk"
 )
-
-const golden = "testdata/format1"
 
 func contentOf(t testing.TB, d *memdisk.Disk, name string) []byte {
 	file, err := d.Open(name)
@@ -27,20 +28,93 @@ func put(t testing.TB, d *memdisk.Disk, name string, data []byte) {
 	must(t, file.Append(data, nil))
 }
 
-// A folder that format 1 wrote opens with all its positions.
-func TestFormat1(t *testing.T) {
-	f, old := newFolder(t), memdisk.New()
-	files, err := os.ReadDir(golden)
+var update = flag.Bool("update", false, "write the golden folder of the present format")
+
+// listing describes all that a folder holds for the app.
+func listing(t *testing.T, s *Store) string {
+	var text strings.Builder
+	entries, err := s.Read(s.First(), make([]Entry, 0, 1000))
 	must(t, err)
-	for _, file := range files {
-		data, err := os.ReadFile(filepath.Join(golden, file.Name()))
-		must(t, err)
-		put(t, old, path.Join(testDir, file.Name()), data)
+	for _, e := range entries {
+		fmt.Fprintln(&text, "entry", e.Position, e.Message.ID, len(e.Message.Payload))
+		if byID, err := s.Entry(e.Message.ID); err != nil || byID.Position != e.Position {
+			t.Errorf("by its ID, %v is at %v: %v", e.Position, byID.Position, err)
+		}
+		if !e.Arrived.IsZero() {
+			fmt.Fprintln(&text, "arrived", e.Arrived.UnixMilli())
+		}
 	}
-	s := open(t, old, 2)
-	must(t, s.Flush())
-	if end := s.End().String(); end != "15.ab98004f4fe4757e" || s.Dirty() || len(readAll(t, s)) != len(f.log) {
-		t.Fatalf("the log ends at %s, and Dirty is %v", end, s.Dirty())
+	for _, b := range s.Outbox() {
+		fmt.Fprintln(&text, "outbox", b.ID)
+	}
+	for _, key := range []string{"key0", "key1", "key2"} {
+		id, _, err := s.Recall(key, make([]byte, 10))
+		must(t, err)
+		fmt.Fprintln(&text, key, id)
+	}
+	fmt.Fprintln(&text, "heads", s.Heads(), "floor", s.Floor())
+	return text.String()
+}
+
+// A folder of each format opens with all that the version which wrote it listed, then and after more commits.
+func TestGoldenFolders(t *testing.T) {
+	if *update {
+		writeGolden(t, fmt.Sprint("testdata/format", version))
+	}
+	for format := 1; format <= version; format++ {
+		golden, d := fmt.Sprint("testdata/format", format), memdisk.New()
+		files, err := os.ReadDir(golden)
+		must(t, err)
+		for _, file := range files {
+			data, err := os.ReadFile(filepath.Join(golden, file.Name()))
+			must(t, err)
+			put(t, d, path.Join(testDir, file.Name()), data)
+		}
+		want, err := os.ReadFile(golden + ".txt")
+		must(t, err)
+		for range 2 {
+			s := open(t, d, 2)
+			if got := listing(t, s); got != string(want) || s.Dirty() && format == version {
+				t.Fatalf("format %d: Dirty is %v, and it holds:\n%s", format, s.Dirty(), got)
+			}
+			if format > 1 && (s.Skipped() != 1 || s.past.ledgerBytes() == 0 || !knows(t, s, 0, written(0, 0, 5))) {
+				t.Fatalf("format %d has lost its gap, its ledger or its key table", format)
+			}
+			must(t, s.Flush())
+		}
+	}
+}
+
+func writeGolden(t *testing.T, golden string) {
+	f := newFolder(t)
+	s, b := open(t, f.disk, 2), written(0, 0, 5)
+	must(t, errors.Join(s.Save(b, "0"), s.Pass([]wire.ID{{Height: 3}}, true), s.Trim(10_000, 0, s.End(), nil), s.Flush()))
+	s.Confirm(b.ID)
+	job := &keyJob{table: keyTable{number: 1, first: 1, segment: 3}, fresh: s.outbox.uses[hashKey("0")].appendRow(nil, hashKey("0"))}
+	job.run(s)
+	s.finishKeys(job)
+	must(t, errors.Join(s.Flush(), os.RemoveAll(golden), os.Mkdir(golden, 0o755), os.WriteFile(golden+".txt", []byte(listing(t, s)), 0o644)))
+	for _, name := range f.disk.Files() {
+		must(t, os.WriteFile(filepath.Join(golden, path.Base(name)), contentOf(t, f.disk, name), 0o644))
+	}
+}
+
+func TestAnotherChannelsFilesAreRefused(t *testing.T) {
+	f := newFolder(t)
+	for _, gone := range [][]string{{outboxName, spareName}, {outboxName, spareName, "00000003.log"}, {manifestName, "00000001.log"}} {
+		d := f.disk.Clone()
+		for _, name := range gone {
+			must(t, d.Remove(path.Join(testDir, name)))
+		}
+		options := Options{Channel: wire.Secret{2}.Channel()}
+		if _, err := Open(d, testDir, options); !errors.Is(err, ErrForeign) {
+			t.Fatalf("without %v: %v", gone, err)
+		}
+		before := d.Usage()
+		must(t, Shelve(d, testDir))
+		if s, err := Open(d, testDir, options); err != nil || s.Shelved() != len(d.Files()) || d.Usage() != before {
+			t.Fatalf("shelved: %v, with the files %v", err, d.Files())
+		}
 	}
 }
 
@@ -85,6 +159,11 @@ func FuzzParsers(f *testing.F) {
 	f.Add(manifest)
 	f.Add((&recordHead{id: folder.retired, entries: 1, skips: (*skips)(nil).with(9)}).append(nil))
 	f.Add(entryHead{kindSaved, 1, hashKey("key")}.append(nil))
+	for _, name := range []string{floorName, passedName} {
+		data, err := ReadFile(folder.disk, path.Join(testDir, name))
+		must(f, err)
+		f.Add(data)
+	}
 	f.Add([]byte(Position{1, 2}.String()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if h, ok := parseRecordHead(data); ok {
@@ -101,6 +180,13 @@ func FuzzParsers(f *testing.F) {
 		if p, err := ParsePosition(string(data)); err == nil {
 			again, _ := ParsePosition(p.String())
 			same(t, "position", []Position{again}, []Position{p})
+		}
+		if p, first, ok := parsePast(data); ok {
+			again, _, _ := parsePast(p.append(nil, first))
+			same(t, "past", again.append(nil, first), p.append(nil, first))
+		}
+		if p, _ := parsePassed(data); len(p.kinds) > len(data)/wire.HashSize+1 || len(p.gaps) > maxGaps {
+			t.Fatalf("%d passed IDs in %d bytes", len(p.kinds), len(data))
 		}
 		var o outbox
 		if o.replayKeys(data); len(o.uses) > len(data)/(2*wire.HashSize) {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk"
@@ -27,9 +28,15 @@ func must(t testing.TB, err error) {
 
 func open(t testing.TB, fsys disk.FS, salt uint64) *Store {
 	t.Helper()
-	s, err := Open(fsys, testDir, Options{Channel: testChannel, Salt: salt})
+	s, err := Open(fsys, testDir, Options{Channel: testChannel, Salt: salt, Wall: ticking(salt)})
 	must(t, err)
 	return s
+}
+
+// ticking returns a clock that moves on each time it is read.
+func ticking(start uint64) func() time.Time {
+	milli := int64(1<<40 + start%(1<<30))
+	return func() time.Time { milli += 37; return time.UnixMilli(milli) }
 }
 
 // author makes distinct bundles, the same ones in every run.
@@ -71,11 +78,12 @@ func (a *author) chain(t testing.TB, s *Store, count int) (bundles []*wire.Bundl
 type line struct {
 	position Position
 	id       wire.ID
+	arrived  time.Time
 }
 
 func lines(entries []Entry) (all []line) {
 	for _, e := range entries {
-		all = append(all, line{e.Position, e.Message.ID})
+		all = append(all, line{e.Position, e.Message.ID, e.Arrived})
 	}
 	return all
 }

@@ -45,16 +45,6 @@ func (s *Store) WholeFrom() uint64 { return max(s.past.adopted, s.passed.above) 
 // Forgotten returns the chains' heights in all that was trimmed or adopted. The caller must not change it.
 func (s *Store) Forgotten() cut.Cut { return s.past.forgotten }
 
-// RaiseFloor adopts a cut that covers all under height.
-func (s *Store) RaiseFloor(height uint64) error {
-	if height <= s.Floor() {
-		return nil
-	}
-	var c cut.Cut
-	c.Blind(height)
-	return s.Adopt(c, nil)
-}
-
 // Adopt takes the history that c covers as forgotten, durably, and heads with it. The floor and the
 // horizon rise above both. After an error it may be called again.
 func (s *Store) Adopt(c cut.Cut, heads []wire.ID) error {

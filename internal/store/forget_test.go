@@ -1,0 +1,184 @@
+package store
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"testing"
+
+	"kestrel.example/skein/internal/format/cut"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk/memdisk"
+)
+
+// written returns a message in the chain with that number.
+func written(chain, serial int, size int, deps ...wire.ID) *wire.Bundle {
+	nonce := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(nil, uint16(chain)), uint32(serial))
+	return wire.NewSolo(testChannel, testKey, wire.Nonce(nonce), deps, make([]byte, size))
+}
+
+// appendPacked appends packed bundles of 50 messages, by chains 1 to authors in turn, and calls after with each commit.
+func appendPacked(t testing.TB, s *Store, bundles, authors, size int, after func()) (all []*wire.Bundle) {
+	for range bundles {
+		var solos []*wire.Bundle
+		deps := slices.Clone(s.Heads())
+		for i := range 50 {
+			serial := int(s.End().Index) + i
+			solos = append(solos, written(1+serial%authors, serial, size, deps...))
+			deps = []wire.ID{solos[i].ID}
+		}
+		all = append(all, pack(s.Heads(), solos...))
+		must(t, errors.Join(s.Append(all[len(all)-1]), s.Flush()))
+		after()
+	}
+	return all
+}
+
+func trimTo(t testing.TB, s *Store, limit int64) func() {
+	return func() { must(t, errors.Join(s.Trim(limit, 0, s.End(), nil), s.Flush())) }
+}
+
+func TestForgettingIsExactOnBothSides(t *testing.T) {
+	t.Parallel()
+	const authors = maxRecent + 500
+	d := memdisk.New()
+	s := open(t, d, 1)
+	all := appendPacked(t, s, 300, authors, 1, trimTo(t, s, 50_000))
+	d.PowerLoss(nil)
+	s = open(t, d, 2)
+	if s.Horizon() < 1000 || s.Floor()-s.Horizon() < 7000 || s.past.ledgerBytes() > minLedgerBytes || s.WholeFrom() != 0 {
+		t.Fatalf("horizon %d, floor %d, %d bytes of IDs", s.Horizon(), s.Floor(), s.past.ledgerBytes())
+	}
+	for _, b := range all {
+		for _, again := range []*wire.Bundle{b, b.Messages[7].Alone()} {
+			if known := again.ID.Height >= s.Horizon(); s.Had(again.ID) != known || s.Old(again) == known {
+				t.Fatalf("%v is %v", again.ID, s.Lookup(again.ID))
+			}
+			if err := s.Append(again); !errors.Is(err, ErrDelivered) {
+				t.Fatalf("%v came twice: %v", again.ID, err)
+			}
+		}
+	}
+	// An author who was away is new at any height, and so is a restored one above the horizon.
+	recent, ancient := all[len(all)-100].ID, all[0].ID
+	away, restored, lost := written(authors+1, 0, 1), written(1, 0, 2, recent), written(1, 0, 3, ancient)
+	if s.Lookup(away.ID) != Unsure || s.Lookup(restored.ID) != Absent {
+		t.Fatal(s.Lookup(away.ID), s.Lookup(restored.ID))
+	}
+	mixed, end := pack(s.Heads(), away, restored, lost), s.End()
+	same(t, "unclassified", s.Unclassified(mixed), []wire.ID{lost.ID})
+	must(t, errors.Join(s.Append(mixed), s.Flush()))
+	added, err := readFrom(s, end)
+	if must(t, err); len(added) != 2 || added[0].id != away.ID || added[1].id != restored.ID || s.Has(lost.ID) {
+		t.Fatalf("appended %v", added)
+	}
+}
+
+func TestDamageToThePastNeverCausesADuplicate(t *testing.T) {
+	t.Parallel()
+	sound := memdisk.New()
+	s := open(t, sound, 1)
+	all := appendPacked(t, s, 60, maxRecent+500, 1, trimTo(t, s, 50_000))
+	for seed := range uint64(300) {
+		d := sound.Clone()
+		wreck(t, d, seeded(seed))
+		s := open(t, d, 2)
+		for _, b := range all[:40] {
+			if err := s.Append(b.Messages[seed%50].Alone()); err == nil {
+				t.Fatalf("seed %d: %v came twice", seed, b.Messages[seed%50].ID)
+			}
+		}
+	}
+}
+
+func TestTrimStopsWhereItIsTold(t *testing.T) {
+	s := open(t, memdisk.New(), 1)
+	s.segmentBytes = 1
+	all := appendPacked(t, s, 10, 3, 1, func() {})
+	log := readAll(t, s)
+	must(t, s.Trim(1, 0, log[149].position, nil))
+	same(t, "first", []Position{s.First()}, []Position{log[149].position})
+	keep := func(b *wire.Bundle) bool { return b.ID == all[5].ID }
+	for range 2 {
+		must(t, s.Trim(1, 0, s.End(), keep))
+		same(t, "first", []Position{s.First()}, []Position{log[249].position})
+	}
+	must(t, s.Trim(1, 0, s.End(), func(*wire.Bundle) bool { return false }))
+	same(t, "first", []Position{s.First()}, []Position{log[449].position})
+}
+
+func TestPassedIDsAreCountedOnceAndNeverAppended(t *testing.T) {
+	t.Parallel()
+	d := memdisk.New()
+	s := open(t, d, 1)
+	held := appendPacked(t, s, 1, 1, 1, func() {})[0]
+	var given []*wire.Bundle
+	for i := range maxPassed + 100 {
+		given = append(given, written(2, i, 1))
+	}
+	cached := written(3, 0, 1, held.ID)
+	ids := idsOf(given)
+	must(t, errors.Join(s.Pass(ids[:5], true), s.Pass(append(ids, held.ID), true), s.Pass([]wire.ID{cached.ID}, false)))
+	if !s.Has(cached.ID) || s.Had(cached.ID) || s.Had(ids[0]) {
+		t.Fatal("what is passed counts as delivered, but was never had")
+	}
+	d.PowerLoss(nil)
+	s = open(t, d, 2)
+	same(t, "gaps", s.Gaps(), ids[len(ids)-maxGaps:])
+	if s.Skipped() != uint64(len(ids)) || s.WholeFrom() != 2 || len(s.passed.kinds) > maxPassed {
+		t.Fatalf("%d skipped, whole from %d", s.Skipped(), s.WholeFrom())
+	}
+	for _, b := range given {
+		if err := s.Append(b); !errors.Is(err, ErrDelivered) {
+			t.Fatalf("%v: %v", b.ID, err)
+		}
+	}
+	must(t, s.Append(cached))
+}
+
+func TestNewcomerAdoptsExactlyAPrefix(t *testing.T) {
+	t.Parallel()
+	d := memdisk.New()
+	s := open(t, d, 1)
+	s.segmentBytes = 1 << 20
+	all := appendPacked(t, s, 130, 20, 1000, func() {})
+	log := readAll(t, s)
+	if !slices.Contains(d.Files(), s.path(chainsName)) {
+		t.Fatal("no table of chains was written")
+	}
+	for _, table := range []string{"kept", "lost"} {
+		for _, first := range []int{0, 1, 40, 100, 129} {
+			c, ids, err := s.Present(log[50*first+10].position, 120)
+			must(t, err)
+			newcomer := memdisk.New()
+			must(t, open(t, newcomer, 1).Adopt(c, ids))
+			newcomer.PowerLoss(nil)
+			n := open(t, newcomer, 2)
+			for i, b := range all {
+				if err := n.Append(b); errors.Is(err, ErrDelivered) != (i < first) || i < first && n.Had(b.ID) {
+					t.Fatalf("table %s, from bundle %d: bundle %d: %v", table, first, i, err)
+				}
+			}
+			if must(t, n.Flush()); int(n.End().Index) != len(log)-50*first || first > 0 && !n.Has(all[first-1].ID) {
+				t.Fatalf("table %s, from bundle %d: %d entries", table, first, n.End().Index)
+			}
+		}
+		must(t, remove(d, s.path(chainsName)))
+	}
+	if must(t, s.Flush()); !slices.Contains(d.Files(), s.path(chainsName)) {
+		t.Fatal("the table was not made again")
+	}
+}
+
+func TestAdoptedCutSparesOtherChains(t *testing.T) {
+	s := open(t, memdisk.New(), 1)
+	old := written(1, 0, 1)
+	var c cut.Cut
+	c.Add(old.Chain(), 100)
+	must(t, s.Adopt(c, nil))
+	stranger := wire.NewPacked(testChannel, ed25519.NewKeyFromSeed(slices.Repeat([]byte{1}, ed25519.SeedSize)), nil, []*wire.Message{&old.Messages[0]})
+	if !s.Old(old) || s.Old(written(2, 0, 1)) || s.Old(stranger) || s.Old(pack(nil)) || s.Floor() != 101 || s.WholeFrom() != 101 {
+		t.Fatal("only what the cut covers is old")
+	}
+}

@@ -1,0 +1,192 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk/memdisk"
+)
+
+func openAsAuthor(t testing.TB, d *memdisk.Disk) *Store {
+	s, err := Open(d, testDir, Options{Channel: testChannel, Author: wire.KeyOf(testKey)})
+	must(t, err)
+	return s
+}
+
+// useKeys saves and confirms one message under each of count keys.
+func useKeys(t testing.TB, s *Store, b *wire.Bundle, count int) {
+	for i := range count {
+		must(t, s.Save(b, fmt.Sprint(i)))
+		if s.Confirm(b.ID); i%1000 == 0 {
+			must(t, s.Flush())
+		}
+	}
+	must(t, s.Flush())
+}
+
+func knows(t testing.TB, s *Store, key int, b *wire.Bundle) bool {
+	t.Helper()
+	id, found, err := s.Recall(fmt.Sprint(key), b.Messages[0].Payload)
+	if must(t, err); found && id != b.ID {
+		t.Fatalf("key %d gives %v", key, id)
+	}
+	return found
+}
+
+func TestKeysLastWhileTheLogHasTheirMessages(t *testing.T) {
+	t.Parallel()
+	const count = (mergeWidth+4)*tableKeys + 100
+	d, b := memdisk.New(), written(0, 0, 5)
+	s := open(t, d, 1)
+	must(t, s.Append(b))
+	useKeys(t, s, b, count)
+	s = open(t, d, 2)
+	if len(s.outbox.uses) > tableKeys || len(s.keyTables) != 5 {
+		t.Fatalf("%d keys in memory, and %d tables", len(s.outbox.uses), len(s.keyTables))
+	}
+	for key := range count + 100 {
+		if knows(t, s, key, b) != (key < count) {
+			t.Fatalf("key %d", key)
+		}
+	}
+	for _, key := range []int{0, count - 1} {
+		if _, _, err := s.Recall(fmt.Sprint(key), []byte("other")); !errors.Is(err, ErrKeyReused) {
+			t.Fatalf("key %d with another payload: %v", key, err)
+		}
+	}
+	for _, name := range slices.DeleteFunc(d.Files(), func(name string) bool { return !isKeyTable(name) }) {
+		for seed := range uint64(3) {
+			worn := d.Clone()
+			harm(t, worn, name, seeded(seed))
+			s := open(t, worn, 3)
+			for key := 0; key < count; key += 97 {
+				if !knows(t, s, key, b) {
+					t.Fatalf("%s, seed %d: key %d is lost", name, seed, key)
+				}
+			}
+			if must(t, s.Flush()); slices.ContainsFunc(s.keyTables, func(t keyTable) bool { return t.worn }) {
+				t.Fatalf("%s, seed %d: it was not written anew", name, seed)
+			}
+		}
+	}
+	appendPacked(t, s, 20, 1, 1, trimTo(t, s, 20_000))
+	if knows(t, s, 0, b) || !knows(t, s, count-keptKeys, b) || s.keyBytes() > 2<<20 {
+		t.Fatalf("after trimming, keys take %d bytes", s.keyBytes())
+	}
+}
+
+func TestKeysSurviveACrashAtAnyStepOfAMerge(t *testing.T) {
+	t.Parallel()
+	const count = mergeWidth * tableKeys
+	d, b := memdisk.New(), written(0, 0, 5)
+	s := open(t, d, 1)
+	useKeys(t, s, b, count-1)
+	must(t, errors.Join(s.Save(b, fmt.Sprint(count-1)), s.Flush()))
+	s.Confirm(b.ID)
+	must(t, s.Save(written(0, 1, 5), ""))
+	steps := uint64(0)
+	d.SetHook(func(op memdisk.Op, _ string) error {
+		if op == memdisk.OpRead || op == memdisk.OpWrite {
+			return nil
+		}
+		wreck := d.Clone()
+		steps++
+		wreck.PowerLoss(seeded(steps))
+		after := open(t, wreck, 2)
+		for key := count - 1; key >= 0; key -= 331 {
+			if !knows(t, after, key, b) {
+				t.Fatalf("before step %d (%s), key %d is lost", steps, op, key)
+			}
+		}
+		return nil
+	})
+	if must(t, s.Flush()); len(s.keyTables) != 1 {
+		t.Fatalf("%d tables", len(s.keyTables))
+	}
+}
+
+func TestDiscardFreesTheKey(t *testing.T) {
+	d, b := memdisk.New(), written(0, 0, 5)
+	s := open(t, d, 1)
+	must(t, errors.Join(s.Save(b, "0"), s.Flush()))
+	s.Discard(b.ID)
+	for _, s := range []*Store{s, open(t, d, 2)} {
+		if knows(t, s, 0, b) || len(s.Outbox()) > 0 {
+			t.Fatal("it is still there")
+		}
+	}
+}
+
+// Of 30 messages the first 10 are confirmed, and the last 5 have not reached the log.
+func TestDamageNeverConfirmsAMessage(t *testing.T) {
+	t.Parallel()
+	sound := memdisk.New()
+	s := openAsAuthor(t, sound)
+	var sent []*wire.Bundle
+	for i := range 30 {
+		sent = append(sent, written(0, i, 20, idsOf(sent[max(0, i-1):])...))
+		if must(t, s.Save(sent[i], fmt.Sprint(i))); i < 25 {
+			must(t, s.Append(sent[i]))
+		}
+		if must(t, s.Flush()); i < 10 {
+			s.Confirm(sent[i].ID)
+			s.outbox.stale = i == 5
+		}
+	}
+	for seed := range uint64(400) {
+		rng, d, both := seeded(seed), sound.Clone(), seed%2 == 1
+		if harm(t, d, s.outboxPath(), rng); both {
+			harm(t, d, s.path(spareName), rng)
+		}
+		d.SetFull(seed%3 == 0)
+		for range 2 {
+			s := openAsAuthor(t, d)
+			found, want := idsOf(s.Outbox()), idsOf(sent[10:])
+			if both {
+				want = want[:15]
+			}
+			if slices.ContainsFunc(want, func(id wire.ID) bool { return !slices.Contains(found, id) }) || !slices.IsSortedFunc(found, wire.ID.Compare) {
+				t.Fatalf("seed %d: the outbox has %v", seed, found)
+			}
+			for key := range sent {
+				if !both && (!knows(t, s, key, sent[key]) || s.LostFromOutbox() > 0) {
+					t.Fatalf("seed %d: key %d is gone, or %d are called lost", seed, key, s.LostFromOutbox())
+				}
+			}
+			d.SetFull(false)
+			s.Probe()
+			must(t, errors.Join(s.Flush(), s.Fault()))
+			d.PowerLoss(nil)
+		}
+	}
+}
+
+func TestOwnMessagesFromElsewhereAreNotUnconfirmed(t *testing.T) {
+	d := memdisk.New()
+	appendPacked(t, openAsAuthor(t, d), 2, 1, 1, func() {})
+	d.PowerLoss(nil)
+	same(t, "outbox", idsOf(openAsAuthor(t, d).Outbox()), nil)
+}
+
+func TestFaultLastsUntilTheDiskWorks(t *testing.T) {
+	for _, failing := range []memdisk.Op{memdisk.OpWrite, memdisk.OpSync} {
+		d := memdisk.New()
+		s := open(t, d, 1)
+		must(t, errors.Join(s.Append(written(0, 0, 1)), s.Flush(), s.Fault()))
+		d.SetHook(failOn(failing))
+		_ = errors.Join(s.Append(written(0, 1, 1)), s.Flush())
+		for _, works := range []bool{false, false, true} {
+			if works {
+				d.SetHook(nil)
+			}
+			s.Probe()
+			if _ = s.Flush(); (s.Fault() == nil) != works || strings.Contains(fmt.Sprint(d.Files()), probeName) {
+				t.Fatalf("%s works: %v, and the fault is %v, with the files %v", failing, works, s.Fault(), d.Files())
+			}
+		}
+	}
+}
