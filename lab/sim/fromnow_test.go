@@ -35,10 +35,11 @@ func TestMemberThatJoinsFromNowGetsWhatAuthorsWhoAreBehindWriteLater(t *testing.
 	s := newStory(t, setting{})
 	alice, _, away := s.trio()
 	s.cut(away)
-	var newest wire.ID
-	for range 30 {
-		newest = alice.say("old news")
+	for range 29 {
+		alice.say("old news")
 	}
+	s.wait(time.Second) // so that the newest has a bundle to itself
+	newest := alice.say("old news")
 	s.wait(5 * time.Second)
 	bob := s.joinFromNow()
 	bob.losePower()

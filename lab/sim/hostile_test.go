@@ -2,8 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"net/netip"
-	"slices"
 	"testing"
 	"time"
 
@@ -138,10 +136,11 @@ var misdeeds = map[string]func(s *story, r *rogue){
 		}
 	},
 	"names a crew that is not there": func(s *story, r *rogue) {
-		notice := frame.Notice{Census: census.Sketch(bytes.Repeat([]byte{0xff}, len(census.Sketch{}))), Roster: frame.Roster{Term: 1000}}
+		term := uint64(1000)
 		r.act = func() {
-			notice.Roster.Term++
-			notice.Roster.Crew[0] = netip.AddrPortFrom(r.addr, uint16(notice.Roster.Term))
+			term++
+			notice := r.phantom(term)
+			notice.Census = census.Sketch(bytes.Repeat([]byte{0xff}, len(census.Sketch{})))
 			r.tell(notice.Append(nil))
 		}
 	},
@@ -149,7 +148,7 @@ var misdeeds = map[string]func(s *story, r *rogue){
 		r.act = func() {
 			for _, b := range []*wire.Bundle{r.forge(s.people[0].node.Key()), r.write(8, r.invent(3)), r.write(8, r.invent(3))} {
 				for _, p := range s.people {
-					r.group.Post(r.clock, p.socketAddr(), frame.Hand{Piece: frame.Cut(&r.cutter, b, false, 0)}.Append(nil))
+					r.group.Post(r.clock, p.socketAddr(), frame.HandOf(b, 0, 0).Append(nil))
 				}
 			}
 		}
@@ -205,47 +204,4 @@ func TestRogueCannotTalkAMemberOutOfTheFuture(t *testing.T) {
 	people[0].say("after")
 	s.allArrive(bearable)
 	s.expect(every(people, func(p *person) bool { return p.status().Floor == 0 }), "nobody gave up any history")
-}
-
-func TestCarrierThatLeavesOutOneAuthorOnlyDelaysIt(t *testing.T) {
-	for name, standbys := range map[string]int{"with standbys": 2, "alone": 0} {
-		t.Run(name, func(t *testing.T) {
-			besiege(t, busyRate, func(s *story, r *rogue) {
-				notice := frame.Notice{Roster: frame.Roster{Term: 1000, Crew: [frame.CrewSize]netip.AddrPort{r.socketAddr()}}}
-				for i := range standbys {
-					notice.Roster.Crew[1+i] = s.people[1+i].socketAddr()
-				}
-				r.tellAll(notice.Append(nil))
-				r.carry(notice.Roster, s.people[0].node.Key())
-			})
-		})
-	}
-}
-
-// carry makes the rogue a carrier that works for all authors but one.
-func (r *rogue) carry(roster frame.Roster, snubbed wire.Key) {
-	var pool []*wire.Message
-	seen := map[wire.ID]bool{}
-	r.post = func(frames []byte) {
-		if p, ok := firstPiece(frames); ok && !seen[p.ID] {
-			if b, err := wire.Parse(storySecret.Channel(), p.Data); err == nil && b.Publisher != snubbed {
-				seen[p.ID], pool = true, append(pool, &b.Messages[0])
-			}
-		}
-	}
-	turns := 0
-	r.act = func() {
-		var beat frame.Beat
-		if turns++; turns%5 == 0 && len(pool) > 0 {
-			slices.SortFunc(pool, func(a, b *wire.Message) int { return a.ID.Compare(b.ID) })
-			r.push(wire.NewPacked(storySecret.Channel(), r.key, nil, pool), r.tellAll)
-			for _, m := range pool {
-				beat.Marks = append(beat.Marks, frame.MarkOf(m.ID))
-			}
-			pool = nil
-		}
-		for _, standby := range slices.Repeat(roster.Crew[1:roster.Len()], 3) {
-			r.group.Post(r.clock, standby, beat.Append(nil))
-		}
-	}
 }

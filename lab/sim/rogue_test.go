@@ -30,7 +30,8 @@ type rogue struct {
 	// act is called every turn, hear with each packet's frames and post with each letter's. Any may be nil.
 	act        func()
 	hear, post func(frames []byte)
-	speaker    *mesh.Peer // whose packet hear is given
+	speaker    *mesh.Peer     // whose packet hear is given
+	writer     netip.AddrPort // whose letter post is given
 	// keep, if set, gets its packets instead of the network.
 	keep   func(packet []byte)
 	turnAt mono.Time
@@ -85,8 +86,8 @@ func (r *rogue) Receive(_ mono.Time, from *mesh.Peer, frames []byte) {
 	}
 }
 
-func (r *rogue) Letter(_ mono.Time, _ netip.AddrPort, frames []byte) {
-	if r.post != nil {
+func (r *rogue) Letter(_ mono.Time, from netip.AddrPort, frames []byte) {
+	if r.writer = from; r.post != nil {
 		r.post(frames)
 	}
 }
@@ -163,10 +164,21 @@ func firstPiece(frames []byte) (p frame.Piece, ok bool) {
 		p = frame.ReadPush(&r).Piece
 	case frame.KindStripe:
 		p = frame.ReadStripe(&r).Piece
-	case frame.KindHand:
-		p = frame.ReadHand(&r).Piece
 	default:
 		r.Fail()
 	}
 	return p, r.Err() == nil
+}
+
+// announce returns a notice with a roster that the rogue has signed.
+func (r *rogue) announce(roster frame.Roster) frame.Notice {
+	roster.Issuer, roster.Copies = wire.KeyOf(r.key), frame.MaxCopies
+	roster.Signature = wire.Signature(ed25519.Sign(r.key, roster.Signed(storySecret.Channel())))
+	return frame.Notice{Mark: roster.Mark(), Roster: &roster}
+}
+
+// phantom returns a notice that names a carrier who is not there.
+func (r *rogue) phantom(term uint64) frame.Notice {
+	crew := [frame.CrewSize]netip.AddrPort{netip.AddrPortFrom(r.addr, uint16(term))}
+	return r.announce(frame.Roster{Term: term, Carrier: wire.Key(r.noise(len(wire.Key{}))), Crew: crew})
 }

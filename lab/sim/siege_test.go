@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,11 +17,11 @@ func TestFalseRostersAtAnyPaceOnlyDelayMessages(t *testing.T) {
 	for _, gap := range []time.Duration{100 * time.Millisecond, 700 * time.Millisecond, 2 * time.Second} {
 		t.Run(gap.String(), func(t *testing.T) {
 			besiege(t, busyRate, func(_ *story, r *rogue) {
-				notice, due := frame.Notice{}, r.clock
+				term, due := uint64(0), r.clock
 				r.act = func() {
 					if r.clock >= due {
-						notice.Roster.Term += 100
-						notice.Roster.Crew[0] = netip.AddrPortFrom(r.addr, uint16(notice.Roster.Term/100))
+						term += 100
+						notice := r.phantom(term)
 						r.tellAll(notice.Append(nil))
 						due = r.clock.Add(gap)
 					}
@@ -82,5 +83,64 @@ func TestAuthorLimitHoldsHoweverMessagesAreWrapped(t *testing.T) {
 			read, heads := len(people[0].log), people[0].status().Heads
 			s.expect(read > 0 && read <= 1000 && heads <= 1000, "of 6,000 siblings by one key few got in: %d read, %d heads", read, heads)
 		})
+	}
+}
+
+func TestCarrierThatLeavesOutOneAuthorOnlyDelaysIt(t *testing.T) {
+	for name, standbys := range map[string]int{"with standbys": 2, "alone": 0} {
+		t.Run(name, func(t *testing.T) {
+			s, people := besiege(t, busyRate, func(s *story, r *rogue) {
+				roster := frame.Roster{Term: 1000, Carrier: wire.KeyOf(r.key), Crew: [frame.CrewSize]netip.AddrPort{r.socketAddr()}}
+				for i := range standbys {
+					roster.Crew[1+i] = s.people[1+i].socketAddr()
+				}
+				// Only in a pause can it displace the carrier that works.
+				talkers := s.chatterers
+				s.hush()
+				s.wait(2 * time.Second)
+				notice := r.announce(roster)
+				r.tellAll(notice.Append(nil))
+				r.carry(roster, s.people[0].node.Key())
+				s.wait(time.Second)
+				s.chatter(busyRate, talkers...)
+			})
+			s.expect(people[0].status().Counters.Fallbacks > 0, "the author that was left out published alone")
+		})
+	}
+}
+
+// carry makes the rogue a carrier that says it has queued every message, and publishes all but one author's.
+func (r *rogue) carry(roster frame.Roster, snubbed wire.Key) {
+	var pool []*wire.Message
+	var last []wire.ID
+	seen := map[uint64]bool{}
+	take := func(frames []byte, answer func([]byte)) {
+		for in := wire.NewReader(frames); frame.Kind(in.Byte()) == frame.KindHand; {
+			hand := frame.ReadHand(&in)
+			b, err := wire.Parse(storySecret.Channel(), bytes.Clone(hand.Data))
+			if err != nil {
+				continue
+			}
+			answer(frame.Ack{Prefix: hand.Prefix, Credit: frame.Credit{Window: frame.MaxWindow, Wait: 200 * time.Millisecond}}.Append(nil))
+			if !seen[hand.Prefix] && b.Publisher != snubbed {
+				seen[hand.Prefix], pool = true, append(pool, &b.Messages[0])
+			}
+		}
+	}
+	r.hear = func(frames []byte) { take(frames, func(ack []byte) { r.group.Send(r.clock, r.speaker, ack) }) }
+	r.post = func(frames []byte) { take(frames, func(ack []byte) { r.group.Post(r.clock, r.writer, ack) }) }
+	turns := 0
+	r.act = func() {
+		if turns++; turns%5 == 0 && len(pool) > 0 {
+			slices.SortFunc(pool, func(a, b *wire.Message) int { return a.ID.Compare(b.ID) })
+			b := wire.NewPacked(storySecret.Channel(), r.key, last, pool)
+			r.push(b, r.tellAll)
+			pool, last = nil, []wire.ID{b.ID}
+		}
+		for _, standby := range roster.Crew[1:] {
+			if standby.IsValid() {
+				r.group.Post(r.clock, standby, frame.Beat{Period: rogueTurn}.Append(nil))
+			}
+		}
 	}
 }

@@ -1,155 +1,318 @@
 package frame
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"net/netip"
+	"time"
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/census"
 )
 
-// The frames that get messages to a carrier.
+// The frames that name a crew and get messages to it. All but Along may travel in a letter or on a link.
 const (
 	KindNotice Kind = 14
 	KindHand   Kind = 15
 	KindBeat   Kind = 16
+	KindAck    Kind = 32
+	KindBid    Kind = 33
+	KindAlong  Kind = 34
 )
 
-// CrewSize is a carrier and its standbys.
+// CrewSize is a carrier, its standby and a reserve.
 const CrewSize = 3
 
-// Roster says who carries a channel. Members keep the greatest that they have heard of.
+// MaxDelay is the longest time that one of these frames states.
+const MaxDelay = time.Minute
+
+func appendDelay(b []byte, d time.Duration) []byte {
+	return binary.AppendUvarint(b, uint64(min(d, MaxDelay).Milliseconds()))
+}
+
+func readDelay(r *wire.Reader) time.Duration {
+	return time.Duration(r.Count(int(MaxDelay.Milliseconds()))) * time.Millisecond
+}
+
+// Roster says who carries a channel.
 //
-//	term | count + 4*choked, addresses
+//	term | carrier[32] | copies | bar in ms | a bit for each address, addresses | issuer[32] | signature[64]
 type Roster struct {
 	// Term rises with every change.
 	Term uint64
-	// Crew holds the carrier's address, then the standbys'. The rest are zero.
-	Crew [CrewSize]netip.AddrPort
-	// Choked asks authors for half the copies, since the carrier's downlink does not take them all.
-	Choked bool
+	// Carrier is the key that signs the stream's bundles. It is zero if the channel has no crew.
+	Carrier wire.Key
+	// Copies is how many packets of a new message an author sends to the carrier.
+	Copies int
+	// Bar is the cost under which a member should bid for a place in the crew.
+	Bar time.Duration
+	// Crew holds an address for each rank. It is zero for a vacant place, or a carrier that strangers cannot reach.
+	Crew      [CrewSize]netip.AddrPort
+	Issuer    wire.Key
+	Signature wire.Signature
 }
 
-const chokedBit = 4
+// MaxCopies bounds Roster.Copies.
+const MaxCopies = 3
 
-func (r *Roster) head() int {
-	if r.Choked {
-		return r.Len() + chokedBit
-	}
-	return r.Len()
-}
-
-// Len returns how many members r names.
-func (r *Roster) Len() int {
-	n := 0
-	for n < CrewSize && r.Crew[n].IsValid() {
-		n++
-	}
-	return n
-}
+// Staffed reports whether r names a carrier.
+func (r *Roster) Staffed() bool { return r.Carrier != wire.Key{} }
 
 // Compare orders rosters by term. Of two that were issued at once, any fixed rule picks one.
 func (r *Roster) Compare(other *Roster) int {
-	order := cmp.Compare(r.Term, other.Term)
-	for i := 0; order == 0 && i < CrewSize; i++ {
-		order = r.Crew[i].Compare(other.Crew[i])
-	}
-	return cmp.Or(order, cmp.Compare(r.head(), other.head()))
+	return cmp.Or(cmp.Compare(r.Term, other.Term), bytes.Compare(r.Signature[:], other.Signature[:]))
 }
 
-// Notice is what all members of a channel come to agree on, apart from its history.
+// Mark stands for r in a notice. It is 0 before the first roster.
+func (r *Roster) Mark() uint32 { return binary.BigEndian.Uint32(r.Signature[:]) }
+
+// Signed returns the bytes that the issuer signs.
+func (r *Roster) Signed(channel wire.ChannelID) []byte {
+	return r.appendUnsigned(append([]byte("skein/2 roster "), channel[:]...))
+}
+
+func (r *Roster) appendUnsigned(b []byte) []byte {
+	b = appendDelay(append(append(binary.AppendUvarint(b, r.Term), r.Carrier[:]...), byte(r.Copies)), r.Bar)
+	present := len(b)
+	b = append(b, 0)
+	for rank, addr := range r.Crew {
+		if addr.IsValid() {
+			b[present] |= 1 << rank
+			b = wire.AppendAddr(b, addr)
+		}
+	}
+	return append(b, r.Issuer[:]...)
+}
+
+func readRoster(r *wire.Reader) *Roster {
+	roster := &Roster{Term: r.Height()}
+	r.Fill(roster.Carrier[:])
+	roster.Copies, roster.Bar = r.Count(MaxCopies), readDelay(r)
+	present := r.Count(1<<CrewSize - 1)
+	for rank := range roster.Crew {
+		if present>>rank&1 != 0 {
+			roster.Crew[rank] = r.Addr()
+		}
+	}
+	r.Fill(roster.Issuer[:])
+	r.Fill(roster.Signature[:])
+	return roster
+}
+
+// Notice tells a neighbour what its sender believes of the channel, apart from its history.
 //
-//	epoch | census[16] | roster
+//	epoch | census[16] | mark[4] | hops | asks + 2*declines + 4*(a roster follows) | roster
 type Notice struct {
 	Epoch  uint64
 	Census census.Sketch
-	Roster Roster
+	// Mark is that of the sender's roster.
+	Mark uint32
+	// Hops is how many links lie between the sender and a carrier that has no address. MaxHops means no way.
+	Hops int
+	// Asks calls for a notice in return. Declines says that the sender never carries.
+	Asks, Declines bool
+	// Roster is nil unless the receiver may lack it.
+	Roster *Roster
 }
 
 // Append appends the frame.
 func (n *Notice) Append(b []byte) []byte {
-	b = binary.AppendUvarint(append(binary.AppendUvarint(append(b, byte(KindNotice)), n.Epoch), n.Census[:]...), n.Roster.Term)
-	b = append(b, byte(n.Roster.head()))
-	for _, addr := range n.Roster.Crew[:n.Roster.Len()] {
-		b = wire.AppendAddr(b, addr)
+	b = append(binary.AppendUvarint(append(b, byte(KindNotice)), n.Epoch), n.Census[:]...)
+	b = append(binary.BigEndian.AppendUint32(b, n.Mark), byte(n.Hops), byte(bit(n.Asks)|bit(n.Declines)<<1|bit(n.Roster != nil)<<2))
+	if n.Roster == nil {
+		return b
 	}
-	return b
+	return append(n.Roster.appendUnsigned(b), n.Roster.Signature[:]...)
 }
 
 // ReadNotice reads the frame after its kind.
 func ReadNotice(r *wire.Reader) Notice {
 	n := Notice{Epoch: r.Height()}
 	r.Fill(n.Census[:])
-	n.Roster.Term = r.Height()
-	head := r.Count(CrewSize + chokedBit)
-	n.Roster.Choked = head >= chokedBit
-	for i := range head % chokedBit {
-		n.Roster.Crew[i] = r.Addr()
+	n.Mark, n.Hops = r.Uint32(), r.Count(MaxHops)
+	flags := r.Count(7)
+	if n.Asks, n.Declines = flags&1 != 0, flags&2 != 0; flags&4 != 0 {
+		n.Roster = readRoster(r)
 	}
 	return n
 }
 
-// Role is what an author takes the receiver of a Hand for.
-type Role uint8
+// Beat tells a standby that somebody of a lower rank works.
+//
+//	rank | period in ms
+type Beat struct {
+	Rank int
+	// Period is the time between the sender's beats while it is handed messages.
+	Period time.Duration
+}
+
+// Append appends the frame.
+func (t Beat) Append(b []byte) []byte { return appendDelay(append(b, byte(KindBeat), byte(t.Rank)), t.Period) }
+
+// ReadBeat reads the frame after its kind.
+func ReadBeat(r *wire.Reader) Beat { return Beat{r.Count(CrewSize - 1), readDelay(r)} }
+
+// Bid tells the carrier that a member could take its place. A standby sends one at intervals.
+//
+//	key[32] | address | cost in ms | ready
+type Bid struct {
+	Key  wire.Key
+	Addr netip.AddrPort
+	// Cost is about what the member would add to each message's wait as carrier.
+	Cost time.Duration
+	// Ready says that it has had the time to get a carrier's links.
+	Ready bool
+}
+
+// Append appends the frame.
+func (d Bid) Append(b []byte) []byte {
+	return append(appendDelay(wire.AppendAddr(append(append(b, byte(KindBid)), d.Key[:]...), d.Addr), d.Cost), byte(bit(d.Ready)))
+}
+
+// ReadBid reads the frame after its kind.
+func ReadBid(r *wire.Reader) (d Bid) {
+	r.Fill(d.Key[:])
+	d.Addr, d.Cost, d.Ready = r.Addr(), readDelay(r), r.Count(1) == 1
+	return d
+}
 
 const (
-	// RoleCarrier is to publish the message.
-	RoleCarrier Role = iota
-	// RoleStandby is to see that the carrier does.
-	RoleStandby
-	// RoleOnlooker is the carrier, told of a message that its author has published itself.
-	RoleOnlooker
+	// FragmentLen is the most bytes of a message in one Hand. It leaves room for an Along around it.
+	FragmentLen = 928
+	// MaxHanded is the largest message that is handed over. A larger one is cheaper for its author to spread.
+	MaxHanded = 5 * FragmentLen
 )
 
-// Hand gives a piece of an author's message to a carrier or a standby. It travels in a letter.
+// Hand gives a fragment of a message to a member of the crew.
 //
-//	role | piece
+//	top | prefix[8] | size | index | data
 type Hand struct {
-	Role  Role
-	Piece Piece
+	// Top is the greatest height that the author has delivered, which shows how late the stream reaches it.
+	Top uint64
+	// Prefix is that of the message's ID. Two messages with one prefix cost a retry, nothing more.
+	Prefix      uint64
+	Size, Index int
+	Data        []byte
+}
+
+// Fragments returns how many fragments a message of so many bytes has.
+func Fragments(size int) int { return (size + FragmentLen - 1) / FragmentLen }
+
+// HandOf returns one fragment of the solo bundle b.
+func HandOf(b *wire.Bundle, index int, top uint64) Hand {
+	data := b.Raw[index*FragmentLen:]
+	return Hand{top, b.ID.Prefix(), len(b.Raw), index, data[:min(len(data), FragmentLen)]}
 }
 
 // Append appends the frame.
 func (h Hand) Append(b []byte) []byte {
-	return h.Piece.appendFields(append(b, byte(KindHand), byte(h.Role)))
+	b = binary.BigEndian.AppendUint64(binary.AppendUvarint(append(b, byte(KindHand)), h.Top), h.Prefix)
+	return append(append(binary.AppendUvarint(b, uint64(h.Size)), byte(h.Index)), h.Data...)
 }
 
 // ReadHand reads the frame after its kind.
-func ReadHand(r *wire.Reader) Hand { return Hand{Role(r.Count(int(RoleOnlooker))), ReadPiece(r)} }
+func ReadHand(r *wire.Reader) Hand {
+	h := Hand{Top: r.Height(), Prefix: r.Uint64(), Size: r.Count(MaxHanded), Index: int(r.Byte())}
+	if h.Index >= Fragments(h.Size) {
+		r.Fail()
+		return Hand{}
+	}
+	h.Data = r.Bytes(min(h.Size-h.Index*FragmentLen, FragmentLen))
+	return h
+}
 
-// MaxBeatMarks is the most marks in one Beat.
-const MaxBeatMarks = 250
+// Outcome is what a carrier has done with a message. None releases it from its author's outbox.
+type Outcome uint8
 
-// Mark stands for a message in a Beat. Two messages with one mark cost a standby's help, nothing more.
-type Mark uint32
+const (
+	// Queued means that it waits for its turn.
+	Queued Outcome = iota
+	// Lacks means that it is queued, and waits for a dep too.
+	Lacks
+	// Refused means that there is no room for it now.
+	Refused
+	// Published means that it is in the carrier's log already.
+	Published
+)
 
-// MarkOf returns the mark of the message that ref names.
-func MarkOf(ref wire.ID) Mark { return Mark(ref.Prefix() >> 32) }
+// Credit is what a carrier allows an author.
+type Credit struct {
+	// Window is how many bytes the author may have handed over and not seen published.
+	Window int
+	// Wait is about how long it takes for the message to come back in a bundle.
+	Wait time.Duration
+	// Full says that the stream is at its limit, and not through one author alone.
+	Full bool
+}
 
-// Beat tells the rest of a crew that its sender works, and what it has just published. It travels in a letter.
+// MaxWindow bounds Credit.Window.
+const MaxWindow = 256 << 10
+
+// Ack answers a whole message that was handed over.
 //
-//	lag in ms | count, marks[4]
-type Beat struct {
-	// Lag is the mean of the sender's least round trips in milliseconds, or 0 if it is not ready to take over.
-	Lag   int
-	Marks []Mark
+//	prefix[8] | outcome + 4*full | window | wait in ms | the dep, if it lacks one
+type Ack struct {
+	Prefix  uint64
+	Outcome Outcome
+	Credit  Credit
+	Dep     wire.ID
 }
 
 // Append appends the frame.
-func (t Beat) Append(b []byte) []byte {
-	b = binary.AppendUvarint(binary.AppendUvarint(append(b, byte(KindBeat)), uint64(t.Lag)), uint64(len(t.Marks)))
-	for _, mark := range t.Marks {
-		b = binary.BigEndian.AppendUint32(b, uint32(mark))
+func (a Ack) Append(b []byte) []byte {
+	b = append(binary.BigEndian.AppendUint64(append(b, byte(KindAck)), a.Prefix), byte(a.Outcome)|byte(bit(a.Credit.Full))<<2)
+	if b = appendDelay(binary.AppendUvarint(b, uint64(a.Credit.Window)), a.Credit.Wait); a.Outcome == Lacks {
+		return wire.AppendID(b, a.Dep)
 	}
 	return b
 }
 
-// ReadBeat reads the frame after its kind. It appends the marks to marks.
-func ReadBeat(r *wire.Reader, marks []Mark) Beat {
-	lag := int(min(r.Uvarint(), 1<<20))
-	for range r.Count(MaxBeatMarks) {
-		marks = append(marks, Mark(r.Uint32()))
+// ReadAck reads the frame after its kind.
+func ReadAck(r *wire.Reader) Ack {
+	prefix, flags := r.Uint64(), r.Count(7)
+	a := Ack{Prefix: prefix, Outcome: Outcome(flags & 3), Credit: Credit{r.Count(MaxWindow), readDelay(r), flags&4 != 0}}
+	if a.Outcome == Lacks {
+		a.Dep = r.ID()
 	}
-	return Beat{lag, marks}
+	return a
+}
+
+// MaxHops bounds the links that a frame crosses on its way to a carrier.
+const MaxHops = 8
+
+// Path holds, for each member that has forwarded a frame, the slot of the link that it came by.
+type Path struct {
+	Len   uint8
+	Slots [MaxHops]uint16
+}
+
+// Along takes a frame over links to a carrier that has no address, or back from it.
+//
+//	2*count + back | slots[2] | length, frame
+type Along struct {
+	Back  bool
+	Path  Path
+	Frame []byte
+}
+
+// Append appends the frame.
+func (a Along) Append(b []byte) []byte {
+	b = append(b, byte(KindAlong), a.Path.Len<<1|byte(bit(a.Back)))
+	for _, slot := range a.Path.Slots[:a.Path.Len] {
+		b = binary.BigEndian.AppendUint16(b, slot)
+	}
+	return append(binary.AppendUvarint(b, uint64(len(a.Frame))), a.Frame...)
+}
+
+// ReadAlong reads the frame after its kind.
+func ReadAlong(r *wire.Reader) Along {
+	const longestHand = FragmentLen + 24
+	head := r.Count(2*MaxHops + 1)
+	a := Along{Back: head&1 != 0, Path: Path{Len: uint8(head >> 1)}}
+	for i := range a.Path.Len {
+		a.Path.Slots[i] = uint16(r.Byte())<<8 | uint16(r.Byte())
+	}
+	a.Frame = r.Bytes(r.Count(longestHand))
+	return a
 }

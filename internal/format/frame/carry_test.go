@@ -3,6 +3,7 @@ package frame_test
 import (
 	"net/netip"
 	"testing"
+	"time"
 
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
@@ -11,18 +12,37 @@ import (
 )
 
 func init() {
+	const ms = time.Millisecond
 	readNotice := func(r *wire.Reader) *frame.Notice { return new(frame.ReadNotice(r)) }
-	crew := [frame.CrewSize]netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7447")}
-	pin("0e 00 CENSUS 06 01 04 c0000201 1d17", &frame.Notice{Census: census.Sketch{0x12}, Roster: frame.Roster{Term: 6, Crew: crew}}, readNotice)
-	pin("0e 00 CENSUS 07 05 04 c0000201 1d17", &frame.Notice{Census: census.Sketch{0x12}, Roster: frame.Roster{Term: 7, Crew: crew, Choked: true}}, readNotice)
-	pin("0f 02 PIECE", frame.Hand{Role: 2, Piece: stripe}, frame.ReadHand)
-	pin("10 5a 01 01020304", frame.Beat{Lag: 90, Marks: []frame.Mark{frame.MarkOf(ref)}}, func(r *wire.Reader) frame.Beat { return frame.ReadBeat(r, nil) })
+	addr := netip.MustParseAddrPort("192.0.2.1:7447")
+	roster := &frame.Roster{
+		Term: 6, Carrier: wire.Key{0xbb}, Copies: 3, Bar: 90 * ms, Crew: [frame.CrewSize]netip.AddrPort{1: addr},
+		Issuer: wire.Key{0xbb}, Signature: wire.Signature{0xcc},
+	}
+	pin("0e 07 CENSUS 00000009 02 01", &frame.Notice{Epoch: 7, Census: census.Sketch{0x12}, Mark: 9, Hops: 2, Asks: true}, readNotice)
+	pin("0e 00 CENSUS 00000000 00 06 06 KEY 03 5a 02 04c00002011d17 KEY SIGNATURE", &frame.Notice{Census: census.Sketch{0x12}, Declines: true, Roster: roster}, readNotice)
+	pin("0f 05 0000000000000009 02 00 dead", frame.Hand{Top: 5, Prefix: 9, Size: 2, Data: []byte{0xde, 0xad}}, frame.ReadHand)
+	pin("10 01 0f", frame.Beat{Rank: 1, Period: 15 * ms}, frame.ReadBeat)
+	pin("20 0000000000000009 05 64 5a ID", frame.Ack{Prefix: 9, Outcome: frame.Lacks, Credit: frame.Credit{Window: 100, Wait: 90 * ms, Full: true}, Dep: id}, frame.ReadAck)
+	pin("21 KEY 04c00002011d17 5a 01", frame.Bid{Key: wire.Key{0xbb}, Addr: addr, Cost: 90 * ms, Ready: true}, frame.ReadBid)
+	pin("22 03 0102 01 ff", frame.Along{Back: true, Path: frame.Path{Len: 1, Slots: [frame.MaxHops]uint16{0x102}}, Frame: []byte{0xff}}, frame.ReadAlong)
 }
 
 func TestMalformedCarryFrames(t *testing.T) {
-	expectRefused(t, map[string]string{"unknown role": "0f 03 PIECE"})
+	expectRefused(t, map[string]string{
+		"a fragment past the end": "0f 05 0000000000000009 02 01 dead",
+		"an empty message":        "0f 05 0000000000000009 00 00",
+		"an unknown rank":         "10 03 0f",
+		"too long a path":         "22 12",
+	})
 }
 
-func TestLargestCarryFramesFitALetter(t *testing.T) {
-	expectFit(t, mesh.MaxLetter, frame.Hand{Piece: largest}, frame.Beat{Lag: 1 << 20, Marks: make([]frame.Mark, frame.MaxBeatMarks)})
+func TestLargestCarryFramesFit(t *testing.T) {
+	hand := frame.Hand{Top: wire.MaxHeight, Size: frame.MaxHanded, Data: make([]byte, frame.FragmentLen)}
+	along := frame.Along{Path: frame.Path{Len: frame.MaxHops}, Frame: hand.Append(nil)}
+	expectFit(t, mesh.MaxLetter, hand)
+	expectFit(t, mesh.MaxPayload, along)
+	if r := wire.NewReader(along.Append(nil)); read(&r) == nil {
+		t.Error("the largest fragment cannot go along links")
+	}
 }

@@ -1,6 +1,11 @@
 package engine
 
-import "kestrel.example/skein/internal/proto/fetch"
+import (
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/elect"
+	"kestrel.example/skein/internal/proto/fetch"
+	"kestrel.example/skein/internal/proto/mono"
+)
 
 // fewNeighbours is up to how many neighbours a member may have nobody but an author to get its history from.
 const fewNeighbours = 3
@@ -21,3 +26,21 @@ func (c *Channel) admits(a fetch.Arrival) bool {
 	c.authors.Charge(now, b)
 	return true
 }
+
+// boundHeads plans a fold once the heads are too many. Keys are free, so no limit on authors bounds them.
+func (c *Channel) boundHeads() {
+	if c.foldAt == mono.Never && len(c.store.Heads()) > maxHeads {
+		c.foldAt = c.now().Add(elect.Stagger(c.links.Rand, c.election.Members(c.now()), 4*c.election.Trip()))
+	}
+}
+
+// fold merges heads into one empty bundle, unless another member has done so meanwhile.
+func (c *Channel) fold() {
+	c.foldAt = mono.Never
+	if heads := c.store.DurableHeads(); len(heads) > maxHeads && (*crewman)(c).Able() && !c.catchingUp() {
+		c.retryLaterIf(c.publishOnceSynced(wire.NewPacked(c.ID(), c.node.key, heads[:min(len(heads), wire.MaxCites)], nil)))
+	}
+}
+
+// maxHeads is how many heads are let be. Honest members make so many only when hundreds return at once.
+const maxHeads = 256

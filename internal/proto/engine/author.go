@@ -1,84 +1,72 @@
 package engine
 
 import (
-	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/mono"
-	"kestrel.example/skein/internal/proto/neighbour"
+	"kestrel.example/skein/internal/proto/elect"
+	"kestrel.example/skein/internal/proto/handover"
 )
 
 // A member's own messages go from the outbox to the crew, or straight to the neighbours.
 
-const (
-	// startWait is how long a node that starts, or has its network back, waits for neighbours before it publishes.
-	startWait = time.Second
-	// A member that hears nothing for deafAfter, while stripes flowed, keeps its messages for at most adriftFor.
-	deafAfter, adriftFor = 1500 * time.Millisecond, 45 * time.Second
-)
+// startWait is how long a node that starts waits for a neighbour's roster before it publishes alone.
+const startWait = time.Second
 
-func (m *member) Durable(id wire.ID) bool { return m.store.Durable(id) }
+// saved takes a message of this member's that has reached the disk.
+func (c *Channel) saved(b *wire.Bundle) { c.handover.Add(c.now(), b) }
 
-func (m *member) Settled(id wire.ID) bool { return (*history)(m).Settled(id) }
-
-func (m *member) HoldsBack() bool {
-	c := (*Channel)(m)
-	return m.links.Now < m.expectsUntil && !c.informed() || c.choosingStart()
+// holdsBack reports whether a message published alone now would reach nobody, and would have to be fetched
+// by everybody later while a stream waits for it.
+func (c *Channel) holdsBack() bool {
+	return c.now() < c.expectsUntil && !c.election.Informed() || c.choosingStart() || c.election.CutOff(c.now())
 }
 
-// Adrift reports whether the member has lost the network in the middle of a stream, or only just has it
-// back. Published alone meanwhile, its messages would form a branch that everybody had to fetch from it.
-func (m *member) Adrift() bool {
-	now := m.links.Now
-	deaf := !slices.ContainsFunc(m.links.All, func(link *neighbour.Link) bool { return now.Sub(link.Heard) < deafAfter })
-	if deaf && m.carrier.Staffed() && m.spreader.StreamedWithin(now, adriftFor) {
-		m.adriftUntil = now.Add(startWait)
+func (c *Channel) tickHandover() {
+	now, e := c.now(), c.election
+	view := handover.View{
+		Copies: e.Roster().Copies, Trip: e.Trip(), Top: c.store.Top(), Writers: e.Writers(now),
+		Held: c.holdsBack(), Busy: e.Busy(now), Behind: c.catchingUp(),
+		Packs: !e.Abstains && (*crewman)(c).Able(), Syncing: c.syncing(), Unrationed: e.Abstains || len(c.peers()) == 0,
 	}
-	return now < m.adriftUntil
-}
-
-func (m *member) Lags() bool { return m.CatchingUp() || m.carrier.Congested() }
-
-func (m *member) Carriable(b *wire.Bundle, since mono.Time) bool {
-	return m.mayHand(b) && m.carrier.Takes(b, since)
-}
-
-func (m *member) Rations(b *wire.Bundle, behind bool) (waits, crewed bool) {
-	// A member that is far behind publishes nothing itself. But the crew has all that its messages cite, and
-	// if it kept them, its later ones would queue behind them when it has caught up.
-	if c := (*Channel)(m); c.stale() || c.catchingUp() && m.Carriable(b, mono.Never) {
-		return true, m.Carriable(b, mono.Never)
+	if e.Roster().Staffed() && !e.Abstains && !c.choosingStart() {
+		view.Crew = e.Routes()
 	}
-	return m.mayHand(b) && m.carrier.Rations(b, behind), m.carrier.Staffed() && !m.carrier.Shunned()
+	fx := c.handover.Tick(now, &view)
+	for _, b := range fx.Local {
+		e.Handed(now, true)
+		if ack := c.pool.Take(now, elect.Route{Self: true}, b, view.Trip); c.carries() {
+			c.handover.Answer(now, ack)
+		}
+	}
+	if fx.Unanswered {
+		e.Ask(now)
+	}
+	if fx.Failed {
+		e.Complain(now)
+	}
+	if len(fx.Alone) == 1 {
+		c.publishSolo(fx.Alone[0])
+	} else if len(fx.Alone) > 1 {
+		c.publishPacked(c.pack(nil, fx.Alone))
+	}
 }
 
-func (m *member) mayHand(b *wire.Bundle) bool {
-	return !m.node.config.NoCarriers && len(m.links.All) > 0 &&
-		!slices.ContainsFunc(m.folds, b.Covers) // a carrier could not get them
-}
-
-func (m *member) Hand(messages []*wire.Bundle, waited time.Duration) time.Duration {
-	return m.carrier.Hand(messages, waited)
-}
-
-func (m *member) Publish(b *wire.Bundle) {
-	c := (*Channel)(m)
-	if !m.Holds(b.ID) {
-		c.carrier.Copy(b)
+// publishSolo spreads a message that is on its author's disk, and delivers it here.
+func (c *Channel) publishSolo(b *wire.Bundle) {
+	if !c.holds(b.ID) {
 		c.announce(b)
-		c.noteActivity(b, len(c.links.All) > 0)
+		c.noteActivity(b)
 		c.keepOwn(b)
 	}
 }
 
-// supplyCarrier answers a carrier's request for a dep. One that came in a packed bundle it must get that way.
-func (c *Channel) supplyCarrier(ref wire.ID) {
-	m := (*member)(c)
-	if _, inside := m.store.Enclosing(ref); inside {
-		return
-	}
-	if b := m.Servable(ref); b != nil {
-		c.carrier.Supply(b)
+// receiveAck takes the carrier's answer. If it keeps lacking a bundle that this member published, that has not spread.
+func (c *Channel) receiveAck(ack frame.Ack) {
+	if c.handover.Answer(c.now(), ack) {
+		if b := c.servable(ack.Dep); b != nil && b.Publisher == c.node.Key() {
+			c.spreader.Publish(c.now(), b)
+		}
 	}
 }

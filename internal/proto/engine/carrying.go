@@ -2,65 +2,173 @@ package engine
 
 import (
 	"net/netip"
-	"slices"
 
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/carrier"
-	"kestrel.example/skein/internal/proto/census"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/batch"
+	"kestrel.example/skein/internal/proto/elect"
 	"kestrel.example/skein/internal/proto/handover"
 	"kestrel.example/skein/internal/proto/mono"
-	"kestrel.example/skein/internal/proto/neighbour"
 	"kestrel.example/skein/internal/proto/throttle"
 )
 
-// carrying is the parts that get messages into bundles: the author's side, and the carrier's.
+// carrying is the parts that get messages into bundles: the election, the author's side, and the crew's.
 type carrying struct {
+	election *elect.Election
 	handover *handover.Queue
-	carrier  *carrier.Carrier
-	census   census.Count
+	pool     *batch.Pool // nil unless the member is in the crew
 	authors  throttle.Authors
 
-	// expectsUntil is how long after its start the member waits to hear of neighbours before it publishes.
+	// rosters is the election's count when it was last looked at, and carrier the key that it then named.
+	rosters uint64
+	carrier wire.Key
+	// packed is the last bundle of messages that this member has signed since it started, at packedAt.
+	packed   wire.ID
+	packedAt mono.Time
+	// expectsUntil is how long after its start the member waits to hear of a crew before it publishes alone.
 	expectsUntil mono.Time
-	// adriftUntil is how long it keeps its messages after losing the network.
-	adriftUntil mono.Time
+	// foldAt is when it merges the heads, unless another does first.
+	foldAt mono.Time
 }
 
 func (c *Channel) openCarrying() {
-	c.handover = handover.New(&c.links, (*member)(c), c.node.Key())
-	c.carrier = carrier.New(&c.links, (*crewman)(c), c.node.Key())
-	c.census = census.NewCount(c.now(), census.Of(c.ID(), c.node.Key()))
+	n := c.node
+	c.election = elect.New(c.now(), elect.Config{
+		Channel: c.ID(), Key: n.key, Codec: n.config.Codec, Rand: c.links.Rand, Out: c.out(), Member: (*crewman)(c), Abstains: n.config.NoCarriers,
+	})
+	c.handover = handover.New(c.out(), c.log(), c.links.Rand)
+	c.packedAt, c.foldAt = mono.LongAgo, mono.Never
 }
 
 func (c *Channel) carryingDeadline() mono.Time {
-	return min(c.handover.Deadline(), c.carrier.Deadline())
+	return min(c.election.Deadline(), c.handover.Deadline(), c.poolDeadline(), c.foldAt)
 }
 
 func (c *Channel) tickCarrying() {
-	c.handover.Tick()
-	c.carrier.Tick()
+	now := c.now()
+	if c.election.Deadline() <= now {
+		c.election.Tick(now)
+		c.followElection()
+	}
+	if c.handover.Deadline() <= now {
+		c.tickHandover()
+	}
+	if c.poolDeadline() <= now {
+		c.carry()
+	}
+	if c.foldAt <= now {
+		c.fold()
+	}
 }
 
-// saved takes a message of this member's that has reached the disk.
-func (c *Channel) saved(b *wire.Bundle) { c.handover.Add(b) }
+// followElection brings the other parts into line with the roster and the census.
+func (c *Channel) followElection() {
+	e := c.election
+	if members := e.Members(c.now()); c.rosters == e.Rosters && members == c.links.Members {
+		return
+	}
+	c.rosters, c.links.Members = e.Rosters, e.Members(c.now())
+	if carrier := e.Roster().Carrier; carrier != c.carrier {
+		c.carrier = carrier
+		c.handover.CarrierChanged(c.now())
+	}
+	switch {
+	case !e.InCrew():
+		c.pool = nil
+	case c.pool == nil:
+		c.pool = batch.New(batch.Config{Channel: c.ID(), Codec: c.node.config.Codec, Out: c.out(), Log: (*crewman)(c)})
+	}
+	c.setDemand()
+}
+
+// countCarrying adds this part's counts to the channel's.
+func (c *Channel) countCarrying(total *Counters) {
+	total.Handed, total.Fallbacks, total.Rosters = c.handover.Handed, c.handover.Fallbacks, c.election.Rosters
+}
+
+func (c *Channel) upCarrying(p *mesh.Peer) { c.election.Up(c.now(), p) }
+
+func (c *Channel) downCarrying(p *mesh.Peer) { c.election.Down(c.now(), p) }
+
+// observe takes a live bundle: one that is spreading, or that this member has just published.
+func (c *Channel) observe(b *wire.Bundle) {
+	c.election.Observe(c.now(), b)
+	if b.Publisher != c.carrier || b.Solo() {
+		c.handover.Observe(c.now(), b)
+	}
+	c.followElection()
+}
+
+// deliveredCarrying takes each bundle that enters the log.
+func (c *Channel) deliveredCarrying(b *wire.Bundle) {
+	c.authors.Delivered(c.now(), b)
+	if c.pool != nil {
+		c.pool.Delivered(b)
+	}
+	c.boundHeads()
+}
 
 // committedCarrying notes that more of the log is on disk, with the first count of the unpublished bundles.
 func (c *Channel) committedCarrying(count int) {
 	for _, b := range c.unpublished[:count] {
 		c.announce(b)
-		c.carrier.Published(b)
 	}
-	c.unpublished = slices.Delete(c.unpublished, 0, count)
-	c.handover.Committed()
+	c.unpublished = append(c.unpublished[:0], c.unpublished[count:]...)
+	c.handover.Committed(c.now())
 }
 
-// receiveCarrying handles a frame, and reports whether its kind is one of this part's.
-func (c *Channel) receiveCarrying(kind frame.Kind, from *neighbour.Link, r *wire.Reader) bool {
+// receiveCarrying handles a frame from a neighbour, and reports whether its kind is one of this part's.
+func (c *Channel) receiveCarrying(kind frame.Kind, from *mesh.Peer, r *wire.Reader) bool {
+	if kind != frame.KindAlong {
+		return c.receiveRouted(kind, elect.Route{Peer: from}, r)
+	}
+	if f := frame.ReadAlong(r); r.Err() == nil {
+		if back, arrived := c.election.Forward(c.now(), from, f); arrived {
+			c.receiveAll(back, f.Frame)
+		}
+	}
+	return true
+}
+
+func (c *Channel) receiveLetter(from netip.AddrPort, payload []byte) {
+	c.receiveAll(elect.Route{Addr: from}, payload)
+}
+
+func (c *Channel) receiveAll(from elect.Route, frames []byte) {
+	r := wire.NewReader(frames)
+	for r.Len() > 0 {
+		if !c.receiveRouted(frame.Kind(r.Byte()), from, &r) {
+			r.Fail()
+		}
+	}
+	if r.Err() != nil {
+		c.links.Counters.Rejected++
+	}
+}
+
+// receiveRouted handles a frame that may come by any route, and reports whether its kind is such a one.
+func (c *Channel) receiveRouted(kind frame.Kind, from elect.Route, r *wire.Reader) bool {
 	switch kind {
 	case frame.KindNotice:
-		if f := frame.ReadNotice(r); r.Err() == nil {
-			c.receiveNotice(&f)
+		if f := frame.ReadNotice(r); r.Err() == nil && !from.Along {
+			c.receiveNotice(from.Peer, &f)
+		}
+	case frame.KindHand:
+		if f := frame.ReadHand(r); r.Err() == nil && c.pool != nil {
+			c.receiveHand(from, f)
+		}
+	case frame.KindAck:
+		if f := frame.ReadAck(r); r.Err() == nil {
+			c.receiveAck(f)
+		}
+	case frame.KindBeat:
+		if f := frame.ReadBeat(r); r.Err() == nil {
+			c.election.Beat(c.now(), f)
+		}
+	case frame.KindBid:
+		if f := frame.ReadBid(r); r.Err() == nil {
+			c.election.Bid(c.now(), f)
 		}
 	default:
 		return false
@@ -68,28 +176,10 @@ func (c *Channel) receiveCarrying(kind frame.Kind, from *neighbour.Link, r *wire
 	return true
 }
 
-func (c *Channel) receiveLetter(from netip.AddrPort, payload []byte) {
-	r := wire.NewReader(payload)
-	for r.Len() > 0 {
-		switch frame.Kind(r.Byte()) {
-		case frame.KindHand:
-			if f := frame.ReadHand(&r); r.Err() == nil {
-				c.carrier.Handed(from, f)
-			}
-		case frame.KindWant:
-			if f := frame.ReadWant(&r); r.Err() == nil {
-				c.supplyCarrier(f.ID)
-			}
-		case frame.KindBeat:
-			var marks [frame.MaxBeatMarks]frame.Mark
-			if f := frame.ReadBeat(&r, marks[:0]); r.Err() == nil {
-				c.carrier.Beat(from, f)
-			}
-		default:
-			r.Fail()
-		}
-	}
-	if r.Err() != nil {
-		c.links.Counters.Rejected++
+func (c *Channel) receiveNotice(from *mesh.Peer, notice *frame.Notice) {
+	held := c.holdsBack()
+	c.election.Notice(c.now(), from, notice)
+	if c.followElection(); held && !c.holdsBack() {
+		c.handover.Wake(c.now())
 	}
 }

@@ -2,76 +2,129 @@ package engine
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/elect"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/pace"
 )
 
 const (
 	// diskDoubt is how long after a failed write a member does not carry.
 	diskDoubt = time.Second
+	// For chainMemory a member's next bundle cites its last. After that it cites the heads, which cover that one.
+	chainMemory = 10 * time.Second
+	// maxChainHeads bounds those heads. The highest are enough for the chain's heights to rise.
+	maxChainHeads = 64
 )
 
-// crewman is a channel as its carrier sees it.
+// crewman is a channel as its election and its pool see it.
 type crewman Channel
 
-func (m *crewman) Has(id wire.ID) bool { return m.store.Has(id) }
+func (m *crewman) Peers() []*mesh.Peer { return (*Channel)(m).peers() }
 
-func (m *crewman) Delivered(ref wire.ID) bool { return m.store.Has(ref) }
-
-func (m *crewman) Heads() []wire.ID { return m.store.Heads() }
-
-func (m *crewman) Top() uint64 { return (*member)(m).Top() }
-
-func (m *crewman) Reachable() (netip.AddrPort, bool) { return m.node.mesh.Public() }
+func (m *crewman) Address() (netip.AddrPort, bool) { return m.node.mesh.Public() }
 
 func (m *crewman) Able() bool {
 	c := (*Channel)(m)
-	return !m.node.config.NoCarriers && c.informed() && !c.stale() && !c.choosingStart() &&
-		m.links.Now.Sub(m.diskFailedAt) > diskDoubt
+	return c.informed() && !c.stale() && !c.choosingStart() && c.now().Sub(m.diskFailedAt) > diskDoubt
 }
 
-func (m *crewman) Behind() bool { return (*Channel)(m).catchingUp() }
+func (m *crewman) Top() uint64 { return m.store.Top() }
 
-func (m *crewman) AtDeadEnd() bool { return len(m.gaps.list) > 0 }
+func (m *crewman) Loss() float64 { return m.links.Group().LossIn() }
 
-func (m *crewman) Pack(heads []wire.ID, messages []*wire.Message) *wire.Bundle {
-	return wire.NewPacked(m.links.Channel, m.node.key, heads, messages)
+func (m *crewman) Has(id wire.ID) bool { return m.store.Has(id) }
+
+func (m *crewman) Citable(id wire.ID) bool { return (*history)(m).Settled(id) }
+
+func (m *crewman) Heads() []wire.ID { return m.store.DurableHeads() }
+
+// carries reports whether the member is to publish what it is handed.
+func (c *Channel) carries() bool {
+	return c.pool != nil && c.election.Publishing() && (*crewman)(c).Able() && !c.election.CutOff(c.now())
 }
 
-func (m *crewman) Carry(b *wire.Bundle) error {
-	c := (*Channel)(m)
-	err := c.publishOnceSynced(b)
-	if c.retryLaterIf(err); err == nil {
-		c.noteActivity(b, true)
+func (c *Channel) receiveHand(from elect.Route, hand frame.Hand) {
+	now, trip := c.now(), c.election.Trip()
+	c.election.Handed(now, false)
+	if ack, owed := c.pool.Hand(now, from, hand, trip); owed && c.carries() {
+		from.Send(now, c.out(), pace.Terms{Class: pace.Control, Life: 2 * trip}, ack.Append(nil))
 	}
-	return err
+	c.links.Counters.Rejected += c.pool.TakeRejected()
 }
 
-func (m *crewman) RosterChanged() {
-	m.links.Counters.Rosters++
-	m.summaries.NoticeChanged(true)
-	(*Channel)(m).setDemand()
+// syncing reports whether the member's last bundle is not on its disk yet. The next may not cite it until it is.
+func (c *Channel) syncing() bool {
+	return c.now().Sub(c.packedAt) < chainMemory && c.store.Has(c.packed) && !c.log().Settled(c.packed)
 }
 
-func (c *Channel) receiveNotice(notice *frame.Notice) {
-	if notice.Epoch <= c.lastEpoch() && c.census.Hear(c.now(), notice.Epoch, notice.Census) {
-		c.links.Members = c.census.Members(c.now())
-		c.summaries.NoticeChanged(false)
-		c.setDemand()
+func (c *Channel) poolDeadline() mono.Time {
+	if c.pool == nil || !c.election.Publishing() || c.syncing() {
+		return mono.Never
 	}
-	c.carrier.Hear(&notice.Roster)
+	return c.pool.Deadline()
 }
 
-// lastEpoch grows with the log, so that a liar cannot name an epoch that has no next.
-func (c *Channel) lastEpoch() uint64 { return 1<<16 + c.store.Top() }
-
-// deliveredCarrying takes each bundle that enters the log.
-func (c *Channel) deliveredCarrying(b *wire.Bundle) {
-	c.authors.Delivered(c.now(), b)
-	if c.census.Renew(c.now(), c.lastEpoch()) {
-		c.summaries.NoticeChanged(false)
+// carry publishes the pool's next bundle.
+func (c *Channel) carry() {
+	now := c.now()
+	if !c.carries() {
+		c.pool.Postpone(now)
+		return
 	}
-	c.links.Members = c.census.Members(c.now())
+	draft := c.pool.Gather(now, c.election.Busy(now))
+	for _, id := range draft.Lacking {
+		c.need(id)
+	}
+	pool := c.pool // a bundle may end this member's term
+	switch {
+	case len(draft.Messages) == 0:
+	case draft.Loose:
+		if !pool.Forged(&draft) {
+			for _, b := range draft.Messages {
+				c.publishSolo(b)
+			}
+		}
+	default:
+		b := c.pack(draft.Parents, draft.Messages)
+		if (c.node.config.Codec.Verify(b) || !pool.Forged(&draft)) && c.publishPacked(b) {
+			pool.Published(now, &draft, b)
+			c.stream, c.streamAt = b.Publisher, now
+		}
+	}
+	c.links.Counters.Rejected += pool.TakeRejected()
+}
+
+// pack signs a bundle that follows this member's last.
+func (c *Channel) pack(parents []wire.ID, solos []*wire.Bundle) *wire.Bundle {
+	if c.now().Sub(c.packedAt) < chainMemory && c.store.Has(c.packed) {
+		parents = append(parents, c.packed)
+	} else {
+		heads := c.store.DurableHeads()
+		parents = slices.Clone(heads[max(0, len(heads)-maxChainHeads):])
+	}
+	messages := make([]*wire.Message, len(solos))
+	for i, b := range solos {
+		messages[i] = &b.Messages[0]
+	}
+	return wire.NewPacked(c.ID(), c.node.key, parents, messages)
+}
+
+// publishPacked delivers a bundle that this member has packed, and spreads it without waiting for the disk.
+// Its messages are on their authors' disks, so a crash here loses nothing.
+func (c *Channel) publishPacked(b *wire.Bundle) bool {
+	err := c.graph.Deliver(b)
+	if c.retryLaterIf(err); err != nil {
+		return false
+	}
+	c.packed, c.packedAt = b.ID, c.now()
+	c.announce(b)
+	c.noteActivity(b)
+	c.retryLaterIf(c.graph.Retry())
+	return true
 }

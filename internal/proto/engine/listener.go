@@ -22,6 +22,7 @@ func (l *listener) Up(_ mono.Time, peer *mesh.Peer) {
 	link := c.links.Add(peer)
 	c.upFetching(link)
 	c.upKeeping(peer)
+	c.upCarrying(peer)
 	c.spreader.Up(c.now(), peer)
 	c.neighboursChanged()
 }
@@ -36,6 +37,7 @@ func (l *listener) Down(_ mono.Time, peer *mesh.Peer) {
 	c.links.Remove(link)
 	c.downFetching(link)
 	c.downKeeping(peer)
+	c.downCarrying(peer)
 	c.spreader.Down(c.now(), peer)
 	c.neighboursChanged()
 }
@@ -63,7 +65,7 @@ func (l *listener) Receive(_ mono.Time, peer *mesh.Peer, payload []byte) {
 	from, r := c.links.Of(peer), wire.NewReader(payload)
 	for r.Len() > 0 {
 		kind := frame.Kind(r.Byte())
-		if !c.receiveSpreading(kind, from, &r) && !c.receiveFetching(kind, from, &r) && !c.receiveKeeping(kind, peer, &r) && !c.receiveCarrying(kind, from, &r) {
+		if !c.receiveSpreading(kind, from, &r) && !c.receiveFetching(kind, from, &r) && !c.receiveKeeping(kind, peer, &r) && !c.receiveCarrying(kind, peer, &r) {
 			r.Fail()
 		}
 	}

@@ -3,7 +3,6 @@ package engine
 import (
 	"slices"
 
-	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/mono"
@@ -82,10 +81,5 @@ func (m *member) Peers() []*mesh.Peer { return (*Channel)(m).peers() }
 func (m *member) Loss() float64 { return m.links.Group().LossIn() }
 
 func (m *member) DurableHeads() []wire.ID { return (*Channel)(m).shownHeads() }
-
-func (m *member) Notice() frame.Notice {
-	epoch, sketch := m.census.Current()
-	return frame.Notice{Epoch: epoch, Census: sketch, Roster: m.carrier.Roster()}
-}
 
 func (m *member) Streaming() bool { return m.spreader.Streaming(m.links.Now) }

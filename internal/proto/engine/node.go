@@ -138,11 +138,7 @@ func (n *Node) Join(now mono.Time, settings Settings) (*Channel, error) {
 		return nil, err
 	}
 	if c == nil {
-		c, err := n.openChannel(settings)
-		if err == nil {
-			c.carrier.Joined()
-		}
-		return c, err
+		return n.openChannel(settings)
 	}
 	c.settings = settings
 	c.links.Group().AddSeeds(now, mesh.Seeds{Introducers: settings.Introducers, Members: settings.Members})

@@ -79,13 +79,12 @@ func (c *Channel) arrived(a *fetch.Arrival) {
 	if a.Holders = c.server.Obtained(c.now(), b, a.Holders); c.relays(a) {
 		c.relay(*a)
 	}
-	c.handover.Returned(b)
+	c.handover.Returned(c.now(), b)
 	if a.Asked {
 		c.links.Counters.Repaired++
 		c.emit(Event{Kind: Repaired, ID: b.ID, From: a.From.Key})
 	}
 	c.keep(a)
-	c.reseed(*a)
 }
 
 // relays reports whether a is live traffic. Neighbours fetch history and missing parents for themselves.

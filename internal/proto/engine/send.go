@@ -34,6 +34,9 @@ func (c *Channel) Send(now mono.Time, key string, payload []byte, answers ...wir
 	if err := c.checkOrder(answers); err != nil {
 		return wire.ID{}, false, err
 	}
+	if c.handover.Overloaded(now) {
+		return wire.ID{}, false, fmt.Errorf("%w: its members write more than it can deliver", ErrBusy)
+	}
 	limit := cmp.Or(c.node.config.OutboxLimit, defaultOutboxLimit)
 	if messages, bytes := c.outbox.Size(); messages >= limit || bytes+len(payload) > outboxBytes {
 		return wire.ID{}, false, fmt.Errorf("%w: the outbox holds %d unconfirmed messages of %d bytes", ErrFull, messages, bytes)

@@ -92,18 +92,8 @@ func (c *Channel) receiveSpreading(kind frame.Kind, from *neighbour.Link, r *wir
 // relay passes on a live bundle that has arrived.
 func (c *Channel) relay(a fetch.Arrival) {
 	b := a.Bundle
-	if a.Striped || !b.Solo() || !c.carrier.Overtakes(b) {
-		c.spreader.Arrived(c.now(), spread.Arrival{Bundle: b, Hop: a.Hop, Holders: a.Holders, Striped: a.Striped, Age: a.Age})
-	}
-	c.noteActivity(b, a.Hop != frame.FarHop)
-}
-
-// reseed spreads again a bundle that the carrier has had to fetch whole.
-func (c *Channel) reseed(a fetch.Arrival) {
-	b := a.Bundle
-	if a.Asked && !a.Striped && !a.History && c.carrier.Carrying() && c.store.Has(b.ID) && c.carrier.Reseeds(b) {
-		c.spreader.Publish(c.now(), b)
-	}
+	c.spreader.Arrived(c.now(), spread.Arrival{Bundle: b, Hop: a.Hop, Holders: a.Holders, Striped: a.Striped, Age: a.Age})
+	c.noteActivity(b)
 }
 
 // announce makes public a bundle of this member's own, which is on disk.
@@ -113,21 +103,21 @@ func (c *Channel) announce(b *wire.Bundle) {
 	c.spreader.Publish(c.now(), b)
 }
 
-// noteActivity takes a bundle that is spreading. Pushed says that its publisher has only just sent it.
-func (c *Channel) noteActivity(b *wire.Bundle, pushed bool) {
+// noteActivity takes a bundle that is spreading.
+func (c *Channel) noteActivity(b *wire.Bundle) {
 	c.activity.Add(c.links.Now, activityMemory, float64(len(b.Messages)))
-	c.carrier.Observe(b, pushed)
+	c.observe(b)
 	c.setDemand()
 }
 
 // setDemand tells the mesh how many neighbours the channel's traffic calls for.
 func (c *Channel) setDemand() {
 	c.links.Lazy = c.spreader.Streaming(c.now())
-	crewed := c.carrier.Crewed() && !c.node.config.NoCarriers
-	c.spreader.Set(c.now(), spread.Setting{Members: c.links.Members, Crewed: crewed, Reserved: c.carrier.InCrew()})
+	crewed := c.election.Crewed(c.now())
+	c.spreader.Set(c.now(), spread.Setting{Members: c.links.Members, Crewed: crewed, Reserved: c.election.InCrew()})
 	wishes := c.spreader.Wishes()
 	switch {
-	case c.carrier.InCrew():
+	case c.election.InCrew():
 		wishes.Demand = mesh.Carrier
 	case wishes.Demand == mesh.Idle && c.activity.Count(c.now(), activityMemory) >= calmActivity:
 		wishes.Demand = mesh.Calm
@@ -136,8 +126,4 @@ func (c *Channel) setDemand() {
 		c.planUpkeep(calmCheck)
 	}
 	c.links.Group().SetWishes(c.now(), wishes)
-	if wishes.Demand != c.upkeep.demand {
-		c.upkeep.demand = wishes.Demand
-		c.carrier.Reconsider()
-	}
 }

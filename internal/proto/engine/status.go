@@ -47,7 +47,7 @@ type Status struct {
 	// Stranded counts the messages of the outbox that every neighbour has given up, or that follow one that
 	// disk damage destroyed. They stay saved.
 	Stranded int
-	// Busy is true while the channel has a working crew, and Carrying if this member is its carrier.
+	// Busy is true while the channel has a crew, and Carrying if this member is its carrier.
 	Busy, Carrying bool
 	// Floor is the height under which history is not here and will not come, or 0.
 	Floor uint64
@@ -65,11 +65,12 @@ func (c *Channel) Status() Status {
 	s := Status{
 		CatchingUp: c.catchingUp() || len(c.links.All) > 0 && (!c.informed() || c.choosingStart()), Stranded: c.outbox.Stranded(c.peers()),
 		Missing: c.missing(), Gaps: slices.Clone(c.store.Gaps()),
-		Busy: c.carrier.Working(), Carrying: c.carrier.Carrying(),
+		Busy: c.election.Roster().Staffed(), Carrying: c.election.Carrying(),
 		Parked: c.graph.Messages(), Heads: len(c.store.Heads()), Skipped: c.store.Skipped(), Counters: c.links.Counters,
 	}
 	s.OtherVersions = c.links.Group().OtherVersions(c.now())
 	c.countSpreading(&s.Counters)
+	c.countCarrying(&s.Counters)
 	c.countFetching(&s.Counters)
 	s.Outbox, _ = c.outbox.Size()
 	s.Synced = c.syncer.Synced() && !s.CatchingUp && len(s.Missing) == 0

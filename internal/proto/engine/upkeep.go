@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/mono"
 )
 
@@ -26,7 +25,6 @@ type upkeep struct {
 	storedAt mono.Time
 	storeGap time.Duration
 	behind   bool // as last reported
-	demand   mesh.Demand
 	// recheck is true if a parked bundle may wait for something that is in the log.
 	recheck bool
 }

@@ -1,100 +1,192 @@
 // Package handover gets a member's saved messages into its own log: through a carrier, or published alone.
+//
+// An author resends a message until the carrier answers, waits while it is queued (hand.go), and publishes
+// it alone after a bounded wait (alone.go). No answer releases anything from the outbox.
 package handover
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/elect"
 	"kestrel.example/skein/internal/proto/flow"
 	"kestrel.example/skein/internal/proto/mono"
-	"kestrel.example/skein/internal/proto/neighbour"
+	"kestrel.example/skein/internal/proto/pace"
 )
 
-// Host is the member whose messages these are.
-type Host interface {
-	// Durable reports whether id is in this member's log, on disk.
-	Durable(id wire.ID) bool
-	// Settled reports whether id is that, or will never enter the log again.
+// Log is a read-only view of the member's log.
+type Log interface {
+	// Has reports whether id is delivered, and Settled whether it is on disk too, or will never be delivered again.
+	Has(id wire.ID) bool
 	Settled(id wire.ID) bool
-	// HoldsBack reports whether publishing should wait for a catch-up.
-	HoldsBack() bool
-	// Adrift reports whether it should wait for the network to come back.
-	Adrift() bool
-	// Lags reports whether most neighbours have delivered far more than this member.
-	Lags() bool
-	// Carriable reports whether a crew would carry b. Since is when b was first handed over, or Never.
-	Carriable(b *wire.Bundle, since mono.Time) bool
-	// Rations reports whether b must not be published alone just now, and whether there is a crew to try
-	// instead. Behind says that the message before it is with the crew still.
-	Rations(b *wire.Bundle, behind bool) (waits, crewed bool)
-	// Hand gives saved messages to the crew, and returns how long they should take to come back. The
-	// oldest that is with the crew has waited so long.
-	Hand(messages []*wire.Bundle, waited time.Duration) time.Duration
-	// Publish delivers a saved message to this member's own log, and spreads it.
-	Publish(b *wire.Bundle)
 }
+
+// View is what the author knows of its channel at one Tick.
+type View struct {
+	// Crew is nil if the channel has none. Copies is how many packets its carrier asks for.
+	Crew   *[frame.CrewSize]elect.Route
+	Copies int
+	// Trip is the usual round trip, and Top the greatest height delivered.
+	Trip time.Duration
+	Top  uint64
+	// Writers is about how many authors would find a crew failed at once.
+	Writers int
+	// Held says that nothing should be published alone now, since nobody would get it.
+	Held bool
+	// Busy says that the channel is, and Behind that the member is catching up.
+	Busy, Behind bool
+	// Packs says that it may sign a bundle of its own messages, and Syncing that its last is not on disk yet.
+	Packs, Syncing bool
+	// Unrationed says that no crew will ever relieve the channel, so holding messages back gains nothing.
+	Unrationed bool
+}
+
+// Effects is what a Tick leaves to the caller.
+type Effects struct {
+	// Local holds messages for this member's own pool, since it is in the crew.
+	Local []*wire.Bundle
+	// Alone holds messages to publish: one as it is, or several in a bundle.
+	Alone []*wire.Bundle
+	// Unanswered says that the crew is slow to answer, so the roster may be old. Failed says that it has been given up.
+	Unanswered, Failed bool
+}
+
+type state uint8
+
+const (
+	saved     state = iota // not handed to the present carrier
+	sent                   // not answered
+	queued                 // or refused for now
+	lacking                // queued, and the carrier lacks a dep
+	published              // by the carrier's word, or in a bundle that is parked here
+	alone                  // published by this member
+)
 
 type entry struct {
 	bundle *wire.Bundle
-	// due is when the message is published again if the log still lacks it.
-	due mono.Time
-	// handedAt is when it was first handed over, or Never. Out is true once it is past handing over.
-	handedAt mono.Time
-	out      bool
-	waits    int // left of parkedWaits
+	// sentAt is when it was last sent, and due when it is sent again.
+	sentAt, due mono.Time
+	state       state
+	tries       uint8
 }
 
 // Queue holds the saved messages that the log lacks. Each depends on the one before.
 type Queue struct {
-	links *neighbour.Set
-	host  Host
-	self  wire.Key
+	out  pace.Sender
+	log  Log
+	rand *rand.Rand
 
-	// entries[:released] have been released.
+	// entries[:released] have been handed over or published.
 	entries  []entry
 	released int
+	limit    flow.Bucket
+	due      mono.Time
 
-	handing []int // entries to hand over together
-	window  float64
-	pace    flow.Bucket
-	due     mono.Time
+	handing
+	soloing
+	growth
+
+	// Handed counts the messages handed over, and Fallbacks those of them that were published alone after all.
+	Handed, Fallbacks uint64
 }
 
 // New returns an empty queue.
-func New(links *neighbour.Set, host Host, self wire.Key) *Queue {
-	return &Queue{links: links, host: host, self: self, window: firstWindow, due: mono.Never}
+func New(out pace.Sender, log Log, rng *rand.Rand) *Queue {
+	return &Queue{
+		out: out, log: log, rand: rng, due: mono.Never,
+		handing: handing{answeredAt: mono.LongAgo}, soloing: soloing{turnAt: mono.Never, aloneAt: mono.LongAgo},
+	}
 }
 
 // Add takes a message that is on disk.
-func (o *Queue) Add(b *wire.Bundle) {
-	o.entries, o.due = append(o.entries, entry{bundle: b, handedAt: mono.Never}), o.links.Now
-}
-
-func (o *Queue) search(id wire.ID) (at int, found bool) {
-	return slices.BinarySearchFunc(o.entries, id, func(e entry, id wire.ID) int { return e.bundle.ID.Compare(id) })
+func (q *Queue) Add(now mono.Time, b *wire.Bundle) {
+	q.entries, q.due = append(q.entries, entry{bundle: b}), min(q.due, now)
 }
 
 // Deadline returns when Tick is next due.
-func (o *Queue) Deadline() mono.Time { return o.due }
+func (q *Queue) Deadline() mono.Time { return q.due }
 
-// Tick releases and publishes again, as due.
-func (o *Queue) Tick() {
-	if o.due <= o.links.Now {
-		o.due = mono.Never
-		o.republish()
-		o.release()
-		o.handOver()
-		o.Committed()
+// Wake makes a Tick due if messages wait, since the View has changed.
+func (q *Queue) Wake(now mono.Time) {
+	if len(q.entries) > 0 {
+		q.due = min(q.due, now)
 	}
 }
 
 // Committed notes that more of the log is on disk.
-func (o *Queue) Committed() {
-	for o.released > 0 && o.host.Settled(o.entries[0].bundle.ID) {
-		if !o.entries[0].out { // this member carried it
-			o.widen()
-		}
-		o.entries[0], o.entries, o.released = entry{}, o.entries[1:], o.released-1
+func (q *Queue) Committed(now mono.Time) {
+	before := len(q.entries)
+	for len(q.entries) > 0 && q.log.Settled(q.entries[0].bundle.ID) {
+		q.entries[0], q.entries, q.released = entry{}, q.entries[1:], max(0, q.released-1)
 	}
+	if len(q.entries) < before {
+		q.progressAt, q.turnAt = now, mono.Never
+	}
+	if len(q.entries) == 0 {
+		q.entries, q.due, q.growth = nil, mono.Never, growth{}
+	} else if len(q.entries) < before || q.awaitsSync {
+		q.Wake(now)
+	}
+}
+
+// Tick hands over, resends and publishes, as due.
+func (q *Queue) Tick(now mono.Time, v *View) (fx Effects) {
+	q.Committed(now)
+	q.due, q.awaitsSync = mono.Never, false
+	front := slices.IndexFunc(q.entries, func(e entry) bool { return !q.log.Has(e.bundle.ID) })
+	if front < 0 {
+		return fx
+	}
+	q.released = max(q.released, front)
+	e := &q.entries[front]
+	switch {
+	case e.state == alone && now < e.due:
+		q.wakeAt(e.due)
+		if next := slices.IndexFunc(q.entries[front:], func(e entry) bool { return e.state != alone }); next >= 0 {
+			q.goAlone(now, v, front+next, &fx)
+		}
+	case e.state == alone || v.Crew == nil || !carriable(e.bundle) || now < q.aloneUntil:
+		q.goAlone(now, v, front, &fx)
+	default:
+		q.hand(now, v, front, &fx)
+		if q.givesUp(now, v, e, &fx) {
+			q.goAlone(now, v, front, &fx)
+		}
+	}
+	return fx
+}
+
+func (q *Queue) wakeAt(at mono.Time) { q.due = min(q.due, at) }
+
+func carriable(b *wire.Bundle) bool { return len(b.Raw) <= frame.MaxHanded }
+
+// growth finds out whether the author writes more than its share of a stream that is full.
+type growth struct {
+	measuredAt mono.Time
+	length     int
+	// periods counts those in a row in which the queue has grown. From two on, it is held to length.
+	periods int
+}
+
+func (g *growth) measure(now mono.Time, length int, full bool) {
+	switch {
+	case !full:
+		*g = growth{}
+	case g.measuredAt == 0:
+		*g = growth{measuredAt: now, length: length}
+	case g.periods >= 2 || now.Sub(g.measuredAt) < growthPeriod:
+	case length > g.length:
+		*g = growth{now, length, g.periods + 1}
+	default:
+		*g = growth{now, length, 0}
+	}
+}
+
+// Overloaded reports whether Send should refuse a message: the carrier says that the stream is full, and this
+// author's queue has kept growing all the while. An author that gets no answers is never overloaded.
+func (q *Queue) Overloaded(now mono.Time) bool {
+	return q.periods >= 2 && len(q.entries) >= q.length && now.Sub(q.answeredAt) < growthPeriod+2*q.credit.Wait
 }

@@ -4,7 +4,6 @@ package repair
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"hash/crc32"
 	"slices"
 	"time"
 
@@ -28,8 +27,6 @@ const (
 	// period is the longest that a watched neighbour goes without a summary while heads keep changing, and
 	// busyPeriod the same for every neighbour while stripes flow. Near its end, a summary rides on any packet.
 	period, slowPeriod, busyPeriod = 2 * time.Second, 30 * time.Second, time.Second
-	// noticeDelay gathers changes to the census, which come in bursts as members join.
-	noticeDelay = 400 * time.Millisecond
 	// maxRetry caps the wait between summaries that do not settle.
 	maxRetry = time.Minute
 	// jamPeriod is the least time between summaries that go to one neighbour by themselves in a jam.
@@ -38,23 +35,17 @@ const (
 	replyGap = 50 * time.Millisecond
 )
 
-// urgencyLimit is how many notices a second go to every neighbour at once. Any member can issue rosters.
-var urgencyLimit = flow.Limit{Rate: 2, Burst: 6}
-
 // Contents is what a summary describes.
 type Contents interface {
 	// DurableHeads returns the heads of what is on disk, in ascending order.
 	DurableHeads() []wire.ID
 	Floor() uint64
-	// Notice returns the frame that travels with a summary.
-	Notice() frame.Notice
 	// Streaming reports whether stripes flow.
 	Streaming() bool
 }
 
 type exchange struct {
 	digest    uint64 // the neighbour's
-	notice    uint32 // the neighbour's
 	sentAt    mono.Time
 	orderedAt mono.Time
 	tries     int // summaries sent since this member's heads changed
@@ -64,20 +55,18 @@ type exchange struct {
 // Summaries compares heads with each neighbour until they agree. So the loss of a channel's last
 // message is noticed, and a channel in which nothing happens costs nothing.
 type Summaries struct {
-	links             *neighbour.Set
-	contents          Contents
-	exchanges         neighbour.Table[exchange]
-	digest            uint64 // 0 until it is needed
-	notice            uint32 // 0 until it is needed
-	changes           flow.Meter
-	lullAt, noticedAt mono.Time
-	due               mono.Time
-	urgency           flow.Bucket
+	links     *neighbour.Set
+	contents  Contents
+	exchanges neighbour.Table[exchange]
+	digest    uint64 // 0 until it is needed
+	changes   flow.Meter
+	lullAt    mono.Time
+	due       mono.Time
 }
 
 // NewSummaries returns the summaries of one channel.
 func NewSummaries(links *neighbour.Set, contents Contents) *Summaries {
-	return &Summaries{links: links, contents: contents, lullAt: mono.LongAgo, noticedAt: mono.LongAgo, due: mono.Never}
+	return &Summaries{links: links, contents: contents, lullAt: mono.LongAgo, due: mono.Never}
 }
 
 // Deadline returns when Tick is next due.
@@ -101,20 +90,6 @@ func (s *Summaries) Changed() {
 	s.restart(wait)
 }
 
-// NoticeChanged notes a change to the notice. An urgent one goes to every neighbour at once.
-func (s *Summaries) NoticeChanged(urgent bool) {
-	if s.links.Now.Sub(s.noticedAt) >= noticeDelay {
-		s.noticedAt = s.links.Now
-	}
-	s.notice = 0
-	s.restart(noticeDelay)
-	if urgent && s.urgency.Take(s.links.Now, urgencyLimit, 1) {
-		for _, link := range s.links.All {
-			s.send(link, false)
-		}
-	}
-}
-
 func (s *Summaries) restart(after time.Duration) {
 	for i := range s.exchanges {
 		s.exchanges[i].tries = 0
@@ -126,7 +101,7 @@ func (s *Summaries) restart(after time.Duration) {
 func (s *Summaries) Receive(from *neighbour.Link, summary *frame.Summary) {
 	from.Known, from.KnownAt, from.Top, from.Floor = true, s.links.Now, summary.Top, summary.Floor
 	e := s.exchanges.At(from)
-	e.digest, e.notice = summary.Digest, summary.Notice
+	e.digest = summary.Digest
 	if summary.Flags&frame.SummaryAsks != 0 && s.links.Now.Sub(e.sentAt) >= replyGap {
 		s.send(from, false)
 	}
@@ -165,12 +140,10 @@ func (s *Summaries) owed(link *neighbour.Link) mono.Time {
 		return retry
 	case s.contents.Streaming() && s.links.Now < s.lullAt:
 		return min(e.sentAt.Add(busyPeriod), s.lullAt)
-	case e.digest == s.currentDigest() && e.notice == s.currentNotice():
+	case e.digest == s.currentDigest():
 		return mono.Never
 	case !s.watches(link):
 		return max(retry, e.sentAt.Add(slowPeriod))
-	case e.notice != s.currentNotice():
-		due = max(retry, s.noticedAt.Add(noticeDelay))
 	}
 	switch {
 	case e.digest == s.currentDigest():
@@ -188,7 +161,7 @@ func (s *Summaries) watches(link *neighbour.Link) bool {
 
 func (s *Summaries) send(link *neighbour.Link, asks bool) {
 	e, heads := s.exchanges.At(link), s.contents.DurableHeads()
-	summary := frame.Summary{Floor: s.contents.Floor(), Digest: s.currentDigest(), Notice: s.currentNotice(), Heads: heads}
+	summary := frame.Summary{Floor: s.contents.Floor(), Digest: s.currentDigest(), Heads: heads}
 	if asks {
 		summary.Flags = frame.SummaryAsks
 	}
@@ -207,22 +180,10 @@ func (s *Summaries) send(link *neighbour.Link, asks bool) {
 		e.tries++
 	}
 	encoded := s.links.Scratch()
-	if e.notice != summary.Notice {
-		notice := s.contents.Notice()
-		encoded = notice.Append(encoded)
-	}
 	encoded = summary.Append(encoded)
 	s.links.Counters.SummaryBytes += uint64(len(encoded))
 	link.Put(encoded)
 	s.due = min(s.due, s.next(link))
-}
-
-func (s *Summaries) currentNotice() uint32 {
-	if s.notice == 0 {
-		notice := s.contents.Notice()
-		s.notice = crc32.ChecksumIEEE(notice.Append(s.links.Scratch())) | 1
-	}
-	return s.notice
 }
 
 func (s *Summaries) currentDigest() uint64 {

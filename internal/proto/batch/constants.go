@@ -1,0 +1,48 @@
+package batch
+
+import "time"
+
+// Bundles.
+const (
+	// Bundles are gapShare of a round trip apart, and at most longestGap. A shorter gap lowers every wait by as
+	// much, and costs more packets and headers.
+	gapShare   = 0.75
+	longestGap = 200 * time.Millisecond
+	// maxBytes bounds a bundle, so that the loss of one holds little up.
+	maxBytes = 32 << 10
+	// maxParents bounds the heads that a bundle cites, which leaves the other cites to its messages.
+	maxParents = 64
+	// spreadTrips is how many round trips a head is given to reach everybody before a bundle needlessly cites it.
+	spreadTrips = 6
+	// In a calm channel, up to looseCount messages within looseMemory are passed on as they are. More is a burst.
+	looseCount, looseMemory = 8, 250 * time.Millisecond
+)
+
+// The pool.
+const (
+	// maxPooled and maxPoolBytes bound the pool: a few seconds of the fastest stream.
+	maxPooled, maxPoolBytes = 4096, 2 << 20
+	// maxPartial bounds the messages of which only some fragments have come.
+	maxPartial = 64
+	// A message that cannot be published is dropped after keepTrips round trips, and leastKeep, unless it comes again.
+	keepTrips, leastKeep = 16, time.Second
+	// leastWindow is the credit of an author however many there are.
+	leastWindow = 2 << 10
+	// An author with backlogged messages in the pool competes for the stream.
+	backlogged = 4
+)
+
+// The brake. Rates are bytes a second, with overhead counted for each bundle.
+const (
+	// overhead is what a bundle costs members in headers, as bytes of messages. It makes a slow stream's bundles rare.
+	overhead = 1500
+	// A stream may start at startRate, twice that of 300 short messages a second. It is never held under leastRate.
+	startRate, leastRate = 160_000, 12_000
+	// The stream is late if it reaches the quickest third of the authors after lateBase and lateTrips round trips.
+	lateBase, lateTrips = 200 * time.Millisecond, 4
+	// The rate moves by these factors, once in brakeEvery and two round trips at most.
+	backOff, probe = 0.75, 1.2
+	brakeEvery     = 250 * time.Millisecond
+	// maxSamples bounds the delays that one move of the brake goes by, and maxHistory the bundles that they are measured on.
+	maxSamples, maxHistory = 64, 256
+)

@@ -1,0 +1,141 @@
+package batch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/pace"
+)
+
+// Draft is a bundle that is ready to be signed.
+type Draft struct {
+	Parents  []wire.ID
+	Messages []*wire.Bundle
+	// Loose says that the messages are too few for a bundle to save anything, and should be spread as they are.
+	Loose bool
+	// Lacking holds deps that pooled messages wait for.
+	Lacking []wire.ID
+
+	full bool
+}
+
+// gap returns the least time between bundles. It follows the round trip, so a fast network does not wait.
+func (p *Pool) gap() time.Duration {
+	gap := min(time.Duration(gapShare*float64(p.trip)), longestGap)
+	if p.brake.rate < startRate {
+		return max(gap, p.brake.gap())
+	}
+	return gap
+}
+
+// Deadline returns when a publisher should next call Gather.
+func (p *Pool) Deadline() mono.Time {
+	if len(p.byPrefix) == 0 {
+		return mono.Never
+	}
+	return p.notBefore
+}
+
+// Postpone puts the next Gather off by a fraction of a gap.
+func (p *Pool) Postpone(now mono.Time) {
+	if p.notBefore = now.Add(p.gap() / 4); now.Sub(p.sweptAt) >= brakeEvery {
+		p.sweep(now, true)
+	}
+}
+
+// Gather picks the messages of the next bundle, if one is due. Busy says whether the channel is. The caller
+// publishes the draft, and then calls Published or Forged.
+func (p *Pool) Gather(now mono.Time, busy bool) (d Draft) {
+	// A message that waits for a dep is looked at again soon, since the dep may come at any moment.
+	p.Postpone(now)
+	room := p.brake.room(now)
+	if wait := p.Out.Wait(now, pace.Publish); wait > p.gap()/4 || room <= 0 {
+		p.brake.limited = p.brake.limited || room <= 0
+		return d
+	}
+	p.sweep(now, true)
+	p.lineUp()
+	d.Loose = !busy && p.handed.Count(now, looseMemory) <= looseCount
+	named := map[wire.ID]bool{} // cited or held
+	for _, m := range p.queue {
+		b, met := m.message, true
+		for _, dep := range b.Cites {
+			if !named[dep] && !p.Log.Citable(dep) {
+				if met = false; m.turn == 0 && now.Sub(m.ackedAt) > p.trip && len(d.Lacking) < backlogged && !p.Log.Has(dep) {
+					d.Lacking = append(d.Lacking, dep)
+				}
+			}
+		}
+		if !met {
+			continue
+		}
+		if d.full = room <= 0 || len(d.Messages) == wire.MaxMessages || len(named)+len(b.Cites) >= wire.MaxCites-maxParents; d.full {
+			break
+		}
+		for _, dep := range b.Cites {
+			named[dep] = true
+		}
+		named[b.ID], room, d.Messages = true, room-len(b.Raw), append(d.Messages, b)
+	}
+	if len(d.Messages) > 0 {
+		d.Parents = p.heads.spread(now, p.Log.Heads(), named, spreadTrips*p.trip)
+	}
+	return d
+}
+
+// lineUp orders the queue by each source's first message, then each one's second, and so on. So a backlog
+// delays only its own author. Within a turn, the longest wait goes first.
+func (p *Pool) lineUp() {
+	byHeight := slices.Clone(p.queue)
+	slices.SortStableFunc(byHeight, func(a, b *pooled) int { return cmp.Compare(a.message.ID.Height, b.message.ID.Height) })
+	for _, m := range byHeight {
+		m.source.turns = 0
+	}
+	for _, m := range byHeight {
+		m.turn = m.source.turns
+		m.source.turns++
+	}
+	slices.SortStableFunc(p.queue, func(a, b *pooled) int { return cmp.Compare(a.turn, b.turn) })
+}
+
+// Published notes that d has gone out as b.
+func (p *Pool) Published(now mono.Time, d *Draft, b *wire.Bundle) {
+	p.Delivered(b)
+	p.brake.published(now, b.ID.Height, len(b.Raw), d.full, p.trip)
+	p.full = d.full && !slices.ContainsFunc(p.queue, func(m *pooled) bool { return 2*m.source.bytes > p.bytes })
+	p.publishedAt, p.notBefore = now, now.Add(p.gap())
+}
+
+// Forged drops the messages of d whose signatures are bad, and reports whether there were any.
+func (p *Pool) Forged(d *Draft) (found bool) {
+	for _, b := range d.Messages {
+		if m := p.byPrefix[b.ID.Prefix()]; m != nil && !p.Codec.Verify(b) {
+			p.drop(m)
+			p.rejected++
+			found = true
+		}
+	}
+	return found
+}
+
+// heads keeps the stream from waiting for a bundle that has not spread yet.
+type heads struct {
+	// older were the heads at least one period ago, and newer at takenAt.
+	older, newer []wire.ID
+	takenAt      mono.Time
+}
+
+// spread returns the highest of the heads that a message cites anyway, or that have been heads for a period.
+func (h *heads) spread(now mono.Time, current []wire.ID, cited map[wire.ID]bool, period time.Duration) []wire.ID {
+	if now.Sub(h.takenAt) >= period {
+		h.older, h.newer, h.takenAt = h.newer, append(h.older[:0], current...), now
+	}
+	parents := slices.DeleteFunc(slices.Clone(current), func(id wire.ID) bool {
+		_, old := slices.BinarySearchFunc(h.older, id, wire.ID.Compare)
+		return !old && !cited[id]
+	})
+	return parents[max(0, len(parents)-maxParents+1):]
+}

@@ -1,0 +1,246 @@
+// Package batch is the crew's side of a hand-over. It pools the messages that authors hand over, answers each
+// with a credit, and gathers them into bundles in fair turns, as fast as the channel delivers them.
+package batch
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/elect"
+	"kestrel.example/skein/internal/proto/flow"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/pace"
+)
+
+// Log is a read-only view of the member's log.
+type Log interface {
+	// Has reports whether id needs no publishing any more.
+	Has(id wire.ID) bool
+	// Citable reports whether id is delivered and on disk.
+	Citable(id wire.ID) bool
+	// Heads returns the heads on disk, in ascending order.
+	Heads() []wire.ID
+}
+
+// Config is what a Pool works with.
+type Config struct {
+	Channel wire.ChannelID
+	Codec   wire.Codec
+	Out     pace.Sender
+	Log     Log
+}
+
+// source is where messages come from. Turns and room go by source, since a pooled message's signature is not
+// checked until it is published, and keys are free.
+type source struct {
+	route        elect.Route
+	count, bytes int
+	turns        int // taken in the present gathering
+	sampledAt    mono.Time
+}
+
+type pooled struct {
+	message         *wire.Bundle
+	source          *source
+	seenAt, ackedAt mono.Time
+	turn            int
+	gone            bool
+}
+
+type partial struct {
+	from   elect.Route
+	prefix uint64
+	raw    []byte
+	held   uint
+}
+
+// Pool holds the messages that one member of a crew has been handed.
+type Pool struct {
+	Config
+	queue    []*pooled // with some that are gone, until the next sweep
+	byPrefix map[uint64]*pooled
+	sources  map[elect.Route]*source
+	partials []partial
+	bytes    int
+	// competing counts the sources that have a backlog.
+	competing int
+	handed    flow.Meter
+
+	brake                brake
+	trip                 time.Duration
+	publishedAt, sweptAt mono.Time
+	// notBefore postpones the next bundle. Full is true if the last left messages of several sources behind.
+	notBefore mono.Time
+	full      bool
+	heads     heads
+	rejected  uint64
+}
+
+// New returns an empty pool.
+func New(config Config) *Pool {
+	return &Pool{
+		Config: config, byPrefix: map[uint64]*pooled{}, sources: map[elect.Route]*source{},
+		brake: brake{rate: startRate}, publishedAt: mono.LongAgo,
+	}
+}
+
+// Hand takes a fragment, and returns the answer that a publisher owes for it, if any. Trip is the usual round trip.
+func (p *Pool) Hand(now mono.Time, from elect.Route, hand frame.Hand, trip time.Duration) (ack frame.Ack, owed bool) {
+	p.trip = trip
+	if m := p.byPrefix[hand.Prefix]; m != nil {
+		// The copies of one hand-over get one answer. A later one means that the answer was lost.
+		if m.seenAt = now; now.Sub(m.ackedAt) < trip/2 {
+			return frame.Ack{}, false
+		}
+		p.sample(now, m.source, hand.Top)
+		return p.answer(now, m), true
+	}
+	raw := p.assemble(from, hand)
+	if raw == nil {
+		return frame.Ack{}, false
+	}
+	b, err := p.Codec.Parse(p.Channel, raw)
+	if err != nil || !b.Solo() || b.ID.Prefix() != hand.Prefix {
+		p.rejected++
+		return frame.Ack{}, false
+	}
+	ack = p.Take(now, from, b, trip)
+	p.sample(now, p.sources[from], hand.Top)
+	return ack, true
+}
+
+// sample lets each source count once in a move of the brake.
+func (p *Pool) sample(now mono.Time, s *source, top uint64) {
+	if s != nil && s.sampledAt <= p.brake.movedAt {
+		s.sampledAt = now
+		p.brake.sample(now, top)
+	}
+}
+
+// assemble returns the message once all its fragments have come.
+func (p *Pool) assemble(from elect.Route, hand frame.Hand) []byte {
+	if hand.Size == len(hand.Data) {
+		return slices.Clone(hand.Data)
+	}
+	at := slices.IndexFunc(p.partials, func(a partial) bool { return a.prefix == hand.Prefix && len(a.raw) == hand.Size && a.from == from })
+	if at < 0 {
+		p.partials = append(p.partials[max(0, len(p.partials)+1-maxPartial):], partial{from: from, prefix: hand.Prefix, raw: make([]byte, hand.Size)})
+		at = len(p.partials) - 1
+	}
+	a := &p.partials[at]
+	copy(a.raw[hand.Index*frame.FragmentLen:], hand.Data)
+	if a.held |= 1 << hand.Index; bits.OnesCount(a.held) < frame.Fragments(hand.Size) {
+		return nil
+	}
+	raw := a.raw
+	p.partials = slices.Delete(p.partials, at, at+1)
+	return raw
+}
+
+// Take pools a whole message, and returns the answer to it.
+func (p *Pool) Take(now mono.Time, from elect.Route, b *wire.Bundle, trip time.Duration) frame.Ack {
+	if p.trip = trip; now.Sub(p.sweptAt) >= brakeEvery {
+		p.sweep(now, false)
+	}
+	prefix, s := b.ID.Prefix(), p.sources[from]
+	if s == nil {
+		s = &source{route: from}
+	}
+	switch m := p.byPrefix[prefix]; {
+	case m != nil:
+		m.seenAt = now
+		return p.answer(now, m)
+	case p.Log.Has(b.ID):
+		return frame.Ack{Prefix: prefix, Outcome: frame.Published, Credit: p.credit(now, s)}
+	case !p.hasRoom(s):
+		return frame.Ack{Prefix: prefix, Outcome: frame.Refused, Credit: p.credit(now, s)}
+	}
+	m := &pooled{message: b, source: s, seenAt: now}
+	p.queue, p.byPrefix[prefix], p.sources[from] = append(p.queue, m), m, s
+	p.count(s, 1, len(b.Raw))
+	p.handed.Add(now, looseMemory, 1)
+	p.notBefore = min(p.notBefore, max(now, p.publishedAt.Add(p.gap())))
+	return p.answer(now, m)
+}
+
+// hasRoom keeps the second half of the pool for sources that have little in it.
+func (p *Pool) hasRoom(s *source) bool {
+	if s.count < backlogged {
+		return len(p.byPrefix) < maxPooled && p.bytes < maxPoolBytes
+	}
+	return len(p.byPrefix) < maxPooled/2 && p.bytes < maxPoolBytes/2 && s.bytes < frame.MaxWindow
+}
+
+func (p *Pool) count(s *source, messages, bytes int) {
+	if s.count >= backlogged {
+		p.competing--
+	}
+	s.count, s.bytes, p.bytes = s.count+messages, s.bytes+bytes, p.bytes+bytes
+	if s.count >= backlogged {
+		p.competing++
+	} else if s.count == 0 {
+		delete(p.sources, s.route)
+	}
+}
+
+func (p *Pool) answer(now mono.Time, m *pooled) frame.Ack {
+	m.ackedAt = now
+	ack := frame.Ack{Prefix: m.message.ID.Prefix(), Credit: p.credit(now, m.source)}
+	for _, dep := range m.message.Cites {
+		if p.byPrefix[dep.Prefix()] == nil && !p.Log.Has(dep) {
+			ack.Outcome, ack.Dep = frame.Lacks, dep
+		}
+	}
+	return ack
+}
+
+// credit shares out what the stream carries in twice the time that a message takes to come back.
+func (p *Pool) credit(now mono.Time, s *source) frame.Credit {
+	rate, back := p.brake.rate, p.gap()+max(p.brake.lag, p.trip)+p.trip
+	if p.full {
+		stream := p.brake.stream
+		rate = max(leastRate, stream.Rate(now, time.Second))
+	}
+	ahead := min(p.bytes, max(s.bytes, leastWindow/8)*len(p.sources))
+	return frame.Credit{
+		Window: max(leastWindow, min(int(2*rate*min(back, time.Second).Seconds())/(1+p.competing), frame.MaxWindow)),
+		Wait:   back + time.Duration(float64(ahead)/rate*float64(time.Second)) + p.Out.Wait(now, pace.Publish),
+		Full:   p.full,
+	}
+}
+
+// Delivered drops the messages of a bundle that has entered the log.
+func (p *Pool) Delivered(b *wire.Bundle) {
+	for i, prefix := range b.Prefixes {
+		if m := p.byPrefix[prefix]; m != nil && m.message.ID == b.Messages[i].ID {
+			p.drop(m)
+		}
+	}
+}
+
+func (p *Pool) drop(m *pooled) {
+	m.gone = true
+	delete(p.byPrefix, m.message.ID.Prefix())
+	p.count(m.source, -1, -len(m.message.Raw))
+}
+
+// sweep drops the messages whose authors have stopped asking, or have them published.
+func (p *Pool) sweep(now mono.Time, force bool) {
+	p.sweptAt = now
+	keep := max(leastKeep, keepTrips*p.trip) + 4*p.credit(now, &source{bytes: p.bytes}).Wait
+	p.queue = slices.DeleteFunc(p.queue, func(m *pooled) bool {
+		if !m.gone && (now.Sub(m.seenAt) > keep || force && p.Log.Has(m.message.ID)) {
+			p.drop(m)
+		}
+		return m.gone
+	})
+}
+
+// TakeRejected returns how many malformed and forged messages have been dropped since the last call.
+func (p *Pool) TakeRejected() (count uint64) {
+	count, p.rejected = p.rejected, 0
+	return count
+}

@@ -1,0 +1,67 @@
+package elect
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/proto/flow"
+)
+
+// When a channel has a crew.
+const (
+	// From leastChannel members a crew saves something. From veryLarge it is kept in silence too, since a
+	// burst would be over before a new crew had its links.
+	leastChannel, veryLarge = 3, 1500
+	// A channel is busy from busyRate messages a second, where bundles become cheaper than solo messages, or from
+	// burstCount within burstMemory. It stays busy until it has been under calmRate for busyHold.
+	busyRate, calmRate      = 40, 25
+	burstCount, burstMemory = 10, 100 * time.Millisecond
+	busyHold                = 5 * time.Second
+	// streamMemory is how long a bundle counts for its publisher when two streams are compared: a few bundles.
+	streamMemory = 400 * time.Millisecond
+	// cutOffLimit is the longest that a member takes itself for cut off from a stream that goes on elsewhere.
+	cutOffLimit = 10 * time.Minute
+)
+
+// A term or an epoch may be at most baseTerms, and termsPerHeight more for each height of the log. So a liar
+// cannot name one that has no next.
+const baseTerms, termsPerHeight = 1 << 16, 16
+
+// Round trips.
+const (
+	// usualTrip stands in while there is no link. Under leastTrip, scheduling delays outweigh the network's.
+	usualTrip, leastTrip = 100 * time.Millisecond, 10 * time.Millisecond
+	// tripSamples is how many links give the median round trip.
+	tripSamples = 9
+)
+
+// Notices.
+const (
+	// fanout is how many neighbours hear of a change first. That reaches all but one member in 400.
+	fanout = 6
+	// censusDelay gathers changes to the census, which come in bursts. After sweepDelay all other links are told.
+	censusDelay, sweepDelay = 400 * time.Millisecond, 4 * time.Second
+	// noticeTries bounds the notices to a neighbour that does not answer, or keeps another roster.
+	noticeTries = 7
+)
+
+// pushLimit is how many changes of roster a second are passed on at once. Any member can issue rosters.
+var pushLimit = flow.Limit{Rate: 4, Burst: 4}
+
+// The crew.
+const (
+	// A publisher beats beatsMissed times in a round trip, and a standby covers when it has missed so many in a
+	// row: once in two minutes by chance, at 20% loss. Beats are leastBeat apart, and take at most beatShare of the uplink.
+	beatsMissed = 6
+	leastBeat   = 15 * time.Millisecond
+	beatShare   = 0.02
+	// slowBeat is the time between bids and between reviews of the crew, and between beats when nothing is handed over.
+	slowBeat = time.Second
+	// settling is how long a new standby takes to get a carrier's links.
+	settling = 1500 * time.Millisecond
+	// A member takes another's place only if its cost is under margin times the other's: more than the error in a cost.
+	margin = 0.75
+	// seedBytes is what a carrier uploads for one bundle at 300 messages a second.
+	seedBytes = 20_000
+	// costMemory is how long a member that has made way remembers its cost under load.
+	costMemory = time.Minute
+)

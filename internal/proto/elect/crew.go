@@ -1,0 +1,165 @@
+package elect
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/pace"
+)
+
+// crew is the state of a member that the roster names.
+type crew struct {
+	rank int
+	// since is when it joined the crew, and rankedAt when it got this rank.
+	since, rankedAt            mono.Time
+	beatAt, reviewAt, handedAt mono.Time
+	beats                      int
+
+	// As a standby: the last beat from a lower rank, and the first message that came after it, or Never.
+	heardAt, unansweredAt mono.Time
+	period                time.Duration
+	// coverAt is when it starts to publish, or once it is covering, when it takes the carrier's place.
+	coverAt  mono.Time
+	covering bool
+
+	succession
+}
+
+// takePlace gives this member the rank that the roster names.
+func (e *Election) takePlace(now mono.Time, before *frame.Roster) {
+	rank := 0
+	if addr, _ := e.Member.Address(); e.roster.Carrier != e.self() {
+		if rank = 1 + slices.Index(e.roster.Crew[1:], addr); rank == 0 || !addr.IsValid() {
+			rank = -1
+		}
+	}
+	if rank < 0 || e.Abstains || !e.roster.Staffed() {
+		e.crew = nil
+		return
+	}
+	if e.crew == nil {
+		e.crew = &crew{rank: -1, since: now, handedAt: mono.LongAgo}
+	}
+	c := e.crew
+	if c.rank != rank || before.Carrier != e.roster.Carrier {
+		c.rank, c.rankedAt, c.beatAt, c.reviewAt = rank, now, now, now
+		c.heardAt, c.unansweredAt, c.coverAt, c.covering = now, mono.Never, mono.Never, false
+		c.succession = succession{}
+	}
+	c.seat(now, &e.roster)
+}
+
+// Handed notes that an author has handed this member a message.
+func (e *Election) Handed(now mono.Time, own bool) {
+	c := e.crew
+	if c == nil {
+		return
+	}
+	if !own {
+		e.arrived(now)
+	}
+	if now.Sub(c.handedAt) >= slowBeat {
+		c.beatAt = now
+	}
+	c.handedAt, c.unansweredAt = now, min(c.unansweredAt, now)
+	// A standby that hears neither beats nor authors may be the one that is cut off. So it takes a message
+	// that comes late in the silence to start the last part of the wait.
+	if period := e.standbyPeriod(); !own && c.rank > 0 && c.coverAt == mono.Never && now.Sub(c.unansweredAt) >= (beatsMissed-2)*period {
+		c.coverAt = now.Add(2 * period)
+	}
+}
+
+// Beat takes a beat.
+func (e *Election) Beat(now mono.Time, beat frame.Beat) {
+	if c := e.crew; c != nil && beat.Rank < c.rank {
+		c.heardAt, c.period = now, min(beat.Period, slowBeat)
+		c.unansweredAt, c.coverAt, c.covering = mono.Never, mono.Never, false
+	}
+}
+
+// period returns the time between this member's beats while it is handed messages.
+func (e *Election) period() time.Duration {
+	const beatBytes = mesh.LetterOverhead + 4
+	affordable := time.Duration(beatBytes / (beatShare * e.Out.Uplink().Rate) * float64(time.Second))
+	return min(max(leastBeat, e.Trip()/beatsMissed, affordable), slowBeat)
+}
+
+// standbyPeriod returns the time between the beats that this member expects. A reserve gets every other one.
+func (e *Election) standbyPeriod() time.Duration {
+	return time.Duration(e.crew.rank) * max(e.crew.period, leastBeat, e.Trip()/beatsMissed)
+}
+
+func (e *Election) tickCrew(now mono.Time) {
+	if c := e.crew; c != nil && c.coverAt <= now {
+		e.cover(now)
+	}
+	if c := e.crew; c != nil && c.reviewAt <= now {
+		c.reviewAt = now.Add(slowBeat)
+		e.review(now)
+	}
+	if c := e.crew; c != nil && c.beatAt <= now {
+		e.beat(now)
+	}
+}
+
+// cover has a standby publish in a silent carrier's stead, and take its place if the silence lasts.
+func (e *Election) cover(now mono.Time) {
+	c := e.crew
+	switch c.coverAt = mono.Never; {
+	case !e.Member.Able():
+	case c.covering:
+		e.takeOver(now)
+	default:
+		c.covering, c.beatAt, c.coverAt = true, now, now.Add(2*beatsMissed*e.standbyPeriod())
+	}
+}
+
+func (e *Election) takeOver(now mono.Time) {
+	var crew [frame.CrewSize]netip.AddrPort
+	copy(crew[:], e.roster.Crew[e.crew.rank:])
+	e.lead(now, crew)
+}
+
+// beat tells the higher ranks that this member publishes. One that cannot falls silent, and so is replaced.
+func (e *Election) beat(now mono.Time) {
+	c, period := e.crew, e.period()
+	quick := now.Sub(c.handedAt) < slowBeat
+	switch {
+	case !e.Publishing():
+		c.beatAt = mono.Never
+		return
+	case quick:
+		c.beatAt = now.Add(period)
+	default:
+		c.beatAt = now.Add(slowBeat)
+	}
+	if c.beats++; !e.Member.Able() {
+		return
+	}
+	terms := pace.Terms{Class: pace.Control, Life: beatsMissed * period, Key: uint64(frame.KindBeat) << 56}
+	for rank := c.rank + 1; rank < frame.CrewSize; rank++ {
+		if !quick || c.beats%rank == 0 {
+			e.routes[rank].ByLetter().Send(now, e.Out, terms, frame.Beat{Rank: c.rank, Period: period}.Append(nil))
+		}
+	}
+}
+
+// review is each crew member's slow chore.
+func (e *Election) review(now mono.Time) {
+	c := e.crew
+	e.renewCensus(now)
+	switch {
+	case !e.Member.Able() || len(e.Member.Peers()) == 0 || e.CutOff(now):
+		c.heardAt = now
+	case c.rank == 0:
+		e.reviewCrew(now)
+	case now.Sub(c.heardAt) >= time.Duration(c.rank)*beatsMissed*slowBeat:
+		e.takeOver(now)
+	default:
+		e.bid(now)
+	}
+}

@@ -1,0 +1,152 @@
+// Package elect keeps a member's view of who carries its channel.
+//
+// A signed roster names the crew: a carrier, a standby and a reserve. Neighbours pass it on in notices, with
+// the census (notices.go). A channel that is busy or very large and has no working crew elects one
+// (roster.go), and a crew watches and replaces its own members (crew.go). None of this bears on order or
+// exactly-once: two carriers, none or a lying one cost only time and bytes.
+package elect
+
+import (
+	"crypto/ed25519"
+	"math"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/census"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/pace"
+)
+
+// Member is a read-only view of the member.
+type Member interface {
+	Peers() []*mesh.Peer
+	// Address returns the member's address, and whether strangers can reach it there.
+	Address() (netip.AddrPort, bool)
+	// Able reports whether the member has caught up since it started, and its disk works.
+	Able() bool
+	// Top returns the greatest height in its log.
+	Top() uint64
+	// Loss returns the share of the packets to it that are lost.
+	Loss() float64
+}
+
+// Config is what an Election works with.
+type Config struct {
+	Channel wire.ChannelID
+	Key     ed25519.PrivateKey
+	Codec   wire.Codec
+	Rand    *rand.Rand
+	Out     pace.Sender
+	Member  Member
+	// Abstains keeps the member from carrying and from electing others.
+	Abstains bool
+}
+
+// Election is one member's part in choosing the crew of one channel.
+type Election struct {
+	Config
+	census  census.Count
+	traffic traffic
+	notices notices
+
+	roster frame.Roster
+	// rival is a roster that would displace this one if its carrier's bundles arrived, or nil.
+	rival *frame.Roster
+	// routes leads to each of the crew.
+	routes [frame.CrewSize]Route
+	// standAt is when this member issues a roster unless another does first, and bidAt when it bids for a place.
+	standAt, bidAt mono.Time
+	crew           *crew // nil unless the roster names this member
+	// lastCost is this member's cost when it made way for another at madeWayAt.
+	lastCost  time.Duration
+	madeWayAt mono.Time
+
+	// Rosters counts the rosters adopted.
+	Rosters uint64
+}
+
+// New returns the election of a member that has just started.
+func New(now mono.Time, config Config) *Election {
+	return &Election{
+		Config: config, census: census.NewCount(now, census.Of(config.Channel, wire.KeyOf(config.Key))),
+		traffic: traffic{arrivedAt: mono.LongAgo, stopsAt: mono.Never, stoppedAt: mono.LongAgo},
+		notices: notices{pushAt: mono.Never, sweepAt: mono.Never, retryAt: mono.Never, hops: frame.MaxHops},
+		standAt: mono.Never, bidAt: mono.Never, madeWayAt: mono.LongAgo,
+	}
+}
+
+// Roster returns the roster that this member follows. The caller must not change it.
+func (e *Election) Roster() *frame.Roster { return &e.roster }
+
+// Members returns the estimate of the channel's size.
+func (e *Election) Members(now mono.Time) int { return e.census.Members(now) }
+
+// Crewed reports whether the channel has a crew, or is about to get one.
+func (e *Election) Crewed(now mono.Time) bool {
+	return !e.Abstains && (e.roster.Staffed() || e.wanted(now))
+}
+
+// InCrew reports whether the roster names this member.
+func (e *Election) InCrew() bool { return e.crew != nil }
+
+// Carrying reports whether this member is the carrier.
+func (e *Election) Carrying() bool { return e.crew != nil && e.crew.rank == 0 }
+
+// Publishing reports whether this member is the carrier, or covers for it.
+func (e *Election) Publishing() bool { return e.Carrying() || e.crew != nil && e.crew.covering }
+
+// Deadline returns when Tick is next due.
+func (e *Election) Deadline() mono.Time {
+	due := min(e.standAt, e.bidAt, e.traffic.stopsAt, e.notices.pushAt, e.notices.sweepAt, e.notices.retryAt)
+	if e.crew != nil {
+		due = min(due, e.crew.beatAt, e.crew.reviewAt, e.crew.coverAt)
+	}
+	return due
+}
+
+// Tick does what is due.
+func (e *Election) Tick(now mono.Time) {
+	if e.traffic.stopsAt <= now {
+		e.streamStopped(now)
+	}
+	if e.standAt <= now {
+		e.stand(now)
+	}
+	if e.bidAt <= now {
+		e.volunteer(now)
+	}
+	e.tickCrew(now)
+	e.tickNotices(now)
+}
+
+// Trip returns the median round trip to this member's neighbours, queues included.
+func (e *Election) Trip() time.Duration {
+	trips := make([]time.Duration, 0, tripSamples)
+	for _, p := range e.Member.Peers() {
+		if trips = append(trips, p.RTT()); len(trips) == tripSamples {
+			break
+		}
+	}
+	if len(trips) == 0 {
+		return usualTrip
+	}
+	slices.Sort(trips)
+	return max(leastTrip, trips[(len(trips)-1)/2])
+}
+
+// Stagger returns a random wait such that, of so many members who each draw one, the first ends after
+// about one doubling, and the number that have ended doubles with each further one.
+func Stagger(rng *rand.Rand, members int, doubling time.Duration) time.Duration {
+	return time.Duration(math.Log2(1+rng.Float64()*float64(members)) * float64(doubling))
+}
+
+func (e *Election) self() wire.Key { return wire.KeyOf(e.Key) }
+
+func (e *Election) lastTerm() uint64 { return baseTerms + termsPerHeight*e.Member.Top() }
+
+func (e *Election) declines() bool { return e.Abstains || e.Out.Uplink().Metered }

@@ -1,0 +1,134 @@
+package elect
+
+import (
+	"crypto/ed25519"
+	"net/netip"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+// displaces reports whether r is to replace the roster that this member follows. The greater wins, unless
+// the other's carrier publishes over twice as much. So a roster that names nobody real cannot displace one
+// that works, and when a partition heals the busier side keeps its carrier. A carrier may name its successor.
+func (e *Election) displaces(now mono.Time, r *frame.Roster) bool {
+	greater := r.Compare(&e.roster) > 0
+	if r.Carrier == e.roster.Carrier || greater && r.Issuer == e.roster.Carrier {
+		return greater && (r.Issuer == r.Carrier || r.Issuer == e.roster.Carrier || !e.flows(now, r.Carrier))
+	}
+	if !greater && e.roster.Issuer == r.Carrier {
+		return false
+	}
+	theirs, ours := e.flowOf(now, r.Carrier), e.flowOf(now, e.roster.Carrier)
+	if greater {
+		return 2*theirs >= ours
+	}
+	return theirs > 2*ours && now.Sub(e.notices.adoptedAt) >= e.pause()
+}
+
+// flowOf returns how much a carrier has published lately, or 0 if it has stopped.
+func (e *Election) flowOf(now mono.Time, carrier wire.Key) float64 {
+	if !e.flows(now, carrier) {
+		return 0
+	}
+	return e.traffic.streamOf(carrier).weight(now)
+}
+
+// hearRoster takes a roster whose signature has not been checked.
+func (e *Election) hearRoster(now mono.Time, r *frame.Roster) {
+	switch {
+	case r.Compare(&e.roster) == 0 || r.Term > e.lastTerm():
+	case e.displaces(now, r):
+		e.adoptIfSigned(now, r)
+	case r.Compare(&e.roster) > 0 && (e.rival == nil || e.flowOf(now, r.Carrier) >= e.flowOf(now, e.rival.Carrier)):
+		e.rival = r
+	}
+}
+
+func (e *Election) weighRival(now mono.Time) {
+	if r := e.rival; r != nil && e.displaces(now, r) {
+		e.rival = nil
+		e.adoptIfSigned(now, r)
+	}
+}
+
+func (e *Election) adoptIfSigned(now mono.Time, r *frame.Roster) {
+	if e.Codec.VerifySignature(r.Issuer, r.Signed(e.Channel), r.Signature) {
+		e.adopt(now, r)
+	}
+}
+
+func (e *Election) adopt(now mono.Time, r *frame.Roster) {
+	if e.rival != nil && e.rival.Compare(r) <= 0 {
+		e.rival = nil
+	}
+	before := e.roster
+	e.roster, e.standAt, e.bidAt = *r, mono.Never, mono.Never
+	e.Rosters++
+	e.takePlace(now, &before)
+	e.rosterChanged(now)
+	if _, public := e.Member.Address(); public && e.crew == nil && r.Bar > 0 {
+		e.bidAt = now.Add(Stagger(e.Rand, e.Members(now), slowBeat/2))
+	}
+}
+
+// issue signs and adopts r, with a term above all that this member has heard of. The crew hears of it first.
+func (e *Election) issue(now mono.Time, r frame.Roster) {
+	r.Term, r.Issuer = e.roster.Term+1, e.self()
+	if e.rival != nil {
+		r.Term = max(r.Term, e.rival.Term+1)
+	}
+	if r.Term > e.lastTerm() {
+		return
+	}
+	r.Signature = wire.Signature(ed25519.Sign(e.Key, r.Signed(e.Channel)))
+	e.adopt(now, &r)
+	for rank := range r.Crew {
+		e.tellCrew(now, rank)
+	}
+}
+
+// reconsider starts the countdown to an election if the channel wants a crew and has none.
+func (e *Election) reconsider(now mono.Time) {
+	if !e.roster.Staffed() && e.wanted(now) {
+		e.countDown(now, e.Members(now))
+	}
+}
+
+// Complain says that the crew has failed this member as an author. Unless it works for others, it is replaced.
+func (e *Election) Complain(now mono.Time) {
+	if e.roster.Staffed() && !e.Carrying() && !e.flows(now, e.roster.Carrier) {
+		e.countDown(now, e.Writers(now))
+	}
+}
+
+// countDown staggers the members that may stand, so that the first roster reaches most before they do.
+func (e *Election) countDown(now mono.Time, members int) {
+	if e.standAt == mono.Never && !e.Abstains {
+		e.standAt = now.Add(Stagger(e.Rand, members, e.Trip()))
+	}
+}
+
+// stand names a carrier: this member if strangers can reach it, or else a neighbour that they can, or else
+// this member all the same.
+func (e *Election) stand(now mono.Time) {
+	e.standAt = mono.Never
+	if e.roster.Staffed() && e.flows(now, e.roster.Carrier) || e.CutOff(now) || len(e.Member.Peers()) == 0 {
+		return
+	}
+	addr, public := e.Member.Address()
+	fit := !e.declines() && e.Member.Able()
+	switch nominee := e.candidate(now, nil); {
+	case !e.wanted(now):
+		if e.roster.Staffed() {
+			e.issue(now, frame.Roster{})
+		}
+	case fit && public:
+		e.lead(now, [frame.CrewSize]netip.AddrPort{addr})
+	case nominee != nil:
+		e.issue(now, frame.Roster{Carrier: nominee.Key, Copies: frame.MaxCopies, Crew: [frame.CrewSize]netip.AddrPort{nominee.Addr}})
+	case fit:
+		e.lead(now, [frame.CrewSize]netip.AddrPort{})
+	}
+}

@@ -1,0 +1,123 @@
+package handover
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/elect"
+	"kestrel.example/skein/internal/proto/flow"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/pace"
+	"kestrel.example/skein/internal/proto/throttle"
+)
+
+// soloing is the state of publishing without a carrier. That costs every member several times what a carried
+// message does, so authors that all gave up on a slow crew would turn a delay into a collapse. They take
+// staggered turns, and the turns start afresh while the channel has more such bundles than it can afford.
+type soloing struct {
+	solos flow.Meter // the cost of everybody's, in bytes
+	// turnAt is this author's turn, or Never if it waits for none. It has waited since waitingSince.
+	turnAt, waitingSince mono.Time
+	// aloneAt is when it last published. It does not try the crew again before aloneUntil.
+	aloneAt, aloneUntil mono.Time
+	awaitsSync          bool
+}
+
+// Observe takes a live bundle that no carrier has published.
+func (q *Queue) Observe(now mono.Time, b *wire.Bundle) {
+	if carriable(b) || !b.Solo() {
+		q.solos.Add(now, soloMemory, soloCost*float64(min(len(b.Raw), largestSolo)))
+	}
+}
+
+// goAlone publishes entries[first], with as many after it as one bundle holds, if it may now.
+func (q *Queue) goAlone(now mono.Time, v *View, first int, fx *Effects) {
+	count := 1
+	if v.Packs && !q.waitsForDeps(first) {
+		count = q.packable(first)
+	}
+	if q.awaitsSync = count > 1 && v.Syncing; q.awaitsSync {
+		return
+	}
+	if at := q.nextAlone(now, v, q.entries[first].bundle, fx.Failed); at > now {
+		q.wakeAt(at)
+		return
+	}
+	for i := first; i < first+count; i++ {
+		e := &q.entries[i]
+		if e.state != saved && e.state != alone {
+			q.Fallbacks++
+		}
+		e.state, e.due = alone, now.Add(logWait)
+		q.limit.Spend(now, throttle.Limit, len(e.bundle.Raw))
+		fx.Alone = append(fx.Alone, e.bundle)
+	}
+	if fx.Failed {
+		q.aloneUntil = now.Add(min(now.Sub(q.progressAt), logWait))
+	}
+	q.released, q.aloneAt, q.turnAt, q.progressAt = max(q.released, first+count), now, mono.Never, now
+	q.wakeAt(now)
+}
+
+// waitsForDeps reports whether the log lacks a dep of entries[at]. A bundle could not cite that.
+func (q *Queue) waitsForDeps(at int) bool {
+	for _, dep := range q.entries[at].bundle.Cites {
+		if !q.log.Has(dep) {
+			return true
+		}
+	}
+	return false
+}
+
+func (q *Queue) packable(first int) (count int) {
+	bytes, deps := 0, 0
+	for _, e := range q.entries[first:min(len(q.entries), first+maxPacked)] {
+		if bytes, deps = bytes+len(e.bundle.Raw), deps+len(e.bundle.Cites); bytes > maxPackedBytes || deps > maxPackedDeps {
+			break
+		}
+		count++
+	}
+	return max(1, count)
+}
+
+// nextAlone returns when b may be published.
+func (q *Queue) nextAlone(now mono.Time, v *View, b *wire.Bundle, failed bool) mono.Time {
+	if v.Held {
+		return now.Add(max(v.Trip, leastPatience))
+	}
+	if q.limit.Left(now, throttle.Limit) <= 0 {
+		return q.limit.Refilled(now, throttle.Limit)
+	}
+	if wait := q.out.Wait(now, pace.Publish); wait > v.Trip/2 {
+		return now.Add(min(wait/2, time.Second))
+	}
+	if v.Unrationed || !carriable(b) {
+		return now
+	}
+	// Messages that are written within a fraction of a round trip share a bundle.
+	if at := q.aloneAt.Add(v.Trip / 4); at > now && v.Packs {
+		return at
+	}
+	return q.turn(now, v, failed)
+}
+
+// turn returns when it is this author's turn.
+func (q *Queue) turn(now mono.Time, v *View, failed bool) mono.Time {
+	affordable := float64(fallbackRate)
+	if v.Crew == nil || !v.Busy {
+		affordable = max(crewlessRate, q.out.Uplink().Share)
+	}
+	crowded := q.solos.Rate(now, soloMemory) > affordable
+	switch {
+	case q.turnAt == mono.Never && !crowded && !failed:
+		return now
+	case q.turnAt == mono.Never:
+		q.waitingSince = now
+	case now < q.turnAt || !crowded:
+		return q.turnAt
+	case now.Sub(q.waitingSince) >= longestPatience:
+		return now
+	}
+	q.turnAt = now.Add(v.Trip/4 + elect.Stagger(q.rand, v.Writers, 2*v.Trip))
+	return q.turnAt
+}

@@ -1,0 +1,206 @@
+package handover
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/pace"
+	"kestrel.example/skein/internal/proto/throttle"
+)
+
+// handing is the state of the exchange with the carrier.
+type handing struct {
+	credit     frame.Credit
+	answeredAt mono.Time
+	// progressAt is when the wait for the oldest message began.
+	progressAt mono.Time
+	// trip is that of the last Tick.
+	trip time.Duration
+}
+
+func (h *handing) timeout() time.Duration { return time.Duration(timeoutTrips * float64(h.trip)) }
+
+// hand resends what is due, and hands over new messages as far as the credit goes. It stops at a message
+// that is too large to carry, which its author publishes once all before it are in the log.
+func (q *Queue) hand(now mono.Time, v *View, front int, fx *Effects) {
+	if q.trip = v.Trip; q.released == front {
+		q.progressAt = now
+	}
+	window := firstWindow
+	if now.Sub(q.answeredAt) < growthPeriod+2*q.credit.Wait {
+		window = q.credit.Window
+	}
+	var due []*entry
+	bytes := 0
+	for i := front; i < len(q.entries) && carriable(q.entries[i].bundle); i++ {
+		e := &q.entries[i]
+		if e.state == published && i > front || e.state == alone {
+			continue
+		}
+		if bytes >= window || i >= q.released && !q.mayRelease(now, e, len(due)) {
+			break
+		}
+		if q.released = max(q.released, i+1); e.state != published {
+			bytes += len(e.bundle.Raw)
+		}
+		if e.state == saved || e.due <= now {
+			due = append(due, e)
+		} else {
+			q.wakeAt(e.due)
+		}
+	}
+	q.send(now, v, due, bytes < spareWindow && !q.credit.Full, fx)
+}
+
+// mayRelease holds a new message back while the uplink is busy, or the author is at its limit.
+func (q *Queue) mayRelease(now mono.Time, e *entry, ahead int) bool {
+	if wait := q.out.Wait(now, pace.Publish); wait > q.trip/2 || ahead >= maxPacked/2 {
+		q.wakeAt(now.Add(max(wait/2, q.trip/4)))
+		return false
+	}
+	if !q.limit.Take(now, throttle.Limit, len(e.bundle.Raw)) {
+		q.wakeAt(q.limit.Refilled(now, throttle.Limit))
+		return false
+	}
+	q.Handed++
+	return true
+}
+
+// copies returns how many packets of a message go to each rank. A resend may be what shows a standby that the
+// carrier is dead, and from the second on the reserve too.
+func copies(e *entry, asked int, spare bool) [frame.CrewSize]int {
+	switch {
+	case e.state == saved && spare:
+		return [...]int{max(1, asked), max(1, asked-1), 0}
+	case e.state == saved:
+		return [...]int{1, 0, 0}
+	case e.tries < 2 && spare:
+		return [...]int{2, 1, 0}
+	case e.tries < 2:
+		return [...]int{1, 0, 0}
+	}
+	return [...]int{2, 1, 1}
+}
+
+func (q *Queue) send(now mono.Time, v *View, due []*entry, spare bool, fx *Effects) {
+	var buffer []byte
+	for round := range frame.MaxCopies {
+		for rank, route := range v.Crew {
+			terms := pace.Terms{Class: pace.Spare, Life: 2 * q.timeout(), Apart: true}
+			if round == 0 && rank == 0 {
+				terms.Class = pace.Publish
+			}
+			for _, e := range due {
+				b, to := e.bundle, route
+				if route.Self && round == 0 {
+					fx.Local = append(fx.Local, b)
+				}
+				if round >= copies(e, v.Copies, spare)[rank] || route.Self {
+					continue
+				}
+				if e.tries > 1 {
+					to = route.ByLetter()
+				}
+				for index := range frame.Fragments(len(b.Raw)) {
+					hand := frame.HandOf(b, index, v.Top)
+					buffer, terms.Cargo = hand.Append(buffer[:0]), pace.Cargo{ID: b.ID, Bytes: len(hand.Data)}
+					to.Send(now, q.out, terms, buffer)
+					terms.Apart = false
+				}
+			}
+		}
+	}
+	for _, e := range due {
+		if e.state == saved {
+			e.state, e.tries = sent, 0
+		}
+		e.sentAt, e.due = now, now.Add(q.timeout()*time.Duration(min(1<<(e.tries/2), longestResend))+q.out.Wait(now, pace.Publish))
+		e.tries = min(e.tries+1, longestResend)
+		fx.Unanswered = fx.Unanswered || e.tries == 3
+		q.wakeAt(e.due)
+	}
+}
+
+func (q *Queue) find(prefix uint64) *entry {
+	if at := slices.IndexFunc(q.entries[:q.released], func(e entry) bool { return e.bundle.ID.Prefix() == prefix }); at >= 0 {
+		return &q.entries[at]
+	}
+	return nil
+}
+
+// Answer takes the carrier's answer. It reports whether the carrier has again said that it lacks ack.Dep,
+// and that is no message of this queue.
+func (q *Queue) Answer(now mono.Time, ack frame.Ack) (stillLacks bool) {
+	e := q.find(ack.Prefix)
+	if e == nil || e.state == alone {
+		return false
+	}
+	q.credit, q.answeredAt = ack.Credit, now
+	q.measure(now, len(q.entries), ack.Credit.Full)
+	was := e.state
+	e.state, e.tries, e.due = queued, 0, now.Add(min(q.timeout()+ack.Credit.Wait*3/2, longestPatience))
+	switch ack.Outcome {
+	case frame.Published:
+		if e.state = published; was == published {
+			e.due = now.Add(logWait)
+		}
+	case frame.Lacks:
+		dep := q.find(ack.Dep.Prefix())
+		switch {
+		case dep == nil || dep.state == alone:
+			e.state, stillLacks = lacking, was == lacking
+		case dep.sentAt < e.sentAt.Add(-q.trip/2) && now.Sub(dep.sentAt) > q.trip: // too long before to be merely overtaken
+			dep.due = now
+		}
+	case frame.Queued, frame.Refused:
+	}
+	q.Wake(now)
+	return stillLacks
+}
+
+// Returned notes which of this member's messages a bundle holds. They take no more credit, even if it is parked.
+func (q *Queue) Returned(now mono.Time, b *wire.Bundle) {
+	for i := range q.released {
+		if e := &q.entries[i]; e.state < published && b.Find(e.bundle.ID) != nil {
+			e.state, e.tries, e.due = published, 0, now.Add(logWait)
+			q.Wake(now)
+		}
+	}
+}
+
+// CarrierChanged hands over again all that is not published. The new carrier, as a standby, may have missed it.
+func (q *Queue) CarrierChanged(now mono.Time) {
+	for i := range q.released {
+		if e := &q.entries[i]; e.state < published {
+			e.state = saved
+		}
+	}
+	q.answeredAt, q.credit = mono.LongAgo, frame.Credit{}
+	q.Wake(now)
+}
+
+// givesUp reports whether the oldest message has waited as long as this crew deserves.
+func (q *Queue) givesUp(now mono.Time, v *View, oldest *entry, fx *Effects) bool {
+	patience := max(leastPatience, silentTimeouts*q.timeout())
+	if v.Held {
+		q.progressAt = now
+	}
+	answers := now.Sub(q.answeredAt) < patience+2*q.credit.Wait
+	switch {
+	case oldest.state == published && v.Behind:
+		patience = catchUpPatience
+	case oldest.state == lacking && answers || oldest.state == published:
+		patience = min(4*(patience+q.credit.Wait), longestPatience)
+	case answers:
+		patience = min(patience+2*q.credit.Wait, longestPatience)
+	}
+	if at := q.progressAt.Add(patience); now < at {
+		q.wakeAt(at)
+		return false
+	}
+	fx.Failed = true
+	return true
+}
