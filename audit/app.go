@@ -89,6 +89,7 @@ func (a *app) follow(ctx context.Context, position string) {
 }
 
 func (a *app) watch(ctx context.Context) {
+	reported, begun := map[string]bool{}, false
 	for sleep(ctx, pollGap) {
 		var s status
 		asked := now()
@@ -97,6 +98,16 @@ func (a *app) watch(ctx context.Context) {
 		before := a.status.Swap(&s)
 		if s.Carrying && !before.Carrying {
 			a.rec.add(event{Kind: carrying})
+		}
+		if !begun && (s.Floor > 0 || s.Synced) {
+			begun = true
+			a.rec.add(event{Kind: began})
+		}
+		if news := slices.DeleteFunc(slices.Clone(s.Gaps), func(id string) bool { return reported[id] }); len(news) > 0 {
+			for _, id := range news {
+				reported[id] = true
+			}
+			a.rec.add(event{At: asked, Kind: gap, IDs: news})
 		}
 		if len(s.Missing) > 0 {
 			parked, err := a.parked(ctx, s.Missing)

@@ -37,13 +37,17 @@ var promises = []promise{
 const withdrawalTime = 20 * time.Second
 
 const (
-	shortestSearch = 27 * time.Second // as documented
+	shortestSearch = 25 * time.Second // as documented
+	dialling       = 10 * time.Second // as documented: before fewer than a quorum confirm
 	statusLag      = 2 * time.Second  // a status may be this far behind the node's own log and parked messages
 )
 
+// quorum is how many other folders confirm a message.
+const quorum = 3
+
 // check fills in the findings. The first two steps tie IDs to sends, which the others rely on.
 func (h *history) check() {
-	for _, step := range []func(*life){h.checkAnswers, h.checkDeliveries, h.checkOrder, h.checkCuts, h.checkMissing, h.checkSearches, h.checkEnd} {
+	for _, step := range []func(*life){h.checkAnswers, h.checkDeliveries, h.checkOrder, h.checkCuts, h.checkMissing, h.checkGaps, h.checkSearches, h.checkEnd} {
 		for _, l := range h.lives {
 			step(l)
 		}
@@ -66,7 +70,7 @@ func (h *history) check() {
 func (h *history) checkAnswers(l *life) {
 	for _, e := range only(l.events, saved, refused, forgotten) {
 		switch s := h.byKey[e.Key]; {
-		case e.Kind == forgotten && l.trims && h.excused(l, e.ID): // it must have been confirmed, and is checked as such
+		case e.Kind == forgotten && l.trims && (!l.last || heightOf(e.ID) < l.floor): // it must have been confirmed, and is checked as such
 		case e.Kind == forgotten:
 			h.find(keepsSaved, "%v saved %s and then called it unknown", l, e.ID)
 		case e.Kind == refused:
@@ -125,7 +129,7 @@ func (h *history) checkOrder(reader *life) {
 			switch e.Kind {
 			case got, saved:
 				place, ok := reader.place[e.ID]
-				if !ok && h.excused(reader, e.ID) {
+				if !ok && (h.excused(reader, e.ID) || reader.unread() > 0) {
 					continue
 				} else if !ok {
 					place = math.MaxInt
@@ -135,12 +139,17 @@ func (h *history) checkOrder(reader *life) {
 				}
 			case tried:
 				id := h.byKey[e.Key].id
-				if place, ok := reader.place[id]; ok && place < latest {
+				if place, ok := reader.place[id]; ok && place < latest && !(latest == math.MaxInt && reader.mayHaveGapBefore(place)) {
 					h.find(causalOrder, "%v got %s without %s before it, which its author, %v, already had", reader, id, latestID, author)
 				}
 			}
 		}
 	}
+}
+
+// mayHaveGapBefore reports whether a short memory's life ended before its app could see a gap in the status.
+func (l *life) mayHaveGapBefore(place int) bool {
+	return (l.trims || l.fromNow) && !l.last && l.events[len(l.events)-1].At-l.log[place].At < statusLag.Microseconds()
 }
 
 // checkCompleteness requires in every last log whatever was confirmed, and whatever was saved or got on a disk that
@@ -168,14 +177,14 @@ func (h *history) checkCompleteness() {
 			continue
 		}
 		lacks := slices.DeleteFunc(slices.Clone(ids), func(id string) bool { _, ok := l.place[id]; return ok || h.excused(l, id) })
-		if len(lacks) > 0 {
+		if len(lacks) > l.unread() {
 			h.find(keepsSaved, "%v never got %d messages, such as %s, which %s", l, len(lacks), lacks[0], due[lacks[0]])
 		}
 	}
 }
 
 // checkCuts looks at messages written during a partition. None may cross it, or the partition was not real, and
-// none may be confirmed if its author was alone.
+// none may be confirmed if its author was alone, nor by fewer than a quorum before it has dialled for long.
 func (h *history) checkCuts(l *life) {
 	events := only(l.events, got, confirmed)
 	for _, cut := range h.faults {
@@ -190,6 +199,8 @@ func (h *history) checkCuts(l *life) {
 				h.find(fairTest, "%s crossed a partition to %v", e.ID, l)
 			case e.Kind == confirmed && inside && len(cut.Members) == 1:
 				h.find(exactAck, "%v called %s confirmed while it was cut off", l, e.ID)
+			case e.Kind == confirmed && inside && len(cut.Members) <= quorum && cut.Linked && e.At-cut.At < dialling.Microseconds():
+				h.find(exactAck, "%v called %s confirmed by %d others, %d ms after it lost the rest", l, e.ID, len(cut.Members)-1, (e.At-cut.At)/1000)
 			}
 		}
 	}
@@ -204,14 +215,35 @@ func (h *history) checkMissing(l *life) {
 			continue
 		}
 		for _, id := range e.IDs {
-			for _, holder := range h.lives {
-				place, holds := holder.place[id]
-				alive := holder.last || holder.events[len(holder.events)-1].At > e.At
-				if !reported[id] && holds && alive && holder.log[place].At < since && !h.disturbed(holder.member, since, e.At) {
-					reported[id] = true
-					h.find(honestMissing, "%v called %s missing while %v held it", l, id, holder)
-				}
+			if holder := h.steadyHolder(id, since, e.At); holder != nil && !reported[id] {
+				reported[id] = true
+				h.find(honestMissing, "%v called %s missing while %v held it", l, id, holder)
 			}
+		}
+	}
+}
+
+// checkGaps faults a gap if a member in reach had long held a message under it that the life never got. Only
+// a short memory may do so, with a message whose author's disk was restored.
+func (h *history) checkGaps(l *life) {
+	gaps := only(l.events, gap)
+	if len(gaps) == 0 {
+		return
+	}
+	for _, id := range slices.Sorted(maps.Keys(h.byID)) {
+		s := h.byID[id]
+		first := slices.IndexFunc(gaps, func(e event) bool {
+			return slices.ContainsFunc(e.IDs, func(top string) bool { return heightOf(id) <= heightOf(top) })
+		})
+		_, has := l.place[id]
+		if has || first < 0 || l.fromNow && s.try.At < l.began || l.unread() > 0 && !slices.Contains(gaps[first].IDs, id) {
+			continue
+		}
+		at := gaps[first].At
+		since := at - withdrawalTime.Microseconds()
+		if holder := h.steadyHolder(id, since, at); holder != nil && l.last && !h.cutOff(l.member, since, at) && !((l.trims || l.fromNow) && h.restored(s.life)) {
+			h.find(keepsSaved, "%v gave up %s while %v held it", l, id, holder)
+			return
 		}
 	}
 }
@@ -279,7 +311,7 @@ func (h *history) checkEnd(l *life) {
 			h.find(explicitError, "%v never answered %d sends, such as %s", l, len(open), open[0].Key)
 		}
 		for _, id := range end.Status.Missing {
-			holder := slices.IndexFunc(h.lives, func(other *life) bool { _, ok := other.place[id]; return ok && other.last })
+			holder := slices.IndexFunc(h.lives, func(other *life) bool { _, ok := other.place[id]; return ok && other.last && !other.trims })
 			if holder >= 0 {
 				h.find(honestMissing, "%v ended calling %s missing, which %v holds", l, id, h.lives[holder])
 			} else if !slices.ContainsFunc(h.lives, func(other *life) bool { return !other.last }) {

@@ -75,6 +75,16 @@ func (s *story) cutOff(member int, meanwhile func()) {
 	s.records[faultsMember] = append(s.records[faultsMember], event{Kind: fault, At: start, Until: s.clock, Cut: true, Members: []int{member}})
 }
 
+// confirmedByOne has a's message confirmed some time after a and b were cut off from a quorum.
+func (s *story) confirmedByOne(after time.Duration) {
+	start := s.clock
+	s.clock += after.Microseconds()
+	s.send(a, "a1")
+	s.add(a, event{Kind: confirmed, ID: "a1"})
+	s.records[faultsMember] = append(s.records[faultsMember], event{Kind: fault, At: start, Until: s.clock, Cut: true, Linked: true, Members: []int{a, b}})
+	s.allGet("a1")
+}
+
 func (s *story) end(member int, last status) {
 	streamed := logSum(s.life(member).log)
 	s.add(member, event{Kind: ended, Status: &last, Sum: streamed, BackSum: streamed})
@@ -147,10 +157,16 @@ func TestAllowedHistoriesPass(t *testing.T) {
 			s.send(a, "a1")
 			s.allGet("a1")
 		},
-		"history below a floor": func(s *story) {
+		"history that was reported while its holders were cut off": func(s *story) {
+			s.clock += 2 * withdrawalTime.Microseconds()
 			s.add(c, event{Kind: born, Author: "2", Trims: true})
-			s.end(c, status{Floor: 1})
+			s.cutOff(c, func() { s.add(c, event{Kind: gap, IDs: []string{"b0"}}) })
 		},
+		"history that was trimmed before the app read it": func(s *story) {
+			s.add(c, event{Kind: born, Author: "2", Trims: true})
+			s.add(c, event{Kind: got, Position: "2.b0", ID: "b0", Author: "1", Sum: "b0"})
+		},
+		"confirmed by one, after long dialling": func(s *story) { s.confirmedByOne(dialling) },
 		"missing while the holder is cut off": func(s *story) {
 			s.cutOff(a, func() {
 				s.send(a, "a1")
@@ -283,6 +299,22 @@ var plants = []struct {
 		for range 4 {
 			s.add(b, event{Kind: missing, IDs: []string{"a1"}, Parked: []string{"a1"}})
 		}
+	}},
+	{"confirmed by one, at once", exactAck, func(s *story) { s.confirmedByOne(0) }},
+	{"history gone under a floor, with no gap reported", keepsSaved, func(s *story) {
+		s.add(c, event{Kind: born, Author: "2", Trims: true})
+		s.end(c, status{Floor: 1})
+	}},
+	{"history given up while a member in reach holds it", keepsSaved, func(s *story) {
+		s.clock += 2 * withdrawalTime.Microseconds()
+		s.add(c, event{Kind: born, Author: "2", Trims: true})
+		s.add(c, event{Kind: gap, IDs: []string{"b0"}})
+	}},
+	{"its own message taken for history", keepsSaved, func(s *story) {
+		s.add(c, event{Kind: born, Author: "2", FromNow: true})
+		s.send(c, "c1")
+		s.get(a, "c1")
+		s.get(b, "c1")
 	}},
 	{"history gone with no floor shown", keepsSaved, func(s *story) { s.add(c, event{Kind: born, Author: "2", Trims: true}) }},
 	{"trimmed before another held it", exactAck, func(s *story) {

@@ -37,16 +37,19 @@ func (m message) event() event {
 }
 
 type status struct {
-	Messages   int      `json:"messages"`
-	Outbox     int      `json:"outbox"`
-	Parked     int      `json:"parked"`
-	Behind     int      `json:"behind"`
-	CatchingUp bool     `json:"catching_up"`
-	Carrying   bool     `json:"carrying"`
-	Missing    []string `json:"missing"`
-	Floor      uint64   `json:"floor"`
-	Start      string   `json:"start"`
-	End        string   `json:"end"`
+	Messages   int        `json:"messages"`
+	Outbox     int        `json:"outbox"`
+	Parked     int        `json:"parked"`
+	Behind     int        `json:"behind"`
+	CatchingUp bool       `json:"catching_up"`
+	Carrying   bool       `json:"carrying"`
+	Missing    []string   `json:"missing"`
+	Gaps       []string   `json:"gaps"`
+	Synced     bool       `json:"synced"`
+	Neighbours []struct{} `json:"neighbours"`
+	Floor      uint64     `json:"floor"`
+	Start      string     `json:"start"`
+	End        string     `json:"end"`
 }
 
 // A problem is an error that the node itself answered.

@@ -63,9 +63,6 @@ func (in *injector) nodeBlows() []blow {
 		// The last member is never the source of a clone, so no other loses its history.
 		blows = append(blows, blow{"join from now", func(*rand.Rand) group { return in.all[len(in.all)-1:] }, in.skipHistory})
 	}
-	if in.options.older != "" {
-		blows = append(blows, blow{"upgrade", in.some(len(in.all) / 3), in.upgrade})
-	}
 	if in.options.hardware {
 		blows = append(blows, blow{"damaged record", in.some(3), in.damage}, blow{"failed syncs", in.busyAuthor, in.failSyncs},
 			blow{"failed syncs at the carrier", in.carrier, in.failSyncs})
@@ -78,6 +75,7 @@ func (in *injector) networkBlows() []blow {
 	blows := []blow{
 		{"partition", in.some(len(in.all) / 2), in.partition},
 		{"cut off and kill an author", in.busyAuthor, in.locked(in.strand)},
+		{"cut off too few for a quorum", in.fewAuthors, in.partition},
 		{"one-way partition", in.some(len(in.all) / 4), in.deafen},
 		{"destroy a dependency", in.some(1), in.locked(in.orphan)},
 		{"kill everyone", everyone, in.locked(func(g group, _ time.Duration) error { return in.restart(syscall.SIGKILL)(g, 0) })},
@@ -92,11 +90,17 @@ func (in *injector) networkBlows() []blow {
 func (in *injector) run() {
 	var all sync.WaitGroup
 	all.Go(func() {
-		in.deal("network", in.networkBlows(), networkFaultGap, in.strike)
+		in.deal("network", in.networkBlows(), networkFaultGap, func(b blow, victims group, d time.Duration) { in.strike(b, victims, d, true) })
 	})
+	if in.options.older != "" {
+		all.Go(func() {
+			sleep(in.ctx, in.load.duration*2/5)
+			in.strike(blow{name: "upgrade", do: in.upgrade}, in.all, 0, true) // two versions cannot reach each other
+		})
+	}
 	in.deal("nodes", in.nodeBlows(), nodeFaultGap, func(b blow, victims group, d time.Duration) {
 		b.do = in.locked(b.do)
-		all.Go(func() { in.strike(b, victims, d) })
+		all.Go(func() { in.strike(b, victims, d, false) })
 	})
 	all.Wait()
 }
@@ -113,13 +117,13 @@ func (in *injector) deal(track string, blows []blow, gap time.Duration, strike f
 	}
 }
 
-func (in *injector) strike(b blow, victims group, d time.Duration) {
+func (in *injector) strike(b blow, victims group, d time.Duration, network bool) {
 	start := now()
 	log.Printf("%5.1fs %s %v", time.Since(in.load.start).Seconds(), b.name, victims.indexes())
 	if err := b.do(victims, d); err != nil && in.ctx.Err() == nil {
 		in.rec.add(event{Kind: broke, Text: fmt.Sprintf("%s: %v", b.name, err)})
 	}
-	in.rec.add(event{At: start, Until: now(), Kind: fault, Text: b.name, Members: victims.indexes()})
+	in.rec.add(event{At: start, Until: now(), Kind: fault, Text: b.name, Members: victims.indexes(), Network: network})
 }
 
 // some draws members in the order of their indexes, which is the order of locking.
@@ -133,6 +137,9 @@ func (in *injector) some(n int) func(*rand.Rand) group {
 }
 
 func (in *injector) busyAuthor(r *rand.Rand) group { return group{in.all[r.IntN(len(in.all)/4)]} }
+
+// fewAuthors is the busiest members: two, or one too few to give each other a quorum.
+func (in *injector) fewAuthors(r *rand.Rand) group { return in.all[:2+r.IntN(quorum-1)] }
 
 func (in *injector) fillable(r *rand.Rand) group {
 	return group{in.all[r.IntN(len(in.all)/tmpfsEvery)*tmpfsEvery]}
@@ -188,12 +195,17 @@ func (in *injector) crashTwice(g group, d time.Duration) error {
 	return nil
 }
 
-// upgrade kills nodes, and starts the program under test on their folders.
-func (in *injector) upgrade(g group, d time.Duration) error {
-	for _, m := range g {
+// upgrade starts the program under test on every member's folder, in waves. Half of the old nodes are killed,
+// and half are stopped.
+func (in *injector) upgrade(g group, _ time.Duration) error {
+	const waves = 3
+	return g.each(func(m *member) error {
+		sleep(in.ctx, time.Duration(m.index%waves)*nodeFaultGap)
+		m.busy.Lock()
+		defer m.busy.Unlock()
 		m.skein = in.options.skein
-	}
-	return in.restart(syscall.SIGKILL)(g, d/4)
+		return in.restart([]syscall.Signal{syscall.SIGKILL, syscall.SIGTERM}[m.index%2])(group{m}, 0)
+	})
 }
 
 func (in *injector) pause(g group, d time.Duration) error {
@@ -242,7 +254,9 @@ func (in *injector) clone(g group, _ time.Duration) error {
 	in.cutting.Lock()
 	defer in.cutting.Unlock()
 	backup, err := in.backUp(g[0], g[1])
-	g[1].skein = g[0].skein // no older program is promised to open a newer one's folder
+	if g[0].skein == in.options.skein { // no older program is promised to open a newer one's folder
+		g[1].skein = g[0].skein
+	}
 	return errors.Join(err, in.setBack(g[1], backup))
 }
 
@@ -285,12 +299,13 @@ func (in *injector) fill(meanwhile func(group, time.Duration) error) func(group,
 func (in *injector) cut(g group, d time.Duration, meanwhile func(group, time.Duration) error) error {
 	in.cutting.Lock()
 	defer in.cutting.Unlock()
+	linked := in.options.older == "" && !slices.ContainsFunc(g, func(m *member) bool { return len(m.app.Load().status.Load().Neighbours) < len(g)+quorum-1 })
 	if err := drop(leaving(g), entering(g)); err != nil {
 		return err
 	}
 	start := now()
 	err := meanwhile(g, d)
-	in.rec.add(event{At: start, Until: now(), Kind: fault, Cut: true, Members: g.indexes()})
+	in.rec.add(event{At: start, Until: now(), Kind: fault, Cut: true, Linked: linked, Members: g.indexes()})
 	return errors.Join(err, drop())
 }
 

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,6 +16,8 @@ type life struct {
 	last, fromNow  bool
 	trims          bool
 	floor          uint64 // in its last status
+	gapsBelow      uint64 // above the greatest height that it reported as given up
+	began          int64  // when it had surely chosen its start, or 0
 	events         []event
 	log            []event        // the got events
 	place          map[string]int // ID -> first index in log
@@ -42,7 +45,15 @@ func splitLives(member int, record []event) (lives []*life) {
 			if _, twice := l.place[e.ID]; !twice {
 				l.place[e.ID] = len(l.log)
 			}
-			l.log = append(l.log, e)
+			if l.log = append(l.log, e); e.Author != l.author {
+				l.began = cmp.Or(l.began, e.At)
+			}
+		case began:
+			l.began = cmp.Or(l.began, e.At)
+		case gap:
+			for _, id := range e.IDs {
+				l.gapsBelow = max(l.gapsBelow, heightOf(id)+1)
+			}
 		case ended:
 			l.floor = e.Status.Floor
 		case backedUp:
@@ -138,20 +149,24 @@ func newHistory(records map[int][]event) *history {
 
 func (s *send) content() content { return content{s.life.author, s.try.Sum} }
 
-// excused reports whether a message is history to a life that joined from now. It is not if it was written after
-// that life's first delivery, by when the life had surely chosen its start.
-// A life with retention is excused below the floor that it ended with, which only a last life has shown.
+// excused reports whether a life may go without a message: it lies under a gap that the life reported, or is
+// history to one that joined from now. That it is not if the life wrote it, or had begun when it was written.
 func (h *history) excused(l *life, id string) bool {
-	if l.trims && (!l.last || heightOf(id) < l.floor) {
-		return true
-	}
 	s := h.byID[id]
-	return l.fromNow && s != nil && (len(l.log) == 0 || s.try.At < l.log[0].At)
+	return heightOf(id) < l.gapsBelow || l.fromNow && s != nil && s.life != l && (l.began == 0 || s.try.At < l.began)
 }
 
-// heightOf returns the number that starts an ID.
+// unread returns how many entries retention took from the log before the app had read them.
+func (l *life) unread() int {
+	if !l.trims {
+		return 0
+	}
+	return max(0, int(heightOf(l.lastPosition()))-len(l.log))
+}
+
+// heightOf returns the number that starts an ID or a position.
 func heightOf(id string) (height uint64) {
-	_, _ = fmt.Sscanf(id, "%d-", &height) // 0 if there is none
+	_, _ = fmt.Sscanf(id, "%d", &height) // 0 if there is none
 	return height
 }
 
@@ -166,4 +181,28 @@ func (h *history) disturbed(member int, from, to int64) bool {
 	return slices.ContainsFunc(h.faults, func(f event) bool {
 		return f.At <= to && f.Until >= from && slices.Contains(f.Members, member)
 	})
+}
+
+// cutOff is disturbed for faults of the network alone.
+func (h *history) cutOff(member int, from, to int64) bool {
+	return slices.ContainsFunc(h.faults, func(f event) bool {
+		return (f.Network || f.Cut) && f.At <= to && f.Until >= from && slices.Contains(f.Members, member)
+	})
+}
+
+// steadyHolder returns a life that keeps everything, and had held a message undisturbed from one time to another.
+func (h *history) steadyHolder(id string, from, to int64) *life {
+	for _, holder := range h.lives {
+		place, holds := holder.place[id]
+		alive := holder.last || holder.events[len(holder.events)-1].At > to
+		if holds && alive && !holder.trims && holder.log[place].At < from && !h.disturbed(holder.member, from, to) {
+			return holder
+		}
+	}
+	return nil
+}
+
+// restored reports whether a life's key was ever used on an old or a cloned disk.
+func (h *history) restored(l *life) bool {
+	return slices.ContainsFunc(h.lives, func(other *life) bool { return other != l && other.author == l.author })
 }

@@ -54,7 +54,7 @@ func (o *options) flags() *flag.FlagSet {
 	f.BoolVar(&o.fromNow, "from-now", false, "the last member is also wiped and joins from now (run)")
 	f.BoolVar(&o.hardware, "hardware", false, "add damaged records, failed syncs and jams; needs strace (run)")
 	f.IntVar(&o.retain, "retain", 0, "the last member keeps only this many bytes of history (run)")
-	f.StringVar(&o.older, "older", "", "an older program, on which all start and from which most are upgraded (run)")
+	f.StringVar(&o.older, "older", "", "an older program, on which all start and from which all are upgraded under load (run)")
 	f.StringVar(&o.skein, "skein", "", "the program to test (run builds it by default)")
 	f.StringVar(&o.records, "records", "", "keep the records and the nodes' logs in this new folder")
 	f.StringVar(&o.data, "data", "", "folder for the nodes' disks (invite, machine)")

@@ -30,10 +30,12 @@ const (
 	stale     kind = "stale"     // the node rejected a position of this life: Position
 	accepted  kind = "accepted"  // the node accepted the last position of an earlier life: Position
 	missing   kind = "missing"   // the status lists IDs, of which the node also shows Parked
+	gap       kind = "gap"       // the status newly lists IDs as given up
+	began     kind = "began"     // the status first shows a floor, or that the node is synced
 	carrying  kind = "carrying"  // the status says that the node has become a carrier
 	ended     kind = "ended"     // the last status, and both rereadings of the log: Status, Sum, BackSum
 	broke     kind = "broke"     // the node did what the documents do not allow: Text
-	fault     kind = "fault"     // from At to Until: Text, Members, Cut
+	fault     kind = "fault"     // from At to Until: Text, Members, Network, Cut, Linked
 )
 
 // An event is one line of a record. The order of the lines is the order in which the app saw things.
@@ -55,7 +57,9 @@ type event struct {
 	FromNow  bool     `json:"from_now,omitempty"`
 	Trims    bool     `json:"trims,omitempty"` // the life has a retention limit
 	Parked   []string `json:"parked,omitempty"`
-	Cut      bool     `json:"cut,omitempty"` // no packet passes between Members and the rest
+	Network  bool     `json:"network,omitempty"` // the fault is of the network, and not of a process
+	Linked   bool     `json:"linked,omitempty"`  // as the cut began, each of Members had a quorum of neighbours outside it
+	Cut      bool     `json:"cut,omitempty"`     // no packet passes between Members and the rest
 }
 
 func now() int64 { return time.Now().UnixMicro() }
