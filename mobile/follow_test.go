@@ -29,7 +29,7 @@ func (i *inbox) OnMessages(page *Page) error {
 func (i *inbox) OnStatus(string) error { return nil }
 
 func TestListenerThatThrowsSkipsNothing(t *testing.T) {
-	channel := nodetest.Must(open(t).Create("", ""))
+	channel := nodetest.Must(start(t).Create("", ""))
 	app := &inbox{throwAt: "2"}
 	nodetest.Must(channel.Follow("", app))
 	nodetest.Must(channel.Send("", []byte("1")))
@@ -51,7 +51,7 @@ func (*statusThrower) OnStatus(string) error { return errors.New("no screen") }
 
 func TestAnyMethodThatThrowsEndsTheSubscription(t *testing.T) {
 	var app statusThrower
-	nodetest.Must(nodetest.Must(open(t).Create("", "")).Follow("", &app))
+	nodetest.Must(nodetest.Must(start(t).Create("", "")).Follow("", &app))
 	app.Await(t, "end listener")
 }
 
@@ -67,7 +67,7 @@ func (r *nodeRecorder) OnChannelError(channel, message, _ string) error {
 }
 
 func TestOneListenerFollowsAllChannels(t *testing.T) {
-	ann, bob := open(t), open(t)
+	ann, bob := start(t), start(t)
 	read, stale := nodetest.Must(bob.CreateOnce("k", "read", "")), nodetest.Must(bob.Create("stale", ""))
 	nodetest.Must(read.Send("", []byte("had")))
 	nodetest.Eventually(t, "the first message", func() bool { return nodetest.Must(read.Latest(1)).Len() == 1 })

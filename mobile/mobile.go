@@ -8,6 +8,7 @@ package mobile
 
 import (
 	"context"
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -24,8 +25,18 @@ import (
 type Node struct{ node *skein.Node }
 
 // Open starts a node on a private folder. listen is a UDP address, and is usually empty.
-func Open(dir, listen string) (*Node, error) {
-	node, err := skein.Open(dir, skein.Options{Listen: listen})
+func Open(dir, listen string) (*Node, error) { return open(dir, skein.Options{Listen: listen}) }
+
+// OpenWithKey is Open with the 32-byte seed of an Ed25519 key, which one person's devices may share.
+func OpenWithKey(dir, listen string, seed []byte) (*Node, error) {
+	if len(seed) != ed25519.SeedSize {
+		return nil, coded(view.BadRequest(fmt.Errorf("the seed has %d bytes, not %d", len(seed), ed25519.SeedSize)))
+	}
+	return open(dir, skein.Options{Listen: listen, Key: ed25519.NewKeyFromSeed(seed)})
+}
+
+func open(dir string, o skein.Options) (*Node, error) {
+	node, err := skein.Open(dir, o)
 	if err != nil {
 		return nil, coded(err)
 	}

@@ -28,14 +28,14 @@ func (r *recorder) OnEphemeral(_ string, payload []byte) error {
 }
 func (r *recorder) OnEnd(message string) error { return r.line("end " + ErrorCode(message)) }
 
-func open(t *testing.T) *Node {
+func start(t *testing.T) *Node {
 	node := nodetest.Must(Open(t.TempDir(), nodetest.Loopback))
 	t.Cleanup(func() { nodetest.Check(node.Close()) })
 	return node
 }
 
 func TestTwoPhonesTalk(t *testing.T) {
-	ann, bob := open(t), open(t)
+	ann, bob := start(t), start(t)
 	anns := nodetest.Must(ann.Create("lunch", ""))
 	nodetest.Must(bob.Join(nodetest.Must(anns.Invite()), false))
 	bobs := bob.Channels().Get(0)
@@ -64,7 +64,7 @@ func TestTwoPhonesTalk(t *testing.T) {
 }
 
 func TestErrorsCarryCodes(t *testing.T) {
-	node := open(t)
+	node := start(t)
 	channel := nodetest.Must(node.Create("", ""))
 	second := func(_ any, err error) error { return err }
 	for code, err := range map[string]error{
