@@ -234,7 +234,7 @@ func TestOneReaderOfAllChannelsOutlastsTheFaultsOfOne(t *testing.T) {
 					at = m.Position
 				}
 			}
-			if batch[len(batch)-1].ID == id {
+			if slices.ContainsFunc(batch, func(m skein.Message) bool { return m.ID == id }) {
 				return
 			}
 		}

@@ -81,8 +81,8 @@ func (e *ChannelError) Error() string { return fmt.Sprintf("channel %v: %v", e.C
 func (e *ChannelError) Unwrap() error { return e.Err }
 
 // Batches is [Channel.Batches] for all of the node's channels, those joined later included. after holds
-// the position stored for each, and a channel that is not in it is read from the zero Position. A batch is
-// of one channel, and channels take turns.
+// the position stored for each, and a channel that is not in it is read from the zero Position. Channels take
+// turns, and a batch may span several, so store the position of each message under its Channel.
 //
 // A [*ChannelError] concerns one channel, and the loop may go on. After [ErrTrimmed] that channel goes on
 // from the error's Start. After any other, such as [ErrStalePosition], it yields nothing more. An error of
@@ -100,11 +100,19 @@ func (n *Node) Batches(ctx context.Context, after map[ChannelID]Position) iter.S
 				yield(nil, err)
 				return
 			}
-			for _, c := range changed {
+			for i, c := range changed {
+				fault := all.read(c)
+				if len(all.batch) > 0 && (fault != nil || all.reader.bytes >= batchBytes || i == len(changed)-1) {
+					if !yield(all.batch, nil) {
+						return
+					}
+					clear(all.batch)
+					all.batch, all.reader.bytes = all.batch[:0], 0
+				}
 				if ctx.Err() != nil {
 					break
 				}
-				if batch, err := all.read(c); (len(batch) > 0 || err != nil) && !yield(batch, err) {
+				if fault != nil && !yield(nil, fault) {
 					return
 				}
 			}
@@ -122,30 +130,30 @@ type nodeReader struct {
 	batch     []Message
 }
 
-// read returns the next batch of c, which may be empty, and queues c again if more may follow.
-func (r *nodeReader) read(c *Channel) (_ []Message, err error) {
+// read adds the next messages of c to the batch, and queues c again if more may follow.
+func (r *nodeReader) read(c *Channel) (err error) {
 	if r.failed[c] {
-		return nil, nil
+		return nil
 	}
-	clear(r.batch)
+	had := len(r.batch)
 	r.reader.channel, r.reader.position = c, r.positions[c.id]
-	r.batch, err = r.reader.read(r.batch[:0], r.reader.size, func() {})
+	r.batch, err = r.reader.read(r.batch, r.reader.size, func() {})
 	switch {
-	case len(r.batch) > 0:
+	case len(r.batch) > had:
 		r.positions[c.id] = r.reader.position
 	case err == nil || errors.Is(err, ErrDamaged) || errors.Is(err, ErrClosed):
-		return nil, nil // the channel announces a repair, and its end is no fault
+		return nil // the channel announces a repair, and its end is no fault
 	case errors.Is(err, ErrTrimmed):
 		r.positions[c.id] = c.Start()
 		err = &ChannelError{c.id, r.positions[c.id], err}
 	default:
 		r.failed[c] = true
-		return nil, &ChannelError{Channel: c.id, Err: err}
+		return &ChannelError{Channel: c.id, Err: err}
 	}
 	c.node.mu.Lock()
 	defer c.node.mu.Unlock()
 	r.follower.add(c)
-	return r.batch, err
+	return err
 }
 
 // Watch is [Channel.Watch] for all of the node's channels. It yields each of them now, when it is joined

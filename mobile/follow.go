@@ -31,7 +31,7 @@ type Listener interface {
 
 // NodeListener is [Listener] for all of a node's channels.
 type NodeListener interface {
-	// OnMessages takes the next messages of one channel in order, at least one.
+	// OnMessages takes the next messages, at least one. They may be of several channels, each in order.
 	OnMessages(page *Page) error
 	// OnChannelError says that one channel cannot go on from its position. If the code is "trimmed" it
 	// goes on from start. After any other this subscription passes none of its messages.
