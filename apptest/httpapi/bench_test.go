@@ -237,6 +237,7 @@ func BenchmarkChannels(b *testing.B) {
 			}
 			all := w.Node.Channels()
 			inParallel(count, func(i int) { Must(all[i].Send(b.Context(), "", []byte("hello"))) })
+			take(count, w.Node.Batches(b.Context(), nil))
 			other := skein.NewInvite("other")
 			both := func(first, second func()) func() { return func() { first(); second() } }
 			w.run(b, []job{
