@@ -43,7 +43,7 @@ var (
 	// ErrTooLarge means that a payload or an idempotency key is over its limit.
 	ErrTooLarge = engine.ErrTooLarge
 	// ErrKeyReused means that an idempotency key was used before, with another payload or name.
-	ErrKeyReused = errors.New("the idempotency key was used for something else")
+	ErrKeyReused = engine.ErrKeyReused
 	// ErrUnknownAnswer means that a message was refused because the node lacks one that it answers.
 	ErrUnknownAnswer = engine.ErrUnknownAnswer
 	// ErrNotSynced means that the context of a Sync ended first.

@@ -72,15 +72,6 @@ func (k *keyring) remember(key keyHash, u use) {
 	k.uses[key] = u
 }
 
-// Sent is Recall, whatever the payload.
-func (s *Store) Sent(key string) (wire.ID, bool) {
-	u, found := s.outbox.uses[hashKey(key)]
-	if !found && key != "" {
-		u, found, _ = s.findKey(hashKey(key))
-	}
-	return u.id, found
-}
-
 // Recall returns the message saved under key, durable or not. It fails with ErrKeyReused if that has another
 // payload. A key lasts while its message is in the outbox or the log, or among the last 10,000 confirmed.
 func (s *Store) Recall(key string, payload []byte) (id wire.ID, found bool, err error) {

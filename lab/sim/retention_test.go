@@ -66,6 +66,28 @@ func TestMessageFromBeforeEverybodysFloorArrives(t *testing.T) {
 	s.expect(bob.status().Skipped == 0, "Bob skipped nothing")
 }
 
+func TestFullOutboxFromBeforeEverybodysFloorDrains(t *testing.T) {
+	s := newStory(t, setting{})
+	s.invite.RetainBytes = storageCap
+	alice, bob, carol := s.trio()
+	s.cut(carol)
+	var saved []wire.ID
+	for text := strings.Repeat("x", wire.MaxPayload); ; {
+		id, err := carol.send("", text)
+		if err != nil {
+			break
+		}
+		saved = append(saved, id)
+	}
+	for range 2000 {
+		alice.say(strings.Repeat("x", 300))
+	}
+	s.heal()
+	s.within(3*time.Minute, "her outbox is empty", func() bool { return carol.status().Outbox == 0 })
+	s.expect(alice.has(saved...) && bob.has(saved...), "the others have read it all")
+	s.within(time.Minute, "her disk is near its cap again", func() bool { return carol.disk.Usage() < 3*storageCap })
+}
+
 // forgetIDs has Alice write more than a member with a storage cap keeps even the IDs of.
 func forgetIDs(s *story, alice *person) {
 	s.Helper()

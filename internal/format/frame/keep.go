@@ -99,7 +99,7 @@ func ReadSearch(r *wire.Reader) Search {
 type Holder struct {
 	Hops int
 	ID   wire.ID
-	// Way holds the sender's next neighbour towards that member, and then the member, as far as they can be dialled.
+	// Way holds the sender's next neighbour towards that member, and then the member if that is another.
 	Way []link.Contact
 }
 

@@ -10,27 +10,31 @@ import (
 	"kestrel.example/skein/internal/proto/mono"
 )
 
-// A member that needs what only one distant member holds links to that one: directly, or through a
-// neighbour that they have in common.
+// A member that needs what only one distant member holds links to that one: directly, or through an
+// introducer or a neighbour that they have in common.
 
 // forwardLimit is the bytes a second that a node passes on between its neighbours: 2 Mbit/s, as an introducer does.
 var forwardLimit = flow.Limit{Rate: 250_000, Burst: 64 << 10}
 
-// Contact returns what another member needs to dial p. It is false for a link that is itself relayed.
-func (p *Peer) Contact() (link.Contact, bool) { return p.contact(), !p.Relayed }
+// Contact returns what another member needs to dial p. Of a relayed link, only its ID is of use.
+func (p *Peer) Contact() link.Contact { return p.contact() }
 
-// Approach dials a member, through the neighbour via unless that is nil. The link is not closed as
-// surplus until another member is approached.
+// Approach dials a member: directly if via is nil, and else through that neighbour and through the introducer.
+// The link is not closed as surplus until another member is approached.
 func (g *Group) Approach(now mono.Time, c link.Contact, via *Peer) {
-	if g.linkTo(c.ID) != nil || via != nil && via.Relayed || !g.ration(now) {
+	if g.linkTo(c.ID) != nil || !g.ration(now) {
 		return
 	}
 	g.lost.approached = c.ID
-	why := intent{purpose: link.Connect, rounds: helloRounds, call: true}
-	if via != nil {
-		c.Addr, why.relay, why.call = via.Addr, true, false
+	why := intent{purpose: link.Connect, rounds: helloRounds, call: via == nil, relay: via != nil}
+	if via == nil {
+		g.dial(now, c, why)
+		return
 	}
-	g.dial(now, c, why)
+	g.dial(now, link.Contact{ID: c.ID, Addr: via.Addr}, why)
+	if v := g.rendezvous.guide(); v != nil && v.addr != via.Addr {
+		g.dial(now, link.Contact{ID: c.ID, Addr: v.addr}, why)
+	}
 }
 
 // Unreached reports whether the group knows of a member that it has no link to, and is dialling.

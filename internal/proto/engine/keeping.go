@@ -100,13 +100,22 @@ func (c *Channel) downKeeping(p *mesh.Peer) {
 // committedKeeping notes that more of the log is on disk, and the first count of the unsaved messages.
 func (c *Channel) committedKeeping(count int) {
 	for _, b := range c.outbox.Saved(count) {
-		c.saved(b)
+		c.release(b)
 		c.emit(Event{Kind: Saved, ID: b.ID})
 	}
 	c.settled()
 	if c.trims() {
 		c.trim()
 	}
+}
+
+// release sends a saved message on its way. Until a member has its start it publishes nothing, but its own
+// messages enter its log at once, so that no cut can take them for history.
+func (c *Channel) release(b *wire.Bundle) {
+	if c.choosingStart() {
+		c.retryLaterIf(c.graph.Add(b, ownSource))
+	}
+	c.saved(b)
 }
 
 // settled tells the parts that more IDs are in the log on disk, or given up.

@@ -9,25 +9,33 @@ import (
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/store"
 )
 
 const (
 	// The outbox of one channel holds at most this many unconfirmed messages by default, and this many bytes.
 	defaultOutboxLimit = 10_000
-	outboxBytes        = 16 << 20
+	outboxBytes        = store.MaxOutboxBytes
 	// foldWidth is the most heads that one empty bundle cites: what fits one packet.
 	foldWidth = 40
 	// maxFolds bounds the folds that are remembered as this member's own.
 	maxFolds = 256
 )
 
+// ErrKeyReused means that an idempotency key was used before, with another payload.
+var ErrKeyReused = store.ErrKeyReused
+
 // Send writes a message to the outbox. Unless saved is true, the caller waits for the event Saved or
-// SendFailed. It fails unless the log has the messages that it answers. A key that was used before returns the earlier message.
+// SendFailed. It fails unless the log has the messages that it answers. A key that was used before returns the
+// earlier message, or ErrKeyReused with another payload.
 func (c *Channel) Send(now mono.Time, key string, payload []byte, answers ...wire.ID) (id wire.ID, saved bool, err error) {
 	if err := c.checkSend(key, payload); err != nil {
 		return wire.ID{}, false, err
 	}
-	if earlier, ok := c.store.Sent(key); ok && key != "" {
+	switch earlier, found, err := c.store.Recall(key, payload); {
+	case err != nil:
+		return wire.ID{}, false, err
+	case found:
 		b, saved := c.outbox.Find(earlier)
 		return earlier, saved || b == nil, nil
 	}

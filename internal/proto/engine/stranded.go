@@ -36,7 +36,7 @@ func (c *Channel) resumeOutbox() {
 			c.orphans = append(c.orphans, b)
 		} else {
 			sendable[b.ID] = true
-			c.saved(b)
+			c.release(b)
 		}
 	}
 	c.parkOrphans()

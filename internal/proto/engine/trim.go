@@ -19,8 +19,8 @@ const (
 
 // trimming is the state of a member with a retention limit.
 //
-// Whoever cites holds: a member's own messages stay in its outbox, and the bundles that it has packed stay in
-// its log, until others have them. For the latter it pins its heads. Their receipts prove the whole log so far.
+// Whoever cites holds: what a member has published stays in its log, where neighbours can list it, until
+// others have it. To learn that they do it pins its heads, whose receipts prove the whole log so far.
 type trimming struct {
 	// readable was the log's end over readingTime ago, and nextReadable at markedAt.
 	readable, nextReadable store.Position
@@ -46,7 +46,8 @@ func (c *Channel) trim() {
 		c.retryLaterIf(c.store.Trim(bytes, age, upTo, nil))
 	}
 	c.retryLaterIf(c.store.Trim(bytes, age, t.readable, func(b *wire.Bundle) bool {
-		own := !b.Solo() && b.Publisher == c.node.Key()
+		unconfirmed, _ := c.outbox.Find(b.ID)
+		own := b.Publisher == c.node.Key() && (!b.Solo() || unconfirmed != nil)
 		pinned = pinned || own
 		return own
 	}))

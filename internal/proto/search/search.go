@@ -227,10 +227,7 @@ func (s *Searcher) Holder(now mono.Time, from *mesh.Peer, claim frame.Holder) (e
 
 // claim returns what this member tells others of the holder that it knows the way to.
 func (q *search) claim() frame.Holder {
-	claim := frame.Holder{Hops: q.lead.claim.Hops + 1, ID: q.id}
-	if next, direct := q.lead.via.Contact(); direct {
-		claim.Way = append(claim.Way, next)
-	}
+	claim := frame.Holder{Hops: q.lead.claim.Hops + 1, ID: q.id, Way: []link.Contact{q.lead.via.Contact()}}
 	if way := q.lead.claim.Way; len(way) > 0 {
 		claim.Way = append(claim.Way, way[len(way)-1])
 	}
@@ -306,21 +303,19 @@ func (s *Searcher) tell(now mono.Time, q *search, peers []*mesh.Peer) {
 	}
 }
 
-// approach dials a distant holder. If that fails it also tries the next member on the way, which is the
-// holder itself or brings it one link nearer.
+// approach dials a distant holder. If that fails it also tries a relayed link, and the next member on the
+// way, which brings it one link nearer.
 func (l *lead) approach(now mono.Time) (dials []Dial) {
 	way := l.claim.Way
 	if len(way) == 0 || l.dials > 0 && now.Sub(l.dialledAt) < dialEvery<<min(l.dials/(2*directTries), 5) {
 		return nil
 	}
 	l.dials, l.dialledAt = l.dials+1, now
-	dials = append(dials, Dial{To: way[len(way)-1]})
-	switch {
-	case l.dials <= directTries:
-	case l.claim.Hops == 1:
-		dials = append(dials, Dial{way[0], l.via})
-	default:
-		dials = append(dials, Dial{To: way[0]})
+	holder := way[len(way)-1]
+	if dials = append(dials, Dial{To: holder}); l.dials > directTries {
+		if dials = append(dials, Dial{holder, l.via}); len(way) > 1 {
+			dials = append(dials, Dial{To: way[0]})
+		}
 	}
 	return dials
 }

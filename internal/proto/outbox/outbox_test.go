@@ -1,0 +1,162 @@
+package outbox_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/outbox"
+	"kestrel.example/skein/internal/proto/pace/pacetest"
+)
+
+// script drives an outbox by hand. Its log holds whatever it is told to.
+type script struct {
+	testing.TB
+	*outbox.Outbox
+	out       pacetest.Sender
+	now       mono.Time
+	peers     []*mesh.Peer
+	unreached bool
+	had       map[wire.ID]bool // false for what was given up
+	sent      []wire.ID
+	confirmed []wire.ID
+}
+
+func (s *script) Settled(id wire.ID) bool { _, settled := s.had[id]; return settled }
+
+func (s *script) Had(id wire.ID) bool { return s.had[id] }
+
+func (s *script) WholeFrom() uint64 { return 4 }
+
+func newScript(t *testing.T, neighbours, messages int) *script {
+	s := &script{TB: t, now: mono.Time(time.Hour), had: map[wire.ID]bool{}}
+	s.Outbox = outbox.New(&s.out, s, wire.FolderMark{9})
+	for slot := range neighbours {
+		p := mesh.NewPeer(slot, 50*time.Millisecond)
+		p.Key, s.peers = wire.Key{byte(slot)}, append(s.peers, p)
+		s.Up(s.now, s.peers)
+	}
+	for range messages {
+		b := &wire.Bundle{ID: wire.ID{Height: uint64(1 + len(s.sent))}}
+		s.Add(b)
+		s.Saved(1)
+		s.had[b.ID], s.sent = true, append(s.sent, b.ID)
+	}
+	s.Committed(s.now, s.peers)
+	s.wait(0)
+	return s
+}
+
+func (s *script) wait(d time.Duration) {
+	for end := s.now.Add(d); s.Deadline() <= end || s.now < end; {
+		s.now = min(end, max(s.now, s.Deadline()))
+		messages, pins := s.Tick(s.now, s.peers, s.unreached)
+		s.confirmed = slices.Concat(s.confirmed, messages, pins)
+	}
+}
+
+func (s *script) receipt(slot int, r frame.Receipt) {
+	s.Receipt(s.now, s.peers[slot], r)
+	s.wait(0)
+}
+
+func (s *script) expect(why string, confirmed ...wire.ID) {
+	s.Helper()
+	if !slices.Equal(s.confirmed, confirmed) {
+		s.Fatalf("%s: confirmed %v, want %v", why, s.confirmed, confirmed)
+	}
+}
+
+func TestThreeFoldersConfirmAMessageAndAllBeforeIt(t *testing.T) {
+	s := newScript(t, 8, 3)
+	if asked := len(s.out.Take()); asked != 6 {
+		t.Errorf("%d neighbours are asked", asked)
+	}
+	s.peers[2].Key = s.peers[1].Key
+	for slot := range 3 {
+		s.receipt(slot, frame.Receipt{ID: s.sent[1]})
+		s.receipt(slot, frame.Receipt{ID: s.sent[1]})
+	}
+	s.wait(time.Minute)
+	s.expect("two links lead to one folder")
+	s.peers[3].Key = s.peers[1].Key
+	s.receipt(3, frame.Receipt{ID: s.sent[1], Mark: wire.FolderMark{1}})
+	s.expect("another folder with that key counts", s.sent[:2]...)
+}
+
+func TestFewerDoOnlyWhenNoFurtherMemberCanBeReached(t *testing.T) {
+	for name, c := range map[string]struct {
+		unreached bool
+		others    int
+		wait      time.Duration
+	}{"none known": {false, 1, 0}, "known here": {true, 1, 10 * time.Second}, "known to the neighbour": {false, 2, 10 * time.Second}} {
+		s := newScript(t, 1, 1)
+		s.unreached = c.unreached
+		if s.receipt(0, frame.Receipt{ID: s.sent[0], Others: c.others}); c.wait > 0 {
+			s.wait(c.wait - 1)
+			s.expect(name)
+			s.wait(1)
+		}
+		s.expect(name, s.sent...)
+	}
+}
+
+func TestReceiptGoesWithItsLinkAndNoneConfirmsNothing(t *testing.T) {
+	s := newScript(t, 2, 1)
+	s.receipt(0, frame.Receipt{ID: s.sent[0]})
+	for range 2 {
+		gone := s.peers[0]
+		s.peers = s.peers[1:]
+		s.Down(s.now, gone)
+		s.wait(time.Hour)
+	}
+	s.expect("the one that had it may come back with an older disk")
+}
+
+func TestReceiptSaysNothingOfWhatItsSenderMayHaveGivenUp(t *testing.T) {
+	s := newScript(t, 1, 4)
+	s.out.Take()
+	s.receipt(0, frame.Receipt{ID: s.sent[3], From: 3})
+	if s.expect("the first two are in doubt"); len(s.out.Take()) != 2 {
+		t.Fatal("they are not asked about one by one")
+	}
+	s.receipt(0, frame.Receipt{ID: s.sent[0], From: 3, Skipped: true})
+	s.receipt(0, frame.Receipt{ID: s.sent[1], From: 3})
+	s.expect("the one that was skipped holds up no other", s.sent[1:]...)
+	if messages, _ := s.Size(); messages != 1 || s.Stranded(s.peers) != 1 || s.Deadline() != mono.Never {
+		t.Errorf("%d remain, of which %d are stranded", messages, s.Stranded(s.peers))
+	}
+}
+
+func TestBypassedMessageNeedsReceiptsOfItsOwn(t *testing.T) {
+	s := newScript(t, 1, 0)
+	old, fresh := &wire.Bundle{ID: wire.ID{Height: 5}}, &wire.Bundle{ID: wire.ID{Height: 6}}
+	s.Restore(old, true)
+	s.Restore(fresh, false)
+	s.had[old.ID], s.had[fresh.ID] = true, true
+	s.Committed(s.now, s.peers)
+	s.receipt(0, frame.Receipt{ID: fresh.ID})
+	s.expect("the later one does not depend on it", fresh.ID)
+}
+
+func TestReceiptIsGivenOnlyOnceItIsTrue(t *testing.T) {
+	s, id := newScript(t, 1, 0), wire.ID{Height: 9}
+	if s.Query(s.now, s.peers[0], id, s.peers) || !s.Query(s.now, s.peers[0], id, s.peers) || len(s.out.Frames) > 0 {
+		t.Fatal("a second query, and no receipt, should show that the message is lacking")
+	}
+	for _, had := range []bool{true, false} {
+		s.had[id] = had
+		if s.Committed(s.now, s.peers); !had {
+			s.Query(s.now, s.peers[0], id, s.peers)
+		}
+		want := frame.Receipt{ID: id, From: 4, Mark: wire.FolderMark{9}, Others: 1, Skipped: !had}
+		if got := s.out.Take(); len(got) != 1 || !bytes.Equal(got[0].Data, want.Append(nil)) {
+			t.Errorf("it answers %+v, want %+v", got, want)
+		}
+	}
+}

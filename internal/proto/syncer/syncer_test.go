@@ -1,0 +1,155 @@
+package syncer_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/pace/pacetest"
+	"kestrel.example/skein/internal/proto/syncer"
+)
+
+// script drives a Syncer by hand.
+type script struct {
+	testing.TB
+	*syncer.Syncer
+	out       pacetest.Sender
+	now       mono.Time
+	peers     []*mesh.Peer
+	unreached bool
+	log       map[wire.ID]bool
+	asked     map[*mesh.Peer]frame.AskHeads
+	lacks     []syncer.Lack
+}
+
+func (s *script) Settled(id wire.ID) bool { return s.log[id] }
+
+func newScript(t *testing.T, neighbours int) *script {
+	s := &script{TB: t, now: mono.Time(time.Hour), log: map[wire.ID]bool{}, asked: map[*mesh.Peer]frame.AskHeads{}}
+	s.Syncer = syncer.New(&s.out, s)
+	for slot := range neighbours {
+		s.peers = append(s.peers, mesh.NewPeer(slot, 50*time.Millisecond))
+		s.Up(s.now, s.peers)
+	}
+	s.wait(0)
+	return s
+}
+
+func (s *script) wait(d time.Duration) {
+	for end := s.now.Add(d); s.Deadline() <= end || s.now < end; {
+		s.now = min(end, max(s.now, s.Deadline()))
+		s.lacks = append(s.lacks, s.Tick(s.now, s.peers, s.unreached)...)
+		for _, f := range s.out.Take() {
+			r := wire.NewReader(f.Data[1:])
+			s.asked[f.To] = frame.ReadAskHeads(&r)
+		}
+	}
+}
+
+func (s *script) answer(slot int, flags frame.HeadsFlags, ids ...wire.ID) {
+	s.Heads(s.now, s.peers[slot], frame.Heads{Serial: s.asked[s.peers[slot]].Serial, Flags: flags, IDs: ids})
+	s.wait(0)
+}
+
+func (s *script) deliver(id wire.ID) {
+	s.log[id] = true
+	s.Changed(s.now)
+	s.wait(0)
+}
+
+func (s *script) expect(synced bool, why string) {
+	s.Helper()
+	if s.Synced() != synced {
+		s.Fatalf("synced is %v: %s", !synced, why)
+	}
+}
+
+var head = wire.ID{Height: 3}
+
+func TestRoundWaitsForWhatAnyNeighbourNames(t *testing.T) {
+	s := newScript(t, 4)
+	s.answer(3, 0, head)
+	for slot := range 3 {
+		s.answer(slot, frame.HeadsSynced)
+	}
+	s.wait(time.Minute)
+	s.expect(false, "one neighbour has more")
+	if !s.Awaits(head) || len(s.lacks) == 0 || s.lacks[0].From != s.peers[3] {
+		t.Fatalf("it fetches %+v", s.lacks)
+	}
+	s.deliver(head)
+	s.expect(true, "it has come")
+	if s.Deadline() != mono.Never {
+		t.Error("a member that is up to date has a timer")
+	}
+}
+
+func TestThreeAnswersEndARoundOnlyIfOneIsFromAMemberThatIsUpToDate(t *testing.T) {
+	for flags, synced := range map[frame.HeadsFlags]bool{0: false, frame.HeadsSynced: true} {
+		s := newScript(t, 5)
+		s.answer(0, 0)
+		s.answer(1, 0)
+		s.answer(2, flags)
+		s.expect(synced, "two have yet to answer")
+		s.wait(4 * time.Second)
+		s.expect(true, "they have had their time")
+	}
+}
+
+func TestKnownMembersGetTimeToBeReached(t *testing.T) {
+	s := newScript(t, 1)
+	s.unreached = true
+	s.answer(0, frame.HeadsSynced)
+	s.wait(2 * time.Second)
+	s.expect(false, "another is being dialled")
+	s.wait(time.Second)
+	s.expect(true, "it is not there")
+}
+
+func TestSilenceAndNeighboursThatAreBehindProveNothing(t *testing.T) {
+	s := newScript(t, 2)
+	s.answer(0, frame.HeadsBehind)
+	s.wait(time.Hour)
+	s.expect(false, "nobody has vouched")
+	s.answer(0, 0)
+	s.expect(true, "it has caught up")
+}
+
+func TestAnswerFromBeforeARequestDoesNotCount(t *testing.T) {
+	s := newScript(t, 1)
+	old, ticket := s.asked[s.peers[0]], s.Request(s.now)
+	s.answer(0, 0)
+	s.Heads(s.now, s.peers[0], frame.Heads{Serial: old.Serial})
+	if s.wait(time.Second); s.Finished(ticket) {
+		t.Fatal("an old answer ended the round")
+	}
+	if s.answer(0, 0); !s.Finished(ticket) {
+		t.Fatal("a new one did not")
+	}
+	s.LostTouch(s.now)
+	s.expect(false, "it has been paused")
+}
+
+func TestManyHeadsComeInPages(t *testing.T) {
+	s, other := newScript(t, 1), newScript(t, 0)
+	var heads []wire.ID
+	for height := range uint64(3*frame.MaxHeads - 5) {
+		heads = append(heads, wire.ID{Height: 1 + height})
+	}
+	for range 3 {
+		s.expect(false, "pages remain")
+		other.Answer(s.now, s.peers[0], s.asked[s.peers[0]], heads, 0)
+		r := wire.NewReader(other.out.Take()[0].Data[1:])
+		page := frame.ReadHeads(&r)
+		s.answer(0, page.Flags, slices.Clone(page.IDs)...)
+		for _, id := range page.IDs {
+			s.deliver(id)
+		}
+	}
+	s.expect(len(s.log) == len(heads), "all have come")
+	s.expect(true, "all have come")
+}
