@@ -113,7 +113,7 @@ func (c *Channel) committedKeeping(count int) {
 // messages enter its log at once, so that no cut can take them for history.
 func (c *Channel) release(b *wire.Bundle) {
 	if c.choosingStart() {
-		c.retryLaterIf(c.graph.Add(b, ownSource))
+		c.keepOwn(b)
 	}
 	c.saved(b)
 }

@@ -73,10 +73,9 @@ func (c *Channel) tickSync() {
 // answerHeads tells a neighbour of all that this member has, with what it has saved and yet to publish.
 func (c *Channel) answerHeads(to *mesh.Peer, ask frame.AskHeads) {
 	heads, flags := c.shownHeads(), frame.HeadsFlags(0)
-	if last := c.outbox.Last(); last != nil && !c.orphaned() && !c.store.Has(last.ID) {
-		if _, saved := c.outbox.Find(last.ID); saved {
-			at, _ := slices.BinarySearchFunc(heads, last.ID, wire.ID.Compare)
-			heads = slices.Insert(slices.Clone(heads), at, last.ID)
+	if id, ok := c.outbox.Pending(); ok && !c.orphaned() {
+		if at, found := slices.BinarySearchFunc(heads, id, wire.ID.Compare); !found {
+			heads = slices.Insert(slices.Clone(heads), at, id)
 		}
 	}
 	if c.catchingUp() || c.choosingStart() {

@@ -68,6 +68,14 @@ func (o *Outbox) Last() *wire.Bundle {
 	return o.chain[len(o.chain)-1].bundle
 }
 
+// Pending returns the newest saved message, if the log on disk lacks it.
+func (o *Outbox) Pending() (wire.ID, bool) {
+	if saved := len(o.chain) - o.unsaved; saved > o.logged {
+		return o.chain[saved-1].id, true
+	}
+	return wire.ID{}, false
+}
+
 // Find returns the message with that ID, or nil, and whether it is on disk.
 func (o *Outbox) Find(id wire.ID) (b *wire.Bundle, saved bool) {
 	if e := o.find(id); e != nil {
