@@ -100,16 +100,24 @@ func post(name, text string, replyTo ...skein.ID) string {
 	return string(Must(json.Marshal(p)))
 }
 
+func textOf(payload []byte) string {
+	var p struct{ Text string }
+	Check(json.Unmarshal(payload, &p))
+	return p.Text
+}
+
+// textsOf waits for the first count posts of m's log.
+func textsOf(m *Member, count int) (texts []string) {
+	for _, message := range m.Hear(count) {
+		texts = append(texts, textOf(message.Payload))
+	}
+	return texts
+}
+
 // hears checks that m's log starts with posts of exactly these texts.
 func hears(t *testing.T, m *Member, texts ...string) {
 	t.Helper()
-	var got []string
-	for _, message := range m.Hear(len(texts)) {
-		var p struct{ Text string }
-		Check(json.Unmarshal(message.Payload, &p))
-		got = append(got, p.Text)
-	}
-	equal(t, fmt.Sprintf("%q", got), fmt.Sprintf("%q", texts))
+	equal(t, fmt.Sprintf("%q", textsOf(m, len(texts))), fmt.Sprintf("%q", texts))
 }
 
 func equal[T comparable](t *testing.T, got, want T) {

@@ -85,7 +85,7 @@ func TestHeaderAndBannersFollowTheStatus(t *testing.T) {
 	}))
 	for _, c := range []struct{ fields, want string }{
 		{`{}`, "up to date"},
-		{`{"synced": false}`, "catching up"},
+		{`{"synced": false}`, "not yet up to date"},
 		{`{"disk_error": "no space left"}`, "cannot store messages|New messages cannot be stored: no space left"},
 		{`{"other_versions": [{"addr": "192.0.2.1:1", "version": 1}]}`, "1 member with another version"},
 		{`{"floor": 9, "stranded": 2}`, "2 messages of yours waited so long that no neighbour keeps history that far back.|Earlier history is not"},

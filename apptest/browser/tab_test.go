@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/chromedp/cdproto/cdp"
+	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
@@ -63,7 +64,12 @@ func (b tab) write(selector, text string) {
 	b.do(chromedp.SendKeys(chromedp.CSS(selector), text))
 }
 
-func (b tab) say(text string) { b.t.Helper(); b.write("#text", text+"\r") }
+// say types text and presses Enter, in one event as a keyboard does.
+func (b tab) say(text string) {
+	b.t.Helper()
+	b.do(chromedp.Focus(chromedp.CSS("#text"), chromedp.NodeVisible), chromedp.KeyEvent(text))
+	Must(chromedp.Call(b.ctx, input.DispatchKeyEvent, input.DispatchKeyEventParams{Type: "keyDown", Key: "Enter", Text: "\r"}))
+}
 
 // paste enters text in one piece.
 func (b tab) paste(text string) {

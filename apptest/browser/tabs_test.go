@@ -34,7 +34,7 @@ func TestMoreTabsThanABrowserHasConnections(t *testing.T) {
 	}
 	tabs[0].do(chromedp.Navigate("about:blank")) // it held the stream
 	Eventually(t, "a typing notice", func() bool {
-		Check(ann.SendEphemeral([]byte(post("Ann", ""))))
+		_ = ann.SendEphemeral([]byte(post("Ann", ""))) // most are over the rate limit
 		return tabs[7].texts("#typing") == "Ann is typing…"
 	})
 }

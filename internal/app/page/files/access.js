@@ -43,6 +43,7 @@ export async function pass(signal) {
   if (!key) throw refusal("unauthorized");
   const nonce = crypto.randomUUID();
   const response = await fetch(`/page/hello?nonce=${nonce}`, { signal: bounded(signal) });
+  if (response.status === 429 || response.status >= 500) throw new Error("an overloaded node, or a proxy without one");
   const hello = await response.json().catch(() => null);
   if (hello?.proof !== (await sign(key, `proof ${hello?.run} ${nonce}`))) throw refusal("not_the_node");
   return sign(key, `pass ${hello.run}`);

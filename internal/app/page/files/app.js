@@ -84,6 +84,7 @@ function changed() {
 }
 
 function fail(error) {
+  console.debug(error);
   problem = `${explain(error)} What you write is kept, and the page keeps trying.`;
   show();
 }

@@ -80,4 +80,5 @@ export function startComposer(node, sent) {
     }
   };
   addEventListener("storage", ({ key }) => draft && key?.endsWith(`draft:${draft.channel}`) && show(stored(draft)));
+  addEventListener("pageshow", ({ persisted }) => persisted && draft && show(stored(draft))); // it heard nothing while away
 }

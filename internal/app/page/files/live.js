@@ -10,17 +10,27 @@ const RETRY_MS = 1000;
 export function listen(hear) {
   const tabs = new BroadcastChannel("events");
   tabs.onmessage = ({ data }) => hear(...data);
-  navigator.locks.request("events", async () => {
-    for (; ; await sleep(RETRY_MS)) {
-      const stream = new AbortController();
-      try {
-        for await (const event of events("/events", stream.signal)) {
-          tabs.postMessage(event);
-          hear(...event);
-        }
-      } catch {
-        stream.abort(); // the next refresh says what is wrong
-      }
+
+  async function relay(signal) {
+    for await (const event of events("/events", signal)) {
+      tabs.postMessage(event);
+      hear(...event);
     }
-  });
+  }
+
+  let turn;
+  function start() {
+    turn?.abort();
+    const { signal } = (turn = new AbortController());
+    navigator.locks.request("events", { signal }, () => new Promise(async (release) => {
+      signal.onabort = release;
+      for (; !signal.aborted; await sleep(RETRY_MS)) await relay(signal).catch(console.debug); // a refresh says what is wrong
+    })).catch(console.debug);
+  }
+  start();
+  // A page that the browser freezes, as it does to keep it for the Back button, would keep its turn and pass nothing on.
+  addEventListener("pagehide", () => turn.abort());
+  addEventListener("pageshow", ({ persisted }) => persisted && start());
+  document.addEventListener("freeze", () => turn.abort());
+  document.addEventListener("resume", start);
 }

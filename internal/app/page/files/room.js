@@ -31,7 +31,7 @@ export class Room {
     Object.assign(this, { id: channel.id, self });
     [this.#channel, this.#changed] = [channel, changed];
     $("log").replaceChildren();
-    for (const part of ["pending", "blocked"]) list($(part), []);
+    for (const part of ["pending", "blocked"]) list($(part), [], String);
     forgetTypists();
     this.#settle();
   }

@@ -10,7 +10,7 @@ export function stateOf(channel, answering) {
   if (channel.neighbours.length === 0) return ["alone", "no other member in reach"];
   if (channel.catching_up && channel.behind > 0) return ["behind", `catching up, ${channel.behind.toLocaleString("en")} behind`];
   if (channel.missing.length > 0) return ["behind", `${channel.missing.length} missing`];
-  return channel.synced ? ["current", "up to date"] : ["behind", "catching up"];
+  return channel.synced ? ["current", "up to date"] : ["behind", channel.catching_up ? "catching up" : "not yet up to date"];
 }
 
 const banner = ([kind, text]) => element("p", `banner ${kind}`, text);

@@ -1,0 +1,44 @@
+# The chat page: access, tabs and drafts
+
+## Keeping the token from a program that takes the port
+
+**Problem.** The page kept the token in `localStorage` and sent it every 2 s. Any user of the machine could bind a
+stopped node's port and be handed it. `skein status` did the same.
+
+| Option | Why not, or why |
+| --- | --- |
+| Have the listener prove itself, then send the token | Covers an open tab. At a reload the other program serves the page, and reads the storage. It can also take the port between proof and request. |
+| An `HttpOnly` cookie | The browser sends it to whoever listens, on any port of that host. |
+| A service worker that serves the page from its cache | The browser fetches the worker's updates from the same listener. |
+| The token in memory only, and a pass for one run in storage | Leaves nothing to steal, but needs a new link after every restart with no tab open. A page that has run on the origin can install a worker and read that next link, so it is no safer against someone who tries. |
+| **A proof, a pass for one run, and a key that cannot be exported** | Chosen. What crosses the wire dies with the process, and what is stored cannot be read. |
+
+These were reasoned, and only the last was built. The key is bound to the listener's address, since the node moves to
+another port if its own is taken, and the challenge could else be relayed there. The page gets the key from the
+node, and does not derive it from its own address, so a tunnel still works.
+
+What no design on a shared origin can stop: a foreign page that stays open until the node is back can use the key.
+
+## Any number of tabs
+
+**Problem.** Each tab held two streams and a long poll. A browser gives a host six connections, so a third tab froze all.
+
+HTTP/2 needs TLS, and a `SharedWorker` would be one more script that outlives a page. Instead each tab asks once a second
+with short requests, and one tab, chosen by a Web Lock, holds the node's event stream and broadcasts it. Events only bring
+the next request forward, so a tab that fails to pass them on costs a second and typing notices, and never a wrong answer.
+
+A wrong guess: that leaving a page releases its lock. Chromium kept the page frozen for the Back button, with the lock. The
+test with eight tabs found it, and the page now lets go at `pagehide`.
+
+## Drafts
+
+The first design kept one failed send in memory, and put its text back in the composer, whichever channel was open by then.
+Now a draft belongs to a channel, gets a new key at each edit, and moves to a queue in storage when it is sent. Only a
+refusal that is certain, such as "too large", lets it be edited again: after silence or a full disk it may have been saved,
+and an edit would post it twice. The page also never changes channel by itself, since the rest of a sentence, and its Enter, would follow.
+
+## Long lines in a terminal
+
+`x/term` drops tabs, bytes that are not UTF-8, and all after 4,096 characters, but keeps whatever comes as a bracketed paste.
+Wrapping each character as a paste keeps the library and its redrawing. With the output redirected the terminal stays in its own line
+mode, since raw mode would garble the next program's output, and a line near the kernel's limit of 4,095 bytes is refused.
