@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 
 	"kestrel.example/skein"
 	"kestrel.example/skein/internal/app/metrics"
@@ -29,7 +30,10 @@ func (c *introducerCommand) Run(ctx context.Context) error {
 		return err
 	}
 	introducer := skein.NewIntroducer(conn.(*net.UDPConn))
-	stopMetrics, err := c.serveMetrics(metrics.Introducer(introducer))
+	stopMetrics, err := c.serveMetrics(metrics.Introducer(introducer), http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		fmt.Fprintln(w, `{"status":"ok"}`) // it has no state that could fail
+	}))
 	if err != nil {
 		return errors.Join(err, conn.Close())
 	}

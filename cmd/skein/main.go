@@ -9,6 +9,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"syscall"
+	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 
@@ -22,6 +23,7 @@ type commands struct {
 	Chat       chatCommand       `cmd:"" help:"Chat in this terminal, or through pipes."`
 	Node       nodeCommand       `cmd:"" help:"Run a node with an HTTP API and a chat page."`
 	Status     statusCommand     `cmd:"" help:"Show how a running node and its channels are doing."`
+	Backup     backupCommand     `cmd:"" help:"Copy a running node's folder into a tar file."`
 	Introducer introducerCommand `cmd:"" help:"Run a public node that helps members behind NAT to meet."`
 }
 
@@ -37,6 +39,11 @@ func main() {
 	if len(args) == 0 || args[0] == "help" {
 		args = append(args[min(1, len(args)):], "--help")
 	}
+	for _, arg := range args {
+		if !utf8.ValidString(arg) { // the parser would replace the bytes
+			parser.Fatalf("%q is not UTF-8 text", arg)
+		}
+	}
 	command, err := parser.Parse(args)
 	parser.FatalIfErrorf(err)
 
@@ -51,7 +58,7 @@ func main() {
 
 // serviceFlags are those of the commands that run unattended.
 type serviceFlags struct {
-	Metrics   string     `placeholder:"HOST:PORT" help:"Serve Prometheus metrics at /metrics on this address, with no token. /metrics?by=channel labels them by channel."`
+	Metrics   string     `placeholder:"HOST:PORT" help:"Serve Prometheus metrics at /metrics, and /healthz, on this address, with no token. /metrics?by=channel labels them by channel."`
 	LogLevel  slog.Level `default:"info" placeholder:"LEVEL" help:"Log at this level and above: debug, info (the default), warn or error."`
 	LogFormat string     `default:"text" enum:"text,json" help:"Write the log, to standard error, as text or json."`
 }

@@ -66,7 +66,8 @@ func (c *nodeCommand) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	stopMetrics, err := c.serveMetrics(metrics.Node(node))
+	api := httpapi.New(node, token, log)
+	stopMetrics, err := c.serveMetrics(metrics.Node(node), api)
 	if err != nil {
 		return err
 	}
@@ -75,7 +76,7 @@ func (c *nodeCommand) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	gate := page.NewGate(httpapi.New(node, token, log), token, listener.Addr())
+	gate := page.NewGate(api, token, listener.Addr())
 	defer serve(listener, gate)()
 
 	fmt.Println(url)

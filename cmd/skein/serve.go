@@ -7,22 +7,18 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"kestrel.example/skein/internal/app/httpapi"
 )
 
-const (
-	// headerTimeout frees the connection of a client that never finishes its request.
-	headerTimeout = 10 * time.Second
-	// stopGrace is how long requests in progress have to finish when the process stops.
-	stopGrace = 2 * time.Second
-)
+// stopGrace is how long requests in progress have to finish when the process stops.
+const stopGrace = 2 * time.Second
 
 // serve answers on listener in the background. The function that it returns ends all requests and waits.
 func serve(listener net.Listener, handler http.Handler) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
-	server := &http.Server{
-		Handler: handler, ReadHeaderTimeout: headerTimeout,
-		BaseContext: func(net.Listener) context.Context { return ctx },
-	}
+	server := httpapi.NewServer(handler)
+	server.BaseContext = func(net.Listener) context.Context { return ctx }
 	go func() {
 		if err := server.Serve(listener); ctx.Err() == nil {
 			slog.Error("HTTP has stopped", "listen", listener.Addr(), "error", err)
@@ -38,8 +34,8 @@ func serve(listener net.Listener, handler http.Handler) (stop func()) {
 	}
 }
 
-// serveMetrics serves handler at /metrics, if the flag asks for it.
-func (f serviceFlags) serveMetrics(handler http.Handler) (stop func(), err error) {
+// serveMetrics serves metrics at /metrics and health at /healthz, if the flag asks for it.
+func (f serviceFlags) serveMetrics(metrics, health http.Handler) (stop func(), err error) {
 	if f.Metrics == "" {
 		return func() {}, nil
 	}
@@ -49,6 +45,7 @@ func (f serviceFlags) serveMetrics(handler http.Handler) (stop func(), err error
 	}
 	slog.Info("serving metrics", "url", fmt.Sprintf("http://%v/metrics", listener.Addr()))
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", handler)
+	mux.Handle("GET /metrics", metrics)
+	mux.Handle("GET /healthz", health)
 	return serve(listener, mux), nil
 }

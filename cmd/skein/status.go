@@ -1,15 +1,12 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"net/http"
+	"io"
 	"os"
 	"text/tabwriter"
-	"time"
 
 	"golang.org/x/term"
 
@@ -18,12 +15,9 @@ import (
 	"kestrel.example/skein/internal/app/view"
 )
 
-// statusTimeout is far longer than a healthy node takes to answer.
-const statusTimeout = 5 * time.Second
-
 type statusCommand struct {
-	Dir  string `default:"${folders}/node" type:"path" placeholder:"DIR" help:"The folder of a running \"skein node\" (default: ${default})."`
-	JSON bool   `name:"json" help:"Print one JSON object instead of a table."`
+	clientFlags
+	JSON bool `name:"json" help:"Print one JSON object instead of a table."`
 }
 
 type nodeStatus struct {
@@ -32,45 +26,25 @@ type nodeStatus struct {
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
-	url, urlErr := readSetting(c.Dir, urlFile)
-	token, tokenErr := readSetting(c.Dir, tokenFile)
-	if err := cmp.Or(urlErr, tokenErr); err != nil {
-		return fmt.Errorf(`this asks "skein node", which has not run in %s: %w`, c.Dir, err)
+	node, err := c.connect(ctx)
+	if err != nil {
+		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
 	var s nodeStatus
-	pass, err := page.Pass(ctx, url, token)
-	if err == nil {
-		err = cmp.Or(get(ctx, url+"/v1/node", pass, &s), get(ctx, url+"/v1/channels", pass, &s))
-	}
-	if err != nil {
-		return fmt.Errorf("the node in %s does not answer: %w", c.Dir, err)
+	for _, path := range []string{"/v1/node", "/v1/channels"} {
+		if err := node.get(ctx, path, func(body io.Reader) error { return json.NewDecoder(body).Decode(&s) }); err != nil {
+			return err
+		}
 	}
 	if c.JSON {
 		return json.NewEncoder(os.Stdout).Encode(s)
 	}
 	if term.IsTerminal(int(os.Stdout.Fd())) { // the pass stays out of logs
-		url = page.Link(url, pass)
+		return s.print(page.Link(node.url, node.pass))
 	}
-	return s.print(url)
-}
-
-func get(ctx context.Context, url, pass string, into any) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return err
-	}
-	request.Header.Set("Authorization", "Bearer "+pass)
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return errors.New(response.Status)
-	}
-	return json.NewDecoder(response.Body).Decode(into)
+	return s.print(node.url)
 }
 
 func (s nodeStatus) print(url string) error {
@@ -82,6 +56,16 @@ func (s nodeStatus) print(url string) error {
 	if s.Metered || s.Asleep {
 		fmt.Fprintf(w, "mode\tmetered: %t, asleep: %t\n", s.Metered, s.Asleep)
 	}
+	fmt.Fprintf(w, "disk\t%.1f MB\n", float64(s.DiskBytes)/1e6)
+	if s.DiskError != "" {
+		fmt.Fprintf(w, "disk error\t%s\n", chat.Printable(s.DiskError))
+	}
+	for _, c := range s.SetAside {
+		fmt.Fprintf(w, "set aside\t%s: %s\n", c.ID, chat.Printable(c.Reason))
+	}
+	for _, c := range s.Leaving {
+		fmt.Fprintf(w, "leaving\t%s (%s): %d still to be confirmed\n", c.ID, chat.Printable(c.Name), c.Outbox)
+	}
 	fmt.Fprintf(w, "page\t%s\n\n", url)
 	if len(s.Channels) == 0 {
 		fmt.Fprintln(w, "in no channel")
@@ -89,7 +73,7 @@ func (s nodeStatus) print(url string) error {
 	}
 	fmt.Fprintln(w, "CHANNEL\tNAME\tMESSAGES\tUNCONFIRMED\tNEIGHBOURS\tSTATE")
 	for _, c := range s.Channels {
-		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%d\t%s\n", c.ID, chat.Printable(c.Name), c.Messages, c.Outbox, len(c.Neighbours), c.Summary())
+		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%d\t%s\n", c.ID, chat.Printable(c.Name), c.Messages, c.Outbox, len(c.Neighbours), chat.Printable(c.Summary()))
 	}
 	return w.Flush()
 }
