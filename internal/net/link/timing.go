@@ -62,6 +62,8 @@ type Sample struct {
 	Queue time.Duration
 	// Arrived is the share of the packets just before it that had arrived.
 	Arrived float64
+	// Jitter is by how much the echo's own way here differed from the last one's.
+	Jitter time.Duration
 }
 
 // Timing estimates a link's round trip, and the queues on it, from stamps.
@@ -77,6 +79,8 @@ type Timing struct {
 	heard, echoed     ticks
 	// base is the least delay on the way out, plus the unknown offset between the clocks.
 	base ticks
+	// inward is the last echo's delay on the way here, less that offset.
+	inward ticks
 	// samples counts those of this period, and total all, each up to minSamples.
 	samples, total uint8
 	arrived        uint8
@@ -114,8 +118,10 @@ func (t *Timing) Observe(now mono.Time, f Frame) (Sample, bool) {
 	outward := sent - held - echo
 	queue := min(max((outward-t.base).span(), 0), rtt-t.MinRTT)
 	t.base = outward - ticks(queue/Tick)
+	jitter := (ticksAt(now) - sent - t.inward).span().Abs()
+	t.inward = ticksAt(now) - sent
 	return Sample{
-		Sent:  (now - now%mono.Time(Tick)).Add(-age),
+		Sent:  (now - now%mono.Time(Tick)).Add(-age), Jitter: jitter,
 		Queue: queue, Arrived: float64(s>>arrivedShift&arrivedOf) / arrivedOf,
 	}, fresh
 }

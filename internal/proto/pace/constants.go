@@ -16,6 +16,8 @@ const (
 	burstTime = 100 * time.Millisecond
 	// lineTime is how much of a slow line's time one burst may take. It bounds the wait of a frame that comes next.
 	lineTime = 50 * time.Millisecond
+	// leastBurst is the bytes that may go at once on any line: two packets and a third behind them.
+	leastBurst = 3000
 	// quantum is the least time between two wake-ups for a backlog.
 	quantum = 4 * time.Millisecond
 )
@@ -44,14 +46,16 @@ const (
 	uplinkTarget, pathTarget = 25 * time.Millisecond, 60 * time.Millisecond
 	// leastQueued is the bytes that a sender may always have in a queue, as in TCP Vegas. So it keeps a share of
 	// a queue that others fill, and one packet's time on a slow line is not congestion.
-	leastQueued = 3000
+	leastQueued = 1500
 	// witnesses is how many neighbours must see a queue for it to be the uplink's.
 	witnesses = 3
 	// lasting is how long a queue must stand if what was sent cannot explain it. A radio's stall is shorter.
 	lasting = 300 * time.Millisecond
 	// After a cut, the rate rises by firstStep in a round trip, and each further step is half as large again.
-	// It is leastStep bytes a second at least, so that senders that share a queue tend to equal parts.
-	firstStep, leastStep = 0.01, 500
+	// Near the last limit no step is over kneeStep.
+	firstStep, kneeStep = 0.01, 0.08
+	// fairStep is the least rise, in bytes a second, so that senders that share a queue tend to equal parts.
+	fairStep = 5500
 	// usable is the part of what a line has carried that is sent after a cut.
 	usable = 0.95
 	// daring is how many times its proven rate a line is tried with, unless a queue has shown its limit.

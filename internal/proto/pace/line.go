@@ -28,6 +28,8 @@ type line struct {
 	// uncut is the estimate from before the present queue, and cutFor that queue at the last cut.
 	uncut  estimate
 	cutFor time.Duration
+	// cutBy is when the last stamp that led to that cut was sent.
+	cutBy mono.Time
 	// foreign is a delay that this sender does not cause. It is taken off all samples, until one is less.
 	foreign time.Duration
 	// step is the part by which limit next rises.
@@ -58,12 +60,12 @@ type estimate struct {
 }
 
 func newLine(limit float64, target time.Duration, witnesses int) line {
-	return line{estimate: estimate{limit: limit}, jitter: jitter{mean: uplinkTarget / 4, count: 2}, target: target, witnesses: witnesses, step: firstStep, arrived: 1, lately: 1, askedAt: mono.LongAgo}
+	return line{estimate: estimate{limit: limit}, jitter: jitter{out: uplinkTarget / 4, in: uplinkTarget / 4, count: 2}, target: target, witnesses: witnesses, step: firstStep, arrived: 1, lately: 1, askedAt: mono.LongAgo, cutAt: mono.LongAgo}
 }
 
 // pace returns the limit as a token bucket's.
 func (l *line) pace() flow.Limit {
-	return flow.Limit{Rate: l.limit, Burst: max(leastQueued, l.limit*lineTime.Seconds())}
+	return flow.Limit{Rate: l.limit, Burst: max(leastBurst, l.limit*lineTime.Seconds())}
 }
 
 // sent records a packet.
@@ -83,7 +85,7 @@ func (l *line) sent(now mono.Time, p *mesh.Peer, bytes int, stamp link.Stamp) {
 // mayAsk reports whether another urgent stamp is worth its echo. They cost the neighbours 2% of what is sent, at most.
 func (l *line) mayAsk(now mono.Time) bool {
 	bytes := float64(l.bytes - l.askedAfter)
-	return bytes >= leastQueued && (now.Sub(l.askedAt) >= uplinkTarget || bytes >= l.proven*uplinkTarget.Seconds()/2) ||
+	return bytes >= leastBurst && (now.Sub(l.askedAt) >= uplinkTarget || bytes >= min(l.limit, max(l.proven, Allowance))*uplinkTarget.Seconds()/2) ||
 		l.held && now.Sub(l.askedAt) >= burstTime
 }
 
@@ -96,50 +98,72 @@ func (l *line) echoed(now mono.Time, p *mesh.Peer, s link.Sample) (backlog float
 	l.foreign = min(l.foreign, s.Queue)
 	s.Queue -= l.foreign
 	// What was sent before a cut may have been dropped, and proves nothing.
-	rate, expected := before.explain(l.cutAt, s.Queue+l.jitter.error(), max(l.proven, surely))
-	l.jitter.add(s.Queue, expected)
-	if l.lately += (s.Arrived - l.lately) / batch; s.Queue <= l.target {
-		l.arrived += (s.Arrived - l.arrived) / (4 * batch)
+	rate := before.explain(l.cutAt, s.Queue+l.jitter.error())
+	l.jitter.add(s)
+	if l.lately += (s.Arrived - l.lately) / batch; s.Queue <= l.target && now.Sub(l.cutAt) > firstRetrain {
+		l.arrived += (s.Arrived - l.arrived) / mostSamples
 	}
 	if s.Sent <= l.cutAt {
-		return 0, false
+		return 0, l.undo(s)
 	}
-	if s.Queue <= l.target {
-		l.clear(now, s.Sent)
+	if s.Queue <= l.tolerated() {
+		l.clear(now, s)
 	} else if s.Sent > l.clearAt {
-		l.queued.add(sample{s, p.Addr, rate, before.sent()})
+		busy := before.explain(max(l.cutAt, l.clearAt.Add(-burstTime)), s.Queue)
+		l.queued.add(sample{s, p.Addr, busy, before.sent()})
 		if backlog, cut = l.cutIfCongested(now); cut {
 			return backlog, true
 		}
+		if rate *= l.delivered(); len(l.queued) > witnesses {
+			rate = min(rate, l.queued.rate(1)) // the queue may be full by now
+		}
 	}
-	l.prove(l.proofs.add(rate * l.delivered(s.Queue)))
+	l.prove(now, l.proofs.add(rate))
 	return 0, false
 }
 
-// delivered returns the share of what was sent that the line took. Only a queue that is full drops any.
-func (l *line) delivered(queue time.Duration) float64 {
-	if queue <= 2*l.target {
-		return 1
+// tolerated returns the queue that is not yet congestion.
+func (l *line) tolerated() time.Duration { return max(l.target, duration(leastQueued/l.limit)) }
+
+// undo takes back the last cut if a stamp that was sent before it shows that the queue had gone by itself.
+// It was a pause, a stall or jitter then. TCP's Eifel algorithm does the same for a timeout.
+func (l *line) undo(s link.Sample) bool {
+	if s.Sent <= l.cutBy || s.Queue > l.cutFor/4 || l.proven > daring*l.uncut.proven {
+		return false
 	}
-	return min(1, l.lately/l.arrived)
+	l.estimate, l.cutBy, l.clearAt = l.uncut, mono.Never, l.cutAt
+	return true
 }
 
-// clear notes that a stamp met no queue. If frames are waiting, the limit rises once in a round trip.
-func (l *line) clear(now, sent mono.Time) {
+// delivered returns the share of what was sent that the line took, while it has a queue.
+func (l *line) delivered() float64 { return min(1, l.lately/l.arrived) }
+
+// clear notes that a stamp met no queue to speak of. While frames wait and none is even forming, the limit rises once in a round trip.
+func (l *line) clear(now mono.Time, s link.Sample) {
+	sent := s.Sent
 	l.clearAt = max(l.clearAt, sent)
-	l.queued = slices.DeleteFunc(l.queued, func(s sample) bool { return s.Sent <= sent })
-	if l.held && sent > l.changedAt && len(l.queued) == 0 {
-		l.limit = max(l.limit, min(l.limit+max(l.limit*l.step, leastStep), daring*l.proven))
-		l.step, l.held, l.changedAt = min(l.step*daring, daring-1), false, now
+	l.queued = slices.DeleteFunc(l.queued, func(old sample) bool { return old.Sent <= sent })
+	if l.held && sent > l.changedAt && len(l.queued) == 0 && s.Queue <= l.tolerated()/2+l.jitter.mean() {
+		rise := max(l.limit*l.step, min(l.limit*kneeStep, fairStep))
+		l.limit = max(l.limit, min(l.limit+rise, daring*l.proven))
+		if l.step, l.held, l.changedAt = min(l.step*daring, daring-1), false, now; l.limit < l.knee*(1+2*kneeStep) {
+			l.step = min(l.step, kneeStep)
+		}
 	}
 }
 
-// prove notes that the line has carried a rate.
-func (l *line) prove(rate float64) {
-	if l.proven = max(l.proven, rate); l.proven > l.knee*daring {
-		l.knee, rate = 0, daring*rate
+// prove notes that the line has carried a rate. Soon after a cut that is no reason to send more: a burst shows
+// all of a line that others share.
+func (l *line) prove(now mono.Time, rate float64) {
+	if now.Sub(l.cutAt) < firstRetrain {
+		rate = min(rate, l.limit)
 	}
-	l.limit = max(l.limit, rate*usable)
+	if l.proven = max(l.proven, rate); l.proven > l.knee*daring {
+		l.knee = 0
+	}
+	if l.limit = max(l.limit, rate*usable); l.knee == 0 && now.Sub(l.cutAt) >= firstRetrain {
+		l.limit = max(l.limit, daring*rate)
+	}
 }
 
 // stands reports whether a queue on this line may explain the wait of a stamp that was sent at that time.
@@ -149,24 +173,34 @@ func (l *line) stands(sent mono.Time) bool {
 
 func (l *line) cutIfCongested(now mono.Time) (backlog float64, cut bool) {
 	run, standing := l.queued.standing(&l.jitter)
-	if standing <= l.target || !run.seenBy(l.witnesses) {
+	if standing <= l.tolerated() || !run.seenBy(l.witnesses) {
 		return 0, false
 	}
-	rate, floor, last := run.rate(), leastQueued/standing.Seconds(), run[len(run)-1]
-	if l.limit <= floor || l.knee == 0 && rate <= floor || rate*daring < l.proven && l.clearAt >= l.cutAt && last.Sent.Sub(l.queued[0].Sent) < lasting {
+	// The first samples of a run are from before the queue was full, and the others count bytes that it dropped.
+	rate, floor := max(l.queued.rate(1), run.rate(2)*l.delivered()), leastQueued/standing.Seconds()
+	first, last, again := l.queued[0], run[len(run)-1], l.clearAt < l.cutAt
+	if l.knee == 0 && rate <= floor || !again && rate*daring < l.proven && last.Sent.Sub(first.Sent) < lasting {
 		return 0, false
 	}
-	least, delivered, again := run.least(), l.delivered(standing), l.clearAt < l.cutAt
-	l.cutAt, l.changedAt, l.held, l.queued, l.proofs, l.step = now, now, false, l.queued[:0], proofs{}, firstStep
-	// A delay that a cut has not changed, and that drops nothing, is a longer route or somebody else's queue.
-	if again && (least-l.cutFor).Abs() < l.cutFor/8+l.jitter.mean && delivered > usable*usable {
+	least, slack := l.queued.least(), l.cutFor/8+l.jitter.mean()
+	unmoved := again && least > l.cutFor-2*slack && run.least() < l.cutFor+slack
+	l.cutFor, l.cutAt, l.changedAt, l.held, l.queued, l.proofs = run.least(), now, now, false, l.queued[:0], proofs{}
+	// A delay that a pause has not changed, and that drops nothing, is a longer route or somebody else's queue.
+	if unmoved && l.delivered() > usable*usable {
 		l.foreign, l.estimate = l.foreign+least, l.uncut
 		return 0, false
 	}
-	if l.cutFor = least; !again {
+	if l.cutBy = last.Sent; !again {
 		l.uncut = l.estimate
 	}
-	rate = min(l.limit, max(rate*delivered, floor))
+	// The deeper the cut, the less sure it is, and the sooner it is undone.
+	if again {
+		floor = max(floor, l.limit*l.delivered()/daring) // so soon after the pause, the run has little to go by
+	}
+	if rate = min(l.limit, max(rate, floor)); !again && rate > l.proven*(1-2*kneeStep) {
+		rate = max(rate, l.proven) // the run confirms what was proved, and is the rougher measure
+	}
+	l.step = firstStep * min(l.limit/rate*l.limit/rate, batch)
 	l.estimate = estimate{limit: usable * rate, proven: rate, knee: rate}
 	backlog = rate*(last.Queue-now.Sub(last.Sent)).Seconds() + float64(l.bytes-last.after)
 	return min(max(backlog, 0), daring*rate*last.Queue.Seconds()), true
@@ -188,22 +222,37 @@ func (p *proofs) add(rate float64) float64 {
 	return p.second
 }
 
-// jitter measures how much delays differ from one sample to the next, apart from the node's own bursts.
-// A queue delays all packets alike, and jitter does not.
+// jitter measures how much delays differ from one sample to the next. A queue delays all packets alike, and
+// jitter does not. The node's own bursts make them differ too, but only on the way out.
 type jitter struct {
-	mean           time.Duration
-	last, expected time.Duration
-	count          int
+	// out and in are the mean changes on the way out and on the echoes' way back.
+	out, in time.Duration
+	last    time.Duration
+	count   int
 }
 
-func (j *jitter) add(queue, expected time.Duration) {
-	change := min((queue - j.last).Abs(), (queue - expected - j.last + j.expected).Abs())
-	if j.count >= batch {
-		change = min(change, 4*j.mean+uplinkTarget) // one slow neighbour is not jitter
+func (j *jitter) add(s link.Sample) {
+	change := (s.Queue - j.last).Abs()
+	j.last, j.count = s.Queue, min(j.count+1, mostSamples)
+	j.smooth(&j.out, change)
+	j.smooth(&j.in, s.Jitter)
+}
+
+func (j *jitter) smooth(mean *time.Duration, change time.Duration) {
+	if j.count > batch {
+		change = min(change, 4**mean+uplinkTarget) // one slow or paused neighbour is not jitter
 	}
-	j.mean += (change - j.mean) / time.Duration(j.count)
-	j.last, j.expected, j.count = queue, expected, min(j.count+1, 4*batch)
+	*mean += (change - *mean) / time.Duration(j.count)
+}
+
+// mean returns the jitter on the way out.
+func (j *jitter) mean() time.Duration { return j.given(j.out) }
+
+// given returns the jitter, for such a mean change on the way out. Jitter is much the same both ways, and a
+// queue that comes and goes is not. So it takes the greater change, as far as the other way bears that out.
+func (j *jitter) given(out time.Duration) time.Duration {
+	return min(max(out, j.in), 2*min(out, j.in)+link.Tick)
 }
 
 // error returns by how much a sample may understate its wait, since a link's least delay is only the least seen.
-func (j *jitter) error() time.Duration { return j.mean + 4*link.Tick }
+func (j *jitter) error() time.Duration { return j.mean() + 4*link.Tick }

@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// grain is how finely sending is recorded, and mostTallies how much of it: over a second on a phone.
-	grain, mostTallies = 4 * time.Millisecond, 256
-	// tallyLife is longer than any queue.
-	tallyLife = 8 * time.Second
+	// grain is how finely sending is recorded.
+	grain = 4 * time.Millisecond
+	// A record lasts tallyLife, which is longer than a line's queue, within these numbers of tallies.
+	tallyLife, leastTallies, mostTallies = 2500 * time.Millisecond, 32, 1024
 )
 
 // tally is how many bytes had been sent before a packet. The count wraps.
@@ -47,10 +47,13 @@ func (o *odometer) mark(now mono.Time, slot, bytes int) {
 }
 
 func (o *odometer) add(t tally) {
-	if n := len(o.tallies); n > 0 && t.at.Sub(o.tallies[n-1].at) > tallyLife {
-		o.tallies = nil
-	} else if n == cap(o.tallies) {
-		o.tallies = slices.Delete(o.tallies, 0, max(o.firstFrom(t.at.Add(-tallyLife)), n-mostTallies*7/8))
+	if n := len(o.tallies); n == cap(o.tallies) || n > leastTallies && t.at.Sub(o.tallies[n-1].at) > tallyLife {
+		keep := min(max(n-o.firstFrom(t.at.Add(-tallyLife)), min(n, leastTallies/2)), mostTallies)
+		if room := max(keep+keep/2, batch); room > cap(o.tallies) || 2*room < cap(o.tallies) {
+			o.tallies = append(make([]tally, 0, room), o.tallies[n-keep:]...)
+		} else {
+			o.tallies = slices.Delete(o.tallies, 0, n-keep)
+		}
 	}
 	o.tallies = append(o.tallies, t)
 }
@@ -78,20 +81,18 @@ func (p past) sent() uint32 { return p[len(p)-1].bytes + uint32(p[len(p)-1].size
 
 // explain sets a stamp's wait against what was sent before it. A packet leaves only after all that went before,
 // so the line carried the bytes of any time w before the stamp within w + waited. The greatest such rate is a
-// lower bound on the line's, and is exact if the line was busy throughout. Backlog is the wait that a line of
-// the known rate would have caused.
-func (p past) explain(since mono.Time, waited time.Duration, known float64) (rate float64, backlog time.Duration) {
-	at, sent, seconds := p[len(p)-1].at, p.sent(), 0.0
-	for _, t := range slices.Backward(p) {
+// lower bound on the line's, and is exact if the line was busy throughout. No w begins before since.
+func (p past) explain(since mono.Time, waited time.Duration) (rate float64) {
+	// The packet's own time on the line may be part of its link's least delay, so its bytes do not count.
+	at, sent := p[len(p)-1].at, p[len(p)-1].bytes
+	for i, t := range slices.Backward(p) {
 		w := at.Sub(t.at)
-		if w > max(time.Second, 4*waited) || t.at < since {
+		if w > max(time.Second, 4*waited) && len(p)-i > batch || t.at < since {
 			break
 		}
-		bytes := float64(sent - t.bytes)
-		rate = max(rate, bytes*float64(time.Second)/float64(w+waited))
-		seconds = max(seconds, bytes/known-float64(w)/float64(time.Second))
+		rate = max(rate, float64(sent-t.bytes)/float64(w+waited))
 	}
-	return rate, duration(seconds)
+	return rate * float64(time.Second)
 }
 
 func duration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }

@@ -24,6 +24,9 @@ func (p *packet) takes(f *frame, room int) bool {
 // filled with whatever else waits for the receiver. It returns the bytes sent, on the wire.
 func (s *Scheduler) serve(now mono.Time, o *outlet, class Class) (bytes int) {
 	q, p := o.queue, &s.packet
+	if class == History && o.peer != nil {
+		s.watchPath(now, o.peer)
+	}
 	if path := s.paths[o.peer]; path != nil && o.heldUntil == 0 && path.bucket.Left(now, path.pace()) <= 0 {
 		path.held = true
 		q.hold(o, path.bucket.Refilled(now, path.pace()))

@@ -40,7 +40,7 @@ func (run samples) standing(j *jitter) (latest samples, standing time.Duration) 
 			changes += (s.Queue - run[i+1].Queue).Abs()
 		}
 		// Jitter that has only just begun shows in the run itself.
-		if sure := least - luck(max(j.mean, changes/time.Duration(n)), n); n >= witnesses && sure > standing {
+		if sure := least - luck(j.given(max(j.out, changes/time.Duration(n))), n); n >= witnesses && sure > standing {
 			latest, standing = run[i:], sure
 		}
 	}
@@ -70,12 +70,12 @@ func (run samples) least() time.Duration {
 	return slices.MinFunc(run, func(a, b sample) int { return cmp.Compare(a.Queue, b.Queue) }).Queue
 }
 
-// rate returns the median of the delivery rates.
-func (run samples) rate() float64 {
+// rate returns a quartile of the delivery rates: the lowest for 1, and the median for 2.
+func (run samples) rate(quartile int) float64 {
 	rates := make([]float64, 0, mostSamples)
 	for _, s := range run {
 		rates = append(rates, s.rate)
 	}
 	slices.Sort(rates)
-	return rates[len(rates)/2]
+	return rates[len(rates)*quartile/4]
 }

@@ -1,6 +1,7 @@
 package pace
 
 import (
+	"math"
 	"time"
 
 	"kestrel.example/skein/internal/net/link"
@@ -18,7 +19,7 @@ type Scheduler struct {
 	trace, metered bool
 
 	uplink line
-	// paths holds a controller for each link that has shown a queue of its own.
+	// paths holds a controller for each link that carries history, or has shown a queue of its own.
 	paths  map[*mesh.Peer]*path
 	trains trains
 	// wary counts what is sent against what the uplink has proved. Beyond that, history waits.
@@ -133,7 +134,7 @@ func (s *Scheduler) waryPace(now mono.Time) flow.Limit {
 	if s.uplink.proven == 0 && s.historyBytes > 0 {
 		return flow.Limit{Rate: rate, Burst: firstWindow}
 	}
-	return flow.Limit{Rate: rate, Burst: max(leastQueued, rate*uplinkTarget.Seconds())}
+	return flow.Limit{Rate: rate, Burst: max(leastBurst, rate*uplinkTarget.Seconds())}
 }
 
 // historyGoes reports whether it is history's turn. Beyond its share it leaves half a burst for live frames to come.
@@ -152,7 +153,7 @@ func (s *Scheduler) noteBacklog(now mono.Time) {
 	if now.Sub(s.backlogAt) > epoch {
 		s.backlogFrom = now
 	}
-	if s.backlogAt = now; !s.backlogged(now) {
+	if s.backlogAt = now; !s.backlogged(now) || s.uplink.knee > 0 {
 		return
 	}
 	if s.first != nil {
@@ -233,7 +234,7 @@ func (s *Scheduler) Watches(now mono.Time, p *mesh.Peer) bool {
 	}
 	wary := s.waryPace(now)
 	if wary.Burst /= 2; l.proven == 0 {
-		wary.Burst = leastQueued
+		wary.Burst = leastBurst
 	}
 	return waitFor(now, s.wary, wary, 0) > 0 || l.held && l.limit <= s.pace().Rate
 }
@@ -260,22 +261,33 @@ func borrow(now mono.Time, bucket *flow.Bucket, pace flow.Limit, bytes int) {
 func (s *Scheduler) Echoed(now mono.Time, p *mesh.Peer, sample link.Sample) {
 	if backlog, cut := s.uplink.echoed(now, p, sample); cut {
 		s.uplink.bucket.Reset(now, s.pace(), backlog)
+		s.trains.postpone(now)
 		s.retrainLater(now)
 	}
 	s.echoedOnPath(now, p, sample)
 }
 
+// watchPath returns the controller of the path to p, and makes one if there is none.
+func (s *Scheduler) watchPath(now mono.Time, p *mesh.Peer) *path {
+	w := s.paths[p]
+	if w == nil {
+		if s.paths == nil {
+			s.paths = map[*mesh.Peer]*path{}
+		}
+		w = &path{line: newLine(math.MaxFloat32, pathTarget, 1)}
+		w.jitter, s.paths[p] = s.uplink.jitter, w
+	}
+	w.busyAt = now
+	return w
+}
+
 func (s *Scheduler) echoedOnPath(now mono.Time, p *mesh.Peer, sample link.Sample) {
-	w, queued := s.paths[p], sample.Queue-luck(s.uplink.jitter.mean, 1)-s.uplink.foreign > pathTarget
+	w, queued := s.paths[p], sample.Queue-luck(s.uplink.jitter.mean(), 1)-s.uplink.foreign > pathTarget
 	switch {
 	case w == nil && !queued:
 		return
 	case w == nil:
-		if s.paths == nil {
-			s.paths = map[*mesh.Peer]*path{}
-		}
-		w = &path{line: newLine(daring*s.uplink.limit, pathTarget, 1)}
-		s.paths[p] = w
+		w = s.watchPath(now, p)
 	case !queued && !w.held && now.Sub(w.busyAt) > forgetPath:
 		delete(s.paths, p)
 		return

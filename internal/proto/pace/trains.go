@@ -51,6 +51,13 @@ func (s *Scheduler) retrainLater(now mono.Time) {
 	}
 }
 
+// postpone puts off a series that has not begun. After a cut, the limit is known.
+func (t *trains) postpone(now mono.Time) {
+	if t.due != mono.Never && t.tries == 0 {
+		t.due = max(t.due, now.Add(t.gap))
+	}
+}
+
 // runTrains judges the last train, and sends the next if that proved much more than the one before.
 func (s *Scheduler) runTrains(now mono.Time) {
 	t, l := &s.trains, &s.uplink
@@ -76,7 +83,7 @@ func (s *Scheduler) runTrains(now mono.Time) {
 	}
 	turn := t.turn % len(peers)
 	t.before, t.proofs, t.sentAt = -1, l.proofs.count, now
-	if t.send(now, slices.Concat(peers[turn:], peers[:turn]), max(firstTrain, int(min(l.proven, t.wanted)*trainTime.Seconds()))) {
+	if t.send(now, slices.Concat(peers[turn:], peers[:turn]), max(firstTrain, int(min(min(l.proven, t.wanted)*trainTime.Seconds(), s.pace().Burst)))) {
 		t.before = l.proven
 	}
 }

@@ -39,7 +39,7 @@ type nodeUsage struct {
 }
 
 // trifle is the bytes in an epoch under which a channel is not given a share of the uplink to itself.
-const trifle = 2 * leastQueued
+const trifle = 2 * leastBurst
 
 func (n *nodeUsage) advance(now mono.Time) { n.epoch = int64(now / mono.Time(epoch)) }
 
