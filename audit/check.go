@@ -139,7 +139,7 @@ func (h *history) checkOrder(reader *life) {
 				}
 			case tried:
 				id := h.byKey[e.Key].id
-				if place, ok := reader.place[id]; ok && place < latest && !(latest == math.MaxInt && reader.mayHaveGapBefore(place)) {
+				if place, ok := reader.place[id]; ok && place < latest && (latest != math.MaxInt || !reader.mayHaveGapBefore(place)) {
 					h.find(causalOrder, "%v got %s without %s before it, which its author, %v, already had", reader, id, latestID, author)
 				}
 			}
@@ -241,7 +241,8 @@ func (h *history) checkGaps(l *life) {
 		}
 		at := gaps[first].At
 		since := at - withdrawalTime.Microseconds()
-		if holder := h.steadyHolder(id, since, at); holder != nil && l.last && !h.cutOff(l.member, since, at) && !((l.trims || l.fromNow) && h.restored(s.life)) {
+		unclassified := (l.trims || l.fromNow) && h.restored(s.life)
+		if holder := h.steadyHolder(id, since, at); holder != nil && l.last && !h.cutOff(l.member, since, at) && !unclassified {
 			h.find(keepsSaved, "%v gave up %s while %v held it", l, id, holder)
 			return
 		}

@@ -31,7 +31,7 @@ what it did.
 
 **Real runs** cannot look at disks, and use the coarser rules in [the lab's page](../docs/lab.md#what-the-figures-include).
 
-**Checked** against the naive twin on 150 random histories, half of which waive at random, and on twelve written cases. The coarse
+**Checked** against the naive twin on 150 random histories, half of which waive at random, and on fourteen written cases. The coarse
 rules have only written cases.
 
 **Wrong guesses.** The first 400 seeds gave 28 failures, of which 22 were the checker's own.
@@ -45,7 +45,9 @@ rules have only written cases.
 - A member from now that wrote before it had its cut adopted a cut over its own message, and never read it.
 - One that met nobody never read its own messages.
 - A member whose only links were relayed, to members that had trimmed, waited for ever and reported nothing.
-- After giving up a message, a member delivered an ancestor of it that turned up later.
+- After giving up a message, a member delivered an ancestor of it that turned up later. If nobody ever had the given-up
+  message, that ancestor cannot be told from a newcomer's first message, and skipping it would lose those. So the promise was
+  narrowed, and the judge excuses exactly this case and counts it.
 
 **Planted bugs.** Four that the suite missed, or only tripped over, now have a test each. The first test for stripes had four of 32 members
 alter what they relayed, and passed with the check removed: in so small a channel everybody has the stripe from the publisher first.

@@ -106,8 +106,12 @@ func (w *worker) replay(t *thread, life int, table *waits) {
 			continue
 		}
 		rank := c.bySeq[e.seq]
+		w.passUnordered(c, e.at)
 		if !w.admit(c, t.channel, rank, e) {
 			continue
+		}
+		if r.passed.has(rank) {
+			total.Unordered++
 		}
 		r.add(rank)
 		if w.own.has(e.seq) {

@@ -114,6 +114,10 @@ func (r *reader) reset(messages, backlog int, waived set) {
 
 func (r *reader) add(rank uint32) {
 	r.got.add(rank)
+	r.pass(rank)
+}
+
+func (r *reader) pass(rank uint32) {
 	r.passed.add(rank)
 	if rank == r.floor {
 		r.floor = r.passed.firstGap(rank)

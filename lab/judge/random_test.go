@@ -138,7 +138,7 @@ func (y *toy) copyFrom(now mono.Time, phone, peer int) {
 
 // waive notes those of the messages that are in the first one's channel, on any grounds.
 func (y *toy) waive(now mono.Time, phone int, messages []name) {
-	grounds, mine := judge.Grounds(y.rng.IntN(3)), y.twin.memory[phone]
+	grounds, mine := judge.Grounds(y.rng.IntN(4)), y.twin.memory[phone]
 	var seqs []plan.Seq
 	for _, m := range messages {
 		if m.channel == messages[0].channel {
@@ -218,6 +218,7 @@ func TestJudgeEqualsItsNaiveTwin(t *testing.T) {
 				t.Errorf("one machine reports\n%+v\nbut three report\n%+v", r, spread)
 			}
 			seen.Excused += r.Excused
+			seen.Unordered += r.Unordered
 			seen.Skipped += r.Skipped
 			seen.Promises.Lost += r.Promises.Lost
 			seen.Promises.Duplicated += r.Promises.Duplicated
@@ -225,7 +226,7 @@ func TestJudgeEqualsItsNaiveTwin(t *testing.T) {
 			seen.Promises.FalselyConfirmed += r.Promises.FalselyConfirmed
 		})
 	}
-	if p := seen.Promises; min(seen.Excused, seen.Skipped, p.Lost, p.Duplicated, p.Reordered, p.FalselyConfirmed) == 0 {
+	if p := seen.Promises; min(seen.Excused, seen.Skipped, seen.Unordered, p.Lost, p.Duplicated, p.Reordered, p.FalselyConfirmed) == 0 {
 		t.Errorf("the histories are too tame: %+v, %d excused", p, seen.Excused)
 	}
 }

@@ -9,9 +9,9 @@ const maxExamples = 10
 
 // tally holds the last round's findings. All of it adds up over nodes.
 type tally struct {
-	Deliveries, Unconfirmed, Unshared, Skipped int64
-	Lost, Duplicated, Reordered, Corrupted     int64
-	Examples                                   []string
+	Deliveries, Unconfirmed, Unshared, Skipped, Unordered int64
+	Lost, Duplicated, Reordered, Corrupted                int64
+	Examples                                              []string
 	// WronglyMissing lists indexes of declarations, in order.
 	WronglyMissing []int
 	// Excused lists, in order, the messages that a short memory could not classify: channel, then Seq, in 32 bits each.
@@ -68,6 +68,7 @@ func (t *tally) merge(other *tally) {
 	t.Deliveries += other.Deliveries
 	t.Unconfirmed += other.Unconfirmed
 	t.Unshared += other.Unshared
+	t.Unordered += other.Unordered
 	t.Skipped += other.Skipped
 	t.excuse(other.Excused...)
 	t.Lost += other.Lost

@@ -52,7 +52,13 @@ type memory struct {
 	since       map[name]mono.Time // sent or got
 	waivers     []waiver
 	// early lists, for each delivery in this era, what it came before.
-	early [][]name
+	early []delivery
+}
+
+type delivery struct {
+	name
+	at     mono.Time
+	before []name
 }
 
 // waiver is a message that an app was told, or chose, not to get.
@@ -159,7 +165,7 @@ func (w *twin) get(now mono.Time, phone int, m name) {
 		w.want.Promises.Duplicated++
 		return
 	}
-	mine.early = append(mine.early, slices.DeleteFunc(slices.Clone(w.pasts[m]), func(n name) bool { return mine.got[n] }))
+	mine.early = append(mine.early, delivery{m, now, slices.DeleteFunc(slices.Clone(w.pasts[m]), func(n name) bool { return mine.got[n] })})
 	mine.add(note{m, now, false})
 	if s := w.sends[m]; s == nil || s.author != phone {
 		w.want.Deliveries++
@@ -352,13 +358,17 @@ func (w *twin) compareCounts(t *testing.T, r *report.Report, excused map[name]bo
 		}
 	}
 	for _, era := range slices.Concat(w.eras...) {
-		for _, before := range era.early {
-			count(&want.Promises.Reordered, slices.ContainsFunc(before, func(n name) bool { return !era.waives(n, judge.Before, judge.Unheld, judge.Withheld) }))
+		for _, d := range era.early {
+			unordered := func(n name) bool {
+				return slices.ContainsFunc(era.waivers, func(v waiver) bool { return v.name == n && v.grounds == judge.Unordered && v.at <= d.at })
+			}
+			count(&want.Unordered, unordered(d.name))
+			count(&want.Promises.Reordered, slices.ContainsFunc(d.before, func(n name) bool { return !unordered(n) && !era.waives(n, judge.Before, judge.Unheld, judge.Withheld) }))
 		}
 	}
 	describe := func(r *report.Report) string {
-		return fmt.Sprintf("%+v, %d sent, %d refused, %d excused, %d deliveries, %d unconfirmed, %d skipped",
-			r.Promises, r.Sent, r.Refused, r.Excused, r.Deliveries, r.Unconfirmed, r.Skipped)
+		return fmt.Sprintf("%+v, %d sent, %d refused, %d excused, %d deliveries, %d unconfirmed, %d skipped, %d unordered",
+			r.Promises, r.Sent, r.Refused, r.Excused, r.Deliveries, r.Unconfirmed, r.Skipped, r.Unordered)
 	}
 	if describe(r) != describe(&want) {
 		t.Errorf("got  %s\nwant %s", describe(r), describe(&want))

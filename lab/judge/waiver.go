@@ -8,7 +8,7 @@ import (
 // This file is the rule on short memories: which messages a member may go without.
 //
 // A waiver never covers a message that the app got in the same life. So a message that comes after one
-// that follows it is reordered, whatever was reported.
+// that follows it is reordered, whatever was reported. Unordered is the one exception.
 
 // Grounds say why an app may not get some messages.
 type Grounds uint8
@@ -20,6 +20,9 @@ const (
 	Unheld
 	// Withheld means that they were reported to the app, though a connected member held them.
 	Withheld
+	// Unordered waives only their order, from now on. The app has itself given up something that follows them,
+	// and that no connected member ever had. So nobody could tell them from new messages.
+	Unordered
 
 	// The rest name no messages, since the driver cannot tell which are meant.
 
@@ -31,8 +34,9 @@ const (
 	trimmed
 )
 
+// String is for traces.
 func (g Grounds) String() string {
-	return [...]string{"before", "unheld", "withheld", "began", "gap", "trimmed"}[g]
+	return [...]string{"before", "unheld", "withheld", "unordered", "began", "gap", "trimmed"}[g]
 }
 
 // waiver is a record of messages that an app may not get: those from Seq first on, count in all.
@@ -51,6 +55,8 @@ type waived struct {
 	allowance int
 	// unclassified holds those that were Withheld, but that the member may have taken for old.
 	unclassified set
+	// unordered holds the records of Unordered that the replay has yet to reach.
+	unordered []waiver
 }
 
 // waive sets the worker's waived to that of a life.
@@ -58,6 +64,7 @@ func (w *worker) waive(t *thread, index int) {
 	c, v, l := w.ledgers[t.channel], &w.waived, &t.lives[index]
 	v.all, v.free, v.unread = v.all.empty(t.messages), v.free.empty(t.messages), v.unread.empty(t.messages)
 	v.unclassified, v.allowance = v.unclassified.empty(t.messages), 0
+	v.unordered = nil
 	if len(l.waivers) == 0 {
 		return
 	}
@@ -76,6 +83,10 @@ func (w *worker) waive(t *thread, index int) {
 		}
 	}
 	for _, record := range l.waivers {
+		if record.grounds == Unordered {
+			v.unordered = append(v.unordered, record)
+			continue
+		}
 		first, end := record.first, record.first+record.count
 		if record.grounds >= began {
 			first, end = 0, uint32(t.messages)
@@ -108,6 +119,15 @@ func (w *worker) addWaived(t *thread, rank uint32, grounds Grounds, at int64) {
 		v.unread.add(rank)
 	default:
 		v.free.add(rank)
+	}
+}
+
+// passUnordered lets the reader pass the messages whose order was waived by a time.
+func (w *worker) passUnordered(c *ledger, at int64) {
+	for v := &w.waived; len(v.unordered) > 0 && v.unordered[0].at <= at; v.unordered = v.unordered[1:] {
+		for i := range v.unordered[0].count {
+			w.reader.pass(c.bySeq[v.unordered[0].first+i])
+		}
 	}
 }
 

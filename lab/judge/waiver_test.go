@@ -30,6 +30,18 @@ func TestShortMemories(t *testing.T) {
 			s.get(6, 2, cat)
 			s.get(7, 1, cat)
 		}},
+		"an ancestor that turns up after the app gave up what follows it": {skipped: 1, play: func(s *stage) {
+			waive(s, judge.Unheld, 0, 1)
+			waive(s, judge.Unordered, 0)
+			s.get(6, 2, cat)
+			s.get(7, 0, cat)
+		}},
+		"an order that was broken before it was waived": {want: report.Promises{Reordered: 1}, play: func(s *stage) {
+			s.get(4, 1, cat)
+			waive(s, judge.Unordered, 0)
+			s.get(6, 0, cat)
+			s.get(6, 2, cat)
+		}},
 		"a report of what nobody holds": {skipped: 3, play: func(s *stage) { waive(s, judge.Unheld, 0, 1, 2) }},
 		"a report of what a connected member holds": {want: report.Promises{Lost: 2}, play: func(s *stage) {
 			waive(s, judge.Withheld, 0, 1)

@@ -45,6 +45,8 @@ type Report struct {
 	MissingEvents int64 `json:"missing_events"`
 	// Skipped counts the (message, member) pairs that short memories were not owed, and did not get.
 	Skipped int64 `json:"skipped"`
+	// Unordered counts the deliveries whose order an app had waived, by giving up something that follows them.
+	Unordered int64 `json:"unordered"`
 	// MissingUnjudged counts the missing events for which the driver could not tell who held the thing.
 	MissingUnjudged int64 `json:"missing_unjudged"`
 	Unconfirmed     int64 `json:"unconfirmed"`

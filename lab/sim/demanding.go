@@ -66,11 +66,12 @@ func (c *chaos) considerGivingUp(s *seat) {
 		held := slices.ContainsFunc(missing, func(id wire.ID) bool { return m.run.heldByAnother(s.room, id, m.index, (*member).holds) })
 		if !held && !m.frozen {
 			m.clock = max(m.clock, m.world.now)
-			m.stepAt = m.clock
+			m.stepAt, s.givingUp = m.clock, true
 			if err := s.channel.GiveUp(m.mono()); err != nil && !m.crashed {
 				m.run.complain(m.host, "give up", err)
 			}
 			m.settle()
+			s.givingUp = false
 		}
 		if s.considering = len(missing) > 0; s.considering {
 			m.at(m.clock.Add(giveUpAgain), func(mono.Time) { s.considering = false; c.considerGivingUp(s) })

@@ -22,6 +22,8 @@ type recollection struct {
 	walked *bitset
 	// met lists the neighbours that a member from now has had, until it has begun.
 	met []int
+	// givingUp is true during a call of GiveUp.
+	givingUp bool
 	// late is true from a stall or a start until the app has read to the end of the log.
 	late bool
 }
@@ -95,7 +97,7 @@ func (m *member) noteReport(s *seat, id wire.ID) {
 	if s.lineage == nil {
 		return
 	}
-	now, walked, settled := m.clock, s.walked, s.settled
+	now, walked, settled, byCall := m.clock, s.walked, s.settled, s.givingUp
 	m.waiveLater(s, func(waive func([]plan.Seq, judge.Grounds)) {
 		var holders []*member
 		for _, phone := range s.members {
@@ -115,6 +117,11 @@ func (m *member) noteReport(s *seat, id wire.ID) {
 		}
 		waive(unheld, judge.Unheld)
 		waive(withheld, judge.Withheld)
+		if byCall && !slices.ContainsFunc(holders, func(other *member) bool { return s.lineage.within(id, other.seat(s.id).read) }) {
+			waive(slices.DeleteFunc(s.lineage.ancestors(id, new(bitset)), func(seq plan.Seq) bool {
+				return s.read.has(int(seq)) || s.lineage.bySeq[seq] == id
+			}), judge.Unordered)
+		}
 	})
 }
 

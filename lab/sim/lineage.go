@@ -92,6 +92,18 @@ func (l *lineage) ancestors(id wire.ID, walked *bitset) (seqs []plan.Seq) {
 	return seqs
 }
 
+// within reports whether a set holds the message id, or all the messages that the bundle id holds or cites.
+func (l *lineage) within(id wire.ID, messages *bitset) bool {
+	k := l.kin[id]
+	if k == nil || k.seq != plan.Corrupt {
+		return k != nil && messages.has(int(k.seq))
+	}
+	return !slices.ContainsFunc(k.follows, func(part wire.ID) bool {
+		inner := l.kin[part]
+		return inner == nil || inner.seq != plan.Corrupt && !messages.has(int(inner.seq))
+	})
+}
+
 // descendants returns, in order, the messages that are or follow one of ids.
 func (l *lineage) descendants(ids []wire.ID) (seqs []plan.Seq) {
 	known := map[wire.ID]bool{}

@@ -13,7 +13,10 @@ import (
 	"kestrel.example/skein/lab/scenario"
 )
 
-var seeds = flag.Int64("seeds", 300, "how many seeds TestDrawnSeeds tries")
+// suiteSeeds is how many drawn seeds the test suite tries.
+const suiteSeeds = 300
+
+var seeds = flag.Int64("seeds", suiteSeeds, "how many seeds TestDrawnSeeds tries")
 
 // onceFailed holds the seeds that found a bug, and what it was.
 var onceFailed = map[int64]string{
