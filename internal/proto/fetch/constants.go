@@ -35,11 +35,9 @@ const (
 	hintSilences = 6
 	// enclosedAnswers is how often a message that is needed is left to its packed bundle, before it is fetched alone.
 	enclosedAnswers = 2
-	// heldBackoff is the most timeouts between requests for a bundle that a neighbour seems to hold. It bounds
-	// how long a member stays stuck after the network recovers.
-	heldBackoff = 2
-	// unheldBackoff is the longest time between requests for one that no neighbour claims.
-	unheldBackoff = time.Minute
+	// Unanswered requests are at least the want's age over heldPatience apart if a neighbour seems to hold it, which
+	// bounds how long a member stays stuck after the network recovers. Otherwise that is unheldPatience.
+	heldPatience, unheldPatience, longestBackoff = 64, 4, time.Minute
 	// reviewEvery is how often the front of the queue is checked for bundles that have lost their sources.
 	reviewEvery, reviewed = time.Second, 256
 

@@ -191,7 +191,7 @@ func (f *Fetcher) Claimed(now mono.Time, from *mesh.Peer, floor uint64, heads []
 		}
 	}
 	l := f.links.At(from)
-	l.known, l.floor, l.head, l.reach = true, floor, highest, highest.Height
+	l.known, l.floor, l.head, l.reach, l.next = true, floor, highest, highest.Height, 0
 	f.wake(now)
 }
 
@@ -206,14 +206,13 @@ func (f *Fetcher) named(now mono.Time, from *mesh.Peer, id wire.ID, why cause) *
 			return nil
 		}
 	}
-	first := len(w.holders) == 0
 	switch w.hold(from); {
 	case w.queued:
-		f.wake(now)
+		f.enqueue(now, w)
 	case !known:
 		f.await(now, w, why, from)
-	case first && w.server == nil && w.assembly == nil:
-		f.timers.set(w, min(w.due, now.Add(f.wait(why, from))))
+	case w.server == nil && w.enclosed == 0 && (w.assembly == nil || w.asked):
+		f.timers.set(w, min(w.due, max(now.Add(f.wait(why, from)), w.askedAt.Add(2*from.Timeout()))))
 	}
 	return w
 }
@@ -249,24 +248,27 @@ func (f *Fetcher) Expects(id wire.ID) bool {
 	return w != nil && w.listed
 }
 
-// expire acts on a want that is due: it gives up, queues it, or asks.
+// expire acts on a want that is due: it gives up, waits, queues it, or asks.
 func (f *Fetcher) expire(now mono.Time, w *want) {
-	if w.server != nil {
-		f.timedOut(now, w)
-	}
+	unanswered := w.server != nil && !w.gained
+	f.timedOut(now, w)
 	needed := f.View.Needs(w.id)
 	if !needed && (w.silences >= hintSilences || f.View.Holds(w.id)) {
 		f.remove(w)
 		return
 	}
-	if needed && w.silences >= hintSilences/2 && w.silences != w.reported {
-		w.reported, f.Unanswered = w.silences, append(f.Unanswered, Gap{w.id, w.born})
+	if needed && unanswered && w.silences >= hintSilences/2 {
+		f.Unanswered = append(f.Unanswered, Gap{w.id, w.born})
 	}
-	sourced := f.sourced(w)
+	sourced := f.sourced(w, needed)
+	if due := w.askedAt.Add(w.backoff(now, sourced)); unanswered && due > now {
+		f.timers.set(w, due)
+		return
+	}
 	straggles := needed && w.silences >= stragglerSilences
 	hurries := straggles || !w.history && !f.View.CatchingUp()
 	switch {
-	case (hurries || needed && !sourced) && f.live < maxLive && f.askLive(now, w, sourced):
+	case (hurries || needed && !sourced) && f.live < maxLive && f.askLive(now, w):
 	case sourced:
 		f.enqueue(now, w)
 	case !needed && !hurries:
@@ -275,7 +277,19 @@ func (f *Fetcher) expire(now mono.Time, w *want) {
 		if !needed {
 			w.silences++
 		}
-		f.timers.set(w, now.Add(f.jittered(min(max(reviewEvery/4, now.Sub(w.born)/4), unheldBackoff))))
+		f.timers.set(w, now.Add(f.jittered(max(reviewEvery/4, w.backoff(now, false)))))
+	}
+}
+
+// backoff returns the least time between two requests for w, which grows with how long it has gone unanswered.
+func (w *want) backoff(now mono.Time, sourced bool) time.Duration {
+	switch age := now.Sub(w.born); {
+	case w.silences < hintSilences/2:
+		return 0
+	case sourced:
+		return min(age/heldPatience, longestBackoff)
+	default:
+		return min(age/unheldPatience, longestBackoff)
 	}
 }
 
@@ -346,8 +360,14 @@ func (f *Fetcher) land(w *want) {
 
 func (f *Fetcher) timedOut(now mono.Time, w *want) {
 	server := w.server
+	if server == nil {
+		return
+	}
 	if f.land(w); !w.gained {
-		w.silences, w.shunned = w.silences+1, server
+		if w.silences++; w.silences > hintSilences {
+			w.forget(server) // its claim is false or stale, unless it makes it again
+		}
+		w.shunned = server
 		f.links.At(server).silent(now, server, w.askedAt)
 	}
 	f.wake(now)

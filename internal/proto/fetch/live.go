@@ -2,7 +2,6 @@ package fetch
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/format/frame"
@@ -56,7 +55,7 @@ func (f *Fetcher) learn(w *want, from *mesh.Peer) {
 
 // askLive asks for w at once, so that one round trip will very likely do. It reports false if there is no link
 // or no budget.
-func (f *Fetcher) askLive(now mono.Time, w *want, sourced bool) bool {
+func (f *Fetcher) askLive(now mono.Time, w *want) bool {
 	budget, reserve := &f.account(w.payer).budget, 0.0
 	if w.silences > 0 {
 		reserve = requestBudget.Burst / 2
@@ -73,12 +72,7 @@ func (f *Fetcher) askLive(now mono.Time, w *want, sourced bool) bool {
 	w.spent++
 
 	short, _ := f.short(w)
-	timeout := server.Timeout() + server.RTT()/4
-	if backoff := timeout << min(w.silences/2, 10); sourced {
-		timeout = min(backoff, heldBackoff*timeout)
-	} else {
-		timeout = min(backoff, unheldBackoff)
-	}
+	timeout := (server.Timeout() + server.RTT()/4) << min(w.silences/2, 1)
 	l := f.links.At(server)
 	r := frame.Want{Spare: spareFor(short, f.View.Loss()), Most: l.pieces(3), Patience: timeout - server.RTT()/2}
 	terms := pace.Terms{Key: keyOf(frame.KindWant, w.id, 0)}
@@ -86,7 +80,7 @@ func (f *Fetcher) askLive(now mono.Time, w *want, sourced bool) bool {
 
 	// The request may be lost too. A few pieces are asked of a second neighbour, and more of the same one twice.
 	var second *mesh.Peer
-	if left > requestBudget.Burst/4 && (sourced || w.silences < hintSilences) {
+	if left > requestBudget.Burst/4 && w.silences < hintSilences {
 		if short <= hedgedPieces && !w.wary && (w.assembly != nil || w.silences > 0) {
 			second = f.choose(w, server)
 		}
@@ -152,8 +146,10 @@ func (f *Fetcher) choose(w *want, except *mesh.Peer) (best *mesh.Peer) {
 		switch l := f.links.At(p); {
 		case l.reaches(w.id.Height):
 			consider(p, 2)
-		case l.floor <= w.id.Height && !slices.Contains(w.holders, p):
+		case l.floor <= w.id.Height:
 			consider(p, 5)
+		default:
+			consider(p, 20)
 		}
 	}
 	return best

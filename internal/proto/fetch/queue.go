@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -51,9 +52,8 @@ func (f *Fetcher) list(now mono.Time, from *mesh.Peer, ids []wire.ID, exact bool
 			w = f.insert(now, id, from.Slot)
 			w.history, w.exact = true, exact
 		}
-		first := len(w.holders) == 0
 		w.hold(from)
-		if w.listed = true; w.server == nil && (w.history || first && w.silences > 0) {
+		if w.listed = true; w.server == nil && w.enclosed == 0 && (w.history || w.queued || w.silences > 0) {
 			f.enqueue(now, w)
 		}
 	}
@@ -93,6 +93,11 @@ func (q *queue) search(id wire.ID) int {
 }
 
 func (f *Fetcher) enqueue(now mono.Time, w *want) {
+	for _, p := range f.View.Peers() {
+		if l := f.links.At(p); w.id.Height < l.next && w.heldBy(p, l) {
+			l.next = w.id.Height
+		}
+	}
 	if f.queue.due = now; w.queued {
 		return
 	}
@@ -115,7 +120,12 @@ func (q *queue) dequeue(w *want) {
 }
 
 // Wake has the queue looked at again, as when the view's Ceiling has risen.
-func (f *Fetcher) Wake(now mono.Time) { f.wake(now) }
+func (f *Fetcher) Wake(now mono.Time) {
+	for i := range f.links {
+		f.links[i].next = 0
+	}
+	f.wake(now)
+}
 
 func (q *queue) wake(now mono.Time) {
 	if len(q.ready) > 0 {
@@ -136,12 +146,12 @@ func (w *want) heldBy(p *mesh.Peer, l *link) bool {
 	return slices.Contains(w.holders, p) || (!w.exact || len(w.holders) == 0) && l.reaches(w.id.Height)
 }
 
-// sourced reports whether a neighbour that answers seems to hold w. If only the one that failed it does, that
-// one is asked again.
-func (f *Fetcher) sourced(w *want) bool {
+// sourced reports whether a neighbour seems to hold w. One that never answers counts only for what is needed.
+// If only the one that failed w holds it, that one is asked again.
+func (f *Fetcher) sourced(w *want, needed bool) bool {
 	serves := func(p *mesh.Peer) bool {
 		l := f.links.At(p)
-		return l.strikes < deadStrikes && w.heldBy(p, l)
+		return (needed || l.strikes < deadStrikes) && w.heldBy(p, l)
 	}
 	other := func(p *mesh.Peer) bool { return p != w.shunned && serves(p) }
 	if w.exact = w.exact && w.silences < stragglerSilences; slices.ContainsFunc(w.holders, other) || slices.ContainsFunc(f.View.Peers(), other) {
@@ -161,6 +171,7 @@ func (f *Fetcher) serveQueue(now mono.Time) {
 	if now >= f.reviewAt {
 		f.reviewAt = now.Add(reviewEvery)
 		f.review(now)
+		f.Wake(now)
 	}
 	peers, ceiling := f.View.Peers(), f.View.Ceiling()
 	due, first := f.reviewAt, f.Rand.IntN(max(1, len(peers)))
@@ -168,7 +179,7 @@ func (f *Fetcher) serveQueue(now mono.Time) {
 		p := peers[(first+i)%len(peers)]
 		if l := f.links.At(p); l.restUntil > now {
 			due = min(due, l.restUntil)
-		} else if l.hasRoom() && len(f.ready) > 0 {
+		} else if l.hasRoom() && l.next != math.MaxUint64 {
 			f.fill(now, p, f.source(p), ceiling)
 		}
 	}
@@ -180,7 +191,7 @@ func (f *Fetcher) serveQueue(now mono.Time) {
 // review takes out the wants at the front that no link would ever take.
 func (f *Fetcher) review(now mono.Time) {
 	for _, w := range slices.Clone(f.ready[:min(len(f.ready), reviewed)]) {
-		if w.shunned = nil; !f.sourced(w) {
+		if w.shunned = nil; !f.sourced(w, false) {
 			f.dequeue(w)
 			f.timers.set(w, now)
 		}
@@ -188,8 +199,11 @@ func (f *Fetcher) review(now mono.Time) {
 }
 
 func (f *Fetcher) fill(now mono.Time, p *mesh.Peer, l *link, ceiling uint64) {
-	for at := 0; at < min(len(f.ready), 4*listedAhead) && float64(l.flying) < l.size(); {
+	for at := f.search(wire.ID{Height: l.next}); at < len(f.ready); {
 		switch w := f.ready[at]; {
+		case float64(l.flying) >= l.size():
+			l.next = w.id.Height
+			return
 		case w.id.Height > ceiling && !w.asked || p == w.shunned || !w.heldBy(p, l):
 			at++
 		case f.View.Holds(w.id) && !f.View.Needs(w.id): // it has come inside another bundle
@@ -199,6 +213,7 @@ func (f *Fetcher) fill(now mono.Time, p *mesh.Peer, l *link, ceiling uint64) {
 			f.askHistory(now, w, p, l)
 		}
 	}
+	l.next = math.MaxUint64
 }
 
 // askHistory asks for no more pieces than w lacks, since a catch-up is bound by bytes. Only one that has been

@@ -33,7 +33,7 @@ type want struct {
 	bytes   int // what the request takes of its server's window; 0 for a live one
 	got     int // pieces of the answer
 	// silences counts the requests in a row that brought nothing, and spent those paid from the budget.
-	silences, reported, spent int
+	silences, spent int
 	tries                     int // requests from the queue
 	enclosed                  int // answers that it is inside a packed bundle
 

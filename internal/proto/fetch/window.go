@@ -18,6 +18,8 @@ type link struct {
 	known        bool
 	floor, reach uint64
 	head         wire.ID
+	// next is the least height at which the queue may have something for it.
+	next uint64
 
 	// window is how many bytes of history may be on their way, or 0 before the first answer. It follows the
 	// queueing delay, as LEDBAT's does, and never loss: a radio loses packets on an idle link.
