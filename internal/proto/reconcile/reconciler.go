@@ -185,6 +185,9 @@ func (r *Reconciler) ask(now mono.Time, s *session) {
 	r.scratch = c.Append(r.scratch[:0])
 	r.Bytes += uint64(len(r.scratch))
 	r.out.Send(now, s.peer, pace.Terms{Life: timeout, Key: uint64(frame.KindCompare) << 56}, r.scratch)
+	if s.pages <= firstPages && s.silences == 0 { // all else waits for these rounds, and their replies are small
+		r.out.Send(now, s.peer, pace.Terms{Class: pace.Spare, Life: timeout / 2, Apart: true}, r.scratch)
+	}
 }
 
 // Verdict takes part of a reply, and returns the IDs in it that the log lacks.
