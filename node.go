@@ -87,6 +87,9 @@ func (n *Node) open(dir string, o Options) (err error) {
 		if dir == "" {
 			return errors.New("no folder given")
 		}
+		if err := engine.CheckFolder(disk.Peek(dir)); err != nil {
+			return fmt.Errorf("%s: %w", dir, err)
+		}
 		folder, err := disk.OS(dir)
 		if err != nil {
 			return err

@@ -51,7 +51,7 @@ var (
 	// ErrAsleep means that a channel cannot sync, since it is paused or its node sleeps.
 	ErrAsleep = errors.New("paused or asleep")
 	// ErrForeignFolder means that a folder holds other things than a node's.
-	ErrForeignFolder = errors.New("the folder is not a node's")
+	ErrForeignFolder = engine.ErrForeignFolder
 	// ErrClosed means that the node was closed.
 	ErrClosed = errors.New("closed")
 	// ErrLeft means that the node has left the channel. It is also an ErrClosed.

@@ -29,7 +29,7 @@ func (s *Store) Lost() bool { return s.lost }
 // running. After an error the store is closed, until a later call works.
 func (s *Store) CutBack() error {
 	if s.frozen > 0 {
-		return errors.New("the log cannot be repaired during a backup")
+		return ErrFrozen
 	}
 	if _, closed := s.fs.(closedFS); !closed {
 		s.rollBack()

@@ -26,6 +26,8 @@ var (
 	ErrNewerFormat = errors.New("the folder was written by a newer version of Skein")
 	// ErrForeign means that a file is another channel's.
 	ErrForeign = errors.New("the file belongs to another channel")
+	// ErrFrozen means that CutBack must wait for a backup to end.
+	ErrFrozen = errors.New("the log cannot be repaired during a backup")
 	// ErrNotInLog means that no durable entry has that ID.
 	ErrNotInLog = errors.New("the message is not in the log")
 	// ErrDelivered means that Append was given a bundle for which Has or Old is true.

@@ -32,6 +32,7 @@ type Channel struct {
 	// neighbours is what the next commit stores for the next start, or nil.
 	neighbours []byte
 	upkeep     upkeep
+	disk       diskWatch
 	// diskFailedAt is when a write or a sync last failed.
 	diskFailedAt mono.Time
 
@@ -42,7 +43,7 @@ type Channel struct {
 func (n *Node) openChannel(settings Settings) (*Channel, error) {
 	id, now := settings.Secret.Channel(), n.port.Now
 	log, err := store.Open(n.config.FS, storeDir(id), store.Options{
-		Channel: id, Codec: n.config.Codec, Salt: n.port.Rand.Uint64(), Wall: n.config.Wall,
+		Channel: id, Author: n.Key(), Codec: n.config.Codec, Salt: n.port.Rand.Uint64(), Wall: n.config.Wall,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("channel %s: %w", id, err)
@@ -65,6 +66,8 @@ func (n *Node) openChannel(settings Settings) (*Channel, error) {
 	c.openCarrying()
 	c.resumeOutbox()
 	n.channels = append(n.channels, c)
+	n.clearAside(id)
+	c.takeRemnants()
 	c.touch()
 	return c, nil
 }
@@ -104,7 +107,7 @@ func (c *Channel) emit(e Event) {
 }
 
 func (c *Channel) deadline() mono.Time {
-	return min(c.keepingDeadline(), c.carryingDeadline(), c.fetchingDeadline(), c.spreader.Deadline(), c.upkeep.due)
+	return min(c.keepingDeadline(), c.carryingDeadline(), c.fetchingDeadline(), c.spreader.Deadline(), c.diskDeadline(), c.upkeep.due)
 }
 
 func (c *Channel) tick() {
@@ -115,4 +118,5 @@ func (c *Channel) tick() {
 	c.tickKeeping()
 	c.tickFetching()
 	c.tickSpreading()
+	c.tickDisk()
 }

@@ -90,6 +90,7 @@ func (c *Channel) committed(part commitPart) {
 	c.committedCarrying(part.bundles)
 	c.committedFetching()
 	c.committedKeeping(part.messages)
+	c.takeRemnants()
 }
 
 // commitFailed follows the store back to what is on disk. Sends that waited fail. Bundles that were

@@ -71,6 +71,8 @@ const (
 	Skipped
 	// OtherVersion means that Status.OtherVersions has a new entry, which Err describes.
 	OtherVersion
+	// DiskChanged means that the channel cannot write to its disk because of Err, or can again if that is nil.
+	DiskChanged
 )
 
 // Event is something that happened in a channel.

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"net/netip"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -27,10 +28,24 @@ import (
 const (
 	keyFile     = "key"
 	channelsDir = "channels"
+	logsDir     = "log"
 
 	settingsExt   = ".settings"
 	neighboursExt = ".neighbours"
 	leavingExt    = ".leaving"
+)
+
+// nodeFiles are the small files at the top of a node's folder, which the engine or its driver writes.
+var nodeFiles = []string{"port", keyFile}
+
+// litter matches what systems leave in any folder, and what a node leaves that died as it first started.
+var litter = []string{"lock", "key.new", "port.new", "lost+found", ".DS_Store", "._*", "Thumbs.db", "desktop.ini", ".gitkeep", ".keep", ".nomedia"}
+
+var (
+	// ErrWrongKey means that a folder holds another key than the one given.
+	ErrWrongKey = errors.New("the folder belongs to another key")
+	// ErrForeignFolder means that a folder is no node's, and is not empty.
+	ErrForeignFolder = errors.New("the folder holds other things: give an empty folder, or one that a node has used")
 )
 
 // Settings are what a member stores about a channel. They are kept as JSON, so the names are a format.
@@ -57,7 +72,39 @@ func channelFile(id wire.ChannelID, ext string) string {
 	return path.Join(channelsDir, id.String()+ext)
 }
 
-func storeDir(id wire.ChannelID) string { return path.Join("log", id.String()) }
+func storeDir(id wire.ChannelID) string { return path.Join(logsDir, id.String()) }
+
+// CheckFolder fails with ErrForeignFolder unless a folder is a node's or empty. It writes nothing.
+func CheckFolder(fsys disk.FS) error {
+	names, err := fsys.List(".")
+	if err != nil {
+		return err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return slices.ContainsFunc(litter, func(pattern string) bool {
+			matched, _ := path.Match(pattern, name)
+			return matched
+		})
+	})
+	if len(names) == 0 || slices.ContainsFunc(nodeFiles, func(name string) bool { return store.IsSmallFile(fsys, name) }) {
+		return nil
+	}
+	for _, dir := range []string{channelsDir, logsDir} {
+		if inside, _ := fsys.List(dir); slices.ContainsFunc(inside, func(name string) bool { _, ok := channelOf(name); return ok }) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%w (it holds %q)", ErrForeignFolder, names[:min(len(names), 3)])
+}
+
+// channelOf returns the channel that a file is named after.
+func channelOf(name string) (wire.ChannelID, bool) {
+	id, err := hex.DecodeString(strings.TrimSuffix(name, path.Ext(name)))
+	if err != nil || len(id) != len(wire.ChannelID{}) {
+		return wire.ChannelID{}, false
+	}
+	return wire.ChannelID(id), true
+}
 
 func loadKey(config Config) (ed25519.PrivateKey, error) {
 	seed, err := store.ReadFile(config.FS, keyFile)
@@ -76,7 +123,13 @@ func loadKey(config Config) (ed25519.PrivateKey, error) {
 	if len(seed) != ed25519.SeedSize {
 		return nil, wire.ErrMalformed
 	}
-	return ed25519.NewKeyFromSeed(seed), nil
+	key := ed25519.NewKeyFromSeed(seed)
+	if config.Key != nil && !key.Equal(ed25519.NewKeyFromSeed(config.Key.Seed())) {
+		return nil, fmt.Errorf("%w: %v", ErrWrongKey, wire.KeyOf(key))
+	}
+	// A full disk must not stop the node. Each file that it goes on to write has the new version too.
+	_ = store.Renew(config.FS, keyFile)
+	return key, nil
 }
 
 func saveSettings(fsys disk.FS, settings Settings) error {
@@ -87,34 +140,35 @@ func saveSettings(fsys disk.FS, settings Settings) error {
 	return store.WriteFile(fsys, channelFile(settings.Secret.Channel(), settingsExt), data)
 }
 
-// loadSettings returns the settings of every channel, and deletes what a crash left of others.
-func loadSettings(fsys disk.FS) ([]Settings, error) {
+// storedChannels returns the channels that have settings, and deletes what a crash left of others.
+func storedChannels(fsys disk.FS) ([]wire.ChannelID, error) {
 	names, err := fsys.List(channelsDir)
-	if err != nil {
-		return nil, err
-	}
-	var all []Settings
+	var ids []wire.ChannelID
 	for _, name := range names {
-		ext := path.Ext(name)
-		id, err := hex.DecodeString(strings.TrimSuffix(name, ext))
-		if err != nil || len(id) != len(wire.ChannelID{}) {
-			continue
-		}
-		switch ext {
-		case leavingExt:
-			err = finishLeaving(fsys, wire.ChannelID(id))
-		case settingsExt:
-			var data []byte
-			if data, err = store.ReadFile(fsys, path.Join(channelsDir, name)); err == nil {
-				all = append(all, Settings{})
-				err = json.Unmarshal(data, &all[len(all)-1])
-			}
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path.Join(channelsDir, name), err)
+		switch id, ok := channelOf(name); {
+		case ok && path.Ext(name) == leavingExt:
+			_ = finishLeaving(fsys, id) // the next start or Join tries again
+		case ok && path.Ext(name) == settingsExt:
+			ids = append(ids, id)
 		}
 	}
-	return all, nil
+	return ids, err
+}
+
+func loadSettings(fsys disk.FS, id wire.ChannelID) (Settings, error) {
+	name := channelFile(id, settingsExt)
+	data, err := store.ReadFile(fsys, name)
+	if err != nil {
+		return Settings{}, err
+	}
+	var settings Settings
+	if err = json.Unmarshal(data, &settings); err == nil && settings.Secret.Channel() != id {
+		err = store.ErrForeign
+	}
+	if err != nil {
+		return Settings{}, fmt.Errorf("%s: %w", name, err)
+	}
+	return settings, nil
 }
 
 func saveNeighbours(fsys disk.FS, id wire.ChannelID, state []byte) error {

@@ -37,7 +37,7 @@ type Config struct {
 	Out   Output
 	// Wall dates history for retention by age. Nothing else reads it.
 	Wall func() time.Time
-	// Key is stored and used if the folder has none. If it is nil, a new one is made.
+	// Key is stored if the folder has none, and must match if it has one. If both lack one, a new one is made.
 	Key ed25519.PrivateKey
 	// NoCarriers makes the node publish all its messages itself, and carry nobody else's.
 	NoCarriers bool
@@ -59,6 +59,7 @@ type Node struct {
 	channels  []*Channel
 	// departing holds the channels that the app has left, until their outboxes are empty.
 	departing []*Channel
+	aside     []Aside
 	asleep    bool
 
 	spreading spread.Node
@@ -78,16 +79,10 @@ func Open(now mono.Time, config Config) (*Node, error) {
 	if n.key, err = loadKey(config); err != nil {
 		return nil, fmt.Errorf("node key: %w", err)
 	}
-	stored, err := loadSettings(config.FS)
-	if err != nil {
-		return nil, err
-	}
 	n.mesh = mesh.NewNode(now, n.Key(), n.port.Rand, config.Rand, cmp.Or[link.Suite](config.Suite, link.Secure{}), (*socket)(n))
 	n.mesh.SetGauge(n.scheduler)
-	for _, settings := range stored {
-		if _, err := n.openChannel(settings); err != nil {
-			return nil, errors.Join(err, n.Close(now))
-		}
+	if err := n.openStored(); err != nil {
+		return nil, err
 	}
 	n.departing = slices.DeleteFunc(n.Channels(), func(c *Channel) bool { return !c.settings.Departing })
 	n.connect(now)
@@ -131,7 +126,7 @@ func (n *Node) Join(now mono.Time, settings Settings) (*Channel, error) {
 	c := n.Channel(settings.Secret.Channel())
 	if settings.Membership = n.newMembership(); c != nil {
 		settings.FromNow, settings.Membership = c.settings.FromNow, c.settings.Membership
-	} else if err := finishLeaving(n.config.FS, settings.Secret.Channel()); err != nil {
+	} else if err := n.prepareJoin(&settings); err != nil {
 		return nil, err
 	}
 	if err := saveSettings(n.config.FS, settings); err != nil {
@@ -152,7 +147,7 @@ func (n *Node) Leave(now mono.Time, id wire.ChannelID) error {
 	n.port.Now = now
 	c := n.Channel(id)
 	if c == nil {
-		return ErrLeft
+		return n.leaveAside(id)
 	}
 	if err := beginLeaving(n.config.FS, id); err != nil {
 		return err

@@ -33,6 +33,7 @@ type Neighbour struct {
 
 // Status is a snapshot of a channel.
 type Status struct {
+	DiskStatus
 	Neighbours []Neighbour
 	// CatchingUp is true while the member is far behind, or has neighbours but has yet to hear how far they are.
 	CatchingUp bool
@@ -73,7 +74,8 @@ func (c *Channel) Status() Status {
 	c.countCarrying(&s.Counters)
 	c.countFetching(&s.Counters)
 	s.Outbox, _ = c.outbox.Size()
-	s.Synced = c.syncer.Synced() && !s.CatchingUp && len(s.Missing) == 0
+	s.DiskStatus = c.diskStatus()
+	s.Synced = c.syncer.Synced() && s.DiskError == nil && !s.CatchingUp && len(s.Missing) == 0
 	if s.CatchingUp {
 		s.Behind = c.messagesBehind()
 	}

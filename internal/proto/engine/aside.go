@@ -1,0 +1,77 @@
+package engine
+
+import (
+	"errors"
+	"slices"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/store/disk"
+)
+
+// Aside is a channel whose files could not be opened. The node leaves them as they are, and takes no part
+// in the channel until Join or Leave is called for it.
+type Aside struct {
+	Channel wire.ChannelID
+	// Name is empty if the settings are what cannot be read.
+	Name string
+	Err  error
+}
+
+// SetAside returns the channels that could not be opened.
+func (n *Node) SetAside() []Aside { return slices.Clone(n.aside) }
+
+func (n *Node) isAside(id wire.ChannelID) bool {
+	return slices.ContainsFunc(n.aside, func(a Aside) bool { return a.Channel == id })
+}
+
+func (n *Node) clearAside(id wire.ChannelID) {
+	n.aside = slices.DeleteFunc(n.aside, func(a Aside) bool { return a.Channel == id })
+}
+
+// openStored opens the channels of the folder, and sets aside each that fails.
+func (n *Node) openStored() error {
+	ids, err := storedChannels(n.config.FS)
+	for _, id := range ids {
+		settings, err := loadSettings(n.config.FS, id)
+		if err == nil {
+			_, err = n.openChannel(settings)
+		}
+		if err != nil {
+			n.aside = append(n.aside, Aside{id, settings.Name, err})
+		}
+	}
+	return err
+}
+
+// prepareJoin makes a channel that the node is not in ready to be opened. One that is set aside goes on
+// where it was if its files can be opened now. If they cannot, and not for a lack of room, they are shelved.
+func (n *Node) prepareJoin(settings *Settings) error {
+	fsys, id := n.config.FS, settings.Secret.Channel()
+	if err := finishLeaving(fsys, id); err != nil || !n.isAside(id) {
+		return err
+	}
+	s, err := store.Open(fsys, storeDir(id), store.Options{Channel: id, Codec: n.config.Codec, Wall: n.config.Wall, Author: n.Key()})
+	switch {
+	case errors.Is(err, disk.ErrFull) || errors.Is(err, disk.ErrTooManyFiles):
+		return err
+	case err != nil:
+		return store.Shelve(fsys, storeDir(id))
+	}
+	if old, err := loadSettings(fsys, id); err == nil {
+		settings.FromNow, settings.Membership = old.FromNow, old.Membership
+	}
+	return s.Close()
+}
+
+// leaveAside deletes a channel that is set aside.
+func (n *Node) leaveAside(id wire.ChannelID) error {
+	if !n.isAside(id) {
+		return ErrLeft
+	}
+	if err := beginLeaving(n.config.FS, id); err != nil {
+		return err
+	}
+	n.clearAside(id)
+	return finishLeaving(n.config.FS, id)
+}

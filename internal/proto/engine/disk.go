@@ -1,0 +1,116 @@
+package engine
+
+import (
+	"errors"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/store"
+)
+
+const (
+	// probeEvery is how often a disk that has failed is tried again.
+	probeEvery = time.Second
+	// remnantsPerCommit is how many bundles come back from a cut log between two commits.
+	remnantsPerCommit = 256
+)
+
+// diskWatch is what a channel has noticed of its store's troubles.
+type diskWatch struct {
+	// down is true if the app has been told of a fault.
+	down    bool
+	retryAt mono.Time
+}
+
+// DiskStatus is the part of a channel's status that its store gives.
+type DiskStatus struct {
+	// DiskError is why the channel cannot write to its disk, until it can again.
+	DiskError error
+	// DiskBytes is about how much its history, outbox and keys take.
+	DiskBytes int64
+	// Shelved counts the files that could not be opened when the channel was joined again. They stay in its
+	// folder, as NAME.aside, and what they hold is not sent or read.
+	Shelved int
+}
+
+func (c *Channel) diskStatus() DiskStatus {
+	return DiskStatus{c.store.Fault(), c.store.Bytes(), c.store.Shelved()}
+}
+
+func (c *Channel) diskDeadline() mono.Time {
+	switch faulty := c.store.Fault() != nil; {
+	case faulty != c.disk.down:
+		return c.now()
+	case faulty || c.store.Lost() && !c.node.committing:
+		return c.disk.retryAt
+	}
+	return mono.Never
+}
+
+// tickDisk tells the app when the disk fails or works again, and tries what may cure the store.
+func (c *Channel) tickDisk() {
+	if c.diskDeadline() > c.now() {
+		return
+	}
+	if c.disk.retryAt <= c.now() {
+		c.disk.retryAt = c.now().Add(probeEvery)
+		if c.store.Probe(); c.store.Lost() && !c.node.committing {
+			c.cutBack()
+		}
+	}
+	if fault := c.store.Fault(); (fault != nil) != c.disk.down {
+		c.disk.down = fault != nil
+		c.emit(Event{Kind: DiskChanged, Err: fault})
+		c.emit(Event{Kind: StatusChanged})
+	}
+}
+
+// cutBack follows the store to where its log is whole. The rest is fetched again, or comes from remnants.
+func (c *Channel) cutBack() {
+	if errors.Is(c.store.CutBack(), store.ErrFrozen) {
+		return
+	}
+	c.commitFailed(store.ErrDamaged)
+	c.syncer.LostTouch(c.now())
+	c.takeRemnants()
+	c.emit(Event{Kind: Readable}) // a reader must learn that its position is stale
+	c.emit(Event{Kind: StatusChanged})
+}
+
+// takeRemnants delivers again what was cut from the log whole, and parks the first bundle that must wait.
+func (c *Channel) takeRemnants() {
+	for range remnantsPerCommit {
+		b, err := c.store.Remnant()
+		if c.retryLaterIf(err); b == nil || c.holds(b.ID) {
+			return
+		}
+		c.keepOwn(b)
+	}
+}
+
+// Get returns the entry of a message that the app can read, or store.ErrNotInLog.
+func (c *Channel) Get(id wire.ID) (store.Entry, error) {
+	if c.left {
+		return store.Entry{}, ErrLeft
+	}
+	e, err := c.store.Entry(id)
+	if _, err := c.mendAfter(nil, err); err != nil {
+		return store.Entry{}, err
+	}
+	if e.Position.Index <= c.First().Index || e.Position.Index > c.End().Index {
+		return store.Entry{}, store.ErrNotInLog
+	}
+	return e, nil
+}
+
+// Outbox returns the messages that are saved and not yet confirmed, oldest first.
+func (c *Channel) Outbox() []*wire.Message {
+	var messages []*wire.Message
+	for _, b := range c.store.Outbox() {
+		if c.State(b.ID) == StateSaved {
+			messages = append(messages, &b.Messages[0])
+		}
+	}
+	return messages
+}
