@@ -37,11 +37,14 @@ func (c *chaos) probe(s *seat) {
 	last, m := s.lastSent, c.m
 	key := c.key(last.Send)
 	id, saved, replayed := s.channel.Send(m.mono(), key, last.Payload)
+	_, _, reused := s.channel.Send(m.mono(), key, append(slices.Clone(last.Payload), 0))
 	_, _, unknown := s.channel.Send(m.mono(), "", nil, wire.ID{Height: last.id.Height})
 	switch {
 	case m.crashed:
 	case replayed != nil || id != last.id || !saved:
 		panic(fmt.Sprintf("key %s gave %v, and now gives %v, saved %v, %v", key, last.id, id, saved, replayed))
+	case !errors.Is(reused, engine.ErrKeyReused):
+		panic(fmt.Sprintf("key %s with another payload: %v", key, reused))
 	case !errors.Is(unknown, engine.ErrUnknownAnswer):
 		panic(fmt.Sprintf("an answer to a message that does not exist: %v", unknown))
 	}

@@ -177,7 +177,7 @@ func (m *member) send(send plan.Send) {
 	case m.crashed:
 		m.unacked = append(m.unacked, sending{Send: send, room: s.room})
 		return
-	case errors.Is(err, engine.ErrUnknownAnswer):
+	case errors.Is(err, engine.ErrUnknownAnswer), errors.Is(err, engine.ErrKeyReused):
 		panic(fmt.Sprintf("sending message %d of channel %d: %v", send.Seq, send.Channel, err))
 	case err != nil:
 		m.refused(send.Channel, send.Seq, err)
