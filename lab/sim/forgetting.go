@@ -42,13 +42,13 @@ func (m *member) noteRead(s *seat, seq plan.Seq, message *wire.Message) {
 }
 
 // watchStart follows a member that joins from now until it has begun, which is when it first shows
-// a floor, is synced or has something to read. It is not owed what its neighbours so far had by then.
+// a floor or is synced. It is not owed what its neighbours so far had by then.
 func (m *member) watchStart(s *seat) {
 	if s.lineage == nil || s.begun || m.node == nil || !m.run.plan.FromNow(s.index, m.index, m.run.schedule.History) {
 		return
 	}
 	s.met = slices.Compact(slices.Sorted(slices.Values(append(s.met, m.neighbours(s)...))))
-	if status := s.channel.Status(); len(s.met) == 0 || status.Floor == 0 && !status.Synced && s.channel.End() == s.channel.First() {
+	if status := s.channel.Status(); len(s.met) == 0 || status.Floor == 0 && !status.Synced {
 		return
 	}
 	s.begun = true

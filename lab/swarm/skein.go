@@ -79,11 +79,11 @@ func joinOptions(c Channel) []skein.JoinOption {
 	return options
 }
 
-// noteStart waits until a member from now shows a floor, is synced or has something to read.
+// noteStart waits until a member from now shows a floor or is synced.
 // It also ends when the node closes.
 func noteStart(p *Phone, index int, c *skein.Channel) {
 	for status := range c.Watch(context.Background()) {
-		if status.Floor > 0 || status.Synced || c.End() != c.Start() {
+		if status.Floor > 0 || status.Synced {
 			p.Note(record.Began, index, wire.ID{})
 			return
 		}
