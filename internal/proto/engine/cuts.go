@@ -64,7 +64,7 @@ func (c *Channel) tickCuts() {
 func (c *Channel) serveCut(to *mesh.Peer, ask frame.AskCut) {
 	now, met, upTo := c.now(), *c.meetings.At(to), c.store.First().Index+c.store.Skipped()
 	if ask.Kind == frame.CutAtMeeting {
-		if upTo = met.end.Index; (c.catchingUp() || c.choosingStart()) && now.Sub(met.at) < busyMeeting {
+		if upTo = met.end.Index; (c.catchingUp() || c.choosingStart() && len(c.peers()) > 1) && now.Sub(met.at) < busyMeeting {
 			return
 		}
 	}

@@ -20,8 +20,8 @@ import (
 // from now above it, or a first join, which starts at the oldest history that there is.
 
 const (
-	// headPatience is how long plain requests for a neighbour's head get before a search.
-	headPatience = 3 * time.Second
+	// searchAfter is how long plain requests get before a search, which may involve the whole channel.
+	searchAfter = 3 * time.Second
 	// missingAfter is the least time that an ID is searched for before it is missing: time for members that
 	// were briefly away to come back.
 	missingAfter = 25 * time.Second
@@ -51,6 +51,9 @@ type gap struct {
 type gaps struct {
 	list []*gap // ascending
 	due  mono.Time
+	// awaited is what parked bundles waited for at the last look, in ascending order. The next is at lookAt.
+	awaited []wire.ID
+	lookAt  mono.Time
 	// consent is the height under which the app's last call of GiveUp covers gaps that are found later.
 	consent uint64
 	// top is the log's greatest height, since toppedAt.
@@ -72,6 +75,37 @@ func (h *history) Stance(id wire.ID) frame.Stance {
 		}
 	}
 	return frame.Unaware
+}
+
+// watchGaps says that something is waited for, and may still be at the next look.
+func (c *Channel) watchGaps() {
+	if g := &c.gaps; g.lookAt == mono.Never {
+		g.lookAt, g.awaited = c.now().Add(searchAfter/2), nil
+	}
+}
+
+// lookForGaps searches for what has been waited for since the last look, unless a catch-up may yet bring it.
+func (c *Channel) lookForGaps() {
+	g, before := &c.gaps, c.gaps.awaited
+	g.lookAt, g.awaited = mono.Never, append(c.graph.Gaps(), c.store.Damaged()...)
+	if len(g.awaited) == 0 {
+		return
+	}
+	slices.SortFunc(g.awaited, wire.ID.Compare)
+	g.lookAt = c.now().Add(searchAfter / 2)
+	if len(g.list) > 0 && !slices.ContainsFunc(g.list, func(g *gap) bool { return !g.missing }) && slices.Equal(before, g.awaited) {
+		g.lookAt = c.now().Add(missingAfter / 4)
+	}
+	for _, id := range g.awaited[:min(len(g.awaited), maxGaps)] {
+		if _, found := slices.BinarySearchFunc(before, id, wire.ID.Compare); found && !c.gaining() {
+			c.unanswered(id)
+		}
+	}
+}
+
+// gaining reports whether a catch-up has delivered something lately.
+func (c *Channel) gaining() bool {
+	return c.catchingUp() && c.now().Sub(c.gaps.toppedAt) < searchAfter
 }
 
 // unanswered takes an ID that is waited for, and that no neighbour has answered for.
@@ -110,11 +144,7 @@ func (c *Channel) follow(e search.Effects) {
 // reviewGaps closes the gaps that have been filled, and acts on the searches that have ended.
 func (c *Channel) reviewGaps() {
 	g, now := &c.gaps, c.now()
-	if top := c.store.Top(); top != g.top {
-		g.top, g.toppedAt = top, now
-	}
-	// A catch-up that makes progress may yet bring what is lacking.
-	patient := !c.informed() || c.catchingUp() && now.Sub(g.toppedAt) < headPatience
+	patient := !c.informed() || c.gaining()
 	g.due = mono.Never
 	g.list = slices.DeleteFunc(g.list, c.closeIfFilled)
 	// Ancestors are lower. So giving up from the bottom delivers all that can be had, in order.

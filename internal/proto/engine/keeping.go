@@ -47,11 +47,11 @@ func (c *Channel) openKeeping() {
 	c.outbox = outbox.New(c.out(), c.log(), c.settings.Mark)
 	c.syncer = syncer.New(c.out(), c.log())
 	c.searcher = search.New(c.out(), c.log())
-	c.gaps.due, c.cuts.startAt = mono.Never, mono.Never
+	c.gaps, c.cuts = gaps{due: mono.Never, lookAt: mono.Never, toppedAt: mono.LongAgo, top: c.store.Top()}, cuts{startAt: mono.Never}
 }
 
 func (c *Channel) keepingDeadline() mono.Time {
-	return min(c.outbox.Deadline(), c.syncer.Deadline(), c.searcher.Deadline(), c.gaps.due, c.cuts.deadline())
+	return min(c.outbox.Deadline(), c.syncer.Deadline(), c.searcher.Deadline(), c.gaps.due, c.gaps.lookAt, c.cuts.deadline())
 }
 
 func (c *Channel) tickKeeping() {
@@ -68,6 +68,9 @@ func (c *Channel) tickKeeping() {
 	c.tickSync()
 	c.tickCuts()
 	c.follow(c.searcher.Tick(now, c.peers()))
+	if c.gaps.lookAt <= now {
+		c.lookForGaps()
+	}
 	if c.gaps.due <= now {
 		c.reviewGaps()
 	}
@@ -102,6 +105,9 @@ func (c *Channel) committedKeeping(count int) {
 	for _, b := range c.outbox.Saved(count) {
 		c.release(b)
 		c.emit(Event{Kind: Saved, ID: b.ID})
+	}
+	if top := c.store.Top(); top > c.gaps.top {
+		c.gaps.top, c.gaps.toppedAt = top, c.now()
 	}
 	c.settled()
 	if c.trims() {

@@ -136,6 +136,7 @@ func (c *Channel) keepOwn(b *wire.Bundle) {
 // needOpened has the gaps fetched that have opened, perhaps by an arrival.
 func (c *Channel) needOpened(a *fetch.Arrival) {
 	for _, gap := range c.graph.Opened {
+		c.watchGaps()
 		by := a
 		if a != nil && gap.Of != a.Bundle.ID {
 			by = nil

@@ -53,7 +53,7 @@ func (c *Channel) tickSync() {
 	for _, lack := range c.syncer.Tick(now, c.peers(), c.unreached()) {
 		c.heldBy(lack.From, lack.ID)
 		// No parked bundle waits for a head, so nothing else would find that everybody has trimmed it.
-		if now.Sub(lack.Since) >= headPatience && !c.choosingStart() && !c.catchingUp() {
+		if now.Sub(lack.Since) >= searchAfter && !c.choosingStart() && !c.gaining() {
 			c.unanswered(lack.ID)
 		}
 	}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -117,8 +118,7 @@ func (c *Channel) forgoes(b *wire.Bundle) bool {
 	if b.ID.Height >= c.store.Horizon() || !c.store.Old(b) {
 		return false
 	}
-	c.retryLaterIf(c.passOld(b))
-	c.planRecheck()
+	c.retryLaterIf(errors.Join(c.graph.Deliver(b), c.graph.Retry()))
 	return true
 }
 

@@ -63,6 +63,7 @@ func (c *Channel) keepUp() {
 		c.retryLaterIf(c.graph.Retry())
 	}
 	for _, id := range c.store.Damaged() {
+		c.watchGaps()
 		c.need(id)
 	}
 	c.parkOrphans()
