@@ -22,6 +22,7 @@ import (
 //
 //	key                      the seed of its signing key
 //	channels/ID.settings     one for each channel that it is in
+//	channels/ID.spare        the same again, written first
 //	channels/ID.neighbours   whom to dial at the next start
 //	channels/ID.leaving      the settings, renamed, until a channel that was left is deleted
 //	log/ID/                  the channel's store
@@ -31,6 +32,7 @@ const (
 	logsDir     = "log"
 
 	settingsExt   = ".settings"
+	spareExt      = ".spare"
 	neighboursExt = ".neighbours"
 	leavingExt    = ".leaving"
 )
@@ -137,26 +139,50 @@ func saveSettings(fsys disk.FS, settings Settings) error {
 	if err != nil {
 		return err
 	}
-	return store.WriteFile(fsys, channelFile(settings.Secret.Channel(), settingsExt), data)
+	for _, ext := range []string{spareExt, settingsExt} {
+		if err := store.WriteFile(fsys, channelFile(settings.Secret.Channel(), ext), data); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // storedChannels returns the channels that have settings, and deletes what a crash left of others.
 func storedChannels(fsys disk.FS) ([]wire.ChannelID, error) {
 	names, err := fsys.List(channelsDir)
 	var ids []wire.ChannelID
+	var last wire.ChannelID
+	// The names are sorted, so a channel's are together, and the mark of leaving comes before its settings.
 	for _, name := range names {
 		switch id, ok := channelOf(name); {
-		case ok && path.Ext(name) == leavingExt:
-			_ = finishLeaving(fsys, id) // the next start or Join tries again
-		case ok && path.Ext(name) == settingsExt:
-			ids = append(ids, id)
+		case !ok || id == last:
+		case path.Ext(name) == leavingExt:
+			_, last = finishLeaving(fsys, id), id // after a failure, the next start or Join tries again
+		case path.Ext(name) == settingsExt || path.Ext(name) == spareExt:
+			ids, last = append(ids, id), id
 		}
 	}
 	return ids, err
 }
 
+// loadSettings takes them from either file, and writes both anew if one is bad.
 func loadSettings(fsys disk.FS, id wire.ChannelID) (Settings, error) {
-	name := channelFile(id, settingsExt)
+	settings, err := readSettings(fsys, id, settingsExt)
+	spare, spareErr := readSettings(fsys, id, spareExt)
+	switch {
+	case err == nil && spareErr == nil:
+		return settings, nil
+	case err != nil && (spareErr != nil || errors.Is(err, store.ErrNewerFormat)):
+		return Settings{}, err
+	case err != nil:
+		settings = spare
+	}
+	_ = saveSettings(fsys, settings) // a full disk must not keep the channel shut
+	return settings, nil
+}
+
+func readSettings(fsys disk.FS, id wire.ChannelID, ext string) (Settings, error) {
+	name := channelFile(id, ext)
 	data, err := store.ReadFile(fsys, name)
 	if err != nil {
 		return Settings{}, err
@@ -185,7 +211,11 @@ func loadNeighbours(fsys disk.FS, id wire.ChannelID) []byte {
 }
 
 func beginLeaving(fsys disk.FS, id wire.ChannelID) error {
-	if err := fsys.Rename(channelFile(id, settingsExt), channelFile(id, leavingExt)); err != nil {
+	err := fsys.Rename(channelFile(id, settingsExt), channelFile(id, leavingExt))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fsys.Rename(channelFile(id, spareExt), channelFile(id, leavingExt))
+	}
+	if err != nil {
 		return err
 	}
 	return fsys.SyncDir(channelsDir)
@@ -203,10 +233,14 @@ func finishLeaving(fsys disk.FS, id wire.ChannelID) error {
 	if err := errors.Join(mark.Close(), store.Destroy(fsys, storeDir(id))); err != nil {
 		return err
 	}
-	for _, ext := range []string{neighboursExt, leavingExt} {
+	// The mark goes last, or a power loss could bring the channel back from its spare.
+	for _, ext := range []string{neighboursExt, spareExt, leavingExt} {
 		if err := fsys.Remove(channelFile(id, ext)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
+		if err := fsys.SyncDir(channelsDir); err != nil {
+			return err
+		}
 	}
-	return fsys.SyncDir(channelsDir)
+	return nil
 }

@@ -152,6 +152,7 @@ func TestBadFilesSetOneChannelAside(t *testing.T) {
 	} {
 		for _, leaves := range []bool{false, true} {
 			d := sound.Clone()
+			must(t, d.Remove(strings.Replace(settings, ".settings", ".spare", 1)))
 			c.harm(d)
 			h := newHermit(t, d)
 			if aside := h.SetAside(); len(aside) != 1 || aside[0].Channel != bad.Channel() || len(h.Channels()) != 1 || !h.Channels()[0].Holds(kept) {
@@ -167,6 +168,20 @@ func TestBadFilesSetOneChannelAside(t *testing.T) {
 			}
 			if aside := append(h.SetAside(), newHermit(t, d).SetAside()...); len(aside) > 0 {
 				t.Fatalf("%s: %v is still set aside", name, aside)
+			}
+		}
+	}
+}
+
+func TestSettingsSurviveTheLossOfEitherFile(t *testing.T) {
+	d, secret := memdisk.New(), wire.Secret{1}
+	want := newHermit(t, d).join(secret).Settings()
+	for _, ext := range []string{".settings", ".spare", ".settings"} {
+		name := "channels/" + secret.Channel().String() + ext
+		for _, harm := range []func(){func() { must(t, d.Remove(name)) }, func() { put(t, d, name, strings.NewReader("")) }} {
+			harm()
+			if all := newHermit(t, d).Channels(); len(all) != 1 || all[0].Settings().Mark != want.Mark {
+				t.Fatalf("without %s, it is in %d channels", name, len(all))
 			}
 		}
 	}
