@@ -134,13 +134,16 @@ const maxStanding = 1<<21 - 1
 
 // Order is all that one end of a link has to say about relaying. It holds until the next one.
 //
-//	serial[1] | ack[1] | flags[1] | stripes[2] | granted[2] | reach for whole bundles[1] | for stripes[1] | depth[1] | standing
+//	serial[1] | ack[1] | flags[1] | stripes[2] | granted[2] | withheld
+//	| reach for whole bundles[1] | reach for stripes[1] | depth[1] | standing
 type Order struct {
 	// Serial counts the changes that need an ack, and Ack is the latest Serial of the other end.
 	Serial, Ack uint8
 	Flags       OrderFlags
 	// Stripes is what the sender wants of each bundle, and Granted what it will send of what the receiver wants.
-	Stripes, Granted        piece.Set
+	Stripes, Granted piece.Set
+	// Withheld is how many stripes the sender would refuse if the receiver wanted all.
+	Withheld                int
 	WholeReach, StripeReach Reach
 	// Depth is the mean hop count at which the sender gets the stripe of its own colour.
 	Depth    Reach
@@ -151,7 +154,7 @@ type Order struct {
 func (o Order) Append(b []byte) []byte {
 	b = append(b, byte(KindOrder), o.Serial, o.Ack, byte(o.Flags))
 	b = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(b, uint16(o.Stripes)), uint16(o.Granted))
-	b = append(b, byte(o.WholeReach), byte(o.StripeReach), byte(o.Depth))
+	b = append(b, byte(o.Withheld), byte(o.WholeReach), byte(o.StripeReach), byte(o.Depth))
 	s := &o.Standing
 	for _, number := range [...]int{int(s.Uplink / 1000), int(s.Near.Milliseconds()), s.Slots, s.Load} {
 		b = binary.AppendUvarint(b, uint64(min(number, maxStanding)))
@@ -162,7 +165,8 @@ func (o Order) Append(b []byte) []byte {
 // ReadOrder reads the frame after its kind.
 func ReadOrder(r *wire.Reader) Order {
 	return Order{
-		r.Byte(), r.Byte(), OrderFlags(r.Byte()), readSet(r), readSet(r), Reach(r.Byte()), Reach(r.Byte()), Reach(r.Byte()),
+		r.Byte(), r.Byte(), OrderFlags(r.Byte()), readSet(r), readSet(r), r.Count(piece.Stripes),
+		Reach(r.Byte()), Reach(r.Byte()), Reach(r.Byte()),
 		Standing{1000 * float64(r.Count(maxStanding)), time.Duration(r.Count(maxStanding)) * time.Millisecond, r.Count(maxStanding), r.Count(maxStanding)},
 	}
 }

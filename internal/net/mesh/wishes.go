@@ -44,9 +44,6 @@ func (g *Group) SetUse(now mono.Time, p *Peer, use Use) {
 	if use == p.use {
 		return
 	}
-	if use == Useless {
-		g.search.dropped(now, p.Colour)
-	}
 	if p.use = use; use != Used {
 		p.offers = 0
 		g.wake(now)

@@ -31,7 +31,9 @@ func (b *Bucket) Spend(now mono.Time, limit Limit, amount int) {
 }
 
 // Reset leaves the bucket owing debt, whatever it held.
-func (b *Bucket) Reset(now mono.Time, limit Limit, debt float64) { b.used, b.at = limit.Burst+debt, now }
+func (b *Bucket) Reset(now mono.Time, limit Limit, debt float64) {
+	b.used, b.at = limit.Burst+debt, now
+}
 
 // Take spends amount if anything is left, and reports whether it did.
 func (b *Bucket) Take(now mono.Time, limit Limit, amount int) bool {

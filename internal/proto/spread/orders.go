@@ -15,11 +15,12 @@ import (
 type link struct {
 	told, heard frame.Order
 	toldAt      mono.Time
-	// shunnedAt is when the neighbour last refused an order, or failed to keep one.
+	// shunnedAt is when the neighbour last failed to send what it had granted.
 	shunnedAt mono.Time
 
-	// wanted, granted, wholeReach and fed are the last plan's, which the neighbour may not have been told yet.
+	// These are the last plan's, which the neighbour may not have been told yet.
 	wanted, granted piece.Set
+	withheld        uint8
 	wholeReach      frame.Reach
 	fed             bool
 	use             mesh.Use
@@ -33,6 +34,9 @@ type link struct {
 
 func (l *link) acked() bool { return l.heard.Ack == l.told.Serial }
 
+// offered returns how many stripes the neighbour would grant.
+func (l *link) offered() int { return piece.Stripes - l.heard.Withheld }
+
 // Order takes a neighbour's order.
 func (s *Spreader) Order(now mono.Time, from *mesh.Peer, order frame.Order) {
 	l := s.links.At(from)
@@ -40,7 +44,7 @@ func (s *Spreader) Order(now mono.Time, from *mesh.Peer, order frame.Order) {
 		return // overtaken
 	}
 	unacked := order.Flags&frame.OrderUnacked != 0
-	answers := order.Ack != l.heard.Ack && l.told.Stripes&^order.Granted != 0
+	answers := order.Withheld != l.heard.Withheld && (s.wishes.Short || piece.Stripes-order.Withheld < l.wanted.Len())
 	if l.heard, l.owed = order, l.owed || unacked; unacked || answers {
 		s.replan(now)
 	} else if s.role.ready {
@@ -64,10 +68,10 @@ func (s *Spreader) tell(now mono.Time, peer *mesh.Peer) {
 		if !s.due(now, l.toldAt.Add(resendAfter(peer, l.tries))) {
 			return
 		}
-	case order == *old && l.tries != 1 || !s.due(now, l.toldAt.Add(news)):
+	case !s.isNews(peer, old, &order) && l.tries != 1 || !s.due(now, l.toldAt.Add(news)):
 		return
 	default:
-		if terms.Linger = news / 4; order != *old {
+		if terms.Linger = news / 4; s.isNews(peer, old, &order) {
 			l.tries = 0
 		}
 	}
@@ -80,6 +84,17 @@ func (s *Spreader) tell(now mono.Time, peer *mesh.Peer) {
 		l.tries++
 	}
 	s.out.Send(now, peer, terms, order.Append(s.node.buffer()))
+}
+
+// isNews reports whether a neighbour would act on the difference between two orders.
+func (s *Spreader) isNews(peer *mesh.Peer, old, order *frame.Order) bool {
+	if order.Withheld != old.Withheld || order.WholeReach != old.WholeReach || order.StripeReach != old.StripeReach {
+		return true
+	}
+	if peer.Colour == s.group.Colour() || peer.Symmetric || peer.Demand() == mesh.Carrier {
+		return order.Standing != old.Standing
+	}
+	return weight(order.Standing) != weight(old.Standing) || max(order.Depth, old.Depth)-min(order.Depth, old.Depth) > perHop
 }
 
 // resendAfter backs off from the fourth try, by when the neighbour is more likely dead than unlucky.
@@ -97,7 +112,10 @@ func (s *Spreader) due(now, at mono.Time) bool {
 
 // orderFor returns what peer should know, with the serial that it was last told.
 func (s *Spreader) orderFor(peer *mesh.Peer, l *link) frame.Order {
-	order := frame.Order{Serial: l.told.Serial, Ack: l.heard.Serial, Stripes: l.wanted, Granted: l.granted, WholeReach: l.wholeReach}
+	order := frame.Order{
+		Serial: l.told.Serial, Ack: l.heard.Serial, Stripes: l.wanted, Granted: l.granted,
+		Withheld: int(l.withheld), WholeReach: l.wholeReach,
+	}
 	if l.wholeReach == 0 {
 		order.WholeReach = s.gossip.reach.told
 	}

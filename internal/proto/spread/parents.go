@@ -34,7 +34,7 @@ const (
 	early     rank = iota // a relay of the stripe's colour
 	late                  // any other relay
 	reluctant             // a member that would rather not relay
-	shunned               // one that has refused or failed, and is not counted on
+	shunned               // one that has failed, and is not counted on
 	none
 )
 
@@ -45,27 +45,20 @@ func (a source) compare(b source) int {
 // chooseParents sets what is wanted of each neighbour.
 func (s *Spreader) chooseParents(now mono.Time) {
 	peers := s.group.Peers()
-	var sources [piece.Stripes]source
-	count := 0
-	if s.role.ready {
-		count = s.chooseSources(now, &sources)
-	}
 	for _, peer := range peers {
 		l := s.links.At(peer)
-		l.wanted, l.use = 0, mesh.Unused
-		if now.Sub(l.shunnedAt) < shunFor {
+		if l.missed >= silentBundles {
+			l.shunnedAt = now
+		}
+		if l.wanted, l.use = 0, mesh.Unused; now.Sub(l.shunnedAt) < shunFor || l.offered() == 0 {
 			l.use = mesh.Useless
 		}
 	}
-	supplied := 0
-	for _, source := range sources[:count] {
-		l := s.links.At(source.peer)
-		if l.wanted = l.wanted.With(source.stripe); source.rank < shunned {
-			supplied++
-		}
-		if l.use == mesh.Unused && source.rank < reluctant {
-			l.use = mesh.Used
-		}
+	lacking, supplied := 0, 0
+	if s.role.ready {
+		wanted := s.stripesWanted(now)
+		supplied = s.order(now, wanted)
+		lacking = wanted - supplied
 	}
 	// Whoever gets a few stripes of each bundle knows of it, and can ask for the rest.
 	for _, peer := range peers {
@@ -74,56 +67,63 @@ func (s *Spreader) chooseParents(now mono.Time) {
 			l.missed = 0
 		}
 	}
-	s.wishes.Short = s.role.ready && s.short()
+	s.wishes.Short = s.role.ready && (lacking > 1 || s.fragile())
 }
 
-// chooseSources fills in the sources to order from, and returns how many they are.
-func (s *Spreader) chooseSources(now mono.Time, sources *[piece.Stripes]source) int {
+// order places orders until so many stripes can be counted on, and returns how many can.
+func (s *Spreader) order(now mono.Time, wanted int) int {
+	covered := s.stream.gifts()
+	if s.role.relays {
+		covered = covered.With(s.group.Colour())
+	}
+	var sources [piece.Stripes]source
+	var before piece.Set
 	for stripe := range sources {
-		sources[stripe] = source{stripe: stripe, rank: none}
+		sources[stripe].rank = none
 	}
 	for _, peer := range s.group.Peers() {
 		l := s.links.At(peer)
-		if l.missed >= silentBundles || l.acked() && l.told.Stripes&^l.heard.Granted != 0 && now.Sub(l.shunnedAt) >= shunFor {
-			l.shunnedAt = now
-		}
-		if own := s.sourceAt(now, peer, peer.Colour); own.rank == early && own.compare(sources[peer.Colour]) < 0 {
-			sources[peer.Colour] = own
+		before |= l.told.Stripes
+		if src := s.sourceAt(now, peer, peer.Colour); src.rank == early && l.offered() > 0 && !covered.Has(src.stripe) && src.compare(sources[src.stripe]) < 0 {
+			sources[src.stripe] = src
 		}
 	}
-	gifts := s.stream.gifts()
-	if s.role.relays {
-		gifts = gifts.With(s.group.Colour())
-	}
-	wanted, found := max(0, s.stripesWanted(now)-gifts.Len()), 0
-	for stripe := range sources {
-		if gifts.Has(stripe) {
-			sources[stripe].rank = none
-		} else if sources[stripe].rank == early {
-			found++
-		}
-	}
-	for stripe := range sources {
-		if found < wanted && sources[stripe].rank == none && !gifts.Has(stripe) {
-			sources[stripe] = s.standIn(now, stripe)
+	place := func(src source) {
+		l := s.links.At(src.peer)
+		if l.wanted, covered = l.wanted.With(src.stripe), covered.With(src.stripe); src.rank < reluctant {
+			l.use = mesh.Used
 		}
 	}
 	slices.SortStableFunc(sources[:], source.compare)
-	if count := slices.IndexFunc(sources[:wanted], func(a source) bool { return a.rank == none }); count >= 0 {
-		return count
+	for _, src := range sources {
+		if src.rank == early && covered.Len() < wanted {
+			place(src)
+		}
 	}
-	return wanted
+	doubtful := 0
+	for _, among := range [...]piece.Set{before, ^before} {
+		for stripe := range piece.Stripes {
+			if covered.Len() >= wanted || covered.Has(stripe) || !among.Has(stripe) {
+				continue
+			}
+			if src := s.standIn(now, stripe, true); src.rank < none {
+				if place(src); src.rank == shunned {
+					doubtful++
+				}
+			}
+		}
+	}
+	return covered.Len() - doubtful
 }
 
 // sourceAt rates one neighbour for one stripe.
 func (s *Spreader) sourceAt(now mono.Time, peer *mesh.Peer, stripe int) source {
 	l := s.links.At(peer)
 	src := source{peer, stripe, late, peer.RTT() / 2}
-	kept := l.told.Stripes.Has(stripe) && (l.heard.Granted.Has(stripe) || !l.acked()) && l.missed < silentBundles
 	switch {
-	case peer.Relayed:
-		src.rank = none // an introducer must not carry streams
-	case peer.Doubted || !kept && now.Sub(l.shunnedAt) < shunFor:
+	case peer.Relayed: // an introducer must not carry streams
+		src.rank = none
+	case peer.Doubted || now.Sub(l.shunnedAt) < shunFor:
 		src.rank = shunned
 	case !peer.Relays:
 		src.rank = reluctant
@@ -132,7 +132,7 @@ func (s *Spreader) sourceAt(now mono.Time, peer *mesh.Peer, stripe int) source {
 		src.delay += time.Duration(l.heard.Depth) * s.hop() / perHop
 	}
 	if l.told.Stripes.Has(stripe) {
-		src.delay -= s.hop() / 2 // a change costs packets, and leaves a gap
+		src.delay -= s.hop() // a change costs packets, and leaves a gap
 	}
 	return src
 }
@@ -142,10 +142,15 @@ func (s *Spreader) hop() time.Duration { return s.standing.Near / 2 }
 
 // standIn returns the source for a stripe that no relay of its colour offers. In a small channel, where
 // colours are missing, all members and the publisher pick the same, so that it has the stripe early too.
-func (s *Spreader) standIn(now mono.Time, stripe int) source {
+// ToOrder leaves out those that have no more to give this member.
+func (s *Spreader) standIn(now mono.Time, stripe int, toOrder bool) source {
 	best, least := source{stripe: stripe, rank: none}, 0.0
 	for _, peer := range s.group.Peers() {
-		src, lot := s.sourceAt(now, peer, stripe), lot(&peer.Key, stripe, s.links.At(peer).heard.Standing)
+		l := s.links.At(peer)
+		if toOrder && l.wanted.Len() >= l.offered() {
+			continue
+		}
+		src, lot := s.sourceAt(now, peer, stripe), lot(&peer.Key, stripe, l.heard.Standing)
 		if src.rank < best.rank || src.rank == best.rank && lot < least {
 			best, least = src, lot
 		}
@@ -156,24 +161,20 @@ func (s *Spreader) standIn(now mono.Time, stripe int) source {
 // lot is a weighted rendezvous hash: a member draws the least for a share of the stripes that follows its slots.
 func lot(key *wire.Key, stripe int, standing frame.Standing) float64 {
 	hi, lo := bits.Mul64(binary.BigEndian.Uint64(key[:])^uint64(stripe)*0x9e3779b97f4a7c15, 0xd1342543de82ef95)
-	weight := uint64(1) << bits.Len(uint(max(standing.Slots, 1))) // coarse, so that news seldom moves a stripe
-	return -math.Log((float64((hi^lo)>>11)+1)/(1<<53)) / float64(weight)
+	return -math.Log((float64((hi^lo)>>11)+1)/(1<<53)) / float64(weight(standing))
 }
 
-// short reports whether the member needs more parents: those that it has, less the greatest, cannot be
-// trusted to supply a bundle at the peak rate.
-func (s *Spreader) short() bool {
+// weight is coarse, so that news seldom moves a stripe.
+func weight(standing frame.Standing) int { return 1 << bits.Len(uint(max(standing.Slots, 1))) }
+
+// fragile reports whether the member's parents, less the greatest, cannot be trusted to supply a bundle at the peak rate.
+func (s *Spreader) fragile() bool {
 	total, greatest := 0, 0
 	for _, peer := range s.group.Peers() {
-		l := s.links.At(peer)
-		if !peer.Relays || peer.Relayed {
-			continue
+		if l := s.links.At(peer); peer.Relays && !peer.Relayed && l.use != mesh.Useless {
+			share := min(l.offered(), max(1, l.heard.Granted.Len()+l.heard.Standing.Slots-l.heard.Standing.Load))
+			total, greatest = total+share, max(greatest, share)
 		}
-		share := l.heard.Granted.Len()
-		if l.use != mesh.Useless {
-			share = max(1, min(piece.Stripes, share+l.heard.Standing.Slots-l.heard.Standing.Load))
-		}
-		total, greatest = total+share, max(greatest, share)
 	}
 	return total-greatest < piece.Needed+2
 }
@@ -193,7 +194,7 @@ func (s *Spreader) stripesWanted(now mono.Time) int {
 		}
 		// The loss is a noisy estimate, so the present count has the benefit of the doubt.
 		if count <= s.stream.wanted {
-			saved *= 1.3
+			saved *= 1.5
 		}
 		if saved*askCost > rate {
 			s.stream.wanted = count

@@ -49,10 +49,10 @@ func (s *Spreader) chooseRole(now mono.Time) {
 	if !r.metered && !s.group.Symmetric() {
 		s.out.Probe(now, max(surge*pace.Allowance, s.scarceDemand()))
 	}
-	s.measure(uplink)
+	s.measure(now, uplink)
 	if s.surplus() == r.retired {
 		r.since = now
-	} else if s.due(now, r.since.Add(news)) {
+	} else if r.retired && s.wishes.Short && s.Streaming(now) || s.due(now, r.since.Add(news)) {
 		r.retired, r.since = !r.retired, now
 	}
 	r.relays = !r.retired && !r.metered && !s.setting.Reserved && !s.group.Symmetric()
@@ -73,18 +73,23 @@ func (s *Spreader) scarceDemand() float64 {
 }
 
 // measure updates the standing, but only by changes that are worth telling.
-func (s *Spreader) measure(uplink pace.Uplink) {
+func (s *Spreader) measure(now mono.Time, uplink pace.Uplink) {
 	rtts := make([]time.Duration, 0, 64)
 	for _, peer := range s.group.Peers() {
 		if peer.Relays && !peer.Relayed && len(rtts) < cap(rtts) {
-			rtts = append(rtts, peer.RTT())
+			rtts = append(rtts, peer.MinRTT())
 		}
 	}
 	if slices.Sort(rtts); len(rtts) > 0 {
 		follow(&s.standing.Near, rtts[len(rtts)/2].Truncate(time.Millisecond), 16)
 	}
 	follow(&s.standing.Uplink, float64(int(uplink.Proven/1000)*1000), 8)
-	s.standing.Slots = plannedSlots(s.standing.Uplink)
+	follow(&s.standing.Slots, s.easy(now, plannedSlots(s.standing.Uplink)), 8)
+}
+
+// easy cuts planned slots down to those that a stream far above the peak rate leaves.
+func (s *Spreader) easy(now mono.Time, slots int) int {
+	return min(slots, int(usable*comfortable*s.standing.Uplink/max(s.stream.slotRate(now), peakSlot)))
 }
 
 // follow sets told to value if they differ by over one part in so many.
@@ -116,13 +121,13 @@ func (s *Spreader) surplus() bool {
 		if load += theirs.Load; !peer.Relays || l.use == mesh.Useless {
 			continue
 		}
-		served = served || theirs.Load <= theirs.Slots
+		served = served || comfortable*float64(theirs.Load) <= float64(theirs.Slots)
 		if cmp.Or(cmp.Compare(lag(theirs), lag(s.standing)), slices.Compare(peer.Key[:], s.node.Key[32:])) < 0 {
 			better += theirs.Slots
 		}
 	}
 	if s.role.retired {
-		return served
+		return served && !s.wishes.Short
 	}
 	return s.standing.Uplink > 0 && !s.wishes.Short && better > 0 && comfortable*float64(better) >= float64(load)
 }
@@ -195,6 +200,10 @@ func (s *Spreader) share(symmetric bool, slots int) (granted int) {
 	for ; each < piece.Stripes && atLeast[each] <= left; each++ {
 		left -= atLeast[each]
 	}
+	level := 0 // a share that all could have
+	for room := slots; level < piece.Stripes && atLeast[level] > 0 && atLeast[level] < room; level++ {
+		room -= atLeast[level]
+	}
 	// What is left of a round goes to those that have it already, and then to the oldest links.
 	for _, incumbents := range [...]bool{true, false} {
 		for _, peer := range s.group.Peers() {
@@ -208,6 +217,16 @@ func (s *Spreader) share(symmetric bool, slots int) (granted int) {
 			}
 			l.granted = some(l.heard.Stripes, count, piece.Set(0).With(s.group.Colour()), l.told.Granted)
 			granted += l.granted.Len()
+		}
+	}
+	// A child may claim what nobody has, or else as much as the others have.
+	for _, peer := range s.group.Peers() {
+		if l := s.links.At(peer); peer.Symmetric == symmetric {
+			offered := l.granted.Len() + (1<<bits.Len(uint(max(0, slots-granted))))/2
+			if granted >= slots {
+				offered = max(offered, level)
+			}
+			l.withheld = uint8(max(0, piece.Stripes-offered))
 		}
 	}
 	return granted

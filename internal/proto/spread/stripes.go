@@ -102,7 +102,7 @@ func (s *Spreader) count(now mono.Time, shape piece.Shape) {
 	for stripe := range st.gifted {
 		st.gifted[stripe] <<= 1
 	}
-	s.wake(s.plannedAt.Add(streamMemory / 2))
+	s.wake(max(now, s.plannedAt.Add(streamMemory/2)))
 }
 
 // Piece notes a piece that came without a signature.
@@ -270,8 +270,8 @@ func (s *Spreader) seed(now mono.Time, b *wire.Bundle) {
 				f := frame.Stripe{Publisher: wire.KeyOf(s.node.Key), Piece: p}
 				f.Signature = wire.Signature(ed25519.Sign(s.node.Key, f.AppendSigned(s.node.buffer(), s.channel)))
 				pieces[index] = f.Append(nil)
-				s.stream.seeded.Add(now, streamMemory, float64(len(pieces[index])+mesh.PacketOverhead))
 			}
+			s.stream.seeded.Add(now, streamMemory, float64(len(pieces[index])+mesh.PacketOverhead))
 			s.sendPiece(now, to[round%len(to)], class, pieces[index], p)
 		}
 	}
@@ -297,7 +297,7 @@ func (s *Spreader) takers(now mono.Time) (takers [piece.Stripes][]*mesh.Peer) {
 		if len(takers[stripe]) > 0 {
 			continue
 		}
-		if standIn := s.standIn(now, stripe); standIn.rank < none {
+		if standIn := s.standIn(now, stripe, false); standIn.rank < none {
 			takers[stripe] = append(takers[stripe], standIn.peer)
 		}
 	}
