@@ -44,13 +44,20 @@ type shape struct {
 }
 
 const (
-	// hardRoom is the links at which everybody is turned away, with a margin for handshakes under way.
-	hardRoom = MaxPeers - 2
-	// scarceRoom is for members that have few others to go to. The rest is for carriers and for healing.
-	scarceRoom = hardRoom - 4
+	// baseLinks is the most links of a member with no slots.
+	baseLinks = 64
 	// hostRoom is for members behind an ordinary NAT, at one whose room others need more.
 	hostRoom = 28
 )
+
+// most returns how many links the group may have up.
+func (g *Group) most() int { return min(baseLinks+g.wishes.Slots, MaxPeers) }
+
+// hardRoom returns the links at which everybody is turned away, with a margin for handshakes under way.
+func (g *Group) hardRoom() int { return g.most() - 2 }
+
+// scarceRoom is for members that have few others to go to. The rest is for carriers and for healing.
+func (g *Group) scarceRoom() int { return g.hardRoom() - 4 }
 
 func (g *Group) shapeFor(d Demand) shape {
 	n := g.node
@@ -60,7 +67,7 @@ func (g *Group) shapeFor(d Demand) shape {
 		Leaf:    {links: 8, siblings: 1, perColour: 1, room: 28},
 		Ready:   {links: 8, siblings: 12, perColour: 1, room: 42},
 		Busy:    {links: 8, siblings: 12, perColour: 1, room: 42},
-		Carrier: {links: 8, siblings: 3, perColour: 3, room: hardRoom},
+		Carrier: {links: 8, siblings: 3, perColour: 3, room: baseLinks - 2},
 	}[d]
 	if d == Idle && n.self.reach != link.Public {
 		s.links = 3 // each costs a keep-alive, 9 bit/s
@@ -160,13 +167,13 @@ func (g *Group) roomFor(theirs link.State) int {
 	case g.node.metered:
 		return g.shapeFor(g.demand).room
 	case demand == Carrier:
-		return hardRoom
+		return g.hardRoom()
 	case g.node.self.reach == link.Public && (theirs.Reach == link.Symmetric || theirs.Reach == link.Hidden && demand == Idle) || g.rare():
-		room = scarceRoom
+		return g.scarceRoom()
 	case theirs.Reach == link.Hidden && g.hostsSymmetric():
-		return min(hostRoom, room)
+		return min(hostRoom, room) + max(0, g.wishes.Scarce)/2
 	}
-	return min(room+g.wishes.Slots, hardRoom-4)
+	return min(room+g.wishes.Slots, g.scarceRoom())
 }
 
 // hostsSymmetric reports whether members that can link only to public ones lean on this one.
@@ -196,6 +203,6 @@ func (g *Group) admits(id link.MemberID, theirs *link.Greeting) bool {
 	case g.node.metered:
 		return load < g.roomFor(theirs.State)+4
 	default:
-		return len(g.peers) < hardRoom
+		return len(g.peers) < g.hardRoom()
 	}
 }

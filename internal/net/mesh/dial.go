@@ -20,8 +20,7 @@ const (
 	// openingLife is how long a handshake may take. It allows for round trips of seconds.
 	openingLife = 4 * time.Second
 	// maxDialling and maxAnswered bound the handshakes under way in a group.
-	maxDialling = MaxPeers
-	maxAnswered = MaxPeers
+	maxDialling, maxAnswered = baseLinks, baseLinks
 )
 
 // handshakeLimit is the handshakes that others can cause in a group, even with replays: about 4% of a core.
@@ -68,7 +67,7 @@ func (g *Group) dial(now mono.Time, c link.Contact, why intent) {
 		g.wake(now)
 		return
 	}
-	if g.countPending(dialling) >= maxDialling || len(g.peers) == MaxPeers && why.resumes == nil {
+	if g.countPending(dialling) >= maxDialling || len(g.peers) >= g.most() && why.resumes == nil {
 		return
 	}
 	p := g.newPeer(now, dialling, to, c.ID)

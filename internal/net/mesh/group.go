@@ -37,7 +37,7 @@ type Group struct {
 	wishes  Wishes
 
 	peers   []*Peer // up, oldest first
-	slots   uint64  // the slots in use
+	bySlot  []*Peer // nil where a slot is free
 	pending []*Peer // dialling or answered
 
 	search     search

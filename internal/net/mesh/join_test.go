@@ -91,7 +91,7 @@ func TestAnAnchorLostDuringARefreshIsReplaced(t *testing.T) {
 func TestMoreJoinThroughOneMemberThanItCanHold(t *testing.T) {
 	eachSeed(t, 0, func(_ *testing.T, w *world) {
 		members := w.crowd(1, 0, 0)
-		for range 3 * MaxPeers {
+		for range 3 * baseLinks {
 			members = append(members, w.phone(link.Public).join(0, members[0].host))
 		}
 		w.within(20*time.Second, "one graph", connected(members))

@@ -178,7 +178,7 @@ func (g *Group) retry(now mono.Time, e *lostEntry, rounds int) {
 func (g *Group) Remembered() (state []byte, changed bool) {
 	var contacts []link.Contact
 	for _, p := range g.peers {
-		if !p.Relayed {
+		if !p.Relayed && len(contacts) < baseLinks {
 			contacts = append(contacts, p.contact())
 		}
 	}
@@ -199,7 +199,7 @@ func (g *Group) Remembered() (state []byte, changed bool) {
 func (g *Group) recall(now mono.Time, state []byte) {
 	r := wire.NewReader(state)
 	version := r.Byte()
-	own, contacts := link.ReadContacts(&r, 1), link.ReadContacts(&r, MaxPeers)
+	own, contacts := link.ReadContacts(&r, 1), link.ReadContacts(&r, baseLinks)
 	if r.Err() != nil || version != rememberedVersion {
 		return
 	}

@@ -23,8 +23,8 @@ const (
 	MaxLetter = link.MaxLetter
 	// Colours is how many colours the members of a channel are divided into.
 	Colours = 16
-	// MaxPeers is the most links that a Group has up at once.
-	MaxPeers = 64
+	// MaxPeers is the most links that a Group has up at once. Only a server comes near it.
+	MaxPeers = 4096
 )
 
 // Output takes the packets that a Node sends. The data is valid only during the call.

@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"math/bits"
 	"slices"
 
 	"kestrel.example/skein/internal/net/link"
@@ -23,18 +22,21 @@ func (g *Group) establish(now mono.Time, p *Peer) {
 	if p.phase == closed { // the handler left or slept
 		return
 	}
-	if len(g.peers) == MaxPeers {
+	if len(g.peers) >= g.most() && old == nil {
 		g.control(now, p, controlBye, byeForget)
 		g.abandon(p)
 		return
 	}
 	o := p.opening
 	g.settle(now, p)
-	p.phase, p.opening, p.keepUntil, p.Slot = up, nil, now.Add(patientPrune), bits.TrailingZeros64(^g.slots)
+	p.phase, p.opening, p.keepUntil, p.Slot = up, nil, now.Add(patientPrune), slices.Index(g.bySlot, nil)
 	if o.purpose == link.Fill {
 		p.keepUntil = now.Add(promptPrune)
 	}
-	g.slots |= 1 << p.Slot
+	if p.Slot < 0 {
+		p.Slot, g.bySlot = len(g.bySlot), append(g.bySlot, nil)
+	}
+	g.bySlot[p.Slot] = p
 	g.peers = append(g.peers, p)
 	if o.invited {
 		g.sponsor = p.id
@@ -73,7 +75,7 @@ func (g *Group) drop(now mono.Time, p *Peer) {
 	delete(g.node.links, p.local)
 	g.node.self.sentTo(p.Addr)
 	g.peers = without(g.peers, p)
-	g.slots &^= 1 << p.Slot
+	g.bySlot[p.Slot] = nil
 	g.search.dropped(now, p.Colour)
 	g.changed = true
 	g.wake(now)
@@ -119,7 +121,7 @@ func (g *Group) pick(match func(*Peer) bool) *Peer {
 	if p := g.peers[g.node.rng.IntN(len(g.peers))]; match(p) {
 		return p // most picks end here, without touching every link
 	}
-	matches := make([]*Peer, 0, MaxPeers)
+	matches := make([]*Peer, 0, baseLinks)
 	for _, p := range g.peers {
 		if match(p) {
 			matches = append(matches, p)

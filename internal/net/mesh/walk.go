@@ -56,8 +56,15 @@ type walk struct {
 	splice       bool
 	passed, seen int
 	// path holds, for each member on the way, the slot of the link that the walk came in on.
-	path []byte
+	path path
 }
+
+// path is a list of slots, two bytes each.
+type path []byte
+
+func readPath(r *wire.Reader) path { return r.Bytes(min(r.Len()&^1, 2*maxHops)) }
+
+func (p path) hops() int { return len(p) / 2 }
 
 func (w *walk) encode() []byte {
 	b := binary.BigEndian.AppendUint32(append(make([]byte, 0, 64), controlSeek), w.nonce)
@@ -74,7 +81,7 @@ func readWalk(r *wire.Reader) (w walk) {
 	w.demand, w.passed, w.seen = Demand(r.Count(int(Carrier))), r.Count(maxHops), r.Count(maxSeen)
 	flags := r.Byte()
 	w.want, w.splice = want(flags>>1), flags&1 != 0
-	w.path = r.Bytes(min(r.Len(), maxHops))
+	w.path = readPath(r)
 	return w
 }
 
@@ -97,7 +104,7 @@ func (w *walk) fits(c link.Contact, d Demand) bool {
 		return false
 	}
 	if w.colours.has(anyColour) {
-		return w.want != freeSlots || d.relays()
+		return w.want != freeSlots || d != Leaf
 	}
 	return w.colours.has(colourOf(c.ID)) && d.relays()
 }
@@ -149,7 +156,7 @@ func (g *Group) anyStep(w *walk, from *Peer) *Peer {
 
 // fittingStep picks a link to a member that the walk fits, or nil.
 func (g *Group) fittingStep(w *walk, from *Peer) *Peer {
-	if !w.mixed(len(w.path)+1) || len(w.path) == maxHops {
+	if !w.mixed(w.path.hops()+1) || w.path.hops() == maxHops {
 		return nil
 	}
 	return g.pick(func(p *Peer) bool { return w.fits(p.contact(), p.demand) && !p.Relayed && w.mayStep(p, from) })
@@ -157,15 +164,15 @@ func (g *Group) fittingStep(w *walk, from *Peer) *Peer {
 
 func (g *Group) receiveSeek(now mono.Time, from *Peer, r *wire.Reader) {
 	trunk := readWalk(r)
-	if r.Err() != nil || len(trunk.path) >= maxHops || from.repeated(trunk.nonce+uint32(trunk.colours)<<4, len(trunk.path)) {
+	if r.Err() != nil || trunk.path.hops() >= maxHops || from.repeated(trunk.nonce+uint32(trunk.colours)<<4, trunk.path.hops()) {
 		return
 	}
 	if !from.walks.Take(now, walkLimit, 1) {
 		return
 	}
-	trunk.path = append(trunk.path, byte(from.Slot))
+	trunk.path = binary.BigEndian.AppendUint16(trunk.path, uint16(from.Slot))
 	if trunk.splice {
-		if !g.knows(trunk.origin.ID) && !g.holdsTogether(from) && len(g.peers) < hardRoom {
+		if !g.knows(trunk.origin.ID) && !g.holdsTogether(from) && len(g.peers) < g.hardRoom() {
 			g.accept(now, &trunk, from)
 			g.replace(now, from)
 		}
@@ -182,7 +189,7 @@ func (g *Group) receiveSeek(now mono.Time, from *Peer, r *wire.Reader) {
 			trunk.colours &^= 1 << colour
 		}
 	}
-	if trunk.mixed(len(trunk.path) + 1) {
+	if trunk.mixed(trunk.path.hops() + 1) {
 		for _, p := range g.peers {
 			if trunk.reaches(p.reach) {
 				trunk.seen++
@@ -192,7 +199,7 @@ func (g *Group) receiveSeek(now mono.Time, from *Peer, r *wire.Reader) {
 	if next == nil && !trunk.began(from.contact()) {
 		next = from // a dead end
 	}
-	if next != nil && trunk.colours != 0 && len(trunk.path) < maxHops && trunk.seen <= maxSeen {
+	if next != nil && trunk.colours != 0 && trunk.path.hops() < maxHops && trunk.seen <= maxSeen {
 		g.step(now, next, trunk.encode())
 	}
 }
@@ -201,7 +208,7 @@ func (g *Group) receiveSeek(now mono.Time, from *Peer, r *wire.Reader) {
 // if it can do neither.
 func (g *Group) advance(now mono.Time, w *walk, from *Peer, deadEnd bool) bool {
 	next := g.fittingStep(w, from)
-	if w.fits(g.contact(), g.demand) && (deadEnd || w.mixed(len(w.path)) || g.sharesAddress(w)) {
+	if w.fits(g.contact(), g.demand) && (deadEnd || w.mixed(w.path.hops()) || g.sharesAddress(w)) {
 		if g.splices(now, w, from) {
 			return true
 		}
@@ -226,7 +233,7 @@ func (g *Group) advance(now mono.Time, w *walk, from *Peer, deadEnd bool) bool {
 func (g *Group) splices(now mono.Time, w *walk, from *Peer) bool {
 	s, c := g.shapeFor(g.demand), g.count(now)
 	if !w.forSibling() || s.siblings == 0 || g.shortfall(s, &c, g.Colour()) > 0 ||
-		g.knows(w.origin.ID) || len(g.peers) >= min(scarceRoom+g.wishes.Slots, hardRoom-4) {
+		g.knows(w.origin.ID) || len(g.peers) >= g.scarceRoom() {
 		return false
 	}
 	other := g.pick(func(p *Peer) bool {
@@ -258,7 +265,7 @@ func (g *Group) takes(now mono.Time, w *walk, alternative bool) bool {
 	c := g.count(now)
 	links, room := c.colours[anyColour], g.roomFor(link.State{Demand: uint8(w.demand), Reach: w.origin.Reach})
 	if w.forSibling() && !g.node.metered {
-		room = max(room, scarceRoom) // siblings matter more than an even load
+		room = max(room, g.scarceRoom()) // siblings matter more than an even load
 	}
 	if links >= room {
 		return false
@@ -274,7 +281,7 @@ func (g *Group) takes(now mono.Time, w *walk, alternative bool) bool {
 		switch {
 		case free > 0:
 			return !alternative || mutual || w.passed >= patience || g.node.rng.IntN(max(slots, free)) < free
-		case g.wishes.Full || slots > 0 && (w.want == freeSlots || w.origin.Reach == link.Symmetric):
+		case g.wishes.Full || g.demand == Carrier || slots > 0 && (w.want == freeSlots || w.origin.Reach == link.Symmetric):
 			return false
 		case slots > 0:
 			return !alternative || w.passed >= 2*patience || mutual
@@ -299,20 +306,20 @@ func (g *Group) accept(now mono.Time, w *walk, from *Peer) {
 }
 
 // stepBack sends what a walk found one step along its path towards the origin.
-func (g *Group) stepBack(now mono.Time, nonce uint32, found link.Contact, path []byte) {
-	rest, slot := path[:len(path)-1], int(path[len(path)-1])
-	if p := g.find(func(p *Peer) bool { return p.Slot == slot }); p != nil {
+func (g *Group) stepBack(now mono.Time, nonce uint32, found link.Contact, path path) {
+	rest, slot := path[:len(path)-2], int(binary.BigEndian.Uint16(path[len(path)-2:]))
+	if slot < len(g.bySlot) && g.bySlot[slot] != nil {
 		b := binary.BigEndian.AppendUint32(append(make([]byte, 0, 64), controlFound), nonce)
-		g.step(now, p, append(link.AppendContact(b, found), rest...))
+		g.step(now, g.bySlot[slot], append(link.AppendContact(b, found), rest...))
 	}
 }
 
 func (g *Group) receiveFound(now mono.Time, from *Peer, r *wire.Reader) {
 	nonce, found := readNonce(r), link.ReadContact(r)
-	path := r.Bytes(min(r.Len(), maxHops))
+	path := readPath(r)
 	switch {
-	case r.Err() != nil || from.repeated(^nonce, len(path)) || !from.walks.Take(now, walkLimit, 1):
-	case len(path) > 0:
+	case r.Err() != nil || from.repeated(^nonce, path.hops()) || !from.walks.Take(now, walkLimit, 1):
+	case path.hops() > 0:
 		g.stepBack(now, nonce, found, path)
 	case found.ID != g.id && !g.knows(found.ID) && g.ration(now):
 		from.walks.Spend(now, walkLimit, dialCost)

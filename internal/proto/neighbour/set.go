@@ -109,7 +109,7 @@ func (s *Set) Tops(buffer []uint64) []uint64 {
 
 // UsualTop returns the greatest height that at least half of the neighbours have said they have, or 0.
 func (s *Set) UsualTop() uint64 {
-	tops := s.Tops(make([]uint64, 0, mesh.MaxPeers))
+	tops := s.Tops(make([]uint64, 0, 64))
 	if len(tops) == 0 {
 		return 0
 	}

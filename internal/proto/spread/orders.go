@@ -34,6 +34,9 @@ type link struct {
 
 func (l *link) acked() bool { return l.heard.Ack == l.told.Serial }
 
+// willing reports whether the neighbour means to supply stripes. One in the crew does so if it is a server.
+func (l *link) willing(peer *mesh.Peer) bool { return peer.Relays || l.heard.Standing.Slots > 0 }
+
 // offered returns how many stripes the neighbour would grant.
 func (l *link) offered() int { return piece.Stripes - l.heard.Withheld }
 
@@ -128,8 +131,11 @@ func (s *Spreader) orderFor(peer *mesh.Peer, l *link) frame.Order {
 	if !s.role.ready {
 		return order
 	}
-	if order.Standing = s.standing; peer.Symmetric {
-		order.Standing.Slots = scarceSlots(s.standing.Uplink)
+	switch order.Standing = s.standing; {
+	case peer.Symmetric:
+		order.Standing.Slots = s.wishes.Slots
+	case !s.role.relays:
+		order.Standing.Slots = 0
 	}
 	if s.role.relays && peer.Relays && peer.Colour == s.group.Colour() {
 		order.StripeReach = s.stream.reach.told

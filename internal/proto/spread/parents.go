@@ -32,7 +32,7 @@ type rank uint8
 
 const (
 	early     rank = iota // a relay of the stripe's colour
-	late                  // any other relay
+	late                  // any other member that has slots
 	reluctant             // a member that would rather not relay
 	shunned               // one that has failed, and is not counted on
 	none
@@ -125,9 +125,9 @@ func (s *Spreader) sourceAt(now mono.Time, peer *mesh.Peer, stripe int) source {
 		src.rank = none
 	case peer.Doubted || now.Sub(l.shunnedAt) < shunFor:
 		src.rank = shunned
-	case !peer.Relays:
+	case !l.willing(peer):
 		src.rank = reluctant
-	case peer.Colour == stripe:
+	case peer.Colour == stripe && peer.Relays:
 		src.rank = early
 		src.delay += time.Duration(l.heard.Depth) * s.hop() / perHop
 	}
@@ -171,7 +171,7 @@ func weight(standing frame.Standing) int { return 1 << bits.Len(uint(max(standin
 func (s *Spreader) fragile() bool {
 	total, greatest := 0, 0
 	for _, peer := range s.group.Peers() {
-		if l := s.links.At(peer); peer.Relays && !peer.Relayed && l.use != mesh.Useless {
+		if l := s.links.At(peer); l.willing(peer) && !peer.Relayed && l.use != mesh.Useless {
 			share := min(l.offered(), max(1, l.heard.Granted.Len()+l.heard.Standing.Slots-l.heard.Standing.Load))
 			total, greatest = total+share, max(greatest, share)
 		}
@@ -181,6 +181,9 @@ func (s *Spreader) fragile() bool {
 
 // stripesWanted returns how many stripes are worth their bytes.
 func (s *Spreader) stripesWanted(now mono.Time) int {
+	if s.stream.rebuilds >= piece.Stripes {
+		return piece.Stripes // children wait for this member's whole bundle, so it takes the first that come
+	}
 	loss, rate := min(s.group.LossIn()+absence, 0.9), float64(peakSlot)/2
 	if s.Streaming(now) {
 		rate = s.stream.slotRate(now)

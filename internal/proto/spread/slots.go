@@ -157,11 +157,12 @@ func (s *Spreader) grant(now mono.Time) {
 	follow(&s.standing.Load, load, 8)
 
 	st := &s.stream
-	st.children, st.siblings = st.children[:0], st.siblings[:0]
+	st.children, st.siblings, st.rebuilds = st.children[:0], st.siblings[:0], 0
 	for _, peer := range s.group.Peers() {
 		l := s.links.At(peer)
 		if l.granted != 0 {
-			if st.children = append(st.children, child{peer, l.granted}); l.use == mesh.Unused && s.role.relays {
+			st.rebuilds += (l.granted &^ (1 << s.group.Colour())).Len()
+			if st.children = append(st.children, child{peer, l.granted}); l.use == mesh.Unused && (s.role.relays || peer.Symmetric) {
 				l.use = mesh.Used
 			}
 		}
@@ -173,12 +174,14 @@ func (s *Spreader) grant(now mono.Time) {
 	slices.SortStableFunc(st.children, func(a, b child) int { return cmp.Compare(b.peer.RTT(), a.peer.RTT()) })
 
 	w := &s.wishes
-	w.Slots, w.Free, w.Scarce, w.Full = 0, 0, 0, load >= ordinary
-	if s.role.ready && s.role.relays {
-		w.Slots, w.Free, w.Scarce = scarceSlots(s.standing.Uplink), s.standing.Slots-load, scarceSlots(s.standing.Uplink)-scarceLoad
-		if s.Streaming(now) {
-			w.Free, w.Scarce = min(w.Free, ordinary-load), scarce-scarceLoad
-		}
+	switch w.Slots, w.Free, w.Full = 0, 0, load >= ordinary; {
+	case s.role.ready && s.role.relays:
+		w.Slots, w.Free = scarceSlots(s.standing.Uplink), min(s.standing.Slots, ordinary)-load
+	case s.setting.Reserved && !s.role.metered && s.standing.Uplink > phoneUplink:
+		w.Slots = scarceSlots(s.standing.Uplink)
+	}
+	if w.Scarce = w.Slots - scarceLoad; s.Streaming(now) && w.Slots > 0 {
+		w.Scarce = scarce - scarceLoad
 	}
 }
 

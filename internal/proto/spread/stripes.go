@@ -27,8 +27,8 @@ type stream struct {
 	children []child
 	siblings []*mesh.Peer
 	reach    reachControl
-	// wanted is how many stripes the last plan aimed for.
-	wanted int
+	// wanted is how many stripes the last plan aimed for, and rebuilds how many of its grants are of other colours.
+	wanted, rebuilds int
 
 	recent []record // a ring
 	newest int
