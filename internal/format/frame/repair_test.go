@@ -22,8 +22,8 @@ func init() {
 	pin("11 01 0102 03 PIECE", frame.Answer{Flags: frame.AnswerHistory, Stamp: 0x102, Of: 3, Piece: stripe}, frame.ReadAnswer)
 	pin("12 64 REF", frame.Decline{Wait: 100 * time.Millisecond, ID: ref}, frame.ReadDecline)
 	pin("13 02 ID REF", frame.Offer{IDs: []wire.ID{id, ref}}, frame.ReadOffer)
-	pin("05 01 07 02 0000000000000009 00000003 01 ID",
-		&frame.Summary{Flags: frame.SummaryAsks, Top: 7, Floor: 2, Digest: 9, Notice: 3, Heads: []wire.ID{id}},
+	pin("05 05 07 02 0000000000000009 00000003 01 ID",
+		&frame.Summary{Flags: frame.SummaryAsks | frame.SummaryAcks, Top: 7, Floor: 2, Digest: 9, Ack: 3, Heads: []wire.ID{id}},
 		func(r *wire.Reader) *frame.Summary { return new(frame.ReadSummary(r, nil)) })
 	span := frame.Span{From: id, To: wire.ID{Height: 304}}
 	pin("06 07 02 02 0501aa b00200 00 0501aa b00200 03 0000000000000009",

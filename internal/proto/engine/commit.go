@@ -99,7 +99,7 @@ func (c *Channel) commitFailed(err error) {
 	c.failSends(diskError(err))
 	c.unpublished, c.diskFailedAt = nil, c.links.Now
 	c.resetGraph()
-	c.summaries.Changed()
+	c.committedFetching()
 }
 
 func (c *Channel) failSends(err error) {

@@ -94,7 +94,7 @@ func (c *Channel) carry() {
 		b := c.pack(draft.Parents, draft.Messages)
 		if (c.node.config.Codec.Verify(b) || !pool.Forged(&draft)) && c.publishPacked(b) {
 			pool.Published(now, &draft, b)
-			c.stream, c.streamAt = b.Publisher, now
+			c.streamAt = now
 		}
 	}
 	c.links.Counters.Rejected += pool.TakeRejected()

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/format/frame"
@@ -10,9 +9,7 @@ import (
 	"kestrel.example/skein/internal/proto/causal"
 	"kestrel.example/skein/internal/proto/fetch"
 	"kestrel.example/skein/internal/proto/mono"
-	"kestrel.example/skein/internal/proto/neighbour"
 	"kestrel.example/skein/internal/proto/reconcile"
-	"kestrel.example/skein/internal/proto/repair"
 )
 
 // unansweredAfter is how long plain requests for a needed ID get before a search, which involves the whole channel.
@@ -24,7 +21,7 @@ type fetching struct {
 	fetcher    *fetch.Fetcher
 	server     *fetch.Server
 	reconciler *reconcile.Reconciler
-	summaries  *repair.Summaries
+	summaries  *reconcile.Summaries
 	claims     reconcile.Claims
 
 	parking
@@ -36,7 +33,7 @@ func (c *Channel) openFetching() {
 	c.fetcher = fetch.New(fetch.Config{Channel: c.ID(), Codec: c.node.config.Codec, Rand: c.links.Rand, Out: c.out(), View: (*member)(c)})
 	c.server = fetch.NewServer(c.out(), (*member)(c), &c.links.Cutter)
 	c.reconciler = reconcile.New(c.out(), (*member)(c))
-	c.summaries = repair.NewSummaries(&c.links, (*member)(c))
+	c.summaries = reconcile.NewSummaries(c.out(), (*member)(c), c.links.Rand)
 }
 
 func (c *Channel) fetchingDeadline() mono.Time {
@@ -53,7 +50,7 @@ func (c *Channel) tickFetching() {
 	c.fetcher.Tick(now)
 	c.drainFetching()
 	c.reconciler.Tick(now)
-	c.summaries.Tick()
+	c.summaries.Tick(now)
 }
 
 // drainFetching acts on the effects of the graph and the fetcher.
@@ -107,16 +104,13 @@ func (c *Channel) need(id wire.ID) {
 	}
 }
 
-// claim returns what a neighbour said in its last summary.
-func (c *Channel) claim(p *mesh.Peer) reconcile.Claim { return c.claims.Of(p) }
-
 // committedFetching notes that more of the log is on disk.
-func (c *Channel) committedFetching() { c.summaries.Changed() }
+func (c *Channel) committedFetching() { c.summaries.Changed(c.now()) }
 
-func (c *Channel) upFetching(link *neighbour.Link) { c.summaries.Up(link) }
+func (c *Channel) upFetching(p *mesh.Peer) { c.summaries.Up(c.now(), p) }
 
-func (c *Channel) downFetching(link *neighbour.Link) {
-	p := link.Peer
+func (c *Channel) downFetching(p *mesh.Peer) {
+	c.summaries.Down(c.now(), p)
 	c.fetcher.Down(c.now(), p)
 	c.server.Down(p)
 	c.reconciler.Down(p)
@@ -130,13 +124,13 @@ func (c *Channel) countFetching(sum *Counters) {
 	sum.OverQuota += c.fetcher.OverQuota + c.server.OverQuota + c.reconciler.OverQuota
 	sum.RepairBytes += c.server.RepairBytes
 	sum.HistoryBytes += c.server.HistoryBytes
-	sum.SummaryBytes += c.reconciler.Bytes
+	sum.SummaryBytes += c.reconciler.Bytes + c.summaries.Bytes
 	sum.Evicted += c.graph.Evicted
 }
 
 // receiveFetching handles a frame, and reports whether its kind is one of this part's.
-func (c *Channel) receiveFetching(kind frame.Kind, link *neighbour.Link, r *wire.Reader) bool {
-	now, from := c.now(), link.Peer
+func (c *Channel) receiveFetching(kind frame.Kind, from *mesh.Peer, r *wire.Reader) bool {
+	now := c.now()
 	// A member that has yet to choose where it starts serves, but fetches nothing.
 	fetches := func() bool { return r.Err() == nil && !c.choosingStart() }
 	switch kind {
@@ -173,7 +167,7 @@ func (c *Channel) receiveFetching(kind frame.Kind, link *neighbour.Link, r *wire
 	case frame.KindSummary:
 		var heads [frame.MaxSummaryHeads]wire.ID
 		if f := frame.ReadSummary(r, heads[:0]); r.Err() == nil {
-			c.summaries.Receive(link, &f)
+			c.summaries.Receive(now, from, &f)
 			c.receiveSummary(from, &f)
 		}
 	case frame.KindCompare:
@@ -194,14 +188,14 @@ func (c *Channel) receiveSummary(from *mesh.Peer, summary *frame.Summary) {
 	if !c.informed() {
 		c.emit(Event{Kind: StatusChanged})
 	}
-	c.claims.Take(c.now(), from, summary)
+	c.claims.Take(from, summary.Top)
 	if c.choosingStart() {
 		return
 	}
 	c.fetcher.Claimed(c.now(), from, summary.Floor, summary.Heads)
 	// A head far above the log need not be fetched to show that much lies between.
 	if heads := summary.Heads; len(heads) > 0 && c.farAbove(heads[len(heads)-1].Height) {
-		c.reconciler.Lead(from, slices.MaxFunc(heads, wire.ID.Compare))
+		c.reconciler.Lead(from, heads[len(heads)-1])
 	}
 	c.noteClaim()
 }

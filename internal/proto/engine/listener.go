@@ -19,8 +19,8 @@ func (l *listener) Up(_ mono.Time, peer *mesh.Peer) {
 	if c.left {
 		return
 	}
-	link := c.links.Add(peer)
-	c.upFetching(link)
+	c.links.Add(peer)
+	c.upFetching(peer)
 	c.upKeeping(peer)
 	c.upCarrying(peer)
 	c.spreader.Up(c.now(), peer)
@@ -35,7 +35,7 @@ func (l *listener) Down(_ mono.Time, peer *mesh.Peer) {
 	c.queue.Down(peer)
 	link := c.links.Of(peer)
 	c.links.Remove(link)
-	c.downFetching(link)
+	c.downFetching(peer)
 	c.downKeeping(peer)
 	c.downCarrying(peer)
 	c.spreader.Down(c.now(), peer)
@@ -65,7 +65,7 @@ func (l *listener) Receive(_ mono.Time, peer *mesh.Peer, payload []byte) {
 	from, r := c.links.Of(peer), wire.NewReader(payload)
 	for r.Len() > 0 {
 		kind := frame.Kind(r.Byte())
-		if !c.receiveSpreading(kind, from, &r) && !c.receiveFetching(kind, from, &r) && !c.receiveKeeping(kind, peer, &r) && !c.receiveCarrying(kind, peer, &r) {
+		if !c.receiveSpreading(kind, from, &r) && !c.receiveFetching(kind, peer, &r) && !c.receiveKeeping(kind, peer, &r) && !c.receiveCarrying(kind, peer, &r) {
 			r.Fail()
 		}
 	}

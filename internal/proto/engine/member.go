@@ -81,5 +81,3 @@ func (m *member) Peers() []*mesh.Peer { return (*Channel)(m).peers() }
 func (m *member) Loss() float64 { return m.links.Group().LossIn() }
 
 func (m *member) DurableHeads() []wire.ID { return (*Channel)(m).shownHeads() }
-
-func (m *member) Streaming() bool { return m.spreader.Streaming(m.links.Now) }

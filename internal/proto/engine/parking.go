@@ -35,8 +35,7 @@ var doubtLimit = flow.Limit{Rate: 40, Burst: 80}
 
 // parking is the state of what waits in the graph.
 type parking struct {
-	// stream is the publisher of the last packed bundle that was delivered as it came, at streamAt.
-	stream   wire.Key
+	// streamAt is when a bundle of the carrier's was last delivered as it came.
 	streamAt mono.Time
 	doubts   flow.Bucket
 	reviewAt mono.Time
@@ -55,7 +54,12 @@ func (c *Channel) resetGraph() {
 	c.graph.Evicted = evicted
 }
 
-// streamFlows reports whether packed bundles are being delivered as they come.
+// carried reports whether the carrier packed b.
+func (c *Channel) carried(b *wire.Bundle) bool {
+	return !b.Solo() && b.Publisher == c.election.Roster().Carrier
+}
+
+// streamFlows reports whether the carrier's bundles are being delivered as they come.
 func (c *Channel) streamFlows() bool { return c.now().Sub(c.streamAt) < streamSilence }
 
 // arrived takes a verified bundle.
@@ -107,17 +111,17 @@ func (c *Channel) relays(a *fetch.Arrival) bool {
 // keep delivers or parks a bundle that has arrived.
 func (c *Channel) keep(a *fetch.Arrival) {
 	b, now := a.Bundle, c.now()
-	packed := !b.Solo() && len(b.Messages) > 0
-	origin := causal.Origin{Source: causal.Source(a.From.Slot), History: a.History, Urgent: packed && b.Publisher == c.stream}
+	carried := c.carried(b)
+	origin := causal.Origin{Source: causal.Source(a.From.Slot), History: a.History, Urgent: carried}
 	if a.History && c.streamFlows() {
-		if origin.Until = now.Add(lateForOthers); c.stream == c.node.Key() {
+		if origin.Until = now.Add(lateForOthers); c.election.Carrying() {
 			origin.Until = now.Add(lateFor)
 		}
 	}
 	evicted := c.graph.Evicted
 	c.retryLaterIf(c.graph.Add(b, origin))
-	if packed && !a.History && !c.graph.Holds(b.ID) && c.graph.Evicted == evicted {
-		c.stream, c.streamAt = b.Publisher, now
+	if carried && !a.History && !c.graph.Holds(b.ID) && c.graph.Evicted == evicted {
+		c.streamAt = now
 	}
 	if c.needOpened(a); c.graph.Evicted > evicted {
 		c.planReview()
@@ -211,8 +215,5 @@ func (d *deliveries) Append(b *wire.Bundle) error {
 // delivered follows each delivery.
 func (c *Channel) delivered(b *wire.Bundle) {
 	c.links.Counters.Delivered++
-	if !b.Solo() && len(b.Messages) > 0 && b.Publisher == c.node.Key() {
-		c.stream, c.streamAt = b.Publisher, c.now()
-	}
 	c.deliveredCarrying(b)
 }

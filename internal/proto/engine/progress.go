@@ -43,7 +43,8 @@ func (c *Channel) noteClaim() {
 		c.goal = 0
 	}
 	c.goal = max(c.goal, c.claims.Highest())
-	if c.catchingUp() {
+	behind := c.catchingUp()
+	if c.summaries.SetEager(c.now(), behind); behind {
 		c.planUpkeep(statusEvery)
 	} else {
 		c.started = true

@@ -3,34 +3,22 @@ package reconcile
 import (
 	"slices"
 
-	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/net/mesh"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
-// Claim is what a neighbour said in its last summary.
-type Claim struct {
-	Known bool
-	At    mono.Time
-	// Top is the greatest height that it has, and Floor the height under which it keeps nothing.
-	Top, Floor uint64
+// claim is the greatest height that a neighbour has said it has.
+type claim struct {
+	known bool
+	top   uint64
 }
 
 // Claims holds what the neighbours say of how far the channel has come. The zero value is ready.
 type Claims struct {
-	links mesh.Table[Claim]
+	links mesh.Table[claim]
 	known int
 	// recent holds the last few neighbours that spoke, the latest last, and tops their tops, ascending.
 	recent []*mesh.Peer
 	tops   []uint64
-}
-
-// Of returns the claim of p.
-func (c *Claims) Of(p *mesh.Peer) Claim {
-	if p.Slot >= len(c.links) {
-		return Claim{}
-	}
-	return c.links[p.Slot]
 }
 
 // Any reports whether any neighbour has made a claim.
@@ -53,10 +41,10 @@ func (c *Claims) Highest() uint64 {
 	return c.tops[len(c.tops)-1]
 }
 
-// Take takes a neighbour's summary.
-func (c *Claims) Take(now mono.Time, from *mesh.Peer, summary *frame.Summary) {
+// Take takes the top of a neighbour's summary.
+func (c *Claims) Take(from *mesh.Peer, top uint64) {
 	c.forget(from)
-	*c.links.At(from), c.known = Claim{true, now, summary.Top, summary.Floor}, c.known+1
+	*c.links.At(from), c.known = claim{true, top}, c.known+1
 	if len(c.recent) == recentClaims {
 		c.recent = slices.Delete(c.recent, 0, 1)
 	}
@@ -71,7 +59,7 @@ func (c *Claims) Down(p *mesh.Peer) {
 }
 
 func (c *Claims) forget(p *mesh.Peer) {
-	if c.Of(p).Known {
+	if c.links.At(p).known {
 		c.known--
 	}
 	c.links.Reset(p)
@@ -81,7 +69,7 @@ func (c *Claims) forget(p *mesh.Peer) {
 func (c *Claims) rank() {
 	c.tops = c.tops[:0]
 	for _, p := range c.recent {
-		c.tops = append(c.tops, c.links[p.Slot].Top)
+		c.tops = append(c.tops, c.links[p.Slot].top)
 	}
 	slices.Sort(c.tops)
 }

@@ -25,5 +25,21 @@ const (
 	maxPending = 1024
 )
 
+const (
+	// watched is how many neighbours a member watches, and eagerlyWatched how many while it catches up. Two random
+	// choices for each member make a connected graph.
+	watched, eagerlyWatched = 2, 16
+	// Under calmRate changes a second, measured over changeMemory, a small set of links is all told promptly: it costs
+	// little, and many neighbours in such a channel are asleep.
+	calmRate, changeMemory = 0.3, 10 * time.Second
+	// Heads must stay as they are for leastLull before they are compared. By then a bundle that is spreading has
+	// reached the neighbours. Over livelyRate changes a second, that is lullGaps usual gaps, up to mostLull.
+	leastLull, mostLull, livelyRate, lullGaps = 250 * time.Millisecond, 600 * time.Millisecond, 2, 4
+	// period is how often a watched link is told while the heads keep changing, and slowPeriod any other.
+	period, slowPeriod = time.Second, 30 * time.Second
+	// A summary is repeated promptTries times a timeout apart, then twice as rarely each time up to longestRetry.
+	promptTries, longestRetry = 3, time.Minute
+)
+
 // scanLimit is the IDs a second that are read for one neighbour: several times what the fastest catch-up lists.
 var scanLimit = flow.Limit{Rate: 100_000, Burst: 200_000}
