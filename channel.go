@@ -70,14 +70,6 @@ func (c *Channel) handle(e engine.Event) {
 	case engine.Readable:
 		c.readable.raise()
 		c.node.grown = append(c.node.grown, c)
-	case engine.Missing:
-		c.node.log.Warn("no reachable member holds a message", "channel", c.id.String(), "id", e.ID.String())
-	case engine.Found:
-		c.node.log.Info("a missing message turned up", "channel", c.id.String(), "id", e.ID.String())
-	case engine.Skipped:
-		c.node.log.Warn("a message is given up or skipped, and will never be delivered", "channel", c.id.String(), "id", e.ID.String())
-	case engine.OtherVersion:
-		c.node.log.Warn("a member runs another version of Skein", "channel", c.id.String(), "error", e.Err)
 	case engine.Ephemeral:
 		heard := Ephemeral{Key(e.From), e.Payload, c.id}
 		c.listeners.offer(heard)

@@ -11,9 +11,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrel.example/skein"
 	. "kestrel.example/skein/internal/nodetest"
+	"kestrel.example/skein/internal/rig"
 )
 
 func TestValuesMarshalAsText(t *testing.T) {
@@ -322,4 +324,37 @@ func TestStatusNamesWhoSendsMost(t *testing.T) {
 	if got := ann.Status().TopAuthors; !slices.Equal(got, want) {
 		t.Fatalf("got %v, want %v", got, want)
 	}
+}
+
+func TestMessageByIDWithItsTimeOfArrival(t *testing.T) {
+	t.Parallel()
+	ann, noon := Found(t), time.Date(2030, 1, 2, 12, 0, 0, 0, time.UTC)
+	id := ann.Say("first", "second")
+	dir := t.TempDir()
+	node := Open(t, dir, rig.With(skein.Options{}, rig.Hooks{Wall: func() time.Time { return noon }}))
+	Check(Must(node.Join(ann.Invite())).Sync(Context(t)))
+	Check(node.Close())
+	channel := Open(t, dir, skein.Options{}).Channels()[0]
+	m := Must(channel.Message(id))
+	if !reflect.DeepEqual(m, Must(channel.Latest(1))[0]) || string(m.Payload) != "second" || !m.Arrived.Equal(noon) {
+		t.Fatalf("got %+v", m)
+	}
+	id.Hash[0]++
+	_, err := channel.Message(id)
+	wantError(t, err, skein.ErrUnknownMessage)
+}
+
+func TestOutboxListsWhatIsUnconfirmed(t *testing.T) {
+	t.Parallel()
+	ann, texts := Found(t), numbered(7, "")
+	ann.Say(texts...)
+	ann.Restart()
+	var listed []skein.Message
+	for page := ann.Outbox(skein.ID{}, 3); len(page) > 0; page = ann.Outbox(page[len(page)-1].ID, 3) {
+		listed = append(listed, page...)
+	}
+	wantTexts(t, listed, texts...)
+	Join(t, ann.Invite())
+	ann.Confirm()
+	wantTexts(t, ann.Outbox(skein.ID{}, 3))
 }

@@ -76,10 +76,13 @@ func (n *Node) tick() {
 }
 
 func (n *Node) runCommits() {
+	failing := false // a disk that stays broken is logged once
 	for commit := range n.commits {
-		if err := commit.Run(); err != nil {
+		err := commit.Run()
+		if err != nil && !failing {
 			n.log.Error("the disk failed to sync", "error", err)
 		}
+		failing = err != nil
 		now := n.lock()
 		n.engine.FinishCommit(now, commit)
 		for _, c := range n.grown {
@@ -104,7 +107,26 @@ func (o output) Event(e engine.Event) {
 	if o.node.observe != nil {
 		o.node.observe(e)
 	}
+	o.node.report(e)
 	if c := o.node.channels[ChannelID(e.Channel)]; c != nil {
 		c.handle(e)
+	}
+}
+
+// report logs the events that an operator should know of, also those of a channel that is being left.
+func (n *Node) report(e engine.Event) {
+	switch {
+	case e.Kind == engine.Missing:
+		n.log.Warn("no reachable member holds a message", "channel", e.Channel.String(), "id", e.ID.String())
+	case e.Kind == engine.Found:
+		n.log.Info("a missing message turned up", "channel", e.Channel.String(), "id", e.ID.String())
+	case e.Kind == engine.Skipped:
+		n.log.Warn("a message is given up or skipped, and will never be delivered", "channel", e.Channel.String(), "id", e.ID.String())
+	case e.Kind == engine.OtherVersion:
+		n.log.Warn("a member runs another version of Skein", "channel", e.Channel.String(), "error", e.Err)
+	case e.Kind == engine.DiskChanged && e.Err != nil:
+		n.log.Error("the channel cannot write to its disk", "channel", e.Channel.String(), "error", e.Err)
+	case e.Kind == engine.DiskChanged:
+		n.log.Info("the channel can write to its disk again", "channel", e.Channel.String())
 	}
 }

@@ -116,6 +116,9 @@ func (n *Node) open(dir string, o Options) (err error) {
 	if err != nil {
 		return err
 	}
+	for _, a := range n.engine.SetAside() {
+		n.log.Error("a channel is set aside, since its files cannot be opened", "channel", a.Channel.String(), "error", a.Err)
+	}
 	for _, inner := range n.engine.Channels() {
 		if !inner.Settings().Departing {
 			n.admit(inner)

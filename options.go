@@ -19,7 +19,8 @@ type Options struct {
 	Logger *slog.Logger
 	// OutboxLimit is how many unconfirmed messages a channel holds before Send fails. 0 means the default.
 	OutboxLimit int
-	// Key is the node's identity, used and stored if the folder has none yet. Nil means a new one.
+	// Key is the node's identity, which a new folder stores. Open fails with [ErrWrongKey] if the folder has
+	// another. Nil means the folder's, or a new one.
 	Key ed25519.PrivateKey
 	// Conn replaces the socket. The node closes it.
 	Conn Conn

@@ -48,7 +48,7 @@ func (c *Channel) message(m *wire.Message) Message {
 // entry returns a copy of a message of the log.
 func (c *Channel) entry(e store.Entry) Message {
 	m := c.message(e.Message)
-	m.Position = Position(e.Position)
+	m.Position, m.Arrived = Position(e.Position), e.Arrived
 	return m
 }
 
@@ -132,6 +132,30 @@ func (c *Channel) Latest(limit int) ([]Message, error) {
 	last, err := c.After(from, 1)
 	all := append(earlier, last...)
 	return all[max(0, len(all)-limit):], err
+}
+
+// Message returns the message with an ID, or [ErrUnknownMessage]. One of this node's that has yet to
+// reach its log has no Position.
+func (c *Channel) Message(id ID) (m Message, err error) {
+	err = c.with(func(mono.Time) error {
+		e, err := c.inner.Get(wire.ID(id))
+		if err == nil {
+			m = c.entry(e)
+		} else if own := c.inner.Unconfirmed(wire.ID(id)); own != nil {
+			m, err = c.message(own), nil
+		} else if errors.Is(err, store.ErrNotInLog) {
+			err = ErrUnknownMessage
+		}
+		return err
+	})
+	return m, err
+}
+
+// Outbox returns up to limit of this node's messages that are saved and not yet confirmed, oldest first,
+// after the one with an ID. The zero ID is the start. They have no Position. Only an empty page shows the
+// end, as with [Channel.After].
+func (c *Channel) Outbox(after ID, limit int) []Message {
+	return c.unlogged(query(c, func(inner *engine.Channel) []*wire.Message { return inner.Outbox(wire.ID(after), max(limit, 0)) }))
 }
 
 // Start returns the position that precedes the oldest message kept. It is zero until retention removes one,

@@ -52,6 +52,8 @@ var (
 	ErrAsleep = errors.New("paused or asleep")
 	// ErrForeignFolder means that a folder holds other things than a node's.
 	ErrForeignFolder = engine.ErrForeignFolder
+	// ErrWrongKey means that a folder holds another key than [Options.Key].
+	ErrWrongKey = engine.ErrWrongKey
 	// ErrClosed means that the node was closed.
 	ErrClosed = errors.New("closed")
 	// ErrLeft means that the node has left the channel. It is also an ErrClosed.

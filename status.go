@@ -46,6 +46,9 @@ type Status struct {
 	DiskBytes int64
 	// DiskError says why the channel cannot write to its disk, until it can again. It is empty otherwise.
 	DiskError string
+	// Shelved counts the files that still could not be opened when a channel that was set aside was joined
+	// again. They stay in its folder, and what they hold is not sent or read.
+	Shelved int
 	// OtherVersions holds the members that cannot be linked to, since they run another version of Skein.
 	OtherVersions []OtherVersion
 	// TopAuthors holds the five members who have lately added most bytes to the log, greatest first.
@@ -92,9 +95,17 @@ func (c *Channel) status(now mono.Time) Status {
 		Missing: convert(s.Missing, publicID), Parked: s.Parked, Floor: s.Floor, Skipped: s.Skipped, Gaps: convert(s.Gaps, publicID),
 		OtherVersions: convert(s.OtherVersions, func(o mesh.OtherVersion) OtherVersion { return OtherVersion{o.Addr, int(o.Version)} }),
 		Outbox:        s.Outbox, Stranded: s.Stranded,
+		DiskBytes: s.DiskBytes, DiskError: errorText(s.DiskError), Shelved: s.Shelved,
 		TopAuthors: c.authors.top(now),
 		Heads:      s.Heads, Busy: s.Busy, Carrying: s.Carrying, Counters: s.Counters,
 	}
+}
+
+func errorText(err error) string {
+	if err == nil {
+		return ""
+	}
+	return err.Error()
 }
 
 // NodeStatus describes what is not part of one [Channel].
@@ -114,9 +125,11 @@ type NodeStatus struct {
 }
 
 // SetAside is a channel that the node does not take part in, since its files could not be opened. They
-// are left as they are, until [Node.Discard].
+// are left as they are, until [Node.Join] tries them again or [Node.Discard] deletes them.
 type SetAside struct {
-	ID     ChannelID
+	ID ChannelID
+	// Name is empty if it is what cannot be read.
+	Name   string
 	Reason string
 }
 
@@ -132,7 +145,11 @@ type Leaving struct {
 func (n *Node) Status() NodeStatus {
 	s := NodeStatus{Closed: true}
 	n.step(func(e *engine.Node, _ mono.Time) {
-		s = NodeStatus{Asleep: e.Asleep(), Metered: n.metered}
+		bytes, budget, fault := e.Disk()
+		s = NodeStatus{
+			Asleep: e.Asleep(), Metered: n.metered, DiskBytes: bytes, DiskBudget: budget, DiskError: errorText(fault),
+			SetAside: convert(e.SetAside(), func(a engine.Aside) SetAside { return SetAside{ChannelID(a.Channel), a.Name, a.Err.Error()} }),
+		}
 		for _, inner := range e.Channels() {
 			if settings := inner.Settings(); settings.Departing {
 				s.Leaving = append(s.Leaving, Leaving{ChannelID(inner.ID()), settings.Name, inner.Status().Outbox})

@@ -98,3 +98,18 @@ func TestTwoDevicesWithOneKeyConfirmEachOther(t *testing.T) {
 		}
 	}
 }
+
+func TestKeyWithAnotherPayloadIsRefused(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	id := Must(ann.Send(t.Context(), "1", []byte("yes")))
+	for _, stage := range []func(){func() {}, func() { Join(t, ann.Invite()); ann.Confirm() }, ann.Restart} {
+		stage()
+		_, err := ann.Send(t.Context(), "1", []byte("no"))
+		if wantError(t, err, skein.ErrKeyReused); Must(ann.Send(t.Context(), "1", []byte("yes"))) != id {
+			t.Fatal("the retry is a new message")
+		}
+	}
+	ann.Say("end")
+	wantTexts(t, ann.Hear(2), "yes", "end")
+}

@@ -1,6 +1,9 @@
 package mobile
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -75,6 +78,39 @@ func TestErrorsCarryCodes(t *testing.T) {
 		"unknown_answer": second(channel.Post("", nil, skein.ID{Height: 1}.String())),
 		"too_large":      second(channel.Send("", []byte(strings.Repeat("x", 1<<17)))),
 	} {
+		if err == nil || ErrorCode(err.Error()) != code {
+			t.Errorf("got %v, want %s", err, code)
+		}
+	}
+}
+
+func TestPhoneWakesOneChannelAndKeepsItsFolder(t *testing.T) {
+	dir, seed, backup := t.TempDir(), make([]byte, 32), filepath.Join(t.TempDir(), "backup.tar")
+	phone := nodetest.Must(OpenWithKey(dir, nodetest.Loopback, seed))
+	defer phone.Close()
+	anns := nodetest.Must(start(t).Create("lunch", ""))
+	channel := nodetest.Must(phone.Join(nodetest.Must(anns.Invite()), false))
+	nodetest.Check(channel.Pause())
+	question, draft := nodetest.Must(anns.Send("", []byte("question"))), nodetest.Must(channel.Send("k", []byte("draft")))
+	if outbox := nodetest.Must(channel.Outbox("", 9)); outbox.Len() != 1 || outbox.Get(0).ID != draft {
+		t.Fatalf("the outbox has %d messages", outbox.Len())
+	}
+	nodetest.Check(errors.Join(channel.Wake(), channel.Sync(60_000), channel.Resume(), phone.Sync(60_000), channel.GiveUp()))
+	if m := nodetest.Must(channel.Message(question)); string(m.Payload) != "question" || m.ArrivedMillis == 0 || m.Channel != anns.ID() {
+		t.Fatalf("got %+v", m)
+	}
+	nodetest.Must(channel.Post("", []byte("answer"), question+", "+draft))
+	nodetest.Check(errors.Join(phone.SetDiskBudget(1<<30), phone.Backup(backup)))
+	if !strings.Contains(string(nodetest.Must(os.ReadFile(backup))), "answer") || !strings.Contains(phone.Status(), `"disk_budget":1073741824`) {
+		t.Fatalf("the backup or the status is wrong: %s", phone.Status())
+	}
+
+	_, reused := channel.Send("k", []byte("another draft"))
+	overwritten := phone.Backup(backup)
+	nodetest.Check(errors.Join(phone.Discard(channel.ID()), phone.Close()))
+	seed[0]++
+	_, wrongKey := OpenWithKey(dir, nodetest.Loopback, seed)
+	for code, err := range map[string]error{"key_reused": reused, "bad_request": overwritten, "wrong_key": wrongKey} {
 		if err == nil || ErrorCode(err.Error()) != code {
 			t.Errorf("got %v, want %s", err, code)
 		}

@@ -2,9 +2,12 @@ package httpapi_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrel.example/skein"
 	. "kestrel.example/skein/internal/nodetest"
@@ -123,4 +126,64 @@ func TestHealthNeedsNoToken(t *testing.T) {
 	equal(t, c.want(200, "GET /healthz", "", "Authorization", "")["status"], "ok")
 	ann.Stop()
 	equal(t, c.want(503, "GET /healthz", "", "Authorization", "")["status"], "closed")
+}
+
+func TestKeysAndAnswers(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	c, post := serve(t, ann.Node), "POST "+pathOf(ann)+"/messages"
+	question := c.want(200, post, "yes", "Idempotency-Key", "k")["id"].(string)
+	equal(t, c.want(200, post, "yes", "Idempotency-Key", `"k"`)["id"], question)
+	equal(t, c.want(422, post, "no", "Idempotency-Key", `"k"`)["code"], "key_reused")
+	lost := skein.ID{Height: 1}.String()
+	for _, answers := range []string{lost, question + "," + lost, question + "&answers=" + lost} {
+		equal(t, c.want(409, post+"?answers="+answers, "floats")["code"], "unknown_answer")
+	}
+	c.want(200, post+"?answers="+question, "answer")
+
+	outbox := "GET " + pathOf(ann) + "/outbox"
+	equal(t, payloads(c.want(200, outbox, "")), "yes answer")
+	equal(t, payloads(c.want(200, outbox+"?limit=1", "")), "yes")
+	equal(t, payloads(c.want(200, outbox+"?after="+question, "")), "answer")
+	logged := ann.Hear(1)[0]
+	got := c.want(200, "GET "+pathOf(ann)+"/messages/"+question, "")
+	equal(t, fmt.Sprintln(payload(got), got["state"], got["position"]), fmt.Sprintln("yes saved", logged.Position))
+	equal(t, Must(time.Parse(time.RFC3339, got["arrived"].(string))).Equal(logged.Arrived), true)
+	equal(t, len(c.want(200, "GET "+pathOf(ann)+"/messages/"+lost, "")), 2)
+}
+
+func TestPausingWakingAndSyncing(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	phone := Join(t, ann.Invite())
+	c, post := serve(t, phone.Node), "POST "+pathOf(phone)
+	c.want(204, post+"/pause", "")
+	ann.Say("while muted")
+	equal(t, c.want(409, post+"/sync", "")["code"], "asleep")
+	c.want(204, post+"/wake", "")
+	c.want(204, post+"/sync?wait=60", "")
+	status := c.want(200, "GET "+pathOf(phone), "")
+	equal(t, fmt.Sprintln(status["paused"], status["messages"], len(status["top_authors"].([]any))), "true 1 1\n")
+	c.want(204, post+"/resume", "")
+	c.want(204, post+"/give-up", "")
+	c.want(204, "POST /v1/node/sync?wait=60", "")
+	equal(t, c.want(200, "GET "+pathOf(phone), "")["paused"], false)
+}
+
+func TestBudgetBackupAndAChannelSetAside(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	damaged := Must(ann.Node.Create("damaged")).ID().String()
+	ann.Stop()
+	Check(os.WriteFile(filepath.Join(ann.Dir, "channels", damaged+".settings"), []byte("rubbish"), 0o600))
+	ann.Restart()
+	ann.Say("in the backup")
+	c := serve(t, ann.Node)
+	c.want(204, "PUT /v1/node/disk-budget", `{"bytes": 5000000}`)
+	node := c.want(200, "GET /v1/node", "")
+	equal(t, fmt.Sprintln(node["disk_budget"], node["disk_bytes"].(float64) > 0, len(node["set_aside"].([]any))), "5e+06 true 1\n")
+	equal(t, strings.Contains(c.want(200, "GET /v1/node/backup", "")["text"].(string), "in the backup"), true)
+	equal(t, c.want(503, "GET /v1/channels/"+damaged, "")["code"], "set_aside")
+	c.want(204, "DELETE /v1/channels/"+damaged+"?discard=true", "")
+	c.want(404, "GET /v1/channels/"+damaged, "")
 }

@@ -51,7 +51,11 @@ func probe(fsys disk.FS, name string) error {
 
 // Bytes returns about how much of the disk the store takes.
 func (s *Store) Bytes() int64 {
-	total := s.outbox.log.size + s.outbox.spare.size + s.keyBytes() + s.past.ledgerBytes() + s.past.cutBytes()
+	return s.LogBytes() + s.outbox.log.size + s.outbox.spare.size + s.keyBytes() + s.past.ledgerBytes() + s.past.cutBytes()
+}
+
+// LogBytes returns the part of Bytes that Trim's limit is for.
+func (s *Store) LogBytes() (total int64) {
 	for i, g := range s.segments {
 		if i < s.sealed {
 			total += g.bytes()

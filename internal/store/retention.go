@@ -15,6 +15,8 @@ const (
 	trimSteps = 8
 	// minSegmentBytes keeps a tiny limit from spending more on indexes and syncs than on records.
 	minSegmentBytes = 8 << 10
+	// minShrinkableBytes is the same for a log that no limit has reached.
+	minShrinkableBytes = 32 << 10
 )
 
 // pin is a bundle that a segment holds.
@@ -22,6 +24,10 @@ type pin struct {
 	segment *segment
 	bundle  *wire.Bundle
 }
+
+// SetShrinkable says that the limit given to Trim may fall at any time. Segments then stay a small part of
+// the log, so that a limit far under today's can still be kept.
+func (s *Store) SetShrinkable(shrinkable bool) { s.shrinkable = shrinkable }
 
 // Trim removes the oldest segments while the log takes more than maxBytes, or while they are older than
 // maxAge. Zero is no limit. It raises the floor above all that they held, and keeps their IDs and their
@@ -33,6 +39,9 @@ func (s *Store) Trim(maxBytes int64, maxAge time.Duration, upTo Position, keep f
 	s.segmentBytes = segmentBytes
 	if maxBytes > 0 {
 		s.segmentBytes = max(minSegmentBytes, min(segmentBytes, maxBytes/trimSteps))
+	}
+	if s.shrinkable {
+		s.segmentBytes = min(s.segmentBytes, max(minShrinkableBytes, s.LogBytes()/trimSteps))
 	}
 	olderThan := func(date int64, age time.Duration) bool { return maxAge > 0 && s.now()-date > int64(age.Seconds()) }
 	if g := s.active(); g.records > 0 && g.oldest != 0 && olderThan(g.oldest, maxAge/trimSteps) {

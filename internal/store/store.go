@@ -81,6 +81,7 @@ type Store struct {
 	indexDue bool
 	// segmentBytes is the size at which a segment closes. A small retention limit lowers it.
 	segmentBytes int64
+	shrinkable   bool
 
 	outbox outbox
 	// keyTables are in the order of their numbers, and lastKeyTable is the greatest number used.

@@ -35,6 +35,7 @@ var kinds = []struct {
 	{skein.ErrUnknownAnswer, "unknown_answer"},
 	{skein.ErrAsleep, "asleep"},
 	{skein.ErrNotSynced, "not_synced"},
+	{skein.ErrWrongKey, "wrong_key"},
 	{skein.ErrForeignFolder, "foreign_folder"},
 	{skein.ErrStalePosition, "stale_position"},
 	{skein.ErrLocked, "locked"},

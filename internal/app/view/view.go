@@ -37,6 +37,7 @@ type Leaving struct {
 // SetAside describes a channel whose files could not be opened.
 type SetAside struct {
 	ID     skein.ChannelID `json:"id"`
+	Name   string          `json:"name"`
 	Reason string          `json:"reason"`
 }
 
@@ -93,6 +94,7 @@ type Channel struct {
 	Gaps          []string       `json:"gaps"`
 	DiskBytes     int64          `json:"disk_bytes"`
 	DiskError     string         `json:"disk_error"`
+	Shelved       int            `json:"shelved"`
 	OtherVersions []OtherVersion `json:"other_versions"`
 	TopAuthors    []Author       `json:"top_authors"`
 }
@@ -129,7 +131,7 @@ func ChannelOf(c *skein.Channel, s skein.Status) Channel {
 		Outbox: s.Outbox, Stranded: s.Stranded, OutboxLost: s.Counters.OutboxLost,
 		Parked: s.Parked, Heads: s.Heads, Busy: s.Busy, Carrying: s.Carrying,
 		Floor: s.Floor, Skipped: s.Skipped, RetainBytes: bytes, RetainSeconds: int64(age / time.Second),
-		Synced: s.Synced, Paused: s.Paused, Gaps: list(s.Gaps, skein.ID.String), DiskBytes: s.DiskBytes, DiskError: s.DiskError,
+		Synced: s.Synced, Paused: s.Paused, Gaps: list(s.Gaps, skein.ID.String), DiskBytes: s.DiskBytes, DiskError: s.DiskError, Shelved: s.Shelved,
 		OtherVersions: list(s.OtherVersions, func(o skein.OtherVersion) OtherVersion { return OtherVersion(o) }),
 		TopAuthors:    list(s.TopAuthors, func(a skein.Author) Author { return Author(a) }),
 	}
@@ -156,6 +158,9 @@ func (c Channel) Summary() string {
 	}
 	if c.DiskError != "" {
 		text += "; the disk fails: " + c.DiskError
+	}
+	if c.Shelved > 0 {
+		text += fmt.Sprintf("; %d unreadable files kept aside", c.Shelved)
 	}
 	if len(c.OtherVersions) > 0 {
 		text += fmt.Sprintf("; %d out of reach, on another version of Skein", len(c.OtherVersions))

@@ -104,13 +104,15 @@ func (c *Channel) Get(id wire.ID) (store.Entry, error) {
 	return e, nil
 }
 
-// Outbox returns the messages that are saved and not yet confirmed, oldest first.
-func (c *Channel) Outbox() []*wire.Message {
-	var messages []*wire.Message
-	for _, b := range c.store.Outbox() {
-		if c.State(b.ID) == StateSaved {
-			messages = append(messages, &b.Messages[0])
-		}
+// Outbox returns up to limit of the saved, unconfirmed messages whose IDs follow after, in ascending order.
+func (c *Channel) Outbox(after wire.ID, limit int) []*wire.Message {
+	return c.outbox.After(after, limit)
+}
+
+// Unconfirmed returns the saved, unconfirmed message with an ID, or nil.
+func (c *Channel) Unconfirmed(id wire.ID) *wire.Message {
+	if b, saved := c.outbox.Find(id); saved {
+		return &b.Messages[0]
 	}
-	return messages
+	return nil
 }

@@ -21,6 +21,7 @@ import (
 // A node's folder holds:
 //
 //	key                      the seed of its signing key
+//	budget                   its disk budget, if it has had one
 //	channels/ID.settings     one for each channel that it is in
 //	channels/ID.spare        the same again, written first
 //	channels/ID.neighbours   whom to dial at the next start
@@ -38,7 +39,7 @@ const (
 )
 
 // nodeFiles are the small files at the top of a node's folder, which the engine or its driver writes.
-var nodeFiles = []string{"port", keyFile}
+var nodeFiles = []string{"port", budgetFile, keyFile}
 
 // litter matches what systems leave in any folder, and what a node leaves that died as it first started.
 var litter = []string{"lock", "key.new", "port.new", "lost+found", ".DS_Store", "._*", "Thumbs.db", "desktop.ini", ".gitkeep", ".keep", ".nomedia"}

@@ -216,8 +216,8 @@ func TestKeyWithAnotherPayloadIsRefused(t *testing.T) {
 	h := newHermit(t, memdisk.New())
 	c := h.join(wire.Secret{1})
 	first := h.say(c, "key")
-	if _, _, err := c.Send(h.now, "key", []byte("other")); !errors.Is(err, engine.ErrKeyReused) || h.say(c, "key") != first || len(c.Outbox()) != 1 {
-		t.Fatalf("%v, with %d in the outbox", err, len(c.Outbox()))
+	if _, _, err := c.Send(h.now, "key", []byte("other")); !errors.Is(err, engine.ErrKeyReused) || h.say(c, "key") != first || len(c.Outbox(wire.ID{}, 9)) != 1 {
+		t.Fatalf("%v, with %d in the outbox", err, len(c.Outbox(wire.ID{}, 9)))
 	}
 }
 

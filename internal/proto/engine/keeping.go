@@ -110,7 +110,7 @@ func (c *Channel) committedKeeping(count int) {
 		c.gaps.top, c.gaps.toppedAt = top, c.now()
 	}
 	c.settled()
-	if c.trims() {
+	if c.limited() {
 		c.trim()
 	}
 }

@@ -61,6 +61,7 @@ type Node struct {
 	departing []*Channel
 	aside     []Aside
 	asleep    bool
+	budget    budget
 
 	spreading spread.Node
 
@@ -81,6 +82,9 @@ func Open(now mono.Time, config Config) (*Node, error) {
 	}
 	n.mesh = mesh.NewNode(now, n.Key(), n.port.Rand, config.Rand, cmp.Or[link.Suite](config.Suite, link.Secure{}), (*socket)(n))
 	n.mesh.SetGauge(n.scheduler)
+	if err := n.loadBudget(); err != nil {
+		return nil, err
+	}
 	if err := n.openStored(); err != nil {
 		return nil, err
 	}

@@ -31,13 +31,21 @@ type trimming struct {
 	pins            []wire.ID
 }
 
-// trims reports whether the member has a retention limit.
-func (c *Channel) trims() bool { return c.settings.RetainBytes > 0 || c.settings.RetainAge > 0 }
+// limited reports whether any limit may come to trim the channel.
+func (c *Channel) limited() bool { return c.trims() || c.node.budget.bytes > 0 }
+
+// trims reports whether the member has a retention limit. The node's budget is one only for a channel that
+// it has cut, so the others give nothing up.
+func (c *Channel) trims() bool {
+	return c.settings.RetainBytes > 0 || c.settings.RetainAge > 0 || c.node.budget.bytes > 0 && c.store.First().Index > 0
+}
 
 // trim applies the channel's retention limits, and drops history that is damaged beyond repair.
 func (c *Channel) trim() {
 	t, now := &c.trimming, c.now()
-	bytes, age := c.settings.RetainBytes, c.settings.RetainAge
+	c.node.shareBudget(now)
+	c.store.SetShrinkable(c.node.budget.bytes > 0)
+	bytes, age := c.retainBytes(), c.settings.RetainAge
 	if now.Sub(t.markedAt) >= readingTime {
 		t.readable, t.nextReadable, t.markedAt = t.nextReadable, c.store.End(), now
 	}
@@ -68,7 +76,7 @@ func (c *Channel) trim() {
 	if c.store.First() != first {
 		c.emit(Event{Kind: Readable}) // a reader may be waiting at damage that is now gone
 	}
-	if c.trims() && t.readable != c.store.End() {
+	if c.limited() && t.readable != c.store.End() {
 		c.planUpkeep(readingTime)
 	} else if age > 0 {
 		c.planUpkeep(max(time.Second, age/trimsPerAge))

@@ -84,6 +84,18 @@ func (o *Outbox) Find(id wire.ID) (b *wire.Bundle, saved bool) {
 	return nil, false
 }
 
+// After returns up to limit of the saved messages whose IDs follow id, in ascending order.
+func (o *Outbox) After(id wire.ID, limit int) (messages []*wire.Message) {
+	from, _ := o.search(id.Next())
+	for _, e := range slices.Concat(o.chain[from:][:min(limit, len(o.chain)-from)], o.apart) {
+		if e.saved && e.bundle != nil && e.id.Compare(id) > 0 {
+			messages = append(messages, &e.bundle.Messages[0])
+		}
+	}
+	slices.SortFunc(messages, func(a, b *wire.Message) int { return a.ID.Compare(b.ID) })
+	return messages[:min(limit, len(messages))]
+}
+
 func (o *Outbox) search(id wire.ID) (at int, found bool) {
 	return slices.BinarySearchFunc(o.chain, id, func(e *entry, id wire.ID) int { return e.id.Compare(id) })
 }

@@ -1,0 +1,78 @@
+package skein
+
+import (
+	"archive/tar"
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+// backupBuffer gathers a backup's small files and headers into writes of this many bytes.
+const backupBuffer = 64 << 10
+
+// SetDiskBudget bounds what all channels take on disk together, to about bytes. Zero means no limit, which
+// is the default. The budget is stored. Over it, the largest channels lose their oldest messages as they
+// would by [Retain], and the small ones lose nothing.
+func (n *Node) SetDiskBudget(bytes int64) error {
+	if bytes < 0 {
+		return errors.New("the disk budget is negative")
+	}
+	err := ErrClosed
+	n.step(func(e *engine.Node, now mono.Time) { err = e.SetBudget(now, bytes) })
+	return err
+}
+
+// Backup writes the node's folder to w as a tar file, while the node goes on working. Unpacked, it opens
+// like the folder of a node that lost power as the call began. It holds the node's key and every channel's
+// secret. Retention waits until Backup returns. After an error, what was written is not a backup.
+func (n *Node) Backup(ctx context.Context, w io.Writer) error {
+	snapshot, err := n.snapshot()
+	if err != nil {
+		return fmt.Errorf("back up: %w", err)
+	}
+	defer n.step(func(*engine.Node, mono.Time) { snapshot.Release() })
+	buffered, began := bufio.NewWriterSize(w, backupBuffer), time.Now()
+	archive, buffer := tar.NewWriter(buffered), make([]byte, backupBuffer)
+	err = snapshot.Each(func(name string, size int64, content io.Reader) error {
+		if err := archive.WriteHeader(&tar.Header{Name: name, Size: size, Mode: 0o600, ModTime: began}); err != nil {
+			return err
+		}
+		_, err := io.CopyBuffer(archive, contextReader{ctx, content}, buffer)
+		return err
+	})
+	if err == nil {
+		err = errors.Join(archive.Close(), buffered.Flush())
+	}
+	if err != nil {
+		return fmt.Errorf("back up: %w", err)
+	}
+	return nil
+}
+
+func (n *Node) snapshot() (*engine.Snapshot, error) {
+	now := n.lockDisk()
+	defer n.unlock(now)
+	if n.closed {
+		return nil, ErrClosed
+	}
+	return n.engine.Snapshot()
+}
+
+// contextReader fails once its context has ended.
+type contextReader struct {
+	ctx context.Context
+	io.Reader
+}
+
+func (r contextReader) Read(into []byte) (int, error) {
+	if err := r.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return r.Reader.Read(into)
+}

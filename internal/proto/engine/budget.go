@@ -1,0 +1,109 @@
+package engine
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strconv"
+	"time"
+
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/store"
+)
+
+const (
+	// budgetFile holds the node's disk budget, in decimal.
+	budgetFile = "budget"
+	// shareEvery is how often at most the budget is divided again, which looks at every channel.
+	shareEvery = time.Second
+)
+
+// budget is the app's limit on all channels together. It is kept by one limit for each channel, the same
+// for all and as high as the budget allows, so only the largest channels lose history.
+type budget struct {
+	bytes    int64 // 0 for no limit
+	share    int64
+	sharedAt mono.Time
+}
+
+func (n *Node) loadBudget() error {
+	text, err := store.ReadFile(n.config.FS, budgetFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil {
+		n.budget.bytes, err = strconv.ParseInt(string(text), 10, 64)
+	}
+	if err != nil {
+		return fmt.Errorf("the disk budget (delete the file %q, and set it again): %w", budgetFile, err)
+	}
+	n.budget.sharedAt = mono.LongAgo
+	return nil
+}
+
+// SetBudget bounds the disk that all channels take together, for good once it returns. 0 is no limit.
+func (n *Node) SetBudget(now mono.Time, bytes int64) error {
+	if bytes == n.budget.bytes {
+		return nil
+	}
+	if err := store.WriteFile(n.config.FS, budgetFile, strconv.AppendInt(nil, bytes, 10)); err != nil {
+		return diskError(err)
+	}
+	n.port.Now, n.budget = now, budget{bytes: bytes, sharedAt: mono.LongAgo}
+	for _, c := range n.channels {
+		c.planUpkeep(0)
+	}
+	n.settle()
+	return nil
+}
+
+// Disk returns what all channels take, the budget, and the error of some channel that cannot write.
+func (n *Node) Disk() (bytes, budget int64, fault error) {
+	for _, c := range n.channels {
+		bytes, fault = bytes+c.store.Bytes(), cmp.Or(fault, c.store.Fault())
+	}
+	return bytes, n.budget.bytes, fault
+}
+
+// shareBudget divides the budget again if that is due, and has the channels that are over their share trimmed.
+func (n *Node) shareBudget(now mono.Time) {
+	b := &n.budget
+	if b.bytes == 0 || now < b.sharedAt.Add(shareEvery) {
+		return
+	}
+	sizes := make([]int64, len(n.channels))
+	for i, c := range n.channels {
+		sizes[i] = c.store.Bytes()
+	}
+	b.share, b.sharedAt = fairShare(b.bytes, slices.Clone(sizes)), now
+	for i, c := range n.channels {
+		if sizes[i] > b.share {
+			c.planUpkeep(shareEvery)
+		}
+	}
+}
+
+// fairShare returns the greatest size to which the largest of sizes may come, or must be cut, for their sum
+// to be total. It sorts sizes.
+func fairShare(total int64, sizes []int64) int64 {
+	slices.Sort(sizes)
+	for i, size := range sizes {
+		if rest := int64(len(sizes) - i); size > total/rest || rest == 1 {
+			return total / rest
+		}
+		total -= size
+	}
+	return total
+}
+
+// retainBytes returns the most that the channel's log may take, or 0 for no limit.
+func (c *Channel) retainBytes() int64 {
+	own, b := c.settings.RetainBytes, &c.node.budget
+	if b.bytes == 0 {
+		return own
+	}
+	share := max(1, b.share-(c.store.Bytes()-c.store.LogBytes()))
+	return min(cmp.Or(own, share), share)
+}
