@@ -254,11 +254,7 @@ func (s *Spreader) seed(now mono.Time, b *wire.Bundle) {
 		copies++
 	}
 	start := s.node.Rand.IntN(piece.Stripes) // so that the same colours are not always last
-	for round := range maxSeeds {
-		class := pace.Publish
-		if round > 0 {
-			class = pace.Spare
-		}
+	for round, class := range [maxSeeds]pace.Class{pace.Publish, pace.Relay, pace.Spare} {
 		for i := range pieces {
 			index := (start + i) % len(pieces)
 			to := takers[piece.StripeOf(index)]
