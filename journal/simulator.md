@@ -91,3 +91,9 @@ Four bugs were planted, one at a time, and seeds 1 to 60 run on each (at babca67
 
 Independent faults almost never destroy every copy of a bundle that others cite, and the one loss that came
 from that was found by a scenario written for it. So some seeds now add that plot: blackholes, then a wipe.
+
+**The simulator's own share**, profiled on a shared machine. In `peak.toml` at 2,000 the network model is about a tenth of the CPU and
+the judge 0.6%; the rest is the product and the collector. In `herd.toml` at 1,000 the worst cost of its own was 6% for appends to the simulated
+disk, most of it copying a buffer as it grew. Appends of 2 KiB or more now get an extent of their own. In `herd.toml` at 60 that
+took peak memory from 1.52 to 1.21 GB, and CPU from 125 to 122 s, which is within the noise (one run each). Left as they are: reads of that disk (5%),
+the shared parser's lookups (5%), and 6 s to sign a backlog of 180,000, which is one chain and so cannot use more cores.

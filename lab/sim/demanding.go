@@ -37,7 +37,7 @@ func (c *chaos) probe(s *seat) {
 	last, m := s.lastSent, c.m
 	key := c.key(last.Send)
 	id, saved, replayed := s.channel.Send(m.mono(), key, last.Payload)
-	_, _, reused := s.channel.Send(m.mono(), key, append(slices.Clone(last.Payload), 0))
+	_, _, reused := s.channel.Send(m.mono(), key, last.Payload[1:])
 	_, _, unknown := s.channel.Send(m.mono(), "", nil, wire.ID{Height: last.id.Height})
 	switch {
 	case m.crashed:

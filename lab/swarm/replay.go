@@ -15,9 +15,12 @@ func replay(records string, notes *Notes, node int, used usage, load *Load) ([]b
 	s, path := notes.Scenario, recordPath(records, node)
 	r := judge.NewRecorder(s.Start(), s.End())
 	// A confirmation names an ID, and may be recorded before the ID is known to the app.
-	seqs := map[wire.ID]plan.Seq{}
+	// One for a message of the backlog is about no send.
+	seqs, sent := map[wire.ID]plan.Seq{}, map[message]bool{}
 	_, firstErr := record.Read(path, 0, func(e record.Event) {
-		if e.Kind == record.Saved || e.Kind == record.Got {
+		if m := (message{e.Channel, e.Seq}); e.Kind == record.Sending {
+			sent[m] = true
+		} else if sent[m] && (e.Kind == record.Saved || e.Kind == record.Got) {
 			seqs[e.ID] = e.Seq
 		}
 	})
