@@ -191,9 +191,9 @@ func (s *Scheduler) serveLive(now mono.Time) (bytes int) {
 	q := s.first
 	class, ok := q.nextClass()
 	if ok && (q.credit >= 0 || q.behind == nil) {
+		start := q.spent[class]
 		bytes = s.serve(now, q.rings[class].pop(class), class)
-		q.clock = max(q.clock, q.spent[class])
-		q.spent[class] += cost[class] * int64(bytes)
+		q.clock, q.spent[class] = max(q.clock, start), start+cost[class]*int64(bytes)
 		q.credit = max(q.credit, 0) - bytes
 		s.usage.send(&q.usage, bytes)
 		if q.rings != ([History]ring{}) {
