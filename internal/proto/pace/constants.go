@@ -46,7 +46,7 @@ const (
 	uplinkTarget, pathTarget = 25 * time.Millisecond, 60 * time.Millisecond
 	// leastQueued is the bytes that a sender may always have in a queue, as in TCP Vegas. So it keeps a share of
 	// a queue that others fill, and one packet's time on a slow line is not congestion.
-	leastQueued = 1500
+	leastQueued = 2200
 	// witnesses is how many neighbours must see a queue for it to be the uplink's.
 	witnesses = 3
 	// lasting is how long a queue must stand if what was sent cannot explain it. A radio's stall is shorter.

@@ -44,6 +44,7 @@ type line struct {
 	clearAt mono.Time
 	proofs  proofs
 	jitter  jitter
+	rival   rival
 	// arrived is the usual share of packets that arrive, and lately the same for the last few samples.
 	arrived, lately float64
 
@@ -103,6 +104,11 @@ func (l *line) echoed(now mono.Time, p *mesh.Peer, s link.Sample) (backlog float
 	if l.lately += (s.Arrived - l.lately) / batch; s.Queue <= l.target && now.Sub(l.cutAt) > firstRetrain {
 		l.arrived += (s.Arrived - l.arrived) / mostSamples
 	}
+	if chosen != byDeliveryRate {
+		l.proven = max(l.proven, l.proofs.add(rate))
+		l.steer(now, sample{Sample: s, from: p.Addr, rate: rate})
+		return 0, false
+	}
 	if s.Sent <= l.cutAt {
 		return 0, l.undo(s)
 	}
@@ -152,16 +158,17 @@ func (l *line) clear(now mono.Time, s link.Sample) {
 	}
 }
 
-// prove notes that the line has carried a rate. Soon after a cut that is no reason to send more: a burst shows
-// all of a line that others share.
+// prove notes that the line has carried a rate. While the limit is still climbing from a cut, that is no reason
+// to leap: a burst shows all of a line that others share.
 func (l *line) prove(now mono.Time, rate float64) {
-	if now.Sub(l.cutAt) < firstRetrain {
+	climbing := now.Sub(l.changedAt) < firstRetrain && now.Sub(l.cutAt) < forgetPath
+	if climbing {
 		rate = min(rate, l.limit)
 	}
 	if l.proven = max(l.proven, rate); l.proven > l.knee*daring {
 		l.knee = 0
 	}
-	if l.limit = max(l.limit, rate*usable); l.knee == 0 && now.Sub(l.cutAt) >= firstRetrain {
+	if l.limit = max(l.limit, rate*usable); l.knee == 0 && !climbing {
 		l.limit = max(l.limit, daring*rate)
 	}
 }
@@ -197,11 +204,13 @@ func (l *line) cutIfCongested(now mono.Time) (backlog float64, cut bool) {
 	if again {
 		floor = max(floor, l.limit*l.delivered()/daring) // so soon after the pause, the run has little to go by
 	}
-	if rate = min(l.limit, max(rate, floor)); !again && rate > l.proven*(1-2*kneeStep) {
-		rate = max(rate, l.proven) // the run confirms what was proved, and is the rougher measure
+	rate = min(l.limit, max(rate, floor))
+	knee := rate
+	if !again && rate > l.proven*(1-2*kneeStep) {
+		knee = max(rate, l.proven) // the run confirms what was proved, and is the rougher measure
 	}
 	l.step = firstStep * min(l.limit/rate*l.limit/rate, batch)
-	l.estimate = estimate{limit: usable * rate, proven: rate, knee: rate}
+	l.estimate = estimate{limit: usable * rate, proven: knee, knee: knee}
 	backlog = rate*(last.Queue-now.Sub(last.Sent)).Seconds() + float64(l.bytes-last.after)
 	return min(max(backlog, 0), daring*rate*last.Queue.Seconds()), true
 }
