@@ -42,6 +42,8 @@ type line struct {
 	// queued holds the samples over the target that were sent after clearAt, when the last one under it was.
 	queued  samples
 	clearAt mono.Time
+	// forming is true if the latest sample waited longer than any jitter, though it may be too soon to cut.
+	forming bool
 	proofs  proofs
 	jitter  jitter
 	rival   rival
@@ -101,6 +103,7 @@ func (l *line) echoed(now mono.Time, p *mesh.Peer, s link.Sample) (backlog float
 	// What was sent before a cut may have been dropped, and proves nothing.
 	rate := before.explain(l.cutAt, s.Queue+l.jitter.error())
 	l.jitter.add(s)
+	l.forming = s.Queue-luck(l.jitter.mean(), 1) > l.target/2
 	if l.lately += (s.Arrived - l.lately) / batch; s.Queue <= l.target && now.Sub(l.cutAt) > firstRetrain {
 		l.arrived += (s.Arrived - l.arrived) / mostSamples
 	}

@@ -127,7 +127,10 @@ func (s *Scheduler) pace() flow.Limit {
 // waryPace returns what the node may send in all, and still send history. History can wait, so it finds the
 // uplink's limit from below, as in TCP's slow start.
 func (s *Scheduler) waryPace(now mono.Time) flow.Limit {
-	rate := daring * max(s.uplink.proven, surely)
+	rate := max(s.uplink.proven, surely)
+	if !s.uplink.forming {
+		rate *= daring
+	}
 	if s.historyBytes > 0 && !s.backlogged(now) {
 		rate = min(rate, Allowance)
 	}
