@@ -121,7 +121,7 @@ func (t *Timing) Observe(now mono.Time, f Frame) (Sample, bool) {
 	jitter := (ticksAt(now) - sent - t.inward).span().Abs()
 	t.inward = ticksAt(now) - sent
 	return Sample{
-		Sent:  (now - now%mono.Time(Tick)).Add(-age), Jitter: jitter,
+		Sent: (now - now%mono.Time(Tick)).Add(-age), Jitter: jitter,
 		Queue: queue, Arrived: float64(s>>arrivedShift&arrivedOf) / arrivedOf,
 	}, fresh
 }

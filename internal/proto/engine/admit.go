@@ -14,13 +14,13 @@ const fewNeighbours = 3
 // what another member has let in, others' messages will cite. That still counts against its publisher, so
 // all its neighbours together let in no more than one would.
 func (c *Channel) admits(a fetch.Arrival) bool {
-	b, now := a.Bundle, c.links.Now
+	b, now := a.Bundle, c.now()
 	firstHand := a.From.Key == b.Publisher
-	if a.History && (!firstHand || len(c.links.All) <= fewNeighbours) {
+	if a.History && (!firstHand || len(c.peers()) <= fewNeighbours) {
 		return true
 	}
 	if firstHand && c.authors.Over(now, b) {
-		c.links.Counters.Throttled++
+		c.counters.Throttled++
 		return false
 	}
 	c.authors.Charge(now, b)
@@ -30,7 +30,7 @@ func (c *Channel) admits(a fetch.Arrival) bool {
 // boundHeads plans a fold once the heads are too many. Keys are free, so no limit on authors bounds them.
 func (c *Channel) boundHeads() {
 	if c.foldAt == mono.Never && len(c.store.Heads()) > maxHeads {
-		c.foldAt = c.now().Add(elect.Stagger(c.links.Rand, c.election.Members(c.now()), 4*c.election.Trip()))
+		c.foldAt = c.now().Add(elect.Stagger(c.node.rand, c.election.Members(c.now()), 4*c.election.Trip()))
 	}
 }
 

@@ -51,7 +51,7 @@ func (n *Node) SetBudget(now mono.Time, bytes int64) error {
 	if err := store.WriteFile(n.config.FS, budgetFile, strconv.AppendInt(nil, bytes, 10)); err != nil {
 		return diskError(err)
 	}
-	n.port.Now, n.budget = now, budget{bytes: bytes, sharedAt: mono.LongAgo}
+	n.now, n.budget = now, budget{bytes: bytes, sharedAt: mono.LongAgo}
 	for _, c := range n.channels {
 		c.planUpkeep(0)
 	}

@@ -35,9 +35,9 @@ type carrying struct {
 func (c *Channel) openCarrying() {
 	n := c.node
 	c.election = elect.New(c.now(), elect.Config{
-		Channel: c.ID(), Key: n.key, Codec: n.config.Codec, Rand: c.links.Rand, Out: c.out(), Member: (*crewman)(c), Abstains: n.config.NoCarriers,
+		Channel: c.ID(), Key: n.key, Codec: n.config.Codec, Rand: c.node.rand, Out: c.out(), Member: (*crewman)(c), Abstains: n.config.NoCarriers,
 	})
-	c.handover = handover.New(c.out(), c.log(), c.links.Rand)
+	c.handover = handover.New(c.out(), c.log(), c.node.rand)
 	c.packedAt, c.foldAt = mono.LongAgo, mono.Never
 }
 
@@ -65,10 +65,10 @@ func (c *Channel) tickCarrying() {
 // followElection brings the other parts into line with the roster and the census.
 func (c *Channel) followElection() {
 	e := c.election
-	if members := e.Members(c.now()); c.rosters == e.Rosters && members == c.links.Members {
+	if members := e.Members(c.now()); c.rosters == e.Rosters && members == c.members {
 		return
 	}
-	c.rosters, c.links.Members = e.Rosters, e.Members(c.now())
+	c.rosters, c.members = e.Rosters, e.Members(c.now())
 	if carrier := e.Roster().Carrier; carrier != c.carrier {
 		c.carrier = carrier
 		c.handover.CarrierChanged(c.now())
@@ -143,7 +143,7 @@ func (c *Channel) receiveAll(from elect.Route, frames []byte) {
 		}
 	}
 	if r.Err() != nil {
-		c.links.Counters.Rejected++
+		c.counters.Rejected++
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/mono"
-	"kestrel.example/skein/internal/proto/neighbour"
 	"kestrel.example/skein/internal/proto/pace"
 	"kestrel.example/skein/internal/store"
 )
@@ -16,9 +15,13 @@ type Channel struct {
 	node     *Node
 	settings Settings
 
-	links neighbour.Set
-	queue *pace.Queue
-	store *store.Store
+	id       wire.ChannelID
+	group    *mesh.Group
+	queue    *pace.Queue
+	store    *store.Store
+	counters Counters
+	// members is the estimate of the channel's size that its parts were last told.
+	members int
 	// woken is true if the app has connected this channel by itself.
 	woken bool
 
@@ -41,25 +44,24 @@ type Channel struct {
 }
 
 func (n *Node) openChannel(settings Settings) (*Channel, error) {
-	id, now := settings.Secret.Channel(), n.port.Now
+	id, now := settings.Secret.Channel(), n.now
 	log, err := store.Open(n.config.FS, storeDir(id), store.Options{
-		Channel: id, Author: n.Key(), Codec: n.config.Codec, Salt: n.port.Rand.Uint64(), Wall: n.config.Wall,
+		Channel: id, Author: n.Key(), Codec: n.config.Codec, Salt: n.rand.Uint64(), Wall: n.config.Wall,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("channel %s: %w", id, err)
 	}
-	c := &Channel{node: n, settings: settings, store: log, diskFailedAt: mono.LongAgo}
-	c.links = neighbour.Set{Port: &n.port, Channel: id, Members: 1}
-	c.links.Counters.OutboxLost = uint64(log.LostFromOutbox())
+	c := &Channel{node: n, id: id, settings: settings, store: log, diskFailedAt: mono.LongAgo}
+	c.members = 1
+	c.counters.OutboxLost = uint64(log.LostFromOutbox())
 	c.upkeep = upkeep{due: now, storedAt: now}
 
 	seeds := mesh.Seeds{Introducers: settings.Introducers, Members: settings.Members, Remembered: loadNeighbours(n.config.FS, id)}
 	if len(seeds.Members)+len(seeds.Remembered) > 0 {
 		c.expectsUntil = now.Add(startWait)
 	}
-	group := n.mesh.Join(now, settings.Secret, seeds, (*listener)(c))
-	c.queue = n.scheduler.Open(group)
-	c.links.Attach(group, c.queue)
+	c.group = n.mesh.Join(now, settings.Secret, seeds, (*listener)(c))
+	c.queue = n.scheduler.Open(c.group)
 	c.openKeeping()
 	c.openFetching()
 	c.openSpreading()
@@ -76,10 +78,10 @@ func (n *Node) openChannel(settings Settings) (*Channel, error) {
 func (c *Channel) out() pace.Sender { return c.queue }
 
 // now returns the time of the input that is being handled.
-func (c *Channel) now() mono.Time { return c.links.Now }
+func (c *Channel) now() mono.Time { return c.node.now }
 
 // peers returns the links that are up, oldest first.
-func (c *Channel) peers() []*mesh.Peer { return c.links.Group().Peers() }
+func (c *Channel) peers() []*mesh.Peer { return c.group.Peers() }
 
 func (c *Channel) close() error {
 	c.left = true
@@ -89,7 +91,7 @@ func (c *Channel) close() error {
 }
 
 // ID returns the channel's ID.
-func (c *Channel) ID() wire.ChannelID { return c.links.Channel }
+func (c *Channel) ID() wire.ChannelID { return c.id }
 
 // Settings returns what the channel was last joined with.
 func (c *Channel) Settings() Settings { return c.settings }
@@ -111,7 +113,7 @@ func (c *Channel) deadline() mono.Time {
 }
 
 func (c *Channel) tick() {
-	if c.upkeep.due <= c.links.Now {
+	if c.upkeep.due <= c.now() {
 		c.keepUp()
 	}
 	c.tickCarrying()

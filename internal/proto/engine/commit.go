@@ -66,7 +66,7 @@ func (c *Commit) Run() error {
 
 // FinishCommit lets out all that waited for a commit that has run.
 func (n *Node) FinishCommit(now mono.Time, commit *Commit) {
-	n.port.Now, n.committing = now, false
+	n.now, n.committing = now, false
 	for _, part := range commit.parts {
 		c := part.channel
 		c.touch()
@@ -97,7 +97,7 @@ func (c *Channel) committed(part commitPart) {
 // lost are fetched again, as neighbours' summaries show them to be lacking.
 func (c *Channel) commitFailed(err error) {
 	c.failSends(diskError(err))
-	c.unpublished, c.diskFailedAt = nil, c.links.Now
+	c.unpublished, c.diskFailedAt = nil, c.now()
 	c.resetGraph()
 	c.committedFetching()
 }

@@ -36,7 +36,7 @@ func (m *crewman) Able() bool {
 
 func (m *crewman) Top() uint64 { return m.store.Top() }
 
-func (m *crewman) Loss() float64 { return m.links.Group().LossIn() }
+func (m *crewman) Loss() float64 { return m.group.LossIn() }
 
 func (m *crewman) Has(id wire.ID) bool { return m.store.Has(id) }
 
@@ -55,7 +55,7 @@ func (c *Channel) receiveHand(from elect.Route, hand frame.Hand) {
 	if ack, owed := c.pool.Hand(now, from, hand, trip); owed && c.carries() {
 		from.Send(now, c.out(), pace.Terms{Class: pace.Control, Life: 2 * trip}, ack.Append(nil))
 	}
-	c.links.Counters.Rejected += c.pool.TakeRejected()
+	c.counters.Rejected += c.pool.TakeRejected()
 }
 
 // syncing reports whether the member's last bundle is not on its disk yet. The next may not cite it until it is.
@@ -97,7 +97,7 @@ func (c *Channel) carry() {
 			c.streamAt = now
 		}
 	}
-	c.links.Counters.Rejected += pool.TakeRejected()
+	c.counters.Rejected += pool.TakeRejected()
 }
 
 // pack signs a bundle that follows this member's last.

@@ -7,7 +7,7 @@ import (
 
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/neighbour"
+	"kestrel.example/skein/internal/proto/pace"
 )
 
 const (
@@ -38,10 +38,7 @@ type Output interface {
 }
 
 // Cargo says how many bytes of one bundle a packet holds.
-type Cargo = neighbour.Cargo
-
-// Counters count what a channel has done since its node started.
-type Counters = neighbour.Counters
+type Cargo = pace.Cargo
 
 // EventKind says what an Event reports, and which of its fields are set.
 type EventKind uint8

@@ -137,7 +137,7 @@ func (c *Channel) follow(e search.Effects) {
 		c.heldBy(offer.From, offer.ID)
 	}
 	for _, dial := range e.Dials {
-		c.links.Group().Approach(c.now(), dial.To, dial.Via)
+		c.group.Approach(c.now(), dial.To, dial.Via)
 	}
 }
 
@@ -252,7 +252,7 @@ func (c *Channel) GiveUp(now mono.Time) error {
 	if c.left {
 		return ErrLeft
 	}
-	c.links.Now = now
+	c.node.now = now
 	defer c.node.settle()
 	c.touch()
 	for _, g := range slices.Clone(c.gaps.list) {

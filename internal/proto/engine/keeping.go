@@ -76,7 +76,7 @@ func (c *Channel) tickKeeping() {
 	}
 }
 
-func (c *Channel) unreached() bool { return c.links.Group().Unreached() }
+func (c *Channel) unreached() bool { return c.group.Unreached() }
 
 func (c *Channel) confirmed(id wire.ID) {
 	c.unpin(id)

@@ -19,7 +19,6 @@ func (l *listener) Up(_ mono.Time, peer *mesh.Peer) {
 	if c.left {
 		return
 	}
-	c.links.Add(peer)
 	c.upFetching(peer)
 	c.upKeeping(peer)
 	c.upCarrying(peer)
@@ -33,8 +32,6 @@ func (l *listener) Down(_ mono.Time, peer *mesh.Peer) {
 		return
 	}
 	c.queue.Down(peer)
-	link := c.links.Of(peer)
-	c.links.Remove(link)
 	c.downFetching(peer)
 	c.downKeeping(peer)
 	c.downCarrying(peer)
@@ -62,14 +59,14 @@ func (l *listener) Receive(_ mono.Time, peer *mesh.Peer, payload []byte) {
 		return
 	}
 	c.touch()
-	from, r := c.links.Of(peer), wire.NewReader(payload)
+	r := wire.NewReader(payload)
 	for r.Len() > 0 {
 		kind := frame.Kind(r.Byte())
-		if !c.receiveSpreading(kind, from, &r) && !c.receiveFetching(kind, peer, &r) && !c.receiveKeeping(kind, peer, &r) && !c.receiveCarrying(kind, peer, &r) {
+		if !c.receiveSpreading(kind, peer, &r) && !c.receiveFetching(kind, peer, &r) && !c.receiveKeeping(kind, peer, &r) && !c.receiveCarrying(kind, peer, &r) {
 			r.Fail()
 		}
 	}
 	if r.Err() != nil {
-		c.links.Counters.Rejected++
+		c.counters.Rejected++
 	}
 }

@@ -78,6 +78,6 @@ func (m *member) CatchingUp() bool { return (*Channel)(m).catchingUp() }
 
 func (m *member) Peers() []*mesh.Peer { return (*Channel)(m).peers() }
 
-func (m *member) Loss() float64 { return m.links.Group().LossIn() }
+func (m *member) Loss() float64 { return m.group.LossIn() }
 
 func (m *member) DurableHeads() []wire.ID { return (*Channel)(m).shownHeads() }

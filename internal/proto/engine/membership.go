@@ -22,7 +22,7 @@ type Membership struct {
 // newMembership returns that of a folder that joins for the first time. Mark zero is that of format 1.
 func (n *Node) newMembership() Membership {
 	m := Membership{Joining: true}
-	binary.BigEndian.PutUint16(m.Mark[:], uint16(1+n.port.Rand.UintN(math.MaxUint16)))
+	binary.BigEndian.PutUint16(m.Mark[:], uint16(1+n.rand.UintN(math.MaxUint16)))
 	return m
 }
 

@@ -19,11 +19,11 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/format/piece"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/mono"
-	"kestrel.example/skein/internal/proto/neighbour"
 	"kestrel.example/skein/internal/proto/pace"
 	"kestrel.example/skein/internal/proto/spread"
 	"kestrel.example/skein/internal/store/disk"
@@ -51,9 +51,12 @@ type Config struct {
 
 // Node is one member of any number of channels, behind one socket.
 type Node struct {
-	config    Config
-	key       ed25519.PrivateKey
-	port      neighbour.Port
+	config Config
+	key    ed25519.PrivateKey
+	// now is the time of the input that is being handled.
+	now       mono.Time
+	rand      *rand.Rand
+	cutter    piece.Cutter
 	mesh      *mesh.Node
 	scheduler *pace.Scheduler
 	channels  []*Channel
@@ -75,12 +78,12 @@ type Node struct {
 // Open starts a node on a folder, and rejoins the channels stored there.
 func Open(now mono.Time, config Config) (*Node, error) {
 	n := &Node{config: config, scheduler: pace.New(config.Trace), due: mono.Never}
-	n.port = neighbour.Port{Now: now, Rand: rand.New(config.Rand), Codec: config.Codec}
+	n.now, n.rand = now, rand.New(config.Rand)
 	var err error
 	if n.key, err = loadKey(config); err != nil {
 		return nil, fmt.Errorf("node key: %w", err)
 	}
-	n.mesh = mesh.NewNode(now, n.Key(), n.port.Rand, config.Rand, cmp.Or[link.Suite](config.Suite, link.Secure{}), (*socket)(n))
+	n.mesh = mesh.NewNode(now, n.Key(), n.rand, config.Rand, cmp.Or[link.Suite](config.Suite, link.Secure{}), (*socket)(n))
 	n.mesh.SetGauge(n.scheduler)
 	if err := n.loadBudget(); err != nil {
 		return nil, err
@@ -108,10 +111,10 @@ func (n *Node) Addr() (netip.AddrPort, bool) { return n.mesh.Public() }
 
 // Close says goodbye to all neighbours and closes the files. No commit may be running.
 func (n *Node) Close(now mono.Time) error {
-	n.port.Now = now
+	n.now = now
 	var errs []error
 	for _, c := range n.channels {
-		if state, changed := c.links.Group().Remembered(); changed {
+		if state, changed := c.group.Remembered(); changed {
 			// A node that cannot store its neighbours finds them again through older ones or the invite.
 			_ = saveNeighbours(n.config.FS, c.ID(), state)
 		}
@@ -125,7 +128,7 @@ func (n *Node) Close(now mono.Time) error {
 // Join enters a channel, for good once it returns. For a channel that the node is in already, it
 // updates the settings.
 func (n *Node) Join(now mono.Time, settings Settings) (*Channel, error) {
-	n.port.Now = now
+	n.now = now
 	defer n.connect(now)
 	c := n.Channel(settings.Secret.Channel())
 	if settings.Membership = n.newMembership(); c != nil {
@@ -140,7 +143,7 @@ func (n *Node) Join(now mono.Time, settings Settings) (*Channel, error) {
 		return n.openChannel(settings)
 	}
 	c.settings = settings
-	c.links.Group().AddSeeds(now, mesh.Seeds{Introducers: settings.Introducers, Members: settings.Members})
+	c.group.AddSeeds(now, mesh.Seeds{Introducers: settings.Introducers, Members: settings.Members})
 	c.planUpkeep(0)
 	c.touch()
 	return c, nil
@@ -148,7 +151,7 @@ func (n *Node) Join(now mono.Time, settings Settings) (*Channel, error) {
 
 // Leave leaves a channel at once, and deletes its history and its outbox. No commit may be running.
 func (n *Node) Leave(now mono.Time, id wire.ChannelID) error {
-	n.port.Now = now
+	n.now = now
 	c := n.Channel(id)
 	if c == nil {
 		return n.leaveAside(id)
@@ -157,7 +160,7 @@ func (n *Node) Leave(now mono.Time, id wire.ChannelID) error {
 		return err
 	}
 	closeErr := c.close()
-	c.links.Group().Leave(now)
+	c.group.Leave(now)
 	n.channels = slices.DeleteFunc(n.channels, func(other *Channel) bool { return other == c })
 	return errors.Join(closeErr, finishLeaving(n.config.FS, id))
 }
@@ -177,7 +180,7 @@ func (n *Node) Channels() []*Channel { return slices.Clone(n.channels) }
 
 // Receive handles a datagram, and may overwrite it.
 func (n *Node) Receive(now mono.Time, from netip.AddrPort, data []byte) {
-	n.port.Now = now
+	n.now = now
 	n.noticePause(now)
 	n.mesh.Receive(now, from, data)
 	n.settle()
@@ -188,7 +191,7 @@ func (n *Node) Deadline() mono.Time { return min(n.due, n.mesh.Deadline(), n.sch
 
 // Tick does what is due.
 func (n *Node) Tick(now mono.Time) {
-	n.port.Now = now
+	n.now = now
 	n.noticePause(now)
 	if n.mesh.Deadline() <= now {
 		n.mesh.Tick(now)
@@ -206,7 +209,7 @@ func (n *Node) Tick(now mono.Time) {
 
 // SetMetered tells the node to relay as little as it can, or to stop sparing.
 func (n *Node) SetMetered(now mono.Time, metered bool) {
-	n.port.Now, n.port.Metered = now, metered
+	n.now = now
 	n.mesh.SetMetered(metered)
 	for _, c := range n.channels {
 		c.planUpkeep(0)
@@ -223,7 +226,7 @@ func (n *Node) NetworkChanged(now mono.Time) {
 }
 
 func (n *Node) tellMesh(now mono.Time, call func(mono.Time)) {
-	n.port.Now = now
+	n.now = now
 	call(now)
 	n.settle()
 }
@@ -236,7 +239,7 @@ func (n *Node) settle() {
 		if c.touched = false; c.left {
 			continue
 		}
-		if c.due = c.deadline(); c.due <= n.port.Now {
+		if c.due = c.deadline(); c.due <= n.now {
 			c.tick()
 			c.due = c.deadline()
 		}
@@ -248,6 +251,6 @@ func (n *Node) settle() {
 		}
 	}
 	n.touched = n.touched[:0]
-	n.finishDepartures(n.port.Now)
-	n.scheduler.Flush(n.port.Now)
+	n.finishDepartures(n.now)
+	n.scheduler.Flush(n.now)
 }

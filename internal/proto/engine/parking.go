@@ -85,7 +85,7 @@ func (c *Channel) arrived(a *fetch.Arrival) {
 	}
 	c.handover.Returned(c.now(), b)
 	if a.Asked {
-		c.links.Counters.Repaired++
+		c.counters.Repaired++
 		c.emit(Event{Kind: Repaired, ID: b.ID, From: a.From.Key})
 	}
 	c.keep(a)
@@ -214,6 +214,6 @@ func (d *deliveries) Append(b *wire.Bundle) error {
 
 // delivered follows each delivery.
 func (c *Channel) delivered(b *wire.Bundle) {
-	c.links.Counters.Delivered++
+	c.counters.Delivered++
 	c.deliveredCarrying(b)
 }

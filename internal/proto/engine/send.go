@@ -49,7 +49,7 @@ func (c *Channel) Send(now mono.Time, key string, payload []byte, answers ...wir
 	if messages, bytes := c.outbox.Size(); messages >= limit || bytes+len(payload) > outboxBytes {
 		return wire.ID{}, false, fmt.Errorf("%w: the outbox holds %d unconfirmed messages of %d bytes", ErrFull, messages, bytes)
 	}
-	c.links.Now = now
+	c.node.now = now
 	c.touch()
 	defer c.node.settle()
 
@@ -59,7 +59,7 @@ func (c *Channel) Send(now mono.Time, key string, payload []byte, answers ...wir
 	}
 	var nonce wire.Nonce
 	copy(nonce[:], c.settings.Mark[:])
-	binary.BigEndian.PutUint32(nonce[len(wire.FolderMark{}):], c.links.Rand.Uint32())
+	binary.BigEndian.PutUint32(nonce[len(wire.FolderMark{}):], c.node.rand.Uint32())
 	b := wire.NewSolo(c.ID(), c.node.key, nonce, deps, payload)
 	if err := c.store.Save(b, key); err != nil {
 		return wire.ID{}, false, diskError(err)
@@ -176,7 +176,7 @@ func (c *Channel) SendEphemeral(now mono.Time, payload []byte) error {
 	if len(payload) > MaxEphemeral {
 		return fmt.Errorf("%w: the payload has %d bytes, and the limit is %d", ErrTooLarge, len(payload), MaxEphemeral)
 	}
-	c.links.Now = now
+	c.node.now = now
 	defer c.node.settle()
 	if !c.spreader.SendEphemeral(now, payload) {
 		return ErrBusy

@@ -56,9 +56,9 @@ func (n *Node) connect(now mono.Time) {
 	n.tellMesh(now, func(now mono.Time) {
 		for _, c := range n.channels {
 			if c.Awake() {
-				c.links.Group().Wake(now)
+				c.group.Wake(now)
 			} else {
-				c.links.Group().Sleep(now)
+				c.group.Sleep(now)
 			}
 		}
 		n.mesh.Wake(now)

@@ -9,7 +9,6 @@ import (
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/fetch"
 	"kestrel.example/skein/internal/proto/flow"
-	"kestrel.example/skein/internal/proto/neighbour"
 	"kestrel.example/skein/internal/proto/spread"
 )
 
@@ -31,13 +30,13 @@ type spreading struct {
 type group Channel
 
 func (g *group) Peers() []*mesh.Peer { return (*Channel)(g).peers() }
-func (g *group) Colour() int         { return g.links.Group().Colour() }
-func (g *group) LossIn() float64     { return g.links.Group().LossIn() }
-func (g *group) Symmetric() bool     { return g.links.Group().Symmetric() }
+func (g *group) Colour() int         { return g.group.Colour() }
+func (g *group) LossIn() float64     { return g.group.LossIn() }
+func (g *group) Symmetric() bool     { return g.group.Symmetric() }
 
 func (c *Channel) openSpreading() {
 	n := c.node
-	n.spreading.Key, n.spreading.Codec, n.spreading.Rand = n.key, n.config.Codec, n.port.Rand
+	n.spreading.Key, n.spreading.Codec, n.spreading.Rand = n.key, n.config.Codec, n.rand
 	c.spreader = spread.New(&n.spreading, c.ID(), (*group)(c), c.out())
 }
 
@@ -47,7 +46,7 @@ func (c *Channel) tickSpreading() {
 	}
 	c.spreader.Tick(c.now())
 	for _, peer := range c.peers() {
-		c.links.Group().SetUse(c.now(), peer, c.spreader.Use(peer))
+		c.group.SetUse(c.now(), peer, c.spreader.Use(peer))
 	}
 	c.setDemand()
 }
@@ -61,26 +60,25 @@ func (c *Channel) countSpreading(total *Counters) {
 }
 
 // receiveSpreading handles a frame, and reports whether its kind is one of this part's.
-func (c *Channel) receiveSpreading(kind frame.Kind, from *neighbour.Link, r *wire.Reader) bool {
+func (c *Channel) receiveSpreading(kind frame.Kind, from *mesh.Peer, r *wire.Reader) bool {
 	fetching := !c.choosingStart()
 	switch kind {
 	case frame.KindPush:
 		if f := frame.ReadPush(r); r.Err() == nil && fetching {
 			c.spreader.Pushed(f)
-			c.takePush(from.Peer, f.Piece, f.Hop)
+			c.takePush(from, f.Piece, f.Hop)
 		}
 	case frame.KindStripe:
 		if f := frame.ReadStripe(r); r.Err() == nil && fetching {
-			c.spreader.Stripe(c.now(), from.Peer, &f, c.holds(f.Piece.ID))
-			c.takePiece(from.Peer, f.Piece)
+			c.spreader.Stripe(c.now(), from, &f, c.holds(f.Piece.ID))
+			c.takePiece(from, f.Piece)
 		}
 	case frame.KindOrder:
 		if f := frame.ReadOrder(r); r.Err() == nil {
-			from.Order = f
-			c.spreader.Order(c.now(), from.Peer, f)
+			c.spreader.Order(c.now(), from, f)
 		}
 	case frame.KindEphemeral:
-		if f := frame.ReadEphemeral(r); r.Err() == nil && c.spreader.Ephemeral(c.now(), from.Peer, &f) {
+		if f := frame.ReadEphemeral(r); r.Err() == nil && c.spreader.Ephemeral(c.now(), from, &f) {
 			c.emit(Event{Kind: Ephemeral, From: f.Author, Payload: bytes.Clone(f.Payload)})
 		}
 	default:
@@ -98,23 +96,22 @@ func (c *Channel) relay(a fetch.Arrival) {
 
 // announce makes public a bundle of this member's own, which is on disk.
 func (c *Channel) announce(b *wire.Bundle) {
-	c.links.Counters.Published++
+	c.counters.Published++
 	c.emit(Event{Kind: Published, ID: b.ID, Bundle: b})
 	c.spreader.Publish(c.now(), b)
 }
 
 // noteActivity takes a bundle that is spreading.
 func (c *Channel) noteActivity(b *wire.Bundle) {
-	c.activity.Add(c.links.Now, activityMemory, float64(len(b.Messages)))
+	c.activity.Add(c.now(), activityMemory, float64(len(b.Messages)))
 	c.observe(b)
 	c.setDemand()
 }
 
 // setDemand tells the mesh how many neighbours the channel's traffic calls for.
 func (c *Channel) setDemand() {
-	c.links.Lazy = c.spreader.Streaming(c.now())
 	crewed := c.election.Crewed(c.now())
-	c.spreader.Set(c.now(), spread.Setting{Members: c.links.Members, Crewed: crewed, Reserved: c.election.InCrew()})
+	c.spreader.Set(c.now(), spread.Setting{Members: c.members, Crewed: crewed, Reserved: c.election.InCrew()})
 	wishes := c.spreader.Wishes()
 	switch {
 	case c.election.InCrew():
@@ -125,5 +122,5 @@ func (c *Channel) setDemand() {
 	if wishes.Demand != mesh.Idle {
 		c.planUpkeep(calmCheck)
 	}
-	c.links.Group().SetWishes(c.now(), wishes)
+	c.group.SetWishes(c.now(), wishes)
 }

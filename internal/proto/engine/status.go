@@ -64,12 +64,12 @@ type Status struct {
 // Status returns a snapshot, which the caller may keep.
 func (c *Channel) Status() Status {
 	s := Status{
-		CatchingUp: c.catchingUp() || len(c.links.All) > 0 && (!c.informed() || c.choosingStart()), Stranded: c.outbox.Stranded(c.peers()),
+		CatchingUp: c.catchingUp() || len(c.peers()) > 0 && (!c.informed() || c.choosingStart()), Stranded: c.outbox.Stranded(c.peers()),
 		Missing: c.missing(), Gaps: slices.Clone(c.store.Gaps()),
 		Busy: c.election.Roster().Staffed(), Carrying: c.election.Carrying(),
-		Parked: c.graph.Messages(), Heads: len(c.store.Heads()), Skipped: c.store.Skipped(), Counters: c.links.Counters,
+		Parked: c.graph.Messages(), Heads: len(c.store.Heads()), Skipped: c.store.Skipped(), Counters: c.counters,
 	}
-	s.OtherVersions = c.links.Group().OtherVersions(c.now())
+	s.OtherVersions = c.group.OtherVersions(c.now())
 	c.countSpreading(&s.Counters)
 	c.countCarrying(&s.Counters)
 	c.countFetching(&s.Counters)
@@ -85,7 +85,7 @@ func (c *Channel) Status() Status {
 	if s.Floor <= 1 {
 		s.Floor = 0
 	}
-	for _, link := range c.links.All {
+	for _, link := range c.peers() {
 		s.Neighbours = append(s.Neighbours, Neighbour{link.Key, link.Addr, link.RTT(), link.Relayed})
 	}
 	return s
@@ -110,7 +110,7 @@ func (c *Channel) Holds(id wire.ID) bool { return !c.left && c.store.Durable(id)
 func (c *Channel) Blocked(limit int) []*wire.Message { return c.graph.Blocked(limit) }
 
 // Contacts returns the addresses of a few reachable members, for an invite.
-func (c *Channel) Contacts() []netip.AddrPort { return c.links.Group().Contacts() }
+func (c *Channel) Contacts() []netip.AddrPort { return c.group.Contacts() }
 
 // Read appends the messages that follow a position, as far as into has room.
 func (c *Channel) Read(after store.Position, into []store.Entry) ([]store.Entry, error) {
@@ -134,7 +134,7 @@ func (c *Channel) ReadBefore(before store.Position, into []store.Entry) ([]store
 // mendAfter passes on the result of a read, and makes a Tick due at once if it met a damaged record.
 func (c *Channel) mendAfter(entries []store.Entry, err error) ([]store.Entry, error) {
 	if errors.Is(err, store.ErrDamaged) {
-		now := c.links.Now
+		now := c.now()
 		c.upkeep.due, c.due, c.node.due = now, now, now
 	}
 	return entries, err

@@ -133,7 +133,7 @@ func (c *Channel) discardStranded(id wire.ID) error {
 		c.store.Discard(id)
 		c.outbox.Discard(id)
 		c.unstrand(id)
-		c.links.Counters.OutboxLost++
+		c.counters.OutboxLost++
 	}
 	return nil
 }

@@ -19,7 +19,7 @@ type Ticket = syncer.Ticket
 
 // Sync has the member compare with its neighbours afresh. The event StatusChanged follows when it has.
 func (c *Channel) Sync(now mono.Time) Ticket {
-	c.links.Now = now
+	c.node.now = now
 	defer c.node.settle()
 	c.touch()
 	return c.syncer.Request(now)

@@ -30,7 +30,7 @@ type upkeep struct {
 }
 
 func (c *Channel) planUpkeep(after time.Duration) {
-	c.upkeep.due = min(c.upkeep.due, c.links.Now.Add(after))
+	c.upkeep.due = min(c.upkeep.due, c.now().Add(after))
 	c.touch()
 }
 
@@ -41,7 +41,7 @@ func (c *Channel) planRecheck() {
 
 func (c *Channel) retryLaterIf(err error) {
 	if err != nil {
-		c.diskFailedAt = c.links.Now
+		c.diskFailedAt = c.now()
 		c.planUpkeep(diskRetry)
 	}
 }
@@ -82,12 +82,12 @@ func (c *Channel) storeNeighbours() {
 	if !u.moved {
 		return
 	}
-	if wait := u.storedAt.Add(u.storeGap).Sub(c.links.Now); wait > 0 {
+	if wait := u.storedAt.Add(u.storeGap).Sub(c.now()); wait > 0 {
 		c.planUpkeep(wait)
 		return
 	}
-	u.moved, u.storedAt, u.storeGap = false, c.links.Now, min(max(firstStore, 2*u.storeGap), rarestStore)
-	if state, changed := c.links.Group().Remembered(); changed {
+	u.moved, u.storedAt, u.storeGap = false, c.now(), min(max(firstStore, 2*u.storeGap), rarestStore)
+	if state, changed := c.group.Remembered(); changed {
 		c.neighbours = slices.Clone(state)
 	}
 }

@@ -1,0 +1,27 @@
+package engine
+
+// Counters count what a channel has done since its node started.
+type Counters struct {
+	// Bundles delivered, and those that this member published.
+	Delivered, Published uint64
+	// Bundles that came only after a request.
+	Repaired uint64
+	// Requests sent, and the bytes of pieces sent in answer to others'.
+	Requests, RepairBytes, HistoryBytes uint64
+	// Bytes of new bundles and of summaries sent.
+	SpreadBytes, SummaryBytes uint64
+	// Messages handed to a crew, and those that their author had to publish after all.
+	Handed, Fallbacks uint64
+	// Rosters heard of or issued.
+	Rosters uint64
+	// Parked bundles dropped for want of room. They are fetched again.
+	Evicted uint64
+	// Frames and bundles that were malformed or badly signed.
+	Rejected uint64
+	// Requests and hints ignored because a link was over its quota.
+	OverQuota uint64
+	// Messages turned away for now, because their author was over its limit.
+	Throttled uint64
+	// Saved messages that were lost before confirmation, because both copies on disk were damaged.
+	OutboxLost uint64
+}
