@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 
@@ -33,6 +32,7 @@ type chatCommand struct {
 	FromNow    bool          `help:"When joining, skip the channel's history."`
 	History    int           `default:"100" placeholder:"N" help:"Show this many stored messages first, or all with --history=-1 (default: ${default})."`
 	Wait       time.Duration `default:"30s" placeholder:"TIME" help:"Wait this long at most for the history before a pipe is read, and for confirmations after the input ends (default: ${default})."`
+	GiveUp     bool          `help:"Give up messages that no member in reach holds, and show those that wait for them."`
 	Follow     bool          `short:"f" help:"Keep showing messages after the input ends."`
 }
 
@@ -48,9 +48,6 @@ Each line of input is a message. Messages go to standard output and all else to 
 }
 
 func (c *chatCommand) Run(ctx context.Context, parsed *kong.Context) (err error) {
-	if !utf8.ValidString(c.Name) || !utf8.ValidString(c.Channel) {
-		return errors.New("--name and --channel must be UTF-8 text")
-	}
 	inv, err := c.invite()
 	if err != nil {
 		return err
@@ -87,12 +84,15 @@ func (c *chatCommand) Run(ctx context.Context, parsed *kong.Context) (err error)
 	}
 	defer console.Restore()
 	console.Note("in %q, with your key and messages in %s", channel.Name(), c.Dir)
+	for _, aside := range node.Status().SetAside {
+		console.Note("channel %v is set aside: %s", aside.ID, chat.Printable(aside.Reason))
+	}
 	if !joining {
 		console.Note("others join with:\n\n  skein chat %v\n", channel.Invite())
 	}
 	room := chat.Room{
 		Console: console, Channel: channel, Self: node.Key(), Name: c.Name,
-		History: c.History, Wait: c.Wait, Follow: c.Follow, Founded: !joining && !known,
+		History: c.History, Wait: c.Wait, Follow: c.Follow, GiveUp: c.GiveUp, Founded: !joining && !known,
 	}
 	return room.Run(ctx)
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -152,12 +154,14 @@ func TestMistakesAreNamed(t *testing.T) {
 	t.Parallel()
 	invite := Found(t).Invite().String()
 	for mention, args := range map[string][]string{
-		"not a loopback address": {"node", "--listen", Loopback, "--http", "0.0.0.0:0"},
-		"missing port":           {"node", "--listen", "7400"},
-		"has not run":            {"status"},
-		"cut short":              {"chat", "--listen", Loopback, invite[:40]},
-		"damaged":                {"chat", "--listen", Loopback, invite[:20] + "0" + invite[21:]},
-		"holds no invite":        {"chat", "--listen", Loopback, "hello"},
+		"not a loopback address":     {"node", "--listen", Loopback, "--http", "0.0.0.0:0"},
+		"missing port":               {"node", "--listen", "7400"},
+		"has not run":                {"status"},
+		"cut short":                  {"chat", "--listen", Loopback, invite[:40]},
+		"damaged":                    {"chat", "--listen", Loopback, invite[:20] + "0" + invite[21:]},
+		"UTF-8":                      {"chat", "--listen", Loopback, "--name", "caf\xe9"},
+		"not an unencrypted Ed25519": {"node", "--listen", Loopback, "--key-file", "main.go"},
+		"holds no invite":            {"chat", "--listen", Loopback, "hello"},
 	} {
 		start(t, args...).exits(t, 1, mention)
 	}
@@ -324,4 +328,35 @@ func TestVersion(t *testing.T) {
 	p := start(t, "--version")
 	p.exits(t, 0, "")
 	p.out.Await(t, `^skein \S+\n$`)
+}
+
+func TestChatHistoryWithAGapFailsUnlessGivenUp(t *testing.T) {
+	t.Parallel()
+	invite := NewGap(t).Invite.String()
+	waits := start(t, "chat", "--listen", Loopback, "--history=-1", "--wait", "1h", invite)
+	givesUp := start(t, "chat", "--listen", Loopback, "--history=-1", "--wait", "1h", "--give-up", invite)
+	Check(errors.Join(waits.in.Close(), givesUp.in.Close()))
+	waits.err.Await(t, "--give-up goes on without")
+	Check(waits.Process.Signal(syscall.SIGTERM))
+	waits.exits(t, 1, "the history may be incomplete")
+	givesUp.exits(t, 0, "")
+	givesUp.out.Await(t, "^.*: "+BlockedText+"\n$")
+}
+
+func TestChatPrintsALongHistoryWhole(t *testing.T) {
+	t.Parallel()
+	const count = 2000
+	ann := Found(t)
+	var senders sync.WaitGroup
+	for range 20 {
+		senders.Go(func() { ann.Say(slices.Repeat([]string{strings.Repeat("x", 1000)}, count/20)...) })
+	}
+	senders.Wait()
+	ann.Hear(count)
+	p := start(t, "chat", "--listen", Loopback, "--history=-1", "--wait", "1h", ann.Invite().String())
+	Check(p.in.Close())
+	p.exits(t, 0, "")
+	if got := strings.Count(p.out.String(), "\n"); got != count {
+		t.Fatalf("it printed %d of %d", got, count)
+	}
 }

@@ -42,7 +42,7 @@ func FuzzAnyPayloadIsPrintable(f *testing.F) {
 func TestChanges(t *testing.T) {
 	current := view.Channel{ID: "c", Neighbours: make([]view.Neighbour, 1), Synced: true}
 	behind := current
-	behind.CatchingUp, behind.Behind = true, 180000
+	behind.Synced, behind.CatchingUp, behind.Behind = false, true, 180000
 	if got := slices.Concat(changes(current, current), changes(current, behind), changes(behind, current)); !slices.Equal(got, []string{"catching up, 180000 behind", "up to date"}) {
 		t.Fatalf("got %q", got)
 	}
@@ -68,5 +68,38 @@ func TestPersonRepliesAndQuits(t *testing.T) {
 	heard := ann.Hear(3)
 	if p := decode(heard[2].Payload); p.ReplyTo != heard[1].ID.String() {
 		t.Fatalf("sent %s", heard[2].Payload)
+	}
+}
+
+func TestPersonGivesUpWhatIsMissing(t *testing.T) {
+	t.Parallel()
+	gap := NewGap(t)
+	bob := Join(t, gap.Invite)
+	var out, notes Output
+	script := []struct{ after, line string }{{`/give-up goes on without what is missing, for good`, "/give-up"}, {gap.Lost.String() + ` was given up`, "/quit"}}
+	room := Room{Channel: bob.Channel, Self: bob.Node.Key(), History: -1, Wait: time.Minute}
+	room.Console = Console{Out: &out, Notes: &notes, Interactive: true, Restore: func() {}, ReadLine: func() (string, error) {
+		step := script[0]
+		script = script[1:]
+		notes.Await(t, step.after)
+		if step.line == "/quit" {
+			out.Await(t, BlockedText)
+		}
+		return step.line, nil
+	}}
+	Check(room.Run(Context(t)))
+}
+
+func TestHistoryIsNotCutToOnePage(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	const shown = restPage + 10
+	ann.Say(slices.Repeat([]string{"x"}, shown+3)...)
+	ann.Hear(shown + 3)
+	var out, notes Output
+	room := Room{Console: pipes(strings.NewReader(""), &out, &notes, 1), Channel: ann.Channel, History: shown, Founded: true}
+	_ = room.Run(Context(t)) // nobody confirms
+	if got := strings.Count(out.String(), "\n"); got != shown || !strings.Contains(notes.String(), "3 earlier") {
+		t.Fatalf("%d shown, not %d: %s", got, shown, &notes)
 	}
 }

@@ -20,11 +20,11 @@ const (
 	// retryPause is how long a refused line waits before it is sent again.
 	retryPause = 100 * time.Millisecond
 
-	help = "/reply TEXT answers the last message, /invite shows an invite, /status the neighbours, /quit or Ctrl-D leaves"
+	help = "/reply TEXT answers the last message, /invite shows an invite, /status the neighbours, /give-up goes on without what is missing, /quit or Ctrl-D leaves"
 )
 
 // commandWord leaves a path such as /etc/hosts a message.
-var commandWord = regexp.MustCompile(`^/[A-Za-z]+$`)
+var commandWord = regexp.MustCompile(`^/[A-Za-z][A-Za-z-]*$`)
 
 // Room is one person's chat in one channel.
 type Room struct {
@@ -39,16 +39,17 @@ type Room struct {
 	Wait time.Duration
 	// Follow keeps the room open after the input ends.
 	Follow bool
+	// GiveUp gives up each message that is found missing, without asking.
+	GiveUp bool
 	// Founded means that the channel is new, so that it has no history to wait for.
 	Founded bool
 
-	sent       bool
-	toldOfPast sync.Once
+	sent, synced bool
+	toldOfPast   sync.Once
 
-	mu     sync.Mutex
-	shown  skein.Position
-	quotes quotes
-	last   string // the ID of the last message from someone else
+	mu    sync.Mutex
+	shown skein.Position
+	last  skein.ID // of the last message from someone else
 }
 
 // Run sends each line typed and shows each message, until ctx or the input ends. It fails if a line was
@@ -75,6 +76,8 @@ func (r *Room) Run(ctx context.Context) error {
 	background.Wait()
 	if !interrupted {
 		err = errors.Join(err, r.showRest(), incomplete)
+	} else if r.History < 0 && !r.Interactive && !r.Follow {
+		err = errors.Join(err, errors.New("interrupted, so the history may be incomplete"))
 	}
 	if count := r.Channel.Status().Outbox; count > 0 {
 		unconfirmed := fmt.Errorf("%d saved but not yet confirmed; sending goes on when this folder is next opened", count)
@@ -128,6 +131,7 @@ func (r *Room) obey(ctx context.Context, line string) error {
 		return errNotUTF8
 	}
 	p := post{Name: r.Name, Text: &line}
+	var answers []skein.ID
 	if command, rest, _ := strings.Cut(line, " "); r.Interactive && commandWord.MatchString(command) {
 		switch strings.ToLower(command) {
 		case "/quit":
@@ -141,10 +145,19 @@ func (r *Room) obey(ctx context.Context, line string) error {
 		case "/status":
 			r.describe()
 			return nil
+		case "/give-up":
+			if len(r.Channel.Status().Missing) == 0 {
+				r.Note("nothing is missing")
+			}
+			return r.Channel.GiveUp()
 		case "/reply":
 			r.mu.Lock()
-			p.Text, p.ReplyTo = &rest, r.last
+			last := r.last
 			r.mu.Unlock()
+			if last == (skein.ID{}) {
+				return errors.New("there is no message to answer")
+			}
+			p.Text, p.ReplyTo, answers = &rest, last.String(), []skein.ID{last}
 		default: // a message cannot be taken back
 			r.Note("%s is no command, and was not sent; see /help, or start the line with a space to send it", command)
 			return nil
@@ -154,13 +167,13 @@ func (r *Room) obey(ctx context.Context, line string) error {
 		return nil
 	}
 	r.sent = true
-	return r.send(ctx, p.encode())
+	return r.send(ctx, p.encode(), answers)
 }
 
 // send makes a pipe wait while the outbox is full. A person is told at once instead.
-func (r *Room) send(ctx context.Context, payload []byte) error {
+func (r *Room) send(ctx context.Context, payload []byte, answers []skein.ID) error {
 	for key, told := rand.Text(), false; ; {
-		_, err := r.Channel.Send(ctx, key, payload)
+		_, err := r.Channel.Send(ctx, key, payload, answers...)
 		busy := errors.Is(err, skein.ErrBusy)
 		if !busy && (r.Interactive || !errors.Is(err, skein.ErrFull)) {
 			return err

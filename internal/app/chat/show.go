@@ -17,31 +17,23 @@ const (
 	keyDigits = 6
 	// Names and quotations are clipped to these many characters.
 	nameWidth, quoteWidth = 32, 30
-	// maxQuotes is how many recent messages a reply can be shown to answer, at least.
-	maxQuotes = 1000
-	// restPage is how many messages are shown at a time on the way out.
+	// restPage is how many messages are read at a time.
 	restPage = 256
 	// notePause is the least time between two notes about the status.
 	notePause = time.Second
 )
 
-// quotes remembers the start of recent messages, by ID.
-type quotes struct{ newer, older map[string]string }
-
-func (q *quotes) add(id, quote string) {
-	if q.newer == nil || len(q.newer) == maxQuotes {
-		q.older, q.newer = q.newer, map[string]string{}
+// quote returns the start of the message with that ID, however old it is.
+func (r *Room) quote(text string) string {
+	id, err := skein.ParseID(text)
+	var question skein.Message
+	if err == nil {
+		question, err = r.Channel.Message(id)
 	}
-	q.newer[id] = quote
-}
-
-func (q *quotes) of(id string) string {
-	for _, generation := range []map[string]string{q.newer, q.older} {
-		if quote, ok := generation[id]; ok {
-			return quote
-		}
+	if err != nil {
+		return "a message that is not kept here"
 	}
-	return "an earlier message"
+	return `"` + Printable(clip(*decode(question.Payload).Text, quoteWidth)) + `"`
 }
 
 func (r *Room) show(batch []skein.Message) error {
@@ -49,16 +41,15 @@ func (r *Room) show(batch []skein.Message) error {
 	defer r.mu.Unlock()
 	var lines strings.Builder
 	for _, m := range batch {
-		p, id := decode(m.Payload), m.ID.String()
+		p := decode(m.Payload)
 		author := fmt.Sprintf("[%.*s] %s", keyDigits, m.Author, Printable(clip(p.Name, nameWidth)))
 		lines.WriteString(strings.TrimSpace(author))
 		if p.ReplyTo != "" {
-			fmt.Fprintf(&lines, " (to %s)", r.quotes.of(p.ReplyTo))
+			fmt.Fprintf(&lines, " (to %s)", r.quote(p.ReplyTo))
 		}
 		fmt.Fprintf(&lines, ": %s\n", Printable(*p.Text))
-		r.quotes.add(id, `"`+Printable(clip(*p.Text, quoteWidth))+`"`)
 		if r.shown = m.Position; m.Author != r.Self {
-			r.last = id
+			r.last = m.ID
 		}
 	}
 	_, err := r.Out.Write([]byte(lines.String()))
@@ -78,12 +69,16 @@ func (r *Room) skipHistory() {
 	if r.History < 0 {
 		return
 	}
-	latest, err := r.Channel.Latest(r.History + 1)
-	if err != nil || len(latest) <= r.History {
-		return // show them all, and meet any error there
+	// A page may hold fewer messages than asked for, so this walks back to the newest one that is not to be shown.
+	page, err := r.Channel.Latest(min(r.History, restPage) + 1)
+	for wanted := r.History + 1; err == nil && len(page) > 0; page, err = r.Channel.Before(page[0].Position, min(wanted, restPage)) {
+		if wanted -= len(page); wanted == 0 {
+			r.Note("%d earlier messages are not shown; --history=-1 shows all", page[0].Position.Index-r.shown.Index)
+			r.shown = page[0].Position
+			return
+		}
 	}
-	r.Note("%d earlier messages are not shown; --history=-1 shows all", latest[0].Position.Index-r.shown.Index)
-	r.shown = latest[0].Position
+	// All are shown, and any error is met there.
 }
 
 func (r *Room) showMessages(ctx context.Context) error {
@@ -134,13 +129,29 @@ func (r *Room) showStatus(ctx context.Context) {
 		}
 		is := view.ChannelOf(r.Channel, s)
 		notes := changes(was, is)
+		if len(is.Missing) > 0 && r.GiveUp {
+			if err := r.Channel.GiveUp(); err != nil {
+				notes = append(notes, fmt.Sprint("could not give up what is missing: ", err))
+			}
+		} else if len(is.Missing) > len(was.Missing) {
+			notes = append(notes, r.offer())
+		}
 		for _, note := range notes {
-			r.Note("%s", note)
+			r.Note("%s", Printable(note))
 		}
 		if was = is; len(notes) > 0 {
 			pause()
 		}
 	}
+}
+
+// offer says how to give up what is missing.
+func (r *Room) offer() string {
+	how := "--give-up"
+	if r.Interactive {
+		how = "/give-up"
+	}
+	return how + " goes on without what is missing, for good; or wait for a member who has it"
 }
 
 // changes returns what to tell a user who last heard of was.
@@ -154,12 +165,14 @@ func changes(was, is view.Channel) (notes []string) {
 		}
 	}
 	for _, id := range was.Missing {
-		if !slices.Contains(is.Missing, id) {
+		if slices.Contains(is.Gaps, id) {
+			notes = append(notes, fmt.Sprintf("message %s was given up", id))
+		} else if !slices.Contains(is.Missing, id) {
 			notes = append(notes, fmt.Sprintf("message %s is no longer missing", id))
 		}
 	}
 	if is.Skipped > was.Skipped {
-		notes = append(notes, fmt.Sprintf("%d messages were skipped, being older than the history kept here", is.Skipped-was.Skipped))
+		notes = append(notes, fmt.Sprintf("the history here has gaps: %d given up or skipped", is.Skipped))
 	}
 	return notes
 }

@@ -8,12 +8,8 @@ import (
 	"kestrel.example/skein/internal/app/view"
 )
 
-const (
-	// meetingSpell is long enough to link to a member in reach, even on a poor network.
-	meetingSpell = 3 * time.Second
-	// quietSpell is long enough to fetch a gap too small to count as a catch-up.
-	quietSpell = 500 * time.Millisecond
-)
+// meetingSpell is long enough to link to a member in reach, even on a poor network.
+const meetingSpell = 3 * time.Second
 
 // arrive gives a pipe a moment to catch up, so that its lines follow what the others have said and History
 // applies to what it fetched. If no member is in reach it goes on without.
@@ -42,10 +38,11 @@ func (r *Room) linger(ctx context.Context) error {
 	defer cancel()
 	if r.sent || r.Channel.Status().Outbox > 0 {
 		r.awaitConfirmation(ctx)
-	} else if !r.Interactive && !r.Founded && ctx.Err() == nil {
-		return r.awaitHistory(ctx)
 	}
-	return nil
+	if r.Interactive || r.Founded || r.Follow || r.sent && r.History >= 0 {
+		return nil
+	}
+	return r.awaitHistory(ctx)
 }
 
 // awaitConfirmation waits until all that was sent is confirmed, or ctx ends.
@@ -62,16 +59,11 @@ func (r *Room) awaitConfirmation(ctx context.Context) {
 	}
 }
 
-// awaitHistory waits until the node has had a neighbour for a while, and is not behind. It returns the reason if
-// ctx ends first.
+// awaitHistory waits until the log has all that the neighbours had at some time since the room opened. It returns
+// the reason if ctx ends first, as it does while some of that is missing.
 func (r *Room) awaitHistory(ctx context.Context) error {
-	for since := time.Now(); time.Since(since) < quietSpell; time.Sleep(retryPause) {
-		s := r.Channel.Status()
-		if len(s.Neighbours) == 0 || s.CatchingUp {
-			if since = time.Now(); ctx.Err() != nil {
-				return fmt.Errorf("the history may be incomplete: %s", view.ChannelOf(r.Channel, s).Summary())
-			}
-		}
+	if r.synced = r.synced || r.Channel.Sync(ctx) == nil; r.synced {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("the history may be incomplete: %s", view.ChannelOf(r.Channel, r.Channel.Status()).Summary())
 }
