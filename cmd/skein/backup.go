@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 
 	"golang.org/x/term"
 )
@@ -42,18 +41,4 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		}
 		return nil
 	})
-}
-
-// replaceFile writes a file that only its owner can read. The last one stays until the new one is whole on disk.
-func replaceFile(path string, content io.Reader) error {
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	_, err = io.Copy(file, content)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), path)
 }

@@ -360,3 +360,17 @@ func TestChatPrintsALongHistoryWhole(t *testing.T) {
 		t.Fatalf("it printed %d of %d", got, count)
 	}
 }
+
+func TestZeroedTokenAndURLAreReplaced(t *testing.T) {
+	t.Parallel()
+	node := startNode(t, t.TempDir())
+	node.kill()
+	for _, name := range []string{tokenFile, urlFile} {
+		Check(os.WriteFile(filepath.Join(node.dir, name), make([]byte, 26), 0o600))
+	}
+	node = startNode(t, node.dir)
+	start(t, "status", "--dir", node.dir).exits(t, 0, "")
+	if node.post("/v1/channels", "", "{}") == "" {
+		t.Error("the token in the file does not work")
+	}
+}

@@ -2,14 +2,11 @@ package main
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"net"
 	"os"
-	"path/filepath"
 	"strings"
 
 	"golang.org/x/term"
@@ -18,12 +15,6 @@ import (
 	"kestrel.example/skein/internal/app/httpapi"
 	"kestrel.example/skein/internal/app/metrics"
 	"kestrel.example/skein/internal/app/page"
-)
-
-// Clients find a node through these files in its folder.
-const (
-	tokenFile = "token"
-	urlFile   = "url"
 )
 
 type nodeCommand struct {
@@ -58,11 +49,7 @@ func (c *nodeCommand) Run(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, node.Close()) }()
 
-	token, err := readSetting(c.Dir, tokenFile)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && token == "" {
-		token = rand.Text()
-		err = writeSetting(c.Dir, tokenFile, token)
-	}
+	token, err := loadToken(c.Dir, log)
 	if err != nil {
 		return err
 	}
@@ -119,18 +106,4 @@ func listenLoopback(address string) (net.Listener, error) {
 		return nil, fmt.Errorf("%q is not a loopback address; the token travels in the clear, so use a tunnel or a TLS proxy", address)
 	}
 	return net.ListenTCP("tcp", addr)
-}
-
-func readSetting(dir, name string) (string, error) {
-	text, err := os.ReadFile(filepath.Join(dir, name))
-	return strings.TrimSpace(string(text)), err
-}
-
-// writeSetting replaces a file whole, so that a client that polls it never reads half.
-func writeSetting(dir, name, text string) error {
-	path := filepath.Join(dir, name)
-	if err := os.WriteFile(path+".new", []byte(text), 0o600); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
 }
