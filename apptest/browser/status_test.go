@@ -60,7 +60,9 @@ func TestShowsAChannelThatIsSetAside(t *testing.T) {
 	n := startNode(t)
 	id := n.call("POST /v1/channels", `{"name": "damaged"}`)["id"].(string)
 	n.kill()
-	Check(os.WriteFile(filepath.Join(n.dir, "channels", id+".settings"), []byte("not settings"), 0o600))
+	for _, file := range Must(filepath.Glob(filepath.Join(n.dir, "channels", id+".*"))) { // the settings, and their spare copy
+		Check(os.WriteFile(file, []byte("not settings"), 0o600))
+	}
 	n.start()
 	openTab(t, n.link()).shows("#node-troubles", "Channel "+id[:6]+" is set aside")
 }

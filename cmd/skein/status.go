@@ -61,7 +61,7 @@ func (s nodeStatus) print(url string) error {
 		fmt.Fprintf(w, "disk error\t%s\n", chat.Printable(s.DiskError))
 	}
 	for _, c := range s.SetAside {
-		fmt.Fprintf(w, "set aside\t%s: %s\n", c.ID, chat.Printable(c.Reason))
+		fmt.Fprintf(w, "set aside\t%s (%s): %s\n", c.ID, chat.Printable(c.Name), chat.Printable(c.Reason))
 	}
 	for _, c := range s.Leaving {
 		fmt.Fprintf(w, "leaving\t%s (%s): %d still to be confirmed\n", c.ID, chat.Printable(c.Name), c.Outbox)

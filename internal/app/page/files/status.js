@@ -13,13 +13,14 @@ export function stateOf(channel, answering) {
   return channel.synced ? ["current", "up to date"] : ["behind", channel.catching_up ? "catching up" : "not yet up to date"];
 }
 
-const banner = ([kind, text]) => element("p", `banner ${kind}`, text);
+const banner = ([kind, ...texts]) => element("p", `banner ${kind}`, ...texts.map(isolated));
 
 /** Shows what is wrong with the node as a whole. */
 export function showNode(node) {
   list($("node-troubles"), [
     ...(node.disk_error ? [["bad", `The node cannot write to its disk: ${node.disk_error}`]] : []),
-    ...node.set_aside.map(({ id, reason }) => ["bad", `Channel ${short(id)} is set aside, since its files cannot be used: ${reason}`]),
+    ...node.set_aside.map((channel) =>
+      ["bad", "Channel ", nameOf(channel), ` is set aside, since its files cannot be used. Join it again to mend it. (${channel.reason})`]),
   ], banner);
   list($("leaving"), node.leaving, (channel) =>
     element("p", "note", "Left ", isolated(nameOf(channel)), `, and still sending ${plural(channel.outbox, "message")}.`));
@@ -43,6 +44,7 @@ export function showStatus(channel, names, answering) {
     channel.disk_error && ["bad", `New messages cannot be stored: ${channel.disk_error}`],
     channel.stranded > 0 && ["bad", `${plural(channel.stranded, "message")} of yours waited so long that no neighbour keeps history that far back.`],
     channel.outbox_lost > 0 && ["bad", `Disk damage destroyed ${plural(channel.outbox_lost, "unconfirmed message")} of yours.`],
+    channel.shelved > 0 && ["warn", `${plural(channel.shelved, "file")} of this channel could not be read, and what they hold is not shown or sent.`],
     channel.skipped > 0 && ["warn", `This history has gaps: ${plural(channel.skipped, "message")} given up or skipped.`],
     channel.other_versions.length > 0 &&
       ["warn", `This node cannot talk to ${plural(channel.other_versions.length, "member")} with another version of Skein. All members need the same one.`],
