@@ -10,8 +10,9 @@ import (
 	"kestrel.example/skein/internal/store/disk"
 )
 
-// maxDamaged bounds the list of damaged records that reads add to. It is refilled as they are mended.
-const maxDamaged = 1024
+// maxDamaged bounds the list of damaged records that reads add to, at as many as are fetched at once. It is
+// refilled as they are mended.
+const maxDamaged = 256
 
 // damage is a record whose bundle must be fetched again.
 type damage struct {
@@ -46,11 +47,8 @@ func (s *Store) suspect(g *segment) {
 	}
 }
 
-// inspect reads on through the suspect segments while the list of damaged records is under half full.
+// inspect reads on through the suspect segments while the list of damaged records has room.
 func (s *Store) inspect() {
-	if len(s.damaged) > maxDamaged/2 {
-		return
-	}
 	for len(s.suspects) > 0 && len(s.damaged) < maxDamaged {
 		at := s.suspects[0]
 		p, err := s.place(at.segment, at.record)
@@ -105,10 +103,17 @@ func (s *Store) Damaged() []wire.ID {
 	return ids
 }
 
+// IsDamaged reports whether id is among Damaged.
+func (s *Store) IsDamaged(id wire.ID) bool { return s.damageOf(id) >= 0 }
+
+func (s *Store) damageOf(id wire.ID) int {
+	return slices.IndexFunc(s.damaged, func(d damage) bool { return d.id.Height == id.Height && d.id == id })
+}
+
 // Mend writes a verified bundle over its damaged record. Every position stays valid. It does nothing if b
 // is not among Damaged. The record is Durable again after the next commit, or at once if it was the last.
 func (s *Store) Mend(b *wire.Bundle) error {
-	i := slices.IndexFunc(s.damaged, func(d damage) bool { return d.id == b.ID })
+	i := s.damageOf(b.ID)
 	if i < 0 {
 		return nil
 	}

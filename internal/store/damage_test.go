@@ -257,7 +257,7 @@ func TestCutSegmentIsListedWholeAndMendedInPlace(t *testing.T) {
 	sound := memdisk.New()
 	s := open(t, sound, 1)
 	s.segmentBytes = 600_000
-	bundles, name := a.chain(t, s, 2*maxDamaged+500), s.name(1, logSuffix)
+	bundles, name := a.chain(t, s, 2500), s.name(1, logSuffix)
 	log, records, content := readAll(t, s), s.segments[0].records, contentOf(t, sound, name)
 	for _, keep := range []int64{-1, 0, int64(len(content)) / 3} {
 		d := sound.Clone()
@@ -277,7 +277,7 @@ func TestCutSegmentIsListedWholeAndMendedInPlace(t *testing.T) {
 			}
 			must(t, s.Flush())
 		}
-		if syncs = d.Syncs() - syncs; rounds > records/maxDamaged+2 || syncs > 10 {
+		if syncs = d.Syncs() - syncs; rounds > records/maxDamaged+2 || syncs > rounds+3 {
 			t.Errorf("%d records took %d rounds and %d syncs", records, rounds, syncs)
 		}
 		d.PowerLoss(nil)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -187,3 +188,43 @@ func TestMessageThatCitesIntoADamagedBundleIsReleasedOnceThatIsMended(t *testing
 }
 
 func fileSize(d *memdisk.Disk, name string) int64 { return int64(len(fileContent(d, name))) }
+
+func TestLostOrCutSegmentIsFetchedAgain(t *testing.T) {
+	t.Parallel()
+	const count = 9000 // so that the first segment is sealed
+	channel := storySecret.Channel()
+	var history []*wire.Bundle
+	for deps := []wire.ID(nil); len(history) < count; deps = []wire.ID{history[len(history)-1].ID} {
+		history = append(history, wire.NewSolo(channel, historian, wire.Nonce{}, deps, nil))
+	}
+	whole := phoneWith(storyCodec, history)
+	log := logFiles(whole.disk, channel)[0]
+	index := strings.TrimSuffix(log, logExt) + ".idx"
+	halve := func(d *memdisk.Disk) error {
+		file, err := d.Open(log)
+		return errors.Join(err, file.Truncate(file.Size()/2))
+	}
+	for name, c := range map[string]struct {
+		harm           func(*memdisk.Disk) error
+		keepsPositions bool
+	}{
+		"cut":                  {halve, true},
+		"lost":                 {func(d *memdisk.Disk) error { return d.Remove(log) }, true},
+		"cut, and index lost":  {func(d *memdisk.Disk) error { return errors.Join(halve(d), d.Remove(index)) }, false},
+		"lost, with its index": {func(d *memdisk.Disk) error { return errors.Join(d.Remove(log), d.Remove(index)) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStory(t, setting{})
+			alice, bob := s.newcomer(), s.newcomer()
+			harmed := copyOfPhone{whole.disk.Clone(), newMemory()}
+			s.expect(c.harm(harmed.disk) == nil, "the segment can be harmed")
+			alice.restore(copyOfPhone{whole.disk.Clone(), whole.memory.clone()})
+			bob.restore(harmed)
+			took := s.within(time.Minute, "Bob has read it all", func() bool { bob.do(bob.read); return len(bob.log) == count })
+			s.expect(slices.EqualFunc(bob.log, history, func(id wire.ID, b *wire.Bundle) bool { return id == b.ID }), "in order")
+			s.expect((bob.position == alice.position) == c.keepsPositions, "Bob's log ends at %v, and did at %v", bob.position, alice.position)
+			t.Logf("took %v", took)
+		})
+	}
+}

@@ -11,7 +11,7 @@ import (
 // holds reports whether id is delivered or parked.
 func (c *Channel) holds(id wire.ID) bool { return c.graph.Holds(id) || c.store.Has(id) }
 
-func (c *Channel) damaged(id wire.ID) bool { return slices.Contains(c.store.Damaged(), id) }
+func (c *Channel) damaged(id wire.ID) bool { return c.store.IsDamaged(id) }
 
 // servable returns a bundle that may be sent to a neighbour, or nil.
 func (c *Channel) servable(id wire.ID) *wire.Bundle {

@@ -11,6 +11,8 @@ import (
 const (
 	// diskRetry is how soon a write that failed is tried again.
 	diskRetry = 250 * time.Millisecond
+	// mendBatch gathers mended records, so that the list of the others is not gone through for each.
+	mendBatch = 20 * time.Millisecond
 	// statusEvery is how often the app hears of a catch-up's progress.
 	statusEvery = 250 * time.Millisecond
 	// Changed neighbours are stored after firstStore, then twice as rarely each time, up to rarestStore.
@@ -97,6 +99,7 @@ func (c *Channel) mend(b *wire.Bundle) {
 		c.planUpkeep(diskRetry)
 		return
 	}
-	c.planRecheck()
+	c.upkeep.recheck = true
+	c.planUpkeep(mendBatch)
 	c.emit(Event{Kind: Readable})
 }
