@@ -6,7 +6,6 @@ import (
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store"
-	"kestrel.example/skein/internal/store/disk"
 )
 
 // Aside is a channel whose files could not be opened. The node leaves them as they are, and takes no part
@@ -45,7 +44,8 @@ func (n *Node) openStored() error {
 }
 
 // prepareJoin makes a channel that the node is not in ready to be opened. One that is set aside goes on
-// where it was if its files can be opened now. If they cannot, and not for a lack of room, they are shelved.
+// where it was if its files can be opened now. They are shelved only if their content rules that out:
+// any other error may pass, and they may hold the only copy of a message.
 func (n *Node) prepareJoin(settings *Settings) error {
 	fsys, id := n.config.FS, settings.Secret.Channel()
 	if err := finishLeaving(fsys, id); err != nil || !n.isAside(id) {
@@ -53,10 +53,10 @@ func (n *Node) prepareJoin(settings *Settings) error {
 	}
 	s, err := store.Open(fsys, storeDir(id), store.Options{Channel: id, Codec: n.config.Codec, Wall: n.config.Wall, Author: n.Key()})
 	switch {
-	case errors.Is(err, disk.ErrFull) || errors.Is(err, disk.ErrTooManyFiles):
-		return err
-	case err != nil:
+	case errors.Is(err, store.ErrForeign) || errors.Is(err, store.ErrNewerFormat):
 		return store.Shelve(fsys, storeDir(id))
+	case err != nil:
+		return err
 	}
 	if old, err := loadSettings(fsys, id); err == nil {
 		settings.FromNow, settings.Membership = old.FromNow, old.Membership

@@ -173,6 +173,26 @@ func TestBadFilesSetOneChannelAside(t *testing.T) {
 	}
 }
 
+func TestFailingDiskShelvesNothing(t *testing.T) {
+	d, secret := memdisk.New(), wire.Secret{1}
+	h := newHermit(t, d)
+	unsent := h.say(h.join(secret), "unsent")
+	d.SetHook(func(op memdisk.Op, name string) error {
+		if op == memdisk.OpSync && strings.HasSuffix(name, "outbox") {
+			return io.ErrNoProgress
+		}
+		return nil
+	})
+	h = newHermit(t, d)
+	if _, err := h.Join(0, engine.Settings{Secret: secret}); !errors.Is(err, io.ErrNoProgress) || len(h.SetAside()) != 1 {
+		t.Fatalf("%v, and %v is set aside", err, h.SetAside())
+	}
+	d.SetHook(nil)
+	if state := h.join(secret).State(unsent); state != engine.StateSaved {
+		t.Fatal(state)
+	}
+}
+
 func TestSettingsSurviveTheLossOfEitherFile(t *testing.T) {
 	d, secret := memdisk.New(), wire.Secret{1}
 	want := newHermit(t, d).join(secret).Settings()
