@@ -29,9 +29,8 @@ const (
 	queueTime, leastRoom = time.Second, 256 << 10
 	// historyShare is the bytes of history that may go for each byte of live frames, when both wait.
 	historyShare = 1.0 / 6
-	// longBacklog is how long frames must have waited before a roomy uplink is looked for, or used for history.
-	// A short catch-up never gets that far.
-	longBacklog = 1500 * time.Millisecond
+	// longBacklog is how long history must have waited before it may exceed Allowance. A short catch-up never does.
+	longBacklog = 2 * time.Second
 	// epoch is the time over which the channels' use of the uplink is counted.
 	epoch = 500 * time.Millisecond
 )
@@ -64,8 +63,10 @@ const (
 	surely = 4000
 	// firstWindow is the bytes of history that are sent before anything has been proved, as in TCP.
 	firstWindow = 12_000
-	// forgetPath is how long a neighbour's path is watched after its last queue.
-	forgetPath = 10 * time.Second
+	// settling is how long the samples still show a cut, and forgetQueue how long a line is treated as congested.
+	settling, forgetQueue = 2 * time.Second, 10 * time.Second
+	// batch is how many samples are judged together.
+	batch = 8
 )
 
 // Packet trains.
@@ -74,6 +75,6 @@ const (
 	trainTime, firstTrain = 40 * time.Millisecond, 6000
 	// trainPerLink is the most bytes of one train that go to one neighbour.
 	trainPerLink = 16_000
-	// A busy node that has met a limit tries again after firstRetrain, then half as often each time, up to rarestRetrain.
-	firstRetrain, rarestRetrain = 2 * time.Second, 64 * time.Second
+	// A busy node that has met a limit tries again after settling, then half as often each time, up to rarestRetrain.
+	rarestRetrain = 64 * time.Second
 )

@@ -10,43 +10,35 @@ import (
 	"kestrel.example/skein/internal/proto/mono"
 )
 
-// batch is how many samples are judged together.
-const batch = 8
-
 // line is the rate controller of one bottleneck: the node's uplink, or the path to one neighbour. It goes by
 // delivery rate and queueing delay. Loss never slows it: that is mostly the radio's.
 //
 // Each echo proves a least rate. When all the latest stamps have waited longer than jitter explains, the line was
-// busy throughout, so that rate is all that it carries. The limit is cut to it, and rises again while frames wait.
+// busy throughout, so that rate is all that it carries. The limit is cut to it (cut.go), and rises again while
+// frames wait.
 type line struct {
 	odometer
+	estimate
 	// target is the standing queue that counts as congestion, once witnesses neighbours have seen it.
 	target    time.Duration
 	witnesses int
+	bucket    flow.Bucket
 
-	estimate
-	// uncut is the estimate from before the present queue, and cutFor that queue at the last cut.
-	uncut  estimate
-	cutFor time.Duration
-	// cutBy is when the last stamp that led to that cut was sent.
-	cutBy mono.Time
-	// foreign is a delay that this sender does not cause. It is taken off all samples, until one is less.
-	foreign time.Duration
-	// step is the part by which limit next rises.
-	step float64
-	// held is true if frames have had to wait since changedAt.
-	held             bool
-	cutAt, changedAt mono.Time
-	bucket           flow.Bucket
+	// step is the part by which the limit next rises. Held is true if frames have had to wait since changedAt.
+	step      float64
+	held      bool
+	changedAt mono.Time
+	cut       cut
 
-	// queued holds the samples over the target that were sent after clearAt, when the last one under it was.
+	// queued holds the samples that met a queue, and were sent after the last one that did not, at clearAt.
 	queued  samples
 	clearAt mono.Time
 	// forming is true if the latest sample waited longer than any jitter, though it may be too soon to cut.
 	forming bool
+	// foreign is a delay that this sender does not cause. It is taken off all samples, until one is less.
+	foreign time.Duration
 	proofs  proofs
 	jitter  jitter
-	rival   rival
 	// arrived is the usual share of packets that arrive, and lately the same for the last few samples.
 	arrived, lately float64
 
@@ -55,21 +47,34 @@ type line struct {
 	askedAfter uint32
 }
 
+// estimate is in bytes a second.
 type estimate struct {
-	// limit is the bytes a second that may be sent, and proven what the line has been seen to carry.
+	// limit is what may be sent, and proven what the line has been seen to carry.
 	limit, proven float64
 	// knee is what it carried at the last cut, or 0 once it has carried clearly more.
 	knee float64
 }
 
 func newLine(limit float64, target time.Duration, witnesses int) line {
-	return line{estimate: estimate{limit: limit}, jitter: jitter{out: uplinkTarget / 4, in: uplinkTarget / 4, count: 2}, target: target, witnesses: witnesses, step: firstStep, arrived: 1, lately: 1, askedAt: mono.LongAgo, cutAt: mono.LongAgo}
+	return line{
+		estimate: estimate{limit: limit}, target: target, witnesses: witnesses, step: firstStep,
+		cut: cut{at: mono.LongAgo}, jitter: newJitter(), arrived: 1, lately: 1, askedAt: mono.LongAgo,
+	}
 }
 
 // pace returns the limit as a token bucket's.
 func (l *line) pace() flow.Limit {
 	return flow.Limit{Rate: l.limit, Burst: max(leastBurst, l.limit*lineTime.Seconds())}
 }
+
+// tolerated returns the queue that is not yet congestion.
+func (l *line) tolerated() time.Duration { return max(l.target, duration(leastQueued/l.limit)) }
+
+// delivered returns the share of what was sent that the line took. It means something only while there is a queue.
+func (l *line) delivered() float64 { return min(1, l.lately/l.arrived) }
+
+// stands reports whether a queue on this line may explain the wait of a stamp that was sent at that time.
+func (l *line) stands(sent mono.Time) bool { return sent <= l.cut.at || l.queued.seenBy(l.witnesses) }
 
 // sent records a packet.
 func (l *line) sent(now mono.Time, p *mesh.Peer, bytes int, stamp link.Stamp) {
@@ -85,15 +90,16 @@ func (l *line) sent(now mono.Time, p *mesh.Peer, bytes int, stamp link.Stamp) {
 	}
 }
 
-// mayAsk reports whether another urgent stamp is worth its echo. They cost the neighbours 2% of what is sent, at most.
+// mayAsk reports whether another urgent stamp is worth its echo: once in a target's time, by the clock or by the
+// bytes of a burst, and on a slow line that is full, for each packet.
 func (l *line) mayAsk(now mono.Time) bool {
-	bytes := float64(l.bytes - l.askedAfter)
-	return bytes >= leastBurst && (now.Sub(l.askedAt) >= uplinkTarget || bytes >= min(l.limit, max(l.proven, Allowance))*uplinkTarget.Seconds()/2) ||
-		l.held && now.Sub(l.askedAt) >= burstTime
+	bytes, elapsed := float64(l.bytes-l.askedAfter), now.Sub(l.askedAt)
+	inBurst := duration(bytes / min(l.limit, max(l.proven, Allowance)))
+	return bytes >= leastBurst && max(elapsed, 2*inBurst) >= uplinkTarget || l.held && elapsed >= burstTime
 }
 
-// echoed takes a sample. After a cut, it returns the bytes that are still queued on the line.
-func (l *line) echoed(now mono.Time, p *mesh.Peer, s link.Sample) (backlog float64, cut bool) {
+// echoed takes a sample. If that leads to a cut, or takes one back, it returns the bytes still queued on the line.
+func (l *line) echoed(now mono.Time, p *mesh.Peer, s link.Sample) (backlog float64, changed bool) {
 	before := l.find(s.Sent, p.Slot)
 	if before == nil {
 		return 0, false
@@ -101,26 +107,17 @@ func (l *line) echoed(now mono.Time, p *mesh.Peer, s link.Sample) (backlog float
 	l.foreign = min(l.foreign, s.Queue)
 	s.Queue -= l.foreign
 	// What was sent before a cut may have been dropped, and proves nothing.
-	rate := before.explain(l.cutAt, s.Queue+l.jitter.error())
-	l.jitter.add(s)
-	l.forming = s.Queue-luck(l.jitter.mean(), 1) > l.target/2
-	if l.lately += (s.Arrived - l.lately) / batch; s.Queue <= l.target && now.Sub(l.cutAt) > firstRetrain {
-		l.arrived += (s.Arrived - l.arrived) / mostSamples
-	}
-	if chosen != byDeliveryRate {
-		l.proven = max(l.proven, l.proofs.add(rate))
-		l.steer(now, sample{Sample: s, from: p.Addr, rate: rate})
-		return 0, false
-	}
-	if s.Sent <= l.cutAt {
-		return 0, l.undo(s)
-	}
-	if s.Queue <= l.tolerated() {
+	rate := before.explain(l.cut.at, s.Queue+l.jitter.error())
+	l.observe(now, s)
+	switch {
+	case s.Sent <= l.cut.at:
+		return 0, l.undoCut(s)
+	case s.Queue <= l.tolerated():
 		l.clear(now, s)
-	} else if s.Sent > l.clearAt {
-		busy := before.explain(max(l.cutAt, l.clearAt.Add(-burstTime)), s.Queue)
+	case s.Sent > l.clearAt:
+		busy := before.explain(max(l.cut.at, l.clearAt.Add(-4*l.tolerated())), s.Queue)
 		l.queued.add(sample{s, p.Addr, busy, before.sent()})
-		if backlog, cut = l.cutIfCongested(now); cut {
+		if backlog, changed = l.cutIfCongested(now); changed {
 			return backlog, true
 		}
 		if rate *= l.delivered(); len(l.queued) > witnesses {
@@ -131,40 +128,36 @@ func (l *line) echoed(now mono.Time, p *mesh.Peer, s link.Sample) (backlog float
 	return 0, false
 }
 
-// tolerated returns the queue that is not yet congestion.
-func (l *line) tolerated() time.Duration { return max(l.target, duration(leastQueued/l.limit)) }
-
-// undo takes back the last cut if a stamp that was sent before it shows that the queue had gone by itself.
-// It was a pause, a stall or jitter then. TCP's Eifel algorithm does the same for a timeout.
-func (l *line) undo(s link.Sample) bool {
-	if s.Sent <= l.cutBy || s.Queue > l.cutFor/4 || l.proven > daring*l.uncut.proven {
-		return false
+// observe updates what is usual on the line.
+func (l *line) observe(now mono.Time, s link.Sample) {
+	l.jitter.add(s)
+	l.forming = s.Queue-luck(l.jitter.mean(), 1) > l.target/2
+	l.lately += (s.Arrived - l.lately) / batch
+	if s.Queue <= l.target && now.Sub(l.cut.at) > settling {
+		l.arrived += (s.Arrived - l.arrived) / mostSamples
 	}
-	l.estimate, l.cutBy, l.clearAt = l.uncut, mono.Never, l.cutAt
-	return true
 }
 
-// delivered returns the share of what was sent that the line took, while it has a queue.
-func (l *line) delivered() float64 { return min(1, l.lately/l.arrived) }
-
-// clear notes that a stamp met no queue to speak of. While frames wait and none is even forming, the limit rises once in a round trip.
+// clear takes a sample that met no queue to speak of. While frames wait and none is even forming, the limit
+// rises once in a round trip: slowly near the last knee, and ever faster beyond it.
 func (l *line) clear(now mono.Time, s link.Sample) {
-	sent := s.Sent
-	l.clearAt = max(l.clearAt, sent)
-	l.queued = slices.DeleteFunc(l.queued, func(old sample) bool { return old.Sent <= sent })
-	if l.held && sent > l.changedAt && len(l.queued) == 0 && s.Queue <= l.tolerated()/2+l.jitter.mean() {
-		rise := max(l.limit*l.step, min(l.limit*kneeStep, fairStep))
-		l.limit = max(l.limit, min(l.limit+rise, daring*l.proven))
-		if l.step, l.held, l.changedAt = min(l.step*daring, daring-1), false, now; l.limit < l.knee*(1+2*kneeStep) {
-			l.step = min(l.step, kneeStep)
-		}
+	l.clearAt = max(l.clearAt, s.Sent)
+	l.queued = slices.DeleteFunc(l.queued, func(old sample) bool { return old.Sent <= s.Sent })
+	if !l.held || s.Sent <= l.changedAt || len(l.queued) > 0 || s.Queue > l.tolerated()/2+l.jitter.mean() {
+		return
+	}
+	rise := max(l.limit*l.step, min(l.limit*kneeStep, fairStep))
+	l.limit = max(l.limit, min(l.limit+rise, daring*l.proven))
+	l.step, l.held, l.changedAt = min(l.step*daring, daring-1), false, now
+	if l.limit < l.knee*(1+2*kneeStep) {
+		l.step = min(l.step, kneeStep)
 	}
 }
 
 // prove notes that the line has carried a rate. While the limit is still climbing from a cut, that is no reason
 // to leap: a burst shows all of a line that others share.
 func (l *line) prove(now mono.Time, rate float64) {
-	climbing := now.Sub(l.changedAt) < firstRetrain && now.Sub(l.cutAt) < forgetPath
+	climbing := now.Sub(l.changedAt) < settling && now.Sub(l.cut.at) < forgetQueue
 	if climbing {
 		rate = min(rate, l.limit)
 	}
@@ -174,48 +167,6 @@ func (l *line) prove(now mono.Time, rate float64) {
 	if l.limit = max(l.limit, rate*usable); l.knee == 0 && !climbing {
 		l.limit = max(l.limit, daring*rate)
 	}
-}
-
-// stands reports whether a queue on this line may explain the wait of a stamp that was sent at that time.
-func (l *line) stands(sent mono.Time) bool {
-	return sent <= l.cutAt || l.queued.seenBy(l.witnesses)
-}
-
-func (l *line) cutIfCongested(now mono.Time) (backlog float64, cut bool) {
-	run, standing := l.queued.standing(&l.jitter)
-	if standing <= l.tolerated() || !run.seenBy(l.witnesses) {
-		return 0, false
-	}
-	// The first samples of a run are from before the queue was full, and the others count bytes that it dropped.
-	rate, floor := max(l.queued.rate(1), run.rate(2)*l.delivered()), leastQueued/standing.Seconds()
-	first, last, again := l.queued[0], run[len(run)-1], l.clearAt < l.cutAt
-	if l.knee == 0 && rate <= floor || !again && rate*daring < l.proven && last.Sent.Sub(first.Sent) < lasting {
-		return 0, false
-	}
-	least, slack := l.queued.least(), l.cutFor/8+l.jitter.mean()
-	unmoved := again && least > l.cutFor-2*slack && run.least() < l.cutFor+slack
-	l.cutFor, l.cutAt, l.changedAt, l.held, l.queued, l.proofs = run.least(), now, now, false, l.queued[:0], proofs{}
-	// A delay that a pause has not changed, and that drops nothing, is a longer route or somebody else's queue.
-	if unmoved && l.delivered() > usable*usable {
-		l.foreign, l.estimate = l.foreign+least, l.uncut
-		return 0, false
-	}
-	if l.cutBy = last.Sent; !again {
-		l.uncut = l.estimate
-	}
-	// The deeper the cut, the less sure it is, and the sooner it is undone.
-	if again {
-		floor = max(floor, l.limit*l.delivered()/daring) // so soon after the pause, the run has little to go by
-	}
-	rate = min(l.limit, max(rate, floor))
-	knee := rate
-	if !again && rate > l.proven*(1-2*kneeStep) {
-		knee = max(rate, l.proven) // the run confirms what was proved, and is the rougher measure
-	}
-	l.step = firstStep * min(l.limit/rate*l.limit/rate, batch)
-	l.estimate = estimate{limit: usable * rate, proven: knee, knee: knee}
-	backlog = rate*(last.Queue-now.Sub(last.Sent)).Seconds() + float64(l.bytes-last.after)
-	return min(max(backlog, 0), daring*rate*last.Queue.Seconds()), true
 }
 
 // proofs keeps the two greatest rates of a batch of samples. One alone may come from a link that errs or lies.
@@ -233,38 +184,3 @@ func (p *proofs) add(rate float64) float64 {
 	p.count++
 	return p.second
 }
-
-// jitter measures how much delays differ from one sample to the next. A queue delays all packets alike, and
-// jitter does not. The node's own bursts make them differ too, but only on the way out.
-type jitter struct {
-	// out and in are the mean changes on the way out and on the echoes' way back.
-	out, in time.Duration
-	last    time.Duration
-	count   int
-}
-
-func (j *jitter) add(s link.Sample) {
-	change := (s.Queue - j.last).Abs()
-	j.last, j.count = s.Queue, min(j.count+1, mostSamples)
-	j.smooth(&j.out, change)
-	j.smooth(&j.in, s.Jitter)
-}
-
-func (j *jitter) smooth(mean *time.Duration, change time.Duration) {
-	if j.count > batch {
-		change = min(change, 4**mean+uplinkTarget) // one slow or paused neighbour is not jitter
-	}
-	*mean += (change - *mean) / time.Duration(j.count)
-}
-
-// mean returns the jitter on the way out.
-func (j *jitter) mean() time.Duration { return j.given(j.out) }
-
-// given returns the jitter, for such a mean change on the way out. Jitter is much the same both ways, and a
-// queue that comes and goes is not. So it takes the greater change, as far as the other way bears that out.
-func (j *jitter) given(out time.Duration) time.Duration {
-	return min(max(out, j.in), 2*min(out, j.in)+link.Tick)
-}
-
-// error returns by how much a sample may understate its wait, since a link's least delay is only the least seen.
-func (j *jitter) error() time.Duration { return j.mean() + 4*link.Tick }

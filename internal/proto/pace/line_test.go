@@ -65,25 +65,45 @@ func TestRateFollowsAnUplinkThatChanges(t *testing.T) {
 	})
 }
 
-func TestPhoneKeepsToItsAllowanceAndAServerDoesNot(t *testing.T) {
+// busiestSecond returns the most bytes that h sends in one of the next few seconds.
+func (h *host) busiestSecond() (most float64) {
+	for range 6 {
+		h.rig.measure(time.Second)
+		most = max(most, float64(h.sent))
+	}
+	return most
+}
+
+func TestPhoneKeepsToItsAllowanceUnlessHistoryWaitsLong(t *testing.T) {
 	onSeeds(t, func(t *testing.T, seed uint64) {
 		r := newRig(t, seed, 1, 30)
-		h, most := r.hosts[0], 0
+		h := r.hosts[0]
 		h.up.rate = 15 * megabit
+		h.do(func(now mono.Time) { h.queue.Probe(now, 10*megabit) })
 		h.stream(2 * megabit)
-		h.serve(4)
-		for range 8 {
-			r.measure(time.Second)
-			most = max(most, h.sent)
-		}
-		expect(t, near(float64(most), Allowance, 0.95, 5/4.4), "a phone sends %.2f Mbit in a second", float64(most)/megabit)
+		h.streamAs(Spare, 8*megabit)
+		most := h.busiestSecond()
+		expect(t, near(most, Allowance, 0.95, 5/4.4), "a phone sends %.2f Mbit in a second", most/megabit)
 
-		r = newRig(t, seed, 1, 30)
-		h = r.hosts[0]
+		h.scheduler.SetMetered(true)
+		h.serve(4)
+		most = h.busiestSecond()
+		expect(t, near(most, Allowance, 0.95, 5/4.4), "a metered one with history to send, %.2f", most/megabit)
+
+		h.scheduler.SetMetered(false)
+		most = h.busiestSecond()
+		expect(t, most > 0.85*h.up.rate, "and one that is not metered, %.2f", most/megabit)
+	})
+}
+
+func TestServerIsNotHeldToAPhonesAllowance(t *testing.T) {
+	onSeeds(t, func(t *testing.T, seed uint64) {
+		r := newRig(t, seed, 1, 30)
+		h := r.hosts[0]
 		h.up.rate = 1000 * megabit
 		h.stream(100 * megabit)
 		took := r.until(func() bool { return h.queue.Uplink().Rate > 102*megabit })
-		expect(t, took <= 2*time.Second, "a server's rate is found in %v", took)
+		expect(t, took <= 2*time.Second, "its rate is found in %v", took)
 	})
 }
 

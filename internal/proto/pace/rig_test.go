@@ -145,16 +145,13 @@ func (r *rig) at(at mono.Time, do func()) {
 	heap.Push(&r.events, event{max(at, r.now), r.serial, do})
 }
 
-func (r *rig) every(gap time.Duration, do func()) (stop func()) {
+func (r *rig) every(gap time.Duration, do func()) {
 	var again func()
 	again = func() {
-		if do != nil {
-			do()
-			r.at(r.now.Add(gap), again)
-		}
+		do()
+		r.at(r.now.Add(gap), again)
 	}
 	r.at(r.now.Add(time.Duration(r.rng.Int64N(int64(gap)))), again)
-	return func() { do = nil }
 }
 
 func (r *rig) run(d time.Duration) {
@@ -264,10 +261,12 @@ func (h *host) answer() {
 }
 
 // stream relays so many bytes a second, in a burst every 70 ms, to its neighbours in turn.
-func (h *host) stream(rate float64) (stop func()) {
+func (h *host) stream(rate float64) { h.streamAs(Relay, rate) }
+
+func (h *host) streamAs(class Class, rate float64) {
 	const gap, stripe = 70 * ms, 650
 	owed, turn := 0.0, 0
-	return h.rig.every(gap, func() {
+	h.rig.every(gap, func() {
 		if h.rig.now < h.pausedUntil {
 			return
 		}
@@ -275,15 +274,15 @@ func (h *host) stream(rate float64) (stop func()) {
 			peers := h.group.Peers()
 			for owed += rate * gap.Seconds(); owed > 0 && len(peers) > 0; owed -= stripe + mesh.PacketOverhead {
 				turn++
-				h.send(now, peers[turn%len(peers)], Relay, 400*ms, stripe)
+				h.send(now, peers[turn%len(peers)], class, 400*ms, stripe)
 			}
 		})
 	})
 }
 
 // serve keeps history queued for its first few neighbours.
-func (h *host) serve(neighbours int) (stop func()) {
-	return h.rig.every(10*ms, func() {
+func (h *host) serve(neighbours int) {
+	h.rig.every(10*ms, func() {
 		h.do(func(now mono.Time) {
 			for _, p := range h.group.Peers()[:min(neighbours, len(h.group.Peers()))] {
 				for waiting := max(4000, int(h.scheduler.pace().Rate/20)/neighbours); h.waiting(p) < waiting; {

@@ -47,12 +47,6 @@ func (run samples) standing(j *jitter) (latest samples, standing time.Duration) 
 	return latest, standing
 }
 
-// luck returns the delay that all of n samples exceed by jitter alone, once in about ten thousand times. Delays
-// that differ by jitter on average are spread over three times that, and (1 - 9/(n+4))^n is about that rare.
-func luck(jitter time.Duration, n int) time.Duration {
-	return min(3*jitter, 27*jitter/time.Duration(n+4))
-}
-
 // seenBy reports whether the run comes from so many neighbours.
 func (run samples) seenBy(neighbours int) bool {
 	from := make([]netip.AddrPort, 0, witnesses)

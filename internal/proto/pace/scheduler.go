@@ -32,8 +32,9 @@ type Scheduler struct {
 	history     ring
 	// owed is the bytes that history may send before live frames go on.
 	owed float64
-	// Frames have had to wait from backlogFrom to backlogAt.
+	// History has had to wait from backlogFrom to backlogAt. Backlogged is true if that is long, and not over.
 	backlogFrom, backlogAt mono.Time
+	backlogged             bool
 
 	// bytes counts all frames. Those that linger or are held are not in liveBytes or historyBytes.
 	bytes, liveBytes, historyBytes int
@@ -67,7 +68,7 @@ func (s *Scheduler) SetMetered(metered bool) { s.metered = metered }
 // NetworkChanged forgets what the last uplink could carry.
 func (s *Scheduler) NetworkChanged(now mono.Time) {
 	s.uplink, s.paths = newLine(Allowance, uplinkTarget, witnesses), nil
-	s.trains = trains{queue: s.trains.queue, wanted: s.trains.wanted, due: mono.Never, before: -1, gap: firstRetrain}
+	s.trains = trains{queue: s.trains.queue, wanted: s.trains.wanted, due: mono.Never, before: -1, gap: settling}
 	s.retrainLater(now)
 }
 
@@ -117,7 +118,7 @@ func (s *Scheduler) pace() flow.Limit {
 	if s.uplink.knee == 0 {
 		pace.Burst = pace.Rate * burstTime.Seconds()
 	}
-	if s.uplink.proven < roomy || s.metered {
+	if s.uplink.proven < roomy && !s.backlogged || s.metered {
 		allowed := max(Allowance, publishRoom*s.usage.published.rate(s.usage.epoch))
 		pace = flow.Limit{Rate: min(pace.Rate, allowed), Burst: min(pace.Burst, allowed*burstTime.Seconds())}
 	}
@@ -131,7 +132,7 @@ func (s *Scheduler) waryPace(now mono.Time) flow.Limit {
 	if !s.uplink.forming {
 		rate *= daring
 	}
-	if s.historyBytes > 0 && !s.backlogged(now) {
+	if s.historyBytes > 0 && !s.backlogged {
 		rate = min(rate, Allowance)
 	}
 	if s.uplink.proven == 0 && s.historyBytes > 0 {
@@ -148,26 +149,15 @@ func (s *Scheduler) historyGoes(now mono.Time, pace flow.Limit) bool {
 	return s.first == nil && s.uplink.bucket.Left(now, pace) > pace.Burst/2 && s.wary.Left(now, s.waryPace(now)) > 0
 }
 
-// noteBacklog keeps track of how long frames have had to wait. If that lasts, the uplink may be worth measuring.
+// noteBacklog keeps track of how long history has had to wait.
 func (s *Scheduler) noteBacklog(now mono.Time) {
-	if s.due == mono.Never {
-		return
-	}
 	if now.Sub(s.backlogAt) > epoch {
 		s.backlogFrom = now
 	}
-	if s.backlogAt = now; !s.backlogged(now) || s.uplink.knee > 0 {
-		return
+	if s.history.head != nil {
+		s.backlogAt = now
 	}
-	if s.first != nil {
-		s.first.Probe(now, daring*roomy)
-	} else {
-		s.history.head.queue.Probe(now, daring*roomy)
-	}
-}
-
-func (s *Scheduler) backlogged(now mono.Time) bool {
-	return now.Sub(s.backlogAt) <= epoch && now.Sub(s.backlogFrom) >= longBacklog
+	s.backlogged = now.Sub(s.backlogFrom) >= longBacklog
 }
 
 func (s *Scheduler) holdHistory(now mono.Time, pace flow.Limit) {
@@ -291,7 +281,7 @@ func (s *Scheduler) echoedOnPath(now mono.Time, p *mesh.Peer, sample link.Sample
 		return
 	case w == nil:
 		w = s.watchPath(now, p)
-	case !queued && !w.held && now.Sub(w.busyAt) > forgetPath:
+	case !queued && !w.held && now.Sub(w.busyAt) > forgetQueue:
 		delete(s.paths, p)
 		return
 	}

@@ -30,24 +30,23 @@ type trains struct {
 	turn int
 }
 
-// probe starts a series of trains, unless the rate is proved or a series has lately failed to prove it.
+// probe starts a series of trains, unless the rate is proved or has been asked about before.
 func (s *Scheduler) probe(now mono.Time, q *Queue, rate float64) {
 	t := &s.trains
 	if t.queue == nil || t.queue.closed || len(q.wire.Peers()) > len(t.queue.wire.Peers()) {
 		t.queue = q
 	}
-	if t.wanted = max(t.wanted, rate); t.due == mono.Never && s.uplink.proven < rate && s.backlogged(now) {
+	if rate > t.wanted && t.due == mono.Never && s.uplink.proven < rate {
 		t.due = max(t.restUntil, now.Add(quantum))
-	} else if t.due == mono.Never && s.uplink.proven < rate && t.restUntil == 0 {
-		t.due = now.Add(quantum)
 	}
+	t.wanted = max(t.wanted, rate)
 }
 
 // retrainLater plans another series if the uplink seems to carry less than a phone may send. It may have changed,
 // or the queue that showed its limit may have been a passing one.
 func (s *Scheduler) retrainLater(now mono.Time) {
 	if t := &s.trains; t.queue != nil && t.due == mono.Never && s.uplink.proven < Allowance {
-		t.due = max(t.restUntil, now.Add(firstRetrain))
+		t.due = max(t.restUntil, now.Add(settling))
 	}
 }
 
@@ -61,12 +60,12 @@ func (t *trains) postpone(now mono.Time) {
 // runTrains judges the last train, and sends the next if that proved much more than the one before.
 func (s *Scheduler) runTrains(now mono.Time) {
 	t, l := &s.trains, &s.uplink
-	answered := t.before >= 0 && (l.proofs.count >= t.proofs+2 || l.cutAt > t.sentAt)
+	answered := t.before >= 0 && (l.proofs.count >= t.proofs+2 || l.cut.at > t.sentAt)
 	if t.due = mono.Never; t.queue.closed || s.metered || l.proven >= t.wanted {
 		t.before, t.tries = -1, 0
 		return
 	}
-	if answered && (l.proven < daring*t.before || l.cutAt > t.sentAt) || t.tries > witnesses {
+	if answered && (l.proven < daring*t.before || l.cut.at > t.sentAt) || t.tries > witnesses {
 		t.before, t.tries, t.restUntil, t.gap = -1, 0, now.Add(t.gap), min(2*t.gap, rarestRetrain)
 		if t.turn += batch; s.usage.live.rate(s.usage.epoch) >= trifle || l.proven == 0 {
 			s.retrainLater(now)
@@ -78,7 +77,7 @@ func (s *Scheduler) runTrains(now mono.Time) {
 		t.tries = 1
 	}
 	if len(peers) == 0 {
-		t.due = now.Add(firstRetrain)
+		t.due = now.Add(settling)
 		return
 	}
 	turn := t.turn % len(peers)

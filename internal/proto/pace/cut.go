@@ -1,0 +1,79 @@
+package pace
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+// cut is the last time that a line's limit was lowered. The sender then pauses until the queue has drained.
+type cut struct {
+	// at is when it was made, and by when the last stamp that led to it was sent.
+	at, by mono.Time
+	// queue is the least wait of those stamps.
+	queue time.Duration
+	// before is the estimate from before that queue began.
+	before estimate
+}
+
+// cutIfCongested cuts the limit if the latest samples show a standing queue. It returns the bytes still in that.
+func (l *line) cutIfCongested(now mono.Time) (backlog float64, done bool) {
+	run, standing := l.queued.standing(&l.jitter)
+	if standing <= l.tolerated() || !run.seenBy(l.witnesses) {
+		return 0, false
+	}
+	rate, floor := l.deliveryRate(run), leastQueued/standing.Seconds()
+	last, again := run[len(run)-1], l.clearAt < l.cut.at
+	// A sender with next to nothing in the queue does not cause it, and one that it cannot explain must last.
+	if l.knee == 0 && rate <= floor || !again && rate*daring < l.proven && last.Sent.Sub(l.queued[0].Sent) < lasting {
+		return 0, false
+	}
+	least, foreign := l.queued.least(), again && l.unmoved(run)
+	l.cut.at, l.cut.queue = now, run.least()
+	l.changedAt, l.held, l.queued, l.proofs = now, false, l.queued[:0], proofs{}
+	switch {
+	case foreign:
+		l.foreign, l.estimate = l.foreign+least, l.cut.before
+		return 0, false
+	case again:
+		floor = max(floor, l.limit*l.delivered()/daring) // so soon after a pause, the run has little to go by
+	default:
+		l.cut.before = l.estimate
+	}
+	rate = min(l.limit, max(rate, floor))
+	knee := min(max(rate, l.proven), rate*(1+kneeStep)) // the run is a rougher measure than the proofs
+	// The deeper the cut, the less sure it is, and the sooner it is undone.
+	l.step = firstStep * min(l.limit/rate*l.limit/rate, kneeStep/firstStep)
+	l.cut.by, l.estimate = last.Sent, estimate{limit: usable * rate, proven: knee, knee: knee}
+	backlog = rate*(last.Queue-now.Sub(last.Sent)).Seconds() + float64(l.bytes-last.after)
+	return min(max(backlog, 0), daring*rate*last.Queue.Seconds()), true
+}
+
+// deliveryRate returns what the line carried during a run. The first samples of a queue are from before it was
+// full. The later ones count bytes that it dropped, and are corrected by how many packets arrived.
+func (l *line) deliveryRate(run samples) float64 {
+	rate := max(l.queued.rate(1), run.rate(2)*l.delivered())
+	if l.proven > 0 {
+		return min(rate, daring*l.proven)
+	}
+	return rate
+}
+
+// unmoved reports whether the delay is what it was before the last pause, and drops nothing. It is a longer route
+// then, or somebody else's queue, and sending less would not shorten it.
+func (l *line) unmoved(run samples) bool {
+	slack := l.cut.queue/8 + l.jitter.mean()
+	return l.queued.least() > l.cut.queue-2*slack && run.least() < l.cut.queue+slack && l.delivered() > usable*usable
+}
+
+// undoCut takes back the last cut if a stamp that was sent before it shows that the queue had gone by itself. It
+// was a pause, a stall or jitter then. TCP's Eifel algorithm does the same for a timeout. A cut that measured a
+// line for the first time stays.
+func (l *line) undoCut(s link.Sample) bool {
+	if s.Sent <= l.cut.by || s.Queue > l.cut.queue/4 || l.proven > daring*l.cut.before.proven {
+		return false
+	}
+	l.estimate, l.cut.by, l.clearAt = l.cut.before, mono.Never, l.cut.at
+	return true
+}
