@@ -37,7 +37,7 @@ var promises = []promise{
 const withdrawalTime = 20 * time.Second
 
 const (
-	shortestSearch = 25 * time.Second // as documented
+	shortestSearch = 27 * time.Second // as documented
 	dialling       = 10 * time.Second // as documented: before fewer than a quorum confirm
 	statusLag      = 2 * time.Second  // a status may be this far behind the node's own log and parked messages
 )

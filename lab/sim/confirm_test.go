@@ -68,6 +68,7 @@ func TestTwoFoldersWithOneKeyConfirmEachOther(t *testing.T) {
 	s := newStory(t, setting{})
 	phone := s.join()
 	tablet := s.newcomer()
+	tablet.keySeed = phone.keySeed
 	tablet.restore(phone.backUp())
 	phone.say("from the phone")
 	tablet.say("from the tablet")

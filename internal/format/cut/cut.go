@@ -3,7 +3,7 @@
 // The heights of a chain only rise, so whatever a cut does not cover is certainly no part of that history.
 // The reverse holds only for honest authors whose folders were never restored.
 //
-//	cut    blind | blind for format 1 | count, rows
+//	cut    blind | blind for format 1 | blind for bundles | count, rows
 //	row    chain[16] | height
 //
 // Numbers are varints. Rows ascend by chain, and none is under the blind height.
@@ -22,9 +22,12 @@ const (
 	// MaxChains bounds a cut at about 5 MB when encoded. Past it the lowest chains give way to a blind height.
 	MaxChains = 1 << 18
 	// MaxBytes is the longest encoding.
-	MaxBytes = (3+MaxChains)*binary.MaxVarintLen64 + MaxChains*len(wire.Chain{})
+	MaxBytes = (4+MaxChains)*binary.MaxVarintLen64 + MaxChains*len(wire.Chain{})
 	// keptChains is how many chains an overflow leaves, so that the next one is far off.
 	keptChains = MaxChains - MaxChains/8
+	// maxSeries is about how many series of bundles are kept. They are made without end, and must not push out
+	// the authors. Past it the lower half give way to a blind height of their own, which hides no message.
+	maxSeries = 1 << 12
 )
 
 // Cut holds the greatest height of each chain. The zero value is empty. Copies share their table, as
@@ -33,6 +36,8 @@ type Cut struct {
 	heights map[wire.Chain]uint64
 	// Every chain counts as covered under blind, and all that was signed in format 1 under blindFormat1.
 	blind, blindFormat1 uint64
+	// Every series counts as covered under blindBundles.
+	blindBundles uint64
 }
 
 // Add raises a chain's height.
@@ -43,9 +48,28 @@ func (c *Cut) Add(chain wire.Chain, height uint64) {
 	if c.heights == nil {
 		c.heights = make(map[wire.Chain]uint64)
 	}
-	if c.heights[chain] = height; len(c.heights) > MaxChains {
+	before := len(c.heights)
+	switch c.heights[chain] = height; {
+	case len(c.heights) > MaxChains:
 		heights := slices.Sorted(maps.Values(c.heights))
 		c.Blind(heights[len(heights)-keptChains-1] + 1)
+	case len(c.heights) > before && len(c.heights)%maxSeries == 0:
+		var heights []uint64
+		for chain, height := range c.heights {
+			if chain.OfBundles() {
+				heights = append(heights, height)
+			}
+		}
+		if slices.Sort(heights); len(heights) >= maxSeries {
+			c.blindSeries(heights[len(heights)-maxSeries/2])
+		}
+	}
+}
+
+func (c *Cut) blindSeries(under uint64) {
+	if under > c.blindBundles {
+		c.blindBundles = under
+		maps.DeleteFunc(c.heights, func(chain wire.Chain, height uint64) bool { return chain.OfBundles() && height < under })
 	}
 }
 
@@ -81,7 +105,7 @@ func (c *Cut) BlindFormat1(under uint64) { c.blindFormat1 = max(c.blindFormat1, 
 // Covers reports whether the chain may have reached that height. It leaves out BlindFormat1, which a
 // chain alone cannot decide.
 func (c Cut) Covers(chain wire.Chain, height uint64) bool {
-	return height < c.blind || height <= c.heights[chain]
+	return height < c.blind || chain.OfBundles() && height < c.blindBundles || height <= c.heights[chain]
 }
 
 // CoversMessage reports whether m may be part of the history.
@@ -98,7 +122,8 @@ func (c Cut) CoversBundle(b *wire.Bundle) bool {
 func (c *Cut) Merge(other Cut) {
 	c.Blind(other.blind)
 	c.BlindFormat1(other.blindFormat1)
-	if len(c.heights)+len(other.heights) <= MaxChains {
+	c.blindSeries(other.blindBundles)
+	if len(c.heights)+len(other.heights) < maxSeries {
 		for chain, height := range other.heights {
 			c.Add(chain, height)
 		}
@@ -118,16 +143,16 @@ func (c Cut) Clone() Cut {
 
 // Capped returns a copy that covers nothing above height.
 func (c Cut) Capped(height uint64) Cut {
-	capped := Cut{blind: min(c.blind, height+1), blindFormat1: min(c.blindFormat1, height+1)}
-	for chain, reached := range c.heights {
-		capped.Add(chain, min(reached, height))
+	capped := Cut{blind: min(c.blind, height+1), blindFormat1: min(c.blindFormat1, height+1), blindBundles: min(c.blindBundles, height+1)}
+	for _, chain := range c.chains() {
+		capped.Add(chain, min(c.heights[chain], height))
 	}
 	return capped
 }
 
 // Top returns the greatest height that is covered, or 0.
 func (c Cut) Top() uint64 {
-	top := max(c.blind, c.blindFormat1, 1) - 1
+	top := max(c.blind, c.blindFormat1, c.blindBundles, 1) - 1
 	for _, height := range c.heights {
 		top = max(top, height)
 	}
@@ -144,7 +169,7 @@ func (c Cut) chains() []wire.Chain {
 // Append appends the encoding. Equal cuts have equal encodings.
 func (c Cut) Append(b []byte) []byte {
 	b = binary.AppendUvarint(binary.AppendUvarint(b, c.blind), c.blindFormat1)
-	b = binary.AppendUvarint(b, uint64(len(c.heights)))
+	b = binary.AppendUvarint(binary.AppendUvarint(b, c.blindBundles), uint64(len(c.heights)))
 	for _, chain := range c.chains() {
 		b = binary.AppendUvarint(append(b, chain[:]...), c.heights[chain])
 	}
@@ -153,7 +178,7 @@ func (c Cut) Append(b []byte) []byte {
 
 // Read reads what Append wrote.
 func Read(r *wire.Reader) Cut {
-	c := Cut{blind: r.Height(), blindFormat1: r.Height()}
+	c := Cut{blind: r.Height(), blindFormat1: r.Height(), blindBundles: r.Height()}
 	count := r.Count(min(MaxChains, r.Len()/len(wire.Chain{})))
 	if count > 0 {
 		c.heights = make(map[wire.Chain]uint64, count)

@@ -2,6 +2,7 @@ package cut
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"encoding/binary"
 	"math/rand/v2"
 	"testing"
@@ -89,4 +90,21 @@ func FuzzParse(f *testing.F) {
 			t.Fatalf("%x is not canonical", data)
 		}
 	})
+}
+
+func TestSeriesOfBundlesNeverPushOutAuthors(t *testing.T) {
+	var c Cut
+	author, key := wire.Chain{1}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	c.Add(author, 1)
+	chain := wire.NewPacked(wire.ChannelID{}, key, nil, nil).Chain()
+	for height := range uint32(50_000) {
+		binary.BigEndian.PutUint32(chain[:], height)
+		if c.Add(chain, uint64(height)+1); !c.Covers(chain, uint64(height)+1) {
+			t.Fatal("a series is not covered")
+		}
+	}
+	again, err := Parse(c.Append(nil))
+	if clear(chain[:4]); err != nil || again.Len() > 10_000 || !again.Covers(chain, 1) || !again.Covers(author, 1) || again.Covers(author, 2) || again.Covers(wire.Chain{2}, 1) {
+		t.Errorf("%d chains are left, and the error is %v", again.Len(), err)
+	}
 }

@@ -148,7 +148,9 @@ type Beat struct {
 }
 
 // Append appends the frame.
-func (t Beat) Append(b []byte) []byte { return appendDelay(append(b, byte(KindBeat), byte(t.Rank)), t.Period) }
+func (t Beat) Append(b []byte) []byte {
+	return appendDelay(append(b, byte(KindBeat), byte(t.Rank)), t.Period)
+}
 
 // ReadBeat reads the frame after its kind.
 func ReadBeat(r *wire.Reader) Beat { return Beat{r.Count(CrewSize - 1), readDelay(r)} }

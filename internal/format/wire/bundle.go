@@ -5,7 +5,7 @@
 // Counts and heights are varints in their shortest form.
 //
 //	solo     0x03 | count, IDs (deps) | body
-//	packed   0x04 | publisher[32] | count, IDs (cites) | count, indexes of the parents among them
+//	packed   0x04 | publisher[32] | series[2] | count, IDs (cites) | count, indexes of the parents among them
 //	              | count, messages | signature[64]
 //	message  count + 256*again + 512*format1, dep indexes | body
 //	body     author[32] | nonce[6] | length, payload | signature[64]
@@ -20,7 +20,7 @@
 // hashed in its solo form wherever it travels. A signature signs the whole SHA-256 sum.
 //
 // History and outboxes also hold bundles of format 1, whose first bytes are 0x01 and 0x02. They have a
-// nonce of four bytes and no list of parents, and their payloads are hashed in place.
+// nonce of four bytes, no series and no list of parents, and their payloads are hashed in place.
 package wire
 
 import (
@@ -64,8 +64,11 @@ type Nonce [6]byte
 // devices, or before and after a wipe. In format 1 it is zero.
 type FolderMark [2]byte
 
+// Series is drawn whenever a member packs a bundle that may not follow its last, as after a start.
+type Series [2]byte
+
 // Chain names a sequence in which each element depends on the one before, so that its heights only rise:
-// the messages that one key writes from one folder, or the bundles that one key packs.
+// the messages that one key writes from one folder, or the bundles that it packs in one series.
 type Chain [16]byte
 
 // The last byte of a Chain.
@@ -74,7 +77,10 @@ const (
 	chainOfBundles
 )
 
-func chainOf(key *Key, mark FolderMark, kind byte) Chain {
+// OfBundles reports whether c is a series of packed bundles.
+func (c Chain) OfBundles() bool { return c[len(c)-1] == chainOfBundles }
+
+func chainOf(key *Key, mark [2]byte, kind byte) Chain {
 	c := Chain(key[:])
 	c[13], c[14], c[15] = mark[0], mark[1], kind
 	return c
@@ -102,6 +108,7 @@ func (m *Message) Chain() Chain { return chainOf(&m.Author, FolderMark(m.Nonce[:
 type Bundle struct {
 	ID        ID
 	Publisher Key
+	Series    Series
 	// Cites holds all that must be delivered before the bundle, in ascending order: its publisher's
 	// heads, and every dep of its messages that is not an earlier message of the bundle.
 	Cites []ID
@@ -125,13 +132,13 @@ func (b *Bundle) Solo() bool { return b.Raw[0] == formatSolo || b.Raw[0] == form
 // Format1 reports whether b was signed in format 1.
 func (b *Bundle) Format1() bool { return b.Raw[0] <= formatPacked1 }
 
-// Chain returns the chain of b's one message, or of the bundles that its publisher packs. A bundle with no
-// messages need not follow its publisher's last, and is no part of that chain.
+// Chain returns the chain of b's one message, or of its publisher's series. A bundle with no
+// messages need not follow the last of its series, and is no part of that chain.
 func (b *Bundle) Chain() Chain {
 	if b.Solo() {
 		return b.Messages[0].Chain()
 	}
-	return chainOf(&b.Publisher, FolderMark{}, chainOfBundles)
+	return chainOf(&b.Publisher, b.Series, chainOfBundles)
 }
 
 // Signatures returns how many signatures it takes to verify b.

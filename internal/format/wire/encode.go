@@ -17,6 +17,11 @@ func NewSolo(channel ChannelID, author ed25519.PrivateKey, nonce Nonce, deps []I
 // follow those of its deps that are in the bundle. The caller keeps the bundle within MaxCites,
 // MaxMessages and MaxBundle.
 func NewPacked(channel ChannelID, publisher ed25519.PrivateKey, heads []ID, messages []*Message) *Bundle {
+	return Series{}.Pack(channel, publisher, heads, messages)
+}
+
+// Pack is NewPacked for a bundle of that series. If it holds messages, the series' last must be among its ancestors.
+func (s Series) Pack(channel ChannelID, publisher ed25519.PrivateKey, heads []ID, messages []*Message) *Bundle {
 	place := make(map[ID]int, len(messages))
 	cites := slices.Clone(heads)
 	for i, m := range messages {
@@ -32,7 +37,7 @@ func NewPacked(channel ChannelID, publisher ed25519.PrivateKey, heads []ID, mess
 	cites = ascending(cites)
 
 	key := KeyOf(publisher)
-	b := append([]byte{formatPacked}, key[:]...)
+	b := slices.Concat([]byte{formatPacked}, key[:], s[:])
 	parents := ascending(slices.Clone(heads))
 	b = binary.AppendUvarint(AppendIDs(b, cites), uint64(len(parents)))
 	for _, parent := range parents {

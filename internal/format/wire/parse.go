@@ -87,7 +87,9 @@ func soloBundle(m Message, raw []byte) *Bundle {
 
 func parsePacked(channel ChannelID, r *Reader, raw []byte) *Bundle {
 	b := &Bundle{Raw: raw}
-	r.Fill(b.Publisher[:])
+	if r.Fill(b.Publisher[:]); !b.Format1() {
+		r.Fill(b.Series[:])
+	}
 	b.Cites = r.IDs(nil, MaxCites)
 	flags := authorAgain
 	if b.Parents = b.Cites; !b.Format1() {

@@ -45,7 +45,7 @@ func TestBundlesFollowTheirLayout(t *testing.T) {
 	answerHash, answerSignature := seal(2, []byte{3, 1, 1}, questionHash, answerBody, sumOf("ok"))
 	_, remarkSignature := seal(1, []byte{3, 1, 2}, answerHash, remarkBody, sumOf(""))
 	packed := func(answer, remark []byte) []byte {
-		return join([]byte{4}, public(3), []byte{1, 1}, questionHash, []byte{1, 0, 2},
+		return join([]byte{4}, public(3), []byte{0, 0, 1, 1}, questionHash, []byte{1, 0, 2},
 			[]byte{1, 0}, answerBody, answer, answerSignature, []byte{1, 1}, remarkBody, remark, remarkSignature)
 	}
 	packedHash, packedSignature := seal(3, packed(sumOf("ok"), sumOf("")))

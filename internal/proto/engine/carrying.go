@@ -26,6 +26,7 @@ type carrying struct {
 	// packed is the last bundle of messages that this member has signed since it started, at packedAt.
 	packed   wire.ID
 	packedAt mono.Time
+	series   wire.Series
 	// expectsUntil is how long after its start the member waits to hear of a crew before it publishes alone.
 	expectsUntil mono.Time
 	// foldAt is when it merges the heads, unless another does first.

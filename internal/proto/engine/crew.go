@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"encoding/binary"
 	"net/netip"
 	"slices"
 	"time"
@@ -18,7 +19,7 @@ const (
 	diskDoubt = time.Second
 	// For chainMemory a member's next bundle cites its last. After that it cites the heads, which cover that one.
 	chainMemory = 10 * time.Second
-	// maxChainHeads bounds those heads. The highest are enough for the chain's heights to rise.
+	// maxChainHeads bounds those heads. If there are more, a new series begins.
 	maxChainHeads = 64
 )
 
@@ -100,19 +101,22 @@ func (c *Channel) carry() {
 	c.counters.Rejected += pool.TakeRejected()
 }
 
-// pack signs a bundle that follows this member's last.
+// pack signs a bundle that follows this member's last, or else begins a series.
 func (c *Channel) pack(parents []wire.ID, solos []*wire.Bundle) *wire.Bundle {
 	if c.now().Sub(c.packedAt) < chainMemory && c.store.Has(c.packed) {
 		parents = append(parents, c.packed)
 	} else {
 		heads := c.store.DurableHeads()
 		parents = slices.Clone(heads[max(0, len(heads)-maxChainHeads):])
+		if len(parents) < len(heads) || !c.store.Had(c.packed) {
+			binary.BigEndian.PutUint16(c.series[:], uint16(c.node.rand.Uint32()))
+		}
 	}
 	messages := make([]*wire.Message, len(solos))
 	for i, b := range solos {
 		messages[i] = &b.Messages[0]
 	}
-	return wire.NewPacked(c.ID(), c.node.key, parents, messages)
+	return c.series.Pack(c.ID(), c.node.key, parents, messages)
 }
 
 // publishPacked delivers a bundle that this member has packed, and spreads it without waiting for the disk.

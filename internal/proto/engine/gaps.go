@@ -24,7 +24,7 @@ const (
 	searchAfter = 3 * time.Second
 	// missingAfter is the least time that an ID is searched for before it is missing: time for members that
 	// were briefly away to come back.
-	missingAfter = 25 * time.Second
+	missingAfter = 27 * time.Second
 	// A missing ID is searched for again after as long as it has been missing, up to rarestSearch.
 	rarestSearch = 10 * time.Minute
 	// gapReview is how often the searches are looked at.
@@ -42,7 +42,8 @@ type gap struct {
 	id wire.ID
 	// since is when it was first searched for, and searchAt when it is next.
 	since, searchAt mono.Time
-	missing         bool
+	// missing is true once it has been reported, and given once the app has then given it up.
+	missing, given bool
 	// cut is a neighbour's cut of the history that holds id, once fetched. Tried counts the neighbours that gave none.
 	cut   *cut.Cut
 	tried int
@@ -150,11 +151,19 @@ func (c *Channel) reviewGaps() {
 	// Ancestors are lower. So giving up from the bottom delivers all that can be had, in order.
 	lowest := true
 	for _, open := range slices.Clone(g.list) {
-		if open.searchAt <= now {
+		if open.given && lowest {
+			done, err := c.giveUp(open)
+			if c.retryLaterIf(err); done {
+				continue
+			}
+		}
+		if open.given {
+			lowest, g.due = false, min(g.due, now.Add(gapReview))
+		} else if open.searchAt <= now {
 			if c.searcher.Begin(now, open.id); !patient && c.conclude(open, lowest) {
 				continue
 			}
-			lowest = lowest && (open.missing || now.Sub(open.since) > 3*missingAfter)
+			lowest = lowest && !open.holdsUp(now)
 		}
 		g.due = min(g.due, max(open.searchAt, now.Add(gapReview)))
 	}
@@ -191,9 +200,9 @@ func (c *Channel) conclude(g *gap, lowest bool) bool {
 	case g.cut == nil && g.tried < len(f.Forgot):
 		c.fetchCut(f.Forgot[g.tried], frame.CutForgotten)
 	case consents && lowest:
-		err := c.giveUp(g)
+		done, err := c.giveUp(g)
 		c.retryLaterIf(err)
-		return err == nil
+		return done
 	case !consents:
 		c.searcher.End(g.id)
 		g.searchAt, g.tried = now.Add(min(now.Sub(g.since), rarestSearch)), 0
@@ -259,18 +268,23 @@ func (c *Channel) GiveUp(now mono.Time) error {
 		if !g.missing || !c.mayGiveUp(g.id) {
 			continue
 		}
-		if g.cut != nil {
+		if g.given = true; g.cut != nil {
 			c.gaps.consent = max(c.gaps.consent, g.cut.Top()+1)
 		}
-		if err := c.giveUp(g); err != nil {
+		if _, err := c.giveUp(g); err != nil {
 			return fmt.Errorf("giving up %v: %w", g.id, err)
 		}
 	}
 	return nil
 }
 
-// giveUp first adopts a cut of all that may precede g, so that none of it is delivered after what follows.
-func (c *Channel) giveUp(g *gap) error {
+// giveUp adopts a cut of all that may precede g, so that none of it is delivered after what follows. The
+// messages that this member holds of that stretch are delivered first, so it waits while they have gaps of their own.
+func (c *Channel) giveUp(g *gap) (done bool, err error) {
+	if g.cut != nil && c.unpackUpTo(g) {
+		c.gaps.consent, c.gaps.due = max(c.gaps.consent, g.id.Height+1), c.now().Add(gapReview)
+		return false, nil
+	}
 	var before cut.Cut
 	if g.cut != nil {
 		before = g.cut.Capped(g.id.Height)
@@ -281,18 +295,41 @@ func (c *Channel) giveUp(g *gap) error {
 		}
 	}
 	if err := c.discardStranded(g.id); err != nil {
-		return err
+		return false, err
 	}
 	if err := c.store.Adopt(before, nil); err != nil {
-		return err
+		return false, err
 	}
 	if err := c.skip(g.id); err != nil {
-		return err
+		return false, err
 	}
 	c.searcher.End(g.id)
 	c.gaps.list = slices.DeleteFunc(c.gaps.list, func(other *gap) bool { return other == g })
 	c.historyGivenUp()
-	return nil
+	return true, nil
+}
+
+// unpackUpTo takes out of their parked bundles the messages that g's cut would cover, and reports whether anything
+// lower than g is still being searched for.
+func (c *Channel) unpackUpTo(g *gap) (waits bool) {
+	for _, m := range c.Blocked(math.MaxInt) {
+		if m.ID.Height <= g.id.Height && g.cut.CoversMessage(m) && !c.holds(m.ID) {
+			c.keepOwn(m.Alone())
+		}
+	}
+	for _, id := range c.graph.Gaps() {
+		if id.Compare(g.id) >= 0 {
+			break
+		}
+		c.unanswered(id)
+		waits = waits || slices.ContainsFunc(c.gaps.list, func(lower *gap) bool { return lower.id == id && lower.holdsUp(c.now()) })
+	}
+	return waits
+}
+
+// holdsUp reports whether higher gaps must wait for this one. Not for ever, since a liar may claim to hold it.
+func (g *gap) holdsUp(now mono.Time) bool {
+	return g.given || !g.missing && now.Sub(g.since) < 3*missingAfter
 }
 
 // historyGivenUp delivers what waited for history that now counts as delivered.
@@ -307,7 +344,7 @@ func (c *Channel) historyGivenUp() {
 // missing returns the IDs that no connected member holds.
 func (c *Channel) missing() (ids []wire.ID) {
 	for _, g := range c.gaps.list {
-		if g.missing {
+		if g.missing && !g.given {
 			ids = append(ids, g.id)
 		}
 	}

@@ -157,6 +157,7 @@ func (c *Channel) receiveKeeping(kind frame.Kind, from *mesh.Peer, r *wire.Reade
 		}
 	case frame.KindHeads:
 		if f := frame.ReadHeads(r); r.Err() == nil {
+			f.IDs = c.worthFetching(f.IDs, f.Top)
 			c.syncer.Heads(now, from, f)
 		}
 	case frame.KindAskCut:

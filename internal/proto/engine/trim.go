@@ -110,11 +110,14 @@ func (h *history) Append(b *wire.Bundle) error {
 	return c.store.Append(b)
 }
 
-// passOld counts a bundle of forgotten history as delivered. Only a member that has caught up packs bundles,
-// so a packed one is certainly old. A message may be by an author whose folder was restored.
+// passOld counts a bundle of forgotten history as delivered. A message is reported, since its author's folder
+// may have been restored. A packed bundle is certainly old, and is reported only if it lies in a gap.
 func (c *Channel) passOld(b *wire.Bundle) error {
-	if b.Solo() {
-		return c.skip(b.ID)
+	inGap := b.ID.Height < c.store.WholeFrom() && c.store.Skipped() > 0 && (c.settings.Start == nil || c.settings.Start.Height < c.store.WholeFrom())
+	if b.Solo() || inGap {
+		if err := c.skip(b.ID); err != nil {
+			return err
+		}
 	}
 	defer c.settled()
 	return c.store.Pass(append(slices.Clone(b.Contents.Messages), b.ID), false)
@@ -128,6 +131,15 @@ func (c *Channel) forgoes(b *wire.Bundle) bool {
 	}
 	c.retryLaterIf(errors.Join(c.graph.Deliver(b), c.graph.Retry()))
 	return true
+}
+
+// worthFetching returns a neighbour's heads, unless it has not come as far as this member's horizon. Then they
+// are nearly all history, and what is new among them will be cited.
+func (c *Channel) worthFetching(heads []wire.ID, top uint64) []wire.ID {
+	if top+1 < c.store.Horizon() {
+		return nil
+	}
+	return heads
 }
 
 // skip records for good that messages will never be delivered here, and tells the app.
