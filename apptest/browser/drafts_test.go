@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -164,4 +165,39 @@ func TestReplyNamesWhatItAnswers(t *testing.T) {
 	b.say("yes")
 	named.Await(t, "^"+question.String())
 	hears(t, ann, "lunch?", "yes")
+}
+
+func TestTextOutlivesANodeThatComesBackWithAnOldOrEmptyDisk(t *testing.T) {
+	t.Parallel()
+	ann, old := Found(t), t.TempDir()
+	n := startNode(t, ann)
+	b := openTab(t, n.link())
+	b.say("one")
+	hears(t, ann, "one")
+	n.kill()
+	Check(os.CopyFS(old, os.DirFS(n.dir)))
+	n.start()
+	b.say("two")
+	hears(t, ann, "one", "two")
+	n.kill()
+	b.say("three")
+	n.dir = old
+	n.start()
+	hears(t, ann, "one", "two", "three")
+	b.shows("#log p", "three")
+	b.shows("#log p", "two")
+	equal(t, strings.Count(b.texts("#log p"), "|"), 2)
+
+	// An empty folder makes another node, which cannot tell what the last one saved. So the user decides.
+	n.kill()
+	b.say("four")
+	n.dir = t.TempDir()
+	n.start("--http", strings.TrimPrefix(n.url, "http://"))
+	n.call("POST /v1/join", fmt.Sprintf(`{"invite": "%v"}`, ann.Invite()))
+	b.shows("#problem", "not your node")
+	b.do(chromedp.Navigate(n.url + "/?#token=" + n.token))
+	b.shows(".refused :is(p, .fate)", "four|Not sent. It was written for another node")
+	b.click(".refused .edit")
+	b.say("")
+	hears(t, ann, "one", "two", "three", "four")
 }

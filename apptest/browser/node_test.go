@@ -47,9 +47,9 @@ func startNode(t *testing.T, channels ...*Member) *node {
 	return n
 }
 
-func (n *node) start() {
+func (n *node) start(flags ...string) {
 	var out Output
-	n.Cmd = exec.Command(binary, "node", "--dir", n.dir, "--listen", Loopback)
+	n.Cmd = exec.Command(binary, append([]string{"node", "--dir", n.dir, "--listen", Loopback}, flags...)...)
 	n.Stdout = &out
 	Check(n.Start())
 	n.url = strings.TrimSpace(out.Await(n.t, `http://.*\n`))

@@ -134,11 +134,17 @@ func (c *chatCommand) open(folders string) (node *skein.Node, err error) {
 
 // choose returns an invite to the stored channel that the user means, or to a new one.
 func (c *chatCommand) choose(node *skein.Node) (*skein.Invite, error) {
-	matches := slices.DeleteFunc(node.Channels(), func(channel *skein.Channel) bool {
-		return c.Channel != "" && c.Channel != channel.Name() && c.Channel != channel.ID().String()
-	})
+	meant := func(id skein.ChannelID, name string) bool {
+		return c.Channel == "" || c.Channel == name || c.Channel == id.String()
+	}
+	matches := slices.DeleteFunc(node.Channels(), func(channel *skein.Channel) bool { return !meant(channel.ID(), channel.Name()) })
 	switch len(matches) {
 	case 0:
+		for _, aside := range node.Status().SetAside {
+			if meant(aside.ID, aside.Name) { // a new channel would pass for it
+				return nil, fmt.Errorf("channel %v is set aside; join it again with an invite: %s", aside.ID, aside.Reason)
+			}
+		}
 		return new(skein.NewInvite(cmp.Or(c.Channel, "chat"))), nil
 	case 1:
 		return &skein.Invite{Secret: matches[0].Invite().Secret}, nil

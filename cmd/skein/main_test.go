@@ -374,3 +374,13 @@ func TestZeroedTokenAndURLAreReplaced(t *testing.T) {
 		t.Error("the token in the file does not work")
 	}
 }
+
+func TestChatStartsNoNewChannelInPlaceOfOneThatIsSetAside(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	ann.Stop()
+	for _, file := range Must(filepath.Glob(filepath.Join(ann.Dir, "channels", "*"))) {
+		Check(os.WriteFile(file, []byte("not settings"), 0o600))
+	}
+	start(t, "chat", "--dir", ann.Dir, "--listen", Loopback).exits(t, 1, ann.ID().String()+" is set aside")
+}

@@ -25,7 +25,7 @@ type key string
 const maxHello = 1 << 10
 
 // ErrNotTheNode means that the program that listens does not know the token.
-var ErrNotTheNode = errors.New("another program has its port")
+var ErrNotTheNode = errors.New("another program has its port, or an older version of Skein")
 
 type hello struct {
 	Run   string `json:"run"`
