@@ -8,6 +8,8 @@ const (
 	// historyShare is the part of the buffer that a catch-up fills before it waits for its stragglers. The
 	// rest is for the requests that are out by then.
 	historyShare = 0.8
+	// lateShare is how full the buffer may be while bundles that could be delivered are kept in it.
+	lateShare = 0.7
 	// maxWatched is how many cites of one bundle are waited for at a time, so that one message cannot set off
 	// hundreds of requests.
 	maxWatched = 8

@@ -1,5 +1,5 @@
 // Package causal applies the delivery rule: a bundle enters the log only after all that it cites.
-// Until then it is parked, as its bytes, in one bounded buffer.
+// Late then it is parked, as its bytes, in one bounded buffer.
 package causal
 
 import (
@@ -28,9 +28,9 @@ type Origin struct {
 	Source Source
 	// History is true if a catch-up fetched it.
 	History bool
-	// Until, unless zero, keeps it parked until Release is called with that time, or an urgent bundle needs it.
-	Until mono.Time
-	// Urgent frees all that it depends on from their Until.
+	// Late, unless zero, is when it came. It then stays parked until Release is called with that time.
+	Late mono.Time
+	// Urgent releases all that it depends on.
 	Urgent bool
 }
 
@@ -54,15 +54,15 @@ type Graph struct {
 	parked   map[wire.ID]*parked
 	waiting  map[wire.ID][]*parked // by what they wait for
 	ready    []*parked             // to be looked at again, oldest first; they stay while the log fails
-	held     []*parked             // lacking nothing, and waiting for their Until
-	due      mono.Time             // the least Until in held
+	held     []*parked             // lacking nothing, and waiting for Release
+	oldest   mono.Time             // the least Late in held
 	released mono.Time             // the argument of a running Release
 	buffer
 }
 
 // New returns an empty graph.
 func New(log Log, codec wire.Codec, channel wire.ChannelID) *Graph {
-	return &Graph{log: log, codec: codec, channel: channel, due: mono.Never, buffer: buffer{limit: 1}}
+	return &Graph{log: log, codec: codec, channel: channel, oldest: mono.Never, buffer: buffer{limit: 1}}
 }
 
 // Add delivers a verified bundle and all that waited for it, or parks it. An error is the log's: the
@@ -89,7 +89,7 @@ func (g *Graph) Add(b *wire.Bundle, origin Origin) error {
 	return err
 }
 
-func (o Origin) delayed() bool { return o.Until != 0 && !o.Urgent }
+func (o Origin) delayed() bool { return o.Late != 0 && !o.Urgent }
 
 // lacking returns the highest few cites of b that the log lacks. Its other cites count only once its parents
 // are delivered, because they usually lie inside the parents' ancestors.
@@ -132,25 +132,25 @@ func (g *Graph) hasten(p *parked) {
 	g.free(0)
 }
 
-// Deadline returns the least Until of the bundles that wait for nothing else.
-func (g *Graph) Deadline() mono.Time { return g.due }
+// Oldest returns when the first came of the late bundles that wait for nothing else, or Never.
+func (g *Graph) Oldest() mono.Time { return g.oldest }
 
-// Release delivers the bundles that were kept parked until now or earlier.
-func (g *Graph) Release(now mono.Time) error {
-	g.released = now
+// Release delivers the bundles that came late, up to a time.
+func (g *Graph) Release(upTo mono.Time) error {
+	g.released = upTo
 	defer func() { g.released = 0 }()
-	g.free(now)
+	g.free(upTo)
 	return g.Retry()
 }
 
-func (g *Graph) free(now mono.Time) {
-	g.due = mono.Never
+func (g *Graph) free(upTo mono.Time) {
+	g.oldest = mono.Never
 	g.held = slices.DeleteFunc(g.held, func(p *parked) bool {
-		if p.Urgent || p.Until <= now {
+		if p.Urgent || p.Late <= upTo {
 			g.ready = append(g.ready, p)
 			return true
 		}
-		g.due = min(g.due, p.Until)
+		g.oldest = min(g.oldest, p.Late)
 		return false
 	})
 }
@@ -184,8 +184,8 @@ func (g *Graph) advance(p *parked) error {
 	switch lacks := g.lacking(b); {
 	case lacks != nil:
 		g.watch(p, lacks)
-	case p.delayed() && p.Until > g.released:
-		g.held, g.due = append(g.held, p), min(g.due, p.Until)
+	case p.delayed() && p.Late > g.released:
+		g.held, g.oldest = append(g.held, p), min(g.oldest, p.Late)
 	default:
 		if err := g.Deliver(b); err != nil {
 			return err

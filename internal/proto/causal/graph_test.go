@@ -249,17 +249,17 @@ func TestLateBranchWaitsForItsTimeOrForTheStream(t *testing.T) {
 	m, foot, other := newMember(t, 1<<30), solo(0), solo(1)
 	tip := solo(2, foot.ID)
 	for i, b := range []*wire.Bundle{foot, tip, other} {
-		m.addAs(b, causal.Origin{History: true, Until: mono.Time(10 + i)})
+		m.addAs(b, causal.Origin{History: true, Late: mono.Time(10 + i)})
 	}
 	m.add(solo(3, tip.ID), 0)
-	if m.graph.Release(9) != nil || len(m.has) != 0 || m.graph.Deadline() != 10 {
+	if m.graph.Release(9) != nil || len(m.has) != 0 || m.graph.Oldest() != 10 {
 		t.Fatal("nothing should be delivered early:", m.has)
 	}
 	stream := pack([]wire.ID{tip.ID})
-	if m.addAs(stream, causal.Origin{Urgent: true}); !m.has[stream.ID] || m.has[other.ID] || m.graph.Deadline() != 12 {
+	if m.addAs(stream, causal.Origin{Urgent: true}); !m.has[stream.ID] || m.has[other.ID] || m.graph.Oldest() != 12 {
 		t.Fatal("the stream should release all that it depends on, and no more:", m.has)
 	}
-	if m.graph.Release(12) != nil || m.graph.Messages() != 0 || m.graph.Deadline() != mono.Never {
+	if m.graph.Release(12) != nil || m.graph.Messages() != 0 || m.graph.Oldest() != mono.Never {
 		t.Error("the rest should be delivered when its time is up")
 	}
 }

@@ -123,6 +123,9 @@ func (g *Graph) drop(p *parked) {
 	}
 }
 
+// Crowded reports whether late bundles should be released, to leave room for the history that is on its way.
+func (b *buffer) Crowded() bool { return b.all.load() > lateShare*b.limit }
+
 // Ceiling returns the greatest height at which more history is welcome. Once history fills its share of the
 // buffer, that is only what the parked history may be waiting for.
 func (b *buffer) Ceiling() uint64 {

@@ -94,6 +94,9 @@ func (c *Channel) downCarrying(p *mesh.Peer) { c.election.Down(c.now(), p) }
 
 // observe takes a live bundle: one that is spreading, or that this member has just published.
 func (c *Channel) observe(b *wire.Bundle) {
+	if c.ofAnotherStream(b) {
+		return
+	}
 	c.election.Observe(c.now(), b)
 	if b.Publisher != c.carrier || b.Solo() {
 		c.handover.Observe(c.now(), b)

@@ -1,8 +1,6 @@
 package engine
 
 import (
-	"time"
-
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
@@ -11,9 +9,6 @@ import (
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/proto/reconcile"
 )
-
-// unansweredAfter is how long plain requests for a needed ID get before a search, which involves the whole channel.
-const unansweredAfter = 3 * time.Second
 
 // fetching is the parts that get a member what it lacks, and deliver it in order.
 type fetching struct {
@@ -65,13 +60,6 @@ func (c *Channel) drainFetching() {
 		// A cite just above the log is one lost bundle, unless that bundle shows otherwise.
 		if lead.Deep || lead.ID.Height > c.store.Top()+1 {
 			c.reconciler.Lead(lead.Peer, lead.ID)
-		}
-	}
-	for _, gap := range f.Unanswered {
-		if c.graph.Awaits(gap.ID) && c.store.Has(gap.ID) { // a failed read hid it when it was first looked for
-			c.planRecheck()
-		} else if c.now().Sub(gap.Since) >= unansweredAfter {
-			c.unanswered(gap.ID)
 		}
 	}
 	if f.Shed {

@@ -74,7 +74,9 @@ func (m *member) FruitAt() mono.Time { return m.fetcher.FruitAt() }
 
 func (m *member) Ceiling() uint64 { return m.graph.Ceiling() }
 
-func (m *member) CatchingUp() bool { return (*Channel)(m).catchingUp() }
+func (m *member) Far(height uint64) bool {
+	return (*Channel)(m).farAbove(height) && (*Channel)(m).lacksMuch()
+}
 
 func (m *member) Peers() []*mesh.Peer { return (*Channel)(m).peers() }
 

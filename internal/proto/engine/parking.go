@@ -21,6 +21,11 @@ const (
 	// lateFor is how long the carrier keeps a late bundle parked: time for offers to reach a large channel. Others
 	// wait lateForOthers, so that none cites it before the carrier can.
 	lateFor, lateForOthers = 2 * time.Second, 3 * time.Second
+	// A long branch is timed from its end, since members fetch it at different speeds. But no bundle waits
+	// longer than longestLate for that.
+	longestLate = 30 * time.Second
+	// releaseStep is the span of arrivals that are released together, so that a long branch takes few ticks.
+	releaseStep = 50 * time.Millisecond
 	// streamSilence is after how long without a bundle there is no stream to protect.
 	streamSilence = 600 * time.Millisecond
 	// gapsReviewed is how soon gaps that the fetcher had no room for are named again.
@@ -37,6 +42,8 @@ var doubtLimit = flow.Limit{Rate: 40, Burst: 80}
 type parking struct {
 	// streamAt is when a bundle of the carrier's was last delivered as it came.
 	streamAt mono.Time
+	// branchAt is when a late bundle last came with many more to follow.
+	branchAt mono.Time
 	doubts   flow.Bucket
 	reviewAt mono.Time
 	// fullSince is since when parked history has filled its share of the buffer, or 0.
@@ -57,6 +64,12 @@ func (c *Channel) resetGraph() {
 // carried reports whether the carrier packed b.
 func (c *Channel) carried(b *wire.Bundle) bool {
 	return !b.Solo() && b.Publisher == c.election.Roster().Carrier
+}
+
+// ofAnotherStream reports whether b is packed on a branch that this member has yet to deliver, while its own
+// stream flows. After a partition, each side so keeps its carrier until it can follow the other's.
+func (c *Channel) ofAnotherStream(b *wire.Bundle) bool {
+	return !b.Solo() && !c.carried(b) && c.streamFlows() && slices.ContainsFunc(b.Parents, func(id wire.ID) bool { return !c.store.Has(id) })
 }
 
 // streamFlows reports whether the carrier's bundles are being delivered as they come.
@@ -114,8 +127,8 @@ func (c *Channel) keep(a *fetch.Arrival) {
 	carried := c.carried(b)
 	origin := causal.Origin{Source: causal.Source(a.From.Slot), History: a.History, Urgent: carried}
 	if a.History && c.streamFlows() {
-		if origin.Until = now.Add(lateForOthers); c.election.Carrying() {
-			origin.Until = now.Add(lateFor)
+		if origin.Late = now; c.fetcher.Behind() >= farBehind {
+			c.branchAt = now
 		}
 	}
 	evicted := c.graph.Evicted
@@ -171,21 +184,27 @@ func (c *Channel) watchCeiling() {
 	}
 }
 
-func (c *Channel) parkingDeadline() mono.Time {
-	if due := c.graph.Deadline(); due != mono.Never {
-		return min(due, c.streamAt.Add(streamSilence), c.reviewAt)
+// releaseAt returns when the late bundles that came at that time are delivered, unless the stream cites them.
+func (c *Channel) releaseAt(came mono.Time) mono.Time {
+	if came == mono.Never {
+		return mono.Never
 	}
-	return c.reviewAt
+	if c.graph.Crowded() {
+		return came
+	}
+	wait := lateForOthers
+	if c.election.Carrying() {
+		wait = lateFor
+	}
+	return min(max(came, c.branchAt).Add(wait), came.Add(longestLate+wait), c.streamAt.Add(streamSilence))
 }
+
+func (c *Channel) parkingDeadline() mono.Time { return min(c.releaseAt(c.graph.Oldest()), c.reviewAt) }
 
 func (c *Channel) tickParking() {
 	now := c.now()
-	if due := c.graph.Deadline(); due != mono.Never && (due <= now || !c.streamFlows()) {
-		until := now.Add(lateFor / 64) // so that a long branch takes few ticks
-		if !c.streamFlows() {
-			until = mono.Never
-		}
-		c.retryLaterIf(c.graph.Release(until))
+	for c.releaseAt(c.graph.Oldest()) <= now {
+		c.retryLaterIf(c.graph.Release(c.graph.Oldest().Add(releaseStep)))
 		c.watchCeiling()
 	}
 	if c.reviewAt <= now {

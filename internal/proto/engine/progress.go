@@ -44,17 +44,16 @@ func (c *Channel) noteClaim() {
 	}
 	c.goal = max(c.goal, c.claims.Highest())
 	behind := c.catchingUp()
-	if c.summaries.SetEager(c.now(), behind); behind {
+	c.summaries.SetEager(c.now(), behind)
+	if c.started = c.started || !behind; c.lacksMuch() {
 		c.planUpkeep(statusEvery)
-	} else {
-		c.started = true
 	}
 }
 
-// fetchingHistory reports whether history arrives while no stream is being delivered.
+// fetchingHistory reports whether history has arrived lately.
 func (c *Channel) fetchingHistory() bool {
 	at := c.fetcher.FruitAt()
-	return at != 0 && c.now().Sub(at) < fruitFor && !c.streamFlows()
+	return at != 0 && c.now().Sub(at) < fruitFor
 }
 
 // bundlesUpTo returns about how many bundles lie between the log's top and a height.
@@ -79,8 +78,11 @@ func (c *Channel) messagesBehind() int {
 	return int(min(float64(c.behind())*max(1, c.stride*c.perHeight), math.MaxInt32))
 }
 
-// catchingUp reports whether the member is far behind.
-func (c *Channel) catchingUp() bool { return c.behind() >= farBehind }
+// lacksMuch reports whether the member is far behind, on the stream or on a late branch.
+func (c *Channel) lacksMuch() bool { return c.behind() >= farBehind }
+
+// catchingUp reports whether it is so far behind that it delivers nothing new.
+func (c *Channel) catchingUp() bool { return !c.streamFlows() && c.lacksMuch() }
 
 // informed reports whether a neighbour has said how far the channel has come.
 func (c *Channel) informed() bool { return c.claims.Any() }

@@ -64,7 +64,7 @@ type Status struct {
 // Status returns a snapshot, which the caller may keep.
 func (c *Channel) Status() Status {
 	s := Status{
-		CatchingUp: c.catchingUp() || len(c.peers()) > 0 && (!c.informed() || c.choosingStart()), Stranded: c.outbox.Stranded(c.peers()),
+		CatchingUp: c.lacksMuch() || len(c.peers()) > 0 && (!c.informed() || c.choosingStart()), Stranded: c.outbox.Stranded(c.peers()),
 		Missing: c.missing(), Gaps: slices.Clone(c.store.Gaps()),
 		Busy: c.election.Roster().Staffed(), Carrying: c.election.Carrying(),
 		Parked: c.graph.Messages(), Heads: len(c.store.Heads()), Skipped: c.store.Skipped(), Counters: c.counters,

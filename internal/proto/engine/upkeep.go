@@ -72,7 +72,7 @@ func (c *Channel) keepUp() {
 	c.trim()
 	c.storeNeighbours()
 	c.setDemand()
-	if behind := c.catchingUp(); behind || u.behind {
+	if behind := c.lacksMuch(); behind || u.behind {
 		u.behind = behind
 		c.planUpkeep(statusEvery)
 		c.emit(Event{Kind: StatusChanged})

@@ -27,8 +27,8 @@ type View interface {
 	Needs(id wire.ID) bool
 	// Ceiling returns the greatest height at which there is room for history.
 	Ceiling() uint64
-	// CatchingUp reports whether the member is so far behind that nothing new could be delivered soon.
-	CatchingUp() bool
+	// Far reports whether a bundle of that height lies so far ahead that it could not be delivered soon.
+	Far(height uint64) bool
 	// Peers returns the links that are up, and Loss the share of their packets that do not arrive.
 	Peers() []*mesh.Peer
 	Loss() float64
@@ -69,19 +69,11 @@ type Lead struct {
 	Deep bool
 }
 
-// Gap is an ID, and since when it has been wanted.
-type Gap struct {
-	ID    wire.ID
-	Since mono.Time
-}
-
 // Effects is what a Fetcher has for its caller, who empties the lists.
 type Effects struct {
 	Arrivals []Arrival
 	// Leads holds the cites that may be the top of a longer gap.
 	Leads []Lead
-	// Unanswered holds needed IDs for which one more request has brought nothing, after several that did not.
-	Unanswered []Gap
 	// Shed is true if a needed ID was let go for want of room, and must be named again.
 	Shed bool
 }
@@ -257,16 +249,13 @@ func (f *Fetcher) expire(now mono.Time, w *want) {
 		f.remove(w)
 		return
 	}
-	if needed && unanswered && w.silences >= hintSilences/2 {
-		f.Unanswered = append(f.Unanswered, Gap{w.id, w.born})
-	}
 	sourced := f.sourced(w, needed)
 	if due := w.askedAt.Add(w.backoff(now, sourced)); unanswered && due > now {
 		f.timers.set(w, due)
 		return
 	}
 	straggles := needed && w.silences >= stragglerSilences
-	hurries := straggles || !w.history && !f.View.CatchingUp()
+	hurries := straggles || !w.history && !f.View.Far(w.id.Height)
 	switch {
 	case (hurries || needed && !sourced) && f.live < maxLive && f.askLive(now, w):
 	case sourced:

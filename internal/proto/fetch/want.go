@@ -34,8 +34,8 @@ type want struct {
 	got     int // pieces of the answer
 	// silences counts the requests in a row that brought nothing, and spent those paid from the budget.
 	silences, spent int
-	tries                     int // requests from the queue
-	enclosed                  int // answers that it is inside a packed bundle
+	tries           int // requests from the queue
+	enclosed        int // answers that it is inside a packed bundle
 
 	payer, cost int // cost is 0 if it counts as listed, and not in bytes
 
