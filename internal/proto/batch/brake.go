@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -13,22 +14,33 @@ import (
 type publication struct {
 	height uint64
 	at     mono.Time
+	// before is the bytes that the stream had carried before it.
+	before float64
+}
+
+// sample is how far one author had come.
+type sample struct {
+	lag       time.Duration
+	delivered float64
 }
 
 // brake holds the stream to the rate at which members deliver it. Each hand-over says how far its author has
 // come, so the samples are from the whole channel. A minority that is slow or catching up brakes nobody.
 type brake struct {
-	rate   float64
-	spent  flow.Bucket
-	stream flow.Meter
+	rate  float64
+	spent flow.Bucket
 	// limited is true if the rate has held messages back since movedAt.
 	limited bool
 	movedAt mono.Time
 
 	history []publication
-	samples []time.Duration
-	// lag is how late the stream was at the last move, and least the round trip without queues.
-	lag, least time.Duration
+	total   float64
+	samples []sample
+	// last is the sample that the last move went by. The meters add up the bytes and seconds between moves.
+	last           sample
+	bytes, seconds flow.Meter
+	// least is the round trip without queues.
+	least time.Duration
 }
 
 // sample takes the greatest height that an author has delivered.
@@ -36,20 +48,25 @@ func (b *brake) sample(now mono.Time, top uint64) {
 	if len(b.samples) == maxSamples {
 		return
 	}
-	var lag time.Duration
+	s := sample{delivered: b.total}
 	if at := sort.Search(len(b.history), func(i int) bool { return b.history[i].height > top }); at < len(b.history) {
-		lag = now.Sub(b.history[at].at)
+		s = sample{now.Sub(b.history[at].at), b.history[at].before}
 	}
-	b.samples = append(b.samples, lag)
+	b.samples = append(b.samples, s)
+}
+
+// delivery returns the rate at which the quicker authors have lately delivered the stream.
+func (b brake) delivery(now mono.Time) float64 {
+	return b.bytes.Count(now, deliveryMemory) / max(b.seconds.Count(now, deliveryMemory), brakeEvery.Seconds())
 }
 
 func (b *brake) limit() flow.Limit {
-	return flow.Limit{Rate: b.rate, Burst: b.rate * brakeEvery.Seconds()}
+	return flow.Limit{Rate: b.rate, Burst: b.rate * 2 * longestGap.Seconds()}
 }
 
-// room returns how many bytes of messages a bundle may hold now.
-func (b *brake) room(now mono.Time) int {
-	return min(int(b.spent.Left(now, b.limit()))-overhead, maxBytes)
+// room returns how many bytes of messages a bundle may hold now. After a pause it is no more than two gaps' worth.
+func (b *brake) room(now mono.Time, since time.Duration) int {
+	return min(int(min(b.spent.Left(now, b.limit()), 2*b.rate*since.Seconds()))-overhead, maxBytes)
 }
 
 // gap returns the least time between bundles at which overhead takes only a third of the rate.
@@ -59,30 +76,39 @@ func (b *brake) gap() time.Duration {
 
 // published charges a bundle. Full says that messages were left behind.
 func (b *brake) published(now mono.Time, height uint64, size int, full bool, trip time.Duration) {
+	if now.Sub(b.movedAt) > deliveryMemory && b.last.lag < deliveryMemory { // a pause says nothing of the rate
+		b.movedAt, b.last = now, sample{delivered: b.total}
+	}
 	b.spent.Spend(now, b.limit(), size+overhead)
-	b.stream.Add(now, time.Second, float64(size+overhead))
-	b.history = append(b.history[max(0, len(b.history)+1-maxHistory):], publication{height, now})
-	b.limited = b.limited || full
-	if now.Sub(b.movedAt) >= max(brakeEvery, 2*trip) && len(b.samples) > 0 {
+	b.history = append(b.history[max(0, len(b.history)+1-maxHistory):], publication{height, now, b.total})
+	b.total, b.limited = b.total+float64(size+overhead), b.limited || full
+	// The fewer the samples, the longer they are gathered.
+	if since := now.Sub(b.movedAt); since >= max(brakeEvery, trip) && time.Duration(len(b.samples))*since >= 4*brakeEvery {
 		b.move(now, trip)
 	}
 }
 
+// move sets the rate a little under that of delivery while the stream is late, so that queues drain. Going by
+// delivery and not by the last rate, it does not cut again and again for one queue.
 func (b *brake) move(now mono.Time, trip time.Duration) {
-	slices.Sort(b.samples)
-	lag, used := b.samples[len(b.samples)/3], b.stream.Rate(now, time.Second)
+	slices.SortFunc(b.samples, func(x, y sample) int { return cmp.Compare(x.lag, y.lag) })
+	s := b.samples[len(b.samples)/3]
+	s.delivered = max(s.delivered, b.last.delivered)
+	b.bytes.Add(now, deliveryMemory, s.delivered-b.last.delivered)
+	b.seconds.Add(now, deliveryMemory, now.Sub(b.movedAt).Seconds())
 	if b.least += b.least / 64; b.least == 0 || trip < b.least { // it creeps up, to follow a change of network
 		b.least = trip
 	}
-	switch late := lateBase + lateTrips*b.least; {
-	case lag > late && lag >= b.lag:
-		b.rate = backOff * min(b.rate, used/backOff)
-	case lag > late:
+	switch late, delivery := lateBase+lateTrips*b.least, b.delivery(now); {
+	case s.lag > late && b.last.lag > late:
+		b.rate = min(b.rate, backOff*delivery)
+	case s.lag > late/2:
+		b.rate = max(b.rate, delivery)
 	case b.limited || b.rate < startRate:
-		b.rate *= probe
+		b.rate = probe * max(b.rate, delivery)
 	default:
-		b.rate = max(startRate, min(b.rate, 2*used)) // a rate that is not used has proved nothing
+		b.rate = max(startRate, min(b.rate, 2*delivery)) // a rate that is not used has proved nothing
 	}
 	b.rate = max(leastRate, min(b.rate, throttle.Limit.Rate))
-	b.lag, b.limited, b.movedAt, b.samples = lag, false, now, b.samples[:0]
+	b.last, b.limited, b.movedAt, b.samples = s, false, now, b.samples[:0]
 }

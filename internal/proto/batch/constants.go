@@ -4,10 +4,11 @@ import "time"
 
 // Bundles.
 const (
-	// Bundles are gapShare of a round trip apart, and at most longestGap. A shorter gap lowers every wait by as
-	// much, and costs more packets and headers.
-	gapShare   = 0.75
-	longestGap = 200 * time.Millisecond
+	// Bundles are usualGap apart. A shorter gap lowers every wait by as much, and costs more packets and headers.
+	// So it is shorter only where it would outweigh the round trip, and longer, up to longestGap, where it is a small part.
+	usualGap, longestGap = 75 * time.Millisecond, 200 * time.Millisecond
+	// On a thin uplink they are further apart, so that their stripes' headers take at most headerShare of it.
+	headerShare = 0.2
 	// maxBytes bounds a bundle, so that the loss of one holds little up.
 	maxBytes = 32 << 10
 	// maxParents bounds the heads that a bundle cites, which leaves the other cites to its messages.
@@ -39,10 +40,12 @@ const (
 	// A stream may start at startRate, twice that of 300 short messages a second. It is never held under leastRate.
 	startRate, leastRate = 160_000, 12_000
 	// The stream is late if it reaches the quickest third of the authors after lateBase and lateTrips round trips.
-	lateBase, lateTrips = 200 * time.Millisecond, 4
-	// The rate moves by these factors, once in brakeEvery and two round trips at most.
-	backOff, probe = 0.75, 1.2
+	lateBase, lateTrips = 400 * time.Millisecond, 5
+	// The rate moves by these factors, once in brakeEvery and a round trip at most.
+	backOff, probe = 0.8, 1.2
 	brakeEvery     = 250 * time.Millisecond
+	// deliveryMemory is the time over which the rate of delivery is measured: several repairs of a gap.
+	deliveryMemory = 2 * time.Second
 	// maxSamples bounds the delays that one move of the brake goes by, and maxHistory the bundles that they are measured on.
 	maxSamples, maxHistory = 64, 256
 )

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/elect"
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/proto/pace"
+	"kestrel.example/skein/internal/proto/spread"
 )
 
 // Draft is a bundle that is ready to be signed.
@@ -16,6 +18,8 @@ type Draft struct {
 	Messages []*wire.Bundle
 	// Loose says that the messages are too few for a bundle to save anything, and should be spread as they are.
 	Loose bool
+	// Backlog says that many messages wait.
+	Backlog bool
 	// Lacking holds deps that pooled messages wait for.
 	Lacking []wire.ID
 
@@ -24,7 +28,10 @@ type Draft struct {
 
 // gap returns the least time between bundles. It follows the round trip, so a fast network does not wait.
 func (p *Pool) gap() time.Duration {
-	gap := min(time.Duration(gapShare*float64(p.trip)), longestGap)
+	gap := min(p.trip*5/4, max(usualGap, p.trip/2), longestGap)
+	if uplink := p.Out.Uplink(); uplink.Limited {
+		gap = max(gap, min(time.Duration(float64(spread.SeedCost(0))/(headerShare*uplink.Rate)*float64(time.Second)), 2*longestGap))
+	}
 	if p.brake.rate < startRate {
 		return max(gap, p.brake.gap())
 	}
@@ -51,25 +58,39 @@ func (p *Pool) Postpone(now mono.Time) {
 func (p *Pool) Gather(now mono.Time, busy bool) (d Draft) {
 	// A message that waits for a dep is looked at again soon, since the dep may come at any moment.
 	p.Postpone(now)
-	room := p.brake.room(now)
-	if wait := p.Out.Wait(now, pace.Publish); wait > p.gap()/4 || room <= 0 {
+	room := p.brake.room(now, max(p.gap(), min(now.Sub(p.publishedAt), longestGap)))
+	d.Backlog = len(p.sources) > looseCount
+	if wait := p.Out.Wait(now, pace.Relay); wait > p.gap()/4 || room <= 0 {
 		p.brake.limited = p.brake.limited || room <= 0
 		return d
 	}
 	p.sweep(now, true)
 	p.lineUp()
-	d.Loose = !busy && p.handed.Count(now, looseMemory) <= looseCount
+	d.Loose = !busy && p.sources[elect.Route{}] == nil && p.handed.Count(now, looseMemory) <= looseCount
 	named := map[wire.ID]bool{} // cited or held
+	for before := -1; before < len(d.Messages) && !d.full; {
+		before = len(d.Messages)
+		room = p.pass(now, &d, named, room)
+	}
+	if len(d.Messages) > 0 {
+		d.Parents = p.heads.spread(now, p.Log.Heads(), named, spreadTrips*p.trip)
+	}
+	return d
+}
+
+// pass adds to d the messages whose deps are met, as far as there is room, and returns the room that is left.
+func (p *Pool) pass(now mono.Time, d *Draft, named map[wire.ID]bool, room int) int {
+	unmet := func(dep wire.ID) bool { return !named[dep] && !p.Log.Citable(dep) }
+	d.Lacking = d.Lacking[:0]
 	for _, m := range p.queue {
-		b, met := m.message, true
-		for _, dep := range b.Cites {
-			if !named[dep] && !p.Log.Citable(dep) {
-				if met = false; m.turn == 0 && now.Sub(m.ackedAt) > p.trip && len(d.Lacking) < backlogged && !p.Log.Has(dep) {
-					d.Lacking = append(d.Lacking, dep)
-				}
-			}
+		b := m.message
+		if named[b.ID] {
+			continue
 		}
-		if !met {
+		if at := slices.IndexFunc(b.Cites, unmet); at >= 0 {
+			if dep := b.Cites[at]; m.turn == 0 && now.Sub(m.seenAt) > p.trip/2 && len(d.Lacking) < backlogged && p.lacks(dep) {
+				d.Lacking = append(d.Lacking, dep)
+			}
 			continue
 		}
 		if d.full = room <= 0 || len(d.Messages) == wire.MaxMessages || len(named)+len(b.Cites) >= wire.MaxCites-maxParents; d.full {
@@ -78,25 +99,28 @@ func (p *Pool) Gather(now mono.Time, busy bool) (d Draft) {
 		for _, dep := range b.Cites {
 			named[dep] = true
 		}
-		named[b.ID], room, d.Messages = true, room-len(b.Raw), append(d.Messages, b)
+		named[b.ID], room, d.Messages = true, room-packedSize(b), append(d.Messages, b)
 	}
-	if len(d.Messages) > 0 {
-		d.Parents = p.heads.spread(now, p.Log.Heads(), named, spreadTrips*p.trip)
-	}
-	return d
+	return room
 }
 
+// packedSize returns about how many bytes a solo message takes in a bundle, where its deps are shared.
+func packedSize(b *wire.Bundle) int { return len(b.Raw) - max(0, len(b.Cites)-1)*wire.HashSize }
+
+func (p *Pool) lacks(dep wire.ID) bool { return p.byPrefix[dep.Prefix()] == nil && !p.Log.Has(dep) }
+
 // lineUp orders the queue by each source's first message, then each one's second, and so on. So a backlog
-// delays only its own author. Within a turn, the longest wait goes first.
+// delays only its own author. Copies of solo messages go before all, so that they are held before they are cited.
 func (p *Pool) lineUp() {
-	byHeight := slices.Clone(p.queue)
-	slices.SortStableFunc(byHeight, func(a, b *pooled) int { return cmp.Compare(a.message.ID.Height, b.message.ID.Height) })
-	for _, m := range byHeight {
+	slices.SortStableFunc(p.queue, func(a, b *pooled) int { return cmp.Compare(a.message.ID.Height, b.message.ID.Height) })
+	for _, m := range p.queue {
 		m.source.turns = 0
 	}
-	for _, m := range byHeight {
-		m.turn = m.source.turns
-		m.source.turns++
+	for _, m := range p.queue {
+		if m.turn = -1; !m.copied {
+			m.turn = m.source.turns
+			m.source.turns++
+		}
 	}
 	slices.SortStableFunc(p.queue, func(a, b *pooled) int { return cmp.Compare(a.turn, b.turn) })
 }

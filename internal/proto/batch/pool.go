@@ -3,6 +3,7 @@
 package batch
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -47,7 +48,8 @@ type pooled struct {
 	source          *source
 	seenAt, ackedAt mono.Time
 	turn            int
-	gone            bool
+	// copied is true of a message that is spreading alone too.
+	gone, copied bool
 }
 
 type partial struct {
@@ -158,12 +160,27 @@ func (p *Pool) Take(now mono.Time, from elect.Route, b *wire.Bundle, trip time.D
 	case !p.hasRoom(s):
 		return frame.Ack{Prefix: prefix, Outcome: frame.Refused, Credit: p.credit(now, s)}
 	}
-	m := &pooled{message: b, source: s, seenAt: now}
-	p.queue, p.byPrefix[prefix], p.sources[from] = append(p.queue, m), m, s
-	p.count(s, 1, len(b.Raw))
 	p.handed.Add(now, looseMemory, 1)
+	return p.answer(now, p.add(now, s, b))
+}
+
+func (p *Pool) add(now mono.Time, s *source, b *wire.Bundle) *pooled {
+	m := &pooled{message: b, source: s, seenAt: now}
+	p.queue, p.byPrefix[b.ID.Prefix()], p.sources[s.route] = append(p.queue, m), m, s
+	p.count(s, 1, len(b.Raw))
 	p.notBefore = min(p.notBefore, max(now, p.publishedAt.Add(p.gap())))
-	return p.answer(now, m)
+	return m
+}
+
+// Copy pools a solo message that is spreading, to go before all others.
+func (p *Pool) Copy(now mono.Time, b *wire.Bundle, trip time.Duration) {
+	m, s := p.byPrefix[b.ID.Prefix()], cmp.Or(p.sources[elect.Route{}], &source{})
+	if p.trip = trip; m == nil && p.hasRoom(s) {
+		m = p.add(now, s, b)
+	}
+	if m != nil {
+		m.copied, m.seenAt = true, now
+	}
 }
 
 // hasRoom keeps the second half of the pool for sources that have little in it.
@@ -190,7 +207,7 @@ func (p *Pool) answer(now mono.Time, m *pooled) frame.Ack {
 	m.ackedAt = now
 	ack := frame.Ack{Prefix: m.message.ID.Prefix(), Credit: p.credit(now, m.source)}
 	for _, dep := range m.message.Cites {
-		if p.byPrefix[dep.Prefix()] == nil && !p.Log.Has(dep) {
+		if p.lacks(dep) {
 			ack.Outcome, ack.Dep = frame.Lacks, dep
 		}
 	}
@@ -199,10 +216,9 @@ func (p *Pool) answer(now mono.Time, m *pooled) frame.Ack {
 
 // credit shares out what the stream carries in twice the time that a message takes to come back.
 func (p *Pool) credit(now mono.Time, s *source) frame.Credit {
-	rate, back := p.brake.rate, p.gap()+max(p.brake.lag, p.trip)+p.trip
+	rate, back := p.brake.rate, p.gap()+max(p.brake.last.lag, p.trip)+p.trip
 	if p.full {
-		stream := p.brake.stream
-		rate = max(leastRate, stream.Rate(now, time.Second))
+		rate = max(leastRate, p.brake.delivery(now))
 	}
 	ahead := min(p.bytes, max(s.bytes, leastWindow/8)*len(p.sources))
 	return frame.Credit{
@@ -215,7 +231,7 @@ func (p *Pool) credit(now mono.Time, s *source) frame.Credit {
 // Delivered drops the messages of a bundle that has entered the log.
 func (p *Pool) Delivered(b *wire.Bundle) {
 	for i, prefix := range b.Prefixes {
-		if m := p.byPrefix[prefix]; m != nil && m.message.ID == b.Messages[i].ID {
+		if m := p.byPrefix[prefix]; m != nil && m.message.ID == b.Messages[i].ID && (!m.copied || !b.Solo()) {
 			p.drop(m)
 		}
 	}
@@ -232,7 +248,8 @@ func (p *Pool) sweep(now mono.Time, force bool) {
 	p.sweptAt = now
 	keep := max(leastKeep, keepTrips*p.trip) + 4*p.credit(now, &source{bytes: p.bytes}).Wait
 	p.queue = slices.DeleteFunc(p.queue, func(m *pooled) bool {
-		if !m.gone && (now.Sub(m.seenAt) > keep || force && p.Log.Has(m.message.ID)) {
+		age := now.Sub(m.seenAt)
+		if !m.gone && (age > keep || force && (!m.copied || age > spreadTrips*p.trip) && p.Log.Has(m.message.ID)) {
 			p.drop(m)
 		}
 		return m.gone

@@ -57,3 +57,10 @@ func (s Sketch) Members() int {
 	}
 	return int(math.Round(estimate))
 }
+
+func (s Sketch) highest() (rank int) {
+	for _, b := range s {
+		rank = max(rank, int(b>>4), int(b&0x0f))
+	}
+	return rank
+}

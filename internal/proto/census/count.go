@@ -60,3 +60,7 @@ func (c *Count) Hear(now mono.Time, epoch uint64, sketch Sketch) bool {
 func (c *Count) Renew(now mono.Time, lastEpoch uint64) bool {
 	return now.Sub(c.began) >= EpochLength && c.epoch < lastEpoch && c.Hear(now, c.epoch+1, Sketch{})
 }
+
+// Standing returns how far this member's own entry in the sketch is under the highest. About one member has 0, and
+// the number with n or less doubles with n. So members can take turns, the first at once, with no word between them.
+func (c *Count) Standing() int { return c.current.highest() - c.own.highest() }

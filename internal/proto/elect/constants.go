@@ -60,8 +60,10 @@ const (
 	settling = 1500 * time.Millisecond
 	// A member takes another's place only if its cost is under margin times the other's: more than the error in a cost.
 	margin = 0.75
-	// seedBytes is what a carrier uploads for one bundle at 300 messages a second.
-	seedBytes = 20_000
+	// seedBytes is what a carrier uploads for one bundle at peakRate messages a second, which a silent channel plans for.
+	seedBytes, peakRate = 20_000, 300
+	// Each change of carrier within turnoverMemory doubles the time that the next one gets, up to maxDoublings times.
+	turnoverMemory, maxDoublings = 30 * time.Second, 4
 	// costMemory is how long a member that has made way remembers its cost under load.
 	costMemory = time.Minute
 )

@@ -1,12 +1,14 @@
 package elect
 
 import (
+	"math"
 	"net/netip"
 	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/flow"
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/proto/pace"
 )
@@ -25,18 +27,27 @@ type crew struct {
 	// coverAt is when it starts to publish, or once it is covering, when it takes the carrier's place.
 	coverAt  mono.Time
 	covering bool
+	// mistakes counts the times that it covered for a carrier that was alive. Each after the first doubles its patience.
+	mistakes flow.Meter
 
 	succession
 }
 
+// rank returns this member's place in the roster, or -1. Two folders may share a key, so the address counts too.
+func (e *Election) rank() int {
+	addr, _ := e.Member.Address()
+	if e.roster.Carrier == e.self() && (e.hidden() || e.roster.Crew[0] == addr) {
+		return 0
+	}
+	if at := slices.Index(e.roster.Crew[1:], addr); at >= 0 && addr.IsValid() {
+		return 1 + at
+	}
+	return -1
+}
+
 // takePlace gives this member the rank that the roster names.
 func (e *Election) takePlace(now mono.Time, before *frame.Roster) {
-	rank := 0
-	if addr, _ := e.Member.Address(); e.roster.Carrier != e.self() {
-		if rank = 1 + slices.Index(e.roster.Crew[1:], addr); rank == 0 || !addr.IsValid() {
-			rank = -1
-		}
-	}
+	rank := e.rank()
 	if rank < 0 || e.Abstains || !e.roster.Staffed() {
 		e.crew = nil
 		return
@@ -48,7 +59,9 @@ func (e *Election) takePlace(now mono.Time, before *frame.Roster) {
 	if c.rank != rank || before.Carrier != e.roster.Carrier {
 		c.rank, c.rankedAt, c.beatAt, c.reviewAt = rank, now, now, now
 		c.heardAt, c.unansweredAt, c.coverAt, c.covering = now, mono.Never, mono.Never, false
-		c.succession = succession{}
+		if c.succession = (succession{}); e.roster.Issuer != e.self() {
+			c.inherited = time.Duration(float64(e.roster.Bar) / margin)
+		}
 	}
 	c.seat(now, &e.roster)
 }
@@ -68,7 +81,7 @@ func (e *Election) Handed(now mono.Time, own bool) {
 	c.handedAt, c.unansweredAt = now, min(c.unansweredAt, now)
 	// A standby that hears neither beats nor authors may be the one that is cut off. So it takes a message
 	// that comes late in the silence to start the last part of the wait.
-	if period := e.standbyPeriod(); !own && c.rank > 0 && c.coverAt == mono.Never && now.Sub(c.unansweredAt) >= (beatsMissed-2)*period {
+	if period := e.standbyPeriod(now); !own && c.rank > 0 && c.coverAt == mono.Never && now.Sub(c.unansweredAt) >= (beatsMissed-2)*period {
 		c.coverAt = now.Add(2 * period)
 	}
 }
@@ -76,6 +89,9 @@ func (e *Election) Handed(now mono.Time, own bool) {
 // Beat takes a beat.
 func (e *Election) Beat(now mono.Time, beat frame.Beat) {
 	if c := e.crew; c != nil && beat.Rank < c.rank {
+		if c.covering {
+			c.mistakes.Add(now, turnoverMemory, 1)
+		}
 		c.heardAt, c.period = now, min(beat.Period, slowBeat)
 		c.unansweredAt, c.coverAt, c.covering = mono.Never, mono.Never, false
 	}
@@ -89,8 +105,10 @@ func (e *Election) period() time.Duration {
 }
 
 // standbyPeriod returns the time between the beats that this member expects. A reserve gets every other one.
-func (e *Election) standbyPeriod() time.Duration {
-	return time.Duration(e.crew.rank) * max(e.crew.period, leastBeat, e.Trip()/beatsMissed)
+func (e *Election) standbyPeriod(now mono.Time) time.Duration {
+	mistakes := e.crew.mistakes
+	backoff := math.Exp2(min(max(0, mistakes.Count(now, turnoverMemory)-1), maxDoublings))
+	return time.Duration(backoff * float64(e.crew.rank) * float64(max(e.crew.period, leastBeat, e.Trip()/beatsMissed)))
 }
 
 func (e *Election) tickCrew(now mono.Time) {
@@ -114,7 +132,7 @@ func (e *Election) cover(now mono.Time) {
 	case c.covering:
 		e.takeOver(now)
 	default:
-		c.covering, c.beatAt, c.coverAt = true, now, now.Add(2*beatsMissed*e.standbyPeriod())
+		c.covering, c.beatAt, c.coverAt = true, now, now.Add(2*beatsMissed*e.standbyPeriod(now))
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/census"
+	"kestrel.example/skein/internal/proto/flow"
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/proto/pace"
 )
@@ -55,6 +56,9 @@ type Election struct {
 	notices notices
 
 	roster frame.Roster
+	// seatedAt is when the carrier last changed, and turnover counts such changes.
+	seatedAt mono.Time
+	turnover flow.Meter
 	// rival is a roster that would displace this one if its carrier's bundles arrived, or nil.
 	rival *frame.Roster
 	// routes leads to each of the crew.
@@ -76,7 +80,7 @@ func New(now mono.Time, config Config) *Election {
 		Config: config, census: census.NewCount(now, census.Of(config.Channel, wire.KeyOf(config.Key))),
 		traffic: traffic{arrivedAt: mono.LongAgo, stopsAt: mono.Never, stoppedAt: mono.LongAgo},
 		notices: notices{pushAt: mono.Never, sweepAt: mono.Never, retryAt: mono.Never, hops: frame.MaxHops},
-		standAt: mono.Never, bidAt: mono.Never, madeWayAt: mono.LongAgo,
+		standAt: mono.Never, bidAt: mono.Never, madeWayAt: mono.LongAgo, seatedAt: mono.LongAgo,
 	}
 }
 

@@ -76,6 +76,10 @@ func (e *Election) Notice(now mono.Time, from *mesh.Peer, notice *frame.Notice) 
 	if notice.Roster != nil {
 		e.hearRoster(now, notice.Roster)
 	}
+	if e.crew == nil && !e.Abstains && e.rank() >= 0 { // it has learnt its own address only now
+		e.takePlace(now, &e.roster)
+		e.findRoutes(now)
+	}
 	e.reconsider(now)
 	if from == nil {
 		return

@@ -2,7 +2,10 @@ package elect
 
 import (
 	"crypto/ed25519"
+	"math"
+	"math/bits"
 	"net/netip"
+	"time"
 
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
@@ -20,11 +23,14 @@ func (e *Election) displaces(now mono.Time, r *frame.Roster) bool {
 	if !greater && e.roster.Issuer == r.Carrier {
 		return false
 	}
+	if r.Term == e.roster.Term && now.Sub(e.seatedAt) < 2*e.pause() {
+		return greater // candidates of one election, whose first bundles say nothing yet
+	}
 	theirs, ours := e.flowOf(now, r.Carrier), e.flowOf(now, e.roster.Carrier)
 	if greater {
 		return 2*theirs >= ours
 	}
-	return theirs > 2*ours && now.Sub(e.notices.adoptedAt) >= e.pause()
+	return theirs > 2*ours && now.Sub(e.seatedAt) >= 2*e.pause()
 }
 
 // flowOf returns how much a carrier has published lately, or 0 if it has stopped.
@@ -65,7 +71,11 @@ func (e *Election) adopt(now mono.Time, r *frame.Roster) {
 	}
 	before := e.roster
 	e.roster, e.standAt, e.bidAt = *r, mono.Never, mono.Never
-	e.Rosters++
+	if e.Rosters++; r.Carrier != before.Carrier {
+		if e.seatedAt = now; r.Term != before.Term && before.Staffed() {
+			e.turnover.Add(now, turnoverMemory, 1)
+		}
+	}
 	e.takePlace(now, &before)
 	e.rosterChanged(now)
 	if _, public := e.Member.Address(); public && e.crew == nil && r.Bar > 0 {
@@ -92,21 +102,32 @@ func (e *Election) issue(now mono.Time, r frame.Roster) {
 // reconsider starts the countdown to an election if the channel wants a crew and has none.
 func (e *Election) reconsider(now mono.Time) {
 	if !e.roster.Staffed() && e.wanted(now) {
-		e.countDown(now, e.Members(now))
+		e.countDown(now, time.Duration(e.census.Standing())*e.doubling(now))
 	}
 }
 
 // Complain says that the crew has failed this member as an author. Unless it works for others, it is replaced.
 func (e *Election) Complain(now mono.Time) {
-	if e.roster.Staffed() && !e.Carrying() && !e.flows(now, e.roster.Carrier) {
-		e.countDown(now, e.Writers(now))
+	if e.roster.Staffed() && !e.Carrying() && !e.flows(now, e.roster.Carrier) && e.hadItsChance(now, e.pause()) {
+		e.countDown(now, Stagger(e.Rand, e.Writers(now), e.Trip()))
 	}
 }
 
-// countDown staggers the members that may stand, so that the first roster reaches most before they do.
-func (e *Election) countDown(now mono.Time, members int) {
+// hadItsChance reports whether the carrier has held its place for a time that doubles with each recent change.
+// Under overload every carrier looks bad, and changing it again only adds to the load.
+func (e *Election) hadItsChance(now mono.Time, least time.Duration) bool {
+	turnover := e.turnover
+	return float64(now.Sub(e.seatedAt)) >= float64(least)*math.Exp2(min(turnover.Count(now, turnoverMemory), maxDoublings))
+}
+
+// doubling returns about half the time that a roster takes to spread, so that few stand before it reaches them.
+func (e *Election) doubling(now mono.Time) time.Duration {
+	return e.Trip() * time.Duration(bits.Len(uint(e.Members(now)))) / 4
+}
+
+func (e *Election) countDown(now mono.Time, wait time.Duration) {
 	if e.standAt == mono.Never && !e.Abstains {
-		e.standAt = now.Add(Stagger(e.Rand, members, e.Trip()))
+		e.standAt = now.Add(wait)
 	}
 }
 
@@ -120,14 +141,11 @@ func (e *Election) stand(now mono.Time) {
 	addr, public := e.Member.Address()
 	fit := !e.declines() && e.Member.Able()
 	switch nominee := e.candidate(now, nil); {
-	case !e.wanted(now):
-		if e.roster.Staffed() {
-			e.issue(now, frame.Roster{})
-		}
+	case !e.roster.Staffed() && !e.wanted(now):
 	case fit && public:
 		e.lead(now, [frame.CrewSize]netip.AddrPort{addr})
 	case nominee != nil:
-		e.issue(now, frame.Roster{Carrier: nominee.Key, Copies: frame.MaxCopies, Crew: [frame.CrewSize]netip.AddrPort{nominee.Addr}})
+		e.issue(now, frame.Roster{Carrier: nominee.Key, Copies: frame.MaxCopies, Crew: e.fill(now, [frame.CrewSize]netip.AddrPort{nominee.Addr})})
 	case fit:
 		e.lead(now, [frame.CrewSize]netip.AddrPort{})
 	}

@@ -23,6 +23,8 @@ type succession struct {
 	// volunteer is the best bid from outside the crew since the roster changed at changedAt.
 	volunteer frame.Bid
 	changedAt mono.Time
+	// inherited is the cost of the carrier that made way for this one, or 0.
+	inherited time.Duration
 	// outbid counts the reviews in a row at which a standby was the better carrier.
 	outbid int
 }
@@ -44,12 +46,11 @@ func (s *succession) seat(now mono.Time, roster *frame.Roster) {
 // cost is the one score by which carriers are chosen: about what this member would add to a message's wait.
 // Each message crosses the carrier's connection twice, again for each loss, and waits for the bundle's upload.
 func (e *Election) cost(now mono.Time) time.Duration {
-	uplink := e.Out.Uplink()
-	rate := uplink.Proven
-	if !uplink.Limited {
-		rate = max(rate, pace.Allowance/2)
+	seeds := float64(seedBytes)
+	if e.Busy(now) {
+		seeds *= min(1, e.traffic.lastRate/peakRate)
 	}
-	cost := time.Duration(float64(e.Trip())*(1+2*e.Member.Loss()) + seedBytes/max(rate, 1)*float64(time.Second))
+	cost := time.Duration(float64(e.Trip())*(1+2*e.Member.Loss()) + seeds/max(e.Out.Uplink().Proven, 1)*float64(time.Second))
 	if _, public := e.Member.Address(); !public {
 		cost *= 3 // for the hops that each hand-over takes
 	}
@@ -140,6 +141,9 @@ func (e *Election) copies() int {
 
 // bar returns the cost under which a member would be clearly better than the worst of a crew.
 func (e *Election) bar(now mono.Time, crew [frame.CrewSize]netip.AddrPort) time.Duration {
+	if e.crew == nil {
+		return 0 // its own cost is not known yet
+	}
 	worst := e.cost(now)
 	if e.Carrying() {
 		for _, m := range e.crew.mates[1:] {
@@ -163,9 +167,10 @@ func (e *Election) reviewCrew(now mono.Time) {
 	}
 	crew := e.improved(now)
 	// A greater rival would win at the stream's next pause, so a carrier that works outbids it.
-	stale := e.rival != nil || e.roster.Issuer != e.self() || e.copies() > e.roster.Copies ||
+	stale := e.rival != nil || e.roster.Bar == 0 && now.Sub(c.since) >= 2*settling || e.copies() > e.roster.Copies ||
 		now.Sub(c.changedAt) >= busyHold && (e.copies() < e.roster.Copies || beats(e.roster.Bar, e.bar(now, crew)/2))
-	if crew != e.roster.Crew || stale && (e.roster.Issuer != e.self() || now.Sub(c.changedAt) >= settling) {
+	// A nominee lets the election end first. A new term would start it again.
+	if (crew != e.roster.Crew || stale) && now.Sub(c.changedAt) >= min(e.pause(), slowBeat) {
 		e.lead(now, crew)
 		return
 	}
@@ -189,7 +194,7 @@ func (e *Election) improved(now mono.Time) [frame.CrewSize]netip.AddrPort {
 	}
 	standby, reserve := c.mates[1], c.mates[2]
 	switch {
-	case now.Sub(c.changedAt) < settling:
+	case now.Sub(c.changedAt) < max(settling, now.Sub(c.rankedAt)/2): // ever more rarely, since costs are noisy
 	case reserve.Ready && beats(reserve.Cost, standby.Cost):
 		crew[1], crew[2] = crew[2], crew[1]
 	case c.volunteer.Cost == 0:
@@ -208,14 +213,18 @@ func (e *Election) makeWay(now mono.Time) bool {
 	if other.Ready && (!next.Ready || other.Cost < next.Cost) {
 		next, other = other, next
 	}
-	if !next.Ready || now.Sub(next.heardAt) > 2*slowBeat || !beats(next.Cost, cost) {
+	// A standby is judged without the load. If the last change gained nothing, the load is the cause, not the carrier.
+	futile := now.Sub(c.rankedAt) < costMemory && c.inherited > 0 && !beats(cost, c.inherited) && !beats(2*next.Cost, c.inherited/2)
+	if futile || !next.Ready || now.Sub(next.heardAt) > 2*slowBeat || !beats(next.Cost, cost) {
 		c.outbid = 0
 		return false
 	}
-	if c.outbid++; c.outbid < 2 {
+	if c.outbid++; c.outbid < 2 || !e.hadItsChance(now, settling) {
 		return false
 	}
 	e.lastCost, e.madeWayAt = cost, now
-	e.issue(now, frame.Roster{Carrier: next.Key, Copies: frame.MaxCopies, Crew: [frame.CrewSize]netip.AddrPort{next.Addr, other.Addr}})
+	e.issue(now, frame.Roster{
+		Carrier: next.Key, Copies: frame.MaxCopies, Bar: time.Duration(margin * float64(cost)), Crew: [frame.CrewSize]netip.AddrPort{next.Addr, other.Addr},
+	})
 	return true
 }

@@ -67,12 +67,7 @@ func (e *Election) Observe(now mono.Time, b *wire.Bundle) {
 	if count == 0 {
 		return
 	}
-	t.rate.Add(now, time.Second, count)
-	t.burst.Add(now, burstMemory, count)
-	t.lastRate = t.rate.Rate(now, time.Second)
-	if t.lastRate >= busyRate || t.lastRate >= calmRate && e.Busy(now) || t.burst.Count(now, burstMemory) >= burstCount {
-		t.busyUntil = now.Add(busyHold)
-	}
+	e.count(now, count)
 	if !b.Solo() {
 		t.addToStream(now, b)
 		e.weighRival(now)
@@ -83,6 +78,20 @@ func (e *Election) Observe(now mono.Time, b *wire.Bundle) {
 	e.renewCensus(now)
 	e.reconsider(now)
 }
+
+// count takes messages that have been written.
+func (e *Election) count(now mono.Time, messages float64) {
+	t, busy := &e.traffic, e.Busy(now)
+	t.rate.Add(now, time.Second, messages)
+	t.burst.Add(now, burstMemory, messages)
+	t.lastRate = t.rate.Rate(now, time.Second)
+	if t.lastRate >= busyRate || t.lastRate >= calmRate && busy || t.burst.Count(now, burstMemory) >= burstCount {
+		t.busyUntil = now.Add(busyHold)
+	}
+}
+
+// Backlogged says that messages wait for this member's stream. The channel is then busy however few get through.
+func (e *Election) Backlogged(now mono.Time) { e.traffic.busyUntil = now.Add(busyHold) }
 
 // Busy reports whether the channel has so many messages that they should be bundled.
 func (e *Election) Busy(now mono.Time) bool { return now < e.traffic.busyUntil }

@@ -43,7 +43,7 @@ func (c *Channel) tickHandover() {
 	if fx.Unanswered {
 		e.Ask(now)
 	}
-	if fx.Failed {
+	if fx.Silent {
 		e.Complain(now)
 	}
 	if len(fx.Alone) == 1 {
@@ -55,11 +55,13 @@ func (c *Channel) tickHandover() {
 
 // publishSolo spreads a message that is on its author's disk, and delivers it here.
 func (c *Channel) publishSolo(b *wire.Bundle) {
-	if !c.holds(b.ID) {
-		c.announce(b)
-		c.noteActivity(b)
-		c.keepOwn(b)
+	if c.holds(b.ID) { // it is parked, and the first try may have reached nobody
+		c.spreader.Publish(c.now(), b)
+		return
 	}
+	c.announce(b)
+	c.noteActivity(b)
+	c.keepOwn(b)
 }
 
 // receiveAck takes the carrier's answer. If it keeps lacking a bundle that this member published, that has not spread.

@@ -66,19 +66,23 @@ func (c *Channel) tickCarrying() {
 // followElection brings the other parts into line with the roster and the census.
 func (c *Channel) followElection() {
 	e := c.election
-	if members := e.Members(c.now()); c.rosters == e.Rosters && members == c.members {
+	if members := e.Members(c.now()); c.rosters == e.Rosters && e.InCrew() == (c.pool != nil) && members == c.members {
 		return
 	}
 	c.rosters, c.members = e.Rosters, e.Members(c.now())
-	if carrier := e.Roster().Carrier; carrier != c.carrier {
-		c.carrier = carrier
-		c.handover.CarrierChanged(c.now())
-	}
 	switch {
 	case !e.InCrew():
 		c.pool = nil
 	case c.pool == nil:
 		c.pool = batch.New(batch.Config{Channel: c.ID(), Codec: c.node.config.Codec, Out: c.out(), Log: (*crewman)(c)})
+	}
+	if carrier := e.Roster().Carrier; carrier != c.carrier {
+		c.carrier = carrier
+		c.handover.CarrierChanged(c.now())
+		c.handover.Supply(c.now(), e.Routes()[0], c.node.Key(), c.store.Top(), e.Trip())
+		for _, b := range c.handover.Young(c.now(), e.Trip()) {
+			c.carryCopy(b)
+		}
 	}
 	c.setDemand()
 }
@@ -99,8 +103,9 @@ func (c *Channel) observe(b *wire.Bundle) {
 	}
 	c.election.Observe(c.now(), b)
 	if b.Publisher != c.carrier || b.Solo() {
-		c.handover.Observe(c.now(), b)
+		c.handover.Observe(c.now(), b, c.election.Trip())
 	}
+	c.carryCopy(b)
 	c.followElection()
 }
 

@@ -30,9 +30,10 @@ func (m *crewman) Peers() []*mesh.Peer { return (*Channel)(m).peers() }
 
 func (m *crewman) Address() (netip.AddrPort, bool) { return m.node.mesh.Public() }
 
+// Able waits for the first comparison with the neighbours, which may hold a bundle that this member sent and then lost.
 func (m *crewman) Able() bool {
 	c := (*Channel)(m)
-	return c.informed() && !c.stale() && !c.choosingStart() && c.now().Sub(m.diskFailedAt) > diskDoubt
+	return c.synced > 0 && !c.stale() && !c.choosingStart() && c.now().Sub(m.diskFailedAt) > diskDoubt
 }
 
 func (m *crewman) Top() uint64 { return m.store.Top() }
@@ -59,6 +60,13 @@ func (c *Channel) receiveHand(from elect.Route, hand frame.Hand) {
 	c.counters.Rejected += c.pool.TakeRejected()
 }
 
+// carryCopy has a busy channel's carrier put a solo message in its next bundle, which then need not wait for that one's flood.
+func (c *Channel) carryCopy(b *wire.Bundle) {
+	if c.pool != nil && c.election.Carrying() && c.election.Busy(c.now()) && b.Solo() && len(b.Raw) <= frame.MaxHanded {
+		c.pool.Copy(c.now(), b, c.election.Trip())
+	}
+}
+
 // syncing reports whether the member's last bundle is not on its disk yet. The next may not cite it until it is.
 func (c *Channel) syncing() bool {
 	return c.now().Sub(c.packedAt) < chainMemory && c.store.Has(c.packed) && !c.log().Settled(c.packed)
@@ -79,6 +87,9 @@ func (c *Channel) carry() {
 		return
 	}
 	draft := c.pool.Gather(now, c.election.Busy(now))
+	if draft.Backlog {
+		c.election.Backlogged(now)
+	}
 	for _, id := range draft.Lacking {
 		c.need(id)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/elect"
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/proto/pace"
 	"kestrel.example/skein/internal/proto/throttle"
@@ -75,41 +76,33 @@ func copies(e *entry, asked int, spare bool) [frame.CrewSize]int {
 	switch {
 	case e.state == saved && spare:
 		return [...]int{max(1, asked), max(1, asked-1), 0}
-	case e.state == saved:
-		return [...]int{1, 0, 0}
-	case e.tries < 2 && spare:
-		return [...]int{2, 1, 0}
+	case e.state == saved || e.tries < 2 && !spare:
+		return [...]int{max(1, asked-1), 0, 0}
 	case e.tries < 2:
-		return [...]int{1, 0, 0}
+		return [...]int{2, 1, 0}
 	}
 	return [...]int{2, 1, 1}
 }
 
 func (q *Queue) send(now mono.Time, v *View, due []*entry, spare bool, fx *Effects) {
-	var buffer []byte
+	var messages []*wire.Bundle
+	// A link to a member that has restarted takes a while to be found dead.
+	doubtful := slices.ContainsFunc(due, func(e *entry) bool { return e.tries > 1 })
 	for round := range frame.MaxCopies {
 		for rank, route := range v.Crew {
-			terms := pace.Terms{Class: pace.Spare, Life: 2 * q.timeout(), Apart: true}
-			if round == 0 && rank == 0 {
-				terms.Class = pace.Publish
-			}
+			messages = messages[:0]
 			for _, e := range due {
-				b, to := e.bundle, route
-				if route.Self && round == 0 {
-					fx.Local = append(fx.Local, b)
+				if round < copies(e, v.Copies, spare)[rank] || route.Self && round == 0 {
+					messages = append(messages, e.bundle)
 				}
-				if round >= copies(e, v.Copies, spare)[rank] || route.Self {
-					continue
-				}
-				if e.tries > 1 {
-					to = route.ByLetter()
-				}
-				for index := range frame.Fragments(len(b.Raw)) {
-					hand := frame.HandOf(b, index, v.Top)
-					buffer, terms.Cargo = hand.Append(buffer[:0]), pace.Cargo{ID: b.ID, Bytes: len(hand.Data)}
-					to.Send(now, q.out, terms, buffer)
-					terms.Apart = false
-				}
+			}
+			if doubtful {
+				route = route.ByLetter()
+			}
+			if !route.Self {
+				q.post(now, route, messages, round == 0 && rank == 0, v.Top, 2*q.timeout())
+			} else if round == 0 {
+				fx.Local = slices.Clone(messages)
 			}
 		}
 	}
@@ -121,6 +114,23 @@ func (q *Queue) send(now mono.Time, v *View, due []*entry, spare bool, fx *Effec
 		e.tries = min(e.tries+1, longestResend)
 		fx.Unanswered = fx.Unanswered || e.tries == 3
 		q.wakeAt(e.due)
+	}
+}
+
+// post queues one copy of each message, in packets that no other copy shares.
+func (q *Queue) post(now mono.Time, to elect.Route, messages []*wire.Bundle, first bool, top uint64, life time.Duration) {
+	terms := pace.Terms{Class: pace.Spare, Life: life, Apart: true}
+	if first {
+		terms.Class = pace.Publish
+	}
+	var buffer []byte
+	for _, b := range messages {
+		for index := range frame.Fragments(len(b.Raw)) {
+			hand := frame.HandOf(b, index, top)
+			buffer, terms.Cargo = hand.Append(buffer[:0]), pace.Cargo{ID: b.ID, Bytes: len(hand.Data)}
+			to.Send(now, q.out, terms, buffer)
+			terms.Apart = false
+		}
 	}
 }
 
@@ -152,8 +162,8 @@ func (q *Queue) Answer(now mono.Time, ack frame.Ack) (stillLacks bool) {
 		switch {
 		case dep == nil || dep.state == alone:
 			e.state, stillLacks = lacking, was == lacking
-		case dep.sentAt < e.sentAt.Add(-q.trip/2) && now.Sub(dep.sentAt) > q.trip: // too long before to be merely overtaken
-			dep.due = now
+		case now.Sub(dep.sentAt) > q.trip/2: // unless it was only overtaken, and its own answer follows
+			dep.due = min(dep.due, now.Add(q.trip/4))
 		}
 	case frame.Queued, frame.Refused:
 	}
@@ -201,6 +211,6 @@ func (q *Queue) givesUp(now mono.Time, v *View, oldest *entry, fx *Effects) bool
 		q.wakeAt(at)
 		return false
 	}
-	fx.Failed = true
+	fx.Failed, fx.Silent = true, now.Sub(q.answeredAt) >= patience || now.Sub(q.progressAt) >= longestPatience/4
 	return true
 }

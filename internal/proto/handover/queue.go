@@ -50,8 +50,9 @@ type Effects struct {
 	Local []*wire.Bundle
 	// Alone holds messages to publish: one as it is, or several in a bundle.
 	Alone []*wire.Bundle
-	// Unanswered says that the crew is slow to answer, so the roster may be old. Failed says that it has been given up.
-	Unanswered, Failed bool
+	// Unanswered says that the crew is slow to answer, so the roster may be old. Failed says that it has been
+	// given up for now, and Silent that it does not seem to work at all.
+	Unanswered, Failed, Silent bool
 }
 
 type state uint8
@@ -138,6 +139,9 @@ func (q *Queue) Tick(now mono.Time, v *View) (fx Effects) {
 	q.due, q.awaitsSync = mono.Never, false
 	front := slices.IndexFunc(q.entries, func(e entry) bool { return !q.log.Has(e.bundle.ID) })
 	if front < 0 {
+		if len(q.entries) > 0 {
+			q.wakeAt(now.Add(logWait)) // a sync that fails takes them out of the log again
+		}
 		return fx
 	}
 	q.released = max(q.released, front)
