@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/elect"
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/proto/pace"
 	"kestrel.example/skein/internal/proto/spread"
@@ -66,7 +65,7 @@ func (p *Pool) Gather(now mono.Time, busy bool) (d Draft) {
 	}
 	p.sweep(now, true)
 	p.lineUp()
-	d.Loose = !busy && p.sources[elect.Route{}] == nil && p.handed.Count(now, looseMemory) <= looseCount
+	d.Loose = !busy && p.handed.Count(now, looseMemory) <= looseCount
 	named := map[wire.ID]bool{} // cited or held
 	for before := -1; before < len(d.Messages) && !d.full; {
 		before = len(d.Messages)
@@ -110,17 +109,15 @@ func packedSize(b *wire.Bundle) int { return len(b.Raw) - max(0, len(b.Cites)-1)
 func (p *Pool) lacks(dep wire.ID) bool { return p.byPrefix[dep.Prefix()] == nil && !p.Log.Has(dep) }
 
 // lineUp orders the queue by each source's first message, then each one's second, and so on. So a backlog
-// delays only its own author. Copies of solo messages go before all, so that they are held before they are cited.
+// delays only its own author. Within a turn, the lowest goes first.
 func (p *Pool) lineUp() {
 	slices.SortStableFunc(p.queue, func(a, b *pooled) int { return cmp.Compare(a.message.ID.Height, b.message.ID.Height) })
 	for _, m := range p.queue {
 		m.source.turns = 0
 	}
 	for _, m := range p.queue {
-		if m.turn = -1; !m.copied {
-			m.turn = m.source.turns
-			m.source.turns++
-		}
+		m.turn = m.source.turns
+		m.source.turns++
 	}
 	slices.SortStableFunc(p.queue, func(a, b *pooled) int { return cmp.Compare(a.turn, b.turn) })
 }

@@ -3,7 +3,6 @@
 package batch
 
 import (
-	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -48,8 +47,7 @@ type pooled struct {
 	source          *source
 	seenAt, ackedAt mono.Time
 	turn            int
-	// copied is true of a message that is spreading alone too.
-	gone, copied bool
+	gone            bool
 }
 
 type partial struct {
@@ -172,17 +170,6 @@ func (p *Pool) add(now mono.Time, s *source, b *wire.Bundle) *pooled {
 	return m
 }
 
-// Copy pools a solo message that is spreading, to go before all others.
-func (p *Pool) Copy(now mono.Time, b *wire.Bundle, trip time.Duration) {
-	m, s := p.byPrefix[b.ID.Prefix()], cmp.Or(p.sources[elect.Route{}], &source{})
-	if p.trip = trip; m == nil && p.hasRoom(s) {
-		m = p.add(now, s, b)
-	}
-	if m != nil {
-		m.copied, m.seenAt = true, now
-	}
-}
-
 // hasRoom keeps the second half of the pool for sources that have little in it.
 func (p *Pool) hasRoom(s *source) bool {
 	if s.count < backlogged {
@@ -231,7 +218,7 @@ func (p *Pool) credit(now mono.Time, s *source) frame.Credit {
 // Delivered drops the messages of a bundle that has entered the log.
 func (p *Pool) Delivered(b *wire.Bundle) {
 	for i, prefix := range b.Prefixes {
-		if m := p.byPrefix[prefix]; m != nil && m.message.ID == b.Messages[i].ID && (!m.copied || !b.Solo()) {
+		if m := p.byPrefix[prefix]; m != nil && m.message.ID == b.Messages[i].ID {
 			p.drop(m)
 		}
 	}
@@ -248,8 +235,7 @@ func (p *Pool) sweep(now mono.Time, force bool) {
 	p.sweptAt = now
 	keep := max(leastKeep, keepTrips*p.trip) + 4*p.credit(now, &source{bytes: p.bytes}).Wait
 	p.queue = slices.DeleteFunc(p.queue, func(m *pooled) bool {
-		age := now.Sub(m.seenAt)
-		if !m.gone && (age > keep || force && (!m.copied || age > spreadTrips*p.trip) && p.Log.Has(m.message.ID)) {
+		if !m.gone && (now.Sub(m.seenAt) > keep || force && p.Log.Has(m.message.ID)) {
 			p.drop(m)
 		}
 		return m.gone

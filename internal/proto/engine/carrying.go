@@ -79,10 +79,6 @@ func (c *Channel) followElection() {
 	if carrier := e.Roster().Carrier; carrier != c.carrier {
 		c.carrier = carrier
 		c.handover.CarrierChanged(c.now())
-		c.handover.Supply(c.now(), e.Routes()[0], c.node.Key(), c.store.Top(), e.Trip())
-		for _, b := range c.handover.Young(c.now(), e.Trip()) {
-			c.carryCopy(b)
-		}
 	}
 	c.setDemand()
 }
@@ -103,9 +99,8 @@ func (c *Channel) observe(b *wire.Bundle) {
 	}
 	c.election.Observe(c.now(), b)
 	if b.Publisher != c.carrier || b.Solo() {
-		c.handover.Observe(c.now(), b, c.election.Trip())
+		c.handover.Observe(c.now(), b)
 	}
-	c.carryCopy(b)
 	c.followElection()
 }
 

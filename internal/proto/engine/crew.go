@@ -60,13 +60,6 @@ func (c *Channel) receiveHand(from elect.Route, hand frame.Hand) {
 	c.counters.Rejected += c.pool.TakeRejected()
 }
 
-// carryCopy has a busy channel's carrier put a solo message in its next bundle, which then need not wait for that one's flood.
-func (c *Channel) carryCopy(b *wire.Bundle) {
-	if c.pool != nil && c.election.Carrying() && c.election.Busy(c.now()) && b.Solo() && len(b.Raw) <= frame.MaxHanded {
-		c.pool.Copy(c.now(), b, c.election.Trip())
-	}
-}
-
 // syncing reports whether the member's last bundle is not on its disk yet. The next may not cite it until it is.
 func (c *Channel) syncing() bool {
 	return c.now().Sub(c.packedAt) < chainMemory && c.store.Has(c.packed) && !c.log().Settled(c.packed)

@@ -16,7 +16,6 @@ import (
 // staggered turns, and the turns start afresh while the channel has more such bundles than it can afford.
 type soloing struct {
 	solos flow.Meter // the cost of everybody's, in bytes
-	young []youngSolo
 	// turnAt is this author's turn, or Never if it waits for none. It has waited since waitingSince.
 	turnAt, waitingSince mono.Time
 	// aloneAt is when it last published. It does not try the crew again before aloneUntil.
@@ -25,10 +24,7 @@ type soloing struct {
 }
 
 // Observe takes a live bundle that no carrier has published.
-func (q *Queue) Observe(now mono.Time, b *wire.Bundle, trip time.Duration) {
-	if b.Solo() && carriable(b) {
-		q.young = append(q.young[max(q.firstYoung(now, trip), len(q.young)+1-maxYoung):], youngSolo{b, now})
-	}
+func (q *Queue) Observe(now mono.Time, b *wire.Bundle) {
 	if carriable(b) || !b.Solo() {
 		q.solos.Add(now, soloMemory, soloCost*float64(min(len(b.Raw), largestSolo)))
 	}

@@ -36,8 +36,6 @@ const (
 	fallbackRate, crewlessRate = 10_000, 60_000
 	// soloMemory is how long they count.
 	soloMemory = 500 * time.Millisecond
-	// A solo message is young for youngTrips round trips, by when its flood is over. At most maxYoung are remembered.
-	youngTrips, maxYoung = 6, 512
 	// logWait is how long a message that was published alone gets to reach the log, before it is published again.
 	logWait = 3 * time.Second
 )
