@@ -115,7 +115,7 @@ var misdeeds = map[string]func(s *story, r *rogue){
 		r.act = func() {
 			if len(refs) > 0 {
 				r.tell(fill(func() []byte { return frame.Want{ID: refs[r.rng.IntN(len(refs))], Spare: frame.MaxSpare}.Append(nil) }))
-				r.tell(frame.Order{Serial: 1, Flags: frame.OrderUnacked, Stripes: piece.All, WholeReach: 255}.Append(nil))
+				r.tell(frame.Order{Serial: 1, Flags: frame.OrderUnacked, Stripes: piece.All, Tie: frame.TiePush}.Append(nil))
 			}
 		}
 	},

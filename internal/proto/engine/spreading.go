@@ -2,28 +2,17 @@ package engine
 
 import (
 	"bytes"
-	"time"
 
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/fetch"
-	"kestrel.example/skein/internal/proto/flow"
 	"kestrel.example/skein/internal/proto/spread"
-)
-
-const (
-	// activityMemory and calmActivity: a channel is idle under about one message a minute.
-	activityMemory = 3 * time.Minute
-	calmActivity   = 3
-	// calmCheck is how soon a demand that may have lapsed is looked at again.
-	calmCheck = 10 * time.Second
 )
 
 // spreading is the part that passes new bundles on unasked.
 type spreading struct {
 	spreader *spread.Spreader
-	activity flow.Meter
 }
 
 // group is a channel as its spreader sees it.
@@ -65,7 +54,6 @@ func (c *Channel) receiveSpreading(kind frame.Kind, from *mesh.Peer, r *wire.Rea
 	switch kind {
 	case frame.KindPush:
 		if f := frame.ReadPush(r); r.Err() == nil && fetching {
-			c.spreader.Pushed(f)
 			c.takePush(from, f.Piece, f.Hop)
 		}
 	case frame.KindStripe:
@@ -103,7 +91,6 @@ func (c *Channel) announce(b *wire.Bundle) {
 
 // noteActivity takes a bundle that is spreading.
 func (c *Channel) noteActivity(b *wire.Bundle) {
-	c.activity.Add(c.now(), activityMemory, float64(len(b.Messages)))
 	c.observe(b)
 	c.setDemand()
 }
@@ -113,14 +100,8 @@ func (c *Channel) setDemand() {
 	crewed := c.election.Crewed(c.now())
 	c.spreader.Set(c.now(), spread.Setting{Members: c.members, Crewed: crewed, Reserved: c.election.InCrew()})
 	wishes := c.spreader.Wishes()
-	switch {
-	case c.election.InCrew():
+	if c.election.InCrew() {
 		wishes.Demand = mesh.Carrier
-	case wishes.Demand == mesh.Idle && c.activity.Count(c.now(), activityMemory) >= calmActivity:
-		wishes.Demand = mesh.Calm
-	}
-	if wishes.Demand != mesh.Idle {
-		c.planUpkeep(calmCheck)
 	}
 	c.group.SetWishes(c.now(), wishes)
 }

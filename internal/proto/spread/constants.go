@@ -33,6 +33,8 @@ const (
 	askCost = 450_000
 	// silentBundles in a row without a stripe mean that a parent has failed. Loss does that once in 7,000 times.
 	silentBundles = 6
+	// settling is the hops that it takes to find links and place orders: two walks, a handshake and an ack.
+	settling = 24
 	// shunFor is how long a parent that failed or refused is the last choice: time enough to find another.
 	shunFor = 5 * time.Second
 )
@@ -53,18 +55,15 @@ const (
 
 // Whole bundles.
 const (
-	// SmallChannel is the size under which a flood is over in three hops, so that a pull costs as much as the flood.
-	SmallChannel = 128
-	// maxPushed is the most pieces that a bundle may have and still be pushed whole. A larger one is offered.
-	maxPushed = 5
-	// gossipBudget is the bytes a second that a node would like to be pushed, in all its channels.
-	gossipBudget = 3000
-	// heard is how many neighbours get a copy or an offer. With fewer, over 2% of members get neither.
-	heard = 4.5
-	// busyRate is the bytes a second of bundles from which a channel keeps the links that stripes need.
-	busyRate = 8000
-	// gossipMemory is the time over which those rates are measured.
-	gossipMemory = 5 * time.Second
+	// A member keeps so many ties. All of them fail together once in 2,000 times.
+	ties = 4
+	// Very many phones pay for the copies of a channel with leanChannel members. From leanRate bytes a second only
+	// leanTies push there, and the others offer.
+	leanChannel, leanRate, leanTies = 4096, 1500, 2
+	// In a bundle's first hops each member pushes it to headFanOut more, until headShare of the members have had a copy.
+	headFanOut, headShare = 16, 0.3
+	// A channel keeps the links that stripes need from busyCount messages within trafficMemory, and for busyHold after.
+	busyCount, trafficMemory, busyHold = 10, 4 * time.Second, time.Minute
 )
 
 // Planning.

@@ -1,10 +1,9 @@
 package spread
 
 import (
-	"cmp"
-	"encoding/binary"
+	"iter"
+	"math"
 	"slices"
-	"time"
 
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/piece"
@@ -15,165 +14,157 @@ import (
 	"kestrel.example/skein/internal/proto/pace"
 )
 
-const (
-	offerFanOut               = 8
-	smallBudget               = 30_000
-	leastCopies, mostCopies   = 1.1, 3.5
-	leastParents, mostParents = 2, 4
-	cleanLoss                 = 0.04
-	mentionFor                = 200 * time.Millisecond
-)
+// Whole bundles flood over a few ties, which are links that either end has chosen for it. A tie works both
+// ways, so one of a member's ties brings the bundle and costs it no copy. In a quiet channel all links are ties.
+// So sparse a graph is deep, but copies are cheap while few members have the bundle: in its first hops it
+// goes over other links too.
 
-// gossip is the state of a channel's whole bundles.
-type gossip struct {
-	reach reachControl
-	salt  uint64
-	// traffic counts the bytes of all live bundles, and busyAt is when their rate was last over busyRate.
-	traffic flow.Meter
-	busyAt  mono.Time
-	active  bool
-	latest  [2]mention
+// traffic measures a channel's live bundles.
+type traffic struct {
+	messages flow.Meter
+	// solos counts the bytes on the wire of one copy of each bundle that came whole.
+	solos flow.Meter
+	// busyAt is when messages last counted over busyCount.
+	busyAt mono.Time
 }
-
-// mention is a bundle that was passed on lately, and the neighbours that know of it.
-type mention struct {
-	have frame.Have
-	told []*mesh.Peer
-	at   mono.Time
-}
-
-func (g *gossip) busy(now mono.Time) bool { return now.Sub(g.busyAt) < 16*streamLinger }
 
 func (s *Spreader) noteTraffic(now mono.Time, b *wire.Bundle) {
-	g := &s.gossip
-	if g.traffic.Add(now, gossipMemory, float64(len(b.Raw))); g.traffic.Rate(now, gossipMemory) > busyRate {
-		if g.busyAt = now; !s.role.ready {
+	t := &s.traffic
+	if t.messages.Add(now, trafficMemory, float64(len(b.Messages))); t.messages.Count(now, trafficMemory) > busyCount {
+		if t.busyAt = now; !s.role.ready {
 			s.replan(now)
 		}
 	}
 }
 
-// Pushed counts a copy that a neighbour has pushed.
-func (s *Spreader) Pushed(push frame.Push) {
-	if push.Piece.Index == 0 {
-		s.gossip.reach.copies++
+// soloRate returns the bytes a second of one copy of the bundles that travel whole.
+func (s *Spreader) soloRate(now mono.Time) float64 { return s.traffic.solos.Rate(now, trafficMemory) }
+
+// tie returns how whole bundles go over a link.
+func (l *link) tie() frame.Tie {
+	if l.quiet && l.heard.Tie == frame.TieUnsaid {
+		return frame.TiePush
 	}
+	return max(l.chosen, l.heard.Tie)
+}
+
+// chooseTies adds and drops this member's choices until it has just enough ties.
+func (s *Spreader) chooseTies(now mono.Time) {
+	if !s.role.ready {
+		for _, peer := range s.group.Peers() {
+			l := s.links.At(peer)
+			l.chosen, l.quiet = frame.TieUnsaid, peer.Demand() < mesh.Leaf || len(s.group.Peers()) <= ties
+		}
+		return
+	}
+	pushes := ties
+	if s.setting.Members >= leanChannel && s.soloRate(now) > leanRate {
+		pushes = leanTies
+	}
+	// have counts the sources with at least each tie. A member that is spent only offers.
+	var have [frame.TiePush + 1]int
+	count := func(peer *mesh.Peer, l *link, step int) {
+		for tie := frame.TieOffer; tie <= max(l.chosen, l.heard.Tie) && s.isSource(peer); tie++ {
+			have[tie] += step
+		}
+	}
+	choose := func(peer *mesh.Peer, l *link, tie frame.Tie) {
+		count(peer, l, -1)
+		l.chosen = tie
+		count(peer, l, 1)
+	}
+	for _, peer := range s.group.Peers() {
+		l := s.links.At(peer)
+		if l.chosen == frame.TieUnsaid && l.quiet {
+			l.chosen = frame.TiePush // the ties of the quiet channel stand until there are others
+		} else if l.chosen == frame.TieUnsaid || !s.isSource(peer) {
+			l.chosen = frame.TieNone
+		}
+		count(peer, l, 1)
+	}
+	for _, want := range [...]struct {
+		tie   frame.Tie
+		count int
+	}{{frame.TiePush, pushes}, {frame.TieOffer, ties}} {
+		if have[want.tie] == want.count {
+			continue
+		}
+		for peer := range s.shuffled() {
+			switch l := s.links.At(peer); {
+			case !s.isSource(peer) || l.heard.Tie >= want.tie:
+			case have[want.tie] > want.count && l.chosen == want.tie:
+				choose(peer, l, want.tie-1)
+			case have[want.tie] < want.count && l.chosen < want.tie:
+				choose(peer, l, want.tie)
+			}
+		}
+	}
+}
+
+func (s *Spreader) isSource(peer *mesh.Peer) bool {
+	return !peer.Doubted && !peer.Relayed && !s.Spent(peer)
 }
 
 // pass passes on a whole bundle, which has come so many hops, to neighbours not known to hold it.
 func (s *Spreader) pass(now mono.Time, b *wire.Bundle, hop frame.Hop, holders []*mesh.Peer) {
-	g, peers := &s.gossip, s.group.Peers()
-	have, shape := frame.Have{Hop: hop, ID: b.ID}, piece.Shape{Size: len(b.Raw)}
-	told := append(g.latest[len(g.latest)-1].told[:0], holders...)
-	untold := func(peer *mesh.Peer) bool { return !slices.Contains(told, peer) }
-	if hop == frame.FarHop || shape.K() > maxPushed {
-		// No flood brought it here, so none may have reached the neighbours.
-		g.latest[len(g.latest)-1] = mention{}
-		s.offer(now, have, offerFanOut, untold)
-		return
+	shape := piece.Shape{Size: len(b.Raw)}
+	s.traffic.solos.Add(now, trafficMemory, float64(len(b.Raw)+stripeHeader))
+	if s.role.ready {
+		s.wake(max(now, s.plannedAt.Add(news)))
 	}
-	g.latest[len(g.latest)-1] = mention{}
-	s.node.gossiped.Add(now, gossipMemory, float64(len(b.Raw)+mesh.PacketOverhead))
-	budget := float64(gossipBudget)
-	if s.setting.Members < SmallChannel {
-		budget = smallBudget
+	// What no flood has brought is not worth a copy, since the neighbours have mostly had it.
+	pushes := hop < frame.FarHop && len(b.Raw) <= piece.MaxStriped && (hop == 0 || !s.role.spent)
+	others := 0
+	if pushes && shape.K() == 1 && s.role.ready {
+		others = s.headStart(hop)
 	}
-	copies := max(leastCopies, min(mostCopies, budget/s.node.gossiped.Rate(now, gossipMemory)))
-	guess := flood{float64(s.setting.Members), len(peers), len(peers)}.reach(copies)
-	if g.active = true; hop > 0 {
-		g.reach.first(hop - 1)
-		g.reach.bundle(now, copies, func() frame.Reach { return guess })
-	}
-	s.wake(max(now, s.plannedAt.Add(news)))
-	unsent := 0
-	for _, peer := range peers {
-		switch {
-		case hop > 0 && !within(s.node.Rand, hop, cmp.Or(s.links.At(peer).heard.WholeReach, guess)) || peer.Doubted || !untold(peer):
-		case hop > 0 && s.role.metered || s.out.Wait(now, pace.Relay) > peer.RTT():
-			unsent++
-		default:
-			s.push(now, peer, b, hop, shape)
-			s.mention(now, peer)
-			told = append(told, peer)
+	for peer := range s.shuffled() {
+		tie := s.links.At(peer).tie()
+		if slices.Contains(holders, peer) || peer.Doubted && s.role.ready {
+			continue
 		}
-	}
-	s.offer(now, have, min(max(1, int(heard-copies+0.5))+unsent, offerFanOut), func(peer *mesh.Peer) bool {
-		if !untold(peer) {
-			return false
+		if tie < frame.TiePush && others > 0 && !peer.Relayed && s.out.Wait(now, pace.Relay) < peer.RTT()/4 {
+			tie, others = frame.TiePush, others-1
 		}
-		told = append(told, peer)
-		return true
-	})
-	copy(g.latest[1:], g.latest[:])
-	g.latest[0] = mention{have, told, now}
-}
-
-// mention adds offers of the latest bundles to a packet that goes to peer anyway. They cost a third of a
-// packet of their own, and reach the members that a flood passed by.
-func (s *Spreader) mention(now mono.Time, peer *mesh.Peer) {
-	for i := range s.gossip.latest {
-		if m := &s.gossip.latest[i]; now.Sub(m.at) < mentionFor && m.have.ID.Height > 0 && !slices.Contains(m.told, peer) {
-			m.told = append(m.told, peer)
-			s.out.Send(now, peer, pace.Terms{Class: pace.Relay, Life: fresh}, m.have.Append(s.node.buffer()))
+		if tie == frame.TiePush && pushes && (hop == 0 || s.out.Wait(now, pace.Relay) < peer.RTT()) {
+			s.push(now, peer, b, shape, hop)
+		} else if tie >= frame.TieOffer {
+			s.offer(now, peer, frame.Have{Hop: hop, ID: b.ID})
 		}
 	}
 }
 
-// chooseParents sets the reach for whole bundles on each link of a small channel. A flood there is over in three
-// hops, so a few fixed neighbours that send everything leave fewer members out than as many copies drawn by lot.
-func (g *gossip) chooseParents(now mono.Time, s *Spreader) {
-	peers := s.group.Peers()
-	if !g.active || s.setting.Members >= SmallChannel {
-		for _, peer := range peers {
-			s.links.At(peer).wholeReach = 0
-		}
-		return
+// headStart returns to how many neighbours besides its ties a member pushes a bundle that has come so many hops.
+func (s *Spreader) headStart(hop frame.Hop) int {
+	senders, left := 1.0, headShare*float64(s.setting.Members)
+	for range hop {
+		left -= senders * headFanOut
+		senders *= headFanOut * (1 - s.group.LossIn())
 	}
-	most := float64(mostParents)
-	if s.group.LossIn() < cleanLoss {
-		most--
-	}
-	parents := int(max(leastParents, min(most, smallBudget/s.node.gossiped.Rate(now, gossipMemory))))
-	lot := func(peer *mesh.Peer) uint64 {
-		lot := binary.BigEndian.Uint64(peer.Key[:]) * (2*g.salt + 1) >> 1
-		if s.Spent(peer) || peer.Doubted {
-			lot |= 1 << 63
-		}
-		return lot
-	}
-	ranked := append(make([]*mesh.Peer, 0, 64), peers...)
-	slices.SortFunc(ranked, func(a, b *mesh.Peer) int { return cmp.Compare(lot(a), lot(b)) })
-	for i, peer := range ranked {
-		if s.links.At(peer).wholeReach = perHop; i < parents {
-			s.links.At(peer).wholeReach = frame.Reach(maxReach)
-		}
-	}
+	return int(min(headFanOut, max(0, left/senders)+s.node.Rand.Float64()))
 }
 
-func (s *Spreader) push(now mono.Time, to *mesh.Peer, b *wire.Bundle, hop frame.Hop, shape piece.Shape) {
-	class := pace.Relay
+// push sends a neighbour pieces enough to rebuild b, through the usual loss if they are several.
+func (s *Spreader) push(now mono.Time, to *mesh.Peer, b *wire.Bundle, shape piece.Shape, hop frame.Hop) {
+	class, count, start := pace.Relay, shape.K(), 0
 	if hop == 0 {
 		class = pace.Publish
 	}
-	for index := range shape.K() {
-		p := frame.Cut(&s.node.cutter, b, false, index)
+	if count > 1 { // from a random start, so that the pieces of two neighbours add up
+		count, start = min(shape.N(), int(math.Ceil(float64(count)/(1-1.5*min(s.group.LossIn(), 0.4))))), s.node.Rand.IntN(shape.N())
+	}
+	for i := range count {
+		p := frame.Cut(&s.node.cutter, b, shape.Striped, (start+i)%shape.N())
 		s.sendPiece(now, to, class, frame.Push{Hop: hop, Piece: p}.Append(s.node.buffer()), p)
 	}
 }
 
-// offer tells up to count neighbours, drawn from those that take, that this member holds a bundle.
-func (s *Spreader) offer(now mono.Time, have frame.Have, count int, takes func(*mesh.Peer) bool) {
-	for peer := range s.shuffled() {
-		if count > 0 && takes(peer) {
-			s.out.Send(now, peer, pace.Terms{Class: pace.Relay, Life: fresh}, have.Append(s.node.buffer()))
-			s.mention(now, peer)
-			count--
-		}
-	}
+func (s *Spreader) offer(now mono.Time, to *mesh.Peer, have frame.Have) {
+	s.out.Send(now, to, pace.Terms{Class: pace.Answer, Life: fresh}, have.Append(s.node.buffer()))
 }
 
 // shuffled yields each neighbour once, from a random start and with a random stride.
-func (s *Spreader) shuffled() func(yield func(*mesh.Peer) bool) {
+func (s *Spreader) shuffled() iter.Seq[*mesh.Peer] {
 	return func(yield func(*mesh.Peer) bool) {
 		peers := s.group.Peers()
 		if len(peers) == 0 {

@@ -21,9 +21,10 @@ type link struct {
 	// These are the last plan's, which the neighbour may not have been told yet.
 	wanted, granted piece.Set
 	withheld        uint8
-	wholeReach      frame.Reach
-	fed             bool
-	use             mesh.Use
+	chosen          frame.Tie
+	// quiet says that the link is from a time when the channel was quiet.
+	quiet bool
+	use   mesh.Use
 
 	// missed counts the bundles since the neighbour last sent a stripe that it had granted.
 	missed uint8
@@ -64,7 +65,7 @@ func (s *Spreader) tell(now mono.Time, peer *mesh.Peer) {
 	old := &l.told
 	switch {
 	case order.Stripes != old.Stripes || order.Granted != old.Granted || order.Flags != old.Flags ||
-		order.WholeReach != old.WholeReach && l.wholeReach != 0:
+		max(order.Tie, frame.TieNone) != max(old.Tie, frame.TieNone) || l.quiet && order.Tie != old.Tie:
 		order.Serial, l.tries = order.Serial+1, 0
 	case l.owed:
 	case !l.acked():
@@ -91,7 +92,7 @@ func (s *Spreader) tell(now mono.Time, peer *mesh.Peer) {
 
 // isNews reports whether a neighbour would act on the difference between two orders.
 func (s *Spreader) isNews(peer *mesh.Peer, old, order *frame.Order) bool {
-	if order.Withheld != old.Withheld || order.WholeReach != old.WholeReach || order.StripeReach != old.StripeReach {
+	if order.Withheld != old.Withheld || order.Reach != old.Reach {
 		return true
 	}
 	if peer.Colour == s.group.Colour() || peer.Symmetric || peer.Demand() == mesh.Carrier {
@@ -117,15 +118,12 @@ func (s *Spreader) due(now, at mono.Time) bool {
 func (s *Spreader) orderFor(peer *mesh.Peer, l *link) frame.Order {
 	order := frame.Order{
 		Serial: l.told.Serial, Ack: l.heard.Serial, Stripes: l.wanted, Granted: l.granted,
-		Withheld: int(l.withheld), WholeReach: l.wholeReach,
+		Withheld: int(l.withheld), Tie: l.chosen,
 	}
-	if l.wholeReach == 0 {
-		order.WholeReach = s.gossip.reach.told
-	}
-	if l.fed {
+	if s.stream.fed && l.tie() >= frame.TieOffer {
 		order.Flags |= frame.OrderFed
 	}
-	if s.role.metered || s.setting.Reserved {
+	if s.role.spent {
 		order.Flags |= frame.OrderSpent
 	}
 	if !s.role.ready {
@@ -138,7 +136,7 @@ func (s *Spreader) orderFor(peer *mesh.Peer, l *link) frame.Order {
 		order.Standing.Slots = 0
 	}
 	if s.role.relays && peer.Relays && peer.Colour == s.group.Colour() {
-		order.StripeReach = s.stream.reach.told
+		order.Reach = s.stream.reach.told
 	} else if s.role.relays {
 		order.Depth = s.stream.reach.toldDepth
 	}

@@ -60,14 +60,26 @@ func (s *Spreader) chooseParents(now mono.Time) {
 		supplied = s.order(now, wanted)
 		lacking = wanted - supplied
 	}
-	// Whoever gets a few stripes of each bundle knows of it, and can ask for the rest.
+	granted := s.stream.gifts().Len()
 	for _, peer := range peers {
 		l := s.links.At(peer)
-		if l.fed = supplied >= piece.Needed/2; l.wanted&l.told.Stripes == 0 {
+		if l.wanted&l.told.Stripes == 0 {
 			l.missed = 0
 		}
+		// Stripes that a parent has only by rebuilding count too if it is public, since it then has early ones itself.
+		if stripes := l.wanted & l.heard.Granted; l.use == mesh.Used && (s.group.Symmetric() || s.settled(now)) {
+			granted += stripes.Len()
+		} else if l.use == mesh.Used && stripes.Has(peer.Colour) {
+			granted++
+		}
 	}
+	s.stream.fed = s.role.ready && (granted >= supplied-2 && granted > piece.Needed || s.stream.fed && granted >= piece.Needed/2)
 	s.wishes.Short = s.role.ready && (lacking > 1 || s.fragile())
+}
+
+// settled reports whether the member has been ready for long enough to have found what links there are.
+func (s *Spreader) settled(now mono.Time) bool {
+	return s.due(now, s.role.readyAt.Add(settling*s.hop()))
 }
 
 // order places orders until so many stripes can be counted on, and returns how many can.

@@ -21,7 +21,9 @@ import (
 type role struct {
 	// ready says that the member keeps the links and the orders that stripes need, and relays that it is no leaf.
 	ready, relays bool
-	metered       bool
+	readyAt       mono.Time
+	// spent says that it pushes no whole bundles of others.
+	metered, spent bool
 	// retired says that better siblings do its work.
 	retired bool
 	// since is when the grounds for retired were last in doubt.
@@ -38,15 +40,18 @@ func scarceSlots(uplink float64) int {
 
 func (s *Spreader) chooseRole(now mono.Time) {
 	r, uplink := &s.role, s.out.Uplink()
-	ready := s.setting.Crewed || s.setting.Reserved || s.gossip.busy(now) || s.StreamedWithin(now, 16*streamLinger)
+	ready := s.setting.Crewed || s.setting.Reserved || now.Sub(s.traffic.busyAt) < busyHold
 	if ready != r.ready {
-		*r = role{ready: ready, since: now}
+		*r = role{ready: ready, readyAt: now, since: now}
 	}
-	r.metered = uplink.Metered
+	// A member that is spent stays so until its uplink has room for twice as much.
+	pushing := (ties - 1) * s.soloRate(now)
+	weak := uplink.Limited && (pushing > usable*uplink.Share || r.spent && 2*pushing > usable*uplink.Share)
+	r.metered, r.spent = uplink.Metered, uplink.Metered || weak
 	if s.wishes.Demand = mesh.Idle; !ready {
 		return
 	}
-	if !r.metered && !s.group.Symmetric() {
+	if !r.metered && !s.group.Symmetric() && (s.setting.Crewed || s.Streaming(now)) {
 		s.out.Probe(now, max(surge*pace.Allowance, s.scarceDemand()))
 	}
 	s.measure(now, uplink)
@@ -173,6 +178,7 @@ func (s *Spreader) grant(now mono.Time) {
 	// The farthest are sent to first, which evens out the arrivals.
 	slices.SortStableFunc(st.children, func(a, b child) int { return cmp.Compare(b.peer.RTT(), a.peer.RTT()) })
 
+	st.spare = ordinary - load
 	w := &s.wishes
 	switch w.Slots, w.Free, w.Full = 0, 0, load >= ordinary; {
 	case s.role.ready && s.role.relays:

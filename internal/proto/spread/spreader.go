@@ -1,6 +1,6 @@
 // Package spread passes new bundles on to neighbours that have not asked for them.
 //
-// A lone message travels whole: pushed to a few neighbours, and offered to a few more (gossip.go). All else
+// A lone message travels whole: flooded over a few links (gossip.go). All else
 // travels as stripes (stripes.go). Each member orders enough of those from its neighbours (parents.go), and
 // grants as many orders as its uplink carries (slots.go). The two ends of a link agree on that by orders
 // (orders.go). Nothing here has to reach everybody, since what is missed is fetched. docs/spreading.md has
@@ -16,7 +16,6 @@ import (
 	"kestrel.example/skein/internal/format/piece"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
-	"kestrel.example/skein/internal/proto/flow"
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/proto/pace"
 )
@@ -36,9 +35,8 @@ type Node struct {
 	Codec wire.Codec
 	Rand  *rand.Rand
 
-	gossiped flow.Meter // bytes
-	cutter   piece.Cutter
-	scratch  []byte
+	cutter  piece.Cutter
+	scratch []byte
 }
 
 func (n *Node) buffer() []byte {
@@ -93,7 +91,7 @@ type Spreader struct {
 	wishes   mesh.Wishes
 
 	stream     stream
-	gossip     gossip
+	traffic    traffic
 	credit     credit
 	ephemerals ephemerals
 
@@ -106,7 +104,7 @@ type Spreader struct {
 func New(node *Node, channel wire.ChannelID, group Group, out pace.Sender) *Spreader {
 	return &Spreader{
 		node: node, channel: channel, group: group, out: out, setting: Setting{Members: 1},
-		stream: stream{at: mono.LongAgo}, gossip: gossip{salt: node.Rand.Uint64(), busyAt: mono.LongAgo},
+		stream: stream{at: mono.LongAgo}, traffic: traffic{busyAt: mono.LongAgo},
 		plannedAt: mono.LongAgo, planAt: mono.Never,
 	}
 }
@@ -121,7 +119,7 @@ func (s *Spreader) Set(now mono.Time, setting Setting) {
 
 // Up takes a new link.
 func (s *Spreader) Up(now mono.Time, peer *mesh.Peer) {
-	*s.links.At(peer) = link{shunnedAt: mono.LongAgo, toldAt: mono.LongAgo}
+	*s.links.At(peer) = link{shunnedAt: mono.LongAgo, toldAt: mono.LongAgo, quiet: !s.role.ready && peer.Demand() < mesh.Leaf}
 	s.replan(now)
 }
 
@@ -149,8 +147,10 @@ func (s *Spreader) Arrived(now mono.Time, a Arrival) {
 	s.noteTraffic(now, b)
 	if a.Striped || s.stream.find(b.ID) != nil || a.Hop == frame.FarHop && !b.Solo() && s.Streaming(now) {
 		s.rebuilt(now, a)
+	} else if a.Hop == frame.FarHop {
+		s.pass(now, b, a.Hop, a.Holders)
 	} else {
-		s.pass(now, b, a.Hop.Next(), a.Holders)
+		s.pass(now, b, min(a.Hop.Next(), frame.FarHop-1), a.Holders)
 	}
 }
 
@@ -188,7 +188,7 @@ func (s *Spreader) Tick(now mono.Time) {
 	s.chooseRole(now)
 	s.chooseParents(now)
 	s.grant(now)
-	s.gossip.chooseParents(now, s)
+	s.chooseTies(now)
 	for _, peer := range s.group.Peers() {
 		s.tell(now, peer)
 	}

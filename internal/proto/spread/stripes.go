@@ -29,6 +29,9 @@ type stream struct {
 	reach    reachControl
 	// wanted is how many stripes the last plan aimed for, and rebuilds how many of its grants are of other colours.
 	wanted, rebuilds int
+	// spare is the slots that no child has, and fed says that the member has been granted stripes enough.
+	spare int
+	fed   bool
 
 	recent []record // a ring
 	newest int
@@ -159,7 +162,7 @@ func (s *Spreader) flood(now mono.Time, from *mesh.Peer, f *frame.Stripe) {
 	}
 	guess := frame.Reach(0)
 	for _, peer := range s.stream.siblings {
-		reach := s.links.At(peer).heard.StripeReach
+		reach := s.links.At(peer).heard.Reach
 		if reach == 0 && guess == 0 {
 			guess = s.guessStripeReach()
 		}
@@ -218,21 +221,33 @@ func (s *Spreader) rebuilt(now mono.Time, a Arrival) {
 	s.finish(now, b, r, a.Holders)
 }
 
-// finish cuts from b the pieces that children are still owed, and offers b to neighbours that get no stripes.
+// finish cuts from b the pieces that children are still owed, and passes b to neighbours that get too few stripes.
 func (s *Spreader) finish(now mono.Time, b *wire.Bundle, r *record, holders []*mesh.Peer) {
 	var owed piece.Set
 	for _, c := range s.stream.children {
 		owed |= c.stripes
 	}
-	for index := range (piece.Shape{Size: len(b.Raw), Striped: true}).N() {
+	shape := piece.Shape{Size: len(b.Raw), Striped: true}
+	for index := range shape.N() {
 		if owed.Has(piece.StripeOf(index)) && !r.passed.Has(index) {
 			s.supply(now, frame.Cut(&s.node.cutter, b, true, index), holders...)
 		}
 	}
 	r.whole = true
-	s.offer(now, frame.Have{Hop: frame.FarHop, ID: b.ID}, offerFanOut, func(peer *mesh.Peer) bool {
-		return s.links.At(peer).heard.Flags&frame.OrderFed == 0 && !slices.Contains(holders, peer)
-	})
+	// Until a neighbour has its parents, the stream reaches it over its ties, with the slots that are spare.
+	spare := s.stream.spare
+	for peer := range s.shuffled() {
+		l := s.links.At(peer)
+		if l.tie() < frame.TieOffer || l.heard.Flags&frame.OrderFed != 0 || slices.Contains(holders, peer) {
+			continue
+		}
+		if spare -= piece.Needed; spare >= 0 && l.tie() == frame.TiePush && !s.role.spent && s.out.Wait(now, pace.Relay) < peer.RTT() &&
+			(len(b.Raw) <= piece.MaxStriped || s.role.ready) {
+			s.push(now, peer, b, shape, frame.FarHop-1)
+		} else {
+			s.offer(now, peer, frame.Have{Hop: frame.FarHop, ID: b.ID})
+		}
+	}
 }
 
 // SeedCost returns the least bytes on the wire that publishing a bundle of so many bytes takes.
