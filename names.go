@@ -84,7 +84,7 @@ func (id *ChannelID) UnmarshalText(text []byte) error { return unmarshal(id, Par
 type Key [32]byte
 
 // String returns the key in hex.
-func (k Key) String() string { return hex.EncodeToString(k[:]) }
+func (k Key) String() string { return string(hex.AppendEncode(make([]byte, 0, 2*len(Key{})), k[:])) }
 
 // MarshalText implements [encoding.TextMarshaler].
 func (k Key) MarshalText() ([]byte, error) { return []byte(k.String()), nil }

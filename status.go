@@ -93,7 +93,7 @@ func (c *Channel) status(now mono.Time) Status {
 		Neighbours: convert(s.Neighbours, func(n engine.Neighbour) Neighbour { return Neighbour{Key(n.Key), n.Addr, n.RTT, n.Relayed} }),
 		CatchingUp: s.CatchingUp, Behind: s.Behind, Synced: s.Synced, Paused: c.inner.Settings().Paused,
 		Missing: convert(s.Missing, publicID), Parked: s.Parked, Floor: s.Floor, Skipped: s.Skipped, Gaps: convert(s.Gaps, publicID),
-		OtherVersions: convert(s.OtherVersions, func(o mesh.OtherVersion) OtherVersion { return OtherVersion{o.Addr, int(o.Version)} }),
+		OtherVersions: convert(s.OtherVersions, func(o mesh.OtherVersion) OtherVersion { return OtherVersion{o.Addr, o.Version} }),
 		Outbox:        s.Outbox, Stranded: s.Stranded,
 		DiskBytes: s.DiskBytes, DiskError: errorText(s.DiskError), Shelved: s.Shelved,
 		TopAuthors: c.authors.top(now),

@@ -11,6 +11,8 @@ import (
 
 	"kestrel.example/skein"
 	. "kestrel.example/skein/internal/nodetest"
+	"kestrel.example/skein/internal/rig"
+	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
 func TestLongPagesAreWholeWhateverTheSizes(t *testing.T) {
@@ -126,6 +128,20 @@ func TestHealthNeedsNoToken(t *testing.T) {
 	equal(t, c.want(200, "GET /healthz", "", "Authorization", "")["status"], "ok")
 	ann.Stop()
 	equal(t, c.want(503, "GET /healthz", "", "Authorization", "")["status"], "closed")
+}
+
+func TestFullDiskIsNamedByEveryCallThatWrites(t *testing.T) {
+	t.Parallel()
+	disk := memdisk.New()
+	node := Open(t, "", rig.With(skein.Options{}, rig.Hooks{FS: disk}))
+	c, channel := serve(t, node), "POST /v1/channels/"+Must(node.Create("")).ID().String()
+	disk.SetFull(true)
+	for line, body := range map[string]string{
+		channel + "/messages": "", channel + "/pause": "", "POST /v1/channels": "{}", "PUT /v1/node/disk-budget": `{"bytes": 1}`,
+	} {
+		equal(t, c.want(507, line, body)["code"], "full")
+	}
+	equal(t, c.want(503, "GET /healthz", "")["status"], "disk_error")
 }
 
 func TestKeysAndAnswers(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"kestrel.example/skein"
+	"kestrel.example/skein/internal/store/disk"
 )
 
 // These errors are the caller's, not the node's.
@@ -43,6 +44,7 @@ var kinds = []struct {
 	{skein.ErrTooLarge, "too_large"},
 	{skein.ErrBusy, "busy"},
 	{skein.ErrFull, "full"},
+	{disk.ErrFull, "full"},
 	{skein.ErrDamaged, "damaged"},
 	{skein.ErrClosed, "closed"},
 	{context.Canceled, "closed"},

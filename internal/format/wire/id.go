@@ -71,7 +71,10 @@ func (id ID) Next() ID {
 }
 
 // String returns the height in decimal, a hyphen and the hash in hex.
-func (id ID) String() string { return fmt.Sprintf("%d-%x", id.Height, id.Hash) }
+func (id ID) String() string {
+	text := strconv.AppendUint(make([]byte, 0, 64), id.Height, 10)
+	return string(hex.AppendEncode(append(text, '-'), id.Hash[:]))
+}
 
 // ParseID is the inverse of [ID.String].
 func ParseID(text string) (ID, error) {

@@ -49,7 +49,7 @@ func (n *Node) SetBudget(now mono.Time, bytes int64) error {
 		return nil
 	}
 	if err := store.WriteFile(n.config.FS, budgetFile, strconv.AppendInt(nil, bytes, 10)); err != nil {
-		return diskError(err)
+		return err
 	}
 	n.now, n.budget = now, budget{bytes: bytes, sharedAt: mono.LongAgo}
 	for _, c := range n.channels {

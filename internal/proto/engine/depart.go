@@ -14,9 +14,7 @@ func (c *Channel) Depart(now mono.Time) error {
 	if !c.owes() {
 		return n.Leave(now, c.ID())
 	}
-	settings := c.settings
-	settings.Departing, settings.Paused, settings.CreateKey = true, false, nil
-	if err := c.keepSettings(settings); err != nil {
+	if err := c.amend(func(s *Settings) { s.Departing, s.Paused, s.CreateKey = true, false, nil }); err != nil {
 		return err
 	}
 	n.departing = append(n.departing, c)

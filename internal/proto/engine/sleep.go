@@ -27,9 +27,7 @@ func (n *Node) Asleep() bool { return n.asleep }
 
 // SetPaused takes the channel off the network, or puts it back, for good once it returns.
 func (c *Channel) SetPaused(now mono.Time, paused bool) error {
-	settings := c.settings
-	settings.Paused = paused
-	if err := c.keepSettings(settings); err != nil {
+	if err := c.amend(func(s *Settings) { s.Paused = paused }); err != nil {
 		return err
 	}
 	c.woken = c.woken && !paused
@@ -63,13 +61,4 @@ func (n *Node) connect(now mono.Time) {
 		}
 		n.mesh.Wake(now)
 	})
-}
-
-// keepSettings changes the channel's settings, once they are on disk.
-func (c *Channel) keepSettings(settings Settings) error {
-	if err := saveSettings(c.node.config.FS, settings); err != nil {
-		return err
-	}
-	c.settings = settings
-	return nil
 }
