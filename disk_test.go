@@ -57,10 +57,7 @@ func TestOpenRefusesAnotherKeyAndAForeignFolder(t *testing.T) {
 func TestDamagedChannelIsSetAsideAndTheOthersRun(t *testing.T) {
 	t.Parallel()
 	ann := Found(t)
-	damaged := Must(ann.Node.Create("damaged")).ID()
-	ann.Stop()
-	Check(os.WriteFile(filepath.Join(ann.Dir, "channels", damaged.String()+".settings"), []byte("rubbish"), 0o600))
-	ann.Restart()
+	damaged := ann.Ruin()
 	ann.Log.Await(t, `ERROR msg="a channel is set aside.*`+damaged.String())
 	ann.Say("still works")
 	if aside := ann.Node.Status().SetAside; len(aside) != 1 || aside[0].ID != damaged || aside[0].Reason == "" || len(ann.Node.Channels()) != 1 {

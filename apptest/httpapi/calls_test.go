@@ -2,8 +2,6 @@ package httpapi_test
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -189,10 +187,7 @@ func TestPausingWakingAndSyncing(t *testing.T) {
 func TestBudgetBackupAndAChannelSetAside(t *testing.T) {
 	t.Parallel()
 	ann := Found(t)
-	damaged := Must(ann.Node.Create("damaged")).ID().String()
-	ann.Stop()
-	Check(os.WriteFile(filepath.Join(ann.Dir, "channels", damaged+".settings"), []byte("rubbish"), 0o600))
-	ann.Restart()
+	damaged := ann.Ruin().String()
 	ann.Say("in the backup")
 	c := serve(t, ann.Node)
 	c.want(204, "PUT /v1/node/disk-budget", `{"bytes": 5000000}`)

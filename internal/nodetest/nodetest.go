@@ -148,6 +148,17 @@ func (m *Member) Hear(count int) (messages []skein.Message) {
 	return messages
 }
 
+// Ruin creates a second channel, destroys every copy of its settings, and restarts the member.
+func (m *Member) Ruin() skein.ChannelID {
+	id := Must(m.Node.Create("ruined")).ID()
+	m.Stop()
+	for _, path := range Must(filepath.Glob(filepath.Join(m.Dir, "channels", id.String()+".*"))) {
+		Check(os.WriteFile(path, []byte("rubbish"), 0o600))
+	}
+	m.Restart()
+	return id
+}
+
 // Stores reports whether any file in the member's folder holds text.
 func (m *Member) Stores(text string) (found bool) {
 	m.EachFile(func(_ string, data []byte) { found = found || bytes.Contains(data, []byte(text)) })
