@@ -50,13 +50,6 @@ func (l *link) tie() frame.Tie {
 
 // chooseTies adds and drops this member's choices until it has just enough ties.
 func (s *Spreader) chooseTies(now mono.Time) {
-	if !s.role.ready {
-		for _, peer := range s.group.Peers() {
-			l := s.links.At(peer)
-			l.chosen, l.quiet = frame.TieUnsaid, peer.Demand() < mesh.Leaf || len(s.group.Peers()) <= ties
-		}
-		return
-	}
 	pushes := ties
 	if s.setting.Members >= leanChannel && s.soloRate(now) > leanRate {
 		pushes = leanTies
@@ -75,9 +68,10 @@ func (s *Spreader) chooseTies(now mono.Time) {
 	}
 	for _, peer := range s.group.Peers() {
 		l := s.links.At(peer)
-		if l.chosen == frame.TieUnsaid && l.quiet {
-			l.chosen = frame.TiePush // the ties of the quiet channel stand until there are others
-		} else if l.chosen == frame.TieUnsaid || !s.isSource(peer) {
+		switch {
+		case !s.role.ready && peer.Demand() < mesh.Leaf:
+			l.chosen, l.quiet = frame.TiePush, true
+		case l.chosen == frame.TieUnsaid || !s.isSource(peer) && !peer.Relayed:
 			l.chosen = frame.TieNone
 		}
 		count(peer, l, 1)
@@ -91,7 +85,7 @@ func (s *Spreader) chooseTies(now mono.Time) {
 		}
 		for peer := range s.shuffled() {
 			switch l := s.links.At(peer); {
-			case !s.isSource(peer) || l.heard.Tie >= want.tie:
+			case !s.isSource(peer) || l.heard.Tie >= want.tie || !s.role.ready && peer.Demand() < mesh.Leaf:
 			case have[want.tie] > want.count && l.chosen == want.tie:
 				choose(peer, l, want.tie-1)
 			case have[want.tie] < want.count && l.chosen < want.tie:
@@ -112,7 +106,7 @@ func (s *Spreader) pass(now mono.Time, b *wire.Bundle, hop frame.Hop, holders []
 	if s.role.ready {
 		s.wake(max(now, s.plannedAt.Add(news)))
 	}
-	// What no flood has brought is not worth a copy, since the neighbours have mostly had it.
+	// The neighbours have mostly had what no flood brought here, so it is only offered. Whoever takes that offer pushes again.
 	pushes := hop < frame.FarHop && len(b.Raw) <= piece.MaxStriped && (hop == 0 || !s.role.spent)
 	others := 0
 	if pushes && shape.K() == 1 && s.role.ready {
@@ -129,7 +123,7 @@ func (s *Spreader) pass(now mono.Time, b *wire.Bundle, hop frame.Hop, holders []
 		if tie == frame.TiePush && pushes && (hop == 0 || s.out.Wait(now, pace.Relay) < peer.RTT()) {
 			s.push(now, peer, b, shape, hop)
 		} else if tie >= frame.TieOffer {
-			s.offer(now, peer, frame.Have{Hop: hop, ID: b.ID})
+			s.offer(now, peer, frame.Have{Hop: min(hop, frame.FarHop-1), ID: b.ID})
 		}
 	}
 }

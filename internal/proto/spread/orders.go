@@ -118,7 +118,10 @@ func (s *Spreader) due(now, at mono.Time) bool {
 func (s *Spreader) orderFor(peer *mesh.Peer, l *link) frame.Order {
 	order := frame.Order{
 		Serial: l.told.Serial, Ack: l.heard.Serial, Stripes: l.wanted, Granted: l.granted,
-		Withheld: int(l.withheld), Tie: l.chosen,
+		Withheld: int(l.withheld),
+	}
+	if s.role.ready || peer.Demand() >= mesh.Leaf {
+		order.Tie = l.chosen
 	}
 	if s.stream.fed && l.tie() >= frame.TieOffer {
 		order.Flags |= frame.OrderFed
