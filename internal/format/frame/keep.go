@@ -63,10 +63,17 @@ type Stance uint8
 const (
 	// Unaware says nothing either way.
 	Unaware Stance = iota
-	// Forgot means that the ID lies in history that the member no longer keeps.
+	// Forgot means that the member has had the ID and trimmed it, or has given it up.
 	Forgot
-	// NeverHad means that the member would know if it had had the ID, and will not go on without it.
+	// Unsure means that the ID is older than all that the member remembers.
+	Unsure
+	// NeverHad means that it lies in history that the member has trimmed, and was no part of that.
 	NeverHad
+	// Insists means that the member has not had it, and will not go on without it unless its app says so.
+	Insists
+
+	// Stances is how many there are.
+	Stances
 )
 
 // Search says that no member within Radius links of its sender holds ID.
@@ -90,7 +97,7 @@ func (s Search) Append(b []byte) []byte {
 
 // ReadSearch reads the frame after its kind.
 func ReadSearch(r *wire.Reader) Search {
-	return Search{r.Count(maxSearchCount), r.Count(maxSearchCount), Stance(r.Count(int(NeverHad))), r.ID()}
+	return Search{r.Count(maxSearchCount), r.Count(maxSearchCount), Stance(r.Count(int(Insists))), r.ID()}
 }
 
 // Holder answers a Search: a member that is Hops links from the sender holds ID.

@@ -29,7 +29,7 @@ func init() {
 }
 
 func TestMalformedKeepFrames(t *testing.T) {
-	expectRefused(t, map[string]string{"unknown stance": "0a 04 30 03 ID", "page past the last": "2c 00 0000000000000002 04 04 02 dead"})
+	expectRefused(t, map[string]string{"unknown stance": "0a 04 30 05 ID", "page past the last": "2c 00 0000000000000002 04 04 02 dead"})
 }
 
 func TestLargestKeepFramesFitAPacket(t *testing.T) {

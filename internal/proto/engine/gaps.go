@@ -1,8 +1,6 @@
 package engine
 
 import (
-	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -15,9 +13,8 @@ import (
 	"kestrel.example/skein/internal/store"
 )
 
-// An ID that no neighbour answers for is searched for. If nobody holds it, it is reported missing, which
-// releases nothing. It is given up only with the app's consent: a call of GiveUp, a retention limit, a start
-// from now above it, or a first join, which starts at the oldest history that there is.
+// An ID that has been waited for too long is searched for. If nobody holds it, it is reported missing, which
+// releases nothing.
 
 const (
 	// searchAfter is how long plain requests get before a search, which may involve the whole channel.
@@ -33,9 +30,6 @@ const (
 	nearby = 3
 	// maxGaps bounds the IDs that are searched for or missing. The lowest are kept.
 	maxGaps = 256
-	// maxLeap is how far above its log a member follows a cite that nobody holds: seven years of the busiest
-	// channel. So no liar can use up the heights.
-	maxLeap = 1 << 36
 )
 
 type gap struct {
@@ -67,13 +61,15 @@ func (h *history) Serves(id wire.ID) bool { return (*member)(h).Servable(id) != 
 
 // Stance returns what the member knows of an ID that it does not serve.
 func (h *history) Stance(id wire.ID) frame.Stance {
-	switch c := (*Channel)(h); h.store.Lookup(id) {
-	case store.Forgotten, store.Unsure:
+	switch verdict := h.store.Lookup(id); {
+	case verdict == store.Forgotten:
 		return frame.Forgot
-	case store.Absent:
-		if id.Height < h.store.Floor() || !c.trims() && !c.settings.Joining {
-			return frame.NeverHad
-		}
+	case verdict == store.Unsure:
+		return frame.Unsure
+	case verdict == store.Absent && !(*Channel)(h).trims() && !h.settings.Joining:
+		return frame.Insists
+	case verdict == store.Absent && id.Height < h.store.Floor():
+		return frame.NeverHad
 	}
 	return frame.Unaware
 }
@@ -185,8 +181,8 @@ func (c *Channel) closeIfFilled(g *gap) bool {
 func (c *Channel) conclude(g *gap, lowest bool) bool {
 	now, f := c.now(), c.searcher.Finding(g.id, c.peers())
 	forgone := g.id.Height < max(c.store.WholeFrom(), c.gaps.consent)
-	if g.tried >= len(f.Forgot) && g.cut == nil && g.tried > 0 {
-		f.Forgot = nil // none of them could back its word
+	if g.tried >= len(f.Forgetful) && g.cut == nil && g.tried > 0 {
+		f.Forgetful = nil // none of them could back its word
 	}
 	consents := c.consents(g.id, f, forgone)
 	// A known member that is out of reach may be the one that holds it.
@@ -197,8 +193,8 @@ func (c *Channel) conclude(g *gap, lowest bool) bool {
 	case !c.waitsFor(g.id):
 		c.searcher.End(g.id)
 		g.searchAt = now.Add(missingAfter)
-	case g.cut == nil && g.tried < len(f.Forgot):
-		c.fetchCut(f.Forgot[g.tried], frame.CutForgotten)
+	case g.cut == nil && g.tried < len(f.Forgetful):
+		c.fetchCut(f.Forgetful[g.tried], frame.CutForgotten)
 	case consents && lowest:
 		done, err := c.giveUp(g)
 		c.retryLaterIf(err)
@@ -206,31 +202,9 @@ func (c *Channel) conclude(g *gap, lowest bool) bool {
 	case !consents:
 		c.searcher.End(g.id)
 		g.searchAt, g.tried = now.Add(min(now.Sub(g.since), rarestSearch)), 0
-		c.declareMissing(g, len(f.Forgot) == 0)
+		c.declareMissing(g, len(f.Forgetful) == 0)
 	}
 	return false
-}
-
-// consents reports whether the app's choices cover giving up an ID that nobody holds. They cover only history
-// that members have had and forgotten. Past a message that never spread, this member's own messages would
-// depend on what those who keep everything can never get.
-func (c *Channel) consents(id wire.ID, f search.Finding, forgone bool) bool {
-	verdict := c.store.Lookup(id)
-	if verdict == store.Absent && id.Height < c.store.Floor() {
-		f.NeverHad++
-	}
-	switch {
-	case !c.mayGiveUp(id) || c.strands(id):
-		return false
-	case c.settings.Joining && len(f.Forgot) > 0:
-		return true
-	}
-	return (forgone || c.trims()) && len(f.Forgot) >= f.NeverHad && (len(f.Forgot) > 0 || verdict == store.Unsure)
-}
-
-// mayGiveUp is false of a damaged record, which has its place in the log, and of a height that no channel reaches.
-func (c *Channel) mayGiveUp(id wire.ID) bool {
-	return !c.store.Has(id) && id.Height <= min(max(c.store.Top(), c.store.Horizon())+maxLeap, wire.MaxHeight/2)
 }
 
 func (c *Channel) declareMissing(g *gap, neverSpread bool) {
@@ -246,99 +220,13 @@ func (c *Channel) declareMissing(g *gap, neverSpread bool) {
 // cutFetched gives a neighbour's forgotten cut to the gaps that it has said it forgot. Nil says that it gave none.
 func (c *Channel) cutFetched(from *mesh.Peer, forgotten *cut.Cut) {
 	for _, g := range c.gaps.list {
-		if g.cut == nil && slices.Contains(c.searcher.Finding(g.id, c.peers()).Forgot, from) {
+		if g.cut == nil && slices.Contains(c.searcher.Finding(g.id, c.peers()).Forgetful, from) {
 			if g.cut = forgotten; forgotten == nil {
 				g.tried++
 			}
 			c.gaps.due = c.now()
 		}
 	}
-}
-
-// GiveUp gives up every ID that is missing, with whatever it follows that the log lacks. What waited for
-// them is delivered, and they never are.
-func (c *Channel) GiveUp(now mono.Time) error {
-	if c.left {
-		return ErrLeft
-	}
-	c.node.now = now
-	defer c.node.settle()
-	c.touch()
-	for _, g := range slices.Clone(c.gaps.list) {
-		if !g.missing || !c.mayGiveUp(g.id) {
-			continue
-		}
-		if g.given = true; g.cut != nil {
-			c.gaps.consent = max(c.gaps.consent, g.cut.Top()+1)
-		}
-		if _, err := c.giveUp(g); err != nil {
-			return fmt.Errorf("giving up %v: %w", g.id, err)
-		}
-	}
-	return nil
-}
-
-// giveUp adopts a cut of all that may precede g, so that none of it is delivered after what follows. The
-// messages that this member holds of that stretch are delivered first, so it waits while they have gaps of their own.
-func (c *Channel) giveUp(g *gap) (done bool, err error) {
-	if g.cut != nil && c.unpackUpTo(g) {
-		c.gaps.consent, c.gaps.due = max(c.gaps.consent, g.id.Height+1), c.now().Add(gapReview)
-		return false, nil
-	}
-	var before cut.Cut
-	if g.cut != nil {
-		before = g.cut.Capped(g.id.Height)
-	}
-	for _, m := range c.Blocked(math.MaxInt) {
-		if slices.Contains(m.Deps, g.id) {
-			before.Add(m.Chain(), g.id.Height)
-		}
-	}
-	if err := c.discardStranded(g.id); err != nil {
-		return false, err
-	}
-	if err := c.store.Adopt(before, nil); err != nil {
-		return false, err
-	}
-	if err := c.skip(g.id); err != nil {
-		return false, err
-	}
-	c.searcher.End(g.id)
-	c.gaps.list = slices.DeleteFunc(c.gaps.list, func(other *gap) bool { return other == g })
-	c.historyGivenUp()
-	return true, nil
-}
-
-// unpackUpTo takes out of their parked bundles the messages that g's cut would cover, and reports whether anything
-// lower than g is still being searched for.
-func (c *Channel) unpackUpTo(g *gap) (waits bool) {
-	for _, m := range c.Blocked(math.MaxInt) {
-		if m.ID.Height <= g.id.Height && g.cut.CoversMessage(m) && !c.holds(m.ID) {
-			c.keepOwn(m.Alone())
-		}
-	}
-	for _, id := range c.graph.Gaps() {
-		if id.Compare(g.id) >= 0 {
-			break
-		}
-		c.unanswered(id)
-		waits = waits || slices.ContainsFunc(c.gaps.list, func(lower *gap) bool { return lower.id == id && lower.holdsUp(c.now()) })
-	}
-	return waits
-}
-
-// holdsUp reports whether higher gaps must wait for this one. Not for ever, since a liar may claim to hold it.
-func (g *gap) holdsUp(now mono.Time) bool {
-	return g.given || !g.missing && now.Sub(g.since) < 3*missingAfter
-}
-
-// historyGivenUp delivers what waited for history that now counts as delivered.
-func (c *Channel) historyGivenUp() {
-	c.passOwnDeps()
-	c.retryLaterIf(c.graph.Recheck())
-	c.committedFetching()
-	c.settled()
-	c.emit(Event{Kind: StatusChanged})
 }
 
 // missing returns the IDs that no connected member holds.

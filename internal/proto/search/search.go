@@ -50,9 +50,10 @@ type Dial struct {
 type Finding struct {
 	// Radius is the number of links within which nobody holds the ID.
 	Radius int
-	// Forgot lists the neighbours that say so, and NeverHad counts those that say that.
-	Forgot   []*mesh.Peer
-	NeverHad int
+	// Stances counts the neighbours that take each.
+	Stances [frame.Stances]int
+	// Forgetful lists those whose forgotten history may hold the ID, the ones that are sure of it first.
+	Forgetful []*mesh.Peer
 }
 
 // report is what one neighbour has said in a search.
@@ -149,11 +150,12 @@ func (s *Searcher) Finding(id wire.ID, peers []*mesh.Peer) (f Finding) {
 	}
 	f.Radius = q.radius
 	for _, p := range peers {
-		switch q.said(p).stance {
+		stance := q.said(p).stance
+		switch f.Stances[stance]++; stance {
 		case frame.Forgot:
-			f.Forgot = append(f.Forgot, p)
-		case frame.NeverHad:
-			f.NeverHad++
+			f.Forgetful = slices.Insert(f.Forgetful, f.Stances[stance]-1, p)
+		case frame.Unsure:
+			f.Forgetful = append(f.Forgetful, p)
 		}
 	}
 	return f

@@ -110,7 +110,7 @@ func TestSearchWithNoHolderCoversTheChannelAndThenDiesOut(t *testing.T) {
 	n.members[1].stance = frame.Forgot
 	n.members[0].Begin(n.now, wanted)
 	n.run(6 * time.Second)
-	if f := n.members[0].Finding(wanted, n.members[0].peers); f.Radius != search.Everywhere || len(f.Forgot) != 1 || f.NeverHad != 0 {
+	if f := n.members[0].Finding(wanted, n.members[0].peers); f.Radius != search.Everywhere || len(f.Forgetful) != 1 || f.Stances != [frame.Stances]int{frame.Forgot: 1} {
 		t.Fatalf("found %+v", f)
 	}
 	n.members[0].End(wanted)
