@@ -20,7 +20,7 @@ const (
 
 func readSetting(dir, name string) (string, error) {
 	text, err := os.ReadFile(filepath.Join(dir, name))
-	return strings.TrimSpace(string(text)), err
+	return strings.Trim(string(text), " \t\r\n\x00"), err // a power cut can leave a file of zeros
 }
 
 func writeSetting(dir, name, text string) error {

@@ -45,6 +45,7 @@ func BenchmarkKeys(b *testing.B) {
 				}
 			}
 			must(b, s.Close())
+			s = nil
 			before := heapBytes()
 			opening := slowest(0, func() { s = open(b, d, 2) })
 			held, key := heapBytes()-before, count

@@ -98,7 +98,7 @@ func (s *Store) addLedger(next *past, last *summary, ids []wire.ID, bound int64)
 		next.horizon, ids = max(next.horizon, ids[excess-1].Height+1), ids[excess:]
 	}
 	if len(ids) > 0 {
-		l := ledger{last.number, last.end.chain, len(ids), ids[0].Height, ids[len(ids)-1].Height}
+		l := ledger{last.number, mix(last.end.chain, uint64(len(ids))), len(ids), ids[0].Height, ids[len(ids)-1].Height}
 		if err := s.writeLedger(l, ids); err != nil {
 			return err
 		}
@@ -117,8 +117,9 @@ func (p *past) ledgerBytes() (total int64) {
 	return total
 }
 
+// writeLedger replaces a file in one step: after a trim that failed late, the floor file may list it already.
 func (s *Store) writeLedger(l ledger, ids []wire.ID) error {
-	err := writeSynced(s.fs, s.name(l.number, ledgerSuffix), func(file disk.File) error {
+	return replaceFile(s.fs, s.name(l.number, ledgerSuffix), func(file disk.File) error {
 		w := pageWriter{file: file, chain: l.chain}
 		var row []byte
 		for i := range ids {
@@ -128,8 +129,4 @@ func (s *Store) writeLedger(l ledger, ids []wire.ID) error {
 		w.endPage()
 		return w.flush()
 	})
-	if err != nil {
-		return err
-	}
-	return s.fs.SyncDir(s.dir)
 }
