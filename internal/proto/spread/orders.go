@@ -126,7 +126,7 @@ func (s *Spreader) orderFor(peer *mesh.Peer, l *link) frame.Order {
 	if s.stream.fed && l.tie() >= frame.TieOffer {
 		order.Flags |= frame.OrderFed
 	}
-	if s.role.spent {
+	if s.role.spent || s.setting.Reserved {
 		order.Flags |= frame.OrderSpent
 	}
 	if !s.role.ready {

@@ -40,6 +40,8 @@ type stream struct {
 	gifted [piece.Stripes]uint8
 	// slot counts the bytes that one stripe takes on the wire, and seeded all that this member has published.
 	slot, seeded flow.Meter
+	// firstSeeds counts the first copies among those, and published the same without their headers.
+	firstSeeds, published flow.Meter
 }
 
 type child struct {
@@ -263,6 +265,7 @@ func (s *Spreader) seed(now mono.Time, b *wire.Bundle) {
 	s.count(now, shape)
 	takers := s.takers(now)
 	pieces := make([][]byte, shape.N())
+	affordable := s.affordableSeeds(now, shape)
 	// A piece that is lost on its first hop is lost to everybody, so copies go until that is rare.
 	copies := 1
 	for lost := s.group.LossIn(); lost > absence/2 && copies < maxSeeds; lost *= s.group.LossIn() {
@@ -273,7 +276,7 @@ func (s *Spreader) seed(now mono.Time, b *wire.Bundle) {
 		for i := range pieces {
 			index := (start + i) % len(pieces)
 			to := takers[piece.StripeOf(index)]
-			if len(to) == 0 || round >= max(copies, len(to)) || round > 0 && s.out.Wait(now, class) > s.hop() {
+			if len(to) == 0 || round >= max(copies, len(to)) || float64(round*len(pieces)+i) >= affordable*float64(len(pieces)) {
 				continue
 			}
 			p := frame.Cut(&s.node.cutter, b, true, index)
@@ -287,6 +290,18 @@ func (s *Spreader) seed(now mono.Time, b *wire.Bundle) {
 		}
 	}
 	s.finish(now, b, r, nil)
+}
+
+// affordableSeeds returns how many copies of each piece the uplink carries. The flood's reach is tuned to the
+// usual number, so this goes by rates, and not by the queue of the moment. A second copy is worth making the next
+// bundle wait, and a third is not.
+func (s *Spreader) affordableSeeds(now mono.Time, shape piece.Shape) float64 {
+	st, uplink := &s.stream, s.out.Uplink()
+	st.published.Add(now, trafficMemory, float64(2*shape.Size))
+	st.firstSeeds.Add(now, streamMemory, float64(SeedCost(shape.Size)))
+	room := usable * max(uplink.Proven, uplink.Rate) * uplink.Share / uplink.Rate
+	second := min(2, usable*room/st.published.Rate(now, trafficMemory))
+	return max(1, second, min(room, usable*pace.Allowance)/st.firstSeeds.Rate(now, streamMemory))
 }
 
 // takers returns for each stripe the neighbours to seed it to, best first: relays of its colour, or a stand-in.
