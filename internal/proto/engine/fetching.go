@@ -180,7 +180,9 @@ func (c *Channel) receiveSummary(from *mesh.Peer, summary *frame.Summary) {
 	if c.choosingStart() {
 		return
 	}
-	c.fetcher.Claimed(c.now(), from, summary.Floor, c.worthFetching(summary.Heads, summary.Top))
+	lacking := c.worthFetching(summary.Heads, summary.Top)
+	c.fetcher.Claimed(c.now(), from, summary.Floor, lacking)
+	c.noteTrimmedHeads(lacking, summary.Floor)
 	// A head far above the log need not be fetched to show that much lies between.
 	if heads := summary.Heads; len(heads) > 0 && c.farAbove(heads[len(heads)-1].Height) {
 		c.reconciler.Lead(from, heads[len(heads)-1])

@@ -49,6 +49,8 @@ type gaps struct {
 	// awaited is what parked bundles waited for at the last look, in ascending order. The next is at lookAt.
 	awaited []wire.ID
 	lookAt  mono.Time
+	// trimmedHeads holds the latest heads that a neighbour has named and no longer keeps.
+	trimmedHeads []wire.ID
 	// consent is the height under which the app's last call of GiveUp covers gaps that are found later.
 	consent uint64
 	// top is the log's greatest height, since toppedAt.
@@ -84,7 +86,8 @@ func (c *Channel) watchGaps() {
 // lookForGaps searches for what has been waited for since the last look, unless a catch-up may yet bring it.
 func (c *Channel) lookForGaps() {
 	g, before := &c.gaps, c.gaps.awaited
-	g.lookAt, g.awaited = mono.Never, append(c.graph.Gaps(), c.store.Damaged()...)
+	g.trimmedHeads = slices.DeleteFunc(g.trimmedHeads, c.holds)
+	g.lookAt, g.awaited = mono.Never, slices.Concat(c.graph.Gaps(), c.store.Damaged(), g.trimmedHeads)
 	if len(g.awaited) == 0 {
 		return
 	}
@@ -123,10 +126,26 @@ func (c *Channel) unanswered(id wire.ID) {
 	}
 }
 
-// waitsFor reports whether a message, a damaged record or a Sync waits for id.
+// waitsFor reports whether a message, a damaged record or a Sync waits for id, or a neighbour has trimmed it unseen.
 func (c *Channel) waitsFor(id wire.ID) bool {
 	m := (*member)(c)
-	return m.Needs(id) && m.Blocks(id) || c.syncer.Awaits(id) && !m.Holds(id)
+	return m.Needs(id) && m.Blocks(id) || c.namedAsHead(id) && !m.Holds(id)
+}
+
+func (c *Channel) namedAsHead(id wire.ID) bool {
+	return c.syncer.Awaits(id) || slices.Contains(c.gaps.trimmedHeads, id)
+}
+
+// noteTrimmedHeads searches for the heads of a neighbour that lie under its floor and are lacking here. Nothing
+// may ever cite them, and they would be lost in silence.
+func (c *Channel) noteTrimmedHeads(heads []wire.ID, floor uint64) {
+	g := &c.gaps
+	for _, id := range heads {
+		if id.Height < floor && !c.holds(id) && !slices.Contains(g.trimmedHeads, id) {
+			g.trimmedHeads = append(g.trimmedHeads[max(0, len(g.trimmedHeads)+1-frame.MaxSummaryHeads):], id)
+			c.watchGaps()
+		}
+	}
 }
 
 func (c *Channel) follow(e search.Effects) {
@@ -168,7 +187,7 @@ func (c *Channel) reviewGaps() {
 func (c *Channel) closeIfFilled(g *gap) bool {
 	m := (*member)(c)
 	filled := m.Holds(g.id) && !m.Needs(g.id)
-	if !filled && (g.missing || m.Needs(g.id) || c.syncer.Awaits(g.id)) {
+	if !filled && (g.missing || m.Needs(g.id) || c.namedAsHead(g.id)) {
 		return false
 	}
 	if c.searcher.End(g.id); g.missing {

@@ -83,9 +83,9 @@ func (c *Channel) giveUp(g *gap) (done bool, err error) {
 			before.Add(m.Chain(), g.id.Height)
 		}
 	}
-	// Each is lower than the bundle that it came in, and may be lower than g.
+	// A message may be lower than g, and so fall under the cut, while the bundle that it came in is higher.
 	for _, m := range blocked {
-		if before.CoversMessage(m) && !c.holds(m.ID) {
+		if m.ID.Height <= g.id.Height && !c.holds(m.ID) {
 			c.keepOwn(m.Alone())
 		}
 	}

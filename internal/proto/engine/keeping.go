@@ -120,6 +120,7 @@ func (c *Channel) committedKeeping(count int) {
 func (c *Channel) release(b *wire.Bundle) {
 	if c.choosingStart() {
 		c.keepOwn(b)
+		c.planUpkeep(diskRetry)
 	}
 	c.saved(b)
 }

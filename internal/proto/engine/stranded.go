@@ -58,8 +58,15 @@ func (c *Channel) passOwnDeps() {
 	c.retryLaterIf(c.store.Pass(had, false))
 }
 
-// parkOrphans parks them, or again if they were evicted.
+// parkOrphans parks them, or again if they were evicted. It does the same for the messages of a member that
+// has no start yet, which nothing else would bring back after a failed sync.
 func (c *Channel) parkOrphans() {
+	if c.choosingStart() {
+		for b := range c.outbox.Unlogged {
+			c.keepOwn(b)
+			c.planUpkeep(diskRetry)
+		}
+	}
 	if !c.orphaned() {
 		c.orphans = nil
 	}
