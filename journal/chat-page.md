@@ -37,6 +37,11 @@ Now a draft belongs to a channel, gets a new key at each edit, and moves to a qu
 refusal that is certain, such as "too large", lets it be edited again: after silence or a full disk it may have been saved,
 and an edit would post it twice. The page also never changes channel by itself, since the rest of a sentence, and its Enter, would follow.
 
+A wrong guess: that the key alone stops a double post. A test that restores an old disk posted twice in 3 runs of 6. The node
+had saved and spread the message, died before it answered, and came back without the key. The post now carries its key, and after a
+restart the page syncs and searches the log before it retries. Waiting for a member for ever would be exact, but would stop all
+sending in a channel with nobody online, after an ordinary crash.
+
 ## Long lines in a terminal
 
 `x/term` drops tabs, bytes that are not UTF-8, and all after 4,096 characters, but keeps whatever comes as a bracketed paste.

@@ -146,6 +146,8 @@ func TestRefusedTextCanBeEditedAndHoldsNothingUp(t *testing.T) {
 	b.shows(".refused .fate", "too long")
 	b.say("short")
 	hears(t, ann, "short")
+	b.shows("#log p", "short")
+	b.shows(".unsent", "") // the rows have stopped moving
 	b.click(".refused .edit")
 	equal(t, b.texts("#text") == long, true)
 	b.shows(".refused", "")
@@ -200,4 +202,28 @@ func TestTextOutlivesANodeThatComesBackWithAnOldOrEmptyDisk(t *testing.T) {
 	b.click(".refused .edit")
 	b.say("")
 	hears(t, ann, "one", "two", "three", "four")
+}
+
+func TestRetryToARestoredNodePostsOnce(t *testing.T) {
+	t.Parallel()
+	ann, old := Found(t), t.TempDir()
+	n := startNode(t, ann)
+	n.kill()
+	Check(os.CopyFS(old, os.DirFS(n.dir)))
+	n.start()
+	var restored atomic.Bool
+	b := openTab(t, n.tunnel(func(r *http.Response) error {
+		if r.Request.Method == http.MethodPost && !restored.Load() {
+			return errors.New("lost")
+		}
+		return nil
+	}))
+	b.say("once")
+	hears(t, ann, "once")
+	n.kill()
+	restored.Store(true)
+	n.dir = old
+	n.start()
+	b.say("last")
+	hears(t, ann, "once", "last")
 }

@@ -37,7 +37,7 @@ async function sign(key, text) {
 }
 
 /** Has the listener prove that it is the node, and returns the pass of its run. Every request starts here. */
-export async function pass(signal) {
+export async function pass(signal = new AbortController().signal) {
   await redeemed;
   const key = await settled((await keys("readonly")).get("node"));
   if (!key) throw refusal("unauthorized");

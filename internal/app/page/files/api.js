@@ -7,14 +7,17 @@ import { clip } from "./dom.js";
 const TIMEOUT_MS = 10_000;
 const NAME_WIDTH = 32;
 
-async function request(method, path, { headers, signal, body }) {
-  const response = await fetch(`/v1${path}`, { method, body, signal, headers: { ...headers, Authorization: `Bearer ${await pass(signal)}` } });
+async function request(method, path, { headers, signal, body, shown }) {
+  const response = await fetch(`/v1${path}`, { method, body, signal, headers: { ...headers, Authorization: `Bearer ${shown ?? (await pass(signal))}` } });
   if (response.ok) return response;
   const problem = await response.json();
   throw Object.assign(new Error(problem.error), { code: problem.code });
 }
 
-/** Makes a request and returns its JSON, if any. A refusal has a `code` that is a string; silence has none. */
+/**
+ * Makes a request and returns its JSON, if any. A refusal has a `code` that is a string; silence has none.
+ * The option `shown` is a pass, which binds the request to one run of the node.
+ */
 export async function call(method, path, { signal, ...options } = {}) {
   const response = await request(method, path, { ...options, signal: AbortSignal.any([AbortSignal.timeout(TIMEOUT_MS), signal].filter(Boolean)) });
   const reply = response.status === 204 ? null : await response.json();
@@ -37,14 +40,14 @@ export async function* events(path, signal) {
   }
 }
 
-/** Reads a base64 payload as {name, text, reply_to}. Anything else is plain text. */
+/** Reads a base64 payload as {name, text, reply_to, key}. Anything else is plain text. */
 export function decode(payload) {
   const text = new TextDecoder().decode(Uint8Array.from(atob(payload), (c) => c.charCodeAt(0)));
   const string = (value) => (typeof value === "string" ? value : "");
   try {
     const post = JSON.parse(text);
     if (typeof post.text === "string") {
-      return { name: clip(string(post.name), NAME_WIDTH), text: post.text, reply_to: string(post.reply_to) };
+      return { name: clip(string(post.name), NAME_WIDTH), text: post.text, reply_to: string(post.reply_to), key: post.key };
     }
   } catch {
     // not JSON

@@ -14,7 +14,7 @@ function shelf(kind) {
 /** By channel, what is in the composer: {channel, title, key, text, answers, quote}. Each edit draws a new key. */
 export const drafts = shelf("draft");
 
-/** By key, drafts that were sent and that the node has yet to save, with {name, node, at, trouble, refused}. */
+/** By key, drafts that were sent and that the node has yet to save, with {name, node, at, tried, trouble, refused}. */
 export const unsent = shelf("unsent");
 
 /** By channel, the index of the last message that the user has seen. */
