@@ -12,7 +12,7 @@ refused for the same reason: a misspelt `after` would silently replay the log.
 Payloads are copied out. The store shares parsed bundles with what it serves to peers, so an app that edited one in
 place would have broken a signature. Reading from the cache costs 0.3 µs a message with the copy.
 
-**Measured** with `go test ./internal/httpapi -run - -bench .`, on 4 cores of a shared and busy machine. Times are
+**Measured** with the first benchmarks, on 4 cores of a shared and busy machine. Times are
 for one message:
 
 | Job | Go | HTTP at first | HTTP now |

@@ -21,6 +21,9 @@ import (
 	"kestrel.example/skein/internal/app/view"
 )
 
+// sendTimeout frees the thread of a Send whose disk hangs. Like any failed send, it may yet be saved.
+const sendTimeout = time.Minute
+
 // Node is one member. Keep one for the life of the app.
 type Node struct{ node *skein.Node }
 
@@ -222,7 +225,9 @@ func (c *Channel) Post(key string, payload []byte, answers string) (*Text, error
 	if err != nil {
 		return nil, coded(err)
 	}
-	id, err := c.channel.Send(context.Background(), key, payload, ids...)
+	ctx, cancel := context.WithTimeout(context.Background(), sendTimeout)
+	defer cancel()
+	id, err := c.channel.Send(ctx, key, payload, ids...)
 	return boxed(id.String(), coded(err))
 }
 
