@@ -68,6 +68,8 @@ func (m *member) Horizon() uint64 { return m.store.Horizon() }
 
 func (m *member) Explained(id wire.ID) bool { return m.store.Has(id) || m.fetcher.Expects(id) }
 
+func (m *member) Known(id wire.ID) bool { return m.fetcher.Wants(id) || m.Holds(id) }
+
 func (m *member) Full(p *mesh.Peer, from wire.ID) bool { return m.fetcher.Full(p, from) }
 
 func (m *member) FruitAt() mono.Time { return m.fetcher.FruitAt() }

@@ -58,8 +58,11 @@ func (c *Channel) fetchingHistory() bool {
 
 // bundlesUpTo returns about how many bundles lie between the log's top and a height.
 func (c *Channel) bundlesUpTo(height uint64) int {
-	top := (*member)(c).Top()
-	return int(min(float64(height-min(height, top))/c.stride, math.MaxInt32))
+	return c.bundlesIn(height - min(height, (*member)(c).Top()))
+}
+
+func (c *Channel) bundlesIn(heights uint64) int {
+	return int(min(float64(heights)/c.stride, math.MaxInt32/2))
 }
 
 func (c *Channel) farAbove(height uint64) bool { return c.bundlesUpTo(height) >= farBehind }
@@ -68,7 +71,11 @@ func (c *Channel) farAbove(height uint64) bool { return c.bundlesUpTo(height) >=
 // liar cannot stop it from carrying. But most may be catching up themselves, so while history comes one will do.
 func (c *Channel) behind() int {
 	if c.fetchingHistory() {
-		return max(c.bundlesUpTo(c.goal), c.fetcher.Behind())
+		lacking := c.fetcher.Behind()
+		if lacking >= farBehind {
+			lacking += c.bundlesIn(c.reconciler.Unlisted())
+		}
+		return max(c.bundlesUpTo(c.goal), lacking)
 	}
 	return c.bundlesUpTo(c.claims.Usual())
 }

@@ -58,11 +58,8 @@ func (f *Fetcher) collect(now mono.Time, w *want, from *mesh.Peer, p frame.Piece
 	case !a.Add(p.Index, p.Data):
 	case a.Short() == 0:
 		f.complete(now, w, from)
-	case w.asked || w.queued:
-	case a.Short() > hedgedPieces:
+	case !w.asked && !w.queued:
 		f.await(now, w, begun, from)
-	default:
-		f.await(now, w, nearlyWhole, from)
 	}
 }
 

@@ -50,7 +50,9 @@ const (
 	deadStrikes = 5
 
 	// offerEvery gathers the offers of fetched history, so that each packet holds several.
-	offerEvery = 40 * time.Millisecond
+	offerEvery = 60 * time.Millisecond
+	// offered is how many neighbours get each offer. The few members that get none come upon a cite.
+	offered = 5
 
 	// maxDeferred is how many requests for bundles that are not here yet a server keeps.
 	maxDeferred = 128
@@ -61,6 +63,13 @@ const (
 // requestBudget limits the live requests a second that bring nothing, for the wants that one link has caused.
 // Retries get only half of the burst, so that new gaps are still asked for while old ones go unanswered.
 var requestBudget = flow.Limit{Rate: 20, Burst: 60}
+
+// retryBudget is what a member's live retries draw on. One takes retryCost, and each live want that is answered
+// gives back 1, so they add at most a quarter to what succeeds. Without half of the burst no request is sent twice.
+// Without any, a retry joins the queue, whose windows follow the load.
+var retryBudget = flow.Limit{Rate: 20, Burst: 80}
+
+const retryCost = 4
 
 // liveShare is the bytes a second that one neighbour is sent ahead of relaying: a whole stream. Beyond it a
 // neighbour ranks with history, so one that asks for everything takes little from live traffic.

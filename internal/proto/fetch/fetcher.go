@@ -14,6 +14,7 @@ import (
 	"kestrel.example/skein/internal/format/piece"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/flow"
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/proto/pace"
 )
@@ -95,6 +96,7 @@ type Fetcher struct {
 	offers
 
 	live     int // requests that are out
+	retries  flow.Bucket
 	patience [causes]time.Duration
 	typical  float64 // bytes of a bundle that was asked for, smoothed
 	scratch  []byte
@@ -256,6 +258,9 @@ func (f *Fetcher) expire(now mono.Time, w *want) {
 	}
 	straggles := needed && w.silences >= stragglerSilences
 	hurries := straggles || !w.history && !f.View.Far(w.id.Height)
+	if sourced && w.silences > 0 && f.retries.Left(now, retryBudget) <= 0 {
+		hurries = false
+	}
 	switch {
 	case (hurries || needed && !sourced) && f.live < maxLive && f.askLive(now, w):
 	case sourced:

@@ -19,7 +19,6 @@ const (
 	announced
 	summarised
 	begun
-	nearlyWhole
 	causes
 )
 
@@ -29,27 +28,31 @@ func (f *Fetcher) wait(why cause, p *mesh.Peer) time.Duration {
 		return 0
 	}
 	if f.patience[why] == 0 {
-		// Asking too soon adds load just as a stream starts, so the wait starts long unless a flood is passing.
-		if f.patience[why] = p.Timeout(); why == announced || why == cited {
-			f.patience[why] /= 3
+		// The head of a summary may be anywhere on its way here.
+		if f.patience[why] = p.Timeout(); why != summarised {
+			f.patience[why] /= 2
 		}
 	}
 	return min(f.patience[why], 2*p.Timeout())
 }
 
 func (f *Fetcher) await(now mono.Time, w *want, why cause, p *mesh.Peer) {
+	wait := f.wait(why, p)
+	// The more pieces are short, the more a needless request costs, and the less likely a neighbour has them.
+	if a := w.assembly; a != nil {
+		wait += p.Timeout() * time.Duration(a.Short()-1) / time.Duration(a.Shape().K())
+	}
 	w.cause = why
-	f.timers.set(w, now.Add(f.wait(why, p)))
+	f.timers.set(w, now.Add(wait))
 }
 
 // learn moves the wait that w had towards the quantile at which spuriousShare of the bundles are asked for in vain.
 func (f *Fetcher) learn(w *want, from *mesh.Peer) {
 	const step = 1.0 / 8
-	shorten := func(why cause) { f.patience[why] -= time.Duration(float64(f.patience[why]) * step * spuriousShare) }
 	if w.asked && !w.answered {
 		f.patience[w.cause] = time.Duration(float64(f.wait(w.cause, from))*(1+step)) + time.Millisecond
-	} else if shorten(w.cause); w.cause == nearlyWhole {
-		shorten(begun)
+	} else {
+		f.patience[w.cause] -= time.Duration(float64(f.patience[w.cause]) * step * spuriousShare)
 	}
 }
 
@@ -60,8 +63,7 @@ func (f *Fetcher) askLive(now mono.Time, w *want) bool {
 	if w.silences > 0 {
 		reserve = requestBudget.Burst / 2
 	}
-	left := budget.Left(now, requestBudget) - reserve
-	if left <= 0 {
+	if budget.Left(now, requestBudget) <= reserve {
 		return false
 	}
 	server := f.choose(w, nil)
@@ -69,7 +71,9 @@ func (f *Fetcher) askLive(now mono.Time, w *want) bool {
 		return false
 	}
 	budget.Spend(now, requestBudget, 1)
-	w.spent++
+	if w.spent++; w.silences > 0 {
+		f.retries.Spend(now, retryBudget, retryCost)
+	}
 
 	short, _ := f.short(w)
 	timeout := (server.Timeout() + server.RTT()/4) << min(w.silences/2, 1)
@@ -80,7 +84,7 @@ func (f *Fetcher) askLive(now mono.Time, w *want) bool {
 
 	// The request may be lost too. A few pieces are asked of a second neighbour, and more of the same one twice.
 	var second *mesh.Peer
-	if left > requestBudget.Burst/4 && w.silences < hintSilences {
+	if f.retries.Left(now, retryBudget) > retryBudget.Burst/2 && w.silences < hintSilences {
 		if short <= hedgedPieces && !w.wary && (w.assembly != nil || w.silences > 0) {
 			second = f.choose(w, server)
 		}
@@ -102,6 +106,7 @@ func (f *Fetcher) askLive(now mono.Time, w *want) bool {
 // refund gives back to the budget what the requests for w took, now that one has been answered.
 func (f *Fetcher) refund(now mono.Time, w *want) {
 	f.account(w.payer).budget.Spend(now, requestBudget, -w.spent)
+	f.retries.Spend(now, retryBudget, -min(w.spent, 1))
 	w.spent = 0
 }
 
@@ -145,7 +150,7 @@ func (f *Fetcher) choose(w *want, except *mesh.Peer) (best *mesh.Peer) {
 		p := peers[f.Rand.IntN(len(peers))]
 		switch l := f.links.At(p); {
 		case l.reaches(w.id.Height):
-			consider(p, 2)
+			consider(p, 3)
 		case l.floor <= w.id.Height:
 			consider(p, 5)
 		default:

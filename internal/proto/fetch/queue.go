@@ -244,9 +244,11 @@ func (f *Fetcher) sendOffers(now mono.Time) {
 	slices.SortFunc(f.fetched, func(a, b *want) int { return a.id.Compare(b.id) })
 	fetched := slices.DeleteFunc(slices.CompactFunc(f.fetched, func(a, b *want) bool { return a.id == b.id }), func(w *want) bool { return !f.View.Holds(w.id) })
 	var ids []wire.ID
-	for _, p := range f.View.Peers() {
+	peers, left := f.View.Peers(), offered
+	for _, i := range f.Rand.Perm(len(peers)) {
+		p := peers[i]
 		l := f.source(p)
-		if ids = ids[:0]; !l.known {
+		if ids = ids[:0]; !l.known || left == 0 {
 			continue
 		}
 		for _, w := range fetched {
@@ -254,9 +256,10 @@ func (f *Fetcher) sendOffers(now mono.Time) {
 				ids = append(ids, w.id)
 			}
 		}
+		left -= min(len(ids), 1)
 		for some := range slices.Chunk(ids, frame.MaxOffer) {
 			f.scratch = frame.Offer{IDs: some}.Append(f.scratch[:0])
-			f.Out.Send(now, p, pace.Terms{Class: pace.Spare, Life: time.Second}, f.scratch)
+			f.Out.Send(now, p, pace.Terms{Class: pace.Spare, Life: time.Second, Linger: offerEvery / 2}, f.scratch)
 		}
 	}
 	f.offers = offers{due: mono.Never}

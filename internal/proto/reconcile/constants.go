@@ -41,5 +41,11 @@ const (
 	promptTries, longestRetry = 3, time.Minute
 )
 
+// wasteLimit is the IDs a second that may be listed although they were known, about 32 kbit/s. A session counts for
+// sessionCost. So a member that is stuck does not add to the load that holds it up.
+var wasteLimit = flow.Limit{Rate: 200, Burst: 400}
+
+const sessionCost = 40
+
 // scanLimit is the IDs a second that are read for one neighbour: several times what the fastest catch-up lists.
 var scanLimit = flow.Limit{Rate: 100_000, Burst: 200_000}

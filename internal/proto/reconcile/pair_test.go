@@ -54,6 +54,7 @@ func (l *log) Top() uint64 {
 
 func (l *log) Horizon() uint64               { return l.horizon }
 func (l *log) Explained(id wire.ID) bool     { return l.Delivered(id) }
+func (l *log) Known(id wire.ID) bool         { return l.Delivered(id) }
 func (l *log) Full(*mesh.Peer, wire.ID) bool { return l.full }
 func (l *log) FruitAt() mono.Time            { return 0 }
 

@@ -29,6 +29,8 @@ type View interface {
 	Horizon() uint64
 	// Explained reports whether id is delivered, or is being fetched because a neighbour listed it.
 	Explained(id wire.ID) bool
+	// Known reports whether id is held or wanted.
+	Known(id wire.ID) bool
 	// Full reports whether IDs that p lists, from one up, would have long to wait.
 	Full(p *mesh.Peer, from wire.ID) bool
 	// FruitAt returns when history last arrived.
@@ -46,7 +48,10 @@ type Reconciler struct {
 	turns   []*mesh.Peer // those with a lead, in the order of their turns
 	session *session
 	serial  uint8
-	scratch []byte
+	// waste counts what sessions have listed in vain. The next waits until restUntil.
+	waste     flow.Bucket
+	restUntil mono.Time
+	scratch   []byte
 }
 
 type link struct {
@@ -75,12 +80,14 @@ type session struct {
 // New returns a Reconciler.
 func New(out pace.Sender, view View) *Reconciler { return &Reconciler{out: out, view: view} }
 
-// Peer returns the neighbour that is being compared with, or nil.
-func (r *Reconciler) Peer() *mesh.Peer {
-	if r.session == nil {
-		return nil
+// Unlisted returns how many heights the present session has yet to cover.
+func (r *Reconciler) Unlisted() (heights uint64) {
+	if r.session != nil {
+		for _, span := range r.session.pending {
+			heights += span.To.Height - span.From.Height
+		}
 	}
-	return r.session.peer
+	return heights
 }
 
 // Lead notes that p probably holds id, and that ancestors of id may be lacking too.
@@ -96,7 +103,7 @@ func (r *Reconciler) Lead(p *mesh.Peer, id wire.ID) {
 func (r *Reconciler) Down(p *mesh.Peer) {
 	r.links.Reset(p)
 	r.turns = slices.DeleteFunc(r.turns, func(other *mesh.Peer) bool { return other == p })
-	if r.Peer() == p {
+	if r.session != nil && r.session.peer == p {
 		r.session = nil
 	}
 }
@@ -106,7 +113,9 @@ func (r *Reconciler) Deadline() mono.Time {
 	switch s := r.session; {
 	case s == nil && len(r.turns) == 0:
 		return mono.Never
-	case s == nil || !s.out && !r.view.Full(s.peer, s.pending[0].From):
+	case s == nil:
+		return r.restUntil
+	case !s.out && !r.view.Full(s.peer, s.pending[0].From):
 		return 0
 	default:
 		return s.due
@@ -127,14 +136,14 @@ func (r *Reconciler) Tick(now mono.Time) {
 			r.session = nil
 		}
 	}
-	for r.session == nil && len(r.turns) > 0 {
+	for r.session == nil && len(r.turns) > 0 && now >= r.restUntil {
 		r.begin(now)
 	}
-	if s := r.session; s == nil {
-		r.turns = nil
-	} else if r.view.Full(s.peer, s.pending[0].From) {
+	switch s := r.session; {
+	case s == nil:
+	case r.view.Full(s.peer, s.pending[0].From):
 		s.due = now.Add(idleTimeouts * s.peer.Timeout())
-	} else {
+	default:
 		r.ask(now, s)
 	}
 }
@@ -156,6 +165,17 @@ func (r *Reconciler) begin(now mono.Time) {
 	}
 	s.deepen(firstSpans, lowest)
 	r.session = s
+	r.wasted(now, sessionCost)
+}
+
+// wasted charges the budget for so many IDs, and puts off the next session while it is in debt.
+func (r *Reconciler) wasted(now mono.Time, ids int) {
+	if r.waste.Left(now, wasteLimit) > -wasteLimit.Burst {
+		r.waste.Spend(now, wasteLimit, ids)
+	}
+	if r.waste.Left(now, wasteLimit) <= 0 {
+		r.restUntil = r.waste.Refilled(now, wasteLimit)
+	}
 }
 
 // deepen adds up to count ranges under the lowest, down to a height.
@@ -197,7 +217,13 @@ func (r *Reconciler) Verdict(now mono.Time, from *mesh.Peer, v frame.Verdict) []
 		return nil
 	}
 	s.silences = 0
-	listed := len(v.IDs)
+	listed, stale := len(v.IDs), 0
+	for _, id := range v.IDs {
+		if r.view.Known(id) {
+			stale++
+		}
+	}
+	r.wasted(now, stale)
 	lacking := slices.DeleteFunc(v.IDs, r.view.Delivered)
 	first := v.From
 	if v.Flags&frame.VerdictSplit != 0 {
