@@ -156,6 +156,7 @@ func TestTwoCopiesOfOneDiskBothGetThrough(t *testing.T) {
 	s.cut(alice)
 	alice.say("in the outbox of both")
 	twin := s.newcomer()
+	twin.keySeed = alice.keySeed
 	twin.restore(alice.backUp())
 	s.heal()
 	s.expect(twin.node.Key() == alice.node.Key(), "the copy has Alice's key")
@@ -227,4 +228,24 @@ func TestLostOrCutSegmentIsFetchedAgain(t *testing.T) {
 			t.Logf("took %v", took)
 		})
 	}
+}
+
+func TestSavedMessageOutlivesAFailedSyncOfItsAuthorsLog(t *testing.T) {
+	s := newStory(t, setting{})
+	alice, bob := s.pair()
+	s.cut(alice)
+	failures := 3
+	alice.sabotage = func(op memdisk.Op, name string) error {
+		if isSync(op) && strings.HasSuffix(name, logExt) && failures > 0 {
+			failures--
+			return errSyncFailed
+		}
+		return nil
+	}
+	id := alice.say("saved, and then taken back out of the log")
+	alice.hears(time.Minute, id)
+	s.within(5*time.Second, "her status says that the disk works again", func() bool { return alice.status().DiskError == nil })
+	s.expect(failures == 0, "the syncs failed")
+	s.heal()
+	bob.hears(time.Minute, id)
 }

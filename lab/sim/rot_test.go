@@ -56,8 +56,8 @@ func TestWhichPairsOfBadBytesMayCutALog(t *testing.T) {
 	alice, _ := s.pair()
 	for i := range 4 {
 		alice.say(fmt.Sprint("message ", i))
+		s.allArrive(5 * time.Second) // so that each has a record of its own
 	}
-	s.allArrive(5 * time.Second)
 	sound := fileContent(alice.disk, logFiles(alice.disk, storySecret.Channel())[0])
 	var records rottenLog
 	for at := logHeader; at < len(sound); at = records[len(records)-1].end() {
