@@ -133,7 +133,7 @@ func TestTimingSurvivesOffsetAndWrappingClocks(t *testing.T) {
 		now = now.Add(each + queue + 33*time.Millisecond)
 		got, ok := near.Observe(now.Add(each), Frame{Stamp: far.Stamp(now.Add(offset), false)})
 		now = now.Add(each)
-		if ok != (round >= 2) || ok && got != (Sample{sent, queue, 1, 0}) || near.MinRTT != 2*each {
+		if !ok || round > 0 && got != (Sample{Sent: sent, Queue: queue, Arrived: 1}) || near.MinRTT != 2*each {
 			t.Fatalf("round %d: %+v, least round trip %v", round, got, near.MinRTT)
 		}
 	}

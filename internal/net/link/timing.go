@@ -64,6 +64,8 @@ type Sample struct {
 	Arrived float64
 	// Jitter is by how much the echo's own way here differed from the last one's.
 	Jitter time.Duration
+	// Calibrated is true if the least delay is the path's own. Otherwise Queue may be too low.
+	Calibrated bool
 }
 
 // Timing estimates a link's round trip, and the queues on it, from stamps.
@@ -82,9 +84,9 @@ type Timing struct {
 	// inward is the last echo's delay on the way here, less that offset.
 	inward ticks
 	// samples counts those of this period, and total all, each up to minSamples.
-	samples, total uint8
-	arrived        uint8
-	hasHeard       bool
+	samples, total       uint8
+	arrived              uint8
+	hasHeard, calibrated bool
 }
 
 // Stamp returns the stamp for a packet sent now.
@@ -97,8 +99,7 @@ func (t *Timing) Stamp(now mono.Time, urgent bool) Stamp {
 		Stamp(t.arrived)<<arrivedShift | Stamp(flag(urgent, urgentBit))
 }
 
-// Observe takes the stamp of a packet received now. It returns a sample if that echoes a stamp for the first
-// time, on a link that has had others to compare it with.
+// Observe takes the stamp of a packet received now. It returns a sample if that echoes a stamp for the first time.
 func (t *Timing) Observe(now mono.Time, f Frame) (Sample, bool) {
 	s := f.Stamp
 	sent, echo, held := ticks(s>>sentShift), ticks(s>>echoShift&clockMask), ticks(s>>heldShift&noEcho)
@@ -109,7 +110,7 @@ func (t *Timing) Observe(now mono.Time, f Frame) (Sample, bool) {
 		return Sample{}, false
 	}
 	rtt = max(rtt, Tick)
-	fresh := t.Calibrated() && echo != t.echoed
+	fresh := echo != t.echoed
 	t.echoed = echo
 	t.observeTrip(now, rtt)
 
@@ -117,12 +118,15 @@ func (t *Timing) Observe(now mono.Time, f Frame) (Sample, bool) {
 	// Keeping base within those bounds also follows clocks that drift, stop or jump.
 	outward := sent - held - echo
 	queue := min(max((outward-t.base).span(), 0), rtt-t.MinRTT)
+	if t.total == 1 || (outward-t.base).span()-queue > leastMargin+t.variation {
+		t.calibrated = false
+	}
 	t.base = outward - ticks(queue/Tick)
 	jitter := (ticksAt(now) - sent - t.inward).span().Abs()
 	t.inward = ticksAt(now) - sent
 	return Sample{
 		Sent: (now - now%mono.Time(Tick)).Add(-age), Jitter: jitter,
-		Queue: queue, Arrived: float64(s>>arrivedShift&arrivedOf) / arrivedOf,
+		Calibrated: t.calibrated, Queue: queue, Arrived: float64(s>>arrivedShift&arrivedOf) / arrivedOf,
 	}, fresh
 }
 
@@ -164,15 +168,18 @@ func (t *Timing) Guess(rtt time.Duration) {
 // Timeout returns how long an answer may take before it is likely lost, as in RFC 6298.
 func (t *Timing) Timeout() time.Duration { return t.RTT + max(4*t.variation, leastMargin) }
 
-// Calibrated reports whether enough stamps have come back to tell a queue from the path's own delay.
-func (t *Timing) Calibrated() bool { return t.total >= 2 }
+// Calibrate notes that the last sample's stamp cannot have waited behind what this end had sent.
+func (t *Timing) Calibrate() { t.calibrated = true }
+
+// Calibrated reports whether the samples can tell a queue from the path's own delay.
+func (t *Timing) Calibrated() bool { return t.calibrated }
 
 // Reset makes the next sample the first, for a link whose path has changed.
 func (t *Timing) Reset() { t.total = 0 }
 
 // Late returns by how much the last stamp took longer to come here than the least delay and jitter explain.
 func (t *Timing) Late() time.Duration {
-	if !t.Calibrated() {
+	if t.total < 2 {
 		return 0
 	}
 	return (ticksAt(t.heardAt) - t.heard + t.base).span() - t.MinRTT - 2*t.variation

@@ -109,7 +109,10 @@ type queues struct {
 	seen []time.Duration
 }
 
-func (q *queues) Echoed(_ mono.Time, _ *Peer, s link.Sample) { q.seen = append(q.seen, s.Queue) }
+func (q *queues) Echoed(_ mono.Time, _ *Peer, s link.Sample) bool {
+	q.seen = append(q.seen, s.Queue)
+	return false
+}
 
 func (q *queues) median() time.Duration { return slices.Sorted(slices.Values(q.seen))[len(q.seen)/2] }
 

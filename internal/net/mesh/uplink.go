@@ -23,15 +23,15 @@ type Gauge interface {
 	Watches(now mono.Time, p *Peer) bool
 	// Sent is told of each packet on a link, and of each letter, for which p is nil.
 	Sent(now mono.Time, p *Peer, bytes int, stamp link.Stamp)
-	// Echoed is told what became of a stamp.
-	Echoed(now mono.Time, p *Peer, sample link.Sample)
+	// Echoed is told what became of a stamp. It reports whether nothing was queued when that was sent.
+	Echoed(now mono.Time, p *Peer, sample link.Sample) (idle bool)
 }
 
 type noGauge struct{}
 
-func (noGauge) Watches(mono.Time, *Peer) bool          { return false }
-func (noGauge) Sent(mono.Time, *Peer, int, link.Stamp) {}
-func (noGauge) Echoed(mono.Time, *Peer, link.Sample)   {}
+func (noGauge) Watches(mono.Time, *Peer) bool             { return false }
+func (noGauge) Sent(mono.Time, *Peer, int, link.Stamp)    {}
+func (noGauge) Echoed(mono.Time, *Peer, link.Sample) bool { return false }
 
 // SetGauge has the node report to gauge.
 func (n *Node) SetGauge(gauge Gauge) { n.gauge = gauge }
@@ -64,8 +64,8 @@ func (g *Group) stamp(now mono.Time, p *Peer, r route, f *link.Frame) {
 
 // observeStamp takes the stamp of a packet that has come, and echoes it at once if its sender needs that.
 func (g *Group) observeStamp(now mono.Time, p *Peer, f link.Frame) {
-	if sample, ok := p.timing.Observe(now, f); ok {
-		g.node.gauge.Echoed(now, p, sample)
+	if sample, ok := p.timing.Observe(now, f); ok && g.node.gauge.Echoed(now, p, sample) {
+		p.timing.Calibrate()
 	}
 	g.node.rtt += (p.RTT() - g.node.rtt) / 8
 	if p.phase == up && (f.Stamp.Urgent() || !f.Control && p.timing.Late() > alarming) {

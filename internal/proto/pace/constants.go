@@ -46,6 +46,8 @@ const (
 	// leastQueued is the bytes that a sender may always have in a queue, as in TCP Vegas. So it keeps a share of
 	// a queue that others fill, and one packet's time on a slow line is not congestion.
 	leastQueued = 2200
+	// slightJitter is the mean change of delay that counts as jitter even if no packet overtakes another.
+	slightJitter = 8 * time.Millisecond
 	// witnesses is how many neighbours must see a queue for it to be the uplink's.
 	witnesses = 3
 	// lasting is how long a queue must stand if what was sent cannot explain it. A radio's stall is shorter.
@@ -61,6 +63,8 @@ const (
 	daring = 1.5
 	// surely is the bytes a second that an uplink is taken to carry until it has proved more: 32 kbit/s.
 	surely = 4000
+	// likely is the same where a wrong guess costs little: 0.3 Mbit/s.
+	likely = 40_000
 	// firstWindow is the bytes of history that are sent before anything has been proved, as in TCP.
 	firstWindow = 12_000
 	// settling is how long the samples still show a cut, and forgetQueue how long a line is treated as congested.

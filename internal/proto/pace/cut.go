@@ -9,17 +9,18 @@ import (
 
 // cut is the last time that a line's limit was lowered. The sender then pauses until the queue has drained.
 type cut struct {
-	// at is when it was made, and by when the last stamp that led to it was sent.
+	// at is when it was made, and by when the first stamp that led to it was sent.
 	at, by mono.Time
-	// queue is the least wait of those stamps.
-	queue time.Duration
+	// queue is the least wait of those stamps, and samples their number.
+	queue   time.Duration
+	samples int
 	// before is the estimate from before that queue began.
 	before estimate
 }
 
 // cutIfCongested cuts the limit if the latest samples show a standing queue. It returns the bytes still in that.
 func (l *line) cutIfCongested(now mono.Time) (backlog float64, done bool) {
-	run, standing := l.queued.standing(&l.jitter)
+	run, standing := l.queued.standing(l.jitter)
 	if standing <= l.tolerated() || !run.seenBy(l.witnesses) {
 		return 0, false
 	}
@@ -29,8 +30,8 @@ func (l *line) cutIfCongested(now mono.Time) (backlog float64, done bool) {
 	if l.knee == 0 && rate <= floor || !again && rate*daring < l.proven && last.Sent.Sub(l.queued[0].Sent) < lasting {
 		return 0, false
 	}
-	least, foreign := l.queued.least(), again && l.unmoved(run)
-	l.cut.at, l.cut.queue = now, run.least()
+	least, foreign := l.queued.least(), again && l.surprised() && l.unmoved(run)
+	l.cut.at, l.cut.queue, l.cut.samples = now, run.least(), len(run)
 	l.changedAt, l.held, l.queued, l.proofs = now, false, l.queued[:0], proofs{}
 	switch {
 	case foreign:
@@ -45,7 +46,7 @@ func (l *line) cutIfCongested(now mono.Time) (backlog float64, done bool) {
 	knee := min(max(rate, l.proven), rate*(1+kneeStep)) // the run is a rougher measure than the proofs
 	// The deeper the cut, the less sure it is, and the sooner it is undone.
 	l.step = firstStep * min(l.limit/rate*l.limit/rate, kneeStep/firstStep)
-	l.cut.by, l.estimate = last.Sent, estimate{limit: usable * rate, proven: knee, knee: knee}
+	l.cut.by, l.estimate = run[0].Sent, estimate{limit: usable * rate, proven: knee, knee: knee}
 	backlog = rate*(last.Queue-now.Sub(last.Sent)).Seconds() + float64(l.bytes-last.after)
 	return min(max(backlog, 0), daring*rate*last.Queue.Seconds()), true
 }
@@ -60,18 +61,21 @@ func (l *line) deliveryRate(run samples) float64 {
 	return rate
 }
 
+// surprised reports whether the cuts have gone far under what the line had proved. One that confirms that stays.
+func (l *line) surprised() bool { return daring*l.proven < l.cut.before.proven }
+
 // unmoved reports whether the delay is what it was before the last pause, and drops nothing. It is a longer route
 // then, or somebody else's queue, and sending less would not shorten it.
 func (l *line) unmoved(run samples) bool {
 	slack := l.cut.queue/8 + l.jitter.mean()
-	return l.queued.least() > l.cut.queue-2*slack && run.least() < l.cut.queue+slack && l.delivered() > usable*usable
+	return l.queued.least() > l.cut.queue-2*slack && run.least() < l.cut.queue+slack && l.delivered() > 1-2*kneeStep
 }
 
-// undoCut takes back the last cut if a stamp that was sent before it shows that the queue had gone by itself. It
-// was a pause, a stall or jitter then. TCP's Eifel algorithm does the same for a timeout. A cut that measured a
-// line for the first time stays.
+// undoCut takes back the last cut if a stamp that was sent before it shows that the queue had gone by itself, as
+// after a pause or a stall, or that the jitter explains it after all. TCP's Eifel algorithm does the same for a timeout.
 func (l *line) undoCut(s link.Sample) bool {
-	if s.Sent <= l.cut.by || s.Queue > l.cut.queue/4 || l.proven > daring*l.cut.before.proven {
+	gone := s.Queue <= l.cut.queue/4 && s.Calibrated && l.surprised()
+	if s.Sent <= l.cut.by || !gone && l.cut.queue > luck(l.jitter.mean(), l.cut.samples) {
 		return false
 	}
 	l.estimate, l.cut.by, l.clearAt = l.cut.before, mono.Never, l.cut.at

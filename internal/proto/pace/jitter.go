@@ -4,25 +4,42 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/proto/mono"
 )
 
-// jitter measures how much delays differ from one sample to the next. A queue delays all packets alike, and
-// jitter does not. The node's own bursts make them differ too, but only on the way out.
+// jitter measures how much delays differ by chance. Queues that come and go make them differ too, so it takes
+// three measures, of which a queue on the way out, one on the way back, or both leave at least one alone.
 type jitter struct {
-	// out and in are the mean changes on the way out and on the echoes' way back.
+	// out and in are the mean changes from one sample to the next, on the way out and on the echoes' way back.
 	out, in time.Duration
-	last    time.Duration
-	count   int
+	// overtaking is the mean time by which a stamp came after one that was sent later.
+	// No queue does that, but it shows only jitter that is greater than the time between stamps.
+	overtaking time.Duration
+	recent     [batch]passage
+	count      int
+}
+
+type passage struct {
+	sent  mono.Time
+	queue time.Duration
 }
 
 // newJitter returns a guess that weighs as much as two samples.
-func newJitter() jitter { return jitter{out: uplinkTarget / 4, in: uplinkTarget / 4, count: 2} }
+func newJitter() jitter { return jitter{out: slightJitter, in: slightJitter, count: 2} }
 
 func (j *jitter) add(s link.Sample) {
-	change := (s.Queue - j.last).Abs()
-	j.last, j.count = s.Queue, min(j.count+1, mostSamples)
-	j.smooth(&j.out, change)
+	var overtaken time.Duration
+	for _, other := range j.recent {
+		if other.sent >= s.Sent {
+			overtaken = max(overtaken, s.Queue-other.queue-other.sent.Sub(s.Sent))
+		}
+	}
+	j.count = min(j.count+1, mostSamples)
+	j.smooth(&j.out, (s.Queue - j.recent[0].queue).Abs())
 	j.smooth(&j.in, s.Jitter)
+	j.smooth(&j.overtaking, overtaken)
+	copy(j.recent[1:], j.recent[:])
+	j.recent[0] = passage{s.Sent, s.Queue}
 }
 
 func (j *jitter) smooth(mean *time.Duration, change time.Duration) {
@@ -35,10 +52,10 @@ func (j *jitter) smooth(mean *time.Duration, change time.Duration) {
 // mean returns the jitter on the way out.
 func (j *jitter) mean() time.Duration { return j.given(j.out) }
 
-// given returns the jitter, for such a mean change on the way out. Jitter is much the same both ways, and a
-// queue that comes and goes is not. So it takes the greater change, as far as the other way bears that out.
+// given returns the jitter, for such a mean change on the way out. Jitter is much the same both ways, so it
+// is the greater of the two changes, as far as the other measures bear that out.
 func (j *jitter) given(out time.Duration) time.Duration {
-	return min(max(out, j.in), 2*min(out, j.in)+link.Tick)
+	return min(max(out, j.in), 2*min(out, j.in)+link.Tick, slightJitter+4*j.overtaking)
 }
 
 // error returns by how much a sample may understate its wait, since a link's least delay is only the least seen.

@@ -38,7 +38,8 @@ type line struct {
 	// foreign is a delay that this sender does not cause. It is taken off all samples, until one is less.
 	foreign time.Duration
 	proofs  proofs
-	jitter  jitter
+	// jitter is the node's, since one link alone has too few samples to show it.
+	jitter *jitter
 	// arrived is the usual share of packets that arrive, and lately the same for the last few samples.
 	arrived, lately float64
 
@@ -55,10 +56,10 @@ type estimate struct {
 	knee float64
 }
 
-func newLine(limit float64, target time.Duration, witnesses int) line {
+func newLine(limit float64, target time.Duration, witnesses int, jitter *jitter) line {
 	return line{
 		estimate: estimate{limit: limit}, target: target, witnesses: witnesses, step: firstStep,
-		cut: cut{at: mono.LongAgo}, jitter: newJitter(), arrived: 1, lately: 1, askedAt: mono.LongAgo,
+		cut: cut{at: mono.LongAgo}, jitter: jitter, arrived: 1, lately: 1, askedAt: mono.LongAgo,
 	}
 }
 
@@ -113,7 +114,8 @@ func (l *line) echoed(now mono.Time, p *mesh.Peer, s link.Sample) (backlog float
 	case s.Sent <= l.cut.at:
 		return 0, l.undoCut(s)
 	case s.Queue <= l.tolerated():
-		l.clear(now, s)
+		l.clearAt = max(l.clearAt, s.Sent)
+		l.queued = slices.DeleteFunc(l.queued, func(old sample) bool { return old.Sent <= s.Sent })
 	case s.Sent > l.clearAt:
 		busy := before.explain(max(l.cut.at, l.clearAt.Add(-4*l.tolerated())), s.Queue)
 		l.queued.add(sample{s, p.Addr, busy, before.sent()})
@@ -124,30 +126,46 @@ func (l *line) echoed(now mono.Time, p *mesh.Peer, s link.Sample) (backlog float
 			rate = min(rate, l.queued.rate(1)) // the queue may be full by now
 		}
 	}
+	l.rise(now, s)
+	if !s.Calibrated { // its wait may be hidden, but not for long
+		rate = min(rate, before.average(s.Queue)*l.delivered())
+	}
 	l.prove(now, l.proofs.add(rate))
 	return 0, false
 }
 
+// idle reports whether a stamp can have waited only briefly behind what was sent before it. A link that has had
+// no such stamp may take a queue for its least delay, and would prove too much.
+func (l *line) idle(p *mesh.Peer, sent mono.Time) bool {
+	before, known := l.find(sent, p.Slot), l.proven
+	if l.knee == 0 {
+		known = max(known, likely)
+	}
+	return before != nil && before.explain(mono.LongAgo, l.target/2) <= known
+}
+
 // observe updates what is usual on the line.
 func (l *line) observe(now mono.Time, s link.Sample) {
-	l.jitter.add(s)
 	l.forming = s.Queue-luck(l.jitter.mean(), 1) > l.target/2
 	l.lately += (s.Arrived - l.lately) / batch
-	if s.Queue <= l.target && now.Sub(l.cut.at) > settling {
+	if s.Calibrated && s.Queue <= l.target && now.Sub(l.cut.at) > settling {
 		l.arrived += (s.Arrived - l.arrived) / mostSamples
 	}
 }
 
-// clear takes a sample that met no queue to speak of. While frames wait and none is even forming, the limit
-// rises once in a round trip: slowly near the last knee, and ever faster beyond it.
-func (l *line) clear(now mono.Time, s link.Sample) {
-	l.clearAt = max(l.clearAt, s.Sent)
-	l.queued = slices.DeleteFunc(l.queued, func(old sample) bool { return old.Sent <= s.Sent })
-	if !l.held || s.Sent <= l.changedAt || len(l.queued) > 0 || s.Queue > l.tolerated()/2+l.jitter.mean() {
+// rise raises the limit once in a round trip, while frames wait and no queue is even forming. It goes slowly
+// near the last knee, and ever faster beyond it.
+func (l *line) rise(now mono.Time, s link.Sample) {
+	if !l.held || s.Sent <= l.changedAt || s.Queue > l.tolerated()/2+l.jitter.mean() {
 		return
 	}
 	rise := max(l.limit*l.step, min(l.limit*kneeStep, fairStep))
-	l.limit = max(l.limit, min(l.limit+rise, daring*l.proven))
+	most := daring * l.proven
+	if l.knee > 0 {
+		most = (1 + 3*kneeStep) * l.proven
+	}
+	most *= 1 + 4*l.jitter.mean().Seconds() // jitter makes proofs fall short by about that
+	l.limit = max(l.limit, min(l.limit+rise, most))
 	l.step, l.held, l.changedAt = min(l.step*daring, daring-1), false, now
 	if l.limit < l.knee*(1+2*kneeStep) {
 		l.step = min(l.step, kneeStep)

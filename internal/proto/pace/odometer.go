@@ -48,7 +48,7 @@ func (o *odometer) mark(now mono.Time, slot, bytes int) {
 
 func (o *odometer) add(t tally) {
 	if n := len(o.tallies); n == cap(o.tallies) || n > leastTallies && t.at.Sub(o.tallies[n-1].at) > tallyLife {
-		keep := min(max(n-o.firstFrom(t.at.Add(-tallyLife)), min(n, leastTallies/2)), mostTallies)
+		keep := min(max(n-firstFrom(o.tallies, t.at.Add(-tallyLife)), min(n, leastTallies/2)), mostTallies)
 		if room := max(keep+keep/2, batch); room > cap(o.tallies) || 2*room < cap(o.tallies) {
 			o.tallies = append(make([]tally, 0, room), o.tallies[n-keep:]...)
 		} else {
@@ -58,14 +58,14 @@ func (o *odometer) add(t tally) {
 	o.tallies = append(o.tallies, t)
 }
 
-func (o *odometer) firstFrom(at mono.Time) int {
-	i, _ := slices.BinarySearchFunc(o.tallies, at, func(t tally, at mono.Time) int { return cmp.Compare(t.at, at) })
+func firstFrom(tallies []tally, at mono.Time) int {
+	i, _ := slices.BinarySearchFunc(tallies, at, func(t tally, at mono.Time) int { return cmp.Compare(t.at, at) })
 	return i
 }
 
 // find returns the record up to and including the stamp that was sent on a link in the tick from sent, or nil.
 func (o *odometer) find(sent mono.Time, slot int) past {
-	for i := o.firstFrom(sent); i < len(o.tallies) && o.tallies[i].at.Sub(sent) < link.Tick; i++ {
+	for i := firstFrom(o.tallies, sent); i < len(o.tallies) && o.tallies[i].at.Sub(sent) < link.Tick; i++ {
 		if o.tallies[i].link == uint16(slot+1) {
 			return o.tallies[:i+1]
 		}
@@ -93,6 +93,13 @@ func (p past) explain(since mono.Time, waited time.Duration) (rate float64) {
 		rate = max(rate, float64(sent-t.bytes)/float64(w+waited))
 	}
 	return rate * float64(time.Second)
+}
+
+// average is explain for one w of about a second, in which a burst hardly counts.
+func (p past) average(waited time.Duration) float64 {
+	last := p[len(p)-1]
+	first := p[firstFrom(p, last.at.Add(-time.Second))]
+	return float64(last.bytes-first.bytes) / (time.Second + waited).Seconds()
 }
 
 func duration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }

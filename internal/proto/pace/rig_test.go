@@ -132,6 +132,12 @@ func newRig(t *testing.T, seed uint64, senders, receivers int) *rig {
 		t.Fatalf("%d links of %d", links, receivers)
 	}
 	r.linked = true
+	for _, h := range r.hosts[:senders] {
+		for _, p := range h.group.Peers() { // as a channel greets a new neighbour
+			h.do(func(now mono.Time) { h.send(now, p, Control, time.Second, 40) })
+			r.run(10 * ms)
+		}
+	}
 	r.run(2 * time.Second)
 	for _, h := range r.hosts {
 		h.scheduler.NetworkChanged(h.clock())

@@ -19,6 +19,7 @@ type Scheduler struct {
 	trace, metered bool
 
 	uplink line
+	jitter jitter
 	// paths holds a controller for each link that carries history, or has shown a queue of its own.
 	paths  map[*mesh.Peer]*path
 	trains trains
@@ -67,7 +68,8 @@ func (s *Scheduler) SetMetered(metered bool) { s.metered = metered }
 
 // NetworkChanged forgets what the last uplink could carry.
 func (s *Scheduler) NetworkChanged(now mono.Time) {
-	s.uplink, s.paths = newLine(Allowance, uplinkTarget, witnesses), nil
+	s.jitter, s.paths = newJitter(), nil
+	s.uplink = newLine(Allowance, uplinkTarget, witnesses, &s.jitter)
 	s.trains = trains{queue: s.trains.queue, wanted: s.trains.wanted, due: mono.Never, before: -1, gap: settling}
 	s.retrainLater(now)
 }
@@ -251,13 +253,16 @@ func borrow(now mono.Time, bucket *flow.Bucket, pace flow.Limit, bytes int) {
 }
 
 // Echoed implements mesh.Gauge.
-func (s *Scheduler) Echoed(now mono.Time, p *mesh.Peer, sample link.Sample) {
+func (s *Scheduler) Echoed(now mono.Time, p *mesh.Peer, sample link.Sample) (idle bool) {
+	s.jitter.add(sample)
+	idle = !sample.Calibrated && s.uplink.idle(p, sample.Sent)
 	if backlog, cut := s.uplink.echoed(now, p, sample); cut {
 		s.uplink.bucket.Reset(now, s.pace(), backlog)
 		s.trains.postpone(now)
 		s.retrainLater(now)
 	}
 	s.echoedOnPath(now, p, sample)
+	return idle
 }
 
 // watchPath returns the controller of the path to p, and makes one if there is none.
@@ -267,15 +272,15 @@ func (s *Scheduler) watchPath(now mono.Time, p *mesh.Peer) *path {
 		if s.paths == nil {
 			s.paths = map[*mesh.Peer]*path{}
 		}
-		w = &path{line: newLine(math.MaxFloat32, pathTarget, 1)}
-		w.jitter, s.paths[p] = s.uplink.jitter, w
+		w = &path{line: newLine(math.MaxFloat32, pathTarget, 1, &s.jitter)}
+		s.paths[p] = w
 	}
 	w.busyAt = now
 	return w
 }
 
 func (s *Scheduler) echoedOnPath(now mono.Time, p *mesh.Peer, sample link.Sample) {
-	w, queued := s.paths[p], sample.Queue-luck(s.uplink.jitter.mean(), 1)-s.uplink.foreign > pathTarget
+	w, queued := s.paths[p], sample.Queue-luck(s.jitter.mean(), 1)-s.uplink.foreign > pathTarget
 	switch {
 	case w == nil && !queued:
 		return
