@@ -113,9 +113,11 @@ const (
 	OrderSpent
 )
 
-// Reach is a hop count in sixteenths. A member is sent what has come fewer hops than its reach, and at
-// the fraction, that share of it. Zero leaves it to the sender.
-type Reach uint8
+// Depth is a mean hop count, in units of which a hop has DepthPerHop. Zero means that it is not known.
+type Depth uint8
+
+// DepthPerHop is how finely a Depth is told.
+const DepthPerHop = 16
 
 // Tie says how whole bundles are to go over a link, both ways. The greater of the two ends' holds.
 type Tie uint8
@@ -146,7 +148,7 @@ const maxStanding = 1<<21 - 1
 // Order is all that one end of a link has to say about relaying. It holds until the next one.
 //
 //	serial[1] | ack[1] | flags[1] | stripes[2] | granted[2] | withheld
-//	| tie | reach[1] | depth[1] | standing
+//	| tie | depth[1] | standing
 type Order struct {
 	// Serial counts the changes that need an ack, and Ack is the latest Serial of the other end.
 	Serial, Ack uint8
@@ -156,10 +158,8 @@ type Order struct {
 	// Withheld is how many stripes the sender would refuse if the receiver wanted all.
 	Withheld int
 	Tie      Tie
-	// Reach is for the stripe of the colour that both ends have.
-	Reach Reach
 	// Depth is the mean hop count at which the sender gets the stripe of its own colour.
-	Depth    Reach
+	Depth    Depth
 	Standing Standing
 }
 
@@ -167,7 +167,7 @@ type Order struct {
 func (o Order) Append(b []byte) []byte {
 	b = append(b, byte(KindOrder), o.Serial, o.Ack, byte(o.Flags))
 	b = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(b, uint16(o.Stripes)), uint16(o.Granted))
-	b = append(b, byte(o.Withheld), byte(o.Tie), byte(o.Reach), byte(o.Depth))
+	b = append(b, byte(o.Withheld), byte(o.Tie), byte(o.Depth))
 	s := &o.Standing
 	for _, number := range [...]int{int(s.Uplink / 1000), int(s.Near.Milliseconds()), s.Slots, s.Load} {
 		b = binary.AppendUvarint(b, uint64(min(number, maxStanding)))
@@ -179,7 +179,7 @@ func (o Order) Append(b []byte) []byte {
 func ReadOrder(r *wire.Reader) Order {
 	return Order{
 		r.Byte(), r.Byte(), OrderFlags(r.Byte()), readSet(r), readSet(r), r.Count(piece.Stripes),
-		Tie(r.Count(int(TiePush))), Reach(r.Byte()), Reach(r.Byte()),
+		Tie(r.Count(int(TiePush))), Depth(r.Byte()),
 		Standing{1000 * float64(r.Count(maxStanding)), time.Duration(r.Count(maxStanding)) * time.Millisecond, r.Count(maxStanding), r.Count(maxStanding)},
 	}
 }

@@ -18,8 +18,10 @@ const (
 	streamMemory = 500 * time.Millisecond
 	// stripeHeader is what IP, UDP, the link and the frame add to a piece, in bytes.
 	stripeHeader = 85
-	// floodCopies is how many copies of its own stripe a relay aims to get. One in ten then gets none.
-	floodCopies = 2.4
+	// relayParents is how many siblings a relay orders its own stripe from, since its children all depend on that.
+	relayParents = 2
+	// stripeHeadShare is the share of a colour's relays that get a stripe unordered, in its first hops.
+	stripeHeadShare = 0.5
 	// maxSeeds is the most copies of a stripe that its publisher sends.
 	maxSeeds = 3
 )

@@ -110,7 +110,7 @@ func (s *Spreader) pass(now mono.Time, b *wire.Bundle, hop frame.Hop, holders []
 	pushes := hop < frame.FarHop && len(b.Raw) <= piece.MaxStriped && (hop == 0 || !s.role.spent)
 	others := 0
 	if pushes && shape.K() == 1 && s.role.ready {
-		others = s.headStart(hop)
+		others = s.headStart(int(hop), 1, headFanOut, headShare*float64(s.setting.Members))
 	}
 	for peer := range s.shuffled() {
 		tie := s.links.At(peer).tie()
@@ -128,14 +128,14 @@ func (s *Spreader) pass(now mono.Time, b *wire.Bundle, hop frame.Hop, holders []
 	}
 }
 
-// headStart returns to how many neighbours besides its ties a member pushes a bundle that has come so many hops.
-func (s *Spreader) headStart(hop frame.Hop) int {
-	senders, left := 1.0, headShare*float64(s.setting.Members)
-	for range hop {
-		left -= senders * headFanOut
-		senders *= headFanOut * (1 - s.group.LossIn())
+// headStart returns to how many neighbours, besides those that expect it, a member sends what has come so many
+// hops from its first senders. Each sends to fanOut, until all together have sent so many copies.
+func (s *Spreader) headStart(hops int, senders, fanOut, copies float64) int {
+	for range hops {
+		copies -= senders * fanOut
+		senders *= fanOut * (1 - s.group.LossIn())
 	}
-	return int(min(headFanOut, max(0, left/senders)+s.node.Rand.Float64()))
+	return int(min(fanOut, max(0, copies/senders)+s.node.Rand.Float64()))
 }
 
 // push sends a neighbour pieces enough to rebuild b, through the usual loss if they are several.

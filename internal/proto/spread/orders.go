@@ -92,13 +92,13 @@ func (s *Spreader) tell(now mono.Time, peer *mesh.Peer) {
 
 // isNews reports whether a neighbour would act on the difference between two orders.
 func (s *Spreader) isNews(peer *mesh.Peer, old, order *frame.Order) bool {
-	if order.Withheld != old.Withheld || order.Reach != old.Reach {
+	if order.Withheld != old.Withheld {
 		return true
 	}
 	if peer.Colour == s.group.Colour() || peer.Symmetric || peer.Demand() == mesh.Carrier {
-		return order.Standing != old.Standing
+		return order.Standing != old.Standing || order.Depth != old.Depth
 	}
-	return weight(order.Standing) != weight(old.Standing) || max(order.Depth, old.Depth)-min(order.Depth, old.Depth) > perHop
+	return weight(order.Standing) != weight(old.Standing) || max(order.Depth, old.Depth)-min(order.Depth, old.Depth) > frame.DepthPerHop
 }
 
 // resendAfter backs off from the fourth try, by when the neighbour is more likely dead than unlucky.
@@ -138,10 +138,8 @@ func (s *Spreader) orderFor(peer *mesh.Peer, l *link) frame.Order {
 	case !s.role.relays:
 		order.Standing.Slots = 0
 	}
-	if s.role.relays && peer.Relays && peer.Colour == s.group.Colour() {
-		order.Reach = s.stream.reach.told
-	} else if s.role.relays {
-		order.Depth = s.stream.reach.toldDepth
+	if s.role.relays {
+		order.Depth = s.stream.toldDepth
 	}
 	return order
 }

@@ -60,7 +60,7 @@ func (s *Spreader) chooseParents(now mono.Time) {
 		supplied = s.order(now, wanted)
 		lacking = wanted - supplied
 	}
-	granted := s.stream.gifts().Len()
+	granted := s.stream.gifts()
 	for _, peer := range peers {
 		l := s.links.At(peer)
 		if l.wanted&l.told.Stripes == 0 {
@@ -68,12 +68,12 @@ func (s *Spreader) chooseParents(now mono.Time) {
 		}
 		// Stripes that a parent has only by rebuilding count too if it is public, since it then has early ones itself.
 		if stripes := l.wanted & l.heard.Granted; l.use == mesh.Used && (s.group.Symmetric() || s.settled(now)) {
-			granted += stripes.Len()
+			granted |= stripes
 		} else if l.use == mesh.Used && stripes.Has(peer.Colour) {
-			granted++
+			granted = granted.With(peer.Colour)
 		}
 	}
-	s.stream.fed = s.role.ready && (granted >= supplied-2 && granted > piece.Needed || s.stream.fed && granted >= piece.Needed/2)
+	s.stream.fed = s.role.ready && (granted.Len() >= max(supplied-2, piece.Needed+1) || s.stream.fed && granted.Len() >= piece.Needed/2)
 	s.wishes.Short = s.role.ready && (lacking > 1 || s.fragile())
 }
 
@@ -87,6 +87,7 @@ func (s *Spreader) order(now mono.Time, wanted int) int {
 	covered := s.stream.gifts()
 	if s.role.relays {
 		covered = covered.With(s.group.Colour())
+		s.orderOwn(now)
 	}
 	var sources [piece.Stripes]source
 	var before piece.Set
@@ -128,6 +129,26 @@ func (s *Spreader) order(now mono.Time, wanted int) int {
 	return covered.Len() - doubtful
 }
 
+// orderOwn orders a relay's own stripe from the siblings that have it soonest. As all do so, trees grow from
+// wherever the stream is published.
+func (s *Spreader) orderOwn(now mono.Time) {
+	colour := s.group.Colour()
+	for range relayParents {
+		best := source{rank: none}
+		for _, peer := range s.group.Peers() {
+			if l := s.links.At(peer); peer.Colour == colour && l.wanted == 0 && l.offered() > 0 {
+				if src := s.sourceAt(now, peer, colour); src.rank == early && src.compare(best) < 0 {
+					best = src
+				}
+			}
+		}
+		if best.rank == early {
+			l := s.links.At(best.peer)
+			l.wanted, l.use = l.wanted.With(colour), mesh.Used
+		}
+	}
+}
+
 // sourceAt rates one neighbour for one stripe.
 func (s *Spreader) sourceAt(now mono.Time, peer *mesh.Peer, stripe int) source {
 	l := s.links.At(peer)
@@ -141,10 +162,10 @@ func (s *Spreader) sourceAt(now mono.Time, peer *mesh.Peer, stripe int) source {
 		src.rank = reluctant
 	case peer.Colour == stripe && peer.Relays:
 		src.rank = early
-		src.delay += time.Duration(l.heard.Depth) * s.hop() / perHop
+		src.delay += time.Duration(l.heard.Depth) * s.hop() / frame.DepthPerHop
 	}
 	if l.told.Stripes.Has(stripe) {
-		src.delay -= s.hop() // a change costs packets, and leaves a gap
+		src.delay -= s.hop() * 3 / 4 // a change costs packets, and leaves a gap
 	}
 	return src
 }

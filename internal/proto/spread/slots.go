@@ -144,7 +144,7 @@ func (s *Spreader) budget(now mono.Time) (scarce, ordinary int) {
 	capacity := max(uplink.Proven, uplink.Rate)
 	free := (usable*capacity*uplink.Share/uplink.Rate - s.stream.seeded.Rate(now, streamMemory)) / rate
 	if s.role.relays {
-		free -= floodCopies
+		free -= stripeHeadShare
 	}
 	if s.role.metered {
 		free = min(free, piece.Stripes)
@@ -167,12 +167,16 @@ func (s *Spreader) grant(now mono.Time) {
 		l := s.links.At(peer)
 		if l.granted != 0 {
 			st.rebuilds += (l.granted &^ (1 << s.group.Colour())).Len()
-			if st.children = append(st.children, child{peer, l.granted}); l.use == mesh.Unused && (s.role.relays || peer.Symmetric) {
+			if l.use == mesh.Unused && (s.role.relays || peer.Symmetric) {
 				l.use = mesh.Used
 			}
 		}
-		if peer.Relays && peer.Colour == s.group.Colour() && !peer.Relayed {
+		sibling := s.isSibling(peer)
+		if sibling {
 			st.siblings = append(st.siblings, peer)
+		}
+		if l.granted != 0 {
+			st.children = append(st.children, child{peer, l.granted, sibling})
 		}
 	}
 	// The farthest are sent to first, which evens out the arrivals.
@@ -189,6 +193,10 @@ func (s *Spreader) grant(now mono.Time) {
 	if w.Scarce = w.Slots - scarceLoad; s.Streaming(now) && w.Slots > 0 {
 		w.Scarce = scarce - scarceLoad
 	}
+}
+
+func (s *Spreader) isSibling(peer *mesh.Peer) bool {
+	return peer.Relays && peer.Colour == s.group.Colour() && !peer.Relayed
 }
 
 // share grants up to so many slots to the children of one kind, and returns how many it has granted.

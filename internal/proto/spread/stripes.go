@@ -18,15 +18,17 @@ import (
 )
 
 // A striped bundle has one stripe for each colour of member. Its publisher signs each piece, and sends it to a
-// few relays of that colour. It floods among those relays, and each passes it to its children without the
-// signature. The flood has no root, so anybody can publish at any time.
+// few relays of that colour. Those relays order it from each other, and each passes it to its other children
+// without the signature. Orders name no publisher, so anybody can publish at any time.
 
 // stream is the state of a channel's striped bundles.
 type stream struct {
 	// children and siblings are the last plan's.
 	children []child
 	siblings []*mesh.Peer
-	reach    reachControl
+	// depth is the mean hop count at which this member's own stripe comes, and toldDepth follows it.
+	depth     float64
+	toldDepth frame.Depth
 	// wanted is how many stripes the last plan aimed for, and rebuilds how many of its grants are of other colours.
 	wanted, rebuilds int
 	// spare is the slots that no child has, and fed says that the member has been granted stripes enough.
@@ -47,6 +49,8 @@ type stream struct {
 type child struct {
 	peer    *mesh.Peer
 	stripes piece.Set
+	// sibling says that it relays this member's own stripe further, and so needs the signature.
+	sibling bool
 }
 
 // record is what this member has done about one bundle.
@@ -55,6 +59,8 @@ type record struct {
 	// passed holds the pieces that it has passed on, and whole says that it has passed on all.
 	passed piece.Held
 	whole  bool
+	// depth is the hop count of the first signed piece of its own stripe, or 0.
+	depth frame.Hop
 	// publisher signed the first piece, and was charged for it.
 	publisher wire.Key
 }
@@ -122,9 +128,7 @@ func (s *Spreader) Stripe(now mono.Time, from *mesh.Peer, f *frame.Stripe, held 
 	p, st := f.Piece, &s.stream
 	stripe := piece.StripeOf(p.Index)
 	mine := stripe == s.group.Colour()
-	if st.gifted[stripe] |= 1; mine && p.Index < piece.Stripes {
-		st.reach.copies++
-	}
+	st.gifted[stripe] |= 1
 	s.Piece(from, p)
 	r := st.find(p.ID)
 	if held || r != nil && (r.whole || r.passed.Has(p.Index)) {
@@ -142,57 +146,70 @@ func (s *Spreader) Stripe(now mono.Time, from *mesh.Peer, f *frame.Stripe, held 
 		r = s.begin(now, p.ID)
 		r.publisher = f.Publisher
 	}
-	if r.passed = r.passed.With(p.Index); mine {
-		st.reach.first(f.Hop)
+	r.passed, f.Hop = r.passed.With(p.Index), f.Hop.Next()
+	if mine && r.depth == 0 {
+		r.depth = f.Hop
 	}
-	if f.Hop = f.Hop.Next(); f.Hop < frame.FarHop && !s.role.metered {
-		s.flood(now, from, f)
-	}
-	s.supply(now, p, from)
-}
-
-// flood passes a signed piece to the relays of its colour.
-func (s *Spreader) flood(now mono.Time, from *mesh.Peer, f *frame.Stripe) {
-	encoded, stripe := f.Append(s.node.buffer()), piece.StripeOf(f.Piece.Index)
-	if stripe != s.group.Colour() { // this member stands in, and may know relays that the publisher does not
+	switch {
+	case s.role.metered:
+	case mine:
+		s.forward(now, from, f)
+	case f.Hop == 1: // this member stands in, and may know relays that the publisher does not
 		for _, peer := range s.group.Peers() {
-			if f.Hop == 1 && peer.Colour == stripe && peer.Relays && !peer.Relayed {
-				s.sendPiece(now, peer, pace.Relay, encoded, f.Piece)
+			if peer.Colour == stripe && peer.Relays && !peer.Relayed {
+				s.sendPiece(now, peer, pace.Relay, f.Append(s.node.buffer()), p)
 			}
 		}
+	}
+	s.supply(now, p, !mine, from)
+}
+
+// forward passes a signed piece of this member's own stripe to the siblings that have ordered it. In its first
+// hops, when few are sending, it goes to others too, so that a new publisher need not wait for trees of its own.
+func (s *Spreader) forward(now mono.Time, from *mesh.Peer, f *frame.Stripe) {
+	siblings, encoded := s.stream.siblings, f.Append(s.node.buffer())
+	if len(siblings) == 0 {
 		return
 	}
-	guess := frame.Reach(0)
-	for _, peer := range s.stream.siblings {
-		reach := s.links.At(peer).heard.Reach
-		if reach == 0 && guess == 0 {
-			guess = s.guessStripeReach()
-		}
-		if peer != from && !peer.Doubted && within(s.node.Rand, f.Hop, cmp.Or(reach, guess)) {
+	// All members order about as much, so the siblings' load tells how many members there are to a relay.
+	load := s.standing.Load
+	for _, peer := range siblings {
+		load += s.links.At(peer).heard.Standing.Load
+	}
+	relays := float64(s.setting.Members) / mesh.Colours * min(1, float64(s.stream.wanted*(len(siblings)+1))/float64(max(load, 1)))
+	count := s.headStart(int(f.Hop)-1, maxSeeds*(1-s.group.LossIn()), float64(len(siblings)), stripeHeadShare*relays)
+	start := s.node.Rand.IntN(len(siblings))
+	for i := range siblings {
+		peer := siblings[(start+i)%len(siblings)]
+		if (i < count || s.links.At(peer).granted.Has(peer.Colour)) && peer != from && !peer.Doubted {
 			s.sendPiece(now, peer, pace.Relay, encoded, f.Piece)
 		}
 	}
 }
 
-// guessStripeReach estimates the relays of a colour from the load of those at hand, since all members order
-// about as much.
-func (s *Spreader) guessStripeReach() frame.Reach {
-	load := s.standing.Load
-	for _, peer := range s.stream.siblings {
-		load += s.links.At(peer).heard.Standing.Load
-	}
-	degree := len(s.stream.siblings)
-	share := min(1, float64(s.stream.wanted*(degree+1))/float64(max(load, 1)))
-	return flood{share * float64(s.setting.Members) / mesh.Colours, degree, maxSeeds}.reach(floodCopies)
-}
-
-// supply sends one piece to the children that have been granted its stripe, but for the one that it came from.
-func (s *Spreader) supply(now mono.Time, p frame.Piece, except ...*mesh.Peer) {
+// supply sends one piece to the children that have been granted its stripe, but for those that have it.
+func (s *Spreader) supply(now mono.Time, p frame.Piece, toSiblings bool, except ...*mesh.Peer) {
 	encoded := p.Append(s.node.buffer())
 	for _, c := range s.stream.children {
-		if c.stripes.Has(piece.StripeOf(p.Index)) && !c.peer.Doubted && !slices.Contains(except, c.peer) {
+		if c.stripes.Has(piece.StripeOf(p.Index)) && (toSiblings || !c.sibling) && !c.peer.Doubted && !slices.Contains(except, c.peer) {
 			s.sendPiece(now, c.peer, pace.Relay, encoded, p)
 		}
+	}
+}
+
+// noteDepth takes the hop count at which a bundle's own stripe came. One that never did counts as deeper than
+// the rest, so that relays that have ordered only from each other soon look elsewhere.
+func (st *stream) noteDepth(depth frame.Hop) {
+	sample := float64(depth)
+	if depth == 0 {
+		sample = min(st.depth+3, float64(frame.FarHop))
+	}
+	if st.depth == 0 {
+		st.depth = sample
+	}
+	st.depth += (sample - st.depth) / 16
+	if told := float64(st.toldDepth) / frame.DepthPerHop; math.Abs(st.depth-told) > 0.7 {
+		st.toldDepth = frame.Depth(st.depth * frame.DepthPerHop)
 	}
 }
 
@@ -211,7 +228,7 @@ func (s *Spreader) rebuilt(now mono.Time, a Arrival) {
 	}
 	s.count(now, shape)
 	if s.role.relays {
-		st.reach.bundle(now, floodCopies, s.guessStripeReach)
+		st.noteDepth(r.depth)
 	}
 	for _, peer := range s.group.Peers() {
 		if l := s.links.At(peer); l.told.Stripes&l.heard.Granted != 0 && l.missed < math.MaxUint8 {
@@ -232,7 +249,7 @@ func (s *Spreader) finish(now mono.Time, b *wire.Bundle, r *record, holders []*m
 	shape := piece.Shape{Size: len(b.Raw), Striped: true}
 	for index := range shape.N() {
 		if owed.Has(piece.StripeOf(index)) && !r.passed.Has(index) {
-			s.supply(now, frame.Cut(&s.node.cutter, b, true, index), holders...)
+			s.supply(now, frame.Cut(&s.node.cutter, b, true, index), true, holders...)
 		}
 	}
 	r.whole = true
@@ -292,8 +309,8 @@ func (s *Spreader) seed(now mono.Time, b *wire.Bundle) {
 	s.finish(now, b, r, nil)
 }
 
-// affordableSeeds returns how many copies of each piece the uplink carries. The flood's reach is tuned to the
-// usual number, so this goes by rates, and not by the queue of the moment. A second copy is worth making the next
+// affordableSeeds returns how many copies of each piece the uplink carries. The trees grow from the
+// usual seeds, so this goes by rates, and not by the queue of the moment. A second copy is worth making the next
 // bundle wait, and a third is not.
 func (s *Spreader) affordableSeeds(now mono.Time, shape piece.Shape) float64 {
 	st, uplink := &s.stream, s.out.Uplink()
