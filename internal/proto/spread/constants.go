@@ -18,10 +18,8 @@ const (
 	streamMemory = 500 * time.Millisecond
 	// stripeHeader is what IP, UDP, the link and the frame add to a piece, in bytes.
 	stripeHeader = 85
-	// relayParents is how many siblings a relay orders its own stripe from, since its children all depend on that.
-	relayParents = 2
-	// stripeHeadShare is the share of a colour's relays that get a stripe unordered, in its first hops.
-	stripeHeadShare = 0.5
+	// stripeHeadShare is how many copies of a stripe, for each relay of its colour, go unordered in its first hops.
+	stripeHeadShare = 2.0
 	// maxSeeds is the most copies of a stripe that its publisher sends.
 	maxSeeds = 3
 )
@@ -46,7 +44,7 @@ const (
 	// peakSlot is the bytes a second of one stripe at 300 messages a second, by which a silent channel plans.
 	peakSlot = 9000
 	// surge is how many times that rate the planned slots leave room for, since leaves take seconds to become relays.
-	surge = 3.5
+	surge = 2.5
 	// usable is the part of an uplink that grants may fill. The rest is for repair and for swings.
 	usable = 0.8
 	// phoneUplink is the bytes a second, 20 Mbit/s, beyond which an uplink is taken to be a server's.

@@ -86,8 +86,7 @@ func (s *Spreader) settled(now mono.Time) bool {
 func (s *Spreader) order(now mono.Time, wanted int) int {
 	covered := s.stream.gifts()
 	if s.role.relays {
-		covered = covered.With(s.group.Colour())
-		s.orderOwn(now)
+		covered &^= 1 << s.group.Colour() // ordered all the same, since children depend on it
 	}
 	var sources [piece.Stripes]source
 	var before piece.Set
@@ -107,9 +106,14 @@ func (s *Spreader) order(now mono.Time, wanted int) int {
 			l.use = mesh.Used
 		}
 	}
+	if own := sources[s.group.Colour()]; s.role.relays {
+		if covered = covered.With(s.group.Colour()); own.rank == early {
+			place(own)
+		}
+	}
 	slices.SortStableFunc(sources[:], source.compare)
 	for _, src := range sources {
-		if src.rank == early && covered.Len() < wanted {
+		if src.rank == early && covered.Len() < wanted && !covered.Has(src.stripe) {
 			place(src)
 		}
 	}
@@ -127,26 +131,6 @@ func (s *Spreader) order(now mono.Time, wanted int) int {
 		}
 	}
 	return covered.Len() - doubtful
-}
-
-// orderOwn orders a relay's own stripe from the siblings that have it soonest. As all do so, trees grow from
-// wherever the stream is published.
-func (s *Spreader) orderOwn(now mono.Time) {
-	colour := s.group.Colour()
-	for range relayParents {
-		best := source{rank: none}
-		for _, peer := range s.group.Peers() {
-			if l := s.links.At(peer); peer.Colour == colour && l.wanted == 0 && l.offered() > 0 {
-				if src := s.sourceAt(now, peer, colour); src.rank == early && src.compare(best) < 0 {
-					best = src
-				}
-			}
-		}
-		if best.rank == early {
-			l := s.links.At(best.peer)
-			l.wanted, l.use = l.wanted.With(colour), mesh.Used
-		}
-	}
 }
 
 // sourceAt rates one neighbour for one stripe.
