@@ -47,6 +47,8 @@ shows in a wait. A small limit is also dwarfed by the cut: 760 KB of the 2.0 MB.
   turned new messages into reported ones. Now only a bad checksum or a missing file does that.
 - A trim whose last sync failed could leave the new floor file on disk. The retry then truncated the file of IDs that it
   listed, and a crash there lost them. Two seeds of 3,000 found it, and none of the 200 that run by default. That file is now replaced in one step.
+- One bad byte in a segment that was about to go hid its chains, and the height that stood in for them covered every
+  new author too. A trim now waits for the mend, until the log is twice over its limit.
 - The check for "covered" ran before the lookup that can raise the horizon. Found by reading, before any test.
 
 ## What a liar can do

@@ -47,6 +47,21 @@ func (s *Store) suspect(g *segment) {
 	}
 }
 
+// noteFindings lists the damage that a survey of g has met.
+func (s *Store) noteFindings(g *segment, found findings) {
+	for _, d := range found.damaged {
+		s.noteDamage(spot{g, d.at.record}, d.id)
+	}
+	if !found.whole {
+		s.suspect(g)
+		s.inspect()
+	}
+}
+
+func (s *Store) damagedIn(g *segment) bool {
+	return slices.ContainsFunc(s.damaged, func(d damage) bool { return d.at.segment == g })
+}
+
 // inspect reads on through the suspect segments while the list of damaged records has room.
 func (s *Store) inspect() {
 	for len(s.suspects) > 0 && len(s.damaged) < maxDamaged {

@@ -108,6 +108,30 @@ func TestTrimStopsWhereItIsTold(t *testing.T) {
 	same(t, "first", []Position{s.First()}, []Position{log[449].position})
 }
 
+func TestTrimWaitsForAMendButNotForEver(t *testing.T) {
+	for _, mended := range []bool{true, false} {
+		d := memdisk.New()
+		s := open(t, d, 1)
+		s.segmentBytes = 1
+		all := appendPacked(t, s, 10, 3, 1, func() {})
+		limit := s.Bytes() * 3 / 4
+		must(t, d.Corrupt(s.name(1, logSuffix), 500))
+		trimTo(t, s, limit)()
+		if same(t, "damaged", s.Damaged(), idsOf(all[:1])); s.First() != (Position{}) {
+			t.Fatal("it did not wait")
+		}
+		if mended {
+			must(t, s.Mend(all[0]))
+		} else {
+			limit /= 2
+		}
+		trimTo(t, s, limit)()
+		if s.First() == (Position{}) || s.Old(written(99, 0, 1)) == mended || !errors.Is(s.Append(all[0].Messages[3].Alone()), ErrDelivered) {
+			t.Fatalf("mended is %v: the log starts after %v, with the horizon at %d", mended, s.First(), s.Horizon())
+		}
+	}
+}
+
 func TestPassedIDsAreCountedOnceAndNeverAppended(t *testing.T) {
 	t.Parallel()
 	d := memdisk.New()

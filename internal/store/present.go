@@ -76,13 +76,7 @@ func (s *Store) chainsBefore(end spot) (cut.Cut, error) {
 			return c, err
 		}
 		c.Blind(found.blind)
-		for _, d := range found.damaged {
-			s.noteDamage(spot{g, d.at.record}, d.id)
-		}
-		if !found.whole {
-			s.suspect(g)
-			s.inspect()
-		}
+		s.noteFindings(g, found)
 	}
 	return c, nil
 }

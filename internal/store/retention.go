@@ -55,6 +55,9 @@ func (s *Store) Trim(maxBytes int64, maxAge time.Duration, upTo Position, keep f
 			total += g.bytes()
 		}
 	}
+	// Damage hides chains, and a blind height in their place would cover new authors too. So a damaged segment
+	// waits to be mended, until it is twice over a limit.
+	patient := (maxBytes == 0 || total/2 < maxBytes) && !olderThan(s.segments[0].newest, 2*maxAge)
 	count := 0
 	for i, g := range s.segments[:s.sealed] {
 		tooBig := total > maxBytes && s.segments[i+1].records > 0
@@ -67,7 +70,7 @@ func (s *Store) Trim(maxBytes int64, maxAge time.Duration, upTo Position, keep f
 	if count == 0 || s.commit.seal != nil || s.commit.keys != nil || s.frozen > 0 {
 		return nil
 	}
-	t, err := s.gather(s.segments[:count], keep)
+	t, err := s.gather(s.segments[:count], keep, patient)
 	if err != nil || t.count == 0 {
 		return err
 	}
@@ -83,11 +86,11 @@ type trimming struct {
 	horizon uint64
 }
 
-// gather reads segments until one holds a bundle to keep, or it has read enough for one call.
-func (s *Store) gather(segments []*segment, keep func(*wire.Bundle) bool) (t trimming, err error) {
+// gather reads segments until one holds a bundle to keep, or damage if it is patient, or it has read enough.
+func (s *Store) gather(segments []*segment, keep func(*wire.Bundle) bool, patient bool) (t trimming, err error) {
 	var read int64
 	for _, g := range segments {
-		if keep != nil && s.pinned.segment == g && keep(s.pinned.bundle) {
+		if keep != nil && s.pinned.segment == g && keep(s.pinned.bundle) || patient && s.damagedIn(g) {
 			break
 		}
 		if read >= segmentBytes {
@@ -103,6 +106,9 @@ func (s *Store) gather(segments []*segment, keep func(*wire.Bundle) bool) (t tri
 		})
 		if err != nil || s.pinned.segment == g {
 			return t, err
+		}
+		if s.noteFindings(g, found); patient && s.damagedIn(g) {
+			break
 		}
 		t.chains.Merge(chains)
 		t.chains.Blind(found.blind)
