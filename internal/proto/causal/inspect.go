@@ -49,11 +49,20 @@ func (g *Graph) Gaps() (gaps []wire.ID) {
 	return gaps
 }
 
-// Bundles returns how many bundles are parked.
-func (g *Graph) Bundles() int { return len(g.parked) }
-
-// Messages returns how many messages are parked. One that is in several bundles counts for each.
-func (g *Graph) Messages() int { return g.all.messages }
+// Messages returns how many messages are parked. One may be in several bundles.
+func (g *Graph) Messages() int {
+	if g.distinct == 0 && g.all.messages > 0 {
+		prefixes := make([]uint64, 0, g.all.messages)
+		for _, p := range g.parked {
+			for _, id := range p.messageIDs() {
+				prefixes = append(prefixes, id.Prefix())
+			}
+		}
+		slices.Sort(prefixes)
+		g.distinct = len(slices.Compact(prefixes))
+	}
+	return g.distinct
+}
 
 // Blocked returns up to limit parked messages that the log lacks, lowest first.
 func (g *Graph) Blocked(limit int) (blocked []*wire.Message) {

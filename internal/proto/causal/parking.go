@@ -36,6 +36,7 @@ type buffer struct {
 	limit        float64 // as a load
 	all, history usage
 	accounts     []account // by source, from Own up
+	distinct     int       // messages, or 0 until they are counted
 	// lowest is the lowest parked history, found while that is over its share, or nil.
 	lowest *parked
 }
@@ -88,6 +89,7 @@ func (g *Graph) unpark(p *parked) {
 
 func (b *buffer) charge(p *parked, sign int) {
 	b.accounts[p.Source-Own].add(p, sign)
+	b.distinct = 0
 	if b.all.add(p, sign); !p.History {
 		return
 	}

@@ -82,6 +82,8 @@ func (m *member) Far(height uint64) bool {
 
 func (m *member) Peers() []*mesh.Peer { return (*Channel)(m).peers() }
 
+func (m *member) Spent(p *mesh.Peer) bool { return m.spreader.Spent(p) }
+
 func (m *member) Loss() float64 { return m.group.LossIn() }
 
 func (m *member) DurableHeads() []wire.ID { return (*Channel)(m).shownHeads() }

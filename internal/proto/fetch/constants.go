@@ -46,6 +46,8 @@ const (
 	// queueTarget is the queueing delay, beyond jitter, that a catch-up keeps up. It keeps the bottleneck busy
 	// through a lost request, and is added to the wait of live messages that share it.
 	queueTarget = 50 * time.Millisecond
+	// plainTries is how often history is asked for with no spare piece. At 15% loss one bundle in 20 takes more.
+	plainTries = 3
 	// deadStrikes is after how many timeouts in a row a link no longer counts as a source.
 	deadStrikes = 5
 

@@ -33,6 +33,8 @@ type View interface {
 	// Peers returns the links that are up, and Loss the share of their packets that do not arrive.
 	Peers() []*mesh.Peer
 	Loss() float64
+	// Spent reports whether a neighbour has no upload to spare.
+	Spent(p *mesh.Peer) bool
 }
 
 // Config is what a Fetcher works with.
@@ -256,7 +258,7 @@ func (f *Fetcher) expire(now mono.Time, w *want) {
 		f.timers.set(w, due)
 		return
 	}
-	straggles := needed && w.silences >= stragglerSilences
+	straggles := needed && (w.silences >= stragglerSilences || w.silences > 0 && f.nearlyDone(w))
 	hurries := straggles || !w.history && !f.View.Far(w.id.Height)
 	if sourced && w.silences > 0 && f.retries.Left(now, retryBudget) <= 0 {
 		hurries = false

@@ -132,6 +132,9 @@ func (f *Fetcher) choose(w *want, except *mesh.Peer) (best *mesh.Peer) {
 		if p.Relayed {
 			cost *= 2
 		}
+		if w.silences == 0 && f.View.Spent(p) { // later on, it may be the only holder
+			cost *= 8
+		}
 		if w.silences > 1 {
 			cost *= 1 + 7*f.Rand.Float64()
 		}

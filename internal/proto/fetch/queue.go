@@ -216,13 +216,16 @@ func (f *Fetcher) fill(now mono.Time, p *mesh.Peer, l *link, ceiling uint64) {
 	l.next = math.MaxUint64
 }
 
-// askHistory asks for no more pieces than w lacks, since a catch-up is bound by bytes. Only one that has been
-// lost before is worth a spare.
+// nearlyDone reports whether so little is left that round trips count for more than bytes. A branch that comes
+// by offers is always short, and holds up nobody.
+func (f *Fetcher) nearlyDone(w *want) bool { return f.Behind() < listedAhead/2 && !w.exact }
+
+// askHistory asks for no more pieces than w lacks while a catch-up is bound by bytes, unless w keeps being lost.
 func (f *Fetcher) askHistory(now mono.Time, w *want, p *mesh.Peer, l *link) {
 	short, length := f.short(w)
 	timeout := l.timeout(p)
 	r := frame.Want{Flags: frame.WantHistory, Most: l.pieces(1), Patience: timeout - p.RTT()/2}
-	if w.tries++; w.tries > 2 || len(f.ready) == 0 && f.flying < maxLive {
+	if w.tries++; w.tries > plainTries || f.nearlyDone(w) {
 		r.Spare = spareFor(short, f.View.Loss())
 	}
 	f.request(now, w, p, r, pace.Terms{Key: keyOf(frame.KindWant, w.id, 0)})
