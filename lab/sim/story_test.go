@@ -40,6 +40,7 @@ type setting struct {
 	noCarriers   bool
 	outboxLimit  int
 	downlinkMbit float64
+	nat          float64 // the share of phones behind one
 }
 
 // story is a test that directs people on the simulator. Whatever the plot, it fails as soon as an app
@@ -72,6 +73,7 @@ func newStory(t *testing.T, set setting) *story {
 	}
 	set.seed += *seedOffset
 	sc.Seed, sc.Participants, sc.Introducers = set.seed, max(set.phones, 12), 1
+	sc.Network.NAT = set.nat
 	if set.noLoss {
 		sc.Network.LossIn = scenario.Range[float64]{}
 	}

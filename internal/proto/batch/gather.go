@@ -59,7 +59,12 @@ func (p *Pool) Gather(now mono.Time, busy bool) (d Draft) {
 	p.Postpone(now)
 	room := p.brake.room(now, max(p.gap(), min(now.Sub(p.publishedAt), longestGap)))
 	d.Backlog = len(p.sources) > looseCount
-	if wait := p.Out.Wait(now, pace.Relay); wait > p.gap()/4 || room <= 0 {
+	// The last bundle's spare copies get a while to leave too, but what this member relays must not hold the stream up.
+	class := pace.Relay
+	if now.Sub(p.publishedAt) >= 2*p.gap() {
+		class = pace.Publish
+	}
+	if p.Out.Wait(now, class) > p.gap()/4 || room <= 0 {
 		p.brake.limited = p.brake.limited || room <= 0
 		return d
 	}

@@ -16,8 +16,12 @@ const (
 	busyRate, calmRate      = 40, 25
 	burstCount, burstMemory = 10, 100 * time.Millisecond
 	busyHold                = 5 * time.Second
-	// streamMemory is how long a bundle counts for its publisher when two streams are compared: a few bundles.
-	streamMemory = 400 * time.Millisecond
+	// A stream has stopped after leastPause and four round trips without a bundle.
+	leastPause = 400 * time.Millisecond
+	// A stream counts in full once leastBundles of it have come, so that a few large ones prove nothing.
+	leastBundles = 24
+	// busier is by what factor one stream must exceed another to win against a greater roster.
+	busier = 1.5
 	// cutOffLimit is the longest that a member takes itself for cut off from a stream that goes on elsewhere.
 	cutOffLimit = 10 * time.Minute
 )
@@ -64,6 +68,10 @@ const (
 	seedBytes, peakRate = 20_000, 300
 	// Each change of carrier within turnoverMemory doubles the time that the next one gets, up to maxDoublings times.
 	turnoverMemory, maxDoublings = 30 * time.Second, 4
+	// A downlink's fastest rate is taken over intakeRun packets, in a second with at least leastIntake bytes of them.
+	// Up to roomy of that rate, it has room for a burst.
+	intakeRun, leastIntake = 4, 50_000
+	roomy                  = 0.4
 	// costMemory is how long a member that has made way remembers its cost under load.
 	costMemory = time.Minute
 )

@@ -30,6 +30,7 @@ type crew struct {
 	// mistakes counts the times that it covered for a carrier that was alive. Each after the first doubles its patience.
 	mistakes flow.Meter
 
+	intake intake
 	succession
 }
 
@@ -66,14 +67,15 @@ func (e *Election) takePlace(now mono.Time, before *frame.Roster) {
 	c.seat(now, &e.roster)
 }
 
-// Handed notes that an author has handed this member a message.
-func (e *Election) Handed(now mono.Time, own bool) {
-	c := e.crew
+// Handed notes that an author has handed this member a fragment of so many bytes, or 0 for a message of its own.
+func (e *Election) Handed(now mono.Time, bytes int) {
+	c, own := e.crew, bytes == 0
 	if c == nil {
 		return
 	}
 	if !own {
 		e.arrived(now)
+		c.intake.add(now, bytes+mesh.PacketOverhead)
 	}
 	if now.Sub(c.handedAt) >= slowBeat {
 		c.beatAt = now
@@ -170,6 +172,7 @@ func (e *Election) beat(now mono.Time) {
 func (e *Election) review(now mono.Time) {
 	c := e.crew
 	e.renewCensus(now)
+	c.intake.measure(now)
 	switch {
 	case !e.Member.Able() || len(e.Member.Peers()) == 0 || e.CutOff(now):
 		c.heardAt = now

@@ -60,12 +60,16 @@ type Election struct {
 	seatedAt mono.Time
 	turnover flow.Meter
 	// rival is a roster that would displace this one if its carrier's bundles arrived, or nil.
-	rival *frame.Roster
+	rival   *frame.Roster
+	rivalAt mono.Time
 	// routes leads to each of the crew.
 	routes [frame.CrewSize]Route
 	// standAt is when this member issues a roster unless another does first, and bidAt when it bids for a place.
 	standAt, bidAt mono.Time
-	crew           *crew // nil unless the roster names this member
+	// The countdown to standAt began at countedFrom, and lasts so many doublings.
+	countedFrom mono.Time
+	doublings   float64
+	crew        *crew // nil unless the roster names this member
 	// lastCost is this member's cost when it made way for another at madeWayAt.
 	lastCost  time.Duration
 	madeWayAt mono.Time

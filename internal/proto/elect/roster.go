@@ -10,10 +10,11 @@ import (
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/pace"
 )
 
 // displaces reports whether r is to replace the roster that this member follows. The greater wins, unless
-// the other's carrier publishes over twice as much. So a roster that names nobody real cannot displace one
+// the other's carrier publishes clearly more. So a roster that names nobody real cannot displace one
 // that works, and when a partition heals the busier side keeps its carrier. A carrier may name its successor.
 func (e *Election) displaces(now mono.Time, r *frame.Roster) bool {
 	greater := r.Compare(&e.roster) > 0
@@ -23,22 +24,20 @@ func (e *Election) displaces(now mono.Time, r *frame.Roster) bool {
 	if !greater && e.roster.Issuer == r.Carrier {
 		return false
 	}
-	if r.Term == e.roster.Term && now.Sub(e.seatedAt) < 2*e.pause() {
+	if r.Term == e.roster.Term && r.Bar == 0 && e.roster.Bar == 0 && now.Sub(e.seatedAt) < 2*e.pause() {
 		return greater // candidates of one election, whose first bundles say nothing yet
 	}
 	theirs, ours := e.flowOf(now, r.Carrier), e.flowOf(now, e.roster.Carrier)
 	if greater {
-		return 2*theirs >= ours
+		return busier*theirs >= ours
 	}
-	return theirs > 2*ours && now.Sub(e.seatedAt) >= 2*e.pause()
+	return theirs > busier*ours && now.Sub(e.seatedAt) >= 2*e.pause()
 }
 
-// flowOf returns how much a carrier has published lately, or 0 if it has stopped.
+// flowOf returns the size of a carrier's bundles. It fades to 0 in the second half of a pause.
 func (e *Election) flowOf(now mono.Time, carrier wire.Key) float64 {
-	if !e.flows(now, carrier) {
-		return 0
-	}
-	return e.traffic.streamOf(carrier).weight(now)
+	s := e.traffic.streamOf(carrier)
+	return s.size() * max(0, min(1, 2-2*now.Sub(s.lastAt).Seconds()/e.pause().Seconds()))
 }
 
 // hearRoster takes a roster whose signature has not been checked.
@@ -48,6 +47,9 @@ func (e *Election) hearRoster(now mono.Time, r *frame.Roster) {
 	case e.displaces(now, r):
 		e.adoptIfSigned(now, r)
 	case r.Compare(&e.roster) > 0 && (e.rival == nil || e.flowOf(now, r.Carrier) >= e.flowOf(now, e.rival.Carrier)):
+		if e.rival == nil {
+			e.rivalAt = now
+		}
 		e.rival = r
 	}
 }
@@ -72,13 +74,16 @@ func (e *Election) adopt(now mono.Time, r *frame.Roster) {
 	before := e.roster
 	e.roster, e.standAt, e.bidAt = *r, mono.Never, mono.Never
 	if e.Rosters++; r.Carrier != before.Carrier {
+		if r.Issuer == before.Carrier && r.Staffed() {
+			e.traffic.passOn(before.Carrier, r.Carrier)
+		}
 		if e.seatedAt = now; r.Term != before.Term && before.Staffed() {
 			e.turnover.Add(now, turnoverMemory, 1)
 		}
 	}
 	e.takePlace(now, &before)
 	e.rosterChanged(now)
-	if _, public := e.Member.Address(); public && e.crew == nil && r.Bar > 0 {
+	if e.crew == nil && r.Bar > 0 && !e.Abstains {
 		e.bidAt = now.Add(Stagger(e.Rand, e.Members(now), slowBeat/2))
 	}
 }
@@ -102,14 +107,14 @@ func (e *Election) issue(now mono.Time, r frame.Roster) {
 // reconsider starts the countdown to an election if the channel wants a crew and has none.
 func (e *Election) reconsider(now mono.Time) {
 	if !e.roster.Staffed() && e.wanted(now) {
-		e.countDown(now, time.Duration(e.census.Standing())*e.doubling(now))
+		e.countDown(now, float64(e.census.Standing()))
 	}
 }
 
 // Complain says that the crew has failed this member as an author. Unless it works for others, it is replaced.
 func (e *Election) Complain(now mono.Time) {
 	if e.roster.Staffed() && !e.Carrying() && !e.flows(now, e.roster.Carrier) && e.hadItsChance(now, e.pause()) {
-		e.countDown(now, Stagger(e.Rand, e.Writers(now), e.Trip()))
+		e.countDown(now, Stagger(e.Rand, e.Writers(now), time.Second).Seconds()/2)
 	}
 }
 
@@ -122,18 +127,22 @@ func (e *Election) hadItsChance(now mono.Time, least time.Duration) bool {
 
 // doubling returns about half the time that a roster takes to spread, so that few stand before it reaches them.
 func (e *Election) doubling(now mono.Time) time.Duration {
-	return e.Trip() * time.Duration(bits.Len(uint(e.Members(now)))) / 4
+	return (e.Trip() + e.Out.Wait(now, pace.Relay)) * time.Duration(bits.Len(uint(e.Members(now)))) / 4
 }
 
-func (e *Election) countDown(now mono.Time, wait time.Duration) {
+func (e *Election) countDown(now mono.Time, doublings float64) {
 	if e.standAt == mono.Never && !e.Abstains {
-		e.standAt = now.Add(wait)
+		e.standAt, e.countedFrom, e.doublings = now, now, doublings
 	}
 }
 
 // stand names a carrier: this member if strangers can reach it, or else a neighbour that they can, or else
 // this member all the same.
 func (e *Election) stand(now mono.Time) {
+	// Queues may have built up since the countdown began, and then a roster takes longer to spread.
+	if e.standAt = e.countedFrom.Add(time.Duration(e.doublings * float64(e.doubling(now)))); e.standAt > now {
+		return
+	}
 	e.standAt = mono.Never
 	if e.roster.Staffed() && e.flows(now, e.roster.Carrier) || e.CutOff(now) || len(e.Member.Peers()) == 0 {
 		return

@@ -45,12 +45,16 @@ func (s *succession) seat(now mono.Time, roster *frame.Roster) {
 
 // cost is the one score by which carriers are chosen: about what this member would add to a message's wait.
 // Each message crosses the carrier's connection twice, again for each loss, and waits for the bundle's upload.
+// A downlink with no room for a burst counts against it too.
 func (e *Election) cost(now mono.Time) time.Duration {
 	seeds := float64(seedBytes)
 	if e.Busy(now) {
 		seeds *= min(1, e.traffic.lastRate/peakRate)
 	}
 	cost := time.Duration(float64(e.Trip())*(1+2*e.Member.Loss()) + seeds/max(e.Out.Uplink().Proven, 1)*float64(time.Second))
+	if e.crew != nil {
+		cost += time.Duration(float64(cost) * 4 * max(0, e.crew.intake.fullness-roomy))
+	}
 	if _, public := e.Member.Address(); !public {
 		cost *= 3 // for the hops that each hand-over takes
 	}
@@ -66,17 +70,21 @@ func (e *Election) cost(now mono.Time) time.Duration {
 func beats(cost, other time.Duration) bool { return cost > 0 && float64(cost) < margin*float64(other) }
 
 // volunteer bids for a place in the crew if this member would be clearly better than one who has it.
+// It looks again ever more rarely, since its uplink may have yet to prove itself.
 func (e *Election) volunteer(now mono.Time) {
-	if e.bidAt = mono.Never; e.Member.Able() && e.cost(now) < e.roster.Bar {
-		e.bid(now)
+	e.bidAt = now.Add(max(busyHold, now.Sub(e.notices.adoptedAt)/2))
+	if _, public := e.Member.Address(); public && e.crew == nil && e.Member.Able() && e.cost(now) < e.roster.Bar {
 		e.bid(now)
 	}
 }
 
+// bid sends two copies, so that a standby whose bids stop is soon known to be gone.
 func (e *Election) bid(now mono.Time) {
 	if addr, _ := e.Member.Address(); addr.IsValid() {
 		bid := frame.Bid{Key: e.self(), Addr: addr, Cost: e.cost(now), Ready: e.crew != nil && now.Sub(e.crew.since) >= settling}
-		e.routes[0].ByLetter().Send(now, e.Out, pace.Terms{Class: pace.Control, Life: slowBeat, Apart: true}, bid.Append(nil))
+		for range 2 {
+			e.routes[0].ByLetter().Send(now, e.Out, pace.Terms{Class: pace.Control, Life: slowBeat, Apart: true}, bid.Append(nil))
+		}
 	}
 }
 
@@ -166,8 +174,9 @@ func (e *Election) reviewCrew(now mono.Time) {
 		return
 	}
 	crew := e.improved(now)
-	// A greater rival would win at the stream's next pause, so a carrier that works outbids it.
-	stale := e.rival != nil || e.roster.Bar == 0 && now.Sub(c.since) >= 2*settling || e.copies() > e.roster.Copies ||
+	// A greater rival would win at the stream's next pause, so a carrier outbids one that is smaller or stays silent.
+	outbids := e.rival != nil && (e.flows(now, e.rival.Carrier) || now.Sub(e.rivalAt) >= 2*settling)
+	stale := outbids || e.roster.Bar == 0 && now.Sub(c.since) >= 2*settling || e.copies() > e.roster.Copies ||
 		now.Sub(c.changedAt) >= busyHold && (e.copies() < e.roster.Copies || beats(e.roster.Bar, e.bar(now, crew)/2))
 	// A nominee lets the election end first. A new term would start it again.
 	if (crew != e.roster.Crew || stale) && now.Sub(c.changedAt) >= min(e.pause(), slowBeat) {
@@ -188,7 +197,7 @@ func (e *Election) improved(now mono.Time) [frame.CrewSize]netip.AddrPort {
 		crew[0] = addr
 	}
 	for rank := 1; rank < frame.CrewSize; rank++ {
-		if now.Sub(c.mates[rank].heardAt) >= beatsMissed*slowBeat {
+		if now.Sub(c.mates[rank].heardAt) >= beatsMissed/2*slowBeat {
 			crew[rank] = netip.AddrPort{}
 		}
 	}

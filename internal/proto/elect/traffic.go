@@ -1,18 +1,23 @@
 package elect
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/flow"
 	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/pace"
 )
 
 // stream is the packed bundles of one publisher.
 type stream struct {
 	publisher uint64
-	messages  flow.Meter
-	lastAt    mono.Time
+	// The geometric mean of the messages in its latest bundles stands for its rate. That can be told from old
+	// bundles too, and a backlog's few large ones hardly move it.
+	logSum, bundles float64
+	lastAt          mono.Time
 }
 
 // traffic is what a member has seen of the channel's live messages.
@@ -21,7 +26,7 @@ type traffic struct {
 	busyUntil   mono.Time
 	// lastRate is the messages a second as of the last bundle. Unlike rate, it does not fade when the stream stalls.
 	lastRate float64
-	streams  [3]stream // the busiest
+	streams  [3]stream // the latest
 
 	// arrivedAt is when another member's message last came in a busy channel. If none follows by stopsAt, the
 	// neighbours are asked. Until one answers, stoppedAt says when.
@@ -29,6 +34,10 @@ type traffic struct {
 }
 
 func shortKey(key wire.Key) uint64 { return wire.ID{Hash: [wire.HashSize]byte(key[:])}.Prefix() }
+
+func (s stream) size() float64 {
+	return math.Exp(s.logSum/max(s.bundles, 1)) * min(1, s.bundles/leastBundles)
+}
 
 // streamOf returns a copy of a publisher's stream.
 func (t *traffic) streamOf(publisher wire.Key) stream {
@@ -40,38 +49,56 @@ func (t *traffic) streamOf(publisher wire.Key) stream {
 	return stream{lastAt: mono.LongAgo}
 }
 
-func (t *traffic) addToStream(now mono.Time, b *wire.Bundle) {
-	key, chosen := shortKey(b.Publisher), &t.streams[0]
-	for i := range t.streams {
-		s := &t.streams[i]
-		if s.publisher == key {
-			chosen = s
-			break
-		}
-		if s.weight(now) < chosen.weight(now) {
-			chosen = s
-		}
+// Arrived takes a bundle, be it live or history. When a partition heals, the other side's come as history first.
+func (e *Election) Arrived(now mono.Time, b *wire.Bundle) {
+	if b.Solo() || len(b.Messages) == 0 {
+		return
 	}
-	if chosen.publisher != key {
-		*chosen = stream{publisher: key}
+	key, count, streams := shortKey(b.Publisher), float64(len(b.Messages)), e.traffic.streams[:]
+	at := slices.IndexFunc(streams, func(s stream) bool { return s.publisher == key })
+	if at < 0 {
+		at = e.leastNeeded()
 	}
-	chosen.messages.Add(now, streamMemory, float64(len(b.Messages)))
-	chosen.lastAt = now
+	if streams[at].publisher != key || now.Sub(streams[at].lastAt) >= 2*e.pause() {
+		streams[at] = stream{publisher: key}
+	}
+	s := &streams[at]
+	if s.logSum, s.bundles, s.lastAt = s.logSum+math.Log(count), s.bundles+1, now; s.bundles >= 4*leastBundles {
+		s.logSum, s.bundles = s.logSum/2, s.bundles/2
+	}
+	e.weighRival(now)
 }
 
-func (s stream) weight(now mono.Time) float64 { return s.messages.Count(now, streamMemory) }
+// passOn credits a successor with the stream of the carrier that named it.
+func (t *traffic) passOn(from, to wire.Key) {
+	for i := range t.streams {
+		switch s := &t.streams[i]; s.publisher {
+		case shortKey(from):
+			s.publisher = shortKey(to)
+		case shortKey(to):
+			*s = stream{}
+		}
+	}
+}
+
+// leastNeeded returns the place of the stream that stopped first, other than the carrier's.
+func (e *Election) leastNeeded() int {
+	oldest := -1
+	for i, s := range e.traffic.streams {
+		if (s.lastAt == 0 || s.publisher != shortKey(e.roster.Carrier)) && (oldest < 0 || s.lastAt < e.traffic.streams[oldest].lastAt) {
+			oldest = i
+		}
+	}
+	return max(0, oldest)
+}
 
 // Observe takes a live bundle: one that is spreading, or that this member has just published.
 func (e *Election) Observe(now mono.Time, b *wire.Bundle) {
-	t, count := &e.traffic, float64(len(b.Messages))
+	count := float64(len(b.Messages))
 	if count == 0 {
 		return
 	}
 	e.count(now, count)
-	if !b.Solo() {
-		t.addToStream(now, b)
-		e.weighRival(now)
-	}
 	if b.Publisher != e.self() {
 		e.arrived(now)
 	}
@@ -85,7 +112,8 @@ func (e *Election) count(now mono.Time, messages float64) {
 	t.rate.Add(now, time.Second, messages)
 	t.burst.Add(now, burstMemory, messages)
 	t.lastRate = t.rate.Rate(now, time.Second)
-	if t.lastRate >= busyRate || t.lastRate >= calmRate && busy || t.burst.Count(now, burstMemory) >= burstCount {
+	if t.lastRate >= busyRate || t.lastRate >= calmRate && busy || t.burst.Count(now, burstMemory) >= burstCount ||
+		t.lastRate >= calmRate/2 && e.Out.Wait(now, pace.Relay) > e.Trip()/2 { // few get through, which does not mean that few are written
 		t.busyUntil = now.Add(busyHold)
 	}
 }
@@ -107,7 +135,7 @@ func (e *Election) wanted(now mono.Time) bool {
 }
 
 // pause returns the longest time between two bundles of a stream that works.
-func (e *Election) pause() time.Duration { return streamMemory + 4*e.Trip() }
+func (e *Election) pause() time.Duration { return leastPause + 4*e.Trip() }
 
 // flows reports whether a publisher's bundles are arriving.
 func (e *Election) flows(now mono.Time, publisher wire.Key) bool {

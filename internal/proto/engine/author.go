@@ -35,7 +35,7 @@ func (c *Channel) tickHandover() {
 	}
 	fx := c.handover.Tick(now, &view)
 	for _, b := range fx.Local {
-		e.Handed(now, true)
+		e.Handed(now, 0)
 		if ack := c.pool.Take(now, elect.Route{Self: true}, b, view.Trip); c.carries() {
 			c.handover.Answer(now, ack)
 		}

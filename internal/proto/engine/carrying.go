@@ -104,6 +104,13 @@ func (c *Channel) observe(b *wire.Bundle) {
 	c.followElection()
 }
 
+// arrivedCarrying takes each verified bundle that arrives, before it is delivered or parked.
+func (c *Channel) arrivedCarrying(b *wire.Bundle) {
+	c.handover.Returned(c.now(), b)
+	c.election.Arrived(c.now(), b)
+	c.followElection()
+}
+
 // deliveredCarrying takes each bundle that enters the log.
 func (c *Channel) deliveredCarrying(b *wire.Bundle) {
 	c.authors.Delivered(c.now(), b)

@@ -53,7 +53,7 @@ func (c *Channel) carries() bool {
 
 func (c *Channel) receiveHand(from elect.Route, hand frame.Hand) {
 	now, trip := c.now(), c.election.Trip()
-	c.election.Handed(now, false)
+	c.election.Handed(now, len(hand.Data))
 	if ack, owed := c.pool.Hand(now, from, hand, trip); owed && c.carries() {
 		from.Send(now, c.out(), pace.Terms{Class: pace.Control, Life: 2 * trip}, ack.Append(nil))
 	}
@@ -132,6 +132,7 @@ func (c *Channel) publishPacked(b *wire.Bundle) bool {
 	}
 	c.packed, c.packedAt = b.ID, c.now()
 	c.announce(b)
+	c.election.Arrived(c.now(), b)
 	c.noteActivity(b)
 	c.retryLaterIf(c.graph.Retry())
 	return true

@@ -96,7 +96,7 @@ func (c *Channel) arrived(a *fetch.Arrival) {
 	if a.Holders = c.server.Obtained(c.now(), b, a.Holders); c.relays(a) {
 		c.relay(*a)
 	}
-	c.handover.Returned(c.now(), b)
+	c.arrivedCarrying(b)
 	if a.Asked {
 		c.counters.Repaired++
 		c.emit(Event{Kind: Repaired, ID: b.ID, From: a.From.Key})

@@ -94,8 +94,12 @@ func (q *Queue) nextAlone(now mono.Time, v *View, b *wire.Bundle, failed bool) m
 	if v.Unrationed || !carriable(b) {
 		return now
 	}
-	// Messages that are written within a fraction of a round trip share a bundle.
-	if at := q.aloneAt.Add(v.Trip / 4); at > now && v.Packs {
+	// Messages that are written close together share a bundle.
+	gap := v.Trip / 4
+	if v.Busy {
+		gap = v.Trip
+	}
+	if at := q.aloneAt.Add(gap); at > now && v.Packs {
 		return at
 	}
 	return q.turn(now, v, failed)
@@ -107,7 +111,7 @@ func (q *Queue) turn(now mono.Time, v *View, failed bool) mono.Time {
 	if v.Crew == nil || !v.Busy {
 		affordable = max(crewlessRate, q.out.Uplink().Share)
 	}
-	crowded := q.solos.Rate(now, soloMemory) > affordable
+	crowded := q.solos.Rate(now, soloMemory) > affordable || v.Busy && q.out.Wait(now, pace.Relay) > v.Trip
 	switch {
 	case q.turnAt == mono.Never && !crowded && !failed:
 		return now

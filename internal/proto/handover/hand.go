@@ -34,6 +34,9 @@ func (q *Queue) hand(now mono.Time, v *View, front int, fx *Effects) {
 	if now.Sub(q.answeredAt) < growthPeriod+2*q.credit.Wait {
 		window = q.credit.Window
 	}
+	if oldest := &q.entries[front]; oldest.state == sent && oldest.tries >= quietTries {
+		window = 1 // as TCP does after a timeout, so that a jam is offered less
+	}
 	var due []*entry
 	bytes := 0
 	for i := front; i < len(q.entries) && carriable(q.entries[i].bundle); i++ {
@@ -112,7 +115,7 @@ func (q *Queue) send(now mono.Time, v *View, due []*entry, spare bool, fx *Effec
 		}
 		e.sentAt, e.due = now, now.Add(q.timeout()*time.Duration(min(1<<(e.tries/2), longestResend))+q.out.Wait(now, pace.Publish))
 		e.tries = min(e.tries+1, longestResend)
-		fx.Unanswered = fx.Unanswered || e.tries == 3
+		fx.Unanswered = fx.Unanswered || e.tries == quietTries
 		q.wakeAt(e.due)
 	}
 }
@@ -205,7 +208,7 @@ func (q *Queue) givesUp(now mono.Time, v *View, oldest *entry, fx *Effects) bool
 	case oldest.state == lacking && answers || oldest.state == published:
 		patience = min(4*(patience+q.credit.Wait), longestPatience)
 	case answers:
-		patience = min(patience+2*q.credit.Wait, longestPatience)
+		patience = min(max(patience, patience/2+3*q.credit.Wait), longestPatience)
 	}
 	if at := q.progressAt.Add(patience); now < at {
 		q.wakeAt(at)
