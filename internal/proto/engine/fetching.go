@@ -133,7 +133,7 @@ func (c *Channel) receiveFetching(kind frame.Kind, from *mesh.Peer, r *wire.Read
 		}
 	case frame.KindOffer:
 		if f := frame.ReadOffer(r); fetches() {
-			c.fetcher.Offer(now, from, f)
+			c.fetcher.Offer(now, from, c.aboveHorizon(f))
 		}
 	case frame.KindWant:
 		if f := frame.ReadWant(r); r.Err() == nil {

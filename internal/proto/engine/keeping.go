@@ -24,6 +24,8 @@ type keeping struct {
 	trimming
 	gaps
 	cuts
+	// relics holds the latest old bundles that were fetched to be recognised.
+	relics []*wire.Bundle
 	// synced is the last round of the syncer whose end was reported.
 	synced syncer.Ticket
 }

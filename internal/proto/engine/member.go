@@ -33,7 +33,7 @@ func (c *Channel) servable(id wire.ID) *wire.Bundle {
 	if message := c.graph.Enclosed(id); message != nil {
 		return message.Alone()
 	}
-	return nil
+	return c.relic(id)
 }
 
 // member is a channel as the parts that fetch see it. None of its methods changes what the member holds.

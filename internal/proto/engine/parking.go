@@ -87,7 +87,7 @@ func (c *Channel) arrived(a *fetch.Arrival) {
 			c.planRecheck()
 		}
 		return
-	case c.forgoes(b):
+	case c.forgoes(a):
 		return
 	case !c.admits(*a):
 		c.planReview()

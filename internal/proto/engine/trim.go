@@ -2,7 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
@@ -92,67 +91,4 @@ func (c *Channel) unpin(id wire.ID) {
 			c.planUpkeep(0)
 		}
 	}
-}
-
-// Append logs b, as far as it is certainly new. What the member may have had before it forgot is left out
-// and reported, so that nothing comes twice and nothing is dropped in silence.
-func (h *history) Append(b *wire.Bundle) error {
-	c := (*Channel)(h)
-	if b.Contents.Low >= c.store.Horizon() {
-		return c.store.Append(b)
-	}
-	if c.store.Old(b) {
-		return c.passOld(b)
-	}
-	if err := c.skip(c.store.Unclassified(b)...); err != nil {
-		return err
-	}
-	return c.store.Append(b)
-}
-
-// passOld counts a bundle of forgotten history as delivered. A message is reported, since its author's folder
-// may have been restored. A packed bundle is certainly old, and is reported only if it lies in a gap.
-func (c *Channel) passOld(b *wire.Bundle) error {
-	inGap := b.ID.Height < c.store.WholeFrom() && c.store.Skipped() > 0 && (c.settings.Start == nil || c.settings.Start.Height < c.store.WholeFrom())
-	if b.Solo() || inGap {
-		if err := c.skip(b.ID); err != nil {
-			return err
-		}
-	}
-	defer c.settled()
-	return c.store.Pass(append(slices.Clone(b.Contents.Messages), b.ID), false)
-}
-
-// forgoes reports whether a bundle that has arrived is part of forgotten history, and then releases what
-// waited for it. Its own cites are not followed.
-func (c *Channel) forgoes(b *wire.Bundle) bool {
-	if b.ID.Height >= c.store.Horizon() || !c.store.Old(b) {
-		return false
-	}
-	c.retryLaterIf(errors.Join(c.graph.Deliver(b), c.graph.Retry()))
-	return true
-}
-
-// worthFetching returns a neighbour's heads, unless it has not come as far as this member's horizon. Then they
-// are nearly all history, and what is new among them will be cited.
-func (c *Channel) worthFetching(heads []wire.ID, top uint64) []wire.ID {
-	if top+1 < c.store.Horizon() {
-		return nil
-	}
-	return heads
-}
-
-// skip records for good that messages will never be delivered here, and tells the app.
-func (c *Channel) skip(ids ...wire.ID) error {
-	if len(ids) == 0 {
-		return nil
-	}
-	if err := c.store.Pass(ids, true); err != nil {
-		return err
-	}
-	for _, id := range ids {
-		c.emit(Event{Kind: Skipped, ID: id})
-	}
-	c.settled()
-	return nil
 }

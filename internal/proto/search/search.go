@@ -7,6 +7,7 @@
 package search
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -253,7 +254,12 @@ func (s *Searcher) Tick(now mono.Time, peers []*mesh.Peer) (e Effects) {
 	if s.Deadline() > now {
 		return e
 	}
-	s.due = now.Add(min(max(leastRound, time.Duration(len(peers))*roundPerLink), mostRound))
+	// No round is shorter than a round trip, so that a search slows down where packets queue.
+	round := min(max(leastRound, time.Duration(len(peers))*roundPerLink), mostRound)
+	if len(peers) > 0 {
+		round = max(round, slices.MinFunc(peers, func(a, b *mesh.Peer) int { return cmp.Compare(a.RTT(), b.RTT()) }).RTT())
+	}
+	s.due = now.Add(round)
 	s.running = slices.DeleteFunc(s.running, func(q *search) bool { return !q.own && (q.life <= 1 || s.log.Serves(q.id)) })
 	for _, q := range s.running {
 		if !q.own {
@@ -290,9 +296,12 @@ func (q *search) widen(now mono.Time, peers []*mesh.Peer) {
 	}
 }
 
-// tell reports to the neighbours that the search depends on: the one that leads to a holder, or else all
-// until it has covered the channel.
+// tell reports to the neighbours that the search depends on: now and then the one that leads to a holder, or else
+// all until it has covered the channel.
 func (s *Searcher) tell(now mono.Time, q *search, peers []*mesh.Peer) {
+	if q.lead.via != nil && now.Sub(q.lead.heardAt) < silence/4 {
+		return
+	}
 	encoded := frame.Search{Radius: q.radius, Life: q.life, Stance: s.log.Stance(q.id), ID: q.id}.Append(nil)
 	for _, p := range peers {
 		r := q.reports.At(p)
