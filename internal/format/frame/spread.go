@@ -71,9 +71,11 @@ func ReadEphemeral(r *wire.Reader) Ephemeral {
 
 // Stripe is a piece that its publisher has signed, so that it can be relayed before the bundle is whole.
 //
-//	hop | publisher[32] | signature[64] | piece
+//	hop + 16*seeds | publisher[32] | signature[64] | piece
 type Stripe struct {
-	Hop       Hop
+	Hop Hop
+	// Seeds is how many relays the publisher sent it to, up to 15.
+	Seeds     uint8
 	Publisher wire.Key
 	Signature wire.Signature
 	Piece     Piece
@@ -86,13 +88,14 @@ func (s *Stripe) AppendSigned(b []byte, channel wire.ChannelID) []byte {
 
 // Append appends the frame.
 func (s *Stripe) Append(b []byte) []byte {
-	b = append(append(append(b, byte(KindStripe), byte(s.Hop)), s.Publisher[:]...), s.Signature[:]...)
+	b = append(append(append(b, byte(KindStripe), byte(s.Hop)|s.Seeds<<4), s.Publisher[:]...), s.Signature[:]...)
 	return s.Piece.appendFields(b)
 }
 
 // ReadStripe reads the frame after its kind.
 func ReadStripe(r *wire.Reader) Stripe {
-	s := Stripe{Hop: readHop(r)}
+	first := r.Byte()
+	s := Stripe{Hop: Hop(first) & FarHop, Seeds: first >> 4}
 	r.Fill(s.Publisher[:])
 	r.Fill(s.Signature[:])
 	if s.Piece = ReadPiece(r); !s.Piece.Shape.Striped {

@@ -15,7 +15,7 @@ func init() {
 	pin("0b 01 KEY 0000000000000002 02 6869 SIGNATURE",
 		&frame.Ephemeral{Hop: 1, Author: wire.Key{0xbb}, Nonce: 2, Payload: []byte("hi"), Signature: wire.Signature{0xcc}},
 		func(r *wire.Reader) *frame.Ephemeral { return new(frame.ReadEphemeral(r)) })
-	pin("0c 02 KEY SIGNATURE PIECE", &frame.Stripe{Hop: 2, Publisher: wire.Key{0xbb}, Signature: wire.Signature{0xcc}, Piece: stripe},
+	pin("0c 32 KEY SIGNATURE PIECE", &frame.Stripe{Hop: 2, Seeds: 3, Publisher: wire.Key{0xbb}, Signature: wire.Signature{0xcc}, Piece: stripe},
 		func(r *wire.Reader) *frame.Stripe { return new(frame.ReadStripe(r)) })
 	pin("0d 05 04 02 8001 0100 0f 03 11 e209 5a 27 0d", frame.Order{
 		Serial: 5, Ack: 4, Flags: frame.OrderFed, Stripes: 0x8001, Granted: 0x100, Withheld: 15, Tie: frame.TiePush, Depth: 17,

@@ -135,12 +135,10 @@ func (q *Queue) add(now mono.Time, o *outlet, terms Terms, data []byte) {
 		data: append(f.data[:0], data...), born: now, turn: o.lastTurn, class: terms.Class,
 		expires: now.Add(terms.Life), due: now.Add(min(terms.Linger, terms.Life)), key: terms.Key, cargo: terms.Cargo,
 	}
-	switch terms.Class {
-	case Publish:
+	if terms.Class == Publish {
 		s.usage.publish(now, len(data))
-	case Relay: // a relay bounds its own grants, and needs less room than a publisher
+	} else if terms.Heavy { // a relay bounds its own grants, and needs less room than a publisher
 		s.usage.publish(now, len(data)/2)
-	default:
 	}
 	q.place(now, o, f)
 }

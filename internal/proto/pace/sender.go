@@ -43,6 +43,8 @@ type Terms struct {
 	Linger time.Duration
 	// Apart keeps it out of the packet of the frame before it, so that the two are not lost together.
 	Apart bool
+	// Heavy marks a stream so far above the peak rate that relaying it may take more than Allowance.
+	Heavy bool
 	// Key, unless zero, makes it replace a frame of that key that still waits for the same receiver.
 	Key   uint64
 	Cargo Cargo

@@ -10,8 +10,8 @@ import (
 const (
 	// fresh is how long a bundle is worth passing on unasked. By then whoever lacks it has asked.
 	fresh = 600 * time.Millisecond
-	// recentBundles is how many bundles' stripes are known again: well over fresh at the highest rate.
-	recentBundles = 32
+	// maxRecent bounds the bundles whose stripes are known again.
+	maxRecent = 256
 	// streamLinger is how long after its last striped bundle a channel counts as streaming.
 	streamLinger = 2 * time.Second
 	// streamMemory is the time over which the stream's rate is measured. A burst must show within a few bundles.
@@ -29,8 +29,8 @@ const (
 	// absence is the share of stripes that a parent is taken not to have in time.
 	absence = 0.02
 	// askCost prices a request in bytes a second: one more stripe is ordered if the share of bundles that it
-	// saves from a request, times this, exceeds the stripe's rate. At the peak that share is 2%.
-	askCost = 450_000
+	// saves from a request, times this, exceeds the stripe's rate. At the peak that share is 1%.
+	askCost = 900_000
 	// silentBundles in a row without a stripe mean that a parent has failed. Loss does that once in 7,000 times.
 	silentBundles = 6
 	// settling is the hops that it takes to find links and place orders: two walks, a handshake and an ack.
@@ -43,14 +43,18 @@ const (
 const (
 	// peakSlot is the bytes a second of one stripe at 300 messages a second, by which a silent channel plans.
 	peakSlot = 9000
+	// heavySlot is the rate of a stripe that no swing of such a stream reaches.
+	heavySlot = 1.5 * peakSlot
 	// surge is how many times that rate the planned slots leave room for, since leaves take seconds to become relays.
 	surge = 2.5
 	// usable is the part of an uplink that grants may fill. The rest is for repair and for swings.
 	usable = 0.8
+	// allowedPart is the part of a phone's allowance that grants may fill. A second of the stream may be half as heavy again.
+	allowedPart = 0.68
 	// phoneUplink is the bytes a second, 20 Mbit/s, beyond which an uplink is taken to be a server's.
 	phoneUplink = 2_500_000
 	// comfortable is the share of their slots that better siblings may have to fill for a relay to retire.
-	comfortable = 0.8
+	comfortable = 0.85
 )
 
 // Whole bundles.
@@ -74,9 +78,9 @@ const (
 	news = 2 * time.Second
 )
 
-// creditLimit is in bundles. The burst is over two seconds of the stream, and the rate makes up for the
-// bundles of a publisher that died while sending them.
-var creditLimit = flow.Limit{Rate: 4, Burst: 48}
+// creditLimit is in pieces of one stripe. The burst is a second of the heaviest stream, and the rate makes up for
+// the bundles of a publisher that died while sending them.
+var creditLimit = flow.Limit{Rate: 4, Burst: 128}
 
 // ephemeralLimit is the bytes a second of ephemeral messages that a member takes in one channel.
 // A single link gets half.

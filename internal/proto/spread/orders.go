@@ -92,7 +92,7 @@ func (s *Spreader) tell(now mono.Time, peer *mesh.Peer) {
 
 // isNews reports whether a neighbour would act on the difference between two orders.
 func (s *Spreader) isNews(peer *mesh.Peer, old, order *frame.Order) bool {
-	if order.Withheld != old.Withheld {
+	if (order.Withheld == piece.Stripes) != (old.Withheld == piece.Stripes) || order.Withheld != old.Withheld && (peer.Symmetric || order.Granted.Len() > 1) {
 		return true
 	}
 	if peer.Colour == s.group.Colour() || peer.Symmetric || peer.Demand() == mesh.Carrier {

@@ -203,7 +203,7 @@ func (s *Spreader) stripesWanted(now mono.Time) int {
 	}
 	loss, rate := min(s.group.LossIn()+absence, 0.9), float64(peakSlot)/2
 	if s.Streaming(now) {
-		rate = s.stream.slotRate(now)
+		rate = s.slotRate(now)
 	}
 	// One more stripe saves a request if exactly one too few of the others arrive, and it does. That share of
 	// bundles rises with the count before it falls, so the search is from the top.

@@ -31,11 +31,13 @@ type role struct {
 }
 
 // plannedSlots returns the slots that an uplink is good for at the peak rate.
-func plannedSlots(uplink float64) int { return int(min(uplink/surge, pace.Allowance) / peakSlot) }
+func plannedSlots(uplink pace.Uplink) int {
+	return int(min(uplink.Proven/surge, comfortable*allowedPart*uplink.Rate, comfortable*pace.Allowance) / peakSlot)
+}
 
 // scarceSlots is the same for children that can reach few others. For them a server gives all that it has.
-func scarceSlots(uplink float64) int {
-	return max(plannedSlots(uplink), int(usable*(uplink-phoneUplink)/peakSlot))
+func scarceSlots(uplink pace.Uplink) int {
+	return max(plannedSlots(uplink), int(usable*(uplink.Proven-phoneUplink)/peakSlot))
 }
 
 func (s *Spreader) chooseRole(now mono.Time) {
@@ -52,12 +54,12 @@ func (s *Spreader) chooseRole(now mono.Time) {
 		return
 	}
 	if !r.metered && !s.group.Symmetric() && (s.setting.Crewed || s.Streaming(now)) {
-		s.out.Probe(now, max(surge*pace.Allowance, s.scarceDemand()))
+		s.out.Probe(now, max(phoneUplink, s.scarceDemand()))
 	}
 	s.measure(now, uplink)
 	if s.surplus() == r.retired {
 		r.since = now
-	} else if r.retired && s.wishes.Short && s.Streaming(now) || s.due(now, r.since.Add(news)) {
+	} else if r.retired && (s.wishes.Short || s.slotRate(now) > heavySlot) && s.Streaming(now) || s.due(now, r.since.Add(news)) {
 		r.retired, r.since = !r.retired, now
 	}
 	r.relays = !r.retired && !r.metered && !s.setting.Reserved && !s.group.Symmetric()
@@ -89,12 +91,12 @@ func (s *Spreader) measure(now mono.Time, uplink pace.Uplink) {
 		follow(&s.standing.Near, rtts[len(rtts)/2].Truncate(time.Millisecond), 16)
 	}
 	follow(&s.standing.Uplink, float64(int(uplink.Proven/1000)*1000), 8)
-	follow(&s.standing.Slots, s.easy(now, plannedSlots(s.standing.Uplink)), 8)
+	follow(&s.standing.Slots, s.easy(now, plannedSlots(uplink)), 8)
 }
 
 // easy cuts planned slots down to those that a stream far above the peak rate leaves.
 func (s *Spreader) easy(now mono.Time, slots int) int {
-	return min(slots, int(usable*comfortable*s.standing.Uplink/max(s.stream.slotRate(now), peakSlot)))
+	return min(slots, int(usable*comfortable*s.standing.Uplink/max(s.slotRate(now), peakSlot)))
 }
 
 // follow sets told to value if they differ by over one part in so many.
@@ -113,12 +115,15 @@ func lag(standing frame.Standing) time.Duration {
 // surplus reports whether the member's colour can do without it. A relay is surplus if its better siblings
 // have slots for the load of all. A leaf stays so while a relay of its colour has a slot for it.
 func (s *Spreader) surplus() bool {
-	load, better, served := s.standing.Load, 0, false
+	load, better, served, full := s.standing.Load, 0, false, 0
 	for _, peer := range s.group.Peers() {
 		l := s.links.At(peer)
 		theirs := l.heard.Standing
 		if peer.Symmetric && l.granted != 0 && s.standing.Slots >= piece.Needed {
 			return false // siblings behind NAT could not take this child
+		}
+		if peer.Relays && l.offered() == 0 {
+			full++
 		}
 		if peer.Colour != s.group.Colour() || peer.Relayed {
 			continue
@@ -131,26 +136,29 @@ func (s *Spreader) surplus() bool {
 			better += theirs.Slots
 		}
 	}
-	if s.role.retired {
-		return served && !s.wishes.Short
+	if s.wishes.Short || full > len(s.group.Peers())/4 {
+		return false
 	}
-	return s.standing.Uplink > 0 && !s.wishes.Short && better > 0 && comfortable*float64(better) >= float64(load)
+	if s.role.retired {
+		return served
+	}
+	return s.standing.Uplink > 0 && better > 0 && comfortable*float64(better) >= float64(load)
 }
 
 // budget returns how many slots the uplink carries at the stream's present rate: for children that can reach
 // few others, and for any.
 func (s *Spreader) budget(now mono.Time) (scarce, ordinary int) {
-	uplink, rate := s.out.Uplink(), max(1, s.stream.slotRate(now))
+	uplink, rate := s.out.Uplink(), max(1, s.slotRate(now))
 	capacity := max(uplink.Proven, uplink.Rate)
 	free := (usable*capacity*uplink.Share/uplink.Rate - s.stream.seeded.Rate(now, streamMemory)) / rate
 	if s.role.relays {
-		free -= stripeHeadShare
+		free--
 	}
 	if s.role.metered {
 		free = min(free, piece.Stripes)
 	}
-	allowed := usable * pace.Allowance / rate
-	return int(min(free, max(allowed, float64(scarceSlots(uplink.Proven))))), int(min(free, max(allowed, float64(s.standing.Slots))))
+	allowed := allowedPart * pace.Allowance / rate
+	return int(min(free, max(allowed, float64(scarceSlots(uplink))))), int(min(free, max(allowed, float64(plannedSlots(uplink)))))
 }
 
 // grant shares the slots among the orders. Children that can reach few others come first. Within each kind
@@ -186,9 +194,9 @@ func (s *Spreader) grant(now mono.Time) {
 	w := &s.wishes
 	switch w.Slots, w.Free, w.Full = 0, 0, load >= ordinary; {
 	case s.role.ready && s.role.relays:
-		w.Slots, w.Free = scarceSlots(s.standing.Uplink), min(s.standing.Slots, ordinary)-load
+		w.Slots, w.Free = scarceSlots(s.out.Uplink()), min(s.standing.Slots, ordinary)-load
 	case s.setting.Reserved && !s.role.metered && s.standing.Uplink > phoneUplink:
-		w.Slots = scarceSlots(s.standing.Uplink)
+		w.Slots = scarceSlots(s.out.Uplink())
 	}
 	if w.Scarce = w.Slots - scarceLoad; s.Streaming(now) && w.Slots > 0 {
 		w.Scarce = scarce - scarceLoad

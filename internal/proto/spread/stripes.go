@@ -35,13 +35,19 @@ type stream struct {
 	spare int
 	fed   bool
 
-	recent []record // a ring
-	newest int
+	recent []record  // oldest first
 	at     mono.Time // of the newest
 	// gifted has a bit for each of the last eight bundles of which that stripe came signed, and so unordered.
 	gifted [piece.Stripes]uint8
-	// slot counts the bytes that one stripe takes on the wire, and seeded all that this member has published.
-	slot, seeded flow.Meter
+	// rate is the bytes a second that one stripe takes on the wire, as of the newest bundle. It comes from two
+	// counts of those, and from when the stream began.
+	rate        float64
+	quick, slow flow.Meter
+	began       mono.Time
+	// sown holds the last bundles that this member has published.
+	sown [4]wire.ID
+	// seeded counts the bytes of all seeds that this member has sent.
+	seeded flow.Meter
 	// firstSeeds counts the first copies among those, and published the same without their headers.
 	firstSeeds, published flow.Meter
 }
@@ -56,6 +62,7 @@ type child struct {
 // record is what this member has done about one bundle.
 type record struct {
 	id wire.ID
+	at mono.Time
 	// passed holds the pieces that it has passed on, and whole says that it has passed on all.
 	passed piece.Held
 	whole  bool
@@ -66,15 +73,30 @@ type record struct {
 }
 
 func (st *stream) find(id wire.ID) *record {
-	for i := range st.recent {
-		if r := &st.recent[(st.newest-i+recentBundles)%recentBundles]; r.id == id {
-			return r
+	for i := len(st.recent) - 1; i >= 0; i-- {
+		if st.recent[i].id == id {
+			return &st.recent[i]
 		}
 	}
 	return nil
 }
 
-func (st *stream) slotRate(now mono.Time) float64 { return st.slot.Rate(now, streamMemory) }
+// measure counts one stripe's bytes of a bundle. Grants follow the rate, so it goes by the slow count unless the
+// quick one shows a burst.
+func (st *stream) measure(now mono.Time, bytes float64) {
+	st.quick.Add(now, streamMemory, bytes)
+	st.slow.Add(now, trafficMemory, bytes)
+	filled := -math.Expm1(-float64(now.Sub(st.began)+streamMemory) / float64(trafficMemory))
+	st.rate = max(st.slow.Rate(now, trafficMemory)/filled, st.quick.Rate(now, streamMemory)*peakSlot/heavySlot)
+}
+
+// slotRate returns the bytes a second of one stripe, or 0 in silence.
+func (s *Spreader) slotRate(now mono.Time) float64 {
+	if !s.Streaming(now) {
+		return 0
+	}
+	return s.stream.rate
+}
 
 // gifts returns the stripes that have lately come without an order, as they do to a stand-in.
 func (st *stream) gifts() (gifts piece.Set) {
@@ -91,25 +113,26 @@ func (st *stream) forget(peer *mesh.Peer) {
 	st.siblings = slices.DeleteFunc(st.siblings, func(sibling *mesh.Peer) bool { return sibling == peer })
 }
 
-// begin starts the record of a bundle.
-func (s *Spreader) begin(now mono.Time, id wire.ID) *record {
-	st := &s.stream
-	if st.recent == nil {
-		st.recent = make([]record, recentBundles)
+// begin starts the record of a bundle. It is valid until the next is begun.
+func (st *stream) begin(now mono.Time, id wire.ID) *record {
+	if len(st.recent) == cap(st.recent) || len(st.recent) == maxRecent {
+		// One that is not whole is kept longer, since its credit is still to come back.
+		st.recent = slices.DeleteFunc(st.recent, func(r record) bool { return now.Sub(r.at) > streamLinger || r.whole && now.Sub(r.at) > fresh })
+		st.recent = slices.Delete(st.recent, 0, max(0, len(st.recent)-maxRecent*3/4))
 	}
-	st.newest = (st.newest + 1) % recentBundles
-	st.recent[st.newest] = record{id: id}
-	return &st.recent[st.newest]
+	st.recent = append(st.recent, record{id: id, at: now})
+	return &st.recent[len(st.recent)-1]
 }
 
 // count adds a verified bundle to the stream. Only those count, so a liar cannot make parents look silent.
 func (s *Spreader) count(now mono.Time, shape piece.Shape) {
 	st := &s.stream
 	if !s.Streaming(now) {
+		st.began, st.slow = now, flow.Meter{}
 		s.replan(now)
 	}
 	st.at = now
-	st.slot.Add(now, streamMemory, float64(shape.K()/piece.Needed*(shape.Len()+stripeHeader)))
+	st.measure(now, float64(shape.K()/piece.Needed*(shape.Len()+stripeHeader)))
 	for stripe := range st.gifted {
 		st.gifted[stripe] <<= 1
 	}
@@ -143,7 +166,7 @@ func (s *Spreader) Stripe(now mono.Time, from *mesh.Peer, f *frame.Stripe, held 
 			s.Counters.OverQuota++
 			return
 		}
-		r = s.begin(now, p.ID)
+		r = s.stream.begin(now, p.ID)
 		r.publisher = f.Publisher
 	}
 	r.passed, f.Hop = r.passed.With(p.Index), f.Hop.Next()
@@ -177,7 +200,9 @@ func (s *Spreader) forward(now mono.Time, from *mesh.Peer, f *frame.Stripe) {
 		load += s.links.At(peer).heard.Standing.Load
 	}
 	relays := float64(s.setting.Members) / mesh.Colours * min(1, float64(s.stream.wanted*(len(siblings)+1))/float64(max(load, 1)))
-	count := s.headStart(int(f.Hop)-1, maxSeeds*(1-s.group.LossIn()), float64(len(siblings)), stripeHeadShare*relays)
+	seeds, fanOut := float64(max(f.Seeds, 1)), float64(len(siblings))
+	copies := max(stripeHeadShare*min(1, heavySlot/max(s.stream.rate, 1)), 1) * max(relays, fanOut+1)
+	count := s.headStart(int(f.Hop)-1, max(1, seeds*(1-s.group.LossIn())), fanOut, copies-seeds)
 	start := s.node.Rand.IntN(len(siblings))
 	for i := range siblings {
 		peer := siblings[(start+i)%len(siblings)]
@@ -220,13 +245,15 @@ func (s *Spreader) rebuilt(now mono.Time, a Arrival) {
 	if r != nil && r.publisher != (wire.Key{}) {
 		s.credit.repay(now, r.publisher, shape)
 	}
-	if a.Age > fresh || r != nil && r.whole {
+	if r != nil && r.whole {
+		return
+	}
+	if s.count(now, shape); a.Age > fresh {
 		return
 	}
 	if r == nil {
-		r = s.begin(now, b.ID)
+		r = s.stream.begin(now, b.ID)
 	}
-	s.count(now, shape)
 	if s.role.relays {
 		st.noteDepth(r.depth)
 	}
@@ -278,7 +305,13 @@ func SeedCost(size int) int {
 // seed publishes b as stripes. Every colour gets one copy before any gets a second.
 func (s *Spreader) seed(now mono.Time, b *wire.Bundle) {
 	shape := piece.Shape{Size: len(b.Raw), Striped: true}
-	r := s.begin(now, b.ID)
+	if slices.Contains(s.stream.sown[:], b.ID) { // the relays would know it again, and pass nothing on
+		s.pass(now, b, frame.FarHop, nil)
+		return
+	}
+	copy(s.stream.sown[1:], s.stream.sown[:])
+	s.stream.sown[0] = b.ID
+	r := s.stream.begin(now, b.ID)
 	s.count(now, shape)
 	takers := s.takers(now)
 	pieces := make([][]byte, shape.N())
@@ -298,7 +331,7 @@ func (s *Spreader) seed(now mono.Time, b *wire.Bundle) {
 			}
 			p := frame.Cut(&s.node.cutter, b, true, index)
 			if round == 0 {
-				f := frame.Stripe{Publisher: wire.KeyOf(s.node.Key), Piece: p}
+				f := frame.Stripe{Seeds: uint8(min(len(to), int(affordable+0.5), maxSeeds)), Publisher: wire.KeyOf(s.node.Key), Piece: p}
 				f.Signature = wire.Signature(ed25519.Sign(s.node.Key, f.AppendSigned(s.node.buffer(), s.channel)))
 				pieces[index] = f.Append(nil)
 			}
@@ -318,7 +351,9 @@ func (s *Spreader) affordableSeeds(now mono.Time, shape piece.Shape) float64 {
 	st.firstSeeds.Add(now, streamMemory, float64(SeedCost(shape.Size)))
 	room := usable * max(uplink.Proven, uplink.Rate) * uplink.Share / uplink.Rate
 	second := min(2, usable*room/st.published.Rate(now, trafficMemory))
-	return max(1, second, min(room, usable*pace.Allowance)/st.firstSeeds.Rate(now, streamMemory))
+	third := min(room, usable*pace.Allowance) / st.firstSeeds.Rate(now, streamMemory)
+	inTime := room * (fresh / 4).Seconds() / float64(SeedCost(shape.Size))
+	return max(1, min(max(second, third), inTime))
 }
 
 // takers returns for each stripe the neighbours to seed it to, best first: relays of its colour, or a stand-in.
