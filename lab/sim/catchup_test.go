@@ -46,12 +46,14 @@ func (s *story) veterans(count int) []*person {
 	return slices.Clone(s.people)
 }
 
-// expectHistory checks that a newcomer read the long history first, and as its veterans hold it.
+// expectHistory checks that a newcomer read the long history first, and as its veterans hold it. Only its own
+// messages, which need not wait for history, may come between.
 func expectHistory(s *story, newcomer, veteran *person) {
 	s.Helper()
 	next := 0
+	others := slices.DeleteFunc(slices.Clone(newcomer.log), func(id wire.ID) bool { return s.said[id] != nil && s.said[id].author == newcomer.memory })
 	err := follow(veteran.channel, new(store.Position), func(e store.Entry) {
-		if next < tenMinutes && newcomer.log[next] == e.Message.ID {
+		if next < tenMinutes && others[next] == e.Message.ID {
 			next++
 		}
 	})

@@ -70,6 +70,10 @@ func (c *Channel) drainFetching() {
 
 // takePiece takes a piece that has come unasked.
 func (c *Channel) takePiece(from *mesh.Peer, p frame.Piece) {
+	// After an outage, the first piece shows the gap a round trip before any cite can.
+	if now := c.now(); now.Sub(c.roseAt) > 3*from.Timeout() && c.bundlesUpTo(p.ID.Height) > 2 && !c.fetcher.Wants(p.ID) && !c.holds(p.ID) {
+		c.reconciler.Lead(from, p.ID)
+	}
 	c.fetcher.Piece(c.now(), from, p)
 	c.drainFetching()
 }

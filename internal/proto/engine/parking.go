@@ -28,6 +28,8 @@ const (
 	releaseStep = 50 * time.Millisecond
 	// streamSilence is after how long without a bundle there is no stream to protect.
 	streamSilence = 600 * time.Millisecond
+	// busier is how many times the messages another stream must have to be followed before its branch is here.
+	busier = 2.5
 	// gapsReviewed is how soon gaps that the fetcher had no room for are named again.
 	gapsReviewed = time.Second
 	// writeOffAfter is how long parked history may stand still and hold back further history.
@@ -42,6 +44,8 @@ var doubtLimit = flow.Limit{Rate: 40, Burst: 80}
 type parking struct {
 	// streamAt is when a bundle of the carrier's was last delivered as it came.
 	streamAt mono.Time
+	// ours and theirs count the messages of that stream, and of others that cannot be delivered yet.
+	ours, theirs flow.Meter
 	// branchAt is when a late bundle last came with many more to follow.
 	branchAt mono.Time
 	doubts   flow.Bucket
@@ -66,10 +70,20 @@ func (c *Channel) carried(b *wire.Bundle) bool {
 	return !b.Solo() && b.Publisher == c.election.Roster().Carrier
 }
 
-// ofAnotherStream reports whether b is packed on a branch that this member has yet to deliver, while its own
-// stream flows. After a partition, each side so keeps its carrier until it can follow the other's.
+// ofAnotherStream takes a live bundle, and reports whether it is packed on a branch that this member has yet to
+// deliver while its own stream flows. After a partition each side so keeps its carrier until it can follow the
+// other's, unless the other is much busier.
 func (c *Channel) ofAnotherStream(b *wire.Bundle) bool {
-	return !b.Solo() && !c.carried(b) && c.streamFlows() && slices.ContainsFunc(b.Parents, func(id wire.ID) bool { return !c.store.Has(id) })
+	now := c.now()
+	if c.carried(b) {
+		c.ours.Add(now, streamSilence, float64(len(b.Messages)))
+		return false
+	}
+	if b.Solo() || !c.streamFlows() || !slices.ContainsFunc(b.Parents, func(id wire.ID) bool { return !c.store.Has(id) }) {
+		return false
+	}
+	c.theirs.Add(now, streamSilence, float64(len(b.Messages)))
+	return c.theirs.Count(now, streamSilence) <= busier*c.ours.Count(now, streamSilence)
 }
 
 // streamFlows reports whether the carrier's bundles are being delivered as they come.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/mono"
 )
 
 const (
@@ -19,6 +20,7 @@ type progress struct {
 	// stride is the heights that one bundle adds to the log, and perHeight the messages in one height, smoothed.
 	stride, perHeight float64
 	messages          int // delivered since the top last rose
+	roseAt            mono.Time
 	// goal is the greatest height that a neighbour has claimed during this catch-up.
 	goal uint64
 	// started is true once the member has caught up for the first time.
@@ -34,7 +36,7 @@ func (c *Channel) noteProgress(b *wire.Bundle, top uint64) {
 	rise := float64(min(b.ID.Height-top, wire.MaxMessages+1))
 	messages := p.perHeight*p.stride + (float64(min(p.messages, wire.MaxMessages))-p.perHeight*p.stride)/16
 	p.stride += (rise - p.stride) / 16
-	p.perHeight, p.messages = messages/p.stride, 0
+	p.perHeight, p.messages, p.roseAt = messages/p.stride, 0, c.now()
 }
 
 // noteClaim follows a summary, or an arrival of history.
