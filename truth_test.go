@@ -3,6 +3,7 @@ package skein_test
 import (
 	"context"
 	"slices"
+	"strings"
 	"testing"
 
 	"kestrel.example/skein"
@@ -112,4 +113,32 @@ func TestKeyWithAnotherPayloadIsRefused(t *testing.T) {
 	}
 	ann.Say("end")
 	wantTexts(t, ann.Hear(2), "yes", "end")
+}
+
+func TestGivingUpWhatEverybodyHasRemoved(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	bob, keeper := Join(t, ann.Invite()), Join(t, ann.Invite())
+	Check(keeper.Sync(Context(t)))
+	keeper.Stop()
+	for _, m := range []*Member{ann, bob} {
+		Must(m.Node.Join(m.Invite(), skein.Retain(100_000, 0)))
+	}
+	texts := numbered(1000, strings.Repeat(".", 300))
+	ann.Say(texts...)
+	Eventually(t, "trims", func() bool { return ann.Start().Index > 0 && bob.Start().Index > 0 })
+	keeper.Restart()
+	newest := ann.Say("newest")
+	Eventually(t, "a missing message", func() bool { return len(keeper.Status().Missing) > 0 })
+	// It may have got the first messages while they were still in the outbox, but has none that follows the gap.
+	before := Must(keeper.After(skein.Position{}, len(texts)))
+	wantTexts(t, before, texts[:len(before)]...)
+	if keeper.State(newest) != skein.Unknown {
+		t.Fatal("the newest message came unasked")
+	}
+	Check(keeper.GiveUp())
+	Eventually(t, "the newest message", func() bool { return keeper.State(newest) == skein.Confirmed })
+	if keeper.Restart(); keeper.Status().Skipped == 0 {
+		t.Fatalf("the gap is not shown: %+v", keeper.Status())
+	}
 }
