@@ -1,0 +1,100 @@
+# One scheduler, and which rate controller
+
+[docs/pacing.md](../docs/pacing.md) describes the result. [pacing.md](pacing.md) and [overload.md](overload.md) are the
+story of what it replaced. All figures are simulated.
+
+## The problem
+
+Nine detectors each answered "is it overloaded?" for some callers, and each was wrong in some world. With 300 ms of jitter and no
+congestion the p99 wait was 54 s, because jitter passed for a jam. With uplinks of 0.38 Mbit/s nothing was delivered after 30 s.
+Callers asked "may I send?" in five ways, and what had to be sent went on credit, so nothing bounded a node's rate.
+
+Now callers only say what a frame is for and how long it is worth sending.
+
+## The test bench
+
+A whole channel is a bad place to judge a controller, since every other part reacts to it. So `pace/rig_test.go` puts real
+meshes and schedulers on modelled lines, with a synthetic load: a burst every 70 ms, as stripes come, to neighbours that
+answer once a second. The whole table takes ten seconds. It found most of the faults below. The two worst were found only in a
+whole channel, and the bench could not have shown them, since it has no queue on the way back.
+
+## Three controllers
+
+All three get the same samples, the same jitter estimate and the same three-neighbour rule. They are side by side in 57e8bbd
+(`go test ./internal/proto/pace -v -design N`).
+
+- **Delivery rate**, like BBR's estimate: on a standing queue, cut to what the line carried, pause until it has drained, and climb slowly near that knee.
+- **Standing queue**, Copa's rule: each round trip, move towards the rate that keeps 3 KB in the queue, ever faster in one direction.
+- **Gradient**, TIMELY's rule: slow down in proportion to how fast the queue grows, or to how far it is over 100 ms.
+
+Ranges are over eight seeds. The first column is from 1726f79.
+
+| Case | Delivery rate | Standing queue | Gradient |
+| --- | --- | --- | --- |
+| 4 into 2 Mbit/s: use; queue p95 | 95-96%; 58-66 ms | 70-84%; 117-178 ms | 91-98%; 122-198 ms |
+| 4 into 0.38: slowest to find it; use; queue p95 | 0.4 s; 97-99%; 80-104 ms | 4.0 s; 75-92%; 196-202 ms | 3.5 s; 83-92%; 146-198 ms |
+| 10 falls to 0.5; comes back | 1.7-2.0 s; 1.2-1.9 s | 2.7-3.3 s; 1.9-3.7 s | 2.0-2.9 s; 2.5-5.0 s |
+| 32 kbit/s: found in; use; dropped | 3.0 s; 100%; none | 8-10 s; 83-89%; 5-7% | 2.8 s; 67-71%; 0-4% |
+| Six senders, one queue: use; the least one's part; queue p95 | 97%; 0.65-0.77; 59-68 ms | 71-83%; 0.32-0.77; 132-199 ms | 92-99%; 0.19-0.39; 105-176 ms |
+| Live frames beside history, p99 | 86-136 ms | 208-216 ms | 181-378 ms |
+| The route gets 50 ms longer: frames dropped | none | 2,273-2,491 | 302-1,001 |
+
+The comparison favours the winner, which had far more tuning. The rivals had two settings each. With steps up to 50% a round trip, not
+15%, both followed a rising line sooner and kept the queue nearly full. Still, the reason for the gap is general. Delay says only that the
+rate is too high, and once a 200 ms queue is full it says the same at 1.1 times the rate as at 10 times. The two rivals then walk down
+blind, a step each 400 ms. The delivery rate says by how much. The other parts need that figure anyway, to size slots and pick carriers.
+
+The rivals are much smaller, at about 70 lines for both.
+
+## What each rule gains
+
+Each row is what the bench showed just before the rule went in.
+
+| Rule | Without it |
+| --- | --- |
+| Judge every latest part of a run, not the whole | A queue that grew slowly was never cut, since the run's first sample was barely over the target: 200 ms for good |
+| Bytes from before a cut prove nothing | Dropped bytes counted as carried: 0.58 Mbit/s proved on 0.38 |
+| The stamped packet's own bytes do not count | 41 kbit/s proved on 32, once the least delay was that of a full packet |
+| Tolerate two packets' time | No packet on 32 kbit/s was ever "clear", so the rate never rose: about half the line used |
+| A second cut takes at most a third, less what was dropped | Cuts of 10 to 30 times, from a window that held only the pause. With the next row, the shared queue's p95 went from 66-264 ms to 66-182. |
+| No leap while climbing from a cut | One sender's burst proved the whole shared line, and it took it |
+| Take back a cut | A pause of half the neighbours dropped up to 428 frames |
+| A delay that a pause does not move is foreign | A longer route dropped about 2,200 frames in 12 s |
+| Watch a path from its first history, and keep 2.5 s of tallies | A slow neighbour was found after 5 s, with its queue full |
+| History stops gaining when a queue forms | Live frames' p99 was 106-150 ms, against 89-131 |
+| History may pass the allowance after 2 s | In `long-split.toml` every phone sat at 4.4 Mbit/s for 40 s, on lines of 10 |
+
+## Telling jitter from a queue
+
+This took four tries. A queue delays all packets alike, so the test is that the least of n waits exceeds what jitter
+would give once in ten thousand times. That needs a measure of jitter that queues do not inflate.
+
+| Measure | What went wrong |
+| --- | --- |
+| The change from one sample to the next, less what a model of the line explains | On 32 kbit/s it read 640 ms, and the first cut came after 8 s |
+| That, bounded by the change on the echoes' way back | It passed the bench. In `thin.toml` every uplink queues, so both ways read 50 ms, and only 16 of 30 members ever cut. |
+| Bounded too by overtaking, between the two samples nearest in time | Samples that were sent together and came back together have the same delay by selection. It read far too low, and 300 ms of jitter dropped 160-550 frames. |
+| **Overtaking by any of the last eight, for the whole node** | All 30 cut, and jitter drops nothing. One link alone has too few samples for this, so paths use the node's figure. |
+
+Jitter that keeps packets in order, as a real radio's often does, counts as a queue here. The 300 ms that an unexplained queue must
+last, and taking a cut back, are the only guards against it. Neither has met a real radio.
+
+## Links that come up behind a queue
+
+In `thin.toml` carriers claimed 110 to 144 KB/s on lines of 47. A new crew dials many links while its uplink is full, and each takes that
+queue for its least delay. The election then picks whoever is most wrong. The first design had met this too, and we dropped its
+guard, thinking that a quantile would do. Now a link proves a burst only after one of its stamps has met an idle line.
+That alone deadlocked a server that was saturated from its first packet, so other links may still prove a one-second average.
+
+## The baseline
+
+The least delay on the way out used to be a windowed minimum, to follow drift. A clock that stops breaks that for a minute. The way out
+cannot have queued longer than the round trip exceeds its least, so the baseline is now only clamped to those bounds, with no timer.
+
+## Rejected
+
+- **A window, as in TCP.** It needs an ack for every few packets on every link, and most of a relay's links are one-way.
+- **Trains by dispersion at one receiver.** Its downlink, or 10 ms of jitter, hides anything over a few Mbit/s. Padding goes to some neighbours and stamps to others.
+- **Slow start for live frames.** A carrier needs 3 Mbit/s in its first round trip. Only history starts low. The price is one overflow on a thin line that has not been probed.
+
+These three were rejected by reasoning, and not built.
