@@ -37,10 +37,10 @@ func readDelay(r *wire.Reader) time.Duration {
 
 // Roster says who carries a channel.
 //
-//	term | carrier[32] | copies | bar in ms | a bit for each address, addresses | issuer[32] | signature[64]
+//	term | since | carrier[32] | copies | bar in ms | a bit for each address, addresses | issuer[32] | signature[64]
 type Roster struct {
-	// Term rises with every change.
-	Term uint64
+	// Term rises with every change. Since is the last term that was not issued by the carrier before it.
+	Term, Since uint64
 	// Carrier is the key that signs the stream's bundles. It is zero if the channel has no crew.
 	Carrier wire.Key
 	// Copies is how many packets of a new message an author sends to the carrier.
@@ -73,7 +73,7 @@ func (r *Roster) Signed(channel wire.ChannelID) []byte {
 }
 
 func (r *Roster) appendUnsigned(b []byte) []byte {
-	b = appendDelay(append(append(binary.AppendUvarint(b, r.Term), r.Carrier[:]...), byte(r.Copies)), r.Bar)
+	b = appendDelay(append(append(binary.AppendUvarint(binary.AppendUvarint(b, r.Term), r.Since), r.Carrier[:]...), byte(r.Copies)), r.Bar)
 	present := len(b)
 	b = append(b, 0)
 	for rank, addr := range r.Crew {
@@ -86,7 +86,7 @@ func (r *Roster) appendUnsigned(b []byte) []byte {
 }
 
 func readRoster(r *wire.Reader) *Roster {
-	roster := &Roster{Term: r.Height()}
+	roster := &Roster{Term: r.Height(), Since: r.Height()}
 	r.Fill(roster.Carrier[:])
 	roster.Copies, roster.Bar = r.Count(MaxCopies), readDelay(r)
 	present := r.Count(1<<CrewSize - 1)

@@ -27,7 +27,9 @@ type sample struct {
 // brake holds the stream to the rate at which members deliver it. Each hand-over says how far its author has
 // come, so the samples are from the whole channel. A minority that is slow or catching up brakes nobody.
 type brake struct {
-	rate  float64
+	rate float64
+	// safe is half the rate at which the stream became late. Once it is not, the rate doubles up to that, as in TCP.
+	safe  float64
 	spent flow.Bucket
 	// limited is true if the rate has held messages back since movedAt.
 	limited bool
@@ -99,15 +101,23 @@ func (b *brake) move(now mono.Time, trip time.Duration) {
 	if b.least += b.least / 64; b.least == 0 || trip < b.least { // it creeps up, to follow a change of network
 		b.least = trip
 	}
-	switch late, delivery := lateBase+lateTrips*b.least, b.delivery(now); {
+	late, delivery := lateBase+lateTrips*b.least, b.delivery(now)
+	switch {
 	case s.lag > late && b.last.lag > late:
-		b.rate = min(b.rate, backOff*delivery)
+		// One gap stops delivery altogether for a moment, so the rate falls by half at most.
+		b.safe = max(b.safe, b.rate/2)
+		b.rate, b.spent = min(b.rate, max(backOff*delivery, b.rate/2)), flow.Bucket{}
 	case s.lag > late/2:
 		b.rate = max(b.rate, delivery)
+	case b.rate < b.safe:
+		b.rate = min(2*max(b.rate, delivery), b.safe)
 	case b.limited || b.rate < startRate:
 		b.rate = probe * max(b.rate, delivery)
 	default:
 		b.rate = max(startRate, min(b.rate, 2*delivery)) // a rate that is not used has proved nothing
+	}
+	if s.lag <= late/2 && b.rate >= b.safe {
+		b.safe = 0
 	}
 	b.rate = max(leastRate, min(b.rate, throttle.Limit.Rate))
 	b.last, b.limited, b.movedAt, b.samples = s, false, now, b.samples[:0]

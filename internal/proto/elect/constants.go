@@ -20,8 +20,8 @@ const (
 	leastPause = 400 * time.Millisecond
 	// A stream counts in full once leastBundles of it have come, so that a few large ones prove nothing.
 	leastBundles = 24
-	// busier is by what factor one stream must exceed another to win against a greater roster.
-	busier = 1.5
+	// busier is by what factor one stream must exceed another to win against a senior one.
+	busier = 2.5
 	// cutOffLimit is the longest that a member takes itself for cut off from a stream that goes on elsewhere.
 	cutOffLimit = 10 * time.Minute
 )
@@ -34,8 +34,8 @@ const baseTerms, termsPerHeight = 1 << 16, 16
 const (
 	// usualTrip stands in while there is no link. Under leastTrip, scheduling delays outweigh the network's.
 	usualTrip, leastTrip = 100 * time.Millisecond, 10 * time.Millisecond
-	// tripSamples is how many links give the median round trip.
-	tripSamples = 9
+	// tripSamples is how many links give the median round trip for a timeout, and costSamples for a cost.
+	tripSamples, costSamples = 9, 64
 )
 
 // Notices.

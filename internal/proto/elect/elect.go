@@ -133,10 +133,12 @@ func (e *Election) Tick(now mono.Time) {
 }
 
 // Trip returns the median round trip to this member's neighbours, queues included.
-func (e *Election) Trip() time.Duration {
-	trips := make([]time.Duration, 0, tripSamples)
+func (e *Election) Trip() time.Duration { return e.medianTrip(make([]time.Duration, 0, tripSamples)) }
+
+// medianTrip goes by as many links as trips has room for.
+func (e *Election) medianTrip(trips []time.Duration) time.Duration {
 	for _, p := range e.Member.Peers() {
-		if trips = append(trips, p.RTT()); len(trips) == tripSamples {
+		if trips = append(trips, p.RTT()); len(trips) == cap(trips) {
 			break
 		}
 	}

@@ -15,11 +15,11 @@ import (
 
 // link is what a neighbour's last notice said, and the state of telling it ours.
 type link struct {
-	peer            *mesh.Peer
-	dueAt           mono.Time // of the next notice, if tries is not 0
-	count, mark     uint32
-	hops, tries     uint8
-	known, declines bool
+	peer                  *mesh.Peer
+	dueAt                 mono.Time // of the next notice, if tries is not 0
+	count, mark           uint32
+	hops, toldHops, tries uint8
+	known, declines       bool
 }
 
 // notices brings neighbours to the same census and roster. Once they agree it costs nothing.
@@ -58,7 +58,13 @@ func (e *Election) Down(now mono.Time, p *mesh.Peer) {
 }
 
 // Ask asks a few neighbours for their notices, in case this member has missed a roster or lost the network.
+// A way along links may be broken further on, so another is tried.
 func (e *Election) Ask(now mono.Time) {
+	if first := e.routes[0]; first.Along {
+		e.notices.links.At(first.Peer).hops++
+		e.findRoutes(now)
+		e.query(now, first.Peer, false)
+	}
 	e.pick(fanout/2, func(l *link) bool { return l.tries == 0 }, func(p *mesh.Peer) { e.query(now, p, false) })
 }
 
@@ -107,7 +113,7 @@ func checksum(epoch uint64, sketch census.Sketch) uint32 {
 
 func (e *Election) agrees(l *link) bool {
 	return l.known && l.mark == e.roster.Mark() && l.count == checksum(e.census.Current()) &&
-		(!e.hidden() || int(l.hops) <= e.notices.hops+1)
+		(!e.hidden() || int(l.hops) <= e.notices.hops+1 && int(l.toldHops) >= e.notices.hops)
 }
 
 func (e *Election) renewCensus(now mono.Time) {
@@ -209,6 +215,7 @@ func (e *Election) tell(now mono.Time, l *link, asks, withRoster bool) {
 	} else {
 		terms.Linger = min(e.linger(l), slowBeat)
 	}
+	l.toldHops = uint8(e.notices.hops)
 	var buffer [noticeRoom]byte
 	e.Out.Send(now, l.peer, terms, e.appendNotice(buffer[:0], asks, withRoster))
 }

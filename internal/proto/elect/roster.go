@@ -13,25 +13,31 @@ import (
 	"kestrel.example/skein/internal/proto/pace"
 )
 
-// displaces reports whether r is to replace the roster that this member follows. The greater wins, unless
-// the other's carrier publishes clearly more. So a roster that names nobody real cannot displace one
-// that works, and when a partition heals the busier side keeps its carrier. A carrier may name its successor.
+// displaces reports whether r is to replace the roster that this member follows. A carrier may name its
+// successor, and one whose bundles have stopped gives way to any greater roster. Otherwise r's own bundles
+// must be arriving, so a roster that names nobody real displaces nothing that works.
 func (e *Election) displaces(now mono.Time, r *frame.Roster) bool {
-	greater := r.Compare(&e.roster) > 0
-	if r.Carrier == e.roster.Carrier || greater && r.Issuer == e.roster.Carrier {
-		return greater && (r.Issuer == r.Carrier || r.Issuer == e.roster.Carrier || !e.flows(now, r.Carrier))
-	}
-	if !greater && e.roster.Issuer == r.Carrier {
-		return false
-	}
-	if r.Term == e.roster.Term && r.Bar == 0 && e.roster.Bar == 0 && now.Sub(e.seatedAt) < 2*e.pause() {
+	current := &e.roster
+	greater := r.Compare(current) > 0
+	theirs, ours := e.flowOf(now, r.Carrier), e.flowOf(now, current.Carrier)
+	settled := now.Sub(e.seatedAt) >= 2*e.pause()
+	switch {
+	case r.Issuer == current.Carrier || r.Carrier == current.Issuer && !greater:
+		return greater
+	case r.Carrier == current.Carrier:
+		return greater && ours == 0
+	case r.Term == current.Term && r.Since == r.Term && current.Since == r.Term && !settled:
 		return greater // candidates of one election, whose first bundles say nothing yet
-	}
-	theirs, ours := e.flowOf(now, r.Carrier), e.flowOf(now, e.roster.Carrier)
-	if greater {
+	case !greater && !settled:
+		return false
+	case ours == 0:
+		return greater || theirs > 0
+	// Of two streams, as when a partition heals, the senior stays unless the other is far busier.
+	case r.Since < current.Since || r.Since == current.Since && greater:
 		return busier*theirs >= ours
+	default:
+		return theirs > busier*ours
 	}
-	return theirs > busier*ours && now.Sub(e.seatedAt) >= 2*e.pause()
 }
 
 // flowOf returns the size of a carrier's bundles. It fades to 0 in the second half of a pause.
@@ -46,7 +52,8 @@ func (e *Election) hearRoster(now mono.Time, r *frame.Roster) {
 	case r.Compare(&e.roster) == 0 || r.Term > e.lastTerm():
 	case e.displaces(now, r):
 		e.adoptIfSigned(now, r)
-	case r.Compare(&e.roster) > 0 && (e.rival == nil || e.flowOf(now, r.Carrier) >= e.flowOf(now, e.rival.Carrier)):
+	case (r.Compare(&e.roster) > 0 || r.Since < e.roster.Since && e.flows(now, r.Carrier)) &&
+		(e.rival == nil || e.flowOf(now, r.Carrier) >= e.flowOf(now, e.rival.Carrier)):
 		if e.rival == nil {
 			e.rivalAt = now
 		}
@@ -93,6 +100,9 @@ func (e *Election) issue(now mono.Time, r frame.Roster) {
 	r.Term, r.Issuer = e.roster.Term+1, e.self()
 	if e.rival != nil {
 		r.Term = max(r.Term, e.rival.Term+1)
+	}
+	if r.Since = r.Term; e.Carrying() {
+		r.Since = e.roster.Since
 	}
 	if r.Term > e.lastTerm() {
 		return

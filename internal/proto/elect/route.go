@@ -65,7 +65,9 @@ func (e *Election) findRoutes(now mono.Time) {
 		hops = e.findHops()
 	}
 	if hops != e.notices.hops && e.hidden() {
-		e.changed(now, 0)
+		if e.changed(now, 0); hops > e.notices.hops {
+			e.notices.sweepAt = now // any neighbour may be routing by this member
+		}
 	}
 	e.notices.hops = hops
 }

@@ -51,7 +51,7 @@ func (e *Election) cost(now mono.Time) time.Duration {
 	if e.Busy(now) {
 		seeds *= min(1, e.traffic.lastRate/peakRate)
 	}
-	cost := time.Duration(float64(e.Trip())*(1+2*e.Member.Loss()) + seeds/max(e.Out.Uplink().Proven, 1)*float64(time.Second))
+	cost := time.Duration(float64(e.medianTrip(make([]time.Duration, 0, costSamples)))*(1+2*e.Member.Loss()) + seeds/max(e.Out.Uplink().Proven, 1)*float64(time.Second))
 	if e.crew != nil {
 		cost += time.Duration(float64(cost) * 4 * max(0, e.crew.intake.fullness-roomy))
 	}
@@ -175,7 +175,7 @@ func (e *Election) reviewCrew(now mono.Time) {
 	}
 	crew := e.improved(now)
 	// A greater rival would win at the stream's next pause, so a carrier outbids one that is smaller or stays silent.
-	outbids := e.rival != nil && (e.flows(now, e.rival.Carrier) || now.Sub(e.rivalAt) >= 2*settling)
+	outbids := e.rival != nil && e.rival.Compare(&e.roster) > 0 && (e.flows(now, e.rival.Carrier) || now.Sub(e.rivalAt) >= 2*settling)
 	stale := outbids || e.roster.Bar == 0 && now.Sub(c.since) >= 2*settling || e.copies() > e.roster.Copies ||
 		now.Sub(c.changedAt) >= busyHold && (e.copies() < e.roster.Copies || beats(e.roster.Bar, e.bar(now, crew)/2))
 	// A nominee lets the election end first. A new term would start it again.
