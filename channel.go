@@ -3,6 +3,7 @@ package skein
 import (
 	"errors"
 	"net/netip"
+	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/proto/engine"
@@ -108,17 +109,21 @@ func (c *Channel) Retention() (bytes int64, age time.Duration) {
 // Invite returns an invite with the channel's introducers, and the present addresses of this node and
 // of a few other members. An older invite works for as long as any address in it does.
 func (c *Channel) Invite() Invite {
-	own := c.node.socket.dialAddrs()
+	likely, unlikely := c.node.socket.dialAddrs()
 	return query(c, func(inner *engine.Channel) Invite {
 		var public []netip.AddrPort
 		if addr, reachable := c.node.engine.Addr(); reachable {
 			public = append(public, addr)
 		}
 		s := inner.Settings()
-		return Invite{
-			Secret: s.Secret, Name: s.Name, Introducers: mergeAddrs(s.Introducers),
-			Members: mergeAddrs(public, own, inner.Contacts(), s.Members),
+		inv := Invite{
+			Secret: s.Secret, Name: s.Name, Introducers: mergeAddrs(s.Introducers), IntroducerNames: slices.Clone(s.IntroducerNames),
+			Members: mergeAddrs(public, likely, inner.Contacts(), s.Members, unlikely),
 		}
+		if len(inv.Introducers)+len(inv.IntroducerNames) == 0 {
+			inv.Introducers, inv.IntroducerNames = c.node.engine.OwnIntroducers()
+		}
+		return inv
 	})
 }
 
@@ -130,7 +135,10 @@ func (c *Channel) Pause() error {
 
 // Resume ends [Channel.Pause]. The channel catches up, and sends what was saved.
 func (c *Channel) Resume() error {
-	return c.with(func(now mono.Time) error { return c.inner.SetPaused(now, false) })
+	return c.with(func(now mono.Time) error {
+		defer c.node.finder.poke()
+		return c.inner.SetPaused(now, false)
+	})
 }
 
 // Wake connects this one channel although it is paused or the node sleeps, as after a push notification.
@@ -138,6 +146,7 @@ func (c *Channel) Resume() error {
 func (c *Channel) Wake() error {
 	return c.with(func(now mono.Time) error {
 		c.inner.Wake(now)
+		c.node.finder.poke()
 		return nil
 	})
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // The engine does no I/O and has no clock. Three goroutines drive it under one mutex: one feeds it
-// packets, one feeds it time, and one syncs the disk, with the mutex free. Calls from the app take the
+// packets, one feeds it time, and one syncs the disk, with the mutex free. A fourth looks up names. Calls from the app take the
 // same mutex. Nothing that holds the mutex waits for the app.
 
 func (n *Node) start() {
@@ -16,12 +16,17 @@ func (n *Node) start() {
 	n.socket.reader.Go(func() { readPackets(n.socket.conn, n.done, n.log, n.receive) })
 	n.workers.Go(func() { n.alarm.run(n.tick) })
 	n.workers.Go(n.runCommits)
+	n.workers.Go(n.finder.run)
 }
 
 // lock takes the mutex for a call that may give the engine work, and returns the time.
 func (n *Node) lock() mono.Time {
 	n.mu.Lock()
-	return n.alarm.now()
+	now := n.alarm.now()
+	if n.alarm.slept(now) && !n.closed {
+		n.networkChanged(now)
+	}
+	return now
 }
 
 // lockDisk is lock for a call that deletes files, which a running commit might write again.

@@ -3,7 +3,9 @@ package skein
 import (
 	"log/slog"
 	"net/netip"
+	"slices"
 
+	"kestrel.example/skein/internal/format/hosts"
 	"kestrel.example/skein/internal/format/invite"
 )
 
@@ -16,6 +18,8 @@ type Invite struct {
 	Name string
 	// Introducers are public nodes that tell members of each other.
 	Introducers []netip.AddrPort
+	// IntroducerNames are further introducers, as "host:port" with a DNS name that each member looks up.
+	IntroducerNames []string
 	// Members are addresses at which members could be reached when the invite was made.
 	Members []netip.AddrPort
 }
@@ -33,11 +37,32 @@ func ParseInvite(text string) (Invite, error) {
 }
 
 func publicInvite(inv invite.Invite) Invite {
-	return Invite{inv.Secret, inv.Name, inv.Introducers, inv.Members}
+	return Invite{inv.Secret, inv.Name, inv.Introducers, inv.IntroducerNames, inv.Members}
 }
 
 func (inv Invite) inner() invite.Invite {
-	return invite.Invite{Secret: inv.Secret, Name: inv.Name, Introducers: inv.Introducers, Members: inv.Members}
+	return invite.Invite{Secret: inv.Secret, Name: inv.Name, Introducers: inv.Introducers, IntroducerNames: inv.IntroducerNames, Members: inv.Members}
+}
+
+// AddIntroducers puts introducers before those that inv has. Each is "host:port", with an address or a DNS name.
+func (inv *Invite) AddIntroducers(list ...string) error {
+	addrs, names, err := hosts.ParseIntroducers(list)
+	if err == nil {
+		inv.Introducers, inv.IntroducerNames = mergeIntroducers(addrs, names, inv.Introducers, inv.IntroducerNames)
+	}
+	return err
+}
+
+// mergeIntroducers returns the first list, and as much of the second as an invite has room for.
+func mergeIntroducers(addrs []netip.AddrPort, names []string, moreAddrs []netip.AddrPort, moreNames []string) ([]netip.AddrPort, []string) {
+	names = slices.Clone(names)
+	for _, name := range moreNames {
+		if len(addrs)+len(names) < invite.MaxAddrs && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	addrs = mergeAddrs(addrs, moreAddrs)
+	return addrs[:min(len(addrs), invite.MaxAddrs-len(names))], names
 }
 
 // Channel returns the ID of the channel that inv opens.

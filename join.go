@@ -13,15 +13,23 @@ import (
 )
 
 // Create starts a new channel. Members behind NAT need introducers to meet; on one network, or with
-// one member that all can reach, they need none.
+// one member that all can reach, they need none. With none given it takes those of [Node.SetIntroducers].
 func (n *Node) Create(name string, introducers ...netip.AddrPort) (*Channel, error) {
-	return n.Join(NewInvite(name, introducers...))
+	inv := NewInvite(name, introducers...)
+	if err := inv.Check(); err != nil {
+		return nil, err
+	}
+	return n.CreateOnce("", name, convert(introducers, netip.AddrPort.String)...)
 }
 
 // CreateOnce is [Node.Create] with an idempotency key, which makes a retry safe. While the node is in the
 // channel that it created with that key, it returns that channel, or [ErrKeyReused] for another name.
-// An empty key is never a repeat.
-func (n *Node) CreateOnce(key, name string, introducers ...netip.AddrPort) (*Channel, error) {
+// An empty key is never a repeat. Each introducer is "host:port", with an address or a DNS name.
+func (n *Node) CreateOnce(key, name string, introducers ...string) (*Channel, error) {
+	inv := NewInvite(name)
+	if err := inv.AddIntroducers(introducers...); err != nil {
+		return nil, err
+	}
 	if len(key) > MaxKey {
 		return nil, fmt.Errorf("%w: the key has %d bytes, and the limit is %d", ErrTooLarge, len(key), MaxKey)
 	}
@@ -38,7 +46,10 @@ func (n *Node) CreateOnce(key, name string, introducers ...netip.AddrPort) (*Cha
 			}
 		}
 	}
-	return n.join(now, NewInvite(name, introducers...), func(s *engine.Settings) { s.CreateKey = []byte(key) })
+	if len(introducers) == 0 {
+		inv.Introducers, inv.IntroducerNames = n.engine.OwnIntroducers()
+	}
+	return n.join(now, inv, func(s *engine.Settings) { s.CreateKey = []byte(key) })
 }
 
 // Join enters the channel of an invite. It returns once that is on disk, and finds the other members
@@ -62,7 +73,8 @@ func (n *Node) join(now mono.Time, inv Invite, options ...JoinOption) (*Channel,
 		s = inner.Settings()
 	}
 	s.Secret, s.Name, s.Departing = inv.Secret, cmp.Or(inv.Name, s.Name), false
-	s.Introducers, s.Members = mergeAddrs(inv.Introducers, s.Introducers), mergeAddrs(inv.Members, s.Members)
+	s.Introducers, s.IntroducerNames = mergeIntroducers(inv.Introducers, inv.IntroducerNames, s.Introducers, s.IntroducerNames)
+	s.Members = mergeAddrs(inv.Members, s.Members)
 	for _, option := range options {
 		option(&s)
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/udp"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/store/disk"
@@ -29,6 +30,7 @@ type Node struct {
 	done    chan struct{} // closed when Close begins
 	workers sync.WaitGroup
 	close   func() error
+	finder  *finder
 
 	mu       sync.Mutex // guards all below, and all that changes in a Channel
 	engine   *engine.Node
@@ -64,6 +66,7 @@ func Open(dir string, o Options) (*Node, error) {
 		alarm:    alarm,
 		channels: map[ChannelID]*Channel{},
 	}
+	n.finder = newFinder(n, o.hooks.Resolver)
 	n.synced.L = &n.mu
 	n.close = sync.OnceValue(n.shutDown)
 	if err := n.open(dir, o); err != nil {
@@ -81,6 +84,10 @@ func (n *Node) open(dir string, o Options) (err error) {
 	}
 	if o.OutboxLimit < 0 {
 		return fmt.Errorf("the outbox limit, %d, is negative", o.OutboxLimit)
+	}
+	public, err := advertised(o.Advertise)
+	if err != nil {
+		return err
 	}
 	hooks := o.hooks
 	if hooks.FS == nil {
@@ -104,7 +111,10 @@ func (n *Node) open(dir string, o Options) (err error) {
 	if hooks.Wall == nil {
 		hooks.Wall = time.Now
 	}
-	if hooks.Uptime != nil {
+	if s, ok := n.socket.conn.(*udp.Socket); ok {
+		s.OnNAT64 = n.finder.poke
+	}
+	if n.alarm.wall = hooks.Wall; hooks.Uptime != nil {
 		n.alarm.uptime = hooks.Uptime
 	}
 	var seed [32]byte
@@ -112,6 +122,7 @@ func (n *Node) open(dir string, o Options) (err error) {
 	n.engine, err = engine.Open(n.alarm.now(), engine.Config{
 		FS: hooks.FS, Rand: mathrand.NewChaCha8(seed), Codec: cmp.Or[wire.Codec](hooks.Codec, wire.Direct{}), Out: output{n},
 		Wall: hooks.Wall, Key: o.Key, NoCarriers: hooks.NoCarriers, OutboxLimit: o.OutboxLimit,
+		Advertise: public, OnIntroducers: n.finder.poke,
 	})
 	if err != nil {
 		return err
@@ -138,6 +149,7 @@ func (n *Node) shutDown() error {
 	n.mu.Lock()
 	n.closed = true
 	close(n.done)
+	n.finder.stop()
 	close(n.commits)
 	n.mu.Unlock()
 	n.alarm.timer.Close()
@@ -202,9 +214,21 @@ func (n *Node) SetMetered(metered bool) {
 // Sleep says goodbye to the neighbours and goes silent until [Node.Wake]. Send and reading still work.
 func (n *Node) Sleep() { n.step((*engine.Node).Sleep) }
 
-// Wake reconnects after [Node.Sleep], and catches up.
-func (n *Node) Wake() { n.step((*engine.Node).Wake) }
+// Wake reconnects and catches up: after [Node.Sleep], or after the system has frozen the app without one.
+func (n *Node) Wake() {
+	n.step(func(e *engine.Node, now mono.Time) {
+		n.finder.networkChanged()
+		e.Wake(now)
+	})
+}
 
 // NetworkChanged tells the node that its address may have changed, so that it tells its neighbours at
 // once. Without it the node recovers too, but later.
-func (n *Node) NetworkChanged() { n.step((*engine.Node).NetworkChanged) }
+func (n *Node) NetworkChanged() {
+	n.step(func(_ *engine.Node, now mono.Time) { n.networkChanged(now) })
+}
+
+func (n *Node) networkChanged(now mono.Time) {
+	n.finder.networkChanged()
+	n.engine.NetworkChanged(now)
+}

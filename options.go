@@ -15,6 +15,9 @@ type Options struct {
 	// no port or port 0 the node takes the one it had last time, where members will look for it, or any
 	// free one if that is taken.
 	Listen string
+	// Advertise is a "host:port" at which anybody can reach the node, such as a port that a router or a container
+	// maps to Listen. The node gives it to other members, and in invites. Empty means that it finds out by itself.
+	Advertise string
 	// Logger receives the node's log. Nil means none. Secrets and payloads are never logged.
 	Logger *slog.Logger
 	// OutboxLimit is how many unconfirmed messages a channel holds before Send fails. 0 means the default.

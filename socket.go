@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"kestrel.example/skein/internal/format/hosts"
 	"kestrel.example/skein/internal/format/invite"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/udp"
@@ -20,9 +21,6 @@ import (
 )
 
 const (
-	// socketBuffer is asked of the kernel each way, in bytes. It holds a second of a fast catch-up, so a
-	// pause loses nothing. Memory is used only while packets wait, and the kernel may grant less.
-	socketBuffer = 4 << 20
 	// readBuffer exceeds the largest packet, 1,280 bytes, with room for a test rig's own header.
 	readBuffer = 2048
 	// readRetry is the pause after a failed read, so that a broken socket does not spin.
@@ -78,21 +76,15 @@ func (s *socket) localAddr() netip.AddrPort {
 }
 
 // dialAddrs returns the addresses at which the socket can be reached from its own networks.
-func (s *socket) dialAddrs() []netip.AddrPort {
+func (s *socket) dialAddrs() (likely, unlikely []netip.AddrPort) {
 	local := s.localAddr()
 	if !local.Addr().IsUnspecified() {
-		return []netip.AddrPort{local}
+		return []netip.AddrPort{local}, nil
 	}
-	var addrs []netip.AddrPort
-	interfaces, _ := net.InterfaceAddrs() // Android denies this; other members' addresses serve there
-	for _, a := range interfaces {
-		if prefix, err := netip.ParsePrefix(a.String()); err == nil && prefix.Addr().IsGlobalUnicast() {
-			addrs = append(addrs, netip.AddrPortFrom(prefix.Addr(), local.Port()))
-		}
-	}
-	slices.SortStableFunc(addrs, func(a, b netip.AddrPort) int { return a.Addr().BitLen() - b.Addr().BitLen() })
-	loopback := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), local.Port())
-	return append(addrs[:min(len(addrs), maxOwnAddrs)], loopback)
+	at := func(ip netip.Addr) netip.AddrPort { return netip.AddrPortFrom(ip, local.Port()) }
+	own := udp.OwnAddrs()
+	first := min(len(own), maxOwnAddrs)
+	return append(convert(own[:first], at), at(netip.AddrFrom4([4]byte{127, 0, 0, 1}))), convert(own[first:], at)
 }
 
 // listen binds address. Where that leaves the port open, it prefers the one stored in fsys.
@@ -106,10 +98,10 @@ func listen(address string, fsys disk.FS, log *slog.Logger) (Conn, error) {
 	if addr.Port == 0 {
 		preferred.Port, _ = strconv.Atoi(string(stored))
 	}
-	conn, err := net.ListenUDP("udp", &preferred)
+	conn, err := udp.Listen(&preferred)
 	if err != nil && preferred.Port != addr.Port {
 		log.Warn("the last port is not free, so taking another", "error", err)
-		conn, err = net.ListenUDP("udp", addr)
+		conn, err = udp.Listen(addr)
 	}
 	if err != nil {
 		return nil, err
@@ -119,17 +111,31 @@ func listen(address string, fsys disk.FS, log *slog.Logger) (Conn, error) {
 			log.Warn("cannot store the port for the next start", "error", err)
 		}
 	}
-	return tuned(conn), nil
+	return conn, nil
 }
 
-// tuned returns conn, set up for many small packets if it is a real socket.
+// advertised returns the address that Options.Advertise names, if any.
+func advertised(address string) (netip.AddrPort, error) {
+	if address == "" {
+		return netip.AddrPort{}, nil
+	}
+	resolved, err := net.ResolveUDPAddr("udp", address)
+	if err != nil {
+		return netip.AddrPort{}, fmt.Errorf("advertise: %w", err)
+	}
+	addr := wire.Unmap(resolved.AddrPort())
+	if !hosts.Dialable(addr) {
+		return addr, fmt.Errorf("advertise: %q is not the address of one host and port", address)
+	}
+	return addr, nil
+}
+
+// tuned returns conn, as a [udp.Socket] if it is a real one.
 func tuned(conn Conn) Conn {
 	plain, ok := conn.(*net.UDPConn)
 	if !ok {
 		return conn
 	}
-	// Smaller buffers cost only repairs.
-	_, _ = plain.SetReadBuffer(socketBuffer), plain.SetWriteBuffer(socketBuffer)
 	return udp.Wrap(plain)
 }
 
@@ -163,7 +169,7 @@ func readPackets(conn Conn, done <-chan struct{}, log *slog.Logger, receive func
 func mergeAddrs(lists ...[]netip.AddrPort) []netip.AddrPort {
 	var merged []netip.AddrPort
 	for _, addr := range slices.Concat(lists...) {
-		if addr = wire.Unmap(addr); invite.Dialable(addr) && len(merged) < invite.MaxAddrs && !slices.Contains(merged, addr) {
+		if addr = wire.Unmap(addr); hosts.Dialable(addr) && len(merged) < invite.MaxAddrs && !slices.Contains(merged, addr) {
 			merged = append(merged, addr)
 		}
 	}

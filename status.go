@@ -13,6 +13,8 @@ import (
 type Status struct {
 	// Neighbours are the members that the node has a link to. There are none while it is offline.
 	Neighbours []Neighbour
+	// Introducers are the channel's own.
+	Introducers []IntroducerStatus
 	// CatchingUp is true while the node is far behind, or has yet to hear how far its neighbours are.
 	CatchingUp bool
 	// Behind estimates the messages that a catch-up has still to deliver.
@@ -96,8 +98,9 @@ func (c *Channel) status(now mono.Time) Status {
 		OtherVersions: convert(s.OtherVersions, func(o mesh.OtherVersion) OtherVersion { return OtherVersion{o.Addr, o.Version} }),
 		Outbox:        s.Outbox, Stranded: s.Stranded,
 		DiskBytes: s.DiskBytes, DiskError: errorText(s.DiskError), Shelved: s.Shelved,
-		TopAuthors: c.authors.top(now),
-		Heads:      s.Heads, Busy: s.Busy, Carrying: s.Carrying, Counters: s.Counters,
+		Introducers: convert(c.inner.Introducers(), publicIntroducer),
+		TopAuthors:  c.authors.top(now),
+		Heads:       s.Heads, Busy: s.Busy, Carrying: s.Carrying, Counters: s.Counters,
 	}
 }
 
@@ -118,6 +121,8 @@ type NodeStatus struct {
 	DiskBytes, DiskBudget int64
 	// DiskError is that of some channel that cannot write to its disk, or empty.
 	DiskError string
+	// Introducers are those of the node and of all its channels.
+	Introducers []IntroducerStatus
 	// Leaving holds the channels that the app has left, and in which the node is still sending.
 	Leaving []Leaving
 	// SetAside holds the channels whose files could not be opened.
@@ -148,7 +153,8 @@ func (n *Node) Status() NodeStatus {
 		bytes, budget, fault := e.Disk()
 		s = NodeStatus{
 			Asleep: e.Asleep(), Metered: n.metered, DiskBytes: bytes, DiskBudget: budget, DiskError: errorText(fault),
-			SetAside: convert(e.SetAside(), func(a engine.Aside) SetAside { return SetAside{ChannelID(a.Channel), a.Name, a.Err.Error()} }),
+			Introducers: convert(e.Introducers(), publicIntroducer),
+			SetAside:    convert(e.SetAside(), func(a engine.Aside) SetAside { return SetAside{ChannelID(a.Channel), a.Name, a.Err.Error()} }),
 		}
 		for _, inner := range e.Channels() {
 			if settings := inner.Settings(); settings.Departing {

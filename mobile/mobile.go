@@ -12,7 +12,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/netip"
 	"os"
 	"strings"
 	"time"
@@ -58,7 +57,7 @@ func (n *Node) SetMetered(metered bool) { n.node.SetMetered(metered) }
 // Sleep goes silent until Wake.
 func (n *Node) Sleep() { n.node.Sleep() }
 
-// Wake reconnects and catches up.
+// Wake reconnects and catches up, whether or not Sleep came before.
 func (n *Node) Wake() { n.node.Wake() }
 
 // NetworkChanged says that the phone has moved to another network.
@@ -85,22 +84,19 @@ func (n *Node) Backup(path string) error {
 	return nil
 }
 
-// Create starts a channel. introducers holds "ip:port" addresses, separated by commas or spaces.
+// Create starts a channel. introducers holds each as "host:port", with an address or a DNS name, separated by commas or spaces.
 func (n *Node) Create(name, introducers string) (*Channel, error) {
 	return n.CreateOnce("", name, introducers)
 }
 
 // CreateOnce is Create with an idempotency key: a repeat returns the same channel.
 func (n *Node) CreateOnce(key, name, introducers string) (*Channel, error) {
-	var addrs []netip.AddrPort
-	for _, text := range view.Fields(introducers) {
-		addr, err := netip.ParseAddrPort(text)
-		if err != nil {
-			return nil, coded(view.BadRequest(fmt.Errorf("introducer %q: %w", text, err)))
-		}
-		addrs = append(addrs, addr)
-	}
-	return wrap(n.node.CreateOnce(key, name, addrs...))
+	return wrap(n.node.CreateOnce(key, name, view.Fields(introducers)...))
+}
+
+// SetIntroducers sets those that new channels take and all fall back on, until Close. The list is as for Create.
+func (n *Node) SetIntroducers(introducers string) error {
+	return coded(n.node.SetIntroducers(view.Fields(introducers)...))
 }
 
 // Join enters the channel of an invite. With fromNow, a newcomer skips the history.
@@ -182,6 +178,11 @@ func (c *Channel) InviteText() (*Text, error) { return boxed(c.Invite()) }
 
 // Leave quits the channel, and deletes this node's copy of it once all that it has sent is confirmed.
 func (c *Channel) Leave() error { return coded(c.channel.Leave()) }
+
+// SetIntroducers replaces the channel's introducers, for every member. The list is as for [Node.Create].
+func (c *Channel) SetIntroducers(introducers string) error {
+	return coded(c.channel.SetIntroducers(view.Fields(introducers)...))
+}
 
 // Pause takes the channel off the network until Resume, across restarts.
 func (c *Channel) Pause() error { return coded(c.channel.Pause()) }

@@ -2,6 +2,7 @@ package httpapi_test
 
 import (
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -197,4 +198,19 @@ func TestBudgetBackupAndAChannelSetAside(t *testing.T) {
 	equal(t, c.want(503, "GET /v1/channels/"+damaged, "")["code"], "set_aside")
 	c.want(204, "DELETE /v1/channels/"+damaged+"?discard=true", "")
 	c.want(404, "GET /v1/channels/"+damaged, "")
+}
+
+func TestSettingIntroducers(t *testing.T) {
+	t.Parallel()
+	silent := Must(net.ListenPacket("udp", Loopback))
+	defer silent.Close()
+	c, name := serve(t, Open(t, t.TempDir(), skein.Options{})), silent.LocalAddr().String()
+	c.want(204, "PUT /v1/node/introducers", `{"introducers": ["`+name+`"]}`)
+	path := fmt.Sprint("/v1/channels/", c.want(201, "POST /v1/channels", `{"name": "lunch"}`)["id"])
+	dead := "[map[name:" + name + " state:unreachable]]"
+	Eventually(t, "its silence to show", func() bool { return fmt.Sprint(c.want(200, "GET "+path, "")["introducers"]) == dead })
+	equal(t, fmt.Sprint(c.want(200, "GET /v1/node", "")["introducers"]), dead)
+	equal(t, c.want(400, "PUT "+path+"/introducers", `{"introducers": ["no port"]}`)["code"], "bad_request")
+	c.want(204, "PUT "+path+"/introducers", `{"introducers": []}`)
+	equal(t, fmt.Sprint(c.want(200, "GET "+path, "")["introducers"]), "[]")
 }

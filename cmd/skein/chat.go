@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"net/netip"
 	"os"
 	"slices"
 	"strings"
@@ -26,9 +24,10 @@ type chatCommand struct {
 	InviteFile string        `type:"existingfile" placeholder:"FILE" help:"Read the invite from a file."`
 	Name       string        `default:"${user}" placeholder:"NAME" help:"What to call you (default: your login name)."`
 	Channel    string        `placeholder:"NAME" help:"Open the channel with this name or ID, or create one of this name."`
-	Introducer []string      `placeholder:"HOST:PORT" help:"An introducer through which members meet. On one network none is needed."`
+	Introducer []string      `placeholder:"HOST:PORT" help:"An introducer through which members meet, by address or DNS name. On one network none is needed."`
 	Dir        string        `type:"path" placeholder:"DIR" help:"The folder for your key and messages (default: ${folders}/chat, or chat-2 and so on while that is in use)."`
 	Listen     string        `placeholder:"HOST:PORT" help:"The UDP address for other members (default: all interfaces, and the port used last)."`
+	Advertise  string        `placeholder:"HOST:PORT" help:"An address at which anybody can reach you, such as a port that a router maps to --listen."`
 	FromNow    bool          `help:"When joining, skip the channel's history."`
 	History    int           `default:"100" placeholder:"N" help:"Show this many stored messages first, or all with --history=-1 (default: ${default})."`
 	Wait       time.Duration `default:"30s" placeholder:"TIME" help:"Wait this long at most for the history before a pipe is read, and for confirmations after the input ends (default: ${default})."`
@@ -52,8 +51,7 @@ func (c *chatCommand) Run(ctx context.Context, parsed *kong.Context) (err error)
 	if err != nil {
 		return err
 	}
-	introducers, err := resolve(c.Introducer)
-	if err != nil {
+	if err := new(skein.Invite).AddIntroducers(c.Introducer...); err != nil {
 		return fmt.Errorf("--introducer: %w", err)
 	}
 	node, err := c.open(parsed.Model.Vars()["folders"])
@@ -67,7 +65,7 @@ func (c *chatCommand) Run(ctx context.Context, parsed *kong.Context) (err error)
 			return err
 		}
 	}
-	inv.Introducers = append(introducers, inv.Introducers...)
+	_ = inv.AddIntroducers(c.Introducer...) // checked above, before the folder was made
 	var options []skein.JoinOption
 	if c.FromNow {
 		options = append(options, skein.FromNow())
@@ -119,7 +117,7 @@ func (c *chatCommand) invite() (*skein.Invite, error) {
 
 // open opens the folder asked for, or else the first default one that no other chat is using.
 func (c *chatCommand) open(folders string) (node *skein.Node, err error) {
-	options := skein.Options{Listen: c.Listen}
+	options := skein.Options{Listen: c.Listen, Advertise: c.Advertise}
 	if c.Dir != "" {
 		return skein.Open(c.Dir, options)
 	}
@@ -154,15 +152,4 @@ func (c *chatCommand) choose(node *skein.Node) (*skein.Invite, error) {
 		names = append(names, fmt.Sprintf("%q (%v)", channel.Name(), channel.ID()))
 	}
 	return nil, fmt.Errorf("choose a channel with --channel and its name or ID: %s", strings.Join(names, ", "))
-}
-
-func resolve(addresses []string) (resolved []netip.AddrPort, err error) {
-	for _, address := range addresses {
-		addr, err := net.ResolveUDPAddr("udp", address)
-		if err != nil {
-			return nil, err
-		}
-		resolved = append(resolved, addr.AddrPort())
-	}
-	return resolved, nil
 }

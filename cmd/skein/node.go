@@ -18,11 +18,13 @@ import (
 )
 
 type nodeCommand struct {
-	Dir         string `default:"${folders}/node" type:"path" placeholder:"DIR" help:"The node's folder (default: ${default})."`
-	Listen      string `placeholder:"HOST:PORT" help:"The UDP address for other members (default: all interfaces, and the port used last)."`
-	HTTP        string `name:"http" placeholder:"HOST:PORT" help:"The loopback address of the API (default: 127.0.0.1, and the port used last)."`
-	OutboxLimit int    `placeholder:"N" help:"Refuse to send once a channel has this many unconfirmed messages."`
-	KeyFile     string `type:"existingfile" placeholder:"FILE" help:"Take the node's identity from this Ed25519 private key, in PEM (default: the folder's key, or a new one)."`
+	Dir         string   `default:"${folders}/node" type:"path" placeholder:"DIR" help:"The node's folder (default: ${default})."`
+	Listen      string   `placeholder:"HOST:PORT" help:"The UDP address for other members (default: all interfaces, and the port used last)."`
+	Advertise   string   `placeholder:"HOST:PORT" help:"An address at which anybody can reach the node, such as a port that a router maps to --listen."`
+	Introducer  []string `placeholder:"HOST:PORT" help:"An introducer that new channels take, and all fall back on. It may be a DNS name, and may be repeated."`
+	HTTP        string   `name:"http" placeholder:"HOST:PORT" help:"The loopback address of the API (default: 127.0.0.1, and the port used last)."`
+	OutboxLimit int      `placeholder:"N" help:"Refuse to send once a channel has this many unconfirmed messages."`
+	KeyFile     string   `type:"existingfile" placeholder:"FILE" help:"Take the node's identity from this Ed25519 private key, in PEM (default: the folder's key, or a new one)."`
 	serviceFlags
 }
 
@@ -37,7 +39,7 @@ func (*nodeCommand) Help() string {
 func (c *nodeCommand) Run(ctx context.Context) (err error) {
 	log := c.logger()
 	slog.SetDefault(log)
-	options := skein.Options{Listen: c.Listen, Logger: log, OutboxLimit: c.OutboxLimit}
+	options := skein.Options{Listen: c.Listen, Advertise: c.Advertise, Logger: log, OutboxLimit: c.OutboxLimit}
 	if c.KeyFile != "" {
 		if options.Key, err = readKey(c.KeyFile); err != nil {
 			return fmt.Errorf("--key-file: %w", err)
@@ -49,6 +51,9 @@ func (c *nodeCommand) Run(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, node.Close()) }()
 
+	if err := node.SetIntroducers(c.Introducer...); err != nil {
+		return fmt.Errorf("--introducer: %w", err)
+	}
 	token, err := loadToken(c.Dir, log)
 	if err != nil {
 		return err

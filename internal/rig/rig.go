@@ -3,6 +3,8 @@
 package rig
 
 import (
+	"context"
+	"net/netip"
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -20,11 +22,18 @@ type Hooks struct {
 	Wall func() time.Time
 	// Uptime replaces the monotonic clock. It must never fall, nor run faster than real time.
 	Uptime func() time.Duration
+	// Resolver replaces the system's DNS.
+	Resolver Resolver
 	// NoCarriers makes the node publish each of its messages itself, however busy the channel.
 	NoCarriers bool
 	// Observe sees every protocol event. The node waits for it, so it must be quick and must not call
 	// the node.
 	Observe func(engine.Event)
+}
+
+// Resolver looks up names, as a [net.Resolver] does.
+type Resolver interface {
+	LookupNetIP(ctx context.Context, network, host string) ([]netip.Addr, error)
 }
 
 // Install stores hooks in a *skein.Options. Package skein sets it, as this one cannot import that.

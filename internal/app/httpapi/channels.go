@@ -43,8 +43,8 @@ func (r retention) options() ([]skein.JoinOption, error) {
 
 func (s *server) create(w http.ResponseWriter, r *http.Request) error {
 	var body struct {
-		Name        string           `json:"name"`
-		Introducers []netip.AddrPort `json:"introducers"`
+		Name        string   `json:"name"`
+		Introducers []string `json:"introducers"`
 		retention
 	}
 	if err := decode(w, r, &body); err != nil {
@@ -120,6 +120,10 @@ func (s *server) leave(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return done(w, s.node.Discard(id))
+}
+
+func setChannelIntroducers(w http.ResponseWriter, r *http.Request, c *skein.Channel) error {
+	return setIntroducers(w, r, c.SetIntroducers)
 }
 
 func syncChannel(w http.ResponseWriter, r *http.Request, c *skein.Channel) error {

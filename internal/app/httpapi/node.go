@@ -39,6 +39,23 @@ func (s *server) setDiskBudget(w http.ResponseWriter, r *http.Request) error {
 	return done(w, view.SetDiskBudget(s.node, *body.Bytes))
 }
 
+func (s *server) setNodeIntroducers(w http.ResponseWriter, r *http.Request) error {
+	return setIntroducers(w, r, s.node.SetIntroducers)
+}
+
+func setIntroducers(w http.ResponseWriter, r *http.Request, set func(...string) error) error {
+	var body struct {
+		Introducers []string `json:"introducers"`
+	}
+	if err := decode(w, r, &body); err != nil {
+		return err
+	}
+	if body.Introducers == nil {
+		return fmt.Errorf(`%w: the body must set "introducers"`, view.ErrBadRequest)
+	}
+	return done(w, set(body.Introducers...))
+}
+
 func (s *server) syncNode(w http.ResponseWriter, r *http.Request) error {
 	return awaitSync(w, r, s.node.Sync)
 }

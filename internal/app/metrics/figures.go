@@ -70,6 +70,11 @@ var nodeFigures = []figure[nodeState]{
 		func(s nodeState) float64 { return float64(len(s.Leaving)) }},
 }
 
+var reachFigures = []figure[skein.IntroducerStatus]{
+	{"skein_introducer_unreachable", "1 while an introducer that the node uses does not answer, or its name has no address.",
+		func(s skein.IntroducerStatus) float64 { return flag(s.State == "unreachable") }},
+}
+
 // channelFigures have help texts that are true of one channel, and of the sum of all.
 var channelFigures = []figure[channelState]{
 	{"skein_delivered_total", "Messages that have entered the log.",

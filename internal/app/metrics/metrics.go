@@ -27,7 +27,11 @@ func Version() string {
 func Node(node *skein.Node) http.Handler {
 	whole := func(out chan<- prometheus.Metric) {
 		report(out, socketFigures, node.Traffic(), nil)
-		report(out, nodeFigures, nodeState{node.Status(), len(node.Channels())}, nil)
+		status := node.Status()
+		report(out, nodeFigures, nodeState{status, len(node.Channels())}, nil)
+		for _, in := range status.Introducers {
+			report(out, reachFigures, in, prometheus.Labels{"introducer": in.Name})
+		}
 	}
 	totals := &totals{node: node, sums: make([]float64, len(channelFigures))}
 	handlers := map[string]http.Handler{

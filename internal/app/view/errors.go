@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"kestrel.example/skein"
+	"kestrel.example/skein/internal/format/hosts"
 	"kestrel.example/skein/internal/store/disk"
 )
 
@@ -24,6 +25,7 @@ var kinds = []struct {
 	err  error
 	code string
 }{
+	{hosts.ErrSyntax, "bad_request"},
 	{skein.ErrBadInvite, "bad_invite"},
 	{ErrBadRequest, "bad_request"},
 	{ErrUnauthorized, "unauthorized"},

@@ -5,6 +5,7 @@ package view
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"kestrel.example/skein"
@@ -25,7 +26,17 @@ type Node struct {
 	DiskError  string     `json:"disk_error"`
 	Leaving    []Leaving  `json:"leaving"`
 	SetAside   []SetAside `json:"set_aside"`
+
+	Introducers []Introducer `json:"introducers"`
 }
+
+// Introducer says whether an introducer answers.
+type Introducer struct {
+	Name  string `json:"name"`
+	State string `json:"state"`
+}
+
+func introducerOf(s skein.IntroducerStatus) Introducer { return Introducer(s) }
 
 // Leaving describes a channel that the app has left, and in which the node is still sending.
 type Leaving struct {
@@ -47,8 +58,9 @@ func NodeOf(node *skein.Node) Node {
 	v := Node{
 		Key: node.Key().String(), Listen: node.LocalAddr().String(), Metered: s.Metered, Asleep: s.Asleep,
 		DiskBytes: s.DiskBytes, DiskBudget: s.DiskBudget, DiskError: s.DiskError,
-		Leaving:  list(s.Leaving, func(l skein.Leaving) Leaving { return Leaving(l) }),
-		SetAside: list(s.SetAside, func(a skein.SetAside) SetAside { return SetAside(a) }),
+		Introducers: list(s.Introducers, introducerOf),
+		Leaving:     list(s.Leaving, func(l skein.Leaving) Leaving { return Leaving(l) }),
+		SetAside:    list(s.SetAside, func(a skein.SetAside) SetAside { return SetAside(a) }),
 	}
 	if addr, reachable := node.PublicAddr(); addr.IsValid() {
 		v.Public, v.Reachable = addr.String(), reachable
@@ -97,6 +109,7 @@ type Channel struct {
 	Shelved       int            `json:"shelved"`
 	OtherVersions []OtherVersion `json:"other_versions"`
 	TopAuthors    []Author       `json:"top_authors"`
+	Introducers   []Introducer   `json:"introducers"`
 }
 
 // OtherVersion describes a member that speaks another version of the protocol.
@@ -133,6 +146,7 @@ func ChannelOf(c *skein.Channel, s skein.Status) Channel {
 		Floor: s.Floor, Skipped: s.Skipped, RetainBytes: bytes, RetainSeconds: int64(age / time.Second),
 		Synced: s.Synced, Paused: s.Paused, Gaps: list(s.Gaps, skein.ID.String), DiskBytes: s.DiskBytes, DiskError: s.DiskError, Shelved: s.Shelved,
 		OtherVersions: list(s.OtherVersions, func(o skein.OtherVersion) OtherVersion { return OtherVersion(o) }),
+		Introducers:   list(s.Introducers, introducerOf),
 		TopAuthors:    list(s.TopAuthors, func(a skein.Author) Author { return Author(a) }),
 	}
 }
@@ -155,6 +169,9 @@ func (c Channel) Summary() string {
 		text = "catching up"
 	case !c.Synced:
 		text = "not yet up to date"
+	}
+	if len(c.Introducers) > 0 && !slices.ContainsFunc(c.Introducers, func(in Introducer) bool { return in.State != "unreachable" }) {
+		text += "; no introducer answers"
 	}
 	if c.DiskError != "" {
 		text += "; the disk fails: " + c.DiskError

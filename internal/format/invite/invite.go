@@ -3,9 +3,9 @@
 // The text is "skein", a version digit, and these bytes in lower-case base32:
 //
 //	groups | secret[32] | length, name | count, addresses (introducers)
-//	       | count, addresses (members) | zeros | CRC-32C[4]
+//	       | count, addresses (members) | count, texts (introducers by name) | zeros | CRC-32C[4]
 //
-// groups is the whole length in units of 5 bytes, which the zeros round it up to. As the text states
+// The names and their count are left out if there are none. groups is the whole length in units of 5 bytes, which the zeros round it up to. As the text states
 // its own length, a parser finds its end without relying on what follows it.
 package invite
 
@@ -14,7 +14,6 @@ import (
 	"crypto/rand"
 	"encoding/base32"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"log/slog"
@@ -23,14 +22,15 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"kestrel.example/skein/internal/format/hosts"
 	"kestrel.example/skein/internal/format/wire"
 )
 
 const (
 	// MaxName is the longest name of a channel, in bytes: a title, not a description.
 	MaxName = 100
-	// MaxAddrs is the most introducers, and the most members, in an invite. It keeps one to a few lines.
-	MaxAddrs = 8
+	// MaxAddrs is the most introducers, and the most members, in an invite.
+	MaxAddrs = hosts.MaxAddrs
 
 	prefix     = "skein1"
 	groupBytes = 5 // base32 writes 5 bytes as 8 characters
@@ -38,7 +38,7 @@ const (
 )
 
 // ErrInvalid is wrapped by every error of this package.
-var ErrInvalid = errors.New("bad invite")
+var ErrInvalid = hosts.ErrInvalid
 
 var (
 	errAbsent  = fmt.Errorf("%w: the text holds no invite; one starts with %q", ErrInvalid, prefix)
@@ -59,6 +59,8 @@ type Invite struct {
 	Name string
 	// Introducers are public nodes that tell members of each other.
 	Introducers []netip.AddrPort
+	// IntroducerNames are further introducers, as "host:port" with a DNS name.
+	IntroducerNames []string
 	// Members are addresses at which members could be reached when the invite was made.
 	Members []netip.AddrPort
 }
@@ -84,26 +86,7 @@ func (inv Invite) Check() error {
 	case len(inv.Name) > MaxName || !utf8.ValidString(inv.Name):
 		return fmt.Errorf("%w: a channel's name is at most %d bytes of UTF-8", ErrInvalid, MaxName)
 	}
-	for _, addrs := range [][]netip.AddrPort{inv.Introducers, inv.Members} {
-		if len(addrs) > MaxAddrs {
-			return fmt.Errorf("%w: it may name at most %d introducers and %[2]d members", ErrInvalid, MaxAddrs)
-		}
-		for _, addr := range addrs {
-			if !addr.IsValid() {
-				return fmt.Errorf("%w: an address lacks its host", ErrInvalid)
-			}
-			if !Dialable(addr) {
-				return fmt.Errorf("%w: %v is not the address of one host and port", ErrInvalid, addr)
-			}
-		}
-	}
-	return nil
-}
-
-// Dialable reports whether addr names one host and one port.
-func Dialable(addr netip.AddrPort) bool {
-	ip := addr.Addr().Unmap()
-	return ip.IsValid() && !ip.IsUnspecified() && !ip.IsMulticast() && addr.Port() != 0
+	return hosts.Check(inv.Introducers, inv.IntroducerNames, inv.Members)
 }
 
 // String returns the text of an invite that passes Check.
@@ -115,6 +98,9 @@ func (inv Invite) String() string {
 		for _, addr := range addrs {
 			b = wire.AppendAddr(b, addr)
 		}
+	}
+	if len(inv.IntroducerNames) > 0 {
+		b = hosts.AppendTexts(b, inv.IntroducerNames)
 	}
 	for (len(b)+crc32.Size)%groupBytes != 0 {
 		b = append(b, 0)
@@ -191,6 +177,9 @@ func decode(text string) (Invite, error) {
 		for range r.Count(MaxAddrs) {
 			*addrs = append(*addrs, r.Addr())
 		}
+	}
+	if r.Len() > 0 {
+		inv.IntroducerNames = hosts.ReadTexts(&r)
 	}
 	if r.Err() != nil || len(bytes.TrimLeft(r.Bytes(r.Len()), "\x00")) > 0 {
 		return Invite{}, errDamaged

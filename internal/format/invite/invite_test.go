@@ -5,8 +5,11 @@ import (
 	"net/netip"
 	"reflect"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
+
+	"pgregory.net/rapid"
 
 	"kestrel.example/skein/internal/format/wire"
 )
@@ -115,4 +118,20 @@ func FuzzParse(f *testing.F) {
 			t.Fatalf("%#v came back as %#v, %v", inv, again, err)
 		}
 	})
+}
+
+func TestIntroducersByName(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		inv := New(strings.Repeat("n", rapid.IntRange(0, MaxName).Draw(t, "name")))
+		inv.IntroducerNames = rapid.SliceOfN(rapid.StringMatching(`[a-z]{1,90}\.org:[1-5][0-9]{0,4}`), 1, MaxAddrs).Draw(t, "names")
+		inv.Members = slices.Repeat([]netip.AddrPort{netip.MustParseAddrPort("[2001:db8::1]:1")}, MaxAddrs)
+		if got, err := Parse(inv.String()); err != nil || !reflect.DeepEqual(got, inv) {
+			t.Fatal(got.IntroducerNames, err)
+		}
+	})
+	for _, name := range []string{"", "meet", "meet:0", "meet:65536", "192.0.2.300:1", "a b:1", "\x1b[2J:1", strings.Repeat("a", 99) + ":1"} {
+		if err := (Invite{Secret: wire.Secret{1}, IntroducerNames: []string{name}}).Check(); !errors.Is(err, ErrInvalid) {
+			t.Errorf("%q: %v", name, err)
+		}
+	}
 }

@@ -3,6 +3,7 @@ package introducer
 import (
 	"encoding/binary"
 	"net/netip"
+	"time"
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
@@ -22,7 +23,19 @@ type Register struct {
 	Reach  link.Reach
 	// WantRoster is false if the sender needs no contacts.
 	WantRoster bool
+	// Renews says that the sender has been listed since it started.
+	Renews bool
+	// Instance is drawn at each start. It tells two copies of a folder from one that has moved.
+	Instance uint16
+	// Port, unless zero, is where strangers can reach the sender's host.
+	Port uint16
 }
+
+// The bits of a Register's flags.
+const (
+	wantRosterBit = 1 << iota
+	renewsBit
+)
 
 // Append appends the packet to b.
 func (m *Register) Append(b []byte) []byte {
@@ -30,10 +43,15 @@ func (m *Register) Append(b []byte) []byte {
 	for _, field := range [...]uint64{uint64(m.Member), m.Nonce, m.Cookie} {
 		b = binary.BigEndian.AppendUint64(b, field)
 	}
+	var flags byte
 	if m.WantRoster {
-		return append(b, byte(m.Reach), 1)
+		flags |= wantRosterBit
 	}
-	return append(b, byte(m.Reach), 0)
+	if m.Renews {
+		flags |= renewsBit
+	}
+	b = binary.BigEndian.AppendUint16(append(b, byte(m.Reach), flags), m.Instance)
+	return binary.BigEndian.AppendUint16(b, m.Port)
 }
 
 func parseRegister(packet []byte) (m Register, err error) {
@@ -41,7 +59,11 @@ func parseRegister(packet []byte) (m Register, err error) {
 	r.Byte()
 	r.Fill(m.Topic[:])
 	m.Member, m.Nonce, m.Cookie = link.MemberID(r.Uint64()), r.Uint64(), r.Uint64()
-	m.Reach, m.WantRoster = link.ReadReach(&r), r.Byte()&1 != 0
+	m.Reach = link.ReadReach(&r)
+	flags := r.Byte()
+	if m.WantRoster, m.Renews = flags&wantRosterBit != 0, flags&renewsBit != 0; r.Len() > 0 {
+		m.Instance, m.Port = link.ReadUint16(&r), link.ReadUint16(&r)
+	}
 	return m, r.Err()
 }
 
@@ -56,7 +78,7 @@ type Answer struct {
 	Cookie uint64
 
 	// Rank, in a roster, is the member's place in the order of registration. It changes only if the
-	// introducer has forgotten the member in between.
+	// introducer has forgotten the member in between. It is zero if another node has taken the member's ID.
 	Rank uint64
 	// Seniors registered before the member. Others are drawn from everybody.
 	Seniors, Others []link.Contact
@@ -92,4 +114,9 @@ func ParseAnswer(packet []byte) (Answer, error) {
 // AppendRelayHeader appends what makes an introducer pass the bytes after it to a member.
 func AppendRelayHeader(b []byte, to link.MemberID) []byte {
 	return binary.BigEndian.AppendUint64(append(b, byte(link.KindRelay)), uint64(to))
+}
+
+// AppendEchoRequest appends a keep-alive that the introducer is to send back after a wait, of up to 255 s.
+func AppendEchoRequest(b []byte, wait time.Duration) []byte {
+	return append(b, byte(link.KindKeepAlive), byte(wait/time.Second))
 }

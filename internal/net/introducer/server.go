@@ -65,6 +65,7 @@ type Server struct {
 	table   table
 	relayed flow.Bucket
 	sweepAt mono.Time
+	echoes  echoes
 	stats   Stats
 	buffer  []byte
 }
@@ -96,7 +97,9 @@ func (s *Server) Receive(now mono.Time, from netip.AddrPort, data []byte) {
 			s.register(now, from, &m)
 		}
 	case link.KindKeepAlive:
-		s.hear(now, from)
+		if c := s.hear(now, from); c != nil && len(data) > 1 {
+			s.planEcho(now, c, time.Duration(data[1])*time.Second)
+		}
 	case link.KindRelay:
 		if sender := s.hear(now, from); len(data) > link.RelayHeader {
 			s.relay(now, sender, link.MemberID(binary.BigEndian.Uint64(data[1:])), data[link.RelayHeader:])
@@ -107,6 +110,7 @@ func (s *Server) Receive(now mono.Time, from netip.AddrPort, data []byte) {
 
 // Tick does what is due.
 func (s *Server) Tick(now mono.Time) {
+	s.sendEchoes(now)
 	if now >= s.sweepAt {
 		s.table.sweep(now)
 		s.sweepAt = now.Add(sweepEvery)
@@ -114,7 +118,7 @@ func (s *Server) Tick(now mono.Time) {
 }
 
 // Deadline returns when Tick is next due.
-func (s *Server) Deadline() mono.Time { return s.sweepAt }
+func (s *Server) Deadline() mono.Time { return min(s.sweepAt, s.echoes.next()) }
 
 // Stats returns the present figures.
 func (s *Server) Stats() Stats {
@@ -142,6 +146,13 @@ func (s *Server) register(now mono.Time, from netip.AddrPort, m *Register) {
 		answer.Kind, answer.Cookie = link.KindChallenge, cookie
 		s.out.Packet(from, answer.Append(s.buffer[:0]))
 		return
+	}
+	// Of two nodes with one ID the later start keeps it. The other is made to ask, if it still runs.
+	if rival := s.table.rival(from, m); rival != nil && m.Renews {
+		s.out.Packet(from, answer.Append(s.buffer[:0]))
+		return
+	} else if rival != nil {
+		s.out.Packet(rival.addr, append(s.buffer[:0], byte(link.KindUnknown)))
 	}
 	if m.WantRoster {
 		answer.Seniors, answer.Others = s.table.roster(now, from, m)

@@ -59,8 +59,8 @@ func TestFormatsAreFixed(t *testing.T) {
 	addr := netip.MustParseAddrPort("192.0.2.1:7")
 	roster := Answer{Kind: link.KindRoster, Nonce: 3, Seen: addr, Rank: 5, Seniors: []link.Contact{{ID: 6, Addr: addr}}}
 	for want, got := range map[string][]byte{
-		"16" + "01000000000000000000000000000000" + "0000000000000002" + "0000000000000003" + "0000000000000004" + "0101":    register.Append(nil),
-		"18" + "0000000000000003" + "04c00002010007" + "0000000000000005" + "01" + "00000000000000060004c00002010007" + "00": roster.Append(nil),
+		"16" + "01000000000000000000000000000000" + "0000000000000002" + "0000000000000003" + "0000000000000004" + "0101" + "00000000": register.Append(nil),
+		"18" + "0000000000000003" + "04c00002010007" + "0000000000000005" + "01" + "00000000000000060004c00002010007" + "00":           roster.Append(nil),
 	} {
 		if hex.EncodeToString(got) != want {
 			t.Errorf("got %x, want %s", got, want)

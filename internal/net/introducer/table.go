@@ -30,6 +30,8 @@ type client struct {
 	heard   mono.Time
 	relayed flow.Bucket
 	members int
+	// awaits is true while an echo is queued for it.
+	awaits bool
 }
 
 // member is one registration of a client under a topic.
@@ -40,6 +42,8 @@ type member struct {
 	rank    uint64
 	expires mono.Time
 	reach   link.Reach
+	// instance and port are those of its last Register.
+	instance, port uint16
 }
 
 // table lists every member, not a sample: rosters drawn from recent arrivals alone would string a
@@ -84,8 +88,17 @@ func (t *table) list(now mono.Time, from netip.AddrPort, r *Register) (rank uint
 		m.client, t.clients[from] = c, c
 		c.members++
 	}
+	m.instance, m.port = r.Instance, r.Port
 	m.reach, m.expires, c.heard = r.Reach, now.Add(memberLife), now
 	return m.rank, true
+}
+
+// rival returns the client that holds the ID of r in another life, or nil.
+func (t *table) rival(from netip.AddrPort, r *Register) *client {
+	if m := t.members[r.Member]; m != nil && m.instance != r.Instance && m.client.addr != from {
+		return m.client
+	}
+	return nil
 }
 
 func (t *table) release(c *client) {
@@ -126,7 +139,7 @@ func (t *table) draw(now mono.Time, from []*member, except netip.AddrPort) []lin
 	}
 	contacts := make([]link.Contact, len(pool))
 	for i, m := range pool {
-		contacts[i] = link.Contact{ID: m.id, Addr: m.client.addr, Reach: m.reach}
+		contacts[i] = link.Contact{ID: m.id, Addr: m.client.addr, Reach: m.reach}.At(m.port)
 	}
 	return contacts
 }

@@ -26,9 +26,12 @@ const Version = 2
 
 // Greeting is what each end of a handshake says about itself.
 type Greeting struct {
-	// Version is the last field on the wire. Version 1 has a zero there, or nothing.
+	// Version follows the fields that all versions share. Version 1 has a zero there, or nothing.
 	Version uint8
 	Key     wire.Key
+	Folder  Folder
+	// Port, unless zero, is where strangers can reach the sender, whatever port its packets come from.
+	Port uint16
 	// Instance is drawn at each start. It tells a restart or a clone from a second dial.
 	Instance uint64
 	// Serial counts the handshakes of an instance.
@@ -59,7 +62,8 @@ func (g *Greeting) encode() []byte {
 	b = binary.BigEndian.AppendUint64(b, g.Serial)
 	b = appendID(appendID(b, g.Link), g.Resume)
 	b = append(b, g.State.bits(), byte(g.Purpose), flag(g.Cold, 1))
-	return append(wire.AppendAddr(b, g.To), g.Version)
+	b = append(wire.AppendAddr(b, g.To), g.Version)
+	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(b, uint16(g.Folder)), g.Port)
 }
 
 // parseGreeting ignores what follows the fields that it knows.
@@ -73,6 +77,9 @@ func parseGreeting(data []byte) (g Greeting, ok bool) {
 	g.Cold = r.Byte()&1 != 0
 	if g.To, g.Version = r.Addr(), 1; r.Len() > 0 {
 		g.Version = max(1, r.Byte())
+	}
+	if g.Version == Version {
+		g.Folder, g.Port = Folder(ReadUint16(&r)), ReadUint16(&r)
 	}
 	return g, r.Err() == nil && g.Link != 0
 }

@@ -51,9 +51,12 @@ func Derive(suite Suite, secret wire.Secret) *Keys {
 	}
 }
 
-// Member returns the ID that key has in this channel.
-func (k *Keys) Member(key wire.Key) MemberID {
-	return max(1, MemberID(binary.BigEndian.Uint64(keyedHash(k.members[:], key[:]))))
+// Member returns the ID that a folder with key has in this channel. The lowest byte, which holds the
+// colour, comes from the key alone.
+func (k *Keys) Member(key wire.Key, folder Folder) MemberID {
+	const golden = 0x9e3779b97f4a7c15
+	id := binary.BigEndian.Uint64(keyedHash(k.members[:], key[:]))
+	return max(1, MemberID(id^uint64(folder)*golden<<8))
 }
 
 // TagOf returns the tag of a hello or a letter, or zeros if the packet is too short.

@@ -56,11 +56,11 @@ func TestFormatsAreFixed(t *testing.T) {
 		got  []byte
 		want string
 	}{
-		{"hello", e.hello, "11ee9ebadbc1d02ee02a92b7344e112cbbc2c1674b413a5a35399a978e14abc40dfd36b4affbe24264fb4c421d825d68b0dc05cecba72f2ff026defa97bed90d00a4f4a00dfe40a1a739ed4ad4233dc5e396c860b88d506cdbe2b16a8a9c1d36e7aaa3d3088393008c882982c119974245f025f41349d36a0b4cce3641f8b641c5cab666096e"},
-		{"welcome", e.welcome, "12000004642d4a3ddb0d4b641a0b14446f1cec1791e1a504d791e694f3c1bc169714ab691326df919a332a9ef038144f6e66668045861531d0dcabcb72bd1aac846ed7204eb971e85e5b09bbef5c7970fb3580d10e64c5f5c0e636a09ffc58bdfc3b5f17ccf817c80f160336e8338d9f614d430beb51cf010e0f43dc62a59dc7c3"},
+		{"hello", e.hello, "11ee9ebadbc1d02ee02a92b7344e112cbbc2c1674b413a5a35399a978e14abc40dfd36b4affbe24264fb4c421d825d68b0dc05cecba72f2ff026defa97bed90d00a4f4a00dfe40a1a739ed4ad4233dc5e396c860b88d506cdbe2b16a8a9c1d36e7aaa3d3088393008c882982c119974245f025f4134949c162f44cced54b5329c1926b7c9ce9f9f0c698"},
+		{"welcome", e.welcome, "12000004642d4a3ddb0d4b641a0b14446f1cec1791e1a504d791e694f3c1bc169714ab691326df919a332a9ef038144f6e66668045861531d0dcabcb72bd1aac846ed7204eb971e85e5b09bbef5c7970fb3580d10e64c5f5c0e636a09ffc58bdfc3b5f17ccf817c80f160336e8338d9f614326b3d5cca1cad4406213cc74e76b66ffd3db63"},
 		{"data", s.Seal(nil, Frame{State: State{Demand: 1, Reach: Public}, Stamp: 1<<32 | 2, Payload: []byte("hi")}), "a90000090000000153d38dcc5ecc10b147528cbc455880afcb40165a6d9bcba7e48a"},
 		{"letter", keys.SealLetter(nil, KindLetter, entropy(3), []byte("hi")), "13ee9ebadbc1d02ee0c6c150a912520b1c7c69c20d48c464e39aad038be1ff290506367329a95075d1bea6134ca553d8a9856c"},
-		{"contact", AppendContact(nil, Contact{keys.Member(dialler.Key), dialler.To, Public}), "bf48d428b14474c50104c00002010007"},
+		{"contact", AppendContact(nil, Contact{keys.Member(dialler.Key, 0), dialler.To, Public}), "bf48d428b14474c50104c00002010007"},
 	} {
 		if got := hex.EncodeToString(c.got); got != c.want {
 			t.Errorf("%s is %s", c.name, got)

@@ -16,7 +16,7 @@ type Kind byte
 
 // The kinds of version 1. Every value from KindData up is a packet of a link.
 const (
-	KindKeepAlive Kind = 0x10 + iota // one byte that holds a NAT's mapping open
+	KindKeepAlive Kind = 0x10 + iota // holds a NAT's mapping open; an introducer echoes it on request
 	KindHello                        // opens a handshake
 	KindWelcome                      // completes it
 	KindLetter                       // the engine's bytes, outside any link
@@ -48,9 +48,12 @@ const (
 	macSize = 16
 )
 
-// MemberID stands for a member within one channel. It is a keyed hash of the member's key, so it
+// MemberID stands for one folder within one channel. It is a keyed hash of the member's key, so it
 // tells an introducer nothing. Zero means that the member is not known.
 type MemberID uint64
+
+// Folder tells apart the members of a channel that have one key.
+type Folder uint16
 
 // Reach says who can send a member a first packet.
 type Reach uint8
@@ -75,6 +78,14 @@ type Contact struct {
 	ID    MemberID
 	Addr  netip.AddrPort
 	Reach Reach
+}
+
+// At returns c with another port, unless that is zero.
+func (c Contact) At(port uint16) Contact {
+	if port != 0 {
+		c.Addr = netip.AddrPortFrom(c.Addr.Addr(), port)
+	}
+	return c
 }
 
 // AppendContact appends the ID, the reach and the address.
@@ -129,3 +140,6 @@ func Receiver(packet []byte) ID {
 	}
 	return ID(packet[1])<<16 | ID(packet[2])<<8 | ID(packet[3])
 }
+
+// ReadUint16 reads two bytes, the high one first.
+func ReadUint16(r *wire.Reader) uint16 { return uint16(r.Byte())<<8 | uint16(r.Byte()) }

@@ -11,7 +11,7 @@ import (
 
 const (
 	// mappingLife is longer than NATs keep an unused mapping.
-	mappingLife = 5 * time.Minute
+	mappingLife = 10 * time.Minute
 	// moveEvery bounds how often reports that disagree can make the node tell everybody.
 	moveEvery = time.Second
 	// maxTrials is enough that a public node nearly always finds out, at 15% loss.
@@ -24,6 +24,8 @@ const (
 type address struct {
 	addr  netip.AddrPort
 	reach link.Reach
+	// advertised, if valid, is where the operator says that anybody can reach the node. No report changes it.
+	advertised netip.AddrPort
 	// announced is the address that neighbours and introducers were last told of.
 	announced netip.AddrPort
 	// former is what held before a restart or a change of network. It holds again if the address does.
@@ -39,6 +41,12 @@ type address struct {
 // Public returns the node's address as others see it, and whether a stranger has got through to it.
 func (n *Node) Public() (netip.AddrPort, bool) { return n.self.addr, n.self.reach == link.Public }
 
+// Advertise makes the node public at addr, as behind a port that a router forwards. Call it before any Join.
+func (n *Node) Advertise(addr netip.AddrPort) {
+	a := &n.self
+	a.advertised, a.addr, a.announced, a.reach = addr, addr, addr, link.Public
+}
+
 func (a *address) lasting() (netip.AddrPort, link.Reach) {
 	if a.addr.IsValid() {
 		return a.addr, a.reach
@@ -48,12 +56,19 @@ func (a *address) lasting() (netip.AddrPort, link.Reach) {
 
 // forget makes the next report of the address stand, whatever it is.
 func (a *address) forget() {
+	if a.advertised.IsValid() {
+		return
+	}
 	a.former.Addr, a.former.Reach = a.lasting()
 	a.addr, a.reach = netip.AddrPort{}, link.Hidden
 }
 
+// filterBit leaves out the port of an address beyond the NAT, since many NATs admit all ports of a host.
 func filterBit(addr netip.AddrPort) (word int, mask uint64) {
 	const golden = 0x9e3779b97f4a7c15
+	if scope(addr.Addr()) == globalScope {
+		addr = netip.AddrPortFrom(addr.Addr(), 0)
+	}
 	ip := addr.Addr().As16()
 	hash := ((binary.BigEndian.Uint64(ip[:])*golden+binary.BigEndian.Uint64(ip[8:]))*golden + uint64(addr.Port())) * golden
 	return int(hash >> 40 % filterWords), 1 << (hash >> 58)
@@ -75,6 +90,11 @@ func (a *address) age(now mono.Time) {
 	}
 }
 
+const globalScope = 3
+
+// carrierNAT is the space behind a provider's own NAT (RFC 6598).
+var carrierNAT = netip.MustParsePrefix("100.64.0.0/10")
+
 // scope ranks addresses by how many could use them.
 func scope(addr netip.Addr) int {
 	switch {
@@ -82,10 +102,10 @@ func scope(addr netip.Addr) int {
 		return 0
 	case addr.IsLoopback():
 		return 1
-	case addr.IsPrivate() || addr.IsLinkLocalUnicast():
+	case addr.IsPrivate() || addr.IsLinkLocalUnicast() || carrierNAT.Contains(addr):
 		return 2
 	default:
-		return 3
+		return globalScope
 	}
 }
 
@@ -95,7 +115,7 @@ func (n *Node) observe(now mono.Time, last *netip.AddrPort, seen netip.AddrPort)
 	*last = seen
 	reach := a.reach
 	switch first := !before.IsValid(); {
-	case scope(seen.Addr()) == 0 || before == seen && a.addr.IsValid():
+	case a.advertised.IsValid() || scope(seen.Addr()) == 0 || before == seen && a.addr.IsValid():
 		return
 	case !a.addr.IsValid():
 		if seen == a.former.Addr || a.former.Reach == link.Symmetric && seen.Addr() == a.former.Addr.Addr() {

@@ -100,12 +100,22 @@ func (g *Group) newPeer(now mono.Time, ph phase, r route, id link.MemberID) *Pee
 
 func (g *Group) greeting(p *Peer) link.Greeting {
 	n := g.node
-	return link.Greeting{Version: link.Version, Key: n.key, Instance: n.instance, Serial: p.opening.serial, Link: p.local, State: g.state(), To: p.Addr}
+	return link.Greeting{
+		Version: link.Version, Key: n.key, Folder: g.folder, Port: n.self.advertised.Port(),
+		Instance: n.instance, Serial: p.opening.serial, Link: p.local, State: g.state(), To: p.Addr,
+	}
+}
+
+func (g *Group) idOf(theirs *link.Greeting) link.MemberID {
+	return g.keys.Member(theirs.Key, theirs.Folder)
 }
 
 // meet fills in p from the other end's greeting.
 func (g *Group) meet(p *Peer, theirs *link.Greeting) {
-	p.Key, p.instance, p.id = theirs.Key, theirs.Instance, g.keys.Member(theirs.Key)
+	p.Key, p.instance, p.id = theirs.Key, theirs.Instance, g.idOf(theirs)
+	if !p.Relayed {
+		p.port = theirs.Port
+	}
 	p.Colour, p.rank = colourOf(p.id), p.opening.serial
 	if theirs.Instance < g.node.instance {
 		p.rank = theirs.Serial
@@ -204,7 +214,7 @@ func (g *Group) receiveHello(now mono.Time, from route, hello []byte) {
 		// A later version learns this one's from the welcome. An earlier one would take it for a link.
 		if theirs.Version > link.Version && g.ration(now) {
 			if _, welcome, ok := handshake.Welcome(theirs.Link, link.Greeting{Version: link.Version, Key: n.key, Link: 1, To: from.addr}); ok {
-				n.send(from, g.keys.Member(theirs.Key), welcome)
+				n.send(from, g.idOf(&theirs), welcome)
 			}
 		}
 		return
@@ -213,7 +223,7 @@ func (g *Group) receiveHello(now mono.Time, from route, hello []byte) {
 		g.pong(now, p)
 		return
 	}
-	id := g.keys.Member(theirs.Key)
+	id := g.idOf(&theirs)
 	if !g.admits(id, &theirs) {
 		if theirs.Purpose == link.Enter && !from.relayed {
 			g.refer(now, from)

@@ -23,6 +23,8 @@ type Handler interface {
 // Seeds are the ways into a channel. Any may be empty.
 type Seeds struct {
 	Introducers, Members []netip.AddrPort
+	// Folder tells this member from others with its key. Only Join reads it.
+	Folder link.Folder
 	// Remembered is from [Group.Remembered]. It is ignored if it cannot be read.
 	Remembered []byte
 }
@@ -32,6 +34,7 @@ type Group struct {
 	node    *Node
 	keys    *link.Keys
 	id      link.MemberID
+	folder  link.Folder
 	handler Handler
 	demand  Demand
 	wishes  Wishes
@@ -58,7 +61,7 @@ type Group struct {
 // nor calls h before it returns.
 func (n *Node) Join(now mono.Time, secret wire.Secret, seeds Seeds, h Handler) *Group {
 	keys := link.Derive(n.suite, secret)
-	g := &Group{node: n, keys: keys, id: keys.Member(n.key), handler: h, deadline: mono.Never}
+	g := &Group{node: n, keys: keys, id: keys.Member(n.key, seeds.Folder), folder: seeds.Folder, handler: h, deadline: mono.Never}
 	g.attach()
 	g.recall(now, seeds.Remembered)
 	g.AddSeeds(now, seeds)
@@ -69,7 +72,9 @@ func (n *Node) Join(now mono.Time, secret wire.Secret, seeds Seeds, h Handler) *
 // AddSeeds takes the introducers and members of another invite to the same channel. Introducers,
 // if it names any, replace the present ones.
 func (g *Group) AddSeeds(now mono.Time, seeds Seeds) {
-	g.useIntroducers(now, seeds.Introducers)
+	if len(seeds.Introducers) > 0 {
+		g.SetIntroducers(now, seeds.Introducers, nil)
+	}
 	for _, addr := range seeds.Members {
 		g.lose(now, link.Contact{Addr: wire.Unmap(addr), Reach: link.Public}, 0)
 	}
@@ -84,6 +89,7 @@ func (g *Group) Leave(now mono.Time) {
 	}
 	g.left = true
 	g.closeAll(now, byeForget)
+	g.SetIntroducers(now, nil, nil)
 	g.detach()
 }
 
@@ -115,7 +121,7 @@ func (g *Group) Contacts() []netip.AddrPort {
 	var addrs []netip.AddrPort
 	for _, p := range g.peers {
 		if p.Public && !p.Relayed && len(addrs) < enough {
-			addrs = append(addrs, p.Addr)
+			addrs = append(addrs, p.contact().Addr)
 		}
 	}
 	return addrs
@@ -154,7 +160,7 @@ func (g *Group) post(r route, to link.MemberID, kind link.Kind, payload []byte) 
 	n := g.node
 	n.self.sentTo(r.addr)
 	header := n.begin(r, to)
-	n.out.Packet(r.addr, append(header, g.keys.SealLetter(header[len(header):], kind, n.entropy, payload)...))
+	n.emit(r, append(header, g.keys.SealLetter(header[len(header):], kind, n.entropy, payload)...))
 }
 
 func (g *Group) receiveTagged(now mono.Time, from route, packet []byte) {

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// keepAliveEvery is within the 30 s for which the hastiest NATs keep a mapping.
+	// keepAliveEvery is within the 30 s for which most NATs keep a mapping. A hastier one is found out by a mappingTrial.
 	keepAliveEvery = 27 * time.Second
 	// checksPerRound is how many channels have an Idle link checked in a round of keep-alives, so
 	// that the cost stops growing there. A phone whose neighbours have all vanished finds out within
@@ -27,15 +27,16 @@ const (
 // keepAlive holds the NAT's mappings open, with one packet for each address however many channels
 // share it, and all at once so that the radio wakes once.
 func (n *Node) keepAlive(now mono.Time) {
-	n.keepAliveAt = n.keepAliveAt.Add(now.Sub(n.keepAliveAt).Truncate(keepAliveEvery) + keepAliveEvery)
 	n.self.age(now)
+	n.keepStations(now)
+	period := n.mapping.period()
+	n.keepAliveAt = n.keepAliveAt.Add(now.Sub(n.keepAliveAt).Truncate(period) + period)
 	nudged := n.checkSome(now)
 	var addrs []netip.AddrPort
 	for _, g := range n.groups {
-		addrs = g.appendKeptIntroducers(addrs)
 		for _, p := range g.peers {
 			n.self.sentTo(p.Addr)
-			if n.self.reach != link.Public || p.seenAs != n.self.addr {
+			if (n.self.reach != link.Public || p.seenAs != n.self.addr) && n.stations[p.Addr] == nil {
 				addrs = append(addrs, p.Addr)
 			}
 		}
@@ -49,7 +50,7 @@ func (n *Node) keepAlive(now mono.Time) {
 }
 
 func (n *Node) sendKeepAlive(to netip.AddrPort) {
-	n.out.Packet(to, append(n.begin(route{}, 0), byte(link.KindKeepAlive)))
+	n.emit(route{addr: to}, append(n.begin(route{}, 0), byte(link.KindKeepAlive)))
 }
 
 // checkSome checks one link in each of the next few channels, and returns the addresses nudged.
@@ -118,5 +119,5 @@ func (n *Node) withKeepAlive(now mono.Time, d time.Duration) mono.Time {
 	if d < 2*keepAliveEvery {
 		return at
 	}
-	return n.keepAliveAt.Add(at.Sub(n.keepAliveAt).Round(keepAliveEvery))
+	return n.keepAliveAt.Add(at.Sub(n.keepAliveAt).Round(n.mapping.period()))
 }

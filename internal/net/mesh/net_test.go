@@ -86,11 +86,16 @@ type host struct {
 	addr     netip.AddrPort
 	nat      link.Reach
 	mappings map[netip.AddrPort]mapping
-	delay    time.Duration
-	queue    time.Duration // on the way out
-	machine  machine       // nil while down
-	paused   bool
-	tickAt   mono.Time
+	// hasty is by how much the NAT forgets a mapping sooner than in 30 s.
+	hasty time.Duration
+	// lax makes it admit all ports of a host that it knows, and forwarded is a port that it always admits.
+	lax       bool
+	forwarded uint16
+	delay     time.Duration
+	queue     time.Duration // on the way out
+	machine   machine       // nil while down
+	paused    bool
+	tickAt    mono.Time
 
 	key            wire.Key
 	node           *Node
@@ -269,7 +274,7 @@ func (h *host) Packet(to netip.AddrPort, data []byte) {
 		} else if m.until <= w.now {
 			m.port = uint16(10000 + w.rng.IntN(50000))
 		}
-		h.mappings[to] = mapping{m.port, w.now.Add(30 * time.Second)}
+		h.mappings[to] = mapping{m.port, w.now.Add(30*time.Second - h.hasty)}
 		from = netip.AddrPortFrom(from.Addr(), m.port)
 	}
 	target := w.hosts[to.Addr()]
@@ -282,8 +287,19 @@ func (h *host) Packet(to netip.AddrPort, data []byte) {
 
 func (h *host) deliver(from, to netip.AddrPort, data []byte) {
 	m := h.mappings[from]
-	if !h.running() || to.Addr() != h.addr.Addr() || h.nat != link.Public && (m.until <= h.w.now || m.port != to.Port()) {
+	if h.lax {
+		for remote, other := range h.mappings {
+			if remote.Addr() == from.Addr() && other.until > m.until {
+				m = other
+			}
+		}
+	}
+	open := h.nat == link.Public || to.Port() == h.forwarded || m.until > h.w.now && m.port == to.Port()
+	if !h.running() || to.Addr() != h.addr.Addr() || !open {
 		return
+	}
+	if to.Port() == h.forwarded {
+		h.mappings[from] = mapping{h.forwarded, h.w.now.Add(30 * time.Second)}
 	}
 	h.machine.Receive(h.w.now, from, data)
 	h.schedule()

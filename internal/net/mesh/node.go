@@ -46,7 +46,13 @@ type Node struct {
 	byTag  map[link.Tag]*Group
 	links  map[link.ID]*Peer // up or on their way
 
+	stations map[netip.AddrPort]*station
+	// OnIntroducers, if set, is called when an introducer starts or stops answering. It must not call the node.
+	OnIntroducers func()
+
 	self        address
+	mapping     mappingTrial
+	rounds      int // of keep-alives
 	deadline    mono.Time
 	rtt         time.Duration // smoothed over all links
 	heard       mono.Time     // when anything genuine last arrived
@@ -66,7 +72,7 @@ type Node struct {
 func NewNode(now mono.Time, key wire.Key, rng *rand.Rand, entropy io.Reader, suite link.Suite, out Output) *Node {
 	n := &Node{
 		key: key, instance: rng.Uint64(), rng: rng, entropy: entropy, suite: suite, out: out, gauge: noGauge{},
-		byTag: map[link.Tag]*Group{}, links: map[link.ID]*Peer{},
+		byTag: map[link.Tag]*Group{}, links: map[link.ID]*Peer{}, stations: map[netip.AddrPort]*station{},
 		self:  address{started: now, movedAt: mono.LongAgo},
 		heard: mono.LongAgo, ticked: now, recheckAt: mono.Never,
 	}
@@ -139,7 +145,7 @@ func (n *Node) Sleep(now mono.Time) {
 	}
 }
 
-// Wake ends a Sleep, and dials the neighbours from before it.
+// Wake ends a Sleep, and dials the neighbours from before it. It does nothing to a node that is awake.
 func (n *Node) Wake(now mono.Time) {
 	if n.asleep {
 		n.asleep = false
@@ -150,6 +156,7 @@ func (n *Node) Wake(now mono.Time) {
 // NetworkChanged tests every link at once, which tells the neighbours of a new address.
 func (n *Node) NetworkChanged(now mono.Time) {
 	n.self.forget()
+	n.mapping = mappingTrial{}
 	for _, g := range n.groups {
 		g.reconnect(now)
 	}
@@ -181,7 +188,13 @@ func (n *Node) begin(r route, to link.MemberID) []byte {
 }
 
 func (n *Node) send(r route, to link.MemberID, packet []byte) {
-	n.out.Packet(r.addr, append(n.begin(r, to), packet...))
+	n.emit(r, append(n.begin(r, to), packet...))
+}
+
+// emit sends a packet that was made in the buffer.
+func (n *Node) emit(r route, packet []byte) {
+	n.mapping.sent(r.addr)
+	n.out.Packet(r.addr, packet)
 }
 
 // register gives p an unused link ID.

@@ -58,6 +58,7 @@ type Peer struct {
 
 	// Key is the key that the neighbour gave. Only its membership is proven.
 	Key      wire.Key
+	port     uint16 // at which strangers reach it, if it has said
 	instance uint64
 	// rank orders the links between two instances in the same way at both ends. The greatest stays.
 	rank      uint64
@@ -95,7 +96,9 @@ func (p *Peer) Demand() Demand { return p.demand }
 
 func (p *Peer) route() route { return route{p.Addr, p.Relayed} }
 
-func (p *Peer) contact() link.Contact { return link.Contact{ID: p.id, Addr: p.Addr, Reach: p.reach} }
+func (p *Peer) contact() link.Contact {
+	return link.Contact{ID: p.id, Addr: p.Addr, Reach: p.reach}.At(p.port)
+}
 
 func (p *Peer) state() link.State { return link.State{Demand: uint8(p.demand), Reach: p.reach} }
 
@@ -128,7 +131,7 @@ func (g *Group) seal(now mono.Time, p *Peer, r route, control bool, payload []by
 	}
 	f := link.Frame{State: g.state(), Control: control, Payload: payload}
 	g.stamp(now, p, r, &f)
-	g.node.out.Packet(r.addr, p.session.Seal(g.node.begin(r, p.id), f))
+	g.node.emit(r, p.session.Seal(g.node.begin(r, p.id), f))
 }
 
 func (g *Group) control(now mono.Time, p *Peer, payload ...byte) {

@@ -3,6 +3,7 @@ package mesh
 import (
 	"bytes"
 	"crypto/sha256"
+	"math"
 	"net/netip"
 	"slices"
 	"time"
@@ -56,46 +57,74 @@ type rendezvous struct {
 
 // visit is the registration with one introducer.
 type visit struct {
-	addr          netip.AddrPort
+	*station
+	// standIn is another address of the same introducer, which is used while it answers.
+	standIn       *station
 	seenAs        netip.AddrPort
-	nonce, cookie uint64
+	nonce         uint64
 	rank          uint64 // zero until registered
 	dueAt, sentAt mono.Time
 	unanswered    int
 	wantRoster    bool
+	// held is true while the request waits for another channel's to be answered.
+	held bool
 }
 
-func (v *visit) failing() bool { return v.unanswered > failingAfter }
+func (v *visit) failing() bool { return v.state == Unreachable }
+
+func (v *visit) redundant() bool {
+	return v.standIn != nil && v.standIn.state != Unreachable
+}
+
+func (v *visit) usable() bool { return !v.failing() && !v.redundant() }
 
 // guide returns the best introducer that answers, or nil.
 func (r *rendezvous) guide() *visit {
-	if i := slices.IndexFunc(r.visits, func(v visit) bool { return !v.failing() }); i >= 0 {
+	if i := slices.IndexFunc(r.visits, func(v visit) bool { return v.usable() }); i >= 0 {
 		return &r.visits[i]
 	}
 	return nil
 }
 
-// useIntroducers orders introducers by a hash of each with the topic, which spreads channels over
-// them with no coordination.
-func (g *Group) useIntroducers(now mono.Time, addrs []netip.AddrPort) {
-	if len(addrs) == 0 {
-		return
+// SetIntroducers replaces the group's introducers. Shared are those that all members have, and own come after them.
+func (g *Group) SetIntroducers(now mono.Time, shared, own []netip.AddrPort) {
+	old := g.rendezvous.visits
+	var visits []visit
+	for _, addr := range slices.Concat(g.rank(shared), g.rank(own)) {
+		same := func(v visit) bool { return v.addr == addr }
+		if len(visits) == maxIntroducers || slices.ContainsFunc(visits, same) {
+			continue
+		}
+		v := visit{dueAt: now.Add(time.Duration(len(visits)) * registerEvery), sentAt: mono.LongAgo}
+		if i := slices.IndexFunc(old, same); i >= 0 {
+			v = old[i]
+		}
+		v.station = g.node.useStation(addr)
+		visits = append(visits, v)
 	}
-	weights := make(map[netip.AddrPort][sha256.Size]byte, len(addrs))
+	for i := range visits {
+		if v := &visits[i]; !slices.ContainsFunc(visits, func(other visit) bool { return other.station == v.standIn }) {
+			v.standIn = nil
+		}
+	}
+	for _, v := range old {
+		g.node.releaseStation(v.station)
+	}
+	g.rendezvous.visits = visits
+	g.wake(now)
+}
+
+// rank orders introducers by a hash of each with the topic, which spreads channels over them with no coordination.
+func (g *Group) rank(addrs []netip.AddrPort) []netip.AddrPort {
 	order := make([]netip.AddrPort, len(addrs))
 	for i, addr := range addrs {
 		order[i] = wire.Unmap(addr)
-		weights[order[i]] = sha256.Sum256(wire.AppendAddr(g.keys.Topic[:], addr))
 	}
 	slices.SortFunc(order, func(a, b netip.AddrPort) int {
-		weightA, weightB := weights[a], weights[b]
+		weightA, weightB := sha256.Sum256(wire.AppendAddr(g.keys.Topic[:], a)), sha256.Sum256(wire.AppendAddr(g.keys.Topic[:], b))
 		return bytes.Compare(weightA[:], weightB[:])
 	})
-	order = slices.Compact(order)
-	g.rendezvous.visits = make([]visit, min(len(order), maxIntroducers))
-	for i := range g.rendezvous.visits {
-		g.rendezvous.visits[i] = visit{addr: order[i], dueAt: now.Add(time.Duration(i) * registerEvery), sentAt: mono.LongAgo}
-	}
+	return order
 }
 
 // anchored reports whether the group is joined to all who registered before it.
@@ -116,13 +145,17 @@ func (g *Group) considerAnchor(p *Peer) {
 	}
 }
 
-// registerAgain makes the registrations due, but no more than once a second.
 func (g *Group) registerAgain(now mono.Time) {
 	for i := range g.rendezvous.visits {
-		v := &g.rendezvous.visits[i]
-		v.dueAt = min(v.dueAt, max(now, v.sentAt.Add(time.Second)))
-		g.wake(v.dueAt)
+		g.renew(now, &g.rendezvous.visits[i])
 	}
+}
+
+// renew makes a registration due, but no more than once a second.
+func (g *Group) renew(now mono.Time, v *visit) {
+	v.dueAt = min(v.dueAt, max(now, v.sentAt.Add(time.Second)))
+	v.nextAt = min(v.nextAt, max(now, v.triedAt.Add(time.Second)))
+	g.wake(v.dueAt)
 }
 
 // wantsRoster reports whether the group should ask for contacts, now or after a pause.
@@ -146,7 +179,10 @@ func (g *Group) tickRendezvous(now mono.Time) {
 		if working >= registrations || i >= registrations && working > 1 {
 			break
 		}
-		if v == guide && wants && v.unanswered == 0 {
+		if v.redundant() {
+			continue
+		}
+		if v == guide && wants && v.unanswered == 0 && !v.held {
 			v.dueAt = min(v.dueAt, r.askAt)
 		}
 		if g.due(now, v.dueAt) {
@@ -162,71 +198,77 @@ func (g *Group) tickRendezvous(now mono.Time) {
 }
 
 func (g *Group) register(now mono.Time, v *visit, wantRoster bool) {
-	n := g.node
+	n, limit := g.node, maxPause
+	switch {
+	case g.deaf():
+		limit = min(limit, 4*g.deafPause(now)/time.Duration(len(n.groups)))
+	case g.anchored() && v.failing():
+		limit = introducer.Refresh / 4
+	}
+	if v.held = !n.mayAsk(now, v.station, limit); v.held {
+		v.dueAt = min(v.nextAt, now.Add(limit))
+		v.nextAt = v.dueAt
+		g.wake(v.dueAt)
+		return
+	}
 	// An answer with no contacts must not pass for a roster that makes this member the eldest.
 	if v.unanswered == 0 || wantRoster != v.wantRoster {
 		v.nonce, v.wantRoster = n.rng.Uint64(), wantRoster
 	}
 	m := introducer.Register{
 		Topic: g.keys.Topic, Member: g.id, Nonce: v.nonce, Cookie: v.cookie, Reach: n.self.reach, WantRoster: v.wantRoster,
+		Renews: v.rank != 0, Instance: uint16(n.instance), Port: n.self.advertised.Port(),
 	}
-	n.out.Packet(v.addr, m.Append(n.begin(route{}, 0)))
-	limit := maxPause
-	switch {
-	case g.deaf():
-		limit = min(limit, 4*g.deafPause(now))
-	case g.anchored() && v.failing():
-		limit = introducer.Refresh / 4
-	}
+	n.self.sentTo(v.addr)
+	n.emit(route{addr: v.addr}, m.Append(n.begin(route{}, 0)))
 	v.unanswered++
-	v.sentAt, v.dueAt = now, n.withKeepAlive(now, n.about(backoff(registerEvery, (v.unanswered-failingAfter)/retriesPerDoubling, limit)))
+	v.sentAt, v.dueAt = now, max(v.nextAt, now.Add(registerEvery/2))
 	g.wake(v.dueAt)
 }
 
-// appendKeptIntroducers appends the introducers that must be able to reach this node. A member
-// with a public neighbour can be found through that, so it keeps only its guide.
-func (g *Group) appendKeptIntroducers(addrs []netip.AddrPort) []netip.AddrPort {
-	guide := g.rendezvous.guide()
-	alone := g.node.self.reach != link.Public && g.find(func(p *Peer) bool { return p.Public }) == nil
+// takeAnotherID gives way to a copy of this folder, until the next start.
+func (g *Group) takeAnotherID(now mono.Time) {
+	g.folder += 1 + link.Folder(g.node.rng.UintN(math.MaxUint16))
+	g.id = g.keys.Member(g.node.key, g.folder)
 	for i := range g.rendezvous.visits {
-		if v := &g.rendezvous.visits[i]; v.rank != 0 && (v == guide || alone && !v.failing()) {
-			addrs = append(addrs, v.addr)
-		}
+		v := &g.rendezvous.visits[i]
+		v.rank, v.unanswered, v.dueAt = 0, 0, now
 	}
-	return addrs
 }
 
-func (n *Node) receiveFromIntroducer(now mono.Time, from netip.AddrPort, packet []byte) {
-	unknown := link.Kind(packet[0]) == link.KindUnknown
-	answer, err := introducer.ParseAnswer(packet)
-	if err != nil && !unknown {
-		return
-	}
-	for _, g := range n.groups {
-		for i := range g.rendezvous.visits {
-			switch v := &g.rendezvous.visits[i]; {
-			case v.addr != from:
-			case unknown:
-				g.registerAgain(now)
-			case v.unanswered > 0 && v.nonce == answer.Nonce:
-				g.receiveAnswer(now, v, &answer)
-				return
-			}
+// mergeVisits keeps one address of an introducer that has several, which its rank for this member gives
+// away. It lists a member at one address, and more members can reach an IPv4 one.
+func (g *Group) mergeVisits(now mono.Time, v *visit) {
+	for i := range g.rendezvous.visits {
+		other := &g.rendezvous.visits[i]
+		if other == v || other.rank != v.rank || !other.usable() || v.redundant() {
+			continue
 		}
+		kept, spare := other, v
+		if v.addr.Compare(other.addr) < 0 {
+			kept, spare = v, other
+		}
+		spare.standIn, spare.dueAt = kept.station, now
+		g.renew(now, kept)
 	}
 }
 
 func (g *Group) receiveAnswer(now mono.Time, v *visit, answer *introducer.Answer) {
 	n := g.node
 	n.hear(now)
+	n.hearStation(now, v.station)
 	g.wake(now)
 	if answer.Kind == link.KindChallenge {
-		if answer.Cookie != v.cookie {
-			v.cookie, v.dueAt, v.unanswered = answer.Cookie, now, 1
-		}
+		v.cookie, v.dueAt = answer.Cookie, min(v.dueAt, max(now, v.sentAt.Add(registerEvery/16)))
 		return
 	}
-	v.rank, v.unanswered, v.dueAt = answer.Rank, 0, n.withKeepAlive(now, introducer.Refresh-n.upTo(introducer.Refresh/8))
+	if answer.Rank == 0 {
+		g.takeAnotherID(now)
+		return
+	}
+	v.rank, v.unanswered, v.held = answer.Rank, 0, false
+	v.dueAt = n.withKeepAlive(now, introducer.Refresh-n.upTo(introducer.Refresh/8))
+	g.mergeVisits(now, v)
 	n.observe(now, &v.seenAs, answer.Seen)
 	if v.wantRoster && v == g.rendezvous.guide() {
 		g.receiveRoster(now, v, answer)

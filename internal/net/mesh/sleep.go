@@ -25,6 +25,9 @@ func (g *Group) Wake(now mono.Time) {
 	}
 }
 
+// Test tries every link, and every way back into the channel.
+func (g *Group) Test(now mono.Time) { g.reconnect(now) }
+
 // attach lets packets and ticks reach the group.
 func (g *Group) attach() {
 	g.node.groups = append(g.node.groups, g)

@@ -41,7 +41,7 @@ func (g *Group) compatible(now mono.Time, from route, theirs *link.Greeting) boo
 	if theirs.Version == link.Version && len(*others) == 0 {
 		return true
 	}
-	id, listed := g.keys.Member(theirs.Key), len(*others)
+	id, listed := g.keys.Member(theirs.Key, 0), len(*others)
 	*others = slices.DeleteFunc(*others, func(o OtherVersion) bool { return o.id == id })
 	if theirs.Version == link.Version {
 		return true

@@ -21,9 +21,9 @@ type Timer struct {
 	set  func(fd uintptr) // made once, so that Set allocates nothing
 }
 
-// New returns a timer that is not set.
+// New returns a timer that is not set. It counts the time for which the machine sleeps, so it rings on resuming.
 func New() (*Timer, error) {
-	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	fd, err := unix.TimerfdCreate(unix.CLOCK_BOOTTIME, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
 	if err != nil {
 		return nil, os.NewSyscallError("timerfd_create", err)
 	}

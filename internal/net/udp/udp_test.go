@@ -69,3 +69,38 @@ func TestPacketAllocatesNothing(t *testing.T) {
 		t.Fatal(allocations)
 	}
 }
+
+func TestNAT64PrefixesOfEveryLength(t *testing.T) {
+	host := netip.MustParseAddrPort("192.0.2.33:7400")
+	for _, test := range [][2]string{ // the name's address, and the host's as in RFC 6052
+		{"2001:db8:c000:aa::", "2001:db8:c000:221::"},
+		{"2001:db8:1c0:0:aa::", "2001:db8:1c0:2:21::"},
+		{"2001:db8:122:c000:0:ab00::", "2001:db8:122:c000:2:2100::"},
+		{"2001:db8:122:3c0:0:aa::", "2001:db8:122:3c0:0:221::"},
+		{"2001:db8:122:344:c0:0:aa00:0", "2001:db8:122:344:c0:2:2100:0"},
+		{"2001:db8:122:344::192.0.0.170", "2001:db8:122:344::192.0.2.33"},
+		{"192.0.0.170", "64:ff9b::192.0.2.33"},
+	} {
+		s := Socket{nat64: nat64{wellKnownPrefix, true}}
+		s.LearnNAT64([]netip.Addr{netip.MustParseAddr(test[0])})
+		if out := s.nat64.outward(host); out.Addr() != netip.MustParseAddr(test[1]) || s.nat64.inward(out) != host {
+			t.Errorf("after %s: %v, and back %v", test[0], out, s.nat64.inward(out))
+		}
+	}
+}
+
+func TestWiFiComesBeforeTunnelsAndBridges(t *testing.T) {
+	const lan, tunnel = net.FlagRunning | net.FlagBroadcast, net.FlagRunning | net.FlagPointToPoint
+	at := func(prefix string, flags net.Flags) candidate { return candidate{netip.MustParsePrefix(prefix), flags} }
+	vpn, wifi := []netip.Addr{netip.MustParseAddr("10.8.0.6")}, netip.MustParseAddr("192.168.1.23")
+	all := []candidate{
+		at("127.0.0.1/8", lan), at("172.17.0.1/16", lan), at("10.3.0.9/24", net.FlagBroadcast),
+		at("10.8.0.6/24", tunnel), at("100.70.1.2/32", lan), at("192.168.1.23/24", lan),
+	}
+	if got := rank(all, vpn); len(got) != 5 || got[0] != wifi {
+		t.Error(got)
+	}
+	if got := rank(nil, []netip.Addr{wifi}); len(got) != 1 || got[0] != wifi {
+		t.Error("with the interfaces hidden:", got)
+	}
+}

@@ -1,9 +1,11 @@
 package engine
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/proto/pace"
@@ -29,6 +31,7 @@ type Channel struct {
 	spreading
 	carrying
 	keeping
+	moving
 
 	// unpublished holds the bundles that this member has made and delivered, until they are synced.
 	unpublished []*wire.Bundle
@@ -56,11 +59,14 @@ func (n *Node) openChannel(settings Settings) (*Channel, error) {
 	c.counters.OutboxLost = uint64(log.LostFromOutbox())
 	c.upkeep = upkeep{due: now, storedAt: now}
 
-	seeds := mesh.Seeds{Introducers: settings.Introducers, Members: settings.Members, Remembered: loadNeighbours(n.config.FS, id)}
+	seeds := mesh.Seeds{Members: settings.Members, Remembered: loadNeighbours(n.config.FS, id)}
+	seeds.Folder = link.Folder(binary.BigEndian.Uint16(settings.Mark[:]))
 	if len(seeds.Members)+len(seeds.Remembered) > 0 {
 		c.expectsUntil = now.Add(startWait)
 	}
 	c.group = n.mesh.Join(now, settings.Secret, seeds, (*listener)(c))
+	c.moveAt = mono.Never
+	c.useIntroducers()
 	c.queue = n.scheduler.Open(c.group)
 	c.openKeeping()
 	c.openFetching()
@@ -109,7 +115,7 @@ func (c *Channel) emit(e Event) {
 }
 
 func (c *Channel) deadline() mono.Time {
-	return min(c.keepingDeadline(), c.carryingDeadline(), c.fetchingDeadline(), c.spreader.Deadline(), c.diskDeadline(), c.upkeep.due)
+	return min(c.keepingDeadline(), c.carryingDeadline(), c.fetchingDeadline(), c.spreader.Deadline(), c.diskDeadline(), c.upkeep.due, c.moveAt)
 }
 
 func (c *Channel) tick() {
@@ -121,4 +127,5 @@ func (c *Channel) tick() {
 	c.tickFetching()
 	c.tickSpreading()
 	c.tickDisk()
+	c.tickMoving()
 }

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk"
@@ -57,6 +58,10 @@ type Settings struct {
 	Name        string           `json:"name"`
 	Introducers []netip.AddrPort `json:"introducers"`
 	Members     []netip.AddrPort `json:"members"`
+	// IntroducerNames are further introducers, as "host:port" with a DNS name.
+	IntroducerNames []string `json:"introducer_names,omitempty"`
+	// Move is the latest change of introducers that a member has made for all.
+	Move frame.Move `json:"move,omitzero"`
 	// FromNow skips the history from before the first join.
 	FromNow bool `json:"from_now"`
 	// RetainBytes and RetainAge bound the history that is kept. Zero means no bound.

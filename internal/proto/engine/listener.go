@@ -22,6 +22,7 @@ func (l *listener) Up(_ mono.Time, peer *mesh.Peer) {
 	c.upFetching(peer)
 	c.upKeeping(peer)
 	c.upCarrying(peer)
+	c.upMoving(peer)
 	c.spreader.Up(c.now(), peer)
 	c.neighboursChanged()
 }
@@ -62,7 +63,8 @@ func (l *listener) Receive(_ mono.Time, peer *mesh.Peer, payload []byte) {
 	r := wire.NewReader(payload)
 	for r.Len() > 0 {
 		kind := frame.Kind(r.Byte())
-		if !c.receiveSpreading(kind, peer, &r) && !c.receiveFetching(kind, peer, &r) && !c.receiveKeeping(kind, peer, &r) && !c.receiveCarrying(kind, peer, &r) {
+		if !c.receiveSpreading(kind, peer, &r) && !c.receiveFetching(kind, peer, &r) && !c.receiveKeeping(kind, peer, &r) && !c.receiveCarrying(kind, peer, &r) &&
+			!c.receiveMoving(kind, peer, &r) {
 			r.Fail()
 		}
 	}

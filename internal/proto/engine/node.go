@@ -45,6 +45,10 @@ type Config struct {
 	OutboxLimit int
 	// Suite is link.Secure if it is nil. Only a simulation may set another.
 	Suite link.Suite
+	// Advertise, if valid, is an address at which anybody can reach the node.
+	Advertise netip.AddrPort
+	// OnIntroducers, if set, is called when Names or Introducers may have changed. It must not call the node.
+	OnIntroducers func()
 	// Trace fills in the cargo of packets.
 	Trace bool
 }
@@ -65,6 +69,7 @@ type Node struct {
 	aside     []Aside
 	asleep    bool
 	budget    budget
+	directory directory
 
 	spreading spread.Node
 
@@ -85,6 +90,9 @@ func Open(now mono.Time, config Config) (*Node, error) {
 	}
 	n.mesh = mesh.NewNode(now, n.Key(), n.rand, config.Rand, cmp.Or[link.Suite](config.Suite, link.Secure{}), (*socket)(n))
 	n.mesh.SetGauge(n.scheduler)
+	if n.mesh.OnIntroducers = config.OnIntroducers; config.Advertise.IsValid() {
+		n.mesh.Advertise(config.Advertise)
+	}
 	if err := n.loadBudget(); err != nil {
 		return nil, err
 	}
@@ -143,7 +151,8 @@ func (n *Node) Join(now mono.Time, settings Settings) (*Channel, error) {
 		return n.openChannel(settings)
 	}
 	c.settings = settings
-	c.group.AddSeeds(now, mesh.Seeds{Introducers: settings.Introducers, Members: settings.Members})
+	c.group.AddSeeds(now, mesh.Seeds{Members: settings.Members})
+	c.useIntroducers()
 	c.planUpkeep(0)
 	c.touch()
 	return c, nil

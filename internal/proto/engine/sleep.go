@@ -16,8 +16,11 @@ func (n *Node) Sleep(now mono.Time) {
 	n.connect(now)
 }
 
-// Wake ends Sleep.
+// Wake ends Sleep. A node that was not told to sleep may have been frozen all the same, so it tests its links.
 func (n *Node) Wake(now mono.Time) {
+	if !n.asleep {
+		n.NetworkChanged(now)
+	}
 	n.asleep = false
 	n.connect(now)
 }
@@ -38,6 +41,11 @@ func (c *Channel) SetPaused(now mono.Time, paused bool) error {
 
 // Wake connects this one channel, though it is paused or the node sleeps, until the next pause or Sleep.
 func (c *Channel) Wake(now mono.Time) {
+	if c.node.now = now; c.Awake() {
+		c.syncer.LostTouch(now)
+		c.touch()
+		c.group.Test(now)
+	}
 	c.woken = true
 	c.node.connect(now)
 }

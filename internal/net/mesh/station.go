@@ -1,0 +1,187 @@
+package mesh
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/net/introducer"
+	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+const (
+	// echoMisses is how many keep-alives in a row go without an echo before the introducer is asked in earnest.
+	echoMisses = 3
+	// spareRounds is how many rounds pass between keep-alives to an introducer that need not reach this node.
+	spareRounds = 4
+	// scoutAfter is the unanswered tries after which one channel asks for all.
+	scoutAfter = 2
+)
+
+// Reachability is what a node knows of an introducer.
+type Reachability uint8
+
+const (
+	// Untried means that it has not answered yet, or is held in reserve.
+	Untried Reachability = iota
+	// Reachable means that it answers.
+	Reachable
+	// Unreachable means that it has left several requests in a row unanswered.
+	Unreachable
+)
+
+func (r Reachability) String() string { return [...]string{"untried", "reachable", "unreachable"}[r] }
+
+// station is an introducer as a node sees it. Its channels share what they learn of it, so that an
+// outage costs the same however many they are.
+type station struct {
+	addr   netip.AddrPort
+	users  int
+	cookie uint64
+	state  Reachability
+	// silent counts the tries since it last answered. Requests that leave together are one try.
+	silent int
+	// nextAt is when the next try may begin, and held is true if a request waits for that.
+	triedAt, nextAt mono.Time
+	held            bool
+	// missed counts the keep-alives since the last echo.
+	missed int
+}
+
+// Reachability returns what the node knows of the introducer at addr.
+func (n *Node) Reachability(addr netip.AddrPort) Reachability {
+	if s := n.stations[addr]; s != nil {
+		return s.state
+	}
+	return Untried
+}
+
+func (n *Node) useStation(addr netip.AddrPort) *station {
+	if n.stations[addr] == nil {
+		n.stations[addr] = &station{addr: addr}
+	}
+	n.stations[addr].users++
+	return n.stations[addr]
+}
+
+func (n *Node) releaseStation(s *station) {
+	if s.users--; s.users == 0 {
+		delete(n.stations, s.addr)
+	}
+}
+
+// eachVisit calls do for each channel's registration with s.
+func (n *Node) eachVisit(s *station, do func(*Group, *visit)) {
+	for _, g := range n.groups {
+		for i := range g.rendezvous.visits {
+			if v := &g.rendezvous.visits[i]; v.station == s {
+				do(g, v)
+			}
+		}
+	}
+}
+
+// mayAsk reports whether a request may go to s now, and counts it. Limit bounds the pause before the next try.
+func (n *Node) mayAsk(now mono.Time, s *station, limit time.Duration) bool {
+	if now < s.nextAt {
+		open := s.cookie != 0 && s.silent < scoutAfter
+		s.held = s.held || !open
+		return open
+	}
+	s.silent, s.triedAt = s.silent+1, now
+	s.nextAt = n.withKeepAlive(now, n.about(backoff(n.atPace(registerEvery), (s.silent-failingAfter)/retriesPerDoubling, limit)))
+	if s.silent > failingAfter {
+		n.setReachability(now, s, Unreachable)
+	}
+	return true
+}
+
+// hearStation notes an answer to a request, and lets go those that were held back.
+func (n *Node) hearStation(now mono.Time, s *station) {
+	if s.held {
+		n.eachVisit(s, func(g *Group, v *visit) {
+			if v.held {
+				v.dueAt = now
+				g.wake(now)
+			}
+		})
+	}
+	s.silent, s.missed, s.nextAt, s.held = 0, 0, now, false
+	n.setReachability(now, s, Reachable)
+}
+
+func (n *Node) setReachability(now mono.Time, s *station, state Reachability) {
+	if state == s.state {
+		return
+	}
+	back := s.state == Unreachable
+	if s.state = state; state == Unreachable {
+		n.mapping.misses = 0
+	}
+	n.eachVisit(s, func(g *Group, v *visit) {
+		if g.wake(now); back { // it may have restarted
+			g.renew(now, v)
+		}
+	})
+	if n.OnIntroducers != nil {
+		n.OnIntroducers()
+	}
+}
+
+// keepStations sends the introducers their keep-alives, each of which asks for an echo.
+func (n *Node) keepStations(now mono.Time) {
+	n.rounds++
+	trial := n.mapping.conclude(now) && n.self.reach != link.Public
+	var kept []*station
+	for _, g := range n.groups {
+		guide := g.rendezvous.guide()
+		// A member with a public neighbour can be found through that, so only its guide must be able to reach it.
+		alone := n.self.reach != link.Public && g.find(func(p *Peer) bool { return p.Public }) == nil
+		for i := range g.rendezvous.visits {
+			v := &g.rendezvous.visits[i]
+			relays := g.find(func(p *Peer) bool { return p.Addr == v.addr }) != nil
+			due := v == guide || alone || v.missed > 0 || n.rounds%spareRounds == 0
+			if (relays || due && v.rank != 0 && v.usable()) && !slices.Contains(kept, v.station) {
+				kept = append(kept, v.station)
+			}
+		}
+	}
+	for _, s := range kept {
+		if s.missed++; s.missed > echoMisses {
+			s.silent = max(s.silent, scoutAfter-1)
+			n.eachVisit(s, func(g *Group, v *visit) { g.renew(now, v) })
+		} else if trial {
+			n.emit(route{addr: s.addr}, introducer.AppendEchoRequest(n.begin(route{}, 0), n.mapping.period()-echoMargin))
+			n.mapping.with, n.mapping.askedAt, trial = s.addr, now, false
+		} else {
+			n.emit(route{addr: s.addr}, introducer.AppendEchoRequest(n.begin(route{}, 0), 0))
+		}
+	}
+}
+
+func (n *Node) receiveFromIntroducer(now mono.Time, from netip.AddrPort, packet []byte) {
+	switch kind, s := link.Kind(packet[0]), n.stations[from]; {
+	case kind == link.KindKeepAlive && s != nil:
+		s.missed = 0
+		n.mapping.echoed(now, from)
+	case kind == link.KindUnknown && s != nil:
+		n.eachVisit(s, func(g *Group, _ *visit) { g.registerAgain(now) })
+	case kind == link.KindChallenge || kind == link.KindRoster:
+		if answer, err := introducer.ParseAnswer(packet); err == nil {
+			n.receiveAnswer(now, &answer)
+		}
+	}
+}
+
+// receiveAnswer goes by the nonce alone, since a host with several addresses may answer from another.
+func (n *Node) receiveAnswer(now mono.Time, answer *introducer.Answer) {
+	for _, g := range n.groups {
+		for i := range g.rendezvous.visits {
+			if v := &g.rendezvous.visits[i]; v.unanswered > 0 && v.nonce == answer.Nonce {
+				g.receiveAnswer(now, v, answer)
+				return
+			}
+		}
+	}
+}

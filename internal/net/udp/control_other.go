@@ -1,0 +1,16 @@
+//go:build !linux
+
+package udp
+
+import (
+	"net"
+	"net/netip"
+)
+
+// Here the system chooses each packet's source, so a host with several addresses must bind one.
+
+func reportDestinations(*net.UDPConn) {}
+
+func destination([]byte) netip.Addr { return netip.Addr{} }
+
+func sourceControl(netip.Addr) []byte { return nil }

@@ -1,0 +1,163 @@
+// Package udp is a node's socket on networks as they are. It never waits to write, answers from the address that
+// was asked, reaches IPv4 through NAT64, and binds again when the system has taken it away.
+package udp
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// bufferSize is asked of the kernel each way, in bytes. It holds a second of a fast catch-up, so a
+// pause loses nothing. Memory is used only while packets wait, and the kernel may grant less.
+const bufferSize = 4 << 20
+
+// rebindEvery spaces the tries to replace a socket.
+const rebindEvery = time.Second
+
+// Socket has the methods of [net.UDPConn] that a node uses. One goroutine may read.
+type Socket struct {
+	// OnNAT64, if set before the first write, is called when IPv4 starts to go through NAT64. It must not block.
+	OnNAT64 func()
+
+	local net.Addr
+	port  atomic.Pointer[port]
+
+	mu        sync.Mutex // guards all below, and writes
+	owned     bool       // whether the socket may be replaced
+	closed    bool
+	reboundAt time.Time
+	sources   sources
+	nat64     nat64
+}
+
+// Listen binds addr.
+func Listen(addr *net.UDPAddr) (*Socket, error) {
+	conn, err := net.ListenUDP("udp", addr)
+	if err != nil {
+		return nil, err
+	}
+	s := Wrap(conn)
+	s.owned = true
+	return s, nil
+}
+
+// Wrap takes over conn, which must not be connected. It is never replaced, since its maker may have set options on it.
+func Wrap(conn *net.UDPConn) *Socket {
+	s := &Socket{local: conn.LocalAddr(), nat64: nat64{prefix: wellKnownPrefix}}
+	s.use(conn)
+	return s
+}
+
+func (s *Socket) use(conn *net.UDPConn) {
+	_, _ = conn.SetReadBuffer(bufferSize), conn.SetWriteBuffer(bufferSize) // smaller ones cost only repairs
+	if s.local.(*net.UDPAddr).IP.IsUnspecified() {
+		reportDestinations(conn)
+	}
+	s.port.Store(newPort(conn))
+}
+
+// LocalAddr returns the address that the socket is bound to.
+func (s *Socket) LocalAddr() net.Addr { return s.local }
+
+// Close ends a read in progress.
+func (s *Socket) Close() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closed = true
+	if err := s.port.Load().Close(); !errors.Is(err, net.ErrClosed) {
+		return err
+	}
+	return nil
+}
+
+// NetworkChanged forgets what the socket has learnt of its network.
+func (s *Socket) NetworkChanged() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sources, s.nat64 = sources{}, nat64{prefix: wellKnownPrefix}
+}
+
+// ReadFromUDPAddrPort waits for a packet. Its error is [net.ErrClosed] only after Close.
+func (s *Socket) ReadFromUDPAddrPort(into []byte) (int, netip.AddrPort, error) {
+	p := s.port.Load()
+	size, from, control, err := p.read(into)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err != nil {
+		if s.mend(p, err); errors.Is(err, net.ErrClosed) && s.owned && !s.closed {
+			err = errReplaced
+		}
+		return 0, netip.AddrPort{}, err
+	}
+	from = netip.AddrPortFrom(from.Addr().Unmap(), from.Port())
+	if len(control) > 0 {
+		s.sources.received(from, destination(control))
+	}
+	return size, s.nat64.inward(from), nil
+}
+
+var errReplaced = errors.New("the system took the socket away")
+
+// WriteToUDPAddrPort sends a packet, or fails at once if the buffer is full.
+func (s *Socket) WriteToUDPAddrPort(data []byte, to netip.AddrPort) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	to = netip.AddrPortFrom(to.Addr().Unmap(), to.Port())
+	err := s.write(data, to)
+	if translatable(to.Addr()) {
+		wasActive := s.nat64.active
+		if err == nil {
+			s.nat64.active = false
+		} else if unroutable(err) && s.write(data, s.nat64.outward(to)) == nil {
+			err, s.nat64.active = nil, true
+		}
+		if s.nat64.active && !wasActive && s.OnNAT64 != nil {
+			s.OnNAT64()
+		}
+	}
+	if err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+func (s *Socket) write(data []byte, to netip.AddrPort) error {
+	p, control := s.port.Load(), s.sources.control(to)
+	err := p.write(data, to, control)
+	if err == nil {
+		return nil
+	}
+	if control != nil && !errors.Is(err, syscall.EAGAIN) { // the host may have lost that address
+		s.sources.unpin(to)
+		err = p.write(data, to, nil)
+	}
+	if s.mend(p, err) {
+		err = s.port.Load().write(data, to, nil)
+	}
+	return err
+}
+
+func unroutable(err error) bool {
+	return errors.Is(err, syscall.ENETUNREACH) || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.EADDRNOTAVAIL)
+}
+
+// mend binds the same address anew if err says that p is of no more use, as after iOS has suspended the app.
+// It reports whether it did.
+func (s *Socket) mend(p *port, err error) bool {
+	defunct := errors.Is(err, syscall.ENOTCONN) || errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNABORTED) || errors.Is(err, net.ErrClosed)
+	if !defunct || !s.owned || s.closed || p != s.port.Load() || time.Since(s.reboundAt) < rebindEvery {
+		return false
+	}
+	s.reboundAt = time.Now()
+	_ = p.Close()
+	conn, err := net.ListenUDP("udp", s.local.(*net.UDPAddr))
+	if err == nil {
+		s.use(conn)
+	}
+	return err == nil
+}

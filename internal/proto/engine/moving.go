@@ -1,0 +1,110 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/hosts"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/pace"
+)
+
+const (
+	// editionStep leaves an edition's low bits to chance, so that two changes made at once have a winner.
+	editionStep = 1 << 16
+	// editionLeap is the most that one frame raises the edition, so that a member cannot use up the numbers.
+	editionLeap = 1 << 10 * editionStep
+	// moveRetry is the first pause before a move is told again, and rarestMove the longest.
+	moveRetry, rarestMove = 300 * time.Millisecond, 5 * time.Minute
+)
+
+// moving tells each neighbour of the channel's latest introducers until it has them. It costs nothing
+// in a channel whose introducers were never replaced.
+type moving struct {
+	editions  mesh.Table[uint64]
+	moveAt    mono.Time
+	movePause time.Duration
+}
+
+// SetIntroducers replaces the channel's introducers, each as "host:port", here and then at every member.
+func (c *Channel) SetIntroducers(now mono.Time, list []string) error {
+	c.node.now = now
+	defer c.node.settle()
+	edition := (c.settings.Move.Edition/editionStep+1)*editionStep + c.node.rand.Uint64N(editionStep)
+	return c.move(frame.Move{Edition: edition, List: list})
+}
+
+func (c *Channel) move(to frame.Move) error {
+	addrs, names, err := hosts.ParseIntroducers(to.List)
+	if err != nil {
+		return err
+	}
+	to.List = slices.Clone(names)
+	for _, addr := range addrs {
+		to.List = append(to.List, addr.String())
+	}
+	if err := c.amend(func(s *Settings) { s.Introducers, s.IntroducerNames, s.Move = addrs, names, to }); err != nil {
+		return err
+	}
+	c.useIntroducers()
+	c.tellMove()
+	c.emit(Event{Kind: StatusChanged})
+	return nil
+}
+
+func (c *Channel) tellMove() {
+	if c.settings.Move.Edition != 0 {
+		c.moveAt, c.movePause = c.now(), moveRetry
+		c.touch()
+	}
+}
+
+func (c *Channel) upMoving(p *mesh.Peer) {
+	c.editions.Reset(p)
+	c.tellMove()
+}
+
+func moveTerms(kind frame.Kind) pace.Terms {
+	return pace.Terms{Life: time.Second, Key: uint64(kind) << 56}
+}
+
+func (c *Channel) tickMoving() {
+	if c.moveAt > c.now() {
+		return
+	}
+	c.moveAt = mono.Never
+	for _, p := range c.peers() {
+		if *c.editions.At(p) < c.settings.Move.Edition {
+			c.out().Send(c.now(), p, moveTerms(frame.KindMove), c.settings.Move.Append(nil))
+			c.moveAt = c.now().Add(c.movePause)
+		}
+	}
+	c.movePause = min(2*c.movePause, rarestMove)
+}
+
+// receiveMoving handles a frame, and reports whether its kind is one of this part's.
+func (c *Channel) receiveMoving(kind frame.Kind, from *mesh.Peer, r *wire.Reader) bool {
+	switch kind {
+	case frame.KindMove:
+		f := frame.ReadMove(r)
+		if r.Err() != nil {
+			break
+		}
+		if own := c.settings.Move.Edition; f.Edition > own {
+			// If that fails, the old edition in the answer has the neighbour try again.
+			_ = c.move(frame.Move{Edition: min(f.Edition, own+editionLeap), List: f.List})
+		}
+		*c.editions.At(from) = f.Edition
+		c.out().Send(c.now(), from, moveTerms(frame.KindMoved), frame.AppendMoved(nil, c.settings.Move.Edition))
+	case frame.KindMoved:
+		if edition := r.Uvarint(); c.settings.Move.Edition != 0 {
+			*c.editions.At(from) = edition
+		}
+	default:
+		return false
+	}
+	return true
+}

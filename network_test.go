@@ -1,0 +1,167 @@
+package skein_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kestrel.example/skein"
+	. "kestrel.example/skein/internal/nodetest"
+	"kestrel.example/skein/internal/rig"
+)
+
+// serveIntroducer runs one until the test ends, or stop is called.
+func serveIntroducer(t *testing.T, listen string) (addr netip.AddrPort, stop func()) {
+	conn := Must(net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.MustParseAddrPort(listen))))
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan error, 1)
+	go func() { done <- skein.ServeIntroducer(ctx, conn); close(done) }()
+	stop = func() { cancel(); Check(<-done) }
+	t.Cleanup(stop)
+	return conn.LocalAddr().(*net.UDPAddr).AddrPort(), stop
+}
+
+// zone is a DNS in which only meet.test exists, once it has an address.
+type zone struct{ atomic.Pointer[netip.Addr] }
+
+func (z *zone) LookupNetIP(_ context.Context, _, host string) ([]netip.Addr, error) {
+	if ip := z.Load(); ip != nil && host == "meet.test" {
+		return []netip.Addr{*ip}, nil
+	}
+	return nil, errors.New("no such host")
+}
+
+func awaitIntroducers(t *testing.T, c *skein.Channel, want ...skein.IntroducerStatus) {
+	t.Helper()
+	Eventually(t, "the introducers' state", func() bool { return slices.Equal(c.Status().Introducers, want) })
+}
+
+// byIntroducer returns the text of c's invite, parsed again and with no member in it.
+func byIntroducer(c *skein.Channel) skein.Invite {
+	inv := Must(skein.ParseInvite(c.Invite().String()))
+	inv.Members = nil
+	return inv
+}
+
+func awaitNeighbour(t *testing.T, c *skein.Channel) {
+	t.Helper()
+	Eventually(t, "a neighbour", func() bool { return len(c.Status().Neighbours) > 0 })
+}
+
+func TestAnIntroducerByNameIsFoundLateAndFollowedWhenItMoves(t *testing.T) {
+	t.Parallel()
+	var dns zone
+	var log Output
+	options := rig.With(skein.Options{Logger: slog.New(slog.NewTextHandler(&log, nil))}, rig.Hooks{Resolver: &dns})
+	addr, stop := serveIntroducer(t, "127.0.0.1:0")
+	port := fmt.Sprint(":", addr.Port())
+	name := "meet.test" + port
+	node := Open(t, t.TempDir(), options)
+	Check(node.SetIntroducers(name))
+	ann := Must(node.Create("lunch"))
+	awaitIntroducers(t, ann, skein.IntroducerStatus{Name: name, State: "unreachable"})
+	log.Await(t, "cannot look up an introducer")
+	dns.Store(new(addr.Addr()))
+	log.Await(t, "an introducer answers")
+	awaitNeighbour(t, Must(Open(t, t.TempDir(), options).Join(byIntroducer(ann))))
+
+	stop()
+	node.NetworkChanged()
+	awaitIntroducers(t, ann, skein.IntroducerStatus{Name: name, State: "unreachable"})
+	if runtime.GOOS != "linux" {
+		t.Skip("the rest needs a second loopback address")
+	}
+	addr, _ = serveIntroducer(t, "127.0.0.2"+port)
+	dns.Store(new(addr.Addr()))
+	awaitIntroducers(t, ann, skein.IntroducerStatus{Name: name, State: "reachable"})
+}
+
+func TestMembersFollowAChangeOfIntroducers(t *testing.T) {
+	t.Parallel()
+	old, stop := serveIntroducer(t, Loopback)
+	next, _ := serveIntroducer(t, Loopback)
+	ann := Join(t, skein.NewInvite("lunch", old))
+	bob, cat := Join(t, byIntroducer(ann.Channel)), Join(t, byIntroducer(ann.Channel))
+	awaitNeighbour(t, bob.Channel)
+	Eventually(t, "links to both", func() bool { return len(cat.Status().Neighbours) == 2 })
+	cat.Stop()
+	stop()
+	if err := ann.SetIntroducers("nowhere"); !errors.Is(err, skein.ErrBadInvite) {
+		t.Errorf("a name with no port: %v", err)
+	}
+	Check(ann.SetIntroducers(next.String()))
+	reached := skein.IntroducerStatus{Name: next.String(), State: "reachable"}
+	awaitIntroducers(t, bob.Channel, reached)
+	ann.Stop()
+	bob.Restart()
+	cat.Restart()
+	awaitIntroducers(t, cat.Channel, reached)
+	awaitNeighbour(t, Join(t, byIntroducer(cat.Channel)).Channel)
+}
+
+func TestTwoFoldersWithOneKeyMeetAtAnIntroducerAndConfirm(t *testing.T) {
+	t.Parallel()
+	addr, _ := serveIntroducer(t, Loopback)
+	inv, options := skein.NewInvite("mine", addr), skein.Options{Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
+	phone, laptop := Must(Open(t, t.TempDir(), options).Join(inv)), Must(Open(t, t.TempDir(), options).Join(inv))
+	for _, c := range []*skein.Channel{phone, laptop} {
+		Check(c.WaitConfirmed(Context(t), Must(c.Send(Context(t), "", []byte("hello")))))
+	}
+}
+
+func TestAnAdvertisedAddressIsPublicAndLeadsTheInvite(t *testing.T) {
+	t.Parallel()
+	mapped := netip.MustParseAddrPort("127.0.0.1:9")
+	node := Open(t, t.TempDir(), skein.Options{Advertise: mapped.String()})
+	node.NetworkChanged()
+	if addr, reachable := node.PublicAddr(); addr != mapped || !reachable || Must(node.Create("lunch")).Invite().Members[0] != mapped {
+		t.Errorf("the node is at %v, reachable: %v", addr, reachable)
+	}
+	if _, err := skein.Open(t.TempDir(), skein.Options{Advertise: ":7400"}); err == nil {
+		t.Error("an address with no host was taken")
+	}
+}
+
+// deafConn takes no packets while it is set.
+type deafConn struct {
+	*net.UDPConn
+	deaf atomic.Bool
+}
+
+func (c *deafConn) ReadFromUDPAddrPort(into []byte) (int, netip.AddrPort, error) {
+	for {
+		if size, from, err := c.UDPConn.ReadFromUDPAddrPort(into); err != nil || !c.deaf.Load() {
+			return size, from, err
+		}
+	}
+}
+
+func TestASleepThatNobodyAnnouncedIsNoticed(t *testing.T) {
+	t.Parallel()
+	for name, resume := range map[string]func(*skein.Node, *atomic.Int64){
+		"by the wall clock": func(_ *skein.Node, slept *atomic.Int64) { slept.Store(int64(time.Hour)) },
+		"by Wake":           func(node *skein.Node, _ *atomic.Int64) { node.Wake() },
+	} {
+		var slept atomic.Int64
+		conn := &deafConn{UDPConn: Must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))}
+		wall := func() time.Time { return time.Now().Add(time.Duration(slept.Load())) }
+		node := Open(t, t.TempDir(), rig.With(skein.Options{Conn: conn}, rig.Hooks{Wall: wall}))
+		c := Must(node.Join(Found(t).Invite()))
+		Eventually(t, "the first sync", func() bool { return c.Status().Synced })
+		conn.deaf.Store(true)
+		if resume(node, &slept); c.Status().Synced {
+			t.Errorf("%s: the node trusts its links before it has heard on them", name)
+		}
+		conn.deaf.Store(false)
+		Eventually(t, "the second sync", func() bool { return c.Status().Synced })
+	}
+}
