@@ -70,11 +70,11 @@ func (g *Group) shapeFor(d Demand) shape {
 		Carrier: {links: 8, siblings: 3, perColour: 3, room: baseLinks - 2},
 	}[d]
 	if d == Idle && n.self.reach != link.Public {
-		s.links = 3 // each costs a keep-alive, 9 bit/s
-		if len(n.groups) > checksPerRound {
-			s.links = 2
+		// Each link costs a keep-alive, 9 bit/s, and many channels can share one to a public member. But if all
+		// links led to those few, they could not carry a burst.
+		if s.public = 1; len(n.groups) > checksPerRound {
+			s.links, s.public = 2, 2
 		}
-		s.public = s.links
 	}
 	if n.metered || n.self.reach == link.Symmetric {
 		// A symmetric member's links all end at public members, which are scarce.

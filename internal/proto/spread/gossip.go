@@ -108,7 +108,7 @@ func (s *Spreader) pass(now mono.Time, b *wire.Bundle, hop frame.Hop, holders []
 	}
 	// The neighbours have mostly had what no flood brought here, so it is only offered. Whoever takes that offer pushes again.
 	pushes := hop < frame.FarHop && len(b.Raw) <= piece.MaxStriped && (hop == 0 || !s.role.spent)
-	others := 0
+	others, bursts := 0, s.role.ready && !s.settled(now) && shape.K() == 1
 	if pushes && shape.K() == 1 && s.role.ready {
 		others = s.headStart(int(hop), 1, headFanOut, headShare*float64(s.setting.Members))
 	}
@@ -120,9 +120,12 @@ func (s *Spreader) pass(now mono.Time, b *wire.Bundle, hop frame.Hop, holders []
 		if tie < frame.TiePush && others > 0 && !peer.Relayed && s.out.Wait(now, pace.Relay) < peer.RTT()/4 {
 			tie, others = frame.TiePush, others-1
 		}
-		if tie == frame.TiePush && pushes && (hop == 0 || s.out.Wait(now, pace.Relay) < peer.RTT()) {
+		pushed := tie == frame.TiePush && pushes && (hop == 0 || s.out.Wait(now, pace.Relay) < peer.RTT())
+		if pushed {
 			s.push(now, peer, b, shape, hop)
-		} else if tie >= frame.TieOffer {
+		}
+		// The stream that follows a burst's first messages waits for every one of them, so their loss must show at once.
+		if tie >= frame.TieOffer && (!pushed || bursts) {
 			s.offer(now, peer, frame.Have{Hop: min(hop, frame.FarHop-1), ID: b.ID})
 		}
 	}
@@ -140,21 +143,25 @@ func (s *Spreader) headStart(hops int, senders, fanOut, copies float64) int {
 
 // push sends a neighbour pieces enough to rebuild b, through the usual loss if they are several.
 func (s *Spreader) push(now mono.Time, to *mesh.Peer, b *wire.Bundle, shape piece.Shape, hop frame.Hop) {
-	class, count, start := pace.Relay, shape.K(), 0
-	if hop == 0 {
-		class = pace.Publish
-	}
+	count, start := shape.K(), 0
 	if count > 1 { // from a random start, so that the pieces of two neighbours add up
 		count, start = min(shape.N(), int(math.Ceil(float64(count)/(1-1.5*min(s.group.LossIn(), 0.4))))), s.node.Rand.IntN(shape.N())
 	}
 	for i := range count {
 		p := frame.Cut(&s.node.cutter, b, shape.Striped, (start+i)%shape.N())
-		s.sendPiece(now, to, class, frame.Push{Hop: hop, Piece: p}.Append(s.node.buffer()), p)
+		s.sendPiece(now, to, classOf(hop), frame.Push{Hop: hop, Piece: p}.Append(s.node.buffer()), p)
 	}
 }
 
+func classOf(hop frame.Hop) pace.Class {
+	if hop == 0 {
+		return pace.Publish
+	}
+	return pace.Relay
+}
+
 func (s *Spreader) offer(now mono.Time, to *mesh.Peer, have frame.Have) {
-	s.out.Send(now, to, pace.Terms{Class: pace.Answer, Life: fresh}, have.Append(s.node.buffer()))
+	s.out.Send(now, to, pace.Terms{Class: pace.Relay, Life: fresh, Apart: true}, have.Append(s.node.buffer()))
 }
 
 // shuffled yields each neighbour once, from a random start and with a random stride.

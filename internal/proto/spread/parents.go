@@ -66,14 +66,11 @@ func (s *Spreader) chooseParents(now mono.Time) {
 		if l.wanted&l.told.Stripes == 0 {
 			l.missed = 0
 		}
-		// Stripes that a parent has only by rebuilding count too if it is public, since it then has early ones itself.
-		if stripes := l.wanted & l.heard.Granted; l.use == mesh.Used && (s.group.Symmetric() || s.settled(now)) {
-			granted |= stripes
-		} else if l.use == mesh.Used && stripes.Has(peer.Colour) {
-			granted = granted.With(peer.Colour)
+		if l.use == mesh.Used {
+			granted |= l.wanted & l.heard.Granted
 		}
 	}
-	s.stream.fed = s.role.ready && (granted.Len() >= max(supplied-2, piece.Needed+1) || s.stream.fed && granted.Len() >= piece.Needed/2)
+	s.stream.fed = s.role.ready && (granted.Len() >= max(supplied+lacking/2-2, piece.Needed+1) || s.stream.fed && granted.Len() >= piece.Needed/2)
 	s.wishes.Short = s.role.ready && (lacking > 1 || s.fragile())
 }
 
@@ -116,6 +113,10 @@ func (s *Spreader) order(now mono.Time, wanted int) int {
 		if src.rank == early && covered.Len() < wanted && !covered.Has(src.stripe) {
 			place(src)
 		}
+	}
+	// Until the links stand, ties bring the bundles. Members that rebuilt for each other would only wait for each other.
+	if !s.settled(now) && !s.group.Symmetric() {
+		return covered.Len()
 	}
 	doubtful := 0
 	for _, among := range [...]piece.Set{before, ^before} {

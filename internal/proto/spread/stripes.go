@@ -264,11 +264,11 @@ func (s *Spreader) rebuilt(now mono.Time, a Arrival) {
 			}
 		}
 	}
-	s.finish(now, b, r, a.Holders)
+	s.finish(now, b, r, frame.FarHop-1, a.Holders)
 }
 
 // finish cuts from b the pieces that children are still owed, and passes b to neighbours that get too few stripes.
-func (s *Spreader) finish(now mono.Time, b *wire.Bundle, r *record, holders []*mesh.Peer) {
+func (s *Spreader) finish(now mono.Time, b *wire.Bundle, r *record, hop frame.Hop, holders []*mesh.Peer) {
 	var owed piece.Set
 	for _, c := range s.stream.children {
 		owed |= c.stripes
@@ -281,15 +281,18 @@ func (s *Spreader) finish(now mono.Time, b *wire.Bundle, r *record, holders []*m
 	}
 	r.whole = true
 	// Until a neighbour has its parents, the stream reaches it over its ties, with the slots that are spare.
-	spare := s.stream.spare
+	pushes := min(s.stream.spare/piece.Needed, ties)
+	if s.role.spent || len(b.Raw) > piece.MaxStriped && !s.role.ready {
+		pushes = 0
+	}
 	for peer := range s.shuffled() {
 		l := s.links.At(peer)
 		if l.tie() < frame.TieOffer || l.heard.Flags&frame.OrderFed != 0 || slices.Contains(holders, peer) {
 			continue
 		}
-		if spare -= piece.Needed; spare >= 0 && l.tie() == frame.TiePush && !s.role.spent && s.out.Wait(now, pace.Relay) < peer.RTT() &&
-			(len(b.Raw) <= piece.MaxStriped || s.role.ready) {
-			s.push(now, peer, b, shape, frame.FarHop-1)
+		if pushes > 0 && s.out.Wait(now, classOf(hop)) < peer.RTT()/2 {
+			s.push(now, peer, b, shape, hop)
+			pushes--
 		} else {
 			s.offer(now, peer, frame.Have{Hop: frame.FarHop, ID: b.ID})
 		}
@@ -339,7 +342,7 @@ func (s *Spreader) seed(now mono.Time, b *wire.Bundle) {
 			s.sendPiece(now, to[round%len(to)], class, pieces[index], p)
 		}
 	}
-	s.finish(now, b, r, nil)
+	s.finish(now, b, r, 0, nil)
 }
 
 // affordableSeeds returns how many copies of each piece the uplink carries. The trees grow from the
@@ -352,6 +355,9 @@ func (s *Spreader) affordableSeeds(now mono.Time, shape piece.Shape) float64 {
 	room := usable * max(uplink.Proven, uplink.Rate) * uplink.Share / uplink.Rate
 	second := min(2, usable*room/st.published.Rate(now, trafficMemory))
 	third := min(room, usable*pace.Allowance) / st.firstSeeds.Rate(now, streamMemory)
+	if !s.settled(now) {
+		third = 0 // pushes need the room
+	}
 	inTime := room * (fresh / 4).Seconds() / float64(SeedCost(shape.Size))
 	return max(1, min(max(second, third), inTime))
 }
