@@ -55,7 +55,7 @@ func (s *Spreader) chooseParents(now mono.Time) {
 		}
 	}
 	lacking, supplied := 0, 0
-	if s.role.ready {
+	if s.role.ready && !s.setting.Abstains {
 		wanted := s.stripesWanted(now)
 		supplied = s.order(now, wanted)
 		lacking = wanted - supplied
@@ -70,8 +70,8 @@ func (s *Spreader) chooseParents(now mono.Time) {
 			granted |= l.wanted & l.heard.Granted
 		}
 	}
-	s.stream.fed = s.role.ready && (granted.Len() >= max(supplied+lacking/2-2, piece.Needed+1) || s.stream.fed && granted.Len() >= piece.Needed/2)
-	s.wishes.Short = s.role.ready && (lacking > 1 || s.fragile())
+	s.stream.fed = s.setting.Abstains || s.role.ready && (granted.Len() >= max(supplied+lacking/2-2, piece.Needed+1) || s.stream.fed && granted.Len() >= piece.Needed/2)
+	s.wishes.Short = s.role.ready && !s.setting.Abstains && (lacking > 1 || s.fragile())
 }
 
 // settled reports whether the member has been ready for long enough to have found what links there are.

@@ -62,7 +62,7 @@ func (s *Spreader) chooseRole(now mono.Time) {
 	} else if r.retired && (s.wishes.Short || s.slotRate(now) > heavySlot) && s.Streaming(now) || s.due(now, r.since.Add(news)) {
 		r.retired, r.since = !r.retired, now
 	}
-	r.relays = !r.retired && !r.metered && !s.setting.Reserved && !s.group.Symmetric()
+	r.relays = !r.retired && !r.metered && !s.setting.Reserved && !s.setting.Abstains && !s.group.Symmetric()
 	if s.wishes.Demand = mesh.Leaf; r.relays {
 		s.wishes.Demand = mesh.Ready
 	}
@@ -154,7 +154,9 @@ func (s *Spreader) budget(now mono.Time) (scarce, ordinary int) {
 	if s.role.relays {
 		free--
 	}
-	if s.role.metered {
+	if s.setting.Abstains {
+		free = 0
+	} else if s.role.metered {
 		free = min(free, piece.Stripes)
 	}
 	allowed := allowedPart * pace.Allowance / rate

@@ -52,6 +52,8 @@ type Setting struct {
 	Members int
 	// Crewed says that a stream may start at any moment, and Reserved that this member may have to publish it.
 	Crewed, Reserved bool
+	// Abstains says that it is too far behind to have any use for the stream. It then neither takes nor gives stripes.
+	Abstains bool
 }
 
 // Counters count since the start.
