@@ -3,6 +3,7 @@ package sim
 import (
 	"crypto/ed25519"
 	"fmt"
+	"net/netip"
 	"slices"
 	"sync"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk/memdisk"
 	"kestrel.example/skein/lab/fixture"
+	"kestrel.example/skein/lab/impair"
 )
 
 // tenMinutes is ten minutes at the peak rate, in messages.
@@ -206,4 +208,48 @@ func TestPileUpStaysBoundedLosesNothingAndDrainsInLinearTime(t *testing.T) {
 			s.expect(len(bob.log) > pile && bob.status().Parked == 0, "Bob has all %d", pile)
 		})
 	}
+}
+
+// thinSource has a member come back ten minutes behind a channel at its peak. It can reach only one other,
+// whose uplink has 2 Mbit/s.
+func thinSource(s *story) (back, source *person) {
+	s.Helper()
+	veterans := s.veterans(7)
+	source, back = veterans[0], s.newcomer()
+	connect(func(p *impair.Profile) { p.Uplink = 2 * megabit }, source)
+	s.reaches = func(from, to int) bool {
+		return from != back.index && to != back.index || from == source.index || to == source.index
+	}
+	back.invite.Members = []netip.AddrPort{source.socketAddr()}
+	s.chatter(peakRate, veterans[1:]...)
+	s.wait(3 * time.Second)
+	back.restart()
+	return back, source
+}
+
+func TestMemberGainsFromOneThinSourceAndSaysThatItIsBehind(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	back, source := thinSource(s)
+	s.wait(10 * time.Second)
+	gap := func() int { return tenMinutes + len(source.log) - len(back.log) }
+	before := gap()
+	s.throughout(20*time.Second, "its status says about how far behind it is", func() bool {
+		status := back.status()
+		return status.CatchingUp && !status.Synced && status.Behind > gap()/2 && status.Behind < 2*gap()
+	})
+	t.Log("it gained", before-gap())
+	s.expect(gap() < before, "it gains on the channel: %d behind, and then %d", before, gap())
+}
+
+func TestMemberThatIsCatchingUpIsHeardAtOnce(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	veterans := s.veterans(6)
+	connect(func(p *impair.Profile) { p.Uplink = megabit / 2 }, veterans...)
+	back := s.join()
+	s.within(10*time.Second, "it is catching up", func() bool { return len(back.log) > 0 })
+	hello := back.say("hello")
+	s.within(5*time.Second, "all others have its message", func() bool { return every(veterans, func(p *person) bool { return p.has(hello) }) })
+	s.expect(back.status().CatchingUp, "it has yet to catch up")
 }

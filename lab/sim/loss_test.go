@@ -3,12 +3,14 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/lab/impair"
 )
 
 func TestMemberThatWasAwayGetsEverythingOnceAndInOrder(t *testing.T) {
@@ -181,4 +183,32 @@ func TestMemberIsUpToDateSoonAfterAnOutageInAStream(t *testing.T) {
 	}
 	slices.Sort(took)
 	s.expect(took[len(took)/2] <= 300*time.Millisecond, "it usually takes two round trips: %v", took)
+}
+
+// 100 KB is 25 s of that line with no loss and no headers.
+func TestSlowLineGetsItsHistoryAndALargeMessage(t *testing.T) {
+	s := newStory(t, setting{noLoss: true})
+	alice := s.join()
+	for i := range 200 {
+		alice.say(fmt.Sprintf("%0200d", i))
+	}
+	alice.say(strings.Repeat("x", 60_000))
+	bob := s.newcomer()
+	connect(func(p *impair.Profile) { p.Uplink, p.Downlink = 0.032*megabit, 0.032*megabit }, bob)
+	bob.restart()
+	t.Log(bob.hears(100*time.Second, s.saved...))
+}
+
+func TestLargestMessageComesThroughLossInAFewRoundTrips(t *testing.T) {
+	s := newStory(t, setting{})
+	alice, bob := s.pair()
+	var slowest time.Duration
+	for i := range 10 {
+		lift := s.blackhole(bob)
+		id := alice.say(strings.Repeat(fmt.Sprint(i), wire.MaxPayload))
+		s.wait(time.Second)
+		lift()
+		slowest = max(slowest, bob.hears(3*time.Second, id))
+	}
+	t.Log(slowest)
 }

@@ -13,6 +13,8 @@ const (
 	farBehind = 24
 	// fruitFor is how long after history last arrived a catch-up counts as going on.
 	fruitFor = 5 * time.Second
+	// A catch-up that goes less than leastGain times as fast as the channel, over gaugeEvery, is being outrun.
+	leastGain, gaugeEvery = 2, 3 * time.Second
 )
 
 // progress is what a member knows of how far it is from the channel's top.
@@ -23,6 +25,11 @@ type progress struct {
 	roseAt            mono.Time
 	// goal is the greatest height that a neighbour has claimed during this catch-up.
 	goal uint64
+	// outrun is true while the channel grows nearly as fast as a catch-up goes. The live stream would then be evicted
+	// before its turn, and take the bytes that history needs. It is judged from the top and the goal at gaugedAt.
+	outrun                bool
+	gaugedTop, gaugedGoal uint64
+	gaugedAt              mono.Time
 	// started is true once the member has caught up for the first time.
 	started bool
 }
@@ -47,8 +54,26 @@ func (c *Channel) noteClaim() {
 	c.goal = max(c.goal, c.claims.Highest())
 	behind := c.catchingUp()
 	c.summaries.SetEager(c.now(), behind)
+	c.gauge(behind)
 	if c.started = c.started || !behind; c.lacksMuch() {
 		c.planUpkeep(statusEvery)
+	}
+}
+
+// gauge sets outrun, which lasts until the catch-up ends.
+func (c *Channel) gauge(behind bool) {
+	p, now, top := &c.progress, c.now(), c.store.Top()
+	if behind && now.Sub(p.gaugedAt) < gaugeEvery {
+		return
+	}
+	grown := p.goal - min(p.goal, p.gaugedGoal)
+	outrun := behind && (p.outrun || p.gaugedGoal > 0 && c.fetchingHistory() && top > p.gaugedTop && top-p.gaugedTop < leastGain*grown)
+	if outrun != p.outrun {
+		p.outrun = outrun
+		c.planUpkeep(0)
+	}
+	if p.gaugedTop, p.gaugedGoal, p.gaugedAt = top, 0, now; behind && c.fetchingHistory() {
+		p.gaugedGoal = p.goal
 	}
 }
 

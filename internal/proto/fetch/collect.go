@@ -103,6 +103,7 @@ func (f *Fetcher) awaitRest(now mono.Time, w *want, from *mesh.Peer, pieces int)
 		return // copies of what is held must not put off the timeout
 	}
 	var wait time.Duration
+	w.of = pieces
 	if w.got++; w.got < pieces || w.second != nil {
 		wait = from.Timeout() - from.RTT() + f.links.At(from).spacing*time.Duration(min(max(pieces-w.got, 1), 3)+1)
 	}

@@ -48,6 +48,8 @@ const (
 	queueTarget = 50 * time.Millisecond
 	// plainTries is how often history is asked for with no spare piece. At 15% loss one bundle in 20 takes more.
 	plainTries = 3
+	// An answer of which one piece in overflowShare arrives was too long for the path.
+	overflowShare = 4
 	// deadStrikes is after how many timeouts in a row a link no longer counts as a source.
 	deadStrikes = 5
 

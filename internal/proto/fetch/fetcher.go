@@ -296,6 +296,9 @@ func (f *Fetcher) jittered(d time.Duration) time.Duration {
 // request sends r, with what w has so far.
 func (f *Fetcher) request(now mono.Time, w *want, to *mesh.Peer, r frame.Want, terms pace.Terms) {
 	r.ID, r.Stamp = w.id, stampOf(now)
+	if w.cuts > 0 {
+		r.Most = uint8(min(float64(r.Most), w.most))
+	}
 	if w.enclosed >= enclosedAnswers {
 		r.Flags |= frame.WantAlone
 	}
@@ -359,6 +362,7 @@ func (f *Fetcher) timedOut(now mono.Time, w *want) {
 	if server == nil {
 		return
 	}
+	w.judgeAnswer()
 	if f.land(w); !w.gained {
 		if w.silences++; w.silences > hintSilences {
 			w.forget(server) // its claim is false or stale, unless it makes it again
