@@ -63,8 +63,8 @@ func (s *Store) recover(names []string) error {
 	if err := errors.Join(sealedErr, passedErr); err != nil {
 		return err
 	}
-	var ownInLog bool
-	if err := s.recoverLog(next, func(_ int, b *wire.Bundle, _ *skips) { ownInLog = ownInLog || s.holdsOwn(b) }); err != nil {
+	var own []*wire.Bundle
+	if err := s.recoverLog(next, s.collectOwn(&own)); err != nil {
 		return err
 	}
 	if err := s.checkSealed(); err != nil {
@@ -80,7 +80,7 @@ func (s *Store) recover(names []string) error {
 	if err := s.loadKeyTables(names); err != nil {
 		return err
 	}
-	if err := s.recoverOutbox(ownInLog || len(s.keyTables) > 0); err != nil {
+	if err := s.recoverOutbox(own); err != nil {
 		return err
 	}
 	for _, g := range s.segments[:s.sealed] {

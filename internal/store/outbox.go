@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -20,6 +21,8 @@ type outbox struct {
 	// since is an index of the log. The file accounts for each of this node's messages after it, and those
 	// up to it are confirmed.
 	since uint64
+	// through is a later index. If the file is whole, those up to it that it does not list are confirmed.
+	through uint64
 
 	// serial numbers the last entry in the file.
 	serial  uint64
@@ -96,15 +99,30 @@ func (s *Store) cancel(id wire.ID, kind byte) {
 	if i < 0 {
 		return
 	}
+	s.writeRemark(entryHead{kind: kind, serial: o.notes[i].serial}, nil)
+	o.cancel(i, kind)
+}
+
+// vouch records that the outbox is as new as the log, so that Open need not look for own messages in what is sealed.
+func (s *Store) vouch() {
+	o := &s.outbox
+	if o.through = s.End().Index; o.log.size == 0 {
+		o.stale, s.choresDue = true, true
+	} else {
+		s.writeRemark(entryHead{kind: kindThrough}, binary.AppendUvarint(nil, o.through))
+	}
+}
+
+// writeRemark adds a frame that is no entry, and asks for no sync: its loss only has messages confirmed again.
+func (s *Store) writeRemark(h entryHead, body []byte) {
+	o := &s.outbox
 	size, unsynced := o.log.size, o.log.unsynced
-	head := entryHead{kind: kind, serial: o.notes[i].serial}
-	if s.writableOutbox() != nil || s.writeEntry(&o.log, 1, head, nil) != nil {
+	if s.writableOutbox() != nil || s.writeEntry(&o.log, 1, h, body) != nil {
 		o.stale = true
 	} else {
-		s.writeSpare(head, nil)
+		s.writeSpare(h, body)
 	}
 	o.log.unsynced, o.garbage = unsynced, o.garbage+o.log.size-size
-	o.cancel(i, kind)
 }
 
 func (o *outbox) cancel(i int, kind byte) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
@@ -188,5 +190,68 @@ func TestFaultLastsUntilTheDiskWorks(t *testing.T) {
 				t.Fatalf("%s works: %v, and the fault is %v, with the files %v", failing, works, s.Fault(), d.Files())
 			}
 		}
+	}
+}
+
+// The first of 8 messages is confirmed. Others' traffic follows, until all 8 may lie in sealed segments.
+func TestOutboxFilesThatAreGoneOrOldConfirmNothing(t *testing.T) {
+	t.Parallel()
+	stranger := ed25519.NewKeyFromSeed(slices.Repeat([]byte{1}, ed25519.SeedSize))
+	for seed := range uint64(200) {
+		rng, d := seeded(seed), memdisk.New()
+		s := openAsAuthor(t, d)
+		s.segmentBytes = 500 + rng.Int64N(3000)
+		var sent []*wire.Bundle
+		copies := []*memdisk.Disk{d.Clone()}
+		for i := range 8 + rng.IntN(30) {
+			b := wire.NewSolo(testChannel, stranger, wire.Nonce{byte(i)}, s.Heads(), make([]byte, 100))
+			if i < 8 {
+				b = written(0, i, 20, s.Heads()...)
+				sent = append(sent, b)
+				must(t, errors.Join(s.Save(b, ""), s.Flush()))
+			}
+			must(t, errors.Join(s.Append(b), s.Flush()))
+			if i == 0 {
+				s.Confirm(b.ID)
+			}
+			s.outbox.stale = rng.IntN(8) == 0
+			copies = append(copies, d.Clone())
+		}
+		for _, name := range []string{s.outboxPath(), s.path(spareName)} {
+			must(t, d.Remove(name))
+			if old, err := copies[rng.IntN(len(copies))*int(seed%2)].Open(name); err == nil {
+				data := make([]byte, old.Size())
+				must(t, readFull(old, data, 0))
+				must(t, writeSynced(d, name, func(file disk.File) error { return file.Append(data, nil) }))
+			}
+		}
+		for range 2 {
+			s = openAsAuthor(t, d)
+			same(t, fmt.Sprint("seed ", seed), slices.DeleteFunc(idsOf(s.Outbox()), func(id wire.ID) bool { return id == sent[0].ID }), idsOf(sent[1:]))
+			must(t, s.Flush())
+			d.PowerLoss(nil)
+		}
+	}
+}
+
+func TestOpenReadsNoSealedLogForAWholeOutbox(t *testing.T) {
+	d := memdisk.New()
+	s := openAsAuthor(t, d)
+	s.segmentBytes = 1000
+	for i := range 40 {
+		b := written(0, i, 20, s.Heads()...)
+		if must(t, errors.Join(s.Save(b, ""), s.Append(b), s.Flush())); i > 0 {
+			s.Confirm(b.ID)
+		}
+	}
+	first := s.name(1, logSuffix)
+	d.SetHook(func(_ memdisk.Op, name string) error {
+		if name == first {
+			t.Error("it read", name)
+		}
+		return nil
+	})
+	if s = openAsAuthor(t, d); len(s.Outbox()) != 1 || s.sealed < 3 {
+		t.Fatalf("%d in the outbox, and %d sealed", len(s.Outbox()), s.sealed)
 	}
 }

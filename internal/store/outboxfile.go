@@ -31,7 +31,8 @@ const (
 	kindConfirmed = 4 // no entry: it cancels the one with its serial number
 	kindDiscarded = 5 // the same, for a message that was never sent
 	kindKeyRows   = 6 // an entry whose body is retired keys, as rows of a key table
-	kindSince     = 7 // an entry whose body is the outbox's since
+	kindSince     = 7 // an entry whose body is the outbox's since and through
+	kindThrough   = 8 // no entry: its body is a later through
 )
 
 // entryHead is the meta of a frame in the outbox:
@@ -144,6 +145,7 @@ func (s *Store) compactOutbox() error {
 		o.notes[i].serial = end.serial - uint64(len(o.notes)-1-i)
 	}
 	o.serial, o.durable, o.since, o.garbage, o.stale, o.rescued = end.serial, durable, since, 0, false, false
+	o.through = s.End().Index
 	o.log, s.namesUnsynced = tail{size: end.size}, true
 	return nil
 }
@@ -177,7 +179,7 @@ func (s *Store) writeOutbox(t *tail, times int, since uint64) (durable, end outb
 			durable = end
 		}
 	}
-	write(entryHead{kind: kindSince}, binary.AppendUvarint(nil, since), true)
+	write(entryHead{kind: kindSince}, binary.AppendUvarint(binary.AppendUvarint(nil, since), s.End().Index), true)
 	for keys := range slices.Chunk(o.retired, keysPerEntry) {
 		var body []byte
 		for _, key := range keys {

@@ -93,6 +93,9 @@ func (c *outboxScanner) replay(h entryHead, body []byte) bool {
 	case h.kind == kindConfirmed || h.kind == kindDiscarded:
 		c.cancel(h.serial, h.kind)
 		return true
+	case h.kind == kindThrough:
+		o.through, _ = binary.Uvarint(body)
+		return true
 	case h.serial <= o.serial:
 		c.seen++
 		return true
@@ -106,7 +109,8 @@ func (c *outboxScanner) replay(h entryHead, body []byte) bool {
 	case kindKeyRows:
 		o.replayKeyRows(body)
 	case kindSince:
-		o.since, _ = binary.Uvarint(body)
+		r := wire.NewReader(body)
+		o.since, o.through = r.Uvarint(), r.Uvarint()
 	default:
 		if !c.save(h, body) {
 			return false

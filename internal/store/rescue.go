@@ -12,8 +12,9 @@ import (
 const MaxOutboxBytes = 16 << 20
 
 // recoverOutbox reads the outbox. What damage has taken from it comes from the spare, and failing that from
-// the log: a message counts as confirmed only where a file says so.
-func (s *Store) recoverOutbox(ownInLog bool) error {
+// the log: a message counts as confirmed only where a file says so. Unsealed holds this key's messages in the
+// segments that Open has read.
+func (s *Store) recoverOutbox(unsealed []*wire.Bundle) error {
 	o := &s.outbox
 	var spare outbox
 	first, firstErr := s.scanOutbox(outboxName, o)
@@ -21,7 +22,7 @@ func (s *Store) recoverOutbox(ownInLog bool) error {
 	if o.spare = spare.log; firstErr != nil || secondErr != nil {
 		return errors.Join(firstErr, secondErr)
 	}
-	if !first.exists && !second.exists && !ownInLog {
+	if !first.exists && !second.exists && len(unsealed) == 0 && s.sealed == 0 {
 		return nil
 	}
 	if err := s.adoptOutbox(first); err != nil {
@@ -33,28 +34,29 @@ func (s *Store) recoverOutbox(ownInLog bool) error {
 		o.stale = true
 	}
 	o.durable = o.point()
-	if first.whole() {
-		return nil
-	}
-	count := len(o.bundles)
-	first.take(second)
-	if second.whole() && spare.serial >= first.synced {
-		o.lost = 0
-	} else {
-		// Each file's count includes what the other had.
-		o.lost = max(0, o.lost-(len(o.bundles)-count), min(o.lost, spare.lost))
-		if !first.exists || !first.marked {
+	count, whole := len(o.bundles), first.whole()
+	if !whole {
+		first.take(second)
+		o.stale = true
+		if whole = second.whole() && spare.serial >= first.synced; whole {
+			o.lost, o.through = 0, spare.through
+		} else if !first.exists || !first.marked {
 			o.lost = spare.lost
+		} else { // each file's count includes what the other had
+			o.lost = max(0, o.lost-(len(o.bundles)-count), min(o.lost, spare.lost))
 		}
-		count = len(o.bundles)
-		if err := s.returnOwn(first); err != nil {
-			return err
-		}
-		o.lost = max(0, o.lost-(len(o.bundles)-count))
 	}
-	if o.stale = true; first.added {
+	// If the log has been cut, the indexes past its end will be other messages'.
+	if end := s.End().Index; max(o.since, o.through) > end {
+		o.since, o.through, o.stale = min(o.since, end), min(o.through, end), true
+	}
+	count = len(o.bundles)
+	if err := s.returnOwn(first, unsealed, whole); err != nil {
+		return err
+	}
+	if o.lost = max(0, o.lost-(len(o.bundles)-count)); first.added {
 		o.sortByHeight()
-		o.rescued = true
+		o.stale, o.rescued = true, true
 		_ = s.failed(s.compactOutbox()) // the node reads and sends what it has, even on a full disk
 	}
 	return nil
@@ -101,35 +103,49 @@ func (c *outboxScanner) restore(b *wire.Bundle, key keyHash) {
 	}
 }
 
-// returnOwn restores this node's messages in the log that no file accounts for, as far back as an outbox reaches.
-func (s *Store) returnOwn(scan *outboxScanner) error {
-	for _, key := range s.outbox.retired {
-		scan.known[s.outbox.uses[key].id] = true
+// collectOwn returns a visitor that appends the entries by this node's key, each as a solo bundle.
+func (s *Store) collectOwn(into *[]*wire.Bundle) visitor {
+	return func(_ int, b *wire.Bundle, skipped *skips) {
+		for i := range b.Messages {
+			if m := &b.Messages[i]; m.Author == s.options.Author && !skipped.has(i) {
+				*into = append(*into, m.Alone())
+			}
+		}
 	}
-	var own []*wire.Bundle
-	var bytes int
-	for _, g := range slices.Backward(s.segments) {
-		if g.end.last.Index <= s.outbox.since || bytes > MaxOutboxBytes {
+}
+
+// savedHere reports whether m has this folder's mark.
+func (s *Store) savedHere(m *wire.Message) bool {
+	return !m.Format1 && wire.FolderMark(m.Nonce[:]) == s.options.Mark
+}
+
+// returnOwn restores this node's messages in the log that no file accounts for, as far back as an outbox reaches.
+// A whole file can lack some too: it may be an older copy than the log.
+func (s *Store) returnOwn(scan *outboxScanner, own []*wire.Bundle, whole bool) error {
+	o := &s.outbox
+	for _, key := range o.retired {
+		scan.known[o.uses[key].id] = true
+	}
+	from := o.since
+	if whole {
+		from = max(from, o.through)
+	}
+	var found []*wire.Bundle
+	for next, bytes := s.sealed-1, 0; ; next-- {
+		for _, b := range slices.Backward(own) {
+			if bytes <= MaxOutboxBytes && !scan.known[b.ID] && (!whole || s.savedHere(&b.Messages[0])) && s.indexBefore(b.ID) >= from {
+				found, bytes = append(found, b), bytes+len(b.Raw)
+			}
+		}
+		if next < 0 || s.segments[next].end.last.Index <= from || bytes > MaxOutboxBytes {
 			break
 		}
-		var found []*wire.Bundle
-		_, err := s.survey(&g.summary, func(_ int, b *wire.Bundle, skipped *skips) {
-			for i := range b.Messages {
-				if m := &b.Messages[i]; m.Author == s.options.Author && !skipped.has(i) && !scan.known[m.ID] {
-					found = append(found, m.Alone())
-				}
-			}
-		})
-		if err != nil {
+		own, o.stale = own[:0], true
+		if _, err := s.survey(&s.segments[next].summary, s.collectOwn(&own)); err != nil {
 			return err
 		}
-		for _, b := range slices.Backward(found) {
-			if s.indexBefore(b.ID) >= s.outbox.since && bytes <= MaxOutboxBytes {
-				own, bytes = append(own, b), bytes+len(b.Raw)
-			}
-		}
 	}
-	for _, b := range slices.Backward(own) {
+	for _, b := range slices.Backward(found) {
 		scan.restore(b, keyHash{})
 	}
 	return nil

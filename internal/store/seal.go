@@ -93,5 +93,6 @@ func (s *Store) finishSealing(p *sealing) {
 			s.unfolded += s.segments[s.sealed].size
 		}
 		s.choresDue = s.choresDue || s.unfolded >= foldBytes
+		s.vouch()
 	}
 }

@@ -37,6 +37,13 @@ type summary struct {
 	arrived int64
 }
 
+// full reports whether g has all the records or entries that it may. Damage can cut the last segment but not
+// a sealed one, so past its first segmentRecords entries a log keeps about half of them sealed, or more.
+func (g *summary) full() bool {
+	before := g.start.last.Index
+	return g.records >= segmentRecords || g.end.last.Index-before >= max(segmentRecords, before)
+}
+
 // segment is one log file. It is active while it takes appends, closed once another does, and sealed
 // once it has an index and the manifest lists it.
 type segment struct {

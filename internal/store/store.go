@@ -41,6 +41,8 @@ type Options struct {
 	Channel wire.ChannelID
 	// Author is this node's key. Its messages in the log return to an outbox that damage has cut.
 	Author wire.Key
+	// Mark tells the messages that were saved in this folder from the key's others.
+	Mark wire.FolderMark
 	// Codec parses what is read back. It defaults to wire.Direct.
 	Codec wire.Codec
 	// Salt must be random at each Open. It keeps a restored log from regrowing the positions that it lost.
@@ -160,7 +162,7 @@ func (s *Store) headFor(b *wire.Bundle) (recordHead, error) {
 
 // writable returns the active segment, with room and a file.
 func (s *Store) writable() (*segment, error) {
-	if g := s.active(); g.size >= s.segmentBytes || g.records >= segmentRecords {
+	if g := s.active(); g.size >= s.segmentBytes || g.full() {
 		if err := s.rotate(); err != nil {
 			return nil, err
 		}

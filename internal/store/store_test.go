@@ -126,7 +126,7 @@ func TestTrimByAge(t *testing.T) {
 		same(t, "heads", s.Heads(), []wire.ID{last.ID})
 		now = now.Add(time.Hour)
 	}
-	same(t, "files", d.Files(), []string{"channel/00000008.ids", "channel/floor", "channel/manifest"})
+	same(t, "files", d.Files(), []string{"channel/00000008.ids", "channel/floor", "channel/manifest", "channel/outbox", "channel/spare"})
 }
 
 func TestKeysOutliveConfirmationWithinABound(t *testing.T) {
@@ -246,5 +246,18 @@ func TestSmallFileSurvivesACrashAtAnyStep(t *testing.T) {
 	must(t, errors.Join(d.Corrupt("key", 0), d.Corrupt("key", size(t, d, "key")-1)))
 	if _, err := ReadFile(d, "key"); !errors.Is(err, ErrDamaged) {
 		t.Fatal(err)
+	}
+}
+
+func TestPackedLogSealsEachTimeItDoubles(t *testing.T) {
+	t.Parallel()
+	s := open(t, memdisk.New(), 1)
+	appendPacked(t, s, 5*segmentRecords/2/50, 3, 1, func() {
+		if end, sealed := s.End().Index, s.active().start.last.Index; end-sealed >= max(segmentRecords, sealed)+50 {
+			t.Fatalf("of %d entries, %d are sealed", end, sealed)
+		}
+	})
+	if s.sealed != 2 {
+		t.Fatalf("%d sealed segments", s.sealed)
 	}
 }
