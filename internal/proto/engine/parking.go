@@ -150,6 +150,7 @@ func (c *Channel) keep(a *fetch.Arrival) {
 	if carried && !a.History && !c.graph.Holds(b.ID) && c.graph.Evicted == evicted {
 		c.streamAt = now
 	}
+	c.logOwnIn(b)
 	if c.needOpened(a); c.graph.Evicted > evicted {
 		c.planReview()
 	}
