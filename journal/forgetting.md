@@ -1,0 +1,50 @@
+# How can a member forget, and still get everything new exactly once?
+
+## The problem
+
+The first release had a floor: every ID under one height counted as delivered. But a height says how far an author had come, and
+not when it wrote. An author that comes back after a long absence writes low, so members with retention dropped what it wrote,
+and it stayed "stranded" in its outbox for ever. The floor also rose during a partition, over messages that the other side held.
+The limits page excused both. We knew from cases on real processes, and from drawn seeds once the judge stopped excusing all under a
+floor ([judging-short-memories](judging-short-memories.md)).
+
+No scheme is both exact and bounded. All IDs of 300 messages a second are 518 MB a day.
+
+## Options
+
+For 20,000 authors at 300 messages a second. The first and the last were built, and their bytes measured
+([forgetting-on-disk](forgetting-on-disk.md)). The others are worked out.
+
+| Way of forgetting | Bytes kept | Bytes at a join | What goes wrong, and what a liar can do |
+| --- | --- | --- | --- |
+| A floor | 8 | 8 | Drops every message of an author who is behind. A liar's high floor hides the future. |
+| All IDs for ever | 518 MB a day, or 736 as we store them | All of them | Exact. A liar adds 28 bytes for each message, without end. |
+| A Bloom filter of all IDs, at 1 in 10^6 | 93 MB a day | All of it | Drops one new message in a million, silently. A liar can grind IDs that it holds. |
+| A counter for each run of each node | 110 MB a day, with restarts every 5 minutes | All of it | A cloned disk gives two messages one number, and one passes for the other. A liar does that on purpose, and members then differ. |
+| The latest IDs only | A chosen bound | None, or that bound | Under the record it is the floor again. |
+| Each author's height only | 760 KB | 380 KB | A restored author writes under its own height, and every such message is lost. Each old cite needs a fetch. |
+| **The latest IDs, and each chain's height** | 760 KB, and a quarter of the limit | 380 KB, and 512 IDs | A restored or lying author who is also older than the record is skipped, and reported. A liar can fill the 262,144 chains. A first neighbour's lie is capped by the median of three tops. |
+
+The last is two one-sided tests that cover each other. The record is exact and recent. The cut is unbounded in time, and can only say "new".
+
+## Giving up needs a cut too
+
+Skipping one ID is not enough. Its ancestors may turn up later, and would be delivered after their descendants. So the member adopts
+a cut from a neighbour that has trimmed the ID, capped at the ID's height. With no such neighbour the ID never spread, and giving it
+up would make this member's next message depend on something that nobody can get. That is why a member with retention still says
+"missing" there, and why search reports carry a stance.
+
+## Wrong guesses
+
+All but the last two were found by drawn seeds, which failed about 2 times in 100 when they first drew retention, from-now and rollbacks.
+
+| We thought | What happened | Now |
+| --- | --- | --- |
+| A key's heights only rise | Not across a wipe, or on two devices | A chain is a key and a folder mark |
+| A packer's heights only rise | A packer that was restored packed low bundles of new messages, which passed for old | A random series for each run of packing |
+| The cut at a join covers only others' history | It covered the newcomer's own first messages, if it had been a member before | Own messages enter the log before the cut is adopted |
+| All in a higher bundle is higher than the gap | A message can be far lower than its bundle, and fell under the adopted cut although it was held | Held messages under the gap are unpacked first |
+| One neighbour that never had an ID should stop a give-up | Members stayed blocked behind history that everybody had trimmed | Votes, in which only those that would remember count against |
+| What nothing cites does not matter | A head that everybody had trimmed was lost in silence | Neighbours' heads under their floors are searched for |
+| A search is cheap | In a jam every member searched at once, and made the jam | No round is shorter than a round trip |
+| Those who keep everything can serve old cites | With one such member in ten, each returning author sent all the others to them: p99 4.3 s at 100 members, simulated | Old bundles are passed on for a moment. That alone gave 0.73 s. |
