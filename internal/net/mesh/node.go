@@ -64,7 +64,8 @@ type Node struct {
 	metered     bool
 	forwarded   flow.Bucket
 
-	buffer []byte // the packet being sent
+	buffer []byte      // the packet being sent
+	steps  flow.Bucket // of walks, while the uplink is full
 	gauge  Gauge
 }
 

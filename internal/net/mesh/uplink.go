@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/proto/flow"
 	"kestrel.example/skein/internal/proto/mono"
 )
 
@@ -21,6 +22,8 @@ const (
 type Gauge interface {
 	// Watches reports whether a payload for p should carry a stamp that is echoed at once.
 	Watches(now mono.Time, p *Peer) bool
+	// Full reports whether frames are waiting for the uplink.
+	Full() bool
 	// Sent is told of each packet on a link, and of each letter, for which p is nil.
 	Sent(now mono.Time, p *Peer, bytes int, stamp link.Stamp)
 	// Echoed is told what became of a stamp. It reports whether nothing was queued when that was sent.
@@ -29,9 +32,16 @@ type Gauge interface {
 
 type noGauge struct{}
 
+func (noGauge) Full() bool                                { return false }
 func (noGauge) Watches(mono.Time, *Peer) bool             { return false }
 func (noGauge) Sent(mono.Time, *Peer, int, link.Stamp)    {}
 func (noGauge) Echoed(mono.Time, *Peer, link.Sample) bool { return false }
+
+// mayWalk reports whether the node can afford a step of a walk. Steps do not wait their turn as frames do, so
+// on a full uplink they are held to a trickle.
+func (n *Node) mayWalk(now mono.Time) bool {
+	return !n.gauge.Full() || n.steps.Take(now, flow.Limit{Rate: 4, Burst: 4}, 1)
+}
 
 // SetGauge has the node report to gauge.
 func (n *Node) SetGauge(gauge Gauge) { n.gauge = gauge }

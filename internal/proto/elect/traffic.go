@@ -112,8 +112,11 @@ func (e *Election) count(now mono.Time, messages float64) {
 	t.rate.Add(now, time.Second, messages)
 	t.burst.Add(now, burstMemory, messages)
 	t.lastRate = t.rate.Rate(now, time.Second)
-	if t.lastRate >= busyRate || t.lastRate >= calmRate && busy || t.burst.Count(now, burstMemory) >= burstCount ||
-		t.lastRate >= calmRate/2 && e.Out.Wait(now, pace.Relay) > e.Trip()/2 { // few get through, which does not mean that few are written
+	// A few messages that a delay has bunched are no burst, and another channel's backlog is not this one's.
+	burst := t.burst.Count(now, burstMemory) >= burstCount
+	backlog := e.Out.Wait(now, pace.Relay) - e.Out.Wait(now, pace.Control)
+	if t.lastRate >= busyRate || t.lastRate >= calmRate && (busy || burst) ||
+		t.lastRate >= calmRate/2 && backlog > e.Trip() { // few get through, which does not mean that few are written
 		t.busyUntil = now.Add(busyHold)
 	}
 }

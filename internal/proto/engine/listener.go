@@ -24,6 +24,7 @@ func (l *listener) Up(_ mono.Time, peer *mesh.Peer) {
 	c.upCarrying(peer)
 	c.upMoving(peer)
 	c.spreader.Up(c.now(), peer)
+	c.queue.Up(c.now())
 	c.neighboursChanged()
 }
 

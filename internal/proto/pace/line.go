@@ -95,6 +95,9 @@ func (l *line) sent(now mono.Time, p *mesh.Peer, bytes int, stamp link.Stamp) {
 // bytes of a burst, and on a slow line that is full, for each packet.
 func (l *line) mayAsk(now mono.Time) bool {
 	bytes, elapsed := float64(l.bytes-l.askedAfter), now.Sub(l.askedAt)
+	if len(l.queued) > 0 && l.forming && l.delivered() < 1/daring {
+		return elapsed >= grain // most are being dropped
+	}
 	inBurst := duration(bytes / min(l.limit, max(l.proven, Allowance)))
 	return bytes >= leastBurst && max(elapsed, 2*inBurst) >= uplinkTarget || l.held && elapsed >= burstTime
 }
@@ -113,6 +116,8 @@ func (l *line) echoed(now mono.Time, p *mesh.Peer, s link.Sample) (backlog float
 	switch {
 	case s.Sent <= l.cut.at:
 		return 0, l.undoCut(s)
+	case s.Queue <= l.tolerated() && !s.Calibrated && len(l.queued) > 0 && l.queued[len(l.queued)-1].Queue > l.tolerated()+luck(l.jitter.mean(), 1):
+		// Its link may have come up behind the queue that another shows beyond doubt.
 	case s.Queue <= l.tolerated():
 		l.clearAt = max(l.clearAt, s.Sent)
 		l.queued = slices.DeleteFunc(l.queued, func(old sample) bool { return old.Sent <= s.Sent })

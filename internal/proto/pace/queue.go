@@ -77,7 +77,11 @@ func (q *Queue) Wait(now mono.Time, class Class) time.Duration {
 			ahead += bytes
 		}
 	}
-	ahead += min(s.liveBytes-own, (ahead+mesh.MaxPayload)*s.activeCount)
+	rivals := s.activeCount
+	if q.active {
+		rivals--
+	}
+	ahead += min(s.liveBytes-own, (ahead+mesh.MaxPayload)*rivals)
 	return waitFor(now, s.uplink.bucket, s.pace(), ahead)
 }
 
@@ -90,6 +94,14 @@ func (q *Queue) Uplink() Uplink {
 
 // Probe implements Sender.
 func (q *Queue) Probe(now mono.Time, rate float64) { q.scheduler.probe(now, q, rate) }
+
+// Up takes a new link. Once there are enough, the node finds out whether its uplink carries the allowance, so that
+// its first burst does not overflow a thin one.
+func (q *Queue) Up(now mono.Time) {
+	if len(q.wire.Peers()) > witnesses {
+		q.Probe(now, Allowance)
+	}
+}
 
 // Down drops what waits for a link that has gone.
 func (q *Queue) Down(p *mesh.Peer) {

@@ -96,6 +96,9 @@ func (s *Scheduler) Flush(now mono.Time) {
 		pace := s.pace()
 		if s.uplink.bucket.Left(now, pace) <= 0 {
 			s.uplink.held, s.due = true, s.uplink.bucket.Refilled(now, pace)
+			if q := s.first; q != nil && q.bytes[Relay] > leastRoom/2 && s.uplink.knee == 0 {
+				q.Probe(now, daring*roomy) // traffic that the allowance paces can never prove that much
+			}
 			break
 		}
 		if s.history.head != nil && s.historyGoes(now, pace) {
@@ -232,6 +235,11 @@ func (s *Scheduler) Watches(now mono.Time, p *mesh.Peer) bool {
 		wary.Burst = leastBurst
 	}
 	return waitFor(now, s.wary, wary, 0) > 0 || l.held && l.limit <= s.pace().Rate
+}
+
+// Full implements mesh.Gauge.
+func (s *Scheduler) Full() bool {
+	return s.first != nil && s.due != mono.Never || s.uplink.forming && s.uplink.knee > 0
 }
 
 // Sent implements mesh.Gauge. The mesh's own packets count against the rate, but never wait.

@@ -66,6 +66,9 @@ func (s *Scheduler) runTrains(now mono.Time) {
 		return
 	}
 	if answered && (l.proven < daring*t.before || l.cut.at > t.sentAt) || t.tries > witnesses {
+		if answered { // the proof is as close as jitter lets it be, though no queue may have stood
+			l.limit = min(l.limit, l.proven*(1+float64(3*l.jitter.error())/float64(trainTime)))
+		}
 		t.before, t.tries, t.restUntil, t.gap = -1, 0, now.Add(t.gap), min(2*t.gap, rarestRetrain)
 		if t.turn += batch; s.usage.live.rate(s.usage.epoch) >= trifle || l.proven == 0 {
 			s.retrainLater(now)
@@ -82,9 +85,18 @@ func (s *Scheduler) runTrains(now mono.Time) {
 	}
 	turn := t.turn % len(peers)
 	t.before, t.proofs, t.sentAt = -1, l.proofs.count, now
-	if t.send(now, slices.Concat(peers[turn:], peers[:turn]), max(firstTrain, int(min(min(l.proven, t.wanted)*trainTime.Seconds(), s.pace().Burst)))) {
+	if t.send(now, slices.Concat(peers[turn:], peers[:turn]), s.trainBytes()) {
 		t.before = l.proven
 	}
+}
+
+// trainBytes returns the length of the next train. It stays within the allowance, unless it looks for a roomy uplink.
+func (s *Scheduler) trainBytes() int {
+	bytes := min(s.uplink.proven, s.trains.wanted) * trainTime.Seconds()
+	if s.trains.wanted < roomy {
+		bytes = min(bytes, s.pace().Burst)
+	}
+	return max(firstTrain, int(bytes))
 }
 
 // send sends one train, or only its stamps while their links have too few samples to compare with.
