@@ -35,7 +35,7 @@ const (
 	silentBundles = 6
 	// settling is the hops that it takes to find links and place orders: two walks, a handshake and an ack.
 	settling = 24
-	// shunFor is how long a parent that failed or refused is the last choice: time enough to find another.
+	// shunFor is how long a parent that has failed is the last choice: time enough to find another.
 	shunFor = 5 * time.Second
 )
 

@@ -54,10 +54,11 @@ func (s *Spreader) chooseTies(now mono.Time) {
 	if s.setting.Members >= leanChannel && s.soloRate(now) > leanRate {
 		pushes = leanTies
 	}
-	// have counts the sources with at least each tie. A member that is spent only offers.
+	isSource := s.sources()
+	// have counts the sources with at least each tie.
 	var have [frame.TiePush + 1]int
 	count := func(peer *mesh.Peer, l *link, step int) {
-		for tie := frame.TieOffer; tie <= max(l.chosen, l.heard.Tie) && s.isSource(peer); tie++ {
+		for tie := frame.TieOffer; tie <= max(l.chosen, l.heard.Tie) && isSource(peer); tie++ {
 			have[tie] += step
 		}
 	}
@@ -71,7 +72,7 @@ func (s *Spreader) chooseTies(now mono.Time) {
 		switch {
 		case !s.role.ready && peer.Demand() < mesh.Leaf:
 			l.chosen, l.quiet = frame.TiePush, true
-		case l.chosen == frame.TieUnsaid || !s.isSource(peer) && !peer.Relayed:
+		case l.chosen == frame.TieUnsaid || !isSource(peer):
 			l.chosen = frame.TieNone
 		}
 		count(peer, l, 1)
@@ -85,7 +86,7 @@ func (s *Spreader) chooseTies(now mono.Time) {
 		}
 		for peer := range s.shuffled() {
 			switch l := s.links.At(peer); {
-			case !s.isSource(peer) || l.heard.Tie >= want.tie || !s.role.ready && peer.Demand() < mesh.Leaf:
+			case !isSource(peer) || l.heard.Tie >= want.tie || !s.role.ready && peer.Demand() < mesh.Leaf:
 			case have[want.tie] > want.count && l.chosen == want.tie:
 				choose(peer, l, want.tie-1)
 			case have[want.tie] < want.count && l.chosen < want.tie:
@@ -95,8 +96,20 @@ func (s *Spreader) chooseTies(now mono.Time) {
 	}
 }
 
-func (s *Spreader) isSource(peer *mesh.Peer) bool {
-	return !peer.Doubted && !peer.Relayed && !s.Spent(peer)
+// sources returns a test for the neighbours worth a tie. One that is spent only offers, so it counts only
+// if there are too few others. One behind an introducer counts only if there is no other.
+func (s *Spreader) sources() func(*mesh.Peer) bool {
+	direct, willing := 0, 0
+	for _, peer := range s.group.Peers() {
+		if !peer.Doubted && !peer.Relayed {
+			if direct++; !s.Spent(peer) {
+				willing++
+			}
+		}
+	}
+	return func(peer *mesh.Peer) bool {
+		return !peer.Doubted && (!peer.Relayed || direct == 0) && (!s.Spent(peer) || willing < ties)
+	}
 }
 
 // pass passes on a whole bundle, which has come so many hops, to neighbours not known to hold it.
@@ -108,7 +121,7 @@ func (s *Spreader) pass(now mono.Time, b *wire.Bundle, hop frame.Hop, holders []
 	}
 	// The neighbours have mostly had what no flood brought here, so it is only offered. Whoever takes that offer pushes again.
 	pushes := hop < frame.FarHop && len(b.Raw) <= piece.MaxStriped && (hop == 0 || !s.role.spent)
-	others, bursts := 0, s.role.ready && !s.settled(now) && shape.K() == 1
+	others, bursts := 0, s.role.ready && !s.role.settled && shape.K() == 1
 	if pushes && shape.K() == 1 && s.role.ready {
 		others = s.headStart(int(hop), 1, headFanOut, headShare*float64(s.setting.Members))
 	}

@@ -54,11 +54,10 @@ func (s *Spreader) chooseParents(now mono.Time) {
 			l.use = mesh.Useless
 		}
 	}
-	lacking, supplied := 0, 0
+	wanted, supplied := 0, 0
 	if s.role.ready && !s.setting.Abstains {
-		wanted := s.stripesWanted(now)
-		supplied = s.order(now, wanted)
-		lacking = wanted - supplied
+		wanted = s.stripesWanted(now)
+		s.stream.wanted, supplied = wanted, s.order(now, wanted)
 	}
 	granted := s.stream.gifts()
 	for _, peer := range peers {
@@ -70,42 +69,28 @@ func (s *Spreader) chooseParents(now mono.Time) {
 			granted |= l.wanted & l.heard.Granted
 		}
 	}
-	s.stream.fed = s.setting.Abstains || s.role.ready && (granted.Len() >= max(supplied+lacking/2-2, piece.Needed+1) || s.stream.fed && granted.Len() >= piece.Needed/2)
-	s.wishes.Short = s.role.ready && !s.setting.Abstains && (lacking > 1 || s.fragile())
-}
-
-// settled reports whether the member has been ready for long enough to have found what links there are.
-func (s *Spreader) settled(now mono.Time) bool {
-	return s.due(now, s.role.readyAt.Add(settling*s.hop()))
+	// Pushes cost as much as all stripes together, so a member that has been fed asks for them again only in dire need.
+	enough := max((wanted+supplied)/2-2, piece.Needed+1)
+	if s.stream.fed {
+		enough = piece.Needed / 2
+	}
+	s.stream.fed = s.setting.Abstains || granted.Len() >= enough
+	s.wishes.Short = wanted > 0 && (supplied < wanted-1 || s.fragile())
 }
 
 // order places orders until so many stripes can be counted on, and returns how many can.
 func (s *Spreader) order(now mono.Time, wanted int) int {
-	covered := s.stream.gifts()
-	if s.role.relays {
-		covered &^= 1 << s.group.Colour() // ordered all the same, since children depend on it
-	}
-	var sources [piece.Stripes]source
-	var before piece.Set
-	for stripe := range sources {
-		sources[stripe].rank = none
-	}
-	for _, peer := range s.group.Peers() {
-		l := s.links.At(peer)
-		before |= l.told.Stripes
-		if src := s.sourceAt(now, peer, peer.Colour); src.rank == early && l.offered() > 0 && !covered.Has(src.stripe) && src.compare(sources[src.stripe]) < 0 {
-			sources[src.stripe] = src
-		}
-	}
+	covered, colour := s.stream.gifts(), s.group.Colour()
 	place := func(src source) {
 		l := s.links.At(src.peer)
 		if l.wanted, covered = l.wanted.With(src.stripe), covered.With(src.stripe); src.rank < reluctant {
 			l.use = mesh.Used
 		}
 	}
-	if own := sources[s.group.Colour()]; s.role.relays {
-		if covered = covered.With(s.group.Colour()); own.rank == early {
-			place(own)
+	sources, before := s.earlySources(now)
+	if s.role.relays { // its own stripe mostly comes unordered, but its children depend on it
+		if covered = covered.With(colour); sources[colour].rank == early {
+			place(sources[colour])
 		}
 	}
 	slices.SortStableFunc(sources[:], source.compare)
@@ -115,7 +100,7 @@ func (s *Spreader) order(now mono.Time, wanted int) int {
 		}
 	}
 	// Until the links stand, ties bring the bundles. Members that rebuilt for each other would only wait for each other.
-	if !s.settled(now) && !s.group.Symmetric() {
+	if !s.role.settled && !s.group.Symmetric() {
 		return covered.Len()
 	}
 	doubtful := 0
@@ -132,6 +117,21 @@ func (s *Spreader) order(now mono.Time, wanted int) int {
 		}
 	}
 	return covered.Len() - doubtful
+}
+
+// earlySources returns the best relay of each colour, and the stripes that are on order.
+func (s *Spreader) earlySources(now mono.Time) (sources [piece.Stripes]source, ordered piece.Set) {
+	for stripe := range sources {
+		sources[stripe].rank = none
+	}
+	for _, peer := range s.group.Peers() {
+		l := s.links.At(peer)
+		ordered |= l.told.Stripes
+		if src := s.sourceAt(now, peer, peer.Colour); src.rank == early && l.offered() > 0 && src.compare(sources[src.stripe]) < 0 {
+			sources[src.stripe] = src
+		}
+	}
+	return sources, ordered
 }
 
 // sourceAt rates one neighbour for one stripe.
@@ -218,7 +218,6 @@ func (s *Spreader) stripesWanted(now mono.Time) int {
 			saved *= 1.5
 		}
 		if saved*askCost > rate {
-			s.stream.wanted = count
 			return count
 		}
 	}

@@ -13,15 +13,17 @@ import (
 	"kestrel.example/skein/internal/proto/pace"
 )
 
-// A slot is one stripe of each bundle, to one child. A relay also takes part in its colour's flood, which
-// costs copies and time, so a channel does best with few relays that are near and strong. The others retire,
+// A slot is one stripe of each bundle, to one child. A relay also needs further copies of its own stripe, and
+// deepens its colour's tree, so a channel does best with few relays that are near and strong. The others retire,
 // and become leaves.
 
 // role is the member's part in a stream.
 type role struct {
 	// ready says that the member keeps the links and the orders that stripes need, and relays that it is no leaf.
 	ready, relays bool
-	readyAt       mono.Time
+	// settled says that it has been ready for long enough to have found what links there are.
+	settled bool
+	readyAt mono.Time
 	// spent says that it pushes no whole bundles of others.
 	metered, spent bool
 	// retired says that better siblings do its work.
@@ -57,6 +59,7 @@ func (s *Spreader) chooseRole(now mono.Time) {
 		s.out.Probe(now, max(phoneUplink, s.scarceDemand()))
 	}
 	s.measure(now, uplink)
+	r.settled = r.settled || s.hop() > 0 && s.due(now, r.readyAt.Add(settling*s.hop()))
 	if s.surplus() == r.retired {
 		r.since = now
 	} else if r.retired && (s.wishes.Short || s.slotRate(now) > heavySlot) && s.Streaming(now) || s.due(now, r.since.Add(news)) {
@@ -83,12 +86,16 @@ func (s *Spreader) scarceDemand() float64 {
 func (s *Spreader) measure(now mono.Time, uplink pace.Uplink) {
 	rtts := make([]time.Duration, 0, 64)
 	for _, peer := range s.group.Peers() {
+		// All are compared by their round trips to relays, if they have any.
 		if peer.Relays && !peer.Relayed && len(rtts) < cap(rtts) {
 			rtts = append(rtts, peer.MinRTT())
 		}
 	}
+	if peers := s.group.Peers(); len(rtts) == 0 && len(peers) > 0 {
+		rtts = append(rtts, peers[0].MinRTT())
+	}
 	if slices.Sort(rtts); len(rtts) > 0 {
-		follow(&s.standing.Near, rtts[len(rtts)/2].Truncate(time.Millisecond), 16)
+		follow(&s.standing.Near, max(time.Millisecond, rtts[len(rtts)/2].Truncate(time.Millisecond)), 16)
 	}
 	follow(&s.standing.Uplink, float64(int(uplink.Proven/1000)*1000), 8)
 	follow(&s.standing.Slots, s.easy(now, plannedSlots(uplink)), 8)
@@ -133,7 +140,7 @@ func (s *Spreader) surplus() bool {
 		}
 		served = served || comfortable*float64(theirs.Load) <= float64(theirs.Slots)
 		if cmp.Or(cmp.Compare(lag(theirs), lag(s.standing)), slices.Compare(peer.Key[:], s.node.Key[32:])) < 0 {
-			better += theirs.Slots
+			better += min(theirs.Slots, pace.Allowance/peakSlot) // no one sibling's word retires a whole colour
 		}
 	}
 	if s.wishes.Short || full > len(s.group.Peers())/4 {
