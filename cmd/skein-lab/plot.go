@@ -16,6 +16,7 @@ import (
 func plotCommand(_ context.Context, args []string) error {
 	flags := newFlags("plot REPORT.json... [flags]")
 	prefix := flags.String("out", "", "write `PREFIX`-wait.svg, -upload.svg and -phones.svg, or for several reports -sizes.svg (default: beside the first)")
+	load := flags.Bool("load", false, "draw the reports against their offered load, as PREFIX-goodput.svg and -wait.svg")
 	paths, err := parseFlags(flags, args)
 	if err != nil {
 		return err
@@ -31,6 +32,12 @@ func plotCommand(_ context.Context, args []string) error {
 	}
 	if *prefix == "" {
 		*prefix = strings.TrimSuffix(paths[0], ".json")
+	}
+	if *load {
+		return errors.Join(
+			savePlot(*prefix+"-goodput.svg", func(w io.Writer) error { return report.PlotGoodput(w, reports) }),
+			savePlot(*prefix+"-wait.svg", func(w io.Writer) error { return report.PlotLoadWait(w, reports) }),
+		)
 	}
 	if len(reports) > 1 {
 		return savePlot(*prefix+"-sizes.svg", func(w io.Writer) error { return report.PlotSizes(w, reports) })

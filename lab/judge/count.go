@@ -117,7 +117,9 @@ func (w *worker) replay(t *thread, life int, table *waits) {
 		if w.own.has(e.seq) {
 			continue
 		}
-		total.Deliveries++
+		if total.Deliveries++; asDuration(e.at) < w.plan.Scenario.Warmup+w.plan.Scenario.Duration {
+			total.Timely++
+		}
 		m := &c.byRank[rank]
 		if int(rank) < c.backlog || m.refused || w.waited.has(rank) {
 			continue

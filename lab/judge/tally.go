@@ -9,6 +9,8 @@ const maxExamples = 10
 
 // tally holds the last round's findings. All of it adds up over nodes.
 type tally struct {
+	// Timely counts the deliveries that came within the sending period.
+	Timely                                                int64
 	Deliveries, Unconfirmed, Unshared, Skipped, Unordered int64
 	Lost, Duplicated, Reordered, Corrupted                int64
 	Examples                                              []string
@@ -66,6 +68,7 @@ func (t *tally) merge(other *tally) {
 	}
 	t.resize(len(other.Tables), len(other.Steps), len(other.Repairs))
 	t.Deliveries += other.Deliveries
+	t.Timely += other.Timely
 	t.Unconfirmed += other.Unconfirmed
 	t.Unshared += other.Unshared
 	t.Unordered += other.Unordered

@@ -158,6 +158,8 @@ func (x *Examiner) reportCosts(r *report.Report) {
 	r.PacketsPerS, r.IntroducerMbit = describe(&t.Packets, s.Participants, 1), describe(&t.Introducers, s.Introducers, megabit)
 	r.ServerMbit = describe(&t.Servers, s.Servers(), megabit)
 	r.BytesPerDelivery = ratio(float64(t.Upload.Total+t.Introducers.Total)/8, float64(t.Deliveries))
+	r.OfferedPerS = ratio(float64(r.Sent+r.Refused), s.Duration.Seconds())
+	r.GoodputPerS = ratio(float64(t.Timely), s.Duration.Seconds()*float64(s.Participants))
 	r.CPUSPerMillion = ratio(float64(t.CPU)/1e9, float64(t.Deliveries)/1e6)
 	r.RSSMB = report.Memory{Mean: ratio(float64(t.RSS)/megabyte, float64(s.Participants)), Max: report.Figure(t.MaxRSS) / megabyte}
 	for percent := range uint64(101) {

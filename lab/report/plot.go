@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"html"
@@ -94,6 +95,30 @@ func PlotSizes(w io.Writer, reports []*Report) error {
 		title: fmt.Sprintf("Wait in ms: %s, %s", reports[0].Name, reports[0].how()), xLabel: "phones, on a logarithmic scale",
 		xMin: sizes[0], xMax: sizes[len(sizes)-1], xTicks: sizes, curves: []curve{p99, p50},
 	}.write(w)
+}
+
+// PlotGoodput draws the goodput against the offered load as SVG.
+func PlotGoodput(w io.Writer, reports []*Report) error {
+	return overLoad(reports, "Goodput in messages a second", "goodput", func(r *Report) Figure { return r.GoodputPerS }).write(w)
+}
+
+// PlotLoadWait draws the first channel's p99 against the offered load as SVG. Refused sends do not count.
+func PlotLoadWait(w io.Writer, reports []*Report) error {
+	return overLoad(reports, "Wait in ms", "p99", func(r *Report) Figure {
+		if len(r.Channels) == 0 {
+			return 0
+		}
+		return r.Channels[0].DeliveredWaitMS.P99
+	}).write(w)
+}
+
+func overLoad(reports []*Report, what, name string, value func(*Report) Figure) plot {
+	c := curve{name: name, colour: blue}
+	for _, r := range reports {
+		c.points = append(c.points, point{r.OfferedPerS, value(r)})
+	}
+	slices.SortFunc(c.points, func(a, b point) int { return cmp.Compare(a.x, b.x) })
+	return plot{title: reports[0].title(what), xLabel: "messages offered a second", xMax: max(1, c.points[len(c.points)-1].x), curves: []curve{c}}
 }
 
 func (r *Report) title(what string) string {

@@ -65,6 +65,10 @@ type Report struct {
 	IntroducerMbit   Rate   `json:"introducer_mbit"`
 	ServerMbit       Rate   `json:"server_mbit"`
 	BytesPerDelivery Figure `json:"bytes_per_delivery"`
+	// OfferedPerS is the sends a second, refused ones included. GoodputPerS is the messages that the mean
+	// phone got each second of the sending period.
+	OfferedPerS Figure `json:"offered_per_s"`
+	GoodputPerS Figure `json:"goodput_per_s"`
 	// CPUSPerMillion and RSSMB are zero unless the driver measured them.
 	CPUSPerMillion Figure `json:"cpu_s_per_million"`
 	RSSMB          Memory `json:"rss_mb"`

@@ -97,3 +97,11 @@ func TestSizesAreDrawnOnALogarithmicAxis(t *testing.T) {
 		}
 	}
 }
+
+func TestGoodputIsDrawnInOrderOfLoad(t *testing.T) {
+	reports := []*Report{{OfferedPerS: 200, GoodputPerS: 100}, {OfferedPerS: 100, GoodputPerS: 100}, {}}
+	var svg strings.Builder
+	if err := PlotGoodput(&svg, reports); err != nil || !strings.Contains(svg.String(), `points="56.0,256.0 374.0,89.3 692.0,89.3"`) {
+		t.Error(err, &svg)
+	}
+}

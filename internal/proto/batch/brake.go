@@ -76,14 +76,15 @@ func (b *brake) gap() time.Duration {
 	return time.Duration(3 * overhead / b.rate * float64(time.Second))
 }
 
-// published charges a bundle. Full says that messages were left behind.
+// published charges a bundle. Full says that messages were left behind. If the rate is far over that of
+// delivery, something else held them back.
 func (b *brake) published(now mono.Time, height uint64, size int, full bool, trip time.Duration) {
 	if now.Sub(b.movedAt) > deliveryMemory && b.last.lag < deliveryMemory { // a pause says nothing of the rate
 		b.movedAt, b.last = now, sample{delivered: b.total}
 	}
 	b.spent.Spend(now, b.limit(), size+overhead)
 	b.history = append(b.history[max(0, len(b.history)+1-maxHistory):], publication{height, now, b.total})
-	b.total, b.limited = b.total+float64(size+overhead), b.limited || full
+	b.total, b.limited = b.total+float64(size+overhead), b.limited || full && b.rate < 3*b.delivery(now)
 	// The fewer the samples, the longer they are gathered.
 	if since := now.Sub(b.movedAt); since >= max(brakeEvery, trip) && time.Duration(len(b.samples))*since >= 4*brakeEvery {
 		b.move(now, trip)

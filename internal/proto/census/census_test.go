@@ -1,14 +1,17 @@
 package census_test
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/census"
+	"kestrel.example/skein/internal/proto/mono"
 )
 
 func TestEstimateIsUsuallyWithinAFifth(t *testing.T) {
@@ -42,4 +45,19 @@ func TestMergeIsAJoin(t *testing.T) {
 			t.Fatalf("a neighbour's sketch gives %d members", members)
 		}
 	})
+}
+
+func TestFalseSketchLastsOneEpoch(t *testing.T) {
+	count := census.NewCount(0, census.Of(wire.ChannelID{}, wire.Key{}))
+	count.Hear(0, 0, census.Sketch(bytes.Repeat([]byte{0xff}, len(census.Sketch{}))))
+	end := mono.Time(census.EpochLength)
+	if count.Renew(end-1, 9) || count.Renew(end, 0) || !count.Renew(end, 9) {
+		t.Fatal("the epoch does not end on time, or past the last one allowed")
+	}
+	if count.Hear(end, 0, census.Sketch{0xff}) {
+		t.Error("the old epoch's sketch is merged")
+	}
+	if early, settled := count.Members(end), count.Members(end.Add(time.Minute)); early < 1000 || settled != 1 {
+		t.Errorf("%d members until the new count has settled, and %d after", early, settled)
+	}
 }

@@ -27,7 +27,7 @@ func (c *Channel) tickHandover() {
 	now, e := c.now(), c.election
 	view := handover.View{
 		Copies: e.Roster().Copies, Trip: e.Trip(), Top: c.store.Top(), Writers: e.Writers(now),
-		Held: c.holdsBack(), Busy: e.Busy(now), Behind: c.catchingUp(),
+		Held: c.holdsBack(), Busy: e.Busy(now), Behind: c.lacksMuch(),
 		Packs: !e.Abstains && (*crewman)(c).Able(), Syncing: c.syncing(), Unrationed: e.Abstains || len(c.peers()) == 0,
 	}
 	if e.Roster().Staffed() && !e.Abstains && !c.choosingStart() {

@@ -33,7 +33,7 @@ func (q *Queue) Observe(now mono.Time, b *wire.Bundle) {
 // goAlone publishes entries[first], with as many after it as one bundle holds, if it may now.
 func (q *Queue) goAlone(now mono.Time, v *View, first int, fx *Effects) {
 	count := 1
-	if v.Packs && !q.waitsForDeps(first) {
+	if v.Packs && carriable(q.entries[first].bundle) && !q.waitsForDeps(first) {
 		count = q.packable(first)
 	}
 	if q.awaitsSync = count > 1 && v.Syncing; q.awaitsSync {

@@ -23,7 +23,7 @@ const (
 	leastPatience  = 400 * time.Millisecond
 	// longestPatience bounds the wait for a crew, whatever it promises, and for a turn to publish alone.
 	longestPatience = 30 * time.Second
-	// catchUpPatience bounds the wait of an author that is behind for a message that the carrier has published.
+	// catchUpPatience bounds the wait of an author that is behind for a carrier that answers.
 	catchUpPatience = 10 * time.Minute
 )
 

@@ -18,6 +18,8 @@ type handing struct {
 	answeredAt mono.Time
 	// progressAt is when the wait for the oldest message began.
 	progressAt mono.Time
+	// abreastAt is when the member was last seen not to be catching up, or began to hand over.
+	abreastAt mono.Time
 	// trip is that of the last Tick.
 	trip time.Duration
 }
@@ -28,7 +30,7 @@ func (h *handing) timeout() time.Duration { return time.Duration(timeoutTrips * 
 // that is too large to carry, which its author publishes once all before it are in the log.
 func (q *Queue) hand(now mono.Time, v *View, front int, fx *Effects) {
 	if q.trip = v.Trip; q.released == front {
-		q.progressAt = now
+		q.progressAt, q.abreastAt = now, now
 	}
 	window := firstWindow
 	if now.Sub(q.answeredAt) < growthPeriod+2*q.credit.Wait {
@@ -198,13 +200,17 @@ func (q *Queue) CarrierChanged(now mono.Time) {
 // givesUp reports whether the oldest message has waited as long as this crew deserves.
 func (q *Queue) givesUp(now mono.Time, v *View, oldest *entry, fx *Effects) bool {
 	patience := max(leastPatience, silentTimeouts*q.timeout())
+	answers := now.Sub(q.answeredAt) < patience+2*q.credit.Wait
+	// A member that is catching up cannot tell from its log, and goes by the carrier's answers alone.
+	if !v.Behind {
+		q.abreastAt = now
+	} else if now.Sub(q.abreastAt) < catchUpPatience && (oldest.state == published || now.Sub(q.answeredAt) < longestPatience) {
+		q.progressAt = now
+	}
 	if v.Held {
 		q.progressAt = now
 	}
-	answers := now.Sub(q.answeredAt) < patience+2*q.credit.Wait
 	switch {
-	case oldest.state == published && v.Behind:
-		patience = catchUpPatience
 	case oldest.state == lacking && answers || oldest.state == published:
 		patience = min(4*(patience+q.credit.Wait), longestPatience)
 	case answers:

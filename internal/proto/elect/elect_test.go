@@ -1,0 +1,240 @@
+package elect_test
+
+import (
+	"crypto/ed25519"
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/census"
+	"kestrel.example/skein/internal/proto/elect"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/pace/pacetest"
+)
+
+const trip, gap = 90 * time.Millisecond, 75 * time.Millisecond
+
+// Members are numbered. The one under test is me, and its neighbours are 1 to 3.
+const me = 100
+
+func private(n int) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(append(make([]byte, ed25519.SeedSize-2), byte(n), byte(n>>8)))
+}
+
+func key(n int) wire.Key        { return wire.KeyOf(private(n)) }
+func addr(n int) netip.AddrPort { return netip.AddrPortFrom(netip.IPv6Loopback(), uint16(n)) }
+
+type member struct {
+	*elect.Election
+	now    mono.Time
+	out    pacetest.Sender
+	peers  []*mesh.Peer
+	hidden bool
+}
+
+func (m *member) Peers() []*mesh.Peer             { return m.peers }
+func (m *member) Address() (netip.AddrPort, bool) { return addr(me), !m.hidden }
+func (m *member) Able() bool                      { return true }
+func (m *member) Top() uint64                     { return 0 }
+func (m *member) Loss() float64                   { return 0.15 }
+
+// newMember returns a member of a channel of about so many.
+func newMember(size int) *member {
+	m := &member{now: mono.Time(time.Hour)}
+	m.Election = elect.New(m.now, elect.Config{Key: private(me), Codec: wire.Direct{}, Rand: rand.New(rand.NewPCG(1, 2)), Out: &m.out, Member: m})
+	all := census.Of(wire.ChannelID{}, key(me))
+	for n := range size {
+		all = all.Merge(census.Of(wire.ChannelID{}, wire.Key{byte(n), byte(n >> 8)}))
+	}
+	for n := 1; n <= 3; n++ {
+		p := mesh.NewPeer(n, trip)
+		p.Key, p.Addr, p.Public = key(n), addr(n), true
+		m.peers = append(m.peers, p)
+		m.Up(m.now, p)
+		m.Notice(m.now, p, &frame.Notice{Census: all, Hops: frame.MaxHops})
+	}
+	return m
+}
+
+func (m *member) run(d time.Duration) {
+	end := m.now.Add(d)
+	for m.Deadline() <= end {
+		m.now = max(m.now, m.Deadline())
+		m.Tick(m.now)
+	}
+	m.now = end
+}
+
+func signed(issuer int, r frame.Roster) *frame.Roster {
+	r.Issuer = key(issuer)
+	r.Signature = wire.Signature(ed25519.Sign(private(issuer), r.Signed(wire.ChannelID{})))
+	return &r
+}
+
+// roster returns one that its carrier has issued.
+func roster(term, since uint64, crew ...int) *frame.Roster {
+	r := frame.Roster{Term: term, Since: since, Carrier: key(crew[0])}
+	for rank, n := range crew {
+		r.Crew[rank] = addr(n)
+	}
+	return signed(crew[0], r)
+}
+
+func (m *member) hear(r *frame.Roster) {
+	m.Notice(m.now, m.peers[0], &frame.Notice{Mark: r.Mark(), Hops: frame.MaxHops, Roster: r})
+}
+
+// stream has each publisher send bundles of so many messages for a while.
+func (m *member) stream(d time.Duration, sizes map[int]int) {
+	for end := m.now.Add(d); m.now < end; m.run(gap) {
+		for publisher := range me {
+			if size := sizes[publisher]; size > 0 {
+				b := &wire.Bundle{Publisher: key(publisher), Messages: make([]wire.Message, size), Raw: []byte{4}}
+				m.Arrived(m.now, b)
+				m.Observe(m.now, b)
+			}
+		}
+	}
+}
+
+func (m *member) follows(t *testing.T, carrier int, why string) {
+	t.Helper()
+	if m.Roster().Carrier != key(carrier) {
+		t.Fatalf("it does not follow %d, although %s", carrier, why)
+	}
+}
+
+func TestOnlyABusyOrVeryLargeChannelGetsACrew(t *testing.T) {
+	m := newMember(300)
+	if m.run(time.Hour); m.Roster().Staffed() || m.Deadline() != mono.Never {
+		t.Fatal("a silent channel has a crew, or a timer")
+	}
+	for range 200 {
+		m.Observe(m.now, &wire.Bundle{Messages: make([]wire.Message, 1), Raw: []byte{3}})
+		m.run(10 * time.Millisecond)
+	}
+	if m.follows(t, me, "the channel is busy"); !m.Roster().Crew[2].IsValid() {
+		t.Error("it has recruited no reserve")
+	}
+	for range 15 {
+		m.run(time.Second)
+		m.Notice(m.now, m.peers[0], &frame.Notice{})
+	}
+	if m.Roster().Staffed() {
+		t.Error("the crew outlasts the traffic")
+	}
+
+	m = newMember(5000)
+	m.hidden = true
+	m.run(10 * time.Second)
+	m.follows(t, 1, "the channel is very large, and strangers cannot reach this member")
+}
+
+func TestRosterDisplacesAWorkingOneOnlyOnceItsBundlesArrive(t *testing.T) {
+	m := newMember(50)
+	m.hear(roster(5, 5, 1))
+	m.stream(3*time.Second, map[int]int{1: 10})
+	m.hear(roster(9, 9, 2))
+	m.stream(3*time.Second, map[int]int{1: 10})
+	m.follows(t, 1, "the other has published nothing")
+	m.stream(3*time.Second, map[int]int{1: 10, 2: 15})
+	m.follows(t, 1, "it is the senior, and the other is not far busier")
+	m.stream(time.Second, map[int]int{2: 15})
+	m.follows(t, 2, "the first has stopped")
+
+	m.stream(2*time.Second, map[int]int{2: 15})
+	m.hear(signed(2, frame.Roster{Term: 10, Since: 9, Carrier: key(3)}))
+	m.follows(t, 3, "the carrier has named it")
+}
+
+func TestForgedAndUnbeatableRostersAreIgnored(t *testing.T) {
+	m := newMember(50)
+	m.hear(roster(5, 5, 1))
+	forged := roster(6, 5, 1)
+	forged.Carrier = key(2)
+	m.hear(forged)
+	m.hear(roster(wire.MaxHeight, 1, 2))
+	m.follows(t, 1, "one roster is altered, and the other's term has no next")
+}
+
+func TestStandbyCoversWithin150Milliseconds(t *testing.T) {
+	const period = 15 * time.Millisecond
+	m := newMember(50)
+	m.hear(roster(5, 5, 1, me, 2))
+	step := func(beats bool) {
+		if m.Handed(m.now, 200); beats {
+			m.Beat(m.now, frame.Beat{Period: period})
+		}
+		m.run(period)
+	}
+	for i := range 100 {
+		if step(i%5 == 0); m.Publishing() {
+			t.Fatal("it covers after four lost beats")
+		}
+	}
+	m.run(time.Second)
+	if step(true); m.Publishing() {
+		t.Fatal("it covers after an outage of its own")
+	}
+	for range 10 {
+		step(false)
+	}
+	if !m.Publishing() || m.Carrying() {
+		t.Fatal("it does not cover")
+	}
+	m.run(300 * time.Millisecond)
+	if m.follows(t, me, "the silence has lasted"); m.Roster().Crew[1] != addr(2) {
+		t.Error("the reserve is not its standby")
+	}
+}
+
+func TestCarrierMakesWayOnlyForAClearlyBetterStandby(t *testing.T) {
+	for cost, carrier := range map[time.Duration]int{140 * time.Millisecond: me, 80 * time.Millisecond: 1} {
+		m := newMember(5000)
+		m.hear(roster(5, 5, me, 1))
+		for range 10 {
+			m.Bid(m.now, frame.Bid{Key: key(1), Addr: addr(1), Cost: cost, Ready: true})
+			m.run(time.Second / 2)
+		}
+		m.follows(t, carrier, "its own cost is about 150 ms, and the standby's "+cost.String())
+	}
+}
+
+func TestFramesGoAlongLinksToAHiddenCarrierAndBack(t *testing.T) {
+	m := newMember(50)
+	r := signed(7, frame.Roster{Term: 5, Carrier: key(7)})
+	for i, hops := range []int{3, 1, 2} {
+		m.Notice(m.now, m.peers[i], &frame.Notice{Mark: r.Mark(), Hops: hops, Roster: r})
+	}
+	forward := func(from *mesh.Peer, along frame.Along) (*mesh.Peer, frame.Along) {
+		m.out.Take()
+		m.Forward(m.now, from, along)
+		f := m.out.Take()[0]
+		in := wire.NewReader(f.Data[1:])
+		return f.To, frame.ReadAlong(&in)
+	}
+	to, along := forward(m.peers[0], frame.Along{Frame: []byte{1}})
+	if to != m.peers[1] {
+		t.Fatal("it did not go by the nearest neighbour")
+	}
+	along.Back = true
+	if to, along = forward(m.peers[1], along); to != m.peers[0] || along.Path.Len != 0 {
+		t.Error("the answer did not go back the same way")
+	}
+}
+
+func TestMemberIsCutOffUntilANeighbourAnswers(t *testing.T) {
+	m := newMember(50)
+	m.hear(roster(5, 5, 1))
+	m.stream(time.Second, map[int]int{1: 10})
+	if m.run(time.Minute); !m.CutOff(m.now) {
+		t.Fatal("the stream stopped, and nobody has answered")
+	}
+	if m.hear(m.Roster()); m.CutOff(m.now) {
+		t.Error("a neighbour has answered")
+	}
+}
