@@ -87,6 +87,9 @@ func (c *Channel) takePush(from *mesh.Peer, p frame.Piece, hop frame.Hop) {
 // offered has id fetched from a neighbour that holds it, unless it comes unasked.
 func (c *Channel) offered(from *mesh.Peer, id wire.ID, hop frame.Hop) {
 	c.fetcher.Offered(c.now(), from, id, hop)
+	if hop == frame.FarHop && c.farAbove(id.Height) && c.graph.Awaits(id) {
+		c.reconciler.Lead(from, id)
+	}
 }
 
 // need has id fetched from whichever neighbour has it.
@@ -181,6 +184,7 @@ func (c *Channel) receiveSummary(from *mesh.Peer, summary *frame.Summary) {
 		c.emit(Event{Kind: StatusChanged})
 	}
 	c.claims.Take(from, summary.Top)
+	c.reconciler.SetFloor(from, summary.Floor)
 	if c.choosingStart() {
 		return
 	}

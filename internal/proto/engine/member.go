@@ -66,7 +66,7 @@ func (m *member) List(from wire.ID, below uint64, into []wire.ID) []wire.ID {
 
 func (m *member) Horizon() uint64 { return m.store.Horizon() }
 
-func (m *member) Explained(id wire.ID) bool { return m.store.Has(id) || m.fetcher.Expects(id) }
+func (m *member) Explained(id wire.ID) bool { return m.fetcher.Expects(id) }
 
 func (m *member) Known(id wire.ID) bool { return m.fetcher.Wants(id) || m.Holds(id) }
 

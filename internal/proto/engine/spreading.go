@@ -98,7 +98,7 @@ func (c *Channel) noteActivity(b *wire.Bundle) {
 // setDemand tells the mesh how many neighbours the channel's traffic calls for.
 func (c *Channel) setDemand() {
 	crewed := c.election.Crewed(c.now())
-	c.spreader.Set(c.now(), spread.Setting{Members: c.members, Crewed: crewed, Reserved: c.election.InCrew()})
+	c.spreader.Set(c.now(), spread.Setting{Abstains: c.outrun, Members: c.members, Crewed: crewed, Reserved: c.election.InCrew()})
 	wishes := c.spreader.Wishes()
 	if c.election.InCrew() {
 		wishes.Demand = mesh.Carrier

@@ -201,7 +201,7 @@ func (f *Fetcher) review(now mono.Time) {
 func (f *Fetcher) fill(now mono.Time, p *mesh.Peer, l *link, ceiling uint64) {
 	for at := f.search(wire.ID{Height: l.next}); at < len(f.ready); {
 		switch w := f.ready[at]; {
-		case float64(l.flying) >= l.size():
+		case float64(l.flying) >= l.size() || l.flying > 0 && l.strikes > 1:
 			l.next = w.id.Height
 			return
 		case w.id.Height > ceiling && !w.asked || p == w.shunned || !w.heldBy(p, l):

@@ -44,8 +44,8 @@ func (l *link) reaches(height uint64) bool { return l.floor <= height && height 
 
 func (l *link) size() float64 { return cmp.Or(l.window, firstWindow) }
 
-// hasRoom reports whether a quarter of the window is free, so that several requests share a packet.
-func (l *link) hasRoom() bool { return float64(l.flying) <= l.size()*3/4 }
+// hasRoom reports whether an eighth of the window is free, so that several requests share a packet.
+func (l *link) hasRoom() bool { return float64(l.flying) <= l.size()*7/8 }
 
 // pieces returns how many pieces so many windows hold.
 func (l *link) pieces(windows float64) uint8 { return uint8(min(windows*l.size()/piece.MaxLen, 255)) }
@@ -82,8 +82,12 @@ func (l *link) sample(p *mesh.Peer, took time.Duration, bytes int) {
 
 	base, target := min(l.base, p.RTT()), queueTarget+2*l.jitter
 	off := max(1-float64(took-base)/float64(target), -2)
-	// A change shows a round trip later, so this gain is the greatest that does not overshoot.
+	// A change shows a round trip later, so a greater gain would overshoot. Timeouts free the window in bursts, so it
+	// grows more gently still.
 	gain := float64(target) / float64(base+target)
+	if off > 0 {
+		gain /= 4
+	}
 	if l.cruising = l.cruising || off < 0.25; !l.cruising {
 		gain = 1
 	}

@@ -18,9 +18,9 @@ const roundTrip = 90 * time.Millisecond
 
 // log is a set of IDs as a Reconciler sees it.
 type log struct {
-	ids     []wire.ID // ascending
-	horizon uint64
-	full    bool
+	ids             []wire.ID // ascending
+	horizon         uint64
+	full, explained bool
 	// blind makes it list nothing, so that every range that it asks about is listed to it.
 	blind bool
 	read  int
@@ -53,7 +53,7 @@ func (l *log) Top() uint64 {
 }
 
 func (l *log) Horizon() uint64               { return l.horizon }
-func (l *log) Explained(id wire.ID) bool     { return l.Delivered(id) }
+func (l *log) Explained(wire.ID) bool        { return l.explained }
 func (l *log) Known(id wire.ID) bool         { return l.Delivered(id) }
 func (l *log) Full(*mesh.Peer, wire.ID) bool { return l.full }
 func (l *log) FruitAt() mono.Time            { return 0 }

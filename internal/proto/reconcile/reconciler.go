@@ -27,7 +27,7 @@ type View interface {
 	Top() uint64
 	// Horizon returns the height under which the member cannot tell what it has had.
 	Horizon() uint64
-	// Explained reports whether id is delivered, or is being fetched because a neighbour listed it.
+	// Explained reports whether id is being fetched because a neighbour listed it.
 	Explained(id wire.ID) bool
 	// Known reports whether id is held or wanted.
 	Known(id wire.ID) bool
@@ -48,6 +48,8 @@ type Reconciler struct {
 	turns   []*mesh.Peer // those with a lead, in the order of their turns
 	session *session
 	serial  uint8
+	// partial is true if the last session was with a neighbour that has trimmed what follows the log.
+	partial bool
 	// waste counts what sessions have listed in vain. The next waits until restUntil.
 	waste     flow.Bucket
 	restUntil mono.Time
@@ -56,6 +58,7 @@ type Reconciler struct {
 
 type link struct {
 	lead    wire.ID // zero unless it is in turns
+	floor   uint64
 	scanned flow.Bucket
 }
 
@@ -96,8 +99,16 @@ func (r *Reconciler) Lead(p *mesh.Peer, id wire.ID) {
 	if l.lead == (wire.ID{}) {
 		r.turns = append(r.turns, p)
 	}
-	l.lead = id
+	if l.lead = id; r.partial && r.adjoins(p) {
+		r.session, r.restUntil = nil, 0
+	}
 }
+
+// SetFloor takes the height under which a neighbour says its log is not whole.
+func (r *Reconciler) SetFloor(p *mesh.Peer, floor uint64) { r.links.At(p).floor = floor }
+
+// adjoins reports whether p keeps history from where the log ends. Until that has come, no later part is of use.
+func (r *Reconciler) adjoins(p *mesh.Peer) bool { return r.links.At(p).floor <= r.view.Top()+1 }
 
 // Down forgets a neighbour.
 func (r *Reconciler) Down(p *mesh.Peer) {
@@ -150,14 +161,16 @@ func (r *Reconciler) Tick(now mono.Time) {
 
 // begin takes the next lead, and opens a session unless it has been explained meanwhile.
 func (r *Reconciler) begin(now mono.Time) {
-	p := r.turns[0]
+	next := max(0, slices.IndexFunc(r.turns, r.adjoins))
+	p := r.turns[next]
 	l := r.links.At(p)
 	id := l.lead
-	l.lead, r.turns = wire.ID{}, r.turns[1:]
+	l.lead, r.turns = wire.ID{}, slices.Delete(r.turns, next, next+1)
 	lowest := r.view.Horizon()
-	if id.Height < lowest || r.view.Explained(id) {
+	if id.Height < lowest || r.view.Delivered(id) || r.view.Explained(id) && (!r.partial || !r.adjoins(p)) {
 		return
 	}
+	r.partial = !r.adjoins(p)
 	anchor := wire.ID{Height: max(min(r.view.Top(), id.Height)+1, lowest)}
 	s := &session{peer: p, began: now, lowest: frame.Span{From: anchor}, span: firstSpan, pages: firstPages}
 	if anchor.Height <= id.Height {

@@ -98,6 +98,36 @@ func TestSilentNeighbourMakesWayForTheNext(t *testing.T) {
 	}
 }
 
+func TestNeighbourThatKeepsWhatFollowsTheLogGoesFirst(t *testing.T) {
+	var out pacetest.Sender
+	asker, trimmed, keeper := logOf(), mesh.NewPeer(0, roundTrip), mesh.NewPeer(1, roundTrip)
+	r := reconcile.New(&out, asker)
+	r.SetFloor(trimmed, 500)
+	r.Lead(trimmed, wire.ID{Height: 900})
+	asked(r, &out, 0)
+	asker.explained = true
+	r.Lead(trimmed, wire.ID{Height: 901})
+	r.Lead(keeper, wire.ID{Height: 900})
+	if to := asked(r, &out, 0); !slices.Equal(to, []*mesh.Peer{keeper}) {
+		t.Error("the session should make way at once:", to)
+	}
+}
+
+func TestSessionsThatListNothingNewAreSpacedOut(t *testing.T) {
+	var out pacetest.Sender
+	r, peer, sessions := reconcile.New(&out, logOf()), mesh.NewPeer(0, roundTrip), 0
+	for now := mono.Time(0); now < mono.Time(10*time.Second); now = now.Add(time.Millisecond) {
+		r.Lead(peer, wire.ID{Height: 9})
+		if r.Tick(now); len(out.Take()) > 0 {
+			sessions++
+			r.Verdict(now, peer, frame.Verdict{Span: frame.Span{To: wire.ID{Height: 10}}})
+		}
+	}
+	if sessions < 10 || sessions > 70 {
+		t.Errorf("%d sessions in 10 s", sessions)
+	}
+}
+
 func TestListingWaitsWhileTheQueueIsFull(t *testing.T) {
 	var out pacetest.Sender
 	asker := &log{full: true}

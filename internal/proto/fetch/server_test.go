@@ -1,0 +1,44 @@
+package fetch_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/piece"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/fetch"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/pace"
+	"kestrel.example/skein/internal/proto/pace/pacetest"
+)
+
+func TestEarlyRequestIsAnsweredOnceWhenItsBundleComes(t *testing.T) {
+	var out pacetest.Sender
+	b, asker, impatient := chain(1, 10)[0], mesh.NewPeer(0, roundTrip), mesh.NewPeer(1, roundTrip)
+	s, want := fetch.NewServer(&out, shelfOf(), new(piece.Cutter)), frame.Want{ID: b.ID, Most: 8, Patience: roundTrip}
+	s.Want(0, asker, want)
+	s.Want(0, asker, want)
+	want.Patience = time.Millisecond
+	s.Want(0, impatient, want)
+	served := s.Obtained(mono.Time(roundTrip/2), b, nil)
+	if sent := out.Take(); len(sent) != 1 || sent[0].To != asker || !slices.Equal(served, []*mesh.Peer{asker}) {
+		t.Errorf("%d frames were sent, to %v", len(sent), served)
+	}
+}
+
+func TestNeighbourThatAsksForEverythingRanksWithHistory(t *testing.T) {
+	var out pacetest.Sender
+	bundles, greedy, modest := chain(100, 5000), mesh.NewPeer(0, roundTrip), mesh.NewPeer(1, roundTrip)
+	s := fetch.NewServer(&out, shelfOf(bundles...), new(piece.Cutter))
+	for _, b := range bundles {
+		s.Want(0, greedy, frame.Want{ID: b.ID, Most: 8, Patience: roundTrip})
+	}
+	if sent := out.Take(); sent[0].Class != pace.Answer || sent[len(sent)/4].Class != pace.History {
+		t.Error("only its first answers should go ahead of relaying")
+	}
+	if s.Want(0, modest, frame.Want{ID: bundles[0].ID, Most: 2, Patience: roundTrip}); len(out.Frames) != 2 || out.Frames[0].Class != pace.Answer {
+		t.Error("another should get as many pieces as it asked for, at once:", out.Frames)
+	}
+}

@@ -1,0 +1,164 @@
+package reconcile_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/pace/pacetest"
+	"kestrel.example/skein/internal/proto/reconcile"
+)
+
+// teller is a member's summaries. Its link to another has that one's index as its slot.
+type teller struct {
+	*reconcile.Summaries
+	out   pacetest.Sender
+	peers []*mesh.Peer
+	heads []wire.ID
+	// had holds what it has delivered beside its heads, and heard the heads that it has been told of.
+	had, heard map[wire.ID]bool
+}
+
+func (t *teller) DurableHeads() []wire.ID   { return t.heads }
+func (t *teller) Floor() uint64             { return 0 }
+func (t *teller) Delivered(id wire.ID) bool { return t.had[id] || slices.Contains(t.heads, id) }
+func (t *teller) Peers() []*mesh.Peer       { return t.peers }
+
+// circle is members that are all linked, with no delay.
+type circle struct {
+	now     mono.Time
+	members []*teller
+	links   []*mesh.Peer
+	lose    func() bool
+}
+
+func newCircle(count int, heads ...wire.ID) *circle {
+	c := &circle{now: mono.Time(time.Hour), lose: func() bool { return false }}
+	for i := range count {
+		t := &teller{heads: heads, had: map[wire.ID]bool{}, heard: map[wire.ID]bool{}}
+		t.Summaries = reconcile.NewSummaries(&t.out, t, seeded(uint64(i)))
+		c.members, c.links = append(c.members, t), append(c.links, mesh.NewPeer(i, roundTrip))
+	}
+	for i, t := range c.members {
+		for _, j := range seeded(uint64(i)).Perm(count) {
+			if j != i {
+				t.peers = append(t.peers, c.links[j])
+				t.Up(c.now, c.links[j])
+			}
+		}
+	}
+	return c
+}
+
+// run lets time pass, and returns how many summaries were sent.
+func (c *circle) run(d time.Duration) (sent int) {
+	for end := c.now.Add(d); c.now < end; c.now = c.now.Add(10 * time.Millisecond) {
+		for i, t := range c.members {
+			t.Tick(c.now)
+			for _, f := range t.out.Take() {
+				if sent++; !c.lose() {
+					r, to := wire.NewReader(f.Data[1:]), c.members[f.To.Slot]
+					summary := frame.ReadSummary(&r, nil)
+					to.Receive(c.now, c.links[i], &summary)
+					for _, id := range summary.Heads {
+						to.heard[id] = true
+					}
+				}
+			}
+		}
+	}
+	return sent
+}
+
+func (c *circle) deliver(id wire.ID, members ...*teller) {
+	for _, t := range members {
+		t.heads = []wire.ID{id}
+		t.Changed(c.now)
+	}
+}
+
+func (c *circle) atRest() bool {
+	return !slices.ContainsFunc(c.members, func(t *teller) bool { return t.Deadline() != mono.Never })
+}
+
+func TestLinkWithNothingNewCostsOneSummaryEachWay(t *testing.T) {
+	c := newCircle(2, wire.ID{Height: 1})
+	if sent := c.run(time.Minute); sent != 2 || !c.atRest() {
+		t.Errorf("%d summaries", sent)
+	}
+}
+
+func TestLostLastMessageIsToldOfThroughLoss(t *testing.T) {
+	c, rng, last := newCircle(3), seeded(1), wire.ID{Height: 1}
+	c.run(time.Second)
+	c.lose = func() bool { return rng.IntN(2) == 0 }
+	c.deliver(last, c.members[1:]...)
+	if c.run(2 * time.Second); !c.members[0].heard[last] {
+		t.Fatal("it was not told")
+	}
+	if sent := c.run(10 * time.Minute); sent > 80 {
+		t.Errorf("%d summaries to a member that cannot get it", sent)
+	}
+	c.deliver(last, c.members[0])
+	if c.run(10 * time.Minute); !c.atRest() {
+		t.Error("they should come to rest once it has it")
+	}
+}
+
+func TestHeadsThatDifferForGoodCostNothingOnceAcked(t *testing.T) {
+	c, a, b := newCircle(2), wire.ID{Height: 1}, wire.ID{Height: 2}
+	c.members[0].had[b], c.members[1].had[a] = true, true // each has given up the other's
+	c.deliver(a, c.members[0])
+	c.deliver(b, c.members[1])
+	if sent := c.run(time.Minute); sent > 10 || !c.atRest() {
+		t.Errorf("%d summaries", sent)
+	}
+}
+
+func TestStreamCostsAFewSummariesASecondHoweverManyTheLinks(t *testing.T) {
+	c, sent := newCircle(40), 0
+	c.run(time.Second)
+	for i := range uint64(400) {
+		id := wire.ID{Height: i + 1}
+		for _, t := range c.members {
+			t.had[id] = true
+		}
+		c.deliver(id, c.members[1:]...)
+		if count := c.run(50 * time.Millisecond); i >= 200 {
+			sent += count
+		}
+	}
+	if each := sent / 10 / len(c.members); each > 6 || len(c.members[0].heard) < 15 {
+		t.Errorf("%d summaries a second from each, and one that was stuck heard of %d heads", each, len(c.members[0].heard))
+	}
+}
+
+func TestManyHeadsAreAllToldInTurn(t *testing.T) {
+	c := newCircle(2)
+	c.run(time.Second)
+	c.members[0].heads = chain(seeded(1), 0, 1, 100)
+	c.members[0].Changed(c.now)
+	if c.run(2 * time.Second); len(c.members[1].heard) != 100 {
+		t.Errorf("it heard of %d", len(c.members[1].heard))
+	}
+}
+
+func TestOneClaimDoesNotSetTheUsualTop(t *testing.T) {
+	var claims reconcile.Claims
+	liar, honest := mesh.NewPeer(0, roundTrip), mesh.NewPeer(1, roundTrip)
+	claims.Take(honest, 10)
+	for range 20 {
+		claims.Take(liar, 1<<50)
+	}
+	if claims.Usual() != 10 || claims.Highest() != 1<<50 {
+		t.Error(claims.Usual(), claims.Highest())
+	}
+	claims.Down(liar)
+	if claims.Down(honest); claims.Any() || claims.Highest() != 0 {
+		t.Error("claims should go with their links")
+	}
+}
