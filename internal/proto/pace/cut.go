@@ -14,6 +14,8 @@ type cut struct {
 	// queue is the least wait of those stamps, and samples their number.
 	queue   time.Duration
 	samples int
+	// sure is true if the queue has dropped packets, or has come back soon after another cut. A stall does neither.
+	sure bool
 	// before is the estimate from before that queue began.
 	before estimate
 }
@@ -30,7 +32,8 @@ func (l *line) cutIfCongested(now mono.Time) (backlog float64, done bool) {
 	if l.knee == 0 && rate <= floor || !again && rate*daring < l.proven && last.Sent.Sub(l.queued[0].Sent) < lasting {
 		return 0, false
 	}
-	least, foreign := l.queued.least(), again && l.surprised() && l.unmoved(run)
+	least, foreign := l.queued.least(), again && !l.cut.sure && l.surprised() && l.unmoved(run)
+	l.cut.sure = l.delivered() < 1-3*kneeStep || again && l.cut.sure || !again && l.knee > 0 && now.Sub(l.cut.at) < forgetQueue
 	l.cut.at, l.cut.queue, l.cut.samples = now, run.least(), len(run)
 	l.changedAt, l.held, l.queued, l.proofs = now, false, l.queued[:0], proofs{}
 	switch {
@@ -75,7 +78,7 @@ func (l *line) unmoved(run samples) bool {
 // after a pause or a stall, or that the jitter explains it after all. TCP's Eifel algorithm does the same for a timeout.
 func (l *line) undoCut(s link.Sample) bool {
 	gone := s.Queue <= l.cut.queue/4 && s.Calibrated && l.surprised()
-	if s.Sent <= l.cut.by || !gone && l.cut.queue > luck(l.jitter.mean(), l.cut.samples) {
+	if l.cut.sure || s.Sent <= l.cut.by || !gone && l.cut.queue > luck(l.jitter.mean(), l.cut.samples) {
 		return false
 	}
 	l.estimate, l.cut.by, l.clearAt = l.cut.before, mono.Never, l.cut.at

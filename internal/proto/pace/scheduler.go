@@ -124,7 +124,7 @@ func (s *Scheduler) pace() flow.Limit {
 		pace.Burst = pace.Rate * burstTime.Seconds()
 	}
 	if s.uplink.proven < roomy && !s.backlogged || s.metered {
-		allowed := max(Allowance, publishRoom*s.usage.published.rate(s.usage.epoch))
+		allowed := max(Allowance*s.usage.streams(), publishRoom*s.usage.published.rate(s.usage.epoch))
 		pace = flow.Limit{Rate: min(pace.Rate, allowed), Burst: min(pace.Burst, allowed*burstTime.Seconds())}
 	}
 	return pace

@@ -55,6 +55,9 @@ func (n *nodeUsage) send(channel *usage, bytes int) {
 	}
 }
 
+// streams returns how many allowances the busy channels call for: one, and half of one for each further channel.
+func (n *nodeUsage) streams() float64 { return max(1, float64(1+n.busy.in(n.epoch).last)/2) }
+
 // share returns what a channel can count on: all that the others leave, or an equal part.
 func (n *nodeUsage) share(rate float64, channel usage) float64 {
 	own, rivals := channel.in(n.epoch).last, n.busy.in(n.epoch).last
