@@ -206,3 +206,52 @@ func TestAdoptedCutSparesOtherChains(t *testing.T) {
 		t.Fatal("only what the cut covers is old")
 	}
 }
+
+func TestTrimReadsALargeSegmentInSlices(t *testing.T) {
+	t.Parallel()
+	d := memdisk.New()
+	s := open(t, d, 1)
+	s.segmentBytes = 4 * sliceBytes
+	all := appendPacked(t, s, 30, 7, 1000, func() {})
+	last := all[s.segments[0].records-1]
+	for _, keep := range []func(*wire.Bundle) bool{func(b *wire.Bundle) bool { return b.ID == last.ID }, nil} {
+		calls := 0
+		for more := true; more; more = s.Dirty() {
+			must(t, errors.Join(s.Flush(), s.Trim(1, 0, s.End(), keep)))
+			calls++
+		}
+		if calls < 4 || (s.Lookup(last.ID) == Held) != (keep != nil) {
+			t.Fatalf("after %d calls, the segment's last bundle is %v", calls, s.Lookup(last.ID))
+		}
+	}
+	for _, b := range all[:slices.Index(all, last)+1] {
+		if m := &b.Messages[49]; !s.Forgotten().CoversMessage(m) || s.Lookup(m.ID) != Forgotten {
+			t.Fatalf("%v is %v", m.ID, s.Lookup(m.ID))
+		}
+	}
+}
+
+func TestLookupReadsOnePageOfEachArray(t *testing.T) {
+	t.Parallel()
+	d := memdisk.New()
+	s := open(t, d, 1)
+	all := appendPacked(t, s, 170, 3, 1, func() {})
+	pass := func() (reads int) {
+		d.SetHook(func(op memdisk.Op, _ string) error {
+			if op == memdisk.OpRead {
+				reads++
+			}
+			return nil
+		})
+		for _, b := range all[:160] {
+			clear(s.archive().pages[:])
+			if id := b.Messages[20].ID; !s.Has(id) {
+				t.Fatalf("%v is not found", id)
+			}
+		}
+		return reads
+	}
+	if first, second := pass(), pass(); second > 2*160+10 {
+		t.Fatalf("160 lookups read %d pages, and then %d", first, second)
+	}
+}

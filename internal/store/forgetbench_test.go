@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -69,7 +70,8 @@ func BenchmarkForgetting(b *testing.B) {
 		b.Run(fmt.Sprint("limit=", limit), func(b *testing.B) {
 			_, s := onRealDisk(b)
 			var a author
-			var trim, commit time.Duration
+			var commit time.Duration
+			var trims []time.Duration
 			for i := range 600_000 / 50 {
 				messages := make([]*wire.Message, 50)
 				for k := range messages {
@@ -77,8 +79,10 @@ func BenchmarkForgetting(b *testing.B) {
 					copy(messages[k].Author[:], fmt.Sprint(a.count%20_000))
 				}
 				if must(b, s.Append(wire.NewPacked(testChannel, testKey, s.Heads(), messages))); i%8 == 7 {
-					commit = slowest(commit, func() { must(b, s.Flush()) })
-					trim = slowest(trim, func() { must(b, s.Trim(limit, 0, s.End(), nil)) })
+					for more := true; more; more = s.Dirty() {
+						commit = slowest(commit, func() { must(b, s.Flush()) })
+						trims = append(trims, slowest(0, func() { must(b, s.Trim(limit, 0, s.End(), nil)) }))
+					}
 				}
 			}
 			var size int
@@ -90,7 +94,9 @@ func BenchmarkForgetting(b *testing.B) {
 			b.ReportMetric(float64(size), "B-cut")
 			b.ReportMetric(float64(s.past.ledgerBytes()), "B-ids")
 			b.ReportMetric(float64(s.Bytes()), "B-disk")
-			b.ReportMetric(trim.Seconds()*1e3, "ms-slowest-trim")
+			slices.Sort(trims)
+			b.ReportMetric(trims[len(trims)*99/100].Seconds()*1e3, "ms-p99-trim")
+			b.ReportMetric(trims[len(trims)-1].Seconds()*1e3, "ms-slowest-trim")
 			b.ReportMetric(commit.Seconds()*1e3, "ms-slowest-commit")
 		})
 	}

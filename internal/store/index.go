@@ -110,7 +110,7 @@ type index struct {
 }
 
 func (s *Store) index(g *segment) *index {
-	return &index{pageReader{store: s, file: fileKey{g.number, indexSuffix}, chain: g.end.chain}, g}
+	return &index{pageReader{store: s, file: pagedFile{fileKey{g.number, indexSuffix}, g.end.chain}}, g}
 }
 
 func (x *index) find(k *wire.ID) (int, bool, error) {
@@ -128,7 +128,7 @@ func (x *index) find(k *wire.ID) (int, bool, error) {
 
 func (x *index) walk(k *wire.ID, visit func(wire.ID) bool) error {
 	bundles, _, _ := x.segment.arrays()
-	for rank := x.rank(bundles, k); rank < bundles.rows; rank++ {
+	for rank, _ := x.rank(bundles, k); rank < bundles.rows; rank++ {
 		if id := fixedID(x.row(bundles, rank)); x.err != nil || !visit(id) {
 			break
 		}
@@ -150,7 +150,7 @@ func (x *index) place(n int) (place, error) {
 func (x *index) arrival(n int) (int64, error) {
 	a := x.segment.arrivals()
 	milli := binary.BigEndian.Uint64(x.row(a, n))
-	if h := &x.store.archive().index; x.err != nil && h.key == x.file && h.file.Size() == int64(a.firstPage)*pageSize {
+	if h := &x.store.archive().index; x.err != nil && h.key == x.file.fileKey && h.file.Size() == int64(a.firstPage)*pageSize {
 		return 0, nil
 	}
 	return int64(milli), x.err

@@ -53,7 +53,7 @@ func readLedger(r *wire.Reader) ledger {
 }
 
 func (s *Store) pagesOf(l ledger) *pageReader {
-	return &pageReader{store: s, file: fileKey{l.number, ledgerSuffix}, chain: l.chain}
+	return &pageReader{store: s, file: pagedFile{fileKey{l.number, ledgerSuffix}, l.chain}}
 }
 
 // ledgersHold reports whether a ledger lists id. One that is damaged leaves the horizon above it.

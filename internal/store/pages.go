@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"slices"
 	"sort"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -14,6 +15,8 @@ const (
 	pageRoom = pageSize - 4
 	// cachedPages holds the paths of a few searches, so that nearby lookups read nothing.
 	cachedPages = 127
+	// fencedFiles covers the segments and the ledgers of a log with a limit, which a late ID is looked for in.
+	fencedFiles = 24
 )
 
 // pageSum ties a page to its place and to the very records that its index describes.
@@ -58,11 +61,25 @@ func (w *pageWriter) flush() error {
 	return w.file.Append(pending, nil)
 }
 
-// archive is what a store keeps to read closed segments: two files, a few pages and a few bundles.
+// archive is what a store keeps to read closed segments: two files, some fences, a few pages and a few bundles.
 type archive struct {
 	log, index handle
 	pages      [cachedPages]*cachedPage
+	fences     []*fences // the one used last comes first
 	loaded     loadedBundles
+}
+
+// fences holds the height of the first row of each page of a file, or 0 if no search has read it yet. With
+// them a search reads one page, and not one for each of its steps.
+type fences struct {
+	file    pagedFile
+	heights []uint64
+}
+
+// pagedFile names the content of a file: one that is written anew with other rows has another chain.
+type pagedFile struct {
+	fileKey
+	chain uint64
 }
 
 // fileKey names a numbered file.
@@ -72,7 +89,7 @@ type fileKey struct {
 }
 
 type cachedPage struct {
-	file   fileKey
+	file   pagedFile
 	number int
 	data   [pageSize]byte
 }
@@ -97,10 +114,16 @@ func (s *Store) archive() *archive {
 
 // dropArchive closes the files and forgets what came from them.
 func (s *Store) dropArchive() {
-	if s.cold != nil {
-		s.cold.log.close()
-		s.cold.index.close()
-		s.cold = nil
+	s.closeArchive()
+	s.cold = nil
+}
+
+// closeArchive lets files be removed or replaced.
+func (s *Store) closeArchive() {
+	if a := s.cold; a != nil {
+		a.log.close()
+		a.index.close()
+		a.loaded = loadedBundles{}
 	}
 }
 
@@ -129,8 +152,7 @@ func readPage(file disk.File, page []byte, number int, chain uint64) error {
 // pageReader reads the arrays of one file. After a failure it reads zeros, and keeps the error.
 type pageReader struct {
 	store *Store
-	file  fileKey
-	chain uint64
+	file  pagedFile
 	err   error
 }
 
@@ -143,10 +165,10 @@ func (x *pageReader) page(number int) ([]byte, error) {
 	}
 	p := *slot
 	if p.file != x.file || p.number != number {
-		p.file = fileKey{}
-		err := x.store.hold(&a.index, x.file)
+		p.file = pagedFile{}
+		err := x.store.hold(&a.index, x.file.fileKey)
 		if err == nil {
-			err = readPage(a.index.file, p.data[:], number, x.chain)
+			err = readPage(a.index.file, p.data[:], number, x.file.chain)
 		}
 		if err != nil {
 			return nil, err
@@ -168,17 +190,47 @@ func (x *pageReader) row(a array, i int) []byte {
 	return zeroRow[:]
 }
 
-// rank returns how many rows have an ID below k.
-func (x *pageReader) rank(a array, k *wire.ID) int {
-	return sort.Search(a.rows, func(i int) bool { return fixedID(x.row(a, i)).Compare(*k) >= 0 })
+// fences returns those of a's pages.
+func (x *pageReader) fences(a array) []uint64 {
+	all := &x.store.archive().fences
+	i := slices.IndexFunc(*all, func(f *fences) bool { return f.file == x.file })
+	if i < 0 {
+		i = min(len(*all), fencedFiles-1)
+		*all = append((*all)[:i], &fences{file: x.file})
+	}
+	f := (*all)[i]
+	copy((*all)[1:], (*all)[:i])
+	(*all)[0] = f
+	if lacking := a.endPage() - len(f.heights); lacking > 0 {
+		f.heights = append(f.heights, make([]uint64, lacking)...)
+	}
+	return f.heights[a.firstPage:a.endPage()]
+}
+
+// rank returns how many rows have an ID below k, and the next row if that is k's.
+func (x *pageReader) rank(a array, k *wire.ID) (rank int, match []byte) {
+	heights, perPage := x.fences(a), a.perPage()
+	page := sort.Search(len(heights), func(page int) bool {
+		if height := heights[page]; height != 0 && height != k.Height {
+			return height > k.Height
+		}
+		id := fixedID(x.row(a, page*perPage))
+		heights[page] = id.Height
+		return below(k, &id)
+	}) - 1
+	if page < 0 {
+		return 0, nil
+	}
+	rows := x.row(a, page*perPage)
+	i, found := sort.Find(min(perPage, a.rows-page*perPage), func(i int) int { return k.Compare(fixedID(rows[i*a.width:])) })
+	if found && x.err == nil {
+		match = rows[i*a.width:]
+	}
+	return page*perPage + i, match
 }
 
 // search returns the row that starts with k, or nil.
 func (x *pageReader) search(a array, k *wire.ID) []byte {
-	if rank := x.rank(a, k); rank < a.rows {
-		if row := x.row(a, rank); x.err == nil && fixedID(row) == *k {
-			return row
-		}
-	}
-	return nil
+	_, row := x.rank(a, k)
+	return row
 }

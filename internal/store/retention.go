@@ -17,6 +17,8 @@ const (
 	minSegmentBytes = 8 << 10
 	// minShrinkableBytes is the same for a log that no limit has reached.
 	minShrinkableBytes = 32 << 10
+	// sliceBytes is about the most log that one call of Trim parses, which takes 2 to 3 ms.
+	sliceBytes = 256 << 10
 )
 
 // pin is a bundle that a segment holds.
@@ -32,7 +34,7 @@ func (s *Store) SetShrinkable(shrinkable bool) { s.shrinkable = shrinkable }
 // Trim removes the oldest segments while the log takes more than maxBytes, or while they are older than
 // maxAge. Zero is no limit. It raises the floor above all that they held, and keeps their IDs and their
 // chains' heights. It removes no entry after upTo, and stops before a segment with a bundle for which keep,
-// unless nil, is true. Size alone never takes the newest segment. Only sealed segments go, a few at a time,
+// unless nil, is true. Size alone never takes the newest segment. Only sealed segments go, read a slice at a time,
 // so Trim may leave the store Dirty, and finish after the commits that follow: call it after each of them,
 // and now and then for age.
 func (s *Store) Trim(maxBytes int64, maxAge time.Duration, upTo Position, keep func(*wire.Bundle) bool) error {
@@ -86,27 +88,55 @@ type trimming struct {
 	horizon uint64
 }
 
-// gather reads segments until one holds a bundle to keep, or damage if it is patient, or it has read enough.
+// sifting is how far Trim has read a segment.
+type sifting struct {
+	segment *segment
+	scan    *scanner
+	chains  cut.Cut
+	// free is true once a call with no keep has wanted the segment gone.
+	free bool
+}
+
+// sift reads on in g for about so many bytes, and reports whether it is through. It pins a bundle to keep.
+func (s *Store) sift(g *segment, keep func(*wire.Bundle) bool, bytes int64) (through bool, err error) {
+	f := &s.sifting
+	if f.segment != g {
+		*f = sifting{segment: g, scan: s.surveyor(&g.summary)}
+	}
+	f.free, s.pinned = f.free || keep == nil, pin{}
+	f.scan.pause = f.scan.segment.size + bytes
+	f.scan.visit = func(_ int, b *wire.Bundle, _ *skips) {
+		if f.chains.AddBundle(b); !f.free && keep(b) {
+			s.pinned = pin{g, b}
+		}
+	}
+	if err := f.scan.resume(); err != nil || s.pinned.segment == g {
+		*f = sifting{}
+		return false, err
+	}
+	if f.scan.paused() && f.scan.segment.size < g.size {
+		s.choresDue = true
+		return false, nil
+	}
+	return true, nil
+}
+
+// gather reads segments until one holds a bundle to keep, or damage if it is patient, or it has read a slice.
 func (s *Store) gather(segments []*segment, keep func(*wire.Bundle) bool, patient bool) (t trimming, err error) {
 	var read int64
 	for _, g := range segments {
 		if keep != nil && s.pinned.segment == g && keep(s.pinned.bundle) || patient && s.damagedIn(g) {
 			break
 		}
-		if read >= segmentBytes {
+		if read >= sliceBytes {
 			s.choresDue = true
 			break
 		}
-		var chains cut.Cut
-		s.pinned = pin{}
-		found, err := s.survey(&g.summary, func(_ int, b *wire.Bundle, _ *skips) {
-			if chains.AddBundle(b); keep != nil && keep(b) {
-				s.pinned = pin{g, b}
-			}
-		})
-		if err != nil || s.pinned.segment == g {
+		if through, err := s.sift(g, keep, sliceBytes-read); !through {
 			return t, err
 		}
+		found, chains := s.sifting.scan.findings(&g.summary), s.sifting.chains
+		s.sifting = sifting{}
 		if s.noteFindings(g, found); patient && s.damagedIn(g) {
 			break
 		}
@@ -126,7 +156,7 @@ func (s *Store) drop(t trimming, bound int64) error {
 	last, before, next := s.segments[t.count-1], s.past, s.past
 	next.floor, next.horizon = max(next.floor, last.end.top+1), max(next.horizon, t.horizon)
 	err := s.addLedger(&next, &last.summary, t.ids, bound)
-	if s.dropArchive(); err != nil {
+	if s.closeArchive(); err != nil {
 		return err
 	}
 	if err := s.forget(next, t.chains, last.next()); err != nil {

@@ -25,12 +25,16 @@ type scanner struct {
 	damaged []damage
 	// visit, unless nil, is shown each good bundle.
 	visit visitor
+	// pause, unless 0, is the offset from which run leaves the records to its next call.
+	pause int64
 }
+
+func (c *scanner) paused() bool { return c.pause > 0 && c.segment.size >= c.pause }
 
 // run stops at a torn tail, or at damage that leaves too little to ask for the bundle again.
 func (c *scanner) run() error {
 	g := c.segment
-	for offset := headerSize(logMarkValues); g.records < segmentRecords; offset = g.size {
+	for offset := max(g.size, headerSize(logMarkValues)); g.records < segmentRecords && !c.paused(); offset = g.size {
 		h, body, b, ok := c.record(offset)
 		if !ok || c.err != nil {
 			break
@@ -148,27 +152,45 @@ type findings struct {
 
 // survey reads the durable records that g sums up. It changes nothing in the store.
 func (s *Store) survey(g *summary, visit visitor) (findings, error) {
-	scan := scanner{store: s, segment: newSegment(g.number, g.start), synced: g.size, syncedLink: g.end.link(), visit: visit}
-	file, err := s.fs.Open(s.name(g.number, logSuffix))
-	if err == nil {
-		defer release(file)
-		scan.window = newWindow(file)
-		scan.size = min(scan.size, g.size)
-		var mark [logMarkValues]uint64
-		if err = scan.header(s.name(g.number, logSuffix), mark[:]); err == nil {
-			_, scan.syncedArrival = parseNewest(mark[4])
-			err = scan.run()
-		}
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	scan := s.surveyor(g)
+	scan.visit = visit
+	if err := scan.resume(); err != nil {
 		return findings{}, err
 	}
-	found := findings{table: scan.segment.table, damaged: scan.damaged, whole: scan.segment.end == g.end && scan.segment.records == g.records}
+	return scan.findings(g), nil
+}
+
+func (s *Store) surveyor(g *summary) *scanner {
+	return &scanner{store: s, segment: newSegment(g.number, g.start), synced: g.size, syncedLink: g.end.link()}
+}
+
+// resume runs a survey on. It holds the file only meanwhile.
+func (c *scanner) resume() error {
+	name := c.store.name(c.segment.number, logSuffix)
+	file, err := c.store.fs.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer release(file)
+	c.window = newWindow(file)
+	c.size = min(c.size, c.synced)
+	var mark [logMarkValues]uint64
+	if err := c.header(name, mark[:]); err != nil {
+		return err
+	}
+	_, c.syncedArrival = parseNewest(mark[4])
+	return c.run()
+}
+
+func (c *scanner) findings(g *summary) findings {
+	found := findings{table: c.segment.table, damaged: c.damaged, whole: c.segment.end == g.end && c.segment.records == g.records}
 	for _, d := range found.damaged {
 		found.blind = max(found.blind, d.id.Height+1)
 	}
 	if !found.whole {
 		found.blind = g.high + 1
 	}
-	return found, nil
+	return found
 }

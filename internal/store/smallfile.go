@@ -14,7 +14,7 @@ const copies = 2
 
 // WriteFile replaces a small file in one step, durably. It holds data twice, with checksums.
 func WriteFile(fsys disk.FS, name string, data []byte) error {
-	var whole []byte
+	whole := make([]byte, 0, copies*(int(headerSize(0))+len(data)))
 	for range copies {
 		head := beginHeader(nil, nil)
 		endFrame(head, int64(len(whole)), data)

@@ -66,7 +66,8 @@ type Store struct {
 	past   past
 	passed passed
 	// pinned is the bundle that last kept Trim from a segment.
-	pinned pin
+	pinned  pin
+	sifting sifting
 	// unfolded is about how many bytes of sealed log the table of chains leaves out.
 	unfolded int64
 

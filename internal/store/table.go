@@ -194,10 +194,13 @@ func (r *record) logged(k *wire.ID) bool {
 // appendIDs appends the ID of each bundle, and of each message that one logged.
 func (t *table) appendIDs(ids []wire.ID) []wire.ID {
 	for n := range t.records {
-		ids = append(ids, t.records[n].contents.ID)
-	}
-	for _, m := range t.sortedMessages(0) {
-		ids = append(ids, *m.id)
+		r := &t.records[n]
+		for i, id := range r.contents.Messages {
+			if !r.skips.has(i) {
+				ids = append(ids, id)
+			}
+		}
+		ids = append(ids, r.contents.ID)
 	}
 	return ids
 }

@@ -10,7 +10,7 @@
 package cut
 
 import (
-	"bytes"
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -45,11 +45,8 @@ func (c *Cut) Add(chain wire.Chain, height uint64) {
 	if c.Covers(chain, height) {
 		return
 	}
-	if c.heights == nil {
-		c.heights = make(map[wire.Chain]uint64)
-	}
 	before := len(c.heights)
-	switch c.heights[chain] = height; {
+	switch c.set(chain, height); {
 	case len(c.heights) > MaxChains:
 		heights := slices.Sorted(maps.Values(c.heights))
 		c.Blind(heights[len(heights)-keptChains-1] + 1)
@@ -64,6 +61,13 @@ func (c *Cut) Add(chain wire.Chain, height uint64) {
 			c.blindSeries(heights[len(heights)-maxSeries/2])
 		}
 	}
+}
+
+func (c *Cut) set(chain wire.Chain, height uint64) {
+	if c.heights == nil {
+		c.heights = make(map[wire.Chain]uint64)
+	}
+	c.heights[chain] = height
 }
 
 func (c *Cut) blindSeries(under uint64) {
@@ -130,8 +134,16 @@ func (c *Cut) Merge(other Cut) {
 		return
 	}
 	// What an overflow keeps must not depend on the order of a map.
-	for _, chain := range other.chains() {
-		c.Add(chain, other.heights[chain])
+	var added Cut
+	for chain, height := range other.heights {
+		if _, known := c.heights[chain]; known {
+			c.Add(chain, height)
+		} else if !c.Covers(chain, height) {
+			added.set(chain, height)
+		}
+	}
+	for _, r := range added.rows() {
+		c.Add(r.chain, r.height)
 	}
 }
 
@@ -144,8 +156,8 @@ func (c Cut) Clone() Cut {
 // Capped returns a copy that covers nothing above height.
 func (c Cut) Capped(height uint64) Cut {
 	capped := Cut{blind: min(c.blind, height+1), blindFormat1: min(c.blindFormat1, height+1), blindBundles: min(c.blindBundles, height+1)}
-	for _, chain := range c.chains() {
-		capped.Add(chain, min(c.heights[chain], height))
+	for _, r := range c.rows() {
+		capped.Add(r.chain, min(r.height, height))
 	}
 	return capped
 }
@@ -162,16 +174,36 @@ func (c Cut) Top() uint64 {
 // Len returns the number of chains.
 func (c Cut) Len() int { return len(c.heights) }
 
-func (c Cut) chains() []wire.Chain {
-	return slices.SortedFunc(maps.Keys(c.heights), func(a, b wire.Chain) int { return bytes.Compare(a[:], b[:]) })
+type row struct {
+	chain  wire.Chain
+	height uint64
+}
+
+// rows returns the chains in ascending order.
+func (c Cut) rows() []row {
+	rows := make([]row, 0, len(c.heights))
+	for chain, height := range c.heights {
+		rows = append(rows, row{chain, height})
+	}
+	slices.SortFunc(rows, func(a, b row) int { return compare(&a.chain, &b.chain) })
+	return rows
+}
+
+// compare orders chains by their bytes, eight at a time.
+func compare(a, b *wire.Chain) int {
+	if order := cmp.Compare(binary.BigEndian.Uint64(a[:]), binary.BigEndian.Uint64(b[:])); order != 0 {
+		return order
+	}
+	return cmp.Compare(binary.BigEndian.Uint64(a[8:]), binary.BigEndian.Uint64(b[8:]))
 }
 
 // Append appends the encoding. Equal cuts have equal encodings.
 func (c Cut) Append(b []byte) []byte {
 	b = binary.AppendUvarint(binary.AppendUvarint(b, c.blind), c.blindFormat1)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, c.blindBundles), uint64(len(c.heights)))
-	for _, chain := range c.chains() {
-		b = binary.AppendUvarint(append(b, chain[:]...), c.heights[chain])
+	b = slices.Grow(b, len(c.heights)*(len(wire.Chain{})+binary.MaxVarintLen32))
+	for _, r := range c.rows() {
+		b = binary.AppendUvarint(append(b, r.chain[:]...), r.height)
 	}
 	return b
 }
@@ -187,7 +219,7 @@ func Read(r *wire.Reader) Cut {
 	for i := range count {
 		r.Fill(chain[:])
 		height := r.Height()
-		if height < max(c.blind, 1) || i > 0 && bytes.Compare(chain[:], last[:]) <= 0 {
+		if height < max(c.blind, 1) || i > 0 && compare(&chain, &last) <= 0 {
 			r.Fail()
 		}
 		c.heights[chain], last = height, chain
