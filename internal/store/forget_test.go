@@ -251,7 +251,7 @@ func TestLookupReadsOnePageOfEachArray(t *testing.T) {
 		}
 		return reads
 	}
-	if first, second := pass(), pass(); second > 2*160+10 {
+	if first, second := pass(), pass(); second > 160+20 {
 		t.Fatalf("160 lookups read %d pages, and then %d", first, second)
 	}
 }

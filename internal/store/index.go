@@ -128,7 +128,7 @@ func (x *index) find(k *wire.ID) (int, bool, error) {
 
 func (x *index) walk(k *wire.ID, visit func(wire.ID) bool) error {
 	bundles, _, _ := x.segment.arrays()
-	for rank, _ := x.rank(bundles, k); rank < bundles.rows; rank++ {
+	for rank := x.rank(bundles, k); rank < bundles.rows; rank++ {
 		if id := fixedID(x.row(bundles, rank)); x.err != nil || !visit(id) {
 			break
 		}

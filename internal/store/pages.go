@@ -2,10 +2,7 @@ package store
 
 import (
 	"encoding/binary"
-	"slices"
-	"sort"
 
-	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk"
 )
 
@@ -15,8 +12,6 @@ const (
 	pageRoom = pageSize - 4
 	// cachedPages holds the paths of a few searches, so that nearby lookups read nothing.
 	cachedPages = 127
-	// fencedFiles covers the segments and the ledgers of a log with a limit, which a late ID is looked for in.
-	fencedFiles = 24
 )
 
 // pageSum ties a page to its place and to the very records that its index describes.
@@ -61,19 +56,12 @@ func (w *pageWriter) flush() error {
 	return w.file.Append(pending, nil)
 }
 
-// archive is what a store keeps to read closed segments: two files, some fences, a few pages and a few bundles.
+// archive is what a store keeps to read closed segments: two files, and a few guides, pages and a few bundles.
 type archive struct {
 	log, index handle
 	pages      [cachedPages]*cachedPage
-	fences     []*fences // the one used last comes first
+	guides     guides
 	loaded     loadedBundles
-}
-
-// fences holds the height of the first row of each page of a file, or 0 if no search has read it yet. With
-// them a search reads one page, and not one for each of its steps.
-type fences struct {
-	file    pagedFile
-	heights []uint64
 }
 
 // pagedFile names the content of a file: one that is written anew with other rows has another chain.
@@ -188,49 +176,4 @@ func (x *pageReader) row(a array, i int) []byte {
 		}
 	}
 	return zeroRow[:]
-}
-
-// fences returns those of a's pages.
-func (x *pageReader) fences(a array) []uint64 {
-	all := &x.store.archive().fences
-	i := slices.IndexFunc(*all, func(f *fences) bool { return f.file == x.file })
-	if i < 0 {
-		i = min(len(*all), fencedFiles-1)
-		*all = append((*all)[:i], &fences{file: x.file})
-	}
-	f := (*all)[i]
-	copy((*all)[1:], (*all)[:i])
-	(*all)[0] = f
-	if lacking := a.endPage() - len(f.heights); lacking > 0 {
-		f.heights = append(f.heights, make([]uint64, lacking)...)
-	}
-	return f.heights[a.firstPage:a.endPage()]
-}
-
-// rank returns how many rows have an ID below k, and the next row if that is k's.
-func (x *pageReader) rank(a array, k *wire.ID) (rank int, match []byte) {
-	heights, perPage := x.fences(a), a.perPage()
-	page := sort.Search(len(heights), func(page int) bool {
-		if height := heights[page]; height != 0 && height != k.Height {
-			return height > k.Height
-		}
-		id := fixedID(x.row(a, page*perPage))
-		heights[page] = id.Height
-		return below(k, &id)
-	}) - 1
-	if page < 0 {
-		return 0, nil
-	}
-	rows := x.row(a, page*perPage)
-	i, found := sort.Find(min(perPage, a.rows-page*perPage), func(i int) int { return k.Compare(fixedID(rows[i*a.width:])) })
-	if found && x.err == nil {
-		match = rows[i*a.width:]
-	}
-	return page*perPage + i, match
-}
-
-// search returns the row that starts with k, or nil.
-func (x *pageReader) search(a array, k *wire.ID) []byte {
-	_, row := x.rank(a, k)
-	return row
 }
