@@ -21,6 +21,8 @@ type Draft struct {
 	Backlog bool
 	// Lacking holds deps that pooled messages wait for.
 	Lacking []wire.ID
+	// Stalled says that several authors have long waited so, and more than have a message in the draft.
+	Stalled bool
 
 	full bool
 }
@@ -86,14 +88,17 @@ func (p *Pool) Gather(now mono.Time, busy bool) (d Draft) {
 func (p *Pool) pass(now mono.Time, d *Draft, named map[wire.ID]bool, room int) int {
 	unmet := func(dep wire.ID) bool { return !named[dep] && !p.Log.Citable(dep) }
 	d.Lacking = d.Lacking[:0]
+	waiting := 0
 	for _, m := range p.queue {
 		b := m.message
 		if named[b.ID] {
 			continue
 		}
 		if at := slices.IndexFunc(b.Cites, unmet); at >= 0 {
-			if dep := b.Cites[at]; m.turn == 0 && now.Sub(m.seenAt) > p.trip/2 && len(d.Lacking) < backlogged && p.lacks(dep) {
-				d.Lacking = append(d.Lacking, dep)
+			if dep := b.Cites[at]; m.turn == 0 && now.Sub(m.seenAt) > p.trip/2 && p.lacks(dep) {
+				if waiting++; len(d.Lacking) < backlogged {
+					d.Lacking = append(d.Lacking, dep)
+				}
 			}
 			continue
 		}
@@ -105,6 +110,7 @@ func (p *Pool) pass(now mono.Time, d *Draft, named map[wire.ID]bool, room int) i
 		}
 		named[b.ID], room, d.Messages = true, room-packedSize(b), append(d.Messages, b)
 	}
+	d.Stalled = waiting >= backlogged && waiting > len(d.Messages)
 	return room
 }
 

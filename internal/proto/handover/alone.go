@@ -54,8 +54,12 @@ func (q *Queue) goAlone(now mono.Time, v *View, first int, fx *Effects) {
 	}
 	if fx.Failed {
 		q.aloneUntil = now.Add(min(now.Sub(q.progressAt), logWait))
+		q.progressAt = now
 	}
-	q.released, q.aloneAt, q.turnAt, q.progressAt = max(q.released, first+count), now, mono.Never, now
+	if carriable(fx.Alone[0]) {
+		q.turnAt = mono.Never
+	}
+	q.released, q.aloneAt = max(q.released, first+count), now
 	q.wakeAt(now)
 }
 

@@ -26,8 +26,8 @@ type handing struct {
 
 func (h *handing) timeout() time.Duration { return time.Duration(timeoutTrips * float64(h.trip)) }
 
-// hand resends what is due, and hands over new messages as far as the credit goes. It stops at a message
-// that is too large to carry, which its author publishes once all before it are in the log.
+// hand resends what is due, and hands over new messages as far as the credit goes. A message that is too
+// large to carry is published by its author, once the carrier has all before it.
 func (q *Queue) hand(now mono.Time, v *View, front int, fx *Effects) {
 	if q.trip = v.Trip; q.released == front {
 		q.progressAt, q.abreastAt = now, now
@@ -40,12 +40,19 @@ func (q *Queue) hand(now mono.Time, v *View, front int, fx *Effects) {
 		window = 1 // as TCP does after a timeout, so that a jam is offered less
 	}
 	var due []*entry
-	bytes := 0
-	for i := front; i < len(q.entries) && carriable(q.entries[i].bundle); i++ {
+	bytes, answered := 0, true
+	for i := front; i < len(q.entries); i++ {
 		e := &q.entries[i]
 		if e.state == published && i > front || e.state == alone {
 			continue
 		}
+		if !carriable(e.bundle) {
+			if answered && bytes < window {
+				q.goAlone(now, v, i, fx)
+			}
+			break
+		}
+		answered = answered && e.state >= queued
 		if bytes >= window || i >= q.released && !q.mayRelease(now, e, len(due)) {
 			break
 		}

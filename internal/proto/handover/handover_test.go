@@ -192,7 +192,7 @@ func TestLargeMessageGoesAloneInItsTurn(t *testing.T) {
 	if a.run(trip); a.alone != nil || distinct(a.handed[0]) != 1 {
 		t.Fatal("a message overtook the first")
 	}
-	a.deliver(small)
+	a.Answer(a.now, frame.Ack{Prefix: small.ID.Prefix(), Credit: frame.Credit{Window: 9000}})
 	if a.run(trip); len(a.alone) != 1 || !slices.Equal(a.alone[0], []*wire.Bundle{large}) || !slices.Contains(a.handed[0], next.ID.Prefix()) {
 		t.Errorf("alone: %v; handed: %x", a.alone, a.handed[0])
 	}

@@ -156,7 +156,7 @@ func (q *Queue) Tick(now mono.Time, v *View) (fx Effects) {
 		q.goAlone(now, v, front, &fx)
 	default:
 		q.hand(now, v, front, &fx)
-		if q.givesUp(now, v, e, &fx) {
+		if len(fx.Alone) == 0 && q.givesUp(now, v, e, &fx) {
 			q.goAlone(now, v, front, &fx)
 		}
 	}
