@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"time"
 
 	"kestrel.example/skein/internal/net/link"
@@ -141,8 +142,8 @@ func (g *Group) searchPause(rounds int) time.Duration {
 	switch s := g.shapeFor(g.demand); {
 	case g.demand == Idle:
 		limit = time.Hour
-	case 2*len(g.peers) < s.siblings+min(s.perColour, 1)*(Colours-1):
-		// Only channels of some size are Ready, so with this few links it is the walks that are being lost.
+	case 2*len(g.peers) < min(s.siblings+s.perColour*(Colours-1), cmp.Or(g.wishes.Members, MaxPeers)):
+		// With this few links it is the walks that are being lost.
 		doublings /= 4
 	}
 	return backoff(g.node.atPace(searchRound), doublings, limit)

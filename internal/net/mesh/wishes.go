@@ -8,6 +8,8 @@ import (
 // Wishes are what relaying asks of the mesh. A slot is one stripe for one neighbour.
 type Wishes struct {
 	Demand Demand
+	// Members estimates the size of the channel, or is 0.
+	Members int
 	// Slots is how many the member can supply with ease, or 0 if it does not know. It has room for as many more links.
 	Slots int
 	// Free is how many of those are left, and Scarce how many for members that can reach only public ones.

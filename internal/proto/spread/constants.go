@@ -67,7 +67,7 @@ const (
 	// In a bundle's first hops each member pushes it to headFanOut more, until headShare of the members have had a copy.
 	headFanOut, headShare = 16, 0.3
 	// A channel keeps the links that stripes need from busyCount messages within trafficMemory, and for busyHold after.
-	busyCount, trafficMemory, busyHold = 6, 4 * time.Second, time.Minute
+	busyCount, trafficMemory, busyHold = 14, 4 * time.Second, time.Minute
 )
 
 // Planning.

@@ -47,7 +47,7 @@ func TestBurstMakesAChannelReadyForAWhile(t *testing.T) {
 	for colour := range 4 {
 		r.link(colour)
 	}
-	for range 7 {
+	for range 15 {
 		r.arrive(r.solo(100), 9)
 	}
 	r.wait(gap)

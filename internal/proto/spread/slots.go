@@ -26,6 +26,8 @@ type role struct {
 	readyAt mono.Time
 	// spent says that it pushes no whole bundles of others.
 	metered, spent bool
+	// heavy says that the node's streams together are far above the peak rate.
+	heavy bool
 	// retired says that better siblings do its work.
 	retired bool
 	// since is when the grounds for retired were last in doubt.
@@ -52,7 +54,8 @@ func (s *Spreader) chooseRole(now mono.Time) {
 	pushing := (ties - 1) * s.soloRate(now)
 	weak := uplink.Limited && (pushing > usable*uplink.Share || r.spent && 2*pushing > usable*uplink.Share)
 	r.metered, r.spent = uplink.Metered, uplink.Metered || weak
-	if s.wishes.Demand = mesh.Idle; !ready {
+	r.heavy = s.slotRate(now)*uplink.Rate > heavySlot*uplink.Share
+	if s.wishes.Demand, s.wishes.Members = mesh.Idle, s.setting.Members; !ready {
 		return
 	}
 	if !r.metered && !s.group.Symmetric() && (s.setting.Crewed || s.Streaming(now)) {
@@ -62,7 +65,7 @@ func (s *Spreader) chooseRole(now mono.Time) {
 	r.settled = r.settled || s.hop() > 0 && s.due(now, r.readyAt.Add(settling*s.hop()))
 	if s.surplus() == r.retired {
 		r.since = now
-	} else if r.retired && (s.wishes.Short || s.slotRate(now) > heavySlot) && s.Streaming(now) || s.due(now, r.since.Add(news)) {
+	} else if r.retired && (s.wishes.Short || r.heavy) && s.Streaming(now) || s.due(now, r.since.Add(news)) {
 		r.retired, r.since = !r.retired, now
 	}
 	r.relays = !r.retired && !r.metered && !s.setting.Reserved && !s.setting.Abstains && !s.group.Symmetric()
@@ -98,12 +101,16 @@ func (s *Spreader) measure(now mono.Time, uplink pace.Uplink) {
 		follow(&s.standing.Near, max(time.Millisecond, rtts[len(rtts)/2].Truncate(time.Millisecond)), 16)
 	}
 	follow(&s.standing.Uplink, float64(int(uplink.Proven/1000)*1000), 8)
-	follow(&s.standing.Slots, s.easy(now, plannedSlots(uplink)), 8)
+	follow(&s.standing.Slots, s.easySlots(now, uplink), 8)
 }
 
-// easy cuts planned slots down to those that a stream far above the peak rate leaves.
-func (s *Spreader) easy(now mono.Time, slots int) int {
-	return min(slots, int(usable*comfortable*s.standing.Uplink/max(s.slotRate(now), peakSlot)))
+// easySlots cuts the planned slots down to those that heavy streams leave.
+func (s *Spreader) easySlots(now mono.Time, uplink pace.Uplink) int {
+	slots := plannedSlots(uplink)
+	if !s.role.heavy {
+		return slots
+	}
+	return min(slots, int(usable*comfortable*uplink.Proven*uplink.Share/uplink.Rate/s.slotRate(now)))
 }
 
 // follow sets told to value if they differ by over one part in so many.
