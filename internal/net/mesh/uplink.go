@@ -38,9 +38,9 @@ func (noGauge) Sent(mono.Time, *Peer, int, link.Stamp)    {}
 func (noGauge) Echoed(mono.Time, *Peer, link.Sample) bool { return false }
 
 // mayWalk reports whether the node can afford a step of a walk. Steps do not wait their turn as frames do, so
-// on a full uplink they are held to a trickle.
-func (n *Node) mayWalk(now mono.Time) bool {
-	return !n.gauge.Full() || n.steps.Take(now, flow.Limit{Rate: 4, Burst: 4}, 1)
+// on a full uplink they are held to a trickle, but for a carrier's, for whose links everybody waits.
+func (n *Node) mayWalk(now mono.Time, w *walk) bool {
+	return w.demand == Carrier || !n.gauge.Full() || n.steps.Take(now, flow.Limit{Rate: 4, Burst: 4}, 1)
 }
 
 // SetGauge has the node report to gauge.

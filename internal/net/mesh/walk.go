@@ -120,7 +120,7 @@ func (w *walk) began(c link.Contact) bool {
 
 func (g *Group) seek(now mono.Time, colours colourSet, want want) {
 	w := walk{nonce: g.node.rng.Uint32(), origin: g.contact(), demand: g.demand, colours: colours, want: want}
-	if next := g.anyStep(&w, nil); next != nil && g.node.mayWalk(now) {
+	if next := g.anyStep(&w, nil); next != nil && g.node.mayWalk(now, &w) {
 		g.step(now, next, w.encode())
 	}
 }
@@ -167,7 +167,7 @@ func (g *Group) receiveSeek(now mono.Time, from *Peer, r *wire.Reader) {
 	if r.Err() != nil || trunk.path.hops() >= maxHops || from.repeated(trunk.nonce+uint32(trunk.colours)<<4, trunk.path.hops()) {
 		return
 	}
-	if !from.walks.Take(now, walkLimit, 1) || !g.node.mayWalk(now) {
+	if !from.walks.Take(now, walkLimit, 1) || !g.node.mayWalk(now, &trunk) {
 		return
 	}
 	trunk.path = binary.BigEndian.AppendUint16(trunk.path, uint16(from.Slot))

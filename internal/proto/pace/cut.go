@@ -33,7 +33,7 @@ func (l *line) cutIfCongested(now mono.Time) (backlog float64, done bool) {
 		return 0, false
 	}
 	least, foreign := l.queued.least(), again && !l.cut.sure && l.surprised() && l.unmoved(run)
-	l.cut.sure = l.delivered() < 1-3*kneeStep || again && l.cut.sure || !again && l.knee > 0 && now.Sub(l.cut.at) < forgetQueue
+	l.cut.sure = l.delivered() < 1-3*kneeStep || again && l.cut.sure || !again && now.Sub(l.cut.at) < forgetQueue
 	l.cut.at, l.cut.queue, l.cut.samples = now, run.least(), len(run)
 	l.changedAt, l.held, l.queued, l.proofs = now, false, l.queued[:0], proofs{}
 	switch {
@@ -49,9 +49,15 @@ func (l *line) cutIfCongested(now mono.Time) (backlog float64, done bool) {
 	knee := min(max(rate, l.proven), rate*(1+kneeStep)) // the run is a rougher measure than the proofs
 	// The deeper the cut, the less sure it is, and the sooner it is undone.
 	l.step = firstStep * min(l.limit/rate*l.limit/rate, kneeStep/firstStep)
-	l.cut.by, l.estimate = run[0].Sent, estimate{limit: usable * rate, proven: knee, knee: knee}
+	l.cut.by, l.estimate = run[0].Sent, estimate{limit: l.backoff() * rate, proven: knee, knee: knee}
 	backlog = rate*(last.Queue-now.Sub(last.Sent)).Seconds() + float64(l.bytes-last.after)
 	return min(max(backlog, 0), daring*rate*last.Queue.Seconds()), true
+}
+
+// backoff returns the part of the delivery rate to go on at. Behind a shared queue that rate is only what this
+// sender has offered, so all must offer less, and the more so the longer the queue.
+func (l *line) backoff() float64 {
+	return max(1/daring, min(usable, 1-float64(l.cut.queue-l.tolerated())/float64(epoch)))
 }
 
 // deliveryRate returns what the line carried during a run. The first samples of a queue are from before it was

@@ -75,6 +75,10 @@ func (s *Scheduler) runTrains(now mono.Time) {
 		}
 		return
 	}
+	if s.Full() && t.wanted < roomy { // the frames that wait measure it as well
+		t.before, t.due = -1, now.Add(settling)
+		return
+	}
 	peers := slices.DeleteFunc(slices.Clone(t.queue.wire.Peers()), func(p *mesh.Peer) bool { return p.Relayed })
 	if t.tries++; answered {
 		t.tries = 1

@@ -19,6 +19,8 @@ const (
 
 	// maxSearches is how many searches a member runs for itself, and how many it joins for others.
 	maxSearches = 32
+	// firstSearches is how many it begins with. Each that finds no holder nearby lets it begin two more.
+	firstSearches = 3
 	// directTries is how many times a holder is dialled before a way through a neighbour is tried as well.
 	directTries = 2
 	// dialEvery is the time between those dials: about what a handshake takes to fail.

@@ -113,6 +113,19 @@ func (s *Searcher) hasRoom(own bool) bool {
 	return alike < maxSearches
 }
 
+// unproven counts this member's searches that have not got past its neighbours, less those that have. In a
+// congested channel everything seems to be lacking, and searching for all of it would keep it congested.
+func (s *Searcher) unproven() (count int) {
+	for _, q := range s.running {
+		if q.own && q.radius == 0 {
+			count++
+		} else if q.own {
+			count--
+		}
+	}
+	return count
+}
+
 func (s *Searcher) add(now mono.Time, id wire.ID) *search {
 	if len(s.running) == 0 {
 		s.due = now
@@ -124,7 +137,7 @@ func (s *Searcher) add(now mono.Time, id wire.ID) *search {
 // Begin searches for id until End, if there is room for one more search.
 func (s *Searcher) Begin(now mono.Time, id wire.ID) {
 	q := s.find(id)
-	if q != nil && q.own || !s.hasRoom(true) {
+	if q != nil && q.own || !s.hasRoom(true) || s.unproven() >= firstSearches {
 		return
 	}
 	if q == nil {
