@@ -38,6 +38,8 @@ type Origin struct {
 type Gap struct {
 	ID, Of wire.ID
 	Source Source
+	// Foreseen is true if that bundle does not wait for it yet, but will.
+	Foreseen bool
 }
 
 // Graph parks bundles and delivers them in causal order.
@@ -111,11 +113,36 @@ func (g *Graph) watch(p *parked, lacks []wire.ID) {
 	p.watched, p.lacks = lacks, len(lacks)
 	for _, id := range lacks {
 		if g.waiting[id] = append(g.waiting[id], p); g.parked[id] == nil {
-			g.Opened = append(g.Opened, Gap{id, p.ID, p.Source})
+			g.Opened = append(g.Opened, Gap{ID: id, Of: p.ID, Source: p.Source})
 		}
 	}
 	if p.Urgent {
 		g.hasten(p)
+	}
+}
+
+// foresee follows the chain that waits for p, which has a dep outside its ancestors. The next bundles often have
+// such deps too, and each would take a round trip of its own.
+func (g *Graph) foresee(p *parked) {
+	coming := map[wire.ID]bool{}
+	for range foreseen {
+		for _, id := range p.Messages {
+			coming[id] = true
+		}
+		at := slices.IndexFunc(g.waiting[p.ID], func(next *parked) bool { return next.lacks == 1 && len(next.Messages) > 0 })
+		if at < 0 {
+			return
+		}
+		if p = g.waiting[p.ID][at]; p.foreseen {
+			continue
+		}
+		p.foreseen = true
+		opened := 0
+		for _, id := range g.parse(p).Cites {
+			if opened < maxWatched && !coming[id] && g.parked[id] == nil && !g.log.Has(id) {
+				opened, g.Opened = opened+1, append(g.Opened, Gap{id, p.ID, p.Source, true})
+			}
+		}
 	}
 }
 
@@ -183,7 +210,9 @@ func (g *Graph) advance(p *parked) error {
 	b := g.parse(p)
 	switch lacks := g.lacking(b); {
 	case lacks != nil:
-		g.watch(p, lacks)
+		if g.watch(p, lacks); !slices.Contains(b.Parents, lacks[0]) {
+			g.foresee(p)
+		}
 	case p.delayed() && p.Late > g.released:
 		g.held, g.oldest = append(g.held, p), min(g.oldest, p.Late)
 	default:

@@ -225,6 +225,23 @@ func TestOtherDepsAreFetchedOnlyOnceTheParentsAreDelivered(t *testing.T) {
 	}
 }
 
+func TestDepsOutsideAChainAreNamedTogether(t *testing.T) {
+	m, foot := newMember(t, 1<<30), solo(1000)
+	var outside []wire.ID
+	for n, last, inside := 0, foot.ID, foot; n < 10; n++ {
+		outside = append(outside, solo(n).ID)
+		inside = solo(n, inside.ID, outside[n])
+		b := pack([]wire.ID{last}, inside)
+		m.add(b, 0)
+		last = b.ID
+	}
+	m.opened()
+	slices.SortFunc(outside, wire.ID.Compare)
+	if m.add(foot, 0); !slices.Equal(m.opened(), outside) {
+		t.Error("all ten should be named at once, and nothing that the chain holds")
+	}
+}
+
 func TestOneMessageOpensOnlyAFewGapsAtATime(t *testing.T) {
 	m, cited := newMember(t, 1<<30), map[wire.ID]*wire.Bundle{}
 	for n := range wire.MaxDeps {

@@ -35,7 +35,7 @@ func (g *Graph) Awaits(id wire.ID) bool { return len(g.waiting[id]) > 0 }
 // Waiter returns the gap id as the first bundle that waits for it sees it. One must wait.
 func (g *Graph) Waiter(id wire.ID) Gap {
 	p := g.waiting[id][0]
-	return Gap{id, p.ID, p.Source}
+	return Gap{ID: id, Of: p.ID, Source: p.Source}
 }
 
 // Gaps returns all that parked bundles wait for and is not parked itself, in ascending order.

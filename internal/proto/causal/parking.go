@@ -18,6 +18,8 @@ type parked struct {
 	watched []wire.ID
 	lacks   int
 	place   int // in its account's heap
+	// foreseen is true once its deps have been looked at ahead of its turn.
+	foreseen bool
 }
 
 // usage is an amount of the buffer.

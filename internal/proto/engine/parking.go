@@ -173,7 +173,7 @@ func (c *Channel) needOpened(a *fetch.Arrival) {
 		if a != nil && gap.Of != a.Bundle.ID {
 			by = nil
 		}
-		if c.graph.Awaits(gap.ID) && !c.graph.Holds(gap.ID) {
+		if c.graph.Awaits(gap.ID) && !c.graph.Holds(gap.ID) || gap.Foreseen && !c.holds(gap.ID) {
 			c.fetcher.Need(c.now(), gap.ID, int(gap.Source), by)
 		}
 	}

@@ -34,10 +34,19 @@ func (c *Channel) tickSpreading() {
 		return
 	}
 	c.spreader.Tick(c.now())
-	for _, peer := range c.peers() {
-		c.group.SetUse(c.now(), peer, c.spreader.Use(peer))
-	}
+	c.setUses()
 	c.setDemand()
+}
+
+// setUses tells the mesh which links it must not close as surplus. A source of history may be the only one.
+func (c *Channel) setUses() {
+	for _, peer := range c.peers() {
+		use := c.spreader.Use(peer)
+		if c.upkeep.behind && c.now().Sub(c.fetcher.FruitFrom(peer)) < fruitFor {
+			use = mesh.Used
+		}
+		c.group.SetUse(c.now(), peer, use)
+	}
 }
 
 // countSpreading adds this part's counts to the channel's.

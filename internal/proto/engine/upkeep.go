@@ -74,6 +74,7 @@ func (c *Channel) keepUp() {
 	c.setDemand()
 	if behind := c.lacksMuch(); behind || u.behind {
 		u.behind = behind
+		c.setUses()
 		c.planUpkeep(statusEvery)
 		c.emit(Event{Kind: StatusChanged})
 	}

@@ -133,7 +133,7 @@ func (f *Fetcher) complete(now mono.Time, w *want, from *mesh.Peer) {
 		f.typical += (float64(shape.Size) - f.typical) / 16
 	}
 	if w.history {
-		f.fruitAt = now
+		f.fruitAt, f.links.At(from).fruitAt = now, now
 		f.offer(now, w)
 	} else {
 		f.learn(w, from)

@@ -134,7 +134,9 @@ func (f *Fetcher) Down(now mono.Time, p *mesh.Peer) {
 		}
 		w.forget(p)
 	}
-	f.links.Reset(p)
+	if f.links.Reset(p); f.lister == p {
+		f.lister = nil
+	}
 }
 
 // Need fetches id, and keeps at it for as long as the view needs it. Payer is the slot of the link that caused
@@ -150,6 +152,9 @@ func (f *Fetcher) Need(now mono.Time, id wire.ID, payer int, by *Arrival) {
 	if by == nil {
 		if !known {
 			f.timers.set(w, now)
+			if payer != Own && payer < len(f.links) { // it sent the bundle that waits
+				w.hear(f.links[payer].peer)
+			}
 		}
 		return
 	}
@@ -187,7 +192,7 @@ func (f *Fetcher) Claimed(now mono.Time, from *mesh.Peer, floor uint64, heads []
 		}
 	}
 	l := f.links.At(from)
-	l.known, l.floor, l.head, l.reach, l.next = true, floor, highest, highest.Height, 0
+	l.peer, l.floor, l.head, l.reach, l.next = from, floor, highest, highest.Height, 0
 	f.wake(now)
 }
 

@@ -148,6 +148,9 @@ func (f *Fetcher) choose(w *want, except *mesh.Peer) (best *mesh.Peer) {
 	for _, p := range w.near {
 		consider(p, 2)
 	}
+	if w.assembly == nil {
+		consider(f.lister, 4) // it may be the only one that keeps old history
+	}
 	peers := f.View.Peers()
 	for range min(sampled, len(peers)) {
 		p := peers[f.Rand.IntN(len(peers))]

@@ -19,6 +19,8 @@ type queue struct {
 	due      mono.Time
 	reviewAt mono.Time
 	fruitAt  mono.Time
+	// lister is the neighbour that last listed something, or nil.
+	lister *mesh.Peer
 }
 
 // Behind returns how many bundles are queued or on their way as history.
@@ -27,8 +29,19 @@ func (f *Fetcher) Behind() int { return len(f.ready) + f.flying }
 // FruitAt returns when history last arrived, or 0.
 func (f *Fetcher) FruitAt() mono.Time { return f.fruitAt }
 
+// FruitFrom returns when history last arrived from p.
+func (f *Fetcher) FruitFrom(p *mesh.Peer) mono.Time {
+	if p.Slot >= len(f.links) || f.links[p.Slot].fruitAt == 0 {
+		return mono.LongAgo
+	}
+	return f.links[p.Slot].fruitAt
+}
+
 // Listed takes history that a neighbour was found to hold. Other neighbours that have come as far are asked too.
 func (f *Fetcher) Listed(now mono.Time, from *mesh.Peer, ids []wire.ID) {
+	if len(ids) > 0 {
+		f.lister = from
+	}
 	f.list(now, from, ids, false)
 }
 
@@ -251,7 +264,7 @@ func (f *Fetcher) sendOffers(now mono.Time) {
 	for _, i := range f.Rand.Perm(len(peers)) {
 		p := peers[i]
 		l := f.source(p)
-		if ids = ids[:0]; !l.known || left == 0 {
+		if ids = ids[:0]; l.peer == nil || left == 0 {
 			continue
 		}
 		for _, w := range fetched {

@@ -15,7 +15,7 @@ import (
 type link struct {
 	// From its last summary: head is the highest of its heads that was not delivered here. While that is so, it is
 	// taken to hold what lies from floor to reach.
-	known        bool
+	peer         *mesh.Peer // nil until a summary has come
 	floor, reach uint64
 	head         wire.ID
 	// next is the least height at which the queue may have something for it.
@@ -31,9 +31,9 @@ type link struct {
 	// smoothed difference from one to the next.
 	base, delay, variation, latest, jitter time.Duration
 	// spacing is the smoothed time between the pieces of one answer.
-	spacing time.Duration
-	heardAt mono.Time
-	stamp   frame.Stamp
+	spacing          time.Duration
+	heardAt, fruitAt mono.Time
+	stamp            frame.Stamp
 
 	// strikes counts timeouts in a row. The link rests until restUntil.
 	strikes             int
