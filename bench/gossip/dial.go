@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// dialsPerChannel gives a member 10 peers on average, which is go-waku's target.
-	dialsPerChannel = 5
 	// checkEvery is how soon a lost peer is replaced. go-waku looks only every 15 s.
 	checkEvery = time.Second
 	// dialPatience is how long one member is tried, so that the phones that start first are not favoured.

@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"crypto/sha256"
+	"math"
 	"time"
 
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
@@ -14,32 +15,44 @@ import (
 // Past it messages are dropped silently.
 const queueLength = 1024
 
-// routerOptions gives gossipsub the values that go-waku's relay gives it, where those are not the
-// library's defaults.
-func routerOptions() []pubsub.Option {
-	mesh := pubsub.DefaultGossipSubParams()
-	mesh.Dlo, mesh.D, mesh.Dhi, mesh.Dlazy = 4, 4, 8, 4
-	mesh.Dout = 1 // go-waku asks for 3, but the library now refuses more than 1 at this degree
-	mesh.HistoryLength = 6
+// history is how long a message can be asked for, whatever the heartbeat.
+const history = 6 * time.Second
 
-	return []pubsub.Option{
+// routerOptions gives gossipsub the tuning, and go-waku's other values where those are not the library's defaults.
+func (t Tuning) routerOptions() []pubsub.Option {
+	mesh := pubsub.DefaultGossipSubParams()
+	mesh.Dlo, mesh.D, mesh.Dhi, mesh.Dlazy = t.Degree, t.Degree, t.MaxDegree, t.Lazy
+	mesh.Dscore = min(mesh.Dscore, t.Degree)
+	mesh.Dout = min(1, t.Degree/4) // go-waku asks for 3, but the library refuses half the degree or more
+	mesh.HeartbeatInterval = t.Heartbeat
+	mesh.HistoryGossip, mesh.HistoryLength = t.Rounds, max(t.Rounds, int(history/t.Heartbeat))
+	mesh.GossipFactor = 0 // Lazy alone decides; at go-waku's 10 peers the default factor never applies
+
+	version := pubsub.GossipSubID_v11
+	if t.IDontWant {
+		version = pubsub.GossipSubID_v12
+		mesh.IDontWantMessageThreshold, mesh.MaxIDontWantMessages = 0, math.MaxInt
+	}
+	options := []pubsub.Option{
 		pubsub.WithGossipSubParams(mesh),
-		// The relay has the features of version 1.1, so no IDONTWANT.
-		pubsub.WithGossipSubProtocols([]protocol.ID{pubsub.GossipSubID_v11}, pubsub.GossipSubDefaultFeatures),
-		pubsub.WithFloodPublish(true),
+		pubsub.WithGossipSubProtocols([]protocol.ID{version}, pubsub.GossipSubDefaultFeatures),
+		pubsub.WithFloodPublish(t.Flood),
 		pubsub.WithPeerOutboundQueueSize(queueLength),
 		pubsub.WithMessageSignaturePolicy(pubsub.StrictNoSign),
 		pubsub.WithNoAuthor(),
-		pubsub.WithMessageIdFn(contentHash),
-		pubsub.WithPeerScore(peerScore(), &pubsub.PeerScoreThresholds{
-			GossipThreshold: -100, PublishThreshold: -1000, GraylistThreshold: -10_000,
-		}),
+		pubsub.WithMessageIdFn(t.messageID),
 	}
+	if t.Score {
+		options = append(options, pubsub.WithPeerScore(peerScore(), &pubsub.PeerScoreThresholds{
+			GossipThreshold: -100, PublishThreshold: -1000, GraylistThreshold: -10_000,
+		}))
+	}
+	return options
 }
 
-func contentHash(m *pb.Message) string {
+func (t Tuning) messageID(m *pb.Message) string {
 	sum := sha256.Sum256(m.GetData())
-	return string(sum[:])
+	return string(sum[:t.IDBytes])
 }
 
 // peerScore leaves out the relay's penalty for sharing an address, which no two phones do.

@@ -1,4 +1,5 @@
-// Package gossip runs go-libp2p-pubsub's gossipsub in the lab, set up as go-waku's relay sets it, over TCP.
+// Package gossip runs go-libp2p-pubsub's gossipsub in the lab, over TCP, set up as go-waku's relay
+// sets it or with a [Tuning].
 //
 // It is the relay without the rest of go-waku: no envelope round the payload, no validator, no discovery
 // and no metrics. Each of those would only cost it bytes, CPU or memory.
@@ -27,10 +28,10 @@ import (
 var errNoHistory = errors.New("gossipsub keeps no history")
 
 // System is gossipsub as a [swarm.System]. It opens its own sockets, so it needs a [swarm.Network].
-type System struct{}
+type System struct{ Tuning Tuning }
 
 // Open implements swarm.System.
-func (System) Open(p *swarm.Phone) (swarm.Node, error) {
+func (s System) Open(p *swarm.Phone) (swarm.Node, error) {
 	key, self, err := identity(p.Addr(p.Index))
 	if err != nil {
 		return nil, err
@@ -42,7 +43,7 @@ func (System) Open(p *swarm.Phone) (swarm.Node, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	n := &node{host: h, stop: cancel, channels: map[int]*channel{}}
-	if err := n.join(ctx, p); err != nil {
+	if err := n.join(ctx, p, s.Tuning); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
 	return n, nil
@@ -71,8 +72,12 @@ type channel struct {
 	reading sync.Mutex // a message can be read only once
 }
 
-func (n *node) join(ctx context.Context, p *swarm.Phone) error {
-	router, err := pubsub.NewGossipSub(ctx, n.host, routerOptions()...)
+func (n *node) join(ctx context.Context, p *swarm.Phone, t Tuning) error {
+	h := n.host
+	if t.Batch > 0 {
+		h = batchingHost{h, t.Batch}
+	}
+	router, err := pubsub.NewGossipSub(ctx, h, t.routerOptions()...)
 	if err != nil {
 		return err
 	}
@@ -82,11 +87,14 @@ func (n *node) join(ctx context.Context, p *swarm.Phone) error {
 			return err
 		}
 		inbox, err := topic.Subscribe(pubsub.WithBufferSize(queueLength))
-		if err := errors.Join(err, topic.SetScoreParams(topicScore())); err != nil {
+		if err == nil && t.Score {
+			err = topic.SetScoreParams(topicScore())
+		}
+		if err != nil {
 			return err
 		}
 		n.channels[c.Index] = &channel{topic: topic, inbox: inbox}
-		for _, candidates := range candidateLists(p, c) {
+		for _, candidates := range candidateLists(p, c, t.Dials) {
 			go keepOnePeer(ctx, n.host, candidates)
 		}
 	}
@@ -95,10 +103,10 @@ func (n *node) join(ctx context.Context, p *swarm.Phone) error {
 
 // candidateLists deals a channel's other members into one list for each dial, in an order that the
 // scenario's seed decides.
-func candidateLists(p *swarm.Phone, c swarm.Channel) [][]netip.AddrPort {
+func candidateLists(p *swarm.Phone, c swarm.Channel, dials int) [][]netip.AddrPort {
 	others := slices.DeleteFunc(slices.Clone(c.Members), func(m int32) bool { return int(m) == p.Index })
 	rand.New(rand.NewChaCha8(p.KeySeed)).Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	lists := make([][]netip.AddrPort, min(dialsPerChannel, len(others)))
+	lists := make([][]netip.AddrPort, min(dials, len(others)))
 	for i, member := range others {
 		lists[i%len(lists)] = append(lists[i%len(lists)], p.Addr(int(member)))
 	}

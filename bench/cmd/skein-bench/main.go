@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"kestrel.example/skein/bench/gossip"
@@ -44,8 +45,11 @@ func dispatch(ctx context.Context, args []string) error {
 	case "table":
 		return writeTable(os.Stdout, args[1:])
 	case "phone":
-		swarm.Serve(gossip.System{})
-		return nil
+		tuning, err := gossip.ParseTuning(strings.Join(args[1:], ","))
+		if err == nil {
+			swarm.Serve(gossip.System{Tuning: tuning})
+		}
+		return err
 	case "help", "-h", "--help":
 		fmt.Println(usage)
 		return nil

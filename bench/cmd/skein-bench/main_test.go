@@ -14,7 +14,7 @@ import (
 
 // TestMain lets the test program stand in for skein-bench as a phone.
 func TestMain(m *testing.M) {
-	if len(os.Args) == 2 && os.Args[1] == "phone" {
+	if len(os.Args) > 1 && os.Args[1] == "phone" {
 		main()
 	}
 	os.Exit(m.Run())

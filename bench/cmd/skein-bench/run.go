@@ -29,6 +29,7 @@ const gcPercent = 1000
 type options struct {
 	*flag.FlagSet
 	system string
+	tuning string
 	clean  bool
 	seed   *int64
 }
@@ -36,6 +37,7 @@ type options struct {
 func newOptions(command string) *options {
 	o := &options{FlagSet: flag.NewFlagSet(command, flag.ContinueOnError)}
 	o.StringVar(&o.system, "system", "gossipsub", "gossipsub or skein")
+	o.StringVar(&o.tuning, "tune", "", "`changes` to gossipsub, such as id=8,batch=20ms; bench/README.md lists them")
 	o.BoolVar(&o.clean, "clean", false, "take away the network's loss, delay, jitter and duplicates")
 	o.Func("seed", "use this `number` instead of the file's seed", func(text string) error {
 		seed, err := strconv.ParseInt(text, 10, 64)
@@ -60,17 +62,23 @@ func (o *options) config() (c swarm.Config, err error) {
 	if err != nil {
 		return c, err
 	}
+	args := []string{"phone"}
 	switch o.system {
 	case "gossipsub":
-		c.System = gossip.System{}
+		var tuning gossip.Tuning
+		tuning, err = gossip.ParseTuning(o.tuning)
+		c.System, args = gossip.System{Tuning: tuning}, append(args, o.tuning)
 	case "skein":
+		if o.tuning != "" {
+			return c, errors.New("--tune is for gossipsub only")
+		}
 		c.System = swarm.Skein{}
 		// In this program, Skein would be charged for libp2p's memory.
 		program, err = exec.LookPath(filepath.Join(filepath.Dir(program), "skein-lab"))
 	default:
 		err = fmt.Errorf("--system is %q, but must be gossipsub or skein", o.system)
 	}
-	c.Command = swarm.PhoneCommand(program, "phone")
+	c.Command = swarm.PhoneCommand(program, args...)
 	return c, err
 }
 
@@ -109,6 +117,7 @@ func runCommand(ctx context.Context, args []string) error {
 		return err
 	}
 	r.Extra["system"], r.Extra["clean"], r.Extra["forwarder"] = o.system, o.clean, health
+	r.Extra["tuning"] = o.tuning
 	return errors.Join(err, r.WriteJSON(os.Stdout))
 }
 
