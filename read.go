@@ -158,8 +158,8 @@ func (c *Channel) Outbox(after ID, limit int) []Message {
 	return c.unlogged(query(c, func(inner *engine.Channel) []*wire.Message { return inner.Outbox(wire.ID(after), max(limit, 0)) }))
 }
 
-// Start returns the position that precedes the oldest message kept. It is zero until retention removes one,
-// unless the node joined with [FromNow].
+// Start returns the position that precedes the oldest message kept. It is where to read from with no stored
+// position: the zero Position gets [ErrTrimmed] once retention has removed a message.
 func (c *Channel) Start() Position { return Position(query(c, (*engine.Channel).First)) }
 
 // End returns the position of the newest message.
