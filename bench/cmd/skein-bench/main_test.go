@@ -41,11 +41,16 @@ rate = [20.0, 20.0]
 `
 
 func TestGossipsubDeliversEverythingOnACleanNetwork(t *testing.T) {
+	t.Run("as go-waku", func(t *testing.T) { deliversEverything(t, "") })
+	t.Run("tuned", func(t *testing.T) { deliversEverything(t, "id=8,batch=20ms,idontwant,score=false") })
+}
+
+func deliversEverything(t *testing.T, tuning string) {
 	if os.Geteuid() != 0 {
 		t.Skip("network namespaces need root")
 	}
 	o := newOptions("run")
-	if err := o.Parse([]string{"--clean", write(t, "small.toml", small)}); err != nil {
+	if err := o.Parse([]string{"--clean", "--tune", tuning, write(t, "small.toml", small)}); err != nil {
 		t.Fatal(err)
 	}
 	c, err := o.config()
@@ -74,6 +79,8 @@ func TestBadArgumentsNameTheirCause(t *testing.T) {
 		"unknown command": {"walk"},
 		"after the flags": {"run", file, "--clean"},
 		"--system":        {"run", "--system", "waku", file},
+		"id must":         {"run", "--tune", "id=0", file},
+		"gossipsub only":  {"run", "--system", "skein", "--tune", "id=8", file},
 		"--index":         {"slice", "--index", "1", "--start", "1", file, "127.0.0.1"},
 		"not a report":    {"table", file},
 	} {
