@@ -68,7 +68,13 @@ func (b *brake) limit() flow.Limit {
 
 // room returns how many bytes of messages a bundle may hold now. After a pause it is no more than two gaps' worth.
 func (b *brake) room(now mono.Time, since time.Duration) int {
-	return min(int(min(b.spent.Left(now, b.limit()), 2*b.rate*since.Seconds()))-overhead, maxBytes)
+	return min(int(min(b.spent.Left(now, b.limit()), 2*b.rate*since.Seconds()))-charge(since), maxBytes)
+}
+
+// charge returns the overhead of a bundle that follows the last so soon. Only a fast network has short gaps, and
+// there headers matter less.
+func charge(since time.Duration) int {
+	return int(overhead * min(1, since.Seconds()/usualGap.Seconds()))
 }
 
 // gap returns the least time between bundles at which overhead takes only a third of the rate.
@@ -78,13 +84,14 @@ func (b *brake) gap() time.Duration {
 
 // published charges a bundle. Full says that messages were left behind. If the rate is far over that of
 // delivery, something else held them back.
-func (b *brake) published(now mono.Time, height uint64, size int, full bool, trip time.Duration) {
+func (b *brake) published(now mono.Time, height uint64, size int, full bool, gap, trip time.Duration) {
 	if now.Sub(b.movedAt) > deliveryMemory && b.last.lag < deliveryMemory { // a pause says nothing of the rate
 		b.movedAt, b.last = now, sample{delivered: b.total}
 	}
-	b.spent.Spend(now, b.limit(), size+overhead)
+	size += charge(gap)
+	b.spent.Spend(now, b.limit(), size)
 	b.history = append(b.history[max(0, len(b.history)+1-maxHistory):], publication{height, now, b.total})
-	b.total, b.limited = b.total+float64(size+overhead), b.limited || full && b.rate < 3*b.delivery(now)
+	b.total, b.limited = b.total+float64(size), b.limited || full && b.rate < 3*b.delivery(now)
 	// The fewer the samples, the longer they are gathered.
 	if since := now.Sub(b.movedAt); since >= max(brakeEvery, trip) && time.Duration(len(b.samples))*since >= 4*brakeEvery {
 		b.move(now, trip)
@@ -112,6 +119,8 @@ func (b *brake) move(now mono.Time, trip time.Duration) {
 		b.rate = max(b.rate, delivery)
 	case b.rate < b.safe:
 		b.rate = min(2*max(b.rate, delivery), b.safe)
+	case b.limited && s.lag <= late/4:
+		b.rate *= surge
 	case b.limited || b.rate < startRate:
 		b.rate = probe * max(b.rate, delivery)
 	default:

@@ -41,9 +41,9 @@ const (
 	startRate, leastRate = 160_000, 12_000
 	// The stream is late if it reaches the quickest third of the authors after lateBase and lateTrips round trips.
 	lateBase, lateTrips = 400 * time.Millisecond, 5
-	// The rate moves by these factors, once in brakeEvery and a round trip at most.
-	backOff, probe = 0.8, 1.2
-	brakeEvery     = 250 * time.Millisecond
+	// The rate moves by these factors, once in brakeEvery and a round trip at most. It surges only while no queue shows.
+	backOff, probe, surge = 0.8, 1.2, 1.6
+	brakeEvery            = 250 * time.Millisecond
 	// deliveryMemory is the time over which the rate of delivery is measured: several repairs of a gap.
 	deliveryMemory = 2 * time.Second
 	// maxSamples bounds the delays that one move of the brake goes by, and maxHistory the bundles that they are measured on.

@@ -136,7 +136,7 @@ func (p *Pool) lineUp() {
 // Published notes that d has gone out as b.
 func (p *Pool) Published(now mono.Time, d *Draft, b *wire.Bundle) {
 	p.Delivered(b)
-	p.brake.published(now, b.ID.Height, len(b.Raw), d.full, p.trip)
+	p.brake.published(now, b.ID.Height, len(b.Raw), d.full, p.gap(), p.trip)
 	p.full = d.full && !slices.ContainsFunc(p.queue, func(m *pooled) bool { return 2*m.source.bytes > p.bytes })
 	p.publishedAt, p.notBefore = now, now.Add(p.gap())
 }

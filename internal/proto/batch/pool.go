@@ -112,9 +112,9 @@ func (p *Pool) Hand(now mono.Time, from elect.Route, hand frame.Hand, trip time.
 	return ack, true
 }
 
-// sample lets each source count once in a move of the brake.
+// sample lets each source count only a few times in a move of the brake, however much it sends.
 func (p *Pool) sample(now mono.Time, s *source, top uint64) {
-	if s != nil && s.sampledAt <= p.brake.movedAt {
+	if s != nil && now.Sub(s.sampledAt) >= brakeEvery/4 {
 		s.sampledAt = now
 		p.brake.sample(now, top)
 	}
@@ -209,7 +209,7 @@ func (p *Pool) credit(now mono.Time, s *source) frame.Credit {
 	}
 	ahead := min(p.bytes, max(s.bytes, leastWindow/8)*len(p.sources))
 	return frame.Credit{
-		Window: max(leastWindow, min(int(2*rate*min(back, time.Second).Seconds())/(1+p.competing), frame.MaxWindow)),
+		Window: max(leastWindow, min(int(2*rate*min(back, time.Second).Seconds())/max(1, p.competing), frame.MaxWindow)),
 		Wait:   back + time.Duration(float64(ahead)/rate*float64(time.Second)) + p.Out.Wait(now, pace.Publish),
 		Full:   p.full,
 	}
