@@ -20,7 +20,8 @@ type handing struct {
 	progressAt mono.Time
 	// abreastAt is when the member was last seen not to be catching up, or began to hand over.
 	abreastAt mono.Time
-	// trip is that of the last Tick.
+	// trip and held are those of the last Tick.
+	held bool
 	trip time.Duration
 }
 
@@ -32,6 +33,10 @@ func (q *Queue) hand(now mono.Time, v *View, front int, fx *Effects) {
 	if q.trip = v.Trip; q.released == front {
 		q.progressAt, q.abreastAt = now, now
 	}
+	if q.held && !v.Held {
+		q.resume(now)
+	}
+	q.held = v.Held
 	window := firstWindow
 	if now.Sub(q.answeredAt) < growthPeriod+2*q.credit.Wait {
 		window = q.credit.Window
@@ -121,6 +126,8 @@ func (q *Queue) send(now mono.Time, v *View, due []*entry, spare bool, fx *Effec
 	for _, e := range due {
 		if e.state == saved {
 			e.state, e.tries = sent, 0
+		} else if q.answeredAt > e.sentAt {
+			e.tries = min(e.tries, 1) // others are answered, so this one was merely lost
 		}
 		e.sentAt, e.due = now, now.Add(q.timeout()*time.Duration(min(1<<(e.tries/2), longestResend))+q.out.Wait(now, pace.Publish))
 		e.tries = min(e.tries+1, longestResend)
@@ -160,6 +167,9 @@ func (q *Queue) Answer(now mono.Time, ack frame.Ack) (stillLacks bool) {
 	if e == nil || e.state == alone {
 		return false
 	}
+	if now.Sub(q.answeredAt) > quietTries*q.timeout() {
+		q.resume(now)
+	}
 	q.credit, q.answeredAt = ack.Credit, now
 	q.measure(now, len(q.entries), ack.Credit.Full)
 	was := e.state
@@ -181,6 +191,15 @@ func (q *Queue) Answer(now mono.Time, ack frame.Ack) (stillLacks bool) {
 	}
 	q.Wake(now)
 	return stillLacks
+}
+
+// resume ends the backoff of all unanswered messages, since the carrier or the network is back.
+func (q *Queue) resume(now mono.Time) {
+	for i := range q.released {
+		if e := &q.entries[i]; e.state == sent {
+			e.tries, e.due = min(e.tries, 1), min(e.due, max(now, e.sentAt.Add(q.timeout())))
+		}
+	}
 }
 
 // Returned notes which of this member's messages a bundle holds. They take no more credit, even if it is parked.

@@ -238,3 +238,17 @@ func TestOnlyAQueueThatKeepsGrowingInAFullStreamIsOverloaded(t *testing.T) {
 		}
 	}
 }
+
+func TestBackoffEndsWithTheFirstAnswer(t *testing.T) {
+	a := newAuthor()
+	a.view.Held = true
+	first, second := a.write(10), a.write(10)
+	if a.run(time.Minute); len(a.handed[0]) > 80 {
+		t.Errorf("%d copies in a minute offline", len(a.handed[0]))
+	}
+	a.Answer(a.now, frame.Ack{Prefix: first.ID.Prefix(), Credit: frame.Credit{Window: 9000, Wait: time.Second}})
+	a.handed[0] = nil
+	if a.run(2 * trip); !slices.Contains(a.handed[0], second.ID.Prefix()) || len(a.handed[0]) < 4 {
+		t.Errorf("the other message went %d times", len(a.handed[0]))
+	}
+}
