@@ -126,3 +126,28 @@ func TestMemberThatChangesAddressMidStreamLosesNothing(t *testing.T) {
 	s.hush()
 	s.allArrive(10 * time.Second)
 }
+
+func TestLateBranchDoesNotHoldUpTheStream(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{phones: 30})
+	people := s.gather(30)
+	s.chatter(200, people...)
+	s.wait(3 * time.Second)
+	few := except(people, s.soleCarrier(people))[:9]
+	many := except(people, few...)
+	s.cut(few...)
+	s.wait(30 * time.Second)
+
+	s.chatter(140, many...)
+	from := len(s.saved)
+	s.heal()
+	s.within(20*time.Second, "the larger side has the smaller one's branch", func() bool {
+		return every(many, func(p *person) bool { return p.has(s.saved[:from]...) })
+	})
+	s.wait(2 * time.Second)
+	s.hush()
+	s.allArrive(10 * time.Second)
+	wait := s.waitP99(from, many...)
+	t.Log(wait)
+	s.expect(wait < 1500*time.Millisecond, "its own messages kept their pace meanwhile: %v", wait)
+}

@@ -140,7 +140,7 @@ func (c *Channel) keep(a *fetch.Arrival) {
 	b, now := a.Bundle, c.now()
 	carried := c.carried(b)
 	origin := causal.Origin{Source: causal.Source(a.From.Slot), History: a.History, Urgent: carried}
-	if a.History && c.streamFlows() {
+	if a.History && c.late(b) {
 		if origin.Late = now; c.fetcher.Behind() >= farBehind {
 			c.branchAt = now
 		}
@@ -158,6 +158,13 @@ func (c *Channel) keep(a *fetch.Arrival) {
 		c.noteClaim()
 		c.watchCeiling()
 	}
+}
+
+// late reports whether fetched history is of a branch that few have. What lies near the top of the log was only
+// missed here, and others cite it already.
+func (c *Channel) late(b *wire.Bundle) bool {
+	apart := max(b.ID.Height, c.store.Top()) - min(b.ID.Height, c.store.Top())
+	return c.streamFlows() && (c.bundlesIn(apart) >= farBehind || c.branchAt != 0 && c.now().Sub(c.branchAt) < lateFor)
 }
 
 // keepOwn delivers or parks a bundle that this member has made.

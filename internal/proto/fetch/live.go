@@ -76,23 +76,25 @@ func (f *Fetcher) askLive(now mono.Time, w *want) bool {
 	}
 
 	short, _ := f.short(w)
-	timeout := (server.Timeout() + server.RTT()/4) << min(w.silences/2, 1)
+	timeout := (server.Timeout() + server.RTT()/4) << min(w.silences/4, 1)
 	l := f.links.At(server)
 	r := frame.Want{Spare: spareFor(short, f.View.Loss()), Most: max(l.pieces(3), uint8(min(2*w.got, 255))), Patience: timeout - server.RTT()/2}
 	terms := pace.Terms{Key: keyOf(frame.KindWant, w.id, 0)}
 	f.request(now, w, server, r, terms)
 
-	// The request may be lost too. A few pieces are asked of a second neighbour, and more of the same one twice.
+	// The request may be lost too, so it goes again: a little later, since losses come in bursts. A second neighbour
+	// gets it if few pieces are short, or if a whole bundle was lost, which only an outage does.
 	var second *mesh.Peer
 	if f.retries.Left(now, retryBudget) > retryBudget.Burst/2 && w.silences < hintSilences {
-		if short <= hedgedPieces && !w.wary && (w.assembly != nil || w.silences > 0) {
+		outage := w.assembly == nil && (w.cause == cited || w.silences > 0)
+		if terms.Linger = server.RTT() / 5; !w.wary && (outage || w.assembly != nil && short <= hedgedPieces) {
 			second = f.choose(w, server)
 		}
 		if w.last = server; second != nil {
 			r.Flags |= frame.WantFromEnd
 			f.request(now, w, second, r, terms)
 		} else if r.Spare > 0 {
-			f.request(now, w, server, r, pace.Terms{Apart: true, Key: keyOf(frame.KindWant, w.id, 1)})
+			f.request(now, w, server, r, pace.Terms{Apart: true, Linger: terms.Linger, Key: keyOf(frame.KindWant, w.id, 1)})
 		}
 	}
 	if w.cause == cited && !w.asked {

@@ -86,7 +86,11 @@ func (f *Fetcher) Decline(now mono.Time, from *mesh.Peer, decline frame.Decline)
 	}
 	l := f.links.At(from)
 	if decline.Wait > 0 {
-		l.sample(from, from.RTT()+decline.Wait, w.bytes)
+		if w.bytes == 0 { // the next live request is a retry, and draws on the budget
+			w.silences, w.shunned = w.silences+1, from
+		} else {
+			l.sample(from, from.RTT()+decline.Wait, w.bytes)
+		}
 		l.strikes, l.restUntil = 0, now.Add(min(decline.Wait, maxPatience)/2)
 	} else {
 		l.reach = min(l.reach, w.id.Height-1)
