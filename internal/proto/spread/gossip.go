@@ -133,13 +133,14 @@ func (s *Spreader) pass(now mono.Time, b *wire.Bundle, hop frame.Hop, holders []
 		if tie < frame.TiePush && others > 0 && !peer.Relayed && s.out.Wait(now, pace.Relay) < peer.RTT()/4 {
 			tie, others = frame.TiePush, others-1
 		}
-		pushed := tie == frame.TiePush && pushes && (hop == 0 || s.out.Wait(now, pace.Relay) < peer.RTT())
-		if pushed {
-			s.push(now, peer, b, shape, hop)
-		}
-		// The stream that follows a burst's first messages waits for every one of them, so their loss must show at once.
-		if tie >= frame.TieOffer && (!pushed || bursts) {
-			s.offer(now, peer, frame.Have{Hop: min(hop, frame.FarHop-1), ID: b.ID})
+		have := frame.Have{Hop: min(hop, frame.FarHop-1), ID: b.ID}
+		if wait := s.out.Wait(now, pace.Relay); tie == frame.TiePush && pushes && (hop == 0 || wait < peer.RTT()) {
+			// The stream that follows a burst's first messages waits for every one of them, so their loss must show at once.
+			if s.push(now, peer, b, shape, hop); bursts && wait == 0 {
+				s.out.Send(now, peer, pace.Terms{Class: pace.Spare, Life: peer.RTT(), Apart: true}, have.Append(s.node.buffer()))
+			}
+		} else if tie >= frame.TieOffer {
+			s.offer(now, peer, have)
 		}
 	}
 }
@@ -174,7 +175,7 @@ func classOf(hop frame.Hop) pace.Class {
 }
 
 func (s *Spreader) offer(now mono.Time, to *mesh.Peer, have frame.Have) {
-	s.out.Send(now, to, pace.Terms{Class: pace.Relay, Life: fresh, Apart: true}, have.Append(s.node.buffer()))
+	s.out.Send(now, to, pace.Terms{Class: pace.Relay, Life: fresh}, have.Append(s.node.buffer()))
 }
 
 // shuffled yields each neighbour once, from a random start and with a random stride.

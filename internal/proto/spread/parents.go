@@ -147,7 +147,7 @@ func (s *Spreader) sourceAt(now mono.Time, peer *mesh.Peer, stripe int) source {
 		src.rank = reluctant
 	case peer.Colour == stripe && peer.Relays:
 		src.rank = early
-		src.delay += time.Duration(l.heard.Depth) * s.hop() / frame.DepthPerHop
+		src.delay += time.Duration(l.heard.Depth)*s.hop()/frame.DepthPerHop + queueing(l.heard.Standing)
 	}
 	if l.told.Stripes.Has(stripe) {
 		src.delay -= s.hop() * 3 / 4 // a change costs packets, and leaves a gap

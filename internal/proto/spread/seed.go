@@ -85,11 +85,7 @@ func (s *Spreader) takers(now mono.Time) (takers [piece.Stripes][]*mesh.Peer) {
 		}
 	}
 	delay := func(peer *mesh.Peer) time.Duration {
-		standing := s.links.At(peer).heard.Standing
-		if standing.Near = peer.RTT(); standing.Uplink == 0 {
-			standing.Uplink = pace.Allowance
-		}
-		return lag(standing)
+		return peer.RTT() + queueing(s.links.At(peer).heard.Standing)
 	}
 	for stripe := range takers {
 		slices.SortStableFunc(takers[stripe], func(a, b *mesh.Peer) int { return cmp.Compare(delay(a), delay(b)) })

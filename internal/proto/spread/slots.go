@@ -120,11 +120,14 @@ func follow[T int | float64 | time.Duration](told *T, value, parts T) {
 	}
 }
 
-// lag is what a relay adds to a stripe's way: its access delay twice, and half of a round of its children.
-func lag(standing frame.Standing) time.Duration {
+// queueing is how long a stripe waits at a relay with a full load: half of a round of its children.
+func queueing(standing frame.Standing) time.Duration {
 	const halfRound = 12_000 // bytes
-	return standing.Near + time.Duration(halfRound/max(standing.Uplink, 1)*float64(time.Second))
+	return time.Duration(halfRound / cmp.Or(standing.Uplink, pace.Allowance) * float64(time.Second))
 }
+
+// lag is what a relay adds to a stripe's way: its access delay twice, and its queue.
+func lag(standing frame.Standing) time.Duration { return standing.Near + queueing(standing) }
 
 // surplus reports whether the member's colour can do without it. A relay is surplus if its better siblings
 // have slots for the load of all. A leaf stays so while a relay of its colour has a slot for it.

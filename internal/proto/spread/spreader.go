@@ -210,6 +210,6 @@ func (s *Spreader) replan(now mono.Time) {
 
 func (s *Spreader) sendPiece(now mono.Time, to *mesh.Peer, class pace.Class, encoded []byte, p frame.Piece) {
 	cargo := pace.Cargo{ID: p.ID, Bytes: len(p.Data)}
-	s.out.Send(now, to, pace.Terms{Class: class, Life: fresh, Apart: true, Heavy: s.role.heavy, Cargo: cargo}, encoded)
+	s.out.Send(now, to, pace.Terms{Class: class, Life: fresh, Apart: p.Shape.K() > 1, Heavy: s.role.heavy, Cargo: cargo}, encoded)
 	s.Counters.Bytes += uint64(len(p.Data))
 }
