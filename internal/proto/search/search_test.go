@@ -182,3 +182,26 @@ func TestFindingIsTrueInRandomGraphs(t *testing.T) {
 		}
 	}
 }
+
+func TestMemberBeginsWithFewSearchesAndRunsMoreAsTheyFindNobodyNearby(t *testing.T) {
+	n := newNetwork(2, 1)
+	n.link(0, 1)
+	m := n.members[0]
+	searched := func() int {
+		for height := range uint64(20) {
+			m.Begin(n.now, wire.ID{Height: 1 + height})
+		}
+		n.now = n.now.Add(time.Second)
+		m.Tick(n.now, m.peers)
+		return len(m.out.Take())
+	}
+	if first, unanswered := searched(), searched(); first != 3 || unanswered != 3 {
+		t.Errorf("it runs %d searches, and %d while none is answered", first, unanswered)
+	}
+	for height := range uint64(3) {
+		m.Report(n.now, m.peers[0], frame.Search{ID: wire.ID{Height: 1 + height}})
+	}
+	if searched(); searched() != 9 {
+		t.Error("three searches that got past the neighbour did not let it begin six more")
+	}
+}
