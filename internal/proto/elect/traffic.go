@@ -116,7 +116,7 @@ func (e *Election) count(now mono.Time, messages float64) {
 	burst := t.burst.Count(now, burstMemory) >= burstCount
 	backlog := e.Out.Wait(now, pace.Relay) - e.Out.Wait(now, pace.Control)
 	if t.lastRate >= busyRate || t.lastRate >= calmRate && (busy || burst) ||
-		t.lastRate >= calmRate/2 && backlog > e.Trip() { // few get through, which does not mean that few are written
+		t.lastRate >= 0.7*calmRate && backlog > e.Trip() { // few get through, which does not mean that few are written
 		t.busyUntil = now.Add(busyHold)
 	}
 }

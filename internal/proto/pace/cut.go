@@ -23,7 +23,7 @@ type cut struct {
 // cutIfCongested cuts the limit if the latest samples show a standing queue. It returns the bytes still in that.
 func (l *line) cutIfCongested(now mono.Time) (backlog float64, done bool) {
 	run, standing := l.queued.standing(l.jitter)
-	if standing <= l.tolerated() || !run.seenBy(l.witnesses) {
+	if standing <= l.tolerated() || !run.seenBy(l.quorum()) {
 		return 0, false
 	}
 	rate, floor := l.deliveryRate(run), leastQueued/standing.Seconds()
@@ -33,7 +33,7 @@ func (l *line) cutIfCongested(now mono.Time) (backlog float64, done bool) {
 		return 0, false
 	}
 	least, foreign := l.queued.least(), again && !l.cut.sure && l.surprised() && l.unmoved(run)
-	l.cut.sure = l.delivered() < 1-3*kneeStep || again && l.cut.sure || !again && now.Sub(l.cut.at) < forgetQueue
+	l.cut.sure = l.drops() || again && l.cut.sure || !again && now.Sub(l.cut.at) < forgetQueue
 	l.cut.at, l.cut.queue, l.cut.samples = now, run.least(), len(run)
 	l.changedAt, l.held, l.queued, l.proofs = now, false, l.queued[:0], proofs{}
 	switch {
@@ -64,6 +64,9 @@ func (l *line) backoff() float64 {
 // full. The later ones count bytes that it dropped, and are corrected by how many packets arrived.
 func (l *line) deliveryRate(run samples) float64 {
 	rate := max(l.queued.rate(1), run.rate(2)*l.delivered())
+	if l.drops() { // the count of arrivals lags, so the correction is too mild
+		rate *= l.delivered()
+	}
 	if l.proven > 0 {
 		return min(rate, daring*l.proven)
 	}

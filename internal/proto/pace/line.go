@@ -74,6 +74,17 @@ func (l *line) tolerated() time.Duration { return max(l.target, duration(leastQu
 // delivered returns the share of what was sent that the line took. It means something only while there is a queue.
 func (l *line) delivered() float64 { return min(1, l.lately/l.arrived) }
 
+// drops reports whether clearly fewer packets arrive than usual.
+func (l *line) drops() bool { return l.delivered() < 1-3*kneeStep }
+
+// quorum returns how many neighbours must see a queue. One fewer will do on a line that is known to be limited.
+func (l *line) quorum() int {
+	if l.knee > 0 {
+		return max(1, l.witnesses-1)
+	}
+	return l.witnesses
+}
+
 // stands reports whether a queue on this line may explain the wait of a stamp that was sent at that time.
 func (l *line) stands(sent mono.Time) bool { return sent <= l.cut.at || l.queued.seenBy(l.witnesses) }
 

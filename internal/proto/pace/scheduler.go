@@ -221,7 +221,7 @@ func waitFor(now mono.Time, bucket flow.Bucket, pace flow.Limit, bytes int) time
 }
 
 // Watches implements mesh.Gauge. Prompt echoes are worth their packets while the node sends more than it has
-// proved, or near a limit that it has met.
+// proved, is at its limit, or sees a queue form.
 func (s *Scheduler) Watches(now mono.Time, p *mesh.Peer) bool {
 	if path := s.paths[p]; path != nil && path.mayAsk(now) {
 		return true
@@ -234,7 +234,7 @@ func (s *Scheduler) Watches(now mono.Time, p *mesh.Peer) bool {
 	if wary.Burst /= 2; l.proven == 0 {
 		wary.Burst = leastBurst
 	}
-	return waitFor(now, s.wary, wary, 0) > 0 || l.held && l.limit <= s.pace().Rate
+	return l.forming || waitFor(now, s.wary, wary, 0) > 0 || l.held && l.limit <= s.pace().Rate
 }
 
 // Full implements mesh.Gauge.
