@@ -58,6 +58,9 @@ const (
 	// offered is how many neighbours get each offer. The few members that get none come upon a cite.
 	offered = 5
 
+	// For swappingFor after an offer, only one request in inOrder to a source is for the lowest want.
+	swappingFor, inOrder = 2 * time.Second, 8
+
 	// maxDeferred is how many requests for bundles that are not here yet a server keeps.
 	maxDeferred = 128
 	// maxPatience bounds how long an asker can have its answer wait in the scheduler.

@@ -178,6 +178,23 @@ func TestHistoryIsOfferedToThoseWhoMayLackItAndFetchedFromWhoOffers(t *testing.T
 	m.expect(m.neighbours[2].pieces == 0 && m.has[bundles[0].ID].History, "it came from the one that offered it")
 }
 
+func TestMembersThatCatchUpTogetherAskTheirSourceForDifferentBundles(t *testing.T) {
+	bundles, firsts := chain(500, 800), map[wire.ID]bool{}
+	for seed := range uint64(10) {
+		m := newMember(t, seed, shelfOf(bundles...), shelfOf(bundles[0]))
+		m.Offer(m.now, m.peers[1], frame.Offer{IDs: idsOf(bundles[:1])})
+		m.Claimed(m.now, m.peers[0], 0, idsOf(bundles[499:]))
+		m.Listed(m.now, m.peers[0], idsOf(bundles))
+		m.until(2*time.Second, bundles...)
+		for _, want := range m.neighbours[0].wants[:8] {
+			firsts[want.ID] = true
+		}
+	}
+	if len(firsts) < 40 {
+		t.Errorf("80 first requests were for %d bundles", len(firsts))
+	}
+}
+
 func TestCiteOfAFetchedBundleIsALead(t *testing.T) {
 	bundles := chain(2, 10)
 	m := newMember(t, 1, shelfOf(bundles...))

@@ -19,6 +19,8 @@ type queue struct {
 	due      mono.Time
 	reviewAt mono.Time
 	fruitAt  mono.Time
+	// offeredAt is when a neighbour last offered history, or 0.
+	offeredAt mono.Time
 	// lister is the neighbour that last listed something, or nil.
 	lister *mesh.Peer
 }
@@ -47,6 +49,7 @@ func (f *Fetcher) Listed(now mono.Time, from *mesh.Peer, ids []wire.ID) {
 
 // Offer takes history that a neighbour has just fetched, and that few others may have yet.
 func (f *Fetcher) Offer(now mono.Time, from *mesh.Peer, offer frame.Offer) {
+	f.offeredAt = now
 	f.list(now, from, offer.IDs, true)
 }
 
@@ -226,11 +229,28 @@ func (f *Fetcher) fill(now mono.Time, p *mesh.Peer, l *link, ceiling uint64) {
 		case f.View.Holds(w.id) && !f.View.Needs(w.id): // it has come inside another bundle
 			f.remove(w)
 		default:
+			w = f.diversify(now, at, p, l, ceiling)
 			f.dequeue(w)
 			f.askHistory(now, w, p, l)
 		}
 	}
 	l.next = math.MaxUint64
+}
+
+// diversify returns the want at that place in the queue, or another near it while neighbours catch up too. If all
+// asked their sources for the same bundles at the same time, they would have nothing to give each other.
+func (f *Fetcher) diversify(now mono.Time, at int, p *mesh.Peer, l *link, ceiling uint64) *want {
+	lowest := f.ready[at]
+	if f.offeredAt == 0 || now.Sub(f.offeredAt) > swappingFor || lowest.asked || !l.reaches(lowest.id.Height) || f.Rand.IntN(inOrder) == 0 {
+		return lowest
+	}
+	for range sampled {
+		w := f.ready[at+f.Rand.IntN(min(len(f.ready)-at, listedAhead))]
+		if len(w.holders) <= 1 && !w.exact && w.id.Height <= ceiling && p != w.shunned && l.reaches(w.id.Height) && !f.View.Holds(w.id) {
+			return w
+		}
+	}
+	return lowest
 }
 
 // nearlyDone reports whether so little is left that round trips count for more than bytes. A branch that comes

@@ -41,6 +41,9 @@ const (
 	promptTries, longestRetry = 3, time.Minute
 )
 
+// headsLimit is the heads a second that are named to one neighbour, about 1 kbit/s. Beyond it only the highest is.
+var headsLimit = flow.Limit{Rate: 6, Burst: 128}
+
 // wasteLimit is the IDs a second that may be listed although they were known, about 32 kbit/s. A session counts for
 // sessionCost. So a member that is stuck does not add to the load that holds it up.
 var wasteLimit = flow.Limit{Rate: 200, Burst: 400}

@@ -38,6 +38,7 @@ type exchange struct {
 	sentAt       mono.Time
 	tries        int // of the digest sent
 	turn         int // the next head to send, when they do not all fit
+	named        flow.Bucket
 }
 
 // Summaries tells each neighbour of this member's heads until it has them all. So the loss of a channel's last
@@ -227,8 +228,11 @@ func (s *Summaries) send(now mono.Time, to *mesh.Peer, summary frame.Summary, li
 	if e.sent != summary.Digest {
 		e.tries = 0
 	}
+	spent := false
 	switch {
 	case e.theirs == summary.Digest:
+	case len(heads) > 1 && !e.named.Take(now, headsLimit, min(len(heads), frame.MaxSummaryHeads)):
+		summary.Heads, summary.Flags, spent = heads[len(heads)-1:], summary.Flags|frame.SummaryPartial, true
 	case len(heads) <= frame.MaxSummaryHeads:
 		summary.Heads = heads
 	default: // the highest come first, and then the rest in turn
@@ -237,7 +241,7 @@ func (s *Summaries) send(now mono.Time, to *mesh.Peer, summary frame.Summary, li
 		e.turn = (e.turn%len(heads) + len(summary.Heads)) % len(heads)
 	}
 	// Backing off counts whole rounds of the heads.
-	if summary.Flags&frame.SummaryAsks != 0 && (e.tries == 0 || e.turn == 0 || summary.Flags&frame.SummaryPartial == 0) {
+	if summary.Flags&frame.SummaryAsks != 0 && (e.tries == 0 || e.turn == 0 || spent || summary.Flags&frame.SummaryPartial == 0) {
 		e.tries++
 	}
 	e.sent, e.sentAt, e.told = summary.Digest, now, true
