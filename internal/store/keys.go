@@ -72,17 +72,22 @@ func (k *keyring) remember(key keyHash, u use) {
 	k.uses[key] = u
 }
 
+func (s *Store) useOf(key keyHash) (use, bool, error) {
+	if u, found := s.outbox.uses[key]; found {
+		return u, true, nil
+	}
+	return s.findKey(key)
+}
+
 // Recall returns the message saved under key, durable or not. It fails with ErrKeyReused if that has another
 // payload. A key lasts while its message is in the outbox or the log, or among the last 10,000 confirmed.
 func (s *Store) Recall(key string, payload []byte) (id wire.ID, found bool, err error) {
 	if key == "" {
 		return wire.ID{}, false, nil
 	}
-	u, found := s.outbox.uses[hashKey(key)]
+	u, found, err := s.useOf(hashKey(key))
 	if !found {
-		if u, found, err = s.findKey(hashKey(key)); !found {
-			return wire.ID{}, false, err
-		}
+		return wire.ID{}, false, err
 	}
 	if u.payload == (payloadHash{}) {
 		b := s.Get(u.id)

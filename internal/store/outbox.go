@@ -23,6 +23,8 @@ type outbox struct {
 	since uint64
 	// through is a later index. If the file is whole, those up to it that it does not list are confirmed.
 	through uint64
+	// strays is true if the keys have ever listed one. Until then Stray reads no table.
+	strays bool
 
 	// serial numbers the last entry in the file.
 	serial  uint64
@@ -59,17 +61,24 @@ func (s *Store) Save(b *wire.Bundle, key string) error {
 	if _, used := o.uses[n.key]; used {
 		return errKeyUsed
 	}
-	err := s.writableOutbox()
-	if err == nil {
-		err = s.writeEntry(&o.log, copies, n.head(), b.Raw)
-	}
-	if err != nil {
+	if err := s.addEntry(n.head(), b.Raw); err != nil {
 		return s.failed(err)
 	}
-	s.writeSpare(n.head(), b.Raw)
-	o.serial++
 	o.add(b, n)
 	return nil
+}
+
+// addEntry writes the entry with the next serial number, or nothing.
+func (s *Store) addEntry(h entryHead, body []byte) error {
+	err := s.writableOutbox()
+	if err == nil {
+		err = s.writeEntry(&s.outbox.log, copies, h, body)
+	}
+	if err == nil {
+		s.writeSpare(h, body)
+		s.outbox.serial++
+	}
+	return err
 }
 
 func (o *outbox) add(b *wire.Bundle, n note) {

@@ -255,3 +255,33 @@ func TestOpenReadsNoSealedLogForAWholeOutbox(t *testing.T) {
 		t.Fatalf("%d in the outbox, and %d sealed", len(s.Outbox()), s.sealed)
 	}
 }
+
+func TestStraysAreFoundByNonceWhateverACrashTakes(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		rng, d := seeded(seed), memdisk.New()
+		s := openAsAuthor(t, d)
+		var all []*wire.Bundle
+		for range 1 + 50*int(seed%10/9) { // some reach a key table
+			var solos []*wire.Bundle
+			for range 100 {
+				solos = append(solos, written(0, len(all)+len(solos), 1, s.Heads()...))
+			}
+			all = append(all, solos...)
+			must(t, errors.Join(s.Flush(), s.Append(pack(s.Heads(), solos...))))
+		}
+		must(t, s.active().log.file.Sync())
+		must(t, d.SyncDir(testDir))
+		for range 2 {
+			d.PowerLoss(rng)
+			s = openAsAuthor(t, d)
+			for _, b := range all {
+				if id, found, err := s.Stray(b.Messages[0].Nonce); id != b.ID || !found {
+					t.Fatalf("seed %d: %v is not found: %v", seed, b.ID, err)
+				}
+			}
+			s.outbox.stale, s.choresDue = true, true
+			must(t, s.Flush())
+		}
+	}
+}

@@ -31,8 +31,9 @@ const (
 	kindConfirmed = 4 // no entry: it cancels the one with its serial number
 	kindDiscarded = 5 // the same, for a message that was never sent
 	kindKeyRows   = 6 // an entry whose body is retired keys, as rows of a key table
-	kindSince     = 7 // an entry whose body is the outbox's since and through
+	kindSince     = 7 // an entry whose body is the outbox's since, through and strays
 	kindThrough   = 8 // no entry: its body is a later through
+	kindStrays    = 9 // an entry like kindKeyRows, whose rows are strays
 )
 
 // entryHead is the meta of a frame in the outbox:
@@ -179,7 +180,8 @@ func (s *Store) writeOutbox(t *tail, times int, since uint64) (durable, end outb
 			durable = end
 		}
 	}
-	write(entryHead{kind: kindSince}, binary.AppendUvarint(binary.AppendUvarint(nil, since), s.End().Index), true)
+	indexes := binary.AppendUvarint(binary.AppendUvarint(nil, since), s.End().Index)
+	write(entryHead{kind: kindSince}, append(indexes, boolByte(o.strays)), true)
 	for keys := range slices.Chunk(o.retired, keysPerEntry) {
 		var body []byte
 		for _, key := range keys {

@@ -106,11 +106,12 @@ func (c *outboxScanner) replay(h entryHead, body []byte) bool {
 	switch h.kind {
 	case kindKeys:
 		o.replayKeys(body)
-	case kindKeyRows:
+	case kindKeyRows, kindStrays:
 		o.replayKeyRows(body)
+		o.strays = o.strays || h.kind == kindStrays
 	case kindSince:
 		r := wire.NewReader(body)
-		o.since, o.through = r.Uvarint(), r.Uvarint()
+		o.since, o.through, o.strays = r.Uvarint(), r.Uvarint(), r.Byte() == 1
 	default:
 		if !c.save(h, body) {
 			return false

@@ -80,7 +80,7 @@ func (s *Store) adoptOutbox(scan *outboxScanner) error {
 // take adds what only the other file has.
 func (c *outboxScanner) take(other *outboxScanner) {
 	o := c.outbox
-	o.since = max(o.since, other.outbox.since)
+	o.since, o.strays = max(o.since, other.outbox.since), o.strays || other.outbox.strays
 	for i, b := range other.outbox.bundles {
 		c.restore(b, other.outbox.notes[i].key)
 	}
@@ -114,11 +114,6 @@ func (s *Store) collectOwn(into *[]*wire.Bundle) visitor {
 	}
 }
 
-// savedHere reports whether m has this folder's mark.
-func (s *Store) savedHere(m *wire.Message) bool {
-	return !m.Format1 && wire.FolderMark(m.Nonce[:]) == s.options.Mark
-}
-
 // returnOwn restores this node's messages in the log that no file accounts for, as far back as an outbox reaches.
 // A whole file can lack some too: it may be an older copy than the log.
 func (s *Store) returnOwn(scan *outboxScanner, own []*wire.Bundle, whole bool) error {
@@ -146,7 +141,11 @@ func (s *Store) returnOwn(scan *outboxScanner, own []*wire.Bundle, whole bool) e
 		}
 	}
 	for _, b := range slices.Backward(found) {
-		scan.restore(b, keyHash{})
+		var key keyHash
+		if m := &b.Messages[0]; s.savedHere(m) {
+			key, o.strays = strayKey(m.Nonce), true
+		}
+		scan.restore(b, key)
 	}
 	return nil
 }

@@ -136,6 +136,7 @@ func (s *Store) Append(b *wire.Bundle) error {
 	g.add(&h, body, b)
 	s.heads = uncovered(s.heads, b, h.skips)
 	s.addHead(b.ID)
+	s.noteStrays(b, h.skips)
 	// Own messages with no outbox would look as if it had been lost, so those from elsewhere bring one about.
 	if o := &s.outbox; o.log.size == 0 && s.holdsOwn(b) {
 		o.stale = true

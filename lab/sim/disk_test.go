@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -128,6 +129,40 @@ func TestRestoredDiskForksNothing(t *testing.T) {
 		s.expect(p.has(forgotten, branch) && len(p.log) == 3, "phone %d has both branches", p.index)
 	}
 	expectStale(s, alice, stale)
+}
+
+func TestFolderKnowsItsLostKeysOnceItHasTheirMessages(t *testing.T) {
+	for _, restored := range []bool{true, false} {
+		s := newStory(t, setting{})
+		alice, bob, _ := s.trio()
+		alice.say("before the backup")
+		backup := alice.backUp()
+		first, err := alice.send("key", "once")
+		s.expect(err == nil, "the send works: %v", err)
+		s.allArrive(10 * time.Second)
+		if !restored {
+			backup = alice.backUp()
+			for _, name := range backup.disk.Files() {
+				if base := path.Base(name); base == "outbox" || base == "spare" {
+					s.expect(backup.disk.Remove(name) == nil, "%s is deleted", name)
+				}
+			}
+		}
+		alice.restore(backup)
+		alice.hears(time.Minute, first)
+		for range 2 {
+			again, err := alice.send("key", "once")
+			s.expect(again == first && err == nil, "the retry gives the first message: %v", err)
+			_, err = alice.send("key", "other")
+			s.expect(errors.Is(err, engine.ErrKeyReused), "another payload is refused: %v", err)
+			alice.losePower()
+			alice.restart()
+		}
+		other, err := alice.send("other key", "once")
+		s.expect(other != first && err == nil, "another key makes another message: %v", err)
+		s.allArrive(time.Minute)
+		s.expect(len(bob.log) == 3, "Bob has %d messages", len(bob.log))
+	}
 }
 
 func TestWipedPhoneGetsItsOwnMessagesBack(t *testing.T) {

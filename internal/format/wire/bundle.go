@@ -56,8 +56,8 @@ func DepsWith(payload int) int {
 	return min(MaxDeps, (MaxBundle-header-payload)/longestID)
 }
 
-// Nonce is a FolderMark and four random bytes. Those tell apart messages that are otherwise equal, such as
-// those of a cloned disk.
+// Nonce is a FolderMark and four bytes that are random, or of a [Stamp]. Those tell apart messages that are
+// otherwise equal, such as those of a cloned disk.
 type Nonce [6]byte
 
 // FolderMark is drawn when a folder joins a channel. It keeps apart the chains that one key writes on two

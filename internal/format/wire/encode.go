@@ -9,8 +9,12 @@ import (
 // NewSolo signs a message and returns it as a bundle of its own. The caller keeps deps within
 // DepsWith and MaxHeight, and payload within MaxPayload.
 func NewSolo(channel ChannelID, author ed25519.PrivateKey, nonce Nonce, deps []ID, payload []byte) *Bundle {
+	return sign(channel, author, unsignedSolo(author, nonce, deps, payload))
+}
+
+func unsignedSolo(author ed25519.PrivateKey, nonce Nonce, deps []ID, payload []byte) []byte {
 	m := Message{Author: KeyOf(author), Nonce: nonce, Deps: ascending(slices.Clone(deps)), Payload: payload}
-	return sign(channel, author, m.appendUnsignedSolo(nil))
+	return m.appendUnsignedSolo(nil)
 }
 
 // NewPacked signs a bundle whose parents are heads, and that holds messages, which may be none. A message must
@@ -116,6 +120,11 @@ func (m *Message) sentNonce() []byte {
 }
 
 func sign(channel ChannelID, key ed25519.PrivateKey, unsigned []byte) *Bundle {
+	return seal(channel, unsigned, func(sum []byte) []byte { return ed25519.Sign(key, sum) })
+}
+
+// seal parses a bundle that lacks its last signature, and gives it one.
+func seal(channel ChannelID, unsigned []byte, signer func(sum []byte) []byte) *Bundle {
 	b, err := Parse(channel, append(unsigned, make([]byte, ed25519.SignatureSize)...))
 	if err != nil {
 		panic("wire: the caller exceeded a limit of the bundle format")
@@ -124,7 +133,7 @@ func sign(channel ChannelID, key ed25519.PrivateKey, unsigned []byte) *Bundle {
 	if b.Solo() {
 		sum = &b.Messages[0].sum
 	}
-	signature := ed25519.Sign(key, sum[:])
+	signature := signer(sum[:])
 	copy(b.Raw[len(unsigned):], signature)
 	if b.Solo() {
 		b.Messages[0].Signature = Signature(signature)

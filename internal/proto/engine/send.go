@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -32,7 +33,7 @@ func (c *Channel) Send(now mono.Time, key string, payload []byte, answers ...wir
 	if err := c.checkSend(key, payload); err != nil {
 		return wire.ID{}, false, err
 	}
-	switch earlier, found, err := c.store.Recall(key, payload); {
+	switch earlier, found, err := c.recall(key, payload); {
 	case err != nil:
 		return wire.ID{}, false, err
 	case found:
@@ -57,16 +58,48 @@ func (c *Channel) Send(now mono.Time, key string, payload []byte, answers ...wir
 	if err != nil {
 		return wire.ID{}, false, diskError(err)
 	}
-	var nonce wire.Nonce
-	copy(nonce[:], c.settings.Mark[:])
-	binary.BigEndian.PutUint32(nonce[len(wire.FolderMark{}):], c.node.rand.Uint32())
-	b := wire.NewSolo(c.ID(), c.node.key, nonce, deps, payload)
+	b := c.sign(key, deps, payload)
 	if err := c.store.Save(b, key); err != nil {
 		return wire.ID{}, false, diskError(err)
 	}
 	c.outbox.Add(b)
 	c.cited = citation{b.ID, append(c.cited.heads[:0], c.store.DurableHeads()...)}
 	return b.ID, false, nil
+}
+
+func (c *Channel) stamp(key string) wire.Stamp {
+	return wire.NewStamp(c.ID(), c.node.key, c.settings.Mark, key)
+}
+
+func (c *Channel) sign(key string, deps []wire.ID, payload []byte) *wire.Bundle {
+	if key != "" {
+		return c.stamp(key).Solo(deps, payload)
+	}
+	var nonce wire.Nonce
+	copy(nonce[:], c.settings.Mark[:])
+	binary.BigEndian.PutUint32(nonce[len(wire.FolderMark{}):], c.node.rand.Uint32())
+	return wire.NewSolo(c.ID(), c.node.key, nonce, deps, payload)
+}
+
+// recall returns the message that was sent under a key. If the folder has lost the key, the message's stamp tells.
+func (c *Channel) recall(key string, payload []byte) (wire.ID, bool, error) {
+	id, found, err := c.store.Recall(key, payload)
+	if found || err != nil || key == "" {
+		return id, found, err
+	}
+	stamp := c.stamp(key)
+	if id, found, err = c.store.Stray(stamp.Nonce()); !found {
+		return wire.ID{}, false, err
+	}
+	switch b := c.store.Get(id); {
+	case b == nil || !c.store.Durable(id):
+		return wire.ID{}, false, fmt.Errorf("%w: message %v may have this key, and is on its way to the disk", ErrBusy, id)
+	case !stamp.IsOn(&b.Messages[0]):
+		return wire.ID{}, false, nil
+	case !bytes.Equal(b.Messages[0].Payload, payload):
+		return wire.ID{}, false, fmt.Errorf("%w, in message %v", ErrKeyReused, id)
+	}
+	return id, true, nil
 }
 
 func (c *Channel) checkSend(key string, payload []byte) error {

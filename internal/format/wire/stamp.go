@@ -1,0 +1,48 @@
+package wire
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
+	"slices"
+
+	hedged "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+)
+
+// Stamp lets an author know a message of its own by its idempotency key, with nothing stored but the message.
+// It is an HMAC of that key under the author's. Four of its bytes are in the nonce, to find the message by. All of
+// it is the added randomness of a hedged signature, so that signing again gives an exact answer. To anybody
+// else both look random.
+type Stamp struct {
+	channel ChannelID
+	author  ed25519.PrivateKey
+	mark    FolderMark
+	sum     []byte
+}
+
+// NewStamp returns the stamp of an idempotency key in one folder.
+func NewStamp(channel ChannelID, author ed25519.PrivateKey, mark FolderMark, key string) Stamp {
+	mac := hmac.New(sha256.New, author.Seed())
+	mac.Write(slices.Concat([]byte("skein/2 stamp "), channel[:], mark[:], []byte(key)))
+	return Stamp{channel, author, mark, mac.Sum(nil)}
+}
+
+// Nonce returns that of a message with this stamp.
+func (s Stamp) Nonce() Nonce { return Nonce(slices.Concat(s.mark[:], s.sum)) }
+
+// Solo is NewSolo for a message with this stamp.
+func (s Stamp) Solo(deps []ID, payload []byte) *Bundle {
+	return seal(s.channel, unsignedSolo(s.author, s.Nonce(), deps, payload), s.sign)
+}
+
+// IsOn reports whether m has this stamp.
+func (s Stamp) IsOn(m *Message) bool { return hmac.Equal(s.sign(m.sum[:]), m.Signature[:]) }
+
+func (s Stamp) sign(sum []byte) []byte {
+	signature, err := hedged.PrivateKey(s.author).Sign(bytes.NewReader(s.sum), sum, &hedged.Options{AddedRandomness: true})
+	if err != nil {
+		panic("wire: " + err.Error()) // only a key of the wrong size fails
+	}
+	return signature
+}

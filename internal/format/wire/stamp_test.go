@@ -1,0 +1,25 @@
+package wire_test
+
+import (
+	"strconv"
+	"testing"
+
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// Among some 100,000 keys, two have one nonce.
+func TestStampTellsApartKeysWithOneNonce(t *testing.T) {
+	author, seen := key(1), map[wire.Nonce]wire.Stamp{}
+	for i := 0; ; i++ {
+		stamp := wire.NewStamp(channel, author, wire.FolderMark{7}, strconv.Itoa(i))
+		other, collides := seen[stamp.Nonce()]
+		if seen[stamp.Nonce()] = stamp; !collides {
+			continue
+		}
+		packed := wire.NewPacked(channel, key(2), nil, []*wire.Message{&stamp.Solo(nil, []byte("ok")).Messages[0]})
+		if m := &packed.Messages[0]; !(wire.Direct{}).Verify(packed) || m.Nonce != other.Nonce() || !stamp.IsOn(m) || other.IsOn(m) {
+			t.Fatalf("its own stamp is on it: %v, and the other: %v", stamp.IsOn(m), other.IsOn(m))
+		}
+		return
+	}
+}
