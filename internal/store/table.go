@@ -36,9 +36,9 @@ type record struct {
 }
 
 const (
-	// cacheBudget is how many bytes of recent, parsed bundles a store keeps: about six seconds of the
+	// cacheBudget is how many bytes of recent, parsed bundles a store keeps: about three seconds of the
 	// busiest channel, which covers nearly all repairs and reads.
-	cacheBudget = 768 << 10
+	cacheBudget = 384 << 10
 	// messageCost is what a parsed message takes beyond its raw bytes.
 	messageCost = 256
 	// maxSpread is how far below its bundle a message is found by probing the bundles above it: about a

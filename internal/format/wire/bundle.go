@@ -166,15 +166,8 @@ func (b *Bundle) Covers(id ID) bool {
 	return cited || b.Find(id) != nil
 }
 
-// digest returns the sum that is signed and the ID, given the bytes that are hashed and the
-// greatest height that they cite.
-func digest(channel ChannelID, hashed []byte, above uint64) (sum [sha256.Size]byte, id ID) {
-	h := sha256.New()
-	h.Write(channel[:])
-	h.Write(hashed)
-	h.Sum(sum[:0])
-	return sum, ID{above + 1, [HashSize]byte(sum[:])}
-}
+// idOf returns an ID, given the sum that is signed and the greatest height that is cited.
+func idOf(sum *[sha256.Size]byte, above uint64) ID { return ID{above + 1, [HashSize]byte(sum[:])} }
 
 // top returns the greatest height among ascending IDs, or 0.
 func top(ids []ID) uint64 {

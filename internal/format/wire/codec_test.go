@@ -99,3 +99,12 @@ func BenchmarkVerify(b *testing.B) {
 		}
 	}
 }
+
+func BenchmarkParse(b *testing.B) {
+	raw := crowd(60, 30)[0].Raw
+	for b.Loop() {
+		if _, err := wire.Parse(channel, raw); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

@@ -65,7 +65,7 @@ func parseSolo(channel ChannelID, r *Reader, raw []byte) *Bundle {
 
 // identify works out m's ID in the buffer, and returns what stands for the payload in a hash.
 func (m *Message) identify(channel ChannelID, buffer []byte) (standIn []byte) {
-	hashed := m.appendPreamble(buffer)
+	hashed := m.appendPreamble(append(buffer, channel[:]...))
 	preamble := len(hashed)
 	if m.Format1 {
 		hashed = append(hashed, m.Payload...)
@@ -73,7 +73,8 @@ func (m *Message) identify(channel ChannelID, buffer []byte) (standIn []byte) {
 		sum := sha256.Sum256(m.Payload)
 		hashed = append(hashed, sum[:]...)
 	}
-	m.sum, m.ID = digest(channel, hashed, top(m.Deps))
+	m.sum = sha256.Sum256(hashed)
+	m.ID = idOf(&m.sum, top(m.Deps))
 	return hashed[preamble:]
 }
 
@@ -100,7 +101,8 @@ func parsePacked(channel ChannelID, r *Reader, raw []byte) *Bundle {
 
 	above := top(b.Cites)
 	deps := make([]ID, 0, 2*count)
-	solo, hashed, copied := make([]byte, 0, 1024), make([]byte, 0, len(raw)+sha256.Size*count), 0
+	solo, hashed, copied := make([]byte, 0, 1024), sha256.New(), 0
+	hashed.Write(channel[:])
 	for i := range b.Messages {
 		m := &b.Messages[i]
 		first, header := len(deps), r.Count(flags+MaxDeps)
@@ -121,7 +123,8 @@ func parsePacked(channel ChannelID, r *Reader, raw []byte) *Bundle {
 			return nil
 		}
 		payloadEnd := len(raw) - r.Len() - ed25519.SignatureSize
-		hashed = append(append(hashed, raw[copied:payloadEnd-len(m.Payload)]...), m.identify(channel, solo)...)
+		hashed.Write(raw[copied : payloadEnd-len(m.Payload)])
+		hashed.Write(m.identify(channel, solo))
 		copied = payloadEnd
 		b.Prefixes[i] = m.ID.Prefix()
 		above = max(above, m.ID.Height)
@@ -130,7 +133,9 @@ func parsePacked(channel ChannelID, r *Reader, raw []byte) *Bundle {
 	if r.Err() != nil {
 		return nil
 	}
-	b.sum, b.ID = digest(channel, append(hashed, raw[copied:len(raw)-ed25519.SignatureSize]...), above)
+	hashed.Write(raw[copied : len(raw)-ed25519.SignatureSize])
+	hashed.Sum(b.sum[:0])
+	b.ID = idOf(&b.sum, above)
 	b.Contents = packedContents(b.ID, b.Messages)
 	return b
 }

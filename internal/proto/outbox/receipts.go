@@ -236,13 +236,13 @@ func (o *Outbox) query(now mono.Time, peers []*mesh.Peer) {
 		peer  *mesh.Peer
 		tries int
 	}
-	var idle []candidate
+	idle := make([]candidate, 0, 32) // on the stack, for all but servers
 	busy, waiting := 0, false
 	for _, p := range peers {
 		switch w := o.witnesses.At(p); {
 		case w.due > now && o.lacksAnswer(w.asked, p):
 			busy, waiting, o.due = busy+1, true, min(o.due, w.due)
-		case len(o.questions(p, 1)) > 0:
+		case len(o.questions(p, make([]wire.ID, 1))) > 0:
 			idle = append(idle, candidate{p, w.tries})
 		default:
 			busy++
@@ -264,9 +264,9 @@ func (o *Outbox) lacksAnswer(id wire.ID, p *mesh.Peer) bool {
 	return e != nil && !e.answeredBy(p)
 }
 
-// questions returns up to limit entries to ask p about, ending with the one whose receipt says most.
-func (o *Outbox) questions(p *mesh.Peer, limit int) (ids []wire.ID) {
-	w := o.witnesses.At(p)
+// questions fills the front of into with entries to ask p about, ending with the one whose receipt says most.
+func (o *Outbox) questions(p *mesh.Peer, into []wire.ID) []wire.ID {
+	w, ids, limit := o.witnesses.At(p), into[:0], len(into)
 	for _, e := range o.apart {
 		if len(ids) < limit && e.logged && !e.answeredBy(p) {
 			ids = append(ids, e.id)
@@ -296,7 +296,7 @@ func (o *Outbox) questions(p *mesh.Peer, limit int) (ids []wire.ID) {
 }
 
 func (o *Outbox) ask(now mono.Time, p *mesh.Peer, urgent bool) {
-	w, ids := o.witnesses.At(p), o.questions(p, maxQueries)
+	w, ids := o.witnesses.At(p), o.questions(p, make([]wire.ID, maxQueries))
 	for _, id := range ids {
 		o.send(now, p, frame.AppendQuery(nil, id), urgent || w.tries > 0)
 	}
