@@ -172,7 +172,7 @@ func TestNewcomerAdoptsExactlyAPrefix(t *testing.T) {
 		t.Fatal("no table of chains was written")
 	}
 	for _, table := range []string{"kept", "lost"} {
-		for _, first := range []int{0, 1, 40, 100, 129} {
+		for _, first := range []int{0, 1, 40, 100, 103, 101, 129, 127} {
 			c, ids, err := s.Present(log[50*first+10].position, 120)
 			must(t, err)
 			newcomer := memdisk.New()

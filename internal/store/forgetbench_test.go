@@ -86,11 +86,16 @@ func BenchmarkForgetting(b *testing.B) {
 				}
 			}
 			var size int
+			first := slowest(0, func() {
+				_, _, err := s.Present(s.End(), 512)
+				must(b, err)
+			})
 			for b.Loop() {
 				c, _, err := s.Present(s.End(), 512)
 				must(b, err)
 				size = len(c.Append(nil))
 			}
+			b.ReportMetric(first.Seconds()*1e3, "ms-first-cut")
 			b.ReportMetric(float64(size), "B-cut")
 			b.ReportMetric(float64(s.past.ledgerBytes()), "B-ids")
 			b.ReportMetric(float64(s.Bytes()), "B-disk")

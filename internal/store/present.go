@@ -24,7 +24,8 @@ const (
 
 // Present describes all that is forgotten, and the records that precede the one with the entry at before.
 // It returns their cut and, in ascending order, about recent IDs of the last of them and the durable heads
-// among them. It reads the table of chains and the log after it: up to 12 MB once commits have caught up.
+// among them. It reads the table of chains and the log after it: up to 12 MB once commits have caught up. Further
+// calls for the same segment read only the records between.
 func (s *Store) Present(before Position, recent int) (cut.Cut, []wire.ID, error) {
 	end, c := spot{s.segments[0], 0}, cut.Cut{}
 	if before.Index > s.First().Index {
@@ -33,7 +34,7 @@ func (s *Store) Present(before Position, recent int) (cut.Cut, []wire.ID, error)
 			end, _, err = s.holder(before.Index)
 		}
 		if err == nil {
-			c, err = s.chainsBefore(end)
+			c, err = s.cutBefore(end)
 		}
 		if err != nil {
 			return cut.Cut{}, nil, err
@@ -54,7 +55,52 @@ func (at spot) precedes(other spot) bool {
 	return at.segment.number < other.segment.number || at.segment == other.segment && at.record < other.record
 }
 
-// chainsBefore returns the cut of the records that precede end.
+// presented is the cut of the records that precede end. Newcomers come in crowds, so it is kept until the next seal.
+type presented struct {
+	end spot
+	cut cut.Cut
+}
+
+// cutBefore returns the cut of the records that precede end.
+func (s *Store) cutBefore(end spot) (cut.Cut, error) {
+	p := &s.presented
+	if p.end.segment == end.segment {
+		if c, err := s.shift(p, end); err == nil {
+			return c, nil
+		}
+	}
+	c, err := s.chainsBefore(end)
+	if *p = (presented{}); err == nil && len(s.damaged) == 0 && !s.lost {
+		*p = presented{end, c.Clone()}
+	}
+	return c, err
+}
+
+// shift moves p on to end, or takes back from a copy what lies past end.
+func (s *Store) shift(p *presented, end spot) (cut.Cut, error) {
+	for ; p.end.record < end.record; p.end.record++ {
+		b, err := s.load(p.end)
+		if err != nil {
+			return cut.Cut{}, err
+		}
+		p.cut.AddBundle(b)
+	}
+	c := p.cut.Clone()
+	for at := end; at.record < p.end.record; at.record++ {
+		b, err := s.load(at)
+		if err != nil {
+			return cut.Cut{}, err
+		}
+		skipped, err := s.skipsOf(at, b)
+		if err != nil {
+			return cut.Cut{}, err
+		}
+		retract(&c, b, skipped)
+	}
+	return c, nil
+}
+
+// chainsBefore is cutBefore, from the files.
 func (s *Store) chainsBefore(end spot) (cut.Cut, error) {
 	all := append(s.summaries(s.rank(s.durable.number)), s.durable)
 	c, rest, err := s.readChains(all)

@@ -93,6 +93,7 @@ func (s *Store) finishSealing(p *sealing) {
 			s.unfolded += s.segments[s.sealed].size
 		}
 		s.choresDue = s.choresDue || s.unfolded >= foldBytes
+		s.presented = presented{}
 		s.vouch()
 	}
 }

@@ -69,7 +69,8 @@ type Store struct {
 	pinned  pin
 	sifting sifting
 	// unfolded is about how many bytes of sealed log the table of chains leaves out.
-	unfolded int64
+	unfolded  int64
+	presented presented
 
 	// durable is the last segment as the last commit found it.
 	durable      summary
