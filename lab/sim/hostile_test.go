@@ -148,7 +148,7 @@ var misdeeds = map[string]func(s *story, r *rogue){
 		r.act = func() {
 			for _, b := range []*wire.Bundle{r.forge(s.people[0].node.Key()), r.write(8, r.invent(3)), r.write(8, r.invent(3))} {
 				for _, p := range s.people {
-					r.group.Post(r.clock, p.socketAddr(), frame.HandOf(b, 0, 0).Append(nil))
+					r.group.Post(r.clock, p.socketAddr(), frame.HandOf(b, 0, frame.Progress{}).Append(nil))
 				}
 			}
 		}

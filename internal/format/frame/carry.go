@@ -186,12 +186,17 @@ const (
 	MaxHanded = 5 * FragmentLen
 )
 
+// Progress shows a carrier how much of the stream has reached an author.
+type Progress struct {
+	// Top is the greatest height that it has delivered, and Parked counts the messages that it holds behind a gap.
+	Top, Parked uint64
+}
+
 // Hand gives a fragment of a message to a member of the crew.
 //
-//	top | prefix[8] | size | index | data
+//	top | parked | prefix[8] | size | index | data
 type Hand struct {
-	// Top is the greatest height that the author has delivered, which shows how late the stream reaches it.
-	Top uint64
+	Progress
 	// Prefix is that of the message's ID. Two messages with one prefix cost a retry, nothing more.
 	Prefix      uint64
 	Size, Index int
@@ -202,20 +207,20 @@ type Hand struct {
 func Fragments(size int) int { return (size + FragmentLen - 1) / FragmentLen }
 
 // HandOf returns one fragment of the solo bundle b.
-func HandOf(b *wire.Bundle, index int, top uint64) Hand {
+func HandOf(b *wire.Bundle, index int, progress Progress) Hand {
 	data := b.Raw[index*FragmentLen:]
-	return Hand{top, b.ID.Prefix(), len(b.Raw), index, data[:min(len(data), FragmentLen)]}
+	return Hand{progress, b.ID.Prefix(), len(b.Raw), index, data[:min(len(data), FragmentLen)]}
 }
 
 // Append appends the frame.
 func (h Hand) Append(b []byte) []byte {
-	b = binary.BigEndian.AppendUint64(binary.AppendUvarint(append(b, byte(KindHand)), h.Top), h.Prefix)
+	b = binary.BigEndian.AppendUint64(binary.AppendUvarint(binary.AppendUvarint(append(b, byte(KindHand)), h.Top), h.Parked), h.Prefix)
 	return append(append(binary.AppendUvarint(b, uint64(h.Size)), byte(h.Index)), h.Data...)
 }
 
 // ReadHand reads the frame after its kind.
 func ReadHand(r *wire.Reader) Hand {
-	h := Hand{Top: r.Height(), Prefix: r.Uint64(), Size: r.Count(MaxHanded), Index: int(r.Byte())}
+	h := Hand{Progress: Progress{r.Height(), r.Height()}, Prefix: r.Uint64(), Size: r.Count(MaxHanded), Index: int(r.Byte())}
 	if h.Index >= Fragments(h.Size) {
 		r.Fail()
 		return Hand{}
@@ -309,7 +314,7 @@ func (a Along) Append(b []byte) []byte {
 
 // ReadAlong reads the frame after its kind.
 func ReadAlong(r *wire.Reader) Along {
-	const longestHand = FragmentLen + 24
+	const longestHand = FragmentLen + 32
 	head := r.Count(2*MaxHops + 1)
 	a := Along{Back: head&1 != 0, Path: Path{Len: uint8(head >> 1)}}
 	for i := range a.Path.Len {

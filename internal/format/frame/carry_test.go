@@ -21,7 +21,7 @@ func init() {
 	}
 	pin("0e 07 CENSUS 00000009 02 01", &frame.Notice{Epoch: 7, Census: census.Sketch{0x12}, Mark: 9, Hops: 2, Asks: true}, readNotice)
 	pin("0e 00 CENSUS 00000000 00 06 06 02 KEY 03 5a 02 04c00002011d17 KEY SIGNATURE", &frame.Notice{Census: census.Sketch{0x12}, Declines: true, Roster: roster}, readNotice)
-	pin("0f 05 0000000000000009 02 00 dead", frame.Hand{Top: 5, Prefix: 9, Size: 2, Data: []byte{0xde, 0xad}}, frame.ReadHand)
+	pin("0f 05 03 0000000000000009 02 00 dead", frame.Hand{Progress: frame.Progress{Top: 5, Parked: 3}, Prefix: 9, Size: 2, Data: []byte{0xde, 0xad}}, frame.ReadHand)
 	pin("10 01 0f", frame.Beat{Rank: 1, Period: 15 * ms}, frame.ReadBeat)
 	pin("20 0000000000000009 05 64 5a ID", frame.Ack{Prefix: 9, Outcome: frame.Lacks, Credit: frame.Credit{Window: 100, Wait: 90 * ms, Full: true}, Dep: id}, frame.ReadAck)
 	pin("21 KEY 04c00002011d17 5a 01", frame.Bid{Key: wire.Key{0xbb}, Addr: addr, Cost: 90 * ms, Ready: true}, frame.ReadBid)
@@ -30,15 +30,15 @@ func init() {
 
 func TestMalformedCarryFrames(t *testing.T) {
 	expectRefused(t, map[string]string{
-		"a fragment past the end": "0f 05 0000000000000009 02 01 dead",
-		"an empty message":        "0f 05 0000000000000009 00 00",
+		"a fragment past the end": "0f 05 03 0000000000000009 02 01 dead",
+		"an empty message":        "0f 05 03 0000000000000009 00 00",
 		"an unknown rank":         "10 03 0f",
 		"too long a path":         "22 12",
 	})
 }
 
 func TestLargestCarryFramesFit(t *testing.T) {
-	hand := frame.Hand{Top: wire.MaxHeight, Size: frame.MaxHanded, Data: make([]byte, frame.FragmentLen)}
+	hand := frame.Hand{Progress: frame.Progress{Top: wire.MaxHeight, Parked: wire.MaxHeight}, Size: frame.MaxHanded, Data: make([]byte, frame.FragmentLen)}
 	along := frame.Along{Path: frame.Path{Len: frame.MaxHops}, Frame: hand.Append(nil)}
 	expectFit(t, mesh.MaxLetter, hand)
 	expectFit(t, mesh.MaxPayload, along)

@@ -28,6 +28,7 @@ type carrier struct {
 	heads   []wire.ID
 	bundles []*wire.Bundle
 	times   []mono.Time
+	parked  uint64          // what authors report
 	last    map[int]wire.ID // by author
 }
 
@@ -58,7 +59,7 @@ func (c *carrier) write(author, size int) *wire.Bundle {
 
 func (c *carrier) hand(author int, b *wire.Bundle, top uint64) (ack frame.Ack, owed bool) {
 	for index := range frame.Fragments(len(b.Raw)) {
-		ack, owed = c.Hand(c.now, route(author), frame.HandOf(b, index, top), c.trip)
+		ack, owed = c.Hand(c.now, route(author), frame.HandOf(b, index, frame.Progress{Top: top, Parked: c.parked}), c.trip)
 	}
 	return ack, owed
 }
@@ -171,8 +172,9 @@ func TestForgedMessageIsDroppedAlone(t *testing.T) {
 func TestStreamFollowsTheRateAtWhichMostDeliverIt(t *testing.T) {
 	const capacity, authors, step = 40_000, 12, 50 * time.Millisecond
 	for name, want := range map[string]struct{ slow, least, most int }{
-		"all are slow":       {authors, capacity * 6 / 10, capacity * 12 / 10},
-		"a minority is slow": {authors / 2, 3 * capacity, 100 * capacity},
+		"all are slow":         {authors, capacity * 6 / 10, capacity * 12 / 10},
+		"all wait for one gap": {-1, 3 * capacity, 100 * capacity},
+		"a minority is slow":   {authors / 2, 3 * capacity, 100 * capacity},
 	} {
 		c := newCarrier()
 		delivered, room, top, halfway := 0, 0.0, uint64(0), 0
@@ -185,7 +187,12 @@ func TestStreamFollowsTheRateAtWhichMostDeliverIt(t *testing.T) {
 			}
 			for author := range authors {
 				seen := top
-				if author >= want.slow {
+				if want.slow < 0 {
+					seen, c.parked = 0, 0
+					for _, b := range c.bundles[min(1, len(c.bundles)):] {
+						c.parked += uint64(len(b.Messages))
+					}
+				} else if author >= want.slow {
 					seen = wire.MaxHeight
 				}
 				b := wire.NewSolo(wire.ChannelID{}, key, wire.Nonce{byte(author), byte(tick), byte(tick >> 8)}, nil, make([]byte, 800))

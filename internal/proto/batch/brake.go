@@ -6,14 +6,16 @@ import (
 	"sort"
 	"time"
 
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/flow"
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/proto/throttle"
 )
 
 type publication struct {
-	height uint64
-	at     mono.Time
+	height, messages uint64
+	at               mono.Time
 	// before is the bytes that the stream had carried before it.
 	before float64
 }
@@ -45,13 +47,18 @@ type brake struct {
 	least time.Duration
 }
 
-// sample takes the greatest height that an author has delivered.
-func (b *brake) sample(now mono.Time, top uint64) {
+// sample takes an author's progress. What it has parked counts as delivered: a slower stream would not fill
+// one stubborn gap any sooner, whereas an overload leaves ever more of them.
+func (b *brake) sample(now mono.Time, progress frame.Progress) {
 	if len(b.samples) == maxSamples {
 		return
 	}
 	s := sample{delivered: b.total}
-	if at := sort.Search(len(b.history), func(i int) bool { return b.history[i].height > top }); at < len(b.history) {
+	at := sort.Search(len(b.history), func(i int) bool { return b.history[i].height > progress.Top })
+	for parked := progress.Parked; at < len(b.history) && parked >= b.history[at].messages; at++ {
+		parked -= b.history[at].messages
+	}
+	if at < len(b.history) {
 		s = sample{now.Sub(b.history[at].at), b.history[at].before}
 	}
 	b.samples = append(b.samples, s)
@@ -84,13 +91,13 @@ func (b *brake) gap() time.Duration {
 
 // published charges a bundle. Full says that messages were left behind. If the rate is far over that of
 // delivery, something else held them back.
-func (b *brake) published(now mono.Time, height uint64, size int, full bool, gap, trip time.Duration) {
+func (b *brake) published(now mono.Time, bundle *wire.Bundle, full bool, gap, trip time.Duration) {
 	if now.Sub(b.movedAt) > deliveryMemory && b.last.lag < deliveryMemory { // a pause says nothing of the rate
 		b.movedAt, b.last = now, sample{delivered: b.total}
 	}
-	size += charge(gap)
+	size := len(bundle.Raw) + charge(gap)
 	b.spent.Spend(now, b.limit(), size)
-	b.history = append(b.history[max(0, len(b.history)+1-maxHistory):], publication{height, now, b.total})
+	b.history = append(b.history[max(0, len(b.history)+1-maxHistory):], publication{bundle.ID.Height, uint64(len(bundle.Messages)), now, b.total})
 	b.total, b.limited = b.total+float64(size), b.limited || full && b.rate < 3*b.delivery(now)
 	// The fewer the samples, the longer they are gathered.
 	if since := now.Sub(b.movedAt); since >= max(brakeEvery, trip) && time.Duration(len(b.samples))*since >= 4*brakeEvery {

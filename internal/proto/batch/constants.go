@@ -11,6 +11,8 @@ const (
 	headerShare = 0.2
 	// maxBytes bounds a bundle, so that the loss of one holds little up.
 	maxBytes = 32 << 10
+	// Nor is it more than the uplink sends in uplinkRoom, or its last stripes would be stale when they left. It may always be leastRoom.
+	uplinkRoom, leastRoom = 120 * time.Millisecond, 4 << 10
 	// maxParents bounds the heads that a bundle cites, which leaves the other cites to its messages.
 	maxParents = 64
 	// spreadTrips is how many round trips a head is given to reach everybody before a bundle needlessly cites it.

@@ -72,6 +72,7 @@ func (p *Pool) Gather(now mono.Time, busy bool) (d Draft) {
 	}
 	p.sweep(now, true)
 	p.lineUp()
+	room = min(room, max(leastRoom, int(p.Out.Uplink().Rate*uplinkRoom.Seconds())))
 	d.Loose = !busy && p.handed.Count(now, looseMemory) <= looseCount
 	named := map[wire.ID]bool{} // cited or held
 	for before := -1; before < len(d.Messages) && !d.full; {
@@ -136,8 +137,10 @@ func (p *Pool) lineUp() {
 // Published notes that d has gone out as b.
 func (p *Pool) Published(now mono.Time, d *Draft, b *wire.Bundle) {
 	p.Delivered(b)
-	p.brake.published(now, b.ID.Height, len(b.Raw), d.full, p.gap(), p.trip)
-	p.full = d.full && !slices.ContainsFunc(p.queue, func(m *pooled) bool { return 2*m.source.bytes > p.bytes })
+	p.brake.published(now, b, d.full, p.gap(), p.trip)
+	if d.full && !slices.ContainsFunc(p.queue, func(m *pooled) bool { return 2*m.source.bytes > p.bytes }) {
+		p.fullUntil = now.Add(deliveryMemory)
+	}
 	p.publishedAt, p.notBefore = now, now.Add(p.gap())
 }
 

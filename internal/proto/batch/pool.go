@@ -72,11 +72,11 @@ type Pool struct {
 	brake                brake
 	trip                 time.Duration
 	publishedAt, sweptAt mono.Time
-	// notBefore postpones the next bundle. Full is true if the last left messages of several sources behind.
-	notBefore mono.Time
-	full      bool
-	heads     heads
-	rejected  uint64
+	// notBefore postpones the next bundle. The stream is full for a while after one that leaves messages of
+	// several sources behind.
+	notBefore, fullUntil mono.Time
+	heads                heads
+	rejected             uint64
 }
 
 // New returns an empty pool.
@@ -95,7 +95,7 @@ func (p *Pool) Hand(now mono.Time, from elect.Route, hand frame.Hand, trip time.
 		if m.seenAt = now; now.Sub(m.ackedAt) < trip/2 {
 			return frame.Ack{}, false
 		}
-		p.sample(now, m.source, hand.Top)
+		p.sample(now, m.source, hand.Progress)
 		return p.answer(now, m), true
 	}
 	raw := p.assemble(from, hand)
@@ -108,15 +108,15 @@ func (p *Pool) Hand(now mono.Time, from elect.Route, hand frame.Hand, trip time.
 		return frame.Ack{}, false
 	}
 	ack = p.Take(now, from, b, trip)
-	p.sample(now, p.sources[from], hand.Top)
+	p.sample(now, p.sources[from], hand.Progress)
 	return ack, true
 }
 
 // sample lets each source count only a few times in a move of the brake, however much it sends.
-func (p *Pool) sample(now mono.Time, s *source, top uint64) {
+func (p *Pool) sample(now mono.Time, s *source, progress frame.Progress) {
 	if s != nil && now.Sub(s.sampledAt) >= brakeEvery/4 {
 		s.sampledAt = now
-		p.brake.sample(now, top)
+		p.brake.sample(now, progress)
 	}
 }
 
@@ -204,14 +204,15 @@ func (p *Pool) answer(now mono.Time, m *pooled) frame.Ack {
 // credit shares out what the stream carries in twice the time that a message takes to come back.
 func (p *Pool) credit(now mono.Time, s *source) frame.Credit {
 	rate, back := p.brake.rate, p.gap()+max(p.brake.last.lag, p.trip)+p.trip
-	if p.full {
+	full := now < p.fullUntil
+	if full {
 		rate = max(leastRate, p.brake.delivery(now))
 	}
 	ahead := min(p.bytes, max(s.bytes, leastWindow/8)*len(p.sources))
 	return frame.Credit{
 		Window: max(leastWindow, min(int(2*rate*min(back, time.Second).Seconds())/max(1, p.competing), frame.MaxWindow)),
 		Wait:   back + time.Duration(float64(ahead)/rate*float64(time.Second)) + p.Out.Wait(now, pace.Publish),
-		Full:   p.full,
+		Full:   full,
 	}
 }
 

@@ -125,3 +125,6 @@ func (g *Graph) behind(id wire.ID) []*parked {
 	}
 	return found
 }
+
+// Copies is Messages, counting one that is in several bundles each time. It takes no work.
+func (g *Graph) Copies() int { return g.all.messages }

@@ -117,7 +117,7 @@ func (q *Queue) send(now mono.Time, v *View, due []*entry, spare bool, fx *Effec
 				route = route.ByLetter()
 			}
 			if !route.Self {
-				q.post(now, route, messages, round == 0 && rank == 0, v.Top, 2*q.timeout())
+				q.post(now, route, messages, q.terms(round, rank), v.Progress)
 			} else if round == 0 {
 				fx.Local = slices.Clone(messages)
 			}
@@ -136,16 +136,23 @@ func (q *Queue) send(now mono.Time, v *View, due []*entry, spare bool, fx *Effec
 	}
 }
 
-// post queues one copy of each message, in packets that no other copy shares.
-func (q *Queue) post(now mono.Time, to elect.Route, messages []*wire.Bundle, first bool, top uint64, life time.Duration) {
-	terms := pace.Terms{Class: pace.Spare, Life: life, Apart: true}
-	if first {
+// terms says how one round of copies goes to a rank. The last waits a little, so that one short outage does not take all.
+func (q *Queue) terms(round, rank int) pace.Terms {
+	terms := pace.Terms{Class: pace.Spare, Life: 2 * q.timeout(), Apart: true}
+	if round == 0 && rank == 0 {
 		terms.Class = pace.Publish
+	} else if round == frame.MaxCopies-1 {
+		terms.Linger = q.trip / 3
 	}
+	return terms
+}
+
+// post queues one copy of each message, in packets that no other copy shares.
+func (q *Queue) post(now mono.Time, to elect.Route, messages []*wire.Bundle, terms pace.Terms, progress frame.Progress) {
 	var buffer []byte
 	for _, b := range messages {
 		for index := range frame.Fragments(len(b.Raw)) {
-			hand := frame.HandOf(b, index, top)
+			hand := frame.HandOf(b, index, progress)
 			buffer, terms.Cargo = hand.Append(buffer[:0]), pace.Cargo{ID: b.ID, Bytes: len(hand.Data)}
 			to.Send(now, q.out, terms, buffer)
 			terms.Apart = false

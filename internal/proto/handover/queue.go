@@ -29,9 +29,9 @@ type View struct {
 	// Crew is nil if the channel has none. Copies is how many packets its carrier asks for.
 	Crew   *[frame.CrewSize]elect.Route
 	Copies int
-	// Trip is the usual round trip, and Top the greatest height delivered.
-	Trip time.Duration
-	Top  uint64
+	// Trip is the usual round trip.
+	Trip     time.Duration
+	Progress frame.Progress
 	// Writers is about how many authors would find a crew failed at once.
 	Writers int
 	// Held says that nothing should be published alone now, since nobody would get it.
@@ -169,23 +169,26 @@ func carriable(b *wire.Bundle) bool { return len(b.Raw) <= frame.MaxHanded }
 
 // growth finds out whether the author writes more than its share of a stream that is full.
 type growth struct {
-	measuredAt mono.Time
-	length     int
+	measuredAt, fullAt mono.Time
+	length             int
 	// periods counts those in a row in which the queue has grown. From two on, it is held to length.
 	periods int
 }
 
 func (g *growth) measure(now mono.Time, length int, full bool) {
+	if full {
+		g.fullAt = now
+	}
 	switch {
-	case !full:
+	case !full && now.Sub(g.fullAt) > growthPeriod/2: // a new carrier takes a moment to find out
 		*g = growth{}
 	case g.measuredAt == 0:
-		*g = growth{measuredAt: now, length: length}
+		g.measuredAt, g.length = now, length
 	case g.periods >= 2 || now.Sub(g.measuredAt) < growthPeriod:
 	case length > g.length:
-		*g = growth{now, length, g.periods + 1}
+		g.measuredAt, g.length, g.periods = now, length, g.periods+1
 	default:
-		*g = growth{now, length, 0}
+		g.measuredAt, g.length, g.periods = now, length, 0
 	}
 }
 
