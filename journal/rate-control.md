@@ -86,6 +86,21 @@ queue for its least delay. The election then picks whoever is most wrong. The fi
 guard, thinking that a quantile would do. Now a link proves a burst only after one of its stamps has met an idle line.
 That alone deadlocked a server that was saturated from its first packet, so other links may still prove a one-second average.
 
+## What whole channels showed
+
+| Story | Cause | Remedy | Effect |
+| --- | --- | --- | --- |
+| A quiet channel beside an overloaded one, on 0.7-1 Mbit/s | Nobody had measured its uplink, so the first second overflowed it | Every node sends a train once it has four links, and an unfruitful train caps the limit | The busiest second fell from 2.3-3.0 Mbit to 1.1 |
+| | The mesh's walks were 109 packets a second, and bypassed the scheduler | Four steps a second on a full uplink | The quiet p99 on seed 1 went from 899 to 682 ms. At first this left an overloaded carrier with four links, so its walks are exempt. |
+| | At 10 messages a second it took the other channel's backlog for its own, and elected a crew | Count only its own backlog, and a burst only above the calm rate | 435-545 ms on the four seeds of six that no longer elected one |
+| Lines that fall from 10 Mbit/s to 0.4 | A thin line drains between bursts, which passed for a stall, and cuts were taken back for 5 s and more | A cut stands if its queue dropped packets or came back | The story passes on most seeds |
+| Four busy channels | One allowance did not hold them | Half as much again for each further one | A p99 of 6.5-10 s became about 2 s or less |
+| Sixty members behind six queues that count packets | Searches for bundles that were only late were 365 frames a second | A member begins with three searches | About 55 a second |
+
+The last story still misses its 30 s on most seeds, by a few seconds. Each path crosses two of the six queues, so packets to different
+neighbours overtake each other, the jitter reads 80-100 ms, and cuts come 3 to 6 s apart. The stream's brake then sits at its least rate,
+though the load is repair. Doubling that least rate changed nothing. Overtaking within one link would tell the two apart, but stamps are too far apart for it.
+
 ## The baseline
 
 The least delay on the way out used to be a windowed minimum, to follow drift. A clock that stops breaks that for a minute. The way out
