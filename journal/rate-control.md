@@ -97,7 +97,9 @@ That alone deadlocked a server that was saturated from its first packet, so othe
 | Four busy channels | One allowance did not hold them | Half as much again for each further one | A p99 of 6.5-10 s became about 2 s or less |
 | Sixty members behind six queues that count packets | Searches for bundles that were only late were 365 frames a second | A member begins with three searches | About 55 a second |
 
-The last story still misses its 30 s on most seeds, by a few seconds. Each path crosses two of the six queues, so packets to different
+The last story still misses its 30 s on most seeds, by a few seconds. After the first 4 s the queues are nearly full and drop under 5%,
+so the controller does its part. What they carry is mostly repair: about 600 solo messages are flooded in the first 2 s, half of all packets are
+dropped then, and members fetch those messages one by one, at 80 requests a second each. The controller is also slow there. Each path crosses two of the six queues, so packets to different
 neighbours overtake each other, the jitter reads 80-100 ms, and cuts come 3 to 6 s apart. The stream's brake then sits at its least rate,
 though the load is repair. Doubling that least rate changed nothing. Overtaking within one link would tell the two apart, but stamps are too far apart for it.
 

@@ -85,6 +85,11 @@ func (l *line) quorum() int {
 	return l.witnesses
 }
 
+// suspects reports whether the queued samples show more than jitter would, so far.
+func (l *line) suspects() bool {
+	return len(l.queued) > 0 && l.queued.least() > luck(l.jitter.mean(), len(l.queued))
+}
+
 // stands reports whether a queue on this line may explain the wait of a stamp that was sent at that time.
 func (l *line) stands(sent mono.Time) bool { return sent <= l.cut.at || l.queued.seenBy(l.witnesses) }
 
@@ -127,8 +132,8 @@ func (l *line) echoed(now mono.Time, p *mesh.Peer, s link.Sample) (backlog float
 	switch {
 	case s.Sent <= l.cut.at:
 		return 0, l.undoCut(s)
-	case s.Queue <= l.tolerated() && !s.Calibrated && len(l.queued) > 0 && l.queued[len(l.queued)-1].Queue > l.tolerated()+luck(l.jitter.mean(), 1):
-		// Its link may have come up behind the queue that another shows beyond doubt.
+	case s.Queue <= l.tolerated() && !s.Calibrated && l.suspects():
+		// Its link may have come up behind the queue that others show.
 	case s.Queue <= l.tolerated():
 		l.clearAt = max(l.clearAt, s.Sent)
 		l.queued = slices.DeleteFunc(l.queued, func(old sample) bool { return old.Sent <= s.Sent })
@@ -153,6 +158,9 @@ func (l *line) echoed(now mono.Time, p *mesh.Peer, s link.Sample) (backlog float
 // idle reports whether a stamp can have waited only briefly behind what was sent before it. A link that has had
 // no such stamp may take a queue for its least delay, and would prove too much.
 func (l *line) idle(p *mesh.Peer, sent mono.Time) bool {
+	if len(l.queued) >= witnesses { // others may be filling it
+		return false
+	}
 	before, known := l.find(sent, p.Slot), l.proven
 	if l.knee == 0 {
 		known = max(known, likely)
