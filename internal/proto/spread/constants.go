@@ -62,10 +62,10 @@ const (
 	// A member keeps so many ties. All of them fail together once in 2,000 times.
 	ties = 4
 	// Very many phones pay for the copies of a channel with leanChannel members. From leanRate bytes a second only
-	// leanTies push there, and the others offer.
+	// leanTies push there, and one more offers.
 	leanChannel, leanRate, leanTies = 4096, 1500, 2
 	// In a bundle's first hops each member pushes it to headFanOut more, until headShare of the members have had a copy.
-	headFanOut, headShare = 16, 0.3
+	headFanOut, headShare = 16, 0.25
 	// A channel keeps the links that stripes need from busyCount messages within trafficMemory, and for busyHold after.
 	busyCount, trafficMemory, busyHold = 14, 4 * time.Second, time.Minute
 )

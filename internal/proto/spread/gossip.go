@@ -50,9 +50,9 @@ func (l *link) tie() frame.Tie {
 
 // chooseTies adds and drops this member's choices until it has just enough ties.
 func (s *Spreader) chooseTies(now mono.Time) {
-	pushes := ties
+	pushes, total := ties, ties
 	if s.setting.Members >= leanChannel && s.soloRate(now) > leanRate {
-		pushes = leanTies
+		pushes, total = leanTies, leanTies+1
 	}
 	isSource := s.sources()
 	// have counts the sources with at least each tie.
@@ -80,7 +80,7 @@ func (s *Spreader) chooseTies(now mono.Time) {
 	for _, want := range [...]struct {
 		tie   frame.Tie
 		count int
-	}{{frame.TiePush, pushes}, {frame.TieOffer, ties}} {
+	}{{frame.TiePush, pushes}, {frame.TieOffer, total}} {
 		if have[want.tie] == want.count {
 			continue
 		}
@@ -123,7 +123,7 @@ func (s *Spreader) pass(now mono.Time, b *wire.Bundle, hop frame.Hop, holders []
 	pushes := hop < frame.FarHop && len(b.Raw) <= piece.MaxStriped && (hop == 0 || !s.role.spent)
 	others, bursts := 0, s.role.ready && !s.role.settled && shape.K() == 1
 	if pushes && shape.K() == 1 && s.role.ready {
-		others = s.headStart(int(hop), 1, headFanOut, headShare*float64(s.setting.Members))
+		others = s.headStart(int(hop), flood{float64(s.setting.Members), 1, headFanOut, headShare})
 	}
 	for peer := range s.shuffled() {
 		tie := s.links.At(peer).tie()
@@ -145,14 +145,27 @@ func (s *Spreader) pass(now mono.Time, b *wire.Bundle, hop frame.Hop, holders []
 	}
 }
 
+// flood describes the first hops of a bundle among some members.
+type flood struct {
+	members, seeds, fanOut float64
+	// copies is how many may be sent in all, for each member.
+	copies float64
+}
+
 // headStart returns to how many neighbours, besides those that expect it, a member sends what has come so many
-// hops from its first senders. Each sends to fanOut, until all together have sent so many copies.
-func (s *Spreader) headStart(hops int, senders, fanOut, copies float64) int {
+// hops from the seeds. Each sends to the full fan-out until the copies are used up.
+func (s *Spreader) headStart(hops int, f flood) int {
+	arrives := 1 - s.group.LossIn()
+	senders := max(1, f.seeds*arrives)
+	left, unreached := f.copies*f.members-f.seeds, f.members-senders
 	for range hops {
-		copies -= senders * fanOut
-		senders *= fanOut * (1 - s.group.LossIn())
+		if left -= senders * f.fanOut; left <= 0 || unreached < 1 {
+			return 0
+		}
+		senders = unreached * -math.Expm1(-senders*f.fanOut*arrives/f.members)
+		unreached -= senders
 	}
-	return int(min(fanOut, max(0, copies/senders)+s.node.Rand.Float64()))
+	return int(min(f.fanOut, max(0, left/max(senders, 1))+s.node.Rand.Float64()))
 }
 
 // push sends a neighbour pieces enough to rebuild b, through the usual loss if they are several.

@@ -81,7 +81,7 @@ func TestVeryLargeChannelPushesFewerCopiesOfSteadyTraffic(t *testing.T) {
 		r.arrive(r.solo(150), 9)
 		r.wait(100 * time.Millisecond)
 	}
-	r.expectPassed("at ten a second", r.passed(r.solo(100), 9), 2, 2)
+	r.expectPassed("at ten a second", r.passed(r.solo(100), 9), 2, 1)
 }
 
 func TestMemberWithOnlyPoorLinksStillHasTies(t *testing.T) {

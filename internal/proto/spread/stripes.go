@@ -198,14 +198,13 @@ func (s *Spreader) forward(now mono.Time, from *mesh.Peer, f *frame.Stripe) {
 		load += s.links.At(peer).heard.Standing.Load
 	}
 	relays := float64(s.setting.Members) / mesh.Colours * min(1, float64(s.stream.wanted*(len(siblings)+1))/float64(max(load, 1)))
-	seeds, fanOut := float64(max(f.Seeds, 1)), float64(len(siblings))
-	copies := max(stripeHeadShare*min(1, heavySlot/max(s.stream.rate, 1)), 1) * max(relays, fanOut+1)
-	count := s.headStart(int(f.Hop)-1, max(1, seeds*(1-s.group.LossIn())), fanOut, copies-seeds)
+	fanOut, copies := float64(len(siblings)), max(stripeHeadShare*min(1, heavySlot/max(s.stream.rate, 1)), 1)
+	count := s.headStart(int(f.Hop)-1, flood{max(relays, fanOut+1), float64(max(f.Seeds, 1)), fanOut, copies})
 	start := s.node.Rand.IntN(len(siblings))
 	for i := range siblings {
 		peer := siblings[(start+i)%len(siblings)]
 		if (i < count || s.links.At(peer).granted.Has(peer.Colour)) && peer != from && !peer.Doubted {
-			s.sendPiece(now, peer, pace.Relay, encoded, f.Piece)
+			s.sendPiece(now, peer, pace.Answer, encoded, f.Piece) // ahead of the leaves' pieces, since many wait for it
 		}
 	}
 }
