@@ -55,7 +55,13 @@ func (l *lineage) addBundle(b *wire.Bundle) {
 	l.add(b.ID, plan.Corrupt, follows)
 }
 
-func (l *lineage) addMessage(m *wire.Message) { l.add(m.ID, l.identify(m.Payload), m.Deps) }
+func (l *lineage) addMessage(m *wire.Message) {
+	seq := l.identify(m.Payload)
+	if int(seq) >= len(l.bySeq) { // a damaged record may parse, and is refused only afterwards
+		seq = plan.Corrupt
+	}
+	l.add(m.ID, seq, m.Deps)
+}
 
 // add notes that id follows some IDs, beside any that it is known to follow.
 func (l *lineage) add(id wire.ID, seq plan.Seq, follows []wire.ID) {
