@@ -36,7 +36,7 @@ up would make this member's next message depend on something that nobody can get
 
 ## Wrong guesses
 
-All but the last two were found by drawn seeds, which failed about 2 times in 100 when they first drew retention, from-now and rollbacks.
+Most were found by drawn seeds, which failed about 2 times in 100 when they first drew retention, from-now and rollbacks.
 
 | We thought | What happened | Now |
 | --- | --- | --- |
@@ -45,6 +45,8 @@ All but the last two were found by drawn seeds, which failed about 2 times in 10
 | The cut at a join covers only others' history | It covered the newcomer's own first messages, if it had been a member before | Own messages enter the log before the cut is adopted |
 | All in a higher bundle is higher than the gap | A message can be far lower than its bundle, and fell under the adopted cut although it was held | Held messages under the gap are unpacked first |
 | One neighbour that never had an ID should stop a give-up | Members stayed blocked behind history that everybody had trimmed | Votes, in which only those that would remember count against |
+| A cut covers only what precedes the gap | It also covers concurrent messages that its owner had trimmed, and some were still on their way in higher bundles | Giving up waits until history has stopped arriving |
 | What nothing cites does not matter | A head that everybody had trimmed was lost in silence | Neighbours' heads under their floors are searched for |
+| A receipt needs a look at the message | An author with old unconfirmed messages asked a from-now member about each. That fetched them, and reported hundreds of gaps in history that it was never owed. | A query says if a later message has been answered for |
 | A search is cheap | In a jam every member searched at once, and made the jam | No round is shorter than a round trip |
 | Those who keep everything can serve old cites | With one such member in ten, each returning author sent all the others to them: p99 4.3 s at 100 members, simulated | Old bundles are passed on for a moment. That alone gave 0.73 s. |

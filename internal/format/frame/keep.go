@@ -19,14 +19,26 @@ const (
 	KindCutPage  Kind = 44
 )
 
-// AppendQuery appends a frame that asks for a receipt for id, now or once there is one to give.
+// Query asks for a receipt for ID, now or once there is one to give.
 //
-//	ID
-func AppendQuery(b []byte, id wire.ID) []byte { return wire.AppendID(append(b, byte(KindQuery)), id) }
+//	ID | passed
+type Query struct {
+	ID wire.ID
+	// Passed says that the receiver has answered for a message that follows ID, and so need not fetch it.
+	Passed bool
+}
 
-// Receipt says that its sender has had ID on disk, or never will.
+// Append appends the frame.
+func (q Query) Append(b []byte) []byte {
+	return append(wire.AppendID(append(b, byte(KindQuery)), q.ID), byte(bit(q.Passed)))
+}
+
+// ReadQuery reads the frame after its kind.
+func ReadQuery(r *wire.Reader) Query { return Query{r.ID(), r.Count(1) == 1} }
+
+// Receipt says that its sender has had ID on disk, or never will, or cannot for now.
 //
-//	ID | from | folder mark[2] | others*2 + skipped
+//	ID | from | folder mark[2] | blocked*128 + others*2 + skipped [1]
 type Receipt struct {
 	ID wire.ID
 	// From is the height from which the sender has also had all that ID depends on.
@@ -37,6 +49,8 @@ type Receipt struct {
 	Others int
 	// Skipped says that the sender has given ID up, or cannot tell whether it had it.
 	Skipped bool
+	// Blocked says that it has not had ID, which waits there behind a missing message.
+	Blocked bool
 }
 
 // MaxOthers is where Receipt.Others stops counting.
@@ -45,15 +59,15 @@ const MaxOthers = 63
 // Append appends the frame.
 func (f Receipt) Append(b []byte) []byte {
 	b = append(binary.AppendUvarint(wire.AppendID(append(b, byte(KindReceipt)), f.ID), f.From), f.Mark[:]...)
-	return append(b, byte(f.Others<<1)|byte(bit(f.Skipped)))
+	return append(b, byte(bit(f.Blocked))<<7|byte(f.Others<<1)|byte(bit(f.Skipped)))
 }
 
 // ReadReceipt reads the frame after its kind.
 func ReadReceipt(r *wire.Reader) Receipt {
 	f := Receipt{ID: r.ID(), From: r.Height()}
 	r.Fill(f.Mark[:])
-	last := r.Count(2*MaxOthers + 1)
-	f.Others, f.Skipped = last>>1, last&1 != 0
+	last := r.Byte()
+	f.Blocked, f.Others, f.Skipped = last>>7 != 0, int(last>>1&MaxOthers), last&1 != 0
 	return f
 }
 

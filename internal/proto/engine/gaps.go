@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -36,6 +37,8 @@ type gap struct {
 	id wire.ID
 	// since is when it was first searched for, and searchAt when it is next.
 	since, searchAt mono.Time
+	// readyAt is when it could first have been given up with a cut, or zero.
+	readyAt mono.Time
 	// missing is true once it has been reported, and given once the app has then given it up.
 	missing, given bool
 	// cut is a neighbour's cut of the history that holds id, once fetched. Tried counts the neighbours that gave none.
@@ -53,6 +56,8 @@ type gaps struct {
 	trimmedHeads []wire.ID
 	// consent is the height under which the app's last call of GiveUp covers gaps that are found later.
 	consent uint64
+	// unpack is true if an ID has been found missing in this review.
+	unpack bool
 	// top is the log's greatest height, since toppedAt.
 	top      uint64
 	toppedAt mono.Time
@@ -182,6 +187,10 @@ func (c *Channel) reviewGaps() {
 		}
 		g.due = min(g.due, max(open.searchAt, now.Add(gapReview)))
 	}
+	if g.unpack {
+		g.unpack = false
+		c.unpackFree()
+	}
 }
 
 func (c *Channel) closeIfFilled(g *gap) bool {
@@ -204,6 +213,11 @@ func (c *Channel) conclude(g *gap, lowest bool) bool {
 		f.Forgetful = nil // none of them could back its word
 	}
 	consents := c.consents(g.id, f, forgone)
+	// The app has given it up before a restart.
+	resumed := slices.Contains(c.settings.GivenUp, g.id) && c.mayGiveUp(g.id)
+	if resumed {
+		consents, forgone = true, true
+	}
 	// A known member that is out of reach may be the one that holds it.
 	prompt := consents && (forgone || c.settings.Joining || !c.unreached())
 	switch {
@@ -214,6 +228,8 @@ func (c *Channel) conclude(g *gap, lowest bool) bool {
 		g.searchAt = now.Add(missingAfter)
 	case g.cut == nil && g.tried < len(f.Forgetful):
 		c.fetchCut(f.Forgetful[g.tried], frame.CutForgotten)
+	case resumed:
+		c.give(g)
 	case consents && lowest:
 		done, err := c.giveUp(g)
 		c.retryLaterIf(err)
@@ -222,6 +238,10 @@ func (c *Channel) conclude(g *gap, lowest bool) bool {
 		c.searcher.End(g.id)
 		g.searchAt, g.tried = now.Add(min(now.Sub(g.since), rarestSearch)), 0
 		c.declareMissing(g, len(f.Forgetful) == 0)
+		// The app has given up a higher gap with all that it follows, and that has waited for this search.
+		if c.mayGiveUp(g.id) && slices.ContainsFunc(c.gaps.list, func(higher *gap) bool { return higher.given && higher.id.Height > g.id.Height }) {
+			c.give(g)
+		}
 	}
 	return false
 }
@@ -233,6 +253,16 @@ func (c *Channel) declareMissing(g *gap, neverSpread bool) {
 	if !g.missing {
 		g.missing = true
 		c.emit(Event{Kind: Missing, ID: g.id})
+	}
+	c.gaps.unpack = true
+}
+
+// unpackFree delivers the messages that wait only because they came in one bundle with what follows a missing ID.
+func (c *Channel) unpackFree() {
+	for _, m := range c.Blocked(math.MaxInt) {
+		if !c.holds(m.ID) && !slices.ContainsFunc(m.Deps, func(dep wire.ID) bool { return !c.store.Has(dep) }) {
+			c.keepOwn(m.Alone())
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -56,18 +57,39 @@ func (c *Channel) GiveUp(now mono.Time) error {
 	c.node.now = now
 	defer c.node.settle()
 	c.touch()
-	for _, g := range slices.Clone(c.gaps.list) {
-		if !g.missing || !c.mayGiveUp(g.id) {
+	given := slices.DeleteFunc(slices.Clone(c.gaps.list), func(g *gap) bool { return !g.missing || !c.mayGiveUp(g.id) })
+	if len(given) == 0 {
+		return nil
+	}
+	// The work may wait for lower gaps, and its record for a commit. The app's word outlasts a crash meanwhile.
+	if err := c.amend(func(s *Settings) {
+		s.GivenUp = slices.DeleteFunc(slices.Clone(s.GivenUp), c.log().Settled)
+		for _, g := range given {
+			if !slices.Contains(s.GivenUp, g.id) {
+				s.GivenUp = append(s.GivenUp, g.id)
+			}
+		}
+		s.GivenUp = s.GivenUp[max(0, len(s.GivenUp)-maxGaps):]
+	}); err != nil {
+		return diskError(err)
+	}
+	for _, g := range given {
+		if !slices.Contains(c.gaps.list, g) {
 			continue
 		}
-		if g.given = true; g.cut != nil {
-			c.gaps.consent = max(c.gaps.consent, g.cut.Top()+1)
-		}
+		c.give(g)
 		if _, err := c.giveUp(g); err != nil {
 			return fmt.Errorf("giving up %v: %w", g.id, err)
 		}
 	}
 	return nil
+}
+
+// give notes that the app has given g up, with all that its cut covers.
+func (c *Channel) give(g *gap) {
+	if g.given = true; g.cut != nil {
+		c.gaps.consent = max(c.gaps.consent, g.cut.Top()+1)
+	}
 }
 
 // giveUp adopts a cut of all that may precede g, so that none of it is delivered after what follows. The
@@ -89,7 +111,7 @@ func (c *Channel) giveUp(g *gap) (done bool, err error) {
 			c.keepOwn(m.Alone())
 		}
 	}
-	if c.searchesUnder(g) {
+	if c.searchesUnder(g) || c.mayYetArrive(g) {
 		if c.gaps.due = c.now().Add(gapReview); g.cut != nil {
 			c.gaps.consent = max(c.gaps.consent, g.id.Height+1)
 		}
@@ -120,6 +142,29 @@ func (c *Channel) searchesUnder(g *gap) (waits bool) {
 		waits = waits || slices.ContainsFunc(c.gaps.list, func(lower *gap) bool { return lower.id == id && lower.holdsUp(c.now()) })
 	}
 	return waits
+}
+
+// mayYetArrive reports whether a message that the cut for g covers could still come in a higher bundle: history is
+// arriving, or a bundle that the cut's owner may have trimmed has yet to be looked for nearby.
+func (c *Channel) mayYetArrive(g *gap) (waits bool) {
+	now := c.now()
+	if g.cut == nil {
+		return false
+	}
+	if g.readyAt = cmp.Or(g.readyAt, now); now.Sub(g.readyAt) > missingAfter {
+		return false
+	}
+	for _, id := range c.graph.Gaps() {
+		if id.Compare(g.id) <= 0 || id.Height > g.cut.Top() {
+			continue
+		}
+		c.unanswered(id)
+		waits = waits || slices.ContainsFunc(c.gaps.list, func(higher *gap) bool {
+			f := c.searcher.Finding(id, nil)
+			return higher.id == id && !higher.missing && (f.Running && f.Radius < nearby || now.Sub(higher.since) < gapReview)
+		})
+	}
+	return waits || now.Sub(c.fetcher.FruitAt()) < searchAfter/2
 }
 
 // holdsUp reports whether higher gaps must wait for this one. Not for ever, since a liar may claim to hold it.

@@ -39,6 +39,10 @@ func (h *history) Had(id wire.ID) bool { return h.store.Had(id) }
 
 func (h *history) WholeFrom() uint64 { return h.store.WholeFrom() }
 
+func (h *history) Blocked(id wire.ID) bool {
+	return len((*Channel)(h).missing()) > 0 && (h.graph.Holds(id) || h.graph.Enclosed(id) != nil || h.graph.Evicted > 0)
+}
+
 func (h *history) Settled(id wire.ID) bool {
 	return h.store.Durable(id) || h.store.Lookup(id) == store.Forgotten
 }
@@ -152,8 +156,8 @@ func (c *Channel) receiveKeeping(kind frame.Kind, from *mesh.Peer, r *wire.Reade
 	now := c.now()
 	switch kind {
 	case frame.KindQuery:
-		if id := r.ID(); r.Err() == nil && c.outbox.Query(now, from, id, c.peers()) {
-			c.heldBy(from, id)
+		if f := frame.ReadQuery(r); r.Err() == nil && c.outbox.Query(now, from, f, c.peers()) {
+			c.heldBy(from, f.ID)
 		}
 	case frame.KindReceipt:
 		if f := frame.ReadReceipt(r); r.Err() == nil {

@@ -17,6 +17,8 @@ type Membership struct {
 	Start *Start `json:"start,omitempty"`
 	// Bypassed holds the saved messages that later ones do not depend on.
 	Bypassed []wire.ID `json:"bypassed,omitempty"`
+	// GivenUp holds the IDs that the app has given up lately.
+	GivenUp []wire.ID `json:"given_up,omitempty"`
 }
 
 // newMembership returns that of a folder that joins for the first time. Mark zero is that of format 1.

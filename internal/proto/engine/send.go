@@ -46,8 +46,9 @@ func (c *Channel) Send(now mono.Time, key string, payload []byte, answers ...wir
 	if c.handover.Overloaded(now) {
 		return wire.ID{}, false, fmt.Errorf("%w: its members write more than it can deliver", ErrBusy)
 	}
+	// Messages that no neighbour can take do not count, or they would silence their author for good.
 	limit := cmp.Or(c.node.config.OutboxLimit, defaultOutboxLimit)
-	if messages, bytes := c.outbox.Size(); messages >= limit || bytes+len(payload) > outboxBytes {
+	if messages, bytes := c.outbox.Size(); messages >= limit && messages-c.outbox.Stranded(c.peers()) >= limit || bytes+len(payload) > outboxBytes {
 		return wire.ID{}, false, fmt.Errorf("%w: the outbox holds %d unconfirmed messages of %d bytes", ErrFull, messages, bytes)
 	}
 	c.node.now = now

@@ -19,6 +19,8 @@ type Log interface {
 	Settled(id wire.ID) bool
 	// Had reports whether id is or was in the log on disk.
 	Had(id wire.ID) bool
+	// Blocked reports whether id waits behind a message that is missing.
+	Blocked(id wire.ID) bool
 	// WholeFrom returns the height from which the member has given nothing up.
 	WholeFrom() uint64
 }

@@ -31,6 +31,8 @@ func (s *script) Settled(id wire.ID) bool { _, settled := s.had[id]; return sett
 
 func (s *script) Had(id wire.ID) bool { return s.had[id] }
 
+func (s *script) Blocked(wire.ID) bool { return false }
+
 func (s *script) WholeFrom() uint64 { return 4 }
 
 func newScript(t *testing.T, neighbours, messages int) *script {
@@ -146,17 +148,43 @@ func TestBypassedMessageNeedsReceiptsOfItsOwn(t *testing.T) {
 
 func TestReceiptIsGivenOnlyOnceItIsTrue(t *testing.T) {
 	s, id := newScript(t, 1, 0), wire.ID{Height: 9}
-	if s.Query(s.now, s.peers[0], id, s.peers) || !s.Query(s.now, s.peers[0], id, s.peers) || len(s.out.Frames) > 0 {
+	if s.Query(s.now, s.peers[0], frame.Query{ID: id}, s.peers) || !s.Query(s.now, s.peers[0], frame.Query{ID: id}, s.peers) || len(s.out.Frames) > 0 {
 		t.Fatal("a second query, and no receipt, should show that the message is lacking")
 	}
 	for _, had := range []bool{true, false} {
 		s.had[id] = had
 		if s.Committed(s.now, s.peers); !had {
-			s.Query(s.now, s.peers[0], id, s.peers)
+			s.Query(s.now, s.peers[0], frame.Query{ID: id}, s.peers)
 		}
 		want := frame.Receipt{ID: id, From: 4, Mark: wire.FolderMark{9}, Others: 1, Skipped: !had}
 		if got := s.out.Take(); len(got) != 1 || !bytes.Equal(got[0].Data, want.Append(nil)) {
 			t.Errorf("it answers %+v, want %+v", got, want)
 		}
+	}
+}
+
+func TestBlockedNeighbourCountsAsOutOfReach(t *testing.T) {
+	s := newScript(t, 3, 1)
+	s.receipt(0, frame.Receipt{ID: s.sent[0], Blocked: true})
+	s.receipt(1, frame.Receipt{ID: s.sent[0], Blocked: true})
+	s.wait(5 * time.Minute)
+	s.expect("the third has not answered")
+	s.receipt(2, frame.Receipt{ID: s.sent[0], Blocked: true})
+	s.expect("nobody has it")
+	s.receipt(1, frame.Receipt{ID: s.sent[0]})
+	s.expect("all that can have it do", s.sent...)
+}
+
+func TestWhatPrecedesAnAnsweredMessageIsNotFetchedForAReceipt(t *testing.T) {
+	s := newScript(t, 1, 3)
+	s.out.Take()
+	s.receipt(0, frame.Receipt{ID: s.sent[2], From: 3})
+	s.wait(time.Second)
+	want := frame.Query{ID: s.sent[0], Passed: true}
+	if !slices.ContainsFunc(s.out.Take(), func(f pacetest.Frame) bool { return bytes.Equal(f.Data, want.Append(nil)) }) {
+		t.Error("it does not ask about the first message as one that was passed")
+	}
+	if want.ID.Hash[0]++; s.Query(s.now, s.peers[0], want, s.peers) || len(s.out.Frames) != 1 {
+		t.Error("such a query for an unknown ID is not answered at once")
 	}
 }

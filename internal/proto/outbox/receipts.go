@@ -44,6 +44,10 @@ type witness struct {
 	// from and others are from its last receipt.
 	from   uint64
 	others int
+	// passed is the height of the latest message in the chain that it has answered for.
+	passed uint64
+	// blocked is true if it has said that it cannot take a message, since it last gave a receipt.
+	blocked bool
 	// waitsFor is what it has asked this member about, and is owed a receipt for if owed.
 	waitsFor wire.ID
 	owed     bool
@@ -109,11 +113,15 @@ func (o *Outbox) awaiting(yield func(*entry) bool) {
 
 // Query answers a neighbour's request for a receipt, now or once it can. It reports whether the neighbour
 // was waiting already, so that what this member lacks is not on its way here.
-func (o *Outbox) Query(now mono.Time, from *mesh.Peer, id wire.ID, peers []*mesh.Peer) (lacking bool) {
-	w := o.witnesses.At(from)
+func (o *Outbox) Query(now mono.Time, from *mesh.Peer, q frame.Query, peers []*mesh.Peer) (lacking bool) {
+	w, id := o.witnesses.At(from), q.ID
 	again := w.owed || w.waitsFor == id
-	if w.waitsFor = id; o.answer(now, from, id, len(peers), again) {
+	if w.waitsFor = id; q.Passed || o.log.Settled(id) {
+		o.answer(now, from, id, len(peers), again)
 		return false
+	}
+	if again && o.log.Blocked(id) {
+		o.send(now, from, frame.Receipt{ID: id, Others: min(len(peers), frame.MaxOthers), Blocked: true}.Append(nil), false)
 	}
 	if !w.owed {
 		w.owed, o.owed = true, append(o.owed, from)
@@ -124,18 +132,16 @@ func (o *Outbox) Query(now mono.Time, from *mesh.Peer, id wire.ID, peers []*mesh
 func (o *Outbox) answerWaiting(now mono.Time, peers []*mesh.Peer) {
 	o.owed = slices.DeleteFunc(o.owed, func(p *mesh.Peer) bool {
 		w := o.witnesses.At(p)
-		w.owed = !o.answer(now, p, w.waitsFor, len(peers), false)
+		if w.owed = !o.log.Settled(w.waitsFor); !w.owed {
+			o.answer(now, p, w.waitsFor, len(peers), false)
+		}
 		return !w.owed
 	})
 }
 
-func (o *Outbox) answer(now mono.Time, to *mesh.Peer, id wire.ID, others int, urgent bool) bool {
-	if !o.log.Settled(id) {
-		return false
-	}
+func (o *Outbox) answer(now mono.Time, to *mesh.Peer, id wire.ID, others int, urgent bool) {
 	receipt := frame.Receipt{ID: id, From: o.log.WholeFrom(), Mark: o.mark, Others: min(others, frame.MaxOthers), Skipped: !o.log.Had(id)}
 	o.send(now, to, receipt.Append(nil), urgent || others <= quorum)
-	return true
 }
 
 func (o *Outbox) send(now mono.Time, to *mesh.Peer, encoded []byte, urgent bool) {
@@ -154,8 +160,15 @@ func (o *Outbox) Receipt(now mono.Time, from *mesh.Peer, receipt frame.Receipt) 
 		return
 	}
 	w, word := o.witnesses.At(from), answer{from, receipt.Mark, !receipt.Skipped}
-	w.from, w.others, w.tries, o.due = receipt.From, receipt.Others, 0, now
-	if e.answers = append(e.answers, word); e.apart || receipt.Skipped {
+	if receipt.Blocked {
+		w.blocked, w.others, o.due = true, receipt.Others, now
+		return
+	}
+	w.blocked, w.from, w.others, w.tries, o.due = false, receipt.From, receipt.Others, 0, now
+	if e.answers = append(e.answers, word); e.apart {
+		return
+	}
+	if w.passed = max(w.passed, e.id.Height); receipt.Skipped {
 		return
 	}
 	at, _ := o.search(e.id)
@@ -181,10 +194,12 @@ func (o *Outbox) Tick(now mono.Time, peers []*mesh.Peer, unreached bool) (messag
 	take := func(e *entry) bool {
 		folders := e.folders()
 		everyone := len(e.answers) == len(peers) && len(peers) > 0
+		// A neighbour that is blocked may stay so for good, and is no better than one out of reach.
+		everyoneAble := !slices.ContainsFunc(peers, func(p *mesh.Peer) bool { return !e.answeredBy(p) && !o.witnesses.At(p).blocked })
 		switch {
 		case e.bundle == nil && (folders > 0 || everyone):
 			pins = append(pins, e.id)
-		case folders >= quorum || folders > 0 && everyone && fewerDo:
+		case folders >= quorum || folders > 0 && everyoneAble && fewerDo:
 			messages = append(messages, e.id)
 			o.uncount(e)
 		default:
@@ -298,7 +313,7 @@ func (o *Outbox) questions(p *mesh.Peer, into []wire.ID) []wire.ID {
 func (o *Outbox) ask(now mono.Time, p *mesh.Peer, urgent bool) {
 	w, ids := o.witnesses.At(p), o.questions(p, make([]wire.ID, maxQueries))
 	for _, id := range ids {
-		o.send(now, p, frame.AppendQuery(nil, id), urgent || w.tries > 0)
+		o.send(now, p, frame.Query{ID: id, Passed: !o.find(id).apart && id.Height < w.passed}.Append(nil), urgent || w.tries > 0)
 	}
 	w.asked, w.due = ids[len(ids)-1], now.Add(min((p.Timeout()+2*linger)<<min(w.tries/3, 8), max(maxQueryWait, p.Timeout())))
 	w.tries, o.due = w.tries+1, min(o.due, w.due)

@@ -49,6 +49,8 @@ type Dial struct {
 
 // Finding is how far a search has come.
 type Finding struct {
+	// Running is false if the member is in no search for the ID.
+	Running bool
 	// Radius is the number of links within which nobody holds the ID.
 	Radius int
 	// Stances counts the neighbours that take each.
@@ -162,7 +164,7 @@ func (s *Searcher) Finding(id wire.ID, peers []*mesh.Peer) (f Finding) {
 	if q == nil {
 		return f
 	}
-	f.Radius = q.radius
+	f.Running, f.Radius = true, q.radius
 	for _, p := range peers {
 		stance := q.said(p).stance
 		switch f.Stances[stance]++; stance {

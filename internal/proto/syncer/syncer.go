@@ -17,9 +17,9 @@ import (
 
 const (
 	// maxAsked is how many neighbours a round asks at once.
-	maxAsked = 6
-	// enough is how many answers end a round without the rest, if one is from a member that is up to date.
-	enough = 3
+	maxAsked = 8
+	// Once enough have answered, one of them up to date, the rest get only tries questions each.
+	enough, tries = 3, 8
 	// patience is how long a neighbour gets to answer, and a known member to be reached: a dozen tries or more.
 	patience = 3 * time.Second
 	// leastRetry and mostRetry bound the time between questions to one neighbour.
@@ -252,7 +252,7 @@ func (s *Syncer) advance(now mono.Time, q *question, lacks []Lack) []Lack {
 // complete reports whether the round can end. Whatever a neighbour has named is waited for, since it may
 // be the only holder.
 func (s *Syncer) complete(now mono.Time, unreached bool) bool {
-	done, synced, waiting := 0, false, false
+	done, synced, waiting, trying := 0, false, false, false
 	for i := range s.questions {
 		switch q := &s.questions[i]; {
 		case q.done():
@@ -261,9 +261,10 @@ func (s *Syncer) complete(now mono.Time, unreached bool) bool {
 			return false
 		case q.answer.Flags&frame.HeadsBehind != 0 || !q.passedOver(now):
 			waiting = true
+			trying = trying || !q.heard && now.Sub(q.askedAt) < tries*max(leastRetry, q.to.Timeout())
 		}
 	}
-	if done >= enough && synced {
+	if done >= enough && synced && !trying {
 		return true
 	}
 	if dialledAt := s.linkedAt.Add(patience); unreached && now < dialledAt {
