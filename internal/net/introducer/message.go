@@ -3,6 +3,7 @@ package introducer
 import (
 	"encoding/binary"
 	"net/netip"
+	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -82,6 +83,8 @@ type Answer struct {
 	Rank uint64
 	// Seniors registered before the member. Others are drawn from everybody.
 	Seniors, Others []link.Contact
+	// Silent has a bit for each of those, the seniors lowest, that the introducer has not heard lately.
+	Silent uint8
 }
 
 // Append appends the packet to b.
@@ -91,7 +94,24 @@ func (m *Answer) Append(b []byte) []byte {
 		return binary.BigEndian.AppendUint64(b, m.Cookie)
 	}
 	b = binary.BigEndian.AppendUint64(b, m.Rank)
-	return link.AppendContacts(link.AppendContacts(b, m.Seniors), m.Others)
+	if b = link.AppendContacts(link.AppendContacts(b, m.Seniors), m.Others); m.Silent != 0 {
+		b = append(b, m.Silent)
+	}
+	return b
+}
+
+// Awake returns the contacts that are not silent.
+func (m *Answer) Awake() (seniors, others []link.Contact) {
+	for i, c := range slices.Concat(m.Seniors, m.Others) {
+		switch {
+		case m.Silent&(1<<i) != 0:
+		case i < len(m.Seniors):
+			seniors = append(seniors, c)
+		default:
+			others = append(others, c)
+		}
+	}
+	return seniors, others
 }
 
 // ParseAnswer is the inverse of [Answer.Append].
@@ -104,7 +124,9 @@ func ParseAnswer(packet []byte) (Answer, error) {
 	case link.KindRoster:
 		m.Rank = r.Uint64()
 		m.Seniors = link.ReadContacts(&r, rosterHalf)
-		m.Others = link.ReadContacts(&r, rosterHalf)
+		if m.Others = link.ReadContacts(&r, rosterHalf); r.Len() > 0 {
+			m.Silent = r.Byte()
+		}
 	default:
 		r.Fail()
 	}

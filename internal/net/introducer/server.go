@@ -11,6 +11,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -156,6 +157,7 @@ func (s *Server) register(now mono.Time, from netip.AddrPort, m *Register) {
 	}
 	if m.WantRoster {
 		answer.Seniors, answer.Others = s.table.roster(now, from, m)
+		answer.Silent = s.table.silent(now, slices.Concat(answer.Seniors, answer.Others))
 	}
 	s.stats.Registrations++
 	var listed bool

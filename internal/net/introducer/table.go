@@ -22,6 +22,8 @@ const (
 	draws = 24
 	// recently is how long a NAT's mapping lasts. A client heard within it is there, and can be called.
 	recently = 30 * time.Second
+	// silence is longer than two rounds of keep-alives.
+	silence = 2 * recently
 )
 
 // client is one proven address.
@@ -142,6 +144,16 @@ func (t *table) draw(now mono.Time, from []*member, except netip.AddrPort) []lin
 		contacts[i] = link.Contact{ID: m.id, Addr: m.client.addr, Reach: m.reach}.At(m.port)
 	}
 	return contacts
+}
+
+// silent returns a bit for each contact whose client has been silent.
+func (t *table) silent(now mono.Time, contacts []link.Contact) (bits uint8) {
+	for i, c := range contacts {
+		if now.Sub(t.members[c.ID].client.heard) > silence {
+			bits |= 1 << i
+		}
+	}
+	return bits
 }
 
 func (m *member) merit(now mono.Time) int {

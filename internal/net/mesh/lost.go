@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -23,6 +24,11 @@ const (
 	deafEvery = 400 * time.Millisecond
 	deafHaste = 15 * time.Minute
 
+	// together is the spread with which the links across one split are found dead.
+	together = 5 * time.Second
+	// rarestRetry is the pause between tries where an introducer joins all that it can reach.
+	rarestRetry = 20 * time.Minute
+
 	// rememberedVersion is the first byte of what Remembered returns.
 	rememberedVersion = 1
 )
@@ -36,6 +42,10 @@ type lostList struct {
 	nextAt  mono.Time
 	// all says to dial every entry at the next tick.
 	all bool
+	// recalled is the demand before a restart, until the first dials.
+	recalled Demand
+	// relaxed is what the group was at its last tick.
+	relaxed bool
 	// others holds the members that answered in another version.
 	others []OtherVersion
 	// approached is the last member that was dialled for what it holds.
@@ -74,10 +84,10 @@ func (g *Group) lose(now mono.Time, c link.Contact, age time.Duration) {
 		i := g.node.rng.IntN(maxLost)
 		l.entries = slices.Delete(l.entries, i, i+1)
 	}
-	since := now.Add(-age)
-	l.entries = append(l.entries, lostEntry{Contact: c, since: since, dueAt: now.Add(g.retryPause(age))})
+	since, pause := now.Add(-age), g.retryPause(age, c.ID == 0)
+	l.entries = append(l.entries, lostEntry{Contact: c, since: since, dueAt: now.Add(pause)})
 	l.newest = max(l.newest, since)
-	l.nextAt = min(l.nextAt, now.Add(g.retryPause(age)))
+	l.nextAt = min(l.nextAt, now.Add(pause))
 }
 
 // regain strikes a new neighbour off the list. If it was there, others may be back too.
@@ -91,10 +101,9 @@ func (g *Group) regain(now mono.Time, p *Peer) {
 		}
 		return e.ID == p.id || e.Addr == p.Addr || e.referrals > 0 && p.id == g.sponsor
 	})
-	if !found {
+	if !found || g.relaxed() {
 		return
 	}
-	const together = 5 * time.Second // the spread with which the links across one split are found dead
 	for i := range l.entries {
 		if e := &l.entries[i]; e.since.Sub(since).Abs() < together && now.Sub(e.since) > together {
 			e.dueAt, l.nextAt = min(e.dueAt, now), now
@@ -102,22 +111,67 @@ func (g *Group) regain(now mono.Time, p *Peer) {
 	}
 }
 
-// retryPause returns the time between tries of a neighbour that was lost so long ago.
-func (g *Group) retryPause(age time.Duration) time.Duration {
+// relaxed reports whether the group is quiet and has an introducer. It then leaves a lost neighbour alone: that one
+// is probably asleep and will dial when it wakes, and the introducer knows who is awake.
+func (g *Group) relaxed() bool { return g.demand <= Calm && g.rendezvous.guide() != nil }
+
+// retryPause returns the time between tries of a neighbour that was lost so long ago, or of a member of the invite.
+func (g *Group) retryPause(age time.Duration, invited bool) time.Duration {
+	if g.relaxed() && !invited {
+		return g.node.about(rarestRetry)
+	}
 	limit := 30 * time.Second
 	if g.anchored() && len(g.peers) > 0 {
-		limit = 20 * time.Minute // the introducer's order already joins all that it can reach
+		limit = rarestRetry
 	}
 	return g.node.about(min(max(age/8, time.Second), limit))
 }
 
+// hasten brings the tries forward once the group is no longer relaxed.
+func (g *Group) hasten(now mono.Time) {
+	l := &g.lost
+	was := l.relaxed
+	if l.relaxed = g.relaxed(); !was || l.relaxed {
+		return
+	}
+	l.all = l.all || len(g.peers) < firstLinks
+	g.search.dropped(now, anyColour)
+	for i := range l.entries {
+		e := &l.entries[i]
+		e.dueAt = min(e.dueAt, now.Add(g.retryPause(now.Sub(e.since), e.ID == 0)))
+		l.nextAt = min(l.nextAt, e.dueAt)
+	}
+}
+
+// retryAll dials the members of the invite, and the lost neighbours. A relaxed group takes only as many of
+// the latest as it has use for, public ones first.
+func (g *Group) retryAll(now mono.Time) {
+	l := &g.lost
+	count := len(l.entries)
+	if demand := max(g.demand, l.recalled); g.relaxed() && demand <= Calm {
+		count = g.shapeFor(demand).links + 1
+		merit := func(e lostEntry) mono.Time {
+			if e.Reach == link.Public {
+				return e.since.Add(together)
+			}
+			return e.since
+		}
+		slices.SortStableFunc(l.entries, func(a, b lostEntry) int { return cmp.Compare(merit(a), merit(b)) })
+	}
+	l.all, l.recalled, l.nextAt = false, Idle, now.Add(helloRounds*helloEvery)
+	for i := range slices.Backward(l.entries) {
+		if e := &l.entries[i]; e.ID == 0 {
+			g.retry(now, e, helloRounds)
+		} else if count--; count >= 0 {
+			g.retry(now, e, helloRounds)
+		}
+	}
+}
+
 func (g *Group) tickLost(now mono.Time) {
 	l, n := &g.lost, g.node
-	if l.all {
-		l.all, l.nextAt = false, now.Add(helloRounds*helloEvery)
-		for i := range l.entries {
-			g.retry(now, &l.entries[i], helloRounds)
-		}
+	if g.hasten(now); l.all {
+		g.retryAll(now)
 	}
 	if len(l.entries) == 0 || !g.due(now, l.nextAt) {
 		return
@@ -134,9 +188,9 @@ func (g *Group) tickLost(now mono.Time) {
 	case !g.due(now, next.dueAt):
 		return
 	case g.demand == Idle && len(g.peers) > 0:
-		l.nextAt = n.withKeepAlive(now, g.retryPause(age))
+		l.nextAt = n.withKeepAlive(now, g.retryPause(age, next.ID == 0))
 	default:
-		l.nextAt = now.Add(g.retryPause(age/2) / 2)
+		l.nextAt = now.Add(g.retryPause(age/2, next.ID == 0) / 2)
 	}
 	g.wake(l.nextAt)
 	g.retry(now, next, 1)
@@ -159,7 +213,7 @@ func (g *Group) deafPause(now mono.Time) time.Duration {
 }
 
 func (g *Group) retry(now mono.Time, e *lostEntry, rounds int) {
-	e.dueAt = g.node.withKeepAlive(now, g.retryPause(now.Sub(e.since)))
+	e.dueAt = g.node.withKeepAlive(now, g.retryPause(now.Sub(e.since), e.ID == 0))
 	why := intent{purpose: link.Connect, rounds: rounds, call: true}
 	if e.ID == 0 {
 		why = intent{purpose: link.Enter, rounds: rounds, cold: true, invited: true}
@@ -192,7 +246,8 @@ func (g *Group) Remembered() (state []byte, changed bool) {
 		own = append(own, link.Contact{Addr: addr, Reach: reach})
 	}
 	changed, g.changed = g.changed, false
-	return link.AppendContacts(link.AppendContacts([]byte{rememberedVersion}, own), contacts), changed
+	state = link.AppendContacts(link.AppendContacts([]byte{rememberedVersion}, own), contacts)
+	return append(state, byte(Carrier-g.demand)), changed
 }
 
 // recall reads what Remembered wrote.
@@ -207,7 +262,8 @@ func (g *Group) recall(now mono.Time, state []byte) {
 	if len(own) > 0 && !self.addr.IsValid() {
 		self.former = own[0]
 	}
-	for _, c := range contacts {
+	g.lost.recalled = Carrier - min(Demand(r.Byte()), Carrier) // the highest, if the byte is absent
+	for _, c := range slices.Backward(contacts[:min(len(contacts), maxLost)]) {
 		self.sentTo(c.Addr)
 		g.lose(now, c, 0)
 	}

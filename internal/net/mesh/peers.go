@@ -43,7 +43,9 @@ func (g *Group) establish(now mono.Time, p *Peer) {
 	}
 	g.regain(now, p)
 	g.considerAnchor(p)
-	g.search.gained(now, p.Colour)
+	if !g.introduced() {
+		g.search.gained(now, p.Colour)
+	}
 	g.changed = true
 	g.wake(now)
 	g.handler.Up(now, p)
@@ -76,7 +78,11 @@ func (g *Group) drop(now mono.Time, p *Peer) {
 	g.node.self.sentTo(p.Addr)
 	g.peers = without(g.peers, p)
 	g.bySlot[p.Slot] = nil
-	g.search.dropped(now, p.Colour)
+	if g.introduced() {
+		g.seekReplacement(now)
+	} else {
+		g.search.dropped(now, p.Colour)
+	}
 	g.changed = true
 	g.wake(now)
 	if !g.left {

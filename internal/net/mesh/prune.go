@@ -3,6 +3,7 @@ package mesh
 import (
 	"time"
 
+	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/proto/mono"
 )
 
@@ -60,6 +61,9 @@ func (g *Group) spare(now mono.Time, p *Peer, s shape, rest census) bool {
 // tickPrune offers to close one surplus link.
 func (g *Group) tickPrune(now mono.Time) {
 	s := g.shapeFor(g.demand)
+	if g.demand == Idle && g.node.self.reach == link.Public && !g.node.metered {
+		s.links = g.scarceRoom() // they cost it no keep-alives, and whoever pays for one offers to close it
+	}
 	if len(g.peers) <= s.links || !g.due(now, max(g.pruning.steadyAt, g.pruning.dueAt)) {
 		return
 	}

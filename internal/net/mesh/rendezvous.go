@@ -32,6 +32,11 @@ const (
 	maxPause = 40 * time.Second
 	// relayAfter is the rosters that must fail before a link is opened through the introducer.
 	relayAfter = 2
+	// firstAsks is how many rosters a newcomer takes for better links. A small channel has no more to give, and
+	// the next newcomer will come by itself. After the loss of a link it is half as many.
+	firstAsks = 4
+	// doubtEvery is how many rosters pass before the silent members in one are dialled all the same.
+	doubtEvery = 16
 	// firstLinks is how many members of a roster are dialled. Two make the channel an expander even
 	// if all join at once; walks find the rest.
 	firstLinks = 2
@@ -53,6 +58,8 @@ type rendezvous struct {
 	// rosters counts those received since the group was last content.
 	rosters int
 	askAt   mono.Time
+	// asks is how many more it takes to get better links, although it has an anchor.
+	asks int
 }
 
 // visit is the registration with one introducer.
@@ -160,14 +167,13 @@ func (g *Group) renew(now mono.Time, v *visit) {
 
 // wantsRoster reports whether the group should ask for contacts, now or after a pause.
 func (g *Group) wantsRoster() bool {
-	const tries = 4 // a small channel has no more to give, and a newcomer will come by itself
 	r := &g.rendezvous
 	if !g.anchored() {
 		return true
 	}
 	anchor := g.linkTo(r.anchor)
 	costly := anchor != nil && (anchor.Relayed || !anchor.Public && g.demand == Idle)
-	return r.rosters < tries && (costly || len(g.peers) < firstLinks)
+	return r.asks > 0 && (costly || len(g.peers) < firstLinks)
 }
 
 func (g *Group) tickRendezvous(now mono.Time) {
@@ -273,14 +279,14 @@ func (g *Group) receiveAnswer(now mono.Time, v *visit, answer *introducer.Answer
 	if v.wantRoster && v == g.rendezvous.guide() {
 		g.receiveRoster(now, v, answer)
 	} else if anchor := g.linkTo(g.rendezvous.anchor); anchor != nil && anchor.Relayed && v == g.rendezvous.guide() {
-		g.rendezvous.rosters = 0 // at each refresh, try again for a direct link
+		g.rendezvous.rosters, g.rendezvous.asks = 0, firstAsks // at each refresh, try again for a direct link
 	}
 }
 
 func (g *Group) receiveRoster(now mono.Time, v *visit, answer *introducer.Answer) {
 	r := &g.rendezvous
 	if r.rank != answer.Rank {
-		r.rank, r.anchor, r.rosters = answer.Rank, 0, 0
+		r.rank, r.anchor, r.rosters, r.asks = answer.Rank, 0, 0, firstAsks
 	} else if now.Sub(r.askAt) > maxPause {
 		r.rosters = 0
 	}
@@ -291,20 +297,35 @@ func (g *Group) receiveRoster(now mono.Time, v *visit, answer *introducer.Answer
 	for _, p := range g.peers {
 		g.considerAnchor(p)
 	}
-	anchor := g.linkTo(r.anchor)
-	seniors := max(firstLinks-len(g.peers), 0)
+	awake, others := answer.Awake()
+	if r.rosters%doubtEvery == doubtEvery-1 { // they may be cut off from this introducer only
+		awake, others = answer.Seniors, answer.Others
+	}
+	anchor, short := g.linkTo(r.anchor), firstLinks-len(g.peers)
+	seniors := max(short, 0)
 	switch {
 	case anchor == nil:
 		seniors = max(seniors, 1) + r.rosters
-	case anchor.Relayed || !anchor.Public && !r.eldest && answer.Seniors[0].Reach == link.Public:
+	case anchor.Relayed || !anchor.Public && len(awake) > 0 && awake[0].Reach == link.Public:
 		seniors = max(seniors, 1)
 	}
-	dialled := g.dialSome(now, v, answer.Seniors, seniors, anchor == nil)
-	if short := firstLinks - len(g.peers); short > dialled || short > 0 && r.rosters > 0 {
-		g.dialSome(now, v, answer.Others, short, g.find(func(p *Peer) bool { return !p.Relayed }) == nil)
+	dialled := g.dialSome(now, v, awake, seniors, anchor == nil)
+	if short > dialled || short > 0 && r.rosters > 0 {
+		g.dialSome(now, v, others, short, g.find(func(p *Peer) bool { return !p.Relayed }) == nil)
 	}
 	r.askAt = now.Add(g.node.about(backoff(rosterPause, r.rosters/retriesPerDoubling, maxPause)))
 	r.rosters++
+	r.asks--
+	// Only time will bring a senior back, and it is no use asking sooner than the introducer hears of that.
+	if len(awake) == 0 && answer.Silent != 0 && len(g.peers) > 0 && short <= 0 {
+		r.askAt = max(r.askAt, g.node.keepAliveAt)
+	}
+}
+
+// seekReplacement has a relaxed group ask its introducer, and not its neighbours, for a link in place of one that it lost.
+func (g *Group) seekReplacement(now mono.Time) {
+	r := &g.rendezvous
+	r.rosters, r.asks, r.askAt = 0, firstAsks/2, min(r.askAt, now)
 }
 
 // dialSome dials up to count of the contacts, and returns how many.

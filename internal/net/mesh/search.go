@@ -20,6 +20,7 @@ const (
 type search struct {
 	dueAt  [Colours + 1]mono.Time
 	rounds [Colours + 1]uint8 // since the last progress
+	demand Demand             // for which it began
 }
 
 // gained takes a new link as a sign that there are more to be had.
@@ -37,9 +38,15 @@ func (s *search) dropped(now mono.Time, colour int) {
 	}
 }
 
+// introduced reports whether the group needs so few links that rosters supply them. A walk costs twenty times
+// as much, so it walks only when it starts, and ever more rarely after.
+func (g *Group) introduced() bool { return g.demand == Idle && g.relaxed() }
+
 // reconsider starts the search afresh for a new shape.
 func (g *Group) reconsider(now mono.Time) {
-	g.search = search{}
+	if !g.introduced() || g.search.demand != Idle {
+		g.search = search{demand: g.demand}
+	}
 	g.pruning = pruning{steadyAt: now.Add(patientPrune)}
 	if g.demand >= Leaf {
 		g.pruning.steadyAt = now.Add(promptPrune) // it will hardly want more than this
