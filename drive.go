@@ -23,8 +23,8 @@ func (n *Node) start() {
 func (n *Node) lock() mono.Time {
 	n.mu.Lock()
 	now := n.alarm.now()
-	if n.alarm.slept(now) && !n.closed {
-		n.networkChanged(now)
+	if !n.closed && n.engine.NoticeSleep(now) {
+		n.finder.networkChanged()
 	}
 	return now
 }

@@ -114,7 +114,7 @@ func (n *Node) open(dir string, o Options) (err error) {
 	if s, ok := n.socket.conn.(*udp.Socket); ok {
 		s.OnNAT64 = n.finder.poke
 	}
-	if n.alarm.wall = hooks.Wall; hooks.Uptime != nil {
+	if hooks.Uptime != nil {
 		n.alarm.uptime = hooks.Uptime
 	}
 	var seed [32]byte
@@ -225,10 +225,8 @@ func (n *Node) Wake() {
 // NetworkChanged tells the node that its address may have changed, so that it tells its neighbours at
 // once. Without it the node recovers too, but later.
 func (n *Node) NetworkChanged() {
-	n.step(func(_ *engine.Node, now mono.Time) { n.networkChanged(now) })
-}
-
-func (n *Node) networkChanged(now mono.Time) {
-	n.finder.networkChanged()
-	n.engine.NetworkChanged(now)
+	n.step(func(e *engine.Node, now mono.Time) {
+		n.finder.networkChanged()
+		e.NetworkChanged(now)
+	})
 }

@@ -30,6 +30,8 @@ const (
 	KindRelayed                      // introducer to member: this was passed on
 	KindNudge                        // "do you still have this link?"
 	KindNod                          // "I do"
+	KindRevive                       // takes a dormant link into its next epoch
+	KindBatch                        // small packets of several channels
 
 	KindData Kind = 0x80
 )
@@ -133,7 +135,7 @@ func readID(r *wire.Reader) ID {
 	return ID(binary.BigEndian.Uint32(b[:]))
 }
 
-// Receiver returns the link that a welcome, a nudge, a nod or a link's packet is for, or zero if it is too short.
+// Receiver returns the link that a welcome, a nudge, a nod, a revival or a link's packet is for, or zero if it is too short.
 func Receiver(packet []byte) ID {
 	if len(packet) < 1+idSize {
 		return 0

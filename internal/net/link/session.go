@@ -77,6 +77,35 @@ func (s *Session) Spent() bool { return s.sent == math.MaxUint32 }
 // Nudge returns a packet of KindNudge or KindNod.
 func (s *Session) Nudge(kind Kind) []byte { return appendID([]byte{byte(kind)}, s.remote) }
 
+// Epoch counts the times that the link has been begun afresh with the same keys. It is the high half of each nonce.
+func (s *Session) Epoch() uint32 { return binary.LittleEndian.Uint32(s.nonce[8:]) }
+
+// Begin starts a later epoch, in which no packet of an earlier one opens.
+func (s *Session) Begin(epoch uint32) {
+	s.sent, s.window = 0, window{}
+	binary.LittleEndian.PutUint32(s.nonce[8:], epoch)
+}
+
+// Revival returns the packet that asks the other end to begin this epoch. It takes the counter zero, which no
+// other packet has, and is the same each time.
+func (s *Session) Revival() []byte {
+	b := binary.BigEndian.AppendUint32(appendID(append(make([]byte, 0, dataHeader+macSize), byte(KindRevive)), s.remote), s.Epoch())
+	binary.LittleEndian.PutUint32(s.nonce[4:], 0)
+	return s.seal.Seal(b, s.nonce[:], nil, b)
+}
+
+// ReadRevival returns the epoch that a revival asks for. It may be a replay.
+func (s *Session) ReadRevival(packet []byte) (epoch uint32, ok bool) {
+	if len(packet) != dataHeader+macSize {
+		return 0, false
+	}
+	epoch = binary.BigEndian.Uint32(packet[1+idSize:])
+	var nonce [chacha20poly1305.NonceSize]byte
+	binary.LittleEndian.PutUint32(nonce[8:], epoch)
+	_, err := s.open.Open(nil, nonce[:], packet[dataHeader:], packet[:dataHeader])
+	return epoch, err == nil
+}
+
 // Seal appends a packet to b. The session must not be spent.
 func (s *Session) Seal(b []byte, f Frame) []byte {
 	s.sent++

@@ -38,6 +38,8 @@ type intent struct {
 	call bool
 	// relay says to go through the introducer at the contact's address.
 	relay bool
+	// reviveOnly says to make no handshake if there is a dormant link.
+	reviveOnly bool
 	// resumes is the link under suspicion that the dial would replace.
 	resumes *Peer
 }
@@ -64,6 +66,7 @@ func (g *Group) dial(now mono.Time, c link.Contact, why intent) {
 			o.started, o.nextAt = now, now
 		}
 		o.rounds, o.invited = max(o.rounds, o.sent+why.rounds), o.invited || why.invited
+		o.reviveOnly, o.call = o.reviveOnly && why.reviveOnly, o.call || why.call
 		g.wake(now)
 		return
 	}
@@ -72,17 +75,30 @@ func (g *Group) dial(now mono.Time, c link.Contact, why intent) {
 	}
 	p := g.newPeer(now, dialling, to, c.ID)
 	p.reach, p.opening.intent = c.Reach, why
-	own := g.greeting(p)
-	own.Purpose, own.Cold = why.purpose, why.cold && !n.self.mayHaveSentTo(c.Addr)
-	if why.resumes != nil {
-		own.Resume = why.resumes.session.Remote()
-	}
-	p.opening.handshake, p.opening.hello = g.keys.Dial(n.entropy, own)
+	p.opening.cold = why.cold && !n.self.mayHaveSentTo(c.Addr)
 	n.self.sentTo(c.Addr)
-	if why.purpose != link.Fill {
-		n.send(to, c.ID, p.opening.hello)
+	if why.purpose != link.Fill && !g.relaxed() {
+		g.knock(p)
 	}
 	g.repeatHello(now, p)
+}
+
+// knock sends one packet of a dial: at first the revival of a dormant link if there is one, and else the hello.
+func (g *Group) knock(p *Peer) {
+	o := p.opening
+	if q := g.dormantWith(p.id, p.Relayed); q != nil && o.resumes == nil && (o.sent < reviveRounds || o.reviveOnly) {
+		g.send(p.route(), p.id, q.session.Revival())
+		return
+	}
+	if o.hello == nil {
+		own := g.greeting(p)
+		own.Purpose, own.Cold = o.purpose, o.cold
+		if o.resumes != nil {
+			own.Resume = o.resumes.session.Remote()
+		}
+		o.handshake, o.hello = g.keys.Dial(g.node.entropy, own)
+	}
+	g.send(p.route(), p.id, o.hello)
 }
 
 func (g *Group) newPeer(now mono.Time, ph phase, r route, id link.MemberID) *Peer {
@@ -126,10 +142,10 @@ func (g *Group) meet(p *Peer, theirs *link.Greeting) {
 func (g *Group) repeatHello(now mono.Time, p *Peer) {
 	o := p.opening
 	if p.reach != link.Symmetric || o.purpose != link.Fill {
-		g.node.send(p.route(), p.id, o.hello)
+		g.knock(p)
 	}
 	// A member that may yet prove public is given one round to answer by itself.
-	if o.call && p.reach != link.Public && (o.sent%2 == 1 || o.rounds == 1) {
+	if o.call && p.reach != link.Public && (o.sent%2 == 1 != o.reviveOnly || o.rounds == 1) {
 		g.call(p.id)
 	}
 	o.sent++
@@ -198,7 +214,7 @@ func (g *Group) receiveHello(now mono.Time, from route, hello []byte) {
 	n := g.node
 	for _, p := range g.pending {
 		if p.phase == answered && p.route() == from && bytes.Equal(p.opening.hello, hello) {
-			n.send(from, p.id, p.opening.welcome)
+			g.send(from, p.id, p.opening.welcome)
 			return
 		}
 	}
@@ -214,7 +230,7 @@ func (g *Group) receiveHello(now mono.Time, from route, hello []byte) {
 		// A later version learns this one's from the welcome. An earlier one would take it for a link.
 		if theirs.Version > link.Version && g.ration(now) {
 			if _, welcome, ok := handshake.Welcome(theirs.Link, link.Greeting{Version: link.Version, Key: n.key, Link: 1, To: from.addr}); ok {
-				n.send(from, g.idOf(&theirs), welcome)
+				g.send(from, g.idOf(&theirs), welcome)
 			}
 		}
 		return
@@ -247,7 +263,7 @@ func (g *Group) receiveHello(now mono.Time, from route, hello []byte) {
 	if !from.relayed {
 		n.observeHello(now, p, &theirs)
 	}
-	n.send(from, id, p.opening.welcome)
+	g.send(from, id, p.opening.welcome)
 	g.yield(p)
 }
 

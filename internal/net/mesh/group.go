@@ -42,6 +42,7 @@ type Group struct {
 	peers   []*Peer // up, oldest first
 	bySlot  []*Peer // nil where a slot is free
 	pending []*Peer // dialling or answered
+	dormant []*Peer // oldest first
 
 	search     search
 	pruning    pruning
@@ -89,6 +90,7 @@ func (g *Group) Leave(now mono.Time) {
 	}
 	g.left = true
 	g.closeAll(now, byeForget)
+	g.forgetDormant(func(*Peer) bool { return true })
 	g.SetIntroducers(now, nil, nil)
 	g.detach()
 }
@@ -97,7 +99,10 @@ func (g *Group) Leave(now mono.Time) {
 func (g *Group) Send(now mono.Time, p *Peer, payload []byte) {
 	if p.phase == up {
 		g.seal(now, p, p.route(), false, payload)
-		g.expectAnswer(now, p)
+		// A reply needs no answer. If it matters it will be repeated, and then it is no reply.
+		if !g.quiet(p) || now.Sub(p.Heard) > replyWithin {
+			g.expectAnswer(now, p)
+		}
 	}
 }
 
@@ -154,6 +159,11 @@ func (g *Group) state() link.State {
 
 func (g *Group) contact() link.Contact {
 	return link.Contact{ID: g.id, Addr: g.node.self.addr, Reach: g.node.self.reach}
+}
+
+// send sends a packet of the mesh's own.
+func (g *Group) send(r route, to link.MemberID, packet []byte) {
+	g.node.emit(r, append(g.node.begin(r, to), packet...))
 }
 
 func (g *Group) post(r route, to link.MemberID, kind link.Kind, payload []byte) {
@@ -216,6 +226,9 @@ func (g *Group) reconnect(now mono.Time) {
 		g.suspect(now, p)
 	}
 	g.lost.all = g.lost.all || len(g.peers) == 0
-	g.registerAgain(now)
+	if len(g.dormant) > 0 && len(g.peers) == 0 { // those links are cheaper than a roster's
+		g.rendezvous.askAt = now.Add(g.node.atPace(reviveRounds * helloEvery))
+	}
+	g.scout(now)
 	g.wake(now)
 }

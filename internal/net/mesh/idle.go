@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -22,6 +23,10 @@ const (
 	anchorWeight = 4
 	// guestWeight is how much later a public node checks a member behind a NAT, which checks for itself.
 	guestWeight = 128
+	// guestSilence is how long it lets one send nothing: over two rounds.
+	guestSilence = 5 * keepAliveEvery / 2
+	// churnMemory is how long after a neighbour has vanished all are checked in every round.
+	churnMemory = 10 * time.Minute
 )
 
 // keepAlive holds the NAT's mappings open, with one packet for each address however many channels
@@ -31,58 +36,81 @@ func (n *Node) keepAlive(now mono.Time) {
 	n.keepStations(now)
 	period := n.mapping.period()
 	n.keepAliveAt = n.keepAliveAt.Add(now.Sub(n.keepAliveAt).Truncate(period) + period)
-	nudged := n.checkSome(now)
-	var addrs []netip.AddrPort
+	if !n.churning(now) {
+		n.checkSome(now)
+	}
 	for _, g := range n.groups {
+		g.forgetDormant(func(p *Peer) bool { return now.Sub(p.Heard) > dormantLife })
 		for _, p := range g.peers {
-			n.self.sentTo(p.Addr)
-			if (n.self.reach != link.Public || p.seenAs != n.self.addr) && n.stations[p.Addr] == nil {
-				addrs = append(addrs, p.Addr)
+			if n.self.sentTo(p.Addr); p.remote.round != n.rounds {
+				n.keep(now, p)
 			}
 		}
 	}
-	slices.SortFunc(addrs, netip.AddrPort.Compare)
-	for _, addr := range slices.Compact(addrs) {
-		if !slices.Contains(nudged, addr) {
-			n.sendKeepAlive(addr)
+}
+
+// churning reports whether neighbours have lately vanished without a word, so that more are likely to.
+func (n *Node) churning(now mono.Time) bool { return now.Sub(n.churnAt) < churnMemory }
+
+// keep sends one packet to p's node, if any is needed: a nudge if it may have gone, and else a keep-alive.
+func (n *Node) keep(now mono.Time, p *Peer) {
+	r, period := p.remote, n.mapping.period()
+	r.round = n.rounds
+	overdue := n.churning(now) && now.Sub(r.heard) > period/2
+	if n.self.reach == link.Public && !p.Public && !p.Relayed { // it is the one that sends keep-alives
+		overdue = now.Sub(max(r.heard, r.keptAt)) > guestSilence
+	}
+	if overdue {
+		stalest := slices.MinFunc(r.links, func(a, b *Peer) int { return cmp.Compare(a.confirmedAt(), b.confirmedAt()) })
+		if stalest.checkable() {
+			stalest.group.check(now, stalest)
+			return
 		}
 	}
+	if !p.Relayed && (n.self.reach != link.Public || p.seenAs != n.self.addr) {
+		n.sendKeepAlive(p.Addr)
+	}
+}
+
+// confirmedAt returns when the other end last showed that it has the link.
+func (p *Peer) confirmedAt() mono.Time { return max(p.Heard, p.nodded) }
+
+func (p *Peer) checkable() bool {
+	return min(p.group.demand, p.demand) == Idle && p.probeAt == mono.Never
 }
 
 func (n *Node) sendKeepAlive(to netip.AddrPort) {
 	n.emit(route{addr: to}, append(n.begin(route{}, 0), byte(link.KindKeepAlive)))
 }
 
-// checkSome checks one link in each of the next few channels, and returns the addresses nudged.
-func (n *Node) checkSome(now mono.Time) (nudged []netip.AddrPort) {
+// checkSome checks one link in each of the next few channels.
+func (n *Node) checkSome(now mono.Time) {
 	checks := 0
 	for range n.groups {
 		n.turn = (n.turn + 1) % len(n.groups)
 		p := n.groups[n.turn].stalest(now)
-		if p == nil || slices.Contains(nudged, p.Addr) {
+		if p == nil || p.remote.round == n.rounds {
 			continue
 		}
-		if p.group.check(now, p); !p.Relayed {
-			nudged = append(nudged, p.Addr)
-		}
+		p.remote.round = n.rounds
+		p.group.check(now, p)
 		if checks++; checks == checksPerRound {
 			break
 		}
 	}
-	return nudged
 }
 
 // stalest returns the Idle link that is most in need of a check, or nil.
 func (g *Group) stalest(now mono.Time) (stalest *Peer) {
 	worst := keepAliveEvery / 2
 	for _, p := range g.peers {
-		age := now.Sub(max(p.Heard, p.nodded))
+		age := now.Sub(p.confirmedAt())
 		if g.holdsTogether(p) {
 			age *= anchorWeight
 		} else if g.node.self.reach == link.Public && !p.Public {
 			age /= guestWeight
 		}
-		if age > worst && min(g.demand, p.demand) == Idle && p.probeAt == mono.Never {
+		if age > worst && p.checkable() {
 			stalest, worst = p, age
 		}
 	}
@@ -104,10 +132,13 @@ func (g *Group) receiveNudge(now mono.Time, p *Peer, from route, kind link.Kind)
 		return
 	}
 	if kind == link.KindNudge {
-		g.node.send(from, p.id, p.session.Nudge(link.KindNod))
+		g.send(from, p.id, p.session.Nudge(link.KindNod))
 	}
-	if p.nodded = now; kind == link.KindNod && p.nudges > 0 {
-		p.nudges, p.probeAt = 0, mono.Never
+	if p.nodded, p.remote.heard = now, now; kind == link.KindNod && p.nudges > 0 {
+		p.nudges, p.probeAt, p.waiting = 0, mono.Never, mono.Never
+		if p.remote.prober == p {
+			p.remote.prober = nil
+		}
 		g.wake(now)
 	}
 }

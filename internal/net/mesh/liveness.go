@@ -21,7 +21,7 @@ type pace struct {
 
 // With 36% loss each way, nine rounds of pings all fail once in 2,600 times.
 var paces = [...]pace{
-	Idle:    {silence: 12 * time.Hour, grace: 3 * time.Second, every: 300 * time.Millisecond, probes: 12},
+	Idle:    {silence: 12 * time.Hour, grace: 1500 * time.Millisecond, every: 300 * time.Millisecond, probes: 9},
 	Calm:    {silence: 12 * time.Second, grace: 2 * time.Second, every: 250 * time.Millisecond, probes: 11},
 	Leaf:    {silence: 24 * time.Second, grace: 2 * time.Second, every: 250 * time.Millisecond, probes: 11},
 	Ready:   {silence: 24 * time.Second, grace: 2 * time.Second, every: 250 * time.Millisecond, probes: 11},
@@ -39,13 +39,30 @@ const (
 	// here, and a link gets up to deafProbes rounds that do not count against it.
 	outage     = 300 * time.Millisecond
 	deafProbes = 30
+	// replyWithin is how soon after a packet has come one that is sent counts as its reply.
+	replyWithin = 500 * time.Millisecond
+	// drain is the time for reading what has queued up during a pause.
+	drain = 50 * time.Millisecond
+	// doomed is more rounds of pings than any link gets.
+	doomed = 100
 	// moveSettles is how long after a change of address the neighbours behind NATs are called.
 	moveSettles = 2 * time.Second
 )
 
+// LongPause is how long a node must have been frozen for its neighbours to have given it up.
+const LongPause = keepAliveEvery
+
 func (g *Group) pace(p *Peer) *pace { return &paces[min(g.demand, p.demand)] }
 
+// quiet reports whether a link carries so little that its upkeep is most of its cost.
+func (g *Group) quiet(p *Peer) bool { return min(g.demand, p.demand) <= Calm }
+
 func (g *Group) hear(now mono.Time, p *Peer) {
+	if r := p.remote; r != nil {
+		if r.heard = now; r.prober == p {
+			r.prober = nil
+		}
+	}
 	g.node.hear(now)
 	p.Heard, p.waiting, p.probeAt, p.probes = now, mono.Never, mono.Never, 0
 	p.excused, p.nudges, p.Doubted = 0, 0, false
@@ -68,8 +85,10 @@ func (n *Node) hear(now mono.Time) {
 // noticePause tests the links that neighbours may have dropped while the node was frozen. It first
 // lets the packets that queued up meanwhile be read, since they would pass for answers.
 func (n *Node) noticePause(now mono.Time) {
-	const pause, drain = 1500 * time.Millisecond, 50 * time.Millisecond
-	if now.Sub(n.deadline) > n.atPace(pause) {
+	const pause = 1500 * time.Millisecond
+	if now.Sub(n.deadline) > LongPause {
+		n.Returned(now, 0)
+	} else if now.Sub(n.deadline) > n.atPace(pause) {
 		n.recheckAt = now.Add(drain)
 	}
 	if now < n.recheckAt {
@@ -78,7 +97,7 @@ func (n *Node) noticePause(now mono.Time) {
 	n.recheckAt = mono.Never
 	for _, g := range n.groups {
 		for _, p := range g.peers {
-			if min(g.demand, p.demand) > Idle {
+			if min(g.demand, p.demand) > Idle && (!g.quiet(p) || now.Sub(p.Heard) > drain) {
 				g.suspect(now, p)
 				p.probes = max(p.probes, doubtAfter)
 			}
@@ -127,6 +146,9 @@ func (g *Group) suspectAt(p *Peer) mono.Time {
 		silence += silence / 16 // so that only one end pings
 	}
 	at := p.Heard.Add(silence)
+	if g.quiet(p) {
+		at = p.remote.heard.Add(silence)
+	}
 	if p.waiting != mono.Never {
 		at = min(at, p.waiting.Add(pace.grace))
 	}
@@ -139,11 +161,21 @@ func (g *Group) probe(now mono.Time, p *Peer) {
 	if p.probeAt != mono.Never && !g.due(now, p.probeAt) {
 		return
 	}
+	if p.probeAt == mono.Never && p.waiting != mono.Never && g.quiet(p) {
+		p.nudges = nudgeTries + 1
+	}
+	waits := g.quiet(p) && p.probes < doomed && p.remote.waitsForProber(now, p)
 	p.probeAt = now.Add(max(pace.every, p.RTT()/2, g.node.rtt/2))
-	g.wake(p.probeAt)
-	if p.nudges = max(p.nudges, 1) - 1; p.nudges > 0 {
-		g.node.send(p.route(), p.id, p.session.Nudge(link.KindNudge))
+	if g.wake(p.probeAt); waits {
+		p.nudges = nudgeTries + 1
 		return
+	}
+	if p.nudges > 0 {
+		if p.nudges--; p.nudges > 0 {
+			g.send(p.route(), p.id, p.session.Nudge(link.KindNudge))
+			return
+		}
+		p.probes = max(p.probes, nudgeTries)
 	}
 	if p.probes >= pace.probes+p.excused+g.lossAllowance() {
 		g.condemn(now, p)
@@ -155,29 +187,45 @@ func (g *Group) probe(now mono.Time, p *Peer) {
 		p.excused++
 	}
 	g.ping(now, p)
-	if p.Doubted = p.probes >= doubtAfter; p.Doubted {
+	if p.Doubted = p.probes >= doubtAfter; p.Doubted && pace != &paces[Idle] {
 		g.ping(now, p)
 	}
 	if now.Sub(n.self.movedAt) < moveSettles && !p.Public && !p.Relayed {
 		g.call(p.id)
 	}
 	if p.probes++; p.probes%resumeEvery == 0 {
-		g.dial(now, p.contact(), intent{purpose: link.Connect, rounds: 2, relay: p.Relayed, resumes: p})
+		if !g.introduced() {
+			g.dial(now, p.contact(), intent{purpose: link.Connect, rounds: 2, relay: p.Relayed, resumes: p})
+		}
 		if now.Sub(n.heard) > time.Second {
-			g.registerAgain(now) // its address may have changed
+			g.scout(now) // its address may have changed
 		}
 	}
 }
 
-// condemn drops a dead link. Links that nothing else watches may have died with it.
+// condemn drops a dead link, and with it the quiet ones to the same node if that is silent on all. Other nodes
+// that nothing watches may have gone too.
 func (g *Group) condemn(now mono.Time, dead *Peer) {
-	g.loseLink(now, dead, 0)
-	g.drop(now, dead)
+	n, r := g.node, dead.remote
+	links := []*Peer{dead}
+	if r.prober == dead && r.silent() {
+		links = r.links
+	}
+	for _, p := range links {
+		if p.phase == up && (p == dead || p.group.quiet(p)) {
+			p.group.loseLink(now, p, 0)
+			p.group.suspend(now, p)
+		}
+	}
+	if len(r.links) > 0 {
+		return
+	}
 	for _, p := range g.peers {
-		if min(g.demand, p.demand) == Idle {
+		if min(g.demand, p.demand) == Idle && !n.churning(now) {
 			g.check(now, p)
 		}
 	}
+	n.churnAt = now
 }
 
 // lossAllowance returns the extra rounds of pings that unusual loss earns a link: 4 at 36%.

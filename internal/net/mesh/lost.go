@@ -164,6 +164,8 @@ func (g *Group) retryAll(now mono.Time) {
 			g.retry(now, e, helloRounds)
 		} else if count--; count >= 0 {
 			g.retry(now, e, helloRounds)
+		} else if now.Sub(e.since) < together && g.dormantWith(e.ID, false) != nil { // it may not have noticed
+			g.dial(now, e.Contact, intent{purpose: link.Connect, rounds: 1, reviveOnly: true})
 		}
 	}
 }
@@ -215,6 +217,9 @@ func (g *Group) deafPause(now mono.Time) time.Duration {
 func (g *Group) retry(now mono.Time, e *lostEntry, rounds int) {
 	e.dueAt = g.node.withKeepAlive(now, g.retryPause(now.Sub(e.since), e.ID == 0))
 	why := intent{purpose: link.Connect, rounds: rounds, call: true}
+	if g.relaxed() && g.dormantWith(e.ID, false) != nil { // if it has restarted, a roster will bring it up
+		why.rounds, why.reviveOnly = min(rounds, reviveRounds), true
+	}
 	if e.ID == 0 {
 		why = intent{purpose: link.Enter, rounds: rounds, cold: true, invited: true}
 	}

@@ -46,6 +46,7 @@ type Node struct {
 	byTag  map[link.Tag]*Group
 	links  map[link.ID]*Peer // up or on their way
 
+	remotes  map[remoteKey]*remote
 	stations map[netip.AddrPort]*station
 	// OnIntroducers, if set, is called when an introducer starts or stops answering. It must not call the node.
 	OnIntroducers func()
@@ -56,6 +57,7 @@ type Node struct {
 	deadline    mono.Time
 	rtt         time.Duration // smoothed over all links
 	heard       mono.Time     // when anything genuine last arrived
+	churnAt     mono.Time     // when a neighbour last vanished without a word
 	ticked      mono.Time
 	keepAliveAt mono.Time
 	recheckAt   mono.Time // after a pause; otherwise Never
@@ -73,9 +75,9 @@ type Node struct {
 func NewNode(now mono.Time, key wire.Key, rng *rand.Rand, entropy io.Reader, suite link.Suite, out Output) *Node {
 	n := &Node{
 		key: key, instance: rng.Uint64(), rng: rng, entropy: entropy, suite: suite, out: out, gauge: noGauge{},
-		byTag: map[link.Tag]*Group{}, links: map[link.ID]*Peer{}, stations: map[netip.AddrPort]*station{},
+		byTag: map[link.Tag]*Group{}, links: map[link.ID]*Peer{}, remotes: map[remoteKey]*remote{}, stations: map[netip.AddrPort]*station{},
 		self:  address{started: now, movedAt: mono.LongAgo},
-		heard: mono.LongAgo, ticked: now, recheckAt: mono.Never,
+		heard: mono.LongAgo, churnAt: mono.LongAgo, ticked: now, recheckAt: mono.Never,
 	}
 	n.keepAliveAt = now.Add(keepAliveEvery/2 + n.upTo(keepAliveEvery/2))
 	n.deadline = n.keepAliveAt
@@ -87,18 +89,17 @@ func (n *Node) Receive(now mono.Time, from netip.AddrPort, data []byte) {
 	if n.asleep || len(data) == 0 || !from.IsValid() {
 		return
 	}
+	if now.Sub(n.deadline) > LongPause {
+		n.Returned(now, 0)
+	}
 	source := route{addr: wire.Unmap(from)}
 	if link.Kind(data[0]) == link.KindRelayed && len(data) > 1 {
 		source.relayed, data = true, data[1:]
 	}
 	switch kind := link.Kind(data[0]); {
-	case kind >= link.KindData || kind == link.KindWelcome:
-		if p := n.links[link.Receiver(data)]; p != nil {
+	case kind >= link.KindData || kind == link.KindWelcome || kind >= link.KindNudge && kind <= link.KindRevive:
+		if p := n.links[link.Receiver(data)]; p != nil && !p.group.asleep {
 			p.group.receiveOn(now, p, source, data)
-		}
-	case kind == link.KindNudge || kind == link.KindNod:
-		if p := n.links[link.Receiver(data)]; p != nil {
-			p.group.receiveNudge(now, p, source, kind)
 		}
 	case kind >= link.KindHello && kind <= link.KindCall:
 		if g := n.byTag[link.TagOf(data)]; g != nil {
@@ -106,6 +107,8 @@ func (n *Node) Receive(now mono.Time, from netip.AddrPort, data []byte) {
 		}
 	case kind == link.KindRelay && !source.relayed:
 		n.forward(now, source.addr, data)
+	case kind == link.KindKeepAlive && n.remotes[remoteKey{addr: source.addr}] != nil:
+		n.remotes[remoteKey{addr: source.addr}].keptAt = now
 	case !source.relayed:
 		n.receiveFromIntroducer(now, source.addr, data)
 	}
@@ -150,17 +153,45 @@ func (n *Node) Sleep(now mono.Time) {
 func (n *Node) Wake(now mono.Time) {
 	if n.asleep {
 		n.asleep = false
-		n.NetworkChanged(now)
+		n.reconnect(now)
 	}
+}
+
+// Returned says that the node has been frozen for longer than a NAT keeps its mappings, of which time its
+// clock has missed so much. The other ends of its quiet links have probably let them go dormant.
+func (n *Node) Returned(now mono.Time, missed time.Duration) {
+	if n.asleep {
+		return
+	}
+	n.churnAt = now
+	for _, g := range n.groups {
+		for i := range g.rendezvous.visits {
+			v := &g.rendezvous.visits[i]
+			v.dueAt = v.dueAt.Add(-missed)
+		}
+		for _, p := range g.peers {
+			if g.quiet(p) {
+				g.loseLink(now, p, 0)
+				g.suspend(now, p)
+			}
+		}
+	}
+	n.recheckAt = now.Add(drain)
+	n.reconnect(now)
+}
+
+func (n *Node) reconnect(now mono.Time) {
+	for _, g := range n.groups {
+		g.reconnect(now)
+	}
+	n.deadline = now
 }
 
 // NetworkChanged tests every link at once, which tells the neighbours of a new address.
 func (n *Node) NetworkChanged(now mono.Time) {
 	n.self.forget()
 	n.mapping = mappingTrial{}
-	for _, g := range n.groups {
-		g.reconnect(now)
-	}
+	n.reconnect(now)
 }
 
 // SetMetered makes the node keep only the links that it needs itself.
@@ -186,10 +217,6 @@ func (n *Node) begin(r route, to link.MemberID) []byte {
 		return introducer.AppendRelayHeader(n.buffer[:0], to)
 	}
 	return n.buffer[:0]
-}
-
-func (n *Node) send(r route, to link.MemberID, packet []byte) {
-	n.emit(r, append(n.begin(r, to), packet...))
 }
 
 // emit sends a packet that was made in the buffer.

@@ -17,6 +17,7 @@ const (
 	dialling       // a hello is out
 	answered       // a welcome is out, and the dialler has yet to prove itself
 	up
+	dormant // down, with its keys kept
 )
 
 // Peer is a link to a neighbour. Its fields are for reading.
@@ -49,6 +50,7 @@ type Peer struct {
 	local   link.ID
 	id      link.MemberID
 	group   *Group
+	remote  *remote // once it is up
 	session link.Session
 	waiting mono.Time // when the first packet since Heard was sent; Never if none was
 	probeAt mono.Time // when the next ping is due; Never unless the link is under suspicion
@@ -126,7 +128,7 @@ const (
 )
 
 func (g *Group) seal(now mono.Time, p *Peer, r route, control bool, payload []byte) {
-	if p.session.Spent() {
+	if p.session.Spent() || p.phase == closed { // its successor may have its keys
 		return // the link falls silent, and is replaced like any dead one
 	}
 	f := link.Frame{State: g.state(), Control: control, Payload: payload}
@@ -139,14 +141,28 @@ func (g *Group) control(now mono.Time, p *Peer, payload ...byte) {
 }
 
 func (g *Group) receiveOn(now mono.Time, p *Peer, from route, packet []byte) {
-	if isWelcome := link.Kind(packet[0]) == link.KindWelcome; isWelcome || p.phase == dialling {
-		if isWelcome && p.phase == dialling {
+	switch kind := link.Kind(packet[0]); {
+	case p.phase == dialling:
+		if kind == link.KindWelcome && p.opening.hello != nil {
 			g.receiveWelcome(now, p, from, packet)
 		}
-		return
+	case kind >= link.KindData:
+		g.receiveData(now, p, from, packet)
+	case kind == link.KindRevive:
+		g.receiveRevival(now, p, from, packet)
+	case kind == link.KindNudge && p.phase == dormant:
+		g.invite(now, p, from)
+	case kind != link.KindWelcome:
+		g.receiveNudge(now, p, from, kind)
 	}
+}
+
+func (g *Group) receiveData(now mono.Time, p *Peer, from route, packet []byte) {
 	f, advance, ok := p.session.Open(packet)
 	if !ok {
+		if p.phase == dormant {
+			g.invite(now, p, from)
+		}
 		return
 	}
 	g.countArrival(advance)
@@ -156,6 +172,8 @@ func (g *Group) receiveOn(now mono.Time, p *Peer, from route, packet []byte) {
 	}
 	if p.phase == answered {
 		g.establish(now, p)
+	} else if p.phase == dormant {
+		g.revive(now, p)
 	}
 	if f.Stamp != 0 {
 		g.observeStamp(now, p, f)
@@ -175,14 +193,15 @@ func (g *Group) follow(now mono.Time, p *Peer, from route, s link.State) {
 		if p.Relays && !Demand(s.Demand).relays() {
 			g.search.dropped(now, p.Colour)
 		}
-		p.setState(s)
-		p.offers = 0
-		g.changed = true
-		g.wake(now)
+		p.demand = Demand(s.Demand)
+		if s.Reach == p.reach {
+			p.takeReach(now, s.Reach)
+		} else {
+			p.eachOfNode(func(q *Peer) { q.takeReach(now, s.Reach) })
+		}
 	}
 	if from.addr != p.Addr && !from.relayed && !p.Relayed {
-		p.Addr, g.changed = from.addr, true
-		p.timing.Reset()
+		p.eachOfNode(func(q *Peer) { q.moveTo(from.addr) })
 		g.pong(now, p) // it may not know that it has moved
 	}
 }
@@ -199,6 +218,7 @@ func (g *Group) receiveControl(now mono.Time, p *Peer, payload []byte) {
 	case controlBye:
 		if r.Byte() == byeSleep {
 			g.loseLink(now, p, sleeperAge)
+			g.suspend(now, p)
 		}
 		g.drop(now, p)
 	case controlRelease, controlShed:

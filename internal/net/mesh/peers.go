@@ -38,6 +38,9 @@ func (g *Group) establish(now mono.Time, p *Peer) {
 	}
 	g.bySlot[p.Slot] = p
 	g.peers = append(g.peers, p)
+	g.forgetDormant(func(q *Peer) bool { return q.id == p.id })
+	g.node.bind(p)
+	p.noticeRestart(now)
 	if o.invited {
 		g.sponsor = p.id
 	}
@@ -74,7 +77,10 @@ func (g *Group) drop(now mono.Time, p *Peer) {
 		return
 	}
 	p.phase = closed
-	delete(g.node.links, p.local)
+	if g.node.links[p.local] == p {
+		delete(g.node.links, p.local)
+	}
+	g.node.unbind(p)
 	g.node.self.sentTo(p.Addr)
 	g.peers = without(g.peers, p)
 	g.bySlot[p.Slot] = nil
@@ -94,6 +100,9 @@ func (g *Group) drop(now mono.Time, p *Peer) {
 func (g *Group) goodbye(now mono.Time, p *Peer, reason byte) {
 	g.control(now, p, controlBye, reason)
 	g.control(now, p, controlBye, reason)
+	if reason == byeSleep {
+		g.suspend(now, p)
+	}
 	g.drop(now, p)
 }
 

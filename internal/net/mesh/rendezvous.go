@@ -158,6 +158,16 @@ func (g *Group) registerAgain(now mono.Time) {
 	}
 }
 
+// scout renews the registrations that no other channel has just renewed. If an answer shows a change, all follow.
+func (g *Group) scout(now mono.Time) {
+	for i := range g.rendezvous.visits {
+		if v := &g.rendezvous.visits[i]; v.rank == 0 || now.Sub(v.scoutedAt) > time.Second {
+			v.scoutedAt = now
+			g.renew(now, v)
+		}
+	}
+}
+
 // renew makes a registration due, but no more than once a second.
 func (g *Group) renew(now mono.Time, v *visit) {
 	v.dueAt = min(v.dueAt, max(now, v.sentAt.Add(time.Second)))
@@ -271,6 +281,14 @@ func (g *Group) receiveAnswer(now mono.Time, v *visit, answer *introducer.Answer
 	if answer.Rank == 0 {
 		g.takeAnotherID(now)
 		return
+	}
+	if v.rank != 0 && (v.rank != answer.Rank || v.seenAs != answer.Seen) {
+		// The introducer has restarted, or this node has moved.
+		n.eachVisit(v.station, func(other *Group, w *visit) {
+			if w.unanswered == 0 && w.sentAt < v.sentAt {
+				other.renew(now, w)
+			}
+		})
 	}
 	v.rank, v.unanswered, v.held = answer.Rank, 0, false
 	v.dueAt = n.withKeepAlive(now, introducer.Refresh-n.upTo(introducer.Refresh/8))

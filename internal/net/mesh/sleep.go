@@ -22,6 +22,7 @@ func (g *Group) Wake(now mono.Time) {
 		g.asleep, g.deadline = false, mono.Never
 		g.attach()
 		g.reconnect(now)
+		g.registerAgain(now)
 	}
 }
 

@@ -47,6 +47,8 @@ type station struct {
 	held            bool
 	// missed counts the keep-alives since the last echo.
 	missed int
+	// scoutedAt is when one channel last asked for all.
+	scoutedAt mono.Time
 }
 
 // Reachability returns what the node knows of the introducer at addr.
@@ -59,7 +61,7 @@ func (n *Node) Reachability(addr netip.AddrPort) Reachability {
 
 func (n *Node) useStation(addr netip.AddrPort) *station {
 	if n.stations[addr] == nil {
-		n.stations[addr] = &station{addr: addr}
+		n.stations[addr] = &station{addr: addr, scoutedAt: mono.LongAgo}
 	}
 	n.stations[addr].users++
 	return n.stations[addr]

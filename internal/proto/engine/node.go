@@ -35,7 +35,7 @@ type Config struct {
 	Rand  *rand.ChaCha8
 	Codec wire.Codec
 	Out   Output
-	// Wall dates history for retention by age. Nothing else reads it.
+	// Wall dates history for retention by age, and shows that the machine has slept. Nothing else reads it.
 	Wall func() time.Time
 	// Key is stored if the folder has none, and must match if it has one. If both lack one, a new one is made.
 	Key ed25519.PrivateKey
@@ -76,6 +76,7 @@ type Node struct {
 	touched     []*Channel // by the input being handled
 	dirty       []*Channel // with something to sync
 	committing  bool
+	started     time.Time // on the wall clock, when the monotonic one was zero
 	pausedUntil mono.Time // when the last long pause ended
 	due         mono.Time // no later than any channel's deadline
 }
@@ -89,6 +90,7 @@ func Open(now mono.Time, config Config) (*Node, error) {
 		return nil, fmt.Errorf("node key: %w", err)
 	}
 	n.mesh = mesh.NewNode(now, n.Key(), n.rand, config.Rand, cmp.Or[link.Suite](config.Suite, link.Secure{}), (*socket)(n))
+	n.NoticeSleep(now)
 	n.mesh.SetGauge(n.scheduler)
 	if n.mesh.OnIntroducers = config.OnIntroducers; config.Advertise.IsValid() {
 		n.mesh.Advertise(config.Advertise)

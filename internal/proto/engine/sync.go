@@ -6,6 +6,7 @@ import (
 
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/introducer"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/proto/syncer"
@@ -43,6 +44,25 @@ func (n *Node) noticePause(now mono.Time) {
 		n.pausedUntil = now
 		n.lostTouch(now)
 	}
+	n.NoticeSleep(now)
+}
+
+// NoticeSleep reports whether the machine has slept since the last input, and if so tests the links. Sleep stops
+// the monotonic clock but not the wall clock. Setting that forward looks the same, and costs only the test.
+func (n *Node) NoticeSleep(now mono.Time) bool {
+	before := n.started
+	n.started = n.config.Wall().Round(0).Add(-time.Duration(now))
+	slept := n.started.Sub(before)
+	if before.IsZero() || slept <= longPause {
+		return false
+	}
+	if slept > mesh.LongPause {
+		n.lostTouch(now)
+		n.tellMesh(now, func(now mono.Time) { n.mesh.Returned(now, min(slept, introducer.Refresh)) })
+	} else {
+		n.NetworkChanged(now)
+	}
+	return true
 }
 
 func (c *Channel) tickSync() {

@@ -1,0 +1,106 @@
+package mesh
+
+import (
+	"net/netip"
+	"slices"
+
+	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+// remote is another node, with its links to this one in all channels. Whether it is alive, where it is and
+// who can reach it are found out once for all of them.
+type remote struct {
+	links []*Peer
+	// heard is when anything came on one of the links, and keptAt when its last keep-alive did.
+	heard, keptAt mono.Time
+	// prober is the link that has been asking since probingAt. The others wait for its result.
+	prober    *Peer
+	probingAt mono.Time
+	// round is the last round of keep-alives that dealt with it.
+	round int
+}
+
+// remoteKey holds the address, so that no member can speak for a node that is elsewhere.
+type remoteKey struct {
+	addr netip.AddrPort
+	// instance tells apart the nodes behind one relay.
+	instance uint64
+}
+
+func (p *Peer) remoteKey() remoteKey {
+	if p.Relayed {
+		return remoteKey{p.Addr, p.instance}
+	}
+	return remoteKey{addr: p.Addr}
+}
+
+func (n *Node) bind(p *Peer) {
+	if p.remote = n.remotes[p.remoteKey()]; p.remote == nil {
+		p.remote = &remote{}
+		n.remotes[p.remoteKey()] = p.remote
+	}
+	p.remote.links, p.remote.heard = append(p.remote.links, p), max(p.remote.heard, p.Heard)
+}
+
+func (n *Node) unbind(p *Peer) {
+	r := p.remote
+	if r.links = without(r.links, p); len(r.links) == 0 {
+		delete(n.remotes, p.remoteKey())
+	}
+	if r.prober == p {
+		r.prober = nil
+	}
+}
+
+// silent reports whether nothing has come since the probing began.
+func (r *remote) silent() bool {
+	return r.prober != nil && r.prober.probeAt != mono.Never && r.heard <= r.probingAt
+}
+
+// waitsForProber reports whether another link is already asking if the node is there. If none is, p does.
+func (r *remote) waitsForProber(now mono.Time, p *Peer) bool {
+	if r.prober == nil || r.prober.probeAt == mono.Never {
+		r.prober, r.probingAt = p, now
+	}
+	return r.prober != p && r.silent()
+}
+
+// noticeRestart gives the links to an earlier life of p's node a moment in which to be replaced.
+func (p *Peer) noticeRestart(now mono.Time) {
+	for _, q := range p.remote.links {
+		if q.instance != p.instance && q.probes < doomed {
+			q.probes, q.nudges, q.Doubted, q.probeAt = doomed, 0, true, now.Add(helloRounds*helloEvery)
+			q.group.wake(q.probeAt)
+		}
+	}
+}
+
+// eachOfNode calls do for p, and for the links to the same node in other channels.
+func (p *Peer) eachOfNode(do func(*Peer)) {
+	if p.phase != up {
+		do(p)
+		return
+	}
+	for _, q := range slices.Clone(p.remote.links) {
+		if q.instance == p.instance {
+			do(q)
+		}
+	}
+}
+
+func (p *Peer) takeReach(now mono.Time, reach link.Reach) {
+	p.setState(link.State{Demand: uint8(p.demand), Reach: reach})
+	p.offers, p.group.changed = 0, true
+	p.group.wake(now)
+}
+
+func (p *Peer) moveTo(addr netip.AddrPort) {
+	n := p.group.node
+	if p.phase == up {
+		n.unbind(p)
+		defer n.bind(p)
+	}
+	p.Addr, p.group.changed = addr, true
+	p.timing.Reset()
+}
