@@ -42,6 +42,7 @@ type host struct {
 	sent     []arrival // on their way, but not yet in a mailbox, and without the receiver's delay
 	warmed   byte      // keeps the compiler from dropping the loads of warm
 	uploaded int64     // bytes, with headers
+	packets  uint64    // sent
 	recorder *judge.Recorder
 
 	program program // nil while the host is down

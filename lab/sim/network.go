@@ -80,6 +80,7 @@ func (h *host) send(to netip.AddrPort, data []byte, cargo []engine.Cargo) {
 	w, index := h.world, hostIndex(to.Addr())
 	h.recorder.Upload(h.clock, len(data))
 	h.uploaded += int64(len(data) + impair.HeaderBytes)
+	h.packets++
 	h.serial++
 	if index < 0 || index >= len(w.hosts) {
 		return

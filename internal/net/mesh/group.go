@@ -96,9 +96,14 @@ func (g *Group) Leave(now mono.Time) {
 }
 
 // Send sends one packet of at most MaxPayload bytes, which may be lost.
-func (g *Group) Send(now mono.Time, p *Peer, payload []byte) {
+func (g *Group) Send(now mono.Time, p *Peer, payload []byte) { g.carry(now, p, payload, false) }
+
+// Signal is Send for a payload that may share a datagram with other channels', and so waits for Flush.
+func (g *Group) Signal(now mono.Time, p *Peer, payload []byte) { g.carry(now, p, payload, true) }
+
+func (g *Group) carry(now mono.Time, p *Peer, payload []byte, shares bool) {
 	if p.phase == up {
-		g.seal(now, p, p.route(), false, payload)
+		g.seal(now, p, p.route(), link.Frame{Payload: payload}, shares)
 		// A reply needs no answer. If it matters it will be repeated, and then it is no reply.
 		if !g.quiet(p) || now.Sub(p.Heard) > replyWithin {
 			g.expectAnswer(now, p)
@@ -163,7 +168,7 @@ func (g *Group) contact() link.Contact {
 
 // send sends a packet of the mesh's own.
 func (g *Group) send(r route, to link.MemberID, packet []byte) {
-	g.node.emit(r, append(g.node.begin(r, to), packet...))
+	g.signal(r, append(g.node.begin(r, to), packet...))
 }
 
 func (g *Group) post(r route, to link.MemberID, kind link.Kind, payload []byte) {

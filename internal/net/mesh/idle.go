@@ -18,7 +18,7 @@ const (
 	// a round for every so many channels.
 	checksPerRound = 3
 	// nudgeTries is the nudges that a link gets before it is pinged, which costs twice as much.
-	nudgeTries = 4
+	nudgeTries = 5
 	// anchorWeight is how much sooner than others the links that hold the channel together are checked.
 	anchorWeight = 4
 	// guestWeight is how much later a public node checks a member behind a NAT, which checks for itself.

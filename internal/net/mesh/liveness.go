@@ -21,7 +21,7 @@ type pace struct {
 
 // With 36% loss each way, nine rounds of pings all fail once in 2,600 times.
 var paces = [...]pace{
-	Idle:    {silence: 12 * time.Hour, grace: 1500 * time.Millisecond, every: 300 * time.Millisecond, probes: 9},
+	Idle:    {silence: 12 * time.Hour, grace: 1500 * time.Millisecond, every: 300 * time.Millisecond, probes: 8},
 	Calm:    {silence: 12 * time.Second, grace: 2 * time.Second, every: 250 * time.Millisecond, probes: 11},
 	Leaf:    {silence: 24 * time.Second, grace: 2 * time.Second, every: 250 * time.Millisecond, probes: 11},
 	Ready:   {silence: 24 * time.Second, grace: 2 * time.Second, every: 250 * time.Millisecond, probes: 11},

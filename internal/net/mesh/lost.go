@@ -149,7 +149,9 @@ func (g *Group) retryAll(now mono.Time) {
 	l := &g.lost
 	count := len(l.entries)
 	if demand := max(g.demand, l.recalled); g.relaxed() && demand <= Calm {
-		count = g.shapeFor(demand).links + 1
+		if count = g.shapeFor(demand).links + 1; g.Unreached() {
+			g.search.until = now
+		}
 		merit := func(e lostEntry) mono.Time {
 			if e.Reach == link.Public {
 				return e.since.Add(together)

@@ -66,9 +66,10 @@ type Node struct {
 	metered     bool
 	forwarded   flow.Bucket
 
-	buffer []byte      // the packet being sent
-	steps  flow.Bucket // of walks, while the uplink is full
-	gauge  Gauge
+	batches batches
+	buffer  []byte      // the packet being sent
+	steps   flow.Bucket // of walks, while the uplink is full
+	gauge   Gauge
 }
 
 // NewNode returns a node in no channel. Rng makes its choices, and entropy its keys.
@@ -105,6 +106,8 @@ func (n *Node) Receive(now mono.Time, from netip.AddrPort, data []byte) {
 		if g := n.byTag[link.TagOf(data)]; g != nil {
 			g.receiveTagged(now, source, data)
 		}
+	case kind == link.KindBatch && !source.relayed:
+		n.receiveBatch(now, source.addr, data[1:])
 	case kind == link.KindRelay && !source.relayed:
 		n.forward(now, source.addr, data)
 	case kind == link.KindKeepAlive && n.remotes[remoteKey{addr: source.addr}] != nil:
@@ -116,6 +119,7 @@ func (n *Node) Receive(now mono.Time, from netip.AddrPort, data []byte) {
 
 // Tick does what is due.
 func (n *Node) Tick(now mono.Time) {
+	defer n.Flush()
 	if n.asleep || now < n.deadline {
 		return
 	}
@@ -135,7 +139,10 @@ func (n *Node) Tick(now mono.Time) {
 
 // Deadline returns when Tick is next due.
 func (n *Node) Deadline() mono.Time {
-	if n.asleep {
+	switch {
+	case len(n.batches.all) > 0:
+		return n.ticked
+	case n.asleep:
 		return mono.Never
 	}
 	return n.deadline
@@ -147,6 +154,7 @@ func (n *Node) Sleep(now mono.Time) {
 	for _, g := range n.groups {
 		g.closeAll(now, byeSleep)
 	}
+	n.Flush()
 }
 
 // Wake ends a Sleep, and dials the neighbours from before it. It does nothing to a node that is awake.

@@ -127,17 +127,21 @@ const (
 	byeSleep              // the sender will be back
 )
 
-func (g *Group) seal(now mono.Time, p *Peer, r route, control bool, payload []byte) {
+func (g *Group) seal(now mono.Time, p *Peer, r route, f link.Frame, shares bool) {
 	if p.session.Spent() || p.phase == closed { // its successor may have its keys
 		return // the link falls silent, and is replaced like any dead one
 	}
-	f := link.Frame{State: g.state(), Control: control, Payload: payload}
+	f.State = g.state()
 	g.stamp(now, p, r, &f)
-	g.node.emit(r, p.session.Seal(g.node.begin(r, p.id), f))
+	if packet := p.session.Seal(g.node.begin(r, p.id), f); shares {
+		g.signal(r, packet)
+	} else {
+		g.node.emit(r, packet)
+	}
 }
 
 func (g *Group) control(now mono.Time, p *Peer, payload ...byte) {
-	g.seal(now, p, p.route(), true, payload)
+	g.seal(now, p, p.route(), link.Frame{Control: true, Payload: payload}, true)
 }
 
 func (g *Group) receiveOn(now mono.Time, p *Peer, from route, packet []byte) {

@@ -63,7 +63,7 @@ func (g *Group) receiveCall(now mono.Time, payload []byte) {
 	if p := g.linkTo(c.ID); p != nil && !p.Relayed {
 		// It has moved, or restarted. This opens the way for its packets or its hello.
 		g.node.self.sentTo(c.Addr)
-		g.seal(now, p, route{addr: c.Addr}, true, []byte{controlPing})
+		g.seal(now, p, route{addr: c.Addr}, link.Frame{Control: true, Payload: []byte{controlPing}}, true)
 	} else if !slices.ContainsFunc(g.pending, func(p *Peer) bool {
 		return p.id == c.ID && (p.phase == answered || p.Addr == c.Addr && p.opening.sent < p.opening.rounds)
 	}) {

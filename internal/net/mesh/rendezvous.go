@@ -348,17 +348,21 @@ func (g *Group) seekReplacement(now mono.Time) {
 
 // dialSome dials up to count of the contacts, and returns how many.
 func (g *Group) dialSome(now mono.Time, v *visit, contacts []link.Contact, count int, mayRelay bool) (dialled int) {
-	mayRelay = mayRelay && g.rendezvous.rosters >= relayAfter
+	self := &g.node.self
+	meets := func(c link.Contact) bool { return c.Reach.Meets(self.reach) }
+	// Members that have run for a while know their reach, so there is nothing to wait for.
+	hopeless := g.introduced() && now >= g.search.until && !slices.ContainsFunc(contacts, meets)
+	mayRelay = mayRelay && (g.rendezvous.rosters >= relayAfter || hopeless)
 	for _, c := range contacts {
 		linked := g.linkTo(c.ID)
 		if dialled >= count || c.Addr == g.node.self.addr || linked != nil && !linked.Relayed {
 			continue
 		}
-		if c.Reach.Meets(g.node.self.reach) {
+		if meets(c) {
 			g.dial(now, c, intent{purpose: link.Connect, rounds: helloRounds, cold: true, call: true})
 			dialled++
-		} else if !mayRelay {
-			g.call(c.ID) // one of the two may be public without knowing it
+		} else if !mayRelay && self.reach == link.Hidden && (!g.introduced() || now < g.search.until) {
+			g.call(c.ID) // this node may be public without knowing it
 		}
 		if mayRelay && c.ID != g.id && linked == nil {
 			g.dial(now, link.Contact{ID: c.ID, Addr: v.addr}, intent{purpose: link.Connect, rounds: helloRounds, relay: true})

@@ -14,6 +14,8 @@ const (
 	// eagerRounds is how many rounds go by at that pace. After them the colour probably has no more
 	// members, and a single walk goes out at ever longer intervals: a newcomer searches for itself.
 	eagerRounds = 3
+	// firstSearch is how long an introduced group walks after it joins. Walks find the neighbours of other channels.
+	firstSearch = 30 * time.Second
 )
 
 // search is the schedule of walks.
@@ -21,6 +23,8 @@ type search struct {
 	dueAt  [Colours + 1]mono.Time
 	rounds [Colours + 1]uint8 // since the last progress
 	demand Demand             // for which it began
+	// until is when an introduced group stops walking.
+	until mono.Time
 }
 
 // gained takes a new link as a sign that there are more to be had.
@@ -39,13 +43,13 @@ func (s *search) dropped(now mono.Time, colour int) {
 }
 
 // introduced reports whether the group needs so few links that rosters supply them. A walk costs twenty times
-// as much, so it walks only when it starts, and ever more rarely after.
+// as much, so it walks only when it is new.
 func (g *Group) introduced() bool { return g.demand == Idle && g.relaxed() }
 
 // reconsider starts the search afresh for a new shape.
 func (g *Group) reconsider(now mono.Time) {
 	if !g.introduced() || g.search.demand != Idle {
-		g.search = search{demand: g.demand}
+		g.search = search{demand: g.demand, until: now.Add(firstSearch)}
 	}
 	g.pruning = pruning{steadyAt: now.Add(patientPrune)}
 	if g.demand >= Leaf {
@@ -94,6 +98,9 @@ func (g *Group) seekAnyColour(now mono.Time, s shape, c *census) {
 		short, want = 2, freeSlots
 	} else if g.wishes.Short {
 		short = max(short, 1)
+	}
+	if g.introduced() && now >= g.search.until {
+		short = 0
 	}
 	trial := short <= 0 && self.reach == link.Hidden && self.trials < maxTrials
 	if trial {

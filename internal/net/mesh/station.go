@@ -139,11 +139,12 @@ func (n *Node) keepStations(now mono.Time) {
 	for _, g := range n.groups {
 		guide := g.rendezvous.guide()
 		// A member with a public neighbour can be found through that, so only its guide must be able to reach it.
+		// Behind a symmetric NAT a mapping that lapses comes back with another port, which costs more than keeping it.
 		alone := n.self.reach != link.Public && g.find(func(p *Peer) bool { return p.Public }) == nil
 		for i := range g.rendezvous.visits {
 			v := &g.rendezvous.visits[i]
 			relays := g.find(func(p *Peer) bool { return p.Addr == v.addr }) != nil
-			due := v == guide || alone || v.missed > 0 || n.rounds%spareRounds == 0
+			due := v == guide || alone || n.self.reach == link.Symmetric || v.missed > 0 || n.rounds%spareRounds == 0
 			if (relays || due && v.rank != 0 && v.usable()) && !slices.Contains(kept, v.station) {
 				kept = append(kept, v.station)
 			}
@@ -168,7 +169,7 @@ func (n *Node) receiveFromIntroducer(now mono.Time, from netip.AddrPort, packet 
 		s.missed = 0
 		n.mapping.echoed(now, from)
 	case kind == link.KindUnknown && s != nil:
-		n.eachVisit(s, func(g *Group, _ *visit) { g.registerAgain(now) })
+		n.eachVisit(s, func(g *Group, v *visit) { g.renew(now, v) })
 	case kind == link.KindChallenge || kind == link.KindRoster:
 		if answer, err := introducer.ParseAnswer(packet); err == nil {
 			n.receiveAnswer(now, &answer)

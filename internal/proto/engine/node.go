@@ -264,4 +264,5 @@ func (n *Node) settle() {
 	n.touched = n.touched[:0]
 	n.finishDepartures(n.now)
 	n.scheduler.Flush(n.now)
+	n.mesh.Flush()
 }

@@ -69,7 +69,11 @@ func (s *Scheduler) transmit(now mono.Time, o *outlet) (bytes int) {
 		o.queue.wire.Post(now, o.addr, p.data)
 		bytes = len(p.data) + mesh.LetterOverhead
 	} else {
-		o.queue.wire.Send(now, o.peer, p.data)
+		if slices.ContainsFunc(p.frames, func(f *frame) bool { return f.class != Control || f.cargo.Bytes > 0 }) {
+			o.queue.wire.Send(now, o.peer, p.data)
+		} else {
+			o.queue.wire.Signal(now, o.peer, p.data)
+		}
 		bytes = len(p.data) + mesh.PacketOverhead
 	}
 	for _, f := range p.frames {

@@ -12,6 +12,7 @@ import (
 // Wire is what a channel's packets leave by. A mesh.Group is one.
 type Wire interface {
 	Send(now mono.Time, to *mesh.Peer, payload []byte)
+	Signal(now mono.Time, to *mesh.Peer, payload []byte)
 	Post(now mono.Time, to netip.AddrPort, payload []byte)
 	Pad(now mono.Time, to *mesh.Peer, bytes int)
 	Peers() []*mesh.Peer

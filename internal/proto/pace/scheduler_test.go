@@ -42,6 +42,8 @@ func (s *script) limit(rate float64) { s.uplink.estimate = estimate{rate, rate, 
 func (s *script) Peers() []*mesh.Peer            { return s.peers }
 func (s *script) Pad(mono.Time, *mesh.Peer, int) {}
 
+func (s *script) Signal(now mono.Time, to *mesh.Peer, payload []byte) { s.Send(now, to, payload) }
+
 func (s *script) Send(now mono.Time, to *mesh.Peer, payload []byte) {
 	s.Sent(now, to, len(payload)+mesh.PacketOverhead, 0)
 	s.packets = append(s.packets, sentPacket{now, to, string(payload)})
