@@ -96,7 +96,8 @@ func (e *Election) Notice(now mono.Time, from *mesh.Peer, notice *frame.Notice) 
 	if e.hidden() && (from == e.routes[0].Peer || l.mark == e.roster.Mark() && notice.Hops+1 < n.hops) {
 		e.findRoutes(now)
 	}
-	if notice.Asks {
+	// A first query that is crossing this one says all that a reply would.
+	if crossed := l.tries == 1 && e.agrees(l); notice.Asks && !crossed {
 		e.tell(now, l, false, l.mark != e.roster.Mark())
 	}
 	switch {

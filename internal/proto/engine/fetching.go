@@ -80,6 +80,7 @@ func (c *Channel) takePiece(from *mesh.Peer, p frame.Piece) {
 
 // takePush is takePiece for a neighbour that holds the whole bundle.
 func (c *Channel) takePush(from *mesh.Peer, p frame.Piece, hop frame.Hop) {
+	c.summaries.Pushed(c.now(), from, p.ID, c.holds(p.ID))
 	c.fetcher.Push(c.now(), from, p, hop)
 	c.drainFetching()
 }

@@ -39,6 +39,8 @@ type exchange struct {
 	tries        int // of the digest sent
 	turn         int // the next head to send, when they do not all fit
 	named        flow.Bucket
+	// pushed is the digest of the last bundle that it pushed, taken as a lone head, until that is acked.
+	pushed uint64
 }
 
 // Summaries tells each neighbour of this member's heads until it has them all. So the loss of a channel's last
@@ -56,6 +58,7 @@ type Summaries struct {
 	exchanges mesh.Table[exchange]
 	watching  int // links
 	eager     bool
+	owesAcks  bool
 	digest    uint64 // 0 until it is needed
 	changes   flow.Meter
 	// lullAt is when the heads will have been still for long enough, and lulled is true once that has been acted on.
@@ -122,6 +125,16 @@ func (s *Summaries) Changed(now mono.Time) {
 		s.changedAt = now
 	}
 	s.digest, s.lullAt, s.lulled, s.due = 0, now.Add(wait), false, min(s.due, now.Add(period))
+	if !s.owesAcks {
+		return
+	}
+	s.owesAcks = false
+	for _, p := range s.contents.Peers() {
+		if e := s.exchanges.At(p); e.pushed == s.current() {
+			e.theirs, e.pushed = e.pushed, 0
+			s.send(now, p, frame.Summary{}, 0)
+		}
+	}
 }
 
 // Receive takes a neighbour's summary, and answers it if it asks. The caller looks at its heads.
@@ -141,6 +154,18 @@ func (s *Summaries) Receive(now mono.Time, from *mesh.Peer, got *frame.Summary) 
 		s.send(now, from, reply, 0)
 	}
 	s.due = min(s.due, s.next(now, from))
+}
+
+// Pushed notes that a neighbour has sent a bundle unasked. In a calm channel that bundle is mostly the only head,
+// so the neighbour needs no summary of it. It needs an ack, unless this member's own push has crossed it.
+func (s *Summaries) Pushed(now mono.Time, from *mesh.Peer, id wire.ID, held bool) {
+	if s.changes.Rate(now, changeMemory) > livelyRate {
+		return
+	}
+	e, digest := s.exchanges.At(from), s.digestOf([]wire.ID{id})
+	if e.acked = uint32(digest); !held {
+		e.pushed, s.owesAcks = digest, true
+	}
 }
 
 func (s *Summaries) hasAll(got *frame.Summary) bool {
@@ -253,9 +278,13 @@ func (s *Summaries) send(now mono.Time, to *mesh.Peer, summary frame.Summary, li
 
 func (s *Summaries) current() uint64 {
 	if s.digest == 0 {
-		s.scratch = wire.AppendIDs(s.scratch[:0], s.contents.DurableHeads())
-		sum := sha256.Sum256(s.scratch)
-		s.digest = binary.BigEndian.Uint64(sum[:]) | 1
+		s.digest = s.digestOf(s.contents.DurableHeads())
 	}
 	return s.digest
+}
+
+func (s *Summaries) digestOf(heads []wire.ID) uint64 {
+	s.scratch = wire.AppendIDs(s.scratch[:0], heads)
+	sum := sha256.Sum256(s.scratch)
+	return binary.BigEndian.Uint64(sum[:]) | 1
 }
