@@ -105,6 +105,10 @@ func (s *Server) Receive(now mono.Time, from netip.AddrPort, data []byte) {
 		if sender := s.hear(now, from); len(data) > link.RelayHeader {
 			s.relay(now, sender, link.MemberID(binary.BigEndian.Uint64(data[1:])), data[link.RelayHeader:])
 		}
+	case link.KindBatch:
+		for packet := range link.Batched(data) {
+			s.Receive(now, from, packet)
+		}
 	default:
 	}
 }

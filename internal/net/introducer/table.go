@@ -22,8 +22,6 @@ const (
 	draws = 24
 	// recently is how long a NAT's mapping lasts. A client heard within it is there, and can be called.
 	recently = 30 * time.Second
-	// silence is longer than two rounds of keep-alives.
-	silence = 2 * recently
 )
 
 // client is one proven address.
@@ -149,7 +147,7 @@ func (t *table) draw(now mono.Time, from []*member, except netip.AddrPort) []lin
 // silent returns a bit for each contact whose client has been silent.
 func (t *table) silent(now mono.Time, contacts []link.Contact) (bits uint8) {
 	for i, c := range contacts {
-		if now.Sub(t.members[c.ID].client.heard) > silence {
+		if now.Sub(t.members[c.ID].client.heard) >= recently {
 			bits |= 1 << i
 		}
 	}

@@ -5,6 +5,7 @@ package link
 
 import (
 	"encoding/binary"
+	"iter"
 	"net/netip"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -145,3 +146,24 @@ func Receiver(packet []byte) ID {
 
 // ReadUint16 reads two bytes, the high one first.
 func ReadUint16(r *wire.Reader) uint16 { return uint16(r.Byte())<<8 | uint16(r.Byte()) }
+
+// MaxBatched is the longest packet that a batch can hold.
+const MaxBatched = 255
+
+// AppendBatched appends a packet to a batch, after its length.
+func AppendBatched(batch, packet []byte) []byte {
+	return append(append(batch, byte(len(packet))), packet...)
+}
+
+// Batched yields the packets of a batch, up to the first that is cut short or is itself a batch.
+func Batched(batch []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for rest := batch[1:]; len(rest) > 1 && rest[0] > 0 && int(rest[0]) < len(rest) && Kind(rest[1]) != KindBatch; {
+			end := 1 + int(rest[0])
+			if !yield(rest[1:end:end]) {
+				return
+			}
+			rest = rest[end:]
+		}
+	}
+}

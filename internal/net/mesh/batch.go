@@ -5,17 +5,20 @@ import (
 	"slices"
 
 	"kestrel.example/skein/internal/net/link"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
-// maxBatched is the largest packet that may share a datagram. Its length takes one byte.
-const maxBatched = 255
+// share is one packet's place in a batch.
+type share struct {
+	group *Group
+	// own is true for the mesh's packets, and false for the handler's.
+	own bool
+}
 
-// batch is a datagram that small packets of different channels share. Two of one channel never do, since
+// batch is a datagram that small packets of different channels share. Two from one source never do, since
 // they may be copies that must not be lost together.
 type batch struct {
 	to     netip.AddrPort
-	groups []*Group
+	shares []share
 	data   []byte
 	// next is the index of the next batch for the same address, or 0.
 	next int
@@ -28,9 +31,9 @@ type batches struct {
 }
 
 // signal sends a packet that was made in the buffer, with any that other channels have for the same node.
-func (g *Group) signal(r route, packet []byte) {
+func (g *Group) signal(r route, own bool, packet []byte) {
 	n, b := g.node, &g.node.batches
-	if len(n.groups) < 2 || g.demand > Calm || r.relayed || len(packet) > maxBatched {
+	if len(n.groups) < 2 || g.demand > Calm || r.relayed || len(packet) > link.MaxBatched {
 		n.emit(r, packet)
 		return
 	}
@@ -42,7 +45,7 @@ func (g *Group) signal(r route, packet []byte) {
 		at = b.add(r.addr)
 		b.first[r.addr] = at
 	}
-	for len(b.all[at].data)+1+len(packet) > link.UsualPacket || slices.Contains(b.all[at].groups, g) {
+	for len(b.all[at].data)+1+len(packet) > link.UsualPacket || slices.Contains(b.all[at].shares, share{g, own}) {
 		if b.all[at].next == 0 {
 			next := b.add(r.addr)
 			b.all[at].next = next
@@ -50,7 +53,7 @@ func (g *Group) signal(r route, packet []byte) {
 		at = b.all[at].next
 	}
 	open := &b.all[at]
-	open.groups, open.data = append(open.groups, g), append(append(open.data, byte(len(packet))), packet...)
+	open.shares, open.data = append(open.shares, share{g, own}), link.AppendBatched(open.data, packet)
 }
 
 func (b *batches) add(to netip.AddrPort) int {
@@ -62,19 +65,11 @@ func (b *batches) add(to netip.AddrPort) int {
 // which is due at once.
 func (n *Node) Flush() {
 	for _, b := range n.batches.all {
-		if len(b.groups) == 1 {
+		if len(b.shares) == 1 {
 			b.data = b.data[2:]
 		}
 		n.emit(route{addr: b.to}, b.data)
 	}
 	n.batches.all = nil
 	clear(n.batches.first)
-}
-
-func (n *Node) receiveBatch(now mono.Time, from netip.AddrPort, data []byte) {
-	for len(data) > 1 && data[0] > 0 && int(data[0]) < len(data) && link.Kind(data[1]) != link.KindBatch {
-		end := 1 + int(data[0])
-		n.Receive(now, from, data[1:end:end])
-		data = data[end:]
-	}
 }

@@ -80,6 +80,7 @@ func (g *Group) shapeFor(d Demand) shape {
 		// A symmetric member's links all end at public members, which are scarce.
 		s.links, s.siblings = min(s.links, 4), min(s.siblings, s.perColour)
 	}
+	s.links = max(s.links, g.needed)
 	if n.metered {
 		s.room = s.links + s.siblings + s.perColour*(Colours-1)
 	}

@@ -145,7 +145,7 @@ func (g *Group) repeatHello(now mono.Time, p *Peer) {
 		g.knock(p)
 	}
 	// A member that may yet prove public is given one round to answer by itself.
-	if o.call && p.reach != link.Public && (o.sent%2 == 1 != o.reviveOnly || o.rounds == 1) {
+	if o.call && p.reach != link.Public && (o.sent%2 == 1 != o.reviveOnly || o.rounds == 1) && (!o.reviveOnly || g.node.firstCall(now, p.Addr)) {
 		g.call(p.id)
 	}
 	o.sent++

@@ -38,6 +38,7 @@ type Group struct {
 	handler Handler
 	demand  Demand
 	wishes  Wishes
+	needed  int // links, for now
 
 	peers   []*Peer // up, oldest first
 	bySlot  []*Peer // nil where a slot is free
@@ -168,7 +169,7 @@ func (g *Group) contact() link.Contact {
 
 // send sends a packet of the mesh's own.
 func (g *Group) send(r route, to link.MemberID, packet []byte) {
-	g.signal(r, append(g.node.begin(r, to), packet...))
+	g.signal(r, true, append(g.node.begin(r, to), packet...))
 }
 
 func (g *Group) post(r route, to link.MemberID, kind link.Kind, payload []byte) {
@@ -234,6 +235,7 @@ func (g *Group) reconnect(now mono.Time) {
 	if len(g.dormant) > 0 && len(g.peers) == 0 { // those links are cheaper than a roster's
 		g.rendezvous.askAt = now.Add(g.node.atPace(reviveRounds * helloEvery))
 	}
+	g.rendezvous.tried = nil
 	g.scout(now)
 	g.wake(now)
 }

@@ -56,7 +56,7 @@ func (n *Node) churning(now mono.Time) bool { return now.Sub(n.churnAt) < churnM
 func (n *Node) keep(now mono.Time, p *Peer) {
 	r, period := p.remote, n.mapping.period()
 	r.round = n.rounds
-	overdue := n.churning(now) && now.Sub(r.heard) > period/2
+	overdue := n.churning(now) && now.Sub(r.heard) > period*3/4
 	if n.self.reach == link.Public && !p.Public && !p.Relayed { // it is the one that sends keep-alives
 		overdue = now.Sub(max(r.heard, r.keptAt)) > guestSilence
 	}

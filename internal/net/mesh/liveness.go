@@ -213,6 +213,10 @@ func (g *Group) condemn(now mono.Time, dead *Peer) {
 	}
 	for _, p := range links {
 		if p.phase == up && (p == dead || p.group.quiet(p)) {
+			if p.group.settled(now) { // its introducer has yet to notice
+				p.group.rendezvous.try(now, p.id, false)
+				p.group.rendezvous.try(now, p.id, true)
+			}
 			p.group.loseLink(now, p, 0)
 			p.group.suspend(now, p)
 		}

@@ -149,7 +149,10 @@ func (g *Group) retryAll(now mono.Time) {
 	l := &g.lost
 	count := len(l.entries)
 	if demand := max(g.demand, l.recalled); g.relaxed() && demand <= Calm {
-		if count = g.shapeFor(demand).links + 1; g.Unreached() {
+		if count = g.shapeFor(Calm).links; demand == Idle {
+			count = firstLinks + 1
+		}
+		if g.Unreached() {
 			g.search.until = now
 		}
 		merit := func(e lostEntry) mono.Time {

@@ -66,6 +66,10 @@ type Node struct {
 	metered     bool
 	forwarded   flow.Bucket
 
+	// called holds the addresses whose owners were called at calledAt. One call opens the way for all channels.
+	called   []netip.AddrPort
+	calledAt mono.Time
+
 	batches batches
 	buffer  []byte      // the packet being sent
 	steps   flow.Bucket // of walks, while the uplink is full
@@ -107,7 +111,9 @@ func (n *Node) Receive(now mono.Time, from netip.AddrPort, data []byte) {
 			g.receiveTagged(now, source, data)
 		}
 	case kind == link.KindBatch && !source.relayed:
-		n.receiveBatch(now, source.addr, data[1:])
+		for packet := range link.Batched(data) {
+			n.Receive(now, from, packet)
+		}
 	case kind == link.KindRelay && !source.relayed:
 		n.forward(now, source.addr, data)
 	case kind == link.KindKeepAlive && n.remotes[remoteKey{addr: source.addr}] != nil:

@@ -134,7 +134,7 @@ func (g *Group) seal(now mono.Time, p *Peer, r route, f link.Frame, shares bool)
 	f.State = g.state()
 	g.stamp(now, p, r, &f)
 	if packet := p.session.Seal(g.node.begin(r, p.id), f); shares {
-		g.signal(r, packet)
+		g.signal(r, f.Control, packet)
 	} else {
 		g.node.emit(r, packet)
 	}

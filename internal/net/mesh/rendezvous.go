@@ -24,22 +24,10 @@ const (
 	// failingAfter tries, at which the next introducer takes over.
 	registerEvery = 250 * time.Millisecond
 	failingAfter  = 4
-	// rosterPause is the first pause before asking again, when a roster has not led to an anchor.
-	rosterPause = time.Second
-	// retriesPerDoubling keeps both pauses to about a quarter of the time waited so far.
+	// retriesPerDoubling keeps pauses to about a quarter of the time waited so far.
 	retriesPerDoubling = 4
-	// maxPause bounds both, and so the time that a split of any length takes to heal.
+	// maxPause bounds them, and so the time that a split of any length takes to heal.
 	maxPause = 40 * time.Second
-	// relayAfter is the rosters that must fail before a link is opened through the introducer.
-	relayAfter = 2
-	// firstAsks is how many rosters a newcomer takes for better links. A small channel has no more to give, and
-	// the next newcomer will come by itself. After the loss of a link it is half as many.
-	firstAsks = 4
-	// doubtEvery is how many rosters pass before the silent members in one are dialled all the same.
-	doubtEvery = 16
-	// firstLinks is how many members of a roster are dialled. Two make the channel an expander even
-	// if all join at once; walks find the rest.
-	firstLinks = 2
 )
 
 // rendezvous is a group's dealings with introducers.
@@ -60,6 +48,8 @@ type rendezvous struct {
 	askAt   mono.Time
 	// asks is how many more it takes to get better links, although it has an anchor.
 	asks int
+	// tried holds the members that have lately been dialled from a roster, or have fallen silent.
+	tried []attempt
 }
 
 // visit is the registration with one introducer.
@@ -175,17 +165,6 @@ func (g *Group) renew(now mono.Time, v *visit) {
 	g.wake(v.dueAt)
 }
 
-// wantsRoster reports whether the group should ask for contacts, now or after a pause.
-func (g *Group) wantsRoster() bool {
-	r := &g.rendezvous
-	if !g.anchored() {
-		return true
-	}
-	anchor := g.linkTo(r.anchor)
-	costly := anchor != nil && (anchor.Relayed || !anchor.Public && g.demand == Idle)
-	return r.asks > 0 && (costly || len(g.peers) < firstLinks)
-}
-
 func (g *Group) tickRendezvous(now mono.Time) {
 	r := &g.rendezvous
 	guide, wants := r.guide(), g.wantsRoster()
@@ -236,7 +215,7 @@ func (g *Group) register(now mono.Time, v *visit, wantRoster bool) {
 		Renews: v.rank != 0, Instance: uint16(n.instance), Port: n.self.advertised.Port(),
 	}
 	n.self.sentTo(v.addr)
-	n.emit(route{addr: v.addr}, m.Append(n.begin(route{}, 0)))
+	g.signal(route{addr: v.addr}, true, m.Append(n.begin(route{}, 0)))
 	v.unanswered++
 	v.sentAt, v.dueAt = now, max(v.nextAt, now.Add(registerEvery/2))
 	g.wake(v.dueAt)
@@ -299,75 +278,4 @@ func (g *Group) receiveAnswer(now mono.Time, v *visit, answer *introducer.Answer
 	} else if anchor := g.linkTo(g.rendezvous.anchor); anchor != nil && anchor.Relayed && v == g.rendezvous.guide() {
 		g.rendezvous.rosters, g.rendezvous.asks = 0, firstAsks // at each refresh, try again for a direct link
 	}
-}
-
-func (g *Group) receiveRoster(now mono.Time, v *visit, answer *introducer.Answer) {
-	r := &g.rendezvous
-	if r.rank != answer.Rank {
-		r.rank, r.anchor, r.rosters, r.asks = answer.Rank, 0, 0, firstAsks
-	} else if now.Sub(r.askAt) > maxPause {
-		r.rosters = 0
-	}
-	r.eldest, r.seniors = len(answer.Seniors) == 0, r.seniors[:0]
-	for _, c := range answer.Seniors {
-		r.seniors = append(r.seniors, c.ID)
-	}
-	for _, p := range g.peers {
-		g.considerAnchor(p)
-	}
-	awake, others := answer.Awake()
-	if r.rosters%doubtEvery == doubtEvery-1 { // they may be cut off from this introducer only
-		awake, others = answer.Seniors, answer.Others
-	}
-	anchor, short := g.linkTo(r.anchor), firstLinks-len(g.peers)
-	seniors := max(short, 0)
-	switch {
-	case anchor == nil:
-		seniors = max(seniors, 1) + r.rosters
-	case anchor.Relayed || !anchor.Public && len(awake) > 0 && awake[0].Reach == link.Public:
-		seniors = max(seniors, 1)
-	}
-	dialled := g.dialSome(now, v, awake, seniors, anchor == nil)
-	if short > dialled || short > 0 && r.rosters > 0 {
-		g.dialSome(now, v, others, short, g.find(func(p *Peer) bool { return !p.Relayed }) == nil)
-	}
-	r.askAt = now.Add(g.node.about(backoff(rosterPause, r.rosters/retriesPerDoubling, maxPause)))
-	r.rosters++
-	r.asks--
-	// Only time will bring a senior back, and it is no use asking sooner than the introducer hears of that.
-	if len(awake) == 0 && answer.Silent != 0 && len(g.peers) > 0 && short <= 0 {
-		r.askAt = max(r.askAt, g.node.keepAliveAt)
-	}
-}
-
-// seekReplacement has a relaxed group ask its introducer, and not its neighbours, for a link in place of one that it lost.
-func (g *Group) seekReplacement(now mono.Time) {
-	r := &g.rendezvous
-	r.rosters, r.asks, r.askAt = 0, firstAsks/2, min(r.askAt, now)
-}
-
-// dialSome dials up to count of the contacts, and returns how many.
-func (g *Group) dialSome(now mono.Time, v *visit, contacts []link.Contact, count int, mayRelay bool) (dialled int) {
-	self := &g.node.self
-	meets := func(c link.Contact) bool { return c.Reach.Meets(self.reach) }
-	// Members that have run for a while know their reach, so there is nothing to wait for.
-	hopeless := g.introduced() && now >= g.search.until && !slices.ContainsFunc(contacts, meets)
-	mayRelay = mayRelay && (g.rendezvous.rosters >= relayAfter || hopeless)
-	for _, c := range contacts {
-		linked := g.linkTo(c.ID)
-		if dialled >= count || c.Addr == g.node.self.addr || linked != nil && !linked.Relayed {
-			continue
-		}
-		if meets(c) {
-			g.dial(now, c, intent{purpose: link.Connect, rounds: helloRounds, cold: true, call: true})
-			dialled++
-		} else if !mayRelay && self.reach == link.Hidden && (!g.introduced() || now < g.search.until) {
-			g.call(c.ID) // this node may be public without knowing it
-		}
-		if mayRelay && c.ID != g.id && linked == nil {
-			g.dial(now, link.Contact{ID: c.ID, Addr: v.addr}, intent{purpose: link.Connect, rounds: helloRounds, relay: true})
-			mayRelay = false
-		}
-	}
-	return dialled
 }

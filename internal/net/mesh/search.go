@@ -25,6 +25,9 @@ type search struct {
 	demand Demand             // for which it began
 	// until is when an introduced group stops walking.
 	until mono.Time
+	// enough is the links that an Idle group had when it last walked in vain, after so many rounds.
+	enough      int
+	enoughAfter uint8
 }
 
 // gained takes a new link as a sign that there are more to be had.
@@ -99,8 +102,10 @@ func (g *Group) seekAnyColour(now mono.Time, s shape, c *census) {
 	} else if g.wishes.Short {
 		short = max(short, 1)
 	}
-	if g.introduced() && now >= g.search.until {
+	if g.settled(now) {
 		short = 0
+	} else if g.demand == Idle {
+		g.resumeBackoff(now, c.colours[anyColour])
 	}
 	trial := short <= 0 && self.reach == link.Hidden && self.trials < maxTrials
 	if trial {
@@ -111,6 +116,16 @@ func (g *Group) seekAnyColour(now mono.Time, s shape, c *census) {
 			self.trials++
 		}
 		g.seek(now, 1<<anyColour, want)
+	}
+}
+
+// resumeBackoff ends the eager search of a group that again has as many links as its channel had to give.
+func (g *Group) resumeBackoff(now mono.Time, links int) {
+	s := &g.search
+	if rounds := s.rounds[anyColour]; rounds > eagerRounds {
+		s.enough, s.enoughAfter = max(s.enough, links), rounds
+	} else if s.enough > 0 && links >= s.enough {
+		s.rounds[anyColour], s.dueAt[anyColour] = s.enoughAfter, g.node.withKeepAlive(now, g.searchPause(int(s.enoughAfter)))
 	}
 }
 

@@ -169,6 +169,9 @@ func (n *Node) receiveFromIntroducer(now mono.Time, from netip.AddrPort, packet 
 		s.missed = 0
 		n.mapping.echoed(now, from)
 	case kind == link.KindUnknown && s != nil:
+		if s.silent == 0 { // the cookie is probably stale, so one channel goes first
+			s.cookie = 0
+		}
 		n.eachVisit(s, func(g *Group, v *visit) { g.renew(now, v) })
 	case kind == link.KindChallenge || kind == link.KindRoster:
 		if answer, err := introducer.ParseAnswer(packet); err == nil {

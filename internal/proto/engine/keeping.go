@@ -70,6 +70,7 @@ func (c *Channel) tickKeeping() {
 		for _, id := range pins {
 			c.unpin(id)
 		}
+		c.group.Need(now, c.outbox.Witnesses())
 	}
 	c.tickSync()
 	c.tickCuts()

@@ -180,6 +180,9 @@ func (o *Outbox) Receipt(now mono.Time, from *mesh.Peer, receipt frame.Receipt) 
 	}
 }
 
+// Witnesses returns how many neighbours the outbox has use for.
+func (o *Outbox) Witnesses() int { return min(o.messages, 1) * quorum }
+
 // Deadline returns when Tick is next due.
 func (o *Outbox) Deadline() mono.Time { return o.due }
 

@@ -1,0 +1,143 @@
+package mesh
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/net/introducer"
+	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+const (
+	// rosterPause is the first pause before asking again, when a roster has not led to an anchor.
+	rosterPause = time.Second
+	// relayAfter is the rosters that must fail before a link is opened through the introducer.
+	relayAfter = 2
+	// firstLinks is how many members of a roster are dialled. Two make the channel an expander even
+	// if all join at once; walks find the rest.
+	firstLinks = 2
+	// firstAsks is how many rosters a newcomer takes for better links. A small channel has no more to give, and
+	// the next newcomer will come by itself. After the loss of a link it is half as many.
+	firstAsks = 4
+	// doubtEvery is how many rosters pass before the silent members in one are dialled all the same, since they
+	// may be cut off from the introducer only.
+	doubtEvery = 16
+	// triedLife outlasts the time that an introducer takes to notice that a member has fallen asleep.
+	triedLife = keepAliveEvery + 5*time.Second
+)
+
+// attempt is one way to one member.
+type attempt struct {
+	id      link.MemberID
+	relayed bool
+	at      mono.Time
+}
+
+// try reports whether a way has not been tried lately, and notes that it now has.
+func (r *rendezvous) try(now mono.Time, id link.MemberID, relayed bool) bool {
+	r.tried = slices.DeleteFunc(r.tried, func(a attempt) bool { return now.Sub(a.at) > triedLife })
+	if slices.ContainsFunc(r.tried, func(a attempt) bool { return a.id == id && a.relayed == relayed }) {
+		return false
+	}
+	r.tried = append(r.tried, attempt{id, relayed, now})
+	return true
+}
+
+// settled reports whether the group has finished joining and lives on rosters. Its members then know their
+// reach, and one that does not answer is asleep.
+func (g *Group) settled(now mono.Time) bool { return g.introduced() && now >= g.search.until }
+
+// wantsRoster reports whether the group should ask for contacts, now or after a pause.
+func (g *Group) wantsRoster() bool {
+	r := &g.rendezvous
+	if !g.anchored() {
+		return true
+	}
+	anchor := g.linkTo(r.anchor)
+	costly := anchor != nil && (anchor.Relayed || !anchor.Public && g.demand == Idle)
+	return r.asks > 0 && (costly || len(g.peers) < g.fewest())
+}
+
+// fewest returns how many links the group gets from rosters.
+func (g *Group) fewest() int { return max(firstLinks, g.needed) }
+
+// Need has the group look for so many links, however quiet it is, until it is told another number.
+func (g *Group) Need(now mono.Time, links int) {
+	before := g.needed
+	if g.needed = links; links > max(before, len(g.peers)) {
+		g.seekReplacement(now)
+		g.wake(now)
+	}
+}
+
+// seekReplacement asks the introducer, and not the neighbours, for a link in place of one that was lost.
+func (g *Group) seekReplacement(now mono.Time) {
+	r := &g.rendezvous
+	r.rosters, r.asks, r.askAt = 0, firstAsks/2, min(r.askAt, now)
+}
+
+func (g *Group) receiveRoster(now mono.Time, v *visit, answer *introducer.Answer) {
+	r := &g.rendezvous
+	if r.rank != answer.Rank {
+		r.rank, r.anchor, r.rosters, r.asks = answer.Rank, 0, 0, firstAsks
+	} else if now.Sub(r.askAt) > maxPause {
+		r.rosters = 0
+	}
+	r.eldest, r.seniors = len(answer.Seniors) == 0, r.seniors[:0]
+	for _, c := range answer.Seniors {
+		r.seniors = append(r.seniors, c.ID)
+	}
+	for _, p := range g.peers {
+		g.considerAnchor(p)
+	}
+	seniors, others := answer.Awake()
+	if none := len(seniors)+len(others) == 0; !g.settled(now) && (none || r.rosters > 0) || r.rosters%doubtEvery == doubtEvery-1 {
+		seniors, others = answer.Seniors, answer.Others
+	}
+	anchor, short := g.linkTo(r.anchor), g.fewest()-len(g.peers)
+	count := max(short, 0)
+	switch {
+	case anchor == nil && !g.settled(now):
+		count = max(count, 1) + r.rosters
+	case anchor == nil || anchor.Relayed || !anchor.Public && len(seniors) > 0 && seniors[0].Reach == link.Public:
+		count = max(count, 1)
+	}
+	pending := len(g.pending)
+	if dialled := g.dialSome(now, v, seniors, count, anchor == nil); short > dialled || short > 0 && r.rosters > 0 {
+		g.dialSome(now, v, others, short, g.find(func(p *Peer) bool { return !p.Relayed }) == nil)
+	}
+	r.askAt = now.Add(g.node.about(backoff(rosterPause, r.rosters/retriesPerDoubling, maxPause)))
+	r.rosters++
+	r.asks--
+	if g.settled(now) && len(g.pending) == pending && (r.rosters > relayAfter || len(seniors) == 0) {
+		r.askAt, r.asks = g.node.keepAliveAt, 0 // nobody is left to try until somebody wakes
+	}
+}
+
+// dialSome dials up to count of the contacts, and returns how many.
+func (g *Group) dialSome(now mono.Time, v *visit, contacts []link.Contact, count int, mayRelay bool) (dialled int) {
+	r, self, settled := &g.rendezvous, &g.node.self, g.settled(now)
+	meets := func(c link.Contact) bool { return c.Reach.Meets(self.reach) }
+	mayRelay = mayRelay && (r.rosters >= relayAfter || settled && !slices.ContainsFunc(contacts, meets))
+	for _, c := range contacts {
+		linked := g.linkTo(c.ID)
+		if dialled >= count || c.Addr == self.addr || linked != nil && !linked.Relayed {
+			continue
+		}
+		switch {
+		case !meets(c):
+			if !mayRelay && self.reach == link.Hidden && !settled {
+				g.call(c.ID) // this node may be public without knowing it
+			}
+		case !settled || r.try(now, c.ID, false):
+			g.dial(now, c, intent{purpose: link.Connect, rounds: helloRounds, cold: true, call: true})
+			dialled++
+		}
+		if mayRelay && c.ID != g.id && linked == nil && (!settled || r.try(now, c.ID, true)) {
+			g.dial(now, link.Contact{ID: c.ID, Addr: v.addr}, intent{purpose: link.Connect, rounds: helloRounds, relay: true})
+			mayRelay = false
+		}
+	}
+	return dialled
+}
