@@ -46,6 +46,8 @@ type shape struct {
 const (
 	// baseLinks is the most links of a member with no slots.
 	baseLinks = 64
+	// smallChannel is the most members that all link to each other, if they have no introducer.
+	smallChannel = 12
 	// hostRoom is for members behind an ordinary NAT, at one whose room others need more.
 	hostRoom = 28
 )
@@ -75,6 +77,9 @@ func (g *Group) shapeFor(d Demand) shape {
 		if s.public = 1; len(n.groups) > checksPerRound {
 			s.links, s.public = 2, 2
 		}
+	}
+	if d == Idle && g.wishes.Members > 0 && g.wishes.Members <= smallChannel && g.rendezvous.guide() == nil {
+		s.links = smallChannel - 1 // with nobody to ask, a member that is cut off can dial only those that it has met
 	}
 	if n.metered || n.self.reach == link.Symmetric {
 		// A symmetric member's links all end at public members, which are scarce.

@@ -14,6 +14,8 @@ import (
 const (
 	// maxLost holds a whole Busy set of neighbours.
 	maxLost = 48
+	// maxKnown holds all of a small channel.
+	maxKnown = smallChannel
 	// lostLife is how long a lost neighbour is tried, by a member that has others.
 	lostLife = 7 * 24 * time.Hour
 	// sleeperAge is how long ago a neighbour that said goodbye counts as lost: it will dial first.
@@ -38,8 +40,10 @@ const (
 // side of a split.
 type lostList struct {
 	entries []lostEntry
-	newest  mono.Time // when the last was lost
-	nextAt  mono.Time
+	// known holds members that were only heard of, or whose links were not needed. They are the last resort.
+	known  []link.Contact
+	newest mono.Time // when the last was lost
+	nextAt mono.Time
 	// all says to dial every entry at the next tick.
 	all bool
 	// recalled is the demand before a restart, until the first dials.
@@ -88,6 +92,26 @@ func (g *Group) lose(now mono.Time, c link.Contact, age time.Duration) {
 	l.entries = append(l.entries, lostEntry{Contact: c, since: since, dueAt: now.Add(pause)})
 	l.newest = max(l.newest, since)
 	l.nextAt = min(l.nextAt, now.Add(pause))
+}
+
+// hearOf notes a member that a quiet group could dial if it had nobody else.
+func (g *Group) hearOf(c link.Contact) {
+	l := &g.lost
+	if g.demand != Idle || c.ID == g.id || !c.Addr.IsValid() || slices.Contains(l.known, c) {
+		return
+	}
+	l.known = slices.DeleteFunc(l.known, func(old link.Contact) bool { return old.ID == c.ID })
+	l.known, g.changed = append(l.known[max(0, len(l.known)+1-maxKnown):], c), true
+}
+
+// strangers yields the known members that are neither linked nor lost.
+func (g *Group) strangers(yield func(link.Contact) bool) {
+	for _, c := range g.lost.known {
+		listed := slices.ContainsFunc(g.lost.entries, func(e lostEntry) bool { return e.ID == c.ID })
+		if !listed && g.linkTo(c.ID) == nil && !yield(c) {
+			return
+		}
+	}
 }
 
 // regain strikes a new neighbour off the list. If it was there, others may be back too.
@@ -177,6 +201,12 @@ func (g *Group) retryAll(now mono.Time) {
 
 func (g *Group) tickLost(now mono.Time) {
 	l, n := &g.lost, g.node
+	if len(g.peers) == 0 && len(l.known) > 0 && !g.relaxed() {
+		for c := range g.strangers {
+			g.lose(now, c, together)
+		}
+		l.known = nil
+	}
 	if g.hasten(now); l.all {
 		g.retryAll(now)
 	}
@@ -249,6 +279,11 @@ func (g *Group) Remembered() (state []byte, changed bool) {
 	for _, e := range slices.Backward(g.lost.entries) {
 		if e.ID != 0 && len(contacts) < maxLost {
 			contacts = append(contacts, e.Contact)
+		}
+	}
+	for c := range g.strangers {
+		if len(contacts) < maxLost {
+			contacts = append(contacts, c)
 		}
 	}
 	var own []link.Contact

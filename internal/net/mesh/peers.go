@@ -80,7 +80,9 @@ func (g *Group) drop(now mono.Time, p *Peer) {
 	if g.node.links[p.local] == p {
 		delete(g.node.links, p.local)
 	}
-	g.node.unbind(p)
+	if g.node.unbind(p); !p.Relayed {
+		g.hearOf(p.contact())
+	}
 	g.node.self.sentTo(p.Addr)
 	g.peers = without(g.peers, p)
 	g.bySlot[p.Slot] = nil

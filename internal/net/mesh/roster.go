@@ -92,6 +92,9 @@ func (g *Group) receiveRoster(now mono.Time, v *visit, answer *introducer.Answer
 		g.considerAnchor(p)
 	}
 	seniors, others := answer.Awake()
+	for _, c := range others {
+		g.hearOf(c)
+	}
 	if none := len(seniors)+len(others) == 0; !g.settled(now) && (none || r.rosters > 0) || r.rosters%doubtEvery == doubtEvery-1 {
 		seniors, others = answer.Seniors, answer.Others
 	}

@@ -170,6 +170,7 @@ func (g *Group) receiveSeek(now mono.Time, from *Peer, r *wire.Reader) {
 	if !from.walks.Take(now, walkLimit, 1) || !g.node.mayWalk(now, &trunk) {
 		return
 	}
+	g.hearOf(trunk.origin)
 	trunk.path = binary.BigEndian.AppendUint16(trunk.path, uint16(from.Slot))
 	if trunk.splice {
 		if !g.knows(trunk.origin.ID) && !g.holdsTogether(from) && len(g.peers) < g.hardRoom() {
