@@ -26,6 +26,8 @@ type address struct {
 	reach link.Reach
 	// advertised, if valid, is where the operator says that anybody can reach the node. No report changes it.
 	advertised netip.AddrPort
+	// reporter is who last said that. It may say so again in each channel.
+	reporter netip.AddrPort
 	// announced is the address that neighbours and introducers were last told of.
 	announced netip.AddrPort
 	// former is what held before a restart or a change of network. It holds again if the address does.
@@ -110,7 +112,7 @@ func scope(addr netip.Addr) int {
 }
 
 // observe takes a report of this node's address. Last is the same reporter's previous one.
-func (n *Node) observe(now mono.Time, last *netip.AddrPort, seen netip.AddrPort) {
+func (n *Node) observe(now mono.Time, reporter netip.AddrPort, last *netip.AddrPort, seen netip.AddrPort) {
 	a, before := &n.self, *last
 	*last = seen
 	reach := a.reach
@@ -122,7 +124,7 @@ func (n *Node) observe(now mono.Time, last *netip.AddrPort, seen netip.AddrPort)
 			reach = a.former.Reach
 		}
 	case seen == a.addr:
-		if reach == link.Symmetric { // two reporters agree, which they never do behind a symmetric NAT
+		if reach == link.Symmetric && reporter != a.reporter { // two reporters agree, which they never do behind a symmetric NAT
 			reach = link.Hidden
 		}
 	case first && seen.Addr() == a.addr.Addr() && reach != link.Public:
@@ -133,6 +135,7 @@ func (n *Node) observe(now mono.Time, last *netip.AddrPort, seen netip.AddrPort)
 	case reach == link.Public:
 		reach = link.Hidden
 	}
+	a.reporter = reporter
 	n.setAddress(now, seen, reach)
 }
 
@@ -146,7 +149,7 @@ func (n *Node) observeHello(now mono.Time, p *Peer, theirs *link.Greeting) {
 		p.seenAs = theirs.To // the hello may be an old one, replayed
 		return
 	}
-	n.observe(now, &p.seenAs, theirs.To)
+	n.observe(now, p.Addr, &p.seenAs, theirs.To)
 	// The NAT may still hold mappings from before a restart.
 	stale := a.former.Addr == a.addr && now.Sub(a.started) < keepAliveEvery+openingLife
 	if stranger && !stale && theirs.To == a.addr {

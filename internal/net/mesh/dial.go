@@ -17,6 +17,8 @@ const (
 	// helloRounds gives seven hellos in all, as the first round has two if the link matters. With
 	// 36% loss each way, one dial in 40 fails.
 	helloRounds = 6
+	// settledRounds is how many a settled group sends, since it has a roster of others to try.
+	settledRounds = 4
 	// openingLife is how long a handshake may take. It allows for round trips of seconds.
 	openingLife = 4 * time.Second
 	// maxDialling and maxAnswered bound the handshakes under way in a group.
@@ -144,12 +146,16 @@ func (g *Group) repeatHello(now mono.Time, p *Peer) {
 	if p.reach != link.Symmetric || o.purpose != link.Fill {
 		g.knock(p)
 	}
-	// A member that may yet prove public is given one round to answer by itself.
-	if o.call && p.reach != link.Public && (o.sent%2 == 1 != o.reviveOnly || o.rounds == 1) && (!o.reviveOnly || g.node.firstCall(now, p.Addr)) {
+	// In a new group, a member that may yet prove public is given one round to answer by itself.
+	if o.call && p.reach != link.Public && (o.sent%2 == 1 != g.settled(now) || o.rounds == 1) && (!o.reviveOnly || g.node.firstCall(now, p.Addr)) {
 		g.call(p.id)
 	}
 	o.sent++
-	o.nextAt = now.Add(g.node.atPace(helloEvery))
+	pause := g.node.atPace(helloEvery)
+	if g.settled(now) { // nobody waits for this link, and the member may well be asleep
+		pause, o.rounds = 3*pause/2, min(o.rounds, settledRounds)
+	}
+	o.nextAt = now.Add(pause)
 	g.wake(o.nextAt)
 }
 
@@ -206,7 +212,7 @@ func (g *Group) receiveWelcome(now mono.Time, p *Peer, from route, packet []byte
 	p.probeAt = now.Add(p.RTT() + helloEvery/4)
 	g.establish(now, p)
 	if !from.relayed && !p.Relayed {
-		g.node.observe(now, &p.seenAs, theirs.To)
+		g.node.observe(now, p.Addr, &p.seenAs, theirs.To)
 	}
 }
 

@@ -217,7 +217,7 @@ func (g *Group) receiveControl(now mono.Time, p *Peer, payload []byte) {
 		g.pong(now, p)
 	case controlPong:
 		if seen := r.Addr(); r.Err() == nil && !p.Relayed {
-			g.node.observe(now, &p.seenAs, seen)
+			g.node.observe(now, p.Addr, &p.seenAs, seen)
 		}
 	case controlBye:
 		if r.Byte() == byeSleep {

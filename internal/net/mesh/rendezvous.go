@@ -272,7 +272,7 @@ func (g *Group) receiveAnswer(now mono.Time, v *visit, answer *introducer.Answer
 	v.rank, v.unanswered, v.held = answer.Rank, 0, false
 	v.dueAt = n.withKeepAlive(now, introducer.Refresh-n.upTo(introducer.Refresh/8))
 	g.mergeVisits(now, v)
-	n.observe(now, &v.seenAs, answer.Seen)
+	n.observe(now, v.addr, &v.seenAs, answer.Seen)
 	if v.wantRoster && v == g.rendezvous.guide() {
 		g.receiveRoster(now, v, answer)
 	} else if anchor := g.linkTo(g.rendezvous.anchor); anchor != nil && anchor.Relayed && v == g.rendezvous.guide() {
