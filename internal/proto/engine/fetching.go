@@ -137,6 +137,7 @@ func (c *Channel) receiveFetching(kind frame.Kind, from *mesh.Peer, r *wire.Read
 		}
 	case frame.KindHave:
 		if f := frame.ReadHave(r); fetches() {
+			c.summaries.Pushed(now, from, f.ID, c.holds(f.ID))
 			c.offered(from, f.ID, f.Hop)
 		}
 	case frame.KindOffer:

@@ -156,7 +156,7 @@ func (s *Summaries) Receive(now mono.Time, from *mesh.Peer, got *frame.Summary) 
 	s.due = min(s.due, s.next(now, from))
 }
 
-// Pushed notes that a neighbour has sent a bundle unasked. In a calm channel that bundle is mostly the only head,
+// Pushed notes that a neighbour has sent or offered a bundle unasked. In a calm channel that bundle is mostly the only head,
 // so the neighbour needs no summary of it. It needs an ack, unless this member's own push has crossed it.
 func (s *Summaries) Pushed(now mono.Time, from *mesh.Peer, id wire.ID, held bool) {
 	if s.changes.Rate(now, changeMemory) > livelyRate {
