@@ -15,9 +15,10 @@ const (
 	floorName = "floor"
 	// forgottenName is the small file that holds the forgotten cut, but for what the floor file adds.
 	forgottenName = "forgotten"
-	// maxRecent is how many chains the floor file takes before the whole cut is written anew. It keeps a
-	// trim at about 40 KB of writes, however many authors the channel has had.
-	maxRecent = 1024
+	// The floor file takes maxRecent chains, or one in recentShare of all if that is more, before the whole cut is
+	// written anew. That balances what each trim writes against how often one writes everything.
+	maxRecent   = 1024
+	recentShare = 4
 )
 
 // past is what a store knows of the history that its log does not hold. A change makes a new one.
@@ -68,7 +69,7 @@ func (s *Store) Adopt(c cut.Cut, heads []wire.ID) error {
 func (s *Store) forget(next past, c cut.Cut, first origin) error {
 	next.forgotten, next.recent = next.forgotten.Clone(), next.recent.Clone()
 	next.forgotten.Merge(c)
-	if next.recent.Merge(c); next.recent.Len() > maxRecent {
+	if next.recent.Merge(c); next.recent.Len() > max(maxRecent, next.forgotten.Len()/recentShare) {
 		if err := WriteFile(s.fs, s.path(forgottenName), next.forgotten.Append(nil)); err != nil {
 			return err
 		}
