@@ -70,6 +70,9 @@ func (f *Fetcher) Answer(now mono.Time, from *mesh.Peer, answer frame.Answer) {
 	// Even an answer that comes too late to be of use says how long answers take.
 	if history := answer.Flags&frame.AnswerHistory != 0; history || w != nil && w.asked {
 		l.answered(now, from, answer.Stamp, len(p.Data), history)
+		if history {
+			f.noteDelay(l.latest < min(l.base, from.RTT())+l.target())
+		}
 	}
 	if w == nil || !w.asked || w.wary && from != w.last {
 		return

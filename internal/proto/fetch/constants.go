@@ -43,6 +43,8 @@ const (
 
 	// A link's window starts at firstWindow bytes, which a 32 kbit/s line carries in 2 s, and stays within the others.
 	firstWindow, leastWindow, mostWindow = 8 * piece.MaxLen, 2 * piece.MaxLen, 4 << 20
+	// firstSources is how many links are asked for history at once before any answer has shown room for more.
+	firstSources = 8
 	// queueTarget is the queueing delay, beyond jitter, that a catch-up keeps up. It keeps the bottleneck busy
 	// through a lost request, and is added to the wait of live messages that share it.
 	queueTarget = 50 * time.Millisecond

@@ -343,8 +343,7 @@ func (f *Fetcher) takeOff(now mono.Time, w *want, server *mesh.Peer, bytes int, 
 	if bytes == 0 {
 		f.live++
 	} else {
-		f.flying++
-		f.links.At(server).flying += bytes
+		f.charge(server, 1, bytes)
 	}
 	f.timers.set(w, now.Add(timeout))
 }
@@ -356,10 +355,17 @@ func (f *Fetcher) land(w *want) {
 	case w.bytes == 0:
 		f.live--
 	default:
-		f.flying--
-		f.links.At(w.server).flying -= w.bytes
+		f.charge(w.server, -1, w.bytes)
 	}
 	w.server, w.second = nil, nil
+}
+
+// charge adds a request for history to a link's window, or takes it out.
+func (f *Fetcher) charge(p *mesh.Peer, sign, bytes int) {
+	l := f.links.At(p)
+	f.sources -= min(l.flying, 1)
+	f.flying, l.flying = f.flying+sign, l.flying+sign*bytes
+	f.sources += min(l.flying, 1)
 }
 
 func (f *Fetcher) timedOut(now mono.Time, w *want) {

@@ -154,6 +154,16 @@ func TestBusyServerIsLeftAloneForAWhile(t *testing.T) {
 	m.until(10*time.Second, bundles[0]) // the asker's patience follows the wait that it was told of
 }
 
+func TestManyLinksAreNotAllAskedAtOnce(t *testing.T) {
+	bundles := chain(2000, 800)
+	m := newMember(t, 1, slices.Repeat([]*shelf{shelfOf(bundles...)}, 60)...)
+	m.catchUp(bundles)
+	m.run(roundTrip / 2)
+	m.expect(m.Requests <= 100, "the first requests are few: %d", m.Requests)
+	m.until(time.Second, bundles...)
+	m.expect(!slices.ContainsFunc(m.neighbours, func(n *neighbour) bool { return n.pieces > 200 }), "more links joined in")
+}
+
 func TestNothingAboveTheCeilingIsAskedFor(t *testing.T) {
 	bundles := chain(100, 100)
 	m := newMember(t, 1, shelfOf(bundles...))

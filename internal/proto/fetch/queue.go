@@ -14,8 +14,12 @@ import (
 
 // queue holds the wants that wait for room in a window.
 type queue struct {
-	ready    []*want // ascending
-	flying   int
+	ready []*want // ascending
+	// flying counts the requests that are out, and sources the links that they are on.
+	flying, sources int
+	// calm counts the answers that have come with little delay, less the others. The least windows of many links
+	// would overflow a downlink, so more links join in only as it grows.
+	calm     int
 	due      mono.Time
 	reviewAt mono.Time
 	fruitAt  mono.Time
@@ -199,12 +203,20 @@ func (f *Fetcher) serveQueue(now mono.Time) {
 		p := peers[(first+i)%len(peers)]
 		if l := f.links.At(p); l.restUntil > now {
 			due = min(due, l.restUntil)
-		} else if l.hasRoom() && l.next != math.MaxUint64 {
+		} else if l.hasRoom() && l.next != math.MaxUint64 && (l.flying > 0 || f.sources < firstSources+f.calm/firstSources) {
 			f.fill(now, p, f.source(p), ceiling)
 		}
 	}
 	if f.queue.due = due; len(f.ready) == 0 {
-		f.ready, f.queue.due = nil, mono.Never
+		f.ready, f.queue.due, f.calm = nil, mono.Never, min(f.calm, f.sources*firstSources)
+	}
+}
+
+func (q *queue) noteDelay(short bool) {
+	if short {
+		q.calm = min(q.calm+1, (q.sources+firstSources)*firstSources)
+	} else {
+		q.calm = max(q.calm-1, 0)
 	}
 }
 

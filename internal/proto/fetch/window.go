@@ -50,6 +50,8 @@ func (l *link) hasRoom() bool { return float64(l.flying) <= l.size()*7/8 }
 // pieces returns how many pieces so many windows hold.
 func (l *link) pieces(windows float64) uint8 { return uint8(min(windows*l.size()/piece.MaxLen, 255)) }
 
+func (l *link) target() time.Duration { return queueTarget + 2*l.jitter }
+
 // timeout returns how long an answer for history may take.
 func (l *link) timeout(p *mesh.Peer) time.Duration {
 	if l.delay == 0 {
@@ -80,7 +82,7 @@ func (l *link) sample(p *mesh.Peer, took time.Duration, bytes int) {
 	l.variation += ((took - l.delay).Abs() - l.variation) / 8
 	l.delay, l.latest = l.delay+(took-l.delay)/8, took
 
-	base, target := min(l.base, p.RTT()), queueTarget+2*l.jitter
+	base, target := min(l.base, p.RTT()), l.target()
 	off := max(1-float64(took-base)/float64(target), -2)
 	// A change shows a round trip later, so a greater gain would overshoot. Timeouts free the window in bursts, so it
 	// grows more gently still.
