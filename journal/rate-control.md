@@ -94,14 +94,18 @@ That alone deadlocked a server that was saturated from its first packet, so othe
 | | The mesh's walks were 109 packets a second, and bypassed the scheduler | Four steps a second on a full uplink | The quiet p99 on seed 1 went from 899 to 682 ms. At first this left an overloaded carrier with four links, so its walks are exempt. |
 | | At 10 messages a second it took the other channel's backlog for its own, and elected a crew | Count only its own backlog, and a burst only above the calm rate | 435-545 ms on the four seeds of six that no longer elected one |
 | Lines that fall from 10 Mbit/s to 0.4 | A thin line drains between bursts, which passed for a stall, and cuts were taken back for 5 s and more | A cut stands if its queue dropped packets or came back | The story passes on most seeds |
-| Four busy channels | One allowance did not hold them | Half as much again for each further one | A p99 of 6.5-10 s became about 2 s or less |
+| Four busy channels | One allowance did not hold them | Half as much again for each further one | A p99 of 6.5-10 s became 2.4 s at most, on eight seeds |
 | Sixty members behind six queues that count packets | Searches for bundles that were only late were 365 frames a second | A member begins with three searches | About 55 a second |
 
-The last story still misses its 30 s on most seeds, by a few seconds. After the first 4 s the queues are nearly full and drop under 5%,
+The last story still misses its 30 s: on all of eight seeds at bcf0284, and by 2 to 4 s where that was timed. After the first 4 s the queues are nearly full and drop under 5%,
 so the controller does its part. What they carry is mostly repair: about 600 solo messages are flooded in the first 2 s, half of all packets are
 dropped then, and members fetch those messages one by one, at 80 requests a second each. The controller is also slow there. Each path crosses two of the six queues, so packets to different
 neighbours overtake each other, the jitter reads 80-100 ms, and cuts come 3 to 6 s apart. The stream's brake then sits at its least rate,
 though the load is repair. Doubling that least rate changed nothing. Overtaking within one link would tell the two apart, but stamps are too far apart for it.
+
+Holding solo messages to the fallback rate for the first 16 round trips of a burst, while a crew is elected, passed that story on three seeds of
+four, and the story of a threefold overload on all four. But where lines have room the wait is dearer than the flood: world 8 went from 758 ms to 2,916, and
+the peak at 300 members from 509 to 610. It was not committed.
 
 ## The baseline
 
