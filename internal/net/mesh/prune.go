@@ -63,8 +63,6 @@ func (g *Group) tickPrune(now mono.Time) {
 	s := g.shapeFor(g.demand)
 	if g.demand == Idle && g.node.self.reach == link.Public && !g.node.metered {
 		s.links = g.scarceRoom() // they cost it no keep-alives, and whoever pays for one offers to close it
-	} else if g.demand == Idle && g.node.churning(now) {
-		s.links++ // one of them will soon be needed
 	}
 	if len(g.peers) <= s.links || !g.due(now, max(g.pruning.steadyAt, g.pruning.dueAt)) {
 		return

@@ -121,6 +121,8 @@ func (s *Spreader) pass(now mono.Time, b *wire.Bundle, hop frame.Hop, holders []
 	}
 	// The neighbours have mostly had what no flood brought here, so it is only offered. Whoever takes that offer pushes again.
 	pushes := hop < frame.FarHop && len(b.Raw) <= piece.MaxStriped && (hop == 0 || !s.role.spent)
+	// In a quiet channel a hub has so many links that one has brought it the bundle before the last hops.
+	late := !s.role.ready && hop > 1 && math.Pow(ties, float64(hop)) >= float64(s.setting.Members)
 	others, bursts := 0, s.role.ready && !s.role.settled && shape.K() == 1
 	if pushes && shape.K() == 1 && s.role.ready {
 		others = s.headStart(int(hop), flood{float64(s.setting.Members), 1, headFanOut, headShare})
@@ -132,6 +134,9 @@ func (s *Spreader) pass(now mono.Time, b *wire.Bundle, hop frame.Hop, holders []
 		}
 		if tie < frame.TiePush && others > 0 && !peer.Relayed && s.out.Wait(now, pace.Relay) < peer.RTT()/4 {
 			tie, others = frame.TiePush, others-1
+		}
+		if late && peer.Hub() {
+			tie = min(tie, frame.TieOffer)
 		}
 		have := frame.Have{Hop: min(hop, frame.FarHop-1), ID: b.ID}
 		if wait := s.out.Wait(now, pace.Relay); tie == frame.TiePush && pushes && (hop == 0 || wait < peer.RTT()) {
