@@ -37,9 +37,9 @@ func (g *Group) Approach(now mono.Time, c link.Contact, via *Peer) {
 	}
 }
 
-// Unreached reports whether the group knows of a member that it has no link to, and is dialling.
+// Unreached reports whether the group knows of a member that it has no link to, and that has not said goodbye.
 func (g *Group) Unreached() bool {
-	return slices.ContainsFunc(g.lost.entries, func(e lostEntry) bool { return e.ID != 0 })
+	return slices.ContainsFunc(g.lost.entries, func(e lostEntry) bool { return e.ID != 0 && !e.excused })
 }
 
 // forward passes a packet from one neighbour to another in the same channel. Nobody else is served.

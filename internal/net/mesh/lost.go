@@ -60,6 +60,8 @@ type lostList struct {
 type lostEntry struct {
 	link.Contact
 	since, dueAt mono.Time
+	// excused is true if it said goodbye, and so will dial when it is back.
+	excused bool
 	// referrals is how often this member of the invite has sent the node on to others.
 	referrals int
 }
@@ -89,7 +91,7 @@ func (g *Group) lose(now mono.Time, c link.Contact, age time.Duration) {
 		l.entries = slices.Delete(l.entries, i, i+1)
 	}
 	since, pause := now.Add(-age), g.retryPause(age, c.ID == 0)
-	l.entries = append(l.entries, lostEntry{Contact: c, since: since, dueAt: now.Add(pause)})
+	l.entries = append(l.entries, lostEntry{Contact: c, excused: age == sleeperAge, since: since, dueAt: now.Add(pause)})
 	l.newest = max(l.newest, since)
 	l.nextAt = min(l.nextAt, now.Add(pause))
 }
@@ -176,7 +178,7 @@ func (g *Group) retryAll(now mono.Time) {
 		if count = g.shapeFor(Calm).links; demand == Idle {
 			count = firstLinks + 1
 		}
-		if g.Unreached() {
+		if slices.ContainsFunc(l.entries, func(e lostEntry) bool { return e.ID != 0 }) { // it has been here before
 			g.search.until = now
 		}
 		merit := func(e lostEntry) mono.Time {

@@ -91,7 +91,9 @@ func NewPeer(slot int, rtt time.Duration) *Peer {
 func (p *Peer) Gone() bool { return p.group != nil && p.phase != up }
 
 // Hub reports whether the neighbour is public and this node is not. Many like this one then link to it.
-func (p *Peer) Hub() bool { return p.Public && p.group != nil && p.group.node.self.reach != link.Public }
+func (p *Peer) Hub() bool {
+	return p.Public && p.group != nil && p.group.node.self.reach != link.Public
+}
 
 // MinRTT returns the least round trip seen.
 func (p *Peer) MinRTT() time.Duration { return p.timing.MinRTT }
