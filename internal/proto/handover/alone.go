@@ -33,7 +33,9 @@ func (q *Queue) Observe(now mono.Time, b *wire.Bundle) {
 // goAlone publishes entries[first], with as many after it as one bundle holds, if it may now.
 func (q *Queue) goAlone(now mono.Time, v *View, first int, fx *Effects) {
 	count := 1
-	if v.Packs && carriable(q.entries[first].bundle) && !q.waitsForDeps(first) {
+	// A message that is said to be published goes as it is. Members that have it then drop it, whereas a new
+	// bundle around it would have to reach them all.
+	if e := &q.entries[first]; v.Packs && carriable(e.bundle) && e.state != published && !q.waitsForDeps(first) {
 		count = q.packable(first)
 	}
 	if q.awaitsSync = count > 1 && v.Syncing; q.awaitsSync {

@@ -253,6 +253,6 @@ func (q *Queue) givesUp(now mono.Time, v *View, oldest *entry, fx *Effects) bool
 		q.wakeAt(at)
 		return false
 	}
-	fx.Failed, fx.Silent = true, now.Sub(q.answeredAt) >= patience || now.Sub(q.progressAt) >= longestPatience/4
+	fx.Failed, fx.Silent = true, oldest.state == sent && now.Sub(q.answeredAt) >= patience || oldest.state != published && now.Sub(q.progressAt) >= longestPatience/4
 	return true
 }

@@ -150,12 +150,13 @@ func TestEveryWaitForACrewIsBounded(t *testing.T) {
 	for name, c := range map[string]struct {
 		prepare     func(*author)
 		least, most time.Duration
+		bundles     int
 	}{
-		"silent":       {func(*author) {}, time.Second, 1500 * time.Millisecond},
-		"queues":       {func(a *author) { a.answerAll(frame.Queued, promise) }, 29 * time.Second, 31 * time.Second},
-		"refuses":      {func(a *author) { a.answerAll(frame.Refused, promise) }, 29 * time.Second, 31 * time.Second},
-		"says it has":  {func(a *author) { a.answerAll(frame.Published, frame.Credit{Window: 9000}) }, 4 * time.Second, 5 * time.Second},
-		"while behind": {func(a *author) { a.answerAll(frame.Published, promise); a.view.Behind = true }, 9 * time.Minute, 11 * time.Minute},
+		"silent":       {func(*author) {}, time.Second, 1500 * time.Millisecond, 1},
+		"queues":       {func(a *author) { a.answerAll(frame.Queued, promise) }, 29 * time.Second, 31 * time.Second, 1},
+		"refuses":      {func(a *author) { a.answerAll(frame.Refused, promise) }, 29 * time.Second, 31 * time.Second, 1},
+		"says it has":  {func(a *author) { a.answerAll(frame.Published, frame.Credit{Window: 9000}) }, 4 * time.Second, 5 * time.Second, 2},
+		"while behind": {func(a *author) { a.answerAll(frame.Published, promise); a.view.Behind = true }, 9 * time.Minute, 11 * time.Minute, 2},
 	} {
 		a := newAuthor()
 		c.prepare(a)
@@ -164,8 +165,8 @@ func TestEveryWaitForACrewIsBounded(t *testing.T) {
 		if a.run(c.least); a.alone != nil {
 			t.Errorf("%s: it gave up within %v", name, c.least)
 		}
-		if a.run(c.most - c.least); len(a.alone) != 1 || len(a.alone[0]) != 2 || a.Fallbacks != 2 {
-			t.Errorf("%s: after %v, both messages have not gone in one bundle: %v", name, c.most, a.alone)
+		if a.run(c.most - c.least); len(a.alone) != c.bundles || a.Fallbacks != 2 {
+			t.Errorf("%s: after %v, both messages have not gone in %d bundles: %v", name, c.most, c.bundles, a.alone)
 		}
 	}
 }
