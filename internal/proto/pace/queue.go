@@ -148,10 +148,8 @@ func (q *Queue) add(now mono.Time, o *outlet, terms Terms, data []byte) {
 		data: append(f.data[:0], data...), born: now, turn: o.lastTurn, class: terms.Class,
 		expires: now.Add(terms.Life), due: now.Add(min(terms.Linger, terms.Life)), key: terms.Key, cargo: terms.Cargo,
 	}
-	if terms.Class == Publish {
+	if terms.Class == Publish || terms.Heavy { // a relay bounds its own grants
 		s.usage.publish(now, len(data))
-	} else if terms.Heavy { // a relay bounds its own grants, and needs less room than a publisher
-		s.usage.publish(now, len(data)/2)
 	}
 	q.place(now, o, f)
 }

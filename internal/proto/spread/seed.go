@@ -64,11 +64,10 @@ func (s *Spreader) seed(now mono.Time, b *wire.Bundle) {
 // usual seeds, so this goes by rates, and not by the queue of the moment. A second copy is worth making the next
 // bundle wait, and a third is not.
 func (s *Spreader) affordableSeeds(now mono.Time, shape piece.Shape) float64 {
-	st, uplink := &s.stream, s.out.Uplink()
-	st.published.Add(now, trafficMemory, float64(2*shape.Size))
+	st, room := &s.stream, room(s.out.Uplink())
+	st.published.Add(now, 2*streamMemory, float64(2*shape.Size))
 	st.firstSeeds.Add(now, streamMemory, float64(SeedCost(shape.Size)))
-	room := usable * max(uplink.Proven, uplink.Rate) * uplink.Share / uplink.Rate
-	second := min(2, usable*room/st.published.Rate(now, trafficMemory))
+	second := min(2, usable*room/st.published.Rate(now, 2*streamMemory))
 	third := min(room, usable*pace.Allowance) / st.firstSeeds.Rate(now, streamMemory)
 	if !s.role.settled {
 		third = 0 // pushes need the room

@@ -104,13 +104,13 @@ func (s *Spreader) measure(now mono.Time, uplink pace.Uplink) {
 	follow(&s.standing.Slots, s.easySlots(now, uplink), 8)
 }
 
-// easySlots cuts the planned slots down to those that heavy streams leave.
+// easySlots plans the slots by the present rate once that is far above the peak. More members then relay, with shorter queues.
 func (s *Spreader) easySlots(now mono.Time, uplink pace.Uplink) int {
 	slots := plannedSlots(uplink)
 	if !s.role.heavy {
 		return slots
 	}
-	return min(slots, int(usable*comfortable*uplink.Proven*uplink.Share/uplink.Rate/s.slotRate(now)))
+	return min(slots, int(room(uplink)/usable/surge/s.slotRate(now)))
 }
 
 // follow sets told to value if they differ by over one part in so many.
@@ -162,12 +162,17 @@ func (s *Spreader) surplus() bool {
 	return s.standing.Uplink > 0 && better > 0 && comfortable*float64(better) >= float64(load)
 }
 
+// room returns the bytes a second that this channel may plan to send. An uplink that has not been measured is
+// taken to carry the allowance.
+func room(uplink pace.Uplink) float64 {
+	return usable * max(uplink.Proven, min(uplink.Rate, pace.Allowance)) * uplink.Share / uplink.Rate
+}
+
 // budget returns how many slots the uplink carries at the stream's present rate: for children that can reach
 // few others, and for any.
 func (s *Spreader) budget(now mono.Time) (scarce, ordinary int) {
 	uplink, rate := s.out.Uplink(), max(1, s.slotRate(now))
-	capacity := max(uplink.Proven, uplink.Rate)
-	free := (usable*capacity*uplink.Share/uplink.Rate - s.stream.seeded.Rate(now, streamMemory)) / rate
+	free := (room(uplink) - s.stream.seeded.Rate(now, streamMemory)) / rate
 	if s.role.relays {
 		free--
 	}
