@@ -37,9 +37,38 @@ of 50, by 20,000 authors: `go test ./internal/store -run '^$' -bench Forgetting`
 | 64 MiB | 75.4 MB | 9.4 MB | 380 KB | 60 ms | 131 ms | 108 ms |
 | 1 MiB | 2.0 MB | 247 KB | 380 KB | 22 ms | 31 ms | 8 ms |
 
-The price is in the last three columns. A trim and a newcomer's cut run on the protocol's goroutine. With full
-segments a trim comes about every three minutes of the busiest channel. Moving it into the commit is the next step if it
-shows in a wait. A small limit is also dwarfed by the cut: 760 KB of the 2.0 MB.
+The price is in the last three columns. A small limit is also dwarfed by the cut: 760 KB of the 2.0 MB.
+
+### Trims and cuts on the protocol's goroutine
+
+The plan was to move both into the commit. But nothing reaches the app during a commit either, so that only moves the
+wait. They were cut up and shortened instead. The same benchmark at a load of 40 to 130, so the slowest calls mostly show the
+machine, and only the CPU profiles and the pairs that ran together compare well.
+
+| Change | Before | After |
+| --- | --- | --- |
+| A trim parses 256 KiB between two commits. Limit of 64 MiB. | One call of 131-175 ms | 32 calls; the p99 of all calls is 8-10 ms |
+| The cut for a newcomer is kept for the next, and moved by the records between | 38-43 ms each | 23-35 ms for the first, and then 11-15 ms with its encoding |
+| The floor file takes up to a quarter of the chains. Limit of 1 MiB, run together. | 25.3 s of CPU, p99 48 ms | 21.8 s, 38 ms |
+
+What is left is the last step, which writes and syncs the IDs and the floor: up to 60 ms there with a small limit, and 110-150 ms
+with a full segment, once in three minutes of the busiest channel. With 20,000 authors and a limit of 1 MiB it can still show in a p99.
+To hide it takes a second goroutine for the disk, which the engine does not have.
+
+## Lookups of old IDs
+
+A late message widens its segment's range of heights, so a member with a small limit looked for an old ID in nearly every
+segment and file of IDs, and read a page for each step of each search. The share of `Store.lookup` in the CPU profile of
+`skein-lab sim forgetful.toml --participants 100`, one run each:
+
+| | Share |
+| --- | --- |
+| Before, at 0e6dde4 | 14.1% |
+| Remember each page's first height, and keep the page cache across a trim | 10.8% |
+| And a Bloom filter for each array of up to 4,096 rows, once it has had as many searches as pages | 5.6% |
+
+I expected the first step to be enough. It was not, because the cost was in the number of files asked and not in the depth of a search.
+Filters for all sizes would take 80 KB a full segment. Searches of files are half of what remains.
 
 ## What went wrong
 

@@ -44,6 +44,39 @@ are confirmed out of order. The file records an index of the log instead, up to 
 each message after it. One more trap: a second device with the same key has own messages in its log and no outbox,
 which looks like a lost file. So the first such message makes an empty outbox.
 
+That left two holes. With both files deleted and all own messages in sealed segments, nothing showed that there had
+been an outbox. And two files that are whole, but older than the log, showed no damage at all. Both read as confirmed.
+
+| Option | Why not (worked out, not built) |
+| --- | --- |
+| A flag in the manifest that the log has own messages | It covers deleted files and not old ones |
+| Search the log at each start | A start would take time in step with history |
+| Rewrite the outbox at each seal | A sync on the protocol's goroutine, every few seconds under a small limit |
+| Each seal appends to the outbox how far it accounts for the log (chosen) | |
+
+A start searches the log past that index, which with a sound outbox is only what it reads anyway. A folder of format 1
+is searched whole, once. `TestOutboxFilesThatAreGoneOrOldConfirmNothing` draws the files' age and the segments' size.
+
+One case stays: own messages that come back from other members to a restored folder read as confirmed with no receipts
+asked for. Another member did have them. Taking them into the outbox while the node runs would also have two copies of one
+disk confirm all of each other's messages.
+
+## Keys after a restore
+
+A restored folder got its own later messages back but not their keys, so a client's retry posted twice.
+
+| Option | Why not (worked out, not built) |
+| --- | --- |
+| Four bytes of an HMAC of the key in the nonce, and compare payloads | Two keys with one nonce and one payload would drop a message in silence. Among 80,000 keys, two probably share a nonce. |
+| Sixteen bytes of it in each keyed message | 4% more bytes for everybody, for a rare event |
+| Hold each keyed `Send` after a start until the node has caught up | A node could not send offline |
+| The four bytes to find the message, and the whole HMAC as the added randomness of its signature (chosen) | |
+
+Signing the message again gives the same 64 bytes only for the same key, so the answer is exact, and the format is unchanged.
+A folder that has never met such a message makes no extra lookup. A retry that comes before the catch-up still posts
+twice, and no design that sends offline can prevent that. A wiped folder has a new mark, and knows none of the old keys: without
+the mark in the HMAC, two devices with one key would take each other's idempotency keys for their own.
+
 ## A lost segment
 
 With its index, a lost log was already fetched again, but one bundle for each read, with a sync each, and without the
@@ -56,6 +89,10 @@ Without the index nobody knows what the segment held. The store used to trim thr
 before it. Filling the hole in place would keep later positions, but an arrival does not say whether it belongs there.
 So the log is cut at the hole, later positions are stale, and the later segments are delivered again from the
 member's own disk. That takes 6 to 8 s in the same test, since it is an ordinary catch-up.
+
+Packing changed what is sealed. 9,000 short messages used to be 9,000 records and sealed a segment. Packed, they were all in
+the last segment, where a cut makes positions stale. A segment now also closes at 8,192 entries, or as many as precede it. A fixed
+8,192 would make five times the files in the busiest channel, and doubling adds three.
 
 ## A channel that cannot be opened
 

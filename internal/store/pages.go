@@ -12,6 +12,8 @@ const (
 	pageRoom = pageSize - 4
 	// cachedPages holds the paths of a few searches, so that nearby lookups read nothing.
 	cachedPages = 127
+	// writtenPages go in one write. More would raise the peak of a small node's memory each time that it seals.
+	writtenPages = 32
 )
 
 // pageSum ties a page to its place and to the very records that its index describes.
@@ -42,7 +44,7 @@ func (w *pageWriter) endPage() {
 	}
 	w.pending = append(w.pending, make([]byte, pageRoom-used)...)
 	w.pending = binary.BigEndian.AppendUint32(w.pending, pageSum(w.pending[len(w.pending)-pageRoom:], w.pages, w.chain))
-	if w.pages++; len(w.pending) >= windowSize {
+	if w.pages++; len(w.pending) >= writtenPages*pageSize {
 		w.err = w.flush()
 	}
 }

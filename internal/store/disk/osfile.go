@@ -122,10 +122,13 @@ func (f *osFile) ReadAt(into []byte, offset int64) (n int, err error) {
 var joins = sync.Pool{New: func() any { return new([]byte) }}
 
 func (f *osFile) Append(head, shared []byte) error {
-	joined := joins.Get().(*[]byte)
-	defer joins.Put(joined)
-	*joined = append(append((*joined)[:0], head...), shared...)
-	if _, err := f.WriteAt(*joined, f.size); err != nil {
+	if len(shared) > 0 {
+		joined := joins.Get().(*[]byte)
+		defer joins.Put(joined)
+		*joined = append(append((*joined)[:0], head...), shared...)
+		head = *joined
+	}
+	if _, err := f.WriteAt(head, f.size); err != nil {
 		return errors.Join(err, f.Truncate(f.size))
 	}
 	return nil
