@@ -20,6 +20,7 @@ const usage = `Usage:
   skein-bench run [flags] FILE              one run of one system; prints its report as JSON
   skein-bench slice [flags] FILE HOST...    one machine's part of a run, for skein-lab examine and judge
   skein-bench table REPORT...               reports side by side, as a Markdown table
+  skein-bench csv REPORT...                 the same as CSV, for cmd/plot
 
 Skein's phones are run by the skein-lab that lies beside this program.`
 
@@ -44,6 +45,8 @@ func dispatch(ctx context.Context, args []string) error {
 		return sliceCommand(ctx, args[1:])
 	case "table":
 		return writeTable(os.Stdout, args[1:])
+	case "csv":
+		return writeCSV(os.Stdout, args[1:])
 	case "phone":
 		tuning, err := gossip.ParseTuning(strings.Join(args[1:], ","))
 		if err == nil {

@@ -103,3 +103,16 @@ func TestTableShowsAnEndlessWaitBesideTheDeliveredOne(t *testing.T) {
 		t.Errorf("got\n%swant\n%s", table.String(), want)
 	}
 }
+
+func TestCSVNamesAGossipsubThatLinksAllToAll(t *testing.T) {
+	path := write(t, "one.json", `{"name": "five", "seed": 2, "participants": 5, "deliveries": 90, "promises": {"lost": 10, "reordered": 3},
+		"channels": [{"delivered_wait_ms": {"p50": 20, "p99": 70}}], "bytes_per_delivery": 500, "cpu_s_per_million": 80, "rss_mb": {"max": 35},
+		"extra": {"system": "gossipsub", "tuning": "dials=4", "machines": {"cpu_percent": {"median": 40}}}}`)
+	var table strings.Builder
+	if err := writeCSV(&table, []string{path}); err != nil {
+		t.Fatal(err)
+	}
+	if want := "\n\"gossipsub, all to all\",dials=4,five,2,90,10,3,20.0,70.0,500,80,35,40\n"; !strings.HasSuffix(table.String(), want) {
+		t.Errorf("got\n%swant%s", table.String(), want)
+	}
+}
