@@ -117,7 +117,7 @@ func TestCatchUpResumesAfterAKill(t *testing.T) {
 }
 
 func TestPagingDuringACatchUpNeitherSkipsNorRepeats(t *testing.T) {
-	s := newStory(t, setting{})
+	s := newStory(t, setting{downlinkMbit: 1}) // on which the other side takes a while to come
 	alice, bob := s.pair()
 	s.cut(bob)
 	s.chatter(100, alice, bob)

@@ -94,9 +94,6 @@ func (c *Channel) downCarrying(p *mesh.Peer) { c.election.Down(c.now(), p) }
 
 // observe takes a live bundle: one that is spreading, or that this member has just published.
 func (c *Channel) observe(b *wire.Bundle) {
-	if c.ofAnotherStream(b) {
-		return
-	}
 	c.election.Observe(c.now(), b)
 	if b.Publisher != c.carrier || b.Solo() {
 		c.handover.Observe(c.now(), b)
@@ -107,7 +104,9 @@ func (c *Channel) observe(b *wire.Bundle) {
 // arrivedCarrying takes each verified bundle that arrives, before it is delivered or parked.
 func (c *Channel) arrivedCarrying(b *wire.Bundle) {
 	c.handover.Returned(c.now(), b)
-	c.election.Arrived(c.now(), b)
+	if !c.ofAnotherStream(b) {
+		c.election.Arrived(c.now(), b)
+	}
 	c.followElection()
 }
 

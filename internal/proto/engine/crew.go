@@ -137,6 +137,9 @@ func (c *Channel) publishPacked(b *wire.Bundle) bool {
 	c.packed, c.packedAt = b.ID, c.now()
 	c.announce(b)
 	c.election.Arrived(c.now(), b)
+	if c.carried(b) {
+		c.noteCarried(b)
+	}
 	c.noteActivity(b)
 	c.retryLaterIf(c.graph.Retry())
 	return true

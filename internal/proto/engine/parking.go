@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -29,7 +30,7 @@ const (
 	// streamSilence is after how long without a bundle there is no stream to protect.
 	streamSilence = 600 * time.Millisecond
 	// busier is how many times the messages another stream must have to be followed before its branch is here.
-	busier = 2.5
+	busier = 2
 	// gapsReviewed is how soon gaps that the fetcher had no room for are named again.
 	gapsReviewed = time.Second
 	// writeOffAfter is how long parked history may stand still and hold back further history.
@@ -44,8 +45,8 @@ var doubtLimit = flow.Limit{Rate: 40, Burst: 80}
 type parking struct {
 	// streamAt is when a bundle of the carrier's was last delivered as it came.
 	streamAt mono.Time
-	// ours and theirs count the messages of that stream, and of others that cannot be delivered yet.
-	ours, theirs flow.Meter
+	// ours and theirs are the mean messages in a bundle of that stream, and of others that cannot be delivered yet.
+	ours, theirs float64
 	// branchAt is when a late bundle last came with many more to follow.
 	branchAt mono.Time
 	doubts   flow.Bucket
@@ -70,21 +71,28 @@ func (c *Channel) carried(b *wire.Bundle) bool {
 	return !b.Solo() && b.Publisher == c.election.Roster().Carrier
 }
 
-// ofAnotherStream takes a live bundle, and reports whether it is packed on a branch that this member has yet to
-// deliver while its own stream flows. After a partition each side so keeps its carrier until it can follow the
-// other's, unless the other is much busier.
+// ofAnotherStream takes a bundle that has arrived, and reports whether it is packed on a branch that this member has
+// yet to deliver while its own stream flows. After a partition each side so keeps its carrier until it can follow
+// the other's, unless the other's bundles are much fuller.
 func (c *Channel) ofAnotherStream(b *wire.Bundle) bool {
-	now := c.now()
+	if b.Solo() || len(b.Messages) == 0 {
+		return false
+	}
 	if c.carried(b) {
-		c.ours.Add(now, streamSilence, float64(len(b.Messages)))
+		c.noteCarried(b)
 		return false
 	}
-	if b.Solo() || !c.streamFlows() || !slices.ContainsFunc(b.Parents, func(id wire.ID) bool { return !c.store.Has(id) }) {
+	if !c.streamFlows() || !c.late(b) && !slices.ContainsFunc(b.Parents, func(id wire.ID) bool { return !c.store.Has(id) }) {
 		return false
 	}
-	c.theirs.Add(now, streamSilence, float64(len(b.Messages)))
-	return c.theirs.Count(now, streamSilence) <= busier*c.ours.Count(now, streamSilence)
+	c.theirs = smoothed(cmp.Or(c.theirs, c.ours), b)
+	return c.theirs <= busier*c.ours
 }
+
+func (c *Channel) noteCarried(b *wire.Bundle) { c.ours = smoothed(c.ours, b) }
+
+// smoothed moves a mean of messages a bundle towards b's.
+func smoothed(mean float64, b *wire.Bundle) float64 { return mean + (float64(len(b.Messages))-mean)/16 }
 
 // streamFlows reports whether the carrier's bundles are being delivered as they come.
 func (c *Channel) streamFlows() bool { return c.now().Sub(c.streamAt) < streamSilence }
