@@ -170,6 +170,8 @@ const (
 	HeadsBehind
 	// HeadsSynced means that it has compared with its own neighbours since it woke.
 	HeadsSynced
+	// HeadsNewcomer means that it was invited, and has yet to compare with a member that is no newcomer.
+	HeadsNewcomer
 )
 
 // MaxHeads is the most IDs in a Heads: what fits one packet.

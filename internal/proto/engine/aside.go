@@ -59,7 +59,7 @@ func (n *Node) prepareJoin(settings *Settings) error {
 		return err
 	}
 	if old, err := loadSettings(fsys, id); err == nil {
-		settings.FromNow, settings.Membership = old.FromNow, old.Membership
+		settings.Invited, settings.FromNow, settings.Membership = old.Invited, old.FromNow, old.Membership
 	}
 	return s.Close()
 }

@@ -62,6 +62,8 @@ type Settings struct {
 	IntroducerNames []string `json:"introducer_names,omitempty"`
 	// Move is the latest change of introducers that a member has made for all.
 	Move frame.Move `json:"move,omitzero"`
+	// Invited is false for the member that created the channel, which has no history to get.
+	Invited bool `json:"invited,omitempty"`
 	// FromNow skips the history from before the first join.
 	FromNow bool `json:"from_now"`
 	// RetainBytes and RetainAge bound the history that is kept. Zero means no bound.

@@ -95,6 +95,9 @@ func (c *Channel) confirmed(id wire.ID) {
 func (c *Channel) upKeeping(p *mesh.Peer) {
 	c.outbox.Up(c.now(), c.peers())
 	c.syncer.Up(c.now(), c.peers())
+	if c.newcomer() && c.syncer.Synced() {
+		c.syncer.Request(c.now())
+	}
 	c.meet(p)
 }
 

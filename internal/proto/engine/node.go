@@ -142,7 +142,7 @@ func (n *Node) Join(now mono.Time, settings Settings) (*Channel, error) {
 	defer n.connect(now)
 	c := n.Channel(settings.Secret.Channel())
 	if settings.Membership = n.newMembership(); c != nil {
-		settings.FromNow, settings.Membership = c.settings.FromNow, c.settings.Membership
+		settings.Invited, settings.FromNow, settings.Membership = c.settings.Invited, c.settings.FromNow, c.settings.Membership
 	} else if err := n.prepareJoin(&settings); err != nil {
 		return nil, err
 	}

@@ -84,11 +84,15 @@ func (c *Channel) tickSync() {
 	for c.syncer.Finished(c.synced + 1) {
 		c.synced++
 	}
-	if c.settings.Joining {
+	if c.settings.Joining && (c.syncer.Rooted || !c.newcomer()) {
 		c.retryLaterIf(c.amend(func(s *Settings) { s.Joining = false }))
 	}
 	c.emit(Event{Kind: StatusChanged})
 }
+
+// newcomer reports whether the member was invited by others and has yet to get their history. Two newcomers that
+// agree with each other have not got it.
+func (c *Channel) newcomer() bool { return c.settings.Joining && c.settings.Invited }
 
 // answerHeads tells a neighbour of all that this member has, with what it has saved and yet to publish.
 func (c *Channel) answerHeads(to *mesh.Peer, ask frame.AskHeads) {
@@ -102,6 +106,9 @@ func (c *Channel) answerHeads(to *mesh.Peer, ask frame.AskHeads) {
 		flags = frame.HeadsBehind
 	} else if c.syncer.Synced() {
 		flags = frame.HeadsSynced
+	}
+	if c.newcomer() {
+		flags |= frame.HeadsNewcomer
 	}
 	c.syncer.Answer(c.now(), to, ask, heads, flags)
 }

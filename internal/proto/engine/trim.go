@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -28,6 +29,8 @@ type trimming struct {
 	// proven is how far others have the log. Once all pins are confirmed, proving is.
 	proven, proving store.Position
 	pins            []wire.ID
+	// heldFor is an unconfirmed message that cites the oldest part of the log. A reader that has forgotten a cite must see it again.
+	heldFor wire.ID
 }
 
 // limited reports whether any limit may come to trim the channel.
@@ -49,16 +52,19 @@ func (c *Channel) trim() {
 		t.readable, t.nextReadable, t.markedAt = t.nextReadable, c.store.End(), now
 	}
 	floor, horizon, first, pinned := c.store.Floor(), c.store.Horizon(), c.store.First(), false
-	if t.proven.Index > first.Index && t.readable.Index > first.Index {
+	cited := c.citedByOutbox()
+	if t.proven.Index > first.Index && t.readable.Index > first.Index && !c.holdsForOutbox() {
 		upTo := slices.MinFunc([]store.Position{t.proven, t.readable}, func(a, b store.Position) int { return cmp.Compare(a.Index, b.Index) })
-		c.retryLaterIf(c.store.Trim(bytes, age, upTo, nil))
+		c.retryLaterIf(c.store.Trim(bytes, age, upTo, cited))
 	}
-	c.retryLaterIf(c.store.Trim(bytes, age, t.readable, func(b *wire.Bundle) bool {
-		unconfirmed, _ := c.outbox.Find(b.ID)
-		own := b.Publisher == c.node.Key() && (!b.Solo() || unconfirmed != nil)
-		pinned = pinned || own
-		return own
-	}))
+	if !c.holdsForOutbox() {
+		c.retryLaterIf(c.store.Trim(bytes, age, t.readable, func(b *wire.Bundle) bool {
+			unconfirmed, _ := c.outbox.Find(b.ID)
+			own := b.Publisher == c.node.Key() && (!b.Solo() || unconfirmed != nil)
+			pinned = pinned || own
+			return own || cited(b)
+		}))
+	}
 	if pinned && len(t.pins) == 0 {
 		t.pins, t.proving = slices.Clone(c.store.DurableHeads()), c.store.End()
 		for _, id := range t.pins {
@@ -82,9 +88,41 @@ func (c *Channel) trim() {
 	}
 }
 
+// holdsForOutbox reports whether trimming waits for a message to be confirmed. It never waits for one that cannot be.
+func (c *Channel) holdsForOutbox() bool {
+	b, _ := c.outbox.Find(c.trimming.heldFor)
+	return b != nil && c.outbox.Stranded(c.peers()) == 0
+}
+
+// citedByOutbox returns a test of whether an unconfirmed message cites a bundle that is not in the outbox itself.
+func (c *Channel) citedByOutbox() func(*wire.Bundle) bool {
+	var citer map[wire.ID]wire.ID
+	return func(b *wire.Bundle) bool {
+		if citer == nil {
+			citer = map[wire.ID]wire.ID{}
+			if c.outbox.Stranded(c.peers()) == 0 {
+				for _, m := range c.outbox.After(wire.ID{}, math.MaxInt) {
+					for _, dep := range m.Deps {
+						citer[dep] = m.ID
+					}
+				}
+			}
+		}
+		own, _ := c.outbox.Find(b.ID)
+		by, cited := citer[b.ID]
+		if cited = cited && own == nil; cited {
+			c.trimming.heldFor = by
+		}
+		return cited
+	}
+}
+
 // unpin takes an ID that is confirmed.
 func (c *Channel) unpin(id wire.ID) {
 	t := &c.trimming
+	if id == t.heldFor {
+		c.planUpkeep(0)
+	}
 	if at := slices.Index(t.pins, id); at >= 0 {
 		if t.pins = slices.Delete(t.pins, at, at+1); len(t.pins) == 0 {
 			t.proven = t.proving

@@ -65,6 +65,9 @@ func (q *question) done() bool {
 
 // Syncer runs one member's rounds in one channel.
 type Syncer struct {
+	// Rooted is true once a round has brought all that a member had which is no newcomer.
+	Rooted bool
+
 	out pace.Sender
 	log Log
 
@@ -189,6 +192,7 @@ func (s *Syncer) Tick(now mono.Time, peers []*mesh.Peer, unreached bool) (lacks 
 			lacks = s.advance(now, &s.questions[i], lacks)
 		}
 		if s.complete(now, unreached) {
+			s.Rooted = s.Rooted || slices.ContainsFunc(s.questions, func(q question) bool { return q.done() && q.answer.Flags&frame.HeadsNewcomer == 0 })
 			s.finished, s.questions, s.due = s.running, nil, now
 		}
 	}
