@@ -45,7 +45,7 @@ Most were found by drawn seeds, which failed about 2 times in 100 when they firs
 | The cut at a join covers only others' history | It covered the newcomer's own first messages, if it had been a member before | Own messages enter the log before the cut is adopted |
 | All in a higher bundle is higher than the gap | A message can be far lower than its bundle, and fell under the adopted cut although it was held | Held messages under the gap are unpacked first |
 | One neighbour that never had an ID should stop a give-up | Members stayed blocked behind history that everybody had trimmed | Votes, in which only those that would remember count against |
-| A cut covers only what precedes the gap | It also covers concurrent messages that its owner had trimmed, and some were still on their way in higher bundles | Giving up waits until history has stopped arriving |
+| A cut covers only what precedes the gap | It also covers concurrent messages that its owner had trimmed, and some were still on their way in higher bundles | Neighbours first list what they hold under the cut |
 | What nothing cites does not matter | A head that everybody had trimmed was lost in silence | Neighbours' heads under their floors are searched for |
 | A receipt needs a look at the message | An author with old unconfirmed messages asked a from-now member about each. That fetched them, and reported hundreds of gaps in history that it was never owed. | A query says if a later message has been answered for |
 | An author may trim what its waiting messages cite | With a backlog in the outbox, each message cited a bundle that everybody had forgotten. Each was a gap of 5 s, and a channel with no fault stood still. | Whoever cites holds, until the message is confirmed |

@@ -154,3 +154,28 @@ func TestMessagesWithOnePrefixReachANewcomer(t *testing.T) {
 	hello := people[0].say("hello")
 	s.join().hears(time.Minute, twins[0].ID, twins[1].ID, hello)
 }
+
+func TestGivingUpOutlastsAPowerLoss(t *testing.T) {
+	s := newStory(t, setting{})
+	late, _, last := outlast(s)
+	s.within(searchTime, "something is missing", func() bool { return len(late.status().Missing) > 0 })
+	late.giveUpMissing()
+	late.losePower()
+	late.restart()
+	late.hears(30*time.Second, last)
+	s.expect(late.status().Skipped > 0, "the gap is reported")
+}
+
+func TestTwoNewcomersThatMeetFirstStillStartAtTheOldestHistory(t *testing.T) {
+	s := newStory(t, setting{})
+	s.invite.RetainBytes = storageCap
+	alice, bob := s.pair()
+	last := overrun(s, alice)
+	s.cut(alice, bob)
+	s.invite.RetainBytes, s.invite.Invited = 0, true
+	p, q := s.pair()
+	s.within(time.Minute, "they agree with each other", func() bool { return p.status().Synced && q.status().Synced })
+	s.heal()
+	p.hears(3*time.Minute, last)
+	q.hears(time.Minute, last)
+}

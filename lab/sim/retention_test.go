@@ -295,3 +295,22 @@ func TestRisingFloorReleasesNothingThatWaitsForALostMessage(t *testing.T) {
 	s.expect(!bob.has(followUp), "Bob has not read what nobody else can")
 	writer.hears(time.Minute, bob.say("hello"))
 }
+
+func TestBacklogsOfMembersThatAllTrimGetThrough(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	s.invite.RetainBytes = 100_000
+	people := s.gather(3)
+	for range 500 {
+		for _, p := range people {
+			for range 10 {
+				p.post("as fast as it can")
+			}
+		}
+		s.wait(10 * time.Millisecond)
+	}
+	s.within(time.Minute, "all have read everything", func() bool {
+		return every(people, func(p *person) bool { return len(p.log) == 15_000 })
+	})
+	s.expect(every(people, func(p *person) bool { return p.status().Skipped == 0 }), "nobody reports a gap")
+}

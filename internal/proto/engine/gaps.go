@@ -56,6 +56,9 @@ type gaps struct {
 	trimmedHeads []wire.ID
 	// consent is the height under which the app's last call of GiveUp covers gaps that are found later.
 	consent uint64
+	// At sweptAt the neighbours were last asked to list what they hold up to sweptUpTo.
+	sweptAt   mono.Time
+	sweptUpTo uint64
 	// unpack is true if an ID has been found missing in this review.
 	unpack bool
 	// top is the log's greatest height, since toppedAt.

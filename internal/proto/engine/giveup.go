@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/frame"
@@ -19,6 +20,9 @@ import (
 // maxLeap is how far above its log a member follows a cite that nobody holds: seven years of the busiest
 // channel. So no liar can use up the heights.
 const maxLeap = 1 << 36
+
+// Before a cut is adopted, up to maxSwept neighbours list what they hold under it, for at most longestSweep.
+const maxSwept, longestSweep = 16, 8 * time.Second
 
 // consents reports whether the app's choices cover giving up an ID that nobody holds. They cover only history
 // that members have had and forgotten. Past a message that never spread, this member's own messages would
@@ -145,7 +149,7 @@ func (c *Channel) searchesUnder(g *gap) (waits bool) {
 }
 
 // mayYetArrive reports whether a message that the cut for g covers could still come in a higher bundle: history is
-// arriving, or a bundle that the cut's owner may have trimmed has yet to be looked for nearby.
+// being listed or is arriving, or a bundle that the cut's owner may have trimmed has yet to be looked for nearby.
 func (c *Channel) mayYetArrive(g *gap) (waits bool) {
 	now := c.now()
 	if g.cut == nil {
@@ -154,6 +158,15 @@ func (c *Channel) mayYetArrive(g *gap) (waits bool) {
 	if g.readyAt = cmp.Or(g.readyAt, now); now.Sub(g.readyAt) > missingAfter {
 		return false
 	}
+	// Neighbours trim at different times, so one may still hold part of what another has forgotten.
+	if s := &c.gaps; g.cut.Top() > s.sweptUpTo || now.Sub(s.sweptAt) > missingAfter {
+		s.sweptUpTo, s.sweptAt = g.cut.Top(), now
+		peers := c.peers()
+		for _, i := range c.node.rand.Perm(len(peers))[:min(len(peers), maxSwept)] {
+			c.reconciler.Lead(peers[i], wire.ID{Height: s.sweptUpTo + 1})
+		}
+	}
+	waits = now.Sub(c.gaps.sweptAt) < longestSweep && (c.reconciler.Deadline() != mono.Never || c.fetcher.Behind() > 0)
 	for _, id := range c.graph.Gaps() {
 		if id.Compare(g.id) <= 0 || id.Height > g.cut.Top() {
 			continue
