@@ -2,6 +2,7 @@ package mobile
 
 import (
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -114,5 +115,20 @@ func TestPhoneWakesOneChannelAndKeepsItsFolder(t *testing.T) {
 		if err == nil || ErrorCode(err.Error()) != code {
 			t.Errorf("got %v, want %s", err, code)
 		}
+	}
+}
+
+func TestIntroducersOfTheNodeAndOfAChannel(t *testing.T) {
+	silent := nodetest.Must(net.ListenPacket("udp", nodetest.Loopback))
+	defer silent.Close()
+	node, addr := start(t), silent.LocalAddr().String()
+	nodetest.Check(node.SetIntroducers(addr))
+	channel := nodetest.Must(node.Create("lunch", ""))
+	if status := channel.Status(); !strings.Contains(status, addr) {
+		t.Error("the channel did not take the node's introducer:", status)
+	}
+	nodetest.Check(channel.SetIntroducers(""))
+	if status := channel.Status(); strings.Contains(status, addr) || !strings.Contains(node.Status(), addr) {
+		t.Error(status, node.Status())
 	}
 }

@@ -112,3 +112,12 @@ func TestUnitsRunTheCommandAndCanBeEnabled(t *testing.T) {
 		p.exits(t, 0, "")
 	}
 }
+
+func TestNodeTakesAnAddressToAdvertiseAndIntroducers(t *testing.T) {
+	t.Parallel()
+	introducer := start(t, "introducer", "--listen", Loopback)
+	address, dir := strings.TrimSpace(introducer.out.Await(t, `.+\n`)), t.TempDir()
+	start(t, "node", "--dir", dir, "--listen", Loopback, "--advertise", "127.0.0.1:9", "--introducer", address).out.Await(t, "http://")
+	start(t, "status", "--dir", dir).out.Await(t, `seen as +127.0.0.1:9 \(reachable by strangers: true\)\nintroducer +`+address)
+	start(t, "node", "--dir", t.TempDir(), "--listen", Loopback, "--introducer", "nowhere").exits(t, 1, "not a host and a port")
+}

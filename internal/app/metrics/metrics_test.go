@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
@@ -61,4 +62,13 @@ func TestEachMetricHasItsOwnHelp(t *testing.T) {
 	if want := len(socketFigures) + len(nodeFigures) + len(channelFigures); len(names) < want {
 		t.Errorf("%d help texts for %d metrics", len(names), want)
 	}
+}
+
+func TestASilentIntroducerShows(t *testing.T) {
+	silent := Must(net.ListenPacket("udp", Loopback))
+	defer silent.Close()
+	ann := Found(t)
+	Check(ann.SetIntroducers(silent.LocalAddr().String()))
+	line := fmt.Sprintf("\nskein_introducer_unreachable{introducer=%q} 1\n", silent.LocalAddr())
+	Eventually(t, line, func() bool { return strings.Contains(scrape(Node(ann.Node), ""), line) })
 }

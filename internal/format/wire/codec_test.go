@@ -8,8 +8,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/hdevalence/ed25519consensus"
-
 	"kestrel.example/skein/internal/format/wire"
 )
 
@@ -34,10 +32,12 @@ func oddPoints() (points [][32]byte) {
 	return points
 }
 
-func TestSingleAndBatchChecksAgreeWithAnotherLibrary(t *testing.T) {
+func TestSingleAndBatchChecksFollowZIP215(t *testing.T) {
 	question, _, _ := sample()
 	order, _ := hex.DecodeString("edd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010")
 	verdicts := map[bool]int{}
+	// All the points are of small order but those with y = 2.
+	small := func(point [32]byte) bool { return point[0] != 2 }
 	for _, author := range oddPoints() {
 		for _, r := range oddPoints() {
 			for _, s := range [][32]byte{{}, {1}, [32]byte(order)} {
@@ -45,7 +45,7 @@ func TestSingleAndBatchChecksAgreeWithAnotherLibrary(t *testing.T) {
 				m.Author, m.Signature = author, wire.Signature(slices.Concat(r[:], s[:]))
 				packed := wire.NewPacked(channel, key(3), nil, []*wire.Message{&m})
 				// Keys of small order sign every message or none.
-				want := ed25519consensus.Verify(author[:], nil, m.Signature[:])
+				want := small(author) && small(r) && s == [32]byte{}
 				alone, batched := wire.Direct{}.Verify(packed.Messages[0].Alone()), wire.Direct{}.Verify(packed)
 				if verdicts[want]++; alone != want || batched != want {
 					t.Errorf("key %x, signature %x: alone %v, in a batch %v, want %v", author, m.Signature, alone, batched, want)
@@ -106,5 +106,13 @@ func BenchmarkParse(b *testing.B) {
 		if _, err := wire.Parse(channel, raw); err != nil {
 			b.Fatal(err)
 		}
+	}
+}
+
+func BenchmarkVerifyWithTheStandardLibrary(b *testing.B) {
+	signer, sum := key(3), make([]byte, 32)
+	public, signature := signer.Public().(ed25519.PublicKey), ed25519.Sign(signer, sum)
+	for b.Loop() {
+		ed25519.Verify(public, sum, signature)
 	}
 }

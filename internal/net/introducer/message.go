@@ -100,11 +100,11 @@ func (m *Answer) Append(b []byte) []byte {
 	return b
 }
 
-// Awake returns the contacts that are not silent.
-func (m *Answer) Awake() (seniors, others []link.Contact) {
+// Awake returns the contacts that are not silent, or that the caller knows better of.
+func (m *Answer) Awake(anyway func(link.Contact) bool) (seniors, others []link.Contact) {
 	for i, c := range slices.Concat(m.Seniors, m.Others) {
 		switch {
-		case m.Silent&(1<<i) != 0:
+		case m.Silent&(1<<i) != 0 && !anyway(c):
 		case i < len(m.Seniors):
 			seniors = append(seniors, c)
 		default:

@@ -5,8 +5,11 @@ import (
 	"encoding/hex"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/flynn/noise"
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/mono"
@@ -196,4 +199,36 @@ func TestRoundTripIgnoresAPauseButFollowsALastingChange(t *testing.T) {
 	if observe(400*time.Millisecond, time.Second, 12); timing.RTT < 900*time.Millisecond {
 		t.Errorf("after a lasting change the round trip is %v", timing.RTT)
 	}
+}
+
+func TestARevivalIsAuthenticAndEndsTheOldEpoch(t *testing.T) {
+	e := begin(t)
+	s := e.finish(t)
+	old := s.Seal(nil, Frame{Payload: []byte("hi")})
+	s.Begin(1)
+	revival := s.Revival()
+	for bit := range 8 * len(revival) {
+		forged := slices.Clone(revival)
+		forged[bit/8] ^= 1 << (bit % 8)
+		if _, ok := e.answerer.ReadRevival(forged); ok {
+			t.Fatalf("bit %d is not authenticated", bit)
+		}
+	}
+	epoch, ok := e.answerer.ReadRevival(revival)
+	e.answerer.Begin(epoch)
+	_, _, oldOpens := e.answerer.Open(old)
+	if _, _, newOpens := e.answerer.Open(s.Seal(nil, Frame{})); !ok || oldOpens || !newOpens {
+		t.Errorf("the revival opens: %v, an old packet: %v, a new one: %v", ok, oldOpens, newOpens)
+	}
+}
+
+// libraryExchange is Secure with the X25519 of package noise.
+type libraryExchange struct{ Secure }
+
+func (libraryExchange) Exchange() noise.DHFunc { return noise.DH25519 }
+
+func BenchmarkHandshakeWithTheLibrarysX25519(b *testing.B) {
+	defer func(own *Keys) { keys = own }(keys)
+	keys = Derive(libraryExchange{}, wire.Secret{1})
+	BenchmarkHandshake(b)
 }

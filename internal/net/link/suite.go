@@ -27,7 +27,7 @@ func (Secure) Exchange() noise.DHFunc { return &ephemeral{} }
 func (Secure) Cipher(key [32]byte) cipher.AEAD { return must(chacha20poly1305.New(key[:])) }
 
 // ephemeral is X25519 for one handshake. Unlike the library's, it derives each public key once,
-// which halves the cost, and it does not fail on a weak key, after which the library would not
+// which saves a third of the multiplications, and it does not fail on a weak key, after which the library would not
 // roll back. The Noise specification allows that; the shared secret still guards the exchange.
 type ephemeral struct{ private *ecdh.PrivateKey }
 

@@ -147,7 +147,7 @@ func (g *Group) repeatHello(now mono.Time, p *Peer) {
 		g.knock(p)
 	}
 	// In a new group, a member that may yet prove public is given one round to answer by itself.
-	if o.call && p.reach != link.Public && (o.sent%2 == 1 != g.settled(now) || o.rounds == 1) && (!o.reviveOnly || g.node.firstCall(now, p.Addr)) {
+	if o.call && p.reach != link.Public && (o.sent%2 == 1 != g.settled(now) || o.rounds == 1) && (!o.reviveOnly || g.node.called.first(now, p.Addr, 0)) {
 		g.call(p.id)
 	}
 	o.sent++

@@ -39,19 +39,21 @@ func (g *Group) makeDormant(p *Peer, epoch uint32) *Peer {
 	q.setState(p.state())
 	q.timing.Guess(p.RTT())
 	if len(g.dormant) == baseLinks {
-		g.forgetDormant(func(old *Peer) bool { return old == g.dormant[0] })
+		oldest := g.dormant[0]
+		g.forgetDormant(func(old *Peer) bool { return old == oldest })
 	}
 	g.dormant, g.node.links[q.local] = append(g.dormant, q), q
 	return q
 }
 
 func (g *Group) forgetDormant(match func(*Peer) bool) {
-	for _, p := range g.dormant {
-		if match(p) {
-			delete(g.node.links, p.local)
-			defer func() { g.dormant = without(g.dormant, p) }()
+	g.dormant = slices.DeleteFunc(g.dormant, func(p *Peer) bool {
+		if !match(p) {
+			return false
 		}
-	}
+		delete(g.node.links, p.local)
+		return true
+	})
 }
 
 // dormantWith returns the latest dormant link to a member, direct or relayed, or nil.

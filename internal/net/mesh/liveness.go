@@ -76,7 +76,8 @@ func (n *Node) hear(now mono.Time) {
 		return
 	}
 	for _, g := range n.groups {
-		if len(g.peers) == 0 && g.lost.newest > before {
+		// A quiet node hears nothing for long, so there it takes an introducer's silence to show an outage.
+		if len(g.peers) == 0 && g.lost.newest > before && (!g.relaxed() || g.rendezvous.guide().silent > scoutAfter) {
 			g.reconnect(now)
 		}
 	}
@@ -211,6 +212,7 @@ func (g *Group) condemn(now mono.Time, dead *Peer) {
 	if r.prober == dead && r.silent() {
 		links = r.links
 	}
+	missed := false
 	for _, p := range links {
 		if p.phase == up && (p == dead || p.group.quiet(p)) {
 			if p.group.settled(now) { // its introducer has yet to notice
@@ -219,7 +221,11 @@ func (g *Group) condemn(now mono.Time, dead *Peer) {
 			}
 			p.group.loseLink(now, p, 0)
 			p.group.suspend(now, p)
+			missed = missed || p.waiting != mono.Never || len(p.group.peers) == 0
 		}
+	}
+	if missed {
+		g.pursue(now, dead.id)
 	}
 	if len(r.links) > 0 {
 		return

@@ -28,6 +28,8 @@ const (
 
 	// together is the spread with which the links across one split are found dead.
 	together = 5 * time.Second
+	// pursuit is how long an outage can be that a member does not notice, and so does not dial after.
+	pursuit = 2 * keepAliveEvery
 	// rarestRetry is the pause between tries where an introducer joins all that it can reach.
 	rarestRetry = 20 * time.Minute
 
@@ -62,6 +64,8 @@ type lostEntry struct {
 	since, dueAt mono.Time
 	// excused is true if it said goodbye, and so will dial when it is back.
 	excused bool
+	// pursued is true if it is tried although the group is relaxed, on behalf of all channels.
+	pursued bool
 	// referrals is how often this member of the invite has sent the node on to others.
 	referrals int
 }
@@ -90,10 +94,31 @@ func (g *Group) lose(now mono.Time, c link.Contact, age time.Duration) {
 		i := g.node.rng.IntN(maxLost)
 		l.entries = slices.Delete(l.entries, i, i+1)
 	}
-	since, pause := now.Add(-age), g.retryPause(age, c.ID == 0)
-	l.entries = append(l.entries, lostEntry{Contact: c, excused: age == sleeperAge, since: since, dueAt: now.Add(pause)})
-	l.newest = max(l.newest, since)
-	l.nextAt = min(l.nextAt, now.Add(pause))
+	e := lostEntry{Contact: c, excused: age == sleeperAge, since: now.Add(-age)}
+	e.dueAt = now.Add(g.retryPause(age, &e))
+	l.entries, l.newest, l.nextAt = append(l.entries, e), max(l.newest, e.since), min(l.nextAt, e.dueAt)
+}
+
+// pursue has a member that was just lost tried for a while after all, since it may be missing something.
+func (g *Group) pursue(now mono.Time, id link.MemberID) {
+	l := &g.lost
+	if i := slices.IndexFunc(l.entries, func(e lostEntry) bool { return e.ID == id }); i >= 0 {
+		e := &l.entries[i]
+		e.pursued = true
+		e.dueAt = now.Add(g.retryPause(0, e))
+		l.nextAt = min(l.nextAt, e.dueAt)
+	}
+}
+
+// rejoin dials, in every channel, the node at addr that has proved to be back.
+func (n *Node) rejoin(now mono.Time, addr netip.AddrPort) {
+	for _, g := range n.groups {
+		for i := range g.lost.entries {
+			if e := &g.lost.entries[i]; e.Addr == addr && now.Sub(e.since) < 2*pursuit {
+				g.retry(now, e, reviveRounds)
+			}
+		}
+	}
 }
 
 // hearOf notes a member that a quiet group could dial if it had nobody else.
@@ -120,13 +145,16 @@ func (g *Group) strangers(yield func(link.Contact) bool) {
 func (g *Group) regain(now mono.Time, p *Peer) {
 	l := &g.lost
 	var since mono.Time
-	found := false
+	found, pursued := false, false
 	l.entries = slices.DeleteFunc(l.entries, func(e lostEntry) bool {
 		if e.ID == p.id {
-			since, found = e.since, true
+			since, found, pursued = e.since, true, e.pursued
 		}
 		return e.ID == p.id || e.Addr == p.Addr || e.referrals > 0 && p.id == g.sponsor
 	})
+	if pursued {
+		g.node.rejoin(now, p.Addr)
+	}
 	if !found || g.relaxed() {
 		return
 	}
@@ -137,13 +165,20 @@ func (g *Group) regain(now mono.Time, p *Peer) {
 	}
 }
 
-// relaxed reports whether the group is quiet and has an introducer. It then leaves a lost neighbour alone: that one
-// is probably asleep and will dial when it wakes, and the introducer knows who is awake.
-func (g *Group) relaxed() bool { return g.demand <= Calm && g.rendezvous.guide() != nil }
+// relaxed reports whether the group is quiet and has an introducer that the others use too. It then
+// leaves a lost neighbour alone: that one is probably asleep and will dial when it wakes, and the introducer
+// knows who is awake.
+func (g *Group) relaxed() bool {
+	v := g.rendezvous.guide()
+	return g.demand <= Calm && v != nil && v.shared && !g.rendezvous.lonely
+}
 
 // retryPause returns the time between tries of a neighbour that was lost so long ago, or of a member of the invite.
-func (g *Group) retryPause(age time.Duration, invited bool) time.Duration {
-	if g.relaxed() && !invited {
+func (g *Group) retryPause(age time.Duration, e *lostEntry) time.Duration {
+	if g.relaxed() && e.ID != 0 {
+		if e.pursued && age < pursuit {
+			return g.node.about(max(age/2, time.Second))
+		}
 		return g.node.about(rarestRetry)
 	}
 	limit := 30 * time.Second
@@ -164,7 +199,7 @@ func (g *Group) hasten(now mono.Time) {
 	g.search.dropped(now, anyColour)
 	for i := range l.entries {
 		e := &l.entries[i]
-		e.dueAt = min(e.dueAt, now.Add(g.retryPause(now.Sub(e.since), e.ID == 0)))
+		e.dueAt = min(e.dueAt, now.Add(g.retryPause(now.Sub(e.since), e)))
 		l.nextAt = min(l.nextAt, e.dueAt)
 	}
 }
@@ -227,9 +262,9 @@ func (g *Group) tickLost(now mono.Time) {
 	case !g.due(now, next.dueAt):
 		return
 	case g.demand == Idle && len(g.peers) > 0:
-		l.nextAt = n.withKeepAlive(now, g.retryPause(age, next.ID == 0))
+		l.nextAt = n.withKeepAlive(now, g.retryPause(age, next))
 	default:
-		l.nextAt = now.Add(g.retryPause(age/2, next.ID == 0) / 2)
+		l.nextAt = now.Add(g.retryPause(age/2, next) / 2)
 	}
 	g.wake(l.nextAt)
 	g.retry(now, next, 1)
@@ -252,7 +287,7 @@ func (g *Group) deafPause(now mono.Time) time.Duration {
 }
 
 func (g *Group) retry(now mono.Time, e *lostEntry, rounds int) {
-	e.dueAt = g.node.withKeepAlive(now, g.retryPause(now.Sub(e.since), e.ID == 0))
+	e.dueAt = g.node.withKeepAlive(now, g.retryPause(now.Sub(e.since), e))
 	why := intent{purpose: link.Connect, rounds: rounds, call: true}
 	if g.relaxed() && g.dormantWith(e.ID, false) != nil { // if it has restarted, a roster will bring it up
 		why.rounds, why.reviveOnly = min(rounds, reviveRounds), true

@@ -112,11 +112,15 @@ type member struct {
 	ups, downs int
 	got        []string
 	letters    []string
+	check      func(p *Peer, payload string)
 }
 
 func (m *member) Up(mono.Time, *Peer)   { m.ups++ }
 func (m *member) Down(mono.Time, *Peer) { m.downs++ }
-func (m *member) Receive(_ mono.Time, _ *Peer, payload []byte) {
+func (m *member) Receive(_ mono.Time, p *Peer, payload []byte) {
+	if m.check != nil {
+		m.check(p, string(payload))
+	}
 	if len(payload) > 0 {
 		m.got = append(m.got, string(payload))
 	}

@@ -66,9 +66,8 @@ type Node struct {
 	metered     bool
 	forwarded   flow.Bucket
 
-	// called holds the addresses whose owners were called at calledAt. One call opens the way for all channels.
-	called   []netip.AddrPort
-	calledAt mono.Time
+	// called and doubted hold the nodes that one channel has dialled for all: by a call, and although they are silent.
+	called, doubted recent
 
 	batches batches
 	buffer  []byte      // the packet being sent
@@ -174,9 +173,6 @@ func (n *Node) Wake(now mono.Time) {
 // Returned says that the node has been frozen for longer than a NAT keeps its mappings, of which time its
 // clock has missed so much. The other ends of its quiet links have probably let them go dormant.
 func (n *Node) Returned(now mono.Time, missed time.Duration) {
-	if n.asleep {
-		return
-	}
 	n.churnAt = now
 	for _, g := range n.groups {
 		for i := range g.rendezvous.visits {
@@ -190,8 +186,10 @@ func (n *Node) Returned(now mono.Time, missed time.Duration) {
 			}
 		}
 	}
-	n.recheckAt = now.Add(drain)
-	n.reconnect(now)
+	if !n.asleep {
+		n.recheckAt = now.Add(drain)
+		n.reconnect(now)
+	}
 }
 
 func (n *Node) reconnect(now mono.Time) {

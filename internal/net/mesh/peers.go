@@ -45,7 +45,9 @@ func (g *Group) establish(now mono.Time, p *Peer) {
 		g.sponsor = p.id
 	}
 	g.regain(now, p)
-	g.considerAnchor(p)
+	if g.considerAnchor(p); g.rendezvous.lonely {
+		g.rendezvous.asks = max(g.rendezvous.asks, 1)
+	}
 	if !g.introduced() {
 		g.search.gained(now, p.Colour)
 	}

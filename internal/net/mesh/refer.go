@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"net/netip"
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -53,18 +52,6 @@ func (g *Group) call(id link.MemberID) {
 	if v := g.rendezvous.guide(); v != nil && v.rank != 0 && id != 0 && g.node.self.addr.IsValid() {
 		g.post(route{v.addr, true}, id, link.KindCall, link.AppendContact(nil, g.contact()))
 	}
-}
-
-// firstCall reports whether no other channel has just called the node at addr.
-func (n *Node) firstCall(now mono.Time, addr netip.AddrPort) bool {
-	if now != n.calledAt {
-		n.called, n.calledAt = n.called[:0], now
-	}
-	if slices.Contains(n.called, addr) {
-		return false
-	}
-	n.called = append(n.called, addr)
-	return true
 }
 
 func (g *Group) receiveCall(now mono.Time, payload []byte) {

@@ -3,6 +3,7 @@ package mesh
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/proto/mono"
@@ -103,4 +104,20 @@ func (p *Peer) moveTo(addr netip.AddrPort) {
 	}
 	p.Addr, p.group.changed = addr, true
 	p.timing.Reset()
+}
+
+// recent is a set of addresses that is emptied now and then.
+type recent struct {
+	addrs map[netip.AddrPort]bool
+	since mono.Time
+}
+
+// first adds addr, and reports whether it is new since the set was emptied, at most life ago.
+func (r *recent) first(now mono.Time, addr netip.AddrPort, life time.Duration) bool {
+	if r.addrs == nil || now.Sub(r.since) > life {
+		*r = recent{map[netip.AddrPort]bool{}, now}
+	}
+	known := r.addrs[addr]
+	r.addrs[addr] = true
+	return !known
 }

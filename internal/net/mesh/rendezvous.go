@@ -43,6 +43,8 @@ type rendezvous struct {
 	seniors []link.MemberID
 	// eldest says that the last roster named no senior.
 	eldest bool
+	// lonely says that it named nobody at all.
+	lonely bool
 	// rosters counts those received since the group was last content.
 	rosters int
 	askAt   mono.Time
@@ -63,6 +65,8 @@ type visit struct {
 	dueAt, sentAt mono.Time
 	unanswered    int
 	wantRoster    bool
+	// shared is false for an introducer that only this node may have.
+	shared bool
 	// held is true while the request waits for another channel's to be answered.
 	held bool
 }
@@ -97,6 +101,7 @@ func (g *Group) SetIntroducers(now mono.Time, shared, own []netip.AddrPort) {
 			v = old[i]
 		}
 		v.station = g.node.useStation(addr)
+		v.shared = slices.ContainsFunc(shared, func(a netip.AddrPort) bool { return wire.Unmap(a) == addr })
 		visits = append(visits, v)
 	}
 	for i := range visits {

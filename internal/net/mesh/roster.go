@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -56,7 +57,7 @@ func (g *Group) wantsRoster() bool {
 	}
 	anchor := g.linkTo(r.anchor)
 	costly := anchor != nil && (anchor.Relayed || !anchor.Public && g.demand == Idle)
-	return r.asks > 0 && (costly || len(g.peers) < g.fewest())
+	return r.asks > 0 && (costly || r.lonely || len(g.peers) < g.fewest())
 }
 
 // fewest returns how many links the group gets from rosters.
@@ -85,18 +86,22 @@ func (g *Group) receiveRoster(now mono.Time, v *visit, answer *introducer.Answer
 		r.rosters = 0
 	}
 	r.eldest, r.seniors = len(answer.Seniors) == 0, r.seniors[:0]
+	r.lonely = len(answer.Seniors)+len(answer.Others) == 0
 	for _, c := range answer.Seniors {
 		r.seniors = append(r.seniors, c.ID)
 	}
 	for _, p := range g.peers {
 		g.considerAnchor(p)
 	}
-	seniors, others := answer.Awake()
+	none := bits.OnesCount8(answer.Silent) == len(answer.Seniors)+len(answer.Others)
+	seniors, others := answer.Awake(func(c link.Contact) bool {
+		if !g.settled(now) {
+			return none || r.rosters > 0
+		}
+		return g.node.remotes[remoteKey{addr: c.Addr}] != nil || r.rosters%doubtEvery == doubtEvery-1 && g.node.doubted.first(now, c.Addr, triedLife)
+	})
 	for _, c := range others {
 		g.hearOf(c)
-	}
-	if none := len(seniors)+len(others) == 0; !g.settled(now) && (none || r.rosters > 0) || r.rosters%doubtEvery == doubtEvery-1 {
-		seniors, others = answer.Seniors, answer.Others
 	}
 	anchor, short := g.linkTo(r.anchor), g.fewest()-len(g.peers)
 	count := max(short, 0)
@@ -107,6 +112,9 @@ func (g *Group) receiveRoster(now mono.Time, v *visit, answer *introducer.Answer
 		count = max(count, 1)
 	}
 	pending := len(g.pending)
+	if r.rosters == 0 && g.settled(now) && pending > 0 { // it is dialling those that it remembers
+		count, short = min(count, 1), short-pending
+	}
 	if dialled := g.dialSome(now, v, seniors, count, anchor == nil); short > dialled || short > 0 && r.rosters > 0 {
 		g.dialSome(now, v, others, short, g.find(func(p *Peer) bool { return !p.Relayed }) == nil)
 	}
