@@ -139,13 +139,13 @@ func TestASplitHealsSoonIfEachSideHasItsOwnIntroducer(t *testing.T) {
 }
 
 func TestANodeThatMissedPayloadsInAShortOutageIsPursued(t *testing.T) {
-	for _, nat := range []link.Reach{link.Public, link.Hidden} {
+	for nat, channels := range map[link.Reach]int{link.Public: 20, link.Hidden: 20, link.Symmetric: 1} {
 		eachSeed(t, 1, func(_ *testing.T, w *world) {
 			w.loss = 0
-			a, b, linked := w.sharing(20, nat)
+			a, b, linked := w.sharing(channels, nat)
 			w.run(b.node.keepAliveAt.Sub(w.now) + time.Second) // so that it does not notice
 			w.cut = func(from, to *host) bool { return from == b || to == b }
-			a.members[7].Send(w.now, a.members[7].Peers()[0], []byte("hello"))
+			a.members[0].Send(w.now, a.members[0].Peers()[0], []byte("hello"))
 			w.run(10 * time.Second)
 			w.cut = nil
 			w.within(8*time.Second, "back", linked)

@@ -215,7 +215,9 @@ func (g *Group) condemn(now mono.Time, dead *Peer) {
 	missed := false
 	for _, p := range links {
 		if p.phase == up && (p == dead || p.group.quiet(p)) {
-			if p.group.settled(now) { // its introducer has yet to notice
+			if p.Relayed && p.waiting != mono.Never { // only rosters lead back to it
+				p.group.search.until = now.Add(firstSearch)
+			} else if p.group.settled(now) { // its introducer has yet to notice
 				p.group.rendezvous.try(now, p.id, false)
 				p.group.rendezvous.try(now, p.id, true)
 			}
