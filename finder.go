@@ -157,10 +157,10 @@ func (f *finder) review(lookups *sync.WaitGroup) (wait time.Duration) {
 }
 
 func (f *finder) note(in engine.Introducer, found *finding) {
-	switch {
-	case in.State == found.state || in.State == mesh.Untried:
+	switch in.State {
+	case found.state, mesh.Untried:
 		return
-	case in.State == mesh.Reachable:
+	case mesh.Reachable:
 		f.node.log.Info("an introducer answers", "introducer", in.Name)
 	default:
 		f.node.log.Warn("an introducer does not answer", "introducer", in.Name)

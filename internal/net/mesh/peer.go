@@ -181,7 +181,8 @@ func (g *Group) receiveData(now mono.Time, p *Peer, from route, packet []byte) {
 	}
 	if p.phase == answered {
 		g.establish(now, p)
-	} else if p.phase == dormant {
+	}
+	if p.phase == dormant {
 		g.revive(now, p)
 	}
 	if f.Stamp != 0 {

@@ -33,6 +33,8 @@ type notices struct {
 	// hops is how many links away a carrier with no address is.
 	hops     int
 	informed bool
+	// countedAt is the log's height when the census last changed.
+	countedAt uint64
 }
 
 // Informed reports whether this member has had a neighbour's roster since it started.
@@ -72,6 +74,7 @@ func (e *Election) Ask(now mono.Time) {
 func (e *Election) Notice(now mono.Time, from *mesh.Peer, notice *frame.Notice) {
 	n := &e.notices
 	if notice.Epoch <= e.lastTerm() && e.census.Hear(now, notice.Epoch, notice.Census) {
+		n.countedAt = e.Member.Top()
 		e.changed(now, censusDelay)
 	}
 	if from != nil {
@@ -118,7 +121,12 @@ func (e *Election) agrees(l *link) bool {
 }
 
 func (e *Election) renewCensus(now mono.Time) {
+	// A count costs every link a few notices, which is more than a quiet channel's messages do.
+	if !e.roster.Staffed() && e.Member.Top() < e.notices.countedAt+recountAfter {
+		return
+	}
 	if e.census.Renew(now, e.lastTerm()) {
+		e.notices.countedAt = e.Member.Top()
 		e.changed(now, censusDelay)
 	}
 }
