@@ -12,7 +12,7 @@ that had a p99 of 430 ms on even phones had 3 s on uneven ones behind NAT.
 
 ## The budget of a delivery at the peak
 
-Bytes are from counting frames by kind, at 20,000 members. A message takes about 215 bytes in a bundle: 98 of payload, 64 of
+The totals are measured, at 20,000 members and 020eb4a. The parts are estimated from counts of frames by kind. A message takes about 215 bytes in a bundle: 98 of payload, 64 of
 signature, 32 of key, and the rest in nonce, deps and cites.
 
 | Bytes | Now |
@@ -52,7 +52,7 @@ Peak at 3,000, 7 s.
 | Two parents, and a head start of 0.5 copies (60ef6a6) | 297 / 494 | 1.055 | 245 |
 | Two parents, 1.2 | 284 / 571 | 1.042 | 245 |
 | One parent, 1.5 | 278 / 457 | 1.001 | 231 |
-| The same with 20 siblings for 12 | 273 / 444 | 1.007 | 238 |
+| The same with 20 siblings in place of 12 | 273 / 444 | 1.007 | 238 |
 
 We expected trees to win, and they do not. Near the root a relay has only one neighbour that is a level above it, so its
 second parent is a hop late. Each change of publisher also leaves the trees wrong for a second.
@@ -73,6 +73,8 @@ one reached only 57% of the relays, with a median of 250 to 450 ms in place of 1
 | A burst's first messages are offered as well as pushed | 12 worlds, first 4 s: mean stretch | 2.1 | 1.75 |
 | A lone seed goes to all its siblings, and leaves return when relays are full | `large`: bundles asked for, p50 | 17%, 858 ms | 5%, 348 ms |
 | Children weigh a parent's uplink | 120 phones: upload of the 40 weak ones | 183 kbit/s | 130 kbit/s |
+| A heavy stream gets more relays | `headroom` at 1,700, 5 s: p99 | 1,384 ms | 1,139 ms |
+| Its seeds take 60% of the carrier's room, not 80% | `headroom` at 1,700, 6 s: p99 | 1,892 ms | 1,034 ms |
 | `SetMetered` | 40 phones at 200 messages/s: upload | 775 kbit/s | 13 kbit/s |
 
 A smaller surge is quicker, since fewer and nearer members relay. But a relay with 50 children fills its allowance in every heavy second, so

@@ -67,7 +67,11 @@ func (s *Spreader) affordableSeeds(now mono.Time, shape piece.Shape) float64 {
 	st, room := &s.stream, room(s.out.Uplink())
 	st.published.Add(now, 2*streamMemory, float64(2*shape.Size))
 	st.firstSeeds.Add(now, streamMemory, float64(SeedCost(shape.Size)))
-	second := min(2, usable*room/st.published.Rate(now, 2*streamMemory))
+	part := usable
+	if s.role.heavy { // its bundles are long, so a queue costs more, and losses average out over their pieces
+		part = 0.6
+	}
+	second := min(2, part*room/st.published.Rate(now, 2*streamMemory))
 	third := min(room, usable*pace.Allowance) / st.firstSeeds.Rate(now, streamMemory)
 	if !s.role.settled {
 		third = 0 // pushes need the room
