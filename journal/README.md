@@ -3,7 +3,7 @@
 One file for each design decision: the problem, what was tried, the numbers, and the wrong guesses. The figures
 are those of the commits named. [docs/performance.md](../docs/performance.md) has today's.
 
-The five in bold, in order, say why Skein has its shape.
+The six in bold, in order, say why Skein has its shape.
 
 | Order and delivery | The question |
 | --- | --- |
@@ -12,6 +12,12 @@ The five in bold, in order, say why Skein has its shape.
 | [bloom-or-exact-summaries](bloom-or-exact-summaries.md) | Can a Bloom filter acknowledge a message? |
 | [receipts](receipts.md) | What proves that others have a message? |
 | [app-api](app-api.md) | How does an app get each message exactly once across its own crashes? |
+| [client-api](client-api.md) | How does one stream serve 2,000 channels, and what does each call cost? |
+| [client-from-the-docs](client-from-the-docs.md) | Where does a client written from the manual stumble? |
+| [chat-page](chat-page.md) | How to keep drafts, and the token, through tabs and restarts? |
+| **[forgetting](forgetting.md)** | How can a member forget, and still get everything new exactly once? |
+| [sync-and-quorum](sync-and-quorum.md) | When is a member up to date, and a message confirmed? |
+| [wire-format-2](wire-format-2.md) | What was worth a change of format? |
 | [joining-from-now](joining-from-now.md) | Where does the log of a member who skips the history begin? |
 | [hostile-members](hostile-members.md) | How much time can one liar cost? |
 
@@ -20,12 +26,17 @@ The five in bold, in order, say why Skein has its shape.
 | **[baseline](baseline.md)** | How far does it scale if every author floods its own messages? |
 | **[carriers](carriers.md)** | Who packs a busy channel, and what happens when it dies? |
 | **[stripes](stripes.md)** | How does a bundle reach 20,000 members through loss? |
+| [relaying](relaying.md) | Who relays how much, when uplinks differ? |
+| [rate-control](rate-control.md) | One scheduler, and which of three rate controllers? |
 | [quiet-channels](quiet-channels.md) | Flood, or lazy push? |
 | [pacing](pacing.md) | How fast may a node send, when loss says nothing? |
 
 | Repair | |
 | --- | --- |
 | [rebroadcast-or-ask](rebroadcast-or-ask.md) | Timed rebroadcast, as in SDS-R, or asking one neighbour? |
+| [repair](repair.md) | Can one queue and one buffer do all repair? |
+| [reconciliation](reconciliation.md) | Ranges, cells or a listing? |
+| [search](search.md) | How to reach the one member that holds an ID? |
 | [catch-up](catch-up.md) | How to fetch 180,000 messages in 20 s? |
 | [overload](overload.md) | Why did a late channel collapse, and what slows it down instead? |
 | [citing-under-the-floor](citing-under-the-floor.md) | May a member deliver what rests on history that it does not keep? |
@@ -39,6 +50,8 @@ The five in bold, in order, say why Skein has its shape.
 | [nat](nat.md) | How do phones behind NAT meet? |
 | [idle-cost](idle-cost.md) | How little can a silent phone send? |
 | [storage-layout](storage-layout.md) | How to look up any ID in a long history, in little memory? |
+| [forgetting-on-disk](forgetting-on-disk.md) | What does the store keep of what it trims? |
+| [keys-and-confirmation](keys-and-confirmation.md) | How do keys last, and how does damage confirm nothing? |
 | [torn-or-damaged](torn-or-damaged.md) | Is a bad record a torn write, or rot? |
 | [driver](driver.md) | How seldom can the process wake? |
 | [cpu](cpu.md) | Where does a delivery's CPU time go? |
@@ -49,6 +62,7 @@ The five in bold, in order, say why Skein has its shape.
 | [simulator](simulator.md) | How to simulate 400,000 phones, with one result on any number of cores? |
 | [scaling](scaling.md) | What grows with a channel, and what with the network? |
 | [judging](judging.md) | How to check every one of 10^9 deliveries? |
+| [judging-short-memories](judging-short-memories.md) | What may a member with retention go without, and how does the judge know? |
 | [what-the-simulator-found](what-the-simulator-found.md) | Which bugs did stories and drawn seeds find? |
 | [independent-check](independent-check.md) | What does a check written from the documents alone find? |
 | [real-processes](real-processes.md) | How to measure a real node without measuring the lab? |

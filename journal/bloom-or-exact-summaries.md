@@ -30,3 +30,7 @@ A receipt names one full ID, so a false one needs a collision in 160 bits.
 same bits, and a false hit in one is a false hit in all: 0.10% after two filters of error rate 0.1%, where independent
 filters would give 0.0001%. Salting looked like the cure and is worse in a busy channel, because each filter is then a new
 draw and the author hears hundreds a second.
+
+## A caution
+
+SDS only permits the rule tested here. Its required acknowledgement, being named in a causal history, is exact.

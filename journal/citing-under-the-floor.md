@@ -1,5 +1,7 @@
 # Citing what lies under the floor
 
+This design was replaced: see [forgetting](forgetting.md).
+
 ## The problem
 
 A member that keeps only recent history treats all under its floor as delivered. The independent check, on real

@@ -1,5 +1,7 @@
 # Joining from now
 
+This design was replaced: see [forgetting](forgetting.md).
+
 ## The problem
 
 The first form put a newcomer's floor at the channel's top: every ID below it counted as delivered. The

@@ -32,3 +32,8 @@ in our encoding.
 
 **What it leaves.** 31 heads are 680 bytes on a 60-byte message. All heads is exact but not small, and that is the
 reason for carriers and bundles.
+
+## A caution
+
+Two cautions on the model of SDS here. It counts the order of arrival at the app, while SDS inserts a late message at its Lamport place, so its log
+ends in causal order. And it has no outgoing buffer, though SDS rebroadcasts what is unacknowledged. How far that changes the share that never arrives was not measured.
