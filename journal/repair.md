@@ -21,7 +21,7 @@ same hour, so compare within a row only. Runs of one scenario differ by a factor
 | Eight links to start with | The herd's catch-up p99 | 80 s | 70 s |
 | Budgets for retries and listings | `starved.toml`: requests, and bytes of live repair | 454,000, 129 MB | 233,000, 95 MB |
 | Two watched neighbours | `peak.toml` at 300 members: bytes of summaries | 23 MB | 11 MB |
-| No stripes while outrun, with the other changes of ab9f16b | Messages a second from one 2 Mbit/s source, real processes | about 280 | 564 |
+| No stripes while outrun | Messages gained on the channel in 20 s from one 2 Mbit/s source, in the story of it, three seeds | -742 to -14 | 4,073 to 6,439 |
 
 The budget for heads and the eight links were measured between the same two commits, each by the figure that it bears on. The herd is 36 of 40 joining 30,000 behind, on 3 Mbit/s uplinks.
 
@@ -44,6 +44,9 @@ another reason: a member counted as catching up because the other side was talle
 **"Offers are enough for a herd."** They gave 175 s against 141. By the time one member had a bundle to offer, all the
 others had asked a source for it. Asking for random wants near the front is what made offers count.
 
+**"Heights show whether a catch-up gains."** A history can rise 16 heights a bundle and the live stream one, so a member that only kept pace seemed
+twenty times as fast. Messages are now compared too.
+
 **One timer for a timeout and its backoff.** A want that had long gone unanswered counted as in flight for a minute, and ignored a holder
 that showed up. Stories of missing messages caught it.
 
@@ -61,6 +64,9 @@ parity and no control traffic, they take 43.0 s at 15% loss, and the story's lim
 stream would meet the 43 s and miss the limit on waits. It takes 76 s, and took 59 s at cbd3bc4, so there is much to gain short of the limit: the stream's stripes alone take over a third of the line. The story stays at 6 Mbit/s.
 
 **A five-minute split.** Each of ten phones must upload 12 MB beside two streams. They average under 5 Mbit/s on lines of 10, so it takes 37 to 43 s, against an aim of 20.
+
+**A 32 kbit/s line** carries 239 KB for 100 KB, on real processes. Sending no spare pieces on slow links, and timing live requests by the history
+ahead of them, changed nothing on nine seeds of its story, and was dropped.
 
 ## Not built
 

@@ -165,6 +165,8 @@ func (c *Channel) keep(a *fetch.Arrival) {
 	if a.History {
 		c.noteClaim()
 		c.watchCeiling()
+	} else {
+		c.streamed += len(b.Messages)
 	}
 }
 

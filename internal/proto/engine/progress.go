@@ -15,6 +15,8 @@ const (
 	fruitFor = 5 * time.Second
 	// A catch-up that goes less than leastGain times as fast as the channel, over gaugeEvery, is being outrun.
 	leastGain, gaugeEvery = 2, 3 * time.Second
+	// outrunQueue is the least queue of such a catch-up. With a shorter one it waits for a gap, and not for bytes.
+	outrunQueue = 128
 )
 
 // progress is what a member knows of how far it is from the channel's top.
@@ -29,6 +31,7 @@ type progress struct {
 	// before its turn, and take the bytes that history needs. It is judged from the top and the goal at gaugedAt.
 	outrun                bool
 	gaugedTop, gaugedGoal uint64
+	gained, streamed      int // messages since then: delivered, and arrived live
 	gaugedAt              mono.Time
 	// started is true once the member has caught up for the first time.
 	started bool
@@ -37,6 +40,7 @@ type progress struct {
 // noteProgress takes a bundle that was delivered onto a log of that top.
 func (c *Channel) noteProgress(b *wire.Bundle, top uint64) {
 	p := &c.progress
+	p.gained += len(b.Messages)
 	if p.messages += len(b.Messages); b.ID.Height <= top {
 		return
 	}
@@ -67,7 +71,10 @@ func (c *Channel) gauge(behind bool) {
 		return
 	}
 	grown := p.goal - min(p.goal, p.gaugedGoal)
-	outrun := behind && (p.outrun || p.gaugedGoal > 0 && c.fetchingHistory() && top > p.gaugedTop && top-p.gaugedTop < leastGain*grown)
+	// Heights show the channel's pace if the stream does not get here, and messages if history rises more steeply.
+	slow := top-p.gaugedTop < leastGain*grown || p.gained < leastGain*p.streamed
+	outrun := behind && (p.outrun || p.gaugedGoal > 0 && c.fetcher.Behind() >= outrunQueue && top > p.gaugedTop && slow)
+	p.gained, p.streamed = 0, 0
 	if outrun != p.outrun {
 		p.outrun = outrun
 		c.planUpkeep(0)
