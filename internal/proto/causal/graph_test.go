@@ -27,7 +27,6 @@ type member struct {
 	needed  map[wire.ID]bool
 	held    map[wire.ID]*wire.Bundle // added, and neither delivered nor evicted
 	asked   int                      // calls of Has
-	evicted int
 	failing bool
 }
 

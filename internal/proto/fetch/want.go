@@ -112,7 +112,7 @@ func (f *Fetcher) account(payer int) *account {
 
 // add makes a want, unless its payer is over its quota. One that is fresh takes the place of a hopeless one.
 func (f *Fetcher) add(now mono.Time, id wire.ID, payer int, history, fresh bool) *want {
-	if f.account(payer).bytes >= hintBytes && !(fresh && f.shed(payer)) {
+	if f.account(payer).bytes >= hintBytes && (!fresh || !f.shed(payer)) {
 		f.OverQuota++
 		return nil
 	}
