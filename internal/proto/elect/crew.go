@@ -106,11 +106,12 @@ func (e *Election) period() time.Duration {
 	return min(max(leastBeat, e.Trip()/beatsMissed, affordable), slowBeat)
 }
 
-// standbyPeriod returns the time between the beats that this member expects. A reserve gets every other one.
+// standbyPeriod returns what this member counts as one missed beat. A reserve waits three times as long as the
+// standby, so that it hears from that one first.
 func (e *Election) standbyPeriod(now mono.Time) time.Duration {
 	mistakes := e.crew.mistakes
 	backoff := math.Exp2(min(max(0, mistakes.Count(now, turnoverMemory)-1), maxDoublings))
-	return time.Duration(backoff * float64(e.crew.rank) * float64(max(e.crew.period, leastBeat, e.Trip()/beatsMissed)))
+	return time.Duration(backoff * float64(2*e.crew.rank-1) * float64(max(e.crew.period, leastBeat, e.Trip()/beatsMissed)))
 }
 
 func (e *Election) tickCrew(now mono.Time) {

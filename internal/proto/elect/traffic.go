@@ -22,8 +22,8 @@ type stream struct {
 
 // traffic is what a member has seen of the channel's live messages.
 type traffic struct {
-	rate, burst flow.Meter
-	busyUntil   mono.Time
+	rate, recent, burst flow.Meter
+	busyUntil           mono.Time
 	// lastRate is the messages a second as of the last bundle. Unlike rate, it does not fade when the stream stalls.
 	lastRate float64
 	streams  [3]stream // the latest
@@ -111,6 +111,7 @@ func (e *Election) count(now mono.Time, messages float64) {
 	t, busy := &e.traffic, e.Busy(now)
 	t.rate.Add(now, time.Second, messages)
 	t.burst.Add(now, burstMemory, messages)
+	t.recent.Add(now, e.pause()/4, messages)
 	t.lastRate = t.rate.Rate(now, time.Second)
 	// A few messages that a delay has bunched are no burst, and another channel's backlog is not this one's.
 	burst := t.burst.Count(now, burstMemory) >= burstCount
@@ -126,6 +127,12 @@ func (e *Election) Backlogged(now mono.Time) { e.traffic.busyUntil = now.Add(bus
 
 // Busy reports whether the channel has so many messages that they should be bundled.
 func (e *Election) Busy(now mono.Time) bool { return now < e.traffic.busyUntil }
+
+// Lull reports whether a channel that is not very large has had a stream, and just now has next to no messages.
+func (e *Election) Lull(now mono.Time) bool {
+	recent := e.traffic.recent
+	return e.traffic.lastRate > 0 && recent.Rate(now, e.pause()/4) < calmRate/2 && !e.CutOff(now) && e.Members(now) < veryLarge*margin
+}
 
 // Writers returns about how many members write within a second. So many may find a fault at the same moment.
 func (e *Election) Writers(now mono.Time) int { return min(e.Members(now), 1+int(e.traffic.lastRate)) }

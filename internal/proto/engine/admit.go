@@ -28,16 +28,17 @@ func (c *Channel) admits(a fetch.Arrival) bool {
 }
 
 // boundHeads plans a fold once the heads are too many. Keys are free, so no limit on authors bounds them.
-func (c *Channel) boundHeads() {
-	if c.foldAt == mono.Never && len(c.store.Heads()) > maxHeads {
-		c.foldAt = c.now().Add(elect.Stagger(c.node.rand, c.election.Members(c.now()), 4*c.election.Trip()))
+// Another member's fold starts the countdown afresh.
+func (c *Channel) boundHeads(delivered *wire.Bundle) {
+	if (c.foldAt == mono.Never || len(delivered.Messages) == 0) && len(c.store.Heads()) > maxHeads {
+		c.foldAt = c.now().Add(elect.Stagger(c.node.rand, c.election.Members(c.now()), 8*c.election.Trip()))
 	}
 }
 
 // fold merges heads into one empty bundle, unless another member has done so meanwhile.
 func (c *Channel) fold() {
 	c.foldAt = mono.Never
-	if heads := c.store.DurableHeads(); len(heads) > maxHeads && (*crewman)(c).Able() && !c.catchingUp() {
+	if heads := c.store.DurableHeads(); len(heads) > maxHeads && (*crewman)(c).Able() && c.fetcher.Behind() == 0 {
 		c.retryLaterIf(c.publishOnceSynced(wire.NewPacked(c.ID(), c.node.key, heads[:min(len(heads), wire.MaxCites)], nil)))
 	}
 }

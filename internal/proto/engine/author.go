@@ -26,7 +26,7 @@ func (c *Channel) holdsBack() bool {
 func (c *Channel) tickHandover() {
 	now, e := c.now(), c.election
 	view := handover.View{
-		Copies: e.Roster().Copies, Trip: e.Trip(), Writers: e.Writers(now),
+		Copies: e.Roster().Copies, Trip: e.Trip(), Writers: e.Writers(now), Members: e.Members(now), Lull: e.Lull(now) && !c.lacksMuch(),
 		Progress: frame.Progress{Top: c.store.Top(), Parked: uint64(c.graph.Copies())},
 		Held:     c.holdsBack(), Busy: e.Busy(now), Behind: c.lacksMuch(),
 		Packs: !e.Abstains && (*crewman)(c).Able(), Syncing: c.syncing(), Unrationed: e.Abstains || len(c.peers()) == 0,

@@ -116,7 +116,7 @@ func (c *Channel) deliveredCarrying(b *wire.Bundle) {
 	if c.pool != nil {
 		c.pool.Delivered(b)
 	}
-	c.boundHeads()
+	c.boundHeads(b)
 }
 
 // committedCarrying notes that more of the log is on disk, with the first count of the unpublished bundles.

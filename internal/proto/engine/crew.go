@@ -33,7 +33,7 @@ func (m *crewman) Address() (netip.AddrPort, bool) { return m.node.mesh.Public()
 // Able waits for the first comparison with the neighbours, which may hold a bundle that this member sent and then lost.
 func (m *crewman) Able() bool {
 	c := (*Channel)(m)
-	return c.synced > 0 && !c.stale() && !c.choosingStart() && c.now().Sub(m.diskFailedAt) > diskDoubt
+	return c.synced > 0 && !c.catchingUp() && !c.choosingStart() && c.now().Sub(m.diskFailedAt) > diskDoubt
 }
 
 func (m *crewman) Top() uint64 { return m.store.Top() }

@@ -10,6 +10,8 @@ const (
 	// Only while less than spareWindow bytes are with the crew do messages go in several copies. A backlog
 	// gains nothing from them.
 	spareWindow = 16 << 10
+	// From manyMembers on, the reserve gets first copies too. They then add under 2% to the channel's bytes.
+	manyMembers = 100
 	// After quietTries with no answer the roster is in doubt, and only the oldest message is sent again.
 	quietTries = 3
 	// longestResend bounds the backoff, in timeouts.

@@ -88,15 +88,16 @@ func (q *Queue) mayRelease(now mono.Time, e *entry, ahead int) bool {
 }
 
 // copies returns how many packets of a message go to each rank. A resend may be what shows a standby that the
-// carrier is dead, and from the second on the reserve too.
-func copies(e *entry, asked int, spare bool) [frame.CrewSize]int {
+// carrier is dead.
+func copies(e *entry, v *View, spare bool) [frame.CrewSize]int {
+	fewer := max(1, v.Copies-1)
 	switch {
+	case e.state == saved && spare && v.Members >= manyMembers:
+		return [...]int{max(1, v.Copies), fewer, fewer}
 	case e.state == saved && spare:
-		return [...]int{max(1, asked), max(1, asked-1), 0}
+		return [...]int{max(1, v.Copies), fewer, 0}
 	case e.state == saved || e.tries < 2 && !spare:
-		return [...]int{max(1, asked-1), 0, 0}
-	case e.tries < 2:
-		return [...]int{2, 1, 0}
+		return [...]int{fewer, 0, 0}
 	}
 	return [...]int{2, 1, 1}
 }
@@ -109,7 +110,7 @@ func (q *Queue) send(now mono.Time, v *View, due []*entry, spare bool, fx *Effec
 		for rank, route := range v.Crew {
 			messages = messages[:0]
 			for _, e := range due {
-				if round < copies(e, v.Copies, spare)[rank] || route.Self && round == 0 {
+				if round < copies(e, v, spare)[rank] || route.Self && round == 0 {
 					messages = append(messages, e.bundle)
 				}
 			}

@@ -103,11 +103,11 @@ func TestMessageGoesInCopiesAndAgainUntilItIsAnswered(t *testing.T) {
 	if a.run(trip); a.copies() != [...]int{3, 2, 0} {
 		t.Fatalf("the first copies: %v", a.copies())
 	}
-	if a.run(3 * trip); a.copies() != [...]int{7, 4, 1} {
-		t.Fatalf("after two timeouts, the reserve has it too: %v", a.copies())
+	if a.run(3 * trip); a.copies() != [...]int{7, 4, 2} {
+		t.Fatalf("after two timeouts: %v", a.copies())
 	}
 	a.Answer(a.now, frame.Ack{Prefix: b.ID.Prefix(), Credit: frame.Credit{Window: 1000, Wait: time.Second}})
-	if a.run(time.Second); a.copies() != [...]int{7, 4, 1} || a.alone != nil {
+	if a.run(time.Second); a.copies() != [...]int{7, 4, 2} || a.alone != nil {
 		t.Fatalf("it does not wait while it is queued: %v", a.copies())
 	}
 	if a.deliver(b); a.Deadline() != mono.Never {
@@ -251,5 +251,17 @@ func TestBackoffEndsWithTheFirstAnswer(t *testing.T) {
 	a.handed[0] = nil
 	if a.run(2 * trip); !slices.Contains(a.handed[0], second.ID.Prefix()) || len(a.handed[0]) < 4 {
 		t.Errorf("the other message went %d times", len(a.handed[0]))
+	}
+}
+
+func TestLoneMessageAfterALullGoesAlone(t *testing.T) {
+	a := newAuthor()
+	a.view.Lull = true
+	a.write(10)
+	a.run(0)
+	a.write(10)
+	a.write(10)
+	if a.run(trip); len(a.alone) != 1 || distinct(a.handed[0]) != 2 {
+		t.Errorf("alone: %v; handed: %x", a.alone, a.handed[0])
 	}
 }
