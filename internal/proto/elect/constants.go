@@ -15,7 +15,9 @@ const (
 	// burstCount within burstMemory. It stays busy until it has been under calmRate for busyHold.
 	busyRate, calmRate      = 40, 25
 	burstCount, burstMemory = 10, 100 * time.Millisecond
-	busyHold                = 5 * time.Second
+	// A lull may have lullCount messages at once: a question and its answers.
+	lullCount = 3
+	busyHold  = 5 * time.Second
 	// A stream has stopped after leastPause and four round trips without a bundle.
 	leastPause = 400 * time.Millisecond
 	// A stream counts in full once leastBundles of it have come, so that a few large ones prove nothing.

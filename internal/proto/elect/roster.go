@@ -116,7 +116,7 @@ func (e *Election) issue(now mono.Time, r frame.Roster) {
 
 // reconsider starts the countdown to an election if the channel wants a crew and has none.
 func (e *Election) reconsider(now mono.Time) {
-	if !e.roster.Staffed() && e.wanted(now) {
+	if !e.roster.Staffed() && e.wanted(now) && !e.Lull(now) {
 		e.countDown(now, float64(e.census.Standing()))
 	}
 }

@@ -131,7 +131,7 @@ func (e *Election) Busy(now mono.Time) bool { return now < e.traffic.busyUntil }
 // Lull reports whether a channel that is not very large has had a stream, and just now has next to no messages.
 func (e *Election) Lull(now mono.Time) bool {
 	recent := e.traffic.recent
-	return e.traffic.lastRate > 0 && recent.Rate(now, e.pause()/4) < calmRate/2 && !e.CutOff(now) && e.Members(now) < veryLarge*margin
+	return e.traffic.lastRate > 0 && recent.Count(now, e.pause()/4) < max(lullCount, calmRate/2*e.pause().Seconds()/4) && !e.CutOff(now) && e.Members(now) < veryLarge*margin
 }
 
 // Writers returns about how many members write within a second. So many may find a fault at the same moment.
