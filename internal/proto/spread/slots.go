@@ -181,7 +181,7 @@ func (s *Spreader) budget(now mono.Time) (scarce, ordinary int) {
 	} else if s.role.metered {
 		free = min(free, piece.Stripes)
 	}
-	allowed := allowedPart * pace.Allowance / rate
+	allowed := allowedPart * pace.Allowance * uplink.Share / uplink.Rate / rate
 	return int(min(free, max(allowed, float64(scarceSlots(uplink))))), int(min(free, max(allowed, float64(plannedSlots(uplink)))))
 }
 
