@@ -141,7 +141,7 @@ func (p *Plan) KeepsAll(channel, phone int, h *History) bool {
 // FromNow reports whether a member skips a channel's history whenever it joins with an empty disk.
 func (p *Plan) FromNow(channel, phone int, h *History) bool {
 	share := p.Scenario.Channels[p.Channels[channel].Table].FromNowShare
-	return share > 0 && h.Joiner(phone) && p.rand(forFromNow, channel<<32|phone).Float64() < share
+	return share > 0 && h.Joiner(phone) && p.rand(forFromNow, int(int64(channel)<<32|int64(phone))).Float64() < share
 }
 
 // Server reports whether a node is a server.

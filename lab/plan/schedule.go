@@ -118,7 +118,7 @@ func (s *Schedule) drawOn() {
 
 // assign gives a slot to a member that is running. Nobody replies to themselves, nor without reading.
 func (s *Schedule) assign(slot Slot) {
-	rng := s.plan.rand(forAuthors, int(slot.Channel)<<32|int(slot.Seq))
+	rng := s.plan.rand(forAuthors, int(int64(slot.Channel)<<32|int64(slot.Seq)))
 	last := &s.lastAuthor[slot.Channel]
 	*last = s.plan.Channels[slot.Channel].drawAbleAuthor(rng, func(phone int) bool {
 		return s.Running(phone, slot.At) &&
