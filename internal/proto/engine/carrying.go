@@ -95,7 +95,7 @@ func (c *Channel) downCarrying(p *mesh.Peer) { c.election.Down(c.now(), p) }
 // observe takes a live bundle: one that is spreading, or that this member has just published.
 func (c *Channel) observe(b *wire.Bundle) {
 	c.election.Observe(c.now(), b)
-	if b.Publisher != c.carrier || b.Solo() {
+	if b.Publisher != c.node.Key() && (b.Publisher != c.carrier || b.Solo()) {
 		c.handover.Observe(c.now(), b)
 	}
 	c.followElection()

@@ -15,7 +15,7 @@ import (
 // message does, so authors that all gave up on a slow crew would turn a delay into a collapse. They take
 // staggered turns, and the turns start afresh while the channel has more such bundles than it can afford.
 type soloing struct {
-	solos flow.Meter // the cost of everybody's, in bytes
+	solos flow.Meter // the cost of the others', in bytes
 	// turnAt is this author's turn, or Never if it waits for none. It has waited since waitingSince.
 	turnAt, waitingSince mono.Time
 	// aloneAt is when it last published. It does not try the crew again before aloneUntil.
@@ -23,7 +23,7 @@ type soloing struct {
 	awaitsSync          bool
 }
 
-// Observe takes a live bundle that no carrier has published.
+// Observe takes a live bundle that neither a carrier nor this member has published.
 func (q *Queue) Observe(now mono.Time, b *wire.Bundle) {
 	if carriable(b) || !b.Solo() {
 		q.solos.Add(now, soloMemory, soloCost*float64(min(len(b.Raw), largestSolo)))
@@ -128,6 +128,6 @@ func (q *Queue) turn(now mono.Time, v *View, failed bool) mono.Time {
 	case now.Sub(q.waitingSince) >= longestPatience:
 		return now
 	}
-	q.turnAt = now.Add(v.Trip/4 + elect.Stagger(q.rand, v.Writers, 2*v.Trip))
+	q.turnAt = now.Add(v.Trip/4 + elect.Stagger(q.rand, v.Writers, v.Trip*3/2))
 	return q.turnAt
 }
