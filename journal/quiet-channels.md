@@ -1,48 +1,62 @@
-# Spreading a quiet channel: lazy push, and fixed parents
+# Upkeep for each peer and each wake
 
-All figures are simulated.
+A phone in ten silent channels, with a third of its neighbours frozen, sent 8.1 kbit/s and could wait minutes after a wake.
+The bar is 1 kbit/s. Figures are simulated unless marked, on seed 1 of `night.toml` cut to 15 minutes.
 
-## The problem
+## The budget
 
-`everyday.toml` allows 0.1 Mbit/s at 10 messages/s. That is 1,250 bytes for each delivery, and one packet
-with a message is about 350. `village.toml` has no such limit, but wants a p99 of 400 ms among 50.
+Each packet was counted under the function that sent it, headers included.
 
-## Large channels
-
-`everyday.toml` at 2,000 members, 30 s, one seed. The variants are `T_*` settings of c7aa25d and its neighbours.
-
-| Design | p50 / p99, ms | Upload, Mbit/s |
+| MB in 13 minutes, 1,200 phones | Before | At `bdd589b` |
 | --- | --- | --- |
-| Plain flood over 8 links (the baseline) | 195 / 265 | 0.208 |
-| Carried, whole bundles every 100 ms | 219 / 551 | 0.125 |
-| Carried, every 200 ms, 1.5 copies | 302 / 696 | 0.099 |
-| Solo, 2 copies and 1 announcement | 151 / 745 | 0.110 |
-| Solo, 1.6 copies and 2 announcements | 162 / 750 | 0.095 |
-| Solo, 1.3 copies and 3 announcements | 163 / 674 | 0.097 |
-| Solo, 1.3 and 2, with announcements also riding on other packets | 163 / 610 | 0.095 |
-| The same, each request sent twice | 160 / 573 | 0.096 |
-| **Solo, 1.1 and 3, with both** | 161 / 504 | 0.088 |
+| Hellos, revivals, welcomes and calls | 321 | 17 |
+| Walks | 128 | 2 |
+| Pings, nudges, keep-alives and their answers | 108 | 23 |
+| The channels' own frames | 63 | 28 |
+| Registrations | 15 | 8 |
+| Measuring the uplink after a start, which was added meanwhile | | 5 |
+| Headers of datagrams that may be shared, three fifths of them for nudges and nods | in the rows above | 50 |
+| All | 655 | 133 |
 
-The plain flood is twice as quick, at twice the budget. We kept lazy push because phones pay for bytes all day.
+Messages were 1% of it. I had expected keep-alives to lead, as they do in [idle-cost.md](idle-cost.md). They were 1.5%.
+Half went on dialling neighbours that were asleep, and would have dialled by themselves on waking.
 
-We expected more copies to shorten the tail. They do not: the tail is the members that hear nothing at all
-and wait for a later message to cite what they lack. An announcement prevents that for a fifth of the
-price, and a twenty-fifth when it rides on another packet.
+## Each step
 
-Summaries cost 214 bytes a message until they were compared promptly with only four neighbours, and
-less often while messages keep coming. Then they cost 83.
+| Added in turn | bit/s | Worst p99 wait, s | Catch-up p50, s | `trickle.toml`, kbit/s |
+| --- | --- | --- | --- | --- |
+| Before (`b65b1ba`) | 5,250 | 20.5 | 2.5 | 143 |
+| Leave lost neighbours alone while an introducer answers | 3,860 | 10.6 | 4.9 | |
+| Replace links from rosters that say who is awake, and not by walks | 2,810 | 24.9 | 4.8 | |
+| One verdict for each peer, and every peer checked each round while others vanish | 2,550 | 1.4 | 3.6 | |
+| Dormant links | 2,140 | 2.2 | 0.6 | 133 |
+| Batches; no walks after the first 30 s; no calls on the chance of being public | 1,380 | 1.1 | 0.7 | 120 |
+| A push counts as an ack, and crossing notices get no reply | 1,360 | 1.4 | 0.6 | 107 |
+| Dial each sleeper in a roster once | 1,190 | 2.0 | 0.6 | 108 |
+| Fewer hellos, batched registrations, and one reporter is not two | 1,090 | 1.6 | 0.7 | 107 |
+| The last hop to a hub is an offer | | | | 100 |
+| Pursue a neighbour that has missed something | 1,120 | 1.3 | 0.7 | |
 
-## Small channels
+The last step costs bytes on purpose. Without it a phone that was offline for ten seconds, and did not notice, waited for its
+own next check. The first two steps made waits worse, since the needless dials had been hiding how slowly dead links were found.
 
-`village.toml`, three seeds:
+FULL
 
-| Design | p99, ms | Bytes a delivery |
-| --- | --- | --- |
-| Carried | 351-598 | 1,880-2,230 |
-| Solo, 4.5 copies drawn by lot | 314-361 | 2,350-2,430 |
-| Solo, 3.5 copies drawn by lot | 317-375 | 1,750-1,840 |
-| **Solo, 4 fixed parents** (5256e70) | 167-216 | 1,710-1,760 |
-| Plain flood (the baseline, real processes) | 150-163 | 2,600-2,870 |
+`Wake` in 30 channels of three members, real, on loopback, all three nodes together for 10 s: 6,240 packets and 377 KB at
+`cbd3bc4`, and 26 packets and 18 KB now.
 
-Copies drawn by lot are Poisson, so 3% of members get none and ask, which doubles their wait. Four fixed
-parents all fail once in 2,000 times. In a large channel the same would cost four copies where one is affordable.
+## One link for all channels
+
+That was the other design, and it was not built. A link is authenticated by one channel's secret, so a shared one needs a proof
+for each further channel, and every part's state for each link would have to be split. The budget showed little left for it to
+gain. Such a phone has about 16 peers for 20 to 25 links, so most peers share one channel, and its remaining cost is a nudge for each
+*peer* and a handshake with each *new* peer. What it would save is the 24 bytes of header and tag on each channel's packet in a batch.
+One digest for all channels would save about half of a wake's 18 KB, where peers share many channels.
+
+## What lost
+
+| Option | Result |
+| --- | --- |
+| A spare link while neighbours vanish (`224cfd7`) | 1,090 against 1,100 bit/s, and no better waits. Removed. |
+| Sending a summary after 1.5 round trips, and not 250 ms | `trickle.toml` p99 831, 662 and 782 ms on three seeds, against 844, 754 and 754, for 1% more bytes. Not committed. |
+| Ranking a member anew when it wakes, so that anchors are lasting peers | Not built: a member could then anchor to its own dependant, and the anchors would no longer form a tree. Rosters prefer those that are awake and public. |

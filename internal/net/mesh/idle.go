@@ -56,7 +56,11 @@ func (n *Node) churning(now mono.Time) bool { return now.Sub(n.churnAt) < churnM
 func (n *Node) keep(now mono.Time, p *Peer) {
 	r, period := p.remote, n.mapping.period()
 	r.round = n.rounds
-	overdue := n.churning(now) && now.Sub(r.heard) > period*3/4
+	patience := period * 3 / 4
+	if !slices.ContainsFunc(r.links, (*Peer).vital) {
+		patience += period
+	}
+	overdue := n.churning(now) && now.Sub(r.heard) > patience
 	if n.self.reach == link.Public && !p.Public && !p.Relayed { // it is the one that sends keep-alives
 		overdue = now.Sub(max(r.heard, r.keptAt)) > guestSilence
 	}
@@ -70,6 +74,11 @@ func (n *Node) keep(now mono.Time, p *Peer) {
 	if !p.Relayed && (n.self.reach != link.Public || p.seenAs != n.self.addr) {
 		n.sendKeepAlive(p.Addr)
 	}
+}
+
+// vital reports whether the link's channel would be slow to learn of messages without it.
+func (p *Peer) vital() bool {
+	return p.group.holdsTogether(p) || !p.group.anchored() || p.group.rendezvous.eldest
 }
 
 // confirmedAt returns when the other end last showed that it has the link.

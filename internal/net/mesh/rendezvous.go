@@ -156,11 +156,33 @@ func (g *Group) registerAgain(now mono.Time) {
 // scout renews the registrations that no other channel has just renewed. If an answer shows a change, all follow.
 func (g *Group) scout(now mono.Time) {
 	for i := range g.rendezvous.visits {
-		if v := &g.rendezvous.visits[i]; v.rank == 0 || now.Sub(v.scoutedAt) > time.Second {
-			v.scoutedAt = now
-			g.renew(now, v)
+		g.scoutAt(now, &g.rendezvous.visits[i])
+	}
+}
+
+func (g *Group) scoutAt(now mono.Time, v *visit) {
+	if v.rank == 0 {
+		g.renew(now, v)
+	} else if now.Sub(v.scoutedAt) > time.Second && g.registersWith(v) {
+		v.scoutedAt = now
+		g.renew(now, v)
+	}
+}
+
+// registersWith reports whether v is among the registrations that the group keeps up, and is not in reserve.
+func (g *Group) registersWith(v *visit) bool {
+	working := 0
+	for i := range g.rendezvous.visits {
+		switch other := &g.rendezvous.visits[i]; {
+		case working >= registrations || i >= registrations && working > 1:
+			return false
+		case other == v:
+			return !v.redundant()
+		case other.usable():
+			working++
 		}
 	}
+	return false
 }
 
 // renew makes a registration due, but no more than once a second.
@@ -173,13 +195,9 @@ func (g *Group) renew(now mono.Time, v *visit) {
 func (g *Group) tickRendezvous(now mono.Time) {
 	r := &g.rendezvous
 	guide, wants := r.guide(), g.wantsRoster()
-	working := 0
 	for i := range r.visits {
 		v := &r.visits[i]
-		if working >= registrations || i >= registrations && working > 1 {
-			break
-		}
-		if v.redundant() {
+		if !g.registersWith(v) {
 			continue
 		}
 		if v == guide && wants && v.unanswered == 0 && !v.held {
@@ -187,9 +205,6 @@ func (g *Group) tickRendezvous(now mono.Time) {
 		}
 		if g.due(now, v.dueAt) {
 			g.register(now, v, v == guide && wants || guide == nil)
-		}
-		if !v.failing() {
-			working++
 		}
 	}
 	if r.guide() != guide {

@@ -120,7 +120,9 @@ func (g *Group) receiveRoster(now mono.Time, v *visit, answer *introducer.Answer
 	}
 	r.askAt = now.Add(g.node.about(backoff(rosterPause, r.rosters/retriesPerDoubling, maxPause)))
 	r.rosters++
-	r.asks--
+	if r.asks--; g.settled(now) && short <= 0 {
+		r.asks = 0 // another roster would offer no better anchor
+	}
 	if g.settled(now) && len(g.pending) == pending && (r.rosters > relayAfter || len(seniors) == 0) {
 		r.askAt, r.asks = g.node.keepAliveAt, 0 // nobody is left to try until somebody wakes
 	}

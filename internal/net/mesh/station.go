@@ -145,15 +145,14 @@ func (n *Node) keepStations(now mono.Time) {
 			v := &g.rendezvous.visits[i]
 			relays := g.find(func(p *Peer) bool { return p.Addr == v.addr }) != nil
 			due := v == guide || alone || n.self.reach == link.Symmetric || v.missed > 0 || n.rounds%spareRounds == 0
-			if (relays || due && v.rank != 0 && v.usable()) && !slices.Contains(kept, v.station) {
+			if (relays || due && v.rank != 0 && !v.failing() && g.registersWith(v)) && !slices.Contains(kept, v.station) {
 				kept = append(kept, v.station)
 			}
 		}
 	}
 	for _, s := range kept {
 		if s.missed++; s.missed > echoMisses {
-			s.silent = max(s.silent, scoutAfter-1)
-			n.eachVisit(s, func(g *Group, v *visit) { g.renew(now, v) })
+			n.eachVisit(s, func(g *Group, v *visit) { g.scoutAt(now, v) })
 		} else if trial {
 			n.emit(route{addr: s.addr}, introducer.AppendEchoRequest(n.begin(route{}, 0), n.mapping.period()-echoMargin))
 			n.mapping.with, n.mapping.askedAt, trial = s.addr, now, false
