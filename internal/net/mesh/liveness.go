@@ -21,7 +21,7 @@ type pace struct {
 
 // With 36% loss each way, nine rounds of pings all fail once in 2,600 times.
 var paces = [...]pace{
-	Idle:    {silence: 12 * time.Hour, grace: 1500 * time.Millisecond, every: 300 * time.Millisecond, probes: 8},
+	Idle:    {silence: 12 * time.Hour, grace: 1500 * time.Millisecond, every: 300 * time.Millisecond, probes: 7},
 	Calm:    {silence: 12 * time.Second, grace: 2 * time.Second, every: 250 * time.Millisecond, probes: 11},
 	Leaf:    {silence: 24 * time.Second, grace: 2 * time.Second, every: 250 * time.Millisecond, probes: 11},
 	Ready:   {silence: 24 * time.Second, grace: 2 * time.Second, every: 250 * time.Millisecond, probes: 11},
@@ -223,7 +223,7 @@ func (g *Group) condemn(now mono.Time, dead *Peer) {
 			}
 			p.group.loseLink(now, p, 0)
 			p.group.suspend(now, p)
-			missed = missed || p.waiting != mono.Never || len(p.group.peers) == 0
+			missed = missed || p.waiting != mono.Never
 		}
 	}
 	if missed {

@@ -177,7 +177,7 @@ func (g *Group) relaxed() bool {
 func (g *Group) retryPause(age time.Duration, e *lostEntry) time.Duration {
 	if g.relaxed() && e.ID != 0 {
 		if e.pursued && age < pursuit {
-			return g.node.about(max(age/2, time.Second))
+			return g.node.about(max(age*3/4, time.Second))
 		}
 		return g.node.about(rarestRetry)
 	}
@@ -211,7 +211,7 @@ func (g *Group) retryAll(now mono.Time) {
 	count := len(l.entries)
 	if demand := max(g.demand, l.recalled); g.relaxed() && demand <= Calm {
 		if count = g.shapeFor(Calm).links; demand == Idle {
-			count = firstLinks + 1
+			count = firstLinks
 		}
 		if slices.ContainsFunc(l.entries, func(e lostEntry) bool { return e.ID != 0 }) { // it has been here before
 			g.search.until = now
@@ -257,7 +257,7 @@ func (g *Group) tickLost(now mono.Time) {
 		}
 	}
 	switch age := now.Sub(l.newest); {
-	case g.deaf():
+	case g.deaf() && !g.relaxed(): // if the fault is here, the introducer will soon be unreachable
 		l.nextAt = now.Add(n.about(g.deafPause(now)))
 	case !g.due(now, next.dueAt):
 		return

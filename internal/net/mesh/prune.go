@@ -67,8 +67,12 @@ func (g *Group) tickPrune(now mono.Time) {
 	if len(g.peers) <= s.links || !g.due(now, max(g.pruning.steadyAt, g.pruning.dueAt)) {
 		return
 	}
+	offers := uint8(maxOffers)
+	if g.settled(now) { // it is mostly refused, and the link costs little
+		offers = 1
+	}
 	c := g.countDependable(now)
-	offer := func(p *Peer) bool { return p.offers < maxOffers && g.spare(now, p, s, c) && g.due(now, p.keepUntil) }
+	offer := func(p *Peer) bool { return p.offers < offers && g.spare(now, p, s, c) && g.due(now, p.keepUntil) }
 	p := g.pick(func(p *Peer) bool { return (p.Relayed || p.shed || !p.Public) && offer(p) })
 	if p == nil {
 		p = g.pick(offer)

@@ -67,7 +67,9 @@ func (g *Group) fewest() int { return max(firstLinks, g.needed) }
 func (g *Group) Need(now mono.Time, links int) {
 	before := g.needed
 	if g.needed = links; links > max(before, len(g.peers)) {
-		g.seekReplacement(now)
+		if g.seekReplacement(now); len(g.peers) == 0 && g.relaxed() { // it has something to say, and nobody to hear it
+			g.lost.all, g.rendezvous.tried = true, nil
+		}
 		g.wake(now)
 	}
 }
