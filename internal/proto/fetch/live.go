@@ -28,8 +28,8 @@ func (f *Fetcher) wait(why cause, p *mesh.Peer) time.Duration {
 		return 0
 	}
 	if f.patience[why] == 0 {
-		// The head of a summary may be anywhere on its way here.
-		if f.patience[why] = p.Timeout(); why != summarised {
+		// The head of a summary may be anywhere on its way here, unless the channel is so quiet that it waited for a lull.
+		if f.patience[why] = p.Timeout(); why != summarised || p.Demand() == mesh.Idle {
 			f.patience[why] /= 2
 		}
 	}
