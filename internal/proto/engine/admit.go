@@ -30,6 +30,7 @@ func (c *Channel) admits(a fetch.Arrival) bool {
 // boundHeads plans a fold once the heads are too many. Keys are free, so no limit on authors bounds them.
 // Another member's fold starts the countdown afresh.
 func (c *Channel) boundHeads(delivered *wire.Bundle) {
+	c.deliveredAt = c.now()
 	if (c.foldAt == mono.Never || len(delivered.Messages) == 0) && len(c.store.Heads()) > maxHeads {
 		c.foldAt = c.now().Add(elect.Stagger(c.node.rand, c.election.Members(c.now()), 8*c.election.Trip()))
 	}
@@ -38,7 +39,9 @@ func (c *Channel) boundHeads(delivered *wire.Bundle) {
 // fold merges heads into one empty bundle, unless another member has done so meanwhile.
 func (c *Channel) fold() {
 	c.foldAt = mono.Never
-	if heads := c.store.DurableHeads(); len(heads) > maxHeads && (*crewman)(c).Able() && c.fetcher.Behind() == 0 {
+	// Once the heads have stopped growing, the next message merges them. A fold would race it, and be left over.
+	heads, growing := c.store.DurableHeads(), c.now().Sub(c.deliveredAt) < c.election.Trip()
+	if (len(heads) > maxHeads && growing || len(heads) > 4*maxHeads) && (*crewman)(c).Able() && c.fetcher.Behind() == 0 {
 		c.retryLaterIf(c.publishOnceSynced(wire.NewPacked(c.ID(), c.node.key, heads[:min(len(heads), wire.MaxCites)], nil)))
 	}
 }

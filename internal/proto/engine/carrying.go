@@ -29,8 +29,8 @@ type carrying struct {
 	series   wire.Series
 	// expectsUntil is how long after its start the member waits to hear of a crew before it publishes alone.
 	expectsUntil mono.Time
-	// foldAt is when it merges the heads, unless another does first.
-	foldAt mono.Time
+	// foldAt is when it merges the heads, unless another does first. The log last grew at deliveredAt.
+	foldAt, deliveredAt mono.Time
 }
 
 func (c *Channel) openCarrying() {
