@@ -52,16 +52,28 @@ func (c *Channel) passOld(b *wire.Bundle) error {
 }
 
 // forgoes reports whether a bundle that has arrived is part of forgotten history, and then releases what
-// waited for it. Its own cites are not followed.
+// waited for it. Its own cites are not followed, unless it is a message that a new one cites: its author may have
+// been restored, and what it follows may then be new too.
 func (c *Channel) forgoes(a *fetch.Arrival) bool {
 	b := a.Bundle
 	if b.ID.Height >= c.store.Horizon() || !c.store.Old(b) {
+		return false
+	}
+	if b.Solo() && c.citedByNew(b.ID) && slices.ContainsFunc(b.Cites, func(id wire.ID) bool { return !c.store.Has(id) }) {
 		return false
 	}
 	if c.retryLaterIf(errors.Join(c.graph.Deliver(b), c.graph.Retry())); !a.History {
 		c.passOn(b, c.server.Obtained(c.now(), b, a.Holders))
 	}
 	return true
+}
+
+func (c *Channel) citedByNew(id wire.ID) bool {
+	if !c.graph.Awaits(id) {
+		return false
+	}
+	citer := c.graph.Parked(c.graph.Waiter(id).Of)
+	return citer != nil && !c.store.Old(citer)
 }
 
 // passOn keeps an old bundle for a while and announces it. Something new cites it, so every neighbour with as

@@ -115,17 +115,34 @@ func (s *Searcher) hasRoom(own bool) bool {
 	return alike < maxSearches
 }
 
-// unproven counts this member's searches that have not got past its neighbours, less those that have. In a
-// congested channel everything seems to be lacking, and searching for all of it would keep it congested.
-func (s *Searcher) unproven() (count int) {
+// unproven counts this member's searches for IDs under id that have not got past its neighbours, less those that have.
+// In a congested channel everything seems to be lacking, and searching for all of it would keep it congested.
+func (s *Searcher) unproven(id wire.ID) (count int) {
 	for _, q := range s.running {
-		if q.own && q.radius == 0 {
-			count++
-		} else if q.own {
+		switch {
+		case !q.own:
+		case q.radius > 0:
 			count--
+		case q.id.Compare(id) < 0:
+			count++
 		}
 	}
 	return count
+}
+
+// makeRoom reports whether a search for id may run, and ends the highest if that takes it.
+func (s *Searcher) makeRoom(id wire.ID) bool {
+	if s.hasRoom(true) {
+		return true
+	}
+	highest := id
+	for _, q := range s.running {
+		if q.own && q.id.Compare(highest) > 0 {
+			highest = q.id
+		}
+	}
+	s.End(highest)
+	return highest != id
 }
 
 func (s *Searcher) add(now mono.Time, id wire.ID) *search {
@@ -136,10 +153,10 @@ func (s *Searcher) add(now mono.Time, id wire.ID) *search {
 	return s.running[len(s.running)-1]
 }
 
-// Begin searches for id until End, if there is room for one more search.
+// Begin searches for id until End, if there is room. Lower IDs go first, since higher ones may wait for them.
 func (s *Searcher) Begin(now mono.Time, id wire.ID) {
 	q := s.find(id)
-	if q != nil && q.own || !s.hasRoom(true) || s.unproven() >= firstSearches {
+	if q != nil && q.own || s.unproven(id) >= firstSearches || !s.makeRoom(id) {
 		return
 	}
 	if q == nil {

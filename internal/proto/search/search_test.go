@@ -205,3 +205,17 @@ func TestMemberBeginsWithFewSearchesAndRunsMoreAsTheyFindNobodyNearby(t *testing
 		t.Error("three searches that got past the neighbour did not let it begin six more")
 	}
 }
+
+func TestLowerSearchesAreNeverKeptOutByHigherOnes(t *testing.T) {
+	n := newNetwork(1, 1)
+	m := n.members[0]
+	for height := uint64(200); height > 100; height-- {
+		id := wire.ID{Height: height}
+		if m.Begin(n.now, id); !m.Finding(id, nil).Running {
+			t.Fatalf("the search for %v does not run", id)
+		}
+	}
+	if m.Finding(wire.ID{Height: 200}, nil).Running {
+		t.Error("the highest has not made room")
+	}
+}
