@@ -1,7 +1,7 @@
 # CPU on real processes
 
-**Problem.** A delivery cost 183-195 µs, against a target of 100. It now costs 114-129 on an idle machine, so the
-target is still missed. Figures are real and from 32-core AMD EPYC virtual machines, unless marked simulated.
+**Problem.** A delivery cost 183-195 µs, against a target of 100. The first design ended at 114-129 on an idle machine, and
+[the second](#after-the-second-design) costs more, so the target is still missed. Figures are real and from 32-core AMD EPYC virtual machines, unless marked simulated.
 
 ## Result
 
@@ -86,6 +86,55 @@ sync would need two paths. The kernel's older asynchronous sync only moves the c
 
 A phone in the lab wakes 130-200 times a second for packets. In 15-30% of those the lab only looks at its socket, which
 a real phone would not do. The lab was left as it is, so that the figures stay comparable.
+
+## After the second design
+
+The bar was 0.7 of cbd3bc4's CPU a delivery. **It is missed: the ratio is 1.26 to 1.30** on `fifty.toml` cut to 20 s, and 1.16 on
+the whole 60 s, where the start of the burst counts for less. Each pair ran at the same time, on a machine that others kept 72 to 96% busy.
+
+| Three pairs of 20 s | cbd3bc4 | `20306b8` |
+| --- | --- | --- |
+| CPU s a million | 174 / 169 / 163 | 227 / 213 / 207 |
+| Packets a second | 269 / 272 / 269 | 388 / 375 / 389 |
+| Most memory of a node, MB | 17.6 / 17.6 / 17.6 | 19.4 / 19.4 / 19.8 |
+
+The budget, in µs a delivery, is from `perf record -F 499 -g` over 15 s of steady sending, with each sample put in one row by its stack.
+The machine's speed differed between the two pairs, so compare only within one.
+
+| | cbd3bc4 | Before, `c04b41e` | cbd3bc4 | After, `20306b8` |
+| --- | --- | --- | --- | --- |
+| Packets a second | 272 | 343 | 267 | 370 |
+| The runtime's scheduler, and waking | 12.4 | 14.3 | 18.1 | 23.4 |
+| Our own code | 13.1 | 21.2 | 20.7 | 40.9 |
+| Sending, and the cipher | 9.2 | 10.1 | 11.4 | 14.5 |
+| The lab's receiving and app | 7.7 | 7.8 | 11.5 | 12.4 |
+| Signature checks | 22.3 | 21.4 | 28.5 | 29.3 |
+| Syncs and writes | 11.2 | 14.0 | 16.4 | 19.5 |
+| The runtime's monitor, which each of those wakes | 7.1 | 7.6 | 11.1 | 13.9 |
+| Parsing, coding, signing, the collector and the rest | 8.0 | 9.9 | 10.3 | 11.8 |
+| All | 91 | 106 | 128 | 166 |
+
+The first four costs follow the packets, and a packet costs about the same in both versions: 47 µs in the first pair, and 69 against 74
+in the second. So most of the loss is the number of packets. No function of ours takes 1 µs by itself. A node switches threads about 400 times
+a second, 160 of them the monitor's. With no cost for packets at all, the other four rows would still be 0.58 of cbd3bc4's whole. So the
+bar needs fewer packets *and* fewer bundles, and both of those cost wait.
+
+I had expected hashing and the key cache to matter. Each change was measured by itself, and the losers were not committed:
+
+| Change | Measured | Kept |
+| --- | --- | --- |
+| Hash a bundle in place | `BenchmarkParse`: 17 KB allocated against 25, in the same time | Yes |
+| List a query's IDs on the stack | Removes what had been 16% of all allocations, by count | Yes |
+| Halve the cache of parsed bundles | Mean memory 19.7 against 21.0 MB, run together with the two above | Yes |
+| A plain map of unpacked keys, for the library's LRU | `BenchmarkVerify`: 11 allocations against 73, in the same time | No |
+| Ring the alarm 3 ms late, so that a packet often comes first | 134 against 136 CPU s a million, on an overloaded machine | No |
+| Write and sync without telling the scheduler | 113 against 136, in the same run | No: a slow disk would stall the host app |
+
+Half of all allocated bytes are the tables that the signature library makes for each batch, which its API cannot reuse.
+
+Memory is 10.5 MB of mapped program and C library, 2 MB of the runtime's tables, and a heap with 2 MB alive that Go lets grow to 4. The program
+has grown by 1.4 MB, which is about the difference from cbd3bc4. Over the whole 60 s, at a load of 80 to 250, the largest node took 20.4 and 22.6 MB
+in two runs, against cbd3bc4's 19.6 and 19.8. So the bar of 20 MB is not shown to hold.
 
 ## 400 phones on one core
 
