@@ -188,8 +188,12 @@ func TestStreamFollowsTheRateAtWhichMostDeliverIt(t *testing.T) {
 			for author := range authors {
 				seen := top
 				if want.slow < 0 {
-					seen, c.parked = 0, 0
-					for _, b := range c.bundles[min(1, len(c.bundles)):] {
+					// Each gap takes three seconds to fill.
+					gap, _ := slices.BinarySearch(c.times, c.now-c.now%mono.Time(3*time.Second))
+					if seen, c.parked = 0, 0; gap > 0 {
+						seen = c.bundles[gap-1].ID.Height
+					}
+					for _, b := range c.bundles[min(gap+1, len(c.bundles)):] {
 						c.parked += uint64(len(b.Messages))
 					}
 				} else if author >= want.slow {

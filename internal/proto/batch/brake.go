@@ -48,14 +48,16 @@ type brake struct {
 }
 
 // sample takes an author's progress. What it has parked counts as delivered: a slower stream would not fill
-// one stubborn gap any sooner, whereas an overload leaves ever more of them.
+// one stubborn gap any sooner, whereas an overload leaves ever more of them. After a long time it no longer
+// counts, since the gaps are then not being filled at all.
 func (b *brake) sample(now mono.Time, progress frame.Progress) {
 	if len(b.samples) == maxSamples {
 		return
 	}
 	s := sample{delivered: b.total}
 	at := sort.Search(len(b.history), func(i int) bool { return b.history[i].height > progress.Top })
-	for parked := progress.Parked; at < len(b.history) && parked >= b.history[at].messages; at++ {
+	stuck := at < len(b.history) && now.Sub(b.history[at].at) > stubborn
+	for parked := progress.Parked; !stuck && at < len(b.history) && parked >= b.history[at].messages; at++ {
 		parked -= b.history[at].messages
 	}
 	if at < len(b.history) {

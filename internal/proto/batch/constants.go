@@ -46,6 +46,8 @@ const (
 	// The rate moves by these factors, once in brakeEvery and a round trip at most. It surges only while no queue shows.
 	backOff, probe, surge = 0.8, 1.2, 1.6
 	brakeEvery            = 250 * time.Millisecond
+	// stubborn is the longest that repair takes for one gap, in a channel with room.
+	stubborn = 4 * time.Second
 	// deliveryMemory is the time over which the rate of delivery is measured: several repairs of a gap.
 	deliveryMemory = 2 * time.Second
 	// maxSamples bounds the delays that one move of the brake goes by, and maxHistory the bundles that they are measured on.
