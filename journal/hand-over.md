@@ -21,9 +21,12 @@ The carrier must slow to what members can take, and no single uplink shows that.
 | Fall by half at most, and double back (b61d979) | A story of 3,000 messages/s passed on nine seeds of nine. Before, one had read 1,828 of the 3,500 required. Goodput on 2 Mbit/s uplinks was then 402-407 messages/s from 600 to 1,200 offered. |
 | **Count what is parked as delivered** (c6d691b) | A drawn world with outages: p99 14.5 to 5.9 s. Seeds differ by a factor of two there, and other parts moved between those runs. |
 
+Counting what is parked had a fault of its own. At three times the capacity members parked much and delivered nothing, the lag read 0,
+and the backlog had not drained 110 s after the load. Parked messages now count for 4 s only. That run then drains, at 350 messages/s.
+
 We then switched the brake off in three scenarios, on three seeds each, and no figure moved by more than the noise. On
 phones' uplinks the carrier's own queue is the first limit. The brake is kept for when it is not, as with a server as carrier;
-`batch` has a scripted test of that, and no story fails without it that we know of. Raising its floor from 12 to 40 KB/s cost 5% of goodput.
+`batch` has a scripted test of that. The run at three times the capacity needs it too. Raising its floor from 12 to 40 KB/s cost 5% of goodput.
 
 Bundles are capped at what the uplink sends in 120 ms. Goodput in the first 30 s at 900 offered, three seeds: 290-336
 with 60 ms, 352-370 with 120 ms, 281-375 with no cap.
