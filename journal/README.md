@@ -27,6 +27,8 @@ The six in bold, in order, say why Skein has its shape.
 | **[carriers](carriers.md)** | Who packs a busy channel, and what happens when it dies? |
 | **[stripes](stripes.md)** | How does a bundle reach 20,000 members through loss? |
 | [relaying](relaying.md) | Who relays how much, when uplinks differ? |
+| [peak-budget](peak-budget.md) | Where do the milliseconds and bytes of a delivery go? |
+| [cold-start](cold-start.md) | What does a silent channel do in the first seconds of a stream? |
 | [rate-control](rate-control.md) | One scheduler, and which of three rate controllers? |
 | [quiet-channels](quiet-channels.md) | Flood, or lazy push? |
 | [pacing](pacing.md) | How fast may a node send, when loss says nothing? |
