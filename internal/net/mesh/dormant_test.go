@@ -148,7 +148,7 @@ func TestANodeThatMissedPayloadsInAShortOutageIsPursued(t *testing.T) {
 			a.members[0].Send(w.now, a.members[0].Peers()[0], []byte("hello"))
 			w.run(10 * time.Second)
 			w.cut = nil
-			w.within(8*time.Second, "back", linked)
+			w.within(8*time.Second, fmt.Sprint("back, with reach ", nat), linked)
 		})
 	}
 }

@@ -64,6 +64,7 @@ type Group struct {
 func (n *Node) Join(now mono.Time, secret wire.Secret, seeds Seeds, h Handler) *Group {
 	keys := link.Derive(n.suite, secret)
 	g := &Group{node: n, keys: keys, id: keys.Member(n.key, seeds.Folder), folder: seeds.Folder, handler: h, deadline: mono.Never}
+	g.search.until = now.Add(firstSearch)
 	g.attach()
 	g.recall(now, seeds.Remembered)
 	g.AddSeeds(now, seeds)

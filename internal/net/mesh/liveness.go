@@ -21,7 +21,7 @@ type pace struct {
 
 // With 36% loss each way, nine rounds of pings all fail once in 2,600 times.
 var paces = [...]pace{
-	Idle:    {silence: 12 * time.Hour, grace: 1500 * time.Millisecond, every: 300 * time.Millisecond, probes: 7},
+	Idle:    {silence: 12 * time.Hour, grace: 1500 * time.Millisecond, every: 300 * time.Millisecond, probes: 9},
 	Calm:    {silence: 12 * time.Second, grace: 2 * time.Second, every: 250 * time.Millisecond, probes: 11},
 	Leaf:    {silence: 24 * time.Second, grace: 2 * time.Second, every: 250 * time.Millisecond, probes: 11},
 	Ready:   {silence: 24 * time.Second, grace: 2 * time.Second, every: 250 * time.Millisecond, probes: 11},
@@ -215,14 +215,9 @@ func (g *Group) condemn(now mono.Time, dead *Peer) {
 	missed := false
 	for _, p := range links {
 		if p.phase == up && (p == dead || p.group.quiet(p)) {
-			if p.Relayed && p.waiting != mono.Never { // only rosters lead back to it
-				p.group.search.until = now.Add(firstSearch)
-			} else if p.group.settled(now) { // its introducer has yet to notice
-				p.group.rendezvous.try(now, p.id, false)
-				p.group.rendezvous.try(now, p.id, true)
-			}
 			p.group.loseLink(now, p, 0)
 			p.group.suspend(now, p)
+			p.group.noteSilence(now, p)
 			missed = missed || p.waiting != mono.Never
 		}
 	}

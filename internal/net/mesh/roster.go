@@ -21,6 +21,8 @@ const (
 	// firstAsks is how many rosters a newcomer takes for better links. A small channel has no more to give, and
 	// the next newcomer will come by itself. After the loss of a link it is half as many.
 	firstAsks = 4
+	// pursuitAsks is how many rosters take about half a minute.
+	pursuitAsks = 3 * retriesPerDoubling
 	// doubtEvery is how many rosters pass before the silent members in one are dialled all the same, since they
 	// may be cut off from the introducer only.
 	doubtEvery = 16
@@ -78,6 +80,17 @@ func (g *Group) Need(now mono.Time, links int) {
 func (g *Group) seekReplacement(now mono.Time) {
 	r := &g.rendezvous
 	r.rosters, r.asks, r.askAt = 0, firstAsks/2, min(r.askAt, now)
+}
+
+// noteSilence keeps rosters from leading straight back to a dead link, whose introducer has yet to notice. But to a
+// relayed member that may have missed something they are the only way back.
+func (g *Group) noteSilence(now mono.Time, p *Peer) {
+	if r := &g.rendezvous; p.Relayed && p.waiting != mono.Never {
+		g.search.until, r.asks = now.Add(firstSearch), pursuitAsks
+	} else if g.settled(now) {
+		r.try(now, p.id, false)
+		r.try(now, p.id, true)
+	}
 }
 
 func (g *Group) receiveRoster(now mono.Time, v *visit, answer *introducer.Answer) {

@@ -171,7 +171,10 @@ func (n *Node) receiveFromIntroducer(now mono.Time, from netip.AddrPort, packet 
 		if s.silent == 0 { // the cookie is probably stale, so one channel goes first
 			s.cookie = 0
 		}
-		n.eachVisit(s, func(g *Group, v *visit) { g.renew(now, v) })
+		n.eachVisit(s, func(g *Group, v *visit) {
+			g.renew(now, v)
+			g.scout(now) // the others may have restarted too, and a spare would not say so for minutes
+		})
 	case kind == link.KindChallenge || kind == link.KindRoster:
 		if answer, err := introducer.ParseAnswer(packet); err == nil {
 			n.receiveAnswer(now, &answer)
