@@ -25,6 +25,7 @@ The six in bold, in order, say why Skein has its shape.
 | --- | --- |
 | **[baseline](baseline.md)** | How far does it scale if every author floods its own messages? |
 | **[carriers](carriers.md)** | Who packs a busy channel, and what happens when it dies? |
+| [hand-over](hand-over.md) | What does an acknowledged hand-over gain, and what brakes it? |
 | **[stripes](stripes.md)** | How does a bundle reach 20,000 members through loss? |
 | [relaying](relaying.md) | Who relays how much, when uplinks differ? |
 | [peak-budget](peak-budget.md) | Where do the milliseconds and bytes of a delivery go? |

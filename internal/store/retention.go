@@ -31,6 +31,9 @@ type pin struct {
 // the log, so that a limit far under today's can still be kept.
 func (s *Store) SetShrinkable(shrinkable bool) { s.shrinkable = shrinkable }
 
+// OldestEnd returns the position at which the oldest segment ends.
+func (s *Store) OldestEnd() Position { return s.segments[0].end.last }
+
 // Trim removes the oldest segments while the log takes more than maxBytes, or while they are older than
 // maxAge. Zero is no limit. It raises the floor above all that they held, and keeps their IDs and their
 // chains' heights. It removes no entry after upTo, and stops before a segment with a bundle for which keep,
@@ -93,8 +96,6 @@ type sifting struct {
 	segment *segment
 	scan    *scanner
 	chains  cut.Cut
-	// free is true once a call with no keep has wanted the segment gone.
-	free bool
 }
 
 // sift reads on in g for about so many bytes, and reports whether it is through. It pins a bundle to keep.
@@ -103,10 +104,10 @@ func (s *Store) sift(g *segment, keep func(*wire.Bundle) bool, bytes int64) (thr
 	if f.segment != g {
 		*f = sifting{segment: g, scan: s.surveyor(&g.summary)}
 	}
-	f.free, s.pinned = f.free || keep == nil, pin{}
+	s.pinned = pin{}
 	f.scan.pause = f.scan.segment.size + bytes
 	f.scan.visit = func(_ int, b *wire.Bundle, _ *skips) {
-		if f.chains.AddBundle(b); !f.free && keep(b) {
+		if f.chains.AddBundle(b); keep != nil && keep(b) {
 			s.pinned = pin{g, b}
 		}
 	}

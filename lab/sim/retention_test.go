@@ -314,3 +314,24 @@ func TestBacklogsOfMembersThatAllTrimGetThrough(t *testing.T) {
 	})
 	s.expect(every(people, func(p *person) bool { return p.status().Skipped == 0 }), "nobody reports a gap")
 }
+
+func TestLimitSetLateTrimsALongLogThatTheMemberWroteItself(t *testing.T) {
+	s := newStory(t, setting{})
+	alice, _ := s.pair()
+	for range 300 {
+		for range 10 {
+			alice.post(strings.Repeat("x", 300))
+		}
+		s.wait(20 * time.Millisecond)
+	}
+	s.allArrive(time.Minute)
+	alice.do(func() {
+		alice.invite.RetainBytes = 50_000
+		_, err := alice.node.Join(alice.clock, alice.invite)
+		s.expect(err == nil, "it can set a limit: %v", err)
+	})
+	for range 200 {
+		alice.say(strings.Repeat("x", 300))
+	}
+	s.within(20*time.Second, "it has trimmed", func() bool { return alice.status().Floor > 0 })
+}

@@ -173,8 +173,13 @@ func (c *Channel) mayYetArrive(g *gap) (waits bool) {
 		}
 		c.unanswered(id)
 		waits = waits || slices.ContainsFunc(c.gaps.list, func(higher *gap) bool {
+			if age := now.Sub(higher.since); higher.id != id || age > longestSweep {
+				return false
+			} else if age < gapReview {
+				return true
+			}
 			f := c.searcher.Finding(id, nil)
-			return higher.id == id && !higher.missing && (f.Running && f.Radius < nearby || now.Sub(higher.since) < gapReview)
+			return f.Running && f.Radius < nearby
 		})
 	}
 	return waits || now.Sub(c.fetcher.FruitAt()) < searchAfter/2

@@ -52,18 +52,18 @@ func (c *Channel) trim() {
 		t.readable, t.nextReadable, t.markedAt = t.nextReadable, c.store.End(), now
 	}
 	floor, horizon, first, pinned := c.store.Floor(), c.store.Horizon(), c.store.First(), false
-	cited := c.citedByOutbox()
-	if t.proven.Index > first.Index && t.readable.Index > first.Index && !c.holdsForOutbox() {
-		upTo := slices.MinFunc([]store.Position{t.proven, t.readable}, func(a, b store.Position) int { return cmp.Compare(a.Index, b.Index) })
-		c.retryLaterIf(c.store.Trim(bytes, age, upTo, cited))
+	cited, upTo := c.citedByOutbox(), t.readable
+	keep := func(b *wire.Bundle) bool {
+		unconfirmed, _ := c.outbox.Find(b.ID)
+		own := b.Publisher == c.node.Key() && (!b.Solo() || unconfirmed != nil)
+		pinned = pinned || own
+		return own || cited(b)
+	}
+	if t.proven.Index > first.Index && t.proven.Index >= c.store.OldestEnd().Index {
+		keep, upTo = cited, slices.MinFunc([]store.Position{t.proven, t.readable}, func(a, b store.Position) int { return cmp.Compare(a.Index, b.Index) })
 	}
 	if !c.holdsForOutbox() {
-		c.retryLaterIf(c.store.Trim(bytes, age, t.readable, func(b *wire.Bundle) bool {
-			unconfirmed, _ := c.outbox.Find(b.ID)
-			own := b.Publisher == c.node.Key() && (!b.Solo() || unconfirmed != nil)
-			pinned = pinned || own
-			return own || cited(b)
-		}))
+		c.retryLaterIf(c.store.Trim(bytes, age, upTo, keep))
 	}
 	if pinned && len(t.pins) == 0 {
 		t.pins, t.proving = slices.Clone(c.store.DurableHeads()), c.store.End()
@@ -81,7 +81,7 @@ func (c *Channel) trim() {
 	if c.store.First() != first {
 		c.emit(Event{Kind: Readable}) // a reader may be waiting at damage that is now gone
 	}
-	if c.limited() && t.readable != c.store.End() {
+	if c.limited() && t.readable != c.store.End() || c.store.Floor() != floor || c.store.First() != first {
 		c.planUpkeep(readingTime)
 	} else if age > 0 {
 		c.planUpkeep(max(time.Second, age/trimsPerAge))
