@@ -40,7 +40,27 @@ Half went on dialling neighbours that were asleep, and would have dialled by the
 The last step costs bytes on purpose. Without it a phone that was offline for ten seconds, and did not notice, waited for its
 own next check. The first two steps made waits worse, since the needless dials had been hiding how slowly dead links were found.
 
-FULL
+The whole 45 minutes cost more than the first 15, and showed a cost that the cut had hidden: every 20 minutes one message set off
+a new census.
+
+| All of `night.toml` | bit/s | Worst p99 wait, s | Catch-up p50 and p99, s |
+| --- | --- | --- | --- |
+| Before (`81a86b5`) | 6,260 | 12.7 | 3.1, 8.8 |
+| The steps above, without the pursuit | 1,300 | 1.3 | 0.7, 6.8 |
+| With it, and no census until a quiet channel has grown | 1,230 | 1.4 | 0.7, 6.5 |
+| Peers that are no anchor are checked in every second round | 1,130 | 1.7 | 0.7, 6.8 |
+| Two revivals a channel and not three, and seven tries before a link is dead | 1,060 | 1.6 | 0.8, 6.7 |
+| Nine tries again (`b58ba26`) | **1,100** | 1.5 | 0.8, 7.1 |
+
+**That misses the bar by a tenth.** With seven tries, 2 of 96 runs of the mesh's test of NATs ended with a link that only one end
+had, and with nine none of 192 did. About a quarter of what is left is checking peers, and most of the rest is the 28 links
+that each sleep and wake ends and makes. Only peers that do not sleep would lower those, and this scenario has none.
+
+At that commit `idle.toml` sends 254 bit/s. On seeds 1 to 3 `trickle.toml` sends 93-96 kbit/s with a p99 of 705-739 ms, and
+`dead-relay.toml` is back within 2 s.
+
+More seeds of the mesh's tests found two faults in these steps. After all introducers restarted, members registered again only
+with the one that told them. And a relayed member that had missed a message was not pursued.
 
 `Wake` in 30 channels of three members, real, on loopback, all three nodes together for 10 s: 6,240 packets and 377 KB at
 `cbd3bc4`, and 26 packets and 18 KB now.
