@@ -68,5 +68,6 @@ The six in bold, in order, say why Skein has its shape.
 | [judging-short-memories](judging-short-memories.md) | What may a member with retention go without, and how does the judge know? |
 | [what-the-simulator-found](what-the-simulator-found.md) | Which bugs did stories and drawn seeds find? |
 | [independent-check](independent-check.md) | What does a check written from the documents alone find? |
+| [independent-check-2](independent-check-2.md) | What did real nodes get wrong in the second design, and which tests were eased? |
 | [real-processes](real-processes.md) | How to measure a real node without measuring the lab? |
 | [real-machines](real-machines.md) | Do separate machines agree with the simulator? |

@@ -7,7 +7,9 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 
 	"golang.org/x/term"
 
@@ -50,6 +52,7 @@ func (c *nodeCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, node.Close()) }()
+	defer wakeOnContinue(node)()
 
 	if err := node.SetIntroducers(c.Introducer...); err != nil {
 		return fmt.Errorf("--introducer: %w", err)
@@ -111,4 +114,19 @@ func listenLoopback(address string) (net.Listener, error) {
 		return nil, fmt.Errorf("%q is not a loopback address; the token travels in the clear, so use a tunnel or a TLS proxy", address)
 	}
 	return net.ListenTCP("tcp", addr)
+}
+
+// wakeOnContinue has a node that was stopped compare with its neighbours before it says that it is synced.
+func wakeOnContinue(node *skein.Node) (stop func()) {
+	continued := make(chan os.Signal, 1)
+	signal.Notify(continued, syscall.SIGCONT)
+	go func() {
+		for range continued {
+			node.Wake()
+		}
+	}()
+	return func() {
+		signal.Stop(continued)
+		close(continued)
+	}
 }
