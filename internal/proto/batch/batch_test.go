@@ -68,7 +68,7 @@ func (c *carrier) run(d time.Duration) {
 	end := c.now.Add(d)
 	for c.Deadline() <= end {
 		c.now = max(c.now, c.Deadline())
-		draft := c.Gather(c.now, true)
+		draft := c.Gather(c.now, true, false)
 		if len(draft.Messages) == 0 {
 			continue
 		}
@@ -160,7 +160,7 @@ func TestForgedMessageIsDroppedAlone(t *testing.T) {
 	forged, _ := wire.Parse(wire.ChannelID{}, raw)
 	c.hand(1, good, 0)
 	c.hand(2, forged, 0)
-	if draft := c.Gather(c.now, true); !c.Forged(&draft) || c.TakeRejected() != 1 {
+	if draft := c.Gather(c.now, true, false); !c.Forged(&draft) || c.TakeRejected() != 1 {
 		t.Fatal("the forgery is not found")
 	}
 	if c.run(time.Second); len(c.bundles) != 1 || len(c.bundles[0].Messages) != 1 || c.bundles[0].Find(good.ID) == nil {

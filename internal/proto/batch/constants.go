@@ -13,6 +13,8 @@ const (
 	maxBytes = 32 << 10
 	// Nor is it more than the uplink sends in uplinkRoom, or its last stripes would be stale when they left. It may always be leastRoom.
 	uplinkRoom, leastRoom = 120 * time.Millisecond, 4 << 10
+	// floodedBytes bounds the messages of a bundle that travels whole. With its cites it is then small enough to be pushed.
+	floodedBytes = 5000
 	// maxParents bounds the heads that a bundle cites, which leaves the other cites to its messages.
 	maxParents = 64
 	// spreadTrips is how many round trips a head is given to reach everybody before a bundle needlessly cites it.

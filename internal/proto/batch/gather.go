@@ -24,7 +24,8 @@ type Draft struct {
 	// Stalled says that several authors have long waited so, and more than have a message in the draft.
 	Stalled bool
 
-	full bool
+	// full says that messages were left behind, and capped that it is only so that the bundle can be flooded.
+	full, capped bool
 }
 
 // gap returns the least time between bundles. It follows the round trip, so a fast network does not wait.
@@ -54,9 +55,9 @@ func (p *Pool) Postpone(now mono.Time) {
 	}
 }
 
-// Gather picks the messages of the next bundle, if one is due. Busy says whether the channel is. The caller
-// publishes the draft, and then calls Published or Forged.
-func (p *Pool) Gather(now mono.Time, busy bool) (d Draft) {
+// Gather picks the messages of the next bundle, if one is due. Busy says whether the channel is, and floods
+// whether bundles travel whole. The caller publishes the draft, and then calls Published or Forged.
+func (p *Pool) Gather(now mono.Time, busy, floods bool) (d Draft) {
 	// A message that waits for a dep is looked at again soon, since the dep may come at any moment.
 	p.Postpone(now)
 	room := p.brake.room(now, max(p.gap(), min(now.Sub(p.publishedAt), longestGap)))
@@ -73,6 +74,9 @@ func (p *Pool) Gather(now mono.Time, busy bool) (d Draft) {
 	p.sweep(now, true)
 	p.lineUp()
 	room = min(room, max(leastRoom, int(p.Out.Uplink().Rate*uplinkRoom.Seconds())))
+	if d.capped = floods && room > floodedBytes; d.capped {
+		room = floodedBytes
+	}
 	d.Loose = !busy && p.handed.Count(now, looseMemory) <= looseCount
 	named := map[wire.ID]bool{} // cited or held
 	for before := -1; before < len(d.Messages) && !d.full; {
@@ -141,7 +145,9 @@ func (p *Pool) Published(now mono.Time, d *Draft, b *wire.Bundle) {
 	if d.full && !slices.ContainsFunc(p.queue, func(m *pooled) bool { return 2*m.source.bytes > p.bytes }) {
 		p.fullUntil = now.Add(deliveryMemory)
 	}
-	p.publishedAt, p.notBefore = now, now.Add(p.gap())
+	if p.publishedAt, p.notBefore = now, now.Add(p.gap()); d.full && d.capped {
+		p.notBefore = now.Add(p.gap() / 4)
+	}
 }
 
 // Forged drops the messages of d whose signatures are bad, and reports whether there were any.

@@ -136,11 +136,20 @@ func (s *Spreader) Publish(now mono.Time, b *wire.Bundle) {
 	s.noteTraffic(now, b)
 	switch {
 	case len(b.Messages) == 0: // a fold is only fetched
+	case len(b.Raw) <= piece.MaxStriped && s.Floods(now):
+		s.pass(now, b, 0, nil)
 	case !b.Solo() || len(b.Raw) > piece.MaxLen && s.role.ready:
 		s.seed(now, b)
 	default:
 		s.pass(now, b, 0, nil)
 	}
+}
+
+// Floods reports whether bundles travel whole, because the links that stripes need do not stand yet. Too few stripes
+// would reach anybody, and all would ask the publisher for the rest. A member that is not fed takes its neighbours
+// not to be either, for a while.
+func (s *Spreader) Floods(now mono.Time) bool {
+	return !s.role.settled || !s.stream.fed && now.Sub(s.role.readyAt) < 3*settling*s.hop()
 }
 
 // Arrived passes on a live bundle.
