@@ -180,7 +180,7 @@ func (s *Store) rollBack() {
 	g.table.cut(g.records)
 	s.heads, s.reading = append(s.heads[:0], s.durableHeads...), spot{}
 	s.forgetDamage(func(at spot) bool { return at.record >= s.durableRecords(at.segment) })
-	s.remnants.next, s.remnants.offset = nil, 0
+	s.remnants.rewind()
 }
 
 // Flush commits on the caller's goroutine until nothing is left to do. No commit may be running.

@@ -108,6 +108,7 @@ func (s *Store) tidy(names []string) (err error) {
 		var kept bool
 		if number, _ := segmentNumber(name); path.Ext(name) == logSuffix && number > s.active().number {
 			kept, err = s.keepRemnant(number)
+			s.shortened = s.shortened || kept
 		}
 		if !kept && (err == nil || ruined(err)) {
 			err = s.removeDurably(s.path(name))
@@ -207,8 +208,12 @@ func (s *Store) recoverSegment(g *segment, visit visitor) error {
 		return err
 	}
 	s.damaged = append(s.damaged, scan.damaged...)
+	s.shortened = s.shortened || g.size < scan.synced && g.end.link() != scan.syncedLink
 	if g.records == 0 {
-		g.log.close()
+		// A file after the active one is left to tidy. It may be whole, and only follow something that is lost.
+		if g.log.close(); len(s.segments)-s.sealed > 1 {
+			return nil
+		}
 		return s.removeDurably(name)
 	}
 	if err := g.log.adopt(g.size); err != nil {

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -49,7 +50,9 @@ func (s *Store) recoverOutbox(unsealed []*wire.Bundle) error {
 	// If the log has been cut, the indexes past its end will be other messages'.
 	if end := s.End().Index; max(o.since, o.through) > end {
 		o.since, o.through, o.stale = min(o.since, end), min(o.through, end), true
+		s.shortened = true
 	}
+	s.shortened = s.shortened || s.lacksConfirmed(first)
 	count = len(o.bundles)
 	if err := s.returnOwn(first, unsealed, whole); err != nil {
 		return err
@@ -60,6 +63,36 @@ func (s *Store) recoverOutbox(unsealed []*wire.Bundle) error {
 		_ = s.failed(s.compactOutbox()) // the node reads and sends what it has, even on a full disk
 	}
 	return nil
+}
+
+// lacksConfirmed reports whether the log lacks the highest message that the outbox knows as confirmed.
+func (s *Store) lacksConfirmed(scan *outboxScanner) bool {
+	o := &s.outbox
+	confirmed := maps.Clone(scan.known)
+	for _, b := range o.bundles {
+		delete(confirmed, b.ID)
+	}
+	for _, key := range o.retired {
+		confirmed[o.uses[key].id] = true
+	}
+	return len(confirmed) > 0 && s.Lookup(slices.MaxFunc(slices.Collect(maps.Keys(confirmed)), wire.ID.Compare)) == Absent
+}
+
+// DamagedOwn returns those of Damaged that may hold an unconfirmed message of this node's and be its only way to
+// other members: all if the outbox has lost one, and otherwise the packed bundles that hold or hide one.
+func (s *Store) DamagedOwn() (ids []wire.ID) {
+	for _, d := range s.damaged {
+		if s.outbox.lost > 0 || slices.ContainsFunc(s.outbox.bundles, func(b *wire.Bundle) bool {
+			if b.ID == d.id || b.ID.Height > d.id.Height {
+				return false
+			}
+			at, err := s.find(&b.ID)
+			return at == d.at || errors.Is(err, errUnsure)
+		}) {
+			ids = append(ids, d.id)
+		}
+	}
+	return ids
 }
 
 // adoptOutbox makes what the scan found in the outbox's log durable.
@@ -136,9 +169,11 @@ func (s *Store) returnOwn(scan *outboxScanner, own []*wire.Bundle, whole bool) e
 			break
 		}
 		own, o.stale = own[:0], true
-		if _, err := s.survey(&s.segments[next].summary, s.collectOwn(&own)); err != nil {
+		found, err := s.survey(&s.segments[next].summary, s.collectOwn(&own))
+		if err != nil {
 			return err
 		}
+		s.noteFindings(s.segments[next], found)
 	}
 	for _, b := range slices.Backward(found) {
 		var key keyHash

@@ -28,6 +28,8 @@ var (
 	ErrForeign = errors.New("the file belongs to another channel")
 	// ErrFrozen means that CutBack must wait for a backup to end.
 	ErrFrozen = errors.New("the log cannot be repaired during a backup")
+	// ErrNotCut means that CutOut has left the log as it was.
+	ErrNotCut = errors.New("the damaged record cannot be cut out of the log yet")
 	// ErrNotInLog means that no durable entry has that ID.
 	ErrNotInLog = errors.New("the message is not in the log")
 	// ErrDelivered means that Append was given a bundle for which Has or Old is true.
@@ -98,6 +100,8 @@ type Store struct {
 	mending  mending
 	remnants remnants
 	lost     bool
+	// shortened is true if Open has found that the log was once longer.
+	shortened bool
 
 	cold    *archive
 	reading spot // the record that a reader wanted last

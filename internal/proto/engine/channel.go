@@ -39,11 +39,12 @@ type Channel struct {
 	neighbours []byte
 	upkeep     upkeep
 	disk       diskWatch
+	mending
 	// diskFailedAt is when a write or a sync last failed.
 	diskFailedAt mono.Time
 
-	due                  mono.Time
-	touched, dirty, left bool
+	due                              mono.Time
+	touched, dirty, committing, left bool
 }
 
 func (n *Node) openChannel(settings Settings) (*Channel, error) {
@@ -73,6 +74,7 @@ func (n *Node) openChannel(settings Settings) (*Channel, error) {
 	c.openSpreading()
 	c.openCarrying()
 	c.resumeOutbox()
+	c.noteLosses()
 	n.channels = append(n.channels, c)
 	n.clearAside(id)
 	c.takeRemnants()

@@ -39,6 +39,7 @@ func (n *Node) BeginCommit(mono.Time) *Commit {
 		if c.neighbours = nil; c.store.Dirty() {
 			part.commit = c.store.Begin()
 		}
+		c.committing = true
 		commit.parts = append(commit.parts, part)
 	}
 	n.dirty, n.committing = n.dirty[:0], true
@@ -69,6 +70,7 @@ func (n *Node) FinishCommit(now mono.Time, commit *Commit) {
 	n.now, n.committing = now, false
 	for _, part := range commit.parts {
 		c := part.channel
+		c.committing = false
 		c.touch()
 		if c.left || part.commit == nil {
 			continue
@@ -81,6 +83,11 @@ func (n *Node) FinishCommit(now mono.Time, commit *Commit) {
 		c.committed(part)
 		if c.store.End() != end {
 			c.emit(Event{Kind: Readable})
+		}
+	}
+	for _, part := range commit.parts {
+		if !part.channel.left {
+			part.channel.tickDisk() // a busy channel is out of a commit only now
 		}
 	}
 	n.settle()

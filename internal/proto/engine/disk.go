@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"errors"
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -9,12 +8,8 @@ import (
 	"kestrel.example/skein/internal/store"
 )
 
-const (
-	// probeEvery is how often a disk that has failed is tried again.
-	probeEvery = time.Second
-	// remnantsPerCommit is how many bundles come back from a cut log between two commits.
-	remnantsPerCommit = 256
-)
+// probeEvery is how often a disk that has failed is tried again.
+const probeEvery = time.Second
 
 // diskWatch is what a channel has noticed of its store's troubles.
 type diskWatch struct {
@@ -42,7 +37,7 @@ func (c *Channel) diskDeadline() mono.Time {
 	switch faulty := c.store.Fault() != nil; {
 	case faulty != c.disk.down:
 		return c.now()
-	case faulty || c.store.Lost() && !c.node.committing:
+	case faulty || c.cutDue():
 		return c.disk.retryAt
 	}
 	return mono.Never
@@ -55,7 +50,7 @@ func (c *Channel) tickDisk() {
 	}
 	if c.disk.retryAt <= c.now() {
 		c.disk.retryAt = c.now().Add(probeEvery)
-		if c.store.Probe(); c.store.Lost() && !c.node.committing {
+		if c.store.Probe(); c.cutDue() {
 			c.cutBack()
 		}
 	}
@@ -63,29 +58,6 @@ func (c *Channel) tickDisk() {
 		c.disk.down = fault != nil
 		c.emit(Event{Kind: DiskChanged, Err: fault})
 		c.emit(Event{Kind: StatusChanged})
-	}
-}
-
-// cutBack follows the store to where its log is whole. The rest is fetched again, or comes from remnants.
-func (c *Channel) cutBack() {
-	if errors.Is(c.store.CutBack(), store.ErrFrozen) {
-		return
-	}
-	c.commitFailed(store.ErrDamaged)
-	c.syncer.LostTouch(c.now())
-	c.takeRemnants()
-	c.emit(Event{Kind: Readable}) // a reader must learn that its position is stale
-	c.emit(Event{Kind: StatusChanged})
-}
-
-// takeRemnants delivers again what was cut from the log whole, and parks the first bundle that must wait.
-func (c *Channel) takeRemnants() {
-	for range remnantsPerCommit {
-		b, err := c.store.Remnant()
-		if c.retryLaterIf(err); b == nil || c.holds(b.ID) {
-			return
-		}
-		c.keepOwn(b)
 	}
 }
 

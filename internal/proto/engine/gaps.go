@@ -242,7 +242,7 @@ func (c *Channel) conclude(g *gap, lowest bool) bool {
 		g.searchAt, g.tried = now.Add(min(now.Sub(g.since), rarestSearch)), 0
 		c.declareMissing(g, len(f.Forgetful) == 0)
 		// The app has given up a higher gap with all that it follows, and that has waited for this search.
-		if c.mayGiveUp(g.id) && slices.ContainsFunc(c.gaps.list, func(higher *gap) bool { return higher.given && higher.id.Height > g.id.Height }) {
+		if c.mayGiveUp(g.id) && !c.damaged(g.id) && slices.ContainsFunc(c.gaps.list, func(higher *gap) bool { return higher.given && higher.id.Height > g.id.Height }) {
 			c.give(g)
 		}
 	}
@@ -250,7 +250,7 @@ func (c *Channel) conclude(g *gap, lowest bool) bool {
 }
 
 func (c *Channel) declareMissing(g *gap, neverSpread bool) {
-	if neverSpread {
+	if c.settleDoubt(g.id, neverSpread); neverSpread {
 		c.bypassOrphansOf(g.id)
 	}
 	if !g.missing {

@@ -29,7 +29,7 @@ const maxSwept, longestSweep = 16, 8 * time.Second
 // depend on what those who keep everything can never get.
 func (c *Channel) consents(id wire.ID, f search.Finding, forgone bool) bool {
 	switch {
-	case !c.mayGiveUp(id) || c.strands(id):
+	case !c.mayGiveUp(id) || c.damaged(id) || c.strands(id):
 		return false
 	case c.settings.Joining && len(f.Forgetful) > 0:
 		return true
@@ -47,9 +47,9 @@ func (c *Channel) consents(id wire.ID, f search.Finding, forgone bool) bool {
 	return len(f.Forgetful) >= against && (len(f.Forgetful) > 0 || own == frame.Unsure)
 }
 
-// mayGiveUp is false of a damaged record, which has its place in the log, and of a height that no channel reaches.
+// mayGiveUp is false of what the log has whole, and of a height that no channel reaches.
 func (c *Channel) mayGiveUp(id wire.ID) bool {
-	return !c.store.Has(id) && id.Height <= min(max(c.store.Top(), c.store.Horizon())+maxLeap, wire.MaxHeight/2)
+	return c.damaged(id) || !c.store.Has(id) && id.Height <= min(max(c.store.Top(), c.store.Horizon())+maxLeap, wire.MaxHeight/2)
 }
 
 // GiveUp gives up every ID that is missing, with whatever it follows that the log lacks. What waited for
@@ -99,6 +99,13 @@ func (c *Channel) give(g *gap) {
 // giveUp adopts a cut of all that may precede g, so that none of it is delivered after what follows. The
 // messages that this member holds of that stretch are delivered first, so it waits while they have gaps of their own.
 func (c *Channel) giveUp(g *gap) (done bool, err error) {
+	if c.damaged(g.id) {
+		c.condemn(g.id)
+	}
+	if len(c.condemned) > 0 || c.refilling {
+		c.gaps.due = c.now().Add(gapReview)
+		return false, nil
+	}
 	var before cut.Cut
 	if g.cut != nil {
 		before = g.cut.Capped(g.id.Height)

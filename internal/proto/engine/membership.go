@@ -19,6 +19,10 @@ type Membership struct {
 	Bypassed []wire.ID `json:"bypassed,omitempty"`
 	// GivenUp holds the IDs that the app has given up lately.
 	GivenUp []wire.ID `json:"given_up,omitempty"`
+	// Doubted holds the damaged records that may be unconfirmed messages of this member's.
+	Doubted []wire.ID `json:"doubted,omitempty"`
+	// Shortened is true from the loss of the log's end until the member has had time to get it back.
+	Shortened bool `json:"shortened,omitempty"`
 }
 
 // newMembership returns that of a folder that joins for the first time. Mark zero is that of format 1.

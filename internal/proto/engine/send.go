@@ -40,6 +40,7 @@ func (c *Channel) Send(now mono.Time, key string, payload []byte, answers ...wir
 		b, saved := c.outbox.Find(earlier)
 		return earlier, saved || b == nil, nil
 	}
+	c.node.now = now
 	if err := c.checkOrder(answers); err != nil {
 		return wire.ID{}, false, err
 	}
@@ -51,7 +52,6 @@ func (c *Channel) Send(now mono.Time, key string, payload []byte, answers ...wir
 	if messages, bytes := c.outbox.Size(); messages >= limit && messages-c.outbox.Stranded(c.peers()) >= limit || bytes+len(payload) > outboxBytes {
 		return wire.ID{}, false, fmt.Errorf("%w: the outbox holds %d unconfirmed messages of %d bytes", ErrFull, messages, bytes)
 	}
-	c.node.now = now
 	c.touch()
 	defer c.node.settle()
 
@@ -124,10 +124,7 @@ func (c *Channel) checkOrder(answers []wire.ID) error {
 			return fmt.Errorf("%w: %v", ErrUnknownAnswer, id)
 		}
 	}
-	if c.orphaned() {
-		return fmt.Errorf("%w: a saved message follows one that disk damage destroyed, which the other members are being asked for", ErrBusy)
-	}
-	return nil
+	return c.checkLosses()
 }
 
 // citing is what a member remembers of its own last cites.

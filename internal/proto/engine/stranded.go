@@ -26,7 +26,12 @@ func (c *Channel) resumeOutbox() {
 		}
 	}
 	c.outbox.Committed(c.now(), nil)
-	if c.store.LostFromOutbox() == 0 {
+	c.findOrphans(c.release)
+}
+
+// findOrphans parks the saved messages that follow something that the log lacks, and gives the others to send.
+func (c *Channel) findOrphans(send func(*wire.Bundle)) {
+	if c.orphans = nil; c.store.LostFromOutbox() == 0 {
 		c.passOwnDeps()
 	}
 	sendable := map[wire.ID]bool{}
@@ -36,7 +41,7 @@ func (c *Channel) resumeOutbox() {
 			c.orphans = append(c.orphans, b)
 		} else {
 			sendable[b.ID] = true
-			c.release(b)
+			send(b)
 		}
 	}
 	c.parkOrphans()
@@ -83,16 +88,32 @@ func (c *Channel) orphaned() bool {
 	return len(c.orphans) > 0 && !c.store.Has(c.orphans[len(c.orphans)-1].ID)
 }
 
-func cites(id wire.ID) func(*wire.Bundle) bool {
-	return func(b *wire.Bundle) bool { return slices.Contains(b.Cites, id) }
+// dependants returns the bundles that wait for id, lowest first, among these and the parked remnants.
+func (c *Channel) dependants(id wire.ID, among []*wire.Bundle) []*wire.Bundle {
+	all := slices.Clone(among)
+	for _, id := range c.store.Postponed() {
+		if b := c.graph.Parked(id); b != nil {
+			all = append(all, b)
+		}
+	}
+	// A bundle may be as high as a message in it, but what cites either is higher.
+	slices.SortStableFunc(all, func(a, b *wire.Bundle) int { return a.ID.Compare(b.ID) })
+	blocked := map[wire.ID]bool{id: true}
+	return slices.DeleteFunc(all, func(b *wire.Bundle) bool {
+		blocked[b.ID] = slices.ContainsFunc(b.Cites, func(dep wire.ID) bool { return blocked[dep] })
+		return !blocked[b.ID]
+	})
 }
 
 // strands reports whether messages were bypassed for want of id.
-func (c *Channel) strands(id wire.ID) bool { return slices.ContainsFunc(c.stranded, cites(id)) }
+func (c *Channel) strands(id wire.ID) bool {
+	return len(c.stranded) > 0 && slices.ContainsFunc(c.dependants(id, c.stranded), func(b *wire.Bundle) bool { return slices.Contains(c.stranded, b) })
+}
 
 // bypassOrphansOf lets later messages pass the orphans that depend on id, which nobody ever had.
 func (c *Channel) bypassOrphansOf(id wire.ID) {
-	from := slices.IndexFunc(c.orphans, cites(id))
+	waiting := c.dependants(id, c.orphans)
+	from := slices.IndexFunc(c.orphans, func(b *wire.Bundle) bool { return slices.Contains(waiting, b) })
 	if from < 0 {
 		return
 	}
@@ -124,23 +145,28 @@ func (c *Channel) unstrand(id wire.ID) {
 	c.stranded = slices.DeleteFunc(c.stranded, func(b *wire.Bundle) bool { return b.ID == id })
 }
 
-// discardStranded gives up the stranded messages that depend on id. Delivered here, they would make all that
-// this member writes later depend on id.
+// discardStranded gives up the stranded messages that depend on id, and the bundles that they were packed in.
+// Delivered here, they would make all that this member writes later depend on id.
 func (c *Channel) discardStranded(id wire.ID) error {
-	lost := []wire.ID{id}
-	for _, b := range c.stranded {
-		if slices.ContainsFunc(b.Cites, func(dep wire.ID) bool { return slices.Contains(lost, dep) }) {
+	if !c.strands(id) {
+		return nil
+	}
+	var lost []wire.ID
+	for _, b := range c.dependants(id, c.stranded) {
+		if b.Publisher == c.node.Key() && !slices.Contains(lost, b.ID) {
 			lost = append(lost, b.ID)
 		}
 	}
-	if err := c.skip(lost[1:]...); err != nil {
+	if err := c.skip(lost...); err != nil {
 		return err
 	}
-	for _, id := range lost[1:] {
-		c.store.Discard(id)
-		c.outbox.Discard(id)
-		c.unstrand(id)
-		c.counters.OutboxLost++
+	for _, id := range lost {
+		if b, _ := c.outbox.Find(id); b != nil {
+			c.store.Discard(id)
+			c.outbox.Discard(id)
+			c.unstrand(id)
+			c.counters.OutboxLost++
+		}
 	}
 	return nil
 }

@@ -44,6 +44,11 @@ func (c *Channel) trims() bool {
 
 // trim applies the channel's retention limits, and drops history that is damaged beyond repair.
 func (c *Channel) trim() {
+	// Trimmed, such a record would pass for history that others have had.
+	if len(c.settings.Doubted) > 0 {
+		c.planUpkeep(readingTime)
+		return
+	}
 	t, now := &c.trimming, c.now()
 	c.node.shareBudget(now)
 	c.store.SetShrinkable(c.node.budget.bytes > 0)

@@ -68,6 +68,7 @@ func (c *Channel) keepUp() {
 		c.watchGaps()
 		c.need(id)
 	}
+	c.reviewLosses()
 	c.parkOrphans()
 	c.trim()
 	c.storeNeighbours()

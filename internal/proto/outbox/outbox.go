@@ -191,6 +191,15 @@ func (o *Outbox) Pin(now mono.Time, id wire.ID) {
 	}
 }
 
+// Rewind notes that the log has been cut back, so that messages may have left it. It drops the pins.
+func (o *Outbox) Rewind(now mono.Time) {
+	o.apart, o.logged = slices.DeleteFunc(o.apart, func(e *entry) bool { return e.bundle == nil }), 0
+	for _, e := range slices.Concat(o.chain, o.apart) {
+		e.logged = false
+	}
+	o.Committed(now, nil)
+}
+
 // Committed notes that more of the log is on disk.
 func (o *Outbox) Committed(now mono.Time, peers []*mesh.Peer) {
 	for ; o.logged < len(o.chain)-o.unsaved && o.log.Settled(o.chain[o.logged].id); o.logged++ {
