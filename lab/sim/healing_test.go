@@ -151,3 +151,22 @@ func TestLateBranchDoesNotHoldUpTheStream(t *testing.T) {
 	t.Log(wait)
 	s.expect(wait < 1500*time.Millisecond, "its own messages kept their pace meanwhile: %v", wait)
 }
+
+func TestMembersThatComeBackWithEmptyDisksAreFoundByTheirOldNeighbours(t *testing.T) {
+	s := newStory(t, setting{noIntroducer: true})
+	people := s.gather(10)
+	old := people[9].say("before")
+	s.allArrive(10 * time.Second)
+	// The invite names only members that lose everything, so they meet each other and nobody else.
+	wiped := people[:5]
+	for _, p := range wiped {
+		p.kill()
+	}
+	s.wait(time.Minute)
+	for _, p := range wiped {
+		p.restore(emptyPhone())
+	}
+	for _, p := range wiped {
+		p.hears(3*time.Minute, old)
+	}
+}

@@ -89,8 +89,10 @@ func (g *Group) dial(now mono.Time, c link.Contact, why intent) {
 func (g *Group) knock(p *Peer) {
 	o := p.opening
 	if q := g.dormantWith(p.id, p.Relayed); q != nil && o.resumes == nil && (o.sent < reviveRounds || o.reviveOnly) {
-		g.send(p.route(), p.id, q.session.Revival())
-		return
+		// A member that has restarted cannot revive a link, so a dial's last round has a hello too.
+		if g.send(p.route(), p.id, q.session.Revival()); o.reviveOnly || o.sent+1 < o.rounds {
+			return
+		}
 	}
 	if o.hello == nil {
 		own := g.greeting(p)

@@ -37,7 +37,7 @@ type gap struct {
 	id wire.ID
 	// since is when it was first searched for, and searchAt when it is next.
 	since, searchAt mono.Time
-	// readyAt is when it could first have been given up with a cut, or zero.
+	// readyAt is when it could first have been given up, or zero.
 	readyAt mono.Time
 	// missing is true once it has been reported, and given once the app has then given it up.
 	missing, given bool

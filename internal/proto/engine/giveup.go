@@ -116,9 +116,10 @@ func (c *Channel) giveUp(g *gap) (done bool, err error) {
 			before.Add(m.Chain(), g.id.Height)
 		}
 	}
-	// A message may be lower than g, and so fall under the cut, while the bundle that it came in is higher.
+	// A message or its dep may be lower than g, and so fall under the cut, while the bundle that it came in is higher.
+	under := func(dep wire.ID) bool { return dep != g.id && dep.Height <= g.id.Height && !c.holds(dep) }
 	for _, m := range blocked {
-		if m.ID.Height <= g.id.Height && !c.holds(m.ID) {
+		if (m.ID.Height <= g.id.Height || slices.ContainsFunc(m.Deps, under)) && !c.holds(m.ID) {
 			c.keepOwn(m.Alone())
 		}
 	}
@@ -158,16 +159,16 @@ func (c *Channel) searchesUnder(g *gap) (waits bool) {
 // mayYetArrive reports whether a message that the cut for g covers could still come in a higher bundle: history is
 // being listed or is arriving, or a bundle that the cut's owner may have trimmed has yet to be looked for nearby.
 func (c *Channel) mayYetArrive(g *gap) (waits bool) {
-	now := c.now()
-	if g.cut == nil {
-		return false
+	now, top := c.now(), g.id.Height
+	if g.cut != nil {
+		top = max(top, g.cut.Top())
 	}
 	if g.readyAt = cmp.Or(g.readyAt, now); now.Sub(g.readyAt) > missingAfter {
 		return false
 	}
 	// Neighbours trim at different times, so one may still hold part of what another has forgotten.
-	if s := &c.gaps; g.cut.Top() > s.sweptUpTo || now.Sub(s.sweptAt) > missingAfter {
-		s.sweptUpTo, s.sweptAt = g.cut.Top(), now
+	if s := &c.gaps; g.cut != nil && (top > s.sweptUpTo || now.Sub(s.sweptAt) > missingAfter) {
+		s.sweptUpTo, s.sweptAt = top, now
 		peers := c.peers()
 		for _, i := range c.node.rand.Perm(len(peers))[:min(len(peers), maxSwept)] {
 			c.reconciler.Lead(peers[i], wire.ID{Height: s.sweptUpTo + 1})
@@ -175,7 +176,7 @@ func (c *Channel) mayYetArrive(g *gap) (waits bool) {
 	}
 	waits = now.Sub(c.gaps.sweptAt) < longestSweep && (c.reconciler.Deadline() != mono.Never || c.fetcher.Behind() > 0)
 	for _, id := range c.graph.Gaps() {
-		if id.Compare(g.id) <= 0 || id.Height > g.cut.Top() {
+		if id.Compare(g.id) <= 0 || id.Height > top {
 			continue
 		}
 		c.unanswered(id)

@@ -328,8 +328,8 @@ func (q *search) widen(now mono.Time, peers []*mesh.Peer) {
 	}
 }
 
-// tell reports to the neighbours that the search depends on: now and then the one that leads to a holder, or else
-// all until it has covered the channel.
+// tell reports to the neighbours that the search depends on: now and then the one that leads to a holder and any new one,
+// which may be that holder, or else all until it has covered the channel.
 func (s *Searcher) tell(now mono.Time, q *search, peers []*mesh.Peer) {
 	if q.lead.via != nil && now.Sub(q.lead.heardAt) < silence/4 {
 		return
@@ -337,7 +337,7 @@ func (s *Searcher) tell(now mono.Time, q *search, peers []*mesh.Peer) {
 	encoded := frame.Search{Radius: q.radius, Life: q.life, Stance: s.log.Stance(q.id), ID: q.id}.Append(nil)
 	for _, p := range peers {
 		r := q.reports.At(p)
-		if q.lead.via != nil && p != q.lead.via || q.radius == Everywhere && r.heard {
+		if q.lead.via != nil && p != q.lead.via && (r.heard || !q.own) || q.radius == Everywhere && r.heard {
 			continue
 		}
 		if s.send(now, p, encoded); r.askedAt == 0 {
