@@ -51,6 +51,7 @@ The six in bold, in order, say why Skein has its shape.
 | [neighbour-sets](neighbour-sets.md) | How to find random neighbours with no list of members? |
 | [staying-connected](staying-connected.md) | How does an island find out that it is one? |
 | [nat](nat.md) | How do phones behind NAT meet? |
+| [networks-as-they-are](networks-as-they-are.md) | What do real sockets and NATs do, and which libraries stay? |
 | [idle-cost](idle-cost.md) | How little can a silent phone send? |
 | [storage-layout](storage-layout.md) | How to look up any ID in a long history, in little memory? |
 | [forgetting-on-disk](forgetting-on-disk.md) | What does the store keep of what it trims? |

@@ -143,7 +143,7 @@ func (m *member) settingsFor(r *room) engine.Settings {
 	settings, p := r.settings, m.run.plan
 	settings.RetainBytes, settings.RetainAge = p.Retain(r.index, m.index)
 	settings.FromNow = p.FromNow(r.index, m.index, m.run.schedule.History)
-	settings.Invited = len(settings.Members) > 0 && !slices.Contains(settings.Members, m.host.socketAddr())
+	settings.Invited = len(settings.Members) > 0 && !slices.Contains(settings.Members, m.socketAddr())
 	return settings
 }
 

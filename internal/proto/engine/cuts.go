@@ -35,7 +35,7 @@ type cuts struct {
 	ceiling uint64
 }
 
-func (s *cuts) deadline() mono.Time {
+func (s *cuts) cutsDeadline() mono.Time {
 	due := min(s.shelf.Deadline(), s.startAt)
 	if s.download != nil {
 		due = min(due, s.download.Deadline())

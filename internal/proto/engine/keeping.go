@@ -21,9 +21,9 @@ type keeping struct {
 
 	citing
 	stranding
-	trimming
-	gaps
 	cuts
+	trimming trimming
+	gaps     gaps
 	// relics holds the latest old bundles that were fetched to be recognised.
 	relics []*wire.Bundle
 	// synced is the last round of the syncer whose end was reported.
@@ -57,7 +57,7 @@ func (c *Channel) openKeeping() {
 }
 
 func (c *Channel) keepingDeadline() mono.Time {
-	return min(c.outbox.Deadline(), c.syncer.Deadline(), c.searcher.Deadline(), c.gaps.due, c.gaps.lookAt, c.cuts.deadline())
+	return min(c.outbox.Deadline(), c.syncer.Deadline(), c.searcher.Deadline(), c.gaps.due, c.gaps.lookAt, c.cutsDeadline())
 }
 
 func (c *Channel) tickKeeping() {

@@ -33,8 +33,6 @@ type progress struct {
 	gaugedTop, gaugedGoal uint64
 	gained, streamed      int // messages since then: delivered, and arrived live
 	gaugedAt              mono.Time
-	// started is true once the member has caught up for the first time.
-	started bool
 }
 
 // noteProgress takes a bundle that was delivered onto a log of that top.
@@ -59,7 +57,7 @@ func (c *Channel) noteClaim() {
 	behind := c.catchingUp()
 	c.summaries.SetEager(c.now(), behind)
 	c.gauge(behind)
-	if c.started = c.started || !behind; c.lacksMuch() {
+	if c.lacksMuch() {
 		c.planUpkeep(statusEvery)
 	}
 }
@@ -127,7 +125,3 @@ func (c *Channel) catchingUp() bool { return !c.streamFlows() && c.lacksMuch() }
 
 // informed reports whether a neighbour has said how far the channel has come.
 func (c *Channel) informed() bool { return c.claims.Any() }
-
-// stale reports whether the member is in the catch-up that follows its start. Later ones, as when a split
-// heals, hold nothing back: all members are in them at once.
-func (c *Channel) stale() bool { return !c.started && c.catchingUp() }
