@@ -51,3 +51,35 @@ Sending fewer packets gains the same without that.
 in a run of 28 members at 300 messages a second, only one node's rang 500 times, against some 5,000 packets in.
 An A/B of the raw calls on all of `fifty.toml` told nothing: on the overloaded machine all four runs collapsed, at
 1,000 to 4,000 µs a delivery.
+
+## Two syncs in one commit
+
+**Problem.** `slow-disk.toml` (40 members, 300 messages a second, 120 ms a sync) had a p99 of 1,600 ms against a bar
+of 1,000. Save to publish and publish to delivery took about 150 ms each, and the rest was commits. A member that
+writes and reads has its outbox and its log dirty, and synced them in turn. So a commit took 240 ms, and a message
+waits for up to two commits at its author and two at each reader.
+
+**Safety.** Recovery never counted on their order. The system may write either file out first anyway, marks are written
+only after both syncs, and an entry that was saved ahead of the log says so.
+
+**What a real disk does.** `go test ./internal/store/disk -run '^$' -bench Sync`, on a virtual disk with ext4 and no
+journal, on a crowded machine. Medians of 12 runs: one file 0.51 ms, two in turn 0.89, two at once 0.67. Single runs
+of two at once took from 0.85 to 2.0 times one. No slow flash was measured.
+
+**Options.** Simulated, seeds 1 to 3, wait in ms:
+
+| A commit of two files takes | p50 | p99 |
+| --- | --- | --- |
+| Two syncs: in turn (c4d5727) | 934-940 | 1,556-1,606 |
+| One and a half: at once, as chosen | 758-766 | 1,294-1,372 |
+| One: at once, on a disk that overlaps them fully | 598-610 | 1,053-1,069 |
+
+The real driver now syncs both at once. The simulator charges one and a half syncs, a little more than was measured,
+and varies which file is first. The last row is the same code with a kinder disk, so it is a bound and no result.
+**The bar is still missed**, and would be on that disk too.
+
+**Not done.** Letting each file finish on its own would spare only the first of them half a sync, and needs two commits
+in flight. Keeping outbox entries in the log's file would reach the last row on any disk, but one bad stretch could
+then take every copy of a message.
+
+**Wrong guesses.** We expected two syncs at once to cost one, and a p99 near 900.

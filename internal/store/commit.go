@@ -91,10 +91,9 @@ func (c *Commit) Run() error {
 	if c.err != nil {
 		return c.err
 	}
-	for _, file := range c.files {
-		if err := file.Sync(); err != nil {
-			return err
-		}
+	// Recovery counts on no order among them: marks are written only once all have been synced.
+	if err := c.fs.SyncAll(c.files); err != nil {
+		return err
 	}
 	if c.names {
 		if err := c.fs.SyncDir(c.dir); err != nil {

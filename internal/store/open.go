@@ -253,4 +253,5 @@ func (closedFS) Create(string) (disk.File, error) { return nil, fs.ErrClosed }
 func (closedFS) Remove(string) error              { return fs.ErrClosed }
 func (closedFS) Rename(_, _ string) error         { return fs.ErrClosed }
 func (closedFS) List(string) ([]string, error)    { return nil, fs.ErrClosed }
+func (closedFS) SyncAll([]disk.File) error        { return fs.ErrClosed }
 func (closedFS) SyncDir(string) error             { return fs.ErrClosed }

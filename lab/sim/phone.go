@@ -181,8 +181,11 @@ func (p *phone) step() {
 func (p *phone) advanceCommit() {
 	if p.stage == commitWaiting {
 		p.stage, p.syncs = commitRunning, 0
+		overlapped := p.disk.Overlapped()
 		_ = p.commit.Run() // the commit keeps its error for FinishCommit
-		p.stage, p.commitAt = commitRan, p.commitAt.Add(time.Duration(p.syncs-1)*p.cost.Sync)
+		// A real disk overlaps syncs only in part: see BenchmarkSync in internal/store/disk.
+		saved := time.Duration(p.disk.Overlapped()-overlapped) * p.cost.Sync / 2
+		p.stage, p.commitAt = commitRan, p.commitAt.Add(time.Duration(p.syncs-1)*p.cost.Sync-saved)
 	}
 	if p.commitAt <= p.clock {
 		commit := p.commit

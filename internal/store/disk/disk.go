@@ -33,6 +33,8 @@ type FS interface {
 	List(dir string) ([]string, error)
 	// SyncDir makes the names in a folder durable. It may run on any goroutine.
 	SyncDir(dir string) error
+	// SyncAll syncs files at the same time, so in no order. It may run on any goroutine.
+	SyncAll(files []File) error
 }
 
 // File is an open file.

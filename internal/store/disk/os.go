@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/gofrs/flock"
 )
@@ -93,6 +94,21 @@ func (d *Dir) List(dir string) ([]string, error) {
 
 // SyncDir implements FS.
 func (d *Dir) SyncDir(dir string) error { return named(syncFolder(d.path(dir))) }
+
+// SyncAll implements FS. The system can serve syncs that wait together with one flush of the device.
+func (d *Dir) SyncAll(files []File) error {
+	if len(files) == 0 {
+		return nil
+	}
+	var others sync.WaitGroup
+	errs := make([]error, len(files))
+	for i := 1; i < len(files); i++ {
+		others.Go(func() { errs[i] = files[i].Sync() })
+	}
+	errs[0] = files[0].Sync()
+	others.Wait()
+	return errors.Join(errs...)
+}
 
 // makeFolders is os.MkdirAll, except that each new folder is durable on return.
 func makeFolders(path string) error {

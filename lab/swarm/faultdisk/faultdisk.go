@@ -124,6 +124,9 @@ func (d *Disk) Rename(from, to string) error {
 // List implements disk.FS.
 func (d *Disk) List(dir string) ([]string, error) { return d.real.List(dir) }
 
+// SyncAll implements disk.FS.
+func (d *Disk) SyncAll(files []disk.File) error { return d.real.SyncAll(files) }
+
 // SyncDir implements disk.FS.
 func (d *Disk) SyncDir(dir string) error {
 	return d.change(func() error {

@@ -3,6 +3,7 @@
 package memdisk
 
 import (
+	"errors"
 	"io/fs"
 	"path"
 	"slices"
@@ -35,13 +36,14 @@ type Hook func(op Op, name string) error
 
 // Disk implements disk.FS. It is safe for concurrent use. Folders exist as long as they hold a file.
 type Disk struct {
-	mu      sync.Mutex
-	entries []entry  // sorted by name
-	changes []change // to entries, not yet synced, oldest first
-	hook    Hook
-	syncs   int
-	boot    int // counts power losses, each of which closes all files
-	full    bool
+	mu         sync.Mutex
+	entries    []entry  // sorted by name
+	changes    []change // to entries, not yet synced, oldest first
+	hook       Hook
+	syncs      int
+	overlapped int
+	boot       int // counts power losses, each of which closes all files
+	full       bool
 }
 
 type entry struct {
@@ -172,6 +174,26 @@ func (d *Disk) List(dir string) ([]string, error) {
 	}
 	slices.Sort(names)
 	return slices.Compact(names), nil
+}
+
+// SyncAll implements disk.FS. It takes the files in turn, and starts one further on at each call, so that
+// faults meet every order and a run can be repeated.
+func (d *Disk) SyncAll(files []disk.File) (err error) {
+	d.mu.Lock()
+	first := d.overlapped
+	d.overlapped += max(0, len(files)-1)
+	d.mu.Unlock()
+	for i := range files {
+		err = errors.Join(err, files[(first+i)%len(files)].Sync())
+	}
+	return err
+}
+
+// Overlapped returns how many syncs have run beside another.
+func (d *Disk) Overlapped() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.overlapped
 }
 
 // SyncDir implements disk.FS.
