@@ -33,6 +33,8 @@ type line struct {
 	// queued holds the samples that met a queue, and were sent after the last one that did not, at clearAt.
 	queued  samples
 	clearAt mono.Time
+	// provedClearAt is when the last stamp was sent that met no queue, on a link that can tell, or 0.
+	provedClearAt mono.Time
 	// forming is true if the latest sample waited longer than any jitter, though it may be too soon to cut.
 	forming bool
 	// foreign is a delay that this sender does not cause. It is taken off all samples, until one is less.
@@ -90,6 +92,13 @@ func (l *line) suspects() bool {
 	return len(l.queued) > 0 && l.queued.least() > luck(l.jitter.mean(), len(l.queued))
 }
 
+// overrules reports whether a link that can tell has shown a far longer queue than s, which is from one that cannot.
+func (l *line) overrules(s link.Sample) bool {
+	return !s.Calibrated && slices.ContainsFunc(l.queued, func(known sample) bool {
+		return known.Calibrated && known.Queue-luck(l.jitter.mean(), 1) > 2*s.Queue && s.Sent.Sub(known.Sent) < time.Second
+	})
+}
+
 // stands reports whether a queue on this line may explain the wait of a stamp that was sent at that time.
 func (l *line) stands(sent mono.Time) bool { return sent <= l.cut.at || l.queued.seenBy(l.witnesses) }
 
@@ -132,7 +141,7 @@ func (l *line) echoed(now mono.Time, p *mesh.Peer, s link.Sample) (backlog float
 	switch {
 	case s.Sent <= l.cut.at:
 		return 0, l.undoCut(s)
-	case s.Queue <= l.tolerated() && !s.Calibrated && l.suspects():
+	case s.Queue <= l.tolerated() && !s.Calibrated && l.suspects(), l.overrules(s):
 		// Its link may have come up behind the queue that others show.
 	case s.Queue <= l.tolerated():
 		l.clearAt = max(l.clearAt, s.Sent)
@@ -162,8 +171,12 @@ func (l *line) idle(p *mesh.Peer, sent mono.Time) bool {
 		return false
 	}
 	before, known := l.find(sent, p.Slot), l.proven
-	if l.knee == 0 {
+	switch {
+	case l.knee > 0:
+	case l.provedClearAt == 0 || sent.Sub(l.provedClearAt) < lasting:
 		known = max(known, likely)
+	default: // the line may have slowed since its proof
+		known = likely
 	}
 	return before != nil && before.explain(mono.LongAgo, l.target/2) <= known
 }
@@ -171,6 +184,9 @@ func (l *line) idle(p *mesh.Peer, sent mono.Time) bool {
 // observe updates what is usual on the line.
 func (l *line) observe(now mono.Time, s link.Sample) {
 	l.forming = s.Queue-luck(l.jitter.mean(), 1) > l.target/2
+	if s.Calibrated && !l.forming {
+		l.provedClearAt = max(l.provedClearAt, s.Sent)
+	}
 	l.lately += (s.Arrived - l.lately) / batch
 	if s.Calibrated && s.Queue <= l.target && now.Sub(l.cut.at) > settling {
 		l.arrived += (s.Arrived - l.arrived) / mostSamples

@@ -262,7 +262,9 @@ func borrow(now mono.Time, bucket *flow.Bucket, pace flow.Limit, bytes int) {
 
 // Echoed implements mesh.Gauge.
 func (s *Scheduler) Echoed(now mono.Time, p *mesh.Peer, sample link.Sample) (idle bool) {
-	s.jitter.add(sample)
+	if !s.uplink.overrules(sample) {
+		s.jitter.add(sample)
+	}
 	idle = !sample.Calibrated && s.uplink.idle(p, sample.Sent)
 	if backlog, cut := s.uplink.echoed(now, p, sample); cut {
 		s.uplink.bucket.Reset(now, s.pace(), backlog)
