@@ -15,6 +15,8 @@ const (
 	// burstCount within burstMemory. It stays busy until it has been under calmRate for busyHold.
 	busyRate, calmRate      = 40, 25
 	burstCount, burstMemory = 10, 100 * time.Millisecond
+	// From floodLoss a flood over four links misses many members, and a roster takes lossyTries times as long to spread.
+	floodLoss, lossyTries = 0.4, 3
 	// A lull may have lullCount messages at once: a question and its answers.
 	lullCount = 3
 	busyHold  = 5 * time.Second

@@ -137,7 +137,11 @@ func (e *Election) hadItsChance(now mono.Time, least time.Duration) bool {
 
 // doubling returns about half the time that a roster takes to spread, so that few stand before it reaches them.
 func (e *Election) doubling(now mono.Time) time.Duration {
-	return (e.Trip() + e.Out.Wait(now, pace.Relay)) * time.Duration(bits.Len(uint(e.Members(now)))) / 4
+	hop := e.Trip() + e.Out.Wait(now, pace.Relay)
+	if e.Lossy() {
+		hop *= lossyTries
+	}
+	return hop * time.Duration(bits.Len(uint(e.Members(now)))) / 4
 }
 
 func (e *Election) countDown(now mono.Time, doublings float64) {

@@ -117,10 +117,13 @@ func (e *Election) count(now mono.Time, messages float64) {
 	burst := t.burst.Count(now, burstMemory) >= burstCount
 	backlog := e.Out.Wait(now, pace.Relay) - e.Out.Wait(now, pace.Control)
 	if t.lastRate >= busyRate || t.lastRate >= calmRate && (busy || burst) ||
-		t.lastRate >= 0.7*calmRate && backlog > e.Trip() { // few get through, which does not mean that few are written
+		t.lastRate >= 0.7*calmRate && (backlog > e.Trip() || e.Lossy()) { // few get through, which does not mean that few are written
 		t.busyUntil = now.Add(busyHold)
 	}
 }
+
+// Lossy reports whether so many packets are lost that floods die out. A member then sees only some of the messages.
+func (e *Election) Lossy() bool { return e.Member.Loss() >= floodLoss }
 
 // Backlogged says that messages wait for this member's stream. The channel is then busy however few get through.
 func (e *Election) Backlogged(now mono.Time) { e.traffic.busyUntil = now.Add(busyHold) }

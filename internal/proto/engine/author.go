@@ -28,7 +28,7 @@ func (c *Channel) tickHandover() {
 	view := handover.View{
 		Copies: e.Roster().Copies, Trip: e.Trip(), Writers: e.Writers(now), Members: e.Members(now), Lull: e.Lull(now) && !c.lacksMuch(),
 		Progress: frame.Progress{Top: c.store.Top(), Parked: uint64(c.graph.Copies())},
-		Held:     c.holdsBack(), Busy: e.Busy(now), Behind: c.lacksMuch(),
+		Held:     c.holdsBack(), Busy: e.Busy(now), Lossy: e.Lossy(), Behind: c.lacksMuch(),
 		Packs: !e.Abstains && (*crewman)(c).Able(), Syncing: c.syncing(), Unrationed: e.Abstains || len(c.peers()) == 0,
 	}
 	if e.Roster().Staffed() && !e.Abstains && !c.choosingStart() {

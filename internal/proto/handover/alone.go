@@ -117,7 +117,7 @@ func (q *Queue) turn(now mono.Time, v *View, failed bool) mono.Time {
 	if v.Crew == nil || !v.Busy {
 		affordable = max(crewlessRate, q.out.Uplink().Share)
 	}
-	crowded := q.solos.Rate(now, soloMemory) > affordable || v.Busy && q.out.Wait(now, pace.Relay) > v.Trip
+	crowded := q.solos.Rate(now, soloMemory) > affordable || v.Busy && (q.out.Wait(now, pace.Relay) > v.Trip || v.Lossy && v.Crew == nil)
 	switch {
 	case q.turnAt == mono.Never && !crowded && !failed:
 		return now

@@ -40,6 +40,8 @@ type View struct {
 	Held bool
 	// Busy says that the channel is, and Behind that the member is catching up.
 	Busy, Behind bool
+	// Lossy says that floods die out, so that what is published alone has to be fetched.
+	Lossy bool
 	// Packs says that it may sign a bundle of its own messages, and Syncing that its last is not on disk yet.
 	Packs, Syncing bool
 	// Unrationed says that no crew will ever relieve the channel, so holding messages back gains nothing.
