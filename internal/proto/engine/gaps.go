@@ -105,7 +105,7 @@ func (c *Channel) lookForGaps() {
 		g.lookAt = c.now().Add(missingAfter / 4)
 	}
 	for _, id := range g.awaited[:min(len(g.awaited), maxGaps)] {
-		if _, found := slices.BinarySearchFunc(before, id, wire.ID.Compare); found && !c.gaining() {
+		if _, found := slices.BinarySearchFunc(before, id, wire.ID.Compare); found && !c.gaining() && !c.fetchesMore() {
 			c.unanswered(id)
 		}
 	}
@@ -114,6 +114,12 @@ func (c *Channel) lookForGaps() {
 // gaining reports whether a catch-up has delivered something lately.
 func (c *Channel) gaining() bool {
 	return c.catchingUp() && c.now().Sub(c.gaps.toppedAt) < searchAfter
+}
+
+// fetchesMore reports whether history has just arrived and more is queued. A gap may then only be waiting its turn,
+// and on a congested line a search would take the packets that fill it.
+func (c *Channel) fetchesMore() bool {
+	return c.fetcher.Behind() > 0 && c.fetcher.FruitAt() != 0 && c.now().Sub(c.fetcher.FruitAt()) < searchAfter
 }
 
 // unanswered takes an ID that is waited for, and that no neighbour has answered for.

@@ -44,8 +44,9 @@ func (l *link) reaches(height uint64) bool { return l.floor <= height && height 
 
 func (l *link) size() float64 { return cmp.Or(l.window, firstWindow) }
 
-// hasRoom reports whether an eighth of the window is free, so that several requests share a packet.
-func (l *link) hasRoom() bool { return float64(l.flying) <= l.size()*7/8 }
+// hasRoom reports whether an eighth of the window is free, and at least a packet's worth. So requests share packets,
+// and so do their answers. TCP avoids silly windows in the same way.
+func (l *link) hasRoom() bool { return float64(l.flying) <= l.size()-max(l.size()/8, piece.MaxLen) }
 
 // pieces returns how many pieces so many windows hold.
 func (l *link) pieces(windows float64) uint8 { return uint8(min(windows*l.size()/piece.MaxLen, 255)) }

@@ -246,6 +246,12 @@ func (s *Spreader) rebuilt(now mono.Time, a Arrival) {
 		return
 	}
 	if s.count(now, shape); a.Age > fresh {
+		// What was slow to get here is scarce. Neighbours that lack it too would all go on asking its first holder.
+		for _, peer := range s.group.Peers() {
+			if s.links.At(peer).tie() >= frame.TieOffer && !slices.Contains(a.Holders, peer) {
+				s.offer(now, peer, frame.Have{Hop: frame.FarHop, ID: b.ID})
+			}
+		}
 		return
 	}
 	if r == nil {
