@@ -76,3 +76,27 @@ func TestCutOutLosesOnlyItsRecordWhereverThePowerFails(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatFollowsAnUnreadableStretchComesBackFromTheSameDisk(t *testing.T) {
+	t.Parallel()
+	for _, limit := range []int64{segmentBytes, 2000} {
+		var a author
+		d := memdisk.New()
+		s := open(t, d, 1)
+		s.segmentBytes = limit
+		bundles, name := a.chain(t, s, 24), s.name(1, logSuffix)
+		log := readAll(t, s)
+		must(t, errors.Join(remove(d, s.name(1, indexSuffix)), remove(d, s.path(manifestName))))
+		at := int64(bytes.Index(contentOf(t, d, name), bundles[0].Raw))
+		zero(t, d, name, at-30, at+30)
+		if s = open(t, d, 2); s.End().Index != 0 {
+			t.Fatalf("the log ends at %v", s.End())
+		}
+		d.PowerLoss(nil)
+		s = open(t, d, 3)
+		must(t, errors.Join(s.Append(bundles[0]), s.Flush()))
+		if refill(t, s); !slices.EqualFunc(readAll(t, s), log, func(a, b line) bool { return a.id == b.id }) {
+			t.Fatalf("%d of %d entries are back, with the files %v", len(readAll(t, s)), len(log), d.Files())
+		}
+	}
+}

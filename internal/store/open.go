@@ -63,6 +63,7 @@ func (s *Store) recover(names []string) error {
 	if err := errors.Join(sealedErr, passedErr); err != nil {
 		return err
 	}
+	s.loadRemnants(names)
 	var own []*wire.Bundle
 	if err := s.recoverLog(next, s.collectOwn(&own)); err != nil {
 		return err
@@ -100,7 +101,6 @@ func (s *Store) listed(names []string, g *segment, suffix string) bool {
 
 // tidy removes what a crash or damage has left over, or keeps it as a remnant.
 func (s *Store) tidy(names []string) (err error) {
-	s.loadRemnants(names)
 	for _, name := range names {
 		if !s.leftOver(name) {
 			continue
@@ -208,12 +208,18 @@ func (s *Store) recoverSegment(g *segment, visit visitor) error {
 		return err
 	}
 	s.damaged = append(s.damaged, scan.damaged...)
-	s.shortened = s.shortened || g.size < scan.synced && g.end.link() != scan.syncedLink
+	cut := g.size < scan.synced && g.end.link() != scan.syncedLink
+	s.shortened = s.shortened || cut
+	// A file after the active one is left to tidy. It may be whole, and only follow something that is lost.
+	if g.records == 0 && len(s.segments)-s.sealed > 1 {
+		g.log.close()
+		return nil
+	}
+	if _, next := scan.seek(max(g.size, headerSize(logMarkValues))+1, scan.size); cut && next < scan.size {
+		_ = s.failed(s.copyRemnant(file, g.number)) // a full disk must not keep the node from starting
+	}
 	if g.records == 0 {
-		// A file after the active one is left to tidy. It may be whole, and only follow something that is lost.
-		if g.log.close(); len(s.segments)-s.sealed > 1 {
-			return nil
-		}
+		g.log.close()
 		return s.removeDurably(name)
 	}
 	if err := g.log.adopt(g.size); err != nil {
