@@ -165,7 +165,7 @@ func TestEveryWaitForACrewIsBounded(t *testing.T) {
 		if a.run(c.least); a.alone != nil {
 			t.Errorf("%s: it gave up within %v", name, c.least)
 		}
-		if a.run(c.most - c.least); len(a.alone) != c.bundles || a.Fallbacks != 2 {
+		if a.run(c.most - c.least); len(a.alone) != c.bundles || len(a.alone[0]) != 2/c.bundles || a.Fallbacks != 2 {
 			t.Errorf("%s: after %v, both messages have not gone in %d bundles: %v", name, c.most, c.bundles, a.alone)
 		}
 	}

@@ -218,7 +218,7 @@ func TestHistoryFillsASlowUplinkAndHardlyDelaysLiveFrames(t *testing.T) {
 
 func TestTrainsMeasureASilentUplinkCheaply(t *testing.T) {
 	for _, c := range []struct{ line, asked, least, kilobytes float64 }{
-		{0.38, 10, 0.25, 16}, {2, 10, 1.3, 32}, {10, 10, 6, 128}, {1000, 1000, 150, 2000},
+		{0.38, 10, 0.34, 16}, {2, 10, 1.3, 32}, {10, 10, 6, 128}, {1000, 1000, 150, 1500},
 	} {
 		t.Run(fmt.Sprint(c.line), func(t *testing.T) {
 			onSeeds(t, func(t *testing.T, seed uint64) {

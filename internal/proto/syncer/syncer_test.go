@@ -97,7 +97,7 @@ func TestThreeAnswersEndARoundOnlyIfOneIsFromAMemberThatIsUpToDate(t *testing.T)
 		s.expect(false, "two have been asked only once")
 		s.wait(2 * time.Second)
 		s.expect(synced, "two have yet to answer")
-		s.wait(4 * time.Second)
+		s.wait(2 * time.Second)
 		s.expect(true, "they have had their time")
 	}
 }
