@@ -133,12 +133,14 @@ func (e *Election) Tick(now mono.Time) {
 }
 
 // Trip returns the median round trip to this member's neighbours, queues included.
-func (e *Election) Trip() time.Duration { return e.medianTrip(make([]time.Duration, 0, tripSamples)) }
+func (e *Election) Trip() time.Duration {
+	return e.medianTrip(make([]time.Duration, 0, tripSamples), (*mesh.Peer).RTT)
+}
 
 // medianTrip goes by as many links as trips has room for.
-func (e *Election) medianTrip(trips []time.Duration) time.Duration {
+func (e *Election) medianTrip(trips []time.Duration, trip func(*mesh.Peer) time.Duration) time.Duration {
 	for _, p := range e.Member.Peers() {
-		if trips = append(trips, p.RTT()); len(trips) == cap(trips) {
+		if trips = append(trips, trip(p)); len(trips) == cap(trips) {
 			break
 		}
 	}

@@ -51,7 +51,9 @@ func (e *Election) cost(now mono.Time) time.Duration {
 	if e.Busy(now) {
 		seeds *= min(1, e.traffic.lastRate/peakRate)
 	}
-	cost := time.Duration(float64(e.medianTrip(make([]time.Duration, 0, costSamples)))*(1+2*e.Member.Loss()) + seeds/max(e.Out.Uplink().Proven, 1)*float64(time.Second))
+	// Queues are left out, since any member that took its place would have the same ones.
+	trip := e.medianTrip(make([]time.Duration, 0, costSamples), (*mesh.Peer).MinRTT)
+	cost := time.Duration(float64(trip)*(1+2*e.Member.Loss()) + seeds/max(e.Out.Uplink().Proven, 1)*float64(time.Second))
 	if e.crew != nil {
 		cost += time.Duration(float64(cost) * 4 * max(0, e.crew.intake.fullness-roomy))
 	}
