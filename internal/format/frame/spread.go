@@ -69,15 +69,12 @@ func ReadEphemeral(r *wire.Reader) Ephemeral {
 	return e
 }
 
-// MaxSeeds is the most seeds that a Stripe can tell of.
-const MaxSeeds = 15
-
 // Stripe is a piece that its publisher has signed, so that it can be relayed before the bundle is whole.
 //
 //	hop + 16*seeds | publisher[32] | signature[64] | piece
 type Stripe struct {
 	Hop Hop
-	// Seeds is how many relays the publisher sent it to. One that has many siblings counts as several.
+	// Seeds is how many relays the publisher sent it to, up to 15.
 	Seeds     uint8
 	Publisher wire.Key
 	Signature wire.Signature

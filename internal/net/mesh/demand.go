@@ -71,9 +71,6 @@ func (g *Group) shapeFor(d Demand) shape {
 		Busy:    {links: 8, siblings: 12, perColour: 1, room: 42},
 		Carrier: {links: 8, siblings: 3, perColour: 3, room: baseLinks - 2},
 	}[d]
-	if d == Ready {
-		s.siblings = max(s.siblings, g.wishes.Siblings)
-	}
 	if d == Idle && n.self.reach != link.Public {
 		// Each link costs a keep-alive, 9 bit/s, and many channels can share one to a public member. But if all
 		// links led to those few, they could not carry a burst.

@@ -14,8 +14,6 @@ type Wishes struct {
 	Slots int
 	// Free is how many of those are left, and Scarce how many for members that can reach only public ones.
 	Free, Scarce int
-	// Siblings is how many a relay should have, if that is more than usual.
-	Siblings int
 	// Full says that the member could not supply one more at all.
 	Full bool
 	// Short asks for more neighbours with free slots, of any colour.
@@ -36,7 +34,7 @@ const (
 
 // SetWishes changes the set of neighbours that the group aims for.
 func (g *Group) SetWishes(now mono.Time, w Wishes) {
-	if w.Short && !g.wishes.Short || w.Siblings > g.wishes.Siblings {
+	if w.Short && !g.wishes.Short {
 		g.wake(now)
 	}
 	g.wishes = w

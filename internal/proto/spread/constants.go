@@ -20,11 +20,6 @@ const (
 	stripeHeader = 85
 	// stripeHeadShare is how many copies of a stripe, for each relay of its colour, go unordered in its first hops.
 	stripeHeadShare = 2.0
-	// A relay that the crew may seed keeps a sibling for every membersPerSibling members, up to mostSiblings. The third
-	// hop then reaches most of its colour. More would take longer to send than the hop that they save.
-	membersPerSibling, mostSiblings = 512, 32
-	// usualSiblings is about how many any other relay has.
-	usualSiblings = 14
 	// maxSeeds is the most copies of a stripe that its publisher sends.
 	maxSeeds = 3
 )
@@ -56,8 +51,6 @@ const (
 	usable = 0.8
 	// allowedPart is the part of a phone's allowance that grants may fill. A second of the stream may be half as heavy again.
 	allowedPart = 0.68
-	// usualHead is the slots of unordered copies that this leaves room for.
-	usualHead = 4
 	// phoneUplink is the bytes a second, 20 Mbit/s, beyond which an uplink is taken to be a server's.
 	phoneUplink = 2_500_000
 	// comfortable is the share of their slots that better siblings may have to fill for a relay to retire.

@@ -72,8 +72,7 @@ func (s *Spreader) affordableSeeds(now mono.Time, shape piece.Shape) float64 {
 		part = 0.6
 	}
 	second := min(2, part*room/st.published.Rate(now, 2*streamMemory))
-	// A standby that takes over has sent nothing yet, but knows the stream's rate.
-	third := min(room, usable*pace.Allowance) / max(st.firstSeeds.Rate(now, streamMemory), piece.Stripes*st.rate)
+	third := min(room, usable*pace.Allowance) / st.firstSeeds.Rate(now, streamMemory)
 	if !s.role.settled {
 		third = 0 // pushes need the room
 	}

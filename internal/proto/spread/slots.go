@@ -28,8 +28,6 @@ type role struct {
 	metered, spent bool
 	// heavy says that the node's streams together are far above the peak rate.
 	heavy bool
-	// seeded says that it relays, and has a neighbour in the crew.
-	seeded bool
 	// retired says that better siblings do its work.
 	retired bool
 	// since is when the grounds for retired were last in doubt.
@@ -74,13 +72,7 @@ func (s *Spreader) chooseRole(now mono.Time) {
 	if s.wishes.Demand = mesh.Leaf; r.relays {
 		s.wishes.Demand = mesh.Ready
 	}
-	r.seeded = r.relays && slices.ContainsFunc(s.group.Peers(), inCrew)
-	if s.wishes.Siblings = 0; r.seeded {
-		s.wishes.Siblings = min(s.setting.Members/membersPerSibling, plannedSlots(uplink), mostSiblings)
-	}
 }
-
-func inCrew(peer *mesh.Peer) bool { return peer.Demand() == mesh.Carrier }
 
 // scarceDemand returns the uplink that would leave room for as many again of the neighbours that can reach few others.
 func (s *Spreader) scarceDemand() float64 {
@@ -190,18 +182,7 @@ func (s *Spreader) budget(now mono.Time) (scarce, ordinary int) {
 		free = min(free, piece.Stripes)
 	}
 	allowed := allowedPart * pace.Allowance * uplink.Share / uplink.Rate / rate
-	head := max(0, s.headSlots(now)-usualHead)
-	within := func(planned int) int { return int(min(free, max(allowed, float64(planned))) - head) }
-	return within(scarceSlots(uplink)), within(plannedSlots(uplink))
-}
-
-// headSlots returns the slots that unordered copies take. A relay that the crew may seed keeps them free in advance.
-func (s *Spreader) headSlots(now mono.Time) float64 {
-	slots := s.stream.unordered.Rate(now, streamLinger) / max(s.stream.rate, 1)
-	if s.role.seeded {
-		slots = max(slots, float64(len(s.stream.siblings)))
-	}
-	return slots
+	return int(min(free, max(allowed, float64(scarceSlots(uplink))))), int(min(free, max(allowed, float64(plannedSlots(uplink)))))
 }
 
 // grant shares the slots among the orders. Children that can reach few others come first. Within each kind

@@ -45,8 +45,6 @@ type stream struct {
 	sown [4]wire.ID
 	// seeded counts the bytes of all seeds that this member has sent.
 	seeded flow.Meter
-	// unordered counts the bytes that it has sent to siblings that had not ordered them.
-	unordered flow.Meter
 	// firstSeeds counts the first copies among those, and published the same without their headers.
 	firstSeeds, published flow.Meter
 }
@@ -190,7 +188,7 @@ func (s *Spreader) Stripe(now mono.Time, from *mesh.Peer, f *frame.Stripe, held 
 // forward passes a signed piece of this member's own stripe to the siblings that have ordered it. In its first
 // hops, when few are sending, it goes to others too, so that a new publisher need not wait for trees of its own.
 func (s *Spreader) forward(now mono.Time, from *mesh.Peer, f *frame.Stripe) {
-	siblings := s.stream.siblings
+	siblings, encoded := s.stream.siblings, f.Append(s.node.buffer())
 	if len(siblings) == 0 {
 		return
 	}
@@ -202,19 +200,11 @@ func (s *Spreader) forward(now mono.Time, from *mesh.Peer, f *frame.Stripe) {
 	relays := float64(s.setting.Members) / mesh.Colours * min(1, float64(s.stream.wanted*(len(siblings)+1))/float64(max(load, 1)))
 	fanOut, copies := float64(len(siblings)), max(stripeHeadShare*min(1, heavySlot/max(s.stream.rate, 1)), 1)
 	count := s.headStart(int(f.Hop)-1, flood{max(relays, fanOut+1), float64(max(f.Seeds, 1)), fanOut, copies})
-	if count = min(count, mostSiblings); f.Hop == 1 && count > usualSiblings { // later hops reckon with seeds that have as many siblings as they do
-		f.Seeds = uint8(min((int(f.Seeds)*count+usualSiblings/2)/usualSiblings, frame.MaxSeeds))
-	}
-	start, encoded := s.node.Rand.IntN(len(siblings)), f.Append(s.node.buffer())
+	start := s.node.Rand.IntN(len(siblings))
 	for i := range siblings {
 		peer := siblings[(start+i)%len(siblings)]
-		ordered := s.links.At(peer).granted.Has(peer.Colour)
-		if i >= count && !ordered || peer == from || peer.Doubted {
-			continue
-		}
-		s.sendPiece(now, peer, pace.Answer, encoded, f.Piece) // ahead of the leaves' pieces, since many wait for it
-		if !ordered {
-			s.stream.unordered.Add(now, streamLinger, float64(len(encoded)+mesh.PacketOverhead))
+		if (i < count || s.links.At(peer).granted.Has(peer.Colour)) && peer != from && !peer.Doubted {
+			s.sendPiece(now, peer, pace.Answer, encoded, f.Piece) // ahead of the leaves' pieces, since many wait for it
 		}
 	}
 }
