@@ -219,10 +219,10 @@ func (q *Queue) enrol(o *outlet, class Class) {
 	}
 }
 
-// nextClass returns the live class whose turn it is.
-func (q *Queue) nextClass() (class Class, ok bool) {
+// nextClass returns the live class whose turn it is. If all that waits may leave at once, that is the first.
+func (q *Queue) nextClass(allFits bool) (class Class, ok bool) {
 	for c := range q.rings {
-		if q.rings[c].head != nil && (!ok || q.spent[c]+cost[c]*mesh.MaxPayload < q.spent[class]+cost[class]*mesh.MaxPayload) {
+		if q.rings[c].head != nil && (!ok || !allFits && q.spent[c]+cost[c]*mesh.MaxPayload < q.spent[class]+cost[class]*mesh.MaxPayload) {
 			class, ok = Class(c), true
 		}
 	}

@@ -94,7 +94,8 @@ func (s *Scheduler) Flush(now mono.Time) {
 	}
 	for s.due = mono.Never; s.first != nil || s.history.head != nil; {
 		pace := s.pace()
-		if s.uplink.bucket.Left(now, pace) <= 0 {
+		left := s.uplink.bucket.Left(now, pace)
+		if left <= 0 {
 			s.uplink.held, s.due = true, s.uplink.bucket.Refilled(now, pace)
 			if q := s.first; q != nil && q.bytes[Relay] > leastRoom/2 && s.uplink.knee == 0 {
 				q.Probe(now, daring*roomy) // traffic that the allowance paces can never prove that much
@@ -104,7 +105,7 @@ func (s *Scheduler) Flush(now mono.Time) {
 		if s.history.head != nil && s.historyGoes(now, pace) {
 			s.owed = max(s.owed-float64(s.serve(now, s.history.pop(History), History)), -mesh.MaxPayload)
 		} else if s.first != nil {
-			s.owed = min(s.owed+historyShare*float64(s.serveLive(now)), mesh.MaxPayload)
+			s.owed = min(s.owed+historyShare*float64(s.serveLive(now, float64(s.liveBytes) <= left)), mesh.MaxPayload)
 		} else {
 			s.holdHistory(now, pace)
 			break
@@ -185,9 +186,9 @@ func (s *Scheduler) activate(q *Queue) {
 }
 
 // serveLive gives the next channel a turn, by deficit round robin. It returns the bytes sent.
-func (s *Scheduler) serveLive(now mono.Time) (bytes int) {
+func (s *Scheduler) serveLive(now mono.Time, allFits bool) (bytes int) {
 	q := s.first
-	class, ok := q.nextClass()
+	class, ok := q.nextClass(allFits)
 	if ok && (q.credit >= 0 || q.behind == nil) {
 		start := q.spent[class]
 		bytes = s.serve(now, q.rings[class].pop(class), class)

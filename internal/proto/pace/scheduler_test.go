@@ -98,6 +98,17 @@ func TestFramesLeaveAtOnceByClassAndSharePackets(t *testing.T) {
 	}
 }
 
+func TestBurstThatFitsLeavesInTheOrderOfItsClasses(t *testing.T) {
+	s := newScript(12)
+	q, want := s.Open(s), []string(nil)
+	for i, peer := range s.peers[:6] {
+		q.Send(s.now, peer, in(Relay), full("r"))
+		q.Send(s.now, s.peers[6+i], in(Answer), full("a"))
+		want = slices.Concat([]string{string(full("a"))}, want, []string{string(full("r"))})
+	}
+	s.expect(t, 0, want...)
+}
+
 func TestApartKeepsCopiesInPacketsOfTheirOwn(t *testing.T) {
 	s := newScript(1)
 	q, apart := s.Open(s), Terms{Life: time.Second, Apart: true}
