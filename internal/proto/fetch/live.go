@@ -32,6 +32,9 @@ func (f *Fetcher) wait(why cause, p *mesh.Peer) time.Duration {
 		if f.patience[why] = p.Timeout(); why != summarised || p.Demand() == mesh.Idle {
 			f.patience[why] /= 2
 		}
+		if why == begun { // a bundle's pieces come close together
+			f.patience[why] /= 2
+		}
 	}
 	return min(f.patience[why], 2*p.Timeout())
 }
