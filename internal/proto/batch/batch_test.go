@@ -140,6 +140,19 @@ func TestGapFollowsTheRoundTrip(t *testing.T) {
 	}
 }
 
+func TestHeavyStreamOnAFastNetworkMakesFewerBundles(t *testing.T) {
+	const ms = time.Millisecond
+	for every, gap := range map[time.Duration]time.Duration{10 * ms: 10 * ms, 3 * ms: 25 * ms} {
+		c := newCarrier()
+		for c.trip = 8 * ms; len(c.bundles) < 50; c.run(every) {
+			c.hand(1, c.write(1, 10), wire.MaxHeight)
+		}
+		if got := c.times[49].Sub(c.times[48]); got != gap {
+			t.Errorf("with a message every %v, bundles are %v apart", every, got)
+		}
+	}
+}
+
 func TestHeadIsCitedOnlyOnceItHasHadTimeToSpread(t *testing.T) {
 	c := newCarrier()
 	stranger := c.write(9, 10).ID

@@ -7,6 +7,9 @@ const (
 	// Bundles are usualGap apart. A shorter gap lowers every wait by as much, and costs more packets and headers.
 	// So it is shorter only where it would outweigh the round trip, and longer, up to longestGap, where it is a small part.
 	usualGap, longestGap = 75 * time.Millisecond, 200 * time.Millisecond
+	// Each bundle costs every member a commit and a dozen packets. So from heavyCount messages within looseMemory,
+	// about 150 a second, they are at least heavyGap apart however fast the network is.
+	heavyCount, heavyGap = 36, 25 * time.Millisecond
 	// On a thin uplink they are further apart, so that their stripes' headers take at most headerShare of it.
 	headerShare = 0.2
 	// maxBytes bounds a bundle, so that the loss of one holds little up.

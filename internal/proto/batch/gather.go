@@ -31,6 +31,9 @@ type Draft struct {
 // gap returns the least time between bundles. It follows the round trip, so a fast network does not wait.
 func (p *Pool) gap() time.Duration {
 	gap := min(p.trip*5/4, max(usualGap, p.trip/2), longestGap)
+	if p.heavy {
+		gap = max(gap, heavyGap)
+	}
 	if uplink := p.Out.Uplink(); uplink.Limited {
 		gap = max(gap, min(time.Duration(float64(spread.SeedCost(0))/(headerShare*uplink.Rate)*float64(time.Second)), 2*longestGap))
 	}
@@ -141,6 +144,7 @@ func (p *Pool) lineUp() {
 // Published notes that d has gone out as b.
 func (p *Pool) Published(now mono.Time, d *Draft, b *wire.Bundle) {
 	p.Delivered(b)
+	p.heavy = p.handed.Count(now, looseMemory) > heavyCount
 	p.brake.published(now, b, d.full, p.gap(), p.trip)
 	if d.full && !slices.ContainsFunc(p.queue, func(m *pooled) bool { return 2*m.source.bytes > p.bytes }) {
 		p.fullUntil = now.Add(deliveryMemory)

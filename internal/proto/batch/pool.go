@@ -68,6 +68,8 @@ type Pool struct {
 	// competing counts the sources that have a backlog.
 	competing int
 	handed    flow.Meter
+	// heavy says that messages came faster than heavyCount allows, as of the last bundle.
+	heavy bool
 
 	brake                brake
 	trip                 time.Duration
