@@ -19,7 +19,7 @@ const (
 	// stripeHeader is what IP, UDP, the link and the frame add to a piece, in bytes.
 	stripeHeader = 85
 	// stripeHeadShare is how many copies of a stripe, for each relay of its colour, go unordered in its first hops.
-	stripeHeadShare = 2.0
+	stripeHeadShare = 2.5
 	// maxSeeds is the most copies of a stripe that its publisher sends.
 	maxSeeds = 3
 )
@@ -29,8 +29,8 @@ const (
 	// absence is the share of stripes that a parent is taken not to have in time.
 	absence = 0.02
 	// askCost prices a request in bytes a second: one more stripe is ordered if the share of bundles that it
-	// saves from a request, times this, exceeds the stripe's rate. At the peak that share is 1%.
-	askCost = 900_000
+	// saves from a request, times this, exceeds the stripe's rate. At the peak that share is 0.7%.
+	askCost = 1_250_000
 	// silentBundles in a row without a stripe mean that a parent has failed. Loss does that once in 7,000 times.
 	silentBundles = 6
 	// settling is the hops that it takes to find links and place orders: two walks, a handshake and an ack.

@@ -150,7 +150,7 @@ func (s *Spreader) sourceAt(now mono.Time, peer *mesh.Peer, stripe int) source {
 		src.delay += time.Duration(l.heard.Depth)*s.hop()/frame.DepthPerHop + queueing(l.heard.Standing)
 	}
 	if l.told.Stripes.Has(stripe) {
-		src.delay -= s.hop() * 3 / 4 // a change costs packets, and leaves a gap
+		src.delay -= s.hop() * 3 / 2 // a change costs packets, and leaves a gap
 	}
 	return src
 }
@@ -202,7 +202,11 @@ func (s *Spreader) stripesWanted(now mono.Time) int {
 	if s.stream.rebuilds >= piece.Stripes {
 		return piece.Stripes // children wait for this member's whole bundle, so it takes the first that come
 	}
-	loss, rate := min(s.group.LossIn()+absence, 0.9), float64(peakSlot)/2
+	absent := absence
+	if s.role.heavy { // its publisher cannot send every piece twice, so some are lost to everybody
+		absent = max(absence, s.group.LossIn()/2)
+	}
+	loss, rate := min(s.group.LossIn()+absent, 0.9), float64(peakSlot)/2
 	if s.Streaming(now) {
 		rate = s.slotRate(now)
 	}

@@ -25,7 +25,7 @@ func TestOrdersFollowTheLossAndTheirPrice(t *testing.T) {
 	for _, c := range []struct {
 		loss              float64
 		size, least, most int
-	}{{0, bundleBytes, 9, 10}, {0.15, bundleBytes, 13, 14}, {0.3, bundleBytes, 16, 16}, {0.15, 5 * bundleBytes, 11, 12}} {
+	}{{0, bundleBytes, 9, 10}, {0.15, bundleBytes, 13, 14}, {0.3, bundleBytes, 16, 16}, {0.15, 5 * bundleBytes, 14, 14}, {0.15, bundleBytes / 6, 15, 16}} {
 		r := ready(t)
 		r.loss = c.loss
 		r.stream(3*time.Second, c.size)

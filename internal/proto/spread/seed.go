@@ -72,7 +72,9 @@ func (s *Spreader) affordableSeeds(now mono.Time, shape piece.Shape) float64 {
 		part = 0.6
 	}
 	second := min(2, part*room/st.published.Rate(now, 2*streamMemory))
-	third := min(room, usable*pace.Allowance) / st.firstSeeds.Rate(now, streamMemory)
+	// A standby that takes over has sent nothing yet, but knows the stream's rate.
+	oneCopy := st.rate * float64(SeedCost(shape.Size)) / stripeCost(shape)
+	third := min(room, usable*pace.Allowance) / max(st.firstSeeds.Rate(now, streamMemory), oneCopy)
 	if !s.role.settled {
 		third = 0 // pushes need the room
 	}

@@ -191,7 +191,7 @@ func (s *Spreader) grant(now mono.Time) {
 	scarce, ordinary := s.budget(now)
 	scarceLoad := s.share(true, scarce)
 	load := scarceLoad + s.share(false, ordinary-scarceLoad)
-	follow(&s.standing.Load, load, 8)
+	follow(&s.standing.Load, load, 4)
 
 	st := &s.stream
 	st.children, st.siblings, st.rebuilds = st.children[:0], st.siblings[:0], 0

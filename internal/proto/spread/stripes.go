@@ -130,11 +130,16 @@ func (s *Spreader) count(now mono.Time, shape piece.Shape) {
 		s.replan(now)
 	}
 	st.at = now
-	st.measure(now, float64(shape.K()/piece.Needed*(shape.Len()+stripeHeader)))
+	st.measure(now, stripeCost(shape))
 	for stripe := range st.gifted {
 		st.gifted[stripe] <<= 1
 	}
 	s.wake(max(now, s.plannedAt.Add(streamMemory/2)))
+}
+
+// stripeCost returns the bytes on the wire of one stripe of a bundle, with no signature.
+func stripeCost(shape piece.Shape) float64 {
+	return float64(shape.K() / piece.Needed * (shape.Len() + stripeHeader))
 }
 
 // Piece notes a piece that came without a signature.

@@ -111,6 +111,14 @@ func TestSeedsFollowTheLossAndTheUplink(t *testing.T) {
 	}
 }
 
+func TestNewPublisherSeedsByTheRateOfTheStreamThatItTakesOver(t *testing.T) {
+	r := ready(t)
+	r.stream(5*time.Second, bundleBytes)
+	r.reset()
+	r.Publish(r.now, r.packed(bundleBytes))
+	r.expect("seeds", r.sum(r.peers, signed), 38, 44)
+}
+
 func TestAnyMemberStripesAMessageOfAnySizeOnce(t *testing.T) {
 	r := ready(t)
 	b := r.solo(wire.MaxPayload)
