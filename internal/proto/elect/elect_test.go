@@ -34,17 +34,18 @@ type member struct {
 	out    pacetest.Sender
 	peers  []*mesh.Peer
 	hidden bool
+	loss   float64
 }
 
 func (m *member) Peers() []*mesh.Peer             { return m.peers }
 func (m *member) Address() (netip.AddrPort, bool) { return addr(me), !m.hidden }
 func (m *member) Able() bool                      { return true }
 func (m *member) Top() uint64                     { return 0 }
-func (m *member) Loss() float64                   { return 0.15 }
+func (m *member) Loss() float64                   { return m.loss }
 
 // newMember returns a member of a channel of about so many.
 func newMember(size int) *member {
-	m := &member{now: mono.Time(time.Hour)}
+	m := &member{now: mono.Time(time.Hour), loss: 0.15}
 	m.Election = elect.New(m.now, elect.Config{Key: private(me), Codec: wire.Direct{}, Rand: rand.New(rand.NewPCG(1, 2)), Out: &m.out, Member: m})
 	all := census.Of(wire.ChannelID{}, key(me))
 	for n := range size {
@@ -132,6 +133,20 @@ func TestOnlyABusyOrVeryLargeChannelGetsACrew(t *testing.T) {
 	m.hidden = true
 	m.run(10 * time.Second)
 	m.follows(t, 1, "the channel is very large, and strangers cannot reach this member")
+}
+
+func TestFewMessagesMakeAChannelBusyIfMostPacketsAreLost(t *testing.T) {
+	for loss, busy := range map[float64]bool{0.3: false, 0.6: true} {
+		m := newMember(60)
+		m.loss = loss
+		for range 100 {
+			m.Observe(m.now, &wire.Bundle{Messages: make([]wire.Message, 1), Raw: []byte{3}})
+			m.run(45 * time.Millisecond)
+		}
+		if m.Busy(m.now) != busy {
+			t.Errorf("at 22 messages a second and a loss of %v, busy is %v", loss, !busy)
+		}
+	}
 }
 
 func TestRosterDisplacesAWorkingOneOnlyOnceItsBundlesArrive(t *testing.T) {

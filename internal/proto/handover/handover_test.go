@@ -265,3 +265,15 @@ func TestLoneMessageAfterALullGoesAlone(t *testing.T) {
 		t.Errorf("alone: %v; handed: %x", a.alone, a.handed[0])
 	}
 }
+
+func TestAuthorWaitsForACrewWhileFloodsDieOut(t *testing.T) {
+	a := newAuthor()
+	a.view.Crew, a.view.Lossy = nil, true
+	a.write(10)
+	if a.run(10 * time.Second); a.alone != nil {
+		t.Fatal("it added to a flood that reaches few")
+	}
+	if a.run(21 * time.Second); len(a.alone) != 1 {
+		t.Error("its wait is not bounded")
+	}
+}

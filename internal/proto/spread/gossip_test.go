@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/piece"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/pace"
@@ -40,6 +41,30 @@ func TestQuietChannelFloodsEveryLink(t *testing.T) {
 	r.out.Waits[pace.Relay] = 2 * rtt
 	r.expectPassed("behind a queue", r.passed(r.solo(100), 3, r.peers[0]), 0, 5)
 	r.expectDemand("after four messages", mesh.Idle)
+}
+
+func TestBundlesTravelWholeUntilTheLinksForStripesStand(t *testing.T) {
+	r := quiet(t)
+	r.Set(r.now, spread.Setting{Members: 2000, Crewed: true})
+	for colour := range piece.Stripes {
+		r.link(colour)
+	}
+	publish := func(after time.Duration) (stripes int) {
+		r.wait(after)
+		r.reset()
+		r.Publish(r.now, r.packed(600))
+		return r.sum(r.peers, signed)
+	}
+	r.expect("stripes at first", publish(gap), 0, 0)
+	r.expect("pushes at first", r.sum(r.peers, pushes), 4, len(r.peers))
+	r.expect("stripes later", publish(5*time.Second), piece.Stripes, 3*piece.Stripes)
+}
+
+func TestBundleThatWasSlowToComeIsOfferedOverTies(t *testing.T) {
+	r := ready(t)
+	r.reset()
+	r.Arrived(r.now, spread.Arrival{Bundle: r.packed(4000), Hop: frame.FarHop, Striped: true, Age: 2 * time.Second})
+	r.expectPassed("a slow bundle", [2]int{r.sum(r.peers, pushes), r.sum(r.peers, offers)}, 0, 4)
 }
 
 func TestBurstMakesAChannelReadyForAWhile(t *testing.T) {
