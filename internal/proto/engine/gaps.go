@@ -52,6 +52,8 @@ type gaps struct {
 	// awaited is what parked bundles waited for at the last look, in ascending order. The next is at lookAt.
 	awaited []wire.ID
 	lookAt  mono.Time
+	// deferredAt is since when searches have waited for a catch-up, or 0.
+	deferredAt mono.Time
 	// trimmedHeads holds the latest heads that a neighbour has named and no longer keeps.
 	trimmedHeads []wire.ID
 	// consent is the height under which the app's last call of GiveUp covers gaps that are found later.
@@ -104,8 +106,11 @@ func (c *Channel) lookForGaps() {
 	if len(g.list) > 0 && !slices.ContainsFunc(g.list, func(g *gap) bool { return !g.missing }) && slices.Equal(before, g.awaited) {
 		g.lookAt = c.now().Add(missingAfter / 4)
 	}
+	if c.defers() {
+		return
+	}
 	for _, id := range g.awaited[:min(len(g.awaited), maxGaps)] {
-		if _, found := slices.BinarySearchFunc(before, id, wire.ID.Compare); found && !c.gaining() && !c.fetchesMore() {
+		if _, found := slices.BinarySearchFunc(before, id, wire.ID.Compare); found && !c.gaining() {
 			c.unanswered(id)
 		}
 	}
@@ -116,10 +121,17 @@ func (c *Channel) gaining() bool {
 	return c.catchingUp() && c.now().Sub(c.gaps.toppedAt) < searchAfter
 }
 
-// fetchesMore reports whether history has just arrived and more is queued. A gap may then only be waiting its turn,
-// and on a congested line a search would take the packets that fill it.
-func (c *Channel) fetchesMore() bool {
-	return c.fetcher.Behind() > 0 && c.fetcher.FruitAt() != 0 && c.now().Sub(c.fetcher.FruitAt()) < searchAfter
+// defers reports whether searches wait at this look, because history has just arrived and more is queued. A gap may
+// then only be waiting its turn, and on a congested line a search would take the packets that fill it. A neighbour
+// can keep history coming for ever, so searches wait for missingAfter at most.
+func (c *Channel) defers() bool {
+	g, now, fruitAt := &c.gaps, c.now(), c.fetcher.FruitAt()
+	if c.fetcher.Behind() == 0 || fruitAt == 0 || now.Sub(fruitAt) >= searchAfter || g.deferredAt != 0 && now.Sub(g.deferredAt) >= missingAfter {
+		g.deferredAt = 0
+	} else if g.deferredAt == 0 {
+		g.deferredAt = now
+	}
+	return g.deferredAt != 0
 }
 
 // unanswered takes an ID that is waited for, and that no neighbour has answered for.
