@@ -5,7 +5,7 @@ But a user who cared would tune it. Short IDs and joined writes alone halve its 
 and we looked for the settings that do Skein most harm.
 
 **At 50 members Skein does not lead the tuned rival by 2x on wait or bytes.** At about equal bytes its p99 is somewhat lower and
-its median is higher. It leads by about 2x on CPU under loss and on memory, while it also signs, stores and orders.
+its median is higher. It takes under half the memory and about two thirds of the CPU of the rival at those bytes, while it also signs, stores and orders.
 
 ![Waits against bytes, for each run](../docs/images/wait-against-bytes.svg)
 
@@ -69,13 +69,14 @@ Neither repairs what a member misses while it is down.
 ## Side by side
 
 `scenarios/fifty.toml`, whole, in turn, with Skein at 9a2b0b5. `bench/results/fifty.csv` has these runs and the rival's above.
+The rival's runs met a busier machine than Skein's, which flatters Skein's waits. Skein's CPU was above cbd3bc4's in each round, by 18-50%.
 
 | System | p50, ms | p99, ms | Bytes a delivery | CPU, µs a delivery | MB | Lost | Out of order | Machine busy, % |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Skein | 197 / 193 | 302 / 276 | 521-523 | 197 / 197 | 19-20 | 0 | 0% | 34 / 51 |
-| Skein at cbd3bc4 | 190 | 279 | 535 | 159 | 18 | 0 | 0% | 39 |
-| Gossipsub, `tuned` | 148 / 174 | 423 / 518 | 468-478 | 339 / 235 | 43 | 0 | 59% | 62 / 83 |
-| Gossipsub, `all-to-all` | 66 / 64 | 351 / 327 | 538 | 430 / 343 | 50 | 0 | 65-66% | 79 / 86 |
+| Skein | 197 / 193 / 217 | 302 / 276 / 318 | 521-529 | 197 / 197 / 154 | 19-20 | 0 | 0% | 34 / 51 / 91 |
+| Skein at cbd3bc4 | 190 / 218 / 202 | 279 / 325 / 282 | 535-548 | 159 / 131 / 142 | 18-19 | 0 | 0% | 39 / 88 / 66 |
+| Gossipsub, `tuned` | 148 / 174 / 150 | 423 / 518 / 417 | 468-478 | 339 / 235 / 267 | 42-43 | 0 | 58-59% | 62 / 83 / 84 |
+| Gossipsub, `all-to-all` | 66 / 64 / 79 | 351 / 327 / 396 | 534-538 | 430 / 343 / 291 | 50 | 0 | 65-66% | 79 / 86 / 93 |
 
 With no loss or delay, for 20 s, with Skein at b58ba26 (`bench/results/fifty-clean.csv`):
 
