@@ -58,7 +58,7 @@ func (n *Node) CreateOnce(key, name string, introducers ...string) (*Channel, er
 func (n *Node) Join(inv Invite, options ...JoinOption) (*Channel, error) {
 	now := n.lock()
 	defer n.unlock(now)
-	return n.join(now, inv, append(slices.Clip(options), func(s *engine.Settings) { s.Invited = true })...)
+	return n.join(now, inv, append(slices.Clip(options), func(s *engine.Settings) { s.Invited = len(inv.Members) > 0 })...)
 }
 
 func (n *Node) join(now mono.Time, inv Invite, options ...JoinOption) (*Channel, error) {

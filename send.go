@@ -2,6 +2,8 @@ package skein
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
@@ -22,6 +24,17 @@ import (
 // A message whose Send failed or never returned may still have reached the disk, if ctx ended, the node
 // was closed, left or crashed, or a sync failed. So give each message a key, and retry with the same one.
 func (c *Channel) Send(ctx context.Context, key string, payload []byte, answers ...ID) (ID, error) {
+	for until := time.Now().Add(regainWait); ; time.Sleep(regainWait / 200) {
+		if id, err := c.send(ctx, key, payload, answers); !errors.Is(err, engine.ErrRegaining) || time.Now().After(until) {
+			return id, err
+		}
+	}
+}
+
+// regainWait is how long Send waits for a log that damage has cut to be fetched again.
+const regainWait = 10 * time.Second
+
+func (c *Channel) send(ctx context.Context, key string, payload []byte, answers []ID) (ID, error) {
 	var id wire.ID
 	var saving *outcome
 	err := c.with(func(now mono.Time) (err error) {

@@ -57,7 +57,7 @@ The six in bold, in order, say why Skein has its shape.
 | [forgetting-on-disk](forgetting-on-disk.md) | What does the store keep of what it trims? |
 | [keys-and-confirmation](keys-and-confirmation.md) | How do keys last, and how does damage confirm nothing? |
 | [torn-or-damaged](torn-or-damaged.md) | Is a bad record a torn write, or rot? |
-| [driver](driver.md) | How seldom can the process wake? |
+| [driver](driver.md) | How seldom can the process wake, and what do two syncs in one commit cost? |
 | [cpu](cpu.md) | Where does a delivery's CPU time go? |
 
 | Measuring and checking | |

@@ -62,7 +62,7 @@ type Settings struct {
 	IntroducerNames []string `json:"introducer_names,omitempty"`
 	// Move is the latest change of introducers that a member has made for all.
 	Move frame.Move `json:"move,omitzero"`
-	// Invited is false for the member that created the channel, which has no history to get.
+	// Invited is true if the invite named members, which may have history. A new channel's names none.
 	Invited bool `json:"invited,omitempty"`
 	// FromNow skips the history from before the first join.
 	FromNow bool `json:"from_now"`

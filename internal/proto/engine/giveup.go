@@ -138,7 +138,9 @@ func (c *Channel) giveUp(g *gap) (done bool, err error) {
 	if err := c.skip(g.id); err != nil {
 		return false, err
 	}
-	c.searcher.End(g.id)
+	if c.searcher.End(g.id); slices.Contains(c.gaps.trimmedHeads, g.id) {
+		c.searcher.Announce(c.now(), g.id, c.peers())
+	}
 	c.gaps.list = slices.DeleteFunc(c.gaps.list, func(other *gap) bool { return other == g })
 	c.historyGivenUp()
 	return true, nil

@@ -28,6 +28,8 @@ type keeping struct {
 	relics []*wire.Bundle
 	// synced is the last round of the syncer whose end was reported.
 	synced syncer.Ticket
+	// firstSyncAt is when a member on its first join was first synced, or zero.
+	firstSyncAt mono.Time
 }
 
 // history is a channel's log as the parts see it.
@@ -169,7 +171,9 @@ func (c *Channel) receiveKeeping(kind frame.Kind, from *mesh.Peer, r *wire.Reade
 		}
 	case frame.KindSearch:
 		if f := frame.ReadSearch(r); r.Err() == nil {
-			c.searcher.Report(now, from, f)
+			if c.searcher.Report(now, from, f); c.searcher.Announces(f) && c.store.Lookup(f.ID) == store.Absent {
+				c.noteTrimmedHeads([]wire.ID{f.ID}, f.ID.Height+1)
+			}
 		}
 	case frame.KindHolder:
 		if f := frame.ReadHolder(r); r.Err() == nil {

@@ -69,13 +69,16 @@ func (c *Channel) regaining() bool {
 	return c.now().Sub(c.shortenedAt) < regainAlone || len(c.peers()) > 0 && (!c.informed() || c.catchingUp() || c.fetcher.Behind() > 0)
 }
 
+// ErrRegaining is an ErrBusy that usually passes within seconds.
+var ErrRegaining = fmt.Errorf("%w: disk damage has cut the log, and the earlier messages are being fetched again", ErrBusy)
+
 // checkLosses returns an error if damage would keep a new message from its readers, or put it out of order.
 func (c *Channel) checkLosses() error {
 	switch {
 	case c.orphaned() || len(c.condemned) > 0 || len(c.doubted()) > 0:
 		return fmt.Errorf("%w: disk damage has destroyed something that this message would follow, which the other members are being asked for", ErrBusy)
 	case c.regaining():
-		return fmt.Errorf("%w: disk damage has cut the log, and the earlier messages are being fetched again", ErrBusy)
+		return ErrRegaining
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -84,10 +85,22 @@ func (c *Channel) tickSync() {
 	for c.syncer.Finished(c.synced + 1) {
 		c.synced++
 	}
-	if c.settings.Joining && (c.syncer.Rooted || !c.newcomer()) {
-		c.retryLaterIf(c.amend(func(s *Settings) { s.Joining = false }))
-	}
+	c.endJoining()
 	c.emit(Event{Kind: StatusChanged})
+}
+
+// endJoining ends a first join that has brought an older member's history, or has met only newcomers for a while.
+// From then on only the app gives history up.
+func (c *Channel) endJoining() {
+	if !c.settings.Joining || !c.syncer.Synced() {
+		return
+	}
+	c.firstSyncAt = cmp.Or(c.firstSyncAt, c.now())
+	if left := c.firstSyncAt.Add(missingAfter).Sub(c.now()); c.newcomer() && !c.syncer.Rooted && (left > 0 || len(c.graph.Gaps()) > 0) {
+		c.planUpkeep(max(left, searchAfter))
+		return
+	}
+	c.retryLaterIf(c.amend(func(s *Settings) { s.Joining = false }))
 }
 
 // newcomer reports whether the member was invited by others and has yet to get their history. Two newcomers that

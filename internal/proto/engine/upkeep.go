@@ -58,6 +58,7 @@ func (c *Channel) neighboursChanged() {
 func (c *Channel) keepUp() {
 	u := &c.upkeep
 	u.due = mono.Never
+	c.endJoining()
 	if u.recheck {
 		u.recheck = false
 		c.retryLaterIf(c.graph.Recheck())

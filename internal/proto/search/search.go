@@ -240,6 +240,21 @@ func (s *Searcher) Report(now mono.Time, from *mesh.Peer, said frame.Search) {
 	}
 }
 
+// Announce tells the neighbours that this member has given up a head which nobody holds. Nothing cites it, so
+// they may have no other way to learn of it. It goes twice, against loss.
+func (s *Searcher) Announce(now mono.Time, id wire.ID, peers []*mesh.Peer) {
+	encoded := frame.Search{Radius: Everywhere, Stance: frame.Forgot, ID: id}.Append(nil)
+	for _, p := range slices.Concat(peers, peers) {
+		s.out.Send(now, p, pace.Terms{Class: pace.Answer, Life: mostRound, Apart: true}, encoded)
+	}
+}
+
+// Announces reports whether a report is from Announce, and not part of a search that this member is in.
+func (s *Searcher) Announces(said frame.Search) bool {
+	q := s.find(said.ID)
+	return said.Life == 0 && said.Radius == Everywhere && said.Stance == frame.Forgot && (q == nil || !q.own)
+}
+
 // Holder takes a neighbour's word of a holder.
 func (s *Searcher) Holder(now mono.Time, from *mesh.Peer, claim frame.Holder) (e Effects) {
 	q := s.find(claim.ID)
