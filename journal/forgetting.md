@@ -51,5 +51,6 @@ Most were found by drawn seeds, which failed about 2 times in 100 when they firs
 | An author may trim what its waiting messages cite | With a backlog in the outbox, each message cited a bundle that everybody had forgotten. Each was a gap of 5 s, and a channel with no fault stood still. | Whoever cites holds, until the message is confirmed |
 | A first join ends with the first sync | Two newcomers synced with each other, and then waited for history that everybody had trimmed | It ends on a round with a member that is no newcomer |
 | Whoever calls `Join` is a newcomer | A channel is often created by joining a new invite. Then all were newcomers for ever, and gave history up unasked. | Only if the invite names members, and for 27 s at most |
+| Giving up can wait until no history arrives | Some always trickles in, and each gap then took 27 s | One wait of 8 s for all the gaps under a cut |
 | A search is cheap | In a jam every member searched at once, and made the jam | No round is shorter than a round trip |
 | Those who keep everything can serve old cites | With one such member in ten, each returning author sent all the others to them: p99 4.3 s at 100 members, simulated | Old bundles are passed on for a moment. That alone gave 0.73 s. |

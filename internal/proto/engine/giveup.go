@@ -165,18 +165,19 @@ func (c *Channel) mayYetArrive(g *gap) (waits bool) {
 	if g.cut != nil {
 		top = max(top, g.cut.Top())
 	}
-	if g.readyAt = cmp.Or(g.readyAt, now); now.Sub(g.readyAt) > missingAfter {
+	if g.readyAt = cmp.Or(g.readyAt, now); now.Sub(g.readyAt) > longestSweep {
 		return false
 	}
 	// Neighbours trim at different times, so one may still hold part of what another has forgotten.
-	if s := &c.gaps; g.cut != nil && (top > s.sweptUpTo || now.Sub(s.sweptAt) > missingAfter) {
+	if s := &c.gaps; g.cut != nil && (g.id.Height > s.sweptUpTo || now.Sub(s.sweptAt) > missingAfter) {
 		s.sweptUpTo, s.sweptAt = top, now
 		peers := c.peers()
 		for _, i := range c.node.rand.Perm(len(peers))[:min(len(peers), maxSwept)] {
 			c.reconciler.Lead(peers[i], wire.ID{Height: s.sweptUpTo + 1})
 		}
 	}
-	waits = now.Sub(c.gaps.sweptAt) < longestSweep && (c.reconciler.Deadline() != mono.Never || c.fetcher.Behind() > 0)
+	arriving := c.reconciler.Deadline() != mono.Never || c.fetcher.Behind() > 0 || now.Sub(c.fetcher.FruitAt()) < searchAfter/2
+	waits = arriving && now.Sub(c.gaps.sweptAt) < longestSweep
 	for _, id := range c.graph.Gaps() {
 		if id.Compare(g.id) <= 0 || id.Height > top {
 			continue
@@ -192,7 +193,7 @@ func (c *Channel) mayYetArrive(g *gap) (waits bool) {
 			return f.Running && f.Radius < nearby
 		})
 	}
-	return waits || now.Sub(c.fetcher.FruitAt()) < searchAfter/2
+	return waits
 }
 
 // holdsUp reports whether higher gaps must wait for this one. Not for ever, since a liar may claim to hold it.
