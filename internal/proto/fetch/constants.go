@@ -54,6 +54,8 @@ const (
 	overflowShare = 4
 	// deadStrikes is after how many timeouts in a row a link no longer counts as a source.
 	deadStrikes = 5
+	// pardonAfter is when such a link gets one more try, if it names something.
+	pardonAfter = 5 * time.Second
 
 	// offerEvery gathers the offers of fetched history, so that each packet holds several.
 	offerEvery = 60 * time.Millisecond
