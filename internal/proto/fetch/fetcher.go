@@ -198,10 +198,7 @@ func (f *Fetcher) Claimed(now mono.Time, from *mesh.Peer, floor uint64, heads []
 
 // named notes that from holds id, and returns its want, unless it is held or the link is over its quota.
 func (f *Fetcher) named(now mono.Time, from *mesh.Peer, id wire.ID, why cause) *want {
-	// Only an answer clears strikes, so a link that was given up must be asked again some time.
-	if l := f.links.At(from); l.strikes == deadStrikes && now.Sub(l.struckAt) > pardonAfter {
-		l.strikes--
-	}
+	f.links.At(from).pardon(now)
 	w, known := f.wants[id]
 	if !known {
 		if f.View.Holds(id) {

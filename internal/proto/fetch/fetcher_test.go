@@ -246,3 +246,18 @@ func TestAnyMixOfLossSilenceAndDeparturesEndsWithEverything(t *testing.T) {
 		m.expect(len(m.order) == len(bundles) && m.Behind() == 0 && m.Deadline() == mono.Never, "seed %d brought each once, and came to rest", seed)
 	}
 }
+
+func TestOnlySourceIsAskedAgainAfterAnOutage(t *testing.T) {
+	bundles := chain(30, 100)
+	m := newMember(t, 1, shelfOf(bundles...))
+	var ids []wire.ID
+	for _, b := range bundles {
+		ids = append(ids, b.ID)
+	}
+	m.neighbours[0].mute = true
+	m.Listed(m.now, m.peers[0], ids)
+	m.run(time.Minute)
+	m.neighbours[0].mute = false
+	m.Listed(m.now, m.peers[0], ids)
+	m.until(10*time.Second, bundles...)
+}

@@ -58,6 +58,7 @@ func (f *Fetcher) Offer(now mono.Time, from *mesh.Peer, offer frame.Offer) {
 }
 
 func (f *Fetcher) list(now mono.Time, from *mesh.Peer, ids []wire.ID, exact bool) {
+	f.links.At(from).pardon(now)
 	for _, id := range ids {
 		w := f.wants[id]
 		switch {

@@ -109,3 +109,10 @@ func (l *link) silent(now mono.Time, p *mesh.Peer, askedAt mono.Time) {
 		l.restUntil = now.Add(p.Timeout() * time.Duration(l.strikes-2))
 	}
 }
+
+// pardon gives a link that was given up one more try. Only an answer clears strikes, so it must be asked again some time.
+func (l *link) pardon(now mono.Time) {
+	if l.strikes == deadStrikes && now.Sub(l.struckAt) > pardonAfter {
+		l.strikes--
+	}
+}
