@@ -34,7 +34,9 @@ type line struct {
 	queued  samples
 	clearAt mono.Time
 	// provedClearAt is when the last stamp was sent that met no queue, on a link that can tell, or 0.
-	provedClearAt mono.Time
+	// The odometer then stood at provedClearAfter.
+	provedClearAt    mono.Time
+	provedClearAfter uint32
 	// forming is true if the latest sample waited longer than any jitter, though it may be too soon to cut.
 	forming bool
 	// foreign is a delay that this sender does not cause. It is taken off all samples, until one is less.
@@ -137,7 +139,9 @@ func (l *line) echoed(now mono.Time, p *mesh.Peer, s link.Sample) (backlog float
 	s.Queue -= l.foreign
 	// What was sent before a cut may have been dropped, and proves nothing.
 	rate := before.explain(l.cut.at, s.Queue+l.jitter.error())
-	l.observe(now, s)
+	if l.observe(now, s); s.Calibrated && !l.forming && s.Sent > l.provedClearAt {
+		l.provedClearAt, l.provedClearAfter = s.Sent, before.sent()
+	}
 	switch {
 	case s.Sent <= l.cut.at:
 		return 0, l.undoCut(s)
@@ -172,21 +176,20 @@ func (l *line) idle(p *mesh.Peer, sent mono.Time) bool {
 	}
 	before, known := l.find(sent, p.Slot), l.proven
 	switch {
+	case before == nil:
+		return false
 	case l.knee > 0:
-	case l.provedClearAt == 0 || sent.Sub(l.provedClearAt) < lasting:
+	case l.provedClearAt == 0 || sent.Sub(l.provedClearAt) < lasting || int32(before.sent()-l.provedClearAfter) < unwatched:
 		known = max(known, likely)
 	default: // the line may have slowed since its proof
 		known = likely
 	}
-	return before != nil && before.explain(mono.LongAgo, l.target/2) <= known
+	return before.explain(mono.LongAgo, l.target/2) <= known
 }
 
 // observe updates what is usual on the line.
 func (l *line) observe(now mono.Time, s link.Sample) {
 	l.forming = s.Queue-luck(l.jitter.mean(), 1) > l.target/2
-	if s.Calibrated && !l.forming {
-		l.provedClearAt = max(l.provedClearAt, s.Sent)
-	}
 	l.lately += (s.Arrived - l.lately) / batch
 	if s.Calibrated && s.Queue <= l.target && now.Sub(l.cut.at) > settling {
 		l.arrived += (s.Arrived - l.arrived) / mostSamples
