@@ -2,7 +2,7 @@
 
 All figures are simulated, one seed each. "Peak at N" is `peak.toml` with `--participants N` and 7 to 14 s of sending.
 The scheduler, the carrier and repair were being rewritten at the same time, so only rows of one table can be compared.
-[docs/spreading.md](../docs/spreading.md) describes the result, and [stripes.md](stripes.md) the first design.
+[docs/spreading.md](../docs/spreading.md) describes the result, and [stripes.md](stripes.md) the first design. [peak-budget.md](peak-budget.md) has a later, measured budget, and the constants that it changed.
 
 ## The problem
 
