@@ -74,6 +74,11 @@ bundles that only it holds, and its own messages wait for those. These did not c
 | It serves each bundle to one asker at a time | 0.60 and 2.5 s |
 | A limited uplink grants 55-65% in place of 80% | Both still failed, and `thin.toml` was no better |
 
+Whole bundles had a side effect. Lines that had fallen to 1.5 Mbit/s were no longer overloaded at the start, so they kept their old proof and went on relaying.
+The trains did meet a queue, but it was too short to tell from a radio's stall. A queue behind a train now counts at once, if it shows under half the proven rate. The weak members' upload, as a share of the
+strong ones' (bound 33%, offsets 0-6), went from 35 / 22 / 41 / 48 / 39 / 42 / 32 to 27 / 20 / 22 / 41 / 31 / 18 / 29.
+Believing every such queue took the quiet channel beside four busy ones from 300 to 1,057 ms on one seed.
+
 ## What is left
 
 | p99 in ms, seeds 1-3 | Before | After | Bar |

@@ -29,7 +29,9 @@ func (l *line) cutIfCongested(now mono.Time) (backlog float64, done bool) {
 	rate, floor := l.deliveryRate(run), leastQueued/standing.Seconds()
 	last, again := run[len(run)-1], l.clearAt < l.cut.at
 	// A sender with next to nothing in the queue does not cause it, and one that it cannot explain must last.
-	if l.knee == 0 && rate <= floor || !again && rate*daring < l.proven && last.Sent.Sub(l.queued[0].Sent) < lasting {
+	// One behind a train need not, if it shows a far slower line: the train is there to find out whether the proof still holds.
+	trained := l.trainAt != 0 && last.Sent.Sub(l.trainAt).Abs() < lasting && rate*daring*daring < l.proven
+	if l.knee == 0 && rate <= floor || !again && !trained && rate*daring < l.proven && last.Sent.Sub(l.queued[0].Sent) < lasting {
 		return 0, false
 	}
 	least, foreign := l.queued.least(), again && !l.cut.sure && l.surprised() && l.unmoved(run)

@@ -37,6 +37,8 @@ type line struct {
 	// The odometer then stood at provedClearAfter.
 	provedClearAt    mono.Time
 	provedClearAfter uint32
+	// trainAt is when the last train was sent, or 0.
+	trainAt mono.Time
 	// forming is true if the latest sample waited longer than any jitter, though it may be too soon to cut.
 	forming bool
 	// foreign is a delay that this sender does not cause. It is taken off all samples, until one is less.

@@ -90,7 +90,7 @@ func (s *Scheduler) runTrains(now mono.Time) {
 	turn := t.turn % len(peers)
 	t.before, t.proofs, t.sentAt = -1, l.proofs.count, now
 	if t.send(now, slices.Concat(peers[turn:], peers[:turn]), s.trainBytes()) {
-		t.before = l.proven
+		t.before, l.trainAt = l.proven, now
 	}
 }
 
