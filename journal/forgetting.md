@@ -54,3 +54,12 @@ Most were found by drawn seeds, which failed about 2 times in 100 when they firs
 | Giving up can wait until no history arrives | Some always trickles in, and each gap then took 27 s | One wait of 8 s for all the gaps under a cut |
 | A search is cheap | In a jam every member searched at once, and made the jam | No round is shorter than a round trip |
 | Those who keep everything can serve old cites | With one such member in ten, each returning author sent all the others to them: p99 4.3 s at 100 members, simulated | Old bundles are passed on for a moment. That alone gave 0.73 s. |
+
+## What is still wrong
+
+About one drawn seed in a thousand still fails, nearly all in one way. A member gives up a gap, and the cut that it adopts covers a message that
+some connected member still holds. The message is reported, and order holds, but it was owed. In the seeds that we traced the holder was no
+neighbour, or had got the message a second before. Listing by neighbours cannot end that.
+
+The next design to try is a search by range: "does anybody hold anything unknown to me under this height?", with the claim travelling back as
+for one ID ([search](search.md)).
