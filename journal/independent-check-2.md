@@ -47,18 +47,49 @@ and gained in two further runs. The load is the likely cause, but that is not sh
 | A kill undid a give-up. | b65b1ba | Fixed by 00a529b |
 | Messages that most neighbours had skipped were never confirmed, or filled the outbox. | b65b1ba | Right at 00a529b |
 | `Sync` returned without a linked neighbour's message, 2 times of 12. | b65b1ba | Not seen in two later runs. The promise now names the neighbours that answered. |
-| A member that wrote the history, and then sets a limit, never trims. | cb44764 | Open at c78772a |
-| A damaged record that nobody else has silences its member: `Send` succeeds, nobody gets the message, and its own `GiveUp` does nothing. | b65b1ba | Open at 10e5248 |
-| `Gaps` names history from before a start from now, or messages that were read and trimmed. It was hundreds, and is a few; once 4,060 after an upgrade. | 0e6dde4 | Open at 8ba44c1 |
-| `Synced` is true just after a process was frozen for some seconds, without what it missed: one wake of five. `Sync` itself was right. | b65b1ba | Open at 8ba44c1 |
-| After its last segment is cut, a member's next message can precede its own earlier ones, as after a restore. | b65b1ba | Open at 8ba44c1 |
-| A member that rejoined where all trim gave up one gap every 40 s, and heard nobody for two minutes. | cb44764 | Seen once, and not in six staged runs |
-| `Leave` does not end while the outbox has a stranded message. | 00a529b | Seen once |
-| A keeper had not caught up 40 s after a give-up in a busy channel. | 00a529b | Seen once in six runs, at a load of 180, and not explained |
+| A member that wrote the history, and then sets a limit, never trims. | cb44764 | Fixed by dc1c619 |
+| A damaged record that nobody else has silences its member: `Send` succeeds, nobody gets the message, and its own `GiveUp` does nothing. | b65b1ba | Fixed by dc1c619 |
+| `Gaps` names history from before a start from now, or messages that were read and trimmed. It was hundreds, and is a few; once 4,060 after an upgrade. | 0e6dde4 | Open at 9d6b8dd: 2 or 3 IDs, and up to 9 after an upgrade |
+| `Synced` is true just after a process was frozen for some seconds, without what it missed: one wake of five. `Sync` itself was right. | b65b1ba | Fixed by dc1c619 |
+| After its last segment is cut, a member's next message can precede its own earlier ones, as after a restore. | b65b1ba | Fixed by dc1c619 |
+| A member that rejoined where all trim gave up one gap every 40 s, and heard nobody for two minutes. | cb44764 | Seen again at ea45624, in 4 of 6 returns just after a burst. Fixed by b8a4244: five of five took 21 s or less |
+| `Leave` does not end while the outbox has a stranded message. | 00a529b | As designed, and now in `limits.md` |
+| A keeper had not caught up 40 s after a give-up in a busy channel. | 00a529b | Seen once in six runs, at a load of 180, and not explained. Passed at 9d6b8dd |
 | Unsent messages of cbd3bc4 that lie under a floor of format 1 are skipped there, and reported. If all have such a floor, none of them gets them. | b65b1ba | As designed |
-| A lost `floor` file makes positions stale. If both outbox files are deleted, messages not yet in the log go uncounted. | 8ba44c1, b65b1ba | Open |
+| A lost `floor` file makes positions stale. If both outbox files are deleted, messages not yet in the log go uncounted. | 8ba44c1, b65b1ba | Open. The first failed at dc1c619 and passed at 9d6b8dd, with no fix between. The second lost 176 of 200 at dc1c619, and failed at 9d6b8dd too |
+| A member that keeps everything, and whose first `Sync` ended in a young channel, gave history up unasked. | dc1c619 | Fixed by 97033eb |
+| A member with a short memory gives up, and reports, a message that a connected member holds. Simulated: drawn seeds 7019 and 7361. | e6f9405 | Open at 9d6b8dd. `promises.md` now states this exception, which the brief does not have; the judge still fails it |
+| Messages stay unconfirmed although another member has them. Simulated: drawn seed 7053. | e6f9405 | Open at 9d6b8dd |
 
 One case passed on no samples, because its member never got a neighbour. Only its printed count showed that.
+
+### The last round
+
+A second model repeated the check on 9d6b8dd, after the last fixes, at a load of up to 165.
+
+| Recorded run | Sends | Faults | Broken |
+| --- | --- | --- | --- |
+| Six that keep everything | 3,864 | 24 | Nothing |
+| Three keepers, both limits, and one from now | 3,748 | 24 | Nothing |
+| One keeper, three with limits, and one from now | 3,368 | 23 | Nothing |
+| Five that all trim | 3,916 | 21 | Nothing. A wiped member went without 363 old messages, and reported a gap. |
+| An upgrade from cbd3bc4, with a limit and one from now | 2,537 | 27 | Nothing |
+
+The seeds were fresh, and each ran once. Four more runs on dc1c619 and e6f9405 broke nothing, but the two in which all trim took 40 and 57 s to settle.
+Where all trim, the recorder does not know who held what, so only the simulator can show a gap that was given up too soon.
+
+Of 104 staged cases 94 passed. The other ten:
+
+| Cases | Why |
+| --- | --- |
+| 4 | The false gaps above. |
+| 1 | Both outbox files were deleted. |
+| 3 | Unsent messages under a floor of format 1. Two of these first failed in their set-up, still on cbd3bc4, and were run once more. |
+| 1 | The only other holder of a confirmed message trimmed it while its author was dead. The keepers report it missing. |
+| 1 | The checker counted a list while it grew, and saw a duplicate; its own later count showed none. With the count corrected, one more run passed. |
+
+Thirty of the cases that showed the faults of cbd3bc4 ran on 8973e99, and passed. The four heaviest, and the audit, were not repeated.
+In the simulator, `skein-lab fuzz --seed 7001 --count 400` failed on 3 seeds, which are in the table.
 
 ## The changed tests
 
@@ -88,7 +119,7 @@ These are easings, or excuse more than the promises do:
 
 ### Changes after 00a529b
 
-A second model, which wrote no product code either, read every later change to a test, and those that the parts' authors asked to have checked.
+The second model, which wrote no product code either, read every later change to a test, and those that the parts' authors asked to have checked.
 The judge and the audit did not change. These are as strict:
 
 - `TestGivingUpWhatEverybodyHasRemoved` first wanted an empty log, which nothing promises. It wants a gapless prefix and not the newest message. It then caught two real faults, and was not changed for them.
