@@ -77,5 +77,5 @@ Stripes need about 30 neighbours and a crew, which take 1-2 s to find. So a chan
 after a join or a few messages, for 0.4 s a member. The cost of a cold start grows with the channel, and the
 upkeep for each member does not.
 
-This flatters the scenarios, whose members have all just joined. [docs/performance.md](../docs/performance.md)
+This flatters the scenarios, whose members have all just joined. [second-design-figures.md](second-design-figures.md#the-first-designs-figures)
 gives a cold start too. It also costs about 22 handshakes a join, against 2.

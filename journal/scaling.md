@@ -39,8 +39,6 @@ but end before the first carrier is killed, which in the whole run at 20,000 add
 | Wait p99, ms | 323 | 340 | 362 | 386 | 418 | 443 |
 | Mean upload, Mbit/s | 1.23 | 1.22 | 1.22 | 1.21 | 1.20 | 1.19 |
 
-![The wait against the members](../docs/images/peak-sizes.svg)
-
 Each doubling adds about 13 ms, so ten times the members add 44 ms, which is one hop.
 
 ## What gave out at 100,000 members and 1,000 messages/s
