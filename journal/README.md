@@ -64,6 +64,7 @@ The six in bold, in order, say why Skein has its shape.
 | --- | --- |
 | **[gossipsub-comparison](gossipsub-comparison.md)** | Where does Skein win and lose against go-waku's relay? |
 | [second-design-figures](second-design-figures.md) | What did the rewrite gain and lose, and what was measured only before it? |
+| [tuned-gossipsub](tuned-gossipsub.md) | How close does gossipsub come at its best? |
 | [simulator](simulator.md) | How to simulate 400,000 phones, with one result on any number of cores? |
 | [scaling](scaling.md) | What grows with a channel, and what with the network? |
 | [judging](judging.md) | How to check every one of 10^9 deliveries? |

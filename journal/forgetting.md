@@ -57,7 +57,8 @@ Most were found by drawn seeds, which failed about 2 times in 100 when they firs
 
 ## What is still wrong
 
-About one drawn seed in a thousand still fails, nearly all in one way. A member gives up a gap, and the cut that it adopts covers a message that
+At 9d6b8dd, 9 of 10,400 fresh drawn seeds fail. Seeds 7053 (never confirmed), 31594 and 36321 (lost with no report) and 37478 (falsely confirmed)
+are not explained in full, and may be faults of the judge. The other five (7019, 7361, 32131, 33254, 39084) fail in one way. A member gives up a gap, and the cut that it adopts covers a message that
 some connected member still holds. The message is reported, and order holds, but it was owed. In the seeds that we traced the holder was no
 neighbour, or had got the message a second before. Listing by neighbours cannot end that.
 
