@@ -57,8 +57,9 @@ Most were found by drawn seeds, which failed about 2 times in 100 when they firs
 
 ## What is still wrong
 
-At 9d6b8dd, 9 of 10,400 fresh drawn seeds fail. Seeds 7053 (never confirmed), 31594 and 36321 (lost with no report) and 37478 (falsely confirmed)
-are not explained in full, and may be faults of the judge. The other five (7019, 7361, 32131, 33254, 39084) fail in one way. A member gives up a gap, and the cut that it adopts covers a message that
+At 9d6b8dd, 9 of 10,400 fresh drawn seeds fail. Four look like faults of the judge, which is not confirmed. In 7053 the only other holder was wiped, and
+joined again from now. In 31594 the message was logged, and trimmed while the app was slow. In 36321 the member is blocked, and reports other IDs as missing.
+In 37478 the member that gave the receipt was rolled back before its app had read. The other five (7019, 7361, 32131, 33254, 39084) fail in one way. A member gives up a gap, and the cut that it adopts covers a message that
 some connected member still holds. The message is reported, and order holds, but it was owed. In the seeds that we traced the holder was no
 neighbour, or had got the message a second before. Listing by neighbours cannot end that.
 
