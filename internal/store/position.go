@@ -47,6 +47,8 @@ type Entry struct {
 	Message  *wire.Message
 	// Arrived is when the log took it, by this node's wall clock. It is zero for an entry of format 1.
 	Arrived time.Time
+	// Late is true if the member had stopped waiting for the message, so an earlier entry may depend on it.
+	Late bool
 }
 
 // mix folds a value into a running hash, with the finaliser of SplitMix64. It guards against accidents

@@ -147,7 +147,7 @@ func (s *Store) appendEntries(into []Entry, index, first, last uint64) ([]Entry,
 			continue
 		}
 		if index++; first <= index && index <= last {
-			into = append(into, Entry{positionOf(index, p.chain), &b.Messages[i], arrived})
+			into = append(into, Entry{Position: positionOf(index, p.chain), Message: &b.Messages[i], Arrived: arrived})
 		}
 	}
 	return into, nil
