@@ -2,7 +2,10 @@ package engine
 
 import (
 	"slices"
+	"time"
 
+	"kestrel.example/skein/internal/net/introducer"
+	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/mono"
 )
 
@@ -69,4 +72,43 @@ func (n *Node) connect(now mono.Time) {
 		}
 		n.mesh.Wake(now)
 	})
+}
+
+// longPause is how late a node must be woken for it to doubt that it is up to date.
+const longPause = 2 * time.Second
+
+// lostTouch has every channel compare with its neighbours again.
+func (n *Node) lostTouch(now mono.Time) {
+	for _, c := range n.channels {
+		c.syncer.LostTouch(now)
+		c.touch()
+		c.emit(Event{Kind: StatusChanged})
+	}
+}
+
+// noticePause calls lostTouch if the node has been frozen for long.
+func (n *Node) noticePause(now mono.Time) {
+	if due := max(n.Deadline(), n.pausedUntil); now > due && now.Sub(due) > longPause {
+		n.pausedUntil = now
+		n.lostTouch(now)
+	}
+	n.NoticeSleep(now)
+}
+
+// NoticeSleep reports whether the machine has slept since the last input, and if so tests the links. Sleep stops
+// the monotonic clock but not the wall clock. Setting that forward looks the same, and costs only the test.
+func (n *Node) NoticeSleep(now mono.Time) bool {
+	before := n.started
+	n.started = n.config.Wall().Round(0).Add(-time.Duration(now))
+	slept := n.started.Sub(before)
+	if before.IsZero() || slept <= longPause {
+		return false
+	}
+	if slept > mesh.LongPause {
+		n.lostTouch(now)
+		n.tellMesh(now, func(now mono.Time) { n.mesh.Returned(now, min(slept, introducer.Refresh)) })
+	} else {
+		n.NetworkChanged(now)
+	}
+	return true
 }

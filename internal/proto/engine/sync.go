@@ -3,18 +3,13 @@ package engine
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/net/introducer"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/proto/syncer"
 )
-
-// longPause is how late a node must be woken for it to doubt that it is up to date.
-const longPause = 2 * time.Second
 
 // Ticket stands for one call of Sync.
 type Ticket = syncer.Ticket
@@ -29,42 +24,6 @@ func (c *Channel) Sync(now mono.Time) Ticket {
 
 // Synced reports whether the log has, on disk, all that the neighbours had after that call of Sync.
 func (c *Channel) Synced(t Ticket) bool { return c.syncer.Finished(t) && !c.choosingStart() }
-
-// lostTouch has every channel compare with its neighbours again.
-func (n *Node) lostTouch(now mono.Time) {
-	for _, c := range n.channels {
-		c.syncer.LostTouch(now)
-		c.touch()
-		c.emit(Event{Kind: StatusChanged})
-	}
-}
-
-// noticePause calls lostTouch if the node has been frozen for long.
-func (n *Node) noticePause(now mono.Time) {
-	if due := max(n.Deadline(), n.pausedUntil); now > due && now.Sub(due) > longPause {
-		n.pausedUntil = now
-		n.lostTouch(now)
-	}
-	n.NoticeSleep(now)
-}
-
-// NoticeSleep reports whether the machine has slept since the last input, and if so tests the links. Sleep stops
-// the monotonic clock but not the wall clock. Setting that forward looks the same, and costs only the test.
-func (n *Node) NoticeSleep(now mono.Time) bool {
-	before := n.started
-	n.started = n.config.Wall().Round(0).Add(-time.Duration(now))
-	slept := n.started.Sub(before)
-	if before.IsZero() || slept <= longPause {
-		return false
-	}
-	if slept > mesh.LongPause {
-		n.lostTouch(now)
-		n.tellMesh(now, func(now mono.Time) { n.mesh.Returned(now, min(slept, introducer.Refresh)) })
-	} else {
-		n.NetworkChanged(now)
-	}
-	return true
-}
 
 func (c *Channel) tickSync() {
 	now := c.now()
