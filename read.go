@@ -35,6 +35,9 @@ type Message struct {
 	// Arrived is when the message entered this node's log, by this node's clock. It is zero for a message
 	// that is not in the log, or that an older version stored. It plays no part in the order.
 	Arrived time.Time
+	// Late is true if this node had given the message up or skipped it, and it then arrived. Messages
+	// earlier in the log may answer it. Every message without the mark is in causal order.
+	Late bool
 }
 
 // size returns about how much memory the message takes, in bytes.
@@ -48,7 +51,7 @@ func (c *Channel) message(m *wire.Message) Message {
 // entry returns a copy of a message of the log.
 func (c *Channel) entry(e store.Entry) Message {
 	m := c.message(e.Message)
-	m.Position, m.Arrived = Position(e.Position), e.Arrived
+	m.Position, m.Arrived, m.Late = Position(e.Position), e.Arrived, e.Late
 	return m
 }
 
@@ -65,7 +68,8 @@ func (c *Channel) unlogged(messages []*wire.Message) (page []Message) {
 }
 
 // Messages yields every message that follows a position, this node's own included, in causal order, and
-// then each new one as it reaches the disk. A slow reader misses nothing and delays nobody.
+// then each new one as it reaches the disk. Only a message that is marked Late is out of order. A slow reader
+// misses nothing and delays nobody.
 //
 // It ends only with an error: that of ctx, [ErrClosed], [ErrStalePosition], [ErrTrimmed] or a failure of
 // the disk. At a damaged record it waits until the node has fetched that again.

@@ -15,10 +15,12 @@ type Message struct {
 	Channel string
 	// ArrivedMillis is when it entered this node's log, since 1970, or 0 if that is not known.
 	ArrivedMillis int64
+	// Late is true if this node had given it up or skipped it, so earlier messages may answer it.
+	Late bool
 }
 
 func messageOf(m skein.Message) *Message {
-	converted := &Message{ID: m.ID.String(), Author: m.Author.String(), Payload: m.Payload, Channel: m.Channel.String()}
+	converted := &Message{ID: m.ID.String(), Author: m.Author.String(), Payload: m.Payload, Channel: m.Channel.String(), Late: m.Late}
 	if !m.Arrived.IsZero() {
 		converted.ArrivedMillis = m.Arrived.UnixMilli()
 	}

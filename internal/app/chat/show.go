@@ -43,6 +43,9 @@ func (r *Room) show(batch []skein.Message) error {
 	for _, m := range batch {
 		p := decode(m.Payload)
 		author := fmt.Sprintf("[%.*s] %s", keyDigits, m.Author, Printable(clip(p.Name, nameWidth)))
+		if m.Late {
+			lines.WriteString("(late) ") // before the key, where no author can write it
+		}
 		lines.WriteString(strings.TrimSpace(author))
 		if p.ReplyTo != "" {
 			fmt.Fprintf(&lines, " (to %s)", r.quote(p.ReplyTo))

@@ -221,5 +221,8 @@ func appendFields(b []byte, m skein.Message) []byte {
 		b = m.Arrived.UTC().AppendFormat(append(b, `","arrived":"`...), time.RFC3339Nano)
 	}
 	b = base64.StdEncoding.AppendEncode(append(b, `","payload":"`...), m.Payload)
+	if m.Late {
+		return append(b, `","late":true`...)
+	}
 	return append(b, '"')
 }
