@@ -40,6 +40,7 @@ type Channel struct {
 	upkeep     upkeep
 	disk       diskWatch
 	mending
+	stranding
 	// diskFailedAt is when a write or a sync last failed.
 	diskFailedAt mono.Time
 

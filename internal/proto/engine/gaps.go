@@ -258,7 +258,7 @@ func (c *Channel) conclude(g *gap, lowest bool) bool {
 	case !consents:
 		c.searcher.End(g.id)
 		g.searchAt, g.tried = now.Add(min(now.Sub(g.since), rarestSearch)), 0
-		c.declareMissing(g, len(f.Forgetful) == 0)
+		c.declareMissing(g)
 		// The app has given up a higher gap with all that it follows, and that has waited for this search.
 		if c.mayGiveUp(g.id) && !c.damaged(g.id) && slices.ContainsFunc(c.gaps.list, func(higher *gap) bool { return higher.given && higher.id.Height > g.id.Height }) {
 			c.give(g)
@@ -267,10 +267,8 @@ func (c *Channel) conclude(g *gap, lowest bool) bool {
 	return false
 }
 
-func (c *Channel) declareMissing(g *gap, neverSpread bool) {
-	if c.settleDoubt(g.id, neverSpread); neverSpread {
-		c.bypassOrphansOf(g.id)
-	}
+func (c *Channel) declareMissing(g *gap) {
+	c.foundMissing(g.id)
 	if !g.missing {
 		g.missing = true
 		c.emit(Event{Kind: Missing, ID: g.id})

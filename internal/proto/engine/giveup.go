@@ -29,7 +29,7 @@ const maxSwept, longestSweep = 16, 8 * time.Second
 // depend on what those who keep everything can never get.
 func (c *Channel) consents(id wire.ID, f search.Finding, forgone bool) bool {
 	switch {
-	case !c.mayGiveUp(id) || c.damaged(id) || c.strands(id):
+	case !c.mayGiveUp(id) || c.damaged(id):
 		return false
 	case c.settings.Joining && len(f.Forgetful) > 0:
 		return true
@@ -99,10 +99,7 @@ func (c *Channel) give(g *gap) {
 // giveUp adopts a cut of all that may precede g, so that none of it is delivered after what follows. The
 // messages that this member holds of that stretch are delivered first, so it waits while they have gaps of their own.
 func (c *Channel) giveUp(g *gap) (done bool, err error) {
-	if c.damaged(g.id) {
-		c.condemn(g.id)
-	}
-	if len(c.condemned) > 0 || c.refilling {
+	if !c.gaveUp(g.id) {
 		c.gaps.due = c.now().Add(gapReview)
 		return false, nil
 	}
@@ -128,9 +125,6 @@ func (c *Channel) giveUp(g *gap) (done bool, err error) {
 			c.gaps.consent = max(c.gaps.consent, g.id.Height+1)
 		}
 		return false, nil
-	}
-	if err := c.discardStranded(g.id); err != nil {
-		return false, err
 	}
 	if err := c.store.Adopt(before, nil); err != nil {
 		return false, err
@@ -203,7 +197,6 @@ func (g *gap) holdsUp(now mono.Time) bool {
 
 // historyGivenUp delivers what waited for history that now counts as delivered.
 func (c *Channel) historyGivenUp() {
-	c.passOwnDeps()
 	c.retryLaterIf(c.graph.Recheck())
 	c.committedFetching()
 	c.settled()

@@ -20,7 +20,6 @@ type keeping struct {
 	searcher *search.Searcher
 
 	citing
-	stranding
 	cuts
 	trimming trimming
 	gaps     gaps
@@ -90,7 +89,6 @@ func (c *Channel) unreached() bool { return c.group.Unreached() }
 func (c *Channel) confirmed(id wire.ID) {
 	c.unpin(id)
 	c.store.Confirm(id)
-	c.unstrand(id)
 	c.emit(Event{Kind: Confirmed, ID: id})
 }
 

@@ -98,15 +98,31 @@ func (c *Channel) reviewLosses() {
 	}
 }
 
-// settleDoubt acts on a missing ID. A damaged record that others have had is not what the outbox lost.
-func (c *Channel) settleDoubt(id wire.ID, neverSpread bool) {
-	switch doubted := c.doubted(); {
-	case !slices.Contains(doubted, id):
-	case neverSpread:
+// foundMissing is called whenever a full search for id has ended with no holder.
+func (c *Channel) foundMissing(id wire.ID) {
+	if slices.Contains(c.doubted(), id) {
 		c.condemn(id)
-	default:
-		c.setLosses(slices.DeleteFunc(doubted, func(other wire.ID) bool { return other == id }), c.settings.Shortened)
 	}
+	c.bypassOrphansOf(id)
+}
+
+// gaveUp is called before id is given up, and reports whether that can go ahead now. If not, it is called again.
+func (c *Channel) gaveUp(id wire.ID) bool {
+	if c.damaged(id) {
+		c.condemn(id)
+	}
+	if len(c.condemned) > 0 || c.refilling {
+		return false
+	}
+	err := c.discardStranded(id)
+	c.retryLaterIf(err)
+	return err == nil
+}
+
+// pendingHead returns the last saved message that is not yet in the log, if neighbours can be told to wait for it.
+func (c *Channel) pendingHead() (wire.ID, bool) {
+	id, ok := c.outbox.Pending()
+	return id, ok && !c.orphaned()
 }
 
 func (c *Channel) condemn(id wire.ID) {

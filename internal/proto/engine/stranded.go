@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/store"
 )
 
 // Disk damage can destroy something that a saved message depends on. Such an orphan is parked, so that what
@@ -31,9 +30,7 @@ func (c *Channel) resumeOutbox() {
 
 // findOrphans parks the saved messages that follow something that the log lacks, and gives the others to send.
 func (c *Channel) findOrphans(send func(*wire.Bundle)) {
-	if c.orphans = nil; c.store.LostFromOutbox() == 0 {
-		c.passOwnDeps()
-	}
+	c.orphans = nil
 	sendable := map[wire.ID]bool{}
 	lacks := func(dep wire.ID) bool { return !sendable[dep] && !c.store.Has(dep) }
 	for b := range c.outbox.Unlogged {
@@ -45,22 +42,6 @@ func (c *Channel) findOrphans(send func(*wire.Bundle)) {
 		}
 	}
 	c.parkOrphans()
-}
-
-// passOwnDeps keeps the deps of the saved messages from becoming unknown. This member had them when it cited them.
-func (c *Channel) passOwnDeps() {
-	if c.orphaned() {
-		return
-	}
-	var had []wire.ID
-	for b := range c.outbox.Unlogged {
-		for _, dep := range b.Cites {
-			if own, _ := c.outbox.Find(dep); own == nil && c.store.Lookup(dep) == store.Unsure {
-				had = append(had, dep)
-			}
-		}
-	}
-	c.retryLaterIf(c.store.Pass(had, false))
 }
 
 // parkOrphans parks them, or again if they were evicted. It does the same for the messages of a member that
@@ -75,6 +56,7 @@ func (c *Channel) parkOrphans() {
 	if !c.orphaned() {
 		c.orphans = nil
 	}
+	c.stranded = slices.DeleteFunc(c.stranded, func(b *wire.Bundle) bool { return c.Unconfirmed(b.ID) == nil })
 	for _, b := range slices.Concat(c.orphans, c.stranded) {
 		if !c.store.Has(b.ID) {
 			c.keepOwn(b)

@@ -69,7 +69,7 @@ func (c *Channel) newcomer() bool { return c.settings.Joining && c.settings.Invi
 // answerHeads tells a neighbour of all that this member has, with what it has saved and yet to publish.
 func (c *Channel) answerHeads(to *mesh.Peer, ask frame.AskHeads) {
 	heads, flags := c.shownHeads(), frame.HeadsFlags(0)
-	if id, ok := c.outbox.Pending(); ok && !c.orphaned() {
+	if id, ok := c.pendingHead(); ok {
 		if at, found := slices.BinarySearchFunc(heads, id, wire.ID.Compare); !found {
 			heads = slices.Insert(slices.Clone(heads), at, id)
 		}

@@ -56,7 +56,7 @@ func (c *Channel) trim() {
 	if now.Sub(t.markedAt) >= readingTime {
 		t.readable, t.nextReadable, t.markedAt = t.nextReadable, c.store.End(), now
 	}
-	floor, horizon, first, pinned := c.store.Floor(), c.store.Horizon(), c.store.First(), false
+	floor, first, pinned := c.store.Floor(), c.store.First(), false
 	cited, upTo := c.citedByOutbox(), t.readable
 	keep := func(b *wire.Bundle) bool {
 		unconfirmed, _ := c.outbox.Find(b.ID)
@@ -75,9 +75,6 @@ func (c *Channel) trim() {
 		for _, id := range t.pins {
 			c.outbox.Pin(now, id)
 		}
-	}
-	if c.store.Horizon() != horizon {
-		c.passOwnDeps()
 	}
 	if c.store.Floor() != floor {
 		c.committedFetching()
