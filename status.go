@@ -32,6 +32,8 @@ type Status struct {
 	Missing []ID
 	// Parked counts the messages that wait for an earlier one.
 	Parked int
+	// ParkedFor is how long the oldest of them has waited.
+	ParkedFor time.Duration
 	// Floor is above zero if older history is not here and will not come.
 	Floor uint64
 	// Skipped counts the messages that will never be delivered here.
@@ -62,6 +64,8 @@ type Status struct {
 	Heads int
 	// Busy is true while the channel's messages go through a carrier, and Carrying if that is this node.
 	Busy, Carrying bool
+	// Carrier is the carrier's key, or zero.
+	Carrier Key
 	// Counters count what the protocol has done since the node started. Its OutboxLost counts the
 	// unconfirmed messages that disk damage has destroyed.
 	Counters engine.Counters
@@ -75,6 +79,14 @@ type Neighbour struct {
 	RTT time.Duration
 	// Relayed is true if the link goes through an introducer.
 	Relayed bool
+	// Loss is the share of the neighbour's last few hundred packets that did not arrive, from 0 to 1.
+	Loss float64
+	// RateIn and RateOut are the bytes a second received from it and sent to it, over about the last 5 s.
+	RateIn, RateOut float64
+}
+
+func publicNeighbour(n engine.Neighbour) Neighbour {
+	return Neighbour{Key(n.Key), n.Addr, n.RTT, n.Relayed, n.Loss, n.RateIn, n.RateOut}
 }
 
 // OtherVersion is a member that speaks another version of the protocol.
@@ -90,17 +102,17 @@ func (c *Channel) Status() Status {
 }
 
 func (c *Channel) status(now mono.Time) Status {
-	s := c.inner.Status()
+	s := c.inner.StatusAt(now)
 	return Status{
-		Neighbours: convert(s.Neighbours, func(n engine.Neighbour) Neighbour { return Neighbour{Key(n.Key), n.Addr, n.RTT, n.Relayed} }),
+		Neighbours: convert(s.Neighbours, publicNeighbour),
 		CatchingUp: s.CatchingUp, Behind: s.Behind, Synced: s.Synced, Paused: c.inner.Settings().Paused,
-		Missing: convert(s.Missing, publicID), Parked: s.Parked, Floor: s.Floor, Skipped: s.Skipped, Gaps: convert(s.Gaps, publicID),
+		Missing: convert(s.Missing, publicID), Parked: s.Parked, ParkedFor: s.ParkedFor, Floor: s.Floor, Skipped: s.Skipped, Gaps: convert(s.Gaps, publicID),
 		OtherVersions: convert(s.OtherVersions, func(o mesh.OtherVersion) OtherVersion { return OtherVersion{o.Addr, o.Version} }),
 		Outbox:        s.Outbox, Stranded: s.Stranded,
 		DiskBytes: s.DiskBytes, DiskError: errorText(s.DiskError), Shelved: s.Shelved,
 		Introducers: convert(c.inner.Introducers(), publicIntroducer),
 		TopAuthors:  c.authors.top(now),
-		Heads:       s.Heads, Busy: s.Busy, Carrying: s.Carrying, Counters: s.Counters,
+		Heads:       s.Heads, Busy: s.Busy, Carrying: s.Carrying, Carrier: Key(s.Carrier), Counters: s.Counters,
 	}
 }
 

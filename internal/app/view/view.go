@@ -93,6 +93,7 @@ type Channel struct {
 	Stranded      int         `json:"stranded"`
 	OutboxLost    uint64      `json:"outbox_lost"`
 	Parked        int         `json:"parked"`
+	ParkedMs      int64       `json:"parked_ms"`
 	Heads         int         `json:"heads"`
 	Busy          bool        `json:"busy"`
 	Carrying      bool        `json:"carrying"`
@@ -131,6 +132,9 @@ type Neighbour struct {
 	Addr    string  `json:"addr"`
 	RTTMs   float64 `json:"rtt_ms"`
 	Relayed bool    `json:"relayed"`
+	Loss    float64 `json:"loss"`
+	RateIn  int64   `json:"rate_in"`
+	RateOut int64   `json:"rate_out"`
 }
 
 // ChannelOf describes c, whose status is s.
@@ -142,7 +146,7 @@ func ChannelOf(c *skein.Channel, s skein.Status) Channel {
 		Messages: max(end.Index, start.Index) - start.Index, Trimmed: start.Index,
 		Neighbours: list(s.Neighbours, neighbourOf), CatchingUp: s.CatchingUp, Behind: s.Behind, Missing: list(s.Missing, skein.ID.String),
 		Outbox: s.Outbox, Stranded: s.Stranded, OutboxLost: s.Counters.OutboxLost,
-		Parked: s.Parked, Heads: s.Heads, Busy: s.Busy, Carrying: s.Carrying,
+		Parked: s.Parked, ParkedMs: s.ParkedFor.Milliseconds(), Heads: s.Heads, Busy: s.Busy, Carrying: s.Carrying,
 		Floor: s.Floor, Skipped: s.Skipped, RetainBytes: bytes, RetainSeconds: int64(age / time.Second),
 		Synced: s.Synced, Paused: s.Paused, Gaps: list(s.Gaps, skein.ID.String), DiskBytes: s.DiskBytes, DiskError: s.DiskError, Shelved: s.Shelved,
 		OtherVersions: list(s.OtherVersions, func(o skein.OtherVersion) OtherVersion { return OtherVersion(o) }),
@@ -152,7 +156,7 @@ func ChannelOf(c *skein.Channel, s skein.Status) Channel {
 }
 
 func neighbourOf(n skein.Neighbour) Neighbour {
-	return Neighbour{n.Key.String(), n.Addr.String(), float64(n.RTT.Microseconds()) / 1000, n.Relayed}
+	return Neighbour{n.Key.String(), n.Addr.String(), float64(n.RTT.Microseconds()) / 1000, n.Relayed, n.Loss, int64(n.RateIn), int64(n.RateOut)}
 }
 
 // Summary says in a few words how the channel is doing.

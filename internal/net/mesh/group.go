@@ -52,11 +52,11 @@ type Group struct {
 	// sponsor is the member of the invite that let this one in. That link is never pruned.
 	sponsor link.MemberID
 
-	expected, arrived float32 // link packets, decayed
-	handshakes        flow.Bucket
-	deadline          mono.Time
-	changed           bool // since Remembered
-	left, asleep      bool
+	loss         lossMeter
+	handshakes   flow.Bucket
+	deadline     mono.Time
+	changed      bool // since Remembered
+	left, asleep bool
 }
 
 // Join starts looking for neighbours in a channel that the node is not in yet. It neither sends
@@ -137,25 +137,6 @@ func (g *Group) Contacts() []netip.AddrPort {
 		}
 	}
 	return addrs
-}
-
-// LossIn returns the share of the last few hundred link packets to this node that were lost.
-func (g *Group) LossIn() float64 {
-	if g.arrived >= g.expected {
-		return 0
-	}
-	return float64(1 - g.arrived/g.expected)
-}
-
-func (g *Group) countArrival(advance uint32) {
-	const (
-		memory = 1024 // packets: within about 1.5 points at 15% loss
-		outage = 32   // packets in a row; a longer gap says nothing more about the usual loss
-	)
-	g.arrived++
-	if g.expected += float32(min(advance, outage)); g.expected > memory {
-		g.expected, g.arrived = g.expected/2, g.arrived/2
-	}
 }
 
 func colourOf(id link.MemberID) int { return int(id % Colours) }

@@ -58,6 +58,10 @@ type Peer struct {
 	timing  link.Timing
 	asks    bool // its next packet asks for an echo at once
 
+	// These are for the status alone.
+	loss           lossMeter
+	received, sent flow.Meter // bytes
+
 	// Key is the key that the neighbour gave. Only its membership is proven.
 	Key      wire.Key
 	port     uint16 // at which strangers reach it, if it has said
@@ -138,7 +142,9 @@ func (g *Group) seal(now mono.Time, p *Peer, r route, f link.Frame, shares bool)
 	}
 	f.State = g.state()
 	g.stamp(now, p, r, &f)
-	if packet := p.session.Seal(g.node.begin(r, p.id), f); shares {
+	packet := p.session.Seal(g.node.begin(r, p.id), f)
+	p.sent.Add(now, rateMemory, float64(len(packet)))
+	if shares {
 		g.signal(r, f.Control, packet)
 	} else {
 		g.node.emit(r, packet)
@@ -174,7 +180,9 @@ func (g *Group) receiveData(now mono.Time, p *Peer, from route, packet []byte) {
 		}
 		return
 	}
-	g.countArrival(advance)
+	g.loss.count(advance)
+	p.loss.count(advance)
+	p.received.Add(now, rateMemory, float64(len(packet)))
 	g.hear(now, p)
 	if advance > 0 {
 		g.follow(now, p, from, f.State)

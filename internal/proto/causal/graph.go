@@ -1,5 +1,5 @@
 // Package causal applies the delivery rule: a bundle enters the log only after all that it cites.
-// Late then it is parked, as its bytes, in one bounded buffer.
+// Until then it is parked, as its bytes, in one bounded buffer.
 package causal
 
 import (
@@ -28,8 +28,10 @@ type Origin struct {
 	Source Source
 	// History is true if a catch-up fetched it.
 	History bool
-	// Late, unless zero, is when it came. It then stays parked until Release is called with that time.
-	Late mono.Time
+	// At is when it came.
+	At mono.Time
+	// Delayed keeps it parked until Release is called with that time.
+	Delayed bool
 	// Urgent releases all that it depends on.
 	Urgent bool
 }
@@ -57,7 +59,7 @@ type Graph struct {
 	waiting  map[wire.ID][]*parked // by what they wait for
 	ready    []*parked             // to be looked at again, oldest first; they stay while the log fails
 	held     []*parked             // lacking nothing, and waiting for Release
-	oldest   mono.Time             // the least Late in held
+	oldest   mono.Time             // the least At in held
 	released mono.Time             // the argument of a running Release
 	buffer
 }
@@ -91,7 +93,7 @@ func (g *Graph) Add(b *wire.Bundle, origin Origin) error {
 	return err
 }
 
-func (o Origin) delayed() bool { return o.Late != 0 && !o.Urgent }
+func (o Origin) delayed() bool { return o.Delayed && !o.Urgent }
 
 // lacking returns the highest few cites of b that the log lacks. Its other cites count only once its parents
 // are delivered, because they usually lie inside the parents' ancestors.
@@ -173,11 +175,11 @@ func (g *Graph) Release(upTo mono.Time) error {
 func (g *Graph) free(upTo mono.Time) {
 	g.oldest = mono.Never
 	g.held = slices.DeleteFunc(g.held, func(p *parked) bool {
-		if p.Urgent || p.Late <= upTo {
+		if p.Urgent || p.At <= upTo {
 			g.ready = append(g.ready, p)
 			return true
 		}
-		g.oldest = min(g.oldest, p.Late)
+		g.oldest = min(g.oldest, p.At)
 		return false
 	})
 }
@@ -213,8 +215,8 @@ func (g *Graph) advance(p *parked) error {
 		if g.watch(p, lacks); !slices.Contains(b.Parents, lacks[0]) {
 			g.foresee(p)
 		}
-	case p.delayed() && p.Late > g.released:
-		g.held, g.oldest = append(g.held, p), min(g.oldest, p.Late)
+	case p.delayed() && p.At > g.released:
+		g.held, g.oldest = append(g.held, p), min(g.oldest, p.At)
 	default:
 		if err := g.Deliver(b); err != nil {
 			return err

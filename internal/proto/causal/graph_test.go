@@ -265,7 +265,7 @@ func TestLateBranchWaitsForItsTimeOrForTheStream(t *testing.T) {
 	m, foot, other := newMember(t, 1<<30), solo(0), solo(1)
 	tip := solo(2, foot.ID)
 	for i, b := range []*wire.Bundle{foot, tip, other} {
-		m.addAs(b, causal.Origin{History: true, Late: mono.Time(10 + i)})
+		m.addAs(b, causal.Origin{History: true, Delayed: true, At: mono.Time(10 + i)})
 	}
 	m.add(solo(3, tip.ID), 0)
 	if m.graph.Release(9) != nil || len(m.has) != 0 || m.graph.Oldest() != 10 {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/mono"
 )
 
 // Holds reports whether the bundle id is parked.
@@ -62,6 +63,17 @@ func (g *Graph) Messages() int {
 		g.distinct = len(slices.Compact(prefixes))
 	}
 	return g.distinct
+}
+
+// ParkedSince returns when the oldest parked bundle with a message came, or Never.
+func (g *Graph) ParkedSince() mono.Time {
+	since := mono.Never
+	for _, p := range g.parked {
+		if p.messages > 0 {
+			since = min(since, p.At)
+		}
+	}
+	return since
 }
 
 // Blocked returns up to limit parked messages that the log lacks, lowest first.

@@ -79,6 +79,7 @@ func (c *Channel) followElection() {
 	if carrier := e.Roster().Carrier; carrier != c.carrier {
 		c.carrier = carrier
 		c.handover.CarrierChanged(c.now())
+		c.emit(Event{Kind: StatusChanged})
 	}
 	c.setDemand()
 }

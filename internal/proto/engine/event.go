@@ -62,7 +62,7 @@ const (
 	Repaired
 	// Ephemeral carries an ephemeral message: its author From and its Payload.
 	Ephemeral
-	// StatusChanged means that the neighbours, the catch-up or the floor have changed.
+	// StatusChanged means that the neighbours, the carrier, the catch-up or the floor have changed.
 	StatusChanged
 	// Skipped means that ID will never enter the log, nor will whatever it follows that the log lacks.
 	Skipped

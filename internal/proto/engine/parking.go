@@ -147,11 +147,9 @@ func (c *Channel) relays(a *fetch.Arrival) bool {
 func (c *Channel) keep(a *fetch.Arrival) {
 	b, now := a.Bundle, c.now()
 	carried := c.carried(b)
-	origin := causal.Origin{Source: causal.Source(a.From.Slot), History: a.History, Urgent: carried}
-	if a.History && c.late(b) {
-		if origin.Late = now; c.fetcher.Behind() >= farBehind {
-			c.branchAt = now
-		}
+	origin := causal.Origin{Source: causal.Source(a.From.Slot), At: now, History: a.History, Delayed: a.History && c.late(b), Urgent: carried}
+	if origin.Delayed && c.fetcher.Behind() >= farBehind {
+		c.branchAt = now
 	}
 	evicted := c.graph.Evicted
 	c.retryLaterIf(c.graph.Add(b, origin))
@@ -179,7 +177,7 @@ func (c *Channel) late(b *wire.Bundle) bool {
 
 // keepOwn delivers or parks a bundle that this member has made.
 func (c *Channel) keepOwn(b *wire.Bundle) {
-	c.retryLaterIf(c.graph.Add(b, causal.Origin{Source: causal.Own}))
+	c.retryLaterIf(c.graph.Add(b, causal.Origin{Source: causal.Own, At: c.now()}))
 }
 
 // needOpened has the gaps fetched that have opened, perhaps by an arrival.

@@ -8,6 +8,7 @@ import (
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/store"
 )
 
@@ -29,6 +30,8 @@ type Neighbour struct {
 	Addr    netip.AddrPort
 	RTT     time.Duration
 	Relayed bool
+	// Loss is the share of its recent packets that did not arrive. The rates are in bytes a second.
+	Loss, RateIn, RateOut float64
 }
 
 // Status is a snapshot of a channel.
@@ -45,11 +48,15 @@ type Status struct {
 	Missing []wire.ID
 	// Outbox and Parked count messages.
 	Outbox, Parked, Heads int
+	// ParkedFor is how long the oldest parked message has waited.
+	ParkedFor time.Duration
 	// Stranded counts the messages of the outbox that every neighbour has given up, or that follow one that
 	// disk damage destroyed. They stay saved.
 	Stranded int
 	// Busy is true while the channel has a crew, and Carrying if this member is its carrier.
 	Busy, Carrying bool
+	// Carrier is zero while there is none.
+	Carrier wire.Key
 	// Floor is the height under which history is not here and will not come, or 0.
 	Floor uint64
 	// Skipped counts the IDs that were given up, or that could not be told from forgotten history, and Gaps
@@ -61,12 +68,15 @@ type Status struct {
 	Counters      Counters
 }
 
-// Status returns a snapshot, which the caller may keep.
-func (c *Channel) Status() Status {
+// Status returns a snapshot as of the node's last input, which the caller may keep.
+func (c *Channel) Status() Status { return c.StatusAt(c.now()) }
+
+// StatusAt is Status with its ages and rates brought up to now.
+func (c *Channel) StatusAt(now mono.Time) Status {
 	s := Status{
 		CatchingUp: c.lacksMuch() || len(c.peers()) > 0 && (!c.informed() || c.choosingStart()), Stranded: c.outbox.Stranded(c.peers()),
 		Missing: c.missing(), Gaps: slices.Clone(c.store.Gaps()),
-		Busy: c.election.Roster().Staffed(), Carrying: c.election.Carrying(),
+		Busy: c.election.Roster().Staffed(), Carrying: c.election.Carrying(), Carrier: c.carrier,
 		Parked: c.graph.Messages(), Heads: len(c.store.Heads()), Skipped: c.store.Skipped(), Counters: c.counters,
 	}
 	s.OtherVersions = c.group.OtherVersions(c.now())
@@ -86,7 +96,11 @@ func (c *Channel) Status() Status {
 		s.Floor = 0
 	}
 	for _, link := range c.peers() {
-		s.Neighbours = append(s.Neighbours, Neighbour{link.Key, link.Addr, link.RTT(), link.Relayed})
+		in, out := link.Rates(now)
+		s.Neighbours = append(s.Neighbours, Neighbour{link.Key, link.Addr, link.RTT(), link.Relayed, link.LossIn(), in, out})
+	}
+	if s.Parked > 0 {
+		s.ParkedFor = now.Sub(c.graph.ParkedSince())
 	}
 	return s
 }
