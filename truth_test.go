@@ -126,11 +126,12 @@ func TestGivingUpWhatEverybodyHasRemoved(t *testing.T) {
 	}
 	texts := numbered(1000, strings.Repeat(".", 300))
 	ann.Say(texts...)
+	ann.Confirm() // until then her outbox can still supply what her log has trimmed
 	Eventually(t, "trims", func() bool { return ann.Start().Index > 0 && bob.Start().Index > 0 })
 	keeper.Restart()
 	newest := ann.Say("newest")
 	Eventually(t, "a missing message", func() bool { return len(keeper.Status().Missing) > 0 })
-	// It may have got the first messages while they were still in the outbox, but has none that follows the gap.
+	// It has no message that follows the gap.
 	before := Must(keeper.After(skein.Position{}, len(texts)))
 	wantTexts(t, before, texts[:len(before)]...)
 	if keeper.State(newest) != skein.Unknown {

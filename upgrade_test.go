@@ -38,12 +38,44 @@ func (f fenced) WriteToUDPAddrPort(data []byte, to netip.AddrPort) (int, error) 
 	return f.UDPConn.WriteToUDPAddrPort(data, to)
 }
 
-// oldChannel is what the version that wrote testdata/format1.zip said of one channel.
+// oldChannel is what the version that wrote a folder in testdata said of one channel.
 type oldChannel struct {
 	Name, Invite, Start string
 	// Entries are each a position and an ID. Each key is also its message's payload.
 	Entries, Unsent []string
 	Keys            map[string]string
+	// From format 2 on: the reported gaps, and a message that another member wrote early and never sent.
+	Gaps    []skein.ID
+	Skipped uint64
+	Laggard skein.ID
+}
+
+// oldFolders is an archive of folders, with what the one named "node" should hold.
+type oldFolders struct {
+	Key      string
+	Channels []oldChannel
+	archive  fs.FS
+	ours     sync.Map
+}
+
+func unpackOld(t *testing.T, name string) *oldFolders {
+	archive := nodetest.Must(zip.OpenReader(name))
+	t.Cleanup(func() { nodetest.Check(archive.Close()) })
+	old := &oldFolders{archive: archive}
+	nodetest.Check(json.Unmarshal(nodetest.Must(fs.ReadFile(archive, "expected.json")), old))
+	return old
+}
+
+// open opens a copy of a folder twice, so that whatever the first start converts is read back.
+func (old *oldFolders) open(t *testing.T, folder string) (node *skein.Node, dir string) {
+	dir = t.TempDir()
+	nodetest.Check(os.CopyFS(dir, nodetest.Must(fs.Sub(old.archive, folder))))
+	nodetest.Check(nodetest.Open(t, dir, skein.Options{Conn: fence(&old.ours)}).Close())
+	return nodetest.Open(t, dir, skein.Options{Conn: fence(&old.ours)}), dir
+}
+
+func (was *oldChannel) in(node *skein.Node) *skein.Channel {
+	return node.Channels()[slices.IndexFunc(node.Channels(), func(c *skein.Channel) bool { return c.Name() == was.Name })]
 }
 
 func entriesOf(c *skein.Channel) (entries []string) {
@@ -55,32 +87,70 @@ func entriesOf(c *skein.Channel) (entries []string) {
 
 func TestFolderOfFormat1OpensWhole(t *testing.T) {
 	t.Parallel()
-	archive := nodetest.Must(zip.OpenReader("testdata/format1.zip"))
-	defer archive.Close()
-	var old struct {
-		Key      string
-		Channels []oldChannel
-	}
-	nodetest.Check(json.Unmarshal(nodetest.Must(fs.ReadFile(archive, "expected.json")), &old))
-	dir, ours := t.TempDir(), new(sync.Map)
-	nodetest.Check(os.CopyFS(dir, nodetest.Must(fs.Sub(archive, "node"))))
-	nodetest.Check(nodetest.Open(t, dir, skein.Options{Conn: fence(ours)}).Close())
-	node := nodetest.Open(t, dir, skein.Options{Conn: fence(ours)})
+	old := unpackOld(t, "testdata/format1.zip")
+	node, dir := old.open(t, "node")
 	if key := nodetest.Must(os.ReadFile(filepath.Join(dir, "key"))); node.Key().String() != old.Key || !strings.Contains(string(key), "skein\x02") {
 		t.Fatal("the key has changed, or an old version would still open the folder")
 	}
 	for _, was := range old.Channels {
 		t.Run(was.Name, func(t *testing.T) {
 			t.Parallel()
-			c := node.Channels()[slices.IndexFunc(node.Channels(), func(c *skein.Channel) bool { return c.Name() == was.Name })]
+			c := was.in(node)
 			was.checkStored(t, c)
-			newcomer := nodetest.Open(t, t.TempDir(), skein.Options{Conn: fence(ours)})
+			newcomer := nodetest.Open(t, t.TempDir(), skein.Options{Conn: fence(&old.ours)})
 			theirs := nodetest.Must(newcomer.Join(nodetest.Must(skein.ParseInvite(was.Invite))))
 			if nodetest.Must(newcomer.Join(c.Invite())).ID() != theirs.ID() {
 				t.Fatal("the old invite leads elsewhere")
 			}
 			was.checkServed(t, c, theirs)
 		})
+	}
+}
+
+func TestFolderOfFormat2OpensWhole(t *testing.T) {
+	t.Parallel()
+	old := unpackOld(t, "testdata/format2.zip")
+	node, _ := old.open(t, "node")
+	keeper, _ := old.open(t, "keeper")
+	laggard, _ := old.open(t, "laggard")
+	if node.Key().String() != old.Key {
+		t.Fatal("the key has changed")
+	}
+	for _, was := range old.Channels {
+		t.Run(was.Name, func(t *testing.T) {
+			t.Parallel()
+			c := was.in(node)
+			was.checkStored(t, c)
+			if s := c.Status(); s.Skipped != was.Skipped || !slices.Equal(s.Gaps, was.Gaps) {
+				t.Fatalf("%d skipped, with gaps %v", s.Skipped, s.Gaps)
+			}
+			was.checkNothingRepeats(t, c, keeper, laggard)
+		})
+	}
+}
+
+// checkNothingRepeats links c to a member that has all the history, and to one whose message cites the start of it.
+func (was *oldChannel) checkNothingRepeats(t *testing.T, c *skein.Channel, keeper, laggard *skein.Node) {
+	end := c.End()
+	for _, other := range []*skein.Node{keeper, laggard} {
+		nodetest.Must(other.Join(c.Invite())).Resume()
+	}
+	nodetest.Check(was.in(keeper).Sync(nodetest.Context(t)))
+	nodetest.Eventually(t, "the laggard's message", func() bool { return was.in(keeper).State(was.Laggard) == skein.Confirmed })
+	latest := nodetest.Must(was.in(keeper).Send(nodetest.Context(t), "", []byte("after the upgrade")))
+	nodetest.Eventually(t, "the latest message", func() bool { return c.State(latest) == skein.Confirmed && c.Status().Outbox == 0 })
+	nodetest.Check(c.Sync(nodetest.Context(t)))
+
+	var added []skein.ID
+	for _, m := range nodetest.Must(c.After(end, 1000)) {
+		if slices.Contains(added, m.ID) || strings.Contains(strings.Join(was.Entries, ","), " "+m.ID.String()) {
+			t.Errorf("%v came twice", m.ID)
+		}
+		added = append(added, m.ID)
+	}
+	// A member that has trimmed had every message, so any but these two would be a repeat.
+	if !slices.Contains(added, was.Laggard) || c.Start().Index > 0 && len(added) != 2 {
+		t.Fatalf("it got %v, and should get %v and %v", added, was.Laggard, latest)
 	}
 }
 

@@ -10,6 +10,7 @@ import tempfile
 import time
 import urllib.request
 import zipfile
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -28,7 +29,7 @@ class Node:
         data = None if body is None else (body if isinstance(body, str) else json.dumps(body)).encode()
         headers = {"Authorization": "Bearer " + self.token} | ({"Idempotency-Key": key} if key else {})
         with urllib.request.urlopen(urllib.request.Request(self.url + "/v1" + path, data, headers)) as reply:
-            return json.load(reply)
+            return json.loads(reply.read() or "{}")
 
     def send(self, channel: str, text: str, keyed: bool = False) -> str:
         return str(self.call(channel + "/messages", text, text if keyed else "")["id"])
@@ -68,6 +69,11 @@ def record(subject: Node, others: list[Node]) -> dict[str, Any]:
     time.sleep(3)
     for other in others:
         other.stop()
+    return describe(subject, channels)
+
+
+def describe(subject: Node, channels: dict[str, Any]) -> dict[str, Any]:
+    """Has the subject, which is now alone, send three more messages in each channel, and notes what it then holds."""
     for path, channel in channels.items():
         unsent = {f"unsent {i}": subject.send(path, f"unsent {i}", keyed=True) for i in range(3)}
         channel["keys"] |= unsent
@@ -79,19 +85,22 @@ def record(subject: Node, others: list[Node]) -> dict[str, Any]:
     return {"key": subject.call("/node")["key"], "channels": list(channels.values())}
 
 
-def main() -> None:
+def make(record: Callable[[list[Node]], dict[str, Any]], kept: list[str]) -> None:
+    """Runs record on seven nodes, and packs its result with the folders of the first nodes, under the names in kept."""
     with tempfile.TemporaryDirectory() as work:
         nodes = [Node(Path(work, str(i))) for i in range(7)]
         try:
-            expected = record(nodes[0], nodes[1:])
+            expected = record(nodes)
         finally:
             for node in nodes:
                 node.stop()
         with zipfile.ZipFile(sys.argv[2], "w", zipfile.ZIP_DEFLATED) as archive:
             archive.writestr("expected.json", json.dumps(expected, indent=1))
-            for file in sorted(nodes[0].folder.rglob("*")):
-                if file.is_file() and file.name not in ("token", "url"):
-                    archive.write(file, Path("node", file.relative_to(nodes[0].folder)))
+            for name, node in zip(kept, nodes):
+                for file in sorted(node.folder.rglob("*")):
+                    if file.is_file() and file.name not in ("token", "url"):
+                        archive.write(file, Path(name, file.relative_to(node.folder)))
 
 
-main()
+if __name__ == "__main__":
+    make(lambda nodes: record(nodes[0], nodes[1:]), ["node"])
