@@ -41,6 +41,27 @@ func (c *Channel) with(call func(now mono.Time) error) error {
 	return call(now)
 }
 
+// durably is with, and then waits until what the call has changed is on disk.
+func (c *Channel) durably(call func(now mono.Time) error) error {
+	if err := c.with(call); err != nil {
+		return err
+	}
+	return c.awaitCommit()
+}
+
+// awaitCommit waits for a commit of all that the channel has taken so far. If that fails, changed settings hold
+// all the same, and the node keeps trying to write them.
+func (c *Channel) awaitCommit() error {
+	done := make(chan error, 1)
+	c.node.step(func(_ *engine.Node, now mono.Time) { c.inner.AfterCommit(now, func(err error) { done <- err }) })
+	select {
+	case err := <-done:
+		return err
+	case <-c.node.done:
+		return ErrClosed
+	}
+}
+
 func (c *Channel) ended() error {
 	if c.err == nil && c.node.closed {
 		return ErrClosed
@@ -130,14 +151,18 @@ func (c *Channel) Invite() Invite {
 // Pause takes the channel off the network until [Channel.Resume], across restarts. It then costs no data.
 // Send still saves, and reading still works.
 func (c *Channel) Pause() error {
-	return c.with(func(now mono.Time) error { return c.inner.SetPaused(now, true) })
+	return c.durably(func(now mono.Time) error {
+		c.inner.SetPaused(now, true)
+		return nil
+	})
 }
 
 // Resume ends [Channel.Pause]. The channel catches up, and sends what was saved.
 func (c *Channel) Resume() error {
-	return c.with(func(now mono.Time) error {
-		defer c.node.finder.poke()
-		return c.inner.SetPaused(now, false)
+	return c.durably(func(now mono.Time) error {
+		c.inner.SetPaused(now, false)
+		c.node.finder.poke()
+		return nil
 	})
 }
 

@@ -50,7 +50,7 @@ func (n *Node) SetIntroducers(list ...string) error {
 // SetIntroducers replaces the channel's introducers, each as "host:port" with an address or a DNS name. It returns
 // once that is on disk. Every member follows as soon as it has a link, and later invites name the new ones.
 func (c *Channel) SetIntroducers(list ...string) error {
-	return c.with(func(now mono.Time) error { return c.inner.SetIntroducers(now, list) })
+	return c.durably(func(now mono.Time) error { return c.inner.SetIntroducers(now, list) })
 }
 
 // finder looks up the names that a node needs, and logs which introducers answer.

@@ -57,8 +57,15 @@ func (n *Node) CreateOnce(key, name string, introducers ...string) (*Channel, er
 // new invite's addresses and keeps its retention unless that is given anew.
 func (n *Node) Join(inv Invite, options ...JoinOption) (*Channel, error) {
 	now := n.lock()
-	defer n.unlock(now)
-	return n.join(now, inv, append(slices.Clip(options), func(s *engine.Settings) { s.Invited = len(inv.Members) > 0 })...)
+	c, err := n.join(now, inv, append(slices.Clip(options), func(s *engine.Settings) { s.Invited = len(inv.Members) > 0 })...)
+	n.unlock(now)
+	if err == nil {
+		err = c.awaitCommit()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return c, nil
 }
 
 func (n *Node) join(now mono.Time, inv Invite, options ...JoinOption) (*Channel, error) {
@@ -128,6 +135,13 @@ func (n *Node) joined() []*Channel {
 // confirmed, the node first goes on sending them, across restarts, and lists the channel in
 // [NodeStatus.Leaving] meanwhile. Joining again before that ends finds the log as it was.
 func (c *Channel) Leave() error {
+	if err := c.depart(); err != nil {
+		return err
+	}
+	return c.awaitCommit()
+}
+
+func (c *Channel) depart() error {
 	now := c.node.lockDisk()
 	defer c.node.unlock(now)
 	if err := c.ended(); err != nil {

@@ -103,5 +103,5 @@ func whyUnsynced(s engine.Status) string {
 // lacks, so that those which wait for them are delivered. They then count in [Status.Skipped], and
 // [Status.Gaps] names them. If nothing is missing it does nothing.
 func (c *Channel) GiveUp() error {
-	return c.with(func(now mono.Time) error { return c.inner.GiveUp(now) })
+	return c.durably(func(now mono.Time) error { return c.inner.GiveUp(now) })
 }

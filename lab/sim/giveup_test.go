@@ -13,11 +13,17 @@ import (
 	"kestrel.example/skein/internal/proto/engine"
 )
 
+// giveUpMissing returns when the library's GiveUp would: after the next commit.
 func (p *person) giveUpMissing() {
+	var err error
+	returned := false
 	p.do(func() {
-		err := p.channel.GiveUp(p.clock)
-		p.story.expect(err == nil, "phone %d can give up: %v", p.index, err)
+		if err = p.channel.GiveUp(p.clock); err == nil {
+			p.channel.AfterCommit(p.clock, func(failure error) { err, returned = failure, true })
+		}
 	})
+	p.story.within(time.Second, "GiveUp returns", func() bool { return returned || err != nil })
+	p.story.expect(err == nil, "phone %d can give up: %v", p.index, err)
 }
 
 // outlast returns a member that keeps everything and is down, after the others have trimmed what it missed.

@@ -32,13 +32,16 @@ type Channel struct {
 	carrying
 	keeping
 	moving
+	amending
 
 	// unpublished holds the bundles that this member has made and delivered, until they are synced.
 	unpublished []*wire.Bundle
 	// neighbours is what the next commit stores for the next start, or nil.
 	neighbours []byte
-	upkeep     upkeep
-	disk       diskWatch
+	// waiting holds the callers of AfterCommit since the last commit began.
+	waiting []func(error)
+	upkeep  upkeep
+	disk    diskWatch
 	mending
 	stranding
 	// diskFailedAt is when a write or a sync last failed.
@@ -96,6 +99,7 @@ func (c *Channel) close() error {
 	c.left = true
 	c.queue.Close()
 	c.failSends(ErrLeft)
+	notify(c.waiting, nil)
 	return c.store.Close()
 }
 

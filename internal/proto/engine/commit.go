@@ -20,9 +20,40 @@ type commitPart struct {
 	channel    *Channel
 	commit     *store.Commit
 	neighbours []byte
+	// settings is nil unless they have changed.
+	settings    *Settings
+	settingsErr error
+	waiting     []func(error)
 	// How many of the channel's unsaved messages and unpublished bundles it covers.
 	messages, bundles int
 	err               error
+}
+
+// AfterCommit has done called once all that the channel has taken so far is on disk, its settings too, or with the
+// reason why it is not. An API call that promises durability waits for that. Done must not call the node. It is
+// called at once for a channel that was left, and never if the node closes first.
+func (c *Channel) AfterCommit(now mono.Time, done func(error)) {
+	if c.left {
+		done(nil)
+		return
+	}
+	c.node.now, c.waiting = now, append(c.waiting, done)
+	c.touch()
+	c.node.settle()
+}
+
+func notify(waiting []func(error), err error) {
+	if errors.Is(err, disk.ErrFull) {
+		err = fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	for _, done := range waiting {
+		done(err)
+	}
+}
+
+// needsCommit reports whether the next commit has work to do for the channel.
+func (c *Channel) needsCommit() bool {
+	return c.store.Dirty() || c.neighbours != nil || c.amended || len(c.waiting) > 0
 }
 
 // BeginCommit returns a commit if there is something to sync and none is running, or else nil.
@@ -39,6 +70,11 @@ func (n *Node) BeginCommit(mono.Time) *Commit {
 		if c.neighbours = nil; c.store.Dirty() {
 			part.commit = c.store.Begin()
 		}
+		if c.amended || c.settingsErr != nil && len(c.waiting) > 0 {
+			settings := c.settings
+			part.settings, c.amended = &settings, false
+		}
+		part.waiting, c.waiting = c.waiting, nil
 		c.committing = true
 		commit.parts = append(commit.parts, part)
 	}
@@ -56,6 +92,10 @@ func (c *Commit) Run() error {
 				errs = append(errs, part.err)
 			}
 		}
+		if part.settings != nil {
+			part.settingsErr = saveSettings(c.fs, *part.settings)
+			errs = append(errs, part.settingsErr)
+		}
 		if part.neighbours != nil {
 			if err := saveNeighbours(c.fs, part.channel.ID(), part.neighbours); err != nil {
 				errs = append(errs, err)
@@ -72,6 +112,10 @@ func (n *Node) FinishCommit(now mono.Time, commit *Commit) {
 		c := part.channel
 		c.committing = false
 		c.touch()
+		if part.settings != nil {
+			c.settingsErr = part.settingsErr
+		}
+		notify(part.waiting, errors.Join(part.err, part.settingsErr))
 		if c.left || part.commit == nil {
 			continue
 		}

@@ -14,9 +14,7 @@ func (c *Channel) Depart(now mono.Time) error {
 	if !c.owes() {
 		return n.Leave(now, c.ID())
 	}
-	if err := c.amend(func(s *Settings) { s.Departing, s.Paused, s.CreateKey = true, false, nil }); err != nil {
-		return err
-	}
+	c.amend(func(s *Settings) { s.Departing, s.Paused, s.CreateKey = true, false, nil })
 	n.departing = append(n.departing, c)
 	n.connect(now)
 	return nil

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -30,11 +31,13 @@ type DiskStatus struct {
 }
 
 func (c *Channel) diskStatus() DiskStatus {
-	return DiskStatus{c.store.Fault(), c.store.Bytes(), c.store.Shelved()}
+	return DiskStatus{c.diskFault(), c.store.Bytes(), c.store.Shelved()}
 }
 
+func (c *Channel) diskFault() error { return cmp.Or(c.store.Fault(), c.settingsErr) }
+
 func (c *Channel) diskDeadline() mono.Time {
-	switch faulty := c.store.Fault() != nil; {
+	switch faulty := c.diskFault() != nil; {
 	case faulty != c.disk.down:
 		return c.now()
 	case faulty || c.cutDue():
@@ -50,11 +53,12 @@ func (c *Channel) tickDisk() {
 	}
 	if c.disk.retryAt <= c.now() {
 		c.disk.retryAt = c.now().Add(probeEvery)
+		c.amended = c.amended || c.settingsErr != nil
 		if c.store.Probe(); c.cutDue() {
 			c.cutBack()
 		}
 	}
-	if fault := c.store.Fault(); (fault != nil) != c.disk.down {
+	if fault := c.diskFault(); (fault != nil) != c.disk.down {
 		c.disk.down = fault != nil
 		c.emit(Event{Kind: DiskChanged, Err: fault})
 		c.emit(Event{Kind: StatusChanged})

@@ -61,7 +61,7 @@ func (c *Channel) start(h retain.History) {
 	recent := slices.DeleteFunc(h.Recent, func(id wire.ID) bool { return id.Height > c.ceiling })
 	err := c.store.Adopt(h.Cut.Capped(c.ceiling), recent[max(0, len(recent)-2*recentIDs):])
 	if err == nil {
-		err = c.amend(func(s *Settings) { s.Start = &Start{Height: c.store.WholeFrom()} })
+		c.amend(func(s *Settings) { s.Start = &Start{Height: c.store.WholeFrom()} })
 	}
 	if c.retryLaterIf(err); c.choosingStart() {
 		c.startAt = c.now().Add(diskRetry)

@@ -97,7 +97,7 @@ func (c *Channel) watchGaps() {
 func (c *Channel) lookForGaps() {
 	g, before := &c.gaps, c.gaps.awaited
 	g.trimmedHeads = slices.DeleteFunc(g.trimmedHeads, c.holds)
-	g.lookAt, g.awaited = mono.Never, slices.Concat(c.graph.Gaps(), c.store.Damaged(), g.trimmedHeads)
+	g.lookAt, g.awaited = mono.Never, slices.Concat(c.graph.Gaps(), c.wanted(), g.trimmedHeads)
 	if len(g.awaited) == 0 {
 		return
 	}

@@ -63,10 +63,11 @@ func (c *Channel) GiveUp(now mono.Time) error {
 	c.touch()
 	given := slices.DeleteFunc(slices.Clone(c.gaps.list), func(g *gap) bool { return !g.missing || !c.mayGiveUp(g.id) })
 	if len(given) == 0 {
+		c.abandonRecovery()
 		return nil
 	}
 	// The work may wait for lower gaps, and its record for a commit. The app's word outlasts a crash meanwhile.
-	if err := c.amend(func(s *Settings) {
+	c.amend(func(s *Settings) {
 		s.GivenUp = slices.DeleteFunc(slices.Clone(s.GivenUp), c.log().Settled)
 		for _, g := range given {
 			if !slices.Contains(s.GivenUp, g.id) {
@@ -74,9 +75,7 @@ func (c *Channel) GiveUp(now mono.Time) error {
 			}
 		}
 		s.GivenUp = s.GivenUp[max(0, len(s.GivenUp)-maxGaps):]
-	}); err != nil {
-		return diskError(err)
-	}
+	})
 	for _, g := range given {
 		if !slices.Contains(c.gaps.list, g) {
 			continue
@@ -99,7 +98,7 @@ func (c *Channel) give(g *gap) {
 // giveUp adopts a cut of all that may precede g, so that none of it is delivered after what follows. The
 // messages that this member holds of that stretch are delivered first, so it waits while they have gaps of their own.
 func (c *Channel) giveUp(g *gap) (done bool, err error) {
-	if !c.gaveUp(g.id) {
+	if !c.gaveUp(g.id, g.cut != nil) {
 		c.gaps.due = c.now().Add(gapReview)
 		return false, nil
 	}

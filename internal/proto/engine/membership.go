@@ -15,6 +15,9 @@ type Membership struct {
 	Joining bool `json:"joining,omitempty"`
 	// Start is set once a member that joined from now has got there.
 	Start *Start `json:"start,omitempty"`
+	// FewHolders is true if others may lack messages that only this member and one or two more hold, so that Leave
+	// hands the log on first.
+	FewHolders bool `json:"few_holders,omitempty"`
 	// Bypassed holds the saved messages that later ones do not depend on.
 	Bypassed []wire.ID `json:"bypassed,omitempty"`
 	// GivenUp holds the IDs that the app has given up lately.
@@ -32,13 +35,19 @@ func (n *Node) newMembership() Membership {
 	return m
 }
 
-// amend changes the channel's settings, on disk first.
-func (c *Channel) amend(change func(*Settings)) error {
-	settings := c.settings
-	change(&settings)
-	if err := saveSettings(c.node.config.FS, settings); err != nil {
-		return err
-	}
-	c.settings = settings
-	return nil
+// amending is the state of the writing of a channel's settings.
+type amending struct {
+	// amended is true if the settings have changed since the last commit began.
+	amended bool
+	// settingsErr is why they could not be written, until they are.
+	settingsErr error
+}
+
+// amend is the one way to change the channel's settings. The change holds at once and the next commit writes it,
+// so any number of changes cost one write. A write that fails is tried again. See [Channel.AfterCommit].
+// The change must replace a slice and never write into one, since a running commit may be reading it.
+func (c *Channel) amend(change func(*Settings)) {
+	change(&c.settings)
+	c.amended = true
+	c.touch()
 }

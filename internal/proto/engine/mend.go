@@ -45,11 +45,9 @@ func (c *Channel) noteLosses() {
 	}
 }
 
-// setLosses takes effect even on a disk that is full.
 func (c *Channel) setLosses(doubted []wire.ID, shortened bool) {
 	if s := &c.settings; !slices.Equal(s.Doubted, doubted) || s.Shortened != shortened {
-		s.Doubted, s.Shortened = doubted, shortened
-		c.retryLaterIf(saveSettings(c.node.config.FS, *s))
+		c.amend(func(s *Settings) { s.Doubted, s.Shortened = doubted, shortened })
 	}
 }
 
@@ -107,7 +105,8 @@ func (c *Channel) foundMissing(id wire.ID) {
 }
 
 // gaveUp is called before id is given up, and reports whether that can go ahead now. If not, it is called again.
-func (c *Channel) gaveUp(id wire.ID) bool {
+// Trimmed is true if some member says that it has had id and removed it.
+func (c *Channel) gaveUp(id wire.ID, _ bool) bool {
 	if c.damaged(id) {
 		c.condemn(id)
 	}
@@ -118,6 +117,12 @@ func (c *Channel) gaveUp(id wire.ID) bool {
 	c.retryLaterIf(err)
 	return err == nil
 }
+
+// wanted returns the IDs that damage has taken, and that must be found although no parked message cites them.
+func (c *Channel) wanted() []wire.ID { return c.store.Damaged() }
+
+// abandonRecovery is called for a GiveUp that finds nothing missing.
+func (c *Channel) abandonRecovery() { c.setLosses(c.settings.Doubted, false) }
 
 // pendingHead returns the last saved message that is not yet in the log, if neighbours can be told to wait for it.
 func (c *Channel) pendingHead() (wire.ID, bool) {

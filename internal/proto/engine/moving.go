@@ -27,6 +27,8 @@ type moving struct {
 	editions  mesh.Table[uint64]
 	moveAt    mono.Time
 	movePause time.Duration
+	// followAt is when a neighbour may next change the settings, so that none can keep the disk busy.
+	followAt mono.Time
 }
 
 // SetIntroducers replaces the channel's introducers, each as "host:port", here and then at every member.
@@ -46,9 +48,7 @@ func (c *Channel) move(to frame.Move) error {
 	for _, addr := range addrs {
 		to.List = append(to.List, addr.String())
 	}
-	if err := c.amend(func(s *Settings) { s.Introducers, s.IntroducerNames, s.Move = addrs, names, to }); err != nil {
-		return err
-	}
+	c.amend(func(s *Settings) { s.Introducers, s.IntroducerNames, s.Move = addrs, names, to })
 	c.useIntroducers()
 	c.tellMove()
 	c.emit(Event{Kind: StatusChanged})
@@ -93,8 +93,9 @@ func (c *Channel) receiveMoving(kind frame.Kind, from *mesh.Peer, r *wire.Reader
 		if r.Err() != nil {
 			break
 		}
-		if own := c.settings.Move.Edition; f.Edition > own {
-			// If that fails, the old edition in the answer has the neighbour try again.
+		if own := c.settings.Move.Edition; f.Edition > own && c.now() >= c.followAt {
+			// A neighbour tries again while the answer names an older edition, and on each new link.
+			c.followAt = c.now().Add(moveRetry)
 			_ = c.move(frame.Move{Edition: min(f.Edition, own+editionLeap), List: f.List})
 		}
 		*c.editions.At(from) = f.Edition

@@ -128,6 +128,10 @@ func (n *Node) Close(now mono.Time) error {
 			// A node that cannot store its neighbours finds them again through older ones or the invite.
 			_ = saveNeighbours(n.config.FS, c.ID(), state)
 		}
+		if c.amended || c.settingsErr != nil {
+			errs = append(errs, saveSettings(n.config.FS, c.settings))
+		}
+		c.waiting = nil
 		errs = append(errs, c.close())
 	}
 	n.mesh.Sleep(now)
@@ -136,23 +140,24 @@ func (n *Node) Close(now mono.Time) error {
 }
 
 // Join enters a channel, for good once it returns. For a channel that the node is in already, it
-// updates the settings.
+// changes the settings, which the next commit writes.
 func (n *Node) Join(now mono.Time, settings Settings) (*Channel, error) {
 	n.now = now
 	defer n.connect(now)
 	c := n.Channel(settings.Secret.Channel())
-	if settings.Membership = n.newMembership(); c != nil {
-		settings.Invited, settings.FromNow, settings.Membership = c.settings.Invited, c.settings.FromNow, c.settings.Membership
-	} else if err := n.prepareJoin(&settings); err != nil {
-		return nil, err
-	}
-	if err := saveSettings(n.config.FS, settings); err != nil {
-		return nil, err
-	}
-	if c == nil {
+	if settings.Membership = n.newMembership(); c == nil {
+		if err := n.prepareJoin(&settings); err != nil {
+			return nil, err
+		}
+		if err := saveSettings(n.config.FS, settings); err != nil {
+			return nil, err
+		}
 		return n.openChannel(settings)
 	}
-	c.settings = settings
+	c.amend(func(s *Settings) {
+		settings.Invited, settings.FromNow, settings.Membership = s.Invited, s.FromNow, s.Membership
+		*s = settings
+	})
 	c.group.AddSeeds(now, mesh.Seeds{Members: settings.Members})
 	c.useIntroducers()
 	c.planUpkeep(0)
@@ -257,7 +262,7 @@ func (n *Node) settle() {
 		if n.due = min(n.due, c.due); len(n.channels) == 1 {
 			n.due = c.due
 		}
-		if !c.dirty && (c.store.Dirty() || c.neighbours != nil) {
+		if !c.dirty && c.needsCommit() {
 			c.dirty, n.dirty = true, append(n.dirty, c)
 		}
 	}

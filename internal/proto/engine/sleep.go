@@ -31,15 +31,12 @@ func (n *Node) Wake(now mono.Time) {
 // Asleep reports whether the node is between Sleep and Wake.
 func (n *Node) Asleep() bool { return n.asleep }
 
-// SetPaused takes the channel off the network, or puts it back, for good once it returns.
-func (c *Channel) SetPaused(now mono.Time, paused bool) error {
-	if err := c.amend(func(s *Settings) { s.Paused = paused }); err != nil {
-		return err
-	}
+// SetPaused takes the channel off the network, or puts it back. The next commit makes that durable.
+func (c *Channel) SetPaused(now mono.Time, paused bool) {
+	c.amend(func(s *Settings) { s.Paused = paused })
 	c.woken = c.woken && !paused
 	c.node.connect(now)
 	c.emit(Event{Kind: StatusChanged})
-	return nil
 }
 
 // Wake connects this one channel, though it is paused or the node sleeps, until the next pause or Sleep.

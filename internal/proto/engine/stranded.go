@@ -99,27 +99,21 @@ func (c *Channel) bypassOrphansOf(id wire.ID) {
 	if from < 0 {
 		return
 	}
-	if err := c.setStranded(slices.Concat(c.stranded, c.orphans[from:])); err != nil {
-		c.retryLaterIf(err)
-		return
-	}
+	c.setStranded(slices.Concat(c.stranded, c.orphans[from:]))
 	for _, b := range c.orphans[from:] {
 		c.outbox.Bypass(b.ID)
 	}
 	c.orphans = c.orphans[:from]
 }
 
-func (c *Channel) setStranded(stranded []*wire.Bundle) error {
-	err := c.amend(func(s *Settings) {
+func (c *Channel) setStranded(stranded []*wire.Bundle) {
+	c.amend(func(s *Settings) {
 		s.Bypassed = nil
 		for _, b := range stranded {
 			s.Bypassed = append(s.Bypassed, b.ID)
 		}
 	})
-	if err == nil {
-		c.stranded = stranded
-	}
-	return err
+	c.stranded = stranded
 }
 
 // unstrand forgets a message that is confirmed. Its ID may stay in the settings, where it does no harm.

@@ -59,7 +59,7 @@ func (c *Channel) endJoining() {
 		c.planUpkeep(max(left, searchAfter))
 		return
 	}
-	c.retryLaterIf(c.amend(func(s *Settings) { s.Joining = false }))
+	c.amend(func(s *Settings) { s.Joining = false })
 }
 
 // newcomer reports whether the member was invited by others and has yet to get their history. Two newcomers that
