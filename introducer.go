@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"sync"
 
+	"kestrel.example/skein/internal/logqueue"
 	"kestrel.example/skein/internal/net/introducer"
 	"kestrel.example/skein/internal/proto/mono"
 )
@@ -40,7 +41,9 @@ func (in *Introducer) Serve(ctx context.Context) (err error) {
 		return errors.Join(err, in.socket.conn.Close())
 	}
 	context.AfterFunc(ctx, in.alarm.timer.Close)
-	in.socket.reader.Go(func() { readPackets(in.socket.conn, ctx.Done(), slog.Default(), in.receive) })
+	log, flushLog := logqueue.New(slog.Default())
+	defer flushLog()
+	in.socket.reader.Go(func() { readPackets(in.socket.conn, ctx.Done(), log, in.receive) })
 	in.tick()
 	in.alarm.run(in.tick)
 	defer in.socket.reader.Wait()

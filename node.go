@@ -2,6 +2,7 @@ package skein
 
 import (
 	"cmp"
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/logqueue"
 	"kestrel.example/skein/internal/net/udp"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/mono"
@@ -22,15 +24,16 @@ import (
 
 // Node is one member: an identity, a folder and a UDP socket, in any number of channels.
 type Node struct {
-	socket  socket
-	folder  io.Closer // nil if the caller owns the file system
-	log     *slog.Logger
-	observe func(engine.Event)
-	commits chan *engine.Commit
-	done    chan struct{} // closed when Close begins
-	workers sync.WaitGroup
-	close   func() error
-	finder  *finder
+	socket   socket
+	folder   io.Closer    // nil if the caller owns the file system
+	log      *slog.Logger // never waits, so it may be used under mu
+	flushLog func()
+	observe  func(engine.Event)
+	commits  chan *engine.Commit
+	done     chan struct{} // closed when Close begins
+	workers  sync.WaitGroup
+	close    func() error
+	finder   *finder
 
 	mu       sync.Mutex // guards all below, and all that changes in a Channel
 	engine   *engine.Node
@@ -59,22 +62,26 @@ func Open(dir string, o Options) (*Node, error) {
 	}
 	n := &Node{
 		socket:   socket{conn: tuned(o.Conn)},
-		log:      cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
 		observe:  o.hooks.Observe,
 		commits:  make(chan *engine.Commit, 1),
 		done:     make(chan struct{}),
 		alarm:    alarm,
 		channels: map[ChannelID]*Channel{},
 	}
+	n.log, n.flushLog = logqueue.New(o.Logger)
 	n.finder = newFinder(n, o.hooks.Resolver)
 	n.synced.L = &n.mu
 	n.close = sync.OnceValue(n.shutDown)
 	if err := n.open(dir, o); err != nil {
 		alarm.timer.Close()
+		n.flushLog()
 		return nil, errors.Join(fmt.Errorf("open the node: %w", err), n.release())
 	}
 	n.log.Info("node started", "key", n.engine.Key().String(), "listen", n.LocalAddr(), "channels", len(n.channels))
 	n.start()
+	if o.Logger != nil && o.Logger.Enabled(context.Background(), slog.LevelDebug) {
+		n.workers.Go(n.logChanges)
+	}
 	return n, nil
 }
 
@@ -164,6 +171,7 @@ func (n *Node) shutDown() error {
 	err = errors.Join(err, n.release())
 	n.socket.reader.Wait()
 	n.log.Info("node stopped")
+	n.flushLog()
 	return err
 }
 

@@ -18,7 +18,8 @@ type Options struct {
 	// Advertise is a "host:port" at which anybody can reach the node, such as a port that a router or a container
 	// maps to Listen. The node gives it to other members, and in invites. Empty means that it finds out by itself.
 	Advertise string
-	// Logger receives the node's log. Nil means none. Secrets and payloads are never logged.
+	// Logger receives the node's log. Nil means none. Secrets and payloads are never logged. It is called from a
+	// goroutine of its own, so one that stalls only loses lines. If it takes level debug at Open, it gets changes of state too.
 	Logger *slog.Logger
 	// OutboxLimit is how many unconfirmed messages a channel holds before Send fails. 0 means the default.
 	OutboxLimit int
