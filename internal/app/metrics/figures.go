@@ -149,6 +149,9 @@ var channelFigures = []figure[channelState]{
 		func(s channelState) float64 { return float64(s.Counters.OutboxLost) }},
 }
 
+// storedCounters are those of channelFigures that a restart does not set to zero.
+var storedCounters = []string{"skein_delivered_total", "skein_trimmed_total", "skein_skipped_total"}
+
 // labelledFigures have no sum.
 var labelledFigures = []figure[channelState]{
 	{"skein_floor", "The height below which history will not come.",

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -33,7 +34,7 @@ func Node(node *skein.Node) http.Handler {
 			report(out, reachFigures, in, prometheus.Labels{"introducer": in.Name})
 		}
 	}
-	totals := &totals{node: node, sums: make([]float64, len(channelFigures))}
+	totals := newTotals(node)
 	handlers := map[string]http.Handler{
 		"": handler(whole, totals.collect),
 		"channel": handler(whole, func(out chan<- prometheus.Metric) {
@@ -71,9 +72,21 @@ type totals struct {
 	last map[skein.ChannelID][]float64 // each channel's counters at the last scrape
 }
 
-func (t *totals) collect(out chan<- prometheus.Metric) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+// newTotals leaves out the counts that the folder brings from earlier runs. A sum that began at them would,
+// once a channel had been left, begin lower than it ended, and all of it would read as new.
+func newTotals(node *skein.Node) *totals {
+	t := &totals{node: node, sums: make([]float64, len(channelFigures))}
+	t.update()
+	for i, f := range channelFigures {
+		if slices.Contains(storedCounters, f.name) {
+			t.sums[i] = 0
+		}
+	}
+	return t
+}
+
+// update adds to the sums what has happened since its last call, and returns the sums of the present values.
+func (t *totals) update() []float64 {
 	gauges, now := make([]float64, len(channelFigures)), map[skein.ChannelID][]float64{}
 	for _, c := range t.node.Channels() {
 		s, last := stateOf(c), t.last[c.ID()]
@@ -89,6 +102,13 @@ func (t *totals) collect(out chan<- prometheus.Metric) {
 		now[c.ID()] = last
 	}
 	t.last = now
+	return gauges
+}
+
+func (t *totals) collect(out chan<- prometheus.Metric) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	gauges := t.update()
 	for i, f := range channelFigures {
 		if f.kind() == prometheus.CounterValue {
 			out <- f.metric(t.sums[i], nil)

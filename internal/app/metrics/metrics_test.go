@@ -72,3 +72,15 @@ func TestASilentIntroducerShows(t *testing.T) {
 	line := fmt.Sprintf("\nskein_introducer_unreachable{introducer=%q} 1\n", silent.LocalAddr())
 	Eventually(t, line, func() bool { return strings.Contains(scrape(Node(ann.Node), ""), line) })
 }
+
+func TestCountersStartAtZeroAfterARestart(t *testing.T) {
+	ann := Found(t)
+	ann.Say("one", "two")
+	ann.Hear(2)
+	ann.Restart()
+	h := Node(ann.Node)
+	has(t, scrape(h, ""), "skein_delivered_total 0\n")
+	ann.Say("three")
+	ann.Hear(3)
+	has(t, scrape(h, ""), "skein_delivered_total 1\n")
+}
