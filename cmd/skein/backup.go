@@ -11,7 +11,7 @@ import (
 )
 
 type backupCommand struct {
-	File string `arg:"" help:"The tar file to write, or - for standard output."`
+	File string `arg:"" help:"The tar file to write, a pipe, or - for standard output."`
 	clientFlags
 }
 
@@ -23,22 +23,38 @@ func (*backupCommand) Help() string {
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
-	if c.File == "-" && term.IsTerminal(int(os.Stdout.Fd())) {
-		return errors.New("a backup is not for a terminal; name a file")
-	}
 	node, err := c.connect(ctx)
 	if err != nil {
 		return err
 	}
-	return node.get(ctx, "/v1/node/backup", func(tar io.Reader) (err error) {
-		if c.File == "-" {
-			_, err = io.Copy(os.Stdout, tar)
-		} else {
-			err = replaceFile(c.File, tar)
-		}
-		if err != nil {
+	return node.get(ctx, "/v1/node/backup", func(tar io.Reader) error {
+		if err := c.write(tar); err != nil {
 			return fmt.Errorf("the backup failed: %w", err)
 		}
 		return nil
 	})
+}
+
+// write replaces a plain file. It writes into anything else, such as a pipe or a device, which must stay what it is.
+func (c *backupCommand) write(tar io.Reader) error {
+	if c.File == "-" {
+		return pour(os.Stdout, tar)
+	}
+	info, err := os.Stat(c.File)
+	if err != nil || info.Mode().IsRegular() {
+		return replaceFile(c.File, tar)
+	}
+	out, err := os.OpenFile(c.File, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(pour(out, tar), out.Close())
+}
+
+func pour(out *os.File, tar io.Reader) error {
+	if term.IsTerminal(int(out.Fd())) {
+		return errors.New("it is not for a terminal; name a file")
+	}
+	_, err := io.Copy(out, tar)
+	return err
 }

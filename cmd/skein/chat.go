@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -105,11 +104,11 @@ func (c *chatCommand) invite() (*skein.Invite, error) {
 	}
 	text := strings.Join(c.Invite, " ")
 	if c.InviteFile != "" {
-		file, err := os.ReadFile(c.InviteFile)
+		file, err := readText(c.InviteFile)
 		if err != nil {
 			return nil, err
 		}
-		text += string(file)
+		text += file
 	}
 	inv, err := skein.ParseInvite(text)
 	return &inv, err

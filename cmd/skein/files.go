@@ -10,6 +10,11 @@ import (
 	"path/filepath"
 	"strings"
 	"unicode"
+
+	encoding "golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"kestrel.example/skein/internal/store/disk"
 )
 
 // Clients find a node through these files in its folder.
@@ -18,9 +23,19 @@ const (
 	urlFile   = "url"
 )
 
+// readText reads a file that a person may have saved: as UTF-8, or as its byte order mark says.
+func readText(path string) (string, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	text, _, err := transform.String(encoding.BOMOverride(transform.Nop), string(data))
+	return text, err
+}
+
 func readSetting(dir, name string) (string, error) {
-	text, err := os.ReadFile(filepath.Join(dir, name))
-	return strings.Trim(string(text), " \t\r\n\x00"), err // a power cut can leave a file of zeros
+	text, err := readText(filepath.Join(dir, name))
+	return strings.TrimFunc(text, func(r rune) bool { return unicode.IsSpace(r) || r == 0 }), err // a power cut can leave zeros
 }
 
 func writeSetting(dir, name, text string) error {
@@ -29,14 +44,14 @@ func writeSetting(dir, name, text string) error {
 
 // loadToken returns the folder's token. It makes a new one if there is none, or if a power cut has left the file
 // empty or full of zeros, which anyone could guess.
-func loadToken(dir string, log *slog.Logger) (string, error) {
+func loadToken(dir string) (string, error) {
 	token, err := readSetting(dir, tokenFile)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		return "", err
 	case token == "" || strings.ContainsFunc(token, unicode.IsControl):
-		log.Warn("the token's file was damaged, so the API has a new token")
+		slog.Warn("the token's file was damaged, so the API has a new token")
 	default:
 		return token, nil
 	}
@@ -45,9 +60,13 @@ func loadToken(dir string, log *slog.Logger) (string, error) {
 }
 
 // replaceFile writes a file that only its owner can read. The last one stays until the new one is whole on disk,
-// so a client that polls it never reads half.
+// so a client that polls it never reads half. If path is a symbolic link, the link stays.
 func replaceFile(path string, content io.Reader) error {
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
+	dir, name, err := locate(path)
+	if err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(dir, name+".*")
 	if err != nil {
 		return err
 	}
@@ -56,5 +75,28 @@ func replaceFile(path string, content io.Reader) error {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return os.Rename(file.Name(), path)
+	if err := os.Rename(file.Name(), filepath.Join(dir, name)); err != nil {
+		return err
+	}
+	return disk.Peek(dir).SyncDir(".")
+}
+
+// locate follows symbolic links to the folder and the name of a file, which need not exist yet.
+func locate(path string) (dir, name string, err error) {
+	const maxLinks = 40 // as in Linux
+	for range maxLinks {
+		dir, name = filepath.Split(path)
+		dir, err = filepath.EvalSymlinks(dir + ".")
+		if err != nil {
+			return "", "", err
+		}
+		path, err = os.Readlink(path)
+		if err != nil {
+			return dir, name, nil //nolint:nilerr // it is no link
+		}
+		if !filepath.IsAbs(path) {
+			path = dir + string(filepath.Separator) + path
+		}
+	}
+	return "", "", errors.New("too many symbolic links")
 }

@@ -24,7 +24,8 @@ func (*introducerCommand) Help() string {
 }
 
 func (c *introducerCommand) Run(ctx context.Context) error {
-	slog.SetDefault(c.logger())
+	_, flushLog := c.startLog()
+	defer flushLog()
 	conn, err := net.ListenPacket("udp", c.Listen)
 	if err != nil {
 		return err
@@ -40,6 +41,6 @@ func (c *introducerCommand) Run(ctx context.Context) error {
 	defer stopMetrics()
 	slog.Info("introducer started", "listen", conn.LocalAddr())
 	defer slog.Info("introducer stopped")
-	fmt.Println(conn.LocalAddr())
+	announce(conn.LocalAddr().String(), flushLog)
 	return introducer.Serve(ctx)
 }

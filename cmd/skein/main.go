@@ -15,6 +15,7 @@ import (
 
 	"kestrel.example/skein/internal/app/chat"
 	"kestrel.example/skein/internal/app/metrics"
+	"kestrel.example/skein/internal/logqueue"
 )
 
 type commands struct {
@@ -51,6 +52,7 @@ func main() {
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 	command.BindTo(ctx, (*context.Context)(nil))
 	if err := command.Run(); err != nil {
+		stop() // so that a signal ends the process even if this write stalls
 		fmt.Fprintln(os.Stderr, "skein:", chat.Printable(err.Error()))
 		os.Exit(1)
 	}
@@ -59,14 +61,28 @@ func main() {
 // serviceFlags are those of the commands that run unattended.
 type serviceFlags struct {
 	Metrics   string     `placeholder:"HOST:PORT" help:"Serve Prometheus metrics at /metrics, and /healthz, on this address, with no token. /metrics?by=channel labels them by channel."`
-	LogLevel  slog.Level `default:"info" placeholder:"LEVEL" help:"Log at this level and above: debug, info (the default), warn or error."`
+	LogLevel  slog.Level `default:"info" placeholder:"LEVEL" help:"Log at this level and above: debug (which adds links, carriers, catch-ups and long waits), info (the default), warn or error."`
 	LogFormat string     `default:"text" enum:"text,json" help:"Write the log, to standard error, as text or json."`
 }
 
-func (f serviceFlags) logger() *slog.Logger {
+// announce prints that a service is ready, after what it has logged so far. It does not wait, since the output may be full.
+func announce(text string, flushLog func()) {
+	go func() {
+		flushLog()
+		fmt.Println(text)
+	}()
+}
+
+// startLog sets the default logger, and returns the one behind its queue. Whatever reads the process's output
+// may then stall or exit, at the cost of lines of the log alone.
+func (f serviceFlags) startLog() (direct *slog.Logger, flush func()) {
+	signal.Ignore(syscall.SIGPIPE)
 	options := &slog.HandlerOptions{Level: f.LogLevel}
+	direct = slog.New(slog.NewTextHandler(os.Stderr, options))
 	if f.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+		direct = slog.New(slog.NewJSONHandler(os.Stderr, options))
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
+	queued, flush := logqueue.New(direct)
+	slog.SetDefault(queued)
+	return direct, flush
 }

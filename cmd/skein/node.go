@@ -7,9 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"os/signal"
 	"strings"
-	"syscall"
 
 	"golang.org/x/term"
 
@@ -39,8 +37,8 @@ func (*nodeCommand) Help() string {
 }
 
 func (c *nodeCommand) Run(ctx context.Context) (err error) {
-	log := c.logger()
-	slog.SetDefault(log)
+	log, flushLog := c.startLog()
+	defer flushLog()
 	options := skein.Options{Listen: c.Listen, Advertise: c.Advertise, Logger: log, OutboxLimit: c.OutboxLimit}
 	if c.KeyFile != "" {
 		if options.Key, err = readKey(c.KeyFile); err != nil {
@@ -57,11 +55,11 @@ func (c *nodeCommand) Run(ctx context.Context) (err error) {
 	if err := node.SetIntroducers(c.Introducer...); err != nil {
 		return fmt.Errorf("--introducer: %w", err)
 	}
-	token, err := loadToken(c.Dir, log)
+	token, err := loadToken(c.Dir)
 	if err != nil {
 		return err
 	}
-	api := httpapi.New(node, token, log)
+	api := httpapi.New(node, token, slog.Default())
 	stopMetrics, err := c.serveMetrics(metrics.Node(node), api)
 	if err != nil {
 		return err
@@ -74,10 +72,11 @@ func (c *nodeCommand) Run(ctx context.Context) (err error) {
 	gate := page.NewGate(api, token, listener.Addr())
 	defer serve(listener, gate)()
 
-	fmt.Println(url)
+	ready := url
 	if term.IsTerminal(int(os.Stdout.Fd())) { // the pass stays out of logs
-		fmt.Println("chat page:", page.Link(url, gate.Pass()))
+		ready += "\nchat page: " + page.Link(url, gate.Pass())
 	}
+	announce(ready, flushLog)
 	<-ctx.Done()
 	return nil
 }
@@ -114,19 +113,4 @@ func listenLoopback(address string) (net.Listener, error) {
 		return nil, fmt.Errorf("%q is not a loopback address; the token travels in the clear, so use a tunnel or a TLS proxy", address)
 	}
 	return net.ListenTCP("tcp", addr)
-}
-
-// wakeOnContinue has a node that was stopped compare with its neighbours before it says that it is synced.
-func wakeOnContinue(node *skein.Node) (stop func()) {
-	continued := make(chan os.Signal, 1)
-	signal.Notify(continued, syscall.SIGCONT)
-	go func() {
-		for range continued {
-			node.Wake()
-		}
-	}()
-	return func() {
-		signal.Stop(continued)
-		close(continued)
-	}
 }

@@ -78,5 +78,21 @@ func (s nodeStatus) print(url string) error {
 	for _, c := range s.Channels {
 		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%d\t%s\n", c.ID, chat.Printable(c.Name), c.Messages, c.Outbox, len(c.Neighbours), chat.Printable(c.Summary()))
 	}
+	for _, c := range s.Channels {
+		printDelays(w, c)
+	}
 	return w.Flush()
+}
+
+// printDelays shows what may make a channel's messages late.
+func printDelays(w io.Writer, c view.Channel) {
+	if c.Parked > 0 || len(c.Neighbours) > 0 {
+		fmt.Fprintf(w, "\n%s (%s)\n", c.ID, chat.Printable(c.Name))
+	}
+	if c.Parked > 0 {
+		fmt.Fprintf(w, "  parked\t%d, the oldest for %.1f s\n", c.Parked, float64(c.ParkedMs)/1000)
+	}
+	for _, n := range c.Neighbours {
+		fmt.Fprintf(w, "  neighbour\t%s\n", n.Summary())
+	}
 }

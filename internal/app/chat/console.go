@@ -20,7 +20,7 @@ const cookedLine = 4000
 // These errors refuse one line. The next can be read.
 var (
 	errTooLong = errors.New("it is too long")
-	errNotUTF8 = errors.New("it is not UTF-8 text; convert it, as with iconv")
+	errNotUTF8 = errors.New("it is not UTF-8 text, but perhaps UTF-16 or Latin-1; convert it, as with iconv")
 )
 
 // Console is where a person or a program types and reads.

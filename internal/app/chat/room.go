@@ -127,7 +127,8 @@ func (r *Room) sendLines(ctx context.Context) error {
 
 // obey sends a line or carries out its command. io.EOF means that the user is leaving.
 func (r *Room) obey(ctx context.Context, line string) error {
-	if !utf8.ValidString(line) { // JSON would replace the bytes
+	// JSON would replace bad bytes. A zero byte is the sign of UTF-16, whose lines often pass for UTF-8.
+	if !utf8.ValidString(line) || strings.Contains(line, "\x00") {
 		return errNotUTF8
 	}
 	p := post{Name: r.Name, Text: &line}
@@ -190,6 +191,6 @@ func (r *Room) describe() {
 	v := view.ChannelOf(r.Channel, r.Channel.Status())
 	r.Note("%s; %d stored, %d not yet confirmed", v.Summary(), v.Messages, v.Outbox)
 	for _, n := range v.Neighbours {
-		r.Note("neighbour %.*s at %s, %.0f ms", keyDigits, n.Key, n.Addr, n.RTTMs)
+		r.Note("neighbour %s", n.Summary())
 	}
 }

@@ -33,6 +33,7 @@ func openStream(w http.ResponseWriter, r *http.Request) *stream {
 	s := &stream{w: w}
 	s.ctx, s.stop = context.WithCancel(r.Context())
 	w.Header().Set("Content-Type", "text/event-stream")
+	w.Header().Set("X-Accel-Buffering", "no") // or nginx holds events back until its buffer is full
 	s.write([]byte(": open\n\n"))
 	s.writers.Go(func() {
 		for tick := time.Tick(keepAlive); ; {

@@ -159,6 +159,16 @@ func neighbourOf(n skein.Neighbour) Neighbour {
 	return Neighbour{n.Key.String(), n.Addr.String(), float64(n.RTT.Microseconds()) / 1000, n.Relayed, n.Loss, int64(n.RateIn), int64(n.RateOut)}
 }
 
+// Summary says in a line how the link is doing.
+func (n Neighbour) Summary() string {
+	way := "at"
+	if n.Relayed {
+		way = "through"
+	}
+	return fmt.Sprintf("%.6s %s %s: %.0f ms, %.0f%% lost, %.1f kbit/s in, %.1f out",
+		n.Key, way, n.Addr, n.RTTMs, 100*n.Loss, float64(n.RateIn)/125, float64(n.RateOut)/125)
+}
+
 // Summary says in a few words how the channel is doing.
 func (c Channel) Summary() string {
 	text := "up to date"
