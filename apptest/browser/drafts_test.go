@@ -8,7 +8,6 @@ import (
 	"os"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -45,12 +44,12 @@ func TestTextOutlivesANodeThatIsDownOrHung(t *testing.T) {
 	b := openTab(t, n.link())
 	b.shows("#state", "up to date")
 
-	Check(n.Process.Signal(syscall.SIGSTOP))
+	n.pause()
 	b.say("while hung")
 	b.shows("#state", "does not answer")
 	b.shows("#channels .current", "")
 	b.shows("#unsent :is(p, .fate)", "while hung|Not saved yet")
-	Check(n.Process.Signal(syscall.SIGCONT))
+	n.resume()
 	b.shows("#log p", "while hung")
 	b.shows("#state", "up to date")
 
@@ -122,9 +121,9 @@ func TestEveryLineArrivesOnceInItsChannelThroughFaults(t *testing.T) {
 			write()
 			n.start()
 		case 1:
-			Check(n.Process.Signal(syscall.SIGSTOP))
+			n.pause()
 			write()
-			Check(n.Process.Signal(syscall.SIGCONT))
+			n.resume()
 		case 2:
 			tabs[random.IntN(2)].do(chromedp.Reload())
 		}
@@ -226,4 +225,60 @@ func TestRetryToARestoredNodePostsOnce(t *testing.T) {
 	n.start()
 	b.say("last")
 	hears(t, ann, "once", "last")
+}
+
+func TestEditedReplyIsStillAReply(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	ann.Say(post("Ann", "lunch?"))
+	b := openTab(t, startNode(t, ann).link())
+	b.click(".answer")
+	b.paste(strings.Repeat("long ", 14_000))
+	b.say("")
+	b.click(".refused .edit")
+	eval[bool](b, `document.execCommand("selectAll")`)
+	b.say("yes")
+	b.shows("#log article:last-child :is(.quote, p)", "Ann lunch?|yes")
+}
+
+func TestSendThatWasSavedButNotAnsweredShowsOnce(t *testing.T) {
+	t.Parallel()
+	n := startNode(t)
+	n.call("POST /v1/channels", `{"name": "alone"}`)
+	var lost, restarted atomic.Bool
+	var syncs atomic.Int32
+	b := openTab(t, n.tunnel(func(r *http.Response) error {
+		switch path := r.Request.URL.Path; {
+		case strings.HasSuffix(path, "/sync"):
+			syncs.Add(1)
+		case strings.HasSuffix(path, "/messages") && r.Request.Method == http.MethodPost && !restarted.Load():
+			lost.Store(true)
+			return errors.New("lost")
+		case lost.Load() && !restarted.Load():
+			return errors.New("lost")
+		}
+		return nil
+	}))
+	b.say("once")
+	Eventually(t, "the send", lost.Load)
+	n.kill()
+	n.start()
+	restarted.Store(true)
+	b.shows("#log p", "once")
+	equal(t, b.texts("#scroller p, .fate"), "once")
+	b.say("next")
+	b.shows("#log p", "once|next")
+	equal(t, syncs.Load(), 0) // the log had it, so nothing waited for other members
+}
+
+func TestEnterBreaksTheLineOnATouchScreen(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	b := openTab(t, startNode(t, ann).link())
+	b.phone()
+	b.say("one")
+	b.write("#text", "two")
+	b.click("#composer button")
+	hears(t, ann, "one\ntwo")
+	equal(t, eval[string](b, `document.activeElement.id`), "text")
 }

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"kestrel.example/skein"
@@ -59,6 +60,19 @@ func (n *node) start(flags ...string) {
 func (n *node) kill() {
 	_ = n.Process.Kill()
 	_ = n.Wait()
+}
+
+func (n *node) pause()  { Check(n.Process.Signal(syscall.SIGSTOP)) }
+func (n *node) resume() { Check(n.Process.Signal(syscall.SIGCONT)) }
+
+// limitFiles makes the node's writes fail past that many bytes of a file.
+func (n *node) limitFiles(bytes string) {
+	Check(exec.Command("prlimit", fmt.Sprint("--pid=", n.Process.Pid), "--fsize="+bytes+":").Run())
+}
+
+// awaitMessages waits until the node has count messages of m's channel.
+func (n *node) awaitMessages(m *Member, count float64) {
+	Eventually(n.t, "the messages", func() bool { return n.call("GET /v1/channels/"+m.ID().String(), "")["messages"] == count })
 }
 
 func (n *node) link() string { return n.url + "/#token=" + n.token }

@@ -3,10 +3,12 @@ package browser
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -51,7 +53,7 @@ func TestGivesUpWhatIsMissing(t *testing.T) {
 	equal(t, b.texts("#log p"), "")
 	b.click("#give-up-dialog .primary")
 	b.shows("#log p", BlockedText)
-	b.shows("#troubles", "gaps: 1 message")
+	b.shows("#troubles", "This history has gaps: some messages")
 	b.shows("#missing", "")
 }
 
@@ -64,7 +66,12 @@ func TestShowsAChannelThatIsSetAside(t *testing.T) {
 		Check(os.WriteFile(file, []byte("not settings"), 0o600))
 	}
 	n.start()
-	openTab(t, n.link()).shows("#node-troubles", "Channel "+id[:6]+" is set aside")
+	b := openTab(t, n.link())
+	b.shows("#node-troubles", "Channel "+id[:6]+" is set aside")
+	b.picture("set-aside")
+	b.click("#node-troubles .discard")
+	b.click("#discard-dialog .primary")
+	b.shows("#node-troubles, dialog", "")
 }
 
 // These states are over too soon on loopback, or need root, so they are written into the node's replies.
@@ -97,4 +104,43 @@ func TestHeaderAndBannersFollowTheStatus(t *testing.T) {
 		b.shows("#state, #troubles p, #gone", c.want)
 	}
 	equal(t, eval[float64](b, `document.getElementById("progress").position`), 0.25)
+}
+
+func TestShowsAFailingDisk(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	n := startNode(t, ann)
+	b := openTab(t, n.link())
+	b.shows("#state", "up to date")
+	n.limitFiles("0")
+	ann.Say(post("Ann", "hers"))
+	b.shows("#disk", "cannot write to its disk")
+	b.shows("#state, #troubles p", "cannot store messages|New messages cannot be stored")
+	b.say("mine")
+	b.shows("#unsent :is(p, .fate)", "mine|Not saved yet")
+	b.picture("disk")
+
+	n.limitFiles("unlimited")
+	hears(t, ann, "hers", "mine")
+	b.shows("#log p", "hers")
+	b.shows("#disk, #troubles p, #unsent p", "")
+}
+
+// Left alone, the node takes over a minute to miss the member. So the test counts the page's checks.
+func TestHeaderNoticesThatTheOnlyOtherMemberIsDead(t *testing.T) {
+	t.Parallel()
+	n, other := startNode(t), startNode(t)
+	id := other.call("POST /v1/channels", `{"name": "quiet"}`)["id"]
+	n.call("POST /v1/join", fmt.Sprintf(`{"invite": %q}`, other.call(fmt.Sprintf("GET /v1/channels/%v/invite", id), "")["invite"]))
+	var unanswered atomic.Int32
+	b := openTab(t, n.tunnel(func(r *http.Response) error {
+		if strings.HasSuffix(r.Request.URL.Path, "/sync") && r.StatusCode != http.StatusNoContent {
+			unanswered.Add(1)
+		}
+		return nil
+	}))
+	b.shows("#state", "up to date")
+	other.kill()
+	b.shows("#state", "no other member in reach")
+	equal(t, unanswered.Load() > 0, true)
 }

@@ -128,3 +128,19 @@ func (b tab) picture(name string) {
 		Check(os.WriteFile(filepath.Join(*pictures, name+".png"), Must(chromedp.Run(b.ctx, chromedp.CaptureScreenshot())), 0o644))
 	}
 }
+
+// sees waits until the element is in sight.
+func (b tab) sees(selector string) {
+	b.t.Helper()
+	Eventually(b.t, selector+" to be in sight", func() bool { return b.inSight(selector) })
+}
+
+// count returns how many elements match, visible or not.
+func (b tab) count(selector string) int {
+	return eval[int](b, `document.querySelectorAll(%q).length`, selector)
+}
+
+// phone gives the tab a phone's width and a touch screen.
+func (b tab) phone() {
+	b.do(chromedp.EmulateViewport(360, 640, chromedp.EmulateMobile, chromedp.EmulateTouch))
+}

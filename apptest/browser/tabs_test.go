@@ -126,3 +126,18 @@ func TestAProgramOnAStoppedNodesPortGetsNothingThatWorks(t *testing.T) {
 	b.do(chromedp.Reload())
 	hears(t, ann, "private")
 }
+
+func TestTabsShareOneName(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, Found(t))
+	first := openTab(t, n.link())
+	first.write("#name", "Ann")
+	second := first.another(n.url)
+	second.shows("#name", "Ann")
+	first.write("#name", "ie ")
+	first.say("one")
+	second.shows("#log p", "one")
+	second.shows("#name", "Annie")
+	second.say("two")
+	first.shows("#log :is(.who, p)", "Annie|one|Annie|two")
+}

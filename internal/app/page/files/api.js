@@ -1,14 +1,16 @@
 // The node's HTTP API, and the payload that this page shares with "skein chat".
 
 import { pass } from "./access.js";
-import { clip } from "./dom.js";
+import { clip, legible } from "./dom.js";
 
 // A browser has about six connections to a host, for all its tabs, so no request may hold one for long.
 const TIMEOUT_MS = 10_000;
 const NAME_WIDTH = 32;
 
-async function request(method, path, { headers, signal, body, shown }) {
-  const response = await fetch(`/v1${path}`, { method, body, signal, headers: { ...headers, Authorization: `Bearer ${shown ?? (await pass(signal))}` } });
+async function request(method, path, { headers, signal, body, shown, sending }) {
+  shown ??= await pass(signal);
+  sending?.();
+  const response = await fetch(`/v1${path}`, { method, body, signal, headers: { ...headers, Authorization: `Bearer ${shown}` } });
   if (response.ok) return response;
   const problem = await response.json();
   throw Object.assign(new Error(problem.error), { code: problem.code });
@@ -16,7 +18,8 @@ async function request(method, path, { headers, signal, body, shown }) {
 
 /**
  * Makes a request and returns its JSON, if any. A refusal has a `code` that is a string; silence has none.
- * The option `shown` is a pass, which binds the request to one run of the node.
+ * The option `shown` is a pass, which binds the request to one run of the node. `sending` is called as the
+ * request leaves, after which an abort no longer keeps the node from acting on it.
  */
 export async function call(method, path, { signal, ...options } = {}) {
   const response = await request(method, path, { ...options, signal: AbortSignal.any([AbortSignal.timeout(TIMEOUT_MS), signal].filter(Boolean)) });
@@ -40,20 +43,26 @@ export async function* events(path, signal) {
   }
 }
 
-/** Reads a base64 payload as {name, text, reply_to, key}. Anything else is plain text. */
+/** Reads a base64 payload as {name, text, reply_to, key, written}. Anything else is plain text. */
 export function decode(payload) {
   const text = new TextDecoder().decode(Uint8Array.from(atob(payload), (c) => c.charCodeAt(0)));
   const string = (value) => (typeof value === "string" ? value : "");
   try {
     const post = JSON.parse(text);
     if (typeof post.text === "string") {
-      return { name: clip(string(post.name), NAME_WIDTH), text: post.text, reply_to: string(post.reply_to), key: post.key };
+      return {
+        name: clip(legible(string(post.name)), NAME_WIDTH), text: post.text,
+        reply_to: string(post.reply_to), key: string(post.key), written: Date.parse(string(post.written)),
+      };
     }
   } catch {
     // not JSON
   }
   return { name: "", text, reply_to: "" };
 }
+
+/** Reports whether an error says that a channel's log no longer has a position. */
+export const positionLost = ({ code }) => code === "stale_position" || code === "trimmed";
 
 /** The number of messages up to a position. */
 export const indexOf = (position) => parseInt(position, 10);

@@ -12,10 +12,12 @@ import { unsentRow } from "./rows.js";
 import { send, waiting } from "./sender.js";
 import { showNode, showStatus, stateOf } from "./status.js";
 import { began } from "./typing.js";
+import { placeOwn, unreadCounter } from "./unread.js";
 
 const REFRESH_MS = 1000; // at the latest; an event brings a refresh on sooner
 const REST_MS = 50; // the least pause between two
 const OVERDUE_MS = 2000; // a node that takes longer counts as not answering
+const CHECK_MS = 5000; // how often the node is made to test that the open channel is up to date
 
 let node;
 let channels = [];
@@ -28,9 +30,9 @@ let wake = () => {};
 const current = () => channels.find(({ id }) => id === room?.id);
 
 // Only the user changes the channel. If the page did, the rest of what they are typing would go to other people.
-function choose(channel) {
+function choose(channel, resume) {
   room?.close();
-  room = new Room(channel, node.key, show);
+  room = new Room(channel, node.key, resume, show);
   chosen = true;
   sessionStorage.channel = localStorage.channel = channel.id;
   compose(channel);
@@ -39,13 +41,15 @@ function choose(channel) {
   room.update(channel);
 }
 
-const unreadIn = ({ id, start, end }) => Math.max(0, indexOf(end) - Math.max(read.get(id) ?? 0, indexOf(start)));
+// The node lists its channels in no lasting order.
+const byName = (a, b) => nameOf(a).localeCompare(nameOf(b), [], { numeric: true }) || a.id.localeCompare(b.id);
 
 function showChannels() {
+  const unreadIn = unreadCounter();
   const rows = channels.map((c) => ({ id: c.id, name: nameOf(c), state: stateOf(c, !problem)[0], open: c.id === room?.id, unread: unreadIn(c) }));
   // The buttons outlive their counts, so that a busy channel does not take a click or the focus away.
   list($("channels"), rows.map(({ id, name }) => ({ id, name })), ({ id, name }) =>
-    button("", () => choose(channels.find((c) => c.id === id)), element("bdi", "name", name), element("span", "unread")));
+    button("", () => choose(channels.find((c) => c.id === id), true), element("bdi", "name", name), element("span", "unread")));
   rows.forEach(({ state, open, unread }, i) => {
     const made = Object.assign($("channels").children[i], { className: state, ariaCurrent: open });
     Object.assign(made.lastChild, { hidden: unread === 0, textContent: unread.toLocaleString("en") });
@@ -72,7 +76,7 @@ function show() {
   showNode(node);
   showChannels();
   showOrphans();
-  updateDialogs(channels);
+  updateDialogs(node, channels);
   if (!channel) return;
   showStatus(channel, room.names, !problem);
   list($("unsent"), waiting().filter((message) => message.channel === channel.id), (message) => unsentRow(message, show));
@@ -91,23 +95,30 @@ function fail(error) {
 
 async function refresh() {
   const before = entries;
-  const marks = new Map(channels.map(({ id }) => [id, read.get(id)]));
+  const marks = new Map(channels.map(({ id }) => [id, indexOf(read.get(id))]));
   const overdue = setTimeout(fail, OVERDUE_MS, new Error());
   const [itsNode, its] = await Promise.all([call("GET", "/node"), call("GET", "/channels")]).finally(() => clearTimeout(overdue));
+  await placeOwn(its.channels).catch(console.debug); // a failure only makes a count too high
   if (entries !== before) return;
-  [node, channels, problem] = [itsNode, its.channels, ""];
-  for (const { id, end } of channels) if (marks.get(id) > indexOf(end)) read.set(id, indexOf(end)); // the log was restored or made anew
+  [node, channels, problem] = [itsNode, its.channels.sort(byName), ""];
+  for (const { id, end } of channels) if (marks.get(id) > indexOf(end)) read.set(id, end); // the log was restored or made anew
   if (room && (!current() || room.self !== node.key)) {
     room.close();
     room = undefined;
   }
   if (!chosen && channels.length > 0) {
-    choose(channels.find(({ id }) => id === (sessionStorage.channel ?? localStorage.channel)) ?? channels[0]);
+    const last = channels.find(({ id }) => id === (sessionStorage.channel ?? localStorage.channel)) ?? channels[0];
+    choose(last, read.get(last.id) !== null);
   }
   show();
   room?.update(current());
   send(node.key, channels, changed);
 }
+
+// In a quiet channel the node takes over a minute to miss a member, unless it has asked that member something.
+setInterval(() => {
+  if (!document.hidden && !problem && current()?.synced) call("POST", `/channels/${room.id}/sync?wait=1`).catch(console.debug);
+}, CHECK_MS);
 
 startComposer(() => node.key, () => {
   changed();
@@ -116,8 +127,9 @@ startComposer(() => node.key, () => {
 });
 startDialogs(current, (channel) => {
   entries++;
-  if (!channels.some(({ id }) => id === channel.id)) channels.push(channel);
-  if (node) choose(channel);
+  if (!channels.some(({ id }) => id === channel.id)) channels = [...channels, channel].sort(byName);
+  if (node) choose(channel, read.get(channel.id) !== null);
+  $("text").focus();
   wake();
 }, changed);
 listen((name, data) => {
@@ -130,6 +142,8 @@ $("earlier").onclick = () => room.showEarlier();
 $("later").onclick = () => room.showLater();
 $("below").onclick = () => room.showLatest();
 $("scroller").onscroll = () => room?.scrolled();
+const sizes = new ResizeObserver(() => room?.resized());
+for (const id of ["scroller", "unsent"]) sizes.observe($(id));
 addEventListener("storage", show);
 document.onvisibilitychange = () => wake();
 

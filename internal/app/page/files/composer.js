@@ -1,7 +1,7 @@
 // The composer. It always holds the draft of one channel, which is stored at each keystroke and shared by all tabs.
 
 import { call } from "./api.js";
-import { $, isolated, list, nameOf } from "./dom.js";
+import { $, isolated, legible, list, nameOf } from "./dom.js";
 import { report } from "./errors.js";
 import { drafts, unsent } from "./kept.js";
 import { submit } from "./sender.js";
@@ -9,6 +9,9 @@ import { TYPING_MS } from "./typing.js";
 
 let draft;
 let typedAt = 0;
+
+const touchScreen = matchMedia("(pointer: coarse)"); // its keyboard has no Shift+Enter, so Enter breaks the line
+const ownName = () => legible($("name").value);
 
 function show(next) {
   draft = next;
@@ -40,7 +43,8 @@ export function answer(id = "", quote = "") {
 
 /** Brings a message that the node refused back into the composer. */
 export function rewrite(message) {
-  edit({ text: [message.text, draft.text].filter(Boolean).join("\n") });
+  const { answers, quote } = message.answers ? message : draft;
+  edit({ text: [message.text, draft.text].filter(Boolean).join("\n"), answers, quote });
   unsent.delete(message.key);
   $("text").focus();
 }
@@ -49,12 +53,18 @@ export function rewrite(message) {
 function typed() {
   if (Date.now() - typedAt < TYPING_MS / 2) return;
   typedAt = Date.now();
-  call("POST", `/channels/${draft.channel}/ephemeral`, { body: JSON.stringify({ name: $("name").value, text: "" }) }).catch(() => {});
+  call("POST", `/channels/${draft.channel}/ephemeral`, { body: JSON.stringify({ name: ownName(), text: "" }) }).catch(() => {});
+}
+
+/** Shows the name and the draft as they are stored, since another tab may have changed them. */
+function restore() {
+  if ($("name").value !== (localStorage.name ?? "")) $("name").value = localStorage.name ?? "";
+  if (draft) show(stored(draft));
 }
 
 /** Connects the controls. node returns the node's key, and sent follows each message. */
 export function startComposer(node, sent) {
-  $("name").value = localStorage.name ?? "";
+  restore();
   $("name").oninput = () => { localStorage.name = $("name").value; };
   $("cancel-reply").onclick = () => answer();
   $("text").oninput = () => {
@@ -63,7 +73,7 @@ export function startComposer(node, sent) {
   };
   $("text").onkeydown = (event) => {
     if (event.key === "Escape") answer();
-    if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+    if (event.key !== "Enter" || event.shiftKey || event.isComposing || touchScreen.matches) return;
     event.preventDefault();
     $("composer").requestSubmit();
   };
@@ -72,13 +82,14 @@ export function startComposer(node, sent) {
     if ($("text").value !== draft.text) edit({ text: $("text").value });
     if (!draft.text.trim()) return;
     try {
-      submit(draft, $("name").value, node());
+      submit(draft, ownName(), node());
       edit({ text: "", answers: "", quote: "" });
+      $("text").focus();
       sent();
     } catch (error) {
       report(error);
     }
   };
-  addEventListener("storage", ({ key }) => draft && key?.endsWith(`draft:${draft.channel}`) && show(stored(draft)));
-  addEventListener("pageshow", ({ persisted }) => persisted && draft && show(stored(draft))); // it heard nothing while away
+  addEventListener("storage", ({ key }) => (key === "name" || key === `draft:${draft?.channel}`) && restore());
+  addEventListener("pageshow", ({ persisted }) => persisted && restore()); // it heard nothing while away
 }

@@ -1,80 +1,123 @@
 // The dialogs. One that is about a channel acts on the channel that it was opened for, whatever is open by then.
+// Closing one ends its request, so that a slow answer never moves the user to another channel or takes the focus.
 
 import { call } from "./api.js";
-import { $, isolated, list, nameOf, plural, say } from "./dom.js";
-import { explain, report } from "./errors.js";
+import { $, isolated, legible, list, nameOf, plural, say } from "./dom.js";
+import { explain, notify } from "./errors.js";
 import { waiting } from "./sender.js";
 
-const CHANNEL_DIALOGS = ["invite-dialog", "leave-dialog", "give-up-dialog"];
-let subject; // the channel of the dialog that is open
+/** The open dialog: {id, subject, abort, asked}. asked is true while the node has a request whose outcome is unknown. */
+let shown;
 let createKey; // the same until the form changes, so that a second click or a retry creates nothing more
 
-const post = (path, body, headers) => call("POST", path, { body: JSON.stringify(body), headers });
+function open(id, subject) {
+  shown = { id, subject, abort: new AbortController(), asked: false };
+  if (subject) {
+    $(id).querySelector("form").reset();
+    describe(subject);
+  }
+  $(id).querySelector("output").value = "";
+  $(id).querySelector(".primary").disabled = false;
+  $(id).showModal();
+}
 
-/** Makes a dialog's form run action, one at a time, and show its error in place. done gets its result. */
+function close() {
+  if (!shown) return;
+  const { id, abort } = shown;
+  shown = undefined;
+  abort.abort();
+  $(id).close();
+}
+
+function cancel() {
+  if (shown?.asked) notify("It was too late to cancel: the node had the request, and may have carried it out.");
+  close();
+}
+
+/** Makes a request for the open dialog. It is not sent if that closes before the node has shown that it is running. */
+function ask(method, path, body, headers) {
+  const dialog = shown;
+  return call(method, path, { body: JSON.stringify(body), headers, signal: dialog.abort.signal, sending: () => { dialog.asked = true; } });
+}
+
+/** Runs task for the open dialog, and shows its error in place. Its button is off meanwhile, so one runs at a time. */
+async function attempt(task) {
+  const dialog = shown;
+  const submit = $(dialog.id).querySelector(".primary");
+  submit.disabled = true;
+  try {
+    await task(dialog.abort.signal);
+  } catch (error) {
+    if (typeof error.code === "string") dialog.asked = false; // the node refused
+    if (shown === dialog) $(dialog.id).querySelector("output").value = explain(error);
+  }
+  if (shown === dialog) submit.disabled = false;
+}
+
+/** Makes a dialog's form run action. done gets its result, unless the dialog has closed by then. */
 function onSubmit(id, action, done) {
   const form = $(id).querySelector("form");
-  const [output, submit] = [form.querySelector("output"), form.querySelector(".primary")];
-  form.querySelector("[data-closes]").onclick = () => $(id).close();
-  form.addEventListener("input", () => { output.value = ""; });
-  $(id).onclose = () => { output.value = ""; };
-  form.onsubmit = async (event) => {
+  form.querySelector("[data-closes]").onclick = $(id).oncancel = cancel;
+  $(id).onclose = () => shown?.id === id && !$(id).open && cancel(); // a browser may close it with no cancel event
+  form.oninput = () => { form.querySelector("output").value = ""; };
+  form.onsubmit = (event) => {
     event.preventDefault();
-    submit.disabled = true;
-    try {
-      const result = await action(form.elements);
-      $(id).close();
+    if (shown?.id !== id || form.querySelector(".primary").disabled) return;
+    attempt(async (signal) => {
+      const result = await action(form.elements, shown.subject?.id);
+      if (signal.aborted) return;
+      close();
       form.reset();
       done(result);
-    } catch (error) {
-      output.value = explain(error);
-    } finally {
-      submit.disabled = false;
-    }
+    });
   };
 }
 
-/** Keeps an open dialog true to its channel, and closes it if the node has left that. */
-export function updateDialogs(channels) {
-  subject = channels.find(({ id }) => id === subject?.id);
-  if (!subject) return CHANNEL_DIALOGS.forEach((id) => $(id).close());
+function describe(subject) {
   for (const name of document.querySelectorAll("dialog .subject")) list(name, [nameOf(subject)], isolated);
+  if (shown.id === "give-up-dialog") say("give-up-count", plural(subject.missing.length, "missing message"));
+  if (shown.id !== "leave-dialog") return;
   const unsaved = waiting().filter(({ channel }) => channel === subject.id).length;
   say("leave-outbox", subject.outbox === 0 ? "All that you have sent is confirmed."
     : `Not yet confirmed: ${plural(subject.outbox, "message")} of yours. The node goes on sending until others have them.`);
   say("leave-unsent", unsaved > 0 && `Not yet saved by the node, and so not sent: ${plural(unsaved, "message")}.`);
   $("leave-discard").hidden = subject.outbox === 0;
-  say("give-up-count", plural(subject.missing.length, "missing message"));
 }
 
-function open(id, channel) {
-  subject = channel;
-  updateDialogs([channel]);
-  $(id).querySelector("form").reset();
-  $(id).showModal();
+/** Keeps the open dialog true to its channel, and closes it once the channel is no longer as the dialog says. */
+export function updateDialogs(node, channels) {
+  if (!shown?.subject) return;
+  const subjects = shown.id === "discard-dialog" ? [...node.leaving, ...node.set_aside] : channels;
+  const subject = subjects.find(({ id }) => id === shown.subject.id);
+  if (subject) describe(subject);
+  else close();
 }
+
+/** Offers to delete a channel that the node is leaving or has set aside. */
+export const offerDiscard = (channel) => open("discard-dialog", channel);
 
 /** Connects the dialogs. current returns the open channel, entered gets one that was made or joined, and changed follows the rest. */
 export function startDialogs(current, entered, changed) {
+  const { title } = $("create-dialog").querySelector("form").elements;
+  title.oninput = () => title.setCustomValidity(legible(title.value) ? "" : "Give the channel a name.");
   $("create-dialog").oninput = () => { createKey = crypto.randomUUID(); };
-  onSubmit("create-dialog", ({ title, introducers }) => post("/channels",
-    { name: title.value, introducers: introducers.value.split(/[\s,]+/).filter(Boolean) }, { "Idempotency-Key": createKey ??= crypto.randomUUID() }), entered);
-  onSubmit("join-dialog", ({ invite, fromNow }) => post("/join", { invite: invite.value, from_now: fromNow.checked }), entered);
+  onSubmit("create-dialog", ({ introducers }) => ask("POST", "/channels",
+    { name: legible(title.value), introducers: introducers.value.split(/[\s,]+/).filter(Boolean) }, { "Idempotency-Key": createKey ??= crypto.randomUUID() }), entered);
+  onSubmit("join-dialog", ({ invite, fromNow }) => ask("POST", "/join", { invite: invite.value, from_now: fromNow.checked }), entered);
   onSubmit("invite-dialog", () => navigator.clipboard.writeText($("invite-text").value), changed);
-  onSubmit("leave-dialog", ({ discard }) => call("DELETE", `/channels/${subject.id}${discard.checked ? "?discard=true" : ""}`), changed);
-  onSubmit("give-up-dialog", () => call("POST", `/channels/${subject.id}/give-up`), changed);
+  onSubmit("leave-dialog", ({ discard }, id) => ask("DELETE", `/channels/${id}?discard=${discard.checked}`), changed);
+  onSubmit("discard-dialog", (_, id) => ask("DELETE", `/channels/${id}?discard=true`), changed);
+  onSubmit("give-up-dialog", (_, id) => ask("POST", `/channels/${id}/give-up`), changed);
 
-  $("create").onclick = () => $("create-dialog").showModal();
-  $("join").onclick = () => $("join-dialog").showModal();
+  $("create").onclick = () => open("create-dialog");
+  $("join").onclick = () => open("join-dialog");
   $("leave").onclick = () => open("leave-dialog", current());
   $("give-up").onclick = () => open("give-up-dialog", current());
   $("invite").onclick = () => {
-    const channel = current();
-    call("GET", `/channels/${channel.id}/invite`).then(({ invite }) => {
-      if (document.querySelector("dialog[open]")) return;
-      open("invite-dialog", channel);
-      $("invite-text").value = invite;
+    open("invite-dialog", current());
+    attempt(async (signal) => {
+      $("invite-text").value = (await call("GET", `/channels/${shown.subject.id}/invite`, { signal })).invite;
       $("invite-text").select();
-    }, report);
+    });
   };
 }

@@ -33,7 +33,10 @@ export function say(id, text) {
 /** The first digits of a key. They follow every name, since anyone may choose any name. */
 export const short = (key) => key.slice(0, 6);
 
-export const nameOf = (channel) => channel.name || short(channel.id);
+/** Trims a name, and returns "" for one that would show as a blank. */
+export const legible = (name) => (/[^\s\p{Cc}\p{Default_Ignorable_Code_Point}\u2800]/u.test(name) ? name.trim() : "");
+
+export const nameOf = (channel) => legible(channel.name) || short(channel.id);
 
 const graphemes = new Intl.Segmenter();
 

@@ -10,7 +10,7 @@ const words = {
   not_the_node: `What answers here is not your node, so it is sent nothing. Start the node. If it is running: ${LINK}`,
   not_found: "This node is no longer in that channel.",
   too_large: "It is too long: a message holds about 64,000 bytes.",
-  unknown_answer: "The message that it answers is no longer kept here.",
+  unknown_answer: "The message that it answers is no longer kept here, so it cannot be a reply.",
   not_synced: "The node is catching up.",
   busy: "The channel is busy.",
   full: "The node has no room: its disk is full, or too many of your messages are not yet confirmed.",
@@ -21,7 +21,7 @@ const words = {
 export function explain(error) {
   if (error.name === "QuotaExceededError") return "The browser's storage is full, so what you type is not kept.";
   if (typeof error.code !== "string") return "The node does not answer.";
-  const cause = error.message.replace(/^(skein|bad request): /, "");
+  const cause = error.message.replace(/^((skein|bad request|bad invite): )+/, "");
   return words[error.code] ?? `${cause.charAt(0).toUpperCase()}${cause.slice(1)}.`;
 }
 

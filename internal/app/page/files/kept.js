@@ -14,8 +14,14 @@ function shelf(kind) {
 /** By channel, what is in the composer: {channel, title, key, text, answers, quote}. Each edit draws a new key. */
 export const drafts = shelf("draft");
 
-/** By key, drafts that were sent and that the node has yet to save, with {name, node, at, tried, trouble, refused}. */
+/** By key, drafts that were sent and that the node has yet to save, with {name, node, at, written, tried, trouble, refused}. */
 export const unsent = shelf("unsent");
 
-/** By channel, the index of the last message that the user has seen. */
+/** By channel, the position of the last message that the user has seen. An earlier version stored only its index. */
 export const read = shelf("read");
+
+/** By ID, messages that were sent from this browser and lie after the user's place: {id, channel, index}. */
+export const own = shelf("own");
+
+/** By channel, the ID of the user's last message, if the node was behind when it saved that. */
+export const early = shelf("early");

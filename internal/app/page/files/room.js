@@ -1,16 +1,20 @@
 // One open channel: a window on its log, in the log's order, and the user's messages that have yet to enter it.
 
-import { call, decode, indexOf } from "./api.js";
-import { answer } from "./composer.js";
+import { call, decode, indexOf, positionLost } from "./api.js";
 import { $, button, element, isolated, list, plural, say } from "./dom.js";
 import { notify, report } from "./errors.js";
-import { read } from "./kept.js";
-import { addTick, confirm, quoteOf, row } from "./rows.js";
+import { early, read } from "./kept.js";
+import { addTick, confirm, label, logRow, quoteOf, row } from "./rows.js";
+import { saved } from "./sender.js";
 import { ended, forgetTypists } from "./typing.js";
+import { readUpTo, unreadCounter } from "./unread.js";
 
 const PAGE = 100; // messages fetched at a time
 const MAX_SHOWN = 1000; // past this the window drops its far end
 const NEAR_PX = 40; // a reader this near the end follows it
+
+/** Reports whether the log is on the screen. On a phone the list of channels takes its place. */
+const watched = () => !document.hidden && $("scroller").clientHeight > 0;
 
 export class Room {
   /** The names that keys have used. */
@@ -23,17 +27,22 @@ export class Room {
   #rows = []; // {message, row}, an unbroken run of the log
   #looked = new Map(); // ID -> a message of the log outside the window
   #following = true;
-  #seen = 0; // the index up to which the reader has been
+  #away; // true from when the reader cannot see the log until they are back at their first unread message
   #top = 0;
+  #day;
 
-  /** self is the node's key. changed follows when the reader has read more. */
-  constructor(channel, self, changed) {
+  /**
+   * self is the node's key. The room opens at the first unread message if resume is true, and else at the end.
+   * changed follows when the reader has read more, or one of their messages turns out to be saved.
+   */
+  constructor(channel, self, resume, changed) {
     Object.assign(this, { id: channel.id, self });
+    this.#away = resume;
     [this.#channel, this.#changed] = [channel, changed];
     $("log").replaceChildren();
-    for (const part of ["pending", "blocked"]) list($(part), [], String);
+    for (const part of ["pending", "blocked", "early"]) list($(part), [], String);
+    if (channel.synced) early.delete(this.id);
     forgetTypists();
-    this.#settle();
   }
 
   close() { this.#abort.abort(); }
@@ -48,6 +57,12 @@ export class Room {
     return done;
   }
 
+  /** Returns the messages after a position, with some before them. */
+  async #around(position) {
+    const after = await this.#page("after", position);
+    return [...(await this.#page("before", after[0]?.position ?? "end")), ...after];
+  }
+
   get #last() { return this.#rows.at(-1)?.message.position ?? this.#channel.start; }
 
   /** Brings the room up to a status of its channel. A failure is mended by the next one. */
@@ -57,12 +72,40 @@ export class Room {
     this.#queued = true;
     this.#run(async () => {
       this.#queued = false;
+      if (this.#away && watched()) await this.#resume();
       await this.#advance();
       await this.#showWaiting();
       this.#settle();
       await this.#showQuotes();
+      await this.#showEarly();
       await this.#askConfirmations();
     }).catch(() => {});
+  }
+
+  /** Marks the first unread message, and moves the window to it. */
+  async #resume() {
+    const position = readUpTo(this.#channel);
+    if (unreadCounter()(this.#channel) > 0) {
+      if (!this.#rows.some(({ message }) => indexOf(message.position) === indexOf(position) + 1)) {
+        this.#replace(await this.#around(position).catch((error) => {
+          if (!positionLost(error) && error.code !== "bad_request") throw error;
+          return this.#page("before", "end");
+        }));
+      }
+      const first = this.#rows.find(({ message }) => indexOf(message.position) > indexOf(position) && message.author !== this.self);
+      if (first) this.#point(first.row, "first-unread");
+    }
+    this.#away = false;
+  }
+
+  /** Gives one row a class, and scrolls to it. */
+  #point(target, className) {
+    $("log").querySelector(`.${className}`)?.classList.remove(className);
+    target.classList.add(className);
+    this.#following = false;
+    this.#settle(); // the buttons around the log take their room first
+    target.scrollIntoView();
+    this.scrolled();
   }
 
   async #advance() {
@@ -71,9 +114,11 @@ export class Room {
     if (this.#rows.length === 0 || (far && this.#following)) return this.#replace(await this.#page("before", "end"));
     if (!this.#following && (far || this.#rows.length >= MAX_SHOWN)) return;
     try {
-      this.#append(await this.#page("after", this.#last));
+      const messages = await this.#page("after", this.#last);
+      // Making room would drop the top of the window, where a reader who does not follow may be.
+      this.#append(this.#following ? messages : messages.slice(0, MAX_SHOWN - this.#rows.length));
     } catch (error) {
-      if (error.code !== "stale_position" && error.code !== "trimmed") throw error;
+      if (!positionLost(error)) throw error;
       this.#replace(await this.#page("before", "end"));
     }
   }
@@ -90,6 +135,8 @@ export class Room {
     $("log").append(...added.map(({ row }) => row));
     for (const { row } of this.#rows.splice(0, this.#rows.length - MAX_SHOWN)) row.remove();
     for (const { author } of messages) ended(author);
+    if (!messages.some(({ late }) => late)) return;
+    for (const quote of $("log").querySelectorAll(".quote:disabled")) quote.classList.remove("sought");
   }
 
   showEarlier() {
@@ -109,7 +156,8 @@ export class Room {
   showLater() { this.#run(async () => this.#append(await this.#page("after", this.#last))).catch(report); }
 
   showLatest() {
-    this.#following = true;
+    [this.#following, this.#away] = [true, false];
+    this.#settle();
     this.update(this.#channel);
   }
 
@@ -122,10 +170,7 @@ export class Room {
         const [before, after] = [await this.#page("before", message.position), await this.#page("after", message.position)];
         this.#replace([...before, message, ...after]);
       }
-      this.#following = false;
-      $("log").querySelector(".found")?.classList.remove("found");
-      this.#shown(id).row.classList.add("found");
-      this.#shown(id).row.scrollIntoView({ block: "center" });
+      this.#point(this.#shown(id).row, "found");
     }).catch(report);
   }
 
@@ -146,31 +191,26 @@ export class Room {
 
   #draw(message) {
     const post = decode(message.payload);
-    const made = row(message.author, post);
-    if (post.reply_to) {
-      const quote = button("quote", () => this.#goTo(post.reply_to), "…");
-      quote.dataset.wants = post.reply_to;
-      made.querySelector("p").before(quote);
-    }
-    if (message.arrived) {
-      const arrived = new Date(message.arrived);
-      const time = element("time", "", arrived.toLocaleTimeString([], { timeStyle: "short" }));
-      made.querySelector(".heading").append(Object.assign(time, { title: `Arrived here ${arrived.toLocaleString()}` }));
-    }
-    if (message.author === this.self) addTick(made, message.id);
-    made.append(button("answer", () => answer(message.id, quoteOf(post)), "Reply"));
+    const made = logRow(message, post, (id) => this.#goTo(id));
+    if (message.author === this.self) this.#drawOwn(made, message.id, post);
     if (post.name) this.names.set(message.author, post.name);
     return { message, row: made };
   }
 
+  /** Marks a row as the user's. The node has that message, so the row replaces any that said "not saved yet". */
+  #drawOwn(made, id, post) {
+    if (saved(this.#channel, post.key, id)) this.#changed();
+    return addTick(made, id);
+  }
+
   async #showQuotes() {
-    for (const quote of [...$("log").querySelectorAll(".quote[data-wants]")].reverse()) {
-      const question = await this.#find(quote.dataset.wants);
+    for (const quote of [...$("log").querySelectorAll(".quote:not(.sought)")].reverse()) {
+      const question = await this.#find(quote.dataset.id);
       const post = question && decode(question.payload);
       if (post) quote.replaceChildren(element("bdi", "who", post.name || "anonymous"), " ", isolated(quoteOf(post)));
       else quote.replaceChildren("a message that is not kept here");
       quote.disabled = !post;
-      delete quote.dataset.wants;
+      quote.classList.add("sought");
     }
   }
 
@@ -180,9 +220,27 @@ export class Room {
     for (const message of this.#channel.outbox > 0 ? (await this.#get(`/outbox?limit=${PAGE}`)).messages : []) {
       if (!(await this.#find(message.id))) pending.push(message);
     }
-    list($("pending"), pending, ({ id, payload }) => addTick(row(this.self, decode(payload)), id));
+    list($("pending"), pending, ({ id, payload }) => {
+      const post = decode(payload);
+      return this.#drawOwn(row(this.self, post), id, post);
+    });
     const blocked = this.#channel.missing.length > 0 ? (await this.#get("/blocked?limit=20")).messages : [];
     list($("blocked"), blocked, ({ author, payload }) => row(author, decode(payload)));
+  }
+
+  /** Keeps the user's last message in sight if history that the node had yet to fetch has pushed it up. */
+  async #showEarly() {
+    const id = early.get(this.id);
+    const message = id && (await this.#find(id));
+    const buried = message && !(this.#shown(id)?.row.getBoundingClientRect().bottom > $("scroller").getBoundingClientRect().top);
+    if (message && !buried && this.#following && this.#channel.synced && this.#last === this.#channel.end) early.delete(this.id);
+    const dismiss = () => {
+      early.delete(this.id);
+      list($("early"), [], String);
+    };
+    list($("early"), buried && indexOf(message.position) < indexOf(this.#last) ? [id] : [], () => element("p", "",
+      button("quote", () => { dismiss(); this.#goTo(id); }, "↑ You wrote: ", isolated(quoteOf(decode(message.payload)))),
+      Object.assign(button("", dismiss, "×"), { ariaLabel: "Dismiss" })));
   }
 
   // Messages are confirmed roughly in order, so the first that is not ends the round.
@@ -194,7 +252,14 @@ export class Room {
     }
   }
 
+  /** Keeps a reader who follows the end there, whatever has changed the size of the log or of its box. */
+  resized() {
+    this.#settle();
+    if (this.#away) this.update(this.#channel);
+  }
+
   scrolled() {
+    if (!watched()) return;
     const { scrollHeight, scrollTop, clientHeight } = $("scroller");
     if (scrollHeight - scrollTop - clientHeight < NEAR_PX) this.#following ||= $("later").hidden;
     else if (scrollTop < this.#top) this.#following = false;
@@ -209,16 +274,21 @@ export class Room {
     if (this.#following) $("scroller").scrollTop = $("scroller").scrollHeight;
     this.#top = $("scroller").scrollTop;
     this.#showPlace();
+    const today = new Date().toDateString();
+    if (this.#day !== today) $("log").querySelectorAll("time").forEach(label);
+    this.#day = today;
   }
 
   /** Notes how far the reader has come, and says what is below them. */
   #showPlace() {
-    const fresh = indexOf(this.#channel.end) - this.#seen;
+    this.#away ||= !watched() && this.#following;
+    const { bottom } = $("scroller").getBoundingClientRect();
+    const seen = this.#following ? this.#rows.at(-1) : this.#rows.findLast(({ row }) => row.getBoundingClientRect().bottom <= bottom);
+    if (seen && watched() && !this.#away && indexOf(seen.message.position) > indexOf(read.get(this.id) ?? 0)) {
+      read.set(this.id, seen.message.position);
+      this.#changed();
+    }
+    const fresh = unreadCounter()(this.#channel);
     say("below", !this.#following && `↓ ${fresh > 0 ? plural(fresh, "new message") : "Latest"}`);
-    if (!this.#following || this.#rows.length === 0) return;
-    this.#seen = indexOf(this.#last);
-    if (document.hidden || (read.get(this.id) ?? 0) >= this.#seen) return;
-    read.set(this.id, this.#seen);
-    this.#changed();
   }
 }

@@ -1,16 +1,52 @@
 // How a message is drawn.
 
-import { rewrite } from "./composer.js";
+import { answer, rewrite } from "./composer.js";
 import { avatar, button, clip, element, short } from "./dom.js";
 import { unsent } from "./kept.js";
 
 const QUOTE_WIDTH = 80;
+const SKEW_MS = 60_000; // how far an author's clock may run ahead of this node's
 
 export const quoteOf = (post) => clip(post.text, QUOTE_WIDTH);
 
 export function row(author, post) {
   const heading = element("div", "heading", element("bdi", "who", post.name || "anonymous"), element("span", "key", short(author)));
   return element("article", "", avatar(author, post.name), element("div", "body", heading, element("p", "", post.text)));
+}
+
+/** Writes out a time, with its date unless that is today's. */
+export function label(time) {
+  const [then, now] = [new Date(time.dateTime), new Date()];
+  const date = then.toDateString() === now.toDateString() ? {}
+    : { day: "numeric", month: "short", year: then.getFullYear() === now.getFullYear() ? undefined : "numeric" };
+  time.textContent = time.dataset.prefix + then.toLocaleString([], { ...date, hour: "numeric", minute: "2-digit" });
+  return time;
+}
+
+/** Says when a message was written. If its author gave no time, or one after it arrived, it says when it arrived. */
+function addTime(made, { written }, arrival) {
+  const arrived = Date.parse(arrival);
+  const credible = written <= (arrived || Date.now()) + SKEW_MS;
+  if (!credible && !arrived) return;
+  const time = element("time", "");
+  time.dateTime = new Date(credible ? written : arrived).toISOString();
+  time.dataset.prefix = credible ? "" : "arrived ";
+  if (arrived) time.title = `Arrived here ${new Date(arrived).toLocaleString()}`;
+  made.querySelector(".heading").append(label(time));
+}
+
+/** Draws a message of the log. goTo gets the ID of its question if the user asks for that. */
+export function logRow(message, post, goTo) {
+  const made = row(message.author, post);
+  addTime(made, post, message.arrived);
+  if (message.late) made.querySelector("p").before(element("div", "late", "Late: this had been given up, so replies to it may be above."));
+  if (post.reply_to) {
+    const quote = button("quote", () => goTo(post.reply_to), "…");
+    quote.dataset.id = post.reply_to;
+    made.querySelector("p").before(quote);
+  }
+  made.append(button("answer", () => answer(message.id, quoteOf(post)), "Reply"));
+  return made;
 }
 
 /** Marks a row as the user's own message with that ID. */

@@ -2,9 +2,9 @@
 // tab can post it twice.
 
 import { pass } from "./access.js";
-import { call, decode } from "./api.js";
+import { call, decode, positionLost } from "./api.js";
 import { explain } from "./errors.js";
-import { unsent } from "./kept.js";
+import { early, own, unsent } from "./kept.js";
 
 // Only these say that the node has not saved the message and never will, so that it is safe to edit it.
 const FINAL = ["too_large", "unknown_answer", "bad_request"];
@@ -16,45 +16,65 @@ export const waiting = () => unsent.all().sort((a, b) => a.at - b.at);
 /** Takes over a draft from the composer. */
 export function submit(draft, name, node) {
   if (unsent.get(draft.key)) return;
-  unsent.set(draft.key, { ...draft, name, node, at: Math.max(Date.now(), (waiting().at(-1)?.at ?? 0) + 1) });
+  const at = Math.max(Date.now(), (waiting().at(-1)?.at ?? 0) + 1);
+  unsent.set(draft.key, { ...draft, name, node, at, written: new Date().toISOString() });
 }
 
 const note = ({ key }, more) => unsent.get(key) && unsent.set(key, { ...unsent.get(key), ...more });
 
-/**
- * Reports whether the log has a message that was offered to an earlier run of the node. That run may have sent it, and
- * this one may have an older disk that does not know the key. The other members then have it, so they are asked first.
- */
-async function wasSent({ channel, key, node, tried }) {
+/** Notes that the node has saved, under that ID, what the user wrote with that key. Reports whether that is news. */
+export function saved(channel, key, id) {
+  if (!unsent.get(key)) return false;
+  unsent.delete(key);
+  own.set(id, { id, channel: channel.id });
+  if (channel.synced) early.delete(channel.id);
+  else early.set(channel.id, id);
+  return true;
+}
+
+/** Returns the ID that a message has in the log, if an earlier offer put it there. */
+async function search({ channel, key, node, tried }) {
   const path = `/channels/${channel}`;
+  const pageAfter = (position) => call("GET", `${path}/messages?limit=1000&after=${encodeURIComponent(position)}`);
+  let { messages } = await pageAfter(tried.after).catch(async (error) => {
+    if (!positionLost(error)) throw error;
+    return pageAfter((await call("GET", path)).start);
+  });
+  for (; messages.length > 0; { messages } = await pageAfter(messages.at(-1).position)) {
+    const found = messages.find(({ author, payload }) => author === node && decode(payload).key === key);
+    if (found) return found.id;
+  }
+  return undefined;
+}
+
+/**
+ * Returns the ID of a message that an earlier run of the node has sent, if it has. This run may have an older disk
+ * that does not know the key. The other members then have the message, so they are asked if the log lacks it.
+ */
+async function sentEarlier(message) {
+  const id = await search(message);
+  if (id) return id;
+  const path = `/channels/${message.channel}`;
   await call("POST", `${path}/sync?wait=${SYNC_S}`).catch(async (error) => {
     if (error.code !== "not_synced" && error.code !== "asleep") throw error;
     const { neighbours, missing } = await call("GET", path);
     if (neighbours.length > 0 && missing.length === 0) throw error; // more is coming
   });
-  const pageAfter = (position) => call("GET", `${path}/messages?limit=1000&after=${encodeURIComponent(position)}`);
-  let { messages } = await pageAfter(tried.after).catch(async (error) => {
-    if (error.code !== "stale_position" && error.code !== "trimmed") throw error;
-    return pageAfter((await call("GET", path)).start);
-  });
-  for (; messages.length > 0; { messages } = await pageAfter(messages.at(-1).position)) {
-    if (messages.some(({ author, payload }) => author === node && decode(payload).key === key)) return true;
-  }
-  return false;
+  return search(message);
 }
 
-/** end is a position that the channel's log had before now. */
+/** Returns the message's ID once the node has saved it. end is a position that the channel's log had before now. */
 async function offer(message, end) {
-  const { channel, key, name, text, answers } = message;
+  const { channel, key, name, text, answers, written } = message;
   const shown = await pass();
   const run = shown.slice(0, 8);
   const tried = unsent.get(key)?.tried;
-  if (tried && tried.run !== run && (await wasSent({ ...message, tried }))) return;
-  if (!unsent.get(key)) return; // another tab has done it
+  const id = tried && tried.run !== run && (await sentEarlier({ ...message, tried }));
+  if (id || !unsent.get(key)) return id; // another tab may have done it
   note(message, { tried: { run, after: tried?.after ?? end } });
   const query = answers ? `?answers=${encodeURIComponent(answers)}` : "";
-  const body = JSON.stringify({ name, text, reply_to: answers || undefined, key });
-  await call("POST", `/channels/${channel}/messages${query}`, { body, shown, headers: { "Idempotency-Key": key } });
+  const body = JSON.stringify({ name, text, reply_to: answers || undefined, key, written });
+  return (await call("POST", `/channels/${channel}/messages${query}`, { body, shown, headers: { "Idempotency-Key": key } })).id;
 }
 
 let sending = false;
@@ -63,7 +83,7 @@ let sending = false;
 export async function send(node, channels, changed) {
   if (sending) return;
   sending = true;
-  const open = new Map(channels.map(({ id, end }) => [id, end]));
+  const open = new Map(channels.map((channel) => [channel.id, channel]));
   try {
     for (let message; (message = waiting().find((m) => open.has(m.channel) && !m.refused)); ) {
       if (message.node !== node) { // keys are a node's own, so this one cannot tell whether the other saved it
@@ -71,12 +91,13 @@ export async function send(node, channels, changed) {
         continue;
       }
       try {
-        await offer(message, open.get(message.channel));
-        unsent.delete(message.key);
+        const channel = open.get(message.channel);
+        saved(channel, message.key, await offer(message, channel.end));
         changed();
       } catch (error) {
         const refused = FINAL.includes(error.code);
-        note(message, { refused, trouble: explain(error) });
+        // The banner reports a silent node. Noted here, that would still be shown after the node is back.
+        note(message, { refused, trouble: typeof error.code === "string" ? explain(error) : "" });
         if (refused) changed();
         else open.delete(message.channel);
       }

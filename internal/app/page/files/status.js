@@ -1,6 +1,7 @@
 // What the page says about the health of the node and of a channel.
 
-import { $, avatar, element, isolated, list, nameOf, plural, say, short } from "./dom.js";
+import { offerDiscard } from "./dialogs.js";
+import { $, avatar, button, element, isolated, list, nameOf, plural, say, short } from "./dom.js";
 
 /** Returns a class and a few words. "Up to date" takes a node that is answering, and that says so itself. */
 export function stateOf(channel, answering) {
@@ -17,13 +18,12 @@ const banner = ([kind, ...texts]) => element("p", `banner ${kind}`, ...texts.map
 
 /** Shows what is wrong with the node as a whole. */
 export function showNode(node) {
-  list($("node-troubles"), [
-    ...(node.disk_error ? [["bad", `The node cannot write to its disk: ${node.disk_error}`]] : []),
-    ...node.set_aside.map((channel) =>
-      ["bad", "Channel ", nameOf(channel), ` is set aside, since its files cannot be used. Join it again to mend it. (${channel.reason})`]),
-  ], banner);
+  const discard = (channel) => button("discard", () => offerDiscard(channel), "Discard…");
+  say("disk", node.disk_error && `The node cannot write to its disk: ${node.disk_error}`);
+  list($("node-troubles"), node.set_aside, (channel) => element("p", "banner bad", "Channel ", isolated(nameOf(channel)),
+    ` is set aside, since its files cannot be used. Join it again to mend it. (${channel.reason}) `, discard(channel)));
   list($("leaving"), node.leaving, (channel) =>
-    element("p", "note", "Left ", isolated(nameOf(channel)), `, and still sending ${plural(channel.outbox, "message")}.`));
+    element("p", "note", "Left ", isolated(nameOf(channel)), `, and still sending ${plural(channel.outbox, "message")}. `, discard(channel)));
 }
 
 /** Shows a channel's status. names maps keys to the names that they have used. */
@@ -45,13 +45,14 @@ export function showStatus(channel, names, answering) {
     channel.stranded > 0 && ["bad", `${plural(channel.stranded, "message")} of yours waited so long that no neighbour keeps history that far back.`],
     channel.outbox_lost > 0 && ["bad", `Disk damage destroyed ${plural(channel.outbox_lost, "unconfirmed message")} of yours.`],
     channel.shelved > 0 && ["warn", `${plural(channel.shelved, "file")} of this channel could not be read, and what they hold is not shown or sent.`],
-    channel.skipped > 0 && ["warn", `This history has gaps: ${plural(channel.skipped, "message")} given up or skipped.`],
+    // A gap also stands for whatever it follows, so nobody knows how many messages are absent.
+    channel.skipped > 0 && ["warn", "This history has gaps: some messages were given up or skipped. Any that still arrive are marked as late."],
     channel.other_versions.length > 0 &&
       ["warn", `This node cannot talk to ${plural(channel.other_versions.length, "member")} with another version of Skein. All members need the same one.`],
   ].filter(Boolean), banner);
   $("troubles").title = [...channel.gaps, ...channel.other_versions.map(({ addr, version }) => `${addr}: version ${version}`)].join("\n");
   $("missing").hidden = channel.missing.length === 0;
-  say("missing-text", `${plural(channel.missing.length, "message")} missing: no member in reach has a copy. Those that depend on one wait here.`);
+  say("missing-text", `At least ${plural(channel.missing.length, "message")} missing: no member in reach has a copy. Those that depend on one wait here.`);
 
   const neighbours = (answering ? channel.neighbours : []).map((n) => ({ ...n, name: names.get(n.key), rtt_ms: Math.round(n.rtt_ms) }));
   list($("neighbours"), neighbours, (n) => Object.assign(
