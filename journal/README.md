@@ -14,6 +14,7 @@ The six in bold, in order, say why Skein has its shape.
 | [app-api](app-api.md) | How does an app get each message exactly once across its own crashes? |
 | [client-api](client-api.md) | How does one stream serve 2,000 channels, and what does each call cost? |
 | [client-from-the-docs](client-from-the-docs.md) | Where does a client written from the manual stumble? |
+| [operating-faults](operating-faults.md) | What if nobody reads the log, and why are one member's messages late? |
 | [chat-page](chat-page.md) | How to keep drafts, and the token, through tabs and restarts? |
 | **[forgetting](forgetting.md)** | How can a member forget, and still get everything new exactly once? |
 | [sync-and-quorum](sync-and-quorum.md) | When is a member up to date, and a message confirmed? |

@@ -1,6 +1,6 @@
 // Package mobile is Skein for Android and iOS, in the types that gomobile can bind:
 //
-//	gomobile bind -target android kestrel.example/skein/mobile
+//	gomobile bind -target android -androidapi 21 kestrel.example/skein/mobile
 //
 // IDs, keys, positions and invites are strings. Calls that wait must not be made on the UI thread.
 // Package skein documents the behaviour.

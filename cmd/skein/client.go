@@ -29,6 +29,9 @@ func (f clientFlags) connect(ctx context.Context) (client, error) {
 	if err := cmp.Or(urlErr, tokenErr); err != nil {
 		return client{}, fmt.Errorf(`this asks "skein node", which has not run in %s: %w`, f.Dir, err)
 	}
+	if token == "" {
+		return client{}, fmt.Errorf("the file %q in %s is empty; the node makes a new one when it starts", tokenFile, f.Dir)
+	}
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
 	pass, err := page.Pass(ctx, url, token)

@@ -74,6 +74,13 @@ func TestFilesAreTakenHoweverTheyWereSaved(t *testing.T) {
 	}
 }
 
+func TestStatusNamesAnEmptyToken(t *testing.T) {
+	t.Parallel()
+	node := startNode(t, t.TempDir())
+	Check(writeSetting(node.dir, tokenFile, "\n"))
+	start(t, "status", "--dir", node.dir).exits(t, 1, "is empty")
+}
+
 func TestChatSendsNoLineOfUTF16(t *testing.T) {
 	t.Parallel()
 	ann := Found(t)
