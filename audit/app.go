@@ -90,6 +90,7 @@ func (a *app) follow(ctx context.Context, position string) {
 
 func (a *app) watch(ctx context.Context) {
 	reported, begun := map[string]bool{}, false
+	var keptAt int64
 	for sleep(ctx, pollGap) {
 		var s status
 		asked := now()
@@ -108,6 +109,10 @@ func (a *app) watch(ctx context.Context) {
 				reported[id] = true
 			}
 			a.rec.add(event{At: asked, Kind: gap, IDs: news})
+		}
+		if a.trims && err == nil && asked-keptAt >= time.Second.Microseconds() {
+			keptAt = asked
+			a.rec.add(event{At: asked, Kind: keeps, Position: s.Start})
 		}
 		if len(s.Missing) > 0 {
 			parked, err := a.parked(ctx, s.Missing)

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"time"
 )
@@ -47,7 +46,7 @@ const quorum = 3
 
 // check fills in the findings. The first two steps tie IDs to sends, which the others rely on.
 func (h *history) check() {
-	for _, step := range []func(*life){h.checkAnswers, h.checkDeliveries, h.checkOrder, h.checkCuts, h.checkMissing, h.checkGaps, h.checkSearches, h.checkEnd} {
+	for _, step := range []func(*life){h.checkAnswers, h.checkDeliveries, h.checkOrder, h.checkMarks, h.checkCuts, h.checkMissing, h.checkGaps, h.checkSearches, h.checkEnd} {
 		for _, l := range h.lives {
 			step(l)
 		}
@@ -122,26 +121,66 @@ func (h *history) trace(l *life, e event) {
 
 // checkOrder holds a reader's log against every author's record. Of all that the author had got or saved before a
 // send, it follows the message that stands latest in the reader's log, and the new message must stand later still.
+// An entry that is marked late may stand anywhere.
 func (h *history) checkOrder(reader *life) {
+	needed := map[string]int{} // what the log lacks -> the first place of an entry that follows it
 	for _, author := range h.lives {
 		latest, latestID := -1, ""
+		var absent []string
 		for _, e := range author.events {
 			switch e.Kind {
 			case got, saved:
 				place, ok := reader.place[e.ID]
-				if !ok && (h.excused(reader, e.ID) || reader.unread() > 0) {
-					continue
-				} else if !ok {
-					place = math.MaxInt
-				}
-				if place > latest {
+				if !ok && !h.excused(reader, e.ID) {
+					absent = append(absent, e.ID)
+				} else if ok && place > latest && !reader.log[place].Late {
 					latest, latestID = place, e.ID
 				}
 			case tried:
 				id := h.byKey[e.Key].id
-				if place, ok := reader.place[id]; ok && place < latest && (latest != math.MaxInt || !reader.mayHaveGapBefore(place)) {
-					h.find(causalOrder, "%v got %s without %s before it, which its author, %v, already had", reader, id, latestID, author)
+				place, ok := reader.place[id]
+				if !ok {
+					continue
 				}
+				if place < latest {
+					h.find(causalOrder, "%v got %s before %s, which its author, %v, already had", reader, id, latestID, author)
+				}
+				for _, earlier := range absent {
+					if first, known := needed[earlier]; !known || place < first {
+						needed[earlier] = place
+					}
+				}
+				absent = nil
+			}
+		}
+	}
+	h.checkAbsent(reader, needed)
+}
+
+// checkAbsent faults an entry that follows more absent messages than had been trimmed unread before it.
+func (h *history) checkAbsent(reader *life, needed map[string]int) {
+	ids := slices.SortedFunc(maps.Keys(needed), func(a, b string) int { return cmp.Or(cmp.Compare(needed[a], needed[b]), cmp.Compare(a, b)) })
+	for i, id := range ids {
+		if place := needed[id]; i >= reader.unreadBefore(place) && !reader.mayHaveGapBefore(place) {
+			h.find(causalOrder, "%v got %s without %s, which its author already had", reader, reader.log[place].ID, id)
+			return
+		}
+	}
+}
+
+// checkMarks faults a late mark in a life that neither joined from now nor gave anything up, and a gap that names
+// a message which the life got unmarked.
+func (h *history) checkMarks(l *life) {
+	gaps := only(l.events, gap)
+	for place, e := range l.log {
+		if e.Late && !l.fromNow && len(gaps) == 0 && !l.endedSoonAfter(place) {
+			h.find(causalOrder, "%v got %s marked late, though it gave nothing up", l, e.ID)
+		}
+	}
+	for _, e := range gaps {
+		for _, id := range e.IDs {
+			if place, read := l.place[id]; read && !l.log[place].Late {
+				h.find(honestMissing, "%v reported %s as given up, and got it unmarked", l, id)
 			}
 		}
 	}
@@ -149,7 +188,12 @@ func (h *history) checkOrder(reader *life) {
 
 // mayHaveGapBefore reports whether a short memory's life ended before its app could see a gap in the status.
 func (l *life) mayHaveGapBefore(place int) bool {
-	return (l.trims || l.fromNow) && !l.last && l.events[len(l.events)-1].At-l.log[place].At < statusLag.Microseconds()
+	return (l.trims || l.fromNow) && l.endedSoonAfter(place)
+}
+
+// endedSoonAfter reports whether a life ended before its app could read the status that went with an entry.
+func (l *life) endedSoonAfter(place int) bool {
+	return !l.last && l.events[len(l.events)-1].At-l.log[place].At < statusLag.Microseconds()
 }
 
 // checkCompleteness requires in every last log whatever was confirmed, and whatever was saved or got on a disk that
@@ -312,7 +356,7 @@ func (h *history) checkEnd(l *life) {
 			h.find(explicitError, "%v never answered %d sends, such as %s", l, len(open), open[0].Key)
 		}
 		for _, id := range end.Status.Missing {
-			holder := slices.IndexFunc(h.lives, func(other *life) bool { _, ok := other.place[id]; return ok && other.last && !other.trims })
+			holder := slices.IndexFunc(h.lives, func(other *life) bool { return other.last && other.holdsUntil(id, end.At) })
 			if holder >= 0 {
 				h.find(honestMissing, "%v ended calling %s missing, which %v holds", l, id, h.lives[holder])
 			} else if !slices.ContainsFunc(h.lives, func(other *life) bool { return !other.last }) {

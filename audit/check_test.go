@@ -60,6 +60,25 @@ func (s *story) getAs(member int, id string, c content) {
 	s.add(member, event{Kind: got, Position: position, ID: id, Author: c.author, Sum: c.sum})
 }
 
+// getLate delivers a message that is marked late.
+func (s *story) getLate(member int, name string) {
+	s.get(member, name)
+	s.records[member][len(s.records[member])-1].Late = true
+}
+
+// missingWhileATrimmerStartsAt has b call c1 missing, long after c got it as its third entry.
+func (s *story) missingWhileATrimmerStartsAt(start string) {
+	s.add(c, event{Kind: born, Author: "2", Trims: true})
+	s.get(c, "a0", "b0")
+	s.send(c, "c1")
+	s.get(c, "c1")
+	s.clock += 2 * withdrawalTime.Microseconds()
+	s.add(b, event{Kind: missing, IDs: []string{"c1"}})
+	s.add(c, event{Kind: keeps, Position: start})
+	s.get(a, "c1")
+	s.get(b, "c1")
+}
+
 func (s *story) allGet(names ...string) {
 	for member := range 3 {
 		s.get(member, names...)
@@ -166,7 +185,19 @@ func TestAllowedHistoriesPass(t *testing.T) {
 			s.add(c, event{Kind: born, Author: "2", Trims: true})
 			s.add(c, event{Kind: got, Position: "2.b0", ID: "b0", Author: "1", Sum: "b0"})
 		},
-		"confirmed by one, after long dialling": func(s *story) { s.confirmedByOne(dialling) },
+		"a message that was given up comes late": func(s *story) {
+			s.add(c, event{Kind: born, Author: "2", Trims: true})
+			s.add(c, event{Kind: gap, IDs: []string{"a0"}})
+			s.get(c, "b0")
+			s.getLate(c, "a0")
+		},
+		"history comes late to a member from now": func(s *story) {
+			s.add(c, event{Kind: born, Author: "2", FromNow: true})
+			s.get(c, "b0")
+			s.getLate(c, "a0")
+		},
+		"missing after its holder has trimmed it": func(s *story) { s.missingWhileATrimmerStartsAt("3.c1") },
+		"confirmed by one, after long dialling":   func(s *story) { s.confirmedByOne(dialling) },
 		"missing while the holder is cut off": func(s *story) {
 			s.cutOff(a, func() {
 				s.send(a, "a1")
@@ -329,6 +360,26 @@ var plants = []struct {
 		s.get(c, "b0", "a0")
 		s.end(c, status{Floor: 1})
 	}},
+	{"marked with nothing given up", causalOrder, func(s *story) { s.send(a, "a1"); s.get(a, "a1"); s.get(b, "a1"); s.getLate(c, "a1") }},
+	{"again, marked", atMostOnce, func(s *story) {
+		s.add(c, event{Kind: born, Author: "2", FromNow: true})
+		s.get(c, "b0")
+		s.getLate(c, "b0")
+	}},
+	{"history unmarked after what follows it", causalOrder, func(s *story) {
+		s.add(c, event{Kind: born, Author: "2", FromNow: true})
+		s.get(c, "b0", "a0")
+	}},
+	{"an absent ancestor, with entries trimmed unread only later", causalOrder, func(s *story) {
+		s.add(c, event{Kind: born, Author: "2", Trims: true})
+		s.get(c, "b0")
+		s.send(a, "a1")
+		s.get(a, "a1")
+		s.get(b, "a1")
+		s.add(c, event{Kind: got, Position: "3.a1", ID: "a1", Author: "0", Sum: "a1"})
+	}},
+	{"a gap that names a delivered message", honestMissing, func(s *story) { s.add(c, event{Kind: gap, IDs: []string{"a0"}}) }},
+	{"missing though a member with a limit still holds it", honestMissing, func(s *story) { s.missingWhileATrimmerStartsAt("2.b0") }},
 	{"missing never withdrawn", honestMissing, func(s *story) { s.end(b, status{Missing: []string{"a0"}}) }},
 	{"blocked in silence", honestMissing, func(s *story) { s.end(b, status{Parked: 1}) }},
 	{"delivered before it was on disk", stableLog, func(s *story) { s.add(c, event{Kind: stale, Position: "2.b0"}) }},

@@ -30,10 +30,11 @@ type client struct {
 type message struct {
 	Position, ID, Author string
 	Payload              []byte
+	Late                 bool
 }
 
 func (m message) event() event {
-	return event{Kind: got, Position: m.Position, ID: m.ID, Author: m.Author, Sum: sum(m.Payload)}
+	return event{Kind: got, Position: m.Position, ID: m.ID, Author: m.Author, Sum: sum(m.Payload), Late: m.Late}
 }
 
 type status struct {

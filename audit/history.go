@@ -157,11 +157,22 @@ func (h *history) excused(l *life, id string) bool {
 }
 
 // unread returns how many entries retention took from the log before the app had read them.
-func (l *life) unread() int {
-	if !l.trims {
+func (l *life) unread() int { return l.unreadBefore(len(l.log) - 1) }
+
+// unreadBefore returns how many of those stood before an entry that it did read.
+func (l *life) unreadBefore(place int) int {
+	if !l.trims || place < 0 {
 		return 0
 	}
-	return max(0, int(heightOf(l.lastPosition()))-len(l.log))
+	return max(0, int(heightOf(l.log[place].Position))-place-1)
+}
+
+// holdsUntil reports whether the app got a message, and retention had not removed it by a time.
+func (l *life) holdsUntil(id string, at int64) bool {
+	place, read := l.place[id]
+	return read && (!l.trims || slices.ContainsFunc(l.events, func(e event) bool {
+		return e.Kind == keeps && e.At >= at && heightOf(e.Position) < heightOf(l.log[place].Position)
+	}))
 }
 
 // heightOf returns the number that starts an ID or a position.
@@ -190,12 +201,11 @@ func (h *history) cutOff(member int, from, to int64) bool {
 	})
 }
 
-// steadyHolder returns a life that keeps everything, and had held a message undisturbed from one time to another.
+// steadyHolder returns a life that had held a message undisturbed from one time to another.
 func (h *history) steadyHolder(id string, from, to int64) *life {
 	for _, holder := range h.lives {
-		place, holds := holder.place[id]
 		alive := holder.last || holder.events[len(holder.events)-1].At > to
-		if holds && alive && !holder.trims && holder.log[place].At < from && !h.disturbed(holder.member, from, to) {
+		if alive && holder.holdsUntil(id, to) && holder.log[holder.place[id]].At < from && !h.disturbed(holder.member, from, to) {
 			return holder
 		}
 	}

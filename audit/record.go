@@ -24,13 +24,14 @@ const (
 	saved     kind = "saved"     // a send returned: Key, ID
 	refused   kind = "refused"   // a send was told that nothing was sent, and is given up: Key, Text
 	retried   kind = "retried"   // a send's outcome is unknown, so it is repeated: Key
-	got       kind = "got"       // the stream gave a message: Position, ID, Author, Sum
+	got       kind = "got"       // the stream gave a message: Position, ID, Author, Sum, Late
 	confirmed kind = "confirmed" // ID
 	forgotten kind = "forgotten" // the node called a saved message unknown: ID
 	stale     kind = "stale"     // the node rejected a position of this life: Position
 	accepted  kind = "accepted"  // the node accepted the last position of an earlier life: Position
 	missing   kind = "missing"   // the status lists IDs, of which the node also shows Parked
 	gap       kind = "gap"       // the status newly lists IDs as given up
+	keeps     kind = "keeps"     // a log with a retention limit still held all after Position
 	began     kind = "began"     // the status first shows a floor, or that the node is synced
 	carrying  kind = "carrying"  // the status says that the node has become a carrier
 	ended     kind = "ended"     // the last status, and both rereadings of the log: Status, Sum, BackSum
@@ -49,6 +50,7 @@ type event struct {
 	ID       string   `json:"id,omitempty"`
 	Author   string   `json:"author,omitempty"`
 	Sum      string   `json:"sum,omitempty"`
+	Late     bool     `json:"late,omitempty"`
 	BackSum  string   `json:"back_sum,omitempty"`
 	IDs      []string `json:"ids,omitempty"`
 	Status   *status  `json:"status,omitempty"`
@@ -74,7 +76,7 @@ func sum(b []byte) string {
 func logSum(entries []event) string {
 	var b []byte
 	for _, e := range entries {
-		b = fmt.Appendln(b, e.Position, e.ID, e.Author, e.Sum)
+		b = fmt.Appendln(b, e.Position, e.ID, e.Author, e.Sum, e.Late)
 	}
 	return fmt.Sprintf("%d:%s", len(entries), sum(b))
 }

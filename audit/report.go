@@ -77,6 +77,9 @@ func (h *history) printTotals() {
 			if e.Kind == refused {
 				name += " as " + e.Text
 			}
+			if e.Late {
+				name += " late"
+			}
 			events[name]++
 		}
 		for _, e := range only(l.events, missing) {

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/proto/mono"
@@ -26,7 +27,7 @@ func (w *worker) count() {
 			for _, s := range t.remembered(len(t.lives)-1, never) {
 				if s.Confirmed == never {
 					total.Unconfirmed++
-					if w.ledgers[t.channel].Holdings[s.Seq].first == never {
+					if !w.ledgers[t.channel].Holdings[s.Seq].shared {
 						total.Unshared++
 					}
 				}
@@ -80,6 +81,7 @@ func (w *worker) countPairs(t *thread) {
 		w.waive(t, life)
 		w.unowed.addAll(w.waived.free)
 		w.replay(t, life, table)
+		w.checkGaps(t, life)
 	}
 	for rank := range c.attempted.without(w.waited) {
 		if m := &c.byRank[rank]; m.live && !w.own.has(m.seq) && !w.unowed.has(rank) && live(outs, m.due) {
@@ -101,16 +103,23 @@ func (w *worker) countPairs(t *thread) {
 func (w *worker) replay(t *thread, life int, table *waits) {
 	c, total, r, outs := w.ledgers[t.channel], &w.sheet.Tally, &w.reader, w.recoveries[w.node]
 	w.recall(c, &t.lives[life])
+	gaveUp, passedLate := w.firstGaveUp(t, life), false
 	for _, e := range t.fresh(life) {
 		if e.kind != got {
 			continue
+		}
+		if !passedLate && e.at >= gaveUp {
+			w.passLate(t, life)
+			passedLate = true
 		}
 		rank := c.bySeq[e.seq]
 		w.passUnordered(c, e.at)
 		if !w.admit(c, t.channel, rank, e) {
 			continue
 		}
-		if r.passed.has(rank) {
+		if e.late {
+			w.countLate(t, e, gaveUp)
+		} else if r.passed.has(rank) {
 			total.Unordered++
 		}
 		r.add(rank)
@@ -171,9 +180,7 @@ func (w *worker) admit(c *ledger, channel int, rank uint32, e event) bool {
 
 // checkDeclarations finds the messages that were declared missing while this phone could have served them.
 func (w *worker) checkDeclarations(t *thread) {
-	if bytes, age := w.plan.Retain(t.channel, w.node); bytes > 0 || age > 0 {
-		return // what its app has had, its disk may not hold
-	}
+	bytes, age := w.plan.Retain(t.channel, w.node)
 	loaded := -1
 	for _, charge := range w.ledgers[t.channel].declared {
 		d := &w.facts.Missing[charge.index]
@@ -188,10 +195,23 @@ func (w *worker) checkDeclarations(t *thread) {
 				}
 			}
 		}
-		if w.times[charge.seq] <= d.At-w.options.Slack.Microseconds() {
+		had := w.times[charge.seq] <= d.At-w.options.Slack.Microseconds()
+		if had && (bytes == 0 && age == 0 || t.keptAfter(loaded, charge.seq, d.At+w.options.Slack.Microseconds())) {
 			w.sheet.Tally.convict(charge.index)
 		}
 	}
+}
+
+// keptAfter reports whether a log with a retention limit was seen to hold a message at a time, or later in the same life.
+func (t *thread) keptAfter(life int, seq uint32, at int64) bool {
+	l := &t.lives[life]
+	next := slices.IndexFunc(l.keeps, func(k keeping) bool { return k.at >= at })
+	if next < 0 {
+		return false
+	}
+	seen := l.keeps[next]
+	read := slices.DeleteFunc(slices.Concat(l.kept, t.fresh(life)), func(e event) bool { return e.kind != got || e.at > seen.at })
+	return slices.ContainsFunc(read[max(0, len(read)-int(seen.entries)):], func(e event) bool { return e.seq == seq })
 }
 
 // shouldServe reports whether a declaration is wrong if the given phone held what it names.

@@ -60,7 +60,10 @@ func (f *facts) merge(other *facts) {
 		ours.Sends = append(ours.Sends, theirs.Sends...)
 		for seq, h := range theirs.Holdings {
 			our := &ours.Holdings[seq]
-			*our = holding{min(our.first, h.first), min(our.always, h.always), min(our.anyone, h.anyone), min(our.steady, h.steady), our.survives || h.survives}
+			*our = holding{
+				min(our.first, h.first), min(our.always, h.always), min(our.anyone, h.anyone), min(our.steady, h.steady),
+				our.survives || h.survives, our.shared || h.shared,
+			}
 		}
 		for seq, spans := range theirs.Spans {
 			for _, s := range spans {
@@ -139,8 +142,8 @@ func (w *worker) gatherHoldings(c *channelFacts, t *thread, index int, presence 
 			if steady {
 				h.steady = min(h.steady, e.at)
 			}
-			if e.at < h.first && e.kind == got && !w.own.has(e.seq) {
-				h.first = e.at
+			if e.kind == got && !w.own.has(e.seq) {
+				h.first, h.shared = min(h.first, e.at), h.shared || survives
 			}
 			for _, s := range presence {
 				if s.From, s.To = max(s.From, l.from, e.at), min(s.To, l.to); s.Side != 0 || s.From < h.always {

@@ -128,6 +128,8 @@ func (y *toy) copyFrom(now mono.Time, phone, peer int) {
 			y.waive(now, phone, order[i:min(i+1+y.rng.IntN(4), len(order))])
 		} else if (mine.got[m] || waived) && y.rng.IntN(100) == 0 && y.errs() || !mine.got[m] && !waived && !y.errs() {
 			y.read(now, phone, m)
+		} else if !mine.got[m] && waived && y.rng.IntN(200) == 0 || !mine.got[m] && y.errs() {
+			y.readLate(now, phone, m)
 		}
 		if s := y.twin.sends[m]; s != nil && s.author == phone && s.confirmed == mono.Never && (peer != phone || y.errs()) {
 			y.phones[phone].Confirmed(now, m.channel, m.seq, judge.Unseen)
@@ -140,18 +142,29 @@ func (y *toy) copyFrom(now mono.Time, phone, peer int) {
 func (y *toy) waive(now mono.Time, phone int, messages []name) {
 	grounds, mine := judge.Grounds(y.rng.IntN(4)), y.twin.memory[phone]
 	var seqs []plan.Seq
+	var last name
 	for _, m := range messages {
 		if m.channel == messages[0].channel {
+			last = m
 			seqs, mine.waivers = append(seqs, m.seq), append(mine.waivers, waiver{m, now, grounds})
 		}
 	}
 	slices.Sort(seqs)
 	y.phones[phone].Waived(now, messages[0].channel, seqs, grounds)
+	if grounds != judge.Before {
+		y.phones[phone].GaveUp(now, last.channel, last.seq)
+		mine.gaps = append(mine.gaps, note{name: last, at: now})
+	}
 }
 
 func (y *toy) read(now mono.Time, phone int, m name) {
 	y.phones[phone].Got(now, m.channel, y.apps[phone].Got(now, m.channel, y.payloads[m]))
-	y.twin.get(now, phone, m)
+	y.twin.get(now, phone, m, false)
+}
+
+func (y *toy) readLate(now mono.Time, phone int, m name) {
+	y.phones[phone].GotLate(now, m.channel, y.apps[phone].Got(now, m.channel, y.payloads[m]))
+	y.twin.get(now, phone, m, true)
 }
 
 func (y *toy) call(now mono.Time, phone int, send plan.Send) {
@@ -218,7 +231,9 @@ func TestJudgeEqualsItsNaiveTwin(t *testing.T) {
 				t.Errorf("one machine reports\n%+v\nbut three report\n%+v", r, spread)
 			}
 			seen.Excused += r.Excused
-			seen.Unordered += r.Unordered
+			seen.Late += r.Late
+			seen.Promises.WronglyLate += r.Promises.WronglyLate
+			seen.Promises.WronglyMissing += r.Promises.WronglyMissing
 			seen.Skipped += r.Skipped
 			seen.Promises.Lost += r.Promises.Lost
 			seen.Promises.Duplicated += r.Promises.Duplicated
@@ -226,7 +241,7 @@ func TestJudgeEqualsItsNaiveTwin(t *testing.T) {
 			seen.Promises.FalselyConfirmed += r.Promises.FalselyConfirmed
 		})
 	}
-	if p := seen.Promises; min(seen.Excused, seen.Skipped, seen.Unordered, p.Lost, p.Duplicated, p.Reordered, p.FalselyConfirmed) == 0 {
+	if p := seen.Promises; min(seen.Excused, seen.Skipped, seen.Late, p.WronglyLate, p.WronglyMissing, p.Lost, p.Duplicated, p.Reordered, p.FalselyConfirmed) == 0 {
 		t.Errorf("the histories are too tame: %+v, %d excused", p, seen.Excused)
 	}
 }

@@ -77,23 +77,28 @@ type holding struct {
 	always int64
 	// anyone is when any app first had it, and steady when one did that keeps everything and is never hit.
 	anyone, steady int64
-	// survives says that a member that remains has it at the end.
-	survives bool
+	// survives says that a member that remains has it at the end, and shared that one other than its author does.
+	survives, shared bool
 }
 
 // holdings is indexed by Seq. One more entry, at the end, stands for the backlog as it was handed out.
 type holdings []holding
+
+const survivesFlag, sharedFlag = 1, 2
 
 // GobEncode writes differences, which are small, since these lists are most of what machines exchange.
 func (all holdings) GobEncode() ([]byte, error) {
 	var data []byte
 	var last int64
 	for _, h := range all {
-		var survives byte
+		var flags byte
 		if h.survives {
-			survives = 1
+			flags |= survivesFlag
 		}
-		data = append(data, survives)
+		if h.shared {
+			flags |= sharedFlag
+		}
+		data = append(data, flags)
 		for _, step := range [...]int64{h.first - last, h.always - h.first, h.anyone - h.first, h.steady - h.first} {
 			data = binary.AppendVarint(data, step)
 		}
@@ -106,7 +111,7 @@ func (all holdings) GobEncode() ([]byte, error) {
 func (all *holdings) GobDecode(data []byte) error {
 	var last int64
 	for len(data) > 0 {
-		survives, steps, n := data[0] == 1, [4]int64{}, 1
+		flags, steps, n := data[0], [4]int64{}, 1
 		for i := range steps {
 			data = data[n:]
 			if steps[i], n = binary.Varint(data); n <= 0 {
@@ -114,7 +119,7 @@ func (all *holdings) GobDecode(data []byte) error {
 			}
 		}
 		data, last = data[n:], last+steps[0]
-		*all = append(*all, holding{last, last + steps[1], last + steps[2], last + steps[3], survives})
+		*all = append(*all, holding{last, last + steps[1], last + steps[2], last + steps[3], flags&survivesFlag != 0, flags&sharedFlag != 0})
 	}
 	return nil
 }

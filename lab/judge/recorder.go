@@ -89,6 +89,27 @@ func (r *Recorder) Got(now mono.Time, channel int, seq plan.Seq) {
 	r.log = binary.AppendUvarint(r.log, uint64(step<<1^step>>63)+uint64(firstGot))
 }
 
+// GotLate is Got for an entry that is marked late.
+func (r *Recorder) GotLate(now mono.Time, channel int, seq plan.Seq) {
+	r.seek(now, channel)
+	r.put(opLate)
+	r.Got(now, channel, seq)
+}
+
+// GaveUp notes that the app was told of an ID that its node has given up. seq is the message with that ID,
+// or plan.Corrupt if the driver knows of none. The record waives nothing.
+func (r *Recorder) GaveUp(now mono.Time, channel int, seq plan.Seq) {
+	r.seek(now, channel)
+	r.put(opGaveUp, int64(seq))
+}
+
+// Keeps notes that a log with a retention limit still holds the last so many entries that the app has read.
+// It is for a driver that cannot look at the disks when something is declared missing.
+func (r *Recorder) Keeps(now mono.Time, channel, entries int) {
+	r.seek(now, channel)
+	r.put(opKeeps, int64(entries))
+}
+
 // Confirmed notes that the app was told that a message of its own is confirmed.
 func (r *Recorder) Confirmed(now mono.Time, channel int, seq plan.Seq, found Evidence) {
 	r.note(now, opConfirmed, channel, int64(seq), int64(found))

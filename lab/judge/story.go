@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/scenario"
 )
 
@@ -35,6 +36,7 @@ type event struct {
 	at   int64
 	seq  uint32
 	kind eventKind
+	late bool // the entry was marked
 }
 
 type eventKind uint8
@@ -53,9 +55,16 @@ type life struct {
 	kept    []event
 	// waivers are those that it remembers, and those of this life.
 	waivers []waiver
+	// gaps are the reports of IDs given up, likewise. The Seq of one may be plan.Corrupt.
+	gaps []event
+	// keeps lists, in order of time, what a log with a retention limit was seen to hold.
+	keeps []keeping
 	// first is the index of the thread's first event in this life.
 	first int
 }
+
+// keeping says that at some time the log held the last so many entries that the app had read.
+type keeping struct{ at, entries int64 }
 
 type second struct{ up, down, packets int64 }
 
@@ -108,6 +117,18 @@ func (s *story) apply(code op, args [4]int64, at int64, t *thread) bool {
 		}
 		l := &t.lives[len(t.lives)-1]
 		l.waivers = append(l.waivers, record)
+	case opGaveUp:
+		if t == nil || !t.knows(args[0]) && args[0] != int64(plan.Corrupt) {
+			return false
+		}
+		l := &t.lives[len(t.lives)-1]
+		l.gaps = append(l.gaps, event{at: at, seq: uint32(args[0])})
+	case opKeeps:
+		if t == nil {
+			return false
+		}
+		l := &t.lives[len(t.lives)-1]
+		l.keeps = append(l.keeps, keeping{at, args[0]})
 	case opHolder:
 		if len(s.missing) == 0 || uint64(args[0]) >= uint64(s.plan.Phones) {
 			return false
@@ -145,12 +166,12 @@ func (t *thread) applySend(code op, author int, seq uint32, at, detail int64) bo
 			t.sends = make(map[uint32]*send)
 		}
 		t.sends[seq] = &send{Seq: seq, Author: author, Due: at - detail, Confirmed: never}
-		t.events = append(t.events, event{at, seq, calling})
+		t.events = append(t.events, event{at: at, seq: seq, kind: calling})
 	case s == nil:
 		return false
 	case code == opSent:
 		s.Returned, s.ID = true, detail
-		t.events = append(t.events, event{at, seq, returned})
+		t.events = append(t.events, event{at: at, seq: seq, kind: returned})
 	case code == opRefused:
 		s.Refused = true
 	case code == opConfirmed && s.Confirmed == never:
@@ -177,6 +198,7 @@ func (t *thread) setBack(at, to int64) {
 		then := t.lifeAt(to)
 		next.backlog, next.kept = t.lives[then].backlog, slices.Clone(t.lives[then].kept)
 		next.waivers = slices.DeleteFunc(slices.Clone(t.lives[then].waivers), func(w waiver) bool { return w.at > to })
+		next.gaps = slices.DeleteFunc(slices.Clone(t.lives[then].gaps), func(e event) bool { return e.at > to })
 		for _, e := range t.fresh(then) {
 			if e.at <= to && e.kind != calling {
 				next.kept = append(next.kept, e)

@@ -13,6 +13,7 @@ type tally struct {
 	Timely                                                int64
 	Deliveries, Unconfirmed, Unshared, Skipped, Unordered int64
 	Lost, Duplicated, Reordered, Corrupted                int64
+	Late, WronglyLate, FalseGaps                          int64
 	Examples                                              []string
 	// WronglyMissing lists indexes of declarations, in order.
 	WronglyMissing []int
@@ -74,6 +75,9 @@ func (t *tally) merge(other *tally) {
 	t.Unordered += other.Unordered
 	t.Skipped += other.Skipped
 	t.excuse(other.Excused...)
+	t.Late += other.Late
+	t.WronglyLate += other.WronglyLate
+	t.FalseGaps += other.FalseGaps
 	t.Lost += other.Lost
 	t.Duplicated += other.Duplicated
 	t.Reordered += other.Reordered

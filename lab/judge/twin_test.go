@@ -51,6 +51,9 @@ type memory struct {
 	got, called map[name]bool
 	since       map[name]mono.Time // sent or got
 	waivers     []waiver
+	// late holds what it got marked, and gaps the reports of what was given up.
+	late map[name]bool
+	gaps []note
 	// early lists, for each delivery in this era, what it came before.
 	early []delivery
 }
@@ -70,12 +73,12 @@ type waiver struct {
 
 type note struct {
 	name
-	at   mono.Time
-	sent bool
+	at         mono.Time
+	sent, late bool
 }
 
 func newMemory(from mono.Time) *memory {
-	return &memory{from: from, got: map[name]bool{}, called: map[name]bool{}, since: map[name]mono.Time{}}
+	return &memory{from: from, got: map[name]bool{}, called: map[name]bool{}, since: map[name]mono.Time{}, late: map[name]bool{}}
 }
 
 func (m *memory) add(n note) {
@@ -84,7 +87,7 @@ func (m *memory) add(n note) {
 		m.since[n.name] = n.at
 	}
 	if !n.sent && !m.got[n.name] {
-		m.got[n.name], m.order = true, append(m.order, n.name)
+		m.got[n.name], m.late[n.name], m.order = true, n.late, append(m.order, n.name)
 	}
 }
 
@@ -93,10 +96,16 @@ func (m *memory) has(n name, at mono.Time) bool {
 	return ok && since <= at
 }
 
-// waives reports whether the app never gets a message, on one of the given grounds.
+// gaveUp reports whether anything in a channel had been reported as given up by a time.
+func (m *memory) gaveUp(channel int, at mono.Time) bool {
+	return slices.ContainsFunc(m.gaps, func(g note) bool { return g.channel == channel && g.at <= at })
+}
+
+// waives reports whether the app gets a message late or never, on one of the given grounds.
 func (m *memory) waives(n name, grounds ...judge.Grounds) bool {
-	return !m.got[n] && slices.ContainsFunc(m.waivers, func(v waiver) bool {
-		return v.name == n && slices.Contains(grounds, v.grounds) && (v.grounds != judge.Before || !m.has(n, mono.Never) && !m.called[n])
+	sent := slices.ContainsFunc(m.notes, func(own note) bool { return own.name == n && own.sent })
+	return (!m.got[n] || m.late[n]) && slices.ContainsFunc(m.waivers, func(v waiver) bool {
+		return v.name == n && slices.Contains(grounds, v.grounds) && (v.grounds != judge.Before || !sent && !m.called[n])
 	})
 }
 
@@ -144,6 +153,11 @@ func (w *twin) setBack(now mono.Time, phone int, to mono.Time) {
 			next.waivers = append(next.waivers, v)
 		}
 	}
+	for _, g := range w.memoryAt(phone, to).gaps {
+		if g.at <= to {
+			next.gaps = append(next.gaps, g)
+		}
+	}
 	w.memory[phone], w.eras[phone] = next, append(w.eras[phone], next)
 }
 
@@ -156,17 +170,17 @@ func (w *twin) call(phone int, m name, due mono.Time) *call {
 
 func (w *twin) returned(now mono.Time, phone int, m name) {
 	w.sends[m].returned = true
-	w.memory[phone].add(note{m, now, true})
+	w.memory[phone].add(note{name: m, at: now, sent: true})
 }
 
-func (w *twin) get(now mono.Time, phone int, m name) {
+func (w *twin) get(now mono.Time, phone int, m name, late bool) {
 	mine := w.memory[phone]
 	if mine.got[m] {
 		w.want.Promises.Duplicated++
 		return
 	}
 	mine.early = append(mine.early, delivery{m, now, slices.DeleteFunc(slices.Clone(w.pasts[m]), func(n name) bool { return mine.got[n] })})
-	mine.add(note{m, now, false})
+	mine.add(note{name: m, at: now, late: late})
 	if s := w.sends[m]; s == nil || s.author != phone {
 		w.want.Deliveries++
 		if _, ok := w.first[pair{m, phone}]; !ok {
@@ -343,7 +357,7 @@ func (w *twin) compareCounts(t *testing.T, r *report.Report, excused map[name]bo
 		count(&want.Excused, promised && excused[m])
 		if promised && !excused[m] {
 			absent := w.members(m, func(p int) bool { return w.history.Remains(p) && !w.memory[p].got[m] })
-			skipped := w.members(m, func(p int) bool { return w.history.Remains(p) && w.memory[p].notOwed(m) })
+			skipped := w.members(m, func(p int) bool { return w.history.Remains(p) && !w.memory[p].got[m] && w.memory[p].notOwed(m) })
 			unclassified := w.members(m, func(p int) bool { return w.history.Remains(p) && !w.memory[p].notOwed(m) && w.cannotClassify(p, m) })
 			want.Promises.Lost, want.Skipped = want.Promises.Lost+absent-skipped-unclassified, want.Skipped+skipped
 			count(&want.Excused, unclassified > 0)
@@ -354,6 +368,8 @@ func (w *twin) compareCounts(t *testing.T, r *report.Report, excused map[name]bo
 			count(&want.Sent, s.returned)
 			count(&want.Refused, s.refused)
 			count(&want.Unconfirmed, s.confirmed == mono.Never && remembered && w.history.Remains(s.author))
+			count(&want.Unshared, s.confirmed == mono.Never && remembered && w.history.Remains(s.author) &&
+				w.members(m, func(p int) bool { return p != s.author && w.history.Remains(p) && w.memory[p].got[m] }) == 0)
 			count(&want.Promises.FalselyConfirmed, s.confirmed != mono.Never && holders == 0)
 		}
 	}
@@ -362,13 +378,20 @@ func (w *twin) compareCounts(t *testing.T, r *report.Report, excused map[name]bo
 			unordered := func(n name) bool {
 				return slices.ContainsFunc(era.waivers, func(v waiver) bool { return v.name == n && v.grounds == judge.Unordered && v.at <= d.at })
 			}
-			count(&want.Unordered, unordered(d.name))
-			count(&want.Promises.Reordered, slices.ContainsFunc(d.before, func(n name) bool { return !unordered(n) && !era.waives(n, judge.Before, judge.Unheld, judge.Withheld) }))
+			gaveUp := era.gaveUp(d.channel, d.at)
+			count(&want.Late, era.late[d.name])
+			count(&want.Promises.WronglyLate, era.late[d.name] && !gaveUp)
+			count(&want.Promises.Reordered, slices.ContainsFunc(d.before, func(n name) bool {
+				return !unordered(n) && !(gaveUp && era.late[n]) && !era.waives(n, judge.Before, judge.Unheld, judge.Withheld)
+			}))
+		}
+		for n := range era.got {
+			count(&want.Promises.WronglyMissing, !era.late[n] && slices.ContainsFunc(era.gaps, func(g note) bool { return g.name == n && g.at >= era.from }))
 		}
 	}
 	describe := func(r *report.Report) string {
-		return fmt.Sprintf("%+v, %d sent, %d refused, %d excused, %d deliveries, %d unconfirmed, %d skipped, %d unordered",
-			r.Promises, r.Sent, r.Refused, r.Excused, r.Deliveries, r.Unconfirmed, r.Skipped, r.Unordered)
+		return fmt.Sprintf("%+v, %d sent, %d refused, %d excused, %d deliveries, %d unconfirmed, %d unshared, %d skipped, %d late",
+			r.Promises, r.Sent, r.Refused, r.Excused, r.Deliveries, r.Unconfirmed, r.Unshared, r.Skipped, r.Late)
 	}
 	if describe(r) != describe(&want) {
 		t.Errorf("got  %s\nwant %s", describe(r), describe(&want))

@@ -21,10 +21,13 @@ func (x *Examiner) Report() *report.Report {
 	t.Examples, t.WronglyMissing = slices.Clone(t.Examples), slices.Clone(t.WronglyMissing)
 	r := &report.Report{
 		Name: s.Name, Seed: s.Seed, Mode: x.options.Mode, Participants: s.Participants,
-		Deliveries: t.Deliveries, Unconfirmed: t.Unconfirmed, Unshared: t.Unshared, Skipped: t.Skipped, Unordered: t.Unordered, Excused: int64(len(t.Excused)),
+		Deliveries: t.Deliveries, Unconfirmed: t.Unconfirmed, Unshared: t.Unshared, Skipped: t.Skipped, Unordered: t.Unordered, Late: t.Late, Excused: int64(len(t.Excused)),
 		MissingEvents: int64(len(x.facts.Missing)), MissingUnjudged: x.unjudged,
-		Promises: report.Promises{Lost: t.Lost, Duplicated: t.Duplicated, Reordered: t.Reordered, Corrupted: t.Corrupted},
-		Faults:   x.faults(), Timeline: x.timeline(), Extra: map[string]any{},
+		Promises: report.Promises{
+			Lost: t.Lost, Duplicated: t.Duplicated, Reordered: t.Reordered, Corrupted: t.Corrupted,
+			WronglyLate: t.WronglyLate, WronglyMissing: t.FalseGaps,
+		},
+		Faults: x.faults(), Timeline: x.timeline(), Extra: map[string]any{},
 	}
 	confirms := x.reportSends(r, &t)
 	for i := range t.Tables {

@@ -7,8 +7,8 @@ import (
 
 // This file is the rule on short memories: which messages a member may go without.
 //
-// A waiver never covers a message that the app got in the same life. So a message that comes after one
-// that follows it is reordered, whatever was reported. Unordered is the one exception.
+// A waiver never covers a message that the app got unmarked in the same life. So a message that comes unmarked
+// after one that follows it is reordered, whatever was reported. Unordered is the one exception.
 
 // Grounds say why an app may not get some messages.
 type Grounds uint8
@@ -46,7 +46,7 @@ type waiver struct {
 	grounds      Grounds
 }
 
-// waived is what one life's waivers come to, as sets of ranks that the app did not get.
+// waived is what one life's waivers come to, as sets of ranks that the app did not get, or got late.
 type waived struct {
 	// all holds the messages that the app knew it would not get, and free those that it was not owed.
 	all, free set
@@ -75,10 +75,10 @@ func (w *worker) waive(t *thread, index int) {
 	}
 	for _, events := range [][]event{l.kept, t.fresh(index)} {
 		for _, e := range events {
-			if e.kind == got {
-				have.add(c.bySeq[e.seq])
-			} else {
+			if e.kind != got {
 				wrote.add(c.bySeq[e.seq])
+			} else if !e.late {
+				have.add(c.bySeq[e.seq])
 			}
 		}
 	}

@@ -47,10 +47,12 @@ type Report struct {
 	Skipped int64 `json:"skipped"`
 	// Unordered counts the deliveries whose order an app had waived, by giving up something that follows them.
 	Unordered int64 `json:"unordered"`
+	// Late counts the deliveries that were marked late.
+	Late int64 `json:"late"`
 	// MissingUnjudged counts the missing events for which the driver could not tell who held the thing.
 	MissingUnjudged int64 `json:"missing_unjudged"`
 	Unconfirmed     int64 `json:"unconfirmed"`
-	// Unshared counts those of Unconfirmed that no other member ever had, and so could not confirm.
+	// Unshared counts those of Unconfirmed that no other remaining member has at the end, and so could confirm.
 	Unshared int64    `json:"unshared"`
 	Promises Promises `json:"promises"`
 	// Examples describe a few of the broken promises.
@@ -88,6 +90,7 @@ type Promises struct {
 	Corrupted        int64 `json:"corrupted"`
 	WronglyMissing   int64 `json:"wrongly_missing"`
 	FalselyConfirmed int64 `json:"falsely_confirmed"`
+	WronglyLate      int64 `json:"wrongly_late"`
 }
 
 // Channels holds the figures of one [[channels]] table, over live pairs.

@@ -256,8 +256,8 @@ func (how Drawing) Try(ctx context.Context, seed int64) (*report.Report, error) 
 	switch {
 	case rep.Broken():
 		return rep, errors.New(strings.Join(append([]string{fmt.Sprintf("%+v", rep.Promises)}, rep.Examples...), "; "))
-	case rep.Unconfirmed > rep.Unshared && rep.Excused == 0 && !hasFault(s, scenario.Vanish):
-		return rep, fmt.Errorf("%d messages were never confirmed, though another member had them", rep.Unconfirmed-rep.Unshared)
+	case rep.Unconfirmed > rep.Unshared:
+		return rep, fmt.Errorf("%d messages were never confirmed, though another member has them", rep.Unconfirmed-rep.Unshared)
 	}
 	return rep, nil
 }

@@ -88,6 +88,9 @@ func (r *run) strike(h *host, hit plan.Hit) {
 		return
 	}
 	m := r.members[h.index]
+	if hit.Kind == scenario.Wipe || hit.Kind == scenario.Rollback || hit.Kind == scenario.Vanish {
+		m.lastLook(hit.At)
+	}
 	m.stop()
 	m.failing = false
 	switch hit.Kind {
@@ -100,6 +103,16 @@ func (r *run) strike(h *host, hit plan.Hit) {
 	case scenario.Vanish:
 		m.disk = memdisk.New()
 	default:
+	}
+}
+
+// lastLook tells the judge what is unread on a disk that is about to be lost. The node may have given true
+// receipts for it, and these may arrive afterwards.
+func (m *member) lastLook(lostAt mono.Time) {
+	for i := range m.seats {
+		if s := &m.seats[i]; s.channel != nil {
+			m.peek(s, lostAt.Add(-time.Microsecond))
+		}
 	}
 }
 

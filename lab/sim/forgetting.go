@@ -92,11 +92,32 @@ func (r *run) gatherHad(room *room, phones []int, had *bitset, asked map[int]boo
 	}
 }
 
-// noteReport follows the app's being told that it will not get id, nor what id follows.
-func (m *member) noteReport(s *seat, id wire.ID) {
+// noteGaps notes the gaps in a channel's status.
+func (m *member) noteGaps(s *seat) {
+	for _, id := range s.channel.Status().Gaps {
+		m.noteGap(s, id)
+	}
+}
+
+// noteGap follows the app's being told that its node has given id up.
+func (m *member) noteGap(s *seat, id wire.ID) {
+	m.recorder.GaveUp(m.stepAt, s.index, plan.Corrupt)
 	if s.lineage == nil {
 		return
 	}
+	now, settled := m.stepAt, s.settled
+	m.world.later(m.host, func() error {
+		s.lineage.refresh()
+		if seq := s.lineage.seqOf(id); seq != plan.Corrupt && s.settled == settled {
+			m.recorder.GaveUp(now, s.index, seq)
+		}
+		return nil
+	})
+	m.noteReport(s, id)
+}
+
+// noteReport follows the app's being told that it may never get id, nor what id follows.
+func (m *member) noteReport(s *seat, id wire.ID) {
 	now, walked, settled, byCall := m.clock, s.walked, s.settled, s.givingUp
 	m.waiveLater(s, func(waive func([]plan.Seq, judge.Grounds)) {
 		var holders []*member
@@ -155,9 +176,6 @@ func (m *member) noteTrimmed(s *seat, entries uint64) {
 	}
 	if s.late && entries > 0 {
 		m.recorder.Trimmed(m.clock, s.index, int(entries))
-		if s.lineage != nil {
-			s.settled.addAll(&s.ever)
-		}
 	}
 }
 
@@ -172,12 +190,17 @@ func (r *run) noteStandingMissing(now mono.Time) error {
 			}
 			m.clock, m.stepAt = max(m.clock, now), max(m.clock, now)
 			gone := slices.DeleteFunc(s.channel.Status().Missing, func(id wire.ID) bool { return r.heldByAnother(s.room, id, m.index, (*member).holds) })
+			if len(gone) == 0 {
+				continue
+			}
+			s.lineage.refresh()
+			waiting := s.lineage.waitingFor(gone, func(seq plan.Seq) bool {
+				return !s.settled.has(int(seq)) && !r.heldByAnother(s.room, s.lineage.bySeq[seq], m.index, (*member).holds)
+			})
 			for _, id := range gone {
 				m.noteReport(s, id)
 			}
-			if len(gone) > 0 {
-				m.waiveLater(s, func(waive func([]plan.Seq, judge.Grounds)) { waive(s.lineage.descendants(gone), judge.Unheld) })
-			}
+			m.waiveLater(s, func(waive func([]plan.Seq, judge.Grounds)) { waive(waiting, judge.Unheld) })
 		}
 	}
 	return r.runErrands()

@@ -110,6 +110,28 @@ func (l *lineage) within(id wire.ID, messages *bitset) bool {
 	})
 }
 
+// seqOf returns the number of the message id, or plan.Corrupt if there is no such message.
+func (l *lineage) seqOf(id wire.ID) plan.Seq {
+	if k := l.kin[id]; k != nil {
+		return k.seq
+	}
+	return plan.Corrupt
+}
+
+// waitingFor returns, in order, the messages that a member cannot deliver while some IDs are missing. A message
+// may cite one that lies inside or behind a missing bundle, so those count as missing too if they are gone.
+func (l *lineage) waitingFor(missing []wire.ID, gone func(plan.Seq) bool) []plan.Seq {
+	ids, walked := slices.Clone(missing), new(bitset)
+	for _, id := range missing {
+		for _, seq := range l.ancestors(id, walked) {
+			if gone(seq) {
+				ids = append(ids, l.bySeq[seq])
+			}
+		}
+	}
+	return l.descendants(ids)
+}
+
 // descendants returns, in order, the messages that are or follow one of ids.
 func (l *lineage) descendants(ids []wire.ID) (seqs []plan.Seq) {
 	known := map[wire.ID]bool{}

@@ -51,8 +51,8 @@ type progress struct {
 	position store.Position
 	peeked   store.Position // by the simulator, while the app was slow
 	sum      uint64         // of the IDs read, without the backlog's
-	// In a room with a lineage, settled holds what the app has read or knows that it will not get, and begun
-	// says that a member from now has found its start.
+	// In a room with a lineage, settled holds what this disk's log has had and what the app knows it may not get.
+	// begun says that a member from now has found its start.
 	settled *bitset
 	begun   bool
 }
@@ -115,12 +115,8 @@ func (m *member) opened() error {
 			}
 		}
 		s.late, s.syncing, s.lastWritten = true, nil, wire.ID{}
-		if s.lineage != nil {
-			for _, id := range s.channel.Status().Gaps { // a crash may have come before the event
-				m.noteReport(s, id)
-			}
-			m.watchStart(s)
-		}
+		m.noteGaps(s) // a crash may have come before the event
+		m.watchStart(s)
 	}
 	unanswered := slices.DeleteFunc(slices.Clone(m.unacked), func(s sending) bool { return s.returned || !m.chaos.retries() })
 	m.unacked = slices.DeleteFunc(m.unacked, func(s sending) bool {
@@ -218,7 +214,7 @@ func (m *member) event(e *engine.Event) {
 		m.watchStart(m.seat(e.Channel))
 		m.checkSyncs(m.seat(e.Channel))
 	case engine.Skipped:
-		m.noteReport(m.seat(e.Channel), e.ID)
+		m.noteGap(m.seat(e.Channel), e.ID)
 	case engine.Saved, engine.SendFailed, engine.Confirmed:
 		m.sendEvent(e)
 	case engine.Missing:
@@ -286,24 +282,25 @@ func (m *member) readAll() {
 	m.unread = false
 	for i := range m.seats {
 		if m.stalled {
-			m.peek(&m.seats[i])
+			m.peek(&m.seats[i], m.clock)
 		} else {
 			m.read(&m.seats[i])
 		}
 	}
 }
 
-// peek tells the judge what is on the disk of a phone whose app does not read.
-func (m *member) peek(s *seat) {
+// peek tells the judge what is on a phone's disk at a time, and has not been read by its app.
+func (m *member) peek(s *seat, at mono.Time) {
 	if s.peeked.Index < s.position.Index {
 		s.peeked = s.position
 	}
 	s.late = true
 	_, _ = followOn(s.channel, &s.peeked, func(e store.Entry) { // the app will meet any error itself
 		seq := plan.Identify(m.run.scenario.Seed, s.index, e.Message.Payload)
-		m.recorder.Stored(m.clock, s.index, seq)
+		m.recorder.Stored(at, s.index, seq)
 		if s.lineage != nil {
 			s.ever.add(int(seq))
+			s.settled.add(int(seq))
 		}
 	})
 }
@@ -312,9 +309,13 @@ func (m *member) read(s *seat) {
 	backlog := m.run.plan.Channels[s.index].Backlog
 	trimmed, err := followOn(s.channel, &s.position, func(e store.Entry) {
 		seq := m.script.Got(m.clock, s.index, e.Message.Payload)
-		m.recorder.Got(m.clock, s.index, seq)
+		if e.Late {
+			m.recorder.GotLate(m.clock, s.index, seq)
+		} else {
+			m.recorder.Got(m.clock, s.index, seq)
+		}
 		if m.run.trace != nil {
-			m.trace(s, "got message %d, %v, after %v", seq, e.Message.ID, e.Message.Deps)
+			m.trace(s, "got message %d, %v, after %v, late %v", seq, e.Message.ID, e.Message.Deps, e.Late)
 		}
 		s.lastRead = e.Message.ID
 		m.noteRead(s, seq, e.Message)
@@ -343,6 +344,7 @@ func (m *member) startOver() {
 	m.unacked = nil
 	for i := range m.seats {
 		m.seats[i].setProgress(progress{})
+		m.noteGaps(&m.seats[i])
 	}
 	m.unread = true
 }

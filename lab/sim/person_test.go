@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -26,6 +25,7 @@ type person struct {
 
 	saving  int              // sends that have not returned
 	missing map[wire.ID]bool // true while declared missing, false once found
+	covered coverage         // what the gaps stand for
 	alarms  int              // declarations of missing
 }
 
@@ -40,6 +40,12 @@ type memory struct {
 	checked map[*memory]int
 	// passed holds what the app went without, while it read something that follows.
 	passed map[wire.ID]bool
+	// gaps lists the IDs that its node has reported as given up.
+	gaps []wire.ID
+	// unread lists those of passed that are taken to have been trimmed before the app read them.
+	unread []wire.ID
+	// begunAt is when a member from now found its start, or zero.
+	begunAt mono.Time
 }
 
 // utterance is what a story knows about a message.
@@ -62,7 +68,10 @@ func (m *memory) has(ids ...wire.ID) bool {
 }
 
 func (m *memory) clone() *memory {
-	return &memory{m.position, slices.Clone(m.log), maps.Clone(m.readAt), slices.Clone(m.past), maps.Clone(m.checked), maps.Clone(m.passed)}
+	return &memory{
+		m.position, slices.Clone(m.log), maps.Clone(m.readAt), slices.Clone(m.past), maps.Clone(m.checked), maps.Clone(m.passed),
+		slices.Clone(m.gaps), slices.Clone(m.unread), m.begunAt,
+	}
 }
 
 func (p *person) opened() (err error) {
@@ -83,6 +92,10 @@ func (p *person) event(e *engine.Event) {
 	switch e.Kind {
 	case engine.Readable:
 		p.read()
+	case engine.StatusChanged:
+		p.watchStart()
+	case engine.Skipped:
+		p.gaps = append(p.gaps, e.ID)
 	case engine.Saved, engine.SendFailed:
 		p.returned(e.ID, e.Err)
 	case engine.Missing:
@@ -119,40 +132,12 @@ func (p *person) read() {
 		if p.has(id) {
 			panic(fmt.Sprintf("the app got %q twice", e.Message.Payload))
 		}
+		p.checkMark(e)
 		if u := p.story.said[id]; u != nil {
-			p.check(id, u, e.Message.Payload)
+			p.check(e, u)
 		}
 		p.log, p.past, p.readAt[id] = append(p.log, id), append(p.past, id), p.clock
 	})
-}
-
-// check fails if the app gets a message before one that its author had sent or read. An app may go without
-// the earlier one only if its node reports a gap, and must then never get it.
-func (p *person) check(id wire.ID, u *utterance, payload []byte) {
-	if !bytes.Equal(payload, u.text) {
-		panic(fmt.Sprintf("the app got %q for %q", payload, u.text))
-	}
-	if p.passed[id] {
-		panic(fmt.Sprintf("the app got %q after something whose author had sent or read it", payload))
-	}
-	if done := p.checked[u.author]; done < len(u.after) {
-		for _, earlier := range u.after[done:] {
-			// A history that was put on disks before the story began is in nobody's memory.
-			if p.story.said[earlier] == nil || p.has(earlier) || p.passed[earlier] {
-				continue
-			}
-			if !p.reportsGap() {
-				panic(fmt.Sprintf("the app got %q before something that its author had sent or read", payload))
-			}
-			p.passed[earlier] = true
-		}
-		p.checked[u.author] = len(u.after)
-	}
-}
-
-func (p *person) reportsGap() bool {
-	status := p.channel.Status()
-	return status.Floor > 0 || status.Skipped > 0
 }
 
 // do runs f on the phone's core, now.
@@ -273,7 +258,7 @@ func (p *person) restore(c copyOfPhone) {
 	if p.node != nil {
 		p.kill()
 	}
-	p.disk, p.memory = c.disk.Clone(), c.memory.clone()
+	p.disk, p.memory, p.covered = c.disk.Clone(), c.memory.clone(), coverage{}
 	p.restart()
 }
 

@@ -44,7 +44,7 @@ type setting struct {
 }
 
 // story is a test that directs people on the simulator. Whatever the plot, it fails as soon as an app
-// reads a message twice, changed, or before something that its author had sent or read.
+// reads a message twice, changed, wrongly marked, or before something that its author had sent or read: see check.
 type story struct {
 	*testing.T
 	world   *world

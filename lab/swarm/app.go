@@ -88,6 +88,10 @@ func (a *app) note(kind record.Kind, channel int, id wire.ID) {
 	a.record(record.Event{Kind: kind, Channel: int32(channel), ID: id})
 }
 
+func (a *app) keeps(channel int, start record.Position) {
+	a.record(record.Event{Kind: record.Keeps, Channel: int32(channel), Position: start})
+}
+
 // run drives node until the app fails or ctx ends.
 func (a *app) run(ctx context.Context, node Node) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -155,7 +159,7 @@ func (a *app) read(ctx context.Context, node Node, c Channel) {
 		}
 		position = d.Position
 		seq := a.script.Got(a.now(), c.Index, d.Payload)
-		a.write(record.Event{Kind: record.Got, Channel: int32(c.Index), Seq: seq, ID: d.ID, Position: d.Position})
+		a.write(record.Event{Kind: record.Got, Channel: int32(c.Index), Seq: seq, ID: d.ID, Position: d.Position, Late: d.Late})
 		a.arm()
 	})
 	if ctx.Err() == nil {

@@ -14,17 +14,20 @@ import (
 func replay(records string, notes *Notes, node int, used usage, load *Load) ([]byte, error) {
 	s, path := notes.Scenario, recordPath(records, node)
 	r := judge.NewRecorder(s.Start(), s.End())
-	// A confirmation names an ID, and may be recorded before the ID is known to the app.
-	// One for a message of the backlog is about no send.
-	seqs, sent := map[wire.ID]plan.Seq{}, map[message]bool{}
+	// A confirmation or a gap names an ID, and may be recorded before the ID is known to the app.
+	// A confirmation for a message of the backlog is about no send.
+	entry, sent := entering{r, map[wire.ID]plan.Seq{}, map[wire.ID]plan.Seq{}, map[int32]uint64{}}, map[message]bool{}
 	_, firstErr := record.Read(path, 0, func(e record.Event) {
 		if m := (message{e.Channel, e.Seq}); e.Kind == record.Sending {
 			sent[m] = true
 		} else if sent[m] && (e.Kind == record.Saved || e.Kind == record.Got) {
-			seqs[e.ID] = e.Seq
+			entry.own[e.ID] = e.Seq
+		}
+		if e.Kind == record.Got {
+			entry.got[e.ID] = e.Seq
 		}
 	})
-	_, secondErr := record.Read(path, 0, func(e record.Event) { enter(r, e, seqs) })
+	_, secondErr := record.Read(path, 0, entry.enter)
 	meter, err := openMeter(s, records, node)
 	if err := errors.Join(firstErr, secondErr, err); err != nil {
 		return nil, err
@@ -39,8 +42,17 @@ func replay(records string, notes *Notes, node int, used usage, load *Load) ([]b
 	return r.Take(), meter.Close()
 }
 
-func enter(r *judge.Recorder, e record.Event, seqs map[wire.ID]plan.Seq) {
-	channel := int(e.Channel)
+// entering passes one node's events to its recorder.
+type entering struct {
+	recorder *judge.Recorder
+	// own holds the messages that the app ever sent, and got those that it ever got.
+	own, got map[wire.ID]plan.Seq
+	// read holds, by channel, the index of the entry that the app read last.
+	read map[int32]uint64
+}
+
+func (n entering) enter(e record.Event) {
+	r, channel := n.recorder, int(e.Channel)
 	switch e.Kind {
 	case record.Sending:
 		r.Sending(e.At, plan.Send{Channel: channel, Seq: e.Seq, Due: e.Then})
@@ -49,21 +61,34 @@ func enter(r *judge.Recorder, e record.Event, seqs map[wire.ID]plan.Seq) {
 	case record.Refused:
 		r.Refused(e.At, channel, e.Seq)
 	case record.Got:
-		r.Got(e.At, channel, e.Seq)
+		n.read[e.Channel] = e.Position.Index
+		if e.Late {
+			r.GotLate(e.At, channel, e.Seq)
+		} else {
+			r.Got(e.At, channel, e.Seq)
+		}
 	case record.Stored:
 		r.Stored(e.At, channel, e.Seq)
 	case record.Confirmed:
-		if seq, known := seqs[e.ID]; known {
+		if seq, known := n.own[e.ID]; known {
 			r.Confirmed(e.At, channel, seq, judge.Unseen)
 		}
 	case record.Missing:
 		r.Missing(e.At, channel, e.ID.Prefix(), nil, false)
 	case record.SetBack:
+		clear(n.read)
 		r.SetBack(e.At, e.Then)
 	case record.Began:
 		r.Began(e.At, channel)
 	case record.Gap:
+		seq, known := n.got[e.ID]
+		if !known {
+			seq = plan.Corrupt
+		}
+		r.GaveUp(e.At, channel, seq)
 		r.Gap(e.At, channel)
+	case record.Keeps:
+		r.Keeps(e.At, channel, max(0, int(n.read[e.Channel])-int(e.Position.Index)))
 	case record.Trimmed:
 		r.Trimmed(e.At, channel, int(e.Seq))
 	case record.Repaired: // only shown, not judged

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"strconv"
+	"time"
 
 	"kestrel.example/skein"
 	"kestrel.example/skein/internal/format/wire"
@@ -53,19 +54,23 @@ func (s Skein) Open(p *Phone) (Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := skeinNode{node, map[int]*skein.Channel{}}
+	open, closing := context.WithCancel(context.Background())
+	n := skeinNode{node, map[int]*skein.Channel{}, closing}
 	for _, c := range p.Channels {
 		invite := invitation(p, c)
 		if stored, ok := node.Channel(invite.Channel()); ok {
 			n.channels[c.Index] = stored
 		} else if n.channels[c.Index], err = node.Join(invite, joinOptions(c)...); err != nil {
-			return nil, errors.Join(err, node.Close())
+			return nil, errors.Join(err, n.Close())
 		}
 		for _, id := range n.channels[c.Index].Status().Gaps { // a kill may have come before the event
 			p.Note(record.Gap, c.Index, wire.ID(id))
 		}
 		if c.FromNow {
 			go noteStart(p, c.Index, n.channels[c.Index])
+		}
+		if c.RetainBytes > 0 || c.RetainAge > 0 {
+			go noteKept(open, p, c.Index, n.channels[c.Index])
 		}
 	}
 	return n, nil
@@ -87,6 +92,18 @@ func noteStart(p *Phone, index int, c *skein.Channel) {
 			p.Note(record.Began, index, wire.ID{})
 			return
 		}
+	}
+}
+
+// noteKept records each second where a log starts, until the node closes. The judge needs it to tell whether a
+// member with a retention limit held a message that another declared missing.
+func noteKept(open context.Context, p *Phone, index int, c *skein.Channel) {
+	for range time.Tick(time.Second) {
+		start := c.Start()
+		if open.Err() != nil {
+			return
+		}
+		p.Keeps(index, record.Position(start))
 	}
 }
 
@@ -120,6 +137,12 @@ func invitation(p *Phone, c Channel) skein.Invite {
 type skeinNode struct {
 	*skein.Node
 	channels map[int]*skein.Channel
+	closing  context.CancelFunc
+}
+
+func (n skeinNode) Close() error {
+	n.closing()
+	return n.Node.Close()
 }
 
 func (n skeinNode) Send(ctx context.Context, send plan.Send) (wire.ID, error) {
@@ -134,7 +157,7 @@ func (n skeinNode) Follow(ctx context.Context, channel int, after record.Positio
 		} else if err != nil {
 			return err
 		}
-		got(Delivery{record.Position(m.Position), wire.ID(m.ID), m.Payload})
+		got(Delivery{record.Position(m.Position), wire.ID(m.ID), m.Payload, m.Late})
 	}
 	return nil
 }

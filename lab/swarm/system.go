@@ -46,6 +46,7 @@ type Delivery struct {
 	Position record.Position
 	ID       wire.ID
 	Payload  []byte
+	Late     bool
 }
 
 // Phone is what a [System] is given to run one phone or introducer.
@@ -65,6 +66,8 @@ type Phone struct {
 	Carried func(messages int)
 	// Note records that id was Confirmed, Missing, Repaired or a Gap, or that the phone Began.
 	Note func(kind record.Kind, channel int, id wire.ID)
+	// Keeps records that a log with a retention limit still holds all that follows a position.
+	Keeps func(channel int, start record.Position)
 }
 
 // Channel is one of a phone's channels.

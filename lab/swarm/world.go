@@ -113,7 +113,7 @@ func (w *world) tell(history *plan.History, slots []plan.Slot) {
 func (w *world) live(ctx context.Context, system System) error {
 	opened := w.now()
 	p := &Phone{
-		Index: w.Node, KeySeed: w.KeySeed, Channels: w.Channels, Addr: firstAddr, FS: w.disk, Note: w.app.note,
+		Index: w.Node, KeySeed: w.KeySeed, Channels: w.Channels, Addr: firstAddr, FS: w.disk, Note: w.app.note, Keeps: w.app.keeps,
 		Wall: func() time.Time { return time.Now().Add(w.history.Load().Skew(w.Node, w.now())) },
 		Uptime: func() time.Duration {
 			now := w.now()

@@ -33,8 +33,9 @@ const (
 	Repaired                  // ID came by repair
 	SetBack                   // the app is again as it was at Then
 	Began                     // the app, which joined from now, has found its start
-	Gap                       // the app was told that it will not get ID
+	Gap                       // the app was told that ID is given up
 	Trimmed                   // so many entries as Seq says left the log unread
+	Keeps                     // the log, which has a retention limit, starts after Position
 )
 
 // Position is where an app stands in a channel's log.
@@ -46,6 +47,7 @@ type Event struct {
 	Channel  int32
 	At, Then mono.Time
 	Seq      plan.Seq
+	Late     bool // of Got: the entry is marked
 	ID       wire.ID
 	Position Position
 }

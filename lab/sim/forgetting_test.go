@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/lab/plan"
+	"kestrel.example/skein/lab/scenario"
+)
+
+// These tests are of what the simulator tells the judge, and not of Skein.
+
+// Bundle 10 is missing, and holds messages 0 and 1. Messages 2 and 3 cite those, and 4 cites the bundle.
+func TestMessageWaitsForADepInsideAMissingBundle(t *testing.T) {
+	id := func(n uint64) wire.ID { return wire.ID{Height: n + 1} }
+	l := &lineage{kin: map[wire.ID]*kin{}, bySeq: make([]wire.ID, 5)}
+	for seq, follows := range [][]wire.ID{nil, nil, {id(0)}, {id(1)}, {id(10)}} {
+		l.add(id(uint64(seq)), plan.Seq(seq), follows)
+	}
+	l.add(id(10), plan.Corrupt, []wire.ID{id(0), id(1)})
+	onlyTheFirstIsGone := func(seq plan.Seq) bool { return seq == 0 }
+	if got, want := l.waitingFor([]wire.ID{id(10)}, onlyTheFirstIsGone), []plan.Seq{0, 2, 4}; !slices.Equal(got, want) {
+		t.Errorf("messages %v wait, want %v", got, want)
+	}
+}
+
+// twoPhones returns a run of two phones that write for 10 s on a network without loss.
+func twoPhones(t *testing.T, faults string) *run {
+	t.Helper()
+	s, err := scenario.Parse([]byte(`warmup = "5s"
+		duration = "10s"
+		participants = 2
+		network = { loss_in = 0.0, delay = "100ms" }
+		channels = [{ members = 2, rate = 5.0, author_skew = 0.0 }]
+		` + faults))
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, err := newRun(s, Options{Workers: 1, Chaos: Chaos{GivesUp: 1}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func advance(t *testing.T, r *run, until mono.Time) {
+	t.Helper()
+	if err := r.advance(t.Context(), until); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Otherwise a later report would not waive that history, and it would count among the trimmed entries.
+func TestEntriesTrimmedUnreadDoNotSettleHistoryFromBeforeAWipe(t *testing.T) {
+	r := twoPhones(t, `faults = [{ kind = "wipe", at = "5s", for = "2s", count = 1 }]`)
+	wipe := r.schedule.Hits[0]
+	advance(t, r, wipe.End)
+	m := r.members[wipe.Node]
+	s := &m.seats[0]
+	s.late = true
+	m.noteTrimmed(s, 1)
+	if had, settled := s.ever.without(new(bitset)), s.settled.without(new(bitset)); len(had) == 0 || len(settled) > 0 {
+		t.Errorf("the old disk had %v, and on the empty one %v are settled", had, settled)
+	}
+}
+
+// deafApp never learns that its log has grown, as if the disk were lost before each read.
+type deafApp struct{ *member }
+
+func (a deafApp) next() mono.Time { return mono.Never }
+
+func TestReceiptIsTrueThoughItsDiskIsLostBeforeItArrives(t *testing.T) {
+	r := twoPhones(t, "")
+	author, holder := r.members[0], r.members[1]
+	holder.app = deafApp{holder}
+	for holder.node == nil || holder.seats[0].channel.End().Index == 0 {
+		advance(t, r, r.now.Add(time.Millisecond))
+	}
+	advance(t, r, r.now.Add(100*time.Millisecond)) // the receipt is half way
+	first := author.unacked[0].id
+	r.strike(holder.host, plan.Hit{Kind: scenario.Vanish, At: r.now})
+	holder.reschedule()
+	advance(t, r, r.now.Add(time.Minute))
+	if slices.ContainsFunc(author.unacked, func(s sending) bool { return s.id == first }) {
+		t.Fatal("the first message was not confirmed")
+	}
+	if rep, err := r.judge(); err != nil || rep.Promises.FalselyConfirmed > 0 {
+		t.Errorf("%v, %+v", err, rep.Promises)
+	}
+}
