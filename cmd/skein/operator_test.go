@@ -121,3 +121,12 @@ func TestNodeTakesAnAddressToAdvertiseAndIntroducers(t *testing.T) {
 	start(t, "status", "--dir", dir).out.Await(t, `seen as +127.0.0.1:9 \(reachable by strangers: true\)\nintroducer +`+address)
 	start(t, "node", "--dir", t.TempDir(), "--listen", Loopback, "--introducer", "nowhere").exits(t, 1, "not a host and a port")
 }
+
+func TestSleepingNodeStaysAsleepWhenItIsContinued(t *testing.T) {
+	t.Parallel()
+	node := startNode(t, t.TempDir())
+	node.post("/v1/node/sleep", "", "")
+	Check(node.Process.Signal(syscall.SIGSTOP))
+	Check(node.Process.Signal(syscall.SIGCONT))
+	start(t, "status", "--dir", node.dir).out.Await(t, `asleep: true`)
+}
