@@ -24,14 +24,11 @@ const (
 // misdeeds each set a rogue to work.
 var misdeeds = map[string]func(s *story, r *rogue){
 	"does nothing": func(*story, *rogue) {},
-	"sends noise": func(_ *story, r *rogue) {
-		r.act = func() {
-			for kind := range byte(20) {
-				noise := append([]byte{kind}, r.noise(r.rng.IntN(60))...)
-				r.tell(noise)
-				r.group.Post(r.clock, r.group.Peers()[0].Addr, noise)
-			}
-		}
+	"sends noise": func(s *story, r *rogue) {
+		r.sendEveryKind(s, func() []byte { return r.noise(r.rng.IntN(60)) })
+	},
+	"sends frames with extreme values": func(s *story, r *rogue) {
+		r.sendEveryKind(s, func() []byte { return r.extremeFields(s.saved) })
 	},
 	"forges": func(s *story, r *rogue) {
 		var packets [][]byte

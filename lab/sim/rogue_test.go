@@ -2,8 +2,19 @@ package sim
 
 import (
 	"crypto/ed25519"
+	"encoding/binary"
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"go/types"
+	"math"
 	"math/rand/v2"
 	"net/netip"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
 	"time"
 
 	"kestrel.example/skein/internal/format/frame"
@@ -116,6 +127,67 @@ func (r *rogue) noise(size int) []byte {
 	data := make([]byte, size)
 	_, _ = r.entropy.Read(data)
 	return data
+}
+
+// sendEveryKind has the rogue send, each turn, a frame of every kind and of one that does not exist. It sends each
+// over a link and as a letter.
+func (r *rogue) sendEveryKind(s *story, fields func() []byte) {
+	kinds := append(frameKinds(s.T), 0)
+	r.act = func() {
+		for _, i := range r.rng.Perm(len(kinds)) { // in any order, since its uplink may drop the last
+			f := append([]byte{byte(kinds[i])}, fields()...)
+			r.tell(f)
+			r.group.Post(r.clock, r.group.Peers()[0].Addr, f)
+		}
+	}
+}
+
+// frameKinds reads the constants of type Kind from the source of package frame, so that none can be forgotten.
+func frameKinds(t *testing.T) (kinds []frame.Kind) {
+	t.Helper()
+	paths, _ := filepath.Glob("../../internal/format/frame/*.go") // the pattern is well formed
+	for _, path := range paths {
+		file, err := parser.ParseFile(token.NewFileSet(), path, nil, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for node := range ast.Preorder(file) {
+			spec, ok := node.(*ast.ValueSpec)
+			if !ok || !strings.HasPrefix(spec.Names[0].Name, "Kind") {
+				continue
+			}
+			if len(spec.Values) != 1 {
+				t.Fatalf("%s: %s has no value of its own", path, spec.Names[0])
+			}
+			value, err := strconv.ParseUint(types.ExprString(spec.Values[0]), 0, 8)
+			if err != nil {
+				t.Fatalf("%s: %s: %v", path, spec.Names[0], err)
+			}
+			kinds = append(kinds, frame.Kind(value))
+		}
+	}
+	if !slices.Contains(kinds, frame.KindSummary) {
+		t.Fatalf("found only the kinds %v", kinds)
+	}
+	return kinds
+}
+
+// extremeFields returns a few numbers and IDs, and then zeros. Unlike noise, that often reads as a whole frame of any kind.
+func (r *rogue) extremeFields(known []wire.ID) (fields []byte) {
+	number := func() uint64 {
+		return []uint64{0, 1, r.rng.Uint64N(20), 1<<r.rng.IntN(64) - 1, towering, math.MaxUint64}[r.rng.IntN(6)]
+	}
+	for range r.rng.IntN(8) {
+		switch r.rng.IntN(4) {
+		case 0:
+			fields = wire.AppendID(fields, r.invent(number()))
+		case 1:
+			fields = wire.AppendID(fields, known[r.rng.IntN(len(known))])
+		default:
+			fields = binary.AppendUvarint(fields, number())
+		}
+	}
+	return append(fields, make([]byte, r.rng.IntN(160))...)
 }
 
 // invent returns the ID of nothing.
