@@ -16,6 +16,7 @@ import (
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/logqueue"
+	"kestrel.example/skein/internal/net/timer"
 	"kestrel.example/skein/internal/net/udp"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/mono"
@@ -128,7 +129,7 @@ func (n *Node) open(dir string, o Options) (err error) {
 	rand.Read(seed[:])
 	n.engine, err = engine.Open(n.alarm.now(), engine.Config{
 		FS: hooks.FS, Rand: mathrand.NewChaCha8(seed), Codec: cmp.Or[wire.Codec](hooks.Codec, wire.Direct{}), Out: output{n},
-		Wall: hooks.Wall, Key: o.Key, NoCarriers: hooks.NoCarriers, OutboxLimit: o.OutboxLimit,
+		Wall: hooks.Wall, Steady: timer.Steady, Key: o.Key, NoCarriers: hooks.NoCarriers, OutboxLimit: o.OutboxLimit,
 		Advertise: public, OnIntroducers: n.finder.poke,
 	})
 	if err != nil {

@@ -26,6 +26,7 @@ type Commit struct {
 	outbox outboxPoint
 	seal   *sealing
 	keys   *keyJob
+	trim   *trimJob
 	store  *Store // only for what never changes
 
 	// probeName, unless empty, is the file for a probe. If probes stays true, its success ends the fault.
@@ -45,16 +46,14 @@ func (s *Store) Begin() *Commit {
 	c := &s.commit
 	*c = Commit{store: s, fs: s.fs, dir: s.dir, files: c.files[:0], heads: append(c.heads[:0], s.heads...)}
 	for _, g := range s.segments[s.sealed:] {
-		if c.take(&g.log) {
-			s.date(g)
-		}
+		c.take(&g.log)
 	}
 	if o := &s.outbox; !o.rescued && (o.serial != o.durable.serial || o.log.unsynced) {
 		c.err = s.writableOutbox()
 	}
 	c.take(&s.outbox.log)
 	s.planProbe(c)
-	c.keys = s.planKeys()
+	c.keys, c.trim = s.planKeys(), s.beginTrim()
 	_ = s.failed(choresErr)
 	c.last, c.outbox, c.seal = s.active().summary, s.outbox.point(), s.planSealing()
 	c.names, s.namesUnsynced, s.choresDue = s.namesUnsynced, false, false
@@ -62,28 +61,11 @@ func (s *Store) Begin() *Commit {
 }
 
 // take adds a file to the commit if it needs a sync.
-func (c *Commit) take(t *tail) bool {
+func (c *Commit) take(t *tail) {
 	_ = t.settle() // the next write or commit tries again
-	if !t.unsynced {
-		return false
+	if t.unsynced {
+		c.files, t.unsynced = append(c.files, t.file), false
 	}
-	c.files, t.unsynced = append(c.files, t.file), false
-	return true
-}
-
-func (s *Store) date(g *segment) {
-	if g.newest = s.now(); g.oldest == 0 {
-		g.oldest = g.newest
-	}
-}
-
-func (s *Store) now() int64 { return s.nowMilli() / 1000 }
-
-func (s *Store) nowMilli() int64 {
-	if s.options.Wall == nil {
-		return 0
-	}
-	return max(0, s.options.Wall().UnixMilli())
 }
 
 // Run does the syncs. It touches nothing that the store changes, so any goroutine may call it.
@@ -102,6 +84,7 @@ func (c *Commit) Run() error {
 	}
 	c.seal.run(c.store)
 	c.keys.run(c.store)
+	c.trim.run(c.store)
 	if c.probeName != "" {
 		c.probeErr = probe(c.fs, c.probeName)
 	}
@@ -120,11 +103,19 @@ func (s *Store) Finish(c *Commit, err error) {
 		s.advanceOutbox(c.outbox)
 		s.finishSealing(c.seal)
 		s.finishKeys(c.keys)
+		s.finishTrim(c.trim)
 		if c.probes {
 			s.fault = c.probeErr
 		}
 	}
-	c.seal, c.keys = nil, nil
+	if err != nil && c.seal != nil {
+		s.sealAgain(c.seal)
+	}
+	trimmed := c.trim != nil
+	c.seal, c.keys, c.trim = nil, nil, nil
+	if trimmed {
+		s.noteTrimDue()
+	}
 }
 
 func (s *Store) advance(c *Commit) {
@@ -146,7 +137,7 @@ func (s *Store) advance(c *Commit) {
 func (s *Store) markLog(t *tail, g *summary) { s.mark(t, g.mark()...) }
 
 func (g *summary) mark() []uint64 {
-	newest := uint64(g.newest)
+	newest := uint64(max(0, g.newest))
 	if g.arrived != 0 {
 		newest = markArrived | uint64(g.arrived)
 	}

@@ -54,7 +54,7 @@ func (s *Store) Bytes() int64 {
 	return s.LogBytes() + s.outbox.log.size + s.outbox.spare.size + s.keyBytes() + s.past.ledgerBytes() + s.past.cutBytes()
 }
 
-// LogBytes returns the part of Bytes that Trim's limit is for.
+// LogBytes returns the part of Bytes that Limits.Bytes is for.
 func (s *Store) LogBytes() (total int64) {
 	for i, g := range s.segments {
 		if i < s.sealed {

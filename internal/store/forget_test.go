@@ -36,7 +36,7 @@ func appendPacked(t testing.TB, s *Store, bundles, authors, size int, after func
 }
 
 func trimTo(t testing.TB, s *Store, limit int64) func() {
-	return func() { must(t, errors.Join(s.Trim(limit, 0, s.End(), nil), s.Flush())) }
+	return func() { must(t, errors.Join(s.Retain(Limits{Bytes: limit, UpTo: s.End().Index}), s.Flush())) }
 }
 
 func TestForgettingIsExactOnBothSides(t *testing.T) {
@@ -95,17 +95,24 @@ func TestDamageToThePastNeverCausesADuplicate(t *testing.T) {
 func TestTrimStopsWhereItIsTold(t *testing.T) {
 	s := open(t, memdisk.New(), 1)
 	s.segmentBytes = 1
+	s.options.Author = wire.KeyOf(testKey)
 	all := appendPacked(t, s, 10, 3, 1, func() {})
 	log := readAll(t, s)
-	must(t, s.Trim(1, 0, log[149].position, nil))
-	same(t, "first", []Position{s.First()}, []Position{log[149].position})
-	keep := func(b *wire.Bundle) bool { return b.ID == all[5].ID }
-	for range 2 {
-		must(t, s.Trim(1, 0, s.End(), keep))
-		same(t, "first", []Position{s.First()}, []Position{log[249].position})
+	for _, step := range []struct {
+		limits Limits
+		first  int
+	}{
+		{Limits{UpTo: 150, Proven: 500}, 150},
+		{Limits{UpTo: 500, Proven: 500, Keep: []wire.ID{all[8].ID, all[5].Messages[3].ID}}, 250},
+		{Limits{UpTo: 500, Proven: 350}, 350},
+		{Limits{UpTo: 500, Proven: 500}, 450},
+	} {
+		step.limits.Bytes = 1
+		must(t, errors.Join(s.Retain(step.limits), s.Flush()))
+		if s.First() != log[step.first-1].position || s.NeedsProof() != (step.limits.Proven < 500) {
+			t.Fatalf("under %+v the log starts after %v, and NeedsProof is %v", step.limits, s.First(), s.NeedsProof())
+		}
 	}
-	must(t, s.Trim(1, 0, s.End(), func(*wire.Bundle) bool { return false }))
-	same(t, "first", []Position{s.First()}, []Position{log[449].position})
 }
 
 func TestTrimWaitsForAMendButNotForEver(t *testing.T) {
@@ -204,30 +211,6 @@ func TestAdoptedCutSparesOtherChains(t *testing.T) {
 	stranger := wire.NewPacked(testChannel, ed25519.NewKeyFromSeed(slices.Repeat([]byte{1}, ed25519.SeedSize)), nil, []*wire.Message{&old.Messages[0]})
 	if !s.Old(old) || s.Old(written(2, 0, 1)) || s.Old(stranger) || s.Old(pack(nil)) || s.Floor() != 101 || s.WholeFrom() != 101 {
 		t.Fatal("only what the cut covers is old")
-	}
-}
-
-func TestTrimReadsALargeSegmentInSlices(t *testing.T) {
-	t.Parallel()
-	d := memdisk.New()
-	s := open(t, d, 1)
-	s.segmentBytes = 4 * sliceBytes
-	all := appendPacked(t, s, 30, 7, 1000, func() {})
-	last := all[s.segments[0].records-1]
-	for _, keep := range []func(*wire.Bundle) bool{func(b *wire.Bundle) bool { return b.ID == last.ID }, nil} {
-		calls := 0
-		for more := true; more; more = s.Dirty() {
-			must(t, errors.Join(s.Flush(), s.Trim(1, 0, s.End(), keep)))
-			calls++
-		}
-		if calls < 4 || (s.Lookup(last.ID) == Held) != (keep != nil) {
-			t.Fatalf("after %d calls, the segment's last bundle is %v", calls, s.Lookup(last.ID))
-		}
-	}
-	for _, b := range all[:slices.Index(all, last)+1] {
-		if m := &b.Messages[49]; !s.Forgotten().CoversMessage(m) || s.Lookup(m.ID) != Forgotten {
-			t.Fatalf("%v is %v", m.ID, s.Lookup(m.ID))
-		}
 	}
 }
 

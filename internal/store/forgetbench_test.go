@@ -3,7 +3,6 @@ package store
 import (
 	"fmt"
 	"runtime"
-	"slices"
 	"testing"
 	"time"
 
@@ -71,7 +70,6 @@ func BenchmarkForgetting(b *testing.B) {
 			_, s := onRealDisk(b)
 			var a author
 			var commit time.Duration
-			var trims []time.Duration
 			for i := range 600_000 / 50 {
 				messages := make([]*wire.Message, 50)
 				for k := range messages {
@@ -79,10 +77,7 @@ func BenchmarkForgetting(b *testing.B) {
 					copy(messages[k].Author[:], fmt.Sprint(a.count%20_000))
 				}
 				if must(b, s.Append(wire.NewPacked(testChannel, testKey, s.Heads(), messages))); i%8 == 7 {
-					for more := true; more; more = s.Dirty() {
-						commit = slowest(commit, func() { must(b, s.Flush()) })
-						trims = append(trims, slowest(0, func() { must(b, s.Trim(limit, 0, s.End(), nil)) }))
-					}
+					commit = slowest(commit, trimTo(b, s, limit))
 				}
 			}
 			var size int
@@ -99,9 +94,6 @@ func BenchmarkForgetting(b *testing.B) {
 			b.ReportMetric(float64(size), "B-cut")
 			b.ReportMetric(float64(s.past.ledgerBytes()), "B-ids")
 			b.ReportMetric(float64(s.Bytes()), "B-disk")
-			slices.Sort(trims)
-			b.ReportMetric(trims[len(trims)*99/100].Seconds()*1e3, "ms-p99-trim")
-			b.ReportMetric(trims[len(trims)-1].Seconds()*1e3, "ms-slowest-trim")
 			b.ReportMetric(commit.Seconds()*1e3, "ms-slowest-commit")
 		})
 	}

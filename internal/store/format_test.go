@@ -88,7 +88,7 @@ func TestGoldenFolders(t *testing.T) {
 func writeGolden(t *testing.T, golden string) {
 	f := newFolder(t)
 	s, b := open(t, f.disk, 2), written(0, 0, 5)
-	must(t, errors.Join(s.Save(b, "0"), s.Pass([]wire.ID{{Height: 3}}, true), s.Trim(10_000, 0, s.End(), nil), s.Flush()))
+	must(t, errors.Join(s.Save(b, "0"), s.Pass([]wire.ID{{Height: 3}}, true), s.Retain(Limits{Bytes: 10_000, UpTo: s.End().Index}), s.Flush()))
 	s.Confirm(b.ID)
 	job := &keyJob{table: keyTable{number: 1, first: 1, segment: 3}, fresh: s.outbox.uses[hashKey("0")].appendRow(nil, hashKey("0"))}
 	job.run(s)

@@ -24,7 +24,7 @@ const (
 
 // ledger is a file of IDs that were trimmed: one sorted array, in pages like an index's.
 type ledger struct {
-	number    uint64 // of the last segment whose IDs it took
+	number    uint64
 	chain     uint64 // seeds the pages' checksums
 	rows      int
 	low, high uint64
@@ -77,19 +77,13 @@ func (s *Store) ledgersHold(id *wire.ID) (held bool, failure error) {
 // ruined reports whether err would come again, since the bytes are gone.
 func ruined(err error) bool { return errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) }
 
-// addLedger writes the IDs of the segments through last, and gives next that ledger in place of those
-// that no longer fit the bound.
-func (s *Store) addLedger(next *past, last *summary, ids []wire.ID, bound int64) error {
-	ledgers := slices.Clone(next.ledgers)
+// addLedger writes a ledger of ids under a new number, and gives it to next in place of those that no longer fit
+// the bound. It changes nothing in the store, so it may run on any goroutine.
+func (s *Store) addLedger(next *past, number uint64, ids []wire.ID, bound int64) error {
+	ledgers := next.ledgers
 	if n := len(ledgers) - 1; n >= 0 && ledgers[n].bytes() < min(bound/trimSteps, maxRewrite) {
-		pages, a, count := s.pagesOf(ledgers[n]), ledgers[n].array(), len(ids)
-		for i := range a.rows {
-			ids = append(ids, fixedID(pages.row(a, i)))
-		}
-		if pages.err != nil {
-			ids = ids[:count]
-		} else {
-			ledgers = ledgers[:n]
+		if older, err := s.readIDs(ledgers[n]); err == nil {
+			ids, ledgers = append(ids, older...), ledgers[:n]
 		}
 	}
 	slices.SortFunc(ids, wire.ID.Compare)
@@ -98,7 +92,7 @@ func (s *Store) addLedger(next *past, last *summary, ids []wire.ID, bound int64)
 		next.horizon, ids = max(next.horizon, ids[excess-1].Height+1), ids[excess:]
 	}
 	if len(ids) > 0 {
-		l := ledger{last.number, mix(last.end.chain, uint64(len(ids))), len(ids), ids[0].Height, ids[len(ids)-1].Height}
+		l := ledger{number, mix(ids[0].Prefix(), uint64(len(ids))), len(ids), ids[0].Height, ids[len(ids)-1].Height}
 		if err := s.writeLedger(l, ids); err != nil {
 			return err
 		}
@@ -117,7 +111,26 @@ func (p *past) ledgerBytes() (total int64) {
 	return total
 }
 
-// writeLedger replaces a file in one step: after a trim that failed late, the floor file may list it already.
+// readIDs returns all that a ledger lists. It leaves the page cache alone.
+func (s *Store) readIDs(l ledger) ([]wire.ID, error) {
+	file, err := s.fs.Open(s.name(l.number, ledgerSuffix))
+	if err != nil {
+		return nil, err
+	}
+	defer release(file)
+	ids, page, perPage := make([]wire.ID, l.rows), make([]byte, pageSize), l.array().perPage()
+	for i := range ids {
+		if i%perPage == 0 {
+			if err := readPage(file, page, i/perPage, l.chain); err != nil {
+				return nil, err
+			}
+		}
+		ids[i] = fixedID(page[i%perPage*idSize:])
+	}
+	return ids, nil
+}
+
+// writeLedger makes the file and its name durable, so that the floor file may list it.
 func (s *Store) writeLedger(l ledger, ids []wire.ID) error {
 	return replaceFile(s.fs, s.name(l.number, ledgerSuffix), func(file disk.File) error {
 		w := pageWriter{file: file, chain: l.chain}

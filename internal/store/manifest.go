@@ -75,7 +75,7 @@ func (s *Store) loadSealed(names []string) (origin, error) {
 	if !ok {
 		return first, nil
 	}
-	if g := segments[0]; g.number > first.number {
+	if g := segments[0]; g.number > first.number || g.start.last.Index > 0 && s.past.floor == 0 {
 		s.past.lose(g.start.top + 1)
 		first = g.origin()
 	}
@@ -85,6 +85,7 @@ func (s *Store) loadSealed(names []string) (origin, error) {
 		return first, s.removeDurably(s.path(manifestName))
 	}
 	if s.segments, s.sealed, s.heads = segments, len(segments), heads; s.sealed > 0 {
+		s.active().heads = slices.Clone(heads)
 		return s.active().next(), nil
 	}
 	return first, nil

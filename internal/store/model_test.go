@@ -186,6 +186,7 @@ func (m *model) stepCommit() {
 		m.save()
 	}
 	m.store.Finish(c, err)
+	m.noteFloor()
 	if m.commit = nil; err == nil {
 		m.twin.durable, m.accepted = m.commitRecords, m.commitSaves
 		return
@@ -210,7 +211,7 @@ func (m *model) trim() {
 		}
 	} else {
 		size := m.store.segmentBytes
-		_ = m.store.Trim(20_000, 0, m.store.End(), nil)
+		_ = m.store.Retain(Limits{Bytes: 5000 + m.rng.Int64N(30_000), UpTo: m.store.End().Index})
 		m.store.segmentBytes = size
 	}
 	m.noteFloor()
@@ -248,6 +249,9 @@ func (m *model) reopen() {
 		if err == nil {
 			m.store, m.fuse, m.calm = s, 1+m.rng.IntN(200), false
 			s.segmentBytes = 500 + m.rng.Int64N(8000)
+			if m.trims && m.rng.IntN(2) == 0 { // so that the front of a segment is trimmed
+				s.segmentBytes = segmentBytes
+			}
 			return
 		}
 		if !errors.Is(err, errInjected) {

@@ -43,14 +43,14 @@ func Open(fsys disk.FS, dir string, o Options) (*Store, error) {
 func segmentNumber(name string) (uint64, bool) {
 	suffix := path.Ext(name)
 	number, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 10, 64)
-	return number, err == nil && (suffix == logSuffix || suffix == indexSuffix || suffix == ledgerSuffix || suffix == remnantSuffix || isKeyTable(name))
+	return number, err == nil && (suffix == logSuffix || suffix == indexSuffix || suffix == ledgerSuffix || suffix == restSuffix || suffix == remnantSuffix || isKeyTable(name))
 }
 
 // owned reports whether a store could have made a file of that name. Other files may share its folder.
 func owned(name string) bool {
 	name = strings.TrimSuffix(name, temporarySuffix)
 	_, numbered := segmentNumber(name)
-	return numbered || slices.Contains([]string{manifestName, floorName, forgottenName, passedName, chainsName, outboxName, spareName, probeName}, name)
+	return numbered || slices.Contains([]string{manifestName, floorName, forgottenName, passedName, chainsName, clockName, outboxName, spareName, probeName}, name)
 }
 
 func (s *Store) recover(names []string) error {
@@ -61,6 +61,10 @@ func (s *Store) recover(names []string) error {
 	next, sealedErr := s.loadSealed(names)
 	passedLost, passedErr := s.loadPassed(names)
 	if err := errors.Join(sealedErr, passedErr); err != nil {
+		return err
+	}
+	next, err := s.recoverRest(names, next)
+	if err != nil {
 		return err
 	}
 	s.loadRemnants(names)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -31,6 +32,8 @@ type outbox struct {
 	durable outboxPoint
 	// garbage is how many bytes of the file a rewrite would save.
 	garbage int64
+	// lowestDead is the least height among the messages that have left the outbox but not its files, or 0.
+	lowestDead uint64
 	// stale is true if the files are damaged or lack a confirmation, and should be rewritten.
 	stale bool
 	// rescued is true if memory holds entries that the log lacks. It takes no more until it is rewritten.
@@ -110,6 +113,7 @@ func (s *Store) cancel(id wire.ID, kind byte) {
 	}
 	s.writeRemark(entryHead{kind: kind, serial: o.notes[i].serial}, nil)
 	o.cancel(i, kind)
+	s.choresDue = s.choresDue || s.outboxHoldsTrimmed()
 }
 
 // vouch records that the outbox is as new as the log, so that Open need not look for own messages in what is sealed.
@@ -137,6 +141,7 @@ func (s *Store) writeRemark(h entryHead, body []byte) {
 func (o *outbox) cancel(i int, kind byte) {
 	b, key := o.bundles[i], o.notes[i].key
 	o.garbage += copies * int64(entryOverhead+len(b.Raw))
+	o.lowestDead = min(cmp.Or(o.lowestDead, b.ID.Height), b.ID.Height)
 	if i == 0 { // the usual case, which must not move thousands of others
 		o.bundles[0] = nil
 		o.bundles, o.notes = o.bundles[1:], o.notes[1:]

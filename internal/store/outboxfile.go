@@ -111,11 +111,17 @@ func (s *Store) writableOutbox() (err error) {
 
 var errRescued = fmt.Errorf("%w: the outbox has yet to be written anew", ErrDamaged)
 
+// outboxHoldsTrimmed reports whether the outbox's files may still hold the text of a confirmed message that
+// retention has removed from the log. A rewrite is then due, unless a backup is reading them.
+func (s *Store) outboxHoldsTrimmed() bool {
+	return s.frozen == 0 && s.First().Index > 0 && s.outbox.lowestDead > 0 && s.outbox.lowestDead <= s.segments[0].start.top
+}
+
 // compactOutbox rewrites the files if that is due. No commit may be running. If it fails, the old ones
 // stay, and the next commit tries again.
 func (s *Store) compactOutbox() error {
 	o := &s.outbox
-	if s.frozen > 0 || !o.stale && o.garbage < max(minGarbage, o.log.size/2) {
+	if s.frozen > 0 || !o.stale && !s.outboxHoldsTrimmed() && o.garbage < max(minGarbage, o.log.size/2) {
 		return nil
 	}
 	name, since := s.outboxPath(), s.End().Index
@@ -146,7 +152,7 @@ func (s *Store) compactOutbox() error {
 		o.notes[i].serial = end.serial - uint64(len(o.notes)-1-i)
 	}
 	o.serial, o.durable, o.since, o.garbage, o.stale, o.rescued = end.serial, durable, since, 0, false, false
-	o.through = s.End().Index
+	o.through, o.lowestDead = s.End().Index, 0
 	o.log, s.namesUnsynced = tail{size: end.size}, true
 	return nil
 }

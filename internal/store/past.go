@@ -10,8 +10,7 @@ import (
 )
 
 const (
-	// floorName is the small file that holds the past, and says where the log starts. The caller's
-	// goroutine writes it, and commits write the manifest.
+	// floorName is the small file that holds the past, and says where the log starts.
 	floorName = "floor"
 	// forgottenName is the small file that holds the forgotten cut, but for what the floor file adds.
 	forgottenName = "forgotten"
@@ -56,17 +55,21 @@ func (s *Store) Adopt(c cut.Cut, heads []wire.ID) error {
 	if top == 0 {
 		return nil
 	}
+	if s.commit.trim != nil {
+		return errors.New("a commit is writing the floor file")
+	}
 	next := s.past
 	next.skip(top + 1)
 	// The cut goes first: without it, what precedes the heads would seem new.
-	if err := s.forget(next, c, s.segments[0].origin()); err != nil {
+	if err := s.writePast(&next, c, s.segments[0].origin()); err != nil {
 		return s.failed(err)
 	}
+	s.past = next
 	return s.passDurably(heads, passAdopted)
 }
 
-// forget makes next the past, with c added to its cut, and first the start of the log on disk.
-func (s *Store) forget(next past, c cut.Cut, first origin) error {
+// writePast adds c to next's cut, and writes next with first as the start of the log. It changes nothing in the store.
+func (s *Store) writePast(next *past, c cut.Cut, first origin) error {
 	next.forgotten, next.recent = next.forgotten.Clone(), next.recent.Clone()
 	next.forgotten.Merge(c)
 	if next.recent.Merge(c); next.recent.Len() > max(maxRecent, next.forgotten.Len()/recentShare) {
@@ -75,11 +78,7 @@ func (s *Store) forget(next past, c cut.Cut, first origin) error {
 		}
 		next.recent, next.split = cut.Cut{}, true
 	}
-	if err := WriteFile(s.fs, s.path(floorName), next.append(nil, first)); err != nil {
-		return err
-	}
-	s.past = next
-	return nil
+	return WriteFile(s.fs, s.path(floorName), next.append(nil, first))
 }
 
 // append encodes the floor file. In format 1 it ends after the origin.

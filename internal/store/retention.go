@@ -1,179 +1,249 @@
 package store
 
 import (
-	"errors"
+	"math"
 	"slices"
+	"sort"
 	"time"
 
-	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
 )
 
 const (
-	// trimSteps is how many segments a retention limit is cut into. Whole segments are removed, so what
-	// is kept stays within one part in trimSteps of the limit.
+	// trimSteps is how many segments a limit is divided into. Removing one then leaves all but one part in trimSteps.
 	trimSteps = 8
 	// minSegmentBytes keeps a tiny limit from spending more on indexes and syncs than on records.
 	minSegmentBytes = 8 << 10
-	// minShrinkableBytes is the same for a log that no limit has reached.
-	minShrinkableBytes = 32 << 10
-	// sliceBytes is about the most log that one call of Trim parses, which takes 2 to 3 ms.
-	sliceBytes = 256 << 10
+	// trimBytes is how much log one commit trims, if it has the choice. Parsing that takes about 40 ms.
+	trimBytes = 4 << 20
 )
 
-// pin is a bundle that a segment holds.
-type pin struct {
-	segment *segment
-	bundle  *wire.Bundle
+// Limits says how much of the log to keep, and what must stay even beyond that.
+type Limits struct {
+	// Bytes bounds the logs and indexes, and Age the time since an entry arrived. Zero is no limit.
+	Bytes int64
+	Age   time.Duration
+	// UpTo is the index of the last entry that may go.
+	UpTo uint64
+	// Keep names bundles or messages that must stay, with all that follows them in the log.
+	Keep []wire.ID
+	// Proven is the index up to which other members have the log. Past it, this node's packed bundles and
+	// unconfirmed messages stay.
+	Proven uint64
 }
 
-// SetShrinkable says that the limit given to Trim may fall at any time. Segments then stay a small part of
-// the log, so that a limit far under today's can still be kept.
-func (s *Store) SetShrinkable(shrinkable bool) { s.shrinkable = shrinkable }
+// retention is a store's limits, and what it has learnt in applying them.
+type retention struct {
+	limits Limits
+	// unproven is the last index of the oldest segment that was found to hold something that must stay until it is proven.
+	unproven uint64
+	// lastLedger is the greatest number that a ledger has been given, even by a trim that then failed.
+	lastLedger uint64
+}
 
-// OldestEnd returns the position at which the oldest segment ends.
-func (s *Store) OldestEnd() Position { return s.segments[0].end.last }
-
-// Trim removes the oldest segments while the log takes more than maxBytes, or while they are older than
-// maxAge. Zero is no limit. It raises the floor above all that they held, and keeps their IDs and their
-// chains' heights. It removes no entry after upTo, and stops before a segment with a bundle for which keep,
-// unless nil, is true. Size alone never takes the newest segment. Only sealed segments go, read a slice at a time,
-// so Trim may leave the store Dirty, and finish after the commits that follow: call it after each of them,
-// and now and then for age.
-func (s *Store) Trim(maxBytes int64, maxAge time.Duration, upTo Position, keep func(*wire.Bundle) bool) error {
-	s.segmentBytes = segmentBytes
-	if maxBytes > 0 {
-		s.segmentBytes = max(minSegmentBytes, min(segmentBytes, maxBytes/trimSteps))
+// Retain sets the limits that the following commits apply, oldest records first. A commit raises the floor
+// above what it removes, and keeps the IDs and the chains' heights. Size alone never takes the newest entry.
+// Retain may leave the store Dirty. Call it after each commit, and now and then for age.
+func (s *Store) Retain(l Limits) error {
+	s.retention.limits, s.segmentBytes = l, segmentBytes
+	if err := s.noticeClock(); err != nil {
+		return err
 	}
-	if s.shrinkable {
-		s.segmentBytes = min(s.segmentBytes, max(minShrinkableBytes, s.LogBytes()/trimSteps))
+	total := s.sealedBytes()
+	if l.Bytes > 0 {
+		// While trimming is held up, segments grow with the log, so that lookups have few of them to search.
+		s.segmentBytes = max(minSegmentBytes, min(segmentBytes, max(l.Bytes, total)/trimSteps))
 	}
-	olderThan := func(date int64, age time.Duration) bool { return maxAge > 0 && s.now()-date > int64(age.Seconds()) }
-	if g := s.active(); g.records > 0 && g.oldest != 0 && olderThan(g.oldest, maxAge/trimSteps) {
+	// Only sealed segments are trimmed, so one that has its share of a limit must close even if nothing follows.
+	g := s.active()
+	large := l.Bytes > 0 && total > l.Bytes && g.size >= s.segmentBytes
+	if g.records > 0 && (large || s.expired(g.oldest, l.Age/trimSteps)) {
 		if err := s.rotate(); err != nil {
 			return err
 		}
 	}
-	var total int64
-	if maxBytes > 0 {
-		for _, g := range s.segments {
+	s.noteTrimDue()
+	return nil
+}
+
+// NeedsProof reports whether trimming waits for Limits.Proven to pass something that this node published.
+func (s *Store) NeedsProof() bool { return s.retention.unproven > s.retention.limits.Proven }
+
+// noteTrimDue asks for a commit if there is something to trim. A failing disk is left to the probe's commits.
+func (s *Store) noteTrimDue() {
+	if s.fault == nil && s.commit.trim == nil && (s.outboxHoldsTrimmed() || s.planTrim() != nil) {
+		s.choresDue = true
+	}
+}
+
+// sealedBytes returns the room that the log takes once all of it is sealed.
+func (s *Store) sealedBytes() (total int64) {
+	for _, g := range s.segments {
+		if g.records > 0 {
 			total += g.bytes()
 		}
 	}
-	// Damage hides chains, and a blind height in their place would cover new authors too. So a damaged segment
-	// waits to be mended, until it is twice over a limit.
-	patient := (maxBytes == 0 || total/2 < maxBytes) && !olderThan(s.segments[0].newest, 2*maxAge)
-	count := 0
-	for i, g := range s.segments[:s.sealed] {
-		tooBig := total > maxBytes && s.segments[i+1].records > 0
-		if count == i && g.end.last.Index <= upTo.Index && (tooBig || olderThan(g.newest, maxAge)) {
-			count = i + 1
-		}
-		total -= g.bytes()
-	}
-	// A running commit or a backup may be reading them.
-	if count == 0 || s.commit.seal != nil || s.commit.keys != nil || s.frozen > 0 {
+	return total
+}
+
+// expired reports whether there is an age limit, and a date is more than age ago.
+func (s *Store) expired(date int64, age time.Duration) bool {
+	return s.retention.limits.Age > 0 && s.now()-date > int64(age.Seconds())
+}
+
+// planTrim returns the next step towards the limits, or nil: some whole segments, or the front of the oldest.
+func (s *Store) planTrim() *trimJob {
+	l := &s.retention.limits
+	if l.Bytes == 0 && l.Age == 0 || s.frozen > 0 { // a backup may be reading the files
 		return nil
 	}
-	t, err := s.gather(s.segments[:count], keep, patient)
-	if err != nil || t.count == 0 {
-		return err
-	}
-	return s.failed(s.drop(t, ledgerBound(maxBytes)))
-}
-
-// trimming is what remains of the first count segments once they are gone.
-type trimming struct {
-	count  int
-	ids    []wire.ID
-	chains cut.Cut
-	// horizon is above all that damage has kept out of ids.
-	horizon uint64
-}
-
-// sifting is how far Trim has read a segment.
-type sifting struct {
-	segment *segment
-	scan    *scanner
-	chains  cut.Cut
-}
-
-// sift reads on in g for about so many bytes, and reports whether it is through. It pins a bundle to keep.
-func (s *Store) sift(g *segment, keep func(*wire.Bundle) bool, bytes int64) (through bool, err error) {
-	f := &s.sifting
-	if f.segment != g {
-		*f = sifting{segment: g, scan: s.surveyor(&g.summary)}
-	}
-	s.pinned = pin{}
-	f.scan.pause = f.scan.segment.size + bytes
-	f.scan.visit = func(_ int, b *wire.Bundle, _ *skips) {
-		if f.chains.AddBundle(b); keep != nil && keep(b) {
-			s.pinned = pin{g, b}
-		}
-	}
-	if err := f.scan.resume(); err != nil || s.pinned.segment == g {
-		*f = sifting{}
-		return false, err
-	}
-	if f.scan.paused() && f.scan.segment.size < g.size {
-		s.choresDue = true
-		return false, nil
-	}
-	return true, nil
-}
-
-// gather reads segments until one holds a bundle to keep, or damage if it is patient, or it has read a slice.
-func (s *Store) gather(segments []*segment, keep func(*wire.Bundle) bool, patient bool) (t trimming, err error) {
-	var read int64
-	for _, g := range segments {
-		if keep != nil && s.pinned.segment == g && keep(s.pinned.bundle) || patient && s.damagedIn(g) {
+	var victims []victim
+	total, read := s.sealedBytes(), int64(0)
+	for i, g := range s.segments[:s.sealed] {
+		v := s.victim(g, total)
+		if v.records == 0 || v.records < g.records && i > 0 || read >= trimBytes {
 			break
 		}
-		if read >= sliceBytes {
-			s.choresDue = true
+		if victims = append(victims, v); v.records < g.records {
 			break
 		}
-		if through, err := s.sift(g, keep, sliceBytes-read); !through {
-			return t, err
-		}
-		found, chains := s.sifting.scan.findings(&g.summary), s.sifting.chains
-		s.sifting = sifting{}
-		if s.noteFindings(g, found); patient && s.damagedIn(g) {
-			break
-		}
-		t.chains.Merge(chains)
-		t.chains.Blind(found.blind)
-		t.ids, t.horizon = found.table.appendIDs(t.ids), max(t.horizon, found.blind)
-		t.count, read = t.count+1, read+g.size
+		total, read = total-g.bytes(), read+g.size
 	}
-	return t, nil
+	if len(victims) == 0 {
+		return nil
+	}
+	return &trimJob{victims: victims, proven: l.Proven, bound: ledgerBound(l.Bytes)}
 }
 
-// drop removes the segments that t stands for. The floor file makes the change in one step.
-func (s *Store) drop(t trimming, bound int64) error {
-	if err := s.syncMended(); err != nil {
-		return err
+// victim works out what to trim of g, if g and the segments after it take total bytes.
+func (s *Store) victim(g *segment, total int64) victim {
+	l := &s.retention.limits
+	v := victim{segment: g, summary: g.summary, records: max(s.overSize(g, total), s.overAge(g))}
+	if v.records == 0 || s.NeedsProof() && g.end.last.Index >= s.retention.unproven {
+		return victim{}
 	}
-	last, before, next := s.segments[t.count-1], s.past, s.past
-	next.floor, next.horizon = max(next.floor, last.end.top+1), max(next.horizon, t.horizon)
-	err := s.addLedger(&next, &last.summary, t.ids, bound)
-	if s.closeArchive(); err != nil {
-		return err
+	v.records = min(v.records, s.released(g))
+	if v.records < g.records {
+		// A segment of ordinary size is not worth copying: it waits until all of it may go.
+		if !s.oversized(g) && !s.overlong(g) || g.torn {
+			return victim{}
+		}
+		v.records = s.lastWithEntry(g, v.records)
 	}
-	if err := s.forget(next, t.chains, last.next()); err != nil {
-		return err
+	// Damage hides chains, and the blind height that stands in for them covers new authors too. So a damaged
+	// segment waits to be mended, until the log is twice over a limit and all of the segment is due.
+	overdue := l.Bytes > 0 && total/2 >= l.Bytes || s.expired(g.newest, 2*l.Age)
+	v.forced = v.records == g.records && (overdue || g.torn)
+	if s.damagedIn(g) && !v.forced {
+		return victim{}
 	}
-	for _, l := range before.ledgers {
-		if !next.hasLedger(l.number) {
-			err = errors.Join(err, remove(s.fs, s.name(l.number, ledgerSuffix)))
+	return v
+}
+
+// oversized reports whether g is too large a part of the byte limit to go whole. It was written under another.
+func (s *Store) oversized(g *segment) bool {
+	limit := s.retention.limits.Bytes
+	return limit > 0 && g.bytes() > 2*limit/trimSteps && g.size > 2*minSegmentBytes
+}
+
+// overlong is oversized for the age limit.
+func (s *Store) overlong(g *segment) bool {
+	age := s.retention.limits.Age
+	return s.expired(g.oldest, age+2*age/trimSteps) && !s.expired(g.newest, age)
+}
+
+// overSize returns how many of g's records the byte limit takes.
+func (s *Store) overSize(g *segment, total int64) int {
+	limit := s.retention.limits.Bytes
+	if limit == 0 || total <= limit {
+		return 0
+	}
+	// room is what g may keep for the log to end up one step under the limit.
+	newest, step := total == g.bytes(), limit/trimSteps
+	room := limit - step - (total - g.bytes())
+	if !s.oversized(g) || room < step {
+		if newest {
+			return 0
+		}
+		return g.records
+	}
+	from := g.size - room*g.size/g.bytes()
+	count := s.firstRecord(g, func(p place) bool { return int64(p.body.offset) >= from })
+	if newest {
+		return min(count, s.firstRecord(g, func(p place) bool { return p.through == g.end.last.Index }))
+	}
+	return count
+}
+
+// overAge returns how many of g's records the age limit takes.
+func (s *Store) overAge(g *segment) int {
+	age := s.retention.limits.Age
+	if s.expired(g.newest, age) {
+		return g.records
+	}
+	if !s.overlong(g) {
+		return 0
+	}
+	// The manifest has no date for a segment's first record, so it is zero, and looks overlong, until now.
+	dates := s.dates(g)
+	if g.oldest = dates[0]; !s.overlong(g) {
+		return 0
+	}
+	return sort.Search(len(dates), func(n int) bool { return !s.expired(dates[n], age) })
+}
+
+// released returns how many of g's records precede all that must stay.
+func (s *Store) released(g *segment) int {
+	l, count := &s.retention.limits, g.records
+	if g.end.last.Index > l.UpTo {
+		count = s.firstRecord(g, func(p place) bool { return p.through > l.UpTo })
+	}
+	for _, id := range l.Keep {
+		if at, _ := s.find(&id); at.segment == g {
+			count = min(count, at.record)
 		}
 	}
-	for _, g := range s.segments[:t.count] {
-		err = errors.Join(err, remove(s.fs, s.name(g.number, logSuffix)), remove(s.fs, s.name(g.number, indexSuffix)))
+	return count
+}
+
+// lastWithEntry lowers a count of g's first records until the last of them logs an entry. The head of the next
+// record then gives the position at which the log starts.
+func (s *Store) lastWithEntry(g *segment, count int) int {
+	for ; count > 0; count-- {
+		if p, err := s.place(g, count-1); err != nil {
+			return 0
+		} else if p.through > p.after {
+			break
+		}
 	}
-	s.sealed, s.reading = s.sealed-t.count, spot{}
-	s.segments = slices.Delete(s.segments, 0, t.count)
-	s.expireKeys()
-	s.forgetDamage(func(at spot) bool { return at.segment.number <= last.number })
-	return err
+	return count
+}
+
+// firstRecord returns the first of g's records that is, with all after it, as wanted. One that cannot be
+// placed counts as wanted, which errs towards keeping.
+func (s *Store) firstRecord(g *segment, wanted func(place) bool) int {
+	return sort.Search(g.records, func(n int) bool {
+		p, err := s.place(g, n)
+		return err != nil || wanted(p)
+	})
+}
+
+// beginTrim returns the commit's trimming, or nil.
+func (s *Store) beginTrim() *trimJob {
+	job := s.planTrim()
+	if job == nil {
+		return nil
+	}
+	r := &s.retention
+	for _, l := range s.past.ledgers {
+		r.lastLedger = max(r.lastLedger, l.number)
+	}
+	r.lastLedger++
+	job.unconfirmedFrom = math.MaxUint64
+	for _, b := range s.outbox.bundles {
+		job.unconfirmedFrom = min(job.unconfirmedFrom, b.ID.Height)
+	}
+	job.past, job.ledger = s.past, r.lastLedger
+	job.past.ledgers = slices.Clone(s.past.ledgers)
+	return job
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"path"
 	"slices"
 
@@ -15,7 +16,9 @@ type sealing struct {
 	manifest     []byte
 	manifestName string
 	through      uint64
-	err          error
+	// clock, unless nil, is the new content of the clock's file.
+	clock []byte
+	err   error
 	// unfolded, unless nil, holds the segments for the table of chains, and afterwards those that it lacks.
 	unfolded []summary
 }
@@ -30,7 +33,7 @@ type indexJob struct {
 // planSealing returns nil if there is nothing to seal.
 func (s *Store) planSealing() *sealing {
 	closed := s.rank(s.durable.number)
-	if closed == s.sealed && !s.indexDue && s.unfolded < foldBytes {
+	if closed == s.sealed && !s.indexDue && !s.manifestDue && !s.clock.due && s.unfolded < foldBytes {
 		return nil
 	}
 	plan := new(sealing)
@@ -43,12 +46,15 @@ func (s *Store) planSealing() *sealing {
 			plan.indexes = append(plan.indexes, indexJob{s.name(g.number, indexSuffix), g, g.summary, g.table})
 		}
 	}
-	if closed > s.sealed {
+	if s.clock.due {
+		plan.clock = binary.AppendVarint(nil, s.clock.behind)
+	}
+	if closed > s.sealed || s.manifestDue && closed > 0 {
 		last := s.segments[closed-1]
 		plan.manifest, plan.manifestName = encodeManifest(s.segments[:closed], last.heads), path.Join(s.dir, manifestName)
 		plan.through = last.number
 	}
-	s.indexDue = false
+	s.indexDue, s.manifestDue, s.clock.due = false, false, false
 	return plan
 }
 
@@ -66,6 +72,9 @@ func (p *sealing) run(s *Store) {
 	if p.manifest != nil {
 		p.err = WriteFile(s.fs, p.manifestName, p.manifest)
 	}
+	if p.err == nil && p.clock != nil {
+		p.err = WriteFile(s.fs, s.path(clockName), p.clock)
+	}
 	if p.err == nil && p.unfolded != nil {
 		if p.unfolded, p.err = s.fold(p.unfolded); p.unfolded == nil {
 			p.unfolded = []summary{}
@@ -73,12 +82,18 @@ func (p *sealing) run(s *Store) {
 	}
 }
 
+// sealAgain leaves what a commit has failed to write to the next.
+func (s *Store) sealAgain(p *sealing) {
+	s.indexDue, s.manifestDue, s.clock.due = true, s.manifestDue || p.manifest != nil, s.clock.due || p.clock != nil
+}
+
 func (s *Store) finishSealing(p *sealing) {
 	if p == nil {
 		return
 	}
 	if s.failed(p.err) != nil {
-		s.err, s.indexDue = p.err, true
+		s.err = p.err
+		s.sealAgain(p)
 		return
 	}
 	if p.unfolded != nil {
@@ -89,7 +104,9 @@ func (s *Store) finishSealing(p *sealing) {
 	}
 	if i := slices.IndexFunc(s.segments, func(g *segment) bool { return g.number == p.through }); i >= 0 {
 		for ; s.sealed <= i; s.sealed++ {
-			s.segments[s.sealed].heads = nil
+			if s.sealed > 0 {
+				s.segments[s.sealed-1].heads = nil
+			}
 			s.unfolded += s.segments[s.sealed].size
 		}
 		s.choresDue = s.choresDue || s.unfolded >= foldBytes

@@ -1,15 +1,16 @@
 package store
 
 import (
-	"slices"
 	"sort"
 
 	"kestrel.example/skein/internal/format/wire"
 )
 
 const (
-	// maxGuides covers the arrays of a log with a limit, in nearly all of which a late ID is looked for.
-	maxGuides = 32
+	// guideBytes bounds a store's guides. It holds those of 1,000 small arrays, or of 12 of the largest.
+	guideBytes = 320 << 10
+	// guideOverhead is about what a guide takes beyond its fences and its filter.
+	guideOverhead = 160
 	// maxFiltered is the most rows that get a filter, which then takes 8 KiB. A larger array spans so much
 	// history that few of them share a height.
 	maxFiltered = 4096
@@ -25,37 +26,29 @@ type guide struct {
 	searches int
 }
 
-// guides holds those that were used last.
+// guides holds the guides that have been made since they last outgrew guideBytes.
 type guides struct {
-	all   []guideSlot
-	clock uint64
+	all   map[guideKey]*guide
+	bytes int
 }
 
-type guideSlot struct {
+type guideKey struct {
 	file      pagedFile
 	firstPage int
-	used      uint64
-	guide
 }
 
-// of returns the guide to an array. It is valid until the next call.
+// of returns the guide to an array.
 func (g *guides) of(file pagedFile, a array) *guide {
-	g.clock++
-	oldest := 0
-	for i := range g.all {
-		switch slot := &g.all[i]; {
-		case slot.file.chain == file.chain && slot.firstPage == a.firstPage && slot.file == file:
-			slot.used = g.clock
-			return &slot.guide
-		case slot.used < g.all[oldest].used:
-			oldest = i
-		}
+	key := guideKey{file, a.firstPage}
+	if known := g.all[key]; known != nil {
+		return known
 	}
-	if len(g.all) == maxGuides {
-		g.all = slices.Delete(g.all, oldest, oldest+1)
+	if g.all == nil || g.bytes > guideBytes {
+		*g = guides{all: map[guideKey]*guide{}}
 	}
-	g.all = append(g.all, guideSlot{file, a.firstPage, g.clock, guide{fences: make([]uint64, a.endPage()-a.firstPage)}})
-	return &g.all[len(g.all)-1].guide
+	made := &guide{fences: make([]uint64, a.endPage()-a.firstPage)}
+	g.all[key], g.bytes = made, g.bytes+guideOverhead+8*len(made.fences)
+	return made
 }
 
 // search returns the row that starts with k, or nil.
@@ -63,9 +56,12 @@ func (x *pageReader) search(a array, k *wire.ID) []byte {
 	if a.rows == 0 {
 		return nil
 	}
-	g := x.store.archive().guides.of(x.file, a)
-	if g.searches++; g.searches == len(g.fences) && a.rows <= maxFiltered {
+	guides := &x.store.archive().guides
+	g := guides.of(x.file, a)
+	g.searches++
+	if g.searches == len(g.fences)+1 && a.rows <= maxFiltered {
 		g.filter = x.filter(a)
+		guides.bytes += 2 * a.rows
 	}
 	if g.filter != nil && !g.filter.MayHold(*k) {
 		return nil

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"path"
@@ -31,9 +32,10 @@ type summary struct {
 	messages   int // entries that came in packed bundles
 	// No bundle is outside [lowBundle, high], and no message outside [low, high].
 	low, lowBundle, high uint64
-	// oldest and newest are the wall times of its first and last commits, in Unix seconds.
+	// oldest and newest date its first and last records, in Unix seconds by the wall clock as it is set now.
+	// The manifest leaves out oldest, which is then zero until it is needed.
 	oldest, newest int64
-	// arrived is that of its last record. The manifest leaves it out.
+	// arrived is its last record's time of arrival, in milliseconds. The manifest leaves it out.
 	arrived int64
 }
 
@@ -50,10 +52,12 @@ type segment struct {
 	summary
 	table *table // nil if the index serves instead
 	log   tail   // open until the segment is closed and durable
-	// heads holds the heads at its end, from its closing to its sealing.
+	// heads holds the heads at its end, from its closing until a later segment is sealed.
 	heads []wire.ID
 	// lost is true if neither its index nor its log says what it holds.
 	lost bool
+	// torn is true if a trim has found damage in its log that no fetch will mend.
+	torn bool
 }
 
 func newSegment(number uint64, start state) *segment {
@@ -88,6 +92,10 @@ func (g *segment) add(h *recordHead, body extent, b *wire.Bundle) {
 		if b == nil && h.entries > 0 {
 			g.table.opaque, g.low = append(g.table.opaque, uint16(g.records)), 0
 		}
+	}
+	if h.arrived != 0 {
+		g.newest = h.arrived / 1000
+		g.oldest = cmp.Or(g.oldest, g.newest)
 	}
 	g.table.add(r)
 	g.records, g.size, g.arrived = g.records+1, body.end(), h.arrived

@@ -49,8 +49,11 @@ type Options struct {
 	Codec wire.Codec
 	// Salt must be random at each Open. It keeps a restored log from regrowing the positions that it lost.
 	Salt uint64
-	// Wall dates entries, and segments for Trim. Without it they never age.
+	// Wall dates entries. Without it they never age.
 	Wall func() time.Time
+	// Steady is a clock that nobody sets, and that runs on while the machine sleeps. It shows when Wall is set.
+	// Without it Wall is always believed.
+	Steady func() time.Duration
 }
 
 // Store is one channel's state.
@@ -65,11 +68,10 @@ type Store struct {
 	sealed   int
 	heads    []wire.ID
 
-	past   past
-	passed passed
-	// pinned is the bundle that last kept Trim from a segment.
-	pinned  pin
-	sifting sifting
+	past      past
+	passed    passed
+	retention retention
+	clock     clock
 	// unfolded is about how many bytes of sealed log the table of chains leaves out.
 	unfolded  int64
 	presented presented
@@ -83,11 +85,10 @@ type Store struct {
 	namesUnsynced bool
 	// choresDue is true if the next commit should seal and tidy what it can, even with nothing to sync.
 	choresDue bool
-	// indexDue is true if a sealed segment may need a new index.
-	indexDue bool
+	// indexDue is true if a sealed segment may need a new index, and manifestDue if its summary has changed.
+	indexDue, manifestDue bool
 	// segmentBytes is the size at which a segment closes. A small retention limit lowers it.
 	segmentBytes int64
-	shrinkable   bool
 
 	outbox outbox
 	// keyTables are in the order of their numbers, and lastKeyTable is the greatest number used.
@@ -169,6 +170,9 @@ func (s *Store) headFor(b *wire.Bundle) (recordHead, error) {
 
 // writable returns the active segment, with room and a file.
 func (s *Store) writable() (*segment, error) {
+	if err := s.noticeClock(); err != nil {
+		return nil, err
+	}
 	if g := s.active(); g.size >= s.segmentBytes || g.full() {
 		if err := s.rotate(); err != nil {
 			return nil, err

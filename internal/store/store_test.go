@@ -15,7 +15,7 @@ import (
 func TestEmptyStoreMakesNoFile(t *testing.T) {
 	d := memdisk.New()
 	s := open(t, d, 1)
-	must(t, errors.Join(s.Trim(1, time.Second, s.End(), nil), s.Flush(), s.Close()))
+	must(t, errors.Join(s.Retain(Limits{Bytes: 1, Age: time.Second, UpTo: s.End().Index}), s.Flush(), s.Close()))
 	same(t, "files", d.Files(), nil)
 	if err := s.Append(new(author).solo(1)); !errors.Is(err, fs.ErrClosed) {
 		t.Fatalf("Append after Close: %v", err)
@@ -90,7 +90,7 @@ func TestTrimBoundsTheDisk(t *testing.T) {
 	var all []*wire.Bundle
 	for round := range 200 {
 		all = append(all, a.chain(t, s, 8)...)
-		must(t, s.Trim(limit, 0, s.End(), nil))
+		must(t, s.Retain(Limits{Bytes: limit, UpTo: s.End().Index}))
 		if used := d.Usage() - s.past.ledgerBytes(); used > limit*1.05 || round > 50 && used < limit*0.7 {
 			t.Fatalf("round %d: %d bytes on disk", round, used)
 		}
@@ -115,7 +115,7 @@ func TestTrimByAge(t *testing.T) {
 	for hour := range 60 {
 		s, err := Open(d, testDir, options)
 		must(t, err)
-		must(t, errors.Join(s.Trim(0, 24*time.Hour, s.End(), nil), s.Flush(), s.Trim(0, 24*time.Hour, s.End(), nil)))
+		must(t, errors.Join(s.Retain(Limits{Bytes: 0, Age: 24 * time.Hour, UpTo: s.End().Index}), s.Flush(), s.Retain(Limits{Bytes: 0, Age: 24 * time.Hour, UpTo: s.End().Index})))
 		young := min(hour, 30) - max(0, min(hour-24, 30)) // one message an hour for 30 hours, then silence
 		if kept := len(readAll(t, s)); kept < young || kept > young+24/trimSteps+1 {
 			t.Fatalf("hour %d: %d kept, of which %d should be young", hour, kept, young)

@@ -104,6 +104,7 @@ func (c *Channel) retainBytes() int64 {
 	if b.bytes == 0 {
 		return own
 	}
-	share := max(1, b.share-(c.store.Bytes()-c.store.LogBytes()))
+	// The outbox, the keys and the record of trimmed IDs count too, but must not squeeze out all history.
+	share := max(1, b.share/2, b.share-(c.store.Bytes()-c.store.LogBytes()))
 	return min(cmp.Or(own, share), share)
 }

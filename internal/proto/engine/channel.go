@@ -54,7 +54,7 @@ type Channel struct {
 func (n *Node) openChannel(settings Settings) (*Channel, error) {
 	id, now := settings.Secret.Channel(), n.now
 	log, err := store.Open(n.config.FS, storeDir(id), store.Options{
-		Channel: id, Author: n.Key(), Mark: settings.Mark, Codec: n.config.Codec, Salt: n.rand.Uint64(), Wall: n.config.Wall,
+		Channel: id, Author: n.Key(), Mark: settings.Mark, Codec: n.config.Codec, Salt: n.rand.Uint64(), Wall: n.config.Wall, Steady: n.config.Steady,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("channel %s: %w", id, err)

@@ -37,6 +37,9 @@ type Config struct {
 	Out   Output
 	// Wall dates history for retention by age, and shows that the machine has slept. Nothing else reads it.
 	Wall func() time.Time
+	// Steady is a clock that nobody sets and that runs on in sleep, so that retention can tell when Wall is set.
+	// If it is nil, the time of the inputs serves.
+	Steady func() time.Duration
 	// Key is stored if the folder has none, and must match if it has one. If both lack one, a new one is made.
 	Key ed25519.PrivateKey
 	// NoCarriers makes the node publish all its messages itself, and carry nobody else's.
@@ -85,6 +88,9 @@ type Node struct {
 func Open(now mono.Time, config Config) (*Node, error) {
 	n := &Node{config: config, scheduler: pace.New(config.Trace), due: mono.Never}
 	n.now, n.rand = now, rand.New(config.Rand)
+	if config.Steady == nil {
+		n.config.Steady = func() time.Duration { return n.now.Sub(0) }
+	}
 	var err error
 	if n.key, err = loadKey(config); err != nil {
 		return nil, fmt.Errorf("node key: %w", err)

@@ -1,0 +1,5 @@
+package timer
+
+import "golang.org/x/sys/unix"
+
+const steadyClock = unix.CLOCK_MONOTONIC

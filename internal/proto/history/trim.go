@@ -1,0 +1,96 @@
+package history
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+const (
+	// ReadingTime is the least time for which an entry can be read before retention takes it.
+	ReadingTime = time.Second
+	// HeldMessages is how many unconfirmed messages Hold looks at. The log is trimmed from its start and later
+	// messages cite later heads, so keeping the first cite that is still in the log keeps all the others.
+	HeldMessages = 16
+	// An idle channel is looked at trimsPerAge times within its age limit, and at least every rarestTrim. The
+	// monotonic clock stops while a phone sleeps, so a longer wait could be many times longer than planned.
+	trimsPerAge = 8
+	rarestTrim  = 10 * time.Minute
+)
+
+// Trimmer decides what retention must leave in the log, whatever the limits are. It keeps two rules: the app
+// gets time to read each entry, and whoever cites holds. Places in the log are the indexes of entries. The zero
+// value is ready for use.
+type Trimmer struct {
+	// readable was the log's end at least ReadingTime ago, and nextReadable was its end at markedAt.
+	readable, nextReadable uint64
+	markedAt               mono.Time
+	// proven is how far others have the log. Once all pins are confirmed, they have it up to proving.
+	proven, proving uint64
+	pins            []wire.ID
+	// heldFor is the oldest unconfirmed message whose cites were last kept.
+	heldFor wire.ID
+}
+
+// Hold is what must stay in the log.
+type Hold struct {
+	// UpTo is the last entry that the app has had time to read.
+	UpTo uint64
+	// Keep must stay, with all that follows it in the log.
+	Keep []wire.ID
+	// Proven is how far other members have the log. Past it, this member's packed bundles and unconfirmed
+	// messages must stay.
+	Proven uint64
+}
+
+// Hold returns what must stay in a log that ends at end. unconfirmed holds the member's oldest messages that can
+// still be confirmed, up to HeldMessages. What they cite stays, since a reader that has forgotten it must fetch
+// it again. The outbox serves the messages themselves.
+func (t *Trimmer) Hold(now mono.Time, end uint64, unconfirmed []*wire.Message) Hold {
+	if now.Sub(t.markedAt) >= ReadingTime {
+		t.readable, t.nextReadable, t.markedAt = t.nextReadable, end, now
+	}
+	h := Hold{UpTo: t.readable, Proven: t.proven}
+	t.heldFor = wire.ID{}
+	for i, m := range unconfirmed {
+		t.heldFor = unconfirmed[0].ID
+		for _, dep := range m.Deps {
+			if i == 0 || dep != unconfirmed[i-1].ID {
+				h.Keep = append(h.Keep, dep)
+			}
+		}
+	}
+	return h
+}
+
+// Prove starts to find out whether others have the log up to end, unless that is already under way. It returns
+// the IDs to pin, which is to ask receipts for. Receipts for all heads prove the whole log.
+func (t *Trimmer) Prove(end uint64, heads []wire.ID) []wire.ID {
+	if len(t.pins) > 0 {
+		return nil
+	}
+	t.pins, t.proving = slices.Clone(heads), end
+	return heads
+}
+
+// Confirmed notes that a message or a pin is confirmed, and reports whether less may have to stay now.
+func (t *Trimmer) Confirmed(id wire.ID) bool {
+	if at := slices.Index(t.pins, id); at >= 0 {
+		t.pins = slices.Delete(t.pins, at, at+1)
+		if len(t.pins) == 0 {
+			t.proven = t.proving
+			return true
+		}
+	}
+	return id == t.heldFor
+}
+
+// Wait returns how soon time alone may let more go from a log that ends at end, or false if it cannot.
+func (t *Trimmer) Wait(end uint64, ageLimit time.Duration) (time.Duration, bool) {
+	if t.readable != end {
+		return ReadingTime, true
+	}
+	return min(max(time.Second, ageLimit/trimsPerAge), rarestTrim), ageLimit > 0
+}

@@ -1,0 +1,152 @@
+package store
+
+import (
+	"errors"
+	"slices"
+
+	"kestrel.example/skein/internal/format/cut"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// victim is a sealed segment whose first records are to be trimmed.
+type victim struct {
+	// segment is for finishTrim. The commit reads only the copy in summary.
+	segment *segment
+	summary summary
+	records int
+	// forced is true if the records go even if some are damaged.
+	forced bool
+}
+
+// trimJob is the part of a commit that trims. It writes the record of what goes, and then the floor file,
+// which makes the change in one step. Readers go on using the files until finishTrim removes them.
+type trimJob struct {
+	victims []victim
+	// proven is Limits.Proven. This node's messages are confirmed under the height unconfirmedFrom.
+	proven, unconfirmedFrom uint64
+	// bound is the room for all ledgers, and ledger the number of the new one.
+	bound  int64
+	ledger uint64
+	// past starts as a copy of the store's, and ends as its successor.
+	past past
+
+	// done counts the victims that are trimmed. If that is not all, the next one has damage, or else something
+	// of this node's that is not proven.
+	done   int
+	damage *findings
+	// rest is what remains of a victim that is not trimmed whole.
+	rest *segment
+	err  error
+}
+
+// run reads only sealed segments, so it may run on any goroutine.
+func (job *trimJob) run(s *Store) {
+	if job != nil {
+		job.err = job.write(s)
+	}
+}
+
+func (job *trimJob) write(s *Store) error {
+	var ids []wire.ID
+	var chains cut.Cut
+	var first origin
+	for _, v := range job.victims {
+		var own bool
+		var its cut.Cut
+		found, err := s.survey(&v.summary, func(record int, b *wire.Bundle, _ *skips) {
+			if record < v.records {
+				its.AddBundle(b)
+				own = own || b.Publisher == s.options.Author && (!b.Solo() || b.ID.Height >= job.unconfirmedFrom)
+			}
+		})
+		if err != nil {
+			return err
+		}
+		if found.blind > 0 && !v.forced {
+			job.damage = &found
+			break
+		}
+		if own && v.summary.end.last.Index > job.proven {
+			break
+		}
+		first = v.summary.next()
+		top := first.start.top
+		if v.records < v.summary.records {
+			if job.rest, err = s.writeRest(&v.summary, found.table, v.records); err != nil {
+				return err
+			}
+			first, top = v.summary.origin(), job.rest.start.top
+			found.table.records = found.table.records[:v.records]
+		}
+		chains.Merge(its)
+		chains.Blind(found.blind)
+		ids = found.table.appendIDs(ids)
+		job.past.floor, job.past.horizon = max(job.past.floor, top+1), max(job.past.horizon, found.blind)
+		job.done++
+	}
+	if job.done == 0 {
+		return nil
+	}
+	if err := s.addLedger(&job.past, job.ledger, ids, job.bound); err != nil {
+		return err
+	}
+	if err := s.writePast(&job.past, chains, first); err != nil || job.rest == nil {
+		return err
+	}
+	return s.commitRest(job.rest.number)
+}
+
+// finishTrim takes on what a commit has trimmed, and removes the files.
+func (s *Store) finishTrim(job *trimJob) {
+	if job == nil {
+		return
+	}
+	if s.failed(job.err) != nil {
+		if job.rest != nil {
+			_ = remove(s.fs, temporary(s.name(job.rest.number, restSuffix))) // Open removes a leftover
+		}
+		return
+	}
+	if job.done < len(job.victims) {
+		g := job.victims[job.done].segment
+		if job.damage == nil {
+			s.retention.unproven = g.end.last.Index
+		} else {
+			s.noteFindings(g, *job.damage)
+			g.torn = !s.damagedIn(g)
+		}
+	}
+	if job.done > 0 {
+		_ = s.failed(s.drop(job))
+	}
+}
+
+// drop makes the job's past the store's, and lets go of the victims.
+func (s *Store) drop(job *trimJob) error {
+	errs := []error{s.syncMended()}
+	s.closeArchive()
+	for _, l := range s.past.ledgers {
+		if !job.past.hasLedger(l.number) {
+			errs = append(errs, remove(s.fs, s.name(l.number, ledgerSuffix)))
+		}
+	}
+	// A lookup that met a bad ledger during the commit has raised the horizon.
+	job.past.horizon = max(job.past.horizon, s.past.horizon)
+	s.past, s.reading = job.past, spot{}
+	if job.rest != nil {
+		err := s.renameRest(job.rest.number)
+		if err == nil {
+			s.replaceOldest(job.rest)
+		}
+		return errors.Join(append(errs, err)...)
+	}
+	for _, g := range s.segments[:job.done] {
+		for _, suffix := range [...]string{logSuffix, indexSuffix, restSuffix} {
+			errs = append(errs, remove(s.fs, s.name(g.number, suffix)))
+		}
+	}
+	s.segments, s.sealed = slices.Delete(s.segments, 0, job.done), s.sealed-job.done
+	s.expireKeys()
+	s.forgetDamage(func(at spot) bool { return at.segment.number < s.segments[0].number })
+	return errors.Join(errs...)
+}
