@@ -13,6 +13,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"kestrel.example/skein"
 	. "kestrel.example/skein/internal/nodetest"
@@ -107,7 +108,7 @@ func (n *node) tunnel(modify func(*http.Response) error) string {
 func found(t *testing.T, name string) *Member { return Join(t, skein.NewInvite(name)) }
 
 func post(name, text string, replyTo ...skein.ID) string {
-	p := map[string]string{"name": name, "text": text}
+	p := map[string]string{"name": name, "text": text, "written": time.Now().Format(time.RFC3339)}
 	for _, id := range replyTo {
 		p["reply_to"] = id.String()
 	}

@@ -1,8 +1,11 @@
 package browser
 
 import (
+	"errors"
 	"fmt"
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -65,6 +68,31 @@ func TestChannelOpensAtItsFirstUnreadMessage(t *testing.T) {
 	b.click("#below")
 	b.shows("#log article:last-child p", "number 269")
 	b.shows("#channels .unread", "")
+}
+
+func TestBacklogThatPassesUnseenLeavesAWayBack(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	ann.Say("seen")
+	n := startNode(t, ann)
+	var down atomic.Bool
+	b := openTab(t, n.tunnel(func(*http.Response) error {
+		if down.Load() {
+			return errors.New("lost")
+		}
+		return nil
+	}))
+	b.shows("#log p", "seen")
+	down.Store(true)
+	ann.Say(numbered(0, 130)...)
+	n.awaitMessages(ann, 131)
+	down.Store(false)
+	b.shows("#log article:last-child p", "number 129")
+	b.click("#missed .quote")
+	b.shows(".first-unread p", "number 0")
+	b.sees(".first-unread")
+	b.shows("#below", "new messages")
+	equal(t, b.texts("#missed p"), "")
 }
 
 func TestFullWindowKeepsTheRowsThatAreBeingRead(t *testing.T) {
@@ -131,8 +159,10 @@ func TestMessageSentBeforeTheHistoryArrivesStaysInSight(t *testing.T) {
 	Check(ann.Resume())
 	b.shows("#log article:last-child p", "number 149")
 	b.shows("#early p", "You wrote: hello, all")
+	b.phone()
 	b.sees("#early p")
-	b.picture("early")
+	b.sees("#log article:last-child")
+	b.picture("phone-early")
 	b.click("#early .quote")
 	b.shows(".found p", "hello, all")
 	b.shows("#early p", "")
@@ -157,6 +187,9 @@ func TestRowsSayWhenTheyWereWritten(t *testing.T) {
 	b.shows("#log p", "while down")
 	written := Must(time.Parse(time.RFC3339, eval[string](b, `document.querySelector("#log article:last-child time").dateTime`)))
 	equal(t, written.Before(restarted), true)
+
+	b.phone()
+	b.picture("phone-times")
 
 	// A page that stays open adds the date once the day is over.
 	eval[bool](b, `{ const Real = Date; Date = class extends Real { constructor(at = "2998-06-01") { super(at) } }; true }`)

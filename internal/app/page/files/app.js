@@ -61,7 +61,7 @@ function showChannels() {
 
 /** Shows text that was written for a channel that the node has left. It is there again if the node rejoins. */
 function showOrphans() {
-  const orphans = [...waiting(), ...drafts.all()].filter(({ channel, text }) => text && !channels.some(({ id }) => id === channel));
+  const orphans = [...waiting(), ...drafts.all()].filter(({ channel, text }) => text.trim() && !channels.some(({ id }) => id === channel));
   list($("orphans"), orphans, ({ channel, title, text, key, at }) => element("div", "banner warn",
     "Not sent, since this node is no longer in ", isolated(title), ":", element("p", "", text),
     button("", () => { (at ? unsent.delete(key) : drafts.delete(channel)); show(); }, "Discard")));
@@ -73,7 +73,7 @@ function show() {
   const channel = current();
   $("room").hidden = $("details").hidden = !channel;
   say("empty", !channel && (channels.length > 0 ? "Choose a channel." : "Start a channel with New, or paste an invite into Join."));
-  showNode(node);
+  showNode(node, channel);
   showChannels();
   showOrphans();
   updateDialogs(node, channels);

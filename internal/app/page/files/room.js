@@ -1,10 +1,10 @@
 // One open channel: a window on its log, in the log's order, and the user's messages that have yet to enter it.
 
 import { call, decode, indexOf, positionLost } from "./api.js";
-import { $, button, element, isolated, list, plural, say } from "./dom.js";
+import { $, element, isolated, list, plural, say } from "./dom.js";
 import { notify, report } from "./errors.js";
 import { early, read } from "./kept.js";
-import { addTick, confirm, label, logRow, quoteOf, row } from "./rows.js";
+import { addTick, confirm, label, logRow, pointUp, quoteOf, row } from "./rows.js";
 import { saved } from "./sender.js";
 import { ended, forgetTypists } from "./typing.js";
 import { readUpTo, unreadCounter } from "./unread.js";
@@ -28,6 +28,7 @@ export class Room {
   #looked = new Map(); // ID -> a message of the log outside the window
   #following = true;
   #away; // true from when the reader cannot see the log until they are back at their first unread message
+  #missed; // the position after which messages came too fast for a reader who follows the end to see them
   #top = 0;
   #day;
 
@@ -40,7 +41,7 @@ export class Room {
     this.#away = resume;
     [this.#channel, this.#changed] = [channel, changed];
     $("log").replaceChildren();
-    for (const part of ["pending", "blocked", "early"]) list($(part), [], String);
+    for (const part of ["pending", "blocked", "early", "missed"]) list($(part), [], String);
     if (channel.synced) early.delete(this.id);
     forgetTypists();
   }
@@ -73,7 +74,12 @@ export class Room {
     this.#run(async () => {
       this.#queued = false;
       if (this.#away && watched()) await this.#resume();
+      const place = readUpTo(this.#channel);
+      const unread = unreadCounter()(this.#channel);
       await this.#advance();
+      this.#settle();
+      if (unread > 0 && this.#following && !this.#away && this.#above(indexOf(place) + 1)) this.#missed ??= place;
+      this.#showMissed();
       await this.#showWaiting();
       this.#settle();
       await this.#showQuotes();
@@ -93,7 +99,7 @@ export class Room {
         }));
       }
       const first = this.#rows.find(({ message }) => indexOf(message.position) > indexOf(position) && message.author !== this.self);
-      if (first) this.#point(first.row, "first-unread");
+      if (first && this.#away) this.#point(first.row, "first-unread");
     }
     this.#away = false;
   }
@@ -156,7 +162,8 @@ export class Room {
   showLater() { this.#run(async () => this.#append(await this.#page("after", this.#last))).catch(report); }
 
   showLatest() {
-    [this.#following, this.#away] = [true, false];
+    [this.#following, this.#away, this.#missed] = [true, false, undefined];
+    read.set(this.id, this.#channel.end);
     this.#settle();
     this.update(this.#channel);
   }
@@ -228,19 +235,29 @@ export class Room {
     list($("blocked"), blocked, ({ author, payload }) => row(author, decode(payload)));
   }
 
+  /** Reports whether the message with that index has left the screen at the top. */
+  #above(index) {
+    const entry = this.#rows.find(({ message }) => indexOf(message.position) >= index);
+    if (!entry) return false;
+    return indexOf(entry.message.position) > index || entry.row.getBoundingClientRect().bottom <= $("scroller").getBoundingClientRect().top;
+  }
+
+  /** Offers the way back to the first message that went by unseen, as a backlog does after an outage. */
+  #showMissed() {
+    pointUp($("missed"), this.#missed && "First unread message", () => { this.#missed = undefined; }, () => {
+      read.set(this.id, this.#missed);
+      this.#away = true;
+      this.update(this.#channel);
+    });
+  }
+
   /** Keeps the user's last message in sight if history that the node had yet to fetch has pushed it up. */
   async #showEarly() {
     const id = early.get(this.id);
     const message = id && (await this.#find(id));
-    const buried = message && !(this.#shown(id)?.row.getBoundingClientRect().bottom > $("scroller").getBoundingClientRect().top);
-    if (message && !buried && this.#following && this.#channel.synced && this.#last === this.#channel.end) early.delete(this.id);
-    const dismiss = () => {
-      early.delete(this.id);
-      list($("early"), [], String);
-    };
-    list($("early"), buried && indexOf(message.position) < indexOf(this.#last) ? [id] : [], () => element("p", "",
-      button("quote", () => { dismiss(); this.#goTo(id); }, "↑ You wrote: ", isolated(quoteOf(decode(message.payload)))),
-      Object.assign(button("", dismiss, "×"), { ariaLabel: "Dismiss" })));
+    const buried = message && this.#above(indexOf(message.position));
+    if (message && !buried && this.#channel.synced && this.#last === this.#channel.end) early.delete(this.id);
+    pointUp($("early"), buried && `You wrote: ${quoteOf(decode(message.payload))}`, () => early.delete(this.id), () => this.#goTo(early.get(this.id) ?? id));
   }
 
   // Messages are confirmed roughly in order, so the first that is not ends the round.

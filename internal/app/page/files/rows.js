@@ -1,7 +1,7 @@
 // How a message is drawn.
 
 import { answer, rewrite } from "./composer.js";
-import { avatar, button, clip, element, short } from "./dom.js";
+import { avatar, button, clip, element, list, short } from "./dom.js";
 import { unsent } from "./kept.js";
 
 const QUOTE_WIDTH = 80;
@@ -59,6 +59,16 @@ export function addTick(made, id) {
 
 export function confirm(tick) {
   Object.assign(tick, { className: "tick confirmed", textContent: "✓✓", title: "Confirmed by other members" });
+}
+
+/** Shows in parent a line that leads up the log, unless text is empty. Following it calls go; that or its × then calls forget. */
+export function pointUp(parent, text, forget, go) {
+  const dismiss = () => {
+    forget();
+    list(parent, [], String);
+  };
+  list(parent, text ? [text] : [], () => element("p", "up",
+    button("quote", () => { go(); dismiss(); }, `↑ ${text}`), Object.assign(button("", dismiss, "×"), { ariaLabel: "Dismiss" })));
 }
 
 /** Draws a message that only the browser has. changed follows if the user takes it back. */

@@ -16,10 +16,10 @@ export function stateOf(channel, answering) {
 
 const banner = ([kind, ...texts]) => element("p", `banner ${kind}`, ...texts.map(isolated));
 
-/** Shows what is wrong with the node as a whole. */
-export function showNode(node) {
+/** Shows what is wrong with the node as a whole, apart from what the banners of the open channel say. */
+export function showNode(node, open) {
   const discard = (channel) => button("discard", () => offerDiscard(channel), "Discard…");
-  say("disk", node.disk_error && `The node cannot write to its disk: ${node.disk_error}`);
+  say("disk", node.disk_error && !open?.disk_error && `The node cannot write to its disk: ${node.disk_error}`);
   list($("node-troubles"), node.set_aside, (channel) => element("p", "banner bad", "Channel ", isolated(nameOf(channel)),
     ` is set aside, since its files cannot be used. Join it again to mend it. (${channel.reason}) `, discard(channel)));
   list($("leaving"), node.leaving, (channel) =>
