@@ -24,3 +24,32 @@ Simulated, `fifty.toml`: queries and receipts were about a sixth of all packets 
 a stripe to ride on. Waiting 150 ms cut packets from 444 to 420 a second, but raised the p99 time to confirm
 from 541 to 817 ms, and a story that wants confirmation within a second failed now and then. With 60 ms,
 and repeats sent at once, it is 530 ms and the packets are back at 444.
+
+## Neighbours that never answer
+
+Fewer than three receipts used to count only once every neighbour had answered, or had said that it was blocked behind a missing message.
+A member with a full disk does neither. In a channel of four, `Send` then failed with `ErrFull` after 279 messages of 60 KB (simulated), and a newcomer
+on a 2 Mbit/s downlink did the same to a pair (real processes).
+
+| Option | Outcome |
+| --- | --- |
+| One more reason to answer "blocked", for each kind of trouble | Not built. It does nothing against a neighbour that is silent or lies. |
+| Wait 10 s from the send | Not built. After an outage every message is older than that, so the first receipt would confirm it alone, just before the others arrive. |
+| Wait 10 s from the first receipt, for each message | Bounds the delay, but keeps 10 s of traffic in the outbox for as long as the trouble lasts |
+| **The same, and then do not wait for that neighbour until it answers** | Kept. It made the "blocked" answer needless, so that is gone. |
+
+The old wait for dialling began again whenever a link went down, so a neighbour that came and went could extend it for ever. The clock of each message now caps it.
+
+## Members that leave
+
+A member that has left lingers until its own messages are confirmed, and used to give receipts meanwhile. Two such members confirmed each other and deleted both copies.
+A leaver now answers "leaving". That fixes the reported cases, but three more lose a message in the same way, with one member of three switched off:
+
+| Order of events | Cure |
+| --- | --- |
+| B gives a receipt and leaves, and its goodbye is lost. A counts the receipt when its 10 s are over. | With fewer than three receipts, one must be under 2 s old. A pushed withdrawal would be lost like the goodbye. |
+| B confirms and leaves. Then A leaves, with an empty outbox. | A notes on disk that its last confirmation left a known member out, and hands its log on before it deletes it. |
+| A leaves on B's receipt. Then B leaves. | A's query says that it is leaving, so B makes the same note. |
+
+Handing the log on at every `Leave` would need no note. But then leaving while offline would never delete at once, even in a large channel, and users expect that it does.
+What remains: `Discard` and a lost disk tell nobody, and three witnesses and their author that all leave take a message with them.

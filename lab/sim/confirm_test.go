@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,12 +28,40 @@ func TestConfirmationTakesAQuorumOfThree(t *testing.T) {
 	people := s.gather(6)
 	alice := people[0]
 	lift := s.blackhole(people[3:]...)
-	id := alice.say("only two can get this")
-	s.throughout(time.Minute, "it is not confirmed", func() bool { return alice.state(id) == engine.StateSaved })
+	id := alice.say("only two can get this, at first")
+	s.throughout(5*time.Second, "it is not confirmed", func() bool { return alice.state(id) == engine.StateSaved })
 	s.expect(s.holders(alice, id) == 2, "two have it")
 	lift()
 	s.within(time.Minute, "it is confirmed", func() bool { return alice.state(id) == engine.StateConfirmed })
 	s.expect(s.holders(alice, id) >= 3, "three have it")
+
+	s.blackhole(people[3:]...)
+	id = alice.say("only two can ever get this")
+	s.throughout(10*time.Second, "the others are waited for", func() bool { return alice.state(id) == engine.StateSaved })
+	s.within(5*time.Second, "two are enough in the end", func() bool { return alice.state(id) == engine.StateConfirmed })
+	s.expect(s.holders(alice, id) == 2, "two have it")
+}
+
+// One of four members has a full disk, and is online or switched off.
+func TestOneFullDiskDoesNotSilenceTheOthers(t *testing.T) {
+	t.Parallel()
+	for _, online := range []bool{true, false} {
+		s := newStory(t, setting{})
+		people := s.gather(4)
+		alice, full := people[0], people[3]
+		alice.say("hello")
+		s.allArrive(10 * time.Second)
+		full.disk.SetFull(true)
+		if !online {
+			full.kill()
+		}
+		for i := range 300 {
+			_, err := alice.send("", strings.Repeat("x", 60_000))
+			s.expect(!errors.Is(err, engine.ErrFull), "message %d is taken, with %d read by Bob: %v", i, len(people[1].log), err)
+			s.wait(5 * time.Second)
+			s.expect(alice.status().Outbox <= 3, "no message waits for much more than 10 s")
+		}
+	}
 }
 
 func TestFewerConfirmOnlyAfterTheOthersHaveBeenDialled(t *testing.T) {

@@ -21,24 +21,29 @@ const (
 
 // Query asks for a receipt for ID, now or once there is one to give.
 //
-//	ID | passed
+//	ID | leaving*2 + passed
 type Query struct {
 	ID wire.ID
 	// Passed says that the receiver has answered for a message that follows ID, and so need not fetch it.
 	Passed bool
+	// Leaving says that the sender will delete its copy once it has receipts.
+	Leaving bool
 }
 
 // Append appends the frame.
 func (q Query) Append(b []byte) []byte {
-	return append(wire.AppendID(append(b, byte(KindQuery)), q.ID), byte(bit(q.Passed)))
+	return append(wire.AppendID(append(b, byte(KindQuery)), q.ID), byte(bit(q.Leaving)<<1|bit(q.Passed)))
 }
 
 // ReadQuery reads the frame after its kind.
-func ReadQuery(r *wire.Reader) Query { return Query{r.ID(), r.Count(1) == 1} }
+func ReadQuery(r *wire.Reader) Query {
+	id, flags := r.ID(), r.Count(3)
+	return Query{ID: id, Passed: flags&1 != 0, Leaving: flags&2 != 0}
+}
 
-// Receipt says that its sender has had ID on disk, or never will, or cannot for now.
+// Receipt says that its sender has had ID on disk, or that it will not keep it.
 //
-//	ID | from | folder mark[2] | blocked*128 + others*2 + skipped [1]
+//	ID | from | folder mark[2] | leaving*128 + others*2 + skipped [1]
 type Receipt struct {
 	ID wire.ID
 	// From is the height from which the sender has also had all that ID depends on.
@@ -49,8 +54,8 @@ type Receipt struct {
 	Others int
 	// Skipped says that the sender has given ID up, or cannot tell whether it had it.
 	Skipped bool
-	// Blocked says that it has not had ID, which waits there behind a missing message.
-	Blocked bool
+	// Leaving says that the sender has left the channel. It withdraws the sender's earlier receipts.
+	Leaving bool
 }
 
 // MaxOthers is where Receipt.Others stops counting.
@@ -59,7 +64,7 @@ const MaxOthers = 63
 // Append appends the frame.
 func (f Receipt) Append(b []byte) []byte {
 	b = append(binary.AppendUvarint(wire.AppendID(append(b, byte(KindReceipt)), f.ID), f.From), f.Mark[:]...)
-	return append(b, byte(bit(f.Blocked))<<7|byte(f.Others<<1)|byte(bit(f.Skipped)))
+	return append(b, byte(bit(f.Leaving))<<7|byte(f.Others<<1)|byte(bit(f.Skipped)))
 }
 
 // ReadReceipt reads the frame after its kind.
@@ -67,7 +72,7 @@ func ReadReceipt(r *wire.Reader) Receipt {
 	f := Receipt{ID: r.ID(), From: r.Height()}
 	r.Fill(f.Mark[:])
 	last := r.Byte()
-	f.Blocked, f.Others, f.Skipped = last>>7 != 0, int(last>>1&MaxOthers), last&1 != 0
+	f.Leaving, f.Others, f.Skipped = last>>7 != 0, int(last>>1&MaxOthers), last&1 != 0
 	return f
 }
 

@@ -42,6 +42,17 @@ func (g *Group) Unreached() bool {
 	return slices.ContainsFunc(g.lost.entries, func(e lostEntry) bool { return e.ID != 0 && !e.excused })
 }
 
+// Known returns how many members the group has links to, or has lost and expects back.
+func (g *Group) Known() int {
+	count := len(g.peers)
+	for _, e := range g.lost.entries {
+		if e.ID != 0 {
+			count++
+		}
+	}
+	return count
+}
+
 // forward passes a packet from one neighbour to another in the same channel. Nobody else is served.
 func (n *Node) forward(now mono.Time, from netip.AddrPort, packet []byte) {
 	if len(packet) <= link.RelayHeader || !n.forwarded.Take(now, forwardLimit, len(packet)) {

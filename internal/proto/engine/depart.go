@@ -3,27 +3,69 @@ package engine
 import (
 	"slices"
 
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/outbox"
 )
 
-// Depart leaves the channel as soon as its outbox is empty, since a saved message is resent until it is
+// Depart leaves the channel as soon as it owes nothing, since a saved message is resent until it is
 // confirmed. Until then Settings.Departing is set, across restarts, and Join calls the departure off.
 // No commit may be running.
 func (c *Channel) Depart(now mono.Time) error {
 	n := c.node
-	if !c.owes() {
+	if messages, _ := c.outbox.Size(); messages == 0 && !c.mayHoldLastCopy() {
 		return n.Leave(now, c.ID())
 	}
 	c.amend(func(s *Settings) { s.Departing, s.Paused, s.CreateKey = true, false, nil })
+	c.handOnLog()
 	n.departing = append(n.departing, c)
 	n.connect(now)
 	return nil
 }
 
-// owes reports whether the member has published something that others have yet to confirm.
+// owes reports whether the member has something that must reach a member that is staying, before it is deleted.
 func (c *Channel) owes() bool {
 	messages, _ := c.outbox.Size()
-	return messages > 0
+	return messages > 0 || c.mayHoldLastCopy() && c.outbox.Pinned()
+}
+
+// mayHoldLastCopy reports whether a member that is staying may depend on this one alone for a confirmed message.
+func (c *Channel) mayHoldLastCopy() bool {
+	return c.settings.FewHolders && c.group.Known() > c.outbox.Leavers(c.peers())
+}
+
+// handOnLog has a departing member ask for receipts for its heads, which prove that another has the whole log.
+func (c *Channel) handOnLog() {
+	if c.settings.Departing && c.settings.FewHolders {
+		for _, id := range c.store.DurableHeads() {
+			c.outbox.Pin(c.now(), id)
+		}
+	}
+}
+
+// noteHolders notes whether the latest confirmation left out a known member, with less than a quorum.
+func (c *Channel) noteHolders(done outbox.Confirmed) {
+	if len(done.Messages) > 0 && !c.settings.Departing {
+		c.setFewHolders(done.Holders < min(outbox.Quorum, c.group.Known()))
+	}
+}
+
+// answerQuery gives a receipt, or fetches the message first. A member with few links that gives one to a leaver
+// may become the last holder.
+func (c *Channel) answerQuery(from *mesh.Peer, q frame.Query) {
+	if q.Leaving && !c.settings.Departing && len(c.peers()) <= outbox.Quorum {
+		c.setFewHolders(true)
+	}
+	if c.outbox.Query(c.now(), from, q, c.peers()) {
+		c.heldBy(from, q.ID)
+	}
+}
+
+func (c *Channel) setFewHolders(few bool) {
+	if few != c.settings.FewHolders {
+		c.amend(func(s *Settings) { s.FewHolders = few })
+	}
 }
 
 // finishDepartures leaves the departing channels that owe nothing more. It waits for a running commit,

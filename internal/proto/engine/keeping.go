@@ -40,9 +40,7 @@ func (h *history) Had(id wire.ID) bool { return h.store.Had(id) }
 
 func (h *history) WholeFrom() uint64 { return h.store.WholeFrom() }
 
-func (h *history) Blocked(id wire.ID) bool {
-	return len((*Channel)(h).missing()) > 0 && (h.graph.Holds(id) || h.graph.Enclosed(id) != nil || h.graph.Evicted > 0)
-}
+func (h *history) Leaving() bool { return h.settings.Departing }
 
 func (h *history) Settled(id wire.ID) bool {
 	return h.store.Durable(id) || h.store.Lookup(id) == store.Forgotten
@@ -52,6 +50,7 @@ func (c *Channel) log() *history { return (*history)(c) }
 
 func (c *Channel) openKeeping() {
 	c.outbox = outbox.New(c.out(), c.log(), c.settings.Mark)
+	c.handOnLog()
 	c.syncer = syncer.New(c.out(), c.log())
 	c.searcher = search.New(c.out(), c.log())
 	c.gaps, c.cuts = gaps{due: mono.Never, lookAt: mono.Never, toppedAt: mono.LongAgo, top: c.store.Top()}, cuts{startAt: mono.Never}
@@ -64,14 +63,15 @@ func (c *Channel) keepingDeadline() mono.Time {
 func (c *Channel) tickKeeping() {
 	now := c.now()
 	if c.outbox.Deadline() <= now {
-		messages, pins := c.outbox.Tick(now, c.peers(), c.unreached())
-		for _, id := range messages {
+		done := c.outbox.Tick(now, c.peers(), c.unreached())
+		for _, id := range done.Messages {
 			c.confirmed(id)
 		}
-		for _, id := range pins {
+		for _, id := range done.Pins {
 			c.unpin(id)
 		}
-		c.group.Need(now, c.outbox.Witnesses())
+		c.noteHolders(done)
+		c.group.Need(now, c.outbox.Witnesses(c.peers()))
 	}
 	c.tickSync()
 	c.tickCuts()
@@ -160,8 +160,8 @@ func (c *Channel) receiveKeeping(kind frame.Kind, from *mesh.Peer, r *wire.Reade
 	now := c.now()
 	switch kind {
 	case frame.KindQuery:
-		if f := frame.ReadQuery(r); r.Err() == nil && c.outbox.Query(now, from, f, c.peers()) {
-			c.heldBy(from, f.ID)
+		if f := frame.ReadQuery(r); r.Err() == nil {
+			c.answerQuery(from, f)
 		}
 	case frame.KindReceipt:
 		if f := frame.ReadReceipt(r); r.Err() == nil {

@@ -19,10 +19,10 @@ type Log interface {
 	Settled(id wire.ID) bool
 	// Had reports whether id is or was in the log on disk.
 	Had(id wire.ID) bool
-	// Blocked reports whether id waits behind a message that is missing.
-	Blocked(id wire.ID) bool
 	// WholeFrom returns the height from which the member has given nothing up.
 	WholeFrom() uint64
+	// Leaving reports whether the app has left the channel, so that the log is about to be deleted.
+	Leaving() bool
 }
 
 type entry struct {
@@ -34,6 +34,8 @@ type entry struct {
 	saved, logged bool
 	// answers holds the neighbours that have given a receipt for it, and whether they have had it.
 	answers []answer
+	// heldSince is when the first neighbour said that it has the entry, or zero.
+	heldSince mono.Time
 }
 
 // Outbox holds one member's unconfirmed messages in one channel.
@@ -51,12 +53,17 @@ type Outbox struct {
 	messages int
 	bytes    int
 
-	receipts
+	witnesses mesh.Table[witness]
+	// owed holds the queries that this member cannot answer yet, at most one for each neighbour.
+	owed []debt
+	// dialledSince is when the member last lost a neighbour, or gained its first.
+	dialledSince mono.Time
+	due          mono.Time
 }
 
 // New returns an empty outbox for the folder with that mark.
 func New(out pace.Sender, log Log, mark wire.FolderMark) *Outbox {
-	return &Outbox{out: out, log: log, mark: mark, receipts: receipts{due: mono.Never, shortSince: mono.Never}}
+	return &Outbox{out: out, log: log, mark: mark, due: mono.Never}
 }
 
 // Size returns how many messages the outbox holds, and their bytes.
@@ -191,6 +198,11 @@ func (o *Outbox) Pin(now mono.Time, id wire.ID) {
 	}
 }
 
+// Pinned reports whether a pin waits for its receipt.
+func (o *Outbox) Pinned() bool {
+	return slices.ContainsFunc(o.apart, func(e *entry) bool { return e.bundle == nil })
+}
+
 // Rewind notes that the log has been cut back, so that messages may have left it. It drops the pins.
 func (o *Outbox) Rewind(now mono.Time) {
 	o.apart, o.logged = slices.DeleteFunc(o.apart, func(e *entry) bool { return e.bundle == nil }), 0
@@ -210,7 +222,7 @@ func (o *Outbox) Committed(now mono.Time, peers []*mesh.Peer) {
 			e.logged, o.due = true, now
 		}
 	}
-	o.answerWaiting(now, peers)
+	o.answerOwed(now, peers)
 }
 
 // Stranded returns how many messages cannot be confirmed as things stand: those that were bypassed, and
@@ -222,7 +234,7 @@ func (o *Outbox) Stranded(peers []*mesh.Peer) (count int) {
 		}
 	}
 	for _, e := range o.chain[:o.logged] {
-		if !e.refusedByAll(peers) {
+		if !e.refused() || o.awaited(e, peers) {
 			break
 		}
 		count++

@@ -2,6 +2,8 @@ package outbox_test
 
 import (
 	"bytes"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -22,6 +24,7 @@ type script struct {
 	now       mono.Time
 	peers     []*mesh.Peer
 	unreached bool
+	leaving   bool
 	had       map[wire.ID]bool // false for what was given up
 	sent      []wire.ID
 	confirmed []wire.ID
@@ -31,7 +34,7 @@ func (s *script) Settled(id wire.ID) bool { _, settled := s.had[id]; return sett
 
 func (s *script) Had(id wire.ID) bool { return s.had[id] }
 
-func (s *script) Blocked(wire.ID) bool { return false }
+func (s *script) Leaving() bool { return s.leaving }
 
 func (s *script) WholeFrom() uint64 { return 4 }
 
@@ -43,6 +46,11 @@ func newScript(t *testing.T, neighbours, messages int) *script {
 		p.Key, s.peers = wire.Key{byte(slot)}, append(s.peers, p)
 		s.Up(s.now, s.peers)
 	}
+	s.say(messages)
+	return s
+}
+
+func (s *script) say(messages int) {
 	for range messages {
 		b := &wire.Bundle{ID: wire.ID{Height: uint64(1 + len(s.sent))}}
 		s.Add(b)
@@ -51,14 +59,13 @@ func newScript(t *testing.T, neighbours, messages int) *script {
 	}
 	s.Committed(s.now, s.peers)
 	s.wait(0)
-	return s
 }
 
 func (s *script) wait(d time.Duration) {
 	for end := s.now.Add(d); s.Deadline() <= end || s.now < end; {
 		s.now = min(end, max(s.now, s.Deadline()))
-		messages, pins := s.Tick(s.now, s.peers, s.unreached)
-		s.confirmed = slices.Concat(s.confirmed, messages, pins)
+		done := s.Tick(s.now, s.peers, s.unreached)
+		s.confirmed = slices.Concat(s.confirmed, done.Messages, done.Pins)
 	}
 }
 
@@ -101,6 +108,7 @@ func TestFewerDoOnlyWhenNoFurtherMemberCanBeReached(t *testing.T) {
 		s.unreached = c.unreached
 		if s.receipt(0, frame.Receipt{ID: s.sent[0], Others: c.others}); c.wait > 0 {
 			s.wait(c.wait - 1)
+			s.receipt(0, frame.Receipt{ID: s.sent[0], Others: c.others}) // it is asked again meanwhile
 			s.expect(name)
 			s.wait(1)
 		}
@@ -163,16 +171,70 @@ func TestReceiptIsGivenOnlyOnceItIsTrue(t *testing.T) {
 	}
 }
 
-func TestBlockedNeighbourCountsAsOutOfReach(t *testing.T) {
-	s := newScript(t, 3, 1)
-	s.receipt(0, frame.Receipt{ID: s.sent[0], Blocked: true})
-	s.receipt(1, frame.Receipt{ID: s.sent[0], Blocked: true})
-	s.wait(5 * time.Minute)
-	s.expect("the third has not answered")
-	s.receipt(2, frame.Receipt{ID: s.sent[0], Blocked: true})
-	s.expect("nobody has it")
+func TestSilentNeighbourIsWaitedForOnceUntilItAnswers(t *testing.T) {
+	s := newScript(t, 2, 1)
+	for range 10 {
+		s.expect("the other is waited for")
+		s.receipt(0, frame.Receipt{ID: s.sent[0]})
+		s.wait(time.Second)
+	}
+	s.expect("for ten seconds", s.sent...)
+	s.say(1)
+	s.receipt(0, frame.Receipt{ID: s.sent[1]})
+	s.expect("and not again", s.sent...)
+	s.receipt(1, frame.Receipt{ID: s.sent[1]})
+	s.say(1)
+	s.receipt(0, frame.Receipt{ID: s.sent[2]})
+	s.expect("until it has answered", s.sent[:2]...)
+}
+
+// One neighbour is honest. The others refuse, claim further members, leave, and come and go, at random.
+func TestNoNeighbourDelaysAConfirmationByMoreThanTenSeconds(t *testing.T) {
+	for seed := range uint64(300) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		s := newScript(t, 2+rng.IntN(8), 3)
+		for range 100 {
+			s.receipt(0, frame.Receipt{ID: s.sent[2]})
+			slot := 1 + rng.IntN(len(s.peers)-1)
+			if s.unreached = rng.IntN(2) == 0; rng.IntN(4) == 0 {
+				s.Down(s.now, s.peers[slot])
+				s.Up(s.now, s.peers)
+			} else if seed%2 == 0 {
+				s.receipt(slot, frame.Receipt{ID: s.sent[rng.IntN(3)], From: rng.Uint64N(5), Others: 63, Skipped: rng.IntN(8) > 0, Leaving: rng.IntN(4) == 0})
+			}
+			s.wait(100 * time.Millisecond)
+		}
+		s.expect(fmt.Sprint("seed ", seed), s.sent...)
+	}
+}
+
+func TestLeaverConfirmsNothingAndIsNotWaitedFor(t *testing.T) {
+	s := newScript(t, 2, 1)
+	s.receipt(0, frame.Receipt{ID: s.sent[0]})
+	s.receipt(0, frame.Receipt{ID: s.sent[0], Leaving: true})
+	s.wait(time.Minute)
+	if s.expect("its receipt is withdrawn"); s.Witnesses(s.peers) != outbox.Quorum+1 {
+		t.Error("it counts as one of the links that are needed")
+	}
 	s.receipt(1, frame.Receipt{ID: s.sent[0]})
-	s.expect("all that can have it do", s.sent...)
+	s.expect("the other suffices at once", s.sent...)
+
+	s.out.Take()
+	s.leaving = true
+	s.Query(s.now, s.peers[1], frame.Query{ID: s.sent[0]}, s.peers)
+	want := frame.Receipt{ID: s.sent[0], From: 4, Mark: wire.FolderMark{9}, Others: 2, Leaving: true}
+	if got := s.out.Take(); len(got) != 1 || !bytes.Equal(got[0].Data, want.Append(nil)) {
+		t.Errorf("as a leaver it answers %+v, want %+v", got, want)
+	}
+}
+
+func TestOldReceiptAloneConfirmsNothing(t *testing.T) {
+	s := newScript(t, 2, 1)
+	s.receipt(0, frame.Receipt{ID: s.sent[0]})
+	s.wait(time.Minute)
+	s.expect("its sender may have left without a word")
+	s.receipt(0, frame.Receipt{ID: s.sent[0]})
+	s.expect("it is still there", s.sent...)
 }
 
 func TestWhatPrecedesAnAnsweredMessageIsNotFetchedForAReceipt(t *testing.T) {

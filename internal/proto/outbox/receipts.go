@@ -1,7 +1,6 @@
 package outbox
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -9,22 +8,15 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/mono"
-	"kestrel.example/skein/internal/proto/pace"
 )
 
 const (
-	// quorum is how many other folders must have had a message on disk.
-	quorum = 3
-	// dialling is how long a member that knows of further members tries to reach them, before fewer do.
-	dialling = 10 * time.Second
-	// queried is how many neighbours are asked at once: enough that a quorum answers despite loss.
-	queried = 6
-	// linger is how long a first query and its receipt wait for a packet to share: about one bundle's interval.
-	linger = 80 * time.Millisecond
-	// maxQueryWait caps the wait between queries that get no answer.
-	maxQueryWait = 2 * time.Second
-	// maxQueries is how many messages one neighbour is asked about at once, where one receipt does not cover them.
-	maxQueries = 32
+	// Quorum is how many other folders must have had a message on disk.
+	Quorum = 3
+	// patience is how long further members are asked and dialled in vain, before fewer than Quorum will do.
+	patience = 10 * time.Second
+	// fresh is how long a neighbour's receipt shows that it has not left the channel.
+	fresh = 2 * time.Second
 )
 
 // answer is one neighbour's receipt for an entry.
@@ -35,40 +27,47 @@ type answer struct {
 	had  bool
 }
 
+// standing says whether messages wait for a neighbour's receipt. Any receipt makes the neighbour awaited again.
+type standing uint8
+
+const (
+	awaited standing = iota
+	// overdue is a neighbour that has already kept one message waiting for all of patience.
+	overdue
+	// leaving is a neighbour that has left the channel, and is linked only to send its own messages.
+	leaving
+)
+
 // witness is one neighbour's part in confirming.
 type witness struct {
+	standing standing
 	// asked is the newest message that it is being asked about, until due.
 	asked wire.ID
 	due   mono.Time
 	tries int
-	// from and others are from its last receipt.
-	from   uint64
-	others int
+	// answeredAt, from and others are of its last receipt.
+	answeredAt mono.Time
+	from       uint64
+	others     int
 	// passed is the height of the latest message in the chain that it has answered for.
 	passed uint64
-	// blocked is true if it has said that it cannot take a message, since it last gave a receipt.
-	blocked bool
-	// waitsFor is what it has asked this member about, and is owed a receipt for if owed.
-	waitsFor wire.ID
-	owed     bool
-}
-
-type receipts struct {
-	witnesses mesh.Table[witness]
-	// owed holds the neighbours that wait for a receipt.
-	owed []*mesh.Peer
-	// shortSince is when the member last lost a neighbour, or gained its first.
-	shortSince mono.Time
-	due        mono.Time
+	// lastQuery is what it last asked this member about.
+	lastQuery wire.ID
 }
 
 func (e *entry) answeredBy(p *mesh.Peer) bool {
 	return slices.ContainsFunc(e.answers, func(a answer) bool { return a.from == p })
 }
 
-func (e *entry) refusedByAll(peers []*mesh.Peer) bool {
-	return len(peers) > 0 && len(e.answers) == len(peers) && e.folders() == 0
+func (e *entry) add(now mono.Time, a answer) {
+	e.answers = append(e.answers, a)
+	if a.had && e.heldSince == 0 {
+		e.heldSince = now
+	}
 }
+
+// refused reports whether some neighbours have answered for e, and none of them has had it.
+func (e *entry) refused() bool { return len(e.answers) > 0 && e.folders() == 0 }
 
 // folders counts the different folders that have had e.
 func (e *entry) folders() (count int) {
@@ -84,7 +83,7 @@ func (e *entry) folders() (count int) {
 // Up notes a new neighbour, which is among peers.
 func (o *Outbox) Up(now mono.Time, peers []*mesh.Peer) {
 	if len(peers) == 1 {
-		o.shortSince = now
+		o.dialledSince = now
 	}
 	if o.logged+len(o.apart) > 0 {
 		o.due = now
@@ -94,9 +93,19 @@ func (o *Outbox) Up(now mono.Time, peers []*mesh.Peer) {
 // Down forgets a neighbour with its receipts, since it may come back with an older disk.
 func (o *Outbox) Down(now mono.Time, p *mesh.Peer) {
 	o.witnesses.Reset(p)
-	o.owed, o.shortSince = slices.DeleteFunc(o.owed, func(q *mesh.Peer) bool { return q == p }), now
+	o.dropDebt(p)
+	o.dialledSince = now
+	o.withdraw(now, p)
+}
+
+// withdraw drops p's receipts. An entry that nobody holds any more starts its wait again with the next receipt.
+func (o *Outbox) withdraw(now mono.Time, p *mesh.Peer) {
 	for e := range o.awaiting {
-		e.answers, o.due = slices.DeleteFunc(e.answers, func(a answer) bool { return a.from == p }), now
+		e.answers = slices.DeleteFunc(e.answers, func(a answer) bool { return a.from == p })
+		if e.folders() == 0 {
+			e.heldSince = 0
+		}
+		o.due = now
 	}
 }
 
@@ -111,213 +120,153 @@ func (o *Outbox) awaiting(yield func(*entry) bool) {
 	}
 }
 
-// Query answers a neighbour's request for a receipt, now or once it can. It reports whether the neighbour
-// was waiting already, so that what this member lacks is not on its way here.
-func (o *Outbox) Query(now mono.Time, from *mesh.Peer, q frame.Query, peers []*mesh.Peer) (lacking bool) {
-	w, id := o.witnesses.At(from), q.ID
-	again := w.owed || w.waitsFor == id
-	if w.waitsFor = id; q.Passed || o.log.Settled(id) {
-		o.answer(now, from, id, len(peers), again)
-		return false
-	}
-	if again && o.log.Blocked(id) {
-		o.send(now, from, frame.Receipt{ID: id, Others: min(len(peers), frame.MaxOthers), Blocked: true}.Append(nil), false)
-	}
-	if !w.owed {
-		w.owed, o.owed = true, append(o.owed, from)
-	}
-	return again
-}
-
-func (o *Outbox) answerWaiting(now mono.Time, peers []*mesh.Peer) {
-	o.owed = slices.DeleteFunc(o.owed, func(p *mesh.Peer) bool {
-		w := o.witnesses.At(p)
-		if w.owed = !o.log.Settled(w.waitsFor); !w.owed {
-			o.answer(now, p, w.waitsFor, len(peers), false)
-		}
-		return !w.owed
-	})
-}
-
-func (o *Outbox) answer(now mono.Time, to *mesh.Peer, id wire.ID, others int, urgent bool) {
-	receipt := frame.Receipt{ID: id, From: o.log.WholeFrom(), Mark: o.mark, Others: min(others, frame.MaxOthers), Skipped: !o.log.Had(id)}
-	o.send(now, to, receipt.Append(nil), urgent || others <= quorum)
-}
-
-func (o *Outbox) send(now mono.Time, to *mesh.Peer, encoded []byte, urgent bool) {
-	terms := pace.Terms{Class: pace.Control, Life: maxQueryWait, Linger: linger}
-	if urgent {
-		terms.Linger = 0
-	}
-	o.out.Send(now, to, terms, encoded)
-}
-
 // Receipt takes a neighbour's word on an entry. One that has had a message has had all before it in the chain,
 // as far down as it has given nothing up.
 func (o *Outbox) Receipt(now mono.Time, from *mesh.Peer, receipt frame.Receipt) {
+	w := o.witnesses.At(from)
+	w.others = receipt.Others
+	if receipt.Leaving {
+		w.standing = leaving
+		o.withdraw(now, from)
+		return
+	}
+	w.standing, w.answeredAt, w.tries, o.due = awaited, now, 0, now
 	e := o.find(receipt.ID)
 	if e == nil || !e.logged || e.answeredBy(from) {
 		return
 	}
-	w, word := o.witnesses.At(from), answer{from, receipt.Mark, !receipt.Skipped}
-	if receipt.Blocked {
-		w.blocked, w.others, o.due = true, receipt.Others, now
+	w.from = receipt.From
+	word := answer{from, receipt.Mark, !receipt.Skipped}
+	e.add(now, word)
+	if e.apart {
 		return
 	}
-	w.blocked, w.from, w.others, w.tries, o.due = false, receipt.From, receipt.Others, 0, now
-	if e.answers = append(e.answers, word); e.apart {
-		return
-	}
-	if w.passed = max(w.passed, e.id.Height); receipt.Skipped {
-		return
-	}
+	w.passed = max(w.passed, e.id.Height)
 	at, _ := o.search(e.id)
 	for _, earlier := range slices.Backward(o.chain[:at]) {
-		if earlier.id.Height < receipt.From || earlier.answeredBy(from) {
+		if receipt.Skipped || earlier.id.Height < receipt.From || earlier.answeredBy(from) {
 			return
 		}
-		earlier.answers = append(earlier.answers, word)
+		earlier.add(now, word)
 	}
 }
 
-// Witnesses returns how many neighbours the outbox has use for.
-func (o *Outbox) Witnesses() int { return min(o.messages, 1) * quorum }
+// Witnesses returns how many neighbours the outbox has use for: a quorum, besides those that it does not wait for.
+func (o *Outbox) Witnesses(peers []*mesh.Peer) int {
+	if o.messages == 0 && !o.log.Leaving() {
+		return 0
+	}
+	return Quorum + o.count(peers, overdue) + o.Leavers(peers)
+}
+
+// Leavers returns how many of peers have said that they are leaving.
+func (o *Outbox) Leavers(peers []*mesh.Peer) int { return o.count(peers, leaving) }
+
+func (o *Outbox) count(peers []*mesh.Peer, s standing) (count int) {
+	for _, p := range peers {
+		if o.witnesses.At(p).standing == s {
+			count++
+		}
+	}
+	return count
+}
 
 // Deadline returns when Tick is next due.
 func (o *Outbox) Deadline() mono.Time { return o.due }
 
+// Confirmed is what has left the outbox in one Tick.
+type Confirmed struct {
+	Messages, Pins []wire.ID
+	// Holders is how many other folders have the last of Messages.
+	Holders int
+}
+
 // Tick removes and returns what is confirmed, and asks about the rest. Unreached says that the member is
 // dialling others that it knows.
-func (o *Outbox) Tick(now mono.Time, peers []*mesh.Peer, unreached bool) (messages, pins []wire.ID) {
+func (o *Outbox) Tick(now mono.Time, peers []*mesh.Peer, unreached bool) (done Confirmed) {
 	if o.due > now {
-		return nil, nil
+		return done
 	}
 	o.due = mono.Never
-	fewerDo := o.fewerDo(now, peers, unreached)
+	dialUntil := o.dialUntil(peers, unreached)
 	take := func(e *entry) bool {
-		folders := e.folders()
-		everyone := len(e.answers) == len(peers) && len(peers) > 0
-		// A neighbour that is blocked may stay so for good, and is no better than one out of reach.
-		everyoneAble := !slices.ContainsFunc(peers, func(p *mesh.Peer) bool { return !e.answeredBy(p) && !o.witnesses.At(p).blocked })
 		switch {
-		case e.bundle == nil && (folders > 0 || everyone):
-			pins = append(pins, e.id)
-		case folders >= quorum || folders > 0 && everyoneAble && fewerDo:
-			messages = append(messages, e.id)
+		case e.bundle == nil && (e.folders() > 0 || e.refused() && !o.awaited(e, peers)):
+			done.Pins = append(done.Pins, e.id)
+		case e.folders() >= Quorum || e.folders() > 0 && o.settleForFewer(now, e, peers, dialUntil):
+			done.Messages, done.Holders = append(done.Messages, e.id), e.folders()
 			o.uncount(e)
 		default:
 			return false
 		}
 		return true
 	}
-	// Messages are confirmed in order, but one that no neighbour can take holds up no other.
-	var stranded []*entry
+	// Messages are confirmed in order, but one that the neighbours refuse holds up no other.
+	var refused []*entry
 	looked := 0
 	for ; looked < o.logged; looked++ {
-		if e := o.chain[looked]; e.refusedByAll(peers) {
-			stranded = append(stranded, e)
+		if e := o.chain[looked]; e.refused() {
+			refused = append(refused, e)
 		} else if !take(e) {
 			break
 		}
 	}
-	gone := looked - len(stranded)
+	gone := looked - len(refused)
 	clear(o.chain[:gone])
-	copy(o.chain[gone:], stranded)
+	copy(o.chain[gone:], refused)
 	o.chain, o.logged = o.chain[gone:], o.logged-gone
 	o.apart = slices.DeleteFunc(o.apart, take)
 	if o.logged+len(o.apart) > 0 {
 		o.query(now, peers)
 	}
-	return messages, pins
+	return done
 }
 
-// fewerDo reports whether receipts from all neighbours are enough, however few those are: no further member
-// is known, here or to a neighbour, or none could be reached in time.
-func (o *Outbox) fewerDo(now mono.Time, peers []*mesh.Peer, unreached bool) bool {
-	if len(peers) == 0 || len(peers) > queried {
-		return len(peers) > 0
+// dialUntil returns until when messages wait for links to further members, known here or to a neighbour.
+func (o *Outbox) dialUntil(peers []*mesh.Peer, unreached bool) mono.Time {
+	if unreached || slices.ContainsFunc(peers, func(p *mesh.Peer) bool { return o.witnesses.At(p).others > len(peers) }) {
+		return o.dialledSince.Add(patience)
 	}
-	further := unreached || slices.ContainsFunc(peers, func(p *mesh.Peer) bool { return o.witnesses.At(p).others > len(peers) })
-	if until := o.shortSince.Add(dialling); further && now < until {
-		if o.logged > 0 {
-			o.due = until
-		}
+	return mono.LongAgo
+}
+
+// awaited reports whether a neighbour that is worth waiting for has yet to answer for e.
+func (o *Outbox) awaited(e *entry, peers []*mesh.Peer) bool {
+	return slices.ContainsFunc(peers, func(p *mesh.Peer) bool { return o.witnesses.At(p).standing == awaited && !e.answeredBy(p) })
+}
+
+// settleForFewer decides whether e is confirmed with fewer than Quorum receipts, and otherwise plans the next look.
+// Nothing that a neighbour does or says extends the wait beyond patience from the first receipt.
+func (o *Outbox) settleForFewer(now mono.Time, e *entry, peers []*mesh.Peer, dialUntil mono.Time) bool {
+	until := e.heldSince.Add(patience)
+	if !o.awaited(e, peers) {
+		until = min(until, dialUntil)
+	}
+	// A holder may have left since its receipt, with its goodbye lost. So one of them must have answered lately.
+	stale := o.lastReceipt(e).Add(fresh)
+	if stale <= now {
+		o.askAgain(now, e)
 		return false
+	}
+	if now < until {
+		o.due = min(o.due, until, stale)
+		return false
+	}
+	for _, p := range peers {
+		if w := o.witnesses.At(p); w.standing == awaited && !e.answeredBy(p) {
+			w.standing = overdue
+		}
 	}
 	return true
 }
 
-// query keeps enough neighbours asked about the newest message. It prefers those that have answered, and that
-// packets flow to and from anyway.
-func (o *Outbox) query(now mono.Time, peers []*mesh.Peer) {
-	type candidate struct {
-		peer  *mesh.Peer
-		tries int
-	}
-	idle := make([]candidate, 0, 32) // on the stack, for all but servers
-	busy, waiting := 0, false
-	for _, p := range peers {
-		switch w := o.witnesses.At(p); {
-		case w.due > now && o.lacksAnswer(w.asked, p):
-			busy, waiting, o.due = busy+1, true, min(o.due, w.due)
-		case len(o.questions(p, make([]wire.ID, 1))) > 0:
-			idle = append(idle, candidate{p, w.tries})
-		default:
-			busy++
+// lastReceipt returns when a holder of e last gave a receipt, for any message.
+func (o *Outbox) lastReceipt(e *entry) mono.Time {
+	last := mono.LongAgo
+	for _, a := range e.answers {
+		if a.had {
+			last = max(last, o.witnesses.At(a.from).answeredAt)
 		}
 	}
-	if busy >= queried && waiting {
-		return
-	}
-	slices.SortStableFunc(idle, func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(a.tries, b.tries), cmp.Compare(b.peer.Heard, a.peer.Heard))
-	})
-	for _, c := range idle[:min(len(idle), max(1, queried-busy))] {
-		o.ask(now, c.peer, len(peers) <= quorum)
-	}
-}
-
-func (o *Outbox) lacksAnswer(id wire.ID, p *mesh.Peer) bool {
-	e := o.find(id)
-	return e != nil && !e.answeredBy(p)
-}
-
-// questions fills the front of into with entries to ask p about, ending with the one whose receipt says most.
-func (o *Outbox) questions(p *mesh.Peer, into []wire.ID) []wire.ID {
-	w, ids, limit := o.witnesses.At(p), into[:0], len(into)
-	for _, e := range o.apart {
-		if len(ids) < limit && e.logged && !e.answeredBy(p) {
-			ids = append(ids, e.id)
-		}
-	}
-	// Under its From, and under what it has skipped, a receipt speaks for one message only.
-	var newest *entry
-	if o.logged > 0 {
-		newest = o.chain[o.logged-1]
-	}
-	for _, e := range o.chain[:o.logged] {
-		if len(ids) >= limit || e.id.Height >= w.from {
-			break
-		}
-		if !e.answeredBy(p) {
-			ids = append(ids, e.id)
-		}
-	}
-	switch {
-	case len(ids) > 0 || newest == nil:
-	case w.tries > 0 && o.lacksAnswer(w.asked, p): // a neighbour that lags is not outrun
-		ids = append(ids, w.asked)
-	case !newest.answeredBy(p):
-		ids = append(ids, newest.id)
-	}
-	return ids
-}
-
-func (o *Outbox) ask(now mono.Time, p *mesh.Peer, urgent bool) {
-	w, ids := o.witnesses.At(p), o.questions(p, make([]wire.ID, maxQueries))
-	for _, id := range ids {
-		o.send(now, p, frame.Query{ID: id, Passed: !o.find(id).apart && id.Height < w.passed}.Append(nil), urgent || w.tries > 0)
-	}
-	w.asked, w.due = ids[len(ids)-1], now.Add(min((p.Timeout()+2*linger)<<min(w.tries/3, 8), max(maxQueryWait, p.Timeout())))
-	w.tries, o.due = w.tries+1, min(o.due, w.due)
+	return last
 }

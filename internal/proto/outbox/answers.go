@@ -1,0 +1,65 @@
+package outbox
+
+import (
+	"slices"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/pace"
+)
+
+// debt is a neighbour's query about a message that is not yet in this member's log.
+type debt struct {
+	to *mesh.Peer
+	id wire.ID
+}
+
+// Query answers a neighbour's request for a receipt, now or once it can. It reports whether the neighbour
+// was waiting already, which means that the message is not on its way here and should be fetched.
+func (o *Outbox) Query(now mono.Time, from *mesh.Peer, q frame.Query, peers []*mesh.Peer) (lacking bool) {
+	w := o.witnesses.At(from)
+	waiting, repeated := o.dropDebt(from), w.lastQuery == q.ID
+	w.lastQuery = q.ID
+	if q.Passed || o.log.Leaving() || o.log.Settled(q.ID) {
+		o.answer(now, from, q.ID, len(peers), waiting || repeated)
+		return false
+	}
+	o.owed = append(o.owed, debt{from, q.ID})
+	return waiting || repeated
+}
+
+// dropDebt forgets the query that p waits to have answered, and reports whether there was one.
+func (o *Outbox) dropDebt(p *mesh.Peer) bool {
+	before := len(o.owed)
+	o.owed = slices.DeleteFunc(o.owed, func(d debt) bool { return d.to == p })
+	return len(o.owed) < before
+}
+
+// answerOwed answers the queries whose messages have reached the disk.
+func (o *Outbox) answerOwed(now mono.Time, peers []*mesh.Peer) {
+	o.owed = slices.DeleteFunc(o.owed, func(d debt) bool {
+		settled := o.log.Settled(d.id)
+		if settled {
+			o.answer(now, d.to, d.id, len(peers), false)
+		}
+		return settled
+	})
+}
+
+func (o *Outbox) answer(now mono.Time, to *mesh.Peer, id wire.ID, others int, urgent bool) {
+	receipt := frame.Receipt{
+		ID: id, From: o.log.WholeFrom(), Mark: o.mark, Others: min(others, frame.MaxOthers),
+		Skipped: !o.log.Had(id), Leaving: o.log.Leaving(),
+	}
+	o.send(now, to, receipt.Append(nil), urgent || others <= Quorum)
+}
+
+func (o *Outbox) send(now mono.Time, to *mesh.Peer, encoded []byte, urgent bool) {
+	terms := pace.Terms{Class: pace.Control, Life: maxQueryWait, Linger: linger}
+	if urgent {
+		terms.Linger = 0
+	}
+	o.out.Send(now, to, terms, encoded)
+}

@@ -1,0 +1,113 @@
+package outbox
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+const (
+	// queried is how many neighbours are asked at once: enough that a quorum answers despite loss.
+	queried = 6
+	// linger is how long a first query and its receipt wait for a packet to share: about one bundle's interval.
+	linger = 80 * time.Millisecond
+	// maxQueryWait caps the wait between queries that get no answer.
+	maxQueryWait = 2 * time.Second
+	// maxQueries is how many messages one neighbour is asked about at once, where one receipt does not cover them.
+	maxQueries = 32
+)
+
+// query keeps enough neighbours asked about the newest message. It prefers those that have answered, and that
+// packets flow to and from anyway.
+func (o *Outbox) query(now mono.Time, peers []*mesh.Peer) {
+	type candidate struct {
+		peer  *mesh.Peer
+		tries int
+	}
+	idle := make([]candidate, 0, 32) // on the stack, for all but servers
+	busy, waiting := 0, false
+	for _, p := range peers {
+		switch w := o.witnesses.At(p); {
+		case w.due > now && w.standing != awaited:
+			o.due = min(o.due, w.due)
+		case w.due > now && o.lacksAnswer(w.asked, p):
+			busy, waiting, o.due = busy+1, true, min(o.due, w.due)
+		case len(o.questions(p, make([]wire.ID, 1))) > 0:
+			idle = append(idle, candidate{p, w.tries})
+		default:
+			busy++
+		}
+	}
+	if busy >= queried && waiting {
+		return
+	}
+	slices.SortStableFunc(idle, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(a.tries, b.tries), cmp.Compare(b.peer.Heard, a.peer.Heard))
+	})
+	for _, c := range idle[:min(len(idle), max(1, queried-busy))] {
+		o.ask(now, c.peer, o.questions(c.peer, make([]wire.ID, maxQueries)), len(peers) <= Quorum)
+	}
+}
+
+func (o *Outbox) lacksAnswer(id wire.ID, p *mesh.Peer) bool {
+	e := o.find(id)
+	return e != nil && !e.answeredBy(p)
+}
+
+// questions fills the front of into with entries to ask p about, ending with the one whose receipt says most.
+func (o *Outbox) questions(p *mesh.Peer, into []wire.ID) []wire.ID {
+	w, ids, limit := o.witnesses.At(p), into[:0], len(into)
+	for _, e := range o.apart {
+		if len(ids) < limit && e.logged && !e.answeredBy(p) {
+			ids = append(ids, e.id)
+		}
+	}
+	// Under its From, and under what it has skipped, a receipt speaks for one message only.
+	var newest *entry
+	if o.logged > 0 {
+		newest = o.chain[o.logged-1]
+	}
+	for _, e := range o.chain[:o.logged] {
+		if len(ids) >= limit || e.id.Height >= w.from {
+			break
+		}
+		if !e.answeredBy(p) {
+			ids = append(ids, e.id)
+		}
+	}
+	switch {
+	case len(ids) > 0 || newest == nil:
+	case w.tries > 0 && o.lacksAnswer(w.asked, p): // a neighbour that lags would never have the newest
+		ids = append(ids, w.asked)
+	case !newest.answeredBy(p):
+		ids = append(ids, newest.id)
+	}
+	return ids
+}
+
+// askAgain asks those that have answered for e whether they still have it.
+func (o *Outbox) askAgain(now mono.Time, e *entry) {
+	for _, a := range e.answers {
+		w := o.witnesses.At(a.from)
+		if w.due <= now {
+			o.ask(now, a.from, []wire.ID{e.id}, true)
+		}
+		o.due = min(o.due, w.due)
+	}
+}
+
+func (o *Outbox) ask(now mono.Time, p *mesh.Peer, ids []wire.ID, urgent bool) {
+	w := o.witnesses.At(p)
+	for _, id := range ids {
+		query := frame.Query{ID: id, Passed: !o.find(id).apart && id.Height < w.passed, Leaving: o.log.Leaving()}
+		o.send(now, p, query.Append(nil), urgent || w.tries > 0)
+	}
+	wait := (p.Timeout() + 2*linger) << min(w.tries/3, 8) // it doubles after every third try
+	w.asked, w.due = ids[len(ids)-1], now.Add(min(wait, max(maxQueryWait, p.Timeout())))
+	w.tries, o.due = w.tries+1, min(o.due, w.due)
+}

@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+)
+
+// depart is the app's Leave.
+func (p *person) depart() {
+	p.story.Helper()
+	p.story.wait(time.Second) // for any commit to end
+	p.do(func() { p.story.expect(p.channel.Depart(p.clock) == nil, "phone %d leaves", p.index) })
+}
+
+// gone reports whether the phone has deleted its copy.
+func (p *person) gone() bool { return p.node.Channel(storySecret.Channel()) == nil }
+
+// trioLessOne returns three members, of which the last is switched off.
+func trioLessOne(t *testing.T) (s *story, ann, bob, cat *person) {
+	t.Helper()
+	s = newStory(t, setting{})
+	ann, bob, cat = s.trio()
+	cat.say("back soon")
+	s.allArrive(10 * time.Second)
+	cat.kill()
+	return s, ann, bob, cat
+}
+
+// Whenever two members write and leave, the third gets their messages, and then they go.
+func TestMemberThatStaysGetsTheMessagesOfThoseThatLeft(t *testing.T) {
+	t.Parallel()
+	for name, plot := range map[string]func(s *story, ann, bob *person) []wire.ID{
+		"both leave offline, and meet": func(s *story, ann, bob *person) []wire.ID {
+			s.cut(ann)
+			said := []wire.ID{ann.say("bye"), bob.say("bye")}
+			ann.depart()
+			bob.depart()
+			s.wait(time.Second)
+			bob.kill()
+			bob.restart()
+			s.heal()
+			return said
+		},
+		"the author leaves at once, and later the witness": func(s *story, ann, bob *person) []wire.ID {
+			id := ann.say("bye")
+			ann.depart()
+			s.within(time.Minute, "the author has gone", ann.gone)
+			bob.kill()
+			bob.restart()
+			bob.depart()
+			return []wire.ID{id}
+		},
+		"it is confirmed, and the author leaves first": func(s *story, ann, bob *person) []wire.ID {
+			id := ann.say("bye")
+			s.allArrive(time.Minute)
+			ann.depart()
+			s.within(time.Minute, "the author has gone", ann.gone)
+			bob.depart()
+			return []wire.ID{id}
+		},
+		"it is confirmed, and the witness leaves first": func(s *story, ann, bob *person) []wire.ID {
+			id := ann.say("bye")
+			s.allArrive(time.Minute)
+			bob.depart()
+			s.expect(bob.gone(), "the witness goes at once")
+			ann.depart()
+			s.wait(time.Second)
+			ann.kill()
+			ann.restart()
+			return []wire.ID{id}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, ann, bob, cat := trioLessOne(t)
+			said := plot(s, ann, bob)
+			s.wait(5 * time.Minute)
+			cat.restart()
+			cat.hears(2*time.Minute, said...)
+			s.within(time.Minute, "both have gone", func() bool { return ann.gone() && bob.gone() })
+		})
+	}
+}
+
+func TestReceiptOfAMemberThatThenLeavesUnheardConfirmsNothing(t *testing.T) {
+	t.Parallel()
+	s, ann, bob, cat := trioLessOne(t)
+	id := ann.say("important")
+	bob.hears(5*time.Second, id)
+	s.wait(time.Second)
+	s.cut(bob)
+	bob.depart()
+	s.throughout(time.Minute, "it is not confirmed", func() bool { return ann.state(id) == engine.StateSaved })
+	cat.restart()
+	s.within(time.Minute, "it is confirmed", func() bool { return ann.state(id) == engine.StateConfirmed })
+}
+
+func TestLastMemberLeavesAtOnce(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{noLoss: true})
+	ann, bob := s.pair()
+	s.cut(ann)
+	ann.say("bye")
+	ann.depart()
+	s.heal()
+	s.within(time.Minute, "the first has gone", ann.gone)
+	bob.depart()
+	s.expect(bob.gone(), "nobody is left to hand the log to")
+}
