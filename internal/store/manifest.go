@@ -3,8 +3,10 @@ package store
 import (
 	"encoding/binary"
 	"errors"
+	"path"
 	"slices"
 
+	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
 )
 
@@ -64,6 +66,11 @@ func (s *Store) readOptional(names []string, name string) ([]byte, error) {
 	return data, err
 }
 
+// floorIsLost reports whether the folder has a file of trimmed IDs, and no floor file that lists any.
+func (s *Store) floorIsLost(names []string) bool {
+	return len(s.past.ledgers) == 0 && slices.ContainsFunc(names, func(name string) bool { return path.Ext(name) == ledgerSuffix })
+}
+
 // loadSealed reads the past and the manifest, and returns where the unsealed segments start.
 func (s *Store) loadSealed(names []string) (origin, error) {
 	first, pastErr := s.loadPast(names)
@@ -75,12 +82,25 @@ func (s *Store) loadSealed(names []string) (origin, error) {
 	if !ok {
 		return first, nil
 	}
+	gone := func(g *segment) bool { return !s.listed(names, g, logSuffix) && !s.listed(names, g, indexSuffix) }
+	// The manifest may list segments that have been trimmed since, which only the floor file would have said.
+	if s.floorIsLost(names) && gone(segments[0]) {
+		for len(segments) > 0 && gone(segments[0]) {
+			first, segments = segments[0].next(), segments[1:]
+		}
+		s.past.lose(first.start.top + 1)
+		_ = s.failed(s.writePast(&s.past, cut.Cut{}, first)) // a full disk must not keep the node from starting
+	}
+	if len(segments) == 0 {
+		s.heads = heads
+		return first, nil
+	}
 	if g := segments[0]; g.number > first.number || g.start.last.Index > 0 && s.past.floor == 0 {
 		s.past.lose(g.start.top + 1)
 		first = g.origin()
 	}
 	segments = segments[min(first.number-segments[0].number, uint64(len(segments))):]
-	if slices.ContainsFunc(segments, func(g *segment) bool { return !s.listed(names, g, logSuffix) && !s.listed(names, g, indexSuffix) }) {
+	if slices.ContainsFunc(segments, gone) {
 		// A scan from the start finds where the log stops being whole.
 		return first, s.removeDurably(s.path(manifestName))
 	}
