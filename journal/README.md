@@ -56,6 +56,7 @@ The six in bold, in order, say why Skein has its shape.
 | [idle-cost](idle-cost.md) | How little can a silent phone send? |
 | [storage-layout](storage-layout.md) | How to look up any ID in a long history, in little memory? |
 | [forgetting-on-disk](forgetting-on-disk.md) | What does the store keep of what it trims? |
+| [retention-sizes](retention-sizes.md) | How does retention keep as much as it was asked to, whatever the clock says? |
 | [keys-and-confirmation](keys-and-confirmation.md) | How do keys last, and how does damage confirm nothing? |
 | [torn-or-damaged](torn-or-damaged.md) | Is a bad record a torn write, or rot? |
 | [driver](driver.md) | How seldom can the process wake, and what do two syncs in one commit cost? |

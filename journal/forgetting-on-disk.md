@@ -41,6 +41,8 @@ The price is in the last three columns. A small limit is also dwarfed by the cut
 
 ### Trims and cuts on the protocol's goroutine
 
+Trims have since moved into the commit: see [retention-sizes](retention-sizes.md).
+
 The plan was to move both into the commit. But nothing reaches the app during a commit either, so that only moves the
 wait. They were cut up and shortened instead. The same benchmark at a load of 40 to 130, so the slowest calls mostly show the
 machine, and only the CPU profiles and the pairs that ran together compare well.
