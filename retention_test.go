@@ -51,3 +51,26 @@ func TestSettingTheClockForwardDeletesNothing(t *testing.T) {
 		t.Fatalf("%d of 50 fresh messages are gone", c.Start().Index)
 	}
 }
+
+func TestAnswerToAMessageTrimmedLongAgoIsTaken(t *testing.T) {
+	t.Parallel()
+	ann := WithHistory(t, 12_000, 1)
+	question := ann.Hear(1)[0].ID
+	bob := Join(t, ann.Invite(), skein.Retain(50_000, 0))
+	Check(bob.Sync(Context(t)))
+	// The record of trimmed IDs has room for 9,216.
+	Eventually(t, "the trims", func() bool { return bob.Start().Index > 11_000 })
+	Check(bob.WaitConfirmed(Context(t), Must(bob.Send(Context(t), "", []byte("answer"), question))))
+	for _, never := range []skein.ID{{}, {Height: bob.Status().Floor - 1}} {
+		_, err := bob.Send(Context(t), "", []byte("answer"), never)
+		wantError(t, err, skein.ErrUnknownAnswer)
+	}
+	// It cannot tell whether this start is from an old copy, until it has compared with a neighbour.
+	ann.Stop()
+	bob.Restart()
+	_, err := bob.Send(Context(t), "", []byte("answer"), question)
+	wantError(t, err, skein.ErrUnknownAnswer)
+	ann.Restart()
+	Check(bob.Sync(Context(t)))
+	Must(bob.Send(Context(t), "", []byte("answer"), question))
+}

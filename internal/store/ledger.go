@@ -74,6 +74,11 @@ func (s *Store) ledgersHold(id *wire.ID) (held bool, failure error) {
 	return false, failure
 }
 
+// MayHaveTrimmed reports whether id lies in trimmed history that the ledgers no longer list, and is no reported gap.
+func (s *Store) MayHaveTrimmed(id wire.ID) bool {
+	return s.First().Index > 0 && id.Height > 0 && id.Height < s.past.horizon && s.Lookup(id) != Held && !slices.Contains(s.Gaps(), id)
+}
+
 // ruined reports whether err would come again, since the bytes are gone.
 func ruined(err error) bool { return errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) }
 

@@ -120,11 +120,17 @@ func (c *Channel) checkSend(key string, payload []byte) error {
 func (c *Channel) checkOrder(answers []wire.ID) error {
 	for _, id := range answers {
 		own, _ := c.outbox.Find(id)
-		if !c.store.Had(id) && (own == nil || slices.Contains(c.stranded, own)) {
+		if !c.store.Had(id) && !c.hadLongAgo(id) && (own == nil || slices.Contains(c.stranded, own)) {
 			return fmt.Errorf("%w: %v", ErrUnknownAnswer, id)
 		}
 	}
 	return c.checkLosses()
+}
+
+// hadLongAgo reports whether id counts as delivered although it is older than the record of trimmed IDs. A restored
+// folder may lack a message that low, so the member must have compared with its neighbours since it started.
+func (c *Channel) hadLongAgo(id wire.ID) bool {
+	return c.synced > 0 && c.store.MayHaveTrimmed(id) && !c.graph.Holds(id) && !c.graph.Awaits(id)
 }
 
 // citing is what a member remembers of its own last cites.
