@@ -133,7 +133,7 @@ func TestFolderOfFormat2OpensWhole(t *testing.T) {
 func (was *oldChannel) checkNothingRepeats(t *testing.T, c *skein.Channel, keeper, laggard *skein.Node) {
 	end := c.End()
 	for _, other := range []*skein.Node{keeper, laggard} {
-		nodetest.Must(other.Join(c.Invite())).Resume()
+		nodetest.Check(nodetest.Must(other.Join(c.Invite())).Resume())
 	}
 	nodetest.Check(was.in(keeper).Sync(nodetest.Context(t)))
 	nodetest.Eventually(t, "the laggard's message", func() bool { return was.in(keeper).State(was.Laggard) == skein.Confirmed })
