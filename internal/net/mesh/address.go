@@ -43,10 +43,10 @@ type address struct {
 // Public returns the node's address as others see it, and whether a stranger has got through to it.
 func (n *Node) Public() (netip.AddrPort, bool) { return n.self.addr, n.self.reach == link.Public }
 
-// Advertise makes the node public at addr, as behind a port that a router forwards. Call it before any Join.
+// Advertise makes the node public at addr, as behind a port that a router forwards.
 func (n *Node) Advertise(addr netip.AddrPort) {
-	a := &n.self
-	a.advertised, a.addr, a.announced, a.reach = addr, addr, addr, link.Public
+	n.self.advertised = addr
+	n.setAddress(n.ticked, addr, link.Public)
 }
 
 func (a *address) lasting() (netip.AddrPort, link.Reach) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/proto/mono"
 )
 
 // kinds returns the kinds of the packets in a datagram.
@@ -151,4 +152,36 @@ func TestANodeThatMissedPayloadsInAShortOutageIsPursued(t *testing.T) {
 			w.within(8*time.Second, fmt.Sprint("back, with reach ", nat), linked)
 		})
 	}
+}
+
+func TestOneChannelDialsAnAbsentNodeForAllAndTheSplitHeals(t *testing.T) {
+	const channels = 40
+	eachSeed(t, 0, func(t *testing.T, w *world) {
+		a, b, absent := w.phone(link.Public), w.phone(link.Public), w.phone(link.Public)
+		for channel := range byte(channels) {
+			a.join(channel)
+			b.join(channel, a)
+			absent.join(channel, a)
+		}
+		w.run(time.Minute)
+		w.cut = func(from, to *host) bool { return from == absent || to == absent }
+		w.run(10 * time.Minute)
+		moments, hellos := map[mono.Time]bool{}, 0
+		w.tap = func(from *host, to netip.AddrPort, data []byte) {
+			if from == a && to == absent.addr {
+				moments[w.now] = true
+				hellos += len(kinds(data))
+			}
+		}
+		if w.run(10 * time.Minute); len(moments) > 60 || hellos > 240 {
+			t.Errorf("%d hellos at %d moments in ten minutes", hellos, len(moments))
+		}
+		for _, m := range absent.members[:channels/2] { // those that the others would dial first
+			m.Leave(w.now)
+		}
+		w.cut = nil
+		w.within(time.Minute, "healed", func() bool {
+			return !slices.ContainsFunc(absent.members[channels/2:], func(m *member) bool { return len(m.Peers()) == 0 })
+		})
+	})
 }

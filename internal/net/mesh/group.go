@@ -76,7 +76,7 @@ func (n *Node) Join(now mono.Time, secret wire.Secret, seeds Seeds, h Handler) *
 // if it names any, replace the present ones.
 func (g *Group) AddSeeds(now mono.Time, seeds Seeds) {
 	if len(seeds.Introducers) > 0 {
-		g.SetIntroducers(now, seeds.Introducers, nil)
+		g.SetIntroducers(now, AtAddresses(seeds.Introducers), nil)
 	}
 	for _, addr := range seeds.Members {
 		g.lose(now, link.Contact{Addr: wire.Unmap(addr), Reach: link.Public}, 0)

@@ -64,7 +64,7 @@ type lostEntry struct {
 	since, dueAt mono.Time
 	// excused is true if it said goodbye, and so will dial when it is back.
 	excused bool
-	// pursued is true if it is tried although the group is relaxed, on behalf of all channels.
+	// pursued is true if it is tried on behalf of all channels, and even if the group is relaxed.
 	pursued bool
 	// referrals is how often this member of the invite has sent the node on to others.
 	referrals int
@@ -114,7 +114,8 @@ func (g *Group) pursue(now mono.Time, id link.MemberID) {
 func (n *Node) rejoin(now mono.Time, addr netip.AddrPort) {
 	for _, g := range n.groups {
 		for i := range g.lost.entries {
-			if e := &g.lost.entries[i]; e.Addr == addr && now.Sub(e.since) < 2*pursuit {
+			if e := &g.lost.entries[i]; e.Addr == addr && (now.Sub(e.since) < 2*pursuit || !g.relaxed()) {
+				e.pursued = false
 				g.retry(now, e, reviveRounds)
 			}
 		}
@@ -148,8 +149,9 @@ func (g *Group) regain(now mono.Time, p *Peer) {
 	found, pursued := false, false
 	l.entries = slices.DeleteFunc(l.entries, func(e lostEntry) bool {
 		if e.ID == p.id {
-			since, found, pursued = e.since, true, e.pursued
+			since, found = e.since, true
 		}
+		pursued = pursued || e.pursued && (e.ID == p.id || e.Addr == p.Addr)
 		return e.ID == p.id || e.Addr == p.Addr || e.referrals > 0 && p.id == g.sponsor
 	})
 	if pursued {
@@ -262,12 +264,12 @@ func (g *Group) tickLost(now mono.Time) {
 	case !g.due(now, next.dueAt):
 		return
 	case g.demand == Idle && len(g.peers) > 0:
-		l.nextAt = n.withKeepAlive(now, g.retryPause(age, next))
+		l.nextAt = g.retryAt(now, g.retryPause(age, next))
 	default:
-		l.nextAt = now.Add(g.retryPause(age/2, next) / 2)
+		l.nextAt = g.retryAt(now, g.retryPause(age/2, next)/2)
 	}
 	g.wake(l.nextAt)
-	g.retry(now, next, 1)
+	g.retryForAll(now, next)
 	if now.Sub(next.since) > lostLife && len(g.peers) > 0 {
 		gone := *next
 		l.entries = slices.DeleteFunc(l.entries, func(e lostEntry) bool { return e == gone })
@@ -286,8 +288,36 @@ func (g *Group) deafPause(now mono.Time) time.Duration {
 	return pause
 }
 
+// retryAt returns when a pause between tries ends. Those of Idle channels end together, at a round of keep-alives or
+// at an even fraction of one, so that the node wakes as often for many channels as for one.
+func (g *Group) retryAt(now mono.Time, pause time.Duration) mono.Time {
+	n := g.node
+	if g.demand != Idle {
+		return n.withKeepAlive(now, pause)
+	}
+	step := n.mapping.period()
+	for step > pause {
+		step /= 2
+	}
+	return n.keepAliveAt.Add(now.Add(pause).Sub(n.keepAliveAt).Round(step))
+}
+
+// retryForAll tries a lost member once, unless another Idle channel is trying its node at this moment. If the node
+// answers, all channels dial it. It may have left that channel, so on average one more, drawn at random, tries too.
+func (g *Group) retryForAll(now mono.Time, e *lostEntry) {
+	n := g.node
+	if g.demand == Idle && !g.relaxed() {
+		if !n.retried.first(now, e.Addr, 0) && n.rng.IntN(len(n.groups)) > 0 {
+			e.dueAt = g.retryAt(now, g.retryPause(now.Sub(e.since), e))
+			return
+		}
+		e.pursued = true
+	}
+	g.retry(now, e, 1)
+}
+
 func (g *Group) retry(now mono.Time, e *lostEntry, rounds int) {
-	e.dueAt = g.node.withKeepAlive(now, g.retryPause(now.Sub(e.since), e))
+	e.dueAt = g.retryAt(now, g.retryPause(now.Sub(e.since), e))
 	why := intent{purpose: link.Connect, rounds: rounds, call: true}
 	if g.relaxed() && g.dormantWith(e.ID, false) != nil { // if it has restarted, a roster will bring it up
 		why.rounds, why.reviveOnly = min(rounds, reviveRounds), true

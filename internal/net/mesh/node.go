@@ -51,6 +51,10 @@ type Node struct {
 	// OnIntroducers, if set, is called when an introducer starts or stops answering. It must not call the node.
 	OnIntroducers func()
 
+	// echoing holds the introducers that have been asked for an echo, which is overdue at echoAt.
+	echoing []*station
+	echoAt  mono.Time
+
 	self        address
 	mapping     mappingTrial
 	rounds      int // of keep-alives
@@ -66,8 +70,8 @@ type Node struct {
 	metered     bool
 	forwarded   flow.Bucket
 
-	// called and doubted hold the nodes that one channel has dialled for all: by a call, and although they are silent.
-	called, doubted recent
+	// These hold the nodes that one channel has dialled for all: by a call, although they are silent, and as lost.
+	called, doubted, retried recent
 
 	batches batches
 	buffer  []byte      // the packet being sent
@@ -81,7 +85,7 @@ func NewNode(now mono.Time, key wire.Key, rng *rand.Rand, entropy io.Reader, sui
 		key: key, instance: rng.Uint64(), rng: rng, entropy: entropy, suite: suite, out: out, gauge: noGauge{},
 		byTag: map[link.Tag]*Group{}, links: map[link.ID]*Peer{}, remotes: map[remoteKey]*remote{}, stations: map[netip.AddrPort]*station{},
 		self:  address{started: now, movedAt: mono.LongAgo},
-		heard: mono.LongAgo, churnAt: mono.LongAgo, ticked: now, recheckAt: mono.Never,
+		heard: mono.LongAgo, churnAt: mono.LongAgo, ticked: now, recheckAt: mono.Never, echoAt: mono.Never,
 	}
 	n.keepAliveAt = now.Add(keepAliveEvery/2 + n.upTo(keepAliveEvery/2))
 	n.deadline = n.keepAliveAt
@@ -133,7 +137,10 @@ func (n *Node) Tick(now mono.Time) {
 	if now >= n.keepAliveAt {
 		n.keepAlive(now)
 	}
-	n.deadline = min(n.keepAliveAt, n.recheckAt)
+	if now >= n.echoAt {
+		n.repeatEchoes(now)
+	}
+	n.deadline = min(n.keepAliveAt, n.recheckAt, n.echoAt)
 	for _, g := range n.groups {
 		if now >= g.deadline {
 			g.tick(now)
@@ -174,11 +181,8 @@ func (n *Node) Wake(now mono.Time) {
 // clock has missed so much. The other ends of its quiet links have probably let them go dormant.
 func (n *Node) Returned(now mono.Time, missed time.Duration) {
 	n.churnAt = now
+	n.ageRegistrations(missed)
 	for _, g := range n.groups {
-		for i := range g.rendezvous.visits {
-			v := &g.rendezvous.visits[i]
-			v.dueAt = v.dueAt.Add(-missed)
-		}
 		for _, p := range g.peers {
 			if g.quiet(p) {
 				g.loseLink(now, p, 0)
@@ -189,6 +193,24 @@ func (n *Node) Returned(now mono.Time, missed time.Duration) {
 	if !n.asleep {
 		n.recheckAt = now.Add(drain)
 		n.reconnect(now)
+	}
+}
+
+// Dozed says that the machine has slept for a time, less than LongPause, that the node's clock has missed. NATs and
+// introducers have counted it, so a round of keep-alives goes at once. Its answers show if the address has changed.
+func (n *Node) Dozed(now mono.Time, missed time.Duration) {
+	n.ageRegistrations(missed)
+	n.mapping.with = netip.AddrPort{} // its echo may have come during the sleep
+	n.keepAliveAt, n.recheckAt, n.deadline = now, now.Add(drain), now
+}
+
+func (n *Node) ageRegistrations(by time.Duration) {
+	for _, g := range n.groups {
+		for i := range g.rendezvous.visits {
+			v := &g.rendezvous.visits[i]
+			v.dueAt = v.dueAt.Add(-by)
+			g.wake(max(v.dueAt, n.ticked))
+		}
 	}
 }
 

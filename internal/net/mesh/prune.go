@@ -32,7 +32,7 @@ type pruning struct {
 
 // holdsTogether reports whether p is a link by which the node hangs from those that came before it, or gets old history.
 func (g *Group) holdsTogether(p *Peer) bool {
-	return p.id == g.sponsor || p.id == g.rendezvous.anchor || p.id == g.lost.approached
+	return p.id == g.sponsor || p.id == g.rendezvous.anchor || p.id == g.lost.approached || g.rendezvous.surveyedAt(p.id) != nil
 }
 
 // dependable reports whether p counts among the links that will stay.

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -49,7 +50,7 @@ func (g *Group) receiveReferral(now mono.Time, from route, payload []byte) {
 
 // call asks a member, through an introducer, to send to this node's address.
 func (g *Group) call(id link.MemberID) {
-	if v := g.rendezvous.guide(); v != nil && v.rank != 0 && id != 0 && g.node.self.addr.IsValid() {
+	if v := cmp.Or(g.rendezvous.surveyedAt(id), g.rendezvous.guide()); v != nil && v.rank != 0 && id != 0 && g.node.self.addr.IsValid() {
 		g.post(route{v.addr, true}, id, link.KindCall, link.AppendContact(nil, g.contact()))
 	}
 }

@@ -1,25 +1,17 @@
 package mesh
 
 import (
-	"bytes"
-	"crypto/sha256"
 	"math"
 	"net/netip"
 	"slices"
 	"time"
 
-	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/introducer"
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/proto/mono"
 )
 
 const (
-	// registrations is how many introducers list a channel. Newcomers find its members at once
-	// while any of them runs.
-	registrations = 3
-	// maxIntroducers is how far down its order of introducers a channel goes when they fail.
-	maxIntroducers = 6
 	// registerEvery is the first pause before an unanswered request is repeated. It grows after
 	// failingAfter tries, at which the next introducer takes over.
 	registerEvery = 250 * time.Millisecond
@@ -65,6 +57,9 @@ type visit struct {
 	dueAt, sentAt mono.Time
 	unanswered    int
 	wantRoster    bool
+	survey        survey
+	// place is that of the introducer's entry in the channel's ranking. The addresses of one name share it.
+	place int
 	// shared is false for an introducer that only this node may have.
 	shared bool
 	// held is true while the request waits for another channel's to be answered.
@@ -78,56 +73,6 @@ func (v *visit) redundant() bool {
 }
 
 func (v *visit) usable() bool { return !v.failing() && !v.redundant() }
-
-// guide returns the best introducer that answers, or nil.
-func (r *rendezvous) guide() *visit {
-	if i := slices.IndexFunc(r.visits, func(v visit) bool { return v.usable() }); i >= 0 {
-		return &r.visits[i]
-	}
-	return nil
-}
-
-// SetIntroducers replaces the group's introducers. Shared are those that all members have, and own come after them.
-func (g *Group) SetIntroducers(now mono.Time, shared, own []netip.AddrPort) {
-	old := g.rendezvous.visits
-	var visits []visit
-	for _, addr := range slices.Concat(g.rank(shared), g.rank(own)) {
-		same := func(v visit) bool { return v.addr == addr }
-		if len(visits) == maxIntroducers || slices.ContainsFunc(visits, same) {
-			continue
-		}
-		v := visit{dueAt: now.Add(time.Duration(len(visits)) * registerEvery), sentAt: mono.LongAgo}
-		if i := slices.IndexFunc(old, same); i >= 0 {
-			v = old[i]
-		}
-		v.station = g.node.useStation(addr)
-		v.shared = slices.ContainsFunc(shared, func(a netip.AddrPort) bool { return wire.Unmap(a) == addr })
-		visits = append(visits, v)
-	}
-	for i := range visits {
-		if v := &visits[i]; !slices.ContainsFunc(visits, func(other visit) bool { return other.station == v.standIn }) {
-			v.standIn = nil
-		}
-	}
-	for _, v := range old {
-		g.node.releaseStation(v.station)
-	}
-	g.rendezvous.visits = visits
-	g.wake(now)
-}
-
-// rank orders introducers by a hash of each with the topic, which spreads channels over them with no coordination.
-func (g *Group) rank(addrs []netip.AddrPort) []netip.AddrPort {
-	order := make([]netip.AddrPort, len(addrs))
-	for i, addr := range addrs {
-		order[i] = wire.Unmap(addr)
-	}
-	slices.SortFunc(order, func(a, b netip.AddrPort) int {
-		weightA, weightB := sha256.Sum256(wire.AppendAddr(g.keys.Topic[:], a)), sha256.Sum256(wire.AppendAddr(g.keys.Topic[:], b))
-		return bytes.Compare(weightA[:], weightB[:])
-	})
-	return order
-}
 
 // anchored reports whether the group is joined to all who registered before it.
 func (g *Group) anchored() bool {
@@ -169,22 +114,6 @@ func (g *Group) scoutAt(now mono.Time, v *visit) {
 	}
 }
 
-// registersWith reports whether v is among the registrations that the group keeps up, and is not in reserve.
-func (g *Group) registersWith(v *visit) bool {
-	working := 0
-	for i := range g.rendezvous.visits {
-		switch other := &g.rendezvous.visits[i]; {
-		case working >= registrations || i >= registrations && working > 1:
-			return false
-		case other == v:
-			return !v.redundant()
-		case other.usable():
-			working++
-		}
-	}
-	return false
-}
-
 // renew makes a registration due, but no more than once a second.
 func (g *Group) renew(now mono.Time, v *visit) {
 	v.dueAt = min(v.dueAt, max(now, v.sentAt.Add(time.Second)))
@@ -194,17 +123,22 @@ func (g *Group) renew(now mono.Time, v *visit) {
 
 func (g *Group) tickRendezvous(now mono.Time) {
 	r := &g.rendezvous
-	guide, wants := r.guide(), g.wantsRoster()
+	guide, wants, surveys := r.guide(), g.wantsRoster(), r.surveys()
 	for i := range r.visits {
 		v := &r.visits[i]
 		if !g.registersWith(v) {
 			continue
 		}
-		if v == guide && wants && v.unanswered == 0 && !v.held {
+		surveyed := surveys && v != guide
+		switch {
+		case v.unanswered > 0 || v.held:
+		case surveyed && v.rank != 0 && v.survey.wantsMore(g):
+			v.dueAt = min(v.dueAt, v.survey.askAt)
+		case v == guide && wants:
 			v.dueAt = min(v.dueAt, r.askAt)
 		}
 		if g.due(now, v.dueAt) {
-			g.register(now, v, v == guide && wants || guide == nil)
+			g.register(now, v, v == guide && wants || surveyed || guide == nil)
 		}
 	}
 	if r.guide() != guide {
@@ -289,12 +223,17 @@ func (g *Group) receiveAnswer(now mono.Time, v *visit, answer *introducer.Answer
 			}
 		})
 	}
+	if v.rank != answer.Rank {
+		v.survey = survey{}
+	}
 	v.rank, v.unanswered, v.held = answer.Rank, 0, false
 	v.dueAt = n.withKeepAlive(now, introducer.Refresh-n.upTo(introducer.Refresh/8))
 	g.mergeVisits(now, v)
 	n.observe(now, v.addr, &v.seenAs, answer.Seen)
 	if v.wantRoster && v == g.rendezvous.guide() {
 		g.receiveRoster(now, v, answer)
+	} else if v.wantRoster && g.rendezvous.surveys() {
+		g.receiveSurvey(now, v, answer)
 	} else if anchor := g.linkTo(g.rendezvous.anchor); anchor != nil && anchor.Relayed && v == g.rendezvous.guide() {
 		g.rendezvous.rosters, g.rendezvous.asks = 0, firstAsks // at each refresh, try again for a direct link
 	}

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// echoMisses is how many keep-alives in a row go without an echo before the introducer is asked in earnest.
-	echoMisses = 3
+	// echoTries is how many keep-alives in a row, echoWait apart, go without an echo before the introducer is in
+	// doubt. It is then asked to register the node at the next round, so that a short outage changes nothing.
+	echoTries, echoWait = 3, time.Second
 	// spareRounds is how many rounds pass between keep-alives to an introducer that need not reach this node.
 	spareRounds = 4
 	// scoutAfter is the unanswered tries after which one channel asks for all.
@@ -45,8 +46,9 @@ type station struct {
 	// nextAt is when the next try may begin, and held is true if a request waits for that.
 	triedAt, nextAt mono.Time
 	held            bool
-	// missed counts the keep-alives since the last echo.
-	missed int
+	// missed counts the keep-alives since the last echo, and doubted is true once echoTries of them have failed.
+	missed  int
+	doubted bool
 	// scoutedAt is when one channel last asked for all.
 	scoutedAt mono.Time
 }
@@ -57,6 +59,20 @@ func (n *Node) Reachability(addr netip.AddrPort) Reachability {
 		return s.state
 	}
 	return Untried
+}
+
+// Doubts reports whether the introducer at addr has stopped sending echoes, which shows long before it is
+// Unreachable. Its name may have moved.
+func (n *Node) Doubts(addr netip.AddrPort) bool {
+	s := n.stations[addr]
+	return s != nil && s.doubted
+}
+
+func (n *Node) setDoubted(s *station, doubted bool) {
+	changed := s.doubted != doubted
+	if s.doubted = doubted; changed && n.OnIntroducers != nil {
+		n.OnIntroducers()
+	}
 }
 
 func (n *Node) useStation(addr netip.AddrPort) *station {
@@ -110,6 +126,7 @@ func (n *Node) hearStation(now mono.Time, s *station) {
 		})
 	}
 	s.silent, s.missed, s.nextAt, s.held = 0, 0, now, false
+	n.setDoubted(s, false)
 	n.setReachability(now, s, Reachable)
 }
 
@@ -150,14 +167,35 @@ func (n *Node) keepStations(now mono.Time) {
 			}
 		}
 	}
+	n.echoing = n.echoing[:0]
 	for _, s := range kept {
-		if s.missed++; s.missed > echoMisses {
+		if s.missed >= echoTries {
 			n.eachVisit(s, func(g *Group, v *visit) { g.scoutAt(now, v) })
-		} else if trial {
+			continue
+		}
+		n.askEcho(now, s)
+		if trial {
 			n.emit(route{addr: s.addr}, introducer.AppendEchoRequest(n.begin(route{}, 0), n.mapping.period()-echoMargin))
 			n.mapping.with, n.mapping.askedAt, trial = s.addr, now, false
-		} else {
-			n.emit(route{addr: s.addr}, introducer.AppendEchoRequest(n.begin(route{}, 0), 0))
+		}
+	}
+}
+
+func (n *Node) askEcho(now mono.Time, s *station) {
+	s.missed++
+	n.echoing, n.echoAt = append(n.echoing, s), now.Add(n.atPace(echoWait))
+	n.emit(route{addr: s.addr}, introducer.AppendEchoRequest(n.begin(route{}, 0), 0))
+}
+
+// repeatEchoes asks again where no echo has come, while the radio is still on.
+func (n *Node) repeatEchoes(now mono.Time) {
+	asked := n.echoing
+	n.echoing, n.echoAt = nil, mono.Never
+	for _, s := range asked {
+		if s.missed >= echoTries {
+			n.setDoubted(s, true)
+		} else if s.missed > 0 {
+			n.askEcho(now, s)
 		}
 	}
 }
@@ -166,6 +204,7 @@ func (n *Node) receiveFromIntroducer(now mono.Time, from netip.AddrPort, packet 
 	switch kind, s := link.Kind(packet[0]), n.stations[from]; {
 	case kind == link.KindKeepAlive && s != nil:
 		s.missed = 0
+		n.setDoubted(s, false)
 		n.mapping.echoed(now, from)
 	case kind == link.KindUnknown && s != nil:
 		if s.silent == 0 { // the cookie is probably stale, so one channel goes first

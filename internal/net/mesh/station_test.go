@@ -105,3 +105,25 @@ func TestAnAdvertisedPortTakesMembersBehindASymmetricNAT(t *testing.T) {
 		}
 	})
 }
+
+func TestAShortSleepKeepsWhatTheNodeHasLearntAndItsRegistration(t *testing.T) {
+	eachSeed(t, 1, func(t *testing.T, w *world) {
+		w.loss = 0
+		phone := w.phone(link.Hidden)
+		phone.hasty = 10 * time.Second
+		m := phone.join(0)
+		w.run(10 * time.Minute)
+		period, due := phone.node.mapping.period(), m.rendezvous.guide().dueAt
+		phone.packets = 0
+		phone.node.Dozed(w.now, 20*time.Second)
+		if w.run(time.Second); phone.packets != 1 || phone.node.mapping.period() != period || period == keepAliveEvery {
+			t.Errorf("%d packets, and a keep-alive every %v after %v", phone.packets, phone.node.mapping.period(), period)
+		}
+		if sooner := due.Sub(m.rendezvous.guide().dueAt); sooner != 20*time.Second {
+			t.Errorf("the registration is due %v sooner", sooner)
+		}
+		phone.move()
+		phone.node.Dozed(w.now, 3*time.Second)
+		w.within(time.Second, "the new address", func() bool { addr, _ := phone.node.Public(); return addr == phone.addr })
+	})
+}

@@ -22,6 +22,8 @@ type directory struct {
 type Introducer struct {
 	Name  string
 	State mesh.Reachability
+	// Doubted is true for a name that has no address, or whose addresses have just stopped answering.
+	Doubted bool
 }
 
 // SetIntroducers gives the node introducers, each as "host:port", that every channel uses after its own.
@@ -96,12 +98,17 @@ func (c *Channel) useIntroducers() {
 	c.node.introducersChanged()
 }
 
-func (d *directory) expand(addrs []netip.AddrPort, names []string) []netip.AddrPort {
-	addrs = slices.Clone(addrs)
+func (d *directory) expand(addrs []netip.AddrPort, names []string) []mesh.Introducer {
+	list := mesh.AtAddresses(addrs)
 	for _, name := range names {
-		addrs = append(addrs, d.resolved[name]...)
+		list = append(list, mesh.Introducer{Name: name, Addrs: d.resolved[name]})
 	}
-	return addrs
+	return list
+}
+
+// Advertise replaces the address at which anybody can reach the node.
+func (n *Node) Advertise(now mono.Time, addr netip.AddrPort) {
+	n.tellMesh(now, func(mono.Time) { n.mesh.Advertise(addr) })
 }
 
 // Introducers returns those of the node and of all its channels.
@@ -121,7 +128,7 @@ func (c *Channel) Introducers() []Introducer {
 
 func (n *Node) describe(addrs []netip.AddrPort, names []string) (list []Introducer) {
 	for _, addr := range addrs {
-		list = append(list, Introducer{addr.String(), n.mesh.Reachability(addr)})
+		list = append(list, Introducer{Name: addr.String(), State: n.mesh.Reachability(addr)})
 	}
 	for _, name := range names {
 		found, tried := n.directory.resolved[name]
@@ -134,7 +141,15 @@ func (n *Node) describe(addrs []netip.AddrPort, names []string) (list []Introduc
 				state = one
 			}
 		}
-		list = append(list, Introducer{name, state})
+		answers := func(addr netip.AddrPort) bool {
+			return n.mesh.Reachability(addr) == mesh.Reachable && !n.mesh.Doubts(addr)
+		}
+		list = append(list, Introducer{name, state, state != mesh.Untried && !slices.ContainsFunc(found, answers)})
 	}
 	return list
+}
+
+// Alone reports whether the node has no neighbour in any channel.
+func (n *Node) Alone() bool {
+	return !slices.ContainsFunc(n.channels, func(c *Channel) bool { return len(c.group.Peers()) > 0 })
 }
