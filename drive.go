@@ -22,9 +22,21 @@ func (n *Node) start() {
 // lock takes the mutex for a call that may give the engine work, and returns the time.
 func (n *Node) lock() mono.Time {
 	n.mu.Lock()
+	return n.noticePause()
+}
+
+// noticePause returns the time, and tells the engine first if the process was frozen or the machine slept. So no
+// caller sees a status from before the pause, whichever goroutine runs first after it.
+func (n *Node) noticePause() mono.Time {
 	now := n.alarm.now()
-	if !n.closed && n.engine.NoticeSleep(now) {
-		n.finder.networkChanged()
+	if n.closed {
+		return now
+	}
+	if n.socket.neglected(now) {
+		n.engine.Thawed(now)
+	}
+	if n.engine.NoticeSleep(now) {
+		n.finder.afterSleep()
 	}
 	return now
 }
@@ -37,7 +49,7 @@ func (n *Node) lockDisk() mono.Time {
 		n.synced.Wait()
 	}
 	n.holders--
-	return n.alarm.now()
+	return n.noticePause()
 }
 
 // unlock starts the commit and sets the alarm that the engine wants, and frees the mutex.

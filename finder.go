@@ -3,6 +3,7 @@ package skein
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -19,10 +20,14 @@ import (
 )
 
 const (
-	// lookupEvery is how often a name is looked up again while its introducer answers.
+	// lookupEvery is how often a name is looked up again while it works.
 	lookupEvery = 30 * time.Minute
-	// One that does not answer may have moved, and is looked up after a quarter of the time for which it has not.
+	// advertiseEvery is that time for the advertised name, since nothing tells the node when that stops working.
+	advertiseEvery = 30 * time.Second
+	// A name that does not work may have moved, and is looked up after half the time for which it has not.
 	lookupSoonest, lookupRarest = time.Second, 2 * time.Minute
+	// lookupOffline replaces lookupRarest while the node reaches nobody. Only a look-up may show that its network is back.
+	lookupOffline = 10 * time.Second
 	// lookupTimeout bounds one look-up.
 	lookupTimeout = 10 * time.Second
 )
@@ -53,26 +58,41 @@ func (c *Channel) SetIntroducers(list ...string) error {
 	return c.durably(func(now mono.Time) error { return c.inner.SetIntroducers(now, list) })
 }
 
-// finder looks up the names that a node needs, and logs which introducers answer.
+// finder keeps the answers fresh for all names that a node needs, and logs which introducers answer.
 type finder struct {
 	node     *Node
 	resolver rig.Resolver
 	ctx      context.Context //nolint:containedctx // it stands for the node's life
 	stop     context.CancelFunc
 	poked    chan struct{}
-	// stale is set when the network has changed, since another may give other answers.
-	stale atomic.Bool
+	// stale is set when the network has changed, since another may give other answers. Slept is set when it may have.
+	stale, slept atomic.Bool
+	// advertise is the name in Options.Advertise, or nil.
+	advertise *lookup
 
 	// Only run uses the rest.
-	known       map[string]*finding
-	prefixKnown bool
+	known map[string]*finding
+	// states holds each introducer's last state other than Untried.
+	states map[string]mesh.Reachability
 }
 
+// lookup is a name that the node needs.
+type lookup struct {
+	// what it is for, and the name as it was given, are for the log.
+	what, name string
+	host       string
+	every      time.Duration
+	// doubted is true if the last answer has stopped working.
+	doubted bool
+	// use takes the answer, which is empty after a failure. Its error says why the answer is of no use.
+	use func([]netip.Addr) error
+}
+
+// finding is the state of a name's look-ups. Its times are on the wall clock, which runs on while the machine sleeps.
 type finding struct {
-	state mesh.Reachability
-	// since is when the state began.
-	since, lookedUp time.Time
-	busy, failing   atomic.Bool
+	// brokeAt is when the name stopped working, or zero while it works.
+	brokeAt, lookedUp time.Time
+	busy, failing     atomic.Bool
 }
 
 func newFinder(n *Node, resolver rig.Resolver) *finder {
@@ -96,12 +116,20 @@ func (f *finder) networkChanged() {
 	f.poke()
 }
 
+func (f *finder) afterSleep() {
+	f.slept.Store(true)
+	f.poke()
+}
+
 func (f *finder) run() {
-	var lookups sync.WaitGroup
-	defer lookups.Wait()
+	var running sync.WaitGroup
+	defer running.Wait()
 	for {
+		if s, ok := f.node.socket.conn.(*udp.Socket); f.slept.Swap(false) && ok && s.Moved() {
+			f.node.NetworkChanged()
+		}
 		var due <-chan time.Time
-		if wait := f.review(&lookups); wait > 0 {
+		if wait := f.review(&running); wait > 0 {
 			due = time.After(wait)
 		}
 		select {
@@ -114,73 +142,115 @@ func (f *finder) run() {
 }
 
 // review starts the look-ups that are due, and returns the time until the next, or 0.
-func (f *finder) review(lookups *sync.WaitGroup) (wait time.Duration) {
-	var introducers []engine.Introducer
-	awake := false
-	f.node.step(func(e *engine.Node, _ mono.Time) {
-		introducers, awake = e.Introducers(), slices.ContainsFunc(e.Channels(), (*engine.Channel).Awake)
-	})
-	stale := f.stale.Swap(false)
-	f.prefixKnown = f.prefixKnown && !stale
-	if s, ok := f.node.socket.conn.(*udp.Socket); ok && s.NeedsNAT64() && !f.prefixKnown {
-		f.prefixKnown = true
-		lookups.Go(func() {
-			addrs, _ := f.lookup(udp.NAT64Name) // most networks that do not answer use the well-known prefix
-			s.LearnNAT64(addrs)
-		})
-	}
+func (f *finder) review(running *sync.WaitGroup) (wait time.Duration) {
+	lookups, rarest := f.needs()
+	now, stale := time.Now().Round(0), f.stale.Swap(false)
 	known := map[string]*finding{}
-	for _, in := range introducers {
-		found := cmp.Or(f.known[in.Name], &finding{})
-		known[in.Name] = found
-		f.note(in, found)
+	for _, l := range lookups {
+		found := cmp.Or(f.known[l.what+l.name], &finding{})
+		known[l.what+l.name] = found
 		if stale {
-			found.lookedUp = time.Time{}
+			found.brokeAt, found.lookedUp = time.Time{}, time.Time{}
 		}
-		host, port, err := hosts.SplitName(in.Name)
-		if err != nil || !awake {
-			continue
+		pause := l.every
+		if l.doubted || found.failing.Load() {
+			found.brokeAt = cmp.Or(found.brokeAt, now)
+			pause = min(max(found.lookedUp.Sub(found.brokeAt)/2, lookupSoonest), rarest, pause)
+		} else {
+			found.brokeAt = time.Time{}
 		}
-		pause := lookupEvery
-		if in.State == mesh.Unreachable {
-			pause = min(max(time.Since(found.since)/4, lookupSoonest), lookupRarest)
+		left := pause - now.Sub(found.lookedUp).Abs() // the clock may have been set back
+		if left <= 0 && !found.busy.Swap(true) {
+			found.lookedUp = now
+			running.Go(func() { f.resolve(l, found) })
+		} else if left > 0 { // a look-up that is running pokes the finder when it ends
+			wait = min(cmp.Or(wait, left), left)
 		}
-		if time.Since(found.lookedUp) >= pause && !found.busy.Swap(true) {
-			found.lookedUp = time.Now()
-			lookups.Go(func() { f.resolve(in.Name, host, port, found) })
-		}
-		next := max(pause-time.Since(found.lookedUp), lookupSoonest)
-		wait = min(cmp.Or(wait, next), next)
 	}
 	f.known = known
 	return wait
 }
 
-func (f *finder) note(in engine.Introducer, found *finding) {
-	switch in.State {
-	case found.state, mesh.Untried:
-		return
-	case mesh.Reachable:
-		f.node.log.Info("an introducer answers", "introducer", in.Name)
-	default:
-		f.node.log.Warn("an introducer does not answer", "introducer", in.Name)
+// needs returns the names that the node needs now, and the longest pause between look-ups of one that does not work.
+func (f *finder) needs() (lookups []lookup, rarest time.Duration) {
+	var introducers []engine.Introducer
+	var asleep, connecting, offline bool
+	f.node.step(func(e *engine.Node, _ mono.Time) {
+		introducers, asleep, offline = e.Introducers(), e.Asleep(), e.Alone()
+		connecting = slices.ContainsFunc(e.Channels(), (*engine.Channel).Awake)
+	})
+	f.logChanges(introducers)
+	for _, in := range introducers {
+		offline = offline && (in.State != mesh.Reachable || in.Doubted)
+		if host, port, err := hosts.SplitName(in.Name); err == nil && connecting {
+			lookups = append(lookups, f.introducer(in, host, port))
+		}
 	}
-	found.state, found.since = in.State, time.Now()
+	if s, ok := f.node.socket.conn.(*udp.Socket); ok && s.NeedsNAT64() && connecting {
+		lookups = append(lookups, nat64Prefix(s, offline))
+	}
+	if f.advertise != nil && !asleep {
+		lookups = append(lookups, *f.advertise)
+	}
+	if offline {
+		return lookups, lookupOffline
+	}
+	return lookups, lookupRarest
 }
 
-func (f *finder) lookup(host string) ([]netip.Addr, error) {
+func (f *finder) introducer(in engine.Introducer, host string, port uint16) lookup {
+	use := func(ips []netip.Addr) error {
+		f.node.step(func(e *engine.Node, now mono.Time) { e.Resolved(now, in.Name, atPort(ips, port)) })
+		return nil
+	}
+	doubted := in.Doubted || f.states[in.Name] == mesh.Unreachable // until a new address has answered
+	return lookup{what: "an introducer", name: in.Name, host: host, every: lookupEvery, doubted: doubted, use: use}
+}
+
+func nat64Prefix(s *udp.Socket, offline bool) lookup {
+	use := func(ips []netip.Addr) error {
+		if !s.LearnNAT64(ips) {
+			return errors.New("the answer shows no prefix")
+		}
+		return nil
+	}
+	return lookup{what: "the NAT64 prefix", name: udp.NAT64Name, host: udp.NAT64Name, every: lookupEvery, doubted: offline, use: use}
+}
+
+// atPort returns the dialable addresses among ips, IPv4 first.
+func atPort(ips []netip.Addr, port uint16) []netip.AddrPort {
+	addrs := convert(ips, func(ip netip.Addr) netip.AddrPort { return netip.AddrPortFrom(ip.Unmap(), port) })
+	slices.SortFunc(addrs, netip.AddrPort.Compare)
+	return mergeAddrs(addrs)
+}
+
+func (f *finder) logChanges(introducers []engine.Introducer) {
+	states := map[string]mesh.Reachability{}
+	for _, in := range introducers {
+		states[in.Name] = cmp.Or(in.State, f.states[in.Name])
+		switch in.State {
+		case f.states[in.Name], mesh.Untried:
+		case mesh.Reachable:
+			f.node.log.Info("an introducer answers", "introducer", in.Name)
+		default:
+			f.node.log.Warn("an introducer does not answer", "introducer", in.Name)
+		}
+	}
+	f.states = states
+}
+
+func (f *finder) addresses(host string) ([]netip.Addr, error) {
 	ctx, cancel := context.WithTimeout(f.ctx, lookupTimeout)
 	defer cancel()
 	return f.resolver.LookupNetIP(ctx, "ip", host)
 }
 
-func (f *finder) resolve(name, host string, port uint16, found *finding) {
-	defer found.busy.Store(false)
-	ips, err := f.lookup(host)
+func (f *finder) resolve(l lookup, found *finding) {
+	ips, err := f.addresses(l.host)
+	err = cmp.Or(err, l.use(ips))
 	if !found.failing.Swap(err != nil) && err != nil && f.ctx.Err() == nil {
-		f.node.log.Warn("cannot look up an introducer", "introducer", name, "error", err)
+		f.node.log.Warn("cannot look up "+l.what, "name", l.name, "error", err)
 	}
-	slices.SortFunc(ips, netip.Addr.Compare)
-	addrs := mergeAddrs(convert(ips, func(ip netip.Addr) netip.AddrPort { return netip.AddrPortFrom(ip, port) }))
-	f.node.step(func(e *engine.Node, now mono.Time) { e.Resolved(now, name, addrs) })
+	found.busy.Store(false)
+	f.poke()
 }

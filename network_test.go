@@ -31,9 +31,13 @@ func serveIntroducer(t *testing.T, listen string) (addr netip.AddrPort, stop fun
 }
 
 // zone is a DNS in which only meet.test exists, once it has an address.
-type zone struct{ atomic.Pointer[netip.Addr] }
+type zone struct {
+	atomic.Pointer[netip.Addr]
+	asked atomic.Int64
+}
 
 func (z *zone) LookupNetIP(_ context.Context, _, host string) ([]netip.Addr, error) {
+	z.asked.Add(1)
 	if ip := z.Load(); ip != nil && host == "meet.test" {
 		return []netip.Addr{*ip}, nil
 	}
@@ -129,6 +133,72 @@ func TestAnAdvertisedAddressIsPublicAndLeadsTheInvite(t *testing.T) {
 	if _, err := skein.Open(t.TempDir(), skein.Options{Advertise: ":7400"}); err == nil {
 		t.Error("an address with no host was taken")
 	}
+}
+
+func TestAnAdvertisedNameIsLookedUpUntilItWorksAndOnANewNetwork(t *testing.T) {
+	t.Parallel()
+	var dns zone
+	node := Open(t, t.TempDir(), rig.With(skein.Options{Advertise: "meet.test:9"}, rig.Hooks{Resolver: &dns}))
+	isAt := func(ip string) func() bool {
+		dns.Store(new(netip.MustParseAddr(ip)))
+		return func() bool { addr, reachable := node.PublicAddr(); return reachable && addr.String() == ip+":9" }
+	}
+	Eventually(t, "the first address", isAt("127.0.0.2"))
+	moved := isAt("127.0.0.3")
+	node.NetworkChanged()
+	Eventually(t, "the second address", moved)
+}
+
+func TestAShortSleepCostsNoLookUp(t *testing.T) {
+	t.Parallel()
+	var dns zone
+	var slept atomic.Int64
+	addr, _ := serveIntroducer(t, Loopback)
+	dns.Store(new(addr.Addr()))
+	wall := func() time.Time { return time.Now().Add(time.Duration(slept.Load())) }
+	node := Open(t, t.TempDir(), rig.With(skein.Options{}, rig.Hooks{Wall: wall, Resolver: &dns}))
+	Check(node.SetIntroducers(fmt.Sprint("meet.test:", addr.Port())))
+	c := Must(node.Join(Found(t).Invite()))
+	Eventually(t, "the introducer", func() bool { return node.Status().Introducers[0].State == "reachable" })
+	before := dns.asked.Load()
+	for range 5 {
+		slept.Add(int64(3 * time.Second))
+		Check(c.Sync(Context(t)))
+	}
+	if count := dns.asked.Load() - before; count > 0 {
+		t.Errorf("%d look-ups", count)
+	}
+}
+
+// The node is frozen by a clock that does not return, since the node reads it with its mutex held.
+func TestAThawedNodeIsNotSyncedUntilItHasAsked(t *testing.T) {
+	t.Parallel()
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux says how long a packet has waited")
+	}
+	var freeze atomic.Pointer[func()]
+	wall := func() time.Time {
+		if wait := freeze.Swap(nil); wait != nil {
+			(*wait)()
+		}
+		return time.Now()
+	}
+	conn := &deafConn{UDPConn: Must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))}
+	ann := Must(Open(t, t.TempDir(), skein.Options{Conn: conn}).Create("lunch"))
+	bob := Must(Open(t, t.TempDir(), rig.With(skein.Options{}, rig.Hooks{Wall: wall})).Join(ann.Invite()))
+	Eventually(t, "the first sync", func() bool { return bob.Status().Synced })
+	freeze.Store(new(func() {
+		time.Sleep(time.Second)
+		conn.deaf.Store(true)
+		Must(ann.Send(Context(t), "", []byte("while frozen")))
+		time.Sleep(1100 * time.Millisecond)
+	}))
+	bob.Status()
+	if bob.Status().Synced {
+		t.Error("synced before any neighbour has answered")
+	}
+	conn.deaf.Store(false)
+	Eventually(t, "the second sync", func() bool { return bob.Status().Synced })
 }
 
 // deafConn takes no packets while it is set.

@@ -93,7 +93,7 @@ func (n *Node) open(dir string, o Options) (err error) {
 	if o.OutboxLimit < 0 {
 		return fmt.Errorf("the outbox limit, %d, is negative", o.OutboxLimit)
 	}
-	public, err := advertised(o.Advertise)
+	public, err := n.finder.advertised(o.Advertise)
 	if err != nil {
 		return err
 	}
@@ -122,6 +122,7 @@ func (n *Node) open(dir string, o Options) (err error) {
 	if s, ok := n.socket.conn.(*udp.Socket); ok {
 		s.OnNAT64 = n.finder.poke
 	}
+	n.socket.prefer(public)
 	if hooks.Uptime != nil {
 		n.alarm.uptime = hooks.Uptime
 	}

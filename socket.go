@@ -16,6 +16,7 @@ import (
 	"kestrel.example/skein/internal/format/invite"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/udp"
+	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk"
 )
@@ -27,6 +28,9 @@ const (
 	readRetry = 50 * time.Millisecond
 	// maxOwnAddrs leaves room in an invite for other members, on a machine with many interfaces.
 	maxOwnAddrs = 3
+	// After longIdle with no input, a packet that is read more than lateRead after it came shows a freeze. A node
+	// that is merely short of CPU seldom meets both.
+	longIdle, lateRead = 2 * time.Second, 100 * time.Millisecond
 
 	portFile = "port"
 )
@@ -58,6 +62,20 @@ type socket struct {
 	conn    Conn
 	reader  sync.WaitGroup
 	traffic Traffic
+	// attendedAt is when the owner last took its mutex.
+	attendedAt mono.Time
+}
+
+// neglected reports whether a packet has lain unread while the process did nothing for long. An idle node has no
+// timer due for many seconds, so this is the only sign of a freeze in which it has missed something.
+func (s *socket) neglected(now mono.Time) bool {
+	idle := now.Sub(s.attendedAt)
+	s.attendedAt = now
+	if idle < longIdle {
+		return false
+	}
+	conn, ok := s.conn.(*udp.Socket)
+	return ok && conn.Waited(idle) > lateRead
 }
 
 // Packet sends data. To the protocol a failure is one more lost packet.
@@ -112,22 +130,6 @@ func listen(address string, fsys disk.FS, log *slog.Logger) (Conn, error) {
 		}
 	}
 	return conn, nil
-}
-
-// advertised returns the address that Options.Advertise names, if any.
-func advertised(address string) (netip.AddrPort, error) {
-	if address == "" {
-		return netip.AddrPort{}, nil
-	}
-	resolved, err := net.ResolveUDPAddr("udp", address)
-	if err != nil {
-		return netip.AddrPort{}, fmt.Errorf("advertise: %w", err)
-	}
-	addr := wire.Unmap(resolved.AddrPort())
-	if !hosts.Dialable(addr) {
-		return addr, fmt.Errorf("advertise: %q is not the address of one host and port", address)
-	}
-	return addr, nil
 }
 
 // tuned returns conn, as a [udp.Socket] if it is a real one.

@@ -53,6 +53,8 @@ The six in bold, in order, say why Skein has its shape.
 | [staying-connected](staying-connected.md) | How does an island find out that it is one? |
 | [nat](nat.md) | How do phones behind NAT meet? |
 | [networks-as-they-are](networks-as-they-are.md) | What do real sockets and NATs do, and which libraries stay? |
+| [different-dns-answers](different-dns-answers.md) | How do members meet who do not see the same introducers? |
+| [noticing-changes](noticing-changes.md) | How to notice a freeze, a moved name or an absent node, and cheaply? |
 | [idle-cost](idle-cost.md) | How little can a silent phone send? |
 | [storage-layout](storage-layout.md) | How to look up any ID in a long history, in little memory? |
 | [forgetting-on-disk](forgetting-on-disk.md) | What does the store keep of what it trims? |

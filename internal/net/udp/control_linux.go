@@ -3,6 +3,8 @@ package udp
 import (
 	"net"
 	"net/netip"
+	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,6 +17,25 @@ func reportDestinations(conn *net.UDPConn) {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_PKTINFO, 1)
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1)
 	})
+}
+
+// arrivals returns when the packet that was read last arrived, and when the next unread one did, as far as there
+// are such packets. The first call has the kernel start to note the times.
+func arrivals(conn *net.UDPConn) (times []time.Time) {
+	raw, _ := conn.SyscallConn()
+	_ = raw.Control(func(fd uintptr) {
+		lastRead := func() {
+			var stamp unix.Timespec
+			if _, _, errno := unix.RawSyscall(unix.SYS_IOCTL, fd, unix.SIOCGSTAMPNS, uintptr(unsafe.Pointer(&stamp))); errno == 0 {
+				times = append(times, time.Unix(stamp.Unix()))
+			}
+		}
+		lastRead()
+		// A peek counts as a read, and leaves the packet in the queue.
+		_, _, _ = unix.RawSyscall6(unix.SYS_RECVFROM, fd, 0, 0, unix.MSG_PEEK|unix.MSG_DONTWAIT, 0, 0)
+		lastRead()
+	})
+	return times
 }
 
 func destination(control []byte) netip.Addr {

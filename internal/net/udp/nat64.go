@@ -58,8 +58,9 @@ func (s *Socket) NeedsNAT64() bool {
 	return s.nat64.active
 }
 
-// LearnNAT64 takes the addresses of NAT64Name. If they show no prefix, the well-known one stays in use.
-func (s *Socket) LearnNAT64(addrs []netip.Addr) {
+// LearnNAT64 takes the addresses of NAT64Name, and reports whether they show a prefix. If not, the last one stays in
+// use, which at first is the well-known one.
+func (s *Socket) LearnNAT64(addrs []netip.Addr) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	known := []netip.Addr{netip.AddrFrom4([4]byte{192, 0, 0, 170}), netip.AddrFrom4([4]byte{192, 0, 0, 171})}
@@ -67,8 +68,9 @@ func (s *Socket) LearnNAT64(addrs []netip.Addr) {
 		for _, bits := range []int{96, 64, 56, 48, 40, 32} {
 			if prefix := netip.PrefixFrom(addr, bits).Masked(); addr.Unmap().Is6() && slices.Contains(known, embedded(prefix, addr)) {
 				s.nat64.prefix = prefix
-				return
+				return true
 			}
 		}
 	}
+	return false
 }

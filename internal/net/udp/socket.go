@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -33,6 +34,8 @@ type Socket struct {
 	reboundAt time.Time
 	sources   sources
 	nat64     nat64
+	// routes are the source addresses of the default routes on the present network.
+	routes []netip.Addr
 }
 
 // Listen binds addr.
@@ -48,7 +51,7 @@ func Listen(addr *net.UDPAddr) (*Socket, error) {
 
 // Wrap takes over conn, which must not be connected. It is never replaced, since its maker may have set options on it.
 func Wrap(conn *net.UDPConn) *Socket {
-	s := &Socket{local: conn.LocalAddr(), nat64: nat64{prefix: wellKnownPrefix}}
+	s := &Socket{local: conn.LocalAddr(), nat64: nat64{prefix: wellKnownPrefix}, routes: routeSources()}
 	s.use(conn)
 	return s
 }
@@ -58,6 +61,7 @@ func (s *Socket) use(conn *net.UDPConn) {
 	if s.local.(*net.UDPAddr).IP.IsUnspecified() {
 		reportDestinations(conn)
 	}
+	arrivals(conn)
 	s.port.Store(newPort(conn))
 }
 
@@ -79,7 +83,35 @@ func (s *Socket) Close() error {
 func (s *Socket) NetworkChanged() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.sources, s.nat64 = sources{}, nat64{prefix: wellKnownPrefix}
+	s.sources, s.nat64, s.routes = sources{preferred: s.sources.preferred}, nat64{prefix: wellKnownPrefix}, routeSources()
+}
+
+// Moved reports whether the host's default routes have other addresses than at the last NetworkChanged.
+func (s *Socket) Moved() bool {
+	routes := routeSources()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !slices.Equal(routes, s.routes)
+}
+
+// Prefer makes packets to new remotes leave from addr, if the host has it and the socket is not bound to one address.
+func (s *Socket) Prefer(addr netip.Addr) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.local.(*net.UDPAddr).IP.IsUnspecified() {
+		s.sources.preferred = addr
+	}
+}
+
+// Waited returns the age of the oldest packet that came within the last period, and is unread or was the last to be
+// read. It is zero if there is none, and on systems other than Linux.
+func (s *Socket) Waited(period time.Duration) (longest time.Duration) {
+	for _, at := range arrivals(s.port.Load().UDPConn) {
+		if age := time.Since(at); age < period {
+			longest = max(longest, age)
+		}
+	}
+	return longest
 }
 
 // ReadFromUDPAddrPort waits for a packet. Its error is [net.ErrClosed] only after Close.

@@ -23,6 +23,31 @@ func TestAnswersFromTheAddressThatWasAsked(t *testing.T) {
 	}
 }
 
+func TestFollowsTheAddressThatIsAskedThoughItSpokeFirst(t *testing.T) {
+	inner, port := listen(t, "::")
+	peer, _ := listen(t, "127.0.0.1")
+	conn, there := Wrap(inner), peer.LocalAddr().(*net.UDPAddr).AddrPort()
+	pass(t, conn, peer, there, []byte("hello"), make([]byte, 1))
+	asked := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.7"), port)
+	pass(t, peer, conn, asked, []byte("?"), make([]byte, 1))
+	if _, source := pass(t, conn, peer, there, []byte("!"), make([]byte, 1)); source != asked {
+		t.Errorf("asked at %v, it answered from %v", asked, source)
+	}
+}
+
+func TestSpeaksFirstFromThePreferredAddressIfTheHostHasIt(t *testing.T) {
+	for preferred, want := range map[string]string{"127.0.0.7": "127.0.0.7", "192.0.2.1": "127.0.0.1", "::1": "127.0.0.1"} {
+		inner, _ := listen(t, "::")
+		peer, _ := listen(t, "127.0.0.1")
+		conn := Wrap(inner)
+		conn.Prefer(netip.MustParseAddr(preferred))
+		conn.NetworkChanged()
+		if _, source := pass(t, conn, peer, peer.LocalAddr().(*net.UDPAddr).AddrPort(), []byte("?"), make([]byte, 1)); source.Addr().String() != want {
+			t.Errorf("with %s preferred, it sent from %v", preferred, source)
+		}
+	}
+}
+
 func TestBindsAgainOnceTheSystemHasTakenTheSocket(t *testing.T) {
 	conn, err := Listen(&net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {

@@ -203,7 +203,7 @@ func (n *Node) Channels() []*Channel { return slices.Clone(n.channels) }
 // Receive handles a datagram, and may overwrite it.
 func (n *Node) Receive(now mono.Time, from netip.AddrPort, data []byte) {
 	n.now = now
-	n.noticePause(now)
+	n.NoticeSleep(now)
 	n.mesh.Receive(now, from, data)
 	n.settle()
 }
@@ -214,7 +214,7 @@ func (n *Node) Deadline() mono.Time { return min(n.due, n.mesh.Deadline(), n.sch
 // Tick does what is due.
 func (n *Node) Tick(now mono.Time) {
 	n.now = now
-	n.noticePause(now)
+	n.NoticeSleep(now)
 	if n.mesh.Deadline() <= now {
 		n.mesh.Tick(now)
 	}

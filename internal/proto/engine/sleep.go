@@ -83,29 +83,35 @@ func (n *Node) lostTouch(now mono.Time) {
 	}
 }
 
-// noticePause calls lostTouch if the node has been frozen for long.
-func (n *Node) noticePause(now mono.Time) {
+// Thawed says that the process has been frozen, so that every channel has to compare with its neighbours again.
+func (n *Node) Thawed(now mono.Time) {
+	n.pausedUntil = now
+	n.tellMesh(now, n.lostTouch)
+}
+
+// NoticeSleep looks for a pause since the last input, and reports whether the whole machine has slept. A driver calls
+// it before every call that reads the node's state, since such a call may run before the overdue Tick.
+//
+// A frozen process misses its deadline. Sleep stops the monotonic clock but not the wall clock. Setting the wall
+// clock forward looks like a sleep, and costs only a test of the links.
+func (n *Node) NoticeSleep(now mono.Time) bool {
 	if due := max(n.Deadline(), n.pausedUntil); now > due && now.Sub(due) > longPause {
 		n.pausedUntil = now
 		n.lostTouch(now)
 	}
-	n.NoticeSleep(now)
-}
-
-// NoticeSleep reports whether the machine has slept since the last input, and if so tests the links. Sleep stops
-// the monotonic clock but not the wall clock. Setting that forward looks the same, and costs only the test.
-func (n *Node) NoticeSleep(now mono.Time) bool {
 	before := n.started
 	n.started = n.config.Wall().Round(0).Add(-time.Duration(now))
 	slept := n.started.Sub(before)
 	if before.IsZero() || slept <= longPause {
 		return false
 	}
-	if slept > mesh.LongPause {
+	n.tellMesh(now, func(now mono.Time) {
 		n.lostTouch(now)
-		n.tellMesh(now, func(now mono.Time) { n.mesh.Returned(now, min(slept, introducer.Refresh)) })
-	} else {
-		n.NetworkChanged(now)
-	}
+		if slept > mesh.LongPause {
+			n.mesh.Returned(now, min(slept, introducer.Refresh))
+		} else {
+			n.mesh.Dozed(now, slept)
+		}
+	})
 	return true
 }

@@ -1,0 +1,75 @@
+package skein
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+
+	"kestrel.example/skein/internal/format/hosts"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/udp"
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/proto/mono"
+)
+
+// advertised returns the address that Options.Advertise names, if any, and has the finder follow a name. A name that
+// does not exist is an error. If DNS is only out of reach, as early in a boot, the node starts without the address.
+func (f *finder) advertised(address string) (netip.AddrPort, error) {
+	if address == "" {
+		return netip.AddrPort{}, nil
+	}
+	host, port, err := hosts.SplitName(address)
+	if err != nil {
+		return parseAdvertised(address)
+	}
+	var current netip.AddrPort
+	ips, err := f.addresses(host)
+	dns, _ := errors.AsType[*net.DNSError](err)
+	switch addrs := atPort(ips, port); {
+	case dns != nil && dns.IsNotFound:
+		return current, fmt.Errorf("advertise: %w", err)
+	case len(addrs) > 0:
+		current = addrs[0]
+	case err == nil:
+		return current, errNotDialable(address)
+	}
+	use := func(ips []netip.Addr) error {
+		addrs := atPort(ips, port)
+		f.node.step(func(e *engine.Node, now mono.Time) {
+			if len(addrs) > 0 && !slices.Contains(addrs, current) {
+				current = addrs[0]
+				f.node.log.Info("the advertised name has a new address", "name", address, "address", current)
+				f.node.socket.prefer(current)
+				e.Advertise(now, current)
+			}
+		})
+		return nil
+	}
+	f.advertise = &lookup{what: "the advertised address", name: address, host: host, every: advertiseEvery, use: use}
+	return current, nil
+}
+
+func parseAdvertised(address string) (netip.AddrPort, error) {
+	resolved, err := net.ResolveUDPAddr("udp", address)
+	if err != nil {
+		return netip.AddrPort{}, fmt.Errorf("advertise: %w", err)
+	}
+	addr := wire.Unmap(resolved.AddrPort())
+	if !hosts.Dialable(addr) {
+		return addr, errNotDialable(address)
+	}
+	return addr, nil
+}
+
+func errNotDialable(address string) error {
+	return fmt.Errorf("advertise: %q is not the address of one host and port", address)
+}
+
+// prefer sends from the advertised address where the host has it, since that is where members expect the node.
+func (s *socket) prefer(advertised netip.AddrPort) {
+	if conn, ok := s.conn.(*udp.Socket); ok {
+		conn.Prefer(advertised.Addr())
+	}
+}
