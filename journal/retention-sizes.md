@@ -80,3 +80,6 @@ when trimming reaches that height. That is about once for each limit's worth of 
 A search keeps a guide for each sorted array, with a Bloom filter for a small one. There was room for 32. A member with a limit of 60 KB that
 cannot trim has hundreds of segments of 8 KiB, and looks for a late ID in all of them in turn. So each search evicted the guide that was needed
 next, and built a filter that was never used. Guides are now bounded in bytes, which holds a thousand small ones.
+
+Seven real members with that limit, under 60 s of faults, had failed to come to rest in 6 runs of 10. With all the changes on this page they came to rest
+in 4 runs of 4. I did not run the change to the guides by itself. In a test with 300 segments, 100 lookups now read at most four pages a segment in all.
