@@ -138,7 +138,7 @@ func (n *Node) report(e engine.Event) {
 	case e.Kind == engine.Found:
 		n.log.Info("a missing message turned up", "channel", e.Channel.String(), "id", e.ID.String())
 	case e.Kind == engine.Skipped:
-		n.log.Warn("a message is given up or skipped, and will never be delivered", "channel", e.Channel.String(), "id", e.ID.String())
+		n.log.Warn("a message is given up; if it still arrives, it is marked late", "channel", e.Channel.String(), "id", e.ID.String())
 	case e.Kind == engine.OtherVersion:
 		n.log.Warn("a member runs another version of Skein", "channel", e.Channel.String(), "error", e.Err)
 	case e.Kind == engine.DiskChanged && e.Err != nil:

@@ -36,7 +36,7 @@ type Status struct {
 	ParkedFor time.Duration
 	// Floor is above zero if older history is not here and will not come.
 	Floor uint64
-	// Skipped counts the messages that will never be delivered here.
+	// Skipped counts the messages that this node has stopped waiting for. One that still arrives is marked Late.
 	Skipped uint64
 	// Gaps holds the latest of those. Each stands also for whatever it follows that the log lacks.
 	Gaps []ID

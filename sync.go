@@ -99,9 +99,9 @@ func whyUnsynced(s engine.Status) string {
 	return "the neighbours have yet to answer"
 }
 
-// GiveUp gives up for good the messages that [Status.Missing] lists, and whatever they follow that the log
-// lacks, so that those which wait for them are delivered. They then count in [Status.Skipped], and
-// [Status.Gaps] names them. If nothing is missing it does nothing.
+// GiveUp stops waiting for the messages that are missing now, and for whatever they follow that the log lacks, so
+// that those which wait for them are delivered. They then count in [Status.Skipped], and [Status.Gaps] names them.
+// One that arrives after all is delivered once, with [Message.Late] set. If nothing is missing it does nothing.
 func (c *Channel) GiveUp() error {
 	return c.durably(func(now mono.Time) error { return c.inner.GiveUp(now) })
 }

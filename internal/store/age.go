@@ -139,7 +139,8 @@ func (s *Store) dates(g *segment) []int64 {
 	dates, date := make([]int64, g.records), g.newest
 	var next time.Time
 	for n := g.records - 1; n >= 0; n-- {
-		if arrived, _ := s.arrival(g, n); !arrived.IsZero() {
+		stored, _ := s.arrival(g, n)
+		if arrived := timeOf(stored); !arrived.IsZero() {
 			date, next = date-believed(arrived.Unix(), next.Unix()), arrived
 		}
 		dates[n] = date

@@ -27,6 +27,7 @@ type Commit struct {
 	seal   *sealing
 	keys   *keyJob
 	trim   *trimJob
+	waive  *waiverJob
 	store  *Store // only for what never changes
 
 	// probeName, unless empty, is the file for a probe. If probes stays true, its success ends the fault.
@@ -53,7 +54,7 @@ func (s *Store) Begin() *Commit {
 	}
 	c.take(&s.outbox.log)
 	s.planProbe(c)
-	c.keys, c.trim = s.planKeys(), s.beginTrim()
+	c.keys, c.trim, c.waive = s.planKeys(), s.beginTrim(), s.planWaivers()
 	_ = s.failed(choresErr)
 	c.last, c.outbox, c.seal = s.active().summary, s.outbox.point(), s.planSealing()
 	c.names, s.namesUnsynced, s.choresDue = s.namesUnsynced, false, false
@@ -82,6 +83,9 @@ func (c *Commit) Run() error {
 			return err
 		}
 	}
+	if err := c.waive.run(c.store); err != nil {
+		return err
+	}
 	c.seal.run(c.store)
 	c.keys.run(c.store)
 	c.trim.run(c.store)
@@ -94,6 +98,7 @@ func (c *Commit) Run() error {
 // Finish ends a commit, given what Run returned. If that is nil, all that came before Begin is durable.
 // Otherwise the store forgets all that is not durable, also what came after Begin, and carries on.
 func (s *Store) Finish(c *Commit, err error) {
+	s.finishWaivers(c.waive, err)
 	if s.failed(err) != nil {
 		s.namesUnsynced = s.namesUnsynced || c.names
 		s.rollBack()
@@ -150,7 +155,7 @@ func parseNewest(value uint64) (newest, arrived int64) {
 		return int64(value), 0
 	}
 	arrived = int64(value &^ markArrived)
-	return arrived / 1000, arrived
+	return milliOf(arrived) / 1000, arrived
 }
 
 // rollBack returns the log to its durable state. After a failed sync the system may show bytes that it

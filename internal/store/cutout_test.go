@@ -66,7 +66,7 @@ func TestCutOutLosesOnlyItsRecordWhereverThePowerFails(t *testing.T) {
 			if s.Has(lost.ID) || len(readAll(t, s)) != place+len(chains[1]) {
 				t.Fatalf("record %d, crash %d: %d entries are left", place, i, len(readAll(t, s)))
 			}
-			must(t, s.Pass([]wire.ID{lost.ID}, true))
+			must(t, waive(s, Waiver{Gaps: []wire.ID{lost.ID}}))
 			if place+1 < len(chains[0]) { // the first that was postponed, which the caller holds
 				must(t, errors.Join(s.Append(chains[0][place+1]), s.Flush()))
 			}

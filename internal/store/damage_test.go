@@ -29,7 +29,8 @@ func newFolder(t testing.TB) *folder {
 	s := open(t, f.disk, 1)
 	var elsewhere cut.Cut
 	elsewhere.Add(wire.Chain{1}, 1)
-	must(t, s.Adopt(elsewhere, []wire.ID{{Height: 1}}))
+	must(t, s.writePast(&s.past, elsewhere, origin{number: 1}))
+	must(t, waive(s, Waiver{Cut: elsewhere, Before: []wire.ID{{Height: 1}}, Floor: 2}))
 	s.segmentBytes = 1400
 	f.bundles = f.author.chain(t, s, 12)
 	for i := range 3 {
@@ -76,7 +77,7 @@ func (f *folder) mend(t *testing.T, s *Store) []line {
 func (f *folder) offerAgain(s *Store) {
 	for _, b := range f.bundles {
 		if s.Old(b) {
-			_ = s.Pass(append(s.Unclassified(b), b.ID), false)
+			s.Recognise(b)
 		}
 		if !slices.ContainsFunc(b.Cites, func(id wire.ID) bool { return !s.Has(id) }) {
 			_ = s.Append(b)

@@ -1,13 +1,11 @@
 package store
 
 import (
-	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
 	"slices"
 	"testing"
 
-	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk/memdisk"
 )
@@ -67,7 +65,7 @@ func TestForgettingIsExactOnBothSides(t *testing.T) {
 		t.Fatal(s.Lookup(away.ID), s.Lookup(restored.ID))
 	}
 	mixed, end := pack(s.Heads(), away, restored, lost), s.End()
-	same(t, "unclassified", s.Unclassified(mixed), []wire.ID{lost.ID})
+	same(t, "unreported", s.Unreported(mixed), []wire.ID{lost.ID})
 	must(t, errors.Join(s.Append(mixed), s.Flush()))
 	added, err := readFrom(s, end)
 	if must(t, err); len(added) != 2 || added[0].id != away.ID || added[1].id != restored.ID || s.Has(lost.ID) {
@@ -139,36 +137,7 @@ func TestTrimWaitsForAMendButNotForEver(t *testing.T) {
 	}
 }
 
-func TestPassedIDsAreCountedOnceAndNeverAppended(t *testing.T) {
-	t.Parallel()
-	d := memdisk.New()
-	s := open(t, d, 1)
-	held := appendPacked(t, s, 1, 1, 1, func() {})[0]
-	var given []*wire.Bundle
-	for i := range maxPassed + 100 {
-		given = append(given, written(2, i, 1))
-	}
-	cached := written(3, 0, 1, held.ID)
-	ids := idsOf(given)
-	must(t, errors.Join(s.Pass(ids[:5], true), s.Pass(append(ids, held.ID), true), s.Pass([]wire.ID{cached.ID}, false)))
-	if !s.Has(cached.ID) || s.Had(cached.ID) || s.Had(ids[0]) {
-		t.Fatal("what is passed counts as delivered, but was never had")
-	}
-	d.PowerLoss(nil)
-	s = open(t, d, 2)
-	same(t, "gaps", s.Gaps(), ids[len(ids)-maxGaps:])
-	if s.Skipped() != uint64(len(ids)) || s.WholeFrom() != 2 || len(s.passed.kinds) > maxPassed {
-		t.Fatalf("%d skipped, whole from %d", s.Skipped(), s.WholeFrom())
-	}
-	for _, b := range given {
-		if err := s.Append(b); !errors.Is(err, ErrDelivered) {
-			t.Fatalf("%v: %v", b.ID, err)
-		}
-	}
-	must(t, s.Append(cached))
-}
-
-func TestNewcomerAdoptsExactlyAPrefix(t *testing.T) {
+func TestNewcomerSkipsExactlyAPrefix(t *testing.T) {
 	t.Parallel()
 	d := memdisk.New()
 	s := open(t, d, 1)
@@ -183,15 +152,18 @@ func TestNewcomerAdoptsExactlyAPrefix(t *testing.T) {
 			c, ids, err := s.Present(log[50*first+10].position, 120)
 			must(t, err)
 			newcomer := memdisk.New()
-			must(t, open(t, newcomer, 1).Adopt(c, ids))
+			must(t, waive(open(t, newcomer, 1), Waiver{Cut: c, Before: ids, Floor: c.Top() + 1, SkipUnder: c.Top() + 1}))
 			newcomer.PowerLoss(nil)
 			n := open(t, newcomer, 2)
 			for i, b := range all {
-				if err := n.Append(b); errors.Is(err, ErrDelivered) != (i < first) || i < first && n.Had(b.ID) {
-					t.Fatalf("table %s, from bundle %d: bundle %d: %v", table, first, i, err)
+				if skipped := n.InSkipped(b); skipped != (i < first) || n.Had(b.ID) {
+					t.Fatalf("table %s, from bundle %d: bundle %d is skipped: %v", table, first, i, skipped)
+				}
+				if i >= first {
+					must(t, n.Append(b))
 				}
 			}
-			if must(t, n.Flush()); int(n.End().Index) != len(log)-50*first || first > 0 && !n.Has(all[first-1].ID) {
+			if must(t, n.Flush()); int(n.End().Index) != len(log)-50*first || first > 0 && !n.Has(all[first-1].ID) || slices.Contains(marks(t, n), true) {
 				t.Fatalf("table %s, from bundle %d: %d entries", table, first, n.End().Index)
 			}
 		}
@@ -199,18 +171,6 @@ func TestNewcomerAdoptsExactlyAPrefix(t *testing.T) {
 	}
 	if must(t, s.Flush()); !slices.Contains(d.Files(), s.path(chainsName)) {
 		t.Fatal("the table was not made again")
-	}
-}
-
-func TestAdoptedCutSparesOtherChains(t *testing.T) {
-	s := open(t, memdisk.New(), 1)
-	old := written(1, 0, 1)
-	var c cut.Cut
-	c.Add(old.Chain(), 100)
-	must(t, s.Adopt(c, nil))
-	stranger := wire.NewPacked(testChannel, ed25519.NewKeyFromSeed(slices.Repeat([]byte{1}, ed25519.SeedSize)), nil, []*wire.Message{&old.Messages[0]})
-	if !s.Old(old) || s.Old(written(2, 0, 1)) || s.Old(stranger) || s.Old(pack(nil)) || s.Floor() != 101 || s.WholeFrom() != 101 {
-		t.Fatal("only what the cut covers is old")
 	}
 }
 

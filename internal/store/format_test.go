@@ -88,7 +88,7 @@ func TestGoldenFolders(t *testing.T) {
 func writeGolden(t *testing.T, golden string) {
 	f := newFolder(t)
 	s, b := open(t, f.disk, 2), written(0, 0, 5)
-	must(t, errors.Join(s.Save(b, "0"), s.Pass([]wire.ID{{Height: 3}}, true), s.Retain(Limits{Bytes: 10_000, UpTo: s.End().Index}), s.Flush()))
+	must(t, errors.Join(s.Save(b, "0"), waive(s, Waiver{Gaps: []wire.ID{{Height: 3}}}), s.Retain(Limits{Bytes: 10_000, UpTo: s.End().Index}), s.Flush()))
 	s.Confirm(b.ID)
 	job := &keyJob{table: keyTable{number: 1, first: 1, segment: 3}, fresh: s.outbox.uses[hashKey("0")].appendRow(nil, hashKey("0"))}
 	job.run(s)
@@ -159,7 +159,7 @@ func FuzzParsers(f *testing.F) {
 	f.Add(manifest)
 	f.Add((&recordHead{id: folder.retired, entries: 1, skips: (*skips)(nil).with(9)}).append(nil))
 	f.Add(entryHead{kindSaved, 1, hashKey("key")}.append(nil))
-	for _, name := range []string{floorName, passedName} {
+	for _, name := range []string{floorName, waivedName} {
 		data, err := ReadFile(folder.disk, path.Join(testDir, name))
 		must(f, err)
 		f.Add(data)
@@ -185,8 +185,8 @@ func FuzzParsers(f *testing.F) {
 			again, _, _ := parsePast(p.append(nil, first))
 			same(t, "past", again.append(nil, first), p.append(nil, first))
 		}
-		if p, _ := parsePassed(data); len(p.kinds) > len(data)/wire.HashSize+1 || len(p.gaps) > maxGaps {
-			t.Fatalf("%d passed IDs in %d bytes", len(p.kinds), len(data))
+		if p, _ := parseWaived(data, false); len(p.ids) > len(data)/wire.HashSize+1 || len(p.gaps) > maxGaps {
+			t.Fatalf("%d passed IDs in %d bytes", len(p.ids), len(data))
 		}
 		var o outbox
 		if o.replayKeys(data); len(o.uses) > len(data)/(2*wire.HashSize) {

@@ -206,7 +206,7 @@ func (m *model) forgetUnaccepted() {
 func (m *model) trim() {
 	if m.rng.IntN(10) == 0 {
 		b := m.author.solo(1, m.deps()...)
-		if m.store.Pass([]wire.ID{b.ID}, true) == nil {
+		if m.waive(b.ID) {
 			m.messages, m.twin.passed = append(m.messages, b), append(m.twin.passed, b.ID)
 		}
 	} else {
@@ -215,6 +215,19 @@ func (m *model) trim() {
 		m.store.segmentBytes = size
 	}
 	m.noteFloor()
+}
+
+// waive gives an ID up in a commit of its own, and reports whether that has worked.
+func (m *model) waive(id wire.ID) bool {
+	if m.commit != nil {
+		return false
+	}
+	m.store.Waive(Waiver{Gaps: []wire.ID{id}})
+	for m.stepCommit(); m.commit != nil && m.wreck == nil; {
+		m.stepCommit()
+	}
+	_, applied := m.store.ApplyWaiver()
+	return applied
 }
 
 // rot spoils a byte of a sealed segment's index, or of one of its bundles.
@@ -235,6 +248,11 @@ func (m *model) rot() {
 func (m *model) noteFloor() {
 	if m.store.Floor() < m.twin.floor || m.store.First().Index < m.twin.trimmed || !m.trims && m.store.Floor() > 0 {
 		m.t.Fatalf("the floor went from %d to %d", m.twin.floor, m.store.Floor())
+	}
+	for _, id := range m.twin.passed {
+		if !m.store.GivenUp(id) {
+			m.t.Fatalf("%v is no longer given up", id)
+		}
 	}
 	m.twin.floor, m.twin.trimmed = m.store.Floor(), m.store.First().Index
 }

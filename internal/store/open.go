@@ -50,7 +50,7 @@ func segmentNumber(name string) (uint64, bool) {
 func owned(name string) bool {
 	name = strings.TrimSuffix(name, temporarySuffix)
 	_, numbered := segmentNumber(name)
-	return numbered || slices.Contains([]string{manifestName, floorName, forgottenName, passedName, chainsName, clockName, outboxName, spareName, probeName}, name)
+	return numbered || slices.Contains([]string{manifestName, floorName, forgottenName, waivedName, borrowedName, passedName, chainsName, clockName, outboxName, spareName, probeName}, name)
 }
 
 func (s *Store) recover(names []string) error {
@@ -58,12 +58,11 @@ func (s *Store) recover(names []string) error {
 	if err := s.fs.SyncDir(s.dir); err != nil {
 		return err
 	}
-	next, sealedErr := s.loadSealed(names)
-	passedLost, passedErr := s.loadPassed(names)
-	if err := errors.Join(sealedErr, passedErr); err != nil {
+	next, err := s.loadSealed(names)
+	if err != nil {
 		return err
 	}
-	next, err := s.recoverRest(names, next)
+	next, err = s.recoverRest(names, next)
 	if err != nil {
 		return err
 	}
@@ -75,8 +74,8 @@ func (s *Store) recover(names []string) error {
 	if err := s.checkSealed(); err != nil {
 		return err
 	}
-	if passedLost {
-		s.passed.under, s.passed.above = s.Top(), s.Top()
+	if err := s.loadWaivers(names); err != nil {
+		return err
 	}
 	s.durable, s.durableHeads = s.active().summary, slices.Clone(s.heads)
 	if !slices.Contains(names, chainsName) {

@@ -23,7 +23,7 @@ const (
 // past is what a store knows of the history that its log does not hold. A change makes a new one.
 type past struct {
 	floor, horizon uint64
-	// adopted is above all history that was skipped and not trimmed.
+	// adopted is above all history that damage has taken, or that a folder of format 1 or 2 skipped.
 	adopted uint64
 	// ledgers hold the IDs that were trimmed last, oldest first.
 	ledgers []ledger
@@ -33,40 +33,13 @@ type past struct {
 }
 
 // Floor returns the height under which the log is not whole.
-func (s *Store) Floor() uint64 { return s.past.floor }
+func (s *Store) Floor() uint64 { return max(s.past.floor, s.waivers.floor, s.waivers.start) }
 
 // Horizon returns the height under which an unknown ID may have been had.
-func (s *Store) Horizon() uint64 { return max(s.past.horizon, s.passed.under) }
+func (s *Store) Horizon() uint64 { return s.past.horizon }
 
-// WholeFrom returns one more than the greatest height that was ever adopted or passed with a report, or 0.
-// From there up, all that a delivered bundle cites was really delivered here.
-func (s *Store) WholeFrom() uint64 { return max(s.past.adopted, s.passed.above) }
-
-// Forgotten returns the chains' heights in all that was trimmed or adopted. The caller must not change it.
+// Forgotten returns the chains' heights in all that was trimmed. The caller must not change it.
 func (s *Store) Forgotten() cut.Cut { return s.past.forgotten }
-
-// Adopt takes the history that c covers as forgotten, durably, and heads with it. The floor and the
-// horizon rise above both. After an error it may be called again.
-func (s *Store) Adopt(c cut.Cut, heads []wire.ID) error {
-	top := c.Top()
-	for _, id := range heads {
-		top = max(top, id.Height)
-	}
-	if top == 0 {
-		return nil
-	}
-	if s.commit.trim != nil {
-		return errors.New("a commit is writing the floor file")
-	}
-	next := s.past
-	next.skip(top + 1)
-	// The cut goes first: without it, what precedes the heads would seem new.
-	if err := s.writePast(&next, c, s.segments[0].origin()); err != nil {
-		return s.failed(err)
-	}
-	s.past = next
-	return s.passDurably(heads, passAdopted)
-}
 
 // writePast adds c to next's cut, and writes next with first as the start of the log. It changes nothing in the store.
 func (s *Store) writePast(next *past, c cut.Cut, first origin) error {

@@ -147,7 +147,7 @@ func (s *Store) appendEntries(into []Entry, index, first, last uint64) ([]Entry,
 			continue
 		}
 		if index++; first <= index && index <= last {
-			into = append(into, Entry{Position: positionOf(index, p.chain), Message: &b.Messages[i], Arrived: arrived})
+			into = append(into, Entry{Position: positionOf(index, p.chain), Message: &b.Messages[i], Arrived: timeOf(arrived), Late: isLate(arrived, b, &b.Messages[i])})
 		}
 	}
 	return into, nil

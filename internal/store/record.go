@@ -67,6 +67,21 @@ const (
 	flagTimed = 2
 )
 
+// lateShift is where an arrival keeps its late count: one more than the index of the record's highest late message,
+// or 0. That message and all no higher are late. The bits below hold the wall time, in Unix milliseconds. So the
+// count is stored, and recovered after damage, wherever the time is.
+const lateShift = 48
+
+func arrivalOf(milli int64, lateCount int) int64 { return int64(lateCount)<<lateShift | milliOf(milli) }
+
+func milliOf(arrived int64) int64 { return arrived & (1<<lateShift - 1) }
+
+// isLate reports whether a message of a record with that arrival is marked late.
+func isLate(arrived int64, b *wire.Bundle, m *wire.Message) bool {
+	count := int(arrived >> lateShift)
+	return count > 0 && count <= len(b.Messages) && m.ID.Height <= b.Messages[count-1].ID.Height
+}
+
 // recordHead is the meta of a frame whose body is a bundle:
 //
 //	flags[1] | ID | index before | chain before[8] | chain[8] | entries | arrived, step if timed | skips
@@ -79,8 +94,8 @@ type recordHead struct {
 	before  link
 	chain   uint64
 	entries int
-	// arrived and previous are the wall times of this record and of the one before in its segment, in Unix
-	// milliseconds, or 0. The step is their XOR.
+	// arrived and previous are the arrivals of this record and of the one before in its segment,
+	// or 0. The step is their XOR.
 	arrived, previous int64
 	skips             *skips
 }

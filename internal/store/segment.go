@@ -94,7 +94,7 @@ func (g *segment) add(h *recordHead, body extent, b *wire.Bundle) {
 		}
 	}
 	if h.arrived != 0 {
-		g.newest = h.arrived / 1000
+		g.newest = milliOf(h.arrived) / 1000
 		g.oldest = cmp.Or(g.oldest, g.newest)
 	}
 	g.table.add(r)
@@ -150,21 +150,24 @@ func (s *Store) place(g *segment, n int) (place, error) {
 }
 
 // arrival returns when a record was appended, or the zero time if it does not say.
-func (s *Store) arrival(g *segment, n int) (time.Time, error) {
-	var milli int64
-	var err error
+func (s *Store) arrival(g *segment, n int) (arrived int64, err error) {
 	if g.table == nil {
-		if milli, err = s.index(g).arrival(n); err != nil {
+		if arrived, err = s.index(g).arrival(n); err != nil {
 			err = s.rebuild(g)
 		}
 	}
 	if g.table != nil {
-		milli = g.table.records[n].arrived
+		return g.table.records[n].arrived, nil
 	}
-	if milli == 0 {
-		return time.Time{}, err
+	return arrived, err
+}
+
+// timeOf returns the time in an arrival, which is zero in format 1.
+func timeOf(arrived int64) time.Time {
+	if milliOf(arrived) == 0 {
+		return time.Time{}
 	}
-	return time.UnixMilli(milli), nil
+	return time.UnixMilli(milliOf(arrived))
 }
 
 // walk calls visit with the ID of each bundle from k on, in ascending order, until it returns false.

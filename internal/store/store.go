@@ -68,10 +68,11 @@ type Store struct {
 	sealed   int
 	heads    []wire.ID
 
-	past      past
-	passed    passed
-	retention retention
-	clock     clock
+	past       past
+	waivers    waivers
+	recognised recognised
+	retention  retention
+	clock      clock
 	// unfolded is about how many bytes of sealed log the table of chains leaves out.
 	unfolded  int64
 	presented presented
@@ -115,7 +116,7 @@ type Store struct {
 	frozen, shelved int
 }
 
-// Append delivers b, and logs its messages, but for those that it Has and those that are Unclassified. The
+// Append delivers b, and logs its messages, but for those that it Has or may have trimmed. The
 // caller has checked that all b.Cites are delivered. After an error nothing has changed.
 func (s *Store) Append(b *wire.Bundle) error {
 	switch has, err := s.has(b.ID); {
@@ -133,7 +134,7 @@ func (s *Store) Append(b *wire.Bundle) error {
 	if err != nil {
 		return s.failed(err)
 	}
-	h.arrived, h.previous = s.nowMilli(), g.arrived
+	h.arrived, h.previous = arrivalOf(s.nowMilli(), s.waivers.lateCount(b, h.skips)), g.arrived
 	h.before, h.chain = g.end.link(), mix(g.end.chain^s.options.Salt, b.ID.Prefix())
 	var body extent
 	if err := s.appendFrame(&g.log, h.append(beginFrame(s.scratch)), b.Raw, &body); err != nil {

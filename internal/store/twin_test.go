@@ -21,7 +21,7 @@ type twinRecord struct {
 	entries []wire.ID
 }
 
-func (w *twin) has(id wire.ID) bool { return slices.Contains(w.passed, id) || holds(w.records, id) }
+func (w *twin) has(id wire.ID) bool { return holds(w.records, id) }
 
 func holds(records []twinRecord, id wire.ID) bool {
 	return slices.ContainsFunc(records, func(r twinRecord) bool { return r.bundle.ID == id || slices.Contains(r.entries, id) })

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
 )
 
@@ -17,7 +18,7 @@ const (
 	Unsure
 	// Held means that the log holds it.
 	Held
-	// Forgotten means that it was trimmed or passed.
+	// Forgotten means that it was trimmed, or is one of the last IDs before a start from now.
 	Forgotten
 )
 
@@ -29,7 +30,7 @@ func (s *Store) lookup(id wire.ID) (Verdict, error) {
 	switch {
 	case at.segment != nil:
 		return Held, nil
-	case s.passed.kinds[id] != 0:
+	case s.waivers.ids[id] == beforeStart || s.recognised.ids[id]:
 		return Forgotten, nil
 	}
 	switch trimmed, ledgerErr := s.trimmed(&id); {
@@ -75,49 +76,79 @@ func (s *Store) Had(id wire.ID) bool {
 	return trimmed
 }
 
-// forgets reports whether anything can be under the horizon.
-func (s *Store) forgets() bool { return s.past.floor > 0 || s.passed.under > 0 }
-
-// covered reports whether m, if it is Unsure, may have been delivered or passed. Look m up first: a lookup
-// that meets a bad ledger raises the horizon.
+// covered reports whether m, if it is Unsure, may have been delivered. Look m up first: a lookup that meets a bad
+// ledger raises the horizon.
 func (s *Store) covered(m *wire.Message) bool {
-	return m.ID.Height < s.Horizon() && (m.ID.Height < s.passed.under || s.past.forgotten.CoversMessage(m))
+	return m.ID.Height < s.Horizon() && s.past.forgotten.CoversMessage(m)
+}
+
+// within reports whether b and each of its new messages are covered by a cut.
+func (s *Store) within(c *cut.Cut, b *wire.Bundle) bool {
+	for i := range b.Messages {
+		if m := &b.Messages[i]; !c.CoversMessage(m) && !s.Has(m.ID) {
+			return false
+		}
+	}
+	return len(b.Messages) > 0 && c.CoversBundle(b)
 }
 
 // Old reports whether b is Unsure, and it and each of its messages may have been delivered before.
 func (s *Store) Old(b *wire.Bundle) bool {
-	if len(b.Messages) == 0 || !s.forgets() || s.Has(b.ID) || b.ID.Height >= s.Horizon() {
-		return false
-	}
-	for i := range b.Messages {
-		if m := &b.Messages[i]; !s.Has(m.ID) && !s.covered(m) {
-			return false
-		}
-	}
-	return b.ID.Height < s.passed.under || s.past.forgotten.CoversBundle(b)
+	return b.ID.Height < s.past.floor && !s.Has(b.ID) && b.ID.Height < s.Horizon() && s.within(&s.past.forgotten, b)
 }
 
-// Unclassified returns the messages of b that Append would skip without knowing that they were delivered.
-func (s *Store) Unclassified(b *wire.Bundle) []wire.ID {
-	if !s.forgets() {
+// InSkipped reports whether b is Old, or part of history that the member has skipped. Its cites are not waited for.
+func (s *Store) InSkipped(b *wire.Bundle) bool {
+	return s.Old(b) || b.ID.Height < s.waivers.skipUnder && s.within(&s.waivers.borrowed, b)
+}
+
+// FetchFrom returns the height under which a neighbour's unknown bundle is most likely trimmed or skipped history.
+func (s *Store) FetchFrom() uint64 { return max(s.Horizon(), s.waivers.skipUnder) }
+
+// Unreported returns what must be given up before b is taken. A cut is exact for a packed bundle, whose series is new
+// after a restore. But a lone message that a cut covers may be a restored author's new one, and so may its deps.
+func (s *Store) Unreported(b *wire.Bundle) (ids []wire.ID) {
+	if !b.Solo() && s.Old(b) {
 		return nil
 	}
-	var ids []wire.ID
 	for i := range b.Messages {
-		if m := &b.Messages[i]; !s.Has(m.ID) && s.covered(m) && !slices.Contains(ids, m.ID) {
+		if m := &b.Messages[i]; !s.Has(m.ID) && s.covered(m) {
 			ids = append(ids, m.ID)
 		}
 	}
-	return ids
+	if b.Solo() {
+		ids = append(ids, b.Cites...)
+	}
+	return slices.DeleteFunc(ids, func(id wire.ID) bool { return s.Has(id) || s.GivenUp(id) })
 }
 
 // skips reports whether m is to be kept out of the log.
 func (s *Store) skips(m *wire.Message) (bool, error) {
-	if has, err := s.has(m.ID); err != nil || !s.covered(m) {
-		return has, err
+	has, err := s.has(m.ID)
+	return has || err == nil && s.covered(m), err
+}
+
+// maxRecognised bounds the IDs of Old bundles and their messages that are remembered.
+const maxRecognised = 4096
+
+// recognised holds those IDs, which would otherwise be fetched again at each cite.
+type recognised struct {
+	ids   map[wire.ID]bool
+	order []wire.ID // oldest first
+}
+
+// Recognise counts an Old bundle and its messages as Forgotten, for a while.
+func (s *Store) Recognise(b *wire.Bundle) {
+	r := &s.recognised
+	if r.ids == nil {
+		r.ids = map[wire.ID]bool{}
 	}
-	if s.passed.kinds[m.ID] == passReported && m.ID.Height < s.past.horizon && s.past.forgotten.CoversMessage(m) {
-		s.passed.kinds[m.ID] = passCovered
+	for _, id := range append(slices.Clone(b.Contents.Messages), b.ID) {
+		if !r.ids[id] {
+			r.ids[id], r.order = true, append(r.order, id)
+		}
 	}
-	return true, nil
+	for ; len(r.order) > maxRecognised; r.order = r.order[1:] {
+		delete(r.ids, r.order[0])
+	}
 }

@@ -53,7 +53,7 @@ func TestNeighboursThatHaveTrimmedMakeNobodyElseGiveUp(t *testing.T) {
 	s.expect(len(late.log) == len(archive.log) && len(late.status().Missing) == 0, "it has everything once the archive is back")
 }
 
-func TestWhatIsGivenUpIsReportedForGoodAndNeverComesLate(t *testing.T) {
+func TestWhatIsGivenUpIsReportedForGoodAndNotFetchedAgain(t *testing.T) {
 	s := newStory(t, setting{})
 	late, _, last := outlast(s)
 	s.within(searchTime, "something is missing", func() bool { return len(late.status().Missing) > 0 })
@@ -70,7 +70,7 @@ func TestWhatIsGivenUpIsReportedForGoodAndNeverComesLate(t *testing.T) {
 	s.people[1].hears(5*time.Second, late.say("hello"))
 }
 
-func TestGivingUpALostQuestionDeliversItsFollowUp(t *testing.T) {
+func TestGivingUpALostQuestionDeliversItsFollowUpAndLaterItselfMarked(t *testing.T) {
 	s := newStory(t, setting{})
 	people := s.gather(4)
 	alice, others := people[0], people[1:]
@@ -86,10 +86,12 @@ func TestGivingUpALostQuestionDeliversItsFollowUp(t *testing.T) {
 	}
 	alice.restore(backup)
 	others[0].hears(time.Minute, alice.say("did you get my question?"))
-	s.expect(!others[0].has(question) && slices.Equal(others[0].status().Gaps, []wire.ID{question}), "it does not come after its follow-up")
-	s.within(time.Minute, "its author is told that it is stranded", func() bool {
-		return alice.status().Stranded == 1 && alice.status().Outbox == 1 && alice.state(question) == engine.StateSaved
-	})
+	for _, p := range others {
+		p.hears(time.Minute, question)
+		entry, err := p.channel.Get(question)
+		s.expect(err == nil && entry.Late && slices.Equal(p.status().Gaps, []wire.ID{question}), "it comes after its follow-up, marked: %v", err)
+	}
+	s.within(time.Minute, "it is confirmed", func() bool { return alice.state(question) == engine.StateConfirmed })
 }
 
 func TestNewestMessageThatEverybodyHasTrimmedIsReported(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/history"
 )
 
 const storageCap = 256 << 10
@@ -40,7 +41,7 @@ func TestStorageCapBoundsTheDiskAndLateMembersAreToldWhatIsGone(t *testing.T) {
 
 	away.restart()
 	for _, p := range []*person{away, s.join(), s.join()} {
-		p.hears(15*time.Second, last)
+		p.hears(history.MissingAfter+15*time.Second, last) // a holder gets time to come back
 		s.expect(p.status().Floor > 0 && p.alarms == 0, "phone %d is told that early history is gone", p.index)
 		s.expect(len(p.log) > 80, "phone %d got what the others still keep: %d", p.index, len(p.log))
 		bob.hears(5*time.Second, p.say("hello"))

@@ -86,9 +86,9 @@ const (
 	Forgot
 	// Unsure means that the ID is older than all that the member remembers.
 	Unsure
-	// NeverHad means that it lies in history that the member has trimmed, and was no part of that.
+	// NeverHad means that the member's log has passed the ID's height without it.
 	NeverHad
-	// Insists means that the member has not had it, and will not go on without it unless its app says so.
+	// Insists means that the member is synced, has not had it, and will not go on without it unless its app says so.
 	Insists
 
 	// Stances is how many there are.
@@ -97,13 +97,15 @@ const (
 
 // Search says that no member within Radius links of its sender holds ID.
 //
-//	radius | life | stance | ID
+//	radius | life | insisted*8 + stance | ID
 type Search struct {
 	Radius int
 	// Life is how many more rounds the search is wanted for.
 	Life   int
 	Stance Stance
-	ID     wire.ID
+	// Insisted says that some member in the search takes the stance Insists.
+	Insisted bool
+	ID       wire.ID
 }
 
 // maxSearchCount bounds a radius, a life and a count of hops, each to one byte.
@@ -111,12 +113,17 @@ const maxSearchCount = 127
 
 // Append appends the frame.
 func (s Search) Append(b []byte) []byte {
-	return wire.AppendID(append(b, byte(KindSearch), byte(s.Radius), byte(s.Life), byte(s.Stance)), s.ID)
+	return wire.AppendID(append(b, byte(KindSearch), byte(s.Radius), byte(s.Life), byte(bit(s.Insisted))<<3|byte(s.Stance)), s.ID)
 }
 
 // ReadSearch reads the frame after its kind.
 func ReadSearch(r *wire.Reader) Search {
-	return Search{r.Count(maxSearchCount), r.Count(maxSearchCount), Stance(r.Count(int(Insists))), r.ID()}
+	radius, life, stance := r.Count(maxSearchCount), r.Count(maxSearchCount), r.Count(15)
+	s := Search{Radius: radius, Life: life, Stance: Stance(stance & 7), Insisted: stance&8 != 0, ID: r.ID()}
+	if s.Stance >= Stances {
+		r.Fail()
+	}
+	return s
 }
 
 // Holder answers a Search: a member that is Hops links from the sender holds ID.

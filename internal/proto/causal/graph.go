@@ -13,6 +13,10 @@ import (
 type Log interface {
 	// Has reports whether a bundle or a message was delivered.
 	Has(id wire.ID) bool
+	// Satisfied reports whether it was delivered or given up, so that a cite of it waits for nothing.
+	Satisfied(id wire.ID) bool
+	// Skipped reports whether b lies in history that the member does not wait for, and so neither do b's cites.
+	Skipped(b *wire.Bundle) bool
 	// Append delivers a bundle, or fails and changes nothing.
 	Append(b *wire.Bundle) error
 }
@@ -98,9 +102,12 @@ func (o Origin) delayed() bool { return o.Delayed && !o.Urgent }
 // lacking returns the highest few cites of b that the log lacks. Its other cites count only once its parents
 // are delivered, because they usually lie inside the parents' ancestors.
 func (g *Graph) lacking(b *wire.Bundle) (lacks []wire.ID) {
+	if g.log.Skipped(b) {
+		return nil
+	}
 	for _, cites := range [...][]wire.ID{b.Parents, b.Cites} {
 		for _, id := range slices.Backward(cites) {
-			if len(lacks) < maxWatched && !g.log.Has(id) {
+			if len(lacks) < maxWatched && !g.log.Satisfied(id) {
 				lacks = append(lacks, id)
 			}
 		}
@@ -141,7 +148,7 @@ func (g *Graph) foresee(p *parked) {
 		p.foreseen = true
 		opened := 0
 		for _, id := range g.parse(p).Cites {
-			if opened < maxWatched && !coming[id] && g.parked[id] == nil && !g.log.Has(id) {
+			if opened < maxWatched && !coming[id] && g.parked[id] == nil && !g.log.Satisfied(id) {
 				opened, g.Opened = opened+1, append(g.Opened, Gap{id, p.ID, p.Source, true})
 			}
 		}
@@ -231,10 +238,10 @@ func (g *Graph) parse(p *parked) *wire.Bundle {
 	return b
 }
 
-// Recheck releases what waits for IDs that the log has come to count as delivered without an Append.
+// Recheck releases what waits for IDs that have become satisfied without an Append.
 func (g *Graph) Recheck() error {
 	for _, id := range g.Gaps() {
-		if g.log.Has(id) {
+		if g.log.Satisfied(id) {
 			g.resolve(id)
 		}
 	}

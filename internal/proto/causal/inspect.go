@@ -1,6 +1,7 @@
 package causal
 
 import (
+	"maps"
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -42,12 +43,33 @@ func (g *Graph) Waiter(id wire.ID) Gap {
 // Gaps returns all that parked bundles wait for and is not parked itself, in ascending order.
 func (g *Graph) Gaps() (gaps []wire.ID) {
 	for id := range g.waiting {
-		if g.parked[id] == nil || g.log.Has(id) {
+		if g.parked[id] == nil || g.log.Satisfied(id) {
 			gaps = append(gaps, id)
 		}
 	}
 	slices.SortFunc(gaps, wire.ID.Compare)
 	return gaps
+}
+
+// Needed returns every ID that some parked message will have to wait for, and that no parked bundle is or holds,
+// in ascending order. It parses all that is parked.
+func (g *Graph) Needed() []wire.ID {
+	needed, here := map[wire.ID]bool{}, map[wire.ID]bool{}
+	// A bundle is higher than all that it cites, so going down meets each after those that need it.
+	for _, id := range slices.Backward(slices.SortedFunc(maps.Keys(g.parked), wire.ID.Compare)) {
+		p := g.parked[id]
+		here[id] = true
+		for _, message := range p.Messages {
+			here[message] = true
+		}
+		if needed[id] || g.holdsNews(p) {
+			for _, cite := range g.parse(p).Cites {
+				needed[cite] = true
+			}
+		}
+	}
+	maps.DeleteFunc(needed, func(id wire.ID, _ bool) bool { return here[id] || g.log.Satisfied(id) })
+	return slices.SortedFunc(maps.Keys(needed), wire.ID.Compare)
 }
 
 // Messages returns how many messages are parked. One may be in several bundles.
@@ -110,9 +132,12 @@ func (p *parked) messageIDs() []wire.ID {
 
 // Blocks reports whether a message that the log lacks waits for id, however indirectly.
 func (g *Graph) Blocks(id wire.ID) bool {
-	return slices.ContainsFunc(g.behind(id), func(p *parked) bool {
-		return slices.ContainsFunc(p.messageIDs(), func(id wire.ID) bool { return !g.log.Has(id) })
-	})
+	return slices.ContainsFunc(g.behind(id), g.holdsNews)
+}
+
+// holdsNews reports whether p has a message that the log lacks.
+func (g *Graph) holdsNews(p *parked) bool {
+	return slices.ContainsFunc(p.messageIDs(), func(id wire.ID) bool { return !g.log.Has(id) })
 }
 
 // Abandon drops the bundles that wait for id, however indirectly.

@@ -42,7 +42,7 @@ func (m *crewman) Loss() float64 { return m.group.LossIn() }
 
 func (m *crewman) Has(id wire.ID) bool { return m.store.Has(id) }
 
-func (m *crewman) Citable(id wire.ID) bool { return (*history)(m).Settled(id) }
+func (m *crewman) Citable(id wire.ID) bool { return (*Channel)(m).log().Settled(id) }
 
 func (m *crewman) Heads() []wire.ID { return m.store.DurableHeads() }
 

@@ -64,7 +64,7 @@ const (
 	Ephemeral
 	// StatusChanged means that the neighbours, the carrier, the catch-up or the floor have changed.
 	StatusChanged
-	// Skipped means that ID will never enter the log, nor will whatever it follows that the log lacks.
+	// Skipped means that ID is no longer waited for, nor is whatever it follows that the log lacks.
 	Skipped
 	// OtherVersion means that Status.OtherVersions has a new entry, which Err describes.
 	OtherVersion

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"slices"
+
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
@@ -142,11 +144,14 @@ func (c *Channel) receiveFetching(kind frame.Kind, from *mesh.Peer, r *wire.Read
 		}
 	case frame.KindOffer:
 		if f := frame.ReadOffer(r); fetches() {
-			c.fetcher.Offer(now, from, c.aboveHorizon(f))
+			c.fetcher.Offer(now, from, c.withoutOld(f))
 		}
 	case frame.KindWant:
 		if f := frame.ReadWant(r); r.Err() == nil {
 			c.server.Want(now, from, f)
+			if len(c.store.Damaged()) > 0 { // reading it may have shown damage
+				c.planUpkeep(0)
+			}
 		}
 	case frame.KindAnswer:
 		if f := frame.ReadAnswer(r); fetches() {
@@ -190,11 +195,21 @@ func (c *Channel) receiveSummary(from *mesh.Peer, summary *frame.Summary) {
 	if c.choosingStart() {
 		return
 	}
-	lacking := c.worthFetching(summary.Heads, summary.Top)
-	c.fetcher.Claimed(c.now(), from, summary.Floor, lacking)
-	c.noteTrimmedHeads(lacking, summary.Floor)
+	heads := c.history.Heads(c.now(), from, summary, c.store.FetchFrom())
+	c.fetcher.Claimed(c.now(), from, summary.Floor, heads)
+	for _, id := range heads {
+		if c.store.GivenUp(id) { // it has turned up
+			c.heldBy(from, id)
+		}
+	}
+	// A neighbour that has delivered what is parked here may have what is missing too.
+	if missing := c.missing(); len(missing) > 0 && slices.ContainsFunc(heads, c.graph.Holds) {
+		for _, id := range missing[:min(len(missing), frame.MaxSummaryHeads)] {
+			c.heldBy(from, id)
+		}
+	}
 	// A head far above the log need not be fetched to show that much lies between.
-	if heads := summary.Heads; len(heads) > 0 && c.farAbove(heads[len(heads)-1].Height) {
+	if len(heads) > 0 && c.farAbove(heads[len(heads)-1].Height) {
 		c.reconciler.Lead(from, heads[len(heads)-1])
 	}
 	c.noteClaim()

@@ -1,63 +1,68 @@
 package engine
 
 import (
-	"slices"
-
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/history"
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/proto/outbox"
-	"kestrel.example/skein/internal/proto/search"
 	"kestrel.example/skein/internal/proto/syncer"
 	"kestrel.example/skein/internal/store"
 )
 
 // keeping is the parts that decide what a member must keep, what it may give up, and whether it is up to date.
 type keeping struct {
-	outbox   *outbox.Outbox
-	syncer   *syncer.Syncer
-	searcher *search.Searcher
+	outbox  *outbox.Outbox
+	syncer  *syncer.Syncer
+	history *history.History
 
 	citing
-	cuts
 	trimming trimming
-	gaps     gaps
-	// relics holds the latest old bundles that were fetched to be recognised.
-	relics []*wire.Bundle
-	// synced is the last round of the syncer whose end was reported.
-	synced syncer.Ticket
-	// firstSyncAt is when a member on its first join was first synced, or zero.
+	// refetched holds the latest trimmed bundles that were fetched again to be recognised.
+	refetched []*wire.Bundle
+	// synced is the last round of the syncer whose end was reported, and pastGaps the first after the last give-up.
+	synced, pastGaps syncer.Ticket
+	// newcomer is true while the member was invited by others, and has yet to get their history.
+	newcomer bool
+	// firstSyncAt is when the member was first synced since it started, or zero.
 	firstSyncAt mono.Time
 }
 
-// history is a channel's log as the parts see it.
-type history Channel
+// logView is a channel's log as the outbox and the hand-over see it.
+type logView Channel
 
-func (h *history) Has(id wire.ID) bool { return h.store.Has(id) }
+func (l *logView) Has(id wire.ID) bool { return l.store.Has(id) }
 
-func (h *history) Had(id wire.ID) bool { return h.store.Had(id) }
+func (l *logView) Had(id wire.ID) bool { return l.store.Had(id) }
 
-func (h *history) WholeFrom() uint64 { return h.store.WholeFrom() }
+func (l *logView) WholeFrom() uint64 { return l.store.WholeFrom() }
 
-func (h *history) Leaving() bool { return h.settings.Departing }
+func (l *logView) Leaving() bool { return l.settings.Departing }
 
-func (h *history) Settled(id wire.ID) bool {
-	return h.store.Durable(id) || h.store.Lookup(id) == store.Forgotten
+func (l *logView) Settled(id wire.ID) bool {
+	return l.store.Durable(id) || l.store.Lookup(id) == store.Forgotten
 }
 
-func (c *Channel) log() *history { return (*history)(c) }
+func (c *Channel) log() *logView { return (*logView)(c) }
+
+// syncView is the log as a Sync sees it, which does not wait for what has been given up and reported.
+type syncView Channel
+
+func (v *syncView) Settled(id wire.ID) bool {
+	return (*logView)(v).Settled(id) || v.store.GivenUp(id)
+}
 
 func (c *Channel) openKeeping() {
 	c.outbox = outbox.New(c.out(), c.log(), c.settings.Mark)
 	c.handOnLog()
-	c.syncer = syncer.New(c.out(), c.log())
-	c.searcher = search.New(c.out(), c.log())
-	c.gaps, c.cuts = gaps{due: mono.Never, lookAt: mono.Never, toppedAt: mono.LongAgo, top: c.store.Top()}, cuts{startAt: mono.Never}
+	c.syncer = syncer.New(c.out(), (*syncView)(c))
+	c.history = history.New(c.out(), (*historian)(c))
+	c.newcomer = c.settings.Joining && c.settings.Invited
 }
 
 func (c *Channel) keepingDeadline() mono.Time {
-	return min(c.outbox.Deadline(), c.syncer.Deadline(), c.searcher.Deadline(), c.gaps.due, c.gaps.lookAt, c.cutsDeadline())
+	return min(c.outbox.Deadline(), c.syncer.Deadline(), c.history.Deadline())
 }
 
 func (c *Channel) tickKeeping() {
@@ -74,14 +79,10 @@ func (c *Channel) tickKeeping() {
 		c.group.Need(now, c.outbox.Witnesses(c.peers()))
 	}
 	c.tickSync()
-	c.tickCuts()
-	c.follow(c.searcher.Tick(now, c.peers()))
-	if c.gaps.lookAt <= now {
-		c.lookForGaps()
+	if c.history.Deadline() <= now {
+		c.history.Tick(now)
 	}
-	if c.gaps.due <= now {
-		c.reviewGaps()
-	}
+	c.drainHistory()
 }
 
 func (c *Channel) unreached() bool { return c.group.Unreached() }
@@ -95,19 +96,16 @@ func (c *Channel) confirmed(id wire.ID) {
 func (c *Channel) upKeeping(p *mesh.Peer) {
 	c.outbox.Up(c.now(), c.peers())
 	c.syncer.Up(c.now(), c.peers())
-	if c.newcomer() && c.syncer.Synced() {
+	if c.newcomer && c.syncer.Synced() {
 		c.syncer.Request(c.now())
 	}
-	c.meet(p)
+	c.history.Up(c.now(), p)
 }
 
 func (c *Channel) downKeeping(p *mesh.Peer) {
 	c.outbox.Down(c.now(), p)
 	c.syncer.Down(c.now(), p, c.peers())
-	c.searcher.Down(p)
-	if c.download != nil && c.download.From() == p {
-		c.downloadFailed()
-	}
+	c.history.Down(c.now(), p)
 }
 
 // committedKeeping notes that more of the log is on disk, and the first count of the unsaved messages.
@@ -116,9 +114,7 @@ func (c *Channel) committedKeeping(count int) {
 		c.release(b)
 		c.emit(Event{Kind: Saved, ID: b.ID})
 	}
-	if top := c.store.Top(); top > c.gaps.top {
-		c.gaps.top, c.gaps.toppedAt = top, c.now()
-	}
+	c.applyWaivers()
 	c.settled()
 	if c.limited() {
 		c.trim()
@@ -152,7 +148,8 @@ func (c *Channel) logOwnIn(b *wire.Bundle) {
 func (c *Channel) settled() {
 	c.outbox.Committed(c.now(), c.peers())
 	c.syncer.Changed(c.now())
-	c.gaps.list = slices.DeleteFunc(c.gaps.list, func(g *gap) bool { return g.missing && c.store.Has(g.id) && c.closeIfFilled(g) })
+	c.history.Changed()
+	c.drainHistory()
 }
 
 // receiveKeeping handles a frame, and reports whether its kind is one of this part's.
@@ -161,21 +158,12 @@ func (c *Channel) receiveKeeping(kind frame.Kind, from *mesh.Peer, r *wire.Reade
 	switch kind {
 	case frame.KindQuery:
 		if f := frame.ReadQuery(r); r.Err() == nil {
+			f.Passed = f.Passed && !c.store.GivenUp(f.ID) // a gap that turns up is fetched
 			c.answerQuery(from, f)
 		}
 	case frame.KindReceipt:
 		if f := frame.ReadReceipt(r); r.Err() == nil {
 			c.outbox.Receipt(now, from, f)
-		}
-	case frame.KindSearch:
-		if f := frame.ReadSearch(r); r.Err() == nil {
-			if c.searcher.Report(now, from, f); c.searcher.Announces(f) && c.store.Lookup(f.ID) == store.Absent {
-				c.noteTrimmedHeads([]wire.ID{f.ID}, f.ID.Height+1)
-			}
-		}
-	case frame.KindHolder:
-		if f := frame.ReadHolder(r); r.Err() == nil {
-			c.follow(c.searcher.Holder(now, from, f))
 		}
 	case frame.KindAskHeads:
 		if f := frame.ReadAskHeads(r); r.Err() == nil {
@@ -183,19 +171,13 @@ func (c *Channel) receiveKeeping(kind frame.Kind, from *mesh.Peer, r *wire.Reade
 		}
 	case frame.KindHeads:
 		if f := frame.ReadHeads(r); r.Err() == nil {
-			f.IDs = c.worthFetching(f.IDs, f.Top)
 			c.syncer.Heads(now, from, f)
 		}
-	case frame.KindAskCut:
-		if f := frame.ReadAskCut(r); r.Err() == nil {
-			c.serveCut(from, f)
-		}
-	case frame.KindCutPage:
-		if f := frame.ReadCutPage(r); r.Err() == nil {
-			c.takeCutPage(from, f)
-		}
 	default:
-		return false
+		if !c.history.Receive(now, kind, from, r) {
+			return false
+		}
+		c.drainHistory()
 	}
 	return true
 }

@@ -27,19 +27,16 @@ func (c *Channel) servable(id wire.ID) *wire.Bundle {
 	if b := c.store.Get(id); b != nil {
 		return b
 	}
-	if len(c.store.Damaged()) > 0 {
-		c.planUpkeep(0)
-	}
 	if message := c.graph.Enclosed(id); message != nil {
 		return message.Alone()
 	}
-	return c.relic(id)
+	return c.findRefetched(id)
 }
 
 // member is a channel as the parts that fetch see it. None of its methods changes what the member holds.
 type member Channel
 
-func (m *member) Delivered(id wire.ID) bool { return m.store.Has(id) }
+func (m *member) Delivered(id wire.ID) bool { return (*Channel)(m).satisfied(id) }
 
 func (m *member) Holds(id wire.ID) bool { return (*Channel)(m).holds(id) }
 
@@ -51,11 +48,6 @@ func (m *member) Needs(id wire.ID) bool {
 	return m.graph.Awaits(id) && !m.graph.Holds(id) || (*Channel)(m).damaged(id)
 }
 
-// Blocks reports whether a message or a damaged record waits for id, which no parked bundle holds.
-func (m *member) Blocks(id wire.ID) bool {
-	return (*Channel)(m).damaged(id) || m.graph.Enclosed(id) == nil && m.graph.Blocks(id)
-}
-
 func (m *member) Top() uint64 { return max(m.store.Top(), max(m.store.Floor(), 1)-1) }
 
 func (m *member) Floor() uint64 { return m.store.Floor() }
@@ -64,7 +56,7 @@ func (m *member) List(from wire.ID, below uint64, into []wire.ID) []wire.ID {
 	return m.store.List(from, below, into)
 }
 
-func (m *member) Horizon() uint64 { return m.store.Horizon() }
+func (m *member) Horizon() uint64 { return m.store.FetchFrom() }
 
 func (m *member) Explained(id wire.ID) bool { return m.fetcher.Expects(id) }
 

@@ -163,9 +163,6 @@ func (c *Channel) cutBack() {
 		c.noteLosses()
 		c.takeRemnants()
 		c.findOrphans(c.keepOwn)
-		for _, g := range c.gaps.list {
-			g.searchAt, c.gaps.due = c.now(), c.now()
-		}
 	}
 	c.emit(Event{Kind: Readable}) // a reader must learn that its position is stale
 	c.emit(Event{Kind: StatusChanged})

@@ -109,7 +109,11 @@ func (c *Channel) arrived(a *fetch.Arrival) {
 			c.planRecheck()
 		}
 		return
-	case c.forgoes(a):
+	case c.store.Old(b):
+		if !a.History {
+			c.shareRefetched(b, c.server.Obtained(c.now(), b, a.Holders))
+		}
+		c.retryLaterIf(c.graph.Add(b, causal.Origin{Source: causal.Source(a.From.Slot), At: c.now()}))
 		return
 	case !c.admits(*a):
 		c.planReview()
@@ -251,9 +255,13 @@ type deliveries Channel
 
 func (d *deliveries) Has(id wire.ID) bool { return d.store.Has(id) }
 
+func (d *deliveries) Satisfied(id wire.ID) bool { return (*Channel)(d).satisfied(id) }
+
+func (d *deliveries) Skipped(b *wire.Bundle) bool { return d.store.InSkipped(b) }
+
 func (d *deliveries) Append(b *wire.Bundle) error {
 	c, top := (*Channel)(d), d.store.Top()
-	if err := c.log().Append(b); err != nil {
+	if err := c.appendToLog(b); err != nil {
 		return err
 	}
 	c.noteProgress(b, top)

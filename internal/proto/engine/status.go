@@ -57,7 +57,7 @@ type Status struct {
 	Busy, Carrying bool
 	// Carrier is zero while there is none.
 	Carrier wire.Key
-	// Floor is the height under which history is not here and will not come, or 0.
+	// Floor is the height under which history is not whole here and is not fetched, or 0.
 	Floor uint64
 	// Skipped counts the IDs that were given up, or that could not be told from forgotten history, and Gaps
 	// holds the latest. Each stands for itself and for whatever it follows that the log lacks.
@@ -73,9 +73,10 @@ func (c *Channel) Status() Status { return c.StatusAt(c.now()) }
 
 // StatusAt is Status with its ages and rates brought up to now.
 func (c *Channel) StatusAt(now mono.Time) Status {
+	missing := c.missing()
 	s := Status{
 		CatchingUp: c.lacksMuch() || len(c.peers()) > 0 && (!c.informed() || c.choosingStart()), Stranded: c.outbox.Stranded(c.peers()),
-		Missing: c.missing(), Gaps: slices.Clone(c.store.Gaps()),
+		Missing: missing[:min(len(missing), maxListed)], Gaps: slices.Clone(c.store.Gaps()),
 		Busy: c.election.Roster().Staffed(), Carrying: c.election.Carrying(), Carrier: c.carrier,
 		Parked: c.graph.Messages(), Heads: len(c.store.Heads()), Skipped: c.store.Skipped(), Counters: c.counters,
 	}

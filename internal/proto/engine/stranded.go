@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/history"
 )
 
 // Disk damage can destroy something that a saved message depends on. Such an orphan is parked, so that what
@@ -60,7 +61,7 @@ func (c *Channel) parkOrphans() {
 	for _, b := range slices.Concat(c.orphans, c.stranded) {
 		if !c.store.Has(b.ID) {
 			c.keepOwn(b)
-			c.planUpkeep(missingAfter)
+			c.planUpkeep(history.MissingAfter)
 		}
 	}
 }
@@ -133,9 +134,7 @@ func (c *Channel) discardStranded(id wire.ID) error {
 			lost = append(lost, b.ID)
 		}
 	}
-	if err := c.skip(lost...); err != nil {
-		return err
-	}
+	c.skip(lost...)
 	for _, id := range lost {
 		if b, _ := c.outbox.Find(id); b != nil {
 			c.store.Discard(id)

@@ -3,10 +3,12 @@ package engine
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/history"
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/proto/syncer"
 )
@@ -30,14 +32,14 @@ func (c *Channel) tickSync() {
 	if c.syncer.Deadline() > now {
 		return
 	}
+	if c.firstSyncAt != 0 && !c.syncer.Synced() { // it has lost touch since
+		c.newcomer = false
+	}
 	for _, lack := range c.syncer.Tick(now, c.peers(), c.unreached()) {
 		c.heldBy(lack.From, lack.ID)
-		// No parked bundle waits for a head, so nothing else would find that everybody has trimmed it.
-		if now.Sub(lack.Since) >= searchAfter && !c.choosingStart() && !c.gaining() {
-			c.unanswered(lack.ID)
-		}
+		c.watchGaps() // no parked bundle waits for a head, and everybody may have trimmed it
 	}
-	c.chooseStart()
+	c.history.ChooseStart(now)
 	if !c.syncer.Finished(c.synced + 1) {
 		return
 	}
@@ -45,26 +47,28 @@ func (c *Channel) tickSync() {
 		c.synced++
 	}
 	c.endJoining()
+	c.skipBorrowed()
 	c.emit(Event{Kind: StatusChanged})
 }
 
-// endJoining ends a first join that has brought an older member's history, or has met only newcomers for a while.
-// From then on only the app gives history up.
+// endJoining ends a first join once the member is up to date. From then on only the app gives history up.
+//
+// Two newcomers that agree with each other have not got the history. So one that has met only newcomers goes on
+// joining for a while, unless it restarts or loses touch.
 func (c *Channel) endJoining() {
-	if !c.settings.Joining || !c.syncer.Synced() {
+	if !c.syncer.Synced() || c.choosingStart() {
 		return
+	}
+	if c.settings.Joining {
+		c.amend(func(s *Settings) { s.Joining = false })
 	}
 	c.firstSyncAt = cmp.Or(c.firstSyncAt, c.now())
-	if left := c.firstSyncAt.Add(missingAfter).Sub(c.now()); c.newcomer() && !c.syncer.Rooted && (left > 0 || len(c.graph.Gaps()) > 0) {
-		c.planUpkeep(max(left, searchAfter))
-		return
+	left := c.firstSyncAt.Add(history.MissingAfter).Sub(c.now())
+	c.newcomer = c.newcomer && !c.syncer.Rooted && (left > 0 || len(c.graph.Gaps()) > 0)
+	if c.newcomer {
+		c.planUpkeep(max(left, time.Second))
 	}
-	c.amend(func(s *Settings) { s.Joining = false })
 }
-
-// newcomer reports whether the member was invited by others and has yet to get their history. Two newcomers that
-// agree with each other have not got it.
-func (c *Channel) newcomer() bool { return c.settings.Joining && c.settings.Invited }
 
 // answerHeads tells a neighbour of all that this member has, with what it has saved and yet to publish.
 func (c *Channel) answerHeads(to *mesh.Peer, ask frame.AskHeads) {
@@ -79,7 +83,7 @@ func (c *Channel) answerHeads(to *mesh.Peer, ask frame.AskHeads) {
 	} else if c.syncer.Synced() {
 		flags = frame.HeadsSynced
 	}
-	if c.newcomer() {
+	if c.newcomer {
 		flags |= frame.HeadsNewcomer
 	}
 	c.syncer.Answer(c.now(), to, ask, heads, flags)

@@ -2,13 +2,13 @@ package engine
 
 import (
 	"kestrel.example/skein/internal/format/wire"
-	policy "kestrel.example/skein/internal/proto/history"
+	"kestrel.example/skein/internal/proto/history"
 	"kestrel.example/skein/internal/store"
 )
 
 // trimming is the state of a member with a retention limit.
 type trimming struct {
-	policy.Trimmer
+	history.Trimmer
 	// first is where the log started when the app was last told.
 	first store.Position
 }
@@ -35,7 +35,7 @@ func (c *Channel) trim() {
 	// Trimmed, such a record would pass for history that others have had.
 	if len(c.settings.Doubted) > 0 {
 		hold.UpTo = 0
-		c.planUpkeep(policy.ReadingTime)
+		c.planUpkeep(history.ReadingTime)
 	}
 	c.retryLaterIf(c.store.Retain(store.Limits{
 		Bytes: c.retainBytes(), Age: c.settings.RetainAge, UpTo: hold.UpTo, Keep: hold.Keep, Proven: hold.Proven,
@@ -54,7 +54,7 @@ func (c *Channel) trim() {
 // first, and must not stop retention for good.
 func (c *Channel) oldestUnconfirmed() []*wire.Message {
 	stranded := c.outbox.Stranded(c.peers())
-	messages := c.outbox.After(wire.ID{}, stranded+policy.HeldMessages)
+	messages := c.outbox.After(wire.ID{}, stranded+history.HeldMessages)
 	return messages[min(stranded, len(messages)):]
 }
 

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -42,7 +43,7 @@ func (c *Channel) planRecheck() {
 }
 
 func (c *Channel) retryLaterIf(err error) {
-	if err != nil {
+	if err != nil && !errors.Is(err, errWaiving) {
 		c.diskFailedAt = c.now()
 		c.planUpkeep(diskRetry)
 	}

@@ -39,8 +39,6 @@ type Ticket uint64
 type Lack struct {
 	From *mesh.Peer
 	ID   wire.ID
-	// Since is when the neighbour named it.
-	Since mono.Time
 }
 
 // question is one neighbour's part in a round.
@@ -158,9 +156,12 @@ func (s *Syncer) Heads(now mono.Time, from *mesh.Peer, answer frame.Heads) {
 	}
 }
 
-// Awaits reports whether the round waits for id.
-func (s *Syncer) Awaits(id wire.ID) bool {
-	return slices.ContainsFunc(s.questions, func(q question) bool { return slices.Contains(q.answer.IDs, id) })
+// Lacking returns the neighbours' heads that the round waits for.
+func (s *Syncer) Lacking() (ids []wire.ID) {
+	for _, q := range s.questions {
+		ids = append(ids, q.answer.IDs...)
+	}
+	return ids
 }
 
 // Tops returns the greatest heights that the neighbours have named in this round, ascending.
@@ -246,7 +247,7 @@ func (s *Syncer) advance(now mono.Time, q *question, lacks []Lack) []Lack {
 			s.out.Send(now, q.to, terms(frame.KindAskHeads), q.ask.Append(nil))
 		}
 		for _, id := range q.answer.IDs {
-			lacks = append(lacks, Lack{q.to, id, q.answeredAt})
+			lacks = append(lacks, Lack{q.to, id})
 		}
 	}
 	s.due = min(s.due, q.due)

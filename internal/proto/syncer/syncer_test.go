@@ -78,7 +78,7 @@ func TestRoundWaitsForWhatAnyNeighbourNames(t *testing.T) {
 	}
 	s.wait(time.Minute)
 	s.expect(false, "one neighbour has more")
-	if !s.Awaits(head) || len(s.lacks) == 0 || s.lacks[0].From != s.peers[3] {
+	if !slices.Contains(s.Lacking(), head) || len(s.lacks) == 0 || s.lacks[0].From != s.peers[3] {
 		t.Fatalf("it fetches %+v", s.lacks)
 	}
 	s.deliver(head)

@@ -1,10 +1,4 @@
-// Package search finds out whether any connected member holds an ID.
-//
-// Each member in a search tells its neighbours a radius within which nobody holds the ID: one more than
-// the least that they have told it. A radius of zero is a question, which a member answers without joining.
-// So a search spreads only from members that have found no holder nearby. A holder answers with its claim
-// instead, which travels back along the search, and the member that needs the ID then links to it.
-package search
+package history
 
 import (
 	"cmp"
@@ -19,20 +13,61 @@ import (
 	"kestrel.example/skein/internal/proto/pace"
 )
 
-// Log is what a search asks of the member's own history.
-type Log interface {
+// A search finds out whether any connected member holds an ID.
+//
+// Each member in it tells its neighbours a radius within which nobody holds the ID: one more than the least that
+// they have told it. A radius of zero is a question, which a member answers without joining. So a search spreads
+// only from members that have found no holder nearby. A holder answers with a claim instead, which travels back
+// along the search, and the member that needs the ID then links to it.
+
+const (
+	// Everywhere is more links than lie between any two connected members. A random graph of a million
+	// members with four links each has about 16.
+	Everywhere = 24
+	// nearby is a radius within which anything that has spread is found.
+	nearby = 3
+	// life is how many rounds a member stays in a search after the last word from one that needs it. Each link
+	// takes a round off, so it must be well over Everywhere.
+	life = 2 * Everywhere
+	// longestSearch ends a search that has heard of no holder. It has reached every member by then, but one that
+	// keeps answering with a radius of zero would hold the count back for ever.
+	longestSearch = time.Minute
+
+	// A round takes roundPerLink for each link, which holds a search to about 35 kbit/s, within these bounds.
+	roundPerLink          = 20 * time.Millisecond
+	leastRound, mostRound = 150 * time.Millisecond, time.Second
+	// silence is how long a neighbour may leave reports unanswered before it counts as unreachable, and a
+	// holder go unconfirmed. It outlasts the time that the mesh takes to drop a dead link.
+	silence = 8 * time.Second
+
+	// maxSearches is how many searches a member runs for itself, and how many it joins for others.
+	maxSearches = 32
+	// firstSearches is how many it begins with. Each that finds no holder nearby lets it begin two more.
+	firstSearches = 3
+	// directTries is how many times a holder is dialled before a way through a neighbour is tried as well.
+	directTries = 2
+	// dialEvery is the time between those dials: about what a handshake takes to fail.
+	dialEvery = time.Second
+)
+
+// Witness is what a search asks about the member's own history.
+type Witness interface {
 	// Serves reports whether the member would answer a request for id.
 	Serves(id wire.ID) bool
 	// Stance returns what it knows of an ID that it does not serve.
 	Stance(id wire.ID) frame.Stance
 }
 
-// Effects is what the member should do for a search of its own.
-type Effects struct {
+// Leads is what a member's own searches have found.
+type Leads struct {
 	// Offers name neighbours that hold an ID.
 	Offers []Offer
 	// Dials name distant members that do, or that are nearer to one.
 	Dials []Dial
+}
+
+func (l *Leads) add(more Leads) {
+	l.Offers, l.Dials = append(l.Offers, more.Offers...), append(l.Dials, more.Dials...)
 }
 
 // Offer says that a neighbour holds ID.
@@ -53,10 +88,17 @@ type Finding struct {
 	Running bool
 	// Radius is the number of links within which nobody holds the ID.
 	Radius int
-	// Stances counts the neighbours that take each.
-	Stances [frame.Stances]int
-	// Forgetful lists those whose forgotten history may hold the ID, the ones that are sure of it first.
+	// Claimed is true while some member says that it holds the ID, and Ended once it is known that none does.
+	Claimed, Ended bool
+	// Stances counts the neighbours that take each, and Insisted is true if any member in the search insists.
+	Stances  [frame.Stances]int
+	Insisted bool
+	// Forgetful lists the neighbours that have trimmed the ID.
 	Forgetful []*mesh.Peer
+}
+
+func (f *Finding) forget(p *mesh.Peer) {
+	f.Forgetful = slices.DeleteFunc(f.Forgetful, func(other *mesh.Peer) bool { return other == p })
 }
 
 // report is what one neighbour has said in a search.
@@ -85,18 +127,21 @@ type search struct {
 	life    int
 	reports mesh.Table[report]
 	lead    lead
+	// unclaimedAt is since when it has run with no word of a holder.
+	unclaimedAt mono.Time
+	insisted    bool
 }
 
 // Searcher is one member's part in the searches of one channel.
 type Searcher struct {
 	out     pace.Sender
-	log     Log
+	log     Witness
 	running []*search
 	due     mono.Time
 }
 
-// New returns a Searcher that is in no search.
-func New(out pace.Sender, log Log) *Searcher { return &Searcher{out: out, log: log} }
+// NewSearcher returns a Searcher that is in no search.
+func NewSearcher(out pace.Sender, log Witness) *Searcher { return &Searcher{out: out, log: log} }
 
 func (s *Searcher) find(id wire.ID) *search {
 	if at := slices.IndexFunc(s.running, func(q *search) bool { return q.id == id }); at >= 0 {
@@ -162,7 +207,10 @@ func (s *Searcher) Begin(now mono.Time, id wire.ID) {
 	if q == nil {
 		q = s.add(now, id)
 	}
-	q.own, q.life = true, life
+	if q.radius == Everywhere { // that finding may be old
+		*q = search{id: id}
+	}
+	q.own, q.life, q.unclaimedAt = true, life, now
 }
 
 // End says that this member no longer searches for id. It stays in the search for as long as others do.
@@ -176,18 +224,17 @@ func (s *Searcher) End(id wire.ID) {
 }
 
 // Finding returns how far the search for id has come.
-func (s *Searcher) Finding(id wire.ID, peers []*mesh.Peer) (f Finding) {
+func (s *Searcher) Finding(now mono.Time, id wire.ID, peers []*mesh.Peer) Finding {
 	q := s.find(id)
-	if q == nil {
-		return f
+	if q == nil || !q.own {
+		return Finding{}
 	}
-	f.Running, f.Radius = true, q.radius
+	f := Finding{Running: true, Radius: q.radius, Claimed: q.lead.via != nil, Insisted: q.insisted}
+	f.Ended = q.radius == Everywhere || q.radius > 0 && now.Sub(q.unclaimedAt) >= longestSearch
 	for _, p := range peers {
 		stance := q.said(p).stance
-		switch f.Stances[stance]++; stance {
-		case frame.Forgot:
-			f.Forgetful = slices.Insert(f.Forgetful, f.Stances[stance]-1, p)
-		case frame.Unsure:
+		f.Stances[stance]++
+		if stance == frame.Forgot {
 			f.Forgetful = append(f.Forgetful, p)
 		}
 	}
@@ -228,7 +275,12 @@ func (s *Searcher) Report(now mono.Time, from *mesh.Peer, said frame.Search) {
 		return
 	}
 	*q.reports.At(from) = report{heard: true, radius: said.Radius, stance: said.Stance}
-	if q.life = max(q.life, min(said.Life, life)-1); q.lead.via == from {
+	q.insisted = q.insisted || said.Insisted || said.Stance == frame.Insists
+	// A finished search dies out however often it is asked about, so that its finding cannot grow old.
+	if q.radius < Everywhere {
+		q.life = max(q.life, min(said.Life, life)-1)
+	}
+	if q.lead.via == from {
 		q.lead = lead{}
 	}
 	switch {
@@ -236,27 +288,12 @@ func (s *Searcher) Report(now mono.Time, from *mesh.Peer, said frame.Search) {
 	case q.lead.via != nil:
 		s.send(now, from, q.claim().Append(nil))
 	case q.radius == Everywhere:
-		s.send(now, from, frame.Search{Radius: q.radius, Stance: s.log.Stance(q.id), ID: q.id}.Append(nil))
+		s.send(now, from, frame.Search{Radius: q.radius, Stance: s.log.Stance(q.id), Insisted: q.insisted, ID: q.id}.Append(nil))
 	}
-}
-
-// Announce tells the neighbours that this member has given up a head which nobody holds. Nothing cites it, so
-// they may have no other way to learn of it. It goes twice, against loss.
-func (s *Searcher) Announce(now mono.Time, id wire.ID, peers []*mesh.Peer) {
-	encoded := frame.Search{Radius: Everywhere, Stance: frame.Forgot, ID: id}.Append(nil)
-	for _, p := range slices.Concat(peers, peers) {
-		s.out.Send(now, p, pace.Terms{Class: pace.Answer, Life: mostRound, Apart: true}, encoded)
-	}
-}
-
-// Announces reports whether a report is from Announce, and not part of a search that this member is in.
-func (s *Searcher) Announces(said frame.Search) bool {
-	q := s.find(said.ID)
-	return said.Life == 0 && said.Radius == Everywhere && said.Stance == frame.Forgot && (q == nil || !q.own)
 }
 
 // Holder takes a neighbour's word of a holder.
-func (s *Searcher) Holder(now mono.Time, from *mesh.Peer, claim frame.Holder) (e Effects) {
+func (s *Searcher) Holder(now mono.Time, from *mesh.Peer, claim frame.Holder, peers []*mesh.Peer) (e Leads) {
 	q := s.find(claim.ID)
 	if q == nil {
 		return e
@@ -267,7 +304,14 @@ func (s *Searcher) Holder(now mono.Time, from *mesh.Peer, claim frame.Holder) (e
 	case claim.Hops >= Everywhere && l.via == from: // members are repeating each other, and the holder has gone
 		*l = lead{}
 	case claim.Hops < Everywhere && (l.via == nil || l.via == from || claim.Hops < l.claim.Hops):
-		l.via, l.claim, l.heardAt, q.radius = from, claim, now, 0
+		finished := q.radius == Everywhere
+		l.via, l.claim, l.heardAt, q.radius, q.unclaimedAt = from, claim, now, 0, now
+		// Neighbours that have finished too ask no more, and must be told.
+		for _, p := range peers {
+			if finished && p != from {
+				s.send(now, p, q.claim().Append(nil))
+			}
+		}
 	}
 	if q.own && claim.Hops == 0 {
 		e.Offers = append(e.Offers, Offer{from, q.id})
@@ -297,7 +341,7 @@ func (s *Searcher) Deadline() mono.Time {
 }
 
 // Tick runs one round of every search.
-func (s *Searcher) Tick(now mono.Time, peers []*mesh.Peer) (e Effects) {
+func (s *Searcher) Tick(now mono.Time, peers []*mesh.Peer) (e Leads) {
 	if s.Deadline() > now {
 		return e
 	}
@@ -349,7 +393,7 @@ func (s *Searcher) tell(now mono.Time, q *search, peers []*mesh.Peer) {
 	if q.lead.via != nil && now.Sub(q.lead.heardAt) < silence/4 {
 		return
 	}
-	encoded := frame.Search{Radius: q.radius, Life: q.life, Stance: s.log.Stance(q.id), ID: q.id}.Append(nil)
+	encoded := frame.Search{Radius: q.radius, Life: q.life, Stance: s.log.Stance(q.id), Insisted: q.insisted, ID: q.id}.Append(nil)
 	for _, p := range peers {
 		r := q.reports.At(p)
 		if q.lead.via != nil && p != q.lead.via && (r.heard || !q.own) || q.radius == Everywhere && r.heard {

@@ -1,8 +1,4 @@
-// Package retain moves cuts between members. A member that gives up history needs a neighbour's cut of it,
-// to tell what it gave up from what is written later by authors who are behind.
-//
-// The asker fetches numbered pages of one edition, a window at a time. The edition is a checksum of the whole.
-package retain
+package history
 
 import (
 	"cmp"
@@ -19,6 +15,8 @@ import (
 	"kestrel.example/skein/internal/proto/pace"
 )
 
+// A cut moves between members as numbered pages of one edition, a window at a time. The edition is a checksum of the whole.
+
 const (
 	// maxEditions is how many cuts a member keeps ready to serve, and editionLife for how long after the last request.
 	maxEditions = 3
@@ -31,28 +29,31 @@ const (
 	patience = 4 * time.Second
 )
 
-// History is a cut, with the last IDs that it covers. Those are cited for a while yet, and need not be fetched
-// to be recognised.
+// Past sums up a stretch of a member's history.
 //
-//	cut | count, IDs
-type History struct {
-	Cut    cut.Cut
+//	cut | late under | count, IDs
+type Past struct {
+	Cut cut.Cut
+	// LateUnder is the height under which the stretch may have messages that the cut does not cover.
+	LateUnder uint64
+	// Recent holds its last IDs. Those are cited for a while yet, and need not be fetched to be recognised.
 	Recent []wire.ID
 }
 
-func (h History) encode() []byte {
-	recent := slices.Clone(h.Recent)
+func (p Past) encode() []byte {
+	recent := slices.Clone(p.Recent)
 	slices.SortFunc(recent, wire.ID.Compare)
-	return wire.AppendIDs(h.Cut.Append(nil), slices.Compact(recent))
+	return wire.AppendIDs(binary.AppendUvarint(p.Cut.Append(nil), p.LateUnder), slices.Compact(recent))
 }
 
-func parseHistory(data []byte) (History, error) {
+func parsePast(data []byte) (Past, error) {
 	r := wire.NewReader(data)
-	h := History{Cut: cut.Read(&r)}
-	if h.Recent = r.IDs(nil, r.Len()); r.Len() > 0 {
+	p := Past{Cut: cut.Read(&r), LateUnder: r.Height()}
+	p.Recent = r.IDs(nil, r.Len())
+	if r.Len() > 0 {
 		r.Fail()
 	}
-	return h, r.Err()
+	return p, r.Err()
 }
 
 func editionOf(data []byte) uint64 {
@@ -72,13 +73,13 @@ type edition struct {
 //
 // Its methods take upTo, which says how far the cut that an asker is due would reach, on any scale that
 // only grows. An edition that reaches further would skip what the asker is owed. One that reaches a little
-// less far only costs it some history, so newcomers that arrive together share one.
+// less far only costs a newcomer some history, so those that arrive together share one.
 type Shelf struct{ editions []edition }
 
 func (s *Shelf) find(now mono.Time, ask frame.AskCut, upTo uint64) *edition {
 	for i := range slices.Backward(s.editions) {
 		e := &s.editions[i]
-		fits := e.upTo == upTo || e.upTo < upTo && now.Sub(e.builtAt) < patience/2
+		fits := e.upTo == upTo || e.kind == frame.CutAtMeeting && e.upTo < upTo && now.Sub(e.builtAt) < patience/2
 		if e.kind == ask.Kind && (e.name == ask.Edition || ask.Edition == 0 && fits) {
 			return e
 		}
@@ -93,9 +94,9 @@ func (s *Shelf) Lacks(now mono.Time, ask frame.AskCut, upTo uint64) bool {
 }
 
 // Stock adds an edition, in place of the one that has gone unused for longest if there is no room.
-func (s *Shelf) Stock(now mono.Time, kind frame.CutKind, upTo uint64, h History) {
+func (s *Shelf) Stock(now mono.Time, kind frame.CutKind, upTo uint64, past Past) {
 	slices.SortStableFunc(s.editions, func(a, b edition) int { return cmp.Compare(a.usedAt, b.usedAt) })
-	data := h.encode()
+	data := past.encode()
 	s.editions = append(s.editions[max(0, len(s.editions)+1-maxEditions):], edition{kind, editionOf(data), upTo, data, now, now})
 }
 

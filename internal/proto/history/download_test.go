@@ -1,4 +1,4 @@
-package retain_test
+package history_test
 
 import (
 	"bytes"
@@ -10,12 +10,12 @@ import (
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/history"
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/proto/pace/pacetest"
-	"kestrel.example/skein/internal/proto/retain"
 )
 
-func historyOf(chains int) (h retain.History) {
+func historyOf(chains int) (h history.Past) {
 	for i := range chains {
 		h.Cut.Add(wire.Chain{byte(i), byte(i >> 8)}, uint64(1+i))
 	}
@@ -24,11 +24,11 @@ func historyOf(chains int) (h retain.History) {
 }
 
 // transfer downloads a cut from a shelf, and lets tamper change or drop each page.
-func transfer(want retain.History, tamper func(*frame.CutPage) bool) (got retain.History, done bool) {
+func transfer(want history.Past, tamper func(*frame.CutPage) bool) (got history.Past, done bool) {
 	var asks, pages pacetest.Sender
-	var shelf retain.Shelf
+	var shelf history.Shelf
 	now, peer := mono.Time(time.Second), mesh.NewPeer(0, 50*time.Millisecond)
-	d := retain.NewDownload(now, &asks, peer, frame.CutAtMeeting)
+	d := history.NewDownload(now, &asks, peer, frame.CutAtMeeting)
 	for ; !d.Stalled(now); now = max(now, d.Deadline()) {
 		d.Tick(now)
 		for _, f := range asks.Take() {
@@ -68,7 +68,7 @@ func TestAlteredCutStalls(t *testing.T) {
 }
 
 func TestNewcomerIsNeverGivenACutFromAfterItsMeeting(t *testing.T) {
-	var shelf retain.Shelf
+	var shelf history.Shelf
 	var out pacetest.Sender
 	now, ask, peer := mono.Time(time.Second), frame.AskCut{Kind: frame.CutAtMeeting}, mesh.NewPeer(0, time.Millisecond)
 	shelf.Stock(now, ask.Kind, 10, historyOf(1))

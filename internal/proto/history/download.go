@@ -1,4 +1,4 @@
-package retain
+package history
 
 import (
 	"bytes"
@@ -67,23 +67,23 @@ func (d *Download) Tick(now mono.Time) {
 	}
 }
 
-// Page takes a page, and returns the history once it is whole. Pages that do not make their edition leave
+// Page takes a page, and returns the past once it is whole. Pages that do not make their edition leave
 // the download to stall.
-func (d *Download) Page(now mono.Time, from *mesh.Peer, p frame.CutPage) (h History, done bool) {
+func (d *Download) Page(now mono.Time, from *mesh.Peer, p frame.CutPage) (past Past, done bool) {
 	if from != d.from || p.Kind != d.kind {
-		return h, false
+		return past, false
 	}
 	if d.edition == 0 {
 		d.edition, d.pages, d.dueAt = p.Edition, make([][]byte, p.Pages), slices.Repeat([]mono.Time{now}, p.Pages)
 	}
 	if p.Edition != d.edition || p.Pages != len(d.pages) || d.pages[p.Page] != nil || len(p.Data) == 0 {
-		return h, false
+		return past, false
 	}
 	d.pages[p.Page], d.heardAt = bytes.Clone(p.Data), now
 	for range d.lacking {
-		return h, false
+		return past, false
 	}
 	data := slices.Concat(d.pages...)
-	h, err := parseHistory(data)
-	return h, err == nil && editionOf(data) == d.edition
+	past, err := parsePast(data)
+	return past, err == nil && editionOf(data) == d.edition
 }

@@ -1,4 +1,4 @@
-package search_test
+package history_test
 
 import (
 	"fmt"
@@ -11,22 +11,22 @@ import (
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/history"
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/proto/pace/pacetest"
-	"kestrel.example/skein/internal/proto/search"
 )
 
 var wanted = wire.ID{Height: 7}
 
 type member struct {
-	*search.Searcher
+	*history.Searcher
 	out    pacetest.Sender
 	holds  bool
 	stance frame.Stance
 	peers  []*mesh.Peer
 	// far holds, by slot, the member at the other end and its link back.
 	far     []end
-	effects search.Effects
+	effects history.Leads
 }
 
 type end struct {
@@ -38,7 +38,7 @@ func (m *member) Serves(wire.ID) bool { return m.holds }
 
 func (m *member) Stance(wire.ID) frame.Stance { return m.stance }
 
-func (m *member) note(e search.Effects) {
+func (m *member) note(e history.Leads) {
 	m.effects.Offers, m.effects.Dials = append(m.effects.Offers, e.Offers...), append(m.effects.Dials, e.Dials...)
 }
 
@@ -55,7 +55,7 @@ func newNetwork(size int, seed uint64) *network {
 	n := &network{now: mono.Time(time.Second), rng: rand.New(rand.NewPCG(seed, 0))}
 	for range size {
 		m := &member{}
-		m.Searcher = search.New(&m.out, m)
+		m.Searcher = history.NewSearcher(&m.out, m)
 		n.members = append(n.members, m)
 	}
 	return n
@@ -96,21 +96,21 @@ func (n *network) run(d time.Duration) {
 				case frame.Kind(r.Byte()) == frame.KindSearch:
 					to.member.Report(n.now, to.back, frame.ReadSearch(&r))
 				default:
-					to.member.note(to.member.Holder(n.now, to.back, frame.ReadHolder(&r)))
+					to.member.note(to.member.Holder(n.now, to.back, frame.ReadHolder(&r), to.member.peers))
 				}
 			}
 		}
 	}
 }
 
-func (n *network) radius() int { return n.members[0].Finding(wanted, n.members[0].peers).Radius }
+func (n *network) radius() int { return n.members[0].Finding(n.now, wanted, n.members[0].peers).Radius }
 
 func TestSearchWithNoHolderCoversTheChannelAndThenDiesOut(t *testing.T) {
 	n := line(3)
 	n.members[1].stance = frame.Forgot
 	n.members[0].Begin(n.now, wanted)
 	n.run(6 * time.Second)
-	if f := n.members[0].Finding(wanted, n.members[0].peers); f.Radius != search.Everywhere || len(f.Forgetful) != 1 || f.Stances != [frame.Stances]int{frame.Forgot: 1} {
+	if f := n.members[0].Finding(n.now, wanted, n.members[0].peers); f.Radius != history.Everywhere || len(f.Forgetful) != 1 || f.Stances != [frame.Stances]int{frame.Forgot: 1} {
 		t.Fatalf("found %+v", f)
 	}
 	n.members[0].End(wanted)
@@ -146,7 +146,7 @@ func TestDistantHolderIsDialledDirectlyAndThenThroughOthers(t *testing.T) {
 		t.Errorf("dialled %v, want %v", got, want)
 	}
 	n.members[5].holds = false
-	if n.run(15 * time.Second); n.radius() != search.Everywhere {
+	if n.run(15 * time.Second); n.radius() != history.Everywhere {
 		t.Errorf("with the holder gone, the radius is %d", n.radius())
 	}
 }
@@ -173,11 +173,11 @@ func TestFindingIsTrueInRandomGraphs(t *testing.T) {
 		n.loss, n.members[size-1].holds = 0.3, held
 		n.members[0].Begin(n.now, wanted)
 		for range 300 {
-			if n.run(100 * time.Millisecond); held && n.radius() == search.Everywhere {
+			if n.run(100 * time.Millisecond); held && n.radius() == history.Everywhere {
 				t.Fatalf("seed %d: nobody is said to hold it", seed)
 			}
 		}
-		if e := n.members[0].effects; held == (len(e.Offers)+len(e.Dials) == 0) || !held && n.radius() != search.Everywhere {
+		if e := n.members[0].effects; held == (len(e.Offers)+len(e.Dials) == 0) || !held && n.radius() != history.Everywhere {
 			t.Errorf("seed %d: held is %v, the radius %d and the effects %+v", seed, held, n.radius(), e)
 		}
 	}
@@ -211,11 +211,11 @@ func TestLowerSearchesAreNeverKeptOutByHigherOnes(t *testing.T) {
 	m := n.members[0]
 	for height := uint64(200); height > 100; height-- {
 		id := wire.ID{Height: height}
-		if m.Begin(n.now, id); !m.Finding(id, nil).Running {
+		if m.Begin(n.now, id); !m.Finding(n.now, id, nil).Running {
 			t.Fatalf("the search for %v does not run", id)
 		}
 	}
-	if m.Finding(wire.ID{Height: 200}, nil).Running {
+	if m.Finding(n.now, wire.ID{Height: 200}, nil).Running {
 		t.Error("the highest has not made room")
 	}
 }

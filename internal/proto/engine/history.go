@@ -1,0 +1,193 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/history"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/store"
+)
+
+const (
+	// gainingFor is how long after the log last rose a catch-up may still fill a gap by itself.
+	gainingFor = 3 * time.Second
+	// maxListed is how many missing IDs a status lists.
+	maxListed = 256
+)
+
+// historian is a channel as its History sees it.
+type historian Channel
+
+func (h *historian) Peers() []*mesh.Peer { return (*Channel)(h).peers() }
+
+func (h *historian) Serves(id wire.ID) bool { return (*Channel)(h).servable(id) != nil }
+
+func (h *historian) Stance(id wire.ID) frame.Stance {
+	c := (*Channel)(h)
+	switch verdict := c.store.Lookup(id); {
+	case verdict == store.Held:
+		return frame.Unaware
+	case verdict == store.Forgotten || c.store.GivenUp(id):
+		return frame.Forgot
+	case verdict == store.Unsure || id.Height < c.store.Waived().Floor || id.Height < c.store.Waived().Start:
+		return frame.Unsure
+	// A member that has been away has not had the ID either, which proves nothing.
+	case !h.Consents(id) && c.syncer.Synced():
+		return frame.Insists
+	case id.Height <= c.store.Top():
+		return frame.NeverHad
+	}
+	return frame.Unaware
+}
+
+func (h *historian) Lacks(id wire.ID) bool {
+	c := (*Channel)(h)
+	return !c.store.GivenUp(id) && (!c.holds(id) || c.damaged(id))
+}
+
+func (h *historian) Awaited(all bool) []wire.ID {
+	cited := h.graph.Gaps
+	if all {
+		cited = h.graph.Needed
+	}
+	return slices.DeleteFunc(slices.Concat(cited(), (*Channel)(h).wanted(), h.syncer.Lacking()), func(id wire.ID) bool { return !h.Lacks(id) })
+}
+
+func (h *historian) Blocks(id wire.ID) bool {
+	return !h.graph.Awaits(id) || h.graph.Enclosed(id) == nil && h.graph.Blocks(id)
+}
+
+func (h *historian) Gaining() bool {
+	c := (*Channel)(h)
+	return c.catchingUp() && c.now().Sub(c.roseAt) < gainingFor
+}
+
+func (h *historian) Top() uint64 { return (*member)(h).Top() }
+
+func (h *historian) Consents(id wire.ID) bool {
+	c := (*Channel)(h)
+	return !c.damaged(id) && (c.trims() || h.Joining() || id.Height < c.store.Waived().Start)
+}
+
+func (h *historian) Joining() bool { return h.settings.Joining || h.newcomer }
+
+func (h *historian) ChoosingStart() bool { return (*Channel)(h).choosingStart() }
+
+func (h *historian) Tops() ([]uint64, bool) { return h.syncer.Tops(), h.syncer.Synced() }
+
+func (h *historian) Behind() bool {
+	c := (*Channel)(h)
+	return c.catchingUp() || c.choosingStart() && len(c.peers()) > 1
+}
+
+func (h *historian) End() store.Position { return h.store.End() }
+
+func (h *historian) Forgotten() uint64 {
+	return h.store.First().Index + h.store.Skipped() + h.store.Floor()
+}
+
+func (h *historian) Past(kind frame.CutKind, upTo store.Position) (past history.Past, err error) {
+	if kind == frame.CutAtMeeting {
+		past.Cut, past.Recent, err = h.store.Present(upTo, history.RecentIDs)
+	} else {
+		past.Cut = h.store.Forgotten().Clone()
+	}
+	waived := h.store.Waived()
+	past.Cut.Merge(waived.Cut.Capped(max(waived.Floor, 1) - 1))
+	past.LateUnder = waived.LateUnder
+	return past, err
+}
+
+// drainHistory acts on the effects of the channel's History.
+func (c *Channel) drainHistory() {
+	e := c.history.Effects
+	c.history.Effects = history.Effects{}
+	for _, offer := range e.Offers {
+		c.heldBy(offer.From, offer.ID)
+	}
+	for _, dial := range e.Dials {
+		c.group.Approach(c.now(), dial.To, dial.Via)
+	}
+	for _, id := range e.Missing {
+		c.foundMissing(id)
+		c.emit(Event{Kind: Missing, ID: id})
+	}
+	for _, id := range e.Found {
+		c.emit(Event{Kind: Found, ID: id})
+	}
+	for _, id := range e.Dropped {
+		c.graph.Abandon(id)
+	}
+	for _, w := range e.Waivers {
+		c.store.Waive(w)
+	}
+}
+
+// watchGaps says that something is waited for, which may have to be searched for.
+func (c *Channel) watchGaps() { c.history.Watch(c.now()) }
+
+// missing returns the IDs that no connected member holds.
+func (c *Channel) missing() []wire.ID { return c.history.MissingIDs() }
+
+// satisfied reports whether a cite of id is no longer waited for.
+func (c *Channel) satisfied(id wire.ID) bool { return c.store.Has(id) || c.store.GivenUp(id) }
+
+// GiveUp stops waiting for every ID that is missing, once the next commit has stored that. What waited for them is
+// then delivered. One that still arrives is delivered too, and marked late.
+func (c *Channel) GiveUp(now mono.Time) error {
+	if c.left {
+		return ErrLeft
+	}
+	c.node.now = now
+	defer c.node.settle()
+	c.touch()
+	if len(c.missing()) == 0 {
+		c.abandonRecovery()
+	}
+	c.history.GiveUp()
+	c.drainHistory()
+	return nil
+}
+
+// skip gives up and reports IDs that need no search.
+func (c *Channel) skip(ids ...wire.ID) {
+	c.store.Waive(store.Waiver{Gaps: ids})
+	c.touch()
+}
+
+// applyWaivers delivers what waited for the history that a commit has stored as given up.
+func (c *Channel) applyWaivers() {
+	choosing, changed := c.choosingStart(), false
+	for w, applied := c.store.ApplyWaiver(); applied; w, applied = c.store.ApplyWaiver() {
+		c.history.GivenUp(w.Gaps)
+		for _, id := range w.Gaps {
+			c.gaveUp(id, w.Floor > 0)
+			c.emit(Event{Kind: Skipped, ID: id})
+		}
+		c.retryLaterIf(c.graph.Recheck())
+		changed = true
+	}
+	if !changed {
+		return
+	}
+	if choosing { // what the neighbours have said so far was not acted on
+		c.syncer.LostTouch(c.now())
+	}
+	if waived := c.store.Waived(); waived.SkipUnder < waived.Floor {
+		c.pastGaps = c.syncer.Request(c.now())
+	}
+	c.emit(Event{Kind: StatusChanged})
+}
+
+// skipBorrowed stops the waiting for history under the borrowed cut, once the member has caught up past its gaps.
+// The cut then covers only what the log has, or what a reported gap stands for.
+func (c *Channel) skipBorrowed() {
+	waived := c.store.Waived()
+	if waived.SkipUnder < waived.Floor && c.syncer.Synced() && c.syncer.Finished(c.pastGaps) && !c.store.Waiving() {
+		c.store.Waive(store.Waiver{SkipUnder: waived.Floor})
+	}
+}

@@ -1,0 +1,86 @@
+package history
+
+import (
+	"slices"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/store"
+)
+
+// maxLeap is how far above its log a member gives up an ID: seven years of the busiest channel. So no liar can
+// use up the heights.
+const maxLeap = 1 << 36
+
+func (h *History) mayGiveUp(id wire.ID) bool {
+	return id.Height <= min(h.member.Top()+maxLeap, wire.MaxHeight/2)
+}
+
+// wasTrimmed reports whether an ID that nobody holds is history that members have had, and not a message that never
+// spread. Settings give up only the first kind. Past the second, all that this member wrote would wait for ever at
+// those who keep everything.
+func wasTrimmed(f Finding, own frame.Stance) bool {
+	if forgot := f.Stances[frame.Forgot]; forgot > 0 {
+		return forgot > f.Stances[frame.Insists]
+	}
+	// If no neighbour recalls trimming the ID, each member that provably never had it votes against.
+	unsure, against := f.Stances[frame.Unsure], f.Stances[frame.NeverHad]
+	if own == frame.NeverHad {
+		against++
+	}
+	return !f.Insisted && unsure >= against && (unsure > 0 || own == frame.Unsure)
+}
+
+// hasCuts reports whether each gap has the cut of a neighbour that has trimmed it, or no such neighbour is left to
+// ask. Otherwise it asks one.
+func (h *History) hasCuts(now mono.Time, gaps []*gap) bool {
+	for _, g := range gaps {
+		if g.past == nil && len(g.finding.Forgetful) > 0 {
+			if h.download == nil {
+				h.download = NewDownload(now, h.out, g.finding.Forgetful[0], frame.CutForgotten)
+			}
+			return false
+		}
+	}
+	return true
+}
+
+// borrow gives a neighbour's cut to the gaps that it has trimmed. Past is nil if it sent none.
+func (h *History) borrow(now mono.Time, from *mesh.Peer, past *Past) {
+	for _, g := range h.list {
+		if g.past == nil && slices.Contains(g.finding.Forgetful, from) {
+			g.past = past
+			g.finding.forget(from)
+		}
+	}
+	h.reviewAt = now
+}
+
+// GiveUp gives up the IDs that are missing now, and no others.
+func (h *History) GiveUp() {
+	h.giveUp(slices.DeleteFunc(slices.Clone(h.list), func(g *gap) bool { return !g.missing || !h.mayGiveUp(g.id) }), false)
+}
+
+// giveUp makes a waiver for each gap, lowest first, so that what the member holds between two gaps is delivered unmarked.
+//
+// A neighbour's cut covers all the ancestors of an ID that it has trimmed. Without one, any lower message may be
+// an ancestor, and must be marked late.
+func (h *History) giveUp(gaps []*gap, start bool) {
+	var borrowed []*Past
+	for _, g := range gaps {
+		above := g.id.Height + 1
+		w := store.Waiver{Gaps: []wire.ID{g.id}, LateUnder: above}
+		if g.past != nil {
+			w.Floor, w.LateUnder = above, min(above, g.past.LateUnder)
+		}
+		if g.past != nil && !slices.Contains(borrowed, g.past) {
+			w.Cut, borrowed = g.past.Cut.Capped(gaps[len(gaps)-1].id.Height), append(borrowed, g.past)
+		}
+		if start {
+			w.Start = above
+		}
+		h.Waivers = append(h.Waivers, w)
+	}
+}

@@ -1,0 +1,205 @@
+// Package history decides what a member stops waiting for. It does no I/O.
+//
+// An ID that stays lacking is a gap. The member searches the channel for a holder (search.go), waits, and searches
+// again (gaps.go). If nobody holds the ID it is missing, or is given up where the app's settings allow that
+// (consent.go). A member that joins from now stops waiting for all earlier history at once (start.go).
+//
+// Giving up never keeps a message out of the log: one that still arrives is delivered once, and marked late. To tell
+// such messages from new ones, the member borrows a neighbour's cut of that history (shelf.go, download.go).
+package history
+
+import (
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/proto/pace"
+	"kestrel.example/skein/internal/store"
+)
+
+// Member is what History may ask about its member. No question changes state.
+type Member interface {
+	Witness
+	// Peers returns the links that are up, oldest first.
+	Peers() []*mesh.Peer
+
+	// Lacks reports whether id is neither held intact nor given up.
+	Lacks(id wire.ID) bool
+	// Awaited returns lacking IDs that something waits for now. With all, it looks ahead through the parked
+	// bundles, and leaves out IDs that hold up no message.
+	Awaited(all bool) []wire.ID
+	// Blocks reports whether an ID from Awaited holds up a message, a reader or a Sync.
+	Blocks(id wire.ID) bool
+	// Gaining reports whether a catch-up is delivering, and so may yet fill any gap.
+	Gaining() bool
+	// Top returns the greatest height that the member has reached.
+	Top() uint64
+	// Consents reports whether the app's settings allow giving id up, if other members have trimmed it.
+	Consents(id wire.ID) bool
+	// Joining reports whether the member is on its first catch-up.
+	Joining() bool
+
+	// ChoosingStart reports whether the member joins from now, and has no start yet.
+	ChoosingStart() bool
+	// Tops returns the greatest heights that the neighbours have named, ascending. Empty is true if they
+	// have all answered, and have no history.
+	Tops() (tops []uint64, empty bool)
+
+	// Behind reports whether the member lacks much, and so is a poor source for a newcomer's start.
+	Behind() bool
+	// End returns the end of the log, and Forgotten a number that grows with all that the member trims or gives up.
+	End() store.Position
+	Forgotten() uint64
+	// Past describes what the member has forgotten, or for CutAtMeeting all that it had up to a position.
+	Past(kind frame.CutKind, upTo store.Position) (Past, error)
+}
+
+// Effects is what History has for its caller, who empties the lists.
+type Effects struct {
+	Leads
+	// Missing holds IDs to report, and Found those whose report is withdrawn.
+	Missing, Found []wire.ID
+	// Dropped holds missing IDs that there was no room to follow. What is parked behind them should go too.
+	Dropped []wire.ID
+	// Waivers are to be stored, and applied in this order.
+	Waivers []store.Waiver
+}
+
+// neighbour is what History notes about one link.
+type neighbour struct {
+	// metAt is when the link came up, and end where the log ended then.
+	metAt mono.Time
+	end   store.Position
+	// top is from its last summary, if summarised.
+	top        uint64
+	summarised bool
+}
+
+// History is one member's state in one channel.
+type History struct {
+	Effects
+
+	out        pace.Sender
+	member     Member
+	neighbours mesh.Table[neighbour]
+	searcher   *Searcher
+	shelf      Shelf
+	download   *Download
+	gaps
+	start
+}
+
+// New returns the History of a member that has just started.
+func New(out pace.Sender, member Member) *History {
+	return &History{
+		out: out, member: member, searcher: NewSearcher(out, member),
+		gaps: gaps{lookAt: mono.Never, reviewAt: mono.Never}, start: start{startAt: mono.Never},
+	}
+}
+
+// Deadline returns when Tick is next due.
+func (h *History) Deadline() mono.Time {
+	due := min(h.searcher.Deadline(), h.shelf.Deadline(), h.lookAt, h.reviewAt, h.startAt)
+	if h.download != nil {
+		due = min(due, h.download.Deadline())
+	}
+	return due
+}
+
+// Tick does what is due.
+func (h *History) Tick(now mono.Time) {
+	h.shelf.Tick(now)
+	if h.download != nil && h.download.Stalled(now) {
+		h.downloaded(now, nil)
+	}
+	if h.startAt <= now {
+		h.startAt = mono.Never
+		h.ChooseStart(now)
+	}
+	if h.lookAt <= now {
+		h.look(now)
+	}
+	if h.reviewAt <= now {
+		h.review(now)
+	}
+	h.add(h.searcher.Tick(now, h.member.Peers()))
+	if h.download != nil {
+		h.download.Tick(now)
+	}
+}
+
+// Up notes a new neighbour.
+func (h *History) Up(now mono.Time, p *mesh.Peer) {
+	*h.neighbours.At(p) = neighbour{metAt: now, end: h.member.End()}
+	if len(h.member.Peers()) == 1 {
+		h.LostTouch(now)
+	}
+}
+
+// Down forgets a neighbour.
+func (h *History) Down(now mono.Time, p *mesh.Peer) {
+	h.searcher.Down(p)
+	for _, g := range h.list {
+		g.finding.forget(p)
+	}
+	if h.download != nil && h.download.From() == p {
+		h.downloaded(now, nil)
+	}
+}
+
+// Receive handles a frame, and reports whether its kind is one of this package's.
+func (h *History) Receive(now mono.Time, kind frame.Kind, from *mesh.Peer, r *wire.Reader) bool {
+	switch kind {
+	case frame.KindSearch:
+		if f := frame.ReadSearch(r); r.Err() == nil {
+			h.searcher.Report(now, from, f)
+		}
+	case frame.KindHolder:
+		if f := frame.ReadHolder(r); r.Err() == nil {
+			h.add(h.searcher.Holder(now, from, f, h.member.Peers()))
+		}
+	case frame.KindAskCut:
+		if f := frame.ReadAskCut(r); r.Err() == nil {
+			h.serveCut(now, from, f)
+		}
+	case frame.KindCutPage:
+		if f := frame.ReadCutPage(r); r.Err() == nil && h.download != nil {
+			if past, done := h.download.Page(now, from, f); done {
+				h.downloaded(now, &past)
+			}
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// downloaded ends the download. Past is nil if it failed.
+func (h *History) downloaded(now mono.Time, past *Past) {
+	from, kind := h.download.From(), h.download.kind
+	h.download = nil
+	if kind == frame.CutAtMeeting {
+		h.startFrom(now, past)
+	} else {
+		h.borrow(now, from, past)
+	}
+}
+
+// Heads takes a neighbour's summary, and returns the heads to fetch. Floor is this member's own.
+//
+// A neighbour that is catching up through history under that floor names new heads all the time. Its low heads are
+// therefore fetched only once its top stands still, as it does if it waits at a gap with a message of its own.
+func (h *History) Heads(now mono.Time, from *mesh.Peer, summary *frame.Summary, floor uint64) []wire.ID {
+	n := h.neighbours.At(from)
+	moving := !n.summarised || n.top != summary.Top
+	n.top, n.summarised = summary.Top, true
+	if moving && summary.Top+1 < floor {
+		return nil
+	}
+	for _, id := range summary.Heads {
+		if id.Height < summary.Floor {
+			h.noteTrimmedHead(now, id)
+		}
+	}
+	return summary.Heads
+}

@@ -1,0 +1,94 @@
+package history
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/store"
+)
+
+// A member that joins from now borrows one neighbour's cut of what that had when they met. A message's height
+// says how far its author had come, not when it was written. So only its author's height in the cut can tell
+// history from what is written later by one who is behind.
+
+const (
+	// The cut may reach no higher than most of startVoters neighbours say the channel has come, so that one
+	// liar cannot have new messages marked late. Fewer do once startPoll has passed.
+	startVoters = 3
+	startPoll   = 500 * time.Millisecond
+	// startRetry is how soon the start is chosen again if it could not be stored.
+	startRetry = time.Second
+	// busyMeeting is how long a member that is itself behind leaves a newcomer to find a better source.
+	busyMeeting = 6 * time.Second
+	// RecentIDs is how many of the last IDs travel with a cut: about two seconds of the busiest channel.
+	RecentIDs = 512
+)
+
+type start struct {
+	// startAt is when the start is next looked for, and chosenAt when one was last chosen, or zero.
+	startAt, chosenAt mono.Time
+	failures          int
+	// ceiling is the greatest height that the start may cover.
+	ceiling uint64
+}
+
+// ChooseStart fetches the cut for a member that joins from now, once its neighbours have said how far they are.
+// It asks the oldest link first.
+func (h *History) ChooseStart(now mono.Time) {
+	if !h.member.ChoosingStart() || h.download != nil || h.chosenAt != 0 && now.Sub(h.chosenAt) < startRetry {
+		return
+	}
+	tops, empty := h.member.Tops()
+	peers := h.member.Peers()
+	switch {
+	case empty:
+		h.startFrom(now, &Past{})
+	case len(tops) == 0:
+	case len(tops) < startVoters && now.Sub(h.neighbours.At(peers[0]).metAt) < startPoll:
+		h.startAt = h.neighbours.At(peers[0]).metAt.Add(startPoll)
+	default:
+		// Of two, the higher is believed: the other is more likely a newcomer than this one a liar.
+		h.ceiling = min(tops[len(tops)/2], wire.MaxHeight/4)
+		h.download = NewDownload(now, h.out, peers[h.failures%len(peers)], frame.CutAtMeeting)
+	}
+}
+
+// startFrom takes the end of the download. Past is nil if it failed.
+func (h *History) startFrom(now mono.Time, past *Past) {
+	if past == nil {
+		h.failures, h.startAt = h.failures+1, now
+		return
+	}
+	recent := slices.DeleteFunc(past.Recent, func(id wire.ID) bool { return id.Height > h.ceiling })
+	w := store.Waiver{Cut: past.Cut.Capped(h.ceiling), Before: recent[max(0, len(recent)-2*RecentIDs):]}
+	top := w.Cut.Top()
+	for _, id := range w.Before {
+		top = max(top, id.Height)
+	}
+	w.Floor, w.SkipUnder, w.Start, w.LateUnder = top+1, top+1, top+1, min(top+1, past.LateUnder)
+	h.Waivers = append(h.Waivers, w)
+	h.chosenAt, h.startAt = now, now.Add(startRetry)
+}
+
+// serveCut answers a request for a page. A newcomer is owed all that came after it linked, so its cut ends there.
+func (h *History) serveCut(now mono.Time, to *mesh.Peer, ask frame.AskCut) {
+	met, upTo := h.neighbours.At(to), h.member.Forgotten()
+	if ask.Kind == frame.CutAtMeeting {
+		if h.member.Behind() && now.Sub(met.metAt) < busyMeeting {
+			return
+		}
+		upTo = met.end.Index
+	}
+	if h.shelf.Lacks(now, ask, upTo) {
+		past, err := h.member.Past(ask.Kind, met.end)
+		if err != nil {
+			return // the asker turns to another neighbour
+		}
+		h.shelf.Stock(now, ask.Kind, upTo, past)
+	}
+	h.shelf.Serve(now, h.out, to, ask, upTo)
+}

@@ -1,0 +1,292 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+
+	"kestrel.example/skein/internal/format/cut"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+const (
+	// waivedName is the small file of what the member has stopped waiting for, and borrowedName that of the cut
+	// that it has from its neighbours. Format 2 has passedName in their place.
+	waivedName, borrowedName, passedName = "waived", "borrowed", "passed"
+	// maxWaived bounds the IDs in that file, at 190 KB.
+	maxWaived = 4096
+	// maxGaps is how many of the reported IDs are listed.
+	maxGaps = 256
+)
+
+// Waiver is one step by which a member stops waiting for history. None of it keeps a message out of the log, but for
+// the IDs in Before. Its heights only ever rise.
+type Waiver struct {
+	// Gaps are given up and reported. They satisfy cites from then on.
+	Gaps []wire.ID
+	// Before holds the last IDs that precede a start from now. They count as delivered.
+	Before []wire.ID
+	// Cut is borrowed from a neighbour. A message that it covers, under Floor, is marked late.
+	Cut   cut.Cut
+	Floor uint64
+	// SkipUnder is the height under which a bundle that the borrowed cut covers waits for nothing.
+	SkipUnder uint64
+	// LateUnder is the height under which every message is marked late.
+	LateUnder uint64
+	// Start is the height under which history precedes the member's start.
+	Start uint64
+}
+
+// waivedKind says why an ID is not waited for. The numbers are part of the format.
+type waivedKind byte
+
+const (
+	beforeStart waivedKind = 2
+	givenUp     waivedKind = 3
+)
+
+// waived is the sum of a member's waivers.
+type waived struct {
+	ids map[wire.ID]waivedKind
+	// gaps holds the latest IDs that were given up, and skipped counts them all.
+	gaps    []wire.ID
+	skipped uint64
+	// borrowed is stored apart from the member's own cut, so that a false one can only cause late marks.
+	borrowed                           cut.Cut
+	floor, skipUnder, lateUnder, start uint64
+	// above is above all that was ever waived.
+	above uint64
+}
+
+// waivers holds the sum that is in effect, and the waivers on their way to it.
+type waivers struct {
+	waived
+	// queued wait for a commit. Durable ones are on disk, and wait for ApplyWaiver.
+	queued, durable []Waiver
+	// rewrite is true if the next commit must write both files.
+	rewrite bool
+}
+
+// Waive has the next commit store a waiver. It takes effect only afterwards, through ApplyWaiver, so the log never
+// holds a bundle whose gap could be forgotten in a crash. If that commit fails, the waiver is dropped.
+func (s *Store) Waive(w Waiver) {
+	s.waivers.queued, s.choresDue = append(s.waivers.queued, w), true
+}
+
+// Waiving reports whether a waiver has yet to take effect.
+func (s *Store) Waiving() bool { return len(s.waivers.queued)+len(s.waivers.durable) > 0 }
+
+// ApplyWaiver puts the oldest durable waiver into effect. It returns it with only the gaps that are new.
+func (s *Store) ApplyWaiver() (w Waiver, applied bool) {
+	v := &s.waivers
+	if len(v.durable) == 0 {
+		return w, false
+	}
+	w = v.durable[0]
+	v.durable = slices.Delete(v.durable, 0, 1)
+	w.Gaps = v.add(w)
+	return w, true
+}
+
+// GivenUp reports whether id was given up. It may have been delivered since.
+func (s *Store) GivenUp(id wire.ID) bool { return s.waivers.ids[id] == givenUp }
+
+// Skipped returns how many IDs have been given up.
+func (s *Store) Skipped() uint64 { return s.waivers.skipped }
+
+// Gaps returns the latest 256 of them, oldest first. The caller must not change the slice.
+func (s *Store) Gaps() []wire.ID { return s.waivers.gaps }
+
+// Waived returns the heights of all the waivers in effect, and the borrowed cut. The caller must not change it.
+func (s *Store) Waived() Waiver {
+	v := &s.waivers
+	return Waiver{Cut: v.borrowed, Floor: v.floor, SkipUnder: v.skipUnder, LateUnder: v.lateUnder, Start: v.start}
+}
+
+// WholeFrom returns the height from which all that a delivered bundle cites was really delivered here.
+func (s *Store) WholeFrom() uint64 { return max(s.past.adopted, s.waivers.above) }
+
+// lateCount returns one more than the index of the highest message of b that an earlier entry may depend on, or 0.
+func (v *waived) lateCount(b *wire.Bundle, skipped *skips) (count int) {
+	if b.Contents.Low >= v.above {
+		return 0
+	}
+	for i := range b.Messages {
+		m := &b.Messages[i]
+		late := v.ids[b.ID] == givenUp || v.ids[m.ID] == givenUp || m.ID.Height < v.lateUnder ||
+			m.ID.Height < v.floor && v.borrowed.CoversMessage(m)
+		if late && !skipped.has(i) && (count == 0 || m.ID.Height > b.Messages[count-1].ID.Height) {
+			count = i + 1
+		}
+	}
+	return count
+}
+
+// add applies a waiver, and returns the IDs that it newly gives up.
+func (v *waived) add(w Waiver) (gaps []wire.ID) {
+	if v.ids == nil {
+		v.ids = map[wire.ID]waivedKind{}
+	}
+	for _, id := range w.Before {
+		v.ids[id] = max(v.ids[id], beforeStart)
+	}
+	for _, id := range w.Gaps {
+		if v.ids[id] == 0 {
+			v.ids[id], v.above, gaps = givenUp, max(v.above, id.Height+1), append(gaps, id)
+		}
+	}
+	v.gaps, v.skipped = append(v.gaps, gaps...), v.skipped+uint64(len(gaps))
+	v.gaps = v.gaps[max(0, len(v.gaps)-maxGaps):]
+	v.borrowed.Merge(w.Cut)
+	v.floor, v.skipUnder, v.start = max(v.floor, w.Floor), max(v.skipUnder, w.SkipUnder), max(v.start, w.Start)
+	v.lateUnder, v.above = max(v.lateUnder, w.LateUnder), max(v.above, w.Floor, w.LateUnder, w.Start)
+	if len(v.ids) > maxWaived {
+		v.shed(w.Gaps)
+	}
+	return gaps
+}
+
+// shed drops the lowest eighth of the IDs, but for those to keep. One that is cited again is then a gap again.
+func (v *waived) shed(keep []wire.ID) {
+	ids := slices.SortedFunc(maps.Keys(v.ids), wire.ID.Compare)
+	for _, id := range ids[:len(ids)-maxWaived+maxWaived/8] {
+		if slices.Contains(keep, id) {
+			continue
+		}
+		if v.ids[id] == givenUp {
+			v.lateUnder = max(v.lateUnder, id.Height+1)
+		}
+		delete(v.ids, id)
+	}
+}
+
+// append encodes the file:
+//
+//	floor | skip under | start | skipped | late under | above | count, IDs (gaps) | (ID | kind[1]) ...
+//
+// That of format 2 begins at skipped.
+func (v *waived) append(b []byte) []byte {
+	for _, n := range [...]uint64{v.floor, v.skipUnder, v.start, v.skipped, v.lateUnder, v.above} {
+		b = binary.AppendUvarint(b, n)
+	}
+	b = wire.AppendIDs(b, v.gaps)
+	for _, id := range slices.SortedFunc(maps.Keys(v.ids), wire.ID.Compare) {
+		b = append(wire.AppendID(b, id), byte(v.ids[id]))
+	}
+	return b
+}
+
+func parseWaived(data []byte, format2 bool) (waived, bool) {
+	r, v := wire.NewReader(data), waived{ids: map[wire.ID]waivedKind{}}
+	if !format2 {
+		v.floor, v.skipUnder, v.start = r.Uvarint(), r.Uvarint(), r.Uvarint()
+	}
+	v.skipped, v.lateUnder, v.above = r.Uvarint(), r.Uvarint(), r.Uvarint()
+	for range r.Count(maxGaps) {
+		v.gaps = append(v.gaps, r.ID())
+	}
+	for r.Len() > 0 {
+		id := r.ID()
+		v.ids[id] = min(waivedKind(r.Byte()), givenUp) // format 2 has a second kind of gap
+	}
+	return v, r.Err() == nil
+}
+
+// waiverJob is what one commit writes of the waivers.
+type waiverJob struct {
+	count            int
+	waived, borrowed []byte
+}
+
+// planWaivers returns the job for a commit that begins now, or nil.
+func (s *Store) planWaivers() *waiverJob {
+	v := &s.waivers
+	if len(v.queued) == 0 && !v.rewrite {
+		return nil
+	}
+	next, pending := v.waived, slices.Concat(v.durable, v.queued)
+	next.ids, next.gaps = maps.Clone(next.ids), slices.Clone(next.gaps)
+	borrows := v.rewrite || slices.ContainsFunc(pending, func(w Waiver) bool { return w.Cut.Top() > 0 })
+	if borrows {
+		next.borrowed = next.borrowed.Clone()
+	}
+	for _, w := range pending {
+		next.add(w)
+	}
+	job := &waiverJob{count: len(v.queued), waived: next.append(nil)}
+	if borrows {
+		job.borrowed = next.borrowed.Append(nil)
+	}
+	return job
+}
+
+// run writes the cut first, since it has no effect above the floor in the other file.
+func (j *waiverJob) run(s *Store) error {
+	if j == nil {
+		return nil
+	}
+	if j.borrowed != nil {
+		if err := WriteFile(s.home, s.path(borrowedName), j.borrowed); err != nil {
+			return err
+		}
+	}
+	return WriteFile(s.home, s.path(waivedName), j.waived)
+}
+
+func (s *Store) finishWaivers(j *waiverJob, err error) {
+	if j == nil {
+		return
+	}
+	v := &s.waivers
+	if err == nil {
+		v.durable, v.rewrite = append(v.durable, v.queued[:j.count]...), false
+	}
+	v.queued = slices.Delete(v.queued, 0, j.count)
+}
+
+// loadWaivers reads the files, once the log is known. If damage has taken one, any message under the log's top may be late.
+func (s *Store) loadWaivers(names []string) error {
+	v, name := &s.waivers, waivedName
+	if !slices.Contains(names, waivedName) {
+		name = passedName
+	}
+	data, waivedErr := s.readOptional(names, name)
+	borrowed, borrowedErr := s.readOptional(names, borrowedName)
+	if err := errors.Join(waivedErr, borrowedErr); err != nil {
+		return err
+	}
+	var ok bool
+	if v.waived, ok = parseWaived(data, name == passedName); !ok {
+		v.waived = waived{}
+	}
+	if !ok && slices.Contains(names, name) {
+		v.add(Waiver{LateUnder: s.Top()})
+	}
+	if c, err := cut.Parse(borrowed); err == nil {
+		v.borrowed = c
+	} else if v.floor > 1 {
+		v.add(Waiver{LateUnder: v.floor})
+	}
+	s.separateAdopted(name == passedName)
+	return nil
+}
+
+// separateAdopted migrates a folder of format 1 or 2, which merged its neighbours' cuts into its own. If it has never
+// trimmed, its whole cut is borrowed. Otherwise the two cannot be told apart, and the cut stays its own.
+func (s *Store) separateAdopted(older bool) {
+	v, w := &s.waivers, Waiver{Start: s.past.adopted}
+	if w.Start > 0 && s.segments[0].origin() == (origin{number: 1}) && len(s.past.ledgers) == 0 {
+		w.Cut, w.Floor, w.SkipUnder = s.past.forgotten, s.past.floor, s.past.floor
+		s.past = past{}
+	}
+	if !older {
+		return
+	}
+	// Such a folder does not say which of its gaps its cut covers.
+	w.LateUnder = v.above
+	if w.Start > 0 || w.LateUnder > 0 {
+		v.add(w)
+		v.rewrite, s.choresDue = true, true
+	}
+}

@@ -1,0 +1,115 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"kestrel.example/skein/internal/format/cut"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk/memdisk"
+)
+
+// waive stores a waiver and puts it into effect.
+func waive(s *Store, w Waiver) error {
+	s.Waive(w)
+	err := s.Flush()
+	for applied := true; applied; {
+		_, applied = s.ApplyWaiver()
+	}
+	return err
+}
+
+// marks returns which entries of the log are late.
+func marks(t *testing.T, s *Store) (late []bool) {
+	entries, err := s.Read(s.First(), make([]Entry, 0, 10_000))
+	must(t, err)
+	for _, e := range entries {
+		late = append(late, e.Late)
+	}
+	return late
+}
+
+func TestGapsAreCountedOnceAndComeLateOnce(t *testing.T) {
+	t.Parallel()
+	d := memdisk.New()
+	s := open(t, d, 1)
+	var given []*wire.Bundle
+	for i := range maxWaived + 100 {
+		given = append(given, written(2, i, 1))
+	}
+	ids := idsOf(given)
+	for some := range slices.Chunk(ids, 500) {
+		must(t, errors.Join(waive(s, Waiver{Gaps: some[:5]}), waive(s, Waiver{Gaps: some})))
+	}
+	d.PowerLoss(nil)
+	s = open(t, d, 2)
+	same(t, "gaps", s.Gaps(), ids[len(ids)-maxGaps:])
+	if s.Skipped() != uint64(len(ids)) || s.WholeFrom() != 2 || len(s.waivers.ids) > maxWaived || s.Has(ids[0]) || s.Floor() != 0 {
+		t.Fatalf("%d skipped, whole from %d", s.Skipped(), s.WholeFrom())
+	}
+	for _, b := range given {
+		if must(t, s.Append(b)); !errors.Is(s.Append(b), ErrDelivered) {
+			t.Fatalf("%v came twice", b.ID)
+		}
+	}
+	must(t, errors.Join(s.Append(written(3, 0, 1, ids[0])), s.Flush()))
+	same(t, "marks", marks(t, s), append(slices.Repeat([]bool{true}, len(ids)), false))
+}
+
+func TestWaiverHasNoEffectUntilItIsOnDisk(t *testing.T) {
+	d := memdisk.New()
+	s, id := open(t, d, 1), wire.ID{Height: 3}
+	d.SetFull(true)
+	if err := waive(s, Waiver{Gaps: []wire.ID{id}}); err == nil || s.GivenUp(id) || s.Waiving() {
+		t.Fatalf("on a full disk: %v", err)
+	}
+	d.SetFull(false)
+	s.Waive(Waiver{Gaps: []wire.ID{id}})
+	if _, applied := s.ApplyWaiver(); applied || s.GivenUp(id) {
+		t.Fatal("it took effect before a commit")
+	}
+	must(t, s.Flush())
+	if d.PowerLoss(nil); !open(t, d, 2).GivenUp(id) {
+		t.Fatal("it was lost")
+	}
+}
+
+func TestLateMarksOutlastSealingAndTheLossOfAnIndex(t *testing.T) {
+	d := memdisk.New()
+	s := open(t, d, 1)
+	s.segmentBytes = 1
+	old, stranger := written(1, 0, 1), written(2, 0, 1)
+	fresh := written(3, 0, 1, wire.ID{Height: 200})
+	var c cut.Cut
+	c.Add(old.Chain(), 100)
+	must(t, waive(s, Waiver{Cut: c, Floor: 101, SkipUnder: 101}))
+	if !s.InSkipped(old) || s.Old(old) || s.InSkipped(stranger) || s.InSkipped(pack(nil)) || s.Floor() != 101 || s.Horizon() != 0 {
+		t.Fatal("only what the borrowed cut covers is skipped, and none of it counts as had")
+	}
+	for _, b := range []*wire.Bundle{stranger, pack(nil, fresh, old), written(4, 0, 1)} {
+		must(t, errors.Join(s.Append(b), s.Flush()))
+	}
+	want := []bool{false, false, true, false}
+	same(t, "sealed", marks(t, s), want)
+	must(t, d.Remove(s.name(2, indexSuffix)))
+	same(t, "rebuilt", marks(t, open(t, d, 2)), want)
+}
+
+func TestCutOfAnOlderFolderIsBorrowedIfItHasNeverTrimmed(t *testing.T) {
+	d, old := memdisk.New(), written(1, 0, 1)
+	s := open(t, d, 1)
+	var adopted past
+	var c cut.Cut
+	c.Add(old.Chain(), 100)
+	adopted.skip(101)
+	must(t, s.writePast(&adopted, c, origin{number: 1}))
+	for salt := range uint64(2) {
+		s = open(t, d, 2+salt)
+		if must(t, s.Flush()); s.Old(old) || !s.InSkipped(old) || s.Floor() != 101 || s.Waived().Start != 101 {
+			t.Fatalf("it has the floor %d, and has waived %+v", s.Floor(), s.Waived())
+		}
+	}
+	must(t, errors.Join(s.Append(old), s.Flush()))
+	same(t, "marks", marks(t, s), []bool{true})
+}
