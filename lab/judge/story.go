@@ -103,7 +103,7 @@ func (s *story) apply(code op, args [4]int64, at int64, t *thread) bool {
 	switch code {
 	case opSetBack:
 		for i := range s.threads {
-			s.threads[i].setBack(s.diskLostAt(at), args[1])
+			s.threads[i].setBack(s.diskLostAt(&s.threads[i], at), args[1])
 		}
 	case opMissing:
 		if t == nil {
@@ -180,12 +180,13 @@ func (t *thread) applySend(code op, author int, seq uint32, at, detail int64) bo
 	return true
 }
 
-// diskLostAt returns when the hit began that a set-back belongs to. A driver may note it only at the restart.
-func (s *story) diskLostAt(noted int64) int64 {
-	lost := noted
+// diskLostAt returns when the hit began that a set-back belongs to, since a driver may note it only at the restart.
+// If no hit has destroyed the disk in the thread's present life, the app was set back when that was noted.
+func (s *story) diskLostAt(t *thread, noted int64) int64 {
+	lost, since := noted, t.lives[len(t.lives)-1].from
 	for hit := range s.history.Of(s.node) {
-		if (hit.Kind == scenario.Wipe || hit.Kind == scenario.Rollback) && micros(hit.At) <= noted {
-			lost = micros(hit.At)
+		if at := micros(hit.At); (hit.Kind == scenario.Wipe || hit.Kind == scenario.Rollback) && since < at && at <= noted {
+			lost = at
 		}
 	}
 	return lost

@@ -44,6 +44,10 @@ type Chaos struct {
 	Syncs int
 	// Twins gives the second phone the first one's key.
 	Twins bool
+	// Leaves is the share of apps with one channel that leave it, soon after LeaveAt in the sending period, and
+	// join it again later.
+	Leaves  float64
+	LeaveAt time.Duration
 }
 
 // chaos applies a Chaos to one phone.
@@ -55,6 +59,7 @@ type chaos struct {
 	// fuse is how many more disk operations the process lives to begin; zero if it is not lit.
 	fuse     int
 	survivor survivor
+	absence  absence
 	rotting
 }
 
@@ -71,6 +76,7 @@ func newChaos(m *member, c Chaos) *chaos {
 	for range c.Syncs {
 		m.at(mono.Time(ch.rng.Int64N(int64(s.End()+s.End()/4))), func(mono.Time) { ch.sync() })
 	}
+	ch.planAbsence()
 	if c.Twins && m.index == 1 {
 		m.keySeed = m.run.plan.KeySeed(0)
 	}

@@ -62,7 +62,7 @@ func (c *chaos) considerGivingUp(s *seat) {
 	m := c.m
 	s.considering = true
 	m.world.later(m.host, func() error {
-		if s.considering = false; m.node == nil {
+		if s.considering = false; m.node == nil || s.left {
 			return nil
 		}
 		missing := s.channel.Status().Missing
@@ -98,6 +98,9 @@ func (c *chaos) sync() {
 		return
 	}
 	s := &m.seats[c.rng.IntN(len(m.seats))]
+	if s.left {
+		return
+	}
 	call := &syncing{ticket: s.channel.Sync(m.mono()), had: map[int]*bitset{}}
 	s.syncing = append(s.syncing, call)
 	m.world.later(m.host, func() error { // no question can have reached anyone by then

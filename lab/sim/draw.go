@@ -105,7 +105,19 @@ func (how Drawing) Draw(seed int64) (*scenario.Scenario, Options) {
 		chaos.Damage = 0 // likewise, if the others have trimmed it
 	}
 	chaos.GivesUp, chaos.Syncs, chaos.Twins = sometimes(d, 0.5, min(1, 2*d.Float64())), sometimes(d, 0.5, 1+d.IntN(4)), d.chance(0.1)
+	// Like a vanish, leaving takes introducers. Like a wipe, it may remove the only sound copy of a rotten record.
+	if s.Introducers > 0 && chaos.Damage == 0 && d.chance(0.3) {
+		chaos.Leaves, chaos.LeaveAt = min(1, d.scale(0.2, 2)), d.leaveTime(s)
+	}
 	return s, Options{NoCarriers: noCarriers, Trace: how.Trace, Chaos: chaos}
+}
+
+// leaveTime draws when apps leave. Half of the time that is during a fault, so that they have messages to send.
+func (d dice) leaveTime(s *scenario.Scenario) time.Duration {
+	if f := s.Faults[d.IntN(len(s.Faults))]; d.chance(0.5) {
+		return min(s.Duration, f.At+f.For.Low)
+	}
+	return time.Duration(d.Int64N(int64(s.Duration)))
 }
 
 // surroundings draws NAT timeouts, servers and clocks that stop.

@@ -110,7 +110,7 @@ func (r *run) strike(h *host, hit plan.Hit) {
 // receipts for it, and these may arrive afterwards.
 func (m *member) lastLook(lostAt mono.Time) {
 	for i := range m.seats {
-		if s := &m.seats[i]; s.channel != nil {
+		if s := &m.seats[i]; s.channel != nil && !s.left {
 			m.peek(s, lostAt.Add(-time.Microsecond))
 		}
 	}

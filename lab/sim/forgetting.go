@@ -185,7 +185,7 @@ func (r *run) noteStandingMissing(now mono.Time) error {
 	for _, m := range r.members {
 		for i := range m.seats {
 			s := &m.seats[i]
-			if s.lineage == nil || m.node == nil {
+			if s.lineage == nil || m.node == nil || s.left {
 				continue
 			}
 			m.clock, m.stepAt = max(m.clock, now), max(m.clock, now)

@@ -55,6 +55,11 @@ type progress struct {
 	// begun says that a member from now has found its start.
 	settled *bitset
 	begun   bool
+	// left is true while the app is out of the channel, which it has been since leftAt.
+	left   bool
+	leftAt mono.Time
+	// mayBeDeleted is true once the app has called Leave on this log.
+	mayBeDeleted bool
 }
 
 func (p progress) clone() progress {
@@ -107,20 +112,19 @@ func (m *member) seat(id wire.ChannelID) *seat {
 
 func (m *member) opened() error {
 	for i := range m.seats {
-		s := &m.seats[i]
-		if s.channel = m.node.Channel(s.id); s.channel == nil {
-			var err error
-			if s.channel, err = m.node.Join(m.mono(), m.settingsFor(s.room)); err != nil {
-				return err
-			}
+		open := m.takeSeat
+		if m.seats[i].left {
+			open = m.keepLeaving
 		}
-		s.late, s.syncing, s.lastWritten = true, nil, wire.ID{}
-		m.noteGaps(s) // a crash may have come before the event
-		m.watchStart(s)
+		if err := open(&m.seats[i]); err != nil {
+			return err
+		}
 	}
-	unanswered := slices.DeleteFunc(slices.Clone(m.unacked), func(s sending) bool { return s.returned || !m.chaos.retries() })
+	m.chaos.comeOrGo()
+	unanswered := slices.DeleteFunc(slices.Clone(m.unacked), func(s sending) bool { return s.returned || !m.chaos.retries() || m.seat(s.room.id).left })
 	m.unacked = slices.DeleteFunc(m.unacked, func(s sending) bool {
-		confirmed := s.returned && !m.crashed && m.seat(s.room.id).channel.State(s.id) == engine.StateConfirmed
+		c := m.seat(s.room.id).channel
+		confirmed := s.returned && !m.crashed && c != nil && c.State(s.id) == engine.StateConfirmed
 		if confirmed {
 			m.confirmed(s)
 		}
@@ -131,6 +135,27 @@ func (m *member) opened() error {
 	for _, s := range unanswered {
 		m.send(s.Send)
 	}
+	return nil
+}
+
+// takeSeat finds a channel on the running node, and joins it unless the node is a member that is staying.
+func (m *member) takeSeat(s *seat) error {
+	c := m.node.Channel(s.id)
+	if c == nil && s.mayBeDeleted && len(m.node.SetAside()) == 0 && !m.crashed {
+		m.noteDeleted(s)
+	}
+	if c == nil || c.Settings().Departing {
+		var err error
+		if c, err = m.node.Join(m.mono(), m.settingsFor(s.room)); err != nil {
+			return err
+		}
+	}
+	if s.left {
+		m.noteReturn(s)
+	}
+	s.channel, s.late, s.syncing, s.lastWritten, m.unread = c, true, nil, wire.ID{}, true
+	m.noteGaps(s) // a crash may have come before the event
+	m.watchStart(s)
 	return nil
 }
 
@@ -157,7 +182,7 @@ func (m *member) act() {
 		return
 	}
 	send, due := m.script.Due(m.clock)
-	if !due {
+	if !due || m.seat(m.run.rooms[send.Channel].id).left {
 		return
 	}
 	m.chaos.probe(m.seat(m.run.rooms[send.Channel].id))
@@ -207,6 +232,20 @@ func (m *member) event(e *engine.Event) {
 		m.traceEvent(e)
 	}
 	switch e.Kind {
+	case engine.Saved, engine.SendFailed, engine.Confirmed:
+		m.sendEvent(e)
+	case engine.Published:
+		m.published(m.seat(e.Channel), e.Bundle)
+	default:
+		if !m.seat(e.Channel).left {
+			m.channelEvent(e)
+		}
+	}
+}
+
+// channelEvent follows the events that an app hears only while it is in the channel.
+func (m *member) channelEvent(e *engine.Event) {
+	switch e.Kind {
 	case engine.Readable:
 		m.unread = true
 		m.watchStart(m.seat(e.Channel))
@@ -215,8 +254,6 @@ func (m *member) event(e *engine.Event) {
 		m.checkSyncs(m.seat(e.Channel))
 	case engine.Skipped:
 		m.noteGap(m.seat(e.Channel), e.ID)
-	case engine.Saved, engine.SendFailed, engine.Confirmed:
-		m.sendEvent(e)
 	case engine.Missing:
 		now, id, room := m.clock, e.ID, m.seat(e.Channel).room
 		m.world.later(m.host, func() error {
@@ -224,8 +261,6 @@ func (m *member) event(e *engine.Event) {
 			return nil
 		})
 		m.chaos.considerGivingUp(m.seat(e.Channel))
-	case engine.Published:
-		m.published(m.seat(e.Channel), e.Bundle)
 	default:
 	}
 }
@@ -268,7 +303,7 @@ func (m *member) confirmed(s sending) {
 		evidence := judge.Unseen // a disk that held it may have been lost since, so the apps' records decide
 		holds := (*member).holds
 		if m.chaos != nil {
-			holds = (*member).keeps
+			holds = (*member).keepsAndStays
 		}
 		if m.run.heldByAnother(s.room, s.id, m.index, holds) {
 			evidence = judge.Held
@@ -281,10 +316,12 @@ func (m *member) confirmed(s sending) {
 func (m *member) readAll() {
 	m.unread = false
 	for i := range m.seats {
-		if m.stalled {
-			m.peek(&m.seats[i], m.clock)
-		} else {
-			m.read(&m.seats[i])
+		switch s := &m.seats[i]; {
+		case s.left:
+		case m.stalled:
+			m.peek(s, m.clock)
+		default:
+			m.read(s)
 		}
 	}
 }

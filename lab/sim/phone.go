@@ -235,7 +235,11 @@ func (p *phone) describe(channel wire.ChannelID, read uint64) string {
 	if p.node == nil {
 		return fmt.Sprintf("phone %d: down, read %d", p.index, read)
 	}
-	s := p.node.Channel(channel).Status()
+	c := p.node.Channel(channel)
+	if c == nil {
+		return fmt.Sprintf("phone %d: not in the channel, read %d", p.index, read)
+	}
+	s := c.Status()
 	neighbours := make([]int, len(s.Neighbours))
 	for i, n := range s.Neighbours {
 		neighbours[i] = hostIndex(n.Addr.Addr())

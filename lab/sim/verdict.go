@@ -33,10 +33,10 @@ func (r *run) roomAtRest(room *room) bool {
 		if !r.schedule.Remains(m.index) {
 			continue
 		}
-		if m.node == nil || m.next() != mono.Never {
+		s := m.seat(room.id)
+		if m.node == nil || m.next() != mono.Never || s.left {
 			return false
 		}
-		s := m.seat(room.id)
 		if first = cmp.Or(first, s); !s.sameAs(first.progress) || s.position != s.channel.End() || s.channel.Status().Outbox > 0 {
 			return false
 		}

@@ -170,6 +170,13 @@ func (w *world) later(h *host, do func() error) {
 	w.errands = append(w.errands, errand{h.clock, h.index, do})
 }
 
+// last is later for work that must follow all else that is left for the end of this window.
+func (w *world) last(h *host, do func() error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.errands = append(w.errands, errand{mono.Never, h.index, do})
+}
+
 func (w *world) runErrands() error {
 	errands := w.errands
 	w.errands = nil

@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/lab/judge"
+)
+
+// This file has apps that leave their channel and join it again. To the judge, an app that has left has nothing,
+// so a message that it gets meanwhile makes no confirmation true. If the node still has the channel when the app
+// returns, the app goes on from where it left. Otherwise it starts from nothing.
+
+const (
+	// leaveSpread is how far apart the apps leave: close enough for them to be sending to each other still.
+	leaveSpread = 2 * time.Second
+	// longestAway is how long after the sending period an app may stay away.
+	longestAway = 30 * time.Second
+	// leaveAgain is how long an app waits before it tries again to leave or to return.
+	leaveAgain = 50 * time.Millisecond
+)
+
+// absence is the time for which an app means to be out of its channel.
+type absence struct {
+	from, until mono.Time
+	retrying    bool
+}
+
+// planAbsence draws whether and when the app leaves. The judge sets a whole app back, so it must have one channel.
+func (c *chaos) planAbsence() {
+	if c.Leaves == 0 || len(c.m.seats) != 1 || c.rng.Float64() >= c.Leaves {
+		return
+	}
+	s := c.m.run.scenario
+	from := s.Start().Add(c.LeaveAt + time.Duration(c.rng.Float64()*c.rng.Float64()*float64(leaveSpread)))
+	until := from.Add(time.Duration(c.rng.Float64() * c.rng.Float64() * float64(s.End().Add(longestAway).Sub(from))))
+	c.absence = absence{from: from, until: until}
+	c.m.at(from, func(mono.Time) { c.comeOrGo() })
+	c.m.at(until, func(mono.Time) { c.comeOrGo() })
+}
+
+// comeOrGo makes the app leave or return if it is time to, and tries until it has.
+func (c *chaos) comeOrGo() {
+	if c == nil || c.absence.until == 0 || c.absence.retrying {
+		return
+	}
+	m, s, a := c.m, &c.m.seats[0], &c.absence
+	a.retrying = true
+	m.world.last(m.host, func() error { // after the judge has been told all that happened before
+		a.retrying = false
+		now := max(m.clock, m.world.now)
+		if away := a.from <= now && now < a.until; away == s.left || m.node == nil {
+			return nil
+		}
+		m.clock = now
+		if !m.frozen && m.commit == nil {
+			m.stepAt = m.clock
+			if s.left {
+				m.rejoin(s)
+			} else {
+				m.leave(s)
+			}
+			m.settle()
+		}
+		a.retrying = true
+		m.at(m.clock.Add(leaveAgain), func(mono.Time) {
+			a.retrying = false
+			c.comeOrGo()
+		})
+		return nil
+	})
+}
+
+func (m *member) leave(s *seat) {
+	m.peek(s, m.clock)
+	s.mayBeDeleted = true
+	if err := s.channel.Depart(m.mono()); err != nil && !m.crashed && m.node.Channel(s.id) != nil {
+		m.run.complain(m.host, "leave", err)
+		return
+	}
+	if m.run.trace != nil {
+		m.trace(s, "leaves")
+	}
+	s.left, s.leftAt, s.syncing = true, m.clock, nil
+	m.clock = m.clock.Add(time.Microsecond)
+	m.recorder.SetBack(m.clock, judge.Wiped)
+}
+
+func (m *member) rejoin(s *seat) {
+	if err := m.takeSeat(s); err != nil {
+		m.run.complain(m.host, "join", err)
+	}
+}
+
+// keepLeaving follows a start while the app is away. A crash may have cut its call of Leave short.
+func (m *member) keepLeaving(s *seat) error {
+	if s.channel = m.node.Channel(s.id); s.channel == nil || s.channel.Settings().Departing {
+		return nil
+	}
+	return s.channel.Depart(m.mono())
+}
+
+// noteDeleted follows the app's finding that its node has deleted a channel that it left. A node may do that
+// only once all that it has saved is confirmed, so the judge is told that it is.
+func (m *member) noteDeleted(s *seat) {
+	for _, unacked := range m.unacked {
+		if unacked.returned {
+			m.confirmed(unacked)
+		}
+	}
+	left := s.left
+	m.unacked = nil
+	s.setProgress(progress{left: left, leftAt: judge.Wiped})
+	if !left {
+		m.recorder.SetBack(m.clock, judge.Wiped)
+	}
+}
+
+// noteReturn follows a join by an app that had left.
+func (m *member) noteReturn(s *seat) {
+	if m.run.trace != nil {
+		m.trace(s, "returns")
+	}
+	m.recorder.SetBack(m.clock, s.leftAt)
+	m.clock = m.clock.Add(time.Microsecond)
+	s.left, m.stepAt = false, m.clock
+}
+
+// keepsAndStays is keeps for a member that has not left the channel.
+func (m *member) keepsAndStays(channel wire.ChannelID, id wire.ID) bool {
+	return !m.seat(channel).left && m.keeps(channel, id)
+}
