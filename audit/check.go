@@ -169,7 +169,7 @@ func (h *history) checkAbsent(reader *life, needed map[string]int) {
 }
 
 // checkMarks faults a late mark in a life that neither joined from now nor gave anything up, and a gap that names
-// a message which the life got unmarked.
+// a message which the life got unmarked, or chose to skip.
 func (h *history) checkMarks(l *life) {
 	gaps := only(l.events, gap)
 	for place, e := range l.log {
@@ -181,6 +181,8 @@ func (h *history) checkMarks(l *life) {
 		for _, id := range e.IDs {
 			if place, read := l.place[id]; read && !l.log[place].Late {
 				h.find(honestMissing, "%v reported %s as given up, and got it unmarked", l, id)
+			} else if h.isHistory(l, id) {
+				h.find(honestMissing, "%v reported %s as given up, though it is from before its start", l, id)
 			}
 		}
 	}
@@ -267,8 +269,7 @@ func (h *history) checkMissing(l *life) {
 	}
 }
 
-// checkGaps faults a gap if a member in reach had long held a message under it that the life never got. Only
-// a short memory may do so, with a message whose author's disk was restored.
+// checkGaps faults a gap if a member in reach had long held a message under it that the life never got.
 func (h *history) checkGaps(l *life) {
 	gaps := only(l.events, gap)
 	if len(gaps) == 0 {
@@ -285,8 +286,7 @@ func (h *history) checkGaps(l *life) {
 		}
 		at := gaps[first].At
 		since := at - withdrawalTime.Microseconds()
-		unclassified := (l.trims || l.fromNow) && h.restored(s.life)
-		if holder := h.steadyHolder(id, since, at); holder != nil && l.last && !h.cutOff(l.member, since, at) && !unclassified {
+		if holder := h.steadyHolder(id, since, at); holder != nil && l.last && !h.cutOff(l.member, since, at) {
 			h.find(keepsSaved, "%v gave up %s while %v held it", l, id, holder)
 			return
 		}

@@ -379,6 +379,19 @@ var plants = []struct {
 		s.add(c, event{Kind: got, Position: "3.a1", ID: "a1", Author: "0", Sum: "a1"})
 	}},
 	{"a gap that names a delivered message", honestMissing, func(s *story) { s.add(c, event{Kind: gap, IDs: []string{"a0"}}) }},
+	{"a gap that names history", honestMissing, func(s *story) {
+		s.add(c, event{Kind: born, Author: "2", FromNow: true})
+		s.add(c, event{Kind: gap, IDs: []string{"a0"}})
+	}},
+	{"given up while held, by an author that was restored", keepsSaved, func(s *story) {
+		for member := range 2 {
+			s.setBack(member)
+			s.get(member, "a0", "b0")
+		}
+		s.clock += 2 * withdrawalTime.Microseconds()
+		s.add(c, event{Kind: born, Author: "2", Trims: true})
+		s.add(c, event{Kind: gap, IDs: []string{"b0"}})
+	}},
 	{"missing though a member with a limit still holds it", honestMissing, func(s *story) { s.missingWhileATrimmerStartsAt("2.b0") }},
 	{"missing never withdrawn", honestMissing, func(s *story) { s.end(b, status{Missing: []string{"a0"}}) }},
 	{"blocked in silence", honestMissing, func(s *story) { s.end(b, status{Parked: 1}) }},

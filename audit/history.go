@@ -212,7 +212,15 @@ func (h *history) steadyHolder(id string, from, to int64) *life {
 	return nil
 }
 
-// restored reports whether a life's key was ever used on an old or a cloned disk.
-func (h *history) restored(l *life) bool {
-	return slices.ContainsFunc(h.lives, func(other *life) bool { return other != l && other.author == l.author })
+// isHistory reports whether a life began from now on an empty disk, after every other member had got a message.
+func (h *history) isHistory(l *life, id string) bool {
+	start := l.events[0].At
+	return l.fromNow && !slices.ContainsFunc(h.lives, func(other *life) bool {
+		if other.next == l {
+			return other.backup > 0
+		}
+		place, read := other.place[id]
+		living := other.events[0].At < start && (other.last || other.next.events[0].At > start)
+		return living && (!read || other.log[place].At > start)
+	})
 }

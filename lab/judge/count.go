@@ -113,14 +113,11 @@ func (w *worker) replay(t *thread, life int, table *waits) {
 			passedLate = true
 		}
 		rank := c.bySeq[e.seq]
-		w.passUnordered(c, e.at)
 		if !w.admit(c, t.channel, rank, e) {
 			continue
 		}
 		if e.late {
 			w.countLate(t, e, gaveUp)
-		} else if r.passed.has(rank) {
-			total.Unordered++
 		}
 		r.add(rank)
 		if w.own.has(e.seq) {

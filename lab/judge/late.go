@@ -39,12 +39,18 @@ func (w *worker) countLate(t *thread, e event, gaveUp int64) {
 	}
 }
 
-// checkGaps finds the messages that were reported as given up in a life, and that the app also got unmarked.
-// Either the report or the entry is false. The worker's reader must be at the end of that life.
+// checkGaps finds the false reports of gaps in a life: those that name history from before the app's start, or a
+// message that it got unmarked. The worker's reader must be at the end of that life.
 func (w *worker) checkGaps(t *thread, life int) {
 	l := &t.lives[life]
 	if len(l.gaps) == 0 {
 		return
+	}
+	for _, v := range l.waivers {
+		if v.grounds == Needless && v.at >= l.from {
+			w.sheet.Tally.FalseGaps++
+			w.cite("reported message %d of channel %d as given up, though it is from before its start", v.first, t.channel)
+		}
 	}
 	named, marked := set(nil).empty(t.messages), set(nil).empty(t.messages)
 	for _, e := range slices.Concat(l.kept, t.fresh(life)) {

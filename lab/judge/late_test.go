@@ -67,6 +67,10 @@ func TestLateMessages(t *testing.T) {
 			s.phones[cat].SetBack(at(8), at(7))
 			late(s, 10, 1)
 		}},
+		"a gap that names history": {want: report.Promises{WronglyMissing: 1}, play: func(s *stage) {
+			giveUp(s)
+			s.phones[cat].Waived(at(6), 0, []plan.Seq{1}, judge.Needless)
+		}},
 		"a gap that names a delivered message": {want: report.Promises{WronglyMissing: 1}, play: func(s *stage) {
 			for seq := range plan.Seq(3) {
 				s.get(4, seq, cat)

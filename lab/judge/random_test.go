@@ -140,7 +140,7 @@ func (y *toy) copyFrom(now mono.Time, phone, peer int) {
 
 // waive notes those of the messages that are in the first one's channel, on any grounds.
 func (y *toy) waive(now mono.Time, phone int, messages []name) {
-	grounds, mine := judge.Grounds(y.rng.IntN(4)), y.twin.memory[phone]
+	grounds, mine := judge.Grounds(y.rng.IntN(3)), y.twin.memory[phone]
 	var seqs []plan.Seq
 	var last name
 	for _, m := range messages {

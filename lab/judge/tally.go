@@ -10,17 +10,15 @@ const maxExamples = 10
 // tally holds the last round's findings. All of it adds up over nodes.
 type tally struct {
 	// Timely counts the deliveries that came within the sending period.
-	Timely                                                int64
-	Deliveries, Unconfirmed, Unshared, Skipped, Unordered int64
-	Lost, Duplicated, Reordered, Corrupted                int64
-	Late, WronglyLate, FalseGaps                          int64
-	Examples                                              []string
+	Timely                                     int64
+	Deliveries, Unconfirmed, Unshared, Skipped int64
+	Lost, Duplicated, Reordered, Corrupted     int64
+	Late, WronglyLate, FalseGaps               int64
+	Examples                                   []string
 	// WronglyMissing lists indexes of declarations, in order.
 	WronglyMissing []int
-	// Excused lists, in order, the messages that a short memory could not classify: channel, then Seq, in 32 bits each.
-	Excused []int64
-	Tables  []waits
-	Steps   []step
+	Tables         []waits
+	Steps          []step
 	// Rates are in bits or packets a second. ByPhone counts each phone's mean upload.
 	Upload, Download, Packets, Introducers, Servers rate
 	ByPhone                                         histogram
@@ -72,9 +70,7 @@ func (t *tally) merge(other *tally) {
 	t.Timely += other.Timely
 	t.Unconfirmed += other.Unconfirmed
 	t.Unshared += other.Unshared
-	t.Unordered += other.Unordered
 	t.Skipped += other.Skipped
-	t.excuse(other.Excused...)
 	t.Late += other.Late
 	t.WronglyLate += other.WronglyLate
 	t.FalseGaps += other.FalseGaps
@@ -120,17 +116,9 @@ func (t *tally) cite(examples ...string) {
 }
 
 func (t *tally) convict(declarations ...int) {
-	t.WronglyMissing = insertSorted(t.WronglyMissing, declarations)
-}
-
-func (t *tally) excuse(messages ...int64) { t.Excused = insertSorted(t.Excused, messages) }
-
-// insertSorted adds to a sorted list the items that it lacks.
-func insertSorted[T int | int64](list, items []T) []T {
-	for _, item := range items {
-		if at, found := slices.BinarySearch(list, item); !found {
-			list = slices.Insert(list, at, item)
+	for _, index := range declarations {
+		if at, found := slices.BinarySearch(t.WronglyMissing, index); !found {
+			t.WronglyMissing = slices.Insert(t.WronglyMissing, at, index)
 		}
 	}
-	return list
 }

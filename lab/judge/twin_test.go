@@ -334,16 +334,6 @@ func (w *twin) compareWaits(t *testing.T, r *report.Report, live func(phone int,
 	}
 }
 
-// cannotClassify reports whether a short memory gave up a message whose author had been rolled back.
-func (w *twin) cannotClassify(phone int, m name) bool {
-	s, mine := w.sends[m], w.memory[phone]
-	return s != nil && !mine.got[m] && !w.plan.KeepsAll(m.channel, phone, w.history) && slices.ContainsFunc(mine.waivers, func(v waiver) bool {
-		return v.name == m && v.grounds == judge.Withheld && slices.ContainsFunc(w.history.Hits, func(hit plan.Hit) bool {
-			return hit.Node == s.author && hit.Kind == scenario.Rollback && hit.At <= v.at
-		})
-	})
-}
-
 func (w *twin) compareCounts(t *testing.T, r *report.Report, excused map[name]bool) {
 	want := w.want
 	count := func(total *int64, counts bool) {
@@ -358,9 +348,7 @@ func (w *twin) compareCounts(t *testing.T, r *report.Report, excused map[name]bo
 		if promised && !excused[m] {
 			absent := w.members(m, func(p int) bool { return w.history.Remains(p) && !w.memory[p].got[m] })
 			skipped := w.members(m, func(p int) bool { return w.history.Remains(p) && !w.memory[p].got[m] && w.memory[p].notOwed(m) })
-			unclassified := w.members(m, func(p int) bool { return w.history.Remains(p) && !w.memory[p].notOwed(m) && w.cannotClassify(p, m) })
-			want.Promises.Lost, want.Skipped = want.Promises.Lost+absent-skipped-unclassified, want.Skipped+skipped
-			count(&want.Excused, unclassified > 0)
+			want.Promises.Lost, want.Skipped = want.Promises.Lost+absent-skipped, want.Skipped+skipped
 		}
 		if s != nil {
 			remembered := slices.ContainsFunc(w.memory[s.author].notes, func(n note) bool { return n.sent && n.name == m })
@@ -375,14 +363,11 @@ func (w *twin) compareCounts(t *testing.T, r *report.Report, excused map[name]bo
 	}
 	for _, era := range slices.Concat(w.eras...) {
 		for _, d := range era.early {
-			unordered := func(n name) bool {
-				return slices.ContainsFunc(era.waivers, func(v waiver) bool { return v.name == n && v.grounds == judge.Unordered && v.at <= d.at })
-			}
 			gaveUp := era.gaveUp(d.channel, d.at)
 			count(&want.Late, era.late[d.name])
 			count(&want.Promises.WronglyLate, era.late[d.name] && !gaveUp)
 			count(&want.Promises.Reordered, slices.ContainsFunc(d.before, func(n name) bool {
-				return !unordered(n) && !(gaveUp && era.late[n]) && !era.waives(n, judge.Before, judge.Unheld, judge.Withheld)
+				return !(gaveUp && era.late[n]) && !era.waives(n, judge.Before, judge.Unheld, judge.Withheld)
 			}))
 		}
 		for n := range era.got {

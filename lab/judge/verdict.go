@@ -21,7 +21,7 @@ func (x *Examiner) Report() *report.Report {
 	t.Examples, t.WronglyMissing = slices.Clone(t.Examples), slices.Clone(t.WronglyMissing)
 	r := &report.Report{
 		Name: s.Name, Seed: s.Seed, Mode: x.options.Mode, Participants: s.Participants,
-		Deliveries: t.Deliveries, Unconfirmed: t.Unconfirmed, Unshared: t.Unshared, Skipped: t.Skipped, Unordered: t.Unordered, Late: t.Late, Excused: int64(len(t.Excused)),
+		Deliveries: t.Deliveries, Unconfirmed: t.Unconfirmed, Unshared: t.Unshared, Skipped: t.Skipped, Late: t.Late,
 		MissingEvents: int64(len(x.facts.Missing)), MissingUnjudged: x.unjudged,
 		Promises: report.Promises{
 			Lost: t.Lost, Duplicated: t.Duplicated, Reordered: t.Reordered, Corrupted: t.Corrupted,

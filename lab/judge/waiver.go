@@ -2,13 +2,12 @@ package judge
 
 import (
 	"kestrel.example/skein/internal/proto/mono"
-	"kestrel.example/skein/lab/scenario"
 )
 
 // This file is the rule on short memories: which messages a member may go without.
 //
 // A waiver never covers a message that the app got unmarked in the same life. So a message that comes unmarked
-// after one that follows it is reordered, whatever was reported. Unordered is the one exception.
+// after one that follows it is reordered, whatever was reported.
 
 // Grounds say why an app may not get some messages.
 type Grounds uint8
@@ -20,9 +19,8 @@ const (
 	Unheld
 	// Withheld means that they were reported to the app, though a connected member held them.
 	Withheld
-	// Unordered waives only their order, from now on. The app has itself given up something that follows them,
-	// and that no connected member ever had. So nobody could tell them from new messages.
-	Unordered
+	// Needless is Before for history that was reported as a gap. The report is false, since the app asked to skip it.
+	Needless
 
 	// The rest name no messages, since the driver cannot tell which are meant.
 
@@ -36,7 +34,7 @@ const (
 
 // String is for traces.
 func (g Grounds) String() string {
-	return [...]string{"before", "unheld", "withheld", "unordered", "began", "gap", "trimmed"}[g]
+	return [...]string{"before", "unheld", "withheld", "needless", "began", "gap", "trimmed"}[g]
 }
 
 // waiver is a record of messages that an app may not get: those from Seq first on, count in all.
@@ -53,40 +51,34 @@ type waived struct {
 	// unread holds those of free that are only there because of trimmed, which covers at most allowance.
 	unread    set
 	allowance int
-	// unclassified holds those that were Withheld, but that the member may have taken for old.
-	unclassified set
-	// unordered holds the records of Unordered that the replay has yet to reach.
-	unordered []waiver
 }
 
 // waive sets the worker's waived to that of a life.
 func (w *worker) waive(t *thread, index int) {
 	c, v, l := w.ledgers[t.channel], &w.waived, &t.lives[index]
 	v.all, v.free, v.unread = v.all.empty(t.messages), v.free.empty(t.messages), v.unread.empty(t.messages)
-	v.unclassified, v.allowance = v.unclassified.empty(t.messages), 0
-	v.unordered = nil
+	v.allowance = 0
 	if len(l.waivers) == 0 {
 		return
 	}
 	// An app's own messages are no history to it, unless it wrote them before its disk was wiped.
-	have, wrote := set(nil).empty(t.messages), set(nil).empty(t.messages)
+	have, wrote, late := set(nil).empty(t.messages), set(nil).empty(t.messages), set(nil).empty(t.messages)
 	if l.backlog {
 		have.addBelow(c.backlog)
 	}
 	for _, events := range [][]event{l.kept, t.fresh(index)} {
 		for _, e := range events {
-			if e.kind != got {
-				wrote.add(c.bySeq[e.seq])
-			} else if !e.late {
-				have.add(c.bySeq[e.seq])
+			switch rank := c.bySeq[e.seq]; {
+			case e.kind != got:
+				wrote.add(rank)
+			case e.late:
+				late.add(rank)
+			case !late.has(rank): // a second delivery is only a duplicate
+				have.add(rank)
 			}
 		}
 	}
 	for _, record := range l.waivers {
-		if record.grounds == Unordered {
-			v.unordered = append(v.unordered, record)
-			continue
-		}
 		first, end := record.first, record.first+record.count
 		if record.grounds >= began {
 			first, end = 0, uint32(t.messages)
@@ -94,7 +86,7 @@ func (w *worker) waive(t *thread, index int) {
 		for seq := first; seq < end; seq++ {
 			if rank := c.bySeq[seq]; !have.has(rank) {
 				if grounds, ok := w.groundsFor(c, record, seq); ok && (grounds != Before || !wrote.has(rank)) {
-					w.addWaived(t, rank, grounds, record.at)
+					v.add(rank, grounds)
 				}
 			}
 		}
@@ -108,26 +100,14 @@ func (w *worker) waive(t *thread, index int) {
 	}
 }
 
-func (w *worker) addWaived(t *thread, rank uint32, grounds Grounds, at int64) {
-	v := &w.waived
-	switch v.all.add(rank); grounds {
-	case Withheld:
-		if w.cannotClassify(t, rank, at) {
-			v.unclassified.add(rank)
-		}
+func (v *waived) add(rank uint32, grounds Grounds) {
+	v.all.add(rank)
+	switch grounds {
+	case Withheld: // it breaks no order, but is still owed
 	case trimmed:
 		v.unread.add(rank)
 	default:
 		v.free.add(rank)
-	}
-}
-
-// passUnordered lets the reader pass the messages whose order was waived by a time.
-func (w *worker) passUnordered(c *ledger, at int64) {
-	for v := &w.waived; len(v.unordered) > 0 && v.unordered[0].at <= at; v.unordered = v.unordered[1:] {
-		for i := range v.unordered[0].count {
-			w.reader.pass(c.bySeq[v.unordered[0].first+i])
-		}
 	}
 }
 
@@ -167,9 +147,6 @@ func (w *worker) countAbsent(t *thread) {
 				v.allowance--
 			}
 			continue
-		case v.unclassified.has(rank):
-			total.excuse(int64(t.channel)<<32 | int64(m.seq))
-			continue
 		case v.all.has(rank):
 			why = ", which it gave up while a connected member held it"
 		}
@@ -177,19 +154,4 @@ func (w *worker) countAbsent(t *thread) {
 			w.cite("never got message %d of channel %d%s", m.seq, t.channel, why)
 		}
 	}
-}
-
-// cannotClassify reports whether a member may be unable to tell a message from one that it has had: it has
-// a short memory, and the author's disk was rolled back before the member gave the message up.
-func (w *worker) cannotClassify(t *thread, rank uint32, at int64) bool {
-	m := &w.ledgers[t.channel].byRank[rank]
-	if m.author < 0 || w.plan.KeepsAll(t.channel, w.node, w.history) {
-		return false
-	}
-	for hit := range w.history.Of(int(m.author)) {
-		if hit.Kind == scenario.Rollback && micros(hit.At) <= at {
-			return true
-		}
-	}
-	return false
 }

@@ -30,15 +30,14 @@ func TestShortMemories(t *testing.T) {
 			s.get(6, 2, cat)
 			s.get(7, 1, cat)
 		}},
-		"an ancestor that turns up after the app gave up what follows it": {skipped: 1, play: func(s *stage) {
+		"an ancestor that turns up unmarked after the app gave up what follows it": {skipped: 1, want: report.Promises{Reordered: 1}, play: func(s *stage) {
 			waive(s, judge.Unheld, 0, 1)
-			waive(s, judge.Unordered, 0)
 			s.get(6, 2, cat)
 			s.get(7, 0, cat)
 		}},
 		"an order that was broken before it was waived": {want: report.Promises{Reordered: 1}, play: func(s *stage) {
 			s.get(4, 1, cat)
-			waive(s, judge.Unordered, 0)
+			waive(s, judge.Unheld, 0)
 			s.get(6, 0, cat)
 			s.get(6, 2, cat)
 		}},
@@ -47,7 +46,7 @@ func TestShortMemories(t *testing.T) {
 			waive(s, judge.Withheld, 0, 1)
 			s.get(6, 2, cat)
 		}},
-		"a report of a message by an author that was rolled back": {excused: 3, play: func(s *stage) {
+		"a report of a message by an author that was rolled back": {want: report.Promises{Lost: 3}, play: func(s *stage) {
 			s.hit(scenario.Rollback, ann, 0.1, 0.2)
 			waive(s, judge.Withheld, 0, 1, 2)
 		}},

@@ -45,8 +45,6 @@ type Report struct {
 	MissingEvents int64 `json:"missing_events"`
 	// Skipped counts the (message, member) pairs that short memories were not owed, and did not get.
 	Skipped int64 `json:"skipped"`
-	// Unordered counts the deliveries whose order an app had waived, by giving up something that follows them.
-	Unordered int64 `json:"unordered"`
 	// Late counts the deliveries that were marked late.
 	Late int64 `json:"late"`
 	// MissingUnjudged counts the missing events for which the driver could not tell who held the thing.

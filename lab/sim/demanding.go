@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -19,6 +20,8 @@ const (
 	probeShare = 0.2
 	// giveUpAgain is how long an app waits before it looks again whether it may give up.
 	giveUpAgain = 5 * time.Second
+	// As docs/protocol.md says, Sync passes over a silent neighbour after syncPatience, or sooner if syncQuorum others have answered.
+	syncPatience, syncQuorum = 3 * time.Second, 3
 )
 
 // answers returns what a considerate app's next message answers: the last that it read, if the log has it.
@@ -69,12 +72,11 @@ func (c *chaos) considerGivingUp(s *seat) {
 		held := slices.ContainsFunc(missing, func(id wire.ID) bool { return m.run.heldByAnother(s.room, id, m.index, (*member).holds) })
 		if !held && !m.frozen {
 			m.clock = max(m.clock, m.world.now)
-			m.stepAt, s.givingUp = m.clock, true
+			m.stepAt = m.clock
 			if err := s.channel.GiveUp(m.mono()); err != nil && !m.crashed {
 				m.run.complain(m.host, "give up", err)
 			}
 			m.settle()
-			s.givingUp = false
 		}
 		if s.considering = len(missing) > 0; s.considering {
 			m.at(m.clock.Add(giveUpAgain), func(mono.Time) { s.considering = false; c.considerGivingUp(s) })
@@ -87,6 +89,7 @@ func (c *chaos) considerGivingUp(s *seat) {
 // syncing is a call of Sync that has not returned.
 type syncing struct {
 	ticket engine.Ticket
+	at     mono.Time
 	// had is what each member's app had read at the call.
 	had map[int]*bitset
 }
@@ -101,7 +104,7 @@ func (c *chaos) sync() {
 	if s.left {
 		return
 	}
-	call := &syncing{ticket: s.channel.Sync(m.mono()), had: map[int]*bitset{}}
+	call := &syncing{at: m.clock, ticket: s.channel.Sync(m.mono()), had: map[int]*bitset{}}
 	s.syncing = append(s.syncing, call)
 	m.world.later(m.host, func() error { // no question can have reached anyone by then
 		for _, phone := range s.members {
@@ -112,33 +115,38 @@ func (c *chaos) sync() {
 	m.settle()
 }
 
-// checkSyncs follows each change of status. A Sync that has returned must have brought all that at least one
-// of the present neighbours had at the call, and so whatever they all had.
+// checkSyncs follows each change of status. A Sync that has returned must have brought all that the neighbours which
+// answered had at the call. The simulator does not see who answered. But a round that ends within syncPatience has heard
+// syncQuorum neighbours, or all if there are fewer, and a longer one has heard at least one.
 func (m *member) checkSyncs(s *seat) {
 	s.syncing = slices.DeleteFunc(s.syncing, func(call *syncing) bool {
 		if !s.channel.Synced(call.ticket) {
 			return false
 		}
-		now, settled, late, neighbours := m.clock, s.settled, s.late, m.neighbours(s)
+		now, settled, late, neighbours, answered := m.clock, s.settled, s.late, m.neighbours(s), 1
+		if now.Sub(call.at) < syncPatience {
+			answered = min(max(len(s.channel.Status().Neighbours), 1), syncQuorum)
+		}
 		m.world.later(m.host, func() error {
 			if late || m.node == nil || s.settled != settled {
 				return nil // the simulator cannot tell what the log has had
 			}
 			s.lineage.refresh()
-			lacks := func(phone int) []plan.Seq {
+			var lacking []string
+			for _, phone := range neighbours {
 				still := m.run.members[phone].seat(s.id).read
-				return slices.DeleteFunc(call.had[phone].without(settled), func(seq plan.Seq) bool {
+				lacks := slices.DeleteFunc(call.had[phone].without(settled), func(seq plan.Seq) bool {
 					return !still.has(int(seq)) || m.holds(s.id, s.lineage.bySeq[seq])
 				})
+				if len(lacks) > 0 {
+					lacking = append(lacking, fmt.Sprintf("message %d that phone %d had at the call", lacks[0], phone))
+				}
 			}
-			if slices.ContainsFunc(neighbours, func(phone int) bool { return len(lacks(phone)) == 0 }) {
+			if len(neighbours)-len(lacking) >= answered {
 				return nil
 			}
-			problem := fmt.Sprintf("phone %d: Sync of channel %d returned at %v, with neighbours %v", m.index, s.index, time.Duration(now), neighbours)
-			for _, phone := range neighbours {
-				problem += fmt.Sprintf(", but without message %d that phone %d had at the call", lacks(phone)[0], phone)
-			}
-			return errors.New(problem)
+			return fmt.Errorf("phone %d: Sync of channel %d returned at %v, after %v, with neighbours %v, but without %s",
+				m.index, s.index, time.Duration(now), now.Sub(call.at), neighbours, strings.Join(lacking, ", or "))
 		})
 		return true
 	})

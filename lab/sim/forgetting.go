@@ -22,8 +22,8 @@ type recollection struct {
 	walked *bitset
 	// met lists the neighbours that a member from now has had, until it has begun.
 	met []int
-	// givingUp is true during a call of GiveUp.
-	givingUp bool
+	// history holds what all the first neighbours of a member from now had read, under its first floor.
+	history *bitset
 	// late is true from a stall or a start until the app has read to the end of the log.
 	late bool
 }
@@ -48,14 +48,15 @@ func (m *member) watchStart(s *seat) {
 		return
 	}
 	s.met = slices.Compact(slices.Sorted(slices.Values(append(s.met, m.neighbours(s)...))))
-	if status := s.channel.Status(); len(s.met) == 0 || status.Floor == 0 && !status.Synced {
+	status := s.channel.Status()
+	if len(s.met) == 0 || status.Floor == 0 && !status.Synced {
 		return
 	}
 	s.begun = true
 	m.waiveLater(s, func(waive func([]plan.Seq, judge.Grounds)) {
 		var had bitset
 		m.run.gatherHad(s.room, s.met, &had, map[int]bool{m.index: true})
-		s.met = nil
+		s.history, s.met = m.run.readByAll(s.room, s.met, status.Floor), nil
 		waive(had.without(new(bitset)), judge.Before)
 	})
 }
@@ -70,6 +71,18 @@ func (m *member) neighbours(s *seat) (phones []int) {
 		}
 	}
 	return phones
+}
+
+// readByAll returns the messages under a height that the apps of all the given phones have read.
+func (r *run) readByAll(room *room, phones []int, under uint64) *bitset {
+	all := new(bitset)
+	for seq, id := range slices.Backward(room.lineage.bySeq) {
+		lacks := func(phone int) bool { return !r.members[phone].seat(room.id).read.has(seq) }
+		if len(phones) > 0 && id.Height < under && !slices.ContainsFunc(phones, lacks) {
+			all.add(seq)
+		}
+	}
+	return all
 }
 
 // gatherHad adds what some phones' logs have had. One that is itself just beginning may have taken over
@@ -108,8 +121,13 @@ func (m *member) noteGap(s *seat, id wire.ID) {
 	now, settled := m.stepAt, s.settled
 	m.world.later(m.host, func() error {
 		s.lineage.refresh()
-		if seq := s.lineage.seqOf(id); seq != plan.Corrupt && s.settled == settled {
-			m.recorder.GaveUp(now, s.index, seq)
+		seq := s.lineage.seqOf(id)
+		if seq == plan.Corrupt || s.settled != settled {
+			return nil
+		}
+		m.recorder.GaveUp(now, s.index, seq)
+		if s.history.has(int(seq)) {
+			m.recorder.Waived(now, s.index, []plan.Seq{seq}, judge.Needless)
 		}
 		return nil
 	})
@@ -118,7 +136,7 @@ func (m *member) noteGap(s *seat, id wire.ID) {
 
 // noteReport follows the app's being told that it may never get id, nor what id follows.
 func (m *member) noteReport(s *seat, id wire.ID) {
-	now, walked, settled, byCall := m.clock, s.walked, s.settled, s.givingUp
+	now, walked, settled := m.clock, s.walked, s.settled
 	m.waiveLater(s, func(waive func([]plan.Seq, judge.Grounds)) {
 		var holders []*member
 		for _, phone := range s.members {
@@ -138,11 +156,6 @@ func (m *member) noteReport(s *seat, id wire.ID) {
 		}
 		waive(unheld, judge.Unheld)
 		waive(withheld, judge.Withheld)
-		if byCall && !slices.ContainsFunc(holders, func(other *member) bool { return s.lineage.within(id, other.seat(s.id).read) }) {
-			waive(slices.DeleteFunc(s.lineage.ancestors(id, new(bitset)), func(seq plan.Seq) bool {
-				return s.read.has(int(seq)) || s.lineage.bySeq[seq] == id
-			}), judge.Unordered)
-		}
 	})
 }
 

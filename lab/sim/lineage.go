@@ -98,18 +98,6 @@ func (l *lineage) ancestors(id wire.ID, walked *bitset) (seqs []plan.Seq) {
 	return seqs
 }
 
-// within reports whether a set holds the message id, or all the messages that the bundle id holds or cites.
-func (l *lineage) within(id wire.ID, messages *bitset) bool {
-	k := l.kin[id]
-	if k == nil || k.seq != plan.Corrupt {
-		return k != nil && messages.has(int(k.seq))
-	}
-	return !slices.ContainsFunc(k.follows, func(part wire.ID) bool {
-		inner := l.kin[part]
-		return inner == nil || inner.seq != plan.Corrupt && !messages.has(int(inner.seq))
-	})
-}
-
 // seqOf returns the number of the message id, or plan.Corrupt if there is no such message.
 func (l *lineage) seqOf(id wire.ID) plan.Seq {
 	if k := l.kin[id]; k != nil {

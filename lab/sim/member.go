@@ -72,7 +72,8 @@ func (p progress) clone() progress {
 // setProgress starts the app from where it was at some time, or from nothing.
 func (s *seat) setProgress(p progress) {
 	if s.progress = p.clone(); s.lineage != nil {
-		s.settled, s.read, s.walked, s.met, s.lastSent = cmp.Or(s.settled, new(bitset)), new(bitset), new(bitset), nil, nil
+		s.settled, s.read, s.walked, s.history = cmp.Or(s.settled, new(bitset)), new(bitset), new(bitset), new(bitset)
+		s.met, s.lastSent = nil, nil
 	}
 }
 
