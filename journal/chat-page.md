@@ -1,4 +1,4 @@
-# The chat page: access, tabs and drafts
+# The chat page: access, tabs, drafts and reading
 
 ## Keeping the token from a program that takes the port
 
@@ -41,6 +41,44 @@ A wrong guess: that the key alone stops a double post. A test that restores an o
 had saved and spread the message, died before it answered, and came back without the key. The post now carries its key, and after a
 restart the page syncs and searches the log before it retries. Waiting for a member for ever would be exact, but would stop all
 sending in a channel with nobody online, after an ordinary crash.
+
+## Cancelling a dialog
+
+**Problem.** With the node stopped, Join and then Cancel still joined once it woke, and the page changed channel in the middle of a
+sentence. Leave and then Stay still left. A slow Invite opened its dialog over the composer.
+
+Every request starts with the challenge, so a hung node holds the challenge and has not been sent the action. Aborting at the close is
+then a true cancel. An action that has left cannot be called back, and undoing it is unsafe: leaving after a cancelled Join would
+delete a channel that the node was already in. Keeping the dialog open would lock the page for as long as the node hangs. So the
+page says that it was too late, and ignores the answer.
+
+## What counts as read
+
+**Problem.** "Read" meant that the room was following the end of the log. That was also so behind a phone's channel list, and at
+the moment that a channel with 250 unread was opened. It now means that the row has been on the screen, and the mark is a position, so the
+page can fetch from it. These options were reasoned, and only the chosen ones built.
+
+| Question | Chosen | Not chosen |
+| --- | --- | --- |
+| One's own messages in the count | Remember the IDs sent from this browser until the mark passes them | Reading each channel's unread messages for their authors costs as much as the traffic of all channels |
+| A backlog arrives while the reader follows the end | Keep following, and offer the way back | Stopping at its first row would stop a reader of a busy channel at every burst |
+| A message sent early in a join is buried by the history | Keep a line that leads to it | Holding it in the browser delays it, and leaves it unsaved. Moving its row would put replies above it. |
+| The time of writing | A field in the chat's payload, ignored if it is later than the arrival | A time in every message would cost all apps bytes |
+| A count of what was given up | None | A gap stands for all that it follows, so the page said 1 with 4 absent |
+
+## A green header with nobody there
+
+The node takes up to 82 s to miss the last neighbour of a quiet channel, since it saves a phone's packets. Shorter keep-alives would cost
+every channel of every node. After a `Sync` it missed a killed neighbour in 5 s (two real nodes on loopback, one run). So a visible page
+asks for one every 5 s, for the open channel only.
+
+## Browser tests on two loaded cores
+
+Running them so found a race in the page: a refresh that came between a scroll and its event pulled the reader back to the end.
+The page now scrolls only when the log's size or last row has changed. One run also never got in. Its cause was not recorded, but a link
+was given up for good after 3 s without an answer, which fits, and it now has no time limit.
+
+One Chromium with a profile for each test, in place of one for each test, took the suite's CPU time from 100 s to 73 s (one run each).
 
 ## Long lines in a terminal
 

@@ -27,18 +27,29 @@ type tab struct {
 	ctx context.Context
 }
 
-// openTab starts a browser with empty storage.
-func openTab(t *testing.T, url string) tab {
+// browser is one Chromium for all tests, since starting it costs more than most of them.
+var browser context.Context
+
+func startBrowser() (stop func()) {
 	options := append(slices.Clone(chromedp.DefaultExecAllocatorOptions[:]),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true))
-	ctx, stopBrowser := chromedp.NewExecAllocator(Context(t), options...)
-	t.Cleanup(stopBrowser)
-	return tab{t, ctx}.another(url)
+	allocator, stop := chromedp.NewExecAllocator(context.Background(), options...)
+	browser, _ = chromedp.NewContext(allocator)
+	Check(chromedp.Do(browser))
+	return stop
 }
 
-// another opens a tab in the same browser.
-func (b tab) another(url string) tab {
-	ctx, closeTab := chromedp.NewContext(b.ctx)
+// openTab opens a tab in a new profile, with empty storage.
+func openTab(t *testing.T, url string) tab {
+	deadline, _ := Context(t).Deadline()
+	ctx, cancel := context.WithDeadline(browser, deadline)
+	t.Cleanup(cancel)
+	return tab{t, ctx}.another(url, chromedp.WithNewBrowserContext())
+}
+
+// another opens a tab in the same profile.
+func (b tab) another(url string, options ...chromedp.ContextOption) tab {
+	ctx, closeTab := chromedp.NewContext(b.ctx, options...)
 	b.t.Cleanup(closeTab)
 	b.ctx = ctx
 	b.do(chromedp.EmulateViewport(1100, 620, chromedp.EmulateScale(1.5)), chromedp.Navigate(url))
@@ -104,15 +115,18 @@ func (b tab) texts(selector string) string {
 // shows waits until the elements say want among other things or, if want is empty, nothing.
 func (b tab) shows(selector, want string) {
 	b.t.Helper()
-	var got string
+	var got, problem string
 	good := func() bool { return strings.Contains(got, want) && (want != "" || got == "") }
 	defer func() {
 		if !good() {
-			b.t.Logf("%s shows %.500q, not %q", selector, got, want)
+			b.t.Logf("%s shows %.500q, not %q, under the banner %q", selector, got, want, problem)
 		}
 	}()
 	Eventually(b.t, selector, func() bool {
 		got = b.texts(selector)
+		if !good() {
+			problem = b.texts("#problem")
+		}
 		return good()
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -125,6 +126,17 @@ func TestAProgramOnAStoppedNodesPortGetsNothingThatWorks(t *testing.T) {
 	}
 	b.do(chromedp.Reload())
 	hears(t, ann, "private")
+}
+
+func TestLinkWorksThoughTheNodeIsSlowToAnswerIt(t *testing.T) {
+	t.Parallel()
+	b := openTab(t, startNode(t, Found(t)).tunnel(func(r *http.Response) error {
+		if r.Request.URL.Path == "/page/key" {
+			time.Sleep(3500 * time.Millisecond) // longer than the page waits for a proof
+		}
+		return nil
+	}))
+	b.shows("#title", "test")
 }
 
 func TestTabsShareOneName(t *testing.T) {

@@ -22,9 +22,9 @@ opening.onupgradeneeded = () => opening.result.createObjectStore("keys");
 const database = settled(opening);
 const keys = async (mode) => (await database).transaction("keys", mode).objectStore("keys");
 
-/** Trades the link's secret for the key. It is tried once, while the listener is the one that served the page. */
+/** Trades the link's secret for the key. It is tried once, while the listener is the one that served the page, so it has no time limit. */
 async function redeem() {
-  const response = await fetch("/page/key", { headers: { Authorization: `Bearer ${linked}` }, signal: AbortSignal.timeout(TIMEOUT_MS) });
+  const response = await fetch("/page/key", { headers: { Authorization: `Bearer ${linked}` } });
   if (!response.ok) return;
   const key = await crypto.subtle.importKey("raw", await response.arrayBuffer(), { name: "HMAC", hash: "SHA-256" }, false, ["sign"]);
   await settled((await keys("readwrite")).put(key, "node"));

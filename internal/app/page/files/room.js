@@ -30,6 +30,7 @@ export class Room {
   #away; // true from when the reader cannot see the log until they are back at their first unread message
   #missed; // the position after which messages came too fast for a reader who follows the end to see them
   #top = 0;
+  #shape; // the log's size and last row when #top was noted
   #day;
 
   /**
@@ -162,7 +163,7 @@ export class Room {
   showLater() { this.#run(async () => this.#append(await this.#page("after", this.#last))).catch(report); }
 
   showLatest() {
-    [this.#following, this.#away, this.#missed] = [true, false, undefined];
+    [this.#following, this.#away, this.#missed, this.#shape] = [true, false, undefined, undefined];
     read.set(this.id, this.#channel.end);
     this.#settle();
     this.update(this.#channel);
@@ -288,8 +289,12 @@ export class Room {
     const { start, end } = this.#channel;
     $("earlier").hidden = this.#rows.length === 0 || indexOf(this.#rows[0].message.position) <= indexOf(start) + 1;
     $("later").hidden = this.#following || indexOf(this.#last) >= indexOf(end);
-    if (this.#following) $("scroller").scrollTop = $("scroller").scrollHeight;
-    this.#top = $("scroller").scrollTop;
+    // With the same shape only the reader can have scrolled, and the event for that may still be on its way.
+    const shape = `${$("scroller").scrollHeight} ${$("scroller").clientHeight} ${this.#last}`;
+    if (shape !== this.#shape) {
+      if (this.#following) $("scroller").scrollTop = $("scroller").scrollHeight;
+      [this.#top, this.#shape] = [$("scroller").scrollTop, shape];
+    }
     this.#showPlace();
     const today = new Date().toDateString();
     if (this.#day !== today) $("log").querySelectorAll("time").forEach(label);
