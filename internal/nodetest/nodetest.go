@@ -206,12 +206,17 @@ func NewGap(t testing.TB) Gap {
 	author.Say(BlockedText)
 	author.Confirm()
 	holder.Stop()
-	author.Stop()
-	author.EachFile(func(path string, data []byte) {
-		Check(os.WriteFile(path, bytes.ReplaceAll(data, []byte(LostText), bytes.ToUpper([]byte(LostText))), 0o600))
-	})
-	author.Restart()
+	author.Damage(LostText)
 	return Gap{author.Invite(), lost, holder}
+}
+
+// Damage alters text wherever the member's files hold it, and restarts the member.
+func (m *Member) Damage(text string) {
+	m.Stop()
+	m.EachFile(func(path string, data []byte) {
+		Check(os.WriteFile(path, bytes.ReplaceAll(data, []byte(text), bytes.ToUpper([]byte(text))), 0o600))
+	})
+	m.Restart()
 }
 
 // Output collects what is written to it, from any goroutine.
