@@ -181,10 +181,12 @@ func (w *worker) checkDeclarations(t *thread) {
 	loaded := -1
 	for _, charge := range w.ledgers[t.channel].declared {
 		d := &w.facts.Missing[charge.index]
-		if !w.shouldServe(w.node, d) {
+		life := t.lifeAt(d.At)
+		justReturned := life > 0 && asDuration(d.At-t.lives[life].from) < plan.FaultMemory
+		if justReturned || !w.shouldServe(w.node, d) {
 			continue
 		}
-		if life := t.lifeAt(d.At); life != loaded {
+		if life != loaded {
 			w.times, loaded = w.hadSince(t, life, w.times), life
 			for _, e := range t.stored {
 				if e.at >= t.lives[life].from {

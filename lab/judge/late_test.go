@@ -124,3 +124,17 @@ func TestMessageIsUnsharedOnceItsOnlyOtherHolderIsWiped(t *testing.T) {
 		}
 	}
 }
+
+// Ann is gone. Bob leaves the channel at 5 s, and returns with his log at 20 s.
+func TestMemberThatHasJustReturnedNeedNotBeFound(t *testing.T) {
+	for declaredAt, want := range map[float64]int64{15: 0, 49: 0, 51: 1} {
+		s := threeMessages(t, "")
+		s.hit(scenario.Vanish, ann, 4, 0)
+		s.phones[bob].SetBack(at(5), judge.Wiped)
+		s.phones[bob].SetBack(at(20), at(4.9))
+		s.phones[cat].Missing(at(declaredAt), 0, 100, nil, false)
+		if got := s.judge(t).Promises.WronglyMissing; got != want {
+			t.Errorf("at %v s, %d are wrongly missing, want %d", declaredAt, got, want)
+		}
+	}
+}

@@ -137,7 +137,8 @@ func (m *member) noteReport(s *seat, id wire.ID) {
 	m.waiveLater(s, func(waive func([]plan.Seq, judge.Grounds)) {
 		var holders []*member
 		for _, phone := range s.members {
-			if other := m.run.members[phone]; other != m && other.node != nil && m.run.schedule.Connected(m.index, other.index, now) {
+			other := m.run.members[phone]
+			if other != m && other.node != nil && !other.wasAway(s.id, now) && m.run.schedule.Connected(m.index, other.index, now) {
 				holders = append(holders, other)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/lab/judge"
+	"kestrel.example/skein/lab/plan"
 )
 
 // This file has apps that leave their channel and join it again. To the judge, an app that has left has nothing,
@@ -124,7 +125,14 @@ func (m *member) noteReturn(s *seat) {
 	}
 	m.recorder.SetBack(m.clock, s.leftAt)
 	m.clock = m.clock.Add(time.Microsecond)
-	s.left, m.stepAt = false, m.clock
+	s.left, s.returnedAt, m.stepAt = false, m.clock, m.clock
+}
+
+// wasAway reports whether the app has been out of a channel within plan.FaultMemory of a time. Like a restart, that
+// excuses others from finding what its node holds.
+func (m *member) wasAway(channel wire.ChannelID, now mono.Time) bool {
+	s := m.seat(channel)
+	return s.left || s.returnedAt != 0 && now.Sub(s.returnedAt) < plan.FaultMemory
 }
 
 // keepsAndStays is keeps for a member that has not left the channel.

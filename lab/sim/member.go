@@ -43,7 +43,8 @@ type seat struct {
 	lastRead, lastWritten wire.ID
 	lastSent              *sending // that has returned, since the app was last set back
 	syncing               []*syncing
-	considering           bool // whether to give up
+	considering           bool      // whether to give up
+	returnedAt            mono.Time // when the app last came back after leaving, or zero
 }
 
 // progress is how far an app has read.

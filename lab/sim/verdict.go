@@ -58,7 +58,7 @@ func (r *run) heldByAnother(room *room, id wire.ID, author int, holds func(*memb
 
 func (r *run) runningHolders(room *room, id wire.ID) (holders []int) {
 	for _, phone := range room.members {
-		if m := r.members[phone]; m.node != nil && m.holds(room.id, id) {
+		if m := r.members[phone]; m.node != nil && !m.wasAway(room.id, r.now) && m.holds(room.id, id) {
 			holders = append(holders, m.index)
 		}
 	}
