@@ -29,8 +29,9 @@ func (n *Node) SetDiskBudget(bytes int64) error {
 }
 
 // Backup writes the node's folder to w as a tar file, while the node goes on working. Unpacked, it opens
-// like the folder of a node that lost power as the call began. It holds the node's key and every channel's
-// secret. Retention waits until Backup returns. After an error, what was written is not a backup.
+// like the folder of a node that lost power as the call began, and then recovers what it sent later: see
+// [Status.Recovering]. It holds the node's key and every channel's secret.
+// Retention waits until Backup returns. After an error, what was written is not a backup.
 func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 	snapshot, err := n.snapshot()
 	if err != nil {

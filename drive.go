@@ -139,6 +139,10 @@ func (n *Node) report(e engine.Event) {
 		n.log.Info("a missing message turned up", "channel", e.Channel.String(), "id", e.ID.String())
 	case e.Kind == engine.Skipped:
 		n.log.Warn("a message is given up; if it still arrives, it is marked late", "channel", e.Channel.String(), "id", e.ID.String())
+	case e.Kind == engine.RecoveryChanged && e.Err != nil:
+		n.log.Warn("the channel refuses new messages", "channel", e.Channel.String(), "error", e.Err)
+	case e.Kind == engine.RecoveryChanged:
+		n.log.Info("the channel takes new messages again", "channel", e.Channel.String())
 	case e.Kind == engine.OtherVersion:
 		n.log.Warn("a member runs another version of Skein", "channel", e.Channel.String(), "error", e.Err)
 	case e.Kind == engine.DiskChanged && e.Err != nil:

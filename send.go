@@ -21,18 +21,22 @@ import (
 // with [ErrUnknownAnswer]. A message follows all that is in this node's log anyway, but only the app knows
 // what it read before the node's folder was wiped or restored.
 //
+// While [Status.Recovering] is set, Send waits for up to 10 s and then fails with [ErrBusy].
+//
 // A message whose Send failed or never returned may still have reached the disk, if ctx ended, the node
 // was closed, left or crashed, or a sync failed. So give each message a key, and retry with the same one.
 func (c *Channel) Send(ctx context.Context, key string, payload []byte, answers ...ID) (ID, error) {
-	for until := time.Now().Add(regainWait); ; time.Sleep(regainWait / 200) {
-		if id, err := c.send(ctx, key, payload, answers); !errors.Is(err, engine.ErrRegaining) || time.Now().After(until) {
+	for until := time.Now().Add(recoveryWait); ; time.Sleep(recoveryWait / 200) {
+		id, err := c.send(ctx, key, payload, answers)
+		var recovering *engine.RecoveryError
+		if !errors.As(err, &recovering) || recovering.Missing || time.Now().After(until) {
 			return id, err
 		}
 	}
 }
 
-// regainWait is how long Send waits for a log that damage has cut to be fetched again.
-const regainWait = 10 * time.Second
+// recoveryWait is how long Send waits for a restored or damaged folder to get its own messages back.
+const recoveryWait = 10 * time.Second
 
 func (c *Channel) send(ctx context.Context, key string, payload []byte, answers []ID) (ID, error) {
 	var id wire.ID

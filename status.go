@@ -45,6 +45,9 @@ type Status struct {
 	Outbox int
 	// Stranded counts those of them that no neighbour can take. They stay saved.
 	Stranded int
+	// Recovering says what the node has lost, if its folder was restored or damaged. Until it has its own messages
+	// back from other members, or [Channel.GiveUp] ends the wait, Send is [ErrBusy]. It is empty otherwise.
+	Recovering string
 
 	// DiskBytes is what the channel takes on disk.
 	DiskBytes int64
@@ -108,7 +111,7 @@ func (c *Channel) status(now mono.Time) Status {
 		CatchingUp: s.CatchingUp, Behind: s.Behind, Synced: s.Synced, Paused: c.inner.Settings().Paused,
 		Missing: convert(s.Missing, publicID), Parked: s.Parked, ParkedFor: s.ParkedFor, Floor: s.Floor, Skipped: s.Skipped, Gaps: convert(s.Gaps, publicID),
 		OtherVersions: convert(s.OtherVersions, func(o mesh.OtherVersion) OtherVersion { return OtherVersion{o.Addr, o.Version} }),
-		Outbox:        s.Outbox, Stranded: s.Stranded,
+		Outbox:        s.Outbox, Stranded: s.Stranded, Recovering: s.Recovering,
 		DiskBytes: s.DiskBytes, DiskError: errorText(s.DiskError), Shelved: s.Shelved,
 		Introducers: convert(c.inner.Introducers(), publicIntroducer),
 		TopAuthors:  c.authors.top(now),

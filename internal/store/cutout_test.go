@@ -10,20 +10,17 @@ import (
 	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
-// refill delivers the remnants whose cites the log has, and postpones the others.
-func refill(t *testing.T, s *Store) {
+// refill delivers the bundles of the remnants as far as the log has their cites, or has given them up.
+func refill(t *testing.T, s *Store, givenUp ...wire.ID) {
 	t.Helper()
-	for {
-		b, err := s.Remnant()
-		if must(t, err); b == nil {
-			return
+	_, err := s.Refill(func(b *wire.Bundle) bool {
+		if slices.ContainsFunc(b.Cites, func(id wire.ID) bool { return !s.Has(id) && !slices.Contains(givenUp, id) }) {
+			return false
 		}
-		if slices.ContainsFunc(b.Cites, func(id wire.ID) bool { return !s.Has(id) }) {
-			s.Postpone()
-		} else {
-			must(t, errors.Join(s.Append(b), s.Flush()))
-		}
-	}
+		must(t, errors.Join(s.Append(b), s.Flush()))
+		return true
+	})
+	must(t, err)
 }
 
 func TestCutOutLosesOnlyItsRecordWhereverThePowerFails(t *testing.T) {
@@ -63,14 +60,10 @@ func TestCutOutLosesOnlyItsRecordWhereverThePowerFails(t *testing.T) {
 			s := open(t, d, 3)
 			must(t, cutOut(s))
 			refill(t, s)
-			if s.Has(lost.ID) || len(readAll(t, s)) != place+len(chains[1]) {
-				t.Fatalf("record %d, crash %d: %d entries are left", place, i, len(readAll(t, s)))
+			if s.Has(lost.ID) || place+1 < len(chains[0]) && s.Has(chains[0][place+1].ID) {
+				t.Fatalf("record %d, crash %d: the log has it, or what follows it", place, i)
 			}
-			must(t, waive(s, Waiver{Gaps: []wire.ID{lost.ID}}))
-			if place+1 < len(chains[0]) { // the first that was postponed, which the caller holds
-				must(t, errors.Join(s.Append(chains[0][place+1]), s.Flush()))
-			}
-			if refill(t, s); len(readAll(t, s)) != 23 || len(s.remnants.numbers) > 0 {
+			if refill(t, s, lost.ID); len(readAll(t, s)) != 23 || len(s.remnants) > 0 {
 				t.Fatalf("record %d, crash %d: %d entries are back, with the files %v", place, i, len(readAll(t, s)), d.Files())
 			}
 		}

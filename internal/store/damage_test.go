@@ -96,8 +96,8 @@ func (f *folder) checkOutbox(t *testing.T, s *Store) {
 	t.Helper()
 	s.Confirm(f.retired) // its note stands only once
 	same(t, "outbox", idsOf(s.Outbox()), idsOf(f.outbox))
-	if id, _, _ := s.Recall("key0", make([]byte, 10)); id != f.retired || s.LostFromOutbox() != 0 {
-		t.Fatalf("key0 gives %v, and %d are lost", id, s.LostFromOutbox())
+	if id, _, _ := s.Recall("key0", make([]byte, 10)); id != f.retired || s.Losses().Messages != 0 {
+		t.Fatalf("key0 gives %v, and %d are lost", id, s.Losses().Messages)
 	}
 }
 
@@ -239,15 +239,9 @@ func TestSegmentBeyondRepairIsFetchedAgain(t *testing.T) {
 		}
 		must(t, s.Flush())
 		s = open(t, f.disk, 4)
-		for {
-			b, err := s.Remnant()
-			if must(t, err); b == nil {
-				break
-			}
-			must(t, errors.Join(s.Append(b), s.Flush()))
-		}
+		refill(t, s)
 		all := readAll(t, s)
-		if !slices.EqualFunc(all, f.log, func(a, b line) bool { return a.id == b.id }) || len(s.remnants.numbers) > 0 {
+		if !slices.EqualFunc(all, f.log, func(a, b line) bool { return a.id == b.id }) || len(s.remnants) > 0 {
 			t.Fatalf("the log came back as %v, with the files %v", all, f.disk.Files())
 		}
 	}
@@ -326,8 +320,8 @@ func TestLossOfAllCopiesIsReported(t *testing.T) {
 
 		s = open(t, d, 2)
 		same(t, "outbox", idsOf(s.Outbox()), want)
-		if s.LostFromOutbox() != 1 {
-			t.Errorf("%d lost, want 1", s.LostFromOutbox())
+		if s.Losses().Messages != 1 {
+			t.Errorf("%d lost, want 1", s.Losses().Messages)
 		}
 		// What follows must not be taken for the far side of a torn tail.
 		d.SetHook(failOn(memdisk.OpCreate))

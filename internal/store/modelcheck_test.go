@@ -37,7 +37,7 @@ func (m *model) check() {
 			m.t.Fatalf("key %s gives %v", key, id)
 		}
 	}
-	if s.LostFromOutbox() > 0 {
+	if s.Losses().Messages > 0 {
 		m.t.Fatal("a crash was taken for damage to the outbox")
 	}
 }

@@ -38,7 +38,10 @@ type outbox struct {
 	stale bool
 	// rescued is true if memory holds entries that the log lacks. It takes no more until it is rewritten.
 	rescued bool
-	lost    int
+	// What Open found: see Losses.
+	lost      int
+	whole     bool
+	confirmed wire.ID
 }
 
 type note struct {
@@ -94,9 +97,6 @@ func (o *outbox) add(b *wire.Bundle, n note) {
 // Outbox returns the unconfirmed bundles, durable or not, in the order of saving. The slice is valid
 // until the store changes.
 func (s *Store) Outbox() []*wire.Bundle { return s.outbox.bundles }
-
-// LostFromOutbox returns how many saved, unconfirmed messages Open found in none of their copies.
-func (s *Store) LostFromOutbox() int { return s.outbox.lost }
 
 // Confirm takes a message out of the outbox. That needs no sync and no room on the disk: if the note of
 // it is lost, the message is back after a restart, and is confirmed again.

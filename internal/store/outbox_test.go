@@ -155,8 +155,8 @@ func TestDamageNeverConfirmsAMessage(t *testing.T) {
 				t.Fatalf("seed %d: the outbox has %v", seed, found)
 			}
 			for key := range sent {
-				if !both && (!knows(t, s, key, sent[key]) || s.LostFromOutbox() > 0) {
-					t.Fatalf("seed %d: key %d is gone, or %d are called lost", seed, key, s.LostFromOutbox())
+				if !both && (!knows(t, s, key, sent[key]) || s.Losses().Messages > 0) {
+					t.Fatalf("seed %d: key %d is gone, or %d are called lost", seed, key, s.Losses().Messages)
 				}
 			}
 			d.SetFull(false)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"path"
@@ -13,31 +14,38 @@ import (
 // remnantSuffix ends the name of a log file that follows a part of the log that is lost.
 const remnantSuffix = ".remnant"
 
-// maxPostponed bounds the bundles of remnants that wait in the caller's memory.
-const maxPostponed = 1024
-
-// remnants are such files. Their bundles are delivered again once what they cite is back, so the loss of one
-// segment takes no other with it, even if no neighbour has that.
-type remnants struct {
-	numbers []uint64 // ascending
-	// next is the bundle that ends at offset in numbers[file], or nil.
-	next      *wire.Bundle
-	file      int
-	offset    int64
-	postponed []wire.ID
+// remnant is such a file, and how far it has been read. Its bundles are delivered again once what they cite is
+// back, so the loss of one record takes no later one with it, even if no neighbour has that.
+type remnant struct {
+	number uint64
+	// next is the first bundle that the log lacks, which ends at offset, or nil.
+	next   *wire.Bundle
+	offset int64
 }
 
-func (o *remnants) rewind() { *o = remnants{numbers: o.numbers} }
+// remnants are in the order of their numbers.
+type remnants []remnant
 
-// claim lists the first free number from that one on.
-func (o *remnants) claim(number uint64) uint64 {
-	for slices.Contains(o.numbers, number) {
-		number++
+// rewind has them read again, after the log has lost what was not durable.
+func (all remnants) rewind() {
+	for i, r := range all {
+		all[i] = remnant{number: r.number}
 	}
-	o.numbers = append(o.numbers, number)
-	slices.Sort(o.numbers)
-	o.rewind()
+}
+
+// free returns the first number from that one on that no remnant has.
+func (all remnants) free(number uint64) uint64 {
+	for _, r := range all {
+		if r.number == number {
+			number++
+		}
+	}
 	return number
+}
+
+func (all *remnants) add(number uint64) {
+	*all = append(*all, remnant{number: number})
+	slices.SortFunc(*all, func(a, b remnant) int { return cmp.Compare(a.number, b.number) })
 }
 
 // Lost reports whether a segment has lost both its index and some of its records. Lookups that may concern
@@ -84,16 +92,13 @@ func (s *Store) copyRemnant(log disk.File, number uint64) error {
 	if err := readFull(log, data, 0); err != nil {
 		return err
 	}
-	next := remnants{numbers: slices.Clone(s.remnants.numbers)}
-	err := replaceFile(s.fs, s.name(next.claim(number), remnantSuffix), func(file disk.File) error { return file.Append(nil, data) })
+	number = s.remnants.free(number)
+	err := replaceFile(s.fs, s.name(number, remnantSuffix), func(file disk.File) error { return file.Append(nil, data) })
 	if err == nil {
-		s.remnants = next
+		s.remnants.add(number)
 	}
 	return err
 }
-
-// Shortened reports whether the log has lost a synced end that may have held this node's messages.
-func (s *Store) Shortened() bool { return s.shortened && s.outbox.serial > 0 }
 
 // reopen closes the files, has cut change them once no manifest vouches for them, and scans the log anew.
 func (s *Store) reopen(cut func() error) error {
@@ -135,82 +140,87 @@ func (s *Store) keepRemnant(number uint64) (kept bool, err error) {
 	if release(file); err != nil || mark[0] == 0 {
 		return false, err
 	}
-	return true, errors.Join(s.fs.Rename(name, s.name(s.remnants.claim(number), remnantSuffix)), s.fs.SyncDir(s.dir))
+	number = s.remnants.free(number)
+	s.remnants.add(number)
+	return true, errors.Join(s.fs.Rename(name, s.name(number, remnantSuffix)), s.fs.SyncDir(s.dir))
 }
 
 func (s *Store) loadRemnants(names []string) {
 	for _, name := range names {
 		if number, numbered := segmentNumber(name); numbered && path.Ext(name) == remnantSuffix {
-			s.remnants.numbers = append(s.remnants.numbers, number)
+			s.remnants.add(number)
 		}
 	}
 }
 
-// Remnant returns the next bundle that was cut from the log whole and has not been delivered again, or nil.
-// Ask again after each delivery of it or Postpone, and after each commit.
-func (s *Store) Remnant() (*wire.Bundle, error) {
-	for o := &s.remnants; len(o.numbers) > 0; {
-		if len(o.postponed) > 0 && s.Has(o.postponed[0]) {
-			o.rewind()
+// Refill offers the bundles of each remnant that the log lacks, in their order, until offer returns false.
+// It returns the lowest that was left, or nil. Call it again after each commit: it removes a remnant once the log
+// on disk has all of it.
+func (s *Store) Refill(offer func(*wire.Bundle) bool) (stalled *wire.Bundle, err error) {
+	for i := range s.remnants {
+		r := &s.remnants[i]
+		for err == nil {
+			if r.next == nil || s.Has(r.next.ID) {
+				err = s.readRemnant(r)
+			}
+			if r.next == nil || !offer(r.next) {
+				break
+			}
+			r.next = nil
 		}
-		if o.file == len(o.numbers) || len(o.postponed) == maxPostponed {
-			break
+		if r.next != nil && (stalled == nil || r.next.ID.Compare(stalled.ID) < 0) {
+			stalled = r.next
 		}
-		if o.next != nil && !s.Has(o.next.ID) && !s.Old(o.next) {
-			return o.next, nil
-		}
-		name := s.name(o.numbers[o.file], remnantSuffix)
-		if err := s.readRemnant(name); err != nil && !ruined(err) {
-			return nil, err
-		}
-		if o.next != nil {
-			continue
-		}
-		if len(o.postponed) > 0 {
-			o.file, o.offset = o.file+1, 0
-			continue
-		}
-		if s.active().end != s.durable.end || s.frozen > 0 {
-			break
-		}
-		if err := remove(s.fs, name); err != nil {
-			return nil, err
-		}
-		*o = remnants{numbers: o.numbers[1:]}
 	}
-	return nil, nil
+	if err == nil && s.active().end == s.durable.end && s.frozen == 0 {
+		s.remnants = slices.DeleteFunc(s.remnants, func(r remnant) bool {
+			return r.next == nil && remove(s.fs, s.name(r.number, remnantSuffix)) == nil
+		})
+	}
+	return stalled, err
 }
 
-// Postpone has Remnant go on past its last bundle, which waits for something. That stays on disk, and the
-// postponed bundles are looked at again once the first of them is delivered or passed.
-func (s *Store) Postpone() {
-	if o := &s.remnants; o.next != nil {
-		o.postponed, o.next = append(o.postponed, o.next.ID), nil
+// EachRemnant shows visit every bundle of the remnants that the log lacks.
+func (s *Store) EachRemnant(visit func(*wire.Bundle)) error {
+	for _, file := range s.remnants {
+		r := remnant{number: file.number}
+		for {
+			if err := s.readRemnant(&r); err != nil {
+				return err
+			}
+			if r.next == nil {
+				break
+			}
+			visit(r.next)
+		}
 	}
+	return nil
 }
 
-// Postponed returns those bundles, in the order of the log. The caller must not change the slice.
-func (s *Store) Postponed() []wire.ID { return s.remnants.postponed }
-
-// readRemnant moves on to the next good bundle that the log lacks, if there is one.
-func (s *Store) readRemnant(name string) error {
-	o := &s.remnants
-	file, err := s.fs.Open(name)
-	if o.next = nil; err != nil {
+// readRemnant moves on to the next good bundle that the log has never had, if there is one.
+func (s *Store) readRemnant(r *remnant) error {
+	r.next = nil
+	file, err := s.fs.Open(s.name(r.number, remnantSuffix))
+	if ruined(err) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer release(file)
-	for w := newWindow(file); o.next == nil && o.offset < w.size; {
-		f, start := w.seek(o.offset, w.size)
+	for w := newWindow(file); r.next == nil && r.offset < w.size; {
+		f, start := w.seek(r.offset, w.size)
 		h, ok := parseRecordHead(f.meta)
+		var b *wire.Bundle
 		if ok && !s.Has(h.id) {
 			raw, summed := w.body(f.body)
-			o.next = s.parse(raw, h.id, summed)
+			b = s.parse(raw, h.id, summed)
 		}
 		if w.err != nil {
 			return w.err
 		}
-		o.offset = max(start, f.body.end())
+		if r.offset = max(start, f.body.end()); b != nil && !s.Old(b) {
+			r.next = b
+		}
 	}
 	return nil
 }

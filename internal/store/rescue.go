@@ -12,6 +12,24 @@ import (
 // MaxOutboxBytes is the most that an outbox may hold, and so the most that can be unconfirmed.
 const MaxOutboxBytes = 16 << 20
 
+// Losses is what Open has found to be gone, apart from the Damaged records.
+type Losses struct {
+	// End is true if the log has lost a synced end that may have held this node's messages.
+	End bool
+	// Outbox is true if no file of the outbox is whole. A store that has never saved a message has none either.
+	Outbox bool
+	// Messages counts the saved, unconfirmed messages that are in none of their copies.
+	Messages int
+	// Confirmed is the highest message that the outbox knows as confirmed, or zero. The log may have lost it.
+	Confirmed wire.ID
+}
+
+// Losses returns them.
+func (s *Store) Losses() Losses {
+	o := &s.outbox
+	return Losses{End: s.shortened && o.serial > 0, Outbox: !o.whole, Messages: o.lost, Confirmed: o.confirmed}
+}
+
 // recoverOutbox reads the outbox. What damage has taken from it comes from the spare, and failing that from
 // the log: a message counts as confirmed only where a file says so. Unsealed holds this key's messages in the
 // segments that Open has read.
@@ -52,7 +70,7 @@ func (s *Store) recoverOutbox(unsealed []*wire.Bundle) error {
 		o.since, o.through, o.stale = min(o.since, end), min(o.through, end), true
 		s.shortened = true
 	}
-	s.shortened = s.shortened || s.lacksConfirmed(first)
+	o.whole, o.confirmed = whole, o.highestConfirmed(first)
 	count = len(o.bundles)
 	if err := s.returnOwn(first, unsealed, whole); err != nil {
 		return err
@@ -65,9 +83,7 @@ func (s *Store) recoverOutbox(unsealed []*wire.Bundle) error {
 	return nil
 }
 
-// lacksConfirmed reports whether the log lacks the highest message that the outbox knows as confirmed.
-func (s *Store) lacksConfirmed(scan *outboxScanner) bool {
-	o := &s.outbox
+func (o *outbox) highestConfirmed(scan *outboxScanner) wire.ID {
 	confirmed := maps.Clone(scan.known)
 	for _, b := range o.bundles {
 		delete(confirmed, b.ID)
@@ -75,24 +91,7 @@ func (s *Store) lacksConfirmed(scan *outboxScanner) bool {
 	for _, key := range o.retired {
 		confirmed[o.uses[key].id] = true
 	}
-	return len(confirmed) > 0 && s.Lookup(slices.MaxFunc(slices.Collect(maps.Keys(confirmed)), wire.ID.Compare)) == Absent
-}
-
-// DamagedOwn returns those of Damaged that may hold an unconfirmed message of this node's and be its only way to
-// other members: all if the outbox has lost one, and otherwise the packed bundles that hold or hide one.
-func (s *Store) DamagedOwn() (ids []wire.ID) {
-	for _, d := range s.damaged {
-		if s.outbox.lost > 0 || slices.ContainsFunc(s.outbox.bundles, func(b *wire.Bundle) bool {
-			if b.ID == d.id || b.ID.Height > d.id.Height {
-				return false
-			}
-			at, err := s.find(&b.ID)
-			return at == d.at || errors.Is(err, errUnsure)
-		}) {
-			ids = append(ids, d.id)
-		}
-	}
-	return ids
+	return slices.MaxFunc(slices.AppendSeq([]wire.ID{{}}, maps.Keys(confirmed)), wire.ID.Compare)
 }
 
 // adoptOutbox makes what the scan found in the outbox's log durable.
@@ -161,7 +160,7 @@ func (s *Store) returnOwn(scan *outboxScanner, own []*wire.Bundle, whole bool) e
 	var found []*wire.Bundle
 	for next, bytes := s.sealed-1, 0; ; next-- {
 		for _, b := range slices.Backward(own) {
-			if bytes <= MaxOutboxBytes && !scan.known[b.ID] && (!whole || s.savedHere(&b.Messages[0])) && s.indexBefore(b.ID) >= from {
+			if bytes <= MaxOutboxBytes && !scan.known[b.ID] && (!whole || b.Messages[0].SentBy(s.options.Author, s.options.Mark)) && s.indexBefore(b.ID) >= from {
 				found, bytes = append(found, b), bytes+len(b.Raw)
 			}
 		}
@@ -177,8 +176,8 @@ func (s *Store) returnOwn(scan *outboxScanner, own []*wire.Bundle, whole bool) e
 	}
 	for _, b := range slices.Backward(found) {
 		var key keyHash
-		if m := &b.Messages[0]; s.savedHere(m) {
-			key, o.strays = strayKey(m.Nonce), true
+		if m := &b.Messages[0]; s.mayBeStray(m) {
+			key, o.strays = s.strayKey(m.Nonce), true
 		}
 		scan.restore(b, key)
 	}

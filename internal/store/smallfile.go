@@ -14,13 +14,40 @@ const copies = 2
 
 // WriteFile replaces a small file in one step, durably. It holds data twice, with checksums.
 func WriteFile(fsys disk.FS, name string, data []byte) error {
+	return replaceFile(fsys, name, func(file disk.File) error { return file.Append(encodeSmall(data), nil) })
+}
+
+func encodeSmall(data []byte) []byte {
 	whole := make([]byte, 0, copies*(int(headerSize(0))+len(data)))
 	for range copies {
 		head := beginHeader(nil, nil)
 		endFrame(head, int64(len(whole)), data)
 		whole = append(append(whole, head...), data...)
 	}
-	return replaceFile(fsys, name, func(file disk.File) error { return file.Append(whole, nil) })
+	return whole
+}
+
+// SmallImage returns an image of the file that WriteFile would write.
+func SmallImage(name string, data []byte) Image {
+	whole := encodeSmall(data)
+	return Image{name, whole, int64(len(whole))}
+}
+
+// WriteNote writes a small file in place, with no sync. After a power loss it may be older, damaged or gone.
+func WriteNote(fsys disk.FS, name string, data []byte) error {
+	file, err := fsys.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		file, err = fsys.Create(name)
+	}
+	if err != nil {
+		return err
+	}
+	whole := encodeSmall(data)
+	_, err = file.WriteAt(whole, 0)
+	if err == nil && file.Size() > int64(len(whole)) {
+		err = file.Truncate(int64(len(whole)))
+	}
+	return errors.Join(err, file.Close())
 }
 
 // replaceFile has write fill a new file, which then takes the name in one step, durably.

@@ -33,7 +33,7 @@ func TestImagesStayAsTheyWereWhileTheStoreWorks(t *testing.T) {
 		}
 		restored := open(t, backup, 2)
 		same(t, "log", readAll(t, restored), log)
-		if len(restored.Outbox()) != 1 || !knows(t, restored, 0, unsent) || restored.LostFromOutbox() > 0 {
+		if len(restored.Outbox()) != 1 || !knows(t, restored, 0, unsent) || restored.Losses().Messages > 0 {
 			t.Fatalf("the outbox has %v", idsOf(restored.Outbox()))
 		}
 		first := s.First()

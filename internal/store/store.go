@@ -43,8 +43,9 @@ type Options struct {
 	Channel wire.ChannelID
 	// Author is this node's key. Its messages in the log return to an outbox that damage has cut.
 	Author wire.Key
-	// Mark tells the messages that were saved in this folder from the key's others.
-	Mark wire.FolderMark
+	// Mark tells the messages that were saved in this folder from the key's others. FirstMark is the one that
+	// the folder joined with.
+	Mark, FirstMark wire.FolderMark
 	// Codec parses what is read back. It defaults to wire.Direct.
 	Codec wire.Codec
 	// Salt must be random at each Open. It keeps a restored log from regrowing the positions that it lost.

@@ -10,15 +10,22 @@ import (
 // A stray is a message that was saved in this folder, and that the outbox has no record of: the folder has been
 // restored from an older copy, or its outbox lost. Its idempotency key is gone, so the keys list it by its nonce.
 
-// strayKey takes the other end of the sum than hashKey does, so that no idempotency key stands for it.
-func strayKey(nonce wire.Nonce) keyHash {
+// strayKey leaves out the mark that the nonce was sent under. It takes the other end of the sum than hashKey does,
+// so that no idempotency key stands for it.
+func (s *Store) strayKey(nonce wire.Nonce) keyHash {
+	copy(nonce[:], s.options.FirstMark[:])
 	sum := sha256.Sum256(nonce[:])
 	return keyHash(sum[sha256.Size-len(keyHash{}):])
 }
 
-// savedHere reports whether m has this folder's key and mark.
-func (s *Store) savedHere(m *wire.Message) bool {
-	return m.Author == s.options.Author && !m.Format1 && wire.FolderMark(m.Nonce[:]) == s.options.Mark
+// SetMark notes that the folder has drawn a new mark.
+func (s *Store) SetMark(mark wire.FolderMark) { s.options.Mark = mark }
+
+// mayBeStray reports whether m may have been saved in this folder. One that has changed its mark may have forgotten
+// other changes, so any message by its key may be.
+func (s *Store) mayBeStray(m *wire.Message) bool {
+	o := &s.options
+	return m.SentBy(o.Author, o.Mark) || o.Mark != o.FirstMark && m.Author == o.Author && !m.Format1
 }
 
 // noteStrays lists those that b has just logged. If the note is lost in a crash, Open finds them.
@@ -27,10 +34,10 @@ func (s *Store) noteStrays(b *wire.Bundle, skipped *skips) {
 	var rows []byte
 	for i := range b.Messages {
 		m := &b.Messages[i]
-		if skipped.has(i) || !s.savedHere(m) || o.holds(m.ID) {
+		if skipped.has(i) || !s.mayBeStray(m) || o.holds(m.ID) {
 			continue
 		}
-		key := strayKey(m.Nonce)
+		key := s.strayKey(m.Nonce)
 		if _, listed := o.uses[key]; !listed {
 			rows = use{id: m.ID}.appendRow(rows, key)
 		}
@@ -56,7 +63,7 @@ func (s *Store) Stray(nonce wire.Nonce) (id wire.ID, found bool, err error) {
 	if !s.outbox.strays {
 		return wire.ID{}, false, nil
 	}
-	u, found, err := s.useOf(strayKey(nonce))
+	u, found, err := s.useOf(s.strayKey(nonce))
 	if !found {
 		return wire.ID{}, false, err
 	}

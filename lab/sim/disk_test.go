@@ -158,8 +158,8 @@ func TestFolderKnowsItsLostKeysOnceItHasTheirMessages(t *testing.T) {
 			alice.losePower()
 			alice.restart()
 		}
-		other, err := alice.send("other key", "once")
-		s.expect(other != first && err == nil, "another key makes another message: %v", err)
+		other := alice.sendWhenFree(recoveryWait, "other key", "once")
+		s.expect(other != first, "another key makes another message")
 		s.allArrive(time.Minute)
 		s.expect(len(bob.log) == 3, "Bob has %d messages", len(bob.log))
 	}
@@ -197,12 +197,13 @@ func TestTwoCopiesOfOneDiskBothGetThrough(t *testing.T) {
 	s.expect(twin.node.Key() == alice.node.Key(), "the copy has Alice's key")
 
 	for range 10 {
-		alice.post("the same text")
-		twin.post("the same text")
+		alice.sayWhenFree(recoveryWait, "the same text")
+		twin.sayWhenFree(recoveryWait, "the same text")
 		s.wait(time.Second)
 	}
 	s.allArrive(time.Minute)
 	s.expect(len(bob.log) == 21, "Bob has each branch, and their common message, once")
+	s.expect(alice.mark() != twin.mark(), "the copies no longer share a mark")
 }
 
 func TestMessageThatCitesIntoADamagedBundleIsReleasedOnceThatIsMended(t *testing.T) {

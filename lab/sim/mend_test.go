@@ -35,11 +35,16 @@ func (p *person) logged() (ids []wire.ID) {
 }
 
 // sayWhenFree retries a send for as long as it is refused as busy.
-func (p *person) sayWhenFree(limit time.Duration, text string) (id wire.ID) {
+func (p *person) sayWhenFree(limit time.Duration, text string) wire.ID {
+	p.story.Helper()
+	return p.sendWhenFree(limit, "", text)
+}
+
+func (p *person) sendWhenFree(limit time.Duration, key, text string) (id wire.ID) {
 	p.story.Helper()
 	p.story.within(limit, "Send works again", func() bool {
 		var err error
-		id, err = p.send("", text)
+		id, err = p.send(key, text)
 		p.story.expect(err == nil || errors.Is(err, engine.ErrBusy), "Send works or is busy: %v", err)
 		return err == nil
 	})
@@ -49,6 +54,17 @@ func (p *person) sayWhenFree(limit time.Duration, text string) (id wire.ID) {
 func (p *person) isBusy() bool {
 	_, err := p.begin("", "too soon")
 	return errors.Is(err, engine.ErrBusy)
+}
+
+// recoverOrGiveUp is an app that gives up whatever is found missing, until its node has recovered.
+func (p *person) recoverOrGiveUp() {
+	p.story.Helper()
+	p.story.within(4*searchTime, "the recovery ends", func() bool {
+		if len(p.status().Missing) > 0 {
+			p.giveUpMissing()
+		}
+		return p.status().Recovering == ""
+	})
 }
 
 func TestAuthorIsHeardAfterEveryCopyOfAnUnsentMessageIsDamaged(t *testing.T) {
@@ -80,21 +96,21 @@ func TestAuthorIsHeardAfterEveryCopyOfAnUnsentMessageIsDamaged(t *testing.T) {
 		alice.past = nil // her app cannot expect the order of what is lost
 		s.heal()
 		meanwhile := bob.say("meanwhile")
-		after := alice.sayWhenFree(2*searchTime, "afterwards")
-		carol.hears(10*time.Second, sent[0], after)
+		s.within(2*searchTime, "it is missing", func() bool { return len(alice.status().Missing) > 0 })
+		s.throughout(time.Minute, "Send is refused, and nothing is dropped, until the app gives it up", func() bool {
+			return alice.isBusy() && alice.status().Counters.OutboxLost == 1
+		})
+		alice.recoverOrGiveUp()
+		carol.hears(10*time.Second, sent[0], alice.say("afterwards"))
 		log := alice.logged()
 		s.expect(slices.Contains(log, meanwhile) && slices.Contains(log, sent[0]) && !slices.Contains(log, sent[1]), "her log has all but what was lost")
-		s.expect(alice.status().Stranded == len(sent)-2, "what followed it is stranded: %d", alice.status().Stranded)
+		lost := alice.status().Counters.OutboxLost
+		s.expect(int(lost) == len(sent)-1, "it and what followed it are reported lost: %d", lost)
 
 		alice.losePower()
 		alice.restart()
 		bob.hears(time.Minute, alice.sayWhenFree(10*time.Second, "after a restart"))
-		if len(sent) > 2 {
-			s.within(2*searchTime, "it is missing", func() bool { return len(alice.status().Missing) > 0 })
-			alice.giveUpMissing()
-			s.within(10*time.Second, "her outbox empties", func() bool { return alice.status().Outbox == 0 })
-			bob.hears(10*time.Second, alice.say("after giving up"))
-		}
+		s.within(10*time.Second, "her outbox empties", func() bool { return alice.status().Outbox == 0 })
 	}
 }
 
@@ -152,7 +168,9 @@ func TestSendAfterTheLogWasCutFollowsItsAuthorsEarlierMessages(t *testing.T) {
 		alice.restart()
 		s.expect(alice.isBusy(), "Send is refused, also after a second start")
 		if c.alone {
-			alice.sayWhenFree(6*time.Second, "offline")
+			s.throughout(time.Minute, "Send is refused", alice.isBusy)
+			alice.giveUpMissing()
+			alice.say("offline")
 			continue
 		}
 		s.heal()

@@ -138,6 +138,8 @@ func (r *Room) showStatus(ctx context.Context) {
 			}
 		} else if len(is.Missing) > len(was.Missing) {
 			notes = append(notes, r.offer())
+		} else if is.Recovering != "" && was.Recovering == "" && r.Interactive {
+			notes = append(notes, "/give-up sends without them, which may then come after what you write")
 		}
 		for _, note := range notes {
 			r.Note("%s", Printable(note))

@@ -93,6 +93,8 @@ var channelFigures = []figure[channelState]{
 		func(s channelState) float64 { return float64(s.Outbox) }},
 	{"skein_stranded", "Own unconfirmed messages that no neighbour can take.",
 		func(s channelState) float64 { return float64(s.Stranded) }},
+	{"skein_recovering", "1 while a restored or damaged channel refuses new messages.",
+		func(s channelState) float64 { return flag(s.Recovering != "") }},
 	{"skein_parked", "Messages that wait for an earlier one.",
 		func(s channelState) float64 { return float64(s.Parked) }},
 	{"skein_heads", "Bundles that no other cites yet.",

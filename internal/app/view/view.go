@@ -107,6 +107,7 @@ type Channel struct {
 	Gaps          []string       `json:"gaps"`
 	DiskBytes     int64          `json:"disk_bytes"`
 	DiskError     string         `json:"disk_error"`
+	Recovering    string         `json:"recovering"`
 	Shelved       int            `json:"shelved"`
 	OtherVersions []OtherVersion `json:"other_versions"`
 	TopAuthors    []Author       `json:"top_authors"`
@@ -145,7 +146,7 @@ func ChannelOf(c *skein.Channel, s skein.Status) Channel {
 		ID: c.ID().String(), Name: c.Name(), Start: start.String(), End: end.String(),
 		Messages: max(end.Index, start.Index) - start.Index, Trimmed: start.Index,
 		Neighbours: list(s.Neighbours, neighbourOf), CatchingUp: s.CatchingUp, Behind: s.Behind, Missing: list(s.Missing, skein.ID.String),
-		Outbox: s.Outbox, Stranded: s.Stranded, OutboxLost: s.Counters.OutboxLost,
+		Outbox: s.Outbox, Stranded: s.Stranded, Recovering: s.Recovering, OutboxLost: s.Counters.OutboxLost,
 		Parked: s.Parked, ParkedMs: s.ParkedFor.Milliseconds(), Heads: s.Heads, Busy: s.Busy, Carrying: s.Carrying,
 		Floor: s.Floor, Skipped: s.Skipped, RetainBytes: bytes, RetainSeconds: int64(age / time.Second),
 		Synced: s.Synced, Paused: s.Paused, Gaps: list(s.Gaps, skein.ID.String), DiskBytes: s.DiskBytes, DiskError: s.DiskError, Shelved: s.Shelved,
@@ -189,6 +190,9 @@ func (c Channel) Summary() string {
 	}
 	if c.DiskError != "" {
 		text += "; the disk fails: " + c.DiskError
+	}
+	if c.Recovering != "" {
+		text += "; sending waits for your earlier messages, since " + c.Recovering
 	}
 	if c.Shelved > 0 {
 		text += fmt.Sprintf("; %d unreadable files kept aside", c.Shelved)

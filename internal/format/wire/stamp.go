@@ -17,23 +17,23 @@ import (
 type Stamp struct {
 	channel ChannelID
 	author  ed25519.PrivateKey
-	mark    FolderMark
 	sum     []byte
 }
 
-// NewStamp returns the stamp of an idempotency key in one folder.
-func NewStamp(channel ChannelID, author ed25519.PrivateKey, mark FolderMark, key string) Stamp {
+// NewStamp returns the stamp of an idempotency key in one folder. It takes the first mark that the folder had,
+// so that a key outlasts a change of mark.
+func NewStamp(channel ChannelID, author ed25519.PrivateKey, first FolderMark, key string) Stamp {
 	mac := hmac.New(sha256.New, author.Seed())
-	mac.Write(slices.Concat([]byte("skein/2 stamp "), channel[:], mark[:], []byte(key)))
-	return Stamp{channel, author, mark, mac.Sum(nil)}
+	mac.Write(slices.Concat([]byte("skein/2 stamp "), channel[:], first[:], []byte(key)))
+	return Stamp{channel, author, mac.Sum(nil)}
 }
 
-// Nonce returns that of a message with this stamp.
-func (s Stamp) Nonce() Nonce { return Nonce(slices.Concat(s.mark[:], s.sum)) }
+// Nonce returns that of a message with this stamp and that mark.
+func (s Stamp) Nonce(mark FolderMark) Nonce { return Nonce(slices.Concat(mark[:], s.sum)) }
 
 // Solo is NewSolo for a message with this stamp.
-func (s Stamp) Solo(deps []ID, payload []byte) *Bundle {
-	return seal(s.channel, unsignedSolo(s.author, s.Nonce(), deps, payload), s.sign)
+func (s Stamp) Solo(mark FolderMark, deps []ID, payload []byte) *Bundle {
+	return seal(s.channel, unsignedSolo(s.author, s.Nonce(mark), deps, payload), s.sign)
 }
 
 // IsOn reports whether m has this stamp.
@@ -45,4 +45,9 @@ func (s Stamp) sign(sum []byte) []byte {
 		panic("wire: " + err.Error()) // only a key of the wrong size fails
 	}
 	return signature
+}
+
+// SentBy reports whether m is from the folder with that key and mark.
+func (m *Message) SentBy(author Key, mark FolderMark) bool {
+	return FolderMark(m.Nonce[:]) == mark && m.Author == author && !m.Format1
 }

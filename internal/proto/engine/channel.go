@@ -43,7 +43,6 @@ type Channel struct {
 	upkeep  upkeep
 	disk    diskWatch
 	mending
-	stranding
 	// diskFailedAt is when a write or a sync last failed.
 	diskFailedAt mono.Time
 
@@ -54,14 +53,14 @@ type Channel struct {
 func (n *Node) openChannel(settings Settings) (*Channel, error) {
 	id, now := settings.Secret.Channel(), n.now
 	log, err := store.Open(n.config.FS, storeDir(id), store.Options{
-		Channel: id, Author: n.Key(), Mark: settings.Mark, Codec: n.config.Codec, Salt: n.rand.Uint64(), Wall: n.config.Wall, Steady: n.config.Steady,
+		Channel: id, Author: n.Key(), Mark: settings.Mark, FirstMark: settings.firstMark(),
+		Codec: n.config.Codec, Salt: n.rand.Uint64(), Wall: n.config.Wall, Steady: n.config.Steady,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("channel %s: %w", id, err)
 	}
 	c := &Channel{node: n, id: id, settings: settings, store: log, diskFailedAt: mono.LongAgo}
 	c.members = 1
-	c.counters.OutboxLost = uint64(log.LostFromOutbox())
 	c.upkeep = upkeep{due: now, storedAt: now}
 
 	seeds := mesh.Seeds{Members: settings.Members, Remembered: loadNeighbours(n.config.FS, id)}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk"
@@ -26,7 +27,9 @@ type commitPart struct {
 	waiting     []func(error)
 	// How many of the channel's unsaved messages and unpublished bundles it covers.
 	messages, bundles int
-	err               error
+	// lastSent is the last of those messages.
+	lastSent wire.ID
+	err      error
 }
 
 // AfterCommit has done called once all that the channel has taken so far is on disk, its settings too, or with the
@@ -70,6 +73,9 @@ func (n *Node) BeginCommit(mono.Time) *Commit {
 		if c.neighbours = nil; c.store.Dirty() {
 			part.commit = c.store.Begin()
 		}
+		if part.messages > 0 {
+			part.lastSent = c.outbox.Last().ID
+		}
 		if c.amended || c.settingsErr != nil && len(c.waiting) > 0 {
 			settings := c.settings
 			part.settings, c.amended = &settings, false
@@ -91,6 +97,9 @@ func (c *Commit) Run() error {
 			if part.err = part.commit.Run(); part.err != nil {
 				errs = append(errs, part.err)
 			}
+		}
+		if part.messages > 0 && part.err == nil {
+			_ = saveLastSent(c.fs, part.channel.ID(), part.lastSent) // the messages are saved all the same
 		}
 		if part.settings != nil {
 			part.settingsErr = saveSettings(c.fs, *part.settings)

@@ -14,8 +14,8 @@ const probeEvery = time.Second
 
 // diskWatch is what a channel has noticed of its store's troubles.
 type diskWatch struct {
-	// down is true if the app has been told of a fault.
-	down    bool
+	// told is the fault that the app has been told of, or nil.
+	told    error
 	retryAt mono.Time
 }
 
@@ -28,22 +28,30 @@ type DiskStatus struct {
 	// Shelved counts the files that could not be opened when the channel was joined again. They stay in its
 	// folder, as NAME.aside, and what they hold is not sent or read.
 	Shelved int
+	// Recovering says what the member has lost, while it refuses new messages for that reason.
+	Recovering string
 }
 
 func (c *Channel) diskStatus() DiskStatus {
-	return DiskStatus{c.diskFault(), c.store.Bytes(), c.store.Shelved()}
+	return DiskStatus{c.diskFault(), c.store.Bytes(), c.store.Shelved(), c.Recovering()}
 }
 
-func (c *Channel) diskFault() error { return cmp.Or(c.store.Fault(), c.settingsErr) }
+// diskFault returns the first error of the disk's present trouble, or nil if there is none.
+func (c *Channel) diskFault() error {
+	if fault := cmp.Or(c.store.Fault(), c.settingsErr); fault != nil {
+		return cmp.Or(c.disk.told, fault)
+	}
+	return nil
+}
 
 func (c *Channel) diskDeadline() mono.Time {
 	switch faulty := c.diskFault() != nil; {
-	case faulty != c.disk.down:
+	case faulty != (c.disk.told != nil):
 		return c.now()
-	case faulty || c.cutDue():
+	case faulty:
 		return c.disk.retryAt
 	}
-	return mono.Never
+	return max(c.disk.retryAt, c.cutDeadline())
 }
 
 // tickDisk tells the app when the disk fails or works again, and tries what may cure the store.
@@ -54,12 +62,13 @@ func (c *Channel) tickDisk() {
 	if c.disk.retryAt <= c.now() {
 		c.disk.retryAt = c.now().Add(probeEvery)
 		c.amended = c.amended || c.settingsErr != nil
-		if c.store.Probe(); c.cutDue() {
+		c.store.Probe()
+		if c.cutDeadline() <= c.now() {
 			c.cutBack()
 		}
 	}
-	if fault := c.diskFault(); (fault != nil) != c.disk.down {
-		c.disk.down = fault != nil
+	if fault := c.diskFault(); (fault != nil) != (c.disk.told != nil) {
+		c.disk.told = fault
 		c.emit(Event{Kind: DiskChanged, Err: fault})
 		c.emit(Event{Kind: StatusChanged})
 	}

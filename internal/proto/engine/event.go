@@ -70,6 +70,8 @@ const (
 	OtherVersion
 	// DiskChanged means that the channel cannot write to its disk because of Err, or can again if that is nil.
 	DiskChanged
+	// RecoveryChanged means that the channel refuses new messages because of Err, or takes them again if that is nil.
+	RecoveryChanged
 )
 
 // Event is something that happened in a channel.

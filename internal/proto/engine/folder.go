@@ -26,6 +26,7 @@ import (
 //	channels/ID.settings     one for each channel that it is in
 //	channels/ID.spare        the same again, written first
 //	channels/ID.neighbours   whom to dial at the next start
+//	channels/ID.sent         the ID of the last message saved, which shows a loss of the log and the outbox
 //	channels/ID.leaving      the settings, renamed, until a channel that was left is deleted
 //	log/ID/                  the channel's store
 const (
@@ -36,6 +37,7 @@ const (
 	settingsExt   = ".settings"
 	spareExt      = ".spare"
 	neighboursExt = ".neighbours"
+	sentExt       = ".sent"
 	leavingExt    = ".leaving"
 )
 
@@ -218,6 +220,21 @@ func loadNeighbours(fsys disk.FS, id wire.ChannelID) []byte {
 	return state
 }
 
+// saveLastSent notes a message that is on disk. The note is not synced: an older one only shows fewer losses.
+func saveLastSent(fsys disk.FS, id wire.ChannelID, last wire.ID) error {
+	return store.WriteNote(fsys, channelFile(id, sentExt), wire.AppendID(nil, last))
+}
+
+// loadLastSent reports whether the folder has ever saved a message. The ID is zero if the note cannot be read.
+func loadLastSent(fsys disk.FS, id wire.ChannelID) (last wire.ID, sent bool) {
+	data, err := store.ReadFile(fsys, channelFile(id, sentExt))
+	if err != nil {
+		return wire.ID{}, errors.Is(err, store.ErrDamaged)
+	}
+	r := wire.NewReader(data)
+	return r.ID(), true
+}
+
 func beginLeaving(fsys disk.FS, id wire.ChannelID) error {
 	err := fsys.Rename(channelFile(id, settingsExt), channelFile(id, leavingExt))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -242,7 +259,7 @@ func finishLeaving(fsys disk.FS, id wire.ChannelID) error {
 		return err
 	}
 	// The mark goes last, or a power loss could bring the channel back from its spare.
-	for _, ext := range []string{neighboursExt, spareExt, leavingExt} {
+	for _, ext := range []string{neighboursExt, sentExt, spareExt, leavingExt} {
 		if err := fsys.Remove(channelFile(id, ext)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

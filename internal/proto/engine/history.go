@@ -113,7 +113,6 @@ func (c *Channel) drainHistory() {
 		c.group.Approach(c.now(), dial.To, dial.Via)
 	}
 	for _, id := range e.Missing {
-		c.foundMissing(id)
 		c.emit(Event{Kind: Missing, ID: id})
 	}
 	for _, id := range e.Found {

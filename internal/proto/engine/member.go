@@ -45,7 +45,7 @@ func (m *member) Servable(id wire.ID) *wire.Bundle { return (*Channel)(m).servab
 func (m *member) Enclosing(id wire.ID) (wire.ID, bool) { return m.store.Enclosing(id) }
 
 func (m *member) Needs(id wire.ID) bool {
-	return m.graph.Awaits(id) && !m.graph.Holds(id) || (*Channel)(m).damaged(id)
+	return m.graph.Awaits(id) && !m.graph.Holds(id) || (*Channel)(m).wants(id)
 }
 
 func (m *member) Top() uint64 { return max(m.store.Top(), max(m.store.Floor(), 1)-1) }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 
@@ -11,6 +12,8 @@ import (
 type Membership struct {
 	// Mark goes in each message, and tells this folder's from others with the same key.
 	Mark wire.FolderMark `json:"mark"`
+	// FirstMark is the mark that the folder joined with, once it has drawn another.
+	FirstMark *wire.FolderMark `json:"first_mark,omitempty"`
 	// Joining is true until the member has first been up to date.
 	Joining bool `json:"joining,omitempty"`
 	// Start is set once a member that joined from now has got there.
@@ -18,21 +21,38 @@ type Membership struct {
 	// FewHolders is true if others may lack messages that only this member and one or two more hold, so that Leave
 	// hands the log on first.
 	FewHolders bool `json:"few_holders,omitempty"`
-	// Bypassed holds the saved messages that later ones do not depend on.
+	// Bypassed holds the saved messages that later ones do not depend on. Only a folder of format 2 has any.
 	Bypassed []wire.ID `json:"bypassed,omitempty"`
 	// GivenUp holds the IDs that the app has given up lately.
 	GivenUp []wire.ID `json:"given_up,omitempty"`
-	// Doubted holds the damaged records that may be unconfirmed messages of this member's.
-	Doubted []wire.ID `json:"doubted,omitempty"`
-	// Shortened is true from the loss of the log's end until the member has had time to get it back.
+	// Restored is true in a backup, until a node opens it.
+	Restored bool     `json:"restored,omitempty"`
+	Recovery Recovery `json:"recovery,omitzero"`
+	// Discarded holds this member's bundles that were given up with something that they follow.
+	Discarded []wire.ID `json:"discarded,omitempty"`
+	// Shortened is true in a folder of format 2 that had yet to get back the end of its log.
 	Shortened bool `json:"shortened,omitempty"`
 }
 
-// newMembership returns that of a folder that joins for the first time. Mark zero is that of format 1.
-func (n *Node) newMembership() Membership {
-	m := Membership{Joining: true}
-	binary.BigEndian.PutUint16(m.Mark[:], uint16(1+n.rand.UintN(math.MaxUint16)))
-	return m
+func (m *Membership) firstMark() wire.FolderMark { return *cmp.Or(m.FirstMark, &m.Mark) }
+
+// newMembership returns that of a folder that joins for the first time.
+func (n *Node) newMembership() Membership { return Membership{Mark: n.newMark(), Joining: true} }
+
+// newMark never returns zero, which is the mark of format 1.
+func (n *Node) newMark() (mark wire.FolderMark) {
+	binary.BigEndian.PutUint16(mark[:], uint16(1+n.rand.UintN(math.MaxUint16)))
+	return mark
+}
+
+// drawMark starts a new chain of messages, for a folder that might otherwise repeat heights of its old one.
+func (c *Channel) drawMark() {
+	first, mark := c.settings.firstMark(), c.settings.Mark
+	for mark == c.settings.Mark || mark == first {
+		mark = c.node.newMark()
+	}
+	c.amend(func(s *Settings) { s.FirstMark, s.Mark = &first, mark })
+	c.store.SetMark(mark)
 }
 
 // amending is the state of the writing of a channel's settings.

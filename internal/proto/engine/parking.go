@@ -100,7 +100,10 @@ func (c *Channel) streamFlows() bool { return c.now().Sub(c.streamAt) < streamSi
 // arrived takes a verified bundle.
 func (c *Channel) arrived(a *fetch.Arrival) {
 	b := a.Bundle
+	c.noticeOwn(b)
 	switch {
+	case c.discarded(b):
+		return
 	case c.damaged(b.ID):
 		c.mend(b)
 		return

@@ -64,17 +64,18 @@ func (c *Channel) Send(now mono.Time, key string, payload []byte, answers ...wir
 		return wire.ID{}, false, diskError(err)
 	}
 	c.outbox.Add(b)
+	c.noteSent(b)
 	c.cited = citation{b.ID, append(c.cited.heads[:0], c.store.DurableHeads()...)}
 	return b.ID, false, nil
 }
 
 func (c *Channel) stamp(key string) wire.Stamp {
-	return wire.NewStamp(c.ID(), c.node.key, c.settings.Mark, key)
+	return wire.NewStamp(c.ID(), c.node.key, c.settings.firstMark(), key)
 }
 
 func (c *Channel) sign(key string, deps []wire.ID, payload []byte) *wire.Bundle {
 	if key != "" {
-		return c.stamp(key).Solo(deps, payload)
+		return c.stamp(key).Solo(c.settings.Mark, deps, payload)
 	}
 	var nonce wire.Nonce
 	copy(nonce[:], c.settings.Mark[:])
@@ -89,7 +90,7 @@ func (c *Channel) recall(key string, payload []byte) (wire.ID, bool, error) {
 		return id, found, err
 	}
 	stamp := c.stamp(key)
-	if id, found, err = c.store.Stray(stamp.Nonce()); !found {
+	if id, found, err = c.store.Stray(stamp.Nonce(c.settings.Mark)); !found {
 		return wire.ID{}, false, err
 	}
 	switch b := c.store.Get(id); {
@@ -120,7 +121,7 @@ func (c *Channel) checkSend(key string, payload []byte) error {
 func (c *Channel) checkOrder(answers []wire.ID) error {
 	for _, id := range answers {
 		own, _ := c.outbox.Find(id)
-		if !c.store.Had(id) && !c.hadLongAgo(id) && (own == nil || slices.Contains(c.stranded, own)) {
+		if !c.store.Had(id) && !c.hadLongAgo(id) && (own == nil || slices.Contains(c.settings.Bypassed, id)) {
 			return fmt.Errorf("%w: %v", ErrUnknownAnswer, id)
 		}
 	}

@@ -33,7 +33,7 @@ func (c *Channel) trim() {
 	c.node.shareBudget(now)
 	hold := t.Hold(now, end, c.oldestUnconfirmed())
 	// Trimmed, such a record would pass for history that others have had.
-	if len(c.settings.Doubted) > 0 {
+	if c.unconfirmedIsDamaged() || c.Recovering() != "" && len(c.store.Damaged()) > 0 {
 		hold.UpTo = 0
 		c.planUpkeep(history.ReadingTime)
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/mono"
 )
 
@@ -66,12 +65,7 @@ func (c *Channel) keepUp() {
 	} else {
 		c.retryLaterIf(c.graph.Retry())
 	}
-	for _, id := range c.store.Damaged() {
-		c.watchGaps()
-		c.need(id)
-	}
-	c.reviewLosses()
-	c.parkOrphans()
+	c.reviewDamage()
 	c.trim()
 	c.storeNeighbours()
 	c.setDemand()
@@ -96,14 +90,4 @@ func (c *Channel) storeNeighbours() {
 	if state, changed := c.group.Remembered(); changed {
 		c.neighbours = slices.Clone(state)
 	}
-}
-
-func (c *Channel) mend(b *wire.Bundle) {
-	if err := c.store.Mend(b); err != nil {
-		c.planUpkeep(diskRetry)
-		return
-	}
-	c.upkeep.recheck = true
-	c.planUpkeep(mendBatch)
-	c.emit(Event{Kind: Readable})
 }

@@ -175,20 +175,18 @@ func (o *Outbox) uncount(e *entry) {
 	}
 }
 
-// Bypass takes a saved message that the log lacks out of the chain, so that later ones do not depend on it.
-func (o *Outbox) Bypass(id wire.ID) {
-	if at, found := o.search(id); found && at >= o.logged && o.chain[at].saved {
-		e := o.chain[at]
-		e.apart, o.apart, o.chain = true, append(o.apart, e), slices.Delete(o.chain, at, at+1)
-	}
-}
-
-// Discard drops a bypassed message.
+// Discard drops a saved message that will never be sent. The caller discards those that depend on it too.
 func (o *Outbox) Discard(id wire.ID) {
-	if e := o.find(id); e != nil && e.apart {
-		o.uncount(e)
-		o.apart = slices.DeleteFunc(o.apart, func(other *entry) bool { return other == e })
+	e := o.find(id)
+	if e == nil {
+		return
 	}
+	if e.logged && !e.apart {
+		o.logged--
+	}
+	o.uncount(e)
+	same := func(other *entry) bool { return other == e }
+	o.chain, o.apart = slices.DeleteFunc(o.chain, same), slices.DeleteFunc(o.apart, same)
 }
 
 // Pin asks for one receipt for a bundle in the log. It is confirmed like a message.
