@@ -50,7 +50,7 @@ func segmentNumber(name string) (uint64, bool) {
 func owned(name string) bool {
 	name = strings.TrimSuffix(name, temporarySuffix)
 	_, numbered := segmentNumber(name)
-	return numbered || slices.Contains([]string{manifestName, floorName, forgottenName, waivedName, borrowedName, passedName, chainsName, clockName, outboxName, spareName, probeName}, name)
+	return numbered || slices.Contains([]string{manifestName, floorName, runsName, forgottenName, waivedName, borrowedName, passedName, chainsName, clockName, outboxName, spareName, probeName}, name)
 }
 
 func (s *Store) recover(names []string) error {

@@ -62,3 +62,11 @@ func mix(hash, value uint64) uint64 {
 
 // positionOf returns the position of an entry, given the chain of the record that holds it.
 func positionOf(index, chain uint64) Position { return Position{index, mix(chain, index)} }
+
+// chain is the inverse of positionOf. Each step undoes one of mix, with the inverse of its factor modulo 2^64.
+func (p Position) chain() uint64 {
+	x := p.Hash
+	x = (x ^ x>>31 ^ x>>62) * 0x319642b2d24d8ec3
+	x = (x ^ x>>27 ^ x>>54) * 0x96de1b173f119089
+	return (x ^ x>>30 ^ x>>60) - 0x9e3779b97f4a7c15*(p.Index+1)
+}

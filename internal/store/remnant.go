@@ -120,6 +120,7 @@ func (s *Store) reopen(cut func() error) error {
 	if err := cut(); err != nil {
 		return s.failed(err)
 	}
+	s.options.Salt = mix(s.options.Salt, 1) // the log must not regrow the positions that it has lost
 	fresh, err := Open(s.home, s.dir, s.options)
 	if err != nil {
 		return s.failed(err)

@@ -61,7 +61,7 @@ func (s *Store) Freeze() ([]Image, error) {
 	for _, name := range names {
 		m := Image{Name: s.path(name), Size: -1}
 		switch number, numbered := segmentNumber(name); {
-		case name == manifestName || name == floorName || name == forgottenName || name == waivedName || name == borrowedName || name == passedName:
+		case name == manifestName || name == floorName || name == runsName || name == forgottenName || name == waivedName || name == borrowedName || name == passedName:
 			if m, err = ImageOf(s.fs, m.Name); err != nil {
 				return nil, err
 			}

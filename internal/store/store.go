@@ -136,7 +136,7 @@ func (s *Store) Append(b *wire.Bundle) error {
 		return s.failed(err)
 	}
 	h.arrived, h.previous = arrivalOf(s.nowMilli(), s.waivers.lateCount(b, h.skips)), g.arrived
-	h.before, h.chain = g.end.link(), mix(g.end.chain^s.options.Salt, b.ID.Prefix())
+	h.before, h.chain = g.end.link(), s.nextChain(g.end.chain, b.ID)
 	var body extent
 	if err := s.appendFrame(&g.log, h.append(beginFrame(s.scratch)), b.Raw, &body); err != nil {
 		return s.failed(err)

@@ -50,6 +50,7 @@ func (job *trimJob) write(s *Store) error {
 	var ids []wire.ID
 	var chains cut.Cut
 	var first origin
+	var runs []run
 	for _, v := range job.victims {
 		var own bool
 		var its cut.Cut
@@ -69,7 +70,7 @@ func (job *trimJob) write(s *Store) error {
 		if own && v.summary.end.last.Index > job.proven {
 			break
 		}
-		first = v.summary.next()
+		first, runs = v.summary.next(), appendRuns(runs, &v.summary, &found, v.records)
 		top := first.start.top
 		if v.records < v.summary.records {
 			if job.rest, err = s.writeRest(&v.summary, found.table, v.records); err != nil {
@@ -86,6 +87,9 @@ func (job *trimJob) write(s *Store) error {
 	}
 	if job.done == 0 {
 		return nil
+	}
+	if err := s.writeRuns(runs); err != nil {
+		return err
 	}
 	if err := s.addLedger(&job.past, job.ledger, ids, job.bound); err != nil {
 		return err

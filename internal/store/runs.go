@@ -1,0 +1,93 @@
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// A run is the records that were appended between one Open and the next. Their chains all start with the run's
+// random tag, which a position therefore shows. The tags of what was trimmed are kept, so a position from another
+// log is stale even once this log has been trimmed past its index.
+
+const (
+	runsName = "runs"
+	// maxRuns bounds the runs that are kept, at 16 KB of file. A position from before them counts as trimmed.
+	maxRuns = 1024
+	tagBits = 32
+)
+
+type run struct {
+	// first is the index of its first entry.
+	first uint64
+	tag   uint32
+}
+
+func tagOfChain(chain uint64) uint32 { return uint32(chain >> tagBits) }
+
+// nextChain returns the chain of a record that is appended in this run.
+func (s *Store) nextChain(before uint64, id wire.ID) uint64 {
+	return mix(s.options.Salt, 0)<<tagBits | mix(before^s.options.Salt, id.Prefix())>>tagBits
+}
+
+// readRuns returns none if the file cannot be read. It may run on any goroutine.
+func (s *Store) readRuns() (runs []run) {
+	good, _ := readCopies(s.fs, s.path(runsName))
+	if len(good) == 0 {
+		return nil
+	}
+	for r := wire.NewReader(good[0]); r.Len() > 0; {
+		runs = append(runs, run{r.Uvarint(), r.Uint32()})
+	}
+	return runs
+}
+
+// writeRuns adds the runs of records that are about to be trimmed, given in the order of the log.
+func (s *Store) writeRuns(trimmed []run) error {
+	if len(trimmed) == 0 {
+		return nil
+	}
+	known := s.readRuns()
+	runs := slices.Concat(known[:runsBefore(known, trimmed[0].first)], trimmed)
+	runs = slices.CompactFunc(runs, func(a, b run) bool { return a.tag == b.tag })
+	if slices.Equal(runs, known) {
+		return nil
+	}
+	var data []byte
+	for _, r := range runs[max(0, len(runs)-maxRuns):] {
+		data = binary.BigEndian.AppendUint32(binary.AppendUvarint(data, r.first), r.tag)
+	}
+	return WriteFile(s.fs, s.path(runsName), data)
+}
+
+// runsBefore counts the runs that begin before an index.
+func runsBefore(runs []run, index uint64) int {
+	count, _ := slices.BinarySearchFunc(runs, index, func(r run, index uint64) int { return cmp.Compare(r.first, index) })
+	return count
+}
+
+// appendRuns appends the runs of the first records of g, which found describes. Tag zero stands for records that
+// damage has taken.
+func appendRuns(runs []run, g *summary, found *findings, records int) []run {
+	next := g.start.last.Index + 1
+	for n := range min(records, len(found.table.records)) {
+		p := found.table.place(n, g.start.last.Index)
+		if p.through > p.after && (len(runs) == 0 || runs[len(runs)-1].tag != tagOfChain(p.chain)) {
+			runs = append(runs, run{p.after + 1, tagOfChain(p.chain)})
+		}
+		next = p.through + 1
+	}
+	if !found.whole {
+		runs = append(runs, run{first: next})
+	}
+	return runs
+}
+
+// fromAnotherLog reports whether a position under the first is certainly not one that this log has had.
+func (s *Store) fromAnotherLog(p Position) bool {
+	runs := s.readRuns()
+	count := runsBefore(runs, p.Index+1)
+	return count > 0 && runs[count-1].tag != 0 && runs[count-1].tag != tagOfChain(p.chain())
+}
