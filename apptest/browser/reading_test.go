@@ -1,8 +1,10 @@
 package browser
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -166,6 +168,31 @@ func TestMessageSentBeforeTheHistoryArrivesStaysInSight(t *testing.T) {
 	b.click("#early .quote")
 	b.shows(".found p", "hello, all")
 	b.shows("#early p", "")
+}
+
+// Giving a message up takes half a minute, so the mark is written into the node's replies.
+func TestLateMessageIsMarkedAndFillsTheQuotesOfIt(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	bob := Join(t, ann.Invite())
+	Check(bob.Pause())
+	question := bob.Say(post("Bob", "lunch?"))
+	ann.Say(post("Ann", "yes", question))
+	id := fmt.Sprintf(`"id":"%v"`, question)
+	b := openTab(t, startNode(t, ann).tunnel(func(r *http.Response) error {
+		if !strings.HasSuffix(r.Request.URL.Path, "/messages") {
+			return nil
+		}
+		body, err := io.ReadAll(r.Body)
+		r.Header.Del("Content-Length")
+		r.Body = io.NopCloser(bytes.NewReader(bytes.ReplaceAll(body, []byte(id), []byte(id+`,"late":true`))))
+		return err
+	}))
+	b.shows("#log .quote", "not kept here")
+	Check(bob.Resume())
+	b.shows("#log :is(.quote, .late, p)", "Bob lunch?|yes|Late: this had been given up, so replies to it may be above.|lunch?")
+	b.phone()
+	b.picture("phone-late")
 }
 
 func TestRowsSayWhenTheyWereWritten(t *testing.T) {
