@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/logqueue"
 	"kestrel.example/skein/internal/net/timer"
@@ -102,14 +103,14 @@ func (n *Node) open(dir string, o Options) (err error) {
 		if dir == "" {
 			return errors.New("no folder given")
 		}
-		if err := engine.CheckFolder(disk.Peek(dir)); err != nil {
+		if err := folder.Check(disk.Peek(dir)); err != nil {
 			return fmt.Errorf("%s: %w", dir, err)
 		}
-		folder, err := disk.OS(dir)
+		locked, err := disk.OS(dir)
 		if err != nil {
 			return err
 		}
-		hooks.FS, n.folder = folder, folder
+		hooks.FS, n.folder = locked, locked
 	}
 	if o.Conn == nil {
 		if n.socket.conn, err = listen(o.Listen, hooks.FS, n.log); err != nil {

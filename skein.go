@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/invite"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
@@ -51,9 +52,9 @@ var (
 	// ErrAsleep means that a channel cannot sync, since it is paused or its node sleeps.
 	ErrAsleep = errors.New("paused or asleep")
 	// ErrForeignFolder means that a folder holds other things than a node's.
-	ErrForeignFolder = engine.ErrForeignFolder
+	ErrForeignFolder = folder.ErrForeignFolder
 	// ErrWrongKey means that a folder holds another key than [Options.Key].
-	ErrWrongKey = engine.ErrWrongKey
+	ErrWrongKey = folder.ErrWrongKey
 	// ErrClosed means that the node was closed.
 	ErrClosed = errors.New("closed")
 	// ErrLeft means that the node has left the channel. It is also an ErrClosed.

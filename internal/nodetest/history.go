@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"kestrel.example/skein"
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/store/disk"
 )
 
@@ -15,8 +15,8 @@ func WithHistory(t testing.TB, count, size int) *Member {
 	inv, key, payload := skein.NewInvite("history"), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), make([]byte, size)
 	m := &Member{Dir: t.TempDir(), t: t}
 	Check(Open(t, m.Dir, skein.Options{}).Close())
-	folder, channel := Must(disk.OS(m.Dir)), wire.ChannelID(inv.Channel())
-	Check(engine.Preload(folder, wire.Direct{}, channel, func(yield func(*wire.Bundle) bool) {
+	locked, channel := Must(disk.OS(m.Dir)), wire.ChannelID(inv.Channel())
+	Check(folder.Preload(locked, wire.Direct{}, channel, func(yield func(*wire.Bundle) bool) {
 		var heads []wire.ID
 		for made := 0; made < count; {
 			var messages []*wire.Message
@@ -29,7 +29,7 @@ func WithHistory(t testing.TB, count, size int) *Member {
 			}
 		}
 	}))
-	Check(folder.Close())
+	Check(locked.Close())
 	m.Node = Open(t, m.Dir, skein.Options{})
 	m.Channel = Must(m.Node.Join(inv))
 	return m

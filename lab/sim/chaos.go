@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk/memdisk"
@@ -152,7 +152,7 @@ func (m *member) keeps(channel wire.ChannelID, id wire.ID) bool {
 	}
 	d := m.disk.Clone()
 	d.PowerLoss(nil)
-	s, err := engine.OnDisk(d, m.world.codec, channel)
+	s, err := folder.OnDisk(d, m.world.codec, channel)
 	if err != nil {
 		return false
 	}

@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"time"
 
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/mono"
@@ -226,7 +227,7 @@ func (p *phone) holds(channel wire.ChannelID, id wire.ID) bool {
 		c := p.node.Channel(channel)
 		return c != nil && c.Holds(id)
 	}
-	s, err := engine.OnDisk(p.disk.Clone(), p.world.codec, channel)
+	s, err := folder.OnDisk(p.disk.Clone(), p.world.codec, channel)
 	return err == nil && s.Durable(id)
 }
 

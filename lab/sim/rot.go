@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
@@ -38,7 +38,7 @@ func (c *chaos) rot() error {
 		return nil
 	}
 	room := m.seats[c.rng.IntN(len(m.seats))].room
-	log, err := engine.OnDisk(m.disk.Clone(), m.world.codec, room.id)
+	log, err := folder.OnDisk(m.disk.Clone(), m.world.codec, room.id)
 	if err != nil {
 		return err
 	}

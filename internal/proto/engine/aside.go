@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store"
 )
@@ -30,9 +31,9 @@ func (n *Node) clearAside(id wire.ChannelID) {
 
 // openStored opens the channels of the folder, and sets aside each that fails.
 func (n *Node) openStored() error {
-	ids, err := storedChannels(n.config.FS)
+	ids, err := folder.Channels(n.config.FS)
 	for _, id := range ids {
-		settings, err := loadSettings(n.config.FS, id)
+		settings, err := folder.LoadSettings(n.config.FS, id)
 		if err == nil {
 			_, err = n.openChannel(settings)
 		}
@@ -48,19 +49,21 @@ func (n *Node) openStored() error {
 // any other error may pass, and they may hold the only copy of a message.
 func (n *Node) prepareJoin(settings *Settings) error {
 	fsys, id := n.config.FS, settings.Secret.Channel()
-	if err := finishLeaving(fsys, id); err != nil || !n.isAside(id) {
+	if err := folder.FinishLeaving(fsys, id); err != nil || !n.isAside(id) {
 		return err
 	}
-	s, err := store.Open(fsys, storeDir(id), store.Options{Channel: id, Codec: n.config.Codec, Wall: n.config.Wall, Author: n.Key()})
+	rejoined := *settings
+	if old, err := folder.LoadSettings(fsys, id); err == nil {
+		rejoined.Invited, rejoined.FromNow, rejoined.Membership = old.Invited, old.FromNow, old.Membership
+	}
+	s, err := folder.OpenStore(fsys, &rejoined, store.Options{Codec: n.config.Codec, Wall: n.config.Wall, Author: n.Key()})
 	switch {
 	case errors.Is(err, store.ErrForeign) || errors.Is(err, store.ErrNewerFormat):
-		return store.Shelve(fsys, storeDir(id))
+		return folder.Shelve(fsys, id)
 	case err != nil:
 		return err
 	}
-	if old, err := loadSettings(fsys, id); err == nil {
-		settings.Invited, settings.FromNow, settings.Membership = old.Invited, old.FromNow, old.Membership
-	}
+	*settings = rejoined
 	return s.Close()
 }
 
@@ -69,9 +72,9 @@ func (n *Node) leaveAside(id wire.ChannelID) error {
 	if !n.isAside(id) {
 		return ErrLeft
 	}
-	if err := beginLeaving(n.config.FS, id); err != nil {
+	if err := folder.BeginLeaving(n.config.FS, id); err != nil {
 		return err
 	}
 	n.clearAside(id)
-	return finishLeaving(n.config.FS, id)
+	return folder.FinishLeaving(n.config.FS, id)
 }

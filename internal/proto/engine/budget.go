@@ -2,23 +2,15 @@ package engine
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
-	"io/fs"
 	"slices"
-	"strconv"
 	"time"
 
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/proto/mono"
-	"kestrel.example/skein/internal/store"
 )
 
-const (
-	// budgetFile holds the node's disk budget, in decimal.
-	budgetFile = "budget"
-	// shareEvery is how often at most the budget is divided again, which looks at every channel.
-	shareEvery = time.Second
-)
+// shareEvery is how often at most the budget is divided again, which looks at every channel.
+const shareEvery = time.Second
 
 // budget is the app's limit on all channels together. It is kept by one limit for each channel, the same
 // for all and as high as the budget allows, so only the largest channels lose history.
@@ -29,18 +21,9 @@ type budget struct {
 }
 
 func (n *Node) loadBudget() error {
-	text, err := store.ReadFile(n.config.FS, budgetFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err == nil {
-		n.budget.bytes, err = strconv.ParseInt(string(text), 10, 64)
-	}
-	if err != nil {
-		return fmt.Errorf("the disk budget (delete the file %q, and set it again): %w", budgetFile, err)
-	}
-	n.budget.sharedAt = mono.LongAgo
-	return nil
+	bytes, err := folder.LoadBudget(n.config.FS)
+	n.budget = budget{bytes: bytes, sharedAt: mono.LongAgo}
+	return err
 }
 
 // SetBudget bounds the disk that all channels take together, for good once it returns. 0 is no limit.
@@ -48,7 +31,7 @@ func (n *Node) SetBudget(now mono.Time, bytes int64) error {
 	if bytes == n.budget.bytes {
 		return nil
 	}
-	if err := store.WriteFile(n.config.FS, budgetFile, strconv.AppendInt(nil, bytes, 10)); err != nil {
+	if err := folder.SaveBudget(n.config.FS, bytes); err != nil {
 		return err
 	}
 	n.now, n.budget = now, budget{bytes: bytes, sharedAt: mono.LongAgo}

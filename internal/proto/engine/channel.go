@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/mesh"
@@ -52,9 +53,8 @@ type Channel struct {
 
 func (n *Node) openChannel(settings Settings) (*Channel, error) {
 	id, now := settings.Secret.Channel(), n.now
-	log, err := store.Open(n.config.FS, storeDir(id), store.Options{
-		Channel: id, Author: n.Key(), Mark: settings.Mark, FirstMark: settings.firstMark(),
-		Codec: n.config.Codec, Salt: n.rand.Uint64(), Wall: n.config.Wall, Steady: n.config.Steady,
+	log, err := folder.OpenStore(n.config.FS, &settings, store.Options{
+		Author: n.Key(), Codec: n.config.Codec, Salt: n.rand.Uint64(), Wall: n.config.Wall, Steady: n.config.Steady,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("channel %s: %w", id, err)
@@ -63,7 +63,7 @@ func (n *Node) openChannel(settings Settings) (*Channel, error) {
 	c.members = 1
 	c.upkeep = upkeep{due: now, storedAt: now}
 
-	seeds := mesh.Seeds{Members: settings.Members, Remembered: loadNeighbours(n.config.FS, id)}
+	seeds := mesh.Seeds{Members: settings.Members, Remembered: folder.LoadNeighbours(n.config.FS, id)}
 	seeds.Folder = link.Folder(binary.BigEndian.Uint16(settings.Mark[:]))
 	if len(seeds.Members)+len(seeds.Remembered) > 0 {
 		c.expectsUntil = now.Add(startWait)

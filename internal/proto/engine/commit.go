@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/store"
@@ -99,14 +100,14 @@ func (c *Commit) Run() error {
 			}
 		}
 		if part.messages > 0 && part.err == nil {
-			_ = saveLastSent(c.fs, part.channel.ID(), part.lastSent) // the messages are saved all the same
+			_ = folder.SaveLastSent(c.fs, part.channel.ID(), part.lastSent) // the messages are saved all the same
 		}
 		if part.settings != nil {
-			part.settingsErr = saveSettings(c.fs, *part.settings)
+			part.settingsErr = folder.SaveSettings(c.fs, *part.settings)
 			errs = append(errs, part.settingsErr)
 		}
 		if part.neighbours != nil {
-			if err := saveNeighbours(c.fs, part.channel.ID(), part.neighbours); err != nil {
+			if err := folder.SaveNeighbours(c.fs, part.channel.ID(), part.neighbours); err != nil {
 				errs = append(errs, err)
 			}
 		}

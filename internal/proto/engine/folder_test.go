@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/mono"
@@ -96,7 +97,7 @@ func TestFolderOpensOnlyWithItsKey(t *testing.T) {
 	d, key := memdisk.New(), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	other := ed25519.NewKeyFromSeed(slices.Repeat([]byte{1}, ed25519.SeedSize))
 	for i, try := range []ed25519.PrivateKey{key, other, nil, key} {
-		if h, err := tryHermit(t, d, try); errors.Is(err, engine.ErrWrongKey) != (i == 1) || err == nil && h.Key() != wire.KeyOf(key) {
+		if h, err := tryHermit(t, d, try); errors.Is(err, folder.ErrWrongKey) != (i == 1) || err == nil && h.Key() != wire.KeyOf(key) {
 			t.Fatalf("start %d: %v", i, err)
 		}
 	}
@@ -114,7 +115,7 @@ func TestOnlyAnEmptyFolderOrANodesIsTaken(t *testing.T) {
 			for _, name := range strings.Fields(names) {
 				put(t, d, name, strings.NewReader("mine"))
 			}
-			if err := engine.CheckFolder(d); errors.Is(err, engine.ErrForeignFolder) != want {
+			if err := folder.Check(d); errors.Is(err, folder.ErrForeignFolder) != want {
 				t.Errorf("%v: %v", d.Files(), err)
 			}
 		}

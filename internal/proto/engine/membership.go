@@ -1,43 +1,20 @@
 package engine
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math"
 
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 )
 
-// Membership is the part of the settings that the node keeps by itself.
-type Membership struct {
-	// Mark goes in each message, and tells this folder's from others with the same key.
-	Mark wire.FolderMark `json:"mark"`
-	// FirstMark is the mark that the folder joined with, once it has drawn another.
-	FirstMark *wire.FolderMark `json:"first_mark,omitempty"`
-	// Joining is true until the member has first been up to date.
-	Joining bool `json:"joining,omitempty"`
-	// Start is set once a member that joined from now has got there.
-	Start *Start `json:"start,omitempty"`
-	// FewHolders is true if others may lack messages that only this member and one or two more hold, so that Leave
-	// hands the log on first.
-	FewHolders bool `json:"few_holders,omitempty"`
-	// Bypassed holds the saved messages that later ones do not depend on. Only a folder of format 2 has any.
-	Bypassed []wire.ID `json:"bypassed,omitempty"`
-	// GivenUp holds the IDs that the app has given up lately.
-	GivenUp []wire.ID `json:"given_up,omitempty"`
-	// Restored is true in a backup, until a node opens it.
-	Restored bool     `json:"restored,omitempty"`
-	Recovery Recovery `json:"recovery,omitzero"`
-	// Discarded holds this member's bundles that were given up with something that they follow.
-	Discarded []wire.ID `json:"discarded,omitempty"`
-	// Shortened is true in a folder of format 2 that had yet to get back the end of its log.
-	Shortened bool `json:"shortened,omitempty"`
-}
-
-func (m *Membership) firstMark() wire.FolderMark { return *cmp.Or(m.FirstMark, &m.Mark) }
+// Settings are what a member stores about a channel.
+type Settings = folder.Settings
 
 // newMembership returns that of a folder that joins for the first time.
-func (n *Node) newMembership() Membership { return Membership{Mark: n.newMark(), Joining: true} }
+func (n *Node) newMembership() folder.Membership {
+	return folder.Membership{Mark: n.newMark(), Joining: true}
+}
 
 // newMark never returns zero, which is the mark of format 1.
 func (n *Node) newMark() (mark wire.FolderMark) {
@@ -47,7 +24,7 @@ func (n *Node) newMark() (mark wire.FolderMark) {
 
 // drawMark starts a new chain of messages, for a folder that might otherwise repeat heights of its old one.
 func (c *Channel) drawMark() {
-	first, mark := c.settings.firstMark(), c.settings.Mark
+	first, mark := c.settings.JoinedWith(), c.settings.Mark
 	for mark == c.settings.Mark || mark == first {
 		mark = c.node.newMark()
 	}

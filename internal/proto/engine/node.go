@@ -19,6 +19,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/piece"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
@@ -92,7 +93,7 @@ func Open(now mono.Time, config Config) (*Node, error) {
 		n.config.Steady = func() time.Duration { return n.now.Sub(0) }
 	}
 	var err error
-	if n.key, err = loadKey(config); err != nil {
+	if n.key, err = folder.LoadKey(config.FS, config.Key, config.Rand); err != nil {
 		return nil, fmt.Errorf("node key: %w", err)
 	}
 	n.mesh = mesh.NewNode(now, n.Key(), n.rand, config.Rand, cmp.Or[link.Suite](config.Suite, link.Secure{}), (*socket)(n))
@@ -132,10 +133,10 @@ func (n *Node) Close(now mono.Time) error {
 	for _, c := range n.channels {
 		if state, changed := c.group.Remembered(); changed {
 			// A node that cannot store its neighbours finds them again through older ones or the invite.
-			_ = saveNeighbours(n.config.FS, c.ID(), state)
+			_ = folder.SaveNeighbours(n.config.FS, c.ID(), state)
 		}
 		if c.amended || c.settingsErr != nil {
-			errs = append(errs, saveSettings(n.config.FS, c.settings))
+			errs = append(errs, folder.SaveSettings(n.config.FS, c.settings))
 		}
 		c.waiting = nil
 		errs = append(errs, c.close())
@@ -155,7 +156,7 @@ func (n *Node) Join(now mono.Time, settings Settings) (*Channel, error) {
 		if err := n.prepareJoin(&settings); err != nil {
 			return nil, err
 		}
-		if err := saveSettings(n.config.FS, settings); err != nil {
+		if err := folder.SaveSettings(n.config.FS, settings); err != nil {
 			return nil, err
 		}
 		return n.openChannel(settings)
@@ -178,13 +179,13 @@ func (n *Node) Leave(now mono.Time, id wire.ChannelID) error {
 	if c == nil {
 		return n.leaveAside(id)
 	}
-	if err := beginLeaving(n.config.FS, id); err != nil {
+	if err := folder.BeginLeaving(n.config.FS, id); err != nil {
 		return err
 	}
 	closeErr := c.close()
 	c.group.Leave(now)
 	n.channels = slices.DeleteFunc(n.channels, func(other *Channel) bool { return other == c })
-	return errors.Join(closeErr, finishLeaving(n.config.FS, id))
+	return errors.Join(closeErr, folder.FinishLeaving(n.config.FS, id))
 }
 
 // Channel returns a channel that the node is in, or nil.

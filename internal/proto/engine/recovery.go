@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/history"
@@ -32,16 +33,6 @@ const (
 	catchUpWait = 5 * time.Second
 )
 
-// Recovery is what a member stores about its last loss.
-type Recovery struct {
-	// Cause is empty once the recovery has ended.
-	Cause string `json:"cause,omitempty"`
-	// Awaited holds IDs that the log must have again. It outlasts the recovery, so that they start no other.
-	Awaited []wire.ID `json:"awaited,omitempty"`
-	// Lost counts the unconfirmed messages that no file holds any more.
-	Lost uint64 `json:"lost,omitempty"`
-}
-
 // recovering is the rest of the state of a recovery.
 type recovering struct {
 	// round is the syncer's round that brings what the neighbours have. Of those, newest came last.
@@ -65,7 +56,7 @@ func (c *Channel) noteLosses() {
 		c.drawMark()
 	}
 	found := c.store.Losses()
-	last, sent := loadLastSent(c.node.config.FS, c.id)
+	last, sent := folder.LoadLastSent(c.node.config.FS, c.id)
 	awaited := slices.DeleteFunc([]wire.ID{last, found.Confirmed}, func(id wire.ID) bool {
 		return id == wire.ID{} || slices.Contains(c.settings.Recovery.Awaited, id) && !c.store.Has(id)
 	})
@@ -106,7 +97,7 @@ func (c *Channel) noticeOwn(b *wire.Bundle) {
 func (c *Channel) beginRecovery(cause string, awaited ...wire.ID) {
 	recovery := c.settings.Recovery
 	if recovery.Cause == "" || c.settings.Restored {
-		recovery = Recovery{Cause: cause}
+		recovery = folder.Recovery{Cause: cause}
 		c.drawMark()
 	} else if recovery.Cause == causeLog {
 		recovery.Cause = cause // any other cause leaves the member less sure of what it has sent

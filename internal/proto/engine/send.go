@@ -70,7 +70,7 @@ func (c *Channel) Send(now mono.Time, key string, payload []byte, answers ...wir
 }
 
 func (c *Channel) stamp(key string) wire.Stamp {
-	return wire.NewStamp(c.ID(), c.node.key, c.settings.firstMark(), key)
+	return wire.NewStamp(c.ID(), c.node.key, c.settings.JoinedWith(), key)
 }
 
 func (c *Channel) sign(key string, deps []wire.ID, payload []byte) *wire.Bundle {

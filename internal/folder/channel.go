@@ -1,0 +1,103 @@
+package folder
+
+import (
+	"errors"
+	"io/fs"
+	"path"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/store/disk"
+)
+
+// Channels returns the channels that have settings, and deletes what a crash left of others.
+func Channels(fsys disk.FS) ([]wire.ChannelID, error) {
+	names, err := fsys.List(channelsDir)
+	var ids []wire.ChannelID
+	var last wire.ChannelID
+	// The names are sorted, so a channel's are together, and the mark of leaving comes before its settings.
+	for _, name := range names {
+		switch id, ok := channelOf(name); {
+		case !ok || id == last:
+		case path.Ext(name) == leavingExt:
+			_, last = FinishLeaving(fsys, id), id // after a failure, the next start or Join tries again
+		case path.Ext(name) == settingsExt || path.Ext(name) == spareExt:
+			ids, last = append(ids, id), id
+		}
+	}
+	return ids, err
+}
+
+// SaveNeighbours stores whom to dial at the next start.
+func SaveNeighbours(fsys disk.FS, id wire.ChannelID, state []byte) error {
+	return store.WriteFile(fsys, channelFile(id, neighboursExt), state)
+}
+
+// LoadNeighbours returns nil if they cannot be read, since the invite leads to the channel too.
+func LoadNeighbours(fsys disk.FS, id wire.ChannelID) []byte {
+	state, err := store.ReadFile(fsys, channelFile(id, neighboursExt))
+	if err != nil {
+		return nil
+	}
+	return state
+}
+
+// SaveLastSent notes a message that is on disk. The note is not synced: an older one only shows fewer losses.
+func SaveLastSent(fsys disk.FS, id wire.ChannelID, last wire.ID) error {
+	return store.WriteNote(fsys, channelFile(id, sentExt), wire.AppendID(nil, last))
+}
+
+// LoadLastSent reports whether the folder has ever saved a message. The ID is zero if the note cannot be read.
+func LoadLastSent(fsys disk.FS, id wire.ChannelID) (last wire.ID, sent bool) {
+	data, err := store.ReadFile(fsys, channelFile(id, sentExt))
+	if err != nil {
+		return wire.ID{}, errors.Is(err, store.ErrDamaged)
+	}
+	r := wire.NewReader(data)
+	return r.ID(), true
+}
+
+// BeginLeaving marks a channel as left, durably and in one step.
+func BeginLeaving(fsys disk.FS, id wire.ChannelID) error {
+	err := fsys.Rename(channelFile(id, settingsExt), channelFile(id, leavingExt))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fsys.Rename(channelFile(id, spareExt), channelFile(id, leavingExt))
+	}
+	if err != nil {
+		return err
+	}
+	return fsys.SyncDir(channelsDir)
+}
+
+// FinishLeaving deletes a channel's files if BeginLeaving has marked them.
+func FinishLeaving(fsys disk.FS, id wire.ChannelID) error {
+	mark, err := fsys.Open(channelFile(id, leavingExt))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(mark.Close(), store.Destroy(fsys, storeDir(id))); err != nil {
+		return err
+	}
+	// The mark goes last, or a power loss could bring the channel back from its spare.
+	for _, ext := range []string{neighboursExt, sentExt, spareExt, leavingExt} {
+		if err := fsys.Remove(channelFile(id, ext)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if err := fsys.SyncDir(channelsDir); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// OpenStore opens a channel's store, with the channel and the marks that its settings give.
+func OpenStore(fsys disk.FS, settings *Settings, options store.Options) (*store.Store, error) {
+	options.Channel, options.Mark, options.FirstMark = settings.Secret.Channel(), settings.Mark, settings.JoinedWith()
+	return store.Open(fsys, storeDir(options.Channel), options)
+}
+
+// Shelve renames the files of a channel's store, so that it opens empty and they are kept.
+func Shelve(fsys disk.FS, id wire.ChannelID) error { return store.Shelve(fsys, storeDir(id)) }

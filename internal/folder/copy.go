@@ -1,0 +1,77 @@
+package folder
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"io/fs"
+	"path"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/store/disk"
+)
+
+// Copy is a list of a folder's files as they were at one moment. Unpacked, it opens like the folder of a node that
+// lost power then, and knows that it was restored.
+type Copy struct {
+	fs     disk.FS
+	images []store.Image
+}
+
+// NewCopy returns an empty one.
+func NewCopy(fsys disk.FS) *Copy { return &Copy{fs: fsys} }
+
+// AddChannel adds an open channel, given the images of its frozen store.
+func (c *Copy) AddChannel(id wire.ChannelID, images []store.Image) error {
+	c.images = append(c.images, images...)
+	return errors.Join(c.addSettings(id), c.add(channelFile(id, neighboursExt)))
+}
+
+// AddAside adds a channel that could not be opened, with whatever its store's files hold.
+func (c *Copy) AddAside(id wire.ChannelID) error {
+	names, err := c.fs.List(storeDir(id))
+	for _, name := range names {
+		c.images = append(c.images, store.Image{Name: path.Join(storeDir(id), name), Size: -1})
+	}
+	return errors.Join(err, c.addSettings(id))
+}
+
+// AddNode adds the files that belong to no channel, the key last.
+func (c *Copy) AddNode() error { return c.add(nodeFiles...) }
+
+// addSettings copies a channel's settings, and marks them so that a node which opens the copy knows it for one.
+func (c *Copy) addSettings(id wire.ChannelID) error {
+	name := channelFile(id, settingsExt)
+	settings, err := LoadSettings(c.fs, id)
+	if err != nil {
+		return c.add(name) // the channel is set aside in the copy too
+	}
+	settings.Restored = true
+	data, err := json.Marshal(settings)
+	c.images = append(c.images, store.SmallImage(name, data))
+	return err
+}
+
+// add copies those of the small files that exist.
+func (c *Copy) add(names ...string) error {
+	for _, name := range names {
+		if m, err := store.ImageOf(c.fs, name); err == nil {
+			c.images = append(c.images, m)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// Each shows visit one file after another, in the order of adding. It may run on any goroutine while the node works.
+// It fails if a channel is left meanwhile.
+func (c *Copy) Each(visit func(name string, size int64, content io.Reader) error) error {
+	for _, m := range c.images {
+		if err := m.Visit(c.fs, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,139 @@
+// Package folder reads and writes the files of a node's folder, apart from each channel's store. It holds:
+//
+//	key                      the seed of its signing key
+//	budget                   its disk budget, if it has had one
+//	channels/ID.settings     one for each channel that it is in
+//	channels/ID.spare        the same again, written first
+//	channels/ID.neighbours   whom to dial at the next start
+//	channels/ID.sent         the ID of the last message saved, which shows a loss of the log and the outbox
+//	channels/ID.leaving      the settings, renamed, until a channel that was left is deleted
+//	log/ID/                  the channel's store
+package folder
+
+import (
+	"crypto/ed25519"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/store/disk"
+)
+
+const (
+	keyFile     = "key"
+	budgetFile  = "budget"
+	channelsDir = "channels"
+	logsDir     = "log"
+
+	settingsExt   = ".settings"
+	spareExt      = ".spare"
+	neighboursExt = ".neighbours"
+	sentExt       = ".sent"
+	leavingExt    = ".leaving"
+)
+
+// nodeFiles are the small files at the top of a node's folder, which the engine or its driver writes.
+var nodeFiles = []string{"port", budgetFile, keyFile}
+
+// litter matches what systems leave in any folder, and what a node leaves that died as it first started.
+var litter = []string{"lock", "key.new", "port.new", "lost+found", ".DS_Store", "._*", "Thumbs.db", "desktop.ini", ".gitkeep", ".keep", ".nomedia"}
+
+var (
+	// ErrWrongKey means that a folder holds another key than the one given.
+	ErrWrongKey = errors.New("the folder belongs to another key")
+	// ErrForeignFolder means that a folder is no node's, and is not empty.
+	ErrForeignFolder = errors.New("the folder holds other things: give an empty folder, or one that a node has used")
+)
+
+func channelFile(id wire.ChannelID, ext string) string {
+	return path.Join(channelsDir, id.String()+ext)
+}
+
+func storeDir(id wire.ChannelID) string { return path.Join(logsDir, id.String()) }
+
+// Check fails with ErrForeignFolder unless a folder is a node's or empty. It writes nothing.
+func Check(fsys disk.FS) error {
+	names, err := fsys.List(".")
+	if err != nil {
+		return err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return slices.ContainsFunc(litter, func(pattern string) bool {
+			matched, _ := path.Match(pattern, name)
+			return matched
+		})
+	})
+	if len(names) == 0 || slices.ContainsFunc(nodeFiles, func(name string) bool { return store.IsSmallFile(fsys, name) }) {
+		return nil
+	}
+	for _, dir := range []string{channelsDir, logsDir} {
+		if inside, _ := fsys.List(dir); slices.ContainsFunc(inside, func(name string) bool { _, ok := channelOf(name); return ok }) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%w (it holds %q)", ErrForeignFolder, names[:min(len(names), 3)])
+}
+
+// channelOf returns the channel that a file is named after.
+func channelOf(name string) (wire.ChannelID, bool) {
+	id, err := hex.DecodeString(strings.TrimSuffix(name, path.Ext(name)))
+	if err != nil || len(id) != len(wire.ChannelID{}) {
+		return wire.ChannelID{}, false
+	}
+	return wire.ChannelID(id), true
+}
+
+// LoadKey returns the folder's key, which must be given if that is not nil. A folder with none gets given, or else a random one.
+func LoadKey(fsys disk.FS, given ed25519.PrivateKey, random io.Reader) (ed25519.PrivateKey, error) {
+	seed, err := store.ReadFile(fsys, keyFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		seed = make([]byte, ed25519.SeedSize)
+		if given != nil {
+			copy(seed, given)
+		} else {
+			_, _ = random.Read(seed) // a generator never fails
+		}
+		err = store.WriteFile(fsys, keyFile, seed)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if len(seed) != ed25519.SeedSize {
+		return nil, wire.ErrMalformed
+	}
+	key := ed25519.NewKeyFromSeed(seed)
+	if given != nil && !key.Equal(ed25519.NewKeyFromSeed(given.Seed())) {
+		return nil, fmt.Errorf("%w: %v", ErrWrongKey, wire.KeyOf(key))
+	}
+	// A full disk must not stop the node. Each file that it goes on to write has the new version too.
+	_ = store.Renew(fsys, keyFile)
+	return key, nil
+}
+
+// LoadBudget returns the node's disk budget in bytes, or 0 if it has none.
+func LoadBudget(fsys disk.FS) (bytes int64, err error) {
+	text, err := store.ReadFile(fsys, budgetFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	}
+	if err == nil {
+		bytes, err = strconv.ParseInt(string(text), 10, 64)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("the disk budget (delete the file %q, and set it again): %w", budgetFile, err)
+	}
+	return bytes, nil
+}
+
+// SaveBudget stores it, durably.
+func SaveBudget(fsys disk.FS, bytes int64) error {
+	return store.WriteFile(fsys, budgetFile, strconv.AppendInt(nil, bytes, 10))
+}

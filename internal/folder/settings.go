@@ -1,0 +1,134 @@
+package folder
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/store/disk"
+)
+
+// Settings are what a member stores about a channel. They are kept as JSON, so the names are a format.
+type Settings struct {
+	Secret      wire.Secret      `json:"secret"`
+	Name        string           `json:"name"`
+	Introducers []netip.AddrPort `json:"introducers"`
+	Members     []netip.AddrPort `json:"members"`
+	// IntroducerNames are further introducers, as "host:port" with a DNS name.
+	IntroducerNames []string `json:"introducer_names,omitempty"`
+	// Move is the latest change of introducers that a member has made for all.
+	Move frame.Move `json:"move,omitzero"`
+	// Invited is true if the invite named members, which may have history. A new channel's names none.
+	Invited bool `json:"invited,omitempty"`
+	// FromNow skips the history from before the first join.
+	FromNow bool `json:"from_now"`
+	// RetainBytes and RetainAge bound the history that is kept. Zero means no bound.
+	RetainBytes int64         `json:"retain_bytes"`
+	RetainAge   time.Duration `json:"retain_age"`
+	Membership
+	// Paused keeps the channel off the network.
+	Paused bool `json:"paused,omitempty"`
+	// Departing is true if the app has left the channel, which stays until its outbox is empty.
+	Departing bool `json:"departing,omitempty"`
+	// CreateKey is the idempotency key with which the app created the channel, if any.
+	CreateKey []byte `json:"create_key,omitempty"`
+}
+
+// Membership is the part of the settings that the node keeps by itself.
+type Membership struct {
+	// Mark goes in each message, and tells this folder's from others with the same key.
+	Mark wire.FolderMark `json:"mark"`
+	// FirstMark is the mark that the folder joined with, once it has drawn another.
+	FirstMark *wire.FolderMark `json:"first_mark,omitempty"`
+	// Joining is true until the member has first been up to date.
+	Joining bool `json:"joining,omitempty"`
+	// Start is set once a member that joined from now has got there.
+	Start *Start `json:"start,omitempty"`
+	// FewHolders is true if others may lack messages that only this member and one or two more hold, so that Leave
+	// hands the log on first.
+	FewHolders bool `json:"few_holders,omitempty"`
+	// Bypassed holds the saved messages that later ones do not depend on. Only a folder of format 2 has any.
+	Bypassed []wire.ID `json:"bypassed,omitempty"`
+	// Restored is true in a backup, until a node opens it.
+	Restored bool     `json:"restored,omitempty"`
+	Recovery Recovery `json:"recovery,omitzero"`
+	// Discarded holds this member's bundles that were given up with something that they follow.
+	Discarded []wire.ID `json:"discarded,omitempty"`
+	// Shortened is true in a folder of format 2 that had yet to get back the end of its log.
+	Shortened bool `json:"shortened,omitempty"`
+}
+
+// JoinedWith returns the first mark that the folder had.
+func (m *Membership) JoinedWith() wire.FolderMark { return *cmp.Or(m.FirstMark, &m.Mark) }
+
+// Start is where the app's log begins in a folder of format 1 or 2 that joined from now. Later formats keep the
+// start in the store.
+type Start struct {
+	// Height is the least height above the history that it skipped.
+	Height uint64 `json:"height"`
+	// Index and Hash are the position before the app's first entry. Only a folder of format 1 has entries before it.
+	Index uint64 `json:"index"`
+	Hash  uint64 `json:"hash"`
+}
+
+// Recovery is what a member stores about its last loss.
+type Recovery struct {
+	// Cause is empty once the recovery has ended.
+	Cause string `json:"cause,omitempty"`
+	// Awaited holds IDs that the log must have again. It outlasts the recovery, so that they start no other.
+	Awaited []wire.ID `json:"awaited,omitempty"`
+	// Lost counts the unconfirmed messages that no file holds any more.
+	Lost uint64 `json:"lost,omitempty"`
+}
+
+// SaveSettings writes both copies, durably.
+func SaveSettings(fsys disk.FS, settings Settings) error {
+	data, err := json.Marshal(settings)
+	if err != nil {
+		return err
+	}
+	for _, ext := range []string{spareExt, settingsExt} {
+		if err := store.WriteFile(fsys, channelFile(settings.Secret.Channel(), ext), data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// LoadSettings takes them from either file, and writes both anew if one is bad.
+func LoadSettings(fsys disk.FS, id wire.ChannelID) (Settings, error) {
+	settings, err := readSettings(fsys, id, settingsExt)
+	spare, spareErr := readSettings(fsys, id, spareExt)
+	switch {
+	case err == nil && spareErr == nil:
+		return settings, nil
+	case err != nil && (spareErr != nil || errors.Is(err, store.ErrNewerFormat)):
+		return Settings{}, err
+	case err != nil:
+		settings = spare
+	}
+	_ = SaveSettings(fsys, settings) // a full disk must not keep the channel shut
+	return settings, nil
+}
+
+func readSettings(fsys disk.FS, id wire.ChannelID, ext string) (Settings, error) {
+	name := channelFile(id, ext)
+	data, err := store.ReadFile(fsys, name)
+	if err != nil {
+		return Settings{}, err
+	}
+	var settings Settings
+	if err = json.Unmarshal(data, &settings); err == nil && settings.Secret.Channel() != id {
+		err = store.ErrForeign
+	}
+	if err != nil {
+		return Settings{}, fmt.Errorf("%s: %w", name, err)
+	}
+	return settings, nil
+}
