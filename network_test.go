@@ -178,15 +178,17 @@ func TestAThawedNodeIsNotSyncedUntilItHasAsked(t *testing.T) {
 	}
 	var freeze atomic.Pointer[func()]
 	wall := func() time.Time {
+		now := time.Now() // a later reading would pass for a sleep
 		if wait := freeze.Swap(nil); wait != nil {
 			(*wait)()
 		}
-		return time.Now()
+		return now
 	}
 	conn := &deafConn{UDPConn: Must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))}
 	ann := Must(Open(t, t.TempDir(), skein.Options{Conn: conn}).Create("lunch"))
 	bob := Must(Open(t, t.TempDir(), rig.With(skein.Options{}, rig.Hooks{Wall: wall})).Join(ann.Invite()))
 	Eventually(t, "the first sync", func() bool { return bob.Status().Synced })
+	time.Sleep(1500 * time.Millisecond) // after which no timer is due soon enough to show the freeze
 	freeze.Store(new(func() {
 		time.Sleep(time.Second)
 		conn.deaf.Store(true)

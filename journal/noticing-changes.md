@@ -56,3 +56,7 @@ With no introducer, each of 200 channels dialled an absent member on a timer of 
 minute. Moving the tries to the rounds of keep-alives would have slowed the healing of a split of one to three minutes. Instead each pause is
 rounded to a grid, which is the round halved until it fits the pause. At each point one channel dials a node for all, and on average
 one more that is drawn at random, in case the node has left the first. That gives 1 wake-up and 151 bytes a second.
+
+A node whose *only* neighbour is off hears nothing, and cannot tell that from being offline itself. It tries every 0.4 s, which was 6 wake-ups
+and 1,045 bytes a second in the same minute. Idle channels now halve that rate after the first minute, which gave just under 5 and 799 bytes.
+A slower rate would delay every phone that comes out of a tunnel.

@@ -260,7 +260,11 @@ func (g *Group) tickLost(now mono.Time) {
 	}
 	switch age := now.Sub(l.newest); {
 	case g.deaf() && !g.relaxed(): // if the fault is here, the introducer will soon be unreachable
-		l.nextAt = now.Add(n.about(g.deafPause(now)))
+		pause := g.deafPause(now)
+		if g.demand == Idle && age > time.Minute && age <= deafHaste { // its only neighbour may simply be switched off
+			pause *= 2
+		}
+		l.nextAt = now.Add(n.about(pause))
 	case !g.due(now, next.dueAt):
 		return
 	case g.demand == Idle && len(g.peers) > 0:

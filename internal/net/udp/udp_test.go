@@ -82,7 +82,10 @@ func TestNAT64PrefixesOfEveryLength(t *testing.T) {
 		{"192.0.0.170", "64:ff9b::192.0.2.33"},
 	} {
 		s := Socket{nat64: nat64{wellKnownPrefix, true}}
-		s.LearnNAT64([]netip.Addr{netip.MustParseAddr(test[0])})
+		answer := netip.MustParseAddr(test[0])
+		if learnt := s.LearnNAT64([]netip.Addr{answer}); learnt != answer.Is6() || s.LearnNAT64(nil) {
+			t.Errorf("%s shows a prefix: %v", answer, learnt)
+		}
 		if out := s.nat64.outward(host); out.Addr() != netip.MustParseAddr(test[1]) || s.nat64.inward(out) != host {
 			t.Errorf("after %s: %v, and back %v", test[0], out, s.nat64.inward(out))
 		}
