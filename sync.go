@@ -101,7 +101,9 @@ func whyUnsynced(s engine.Status) string {
 
 // GiveUp stops waiting for the messages that are missing now, and for whatever they follow that the log lacks, so
 // that those which wait for them are delivered. They then count in [Status.Skipped], and [Status.Gaps] names them.
-// One that arrives after all is delivered once, with [Message.Late] set. If nothing is missing it does nothing.
+// One that arrives after all is delivered once, with [Message.Late] set.
+//
+// If nothing is missing, it ends the wait that [Status.Recovering] shows, and otherwise does nothing.
 func (c *Channel) GiveUp() error {
 	return c.durably(func(now mono.Time) error { return c.inner.GiveUp(now) })
 }

@@ -181,3 +181,18 @@ func TestLossUnderLoadIsMendedOrReportedAndTheAuthorIsHeardAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAuthorWhoseLogHasAllItsMessagesSendsAgainWithNobodyInReach(t *testing.T) {
+	s := newStory(t, setting{})
+	alice, bob := s.pair()
+	s.cut(alice)
+	first := alice.say("first")
+	alice.hears(time.Minute, first)
+	alice.kill()
+	alice.lose(outboxFile)
+	alice.restart()
+	second := alice.sayWhenFree(recoveryWait, "second")
+	s.expect(alice.state(first) == engine.StateSaved && alice.status().Counters.OutboxLost == 0, "the first is neither confirmed nor lost")
+	s.heal()
+	bob.hears(time.Minute, first, second)
+}

@@ -17,7 +17,7 @@ import (
 // before them, repeat their heights, or be one of them again under its idempotency key. So the member draws a new
 // mark, and refuses new messages until it has its own back or the app gives them up.
 
-// The causes of a recovery, as the status and the errors give them.
+// The causes of a recovery, as the status and the errors give them. The settings hold them too.
 const (
 	causeBackup = "the folder was restored from a backup"
 	causeCopy   = "another member holds a later message from this folder, so it is an older copy"
@@ -143,7 +143,7 @@ func (c *Channel) askedEnough() bool {
 	switch {
 	case len(recovery.Awaited) == 0:
 		return compared && (!c.unreached() || len(c.peers()) >= manyHolders || c.now().Sub(c.comparedAt) >= history.MissingAfter)
-	case recovery.Cause == causeLog:
+	case recovery.Cause == causeLog || recovery.Cause == causeOutbox && recovery.Lost == 0:
 		return compared || c.now().Sub(c.beganAt) >= catchUpWait
 	}
 	return compared
