@@ -34,7 +34,7 @@ type Status struct {
 	Parked int
 	// ParkedFor is how long the oldest of them has waited.
 	ParkedFor time.Duration
-	// Floor is above zero if older history is not here and will not come.
+	// Floor is above zero if older history is not whole here, and is not fetched.
 	Floor uint64
 	// Skipped counts the messages that this node has stopped waiting for. One that still arrives is marked Late.
 	Skipped uint64

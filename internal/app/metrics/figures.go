@@ -81,7 +81,7 @@ var channelFigures = []figure[channelState]{
 		func(s channelState) float64 { return float64(s.end.Index) }},
 	{"skein_trimmed_total", "Messages that retention has removed, or a start from now has hidden.",
 		func(s channelState) float64 { return float64(s.start.Index) }},
-	{"skein_skipped_total", "Messages that were given up or skipped, and will not be delivered here.",
+	{"skein_skipped_total", "Messages that were given up or skipped.",
 		func(s channelState) float64 { return float64(s.Skipped) }},
 	{"skein_neighbours", "Links to other members.",
 		func(s channelState) float64 { return float64(len(s.Neighbours)) }},
@@ -156,7 +156,7 @@ var storedCounters = []string{"skein_delivered_total", "skein_trimmed_total", "s
 
 // labelledFigures have no sum.
 var labelledFigures = []figure[channelState]{
-	{"skein_floor", "The height below which history will not come.",
+	{"skein_floor", "The height below which history is not fetched.",
 		func(s channelState) float64 { return float64(s.Floor) }},
 }
 
