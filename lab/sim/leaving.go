@@ -50,13 +50,14 @@ func (c *chaos) comeOrGo() {
 	a.retrying = true
 	m.world.last(m.host, func() error { // after the judge has been told all that happened before
 		a.retrying = false
-		now := max(m.clock, m.world.now)
+		now := max(m.stepAt, m.world.now)
 		if away := a.from <= now && now < a.until; away == s.left || m.node == nil {
 			return nil
 		}
-		m.clock = now
-		if !m.frozen && m.commit == nil {
-			m.stepAt = m.clock
+		// The core must be free. Otherwise a backup that is due sooner than its clock would hold the change already.
+		m.clock = max(m.clock, now)
+		if m.clock == now && !m.frozen && m.commit == nil {
+			m.stepAt = now
 			if s.left {
 				m.rejoin(s)
 			} else {
@@ -83,9 +84,9 @@ func (m *member) leave(s *seat) {
 	if m.run.trace != nil {
 		m.trace(s, "leaves")
 	}
-	s.left, s.leftAt, s.syncing = true, m.clock, nil
+	s.left, s.leftAt, s.syncing = true, m.stepAt, nil
+	m.recorder.SetBack(s.leftAt.Add(time.Microsecond), judge.Wiped)
 	m.clock = m.clock.Add(time.Microsecond)
-	m.recorder.SetBack(m.clock, judge.Wiped)
 }
 
 func (m *member) rejoin(s *seat) {
@@ -123,9 +124,11 @@ func (m *member) noteReturn(s *seat) {
 	if m.run.trace != nil {
 		m.trace(s, "returns")
 	}
-	m.recorder.SetBack(m.clock, s.leftAt)
-	m.clock = m.clock.Add(time.Microsecond)
-	s.left, s.returnedAt, m.stepAt = false, m.clock, m.clock
+	m.recorder.SetBack(m.stepAt, s.leftAt)
+	for _, seq := range s.whileAway {
+		m.recorder.Stored(m.stepAt, s.index, seq)
+	}
+	s.left, s.returnedAt, s.whileAway = false, m.stepAt, nil
 }
 
 // wasAway reports whether the app has been out of a channel within plan.FaultMemory of a time. Like a restart, that

@@ -59,6 +59,8 @@ type progress struct {
 	// left is true while the app is out of the channel, which it has been since leftAt.
 	left   bool
 	leftAt mono.Time
+	// whileAway lists what has entered the log since then. It counts as held only once the app returns.
+	whileAway []plan.Seq
 	// mayBeDeleted is true once the app has called Leave on this log.
 	mayBeDeleted bool
 }
@@ -67,6 +69,7 @@ func (p progress) clone() progress {
 	if p.settled != nil {
 		p.settled = p.settled.clone()
 	}
+	p.whileAway = slices.Clone(p.whileAway)
 	return p
 }
 
@@ -239,7 +242,9 @@ func (m *member) event(e *engine.Event) {
 	case engine.Published:
 		m.published(m.seat(e.Channel), e.Bundle)
 	default:
-		if !m.seat(e.Channel).left {
+		if m.seat(e.Channel).left {
+			m.unread = m.unread || e.Kind == engine.Readable
+		} else {
 			m.channelEvent(e)
 		}
 	}
@@ -319,8 +324,8 @@ func (m *member) readAll() {
 	m.unread = false
 	for i := range m.seats {
 		switch s := &m.seats[i]; {
-		case s.left:
-		case m.stalled:
+		case s.left && m.node.Channel(s.id) == nil:
+		case m.stalled || s.left:
 			m.peek(s, m.clock)
 		default:
 			m.read(s)
@@ -336,7 +341,11 @@ func (m *member) peek(s *seat, at mono.Time) {
 	s.late = true
 	_, _ = followOn(s.channel, &s.peeked, func(e store.Entry) { // the app will meet any error itself
 		seq := plan.Identify(m.run.scenario.Seed, s.index, e.Message.Payload)
-		m.recorder.Stored(at, s.index, seq)
+		if s.left {
+			s.whileAway = append(s.whileAway, seq)
+		} else {
+			m.recorder.Stored(at, s.index, seq)
+		}
 		if s.lineage != nil {
 			s.ever.add(int(seq))
 			s.settled.add(int(seq))
