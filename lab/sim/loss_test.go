@@ -187,16 +187,21 @@ func TestMemberIsUpToDateSoonAfterAnOutageInAStream(t *testing.T) {
 
 // 100 KB is 25 s of that line with no loss and no headers.
 func TestSlowLineGetsItsHistoryAndALargeMessage(t *testing.T) {
-	s := newStory(t, setting{noLoss: true})
-	alice := s.join()
-	for i := range 200 {
-		alice.say(fmt.Sprintf("%0200d", i))
+	took := medianOf(func(seed int64) time.Duration {
+		s := newStory(t, setting{noLoss: true, seed: seed})
+		alice := s.join()
+		for i := range 200 {
+			alice.say(fmt.Sprintf("%0200d", i))
+		}
+		alice.say(strings.Repeat("x", 60_000))
+		bob := s.newcomer()
+		connect(func(p *impair.Profile) { p.Uplink, p.Downlink = 0.032*megabit, 0.032*megabit }, bob)
+		bob.restart()
+		return bob.hears(5*time.Minute, s.saved...)
+	})
+	if took > 100*time.Second {
+		t.Errorf("it takes %v", took)
 	}
-	alice.say(strings.Repeat("x", 60_000))
-	bob := s.newcomer()
-	connect(func(p *impair.Profile) { p.Uplink, p.Downlink = 0.032*megabit, 0.032*megabit }, bob)
-	bob.restart()
-	t.Log(bob.hears(100*time.Second, s.saved...))
 }
 
 func TestLargestMessageComesThroughLossInAFewRoundTrips(t *testing.T) {

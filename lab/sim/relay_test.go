@@ -50,15 +50,20 @@ func TestMeteredPhonesUploadAFractionAndWaitNoLonger(t *testing.T) {
 
 func TestStrongPhonesRelayAndWeakOnesRetire(t *testing.T) {
 	t.Parallel()
-	s := newStory(t, setting{phones: 120})
-	people := s.gather(120)
-	strong, weak := people[:80], people[80:]
-	connect(func(p *impair.Profile) { p.Uplink = 1.5 * megabit }, weak...)
-	s.chatter(100, people...)
-	s.wait(12 * time.Second)
-	rates := s.uploadOf(2*time.Second, strong, weak)
-	s.hush()
-	s.allArrive(5 * time.Second)
-	t.Logf("the strong send %.0f bit/s, and the weak %.0f", rates[0], rates[1])
-	s.expect(rates[1] < rates[0]/3, "the weak send %.0f bit/s, and the strong %.0f", rates[1], rates[0])
+	share := medianOf(func(seed int64) float64 {
+		s := newStory(t, setting{phones: 120, seed: seed})
+		people := s.gather(120)
+		strong, weak := people[:80], people[80:]
+		connect(func(p *impair.Profile) { p.Uplink = 1.5 * megabit }, weak...)
+		s.chatter(100, people...)
+		s.wait(12 * time.Second)
+		rates := s.uploadOf(2*time.Second, strong, weak)
+		s.hush()
+		s.allArrive(5 * time.Second)
+		t.Logf("the strong send %.0f bit/s, and the weak %.0f", rates[0], rates[1])
+		return rates[1] / rates[0]
+	})
+	if share >= 1.0/3 {
+		t.Errorf("the weak send %.2f of what the strong do", share)
+	}
 }

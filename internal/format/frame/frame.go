@@ -41,6 +41,9 @@ func Cut(cutter *piece.Cutter, b *wire.Bundle, striped bool, index int) Piece {
 	return Piece{b.ID, piece.Shape{Size: len(b.Raw), Striped: striped}, index, cutter.Piece(b.Raw, striped, index)}
 }
 
+// Stripe returns the stripe that p belongs to.
+func (p Piece) Stripe() int { return piece.StripeOf(p.ID, p.Index) }
+
 // Append appends the frame.
 func (p Piece) Append(b []byte) []byte { return p.appendFields(append(b, byte(KindPiece))) }
 

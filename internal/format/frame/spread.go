@@ -74,7 +74,7 @@ func ReadEphemeral(r *wire.Reader) Ephemeral {
 //	hop + 16*seeds | publisher[32] | signature[64] | piece
 type Stripe struct {
 	Hop Hop
-	// Seeds is how many relays the publisher sent it to, up to 15.
+	// Seeds is how many relays the publisher sent it to, up to 15. Zero asks the first receiver to pass it to all its neighbours.
 	Seeds     uint8
 	Publisher wire.Key
 	Signature wire.Signature
@@ -135,7 +135,7 @@ const (
 
 // Standing is how well a member is placed to relay. Zeros mean that it does not know.
 //
-//	uplink in kB/s | near in ms | slots | load
+//	uplink in kB/s | near in ms | slots | load | loss in 64ths
 type Standing struct {
 	// Uplink is the bytes a second that its uplink has proved to carry.
 	Uplink float64
@@ -143,6 +143,8 @@ type Standing struct {
 	Near time.Duration
 	// Slots is how many stripes it can supply with ease at the peak rate, and Load how many it has granted.
 	Slots, Load int
+	// Loss is the share of pieces that it expects to miss. Its parents send as many pieces as that calls for.
+	Loss piece.Loss
 }
 
 // maxStanding bounds each number of a Standing on the wire.
@@ -172,7 +174,7 @@ func (o Order) Append(b []byte) []byte {
 	b = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(b, uint16(o.Stripes)), uint16(o.Granted))
 	b = append(b, byte(o.Withheld), byte(o.Tie), byte(o.Depth))
 	s := &o.Standing
-	for _, number := range [...]int{int(s.Uplink / 1000), int(s.Near.Milliseconds()), s.Slots, s.Load} {
+	for _, number := range [...]int{int(s.Uplink / 1000), int(s.Near.Milliseconds()), s.Slots, s.Load, int(s.Loss)} {
 		b = binary.AppendUvarint(b, uint64(min(number, maxStanding)))
 	}
 	return b
@@ -183,7 +185,10 @@ func ReadOrder(r *wire.Reader) Order {
 	return Order{
 		r.Byte(), r.Byte(), OrderFlags(r.Byte()), readSet(r), readSet(r), r.Count(piece.Stripes),
 		Tie(r.Count(int(TiePush))), Depth(r.Byte()),
-		Standing{1000 * float64(r.Count(maxStanding)), time.Duration(r.Count(maxStanding)) * time.Millisecond, r.Count(maxStanding), r.Count(maxStanding)},
+		Standing{
+			1000 * float64(r.Count(maxStanding)), time.Duration(r.Count(maxStanding)) * time.Millisecond,
+			r.Count(maxStanding), r.Count(maxStanding), piece.Loss(r.Count(int(piece.MaxLoss))),
+		},
 	}
 }
 

@@ -1,8 +1,8 @@
 // Package piece cuts a bundle into pieces that fit a packet, and rebuilds it from any sufficient few.
 //
 // The first K pieces are the bundle's own bytes, the last padded with zeros. The rest are Reed-Solomon
-// parity over GF(256), so any K distinct pieces rebuild the bundle. A striped bundle has as much parity as
-// data, dealt out in turn to Stripes stripes, so that any Needed of those rebuild it whatever its size.
+// parity over GF(256), so any K distinct pieces rebuild the bundle. The pieces of a striped bundle are dealt
+// out in turn to Stripes stripes, and only as many are sent as the loss calls for.
 package piece
 
 import (
@@ -17,12 +17,12 @@ import (
 const (
 	// MaxLen is the largest piece in bytes. It leaves room in a packet for a signature and all headers.
 	MaxLen = 928
-	// Needed is how many stripes rebuild a striped bundle. More would mean more packets and headers;
+	// Needed is the fewest pieces that rebuild a striped bundle. More would mean more packets and headers;
 	// fewer would need a greater share of parity for the same odds.
 	Needed = 8
 	// Stripes is how many stripes a striped bundle has: one for each colour of member.
 	Stripes = 16
-	// MaxStriped is the largest bundle whose stripes are one piece each, in bytes.
+	// MaxStriped is the largest bundle that Needed pieces rebuild, in bytes.
 	MaxStriped = Needed * MaxLen
 
 	// parity is how many further pieces a bundle has that is not striped.
@@ -65,7 +65,7 @@ func (h Held) Len() int {
 type Shape struct {
 	// Size is the bundle's length in bytes.
 	Size int
-	// Striped means a multiple of Needed pieces, and not the fewest that fit.
+	// Striped means at least Needed pieces, and not the fewest that fit.
 	Striped bool
 }
 
@@ -75,7 +75,7 @@ func (s Shape) Valid() bool { return s.Size > 0 && s.Size <= wire.MaxBundle }
 // K returns how many pieces rebuild the bundle.
 func (s Shape) K() int {
 	if s.Striped {
-		return (s.Size + MaxStriped - 1) / MaxStriped * Needed
+		return max(Needed, (s.Size+MaxLen-1)/MaxLen)
 	}
 	return (s.Size + MaxLen - 1) / MaxLen
 }
@@ -83,7 +83,7 @@ func (s Shape) K() int {
 // N returns how many pieces there are.
 func (s Shape) N() int {
 	if s.Striped {
-		return s.K() / Needed * Stripes
+		return max(Stripes, 2*s.K())
 	}
 	return s.K() + parity
 }
@@ -91,8 +91,14 @@ func (s Shape) N() int {
 // Len returns the length of each piece.
 func (s Shape) Len() int { return (s.Size + s.K() - 1) / s.K() }
 
-// StripeOf returns the stripe that a piece of a striped bundle belongs to.
-func StripeOf(index int) int { return index % Stripes }
+// StripeOf returns the stripe that a piece belongs to. The bundle's hash picks the stripe of the first piece, so all
+// stripes carry the same load however few pieces are sent.
+func StripeOf(id wire.ID, index int) int { return (int(id.Hash[0]) + index) % Stripes }
+
+// First returns the stripes that hold a bundle's first count pieces.
+func First(id wire.ID, count int) Set {
+	return Set(bits.RotateLeft16(uint16(1<<min(count, Stripes)-1), StripeOf(id, 0)))
+}
 
 // coders holds the code for each K and N. Each is built at its first use and never changes.
 var coders sync.Map

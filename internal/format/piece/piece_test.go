@@ -85,3 +85,27 @@ func FuzzFalsePieces(f *testing.F) {
 		}
 	})
 }
+
+func TestEnoughPiecesRebuildNearlyEveryBundle(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	for _, size := range []int{piece.MaxLen, 3 * piece.MaxLen, piece.MaxStriped, wire.MaxBundle} {
+		for _, loss := range []piece.Loss{1, 6, 13} {
+			shape := piece.Shape{Size: size, Striped: true}
+			failures := func(sent int) (failed int) {
+				for range 5000 {
+					arrived := 0
+					for range sent {
+						arrived += min(1, rng.IntN(piece.LossUnits)/int(loss))
+					}
+					if arrived < shape.K() {
+						failed++
+					}
+				}
+				return failed
+			}
+			if enough := shape.Enough(loss); failures(enough) > 50 || failures(enough-1) < 20 {
+				t.Errorf("%d pieces are too few or too many for %d bytes at a loss of %d", enough, size, loss)
+			}
+		}
+	}
+}

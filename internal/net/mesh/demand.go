@@ -29,6 +29,9 @@ const (
 // relays reports whether a member with this demand relays stripes, or would if the channel had any.
 func (d Demand) relays() bool { return d != Leaf && d != Carrier }
 
+// FullyLinked is the most members that all link to each other while their channel is busy.
+const FullyLinked = 18
+
 // anyColour stands in for a colour where any will do.
 const anyColour = Colours
 
@@ -80,6 +83,9 @@ func (g *Group) shapeFor(d Demand) shape {
 	}
 	if d == Idle && g.wishes.Members > 0 && g.wishes.Members <= smallChannel && g.rendezvous.guide() == nil {
 		s.links = smallChannel - 1 // with nobody to ask, a member that is cut off can dial only those that it has met
+	}
+	if d >= Leaf && g.wishes.Members <= FullyLinked {
+		s.links = max(s.links, g.wishes.Members+2) // the estimate may be short
 	}
 	if n.metered || n.self.reach == link.Symmetric {
 		// A symmetric member's links all end at public members, which are scarce.

@@ -35,7 +35,7 @@ func (p *Pool) gap() time.Duration {
 		gap = max(gap, heavyGap)
 	}
 	if uplink := p.Out.Uplink(); uplink.Limited {
-		gap = max(gap, min(time.Duration(float64(spread.SeedCost(0))/(headerShare*uplink.Rate)*float64(time.Second)), 2*longestGap))
+		gap = max(gap, min(time.Duration(spread.SeedOverhead/(headerShare*uplink.Rate)*float64(time.Second)), 2*longestGap))
 	}
 	if p.brake.rate < startRate {
 		return max(gap, p.brake.gap())
@@ -149,7 +149,9 @@ func (p *Pool) Published(now mono.Time, d *Draft, b *wire.Bundle) {
 	if d.full && !slices.ContainsFunc(p.queue, func(m *pooled) bool { return 2*m.source.bytes > p.bytes }) {
 		p.fullUntil = now.Add(deliveryMemory)
 	}
-	if p.publishedAt, p.notBefore = now, now.Add(p.gap()); d.full && d.capped {
+	p.publishedAt, p.notBefore = now, now.Add(p.gap())
+	// The bounds on one bundle must not bound the stream. The brake and the uplink do that.
+	if d.full && (d.capped || p.brake.rate >= startRate) {
 		p.notBefore = now.Add(p.gap() / 4)
 	}
 }

@@ -41,7 +41,7 @@ func (q *Queue) goAlone(now mono.Time, v *View, first int, fx *Effects) {
 	if q.awaitsSync = count > 1 && v.Syncing; q.awaitsSync {
 		return
 	}
-	if at := q.nextAlone(now, v, q.entries[first].bundle, fx.Failed); at > now {
+	if at := q.nextAlone(now, v, q.entries[first].bundle, first+count < len(q.entries), fx.Failed); at > now {
 		q.wakeAt(at)
 		return
 	}
@@ -86,8 +86,8 @@ func (q *Queue) packable(first int) (count int) {
 	return max(1, count)
 }
 
-// nextAlone returns when b may be published.
-func (q *Queue) nextAlone(now mono.Time, v *View, b *wire.Bundle, failed bool) mono.Time {
+// nextAlone returns when b may be published. Full says that more messages wait than its bundle holds.
+func (q *Queue) nextAlone(now mono.Time, v *View, b *wire.Bundle, full, failed bool) mono.Time {
 	if v.Held {
 		return now.Add(max(v.Trip, leastPatience))
 	}
@@ -105,7 +105,7 @@ func (q *Queue) nextAlone(now mono.Time, v *View, b *wire.Bundle, failed bool) m
 	if v.Busy {
 		gap = v.Trip
 	}
-	if at := q.aloneAt.Add(gap); at > now && v.Packs {
+	if at := q.aloneAt.Add(gap); at > now && v.Packs && !full {
 		return at
 	}
 	return q.turn(now, v, failed)

@@ -83,7 +83,27 @@ func (q *Queue) Wait(now mono.Time, class Class) time.Duration {
 		rivals--
 	}
 	ahead += min(s.liveBytes-own, (ahead+mesh.MaxPayload)*rivals)
-	return waitFor(now, s.uplink.bucket, s.pace(), ahead)
+	return max(waitFor(now, s.uplink.bucket, s.pace(), ahead), q.heldWait(now, class))
+}
+
+// heldWait returns how long a frame of a class would wait for the path to the neighbour that takes it soonest.
+// So one slow neighbour slows no sender, but a sender all of whose paths are full does slow down.
+func (q *Queue) heldWait(now mono.Time, class Class) time.Duration {
+	var least time.Duration
+	for i, p := range q.wire.Peers() {
+		o, path := *q.links.At(p), q.scheduler.paths[p]
+		if o == nil || path == nil || class == Control {
+			return 0
+		}
+		ahead := 0
+		for _, list := range o.lists[:class+1] {
+			ahead += list.bytes
+		}
+		if wait := waitFor(now, path.bucket, path.pace(), ahead); i == 0 || wait < least {
+			least = wait
+		}
+	}
+	return least
 }
 
 // Uplink implements Sender.

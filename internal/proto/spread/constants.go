@@ -18,6 +18,8 @@ const (
 	streamMemory = 500 * time.Millisecond
 	// stripeHeader is what IP, UDP, the link and the frame add to a piece, in bytes.
 	stripeHeader = 85
+	// signedHeader is the same with the publisher's key and signature.
+	signedHeader = stripeHeader + 96
 	// stripeHeadShare is how many copies of a stripe, for each relay of its colour, go unordered in its first hops.
 	stripeHeadShare = 2.5
 	// maxSeeds is the most copies of a stripe that its publisher sends.
@@ -28,9 +30,8 @@ const (
 const (
 	// absence is the share of stripes that a parent is taken not to have in time.
 	absence = 0.02
-	// askCost prices a request in bytes a second: one more stripe is ordered if the share of bundles that it
-	// saves from a request, times this, exceeds the stripe's rate. At the peak that share is 0.7%.
-	askCost = 1_250_000
+	// A member is fed once it is granted fedStripes, and looks for more parents while under enoughStripes can be counted on.
+	fedStripes, enoughStripes = 12, 13
 	// silentBundles in a row without a stripe mean that a parent has failed. Loss does that once in 7,000 times.
 	silentBundles = 6
 	// settling is the hops that it takes to find links and place orders: two walks, a handshake and an ack.
@@ -42,7 +43,7 @@ const (
 // Slots.
 const (
 	// peakSlot is the bytes a second of one stripe at 300 messages a second, by which a silent channel plans.
-	peakSlot = 9000
+	peakSlot = 8000
 	// heavySlot is the rate of a stripe that no swing of such a stream reaches.
 	heavySlot = 1.5 * peakSlot
 	// surge is how many times that rate the planned slots leave room for, since leaves take seconds to become relays.
@@ -53,6 +54,8 @@ const (
 	allowedPart = 0.68
 	// phoneUplink is the bytes a second, 20 Mbit/s, beyond which an uplink is taken to be a server's.
 	phoneUplink = 2_500_000
+	// meteredUplink is what a metered member says of its uplink, so that publishers deal it no stripes.
+	meteredUplink = 1000
 	// comfortable is the share of their slots that better siblings may have to fill for a relay to retire.
 	comfortable = 0.85
 )
@@ -68,6 +71,8 @@ const (
 	headFanOut, headShare = 16, 0.25
 	// A channel keeps the links that stripes need from busyCount messages within trafficMemory, and for busyHold after.
 	busyCount, trafficMemory, busyHold = 14, 4 * time.Second, time.Minute
+	// A long message counts as one more for each messageBytes, since its copies cost as much as many short ones.
+	messageBytes = 2500
 )
 
 // Planning.
@@ -78,9 +83,9 @@ const (
 	news = 2 * time.Second
 )
 
-// creditLimit is in pieces of one stripe. The burst is a second of the heaviest stream, and the rate makes up for
+// creditLimit is in pieces of one stripe. The burst is most of a second of the heaviest stream, and the rate makes up for
 // the bundles of a publisher that died while sending them.
-var creditLimit = flow.Limit{Rate: 4, Burst: 128}
+var creditLimit = flow.Limit{Rate: 4, Burst: 48}
 
 // ephemeralLimit is the bytes a second of ephemeral messages that a member takes in one channel.
 // A single link gets half.

@@ -31,7 +31,7 @@ func (c *credit) index(publisher wire.Key) int {
 }
 
 // cost is a bundle's price in credit.
-func cost(shape piece.Shape) int { return shape.K() / piece.Needed }
+func cost(shape piece.Shape) int { return shape.N() / piece.Stripes }
 
 func (c *credit) take(now mono.Time, publisher wire.Key, shape piece.Shape) bool {
 	if at := c.index(publisher); at >= 0 {

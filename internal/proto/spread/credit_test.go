@@ -26,7 +26,7 @@ func TestCreditLastsOnlyWhileBundlesBecomeWhole(t *testing.T) {
 		}
 		c.repay(now, carrier, shape)
 	}
-	if granted["carrier"] != 1000 || granted["liar"] > 210 || granted["strangers"] > 210 {
+	if granted["carrier"] != 1000 || granted["liar"] > 130 || granted["strangers"] > 130 {
 		t.Error(granted)
 	}
 }

@@ -30,10 +30,17 @@ type traffic struct {
 
 func (s *Spreader) noteTraffic(now mono.Time, b *wire.Bundle) {
 	t := &s.traffic
-	if t.messages.Add(now, trafficMemory, float64(len(b.Messages))); t.messages.Count(now, trafficMemory) > busyCount {
-		if t.busyAt = now; !s.role.ready {
-			s.replan(now)
-		}
+	t.messages.Add(now, trafficMemory, float64(len(b.Messages)+len(b.Raw)/messageBytes))
+	if t.messages.Count(now, trafficMemory) > busyCount {
+		s.noteBusy(now)
+	}
+}
+
+// noteBusy has the member keep the links and orders that stripes need, for busyHold from now.
+func (s *Spreader) noteBusy(now mono.Time) {
+	s.traffic.busyAt = now
+	if !s.role.ready {
+		s.replan(now)
 	}
 }
 
@@ -120,7 +127,7 @@ func (s *Spreader) pass(now mono.Time, b *wire.Bundle, hop frame.Hop, holders []
 		s.wake(max(now, s.plannedAt.Add(news)))
 	}
 	// The neighbours have mostly had what no flood brought here, so it is only offered. Whoever takes that offer pushes again.
-	pushes := hop < frame.FarHop && len(b.Raw) <= piece.MaxStriped && (hop == 0 || !s.role.spent)
+	pushes := hop < frame.FarHop && (len(b.Raw) <= piece.MaxStriped || s.paired()) && (hop == 0 || !s.role.spent)
 	// In a quiet channel a hub has so many links that one has brought it the bundle before the last hops.
 	late := !s.role.ready && hop > 1 && math.Pow(ties, float64(hop)) >= float64(s.setting.Members)
 	others, bursts := 0, s.role.ready && !s.role.settled && shape.K() == 1
@@ -176,8 +183,13 @@ func (s *Spreader) headStart(hops int, f flood) int {
 // push sends a neighbour pieces enough to rebuild b, through the usual loss if they are several.
 func (s *Spreader) push(now mono.Time, to *mesh.Peer, b *wire.Bundle, shape piece.Shape, hop frame.Hop) {
 	count, start := shape.K(), 0
-	if count > 1 { // from a random start, so that the pieces of two neighbours add up
-		count, start = min(shape.N(), int(math.Ceil(float64(count)/(1-1.5*min(s.group.LossIn(), 0.4))))), s.node.Rand.IntN(shape.N())
+	switch {
+	case count == 1:
+	case s.paired(): // no other neighbour makes up for what is lost
+		count = shape.Enough(piece.LossOf(s.group.LossIn()))
+	default: // from a random start, so that the pieces of two neighbours add up
+		count = min(shape.N(), int(math.Ceil(float64(count)/(1-1.5*min(s.group.LossIn(), 0.4)))))
+		start = s.node.Rand.IntN(shape.N())
 	}
 	for i := range count {
 		p := frame.Cut(&s.node.cutter, b, shape.Striped, (start+i)%shape.N())

@@ -49,7 +49,8 @@ func (s *Spreader) Order(now mono.Time, from *mesh.Peer, order frame.Order) {
 	}
 	unacked := order.Flags&frame.OrderUnacked != 0
 	answers := order.Withheld != l.heard.Withheld && (s.wishes.Short || piece.Stripes-order.Withheld < l.wanted.Len())
-	if l.heard, l.owed = order, l.owed || unacked; unacked || answers {
+	l.heard, l.owed = order, l.owed || unacked
+	if unacked || answers {
 		s.replan(now)
 	} else if s.role.ready {
 		s.wake(max(now, s.plannedAt.Add(news)))
@@ -95,6 +96,9 @@ func (s *Spreader) isNews(peer *mesh.Peer, old, order *frame.Order) bool {
 	if (order.Withheld == piece.Stripes) != (old.Withheld == piece.Stripes) || order.Withheld != old.Withheld && (peer.Symmetric || order.Granted.Len() > 1) {
 		return true
 	}
+	if order.Standing.Loss != old.Standing.Loss && (order.Stripes != 0 || s.small()) {
+		return true
+	}
 	if peer.Colour == s.group.Colour() || peer.Symmetric || peer.Demand() == mesh.Carrier {
 		return order.Standing != old.Standing || order.Depth != old.Depth
 	}
@@ -132,7 +136,8 @@ func (s *Spreader) orderFor(peer *mesh.Peer, l *link) frame.Order {
 	if !s.role.ready {
 		return order
 	}
-	switch order.Standing = s.standing; {
+	order.Standing = s.standing
+	switch {
 	case peer.Symmetric:
 		order.Standing.Slots = s.wishes.Slots
 	case !s.role.relays:

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
-	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/format/frame"
@@ -16,7 +15,8 @@ import (
 )
 
 // Any neighbour can supply any stripe. A relay has the stripe of its own colour early, and the others once it
-// has rebuilt the bundle. A member orders each stripe from one parent, and only as many as its loss calls for.
+// has rebuilt the bundle. A member orders each stripe from one parent, and states its loss. The parents then
+// send only the first pieces of each bundle, as many as that loss calls for.
 
 // source is a way to get one stripe.
 type source struct {
@@ -50,16 +50,18 @@ func (s *Spreader) chooseParents(now mono.Time) {
 		if l.missed >= silentBundles {
 			l.shunnedAt = now
 		}
-		if l.wanted, l.use = 0, mesh.Unused; now.Sub(l.shunnedAt) < shunFor || l.offered() == 0 {
+		l.wanted, l.use = 0, mesh.Unused
+		if now.Sub(l.shunnedAt) < shunFor || l.offered() == 0 {
 			l.use = mesh.Useless
 		}
 	}
-	wanted, supplied := 0, 0
+	s.wishes.Short = false
 	if s.role.ready && !s.setting.Abstains {
-		wanted = s.stripesWanted(now)
-		s.stream.wanted, supplied = wanted, s.order(now, wanted)
+		prompt, delayed := s.order(now)
+		s.wishes.Short = prompt+delayed < enoughStripes || s.fragile()
+		s.stateLoss(float64(prompt) + float64(delayed)/2)
 	}
-	granted := s.stream.gifts()
+	granted := s.gifts(now)
 	for _, peer := range peers {
 		l := s.links.At(peer)
 		if l.wanted&l.told.Stripes == 0 {
@@ -70,53 +72,72 @@ func (s *Spreader) chooseParents(now mono.Time) {
 		}
 	}
 	// Pushes cost as much as all stripes together, so a member that has been fed asks for them again only in dire need.
-	enough := max((wanted+supplied)/2-2, piece.Needed+1)
+	enough := fedStripes
 	if s.stream.fed {
 		enough = piece.Needed / 2
 	}
 	s.stream.fed = s.setting.Abstains || granted.Len() >= enough
-	s.wishes.Short = wanted > 0 && (supplied < wanted-1 || s.fragile())
 }
 
-// order places orders until so many stripes can be counted on, and returns how many can.
-func (s *Spreader) order(now mono.Time, wanted int) int {
-	covered, colour := s.stream.gifts(), s.group.Colour()
+// stateLoss updates the loss that parents are told, given how many stripes can be counted on. Every parent must hear
+// of a change, so small ones are left out.
+func (s *Spreader) stateLoss(stripes float64) {
+	loss := piece.LossOf(1 - (1-s.group.LossIn()-absence)*stripes/piece.Stripes)
+	if told := s.standing.Loss; told == 0 || loss > told+1 || loss+2 < told {
+		s.standing.Loss = loss
+	}
+}
+
+// order places an order for each stripe that has a source. It returns how many stripes will come promptly, and how
+// many from parents that must first rebuild the bundle, and so may be waiting for this member in turn.
+func (s *Spreader) order(now mono.Time) (prompt, delayed int) {
+	if s.small() && !s.role.settled && !s.group.Symmetric() {
+		return piece.Stripes, 0 // they will be dealt, and it is too soon to know which do not reach this member
+	}
+	covered, colour := s.gifts(now), s.group.Colour()
 	place := func(src source) {
 		l := s.links.At(src.peer)
-		if l.wanted, covered = l.wanted.With(src.stripe), covered.With(src.stripe); src.rank < reluctant {
+		l.wanted, covered = l.wanted.With(src.stripe), covered.With(src.stripe)
+		if src.rank < reluctant {
 			l.use = mesh.Used
 		}
 	}
 	sources, before := s.earlySources(now)
-	if s.role.relays { // its own stripe mostly comes unordered, but its children depend on it
-		if covered = covered.With(colour); sources[colour].rank == early {
+	if s.role.relays && !s.small() { // its own stripe mostly comes unordered, but its children depend on it
+		covered = covered.With(colour)
+		if sources[colour].rank == early {
 			place(sources[colour])
 		}
 	}
-	slices.SortStableFunc(sources[:], source.compare)
 	for _, src := range sources {
-		if src.rank == early && covered.Len() < wanted && !covered.Has(src.stripe) {
+		if src.rank == early && !covered.Has(src.stripe) {
 			place(src)
 		}
 	}
+	prompt = covered.Len()
 	// Until the links stand, ties bring the bundles. Members that rebuilt for each other would only wait for each other.
 	if !s.role.settled && !s.group.Symmetric() {
-		return covered.Len()
+		return prompt, 0
 	}
-	doubtful := 0
 	for _, among := range [...]piece.Set{before, ^before} {
 		for stripe := range piece.Stripes {
-			if covered.Len() >= wanted || covered.Has(stripe) || !among.Has(stripe) {
+			if covered.Has(stripe) || !among.Has(stripe) {
 				continue
 			}
-			if src := s.standIn(now, stripe, true); src.rank < none {
-				if place(src); src.rank == shunned {
-					doubtful++
-				}
+			src := s.lateSource(now, stripe)
+			if src.rank == none || src.rank >= reluctant && covered.Len() >= enoughStripes && !s.small() {
+				continue
+			}
+			place(src)
+			if src.rank < shunned {
+				delayed++
 			}
 		}
 	}
-	return covered.Len() - doubtful
+	if s.group.Symmetric() { // its parents never depend on it
+		return prompt + delayed, 0
+	}
+	return prompt, delayed
 }
 
 // earlySources returns the best relay of each colour, and the stripes that are on order.
@@ -158,14 +179,13 @@ func (s *Spreader) sourceAt(now mono.Time, peer *mesh.Peer, stripe int) source {
 // hop returns about what one hop takes.
 func (s *Spreader) hop() time.Duration { return s.standing.Near / 2 }
 
-// standIn returns the source for a stripe that no relay of its colour offers. In a small channel, where
-// colours are missing, all members and the publisher pick the same, so that it has the stripe early too.
-// ToOrder leaves out those that have no more to give this member.
-func (s *Spreader) standIn(now mono.Time, stripe int, toOrder bool) source {
+// lateSource returns the source for a stripe that no relay of its colour offers. A hash picks it, so that the
+// choice seldom changes.
+func (s *Spreader) lateSource(now mono.Time, stripe int) source {
 	best, least := source{stripe: stripe, rank: none}, 0.0
 	for _, peer := range s.group.Peers() {
 		l := s.links.At(peer)
-		if toOrder && l.wanted.Len() >= l.offered() {
+		if l.wanted.Len() >= l.offered() {
 			continue
 		}
 		src, lot := s.sourceAt(now, peer, stripe), lot(&peer.Key, stripe, l.heard.Standing)
@@ -197,33 +217,5 @@ func (s *Spreader) fragile() bool {
 	return total-greatest < piece.Needed+2
 }
 
-// stripesWanted returns how many stripes are worth their bytes.
-func (s *Spreader) stripesWanted(now mono.Time) int {
-	if s.stream.rebuilds >= piece.Stripes {
-		return piece.Stripes // children wait for this member's whole bundle, so it takes the first that come
-	}
-	absent := absence
-	if s.role.heavy { // its publisher cannot send every piece twice, so some are lost to everybody
-		absent = max(absence, s.group.LossIn()/2)
-	}
-	loss, rate := min(s.group.LossIn()+absent, 0.9), float64(peakSlot)/2
-	if s.Streaming(now) {
-		rate = s.slotRate(now)
-	}
-	// One more stripe saves a request if exactly one too few of the others arrive, and it does. That share of
-	// bundles rises with the count before it falls, so the search is from the top.
-	for count := piece.Stripes; count > piece.Needed; count-- {
-		saved := math.Pow(1-loss, piece.Needed) * math.Pow(loss, float64(count-piece.Needed))
-		for i := 1; i < piece.Needed; i++ {
-			saved *= float64(count-i) / float64(i)
-		}
-		// The loss is a noisy estimate, so the present count has the benefit of the doubt.
-		if count <= s.stream.wanted {
-			saved *= 1.5
-		}
-		if saved*askCost > rate {
-			return count
-		}
-	}
-	return piece.Needed + 1
-}
+// ownLoss returns the share of pieces that this member would miss if it had a parent for every stripe.
+func (s *Spreader) ownLoss() piece.Loss { return piece.LossOf(s.group.LossIn() + absence) }

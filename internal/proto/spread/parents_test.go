@@ -21,18 +21,24 @@ func (r *rig) parent() *mesh.Peer {
 	return nil
 }
 
-func TestOrdersFollowTheLossAndTheirPrice(t *testing.T) {
+func TestMemberOrdersEveryStripeAndStatesItsLoss(t *testing.T) {
 	for _, c := range []struct {
-		loss              float64
-		size, least, most int
-	}{{0, bundleBytes, 9, 10}, {0.15, bundleBytes, 13, 14}, {0.3, bundleBytes, 16, 16}, {0.15, 5 * bundleBytes, 14, 14}, {0.15, bundleBytes / 6, 15, 16}} {
-		r := ready(t)
+		loss                 float64
+		colours, least, most int
+	}{{0, 16, 0, 3}, {0.15, 16, 10, 13}, {0.3, 16, 19, 22}, {0.15, 12, 16, 20}} {
+		r := quiet(t)
 		r.loss = c.loss
-		r.stream(3*time.Second, c.size)
-		r.expect("stripes ordered", r.sum(r.peers, wanted), c.least, c.most)
+		r.Set(r.now, spread.Setting{Members: 2000, Crewed: true})
+		for colour := range c.colours {
+			r.link(colour)
+		}
+		r.stream(8*time.Second, bundleBytes)
+		r.expect("stripes ordered", r.sum(r.peers, wanted), piece.Stripes, piece.Stripes)
 		for _, p := range r.peers {
-			if stripes := r.neighbours[p].told.Stripes; stripes&^(1<<p.Colour) != 0 {
-				t.Errorf("a relay of colour %d is asked for %b", p.Colour, stripes)
+			told := r.neighbours[p].told
+			r.expect("the loss in 64ths", int(told.Standing.Loss), c.least, c.most)
+			if others := told.Stripes &^ (1 << p.Colour); others&(1<<c.colours-1) != 0 {
+				t.Errorf("a relay of colour %d is asked for %b", p.Colour, told.Stripes)
 			}
 		}
 	}
@@ -130,29 +136,6 @@ func TestSymmetricPhoneOrdersFromServersAndWantsASecond(t *testing.T) {
 	r.expect("from a server in the crew", r.sum(offer(5000, leaf), wanted), 2, 12)
 	if r.Wishes().Short {
 		t.Error("two servers are not enough")
-	}
-}
-
-func TestStandInsOfATinyChannelAreThePublishers(t *testing.T) {
-	child, publisher := quiet(t), quiet(t)
-	for _, r := range []*rig{child, publisher} {
-		r.Set(r.now, spread.Setting{Members: 5, Crewed: true})
-		for colour := range 3 {
-			r.link(1 + colour)
-		}
-		r.wait(5 * time.Second)
-	}
-	publisher.Publish(publisher.now, publisher.packed(bundleBytes))
-	publisher.deliver()
-	child.expect("stripes ordered", child.sum(child.peers, wanted), 12, 15)
-	for i, p := range publisher.peers {
-		var seeded piece.Set
-		for _, index := range publisher.neighbours[p].signed {
-			seeded = seeded.With(index)
-		}
-		if ordered := child.neighbours[child.peers[i]].told.Stripes; ordered&^seeded != 0 {
-			t.Errorf("neighbour %d is seeded %b, and asked for %b", i, seeded, ordered)
-		}
 	}
 }
 

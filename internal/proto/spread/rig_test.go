@@ -44,7 +44,7 @@ type neighbour struct {
 	mute       bool
 	// orders counts the Order frames that it has been sent, and the others what else, since the last reset.
 	orders, offers, pushes int
-	signed, plain          []int // pieces' indexes
+	signed, plain          []int // the stripes of signed pieces, and the indexes of plain ones
 }
 
 func (r *rig) Peers() []*mesh.Peer { return r.peers }
@@ -103,7 +103,9 @@ func symmetric(p *mesh.Peer) { p.Relays, p.Symmetric = false, true }
 func (r *rig) children(count int, stripes piece.Set, kind func(*mesh.Peer)) (added []*mesh.Peer) {
 	for range count {
 		p := r.link(1, kind)
-		r.say(p, func(o *frame.Order) { o.Stripes, o.Flags = stripes, frame.OrderFed })
+		r.say(p, func(o *frame.Order) {
+			o.Stripes, o.Flags, o.Standing.Loss = stripes, frame.OrderFed, piece.LossOf(r.loss+0.02)
+		})
 		added = append(added, p)
 	}
 	return added
@@ -138,7 +140,7 @@ func (r *rig) deliver() {
 		case frame.KindOrder:
 			r.answer(f.To, frame.ReadOrder(&in))
 		case frame.KindStripe:
-			n.signed = append(n.signed, frame.ReadStripe(&in).Piece.Index)
+			n.signed = append(n.signed, frame.ReadStripe(&in).Piece.Stripe())
 		case frame.KindPiece:
 			n.plain = append(n.plain, frame.ReadPiece(&in).Index)
 		case frame.KindPush:
@@ -199,6 +201,15 @@ func (r *rig) packed(size int) *wire.Bundle {
 	return wire.NewPacked(wire.ChannelID{}, r.publisher, nil, []*wire.Message{&r.solo(size - 200).Messages[0]})
 }
 
+// aligned returns a bundle whose first piece belongs to stripe 0.
+func (r *rig) aligned(size int) *wire.Bundle {
+	for {
+		if b := r.packed(size); piece.StripeOf(b.ID, 0) == 0 {
+			return b
+		}
+	}
+}
+
 // stripe returns a piece of b, signed by key.
 func stripe(key ed25519.PrivateKey, b *wire.Bundle, index int, hop frame.Hop) *frame.Stripe {
 	f := &frame.Stripe{Hop: hop, Seeds: 3, Publisher: wire.KeyOf(key), Piece: frame.Cut(new(piece.Cutter), b, true, index)}
@@ -212,7 +223,7 @@ func (r *rig) stream(d time.Duration, size int) {
 		b := r.packed(size)
 		for _, p := range r.peers {
 			for index := range piece.Stripes {
-				if n := r.neighbours[p]; n.says.Granted.Has(index) && !n.mute {
+				if n := r.neighbours[p]; n.says.Granted.Has(piece.StripeOf(b.ID, index)) && !n.mute {
 					r.Piece(p, frame.Piece{ID: b.ID, Shape: piece.Shape{Size: len(b.Raw), Striped: true}, Index: index})
 				}
 			}

@@ -14,11 +14,8 @@ import (
 	"kestrel.example/skein/internal/proto/pace"
 )
 
-// SeedCost returns the least bytes on the wire that publishing a bundle of so many bytes takes.
-func SeedCost(size int) int {
-	shape := piece.Shape{Size: max(size, 1), Striped: true}
-	return shape.N() * (shape.Len() + stripeHeader + len(wire.Key{}) + len(wire.Signature{}))
-}
+// SeedOverhead is the bytes of headers and signatures that one copy of a bundle's stripes takes at most.
+const SeedOverhead = piece.Stripes * signedHeader
 
 // seed publishes b as stripes. Every colour gets one copy before any gets a second.
 func (s *Spreader) seed(now mono.Time, b *wire.Bundle) {
@@ -30,26 +27,31 @@ func (s *Spreader) seed(now mono.Time, b *wire.Bundle) {
 	copy(s.stream.sown[1:], s.stream.sown[:])
 	s.stream.sown[0] = b.ID
 	r := s.stream.begin(now, b.ID)
-	s.count(now, shape)
-	takers := s.takers(now)
-	pieces := make([][]byte, shape.N())
-	affordable := s.affordableSeeds(now, shape)
+	s.count(now, b.ID, shape)
+	takers, loss := s.takers(), s.neighboursLoss()
+	if s.small() { // parity makes up for the first hop's loss more cheaply than copies do
+		loss = piece.LossOf(1 - (1-s.group.LossIn())*(1-float64(loss)/piece.LossUnits))
+	}
+	pieces := make([][]byte, shape.Enough(loss))
+	affordable := s.affordableSeeds(now, len(pieces)*(shape.Len()+signedHeader))
 	// A piece that is lost on its first hop is lost to everybody, so copies go until that is rare.
 	copies := 1
-	for lost := s.group.LossIn(); lost > absence/2 && copies < maxSeeds; lost *= s.group.LossIn() {
+	for lost := s.group.LossIn(); lost > absence/2 && copies < maxSeeds && !s.small(); lost *= s.group.LossIn() {
 		copies++
 	}
-	start := s.node.Rand.IntN(piece.Stripes) // so that the same colours are not always last
 	for round, class := range [maxSeeds]pace.Class{pace.Publish, pace.Relay, pace.Spare} {
-		for i := range pieces {
-			index := (start + i) % len(pieces)
-			to := takers[piece.StripeOf(index)]
-			if len(to) == 0 || round >= max(copies, len(to)) || float64(round*len(pieces)+i) >= affordable*float64(len(pieces)) {
+		for index := range pieces {
+			stripe := piece.StripeOf(b.ID, index)
+			to := takers[stripe]
+			if len(to) == 0 || round >= max(copies, len(to)) || float64(round*len(pieces)+index) >= affordable*float64(len(pieces)) {
 				continue
 			}
 			p := frame.Cut(&s.node.cutter, b, true, index)
 			if round == 0 {
-				f := frame.Stripe{Seeds: uint8(min(len(to), int(affordable+0.5), maxSeeds)), Publisher: wire.KeyOf(s.node.Key), Piece: p}
+				f := frame.Stripe{Publisher: wire.KeyOf(s.node.Key), Piece: p}
+				if !s.small() && relaysStripe(to[0], stripe) {
+					f.Seeds = uint8(min(len(to), int(affordable+0.5), maxSeeds))
+				}
 				f.Signature = wire.Signature(ed25519.Sign(s.node.Key, f.AppendSigned(s.node.buffer(), s.channel)))
 				pieces[index] = f.Append(nil)
 			}
@@ -60,45 +62,61 @@ func (s *Spreader) seed(now mono.Time, b *wire.Bundle) {
 	s.finish(now, b, r, 0, nil)
 }
 
-// affordableSeeds returns how many copies of each piece the uplink carries. The trees grow from the
-// usual seeds, so this goes by rates, and not by the queue of the moment. A second copy is worth making the next
-// bundle wait, and a third is not.
-func (s *Spreader) affordableSeeds(now mono.Time, shape piece.Shape) float64 {
-	st, room := &s.stream, room(s.out.Uplink())
-	st.published.Add(now, 2*streamMemory, float64(2*shape.Size))
-	st.firstSeeds.Add(now, streamMemory, float64(SeedCost(shape.Size)))
-	part := usable
-	if s.role.heavy { // its bundles are long, so a queue costs more, and losses average out over their pieces
-		part = 0.6
+// neighboursLoss returns a loss that covers three quarters of the neighbours. The others get their last pieces
+// from parents that have rebuilt the bundle.
+func (s *Spreader) neighboursLoss() piece.Loss {
+	losses := []piece.Loss{s.ownLoss()}
+	for _, peer := range s.group.Peers() {
+		if loss := s.links.At(peer).heard.Standing.Loss; loss > 0 { // or else it has not said
+			losses = append(losses, loss)
+		}
 	}
-	second := min(2, part*room/st.published.Rate(now, 2*streamMemory))
-	// A standby that takes over has sent nothing yet, but knows the stream's rate.
-	oneCopy := st.rate * float64(SeedCost(shape.Size)) / stripeCost(shape)
-	third := min(room, usable*pace.Allowance) / max(st.firstSeeds.Rate(now, streamMemory), oneCopy)
-	if !s.role.settled {
-		third = 0 // pushes need the room
-	}
-	inTime := room * (fresh / 4).Seconds() / float64(SeedCost(shape.Size))
-	return max(1, min(max(second, third), inTime))
+	slices.Sort(losses)
+	return losses[len(losses)*3/4]
 }
 
-// takers returns for each stripe the neighbours to seed it to, best first: relays of its colour, or a stand-in.
-func (s *Spreader) takers(now mono.Time) (takers [piece.Stripes][]*mesh.Peer) {
-	for _, peer := range s.group.Peers() {
-		if peer.Relays && !peer.Relayed && !peer.Doubted {
+// affordableSeeds returns how many copies of a bundle's pieces the uplink carries, if one takes so many bytes.
+// It goes by rates and not by the queue of the moment, since the relays' trees grow from the usual seeds.
+func (s *Spreader) affordableSeeds(now mono.Time, bytes int) float64 {
+	st, room := &s.stream, usable*room(s.out.Uplink())
+	st.firstSeeds.Add(now, streamMemory, float64(bytes))
+	// A standby that takes over has sent nothing yet, but knows the stream's rate.
+	oneCopy := max(st.firstSeeds.Rate(now, streamMemory), piece.Stripes*st.rate)
+	// Only a second copy is worth exceeding a phone's allowance.
+	copies := min(room/oneCopy, max(usable*pace.Allowance/oneCopy, 2))
+	if !s.role.settled {
+		copies = min(copies, 2) // pushes need the room
+	}
+	inTime := room * (fresh / 4).Seconds() / float64(bytes)
+	return max(1, min(copies, inTime))
+}
+
+// takers returns for each stripe the neighbours to seed it to, best first: relays of its colour. A stripe that has
+// none, and in a small channel every stripe, is dealt to the neighbour with the most uplink to spare.
+func (s *Spreader) takers() (takers [piece.Stripes][]*mesh.Peer) {
+	peers := s.group.Peers()
+	for _, peer := range peers {
+		if relaysStripe(peer, peer.Colour) && !s.small() {
 			takers[peer.Colour] = append(takers[peer.Colour], peer)
 		}
 	}
 	delay := func(peer *mesh.Peer) time.Duration {
 		return peer.RTT() + queueing(s.links.At(peer).heard.Standing)
 	}
+	dealt := map[*mesh.Peer]int{}
+	burden := func(peer *mesh.Peer) float64 {
+		standing := s.links.At(peer).heard.Standing
+		stripes := float64(dealt[peer]+1) + float64(standing.Load)/float64(len(peers))
+		if peer.Symmetric || peer.Relayed || peer.Doubted {
+			stripes += 100 * piece.Stripes
+		}
+		return stripes / min(cmp.Or(standing.Uplink, pace.Allowance/2), pace.Allowance)
+	}
 	for stripe := range takers {
 		slices.SortStableFunc(takers[stripe], func(a, b *mesh.Peer) int { return cmp.Compare(delay(a), delay(b)) })
-		if len(takers[stripe]) > 0 {
-			continue
-		}
-		if standIn := s.standIn(now, stripe, false); standIn.rank < none {
-			takers[stripe] = append(takers[stripe], standIn.peer)
+		if len(takers[stripe]) == 0 && len(peers) > 0 {
+			taker := slices.MinFunc(peers, func(a, b *mesh.Peer) int { return cmp.Compare(burden(a), burden(b)) })
+			takers[stripe], dealt[taker] = []*mesh.Peer{taker}, dealt[taker]+1
 		}
 	}
 	return takers

@@ -100,6 +100,9 @@ func (s *Spreader) measure(now mono.Time, uplink pace.Uplink) {
 	if slices.Sort(rtts); len(rtts) > 0 {
 		follow(&s.standing.Near, max(time.Millisecond, rtts[len(rtts)/2].Truncate(time.Millisecond)), 16)
 	}
+	if uplink.Metered {
+		uplink.Proven = min(uplink.Proven, meteredUplink)
+	}
 	follow(&s.standing.Uplink, float64(int(uplink.Proven/1000)*1000), 8)
 	follow(&s.standing.Slots, s.easySlots(now, uplink), 8)
 }
@@ -153,7 +156,7 @@ func (s *Spreader) surplus() bool {
 			better += min(theirs.Slots, pace.Allowance/peakSlot) // no one sibling's word retires a whole colour
 		}
 	}
-	if s.wishes.Short || full > len(s.group.Peers())/4 {
+	if s.small() || s.wishes.Short || full > len(s.group.Peers())/4 {
 		return false
 	}
 	if s.role.retired {
@@ -194,21 +197,18 @@ func (s *Spreader) grant(now mono.Time) {
 	follow(&s.standing.Load, load, 4)
 
 	st := &s.stream
-	st.children, st.siblings, st.rebuilds = st.children[:0], st.siblings[:0], 0
+	st.children, st.siblings = st.children[:0], st.siblings[:0]
 	for _, peer := range s.group.Peers() {
 		l := s.links.At(peer)
-		if l.granted != 0 {
-			st.rebuilds += (l.granted &^ (1 << s.group.Colour())).Len()
-			if l.use == mesh.Unused && (s.role.relays || peer.Symmetric) {
-				l.use = mesh.Used
-			}
+		if l.granted != 0 && l.use == mesh.Unused && (s.role.relays || peer.Symmetric) {
+			l.use = mesh.Used
 		}
 		sibling := s.isSibling(peer)
 		if sibling {
 			st.siblings = append(st.siblings, peer)
 		}
 		if l.granted != 0 {
-			st.children = append(st.children, child{peer, l.granted, sibling})
+			st.children = append(st.children, child{peer, l.granted, l.heard.Standing.Loss, sibling})
 		}
 	}
 	// The farthest are sent to first, which evens out the arrivals.

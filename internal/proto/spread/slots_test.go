@@ -17,7 +17,7 @@ func TestGrantsFollowTheUplink(t *testing.T) {
 		uplink      float64
 		kind        func(*mesh.Peer)
 		least, most int
-	}{{1 * mbit, leaf, 9, 12}, {10 * mbit, leaf, 38, 47}, {1000 * mbit, leaf, 45, 58}, {10 * mbit, symmetric, 38, 47}, {1000 * mbit, symmetric, 1600, 1600}} {
+	}{{1 * mbit, leaf, 9, 12}, {10 * mbit, leaf, 38, 47}, {1000 * mbit, leaf, 51, 66}, {10 * mbit, symmetric, 38, 47}, {1000 * mbit, symmetric, 1600, 1600}} {
 		r := ready(t)
 		r.uplink(c.uplink)
 		children := r.children(100, piece.All, c.kind)
@@ -29,11 +29,11 @@ func TestGrantsFollowTheUplink(t *testing.T) {
 func TestBurstCutsGrantsWithinASecond(t *testing.T) {
 	r := ready(t)
 	r.uplink(2 * mbit)
-	children := r.children(40, 1, leaf)
+	children := r.children(45, 1, leaf)
 	r.stream(10*time.Second, bundleBytes/6)
-	r.expect("slots before", r.sum(children, granted), 40, 40)
+	r.expect("slots before", r.sum(children, granted), 45, 45)
 	r.stream(time.Second, bundleBytes)
-	r.expect("slots in the burst", r.sum(children, granted), 18, 39)
+	r.expect("slots in the burst", r.sum(children, granted), 20, 44)
 }
 
 func TestGrantsAreFairAndScarceChildrenComeFirst(t *testing.T) {

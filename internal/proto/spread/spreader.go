@@ -136,7 +136,7 @@ func (s *Spreader) Publish(now mono.Time, b *wire.Bundle) {
 	s.noteTraffic(now, b)
 	switch {
 	case len(b.Messages) == 0: // a fold is only fetched
-	case len(b.Raw) <= piece.MaxStriped && s.Floods(now):
+	case len(b.Raw) <= piece.MaxStriped && s.Floods(now) || s.paired():
 		s.pass(now, b, 0, nil)
 	case !b.Solo() || len(b.Raw) > piece.MaxLen && s.role.ready:
 		s.seed(now, b)
@@ -144,6 +144,12 @@ func (s *Spreader) Publish(now mono.Time, b *wire.Bundle) {
 		s.pass(now, b, 0, nil)
 	}
 }
+
+// small reports whether the channel has so few members that all link to each other while it is busy.
+func (s *Spreader) small() bool { return s.setting.Members <= mesh.FullyLinked }
+
+// paired reports whether the member has only one neighbour, so that there is nothing to share out.
+func (s *Spreader) paired() bool { return len(s.group.Peers()) == 1 && s.setting.Members <= 3 }
 
 // Floods reports whether bundles travel whole, because the links that stripes need do not stand yet. Too few stripes
 // would reach anybody, and all would ask the publisher for the rest. A member that is not fed takes its neighbours
@@ -219,6 +225,7 @@ func (s *Spreader) replan(now mono.Time) {
 
 func (s *Spreader) sendPiece(now mono.Time, to *mesh.Peer, class pace.Class, encoded []byte, p frame.Piece) {
 	cargo := pace.Cargo{ID: p.ID, Bytes: len(p.Data)}
-	s.out.Send(now, to, pace.Terms{Class: class, Life: fresh, Apart: p.Shape.K() > 1, Heavy: s.role.heavy, Cargo: cargo}, encoded)
+	life := fresh + time.Duration(float64(2*p.Shape.Size)/room(s.out.Uplink())*float64(time.Second))
+	s.out.Send(now, to, pace.Terms{Class: class, Life: life, Apart: p.Shape.K() > 1, Heavy: s.role.heavy, Cargo: cargo}, encoded)
 	s.Counters.Bytes += uint64(len(p.Data))
 }

@@ -26,8 +26,6 @@ type stream struct {
 	// depth is the mean hop count at which this member's own stripe comes, and toldDepth follows it.
 	depth     float64
 	toldDepth frame.Depth
-	// wanted is how many stripes the last plan aimed for, and rebuilds how many of its grants are of other colours.
-	wanted, rebuilds int
 	// spare is the slots that no child has, and fed says that the member has been granted stripes enough.
 	spare int
 	fed   bool
@@ -45,15 +43,21 @@ type stream struct {
 	sown [4]wire.ID
 	// seeded counts the bytes of all seeds that this member has sent.
 	seeded flow.Meter
-	// firstSeeds counts the first copies among those, and published the same without their headers.
-	firstSeeds, published flow.Meter
+	// firstSeeds counts the first copies among those.
+	firstSeeds flow.Meter
 }
 
 type child struct {
 	peer    *mesh.Peer
 	stripes piece.Set
+	loss    piece.Loss
 	// sibling says that it relays this member's own stripe further, and so needs the signature.
 	sibling bool
+}
+
+// takes reports whether the child is owed a piece: it has been granted the stripe, and its loss calls for so many.
+func (c child) takes(p frame.Piece) bool {
+	return c.stripes.Has(p.Stripe()) && p.Index < p.Shape.Enough(c.loss)
 }
 
 // record is what this member has done about one bundle.
@@ -96,10 +100,10 @@ func (s *Spreader) slotRate(now mono.Time) float64 {
 	return s.stream.rate
 }
 
-// gifts returns the stripes that have lately come without an order, as they do to a stand-in.
-func (st *stream) gifts() (gifts piece.Set) {
-	for stripe, history := range st.gifted {
-		if bits.OnesCount8(history) > 4 {
+// gifts returns the stripes that come without an order, as those do that a publisher deals.
+func (s *Spreader) gifts(now mono.Time) (gifts piece.Set) {
+	for stripe, history := range s.stream.gifted {
+		if bits.OnesCount8(history) > 2 && s.StreamedWithin(now, trafficMemory) {
 			gifts = gifts.With(stripe)
 		}
 	}
@@ -123,36 +127,35 @@ func (st *stream) begin(now mono.Time, id wire.ID) *record {
 }
 
 // count adds a verified bundle to the stream. Only those count, so a liar cannot make parents look silent.
-func (s *Spreader) count(now mono.Time, shape piece.Shape) {
+func (s *Spreader) count(now mono.Time, id wire.ID, shape piece.Shape) {
 	st := &s.stream
 	if !s.Streaming(now) {
 		st.began, st.slow = now, flow.Meter{}
 		s.replan(now)
 	}
 	st.at = now
-	st.measure(now, stripeCost(shape))
-	for stripe := range st.gifted {
-		st.gifted[stripe] <<= 1
+	st.measure(now, float64(shape.Enough(s.ownLoss())*(shape.Len()+stripeHeader))/piece.Stripes)
+	for index := range min(shape.K(), piece.Stripes) {
+		st.gifted[piece.StripeOf(id, index)] <<= 1
 	}
 	s.wake(max(now, s.plannedAt.Add(streamMemory/2)))
 }
 
-// stripeCost returns the bytes on the wire of one stripe of a bundle, with no signature.
-func stripeCost(shape piece.Shape) float64 {
-	return float64(shape.K() / piece.Needed * (shape.Len() + stripeHeader))
-}
-
 // Piece notes a piece that came without a signature.
 func (s *Spreader) Piece(from *mesh.Peer, p frame.Piece) {
-	if l := s.links.At(from); p.Shape.Striped && l.told.Stripes.Has(piece.StripeOf(p.Index)) {
+	switch l := s.links.At(from); {
+	case !p.Shape.Striped:
+	case l.told.Stripes.Has(p.Stripe()):
 		l.missed = 0
+	default:
+		s.stream.gifted[p.Stripe()] |= 1
 	}
 }
 
 // Stripe relays a signed piece if it is new. Held says that this member has the bundle already.
 func (s *Spreader) Stripe(now mono.Time, from *mesh.Peer, f *frame.Stripe, held bool) {
 	p, st := f.Piece, &s.stream
-	stripe := piece.StripeOf(p.Index)
+	stripe := p.Stripe()
 	mine := stripe == s.group.Colour()
 	st.gifted[stripe] |= 1
 	s.Piece(from, p)
@@ -171,23 +174,43 @@ func (s *Spreader) Stripe(now mono.Time, from *mesh.Peer, f *frame.Stripe, held 
 		}
 		r = s.stream.begin(now, p.ID)
 		r.publisher, r.size = f.Publisher, p.Shape.Size
+		s.noteBusy(now)
 	}
 	r.passed, f.Hop = r.passed.With(p.Index), f.Hop.Next()
 	if mine && r.depth == 0 {
 		r.depth = f.Hop
 	}
 	switch {
-	case s.role.metered:
-	case mine:
+	case f.Hop == 1 && f.Seeds == 0:
+		s.broadcast(now, from, f)
+		return
+	case mine && !s.role.metered:
 		s.forward(now, from, f)
-	case f.Hop == 1: // this member stands in, and may know relays that the publisher does not
-		for _, peer := range s.group.Peers() {
-			if peer.Colour == stripe && peer.Relays && !peer.Relayed {
-				s.sendPiece(now, peer, pace.Relay, f.Append(s.node.buffer()), p)
-			}
-		}
 	}
 	s.supply(now, p, !mine, from)
+}
+
+// broadcast passes on a piece that was dealt to this member. In a large channel a relay of its colour takes it
+// from here, and otherwise every neighbour gets it.
+func (s *Spreader) broadcast(now mono.Time, from *mesh.Peer, f *frame.Stripe) {
+	p, peers := f.Piece, s.group.Peers()
+	relay := slices.IndexFunc(peers, func(peer *mesh.Peer) bool { return relaysStripe(peer, p.Stripe()) && peer != from })
+	if relay >= 0 && !s.small() {
+		s.sendPiece(now, peers[relay], pace.Relay, f.Append(s.node.buffer()), p)
+		s.supply(now, p, true, from)
+		return
+	}
+	encoded := p.Append(s.node.buffer())
+	for _, peer := range peers {
+		if peer != from && !peer.Relayed && !peer.Doubted {
+			s.sendPiece(now, peer, pace.Relay, encoded, p)
+		}
+	}
+}
+
+// relaysStripe reports whether a neighbour can be counted on to pass on a stripe as it comes.
+func relaysStripe(peer *mesh.Peer, stripe int) bool {
+	return peer.Colour == stripe && peer.Relays && !peer.Relayed && !peer.Doubted
 }
 
 // forward passes a signed piece of this member's own stripe to the siblings that have ordered it. In its first
@@ -202,7 +225,7 @@ func (s *Spreader) forward(now mono.Time, from *mesh.Peer, f *frame.Stripe) {
 	for _, peer := range siblings {
 		load += s.links.At(peer).heard.Standing.Load
 	}
-	relays := float64(s.setting.Members) / mesh.Colours * min(1, float64(s.stream.wanted*(len(siblings)+1))/float64(max(load, 1)))
+	relays := float64(s.setting.Members) / mesh.Colours * min(1, float64(piece.Stripes*(len(siblings)+1))/float64(max(load, 1)))
 	fanOut, copies := float64(len(siblings)), max(stripeHeadShare*min(1, heavySlot/max(s.stream.rate, 1)), 1)
 	count := s.headStart(int(f.Hop)-1, flood{max(relays, fanOut+1), float64(max(f.Seeds, 1)), fanOut, copies})
 	start := s.node.Rand.IntN(len(siblings))
@@ -218,7 +241,7 @@ func (s *Spreader) forward(now mono.Time, from *mesh.Peer, f *frame.Stripe) {
 func (s *Spreader) supply(now mono.Time, p frame.Piece, toSiblings bool, except ...*mesh.Peer) {
 	encoded := p.Append(s.node.buffer())
 	for _, c := range s.stream.children {
-		if c.stripes.Has(piece.StripeOf(p.Index)) && (toSiblings || !c.sibling) && !c.peer.Doubted && !slices.Contains(except, c.peer) {
+		if c.takes(p) && (toSiblings || !c.sibling) && !c.peer.Doubted && !slices.Contains(except, c.peer) {
 			s.sendPiece(now, c.peer, pace.Relay, encoded, p)
 		}
 	}
@@ -250,7 +273,7 @@ func (s *Spreader) rebuilt(now mono.Time, a Arrival) {
 	if r != nil && r.whole {
 		return
 	}
-	if s.count(now, shape); a.Age > fresh {
+	if s.count(now, b.ID, shape); a.Age > fresh {
 		// What was slow to get here is scarce. Neighbours that lack it too would all go on asking its first holder.
 		for _, peer := range s.group.Peers() {
 			if s.links.At(peer).tie() >= frame.TieOffer && !slices.Contains(a.Holders, peer) {
@@ -265,8 +288,9 @@ func (s *Spreader) rebuilt(now mono.Time, a Arrival) {
 	if s.role.relays {
 		st.noteDepth(r.depth)
 	}
+	due := piece.First(b.ID, shape.Enough(s.ownLoss()))
 	for _, peer := range s.group.Peers() {
-		if l := s.links.At(peer); l.told.Stripes&l.heard.Granted != 0 && l.missed < math.MaxUint8 {
+		if l := s.links.At(peer); l.told.Stripes&l.heard.Granted&due != 0 && l.missed < math.MaxUint8 {
 			if l.missed++; l.missed == silentBundles {
 				s.replan(now)
 			}
@@ -277,13 +301,10 @@ func (s *Spreader) rebuilt(now mono.Time, a Arrival) {
 
 // finish cuts from b the pieces that children are still owed, and passes b to neighbours that get too few stripes.
 func (s *Spreader) finish(now mono.Time, b *wire.Bundle, r *record, hop frame.Hop, holders []*mesh.Peer) {
-	var owed piece.Set
-	for _, c := range s.stream.children {
-		owed |= c.stripes
-	}
 	shape := piece.Shape{Size: len(b.Raw), Striped: true}
 	for index := range shape.N() {
-		if owed.Has(piece.StripeOf(index)) && !r.passed.Has(index) {
+		p := frame.Piece{ID: b.ID, Shape: shape, Index: index}
+		if !r.passed.Has(index) && slices.ContainsFunc(s.stream.children, func(c child) bool { return c.takes(p) }) {
 			s.supply(now, frame.Cut(&s.node.cutter, b, true, index), true, holders...)
 		}
 	}

@@ -28,7 +28,7 @@ func relay(t *testing.T) (r *rig, leaves, ordering, others []*mesh.Peer) {
 
 func TestStripeGoesOnOnceAndSignedOnlyToSiblings(t *testing.T) {
 	r, leaves, ordering, others := relay(t)
-	b := r.packed(bundleBytes)
+	b := r.aligned(bundleBytes)
 	for range 2 {
 		r.Stripe(r.now, r.peers[0], stripe(r.publisher, b, 0, 5), false)
 	}
@@ -40,13 +40,13 @@ func TestStripeGoesOnOnceAndSignedOnlyToSiblings(t *testing.T) {
 
 func TestSeedGoesToAllSiblings(t *testing.T) {
 	r, _, _, others := relay(t)
-	r.Stripe(r.now, r.peers[1], stripe(r.publisher, r.packed(bundleBytes), 0, 0), false)
+	r.Stripe(r.now, r.peers[1], stripe(r.publisher, r.aligned(bundleBytes), 0, 0), false)
 	r.expect("signed to siblings that have not ordered it", r.sum(others, signed), 10, 10)
 }
 
 func TestNothingUnverifiedIsRelayed(t *testing.T) {
 	r, _, _, _ := relay(t)
-	f := stripe(r.publisher, r.packed(bundleBytes), 0, 0)
+	f := stripe(r.publisher, r.aligned(bundleBytes), 0, 0)
 	r.Piece(r.peers[0], f.Piece)
 	f.Signature[0]++
 	r.Stripe(r.now, r.peers[0], f, false)
@@ -57,9 +57,9 @@ func TestNothingUnverifiedIsRelayed(t *testing.T) {
 
 func TestMissedStripeIsCutFromTheBundleWhileItIsFresh(t *testing.T) {
 	r, leaves, _, _ := relay(t)
-	r.Arrived(r.now, spread.Arrival{Bundle: r.packed(bundleBytes), Striped: true, Age: time.Second})
+	r.Arrived(r.now, spread.Arrival{Bundle: r.aligned(bundleBytes), Striped: true, Age: time.Second})
 	r.expect("pieces of a stale bundle", r.sum(leaves, plain), 0, 0)
-	r.Arrived(r.now, spread.Arrival{Bundle: r.packed(3 * piece.MaxStriped * 9 / 10), Striped: true, Holders: leaves[1:]})
+	r.Arrived(r.now, spread.Arrival{Bundle: r.aligned(3 * piece.MaxStriped * 9 / 10), Striped: true, Holders: leaves[1:]})
 	if r.deliver(); !slices.Equal(r.neighbours[leaves[0]].plain, []int{0, 16, 32}) || r.sum(leaves[1:], plain) > 0 {
 		t.Errorf("the leaves get %v and %v", r.neighbours[leaves[0]].plain, r.neighbours[leaves[1]].plain)
 	}
@@ -68,19 +68,19 @@ func TestMissedStripeIsCutFromTheBundleWhileItIsFresh(t *testing.T) {
 func TestLiarCannotUseUpARelay(t *testing.T) {
 	r, leaves, _, _ := relay(t)
 	honest := func() {
-		b := r.packed(bundleBytes)
+		b := r.aligned(bundleBytes)
 		r.Stripe(r.now, r.peers[0], stripe(r.publisher, b, 0, 5), false)
 		r.Arrived(r.now, spread.Arrival{Bundle: b, Striped: true})
 	}
 	honest()
 	r.reset()
 	for i := range 300 { // under ever new keys, each time with more than it has paid for
-		small, large := r.packed(300), r.packed(2*piece.MaxStriped)
+		small, large := r.aligned(300), r.packed(2*piece.MaxStriped)
 		large.ID = small.ID
 		r.Stripe(r.now, r.peers[1], stripe(keyOf(byte(3+i%250)), small, 0, 5), false)
 		r.Stripe(r.now, r.peers[1], stripe(keyOf(byte(3+i%250)), large, 16, 5), false)
 	}
-	r.expect("false pieces relayed", r.sum(leaves[:1], plain), 1, 130)
+	r.expect("false pieces relayed", r.sum(leaves[:1], plain), 1, 50)
 	r.reset()
 	before := r.Counters.OverQuota
 	for range 300 {
@@ -93,7 +93,7 @@ func TestSeedsFollowTheLossAndTheUplink(t *testing.T) {
 	for _, c := range []struct {
 		loss, uplink float64
 		least, most  int
-	}{{0, 10 * mbit, 16, 16}, {0.15, 10 * mbit, 38, 48}, {0.15, 4 * mbit, 32, 36}, {0.15, 1.4 * mbit, 16, 17}} {
+	}{{0, 10 * mbit, 10, 10}, {0.15, 10 * mbit, 38, 42}, {0.15, 4 * mbit, 28, 32}, {0.15, 1.4 * mbit, 14, 15}} {
 		r := ready(t)
 		r.loss = c.loss
 		r.uplink(c.uplink)
@@ -104,7 +104,7 @@ func TestSeedsFollowTheLossAndTheUplink(t *testing.T) {
 		}
 		r.expect("seeds", r.sum(r.peers, signed), c.least, c.most)
 		for _, p := range r.peers {
-			if got := r.neighbours[p].signed; len(got) == 0 || got[0] != p.Colour {
+			if got := r.neighbours[p].signed; len(got) > 0 && got[0] != p.Colour {
 				t.Errorf("the relay of colour %d gets %v", p.Colour, got)
 			}
 		}
@@ -123,7 +123,7 @@ func TestAnyMemberStripesAMessageOfAnySizeOnce(t *testing.T) {
 	r := ready(t)
 	b := r.solo(wire.MaxPayload)
 	r.Publish(r.now, b)
-	r.expect("seeds", r.sum(r.peers, signed), 144, 160)
+	r.expect("seeds", r.sum(r.peers, signed), 95, 160)
 	r.reset()
 	r.Publish(r.now, b)
 	r.expect("copies the second time", r.sum(r.peers, signed)+r.sum(r.peers, pushes), 0, 0)
@@ -144,4 +144,73 @@ func TestStreamGoesOverTiesUntilANeighbourIsFed(t *testing.T) {
 		r.stream(gap, bundleBytes)
 		r.expect("pieces pushed", r.sum(r.peers, pushes), c.pushes, c.pushes)
 	}
+}
+
+func TestChildGetsOnlyThePiecesThatItsLossCallsFor(t *testing.T) {
+	for _, c := range []struct {
+		loss         float64
+		size, pieces int
+	}{{0.02, bundleBytes, 10}, {0.17, bundleBytes, 14}, {0.32, bundleBytes, 16}, {0.02, 60_000, 69}, {0.17, 60_000, 90}} {
+		r := ready(t)
+		child := r.children(1, piece.All, leaf)
+		r.say(child[0], func(o *frame.Order) { o.Standing.Loss = piece.LossOf(c.loss) })
+		r.wait(time.Second)
+		r.reset()
+		r.stream(gap, c.size)
+		r.expect("pieces", r.sum(child, plain), c.pieces, c.pieces)
+	}
+}
+
+// small returns a member of a busy channel of five.
+func small(t *testing.T) *rig {
+	r := quiet(t)
+	r.Set(r.now, spread.Setting{Members: 5, Crewed: true})
+	for colour := range 4 {
+		r.link(1 + colour)
+	}
+	r.wait(5 * time.Second)
+	return r
+}
+
+func TestSmallChannelsPublisherDealsOneCopyByUplink(t *testing.T) {
+	r := small(t)
+	r.loss = 0
+	for i, p := range r.peers {
+		r.say(p, func(o *frame.Order) { o.Standing.Uplink, o.Flags = []float64{1, 1, 2, 4}[i]*mbit, frame.OrderFed })
+	}
+	r.reset()
+	r.Publish(r.now, r.solo(60_000))
+	r.expect("pieces in all", r.sum(r.peers, signed), 65, 72)
+	r.expect("to the weakest", r.sum(r.peers[:1], signed), 8, 10)
+	r.expect("to the strongest", r.sum(r.peers[3:], signed), 32, 40)
+}
+
+func TestDealtPieceGoesToAllOtherNeighboursAndEndsTheirOrders(t *testing.T) {
+	r := small(t)
+	r.expect("stripes ordered at first", r.sum(r.peers, wanted), piece.Stripes, piece.Stripes)
+	for range 20 {
+		r.reset()
+		b := r.packed(bundleBytes)
+		for index := range piece.Stripes {
+			f := stripe(r.publisher, b, index, 0)
+			f.Seeds = 0
+			r.Stripe(r.now, r.peers[0], f, false)
+		}
+		r.Arrived(r.now, spread.Arrival{Bundle: b, Striped: true})
+		r.expect("pieces to the others", r.sum(r.peers[1:], plain), 3*piece.Stripes, 3*piece.Stripes)
+		r.expect("pieces back to the publisher", r.sum(r.peers[:1], plain), 0, 0)
+		r.wait(gap)
+	}
+	r.expect("stripes ordered later", r.sum(r.peers, wanted), 0, 0)
+	r.wait(time.Minute)
+	r.expect("stripes ordered after a silence", r.sum(r.peers, wanted), piece.Stripes, piece.Stripes)
+}
+
+func TestOnlyNeighbourIsPushedOneCopyOfAnyBundle(t *testing.T) {
+	r := quiet(t)
+	r.loss = 0
+	r.link(1)
+	r.wait(time.Second)
+	r.Publish(r.now, r.solo(60_000))
+	r.expect("pieces pushed", r.sum(r.peers, pushes), 65, 65)
 }
