@@ -175,3 +175,40 @@ func TestLargerSideKeepsItsCarrierWhenAPartitionHeals(t *testing.T) {
 	s.hush()
 	s.allArrive(10 * time.Second)
 }
+
+// A carrier that gives up a message goes on to cite what followed it, so nobody else can deliver its bundles.
+func TestCarrierWhoseBundlesCannotBeDeliveredIsReplaced(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	people := s.gather(9)
+	alice, others := people[0], people[1:]
+	lift := s.blackhole(others...)
+	question, followUp := alice.say("question"), alice.say("follow-up")
+	s.within(10*time.Second, "the follow-up is parked", func() bool {
+		return every(others, func(p *person) bool { return p.status().Parked > 0 })
+	})
+	alice.kill()
+	s.forget(question, followUp)
+	s.wait(inFlight)
+	lift()
+	s.within(2*searchTime, "the question is missing", func() bool {
+		return every(others, func(p *person) bool { return p.missing[question] })
+	})
+	s.chatter(busyRate, others...)
+	s.wait(5 * time.Second)
+	giver := s.soleCarrier(others)
+	rest := except(others, giver)
+	s.chatter(busyRate, rest...)
+	s.wait(time.Second)
+
+	giver.giveUpMissing()
+	s.wait(12 * time.Second)
+	from := len(s.saved)
+	s.throughout(20*time.Second, "it does not carry again", func() bool { return !giver.status().Carrying })
+	s.hush()
+	for _, p := range rest {
+		p.hears(5*time.Second, s.saved...)
+	}
+	wait := s.waitP99(from, rest...)
+	s.expect(wait < time.Second, "the others' messages flow as before: %v", wait)
+}

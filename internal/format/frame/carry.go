@@ -17,7 +17,6 @@ const (
 	KindHand   Kind = 15
 	KindBeat   Kind = 16
 	KindAck    Kind = 32
-	KindBid    Kind = 33
 	KindAlong  Kind = 34
 )
 
@@ -37,7 +36,7 @@ func readDelay(r *wire.Reader) time.Duration {
 
 // Roster says who carries a channel.
 //
-//	term | since | carrier[32] | copies | bar in ms | a bit for each address, addresses | issuer[32] | signature[64]
+//	term | since | carrier[32] | copies | a bit for each address, addresses | issuer[32] | signature[64]
 type Roster struct {
 	// Term rises with every change. Since is the last term that was not issued by the carrier before it.
 	Term, Since uint64
@@ -45,8 +44,6 @@ type Roster struct {
 	Carrier wire.Key
 	// Copies is how many packets of a new message an author sends to the carrier.
 	Copies int
-	// Bar is the cost under which a member should bid for a place in the crew.
-	Bar time.Duration
 	// Crew holds an address for each rank. It is zero for a vacant place, or a carrier that strangers cannot reach.
 	Crew      [CrewSize]netip.AddrPort
 	Issuer    wire.Key
@@ -73,7 +70,8 @@ func (r *Roster) Signed(channel wire.ChannelID) []byte {
 }
 
 func (r *Roster) appendUnsigned(b []byte) []byte {
-	b = appendDelay(append(append(binary.AppendUvarint(binary.AppendUvarint(b, r.Term), r.Since), r.Carrier[:]...), byte(r.Copies)), r.Bar)
+	b = binary.AppendUvarint(binary.AppendUvarint(b, r.Term), r.Since)
+	b = append(append(b, r.Carrier[:]...), byte(r.Copies))
 	present := len(b)
 	b = append(b, 0)
 	for rank, addr := range r.Crew {
@@ -88,7 +86,7 @@ func (r *Roster) appendUnsigned(b []byte) []byte {
 func readRoster(r *wire.Reader) *Roster {
 	roster := &Roster{Term: r.Height(), Since: r.Height()}
 	r.Fill(roster.Carrier[:])
-	roster.Copies, roster.Bar = r.Count(MaxCopies), readDelay(r)
+	roster.Copies = r.Count(MaxCopies)
 	present := r.Count(1<<CrewSize - 1)
 	for rank := range roster.Crew {
 		if present>>rank&1 != 0 {
@@ -154,30 +152,6 @@ func (t Beat) Append(b []byte) []byte {
 
 // ReadBeat reads the frame after its kind.
 func ReadBeat(r *wire.Reader) Beat { return Beat{r.Count(CrewSize - 1), readDelay(r)} }
-
-// Bid tells the carrier that a member could take its place. A standby sends one at intervals.
-//
-//	key[32] | address | cost in ms | ready
-type Bid struct {
-	Key  wire.Key
-	Addr netip.AddrPort
-	// Cost is about what the member would add to each message's wait as carrier.
-	Cost time.Duration
-	// Ready says that it has had the time to get a carrier's links.
-	Ready bool
-}
-
-// Append appends the frame.
-func (d Bid) Append(b []byte) []byte {
-	return append(appendDelay(wire.AppendAddr(append(append(b, byte(KindBid)), d.Key[:]...), d.Addr), d.Cost), byte(bit(d.Ready)))
-}
-
-// ReadBid reads the frame after its kind.
-func ReadBid(r *wire.Reader) (d Bid) {
-	r.Fill(d.Key[:])
-	d.Addr, d.Cost, d.Ready = r.Addr(), readDelay(r), r.Count(1) == 1
-	return d
-}
 
 const (
 	// FragmentLen is the most bytes of a message in one Hand. It leaves room for an Along around it.

@@ -143,7 +143,7 @@ type Standing struct {
 	Near time.Duration
 	// Slots is how many stripes it can supply with ease at the peak rate, and Load how many it has granted.
 	Slots, Load int
-	// Loss is the share of pieces that it expects to miss. Its parents send as many pieces as that calls for.
+	// Loss is the share of packets to it that are lost.
 	Loss piece.Loss
 }
 
@@ -153,7 +153,7 @@ const maxStanding = 1<<21 - 1
 // Order is all that one end of a link has to say about relaying. It holds until the next one.
 //
 //	serial[1] | ack[1] | flags[1] | stripes[2] | granted[2] | withheld
-//	| tie | depth[1] | standing
+//	| misses | tie | depth[1] | standing
 type Order struct {
 	// Serial counts the changes that need an ack, and Ack is the latest Serial of the other end.
 	Serial, Ack uint8
@@ -162,7 +162,9 @@ type Order struct {
 	Stripes, Granted piece.Set
 	// Withheld is how many stripes the sender would refuse if the receiver wanted all.
 	Withheld int
-	Tie      Tie
+	// Misses is the share of pieces that the sender expects not to get. It is sent as many pieces as that calls for.
+	Misses piece.Loss
+	Tie    Tie
 	// Depth is the mean hop count at which the sender gets the stripe of its own colour.
 	Depth    Depth
 	Standing Standing
@@ -172,7 +174,7 @@ type Order struct {
 func (o Order) Append(b []byte) []byte {
 	b = append(b, byte(KindOrder), o.Serial, o.Ack, byte(o.Flags))
 	b = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(b, uint16(o.Stripes)), uint16(o.Granted))
-	b = append(b, byte(o.Withheld), byte(o.Tie), byte(o.Depth))
+	b = append(b, byte(o.Withheld), byte(o.Misses), byte(o.Tie), byte(o.Depth))
 	s := &o.Standing
 	for _, number := range [...]int{int(s.Uplink / 1000), int(s.Near.Milliseconds()), s.Slots, s.Load, int(s.Loss)} {
 		b = binary.AppendUvarint(b, uint64(min(number, maxStanding)))
@@ -184,12 +186,14 @@ func (o Order) Append(b []byte) []byte {
 func ReadOrder(r *wire.Reader) Order {
 	return Order{
 		r.Byte(), r.Byte(), OrderFlags(r.Byte()), readSet(r), readSet(r), r.Count(piece.Stripes),
-		Tie(r.Count(int(TiePush))), Depth(r.Byte()),
+		readLoss(r), Tie(r.Count(int(TiePush))), Depth(r.Byte()),
 		Standing{
 			1000 * float64(r.Count(maxStanding)), time.Duration(r.Count(maxStanding)) * time.Millisecond,
-			r.Count(maxStanding), r.Count(maxStanding), piece.Loss(r.Count(int(piece.MaxLoss))),
+			r.Count(maxStanding), r.Count(maxStanding), readLoss(r),
 		},
 	}
 }
+
+func readLoss(r *wire.Reader) piece.Loss { return piece.Loss(r.Count(int(piece.MaxLoss))) }
 
 func readSet(r *wire.Reader) piece.Set { return piece.Set(r.Byte())<<8 | piece.Set(r.Byte()) }

@@ -201,12 +201,9 @@ func TestStreamFollowsTheRateAtWhichMostDeliverIt(t *testing.T) {
 			for author := range authors {
 				seen := top
 				if want.slow < 0 {
-					// Each gap takes three seconds to fill.
-					gap, _ := slices.BinarySearch(c.times, c.now-c.now%mono.Time(3*time.Second))
-					if seen, c.parked = 0, 0; gap > 0 {
-						seen = c.bundles[gap-1].ID.Height
-					}
-					for _, b := range c.bundles[min(gap+1, len(c.bundles)):] {
+					// Nobody ever gets the first bundle.
+					seen, c.parked = 0, 0
+					for _, b := range c.bundles[min(1, len(c.bundles)):] {
 						c.parked += uint64(len(b.Messages))
 					}
 				} else if author >= want.slow {
@@ -225,6 +222,9 @@ func TestStreamFollowsTheRateAtWhichMostDeliverIt(t *testing.T) {
 		}
 		if rate := bytes / 10; rate < want.least || rate > want.most {
 			t.Errorf("%s: %d bytes a second", name, rate)
+		}
+		if c.Stalled() != (want.slow < 0) {
+			t.Errorf("%s: stalled is %v", name, c.Stalled())
 		}
 	}
 }

@@ -40,6 +40,9 @@ type brake struct {
 	history []publication
 	total   float64
 	samples []sample
+	// stuck counts those of them whose authors have long had the stream parked, and stalled says that most of the last had.
+	stuck   int
+	stalled bool
 	// last is the sample that the last move went by. The meters add up the bytes and seconds between moves.
 	last           sample
 	bytes, seconds flow.Meter
@@ -48,16 +51,17 @@ type brake struct {
 }
 
 // sample takes an author's progress. What it has parked counts as delivered: a slower stream would not fill
-// one stubborn gap any sooner, whereas an overload leaves ever more of them. After a long time it no longer
-// counts, since the gaps are then not being filled at all.
+// one stubborn gap any sooner, whereas an overload leaves ever more of them.
 func (b *brake) sample(now mono.Time, progress frame.Progress) {
 	if len(b.samples) == maxSamples {
 		return
 	}
 	s := sample{delivered: b.total}
 	at := sort.Search(len(b.history), func(i int) bool { return b.history[i].height > progress.Top })
-	stuck := at < len(b.history) && now.Sub(b.history[at].at) > stubborn
-	for parked := progress.Parked; !stuck && at < len(b.history) && parked >= b.history[at].messages; at++ {
+	if at < len(b.history) && progress.Parked > 0 && now.Sub(b.history[at].at) > stubborn {
+		b.stuck++
+	}
+	for parked := progress.Parked; at < len(b.history) && parked >= b.history[at].messages; at++ {
 		parked -= b.history[at].messages
 	}
 	if at < len(b.history) {
@@ -139,5 +143,6 @@ func (b *brake) move(now mono.Time, trip time.Duration) {
 		b.safe = 0
 	}
 	b.rate = max(leastRate, min(b.rate, throttle.Limit.Rate))
+	b.stalled, b.stuck = 3*b.stuck > 2*len(b.samples) && s.lag <= late, 0
 	b.last, b.limited, b.movedAt, b.samples = s, false, now, b.samples[:0]
 }

@@ -245,6 +245,10 @@ func (p *Pool) sweep(now mono.Time, force bool) {
 	})
 }
 
+// Stalled reports whether the stream reaches most authors in time, and yet they cannot deliver it. Its bundles then
+// cite something that only this member has, or has given up.
+func (p *Pool) Stalled() bool { return p.brake.stalled }
+
 // TakeRejected returns how many malformed and forged messages have been dropped since the last call.
 func (p *Pool) TakeRejected() (count uint64) {
 	count, p.rejected = p.rejected, 0

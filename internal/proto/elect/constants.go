@@ -38,8 +38,8 @@ const baseTerms, termsPerHeight = 1 << 16, 16
 const (
 	// usualTrip stands in while there is no link. Under leastTrip, scheduling delays outweigh the network's.
 	usualTrip, leastTrip = 100 * time.Millisecond, 10 * time.Millisecond
-	// tripSamples is how many links give the median round trip for a timeout, and costSamples for a cost.
-	tripSamples, costSamples = 9, 64
+	// tripSamples is how many links give the median round trip.
+	tripSamples = 9
 )
 
 // Notices.
@@ -64,7 +64,7 @@ const (
 	beatsMissed = 6
 	leastBeat   = 15 * time.Millisecond
 	beatShare   = 0.02
-	// slowBeat is the time between bids and between reviews of the crew, and between beats when nothing is handed over.
+	// slowBeat is the time between reviews of the crew, and between beats when nothing is handed over.
 	slowBeat = time.Second
 	// settling is how long a new standby takes to get a carrier's links.
 	settling = 1500 * time.Millisecond
@@ -78,6 +78,6 @@ const (
 	// Up to roomy of that rate, it has room for a burst.
 	intakeRun, leastIntake = 4, 50_000
 	roomy                  = 0.4
-	// costMemory is how long a member that has made way remembers its cost under load.
-	costMemory = time.Minute
+	// Up to maxFormers carriers that were replaced are remembered, for formerMemory.
+	maxFormers, formerMemory = 4, 10 * time.Minute
 )

@@ -16,8 +16,8 @@ import (
 // crew is the state of a member that the roster names.
 type crew struct {
 	rank int
-	// since is when it joined the crew, and rankedAt when it got this rank.
-	since, rankedAt            mono.Time
+	// rankedAt is when it got this rank.
+	rankedAt                   mono.Time
 	beatAt, reviewAt, handedAt mono.Time
 	beats                      int
 
@@ -30,8 +30,11 @@ type crew struct {
 	// mistakes counts the times that it covered for a carrier that was alive. Each after the first doubles its patience.
 	mistakes flow.Meter
 
-	intake intake
-	succession
+	// As the carrier: when each rank was last a neighbour, and when it joined the crew.
+	seenAt, joinedAt [frame.CrewSize]mono.Time
+	// outdone counts the reviews in a row at which a standby was the better carrier.
+	outdone int
+	intake  intake
 }
 
 // rank returns this member's place in the roster, or -1. Two folders may share a key, so the address counts too.
@@ -54,17 +57,19 @@ func (e *Election) takePlace(now mono.Time, before *frame.Roster) {
 		return
 	}
 	if e.crew == nil {
-		e.crew = &crew{rank: -1, since: now, handedAt: mono.LongAgo}
+		e.crew = &crew{rank: -1, handedAt: mono.LongAgo}
 	}
 	c := e.crew
 	if c.rank != rank || before.Carrier != e.roster.Carrier {
 		c.rank, c.rankedAt, c.beatAt, c.reviewAt = rank, now, now, now
 		c.heardAt, c.unansweredAt, c.coverAt, c.covering = now, mono.Never, mono.Never, false
-		if c.succession = (succession{}); e.roster.Issuer != e.self() {
-			c.inherited = time.Duration(float64(e.roster.Bar) / margin)
+		c.outdone = 0
+	}
+	for rank, addr := range e.roster.Crew {
+		if addr != before.Crew[rank] || before.Carrier != e.roster.Carrier {
+			c.seenAt[rank], c.joinedAt[rank] = now, now
 		}
 	}
-	c.seat(now, &e.roster)
 }
 
 // Handed notes that an author has handed this member a fragment of so many bytes, or 0 for a message of its own.
@@ -181,7 +186,5 @@ func (e *Election) review(now mono.Time) {
 		e.reviewCrew(now)
 	case now.Sub(c.heardAt) >= time.Duration(c.rank)*beatsMissed*slowBeat:
 		e.takeOver(now)
-	default:
-		e.bid(now)
 	}
 }

@@ -30,10 +30,14 @@ type Member interface {
 	Address() (netip.AddrPort, bool)
 	// Able reports whether the member has caught up since it started, and its disk works.
 	Able() bool
+	// Stalled reports whether it carries, and most authors have long been unable to deliver its bundles.
+	Stalled() bool
 	// Top returns the greatest height in its log.
 	Top() uint64
 	// Loss returns the share of the packets to it that are lost.
 	Loss() float64
+	// Standing returns how well a neighbour is placed to carry, or with nil how well the member is.
+	Standing(p *mesh.Peer) frame.Standing
 }
 
 // Config is what an Election works with.
@@ -64,15 +68,13 @@ type Election struct {
 	rivalAt mono.Time
 	// routes leads to each of the crew.
 	routes [frame.CrewSize]Route
-	// standAt is when this member issues a roster unless another does first, and bidAt when it bids for a place.
-	standAt, bidAt mono.Time
+	// standAt is when this member issues a roster unless another does first.
+	standAt mono.Time
 	// The countdown to standAt began at countedFrom, and lasts so many doublings.
 	countedFrom mono.Time
 	doublings   float64
-	crew        *crew // nil unless the roster names this member
-	// lastCost is this member's cost when it made way for another at madeWayAt.
-	lastCost  time.Duration
-	madeWayAt mono.Time
+	crew        *crew    // nil unless the roster names this member
+	formers     []former // the last few
 
 	// Rosters counts the rosters adopted.
 	Rosters uint64
@@ -84,7 +86,7 @@ func New(now mono.Time, config Config) *Election {
 		Config: config, census: census.NewCount(now, census.Of(config.Channel, wire.KeyOf(config.Key))),
 		traffic: traffic{arrivedAt: mono.LongAgo, stopsAt: mono.Never, stoppedAt: mono.LongAgo},
 		notices: notices{pushAt: mono.Never, sweepAt: mono.Never, retryAt: mono.Never, hops: frame.MaxHops},
-		standAt: mono.Never, bidAt: mono.Never, madeWayAt: mono.LongAgo, seatedAt: mono.LongAgo,
+		standAt: mono.Never, seatedAt: mono.LongAgo,
 	}
 }
 
@@ -102,6 +104,11 @@ func (e *Election) Crewed(now mono.Time) bool {
 // InCrew reports whether the roster names this member.
 func (e *Election) InCrew() bool { return e.crew != nil }
 
+// Names reports whether the roster names a neighbour.
+func (e *Election) Names(p *mesh.Peer) bool {
+	return !p.Relayed && slices.Contains(e.roster.Crew[:], p.Addr)
+}
+
 // Carrying reports whether this member is the carrier.
 func (e *Election) Carrying() bool { return e.crew != nil && e.crew.rank == 0 }
 
@@ -110,7 +117,7 @@ func (e *Election) Publishing() bool { return e.Carrying() || e.crew != nil && e
 
 // Deadline returns when Tick is next due.
 func (e *Election) Deadline() mono.Time {
-	due := min(e.standAt, e.bidAt, e.traffic.stopsAt, e.notices.pushAt, e.notices.sweepAt, e.notices.retryAt)
+	due := min(e.standAt, e.traffic.stopsAt, e.notices.pushAt, e.notices.sweepAt, e.notices.retryAt)
 	if e.crew != nil {
 		due = min(due, e.crew.beatAt, e.crew.reviewAt, e.crew.coverAt)
 	}
@@ -125,27 +132,19 @@ func (e *Election) Tick(now mono.Time) {
 	if e.standAt <= now {
 		e.stand(now)
 	}
-	if e.bidAt <= now {
-		e.volunteer(now)
-	}
 	e.tickCrew(now)
 	e.tickNotices(now)
 }
 
 // Trip returns the median round trip to this member's neighbours, queues included.
 func (e *Election) Trip() time.Duration {
-	return e.medianTrip(make([]time.Duration, 0, tripSamples), (*mesh.Peer).RTT)
-}
-
-// medianTrip goes by as many links as trips has room for.
-func (e *Election) medianTrip(trips []time.Duration, trip func(*mesh.Peer) time.Duration) time.Duration {
-	for _, p := range e.Member.Peers() {
-		if trips = append(trips, trip(p)); len(trips) == cap(trips) {
-			break
-		}
-	}
-	if len(trips) == 0 {
+	peers := e.Member.Peers()
+	if len(peers) == 0 {
 		return usualTrip
+	}
+	trips := make([]time.Duration, 0, tripSamples)
+	for _, p := range peers[:min(len(peers), tripSamples)] {
+		trips = append(trips, p.RTT())
 	}
 	slices.Sort(trips)
 	return max(leastTrip, trips[(len(trips)-1)/2])

@@ -1,6 +1,7 @@
 package elect_test
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"math/rand/v2"
 	"net/netip"
@@ -35,6 +36,9 @@ type member struct {
 	peers  []*mesh.Peer
 	hidden bool
 	loss   float64
+	// near is the round trip that each neighbour reports, if not the usual.
+	near    map[*mesh.Peer]time.Duration
+	stalled bool
 }
 
 func (m *member) Peers() []*mesh.Peer             { return m.peers }
@@ -42,6 +46,12 @@ func (m *member) Address() (netip.AddrPort, bool) { return addr(me), !m.hidden }
 func (m *member) Able() bool                      { return true }
 func (m *member) Top() uint64                     { return 0 }
 func (m *member) Loss() float64                   { return m.loss }
+
+func (m *member) Stalled() bool { return m.stalled }
+
+func (m *member) Standing(p *mesh.Peer) frame.Standing {
+	return frame.Standing{Uplink: 1e6, Near: cmp.Or(m.near[p], trip)}
+}
 
 // newMember returns a member of a channel of about so many.
 func newMember(size int) *member {
@@ -207,15 +217,47 @@ func TestStandbyCoversWithin150Milliseconds(t *testing.T) {
 	}
 }
 
-func TestCarrierMakesWayOnlyForAClearlyBetterStandby(t *testing.T) {
-	for cost, carrier := range map[time.Duration]int{140 * time.Millisecond: me, 80 * time.Millisecond: 1} {
+func TestCarrierMakesWayOnlyForAClearlyBetterNeighbour(t *testing.T) {
+	for near, carrier := range map[time.Duration]int{80 * time.Millisecond: me, 45 * time.Millisecond: 3} {
 		m := newMember(5000)
-		m.hear(roster(5, 5, me, 1))
-		for range 10 {
-			m.Bid(m.now, frame.Bid{Key: key(1), Addr: addr(1), Cost: cost, Ready: true})
-			m.run(time.Second / 2)
-		}
-		m.follows(t, carrier, "its own cost is about 150 ms, and the standby's "+cost.String())
+		m.near = map[*mesh.Peer]time.Duration{m.peers[2]: near}
+		m.hear(roster(5, 5, me, 1, 2))
+		m.run(8 * time.Second)
+		m.follows(t, carrier, "its own round trip is 90 ms, and the neighbour's "+near.String())
+	}
+}
+
+func TestStalledCarrierMakesWay(t *testing.T) {
+	m := newMember(5000)
+	m.hear(roster(5, 5, me, 1))
+	m.run(5 * time.Second)
+	m.stalled = true
+	m.run(time.Second)
+	if m.Carrying() {
+		t.Error("it carries on, although nobody can deliver its bundles")
+	}
+}
+
+func TestCarrierThatWasReplacedIsPassedOverForAWhile(t *testing.T) {
+	m := newMember(5000)
+	m.near = map[*mesh.Peer]time.Duration{m.peers[0]: trip / 4}
+	m.hear(roster(5, 5, 1))
+	m.hear(roster(6, 6, me, 2))
+	m.run(5 * time.Minute)
+	m.follows(t, me, "the better member has failed as carrier")
+	m.run(30 * time.Minute)
+	m.follows(t, 1, "that is long ago")
+}
+
+func TestStandbyThatIsNoLongerANeighbourIsReplaced(t *testing.T) {
+	m := newMember(5000)
+	m.hear(roster(5, 5, me, 1, 2))
+	gone := m.peers[0]
+	m.peers = m.peers[1:]
+	m.Down(m.now, gone)
+	m.run(3 * time.Second)
+	if crew := m.Roster().Crew; crew[1] != addr(2) || crew[2] != addr(3) {
+		t.Errorf("the crew is %v", crew)
 	}
 }
 

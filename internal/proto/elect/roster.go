@@ -79,20 +79,20 @@ func (e *Election) adopt(now mono.Time, r *frame.Roster) {
 		e.rival = nil
 	}
 	before := e.roster
-	e.roster, e.standAt, e.bidAt = *r, mono.Never, mono.Never
-	if e.Rosters++; r.Carrier != before.Carrier {
+	e.roster, e.standAt = *r, mono.Never
+	e.Rosters++
+	if r.Carrier != before.Carrier {
 		if r.Issuer == before.Carrier && r.Staffed() {
 			e.traffic.passOn(before.Carrier, r.Carrier)
 		}
-		if e.seatedAt = now; r.Term != before.Term && before.Staffed() {
+		e.seatedAt = now
+		if r.Term != before.Term && before.Staffed() {
 			e.turnover.Add(now, turnoverMemory, 1)
+			e.formers = append(e.formers[max(0, len(e.formers)+1-maxFormers):], former{before.Carrier, now})
 		}
 	}
 	e.takePlace(now, &before)
 	e.rosterChanged(now)
-	if e.crew == nil && r.Bar > 0 && !e.Abstains {
-		e.bidAt = now.Add(Stagger(e.Rand, e.Members(now), slowBeat/2))
-	}
 }
 
 // issue signs and adopts r, with a term above all that this member has heard of. The crew hears of it first.

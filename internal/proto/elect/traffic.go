@@ -49,7 +49,7 @@ func (t *traffic) streamOf(publisher wire.Key) stream {
 	return stream{lastAt: mono.LongAgo}
 }
 
-// Arrived takes a bundle, be it live or history. When a partition heals, the other side's come as history first.
+// Arrived takes a bundle that shows its publisher's stream to work, be it live or history.
 func (e *Election) Arrived(now mono.Time, b *wire.Bundle) {
 	if b.Solo() || len(b.Messages) == 0 {
 		return

@@ -105,7 +105,8 @@ func (c *Channel) observe(b *wire.Bundle) {
 // arrivedCarrying takes each verified bundle that arrives, before it is delivered or parked.
 func (c *Channel) arrivedCarrying(b *wire.Bundle) {
 	c.handover.Returned(c.now(), b)
-	if !c.ofAnotherStream(b) {
+	// The carrier's bundles count once they are delivered, unless it is this member that has fallen behind.
+	if !c.ofAnotherStream(b) && (!c.carried(b) || c.lacksMuch()) {
 		c.election.Arrived(c.now(), b)
 	}
 	c.followElection()
@@ -118,6 +119,9 @@ func (c *Channel) deliveredCarrying(b *wire.Bundle) {
 		c.pool.Delivered(b)
 	}
 	c.boundHeads(b)
+	if c.carried(b) && b.Publisher != c.node.Key() {
+		c.election.Arrived(c.now(), b)
+	}
 }
 
 // committedCarrying notes that more of the log is on disk, with the first count of the unpublished bundles.
@@ -176,10 +180,6 @@ func (c *Channel) receiveRouted(kind frame.Kind, from elect.Route, r *wire.Reade
 	case frame.KindBeat:
 		if f := frame.ReadBeat(r); r.Err() == nil {
 			c.election.Beat(c.now(), f)
-		}
-	case frame.KindBid:
-		if f := frame.ReadBid(r); r.Err() == nil {
-			c.election.Bid(c.now(), f)
 		}
 	default:
 		return false

@@ -42,7 +42,7 @@ func (c *Channel) tickSpreading() {
 func (c *Channel) setUses() {
 	for _, peer := range c.peers() {
 		use := c.spreader.Use(peer)
-		if c.upkeep.behind && c.now().Sub(c.fetcher.FruitFrom(peer)) < fruitFor {
+		if c.election.Names(peer) || c.upkeep.behind && c.now().Sub(c.fetcher.FruitFrom(peer)) < fruitFor {
 			use = mesh.Used
 		}
 		c.group.SetUse(c.now(), peer, use)
@@ -114,3 +114,13 @@ func (c *Channel) setDemand() {
 	}
 	c.group.SetWishes(c.now(), wishes)
 }
+
+// Standing returns how well a neighbour is placed to carry, or with nil how well this member is.
+func (m *crewman) Standing(p *mesh.Peer) frame.Standing {
+	if p == nil {
+		return m.spreader.Own()
+	}
+	return m.spreader.Neighbour(p)
+}
+
+func (m *crewman) Stalled() bool { return m.pool != nil && m.pool.Stalled() }

@@ -220,10 +220,11 @@ func (q *Queue) Returned(now mono.Time, b *wire.Bundle) {
 	}
 }
 
-// CarrierChanged hands over again all that is not published. The new carrier, as a standby, may have missed it.
+// CarrierChanged hands over again all that the log lacks. The new carrier, as a standby, may have missed it, and what
+// the old one published may be in a bundle that can never be delivered.
 func (q *Queue) CarrierChanged(now mono.Time) {
 	for i := range q.released {
-		if e := &q.entries[i]; e.state < published {
+		if e := &q.entries[i]; e.state != alone {
 			e.state = saved
 		}
 	}
@@ -254,6 +255,6 @@ func (q *Queue) givesUp(now mono.Time, v *View, oldest *entry, fx *Effects) bool
 		q.wakeAt(at)
 		return false
 	}
-	fx.Failed, fx.Silent = true, oldest.state == sent && now.Sub(q.answeredAt) >= patience || oldest.state != published && now.Sub(q.progressAt) >= longestPatience/4
+	fx.Failed, fx.Silent = true, oldest.state == sent && now.Sub(q.answeredAt) >= patience || oldest.state == published || now.Sub(q.progressAt) >= longestPatience/4
 	return true
 }

@@ -96,7 +96,7 @@ func (s *Spreader) isNews(peer *mesh.Peer, old, order *frame.Order) bool {
 	if (order.Withheld == piece.Stripes) != (old.Withheld == piece.Stripes) || order.Withheld != old.Withheld && (peer.Symmetric || order.Granted.Len() > 1) {
 		return true
 	}
-	if order.Standing.Loss != old.Standing.Loss && (order.Stripes != 0 || s.small()) {
+	if order.Misses != old.Misses && (order.Stripes != 0 || s.small() || peer.Demand() == mesh.Carrier) {
 		return true
 	}
 	if peer.Colour == s.group.Colour() || peer.Symmetric || peer.Demand() == mesh.Carrier {
@@ -136,7 +136,7 @@ func (s *Spreader) orderFor(peer *mesh.Peer, l *link) frame.Order {
 	if !s.role.ready {
 		return order
 	}
-	order.Standing = s.standing
+	order.Standing, order.Misses = s.standing, s.stream.misses
 	switch {
 	case peer.Symmetric:
 		order.Standing.Slots = s.wishes.Slots

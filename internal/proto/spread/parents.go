@@ -59,7 +59,8 @@ func (s *Spreader) chooseParents(now mono.Time) {
 	if s.role.ready && !s.setting.Abstains {
 		prompt, delayed := s.order(now)
 		s.wishes.Short = prompt+delayed < enoughStripes || s.fragile()
-		s.stateLoss(float64(prompt) + float64(delayed)/2)
+		share := (float64(prompt) + float64(delayed)/2) / piece.Stripes
+		followLoss(&s.stream.misses, 1-(1-s.group.LossIn()-absence)*share)
 	}
 	granted := s.gifts(now)
 	for _, peer := range peers {
@@ -77,15 +78,6 @@ func (s *Spreader) chooseParents(now mono.Time) {
 		enough = piece.Needed / 2
 	}
 	s.stream.fed = s.setting.Abstains || granted.Len() >= enough
-}
-
-// stateLoss updates the loss that parents are told, given how many stripes can be counted on. Every parent must hear
-// of a change, so small ones are left out.
-func (s *Spreader) stateLoss(stripes float64) {
-	loss := piece.LossOf(1 - (1-s.group.LossIn()-absence)*stripes/piece.Stripes)
-	if told := s.standing.Loss; told == 0 || loss > told+1 || loss+2 < told {
-		s.standing.Loss = loss
-	}
 }
 
 // order places an order for each stripe that has a source. It returns how many stripes will come promptly, and how

@@ -36,7 +36,7 @@ func TestMemberOrdersEveryStripeAndStatesItsLoss(t *testing.T) {
 		r.expect("stripes ordered", r.sum(r.peers, wanted), piece.Stripes, piece.Stripes)
 		for _, p := range r.peers {
 			told := r.neighbours[p].told
-			r.expect("the loss in 64ths", int(told.Standing.Loss), c.least, c.most)
+			r.expect("the loss in 64ths", int(told.Misses), c.least, c.most)
 			if others := told.Stripes &^ (1 << p.Colour); others&(1<<c.colours-1) != 0 {
 				t.Errorf("a relay of colour %d is asked for %b", p.Colour, told.Stripes)
 			}

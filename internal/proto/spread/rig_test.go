@@ -104,7 +104,7 @@ func (r *rig) children(count int, stripes piece.Set, kind func(*mesh.Peer)) (add
 	for range count {
 		p := r.link(1, kind)
 		r.say(p, func(o *frame.Order) {
-			o.Stripes, o.Flags, o.Standing.Loss = stripes, frame.OrderFed, piece.LossOf(r.loss+0.02)
+			o.Stripes, o.Flags, o.Misses = stripes, frame.OrderFed, piece.LossOf(r.loss+0.02)
 		})
 		added = append(added, p)
 	}

@@ -67,7 +67,7 @@ func (s *Spreader) seed(now mono.Time, b *wire.Bundle) {
 func (s *Spreader) neighboursLoss() piece.Loss {
 	losses := []piece.Loss{s.ownLoss()}
 	for _, peer := range s.group.Peers() {
-		if loss := s.links.At(peer).heard.Standing.Loss; loss > 0 { // or else it has not said
+		if loss := s.links.At(peer).heard.Misses; loss > 0 { // or else it has not said
 			losses = append(losses, loss)
 		}
 	}

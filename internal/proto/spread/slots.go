@@ -104,6 +104,7 @@ func (s *Spreader) measure(now mono.Time, uplink pace.Uplink) {
 		uplink.Proven = min(uplink.Proven, meteredUplink)
 	}
 	follow(&s.standing.Uplink, float64(int(uplink.Proven/1000)*1000), 8)
+	followLoss(&s.standing.Loss, s.group.LossIn())
 	follow(&s.standing.Slots, s.easySlots(now, uplink), 8)
 }
 
@@ -120,6 +121,13 @@ func (s *Spreader) easySlots(now mono.Time, uplink pace.Uplink) int {
 func follow[T int | float64 | time.Duration](told *T, value, parts T) {
 	if max(value, *told)-min(value, *told) > *told/parts {
 		*told = value
+	}
+}
+
+// followLoss is follow for a share that is lost. Every neighbour must hear of a change, so small ones are left out.
+func followLoss(told *piece.Loss, share float64) {
+	if loss := piece.LossOf(share); *told == 0 || loss > *told+1 || loss+2 < *told {
+		*told = loss
 	}
 }
 
@@ -208,7 +216,7 @@ func (s *Spreader) grant(now mono.Time) {
 			st.siblings = append(st.siblings, peer)
 		}
 		if l.granted != 0 {
-			st.children = append(st.children, child{peer, l.granted, l.heard.Standing.Loss, sibling})
+			st.children = append(st.children, child{peer, l.granted, l.heard.Misses, sibling})
 		}
 	}
 	// The farthest are sent to first, which evens out the arrivals.

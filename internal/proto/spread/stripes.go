@@ -26,6 +26,8 @@ type stream struct {
 	// depth is the mean hop count at which this member's own stripe comes, and toldDepth follows it.
 	depth     float64
 	toldDepth frame.Depth
+	// misses is the share of pieces that this member says it does not get, through loss or for want of a parent.
+	misses piece.Loss
 	// spare is the slots that no child has, and fed says that the member has been granted stripes enough.
 	spare int
 	fed   bool

@@ -153,7 +153,7 @@ func TestChildGetsOnlyThePiecesThatItsLossCallsFor(t *testing.T) {
 	}{{0.02, bundleBytes, 10}, {0.17, bundleBytes, 14}, {0.32, bundleBytes, 16}, {0.02, 60_000, 69}, {0.17, 60_000, 90}} {
 		r := ready(t)
 		child := r.children(1, piece.All, leaf)
-		r.say(child[0], func(o *frame.Order) { o.Standing.Loss = piece.LossOf(c.loss) })
+		r.say(child[0], func(o *frame.Order) { o.Misses = piece.LossOf(c.loss) })
 		r.wait(time.Second)
 		r.reset()
 		r.stream(gap, c.size)
