@@ -248,6 +248,24 @@ func (g *Graph) Recheck() error {
 	return g.Retry()
 }
 
+// Untangle takes each awaited message out of a parked bundle that itself waits for that message, and adds it alone.
+// A message that was published twice makes such a circle if nobody has its first copy any more.
+func (g *Graph) Untangle() (err error) {
+	for again := true; again && err == nil; {
+		again = false
+		for _, id := range g.Gaps() {
+			behind := g.behind(id)
+			at := slices.IndexFunc(behind, func(p *parked) bool { return p.MayHold(id) && slices.Contains(p.Messages, id) })
+			if at >= 0 && !g.log.Satisfied(id) {
+				evicted := g.Evicted
+				err = g.Add(g.parse(behind[at]).Find(id).Alone(), behind[at].Origin)
+				again = g.Evicted == evicted
+			}
+		}
+	}
+	return err
+}
+
 // Deliver delivers a new bundle that is known to lack nothing, or fails and keeps nothing. What waited
 // for it is delivered by the next Retry.
 func (g *Graph) Deliver(b *wire.Bundle) error {

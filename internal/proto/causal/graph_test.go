@@ -298,3 +298,26 @@ func TestHistoryThatFillsItsShareLetsInOnlyWhatItWaitsFor(t *testing.T) {
 		t.Error("history that is written off should hold nothing back")
 	}
 }
+
+func TestMessageIsTakenOutOfABundleThatWaitsForIt(t *testing.T) {
+	pack := func(parents []wire.ID, solos ...*wire.Bundle) *wire.Bundle {
+		var messages []*wire.Message
+		for _, b := range solos {
+			messages = append(messages, &b.Messages[0])
+		}
+		return wire.NewPacked(wire.ChannelID{}, author, parents, messages)
+	}
+	m, gone, first := newMember(t, 1<<30), solo(0), solo(1)
+	second := solo(2, first.ID)
+	reply := pack(nil, solo(3, second.ID))
+	again := pack([]wire.ID{reply.ID}, first, second)
+	m.add(reply, 0)
+	m.add(again, 0)
+	m.add(pack([]wire.ID{again.ID}, solo(4, gone.ID)), 0)
+	if needed := m.graph.Needed(); !slices.Equal(needed, []wire.ID{gone.ID}) {
+		t.Errorf("it needs %v", needed)
+	}
+	if err := m.graph.Untangle(); err != nil || !m.has[again.ID] || m.graph.Messages() != 1 {
+		t.Errorf("%d messages are left: %v", m.graph.Messages(), err)
+	}
+}

@@ -110,6 +110,7 @@ func (h *History) look(now mono.Time) {
 	slices.SortFunc(h.awaited, wire.ID.Compare)
 	h.close(func(g *gap) bool { return !g.missing && !contains(h.awaited, g.id) })
 
+	h.Stuck = slices.ContainsFunc(h.awaited, func(id wire.ID) bool { return contains(before, id) })
 	open := len(h.list) - len(h.MissingIDs())
 	for _, id := range h.awaited {
 		if open >= maxOpen || h.member.Gaining() {

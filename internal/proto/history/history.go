@@ -61,6 +61,8 @@ type Effects struct {
 	Missing, Found []wire.ID
 	// Dropped holds missing IDs that there was no room to follow. What is parked behind them should go too.
 	Dropped []wire.ID
+	// Stuck is true if some ID has been awaited for a while.
+	Stuck bool
 	// Waivers are to be stored, and applied in this order.
 	Waivers []store.Waiver
 }
