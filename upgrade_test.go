@@ -89,7 +89,7 @@ func TestFolderOfFormat1OpensWhole(t *testing.T) {
 	t.Parallel()
 	old := unpackOld(t, "testdata/format1.zip")
 	node, dir := old.open(t, "node")
-	if key := nodetest.Must(os.ReadFile(filepath.Join(dir, "key"))); node.Key().String() != old.Key || !strings.Contains(string(key), "skein\x02") {
+	if key := nodetest.Must(os.ReadFile(filepath.Join(dir, "key"))); node.Key().String() != old.Key || !strings.Contains(string(key), "skein\x03") {
 		t.Fatal("the key has changed, or an old version would still open the folder")
 	}
 	for _, was := range old.Channels {

@@ -65,7 +65,8 @@ func TestForgettingIsExactOnBothSides(t *testing.T) {
 		t.Fatal(s.Lookup(away.ID), s.Lookup(restored.ID))
 	}
 	mixed, end := pack(s.Heads(), away, restored, lost), s.End()
-	same(t, "unreported", s.Unreported(mixed), []wire.ID{lost.ID})
+	waiver, _ := s.WaiverFor(mixed)
+	same(t, "reported", waiver.Gaps, []wire.ID{lost.ID})
 	must(t, errors.Join(s.Append(mixed), s.Flush()))
 	added, err := readFrom(s, end)
 	if must(t, err); len(added) != 2 || added[0].id != away.ID || added[1].id != restored.ID || s.Has(lost.ID) {

@@ -105,21 +105,25 @@ func (s *Store) InSkipped(b *wire.Bundle) bool {
 // FetchFrom returns the height under which a neighbour's unknown bundle is most likely trimmed or skipped history.
 func (s *Store) FetchFrom() uint64 { return max(s.Horizon(), s.waivers.skipUnder) }
 
-// Unreported returns what must be given up before b is taken. A cut is exact for a packed bundle, whose series is new
-// after a restore. But a lone message that a cut covers may be a restored author's new one, and so may its deps.
-func (s *Store) Unreported(b *wire.Bundle) (ids []wire.ID) {
+// WaiverFor returns what must be waived before b is taken, if anything.
+//
+// A cut is exact for a packed bundle, whose series is new after a restore. But a message that it covers may be a
+// restored author's new one. So one that the member's own cut keeps out is reported. And where a lone message's deps
+// are not followed, anything lower may be among its ancestors.
+func (s *Store) WaiverFor(b *wire.Bundle) (w Waiver, needed bool) {
 	if !b.Solo() && s.Old(b) {
-		return nil
+		return w, false
 	}
+	waitedFor := func(id wire.ID) bool { return !s.Has(id) && !s.GivenUp(id) }
 	for i := range b.Messages {
-		if m := &b.Messages[i]; !s.Has(m.ID) && s.covered(m) {
-			ids = append(ids, m.ID)
+		if m := &b.Messages[i]; waitedFor(m.ID) && s.covered(m) {
+			w.Gaps = append(w.Gaps, m.ID)
 		}
 	}
-	if b.Solo() {
-		ids = append(ids, b.Cites...)
+	if b.Solo() && b.ID.Height > s.waivers.lateUnder && slices.ContainsFunc(b.Cites, waitedFor) {
+		w.LateUnder = b.ID.Height
 	}
-	return slices.DeleteFunc(ids, func(id wire.ID) bool { return s.Has(id) || s.GivenUp(id) })
+	return w, len(w.Gaps) > 0 || w.LateUnder > 0
 }
 
 // skips reports whether m is to be kept out of the log.

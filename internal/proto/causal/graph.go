@@ -3,6 +3,7 @@
 package causal
 
 import (
+	"math"
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -264,6 +265,19 @@ func (g *Graph) Untangle() (err error) {
 		}
 	}
 	return err
+}
+
+// Unpack delivers the parked messages that wait only because they came in one bundle with others.
+func (g *Graph) Unpack() error {
+	for _, m := range g.Blocked(math.MaxInt) {
+		if slices.ContainsFunc(m.Deps, func(dep wire.ID) bool { return !g.log.Satisfied(dep) }) {
+			continue
+		}
+		if err := g.Add(m.Alone(), Origin{Source: Own}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Deliver delivers a new bundle that is known to lack nothing, or fails and keeps nothing. What waited

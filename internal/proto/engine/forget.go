@@ -30,9 +30,9 @@ func (c *Channel) appendToLog(b *wire.Bundle) error {
 	if b.Contents.Low >= c.store.FetchFrom() {
 		return c.store.Append(b)
 	}
-	if ids := c.store.Unreported(b); len(ids) > 0 {
+	if w, needed := c.store.WaiverFor(b); needed {
 		if !c.store.Waiving() {
-			c.skip(ids...)
+			c.store.Waive(w)
 		}
 		return errWaiving
 	}

@@ -15,6 +15,8 @@ import (
 const (
 	// gainingFor is how long after the log last rose a catch-up may still fill a gap by itself.
 	gainingFor = 3 * time.Second
+	// maxListers is how many neighbours list what they hold under a gap.
+	maxListers = 16
 	// maxListed is how many missing IDs a status lists.
 	maxListed = 256
 )
@@ -54,7 +56,8 @@ func (h *historian) Awaited(all bool) []wire.ID {
 	if all {
 		cited = h.graph.Needed
 	}
-	return slices.DeleteFunc(slices.Concat(cited(), (*Channel)(h).wanted(), h.syncer.Lacking()), func(id wire.ID) bool { return !h.Lacks(id) })
+	heads := slices.DeleteFunc(h.syncer.Lacking(), func(id wire.ID) bool { return h.graph.Enclosed(id) != nil })
+	return slices.DeleteFunc(slices.Concat(cited(), (*Channel)(h).wanted(), heads), func(id wire.ID) bool { return !h.Lacks(id) })
 }
 
 func (h *historian) Blocks(id wire.ID) bool {
@@ -93,6 +96,7 @@ func (h *historian) Forgotten() uint64 {
 func (h *historian) Past(kind frame.CutKind, upTo store.Position) (past history.Past, err error) {
 	if kind == frame.CutAtMeeting {
 		past.Cut, past.Recent, err = h.store.Present(upTo, history.RecentIDs)
+		past.Recent = append(past.Recent, slices.DeleteFunc((*Channel)(h).lostHeads(), func(id wire.ID) bool { return !h.store.GivenUp(id) })...)
 	} else {
 		past.Cut = h.store.Forgotten().Clone()
 	}
@@ -124,6 +128,17 @@ func (c *Channel) drainHistory() {
 	for _, w := range e.Waivers {
 		c.store.Waive(w)
 	}
+	if peers := c.peers(); e.ListUnder > 0 {
+		for _, i := range c.node.rand.Perm(len(peers))[:min(len(peers), maxListers)] {
+			c.reconciler.Lead(peers[i], wire.ID{Height: e.ListUnder})
+		}
+	}
+	if e.Stuck {
+		c.retryLaterIf(c.graph.Untangle())
+	}
+	if e.Stuck && len(c.missing()) > 0 {
+		c.retryLaterIf(c.graph.Unpack())
+	}
 }
 
 // watchGaps says that something is waited for, which may have to be searched for.
@@ -152,10 +167,19 @@ func (c *Channel) GiveUp(now mono.Time) error {
 	return nil
 }
 
-// skip gives up and reports IDs that need no search.
+// skip gives up and reports IDs that need no search. Anything lower may be among their ancestors.
 func (c *Channel) skip(ids ...wire.ID) {
-	c.store.Waive(store.Waiver{Gaps: ids})
-	c.touch()
+	if len(ids) > 0 {
+		c.store.Waive(store.Waiver{Gaps: ids, LateUnder: slices.MaxFunc(ids, wire.ID.Compare).Height})
+		c.touch()
+	}
+}
+
+// lostHeads returns the newest IDs that this member knows of and has not had, which nothing in its log can cite.
+// Neighbours hear of them, or a member with no link to one that trimmed them would never learn what it lacks.
+func (c *Channel) lostHeads() []wire.ID {
+	ids := slices.DeleteFunc(slices.Clone(c.store.Gaps()), func(id wire.ID) bool { return id.Height < c.store.Top() })
+	return slices.DeleteFunc(append(ids, c.history.TrimmedHeads()...), c.holds)
 }
 
 // applyWaivers delivers what waited for the history that a commit has stored as given up.

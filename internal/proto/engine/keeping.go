@@ -82,9 +82,6 @@ func (c *Channel) tickKeeping() {
 	if c.history.Deadline() <= now {
 		c.history.Tick(now)
 	}
-	if c.history.Stuck {
-		c.retryLaterIf(c.graph.Untangle())
-	}
 	c.drainHistory()
 }
 

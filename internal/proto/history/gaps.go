@@ -48,7 +48,9 @@ type gap struct {
 	dueAt, decidingAt mono.Time
 	finding           Finding
 	// past is what a neighbour that has trimmed the ID has forgotten, once that is fetched.
-	past    *Past
+	past *Past
+	// remote is true once a search has found no holder nearby.
+	remote  bool
 	missing bool
 }
 
@@ -71,6 +73,9 @@ func (h *History) noteTrimmedHead(now mono.Time, id wire.ID) {
 		h.Watch(now)
 	}
 }
+
+// TrimmedHeads returns the heads that neighbours have named and no longer keep, until they are found or given up.
+func (h *History) TrimmedHeads() []wire.ID { return h.trimmedHeads }
 
 // LostTouch begins the wait of each open gap again, since holders may have come and gone unseen.
 func (h *History) LostTouch(now mono.Time) {
@@ -103,7 +108,7 @@ func contains(sorted []wire.ID, id wire.ID) bool {
 // Once one gap has no holder nearby, all the IDs that the parked bundles lack are listed. They then share one wait,
 // and one call of GiveUp covers them.
 func (h *History) look(now mono.Time) {
-	all := slices.ContainsFunc(h.list, func(g *gap) bool { return g.missing || g.phase != searching || g.finding.Radius >= nearby })
+	all := slices.ContainsFunc(h.list, func(g *gap) bool { return g.remote })
 	before := h.awaited
 	h.trimmedHeads = slices.DeleteFunc(h.trimmedHeads, func(id wire.ID) bool { return !h.member.Lacks(id) })
 	h.awaited = append(h.member.Awaited(all), h.trimmedHeads...)
@@ -178,6 +183,9 @@ func (h *History) review(now mono.Time) {
 		// Missing IDs are searched for one at a time, which leaves the searcher's room to new gaps.
 		if g.phase == waiting && due <= now && !gaining && (!g.missing || !rechecking) {
 			g.phase, g.decidingAt, rechecking = searching, now, rechecking || g.missing
+			if !g.missing {
+				h.ListUnder = max(h.ListUnder, g.id.Height)
+			}
 		}
 		if g.phase == searching {
 			h.followSearch(now, g)
@@ -197,13 +205,14 @@ func (h *History) review(now mono.Time) {
 func (h *History) followSearch(now mono.Time, g *gap) {
 	h.searcher.Begin(now, g.id)
 	g.finding = h.searcher.Finding(now, g.id, h.member.Peers())
+	g.remote = g.remote || g.finding.Radius >= nearby || g.finding.Ended
 	switch {
 	case g.finding.Claimed:
 		g.dueAt, g.decidingAt = now.Add(MissingAfter), 0
 	case !g.finding.Ended:
 	case g.decidingAt == 0:
 		h.searcher.End(g.id)
-		g.phase = waiting
+		g.phase, h.ListUnder = waiting, max(h.ListUnder, g.id.Height)
 	default:
 		h.searcher.End(g.id)
 		g.phase = unheld
@@ -214,7 +223,7 @@ func (h *History) followSearch(now mono.Time, g *gap) {
 func (h *History) decide(now mono.Time) {
 	running := mono.Never
 	for _, g := range h.list {
-		if g.phase == searching && g.decidingAt != 0 && !g.missing {
+		if g.phase == searching && g.decidingAt != 0 && !g.missing && now.Sub(g.decidingAt) < longestWait {
 			running = min(running, g.decidingAt)
 		}
 	}

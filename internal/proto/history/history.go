@@ -61,6 +61,9 @@ type Effects struct {
 	Missing, Found []wire.ID
 	// Dropped holds missing IDs that there was no room to follow. What is parked behind them should go too.
 	Dropped []wire.ID
+	// ListUnder, unless zero, is a height under which the neighbours should list what they hold. Nothing parked cites
+	// a gap's ancestors, so only a listing brings them before the gap is given up.
+	ListUnder uint64
 	// Stuck is true if some ID has been awaited for a while.
 	Stuck bool
 	// Waivers are to be stored, and applied in this order.

@@ -203,11 +203,18 @@ func TestWaiverBorrowsACutOrElseMarksAllLowerMessages(t *testing.T) {
 }
 
 func TestOneGiveUpCoversAllGapsAheadAndNoLaterOne(t *testing.T) {
-	p, a := newPlay(t, at(9), frame.Forgot)
-	a.ahead = at(7, 8, 2)
-	p.decide(a)
-	a.GiveUp()
-	p.same("given up", a.givenUp(), at(2, 7, 8, 9))
+	var p *play
+	var a *actor
+	for seed := range uint64(20) {
+		p, a = newPlay(t, at(9), frame.Forgot)
+		a.ahead, p.loss, p.rng = at(7, 8, 2), 0.4, rand.New(rand.NewPCG(seed, 0))
+		p.decide(a)
+		a.GiveUp()
+		p.same("given up", a.givenUp(), at(2, 7, 8, 9))
+	}
+	if a.ListUnder != 9 {
+		t.Errorf("the neighbours were asked for what lies under %d", a.ListUnder)
+	}
 	a.waits = at(3)
 	a.Watch(p.now)
 	p.run(time.Hour, nil)
