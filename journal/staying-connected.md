@@ -45,3 +45,10 @@ and with no call, the introducers' mean fell from 0.53 to 0.19 Mbit/s (`field.to
 work. "Keep the newest" fails when the ends finish in different orders and each keeps the link that the
 other dropped. Both were rejected on paper. Each handshake instead gets a rank that both ends know, the
 lesser instance's count of handshakes, and the greatest rank stays.
+
+## A leaver that kept two members apart
+
+Drawn seed 203339 at `580d2b4` left a member behind a symmetric NAT alone for ten minutes. An introducer lists a leaver for another hour, and
+calls it awake while its node is there for other channels. Each roster gets one relayed dial, which always went to the best contact: the leaver.
+The contacts now take turns, and one whose address already has a link under another ID is passed over. The mesh's test of this failed on
+30 seeds of 30, and now passes on 100 of 100.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
 )
 
@@ -71,6 +72,31 @@ func TestADeadIntroducerIsDoubtedWithinARound(t *testing.T) {
 			w.within(keepAliveEvery+echoTries*echoWait, "doubted", func() bool { return node.Doubts(in.addr) })
 			in.serve()
 			w.within(time.Minute, "trusted again", func() bool { return !node.Doubts(in.addr) })
+		})
+	}
+}
+
+// The introducer lists the leaver for another hour, and ranks it above the member behind a symmetric NAT.
+func TestAMemberThatLeftDoesNotKeepTheOthersApart(t *testing.T) {
+	for _, rejoins := range []bool{false, true} {
+		eachSeed(t, 2, func(_ *testing.T, w *world) {
+			oldest := w.phone(link.Symmetric).join(0)
+			w.run(5 * time.Second)
+			leaver := w.phone(link.Hidden).join(0)
+			leaver.host.join(1) // so that the introducer goes on hearing from it
+			w.run(time.Minute)
+			w.demand(Ready, oldest)
+			leaver.Leave(w.now)
+			w.run(10 * time.Second)
+			members := []*member{oldest, w.phone(link.Hidden).join(0)}
+			w.demand(Ready, members...)
+			if rejoins {
+				again := &member{host: leaver.host, seeds: leaver.seeds}
+				again.seeds.Folder = 7
+				again.Group = again.host.node.Join(w.now, wire.Secret{}, again.seeds, again)
+				members = append(members, again)
+			}
+			w.within(30*time.Second, "one graph", connected(members))
 		})
 	}
 }

@@ -148,9 +148,11 @@ func (g *Group) dialSome(now mono.Time, v *visit, contacts []link.Contact, count
 	r, self, settled := &g.rendezvous, &g.node.self, g.settled(now)
 	meets := func(c link.Contact) bool { return c.Reach.Meets(self.reach) }
 	mayRelay = mayRelay && (r.rosters >= relayAfter || settled && !slices.ContainsFunc(contacts, meets))
-	for _, c := range contacts {
+	for i, c := range contacts {
 		linked := g.linkTo(c.ID)
-		if dialled >= count || c.Addr == self.addr || linked != nil && !linked.Relayed {
+		// A member that has joined again with a new ID stays listed under its old one, at the same address.
+		direct := g.find(func(p *Peer) bool { return !p.Relayed && (p.id == c.ID || p.Addr == c.Addr) })
+		if dialled >= count || c.Addr == self.addr || direct != nil {
 			continue
 		}
 		switch {
@@ -162,7 +164,9 @@ func (g *Group) dialSome(now mono.Time, v *visit, contacts []link.Contact, count
 			g.dial(now, c, intent{purpose: link.Connect, rounds: helloRounds, cold: true, call: true})
 			dialled++
 		}
-		if mayRelay && c.ID != g.id && linked == nil && (!settled || r.try(now, c.ID, true)) {
+		// Each roster gets one relayed dial. Contacts take turns at it, since the best may have left the channel.
+		turn := settled || i >= (r.rosters-relayAfter)%len(contacts)
+		if mayRelay && turn && c.ID != g.id && linked == nil && (!settled || r.try(now, c.ID, true)) {
 			g.dial(now, link.Contact{ID: c.ID, Addr: v.addr}, intent{purpose: link.Connect, rounds: helloRounds, relay: true})
 			mayRelay = false
 		}
