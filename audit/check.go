@@ -181,6 +181,8 @@ func (h *history) checkMarks(l *life) {
 		for _, id := range e.IDs {
 			if place, read := l.place[id]; read && !l.log[place].Late {
 				h.find(honestMissing, "%v reported %s as given up, and got it unmarked", l, id)
+			} else if h.isHistory(l, id) {
+				h.find(honestMissing, "%v reported %s as given up, though it is from before its start", l, id)
 			}
 		}
 	}

@@ -379,6 +379,10 @@ var plants = []struct {
 		s.add(c, event{Kind: got, Position: "3.a1", ID: "a1", Author: "0", Sum: "a1"})
 	}},
 	{"a gap that names a delivered message", honestMissing, func(s *story) { s.add(c, event{Kind: gap, IDs: []string{"a0"}}) }},
+	{"a gap that names history", honestMissing, func(s *story) {
+		s.add(c, event{Kind: born, Author: "2", FromNow: true})
+		s.add(c, event{Kind: gap, IDs: []string{"a0"}})
+	}},
 	{"given up while held, by an author that was restored", keepsSaved, func(s *story) {
 		for member := range 2 {
 			s.setBack(member)

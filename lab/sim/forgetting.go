@@ -126,6 +126,9 @@ func (m *member) noteGap(s *seat, id wire.ID) {
 			return nil
 		}
 		m.recorder.GaveUp(now, s.index, seq)
+		if s.history.has(int(seq)) {
+			m.recorder.Waived(now, s.index, []plan.Seq{seq}, judge.Needless)
+		}
 		return nil
 	})
 	m.noteReport(s, id)
