@@ -167,6 +167,11 @@ func TestLossUnderLoadIsMendedOrReportedAndTheAuthorIsHeardAgain(t *testing.T) {
 		s.heal()
 		alice.restart()
 		s.expect(seed%3 == 1 || alice.isBusy(), "seed %d: with no outbox, Send is refused from the start", seed)
+		if seed/6%2 == 1 {
+			s.wait(time.Duration(100+s.rng.IntN(1000)) * time.Millisecond)
+			alice.losePower()
+			alice.restart()
+		}
 		s.wait(5 * time.Second)
 		s.hush()
 		alice.recoverOrGiveUp()
