@@ -61,6 +61,7 @@ The six in bold, in order, say why Skein has its shape.
 | [retention-sizes](retention-sizes.md) | How does retention keep as much as it was asked to, whatever the clock says? |
 | [keys-and-confirmation](keys-and-confirmation.md) | How do keys last, and how does damage confirm nothing? |
 | [torn-or-damaged](torn-or-damaged.md) | Is a bad record a torn write, or rot? |
+| [damage-as-restore](damage-as-restore.md) | What does a node do once it knows that it has lost something? |
 | [driver](driver.md) | How seldom can the process wake, and what do two syncs in one commit cost? |
 | [cpu](cpu.md) | Where does a delivery's CPU time go? |
 

@@ -1,0 +1,78 @@
+# Damage as a restore
+
+## The problem
+
+Real nodes at ee477e0 knew that they had lost something, and acted as if they had not.
+
+| What was done to a node | What it did |
+| --- | --- |
+| Its log was cut short while the only holder of its last message was off | After 5 s it sent a new message, which a third member got first |
+| It was restored from its own backup, and the app retried a send | It sent the message a second time |
+| Both files of its outbox were deleted | Ten saved messages were gone, and the status said nothing |
+| Two folders of format 1 with one key were upgraded | Both wrote under mark zero, and a member from now took a new message for history |
+| It was wiped, and trimmed past an old position | It called that position trimmed, so the app read everything again |
+
+Each kind of damage had a state of its own: doubted and condemned records, a shortened log, orphans, stranded and bypassed messages, postponed
+remnants. Each ended by its own rule, and two of those rules were timers that released a message out of order.
+
+## One state
+
+All of them now start one recovery: a new mark, a cause in the status, and no new messages until the node's own are back or the app gives them up.
+[storage.md](../docs/storage.md#recovery) has the rules.
+
+**Comparing with the neighbours is not enough.** In the first case the node was up to date with the only member in reach. It must know the ID of its last
+message, and wait for that like any gap. The outbox forgets an unkeyed message soon after it is confirmed, and may be what was lost.
+
+| Where to keep that ID | |
+| --- | --- |
+| In the settings | Four more syncs in the commit of a send. Even once for each author that is too dear, since most messages of a peak are their author's first. Not built. |
+| In the outbox, with its files made at `Join` | Says nothing if the store's whole folder goes, and costs every reader two files. Not built. |
+| In a file beside the settings, written after the commit and never synced (chosen) | One small write for each commit with a send. After a power loss it may be older, which shows fewer losses and never a false one. |
+
+**Nor is it always needed.** The first version waited for a comparison after every loss. A member that held the only copy of a history then stayed mute, because
+its one neighbour was stuck behind the same gap and never finished a comparison. A node that has its last message now waits 5 s at most.
+
+**A round that ends early proves little.** A restored node waited 27 s for an absent member, and then stopped waiting the moment that member linked, before
+it had asked. Each new neighbour now starts a new round, while there are three or fewer.
+
+**A new mark nearly lost the keys.** A stamp took in the mark, and a second restore from one backup knows nothing of the mark that the first drew. Trying a list of earlier
+marks fails for that reason. Leaving the mark out would make two devices of one person share their keys. The stamp now takes in the folder's first mark, which is also what format 2 stored.
+
+**Bypassing is gone, and an author now needs its app.** A node that had lost an unsent message used to pass over it by itself after half a minute. If a holder was only
+away, that put the author's messages out of order. Now `Send` fails until `GiveUp`, and the story that expected otherwise calls it.
+
+## What was to go, and stayed
+
+The plan was to delete about 700 lines of the store. Each part below was switched off in turn at 11119ac, and the stories in `lab/sim/{mend,restore,disk}_test.go` were run (simulated).
+
+| Part | Without it |
+| --- | --- |
+| The scan of the log for own messages, when the outbox is gone | A message that nobody else has is called confirmed, and its key is forgotten |
+| Reading remnants | The only holder of a history loses all that follows one bad record. Folders of format 2 need the reader anyway. |
+| Discarding what follows a message that nobody had | The author's next message waits at every reader, until each gives up too |
+| The file with the last message's ID | A node whose outbox or whole store is deleted sends at once, and reports nothing |
+| Publishing an older copy's first messages again | A member from now does not get all of them |
+
+So the store did not shrink. Remnants lost their list of postponed bundles: each file is read in order, and waits at its first gap. The price is that a later bundle which
+does not depend on the gap waits too, unless a neighbour has it.
+
+The stamp stayed as well. An HMAC in the nonce is the standard way, but the nonce has four free bytes, and exactly-once may not rest on a short hash. A longer one would
+add about 16 bytes to each keyed message, and the old check would still be needed for messages of format 2. That was worked out, and not built.
+
+A wrong guess: discarding a message seemed to be the end of it. But neighbours had it parked and sent it back, and a message that was given up is now delivered late. So the
+settings list what was discarded. One window is left: a crash between the commit that gives up and the next one keeps those messages, and their readers must then give up too.
+
+## Stale or trimmed
+
+A position under the log's start could not be checked, since its record was gone. A tag for the whole log would show a wipe, but not a restore. A list of starts written at each start would cost
+every channel two syncs whenever a phone wakes. Instead half of each record's chain is a tag drawn at the start, and the commit that trims notes the tags that go. A position's hash can be
+inverted to its chain, so positions keep their form, and old ones stay valid.
+
+## Settings in the commit
+
+One packet of `Move` frames cost 528 syncs under the node's mutex. A change now holds at once and the next commit writes it, and a neighbour may move the introducers once in 300 ms.
+The same packet costs under 20 (simulated). The price is that a call which cannot write returns an error although its change holds.
+
+## Checks
+
+Simulated: 600 seeds of `TestLossUnderLoadIsMendedOrReportedAndTheAuthorIsHeardAgain` pass (`-seeds 12000`). On real processes, the five faults at the top no longer occur, in one run each.
