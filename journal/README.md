@@ -26,8 +26,10 @@ The six in bold, in order, say why Skein has its shape.
 | --- | --- |
 | **[baseline](baseline.md)** | How far does it scale if every author floods its own messages? |
 | **[carriers](carriers.md)** | Who packs a busy channel, and what happens when it dies? |
+| [judging-a-carrier](judging-a-carrier.md) | When is a carrier replaced, and by whom? |
 | [hand-over](hand-over.md) | What does an acknowledged hand-over gain, and what brakes it? |
 | **[stripes](stripes.md)** | How does a bundle reach 20,000 members through loss? |
+| [as-many-pieces-as-needed](as-many-pieces-as-needed.md) | Why did a load of a quarter of an uplink not flow? |
 | [relaying](relaying.md) | Who relays how much, when uplinks differ? |
 | [peak-budget](peak-budget.md) | Where do the milliseconds and bytes of a delivery go? |
 | [cold-start](cold-start.md) | What does a silent channel do in the first seconds of a stream? |
