@@ -70,7 +70,7 @@ page can fetch from it. These options were reasoned, and only the chosen ones bu
 
 The node takes up to 82 s to miss the last neighbour of a quiet channel, since it saves a phone's packets. Shorter keep-alives would cost
 every channel of every node. After a `Sync` it missed a killed neighbour in 5 s (two real nodes on loopback, one run). So a visible page
-asks for one every 5 s, for the open channel only.
+asks for one every 5 s, for the open channel only. With that, after 110 s of quiet, a kill was noticed in 9 s.
 
 ## Browser tests on two loaded cores
 

@@ -96,6 +96,7 @@ func TestHeaderAndBannersFollowTheStatus(t *testing.T) {
 		{`{}`, "up to date"},
 		{`{"synced": false}`, "not yet up to date"},
 		{`{"disk_error": "no space left"}`, "cannot store messages|New messages cannot be stored: no space left"},
+		{`{"recovering": "the folder was restored"}`, "Sending waits until your earlier messages are back, since the folder was restored."},
 		{`{"other_versions": [{"addr": "192.0.2.1:1", "version": 1}]}`, "1 member with another version"},
 		{`{"floor": 9, "stranded": 2}`, "2 messages of yours waited so long that no neighbour keeps history that far back.|Earlier history is not"},
 		{`{"synced": false, "catching_up": true, "behind": 135000, "messages": 45000}`, "catching up, 135,000 behind"},

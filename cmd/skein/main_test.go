@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -26,6 +27,18 @@ func TestMain(m *testing.M) {
 		return
 	}
 	os.Exit(m.Run())
+}
+
+// posts waits for the first count payloads of m's log, and takes out of each the time of writing that it must have.
+func posts(m *Member, count int) []string {
+	written := regexp.MustCompile(`,"written":"\d{4}-\d\d-\d\dT[\d:]{8}Z"`)
+	texts := Texts(m.Hear(count))
+	for i, text := range texts {
+		if texts[i] = written.ReplaceAllString(text, ""); texts[i] == text {
+			texts[i] = "no time of writing in " + text
+		}
+	}
+	return texts
 }
 
 type process struct {
@@ -210,7 +223,7 @@ func TestChatAloneKeepsItsMessageForLater(t *testing.T) {
 	second := start(t, "chat", "--dir", dir, "--listen", Loopback)
 	Check(second.in.Close())
 	second.exits(t, 0, "")
-	if got := Texts(reader.Hear(1))[0]; got != `{"text":"later"}` {
+	if got := posts(reader, 1)[0]; got != `{"text":"later"}` {
 		t.Fatalf("got %s", got)
 	}
 }
@@ -318,7 +331,7 @@ func TestChatRefusesLinesThatItCannotSendWhole(t *testing.T) {
 	Check(p.in.Close())
 	p.exits(t, 1, "3 of the lines were not sent")
 	p.err.Await(t, `(?s)line 1 .* not UTF-8.*line 2 .* too long.*line 3 .*too large`)
-	if got := Texts(ann.Hear(1))[0]; got != `{"text":"fine"}` {
+	if got := posts(ann, 1)[0]; got != `{"text":"fine"}` {
 		t.Fatalf("got %.40s", got)
 	}
 }

@@ -45,7 +45,7 @@ func TestLongPasteArrivesWholeOrIsRefused(t *testing.T) {
 	keyboard, screen = chatOnTerminal(t, ann, true)
 	fmt.Fprint(keyboard, long, "\rshort\r")
 	screen.Await(t, "not sent: it is too long")
-	if got := Texts(ann.Hear(2)); got[0] != `{"text":"`+long+`"}` || got[1] != `{"text":"short"}` {
+	if got := posts(ann, 2); got[0] != `{"text":"`+long+`"}` || got[1] != `{"text":"short"}` {
 		t.Fatalf("got %d bytes, and %.40q", len(got[0]), got[1])
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 )
@@ -14,9 +15,13 @@ type post struct {
 	Name    string  `json:"name,omitempty"`
 	Text    *string `json:"text"`
 	ReplyTo string  `json:"reply_to,omitempty"`
+	// Written is an RFC 3339 time, which only the page shows. It is raw so that any value decodes.
+	Written json.RawMessage `json:"written,omitempty"`
 }
 
+// encode returns the payload of a post that is written now.
 func (p post) encode() []byte {
+	p.Written = time.Now().UTC().AppendFormat(nil, `"`+time.RFC3339+`"`)
 	var b strings.Builder
 	encoder := json.NewEncoder(&b)
 	encoder.SetEscapeHTML(false)

@@ -142,8 +142,9 @@ export class Room {
     $("log").append(...added.map(({ row }) => row));
     for (const { row } of this.#rows.splice(0, this.#rows.length - MAX_SHOWN)) row.remove();
     for (const { author } of messages) ended(author);
-    if (!messages.some(({ late }) => late)) return;
-    for (const quote of $("log").querySelectorAll(".quote:disabled")) quote.classList.remove("sought");
+    for (const quote of $("log").querySelectorAll(".quote:disabled")) {
+      if (messages.some(({ id }) => id === quote.dataset.id)) quote.classList.remove("sought"); // its question came late
+    }
   }
 
   showEarlier() {

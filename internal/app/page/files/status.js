@@ -42,6 +42,7 @@ export function showStatus(channel, names, answering) {
   say("gone", (channel.floor > 0 || channel.trimmed > 0) && "Earlier history is not kept on this node.");
   list($("troubles"), [
     channel.disk_error && ["bad", `New messages cannot be stored: ${channel.disk_error}`],
+    channel.recovering && ["warn", `Sending waits until your earlier messages are back, since ${channel.recovering}.`],
     channel.stranded > 0 && ["bad", `${plural(channel.stranded, "message")} of yours waited so long that no neighbour keeps history that far back.`],
     channel.outbox_lost > 0 && ["bad", `Disk damage destroyed ${plural(channel.outbox_lost, "unconfirmed message")} of yours.`],
     channel.shelved > 0 && ["warn", `${plural(channel.shelved, "file")} of this channel could not be read, and what they hold is not shown or sent.`],
