@@ -1,8 +1,10 @@
 package browser
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -168,24 +170,26 @@ func TestMessageSentBeforeTheHistoryArrivesStaysInSight(t *testing.T) {
 	b.shows("#early p", "")
 }
 
-// The node skips the history, and a member who was away then brings an older message.
+// Giving a message up takes half a minute, so the mark is written into the node's replies.
 func TestLateMessageIsMarkedAndFillsTheQuotesOfIt(t *testing.T) {
 	t.Parallel()
 	ann := Found(t)
 	bob := Join(t, ann.Invite())
-	question := bob.Say(post("Bob", "lunch?"))
-	ann.Hear(1)
 	Check(bob.Pause())
-	ann.Say(numbered(0, 5)...)
-	n := startNode(t)
-	n.call("POST /v1/join", fmt.Sprintf(`{"invite": "%v", "from_now": true}`, ann.Invite()))
-	b := openTab(t, n.link())
-	b.shows("#state", "up to date")
+	question := bob.Say(post("Bob", "lunch?"))
 	ann.Say(post("Ann", "yes", question))
+	id := fmt.Sprintf(`"id":"%v"`, question)
+	b := openTab(t, startNode(t, ann).tunnel(func(r *http.Response) error {
+		if !strings.HasSuffix(r.Request.URL.Path, "/messages") {
+			return nil
+		}
+		body, err := io.ReadAll(r.Body)
+		r.Header.Del("Content-Length")
+		r.Body = io.NopCloser(bytes.NewReader(bytes.ReplaceAll(body, []byte(id), []byte(id+`,"late":true`))))
+		return err
+	}))
 	b.shows("#log .quote", "not kept here")
-	Check(ann.Pause())
 	Check(bob.Resume())
-	n.call("POST /v1/join", fmt.Sprintf(`{"invite": "%v"}`, bob.Invite()))
 	b.shows("#log :is(.quote, .late, p)", "Bob lunch?|yes|Late: this had been given up, so replies to it may be above.|lunch?")
 	b.phone()
 	b.picture("phone-late")

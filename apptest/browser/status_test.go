@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -96,7 +97,6 @@ func TestHeaderAndBannersFollowTheStatus(t *testing.T) {
 		{`{}`, "up to date"},
 		{`{"synced": false}`, "not yet up to date"},
 		{`{"disk_error": "no space left"}`, "cannot store messages|New messages cannot be stored: no space left"},
-		{`{"recovering": "the folder was restored"}`, "Sending waits until your earlier messages are back, since the folder was restored."},
 		{`{"other_versions": [{"addr": "192.0.2.1:1", "version": 1}]}`, "1 member with another version"},
 		{`{"floor": 9, "stranded": 2}`, "2 messages of yours waited so long that no neighbour keeps history that far back.|Earlier history is not"},
 		{`{"synced": false, "catching_up": true, "behind": 135000, "messages": 45000}`, "catching up, 135,000 behind"},
@@ -105,6 +105,31 @@ func TestHeaderAndBannersFollowTheStatus(t *testing.T) {
 		b.shows("#state, #troubles p, #gone", c.want)
 	}
 	equal(t, eval[float64](b, `document.getElementById("progress").position`), 0.25)
+}
+
+func TestRestoredNodeWithNobodyInReachCanGiveUpAndSend(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	n := startNode(t, ann)
+	ann.Say("hello")
+	n.awaitMessages(ann, 1)
+	ann.Stop()
+	backup := exec.Command(binary, "backup", "--dir", n.dir, filepath.Join(t.TempDir(), "node.tar"))
+	Check(backup.Run())
+	n.kill()
+	n.dir = t.TempDir()
+	Check(exec.Command("tar", "-xf", backup.Args[4], "-C", n.dir).Run())
+	n.start()
+
+	b := openTab(t, n.link())
+	b.say("mine")
+	b.shows("#unsent .fate, #missing summary", "Sending waits until your earlier messages are back")
+	b.picture("recovering")
+	b.click("#give-up")
+	b.shows("#give-up-dialog h2", "Give up your earlier messages in test?")
+	b.click("#give-up-dialog .primary")
+	b.shows("#log p", "hello|mine")
+	b.shows("#missing", "")
 }
 
 func TestShowsAFailingDisk(t *testing.T) {

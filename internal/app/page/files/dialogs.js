@@ -75,7 +75,10 @@ function onSubmit(id, action, done) {
 
 function describe(subject) {
   for (const name of document.querySelectorAll("dialog .subject")) list(name, [nameOf(subject)], isolated);
-  if (shown.id === "give-up-dialog") say("give-up-count", plural(subject.missing.length, "missing message"));
+  if (shown.id === "give-up-dialog") {
+    const { missing, recovering } = subject;
+    say("give-up-count", recovering && missing.length === 0 ? "your earlier messages" : plural(missing.length, "missing message"));
+  }
   if (shown.id !== "leave-dialog") return;
   const unsaved = waiting().filter(({ channel }) => channel === subject.id).length;
   say("leave-outbox", subject.outbox === 0 ? "All that you have sent is confirmed."

@@ -42,7 +42,6 @@ export function showStatus(channel, names, answering) {
   say("gone", (channel.floor > 0 || channel.trimmed > 0) && "Earlier history is not kept on this node.");
   list($("troubles"), [
     channel.disk_error && ["bad", `New messages cannot be stored: ${channel.disk_error}`],
-    channel.recovering && ["warn", `Sending waits until your earlier messages are back, since ${channel.recovering}.`],
     channel.stranded > 0 && ["bad", `${plural(channel.stranded, "message")} of yours waited so long that no neighbour keeps history that far back.`],
     channel.outbox_lost > 0 && ["bad", `Disk damage destroyed ${plural(channel.outbox_lost, "unconfirmed message")} of yours.`],
     channel.shelved > 0 && ["warn", `${plural(channel.shelved, "file")} of this channel could not be read, and what they hold is not shown or sent.`],
@@ -52,8 +51,12 @@ export function showStatus(channel, names, answering) {
       ["warn", `This node cannot talk to ${plural(channel.other_versions.length, "member")} with another version of Skein. All members need the same one.`],
   ].filter(Boolean), banner);
   $("troubles").title = [...channel.gaps, ...channel.other_versions.map(({ addr, version }) => `${addr}: version ${version}`)].join("\n");
-  $("missing").hidden = channel.missing.length === 0;
-  say("missing-text", `At least ${plural(channel.missing.length, "message")} missing: no member in reach has a copy. Those that depend on one wait here.`);
+  const waits = [
+    channel.missing.length > 0 && `At least ${plural(channel.missing.length, "message")} missing: no member in reach has a copy. Those that depend on one wait here.`,
+    channel.recovering && `Sending waits until your earlier messages are back, since ${channel.recovering}.`,
+  ].filter(Boolean);
+  $("missing").hidden = waits.length === 0;
+  say("missing-text", waits.join(" "));
 
   const neighbours = (answering ? channel.neighbours : []).map((n) => ({ ...n, name: names.get(n.key), rtt_ms: Math.round(n.rtt_ms) }));
   list($("neighbours"), neighbours, (n) => Object.assign(
