@@ -37,6 +37,9 @@ func (r *run) loadBacklogs() (err error) {
 			}
 		}
 	}
+	for i := range r.rooms {
+		r.rooms[i].backlog = nil // the shared codec has its own copy
+	}
 	return nil
 }
 

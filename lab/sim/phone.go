@@ -97,6 +97,7 @@ func (p *phone) start() error {
 	p.boots++
 	p.crashed = false
 	p.disk.SetHook(p.beforeDiskOp)
+	p.disk.UseLibrary(p.world.library)
 	c := p.config
 	c.FS, c.Out, c.Codec = p.disk, p, chargedCodec{p.world.codec, p}
 	c.Rand = rand.NewChaCha8(sha256.Sum256(binary.AppendUvarint(binary.AppendUvarint(p.keySeed[:], p.boots), uint64(p.index))))

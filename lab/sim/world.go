@@ -18,6 +18,7 @@ import (
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/store/disk/memdisk"
 	"kestrel.example/skein/lab/fixture"
 	"kestrel.example/skein/lab/judge"
 	"kestrel.example/skein/lab/plan"
@@ -37,6 +38,7 @@ type world struct {
 	firstFast  int           // the first host with next to no access delay: a server or an introducer
 	leastDelay time.Duration // of any phone's link
 	codec      wire.Codec
+	library    *memdisk.Library // of all disks
 	workers    int
 	// passes reports whether a packet sent now may travel between two hosts.
 	passes func(from, to int, now mono.Time) bool
@@ -64,7 +66,8 @@ type errand struct {
 // newWorld returns the hosts of a plan, with nothing running on them.
 func newWorld(p *plan.Plan, workers int) *world {
 	w := &world{
-		codec: fixture.NewSharedCodec(), workers: workers, phones: p.Phones, firstFast: p.Scenario.Participants, leastDelay: time.Hour,
+		codec: fixture.NewSharedCodec(), library: memdisk.NewLibrary(), workers: workers,
+		phones: p.Phones, firstFast: p.Scenario.Participants, leastDelay: time.Hour,
 		hosts: make([]*host, p.Nodes()), due: make([]atomic.Int64, p.Nodes()),
 	}
 	for i := range w.hosts {

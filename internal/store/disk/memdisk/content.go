@@ -10,13 +10,23 @@ import (
 type content struct {
 	own     []byte
 	extents []extent
+	library *Library // nil unless large appends are stored as deltas
 }
 
-// ownExtent is the size from which appended bytes get an extent, so that they are not copied again each
-// time that own grows or the disk is cloned.
-const ownExtent = 2048
+const (
+	// ownExtent is the size from which appended bytes get an extent, so that they are not copied again each
+	// time that own grows or the disk is cloned.
+	ownExtent = 2048
+	// leastDelta is the size from which they are stored as deltas. A library never frees its text, so the
+	// small files that a node rewrites often must stay below it.
+	leastDelta = 16 << 10
+	// deltaBytes is the most bytes that one delta stands for. A read decodes it from its start, so it is
+	// the size of an index's page.
+	deltaBytes = 1024
+)
 
 type extent struct {
+	// shared is a delta if it is shorter than the part of the file that it stands for.
 	shared []byte
 	ownEnd uint32 // where in own the run before shared ends
 	end    uint32 // where in the file shared ends
@@ -30,13 +40,27 @@ func (c *content) start(i int) (own, offset int64) {
 	return int64(c.extents[i-1].ownEnd), int64(c.extents[i-1].end)
 }
 
-// parts returns extent i's own and shared bytes. The index after the last has the rest of own.
-func (c *content) parts(i int) (own, shared []byte) {
-	from, _ := c.start(i)
+// stored returns extent i's own and shared bytes as they are kept, and how many bytes of the file the shared
+// ones stand for. The index after the last has the rest of own.
+func (c *content) stored(i int) (own, shared []byte, size int) {
+	from, offset := c.start(i)
 	if i == len(c.extents) {
-		return c.own[from:], nil
+		return c.own[from:], nil, 0
 	}
-	return c.own[from:c.extents[i].ownEnd], c.extents[i].shared
+	e := &c.extents[i]
+	own = c.own[from:e.ownEnd]
+	return own, e.shared, int(int64(e.end)-offset) - len(own)
+}
+
+// parts is stored with a delta decoded.
+func (c *content) parts(i int) (own, shared []byte) {
+	own, shared, size := c.stored(i)
+	if len(shared) == size {
+		return own, shared
+	}
+	plain := make([]byte, size)
+	c.library.decode(plain, shared, 0)
+	return own, plain
 }
 
 // locate returns the extent that holds offset, and how far into it that is.
@@ -55,22 +79,44 @@ func (c *content) size() int64 {
 }
 
 func (c *content) append(head, shared []byte) {
-	if len(head) >= ownExtent {
-		c.append(nil, bytes.Clone(head))
-	} else {
+	switch {
+	case len(head) >= leastDelta && c.library != nil:
+		c.appendDeltas(head)
+	case len(head) >= ownExtent:
+		c.addExtent(bytes.Clone(head), len(head))
+	default:
 		c.own = append(c.own, head...)
 	}
 	if len(shared) > 0 {
-		c.extents = append(c.extents, extent{shared, uint32(len(c.own)), uint32(c.size()) + uint32(len(shared))})
+		c.addExtent(shared, len(shared))
 	}
+}
+
+func (c *content) appendDeltas(data []byte) {
+	var room [deltaBytes]byte
+	for part := range slices.Chunk(data, deltaBytes) {
+		kept := c.library.encode(room[:0], part)
+		if len(kept) >= len(part) {
+			kept = part
+		}
+		c.addExtent(bytes.Clone(kept), len(part))
+	}
+}
+
+func (c *content) addExtent(shared []byte, size int) {
+	c.extents = append(c.extents, extent{shared, uint32(len(c.own)), uint32(c.size()) + uint32(size)})
 }
 
 // read copies from an offset within the file, and returns how many bytes there were.
 func (c *content) read(into []byte, offset int64) (n int) {
 	for i, skip := c.locate(offset); n < len(into) && i <= len(c.extents); i, skip = i+1, 0 {
-		own, shared := c.parts(i)
+		own, shared, size := c.stored(i)
 		n += copy(into[n:], own[min(skip, len(own)):])
-		n += copy(into[n:], shared[max(skip-len(own), 0):])
+		if len(shared) == size {
+			n += copy(into[n:], shared[max(skip-len(own), 0):])
+		} else {
+			n += c.library.decode(into[n:], shared, max(skip-len(own), 0))
+		}
 	}
 	return n
 }
@@ -144,7 +190,7 @@ func (n *inode) clone() *inode {
 		return nil
 	}
 	return &inode{
-		content{bytes.Clone(n.own), slices.Clone(n.extents)},
+		content{bytes.Clone(n.own), slices.Clone(n.extents), n.library},
 		n.synced, slices.Clone(n.overwrites), bytes.Clone(n.undo), n.uncut.clone(),
 	}
 }

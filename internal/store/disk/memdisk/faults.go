@@ -73,7 +73,7 @@ func (d *Disk) Clone() *Disk {
 		}
 		return twins[node]
 	}
-	clone := &Disk{entries: slices.Clone(d.entries), changes: slices.Clone(d.changes)}
+	clone := &Disk{entries: slices.Clone(d.entries), changes: slices.Clone(d.changes), library: d.library}
 	for i, e := range clone.entries {
 		clone.entries[i].node = twin(e.node)
 	}

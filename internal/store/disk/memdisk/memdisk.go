@@ -39,6 +39,7 @@ type Disk struct {
 	mu         sync.Mutex
 	entries    []entry  // sorted by name
 	changes    []change // to entries, not yet synced, oldest first
+	library    *Library
 	hook       Hook
 	syncs      int
 	overlapped int
@@ -59,6 +60,13 @@ type change struct {
 
 // New returns an empty disk.
 func New() *Disk { return new(Disk) }
+
+// UseLibrary makes the files that are created from now on, also on clones, store large appends in l.
+func (d *Disk) UseLibrary(l *Library) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.library = l
+}
 
 // begin runs the hook and, if it allows the operation, takes the lock.
 func (d *Disk) begin(op Op, name string) error {
@@ -132,7 +140,7 @@ func (d *Disk) Create(name string) (disk.File, error) {
 	defer d.mu.Unlock()
 	node := d.find(name)
 	if node == nil {
-		node = new(inode)
+		node = &inode{content: content{library: d.library}}
 		d.move("", name, node)
 	}
 	node.truncate(0)

@@ -1,0 +1,135 @@
+package memdisk
+
+import (
+	"encoding/binary"
+	"hash/maphash"
+	"math"
+	"math/bits"
+	"sync"
+)
+
+const (
+	// gramBytes is the length of the runs by which a match is found, and so the least length of a match.
+	gramBytes = 16
+	// gramStride is the distance between the runs that a library indexes. It finds any match of 23 bytes or more.
+	gramStride = 8
+	// mostReplaced is the most bytes after a match that are taken to replace as many in the text, without a search.
+	mostReplaced = 32
+	// mostSearched is how far a search goes. Each byte costs a cache miss, and what begins with so many new ones seldom matches later.
+	mostSearched = 128
+)
+
+// Library lets disks store nearly equal bytes once. The members of a channel write indexes that list the same
+// IDs, with other record numbers and checksums between them, and each disk keeps only those differences.
+// It changes nothing that a disk returns, never shrinks, and is safe for concurrent use.
+type Library struct {
+	seed  maphash.Seed
+	mu    sync.RWMutex
+	text  []byte            // only grows
+	grams map[uint32]uint32 // from the hash of a run to its place in text
+}
+
+// NewLibrary returns an empty library.
+func NewLibrary() *Library { return &Library{seed: maphash.MakeSeed(), grams: map[uint32]uint32{}} }
+
+// A delta is a series of steps. A step has some literal bytes, and then a match that is copied from the text:
+//
+//	literal length | literal bytes | match length | jump
+//
+// The jump is from where the match would be if the literal bytes had replaced as many bytes of the text.
+func appendStep(delta, literal []byte, match, jump int) []byte {
+	delta = append(binary.AppendUvarint(delta, uint64(len(literal))), literal...)
+	return binary.AppendVarint(binary.AppendUvarint(delta, uint64(match)), int64(jump))
+}
+
+// encode appends the delta of data. Data that is mostly new becomes part of the text.
+func (l *Library) encode(delta, data []byte) []byte {
+	start := len(delta)
+	delta = l.compare(delta, data)
+	if 3*(len(delta)-start) <= 2*len(data) {
+		return delta
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	at := len(l.text)
+	if at > math.MaxInt32-len(data) {
+		return delta
+	}
+	l.text = append(l.text, data...)
+	for i := 0; i+gramBytes <= len(data); i += gramStride {
+		l.grams[l.hash(data[i:])] = uint32(at + i)
+	}
+	return appendStep(delta[:start], nil, len(data), at)
+}
+
+func (l *Library) hash(data []byte) uint32 { return uint32(maphash.Bytes(l.seed, data[:gramBytes])) }
+
+// compare appends the delta of data against the text as it is.
+func (l *Library) compare(delta, data []byte) []byte {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for textEnd := 0; len(data) > 0; {
+		literal, at := l.nextMatch(data, textEnd)
+		match := l.matching(at, data[literal:])
+		delta = appendStep(delta, data[:literal], match, at-textEnd-literal)
+		data, textEnd = data[literal+match:], at+match
+	}
+	return delta
+}
+
+// nextMatch returns where a match begins in data and in the text, or the end of data if there is none.
+func (l *Library) nextMatch(data []byte, textEnd int) (start, at int) {
+	for start = range min(mostReplaced, len(data)) {
+		if l.matching(textEnd+start, data[start:]) >= gramBytes {
+			return start, textEnd + start
+		}
+	}
+	for start = 0; start+gramBytes <= min(len(data), mostSearched); start++ {
+		place, found := l.grams[l.hash(data[start:])]
+		if at = int(place); found && l.matching(at, data[start:]) >= gramBytes {
+			for start > 0 && at > 0 && data[start-1] == l.text[at-1] {
+				start, at = start-1, at-1
+			}
+			return start, at
+		}
+	}
+	return len(data), 0
+}
+
+// matching returns how many bytes at the front of data equal the text from at on.
+func (l *Library) matching(at int, data []byte) (n int) {
+	text := l.text[min(at, len(l.text)):]
+	most := min(len(data), len(text))
+	for ; n+8 <= most; n += 8 {
+		if differ := binary.LittleEndian.Uint64(data[n:]) ^ binary.LittleEndian.Uint64(text[n:]); differ != 0 {
+			return n + bits.TrailingZeros64(differ)/8
+		}
+	}
+	for n < most && data[n] == text[n] {
+		n++
+	}
+	return n
+}
+
+// decode copies what a delta stands for, but for its first skip bytes, and returns how many bytes it copied.
+func (l *Library) decode(into, delta []byte, skip int) (n int) {
+	l.mu.RLock()
+	text := l.text
+	l.mu.RUnlock()
+	put := func(run []byte) {
+		n += copy(into[n:], run[min(skip, len(run)):])
+		skip = max(skip-len(run), 0)
+	}
+	for at := 0; len(delta) > 0 && n < len(into); {
+		literal, size := binary.Uvarint(delta)
+		put(delta[size:][:literal])
+		delta = delta[size:][literal:]
+		match, size := binary.Uvarint(delta)
+		jump, jumpSize := binary.Varint(delta[size:])
+		delta = delta[size+jumpSize:]
+		at += int(literal) + int(jump)
+		put(text[at:][:match])
+		at += int(match)
+	}
+	return n
+}
