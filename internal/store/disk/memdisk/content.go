@@ -11,11 +11,13 @@ type content struct {
 	own     []byte
 	extents []extent
 	library *Library // nil unless large appends are stored as deltas
+	// cloned means that a clone may use the same own and extents, so they are copied before any change.
+	cloned bool
 }
 
 const (
 	// ownExtent is the size from which appended bytes get an extent, so that they are not copied again each
-	// time that own grows or the disk is cloned.
+	// time that own is.
 	ownExtent = 2048
 	// leastDelta is the size from which they are stored as deltas. A library never frees its text, so the
 	// small files that a node rewrites often must stay below it.
@@ -78,7 +80,14 @@ func (c *content) size() int64 {
 	return offset + int64(len(c.own)) - own
 }
 
+func (c *content) unshare() {
+	if c.cloned {
+		c.own, c.extents, c.cloned = bytes.Clone(c.own), slices.Clone(c.extents), false
+	}
+}
+
 func (c *content) append(head, shared []byte) {
+	c.unshare()
 	switch {
 	case len(head) >= leastDelta && c.library != nil:
 		c.appendDeltas(head)
@@ -123,6 +132,7 @@ func (c *content) read(into []byte, offset int64) (n int) {
 
 // overwrite replaces bytes within the file. Shared bytes are copied first.
 func (c *content) overwrite(data []byte, offset int64) {
+	c.unshare()
 	for i, skip := c.locate(offset); len(data) > 0 && i <= len(c.extents); i, skip = i+1, 0 {
 		own, shared := c.parts(i)
 		data = data[copy(own[min(skip, len(own)):], data):]
@@ -136,6 +146,10 @@ func (c *content) overwrite(data []byte, offset int64) {
 
 // cut drops all from an offset within the file on.
 func (c *content) cut(size int64) {
+	if size == c.size() {
+		return
+	}
+	c.unshare()
 	i, keep := c.locate(size)
 	own, shared := c.parts(i)
 	from, _ := c.start(i)
@@ -164,6 +178,7 @@ func (n *inode) sync() {
 
 func (n *inode) write(data []byte, offset int64) {
 	if short := offset + int64(len(data)) - n.size(); short > 0 {
+		n.unshare()
 		n.own = append(n.own, make([]byte, short)...)
 	}
 	if offset < n.synced {
@@ -189,8 +204,6 @@ func (n *inode) clone() *inode {
 	if n == nil {
 		return nil
 	}
-	return &inode{
-		content{bytes.Clone(n.own), slices.Clone(n.extents), n.library},
-		n.synced, slices.Clone(n.overwrites), bytes.Clone(n.undo), n.uncut.clone(),
-	}
+	n.cloned = true
+	return &inode{n.content, n.synced, slices.Clone(n.overwrites), bytes.Clone(n.undo), n.uncut.clone()}
 }

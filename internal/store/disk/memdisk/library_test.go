@@ -53,6 +53,25 @@ func TestLibraryChangesNothingThatADiskReturns(t *testing.T) {
 	}
 }
 
+func TestCloneAndOriginalNeverChangeEachOther(t *testing.T) {
+	for seed := range uint64(100) {
+		rng := rand.New(rand.NewPCG(seed, 2))
+		d, _ := create(t, NewLibrary())
+		for range 10 {
+			other := d.Clone()
+			if rng.IntN(2) == 0 {
+				d, other = other, d
+			}
+			want := describe(t, other)
+			file, err := d.Open("f")
+			must(t, err)
+			if d, _ = takeRandomStep(t, d, file, rng); describe(t, other) != want {
+				t.Fatalf("seed %d: a change shows on another disk", seed)
+			}
+		}
+	}
+}
+
 func takeRandomStep(t *testing.T, d *Disk, file disk.File, rng *rand.Rand) (*Disk, disk.File) {
 	var err error
 	switch offset := rng.Int64N(file.Size() + 1); rng.IntN(10) {
