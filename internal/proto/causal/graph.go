@@ -267,6 +267,16 @@ func (g *Graph) Untangle() (err error) {
 	return err
 }
 
+// HighestUnder returns the greatest height of a parked bundle that is under a given one, or 0.
+func (g *Graph) HighestUnder(height uint64) (highest uint64) {
+	for id := range g.parked {
+		if id.Height < height {
+			highest = max(highest, id.Height)
+		}
+	}
+	return highest
+}
+
 // Unpack delivers the parked messages that wait only because they came in one bundle with others.
 func (g *Graph) Unpack() error {
 	for _, m := range g.Blocked(math.MaxInt) {

@@ -19,6 +19,8 @@ const (
 	maxRefetched = 16
 	// refetchedFanOut is how many neighbours hear of one: enough for nearly every member to hear through loss.
 	refetchedFanOut = 8
+	// longestRun is how many messages of one author are followed back into skipped history.
+	longestRun = 64
 )
 
 // errWaiving refuses a bundle until a commit has stored the report of what it leaves out.
@@ -43,6 +45,28 @@ func (c *Channel) appendToLog(b *wire.Bundle) error {
 		return nil
 	}
 	return c.store.Append(b)
+}
+
+// ignoresCites reports whether b is part of history that the member does not wait for.
+//
+// A lone message under the borrowed cut may be one of a run that a restored author has written since. So its cites
+// are followed, unless it is only here because another author cites it, or the run has grown long.
+func (c *Channel) ignoresCites(b *wire.Bundle) bool {
+	if !c.store.InSkipped(b) {
+		return false
+	}
+	if !b.Solo() || c.store.Old(b) {
+		return true
+	}
+	for id, run := b.ID, 0; c.graph.Awaits(id); run++ {
+		citer := c.graph.Parked(c.graph.Waiter(id).Of)
+		byAuthor := slices.ContainsFunc(citer.Messages, func(m wire.Message) bool { return m.Chain() == b.Chain() && slices.Contains(m.Deps, id) })
+		if !byAuthor || run == longestRun {
+			return run == 0 || byAuthor
+		}
+		id = citer.ID
+	}
+	return false
 }
 
 // shareRefetched keeps a trimmed bundle for a while and announces it. Something new cites it, so every neighbour with

@@ -15,8 +15,6 @@ import (
 const (
 	// gainingFor is how long after the log last rose a catch-up may still fill a gap by itself.
 	gainingFor = 3 * time.Second
-	// maxListers is how many neighbours list what they hold under a gap.
-	maxListers = 16
 	// maxListed is how many missing IDs a status lists.
 	maxListed = 256
 )
@@ -62,6 +60,14 @@ func (h *historian) Awaited(all bool) []wire.ID {
 
 func (h *historian) Blocks(id wire.ID) bool {
 	return !h.graph.Awaits(id) || h.graph.Enclosed(id) == nil && h.graph.Blocks(id)
+}
+
+func (h *historian) HighestUnder(height uint64) uint64 {
+	return max(h.graph.HighestUnder(height), min(height-1, max(h.store.Top(), h.store.FetchFrom())))
+}
+
+func (h *historian) HoldsBetween(from, under uint64) bool {
+	return len(h.store.List(wire.ID{Height: from}, under, make([]wire.ID, 0, 1))) > 0
 }
 
 func (h *historian) Gaining() bool {
@@ -128,10 +134,8 @@ func (c *Channel) drainHistory() {
 	for _, w := range e.Waivers {
 		c.store.Waive(w)
 	}
-	if peers := c.peers(); e.ListUnder > 0 {
-		for _, i := range c.node.rand.Perm(len(peers))[:min(len(peers), maxListers)] {
-			c.reconciler.Lead(peers[i], wire.ID{Height: e.ListUnder})
-		}
+	for _, lister := range e.Listers {
+		c.reconciler.Lead(lister.From, lister.ID)
 	}
 	if e.Stuck {
 		c.retryLaterIf(c.graph.Untangle())

@@ -25,6 +25,8 @@ const (
 	maxOpen = 256
 	// maxMissing bounds the missing IDs. They are counted apart, so that they never keep a new gap from its search.
 	maxMissing = 4096
+	// maxListers is how many neighbours list what they hold under a gap.
+	maxListers = 16
 )
 
 // phase is how far a gap has come.
@@ -62,6 +64,8 @@ type gaps struct {
 	// them, so they would be lost unreported.
 	trimmedHeads     []wire.ID
 	lookAt, reviewAt mono.Time
+	// listUnder, unless zero, is the height under which this review has the neighbours list what they hold.
+	listUnder uint64
 }
 
 // Watch says that something is awaited, and may still be at the next look.
@@ -112,6 +116,11 @@ func (h *History) look(now mono.Time) {
 	before := h.awaited
 	h.trimmedHeads = slices.DeleteFunc(h.trimmedHeads, func(id wire.ID) bool { return !h.member.Lacks(id) })
 	h.awaited = append(h.member.Awaited(all), h.trimmedHeads...)
+	for _, g := range h.list {
+		if g.remote && !g.missing && !isRange(g.id) {
+			h.awaited = h.appendRangeUnder(h.awaited, g.id.Height)
+		}
+	}
 	slices.SortFunc(h.awaited, wire.ID.Compare)
 	h.close(func(g *gap) bool { return !g.missing && !contains(h.awaited, g.id) })
 
@@ -152,7 +161,7 @@ func (h *History) close(done func(*gap) bool) {
 // Changed closes the gaps that have been filled, and withdraws their reports.
 func (h *History) Changed() {
 	h.close(func(g *gap) bool {
-		filled := !h.member.Lacks(g.id)
+		filled := !isRange(g.id) && !h.member.Lacks(g.id)
 		if filled && g.missing {
 			h.Found = append(h.Found, g.id)
 		}
@@ -184,7 +193,7 @@ func (h *History) review(now mono.Time) {
 		if g.phase == waiting && due <= now && !gaining && (!g.missing || !rechecking) {
 			g.phase, g.decidingAt, rechecking = searching, now, rechecking || g.missing
 			if !g.missing {
-				h.ListUnder = max(h.ListUnder, g.id.Height)
+				h.listUnder = max(h.listUnder, g.id.Height)
 			}
 		}
 		if g.phase == searching {
@@ -195,9 +204,16 @@ func (h *History) review(now mono.Time) {
 		}
 		h.reviewAt = min(h.reviewAt, max(due, now.Add(reviewEvery)))
 	}
-	if len(h.member.Peers()) == 0 {
+	peers := h.member.Peers()
+	if len(peers) == 0 {
 		h.reviewAt = mono.Never // until Up
 		return
+	}
+	if h.listUnder > 0 {
+		for _, p := range peers[:min(len(peers), maxListers)] {
+			h.Listers = append(h.Listers, Offer{p, wire.ID{Height: h.listUnder}})
+		}
+		h.listUnder = 0
 	}
 	h.decide(now)
 }
@@ -212,7 +228,7 @@ func (h *History) followSearch(now mono.Time, g *gap) {
 	case !g.finding.Ended:
 	case g.decidingAt == 0:
 		h.searcher.End(g.id)
-		g.phase, h.ListUnder = waiting, max(h.ListUnder, g.id.Height)
+		g.phase, h.listUnder = waiting, max(h.listUnder, g.id.Height)
 	default:
 		h.searcher.End(g.id)
 		g.phase = unheld
@@ -227,7 +243,7 @@ func (h *History) decide(now mono.Time) {
 			running = min(running, g.decidingAt)
 		}
 	}
-	ready := slices.DeleteFunc(slices.Clone(h.list), func(g *gap) bool { return g.phase != unheld || g.decidingAt >= running })
+	ready := slices.DeleteFunc(slices.Clone(h.list), func(g *gap) bool { return g.phase != unheld || g.decidingAt >= running || isRange(g.id) })
 	if !h.hasCuts(now, ready) {
 		return
 	}

@@ -30,6 +30,10 @@ type Member interface {
 	Awaited(all bool) []wire.ID
 	// Blocks reports whether an ID from Awaited holds up a message, a reader or a Sync.
 	Blocks(id wire.ID) bool
+	// HighestUnder returns the greatest height under a given one that the member holds, has parked or does not fetch.
+	HighestUnder(height uint64) uint64
+	// HoldsBetween reports whether its log has a bundle from one height to under another.
+	HoldsBetween(from, under uint64) bool
 	// Gaining reports whether a catch-up is delivering, and so may yet fill any gap.
 	Gaining() bool
 	// Top returns the greatest height that the member has reached.
@@ -61,9 +65,9 @@ type Effects struct {
 	Missing, Found []wire.ID
 	// Dropped holds missing IDs that there was no room to follow. What is parked behind them should go too.
 	Dropped []wire.ID
-	// ListUnder, unless zero, is a height under which the neighbours should list what they hold. Nothing parked cites
-	// a gap's ancestors, so only a listing brings them before the gap is given up.
-	ListUnder uint64
+	// Listers name neighbours that should list what they hold under an ID. Nothing parked cites a gap's ancestors,
+	// so only a listing brings them before the gap is given up.
+	Listers []Offer
 	// Stuck is true if some ID has been awaited for a while.
 	Stuck bool
 	// Waivers are to be stored, and applied in this order.
@@ -97,7 +101,7 @@ type History struct {
 // New returns the History of a member that has just started.
 func New(out pace.Sender, member Member) *History {
 	return &History{
-		out: out, member: member, searcher: NewSearcher(out, member),
+		out: out, member: member, searcher: NewSearcher(out, rangeWitness{member}),
 		gaps: gaps{lookAt: mono.Never, reviewAt: mono.Never}, start: start{startAt: mono.Never},
 	}
 }
@@ -127,7 +131,7 @@ func (h *History) Tick(now mono.Time) {
 	if h.reviewAt <= now {
 		h.review(now)
 	}
-	h.add(h.searcher.Tick(now, h.member.Peers()))
+	h.follow(h.searcher.Tick(now, h.member.Peers()))
 	if h.download != nil {
 		h.download.Tick(now)
 	}
@@ -161,7 +165,7 @@ func (h *History) Receive(now mono.Time, kind frame.Kind, from *mesh.Peer, r *wi
 		}
 	case frame.KindHolder:
 		if f := frame.ReadHolder(r); r.Err() == nil {
-			h.add(h.searcher.Holder(now, from, f, h.member.Peers()))
+			h.follow(h.searcher.Holder(now, from, f, h.member.Peers()))
 		}
 	case frame.KindAskCut:
 		if f := frame.ReadAskCut(r); r.Err() == nil {

@@ -46,6 +46,12 @@ func (a *actor) End() store.Position         { return store.Position{} }
 func (a *actor) Forgotten() uint64           { return 0 }
 func (a *actor) Lacks(id wire.ID) bool       { return !a.Serves(id) && !slices.Contains(a.givenUp(), id) }
 
+func (a *actor) HighestUnder(height uint64) uint64 { return min(height-1, a.Top()) }
+
+func (a *actor) HoldsBetween(from, under uint64) bool {
+	return slices.ContainsFunc(a.holds, func(id wire.ID) bool { return from <= id.Height && id.Height < under })
+}
+
 func (a *actor) Past(frame.CutKind, store.Position) (history.Past, error) { return a.past, nil }
 
 func (a *actor) Awaited(all bool) []wire.ID {
@@ -212,8 +218,8 @@ func TestOneGiveUpCoversAllGapsAheadAndNoLaterOne(t *testing.T) {
 		a.GiveUp()
 		p.same("given up", a.givenUp(), at(2, 7, 8, 9))
 	}
-	if a.ListUnder != 9 {
-		t.Errorf("the neighbours were asked for what lies under %d", a.ListUnder)
+	if last := a.Listers[len(a.Listers)-1]; last.ID.Height != 9 {
+		t.Errorf("the neighbour was asked for what lies under %v", last.ID)
 	}
 	a.waits = at(3)
 	a.Watch(p.now)
@@ -243,6 +249,18 @@ func TestHolderThatRestartsCausesNoGap(t *testing.T) {
 		p.run(3*time.Minute, nil)
 		if len(a.Waivers)+len(a.Missing) > 0 || len(a.Dials) == 0 {
 			t.Errorf("seed %d: it gave up %v, reported %v and dialled %d times", seed, a.givenUp(), a.Missing, len(a.Dials))
+		}
+	}
+}
+
+func TestDistantHolderOfAGapsAncestorsIsDialled(t *testing.T) {
+	for _, held := range []uint64{10, 30, 60} {
+		p, a := newPlay(t, at(50), frame.Forgot)
+		a.consents = true
+		p.add(p.add(p.actors[1], frame.Forgot), frame.Unaware).holds = at(held)
+		p.decide(a)
+		if p.same("given up", a.givenUp(), at(50)); len(a.Dials) > 0 != (held == 30) {
+			t.Errorf("the holder of height %d was dialled %d times", held, len(a.Dials))
 		}
 	}
 }

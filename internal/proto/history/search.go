@@ -66,10 +66,6 @@ type Leads struct {
 	Dials []Dial
 }
 
-func (l *Leads) add(more Leads) {
-	l.Offers, l.Dials = append(l.Offers, more.Offers...), append(l.Dials, more.Dials...)
-}
-
 // Offer says that a neighbour holds ID.
 type Offer struct {
 	From *mesh.Peer
