@@ -226,8 +226,11 @@ func (m *model) waive(id wire.ID) bool {
 	for m.stepCommit(); m.commit != nil && m.wreck == nil; {
 		m.stepCommit()
 	}
-	_, applied := m.store.ApplyWaiver()
-	return applied
+	_, durable := m.store.NextWaiver()
+	if durable {
+		m.store.ApplyWaiver()
+	}
+	return durable
 }
 
 // rot spoils a byte of a sealed segment's index, or of one of its bundles.

@@ -77,16 +77,20 @@ func (s *Store) Waive(w Waiver) {
 // Waiving reports whether a waiver has yet to take effect.
 func (s *Store) Waiving() bool { return len(s.waivers.queued)+len(s.waivers.durable) > 0 }
 
-// ApplyWaiver puts the oldest durable waiver into effect. It returns it with only the gaps that are new.
-func (s *Store) ApplyWaiver() (w Waiver, applied bool) {
-	v := &s.waivers
-	if len(v.durable) == 0 {
-		return w, false
+// NextWaiver returns the oldest waiver that is durable and not yet in effect.
+func (s *Store) NextWaiver() (Waiver, bool) {
+	if len(s.waivers.durable) == 0 {
+		return Waiver{}, false
 	}
-	w = v.durable[0]
+	return s.waivers.durable[0], true
+}
+
+// ApplyWaiver puts that waiver into effect, and returns the IDs that it newly gives up.
+func (s *Store) ApplyWaiver() (gaps []wire.ID) {
+	v := &s.waivers
+	gaps = v.add(v.durable[0])
 	v.durable = slices.Delete(v.durable, 0, 1)
-	w.Gaps = v.add(w)
-	return w, true
+	return gaps
 }
 
 // GivenUp reports whether id was given up. It may have been delivered since.

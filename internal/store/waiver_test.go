@@ -14,8 +14,8 @@ import (
 func waive(s *Store, w Waiver) error {
 	s.Waive(w)
 	err := s.Flush()
-	for applied := true; applied; {
-		_, applied = s.ApplyWaiver()
+	for s.Waiving() {
+		s.ApplyWaiver()
 	}
 	return err
 }
@@ -66,7 +66,7 @@ func TestWaiverHasNoEffectUntilItIsOnDisk(t *testing.T) {
 	}
 	d.SetFull(false)
 	s.Waive(Waiver{Gaps: []wire.ID{id}})
-	if _, applied := s.ApplyWaiver(); applied || s.GivenUp(id) {
+	if _, durable := s.NextWaiver(); durable || s.GivenUp(id) {
 		t.Fatal("it took effect before a commit")
 	}
 	must(t, s.Flush())

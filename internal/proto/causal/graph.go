@@ -3,7 +3,6 @@
 package causal
 
 import (
-	"math"
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -16,8 +15,8 @@ type Log interface {
 	Has(id wire.ID) bool
 	// Satisfied reports whether it was delivered or given up, so that a cite of it waits for nothing.
 	Satisfied(id wire.ID) bool
-	// Skipped reports whether b lies in history that the member does not wait for, and so neither do b's cites.
-	Skipped(b *wire.Bundle) bool
+	// IgnoresCites reports whether b lies in history that the member does not wait for.
+	IgnoresCites(b *wire.Bundle) bool
 	// Append delivers a bundle, or fails and changes nothing.
 	Append(b *wire.Bundle) error
 }
@@ -103,7 +102,7 @@ func (o Origin) delayed() bool { return o.Delayed && !o.Urgent }
 // lacking returns the highest few cites of b that the log lacks. Its other cites count only once its parents
 // are delivered, because they usually lie inside the parents' ancestors.
 func (g *Graph) lacking(b *wire.Bundle) (lacks []wire.ID) {
-	if g.log.Skipped(b) {
+	if g.log.IgnoresCites(b) {
 		return nil
 	}
 	for _, cites := range [...][]wire.ID{b.Parents, b.Cites} {
@@ -277,9 +276,17 @@ func (g *Graph) HighestUnder(height uint64) (highest uint64) {
 	return highest
 }
 
-// Unpack delivers the parked messages that wait only because they came in one bundle with others.
-func (g *Graph) Unpack() error {
-	for _, m := range g.Blocked(math.MaxInt) {
+// Unpack delivers the parked messages under a height that wait only because they came in one bundle with others.
+func (g *Graph) Unpack(under uint64) error {
+	var messages []wire.Message
+	for _, p := range g.parked {
+		if len(p.Messages) > 0 && p.Low < under {
+			messages = append(messages, g.parse(p).Messages...)
+		}
+	}
+	messages = slices.DeleteFunc(messages, func(m wire.Message) bool { return m.ID.Height >= under || g.log.Has(m.ID) })
+	slices.SortFunc(messages, func(a, b wire.Message) int { return a.ID.Compare(b.ID) })
+	for _, m := range messages {
 		if slices.ContainsFunc(m.Deps, func(dep wire.ID) bool { return !g.log.Satisfied(dep) }) {
 			continue
 		}

@@ -44,7 +44,7 @@ func (m *member) Has(id wire.ID) bool {
 
 func (m *member) Satisfied(id wire.ID) bool { return m.Has(id) }
 
-func (m *member) Skipped(*wire.Bundle) bool { return false }
+func (m *member) IgnoresCites(*wire.Bundle) bool { return false }
 
 func (m *member) lacks(b *wire.Bundle) []wire.ID {
 	return slices.DeleteFunc(slices.Clone(b.Cites), func(id wire.ID) bool { return m.has[id] })

@@ -47,11 +47,12 @@ func (c *Channel) appendToLog(b *wire.Bundle) error {
 	return c.store.Append(b)
 }
 
-// ignoresCites reports whether b is part of history that the member does not wait for.
+// IgnoresCites reports whether b is part of history that the member does not wait for.
 //
 // A lone message under the borrowed cut may be one of a run that a restored author has written since. So its cites
 // are followed, unless it is only here because another author cites it, or the run has grown long.
-func (c *Channel) ignoresCites(b *wire.Bundle) bool {
+func (d *deliveries) IgnoresCites(b *wire.Bundle) bool {
+	c := (*Channel)(d)
 	if !c.store.InSkipped(b) {
 		return false
 	}

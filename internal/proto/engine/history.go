@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -141,7 +142,7 @@ func (c *Channel) drainHistory() {
 		c.retryLaterIf(c.graph.Untangle())
 	}
 	if e.Stuck && len(c.missing()) > 0 {
-		c.retryLaterIf(c.graph.Unpack())
+		c.retryLaterIf(c.graph.Unpack(math.MaxUint64))
 	}
 }
 
@@ -189,9 +190,14 @@ func (c *Channel) lostHeads() []wire.ID {
 // applyWaivers delivers what waited for the history that a commit has stored as given up.
 func (c *Channel) applyWaivers() {
 	choosing, changed := c.choosingStart(), false
-	for w, applied := c.store.ApplyWaiver(); applied; w, applied = c.store.ApplyWaiver() {
-		c.history.GivenUp(w.Gaps)
-		for _, id := range w.Gaps {
+	for w, durable := c.store.NextWaiver(); durable; w, durable = c.store.NextWaiver() {
+		// A parked message that is lower than a gap may be its ancestor, so it goes first.
+		if len(w.Gaps) > 0 {
+			c.retryLaterIf(c.graph.Unpack(w.Gaps[0].Height))
+		}
+		gaps := c.store.ApplyWaiver()
+		c.history.GivenUp(gaps)
+		for _, id := range gaps {
 			c.gaveUp(id, w.Floor > 0)
 			c.emit(Event{Kind: Skipped, ID: id})
 		}

@@ -86,7 +86,7 @@ func (h *History) LostTouch(now mono.Time) {
 	for _, g := range h.list {
 		if !g.missing {
 			h.searcher.End(g.id)
-			*g = gap{id: g.id, since: now, dueAt: now.Add(MissingAfter)}
+			*g = gap{id: g.id, since: now, dueAt: now.Add(waitFor(g.id))}
 		}
 		h.reviewAt = now
 	}
@@ -132,7 +132,7 @@ func (h *History) look(now mono.Time) {
 		}
 		at, known := slices.BinarySearchFunc(h.list, id, func(g *gap, id wire.ID) int { return g.id.Compare(id) })
 		if !known && contains(before, id) && (all || slices.Contains(h.trimmedHeads, id) || h.member.Blocks(id)) {
-			h.list = slices.Insert(h.list, at, &gap{id: id, since: now, dueAt: now.Add(MissingAfter)})
+			h.list = slices.Insert(h.list, at, &gap{id: id, since: now, dueAt: now.Add(waitFor(id))})
 			open, h.reviewAt = open+1, now
 		}
 	}
@@ -224,7 +224,7 @@ func (h *History) followSearch(now mono.Time, g *gap) {
 	g.remote = g.remote || g.finding.Radius >= nearby || g.finding.Ended
 	switch {
 	case g.finding.Claimed:
-		g.dueAt, g.decidingAt = now.Add(MissingAfter), 0
+		g.dueAt, g.decidingAt = now.Add(waitFor(g.id)), 0
 	case !g.finding.Ended:
 	case g.decidingAt == 0:
 		h.searcher.End(g.id)

@@ -3,6 +3,7 @@ package history
 import (
 	"bytes"
 	"encoding/binary"
+	"time"
 
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
@@ -25,6 +26,14 @@ func rangeFrom(id wire.ID) uint64 { return binary.BigEndian.Uint64(id.Hash[:]) }
 func isRange(id wire.ID) bool {
 	var zeros [wire.HashSize - 8]byte
 	return rangeFrom(id) > 0 && rangeFrom(id) < id.Height && bytes.Equal(id.Hash[8:], zeros[:])
+}
+
+// waitFor returns how long nobody must have held an ID. A range is decided with its gap, and needs no wait of its own.
+func waitFor(id wire.ID) time.Duration {
+	if isRange(id) {
+		return lookEvery
+	}
+	return MissingAfter
 }
 
 // appendRangeUnder appends the range of heights under a gap in which the member knows of nothing, if there is one.
