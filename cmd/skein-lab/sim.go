@@ -100,7 +100,7 @@ func (f *simFlags) simulate(ctx context.Context, s *scenario.Scenario) (err erro
 		f.options.Finished = func() { profileErr = writeHeapProfile(f.memProfile) }
 	}
 	f.options.Progress = simProgress(s)
-	preferHugePages(s.Participants)
+	prepareHeap(s.Participants)
 	rep, err := sim.Run(ctx, s, f.options)
 	if err != nil {
 		return err
