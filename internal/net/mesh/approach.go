@@ -42,6 +42,18 @@ func (g *Group) Unreached() bool {
 	return slices.ContainsFunc(g.lost.entries, func(e lostEntry) bool { return e.ID != 0 && !e.excused })
 }
 
+// DialAll dials every member that the group knows of and has no link to, and asks the introducer for more. A quiet
+// group otherwise tries only a few of them.
+func (g *Group) DialAll(now mono.Time) {
+	for i := range g.lost.entries {
+		if e := &g.lost.entries[i]; !e.excused {
+			g.retry(now, e, helloRounds)
+		}
+	}
+	g.seekReplacement(now)
+	g.wake(now)
+}
+
 // Known returns how many members the group has links to, or has lost and expects back.
 func (g *Group) Known() int {
 	count := len(g.peers)

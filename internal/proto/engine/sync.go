@@ -39,6 +39,10 @@ func (c *Channel) tickSync() {
 		c.heldBy(lack.From, lack.ID)
 		c.watchGaps() // no parked bundle waits for a head, and everybody may have trimmed it
 	}
+	if c.syncer.WantsLinks {
+		c.syncer.WantsLinks = false
+		c.group.DialAll(now)
+	}
 	c.history.ChooseStart(now)
 	if !c.syncer.Finished(c.synced + 1) {
 		return

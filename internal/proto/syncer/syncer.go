@@ -22,6 +22,9 @@ const (
 	enough, tries = 3, 8
 	// patience is how long a neighbour gets to answer, and a known member to be reached: a dozen tries or more.
 	patience = 3 * time.Second
+	// longDial is how long known members are dialled while few have answered, and none of them is up to date itself.
+	// Members that have just woken agree with each other, and that says nothing.
+	longDial = 10 * time.Second
 	// leastRetry and mostRetry bound the time between questions to one neighbour.
 	leastRetry, mostRetry = 100 * time.Millisecond, time.Minute
 )
@@ -65,6 +68,8 @@ func (q *question) done() bool {
 type Syncer struct {
 	// Rooted is true once a round has brought all that a member had which is no newcomer.
 	Rooted bool
+	// WantsLinks is set when all known members should be dialled. The caller clears it.
+	WantsLinks bool
 
 	out pace.Sender
 	log Log
@@ -77,7 +82,9 @@ type Syncer struct {
 	serial    uint64
 	// linkedAt is when the member last went from no neighbours to one.
 	linkedAt mono.Time
-	due      mono.Time
+	// widenedAt is when a round last went on beyond its patience, for want of a neighbour that is up to date.
+	widenedAt mono.Time
+	due       mono.Time
 }
 
 // New returns the Syncer of a member that has just started, and so wants a round.
@@ -272,7 +279,12 @@ func (s *Syncer) complete(now mono.Time, unreached bool) bool {
 	if done >= enough && synced && !trying {
 		return true
 	}
-	if dialledAt := s.linkedAt.Add(patience); unreached && now < dialledAt {
+	dialledAt := s.linkedAt.Add(patience)
+	if !synced && done < enough && unreached && now >= dialledAt {
+		s.WantsLinks = s.WantsLinks || s.widenedAt < s.linkedAt
+		s.widenedAt, dialledAt = now, s.linkedAt.Add(longDial)
+	}
+	if unreached && now < dialledAt {
 		s.due = min(s.due, dialledAt)
 		return false
 	}
