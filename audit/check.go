@@ -169,7 +169,7 @@ func (h *history) checkAbsent(reader *life, needed map[string]int) {
 }
 
 // checkMarks faults a late mark in a life that neither joined from now nor gave anything up, and a gap that names
-// a message which the life got unmarked, or chose to skip.
+// a message which the life got unmarked, or chose to skip and could have looked at.
 func (h *history) checkMarks(l *life) {
 	gaps := only(l.events, gap)
 	for place, e := range l.log {
@@ -181,7 +181,7 @@ func (h *history) checkMarks(l *life) {
 		for _, id := range e.IDs {
 			if place, read := l.place[id]; read && !l.log[place].Late {
 				h.find(honestMissing, "%v reported %s as given up, and got it unmarked", l, id)
-			} else if h.isHistory(l, id) {
+			} else if h.isHistory(l, id) && h.steadyHolder(id, e.At-withdrawalTime.Microseconds(), e.At) != nil && !h.cutOff(l.member, l.events[0].At, e.At) {
 				h.find(honestMissing, "%v reported %s as given up, though it is from before its start", l, id)
 			}
 		}

@@ -380,7 +380,9 @@ var plants = []struct {
 	}},
 	{"a gap that names a delivered message", honestMissing, func(s *story) { s.add(c, event{Kind: gap, IDs: []string{"a0"}}) }},
 	{"a gap that names history", honestMissing, func(s *story) {
+		s.clock += 2 * withdrawalTime.Microseconds()
 		s.add(c, event{Kind: born, Author: "2", FromNow: true})
+		s.add(c, event{Kind: began})
 		s.add(c, event{Kind: gap, IDs: []string{"a0"}})
 	}},
 	{"given up while held, by an author that was restored", keepsSaved, func(s *story) {

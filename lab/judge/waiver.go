@@ -19,7 +19,7 @@ const (
 	Unheld
 	// Withheld means that they were reported to the app, though a connected member held them.
 	Withheld
-	// Needless is Before for history that was reported as a gap. The report is false, since the app asked to skip it.
+	// Needless is Before for history that was reported as a gap, though a connected member could have shown it to be history.
 	Needless
 
 	// The rest name no messages, since the driver cannot tell which are meant.

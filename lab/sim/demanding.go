@@ -90,8 +90,8 @@ func (c *chaos) considerGivingUp(s *seat) {
 type syncing struct {
 	ticket engine.Ticket
 	at     mono.Time
-	// had is what each member's app had read at the call.
-	had map[int]*bitset
+	// had is what each member's app had read at the call. It counts only while the app's own set is still the one in reads.
+	had, reads map[int]*bitset
 }
 
 // sync calls Sync on one of the phone's channels.
@@ -104,11 +104,13 @@ func (c *chaos) sync() {
 	if s.left {
 		return
 	}
-	call := &syncing{at: m.clock, ticket: s.channel.Sync(m.mono()), had: map[int]*bitset{}}
+	call := &syncing{at: m.clock, ticket: s.channel.Sync(m.mono()), had: map[int]*bitset{}, reads: map[int]*bitset{}}
 	s.syncing = append(s.syncing, call)
 	m.world.later(m.host, func() error { // no question can have reached anyone by then
 		for _, phone := range s.members {
-			call.had[int(phone)] = m.run.members[phone].seat(s.id).read.clone()
+			if other := m.run.members[phone].seat(s.id); !other.left {
+				call.had[int(phone)], call.reads[int(phone)] = other.read.clone(), other.read
+			}
 		}
 		return nil
 	})
@@ -134,9 +136,11 @@ func (m *member) checkSyncs(s *seat) {
 			s.lineage.refresh()
 			var lacking []string
 			for _, phone := range neighbours {
-				still := m.run.members[phone].seat(s.id).read
+				if other := m.run.members[phone].seat(s.id); other.left || other.read != call.reads[phone] {
+					continue // it may have lost its log since the call
+				}
 				lacks := slices.DeleteFunc(call.had[phone].without(settled), func(seq plan.Seq) bool {
-					return !still.has(int(seq)) || m.holds(s.id, s.lineage.bySeq[seq])
+					return m.holds(s.id, s.lineage.bySeq[seq])
 				})
 				if len(lacks) > 0 {
 					lacking = append(lacking, fmt.Sprintf("message %d that phone %d had at the call", lacks[0], phone))

@@ -126,7 +126,8 @@ func (m *member) noteGap(s *seat, id wire.ID) {
 			return nil
 		}
 		m.recorder.GaveUp(now, s.index, seq)
-		if s.history.has(int(seq)) {
+		// Only by looking at a message can a member tell that it is history, so one that is gone must be reported.
+		if s.history.has(int(seq)) && m.couldFetch(s, id, now) {
 			m.recorder.Waived(now, s.index, []plan.Seq{seq}, judge.Needless)
 		}
 		return nil
@@ -138,13 +139,7 @@ func (m *member) noteGap(s *seat, id wire.ID) {
 func (m *member) noteReport(s *seat, id wire.ID) {
 	now, walked, settled := m.clock, s.walked, s.settled
 	m.waiveLater(s, func(waive func([]plan.Seq, judge.Grounds)) {
-		var holders []*member
-		for _, phone := range s.members {
-			other := m.run.members[phone]
-			if other != m && other.node != nil && !other.wasAway(s.id, now) && m.run.schedule.Connected(m.index, other.index, now) {
-				holders = append(holders, other)
-			}
-		}
+		holders := m.connected(s, now)
 		var unheld, withheld []plan.Seq
 		for _, seq := range s.lineage.ancestors(id, walked) {
 			switch {
@@ -158,6 +153,28 @@ func (m *member) noteReport(s *seat, id wire.ID) {
 		waive(unheld, judge.Unheld)
 		waive(withheld, judge.Withheld)
 	})
+}
+
+// couldFetch reports whether a neighbour or a connected member holds id.
+func (m *member) couldFetch(s *seat, id wire.ID, now mono.Time) bool {
+	others := m.connected(s, now)
+	if m.node != nil && !s.left {
+		for _, phone := range m.neighbours(s) {
+			others = append(others, m.run.members[phone])
+		}
+	}
+	return slices.ContainsFunc(others, func(other *member) bool { return other.node != nil && other.holds(s.id, id) })
+}
+
+// connected returns the members at which this one should have found a message by now, if they hold it.
+func (m *member) connected(s *seat, now mono.Time) (others []*member) {
+	for _, phone := range s.members {
+		other := m.run.members[phone]
+		if other != m && other.node != nil && !other.wasAway(s.id, now) && m.run.schedule.Connected(m.index, other.index, now) {
+			others = append(others, other)
+		}
+	}
+	return others
 }
 
 // waiveLater calls find at the end of the window, and records what it finds as of now.
