@@ -57,16 +57,14 @@ func LoadLastSent(fsys disk.FS, id wire.ChannelID) (last wire.ID, sent bool) {
 	return r.ID(), true
 }
 
-// BeginLeaving marks a channel as left, durably and in one step.
+// BeginLeaving marks a channel as left, in one step. Unless it fails, the channel must be closed and FinishLeaving
+// called, since the next start deletes whatever has the mark.
 func BeginLeaving(fsys disk.FS, id wire.ChannelID) error {
 	err := fsys.Rename(channelFile(id, settingsExt), channelFile(id, leavingExt))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fsys.Rename(channelFile(id, spareExt), channelFile(id, leavingExt))
 	}
-	if err != nil {
-		return err
-	}
-	return fsys.SyncDir(channelsDir)
+	return err
 }
 
 // FinishLeaving deletes a channel's files if BeginLeaving has marked them.
@@ -78,7 +76,11 @@ func FinishLeaving(fsys disk.FS, id wire.ChannelID) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(mark.Close(), store.Destroy(fsys, storeDir(id))); err != nil {
+	// The mark must be durable before anything is deleted.
+	if err := errors.Join(mark.Close(), fsys.SyncDir(channelsDir)); err != nil {
+		return err
+	}
+	if err := store.Destroy(fsys, storeDir(id)); err != nil {
 		return err
 	}
 	// The mark goes last, or a power loss could bring the channel back from its spare.

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
 // depart is the app's Leave.
@@ -108,4 +110,30 @@ func TestLastMemberLeavesAtOnce(t *testing.T) {
 	s.within(time.Minute, "the first has gone", ann.gone)
 	bob.depart()
 	s.expect(bob.gone(), "nobody is left to hand the log to")
+}
+
+// Whichever disk operation of a Leave fails, the channel is either closed or still whole at the next start.
+func TestLeaveThatFailsLosesNoLaterMessage(t *testing.T) {
+	t.Parallel()
+	for failing := 1; failing <= 6; failing++ {
+		s := newStory(t, setting{})
+		ann := s.join()
+		s.wait(time.Second)
+		ops := 0
+		ann.sabotage = func(memdisk.Op, string) error {
+			if ops++; ops == failing {
+				return errors.New("the disk fails")
+			}
+			return nil
+		}
+		ann.do(func() { _ = ann.channel.Depart(ann.clock) })
+		ann.sabotage = nil
+		if ann.gone() {
+			continue
+		}
+		id := ann.say("still here")
+		ann.kill()
+		ann.restart()
+		s.expect(ann.state(id) == engine.StateSaved, "the message is kept, after operation %d failed", failing)
+	}
 }

@@ -155,11 +155,12 @@ func (c *Channel) committed(part commitPart) {
 }
 
 // commitFailed follows the store back to what is on disk. Sends that waited fail. Bundles that were
-// lost are fetched again, as neighbours' summaries show them to be lacking.
+// lost are fetched again, by a new round of Sync: neighbours may have been told that this member has them.
 func (c *Channel) commitFailed(err error) {
 	c.failSends(diskError(err))
 	c.unpublished, c.diskFailedAt = nil, c.now()
 	c.resetGraph()
+	c.syncer.LostTouch(c.now())
 	c.committedFetching()
 }
 

@@ -260,8 +260,6 @@ func (d *deliveries) Has(id wire.ID) bool { return d.store.Has(id) }
 
 func (d *deliveries) Satisfied(id wire.ID) bool { return (*Channel)(d).satisfied(id) }
 
-func (d *deliveries) Skipped(b *wire.Bundle) bool { return d.store.InSkipped(b) }
-
 func (d *deliveries) Append(b *wire.Bundle) error {
 	c, top := (*Channel)(d), d.store.Top()
 	if err := c.appendToLog(b); err != nil {

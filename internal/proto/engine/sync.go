@@ -76,12 +76,12 @@ func (c *Channel) endJoining() {
 
 // answerHeads tells a neighbour of all that this member has, with what it has saved and yet to publish.
 func (c *Channel) answerHeads(to *mesh.Peer, ask frame.AskHeads) {
-	heads, flags := c.shownHeads(), frame.HeadsFlags(0)
+	heads, flags := slices.Concat(c.shownHeads(), c.lostHeads()), frame.HeadsFlags(0)
 	if id, ok := c.pendingHead(); ok {
-		if at, found := slices.BinarySearchFunc(heads, id, wire.ID.Compare); !found {
-			heads = slices.Insert(slices.Clone(heads), at, id)
-		}
+		heads = append(heads, id)
 	}
+	slices.SortFunc(heads, wire.ID.Compare)
+	heads = slices.Compact(heads)
 	if c.catchingUp() || c.choosingStart() {
 		flags = frame.HeadsBehind
 	} else if c.syncer.Synced() {

@@ -6,6 +6,7 @@ package outbox
 
 import (
 	"slices"
+	"time"
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
@@ -59,6 +60,9 @@ type Outbox struct {
 	// dialledSince is when the member last lost a neighbour, or gained its first.
 	dialledSince mono.Time
 	due          mono.Time
+	// Refused messages are next asked about at retryAt, which is zero while there are none, and then after retryGap.
+	retryAt  mono.Time
+	retryGap time.Duration
 }
 
 // New returns an empty outbox for the folder with that mark.

@@ -138,8 +138,17 @@ func TestReceiptSaysNothingOfWhatItsSenderMayHaveGivenUp(t *testing.T) {
 	s.receipt(0, frame.Receipt{ID: s.sent[0], From: 3, Skipped: true})
 	s.receipt(0, frame.Receipt{ID: s.sent[1], From: 3})
 	s.expect("the one that was skipped holds up no other", s.sent[1:]...)
-	if messages, _ := s.Size(); messages != 1 || s.Stranded(s.peers) != 1 || s.Deadline() != mono.Never {
+	if messages, _ := s.Size(); messages != 1 || s.Stranded(s.peers) != 1 {
 		t.Errorf("%d remain, of which %d are stranded", messages, s.Stranded(s.peers))
+	}
+	s.wait(time.Hour)
+	s.out.Take()
+	if s.wait(time.Hour); len(s.out.Frames) != 6 {
+		t.Errorf("it is asked about %d times an hour", len(s.out.Frames))
+	}
+	s.receipt(0, frame.Receipt{ID: s.sent[0], From: 3})
+	if s.expect("it has arrived late", append(s.sent[1:], s.sent[0])...); s.Deadline() != mono.Never {
+		t.Error("the outbox does not come to rest")
 	}
 }
 

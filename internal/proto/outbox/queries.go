@@ -18,6 +18,8 @@ const (
 	linger = 80 * time.Millisecond
 	// maxQueryWait caps the wait between queries that get no answer.
 	maxQueryWait = 2 * time.Second
+	// rarestRetry caps the wait between queries about a message that was refused.
+	rarestRetry = 10 * time.Minute
 	// maxQueries is how many messages one neighbour is asked about at once, where one receipt does not cover them.
 	maxQueries = 32
 )
@@ -88,6 +90,27 @@ func (o *Outbox) questions(p *mesh.Peer, into []wire.ID) []wire.ID {
 		ids = append(ids, newest.id)
 	}
 	return ids
+}
+
+// retryRefused asks ever more rarely about the messages that neighbours have skipped, since those may yet get them late.
+func (o *Outbox) retryRefused(now mono.Time, refused []*entry, peers []*mesh.Peer) {
+	switch {
+	case len(refused) == 0:
+		o.retryAt = 0
+		return
+	case o.retryAt == 0:
+		o.retryAt, o.retryGap = now.Add(patience), patience
+	case o.retryAt <= now:
+		o.retryAt, o.retryGap = now.Add(o.retryGap), min(2*o.retryGap, rarestRetry)
+		var ids []wire.ID
+		for _, e := range refused[:min(len(refused), maxQueries)] {
+			ids = append(ids, e.id)
+		}
+		for _, p := range peers[:min(len(peers), queried)] {
+			o.ask(now, p, ids, false)
+		}
+	}
+	o.due = min(o.due, o.retryAt)
 }
 
 // askAgain asks those that have answered for e whether they still have it.

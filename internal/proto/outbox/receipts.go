@@ -132,6 +132,10 @@ func (o *Outbox) Receipt(now mono.Time, from *mesh.Peer, receipt frame.Receipt) 
 	}
 	w.standing, w.answeredAt, w.tries, o.due = awaited, now, 0, now
 	e := o.find(receipt.ID)
+	if e != nil && e.refused() && !receipt.Skipped { // it has arrived there late, and others may have too
+		e.answers = slices.DeleteFunc(e.answers, func(a answer) bool { return a.from == from })
+		o.retryAt = 0
+	}
 	if e == nil || !e.logged || e.answeredBy(from) {
 		return
 	}
@@ -216,6 +220,7 @@ func (o *Outbox) Tick(now mono.Time, peers []*mesh.Peer, unreached bool) (done C
 	copy(o.chain[gone:], refused)
 	o.chain, o.logged = o.chain[gone:], o.logged-gone
 	o.apart = slices.DeleteFunc(o.apart, take)
+	o.retryRefused(now, refused, peers)
 	if o.logged+len(o.apart) > 0 {
 		o.query(now, peers)
 	}
