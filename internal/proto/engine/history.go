@@ -183,7 +183,7 @@ func (c *Channel) skip(ids ...wire.ID) {
 // lostHeads returns the newest IDs that this member knows of and has not had, which nothing in its log can cite.
 // Neighbours hear of them, or a member with no link to one that trimmed them would never learn what it lacks.
 func (c *Channel) lostHeads() []wire.ID {
-	ids := slices.DeleteFunc(slices.Clone(c.store.Gaps()), func(id wire.ID) bool { return id.Height < c.store.Top() })
+	ids := slices.DeleteFunc(slices.Concat(c.store.Gaps(), c.missing()), func(id wire.ID) bool { return id.Height < c.store.Top() })
 	return slices.DeleteFunc(append(ids, c.history.TrimmedHeads()...), c.holds)
 }
 

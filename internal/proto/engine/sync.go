@@ -74,7 +74,8 @@ func (c *Channel) endJoining() {
 	}
 }
 
-// answerHeads tells a neighbour of all that this member has, with what it has saved and yet to publish.
+// answerHeads tells a neighbour of all that this member has, with what it has saved and yet to publish,
+// and what it knows to be lost.
 func (c *Channel) answerHeads(to *mesh.Peer, ask frame.AskHeads) {
 	heads, flags := slices.Concat(c.shownHeads(), c.lostHeads()), frame.HeadsFlags(0)
 	if id, ok := c.pendingHead(); ok {
