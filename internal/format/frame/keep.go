@@ -95,17 +95,26 @@ const (
 	Stances
 )
 
+// StanceSet has a bit for each stance, the lowest for Unaware.
+type StanceSet uint8
+
+// With returns the set with one more stance.
+func (s StanceSet) With(stance Stance) StanceSet { return s | 1<<stance }
+
+// Has reports whether the set holds a stance.
+func (s StanceSet) Has(stance Stance) bool { return s&(1<<stance) != 0 }
+
 // Search says that no member within Radius links of its sender holds ID.
 //
-//	radius | life | insisted*8 + stance | ID
+//	radius | life | stance | stances taken[1] | ID
 type Search struct {
 	Radius int
 	// Life is how many more rounds the search is wanted for.
 	Life   int
 	Stance Stance
-	// Insisted says that some member in the search takes the stance Insists.
-	Insisted bool
-	ID       wire.ID
+	// Taken holds the stances that the sender has heard of from any member in the search.
+	Taken StanceSet
+	ID    wire.ID
 }
 
 // maxSearchCount bounds a radius, a life and a count of hops, each to one byte.
@@ -113,17 +122,12 @@ const maxSearchCount = 127
 
 // Append appends the frame.
 func (s Search) Append(b []byte) []byte {
-	return wire.AppendID(append(b, byte(KindSearch), byte(s.Radius), byte(s.Life), byte(bit(s.Insisted))<<3|byte(s.Stance)), s.ID)
+	return wire.AppendID(append(b, byte(KindSearch), byte(s.Radius), byte(s.Life), byte(s.Stance), byte(s.Taken)), s.ID)
 }
 
 // ReadSearch reads the frame after its kind.
 func ReadSearch(r *wire.Reader) Search {
-	radius, life, stance := r.Count(maxSearchCount), r.Count(maxSearchCount), r.Count(15)
-	s := Search{Radius: radius, Life: life, Stance: Stance(stance & 7), Insisted: stance&8 != 0, ID: r.ID()}
-	if s.Stance >= Stances {
-		r.Fail()
-	}
-	return s
+	return Search{r.Count(maxSearchCount), r.Count(maxSearchCount), Stance(r.Count(int(Insists))), StanceSet(r.Count(1<<Stances - 1)), r.ID()}
 }
 
 // Holder answers a Search: a member that is Hops links from the sender holds ID.

@@ -17,7 +17,7 @@ func init() {
 	pin("08 ID 02", frame.Query{ID: id, Leaving: true}, frame.ReadQuery)
 	pin("09 ID 02 0304 8a", frame.Receipt{ID: id, From: 2, Mark: wire.FolderMark{3, 4}, Others: 5, Leaving: true}, frame.ReadReceipt)
 	pin("09 ID 02 0304 0b", frame.Receipt{ID: id, From: 2, Mark: wire.FolderMark{3, 4}, Others: 5, Skipped: true}, frame.ReadReceipt)
-	pin("0a 04 30 09 ID", frame.Search{Radius: 4, Life: 48, Stance: frame.Forgot, Insisted: true, ID: id}, frame.ReadSearch)
+	pin("0a 04 30 01 10 ID", frame.Search{Radius: 4, Life: 48, Stance: frame.Forgot, Taken: frame.StanceSet(0).With(frame.Insists), ID: id}, frame.ReadSearch)
 	pin("28 01 ID 01 0000000000000007 01 04 c0000201 1d17", frame.Holder{Hops: 1, ID: id, Way: []link.Contact{far}}, frame.ReadHolder)
 	pin("29 03 00", frame.AskHeads{Serial: 3}, frame.ReadAskHeads)
 	pin("29 03 01 ID", frame.AskHeads{Serial: 3, After: id}, frame.ReadAskHeads)

@@ -50,6 +50,10 @@ func (h *historian) Lacks(id wire.ID) bool {
 	return !c.store.GivenUp(id) && (!c.holds(id) || c.damaged(id))
 }
 
+func (h *historian) Owed(id wire.ID) bool {
+	return id.Height >= h.store.WholeFrom() && h.store.Lookup(id) == store.Absent && !h.ChoosingStart()
+}
+
 func (h *historian) Awaited(all bool) []wire.ID {
 	cited := h.graph.Gaps
 	if all {

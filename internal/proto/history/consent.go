@@ -30,7 +30,7 @@ func wasTrimmed(f Finding, own frame.Stance) bool {
 	if own == frame.NeverHad {
 		against++
 	}
-	return !f.Insisted && unsure >= against && (unsure > 0 || own == frame.Unsure)
+	return !f.Taken.Has(frame.Insists) && unsure >= against && (unsure > 0 || own == frame.Unsure)
 }
 
 // hasCuts reports whether each gap has the cut of a neighbour that has trimmed it, or no such neighbour is left to

@@ -78,6 +78,14 @@ func (h *History) noteTrimmedHead(now mono.Time, id wire.ID) {
 	}
 }
 
+// noteSearch takes another member's search. If some member has trimmed the ID and none nearby holds it, it is a gap
+// for everybody who never had it, though it may be a head that nothing will ever cite.
+func (h *History) noteSearch(now mono.Time, f frame.Search) {
+	if f.Radius >= nearby && f.Taken.With(f.Stance).Has(frame.Forgot) && h.member.Owed(f.ID) {
+		h.noteTrimmedHead(now, f.ID)
+	}
+}
+
 // TrimmedHeads returns the heads that neighbours have named and no longer keep, until they are found or given up.
 func (h *History) TrimmedHeads() []wire.ID { return h.trimmedHeads }
 

@@ -25,6 +25,8 @@ type Member interface {
 
 	// Lacks reports whether id is neither held intact nor given up.
 	Lacks(id wire.ID) bool
+	// Owed reports whether the member has certainly never had id, and has skipped nothing so high.
+	Owed(id wire.ID) bool
 	// Awaited returns lacking IDs that something waits for now. With all, it looks ahead through the parked
 	// bundles, and leaves out IDs that hold up no message.
 	Awaited(all bool) []wire.ID
@@ -162,6 +164,7 @@ func (h *History) Receive(now mono.Time, kind frame.Kind, from *mesh.Peer, r *wi
 	case frame.KindSearch:
 		if f := frame.ReadSearch(r); r.Err() == nil {
 			h.searcher.Report(now, from, f)
+			h.noteSearch(now, f)
 		}
 	case frame.KindHolder:
 		if f := frame.ReadHolder(r); r.Err() == nil {

@@ -28,7 +28,7 @@ type actor struct {
 	past                history.Past
 	tops                []uint64
 	// A stubborn actor answers every search with a radius of zero.
-	consents, joining, fromNow, gaining, stubborn bool
+	consents, joining, fromNow, gaining, stubborn, owed bool
 }
 
 func (a *actor) Peers() []*mesh.Peer         { return a.peers }
@@ -45,6 +45,8 @@ func (a *actor) Behind() bool                { return false }
 func (a *actor) End() store.Position         { return store.Position{} }
 func (a *actor) Forgotten() uint64           { return 0 }
 func (a *actor) Lacks(id wire.ID) bool       { return !a.Serves(id) && !slices.Contains(a.givenUp(), id) }
+
+func (a *actor) Owed(wire.ID) bool { return a.owed }
 
 func (a *actor) HighestUnder(height uint64) uint64 { return min(height-1, a.Top()) }
 
@@ -262,6 +264,16 @@ func TestDistantHolderOfAGapsAncestorsIsDialled(t *testing.T) {
 		if p.same("given up", a.givenUp(), at(50)); len(a.Dials) > 0 != (held == 30) {
 			t.Errorf("the holder of height %d was dialled %d times", held, len(a.Dials))
 		}
+	}
+}
+
+func TestMemberThatNeverHadATrimmedIDLearnsOfItFromAnothersSearch(t *testing.T) {
+	for stance, want := range map[frame.Stance][]wire.ID{frame.Forgot: at(5), frame.Unaware: nil} {
+		p, a := newPlay(t, at(5), stance)
+		far := p.add(p.add(a, frame.Unaware), frame.Insists)
+		far.owed = true
+		p.run(2*time.Minute, nil)
+		p.same("missing three links from the one that trimmed it", far.MissingIDs(), want)
 	}
 }
 

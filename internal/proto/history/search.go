@@ -86,9 +86,9 @@ type Finding struct {
 	Radius int
 	// Claimed is true while some member says that it holds the ID, and Ended once it is known that none does.
 	Claimed, Ended bool
-	// Stances counts the neighbours that take each, and Insisted is true if any member in the search insists.
-	Stances  [frame.Stances]int
-	Insisted bool
+	// Stances counts the neighbours that take each, and Taken holds those of all the members in the search.
+	Stances [frame.Stances]int
+	Taken   frame.StanceSet
 	// Forgetful lists the neighbours that have trimmed the ID.
 	Forgetful []*mesh.Peer
 }
@@ -125,7 +125,7 @@ type search struct {
 	lead    lead
 	// unclaimedAt is since when it has run with no word of a holder.
 	unclaimedAt mono.Time
-	insisted    bool
+	taken       frame.StanceSet
 }
 
 // Searcher is one member's part in the searches of one channel.
@@ -225,7 +225,7 @@ func (s *Searcher) Finding(now mono.Time, id wire.ID, peers []*mesh.Peer) Findin
 	if q == nil || !q.own {
 		return Finding{}
 	}
-	f := Finding{Running: true, Radius: q.radius, Claimed: q.lead.via != nil, Insisted: q.insisted}
+	f := Finding{Running: true, Radius: q.radius, Claimed: q.lead.via != nil, Taken: q.taken}
 	f.Ended = q.radius == Everywhere || q.radius > 0 && now.Sub(q.unclaimedAt) >= longestSearch
 	for _, p := range peers {
 		stance := q.said(p).stance
@@ -271,7 +271,7 @@ func (s *Searcher) Report(now mono.Time, from *mesh.Peer, said frame.Search) {
 		return
 	}
 	*q.reports.At(from) = report{heard: true, radius: said.Radius, stance: said.Stance}
-	q.insisted = q.insisted || said.Insisted || said.Stance == frame.Insists
+	q.taken |= said.Taken.With(said.Stance)
 	// A finished search dies out however often it is asked about, so that its finding cannot grow old.
 	if q.radius < Everywhere {
 		q.life = max(q.life, min(said.Life, life)-1)
@@ -284,7 +284,7 @@ func (s *Searcher) Report(now mono.Time, from *mesh.Peer, said frame.Search) {
 	case q.lead.via != nil:
 		s.send(now, from, q.claim().Append(nil))
 	case q.radius == Everywhere:
-		s.send(now, from, frame.Search{Radius: q.radius, Stance: s.log.Stance(q.id), Insisted: q.insisted, ID: q.id}.Append(nil))
+		s.send(now, from, frame.Search{Radius: q.radius, Stance: s.log.Stance(q.id), Taken: q.taken, ID: q.id}.Append(nil))
 	}
 }
 
@@ -389,7 +389,7 @@ func (s *Searcher) tell(now mono.Time, q *search, peers []*mesh.Peer) {
 	if q.lead.via != nil && now.Sub(q.lead.heardAt) < silence/4 {
 		return
 	}
-	encoded := frame.Search{Radius: q.radius, Life: q.life, Stance: s.log.Stance(q.id), Insisted: q.insisted, ID: q.id}.Append(nil)
+	encoded := frame.Search{Radius: q.radius, Life: q.life, Stance: s.log.Stance(q.id), Taken: q.taken, ID: q.id}.Append(nil)
 	for _, p := range peers {
 		r := q.reports.At(p)
 		if q.lead.via != nil && p != q.lead.via && (r.heard || !q.own) || q.radius == Everywhere && r.heard {
