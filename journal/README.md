@@ -17,6 +17,7 @@ The six in bold, in order, say why Skein has its shape.
 | [operating-faults](operating-faults.md) | What if nobody reads the log, and why are one member's messages late? |
 | [chat-page](chat-page.md) | How to keep drafts, and the token, through tabs and restarts? |
 | **[forgetting](forgetting.md)** | How can a member forget, and still get everything new exactly once? |
+| [late-delivery](late-delivery.md) | What happens to a message that turns up after it was given up? |
 | [sync-and-quorum](sync-and-quorum.md) | When is a member up to date, and a message confirmed? |
 | [wire-format-2](wire-format-2.md) | What was worth a change of format? |
 | [joining-from-now](joining-from-now.md) | Where does the log of a member who skips the history begin? |

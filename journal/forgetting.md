@@ -1,5 +1,7 @@
 # How can a member forget, and still get everything new exactly once?
 
+The record and the own cut still stand. Giving up was replaced: see [late-delivery](late-delivery.md).
+
 ## The problem
 
 The first release had a floor: every ID under one height counted as delivered. But a height says how far an author had come, and
