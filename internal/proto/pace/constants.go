@@ -29,8 +29,11 @@ const (
 	queueTime, leastRoom = time.Second, 256 << 10
 	// historyShare is the bytes of history that may go for each byte of live frames, when both wait.
 	historyShare = 1.0 / 6
-	// longBacklog is how long history must have waited before it may exceed Allowance. A short catch-up never does.
-	longBacklog = 2 * time.Second
+	// Beyond its share, history leaves liveReserve of a burst free, since the stripes of one bundle can take most of
+	// a burst. That also spaces history's packets, so that they do not overflow a short queue.
+	liveReserve = 0.9
+	// History may exceed Allowance once it has used nearlyAll of that for longBacklog. A short catch-up never does.
+	nearlyAll, longBacklog = 0.85, time.Second
 	// epoch is the time over which the channels' use of the uplink is counted.
 	epoch = 500 * time.Millisecond
 )

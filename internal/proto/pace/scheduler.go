@@ -33,7 +33,7 @@ type Scheduler struct {
 	history     ring
 	// owed is the bytes that history may send before live frames go on.
 	owed float64
-	// History has had to wait from backlogFrom to backlogAt. Backlogged is true if that is long, and not over.
+	// History has used up the allowance from backlogFrom to backlogAt. Backlogged is true if that is long, and not over.
 	backlogFrom, backlogAt mono.Time
 	backlogged             bool
 
@@ -103,7 +103,9 @@ func (s *Scheduler) Flush(now mono.Time) {
 			break
 		}
 		if s.history.head != nil && s.historyGoes(now, pace) {
-			s.owed = max(s.owed-float64(s.serve(now, s.history.pop(History), History)), -mesh.MaxPayload)
+			bytes := s.serve(now, s.history.pop(History), History)
+			s.usage.history.add(s.usage.epoch, bytes)
+			s.owed = max(s.owed-float64(bytes), -mesh.MaxPayload)
 		} else if s.first != nil {
 			s.owed = min(s.owed+historyShare*float64(s.serveLive(now, float64(s.liveBytes) <= left)), mesh.MaxPayload)
 		} else {
@@ -147,27 +149,28 @@ func (s *Scheduler) waryPace(now mono.Time) flow.Limit {
 	return flow.Limit{Rate: rate, Burst: max(leastBurst, rate*uplinkTarget.Seconds())}
 }
 
-// historyGoes reports whether it is history's turn. Beyond its share it leaves half a burst for live frames to come.
+// historyGoes reports whether it is history's turn. Beyond its share it leaves most of a burst for live frames to come.
 func (s *Scheduler) historyGoes(now mono.Time, pace flow.Limit) bool {
 	if s.owed > 0 && (s.first == nil || s.uplink.held) {
 		return true
 	}
-	return s.first == nil && s.uplink.bucket.Left(now, pace) > pace.Burst/2 && s.wary.Left(now, s.waryPace(now)) > 0
+	return s.first == nil && s.uplink.bucket.Left(now, pace) > liveReserve*pace.Burst && s.wary.Left(now, s.waryPace(now)) > 0
 }
 
-// noteBacklog keeps track of how long history has had to wait.
+// noteBacklog keeps track of how long history has used up the allowance. A backlog begins only if history waits all
+// the time, since otherwise its receivers could take no more. Lifting the allowance empties the queue, so it ends by the rate.
 func (s *Scheduler) noteBacklog(now mono.Time) {
-	if now.Sub(s.backlogAt) > epoch {
+	if now.Sub(s.backlogAt) > epoch || !s.backlogged && s.history.head == nil {
 		s.backlogFrom = now
 	}
-	if s.history.head != nil {
+	if s.usage.spendsOnHistory() {
 		s.backlogAt = now
 	}
 	s.backlogged = now.Sub(s.backlogFrom) >= longBacklog
 }
 
 func (s *Scheduler) holdHistory(now mono.Time, pace flow.Limit) {
-	pace.Burst /= 2
+	pace.Burst *= 1 - liveReserve
 	s.uplink.held = true
 	s.due = max(s.uplink.bucket.Refilled(now, pace), s.wary.Refilled(now, s.waryPace(now)))
 }

@@ -30,10 +30,10 @@ func (u usage) rate(now int64) float64 {
 	return float64(max(u.last, u.latest)) / epoch.Seconds()
 }
 
-// nodeUsage is what all of a node's channels send live.
+// nodeUsage is what all of a node's channels send.
 type nodeUsage struct {
-	epoch           int64
-	live, published usage
+	epoch                    int64
+	live, published, history usage
 	// busy counts the channels that have sent more than a trifle.
 	busy usage
 }
@@ -53,6 +53,12 @@ func (n *nodeUsage) send(channel *usage, bytes int) {
 	if channel.add(n.epoch, bytes); channel.latest >= trifle && channel.latest-bytes < trifle {
 		n.busy.add(n.epoch, 1)
 	}
+}
+
+// spendsOnHistory reports whether history takes the node to about its allowance, or beyond.
+func (n *nodeUsage) spendsOnHistory() bool {
+	history := n.history.rate(n.epoch)
+	return history > 0 && history+n.live.rate(n.epoch) >= nearlyAll*Allowance
 }
 
 // streams returns how many allowances the busy channels call for: one, and half of one for each further channel.
