@@ -3,6 +3,7 @@
 package impair
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -29,7 +30,9 @@ type Profile struct {
 	Duplicate float64
 	// Uplink and Downlink are in bits a second.
 	Uplink, Downlink float64
-	NAT              NATKind
+	// Queue is the longest wait for the uplink or the downlink before a packet is dropped. Zero means MaxQueue.
+	Queue time.Duration
+	NAT   NATKind
 	// NATTimeout is how long after a packet to an address the NAT lets that address answer.
 	NATTimeout time.Duration
 }
@@ -53,7 +56,7 @@ func NewLink(p Profile, seed uint64) *Link {
 // Send takes a UDP payload of size bytes. It returns how many copies survive the sender's side, and
 // when each has passed it. The receiver's Delay comes on top.
 func (l *Link) Send(now mono.Time, size int) (at [2]mono.Time, copies int) {
-	left, ok := l.up.queue(now, size)
+	left, ok := l.up.queue(now, size, l.Queue)
 	if !ok || l.up.drops(left) {
 		return at, 0
 	}
@@ -71,7 +74,7 @@ func (l *Link) Send(now mono.Time, size int) (at [2]mono.Time, copies int) {
 // through the downlink, if ever. The caller adds Delay, before or after.
 func (l *Link) Receive(now mono.Time, size int) (at mono.Time, ok bool) {
 	// The queue comes first: a packet that is lost on the air has used the link all the same.
-	at, ok = l.down.queue(now, size)
+	at, ok = l.down.queue(now, size, l.Queue)
 	return at, ok && !l.down.drops(at)
 }
 
@@ -97,8 +100,8 @@ func newDirection(bitsPerSecond, loss float64, burst time.Duration, seed, stream
 	return d
 }
 
-func (d *direction) queue(now mono.Time, size int) (mono.Time, bool) {
-	if size > MaxPacket || d.idleAt.Sub(now) > MaxQueue {
+func (d *direction) queue(now mono.Time, size int, longest time.Duration) (mono.Time, bool) {
+	if size > MaxPacket || d.idleAt.Sub(now) > cmp.Or(longest, MaxQueue) {
 		return 0, false
 	}
 	d.idleAt = max(d.idleAt, now).Add(time.Duration(float64(size+HeaderBytes) * d.nanosPerByte))

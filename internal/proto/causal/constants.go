@@ -4,10 +4,10 @@ const (
 	// maxBytes and maxMessages bound what one channel parks: 100 s of the busiest channel.
 	maxBytes, maxMessages = 16 << 20, 30_000
 	// bundleCost and messageCost are the bytes that a parked bundle takes beyond its encoding.
-	bundleCost, messageCost = 300, 36
-	// historyShare is the part of the buffer that a catch-up fills before it waits for its stragglers. The
-	// rest is for the requests that are out by then.
-	historyShare = 0.8
+	bundleCost, messageCost = 300, 56
+	// A catch-up waits for its stragglers once fullShare of the buffer is taken. The rest is for the requests that
+	// are out by then. But it may always have historyShare, however much of the live stream is parked.
+	fullShare, historyShare = 0.8, 0.25
 	// lateShare is how full the buffer may be while bundles that could be delivered are kept in it.
 	lateShare = 0.7
 	// maxWatched is how many cites of one bundle are waited for at a time, so that one message cannot set off

@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -284,18 +283,19 @@ func TestLateBranchWaitsForItsTimeOrForTheStream(t *testing.T) {
 	}
 }
 
-func TestHistoryThatFillsItsShareLetsInOnlyWhatItWaitsFor(t *testing.T) {
+func TestHistoryIsBackloggedBeforeAnythingIsEvicted(t *testing.T) {
 	m, last := newMember(t, 50_000), wire.ID{Height: 5}
-	for n := 0; m.graph.Ceiling() > 6; n++ {
+	for n := 0; !m.graph.Backlogged(); n++ {
 		b := solo(n, last)
 		m.addAs(b, causal.Origin{History: true})
 		last = b.ID
+		if m.graph.Evicted > 0 {
+			t.Fatal("it should be backlogged by now")
+		}
 	}
-	if m.graph.Evicted > 0 || m.graph.Ceiling() != 6 {
-		t.Error("the ceiling should fall before anything is evicted")
-	}
-	if m.graph.WriteOff(); m.graph.Ceiling() != math.MaxUint64 {
-		t.Error("history that is written off should hold nothing back")
+	m.graph.Abandon(wire.ID{Height: 5})
+	if m.graph.Backlogged() {
+		t.Error("history that is gone should hold nothing back")
 	}
 }
 

@@ -2,7 +2,6 @@ package causal
 
 import (
 	"container/heap"
-	"math"
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -39,8 +38,8 @@ type buffer struct {
 	all, history usage
 	accounts     []account // by source, from Own up
 	distinct     int       // messages, or 0 until they are counted
-	// lowest is the lowest parked history, found while that is over its share, or nil.
-	lowest *parked
+	// copies counts the parked bundles that hold each message, by the prefix of its ID.
+	copies map[uint64]int32
 }
 
 // account holds what one source has parked, as a heap with the highest bundle on top.
@@ -72,6 +71,7 @@ func (a *account) Pop() any {
 func (g *Graph) park(b *wire.Bundle, origin Origin) *parked {
 	if g.parked == nil {
 		g.parked, g.waiting = map[wire.ID]*parked{}, map[wire.ID][]*parked{}
+		g.copies = map[uint64]int32{}
 	}
 	for int(origin.Source-Own) >= len(g.accounts) {
 		g.accounts = append(g.accounts, account{})
@@ -92,11 +92,15 @@ func (g *Graph) unpark(p *parked) {
 func (b *buffer) charge(p *parked, sign int) {
 	b.accounts[p.Source-Own].add(p, sign)
 	b.distinct = 0
-	if b.all.add(p, sign); !p.History {
-		return
+	for _, id := range p.messageIDs() {
+		b.copies[id.Prefix()] += int32(sign)
+		if b.copies[id.Prefix()] == 0 {
+			delete(b.copies, id.Prefix())
+		}
 	}
-	if b.history.add(p, sign); b.lowest != nil && p.ID.Height <= b.lowest.ID.Height {
-		b.lowest = nil
+	b.all.add(p, sign)
+	if p.History {
+		b.history.add(p, sign)
 	}
 }
 
@@ -127,32 +131,13 @@ func (g *Graph) drop(p *parked) {
 	}
 }
 
+// Encloses reports whether a parked bundle holds the message id. It goes by a short hash, so it is only a hint.
+func (b *buffer) Encloses(id wire.ID) bool { return b.copies[id.Prefix()] > 0 }
+
 // Crowded reports whether late bundles should be released, to leave room for the history that is on its way.
 func (b *buffer) Crowded() bool { return b.all.load() > lateShare*b.limit }
 
-// Ceiling returns the greatest height at which more history is welcome. Once history fills its share of the
-// buffer, that is only what the parked history may be waiting for.
-func (b *buffer) Ceiling() uint64 {
-	if b.history.load() <= historyShare*b.limit {
-		return math.MaxUint64
-	}
-	if b.lowest == nil {
-		for i := range b.accounts {
-			for _, p := range b.accounts[i].parked {
-				if p.History && (b.lowest == nil || p.ID.Height < b.lowest.ID.Height) {
-					b.lowest = p
-				}
-			}
-		}
-	}
-	return b.lowest.ID.Height
-}
-
-// WriteOff stops counting what is parked as history, so that a branch that will never be delivered does not
-// hold the Ceiling down.
-func (g *Graph) WriteOff() {
-	for _, p := range g.parked {
-		p.History = false
-	}
-	g.history, g.lowest = usage{}, nil
+// Backlogged reports whether history waits for its stragglers in so much of the buffer that more should not be fetched.
+func (b *buffer) Backlogged() bool {
+	return b.all.load() > fullShare*b.limit && b.history.load() > historyShare*b.limit
 }

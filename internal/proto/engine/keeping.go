@@ -131,19 +131,6 @@ func (c *Channel) release(b *wire.Bundle) {
 	c.saved(b)
 }
 
-// logOwnIn logs this member's messages from a bundle that waits behind a catch-up. They depend only on what it had,
-// so neither their delivery here nor their confirmation has to wait for the history.
-func (c *Channel) logOwnIn(b *wire.Bundle) {
-	if _, pending := c.outbox.Pending(); !pending || !c.graph.Holds(b.ID) || !c.catchingUp() {
-		return
-	}
-	for i := range b.Messages {
-		if own, saved := c.outbox.Find(b.Messages[i].ID); saved && !c.holds(own.ID) {
-			c.keepOwn(own)
-		}
-	}
-}
-
 // settled tells the parts that more IDs are in the log on disk, or given up.
 func (c *Channel) settled() {
 	c.outbox.Committed(c.now(), c.peers())

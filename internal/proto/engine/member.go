@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"math"
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -66,7 +67,16 @@ func (m *member) Full(p *mesh.Peer, from wire.ID) bool { return m.fetcher.Full(p
 
 func (m *member) FruitAt() mono.Time { return m.fetcher.FruitAt() }
 
-func (m *member) Ceiling() uint64 { return m.graph.Ceiling() }
+func (m *member) Ceiling() uint64 {
+	if m.graph.Backlogged() {
+		return m.Top() + uint64(farBehind*m.stride)
+	}
+	return math.MaxUint64
+}
+
+func (m *member) Enclosed(id wire.ID) bool {
+	return m.graph.Encloses(id) && (*Channel)(m).lacksMuch()
+}
 
 func (m *member) Far(height uint64) bool {
 	return (*Channel)(m).farAbove(height) && (*Channel)(m).lacksMuch()

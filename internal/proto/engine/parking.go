@@ -2,7 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -33,8 +32,6 @@ const (
 	busier = 2
 	// gapsReviewed is how soon gaps that the fetcher had no room for are named again.
 	gapsReviewed = time.Second
-	// writeOffAfter is how long parked history may stand still and hold back further history.
-	writeOffAfter = 30 * time.Second
 )
 
 // doubtLimit is how many unknown cites a second the bundles that a member relays may have. Anyone can sign bundles
@@ -51,8 +48,6 @@ type parking struct {
 	branchAt mono.Time
 	doubts   flow.Bucket
 	reviewAt mono.Time
-	// fullSince is since when parked history has filled its share of the buffer, or 0.
-	fullSince mono.Time
 }
 
 func (c *Channel) newGraph() *causal.Graph {
@@ -163,13 +158,11 @@ func (c *Channel) keep(a *fetch.Arrival) {
 	if carried && !a.History && !c.graph.Holds(b.ID) && c.graph.Evicted == evicted {
 		c.streamAt = now
 	}
-	c.logOwnIn(b)
 	if c.needOpened(a); c.graph.Evicted > evicted {
 		c.planReview()
 	}
 	if a.History {
 		c.noteClaim()
-		c.watchCeiling()
 	} else {
 		c.streamed += len(b.Messages)
 	}
@@ -204,23 +197,6 @@ func (c *Channel) needOpened(a *fetch.Arrival) {
 
 func (c *Channel) planReview() { c.reviewAt = min(c.reviewAt, c.now().Add(gapsReviewed)) }
 
-// watchCeiling notes whether parked history holds back more, and has the fetcher go on once it does not.
-func (c *Channel) watchCeiling() {
-	switch full := c.graph.Ceiling() < math.MaxUint64; {
-	case full && c.fullSince == 0:
-		c.fullSince = c.now()
-	case full && c.now().Sub(c.fullSince) >= writeOffAfter:
-		c.graph.WriteOff()
-		fallthrough
-	case !full && c.fullSince != 0:
-		c.fullSince = 0
-		c.fetcher.Wake(c.now())
-	}
-	if c.fullSince != 0 {
-		c.planReview()
-	}
-}
-
 // releaseAt returns when the late bundles that came at that time are delivered, unless the stream cites them.
 func (c *Channel) releaseAt(came mono.Time) mono.Time {
 	if came == mono.Never {
@@ -242,11 +218,9 @@ func (c *Channel) tickParking() {
 	now := c.now()
 	for c.releaseAt(c.graph.Oldest()) <= now {
 		c.retryLaterIf(c.graph.Release(c.graph.Oldest().Add(releaseStep)))
-		c.watchCeiling()
 	}
 	if c.reviewAt <= now {
 		c.reviewAt = mono.Never
-		c.watchCeiling()
 		for _, id := range slices.DeleteFunc(c.graph.Gaps(), c.fetcher.Wants) {
 			c.graph.Opened = append(c.graph.Opened, c.graph.Waiter(id))
 		}

@@ -70,9 +70,6 @@ func (f *Fetcher) Answer(now mono.Time, from *mesh.Peer, answer frame.Answer) {
 	// Even an answer that comes too late to be of use says how long answers take.
 	if history := answer.Flags&frame.AnswerHistory != 0; history || w != nil && w.asked {
 		l.answered(now, from, answer.Stamp, len(p.Data), history)
-		if history {
-			f.noteDelay(l.latest < min(l.base, from.RTT())+l.target())
-		}
 	}
 	if w == nil || !w.asked || w.wary && from != w.last {
 		return
@@ -93,24 +90,30 @@ func (f *Fetcher) Answer(now mono.Time, from *mesh.Peer, answer frame.Answer) {
 			w.silences = 0
 		}
 	}
+	// Copies of what is held must not put off the timeout.
+	if w.gained && answer.Stamp == stampOf(w.askedAt) && (from == w.server || from == w.second) {
+		w.got, w.of = w.got+1, max(int(answer.Of), w.got+1)
+		f.awaitRest(now, w, from)
+	}
 	if w.assembly.Short() == 0 {
 		f.complete(now, w, from)
-	} else if answer.Stamp == stampOf(w.askedAt) && (from == w.server || from == w.second) {
-		f.awaitRest(now, w, from, int(answer.Of))
 	}
 }
 
-// awaitRest sets how long the rest of an answer of so many pieces is waited for.
-func (f *Fetcher) awaitRest(now mono.Time, w *want, from *mesh.Peer, pieces int) {
-	if !w.gained {
-		return // copies of what is held must not put off the timeout
-	}
+// awaitRest takes a piece of the answer that w waits for, and sets how long the rest is waited for.
+func (f *Fetcher) awaitRest(now mono.Time, w *want, from *mesh.Peer) {
+	l := f.links.At(from)
 	var wait time.Duration
-	w.of = pieces
-	if w.got++; w.got < pieces || w.second != nil {
-		wait = from.Timeout() - from.RTT() + f.links.At(from).spacing*time.Duration(min(max(pieces-w.got, 1), 3)+1)
+	if w.got < w.of || w.second != nil {
+		wait = from.Timeout() - from.RTT() + l.spacing*time.Duration(min(max(w.of-w.got, 1), 3)+1)
 	}
 	f.timers.set(w, now.Add(wait))
+	if w.bytes > 0 {
+		l.passed = max(l.passed, w.offset+int64(w.bytes*w.got/w.of))
+		if l.hasRoom() {
+			f.wake(now)
+		}
+	}
 }
 
 // complete checks the bundle that w's pieces make.

@@ -43,15 +43,23 @@ const (
 
 	// A link's window starts at firstWindow bytes, which a 32 kbit/s line carries in 2 s, and stays within the others.
 	firstWindow, leastWindow, mostWindow = 8 * piece.MaxLen, 2 * piece.MaxLen, 4 << 20
-	// firstSources is how many links are asked for history at once before any answer has shown room for more.
-	firstSources = 8
+	// One request takes at most requestShare of a window while others wait, and else half, so that a large bundle is no burst.
+	// A window is topped up
+	// in at most so many refills a round trip.
+	requestShare, refills = 0.25, 32
+	usualBundle           = 4 * piece.MaxLen
+	// mostUntried is how many links that have never answered are asked for history at once.
+	mostUntried = 8
+	// trickle is how many requests may be out while there is no room to park history.
+	trickle = 32
 	// queueTarget is the queueing delay, beyond jitter, that a catch-up keeps up. It keeps the bottleneck busy
 	// through a lost request, and is added to the wait of live messages that share it.
-	queueTarget = 50 * time.Millisecond
+	// That is the target of a link whose window is evenWindow.
+	queueTarget, evenWindow = 50 * time.Millisecond, 32 * piece.MaxLen
 	// plainTries is how often history is asked for with no spare piece. At 15% loss one bundle in 20 takes more.
 	plainTries = 3
 	// An answer of which one piece in overflowShare arrives was too long for the path.
-	overflowShare = 4
+	overflowShare = 3
 	// deadStrikes is after how many timeouts in a row a link no longer counts as a source.
 	deadStrikes = 5
 	// pardonAfter is when such a link gets one more try, if it names something.

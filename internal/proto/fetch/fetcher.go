@@ -24,9 +24,12 @@ type View interface {
 	// Delivered reports whether id is in the log, and Holds whether it is there or parked.
 	Delivered(id wire.ID) bool
 	Holds(id wire.ID) bool
+	// Enclosed reports whether the member is far behind, and has the message id inside a parked bundle.
+	Enclosed(id wire.ID) bool
 	// Needs reports whether a parked bundle or a damaged record waits for id, which is not held.
 	Needs(id wire.ID) bool
-	// Ceiling returns the greatest height at which there is room for history.
+	// Ceiling returns MaxUint64 while there is room to park history, and otherwise the greatest height at which
+	// a bundle is likely to be delivered as it comes.
 	Ceiling() uint64
 	// Far reports whether a bundle of that height lies so far ahead that it could not be delivered soon.
 	Far(height uint64) bool
@@ -149,6 +152,7 @@ func (f *Fetcher) Need(now mono.Time, id wire.ID, payer int, by *Arrival) {
 			return
 		}
 	}
+	w.awaited = true
 	if by == nil {
 		if !known {
 			f.timers.set(w, now)
@@ -201,7 +205,8 @@ func (f *Fetcher) named(now mono.Time, from *mesh.Peer, id wire.ID, why cause) *
 	f.links.At(from).pardon(now)
 	w, known := f.wants[id]
 	if !known {
-		if f.View.Holds(id) {
+		// Fetched alone, an enclosed message would become a head, which all who are stuck would fetch from each other.
+		if f.View.Holds(id) || f.View.Enclosed(id) {
 			return nil
 		}
 		if w = f.add(now, id, from.Slot, false, true); w == nil {
@@ -255,7 +260,7 @@ func (f *Fetcher) expire(now mono.Time, w *want) {
 	unanswered := w.server != nil && !w.gained
 	f.timedOut(now, w)
 	needed := f.View.Needs(w.id)
-	if !needed && (w.silences >= hintSilences || f.View.Holds(w.id)) {
+	if !needed && (w.hopeless() || f.View.Holds(w.id)) {
 		f.remove(w)
 		return
 	}
@@ -266,7 +271,7 @@ func (f *Fetcher) expire(now mono.Time, w *want) {
 	}
 	straggles := needed && (w.silences >= stragglerSilences || w.silences > 0 && f.nearlyDone(w))
 	hurries := straggles || !w.history && !f.View.Far(w.id.Height)
-	if sourced && w.silences > 0 && f.retries.Left(now, retryBudget) <= 0 {
+	if sourced && (w.overflowed || w.silences > 0 && f.retries.Left(now, retryBudget) <= 0) {
 		hurries = false
 	}
 	switch {
@@ -281,6 +286,12 @@ func (f *Fetcher) expire(now mono.Time, w *want) {
 		}
 		f.timers.set(w, now.Add(f.jittered(max(reviewEvery/4, w.backoff(now, false)))))
 	}
+}
+
+// hopeless reports whether w has gone unanswered too often, for a bundle that nothing waits for. Listed history gets more
+// tries: among thousands of bundles a few are that unlucky, and only a new listing would bring them back.
+func (w *want) hopeless() bool {
+	return w.silences >= 2*hintSilences || w.silences >= hintSilences && !w.listed
 }
 
 // backoff returns the least time between two requests for w, which grows with how long it has gone unanswered.
@@ -302,9 +313,6 @@ func (f *Fetcher) jittered(d time.Duration) time.Duration {
 // request sends r, with what w has so far.
 func (f *Fetcher) request(now mono.Time, w *want, to *mesh.Peer, r frame.Want, terms pace.Terms) {
 	r.ID, r.Stamp = w.id, stampOf(now)
-	if w.cuts > 0 {
-		r.Most = uint8(min(float64(r.Most), w.most))
-	}
 	if w.enclosed >= enclosedAnswers {
 		r.Flags |= frame.WantAlone
 	}
@@ -340,11 +348,13 @@ func (f *Fetcher) short(w *want) (pieces, length int) {
 
 // takeOff notes that w has been asked of server, until a timeout.
 func (f *Fetcher) takeOff(now mono.Time, w *want, server *mesh.Peer, bytes int, timeout time.Duration) {
-	w.server, w.last, w.askedAt, w.bytes, w.got, w.gained, w.asked = server, server, now, bytes, 0, false, true
+	w.server, w.last, w.askedAt, w.bytes, w.asked = server, server, now, bytes, true
+	w.got, w.of, w.gained = 0, 0, false
 	if bytes == 0 {
 		f.live++
 	} else {
-		f.charge(server, 1, bytes)
+		f.flying++
+		w.offset = f.links.At(server).ask(bytes, f.View.Loss())
 	}
 	f.timers.set(w, now.Add(timeout))
 }
@@ -356,17 +366,10 @@ func (f *Fetcher) land(w *want) {
 	case w.bytes == 0:
 		f.live--
 	default:
-		f.charge(w.server, -1, w.bytes)
+		f.flying--
+		f.links.At(w.server).ended()
 	}
 	w.server, w.second = nil, nil
-}
-
-// charge adds a request for history to a link's window, or takes it out.
-func (f *Fetcher) charge(p *mesh.Peer, sign, bytes int) {
-	l := f.links.At(p)
-	f.sources -= min(l.flying, 1)
-	f.flying, l.flying = f.flying+sign, l.flying+sign*bytes
-	f.sources += min(l.flying, 1)
 }
 
 func (f *Fetcher) timedOut(now mono.Time, w *want) {
@@ -374,7 +377,10 @@ func (f *Fetcher) timedOut(now mono.Time, w *want) {
 	if server == nil {
 		return
 	}
-	w.judgeAnswer()
+	w.overflowed = w.overflowed || w.got > 0 && w.got*overflowShare <= w.of
+	if l := f.links.At(server); w.bytes > 0 {
+		l.passed = max(l.passed, w.offset+int64(w.bytes))
+	}
 	if f.land(w); !w.gained {
 		if w.silences++; w.silences > hintSilences {
 			w.forget(server) // its claim is false or stale, unless it makes it again

@@ -172,7 +172,7 @@ func TestNothingAboveTheCeilingIsAskedFor(t *testing.T) {
 	m.run(5 * time.Second)
 	m.expect(len(m.has) == 30, "it stopped at the ceiling: %d", len(m.has))
 	m.ceiling = 100
-	m.Wake(m.now)
+	m.Claimed(m.now, m.peers[0], 0, idsOf(bundles[99:])) // any input has the queue looked at
 	m.until(5*roundTrip, bundles...)
 }
 
@@ -260,4 +260,25 @@ func TestOnlySourceIsAskedAgainAfterAnOutage(t *testing.T) {
 	m.neighbours[0].mute = false
 	m.Listed(m.now, m.peers[0], ids)
 	m.until(10*time.Second, bundles...)
+}
+
+func TestWhatParkedBundlesWaitForIsFetchedAboveTheCeiling(t *testing.T) {
+	bundles := chain(100, 100)
+	m := newMember(t, 1, shelfOf(bundles...))
+	m.ceiling = 30
+	m.catchUp(bundles)
+	m.need(bundles[60].ID)
+	m.until(2*time.Second, bundles[60])
+}
+
+func TestMessageInsideAParkedBundleIsNotFetchedOnAHint(t *testing.T) {
+	b := chain(1, 100)[0]
+	m := newMember(t, 1, shelfOf(b))
+	m.enclosed = map[wire.ID]bool{b.ID: true}
+	m.Offered(m.now, m.peers[0], b.ID, frame.FarHop)
+	m.Claimed(m.now, m.peers[0], 0, []wire.ID{b.ID})
+	m.run(5 * time.Second)
+	m.expect(m.Requests == 0, "it is left to its bundle")
+	m.need(b.ID)
+	m.until(time.Second, b)
 }

@@ -15,14 +15,13 @@ import (
 // queue holds the wants that wait for room in a window.
 type queue struct {
 	ready []*want // ascending
-	// flying counts the requests that are out, and sources the links that they are on.
-	flying, sources int
-	// calm counts the answers that have come with little delay, less the others. The least windows of many links
-	// would overflow a downlink, so more links join in only as it grows.
-	calm     int
+	// flying counts the requests that are out.
+	flying   int
 	due      mono.Time
 	reviewAt mono.Time
-	fruitAt  mono.Time
+	// ceiling is the view's, as it was when the queue was last served.
+	ceiling uint64
+	fruitAt mono.Time
 	// offeredAt is when a neighbour last offered history, or 0.
 	offeredAt mono.Time
 	// lister is the neighbour that last listed something, or nil.
@@ -64,7 +63,7 @@ func (f *Fetcher) list(now mono.Time, from *mesh.Peer, ids []wire.ID, exact bool
 		switch {
 		case w != nil:
 			w.exact = w.exact && exact
-		case f.View.Holds(id):
+		case f.View.Holds(id) || f.View.Enclosed(id):
 			continue
 		case f.account(from.Slot).listed >= maxListed || len(f.wants) >= 2*maxListed:
 			f.OverQuota++
@@ -144,14 +143,6 @@ func (q *queue) dequeue(w *want) {
 	w.queued, q.ready[0], q.ready = false, nil, q.ready[1:]
 }
 
-// Wake has the queue looked at again, as when the view's Ceiling has risen.
-func (f *Fetcher) Wake(now mono.Time) {
-	for i := range f.links {
-		f.links[i].next = 0
-	}
-	f.wake(now)
-}
-
 func (q *queue) wake(now mono.Time) {
 	if len(q.ready) > 0 {
 		q.due = now
@@ -193,31 +184,41 @@ func (f *Fetcher) sourced(w *want, needed bool) bool {
 
 // serveQueue gives each link that has room the lowest wants that it holds.
 func (f *Fetcher) serveQueue(now mono.Time) {
+	peers, ceiling := f.View.Peers(), f.View.Ceiling()
+	if now >= f.reviewAt || ceiling > f.ceiling || ceiling < math.MaxUint64 && f.flying < trickle/2 {
+		for i := range f.links {
+			f.links[i].next = 0
+		}
+	}
+	f.ceiling = ceiling
 	if now >= f.reviewAt {
 		f.reviewAt = now.Add(reviewEvery)
 		f.review(now)
-		f.Wake(now)
 	}
-	peers, ceiling := f.View.Peers(), f.View.Ceiling()
 	due, first := f.reviewAt, f.Rand.IntN(max(1, len(peers)))
-	for i := range peers {
-		p := peers[(first+i)%len(peers)]
-		if l := f.links.At(p); l.restUntil > now {
-			due = min(due, l.restUntil)
-		} else if l.hasRoom() && l.next != math.MaxUint64 && (l.flying > 0 || f.sources < firstSources+f.calm/firstSources) {
-			f.fill(now, p, f.source(p), ceiling)
+	untried := 0
+	for _, p := range peers {
+		if f.links.At(p).untried() {
+			untried++
 		}
 	}
-	if f.queue.due = due; len(f.ready) == 0 {
-		f.ready, f.queue.due, f.calm = nil, mono.Never, min(f.calm, f.sources*firstSources)
+	for i := range peers {
+		p := peers[(first+i)%len(peers)]
+		l := f.links.At(p)
+		fresh := l.window == 0 && l.requests == 0
+		switch {
+		case l.restUntil > now:
+			due = min(due, l.restUntil)
+		case l.hasRoom() && l.next != math.MaxUint64 && (!fresh || untried < mostUntried):
+			f.fill(now, p, f.source(p))
+			if fresh && l.untried() {
+				untried++
+			}
+		}
 	}
-}
-
-func (q *queue) noteDelay(short bool) {
-	if short {
-		q.calm = min(q.calm+1, (q.sources+firstSources)*firstSources)
-	} else {
-		q.calm = max(q.calm-1, 0)
+	f.queue.due = due
+	if len(f.ready) == 0 {
+		f.ready, f.queue.due = nil, mono.Never
 	}
 }
 
@@ -231,18 +232,18 @@ func (f *Fetcher) review(now mono.Time) {
 	}
 }
 
-func (f *Fetcher) fill(now mono.Time, p *mesh.Peer, l *link, ceiling uint64) {
+func (f *Fetcher) fill(now mono.Time, p *mesh.Peer, l *link) {
 	for at := f.search(wire.ID{Height: l.next}); at < len(f.ready); {
 		switch w := f.ready[at]; {
-		case float64(l.flying) >= l.size() || l.flying > 0 && l.strikes > 1:
+		case l.flying() >= l.size() || l.requests > 0 && l.strikes > 1:
 			l.next = w.id.Height
 			return
-		case w.id.Height > ceiling && !w.asked || p == w.shunned || !w.heldBy(p, l):
+		case !f.admits(w) || p == w.shunned || !w.heldBy(p, l):
 			at++
 		case f.View.Holds(w.id) && !f.View.Needs(w.id): // it has come inside another bundle
 			f.remove(w)
 		default:
-			w = f.diversify(now, at, p, l, ceiling)
+			w = f.diversify(now, at, p, l)
 			f.dequeue(w)
 			f.askHistory(now, w, p, l)
 		}
@@ -250,16 +251,22 @@ func (f *Fetcher) fill(now mono.Time, p *mesh.Peer, l *link, ceiling uint64) {
 	l.next = math.MaxUint64
 }
 
+// admits reports whether there is room for w. Once there is a ceiling, the member takes what parked bundles wait for,
+// and a few at a time of what it may be able to deliver at once. So a full buffer slows a catch-up, and never stops it.
+func (f *Fetcher) admits(w *want) bool {
+	return f.ceiling == math.MaxUint64 || w.asked || w.awaited || w.id.Height <= f.ceiling && f.flying < trickle
+}
+
 // diversify returns the want at that place in the queue, or another near it while neighbours catch up too. If all
 // asked their sources for the same bundles at the same time, they would have nothing to give each other.
-func (f *Fetcher) diversify(now mono.Time, at int, p *mesh.Peer, l *link, ceiling uint64) *want {
+func (f *Fetcher) diversify(now mono.Time, at int, p *mesh.Peer, l *link) *want {
 	lowest := f.ready[at]
 	if f.offeredAt == 0 || now.Sub(f.offeredAt) > swappingFor || lowest.asked || !l.reaches(lowest.id.Height) || f.Rand.IntN(inOrder) == 0 {
 		return lowest
 	}
 	for range sampled {
 		w := f.ready[at+f.Rand.IntN(min(len(f.ready)-at, listedAhead))]
-		if len(w.holders) <= 1 && !w.exact && w.id.Height <= ceiling && p != w.shunned && l.reaches(w.id.Height) && !f.View.Holds(w.id) {
+		if len(w.holders) <= 1 && !w.exact && f.admits(w) && p != w.shunned && l.reaches(w.id.Height) && !f.View.Holds(w.id) {
 			return w
 		}
 	}
@@ -274,7 +281,7 @@ func (f *Fetcher) nearlyDone(w *want) bool { return f.Behind() < listedAhead/2 &
 func (f *Fetcher) askHistory(now mono.Time, w *want, p *mesh.Peer, l *link) {
 	short, length := f.short(w)
 	timeout := l.timeout(p)
-	r := frame.Want{Flags: frame.WantHistory, Most: l.pieces(1), Patience: timeout - p.RTT()/2}
+	r := frame.Want{Flags: frame.WantHistory, Most: l.pieces(max(requestShare, 1/float64(2+f.Behind()))), Patience: timeout - p.RTT()/2}
 	if w.tries++; w.tries > plainTries || f.nearlyDone(w) {
 		r.Spare = spareFor(short, f.View.Loss())
 	}

@@ -92,6 +92,7 @@ type member struct {
 	loss       float64
 
 	needs    map[wire.ID]bool
+	enclosed map[wire.ID]bool
 	has      map[wire.ID]fetch.Arrival
 	order    []wire.ID
 	ceiling  uint64
@@ -119,6 +120,7 @@ type view struct{ m *member }
 func (v view) Delivered(id wire.ID) bool { return v.Holds(id) }
 func (v view) Holds(id wire.ID) bool     { return v.m.has[id].Bundle != nil }
 func (v view) Needs(id wire.ID) bool     { return v.m.needs[id] && !v.Holds(id) }
+func (v view) Enclosed(id wire.ID) bool  { return v.m.enclosed[id] }
 func (v view) Ceiling() uint64           { return v.m.ceiling }
 func (v view) Far(height uint64) bool    { return height > v.m.farAbove }
 func (v view) Peers() []*mesh.Peer       { return v.m.peers }

@@ -30,11 +30,9 @@ type want struct {
 	server, second, last, shunned *mesh.Peer
 
 	askedAt mono.Time
-	bytes   int // what the request takes of its server's window; 0 for a live one
-	got, of int // pieces of the answer that have come, and that were sent
-	// most bounds the pieces of one answer, once answers have been cut short, as often as cuts says.
-	most float64
-	cuts int
+	bytes   int   // what the request takes of its server's window; 0 for a live one
+	got, of int   // pieces of the answer that have come, and that were sent
+	offset  int64 // the link's count of asked bytes before this request
 	// silences counts the requests in a row that brought nothing, and spent those paid from the budget.
 	silences, spent int
 	tries           int // requests from the queue
@@ -49,6 +47,10 @@ type want struct {
 	history, queued         bool
 	// listed is true if a reconciliation or an offer named it, and walked if a fetched bundle's cite did.
 	listed, walked bool
+	// awaited is true if a parked bundle has cited it.
+	awaited bool
+	// overflowed is true once an answer has lost most of its pieces. The rest is then fetched within a window.
+	overflowed bool
 	// exact is true if only holders are asked, since a neighbour's height says too little.
 	exact bool
 	// wary is true once pieces have failed to make the bundle. Only one server's count then.
@@ -73,20 +75,6 @@ func (w *want) forget(p *mesh.Peer) {
 		if *field == p {
 			*field = nil
 		}
-	}
-}
-
-// judgeAnswer takes the end of an answer that brought something. One that has lost far more than chance explains
-// has overflowed a queue too shallow to show any delay, so the next is no longer than what came.
-func (w *want) judgeAnswer() {
-	switch {
-	case w.got == 0:
-	case w.got*overflowShare <= w.of || w.cuts > 0 && w.got*2 <= w.of:
-		w.most, w.cuts = float64(w.got), w.cuts+1
-	case w.cuts == 1:
-		w.most *= 2
-	default:
-		w.most += 1.0 / overflowShare / 2
 	}
 }
 

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"kestrel.example/skein/internal/format/frame"
@@ -22,10 +23,14 @@ type link struct {
 	next uint64
 
 	// window is how many bytes of history may be on their way, or 0 before the first answer. It follows the
-	// queueing delay, as LEDBAT's does, and never loss: a radio loses packets on an idle link.
+	// queueing delay, as LEDBAT's does, within the limit that loss sets.
 	window   float64
-	flying   int
 	cruising bool // once a queue has shown, it stops doubling
+	loss     lossLimit
+	// asked counts the bytes of history that have been asked for, and cut is that count at the last cut for loss.
+	// A neighbour answers in order, so all bytes up to passed have either come or been lost.
+	asked, passed, cut int64
+	requests           int // for history, that are out
 
 	// Of answers for history: the least delay, the smoothed one and its variation, the last, and the
 	// smoothed difference from one to the next.
@@ -44,14 +49,46 @@ func (l *link) reaches(height uint64) bool { return l.floor <= height && height 
 
 func (l *link) size() float64 { return cmp.Or(l.window, firstWindow) }
 
-// hasRoom reports whether an eighth of the window is free, and at least a packet's worth. So requests share packets,
-// and so do their answers. TCP avoids silly windows in the same way.
-func (l *link) hasRoom() bool { return float64(l.flying) <= l.size()-max(l.size()/8, piece.MaxLen) }
+// flying returns the bytes of history that are on their way.
+func (l *link) flying() float64 { return float64(l.asked - l.passed) }
 
-// pieces returns how many pieces so many windows hold.
-func (l *link) pieces(windows float64) uint8 { return uint8(min(windows*l.size()/piece.MaxLen, 255)) }
+// ask counts a request for so many bytes of history, and returns the count of bytes before it.
+func (l *link) ask(bytes int, nodeLoss float64) (offset int64) {
+	if l.asked == 0 {
+		l.loss = newLossLimit(nodeLoss)
+	}
+	offset = l.asked
+	l.asked += int64(bytes)
+	l.requests++
+	return offset
+}
 
-func (l *link) target() time.Duration { return queueTarget + 2*l.jitter }
+// ended counts the end of a request for history.
+func (l *link) ended() {
+	l.requests--
+	if l.requests == 0 {
+		l.passed = l.asked
+	}
+}
+
+// untried reports whether the link has been asked for history, and has yet to answer for the first time.
+func (l *link) untried() bool { return l.requests > 0 && l.window == 0 }
+
+// hasRoom reports whether enough of the window is free for a refill, which is at least a packet's worth. So requests
+// share packets, and so do their answers. TCP avoids silly windows in the same way.
+func (l *link) hasRoom() bool { return l.flying() <= l.size()-max(l.size()/refills, piece.MaxLen) }
+
+// pieces returns how many pieces so many windows hold. A usual bundle is not split if half a window holds it.
+func (l *link) pieces(windows float64) uint8 {
+	return uint8(min(max(windows*l.size(), min(l.size()/2, usualBundle))/piece.MaxLen, 255))
+}
+
+// target returns the queueing delay that the link aims at. It is shorter for a larger window, as in Swift, so that
+// links which share a bottleneck tend to equal parts of it.
+func (l *link) target() time.Duration {
+	scale := min(0.2+0.8*math.Sqrt(evenWindow/l.size()), 2)
+	return time.Duration(scale*float64(queueTarget)) + 2*l.jitter
+}
 
 // timeout returns how long an answer for history may take.
 func (l *link) timeout(p *mesh.Peer) time.Duration {
@@ -70,6 +107,7 @@ func (l *link) answered(now mono.Time, p *mesh.Peer, stamp frame.Stamp, bytes in
 	l.heardAt, l.stamp, l.strikes, l.restUntil = now, stamp, 0, 0
 	if history && took <= frame.MaxWait {
 		l.sample(p, took, bytes)
+		l.judgeLoss(p)
 	}
 }
 
@@ -85,17 +123,25 @@ func (l *link) sample(p *mesh.Peer, took time.Duration, bytes int) {
 
 	base, target := min(l.base, p.RTT()), l.target()
 	off := max(1-float64(took-base)/float64(target), -2)
-	// A change shows a round trip later, so a greater gain would overshoot. Timeouts free the window in bursts, so it
-	// grows more gently still.
+	// A change shows a round trip later, so a greater gain would overshoot.
 	gain := float64(target) / float64(base+target)
-	if off > 0 {
-		gain /= 4
-	}
-	if l.cruising = l.cruising || off < 0.25; !l.cruising {
+	l.cruising = l.cruising || l.delay-base > target/2
+	if !l.cruising {
 		gain = 1
 	}
-	if off < 0 || float64(l.flying) >= l.size()/2 {
-		l.window = min(max(l.size()+gain*min(off, 1)*float64(bytes), leastWindow), mostWindow)
+	if off < 0 || l.flying() >= l.size()/2 {
+		l.window = min(max(l.size()+gain*min(off, 1)*float64(bytes), leastWindow), cmp.Or(l.loss.bytes, mostWindow))
+	}
+}
+
+// judgeLoss applies the limit that loss sets. What was asked for before a cut says nothing about the new window.
+func (l *link) judgeLoss(p *mesh.Peer) {
+	if l.passed <= l.cut {
+		l.loss.began = p.PacketsIn()
+		return
+	}
+	if l.loss.judge(p.PacketsIn(), l.size()) {
+		l.window, l.cut = l.loss.bytes, l.asked
 	}
 }
 
