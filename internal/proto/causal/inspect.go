@@ -72,6 +72,16 @@ func (g *Graph) Needed() []wire.ID {
 	return slices.SortedFunc(maps.Keys(needed), wire.ID.Compare)
 }
 
+// ParkedBetween returns the parked bundles from one ID to under a height, in no order.
+func (g *Graph) ParkedBetween(from wire.ID, under uint64) (ids []wire.ID) {
+	for id := range g.parked {
+		if id.Height < under && id.Compare(from) >= 0 {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 // Messages returns how many messages are parked. One may be in several bundles.
 func (g *Graph) Messages() int {
 	if g.distinct == 0 && g.all.messages > 0 {

@@ -72,7 +72,7 @@ func (h *historian) HighestUnder(height uint64) uint64 {
 }
 
 func (h *historian) HoldsBetween(from, under uint64) bool {
-	return len(h.store.List(wire.ID{Height: from}, under, make([]wire.ID, 0, 1))) > 0
+	return len((*member)(h).List(wire.ID{Height: from}, under, make([]wire.ID, 0, 1))) > 0
 }
 
 func (h *historian) Gaining() bool {

@@ -53,8 +53,16 @@ func (m *member) Top() uint64 { return max(m.store.Top(), max(m.store.Floor(), 1
 
 func (m *member) Floor() uint64 { return m.store.Floor() }
 
+// List includes what is parked behind a gap that may be given up. Members that wait at such gaps each hold
+// different parts of the history between them, and must exchange those first.
 func (m *member) List(from wire.ID, below uint64, into []wire.ID) []wire.ID {
-	return m.store.List(from, below, into)
+	listed := m.store.List(from, below, into)
+	if !m.history.FarGap() {
+		return listed
+	}
+	ids := slices.Concat(listed[len(into):], m.graph.ParkedBetween(from, below))
+	slices.SortFunc(ids, wire.ID.Compare)
+	return append(into, ids[:min(len(ids), cap(into)-len(into))]...)
 }
 
 func (m *member) Horizon() uint64 { return m.store.FetchFrom() }

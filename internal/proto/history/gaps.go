@@ -110,6 +110,11 @@ func (h *History) MissingIDs() (ids []wire.ID) {
 	return ids
 }
 
+// FarGap reports whether some gap has no holder nearby.
+func (h *History) FarGap() bool {
+	return slices.ContainsFunc(h.list, func(g *gap) bool { return g.remote })
+}
+
 func contains(sorted []wire.ID, id wire.ID) bool {
 	_, found := slices.BinarySearchFunc(sorted, id, wire.ID.Compare)
 	return found
@@ -120,7 +125,7 @@ func contains(sorted []wire.ID, id wire.ID) bool {
 // Once one gap has no holder nearby, all the IDs that the parked bundles lack are listed. They then share one wait,
 // and one call of GiveUp covers them.
 func (h *History) look(now mono.Time) {
-	all := slices.ContainsFunc(h.list, func(g *gap) bool { return g.remote })
+	all := h.FarGap()
 	before := h.awaited
 	h.trimmedHeads = slices.DeleteFunc(h.trimmedHeads, func(id wire.ID) bool { return !h.member.Lacks(id) })
 	h.awaited = append(h.member.Awaited(all), h.trimmedHeads...)

@@ -34,7 +34,7 @@ type Member interface {
 	Blocks(id wire.ID) bool
 	// HighestUnder returns the greatest height under a given one that the member holds, has parked or does not fetch.
 	HighestUnder(height uint64) uint64
-	// HoldsBetween reports whether its log has a bundle from one height to under another.
+	// HoldsBetween reports whether it would list a bundle from one height to under another.
 	HoldsBetween(from, under uint64) bool
 	// Gaining reports whether a catch-up is delivering, and so may yet fill any gap.
 	Gaining() bool
