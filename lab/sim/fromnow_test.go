@@ -129,3 +129,27 @@ func TestHistoryReachesANewcomerThroughAMemberThatSkippedIt(t *testing.T) {
 	s.within(3*time.Minute, "the newcomer has it all", func() bool { return len(newcomer.log) == len(alice.log) })
 	s.expect(newcomer.alarms == 0 && newcomer.status().Floor == 0, "nothing was missing or given up")
 }
+
+// The author dies before it can learn that it is an older copy, so only its last message is named to the newcomer.
+func TestMemberThatJoinedFromNowGetsTheWholeRunOfARestoredAuthor(t *testing.T) {
+	for seed := range int64(4) {
+		s := newStory(t, setting{seed: seed})
+		alice, keeper := s.pair()
+		backup, stale := alice.backUp(), keeper.backUp()
+		for range 10 {
+			alice.say("old news")
+		}
+		s.allArrive(10 * time.Second)
+		bob := s.joinFromNow()
+		s.cut(alice, keeper)
+		alice.restore(backup)
+		keeper.restore(stale)
+		run := []wire.ID{alice.say("one"), alice.say("two"), alice.say("three")}
+		keeper.hears(time.Minute, run...)
+		alice.kill()
+		s.heal()
+		bob.hears(2*time.Minute, run...)
+		entry, err := bob.channel.Get(run[0])
+		s.expect(err == nil && entry.Late, "what its start covers is marked: %v", err)
+	}
+}
