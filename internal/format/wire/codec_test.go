@@ -1,6 +1,7 @@
 package wire_test
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"encoding/binary"
 	"encoding/hex"
@@ -115,4 +116,27 @@ func BenchmarkVerifyWithTheStandardLibrary(b *testing.B) {
 	for b.Loop() {
 		ed25519.Verify(public, sum, signature)
 	}
+}
+
+func TestSignAgreesWithTheStandardLibrary(t *testing.T) {
+	for i := range 50 {
+		signer, message := key(byte(i)), bytes.Repeat([]byte{byte(i)}, 20*i)
+		if wire.Sign(signer, message) != wire.Signature(ed25519.Sign(signer, message)) {
+			t.Fatalf("the signatures of key %d differ", i)
+		}
+	}
+}
+
+func BenchmarkSign(b *testing.B) {
+	signer, sum := key(3), make([]byte, 32)
+	b.Run("wire", func(b *testing.B) {
+		for b.Loop() {
+			wire.Sign(signer, sum)
+		}
+	})
+	b.Run("standard", func(b *testing.B) {
+		for b.Loop() {
+			ed25519.Sign(signer, sum)
+		}
+	})
 }

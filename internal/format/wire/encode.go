@@ -120,7 +120,10 @@ func (m *Message) sentNonce() []byte {
 }
 
 func sign(channel ChannelID, key ed25519.PrivateKey, unsigned []byte) *Bundle {
-	return seal(channel, unsigned, func(sum []byte) []byte { return ed25519.Sign(key, sum) })
+	return seal(channel, unsigned, func(sum []byte) []byte {
+		signature := Sign(key, sum)
+		return signature[:]
+	})
 }
 
 // seal parses a bundle that lacks its last signature, and gives it one.
