@@ -3,6 +3,7 @@ package mesh
 import (
 	"net/netip"
 	"slices"
+	"sync"
 
 	"kestrel.example/skein/internal/net/link"
 )
@@ -30,18 +31,22 @@ type batches struct {
 	first map[netip.AddrPort]int
 }
 
+// spareBatches holds empty ones, with the room of their datagrams. A node needs one only until its next Flush.
+var spareBatches = sync.Pool{New: func() any { return &batches{first: map[netip.AddrPort]int{}} }}
+
 // signal sends a packet that was made in the buffer, with any that other channels have for the same node.
 func (g *Group) signal(r route, own bool, packet []byte) {
-	n, b := g.node, &g.node.batches
+	n := g.node
 	if len(n.groups) < 2 || g.demand > Calm || r.relayed || len(packet) > link.MaxBatched {
 		n.emit(r, packet)
 		return
 	}
+	if n.batches == nil {
+		n.batches = spareBatches.Get().(*batches)
+	}
+	b := n.batches
 	at, ok := b.first[r.addr]
 	if !ok {
-		if b.first == nil {
-			b.first = map[netip.AddrPort]int{}
-		}
 		at = b.add(r.addr)
 		b.first[r.addr] = at
 	}
@@ -57,19 +62,28 @@ func (g *Group) signal(r route, own bool, packet []byte) {
 }
 
 func (b *batches) add(to netip.AddrPort) int {
-	b.all = append(b.all, batch{to: to, data: []byte{byte(link.KindBatch)}})
-	return len(b.all) - 1
+	at := len(b.all)
+	b.all = slices.Grow(b.all, 1)[:at+1]
+	spent := b.all[at]
+	b.all[at] = batch{to: to, shares: spent.shares[:0], data: append(spent.data[:0], byte(link.KindBatch))}
+	return at
 }
 
 // Flush sends the small packets that wait for others to the same node. Without it they leave at the next Tick,
 // which is due at once.
 func (n *Node) Flush() {
-	for _, b := range n.batches.all {
+	sent := n.batches
+	if sent == nil {
+		return
+	}
+	for _, b := range sent.all {
 		if len(b.shares) == 1 {
 			b.data = b.data[2:]
 		}
 		n.emit(route{addr: b.to}, b.data)
+		clear(b.shares)
+		delete(sent.first, b.to)
 	}
-	n.batches.all = nil
-	clear(n.batches.first)
+	sent.all, n.batches = sent.all[:0], nil
+	spareBatches.Put(sent)
 }

@@ -73,7 +73,7 @@ type Node struct {
 	// These hold the nodes that one channel has dialled for all: by a call, although they are silent, and as lost.
 	called, doubted, retried recent
 
-	batches batches
+	batches *batches    // nil if none waits for Flush
 	buffer  []byte      // the packet being sent
 	steps   flow.Bucket // of walks, while the uplink is full
 	gauge   Gauge
@@ -152,7 +152,7 @@ func (n *Node) Tick(now mono.Time) {
 // Deadline returns when Tick is next due.
 func (n *Node) Deadline() mono.Time {
 	switch {
-	case len(n.batches.all) > 0:
+	case n.batches != nil:
 		return n.ticked
 	case n.asleep:
 		return mono.Never
