@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/lab/fixture"
@@ -108,6 +109,28 @@ func TestSkippedSignatureCheckOnPackedBundlesIsCaught(t *testing.T) {
 		s.expect(p.has(sound.ID), "phone %d read the sound bundle", p.index)
 		s.expect(!p.has(forged.ID), "phone %d did not read a packed message in another's name", p.index)
 		s.expect(!p.has(unsigned.ID), "phone %d did not read a packed bundle with a bad signature", p.index)
+	}
+}
+
+// A carrier delivers its own bundles without fetching them, so it must check what it is handed.
+func TestSkippedSignatureCheckOnHandedMessagesIsCaught(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{noLoss: true})
+	people := s.gather(6)
+	r := s.rogue()
+	s.chatter(busyRate, people...)
+	s.wait(5 * time.Second)
+	forged, sound := r.forge(people[0].node.Key()), r.write(8)
+	for _, b := range []*wire.Bundle{sound, forged} {
+		for _, p := range people {
+			r.group.Post(r.clock, p.socketAddr(), frame.HandOf(b, 0, frame.Progress{}).Append(nil))
+		}
+		s.wait(time.Second)
+	}
+	s.hush()
+	for _, p := range people {
+		s.expect(p.has(sound.ID), "phone %d read the sound message", p.index)
+		s.expect(!p.has(forged.ID), "phone %d did not read a message in another's name", p.index)
 	}
 }
 

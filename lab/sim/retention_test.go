@@ -146,6 +146,28 @@ func TestRestoredAuthorThatIsOlderThanTheRecordIsReportedByID(t *testing.T) {
 	s.expect(!bob.has(stale) && slices.Contains(bob.status().Gaps, stale), "Bob is told of it, for good: %v", bob.status().Gaps)
 }
 
+// The rogue stands for a carrier that packs a new message together with one from an old copy of a folder.
+func TestMessageThatIsLeftOutOfAPackedBundleIsReportedByID(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{noLoss: true})
+	s.invite.RetainBytes = storageCap
+	alice, bob := s.pair()
+	first := func(text string) *wire.Bundle {
+		return wire.NewSolo(storySecret.Channel(), historian, wire.Nonce{}, nil, []byte(text))
+	}
+	r, original := s.rogue(), first("before the copy was restored")
+	r.push(original, r.tellAll)
+	bob.hears(10*time.Second, original.ID)
+	forgetIDs(s, alice)
+
+	stale, fresh := first("from the old copy"), r.write(8)
+	r.push(wire.NewPacked(storySecret.Channel(), r.key, nil, []*wire.Message{&stale.Messages[0], &fresh.Messages[0]}), r.tellAll)
+	bob.hears(10*time.Second, fresh.ID)
+	bob.losePower()
+	bob.restart()
+	s.expect(!bob.has(stale.ID) && slices.Contains(bob.status().Gaps, stale.ID), "Bob is told of it, for good: %v", bob.status().Gaps)
+}
+
 func TestCarrierWithRetentionIsHeardAgainAfterAnOutage(t *testing.T) {
 	for seed := range int64(3) {
 		s := newStory(t, setting{seed: seed})

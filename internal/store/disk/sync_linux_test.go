@@ -29,3 +29,26 @@ func TestSkippedFsyncIsCaught(t *testing.T) {
 		must(t, file.Close())
 	}
 }
+
+// A commit syncs its files through SyncAll, which must leave out none of them.
+func TestSkippedFsyncOfACommitIsCaught(t *testing.T) {
+	root := t.TempDir()
+	dir, err := disk.OS(root)
+	must(t, err)
+	defer dir.Close()
+	must(t, syscall.Mkfifo(filepath.Join(root, "pipe"), 0o600))
+	for _, names := range [][]string{{"pipe"}, {"pipe", "a", "b"}, {"a", "pipe", "b"}, {"a", "b", "pipe"}} {
+		var files []disk.File
+		for _, name := range names {
+			file, err := dir.Create(name)
+			must(t, err)
+			files = append(files, file)
+		}
+		if err := dir.SyncAll(files); !errors.Is(err, syscall.EINVAL) {
+			t.Errorf("of %v, the pipe's sync did not reach the kernel: %v", names, err)
+		}
+		for _, file := range files {
+			must(t, file.Close())
+		}
+	}
+}
