@@ -43,10 +43,19 @@ func (c *Channel) with(call func(now mono.Time) error) error {
 
 // durably is with, and then waits until what the call has changed is on disk.
 func (c *Channel) durably(call func(now mono.Time) error) error {
-	if err := c.with(call); err != nil {
+	done := make(chan error, 1)
+	// The wait begins in the same step as the call, or it could miss the commit that carries the change and fails.
+	err := c.with(func(now mono.Time) error {
+		if err := call(now); err != nil {
+			return err
+		}
+		c.inner.AfterCommit(now, func(err error) { done <- err })
+		return nil
+	})
+	if err != nil {
 		return err
 	}
-	return c.awaitCommit()
+	return c.committed(done)
 }
 
 // awaitCommit waits for a commit of all that the channel has taken so far. If that fails, changed settings hold
@@ -54,6 +63,11 @@ func (c *Channel) durably(call func(now mono.Time) error) error {
 func (c *Channel) awaitCommit() error {
 	done := make(chan error, 1)
 	c.node.step(func(_ *engine.Node, now mono.Time) { c.inner.AfterCommit(now, func(err error) { done <- err }) })
+	return c.committed(done)
+}
+
+// committed returns the result of a commit, or ErrClosed.
+func (c *Channel) committed(done <-chan error) error {
 	select {
 	case err := <-done:
 		return err

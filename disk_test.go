@@ -145,3 +145,19 @@ func TestBackupOfAWorkingNodeHasAllThatWasSaved(t *testing.T) {
 		}
 	}
 }
+
+func TestGivingUpOnAFullDiskFails(t *testing.T) {
+	t.Parallel()
+	disk := memdisk.New()
+	channel := Must(Open(t, "", rig.With(skein.Options{}, rig.Hooks{FS: disk})).Join(NewGap(t).Invite))
+	Eventually(t, "a missing message", func() bool { return len(channel.Status().Missing) > 0 })
+	disk.SetFull(true)
+	for range 20 {
+		if err := channel.GiveUp(); !errors.Is(err, skein.ErrFull) || channel.Status().Skipped > 0 {
+			t.Fatalf("it returned %v", err)
+		}
+	}
+	disk.SetFull(false)
+	Check(channel.GiveUp())
+	Eventually(t, "the gap", func() bool { return channel.Status().Skipped == 1 })
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
@@ -135,20 +136,31 @@ func (n *Node) joined() []*Channel {
 // confirmed, the node first goes on sending them, across restarts, and lists the channel in
 // [NodeStatus.Leaving] meanwhile. Joining again before that ends finds the log as it was.
 func (c *Channel) Leave() error {
-	if err := c.depart(); err != nil {
+	handedOn := make(chan struct{})
+	if err := c.depart(func() { close(handedOn) }); err != nil {
 		return err
+	}
+	select {
+	case <-handedOn:
+	case <-time.After(handOnWait):
 	}
 	return c.awaitCommit()
 }
 
-func (c *Channel) depart() error {
+// handOnWait is how long Leave waits to hear that a member which stays has the log, so that the copy is usually gone
+// when it returns. After that the node goes on asking in the background.
+const handOnWait = 2 * time.Second
+
+func (c *Channel) depart(handedOn func()) error {
 	now := c.node.lockDisk()
 	defer c.node.unlock(now)
 	if err := c.ended(); err != nil {
 		return err
 	}
 	defer c.node.dismiss(c.id)
-	return c.inner.Depart(now)
+	err := c.inner.Depart(now)
+	c.inner.AfterHandingOn(handedOn)
+	return err
 }
 
 // Discard quits a channel and deletes this node's copy at once, with any messages that are not yet

@@ -50,7 +50,7 @@ The first version passed 600 seeds under the old judge. A stricter judge, and re
 | Hundreds of late messages in each log, with 60 KB limits (real) | Low messages sat in high bundles, and came after the gap's descendants | Unpack all that is lower before each gap is given up | None left but at a from-now member, in 4 runs |
 | The same runs took 89-105 s to come to rest | Each step of a range search began a new wait of 27 s | A range has no wait of its own | 59-84 s |
 | An ancestor came unmarked (3 in 4,500 seeds) | A restored author's message passed for history, so its deps were not followed | Anything lower than such a message is marked | Those seeds |
-| A from-now member lost a restored author's earlier messages (2 in 10,000) | The same | Follow one author's run, up to 64 messages | Those seeds |
+| A from-now member lost a restored author's earlier messages (2 in 10,000) | The same | Follow one author's run, up to 256 messages (64 failed 1 seed in 5,000) | Those seeds |
 | A head that everybody had trimmed was lost unreported (5 in 14,500) | Only a member that had trimmed it named it | Answers to a Sync name lost heads, and searches pass on that an ID was trimmed | Those seeds |
 
 ## Wrong guesses

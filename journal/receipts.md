@@ -52,4 +52,5 @@ A leaver now answers "leaving". That fixes the reported cases, but three more lo
 | A leaves on B's receipt. Then B leaves. | A's query says that it is leaving, so B makes the same note. |
 
 Handing the log on at every `Leave` would need no note. But then leaving while offline would never delete at once, even in a large channel, and users expect that it does.
-What remains: `Discard` and a lost disk tell nobody, and three witnesses and their author that all leave take a message with them.
+The independent check then had three witnesses and their author all leave, and the message went with them. So every leaver that has a neighbour now hands the log on, which takes a round trip.
+What remains: `Discard` and a lost disk tell nobody.

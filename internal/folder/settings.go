@@ -50,6 +50,8 @@ type Membership struct {
 	Joining bool `json:"joining,omitempty"`
 	// Start is set once a member that joined from now has got there.
 	Start *Start `json:"start,omitempty"`
+	// Proven is the index up to which other members are known to have the log.
+	Proven uint64 `json:"proven,omitempty"`
 	// FewHolders is true if others may lack messages that only this member and one or two more hold, so that Leave
 	// hands the log on first.
 	FewHolders bool `json:"few_holders,omitempty"`

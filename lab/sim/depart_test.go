@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -67,7 +68,7 @@ func TestMemberThatStaysGetsTheMessagesOfThoseThatLeft(t *testing.T) {
 			id := ann.say("bye")
 			s.allArrive(time.Minute)
 			bob.depart()
-			s.expect(bob.gone(), "the witness goes at once")
+			s.within(2*time.Second, "the witness goes as soon as the author has answered", bob.gone)
 			ann.depart()
 			s.wait(time.Second)
 			ann.kill()
@@ -135,5 +136,24 @@ func TestLeaveThatFailsLosesNoLaterMessage(t *testing.T) {
 		ann.kill()
 		ann.restart()
 		s.expect(ann.state(id) == engine.StateSaved, "the message is kept, after operation %d failed", failing)
+	}
+}
+
+func TestLastOfManyHoldersThatLeaveWaitsForTheMemberThatIsAway(t *testing.T) {
+	for _, pause := range []time.Duration{0, 5 * time.Second} {
+		s := newStory(t, setting{})
+		people := s.gather(6)
+		away, holders := people[0], people[1:]
+		s.wait(time.Minute)
+		away.kill()
+		id := holders[0].say("last words")
+		s.allArrive(time.Minute)
+		for _, p := range slices.Backward(holders) {
+			p.depart()
+			s.wait(pause)
+		}
+		away.restart()
+		away.hears(2*time.Minute, id)
+		s.within(2*time.Minute, "then they all go", func() bool { return every(holders, (*person).gone) })
 	}
 }

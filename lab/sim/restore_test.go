@@ -201,3 +201,24 @@ func TestAuthorWhoseLogHasAllItsMessagesSendsAgainWithNobodyInReach(t *testing.T
 	s.heal()
 	bob.hears(time.Minute, first, second)
 }
+
+func TestBackupWaitsForARestartingHolderHoweverManyStaleMembersItMeets(t *testing.T) {
+	s := newStory(t, setting{})
+	people := s.gather(5)
+	alice, holder, stale := people[0], people[1], people[2:]
+	s.wait(time.Minute)
+	backup := alice.archive()
+	for _, p := range stale {
+		p.kill()
+	}
+	first := alice.sendWhenFree(recoveryWait, "key", "pay 5")
+	s.allArrive(time.Minute)
+	holder.kill()
+	alice.restore(backup)
+	for _, p := range stale {
+		p.restart()
+	}
+	s.throughout(15*time.Second, "she refuses new messages", alice.isBusy)
+	holder.restart()
+	s.expect(alice.sendWhenFree(2*time.Minute, "key", "pay 5") == first, "the retry gives the first message")
+}

@@ -358,3 +358,19 @@ func TestLimitSetLateTrimsALongLogThatTheMemberWroteItself(t *testing.T) {
 	}
 	s.within(20*time.Second, "it has trimmed", func() bool { return alice.status().Floor > 0 })
 }
+
+func TestFormerCarrierKeepsItsAgeLimitWithNobodyInReach(t *testing.T) {
+	s := newStory(t, setting{})
+	s.invite.RetainAge = time.Minute
+	people := s.gather(8)
+	s.chatter(100, people...)
+	s.wait(10 * time.Second)
+	carrier := people[slices.IndexFunc(people, func(p *person) bool { return p.status().Carrying })]
+	s.hush()
+	s.allArrive(10 * time.Second)
+	s.wait(5 * time.Second)
+	s.cut(carrier)
+	carrier.kill()
+	carrier.restart()
+	s.within(90*time.Second, "all has expired", func() bool { return carrier.channel.First() == carrier.channel.End() })
+}

@@ -14,6 +14,10 @@ import (
 // No commit may be running.
 func (c *Channel) Depart(now mono.Time) error {
 	n := c.node
+	// The other holders may be leaving too, and only their answers can show that.
+	if len(c.peers()) > 0 && len(c.store.DurableHeads()) > 0 {
+		c.setFewHolders(true)
+	}
 	if messages, _ := c.outbox.Size(); messages == 0 && !c.mayHoldLastCopy() {
 		return n.Leave(now, c.ID())
 	}
@@ -22,6 +26,16 @@ func (c *Channel) Depart(now mono.Time) error {
 	n.departing = append(n.departing, c)
 	n.connect(now)
 	return nil
+}
+
+// AfterHandingOn has done called once a departure that waits only for a receipt for the log has ended, and at once
+// for any other. Done must not call the node.
+func (c *Channel) AfterHandingOn(done func()) {
+	if messages, _ := c.outbox.Size(); c.left || messages > 0 || len(c.peers()) == 0 {
+		done()
+		return
+	}
+	c.handedOn = done
 }
 
 // owes reports whether the member has something that must reach a member that is staying, before it is deleted.
@@ -81,6 +95,9 @@ func (n *Node) finishDepartures(now mono.Time) {
 			return false
 		default:
 			_ = n.Leave(now, c.ID()) // after a failure the marks on disk make the next Open try again
+			if c.handedOn != nil {
+				c.handedOn()
+			}
 		}
 		return true
 	})

@@ -20,7 +20,7 @@ const (
 	// refetchedFanOut is how many neighbours hear of one: enough for nearly every member to hear through loss.
 	refetchedFanOut = 8
 	// longestRun is how many messages of one author are followed back into skipped history.
-	longestRun = 64
+	longestRun = 256
 )
 
 // errWaiving refuses a bundle until a commit has stored the report of what it leaves out.

@@ -23,6 +23,8 @@ type keeping struct {
 	refetched []*wire.Bundle
 	// synced is the last round of the syncer whose end was reported, and pastGaps the first after the last give-up.
 	synced, pastGaps syncer.Ticket
+	// handedOn, unless nil, is called when the member has left.
+	handedOn func()
 	// newcomer is true while the member was invited by others, and has yet to get their history.
 	newcomer bool
 	// firstSyncAt is when the member was first synced since it started, or zero.

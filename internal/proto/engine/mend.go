@@ -136,6 +136,7 @@ func (c *Channel) cutBack() {
 	c.syncer.LostTouch(c.now())
 	if err == nil {
 		c.trimming = trimming{}
+		c.amend(func(s *Settings) { s.Proven = 0 })
 		c.outbox.Rewind(c.now())
 		c.discardDependants(c.unspread...)
 		c.unspread = slices.DeleteFunc(c.unspread, func(id wire.ID) bool { return !c.damaged(id) })

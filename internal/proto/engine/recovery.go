@@ -27,7 +27,7 @@ const (
 
 const (
 	// A member that does not know which message it sent last waits as long as a search would for members that it
-	// knows and cannot reach, unless it has manyHolders neighbours.
+	// knows and cannot reach. With up to manyHolders neighbours, it compares again with each new one.
 	manyHolders = 3
 	// One that has its last message gives its neighbours only catchUpWait to bring back what its app has read.
 	catchUpWait = 5 * time.Second
@@ -104,7 +104,7 @@ func (c *Channel) beginRecovery(cause string, awaited ...wire.ID) {
 	}
 	recovery.Awaited = slices.SortedFunc(slices.Values(slices.Concat(recovery.Awaited, awaited)), wire.ID.Compare)
 	recovery.Awaited = slices.Compact(recovery.Awaited)
-	c.amend(func(s *Settings) { s.Recovery, s.Restored, s.Shortened = recovery, false, false })
+	c.amend(func(s *Settings) { s.Recovery, s.Restored, s.Shortened, s.Proven = recovery, false, false, 0 })
 	c.round, c.beganAt, c.comparedAt = c.syncer.Request(c.now()), c.now(), 0
 	c.planUpkeep(0)
 	c.emit(Event{Kind: RecoveryChanged, Err: &RecoveryError{Cause: recovery.Cause}})
@@ -142,7 +142,7 @@ func (c *Channel) askedEnough() bool {
 	recovery, compared := c.settings.Recovery, c.syncer.Finished(c.round)
 	switch {
 	case len(recovery.Awaited) == 0:
-		return compared && (!c.unreached() || len(c.peers()) >= manyHolders || c.now().Sub(c.comparedAt) >= history.MissingAfter)
+		return compared && (!c.unreached() || c.now().Sub(c.comparedAt) >= history.MissingAfter)
 	case recovery.Cause == causeLog || recovery.Cause == causeOutbox && recovery.Lost == 0:
 		return compared || c.now().Sub(c.beganAt) >= catchUpWait
 	}

@@ -38,10 +38,13 @@ func (c *Channel) trim() {
 		c.planUpkeep(history.ReadingTime)
 	}
 	c.retryLaterIf(c.store.Retain(store.Limits{
-		Bytes: c.retainBytes(), Age: c.settings.RetainAge, UpTo: hold.UpTo, Keep: hold.Keep, Proven: hold.Proven,
+		Bytes: c.retainBytes(), Age: c.settings.RetainAge, UpTo: hold.UpTo, Keep: hold.Keep, Proven: max(hold.Proven, c.settings.Proven),
 	}))
-	if c.store.NeedsProof() {
-		for _, id := range t.Prove(end, c.store.DurableHeads()) {
+	if c.settings.RetainAge > 0 && hold.Proven > c.settings.Proven {
+		c.amend(func(s *Settings) { s.Proven = hold.Proven })
+	}
+	if c.store.NeedsProof() || c.settings.RetainAge > 0 && t.ProofDue(now, c.packedAt) {
+		for _, id := range t.Prove(now, end, c.store.DurableHeads()) {
 			c.outbox.Pin(now, id)
 		}
 	}

@@ -18,6 +18,8 @@ const (
 	// monotonic clock stops while a phone sleeps, so a longer wait could be many times longer than planned.
 	trimsPerAge = 8
 	rarestTrim  = 10 * time.Minute
+	// proveEvery is how often a carrier with an age limit asks whether others have its log.
+	proveEvery = 10 * time.Second
 )
 
 // Trimmer decides what retention must leave in the log, whatever the limits are. It keeps two rules: the app
@@ -29,6 +31,7 @@ type Trimmer struct {
 	markedAt               mono.Time
 	// proven is how far others have the log. Once all pins are confirmed, they have it up to proving.
 	proven, proving uint64
+	provingAt       mono.Time
 	pins            []wire.ID
 	// heldFor is the oldest unconfirmed message whose cites were last kept.
 	heldFor wire.ID
@@ -65,13 +68,19 @@ func (t *Trimmer) Hold(now mono.Time, end uint64, unconfirmed []*wire.Message) H
 	return h
 }
 
+// ProofDue reports whether a member that last packed a bundle at that time should prove its log ahead of need.
+// Entries also come of age while it is offline, when nobody can be asked.
+func (t *Trimmer) ProofDue(now, packedAt mono.Time) bool {
+	return packedAt >= t.provingAt && (now.Sub(packedAt) >= ReadingTime/2 || now.Sub(t.provingAt) >= proveEvery)
+}
+
 // Prove starts to find out whether others have the log up to end, unless that is already under way. It returns
 // the IDs to pin, which is to ask receipts for. Receipts for all heads prove the whole log.
-func (t *Trimmer) Prove(end uint64, heads []wire.ID) []wire.ID {
+func (t *Trimmer) Prove(now mono.Time, end uint64, heads []wire.ID) []wire.ID {
 	if len(t.pins) > 0 {
 		return nil
 	}
-	t.pins, t.proving = slices.Clone(heads), end
+	t.pins, t.proving, t.provingAt = slices.Clone(heads), end, now
 	return heads
 }
 

@@ -47,7 +47,7 @@ func TestTrimmerTakesReceiptsForAllHeadsAsProof(t *testing.T) {
 	var trimmer Trimmer
 	left, right, later := wire.ID{Height: 8}, wire.ID{Height: 9}, wire.ID{Height: 20}
 	heads := []wire.ID{left, right}
-	if !slices.Equal(trimmer.Prove(10, heads), heads) || trimmer.Prove(30, []wire.ID{later}) != nil {
+	if !slices.Equal(trimmer.Prove(0, 10, heads), heads) || trimmer.Prove(0, 30, []wire.ID{later}) != nil {
 		t.Fatal("it should pin the first heads, and no more until they are confirmed")
 	}
 	if trimmer.Confirmed(later) || trimmer.Confirmed(left) || trimmer.Confirmed(left) || trimmer.Hold(0, 30, nil).Proven != 0 {
@@ -56,7 +56,7 @@ func TestTrimmerTakesReceiptsForAllHeadsAsProof(t *testing.T) {
 	if !trimmer.Confirmed(right) || trimmer.Hold(0, 30, nil).Proven != 10 {
 		t.Fatal("both heads prove the log as it was when they were pinned")
 	}
-	if len(trimmer.Prove(30, []wire.ID{later})) != 1 || !trimmer.Confirmed(later) || trimmer.Hold(0, 30, nil).Proven != 30 {
+	if len(trimmer.Prove(0, 30, []wire.ID{later})) != 1 || !trimmer.Confirmed(later) || trimmer.Hold(0, 30, nil).Proven != 30 {
 		t.Fatal("the next proof did not follow")
 	}
 }
