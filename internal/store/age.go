@@ -1,9 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
-	"errors"
-	"io/fs"
 	"slices"
 	"time"
 )
@@ -83,11 +80,6 @@ func (s *Store) noticeClock() error {
 // resumeClock is the first look. No steady clock spans a restart, so the time since the last record counts as
 // the wall clock gives it, unless that is not to be believed, or the clock has caught up after being set back.
 func (s *Store) resumeClock(now int64) error {
-	data, err := ReadFile(s.fs, s.path(clockName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrDamaged) {
-		return err
-	}
-	s.clock.behind, _ = binary.Varint(data)
 	dated := slices.DeleteFunc(slices.Clone(s.segments), func(g *segment) bool { return g.newest == 0 })
 	if len(dated) == 0 {
 		return nil

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk"
@@ -21,14 +22,20 @@ type Commit struct {
 	names bool  // whether to sync the folder
 	err   error // set if a file could not be opened
 
-	last   summary
-	heads  []wire.ID
-	outbox outboxPoint
-	seal   *sealing
-	keys   *keyJob
-	trim   *trimJob
-	waive  *waiverJob
-	store  *Store // only for what never changes
+	last    summary
+	heads   []wire.ID
+	outbox  outboxPoint
+	seal    *sealing
+	keys    *keyJob
+	trim    *trimJob
+	waive   *waiverJob
+	rewrite *rewriteJob
+	mend    mendJob
+	store   *Store // only for what never changes
+
+	// obsolete names the files to delete, and after Run those that are still there, for the reason in deleteErr.
+	obsolete  []string
+	deleteErr error
 
 	// probeName, unless empty, is the file for a probe. If probes stays true, its success ends the fault.
 	probeName string
@@ -43,9 +50,10 @@ func (s *Store) Dirty() bool {
 
 // Begin starts a commit. The last one must be finished. All other calls but Close may go on meanwhile.
 func (s *Store) Begin() *Commit {
-	choresErr := errors.Join(s.syncMended(), s.compactOutbox())
 	c := &s.commit
 	*c = Commit{store: s, fs: s.fs, dir: s.dir, files: c.files[:0], heads: append(c.heads[:0], s.heads...)}
+	c.mend, c.rewrite = s.planMending(), s.planRewrite()
+	c.obsolete, s.obsolete = s.obsolete, nil
 	for _, g := range s.segments[s.sealed:] {
 		c.take(&g.log)
 	}
@@ -55,7 +63,6 @@ func (s *Store) Begin() *Commit {
 	c.take(&s.outbox.log)
 	s.planProbe(c)
 	c.keys, c.trim, c.waive = s.planKeys(), s.beginTrim(), s.planWaivers()
-	_ = s.failed(choresErr)
 	c.last, c.outbox, c.seal = s.active().summary, s.outbox.point(), s.planSealing()
 	c.names, s.namesUnsynced, s.choresDue = s.namesUnsynced, false, false
 	return c
@@ -71,6 +78,11 @@ func (c *Commit) take(t *tail) {
 
 // Run does the syncs. It touches nothing that the store changes, so any goroutine may call it.
 func (c *Commit) Run() error {
+	c.obsolete = slices.DeleteFunc(c.obsolete, func(name string) bool {
+		err := remove(c.fs, name)
+		c.deleteErr = errors.Join(c.deleteErr, err)
+		return err == nil
+	})
 	if c.err != nil {
 		return c.err
 	}
@@ -78,6 +90,8 @@ func (c *Commit) Run() error {
 	if err := c.fs.SyncAll(c.files); err != nil {
 		return err
 	}
+	// This follows the other syncs, since it could otherwise use up an error of the same file that they must see.
+	c.mend.run(c.fs)
 	if c.names {
 		if err := c.fs.SyncDir(c.dir); err != nil {
 			return err
@@ -89,6 +103,7 @@ func (c *Commit) Run() error {
 	c.seal.run(c.store)
 	c.keys.run(c.store)
 	c.trim.run(c.store)
+	c.rewrite.run(c.store)
 	if c.probeName != "" {
 		c.probeErr = probe(c.fs, c.probeName)
 	}
@@ -99,13 +114,18 @@ func (c *Commit) Run() error {
 // Otherwise the store forgets all that is not durable, also what came after Begin, and carries on.
 func (s *Store) Finish(c *Commit, err error) {
 	s.finishWaivers(c.waive, err)
+	s.finishMending(&c.mend, err)
+	s.obsolete = append(s.obsolete, c.obsolete...)
+	_ = s.failed(c.deleteErr)
 	if s.failed(err) != nil {
 		s.namesUnsynced = s.namesUnsynced || c.names
 		s.rollBack()
 		s.rollBackOutbox()
+		s.finishRewrite(c.rewrite, err)
 	} else {
 		s.advance(c)
 		s.advanceOutbox(c.outbox)
+		s.finishRewrite(c.rewrite, nil)
 		s.finishSealing(c.seal)
 		s.finishKeys(c.keys)
 		s.finishTrim(c.trim)
@@ -117,7 +137,7 @@ func (s *Store) Finish(c *Commit, err error) {
 		s.sealAgain(c.seal)
 	}
 	trimmed := c.trim != nil
-	c.seal, c.keys, c.trim = nil, nil, nil
+	c.seal, c.keys, c.trim, c.rewrite = nil, nil, nil, nil
 	if trimmed {
 		s.noteTrimDue()
 	}
@@ -128,18 +148,25 @@ func (s *Store) advance(c *Commit) {
 		switch {
 		case g.log.file == nil:
 		case g.number < c.last.number:
-			s.markLog(&g.log, &g.summary)
+			g.log.mark(g.mark()...)
 			g.log.close()
 			s.choresDue = true
 		case g.number == c.last.number && (g.number != s.durable.number || c.last.records != s.durable.records):
-			s.markLog(&g.log, &c.last)
+			g.log.mark(c.last.mark()...)
 		}
 	}
 	s.choresDue = s.choresDue || c.last.number != s.durable.number
 	s.durable, s.durableHeads, c.heads = c.last, c.heads, s.durableHeads
 }
 
-func (s *Store) markLog(t *tail, g *summary) { s.mark(t, g.mark()...) }
+// deleteLater has the next commit delete the numbered files that the store no longer reads. Open deletes
+// any that a crash leaves.
+func (s *Store) deleteLater(number uint64, suffixes ...string) {
+	for _, suffix := range suffixes {
+		s.obsolete = append(s.obsolete, s.name(number, suffix))
+	}
+	s.choresDue = true
+}
 
 func (g *summary) mark() []uint64 {
 	newest := uint64(max(0, g.newest))

@@ -20,12 +20,6 @@ type damage struct {
 	id wire.ID
 }
 
-// mending is a log file that Mend has written to and not yet synced.
-type mending struct {
-	file    disk.File
-	records []damage
-}
-
 func indexOfSpot(all []damage, at spot) int {
 	return slices.IndexFunc(all, func(d damage) bool { return d.at == at })
 }
@@ -79,6 +73,7 @@ func (s *Store) inspect() {
 // forgetDamage drops the notes on records that are no longer in the log.
 func (s *Store) forgetDamage(gone func(spot) bool) {
 	s.damaged = slices.DeleteFunc(s.damaged, func(d damage) bool { return gone(d.at) })
+	s.mended = slices.DeleteFunc(s.mended, func(d damage) bool { return gone(d.at) })
 	s.suspects = slices.DeleteFunc(s.suspects, gone)
 }
 
@@ -126,70 +121,57 @@ func (s *Store) damageOf(id wire.ID) int {
 }
 
 // Mend writes a verified bundle over its damaged record. Every position stays valid. It does nothing if b
-// is not among Damaged. The record is Durable again after the next commit, or at once if it was the last.
+// is not among Damaged. The record is Durable again after the next commit.
 func (s *Store) Mend(b *wire.Bundle) error {
 	i := s.damageOf(b.ID)
 	if i < 0 {
 		return nil
 	}
 	d := s.damaged[i]
-	if err := s.failed(s.overwrite(d, b)); err != nil {
+	if err := s.failed(s.overwrite(d.at, b)); err != nil {
 		return fmt.Errorf("mending bundle %v: %w", b.ID, err)
 	}
 	s.archive().log.close()
 	s.clearDamage(d.at, b)
-	s.choresDue = true
-	if s.inspect(); len(s.damaged) == 0 {
-		return s.syncMended()
-	}
+	s.mended, s.choresDue = append(s.mended, d), true
+	s.inspect()
 	return nil
 }
 
-// overwrite opens the file anew, because a sync through the commit's handle could use up an error that
-// the commit must see.
-func (s *Store) overwrite(d damage, b *wire.Bundle) error {
-	m, g := &s.mending, d.at.segment
-	if len(m.records) > 0 && m.records[0].at.segment != g {
-		if err := s.syncMended(); err != nil {
-			return err
-		}
-	}
-	p, err := s.place(g, d.at.record)
+// overwrite writes b in the place of a record's body.
+func (s *Store) overwrite(at spot, b *wire.Bundle) error {
+	g := at.segment
+	p, err := s.place(g, at.record)
 	if err != nil {
 		return err
 	}
-	if len(m.records) == 0 {
-		release(m.file)
-		name := s.name(g.number, logSuffix)
-		if m.file, err = s.fs.Open(name); errors.Is(err, fs.ErrNotExist) {
-			m.file, err = s.fs.Create(name)
-			s.namesUnsynced = true
-		}
-		if err != nil {
-			return err
-		}
+	name := s.name(g.number, logSuffix)
+	file, err := s.fs.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		file, err = s.fs.Create(name)
+		s.namesUnsynced = true
 	}
-	if _, err := m.file.WriteAt(b.Raw, int64(p.body.offset)); err != nil {
+	if err != nil {
 		return err
 	}
-	m.records = append(m.records, d)
-	if g.table != nil {
-		return nil
-	}
-	// The heads around it may have gone too, and the log must be able to stand in for its index again.
-	if err := s.rewriteHead(d.at, b); err != nil || d.at.record+1 == g.records {
+	defer release(file)
+	if _, err := file.WriteAt(b.Raw, int64(p.body.offset)); err != nil || g.table != nil {
 		return err
 	}
-	if next := (spot{g, d.at.record + 1}); s.damageAt(next) < 0 {
+	// The heads around it may have gone too, and the index must be able to be rebuilt from the log.
+	if err := s.rewriteHead(file, at, b); err != nil || at.record+1 == g.records {
+		return err
+	}
+	if next := (spot{g, at.record + 1}); s.damageAt(next) < 0 {
 		if following, err := s.load(next); err == nil {
-			return s.rewriteHead(next, following)
+			return s.rewriteHead(file, next, following)
 		}
 	}
 	return nil
 }
 
 // rewriteHead writes a sealed record's head from the index, and with the first the file's header.
-func (s *Store) rewriteHead(at spot, b *wire.Bundle) error {
+func (s *Store) rewriteHead(file disk.File, at spot, b *wire.Bundle) error {
 	g, x := at.segment, s.index(at.segment)
 	before, previous := place{body: extent{offset: uint32(headerSize(logMarkValues))}, chain: g.start.chain}, int64(0)
 	if at.record > 0 {
@@ -208,23 +190,46 @@ func (s *Store) rewriteHead(at spot, b *wire.Bundle) error {
 		return nil
 	}
 	if at.record == 0 {
-		s.mark(&tail{file: s.mending.file}, g.mark()...)
+		(&tail{file: file}).mark(g.mark()...)
 	}
-	_, err = s.mending.file.WriteAt(head, before.body.end())
+	_, err = file.WriteAt(head, before.body.end())
 	return err
 }
 
-// syncMended makes the mended records durable, or lists them as damaged again.
-func (s *Store) syncMended() error {
-	m := s.mending
-	if s.mending = (mending{}); m.file == nil {
-		return nil
+// mendJob is the part of a commit that syncs mended records.
+type mendJob struct {
+	records []damage
+	files   []string
+	err     error
+}
+
+func (s *Store) planMending() mendJob {
+	job := mendJob{records: s.mended}
+	for _, d := range s.mended {
+		if name := s.name(d.at.segment.number, logSuffix); !slices.Contains(job.files, name) {
+			job.files = append(job.files, name)
+		}
 	}
-	err := errors.Join(m.file.Sync(), m.file.Close())
-	if err != nil {
-		for _, d := range m.records {
+	s.mended = nil
+	return job
+}
+
+func (job *mendJob) run(fsys disk.FS) {
+	for _, name := range job.files {
+		file, err := fsys.Open(name)
+		if err == nil {
+			err = errors.Join(file.Sync(), file.Close())
+		}
+		job.err = errors.Join(job.err, err)
+	}
+}
+
+// finishMending lists the job's records as damaged again, unless they are durable.
+func (s *Store) finishMending(job *mendJob, commitErr error) {
+	if s.failed(job.err) != nil || commitErr != nil {
+		for _, d := range job.records {
 			s.noteDamage(d.at, d.id)
 		}
 	}
-	return s.failed(err)
+	*job = mendJob{}
 }

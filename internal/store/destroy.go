@@ -32,7 +32,7 @@ func Shelve(fsys disk.FS, dir string) error {
 }
 
 // Shelved returns how many such files Open found.
-func (s *Store) Shelved() int { return s.shelved }
+func (s *Store) Shelved() int { return len(s.shelved) }
 
 // Destroy removes dir and every file in it. The store must be closed. Each step
 // leaves a folder that opens, so a crash on the way does no harm.

@@ -158,7 +158,7 @@ func FuzzParsers(f *testing.F) {
 	must(f, err)
 	f.Add(manifest)
 	f.Add((&recordHead{id: folder.retired, entries: 1, skips: (*skips)(nil).with(9)}).append(nil))
-	f.Add(entryHead{kindSaved, 1, hashKey("key")}.append(nil))
+	f.Add(entryHead{kindFollows, 1, hashKey("key"), Position{1, 2}}.append(nil))
 	for _, name := range []string{floorName, waivedName} {
 		data, err := ReadFile(folder.disk, path.Join(testDir, name))
 		must(f, err)

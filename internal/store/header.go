@@ -26,6 +26,13 @@ func beginHeader(scratch []byte, values []uint64) []byte {
 	return head
 }
 
+// encodeHeader returns a whole header with no body.
+func encodeHeader(scratch []byte, values []uint64) []byte {
+	head := beginHeader(scratch, values)
+	endFrame(head, 0, nil)
+	return head
+}
+
 // parseHeader fills values from a header's meta, and reports whether it is one.
 func parseHeader(name string, meta []byte, values []uint64) (bool, error) {
 	rest, ours := bytes.CutPrefix(meta, []byte(magic))

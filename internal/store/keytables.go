@@ -123,7 +123,7 @@ func (s *Store) finishKeys(job *keyJob) {
 		return slices.ContainsFunc(job.older, func(old keyTable) bool { return old.number == t.number })
 	})
 	for _, old := range job.older {
-		s.removeKeyTable(old)
+		s.deleteLater(old.number, keySuffixes[:]...)
 	}
 	if o := &s.outbox; len(job.fresh) > 0 {
 		for row := range slices.Chunk(job.fresh, keyRowSize) {
@@ -146,14 +146,8 @@ func (s *Store) expireKeys() {
 		if rows -= t.rows; t.segment >= s.segments[0].number || rows < keptKeys {
 			return
 		}
-		s.removeKeyTable(t)
+		s.deleteLater(t.number, keySuffixes[:]...)
 		s.keyTables = s.keyTables[1:]
-	}
-}
-
-func (s *Store) removeKeyTable(t keyTable) {
-	for _, suffix := range keySuffixes {
-		_ = remove(s.fs, s.name(t.number, suffix)) // a leftover holds only true rows
 	}
 }
 

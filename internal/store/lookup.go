@@ -42,7 +42,8 @@ func (s *Store) Durable(id wire.ID) bool {
 }
 
 func (s *Store) durableAt(at spot) bool {
-	return at.record < s.durableRecords(at.segment) && s.damageAt(at) < 0 && indexOfSpot(s.mending.records, at) < 0
+	return at.record < s.durableRecords(at.segment) && s.damageAt(at) < 0 &&
+		indexOfSpot(s.mended, at) < 0 && indexOfSpot(s.commit.mend.records, at) < 0
 }
 
 func (s *Store) durableRecords(g *segment) int {

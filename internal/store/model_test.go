@@ -55,14 +55,21 @@ type model struct {
 
 	commit                     *Commit
 	commitRecords, commitSaves int
+	// mended holds the records that no commit has synced since their mending. The running one covers commitMended of them.
+	mended       []twinRecord
+	commitMended int
 
 	// fuse counts down the disk operations until the next crash. wreck is the disk as it was then.
-	fuse  int
-	wreck *memdisk.Disk
-	calm  bool // no faults, while checking
+	fuse    int
+	wreck   *memdisk.Disk
+	calm    bool // no faults, while checking
+	maySync bool
 }
 
-func (m *model) hook(memdisk.Op, string) error {
+func (m *model) hook(op memdisk.Op, name string) error {
+	if (op == memdisk.OpSync || op == memdisk.OpSyncDir) && !m.maySync {
+		m.t.Fatalf("%s was synced outside Open and Run", name)
+	}
 	if m.calm {
 		return nil
 	}
@@ -171,13 +178,16 @@ func (m *model) stepCommit() {
 	if m.commit == nil {
 		if m.store.Dirty() {
 			m.commit, m.commitRecords, m.commitSaves = m.store.Begin(), len(m.twin.records), len(m.saved)
-		} else if m.twin.durable < len(m.twin.records) || m.accepted < len(m.saved) {
+			m.commitMended = len(m.mended)
+		} else if m.twin.durable < len(m.twin.records) || len(m.mended) > 0 || m.accepted < len(m.saved) {
 			m.t.Fatal("the store is not dirty, but holds what is not durable")
 		}
 		return
 	}
 	c := m.commit
+	m.maySync = true
 	err := c.Run()
+	m.maySync = false
 	if m.wreck != nil {
 		return
 	}
@@ -186,6 +196,7 @@ func (m *model) stepCommit() {
 		m.save()
 	}
 	m.store.Finish(c, err)
+	m.mended = m.mended[m.commitMended:]
 	m.noteFloor()
 	if m.commit = nil; err == nil {
 		m.twin.durable, m.accepted = m.commitRecords, m.commitSaves
@@ -262,8 +273,10 @@ func (m *model) noteFloor() {
 
 // reopen opens the store, again and again if the disk fails. Power may go meanwhile.
 func (m *model) reopen() {
-	m.commit, m.wreck, m.fuse = nil, nil, -1
+	m.commit, m.wreck, m.mended, m.fuse = nil, nil, nil, -1
 	m.disk.SetHook(m.hook)
+	m.maySync = true
+	defer func() { m.maySync = false }()
 	for try := 0; ; try++ {
 		m.calm = try > 5
 		s, err := Open(m.disk, testDir, Options{Channel: testChannel, Salt: m.rng.Uint64()})

@@ -17,6 +17,7 @@ func (m *model) mend() {
 	for _, r := range m.twin.records {
 		if m.store.Get(r.bundle.ID) == nil || slices.Contains(m.store.Damaged(), r.bundle.ID) {
 			must(m.t, m.store.Mend(r.bundle))
+			m.mended = append(m.mended, r)
 		}
 	}
 }
@@ -74,7 +75,7 @@ func (m *model) checkLookups() {
 		id, has := b.ID, m.twin.has(b.ID)
 		kept, twisted := holds(m.twin.records, id) && (id.Height >= m.twin.floor || s.Lookup(id) == Held), id
 		twisted.Hash[wire.HashSize-1]++
-		synced := holds(m.twin.records[:m.twin.durable], id)
+		synced := holds(m.twin.records[:m.twin.durable], id) && !holds(m.mended, id)
 		got := fmt.Sprint(s.Has(id), s.Had(id), s.Lookup(twisted), s.Durable(id))
 		want := fmt.Sprint(has, synced, Absent, kept && synced)
 		if got != want {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"errors"
 	"io/fs"
 	"path"
@@ -22,7 +23,7 @@ func Open(fsys disk.FS, dir string, o Options) (*Store, error) {
 	names, err := fsys.List(dir)
 	for _, name := range names {
 		if path.Ext(name) == shelvedSuffix {
-			s.shelved++
+			s.shelved = append(s.shelved, name)
 		}
 	}
 	if err == nil && slices.ContainsFunc(names, owned) {
@@ -67,6 +68,11 @@ func (s *Store) recover(names []string) error {
 		return err
 	}
 	s.loadRemnants(names)
+	clock, err := s.readOptional(names, clockName)
+	if err != nil {
+		return err
+	}
+	s.clock.behind, _ = binary.Varint(clock)
 	var own []*wire.Bundle
 	if err := s.recoverLog(next, s.collectOwn(&own)); err != nil {
 		return err
@@ -230,7 +236,7 @@ func (s *Store) recoverSegment(g *segment, visit visitor) error {
 	}
 	if g.size != scan.synced {
 		s.date(g)
-		s.markLog(&g.log, &g.summary)
+		g.log.mark(g.mark()...)
 	}
 	return nil
 }
@@ -248,8 +254,6 @@ func (s *Store) closeFiles() {
 	}
 	s.outbox.log.close()
 	s.outbox.spare.close()
-	release(s.mending.file)
-	s.mending = mending{}
 	s.dropArchive()
 	s.fs = closedFS{}
 }

@@ -38,6 +38,8 @@ type outbox struct {
 	stale bool
 	// rescued is true if memory holds entries that the log lacks. It takes no more until it is rewritten.
 	rescued bool
+	// rewrite is the running commit's, or nil.
+	rewrite *rewriteJob
 	// What Open found: see Losses.
 	lost      int
 	whole     bool
@@ -47,8 +49,6 @@ type outbox struct {
 type note struct {
 	serial uint64
 	key    keyHash
-	// early is true if the log had records that were not durable when the message was saved.
-	early bool
 }
 
 // outboxPoint is how far the outbox's files went at some time.
@@ -63,28 +63,35 @@ func (o *outbox) point() outboxPoint { return outboxPoint{o.serial, o.log.size, 
 // Recall. The next commit makes it durable. After an error nothing has changed.
 func (s *Store) Save(b *wire.Bundle, key string) error {
 	o := &s.outbox
-	n := note{o.serial + 1, hashKey(key), s.active().end != s.durable.end}
-	if _, used := o.uses[n.key]; used {
+	h := entryHead{kind: kindSaved, key: hashKey(key)}
+	if _, used := o.uses[h.key]; used {
 		return errKeyUsed
 	}
-	if err := s.addEntry(n.head(), b.Raw); err != nil {
+	if end := s.active().end; end != s.durable.end {
+		h.kind, h.follows = kindFollows, end.last
+	}
+	if err := s.addEntry(h, b.Raw); err != nil {
 		return s.failed(err)
 	}
-	o.add(b, n)
+	o.add(b, note{o.serial, h.key})
 	return nil
 }
 
 // addEntry writes the entry with the next serial number, or nothing.
 func (s *Store) addEntry(h entryHead, body []byte) error {
-	err := s.writableOutbox()
-	if err == nil {
-		err = s.writeEntry(&s.outbox.log, copies, h, body)
+	o := &s.outbox
+	h.serial = o.serial + 1
+	f := outboxFrame{h, body}
+	if err := s.writableOutbox(); err != nil {
+		return err
 	}
-	if err == nil {
-		s.writeSpare(h, body)
-		s.outbox.serial++
+	if err := o.log.appendEntries(copies, f); err != nil {
+		return err
 	}
-	return err
+	o.writeSpare(f)
+	o.rewrite.repeat(f, wire.ID{})
+	o.serial++
+	return nil
 }
 
 func (o *outbox) add(b *wire.Bundle, n note) {
@@ -111,7 +118,9 @@ func (s *Store) cancel(id wire.ID, kind byte) {
 	if i < 0 {
 		return
 	}
-	s.writeRemark(entryHead{kind: kind, serial: o.notes[i].serial}, nil)
+	f := outboxFrame{entryHead: entryHead{kind: kind, serial: o.notes[i].serial}}
+	s.writeRemark(f)
+	o.rewrite.repeat(f, id)
 	o.cancel(i, kind)
 	s.choresDue = s.choresDue || s.outboxHoldsTrimmed()
 }
@@ -122,18 +131,18 @@ func (s *Store) vouch() {
 	if o.through = s.End().Index; o.log.size == 0 {
 		o.stale, s.choresDue = true, true
 	} else {
-		s.writeRemark(entryHead{kind: kindThrough}, binary.AppendUvarint(nil, o.through))
+		s.writeRemark(outboxFrame{entryHead{kind: kindThrough}, binary.AppendUvarint(nil, o.through)})
 	}
 }
 
 // writeRemark adds a frame that is no entry, and asks for no sync: its loss only has messages confirmed again.
-func (s *Store) writeRemark(h entryHead, body []byte) {
+func (s *Store) writeRemark(f outboxFrame) {
 	o := &s.outbox
 	size, unsynced := o.log.size, o.log.unsynced
-	if s.writableOutbox() != nil || s.writeEntry(&o.log, 1, h, body) != nil {
+	if s.writableOutbox() != nil || o.log.appendEntries(1, f) != nil {
 		o.stale = true
 	} else {
-		s.writeSpare(h, body)
+		o.writeSpare(f)
 	}
 	o.log.unsynced, o.garbage = unsynced, o.garbage+o.log.size-size
 }
@@ -141,7 +150,7 @@ func (s *Store) writeRemark(h entryHead, body []byte) {
 func (o *outbox) cancel(i int, kind byte) {
 	b, key := o.bundles[i], o.notes[i].key
 	o.garbage += copies * int64(entryOverhead+len(b.Raw))
-	o.lowestDead = min(cmp.Or(o.lowestDead, b.ID.Height), b.ID.Height)
+	o.noteDead(b.ID.Height)
 	if i == 0 { // the usual case, which must not move thousands of others
 		o.bundles[0] = nil
 		o.bundles, o.notes = o.bundles[1:], o.notes[1:]
@@ -157,15 +166,19 @@ func (o *outbox) cancel(i int, kind byte) {
 	}
 }
 
+// noteDead notes that the files hold a message of that height which has left the outbox. Zero is none.
+func (o *outbox) noteDead(height uint64) {
+	o.lowestDead = min(cmp.Or(o.lowestDead, height), cmp.Or(height, o.lowestDead))
+}
+
 func (s *Store) advanceOutbox(p outboxPoint) {
 	o := &s.outbox
 	if p.serial == o.durable.serial {
 		return
 	}
-	s.mark(&o.log, p.serial)
-	if o.durable = p; o.spare.file != nil {
-		s.mark(&o.spare, p.serial)
-	}
+	o.durable = p
+	o.log.mark(p.serial)
+	o.spare.mark(p.serial)
 }
 
 func (s *Store) rollBackOutbox() {

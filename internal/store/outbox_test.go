@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -282,6 +283,33 @@ func TestStraysAreFoundByNonceWhateverACrashTakes(t *testing.T) {
 			}
 			s.outbox.stale, s.choresDue = true, true
 			must(t, s.Flush())
+		}
+	}
+}
+
+// A damaged packed record hides which messages the log holds, so no lookup can say whether a cite has survived.
+func TestUnmarkedMessageIsKeptOnlyWithItsCiteThoughDamageHidesThat(t *testing.T) {
+	for _, logSynced := range []bool{false, true} {
+		var a author
+		d := memdisk.New()
+		s := open(t, d, 1)
+		first := a.solo(20)
+		hiding := pack(nil, first, a.solo(20, first.ID))
+		must(t, errors.Join(s.Save(a.solo(20), ""), s.Append(hiding), s.Flush(), s.active().log.file.Sync()))
+		cited := a.solo(20)
+		if logSynced {
+			cited = first
+		}
+		reply := a.solo(20, cited.ID)
+		must(t, errors.Join(s.Append(pack(nil, cited, a.solo(20))), s.Save(reply, ""), s.outbox.log.file.Sync()))
+		if logSynced {
+			must(t, s.active().log.file.Sync())
+		}
+		d.PowerLoss(nil)
+		name := s.name(1, logSuffix)
+		must(t, d.Corrupt(name, int64(bytes.Index(contentOf(t, d, name), hiding.Raw)+10)))
+		if kept := slices.Contains(idsOf(open(t, d, 2).Outbox()), reply.ID); kept != logSynced {
+			t.Errorf("the log was synced: %v, and the message is kept: %v", logSynced, kept)
 		}
 	}
 }

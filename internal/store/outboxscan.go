@@ -148,23 +148,31 @@ func (c *outboxScanner) save(h entryHead, body []byte) bool {
 		c.skipTo(h.serial)
 		return true
 	}
-	if h.kind == kindEarly && h.serial > c.synced && slices.ContainsFunc(b.Cites, c.lacks) {
+	lost := func(cite wire.ID) bool { return c.lacks(cite, h.follows) }
+	if h.kind != kindSaved && h.serial > c.synced && slices.ContainsFunc(b.Cites, lost) {
 		return false
 	}
-	c.outbox.add(b, note{serial: h.serial, key: h.key})
+	c.outbox.add(b, note{h.serial, h.key})
 	c.known[b.ID] = true
 	return true
 }
 
-// lacks reports whether id is surely in neither the log nor the outbox.
-func (c *outboxScanner) lacks(id wire.ID) bool {
+// lacks reports whether a cite is in neither the log nor the outbox. If damage hides the answer, the cite is there
+// if the log still reaches the position that it had when the message was saved.
+func (c *outboxScanner) lacks(id wire.ID, follows Position) bool {
 	for _, b := range slices.Backward(c.outbox.bundles) {
 		if b.ID == id {
 			return false
 		}
 	}
 	verdict, err := c.store.lookup(id)
-	if err != nil && !errors.Is(err, ErrDamaged) {
+	if verdict == Unsure && (err == nil || errors.Is(err, ErrDamaged)) {
+		err = c.store.check(follows)
+	}
+	if errors.Is(err, ErrStalePosition) {
+		return true
+	}
+	if err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrTrimmed) {
 		c.err = err
 	}
 	return verdict == Absent

@@ -2,8 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"errors"
-	"io/fs"
 	"slices"
 
 	"kestrel.example/skein/internal/format/cut"
@@ -171,14 +169,11 @@ func (s *Store) summaries(count int) []summary {
 // readChains returns the table of chains and the segments that it leaves out. A table that matches none
 // of them is from before a trim or a repair, and counts as empty.
 func (s *Store) readChains(segments []summary) (cut.Cut, []summary, error) {
-	good, err := readCopies(s.fs, s.path(chainsName))
-	if len(good) == 0 {
-		if errors.Is(err, fs.ErrNotExist) {
-			err = nil
-		}
+	data, err := PeekFile(s.fs, s.path(chainsName))
+	if err != nil && !ruined(err) {
 		return cut.Cut{}, segments, err
 	}
-	r := wire.NewReader(good[0])
+	r := wire.NewReader(data)
 	number, chain, c := r.Uvarint(), r.Uint64(), cut.Read(&r)
 	i := slices.IndexFunc(segments, func(g summary) bool { return g.number == number && g.end.chain == chain })
 	if i < 0 || r.Err() != nil {

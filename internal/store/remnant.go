@@ -175,7 +175,10 @@ func (s *Store) Refill(offer func(*wire.Bundle) bool) (stalled *wire.Bundle, err
 	}
 	if err == nil && s.active().end == s.durable.end && s.frozen == 0 {
 		s.remnants = slices.DeleteFunc(s.remnants, func(r remnant) bool {
-			return r.next == nil && remove(s.fs, s.name(r.number, remnantSuffix)) == nil
+			if r.next == nil {
+				s.deleteLater(r.number, remnantSuffix)
+			}
+			return r.next == nil
 		})
 	}
 	return stalled, err

@@ -78,7 +78,9 @@ func (s *Store) recoverOutbox(unsealed []*wire.Bundle) error {
 	if o.lost = max(0, o.lost-(len(o.bundles)-count)); first.added {
 		o.sortByHeight()
 		o.stale, o.rescued = true, true
-		_ = s.failed(s.compactOutbox()) // the node reads and sends what it has, even on a full disk
+		job := s.planRewrite()
+		job.run(s)
+		s.finishRewrite(job, nil) // if the disk is full, the node still reads and sends what it has
 	}
 	return nil
 }
@@ -104,7 +106,7 @@ func (s *Store) adoptOutbox(scan *outboxScanner) error {
 		return err
 	}
 	if o.serial != scan.synced {
-		s.mark(&o.log, o.serial)
+		o.log.mark(o.serial)
 	}
 	return nil
 }

@@ -51,9 +51,7 @@ func (s *Store) writeRest(g *summary, t *table, first int) (rest *segment, err e
 		data, offset = append(append(data, head...), b.Raw...), body.end()
 	}
 	rest.table.evict(0)
-	header := beginHeader(nil, rest.mark())
-	endFrame(header, 0, nil)
-	copy(data, header)
+	copy(data, encodeHeader(nil, rest.mark()))
 	return rest, writeSynced(s.fs, temporary(name), func(file disk.File) error { return file.Append(nil, data) })
 }
 

@@ -39,6 +39,8 @@ type retention struct {
 	unproven uint64
 	// lastLedger is the greatest number that a ledger has been given, even by a trim that then failed.
 	lastLedger uint64
+	// sideHeights holds what the last trim has left in each remnant and shelved file, so that most trims read none.
+	sideHeights map[string]heightRange
 }
 
 // Retain sets the limits that the following commits apply, oldest records first. A commit raises the floor
@@ -243,7 +245,7 @@ func (s *Store) beginTrim() *trimJob {
 	for _, b := range s.outbox.bundles {
 		job.unconfirmedFrom = min(job.unconfirmedFrom, b.ID.Height)
 	}
-	job.past, job.ledger = s.past, r.lastLedger
+	job.past, job.ledger, job.sideFiles = s.past, r.lastLedger, s.sideFiles()
 	job.past.ledgers = slices.Clone(s.past.ledgers)
 	return job
 }

@@ -34,11 +34,8 @@ func (s *Store) nextChain(before uint64, id wire.ID) uint64 {
 
 // readRuns returns none if the file cannot be read. It may run on any goroutine.
 func (s *Store) readRuns() (runs []run) {
-	good, _ := readCopies(s.fs, s.path(runsName))
-	if len(good) == 0 {
-		return nil
-	}
-	for r := wire.NewReader(good[0]); r.Len() > 0; {
+	data, _ := PeekFile(s.fs, s.path(runsName))
+	for r := wire.NewReader(data); r.Len() > 0; {
 		runs = append(runs, run{r.Uvarint(), r.Uint32()})
 	}
 	return runs

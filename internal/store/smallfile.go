@@ -66,13 +66,20 @@ func replaceFile(fsys disk.FS, name string, write func(disk.File) error) error {
 // copies are bad, ErrDamaged. If only one is bad it writes the file anew.
 func ReadFile(fsys disk.FS, name string) ([]byte, error) {
 	good, err := readCopies(fsys, name)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case len(good) == 0:
-		return nil, fmt.Errorf("%s: %w", name, ErrDamaged)
-	case len(good) < copies:
+	}
+	if len(good) < copies {
 		_ = WriteFile(fsys, name, good[0]) // the good copy stays if this fails
+	}
+	return good[0], nil
+}
+
+// PeekFile is ReadFile that writes nothing.
+func PeekFile(fsys disk.FS, name string) ([]byte, error) {
+	good, err := readCopies(fsys, name)
+	if err != nil {
+		return nil, err
 	}
 	return good[0], nil
 }
@@ -92,10 +99,11 @@ func Renew(fsys disk.FS, name string) error {
 
 // IsSmallFile reports whether some version of WriteFile wrote the file. It changes nothing.
 func IsSmallFile(fsys disk.FS, name string) bool {
-	good, err := readCopies(fsys, name)
-	return len(good) > 0 || errors.Is(err, ErrNewerFormat)
+	_, err := readCopies(fsys, name)
+	return err == nil || errors.Is(err, ErrNewerFormat)
 }
 
+// readCopies returns the intact copies in a small file, or ErrDamaged if there is none.
 func readCopies(fsys disk.FS, name string) (good [][]byte, err error) {
 	file, err := fsys.Open(name)
 	if err != nil {
@@ -118,6 +126,9 @@ func readCopies(fsys disk.FS, name string) (good [][]byte, err error) {
 		if w.err != nil {
 			return nil, w.err
 		}
+	}
+	if len(good) == 0 {
+		return nil, fmt.Errorf("%s: %w", name, ErrDamaged)
 	}
 	return good, nil
 }

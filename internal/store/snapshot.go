@@ -85,9 +85,7 @@ func (s *Store) Freeze() ([]Image, error) {
 
 // marked returns an image of the first size bytes of a tail, with that mark.
 func marked(name string, size int64, values ...uint64) Image {
-	head := beginHeader(nil, values)
-	endFrame(head, 0, nil)
-	return Image{name, head, size}
+	return Image{name, encodeHeader(nil, values), size}
 }
 
 // Thaw ends a Freeze.

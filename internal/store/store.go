@@ -85,6 +85,8 @@ type Store struct {
 	commit Commit
 	// namesUnsynced is true if a file has been created since the last commit began.
 	namesUnsynced bool
+	// obsolete names the files that the next commit deletes.
+	obsolete []string
 	// choresDue is true if the next commit should seal and tidy what it can, even with nothing to sync.
 	choresDue bool
 	// indexDue is true if a sealed segment may need a new index, and manifestDue if its summary has changed.
@@ -100,7 +102,8 @@ type Store struct {
 	damaged []damage
 	// suspects are the next records to look at in segments that have shown damage.
 	suspects []spot
-	mending  mending
+	// mended holds the records that Mend has written since the last commit began.
+	mended   []damage
 	remnants remnants
 	lost     bool
 	// shortened is true if Open has found that the log was once longer.
@@ -108,13 +111,14 @@ type Store struct {
 
 	cold    *archive
 	reading spot // the record that a reader wanted last
-	scratch []byte
 	err     error
 
 	fault    error
 	probeDue bool
-	// frozen counts the snapshots that are being read, and shelved the files that Shelve has renamed.
-	frozen, shelved int
+	// frozen counts the snapshots that are being read.
+	frozen int
+	// shelved names the files that Shelve has renamed.
+	shelved []string
 }
 
 // Append delivers b, and logs its messages, but for those that it Has or may have trimmed. The
@@ -137,8 +141,8 @@ func (s *Store) Append(b *wire.Bundle) error {
 	}
 	h.arrived, h.previous = arrivalOf(s.nowMilli(), s.waivers.lateCount(b, h.skips)), g.arrived
 	h.before, h.chain = g.end.link(), s.nextChain(g.end.chain, b.ID)
-	var body extent
-	if err := s.appendFrame(&g.log, h.append(beginFrame(s.scratch)), b.Raw, &body); err != nil {
+	body, err := g.log.appendFrame(h.append(beginFrame(g.log.scratch)), b.Raw)
+	if err != nil {
 		return s.failed(err)
 	}
 	g.add(&h, body, b)

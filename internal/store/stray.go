@@ -46,7 +46,7 @@ func (s *Store) noteStrays(b *wire.Bundle, skipped *skips) {
 		return
 	}
 	o.replayKeyRows(rows)
-	if o.strays = true; s.addEntry(entryHead{kind: kindStrays, serial: o.serial + 1}, rows) != nil {
+	if o.strays = true; s.addEntry(entryHead{kind: kindStrays}, rows) != nil {
 		o.stale = true
 	}
 }

@@ -11,6 +11,7 @@ type tail struct {
 	excess bool
 	// unsynced is true if the file has changed since the last commit began.
 	unsynced bool
+	scratch  []byte // for the head of the next frame
 }
 
 // createTail makes the file, with a mark of that many zeros.
@@ -20,7 +21,7 @@ func (s *Store) createTail(t *tail, name string, values int) error {
 		return err
 	}
 	*t = tail{file: file}
-	if err := s.appendFrame(t, beginHeader(s.scratch, make([]uint64, values)), nil, nil); err != nil {
+	if err := t.appendHeader(make([]uint64, values)...); err != nil {
 		t.close()
 		return err
 	}
@@ -28,29 +29,32 @@ func (s *Store) createTail(t *tail, name string, values int) error {
 	return nil
 }
 
-// appendFrame ends a head and writes it with its body. If at is not nil it is told where the body went.
-func (s *Store) appendFrame(t *tail, head, body []byte, at *extent) error {
-	s.scratch = head
+func (t *tail) appendHeader(mark ...uint64) error {
+	_, err := t.appendFrame(beginHeader(t.scratch, mark), nil)
+	return err
+}
+
+// appendFrame ends a head, writes it with its body, and returns where the body went.
+func (t *tail) appendFrame(head, body []byte) (extent, error) {
+	t.scratch = head
 	if err := t.settle(); err != nil {
-		return err
+		return extent{}, err
 	}
 	e := endFrame(head, t.size, body)
 	if err := t.file.Append(head, body); err != nil {
-		return err
+		return extent{}, err
 	}
 	t.size, t.unsynced = e.end(), true
-	if at != nil {
-		*at = e
-	}
-	return nil
+	return e, nil
 }
 
 // mark records what a sync has covered. The next sync, or the system, makes that durable in turn. An
-// old mark is never wrong, only less telling, so a failure here is no failure of the commit.
-func (s *Store) mark(t *tail, values ...uint64) {
-	s.scratch = beginHeader(s.scratch, values)
-	endFrame(s.scratch, 0, nil)
-	_, _ = t.file.WriteAt(s.scratch, 0)
+// old mark only detects less damage, so a failure here is no failure of the commit.
+func (t *tail) mark(values ...uint64) {
+	if t.file != nil {
+		t.scratch = encodeHeader(t.scratch, values)
+		_, _ = t.file.WriteAt(t.scratch, 0)
+	}
 }
 
 // cut forgets all past size, and reports whether there was any. If the disk refuses, the next write or
@@ -84,6 +88,12 @@ func (t *tail) adopt(size int64) error {
 	}
 	t.unsynced = false
 	return t.file.Sync()
+}
+
+// closeFile closes the file but keeps its state, so that it can be opened again.
+func (t *tail) closeFile() {
+	release(t.file)
+	t.file = nil
 }
 
 func (t *tail) close() {

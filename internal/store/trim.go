@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"slices"
 
 	"kestrel.example/skein/internal/format/cut"
@@ -19,7 +18,7 @@ type victim struct {
 }
 
 // trimJob is the part of a commit that trims. It writes the record of what goes, and then the floor file,
-// which makes the change in one step. Readers go on using the files until finishTrim removes them.
+// which makes the change in one step. Readers go on using the files until finishTrim.
 type trimJob struct {
 	victims []victim
 	// proven is Limits.Proven. This node's messages are confirmed under the height unconfirmedFrom.
@@ -28,7 +27,8 @@ type trimJob struct {
 	bound  int64
 	ledger uint64
 	// past starts as a copy of the store's, and ends as its successor.
-	past past
+	past      past
+	sideFiles []sideFile
 
 	// done counts the victims that are trimmed. If that is not all, the next one has damage, or else something
 	// of this node's that is not proven.
@@ -88,6 +88,12 @@ func (job *trimJob) write(s *Store) error {
 	if job.done == 0 {
 		return nil
 	}
+	slices.SortFunc(ids, wire.ID.Compare)
+	for i := range job.sideFiles {
+		if err := s.erase(&job.sideFiles[i], ids); err != nil {
+			return err
+		}
+	}
 	if err := s.writeRuns(runs); err != nil {
 		return err
 	}
@@ -100,7 +106,7 @@ func (job *trimJob) write(s *Store) error {
 	return s.commitRest(job.rest.number)
 }
 
-// finishTrim takes on what a commit has trimmed, and removes the files.
+// finishTrim takes on what a commit has trimmed. The next commit deletes the files.
 func (s *Store) finishTrim(job *trimJob) {
 	if job == nil {
 		return
@@ -127,12 +133,15 @@ func (s *Store) finishTrim(job *trimJob) {
 
 // drop makes the job's past the store's, and lets go of the victims.
 func (s *Store) drop(job *trimJob) error {
-	errs := []error{s.syncMended()}
 	s.closeArchive()
 	for _, l := range s.past.ledgers {
 		if !job.past.hasLedger(l.number) {
-			errs = append(errs, remove(s.fs, s.name(l.number, ledgerSuffix)))
+			s.deleteLater(l.number, ledgerSuffix)
 		}
+	}
+	s.retention.sideHeights = make(map[string]heightRange, len(job.sideFiles))
+	for _, f := range job.sideFiles {
+		s.retention.sideHeights[f.name] = f.heights
 	}
 	// A lookup that met a bad ledger during the commit has raised the horizon.
 	job.past.horizon = max(job.past.horizon, s.past.horizon)
@@ -142,15 +151,13 @@ func (s *Store) drop(job *trimJob) error {
 		if err == nil {
 			s.replaceOldest(job.rest)
 		}
-		return errors.Join(append(errs, err)...)
+		return err
 	}
 	for _, g := range s.segments[:job.done] {
-		for _, suffix := range [...]string{logSuffix, indexSuffix, restSuffix} {
-			errs = append(errs, remove(s.fs, s.name(g.number, suffix)))
-		}
+		s.deleteLater(g.number, logSuffix, indexSuffix, restSuffix)
 	}
 	s.segments, s.sealed = slices.Delete(s.segments, 0, job.done), s.sealed-job.done
 	s.expireKeys()
 	s.forgetDamage(func(at spot) bool { return at.segment.number < s.segments[0].number })
-	return errors.Join(errs...)
+	return nil
 }

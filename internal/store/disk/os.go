@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -24,6 +25,8 @@ type Dir struct {
 	identity fs.FileInfo
 	lock     *flock.Flock
 	files    descriptors
+	// linked holds the folders whose own names this process has made durable.
+	linked sync.Map
 }
 
 // Peek returns the folder dir for reading only. It makes nothing, and takes no lock.
@@ -35,21 +38,20 @@ func OS(dir string) (*Dir, error) {
 	if err != nil {
 		return nil, err
 	}
+	d := &Dir{root: root, lock: flock.New(filepath.Join(root, "lock"), flock.SetPermissions(fileMode))}
 	if err := makeFolders(root); err != nil {
 		return nil, err
 	}
-	identity, err := os.Stat(root)
-	if err != nil {
+	if d.identity, err = os.Stat(root); err != nil {
 		return nil, err
 	}
-	lock := flock.New(filepath.Join(root, "lock"), flock.SetPermissions(fileMode))
-	switch locked, err := lock.TryLock(); {
+	switch locked, err := d.lock.TryLock(); {
 	case err != nil:
 		return nil, fmt.Errorf("locking %s: %w", dir, named(err))
 	case !locked:
 		return nil, fmt.Errorf("%s: %w", dir, ErrLocked)
 	}
-	return &Dir{root: root, identity: identity, lock: lock}, nil
+	return d, nil
 }
 
 // Close releases the lock.
@@ -66,11 +68,14 @@ func (d *Dir) Create(name string) (File, error) {
 	if err := stillThere(d.root, d.identity); err != nil {
 		return nil, err
 	}
-	path := d.path(name)
-	if err := makeFolders(filepath.Dir(path)); err != nil {
-		return nil, err
+	dir := d.path(path.Dir(name))
+	if _, err := os.Stat(dir); err != nil {
+		if err := os.MkdirAll(dir, folderMode); err != nil {
+			return nil, named(err)
+		}
+		d.linked.Clear()
 	}
-	return d.files.open(path, os.O_CREATE|os.O_TRUNC)
+	return d.files.open(d.path(name), os.O_CREATE|os.O_TRUNC)
 }
 
 // Remove implements FS.
@@ -92,8 +97,16 @@ func (d *Dir) List(dir string) ([]string, error) {
 	return names, named(err)
 }
 
-// SyncDir implements FS.
-func (d *Dir) SyncDir(dir string) error { return named(syncFolder(d.path(dir))) }
+// SyncDir implements FS. Create syncs nothing, so the first call for a folder syncs its parents too.
+func (d *Dir) SyncDir(dir string) error {
+	if _, linked := d.linked.Load(dir); !linked && dir != "." {
+		if err := d.SyncDir(path.Dir(dir)); err != nil {
+			return err
+		}
+		d.linked.Store(dir, true)
+	}
+	return named(syncFolder(d.path(dir)))
+}
 
 // SyncAll implements FS. The system can serve syncs that wait together with one flush of the device.
 func (d *Dir) SyncAll(files []File) error {

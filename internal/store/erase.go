@@ -1,0 +1,100 @@
+package store
+
+import (
+	"math"
+	"slices"
+
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// Trimmed text must leave the remnants and the shelved files too. Their other bundles may be the only copies, so the
+// files stay, and a trim writes zeros over the bundles that it removes from the log. Frames keep their offsets.
+
+// heightRange holds the heights of the bundles in a file. Its zero value holds none.
+type heightRange struct{ low, high uint64 }
+
+// sideFile is a remnant or a shelved file.
+type sideFile struct {
+	name    string
+	remnant bool
+	heights heightRange
+}
+
+// sideFiles lists them, with the heights that earlier trims have found in each.
+func (s *Store) sideFiles() (files []sideFile) {
+	for _, r := range s.remnants {
+		files = append(files, sideFile{name: s.name(r.number, remnantSuffix), remnant: true})
+	}
+	for _, name := range s.shelved {
+		files = append(files, sideFile{name: s.path(name)})
+	}
+	for i := range files {
+		heights, known := s.retention.sideHeights[files[i].name]
+		if !known {
+			heights = heightRange{0, math.MaxUint64}
+		}
+		files[i].heights = heights
+	}
+	return files
+}
+
+// erase durably zeroes the bundles of f whose IDs are among trimmed, which ascend. In a remnant it also zeroes what
+// is damaged, since that may hold the same text and will never be delivered. It may run on any goroutine.
+func (s *Store) erase(f *sideFile, trimmed []wire.ID) error {
+	if len(trimmed) == 0 || trimmed[0].Height > f.heights.high || trimmed[len(trimmed)-1].Height < f.heights.low {
+		return nil
+	}
+	file, err := s.fs.Open(f.name)
+	if ruined(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer release(file)
+	w, left := newWindow(file), heightRange{low: math.MaxUint64}
+	for offset := int64(0); offset < w.size && w.err == nil; {
+		next, start := w.seek(offset, w.size)
+		if f.remnant {
+			w.zero(offset, start)
+		}
+		if start == w.size {
+			break
+		}
+		offset = next.body.end()
+		b := s.bundleIn(w, next)
+		var gone bool
+		if b != nil {
+			_, gone = slices.BinarySearchFunc(trimmed, b.ID, wire.ID.Compare)
+		}
+		if gone || b == nil && f.remnant {
+			w.zero(int64(next.body.offset), offset)
+		} else if b != nil {
+			left = heightRange{min(left.low, b.ID.Height), max(left.high, b.ID.Height)}
+		}
+	}
+	if w.err != nil {
+		return w.err
+	}
+	f.heights = left
+	return file.Sync()
+}
+
+// bundleIn returns the good bundle that is the body of a frame, or nil.
+func (s *Store) bundleIn(w *window, f frame) *wire.Bundle {
+	raw, summed := w.body(f.body)
+	b, err := s.options.Codec.Parse(s.options.Channel, raw)
+	if err != nil || !summed && !s.options.Codec.Verify(b) {
+		return nil
+	}
+	return b
+}
+
+// zero writes zeros over the bytes in [from, to) that are not zeros already.
+func (w *window) zero(from, to int64) {
+	for ; from < min(to, w.size) && w.err == nil; from += windowSize {
+		data := w.at(from, min(windowSize, to-from))
+		if slices.ContainsFunc(data, func(b byte) bool { return b != 0 }) {
+			_, w.err = w.file.WriteAt(make([]byte, len(data)), from)
+		}
+	}
+}
