@@ -100,7 +100,9 @@ func (a *app) watch(ctx context.Context) {
 		if s.Carrying && !before.Carrying {
 			a.rec.add(event{Kind: carrying})
 		}
-		if !begun && (s.Floor > 0 || s.Synced) {
+		// A floor may also come from trimming, while the node is still choosing its start.
+		keepsUp := len(s.Neighbours) > 0 && !s.CatchingUp
+		if !begun && (s.Synced || s.Floor > 0 && (keepsUp || heightOf(s.Start) == 0)) {
 			begun = true
 			a.rec.add(event{Kind: began})
 		}

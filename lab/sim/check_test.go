@@ -47,12 +47,12 @@ func (p *person) check(e store.Entry, u *utterance) {
 	p.checked[u.author] = len(u.after)
 }
 
-// watchStart notes when a member from now first shows a floor or is synced.
+// watchStart notes when a member from now has found its start.
 func (p *person) watchStart() {
 	if !p.invite.FromNow || p.begunAt != 0 {
 		return
 	}
-	if status := p.status(); len(status.Neighbours) > 0 && (status.Floor > 0 || status.Synced) {
+	if len(p.status().Neighbours) > 0 && hasStarted(p.channel) {
 		p.begunAt = p.clock
 	}
 }

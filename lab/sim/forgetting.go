@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/lab/judge"
 	"kestrel.example/skein/lab/plan"
@@ -41,24 +42,35 @@ func (m *member) noteRead(s *seat, seq plan.Seq, message *wire.Message) {
 	}
 }
 
-// watchStart follows a member that joins from now until it has begun, which is when it first shows
-// a floor or is synced. It is not owed what its neighbours so far had by then.
+// watchStart follows a member that joins from now until it has found its start.
+// It is not owed what its neighbours so far had by then. While its app is away, the neighbours
+// are only noted, for the newcomers that start from it.
 func (m *member) watchStart(s *seat) {
 	if s.lineage == nil || s.begun || m.node == nil || !m.run.plan.FromNow(s.index, m.index, m.run.schedule.History) {
 		return
 	}
+	if m.node.Channel(s.id) == nil {
+		return
+	}
 	s.met = slices.Compact(slices.Sorted(slices.Values(append(s.met, m.neighbours(s)...))))
-	status := s.channel.Status()
-	if len(s.met) == 0 || status.Floor == 0 && !status.Synced {
+	if s.left || len(s.met) == 0 || !hasStarted(s.channel) {
 		return
 	}
 	s.begun = true
+	floor := s.channel.Status().Floor
 	m.waiveLater(s, func(waive func([]plan.Seq, judge.Grounds)) {
 		var had bitset
 		m.run.gatherHad(s.room, s.met, &had, map[int]bool{m.index: true})
-		s.history, s.met = m.run.readByAll(s.room, s.met, status.Floor), nil
+		s.history, s.met = m.run.readByAll(s.room, s.met, floor), nil
 		waive(had.without(new(bitset)), judge.Before)
 	})
+}
+
+// hasStarted reports whether a member from now has found its start. A floor shows that only if the member has trimmed
+// nothing yet, or is linked and no longer catching up.
+func hasStarted(c *engine.Channel) bool {
+	status := c.Status()
+	return status.Synced || status.Floor > 0 && (c.First().Index == 0 || len(status.Neighbours) > 0 && !status.CatchingUp)
 }
 
 // neighbours returns the phones that have a neighbour's key.

@@ -242,8 +242,9 @@ func (m *member) event(e *engine.Event) {
 	case engine.Published:
 		m.published(m.seat(e.Channel), e.Bundle)
 	default:
-		if m.seat(e.Channel).left {
+		if s := m.seat(e.Channel); s.left {
 			m.unread = m.unread || e.Kind == engine.Readable
+			m.watchStart(s)
 		} else {
 			m.channelEvent(e)
 		}
@@ -418,7 +419,7 @@ func (m *member) restore(b backup) {
 	for i := range m.seats {
 		m.seats[i].setProgress(b.progress[i])
 	}
-	m.recorder.SetBack(m.clock, b.at)
+	m.recorder.SetBack(m.stepAt, b.at) // its clock may have run past the next hit
 }
 
 // stop also lets go of the node's channels, so that its memory is freed.

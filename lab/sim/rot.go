@@ -9,6 +9,7 @@ import (
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/lab/plan"
 )
 
 // rottingPhone is the only one whose disk rots, so that others keep sound copies.
@@ -46,6 +47,7 @@ func (c *chaos) rot() error {
 	if slices.ContainsFunc(log.Heads(), onlyHere) {
 		return nil
 	}
+	m.noteUnread(m.seat(room.id), log.Durable)
 	files := logFiles(m.disk, room.id)
 	if c.hits == 0 && c.rng.IntN(2) == 0 {
 		files = m.disk.Files() // what no peer can give back is kept twice, so it may be hit only once
@@ -68,6 +70,17 @@ func (c *chaos) rot() error {
 		c.rotten[name] = rotten
 	}
 	return m.disk.Corrupt(name, offset)
+}
+
+// noteUnread tells the judge what a log has that the app has not read. Damage may keep the app from reading it for
+// a while, and receipts for it were true all the same.
+func (m *member) noteUnread(s *seat, inLog func(wire.ID) bool) {
+	s.lineage.refresh()
+	for seq, id := range s.lineage.bySeq {
+		if id != (wire.ID{}) && !s.settled.has(seq) && inLog(id) {
+			m.recorder.Stored(m.clock, s.index, plan.Seq(seq))
+		}
+	}
 }
 
 // watched returns what is known of the log of a seat.

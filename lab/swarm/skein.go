@@ -84,11 +84,12 @@ func joinOptions(c Channel) []skein.JoinOption {
 	return options
 }
 
-// noteStart waits until a member from now shows a floor or is synced.
+// noteStart waits until a member from now is synced, or shows a floor that cannot be from its own trimming alone.
 // It also ends when the node closes.
 func noteStart(p *Phone, index int, c *skein.Channel) {
 	for status := range c.Watch(context.Background()) {
-		if status.Floor > 0 || status.Synced {
+		keepsUp := len(status.Neighbours) > 0 && !status.CatchingUp
+		if status.Synced || status.Floor > 0 && (keepsUp || c.Start().Index == 0) {
 			p.Note(record.Began, index, wire.ID{})
 			return
 		}
