@@ -121,6 +121,7 @@ func (c *Channel) arrived(a *fetch.Arrival) {
 		c.relay(*a)
 	}
 	c.arrivedCarrying(b)
+	c.summaries.Arrived(c.now(), a.Asked)
 	if a.Asked {
 		c.counters.Repaired++
 		c.emit(Event{Kind: Repaired, ID: b.ID, From: a.From.Key})

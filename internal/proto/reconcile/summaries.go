@@ -48,6 +48,7 @@ type exchange struct {
 //
 // Each member watches a few neighbours, and the two ends of a watched link tell each other promptly. That reaches
 // everybody at a cost that does not grow with the number of links. The other links are told every slowPeriod.
+// A member that follows a stream watches nobody, since the next bundle's cite shows what it has lost.
 type Summaries struct {
 	// Bytes counts the frames that it has queued.
 	Bytes uint64
@@ -61,6 +62,8 @@ type Summaries struct {
 	owesAcks  bool
 	digest    uint64 // 0 until it is needed
 	changes   flow.Meter
+	stream    stream
+	following bool
 	// lullAt is when the heads will have been still for long enough, and lulled is true once that has been acted on.
 	lullAt, due mono.Time
 	lulled      bool
@@ -71,15 +74,19 @@ type Summaries struct {
 
 // NewSummaries returns the summaries of one channel.
 func NewSummaries(out pace.Sender, contents Contents, rand *rand.Rand) *Summaries {
-	return &Summaries{out: out, contents: contents, rand: rand, due: mono.Never, lulled: true, changedAt: mono.LongAgo}
+	return &Summaries{out: out, contents: contents, rand: rand, due: mono.Never, lulled: true, changedAt: mono.LongAgo, stream: stream{arrivedAt: mono.LongAgo}}
 }
 
 // Deadline returns when Tick is next due.
 func (s *Summaries) Deadline() mono.Time {
-	if s.lulled {
-		return s.due
+	due := s.due
+	if !s.lulled {
+		due = min(due, s.lullAt)
 	}
-	return min(s.due, s.lullAt)
+	if s.following {
+		due = min(due, s.stream.stallsAt())
+	}
+	return due
 }
 
 // Up greets a new neighbour.
@@ -107,15 +114,22 @@ func (s *Summaries) SetEager(now mono.Time, eager bool) {
 }
 
 func (s *Summaries) wanted() int {
-	if s.eager {
+	switch {
+	case s.eager:
 		return eagerlyWatched
+	case s.following:
+		return 0
 	}
 	return watched
 }
 
+// Arrived notes a new bundle from a neighbour, and whether the member had to ask for it.
+func (s *Summaries) Arrived(now mono.Time, asked bool) { s.stream.arrived(now, asked) }
+
 // Changed notes that the heads on disk, or the floor, may have changed.
 func (s *Summaries) Changed(now mono.Time) {
 	s.changes.Add(now, changeMemory, 1)
+	s.stream.loggedAt = now
 	wait := leastLull
 	// In a lively channel the next bundle shows what was lost, at no cost.
 	if rate := s.changes.Rate(now, changeMemory); rate > livelyRate {
@@ -132,7 +146,9 @@ func (s *Summaries) Changed(now mono.Time) {
 	for _, p := range s.contents.Peers() {
 		if e := s.exchanges.At(p); e.pushed == s.current() {
 			e.theirs, e.pushed = e.pushed, 0
-			s.send(now, p, frame.Summary{}, 0)
+			if s.prompt(now, e) {
+				s.send(now, p, frame.Summary{}, 0)
+			}
 		}
 	}
 }
@@ -184,6 +200,7 @@ func (s *Summaries) Tick(now mono.Time) {
 	}
 	s.due, s.lulled = mono.Never, s.lulled || now >= s.lullAt
 	peers := s.contents.Peers()
+	s.following = s.stream.follows(now, len(peers))
 	s.rewatch(peers)
 	for _, p := range peers {
 		// Those due soon go too, so that a stream costs one pass over the links each period.
@@ -220,18 +237,14 @@ func (s *Summaries) rewatch(peers []*mesh.Peer) {
 func (s *Summaries) next(now mono.Time, p *mesh.Peer) mono.Time {
 	e, digest := s.exchanges.At(p), s.current()
 	retry := e.sentAt.Add(min(p.Timeout()*5/4<<min(max(0, e.tries-promptTries), 12), longestRetry))
-	prompt := e.watching || e.watched || s.changes.Rate(now, changeMemory) < calmRate && len(s.contents.Peers()) <= eagerlyWatched
 	switch {
 	case !e.known:
 		return retry
-	case !e.told && e.watching && s.eager:
+	case !e.told:
 		return now
 	case e.theirs == digest || e.acked == uint32(digest):
-		if !e.told && e.watching {
-			return now
-		}
 		return mono.Never
-	case !prompt:
+	case !s.prompt(now, e):
 		return max(retry, max(e.sentAt, s.changedAt).Add(slowPeriod))
 	case !s.lulled:
 		return max(e.sentAt, s.changedAt).Add(period)
@@ -239,6 +252,11 @@ func (s *Summaries) next(now mono.Time, p *mesh.Peer) mono.Time {
 		return now
 	}
 	return retry
+}
+
+// prompt reports whether a link is told of a change as soon as the heads are still.
+func (s *Summaries) prompt(now mono.Time, e *exchange) bool {
+	return e.watching || e.watched || s.changes.Rate(now, changeMemory) < calmRate && len(s.contents.Peers()) <= eagerlyWatched
 }
 
 func (s *Summaries) send(now mono.Time, to *mesh.Peer, summary frame.Summary, linger time.Duration) {

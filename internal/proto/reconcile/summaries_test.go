@@ -34,6 +34,7 @@ type circle struct {
 	members []*teller
 	links   []*mesh.Peer
 	lose    func() bool
+	height  uint64 // of the last bundle that flowed
 }
 
 func newCircle(count int, heads ...wire.ID) *circle {
@@ -134,6 +135,59 @@ func TestStreamCostsAFewSummariesASecondHoweverManyTheLinks(t *testing.T) {
 	}
 	if each := sent / 10 / len(c.members); each > 6 || len(c.members[0].heard) < 15 {
 		t.Errorf("%d summaries a second from each, and one that was stuck heard of %d heads", each, len(c.members[0].heard))
+	}
+}
+
+// flow has every member get a bundle unasked after each gap, but for those that it misses. It returns the summaries sent.
+func (c *circle) flow(bundles int, gap time.Duration, misses ...*teller) (sent int) {
+	for range bundles {
+		c.height++
+		id := wire.ID{Height: c.height}
+		for _, t := range c.members {
+			if !slices.Contains(misses, t) {
+				t.had[id] = true
+				t.Arrived(c.now, false)
+				c.deliver(id, t)
+			}
+		}
+		sent += c.run(gap)
+	}
+	return sent
+}
+
+func TestFollowersOfAStreamTellEachLinkOnlyRarely(t *testing.T) {
+	for _, gap := range []time.Duration{70 * time.Millisecond, 300 * time.Millisecond, time.Second} {
+		c := newCircle(6)
+		c.flow(40, gap)
+		const linkEnds = 6 * 5
+		if sent := c.flow(int(time.Minute/gap), gap); sent > 3*linkEnds {
+			t.Errorf("%d summaries in a minute, with a bundle every %v", sent, gap)
+		}
+	}
+}
+
+func TestFollowerHearsOfTheLastBundleThatItMissed(t *testing.T) {
+	for gap, within := range map[time.Duration]time.Duration{70 * time.Millisecond: time.Second, time.Second: 5 * time.Second} {
+		c := newCircle(6)
+		c.flow(20, gap)
+		c.flow(1, gap, c.members[0])
+		if c.run(within); !c.members[0].heard[wire.ID{Height: c.height}] {
+			t.Errorf("it was not told within %v, with a bundle every %v", within, gap)
+		}
+	}
+}
+
+func TestMemberThatLosesBundlesOrHasFewLinksIsToldPromptly(t *testing.T) {
+	for name, members := range map[string]int{"after a loss": 6, "few links": 3} {
+		c := newCircle(members)
+		c.flow(20, time.Second)
+		if name == "after a loss" {
+			c.members[0].Arrived(c.now, true)
+		}
+		c.flow(20, time.Second)
+		if c.flow(1, time.Second, c.members[0]); !c.members[0].heard[wire.ID{Height: c.height}] {
+			t.Errorf("%s: it was not told before the next bundle", name)
+		}
 	}
 }
 
