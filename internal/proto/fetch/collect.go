@@ -69,7 +69,11 @@ func (f *Fetcher) Answer(now mono.Time, from *mesh.Peer, answer frame.Answer) {
 	w := f.wants[p.ID]
 	// Even an answer that comes too late to be of use says how long answers take.
 	if history := answer.Flags&frame.AnswerHistory != 0; history || w != nil && w.asked {
-		l.answered(now, from, answer.Stamp, len(p.Data), history)
+		took := l.answered(now, answer.Stamp)
+		if history && l.window != nil && took <= frame.MaxWait {
+			l.window.sample(from, took, len(p.Data))
+			l.window.judgeLoss(from.PacketsIn())
+		}
 	}
 	if w == nil || !w.asked || w.wary && from != w.last {
 		return
@@ -109,8 +113,8 @@ func (f *Fetcher) awaitRest(now mono.Time, w *want, from *mesh.Peer) {
 	}
 	f.timers.set(w, now.Add(wait))
 	if w.bytes > 0 {
-		l.passed = max(l.passed, w.offset+int64(w.bytes*w.got/w.of))
-		if l.hasRoom() {
+		l.window.pass(w.offset + int64(w.bytes*w.got/w.of))
+		if l.window.hasRoom() {
 			f.wake(now)
 		}
 	}
@@ -145,7 +149,7 @@ func (f *Fetcher) complete(now mono.Time, w *want, from *mesh.Peer) {
 		f.learn(w, from)
 	}
 	f.Arrivals = append(f.Arrivals, Arrival{b, from, w.hop, w.holders, w.answered, w.history, shape.Striped, now.Sub(w.born), w.walked})
-	if server != nil && f.links.At(server).hasRoom() {
+	if server != nil {
 		f.wake(now)
 	}
 }

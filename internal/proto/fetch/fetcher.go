@@ -354,7 +354,7 @@ func (f *Fetcher) takeOff(now mono.Time, w *want, server *mesh.Peer, bytes int, 
 		f.live++
 	} else {
 		f.flying++
-		w.offset = f.links.At(server).ask(bytes, f.View.Loss())
+		w.offset = f.links.At(server).window.ask(bytes)
 	}
 	f.timers.set(w, now.Add(timeout))
 }
@@ -367,7 +367,7 @@ func (f *Fetcher) land(w *want) {
 		f.live--
 	default:
 		f.flying--
-		f.links.At(w.server).ended()
+		f.links.At(w.server).window.ended()
 	}
 	w.server, w.second = nil, nil
 }
@@ -378,8 +378,8 @@ func (f *Fetcher) timedOut(now mono.Time, w *want) {
 		return
 	}
 	w.overflowed = w.overflowed || w.got > 0 && w.got*overflowShare <= w.of
-	if l := f.links.At(server); w.bytes > 0 {
-		l.passed = max(l.passed, w.offset+int64(w.bytes))
+	if w.bytes > 0 {
+		f.links.At(server).window.pass(w.offset + int64(w.bytes))
 	}
 	if f.land(w); !w.gained {
 		if w.silences++; w.silences > hintSilences {

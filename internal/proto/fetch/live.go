@@ -81,7 +81,7 @@ func (f *Fetcher) askLive(now mono.Time, w *want) bool {
 	short, _ := f.short(w)
 	timeout := (server.Timeout() + server.RTT()/4) << min(w.silences/4, 1)
 	l := f.links.At(server)
-	r := frame.Want{Spare: spareFor(short, f.View.Loss()), Most: max(l.pieces(3), uint8(min(2*w.got, 255))), Patience: timeout - server.RTT()/2}
+	r := frame.Want{Spare: spareFor(short, f.View.Loss()), Most: max(l.window.pieces(3), uint8(min(2*w.got, 255))), Patience: timeout - server.RTT()/2}
 	terms := pace.Terms{Key: keyOf(frame.KindWant, w.id, 0)}
 	f.request(now, w, server, r, terms)
 

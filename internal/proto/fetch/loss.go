@@ -32,12 +32,6 @@ type lossLimit struct {
 	suspect, justCut bool
 }
 
-// newLossLimit starts from the loss on all of the node's links.
-func newLossLimit(nodeLoss float64) lossLimit {
-	usual := min(nodeLoss, mostRandomLoss)
-	return lossLimit{usual: usual, recent: usual}
-}
-
 // judge takes the link's count of packets and its window. It reports whether it has cut the limit.
 func (l *lossLimit) judge(count mesh.Packets, window float64) bool {
 	sent := float64(count.Sent - l.began.Sent)

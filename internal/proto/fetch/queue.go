@@ -96,7 +96,7 @@ func (f *Fetcher) Decline(now mono.Time, from *mesh.Peer, decline frame.Decline)
 		if w.bytes == 0 { // the next live request is a retry, and draws on the budget
 			w.silences, w.shunned = w.silences+1, from
 		} else {
-			l.sample(from, from.RTT()+decline.Wait, w.bytes)
+			l.window.sample(from, from.RTT()+decline.Wait, w.bytes)
 		}
 		l.strikes, l.restUntil = 0, now.Add(min(decline.Wait, maxPatience)/2)
 	} else {
@@ -198,20 +198,24 @@ func (f *Fetcher) serveQueue(now mono.Time) {
 	due, first := f.reviewAt, f.Rand.IntN(max(1, len(peers)))
 	untried := 0
 	for _, p := range peers {
-		if f.links.At(p).untried() {
+		l := f.links.At(p)
+		if l.window == nil {
+			l.window = newWindow(f.View.Loss())
+		}
+		if l.window.untried() {
 			untried++
 		}
 	}
 	for i := range peers {
 		p := peers[(first+i)%len(peers)]
 		l := f.links.At(p)
-		fresh := l.window == 0 && l.requests == 0
+		fresh := l.window.delay == 0 && l.window.requests == 0
 		switch {
 		case l.restUntil > now:
 			due = min(due, l.restUntil)
-		case l.hasRoom() && l.next != math.MaxUint64 && (!fresh || untried < mostUntried):
+		case l.window.hasRoom() && l.next != math.MaxUint64 && (!fresh || untried < mostUntried):
 			f.fill(now, p, f.source(p))
-			if fresh && l.untried() {
+			if fresh && l.window.untried() {
 				untried++
 			}
 		}
@@ -235,7 +239,7 @@ func (f *Fetcher) review(now mono.Time) {
 func (f *Fetcher) fill(now mono.Time, p *mesh.Peer, l *link) {
 	for at := f.search(wire.ID{Height: l.next}); at < len(f.ready); {
 		switch w := f.ready[at]; {
-		case l.flying() >= l.size() || l.requests > 0 && l.strikes > 1:
+		case l.window.flying() >= l.window.bytes || l.window.requests > 0 && l.strikes > 1:
 			l.next = w.id.Height
 			return
 		case !f.admits(w) || p == w.shunned || !w.heldBy(p, l):
@@ -280,8 +284,9 @@ func (f *Fetcher) nearlyDone(w *want) bool { return f.Behind() < listedAhead/2 &
 // askHistory asks for no more pieces than w lacks while a catch-up is bound by bytes, unless w keeps being lost.
 func (f *Fetcher) askHistory(now mono.Time, w *want, p *mesh.Peer, l *link) {
 	short, length := f.short(w)
-	timeout := l.timeout(p)
-	r := frame.Want{Flags: frame.WantHistory, Most: l.pieces(max(requestShare, 1/float64(2+f.Behind()))), Patience: timeout - p.RTT()/2}
+	timeout := l.window.timeout(p)
+	share := max(requestShare, 1/float64(2+f.Behind()))
+	r := frame.Want{Flags: frame.WantHistory, Most: l.window.pieces(share), Patience: timeout - p.RTT()/2}
 	if w.tries++; w.tries > plainTries || f.nearlyDone(w) {
 		r.Spare = spareFor(short, f.View.Loss())
 	}
