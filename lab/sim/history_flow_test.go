@@ -78,7 +78,7 @@ func TestMembersThatAreStuckAtOneGapAskForLittle(t *testing.T) {
 	before := repaired()
 	s.wait(10 * time.Second)
 	each := (repaired() - before) / uint64(len(stuck))
-	s.expect(each < 100, "each fetched few of the 3,000 messages: %d", each)
+	s.expect(each < 40, "each fetched few of the 3,000 messages: %d", each)
 	lift()
 	s.hush()
 	s.allArrive(20 * time.Second)

@@ -43,11 +43,16 @@ const (
 
 	// A link's window starts at firstWindow bytes, which a 32 kbit/s line carries in 2 s, and stays within the others.
 	firstWindow, leastWindow, mostWindow = 8 * piece.MaxLen, 2 * piece.MaxLen, 4 << 20
-	// One request takes at most requestShare of a window while others wait, and else half, so that a large bundle is no burst.
-	// A window is topped up
-	// in at most so many refills a round trip.
-	requestShare, refills = 0.25, 32
-	usualBundle           = 4 * piece.MaxLen
+	// One request takes requestShare of a window while others wait, and else half, so that a large bundle is no burst.
+	// But it may always have usualPieces, which make a bundle of a busy channel.
+	requestShare, usualPieces = 0.25, 4
+	// refills is how often in a round trip a large window is topped up. Larger steps would overflow a short queue.
+	refills = 32
+	// crowded is from how many requests on, a link whose window is at its least sits out.
+	crowded = 8
+	// At overloaded loss on all links together, every window shrinks. A link that came up behind a full queue takes
+	// that for its least delay, and has too few packets to judge its own loss soon.
+	overloaded = 0.45
 	// mostUntried is how many links that have never answered are asked for history at once.
 	mostUntried = 8
 	// trickle is how many requests may be out while there is no room to park history.

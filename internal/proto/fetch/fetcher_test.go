@@ -282,3 +282,18 @@ func TestMessageInsideAParkedBundleIsNotFetchedOnAHint(t *testing.T) {
 	m.need(b.ID)
 	m.until(time.Second, b)
 }
+
+func TestQueueThatHasGoneDoesNotSlowTheRetries(t *testing.T) {
+	bundles := chain(9, 800)
+	m := newMember(t, 1, shelfOf(bundles...))
+	n := m.neighbours[0]
+	n.idleAt, n.rate = m.now.Add(3*time.Second), 1e9
+	m.catchUp(bundles[:8])
+	m.until(5*time.Second, bundles[:8]...)
+	m.run(time.Second)
+	n.mute = true
+	m.catchUp(bundles)
+	m.run(roundTrip)
+	n.mute = false
+	m.until(4*roundTrip, bundles[8])
+}

@@ -97,6 +97,7 @@ func (f *Fetcher) Decline(now mono.Time, from *mesh.Peer, decline frame.Decline)
 			w.silences, w.shunned = w.silences+1, from
 		} else {
 			l.window.sample(from, from.RTT()+decline.Wait, w.bytes)
+			l.window.declined = decline.Wait
 		}
 		l.strikes, l.restUntil = 0, now.Add(min(decline.Wait, maxPatience)/2)
 	} else {
@@ -211,6 +212,7 @@ func (f *Fetcher) serveQueue(now mono.Time) {
 		l := f.links.At(p)
 		fresh := l.window.delay == 0 && l.window.requests == 0
 		switch {
+		case f.flying >= crowded && l.window.sitsOut(now):
 		case l.restUntil > now:
 			due = min(due, l.restUntil)
 		case l.window.hasRoom() && l.next != math.MaxUint64 && (!fresh || untried < mostUntried):
@@ -287,7 +289,12 @@ func (f *Fetcher) askHistory(now mono.Time, w *want, p *mesh.Peer, l *link) {
 	timeout := l.window.timeout(p)
 	share := max(requestShare, 1/float64(2+f.Behind()))
 	r := frame.Want{Flags: frame.WantHistory, Most: l.window.pieces(share), Patience: timeout - p.RTT()/2}
-	if w.tries++; w.tries > plainTries || f.nearlyDone(w) {
+	if !w.overflowed {
+		r.Most = max(r.Most, usualPieces)
+	}
+	l.window.askedAt = now
+	w.tries++
+	if w.tries > plainTries || f.nearlyDone(w) {
 		r.Spare = spareFor(short, f.View.Loss())
 	}
 	f.request(now, w, p, r, pace.Terms{Key: keyOf(frame.KindWant, w.id, 0)})

@@ -7,6 +7,7 @@ import (
 
 	"kestrel.example/skein/internal/format/piece"
 	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/mono"
 )
 
 // window bounds the history that is on its way from one neighbour. It follows the queueing delay, as LEDBAT's does,
@@ -20,10 +21,13 @@ type window struct {
 	// A neighbour answers in order, so all bytes up to passed have either come or been lost.
 	asked, passed, cut int64
 	requests           int // that are out
+	askedAt            mono.Time
 
 	// Of the answers: the least delay, the smoothed one and its variation, the last, and the smoothed
 	// difference from one to the next. All are zero before the first.
 	base, delay, variation, latest, jitter time.Duration
+	// declined is the wait at the neighbour that it last gave as a reason to decline. It fades with each answer.
+	declined time.Duration
 }
 
 // newWindow returns the window of a link that has yet to be asked. NodeLoss is the loss on all of the node's links.
@@ -57,18 +61,28 @@ func (w *window) ended() {
 // untried reports whether the neighbour has been asked, and has yet to answer for the first time.
 func (w *window) untried() bool { return w.requests > 0 && w.delay == 0 }
 
+// sitsOut reports whether the window is at its least and was used lately. The least windows of thirty links would
+// keep a shared queue full, so such a link is asked only now and then while others are busy.
+func (w *window) sitsOut(now mono.Time) bool {
+	return w.bytes < 1.5*leastWindow && now.Sub(w.askedAt) < max(time.Second, 2*w.delay)
+}
+
+// shrink takes twice so many bytes off the window.
+func (w *window) shrink(bytes int) {
+	w.bytes, w.cruising = max(w.bytes-float64(2*bytes), leastWindow), true
+}
+
 // hasRoom reports whether enough of the window is free for a refill, which is at least a packet's worth. So requests
 // share packets, and so do their answers. TCP avoids silly windows in the same way.
 func (w *window) hasRoom() bool { return w.flying() <= w.bytes-max(w.bytes/refills, piece.MaxLen) }
 
-// pieces returns how many pieces so many windows hold. A usual bundle is not split if half a window holds it.
-// A nil window counts as a first one.
+// pieces returns how many pieces so many windows hold. A nil window counts as a first one.
 func (w *window) pieces(windows float64) uint8 {
 	bytes := float64(firstWindow)
 	if w != nil {
 		bytes = w.bytes
 	}
-	return uint8(min(max(windows*bytes, min(bytes/2, usualBundle))/piece.MaxLen, 255))
+	return uint8(min(windows*bytes/piece.MaxLen, 255))
 }
 
 // target returns the queueing delay to aim at. It is shorter for a larger window, as in Swift, so that links which
@@ -78,12 +92,14 @@ func (w *window) target() time.Duration {
 	return time.Duration(scale*float64(queueTarget)) + 2*w.jitter
 }
 
-// timeout returns how long an answer may take.
+// timeout returns how long an answer may take. A link that is seldom asked remembers a queue long after it has gone,
+// so the round trip, which is measured all the time, bounds the timeout.
 func (w *window) timeout(p *mesh.Peer) time.Duration {
 	if w.delay == 0 {
 		return p.Timeout() + 2*queueTarget
 	}
-	return max(p.Timeout(), w.delay+max(4*w.variation, queueTarget))
+	learnt := max(p.Timeout(), w.delay+max(4*w.variation, queueTarget))
+	return min(learnt, 2*(p.RTT()+queueTarget+w.declined))
 }
 
 // sample takes the delay of so many bytes.
@@ -92,7 +108,7 @@ func (w *window) sample(p *mesh.Peer, took time.Duration, bytes int) {
 	if w.delay == 0 {
 		w.base, w.delay, w.variation, w.latest = took, took, took/4, took
 	}
-	w.base = min(w.base, took)
+	w.base, w.declined = min(w.base, took), w.declined-w.declined/16
 	w.jitter += ((took - w.latest).Abs() - w.jitter) / 16
 	w.variation += ((took - w.delay).Abs() - w.variation) / 8
 	w.delay, w.latest = w.delay+(took-w.delay)/8, took
