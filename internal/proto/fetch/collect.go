@@ -12,7 +12,7 @@ import (
 // Push takes an unasked piece from a neighbour that holds the whole bundle, which has come so many hops.
 func (f *Fetcher) Push(now mono.Time, from *mesh.Peer, p frame.Piece, hop frame.Hop) {
 	if w := f.unasked(now, from, p); w != nil {
-		w.hold(from)
+		f.hold(w, from)
 		w.hop = min(w.hop, hop)
 		f.collect(now, w, from, p)
 	}
@@ -90,7 +90,7 @@ func (f *Fetcher) Answer(now mono.Time, from *mesh.Peer, answer frame.Answer) {
 	if w.assembly == nil {
 		w.assembly = piece.NewAssembly(p.Shape)
 	}
-	w.hold(from)
+	f.hold(w, from)
 	if w.assembly.Add(p.Index, p.Data) {
 		w.gained, w.answered = true, true
 		if !w.wary {

@@ -38,6 +38,8 @@ const (
 	// Unanswered requests are at least the want's age over heldPatience apart if a neighbour seems to hold it, which
 	// bounds how long a member stays stuck after the network recovers. Otherwise that is unheldPatience.
 	heldPatience, unheldPatience, longestBackoff = 64, 4, time.Minute
+	// rescanEvery is how often the queue is looked through while there is a ceiling.
+	rescanEvery = 100 * time.Millisecond
 	// reviewEvery is how often the front of the queue is checked for bundles that have lost their sources.
 	reviewEvery, reviewed = time.Second, 256
 

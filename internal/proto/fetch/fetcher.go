@@ -167,7 +167,7 @@ func (f *Fetcher) Need(now mono.Time, id wire.ID, payer int, by *Arrival) {
 	case by.Asked: // what it cites is older still, so it is not on its way
 		w.history = w.history || by.walked // a long walk takes its turn in the queue
 		w.walked = true
-		w.hold(by.From)
+		f.hold(w, by.From)
 		f.Leads = append(f.Leads, Lead{by.From, id, true})
 		f.timers.set(w, now)
 	default:
@@ -213,7 +213,7 @@ func (f *Fetcher) named(now mono.Time, from *mesh.Peer, id wire.ID, why cause) *
 			return nil
 		}
 	}
-	switch w.hold(from); {
+	switch f.hold(w, from); {
 	case w.queued:
 		f.enqueue(now, w)
 	case !known:
@@ -235,7 +235,7 @@ func (f *Fetcher) Inside(now mono.Time, from *mesh.Peer, inside frame.Inside) {
 	f.land(w)
 	f.refund(now, w)
 	f.wake(now)
-	w.hold(from)
+	f.hold(w, from)
 	if outer := f.named(now, from, inside.Bundle, announced); outer != nil && w.history {
 		outer.history = true
 	}

@@ -287,7 +287,10 @@ func TestQueueThatHasGoneDoesNotSlowTheRetries(t *testing.T) {
 	bundles := chain(9, 800)
 	m := newMember(t, 1, shelfOf(bundles...))
 	n := m.neighbours[0]
-	n.idleAt, n.rate = m.now.Add(3*time.Second), 1e9
+	n.idleAt, n.rate = m.now.Add(1500*time.Millisecond), 1e9
+	for _, b := range bundles {
+		m.needs[b.ID] = true
+	}
 	m.catchUp(bundles[:8])
 	m.until(5*time.Second, bundles[:8]...)
 	m.run(time.Second)

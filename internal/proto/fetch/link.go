@@ -16,6 +16,8 @@ type link struct {
 	peer         *mesh.Peer // nil until a summary has come
 	floor, reach uint64
 	head         wire.ID
+	// named is the greatest height of a want that it is known to hold.
+	named uint64
 	// next is the least height at which the queue may have something for it.
 	next uint64
 

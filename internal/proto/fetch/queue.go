@@ -19,6 +19,7 @@ type queue struct {
 	flying   int
 	due      mono.Time
 	reviewAt mono.Time
+	rescanAt mono.Time
 	// ceiling is the view's, as it was when the queue was last served.
 	ceiling uint64
 	fruitAt mono.Time
@@ -72,7 +73,7 @@ func (f *Fetcher) list(now mono.Time, from *mesh.Peer, ids []wire.ID, exact bool
 			w = f.insert(now, id, from.Slot)
 			w.history, w.exact = true, exact
 		}
-		w.hold(from)
+		f.hold(w, from)
 		if w.listed = true; w.server == nil && w.enclosed == 0 && (w.history || w.queued || w.silences > 0) {
 			f.enqueue(now, w)
 		}
@@ -123,7 +124,8 @@ func (f *Fetcher) enqueue(now mono.Time, w *want) {
 			l.next = w.id.Height
 		}
 	}
-	if f.queue.due = now; w.queued {
+	f.queue.due = now
+	if w.queued {
 		return
 	}
 	// It may wait for minutes, and must not take up the room that live pieces need meanwhile.
@@ -186,7 +188,9 @@ func (f *Fetcher) sourced(w *want, needed bool) bool {
 // serveQueue gives each link that has room the lowest wants that it holds.
 func (f *Fetcher) serveQueue(now mono.Time) {
 	peers, ceiling := f.View.Peers(), f.View.Ceiling()
-	if now >= f.reviewAt || ceiling > f.ceiling || ceiling < math.MaxUint64 && f.flying < trickle/2 {
+	// Under a ceiling, any arrival may make room. Looking through the whole queue for each would take too long.
+	if now >= f.reviewAt || f.ceiling < math.MaxUint64 && (ceiling == math.MaxUint64 || now >= f.rescanAt) {
+		f.rescanAt = now.Add(rescanEvery)
 		for i := range f.links {
 			f.links[i].next = 0
 		}
@@ -197,6 +201,9 @@ func (f *Fetcher) serveQueue(now mono.Time) {
 		f.review(now)
 	}
 	due, first := f.reviewAt, f.Rand.IntN(max(1, len(peers)))
+	if ceiling < math.MaxUint64 {
+		due = min(due, max(f.rescanAt, now.Add(rescanEvery)))
+	}
 	untried := 0
 	for _, p := range peers {
 		l := f.links.At(p)
@@ -239,7 +246,7 @@ func (f *Fetcher) review(now mono.Time) {
 }
 
 func (f *Fetcher) fill(now mono.Time, p *mesh.Peer, l *link) {
-	for at := f.search(wire.ID{Height: l.next}); at < len(f.ready); {
+	for at := f.search(wire.ID{Height: l.next}); at < len(f.ready) && f.ready[at].id.Height <= max(l.reach, l.named); {
 		switch w := f.ready[at]; {
 		case l.window.flying() >= l.window.bytes || l.window.requests > 0 && l.strikes > 1:
 			l.next = w.id.Height

@@ -57,7 +57,10 @@ type want struct {
 	wary bool
 }
 
-func (w *want) hold(p *mesh.Peer) {
+// hold notes that p holds w.
+func (f *Fetcher) hold(w *want, p *mesh.Peer) {
+	l := f.links.At(p)
+	l.named = max(l.named, w.id.Height)
 	if !slices.Contains(w.holders, p) {
 		w.holders = append(w.holders[max(0, len(w.holders)+1-maxHolders):], p)
 	}
