@@ -1,12 +1,18 @@
 package piece
 
-import "slices"
+import (
+	"slices"
+	"weak"
+)
 
-// Cutter cuts one bundle at a time, and reuses its memory for the next. The zero value is ready.
-type Cutter struct {
+// Cutter cuts one bundle at a time, and reuses its memory for the next. That memory is several times the
+// bundle's size, so the garbage collector may take it, and the bundle is then coded again. The zero value is ready.
+type Cutter struct{ last weak.Pointer[coding] }
+
+// coding holds all the pieces of one bundle.
+type coding struct {
 	raw    []byte
 	shape  Shape
-	coded  bool
 	buffer []byte
 	shards [][]byte
 }
@@ -22,14 +28,19 @@ func (c *Cutter) Piece(raw []byte, striped bool, index int) []byte {
 	if end := (index + 1) * length; end <= len(raw) {
 		return raw[end-length : end]
 	}
-	if !c.coded || shape != c.shape || &raw[0] != &c.raw[0] {
-		c.code(raw, shape)
+	last := c.last.Value()
+	if last == nil {
+		last = new(coding)
+		c.last = weak.Make(last)
 	}
-	return c.shards[index][:length]
+	if shape != last.shape || &raw[0] != &last.raw[0] {
+		last.code(raw, shape)
+	}
+	return last.shards[index][:length]
 }
 
-func (c *Cutter) code(raw []byte, shape Shape) {
-	c.raw, c.shape, c.coded = raw, shape, true
+func (c *coding) code(raw []byte, shape Shape) {
+	c.raw, c.shape = raw, shape
 	length := shape.Len()
 	step := stride(length)
 	c.buffer = slices.Grow(c.buffer[:0], shape.N()*step)[:shape.N()*step]
