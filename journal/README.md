@@ -74,6 +74,7 @@ The six in bold, in order, say why Skein has its shape.
 | [second-design-figures](second-design-figures.md) | What did the rewrite gain and lose, and what was measured only before it? |
 | [tuned-gossipsub](tuned-gossipsub.md) | How close does gossipsub come at its best? |
 | [simulator](simulator.md) | How to simulate 400,000 phones, with one result on any number of cores? |
+| [simulator-cost](simulator-cost.md) | Where do a simulation's memory and time go, and what brought them down? |
 | [scaling](scaling.md) | What grows with a channel, and what with the network? |
 | [judging](judging.md) | How to check every one of 10^9 deliveries? |
 | [judging-short-memories](judging-short-memories.md) | What may a member with retention go without, and how does the judge know? |
