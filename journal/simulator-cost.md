@@ -20,7 +20,7 @@ side by side, and gave a byte-identical report. *Live* is the heap after a colle
 | Links | 25% | 1.3 KB each: 512 bytes of `Peer`, 550 in the parts' tables, and the maps. The tables had room for twice the links. |
 | Channels, before any link or message | 11% | 9 KB each, in some twenty structs, of which none has 2 KB |
 | The store's table and page cache | 7% | About 100 bytes for each unsealed bundle, and up to 140 KB of pages |
-| The cutter's last bundle | 3%, and 13-19% in `peak.toml` | Up to 75 KB a phone |
+| The cutter's last bundle | 3%, and 12-19% in `peak.toml` | Up to 75 KB a phone |
 | The simulator's packets, mailboxes and records | 6% | |
 
 So a quiet phone with 15 links needs about 50 KB, and a member of the busy channel 130 KB at first, and then about 6 KB a second for its history.
@@ -42,7 +42,7 @@ The process takes a little over twice the live heap, or four times with `GOGC=30
 | A memory limit of three quarters of the machine | | | | Not measured: no run here came near it |
 
 Members list the same IDs in their indexes, but with their own record numbers, checksums and segment boundaries, so no two pages are equal.
-A delta keeps about a quarter. Deltas of 4 KB took a third longer to read than those of one page. A compression library was not tried:
+A delta keeps about a quarter. Deltas of 4 KB took half as long again to read as those of one page. A compression library was not tried:
 it would need a choice of dictionary, and this needs none.
 
 ## What lost
