@@ -39,7 +39,7 @@ func (e mockExchange) DH(private, public []byte) ([]byte, error) {
 func (mockExchange) DHLen() int     { return noise.DH25519.DHLen() }
 func (mockExchange) DHName() string { return noise.DH25519.DHName() }
 
-// mockCipher appends a tag that is its own number.
+// mockCipher appends a tag that is its own number and the nonce, so that no packet opens in another epoch.
 type mockCipher uint16
 
 // mockCiphers are few, so that they stay in the cache. With a link's ID, which a packet must also match,
@@ -55,19 +55,23 @@ type mockTag [chacha20poly1305.Overhead]byte
 
 var errOtherLink = errors.New("sealed for another link")
 
-func (c *mockCipher) tag() mockTag { return mockTag{byte(*c >> 8), byte(*c)} }
+func (c *mockCipher) tag(nonce []byte) mockTag {
+	tag := mockTag{byte(*c >> 8), byte(*c)}
+	copy(tag[2:], nonce)
+	return tag
+}
 
 func (*mockCipher) NonceSize() int { return chacha20poly1305.NonceSize }
 func (*mockCipher) Overhead() int  { return len(mockTag{}) }
 
-func (c *mockCipher) Seal(to, _, plain, _ []byte) []byte {
-	tag := c.tag()
+func (c *mockCipher) Seal(to, nonce, plain, _ []byte) []byte {
+	tag := c.tag(nonce)
 	return append(append(to, plain...), tag[:]...)
 }
 
-func (c *mockCipher) Open(to, _, sealed, _ []byte) ([]byte, error) {
+func (c *mockCipher) Open(to, nonce, sealed, _ []byte) ([]byte, error) {
 	end := len(sealed) - c.Overhead()
-	if end < 0 || mockTag(sealed[end:]) != c.tag() {
+	if end < 0 || mockTag(sealed[end:]) != c.tag(nonce) {
 		return nil, errOtherLink
 	}
 	return append(to, sealed[:end]...), nil
