@@ -26,6 +26,7 @@ func controlAndCase(t *testing.T, run func(t *testing.T, trigger bool)) {
 // loseOne destroys a question of Alice's, with her phone. The others are left with its follow-up parked.
 func loseOne(s *story, alice *person, others []*person) (question, followUp wire.ID) {
 	s.Helper()
+	s.within(time.Minute, "she publishes alone", func() bool { return !alice.status().Busy })
 	lift := s.blackhole(except(s.people, alice)...)
 	question, followUp = alice.say("question"), alice.say("follow-up")
 	s.within(10*time.Second, "the follow-up is parked", func() bool {

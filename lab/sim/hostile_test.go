@@ -119,7 +119,7 @@ var misdeeds = map[string]func(s *story, r *rogue){
 	"spoils real bundles with false stripes": func(_ *story, r *rogue) {
 		spoilt := map[wire.ID]bool{}
 		r.hear = func(frames []byte) {
-			if p, ok := firstPiece(frames); ok && !spoilt[p.ID] && p.Shape.Size <= piece.MaxStriped {
+			if p, ok := firstPiece(frames); ok && !spoilt[p.ID] && p.Shape.Size <= 8*piece.MaxLen {
 				spoilt[p.ID] = true
 				r.tellAll(r.stripe(p.ID, p.Shape.Size))
 			}
@@ -128,7 +128,7 @@ var misdeeds = map[string]func(s *story, r *rogue){
 	"signs stripes of nothing": func(_ *story, r *rogue) {
 		r.act = func() {
 			for range 5 {
-				r.tell(r.stripe(r.invent(1+r.rng.Uint64N(200)), piece.MaxStriped))
+				r.tell(r.stripe(r.invent(1+r.rng.Uint64N(200)), 8*piece.MaxLen))
 			}
 		}
 	},

@@ -52,9 +52,13 @@ func TestStrongPhonesRelayAndWeakOnesRetire(t *testing.T) {
 	t.Parallel()
 	share := medianOf(func(seed int64) float64 {
 		s := newStory(t, setting{phones: 120, seed: seed})
+		for _, h := range s.world.hosts[80:120] {
+			profile := h.link.Profile
+			profile.Uplink = 1.5 * megabit
+			h.link = impair.NewLink(profile, uint64(h.index))
+		}
 		people := s.gather(120)
 		strong, weak := people[:80], people[80:]
-		connect(func(p *impair.Profile) { p.Uplink = 1.5 * megabit }, weak...)
 		s.chatter(100, people...)
 		s.wait(12 * time.Second)
 		rates := s.uploadOf(2*time.Second, strong, weak)

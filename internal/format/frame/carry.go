@@ -100,7 +100,7 @@ func readRoster(r *wire.Reader) *Roster {
 
 // Notice tells a neighbour what its sender believes of the channel, apart from its history.
 //
-//	epoch | census[16] | mark[4] | hops | asks + 2*declines + 4*(a roster follows) | roster
+//	epoch | census[16] | mark[4] | hops | asks + 2*declines + 4*(a roster follows) + 8*busy | roster
 type Notice struct {
 	Epoch  uint64
 	Census census.Sketch
@@ -110,6 +110,8 @@ type Notice struct {
 	Hops int
 	// Asks calls for a notice in return. Declines says that the sender never carries.
 	Asks, Declines bool
+	// Busy says that the sender sees so many messages that they go through the crew.
+	Busy bool
 	// Roster is nil unless the receiver may lack it.
 	Roster *Roster
 }
@@ -117,7 +119,7 @@ type Notice struct {
 // Append appends the frame.
 func (n *Notice) Append(b []byte) []byte {
 	b = append(binary.AppendUvarint(append(b, byte(KindNotice)), n.Epoch), n.Census[:]...)
-	b = append(binary.BigEndian.AppendUint32(b, n.Mark), byte(n.Hops), byte(bit(n.Asks)|bit(n.Declines)<<1|bit(n.Roster != nil)<<2))
+	b = append(binary.BigEndian.AppendUint32(b, n.Mark), byte(n.Hops), byte(bit(n.Asks)|bit(n.Declines)<<1|bit(n.Roster != nil)<<2|bit(n.Busy)<<3))
 	if n.Roster == nil {
 		return b
 	}
@@ -129,8 +131,9 @@ func ReadNotice(r *wire.Reader) Notice {
 	n := Notice{Epoch: r.Height()}
 	r.Fill(n.Census[:])
 	n.Mark, n.Hops = r.Uint32(), r.Count(MaxHops)
-	flags := r.Count(7)
-	if n.Asks, n.Declines = flags&1 != 0, flags&2 != 0; flags&4 != 0 {
+	flags := r.Count(15)
+	n.Asks, n.Declines, n.Busy = flags&1 != 0, flags&2 != 0, flags&8 != 0
+	if flags&4 != 0 {
 		n.Roster = readRoster(r)
 	}
 	return n
@@ -164,11 +167,13 @@ const (
 type Progress struct {
 	// Top is the greatest height that it has delivered, and Parked counts the messages that it holds behind a gap.
 	Top, Parked uint64
+	// Stuck says that the carrier's bundles have long been arriving, and none could be delivered.
+	Stuck bool
 }
 
 // Hand gives a fragment of a message to a member of the crew.
 //
-//	top | parked | prefix[8] | size | index | data
+//	top | 2*parked + stuck | prefix[8] | size | index | data
 type Hand struct {
 	Progress
 	// Prefix is that of the message's ID. Two messages with one prefix cost a retry, nothing more.
@@ -188,13 +193,15 @@ func HandOf(b *wire.Bundle, index int, progress Progress) Hand {
 
 // Append appends the frame.
 func (h Hand) Append(b []byte) []byte {
-	b = binary.BigEndian.AppendUint64(binary.AppendUvarint(binary.AppendUvarint(append(b, byte(KindHand)), h.Top), h.Parked), h.Prefix)
+	b = binary.AppendUvarint(binary.AppendUvarint(append(b, byte(KindHand)), h.Top), h.Parked<<1|bit(h.Stuck))
+	b = binary.BigEndian.AppendUint64(b, h.Prefix)
 	return append(append(binary.AppendUvarint(b, uint64(h.Size)), byte(h.Index)), h.Data...)
 }
 
 // ReadHand reads the frame after its kind.
 func ReadHand(r *wire.Reader) Hand {
-	h := Hand{Progress: Progress{r.Height(), r.Height()}, Prefix: r.Uint64(), Size: r.Count(MaxHanded), Index: int(r.Byte())}
+	top, parked := r.Height(), r.Uvarint()
+	h := Hand{Progress: Progress{top, parked >> 1, parked&1 != 0}, Prefix: r.Uint64(), Size: r.Count(MaxHanded), Index: int(r.Byte())}
 	if h.Index >= Fragments(h.Size) {
 		r.Fail()
 		return Hand{}

@@ -17,14 +17,14 @@ type appender interface{ Append([]byte) []byte }
 var (
 	ref    = wire.ID{Height: 300, Hash: [wire.HashSize]byte{1, 2, 3, 4, 5, 6, 7, 8}}
 	id     = wire.ID{Height: 5, Hash: [wire.HashSize]byte{0xaa}}
-	stripe = frame.Piece{ID: ref, Shape: piece.Shape{Size: 15, Striped: true}, Index: 9, Data: []byte{0xde, 0xad}}
+	stripe = frame.Piece{ID: ref, Shape: piece.Shape{Size: 2, Striped: true}, Index: 9, Data: []byte{0xde, 0xad}}
 
 	high    = wire.ID{Height: 1 << 55}
-	largest = frame.Piece{ID: high, Shape: piece.Shape{Size: piece.MaxStriped, Striped: true}, Data: make([]byte, piece.MaxLen)}
+	largest = frame.Piece{ID: high, Shape: piece.Shape{Size: 8 * piece.MaxLen, Striped: true}, Data: make([]byte, piece.MaxLen)}
 
 	hash  = "0102030405060708" + strings.Repeat("00", 12)
 	parts = strings.NewReplacer(" ", "",
-		"PIECE", "ac02"+hash+"1f09dead", "REF", "ac02"+hash, "HASH", hash, "ID", "05aa"+strings.Repeat("00", 19),
+		"PIECE", "ac02"+hash+"0509dead", "REF", "ac02"+hash, "HASH", hash, "ID", "05aa"+strings.Repeat("00", 19),
 		"KEY", "bb"+strings.Repeat("00", 31), "SIGNATURE", "cc"+strings.Repeat("00", 63), "CENSUS", "12"+strings.Repeat("00", 15))
 )
 

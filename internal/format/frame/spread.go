@@ -110,17 +110,13 @@ type OrderFlags uint8
 const (
 	// OrderUnacked asks for an Order in return, since the sender has no ack of its Serial.
 	OrderUnacked OrderFlags = 1 << iota
-	// OrderFed says that the sender has been granted stripes enough, and needs no striped bundle pushed or offered.
+	// OrderFed says that the sender has been granted stripes enough, and needs no striped bundle offered.
 	OrderFed
 	// OrderSpent asks to be spared requests, since the sender is metered or weak, or keeps its uplink for publishing.
 	OrderSpent
+	// OrderAbstains says that the sender is too far behind to have any use for the stream.
+	OrderAbstains
 )
-
-// Depth is a mean hop count, in units of which a hop has DepthPerHop. Zero means that it is not known.
-type Depth uint8
-
-// DepthPerHop is how finely a Depth is told.
-const DepthPerHop = 16
 
 // Tie says how whole bundles are to go over a link, both ways. The greater of the two ends' holds.
 type Tie uint8
@@ -153,7 +149,7 @@ const maxStanding = 1<<21 - 1
 // Order is all that one end of a link has to say about relaying. It holds until the next one.
 //
 //	serial[1] | ack[1] | flags[1] | stripes[2] | granted[2] | withheld
-//	| misses | tie | depth[1] | standing
+//	| misses | tie | standing
 type Order struct {
 	// Serial counts the changes that need an ack, and Ack is the latest Serial of the other end.
 	Serial, Ack uint8
@@ -163,10 +159,8 @@ type Order struct {
 	// Withheld is how many stripes the sender would refuse if the receiver wanted all.
 	Withheld int
 	// Misses is the share of pieces that the sender expects not to get. It is sent as many pieces as that calls for.
-	Misses piece.Loss
-	Tie    Tie
-	// Depth is the mean hop count at which the sender gets the stripe of its own colour.
-	Depth    Depth
+	Misses   piece.Loss
+	Tie      Tie
 	Standing Standing
 }
 
@@ -174,7 +168,7 @@ type Order struct {
 func (o Order) Append(b []byte) []byte {
 	b = append(b, byte(KindOrder), o.Serial, o.Ack, byte(o.Flags))
 	b = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(b, uint16(o.Stripes)), uint16(o.Granted))
-	b = append(b, byte(o.Withheld), byte(o.Misses), byte(o.Tie), byte(o.Depth))
+	b = append(b, byte(o.Withheld), byte(o.Misses), byte(o.Tie))
 	s := &o.Standing
 	for _, number := range [...]int{int(s.Uplink / 1000), int(s.Near.Milliseconds()), s.Slots, s.Load, int(s.Loss)} {
 		b = binary.AppendUvarint(b, uint64(min(number, maxStanding)))
@@ -186,7 +180,7 @@ func (o Order) Append(b []byte) []byte {
 func ReadOrder(r *wire.Reader) Order {
 	return Order{
 		r.Byte(), r.Byte(), OrderFlags(r.Byte()), readSet(r), readSet(r), r.Count(piece.Stripes),
-		readLoss(r), Tie(r.Count(int(TiePush))), Depth(r.Byte()),
+		readLoss(r), Tie(r.Count(int(TiePush))),
 		Standing{
 			1000 * float64(r.Count(maxStanding)), time.Duration(r.Count(maxStanding)) * time.Millisecond,
 			r.Count(maxStanding), r.Count(maxStanding), readLoss(r),

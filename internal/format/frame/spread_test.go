@@ -17,8 +17,8 @@ func init() {
 		func(r *wire.Reader) *frame.Ephemeral { return new(frame.ReadEphemeral(r)) })
 	pin("0c 32 KEY SIGNATURE PIECE", &frame.Stripe{Hop: 2, Seeds: 3, Publisher: wire.Key{0xbb}, Signature: wire.Signature{0xcc}, Piece: stripe},
 		func(r *wire.Reader) *frame.Stripe { return new(frame.ReadStripe(r)) })
-	pin("0d 05 04 02 8001 0100 0f 0e 03 11 e209 5a 27 0d 0b", frame.Order{
-		Serial: 5, Ack: 4, Flags: frame.OrderFed, Stripes: 0x8001, Granted: 0x100, Withheld: 15, Misses: 14, Tie: frame.TiePush, Depth: 17,
+	pin("0d 05 04 02 8001 0100 0f 0e 03 e209 5a 27 0d 0b", frame.Order{
+		Serial: 5, Ack: 4, Flags: frame.OrderFed, Stripes: 0x8001, Granted: 0x100, Withheld: 15, Misses: 14, Tie: frame.TiePush,
 		Standing: frame.Standing{Uplink: 1_250_000, Near: 90 * time.Millisecond, Slots: 39, Load: 13, Loss: 11},
 	}, frame.ReadOrder)
 }

@@ -17,13 +17,11 @@ import (
 const (
 	// MaxLen is the largest piece in bytes. It leaves room in a packet for a signature and all headers.
 	MaxLen = 928
-	// Needed is the fewest pieces that rebuild a striped bundle. More would mean more packets and headers;
-	// fewer would need a greater share of parity for the same odds.
-	Needed = 8
+	// A striped bundle has a piece for each shortLen bytes, up to Needed pieces, and beyond that as few as fit. More would
+	// mean more packets and headers; fewer would need a greater share of parity for the same odds.
+	shortLen, Needed = 450, 6
 	// Stripes is how many stripes a striped bundle has: one for each colour of member.
 	Stripes = 16
-	// MaxStriped is the largest bundle that Needed pieces rebuild, in bytes.
-	MaxStriped = Needed * MaxLen
 
 	// parity is how many further pieces a bundle has that is not striped.
 	parity = 8
@@ -65,7 +63,7 @@ func (h Held) Len() int {
 type Shape struct {
 	// Size is the bundle's length in bytes.
 	Size int
-	// Striped means at least Needed pieces, and not the fewest that fit.
+	// Striped means that a short bundle is cut into more pieces than the fewest that fit.
 	Striped bool
 }
 
@@ -75,7 +73,7 @@ func (s Shape) Valid() bool { return s.Size > 0 && s.Size <= wire.MaxBundle }
 // K returns how many pieces rebuild the bundle.
 func (s Shape) K() int {
 	if s.Striped {
-		return max(Needed, (s.Size+MaxLen-1)/MaxLen)
+		return max(min(1+s.Size/shortLen, Needed), (s.Size+MaxLen-1)/MaxLen)
 	}
 	return (s.Size + MaxLen - 1) / MaxLen
 }

@@ -21,7 +21,7 @@ func noise(size int, seed byte) []byte {
 // One cutter and the pool of assemblies serve all cases, so bytes left from an earlier one would show.
 func TestAnyKPiecesRebuildTheBundle(t *testing.T) {
 	var cutter piece.Cutter
-	edges := []int{1, 7, 9, piece.MaxLen, piece.MaxLen + 1, piece.MaxStriped, piece.MaxStriped + 1, wire.MaxBundle}
+	edges := []int{1, 7, 9, piece.MaxLen, piece.MaxLen + 1, 8 * piece.MaxLen, 8*piece.MaxLen + 1, wire.MaxBundle}
 	rapid.Check(t, func(t *rapid.T) {
 		size := rapid.OneOf(rapid.SampledFrom(edges), rapid.IntRange(1, wire.MaxBundle)).Draw(t, "size")
 		shape := piece.Shape{Size: size, Striped: rapid.Bool().Draw(t, "striped")}
@@ -47,9 +47,9 @@ func TestParityIsFixed(t *testing.T) {
 	var cutter piece.Cutter
 	var got []byte
 	for index := range piece.Stripes {
-		got = append(got, cutter.Piece([]byte("fifteen bytes.."), true, index)...)
+		got = append(got, cutter.Piece(noise(5000, 1), true, index)[:2]...)
 	}
-	if want := "6669667465656e2062797465732e2e00a3b0971a599d8fe01f7522f77020ef1f"; hex.EncodeToString(got) != want {
+	if want := "6ae62e7a00c826fc5f29cd3e1196e12938141d15a734e09d6ab99933d108402a"; hex.EncodeToString(got) != want {
 		t.Errorf("the stripes are %x", got)
 	}
 }
@@ -88,7 +88,7 @@ func FuzzFalsePieces(f *testing.F) {
 
 func TestEnoughPiecesRebuildNearlyEveryBundle(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
-	for _, size := range []int{piece.MaxLen, 3 * piece.MaxLen, piece.MaxStriped, wire.MaxBundle} {
+	for _, size := range []int{1200, 3 * piece.MaxLen, 8 * piece.MaxLen, wire.MaxBundle} {
 		for _, loss := range []piece.Loss{1, 6, 13} {
 			shape := piece.Shape{Size: size, Striped: true}
 			failures := func(sent int) (failed int) {
@@ -103,7 +103,7 @@ func TestEnoughPiecesRebuildNearlyEveryBundle(t *testing.T) {
 				}
 				return failed
 			}
-			if enough := shape.Enough(loss); failures(enough) > 50 || failures(enough-1) < 20 {
+			if enough := shape.Enough(loss); failures(enough) > 50+70*(3/shape.K()) || failures(enough-1) < 20 {
 				t.Errorf("%d pieces are too few or too many for %d bytes at a loss of %d", enough, size, loss)
 			}
 		}

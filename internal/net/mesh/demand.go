@@ -85,7 +85,7 @@ func (g *Group) shapeFor(d Demand) shape {
 		s.links = smallChannel - 1 // with nobody to ask, a member that is cut off can dial only those that it has met
 	}
 	if d >= Leaf && g.wishes.Members <= FullyLinked {
-		s.links = max(s.links, g.wishes.Members+2) // the estimate may be short
+		s.links, s.siblings, s.perColour = max(s.links, g.wishes.Members+1), 0, 0 // the estimate may be short
 	}
 	if n.metered || n.self.reach == link.Symmetric {
 		// A symmetric member's links all end at public members, which are scarce.
@@ -106,11 +106,20 @@ func (g *Group) SetDemand(now mono.Time, d Demand) {
 	if d == g.demand {
 		return
 	}
-	before := g.shapeFor(g.demand)
+	before, was := g.shapeFor(g.demand), g.demand
 	g.demand = d
 	g.wake(now)
 	if g.shapeFor(d) != before {
 		g.reconsider(now)
+	}
+	for _, p := range g.peers {
+		g.noteStripes(p)
+	}
+	switch {
+	case was == Idle && d >= Leaf:
+		g.revivePlan(now)
+	case was >= Leaf && d == Idle:
+		g.pruning.steadyAt = now.Add(promptPrune) // a link that is closed too soon is quickly revived
 	}
 }
 

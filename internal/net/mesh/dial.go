@@ -42,6 +42,8 @@ type intent struct {
 	relay bool
 	// reviveOnly says to make no handshake if there is a dormant link.
 	reviveOnly bool
+	// every is the time between rounds, if it is not the usual.
+	every time.Duration
 	// resumes is the link under suspicion that the dial would replace.
 	resumes *Peer
 }
@@ -153,7 +155,8 @@ func (g *Group) repeatHello(now mono.Time, p *Peer) {
 		g.call(p.id)
 	}
 	o.sent++
-	pause := g.node.atPace(helloEvery)
+	o.call = o.call || o.every > 0 && o.sent >= callFrom
+	pause := cmp.Or(o.every, g.node.atPace(helloEvery))
 	if g.settled(now) { // nobody waits for this link, and the member may well be asleep
 		pause, o.rounds = 3*pause/2, min(o.rounds, settledRounds)
 	}

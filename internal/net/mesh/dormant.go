@@ -23,7 +23,10 @@ const (
 // suspend drops a link, which stays dormant if it is quiet.
 func (g *Group) suspend(now mono.Time, p *Peer) {
 	if epoch := p.session.Epoch(); p.phase == up && g.quiet(p) && epoch < math.MaxUint32 {
-		g.makeDormant(p, epoch+1)
+		q := g.makeDormant(p, epoch+1)
+		if q.planned { // what is still on its way, such as a second goodbye, must not invite a revival
+			q.stampAt = now.Add(2 * g.node.atPace(offerLife))
+		}
 	}
 	g.drop(now, p)
 }
@@ -33,12 +36,12 @@ func (g *Group) makeDormant(p *Peer, epoch uint32) *Peer {
 	q := &Peer{
 		group: g, phase: dormant, Addr: p.Addr, Relayed: p.Relayed, id: p.id, Colour: p.Colour, Key: p.Key, port: p.port,
 		local: p.local, session: p.session, instance: p.instance, rank: p.rank, seenAs: p.seenAs, Heard: p.Heard,
-		waiting: mono.Never, probeAt: mono.Never, offeredAt: mono.LongAgo,
+		planned: p.planned, waiting: mono.Never, probeAt: mono.Never, offeredAt: mono.LongAgo,
 	}
 	q.session.Begin(epoch)
 	q.setState(p.state())
 	q.timing.Guess(p.RTT())
-	if len(g.dormant) == baseLinks {
+	if len(g.dormant) >= max(baseLinks, g.mostLinks) {
 		oldest := g.dormant[0]
 		g.forgetDormant(func(old *Peer) bool { return old == oldest })
 	}

@@ -39,6 +39,8 @@ type Group struct {
 	demand  Demand
 	wishes  Wishes
 	needed  int // links, for now
+	// mostLinks is the room for links at the last high demand, and so for dormant ones.
+	mostLinks int
 
 	peers   []*Peer // up, oldest first
 	bySlot  []*Peer // nil where a slot is free

@@ -39,6 +39,8 @@ const (
 	// here, and a link gets up to deafProbes rounds that do not count against it.
 	outage     = 300 * time.Millisecond
 	deafProbes = 30
+	// streamGrace is how long a relay sends to a child that says nothing. Each test costs two packets.
+	streamGrace = 10 * time.Second
 	// replyWithin is how soon after a packet has come one that is sent counts as its reply.
 	replyWithin = 500 * time.Millisecond
 	// drain is the time for reading what has queued up during a pause.
@@ -53,6 +55,15 @@ const (
 const LongPause = keepAliveEvery
 
 func (g *Group) pace(p *Peer) *pace { return &paces[min(g.demand, p.demand)] }
+
+// grace returns how long a packet may go unanswered. A stream flows one way, and a child finds out from the stream
+// itself that a parent has gone. But a publisher has nothing else to tell it of those that it seeds.
+func (g *Group) grace(p *Peer) time.Duration {
+	if !g.quiet(p) && g.demand != Carrier && g.wishes.Members > FullyLinked {
+		return max(g.pace(p).grace, streamGrace)
+	}
+	return g.pace(p).grace
+}
 
 // quiet reports whether a link carries so little that its upkeep is most of its cost.
 func (g *Group) quiet(p *Peer) bool { return min(g.demand, p.demand) <= Calm }
@@ -109,7 +120,7 @@ func (n *Node) noticePause(now mono.Time) {
 func (g *Group) expectAnswer(now mono.Time, p *Peer) {
 	if p.waiting == mono.Never {
 		p.waiting = now
-		g.wake(now.Add(g.pace(p).grace))
+		g.wake(now.Add(g.grace(p)))
 	}
 }
 
@@ -151,7 +162,7 @@ func (g *Group) suspectAt(p *Peer) mono.Time {
 		at = p.remote.heard.Add(silence)
 	}
 	if p.waiting != mono.Never {
-		at = min(at, p.waiting.Add(pace.grace))
+		at = min(at, p.waiting.Add(g.grace(p)))
 	}
 	return at
 }

@@ -47,6 +47,7 @@ type Peer struct {
 	nudges  uint8 // one more than are left before the pings start; zero unless it is being checked
 	offers  uint8 // times that this end has offered to close the link
 	shed    bool  // this end wants to replace the link
+	planned bool  // it has served a stream, and is revived for the next
 	local   link.ID
 	id      link.MemberID
 	group   *Group
@@ -134,6 +135,7 @@ const (
 const (
 	byeForget byte = iota // the link is not needed
 	byeSleep              // the sender will be back
+	byeRest               // the link is not needed until the next stream
 )
 
 func (g *Group) seal(now mono.Time, p *Peer, r route, f link.Frame, shares bool) {
@@ -212,6 +214,7 @@ func (g *Group) follow(now mono.Time, p *Peer, from route, s link.State) {
 			g.search.dropped(now, p.Colour)
 		}
 		p.demand = Demand(s.Demand)
+		g.noteStripes(p)
 		if s.Reach == p.reach {
 			p.takeReach(now, s.Reach)
 		} else {
@@ -234,8 +237,12 @@ func (g *Group) receiveControl(now mono.Time, p *Peer, payload []byte) {
 			g.node.observe(now, p.Addr, &p.seenAs, seen)
 		}
 	case controlBye:
-		if r.Byte() == byeSleep {
+		switch r.Byte() {
+		case byeSleep:
 			g.loseLink(now, p, sleeperAge)
+			g.suspend(now, p)
+		case byeRest:
+			p.planned = true
 			g.suspend(now, p)
 		}
 		g.drop(now, p)

@@ -39,6 +39,7 @@ func (g *Group) establish(now mono.Time, p *Peer) {
 	g.bySlot[p.Slot] = p
 	g.peers = append(g.peers, p)
 	g.forgetDormant(func(q *Peer) bool { return q.id == p.id })
+	g.noteStripes(p)
 	g.node.bind(p)
 	p.noticeRestart(now)
 	if o.invited {
@@ -104,7 +105,7 @@ func (g *Group) drop(now mono.Time, p *Peer) {
 func (g *Group) goodbye(now mono.Time, p *Peer, reason byte) {
 	g.control(now, p, controlBye, reason)
 	g.control(now, p, controlBye, reason)
-	if reason == byeSleep {
+	if reason != byeForget {
 		g.suspend(now, p)
 	}
 	g.drop(now, p)

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/net/link"
@@ -61,10 +62,11 @@ func (g *Group) spare(now mono.Time, p *Peer, s shape, rest census) bool {
 // tickPrune offers to close one surplus link.
 func (g *Group) tickPrune(now mono.Time) {
 	s := g.shapeFor(g.demand)
-	if g.demand == Idle && g.node.self.reach == link.Public && !g.node.metered {
-		s.links = g.scarceRoom() // they cost it no keep-alives, and whoever pays for one offers to close it
-	}
-	if len(g.peers) <= s.links || !g.due(now, max(g.pruning.steadyAt, g.pruning.dueAt)) {
+	// A public member's links cost it no keep-alives, and whoever pays for one offers to close it. But each would
+	// carry every flood, so it does not keep those to other public members that were made for a stream.
+	hosts := g.demand == Idle && g.node.self.reach == link.Public && !g.node.metered && len(g.peers) <= g.scarceRoom()
+	closable := func(p *Peer) bool { return !hosts || p.planned && p.Public }
+	if len(g.peers) <= s.links || !slices.ContainsFunc(g.peers, closable) || !g.due(now, max(g.pruning.steadyAt, g.pruning.dueAt)) {
 		return
 	}
 	offers := uint8(maxOffers)
@@ -72,7 +74,9 @@ func (g *Group) tickPrune(now mono.Time) {
 		offers = 1
 	}
 	c := g.countDependable(now)
-	offer := func(p *Peer) bool { return p.offers < offers && g.spare(now, p, s, c) && g.due(now, p.keepUntil) }
+	offer := func(p *Peer) bool {
+		return closable(p) && p.offers < offers && g.spare(now, p, s, c) && g.due(now, p.keepUntil)
+	}
 	p := g.pick(func(p *Peer) bool { return (p.Relayed || p.shed || !p.Public) && offer(p) })
 	if p == nil {
 		p = g.pick(offer)
@@ -97,7 +101,7 @@ func (g *Group) tickPrune(now mono.Time) {
 func (g *Group) receiveRelease(now mono.Time, p *Peer, shed bool) {
 	steady := now >= g.pruning.steadyAt
 	if steady && g.spare(now, p, g.shapeFor(g.demand), g.countDependable(now)) {
-		g.goodbye(now, p, byeForget)
+		g.goodbye(now, p, g.parting(p))
 		return
 	}
 	g.control(now, p)

@@ -38,6 +38,9 @@ func (g *Group) SetWishes(now mono.Time, w Wishes) {
 		g.wake(now)
 	}
 	g.wishes = w
+	if w.Demand >= Leaf {
+		g.mostLinks = g.most()
+	}
 	g.SetDemand(now, w.Demand)
 }
 

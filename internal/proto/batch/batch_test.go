@@ -59,7 +59,7 @@ func (c *carrier) write(author, size int) *wire.Bundle {
 
 func (c *carrier) hand(author int, b *wire.Bundle, top uint64) (ack frame.Ack, owed bool) {
 	for index := range frame.Fragments(len(b.Raw)) {
-		ack, owed = c.Hand(c.now, route(author), frame.HandOf(b, index, frame.Progress{Top: top, Parked: c.parked}), c.trip)
+		ack, owed = c.Hand(c.now, route(author), frame.HandOf(b, index, frame.Progress{Top: top, Parked: c.parked, Stuck: top == 0 && c.parked > 0}), c.trip)
 	}
 	return ack, owed
 }
@@ -127,28 +127,18 @@ func TestBacklogNeitherDelaysNorCrowdsOutOthers(t *testing.T) {
 	}
 }
 
-func TestGapFollowsTheRoundTrip(t *testing.T) {
+func TestGapFollowsTheRoundTripAndIsLongerInASlowStream(t *testing.T) {
 	const ms = time.Millisecond
-	for trip, gap := range map[time.Duration]time.Duration{8 * ms: 10 * ms, 90 * ms: 75 * ms, 300 * ms: 150 * ms, time.Second: 200 * ms} {
+	for _, want := range []struct{ trip, every, gap time.Duration }{
+		{90 * ms, 3 * ms, 75 * ms}, {300 * ms, 3 * ms, 150 * ms}, {time.Second, 3 * ms, 200 * ms},
+		{8 * ms, 10 * ms, 20 * ms}, {8 * ms, 3 * ms, 25 * ms}, {90 * ms, 25 * ms, 150 * ms}, {180 * ms, 25 * ms, 90 * ms},
+	} {
 		c := newCarrier()
-		for c.trip = trip; len(c.bundles) < 2; c.run(ms) {
+		for c.trip = want.trip; len(c.bundles) < 50; c.run(want.every) {
 			c.hand(1, c.write(1, 10), wire.MaxHeight)
 		}
-		if got := c.times[1].Sub(c.times[0]); got != gap {
-			t.Errorf("with round trips of %v, bundles are %v apart", trip, got)
-		}
-	}
-}
-
-func TestHeavyStreamOnAFastNetworkMakesFewerBundles(t *testing.T) {
-	const ms = time.Millisecond
-	for every, gap := range map[time.Duration]time.Duration{10 * ms: 10 * ms, 3 * ms: 25 * ms} {
-		c := newCarrier()
-		for c.trip = 8 * ms; len(c.bundles) < 50; c.run(every) {
-			c.hand(1, c.write(1, 10), wire.MaxHeight)
-		}
-		if got := c.times[49].Sub(c.times[48]); got != gap {
-			t.Errorf("with a message every %v, bundles are %v apart", every, got)
+		if got := c.times[49].Sub(c.times[48]); got != want.gap {
+			t.Errorf("with round trips of %v and a message every %v, bundles are %v apart", want.trip, want.every, got)
 		}
 	}
 }

@@ -58,7 +58,7 @@ func (b *brake) sample(now mono.Time, progress frame.Progress) {
 	}
 	s := sample{delivered: b.total}
 	at := sort.Search(len(b.history), func(i int) bool { return b.history[i].height > progress.Top })
-	if at < len(b.history) && progress.Parked > 0 && now.Sub(b.history[at].at) > stubborn {
+	if progress.Stuck {
 		b.stuck++
 	}
 	for parked := progress.Parked; at < len(b.history) && parked >= b.history[at].messages; at++ {
@@ -143,6 +143,6 @@ func (b *brake) move(now mono.Time, trip time.Duration) {
 		b.safe = 0
 	}
 	b.rate = max(leastRate, min(b.rate, throttle.Limit.Rate))
-	b.stalled, b.stuck = 3*b.stuck > 2*len(b.samples) && s.lag <= late, 0
+	b.stalled, b.stuck = 3*b.stuck > 2*len(b.samples), 0
 	b.last, b.limited, b.movedAt, b.samples = s, false, now, b.samples[:0]
 }

@@ -7,6 +7,9 @@ const (
 	// Bundles are usualGap apart. A shorter gap lowers every wait by as much, and costs more packets and headers.
 	// So it is shorter only where it would outweigh the round trip, and longer, up to longestGap, where it is a small part.
 	usualGap, longestGap = 75 * time.Millisecond, 200 * time.Millisecond
+	// The gap is up to twice as long to gather worthwhile bytes, while it and a round trip stay within spareTime.
+	// A burst shows first in the count of messages, which are then taken to have usualMessage bytes.
+	worthwhile, spareTime, usualMessage = 2200, 240 * time.Millisecond, 200
 	// Each bundle costs every member a commit and a dozen packets. So from heavyCount messages within looseMemory,
 	// about 150 a second, they are at least heavyGap apart however fast the network is.
 	heavyCount, heavyGap = 36, 25 * time.Millisecond
@@ -51,8 +54,6 @@ const (
 	// The rate moves by these factors, once in brakeEvery and a round trip at most. It surges only while no queue shows.
 	backOff, probe, surge = 0.8, 1.2, 1.6
 	brakeEvery            = 250 * time.Millisecond
-	// stubborn is the longest that repair takes for one gap, in a channel with room.
-	stubborn = 4 * time.Second
 	// deliveryMemory is the time over which the rate of delivery is measured: several repairs of a gap.
 	deliveryMemory = 2 * time.Second
 	// maxSamples bounds the delays that one move of the brake goes by, and maxHistory the bundles that they are measured on.

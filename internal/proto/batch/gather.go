@@ -31,6 +31,10 @@ type Draft struct {
 // gap returns the least time between bundles. It follows the round trip, so a fast network does not wait.
 func (p *Pool) gap() time.Duration {
 	gap := min(p.trip*5/4, max(usualGap, p.trip/2), longestGap)
+	// A slow stream waits for a bundle that is worth its packets, as far as the network leaves time for that.
+	if p.filling > 0 {
+		gap = max(gap, min(time.Duration(worthwhile/p.filling*float64(time.Second)), 2*gap, spareTime-p.trip))
+	}
 	if p.heavy {
 		gap = max(gap, heavyGap)
 	}
@@ -144,6 +148,8 @@ func (p *Pool) lineUp() {
 // Published notes that d has gone out as b.
 func (p *Pool) Published(now mono.Time, d *Draft, b *wire.Bundle) {
 	p.Delivered(b)
+	p.carried.Add(now, time.Second, float64(len(b.Raw)))
+	p.filling = max(p.carried.Rate(now, time.Second), usualMessage*p.handed.Rate(now, looseMemory))
 	p.heavy = p.handed.Count(now, looseMemory) > heavyCount
 	p.brake.published(now, b, d.full, p.gap(), p.trip)
 	if d.full && !slices.ContainsFunc(p.queue, func(m *pooled) bool { return 2*m.source.bytes > p.bytes }) {

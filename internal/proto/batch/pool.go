@@ -70,6 +70,9 @@ type Pool struct {
 	handed    flow.Meter
 	// heavy says that messages came faster than heavyCount allows, as of the last bundle.
 	heavy bool
+	// carried counts the bundles' bytes, and filling is the bytes a second at which messages came, as of the last.
+	carried flow.Meter
+	filling float64
 
 	brake                brake
 	trip                 time.Duration
@@ -245,7 +248,7 @@ func (p *Pool) sweep(now mono.Time, force bool) {
 	})
 }
 
-// Stalled reports whether the stream reaches most authors in time, and yet they cannot deliver it. Its bundles then
+// Stalled reports whether the stream reaches most authors, and yet they cannot deliver it. Its bundles then
 // cite something that only this member has, or has given up.
 func (p *Pool) Stalled() bool { return p.brake.stalled }
 

@@ -8,18 +8,18 @@ import (
 
 // When a channel has a crew.
 const (
-	// From leastChannel members a crew saves something. From veryLarge it is kept in silence too, since a
-	// burst would be over before a new crew had its links.
+	// From leastChannel members a crew saves something. From veryLarge it works in silence too, since a
+	// burst would be over before so many members had their links back.
 	leastChannel, veryLarge = 3, 1500
-	// A channel is busy from busyRate messages a second, where bundles become cheaper than solo messages, or from
-	// burstCount within burstMemory. It stays busy until it has been under calmRate for busyHold.
-	busyRate, calmRate      = 40, 25
-	burstCount, burstMemory = 10, 100 * time.Millisecond
+	// From leastPlanned members a channel names its crew and finds its links before any stream.
+	leastPlanned = 14
+	// A channel is busy from busyRate messages a second, where bundles become cheaper than solo messages, and a little
+	// sooner with burstCount within burstMemory. It stays busy until it has been under calmRate for busyHold.
+	busyRate, calmRate      = 22, 13
+	burstCount, burstMemory = 8, 100 * time.Millisecond
 	// From floodLoss a flood over four links misses many members, and a roster takes lossyTries times as long to spread.
 	floodLoss, lossyTries = 0.4, 3
-	// A lull may have lullCount messages at once: a question and its answers.
-	lullCount = 3
-	busyHold  = 5 * time.Second
+	busyHold              = 5 * time.Second
 	// A stream has stopped after leastPause and four round trips without a bundle.
 	leastPause = 400 * time.Millisecond
 	// A stream counts in full once leastBundles of it have come, so that a few large ones prove nothing.
@@ -77,7 +77,7 @@ const (
 	// A downlink's fastest rate is taken over intakeRun packets, in a second with at least leastIntake bytes of them.
 	// Up to roomy of that rate, it has room for a burst.
 	intakeRun, leastIntake = 4, 50_000
-	roomy                  = 0.4
+	roomy                  = 0.3
 	// Up to maxFormers carriers that were replaced are remembered, for formerMemory.
 	maxFormers, formerMemory = 4, 10 * time.Minute
 )

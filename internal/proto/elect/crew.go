@@ -137,6 +137,8 @@ func (e *Election) cover(now mono.Time) {
 	c := e.crew
 	switch c.coverAt = mono.Never; {
 	case !e.Member.Able():
+	case c.covering && e.flows(now, e.roster.Carrier): // an outage has hidden its beats, or its last bundles are still recent
+		c.coverAt = now.Add(e.Trip())
 	case c.covering:
 		e.takeOver(now)
 	default:
@@ -163,7 +165,8 @@ func (e *Election) beat(now mono.Time) {
 	default:
 		c.beatAt = now.Add(slowBeat)
 	}
-	if c.beats++; !e.Member.Able() {
+	c.beats++
+	if !e.Member.Able() || !quick && !e.awake {
 		return
 	}
 	terms := pace.Terms{Class: pace.Control, Life: beatsMissed * period, Key: uint64(frame.KindBeat) << 56}
@@ -180,8 +183,11 @@ func (e *Election) review(now mono.Time) {
 	e.renewCensus(now)
 	c.intake.measure(now)
 	switch {
-	case !e.Member.Able() || len(e.Member.Peers()) == 0 || e.CutOff(now):
+	case !e.awake || !e.Member.Able() || len(e.Member.Peers()) == 0 || e.CutOff(now): // silence then says nothing of the others
 		c.heardAt = now
+		for rank := range c.seenAt {
+			c.seenAt[rank] = now
+		}
 	case c.rank == 0:
 		e.reviewCrew(now)
 	case now.Sub(c.heardAt) >= time.Duration(c.rank)*beatsMissed*slowBeat:

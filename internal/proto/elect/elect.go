@@ -64,8 +64,7 @@ type Election struct {
 	seatedAt mono.Time
 	turnover flow.Meter
 	// rival is a roster that would displace this one if its carrier's bundles arrived, or nil.
-	rival   *frame.Roster
-	rivalAt mono.Time
+	rival *frame.Roster
 	// routes leads to each of the crew.
 	routes [frame.CrewSize]Route
 	// standAt is when this member issues a roster unless another does first.
@@ -75,6 +74,7 @@ type Election struct {
 	doublings   float64
 	crew        *crew    // nil unless the roster names this member
 	formers     []former // the last few
+	awake       bool
 
 	// Rosters counts the rosters adopted.
 	Rosters uint64
@@ -96,10 +96,8 @@ func (e *Election) Roster() *frame.Roster { return &e.roster }
 // Members returns the estimate of the channel's size.
 func (e *Election) Members(now mono.Time) int { return e.census.Members(now) }
 
-// Crewed reports whether the channel has a crew, or is about to get one.
-func (e *Election) Crewed(now mono.Time) bool {
-	return !e.Abstains && (e.roster.Staffed() || e.wanted(now))
-}
+// SetAwake says whether the member keeps the links that a stream needs. While it does not, a crew sends nothing.
+func (e *Election) SetAwake(awake bool) { e.awake = awake }
 
 // InCrew reports whether the roster names this member.
 func (e *Election) InCrew() bool { return e.crew != nil }

@@ -57,6 +57,7 @@ func (m *member) Standing(p *mesh.Peer) frame.Standing {
 func newMember(size int) *member {
 	m := &member{now: mono.Time(time.Hour), loss: 0.15}
 	m.Election = elect.New(m.now, elect.Config{Key: private(me), Codec: wire.Direct{}, Rand: rand.New(rand.NewPCG(1, 2)), Out: &m.out, Member: m})
+	m.SetAwake(true)
 	all := census.Of(wire.ChannelID{}, key(me))
 	for n := range size {
 		all = all.Merge(census.Of(wire.ChannelID{}, wire.Key{byte(n), byte(n >> 8)}))
@@ -119,8 +120,8 @@ func (m *member) follows(t *testing.T, carrier int, why string) {
 	}
 }
 
-func TestOnlyABusyOrVeryLargeChannelGetsACrew(t *testing.T) {
-	m := newMember(300)
+func TestSmallChannelGetsACrewOnlyOnceItIsBusy(t *testing.T) {
+	m := newMember(6)
 	if m.run(time.Hour); m.Roster().Staffed() || m.Deadline() != mono.Never {
 		t.Fatal("a silent channel has a crew, or a timer")
 	}
@@ -128,21 +129,46 @@ func TestOnlyABusyOrVeryLargeChannelGetsACrew(t *testing.T) {
 		m.Observe(m.now, &wire.Bundle{Messages: make([]wire.Message, 1), Raw: []byte{3}})
 		m.run(10 * time.Millisecond)
 	}
-	if m.follows(t, me, "the channel is busy"); !m.Roster().Crew[2].IsValid() {
-		t.Error("it has recruited no reserve")
+	if m.follows(t, me, "the channel is busy"); !m.Roster().Crew[2].IsValid() || !m.Working(m.now) {
+		t.Error("it has recruited no reserve, or the crew does not work")
 	}
-	for range 15 {
-		m.run(time.Second)
-		m.Notice(m.now, m.peers[0], &frame.Notice{})
+	if m.run(15 * time.Second); m.Working(m.now) || !m.Roster().Staffed() {
+		t.Error("the crew works on after the traffic, or its roster is gone")
 	}
-	if m.Roster().Staffed() {
-		t.Error("the crew outlasts the traffic")
+}
+
+func TestLargerChannelNamesACrewBeforehandThatSendsNothing(t *testing.T) {
+	m := newMember(300)
+	m.run(10 * time.Second)
+	m.follows(t, me, "the channel could become busy")
+	m.SetAwake(false)
+	m.run(time.Minute)
+	m.out.Take()
+	if m.run(time.Hour); m.Working(m.now) || len(m.out.Take()) > 0 {
+		t.Error("the crew works, or sends something")
+	}
+	if m.Notice(m.now, m.peers[0], &frame.Notice{Busy: true}); !m.Working(m.now) {
+		t.Error("a neighbour says that the channel is busy")
 	}
 
 	m = newMember(5000)
 	m.hidden = true
 	m.run(10 * time.Second)
-	m.follows(t, 1, "the channel is very large, and strangers cannot reach this member")
+	if m.follows(t, 1, "strangers cannot reach this member"); !m.Working(m.now) {
+		t.Error("a very large channel's crew rests")
+	}
+}
+
+func TestStandbyOnlyCoversWhileTheCarriersBundlesArrive(t *testing.T) {
+	m := newMember(50)
+	m.hear(roster(5, 5, 1, me, 2))
+	for range 30 {
+		m.Handed(m.now, 200)
+		m.stream(gap, map[int]int{1: 10})
+	}
+	if !m.Publishing() || m.Carrying() {
+		t.Error("it should cover for lost beats, but not take the place")
+	}
 }
 
 func TestFewMessagesMakeAChannelBusyIfMostPacketsAreLost(t *testing.T) {
@@ -151,10 +177,10 @@ func TestFewMessagesMakeAChannelBusyIfMostPacketsAreLost(t *testing.T) {
 		m.loss = loss
 		for range 100 {
 			m.Observe(m.now, &wire.Bundle{Messages: make([]wire.Message, 1), Raw: []byte{3}})
-			m.run(45 * time.Millisecond)
+			m.run(62 * time.Millisecond)
 		}
 		if m.Busy(m.now) != busy {
-			t.Errorf("at 22 messages a second and a loss of %v, busy is %v", loss, !busy)
+			t.Errorf("at 16 messages a second and a loss of %v, busy is %v", loss, !busy)
 		}
 	}
 }

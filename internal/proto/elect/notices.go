@@ -82,6 +82,9 @@ func (e *Election) Notice(now mono.Time, from *mesh.Peer, notice *frame.Notice) 
 		l.count, l.mark, l.hops = checksum(notice.Epoch, notice.Census), notice.Mark, uint8(notice.Hops)
 		l.known, l.declines = true, notice.Declines
 	}
+	if notice.Busy { // a member that has just started or returned has yet to see that for itself
+		e.traffic.saidBusyUntil = now.Add(2 * e.pause())
+	}
 	if notice.Roster != nil {
 		e.hearRoster(now, notice.Roster)
 	}
@@ -122,7 +125,7 @@ func (e *Election) agrees(l *link) bool {
 
 func (e *Election) renewCensus(now mono.Time) {
 	// A count costs every link a few notices, which is more than a quiet channel's messages do.
-	if !e.roster.Staffed() && e.Member.Top() < e.notices.countedAt+recountAfter {
+	if !e.Working(now) && e.Member.Top() < e.notices.countedAt+recountAfter {
 		return
 	}
 	if e.census.Renew(now, e.lastTerm()) {
@@ -226,14 +229,14 @@ func (e *Election) tell(now mono.Time, l *link, asks, withRoster bool) {
 	}
 	l.toldHops = uint8(e.notices.hops)
 	var buffer [noticeRoom]byte
-	e.Out.Send(now, l.peer, terms, e.appendNotice(buffer[:0], asks, withRoster))
+	e.Out.Send(now, l.peer, terms, e.appendNotice(now, buffer[:0], asks, withRoster))
 }
 
 // noticeRoom holds a notice with no roster.
 const noticeRoom = 32
 
-func (e *Election) appendNotice(b []byte, asks, withRoster bool) []byte {
-	notice := frame.Notice{Mark: e.roster.Mark(), Hops: e.notices.hops, Asks: asks, Declines: e.declines()}
+func (e *Election) appendNotice(now mono.Time, b []byte, asks, withRoster bool) []byte {
+	notice := frame.Notice{Mark: e.roster.Mark(), Hops: e.notices.hops, Asks: asks, Declines: e.declines(), Busy: e.Busy(now)}
 	if notice.Epoch, notice.Census = e.census.Current(); withRoster {
 		notice.Roster = &e.roster
 	}
@@ -244,7 +247,7 @@ func (e *Election) appendNotice(b []byte, asks, withRoster bool) []byte {
 func (e *Election) tellCrew(now mono.Time, rank int) {
 	if addr := e.roster.Crew[rank]; addr.IsValid() && !e.routes[rank].Self {
 		for range 2 {
-			e.Out.Post(now, addr, pace.Terms{Class: pace.Control, Life: slowBeat, Apart: true}, e.appendNotice(nil, false, true))
+			e.Out.Post(now, addr, pace.Terms{Class: pace.Control, Life: slowBeat, Apart: true}, e.appendNotice(now, nil, false, true))
 		}
 	}
 }

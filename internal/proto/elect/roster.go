@@ -1,7 +1,6 @@
 package elect
 
 import (
-	"crypto/ed25519"
 	"math"
 	"math/bits"
 	"net/netip"
@@ -54,9 +53,6 @@ func (e *Election) hearRoster(now mono.Time, r *frame.Roster) {
 		e.adoptIfSigned(now, r)
 	case (r.Compare(&e.roster) > 0 || r.Since < e.roster.Since && e.flows(now, r.Carrier)) &&
 		(e.rival == nil || e.flowOf(now, r.Carrier) >= e.flowOf(now, e.rival.Carrier)):
-		if e.rival == nil {
-			e.rivalAt = now
-		}
 		e.rival = r
 	}
 }
@@ -107,7 +103,7 @@ func (e *Election) issue(now mono.Time, r frame.Roster) {
 	if r.Term > e.lastTerm() {
 		return
 	}
-	r.Signature = wire.Signature(ed25519.Sign(e.Key, r.Signed(e.Channel)))
+	r.Signature = wire.Sign(e.Key, r.Signed(e.Channel))
 	e.adopt(now, &r)
 	for rank := range r.Crew {
 		e.tellCrew(now, rank)
@@ -116,7 +112,7 @@ func (e *Election) issue(now mono.Time, r frame.Roster) {
 
 // reconsider starts the countdown to an election if the channel wants a crew and has none.
 func (e *Election) reconsider(now mono.Time) {
-	if !e.roster.Staffed() && e.wanted(now) && !e.Lull(now) {
+	if !e.roster.Staffed() && e.wanted(now) {
 		e.countDown(now, float64(e.census.Standing()))
 	}
 }

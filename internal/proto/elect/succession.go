@@ -86,28 +86,27 @@ func (e *Election) lead(now mono.Time, crew [frame.CrewSize]netip.AddrPort) {
 	e.issue(now, frame.Roster{Carrier: e.self(), Copies: e.copies(), Crew: e.fill(now, crew)})
 }
 
-// copies returns how many copies of a message it takes for about 99% to reach this member at the first try.
+// copies returns how many copies of a message it takes for about 99% to reach this member at the first try, or
+// fewer if they fill its downlink.
 func (e *Election) copies() int {
-	if e.Member.Loss() < 0.005 && e.crew != nil {
+	switch c := e.crew; {
+	case c == nil:
+	case e.Member.Loss() < 0.005:
 		return 1
+	case c.intake.fullness > 2*roomy || c.intake.fullness > roomy/2 && e.roster.Copies < frame.MaxCopies:
+		return frame.MaxCopies - 1
 	}
 	return frame.MaxCopies
 }
 
-// reviewCrew has the carrier retire, make way, or mend its crew.
+// reviewCrew has the carrier make way, or mend its crew.
 func (e *Election) reviewCrew(now mono.Time) {
-	c, age := e.crew, now.Sub(e.notices.adoptedAt)
-	if !e.wanted(now) && now.Sub(c.rankedAt) >= busyHold {
-		e.issue(now, frame.Roster{})
-		return
-	}
+	age := now.Sub(e.notices.adoptedAt)
 	if e.makeWay(now) {
 		return
 	}
 	crew := e.improved(now)
-	// A greater rival would win at the stream's next pause, so a carrier outbids one that is smaller or stays silent.
-	outbids := e.rival != nil && e.rival.Compare(&e.roster) > 0 && (e.flows(now, e.rival.Carrier) || now.Sub(e.rivalAt) >= 2*settling)
-	stale := outbids || e.copies() > e.roster.Copies || e.copies() < e.roster.Copies && age >= 2*settling
+	stale := e.copies() > e.roster.Copies || e.copies() < e.roster.Copies && age >= 2*settling
 	// A nominee lets the election end first. A new term would start it again.
 	if (crew != e.roster.Crew || stale) && age >= min(e.pause(), slowBeat) {
 		e.lead(now, crew)

@@ -22,8 +22,9 @@ type stream struct {
 
 // traffic is what a member has seen of the channel's live messages.
 type traffic struct {
-	rate, recent, burst flow.Meter
-	busyUntil           mono.Time
+	rate, burst flow.Meter
+	// The channel is busy until busyUntil by this member's own count, and until saidBusyUntil by a neighbour's word.
+	busyUntil, saidBusyUntil mono.Time
 	// lastRate is the messages a second as of the last bundle. Unlike rate, it does not fade when the stream stalls.
 	lastRate float64
 	streams  [3]stream // the latest
@@ -111,13 +112,12 @@ func (e *Election) count(now mono.Time, messages float64) {
 	t, busy := &e.traffic, e.Busy(now)
 	t.rate.Add(now, time.Second, messages)
 	t.burst.Add(now, burstMemory, messages)
-	t.recent.Add(now, e.pause()/4, messages)
 	t.lastRate = t.rate.Rate(now, time.Second)
 	// A few messages that a delay has bunched are no burst, and another channel's backlog is not this one's.
 	burst := t.burst.Count(now, burstMemory) >= burstCount
 	backlog := e.Out.Wait(now, pace.Relay) - e.Out.Wait(now, pace.Control)
-	if t.lastRate >= busyRate || t.lastRate >= calmRate && (busy || burst) ||
-		t.lastRate >= 0.7*calmRate && (backlog > e.Trip() || e.Lossy()) { // few get through, which does not mean that few are written
+	if t.lastRate >= busyRate || t.lastRate >= calmRate && busy || t.lastRate >= (calmRate+busyRate)/2 && burst ||
+		t.lastRate >= calmRate && (backlog > e.Trip() || e.Lossy()) { // few get through, which does not mean that few are written
 		t.busyUntil = now.Add(busyHold)
 	}
 }
@@ -131,20 +131,23 @@ func (e *Election) Backlogged(now mono.Time) { e.traffic.busyUntil = now.Add(bus
 // Busy reports whether the channel has so many messages that they should be bundled.
 func (e *Election) Busy(now mono.Time) bool { return now < e.traffic.busyUntil }
 
-// Lull reports whether a channel that is not very large has had a stream, and just now has next to no messages.
-func (e *Election) Lull(now mono.Time) bool {
-	recent := e.traffic.recent
-	return e.traffic.lastRate > 0 && recent.Count(now, e.pause()/4) < max(lullCount, calmRate/2*e.pause().Seconds()/4) && !e.CutOff(now) && e.Members(now) < veryLarge*margin
-}
-
 // Writers returns about how many members write within a second. So many may find a fault at the same moment.
 func (e *Election) Writers(now mono.Time) int { return min(e.Members(now), 1+int(e.traffic.lastRate)) }
 
-// wanted reports whether the channel calls for a crew. One that it has is kept down to a smaller size,
-// since each epoch's estimate differs.
-func (e *Election) wanted(now mono.Time) bool {
-	members := e.Members(now)
-	return members >= veryLarge || members >= veryLarge*margin && e.roster.Staffed() || members >= leastChannel && e.Busy(now)
+// wanted reports whether the channel calls for a roster. Once it has one it keeps it, at no cost while it is quiet.
+func (e *Election) wanted(now mono.Time) bool { return e.Plans(now) && e.Informed() || e.Working(now) }
+
+// Plans reports whether the channel is large enough to prepare for a stream before there is one.
+func (e *Election) Plans(now mono.Time) bool { return !e.Abstains && e.Members(now) >= leastPlanned }
+
+// Working reports whether messages should go through a crew. A very large channel with a crew stays so down to a
+// smaller size, since each epoch's estimate differs.
+func (e *Election) Working(now mono.Time) bool {
+	members, large := float64(e.Members(now)), float64(veryLarge)
+	if e.roster.Staffed() {
+		large *= margin
+	}
+	return !e.Abstains && (members >= large || members >= leastChannel && (e.Busy(now) || now < e.traffic.saidBusyUntil))
 }
 
 // pause returns the longest time between two bundles of a stream that works.

@@ -26,12 +26,12 @@ func (c *Channel) holdsBack() bool {
 func (c *Channel) tickHandover() {
 	now, e := c.now(), c.election
 	view := handover.View{
-		Copies: e.Roster().Copies, Trip: e.Trip(), Writers: e.Writers(now), Members: e.Members(now), Lull: e.Lull(now) && !c.lacksMuch(),
-		Progress: frame.Progress{Top: c.store.Top(), Parked: uint64(c.graph.Copies())},
+		Copies: e.Roster().Copies, Trip: e.Trip(), Writers: e.Writers(now), Members: e.Members(now),
+		Progress: frame.Progress{Top: c.store.Top(), Parked: uint64(c.graph.Copies()), Stuck: c.stuck()},
 		Held:     c.holdsBack(), Busy: e.Busy(now), Lossy: e.Lossy(), Behind: c.lacksMuch(),
 		Packs: !e.Abstains && (*crewman)(c).Able(), Syncing: c.syncing(), Unrationed: e.Abstains || len(c.peers()) == 0,
 	}
-	if e.Roster().Staffed() && !e.Abstains && !c.choosingStart() {
+	if e.Roster().Staffed() && e.Working(now) && !c.choosingStart() {
 		view.Crew = e.Routes()
 	}
 	fx := c.handover.Tick(now, &view)

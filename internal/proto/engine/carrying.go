@@ -190,7 +190,11 @@ func (c *Channel) receiveRouted(kind frame.Kind, from elect.Route, r *wire.Reade
 func (c *Channel) receiveNotice(from *mesh.Peer, notice *frame.Notice) {
 	held := c.holdsBack()
 	c.election.Notice(c.now(), from, notice)
-	if c.followElection(); held && !c.holdsBack() {
+	c.followElection()
+	if notice.Busy {
+		c.setDemand()
+	}
+	if held && !c.holdsBack() {
 		c.handover.Wake(c.now())
 	}
 }

@@ -65,6 +65,7 @@ func (n *Node) openChannel(settings Settings) (*Channel, error) {
 
 	seeds := mesh.Seeds{Members: settings.Members, Remembered: folder.LoadNeighbours(n.config.FS, id)}
 	seeds.Folder = link.Folder(binary.BigEndian.Uint16(settings.Mark[:]))
+	c.restarted = len(seeds.Remembered) > 0
 	if len(seeds.Members)+len(seeds.Remembered) > 0 {
 		c.expectsUntil = now.Add(startWait)
 	}

@@ -79,7 +79,7 @@ func (c *Channel) carry() {
 		c.pool.Postpone(now)
 		return
 	}
-	draft := c.pool.Gather(now, c.election.Busy(now), c.spreader.Floods(now))
+	draft := c.pool.Gather(now, c.election.Busy(now), c.spreader.Floods())
 	if draft.Backlog {
 		c.election.Backlogged(now)
 	}

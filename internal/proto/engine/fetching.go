@@ -26,7 +26,7 @@ type fetching struct {
 }
 
 func (c *Channel) openFetching() {
-	c.graph, c.parking, c.progress = c.newGraph(), parking{reviewAt: mono.Never, streamAt: mono.LongAgo}, progress{stride: 1, perHeight: 1}
+	c.graph, c.parking, c.progress = c.newGraph(), parking{reviewAt: mono.Never, streamAt: mono.LongAgo, heardAt: mono.LongAgo}, progress{stride: 1, perHeight: 1}
 	c.fetcher = fetch.New(fetch.Config{Channel: c.ID(), Codec: c.node.config.Codec, Rand: c.node.rand, Out: c.out(), View: (*member)(c)})
 	c.server = fetch.NewServer(c.out(), (*member)(c), &c.node.cutter)
 	c.reconciler = reconcile.New(c.out(), (*member)(c))

@@ -28,8 +28,10 @@ const (
 	releaseStep = 50 * time.Millisecond
 	// streamSilence is after how long without a bundle there is no stream to protect.
 	streamSilence = 600 * time.Millisecond
+	// stubborn is the longest that repair takes for one gap, in a channel with room.
+	stubborn = 3 * time.Second
 	// busier is how many times the messages another stream must have to be followed before its branch is here.
-	busier = 2
+	busier = 1.5
 	// gapsReviewed is how soon gaps that the fetcher had no room for are named again.
 	gapsReviewed = time.Second
 )
@@ -40,8 +42,10 @@ var doubtLimit = flow.Limit{Rate: 40, Burst: 80}
 
 // parking is the state of what waits in the graph.
 type parking struct {
-	// streamAt is when a bundle of the carrier's was last delivered as it came.
-	streamAt mono.Time
+	// streamAt is when a bundle of the carrier's was last delivered as it came, and heardAt when one last came.
+	streamAt, heardAt mono.Time
+	// parkedSince is when the first came of those that have all been parked since.
+	parkedSince mono.Time
 	// ours and theirs are the mean messages in a bundle of that stream, and of others that cannot be delivered yet.
 	ours, theirs float64
 	// branchAt is when a late bundle last came with many more to follow.
@@ -91,6 +95,12 @@ func smoothed(mean float64, b *wire.Bundle) float64 { return mean + (float64(len
 
 // streamFlows reports whether the carrier's bundles are being delivered as they come.
 func (c *Channel) streamFlows() bool { return c.now().Sub(c.streamAt) < streamSilence }
+
+// stuck reports whether the carrier's bundles have long been coming in vain, with no catch-up under way that would help.
+func (c *Channel) stuck() bool {
+	now := c.now()
+	return now.Sub(c.heardAt) < streamSilence && now.Sub(c.parkedSince) > stubborn && c.fetcher.Behind() < outrunQueue
+}
 
 // arrived takes a verified bundle.
 func (c *Channel) arrived(a *fetch.Arrival) {
@@ -156,8 +166,14 @@ func (c *Channel) keep(a *fetch.Arrival) {
 	}
 	evicted := c.graph.Evicted
 	c.retryLaterIf(c.graph.Add(b, origin))
-	if carried && !a.History && !c.graph.Holds(b.ID) && c.graph.Evicted == evicted {
-		c.streamAt = now
+	if carried && !a.History {
+		if !c.graph.Holds(b.ID) && c.graph.Evicted == evicted {
+			c.streamAt = now
+		}
+		if c.streamAt == now || now.Sub(c.heardAt) > stubborn {
+			c.parkedSince = now
+		}
+		c.heardAt = now
 	}
 	if c.needOpened(a); c.graph.Evicted > evicted {
 		c.planReview()

@@ -13,6 +13,8 @@ import (
 // spreading is the part that passes new bundles on unasked.
 type spreading struct {
 	spreader *spread.Spreader
+	// restarted says that the member remembered neighbours when it started.
+	restarted bool
 }
 
 // group is a channel as its spreader sees it.
@@ -106,10 +108,13 @@ func (c *Channel) noteActivity(b *wire.Bundle) {
 
 // setDemand tells the mesh how many neighbours the channel's traffic calls for.
 func (c *Channel) setDemand() {
-	crewed := c.election.Crewed(c.now())
-	c.spreader.Set(c.now(), spread.Setting{Abstains: c.outrun, Members: c.members, Crewed: crewed, Reserved: c.election.InCrew()})
+	now, e := c.now(), c.election
+	c.spreader.Set(now, spread.Setting{
+		Abstains: c.outrun, Members: c.members, Crewed: e.Working(now), Reserved: e.InCrew(), Plans: e.Plans(now), Restarted: c.restarted,
+	})
+	e.SetAwake(c.spreader.Awake())
 	wishes := c.spreader.Wishes()
-	if c.election.InCrew() {
+	if e.InCrew() && c.spreader.Awake() {
 		wishes.Demand = mesh.Carrier
 	}
 	c.group.SetWishes(c.now(), wishes)

@@ -74,10 +74,11 @@ func (c *Channel) Status() Status { return c.StatusAt(c.now()) }
 // StatusAt is Status with its ages and rates brought up to now.
 func (c *Channel) StatusAt(now mono.Time) Status {
 	missing := c.missing()
+	working := c.election.Roster().Staffed() && c.election.Working(c.now())
 	s := Status{
 		CatchingUp: c.lacksMuch() || len(c.peers()) > 0 && (!c.informed() || c.choosingStart()), Stranded: c.outbox.Stranded(c.peers()),
 		Missing: missing[:min(len(missing), maxListed)], Gaps: slices.Clone(c.store.Gaps()),
-		Busy: c.election.Roster().Staffed(), Carrying: c.election.Carrying(), Carrier: c.carrier,
+		Busy: working, Carrying: working && c.election.Carrying(), Carrier: c.carrier,
 		Parked: c.graph.Messages(), Heads: len(c.store.Heads()), Skipped: c.store.Skipped(), Counters: c.counters,
 	}
 	s.OtherVersions = c.group.OtherVersions(c.now())

@@ -23,7 +23,7 @@ func TestLiveGapTakesOneRoundTripAndThenCostsNothing(t *testing.T) {
 }
 
 func TestOnlyTheShortStripesAreAskedForAndNotOfTheCrew(t *testing.T) {
-	b := chain(1, 3000)[0]
+	b := chain(1, 7000)[0] // of eight pieces
 	m := newMember(t, 1, shelfOf(b), shelfOf(b))
 	parent, carrier := m.neighbours[0], m.neighbours[1]
 	carrier.spent = true
@@ -36,7 +36,7 @@ func TestOnlyTheShortStripesAreAskedForAndNotOfTheCrew(t *testing.T) {
 func TestWaitForStripesGrowsUntilFewRequestsAreNeedless(t *testing.T) {
 	m := newMember(t, 1, shelfOf())
 	var early uint64
-	for i, b := range chain(300, 500) {
+	for i, b := range chain(300, 3000) {
 		m.stripes(m.neighbours[0], b, 0, piece.Needed-1)
 		m.run(2 * roundTrip)
 		m.stripes(m.neighbours[0], b, piece.Needed-1, piece.Needed)
@@ -231,7 +231,7 @@ func TestAnyMixOfLossSilenceAndDeparturesEndsWithEverything(t *testing.T) {
 			case 2:
 				m.Offered(m.now, n.Peer, b.ID, 1)
 			default:
-				m.stripes(n, b, 0, 1+m.rng.IntN(piece.Needed))
+				m.stripes(n, b, 0, 1+m.rng.IntN(piece.Shape{Size: len(b.Raw), Striped: true}.K()))
 			}
 			m.run(time.Duration(m.rng.IntN(10)) * time.Millisecond)
 		}

@@ -97,7 +97,7 @@ func (q *Queue) nextAlone(now mono.Time, v *View, b *wire.Bundle, full, failed b
 	if wait := q.out.Wait(now, pace.Publish); wait > v.Trip/2 {
 		return now.Add(min(wait/2, time.Second))
 	}
-	if v.Unrationed || !carriable(b) || v.Lull && !failed {
+	if v.Unrationed || !carriable(b) {
 		return now
 	}
 	// Messages that are written close together share a bundle.

@@ -254,18 +254,6 @@ func TestBackoffEndsWithTheFirstAnswer(t *testing.T) {
 	}
 }
 
-func TestLoneMessageAfterALullGoesAlone(t *testing.T) {
-	a := newAuthor()
-	a.view.Lull = true
-	a.write(10)
-	a.run(0)
-	a.write(10)
-	a.write(10)
-	if a.run(trip); len(a.alone) != 1 || distinct(a.handed[0]) != 2 {
-		t.Errorf("alone: %v; handed: %x", a.alone, a.handed[0])
-	}
-}
-
 func TestAuthorWaitsForACrewWhileFloodsDieOut(t *testing.T) {
 	a := newAuthor()
 	a.view.Crew, a.view.Lossy = nil, true

@@ -26,7 +26,7 @@ type Log interface {
 
 // View is what the author knows of its channel at one Tick.
 type View struct {
-	// Crew is nil if the channel has none. Copies is how many packets its carrier asks for.
+	// Crew is nil if the channel has none, or is too calm to need it. Copies is how many packets its carrier asks for.
 	Crew   *[frame.CrewSize]elect.Route
 	Copies int
 	// Trip is the usual round trip.
@@ -34,8 +34,6 @@ type View struct {
 	Progress frame.Progress
 	// Writers is about how many authors would find a crew failed at once, of so many Members.
 	Writers, Members int
-	// Lull says that a channel whose crew is only for bursts is calm just now, so one message is quicker alone.
-	Lull bool
 	// Held says that nothing should be published alone now, since nobody would get it.
 	Held bool
 	// Busy says that the channel is, and Behind that the member is catching up.
@@ -156,7 +154,7 @@ func (q *Queue) Tick(now mono.Time, v *View) (fx Effects) {
 		if next := slices.IndexFunc(q.entries[front:], func(e entry) bool { return e.state != alone }); next >= 0 {
 			q.goAlone(now, v, front+next, &fx)
 		}
-	case e.state == alone || v.Crew == nil || !carriable(e.bundle) || now < q.aloneUntil || v.Lull && e.state == saved && front == len(q.entries)-1:
+	case e.state == alone || v.Crew == nil || !carriable(e.bundle) || now < q.aloneUntil:
 		q.goAlone(now, v, front, &fx)
 	default:
 		q.hand(now, v, front, &fx)

@@ -3,6 +3,7 @@ package spread
 import (
 	"time"
 
+	"kestrel.example/skein/internal/format/piece"
 	"kestrel.example/skein/internal/proto/flow"
 )
 
@@ -30,6 +31,8 @@ const (
 const (
 	// absence is the share of stripes that a parent is taken not to have in time.
 	absence = 0.02
+	// leastStripes is the fewest stripes that are of any use: with no loss, they rebuild a bundle of any size.
+	leastStripes = piece.Stripes / 2
 	// A member is fed once it is granted fedStripes, and looks for more parents while under enoughStripes can be counted on.
 	fedStripes, enoughStripes = 12, 13
 	// silentBundles in a row without a stripe mean that a parent has failed. Loss does that once in 7,000 times.
@@ -62,17 +65,28 @@ const (
 
 // Whole bundles.
 const (
-	// A member keeps so many ties. All of them fail together once in 2,000 times.
+	// A member that is ready for stripes keeps so many ties. All of them fail together once in 2,000 times.
 	ties = 4
+	// Otherwise every link is a tie, until livelyCount messages come within trafficMemory. A member then keeps just
+	// enough to miss floodMisses of the messages, and to have the rest within floodTime.
+	livelyCount, floodMisses, floodTime = 2.5, 0.003, 400 * time.Millisecond
+	// maxPushed is the longest bundle that is pushed whole, in bytes. A longer one is offered.
+	maxPushed = 7424
 	// Very many phones pay for the copies of a channel with leanChannel members. From leanRate bytes a second only
 	// leanTies push there, and one more offers.
 	leanChannel, leanRate, leanTies = 4096, 1500, 2
 	// In a bundle's first hops each member pushes it to headFanOut more, until headShare of the members have had a copy.
 	headFanOut, headShare = 16, 0.25
-	// A channel keeps the links that stripes need from busyCount messages within trafficMemory, and for busyHold after.
-	busyCount, trafficMemory, busyHold = 14, 4 * time.Second, time.Minute
-	// A long message counts as one more for each messageBytes, since its copies cost as much as many short ones.
-	messageBytes = 2500
+	// A channel keeps the links that stripes need while a crew works, or from busyBytes within trafficMemory, and for busyHold after.
+	busyBytes, trafficMemory, busyHold = 32_000, 4 * time.Second, time.Minute
+)
+
+// The start of a stream.
+const (
+	// rehearsal is the time for several rounds of walks, and for a crew to settle.
+	rehearsal = 10 * time.Second
+	// planLife is under the day for which a dormant link keeps its keys.
+	planLife = 20 * time.Hour
 )
 
 // Planning.

@@ -40,13 +40,14 @@ func (c *credit) take(now mono.Time, publisher wire.Key, shape piece.Shape) bool
 	return c.shared.Take(now, creditLimit, cost(shape))
 }
 
-// repay notes that a bundle for which publisher took credit is whole and verified.
-func (c *credit) repay(now mono.Time, publisher wire.Key, shape piece.Shape) {
+// repay notes that a publisher's bundle is whole and verified, and gives back so much credit. A liar may have used up the
+// shared account, so a bundle that took none proves its publisher too.
+func (c *credit) repay(now mono.Time, publisher wire.Key, taken int) {
 	a, lender := account{publisher: publisher}, &c.shared
 	if at := c.index(publisher); at >= 0 {
 		a, lender = c.proven[at], &a.bucket
 		c.proven = slices.Delete(c.proven, at, at+1)
 	}
-	lender.Spend(now, creditLimit, -cost(shape))
+	lender.Spend(now, creditLimit, -taken)
 	c.proven = slices.Insert(c.proven[:min(len(c.proven), provenPublishers-1)], 0, a)
 }

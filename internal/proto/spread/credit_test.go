@@ -15,7 +15,7 @@ func TestCreditLastsOnlyWhileBundlesBecomeWhole(t *testing.T) {
 		now mono.Time
 	)
 	carrier, liar, shape := wire.Key{1}, wire.Key{2}, piece.Shape{Size: 1000, Striped: true}
-	c.repay(now, liar, shape)
+	c.repay(now, liar, 0)
 	granted := map[string]int{}
 	for i := range 1000 { // for 20 s
 		now = now.Add(20 * time.Millisecond)
@@ -24,7 +24,7 @@ func TestCreditLastsOnlyWhileBundlesBecomeWhole(t *testing.T) {
 				granted[name]++
 			}
 		}
-		c.repay(now, carrier, shape)
+		c.repay(now, carrier, cost(shape))
 	}
 	if granted["carrier"] != 1000 || granted["liar"] > 130 || granted["strangers"] > 130 {
 		t.Error(granted)

@@ -1,7 +1,6 @@
 package spread
 
 import (
-	"crypto/ed25519"
 	"encoding/binary"
 	"slices"
 
@@ -36,7 +35,7 @@ func (s *Spreader) SendEphemeral(now mono.Time, payload []byte) bool {
 		return false
 	}
 	m := frame.Ephemeral{Author: wire.KeyOf(s.node.Key), Nonce: s.node.Rand.Uint64(), Payload: payload}
-	m.Signature = wire.Signature(ed25519.Sign(s.node.Key, m.AppendSigned(s.node.buffer(), s.channel)))
+	m.Signature = wire.Sign(s.node.Key, m.AppendSigned(s.node.buffer(), s.channel))
 	s.floodEphemeral(now, &m, nil, 2*ephemeralFanOut)
 	return true
 }

@@ -21,17 +21,18 @@ import (
 
 // traffic measures a channel's live bundles.
 type traffic struct {
-	messages flow.Meter
+	messages, bytes flow.Meter
 	// solos counts the bytes on the wire of one copy of each bundle that came whole.
 	solos flow.Meter
-	// busyAt is when messages last counted over busyCount.
+	// busyAt is when the channel last needed stripes.
 	busyAt mono.Time
 }
 
 func (s *Spreader) noteTraffic(now mono.Time, b *wire.Bundle) {
 	t := &s.traffic
-	t.messages.Add(now, trafficMemory, float64(len(b.Messages)+len(b.Raw)/messageBytes))
-	if t.messages.Count(now, trafficMemory) > busyCount {
+	t.messages.Add(now, trafficMemory, float64(len(b.Messages)))
+	t.bytes.Add(now, trafficMemory, float64(len(b.Raw)))
+	if t.bytes.Count(now, trafficMemory) > busyBytes {
 		s.noteBusy(now)
 	}
 }
@@ -42,6 +43,13 @@ func (s *Spreader) noteBusy(now mono.Time) {
 	if !s.role.ready {
 		s.replan(now)
 	}
+}
+
+// lively reports whether the channel has so many messages that choosing ties saves more than it costs. It stays so
+// through a silence of about 20 s.
+func (s *Spreader) lively(now mono.Time) bool {
+	count := s.traffic.messages.Count(now, trafficMemory)
+	return count > livelyCount || s.role.lively && count > livelyCount/100
 }
 
 // soloRate returns the bytes a second of one copy of the bundles that travel whole.
@@ -55,9 +63,18 @@ func (l *link) tie() frame.Tie {
 	return max(l.chosen, l.heard.Tie)
 }
 
+// allTied reports whether a link is a tie merely because the channel is quiet.
+func (s *Spreader) allTied(peer *mesh.Peer) bool {
+	return !s.role.ready && !s.role.lively && peer.Demand() < mesh.Leaf
+}
+
 // chooseTies adds and drops this member's choices until it has just enough ties.
 func (s *Spreader) chooseTies(now mono.Time) {
 	pushes, total := ties, ties
+	if s.role.lively && !s.role.ready {
+		pushes = s.enoughTies()
+		total = pushes
+	}
 	if s.setting.Members >= leanChannel && s.soloRate(now) > leanRate {
 		pushes, total = leanTies, leanTies+1
 	}
@@ -77,7 +94,7 @@ func (s *Spreader) chooseTies(now mono.Time) {
 	for _, peer := range s.group.Peers() {
 		l := s.links.At(peer)
 		switch {
-		case !s.role.ready && peer.Demand() < mesh.Leaf:
+		case s.allTied(peer):
 			l.chosen, l.quiet = frame.TiePush, true
 		case l.chosen == frame.TieUnsaid || !isSource(peer):
 			l.chosen = frame.TieNone
@@ -93,7 +110,7 @@ func (s *Spreader) chooseTies(now mono.Time) {
 		}
 		for peer := range s.shuffled() {
 			switch l := s.links.At(peer); {
-			case !isSource(peer) || l.heard.Tie >= want.tie || !s.role.ready && peer.Demand() < mesh.Leaf:
+			case !isSource(peer) || l.heard.Tie >= want.tie || s.allTied(peer):
 			case have[want.tie] > want.count && l.chosen == want.tie:
 				choose(peer, l, want.tie-1)
 			case have[want.tie] < want.count && l.chosen < want.tie:
@@ -101,6 +118,15 @@ func (s *Spreader) chooseTies(now mono.Time) {
 			}
 		}
 	}
+}
+
+// enoughTies returns how many ties make it rare that all lose a message, and bring it to everybody within floodTime.
+// The colour rounds a fraction up for some members and down for others.
+func (s *Spreader) enoughTies() int {
+	loss := min(max(s.group.LossIn(), 0.01), 0.5)
+	reliable := math.Log(floodMisses) / math.Log(loss)
+	quick := 1 + math.Pow(float64(s.setting.Members), min(1, s.hop().Seconds()/floodTime.Seconds()))/(1-loss)
+	return int(min(max(reliable, quick, 3), 16) + float64(s.group.Colour())/mesh.Colours)
 }
 
 // sources returns a test for the neighbours worth a tie. One that is spent only offers, so it counts only
@@ -123,36 +149,27 @@ func (s *Spreader) sources() func(*mesh.Peer) bool {
 func (s *Spreader) pass(now mono.Time, b *wire.Bundle, hop frame.Hop, holders []*mesh.Peer) {
 	shape := piece.Shape{Size: len(b.Raw)}
 	s.traffic.solos.Add(now, trafficMemory, float64(len(b.Raw)+stripeHeader))
-	if s.role.ready {
+	if s.role.ready || s.lively(now) != s.role.lively {
 		s.wake(max(now, s.plannedAt.Add(news)))
 	}
 	// The neighbours have mostly had what no flood brought here, so it is only offered. Whoever takes that offer pushes again.
-	pushes := hop < frame.FarHop && (len(b.Raw) <= piece.MaxStriped || s.paired()) && (hop == 0 || !s.role.spent)
-	// In a quiet channel a hub has so many links that one has brought it the bundle before the last hops.
-	late := !s.role.ready && hop > 1 && math.Pow(ties, float64(hop)) >= float64(s.setting.Members)
-	others, bursts := 0, s.role.ready && !s.role.settled && shape.K() == 1
-	if pushes && shape.K() == 1 && s.role.ready {
+	pushes := hop < frame.FarHop && (len(b.Raw) <= maxPushed || s.paired()) && (hop == 0 || !s.role.spent)
+	others := 0
+	if pushes && shape.K() == 1 {
 		others = s.headStart(int(hop), flood{float64(s.setting.Members), 1, headFanOut, headShare})
 	}
 	for peer := range s.shuffled() {
-		tie := s.links.At(peer).tie()
+		tie, wait := s.links.At(peer).tie(), s.out.Wait(now, pace.Relay)
 		if slices.Contains(holders, peer) || peer.Doubted && s.role.ready {
 			continue
 		}
-		if tie < frame.TiePush && others > 0 && !peer.Relayed && s.out.Wait(now, pace.Relay) < peer.RTT()/4 {
+		if tie < frame.TiePush && others > 0 && !peer.Relayed && wait < peer.RTT()/4 {
 			tie, others = frame.TiePush, others-1
 		}
-		if late && peer.Hub() {
-			tie = min(tie, frame.TieOffer)
-		}
-		have := frame.Have{Hop: min(hop, frame.FarHop-1), ID: b.ID}
-		if wait := s.out.Wait(now, pace.Relay); tie == frame.TiePush && pushes && (hop == 0 || wait < peer.RTT()) {
-			// The stream that follows a burst's first messages waits for every one of them, so their loss must show at once.
-			if s.push(now, peer, b, shape, hop); bursts && wait == 0 {
-				s.out.Send(now, peer, pace.Terms{Class: pace.Spare, Life: peer.RTT(), Apart: true}, have.Append(s.node.buffer()))
-			}
+		if tie == frame.TiePush && pushes && (hop == 0 || wait < peer.RTT()) {
+			s.push(now, peer, b, shape, hop)
 		} else if tie >= frame.TieOffer {
-			s.offer(now, peer, have)
+			s.offer(now, peer, frame.Have{Hop: min(hop, frame.FarHop-1), ID: b.ID})
 		}
 	}
 }

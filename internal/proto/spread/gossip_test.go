@@ -57,7 +57,7 @@ func TestBundlesTravelWholeUntilTheLinksForStripesStand(t *testing.T) {
 	}
 	r.expect("stripes at first", publish(gap), 0, 0)
 	r.expect("pushes at first", r.sum(r.peers, pushes), 4, len(r.peers))
-	r.expect("stripes later", publish(5*time.Second), piece.Stripes, 3*piece.Stripes)
+	r.expect("stripes later", publish(5*time.Second), 4, 15)
 }
 
 func TestBundleThatWasSlowToComeIsOfferedOverTies(t *testing.T) {
@@ -67,7 +67,7 @@ func TestBundleThatWasSlowToComeIsOfferedOverTies(t *testing.T) {
 	r.expectPassed("a slow bundle", [2]int{r.sum(r.peers, pushes), r.sum(r.peers, offers)}, 0, 4)
 }
 
-func TestBurstMakesAChannelReadyForAWhile(t *testing.T) {
+func TestLongMessagesMakeAChannelReadyForAWhile(t *testing.T) {
 	r := quiet(t)
 	for colour := range 4 {
 		r.link(colour)
@@ -76,12 +76,50 @@ func TestBurstMakesAChannelReadyForAWhile(t *testing.T) {
 		r.arrive(r.solo(100), 9)
 	}
 	r.wait(gap)
-	r.expectDemand("in a burst", mesh.Ready)
-	r.expectPassed("its first messages", r.passed(r.solo(100), 9), 4, 4)
-	r.wait(5 * time.Second)
-	r.expectPassed("later ones", r.passed(r.solo(100), 9), 4, 0)
+	r.expectDemand("after some short messages", mesh.Idle)
+	r.arrive(r.solo(40_000), 9)
+	r.wait(gap)
+	r.expectDemand("after a long one", mesh.Ready)
 	r.wait(2 * time.Minute)
 	r.expectDemand("long after", mesh.Idle)
+}
+
+func TestLivelyChannelKeepsAsManyTiesAsItsLossCallsFor(t *testing.T) {
+	for loss, pushes := range map[float64]int{0.02: 3, 0.15: 3, 0.3: 4, 0.45: 7} {
+		r := quiet(t)
+		r.loss = loss
+		r.Set(r.now, spread.Setting{Members: 100})
+		for colour := range 8 {
+			r.say(r.link(colour), func(o *frame.Order) { o.Tie = frame.TieNone })
+		}
+		for range 15 {
+			r.arrive(r.solo(100), 9)
+			r.wait(300 * time.Millisecond)
+		}
+		r.expectPassed("at three a second", r.passed(r.solo(100), 9), pushes, 0)
+		r.wait(time.Minute)
+		r.arrive(r.solo(100), 9)
+		r.wait(gap)
+		r.expectPassed("after a silence", r.passed(r.solo(100), 9), 8, 0)
+	}
+}
+
+func TestLinksAreFoundAheadOnJoiningGrowthAndExpiryButNotOnARestart(t *testing.T) {
+	r := quiet(t)
+	rehearses := func(when string, after time.Duration, setting spread.Setting, want mesh.Demand) {
+		setting.Plans = true
+		r.Set(r.now, setting)
+		r.wait(after)
+		r.expectDemand(when, want)
+		r.wait(time.Minute)
+		r.expectDemand("a minute later", mesh.Idle)
+	}
+	rehearses("on joining", time.Second, spread.Setting{Members: 20}, mesh.Ready)
+	rehearses("with a few more members", time.Second, spread.Setting{Members: 30}, mesh.Idle)
+	rehearses("with twice as many", time.Second, spread.Setting{Members: 50}, mesh.Ready)
+	r = quiet(t)
+	rehearses("after a restart", time.Second, spread.Setting{Members: 50, Restarted: true}, mesh.Idle)
+	rehearses("20 hours on", 20*time.Hour-time.Minute, spread.Setting{Members: 50, Restarted: true}, mesh.Ready)
 }
 
 func TestTiesThatOthersChoseReplaceAMembersOwn(t *testing.T) {

@@ -38,6 +38,11 @@ func (l *link) acked() bool { return l.heard.Ack == l.told.Serial }
 // willing reports whether the neighbour means to supply stripes. One in the crew does so if it is a server.
 func (l *link) willing(peer *mesh.Peer) bool { return peer.Relays || l.heard.Standing.Slots > 0 }
 
+// takesDealt reports whether the neighbour can be sent pieces that it has not ordered.
+func (l *link) takesDealt(peer *mesh.Peer) bool {
+	return !peer.Relayed && !peer.Doubted && l.heard.Flags&frame.OrderAbstains == 0
+}
+
 // offered returns how many stripes the neighbour would grant.
 func (l *link) offered() int { return piece.Stripes - l.heard.Withheld }
 
@@ -100,9 +105,9 @@ func (s *Spreader) isNews(peer *mesh.Peer, old, order *frame.Order) bool {
 		return true
 	}
 	if peer.Colour == s.group.Colour() || peer.Symmetric || peer.Demand() == mesh.Carrier {
-		return order.Standing != old.Standing || order.Depth != old.Depth
+		return order.Standing != old.Standing
 	}
-	return weight(order.Standing) != weight(old.Standing) || max(order.Depth, old.Depth)-min(order.Depth, old.Depth) > frame.DepthPerHop
+	return weight(order.Standing) != weight(old.Standing)
 }
 
 // resendAfter backs off from the fourth try, by when the neighbour is more likely dead than unlucky.
@@ -124,14 +129,17 @@ func (s *Spreader) orderFor(peer *mesh.Peer, l *link) frame.Order {
 		Serial: l.told.Serial, Ack: l.heard.Serial, Stripes: l.wanted, Granted: l.granted,
 		Withheld: int(l.withheld),
 	}
-	if s.role.ready || peer.Demand() >= mesh.Leaf {
+	if !s.allTied(peer) {
 		order.Tie = l.chosen
 	}
 	if s.stream.fed && l.tie() >= frame.TieOffer {
 		order.Flags |= frame.OrderFed
 	}
-	if s.role.spent || s.setting.Reserved {
+	if s.role.spent || s.setting.Reserved && s.role.ready {
 		order.Flags |= frame.OrderSpent
+	}
+	if s.setting.Abstains {
+		order.Flags |= frame.OrderAbstains
 	}
 	if !s.role.ready {
 		return order
@@ -142,9 +150,6 @@ func (s *Spreader) orderFor(peer *mesh.Peer, l *link) frame.Order {
 		order.Standing.Slots = s.wishes.Slots
 	case !s.role.relays:
 		order.Standing.Slots = 0
-	}
-	if s.role.relays {
-		order.Depth = s.stream.toldDepth
 	}
 	return order
 }

@@ -72,10 +72,10 @@ func (s *Spreader) chooseParents(now mono.Time) {
 			granted |= l.wanted & l.heard.Granted
 		}
 	}
-	// Pushes cost as much as all stripes together, so a member that has been fed asks for them again only in dire need.
+	// Fetching what is offered costs as much as all stripes together, so a member that has been fed does it again only in dire need.
 	enough := fedStripes
 	if s.stream.fed {
-		enough = piece.Needed / 2
+		enough = leastStripes / 2
 	}
 	s.stream.fed = s.setting.Abstains || granted.Len() >= enough
 }
@@ -160,7 +160,7 @@ func (s *Spreader) sourceAt(now mono.Time, peer *mesh.Peer, stripe int) source {
 		src.rank = reluctant
 	case peer.Colour == stripe && peer.Relays:
 		src.rank = early
-		src.delay += time.Duration(l.heard.Depth)*s.hop()/frame.DepthPerHop + queueing(l.heard.Standing)
+		src.delay += queueing(l.heard.Standing)
 	}
 	if l.told.Stripes.Has(stripe) {
 		src.delay -= s.hop() * 3 / 2 // a change costs packets, and leaves a gap
@@ -206,7 +206,7 @@ func (s *Spreader) fragile() bool {
 			total, greatest = total+share, max(greatest, share)
 		}
 	}
-	return total-greatest < piece.Needed+2
+	return total-greatest < leastStripes+2
 }
 
 // ownLoss returns the share of pieces that this member would miss if it had a parent for every stripe.

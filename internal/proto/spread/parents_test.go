@@ -102,13 +102,13 @@ func TestParentThatFailsOrRefusesIsReplaced(t *testing.T) {
 func TestMemberMovesOnlyToAMuchEarlierParent(t *testing.T) {
 	r := ready(t)
 	first := r.peers[0] // a sibling
-	r.say(first, func(o *frame.Order) { o.Depth = 4 * frame.DepthPerHop })
+	r.say(first, func(o *frame.Order) { o.Standing.Uplink = 1 * mbit })
 	second := r.link(0)
 	for _, c := range []struct {
-		depth frame.Depth
-		want  int
-	}{{3.5 * frame.DepthPerHop, 0}, {2 * frame.DepthPerHop, 1}} {
-		r.say(second, func(o *frame.Order) { o.Depth = c.depth })
+		uplink float64
+		want   int
+	}{{1.5 * mbit, 0}, {10 * mbit, 1}} {
+		r.say(second, func(o *frame.Order) { o.Standing.Uplink = c.uplink })
 		r.wait(time.Second)
 		r.expect("ordered from the new sibling", wanted(r.neighbours[second]), c.want, c.want)
 		r.expect("ordered from the old", wanted(r.neighbours[first]), 1-c.want, 1-c.want)

@@ -2,7 +2,6 @@ package spread
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"slices"
 	"time"
 
@@ -28,15 +27,18 @@ func (s *Spreader) seed(now mono.Time, b *wire.Bundle) {
 	s.stream.sown[0] = b.ID
 	r := s.stream.begin(now, b.ID)
 	s.count(now, b.ID, shape)
-	takers, loss := s.takers(), s.neighboursLoss()
+	takers := s.takers()
+	// Those who miss more than three quarters of the neighbours do get their last pieces from parents that have rebuilt the bundle.
+	loss := s.neighboursLoss(0.75, func(o *frame.Order) piece.Loss { return o.Misses })
+	firstHop := s.neighboursLoss(0.5, func(o *frame.Order) piece.Loss { return o.Standing.Loss }).Share()
 	if s.small() { // parity makes up for the first hop's loss more cheaply than copies do
-		loss = piece.LossOf(1 - (1-s.group.LossIn())*(1-float64(loss)/piece.LossUnits))
+		loss = piece.LossOf(1 - (1-firstHop)*(1-loss.Share()))
 	}
 	pieces := make([][]byte, shape.Enough(loss))
 	affordable := s.affordableSeeds(now, len(pieces)*(shape.Len()+signedHeader))
 	// A piece that is lost on its first hop is lost to everybody, so copies go until that is rare.
 	copies := 1
-	for lost := s.group.LossIn(); lost > absence/2 && copies < maxSeeds && !s.small(); lost *= s.group.LossIn() {
+	for lost := firstHop; lost > absence/2 && copies < maxSeeds && !s.small(); lost *= firstHop {
 		copies++
 	}
 	for round, class := range [maxSeeds]pace.Class{pace.Publish, pace.Relay, pace.Spare} {
@@ -52,27 +54,29 @@ func (s *Spreader) seed(now mono.Time, b *wire.Bundle) {
 				if !s.small() && relaysStripe(to[0], stripe) {
 					f.Seeds = uint8(min(len(to), int(affordable+0.5), maxSeeds))
 				}
-				f.Signature = wire.Signature(ed25519.Sign(s.node.Key, f.AppendSigned(s.node.buffer(), s.channel)))
+				f.Signature = wire.Sign(s.node.Key, f.AppendSigned(s.node.buffer(), s.channel))
 				pieces[index] = f.Append(nil)
 			}
 			s.stream.seeded.Add(now, streamMemory, float64(len(pieces[index])+mesh.PacketOverhead))
 			s.sendPiece(now, to[round%len(to)], class, pieces[index], p)
 		}
 	}
-	s.finish(now, b, r, 0, nil)
+	s.finish(now, b, r, nil)
 }
 
-// neighboursLoss returns a loss that covers three quarters of the neighbours. The others get their last pieces
-// from parents that have rebuilt the bundle.
-func (s *Spreader) neighboursLoss() piece.Loss {
-	losses := []piece.Loss{s.ownLoss()}
+// neighboursLoss returns a quantile of a loss that the neighbours state. Until they have, it is this member's own.
+func (s *Spreader) neighboursLoss(quantile float64, stated func(*frame.Order) piece.Loss) piece.Loss {
+	var losses []piece.Loss
 	for _, peer := range s.group.Peers() {
-		if loss := s.links.At(peer).heard.Misses; loss > 0 { // or else it has not said
-			losses = append(losses, loss)
+		if heard := &s.links.At(peer).heard; heard.Misses > 0 {
+			losses = append(losses, stated(heard))
 		}
 	}
+	if len(losses) == 0 {
+		return stated(&frame.Order{Misses: s.ownLoss(), Standing: frame.Standing{Loss: piece.LossOf(s.group.LossIn())}})
+	}
 	slices.Sort(losses)
-	return losses[len(losses)*3/4]
+	return losses[int(quantile*float64(len(losses)))]
 }
 
 // affordableSeeds returns how many copies of a bundle's pieces the uplink carries, if one takes so many bytes.
@@ -107,7 +111,7 @@ func (s *Spreader) takers() (takers [piece.Stripes][]*mesh.Peer) {
 	burden := func(peer *mesh.Peer) float64 {
 		standing := s.links.At(peer).heard.Standing
 		stripes := float64(dealt[peer]+1) + float64(standing.Load)/float64(len(peers))
-		if peer.Symmetric || peer.Relayed || peer.Doubted {
+		if peer.Symmetric || !s.links.At(peer).takesDealt(peer) {
 			stripes += 100 * piece.Stripes
 		}
 		return stripes / min(cmp.Or(standing.Uplink, pace.Allowance/2), pace.Allowance)

@@ -21,6 +21,8 @@ import (
 type role struct {
 	// ready says that the member keeps the links and the orders that stripes need, and relays that it is no leaf.
 	ready, relays bool
+	// lively says that it chooses ties even if it is not ready.
+	lively bool
 	// settled says that it has been ready for long enough to have found what links there are.
 	settled bool
 	readyAt mono.Time
@@ -46,24 +48,33 @@ func scarceSlots(uplink pace.Uplink) int {
 
 func (s *Spreader) chooseRole(now mono.Time) {
 	r, uplink := &s.role, s.out.Uplink()
-	ready := s.setting.Crewed || s.setting.Reserved || now.Sub(s.traffic.busyAt) < busyHold
+	busy := s.setting.Crewed || !s.due(now, s.traffic.busyAt.Add(busyHold))
+	ready := s.rehearsing(now) || busy
 	if ready != r.ready {
+		if r.settled {
+			s.start.links = len(s.group.Peers())
+		}
 		*r = role{ready: ready, readyAt: now, since: now}
 	}
+	r.lively = s.lively(now)
 	// A member that is spent stays so until its uplink has room for twice as much.
 	pushing := (ties - 1) * s.soloRate(now)
 	weak := uplink.Limited && (pushing > usable*uplink.Share || r.spent && 2*pushing > usable*uplink.Share)
 	r.metered, r.spent = uplink.Metered, uplink.Metered || weak
 	r.heavy = s.slotRate(now)*uplink.Rate > heavySlot*uplink.Share
-	if s.wishes.Demand, s.wishes.Members = mesh.Idle, s.setting.Members; !ready {
+	s.wishes.Demand, s.wishes.Members = mesh.Idle, s.setting.Members
+	s.measure(now, uplink)
+	if !ready {
 		return
 	}
-	if !r.metered && !s.group.Symmetric() && (s.setting.Crewed || s.Streaming(now)) {
+	// The uplink may have changed during a rest. It is measured again once the stream's first seconds are over.
+	if !r.metered && !s.group.Symmetric() && (s.setting.Crewed || s.Streaming(now)) && s.due(now, r.readyAt.Add(news)) {
 		s.out.Probe(now, max(phoneUplink, s.scarceDemand()))
 	}
-	s.measure(now, uplink)
-	r.settled = r.settled || s.hop() > 0 && s.due(now, r.readyAt.Add(settling*s.hop()))
-	if s.surplus() == r.retired {
+	r.settled = r.settled || s.hop() > 0 && (s.revived() || s.due(now, r.readyAt.Add(settling*s.hop())))
+	if !busy { // members at rest all pass for relays, so a rehearsal is one of relays
+		r.retired, r.since = false, now
+	} else if s.surplus() == r.retired {
 		r.since = now
 	} else if r.retired && (s.wishes.Short || r.heavy) && s.Streaming(now) || s.due(now, r.since.Add(news)) {
 		r.retired, r.since = !r.retired, now
@@ -147,7 +158,7 @@ func (s *Spreader) surplus() bool {
 	for _, peer := range s.group.Peers() {
 		l := s.links.At(peer)
 		theirs := l.heard.Standing
-		if peer.Symmetric && l.granted != 0 && s.standing.Slots >= piece.Needed {
+		if peer.Symmetric && l.granted != 0 && s.standing.Slots >= leastStripes {
 			return false // siblings behind NAT could not take this child
 		}
 		if peer.Relays && l.offered() == 0 {
@@ -222,7 +233,6 @@ func (s *Spreader) grant(now mono.Time) {
 	// The farthest are sent to first, which evens out the arrivals.
 	slices.SortStableFunc(st.children, func(a, b child) int { return cmp.Compare(b.peer.RTT(), a.peer.RTT()) })
 
-	st.spare = ordinary - load
 	w := &s.wishes
 	switch w.Slots, w.Free, w.Full = 0, 0, load >= ordinary; {
 	case s.role.ready && s.role.relays:

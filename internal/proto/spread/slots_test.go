@@ -48,8 +48,9 @@ func TestGrantsAreFairAndScarceChildrenComeFirst(t *testing.T) {
 		}
 		r.stream(time.Second, bundleBytes)
 		r.reset()
-		r.stream(gap, bundleBytes)
-		if rate := float64(r.sum(children, plain)*(bundleBytes/piece.Needed+85)) / gap.Seconds(); rate > min(uplink, pace.Allowance) {
+		const bundles = 32 // each uses only some of the stripes
+		r.stream(bundles*gap, bundleBytes)
+		if rate := float64(r.sum(children, plain)*(bundleBytes/piece.Needed+85)) / (bundles * gap).Seconds(); rate > min(uplink, pace.Allowance) {
 			rt.Errorf("%.0f bytes a second go over an uplink of %.0f", rate, uplink)
 		}
 		for _, a := range children {

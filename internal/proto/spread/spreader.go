@@ -52,6 +52,9 @@ type Setting struct {
 	Members int
 	// Crewed says that a stream may start at any moment, and Reserved that this member may have to publish it.
 	Crewed, Reserved bool
+	// Plans says that the channel is large enough for its links to be found ahead of a stream, and Restarted that
+	// the member has been in it before this start.
+	Plans, Restarted bool
 	// Abstains says that it is too far behind to have any use for the stream. It then neither takes nor gives stripes.
 	Abstains bool
 }
@@ -92,6 +95,7 @@ type Spreader struct {
 	standing frame.Standing
 	wishes   mesh.Wishes
 
+	start      start
 	stream     stream
 	traffic    traffic
 	credit     credit
@@ -114,6 +118,9 @@ func New(node *Node, channel wire.ChannelID, group Group, out pace.Sender) *Spre
 // Set takes the channel's setting. It is also the call to make when the node has become metered, or ceased to be.
 func (s *Spreader) Set(now mono.Time, setting Setting) {
 	if setting != s.setting || s.out.Uplink().Metered != s.role.metered {
+		if s.setting.Crewed {
+			s.traffic.busyAt = now
+		}
 		s.setting = setting
 		s.replan(now)
 	}
@@ -121,7 +128,7 @@ func (s *Spreader) Set(now mono.Time, setting Setting) {
 
 // Up takes a new link.
 func (s *Spreader) Up(now mono.Time, peer *mesh.Peer) {
-	*s.links.At(peer) = link{shunnedAt: mono.LongAgo, toldAt: mono.LongAgo, quiet: !s.role.ready && peer.Demand() < mesh.Leaf}
+	*s.links.At(peer) = link{shunnedAt: mono.LongAgo, toldAt: mono.LongAgo, quiet: s.allTied(peer)}
 	s.replan(now)
 }
 
@@ -136,7 +143,7 @@ func (s *Spreader) Publish(now mono.Time, b *wire.Bundle) {
 	s.noteTraffic(now, b)
 	switch {
 	case len(b.Messages) == 0: // a fold is only fetched
-	case len(b.Raw) <= piece.MaxStriped && s.Floods(now) || s.paired():
+	case len(b.Raw) <= maxPushed && s.Floods() || s.paired():
 		s.pass(now, b, 0, nil)
 	case !b.Solo() || len(b.Raw) > piece.MaxLen && s.role.ready:
 		s.seed(now, b)
@@ -152,11 +159,8 @@ func (s *Spreader) small() bool { return s.setting.Members <= mesh.FullyLinked }
 func (s *Spreader) paired() bool { return len(s.group.Peers()) == 1 && s.setting.Members <= 3 }
 
 // Floods reports whether bundles travel whole, because the links that stripes need do not stand yet. Too few stripes
-// would reach anybody, and all would ask the publisher for the rest. A member that is not fed takes its neighbours
-// not to be either, for a while.
-func (s *Spreader) Floods(now mono.Time) bool {
-	return !s.role.settled || !s.stream.fed && now.Sub(s.role.readyAt) < 3*settling*s.hop()
-}
+// would reach anybody, and all would ask the publisher for the rest.
+func (s *Spreader) Floods() bool { return !s.role.settled }
 
 // Arrived passes on a live bundle.
 func (s *Spreader) Arrived(now mono.Time, a Arrival) {
@@ -209,7 +213,7 @@ func (s *Spreader) Tick(now mono.Time) {
 	for _, peer := range s.group.Peers() {
 		s.tell(now, peer)
 	}
-	if s.role.ready { // round trips and the uplink change with no event
+	if s.role.ready || s.role.lively { // round trips, the uplink and the traffic change with no event
 		s.pause = min(max(2*s.pause, news/2), 16*news)
 		s.wake(now.Add(s.pause))
 	}

@@ -23,19 +23,17 @@ type stream struct {
 	// children and siblings are the last plan's.
 	children []child
 	siblings []*mesh.Peer
-	// depth is the mean hop count at which this member's own stripe comes, and toldDepth follows it.
-	depth     float64
-	toldDepth frame.Depth
 	// misses is the share of pieces that this member says it does not get, through loss or for want of a parent.
 	misses piece.Loss
-	// spare is the slots that no child has, and fed says that the member has been granted stripes enough.
-	spare int
-	fed   bool
+	// fed says that the member has been granted stripes enough.
+	fed bool
 
 	recent []record  // oldest first
 	at     mono.Time // of the newest
-	// gifted has a bit for each of the last eight bundles of which that stripe came signed, and so unordered.
+	// gifted has a bit for each of the last eight bundles of which that stripe came without an order.
 	gifted [piece.Stripes]uint8
+	// unproven holds for each stripe the last two bundles of which it came so, before they were whole.
+	unproven [piece.Stripes][2]uint64
 	// rate is the bytes a second that one stripe takes on the wire, as of the newest bundle. It comes from two
 	// counts of those, and from when the stream began.
 	rate        float64
@@ -69,8 +67,6 @@ type record struct {
 	// passed holds the pieces that it has passed on, and whole says that it has passed on all.
 	passed piece.Held
 	whole  bool
-	// depth is the hop count of the first signed piece of its own stripe, or 0.
-	depth frame.Hop
 	// publisher signed the first piece, and was charged for a bundle of that size.
 	publisher wire.Key
 	size      int
@@ -117,6 +113,16 @@ func (st *stream) forget(peer *mesh.Peer) {
 	st.siblings = slices.DeleteFunc(st.siblings, func(sibling *mesh.Peer) bool { return sibling == peer })
 }
 
+// noteGift takes a piece that came without an order. It counts only once its bundle is whole, or a liar could
+// keep this member from ordering what it needs.
+func (st *stream) noteGift(p frame.Piece) {
+	if r := st.find(p.ID); r != nil && r.whole {
+		st.gifted[p.Stripe()] |= 1
+	} else {
+		st.unproven[p.Stripe()] = [...]uint64{p.ID.Prefix(), st.unproven[p.Stripe()][0]}
+	}
+}
+
 // begin starts the record of a bundle. It is valid until the next is begun.
 func (st *stream) begin(now mono.Time, id wire.ID) *record {
 	if len(st.recent) == cap(st.recent) || len(st.recent) == maxRecent {
@@ -140,6 +146,11 @@ func (s *Spreader) count(now mono.Time, id wire.ID, shape piece.Shape) {
 	for index := range min(shape.K(), piece.Stripes) {
 		st.gifted[piece.StripeOf(id, index)] <<= 1
 	}
+	for stripe, prefixes := range st.unproven {
+		if slices.Contains(prefixes[:], id.Prefix()) {
+			st.gifted[stripe] |= 1
+		}
+	}
 	s.wake(max(now, s.plannedAt.Add(streamMemory/2)))
 }
 
@@ -150,7 +161,7 @@ func (s *Spreader) Piece(from *mesh.Peer, p frame.Piece) {
 	case l.told.Stripes.Has(p.Stripe()):
 		l.missed = 0
 	default:
-		s.stream.gifted[p.Stripe()] |= 1
+		s.stream.noteGift(p)
 	}
 }
 
@@ -159,7 +170,9 @@ func (s *Spreader) Stripe(now mono.Time, from *mesh.Peer, f *frame.Stripe, held 
 	p, st := f.Piece, &s.stream
 	stripe := p.Stripe()
 	mine := stripe == s.group.Colour()
-	st.gifted[stripe] |= 1
+	if s.links.At(from).told.Stripes.Has(stripe) && f.Hop == 0 { // a publisher's seed comes whatever was ordered
+		st.noteGift(p)
+	}
 	s.Piece(from, p)
 	r := st.find(p.ID)
 	if held || r != nil && (r.whole || r.passed.Has(p.Index) || r.size != p.Shape.Size) {
@@ -179,9 +192,6 @@ func (s *Spreader) Stripe(now mono.Time, from *mesh.Peer, f *frame.Stripe, held 
 		s.noteBusy(now)
 	}
 	r.passed, f.Hop = r.passed.With(p.Index), f.Hop.Next()
-	if mine && r.depth == 0 {
-		r.depth = f.Hop
-	}
 	switch {
 	case f.Hop == 1 && f.Seeds == 0:
 		s.broadcast(now, from, f)
@@ -204,7 +214,7 @@ func (s *Spreader) broadcast(now mono.Time, from *mesh.Peer, f *frame.Stripe) {
 	}
 	encoded := p.Append(s.node.buffer())
 	for _, peer := range peers {
-		if peer != from && !peer.Relayed && !peer.Doubted {
+		if peer != from && s.links.At(peer).takesDealt(peer) {
 			s.sendPiece(now, peer, pace.Relay, encoded, p)
 		}
 	}
@@ -249,29 +259,15 @@ func (s *Spreader) supply(now mono.Time, p frame.Piece, toSiblings bool, except 
 	}
 }
 
-// noteDepth takes the hop count at which a bundle's own stripe came. One that never did counts as deeper than
-// the rest, so that relays that have ordered only from each other soon look elsewhere.
-func (st *stream) noteDepth(depth frame.Hop) {
-	sample := float64(depth)
-	if depth == 0 {
-		sample = min(st.depth+3, float64(frame.FarHop))
-	}
-	if st.depth == 0 {
-		st.depth = sample
-	}
-	st.depth += (sample - st.depth) / 16
-	if told := float64(st.toldDepth) / frame.DepthPerHop; math.Abs(st.depth-told) > 0.7 {
-		st.toldDepth = frame.Depth(st.depth * frame.DepthPerHop)
-	}
-}
-
 // rebuilt takes a bundle of the stream that this member now holds.
 func (s *Spreader) rebuilt(now mono.Time, a Arrival) {
 	b, st := a.Bundle, &s.stream
 	shape, r := piece.Shape{Size: len(b.Raw), Striped: true}, st.find(b.ID)
+	taken := 0
 	if r != nil && r.publisher == b.Publisher && r.size == shape.Size {
-		s.credit.repay(now, r.publisher, shape)
+		taken = cost(shape)
 	}
+	s.credit.repay(now, b.Publisher, taken)
 	if r != nil && r.whole {
 		return
 	}
@@ -287,9 +283,6 @@ func (s *Spreader) rebuilt(now mono.Time, a Arrival) {
 	if r == nil {
 		r = s.stream.begin(now, b.ID)
 	}
-	if s.role.relays {
-		st.noteDepth(r.depth)
-	}
 	due := piece.First(b.ID, shape.Enough(s.ownLoss()))
 	for _, peer := range s.group.Peers() {
 		if l := s.links.At(peer); l.told.Stripes&l.heard.Granted&due != 0 && l.missed < math.MaxUint8 {
@@ -298,11 +291,11 @@ func (s *Spreader) rebuilt(now mono.Time, a Arrival) {
 			}
 		}
 	}
-	s.finish(now, b, r, frame.FarHop-1, a.Holders)
+	s.finish(now, b, r, a.Holders)
 }
 
-// finish cuts from b the pieces that children are still owed, and passes b to neighbours that get too few stripes.
-func (s *Spreader) finish(now mono.Time, b *wire.Bundle, r *record, hop frame.Hop, holders []*mesh.Peer) {
+// finish cuts from b the pieces that children are still owed, and offers b to neighbours that get too few stripes.
+func (s *Spreader) finish(now mono.Time, b *wire.Bundle, r *record, holders []*mesh.Peer) {
 	shape := piece.Shape{Size: len(b.Raw), Striped: true}
 	for index := range shape.N() {
 		p := frame.Piece{ID: b.ID, Shape: shape, Index: index}
@@ -311,20 +304,9 @@ func (s *Spreader) finish(now mono.Time, b *wire.Bundle, r *record, hop frame.Ho
 		}
 	}
 	r.whole = true
-	// Until a neighbour has its parents, the stream reaches it over its ties, with the slots that are spare.
-	pushes := min(s.stream.spare/piece.Needed, ties)
-	if s.role.spent || len(b.Raw) > piece.MaxStriped && !s.role.ready {
-		pushes = 0
-	}
-	for peer := range s.shuffled() {
-		l := s.links.At(peer)
-		if l.tie() < frame.TieOffer || l.heard.Flags&frame.OrderFed != 0 || slices.Contains(holders, peer) {
-			continue
-		}
-		if pushes > 0 && s.out.Wait(now, classOf(hop)) < peer.RTT()/2 {
-			s.push(now, peer, b, shape, hop)
-			pushes--
-		} else {
+	// Until a neighbour has its parents, it fetches the stream from its ties.
+	for _, peer := range s.group.Peers() {
+		if l := s.links.At(peer); l.tie() >= frame.TieOffer && l.heard.Flags&frame.OrderFed == 0 && !slices.Contains(holders, peer) {
 			s.offer(now, peer, frame.Have{Hop: frame.FarHop, ID: b.ID})
 		}
 	}

@@ -59,7 +59,7 @@ func TestMissedStripeIsCutFromTheBundleWhileItIsFresh(t *testing.T) {
 	r, leaves, _, _ := relay(t)
 	r.Arrived(r.now, spread.Arrival{Bundle: r.aligned(bundleBytes), Striped: true, Age: time.Second})
 	r.expect("pieces of a stale bundle", r.sum(leaves, plain), 0, 0)
-	r.Arrived(r.now, spread.Arrival{Bundle: r.aligned(3 * piece.MaxStriped * 9 / 10), Striped: true, Holders: leaves[1:]})
+	r.Arrived(r.now, spread.Arrival{Bundle: r.aligned(3 * 8 * piece.MaxLen * 9 / 10), Striped: true, Holders: leaves[1:]})
 	if r.deliver(); !slices.Equal(r.neighbours[leaves[0]].plain, []int{0, 16, 32}) || r.sum(leaves[1:], plain) > 0 {
 		t.Errorf("the leaves get %v and %v", r.neighbours[leaves[0]].plain, r.neighbours[leaves[1]].plain)
 	}
@@ -75,7 +75,7 @@ func TestLiarCannotUseUpARelay(t *testing.T) {
 	honest()
 	r.reset()
 	for i := range 300 { // under ever new keys, each time with more than it has paid for
-		small, large := r.aligned(300), r.packed(2*piece.MaxStriped)
+		small, large := r.aligned(300), r.packed(2*8*piece.MaxLen)
 		large.ID = small.ID
 		r.Stripe(r.now, r.peers[1], stripe(keyOf(byte(3+i%250)), small, 0, 5), false)
 		r.Stripe(r.now, r.peers[1], stripe(keyOf(byte(3+i%250)), large, 16, 5), false)
@@ -93,7 +93,7 @@ func TestSeedsFollowTheLossAndTheUplink(t *testing.T) {
 	for _, c := range []struct {
 		loss, uplink float64
 		least, most  int
-	}{{0, 10 * mbit, 10, 10}, {0.15, 10 * mbit, 38, 42}, {0.15, 4 * mbit, 28, 32}, {0.15, 1.4 * mbit, 14, 15}} {
+	}{{0, 10 * mbit, 7, 7}, {0.15, 10 * mbit, 30, 33}, {0.15, 4 * mbit, 22, 25}, {0.15, 1.4 * mbit, 11, 12}} {
 		r := ready(t)
 		r.loss = c.loss
 		r.uplink(c.uplink)
@@ -104,7 +104,7 @@ func TestSeedsFollowTheLossAndTheUplink(t *testing.T) {
 		}
 		r.expect("seeds", r.sum(r.peers, signed), c.least, c.most)
 		for _, p := range r.peers {
-			if got := r.neighbours[p].signed; len(got) > 0 && got[0] != p.Colour {
+			if got := r.neighbours[p].signed; slices.ContainsFunc(got, func(stripe int) bool { return stripe != p.Colour }) {
 				t.Errorf("the relay of colour %d gets %v", p.Colour, got)
 			}
 		}
@@ -116,7 +116,7 @@ func TestNewPublisherSeedsByTheRateOfTheStreamThatItTakesOver(t *testing.T) {
 	r.stream(5*time.Second, bundleBytes)
 	r.reset()
 	r.Publish(r.now, r.packed(bundleBytes))
-	r.expect("seeds", r.sum(r.peers, signed), 38, 44)
+	r.expect("seeds", r.sum(r.peers, signed), 30, 33)
 }
 
 func TestAnyMemberStripesAMessageOfAnySizeOnce(t *testing.T) {
@@ -130,19 +130,19 @@ func TestAnyMemberStripesAMessageOfAnySizeOnce(t *testing.T) {
 	r.expect("offers", r.sum(r.peers, offers), 4, 4)
 }
 
-func TestStreamGoesOverTiesUntilANeighbourIsFed(t *testing.T) {
+func TestStreamIsOfferedOverTiesUntilANeighbourIsFed(t *testing.T) {
 	r := ready(t)
 	for _, c := range []struct {
 		flags  frame.OrderFlags
-		pushes int
-	}{{0, 4 * 11}, {frame.OrderFed, 0}} {
+		offers int
+	}{{0, 4}, {frame.OrderFed, 0}} {
 		for _, p := range r.peers {
 			r.say(p, func(o *frame.Order) { o.Flags = c.flags })
 		}
 		r.stream(time.Second, bundleBytes)
 		r.reset()
 		r.stream(gap, bundleBytes)
-		r.expect("pieces pushed", r.sum(r.peers, pushes), c.pushes, c.pushes)
+		r.expect("offers", r.sum(r.peers, offers), c.offers, c.offers)
 	}
 }
 
@@ -150,7 +150,7 @@ func TestChildGetsOnlyThePiecesThatItsLossCallsFor(t *testing.T) {
 	for _, c := range []struct {
 		loss         float64
 		size, pieces int
-	}{{0.02, bundleBytes, 10}, {0.17, bundleBytes, 14}, {0.32, bundleBytes, 16}, {0.02, 60_000, 69}, {0.17, 60_000, 90}} {
+	}{{0.02, bundleBytes, 7}, {0.17, bundleBytes, 11}, {0.32, bundleBytes, 15}, {0.17, 400, 3}, {0.17, 1200, 6}, {0.02, 60_000, 69}, {0.17, 60_000, 90}} {
 		r := ready(t)
 		child := r.children(1, piece.All, leaf)
 		r.say(child[0], func(o *frame.Order) { o.Misses = piece.LossOf(c.loss) })
@@ -213,4 +213,15 @@ func TestOnlyNeighbourIsPushedOneCopyOfAnyBundle(t *testing.T) {
 	r.wait(time.Second)
 	r.Publish(r.now, r.solo(60_000))
 	r.expect("pieces pushed", r.sum(r.peers, pushes), 65, 65)
+}
+
+func TestMemberThatAbstainsIsDealtNothing(t *testing.T) {
+	r := small(t)
+	r.say(r.peers[1], func(o *frame.Order) { o.Flags = frame.OrderAbstains })
+	r.reset()
+	f := stripe(r.publisher, r.packed(bundleBytes), 0, 0)
+	f.Seeds = 0
+	r.Stripe(r.now, r.peers[0], f, false)
+	r.Publish(r.now, r.packed(bundleBytes))
+	r.expect("pieces", r.sum(r.peers[1:2], plain)+r.sum(r.peers[1:2], signed), 0, 0)
 }
