@@ -13,7 +13,7 @@ import (
 // refill delivers the bundles of the remnants as far as the log has their cites, or has given them up.
 func refill(t *testing.T, s *Store, givenUp ...wire.ID) {
 	t.Helper()
-	_, err := s.Refill(func(b *wire.Bundle) bool {
+	_, _, err := s.Refill(func(b *wire.Bundle) bool {
 		if slices.ContainsFunc(b.Cites, func(id wire.ID) bool { return !s.Has(id) && !slices.Contains(givenUp, id) }) {
 			return false
 		}
@@ -60,8 +60,8 @@ func TestCutOutLosesOnlyItsRecordWhereverThePowerFails(t *testing.T) {
 			s := open(t, d, 3)
 			must(t, cutOut(s))
 			refill(t, s)
-			if s.Has(lost.ID) || place+1 < len(chains[0]) && s.Has(chains[0][place+1].ID) {
-				t.Fatalf("record %d, crash %d: the log has it, or what follows it", place, i)
+			if s.Has(lost.ID) || len(readAll(t, s)) != place+len(chains[1]) {
+				t.Fatalf("record %d, crash %d: %d entries are left", place, i, len(readAll(t, s)))
 			}
 			if refill(t, s, lost.ID); len(readAll(t, s)) != 23 || len(s.remnants) > 0 {
 				t.Fatalf("record %d, crash %d: %d entries are back, with the files %v", place, i, len(readAll(t, s)), d.Files())

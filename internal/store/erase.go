@@ -62,11 +62,7 @@ func (s *Store) erase(f *sideFile, trimmed []wire.ID) error {
 		}
 		offset = next.body.end()
 		b := s.bundleIn(w, next)
-		var gone bool
-		if b != nil {
-			_, gone = slices.BinarySearchFunc(trimmed, b.ID, wire.ID.Compare)
-		}
-		if gone || b == nil && f.remnant {
+		if b != nil && listed(trimmed, b.ID) || b == nil && f.remnant {
 			w.zero(int64(next.body.offset), offset)
 		} else if b != nil {
 			left = heightRange{min(left.low, b.ID.Height), max(left.high, b.ID.Height)}

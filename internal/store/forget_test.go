@@ -132,7 +132,7 @@ func TestTrimWaitsForAMendButNotForEver(t *testing.T) {
 			limit /= 2
 		}
 		trimTo(t, s, limit)()
-		if s.First() == (Position{}) || s.Old(written(99, 0, 1)) == mended || !errors.Is(s.Append(all[0].Messages[3].Alone()), ErrDelivered) {
+		if s.First() == (Position{}) || s.Old(written(99, 0, 1)) || !errors.Is(s.Append(all[0].Messages[3].Alone()), ErrDelivered) {
 			t.Fatalf("mended is %v: the log starts after %v, with the horizon at %d", mended, s.First(), s.Horizon())
 		}
 	}
@@ -197,5 +197,59 @@ func TestLookupReadsOnePageOfEachArray(t *testing.T) {
 	}
 	if first, second := pass(), pass(); second > 160+20 {
 		t.Fatalf("160 lookups read %d pages, and then %d", first, second)
+	}
+}
+
+// The record of IDs moves on far past the damage, so in the end only the cut and the chainless IDs remain of it.
+func TestTrimmingDamageHidesNoNewMessageAndRepeatsNoOld(t *testing.T) {
+	t.Parallel()
+	for _, harm := range []string{"a bundle", "the log", "the log and its index"} {
+		d := memdisk.New()
+		s := open(t, d, 1)
+		s.segmentBytes = 1
+		only := written(77, 0, 1)
+		lost := pack(nil, only)
+		must(t, errors.Join(s.Append(lost), s.Flush()))
+		appendPacked(t, s, 10, 3, 1, func() {})
+		name := s.name(1, logSuffix)
+		must(t, d.Corrupt(name, int64(len(contentOf(t, d, name))-10)))
+		if harm != "a bundle" {
+			put(t, d, name, nil)
+		}
+		if harm == "the log and its index" {
+			put(t, d, s.name(1, indexSuffix), nil)
+		}
+		for trimTo(t, s, 10_000)(); s.Horizon() < 100; {
+			appendPacked(t, s, 50, 3, 1, trimTo(t, s, 10_000))
+		}
+		d.PowerLoss(nil)
+		s = open(t, d, 2)
+		for _, again := range []*wire.Bundle{lost, only} {
+			if err := s.Append(again); !errors.Is(err, ErrDelivered) {
+				t.Fatalf("%s was damaged, and %v came twice: %v", harm, again.ID, err)
+			}
+		}
+		if err := s.Append(written(99, 0, 1)); (err == nil) != (harm != "the log and its index") {
+			t.Fatalf("%s was damaged, and a new author's low message gives %v", harm, err)
+		}
+	}
+}
+
+func TestOneCommitTrimsABoundedAmount(t *testing.T) {
+	t.Parallel()
+	s := open(t, memdisk.New(), 1)
+	s.segmentBytes = 1 << 20
+	appendPacked(t, s, 240, 3, 1000, func() {})
+	limits := Limits{Bytes: 1 << 20, UpTo: s.End().Index}
+	must(t, s.Retain(limits))
+	for before := s.LogBytes(); s.Dirty(); before = s.LogBytes() {
+		c := s.Begin()
+		if s.Finish(c, c.Run()); before-s.LogBytes() > trimBytes+2<<20 {
+			t.Fatalf("one commit trimmed %d bytes", before-s.LogBytes())
+		}
+		must(t, s.Retain(limits))
+	}
+	if s.LogBytes() > 1<<20 {
+		t.Fatalf("%d bytes are left", s.LogBytes())
 	}
 }

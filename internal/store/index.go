@@ -110,7 +110,11 @@ type index struct {
 }
 
 func (s *Store) index(g *segment) *index {
-	return &index{pageReader{store: s, file: pagedFile{fileKey{g.number, indexSuffix}, g.end.chain}}, g}
+	return &index{pageReader{store: s, file: g.indexFile()}, g}
+}
+
+func (g *summary) indexFile() pagedFile {
+	return pagedFile{fileKey{g.number, indexSuffix}, g.end.chain}
 }
 
 func (x *index) find(k *wire.ID) (int, bool, error) {

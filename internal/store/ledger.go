@@ -52,9 +52,7 @@ func readLedger(r *wire.Reader) ledger {
 	return ledger{r.Uvarint(), r.Uvarint(), r.Count(math.MaxInt32), r.Uvarint(), r.Uvarint()}
 }
 
-func (s *Store) pagesOf(l ledger) *pageReader {
-	return &pageReader{store: s, file: pagedFile{fileKey{l.number, ledgerSuffix}, l.chain}}
-}
+func (l ledger) file() pagedFile { return pagedFile{fileKey{l.number, ledgerSuffix}, l.chain} }
 
 // ledgersHold reports whether a ledger lists id. One that is damaged leaves the horizon above it.
 func (s *Store) ledgersHold(id *wire.ID) (held bool, failure error) {
@@ -62,7 +60,8 @@ func (s *Store) ledgersHold(id *wire.ID) (held bool, failure error) {
 		if id.Height < l.low || id.Height > l.high {
 			continue
 		}
-		switch pages := s.pagesOf(l); {
+		pages := pageReader{store: s, file: l.file()}
+		switch {
 		case pages.search(l.array(), id) != nil:
 			return true, nil
 		case ruined(pages.err):
@@ -116,23 +115,10 @@ func (p *past) ledgerBytes() (total int64) {
 	return total
 }
 
-// readIDs returns all that a ledger lists. It leaves the page cache alone.
-func (s *Store) readIDs(l ledger) ([]wire.ID, error) {
-	file, err := s.fs.Open(s.name(l.number, ledgerSuffix))
-	if err != nil {
-		return nil, err
-	}
-	defer release(file)
-	ids, page, perPage := make([]wire.ID, l.rows), make([]byte, pageSize), l.array().perPage()
-	for i := range ids {
-		if i%perPage == 0 {
-			if err := readPage(file, page, i/perPage, l.chain); err != nil {
-				return nil, err
-			}
-		}
-		ids[i] = fixedID(page[i%perPage*idSize:])
-	}
-	return ids, nil
+// readIDs returns all that a ledger lists.
+func (s *Store) readIDs(l ledger) (ids []wire.ID, err error) {
+	err = s.eachRow(l.file(), l.array(), func(row []byte) { ids = append(ids, fixedID(row)) })
+	return ids, err
 }
 
 // writeLedger makes the file and its name durable, so that the floor file may list it.

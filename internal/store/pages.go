@@ -139,6 +139,25 @@ func readPage(file disk.File, page []byte, number int, chain uint64) error {
 	return err
 }
 
+// eachRow shows visit the rows of an array. It leaves the page cache alone, so it may run on any goroutine.
+func (s *Store) eachRow(f pagedFile, a array, visit func(row []byte)) error {
+	file, err := s.fs.Open(s.name(f.number, f.suffix))
+	if err != nil {
+		return err
+	}
+	defer release(file)
+	page, perPage := make([]byte, pageSize), a.perPage()
+	for i := range a.rows {
+		if i%perPage == 0 {
+			if err := readPage(file, page, a.firstPage+i/perPage, f.chain); err != nil {
+				return err
+			}
+		}
+		visit(page[i%perPage*a.width:])
+	}
+	return nil
+}
+
 // pageReader reads the arrays of one file. After a failure it reads zeros, and keeps the error.
 type pageReader struct {
 	store *Store

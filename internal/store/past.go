@@ -18,6 +18,14 @@ const (
 	// written anew. That balances what each trim writes against how often one writes everything.
 	maxRecent   = 1024
 	recentShare = 4
+	// maxChainless bounds past.chainless, at about 100 KB in each floor file.
+	maxChainless = 2048
+)
+
+// The flags in the floor file.
+const (
+	flagSplit     = 1
+	flagChainless = 2
 )
 
 // past is what a store knows of the history that its log does not hold. A change makes a new one.
@@ -27,6 +35,9 @@ type past struct {
 	adopted uint64
 	// ledgers hold the IDs that were trimmed last, oldest first.
 	ledgers []ledger
+	// chainless holds, in ascending order, the IDs of records that were trimmed while damaged. The cut cannot cover
+	// them, since their authors are unknown, so they are kept when the ledgers move on.
+	chainless []wire.ID
 	// recent is the part of forgotten that the floor file holds. If split is true, another file has the rest.
 	forgotten, recent cut.Cut
 	split             bool
@@ -56,10 +67,14 @@ func (s *Store) writePast(next *past, c cut.Cut, first origin) error {
 
 // append encodes the floor file. In format 1 it ends after the origin.
 //
-//	floor | origin | horizon | adopted | split[1] | recent cut | ledgers
+//	floor | origin | horizon | adopted | flags[1] | count, chainless IDs if flagged | recent cut | ledgers
 func (p *past) append(b []byte, first origin) []byte {
 	b = binary.AppendUvarint(first.append(binary.AppendUvarint(b, p.floor)), p.horizon)
-	b = p.recent.Append(append(binary.AppendUvarint(b, p.adopted), boolByte(p.split)))
+	b = append(binary.AppendUvarint(b, p.adopted), flagSplit*boolByte(p.split)|flagChainless*boolByte(len(p.chainless) > 0))
+	if len(p.chainless) > 0 {
+		b = wire.AppendIDs(b, p.chainless)
+	}
+	b = p.recent.Append(b)
 	for _, l := range p.ledgers {
 		b = l.append(b)
 	}
@@ -73,7 +88,12 @@ func parsePast(data []byte) (p past, first origin, ok bool) {
 		p.skip(p.floor)
 		p.recent.BlindFormat1(p.floor)
 	} else {
-		p.horizon, p.adopted, p.split, p.recent = r.Uvarint(), r.Uvarint(), r.Count(1) == 1, cut.Read(&r)
+		p.horizon, p.adopted = r.Uvarint(), r.Uvarint()
+		flags := r.Count(flagSplit | flagChainless)
+		if flags&flagChainless != 0 {
+			p.chainless = r.IDs(nil, maxChainless)
+		}
+		p.split, p.recent = flags&flagSplit != 0, cut.Read(&r)
 	}
 	for r.Len() > 0 {
 		p.ledgers = append(p.ledgers, readLedger(&r))
@@ -113,6 +133,16 @@ func (p *past) blind(under uint64) {
 	p.forgotten, p.recent = p.forgotten.Clone(), p.recent.Clone()
 	p.forgotten.Blind(under)
 	p.recent.Blind(under)
+}
+
+// addChainless adds IDs that a ledger has too. Past the bound the lowest give way to a blind height, which takes
+// effect as the horizon passes them.
+func (p *past) addChainless(ids []wire.ID) {
+	p.chainless = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(p.chainless, ids)), wire.ID.Compare))
+	if excess := len(p.chainless) - maxChainless; excess > 0 {
+		p.blind(p.chainless[excess-1].Height + 1)
+		p.chainless = p.chainless[excess:]
+	}
 }
 
 // lose notes that nothing is known of some history under a height.

@@ -21,6 +21,8 @@ type remnant struct {
 	// next is the first bundle that the log lacks, which ends at offset, or nil.
 	next   *wire.Bundle
 	offset int64
+	// ahead is how far the bundles after next have been offered since an earlier one was last taken.
+	ahead int64
 }
 
 // remnants are in the order of their numbers.
@@ -30,6 +32,13 @@ type remnants []remnant
 func (all remnants) rewind() {
 	for i, r := range all {
 		all[i] = remnant{number: r.number}
+	}
+}
+
+// lookAgain has the bundles that were refused offered again, after the log has taken an earlier one.
+func (all remnants) lookAgain() {
+	for i := range all {
+		all[i].ahead = 0
 	}
 }
 
@@ -154,20 +163,36 @@ func (s *Store) loadRemnants(names []string) {
 	}
 }
 
-// Refill offers the bundles of each remnant that the log lacks, in their order, until offer returns false.
-// It returns the lowest that was left, or nil. Call it again after each commit: it removes a remnant once the log
-// on disk has all of it.
-func (s *Store) Refill(offer func(*wire.Bundle) bool) (stalled *wire.Bundle, err error) {
+// refillBundles is how many bundles one call of Refill reads.
+const refillBundles = 256
+
+// Refill offers the bundles of the remnants that the log lacks, in their order. Offer reports whether the log has
+// taken one. Those after a bundle that must wait are offered too, since they may not depend on it.
+//
+// Refill returns the lowest bundle that waits, or nil, and whether it has left more to offer. Call it again after each
+// commit: it deletes a remnant once the log on disk has all of it.
+func (s *Store) Refill(offer func(*wire.Bundle) bool) (stalled *wire.Bundle, more bool, err error) {
+	left := refillBundles
 	for i := range s.remnants {
 		r := &s.remnants[i]
-		for err == nil {
+		for ; err == nil; left-- {
 			if r.next == nil || s.Has(r.next.ID) {
-				err = s.readRemnant(r)
+				before := r.offset
+				if r.next, r.offset, err = s.readRemnant(r.number, before); r.offset > before {
+					s.remnants[i:].lookAgain()
+				}
 			}
-			if r.next == nil || !offer(r.next) {
+			if r.next == nil || left == 0 || !offer(r.next) {
 				break
 			}
 			r.next = nil
+		}
+		for r.ahead = max(r.ahead, r.offset); err == nil && r.next != nil && left > 0; left-- {
+			var b *wire.Bundle
+			if b, r.ahead, err = s.readRemnant(r.number, r.ahead); b == nil {
+				break
+			}
+			offer(b)
 		}
 		if r.next != nil && (stalled == nil || r.next.ID.Compare(stalled.ID) < 0) {
 			stalled = r.next
@@ -181,38 +206,34 @@ func (s *Store) Refill(offer func(*wire.Bundle) bool) (stalled *wire.Bundle, err
 			return r.next == nil
 		})
 	}
-	return stalled, err
+	return stalled, left == 0, err
 }
 
 // EachRemnant shows visit every bundle of the remnants that the log lacks.
 func (s *Store) EachRemnant(visit func(*wire.Bundle)) error {
-	for _, file := range s.remnants {
-		r := remnant{number: file.number}
-		for {
-			if err := s.readRemnant(&r); err != nil {
-				return err
-			}
-			if r.next == nil {
-				break
-			}
-			visit(r.next)
+	for _, r := range s.remnants {
+		b, offset, err := s.readRemnant(r.number, 0)
+		for ; b != nil; b, offset, err = s.readRemnant(r.number, offset) {
+			visit(b)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// readRemnant moves on to the next good bundle that the log has never had, if there is one.
-func (s *Store) readRemnant(r *remnant) error {
-	r.next = nil
-	file, err := s.fs.Open(s.name(r.number, remnantSuffix))
+// readRemnant returns the first good bundle from offset on that the log has never had, or nil, and where to go on.
+func (s *Store) readRemnant(number uint64, offset int64) (*wire.Bundle, int64, error) {
+	file, err := s.fs.Open(s.name(number, remnantSuffix))
 	if ruined(err) {
-		return nil
+		return nil, offset, nil
 	} else if err != nil {
-		return err
+		return nil, offset, err
 	}
 	defer release(file)
-	for w := newWindow(file); r.next == nil && r.offset < w.size; {
-		f, start := w.seek(r.offset, w.size)
+	for w := newWindow(file); offset < w.size; {
+		f, start := w.seek(offset, w.size)
 		h, ok := parseRecordHead(f.meta)
 		var b *wire.Bundle
 		if ok && !s.Has(h.id) {
@@ -220,11 +241,11 @@ func (s *Store) readRemnant(r *remnant) error {
 			b = s.parse(raw, h.id, summed)
 		}
 		if w.err != nil {
-			return w.err
+			return nil, offset, w.err
 		}
-		if r.offset = max(start, f.body.end()); b != nil && !s.Old(b) {
-			r.next = b
+		if offset = max(start, f.body.end()); b != nil && !s.Old(b) {
+			return b, offset, nil
 		}
 	}
-	return nil
+	return nil, offset, nil
 }

@@ -132,7 +132,7 @@ func (s *Store) victim(g *segment, total int64) victim {
 		}
 		v.records = s.lastWithEntry(g, v.records)
 	}
-	// Damage hides chains, and the blind height that stands in for them covers new authors too. So a damaged
+	// A damaged record's authors are unknown, so the cut cannot cover it. So its
 	// segment waits to be mended, until the log is twice over a limit and all of the segment is due.
 	overdue := l.Bytes > 0 && total/2 >= l.Bytes || s.expired(g.newest, 2*l.Age)
 	v.forced = v.records == g.records && (overdue || g.torn)

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"encoding/binary"
+	"errors"
 	"slices"
 
 	"kestrel.example/skein/internal/format/cut"
@@ -80,9 +82,18 @@ func (job *trimJob) write(s *Store) error {
 			found.table.records = found.table.records[:v.records]
 		}
 		chains.Merge(its)
-		chains.Blind(found.blind)
-		ids = found.table.appendIDs(ids)
-		job.past.floor, job.past.horizon = max(job.past.floor, top+1), max(job.past.horizon, found.blind)
+		ids, job.past.floor = found.table.appendIDs(ids), max(job.past.floor, top+1)
+		if found.blind > 0 {
+			unread, err := s.unreadIDs(&v.summary, &found)
+			if ruined(err) {
+				job.past.blind(found.blind)
+				job.past.horizon = max(job.past.horizon, found.blind)
+			} else if err != nil {
+				return err
+			}
+			job.past.addChainless(unread)
+			ids = append(ids, unread...)
+		}
 		job.done++
 	}
 	if job.done == 0 {
@@ -104,6 +115,26 @@ func (job *trimJob) write(s *Store) error {
 		return err
 	}
 	return s.commitRest(job.rest.number)
+}
+
+// unreadIDs returns the IDs in the records of g that a survey could not read. It takes them from the records' heads
+// if those say enough, and otherwise from the index.
+func (s *Store) unreadIDs(g *summary, found *findings) (ids []wire.ID, err error) {
+	damaged := map[int]bool{}
+	for _, d := range found.damaged {
+		damaged[d.at.record], ids = true, append(ids, d.id)
+	}
+	if found.whole && len(found.table.opaque) == 0 {
+		return ids, nil
+	}
+	collect := func(row []byte) {
+		if n := int(binary.BigEndian.Uint16(row[idSize:])); damaged[n] || n >= len(found.table.records) {
+			ids = append(ids, fixedID(row))
+		}
+	}
+	bundles, messages, _ := g.arrays()
+	err = errors.Join(s.eachRow(g.indexFile(), bundles, collect), s.eachRow(g.indexFile(), messages, collect))
+	return ids, err
 }
 
 // finishTrim takes on what a commit has trimmed. The next commit deletes the files.

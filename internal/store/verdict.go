@@ -47,10 +47,16 @@ func (s *Store) trimmed(id *wire.ID) (bool, error) {
 	if id.Height >= s.past.floor {
 		return false, nil
 	}
-	if _, isHead := slices.BinarySearchFunc(s.durableHeads, *id, wire.ID.Compare); isHead {
+	if listed(s.durableHeads, *id) || listed(s.past.chainless, *id) {
 		return true, nil
 	}
 	return s.ledgersHold(id)
+}
+
+// listed reports whether id is among ids, which ascend.
+func listed(ids []wire.ID, id wire.ID) bool {
+	_, found := slices.BinarySearchFunc(ids, id, wire.ID.Compare)
+	return found
 }
 
 func (s *Store) has(id wire.ID) (bool, error) {

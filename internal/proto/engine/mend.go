@@ -13,9 +13,6 @@ import (
 // Damage has two remedies. A record whose ID is known is fetched again and mended in place. Anything worse ends the
 // log at the damage: the rest is set aside and delivered again, and the member recovers as from a restore.
 
-// remnantsPerCommit is how many bundles come back from the files that were set aside between two commits.
-const remnantsPerCommit = 256
-
 // mending is the state of a channel whose log has been damaged or cut.
 type mending struct {
 	// condemned is a damaged record that was given up. The log is cut before it at cutAt, unless it is mended.
@@ -151,21 +148,21 @@ func (c *Channel) cutBack() {
 // takeRemnants delivers again the whole bundles of the files that were set aside, as far as their cites are in the log.
 func (c *Channel) takeRemnants() {
 	taken := 0
-	stalled, err := c.store.Refill(func(b *wire.Bundle) bool {
+	stalled, more, err := c.store.Refill(func(b *wire.Bundle) bool {
 		if c.discarded(b) {
 			return true
 		}
-		if taken < remnantsPerCommit && !c.holds(b.ID) && !slices.ContainsFunc(b.Cites, c.lacks) {
+		if !c.holds(b.ID) && !slices.ContainsFunc(b.Cites, c.lacks) {
 			c.keepOwn(b)
 			taken++
 		}
 		return c.store.Has(b.ID)
 	})
 	c.retryLaterIf(err)
-	if taken > 0 || stalled != c.stalled {
+	if taken > 0 || more || stalled != c.stalled {
 		c.planUpkeep(mendBatch)
 	}
-	c.stalled, c.refilling = stalled, taken > 0 || err != nil
+	c.stalled, c.refilling = stalled, taken > 0 || more || err != nil
 }
 
 // lacks reports whether a cite of id would have to wait.
