@@ -1,12 +1,12 @@
 package fetch
 
 import (
+	"cmp"
 	"math"
 	"time"
 
 	"kestrel.example/skein/internal/format/piece"
 	"kestrel.example/skein/internal/net/mesh"
-	"kestrel.example/skein/internal/proto/flow"
 	"kestrel.example/skein/internal/proto/mono"
 )
 
@@ -16,8 +16,7 @@ type window struct {
 	bytes float64
 	// cruising is true once a queue has shown. Until then the window doubles each round trip.
 	cruising bool
-	loss     flow.LossLimit
-	counted  mesh.Packets // the link's packets that loss has seen
+	loss     lossLimit
 	// asked counts the bytes that have been asked for, and cut is that count at the last cut for loss.
 	// A neighbour answers in order, so all bytes up to passed have either come or been lost.
 	asked, passed, cut int64
@@ -33,7 +32,8 @@ type window struct {
 
 // newWindow returns the window of a link that has yet to be asked. NodeLoss is the loss on all of the node's links.
 func newWindow(nodeLoss float64) *window {
-	return &window{bytes: firstWindow, loss: flow.NewLossLimit(nodeLoss)}
+	usual := min(nodeLoss, mostRandomLoss)
+	return &window{bytes: firstWindow, loss: lossLimit{usual: usual, recent: usual}}
 }
 
 // flying returns the bytes that are on their way.
@@ -122,15 +122,16 @@ func (w *window) sample(p *mesh.Peer, took time.Duration, bytes int) {
 	}
 	// A window grows only while it is used. A lone request takes half of it, and less as its pieces come.
 	if off < 0 || w.flying() >= w.bytes/4 {
-		w.bytes = max(min(w.bytes+gain*off*float64(bytes), w.loss.Most, mostWindow), leastWindow)
+		w.bytes = min(max(w.bytes+gain*off*float64(bytes), leastWindow), cmp.Or(w.loss.bytes, mostWindow))
 	}
 }
 
 // judgeLoss applies the limit that loss sets. What was asked for before a cut says nothing about the new window.
 func (w *window) judgeLoss(count mesh.Packets) {
-	sent, arrived := count.Sent-w.counted.Sent, count.Arrived-w.counted.Arrived
-	w.counted = count
-	if w.passed > w.cut && w.loss.Count(float64(sent), float64(arrived), w.bytes) {
-		w.bytes, w.cut = max(w.loss.Most, leastWindow), w.asked
+	switch {
+	case w.passed <= w.cut:
+		w.loss.began = count
+	case w.loss.judge(count, w.bytes):
+		w.bytes, w.cut = w.loss.bytes, w.asked
 	}
 }

@@ -74,11 +74,6 @@ const (
 	firstWindow = 12_000
 	// settling is how long the samples still show a cut, and forgetQueue how long a line is treated as congested.
 	settling, forgetQueue = 2 * time.Second, 10 * time.Second
-	// Loss slows a live flow to one neighbour only above heavyFlow bytes a second, which no link of a large channel
-	// carries. A burst then lasts lossBurst, since the queue is short.
-	heavyFlow, lossBurst = 50_000, 10 * time.Millisecond
-	// stampCovers is of how many packets an echo says whether they arrived.
-	stampCovers = 7
 	// batch is how many samples are judged together.
 	batch = 8
 )

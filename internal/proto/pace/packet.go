@@ -41,9 +41,6 @@ func (s *Scheduler) serve(now mono.Time, o *outlet, class Class) (bytes int) {
 			}
 		}
 		bytes = s.transmit(now, o)
-		if path := s.paths[o.peer]; path != nil && class != History {
-			path.live.Add(now, epoch, float64(bytes))
-		}
 	}
 	q.enrol(o, class)
 	q.settle(o)

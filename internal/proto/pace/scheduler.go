@@ -51,27 +51,6 @@ type Scheduler struct {
 type path struct {
 	line
 	busyAt mono.Time
-	// loss bounds a heavy live flow, and last cut it at lossCutAt. History is bounded by the window of its asker.
-	loss      flow.LossLimit
-	lossCutAt mono.Time
-	live      flow.Meter // bytes
-}
-
-// pace returns the rate that both delay and loss allow.
-func (w *path) pace() flow.Limit {
-	pace := w.line.pace()
-	if most := max(w.loss.Most, heavyFlow); most < pace.Rate {
-		return flow.Limit{Rate: most, Burst: max(leastBurst, most*lossBurst.Seconds())}
-	}
-	return pace
-}
-
-// judgeLoss takes an echo's count of the packets that arrived.
-func (w *path) judgeLoss(now mono.Time, sample link.Sample) {
-	rate := w.live.Rate(now, epoch)
-	if rate >= heavyFlow/2 && sample.Sent > w.lossCutAt && w.loss.Count(stampCovers, stampCovers*sample.Arrived, min(rate, w.loss.Most)) {
-		w.lossCutAt = now
-	}
 }
 
 // New returns a scheduler that knows nothing of its uplink. Trace turns on Cargo.
@@ -307,7 +286,7 @@ func (s *Scheduler) watchPath(now mono.Time, p *mesh.Peer) *path {
 		if s.paths == nil {
 			s.paths = map[*mesh.Peer]*path{}
 		}
-		w = &path{line: newLine(math.MaxFloat32, pathTarget, 1, &s.jitter), loss: flow.NewLossLimit(1 - s.uplink.arrived)}
+		w = &path{line: newLine(math.MaxFloat32, pathTarget, 1, &s.jitter)}
 		s.paths[p] = w
 	}
 	w.busyAt = now
@@ -316,9 +295,6 @@ func (s *Scheduler) watchPath(now mono.Time, p *mesh.Peer) *path {
 
 func (s *Scheduler) echoedOnPath(now mono.Time, p *mesh.Peer, sample link.Sample) {
 	w, queued := s.paths[p], sample.Queue-luck(s.jitter.mean(), 1)-s.uplink.foreign > pathTarget
-	if _, out := p.Rates(now); out >= heavyFlow && sample.Arrived < 0.5 {
-		queued = true
-	}
 	switch {
 	case w == nil && !queued:
 		return
@@ -331,7 +307,6 @@ func (s *Scheduler) echoedOnPath(now mono.Time, p *mesh.Peer, sample link.Sample
 	if queued || w.held {
 		w.busyAt = now
 	}
-	w.judgeLoss(now, sample)
 	if s.uplink.stands(sample.Sent) {
 		return
 	}
