@@ -41,39 +41,21 @@ func (c *Channel) with(call func(now mono.Time) error) error {
 	return call(now)
 }
 
-// durably is with, and then waits until what the call has changed is on disk.
+// durably is with, and then waits until what the call has changed is on disk. If the commit fails, changed settings
+// hold all the same, and the node keeps trying to write them.
 func (c *Channel) durably(call func(now mono.Time) error) error {
-	done := make(chan error, 1)
-	// The wait begins in the same step as the call, or it could miss the commit that carries the change and fails.
-	err := c.with(func(now mono.Time) error {
-		if err := call(now); err != nil {
-			return err
+	return c.node.request(func(now mono.Time, done func(error)) {
+		err := c.ended()
+		if err == nil {
+			err = call(now)
 		}
-		c.inner.AfterCommit(now, func(err error) { done <- err })
-		return nil
+		if err != nil {
+			done(err)
+			return
+		}
+		// The wait begins in the same step as the call, or it could miss the commit that carries the change and fails.
+		c.inner.AfterCommit(now, done)
 	})
-	if err != nil {
-		return err
-	}
-	return c.committed(done)
-}
-
-// awaitCommit waits for a commit of all that the channel has taken so far. If that fails, changed settings hold
-// all the same, and the node keeps trying to write them.
-func (c *Channel) awaitCommit() error {
-	done := make(chan error, 1)
-	c.node.step(func(_ *engine.Node, now mono.Time) { c.inner.AfterCommit(now, func(err error) { done <- err }) })
-	return c.committed(done)
-}
-
-// committed returns the result of a commit, or ErrClosed.
-func (c *Channel) committed(done <-chan error) error {
-	select {
-	case err := <-done:
-		return err
-	case <-c.node.done:
-		return ErrClosed
-	}
 }
 
 func (c *Channel) ended() error {
@@ -101,6 +83,9 @@ func (c *Channel) handle(e engine.Event) {
 		if !errors.Is(e.Err, engine.ErrLeft) { // end tells closing from leaving
 			c.saving.settle(id, e.Err)
 		}
+	case engine.Left:
+		c.node.dismiss(c)
+		return
 	case engine.Confirmed:
 		c.confirming.settle(id, nil)
 	case engine.Readable:

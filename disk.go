@@ -23,9 +23,7 @@ func (n *Node) SetDiskBudget(bytes int64) error {
 	if bytes < 0 {
 		return errors.New("the disk budget is negative")
 	}
-	err := ErrClosed
-	n.step(func(e *engine.Node, now mono.Time) { err = e.SetBudget(now, bytes) })
-	return err
+	return n.request(func(now mono.Time, done func(error)) { n.engine.SetBudget(now, bytes, done) })
 }
 
 // Backup writes the node's folder to w as a tar file, while the node goes on working. Unpacked, it opens
@@ -57,12 +55,18 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 }
 
 func (n *Node) snapshot() (*engine.Snapshot, error) {
-	now := n.lockDisk()
-	defer n.unlock(now)
-	if n.closed {
-		return nil, ErrClosed
+	var snapshot *engine.Snapshot
+	err := n.request(func(now mono.Time, done func(error)) {
+		n.engine.BetweenCommits(now, func() {
+			var err error
+			snapshot, err = n.engine.Snapshot()
+			done(err)
+		})
+	})
+	if err != nil {
+		return nil, err
 	}
-	return n.engine.Snapshot()
+	return snapshot, nil
 }
 
 // contextReader fails once its context has ended.

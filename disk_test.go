@@ -161,3 +161,44 @@ func TestGivingUpOnAFullDiskFails(t *testing.T) {
 	Check(channel.GiveUp())
 	Eventually(t, "the gap", func() bool { return channel.Status().Skipped == 1 })
 }
+
+func TestSlowDiskHoldsUpNoPacket(t *testing.T) {
+	t.Parallel()
+	disk, ann := memdisk.New(), Found(t)
+	node := Open(t, "", rig.With(skein.Options{}, rig.Hooks{FS: disk}))
+	channel := Must(node.Join(ann.Invite()))
+	Check(channel.Sync(Context(t)))
+	var other *skein.Channel
+	for _, call := range []func() error{
+		func() error { return node.SetDiskBudget(1 << 30) },
+		func() (err error) { other, err = node.Create("other"); return err },
+		func() error { return other.Leave() },
+	} {
+		stuck, resume := make(chan struct{}, 1), make(chan struct{})
+		disk.SetHook(func(op memdisk.Op, _ string) error {
+			if op == memdisk.OpSync || op == memdisk.OpSyncDir {
+				select {
+				case stuck <- struct{}{}:
+				default:
+				}
+				<-resume
+			}
+			return nil
+		})
+		result := make(chan error, 1)
+		go func() { result <- call() }()
+		<-stuck
+		before := node.Traffic()
+		Eventually(t, "packets both ways", func() bool {
+			_ = ann.SendEphemeral([]byte("typing")) // it may be over its rate
+			_ = channel.SendEphemeral([]byte("typing"))
+			now := node.Traffic()
+			return now.PacketsIn > before.PacketsIn && now.PacketsOut > before.PacketsOut
+		})
+		if len(result) > 0 {
+			t.Error("the call returned before its sync had ended")
+		}
+		close(resume)
+		Check(<-result)
+	}
+}

@@ -7,9 +7,12 @@ import (
 	"kestrel.example/skein/internal/proto/mono"
 )
 
-// The engine does no I/O and has no clock. Three goroutines drive it under one mutex: one feeds it
-// packets, one feeds it time, and one syncs the disk, with the mutex free. A fourth looks up names. Calls from the app take the
-// same mutex. Nothing that holds the mutex waits for the app.
+// The engine has no clock, socket or goroutine. Three goroutines drive it under one mutex: one feeds it packets, one
+// feeds it time, and one runs its commits, with the mutex free. A fourth looks up names. Calls from the app take the
+// same mutex.
+//
+// Nothing that holds the mutex waits for the app. It reads files, appends to them, and creates or renames a few, all
+// of which the system's cache takes. It syncs only to cut a log whose damage cannot be mended, and in Close.
 
 func (n *Node) start() {
 	n.unlock(n.lock())
@@ -41,28 +44,14 @@ func (n *Node) noticePause() mono.Time {
 	return now
 }
 
-// lockDisk is lock for a call that deletes files, which a running commit might write again.
-func (n *Node) lockDisk() mono.Time {
-	n.mu.Lock()
-	n.holders++
-	for n.syncing {
-		n.synced.Wait()
-	}
-	n.holders--
-	return n.noticePause()
-}
-
 // unlock starts the commit and sets the alarm that the engine wants, and frees the mutex.
 func (n *Node) unlock(now mono.Time) {
 	defer n.mu.Unlock()
 	if n.closed {
 		return
 	}
-	if n.holders == 0 {
-		if commit := n.engine.BeginCommit(now); commit != nil {
-			n.syncing = true
-			n.commits <- commit // never waits: the engine has one commit out at a time
-		}
+	if commit := n.engine.BeginCommit(now); commit != nil {
+		n.commits <- commit // never waits: the engine has one commit out at a time
 	}
 	n.alarm.ringBy(now, n.engine.Deadline())
 }
@@ -73,6 +62,18 @@ func (n *Node) step(call func(*engine.Node, mono.Time)) {
 	defer n.unlock(now)
 	if !n.closed {
 		call(n.engine, now)
+	}
+}
+
+// request is step for a call that ends later. It returns what the call passes to done, or ErrClosed.
+func (n *Node) request(call func(now mono.Time, done func(error))) error {
+	result := make(chan error, 1)
+	n.step(func(_ *engine.Node, now mono.Time) { call(now, func(err error) { result <- err }) })
+	select {
+	case err := <-result:
+		return err
+	case <-n.done:
+		return ErrClosed
 	}
 }
 
@@ -107,8 +108,7 @@ func (n *Node) runCommits() {
 				c.countAuthors(now)
 			}
 		}
-		n.grown, n.syncing = nil, false
-		n.synced.Broadcast()
+		n.grown = nil
 		n.unlock(now)
 	}
 }

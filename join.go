@@ -34,50 +34,82 @@ func (n *Node) CreateOnce(key, name string, introducers ...string) (*Channel, er
 	if len(key) > MaxKey {
 		return nil, fmt.Errorf("%w: the key has %d bytes, and the limit is %d", ErrTooLarge, len(key), MaxKey)
 	}
-	now := n.lock()
-	defer n.unlock(now)
-	if key != "" && !n.closed {
-		for _, c := range n.channels {
-			switch s := c.inner.Settings(); {
-			case string(s.CreateKey) != key:
-			case s.Name != name:
-				return nil, fmt.Errorf("%w: it created the channel %q", ErrKeyReused, s.Name)
-			default:
-				return c, nil
-			}
-		}
+	n.joining.Lock()
+	defer n.joining.Unlock()
+	if c, err := n.created(key, name); c != nil || err != nil {
+		return c, err
 	}
 	if len(introducers) == 0 {
-		inv.Introducers, inv.IntroducerNames = n.engine.OwnIntroducers()
+		n.step(func(e *engine.Node, _ mono.Time) { inv.Introducers, inv.IntroducerNames = e.OwnIntroducers() })
 	}
-	return n.join(now, inv, func(s *engine.Settings) { s.CreateKey = []byte(key) })
+	return n.join(inv, func(s *engine.Settings) { s.CreateKey = []byte(key) })
+}
+
+// created returns the channel that was created with an idempotency key, or nil.
+func (n *Node) created(key, name string) (*Channel, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if key == "" || n.closed {
+		return nil, nil
+	}
+	for _, c := range n.channels {
+		switch s := c.inner.Settings(); {
+		case string(s.CreateKey) != key:
+		case s.Name != name:
+			return nil, fmt.Errorf("%w: it created the channel %q", ErrKeyReused, s.Name)
+		default:
+			return c, nil
+		}
+	}
+	return nil, nil
 }
 
 // Join enters the channel of an invite. It returns once that is on disk, and finds the other members
 // and fetches the history in the background. Joining again returns the same Channel, which tries the
 // new invite's addresses and keeps its retention unless that is given anew.
 func (n *Node) Join(inv Invite, options ...JoinOption) (*Channel, error) {
-	now := n.lock()
-	c, err := n.join(now, inv, append(slices.Clip(options), func(s *engine.Settings) { s.Invited = len(inv.Members) > 0 })...)
-	n.unlock(now)
-	if err == nil {
-		err = c.awaitCommit()
+	n.joining.Lock()
+	defer n.joining.Unlock()
+	return n.join(inv, append(slices.Clip(options), func(s *engine.Settings) { s.Invited = len(inv.Members) > 0 })...)
+}
+
+func (n *Node) join(inv Invite, options ...JoinOption) (*Channel, error) {
+	if err := inv.Check(); err != nil {
+		return nil, err
 	}
+	var c *Channel
+	err := n.request(func(now mono.Time, done func(error)) {
+		s, known := n.settingsFor(inv, options)
+		if s.RetainBytes < 0 || s.RetainAge < 0 {
+			done(errors.New("a retention limit is negative"))
+			return
+		}
+		n.engine.Join(now, s, func(inner *engine.Channel, err error) {
+			if err != nil {
+				done(err)
+				return
+			}
+			if c = n.channels[inv.Channel()]; c == nil {
+				c = n.admit(inner)
+				n.log.Info("joined", "channel", c.id.String())
+			}
+			if c.announce(); known {
+				inner.AfterCommit(now, done)
+			} else {
+				done(nil)
+			}
+		})
+	})
 	if err != nil {
 		return nil, err
 	}
 	return c, nil
 }
 
-func (n *Node) join(now mono.Time, inv Invite, options ...JoinOption) (*Channel, error) {
-	if err := inv.Check(); err != nil {
-		return nil, err
-	}
-	if n.closed {
-		return nil, ErrClosed
-	}
-	var s engine.Settings
-	if inner := n.engine.Channel(wire.ChannelID(inv.Channel())); inner != nil {
+// settingsFor returns the settings that a join gives a channel, and whether the engine has that channel already.
+func (n *Node) settingsFor(inv Invite, options []JoinOption) (s engine.Settings, known bool) {
+	inner := n.engine.Channel(wire.ChannelID(inv.Channel()))
+	if inner != nil {
 		s = inner.Settings()
 	}
 	s.Secret, s.Name, s.Departing = inv.Secret, cmp.Or(inv.Name, s.Name), false
@@ -86,20 +118,7 @@ func (n *Node) join(now mono.Time, inv Invite, options ...JoinOption) (*Channel,
 	for _, option := range options {
 		option(&s)
 	}
-	if s.RetainBytes < 0 || s.RetainAge < 0 {
-		return nil, errors.New("a retention limit is negative")
-	}
-	inner, err := n.engine.Join(now, s)
-	if err != nil {
-		return nil, err
-	}
-	c := n.channels[inv.Channel()]
-	if c == nil {
-		c = n.admit(inner)
-		n.log.Info("joined", "channel", c.id.String())
-	}
-	c.announce()
-	return c, nil
+	return s, inner != nil
 }
 
 // admit shows one of the engine's channels to the app.
@@ -137,55 +156,41 @@ func (n *Node) joined() []*Channel {
 // [NodeStatus.Leaving] meanwhile. Joining again before that ends finds the log as it was.
 func (c *Channel) Leave() error {
 	handedOn := make(chan struct{})
-	if err := c.depart(func() { close(handedOn) }); err != nil {
+	err := c.durably(func(now mono.Time) error {
+		c.inner.Depart(now)
+		c.inner.AfterHandingOn(func() { close(handedOn) })
+		c.node.dismiss(c)
+		return nil
+	})
+	if err != nil {
 		return err
 	}
 	select {
 	case <-handedOn:
+	case <-c.node.done:
 	case <-time.After(handOnWait):
 	}
-	return c.awaitCommit()
+	return nil
 }
 
 // handOnWait is how long Leave waits to hear that a member which stays has the log, so that the copy is usually gone
 // when it returns. After that the node goes on asking in the background.
 const handOnWait = 2 * time.Second
 
-func (c *Channel) depart(handedOn func()) error {
-	now := c.node.lockDisk()
-	defer c.node.unlock(now)
-	if err := c.ended(); err != nil {
-		return err
-	}
-	defer c.node.dismiss(c.id)
-	err := c.inner.Depart(now)
-	c.inner.AfterHandingOn(handedOn)
-	return err
-}
-
 // Discard quits a channel and deletes this node's copy at once, with any messages that are not yet
 // confirmed. The channel may be one that the node is in, is leaving or has set aside. For any other
 // Discard returns [ErrLeft].
 func (n *Node) Discard(id ChannelID) error {
-	now := n.lockDisk()
-	defer n.unlock(now)
-	if n.closed {
-		return ErrClosed
-	}
-	defer n.dismiss(id)
-	err := n.engine.Leave(now, wire.ChannelID(id))
+	err := n.request(func(now mono.Time, done func(error)) { n.engine.Leave(now, wire.ChannelID(id), done) })
 	if errors.Is(err, engine.ErrLeft) {
 		return ErrLeft
 	}
 	return err
 }
 
-// dismiss ends a channel for the app, if the engine has left it or is about to.
-func (n *Node) dismiss(id ChannelID) {
-	c, inner := n.channels[id], n.engine.Channel(wire.ChannelID(id))
-	if c != nil && (inner == nil || inner.Settings().Departing) {
-		delete(n.channels, id)
-		c.end(ErrLeft)
-		n.log.Info("left", "channel", id.String(), "still_sending", inner != nil)
-	}
+// dismiss ends a channel for the app, once the engine has left it or is about to.
+func (n *Node) dismiss(c *Channel) {
+	delete(n.channels, c.id)
+	c.end(ErrLeft)
+	n.log.Info("left", "channel", c.id.String(), "still_sending", c.inner.Owes())
 }

@@ -36,6 +36,8 @@ type Node struct {
 	workers  sync.WaitGroup
 	close    func() error
 	finder   *finder
+	// joining is held through each Join and Create, so that each sees the channels of those before it. It comes before mu.
+	joining sync.Mutex
 
 	mu       sync.Mutex // guards all below, and all that changes in a Channel
 	engine   *engine.Node
@@ -48,11 +50,6 @@ type Node struct {
 	listeners listeners
 	// grown holds the channels whose logs have messages that are not yet tallied.
 	grown []*Channel
-	// syncing is true from the start of a commit to its end, which synced announces. No commit starts
-	// while a caller holds them back.
-	syncing bool
-	synced  sync.Cond
-	holders int
 }
 
 // Open starts a node on the folder dir, which it creates if need be. The node rejoins the channels that
@@ -72,7 +69,6 @@ func Open(dir string, o Options) (*Node, error) {
 	}
 	n.log, n.flushLog = logqueue.New(o.Logger)
 	n.finder = newFinder(n, o.hooks.Resolver)
-	n.synced.L = &n.mu
 	n.close = sync.OnceValue(n.shutDown)
 	if err := n.open(dir, o); err != nil {
 		alarm.timer.Close()

@@ -1,8 +1,10 @@
 package folder
 
 import (
+	"encoding/binary"
 	"errors"
 	"io/fs"
+	"math"
 	"path"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -42,19 +44,28 @@ func LoadNeighbours(fsys disk.FS, id wire.ChannelID) []byte {
 	return state
 }
 
-// SaveLastSent notes a message that is on disk. The note is not synced: an older one only shows fewer losses.
-func SaveLastSent(fsys disk.FS, id wire.ChannelID, last wire.ID) error {
-	return store.WriteNote(fsys, channelFile(id, sentExt), wire.AppendID(nil, last))
+// LastSent describes the outbox when a message was last saved.
+type LastSent struct {
+	ID wire.ID
+	// Unconfirmed counts the messages in it, and Lowest is the height of the oldest.
+	Unconfirmed int
+	Lowest      uint64
 }
 
-// LoadLastSent reports whether the folder has ever saved a message. The ID is zero if the note cannot be read.
-func LoadLastSent(fsys disk.FS, id wire.ChannelID) (last wire.ID, sent bool) {
-	data, err := store.ReadFile(fsys, channelFile(id, sentExt))
+// SaveLastSent notes a message that is on disk. The note is not synced: an older one only shows fewer losses.
+func SaveLastSent(fsys disk.FS, id wire.ChannelID, last LastSent) error {
+	note := binary.AppendUvarint(wire.AppendID(nil, last.ID), uint64(last.Unconfirmed))
+	return store.WriteNote(fsys, channelFile(id, sentExt), binary.AppendUvarint(note, last.Lowest))
+}
+
+// LoadLastSent reports whether the folder has ever saved a message. The note is zero if it cannot be read.
+func LoadLastSent(fsys disk.FS, id wire.ChannelID) (last LastSent, sent bool) {
+	data, err := store.PeekFile(fsys, channelFile(id, sentExt))
 	if err != nil {
-		return wire.ID{}, errors.Is(err, store.ErrDamaged)
+		return LastSent{}, errors.Is(err, store.ErrDamaged)
 	}
 	r := wire.NewReader(data)
-	return r.ID(), true
+	return LastSent{r.ID(), r.Count(math.MaxInt32), r.Uvarint()}, true
 }
 
 // BeginLeaving marks a channel as left, in one step. Unless it fails, the channel must be closed and FinishLeaving

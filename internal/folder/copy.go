@@ -43,7 +43,7 @@ func (c *Copy) AddNode() error { return c.add(nodeFiles...) }
 // addSettings copies a channel's settings, and marks them so that a node which opens the copy knows it for one.
 func (c *Copy) addSettings(id wire.ChannelID) error {
 	name := channelFile(id, settingsExt)
-	settings, err := LoadSettings(c.fs, id)
+	settings, _, err := readEither(c.fs, id, store.PeekFile)
 	if err != nil {
 		return c.add(name) // the channel is set aside in the copy too
 	}

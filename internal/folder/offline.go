@@ -27,21 +27,11 @@ func Preload(fsys disk.FS, codec wire.Codec, id wire.ChannelID, bundles iter.Seq
 	count := 0
 	for b := range bundles {
 		if err = s.Append(b); err == nil && count%perCommit == 0 {
-			err = commitNow(s)
+			err = s.Flush()
 		}
 		if count++; err != nil {
 			break
 		}
 	}
-	return errors.Join(err, commitNow(s), s.Close())
-}
-
-func commitNow(s *store.Store) error {
-	if !s.Dirty() {
-		return nil
-	}
-	commit := s.Begin()
-	err := commit.Run()
-	s.Finish(commit, err)
-	return err
+	return errors.Join(err, s.Flush(), s.Close())
 }

@@ -105,23 +105,29 @@ func SaveSettings(fsys disk.FS, settings Settings) error {
 
 // LoadSettings takes them from either file, and writes both anew if one is bad.
 func LoadSettings(fsys disk.FS, id wire.ChannelID) (Settings, error) {
-	settings, err := readSettings(fsys, id, settingsExt)
-	spare, spareErr := readSettings(fsys, id, spareExt)
-	switch {
-	case err == nil && spareErr == nil:
-		return settings, nil
-	case err != nil && (spareErr != nil || errors.Is(err, store.ErrNewerFormat)):
-		return Settings{}, err
-	case err != nil:
-		settings = spare
+	settings, whole, err := readEither(fsys, id, store.ReadFile)
+	if err == nil && !whole {
+		_ = SaveSettings(fsys, settings) // a full disk must not keep the channel shut
 	}
-	_ = SaveSettings(fsys, settings) // a full disk must not keep the channel shut
-	return settings, nil
+	return settings, err
 }
 
-func readSettings(fsys disk.FS, id wire.ChannelID, ext string) (Settings, error) {
+// fileReader is store.ReadFile, which repairs the file, or store.PeekFile, which does not.
+type fileReader func(disk.FS, string) ([]byte, error)
+
+// readEither returns the settings in the first file that is good, and whether both are.
+func readEither(fsys disk.FS, id wire.ChannelID, read fileReader) (settings Settings, whole bool, err error) {
+	settings, err = readSettings(fsys, id, settingsExt, read)
+	spare, spareErr := readSettings(fsys, id, spareExt, read)
+	if err != nil && spareErr == nil && !errors.Is(err, store.ErrNewerFormat) {
+		return spare, false, nil
+	}
+	return settings, spareErr == nil, err
+}
+
+func readSettings(fsys disk.FS, id wire.ChannelID, ext string, read fileReader) (Settings, error) {
 	name := channelFile(id, ext)
-	data, err := store.ReadFile(fsys, name)
+	data, err := read(fsys, name)
 	if err != nil {
 		return Settings{}, err
 	}

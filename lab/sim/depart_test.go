@@ -15,7 +15,7 @@ import (
 func (p *person) depart() {
 	p.story.Helper()
 	p.story.wait(time.Second) // for any commit to end
-	p.do(func() { p.story.expect(p.channel.Depart(p.clock) == nil, "phone %d leaves", p.index) })
+	p.do(func() { p.channel.Depart(p.clock) })
 }
 
 // gone reports whether the phone has deleted its copy.
@@ -113,7 +113,8 @@ func TestLastMemberLeavesAtOnce(t *testing.T) {
 	s.expect(bob.gone(), "nobody is left to hand the log to")
 }
 
-// Whichever disk operation of a Leave fails, the channel is either closed or still whole at the next start.
+// Whichever disk operation of a Leave fails, the channel is closed, and a message that is saved after
+// joining again is there at the next start.
 func TestLeaveThatFailsLosesNoLaterMessage(t *testing.T) {
 	t.Parallel()
 	for failing := 1; failing <= 6; failing++ {
@@ -127,11 +128,15 @@ func TestLeaveThatFailsLosesNoLaterMessage(t *testing.T) {
 			}
 			return nil
 		}
-		ann.do(func() { _ = ann.channel.Depart(ann.clock) })
+		var err error
+		ann.do(func() {
+			ann.channel.Depart(ann.clock)
+			ann.channel.AfterCommit(ann.clock, func(failure error) { err = failure })
+		})
+		s.wait(time.Second)
 		ann.sabotage = nil
-		if ann.gone() {
-			continue
-		}
+		s.expect(ann.gone() && err != nil, "the channel is closed, and the failure of operation %d is reported", failing)
+		ann.do(func() { s.expect(ann.opened() == nil, "it can be joined again") })
 		id := ann.say("still here")
 		ann.kill()
 		ann.restart()

@@ -77,10 +77,7 @@ func (c *chaos) comeOrGo() {
 func (m *member) leave(s *seat) {
 	m.peek(s, m.clock)
 	s.mayBeDeleted = true
-	if err := s.channel.Depart(m.mono()); err != nil && !m.crashed && m.node.Channel(s.id) != nil {
-		m.run.complain(m.host, "leave", err)
-		return
-	}
+	s.channel.Depart(m.mono())
 	if m.run.trace != nil {
 		m.trace(s, "leaves")
 	}
@@ -100,7 +97,8 @@ func (m *member) keepLeaving(s *seat) error {
 	if s.channel = m.node.Channel(s.id); s.channel == nil || s.channel.Settings().Departing {
 		return nil
 	}
-	return s.channel.Depart(m.mono())
+	s.channel.Depart(m.mono())
+	return nil
 }
 
 // noteDeleted follows the app's finding that its node has deleted a channel that it left. A node may do that

@@ -151,7 +151,7 @@ func (m *member) takeSeat(s *seat) error {
 	}
 	if c == nil || c.Settings().Departing {
 		var err error
-		if c, err = m.node.Join(m.mono(), m.settingsFor(s.room)); err != nil {
+		if c, err = m.join(m.settingsFor(s.room)); err != nil {
 			return err
 		}
 	}

@@ -196,6 +196,28 @@ func (p *phone) advanceCommit() {
 	}
 }
 
+// join calls Join, and runs commits until that has ended, as an app's call would wait for them.
+func (p *phone) join(settings engine.Settings) (c *engine.Channel, err error) {
+	ended := false
+	p.node.Join(p.mono(), settings, func(joined *engine.Channel, failure error) { c, err, ended = joined, failure, true })
+	for !ended && !p.crashed {
+		p.beginCommit()
+		p.clock = max(p.clock, p.commitAt)
+		p.advanceCommit()
+	}
+	if !ended {
+		return nil, errCrashed
+	}
+	return c, err
+}
+
+func (p *phone) beginCommit() {
+	if p.commit == nil {
+		p.commit = p.node.BeginCommit(p.mono())
+		p.stage, p.commitAt = commitWaiting, p.clock.Add(p.cost.Sync)
+	}
+}
+
 // settle must follow every call into the node. It gives the app its events, starts a commit if one
 // is due, and works out the next deadline.
 func (p *phone) settle() {
@@ -206,10 +228,7 @@ func (p *phone) settle() {
 		}
 		clear(p.events)
 		p.events = p.events[:0]
-		if p.commit == nil {
-			p.commit = p.node.BeginCommit(p.mono())
-			p.stage, p.commitAt = commitWaiting, p.clock.Add(p.cost.Sync)
-		}
+		p.beginCommit()
 		again = len(p.events) > 0
 	}
 	if p.crashed {

@@ -7,9 +7,10 @@ import (
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/store/disk"
 )
 
-// Aside is a channel whose files could not be opened. The node leaves them as they are, and takes no part
+// Aside is a channel whose files could not be opened, or not be deleted. The node leaves them as they are, and takes no part
 // in the channel until Join or Leave is called for it.
 type Aside struct {
 	Channel wire.ChannelID
@@ -33,30 +34,29 @@ func (n *Node) clearAside(id wire.ChannelID) {
 func (n *Node) openStored() error {
 	ids, err := folder.Channels(n.config.FS)
 	for _, id := range ids {
+		var files channelFiles
 		settings, err := folder.LoadSettings(n.config.FS, id)
 		if err == nil {
-			_, err = n.openChannel(settings)
+			files, err = openFiles(n.config.FS, settings, n.storeOptions())
 		}
 		if err != nil {
 			n.aside = append(n.aside, Aside{id, settings.Name, err})
+			continue
 		}
+		n.openChannel(files)
 	}
 	return err
 }
 
-// prepareJoin makes a channel that the node is not in ready to be opened. One that is set aside goes on
-// where it was if its files can be opened now. They are shelved only if their content rules that out:
-// any other error may pass, and they may hold the only copy of a message.
-func (n *Node) prepareJoin(settings *Settings) error {
-	fsys, id := n.config.FS, settings.Secret.Channel()
-	if err := folder.FinishLeaving(fsys, id); err != nil || !n.isAside(id) {
-		return err
-	}
-	rejoined := *settings
+// reclaimAside makes a channel that is set aside ready to be opened. It goes on where it was if its files can be
+// opened now. They are shelved only if their content rules that out: any other error may pass, and they may hold the
+// only copy of a message.
+func reclaimAside(fsys disk.FS, settings *Settings, options store.Options) error {
+	id, rejoined := settings.Secret.Channel(), *settings
 	if old, err := folder.LoadSettings(fsys, id); err == nil {
 		rejoined.Invited, rejoined.FromNow, rejoined.Membership = old.Invited, old.FromNow, old.Membership
 	}
-	s, err := folder.OpenStore(fsys, &rejoined, store.Options{Codec: n.config.Codec, Wall: n.config.Wall, Author: n.Key()})
+	s, err := folder.OpenStore(fsys, &rejoined, options)
 	switch {
 	case errors.Is(err, store.ErrForeign) || errors.Is(err, store.ErrNewerFormat):
 		return folder.Shelve(fsys, id)
@@ -65,16 +65,4 @@ func (n *Node) prepareJoin(settings *Settings) error {
 	}
 	*settings = rejoined
 	return s.Close()
-}
-
-// leaveAside deletes a channel that is set aside.
-func (n *Node) leaveAside(id wire.ChannelID) error {
-	if !n.isAside(id) {
-		return ErrLeft
-	}
-	if err := folder.BeginLeaving(n.config.FS, id); err != nil {
-		return err
-	}
-	n.clearAside(id)
-	return folder.FinishLeaving(n.config.FS, id)
 }

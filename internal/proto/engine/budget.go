@@ -26,20 +26,26 @@ func (n *Node) loadBudget() error {
 	return err
 }
 
-// SetBudget bounds the disk that all channels take together, for good once it returns. 0 is no limit.
-func (n *Node) SetBudget(now mono.Time, bytes int64) error {
-	if bytes == n.budget.bytes {
-		return nil
+// SetBudget bounds the disk that all channels take together. 0 is no limit. The budget holds once it is on disk, and
+// done is then called. After an error the old one stays.
+func (n *Node) SetBudget(now mono.Time, bytes int64, done func(error)) {
+	fsys := n.config.FS
+	finish := func(err error) {
+		if err == nil {
+			n.budget = budget{bytes: bytes, sharedAt: mono.LongAgo}
+			for _, c := range n.channels {
+				c.planUpkeep(0)
+			}
+		}
+		done(err)
 	}
-	if err := folder.SaveBudget(n.config.FS, bytes); err != nil {
-		return err
-	}
-	n.now, n.budget = now, budget{bytes: bytes, sharedAt: mono.LongAgo}
-	for _, c := range n.channels {
-		c.planUpkeep(0)
-	}
-	n.settle()
-	return nil
+	n.enqueue(now, func() *task {
+		if bytes == n.budget.bytes {
+			done(nil)
+			return nil
+		}
+		return &task{run: func() error { return folder.SaveBudget(fsys, bytes) }, finish: finish}
+	})
 }
 
 // Disk returns what all channels take, the budget, and the error of some channel that cannot write.

@@ -2,9 +2,7 @@ package engine
 
 import (
 	"encoding/binary"
-	"fmt"
 
-	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/mesh"
@@ -51,19 +49,14 @@ type Channel struct {
 	touched, dirty, committing, left bool
 }
 
-func (n *Node) openChannel(settings Settings) (*Channel, error) {
+func (n *Node) openChannel(files channelFiles) *Channel {
+	settings := files.settings
 	id, now := settings.Secret.Channel(), n.now
-	log, err := folder.OpenStore(n.config.FS, &settings, store.Options{
-		Author: n.Key(), Codec: n.config.Codec, Salt: n.rand.Uint64(), Wall: n.config.Wall, Steady: n.config.Steady,
-	})
-	if err != nil {
-		return nil, fmt.Errorf("channel %s: %w", id, err)
-	}
-	c := &Channel{node: n, id: id, settings: settings, store: log, diskFailedAt: mono.LongAgo}
+	c := &Channel{node: n, id: id, settings: settings, store: files.store, diskFailedAt: mono.LongAgo}
 	c.members = 1
 	c.upkeep = upkeep{due: now, storedAt: now}
 
-	seeds := mesh.Seeds{Members: settings.Members, Remembered: folder.LoadNeighbours(n.config.FS, id)}
+	seeds := mesh.Seeds{Members: settings.Members, Remembered: files.neighbours}
 	seeds.Folder = link.Folder(binary.BigEndian.Uint16(settings.Mark[:]))
 	c.restarted = len(seeds.Remembered) > 0
 	if len(seeds.Members)+len(seeds.Remembered) > 0 {
@@ -83,7 +76,7 @@ func (n *Node) openChannel(settings Settings) (*Channel, error) {
 	n.clearAside(id)
 	c.takeRemnants()
 	c.touch()
-	return c, nil
+	return c
 }
 
 // out returns where the channel's parts queue their frames.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"kestrel.example/skein/internal/folder"
-	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk"
@@ -15,6 +14,7 @@ import (
 type Commit struct {
 	fs    disk.FS
 	parts []commitPart
+	task  *task // or nil
 }
 
 // commitPart is one channel's share of a commit.
@@ -28,8 +28,8 @@ type commitPart struct {
 	waiting     []func(error)
 	// How many of the channel's unsaved messages and unpublished bundles it covers.
 	messages, bundles int
-	// lastSent is the last of those messages.
-	lastSent wire.ID
+	// lastSent describes the outbox up to the last of those messages.
+	lastSent folder.LastSent
 	err      error
 }
 
@@ -60,12 +60,18 @@ func (c *Channel) needsCommit() bool {
 	return c.store.Dirty() || c.neighbours != nil || c.amended || len(c.waiting) > 0
 }
 
-// BeginCommit returns a commit if there is something to sync and none is running, or else nil.
-func (n *Node) BeginCommit(mono.Time) *Commit {
-	if n.committing || len(n.dirty) == 0 {
+// BeginCommit returns a commit if there is disk work to do and none is running, or else nil. It may emit
+// packets and events.
+func (n *Node) BeginCommit(now mono.Time) *Commit {
+	if n.committing || len(n.dirty)+len(n.plans)+len(n.departing) == 0 {
 		return nil
 	}
-	commit := &Commit{fs: n.config.FS}
+	n.now = now
+	next := n.nextTask()
+	if next == nil && len(n.dirty) == 0 {
+		return nil
+	}
+	commit := &Commit{fs: n.config.FS, task: next}
 	for _, c := range n.dirty {
 		if c.dirty = false; c.left {
 			continue
@@ -75,7 +81,7 @@ func (n *Node) BeginCommit(mono.Time) *Commit {
 			part.commit = c.store.Begin()
 		}
 		if part.messages > 0 {
-			part.lastSent = c.outbox.Last().ID
+			part.lastSent = c.lastSent()
 		}
 		if c.amended || c.settingsErr != nil && len(c.waiting) > 0 {
 			settings := c.settings
@@ -112,6 +118,9 @@ func (c *Commit) Run() error {
 			}
 		}
 	}
+	if c.task != nil {
+		c.task.err = c.task.run() // its caller is told
+	}
 	return errors.Join(errs...)
 }
 
@@ -126,7 +135,7 @@ func (n *Node) FinishCommit(now mono.Time, commit *Commit) {
 			c.settingsErr = part.settingsErr
 		}
 		notify(part.waiting, errors.Join(part.err, part.settingsErr))
-		if c.left || part.commit == nil {
+		if part.commit == nil {
 			continue
 		}
 		end := c.store.End()
@@ -140,9 +149,10 @@ func (n *Node) FinishCommit(now mono.Time, commit *Commit) {
 		}
 	}
 	for _, part := range commit.parts {
-		if !part.channel.left {
-			part.channel.tickDisk() // a busy channel is out of a commit only now
-		}
+		part.channel.tickDisk() // a busy channel is out of a commit only now
+	}
+	if commit.task != nil {
+		commit.task.finish(commit.task.err)
 	}
 	n.settle()
 }

@@ -11,21 +11,21 @@ import (
 
 // Depart leaves the channel as soon as it owes nothing, since a saved message is resent until it is
 // confirmed. Until then Settings.Departing is set, across restarts, and Join calls the departure off.
-// No commit may be running.
-func (c *Channel) Depart(now mono.Time) error {
+// The next commit stores that, or deletes the channel: see [Channel.AfterCommit].
+func (c *Channel) Depart(now mono.Time) {
 	n := c.node
+	n.now = now
 	// The other holders may be leaving too, and only their answers can show that.
 	if len(c.peers()) > 0 && len(c.store.DurableHeads()) > 0 {
 		c.setFewHolders(true)
 	}
-	if messages, _ := c.outbox.Size(); messages == 0 && !c.mayHoldLastCopy() {
-		return n.Leave(now, c.ID())
-	}
 	c.amend(func(s *Settings) { s.Departing, s.Paused, s.CreateKey = true, false, nil })
-	c.handOnLog()
 	n.departing = append(n.departing, c)
-	n.connect(now)
-	return nil
+	if messages, _ := c.outbox.Size(); messages > 0 || c.mayHoldLastCopy() {
+		c.handOnLog()
+		n.connect(now)
+	}
+	n.settle()
 }
 
 // AfterHandingOn has done called once a departure that waits only for a receipt for the log has ended, and at once
@@ -38,10 +38,10 @@ func (c *Channel) AfterHandingOn(done func()) {
 	c.handedOn = done
 }
 
-// owes reports whether the member has something that must reach a member that is staying, before it is deleted.
-func (c *Channel) owes() bool {
+// Owes reports whether the member has something that must reach a member that is staying, before it is deleted.
+func (c *Channel) Owes() bool {
 	messages, _ := c.outbox.Size()
-	return messages > 0 || c.mayHoldLastCopy() && c.outbox.Pinned()
+	return !c.left && (messages > 0 || c.mayHoldLastCopy() && c.outbox.Pinned())
 }
 
 // mayHoldLastCopy reports whether a member that is staying may depend on this one alone for a confirmed message.
@@ -82,23 +82,17 @@ func (c *Channel) setFewHolders(few bool) {
 	}
 }
 
-// finishDepartures leaves the departing channels that owe nothing more. It waits for a running commit,
-// which might write their files again.
-func (n *Node) finishDepartures(now mono.Time) {
-	if n.committing {
-		return
-	}
-	n.departing = slices.DeleteFunc(n.departing, func(c *Channel) bool {
-		switch {
-		case c.left || !c.settings.Departing:
-		case c.owes():
-			return false
-		default:
-			_ = n.Leave(now, c.ID()) // after a failure the marks on disk make the next Open try again
-			if c.handedOn != nil {
-				c.handedOn()
-			}
+// finishDeparture leaves a departing channel that owes nothing more, and returns the task that deletes it, or nil.
+func (n *Node) finishDeparture() *task {
+	n.departing = slices.DeleteFunc(n.departing, func(c *Channel) bool { return c.left || !c.settings.Departing })
+	for _, c := range n.departing {
+		if !c.Owes() {
+			return c.leave(func(error) {
+				if c.handedOn != nil {
+					c.handedOn()
+				}
+			})
 		}
-		return true
-	})
+	}
+	return nil
 }

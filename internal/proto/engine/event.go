@@ -72,6 +72,8 @@ const (
 	DiskChanged
 	// RecoveryChanged means that the channel refuses new messages because of Err, or takes them again if that is nil.
 	RecoveryChanged
+	// Left means that the node has closed the channel, and is deleting it.
+	Left
 )
 
 // Event is something that happened in a channel.

@@ -26,6 +26,8 @@ type hermit struct {
 	t      *testing.T
 	now    mono.Time
 	events []engine.Event
+	// running is true during Commit.Run.
+	running bool
 }
 
 func (*hermit) Packet(netip.AddrPort, []byte, []engine.Cargo) {}
@@ -56,18 +58,40 @@ func newHermit(t *testing.T, d *memdisk.Disk) *hermit {
 
 func (h *hermit) run(d time.Duration) {
 	for end := h.now.Add(d); ; h.Tick(h.now) {
-		for c := h.BeginCommit(h.now); c != nil; c = h.BeginCommit(h.now) {
-			_ = c.Run()
-			h.FinishCommit(h.now, c)
-		}
+		h.commit()
 		if h.now = min(end, max(h.now, h.Deadline())); h.now == end {
 			return
 		}
 	}
 }
 
+// commit runs commits until none is due.
+func (h *hermit) commit() {
+	for c := h.BeginCommit(h.now); c != nil; c = h.BeginCommit(h.now) {
+		h.running = true
+		_ = c.Run()
+		h.running = false
+		h.FinishCommit(h.now, c)
+	}
+}
+
+// request makes a call that ends in a commit, and returns its result.
+func (h *hermit) request(call func(done func(error))) error {
+	err := errors.New("the call has not ended")
+	call(func(result error) { err = result })
+	h.commit()
+	return err
+}
+
+func (h *hermit) tryJoin(settings engine.Settings) (c *engine.Channel, err error) {
+	err = h.request(func(done func(error)) {
+		h.Join(h.now, settings, func(joined *engine.Channel, err error) { c = joined; done(err) })
+	})
+	return c, err
+}
+
 func (h *hermit) join(secret wire.Secret) *engine.Channel {
-	c, err := h.Join(h.now, engine.Settings{Secret: secret, Name: "chat"})
+	c, err := h.tryJoin(engine.Settings{Secret: secret, Name: "chat"})
 	must(h.t, err)
 	return c
 }
@@ -160,7 +184,7 @@ func TestBadFilesSetOneChannelAside(t *testing.T) {
 				t.Fatalf("%s: %v is set aside", name, aside)
 			}
 			if leaves {
-				must(t, h.Leave(0, bad.Channel()))
+				must(t, h.request(func(done func(error)) { h.Leave(0, bad.Channel(), done) }))
 				if strings.Contains(strings.Join(d.Files(), " "), bad.Channel().String()) {
 					t.Fatalf("%s: Leave left %v", name, d.Files())
 				}
@@ -185,7 +209,7 @@ func TestFailingDiskShelvesNothing(t *testing.T) {
 		return nil
 	})
 	h = newHermit(t, d)
-	if _, err := h.Join(0, engine.Settings{Secret: secret}); !errors.Is(err, io.ErrNoProgress) || len(h.SetAside()) != 1 {
+	if _, err := h.tryJoin(engine.Settings{Secret: secret}); !errors.Is(err, io.ErrNoProgress) || len(h.SetAside()) != 1 {
 		t.Fatalf("%v, and %v is set aside", err, h.SetAside())
 	}
 	d.SetHook(nil)

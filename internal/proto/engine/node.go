@@ -5,6 +5,9 @@
 //   - After every call, ask BeginCommit. Run the commit, on any goroutine, then call FinishCommit.
 //   - Call Tick once Deadline has come.
 //
+// Calls read files, append to them, and create or rename a few. Syncs, and the deletion of history, are left to
+// Commit.Run. The exceptions are Open, Close, and cutting a log whose damage cannot be mended.
+//
 // Nothing is returned from Send, read by the app, published or acknowledged until a commit has synced it.
 // A Node is not safe for concurrent use.
 package engine
@@ -77,8 +80,9 @@ type Node struct {
 
 	spreading spread.Node
 
-	touched     []*Channel // by the input being handled
-	dirty       []*Channel // with something to sync
+	touched     []*Channel     // by the input being handled
+	dirty       []*Channel     // with something to sync
+	plans       []func() *task // that wait for their turn
 	committing  bool
 	started     time.Time // on the wall clock, when the monotonic one was zero
 	pausedUntil mono.Time // when the last long pause ended
@@ -144,48 +148,6 @@ func (n *Node) Close(now mono.Time) error {
 	n.mesh.Sleep(now)
 	n.channels, n.touched, n.dirty = nil, nil, nil
 	return errors.Join(errs...)
-}
-
-// Join enters a channel, for good once it returns. For a channel that the node is in already, it
-// changes the settings, which the next commit writes.
-func (n *Node) Join(now mono.Time, settings Settings) (*Channel, error) {
-	n.now = now
-	defer n.connect(now)
-	c := n.Channel(settings.Secret.Channel())
-	if settings.Membership = n.newMembership(); c == nil {
-		if err := n.prepareJoin(&settings); err != nil {
-			return nil, err
-		}
-		if err := folder.SaveSettings(n.config.FS, settings); err != nil {
-			return nil, err
-		}
-		return n.openChannel(settings)
-	}
-	c.amend(func(s *Settings) {
-		settings.Invited, settings.FromNow, settings.Membership = s.Invited, s.FromNow, s.Membership
-		*s = settings
-	})
-	c.group.AddSeeds(now, mesh.Seeds{Members: settings.Members})
-	c.useIntroducers()
-	c.planUpkeep(0)
-	c.touch()
-	return c, nil
-}
-
-// Leave leaves a channel at once, and deletes its history and its outbox. No commit may be running.
-func (n *Node) Leave(now mono.Time, id wire.ChannelID) error {
-	n.now = now
-	c := n.Channel(id)
-	if c == nil {
-		return n.leaveAside(id)
-	}
-	if err := folder.BeginLeaving(n.config.FS, id); err != nil {
-		return err
-	}
-	closeErr := c.close()
-	c.group.Leave(now)
-	n.channels = slices.DeleteFunc(n.channels, func(other *Channel) bool { return other == c })
-	return errors.Join(closeErr, folder.FinishLeaving(n.config.FS, id))
 }
 
 // Channel returns a channel that the node is in, or nil.
@@ -274,7 +236,6 @@ func (n *Node) settle() {
 		}
 	}
 	n.touched = n.touched[:0]
-	n.finishDepartures(n.now)
 	n.scheduler.Flush(n.now)
 	n.mesh.Flush()
 }

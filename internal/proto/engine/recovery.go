@@ -56,13 +56,15 @@ func (c *Channel) noteLosses() {
 		c.drawMark()
 	}
 	found := c.store.Losses()
-	last, sent := folder.LoadLastSent(c.node.config.FS, c.id)
+	note, sent := folder.LoadLastSent(c.node.config.FS, c.id)
+	last := note.ID
 	awaited := slices.DeleteFunc([]wire.ID{last, found.Confirmed}, func(id wire.ID) bool {
 		return id == wire.ID{} || slices.Contains(c.settings.Recovery.Awaited, id) && !c.store.Has(id)
 	})
 	lastIsGone := slices.Contains(awaited, last) && c.forgot(last)
 	if sent && found.Outbox && (lastIsGone || last == wire.ID{}) {
-		found.Messages = max(found.Messages, 1) // nothing says how many more
+		returned := c.outbox.After(wire.ID{Height: note.Lowest}, note.Unconfirmed)
+		found.Messages = max(found.Messages, note.Unconfirmed-len(returned), 1)
 	}
 	switch {
 	case c.settings.Restored:
@@ -76,6 +78,12 @@ func (c *Channel) noteLosses() {
 		c.amend(func(s *Settings) { s.Recovery.Lost = max(s.Recovery.Lost, uint64(found.Messages)) })
 	}
 	c.counters.OutboxLost = max(c.counters.OutboxLost, c.settings.Recovery.Lost)
+}
+
+// lastSent returns the note by which noteLosses counts the messages of an outbox that is gone. It must not be empty.
+func (c *Channel) lastSent() folder.LastSent {
+	saved := c.store.Outbox()
+	return folder.LastSent{ID: c.outbox.Last().ID, Unconfirmed: len(saved), Lowest: saved[0].ID.Height}
 }
 
 // forgot reports whether a message of this member's is certainly in neither the outbox nor the log.

@@ -1,0 +1,86 @@
+package engine_test
+
+import (
+	"fmt"
+	"io"
+	"path"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/store/disk/memdisk"
+)
+
+// The driver holds its mutex through every call but Commit.Run, so a sync anywhere else would stop all channels.
+func TestOnlyACommitSyncsOrDeletesHistory(t *testing.T) {
+	d, secret := memdisk.New(), wire.Secret{1}
+	h, done := newHermit(t, d), map[string]bool{}
+	d.SetHook(func(op memdisk.Op, name string) error {
+		slow := op == memdisk.OpSync || op == memdisk.OpSyncDir || op == memdisk.OpRemove && path.Ext(name) == ".log"
+		if slow && !h.running {
+			t.Errorf("%s of %s outside a commit", op, name)
+		}
+		done[string(op)+" "+path.Base(name)] = true
+		return nil
+	})
+	c := h.join(secret)
+	must(t, h.request(func(done func(error)) { h.SetBudget(h.now, 1<<30, done) }))
+	h.say(c, "first")
+	c.SetPaused(h.now, true)
+	h.run(time.Minute)
+
+	settings := "channels/" + secret.Channel().String() + ".settings"
+	must(t, d.Corrupt(settings, 20))
+	snapshot, err := h.Snapshot()
+	must(t, err)
+	snapshot.Release()
+
+	must(t, h.request(func(done func(error)) { h.Leave(h.now, c.ID(), done) }))
+	c = h.join(secret)
+	must(t, h.request(func(done func(error)) {
+		c.Depart(h.now)
+		c.AfterCommit(h.now, done)
+	}))
+	if !done["sync budget.new"] || !done["remove 00000001.log"] || strings.Contains(fmt.Sprint(d.Files()), c.ID().String()) {
+		t.Fatalf("it did %v, and left %v", done, d.Files())
+	}
+}
+
+func TestChannelThatCannotBeDeletedIsSetAsideWhole(t *testing.T) {
+	d, secret := memdisk.New(), wire.Secret{1}
+	h := newHermit(t, d)
+	unsent := h.say(h.join(secret), "unsent")
+	d.SetHook(func(memdisk.Op, string) error { return io.ErrNoProgress })
+	if err := h.request(func(done func(error)) { h.Leave(h.now, secret.Channel(), done) }); err == nil || len(h.SetAside()) != 1 {
+		t.Fatalf("%v, and %v is set aside", err, h.SetAside())
+	}
+	d.SetHook(nil)
+	if state := h.join(secret).State(unsent); state != engine.StateSaved {
+		t.Fatal(state)
+	}
+}
+
+func TestLostOutboxReportsHowManyMessagesItHeld(t *testing.T) {
+	for _, logged := range []int{0, 3} {
+		d, secret := memdisk.New(), wire.Secret{1}
+		h := newHermit(t, d)
+		c := h.join(secret)
+		for i := range logged {
+			h.say(c, fmt.Sprint("logged ", i))
+		}
+		for i := range 10 {
+			_, _, err := c.Send(h.now, "", fmt.Append(nil, "lost ", i))
+			must(t, err)
+		}
+		commit := h.BeginCommit(h.now) // the node is killed before it can log them
+		must(t, commit.Run())
+		for _, name := range []string{"outbox", "spare"} {
+			must(t, d.Remove(path.Join("log", secret.Channel().String(), name)))
+		}
+		if lost := newHermit(t, d).Channels()[0].Status().Counters.OutboxLost; lost != 10 {
+			t.Errorf("after %d that are in the log, %d are reported lost", logged, lost)
+		}
+	}
+}

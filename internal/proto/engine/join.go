@@ -1,0 +1,142 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/store/disk"
+)
+
+// Join enters a channel, and calls done once that is on disk. For a channel that the node is in already, it changes
+// the settings and calls done at once: see [Channel.AfterCommit]. Done is never called if the node closes first.
+func (n *Node) Join(now mono.Time, settings Settings, done func(*Channel, error)) {
+	id := settings.Secret.Channel()
+	plan := func() *task {
+		c := n.Channel(id)
+		if c == nil {
+			return n.planJoin(settings, done)
+		}
+		c.rejoin(settings)
+		done(c, nil)
+		return nil
+	}
+	if n.now = now; n.Channel(id) != nil {
+		plan()
+	} else {
+		n.enqueue(now, plan)
+	}
+}
+
+func (c *Channel) rejoin(settings Settings) {
+	c.amend(func(s *Settings) {
+		settings.Invited, settings.FromNow, settings.Membership = s.Invited, s.FromNow, s.Membership
+		*s = settings
+	})
+	c.group.AddSeeds(c.now(), mesh.Seeds{Members: settings.Members})
+	c.useIntroducers()
+	c.planUpkeep(0)
+	c.node.connect(c.now())
+}
+
+func (n *Node) planJoin(settings Settings, done func(*Channel, error)) *task {
+	settings.Membership = n.newMembership()
+	fsys, id, options := n.config.FS, settings.Secret.Channel(), n.storeOptions()
+	aside := n.isAside(id)
+	var files channelFiles
+	run := func() error {
+		err := folder.FinishLeaving(fsys, id)
+		if err == nil && aside {
+			err = reclaimAside(fsys, &settings, options)
+		}
+		if err == nil {
+			err = folder.SaveSettings(fsys, settings)
+		}
+		if err == nil {
+			files, err = openFiles(fsys, settings, options)
+		}
+		return err
+	}
+	return &task{run: run, finish: func(err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		c := n.openChannel(files)
+		n.connect(n.now)
+		done(c, nil)
+	}}
+}
+
+// channelFiles is what a channel starts from.
+type channelFiles struct {
+	settings   Settings
+	store      *store.Store
+	neighbours []byte
+}
+
+func (n *Node) storeOptions() store.Options {
+	return store.Options{Author: n.Key(), Codec: n.config.Codec, Salt: n.rand.Uint64(), Wall: n.config.Wall, Steady: n.config.Steady}
+}
+
+// openFiles may sync, so only Open and a task call it.
+func openFiles(fsys disk.FS, settings Settings, options store.Options) (channelFiles, error) {
+	id := settings.Secret.Channel()
+	log, err := folder.OpenStore(fsys, &settings, options)
+	if err != nil {
+		return channelFiles{}, fmt.Errorf("channel %s: %w", id, err)
+	}
+	return channelFiles{settings, log, folder.LoadNeighbours(fsys, id)}, nil
+}
+
+// Leave leaves a channel, whatever it still owes, and calls done once its history and its outbox are deleted. The
+// channel may be one that is set aside. Done is never called if the node closes first.
+func (n *Node) Leave(now mono.Time, id wire.ChannelID, done func(error)) {
+	n.enqueue(now, func() *task {
+		if c := n.Channel(id); c != nil {
+			return c.leave(done)
+		}
+		if i := slices.IndexFunc(n.aside, func(a Aside) bool { return a.Channel == id }); i >= 0 {
+			return n.planDeletion(n.aside[i], done)
+		}
+		done(ErrLeft)
+		return nil
+	})
+}
+
+// leave closes the channel, and returns the task that deletes it. No commit may be running.
+func (c *Channel) leave(done func(error)) *task {
+	n, waiting := c.node, c.waiting
+	c.waiting = nil
+	closeErr := c.close()
+	c.group.Leave(n.now)
+	n.channels = slices.DeleteFunc(n.channels, func(other *Channel) bool { return other == c })
+	c.emit(Event{Kind: Left})
+	n.settle()
+	return n.planDeletion(Aside{Channel: c.id, Name: c.settings.Name}, func(err error) {
+		notify(append(waiting, done), errors.Join(closeErr, err))
+	})
+}
+
+// planDeletion returns the task that deletes a closed channel's files. If it cannot even mark them as left, they are
+// whole, and the channel is set aside. After any later failure the next Open or Join deletes the rest.
+func (n *Node) planDeletion(a Aside, done func(error)) *task {
+	fsys := n.config.FS
+	run := func() error {
+		if a.Err = folder.BeginLeaving(fsys, a.Channel); a.Err != nil {
+			return a.Err
+		}
+		return folder.FinishLeaving(fsys, a.Channel)
+	}
+	return &task{run: run, finish: func(err error) {
+		if n.clearAside(a.Channel); a.Err != nil {
+			n.aside = append(n.aside, a)
+		}
+		done(err)
+	}}
+}
