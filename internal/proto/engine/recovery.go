@@ -126,9 +126,10 @@ func (c *Channel) reviewRecovery() {
 		}
 		return
 	}
-	// Where there are few neighbours, one that comes during the round may be the only holder.
+	// A neighbour that comes during the round may be the only holder, if there are few or it is one that is waited for.
 	peers := c.peers()
-	if len(peers) > 0 && len(peers) <= manyHolders && peers[len(peers)-1] != c.newest {
+	waits := len(c.settings.Recovery.Awaited) == 0 && (c.comparedAt == 0 || c.now().Sub(c.comparedAt) < history.MissingAfter)
+	if len(peers) > 0 && (len(peers) <= manyHolders || waits) && peers[len(peers)-1] != c.newest {
 		c.round, c.newest = c.syncer.Request(c.now()), peers[len(peers)-1]
 	}
 	if c.syncer.Finished(c.round) {
