@@ -84,7 +84,7 @@ func (g *Group) shapeFor(d Demand) shape {
 	if d == Idle && g.wishes.Members > 0 && g.wishes.Members <= smallChannel && g.rendezvous.guide() == nil {
 		s.links = smallChannel - 1 // with nobody to ask, a member that is cut off can dial only those that it has met
 	}
-	if d >= Leaf && g.wishes.Members <= FullyLinked {
+	if d >= Leaf && g.wishes.Members > 0 && g.wishes.Members <= FullyLinked {
 		s.links, s.siblings, s.perColour = max(s.links, g.wishes.Members+1), 0, 0 // the estimate may be short
 	}
 	if n.metered || n.self.reach == link.Symmetric {

@@ -21,8 +21,6 @@ type Draft struct {
 	Backlog bool
 	// Lacking holds deps that pooled messages wait for.
 	Lacking []wire.ID
-	// Stalled says that several authors have long waited so, and more than have a message in the draft.
-	Stalled bool
 
 	// full says that messages were left behind, and capped that it is only so that the bundle can be flooded.
 	full, capped bool
@@ -100,17 +98,14 @@ func (p *Pool) Gather(now mono.Time, busy, floods bool) (d Draft) {
 func (p *Pool) pass(now mono.Time, d *Draft, named map[wire.ID]bool, room int) int {
 	unmet := func(dep wire.ID) bool { return !named[dep] && !p.Log.Citable(dep) }
 	d.Lacking = d.Lacking[:0]
-	waiting := 0
 	for _, m := range p.queue {
 		b := m.message
 		if named[b.ID] {
 			continue
 		}
 		if at := slices.IndexFunc(b.Cites, unmet); at >= 0 {
-			if dep := b.Cites[at]; m.turn == 0 && now.Sub(m.seenAt) > p.trip/2 && p.lacks(dep) {
-				if waiting++; len(d.Lacking) < backlogged {
-					d.Lacking = append(d.Lacking, dep)
-				}
+			if dep := b.Cites[at]; m.turn == 0 && now.Sub(m.seenAt) > p.trip/2 && p.lacks(dep) && len(d.Lacking) < backlogged {
+				d.Lacking = append(d.Lacking, dep)
 			}
 			continue
 		}
@@ -122,7 +117,6 @@ func (p *Pool) pass(now mono.Time, d *Draft, named map[wire.ID]bool, room int) i
 		}
 		named[b.ID], room, d.Messages = true, room-packedSize(b), append(d.Messages, b)
 	}
-	d.Stalled = waiting >= backlogged && waiting > len(d.Messages)
 	return room
 }
 

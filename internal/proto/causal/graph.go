@@ -79,7 +79,7 @@ func (g *Graph) Add(b *wire.Bundle, origin Origin) error {
 	if g.log.Has(b.ID) || g.parked[b.ID] != nil {
 		return nil
 	}
-	origin.Urgent = origin.Urgent || slices.ContainsFunc(g.waiting[b.ID], func(p *parked) bool { return p.Urgent })
+	origin.Urgent = origin.Urgent || g.pressing(b.ID) || origin.Delayed && slices.ContainsFunc(b.Contents.Messages, g.pressing)
 	lacks := g.lacking(b)
 	if lacks == nil && !origin.delayed() && g.Deliver(b) == nil {
 		return g.Retry()
@@ -95,6 +95,11 @@ func (g *Graph) Add(b *wire.Bundle, origin Origin) error {
 		g.Evicted++
 	}
 	return err
+}
+
+// pressing reports whether an urgent bundle waits for id.
+func (g *Graph) pressing(id wire.ID) bool {
+	return slices.ContainsFunc(g.waiting[id], func(p *parked) bool { return p.Urgent })
 }
 
 func (o Origin) delayed() bool { return o.Delayed && !o.Urgent }
@@ -160,7 +165,11 @@ func (g *Graph) hasten(p *parked) {
 	for stack := []*parked{p}; len(stack) > 0; {
 		p, stack = stack[len(stack)-1], stack[:len(stack)-1]
 		for _, id := range p.watched {
-			if cited := g.parked[id]; cited != nil && !cited.Urgent {
+			cited := g.parked[id]
+			if cited == nil && len(g.held) > 0 {
+				cited = g.enclosing(id)
+			}
+			if cited != nil && !cited.Urgent {
 				cited.Urgent, stack = true, append(stack, cited)
 			}
 		}

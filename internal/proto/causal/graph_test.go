@@ -264,6 +264,20 @@ func TestOneMessageOpensOnlyAFewGapsAtATime(t *testing.T) {
 	}
 }
 
+func TestTheStreamReleasesALateBundleByCitingOneOfItsMessages(t *testing.T) {
+	message := solo(0)
+	late, stream := pack(nil, message), pack(nil, solo(1, message.ID))
+	for _, order := range [][]*wire.Bundle{{late, stream}, {stream, late}} {
+		m := newMember(t, 1<<30)
+		for _, b := range order {
+			m.addAs(b, causal.Origin{At: 10, Delayed: true, Urgent: b == stream})
+		}
+		if !m.has[stream.ID] {
+			t.Error("the stream should not wait for the late bundle's time")
+		}
+	}
+}
+
 func TestLateBranchWaitsForItsTimeOrForTheStream(t *testing.T) {
 	m, foot, other := newMember(t, 1<<30), solo(0), solo(1)
 	tip := solo(2, foot.ID)

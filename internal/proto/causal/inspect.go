@@ -21,10 +21,17 @@ func (g *Graph) Parked(id wire.ID) *wire.Bundle {
 
 // Enclosed returns the message id if a parked, packed bundle holds it, or else nil.
 func (g *Graph) Enclosed(id wire.ID) *wire.Message {
+	if p := g.enclosing(id); p != nil {
+		return g.parse(p).Find(id)
+	}
+	return nil
+}
+
+func (g *Graph) enclosing(id wire.ID) *parked {
 	for i := range g.accounts {
 		for _, p := range g.accounts[i].parked {
 			if p.ID.Height > id.Height && p.MayHold(id) && slices.Contains(p.Messages, id) {
-				return g.parse(p).Find(id)
+				return p
 			}
 		}
 	}

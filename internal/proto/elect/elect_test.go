@@ -321,3 +321,16 @@ func TestMemberIsCutOffUntilANeighbourAnswers(t *testing.T) {
 		t.Error("a neighbour has answered")
 	}
 }
+
+func TestMemberAsksForTheRosterWhenAnotherMembersStreamFlows(t *testing.T) {
+	m := newMember(50)
+	r := roster(5, 5, 1)
+	for _, p := range m.peers {
+		m.Notice(m.now, p, &frame.Notice{Mark: r.Mark(), Hops: frame.MaxHops, Roster: r})
+	}
+	m.stream(2*time.Minute, map[int]int{1: 10})
+	m.out.Take()
+	if m.stream(2*time.Second, map[int]int{2: 10}); len(m.out.Take()) == 0 {
+		t.Error("it asks nobody")
+	}
+}

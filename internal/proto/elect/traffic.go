@@ -103,6 +103,10 @@ func (e *Election) Observe(now mono.Time, b *wire.Bundle) {
 	if b.Publisher != e.self() {
 		e.arrived(now)
 	}
+	// A stream that is not the carrier's shows that this member has missed a roster.
+	if seen := int(e.traffic.streamOf(b.Publisher).bundles); (seen+1)%(leastBundles/2) == 0 && !b.Solo() && !e.flows(now, e.roster.Carrier) {
+		e.Ask(now)
+	}
 	e.renewCensus(now)
 	e.reconsider(now)
 }

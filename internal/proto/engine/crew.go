@@ -83,10 +83,6 @@ func (c *Channel) carry() {
 	if draft.Backlog {
 		c.election.Backlogged(now)
 	}
-	// A late branch is kept parked until it has spread. If most authors cite it, it has.
-	if draft.Stalled && c.graph.Oldest() != mono.Never {
-		c.retryLaterIf(c.graph.Release(now))
-	}
 	for _, id := range draft.Lacking {
 		c.need(id)
 	}

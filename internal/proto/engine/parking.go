@@ -14,13 +14,14 @@ import (
 )
 
 // A branch that comes late, as after a partition, would hold up the stream for everybody who lacked it once
-// anybody cited it. So while a stream flows, fetched history stays parked and is offered to the neighbours. It is
-// delivered when the stream cites it, or when its time is up, which is soonest on the carrier.
+// anybody cited it. So while a stream flows, it stays parked and is offered to the neighbours. The carrier delivers
+// it when its time is up, and all others when the stream cites it.
 
 const (
 	// lateFor is how long the carrier keeps a late bundle parked: time for offers to reach a large channel. Others
-	// wait lateForOthers, so that none cites it before the carrier can.
-	lateFor, lateForOthers = 2 * time.Second, 3 * time.Second
+	// wait for the stream, since an author that went first would have its messages wait for the carrier. LateForOthers
+	// bounds that against a carrier that never cites it.
+	lateFor, lateForOthers = 2 * time.Second, 10 * time.Second
 	// A long branch is timed from its end, since members fetch it at different speeds. But no bundle waits
 	// longer than longestLate for that.
 	longestLate = 30 * time.Second
@@ -96,6 +97,14 @@ func smoothed(mean float64, b *wire.Bundle) float64 { return mean + (float64(len
 // streamFlows reports whether the carrier's bundles are being delivered as they come.
 func (c *Channel) streamFlows() bool { return c.now().Sub(c.streamAt) < streamSilence }
 
+// silentAt returns when there is no stream to protect, unless another bundle comes. A gap does not end a stream.
+func (c *Channel) silentAt() mono.Time { return max(c.streamAt, c.heardAt).Add(streamSilence) }
+
+// farUnder reports whether a height lies many bundles under the log's top.
+func (c *Channel) farUnder(height uint64) bool {
+	return c.bundlesIn(c.store.Top()-min(height, c.store.Top())) >= farBehind
+}
+
 // stuck reports whether the carrier's bundles have long been coming in vain, with no catch-up under way that would help.
 func (c *Channel) stuck() bool {
 	now := c.now()
@@ -156,14 +165,24 @@ func (c *Channel) relays(a *fetch.Arrival) bool {
 	return unknown == 0 || c.doubts.Take(c.now(), doubtLimit, unknown)
 }
 
+// continuesStream reports whether a goes on where the carrier has paused, with others' messages. It is then a standby's,
+// whose roster spreads more slowly than its first bundles.
+func (c *Channel) continuesStream(a *fetch.Arrival) bool {
+	b := a.Bundle
+	carries := !a.History && len(b.Messages) > 0 && b.Messages[0].Author != b.Publisher
+	return carries && c.graph.Oldest() != mono.Never && c.now().Sub(c.heardAt) > streamSilence/4 &&
+		!c.farUnder(b.ID.Height) && !c.farAbove(b.ID.Height)
+}
+
 // keep delivers or parks a bundle that has arrived.
 func (c *Channel) keep(a *fetch.Arrival) {
 	b, now := a.Bundle, c.now()
 	carried := c.carried(b)
-	origin := causal.Origin{Source: causal.Source(a.From.Slot), At: now, History: a.History, Delayed: a.History && c.late(b), Urgent: carried}
+	origin := causal.Origin{Source: causal.Source(a.From.Slot), At: now, History: a.History, Delayed: a.History && c.late(b), Urgent: carried || c.continuesStream(a)}
 	if origin.Delayed && c.fetcher.Behind() >= farBehind {
 		c.branchAt = now
 	}
+	origin.Delayed = origin.Delayed || now < c.silentAt() && c.farUnder(b.ID.Height) // however it came
 	evicted := c.graph.Evicted
 	c.retryLaterIf(c.graph.Add(b, origin))
 	if carried && !a.History {
@@ -226,7 +245,7 @@ func (c *Channel) releaseAt(came mono.Time) mono.Time {
 	if c.election.Carrying() {
 		wait = lateFor
 	}
-	return min(max(came, c.branchAt).Add(wait), came.Add(longestLate+wait), c.streamAt.Add(streamSilence))
+	return min(max(came, c.branchAt).Add(wait), came.Add(longestLate+wait), c.silentAt())
 }
 
 func (c *Channel) parkingDeadline() mono.Time { return min(c.releaseAt(c.graph.Oldest()), c.reviewAt) }
