@@ -28,7 +28,7 @@ func (c *Channel) tickHandover() {
 	view := handover.View{
 		Copies: e.Roster().Copies, Trip: e.Trip(), Writers: e.Writers(now), Members: e.Members(now),
 		Progress: frame.Progress{Top: c.store.Top(), Parked: uint64(c.graph.Copies()), Stuck: c.stuck()},
-		Held:     c.holdsBack(), Busy: e.Busy(now), Lossy: e.Lossy(), Behind: c.lacksMuch(),
+		Held:     c.holdsBack(), Busy: e.Busy(now), Lossy: e.Lossy(), Behind: c.awaitsRepair(),
 		Packs: !e.Abstains && (*crewman)(c).Able(), Syncing: c.syncing(), Unrationed: e.Abstains || len(c.peers()) == 0,
 	}
 	if e.Roster().Staffed() && e.Working(now) && !c.choosingStart() {

@@ -105,10 +105,21 @@ func (c *Channel) farUnder(height uint64) bool {
 	return c.bundlesIn(c.store.Top()-min(height, c.store.Top())) >= farBehind
 }
 
-// stuck reports whether the carrier's bundles have long been coming in vain, with no catch-up under way that would help.
-func (c *Channel) stuck() bool {
-	now := c.now()
-	return now.Sub(c.heardAt) < streamSilence && now.Sub(c.parkedSince) > stubborn && c.fetcher.Behind() < outrunQueue
+// parkedFor returns for how long the carrier's bundles have been coming with none delivered, or 0 if none come.
+func (c *Channel) parkedFor() time.Duration {
+	if c.now().Sub(c.heardAt) >= streamSilence {
+		return 0
+	}
+	return c.heardAt.Sub(c.parkedSince)
+}
+
+// stuck reports whether that has gone on for long, with no catch-up under way that would help.
+func (c *Channel) stuck() bool { return c.parkedFor() > stubborn && c.fetcher.Behind() < outrunQueue }
+
+// awaitsRepair reports whether the member cannot judge the carrier by its own log. It is far behind, or waits at a
+// gap that repair may yet fill, or that the carrier will make way over.
+func (c *Channel) awaitsRepair() bool {
+	return c.lacksMuch() || c.parkedFor() > streamSilence && c.parkedFor() < 2*stubborn
 }
 
 // arrived takes a verified bundle.
@@ -197,10 +208,11 @@ func (c *Channel) keep(a *fetch.Arrival) {
 	if c.needOpened(a); c.graph.Evicted > evicted {
 		c.planReview()
 	}
-	if a.History {
-		c.noteClaim()
-	} else {
+	if !a.History {
 		c.streamed += len(b.Messages)
+	}
+	if a.History || c.parkedFor() > stubborn/2 {
+		c.noteClaim()
 	}
 }
 

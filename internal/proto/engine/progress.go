@@ -55,7 +55,8 @@ func (c *Channel) noteClaim() {
 	}
 	c.goal = max(c.goal, c.claims.Highest())
 	behind := c.catchingUp()
-	c.summaries.SetEager(c.now(), behind)
+	// A member that waits at a gap needs its neighbours' word to know whether it is the only one.
+	c.summaries.SetEager(c.now(), behind || c.parkedFor() > stubborn/2)
 	c.gauge(behind)
 	if c.lacksMuch() {
 		c.planUpkeep(statusEvery)
