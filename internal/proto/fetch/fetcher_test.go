@@ -300,3 +300,18 @@ func TestQueueThatHasGoneDoesNotSlowTheRetries(t *testing.T) {
 	n.mute = false
 	m.until(4*roundTrip, bundles[8])
 }
+
+// The line is so slow that the window falls to its least, and the loss cuts answers short.
+func TestEveryRequestAsksForSomething(t *testing.T) {
+	bundles := chain(20, 8000)
+	for seed := range uint64(5) {
+		m := newMember(t, seed, shelfOf(bundles...))
+		m.loss, m.neighbours[0].rate = 0.4, 5000
+		for _, b := range bundles {
+			m.needs[b.ID] = true
+		}
+		m.catchUp(bundles)
+		m.run(time.Minute)
+		m.expect(!slices.ContainsFunc(m.neighbours[0].wants, func(w frame.Want) bool { return w.Most == 0 }), "seed %d asked for a piece each time", seed)
+	}
+}

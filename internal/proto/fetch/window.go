@@ -76,13 +76,13 @@ func (w *window) shrink(bytes int) {
 // share packets, and so do their answers. TCP avoids silly windows in the same way.
 func (w *window) hasRoom() bool { return w.flying() <= w.bytes-max(w.bytes/refills, piece.MaxLen) }
 
-// pieces returns how many pieces so many windows hold. A nil window counts as a first one.
+// pieces returns how many pieces so many windows hold, and at least one. A nil window counts as a first one.
 func (w *window) pieces(windows float64) uint8 {
 	bytes := float64(firstWindow)
 	if w != nil {
 		bytes = w.bytes
 	}
-	return uint8(min(windows*bytes/piece.MaxLen, 255))
+	return uint8(min(max(windows*bytes/piece.MaxLen, 1), 255))
 }
 
 // target returns the queueing delay to aim at. It is shorter for a larger window, as in Swift, so that links which
