@@ -218,7 +218,7 @@ func TestHistoryFillsASlowUplinkAndHardlyDelaysLiveFrames(t *testing.T) {
 
 func TestTrainsMeasureASilentUplinkCheaply(t *testing.T) {
 	for _, c := range []struct{ line, asked, least, kilobytes float64 }{
-		{0.38, 10, 0.34, 16}, {2, 10, 1.3, 32}, {10, 10, 6, 128}, {1000, 1000, 150, 1500},
+		{0.38, 10, 0.34, 16}, {2, 10, 1.5, 16}, {10, 10, 7.5, 96}, {1000, 1000, 300, 1200},
 	} {
 		t.Run(fmt.Sprint(c.line), func(t *testing.T) {
 			onSeeds(t, func(t *testing.T, seed uint64) {
@@ -231,7 +231,7 @@ func TestTrainsMeasureASilentUplinkCheaply(t *testing.T) {
 				took := r.until(func() bool { return h.queue.Uplink().Proven >= c.least*megabit })
 				r.run(5*time.Second - took)
 				up, cost := h.queue.Uplink(), float64(h.sent-2*usual)/1000
-				expect(t, took <= 2*time.Second && up.Proven < 1.2*h.up.rate && cost < c.kilobytes,
+				expect(t, took <= 2*time.Second && up.Proven < 1.05*h.up.rate && cost < c.kilobytes,
 					"%.2f Mbit/s in %v for %.0f KB, limited %v", up.Proven/megabit, took, cost, up.Limited)
 			})
 		})
