@@ -18,7 +18,11 @@ import (
 
 	"kestrel.example/skein"
 	"kestrel.example/skein/internal/app/view"
+	"kestrel.example/skein/internal/frugal"
 )
+
+// In an Android or iOS app the Go runtime is there for Skein.
+func init() { frugal.Apply() }
 
 // sendTimeout frees the thread of a Send whose disk hangs. Like any failed send, it may yet be saved.
 const sendTimeout = time.Minute

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"kestrel.example/skein/internal/frugal"
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/lab/fixture"
 	"kestrel.example/skein/lab/report"
@@ -83,6 +84,7 @@ func phoneCommand(_ context.Context, args []string) error {
 	if err := flags.Parse(args); err != nil {
 		return err
 	}
+	frugal.Apply()
 	swarm.Serve(system)
 	return nil
 }

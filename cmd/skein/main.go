@@ -15,6 +15,7 @@ import (
 
 	"kestrel.example/skein/internal/app/chat"
 	"kestrel.example/skein/internal/app/metrics"
+	"kestrel.example/skein/internal/frugal"
 	"kestrel.example/skein/internal/logqueue"
 )
 
@@ -29,6 +30,7 @@ type commands struct {
 }
 
 func main() {
+	frugal.Apply()
 	config, _ := os.UserConfigDir() // without a home, the folders go under the current one
 	parser := kong.Must(&commands{},
 		kong.Name("skein"),
