@@ -152,14 +152,7 @@ func (f *finder) review(running *sync.WaitGroup) (wait time.Duration) {
 		if stale {
 			found.brokeAt, found.lookedUp = time.Time{}, time.Time{}
 		}
-		pause := l.every
-		if l.doubted || found.failing.Load() {
-			found.brokeAt = cmp.Or(found.brokeAt, now)
-			pause = min(max(found.lookedUp.Sub(found.brokeAt)/2, lookupSoonest), rarest, pause)
-		} else {
-			found.brokeAt = time.Time{}
-		}
-		left := pause - now.Sub(found.lookedUp).Abs() // the clock may have been set back
+		left := found.pause(l, now, rarest) - now.Sub(found.lookedUp).Abs() // the clock may have been set back
 		if left <= 0 && !found.busy.Swap(true) {
 			found.lookedUp = now
 			running.Go(func() { f.resolve(l, found) })
@@ -169,6 +162,16 @@ func (f *finder) review(running *sync.WaitGroup) (wait time.Duration) {
 	}
 	f.known = known
 	return wait
+}
+
+// pause returns the time between the last look-up and the next, and notes when the name stopped working.
+func (found *finding) pause(l lookup, now time.Time, rarest time.Duration) time.Duration {
+	if !l.doubted && !found.failing.Load() {
+		found.brokeAt = time.Time{}
+		return l.every
+	}
+	found.brokeAt = cmp.Or(found.brokeAt, now)
+	return min(max(found.lookedUp.Sub(found.brokeAt)/2, lookupSoonest), rarest, l.every)
 }
 
 // needs returns the names that the node needs now, and the longest pause between look-ups of one that does not work.

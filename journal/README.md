@@ -79,6 +79,7 @@ The six in bold, in order, say why Skein has its shape.
 | [judging](judging.md) | How to check every one of 10^9 deliveries? |
 | [judging-short-memories](judging-short-memories.md) | What may a member with retention go without, and how does the judge know? |
 | [judging-late-delivery](judging-late-delivery.md) | How are late messages and leaving judged, which excuses went, and what did that find? |
+| [syncs-off-the-mutex](syncs-off-the-mutex.md) | How does a slow disk keep from stopping packets, and what did 20,000 crash seeds find? |
 | [what-the-simulator-found](what-the-simulator-found.md) | Which bugs did stories and drawn seeds find? |
 | [independent-check](independent-check.md) | What does a check written from the documents alone find? |
 | [independent-check-2](independent-check-2.md) | What did real nodes get wrong in the second design, and which tests were eased? |

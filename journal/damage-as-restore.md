@@ -53,8 +53,10 @@ The plan was to delete about 700 lines of the store. Each part below was switche
 | The file with the last message's ID | A node whose outbox or whole store is deleted sends at once, and reports nothing |
 | Publishing an older copy's first messages again | A member from now does not get all of them |
 
-So the store did not shrink. Remnants lost their list of postponed bundles: each file is read in order, and waits at its first gap. The price is that a later bundle which
-does not depend on the gap waits too, unless a neighbour has it.
+So the store did not shrink. Remnants lost their list of postponed bundles, and at first each file waited at its first gap. That held back bundles which did not depend on the gap,
+so a second cursor now reads on past it, and starts again whenever the first moves.
+
+The note of the last message also says how many the outbox held, and from which height. Those that the log does not give back are the count of what was lost. It used to be 1 for any number.
 
 The stamp stayed as well. An HMAC in the nonce is the standard way, but the nonce has four free bytes, and exactly-once may not rest on a short hash. A longer one would
 add about 16 bytes to each keyed message, and the old check would still be needed for messages of format 2. That was worked out, and not built.

@@ -64,7 +64,7 @@ callback for each bundle. They are now three values: the last entry that may go,
 | 64 MiB | 85 ms | 102 ms | 129 ms |
 
 Packets are now handled meanwhile, but sends and reads still wait for that commit. The slices went, since sealing already reads as much.
-Deleting the files, and rewriting the outbox, are still done under the mutex.
+Deleting the files and rewriting the outbox [followed](syncs-off-the-mutex.md).
 
 I first kept an unconfirmed message in the log until it was confirmed. A story failed: with one member away, confirming took 10 s, and the
 log reached 1.5 times its cap. The outbox serves the message anyway, so one receipt for the heads is enough, as it was before.
@@ -74,6 +74,17 @@ log reached 1.5 times its cap. The outbox serves the message anyway, so one rece
 Confirmed messages stayed in the outbox's two files until they made up 128 KiB, which a person may take months to write. Rewriting the files
 at each confirmation would add a sync to each send. Instead the outbox notes the least height among its confirmed messages, and is rewritten
 when trimming reaches that height. That is about once for each limit's worth of history, and never without a limit.
+
+## Trimmed text in remnants and shelved files
+
+Both kinds of file may hold the only copy of other messages, so they cannot be deleted. Copying what stays would need free space, and move the offsets that frames are summed with.
+A trim now writes zeros over the bundles that it removes. It remembers the heights that are left in each file, so most trims read none. The first after a start reads them all.
+
+## Trimming a damaged record
+
+A record that nobody could mend was trimmed under a height that covered every author. On real nodes, one bad byte then made a member skip a new message from an author that had been away.
+The record's IDs are in its head or the index. Putting them only in the record of trimmed IDs would put the fault off until that moves on, so the floor file keeps up to 2,048 of them for good.
+The same run now delivers the message.
 
 ## Lookups while trimming is held up
 

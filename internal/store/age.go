@@ -46,8 +46,8 @@ func (s *Store) date(g *segment) {
 	}
 }
 
-// believed returns the seconds between two successive dates, or zero if only setting the clock explains them.
-func believed(earlier, later int64) int64 {
+// plausibleGap returns the seconds between two successive dates, or zero if only setting the clock explains them.
+func plausibleGap(earlier, later int64) int64 {
 	if gap := later - earlier; gap > 0 && gap <= maxSilence {
 		return gap
 	}
@@ -88,11 +88,11 @@ func (s *Store) resumeClock(now int64) error {
 	var step int64
 	for i := len(dated) - 2; i >= 0; i-- {
 		g, next := dated[i], dated[i+1].newest
-		step = next - believed(g.newest, next-step) - g.newest
+		step = next - plausibleGap(g.newest, next-step) - g.newest
 		s.moveDate(g, step)
 	}
 	gap := now - dated[len(dated)-1].newest
-	step = gap - believed(0, gap)
+	step = gap - plausibleGap(0, gap)
 	if step == 0 && gap >= s.clock.behind-int64(minStep.Seconds()) {
 		step = min(gap, s.clock.behind)
 	}
@@ -113,7 +113,7 @@ func (s *Store) moveDates(step int64) error {
 		s.moveDate(g, step)
 	}
 	if behind := max(0, s.clock.behind-step); behind != s.clock.behind {
-		s.clock.behind, s.clock.due, s.choresDue = behind, true, true
+		s.clock.behind, s.clock.due, s.maintenanceDue = behind, true, true
 	}
 	return nil
 }
@@ -121,7 +121,7 @@ func (s *Store) moveDates(step int64) error {
 func (s *Store) moveDate(g *segment, step int64) {
 	if step != 0 && g.records > 0 {
 		g.oldest, g.newest = 0, g.newest+step
-		s.manifestDue, s.choresDue = true, true
+		s.manifestDue, s.maintenanceDue = true, true
 	}
 }
 
@@ -133,7 +133,7 @@ func (s *Store) dates(g *segment) []int64 {
 	for n := g.records - 1; n >= 0; n-- {
 		stored, _ := s.arrival(g, n)
 		if arrived := timeOf(stored); !arrived.IsZero() {
-			date, next = date-believed(arrived.Unix(), next.Unix()), arrived
+			date, next = date-plausibleGap(arrived.Unix(), next.Unix()), arrived
 		}
 		dates[n] = date
 	}

@@ -45,7 +45,7 @@ type Commit struct {
 
 // Dirty reports whether a commit has work to do.
 func (s *Store) Dirty() bool {
-	return s.active().log.unsynced || s.outbox.log.unsynced || s.choresDue
+	return s.active().log.unsynced || s.outbox.log.unsynced || s.maintenanceDue
 }
 
 // Begin starts a commit. The last one must be finished. All other calls but Close may go on meanwhile.
@@ -57,20 +57,20 @@ func (s *Store) Begin() *Commit {
 	for _, g := range s.segments[s.sealed:] {
 		c.take(&g.log)
 	}
-	if o := &s.outbox; !o.rescued && (o.serial != o.durable.serial || o.log.unsynced) {
+	if o := &s.outbox; !o.incomplete && (o.serial != o.durable.serial || o.log.unsynced) {
 		c.err = s.writableOutbox()
 	}
 	c.take(&s.outbox.log)
 	s.planProbe(c)
 	c.keys, c.trim, c.waive = s.planKeys(), s.beginTrim(), s.planWaivers()
 	c.last, c.outbox, c.seal = s.active().summary, s.outbox.point(), s.planSealing()
-	c.names, s.namesUnsynced, s.choresDue = s.namesUnsynced, false, false
+	c.names, s.namesUnsynced, s.maintenanceDue = s.namesUnsynced, false, false
 	return c
 }
 
 // take adds a file to the commit if it needs a sync.
 func (c *Commit) take(t *tail) {
-	_ = t.settle() // the next write or commit tries again
+	_ = t.truncate() // the next write or commit tries again
 	if t.unsynced {
 		c.files, t.unsynced = append(c.files, t.file), false
 	}
@@ -150,12 +150,12 @@ func (s *Store) advance(c *Commit) {
 		case g.number < c.last.number:
 			g.log.mark(g.mark()...)
 			g.log.close()
-			s.choresDue = true
+			s.maintenanceDue = true
 		case g.number == c.last.number && (g.number != s.durable.number || c.last.records != s.durable.records):
 			g.log.mark(c.last.mark()...)
 		}
 	}
-	s.choresDue = s.choresDue || c.last.number != s.durable.number
+	s.maintenanceDue = s.maintenanceDue || c.last.number != s.durable.number
 	s.durable, s.durableHeads, c.heads = c.last, c.heads, s.durableHeads
 }
 
@@ -165,7 +165,7 @@ func (s *Store) deleteLater(number uint64, suffixes ...string) {
 	for _, suffix := range suffixes {
 		s.obsolete = append(s.obsolete, s.name(number, suffix))
 	}
-	s.choresDue = true
+	s.maintenanceDue = true
 }
 
 func (g *summary) mark() []uint64 {
@@ -188,7 +188,7 @@ func parseNewest(value uint64) (newest, arrived int64) {
 // rollBack returns the log to its durable state. After a failed sync the system may show bytes that it
 // will never write, so they are cut off rather than synced again.
 func (s *Store) rollBack() {
-	s.dropArchive()
+	s.dropReadCache()
 	for g := s.active(); g.number > s.durable.number; g = s.active() {
 		g.log.close()
 		_ = remove(s.fs, s.name(g.number, logSuffix)) // a leftover is overwritten, or Open finds that it follows nothing
@@ -200,8 +200,8 @@ func (s *Store) rollBack() {
 	g.end, g.size, g.records, g.messages, g.heads = s.durable.end, s.durable.size, s.durable.records, s.durable.messages, nil
 	g.arrived = s.durable.arrived
 	g.table.cut(g.records)
-	s.heads, s.reading = append(s.heads[:0], s.durableHeads...), spot{}
-	s.forgetDamage(func(at spot) bool { return at.record >= s.durableRecords(at.segment) })
+	s.heads, s.reading = append(s.heads[:0], s.durableHeads...), recordRef{}
+	s.forgetDamage(func(at recordRef) bool { return at.record >= s.durableRecords(at.segment) })
 	s.remnants.rewind()
 }
 

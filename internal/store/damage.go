@@ -16,17 +16,17 @@ const maxDamaged = 256
 
 // damage is a record whose bundle must be fetched again.
 type damage struct {
-	at spot
+	at recordRef
 	id wire.ID
 }
 
-func indexOfSpot(all []damage, at spot) int {
+func indexOfRecord(all []damage, at recordRef) int {
 	return slices.IndexFunc(all, func(d damage) bool { return d.at == at })
 }
 
-func (s *Store) damageAt(at spot) int { return indexOfSpot(s.damaged, at) }
+func (s *Store) damageAt(at recordRef) int { return indexOfRecord(s.damaged, at) }
 
-func (s *Store) noteDamage(at spot, id wire.ID) {
+func (s *Store) noteDamage(at recordRef, id wire.ID) {
 	t := at.segment.table
 	opaque := t != nil && slices.Contains(t.opaque, uint16(at.record))
 	if s.damageAt(at) < 0 && (opaque || len(s.damaged) < maxDamaged) {
@@ -34,20 +34,20 @@ func (s *Store) noteDamage(at spot, id wire.ID) {
 	}
 }
 
-// suspect has all of a segment's records looked at, so that a lost stretch is fetched at once and whole.
-func (s *Store) suspect(g *segment) {
-	if g.table == nil && !slices.ContainsFunc(s.suspects, func(at spot) bool { return at.segment == g }) {
-		s.suspects = append(s.suspects, spot{g, 0})
+// checkSegment queues all of a sealed segment's records for inspect, so that a damaged range is fetched in one go.
+func (s *Store) checkSegment(g *segment) {
+	if g.table == nil && !slices.ContainsFunc(s.toCheck, func(at recordRef) bool { return at.segment == g }) {
+		s.toCheck = append(s.toCheck, recordRef{g, 0})
 	}
 }
 
-// noteFindings lists the damage that a survey of g has met.
-func (s *Store) noteFindings(g *segment, found findings) {
+// noteScan lists the damage that a scan of g has found.
+func (s *Store) noteScan(g *segment, found scanResult) {
 	for _, d := range found.damaged {
-		s.noteDamage(spot{g, d.at.record}, d.id)
+		s.noteDamage(recordRef{g, d.at.record}, d.id)
 	}
 	if !found.whole {
-		s.suspect(g)
+		s.checkSegment(g)
 		s.inspect()
 	}
 }
@@ -56,13 +56,13 @@ func (s *Store) damagedIn(g *segment) bool {
 	return slices.ContainsFunc(s.damaged, func(d damage) bool { return d.at.segment == g })
 }
 
-// inspect reads on through the suspect segments while the list of damaged records has room.
+// inspect checks more records of the segments in toCheck, while the list of damaged records has room.
 func (s *Store) inspect() {
-	for len(s.suspects) > 0 && len(s.damaged) < maxDamaged {
-		at := s.suspects[0]
+	for len(s.toCheck) > 0 && len(s.damaged) < maxDamaged {
+		at := s.toCheck[0]
 		p, err := s.place(at.segment, at.record)
-		if s.suspects[0].record++; err != nil || at.record+1 == at.segment.records {
-			s.suspects = s.suspects[1:]
+		if s.toCheck[0].record++; err != nil || at.record+1 == at.segment.records {
+			s.toCheck = s.toCheck[1:]
 		}
 		if err == nil && s.readBody(at.segment, &p) == nil {
 			s.noteDamage(at, p.id)
@@ -70,15 +70,15 @@ func (s *Store) inspect() {
 	}
 }
 
-// forgetDamage drops the notes on records that are no longer in the log.
-func (s *Store) forgetDamage(gone func(spot) bool) {
+// forgetDamage stops tracking the records that are no longer in the log.
+func (s *Store) forgetDamage(gone func(recordRef) bool) {
 	s.damaged = slices.DeleteFunc(s.damaged, func(d damage) bool { return gone(d.at) })
 	s.mended = slices.DeleteFunc(s.mended, func(d damage) bool { return gone(d.at) })
-	s.suspects = slices.DeleteFunc(s.suspects, gone)
+	s.toCheck = slices.DeleteFunc(s.toCheck, gone)
 }
 
 // clearDamage notes that a record's bundle, b, can be read.
-func (s *Store) clearDamage(at spot, b *wire.Bundle) {
+func (s *Store) clearDamage(at recordRef, b *wire.Bundle) {
 	i := s.damageAt(at)
 	if i < 0 {
 		return
@@ -92,10 +92,10 @@ func (s *Store) clearDamage(at spot, b *wire.Bundle) {
 		t.opaque, t.records[at.record].contents = slices.Delete(t.opaque, i, i+1), b.Contents
 		t.addSpan(at.record)
 		if at.segment != s.active() {
-			s.choresDue, s.indexDue = true, true
+			s.maintenanceDue, s.indexDue = true, true
 		}
 	}
-	// Open could not see what b covers.
+	// While b was unreadable, the heads that it covers stayed heads.
 	skipped := t.records[at.record].skips
 	s.heads = uncovered(s.heads, b, skipped)
 	if at.record < s.durableRecords(at.segment) {
@@ -131,15 +131,15 @@ func (s *Store) Mend(b *wire.Bundle) error {
 	if err := s.failed(s.overwrite(d.at, b)); err != nil {
 		return fmt.Errorf("mending bundle %v: %w", b.ID, err)
 	}
-	s.archive().log.close()
+	s.readCache().log.close()
 	s.clearDamage(d.at, b)
-	s.mended, s.choresDue = append(s.mended, d), true
+	s.mended, s.maintenanceDue = append(s.mended, d), true
 	s.inspect()
 	return nil
 }
 
 // overwrite writes b in the place of a record's body.
-func (s *Store) overwrite(at spot, b *wire.Bundle) error {
+func (s *Store) overwrite(at recordRef, b *wire.Bundle) error {
 	g := at.segment
 	p, err := s.place(g, at.record)
 	if err != nil {
@@ -162,7 +162,7 @@ func (s *Store) overwrite(at spot, b *wire.Bundle) error {
 	if err := s.rewriteHead(file, at, b); err != nil || at.record+1 == g.records {
 		return err
 	}
-	if next := (spot{g, at.record + 1}); s.damageAt(next) < 0 {
+	if next := (recordRef{g, at.record + 1}); s.damageAt(next) < 0 {
 		if following, err := s.load(next); err == nil {
 			return s.rewriteHead(file, next, following)
 		}
@@ -171,7 +171,7 @@ func (s *Store) overwrite(at spot, b *wire.Bundle) error {
 }
 
 // rewriteHead writes a sealed record's head from the index, and with the first the file's header.
-func (s *Store) rewriteHead(file disk.File, at spot, b *wire.Bundle) error {
+func (s *Store) rewriteHead(file disk.File, at recordRef, b *wire.Bundle) error {
 	g, x := at.segment, s.index(at.segment)
 	before, previous := place{body: extent{offset: uint32(headerSize(logMarkValues))}, chain: g.start.chain}, int64(0)
 	if at.record > 0 {

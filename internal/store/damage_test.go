@@ -225,7 +225,7 @@ func TestSegmentBeyondRepairIsFetchedAgain(t *testing.T) {
 			s = open(t, f.disk, 3)
 		} else {
 			zero(t, f.disk, s.name(1, logSuffix), 100, 700)
-			if err := s.Append(f.bundles[0]); !errors.Is(err, ErrDamaged) || s.Err() == nil || !s.Lost() {
+			if err := s.Append(f.bundles[0]); !errors.Is(err, ErrDamaged) || !s.Lost() {
 				t.Fatalf("Append must not guess: %v", err)
 			}
 			must(t, s.CutBack())

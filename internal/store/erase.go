@@ -45,7 +45,7 @@ func (s *Store) erase(f *sideFile, trimmed []wire.ID) error {
 		return nil
 	}
 	file, err := s.fs.Open(f.name)
-	if ruined(err) {
+	if permanent(err) {
 		return nil
 	} else if err != nil {
 		return err

@@ -20,7 +20,7 @@ func (s *Store) Fault() error { return s.fault }
 // Probe has the next commit try the disk, if there is a Fault.
 func (s *Store) Probe() {
 	if s.fault != nil {
-		s.probeDue, s.choresDue = true, true
+		s.probeDue, s.maintenanceDue = true, true
 	}
 }
 

@@ -188,7 +188,7 @@ func TestLookupReadsOnePageOfEachArray(t *testing.T) {
 			return nil
 		})
 		for _, b := range all[:160] {
-			clear(s.archive().pages[:])
+			clear(s.readCache().pages[:])
 			if id := b.Messages[20].ID; !s.Has(id) {
 				t.Fatalf("%v is not found", id)
 			}

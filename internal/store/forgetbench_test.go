@@ -40,7 +40,7 @@ func BenchmarkKeys(b *testing.B) {
 			for i := range count {
 				s.outbox.add(message, note{key: hashKey(fmt.Sprint(i))})
 				if s.outbox.cancel(0, kindConfirmed); i%1000 == 999 {
-					s.choresDue = true
+					s.maintenanceDue = true
 					commit = slowest(commit, func() { must(b, s.Flush()) })
 				}
 			}

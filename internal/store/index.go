@@ -154,7 +154,7 @@ func (x *index) place(n int) (place, error) {
 func (x *index) arrival(n int) (int64, error) {
 	a := x.segment.arrivals()
 	milli := binary.BigEndian.Uint64(x.row(a, n))
-	if h := &x.store.archive().index; x.err != nil && h.key == x.file.fileKey && h.file.Size() == int64(a.firstPage)*pageSize {
+	if h := &x.store.readCache().index; x.err != nil && h.key == x.file.fileKey && h.file.Size() == int64(a.firstPage)*pageSize {
 		return 0, nil
 	}
 	return int64(milli), x.err

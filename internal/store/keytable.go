@@ -24,8 +24,8 @@ type keyTable struct {
 	// segment is the last that can hold one of its messages.
 	segment uint64
 	rows    int
-	// worn is true if a copy is known to be bad.
-	worn bool
+	// badCopy is true if a copy is known to be bad.
+	badCopy bool
 }
 
 func (t keyTable) pages() int { return array{1, t.rows, keyRowSize}.endPage() }
@@ -58,8 +58,8 @@ func (r *keyReader) load(number int) error {
 		if err == nil {
 			return nil
 		}
-		if ruined(err) {
-			r.worn = true
+		if permanent(err) {
+			r.badCopy = true
 		} else {
 			failure = err
 		}

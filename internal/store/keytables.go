@@ -44,7 +44,7 @@ func (s *Store) loadKeyTables(names []string) error {
 		} else if err != nil {
 			return err
 		}
-		r.worn = r.worn || !slices.Contains(names, path.Base(s.name(number, keySuffixes[1])))
+		r.badCopy = r.badCopy || !slices.Contains(names, path.Base(s.name(number, keySuffixes[1])))
 		s.addKeyTable(r.keyTable, func(old keyTable) bool { return r.first <= old.first && old.number < number })
 	}
 	return nil
@@ -58,7 +58,8 @@ func (s *Store) hasKeyTable(number uint64) bool {
 	return slices.ContainsFunc(s.keyTables, func(t keyTable) bool { return t.number == number })
 }
 
-// keysLost shows as a fault. To refuse the keys that may have been there would stop their sender for good.
+// keysLost reports a fault, and the lost keys then count as unused. Refusing every key that may have been there
+// would block the sender for good.
 func (s *Store) keysLost() {
 	_ = s.failed(fmt.Errorf("%w: some idempotency keys in %s are lost in both their copies", ErrDamaged, s.dir))
 }
@@ -67,8 +68,8 @@ func (s *Store) findKey(key keyHash) (use, bool, error) {
 	for i, t := range slices.Backward(s.keyTables) {
 		r := keyReader{store: s, keyTable: t}
 		u, found, err := r.find(key)
-		if r.close(); r.worn {
-			s.keyTables[i].worn, s.choresDue = true, true
+		if r.close(); r.badCopy {
+			s.keyTables[i].badCopy, s.maintenanceDue = true, true
 		}
 		if errors.Is(err, ErrDamaged) {
 			s.keysLost()
@@ -82,20 +83,20 @@ func (s *Store) findKey(key keyHash) (use, bool, error) {
 // planKeys returns nil if no table is due.
 func (s *Store) planKeys() *keyJob {
 	o, tables := &s.outbox, s.keyTables
-	worn := slices.IndexFunc(tables, func(t keyTable) bool { return t.worn })
-	if s.frozen > 0 || worn < 0 && len(o.retired) < tableKeys {
+	badCopy := slices.IndexFunc(tables, func(t keyTable) bool { return t.badCopy })
+	if s.frozen > 0 || badCopy < 0 && len(o.retired) < tableKeys {
 		return nil
 	}
 	s.lastKeyTable++
 	job := &keyJob{table: keyTable{number: s.lastKeyTable, first: s.lastKeyTable, segment: s.active().number}}
-	if worn >= 0 {
-		job.older, job.table.segment = []keyTable{tables[worn]}, tables[worn].segment
+	if badCopy >= 0 {
+		job.older, job.table.segment = []keyTable{tables[badCopy]}, tables[badCopy].segment
 		return job
 	}
 	for _, key := range slices.SortedFunc(slices.Values(o.retired[:tableKeys]), func(a, b keyHash) int { return bytes.Compare(a[:], b[:]) }) {
 		job.fresh = o.uses[key].appendRow(job.fresh, key)
 	}
-	// As in counting, each size carries into the next once it has mergeWidth tables.
+	// mergeWidth tables of one size merge into one of the next, which may complete a group of that size too.
 	from := len(tables)
 	for rows := tableKeys; rows < maxMergeRows && from >= mergeWidth-1; rows *= mergeWidth {
 		if slices.ContainsFunc(tables[from-mergeWidth+1:from], func(t keyTable) bool { return t.rows > rows }) {
@@ -130,7 +131,7 @@ func (s *Store) finishKeys(job *keyJob) {
 			delete(o.uses, keyHash(row))
 		}
 		o.retired = slices.DeleteFunc(o.retired, func(key keyHash) bool { _, kept := o.uses[key]; return !kept })
-		o.stale, s.choresDue = true, true
+		o.stale, s.maintenanceDue = true, true
 	}
 	s.expireKeys()
 }

@@ -64,10 +64,10 @@ func (s *Store) ledgersHold(id *wire.ID) (held bool, failure error) {
 		switch {
 		case pages.search(l.array(), id) != nil:
 			return true, nil
-		case ruined(pages.err):
+		case permanent(pages.err):
 			s.past.horizon = max(s.past.horizon, l.high+1)
 		case pages.err != nil:
-			failure, s.err = pages.err, pages.err
+			failure = pages.err
 		}
 	}
 	return false, failure
@@ -78,8 +78,8 @@ func (s *Store) MayHaveTrimmed(id wire.ID) bool {
 	return s.First().Index > 0 && id.Height > 0 && id.Height < s.past.horizon && s.Lookup(id) != Held && !slices.Contains(s.Gaps(), id)
 }
 
-// ruined reports whether err would come again, since the bytes are gone.
-func ruined(err error) bool { return errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) }
+// permanent reports whether err would come again, since the bytes are gone.
+func permanent(err error) bool { return errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) }
 
 // addLedger writes a ledger of ids under a new number, and gives it to next in place of those that no longer fit
 // the bound. It changes nothing in the store, so it may run on any goroutine.

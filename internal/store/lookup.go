@@ -6,14 +6,14 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 )
 
-// spot names a record.
-type spot struct {
+// recordRef names a record.
+type recordRef struct {
 	segment *segment
 	record  int
 }
 
 // find returns the record that is, or that logged, k. Its segment is nil if there is none.
-func (s *Store) find(k *wire.ID) (at spot, failure error) {
+func (s *Store) find(k *wire.ID) (at recordRef, failure error) {
 	height := k.Height
 	for _, g := range s.reaching(height) {
 		if height < g.low || height > g.high {
@@ -21,12 +21,12 @@ func (s *Store) find(k *wire.ID) (at spot, failure error) {
 		}
 		switch n, found, err := s.findIn(g, k); {
 		case found:
-			return spot{g, n}, nil
+			return recordRef{g, n}, nil
 		case err != nil && (failure == nil || err != errUnsure): //nolint:errorlint // never wrapped
-			failure, s.err = err, err
+			failure = err
 		}
 	}
-	return spot{}, failure
+	return recordRef{}, failure
 }
 
 // reaching returns the segments from the first that reached height. That one holds nearly all of that height,
@@ -41,9 +41,9 @@ func (s *Store) Durable(id wire.ID) bool {
 	return at.segment != nil && s.durableAt(at)
 }
 
-func (s *Store) durableAt(at spot) bool {
+func (s *Store) durableAt(at recordRef) bool {
 	return at.record < s.durableRecords(at.segment) && s.damageAt(at) < 0 &&
-		indexOfSpot(s.mended, at) < 0 && indexOfSpot(s.commit.mend.records, at) < 0
+		indexOfRecord(s.mended, at) < 0 && indexOfRecord(s.commit.mend.records, at) < 0
 }
 
 func (s *Store) durableRecords(g *segment) int {
@@ -103,9 +103,7 @@ func (s *Store) List(from wire.ID, below uint64, into []wire.ID) []wire.ID {
 	}
 	for _, g := range s.reaching(from.Height) {
 		if g.high >= from.Height && g.lowBundle < below {
-			if err := s.walk(g, &from, keep); err != nil {
-				s.err = err
-			}
+			_ = s.walk(g, &from, keep) // a segment that cannot be read lists nothing
 		}
 	}
 	return into[:len(into)+len(found)]

@@ -256,7 +256,7 @@ func (m *model) rot() {
 	} else {
 		_ = m.disk.Corrupt(s.name(g.number, indexSuffix), m.rng.Int64N(3*pageSize)) // it may have none
 	}
-	s.dropArchive()
+	s.dropReadCache()
 }
 
 func (m *model) noteFloor() {

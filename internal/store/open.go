@@ -36,7 +36,7 @@ func Open(fsys disk.FS, dir string, o Options) (*Store, error) {
 		s.closeFiles()
 		return nil, err
 	}
-	s.choresDue = s.choresDue || s.outbox.stale || s.sealed < len(s.segments)-1
+	s.maintenanceDue = s.maintenanceDue || s.outbox.stale || s.sealed < len(s.segments)-1
 	return s, nil
 }
 
@@ -44,14 +44,14 @@ func Open(fsys disk.FS, dir string, o Options) (*Store, error) {
 func segmentNumber(name string) (uint64, bool) {
 	suffix := path.Ext(name)
 	number, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 10, 64)
-	return number, err == nil && (suffix == logSuffix || suffix == indexSuffix || suffix == ledgerSuffix || suffix == restSuffix || suffix == remnantSuffix || isKeyTable(name))
+	return number, err == nil && (slices.Contains([]string{logSuffix, indexSuffix, ledgerSuffix, restSuffix, remnantSuffix}, suffix) || isKeyTable(name))
 }
 
 // owned reports whether a store could have made a file of that name. Other files may share its folder.
 func owned(name string) bool {
 	name = strings.TrimSuffix(name, temporarySuffix)
 	_, numbered := segmentNumber(name)
-	return numbered || slices.Contains([]string{manifestName, floorName, runsName, forgottenName, waivedName, borrowedName, passedName, chainsName, clockName, outboxName, spareName, probeName}, name)
+	return numbered || slices.Contains(backedUpFiles, name) || slices.Contains([]string{chainsName, clockName, outboxName, spareName, probeName}, name)
 }
 
 func (s *Store) recover(names []string) error {
@@ -85,7 +85,7 @@ func (s *Store) recover(names []string) error {
 	}
 	s.durable, s.durableHeads = s.active().summary, slices.Clone(s.heads)
 	if !slices.Contains(names, chainsName) {
-		s.noteUnfolded(s.summaries(s.sealed))
+		s.noteChainsLag(s.summaries(s.sealed))
 	}
 	if err := s.loadKeyTables(names); err != nil {
 		return err
@@ -95,11 +95,11 @@ func (s *Store) recover(names []string) error {
 	}
 	for _, g := range s.segments[:s.sealed] {
 		if !s.listed(names, g, logSuffix) {
-			s.suspect(g)
+			s.checkSegment(g)
 		}
 	}
 	s.inspect()
-	return s.tidy(names)
+	return s.removeLeftovers(names)
 }
 
 // listed reports whether one of g's files is among names, which are sorted.
@@ -108,8 +108,8 @@ func (s *Store) listed(names []string, g *segment, suffix string) bool {
 	return found
 }
 
-// tidy removes what a crash or damage has left over, or keeps it as a remnant.
-func (s *Store) tidy(names []string) (err error) {
+// removeLeftovers removes what a crash or damage has left over, or keeps it as a remnant.
+func (s *Store) removeLeftovers(names []string) (err error) {
 	for _, name := range names {
 		if !s.leftOver(name) {
 			continue
@@ -119,7 +119,7 @@ func (s *Store) tidy(names []string) (err error) {
 			kept, err = s.keepRemnant(number)
 			s.shortened = s.shortened || kept
 		}
-		if !kept && (err == nil || ruined(err)) {
+		if !kept && (err == nil || permanent(err)) {
 			err = s.removeDurably(s.path(name))
 		}
 		if err != nil {
@@ -129,7 +129,7 @@ func (s *Store) tidy(names []string) (err error) {
 	return nil
 }
 
-// checkSealed looks at one sealed record, if no other has shown that the log is this channel's.
+// checkSealed fails with ErrForeign if the sealed log is another channel's. Any unsealed record has shown that already.
 func (s *Store) checkSealed() error {
 	if s.sealed == 0 || s.segments[s.sealed].records > 0 {
 		return nil
@@ -161,7 +161,7 @@ func (s *Store) leftOver(name string) bool {
 	return name == probeName || numbered && (number < s.segments[0].number || number > s.active().number)
 }
 
-// removeDurably removes a leftover for good, so that no power loss brings back what Open did not find.
+// removeDurably removes a leftover for good, so that a later Open never finds what this one ignored.
 func (s *Store) removeDurably(name string) error {
 	if err := remove(s.fs, name); err != nil {
 		return err
@@ -219,7 +219,7 @@ func (s *Store) recoverSegment(g *segment, visit visitor) error {
 	s.damaged = append(s.damaged, scan.damaged...)
 	cut := g.size < scan.synced && g.end.link() != scan.syncedLink
 	s.shortened = s.shortened || cut
-	// A file after the active one is left to tidy. It may be whole, and only follow something that is lost.
+	// A file after the active one may be intact and only follow a gap, so removeLeftovers decides about it.
 	if g.records == 0 && len(s.segments)-s.sealed > 1 {
 		g.log.close()
 		return nil
@@ -254,11 +254,11 @@ func (s *Store) closeFiles() {
 	}
 	s.outbox.log.close()
 	s.outbox.spare.close()
-	s.dropArchive()
+	s.dropReadCache()
 	s.fs = closedFS{}
 }
 
-// closedFS keeps a closed store from taking its files for new ones.
+// closedFS fails every call. Without it a closed store would create its files anew, and so empty them.
 type closedFS struct{}
 
 func (closedFS) Open(string) (disk.File, error)   { return nil, fs.ErrClosed }

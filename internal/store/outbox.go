@@ -19,12 +19,12 @@ type outbox struct {
 	bundles    []*wire.Bundle
 	notes      []note // one for each of bundles
 	keyring
-	// since is an index of the log. The file accounts for each of this node's messages after it, and those
-	// up to it are confirmed.
+	// since is an index of the log. This node's messages up to it are confirmed, and the file lists each later one,
+	// as saved or as confirmed.
 	since uint64
 	// through is a later index. If the file is whole, those up to it that it does not list are confirmed.
 	through uint64
-	// strays is true if the keys have ever listed one. Until then Stray reads no table.
+	// strays is true if a stray has ever been given a key. Until then Stray reads no table.
 	strays bool
 
 	// serial numbers the last entry in the file.
@@ -32,20 +32,21 @@ type outbox struct {
 	durable outboxPoint
 	// garbage is how many bytes of the file a rewrite would save.
 	garbage int64
-	// lowestDead is the least height among the messages that have left the outbox but not its files, or 0.
-	lowestDead uint64
+	// lowestRemoved is the least height among the messages that have left the outbox but not its files, or 0.
+	lowestRemoved uint64
 	// stale is true if the files are damaged or lack a confirmation, and should be rewritten.
 	stale bool
-	// rescued is true if memory holds entries that the log lacks. It takes no more until it is rewritten.
-	rescued bool
+	// incomplete is true if memory holds entries that the log lacks. It takes no more until it is rewritten.
+	incomplete bool
 	// rewrite is the running commit's, or nil.
 	rewrite *rewriteJob
-	// What Open found: see Losses.
+	// lost, whole and confirmed are what Open found: see Losses.
 	lost      int
 	whole     bool
 	confirmed wire.ID
 }
 
+// note is what the outbox keeps beside a message.
 type note struct {
 	serial uint64
 	key    keyHash
@@ -119,24 +120,24 @@ func (s *Store) cancel(id wire.ID, kind byte) {
 		return
 	}
 	f := outboxFrame{entryHead: entryHead{kind: kind, serial: o.notes[i].serial}}
-	s.writeRemark(f)
+	s.writeUnsynced(f)
 	o.rewrite.repeat(f, id)
 	o.cancel(i, kind)
-	s.choresDue = s.choresDue || s.outboxHoldsTrimmed()
+	s.maintenanceDue = s.maintenanceDue || s.outboxHoldsTrimmed()
 }
 
-// vouch records that the outbox is as new as the log, so that Open need not look for own messages in what is sealed.
-func (s *Store) vouch() {
+// noteThrough records that the outbox is as new as the log, so that Open need not look for own messages in what is sealed.
+func (s *Store) noteThrough() {
 	o := &s.outbox
 	if o.through = s.End().Index; o.log.size == 0 {
-		o.stale, s.choresDue = true, true
+		o.stale, s.maintenanceDue = true, true
 	} else {
-		s.writeRemark(outboxFrame{entryHead{kind: kindThrough}, binary.AppendUvarint(nil, o.through)})
+		s.writeUnsynced(outboxFrame{entryHead{kind: kindThrough}, binary.AppendUvarint(nil, o.through)})
 	}
 }
 
-// writeRemark adds a frame that is no entry, and asks for no sync: its loss only has messages confirmed again.
-func (s *Store) writeRemark(f outboxFrame) {
+// writeUnsynced adds a frame that has no serial number of its own. If a crash loses it, messages are only confirmed twice.
+func (s *Store) writeUnsynced(f outboxFrame) {
 	o := &s.outbox
 	size, unsynced := o.log.size, o.log.unsynced
 	if s.writableOutbox() != nil || o.log.appendEntries(1, f) != nil {
@@ -150,7 +151,7 @@ func (s *Store) writeRemark(f outboxFrame) {
 func (o *outbox) cancel(i int, kind byte) {
 	b, key := o.bundles[i], o.notes[i].key
 	o.garbage += copies * int64(entryOverhead+len(b.Raw))
-	o.noteDead(b.ID.Height)
+	o.noteRemoved(b.ID.Height)
 	if i == 0 { // the usual case, which must not move thousands of others
 		o.bundles[0] = nil
 		o.bundles, o.notes = o.bundles[1:], o.notes[1:]
@@ -166,9 +167,9 @@ func (o *outbox) cancel(i int, kind byte) {
 	}
 }
 
-// noteDead notes that the files hold a message of that height which has left the outbox. Zero is none.
-func (o *outbox) noteDead(height uint64) {
-	o.lowestDead = min(cmp.Or(o.lowestDead, height), cmp.Or(height, o.lowestDead))
+// noteRemoved notes that the files hold a message of that height which has left the outbox. Zero is none.
+func (o *outbox) noteRemoved(height uint64) {
+	o.lowestRemoved = min(cmp.Or(o.lowestRemoved, height), cmp.Or(height, o.lowestRemoved))
 }
 
 func (s *Store) advanceOutbox(p outboxPoint) {

@@ -63,15 +63,15 @@ func TestKeysLastWhileTheLogHasTheirMessages(t *testing.T) {
 	}
 	for _, name := range slices.DeleteFunc(d.Files(), func(name string) bool { return !isKeyTable(name) }) {
 		for seed := range uint64(3) {
-			worn := d.Clone()
-			harm(t, worn, name, seeded(seed))
-			s := open(t, worn, 3)
+			badCopy := d.Clone()
+			harm(t, badCopy, name, seeded(seed))
+			s := open(t, badCopy, 3)
 			for key := 0; key < count; key += 97 {
 				if !knows(t, s, key, b) {
 					t.Fatalf("%s, seed %d: key %d is lost", name, seed, key)
 				}
 			}
-			if must(t, s.Flush()); slices.ContainsFunc(s.keyTables, func(t keyTable) bool { return t.worn }) {
+			if must(t, s.Flush()); slices.ContainsFunc(s.keyTables, func(t keyTable) bool { return t.badCopy }) {
 				t.Fatalf("%s, seed %d: it was not written anew", name, seed)
 			}
 		}
@@ -281,7 +281,7 @@ func TestStraysAreFoundByNonceWhateverACrashTakes(t *testing.T) {
 					t.Fatalf("seed %d: %v is not found: %v", seed, b.ID, err)
 				}
 			}
-			s.outbox.stale, s.choresDue = true, true
+			s.outbox.stale, s.maintenanceDue = true, true
 			must(t, s.Flush())
 		}
 	}

@@ -102,9 +102,9 @@ func (s *Store) outboxPath() string { return s.path(outboxName) }
 // writableOutbox creates the files, or opens the log again after a rewrite.
 func (s *Store) writableOutbox() (err error) {
 	switch o := &s.outbox; {
-	case o.rescued:
-		s.choresDue = true
-		return cmp.Or(s.fault, errRescued)
+	case o.incomplete:
+		s.maintenanceDue = true
+		return cmp.Or(s.fault, errIncomplete)
 	case o.log.file != nil:
 	case o.log.size == 0:
 		if err = s.createTail(&o.log, s.outboxPath(), outboxMarkValues); err == nil {
@@ -117,4 +117,4 @@ func (s *Store) writableOutbox() (err error) {
 	return err
 }
 
-var errRescued = fmt.Errorf("%w: the outbox has yet to be written anew", ErrDamaged)
+var errIncomplete = fmt.Errorf("%w: the outbox has yet to be written anew", ErrDamaged)

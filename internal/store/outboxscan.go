@@ -20,7 +20,7 @@ type outboxScanner struct {
 	// exists is true if there is a file, and marked if that has a header. synced is the serial number in it.
 	exists, marked bool
 	synced         uint64
-	// seen counts the good copies of the last entry, of the wanted that there should be.
+	// seen counts the good copies of the last entry, and wanted how many the file should have.
 	seen, wanted int
 	// known holds the messages that the file accounts for, in the outbox or confirmed.
 	known map[wire.ID]bool
@@ -86,7 +86,7 @@ func (c *outboxScanner) run() (size int64) {
 	}
 }
 
-// replay returns false for an entry of a commit that never finished, and that lacks what it follows.
+// replay applies a frame. It returns false for an unsynced entry that follows something lost, which ends the file.
 func (c *outboxScanner) replay(h entryHead, body []byte) bool {
 	o := c.outbox
 	switch {
@@ -137,7 +137,7 @@ func (c *outboxScanner) cancel(serial uint64, kind byte) {
 	}
 	if serial <= c.synced {
 		c.skipTo(serial)
-		o.lost = max(o.lost-1, 0) // that one was no loss
+		o.lost = max(o.lost-1, 0) // it was confirmed, so it is not lost
 	}
 }
 

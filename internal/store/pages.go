@@ -16,7 +16,7 @@ const (
 	writtenPages = 32
 )
 
-// pageSum ties a page to its place and to the very records that its index describes.
+// pageSum is seeded with the page's number and the file's chain, so a misplaced or outdated page fails it.
 func pageSum(page []byte, number int, chain uint64) uint32 {
 	return checksum(uint32(mix(chain, uint64(number))), page[:pageRoom])
 }
@@ -58,12 +58,12 @@ func (w *pageWriter) flush() error {
 	return w.file.Append(pending, nil)
 }
 
-// archive is what a store keeps to read closed segments: two files, and a few guides, pages and a few bundles.
-type archive struct {
-	log, index handle
-	pages      [cachedPages]*cachedPage
-	guides     guides
-	loaded     loadedBundles
+// readCache is what a store keeps to read closed segments: two open files, and some pages, search results and bundles.
+type readCache struct {
+	log, index   handle
+	pages        [cachedPages]*cachedPage
+	searchCaches searchCaches
+	loaded       loadedBundles
 }
 
 // pagedFile names the content of a file: one that is written anew with other rows has another chain.
@@ -95,22 +95,22 @@ func (h *handle) close() {
 	*h = handle{}
 }
 
-func (s *Store) archive() *archive {
-	if s.cold == nil {
-		s.cold = new(archive)
+func (s *Store) readCache() *readCache {
+	if s.cache == nil {
+		s.cache = new(readCache)
 	}
-	return s.cold
+	return s.cache
 }
 
-// dropArchive closes the files and forgets what came from them.
-func (s *Store) dropArchive() {
-	s.closeArchive()
-	s.cold = nil
+// dropReadCache closes the files and forgets what came from them.
+func (s *Store) dropReadCache() {
+	s.closeReadCache()
+	s.cache = nil
 }
 
-// closeArchive lets files be removed or replaced.
-func (s *Store) closeArchive() {
-	if a := s.cold; a != nil {
+// closeReadCache lets files be removed or replaced.
+func (s *Store) closeReadCache() {
+	if a := s.cache; a != nil {
 		a.log.close()
 		a.index.close()
 		a.loaded = loadedBundles{}
@@ -167,7 +167,7 @@ type pageReader struct {
 
 // page returns a page, checked. It is valid until the next call.
 func (x *pageReader) page(number int) ([]byte, error) {
-	a := x.store.archive()
+	a := x.store.readCache()
 	slot := &a.pages[mix(x.file.number, uint64(number))%cachedPages]
 	if *slot == nil {
 		*slot = new(cachedPage)

@@ -128,7 +128,7 @@ func (s *Store) loadPast(names []string) (origin, error) {
 	return first, nil
 }
 
-// blind stands in for chains that damage has taken, all of which were under a height.
+// blind makes the cut cover every chain under a height, in place of chains that are no longer known.
 func (p *past) blind(under uint64) {
 	p.forgotten, p.recent = p.forgotten.Clone(), p.recent.Clone()
 	p.forgotten.Blind(under)

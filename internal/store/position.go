@@ -51,8 +51,8 @@ type Entry struct {
 	Late bool
 }
 
-// mix folds a value into a running hash, with the finaliser of SplitMix64. It guards against accidents
-// and not against members, who never see a position or the salt in it.
+// mix folds a value into a running hash, with the finaliser of SplitMix64. It need not resist an attacker,
+// since other members never see a position or its salt.
 func mix(hash, value uint64) uint64 {
 	x := hash + 0x9e3779b97f4a7c15*(value+1)
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9

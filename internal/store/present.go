@@ -15,9 +15,9 @@ const (
 	//
 	// The log can always make it again.
 	chainsName = "chains"
-	// foldBytes is how much sealed log it takes to write that file anew, and about the most that one
+	// chainsStep is how much sealed log it takes to write that file anew, and about the most that one
 	// commit reads for it.
-	foldBytes = segmentBytes / 2
+	chainsStep = segmentBytes / 2
 )
 
 // Present describes all that is forgotten, and the records that precede the one with the entry at before.
@@ -25,11 +25,11 @@ const (
 // among them. It reads the table of chains and the log after it: up to 12 MB once commits have caught up. Further
 // calls for the same segment read only the records between.
 func (s *Store) Present(before Position, recent int) (cut.Cut, []wire.ID, error) {
-	end, c := spot{s.segments[0], 0}, cut.Cut{}
+	end, c := recordRef{s.segments[0], 0}, cut.Cut{}
 	if before.Index > s.First().Index {
 		err := s.check(before)
 		if err == nil {
-			end, _, err = s.holder(before.Index)
+			end, _, err = s.recordWith(before.Index)
 		}
 		if err == nil {
 			c, err = s.cutBefore(end)
@@ -49,33 +49,33 @@ func (s *Store) Present(before Position, recent int) (cut.Cut, []wire.ID, error)
 	return c, slices.Compact(ids), nil
 }
 
-func (at spot) precedes(other spot) bool {
+func (at recordRef) precedes(other recordRef) bool {
 	return at.segment.number < other.segment.number || at.segment == other.segment && at.record < other.record
 }
 
-// presented is the cut of the records that precede end. Newcomers come in crowds, so it is kept until the next seal.
-type presented struct {
-	end spot
+// cachedCut is the cut of the records that precede end. Newcomers come in crowds, so it is kept until the next seal.
+type cachedCut struct {
+	end recordRef
 	cut cut.Cut
 }
 
 // cutBefore returns the cut of the records that precede end.
-func (s *Store) cutBefore(end spot) (cut.Cut, error) {
-	p := &s.presented
+func (s *Store) cutBefore(end recordRef) (cut.Cut, error) {
+	p := &s.cachedCut
 	if p.end.segment == end.segment {
 		if c, err := s.shift(p, end); err == nil {
 			return c, nil
 		}
 	}
 	c, err := s.chainsBefore(end)
-	if *p = (presented{}); err == nil && len(s.damaged) == 0 && !s.lost {
-		*p = presented{end, c.Clone()}
+	if *p = (cachedCut{}); err == nil && len(s.damaged) == 0 && !s.lost {
+		*p = cachedCut{end, c.Clone()}
 	}
 	return c, err
 }
 
-// shift moves p on to end, or takes back from a copy what lies past end.
-func (s *Store) shift(p *presented, end spot) (cut.Cut, error) {
+// shift returns the cut before end. It advances p if end is later, and otherwise lowers a copy of its cut.
+func (s *Store) shift(p *cachedCut, end recordRef) (cut.Cut, error) {
 	for ; p.end.record < end.record; p.end.record++ {
 		b, err := s.load(p.end)
 		if err != nil {
@@ -99,18 +99,18 @@ func (s *Store) shift(p *presented, end spot) (cut.Cut, error) {
 }
 
 // chainsBefore is cutBefore, from the files.
-func (s *Store) chainsBefore(end spot) (cut.Cut, error) {
+func (s *Store) chainsBefore(end recordRef) (cut.Cut, error) {
 	all := append(s.summaries(s.rank(s.durable.number)), s.durable)
 	c, rest, err := s.readChains(all)
 	if err != nil {
 		return c, err
 	}
 	folded, last := len(all)-len(rest), s.rank(end.segment.number)
-	s.noteUnfolded(all[folded:max(folded, s.sealed)])
+	s.noteChainsLag(all[folded:max(folded, s.sealed)])
 	for i := min(folded, last); i < max(folded, last+1); i++ {
 		g := s.segments[i]
-		found, err := s.survey(&all[i], func(record int, b *wire.Bundle, skipped *skips) {
-			if (spot{g, record}).precedes(end) {
+		found, err := s.rescan(&all[i], func(record int, b *wire.Bundle, skipped *skips) {
+			if (recordRef{g, record}).precedes(end) {
 				c.AddBundle(b)
 			} else if i < folded {
 				retract(&c, b, skipped)
@@ -120,7 +120,7 @@ func (s *Store) chainsBefore(end spot) (cut.Cut, error) {
 			return c, err
 		}
 		c.Blind(found.blind)
-		s.noteFindings(g, found)
+		s.noteScan(g, found)
 	}
 	return c, nil
 }
@@ -138,14 +138,14 @@ func retract(c *cut.Cut, b *wire.Bundle, skipped *skips) {
 }
 
 // idsBefore returns about count IDs of the records that directly precede at, as far as they can be read.
-func (s *Store) idsBefore(at spot, count int) (ids []wire.ID) {
+func (s *Store) idsBefore(at recordRef, count int) (ids []wire.ID) {
 	for len(ids) < count {
 		if at.record == 0 {
 			i := s.rank(at.segment.number)
 			if i == 0 {
 				break
 			}
-			at = spot{s.segments[i-1], s.segments[i-1].records}
+			at = recordRef{s.segments[i-1], s.segments[i-1].records}
 		}
 		at.record--
 		b, err := s.load(at)
@@ -170,7 +170,7 @@ func (s *Store) summaries(count int) []summary {
 // of them is from before a trim or a repair, and counts as empty.
 func (s *Store) readChains(segments []summary) (cut.Cut, []summary, error) {
 	data, err := PeekFile(s.fs, s.path(chainsName))
-	if err != nil && !ruined(err) {
+	if err != nil && !permanent(err) {
 		return cut.Cut{}, segments, err
 	}
 	r := wire.NewReader(data)
@@ -189,25 +189,25 @@ func logBytes(segments []summary) (total int64) {
 	return total
 }
 
-// noteUnfolded asks for another commit if the sealed segments that the table leaves out are worth one.
-func (s *Store) noteUnfolded(rest []summary) {
-	if s.unfolded = logBytes(rest); s.unfolded >= foldBytes {
-		s.choresDue = true
+// noteChainsLag asks for another commit if the sealed segments that the table leaves out are worth one.
+func (s *Store) noteChainsLag(rest []summary) {
+	if s.chainsLag = logBytes(rest); s.chainsLag >= chainsStep {
+		s.maintenanceDue = true
 	}
 }
 
-// fold brings the table of chains some way further through sealed segments, and returns those that remain.
-// It reads only what no longer changes, so it may run on any goroutine. It goes no further than damage,
-// which Present will have mended.
-func (s *Store) fold(sealed []summary) (rest []summary, err error) {
+// updateChains brings the table of chains some way further through sealed segments, and returns those that remain.
+// It reads only what no longer changes, so it may run on any goroutine. It stops at a damaged
+// segment, which the next Present finds and has mended.
+func (s *Store) updateChains(sealed []summary) (rest []summary, err error) {
 	c, rest, err := s.readChains(sealed)
-	if err != nil || logBytes(rest) < foldBytes {
+	if err != nil || logBytes(rest) < chainsStep {
 		return rest, err
 	}
 	var last *summary
-	for read := int64(0); read < foldBytes; read += last.size {
+	for read := int64(0); read < chainsStep; read += last.size {
 		last, rest = &rest[0], rest[1:]
-		found, err := s.survey(last, func(_ int, b *wire.Bundle, _ *skips) { c.AddBundle(b) })
+		found, err := s.rescan(last, func(_ int, b *wire.Bundle, _ *skips) { c.AddBundle(b) })
 		if err != nil || found.blind > 0 {
 			return nil, err
 		}

@@ -83,15 +83,15 @@ func (s *Store) check(p Position) error {
 	case p.Index <= first.Index || p.Index >= end.Index:
 		return ErrStalePosition
 	}
-	_, record, err := s.holder(p.Index)
+	_, record, err := s.recordWith(p.Index)
 	if err == nil && positionOf(p.Index, record.chain) != p {
 		return ErrStalePosition
 	}
 	return err
 }
 
-// holder returns the record that holds the entry with that index.
-func (s *Store) holder(index uint64) (spot, place, error) {
+// recordWith returns the record that holds the entry with that index.
+func (s *Store) recordWith(index uint64) (recordRef, place, error) {
 	g := s.segments[searchBack(len(s.segments), func(i int) bool { return s.segments[i].end.last.Index >= index })]
 	// Readers mostly want the record that they stopped in, or the next.
 	if s.reading.segment == g {
@@ -111,16 +111,16 @@ func (s *Store) holder(index uint64) (spot, place, error) {
 		return p.through >= index
 	})
 	if failure != nil {
-		return spot{}, place{}, failure
+		return recordRef{}, place{}, failure
 	}
-	s.reading = spot{g, n}
+	s.reading = recordRef{g, n}
 	p, err := s.place(g, n)
 	return s.reading, p, err
 }
 
 // appendEntries appends the entries in [first, last] of the record that holds the one at index.
 func (s *Store) appendEntries(into []Entry, index, first, last uint64) ([]Entry, error) {
-	at, p, err := s.holder(index)
+	at, p, err := s.recordWith(index)
 	if err != nil {
 		return into, err
 	}
@@ -154,7 +154,7 @@ func (s *Store) appendEntries(into []Entry, index, first, last uint64) ([]Entry,
 }
 
 // skipsOf returns which messages a record skips. An index gives that by listing only the others.
-func (s *Store) skipsOf(at spot, b *wire.Bundle) (skipped *skips, err error) {
+func (s *Store) skipsOf(at recordRef, b *wire.Bundle) (skipped *skips, err error) {
 	if t := at.segment.table; t != nil {
 		return t.records[at.record].skips, nil
 	}

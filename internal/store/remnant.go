@@ -109,7 +109,7 @@ func (s *Store) copyRemnant(log disk.File, number uint64) error {
 	return err
 }
 
-// reopen closes the files, has cut change them once no manifest vouches for them, and scans the log anew.
+// reopen closes the files, deletes the manifest, calls cut, and scans the whole log again.
 func (s *Store) reopen(cut func() error) error {
 	if s.frozen > 0 {
 		return ErrFrozen
@@ -129,7 +129,7 @@ func (s *Store) reopen(cut func() error) error {
 	if err := cut(); err != nil {
 		return s.failed(err)
 	}
-	s.options.Salt = mix(s.options.Salt, 1) // the log must not regrow the positions that it has lost
+	s.options.Salt = mix(s.options.Salt, 1) // positions after the cut must not be used again
 	fresh, err := Open(s.home, s.dir, s.options)
 	if err != nil {
 		return s.failed(err)
@@ -226,7 +226,7 @@ func (s *Store) EachRemnant(visit func(*wire.Bundle)) error {
 // readRemnant returns the first good bundle from offset on that the log has never had, or nil, and where to go on.
 func (s *Store) readRemnant(number uint64, offset int64) (*wire.Bundle, int64, error) {
 	file, err := s.fs.Open(s.name(number, remnantSuffix))
-	if ruined(err) {
+	if permanent(err) {
 		return nil, offset, nil
 	} else if err != nil {
 		return nil, offset, err

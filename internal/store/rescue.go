@@ -47,7 +47,7 @@ func (s *Store) recoverOutbox(unsealed []*wire.Bundle) error {
 	if err := s.adoptOutbox(first); err != nil {
 		return err
 	}
-	// The spare takes more only if it is in step, and has no torn tail.
+	// The spare is appended to only if it matches the outbox, and has no torn tail.
 	if !second.whole() || spare.stale || spare.serial != o.serial || len(spare.bundles) != len(o.bundles) || o.spare.size != o.spare.file.Size() {
 		o.spare.close()
 		o.stale = true
@@ -77,7 +77,7 @@ func (s *Store) recoverOutbox(unsealed []*wire.Bundle) error {
 	}
 	if o.lost = max(0, o.lost-(len(o.bundles)-count)); first.added {
 		o.sortByHeight()
-		o.stale, o.rescued = true, true
+		o.stale, o.incomplete = true, true
 		job := s.planRewrite()
 		job.run(s)
 		s.finishRewrite(job, nil) // if the disk is full, the node still reads and sends what it has
@@ -148,7 +148,7 @@ func (s *Store) collectOwn(into *[]*wire.Bundle) visitor {
 	}
 }
 
-// returnOwn restores this node's messages in the log that no file accounts for, as far back as an outbox reaches.
+// returnOwn puts back this node's messages in the log that no file lists, newest first, up to MaxOutboxBytes.
 // A whole file can lack some too: it may be an older copy than the log.
 func (s *Store) returnOwn(scan *outboxScanner, own []*wire.Bundle, whole bool) error {
 	o := &s.outbox
@@ -170,11 +170,11 @@ func (s *Store) returnOwn(scan *outboxScanner, own []*wire.Bundle, whole bool) e
 			break
 		}
 		own, o.stale = own[:0], true
-		found, err := s.survey(&s.segments[next].summary, s.collectOwn(&own))
+		found, err := s.rescan(&s.segments[next].summary, s.collectOwn(&own))
 		if err != nil {
 			return err
 		}
-		s.noteFindings(s.segments[next], found)
+		s.noteScan(s.segments[next], found)
 	}
 	for _, b := range slices.Backward(found) {
 		var key keyHash

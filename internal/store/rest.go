@@ -38,7 +38,7 @@ func (s *Store) writeRest(g *summary, t *table, first int) (rest *segment, err e
 	}
 	rest = newSegment(g.number, start)
 	data := make([]byte, headerSize(logMarkValues), g.size-last.body.end()+headerSize(logMarkValues))
-	scan := s.surveyor(g)
+	scan := s.rescanner(g)
 	scan.window, scan.segment = newWindow(from), rest
 	for offset := last.body.end(); offset < g.size; {
 		h, body, b, _ := scan.record(offset)
@@ -66,7 +66,7 @@ func (s *Store) commitRest(number uint64) error {
 
 // renameRest puts a committed rest in place of its segment's files.
 func (s *Store) renameRest(number uint64) error {
-	s.dropArchive()
+	s.dropReadCache()
 	if err := remove(s.fs, s.name(number, indexSuffix)); err != nil {
 		return err
 	}
@@ -78,13 +78,13 @@ func (s *Store) renameRest(number uint64) error {
 func (s *Store) replaceOldest(rest *segment) {
 	g := s.segments[0]
 	rest.oldest, rest.newest, rest.heads = 0, g.newest, g.heads
-	s.segments[0], s.presented = rest, presented{}
-	s.forgetDamage(func(at spot) bool { return at.segment == g })
-	s.indexDue, s.manifestDue, s.choresDue = true, true, true
+	s.segments[0], s.cachedCut = rest, cachedCut{}
+	s.forgetDamage(func(at recordRef) bool { return at.segment == g })
+	s.indexDue, s.manifestDue, s.maintenanceDue = true, true, true
 }
 
-// trueStart returns where the oldest segment's file starts, if the manifest or the floor file says at.
-func (s *Store) trueStart(at origin) (state, error) {
+// fileStart returns where the oldest segment's file starts, if the manifest or the floor file says at.
+func (s *Store) fileStart(at origin) (state, error) {
 	file, err := s.fs.Open(s.name(at.number, logSuffix))
 	if errors.Is(err, fs.ErrNotExist) {
 		return at.start, nil
@@ -115,22 +115,22 @@ func (s *Store) recoverRest(names []string, next origin) (_ origin, err error) {
 		}
 	}
 	if s.sealed == 0 {
-		next.start, err = s.trueStart(next)
+		next.start, err = s.fileStart(next)
 		return next, err
 	}
 	g := s.segments[0].summary
-	if g.start, err = s.trueStart(g.origin()); err != nil || g.start == s.segments[0].start {
+	if g.start, err = s.fileStart(g.origin()); err != nil || g.start == s.segments[0].start {
 		return next, err
 	}
 	g.start.top = min(g.start.top, g.end.top)
-	scan := s.surveyor(&g)
-	if err := scan.resume(); err != nil {
+	scan := s.rescanner(&g)
+	if err := scan.scanFile(); err != nil {
 		return next, err
 	}
 	if rest := scan.segment; rest.end == g.end {
 		rest.table.evict(0)
 		s.replaceOldest(rest)
-		s.noteFindings(rest, scan.findings(&rest.summary))
+		s.noteScan(rest, scan.scanResult(&rest.summary))
 		return next, s.removeDurably(s.name(g.number, indexSuffix))
 	}
 	return next, nil

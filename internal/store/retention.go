@@ -74,7 +74,7 @@ func (s *Store) NeedsProof() bool { return s.retention.unproven > s.retention.li
 // noteTrimDue asks for a commit if there is something to trim. A failing disk is left to the probe's commits.
 func (s *Store) noteTrimDue() {
 	if s.fault == nil && s.commit.trim == nil && (s.outboxHoldsTrimmed() || s.planTrim() != nil) {
-		s.choresDue = true
+		s.maintenanceDue = true
 	}
 }
 
@@ -99,45 +99,45 @@ func (s *Store) planTrim() *trimJob {
 	if l.Bytes == 0 && l.Age == 0 || s.frozen > 0 { // a backup may be reading the files
 		return nil
 	}
-	var victims []victim
+	var targets []trimTarget
 	total, read := s.sealedBytes(), int64(0)
 	for i, g := range s.segments[:s.sealed] {
-		v := s.victim(g, total)
+		v := s.trimTarget(g, total)
 		if v.records == 0 || v.records < g.records && i > 0 || read >= trimBytes {
 			break
 		}
-		if victims = append(victims, v); v.records < g.records {
+		if targets = append(targets, v); v.records < g.records {
 			break
 		}
 		total, read = total-g.bytes(), read+g.size
 	}
-	if len(victims) == 0 {
+	if len(targets) == 0 {
 		return nil
 	}
-	return &trimJob{victims: victims, proven: l.Proven, bound: ledgerBound(l.Bytes)}
+	return &trimJob{targets: targets, proven: l.Proven, bound: ledgerBound(l.Bytes)}
 }
 
-// victim works out what to trim of g, if g and the segments after it take total bytes.
-func (s *Store) victim(g *segment, total int64) victim {
+// trimTarget works out what to trim of g, if g and the segments after it take total bytes.
+func (s *Store) trimTarget(g *segment, total int64) trimTarget {
 	l := &s.retention.limits
-	v := victim{segment: g, summary: g.summary, records: max(s.overSize(g, total), s.overAge(g))}
+	v := trimTarget{segment: g, summary: g.summary, records: max(s.overSize(g, total), s.overAge(g))}
 	if v.records == 0 || s.NeedsProof() && g.end.last.Index >= s.retention.unproven {
-		return victim{}
+		return trimTarget{}
 	}
 	v.records = min(v.records, s.released(g))
 	if v.records < g.records {
 		// A segment of ordinary size is not worth copying: it waits until all of it may go.
-		if !s.oversized(g) && !s.overlong(g) || g.torn {
-			return victim{}
+		if !s.oversized(g) && !s.overlong(g) || g.unmendable {
+			return trimTarget{}
 		}
 		v.records = s.lastWithEntry(g, v.records)
 	}
-	// A damaged record's authors are unknown, so the cut cannot cover it. So its
-	// segment waits to be mended, until the log is twice over a limit and all of the segment is due.
+	// A damaged record's authors are unknown, so the cut cannot cover it. Its segment therefore
+	// waits to be mended, until the log is twice over a limit and all of the segment is due.
 	overdue := l.Bytes > 0 && total/2 >= l.Bytes || s.expired(g.newest, 2*l.Age)
-	v.forced = v.records == g.records && (overdue || g.torn)
+	v.forced = v.records == g.records && (overdue || g.unmendable)
 	if s.damagedIn(g) && !v.forced {
-		return victim{}
+		return trimTarget{}
 	}
 	return v
 }

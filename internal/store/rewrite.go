@@ -28,10 +28,10 @@ type rewriteJob struct {
 	later     []outboxFrame
 
 	since, through uint64
-	// lowestDead is the outbox's, in case the old files stay.
-	lowestDead uint64
-	// rescued is true if the old outbox lacks entries. It then takes no writes, and Run replaces it.
-	rescued bool
+	// lowestRemoved is the outbox's, in case the old files stay.
+	lowestRemoved uint64
+	// incomplete is true if the old outbox lacks entries. It then takes no writes, and Run replaces it.
+	incomplete bool
 
 	// written is how far Run has written the new files. Its spare is 0 if that file has failed.
 	written outboxPoint
@@ -41,7 +41,7 @@ type rewriteJob struct {
 // outboxHoldsTrimmed reports whether the outbox's files may still hold the text of a confirmed message that
 // retention has removed from the log. A rewrite is then due, unless a backup is reading them.
 func (s *Store) outboxHoldsTrimmed() bool {
-	return s.frozen == 0 && s.First().Index > 0 && s.outbox.lowestDead > 0 && s.outbox.lowestDead <= s.segments[0].start.top
+	return s.frozen == 0 && s.First().Index > 0 && s.outbox.lowestRemoved > 0 && s.outbox.lowestRemoved <= s.segments[0].start.top
 }
 
 // planRewrite returns nil if no rewrite is due.
@@ -52,7 +52,7 @@ func (s *Store) planRewrite() *rewriteJob {
 	}
 	job := &rewriteJob{
 		serials: make(map[wire.ID]uint64, len(o.bundles)), oldSerial: o.serial,
-		since: s.End().Index, through: s.End().Index, lowestDead: o.lowestDead, rescued: o.rescued,
+		since: s.End().Index, through: s.End().Index, lowestRemoved: o.lowestRemoved, incomplete: o.incomplete,
 	}
 	for _, b := range o.bundles {
 		job.since = min(job.since, s.indexBefore(b.ID))
@@ -70,10 +70,10 @@ func (s *Store) planRewrite() *rewriteJob {
 		job.add(entryHead{kind: kindSaved, key: o.notes[i].key}, b.Raw)
 		job.serials[b.ID] = uint64(len(job.entries))
 	}
-	if o.rescued {
+	if o.incomplete {
 		o.log.closeFile() // Windows replaces no open file
 	}
-	o.rewrite, o.stale, o.garbage, o.lowestDead = job, false, 0, 0
+	o.rewrite, o.stale, o.garbage, o.lowestRemoved = job, false, 0, 0
 	return job
 }
 
@@ -92,7 +92,7 @@ func (job *rewriteJob) renumber(serial uint64, id wire.ID) uint64 {
 
 // repeat notes a frame of the old files for the new ones, if a rewrite is running. id is the message that it is about.
 func (job *rewriteJob) repeat(f outboxFrame, id wire.ID) {
-	if job != nil && !job.rescued {
+	if job != nil && !job.incomplete {
 		f.serial = job.renumber(f.serial, id)
 		job.later = append(job.later, f)
 	}
@@ -107,8 +107,8 @@ func (job *rewriteJob) run(s *Store) {
 		job.written.size, err = job.writeEntries(file, copies)
 		return err
 	}
-	if job.rescued {
-		// The old spare may be all that holds a rescued entry, so it stays until the new name is durable.
+	if job.incomplete {
+		// The old spare may be the only copy of an entry, so it stays until the new name is durable.
 		job.err = replaceFile(s.fs, s.outboxPath(), write)
 	} else {
 		job.err = writeSynced(s.fs, temporary(s.outboxPath()), write)
@@ -142,13 +142,13 @@ func (s *Store) finishRewrite(job *rewriteJob, commitErr error) {
 		return
 	}
 	o, log, err := &s.outbox, tail{size: job.written.size}, errors.Join(commitErr, s.failed(job.err))
-	if err == nil && !job.rescued {
+	if err == nil && !job.incomplete {
 		err = s.failed(s.replaceOutbox(job, &log))
 	}
 	o.rewrite = nil
 	if err != nil {
 		o.stale = true
-		o.noteDead(job.lowestDead)
+		o.noteRemoved(job.lowestRemoved)
 		_ = remove(s.fs, temporary(s.outboxPath())) // Open removes a leftover
 		_ = remove(s.fs, temporary(s.path(spareName)))
 		return
@@ -157,9 +157,9 @@ func (s *Store) finishRewrite(job *rewriteJob, commitErr error) {
 		o.notes[i].serial = job.renumber(o.notes[i].serial, b.ID)
 	}
 	o.serial, o.durable = job.written.serial+o.serial-job.oldSerial, job.written
-	o.log, o.since, o.through, o.rescued = log, job.since, job.through, false
+	o.log, o.since, o.through, o.incomplete = log, job.since, job.through, false
 	s.replaceSpare(job)
-	s.namesUnsynced, s.choresDue = true, true
+	s.namesUnsynced, s.maintenanceDue = true, true
 }
 
 // replaceOutbox adds the later frames to the new outbox, which log describes, and renames it.

@@ -67,7 +67,7 @@ func runsBefore(runs []run, index uint64) int {
 
 // appendRuns appends the runs of the first records of g, which found describes. Tag zero stands for records that
 // damage has taken.
-func appendRuns(runs []run, g *summary, found *findings, records int) []run {
+func appendRuns(runs []run, g *summary, found *scanResult, records int) []run {
 	next := g.start.last.Index + 1
 	for n := range min(records, len(found.table.records)) {
 		p := found.table.place(n, g.start.last.Index)

@@ -25,22 +25,18 @@ type scanner struct {
 	damaged []damage
 	// visit, unless nil, is shown each good bundle.
 	visit visitor
-	// pause, unless 0, is the offset from which run leaves the records to its next call.
-	pause int64
 }
-
-func (c *scanner) paused() bool { return c.pause > 0 && c.segment.size >= c.pause }
 
 // run stops at a torn tail, or at damage that leaves too little to ask for the bundle again.
 func (c *scanner) run() error {
 	g := c.segment
-	for offset := max(g.size, headerSize(logMarkValues)); g.records < segmentRecords && !c.paused(); offset = g.size {
+	for offset := max(g.size, headerSize(logMarkValues)); g.records < segmentRecords; offset = g.size {
 		h, body, b, ok := c.record(offset)
 		if !ok || c.err != nil {
 			break
 		}
 		if b == nil {
-			c.damaged = append(c.damaged, damage{spot{g, g.records}, h.id})
+			c.damaged = append(c.damaged, damage{recordRef{g, g.records}, h.id})
 		} else if c.visit != nil {
 			c.visit(g.records, b, h.skips)
 		}
@@ -122,16 +118,16 @@ func (c *scanner) bundleBefore(from, end int64) *wire.Bundle {
 // rebuild gives a sealed segment whose index is bad a table again. The next commit writes a new index.
 func (s *Store) rebuild(g *segment) error {
 	if !g.lost {
-		s.dropArchive()
-		found, err := s.survey(&g.summary, nil)
+		s.dropReadCache()
+		found, err := s.rescan(&g.summary, nil)
 		if err != nil {
 			return err
 		}
 		if g.lost = !found.whole; !g.lost {
-			g.table, s.choresDue, s.indexDue = found.table, true, true
+			g.table, s.maintenanceDue, s.indexDue = found.table, true, true
 			g.table.evict(0)
 			for _, d := range found.damaged {
-				s.noteDamage(spot{g, d.at.record}, d.id)
+				s.noteDamage(recordRef{g, d.at.record}, d.id)
 			}
 			return nil
 		}
@@ -140,8 +136,8 @@ func (s *Store) rebuild(g *segment) error {
 	return fmt.Errorf("%w: neither %s nor its index can be read", ErrDamaged, s.name(g.number, logSuffix))
 }
 
-// findings is what the log of a segment turned out to hold.
-type findings struct {
+// scanResult is what the log of a segment turned out to hold.
+type scanResult struct {
 	table   *table
 	damaged []damage
 	// whole is true if every record is there, damaged or not.
@@ -150,22 +146,22 @@ type findings struct {
 	blind uint64
 }
 
-// survey reads the durable records that g sums up. It changes nothing in the store.
-func (s *Store) survey(g *summary, visit visitor) (findings, error) {
-	scan := s.surveyor(g)
+// rescan reads the durable records that g sums up. It changes nothing in the store.
+func (s *Store) rescan(g *summary, visit visitor) (scanResult, error) {
+	scan := s.rescanner(g)
 	scan.visit = visit
-	if err := scan.resume(); err != nil {
-		return findings{}, err
+	if err := scan.scanFile(); err != nil {
+		return scanResult{}, err
 	}
-	return scan.findings(g), nil
+	return scan.scanResult(g), nil
 }
 
-func (s *Store) surveyor(g *summary) *scanner {
+func (s *Store) rescanner(g *summary) *scanner {
 	return &scanner{store: s, segment: newSegment(g.number, g.start), synced: g.size, syncedLink: g.end.link()}
 }
 
-// resume runs a survey on. It holds the file only meanwhile.
-func (c *scanner) resume() error {
+// scanFile opens the log and scans it. A missing file has no records.
+func (c *scanner) scanFile() error {
 	name := c.store.name(c.segment.number, logSuffix)
 	file, err := c.store.fs.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -184,8 +180,8 @@ func (c *scanner) resume() error {
 	return c.run()
 }
 
-func (c *scanner) findings(g *summary) findings {
-	found := findings{table: c.segment.table, damaged: c.damaged, whole: c.segment.end == g.end && c.segment.records == g.records}
+func (c *scanner) scanResult(g *summary) scanResult {
+	found := scanResult{table: c.segment.table, damaged: c.damaged, whole: c.segment.end == g.end && c.segment.records == g.records}
 	for _, d := range found.damaged {
 		found.blind = max(found.blind, d.id.Height+1)
 	}

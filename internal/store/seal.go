@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"path"
 	"slices"
 
 	"kestrel.example/skein/internal/store/disk"
@@ -13,18 +12,16 @@ import (
 type sealing struct {
 	indexes []indexJob
 	// manifest, unless nil, lists the segments through that number.
-	manifest     []byte
-	manifestName string
-	through      uint64
+	manifest []byte
+	through  uint64
 	// clock, unless nil, is the new content of the clock's file.
 	clock []byte
 	err   error
-	// unfolded, unless nil, holds the segments for the table of chains, and afterwards those that it lacks.
-	unfolded []summary
+	// chainsLag, unless nil, holds the sealed segments for updateChains, and afterwards those that it has left.
+	chainsLag []summary
 }
 
 type indexJob struct {
-	name    string
 	segment *segment
 	summary summary
 	table   *table
@@ -33,17 +30,17 @@ type indexJob struct {
 // planSealing returns nil if there is nothing to seal.
 func (s *Store) planSealing() *sealing {
 	closed := s.rank(s.durable.number)
-	if closed == s.sealed && !s.indexDue && !s.manifestDue && !s.clock.due && s.unfolded < foldBytes {
+	if closed == s.sealed && !s.indexDue && !s.manifestDue && !s.clock.due && s.chainsLag < chainsStep {
 		return nil
 	}
 	plan := new(sealing)
-	if s.unfolded >= foldBytes {
-		plan.unfolded = s.summaries(s.sealed)
+	if s.chainsLag >= chainsStep {
+		plan.chainsLag = s.summaries(s.sealed)
 	}
 	for _, g := range s.segments[:closed] {
 		// A segment with opaque records keeps its table: an index could not list their messages.
 		if g.table != nil && len(g.table.opaque) == 0 {
-			plan.indexes = append(plan.indexes, indexJob{s.name(g.number, indexSuffix), g, g.summary, g.table})
+			plan.indexes = append(plan.indexes, indexJob{g, g.summary, g.table})
 		}
 	}
 	if s.clock.due {
@@ -51,8 +48,7 @@ func (s *Store) planSealing() *sealing {
 	}
 	if closed > s.sealed || s.manifestDue && closed > 0 {
 		last := s.segments[closed-1]
-		plan.manifest, plan.manifestName = encodeManifest(s.segments[:closed], last.heads), path.Join(s.dir, manifestName)
-		plan.through = last.number
+		plan.manifest, plan.through = encodeManifest(s.segments[:closed], last.heads), last.number
 	}
 	s.indexDue, s.manifestDue, s.clock.due = false, false, false
 	return plan
@@ -64,20 +60,20 @@ func (p *sealing) run(s *Store) {
 	}
 	for i := range p.indexes {
 		job := &p.indexes[i]
-		p.err = writeSynced(s.fs, job.name, func(file disk.File) error { return writeIndex(file, &job.summary, job.table) })
+		p.err = writeSynced(s.fs, s.name(job.summary.number, indexSuffix), func(file disk.File) error { return writeIndex(file, &job.summary, job.table) })
 		if p.err != nil {
 			return
 		}
 	}
 	if p.manifest != nil {
-		p.err = WriteFile(s.fs, p.manifestName, p.manifest)
+		p.err = WriteFile(s.fs, s.path(manifestName), p.manifest)
 	}
 	if p.err == nil && p.clock != nil {
 		p.err = WriteFile(s.fs, s.path(clockName), p.clock)
 	}
-	if p.err == nil && p.unfolded != nil {
-		if p.unfolded, p.err = s.fold(p.unfolded); p.unfolded == nil {
-			p.unfolded = []summary{}
+	if p.err == nil && p.chainsLag != nil {
+		if p.chainsLag, p.err = s.updateChains(p.chainsLag); p.chainsLag == nil {
+			p.chainsLag = []summary{}
 		}
 	}
 }
@@ -92,12 +88,11 @@ func (s *Store) finishSealing(p *sealing) {
 		return
 	}
 	if s.failed(p.err) != nil {
-		s.err = p.err
 		s.sealAgain(p)
 		return
 	}
-	if p.unfolded != nil {
-		s.noteUnfolded(p.unfolded)
+	if p.chainsLag != nil {
+		s.noteChainsLag(p.chainsLag)
 	}
 	for _, job := range p.indexes {
 		job.segment.table = nil
@@ -107,10 +102,10 @@ func (s *Store) finishSealing(p *sealing) {
 			if s.sealed > 0 {
 				s.segments[s.sealed-1].heads = nil
 			}
-			s.unfolded += s.segments[s.sealed].size
+			s.chainsLag += s.segments[s.sealed].size
 		}
-		s.choresDue = s.choresDue || s.unfolded >= foldBytes
-		s.presented = presented{}
-		s.vouch()
+		s.maintenanceDue = s.maintenanceDue || s.chainsLag >= chainsStep
+		s.cachedCut = cachedCut{}
+		s.noteThrough()
 	}
 }

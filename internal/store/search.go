@@ -7,47 +7,47 @@ import (
 )
 
 const (
-	// guideBytes bounds a store's guides. It holds those of 1,000 small arrays, or of 12 of the largest.
-	guideBytes = 320 << 10
-	// guideOverhead is about what a guide takes beyond its fences and its filter.
-	guideOverhead = 160
+	// searchCacheBytes bounds a store's search caches. It holds those of 1,000 small arrays, or of 12 of the largest.
+	searchCacheBytes = 320 << 10
+	// searchCacheOverhead is about what a cache takes beyond its heights and its filter.
+	searchCacheOverhead = 160
 	// maxFiltered is the most rows that get a filter, which then takes 8 KiB. A larger array spans so much
 	// history that few of them share a height.
 	maxFiltered = 4096
 )
 
-// guide is what searches have learnt of one sorted array of IDs.
-type guide struct {
-	// fences holds the height of each page's first row, or 0 if no search has read it. With them a search
+// searchCache is what searches have learnt of one sorted array of IDs.
+type searchCache struct {
+	// firstHeights holds the height of each page's first row, or 0 if no search has read it. With them a search
 	// reads one page, and not one for each of its steps.
-	fences []uint64
+	firstHeights []uint64
 	// filter is made once the searches have cost as much as making it does.
 	filter   wire.Filter
 	searches int
 }
 
-// guides holds the guides that have been made since they last outgrew guideBytes.
-type guides struct {
-	all   map[guideKey]*guide
+// searchCaches holds the caches that have been made since they last outgrew searchCacheBytes.
+type searchCaches struct {
+	all   map[searchKey]*searchCache
 	bytes int
 }
 
-type guideKey struct {
+type searchKey struct {
 	file      pagedFile
 	firstPage int
 }
 
-// of returns the guide to an array.
-func (g *guides) of(file pagedFile, a array) *guide {
-	key := guideKey{file, a.firstPage}
+// of returns the cache of an array.
+func (g *searchCaches) of(file pagedFile, a array) *searchCache {
+	key := searchKey{file, a.firstPage}
 	if known := g.all[key]; known != nil {
 		return known
 	}
-	if g.all == nil || g.bytes > guideBytes {
-		*g = guides{all: map[guideKey]*guide{}}
+	if g.all == nil || g.bytes > searchCacheBytes {
+		*g = searchCaches{all: map[searchKey]*searchCache{}}
 	}
-	made := &guide{fences: make([]uint64, a.endPage()-a.firstPage)}
-	g.all[key], g.bytes = made, g.bytes+guideOverhead+8*len(made.fences)
+	made := &searchCache{firstHeights: make([]uint64, a.endPage()-a.firstPage)}
+	g.all[key], g.bytes = made, g.bytes+searchCacheOverhead+8*len(made.firstHeights)
 	return made
 }
 
@@ -56,17 +56,17 @@ func (x *pageReader) search(a array, k *wire.ID) []byte {
 	if a.rows == 0 {
 		return nil
 	}
-	guides := &x.store.archive().guides
-	g := guides.of(x.file, a)
+	caches := &x.store.readCache().searchCaches
+	g := caches.of(x.file, a)
 	g.searches++
-	if g.searches == len(g.fences)+1 && a.rows <= maxFiltered {
+	if g.searches == len(g.firstHeights)+1 && a.rows <= maxFiltered {
 		g.filter = x.filter(a)
-		guides.bytes += 2 * a.rows
+		caches.bytes += 2 * a.rows
 	}
 	if g.filter != nil && !g.filter.MayHold(*k) {
 		return nil
 	}
-	_, row := x.locate(a, g.fences, k)
+	_, row := x.locate(a, g.firstHeights, k)
 	return row
 }
 
@@ -87,19 +87,19 @@ func (x *pageReader) rank(a array, k *wire.ID) int {
 	if a.rows == 0 {
 		return 0
 	}
-	rank, _ := x.locate(a, x.store.archive().guides.of(x.file, a).fences, k)
+	rank, _ := x.locate(a, x.store.readCache().searchCaches.of(x.file, a).firstHeights, k)
 	return rank
 }
 
 // locate returns k's rank, and its row if it has one.
-func (x *pageReader) locate(a array, fences []uint64, k *wire.ID) (rank int, row []byte) {
+func (x *pageReader) locate(a array, firstHeights []uint64, k *wire.ID) (rank int, row []byte) {
 	perPage := a.perPage()
-	page := sort.Search(len(fences), func(page int) bool {
-		if height := fences[page]; height != 0 && height != k.Height {
+	page := sort.Search(len(firstHeights), func(page int) bool {
+		if height := firstHeights[page]; height != 0 && height != k.Height {
 			return height > k.Height
 		}
 		first := fixedID(x.row(a, page*perPage))
-		fences[page] = first.Height
+		firstHeights[page] = first.Height
 		return below(k, &first)
 	}) - 1
 	if page < 0 {

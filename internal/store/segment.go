@@ -39,8 +39,8 @@ type summary struct {
 	arrived int64
 }
 
-// full reports whether g has all the records or entries that it may. Damage can cut the last segment but not
-// a sealed one, so past its first segmentRecords entries a log keeps about half of them sealed, or more.
+// full reports whether g has all the records or entries that it may. Damage can truncate the last segment
+// but not a sealed one, so a long log keeps at most about half of its entries in the last.
 func (g *summary) full() bool {
 	before := g.start.last.Index
 	return g.records >= segmentRecords || g.end.last.Index-before >= max(segmentRecords, before)
@@ -56,8 +56,8 @@ type segment struct {
 	heads []wire.ID
 	// lost is true if neither its index nor its log says what it holds.
 	lost bool
-	// torn is true if a trim has found damage in its log that no fetch will mend.
-	torn bool
+	// unmendable is true if a trim has found damage in its log that no fetch will mend.
+	unmendable bool
 }
 
 func newSegment(number uint64, start state) *segment {
@@ -105,14 +105,14 @@ func (g *segment) add(h *recordHead, body extent, b *wire.Bundle) {
 // rotate closes the active segment. The next one has no file until its first record.
 func (s *Store) rotate() error {
 	g := s.active()
-	// Forgotten records left at the end of g would hide the next segment from Open, so their removal
+	// Rolled-back records left at the end of g would hide the next segment from Open, so their removal
 	// must be durable first.
-	if err := g.log.settle(); err != nil {
+	if err := g.log.truncate(); err != nil {
 		return err
 	}
 	g.log.unsynced, g.heads = true, slices.Clone(s.heads)
 	s.segments = append(s.segments, newSegment(g.number+1, g.end))
-	s.choresDue = true
+	s.maintenanceDue = true
 	return nil
 }
 

@@ -6,9 +6,13 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"slices"
 
 	"kestrel.example/skein/internal/store/disk"
 )
+
+// backedUpFiles are the small files that a snapshot copies whole.
+var backedUpFiles = []string{manifestName, floorName, runsName, forgottenName, waivedName, borrowedName, passedName}
 
 // Image is a file as it was at some time. Head was copied then, and the rest no longer changes.
 type Image struct {
@@ -51,7 +55,7 @@ func (m Image) Visit(fsys disk.FS, visit func(name string, size int64, content i
 }
 
 // Freeze returns images of all that is durable. Until Thaw the store removes and rewrites none of the
-// files that they read, so Trim waits. No commit may be running.
+// files that they read, so trimming waits. No commit may be running.
 func (s *Store) Freeze() ([]Image, error) {
 	names, err := s.fs.List(s.dir)
 	if err != nil {
@@ -61,11 +65,11 @@ func (s *Store) Freeze() ([]Image, error) {
 	for _, name := range names {
 		m := Image{Name: s.path(name), Size: -1}
 		switch number, numbered := segmentNumber(name); {
-		case name == manifestName || name == floorName || name == runsName || name == forgottenName || name == waivedName || name == borrowedName || name == passedName:
+		case slices.Contains(backedUpFiles, name):
 			if m, err = ImageOf(s.fs, m.Name); err != nil {
 				return nil, err
 			}
-		case s.outbox.rescued && (name == outboxName || name == spareName):
+		case s.outbox.incomplete && (name == outboxName || name == spareName):
 		case name == outboxName:
 			if m = marked(m.Name, s.outbox.durable.size, s.outbox.durable.serial); s.outbox.durable.size == 0 {
 				continue
@@ -91,5 +95,5 @@ func marked(name string, size int64, values ...uint64) Image {
 // Thaw ends a Freeze.
 func (s *Store) Thaw() {
 	s.frozen--
-	s.choresDue = true
+	s.maintenanceDue = true
 }

@@ -2,7 +2,19 @@
 // the outbox. docs/storage.md gives the formats and what happens after each kind of crash or damage.
 //
 // A bundle is delivered once it is appended, and durable once a commit has covered it. A Store is not
-// safe for concurrent use, except that [Commit.Run] may run on another goroutine.
+// safe for concurrent use, except that [Commit.Run] may run on another goroutine. Only Open,
+// Commit.Run, CutBack and CutOut sync files.
+//
+// The code uses these terms:
+//
+//   - A record is one bundle in the log, and an entry is one of its messages that was new.
+//   - A record's chain is a running hash of the log. In a cut, a chain is one author's messages from one folder.
+//   - A file's mark, in its header, says how much of it has been synced.
+//   - A ledger is a file of trimmed IDs. The horizon is above every ID that the ledgers have dropped.
+//   - A blind height makes a cut cover every chain under it. It stands in for chains that are not known.
+//   - A remnant is a log file that follows a gap. Its bundles are delivered again.
+//   - A stray is an own message in the log that the outbox has no record of.
+//   - A waiver records history that the member has stopped waiting for.
 package store
 
 import (
@@ -48,7 +60,7 @@ type Options struct {
 	Mark, FirstMark wire.FolderMark
 	// Codec parses what is read back. It defaults to wire.Direct.
 	Codec wire.Codec
-	// Salt must be random at each Open. It keeps a restored log from regrowing the positions that it lost.
+	// Salt must be random at each Open. It gives a restored log other positions than those that it lost.
 	Salt uint64
 	// Wall dates entries. Without it they never age.
 	Wall func() time.Time
@@ -74,9 +86,9 @@ type Store struct {
 	recognised recognised
 	retention  retention
 	clock      clock
-	// unfolded is about how many bytes of sealed log the table of chains leaves out.
-	unfolded  int64
-	presented presented
+	// chainsLag is about how many bytes of sealed log the table of chains leaves out.
+	chainsLag int64
+	cachedCut cachedCut
 
 	// durable is the last segment as the last commit found it.
 	durable      summary
@@ -87,8 +99,8 @@ type Store struct {
 	namesUnsynced bool
 	// obsolete names the files that the next commit deletes.
 	obsolete []string
-	// choresDue is true if the next commit should seal and tidy what it can, even with nothing to sync.
-	choresDue bool
+	// maintenanceDue is true if the next commit has other work than syncs, such as sealing or trimming.
+	maintenanceDue bool
 	// indexDue is true if a sealed segment may need a new index, and manifestDue if its summary has changed.
 	indexDue, manifestDue bool
 	// segmentBytes is the size at which a segment closes. A small retention limit lowers it.
@@ -100,8 +112,8 @@ type Store struct {
 	lastKeyTable uint64
 
 	damaged []damage
-	// suspects are the next records to look at in segments that have shown damage.
-	suspects []spot
+	// toCheck are the next records to look at in segments that have shown damage.
+	toCheck []recordRef
 	// mended holds the records that Mend has written since the last commit began.
 	mended   []damage
 	remnants remnants
@@ -109,9 +121,8 @@ type Store struct {
 	// shortened is true if Open has found that the log was once longer.
 	shortened bool
 
-	cold    *archive
-	reading spot // the record that a reader wanted last
-	err     error
+	cache   *readCache
+	reading recordRef // the record that a reader wanted last
 
 	fault    error
 	probeDue bool
@@ -125,7 +136,7 @@ type Store struct {
 // caller has checked that all b.Cites are delivered. After an error nothing has changed.
 func (s *Store) Append(b *wire.Bundle) error {
 	switch has, err := s.has(b.ID); {
-	// Opaque records hide only messages.
+	// A damaged packed record hides the IDs of its messages, but no bundle's.
 	case err != nil && (b.Solo() || !errors.Is(err, errUnsure)):
 		return err
 	case has || s.Old(b):
@@ -149,11 +160,10 @@ func (s *Store) Append(b *wire.Bundle) error {
 	s.heads = uncovered(s.heads, b, h.skips)
 	s.addHead(b.ID)
 	s.noteStrays(b, h.skips)
-	// Own messages with no outbox would look as if it had been lost, so those from elsewhere bring one about.
+	// Own messages in a log with no outbox file would look like a lost outbox, so the next commit writes one.
 	if o := &s.outbox; o.log.size == 0 && s.holdsOwn(b) {
 		o.stale = true
 	}
-	s.err = nil
 	return nil
 }
 
@@ -193,7 +203,3 @@ func (s *Store) writable() (*segment, error) {
 
 // Top returns the greatest delivered height.
 func (s *Store) Top() uint64 { return s.active().end.top }
-
-// Err returns the last failure, since the last Append that worked, of a lookup or of sealing. A lookup
-// that fails answers "no". Append does its own lookups and fails rather than guess.
-func (s *Store) Err() error { return s.err }

@@ -187,7 +187,7 @@ func TestCommitsRunBesideTheStore(t *testing.T) {
 		}
 		s.Finish(c, <-done)
 	}
-	must(t, errors.Join(s.Flush(), s.Err(), s.Close()))
+	must(t, errors.Join(s.Flush(), s.Fault(), s.Close()))
 	s = open(t, d, 2)
 	if entries := readAll(t, s); len(entries) != len(all) {
 		t.Fatalf("%d entries of %d", len(entries), len(all))

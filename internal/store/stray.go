@@ -10,8 +10,8 @@ import (
 // A stray is a message that was saved in this folder, and that the outbox has no record of: the folder has been
 // restored from an older copy, or its outbox lost. Its idempotency key is gone, so the keys list it by its nonce.
 
-// strayKey leaves out the mark that the nonce was sent under. It takes the other end of the sum than hashKey does,
-// so that no idempotency key stands for it.
+// strayKey leaves out the mark that the nonce was sent under. It takes the end of the hash, and hashKey the
+// start, so that it never equals an idempotency key's.
 func (s *Store) strayKey(nonce wire.Nonce) keyHash {
 	copy(nonce[:], s.options.FirstMark[:])
 	sum := sha256.Sum256(nonce[:])
@@ -51,7 +51,7 @@ func (s *Store) noteStrays(b *wire.Bundle, skipped *skips) {
 	}
 }
 
-// holds can miss a message that later ones have bypassed, which then has a row too many.
+// holds assumes that the outbox ascends. That of format 2 may not, and a miss then only adds a needless key.
 func (o *outbox) holds(id wire.ID) bool {
 	_, found := slices.BinarySearchFunc(o.bundles, id, func(b *wire.Bundle, id wire.ID) int { return b.ID.Compare(id) })
 	return found

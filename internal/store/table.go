@@ -18,7 +18,7 @@ type table struct {
 	spread uint64
 	// late lists the messages that lie over maxSpread below their bundle, by height and tag.
 	late []slot
-	// opaque lists damaged packed bundles. Nobody here knows which messages they hold.
+	// opaque lists the damaged packed bundles, whose messages' IDs are unknown until they are mended.
 	opaque []uint16
 	// evicted is the first record that may still have its bundle.
 	evicted int

@@ -37,7 +37,7 @@ func (t *tail) appendHeader(mark ...uint64) error {
 // appendFrame ends a head, writes it with its body, and returns where the body went.
 func (t *tail) appendFrame(head, body []byte) (extent, error) {
 	t.scratch = head
-	if err := t.settle(); err != nil {
+	if err := t.truncate(); err != nil {
 		return extent{}, err
 	}
 	e := endFrame(head, t.size, body)
@@ -64,11 +64,11 @@ func (t *tail) cut(size int64) bool {
 		return false
 	}
 	t.size, t.excess = size, true
-	_ = t.settle()
+	_ = t.truncate()
 	return true
 }
 
-func (t *tail) settle() error {
+func (t *tail) truncate() error {
 	if !t.excess || t.file == nil {
 		return nil
 	}
@@ -83,7 +83,7 @@ func (t *tail) settle() error {
 // file that matches its mark, since the last run may have cut it and then been killed.
 func (t *tail) adopt(size int64) error {
 	t.size, t.excess = size, t.file.Size() > size
-	if err := t.settle(); err != nil {
+	if err := t.truncate(); err != nil {
 		return err
 	}
 	t.unsynced = false

@@ -9,8 +9,8 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 )
 
-// victim is a sealed segment whose first records are to be trimmed.
-type victim struct {
+// trimTarget is a sealed segment whose first records are to be trimmed.
+type trimTarget struct {
 	// segment is for finishTrim. The commit reads only the copy in summary.
 	segment *segment
 	summary summary
@@ -22,7 +22,7 @@ type victim struct {
 // trimJob is the part of a commit that trims. It writes the record of what goes, and then the floor file,
 // which makes the change in one step. Readers go on using the files until finishTrim.
 type trimJob struct {
-	victims []victim
+	targets []trimTarget
 	// proven is Limits.Proven. This node's messages are confirmed under the height unconfirmedFrom.
 	proven, unconfirmedFrom uint64
 	// bound is the room for all ledgers, and ledger the number of the new one.
@@ -32,11 +32,11 @@ type trimJob struct {
 	past      past
 	sideFiles []sideFile
 
-	// done counts the victims that are trimmed. If that is not all, the next one has damage, or else something
+	// done counts the targets that are trimmed. If that is not all, the next one has damage, or else something
 	// of this node's that is not proven.
 	done   int
-	damage *findings
-	// rest is what remains of a victim that is not trimmed whole.
+	damage *scanResult
+	// rest is what remains of a target that is not trimmed whole.
 	rest *segment
 	err  error
 }
@@ -53,10 +53,10 @@ func (job *trimJob) write(s *Store) error {
 	var chains cut.Cut
 	var first origin
 	var runs []run
-	for _, v := range job.victims {
+	for _, v := range job.targets {
 		var own bool
 		var its cut.Cut
-		found, err := s.survey(&v.summary, func(record int, b *wire.Bundle, _ *skips) {
+		found, err := s.rescan(&v.summary, func(record int, b *wire.Bundle, _ *skips) {
 			if record < v.records {
 				its.AddBundle(b)
 				own = own || b.Publisher == s.options.Author && (!b.Solo() || b.ID.Height >= job.unconfirmedFrom)
@@ -85,7 +85,7 @@ func (job *trimJob) write(s *Store) error {
 		ids, job.past.floor = found.table.appendIDs(ids), max(job.past.floor, top+1)
 		if found.blind > 0 {
 			unread, err := s.unreadIDs(&v.summary, &found)
-			if ruined(err) {
+			if permanent(err) {
 				job.past.blind(found.blind)
 				job.past.horizon = max(job.past.horizon, found.blind)
 			} else if err != nil {
@@ -117,9 +117,9 @@ func (job *trimJob) write(s *Store) error {
 	return s.commitRest(job.rest.number)
 }
 
-// unreadIDs returns the IDs in the records of g that a survey could not read. It takes them from the records' heads
+// unreadIDs returns the IDs in the records of g that a scan could not read. It takes them from the records' heads
 // if those say enough, and otherwise from the index.
-func (s *Store) unreadIDs(g *summary, found *findings) (ids []wire.ID, err error) {
+func (s *Store) unreadIDs(g *summary, found *scanResult) (ids []wire.ID, err error) {
 	damaged := map[int]bool{}
 	for _, d := range found.damaged {
 		damaged[d.at.record], ids = true, append(ids, d.id)
@@ -148,13 +148,13 @@ func (s *Store) finishTrim(job *trimJob) {
 		}
 		return
 	}
-	if job.done < len(job.victims) {
-		g := job.victims[job.done].segment
+	if job.done < len(job.targets) {
+		g := job.targets[job.done].segment
 		if job.damage == nil {
 			s.retention.unproven = g.end.last.Index
 		} else {
-			s.noteFindings(g, *job.damage)
-			g.torn = !s.damagedIn(g)
+			s.noteScan(g, *job.damage)
+			g.unmendable = !s.damagedIn(g)
 		}
 	}
 	if job.done > 0 {
@@ -162,9 +162,9 @@ func (s *Store) finishTrim(job *trimJob) {
 	}
 }
 
-// drop makes the job's past the store's, and lets go of the victims.
+// drop puts the job's record of trimmed history into effect, and removes its segments from the log.
 func (s *Store) drop(job *trimJob) error {
-	s.closeArchive()
+	s.closeReadCache()
 	for _, l := range s.past.ledgers {
 		if !job.past.hasLedger(l.number) {
 			s.deleteLater(l.number, ledgerSuffix)
@@ -176,7 +176,7 @@ func (s *Store) drop(job *trimJob) error {
 	}
 	// A lookup that met a bad ledger during the commit has raised the horizon.
 	job.past.horizon = max(job.past.horizon, s.past.horizon)
-	s.past, s.reading = job.past, spot{}
+	s.past, s.reading = job.past, recordRef{}
 	if job.rest != nil {
 		err := s.renameRest(job.rest.number)
 		if err == nil {
@@ -189,6 +189,6 @@ func (s *Store) drop(job *trimJob) error {
 	}
 	s.segments, s.sealed = slices.Delete(s.segments, 0, job.done), s.sealed-job.done
 	s.expireKeys()
-	s.forgetDamage(func(at spot) bool { return at.segment.number < s.segments[0].number })
+	s.forgetDamage(func(at recordRef) bool { return at.segment.number < s.segments[0].number })
 	return nil
 }

@@ -71,7 +71,7 @@ type waivers struct {
 // Waive has the next commit store a waiver. It takes effect only afterwards, through ApplyWaiver, so the log never
 // holds a bundle whose gap could be forgotten in a crash. If that commit fails, the waiver is dropped.
 func (s *Store) Waive(w Waiver) {
-	s.waivers.queued, s.choresDue = append(s.waivers.queued, w), true
+	s.waivers.queued, s.maintenanceDue = append(s.waivers.queued, w), true
 }
 
 // Waiving reports whether a waiver has yet to take effect.
@@ -231,11 +231,11 @@ func (j *waiverJob) run(s *Store) error {
 		return nil
 	}
 	if j.borrowed != nil {
-		if err := WriteFile(s.home, s.path(borrowedName), j.borrowed); err != nil {
+		if err := WriteFile(s.fs, s.path(borrowedName), j.borrowed); err != nil {
 			return err
 		}
 	}
-	return WriteFile(s.home, s.path(waivedName), j.waived)
+	return WriteFile(s.fs, s.path(waivedName), j.waived)
 }
 
 func (s *Store) finishWaivers(j *waiverJob, err error) {
@@ -291,6 +291,6 @@ func (s *Store) separateAdopted(older bool) {
 	w.LateUnder = v.above
 	if w.Start > 0 || w.LateUnder > 0 {
 		v.add(w)
-		v.rewrite, s.choresDue = true, true
+		v.rewrite, s.maintenanceDue = true, true
 	}
 }

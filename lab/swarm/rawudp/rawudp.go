@@ -1,3 +1,5 @@
+//go:build unix
+
 // Package rawudp is a UDP socket that wakes its process only when asked to.
 //
 // The lab holds each packet back until its delay is over. With a [net.UDPConn], the process would wake
