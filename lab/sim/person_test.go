@@ -76,7 +76,7 @@ func (m *memory) clone() *memory {
 
 func (p *person) opened() (err error) {
 	if p.channel = p.node.Channel(p.invite.Secret.Channel()); p.channel == nil {
-		if p.channel, err = p.phone.join(p.invite); err != nil {
+		if p.channel, err = p.join(p.invite); err != nil {
 			return err
 		}
 	}

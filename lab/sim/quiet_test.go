@@ -20,7 +20,7 @@ func TestWakingInManyQuietChannelsIsCheap(t *testing.T) {
 				for i := range byte(channels - 1) {
 					invite := p.invite
 					invite.Secret = wire.Secret{2, i}
-					_, err := p.phone.join(invite)
+					_, err := p.join(invite)
 					s.expect(err == nil, "joining works: %v", err)
 				}
 			})

@@ -213,7 +213,7 @@ func TestFoldOfTrimmedHeadsIsServed(t *testing.T) {
 func (p *person) retain(bytes int64, age time.Duration) {
 	p.do(func() {
 		p.invite.RetainBytes, p.invite.RetainAge = bytes, age
-		_, err := p.phone.join(p.invite)
+		_, err := p.join(p.invite)
 		p.story.expect(err == nil, "phone %d can change its limits: %v", p.index, err)
 	})
 }
@@ -350,7 +350,7 @@ func TestLimitSetLateTrimsALongLogThatTheMemberWroteItself(t *testing.T) {
 	s.allArrive(time.Minute)
 	alice.do(func() {
 		alice.invite.RetainBytes = 50_000
-		_, err := alice.phone.join(alice.invite)
+		_, err := alice.join(alice.invite)
 		s.expect(err == nil, "it can set a limit: %v", err)
 	})
 	for range 200 {
