@@ -69,8 +69,8 @@ type Membership struct {
 // JoinedWith returns the first mark that the folder had.
 func (m *Membership) JoinedWith() wire.FolderMark { return *cmp.Or(m.FirstMark, &m.Mark) }
 
-// Start is where the app's log begins in a folder of format 1 or 2 that joined from now. Later formats keep the
-// start in the store.
+// Start is where the app's log begins in a folder that joined from now. The store keeps the start too. This copy
+// stops a member that has lost its log from choosing a later one.
 type Start struct {
 	// Height is the least height above the history that it skipped.
 	Height uint64 `json:"height"`

@@ -3,6 +3,7 @@ package sim
 import (
 	"crypto/ed25519"
 	"net/netip"
+	"path"
 	"slices"
 	"sync"
 	"testing"
@@ -152,4 +153,18 @@ func TestMemberThatJoinedFromNowGetsTheWholeRunOfARestoredAuthor(t *testing.T) {
 		entry, err := bob.channel.Get(run[0])
 		s.expect(err == nil && entry.Late, "what its start covers is marked: %v", err)
 	}
+}
+
+func TestMemberThatLosesTheRecordOfItsStartDoesNotStartAgain(t *testing.T) {
+	s := newStory(t, setting{})
+	alice := s.join()
+	alice.say("old news")
+	alice.say("old news")
+	bob := s.joinFromNow()
+	s.wait(time.Second)
+	bob.kill()
+	bob.lose(func(name string) bool { return path.Base(name) == "waived" })
+	said := []wire.ID{alice.say("one"), alice.say("two"), alice.say("three")}
+	bob.restart()
+	bob.hears(time.Minute, said...)
 }

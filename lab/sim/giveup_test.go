@@ -187,3 +187,10 @@ func TestTwoNewcomersThatMeetFirstStillStartAtTheOldestHistory(t *testing.T) {
 	p.hears(3*time.Minute, last)
 	q.hears(time.Minute, last)
 }
+
+func TestGapIsReportedWhileTheMemberBehindItKeepsWriting(t *testing.T) {
+	s := newStory(t, setting{})
+	late, _, _ := outlast(s)
+	s.chatter(2, late)
+	s.within(searchTime, "something is missing", func() bool { return len(late.status().Missing) > 0 })
+}

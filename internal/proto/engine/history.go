@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
@@ -14,7 +15,7 @@ import (
 )
 
 const (
-	// gainingFor is how long after the log last rose a catch-up may still fill a gap by itself.
+	// gainingFor is how long after history last came, and the log last rose, a catch-up may still fill a gap by itself.
 	gainingFor = 3 * time.Second
 	// maxListed is how many missing IDs a status lists.
 	maxListed = 256
@@ -77,7 +78,7 @@ func (h *historian) HoldsBetween(from, under uint64) bool {
 
 func (h *historian) Gaining() bool {
 	c := (*Channel)(h)
-	return c.catchingUp() && c.now().Sub(c.roseAt) < gainingFor
+	return c.catchingUp() && c.now().Sub(min(c.roseAt, c.fetcher.FruitAt())) < gainingFor
 }
 
 func (h *historian) Top() uint64 { return (*member)(h).Top() }
@@ -213,6 +214,9 @@ func (c *Channel) applyWaivers() {
 	}
 	if choosing { // what the neighbours have said so far was not acted on
 		c.syncer.LostTouch(c.now())
+	}
+	if choosing && !c.choosingStart() { // a member that lost its waivers must not start again, further on
+		c.amend(func(s *Settings) { s.Start = &folder.Start{Height: c.store.Waived().Start} })
 	}
 	if waived := c.store.Waived(); waived.SkipUnder < waived.Floor {
 		c.pastGaps = c.syncer.Request(c.now())

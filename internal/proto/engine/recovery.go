@@ -128,7 +128,7 @@ func (c *Channel) reviewRecovery() {
 	}
 	// A neighbour that comes during the round may be the only holder, if there are few or it is one that is waited for.
 	peers := c.peers()
-	waits := len(c.settings.Recovery.Awaited) == 0 && (c.comparedAt == 0 || c.now().Sub(c.comparedAt) < history.MissingAfter)
+	waits := len(c.settings.Recovery.Awaited) == 0 && !c.waitedOut()
 	if len(peers) > 0 && (len(peers) <= manyHolders || waits) && peers[len(peers)-1] != c.newest {
 		c.round, c.newest = c.syncer.Request(c.now()), peers[len(peers)-1]
 	}
@@ -151,11 +151,16 @@ func (c *Channel) askedEnough() bool {
 	recovery, compared := c.settings.Recovery, c.syncer.Finished(c.round)
 	switch {
 	case len(recovery.Awaited) == 0:
-		return compared && (!c.unreached() || c.now().Sub(c.comparedAt) >= history.MissingAfter)
+		return compared && (!c.unreached() || c.waitedOut())
 	case recovery.Cause == causeLog || recovery.Cause == causeOutbox && recovery.Lost == 0:
 		return compared || c.now().Sub(c.beganAt) >= catchUpWait
 	}
 	return compared
+}
+
+// waitedOut reports whether the member has waited as long as a search would for members that it knows and cannot reach.
+func (c *Channel) waitedOut() bool {
+	return c.comparedAt != 0 && c.now().Sub(c.comparedAt) >= history.MissingAfter
 }
 
 // hasKnownMessages reports whether the log has all the messages that the member knows it sent, and all that they follow.

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -64,6 +65,8 @@ type gaps struct {
 	// them, so they would be lost unreported.
 	trimmedHeads     []wire.ID
 	lookAt, reviewAt mono.Time
+	// gainingSince is since when a catch-up has put the searches off, or zero.
+	gainingSince mono.Time
 	// listUnder, unless zero, is the height under which this review has the neighbours list what they hold.
 	listUnder uint64
 }
@@ -138,9 +141,9 @@ func (h *History) look(now mono.Time) {
 	h.close(func(g *gap) bool { return !g.missing && !contains(h.awaited, g.id) })
 
 	h.Stuck = slices.ContainsFunc(h.awaited, func(id wire.ID) bool { return contains(before, id) })
-	open := len(h.list) - len(h.MissingIDs())
+	open, gaining := len(h.list)-len(h.MissingIDs()), h.gaining(now)
 	for _, id := range h.awaited {
-		if open >= maxOpen || h.member.Gaining() {
+		if open >= maxOpen || gaining {
 			break
 		}
 		at, known := slices.BinarySearchFunc(h.list, id, func(g *gap, id wire.ID) int { return g.id.Compare(id) })
@@ -158,6 +161,16 @@ func (h *History) look(now mono.Time) {
 	default:
 		h.lookAt = now.Add(lookEvery)
 	}
+}
+
+// gaining notes whether a catch-up puts the searches off. A neighbour can keep history coming for ever, so that ends.
+func (h *History) gaining(now mono.Time) bool {
+	if !h.member.Gaining() {
+		h.gainingSince = 0
+		return false
+	}
+	h.gainingSince = cmp.Or(h.gainingSince, now)
+	return now.Sub(h.gainingSince) < longestWait
 }
 
 // close forgets the gaps for which done is true.
@@ -199,7 +212,7 @@ func (h *History) review(now mono.Time) {
 		rechecking = rechecking || g.missing && g.phase == searching && !g.finding.Claimed
 	}
 	h.reviewAt = mono.Never
-	gaining := h.member.Gaining()
+	gaining := h.gaining(now)
 	for _, g := range h.list {
 		due := max(g.dueAt, min(together, g.since.Add(longestWait)))
 		// Missing IDs are searched for one at a time, which leaves the searcher's room to new gaps.

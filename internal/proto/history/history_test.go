@@ -285,9 +285,8 @@ func TestNothingIsDecidedAloneOrDuringACatchUp(t *testing.T) {
 	a.gaining = true
 	p.run(time.Minute, nil)
 	p.same("reported", a.Missing, nil)
-	a.gaining = false
 	p.decide(a)
-	p.same("reported afterwards", a.Missing, at(5))
+	p.same("reported although the catch-up goes on", a.Missing, at(5))
 }
 
 func TestSearchEndsDespiteANeighbourThatNeverJoinsIt(t *testing.T) {
