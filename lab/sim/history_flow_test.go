@@ -83,3 +83,24 @@ func TestMembersThatAreStuckAtOneGapAskForLittle(t *testing.T) {
 	s.hush()
 	s.allArrive(20 * time.Second)
 }
+
+// The stream is a third of the reader's downlink, and its stripes with their headers are more than all of it.
+func TestReaderOnAThinDownlinkFollowsTheStream(t *testing.T) {
+	t.Parallel()
+	slowest := medianOf(func(seed int64) time.Duration {
+		const rate = 60
+		s := newStory(t, setting{seed: seed})
+		people := s.gather(5)
+		thin := people[4]
+		connect(func(p *impair.Profile) { p.Downlink = 0.3 * megabit }, thin)
+		for i := range 45 * rate {
+			people[i%4].post(fmt.Sprintf("%0100d", i))
+			s.wait(time.Second / rate)
+		}
+		s.allArrive(time.Minute)
+		return thin.slowestWait()
+	})
+	if slowest > 10*time.Second {
+		t.Errorf("it waits up to %v", slowest)
+	}
+}

@@ -73,7 +73,7 @@ func (f *Fetcher) Answer(now mono.Time, from *mesh.Peer, answer frame.Answer) {
 		if history && l.window != nil && took <= frame.MaxWait {
 			l.window.sample(from, took, len(p.Data))
 			l.window.judgeLoss(from.PacketsIn())
-			if f.View.Loss() > overloaded {
+			if f.flying >= crowded && f.View.Loss() > overloaded {
 				l.window.shrink(len(p.Data))
 			}
 		}

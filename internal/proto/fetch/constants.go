@@ -52,7 +52,8 @@ const (
 	refills = 32
 	// crowded is from how many requests on, a link whose window is at its least sits out.
 	crowded = 8
-	// At overloaded loss on all links together, every window shrinks. A link that came up behind a full queue takes
+	// With that many out, every window shrinks at overloaded loss on all links together.
+	// A link that came up behind a full queue takes
 	// that for its least delay, and has too few packets to judge its own loss soon.
 	overloaded = 0.45
 	// mostUntried is how many links that have never answered are asked for history at once.

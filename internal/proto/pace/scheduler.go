@@ -151,7 +151,9 @@ func (s *Scheduler) waryPace(now mono.Time) flow.Limit {
 
 // historyGoes reports whether it is history's turn. Beyond its share it leaves most of a burst for live frames to come.
 func (s *Scheduler) historyGoes(now mono.Time, pace flow.Limit) bool {
-	if s.owed > 0 && (s.first == nil || s.uplink.held) {
+	// History has its share of a full path too. Otherwise a stream that fills the path would keep out what it waits for.
+	path := s.paths[s.history.head.peer]
+	if s.owed > 0 && (s.first == nil || s.uplink.held || path != nil && path.held) {
 		return true
 	}
 	return s.first == nil && s.uplink.bucket.Left(now, pace) > liveReserve*pace.Burst && s.wary.Left(now, s.waryPace(now)) > 0
