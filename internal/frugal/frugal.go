@@ -12,8 +12,8 @@ const (
 	// threads is one for the engine, which has one mutex, and one for the app's calls. Each further one is woken to
 	// look for work that is not there. A single one saves more CPU, but takes posts at a third of the rate.
 	threads = 2
-	// gcPercent keeps the heap of a busy node, with 1 MB alive, under 3 MB instead of 4.
-	gcPercent = 70
+	// gcPercent has a busy node, with 1 MB alive, collect at 3.2 MB instead of 4. Less would cost noticeable CPU.
+	gcPercent = 80
 )
 
 // Apply sets what GOMAXPROCS and GOGC in the environment leave open.
