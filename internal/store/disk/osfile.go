@@ -136,7 +136,7 @@ func (f *osFile) Append(head, shared []byte) error {
 
 func (f *osFile) WriteAt(data []byte, offset int64) (n int, err error) {
 	err = f.use(func(file *os.File) error {
-		n, err = expPwrite(file, data, offset)
+		n, err = file.WriteAt(data, offset)
 		return err
 	})
 	if err == nil {
@@ -158,7 +158,7 @@ func (f *osFile) Truncate(size int64) error {
 
 // Sync fails for a file that has lost its name, since the next start would not find what it holds.
 func (f *osFile) Sync() error {
-	if err := f.use(expFsync); err != nil || expSync != "" {
+	if err := f.use((*os.File).Sync); err != nil {
 		return err
 	}
 	return stillThere(f.path, f.identity)
