@@ -14,8 +14,8 @@ const (
 	// fruitFor is how long after history last arrived a catch-up counts as going on.
 	fruitFor = 5 * time.Second
 	// A catch-up that goes less than leastGain times as fast as the channel, over gaugeEvery, is being outrun.
-	leastGain, gaugeEvery = 2, 3 * time.Second
-	// outrunQueue is the least queue of such a catch-up. With a shorter one it waits for a gap, and not for bytes.
+	leastGain, gaugeEvery = 2, 2 * time.Second
+	// outrunQueue is the queue from which a catch-up waits for bytes, and not for a gap.
 	outrunQueue = 128
 )
 
@@ -57,29 +57,37 @@ func (c *Channel) noteClaim() {
 	behind := c.catchingUp()
 	// A member that waits at a gap needs its neighbours' word to know whether it is the only one.
 	c.summaries.SetEager(c.now(), behind || c.parkedFor() > stubborn/2)
-	c.gauge(behind)
+	c.gauge()
 	if c.lacksMuch() {
 		c.planUpkeep(statusEvery)
 	}
 }
 
-// gauge sets outrun, which lasts until the catch-up ends.
-func (c *Channel) gauge(behind bool) {
+// gauge sets outrun if a catch-up gains too slowly, and clears it once the member has caught up.
+func (c *Channel) gauge() {
 	p, now, top := &c.progress, c.now(), c.store.Top()
-	if behind && now.Sub(p.gaugedAt) < gaugeEvery {
+	if !c.lacksMuch() {
+		p.gaugedGoal = 0
+		c.setOutrun(false)
 		return
 	}
-	grown := p.goal - min(p.goal, p.gaugedGoal)
-	// Heights show the channel's pace if the stream does not get here, and messages if history rises more steeply.
-	slow := top-p.gaugedTop < leastGain*grown || p.gained < leastGain*p.streamed
-	outrun := behind && (p.outrun || p.gaugedGoal > 0 && c.fetcher.Behind() >= outrunQueue && top > p.gaugedTop && slow)
-	p.gained, p.streamed = 0, 0
-	if outrun != p.outrun {
-		p.outrun = outrun
-		c.planUpkeep(0)
+	if p.gaugedGoal > 0 && now.Sub(p.gaugedAt) < gaugeEvery {
+		return
 	}
-	if p.gaugedTop, p.gaugedGoal, p.gaugedAt = top, 0, now; behind && c.fetchingHistory() {
-		p.gaugedGoal = p.goal
+	// Heights show the channel's pace if the stream does not get here, and messages if history rises more steeply.
+	grown := p.goal - min(p.goal, p.gaugedGoal)
+	slow := top-p.gaugedTop < leastGain*grown || p.gained < leastGain*p.streamed
+	// With a short queue the member waits for one gap, and not for bytes.
+	if p.gaugedGoal > 0 && slow && c.catchingUp() && c.fetcher.Behind() >= farBehind {
+		c.setOutrun(true)
+	}
+	p.gaugedTop, p.gaugedGoal, p.gaugedAt, p.gained, p.streamed = top, p.goal, now, 0, 0
+}
+
+func (c *Channel) setOutrun(outrun bool) {
+	if outrun != c.outrun {
+		c.outrun = outrun
+		c.planUpkeep(0)
 	}
 }
 
