@@ -90,19 +90,7 @@ func (g *Graph) ParkedBetween(from wire.ID, under uint64) (ids []wire.ID) {
 }
 
 // Messages returns how many messages are parked. One may be in several bundles.
-func (g *Graph) Messages() int {
-	if g.distinct == 0 && g.all.messages > 0 {
-		prefixes := make([]uint64, 0, g.all.messages)
-		for _, p := range g.parked {
-			for _, id := range p.messageIDs() {
-				prefixes = append(prefixes, id.Prefix())
-			}
-		}
-		slices.Sort(prefixes)
-		g.distinct = len(slices.Compact(prefixes))
-	}
-	return g.distinct
-}
+func (g *Graph) Messages() int { return len(g.copies) }
 
 // ParkedSince returns when the oldest parked bundle with a message came, or Never.
 func (g *Graph) ParkedSince() mono.Time {

@@ -269,7 +269,7 @@ func (f *Fetcher) expire(now mono.Time, w *want) {
 		f.timers.set(w, due)
 		return
 	}
-	straggles := needed && (w.silences >= stragglerSilences || w.silences > 0 && f.nearlyDone(w))
+	straggles := needed && (w.silences >= stragglerSilences || w.silences > 0 && f.nearlyDone())
 	hurries := straggles || !w.history && !f.View.Far(w.id.Height)
 	if sourced && (w.overflowed || w.silences > 0 && f.retries.Left(now, retryBudget) <= 0) {
 		hurries = false

@@ -286,9 +286,8 @@ func (f *Fetcher) diversify(now mono.Time, at int, p *mesh.Peer, l *link) *want 
 	return lowest
 }
 
-// nearlyDone reports whether so little is left that round trips count for more than bytes. A branch that comes
-// by offers is always short, and holds up nobody.
-func (f *Fetcher) nearlyDone(w *want) bool { return f.Behind() < listedAhead/2 && !w.exact }
+// nearlyDone reports whether so little is left that round trips count for more than bytes.
+func (f *Fetcher) nearlyDone() bool { return f.Behind() < listedAhead/2 }
 
 // askHistory asks for no more pieces than w lacks while a catch-up is bound by bytes, unless w keeps being lost.
 func (f *Fetcher) askHistory(now mono.Time, w *want, p *mesh.Peer, l *link) {
@@ -301,7 +300,7 @@ func (f *Fetcher) askHistory(now mono.Time, w *want, p *mesh.Peer, l *link) {
 	}
 	l.window.askedAt = now
 	w.tries++
-	if w.tries > plainTries || f.nearlyDone(w) {
+	if w.tries > plainTries || f.nearlyDone() {
 		r.Spare = spareFor(short, f.View.Loss())
 	}
 	f.request(now, w, p, r, pace.Terms{Key: keyOf(frame.KindWant, w.id, 0)})
