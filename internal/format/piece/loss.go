@@ -25,6 +25,9 @@ func LossOf(share float64) Loss { return Loss(min(math.Round(share*LossUnits), f
 // Share is the inverse of LossOf.
 func (l Loss) Share() float64 { return float64(l) / LossUnits }
 
+// And returns the loss over two hops.
+func (l Loss) And(other Loss) Loss { return LossOf(1 - (1-l.Share())*(1-other.Share())) }
+
 // Enough returns how many pieces to send so that K of them very likely arrive.
 func (s Shape) Enough(loss Loss) int { return min(s.K()+int(spares[loss][s.K()]), s.N()) }
 

@@ -63,9 +63,9 @@ func (g *Group) spare(now mono.Time, p *Peer, s shape, rest census) bool {
 func (g *Group) tickPrune(now mono.Time) {
 	s := g.shapeFor(g.demand)
 	// A public member's links cost it no keep-alives, and whoever pays for one offers to close it. But each would
-	// carry every flood, so it does not keep those to other public members that were made for a stream.
+	// carry every flood, so it offers to close those that were made for a stream.
 	hosts := g.demand == Idle && g.node.self.reach == link.Public && !g.node.metered && len(g.peers) <= g.scarceRoom()
-	closable := func(p *Peer) bool { return !hosts || p.planned && p.Public }
+	closable := func(p *Peer) bool { return !hosts || p.planned }
 	if len(g.peers) <= s.links || !slices.ContainsFunc(g.peers, closable) || !g.due(now, max(g.pruning.steadyAt, g.pruning.dueAt)) {
 		return
 	}

@@ -131,7 +131,7 @@ func TestGapFollowsTheRoundTripAndIsLongerInASlowStream(t *testing.T) {
 	const ms = time.Millisecond
 	for _, want := range []struct{ trip, every, gap time.Duration }{
 		{90 * ms, 3 * ms, 75 * ms}, {300 * ms, 3 * ms, 150 * ms}, {time.Second, 3 * ms, 200 * ms},
-		{8 * ms, 10 * ms, 20 * ms}, {8 * ms, 3 * ms, 25 * ms}, {90 * ms, 25 * ms, 150 * ms}, {180 * ms, 25 * ms, 90 * ms},
+		{8 * ms, 25 * ms, 60 * ms}, {8 * ms, 1 * ms, 25 * ms}, {90 * ms, 25 * ms, 150 * ms}, {180 * ms, 25 * ms, 90 * ms},
 	} {
 		c := newCarrier()
 		for c.trip = want.trip; len(c.bundles) < 50; c.run(want.every) {

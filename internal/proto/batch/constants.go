@@ -7,9 +7,10 @@ const (
 	// Bundles are usualGap apart. A shorter gap lowers every wait by as much, and costs more packets and headers.
 	// So it is shorter only where it would outweigh the round trip, and longer, up to longestGap, where it is a small part.
 	usualGap, longestGap = 75 * time.Millisecond, 200 * time.Millisecond
-	// The gap is up to twice as long to gather worthwhile bytes, while it and a round trip stay within spareTime.
+	// The gap is up to twice as long, or leastSlowGap, to gather worthwhile bytes, while it and a round trip stay within spareTime.
 	// A burst shows first in the count of messages, which are then taken to have usualMessage bytes.
-	worthwhile, spareTime, usualMessage = 2200, 240 * time.Millisecond, 200
+	worthwhile, usualMessage = 2200, 200
+	leastSlowGap, spareTime  = 60 * time.Millisecond, 240 * time.Millisecond
 	// Each bundle costs every member a commit and a dozen packets. So from heavyCount messages within looseMemory,
 	// about 150 a second, they are at least heavyGap apart however fast the network is.
 	heavyCount, heavyGap = 36, 25 * time.Millisecond

@@ -31,7 +31,7 @@ func (p *Pool) gap() time.Duration {
 	gap := min(p.trip*5/4, max(usualGap, p.trip/2), longestGap)
 	// A slow stream waits for a bundle that is worth its packets, as far as the network leaves time for that.
 	if p.filling > 0 {
-		gap = max(gap, min(time.Duration(worthwhile/p.filling*float64(time.Second)), 2*gap, spareTime-p.trip))
+		gap = max(gap, min(time.Duration(worthwhile/p.filling*float64(time.Second)), max(2*gap, leastSlowGap), spareTime-p.trip))
 	}
 	if p.heavy {
 		gap = max(gap, heavyGap)

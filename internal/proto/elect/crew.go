@@ -142,7 +142,7 @@ func (e *Election) cover(now mono.Time) {
 	case c.covering:
 		e.takeOver(now)
 	default:
-		c.covering, c.beatAt, c.coverAt = true, now, now.Add(2*beatsMissed*e.standbyPeriod(now))
+		c.covering, c.beatAt, c.coverAt = true, now, now.Add(max(2*beatsMissed*e.standbyPeriod(now), e.pause()))
 	}
 }
 

@@ -102,8 +102,10 @@ func (e *Election) SetAwake(awake bool) { e.awake = awake }
 // InCrew reports whether the roster names this member.
 func (e *Election) InCrew() bool { return e.crew != nil }
 
-// Names reports whether the roster names a neighbour.
-func (e *Election) Names(p *mesh.Peer) bool {
+// Watches reports whether this member needs its link to a neighbour, because both are in a crew at work.
+func (e *Election) Watches(p *mesh.Peer) bool { return e.awake && e.InCrew() && e.names(p) }
+
+func (e *Election) names(p *mesh.Peer) bool {
 	return !p.Relayed && slices.Contains(e.roster.Crew[:], p.Addr)
 }
 

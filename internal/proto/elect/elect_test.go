@@ -237,7 +237,7 @@ func TestStandbyCoversWithin150Milliseconds(t *testing.T) {
 	if !m.Publishing() || m.Carrying() {
 		t.Fatal("it does not cover")
 	}
-	m.run(300 * time.Millisecond)
+	m.run(800 * time.Millisecond)
 	if m.follows(t, me, "the silence has lasted"); m.Roster().Crew[1] != addr(2) {
 		t.Error("the reserve is not its standby")
 	}

@@ -61,7 +61,7 @@ func (e *Election) fit(p *mesh.Peer) bool {
 // candidate returns the best neighbour that could carry and is neither in taken nor in the roster, or nil.
 func (e *Election) candidate(now mono.Time, taken []netip.AddrPort) (best *mesh.Peer) {
 	for _, p := range e.Member.Peers() {
-		if e.fit(p) && !slices.Contains(taken, p.Addr) && !e.Names(p) && (best == nil || e.cost(now, p) < e.cost(now, best)) {
+		if e.fit(p) && !slices.Contains(taken, p.Addr) && !e.names(p) && (best == nil || e.cost(now, p) < e.cost(now, best)) {
 			best = p
 		}
 	}
@@ -93,7 +93,7 @@ func (e *Election) copies() int {
 	case c == nil:
 	case e.Member.Loss() < 0.005:
 		return 1
-	case c.intake.fullness > 2*roomy || c.intake.fullness > roomy/2 && e.roster.Copies < frame.MaxCopies:
+	case c.intake.fullness > roomy && e.Trip() > 2*e.Member.Standing(nil).Near, c.intake.fullness > roomy/2 && e.roster.Copies < frame.MaxCopies:
 		return frame.MaxCopies - 1
 	}
 	return frame.MaxCopies
@@ -106,7 +106,7 @@ func (e *Election) reviewCrew(now mono.Time) {
 		return
 	}
 	crew := e.improved(now)
-	stale := e.copies() > e.roster.Copies || e.copies() < e.roster.Copies && age >= 2*settling
+	stale := e.copies() != e.roster.Copies && (e.copies() > 1 || age >= 2*settling)
 	// A nominee lets the election end first. A new term would start it again.
 	if (crew != e.roster.Crew || stale) && age >= min(e.pause(), slowBeat) {
 		e.lead(now, crew)
@@ -157,6 +157,6 @@ func (e *Election) makeWay(now mono.Time) bool {
 	if c.outdone < 2 && !e.Member.Stalled() || !e.hadItsChance(now, settling) || now.Sub(c.joinedAt[slices.Index(e.roster.Crew[:], next.Addr)]) < settling {
 		return false
 	}
-	e.issue(now, frame.Roster{Carrier: next.Key, Copies: frame.MaxCopies, Crew: [frame.CrewSize]netip.AddrPort{next.Addr, other}})
+	e.issue(now, frame.Roster{Carrier: next.Key, Copies: max(e.roster.Copies, frame.MaxCopies-1), Crew: [frame.CrewSize]netip.AddrPort{next.Addr, other}})
 	return true
 }

@@ -31,9 +31,11 @@ func (m *crewman) Peers() []*mesh.Peer { return (*Channel)(m).peers() }
 func (m *crewman) Address() (netip.AddrPort, bool) { return m.node.mesh.Public() }
 
 // Able waits for the first comparison with the neighbours, which may hold a bundle that this member sent and then lost.
+// A member that waits at a gap in the stream is not able either: the carrier is alive, and further on.
 func (m *crewman) Able() bool {
 	c := (*Channel)(m)
-	return c.synced > 0 && !c.catchingUp() && !c.choosingStart() && c.now().Sub(m.diskFailedAt) > diskDoubt
+	return c.synced > 0 && !c.catchingUp() && c.parkedFor() < streamSilence &&
+		!c.choosingStart() && c.now().Sub(m.diskFailedAt) > diskDoubt
 }
 
 func (m *crewman) Top() uint64 { return m.store.Top() }

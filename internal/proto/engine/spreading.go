@@ -36,15 +36,15 @@ func (c *Channel) tickSpreading() {
 		return
 	}
 	c.spreader.Tick(c.now())
-	c.setUses()
 	c.setDemand()
+	c.setUses()
 }
 
 // setUses tells the mesh which links it must not close as surplus. A source of history may be the only one.
 func (c *Channel) setUses() {
 	for _, peer := range c.peers() {
 		use := c.spreader.Use(peer)
-		if c.election.Names(peer) || c.upkeep.behind && c.now().Sub(c.fetcher.FruitFrom(peer)) < fruitFor {
+		if c.election.Watches(peer) || c.upkeep.behind && c.now().Sub(c.fetcher.FruitFrom(peer)) < fruitFor {
 			use = mesh.Used
 		}
 		c.group.SetUse(c.now(), peer, use)

@@ -69,7 +69,7 @@ const (
 	ties = 4
 	// Otherwise every link is a tie, until livelyCount messages come within trafficMemory. A member then keeps just
 	// enough to miss floodMisses of the messages, and to have the rest within floodTime.
-	livelyCount, floodMisses, floodTime = 2.5, 0.003, 400 * time.Millisecond
+	livelyCount, floodMisses, floodTime = 4.0, 0.003, 400 * time.Millisecond
 	// maxPushed is the longest bundle that is pushed whole, in bytes. A longer one is offered.
 	maxPushed = 7424
 	// Very many phones pay for the copies of a channel with leanChannel members. From leanRate bytes a second only

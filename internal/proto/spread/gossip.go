@@ -154,6 +154,8 @@ func (s *Spreader) pass(now mono.Time, b *wire.Bundle, hop frame.Hop, holders []
 	}
 	// The neighbours have mostly had what no flood brought here, so it is only offered. Whoever takes that offer pushes again.
 	pushes := hop < frame.FarHop && (len(b.Raw) <= maxPushed || s.paired()) && (hop == 0 || !s.role.spent)
+	// In a silent channel a hub has so many links that one has brought it the bundle before the last hops.
+	late := !s.role.ready && !s.role.lively && hop > 1 && math.Pow(ties, float64(hop)) >= float64(s.setting.Members)
 	others := 0
 	if pushes && shape.K() == 1 {
 		others = s.headStart(int(hop), flood{float64(s.setting.Members), 1, headFanOut, headShare})
@@ -165,6 +167,9 @@ func (s *Spreader) pass(now mono.Time, b *wire.Bundle, hop frame.Hop, holders []
 		}
 		if tie < frame.TiePush && others > 0 && !peer.Relayed && wait < peer.RTT()/4 {
 			tie, others = frame.TiePush, others-1
+		}
+		if late && peer.Hub() {
+			tie = min(tie, frame.TieOffer)
 		}
 		if tie == frame.TiePush && pushes && (hop == 0 || wait < peer.RTT()) {
 			s.push(now, peer, b, shape, hop)

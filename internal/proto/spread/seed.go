@@ -30,15 +30,15 @@ func (s *Spreader) seed(now mono.Time, b *wire.Bundle) {
 	takers := s.takers()
 	// Those who miss more than three quarters of the neighbours do get their last pieces from parents that have rebuilt the bundle.
 	loss := s.neighboursLoss(0.75, func(o *frame.Order) piece.Loss { return o.Misses })
-	firstHop := s.neighboursLoss(0.5, func(o *frame.Order) piece.Loss { return o.Standing.Loss }).Share()
+	firstHop := s.neighboursLoss(0.5, func(o *frame.Order) piece.Loss { return o.Standing.Loss })
 	if s.small() { // parity makes up for the first hop's loss more cheaply than copies do
-		loss = piece.LossOf(1 - (1-firstHop)*(1-loss.Share()))
+		loss = loss.And(firstHop)
 	}
 	pieces := make([][]byte, shape.Enough(loss))
 	affordable := s.affordableSeeds(now, len(pieces)*(shape.Len()+signedHeader))
 	// A piece that is lost on its first hop is lost to everybody, so copies go until that is rare.
 	copies := 1
-	for lost := firstHop; lost > absence/2 && copies < maxSeeds && !s.small(); lost *= firstHop {
+	for lost := firstHop.Share(); lost > absence/2 && copies < maxSeeds && !s.small(); lost *= firstHop.Share() {
 		copies++
 	}
 	for round, class := range [maxSeeds]pace.Class{pace.Publish, pace.Relay, pace.Spare} {

@@ -63,7 +63,7 @@ func (s *Spreader) chooseRole(now mono.Time) {
 	r.metered, r.spent = uplink.Metered, uplink.Metered || weak
 	r.heavy = s.slotRate(now)*uplink.Rate > heavySlot*uplink.Share
 	s.wishes.Demand, s.wishes.Members = mesh.Idle, s.setting.Members
-	s.measure(now, uplink)
+	s.measure(uplink)
 	if !ready {
 		return
 	}
@@ -97,7 +97,7 @@ func (s *Spreader) scarceDemand() float64 {
 }
 
 // measure updates the standing, but only by changes that are worth telling.
-func (s *Spreader) measure(now mono.Time, uplink pace.Uplink) {
+func (s *Spreader) measure(uplink pace.Uplink) {
 	rtts := make([]time.Duration, 0, 64)
 	for _, peer := range s.group.Peers() {
 		// All are compared by their round trips to relays, if they have any.
@@ -116,16 +116,7 @@ func (s *Spreader) measure(now mono.Time, uplink pace.Uplink) {
 	}
 	follow(&s.standing.Uplink, float64(int(uplink.Proven/1000)*1000), 8)
 	followLoss(&s.standing.Loss, s.group.LossIn())
-	follow(&s.standing.Slots, s.easySlots(now, uplink), 8)
-}
-
-// easySlots plans the slots by the present rate once that is far above the peak. More members then relay, with shorter queues.
-func (s *Spreader) easySlots(now mono.Time, uplink pace.Uplink) int {
-	slots := plannedSlots(uplink)
-	if !s.role.heavy {
-		return slots
-	}
-	return min(slots, int(room(uplink)/usable/surge/s.slotRate(now)))
+	follow(&s.standing.Slots, plannedSlots(uplink), 8)
 }
 
 // follow sets told to value if they differ by over one part in so many.
@@ -152,7 +143,8 @@ func queueing(standing frame.Standing) time.Duration {
 func lag(standing frame.Standing) time.Duration { return standing.Near + queueing(standing) }
 
 // surplus reports whether the member's colour can do without it. A relay is surplus if its better siblings
-// have slots for the load of all. A leaf stays so while a relay of its colour has a slot for it.
+// have slots for the load of all. A leaf stays so while a relay of its colour has a slot for it. A small channel
+// and a heavy stream need everybody.
 func (s *Spreader) surplus() bool {
 	load, better, served, full := s.standing.Load, 0, false, 0
 	for _, peer := range s.group.Peers() {
@@ -175,7 +167,7 @@ func (s *Spreader) surplus() bool {
 			better += min(theirs.Slots, pace.Allowance/peakSlot) // no one sibling's word retires a whole colour
 		}
 	}
-	if s.small() || s.wishes.Short || full > len(s.group.Peers())/4 {
+	if s.role.heavy || s.small() || s.wishes.Short || full > len(s.group.Peers())/4 {
 		return false
 	}
 	if s.role.retired {
