@@ -7,11 +7,11 @@ import (
 	"kestrel.example/skein/internal/proto/mono"
 )
 
-// alarmSlack is how late the alarm may ring. A wake-up costs as much as several packets, and in a busy channel a
-// packet usually comes within this time and does the work that is due.
-const alarmSlack = 4 * time.Millisecond
+// alarmSlack is how far a deadline may be put back with the alarm left as it is. Most packets postpone one
+// a little, and setting the timer is a system call. Ringing for nothing costs as much as ten of those.
+const alarmSlack = 20 * time.Millisecond
 
-// alarm is a protocol's clock and its one timer. Its owner's mutex guards ringAfter and rang.
+// alarm is a protocol's clock and its one timer. Its owner's mutex guards ringBy and rang.
 type alarm struct {
 	timer  *timer.Timer
 	due    mono.Time
@@ -26,17 +26,12 @@ func newAlarm() (alarm, error) {
 
 func (a *alarm) now() mono.Time { return mono.Time(a.uptime()) }
 
-// ringAfter makes the alarm ring at deadline, or up to alarmSlack later. A near deadline gets less slack, so that
-// paced packets keep their spacing. The timer stays as it is if it fits, since setting it is a system call.
-func (a *alarm) ringAfter(now, deadline mono.Time) {
-	if deadline <= a.due && a.due.Sub(max(deadline, now)) <= alarmSlack {
-		return
+// ringBy makes the alarm ring no later than deadline.
+func (a *alarm) ringBy(now, deadline mono.Time) {
+	if deadline < a.due || deadline.Sub(a.due) > alarmSlack {
+		a.due = deadline
+		a.timer.Set(deadline.Sub(now))
 	}
-	a.due = max(deadline, now)
-	if deadline != mono.Never {
-		a.due = a.due.Add(min(alarmSlack, a.due.Sub(now)/2))
-	}
-	a.timer.Set(a.due.Sub(now))
 }
 
 func (a *alarm) rang() { a.due = mono.Never }

@@ -53,7 +53,7 @@ func (n *Node) unlock(now mono.Time) {
 	if commit := n.engine.BeginCommit(now); commit != nil {
 		n.commits <- commit // never waits: the engine has one commit out at a time
 	}
-	n.alarm.ringAfter(now, n.engine.Deadline())
+	n.alarm.ringBy(now, n.engine.Deadline())
 }
 
 // step calls the engine, unless the node is closed.
@@ -81,21 +81,16 @@ func (n *Node) receive(from netip.AddrPort, data []byte) {
 	n.step(func(e *engine.Node, now mono.Time) {
 		n.socket.traffic.received(data)
 		e.Receive(now, from, data)
-		tickIfDue(e, now)
 	})
 }
 
 func (n *Node) tick() {
 	n.step(func(e *engine.Node, now mono.Time) {
 		n.alarm.rang()
-		tickIfDue(e, now)
+		if e.Deadline() <= now {
+			e.Tick(now)
+		}
 	})
-}
-
-func tickIfDue(e *engine.Node, now mono.Time) {
-	if e.Deadline() <= now {
-		e.Tick(now)
-	}
 }
 
 func (n *Node) runCommits() {

@@ -62,7 +62,7 @@ func (in *Introducer) step(call func(mono.Time)) {
 	defer in.mu.Unlock()
 	now := in.alarm.now()
 	call(now)
-	in.alarm.ringAfter(now, in.server.Deadline())
+	in.alarm.ringBy(now, in.server.Deadline())
 }
 
 func (in *Introducer) receive(from netip.AddrPort, data []byte) {
