@@ -49,9 +49,13 @@ func (g *Group) SetUse(now mono.Time, p *Peer, use Use) {
 	if use == p.use {
 		return
 	}
-	if p.use = use; use != Used {
+	p.use = use
+	if use != Used {
 		p.offers = 0
 		g.wake(now)
+	}
+	if use == Useless { // a parent that has failed may be gone, and must not be chosen again meanwhile
+		g.suspect(now, p)
 	}
 }
 

@@ -334,3 +334,17 @@ func TestMemberAsksForTheRosterWhenAnotherMembersStreamFlows(t *testing.T) {
 		t.Error("it asks nobody")
 	}
 }
+
+func TestNobodyIsElectedOnHearsayOrAfterABurstIsOver(t *testing.T) {
+	m := newMember(6)
+	m.Notice(m.now, m.peers[0], &frame.Notice{Busy: true})
+	if m.run(time.Second); m.Roster().Staffed() {
+		t.Error("a neighbour's word has started an election")
+	}
+	m = newMember(6)
+	m.Backlogged(m.now)
+	m.Observe(m.now, &wire.Bundle{Messages: make([]wire.Message, 1), Raw: []byte{3}})
+	if m.run(4 * time.Second); m.Roster().Staffed() {
+		t.Error("one message after a burst has started an election")
+	}
+}

@@ -112,7 +112,9 @@ func (e *Election) issue(now mono.Time, r frame.Roster) {
 
 // reconsider starts the countdown to an election if the channel wants a crew and has none.
 func (e *Election) reconsider(now mono.Time) {
-	if !e.roster.Staffed() && e.wanted(now) {
+	// A channel stays busy for seconds after a burst, and that is no time to put a crew in the way of a lone message.
+	flowing := e.traffic.burst.Count(now, burstMemory) > 2
+	if !e.roster.Staffed() && e.wanted(now) && (flowing || e.Plans(now)) {
 		e.countDown(now, float64(e.census.Standing()))
 	}
 }

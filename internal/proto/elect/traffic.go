@@ -139,7 +139,10 @@ func (e *Election) Busy(now mono.Time) bool { return now < e.traffic.busyUntil }
 func (e *Election) Writers(now mono.Time) int { return min(e.Members(now), 1+int(e.traffic.lastRate)) }
 
 // wanted reports whether the channel calls for a roster. Once it has one it keeps it, at no cost while it is quiet.
-func (e *Election) wanted(now mono.Time) bool { return e.Plans(now) && e.Informed() || e.Working(now) }
+// A neighbour's word that it is busy will not do, or newcomers that cannot carry yet would elect each other.
+func (e *Election) wanted(now mono.Time) bool {
+	return e.Plans(now) && e.Informed() || e.Busy(now) && e.Working(now)
+}
 
 // Plans reports whether the channel is large enough to prepare for a stream before there is one.
 func (e *Election) Plans(now mono.Time) bool { return !e.Abstains && e.Members(now) >= leastPlanned }
