@@ -28,6 +28,9 @@ func (g *Graph) Enclosed(id wire.ID) *wire.Message {
 }
 
 func (g *Graph) enclosing(id wire.ID) *parked {
+	if !g.Encloses(id) {
+		return nil
+	}
 	for i := range g.accounts {
 		for _, p := range g.accounts[i].parked {
 			if p.ID.Height > id.Height && p.MayHold(id) && slices.Contains(p.Messages, id) {

@@ -37,7 +37,6 @@ type buffer struct {
 	limit        float64 // as a load
 	all, history usage
 	accounts     []account // by source, from Own up
-	distinct     int       // messages, or 0 until they are counted
 	// copies counts the parked bundles that hold each message, by the prefix of its ID.
 	copies map[uint64]int32
 }
@@ -91,7 +90,6 @@ func (g *Graph) unpark(p *parked) {
 
 func (b *buffer) charge(p *parked, sign int) {
 	b.accounts[p.Source-Own].add(p, sign)
-	b.distinct = 0
 	for _, id := range p.messageIDs() {
 		b.copies[id.Prefix()] += int32(sign)
 		if b.copies[id.Prefix()] == 0 {
