@@ -54,3 +54,10 @@ A leaver now answers "leaving". That fixes the reported cases, but three more lo
 Handing the log on at every `Leave` would need no note. But then leaving while offline would never delete at once, even in a large channel, and users expect that it does.
 The independent check then had three witnesses and their author all leave, and the message went with them. So every leaver that has a neighbour now hands the log on, which takes a round trip.
 What remains: `Discard` and a lost disk tell nobody.
+
+## Found by drawn scenarios
+
+| Fault | Cure |
+| --- | --- |
+| A `Leave` whose sync failed left the channel open under the mark of leaving, and the next start deleted what had been sent since | The channel closes as soon as the mark has its name |
+| A neighbour skipped a message and later got it, marked late. Its author never asked again. | Refused messages are asked about after 10 s, and then ever more rarely, down to every 10 minutes |
