@@ -80,6 +80,8 @@ type Syncer struct {
 	current   Ticket
 	questions []question
 	serial    uint64
+	// beganAt is when the running round did.
+	beganAt mono.Time
 	// linkedAt is when the member last went from no neighbours to one.
 	linkedAt mono.Time
 	// widenedAt is when a round last went on beyond its patience, for want of a neighbour that is up to date.
@@ -193,7 +195,7 @@ func (s *Syncer) Tick(now mono.Time, peers []*mesh.Peer, unreached bool) (lacks 
 			break
 		}
 		if s.running == s.finished {
-			s.running = s.wanted
+			s.running, s.beganAt = s.wanted, now
 		}
 		s.enlist(now, peers)
 		for i := range s.questions {
@@ -276,7 +278,8 @@ func (s *Syncer) complete(now mono.Time, unreached bool) bool {
 			trying = trying || !q.heard && now.Sub(q.askedAt) < tries*max(leastRetry, q.to.Timeout())
 		}
 	}
-	if done >= enough && synced && !trying {
+	// Neighbours that are behind may stay so for good, and a member may have few others.
+	if (done >= enough || now.Sub(s.beganAt) >= longDial) && synced && !trying {
 		return true
 	}
 	dialledAt := s.linkedAt.Add(patience)

@@ -155,3 +155,13 @@ func TestManyHeadsComeInPages(t *testing.T) {
 	s.expect(len(s.log) == len(heads), "all have come")
 	s.expect(true, "all have come")
 }
+
+func TestNeighbourThatStaysBehindHoldsARoundUpOnlyForAWhile(t *testing.T) {
+	s := newScript(t, 2)
+	s.answer(0, frame.HeadsBehind)
+	s.answer(1, frame.HeadsSynced)
+	s.wait(5 * time.Second)
+	s.expect(false, "the other may yet catch up")
+	s.wait(10 * time.Second)
+	s.expect(true, "one that is up to date has vouched")
+}
