@@ -213,7 +213,9 @@ func (g *Group) receiveWelcome(now mono.Time, p *Peer, from route, packet []byte
 	p.timing.Guess(min(now.Sub(p.opening.started), g.node.atPace(2*helloEvery))) // any copy may have been answered
 	g.hear(now, p)
 	// The other end is not up until it hears on the link, so ping until it answers.
-	g.ping(now, p)
+	if !g.settled(now) { // otherwise nobody waits, and the handler's greeting will mostly do
+		g.ping(now, p)
+	}
 	p.probeAt = now.Add(p.RTT() + helloEvery/4)
 	g.establish(now, p)
 	if !from.relayed && !p.Relayed {

@@ -130,7 +130,7 @@ func (g *Group) stalest(now mono.Time) (stalest *Peer) {
 func (g *Group) check(now mono.Time, p *Peer) {
 	if p.probeAt == mono.Never {
 		g.suspect(now, p)
-		p.nudges = nudgeTries + 1
+		p.nudging = true
 	}
 }
 
@@ -143,8 +143,9 @@ func (g *Group) receiveNudge(now mono.Time, p *Peer, from route, kind link.Kind)
 	if kind == link.KindNudge {
 		g.send(from, p.id, p.session.Nudge(link.KindNod))
 	}
-	if p.nodded, p.remote.heard = now, now; kind == link.KindNod && p.nudges > 0 {
-		p.nudges, p.probeAt, p.waiting = 0, mono.Never, mono.Never
+	p.nodded, p.remote.heard, g.node.reachedAt = now, now, now
+	if kind == link.KindNod && p.nudging {
+		p.nudging, p.Doubted, p.probes, p.probeAt, p.waiting = false, false, 0, mono.Never, mono.Never
 		if p.remote.prober == p {
 			p.remote.prober = nil
 		}

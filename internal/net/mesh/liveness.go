@@ -23,8 +23,8 @@ type pace struct {
 var paces = [...]pace{
 	Idle:    {silence: 12 * time.Hour, grace: 1500 * time.Millisecond, every: 300 * time.Millisecond, probes: 9},
 	Calm:    {silence: 12 * time.Second, grace: 2 * time.Second, every: 250 * time.Millisecond, probes: 11},
-	Leaf:    {silence: 24 * time.Second, grace: 2 * time.Second, every: 250 * time.Millisecond, probes: 11},
-	Ready:   {silence: 24 * time.Second, grace: 2 * time.Second, every: 250 * time.Millisecond, probes: 11},
+	Leaf:    {silence: guestSilence, grace: 2 * time.Second, every: 250 * time.Millisecond, probes: 11},
+	Ready:   {silence: guestSilence, grace: 2 * time.Second, every: 250 * time.Millisecond, probes: 11},
 	Busy:    {silence: 1100 * time.Millisecond, grace: time.Hour, every: 100 * time.Millisecond, probes: 9},
 	Carrier: {silence: 1100 * time.Millisecond, grace: time.Hour, every: 100 * time.Millisecond, probes: 9},
 }
@@ -76,7 +76,7 @@ func (g *Group) hear(now mono.Time, p *Peer) {
 	}
 	g.node.hear(now)
 	p.Heard, p.waiting, p.probeAt, p.probes = now, mono.Never, mono.Never, 0
-	p.excused, p.nudges, p.Doubted = 0, 0, false
+	p.excused, p.nudging, p.Doubted = 0, false, false
 }
 
 // hear notes that the network works. Groups that lost every link while it did not dial them all.
@@ -126,8 +126,8 @@ func (g *Group) expectAnswer(now mono.Time, p *Peer) {
 
 // suspect starts pinging p until it is heard.
 func (g *Group) suspect(now mono.Time, p *Peer) {
-	if p.probeAt == mono.Never || p.nudges > 0 {
-		p.probeAt, p.nudges = now, 0
+	if p.probeAt == mono.Never || p.nudging {
+		p.probeAt, p.probes, p.nudging = now, 0, false
 		g.wake(now)
 	}
 }
@@ -158,13 +158,17 @@ func (g *Group) suspectAt(p *Peer) mono.Time {
 		silence += silence / 16 // so that only one end pings
 	}
 	at := p.Heard.Add(silence)
-	if g.quiet(p) {
-		at = p.remote.heard.Add(silence)
+	if min(g.demand, p.demand) < Busy { // a keep-alive will do, or a packet in another channel
+		at = max(p.remote.heard, p.remote.keptAt).Add(silence)
 	}
-	if p.waiting != mono.Never {
-		at = min(at, p.waiting.Add(g.grace(p)))
+	if p.waiting == mono.Never {
+		return at
 	}
-	return at
+	unanswered := p.waiting.Add(g.grace(p))
+	if g.quiet(p) && g.node.heard > p.waiting { // in a flood, a link may carry several messages one way and none back
+		unanswered = max(unanswered, p.confirmedAt().Add(streamGrace))
+	}
+	return min(at, unanswered)
 }
 
 // probe counts pings and not time, so a node that was paused condemns nobody when it resumes.
@@ -174,45 +178,63 @@ func (g *Group) probe(now mono.Time, p *Peer) {
 		return
 	}
 	if p.probeAt == mono.Never && p.waiting != mono.Never && g.quiet(p) {
-		p.nudges = nudgeTries + 1
+		p.nudging = true
 	}
 	waits := g.quiet(p) && p.probes < doomed && p.remote.waitsForProber(now, p)
 	p.probeAt = now.Add(max(pace.every, p.RTT()/2, g.node.rtt/2))
-	if g.wake(p.probeAt); waits {
-		p.nudges = nudgeTries + 1
-		return
-	}
-	if p.nudges > 0 {
-		if p.nudges--; p.nudges > 0 {
-			g.send(p.route(), p.id, p.session.Nudge(link.KindNudge))
-			return
-		}
-		p.probes = max(p.probes, nudgeTries)
-	}
-	if p.probes >= pace.probes+p.excused+g.lossAllowance() {
+	g.wake(p.probeAt)
+	switch {
+	case waits:
+		p.nudging = true
+	case p.probes >= pace.probes+p.excused+g.lossAllowance():
 		g.condemn(now, p)
-		return
+	case p.nudging && (p.probes < nudgeTries || g.nudgesSuffice(p)):
+		g.send(p.route(), p.id, p.session.Nudge(link.KindNudge))
+		p.probes++
+		p.Doubted = p.probes > nudgeTries
+	default:
+		p.nudging = false
+		g.pingSuspect(now, p)
 	}
+}
+
+// pingSuspect sends one round of pings. Later rounds also try the other ways in which the link could come back.
+func (g *Group) pingSuspect(now mono.Time, p *Peer) {
 	n := g.node
 	deaf := now.Sub(n.heard) > outage
 	if deaf && min(g.demand, p.demand) >= Busy && p.excused < deafProbes {
 		p.excused++
 	}
 	g.ping(now, p)
-	if p.Doubted = p.probes >= doubtAfter; p.Doubted && pace != &paces[Idle] {
+	p.Doubted = p.probes >= doubtAfter
+	if p.Doubted && min(g.demand, p.demand) > Idle {
 		g.ping(now, p)
 	}
 	if now.Sub(n.self.movedAt) < moveSettles && !p.Public && !p.Relayed {
 		g.call(p.id)
 	}
-	if p.probes++; p.probes%resumeEvery == 0 {
-		if !g.introduced() {
-			g.dial(now, p.contact(), intent{purpose: link.Connect, rounds: 2, relay: p.Relayed, resumes: p})
-		}
-		if now.Sub(n.heard) > time.Second {
-			g.scout(now) // its address may have changed
-		}
+	p.probes++
+	if p.probes%resumeEvery != 0 {
+		return
 	}
+	if !g.introduced() {
+		g.dial(now, p.contact(), intent{purpose: link.Connect, rounds: 2, relay: p.Relayed, resumes: p})
+	}
+	if now.Sub(n.heard) > time.Second && !g.addressHolds(p) {
+		g.scout(now)
+	}
+}
+
+// addressHolds reports whether others have reached this node since it began to probe a quiet link. The link's silence
+// then does not come from a change of this node's address.
+func (g *Group) addressHolds(p *Peer) bool {
+	return g.quiet(p) && max(g.node.heard, g.node.reachedAt) > p.remote.probingAt
+}
+
+// nudgesSuffice reports whether pings would find no more than nudges do. Only a ping tells a neighbour of a new
+// address, and a symmetric NAT may have changed its port for that neighbour alone.
+func (g *Group) nudgesSuffice(p *Peer) bool {
+	return g.introduced() && !g.Symmetric() && g.addressHolds(p)
 }
 
 // condemn drops a dead link, and with it the quiet ones to the same node if that is silent on all. Other nodes

@@ -61,6 +61,7 @@ type Node struct {
 	deadline    mono.Time
 	rtt         time.Duration // smoothed over all links
 	heard       mono.Time     // when anything genuine last arrived
+	reachedAt   mono.Time     // when a nod or an echo last did, neither of which is authenticated
 	churnAt     mono.Time     // when a neighbour last vanished without a word
 	ticked      mono.Time
 	keepAliveAt mono.Time
@@ -85,7 +86,7 @@ func NewNode(now mono.Time, key wire.Key, rng *rand.Rand, entropy io.Reader, sui
 		key: key, instance: rng.Uint64(), rng: rng, entropy: entropy, suite: suite, out: out, gauge: noGauge{},
 		byTag: map[link.Tag]*Group{}, links: map[link.ID]*Peer{}, remotes: map[remoteKey]*remote{}, stations: map[netip.AddrPort]*station{},
 		self:  address{started: now, movedAt: mono.LongAgo},
-		heard: mono.LongAgo, churnAt: mono.LongAgo, ticked: now, recheckAt: mono.Never, echoAt: mono.Never,
+		heard: mono.LongAgo, reachedAt: mono.LongAgo, churnAt: mono.LongAgo, ticked: now, recheckAt: mono.Never, echoAt: mono.Never,
 	}
 	n.keepAliveAt = now.Add(keepAliveEvery/2 + n.upTo(keepAliveEvery/2))
 	n.deadline = n.keepAliveAt

@@ -42,9 +42,9 @@ type Peer struct {
 	demand  Demand
 	use     Use
 	reach   link.Reach
-	probes  uint8 // pings since the link fell under suspicion
+	probes  uint8 // nudges and pings since the link fell under suspicion
 	excused uint8 // of those, the ones sent during an outage
-	nudges  uint8 // one more than are left before the pings start; zero unless it is being checked
+	nudging bool  // it is being checked by nudges, and not yet by pings
 	offers  uint8 // times that this end has offered to close the link
 	shed    bool  // this end wants to replace the link
 	planned bool  // it has served a stream, and is revived for the next

@@ -71,7 +71,7 @@ func (r *remote) waitsForProber(now mono.Time, p *Peer) bool {
 func (p *Peer) noticeRestart(now mono.Time) {
 	for _, q := range p.remote.links {
 		if q.instance != p.instance && q.probes < doomed {
-			q.probes, q.nudges, q.Doubted, q.probeAt = doomed, 0, true, now.Add(helloRounds*helloEvery)
+			q.probes, q.nudging, q.Doubted, q.probeAt = doomed, false, true, now.Add(helloRounds*helloEvery)
 			q.group.wake(q.probeAt)
 		}
 	}

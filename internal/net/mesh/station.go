@@ -203,7 +203,7 @@ func (n *Node) repeatEchoes(now mono.Time) {
 func (n *Node) receiveFromIntroducer(now mono.Time, from netip.AddrPort, packet []byte) {
 	switch kind, s := link.Kind(packet[0]), n.stations[from]; {
 	case kind == link.KindKeepAlive && s != nil:
-		s.missed = 0
+		s.missed, n.reachedAt = 0, now
 		n.setDoubted(s, false)
 		n.mapping.echoed(now, from)
 	case kind == link.KindUnknown && s != nil:
