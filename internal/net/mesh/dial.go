@@ -157,8 +157,11 @@ func (g *Group) repeatHello(now mono.Time, p *Peer) {
 	o.sent++
 	o.call = o.call || o.every > 0 && o.sent >= callFrom
 	pause := cmp.Or(o.every, g.node.atPace(helloEvery))
-	if g.settled(now) { // nobody waits for this link, and the member may well be asleep
-		pause, o.rounds = 3*pause/2, min(o.rounds, settledRounds)
+	if g.settled(now) { // the member may well be asleep
+		pause = 3 * pause / 2
+	}
+	if g.settled(now) && len(g.peers) > 0 { // with no link, giving up may mean waiting for the next round
+		o.rounds = min(o.rounds, settledRounds)
 	}
 	o.nextAt = now.Add(pause)
 	g.wake(o.nextAt)
