@@ -56,7 +56,7 @@ func (s *Spreader) chooseRole(now mono.Time) {
 		}
 		*r = role{ready: ready, readyAt: now, since: now}
 	}
-	r.lively = s.lively(now)
+	r.lively = s.lively(now) && !s.small() // among so few, a miss at one member is a large share of the channel
 	// A member that is spent stays so until its uplink has room for twice as much.
 	pushing := (ties - 1) * s.soloRate(now)
 	weak := uplink.Limited && (pushing > usable*uplink.Share || r.spent && 2*pushing > usable*uplink.Share)
