@@ -132,5 +132,5 @@ func (c *Channel) lacksMuch() bool { return c.behind() >= farBehind }
 // catchingUp reports whether it is so far behind that it delivers nothing new.
 func (c *Channel) catchingUp() bool { return !c.streamFlows() && c.lacksMuch() }
 
-// informed reports whether a neighbour has said how far the channel has come.
-func (c *Channel) informed() bool { return c.claims.Any() }
+// informed reports whether a neighbour has said how far the channel has come, in a summary or to end a round of Sync.
+func (c *Channel) informed() bool { return c.claims.Any() || c.syncer.Synced() }
