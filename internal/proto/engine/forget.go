@@ -8,6 +8,8 @@ import (
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/causal"
+	"kestrel.example/skein/internal/proto/fetch"
 	"kestrel.example/skein/internal/proto/pace"
 )
 
@@ -32,19 +34,44 @@ func (c *Channel) appendToLog(b *wire.Bundle) error {
 	if b.Contents.Low >= c.store.FetchFrom() {
 		return c.store.Append(b)
 	}
-	if w, needed := c.store.WaiverFor(b); needed {
+	// A cut is exact for a packed bundle, so one that it covers holds nothing that was written since.
+	exact := !b.Solo() && c.store.InSkipped(b)
+	if w, needed := c.store.WaiverFor(b); needed && !exact {
 		if !c.store.Waiving() {
 			c.store.Waive(w)
 		}
 		return errWaiving
 	}
 	if c.store.Old(b) {
-		c.store.Recognise(b)
-		c.syncer.Changed(c.now())
-		c.outbox.Committed(c.now(), c.peers())
+		c.recognise(b)
 		return nil
 	}
 	return c.store.Append(b)
+}
+
+// recognise counts a bundle that the member's own cut covers as delivered.
+func (c *Channel) recognise(b *wire.Bundle) {
+	c.store.Recognise(b)
+	c.syncer.Changed(c.now())
+	c.outbox.Committed(c.now(), c.peers())
+}
+
+// arrivedOld takes a bundle that the member's own cut covers. Nearly always the member has had it, and fetched it
+// only because something cites or names it. One that spreads as new may be a restored author's, and is reported.
+func (c *Channel) arrivedOld(a *fetch.Arrival) {
+	b := a.Bundle
+	if !a.History {
+		c.shareRefetched(b, c.server.Obtained(c.now(), b, a.Holders))
+	}
+	// A member that has fetched a bundle announces it with the last hop count, and so do all after it.
+	if a.Hop.Next() < frame.FarHop {
+		c.retryLaterIf(c.graph.Add(b, causal.Origin{Source: causal.Source(a.From.Slot), At: c.now()}))
+		return
+	}
+	c.recognise(b)
+	if c.graph.Awaits(b.ID) {
+		c.planRecheck()
+	}
 }
 
 // IgnoresCites reports whether b is part of history that the member does not wait for.

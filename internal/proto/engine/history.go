@@ -200,6 +200,7 @@ func (c *Channel) applyWaivers() {
 		if len(w.Gaps) > 0 {
 			c.retryLaterIf(c.graph.Unpack(w.Gaps[0].Height))
 		}
+		c.noticeOwnIn(w.Cut)
 		gaps := c.store.ApplyWaiver()
 		c.history.GivenUp(gaps)
 		for _, id := range gaps {

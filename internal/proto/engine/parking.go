@@ -138,10 +138,7 @@ func (c *Channel) arrived(a *fetch.Arrival) {
 		}
 		return
 	case c.store.Old(b):
-		if !a.History {
-			c.shareRefetched(b, c.server.Obtained(c.now(), b, a.Holders))
-		}
-		c.retryLaterIf(c.graph.Add(b, causal.Origin{Source: causal.Source(a.From.Slot), At: c.now()}))
+		c.arrivedOld(a)
 		return
 	case !c.admits(*a):
 		c.planReview()

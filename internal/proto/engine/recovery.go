@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/history"
@@ -99,6 +100,16 @@ func (c *Channel) noticeOwn(b *wire.Bundle) {
 		if m := &b.Messages[i]; m.SentBy(key, c.settings.Mark) && c.forgot(m.ID) {
 			c.beginRecovery(causeCopy, m.ID)
 		}
+	}
+}
+
+// noticeOwnIn looks for the same in a borrowed cut, which is all that is left of history that nobody keeps.
+func (c *Channel) noticeOwnIn(borrowed cut.Cut) {
+	if len(c.early) == 0 {
+		return
+	}
+	if last := c.early[len(c.early)-1]; borrowed.Covers(last.Chain(), last.ID.Height+1) {
+		c.beginRecovery(causeCopy)
 	}
 }
 

@@ -15,7 +15,11 @@ import (
 	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/proto/pace"
 	"kestrel.example/skein/internal/store"
+	"time"
 )
+
+// standstill is how long a neighbour's top stays the same before it no longer counts as catching up.
+const standstill = 2 * time.Second
 
 // Member is what History may ask about its member. No question changes state.
 type Member interface {
@@ -81,9 +85,9 @@ type neighbour struct {
 	// metAt is when the link came up, and end where the log ended then.
 	metAt mono.Time
 	end   store.Position
-	// top is from its last summary, if summarised.
-	top        uint64
-	summarised bool
+	// top is from its last summary, and topAt is when it first named that, or zero.
+	top   uint64
+	topAt mono.Time
 }
 
 // History is one member's state in one channel.
@@ -203,9 +207,10 @@ func (h *History) downloaded(now mono.Time, past *Past) {
 // therefore fetched only once its top stands still, as it does if it waits at a gap with a message of its own.
 func (h *History) Heads(now mono.Time, from *mesh.Peer, summary *frame.Summary, floor uint64) []wire.ID {
 	n := h.neighbours.At(from)
-	moving := !n.summarised || n.top != summary.Top
-	n.top, n.summarised = summary.Top, true
-	if moving && summary.Top+1 < floor {
+	if n.topAt == 0 || n.top != summary.Top {
+		n.top, n.topAt = summary.Top, now
+	}
+	if now.Sub(n.topAt) < standstill && summary.Top+1 < floor {
 		return nil
 	}
 	for _, id := range summary.Heads {

@@ -324,6 +324,8 @@ func TestLowHeadsAreFetchedOnceTheirHolderStandsStill(t *testing.T) {
 	}
 	p.same("first", named(10, 0), nil)
 	p.same("rising", named(20, 0), nil)
+	p.same("repeated", named(20, 0), nil)
+	p.now = p.now.Add(2 * time.Second)
 	p.same("still", named(20, 0), at(20))
 	p.same("above the floor", named(200, 300), at(200))
 	p.decide(a)
