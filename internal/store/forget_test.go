@@ -65,7 +65,7 @@ func TestForgettingIsExactOnBothSides(t *testing.T) {
 		t.Fatal(s.Lookup(away.ID), s.Lookup(restored.ID))
 	}
 	mixed, end := pack(s.Heads(), away, restored, lost), s.End()
-	waiver, _ := s.WaiverFor(mixed)
+	waiver := s.WaiverFor(mixed)
 	same(t, "reported", waiver.Gaps, []wire.ID{lost.ID})
 	must(t, errors.Join(s.Append(mixed), s.Flush()))
 	added, err := readFrom(s, end)

@@ -111,14 +111,14 @@ func (s *Store) InSkipped(b *wire.Bundle) bool {
 // FetchFrom returns the height under which a neighbour's unknown bundle is most likely trimmed or skipped history.
 func (s *Store) FetchFrom() uint64 { return max(s.Horizon(), s.waivers.skipUnder) }
 
-// WaiverFor returns what must be waived before b is taken, if anything.
+// WaiverFor returns what must be waived before b is taken, which is usually nothing.
 //
 // A cut is exact for a packed bundle, whose series is new after a restore. But a message that it covers may be a
 // restored author's new one. So one that the member's own cut keeps out is reported. And where a lone message's deps
 // are not followed, anything lower may be among its ancestors.
-func (s *Store) WaiverFor(b *wire.Bundle) (w Waiver, needed bool) {
+func (s *Store) WaiverFor(b *wire.Bundle) (w Waiver) {
 	if !b.Solo() && s.Old(b) {
-		return w, false
+		return w
 	}
 	waitedFor := func(id wire.ID) bool { return !s.Has(id) && !s.GivenUp(id) }
 	for i := range b.Messages {
@@ -129,7 +129,7 @@ func (s *Store) WaiverFor(b *wire.Bundle) (w Waiver, needed bool) {
 	if b.Solo() && b.ID.Height > s.waivers.lateUnder && slices.ContainsFunc(b.Cites, waitedFor) {
 		w.LateUnder = b.ID.Height
 	}
-	return w, len(w.Gaps) > 0 || w.LateUnder > 0
+	return w
 }
 
 // skips reports whether m is to be kept out of the log.

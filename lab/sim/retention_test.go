@@ -127,6 +127,23 @@ func TestMemberThatHasForgottenEvenTheIDsGetsEachNewMessageOnce(t *testing.T) {
 	bob.hears(time.Minute, anew, archive.say("welcome, all"))
 }
 
+func TestRareAuthorCausesNoGapWhereItsLastMessageIsForgotten(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	s.invite.RetainBytes = storageCap
+	alice, bob := s.pair()
+	s.invite.RetainBytes = 0
+	rare := s.join()
+	first := rare.say("see you")
+	s.allArrive(10 * time.Second)
+	forgetIDs(s, alice)
+	s.expect(!bob.channel.Holds(first), "Bob has trimmed it")
+
+	bob.hears(time.Minute, rare.say("back again"))
+	s.wait(10 * time.Second)
+	s.expect(bob.status().Skipped == 0, "Bob has had everything, and reports %v", bob.status().Gaps)
+}
+
 func TestRestoredAuthorThatIsOlderThanTheRecordIsReportedByID(t *testing.T) {
 	s := newStory(t, setting{})
 	archive := s.join()

@@ -11,6 +11,7 @@ import (
 	"kestrel.example/skein/internal/proto/causal"
 	"kestrel.example/skein/internal/proto/fetch"
 	"kestrel.example/skein/internal/proto/pace"
+	"kestrel.example/skein/internal/store"
 )
 
 // Under its horizon a member cannot tell by an ID whether it has had a bundle. It fetches the bundle, and goes by
@@ -31,22 +32,38 @@ var errWaiving = errors.New("a gap is being stored")
 // appendToLog logs b, or counts it as delivered if it was trimmed here. Whatever that may leave undelivered is
 // reported first, so that nothing comes twice and nothing is dropped in silence.
 func (c *Channel) appendToLog(b *wire.Bundle) error {
+	if start := c.settings.Start; start != nil && b.Contents.Low < start.Height && c.store.WholeFrom() < start.Height {
+		// The store has lost its record of the start, so any lower message may precede what the log has.
+		return c.waiveFirst(store.Waiver{Start: start.Height, LateUnder: start.Height})
+	}
 	if b.Contents.Low >= c.store.FetchFrom() {
 		return c.store.Append(b)
 	}
 	// A cut is exact for a packed bundle, so one that it covers holds nothing that was written since.
 	exact := !b.Solo() && c.store.InSkipped(b)
-	if w, needed := c.store.WaiverFor(b); needed && !exact {
-		if !c.store.Waiving() {
-			c.store.Waive(w)
+	w := c.store.WaiverFor(b)
+	for i := range b.Messages {
+		// A member has had its own messages. It may get the carrier's bundles of them only after a long catch-up.
+		if m := &b.Messages[i]; m.SentBy(c.node.Key(), c.settings.Mark) {
+			w.Gaps = slices.DeleteFunc(w.Gaps, func(id wire.ID) bool { return id == m.ID })
 		}
-		return errWaiving
+	}
+	if !exact && (len(w.Gaps) > 0 || w.LateUnder > 0) {
+		return c.waiveFirst(w)
 	}
 	if c.store.Old(b) {
 		c.recognise(b)
 		return nil
 	}
 	return c.store.Append(b)
+}
+
+// waiveFirst has the next commit store w, and refuses a bundle until then.
+func (c *Channel) waiveFirst(w store.Waiver) error {
+	if !c.store.Waiving() {
+		c.store.Waive(w)
+	}
+	return errWaiving
 }
 
 // recognise counts a bundle that the member's own cut covers as delivered.
