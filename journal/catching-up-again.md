@@ -7,7 +7,7 @@ in the same hours, so compare within a row or table only. A scenario with a numb
 
 | Case | Before | After | Bar |
 | --- | --- | --- | --- |
-| `long-split`, catch-up p99 | 36-61 s | 15-19 s | 20 |
+| `long-split`, catch-up p99 | 36-61 s | 15-20.5 s | 20 |
 | `landing`, seed 1 | 81 and 39 s | 26 and 21 s, no send refused | 60 |
 | `herd` at 30; at its full 400 | 80 s; not run | 31-34 s; 39 s | 90 |
 | `return`, seed 1 | 16 s, most upload 5.3 Mbit/s | 16.7 s, 4.7 | 20, 5 |
@@ -15,6 +15,7 @@ in the same hours, so compare within a row or table only. A scenario with a numb
 | A TCP upload beside a catch-up, 20 ms queue, real | 273 of 1,911 kbit/s | 1,337 | a quarter |
 | A reader on 0.3 Mbit/s, worst wait, real | 27 s | 5.2, 6.2 and 9.6 s | 10 |
 | Catch-up after a kill: `peak` at 2,000; `rush` at 400 | 1.5 s; 5.3 s | 2.1 s; 3-6 s | 1.5; 4. **Missed** |
+| `pile-up` at 250, wait p99 | 480 ms | 0.9-1.3 s, when last run. In the one trace, a stuck standby took over. | 600. **Missed** |
 | The herd story on 3 Mbit/s downlinks | 51-70 s | 66 s | 43. **Missed** |
 
 The last bar is the line's own limit with no headers, as [repair.md](repair.md) shows, so that story stays at 6 Mbit/s.
@@ -68,6 +69,7 @@ Telling a short queue from a radio took three tries:
 
 **Equal parts.** Multiplicative growth let one of twenty links take most of a downlink, and its server then passed its allowance. A target that shrinks with the
 window helped little (most upload 9.5 to 5-8 Mbit/s). Lifting the allowance only after a second in which history never stopped waiting brought it to 4.7.
+Small windows at first aimed at up to 100 ms. With 50, the story of live messages beside history on thin uplinks missed its 500 ms on none of seven fresh seeds, against two.
 
 ## Members behind one full queue
 
@@ -90,6 +92,7 @@ Letting links at their least window sit out gave 19, 25, 26 and 43 against 20, 3
 Three faults added up. Stripes of tiny bundles took over three times the stream's bytes. A stream that filled the path to one neighbour kept all history off that path, which
 had a share only of the uplink (worst waits of 12-16 s on four seeds of eight, and under 10 on all with the share). And the rule that takes a member off the stripes waited for 128 queued bundles, and
 ended with one timely bundle. The margin is still thin, because on a LAN a carrier publishes 38 bundles a second for 60 messages.
+Leaving the stripes sooner may have a price: in the herd story the p99 wait was 0.5-0.8 s before and 0.5-2.2 s after, in the seconds in which the newcomers finish. Other changes came between.
 
 ## What each rule was worth
 
