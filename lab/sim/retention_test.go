@@ -127,20 +127,19 @@ func TestMemberThatHasForgottenEvenTheIDsGetsEachNewMessageOnce(t *testing.T) {
 	bob.hears(time.Minute, anew, archive.say("welcome, all"))
 }
 
-func TestRareAuthorCausesNoGapWhereItsLastMessageIsForgotten(t *testing.T) {
+func TestForgottenHeadOfAReturningMemberCausesNoGap(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, setting{})
 	s.invite.RetainBytes = storageCap
-	alice, bob := s.pair()
-	s.invite.RetainBytes = 0
-	rare := s.join()
-	first := rare.say("see you")
+	alice, bob, away := s.trio()
+	head := alice.say("see you")
 	s.allArrive(10 * time.Second)
+	away.kill()
 	forgetIDs(s, alice)
-	s.expect(!bob.channel.Holds(first), "Bob has trimmed it")
+	s.expect(!bob.channel.Holds(head), "Bob has trimmed it")
 
-	bob.hears(time.Minute, rare.say("back again"))
-	s.wait(10 * time.Second)
+	away.restart()
+	s.wait(time.Minute)
 	s.expect(bob.status().Skipped == 0, "Bob has had everything, and reports %v", bob.status().Gaps)
 }
 

@@ -39,8 +39,6 @@ func (c *Channel) appendToLog(b *wire.Bundle) error {
 	if b.Contents.Low >= c.store.FetchFrom() {
 		return c.store.Append(b)
 	}
-	// A cut is exact for a packed bundle, so one that it covers holds nothing that was written since.
-	exact := !b.Solo() && c.store.InSkipped(b)
 	w := c.store.WaiverFor(b)
 	for i := range b.Messages {
 		// A member has had its own messages. It may get the carrier's bundles of them only after a long catch-up.
@@ -48,7 +46,7 @@ func (c *Channel) appendToLog(b *wire.Bundle) error {
 			w.Gaps = slices.DeleteFunc(w.Gaps, func(id wire.ID) bool { return id == m.ID })
 		}
 	}
-	if !exact && (len(w.Gaps) > 0 || w.LateUnder > 0) {
+	if (len(w.Gaps) > 0 || w.LateUnder > 0) && !c.packedLongAgo(b) {
 		return c.waiveFirst(w)
 	}
 	if c.store.Old(b) {
@@ -56,6 +54,21 @@ func (c *Channel) appendToLog(b *wire.Bundle) error {
 		return nil
 	}
 	return c.store.Append(b)
+}
+
+// packedLongAgo reports whether b is a packed bundle of skipped history, or an old one of a carrier's with nothing new
+// in it. Two carriers may pack the same messages, and one's bundle may turn up only when a member returns with it.
+func (c *Channel) packedLongAgo(b *wire.Bundle) bool {
+	if b.Solo() {
+		return false
+	}
+	carried, fresh := false, b.ID.Height >= c.store.Horizon()
+	for i := range b.Messages {
+		m := &b.Messages[i]
+		carried = carried || m.Author != b.Publisher
+		fresh = fresh || !c.store.Forgotten().CoversMessage(m)
+	}
+	return carried && !fresh || c.store.InSkipped(b)
 }
 
 // waiveFirst has the next commit store w, and refuses a bundle until then.
