@@ -64,3 +64,32 @@ The first version passed 600 seeds under the old judge. A stricter judge, and re
 
 The package and its glue did not come to half of the 1,620 lines that they replace. The search and the moving of cuts stayed as they were, and the table above added about 250 lines.
 What went is state: the heights that guard giving up went from eleven to five, none of which keeps a message out, and `conclude`'s 26 branches became three phases.
+
+## False gaps under the horizon
+
+A member with retention remembers only its last 13,000 or so IDs. An older message that its own cut covers is either one that it has had, or a restored
+author's new one. The first version reported every such message as a gap. The drawn seeds are too short to overrun the record, so 4,000 of them passed.
+`forgetful.toml` on a fresh seed did not: 1,116 reports named a message that the member had delivered.
+
+The table counts such false reports in simulated runs. Each row adds to the one before, unless it says that it lost.
+
+| Rule | Seed 71 | Seed 72 | Seed 75 |
+| --- | --- | --- | --- |
+| Report every covered message | 1,116 | | |
+| A lone message only if it spreads as new, or its author serves it after later ones | 184 | 11 | |
+| Lost: never report a lone message, and leave it to the author to pack it anew | 0 | 135 | |
+| A lone message only if it spreads as new | 122 | 9 | |
+| A hop count of 14 is not new, since relays give that to what they have fetched | 10 | 136 | |
+| Never the member's own message | 0 | 136 | 1,020 |
+| Not a carrier's old bundle with nothing new in it | | | 11 |
+
+Other changes landed between the rows, so a seed is not the same run throughout. The third row lost to `TestRestoredAuthorThatIsOlderThanTheRecordIsReportedByID`:
+a reply arrived before the author had noticed anything, with no gap. Calling a message at the very top of its chain "had" lost too, because a restored
+author's first message can have just that height.
+
+**What is left is not exact.** An author that went offline before it saw its last message published hands it over again on its return. If that is after
+the record has moved on, every member with retention reports it: those are the 136. The error is on the safe side, a report of a hole that is none.
+Two exact cures were not built. The cut could keep a few bytes of each chain's last ID. Or a returning author could ask its neighbours before it hands over again.
+
+The same runs showed that a member from now fetched up to 256 old messages whenever a neighbour that was catching up repeated one summary. A top must now stand
+still for 2 s before its heads are fetched.
