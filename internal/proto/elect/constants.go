@@ -13,13 +13,13 @@ const (
 	leastChannel, veryLarge = 3, 1500
 	// From leastPlanned members a channel names its crew and finds its links before any stream.
 	leastPlanned = 14
-	// A channel is busy from busyRate messages a second, where bundles become cheaper than solo messages, and a little
-	// sooner with burstCount within burstMemory. It stays busy until it has been under calmRate for busyHold.
-	busyRate, calmRate      = 22, 13
-	burstCount, burstMemory = 8, 100 * time.Millisecond
+	// A channel is busy from busyRate messages a second, which chance bursts of a channel with 10 do not reach. It stays
+	// busy until it has been under calmRate, where bundles cost as much as solo messages, for busyHold.
+	busyRate, calmRate, busyHold = 25, 16, 5 * time.Second
+	// Messages are flowing while several come within burstMemory.
+	burstMemory = 100 * time.Millisecond
 	// From floodLoss a flood over four links misses many members, and a roster takes lossyTries times as long to spread.
 	floodLoss, lossyTries = 0.4, 3
-	busyHold              = 5 * time.Second
 	// A stream has stopped after leastPause and four round trips without a bundle.
 	leastPause = 400 * time.Millisecond
 	// A stream counts in full once leastBundles of it have come, so that a few large ones prove nothing.

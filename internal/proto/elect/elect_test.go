@@ -177,10 +177,10 @@ func TestFewMessagesMakeAChannelBusyIfMostPacketsAreLost(t *testing.T) {
 		m.loss = loss
 		for range 100 {
 			m.Observe(m.now, &wire.Bundle{Messages: make([]wire.Message, 1), Raw: []byte{3}})
-			m.run(62 * time.Millisecond)
+			m.run(52 * time.Millisecond)
 		}
 		if m.Busy(m.now) != busy {
-			t.Errorf("at 16 messages a second and a loss of %v, busy is %v", loss, !busy)
+			t.Errorf("at 19 messages a second and a loss of %v, busy is %v", loss, !busy)
 		}
 	}
 }

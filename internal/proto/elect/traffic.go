@@ -117,11 +117,10 @@ func (e *Election) count(now mono.Time, messages float64) {
 	t.rate.Add(now, time.Second, messages)
 	t.burst.Add(now, burstMemory, messages)
 	t.lastRate = t.rate.Rate(now, time.Second)
-	// A few messages that a delay has bunched are no burst, and another channel's backlog is not this one's.
-	burst := t.burst.Count(now, burstMemory) >= burstCount
+	// Another channel's backlog is not this one's.
 	backlog := e.Out.Wait(now, pace.Relay) - e.Out.Wait(now, pace.Control)
-	if t.lastRate >= busyRate || t.lastRate >= calmRate && busy || t.lastRate >= (calmRate+busyRate)/2 && burst ||
-		t.lastRate >= calmRate && (backlog > e.Trip() || e.Lossy()) { // few get through, which does not mean that few are written
+	congested := backlog > e.Trip() || e.Lossy() // few get through, which does not mean that few are written
+	if t.lastRate >= busyRate || t.lastRate >= calmRate && (busy || congested) {
 		t.busyUntil = now.Add(busyHold)
 	}
 }
