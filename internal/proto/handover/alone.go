@@ -119,7 +119,7 @@ func (q *Queue) turn(now mono.Time, v *View, failed bool) mono.Time {
 	}
 	crowded := q.solos.Rate(now, soloMemory) > affordable || v.Busy && (q.out.Wait(now, pace.Relay) > v.Trip || v.Lossy && v.Crew == nil)
 	switch {
-	case q.turnAt == mono.Never && !crowded && !(failed && v.Busy): // in a calm channel few authors give up together
+	case q.turnAt == mono.Never && !crowded && (!failed || !v.Busy): // in a calm channel few authors give up together
 		return now
 	case q.turnAt == mono.Never:
 		q.waitingSince = now
