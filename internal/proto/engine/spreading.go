@@ -65,6 +65,7 @@ func (c *Channel) receiveSpreading(kind frame.Kind, from *mesh.Peer, r *wire.Rea
 	switch kind {
 	case frame.KindPush:
 		if f := frame.ReadPush(r); r.Err() == nil && fetching {
+			c.spreader.Pushed(from, f.Piece.ID)
 			c.takePush(from, f.Piece, f.Hop)
 		}
 	case frame.KindStripe:

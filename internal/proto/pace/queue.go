@@ -65,6 +65,20 @@ func (q *Queue) Post(now mono.Time, to netip.AddrPort, terms Terms, data []byte)
 	q.add(now, o, terms, data)
 }
 
+// Withdraw implements Sender.
+func (q *Queue) Withdraw(to *mesh.Peer, key uint64) {
+	o := *q.links.At(to)
+	if o == nil || o.peer != to {
+		return
+	}
+	list, before, f := o.withKey(key)
+	if f != nil {
+		q.remove(o, list, before, f)
+		f.free()
+		q.settle(o)
+	}
+}
+
 // Wait implements Sender.
 func (q *Queue) Wait(now mono.Time, class Class) time.Duration {
 	s := q.scheduler

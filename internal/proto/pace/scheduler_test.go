@@ -144,6 +144,19 @@ func TestKeyReplacesAFrameAndKeepsItsTurn(t *testing.T) {
 	s.expect(t, time.Second, "other")
 }
 
+func TestWithdrawnFrameIsNotSent(t *testing.T) {
+	s := newScript(2)
+	q, keyed := s.Open(s), Terms{Life: time.Second, Linger: 100 * ms, Key: 7}
+	q.Send(s.now, s.peers[0], keyed, []byte("withdrawn"))
+	q.Send(s.now, s.peers[1], keyed, []byte("other"))
+	q.Withdraw(s.peers[0], 7)
+	q.Withdraw(s.peers[1], 8)
+	s.expect(t, time.Second/2, "other")
+	if s.Deadline() != mono.Never {
+		t.Error("a frame that was withdrawn still has a timer")
+	}
+}
+
 func TestLateFramesAndThoseForALostLinkAreDropped(t *testing.T) {
 	s := newScript(2)
 	s.limit(10_000)

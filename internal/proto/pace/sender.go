@@ -56,6 +56,8 @@ type Sender interface {
 	Send(now mono.Time, to *mesh.Peer, terms Terms, frame []byte)
 	// Post queues a frame for a letter, to a member that need not be a neighbour.
 	Post(now mono.Time, to netip.AddrPort, terms Terms, frame []byte)
+	// Withdraw drops the frame of that key that still waits for a neighbour, if there is one.
+	Withdraw(to *mesh.Peer, key uint64)
 	// Wait returns about how long a frame of that class would wait if it were queued now.
 	Wait(now mono.Time, class Class) time.Duration
 	// Uplink returns what is known of the node's uplink.

@@ -72,6 +72,8 @@ const (
 	livelyCount, floodMisses, floodTime = 4.0, 0.003, 400 * time.Millisecond
 	// maxPushed is the longest bundle that is pushed whole, in bytes. A longer one is offered.
 	maxPushed = 7424
+	// From largeChannel members the two ends of a tie take turns in a lone message's last hops.
+	largeChannel = 1024
 	// Very many phones pay for the copies of a channel with leanChannel members. From leanRate bytes a second only
 	// leanTies push there, and one more offers.
 	leanChannel, leanRate, leanTies = 4096, 1500, 2

@@ -55,6 +55,11 @@ func (s *Spreader) lively(now mono.Time) bool {
 // soloRate returns the bytes a second of one copy of the bundles that travel whole.
 func (s *Spreader) soloRate(now mono.Time) float64 { return s.traffic.solos.Rate(now, trafficMemory) }
 
+// lean reports whether the channel is so large and steady that offers take the place of some pushes.
+func (s *Spreader) lean(now mono.Time) bool {
+	return s.setting.Members >= leanChannel && s.soloRate(now) > leanRate
+}
+
 // tie returns how whole bundles go over a link.
 func (l *link) tie() frame.Tie {
 	if l.quiet && l.heard.Tie == frame.TieUnsaid {
@@ -75,7 +80,7 @@ func (s *Spreader) chooseTies(now mono.Time) {
 		pushes = s.enoughTies()
 		total = pushes
 	}
-	if s.setting.Members >= leanChannel && s.soloRate(now) > leanRate {
+	if s.lean(now) {
 		pushes, total = leanTies, leanTies+1
 	}
 	isSource := s.sources()
@@ -156,6 +161,7 @@ func (s *Spreader) pass(now mono.Time, b *wire.Bundle, hop frame.Hop, holders []
 	pushes := hop < frame.FarHop && (len(b.Raw) <= maxPushed || s.paired()) && (hop == 0 || !s.role.spent)
 	// In a silent channel a hub has so many links that one has brought it the bundle before the last hops.
 	late := !s.role.ready && !s.role.lively && hop > 1 && math.Pow(ties, float64(hop)) >= float64(s.setting.Members)
+	takesTurns := b.Solo() && shape.K() == 1 && s.takesTurns(now, hop)
 	others := 0
 	if pushes && shape.K() == 1 {
 		others = s.headStart(int(hop), flood{float64(s.setting.Members), 1, headFanOut, headShare})
@@ -171,7 +177,10 @@ func (s *Spreader) pass(now mono.Time, b *wire.Bundle, hop frame.Hop, holders []
 		if late && peer.Hub() {
 			tie = min(tie, frame.TieOffer)
 		}
-		if tie == frame.TiePush && pushes && (hop == 0 || wait < peer.RTT()) {
+		pushed := tie == frame.TiePush && pushes && (hop == 0 || wait < peer.RTT())
+		if pushed && takesTurns && s.yields(peer, b.ID) {
+			s.pushLater(now, peer, b, hop)
+		} else if pushed {
 			s.push(now, peer, b, shape, hop)
 		} else if tie >= frame.TieOffer {
 			s.offer(now, peer, frame.Have{Hop: min(hop, frame.FarHop-1), ID: b.ID})

@@ -54,6 +54,11 @@ func (s *Sender) add(f Frame, most int) {
 	s.Frames = append(s.Frames, f)
 }
 
+// Withdraw implements pace.Sender.
+func (s *Sender) Withdraw(to *mesh.Peer, key uint64) {
+	s.Frames = slices.DeleteFunc(s.Frames, func(f Frame) bool { return f.Key == key && f.To == to })
+}
+
 // Wait implements pace.Sender.
 func (s *Sender) Wait(_ mono.Time, class pace.Class) time.Duration { return s.Waits[class] }
 
