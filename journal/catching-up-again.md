@@ -11,9 +11,9 @@ in the same hours, so compare within a row or table only. A scenario with a numb
 | `landing`, seed 1 | 81 and 39 s | 26 and 21 s, no send refused | 60 |
 | `herd` at 30; at its full 400 | 80 s; not run | 31-34 s; 39 s | 90 |
 | `return`, seed 1 | 16 s, most upload 5.3 Mbit/s | 16.7 s, 4.7 | 20, 5 |
-| `stuck-quarter`, seed 1 | p99 2-3 s on 1.9 Mbit/s | 421 ms on 1.12 | 550, 1.35 |
+| `stuck-quarter` | p99 2-3 s on 1.9 Mbit/s | Seed 1: 421 ms on 1.12. Seed 2: 2.1 s on 1.07, from the four seconds after the gap opens, not traced. | 550, 1.35. **The wait is missed on seed 2** |
 | A TCP upload beside a catch-up, 20 ms queue, real | 273 of 1,911 kbit/s | 1,337 | a quarter |
-| A reader on 0.3 Mbit/s, worst wait, real | 27 s | 5.2, 6.2 and 9.6 s | 10 |
+| A reader on 0.3 Mbit/s, worst wait, real | 27 s | 5.2, 6.2 and 9.6 s; at bc075e8, 4.1 to 19.6 | 10. **Not reliably met** |
 | Catch-up after a kill: `peak` at 2,000; `rush` at 400 | 1.5 s; 5.3 s | 2.1 s; 3-6 s | 1.5; 4. **Missed** |
 | `pile-up` at 250, wait p99 | 480 ms | 0.9-1.3 s, when last run. In the one trace, a stuck standby took over. | 600. **Missed** |
 | The herd story on 3 Mbit/s downlinks | 51-70 s | 66 s | 43. **Missed** |
@@ -69,7 +69,8 @@ Telling a short queue from a radio took three tries:
 
 **Equal parts.** Multiplicative growth let one of twenty links take most of a downlink, and its server then passed its allowance. A target that shrinks with the
 window helped little (most upload 9.5 to 5-8 Mbit/s). Lifting the allowance only after a second in which history never stopped waiting brought it to 4.7.
-Small windows at first aimed at up to 100 ms. With 50, the story of live messages beside history on thin uplinks missed its 500 ms on none of seven fresh seeds, against two.
+Small windows aim at up to 100 ms. With 50 (bc075e8), the story of live messages beside history on thin uplinks missed its 500 ms on none of seven fresh seeds, against two.
+But a member with one thin source gained -2,917, 6,781 and 7,105 messages in 20 s, against 8,123 to 9,563, so that was taken back.
 
 ## Members behind one full queue
 

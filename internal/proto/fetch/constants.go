@@ -62,7 +62,7 @@ const (
 	trickle = 32
 	// queueTarget is the queueing delay, beyond jitter, that a catch-up keeps up. It keeps the bottleneck busy
 	// through a lost request, and is added to the wait of live messages that share it.
-	// That is the target of a link whose window is at most evenWindow.
+	// That is the target of a link whose window is evenWindow.
 	queueTarget, evenWindow = 50 * time.Millisecond, 32 * piece.MaxLen
 	// plainTries is how often history is asked for with no spare piece. At 15% loss one bundle in 20 takes more.
 	plainTries = 3

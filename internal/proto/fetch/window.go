@@ -88,7 +88,7 @@ func (w *window) pieces(windows float64) uint8 {
 // target returns the queueing delay to aim at. It is shorter for a larger window, as in Swift, so that links which
 // share a bottleneck tend to equal parts of it.
 func (w *window) target() time.Duration {
-	scale := min(0.2+0.8*math.Sqrt(evenWindow/w.bytes), 1)
+	scale := min(0.2+0.8*math.Sqrt(evenWindow/w.bytes), 2)
 	return time.Duration(scale*float64(queueTarget)) + 2*w.jitter
 }
 
