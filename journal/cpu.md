@@ -1,7 +1,7 @@
 # CPU on real processes
 
 **Problem.** A delivery cost 183-195 µs, against a target of 100. The first design ended at 114-129 on an idle machine, and
-[the second](#after-the-second-design) costs more, so the target is still missed. Figures are real and from 32-core AMD EPYC virtual machines, unless marked simulated.
+[the second](#after-the-second-design) costs more. [The third round](#the-third-round) won back 3 to 7%, so the target is still missed. Figures are real and from 32-core AMD EPYC virtual machines, unless marked simulated.
 
 ## Result
 
@@ -154,3 +154,111 @@ is quicker here and uses **more** CPU, which I had not expected. It is the timer
 0.66-0.76 of the core with it and 0.61-0.66 with the runtime's timers, whose packets were 17-29 ms late against 8-13. It stays,
 since a phone has one node in its process. One run on a machine at a load of 175 had a p99 of 8 s. This busy channel has 200
 members and so the longer gap, and packets between real machines cost more than loopback's.
+
+## The third round
+
+The bar was 0.7 of ee477e0's CPU a delivery, and the goal 0.4. **Both are missed: the ratio of medians is 0.97 on `fifty.toml` and 0.93 on `peak-small.toml`.**
+That gain came with the protocol's fewer packets, and none of it from the driver. `skein node` on a machine with many cores did reach 0.73.
+
+The whole scenarios, seed 1, in turn on an otherwise idle machine. No promise was broken.
+
+| | ee477e0 | `2fed0a5` |
+| --- | --- | --- |
+| `fifty.toml`, CPU s a million | 140 / 138 / 142 | 140 / 136 / 135 |
+| Wait p99, ms | 266 / 279 / 267 | 247 / 246 / 244 |
+| Packets a second | 294-295 | 256-257 |
+| Most memory, MB | 19.4 / 19.4 / 19.6 | 19.3 / 19.4 / 19.1 |
+| `peak-small.toml`, CPU s a million | 144 / 138 / 133 | 126 / 132 / 128 |
+| Wait p99, ms | 588 / 717 / 633 | 303 / 295 / 321 |
+| Packets a second | 289-290 | 240-242 |
+| Most memory, MB | 20.7 / 20.4 / 20.4 | 19.8 / 20.2 / 19.8 |
+
+One run of each version lasted to the end of its `settle`, although the judge found everything delivered and confirmed. The cause was not found.
+
+### The budget
+
+In µs a delivery, from `perf record -F 999 -g` over 12 s of steady sending in `fifty.toml`, on a busy machine. The two profiles were taken
+at different loads, so compare their shares more than their sums. The second still had the late alarm and `GOGC=70`. The last column is arithmetic.
+
+| | Before, `fc5be2d` | After, `edee75e` | Least, at 11 bundles a second |
+| --- | --- | --- | --- |
+| Signature checks | 27.8 | 25.5 | 15: the same code with warm caches |
+| The engine's own code, and the driver | 23.3 | 20.9 | Not known. No function takes 1%. |
+| Waking for packets and timers, and the scheduler | 19.3 | 16.7 | 5: three wake-ups a bundle |
+| Syncs | 16.1 | 14.7 | 9: one a bundle, and none for sends |
+| The runtime's monitor thread | 11.8 | 10.3 | 0 |
+| Sending | 10.8 | 8.8 | 4: ten packets a bundle |
+| Writes, and other calls on files | 6.7 | 5.8 | 2: one a bundle |
+| The collector | 2.8 | 5.5 | 1 |
+| Parsing and hashing | 2.1 | 2.1 | 2 |
+| The cipher | 2.0 | 1.6 | 1 |
+| Erasure coding | 1.0 | 0.8 | 1 |
+| Signing, growing stacks and the rest | 2.2 | 1.6 | 1 |
+| The lab's socket and app | 12.4 | 10.5 | 10 |
+| All | 138 | 125 | Over 50 |
+
+So the limit is nearer 50 µs than 30. **The cost follows wake-ups, not packets.** A relay that does nothing else takes 75-100 µs for a packet that wakes
+it, and about 8 µs for each further one. I had expected packets to cause most wake-ups. Of a node's 424 thread switches a second they and the timers cause 130.
+Its 20 syncs wait 78 times, and hand the scheduler over 20 times. The monitor thread makes 184, over two thirds of them because a call on a file woke it.
+That is why a quarter fewer packets, in short runs, saved only 4 to 5%.
+
+### What was kept
+
+The lab runs a phone with `GOMAXPROCS=1`, which hid the largest cost of a real one. With 8, `fifty.toml` took 176-186 µs against 123-130.
+The monitor then polls all through each sync, and each hand-over between goroutines wakes a thread that finds nothing to do.
+
+Twelve real `skein node` processes on loopback took 300 posts a second over HTTP, each with a reader on its stream, and then 10,240 posts at once.
+Bundles are 25 ms apart there, so a delivery costs three times what it does in the lab. Three runs each, on 32 otherwise idle cores:
+
+| `31ca4f1` with `GOMAXPROCS` | µs a delivery | Switches a second | Posts a second, in the burst | Delivered a second |
+| --- | --- | --- | --- | --- |
+| 32 | 409-440 | 1,730-1,790 | 10,300-11,500 | 1,580-1,680 |
+| **2** | 336-358 | 1,570-1,580 | 12,500-14,100 | 1,600-1,670 |
+| 1 | 291-323 | 1,100-1,120 | 3,000-3,400 | 1,130-1,400 |
+
+So package `frugal` sets 2 in `skein` and in package `mobile`. In turn with ee477e0, `6ae7ffd` then took 336 / 310 / 322 µs against 473 / 403 / 443, with a p99 of 32-33 ms
+against 30-32. It still had the late alarm. It delivered the burst at 1,770-1,830 a second against 2,020-2,030, a loss that the rows above show at any setting.
+A Go app owns its runtime, so it gets this gain only by setting the same. Nothing was measured on a phone.
+
+**Memory** had passed its limit of 20 MB. Of that, 11.5 MB is the mapped program, and only 1 MB of the heap is alive, which Go lets grow to 4.
+
+| `GOGC`, in `fifty.toml` | 300 | 100 | 75 | 50 |
+| --- | --- | --- | --- | --- |
+| Most memory, MB | 27.6-28.0 | 19.9-20.0 | 18.8-19.2 | 18.3-18.6 |
+| µs a delivery, run together | 136 / 127 / 132 | 134 / 128 / 134 | 134 / 130 / 135 | 138 / 129 / 139 |
+
+At 70 the collector's share of the profile doubled, so `frugal` sets 80, in the lab's phones too. The first column also shows that less garbage could save about 1% at most.
+
+### What lost
+
+Figures are for steady sending in `fifty.toml`, with the variants run at the same time.
+
+| Option | Measured | Why not |
+| --- | --- | --- |
+| Sync on a thread that the scheduler takes to be in one endless system call, and write without telling it (`5304e92`) | 114-118 µs against 127-128. With 8 threads, 145-151 against 176-186. | A write to a disk that hangs would stop the host app at its next collection. It also links to the runtime's private functions. |
+| The same, with the writes on that thread too, which is safe | 187 against 183, in one run of 20 members | Each of 70 writes a second then costs two switches |
+| Sync and write in place, without telling the scheduler | 111-117 against 127-128 | The first row's risk, for each sync. It bounds what any such scheme can gain. |
+| `RWF_NOWAIT`, to write only when that cannot block | ext4 refuses it | |
+| Zero the files ahead, and `fdatasync` | 1 to 5% less in four pairs, and 0 to 3% over the whole run, on a busy machine | A file's size would no longer show what was written |
+| Ring the alarm up to 4 ms late, and let a packet do its work (`3db039e`) | Half as many rings, and 0.5 to 4.9% less in six pairs. A second's median p99 rose from 241 to 251 ms, on average. | The wait must not grow |
+| Up to 12 ms late | 1 to 7% less | The same |
+| Take packets every 6 ms, imitated in the lab's socket | 121-124 against 123-130, and p50 202-217 ms against 174-181 | The same |
+| One term for each author in a batch of signatures (`5304e92`) | µs a message with 5 / 50 / 200 / 3,000 authors: 10.1 / 14.2 / 14.3 / 20.1 against 14.4 / 14.7 / 15.9 / 19.9 | It gains only with few authors, and replaces the library's check with our own |
+| A verifier that uses AVX-512 | Not measured: the one Go module that I knew of could not be had | No phone would gain |
+
+**Batches on the socket** gain nothing. A relay on loopback, with `GOMAXPROCS=1`, answered each packet of 700 bytes with one, in bursts every 4 ms.
+In µs a packet, over three runs with the variants together, on a busy machine:
+
+| Packets in a burst | 1 | 2 | 8 |
+| --- | --- | --- | --- |
+| **One raw call a packet, as in `internal/net/udp`** | 76-102 | 44-55 | 17-19 |
+| Raw `recvmmsg` and `sendmmsg` | 83-102 | 47-55 | 17 |
+| `golang.org/x/net/ipv4`, `ReadBatch` and `WriteBatch` | 178-215 | 89-105 | 30-32 |
+
+The library's calls are announced to the scheduler, so they wake the monitor. A node in the lab takes about two packets for each wake-up.
+
+### What is left
+
+All but the signatures follows the number of bundles and sends, so a longer gap is the one large saving, and it costs wait.
+The disk's third of the cost could be cut safely by making the commit do all writing, on one thread outside the scheduler. That was not built: a full disk
+would then show only at the sync, which changes the store's handling of errors.
