@@ -27,7 +27,7 @@ const (
 	// busier is by what factor one stream must exceed another to win against a senior one.
 	busier = 2.5
 	// cutOffLimit is the longest that a member takes itself for cut off from a stream that goes on elsewhere.
-	cutOffLimit = 10 * time.Minute
+	cutOffLimit = 5 * time.Minute
 )
 
 // A term or an epoch may be at most baseTerms, and termsPerHeight more for each height of the log. So a liar

@@ -348,3 +348,17 @@ func TestNobodyIsElectedOnHearsayOrAfterABurstIsOver(t *testing.T) {
 		t.Error("one message after a burst has started an election")
 	}
 }
+
+func TestMessagesTooLargeToCarryDoNotMakeAChannelBusy(t *testing.T) {
+	for size, busy := range map[int]bool{frame.MaxHanded: true, frame.MaxHanded + 1: false} {
+		m, raw := newMember(9), make([]byte, size)
+		raw[0] = 3
+		for range 200 {
+			m.Observe(m.now, &wire.Bundle{Messages: make([]wire.Message, 1), Raw: raw})
+			m.run(10 * time.Millisecond)
+		}
+		if m.Busy(m.now) != busy {
+			t.Errorf("with messages of %d bytes, busy is %v", size, !busy)
+		}
+	}
+}

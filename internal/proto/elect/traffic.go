@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/flow"
 	"kestrel.example/skein/internal/proto/mono"
@@ -99,7 +100,10 @@ func (e *Election) Observe(now mono.Time, b *wire.Bundle) {
 	if count == 0 {
 		return
 	}
-	e.count(now, count)
+	// A carrier saves nothing on a message that its author must publish, and makes that wait for the small one before it.
+	if !b.Solo() || len(b.Raw) <= frame.MaxHanded {
+		e.count(now, count)
+	}
 	if b.Publisher != e.self() {
 		e.arrived(now)
 	}
