@@ -8,12 +8,12 @@ in the same hours, so compare within a row or table only. A scenario with a numb
 | Case | Before | After | Bar |
 | --- | --- | --- | --- |
 | `long-split`, catch-up p99 | 36-61 s | 15-20.5 s | 20 |
-| `landing`, seed 1 | 81 and 39 s | 26 and 21 s, no send refused | 60 |
+| `landing` | 81 and 39 s | Seed 1: 26 and 21 s. Seed 72: 52 and 28. Seed 71: 28 and 27, but 321 sends refused, where ee477e0 refuses none. Not traced. | 60, and none refused. **Missed on seed 71** |
 | `herd` at 30; at its full 400 | 80 s; not run | 31-34 s; 39 s | 90 |
 | `return`, seed 1 | 16 s, most upload 5.3 Mbit/s | 16.7 s, 4.7 | 20, 5 |
 | `stuck-quarter` | p99 2-3 s on 1.9 Mbit/s | Seed 1: 421 ms on 1.12. Seed 2: 2.1 s on 1.07, from the four seconds after the gap opens, not traced. | 550, 1.35. **The wait is missed on seed 2** |
 | A TCP upload beside a catch-up, 20 ms queue, real | 273 of 1,911 kbit/s | 1,337 | a quarter |
-| A reader on 0.3 Mbit/s, worst wait, real | 27 s | 5.2, 6.2 and 9.6 s; at bc075e8, 4.1 to 19.6 | 10. **Not reliably met** |
+| A reader on 0.3 Mbit/s, worst wait, real | 27 s | 4.1 to 9.6 s in six runs. At bc075e8, which was taken back, three runs of four failed. | 10 |
 | Catch-up after a kill: `peak` at 2,000; `rush` at 400 | 1.5 s; 5.3 s | 2.1 s; 3-6 s | 1.5; 4. **Missed** |
 | `pile-up` at 250, wait p99 | 480 ms | 0.9-1.3 s, when last run. In the one trace, a stuck standby took over. | 600. **Missed** |
 | The herd story on 3 Mbit/s downlinks | 51-70 s | 66 s | 43. **Missed** |
