@@ -42,6 +42,7 @@ The six in bold, in order, say why Skein has its shape.
 | --- | --- |
 | [rebroadcast-or-ask](rebroadcast-or-ask.md) | Timed rebroadcast, as in SDS-R, or asking one neighbour? |
 | [repair](repair.md) | Can one queue and one buffer do all repair? |
+| [catching-up-again](catching-up-again.md) | Why did catch-ups stall, starve TCP and cause a storm? |
 | [reconciliation](reconciliation.md) | Ranges, cells or a listing? |
 | [search](search.md) | How to reach the one member that holds an ID? |
 | [catch-up](catch-up.md) | How to fetch 180,000 messages in 20 s? |

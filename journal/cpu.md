@@ -199,7 +199,7 @@ at different loads, so compare their shares more than their sums. The second sti
 
 So the limit is nearer 50 µs than 30. **The cost follows wake-ups, not packets.** A relay that does nothing else takes 75-100 µs for a packet that wakes
 it, and about 8 µs for each further one. I had expected packets to cause most wake-ups. Of a node's 424 thread switches a second they and the timers cause 130.
-Its 20 syncs wait 78 times, and hand the scheduler over 20 times. The monitor thread makes 184, over two thirds of them because a call on a file woke it.
+Its 20 syncs wait 78 times, and hand the scheduler over 20 times. The monitor thread makes 184, about two thirds of them because a call on a file woke it.
 That is why a quarter fewer packets, in short runs, saved only 4 to 5%.
 
 ### What was kept
