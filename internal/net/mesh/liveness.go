@@ -41,6 +41,9 @@ const (
 	deafProbes = 30
 	// streamGrace is how long a relay sends to a child that says nothing. Each test costs two packets.
 	streamGrace = 10 * time.Second
+	// A flood may carry a few messages one way over a quiet link, and none back. So fewer than oneWayRun get
+	// streamGrace too, while the node hears others.
+	oneWayRun = 4
 	// replyWithin is how soon after a packet has come one that is sent counts as its reply.
 	replyWithin = 500 * time.Millisecond
 	// drain is the time for reading what has queued up during a pause.
@@ -119,9 +122,13 @@ func (n *Node) noticePause(now mono.Time) {
 
 func (g *Group) expectAnswer(now mono.Time, p *Peer) {
 	if p.waiting == mono.Never {
-		p.waiting = now
+		p.waiting, p.oneWay = now, 0
 		g.wake(now.Add(g.grace(p)))
 	}
+	if p.oneWay == oneWayRun-1 && g.quiet(p) {
+		g.wake(max(now, p.waiting.Add(g.grace(p))))
+	}
+	p.oneWay = min(p.oneWay+1, oneWayRun)
 }
 
 // suspect starts pinging p until it is heard.
@@ -165,7 +172,7 @@ func (g *Group) suspectAt(p *Peer) mono.Time {
 		return at
 	}
 	unanswered := p.waiting.Add(g.grace(p))
-	if g.quiet(p) && g.node.heard > p.waiting { // in a flood, a link may carry several messages one way and none back
+	if g.quiet(p) && g.node.heard > p.waiting && p.oneWay < oneWayRun {
 		unanswered = max(unanswered, p.confirmedAt().Add(streamGrace))
 	}
 	return min(at, unanswered)

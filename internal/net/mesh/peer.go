@@ -44,6 +44,7 @@ type Peer struct {
 	reach   link.Reach
 	probes  uint8 // nudges and pings since the link fell under suspicion
 	excused uint8 // of those, the ones sent during an outage
+	oneWay  uint8 // packets sent since waiting, up to oneWayRun
 	nudging bool  // it is being checked by nudges, and not yet by pings
 	offers  uint8 // times that this end has offered to close the link
 	shed    bool  // this end wants to replace the link
