@@ -17,6 +17,9 @@ fault is then its own. Authors hand all that their logs lack to a new carrier, p
 
 The brake had been taught to slow down at a gap of over 4 s, and its test had been eased to match. That rule is gone, and the test has its endless gap back.
 
+Since then each author says itself that it is stuck, after 3 s. And a standby that covers takes over only once no bundle of the carrier's has come for a whole
+pause, and not at a gap of its own. Under overload beats are lost, and needless takeovers had held the goodput at 374 messages a second; it is now about 470.
+
 Our first fix let the failed carrier come back, since it was still the strongest. Now everybody remembers the last four carriers that were
 replaced, and picks them last for ten minutes. That also does the work of two rules against changes that gain nothing.
 
