@@ -9,7 +9,7 @@ A channel of 30 messages a second sent almost as many packets as one of 300. All
 | 30 | 182 pieces, 24 signed pieces, 10 pings | A bundle has a piece for each 450 bytes, where it always had 8 and their parity. A light stream gathers for up to twice as long. |
 | 300 | 180 pieces, 27 signed pieces | Only the parity that the loss calls for |
 
-| The six loads of the bars, lightest first | | | | | | |
+| Messages a second | 1 | 3 | 10 | 30 | 100 | 300 |
 | --- | --- | --- | --- | --- | --- | --- |
 | kbit/s at ee477e0 | 11 | 58 | 134 | 307 | 528 | 1,177 |
 | Now | 6 | 29 | 88 | 177 | 458 | 1,210 |
