@@ -34,6 +34,9 @@ The six in bold, in order, say why Skein has its shape.
 | [relaying](relaying.md) | Who relays how much, when uplinks differ? |
 | [peak-budget](peak-budget.md) | Where do the milliseconds and bytes of a delivery go? |
 | [cold-start](cold-start.md) | What does a silent channel do in the first seconds of a stream? |
+| [starting-ready](starting-ready.md) | What is it worth to have a crew and links before the stream? |
+| [healing-under-load](healing-under-load.md) | Why did the end of a partition slow everybody? |
+| [cost-of-a-light-stream](cost-of-a-light-stream.md) | Why did 30 messages a second cost the packets of 300? |
 | [rate-control](rate-control.md) | One scheduler, and which of three rate controllers? |
 | [quiet-channels](quiet-channels.md) | Flood, or lazy push? |
 | [pacing](pacing.md) | How fast may a node send, when loss says nothing? |
@@ -60,6 +63,7 @@ The six in bold, in order, say why Skein has its shape.
 | [different-dns-answers](different-dns-answers.md) | How do members meet who do not see the same introducers? |
 | [noticing-changes](noticing-changes.md) | How to notice a freeze, a moved name or an absent node, and cheaply? |
 | [idle-cost](idle-cost.md) | How little can a silent phone send? |
+| [upkeep-budget](upkeep-budget.md) | Which packets are not messages, and which of them can go? |
 | [storage-layout](storage-layout.md) | How to look up any ID in a long history, in little memory? |
 | [forgetting-on-disk](forgetting-on-disk.md) | What does the store keep of what it trims? |
 | [retention-sizes](retention-sizes.md) | How does retention keep as much as it was asked to, whatever the clock says? |
