@@ -7,11 +7,11 @@ import (
 	"net/netip"
 	"slices"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/hosts"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/udp"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // advertised returns the address that Options.Advertise names, if any, and has the finder follow a name. A name that

@@ -3,8 +3,8 @@ package skein
 import (
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/net/timer"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // alarmSlack is how far a deadline may be put back with the alarm left as it is. Most packets postpone one

@@ -6,7 +6,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/base/mono"
 )
 
 func TestTallyKeepsEveryHeavyAuthorAndNeverOverstates(t *testing.T) {

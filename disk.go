@@ -9,8 +9,8 @@ import (
 	"io"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // backupBuffer gathers a backup's small files and headers into writes of this many bytes.

@@ -3,8 +3,8 @@ package skein
 import (
 	"net/netip"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // The engine has no clock, socket or goroutine. Three goroutines drive it under one mutex: one feeds it packets, one

@@ -5,7 +5,7 @@ import (
 	"iter"
 	"slices"
 
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/base/mono"
 )
 
 // ephemeralQueue is how many ephemeral messages wait for a slow reader before newer ones are dropped.

@@ -11,11 +11,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/hosts"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/net/udp"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/rig"
 )
 

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // follower queues the channels that have changed, each once, for one reader of all channels. So the

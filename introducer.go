@@ -8,9 +8,9 @@ import (
 	"net/netip"
 	"sync"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/logqueue"
 	"kestrel.example/skein/internal/net/introducer"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // Introducer is a public node that tells the members of any channel of each other, helps them through

@@ -14,13 +14,13 @@ import (
 	"sync"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/logqueue"
 	"kestrel.example/skein/internal/net/timer"
 	"kestrel.example/skein/internal/net/udp"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/store/disk"
 )
 

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // Send adds a message to the channel, and returns once it is on this node's disk. From then on the node

@@ -4,9 +4,9 @@ import (
 	"net/netip"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // Status describes a channel as this node sees it. As JSON, its IDs and keys are text.

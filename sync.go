@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // Sync returns nil once the log has all that the channel's neighbours had at some moment after the call.

@@ -6,7 +6,7 @@ import (
 	"iter"
 	"time"
 
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/base/mono"
 )
 
 // watchPause is the least time between two reports of status: as often as a screen is worth redrawing.

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/lab/impair"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/swarm"

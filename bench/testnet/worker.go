@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/lab/impair"
 )
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/base/mono"
 )
 
 const ms = mono.Time(time.Millisecond)

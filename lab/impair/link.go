@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/base/mono"
 )
 
 const (

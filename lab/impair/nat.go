@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"time"
 
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/base/mono"
 )
 
 // NATKind says what stands between a node and the network.

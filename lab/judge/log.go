@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/base/mono"
 )
 
 // A log is a series of records. Each is an unsigned varint, its op, and then that op's operands as

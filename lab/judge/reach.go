@@ -7,7 +7,7 @@ import (
 	"hash/fnv"
 	"slices"
 
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/lab/scenario"
 )
 

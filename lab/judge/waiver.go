@@ -1,7 +1,7 @@
 package judge
 
 import (
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/base/mono"
 )
 
 // This file is the rule on short memories: which messages a member may go without.

@@ -3,7 +3,7 @@ package plan
 import (
 	"slices"
 
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/base/mono"
 )
 
 // Send is a message that an app wants sent now.

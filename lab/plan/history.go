@@ -4,7 +4,7 @@ import (
 	"iter"
 	"time"
 
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/lab/scenario"
 )
 

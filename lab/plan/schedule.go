@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/lab/scenario"
 )
 

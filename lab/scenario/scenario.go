@@ -5,7 +5,7 @@ package scenario
 import (
 	"time"
 
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/base/mono"
 )
 
 // Scenario is a file's content, with the defaults filled in.

@@ -5,7 +5,7 @@ import (
 	"runtime"
 	"time"
 
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/lab/fixture"
 	"kestrel.example/skein/lab/report"
 )

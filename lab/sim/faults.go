@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/store/disk/memdisk"
 	"kestrel.example/skein/lab/judge"
 	"kestrel.example/skein/lab/plan"

@@ -4,9 +4,9 @@ import (
 	"math/rand/v2"
 	"net/netip"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/net/introducer"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // introducerProgram drives an introducer.Server.

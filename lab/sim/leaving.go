@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/lab/judge"
 	"kestrel.example/skein/lab/plan"
 )

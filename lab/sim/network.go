@@ -8,8 +8,8 @@ import (
 	"slices"
 	"sync"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/lab/impair"
 )
 

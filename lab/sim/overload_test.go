@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // Three times what a 10 Mbit/s carrier can publish is offered. The stream must go on at its limit, and Send

@@ -10,10 +10,10 @@ import (
 	"net/netip"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/store/disk/memdisk"
 	"kestrel.example/skein/lab/scenario"
 )

@@ -17,12 +17,12 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/piece"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/mesh"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // rogueTurn is how often a rogue acts.

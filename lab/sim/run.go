@@ -10,9 +10,9 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/lab/fixture"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/report"

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/base/census"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/census"
 )
 
 // Each false roster outbids whatever the members have issued since the one before.

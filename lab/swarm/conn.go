@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/lab/impair"
 	"kestrel.example/skein/lab/scenario"
 	"kestrel.example/skein/lab/swarm/rawudp"

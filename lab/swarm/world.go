@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/lab/impair"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/scenario"

@@ -7,8 +7,8 @@ import (
 	"net/netip"
 	"time"
 
+	"kestrel.example/skein/internal/base/census"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/census"
 )
 
 // The frames that name a crew and get messages to it. All but Along may travel in a letter or on a link.

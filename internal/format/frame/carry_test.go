@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/base/census"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
-	"kestrel.example/skein/internal/proto/census"
 )
 
 func init() {

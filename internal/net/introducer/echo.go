@@ -4,8 +4,8 @@ import (
 	"container/heap"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/net/link"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // An echo shows a client that the introducer runs. A late one also shows that its NAT keeps a mapping that long.

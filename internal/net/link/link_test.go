@@ -11,8 +11,8 @@ import (
 
 	"github.com/flynn/noise"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 var (

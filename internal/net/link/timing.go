@@ -3,7 +3,7 @@ package link
 import (
 	"time"
 
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/base/mono"
 )
 
 // StampSize is what a Stamp adds to a packet, in bytes.

@@ -5,9 +5,9 @@ import (
 	"net/netip"
 	"slices"
 
+	"kestrel.example/skein/internal/base/flow"
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/net/link"
-	"kestrel.example/skein/internal/proto/flow"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // A member that needs what only one distant member holds links to that one: directly, or through an

@@ -3,8 +3,8 @@ package mesh
 import (
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/net/link"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // Demand is how much a channel asks of the mesh.

@@ -3,10 +3,10 @@ package mesh
 import (
 	"net/netip"
 
+	"kestrel.example/skein/internal/base/flow"
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
-	"kestrel.example/skein/internal/proto/flow"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // Handler hears what happens in a Group. It may call the Group's methods.

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // registrations is how many introducers list a channel. Newcomers find its members at once while any of them runs.

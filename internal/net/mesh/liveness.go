@@ -3,9 +3,9 @@ package mesh
 import (
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // pace is how closely a link is watched. It follows the lower demand of the two ends.

@@ -4,7 +4,7 @@ import (
 	"net/netip"
 	"time"
 
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/base/mono"
 )
 
 const (

@@ -3,7 +3,7 @@ package mesh
 import (
 	"time"
 
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/base/mono"
 )
 
 // rateMemory is about how far back a link's rates look.

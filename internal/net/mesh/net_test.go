@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/introducer"
 	"kestrel.example/skein/internal/net/link"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 var seedCount = flag.Int("seeds", 1, "how many seeds each story of the mesh runs on")

@@ -3,8 +3,8 @@ package mesh
 import (
 	"slices"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/net/link"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // establish puts a link up whose handshake is complete, unless a better one to the same instance is.

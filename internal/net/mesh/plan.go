@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/net/link"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // The links that a stream needs take seconds to find, and too much upkeep to hold through a silence. So they lie

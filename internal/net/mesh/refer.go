@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // refer sends a newcomer on to a random neighbour, in fewer bytes than its hello had. A neighbour

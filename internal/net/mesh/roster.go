@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/net/introducer"
 	"kestrel.example/skein/internal/net/link"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 const (

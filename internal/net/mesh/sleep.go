@@ -3,7 +3,7 @@ package mesh
 import (
 	"slices"
 
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/base/mono"
 )
 
 // Sleep says goodbye on the group's links, and takes it out of its node's rounds. It then sends and

@@ -3,9 +3,9 @@ package mesh
 import (
 	"slices"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/net/introducer"
 	"kestrel.example/skein/internal/net/link"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // Anchors join only the members that have the same guide. Members may differ in which introducers they can reach,

@@ -1,8 +1,8 @@
 package mesh
 
 import (
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/net/link"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // Wishes are what relaying asks of the mesh. A slot is one stripe for one neighbour.

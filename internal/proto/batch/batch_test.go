@@ -9,11 +9,11 @@ import (
 
 	"pgregory.net/rapid"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/batch"
 	"kestrel.example/skein/internal/proto/elect"
-	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/proto/pace/pacetest"
 )
 

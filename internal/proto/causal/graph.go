@@ -5,8 +5,8 @@ package causal
 import (
 	"slices"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // Log is where delivered bundles go.

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"testing"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/causal"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 var (

@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // Holds reports whether the bundle id is parked.

@@ -3,7 +3,7 @@ package elect
 import (
 	"time"
 
-	"kestrel.example/skein/internal/proto/flow"
+	"kestrel.example/skein/internal/base/flow"
 )
 
 // When a channel has a crew.

@@ -8,12 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/base/census"
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
-	"kestrel.example/skein/internal/proto/census"
 	"kestrel.example/skein/internal/proto/elect"
-	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/proto/pace/pacetest"
 )
 

@@ -3,7 +3,7 @@ package elect
 import (
 	"time"
 
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/base/mono"
 )
 
 // intake measures how full hand-overs keep this member's downlink. They come at random from many authors,

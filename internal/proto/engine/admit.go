@@ -1,10 +1,10 @@
 package engine
 
 import (
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/elect"
 	"kestrel.example/skein/internal/proto/fetch"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // fewNeighbours is up to how many neighbours a member may have nobody but an author to get its history from.

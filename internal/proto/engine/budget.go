@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // shareEvery is how often at most the budget is divided again, which looks at every channel.

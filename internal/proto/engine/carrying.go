@@ -3,13 +3,13 @@ package engine
 import (
 	"net/netip"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/batch"
 	"kestrel.example/skein/internal/proto/elect"
 	"kestrel.example/skein/internal/proto/handover"
-	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/proto/throttle"
 )
 

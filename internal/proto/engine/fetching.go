@@ -3,12 +3,12 @@ package engine
 import (
 	"slices"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/causal"
 	"kestrel.example/skein/internal/proto/fetch"
-	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/proto/reconcile"
 )
 

@@ -4,9 +4,9 @@ import (
 	"net/netip"
 	"slices"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/hosts"
 	"kestrel.example/skein/internal/net/mesh"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // directory is what a node knows of introducers, apart from each channel's own.

@@ -1,11 +1,11 @@
 package engine
 
 import (
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/history"
-	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/proto/outbox"
 	"kestrel.example/skein/internal/proto/syncer"
 	"kestrel.example/skein/internal/store"

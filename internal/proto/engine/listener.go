@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"net/netip"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/mesh"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // listener is a channel as the mesh sees it. It hands each frame to the part that it is for.

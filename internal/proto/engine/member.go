@@ -4,9 +4,9 @@ import (
 	"math"
 	"slices"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // holds reports whether id is delivered or parked.

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"slices"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/history"
-	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/store"
 )
 

@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/base/flow"
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/causal"
 	"kestrel.example/skein/internal/proto/fetch"
-	"kestrel.example/skein/internal/proto/flow"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // A branch that comes late, as after a partition, would hold up the stream for everybody who lacked it once

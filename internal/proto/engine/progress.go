@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 const (

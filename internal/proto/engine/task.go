@@ -1,6 +1,6 @@
 package engine
 
-import "kestrel.example/skein/internal/proto/mono"
+import "kestrel.example/skein/internal/base/mono"
 
 // A task is disk work that belongs to no open channel's commit, such as joining or deleting a channel. Tasks take
 // their turns in order, one in each commit, so two never work on the same files at once.

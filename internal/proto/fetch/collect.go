@@ -3,10 +3,10 @@ package fetch
 import (
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/piece"
 	"kestrel.example/skein/internal/net/mesh"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // Push takes an unasked piece from a neighbour that holds the whole bundle, which has come so many hops.

@@ -7,12 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/piece"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/fetch"
-	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/proto/pace/pacetest"
 )
 

@@ -5,9 +5,9 @@ import (
 	"math"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/piece"
 	"kestrel.example/skein/internal/net/mesh"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // window bounds the history that is on its way from one neighbour. It follows the queueing delay, as LEDBAT's does,

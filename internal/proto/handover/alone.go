@@ -3,10 +3,10 @@ package handover
 import (
 	"time"
 
+	"kestrel.example/skein/internal/base/flow"
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/elect"
-	"kestrel.example/skein/internal/proto/flow"
-	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/internal/proto/pace"
 	"kestrel.example/skein/internal/proto/throttle"
 )

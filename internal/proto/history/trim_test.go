@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 func TestTrimmerLeavesEachEntryTimeToBeRead(t *testing.T) {

@@ -3,8 +3,8 @@ package pace
 import (
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/net/link"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // cut is the last time that a line's limit was lowered. The sender then pauses until the queue has drained.

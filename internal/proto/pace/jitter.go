@@ -3,8 +3,8 @@ package pace
 import (
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/net/link"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // jitter measures how much delays differ by chance. Queues that come and go make them differ too, so it takes

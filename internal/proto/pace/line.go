@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/base/flow"
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/mesh"
-	"kestrel.example/skein/internal/proto/flow"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // line is the rate controller of one bottleneck: the node's uplink, or the path to one neighbour. It goes by

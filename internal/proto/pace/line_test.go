@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/base/mono"
 )
 
 // onSeeds runs a test on several seeds. With -v, each logs its figures.

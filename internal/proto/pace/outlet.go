@@ -4,8 +4,8 @@ import (
 	"net/netip"
 	"sync"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/net/mesh"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // lingering is the list of an outlet's frames that wait for a packet to share. It follows the classes' lists.

@@ -5,8 +5,8 @@ import (
 	"net/netip"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/net/mesh"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // Wire is what a channel's packets leave by. A mesh.Group is one.

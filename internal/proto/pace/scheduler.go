@@ -4,10 +4,10 @@ import (
 	"math"
 	"time"
 
+	"kestrel.example/skein/internal/base/flow"
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/mesh"
-	"kestrel.example/skein/internal/proto/flow"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // Scheduler decides what leaves a node, and when. Frames enter by the channels' queues, and leave in Flush, which

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/net/mesh"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // trains measures an uplink that has not carried much yet. A train is a burst of padding with stamps behind it,

@@ -1,6 +1,6 @@
 package pace
 
-import "kestrel.example/skein/internal/proto/mono"
+import "kestrel.example/skein/internal/base/mono"
 
 // usage counts bytes in the present epoch and in the last.
 type usage struct {

@@ -3,7 +3,7 @@ package reconcile
 import (
 	"time"
 
-	"kestrel.example/skein/internal/proto/flow"
+	"kestrel.example/skein/internal/base/flow"
 )
 
 const (

@@ -3,7 +3,7 @@ package reconcile
 import (
 	"time"
 
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/base/mono"
 )
 
 const (

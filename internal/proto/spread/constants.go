@@ -3,8 +3,8 @@ package spread
 import (
 	"time"
 
+	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/format/piece"
-	"kestrel.example/skein/internal/proto/flow"
 )
 
 // Stripes.

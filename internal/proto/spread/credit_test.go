@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/piece"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 func TestCreditLastsOnlyWhileBundlesBecomeWhole(t *testing.T) {

@@ -1,7 +1,7 @@
 package spread
 
 import (
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/base/mono"
 )
 
 // Finding links under load takes seconds. So a member finds them before there is a stream, in a rehearsal, and the

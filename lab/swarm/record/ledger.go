@@ -3,8 +3,8 @@ package record
 import (
 	"slices"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 // Ledger is what an app remembers, worked out from its record.

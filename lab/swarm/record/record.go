@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/mono"
 	"kestrel.example/skein/lab/plan"
 )
 

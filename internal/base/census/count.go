@@ -3,7 +3,7 @@ package census
 import (
 	"time"
 
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/base/mono"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/base/mono"
 )
 
 // Limit is a sustained rate per second, and the burst that may come on top of it.

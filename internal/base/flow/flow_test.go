@@ -7,8 +7,8 @@ import (
 
 	"pgregory.net/rapid"
 
-	"kestrel.example/skein/internal/proto/flow"
-	"kestrel.example/skein/internal/proto/mono"
+	"kestrel.example/skein/internal/base/flow"
+	"kestrel.example/skein/internal/base/mono"
 )
 
 func TestBucketKeepsItsLimitOverEveryInterval(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 
 	"pgregory.net/rapid"
 
+	"kestrel.example/skein/internal/base/census"
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/census"
-	"kestrel.example/skein/internal/proto/mono"
 )
 
 func TestEstimateIsUsuallyWithinAFifth(t *testing.T) {
