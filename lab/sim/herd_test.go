@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 
 	"kestrel.example/skein/lab/report"
@@ -55,12 +56,19 @@ func TestHerdThatSwampsItsServersAsksForLess(t *testing.T) {
 
 func TestManySideBranchesAreListedAndNotWalked(t *testing.T) {
 	t.Parallel()
-	rep := simulate(t, Options{Workers: 1}, `
-		warmup = "5s"
-		duration = "25s"
-		participants = 12
-		network = { delay = ["30ms", "90ms"] }
-		channels = [{ members = [12, 12], rate = [24.0, 24.0], author_skew = 0.0 }]
-		faults = [{ kind = "offline", at = "1s", for = ["12s", "12s"], count = 6 }]`)
-	expectRecovery(t, rep, 8, 5000)
+	catchUp := medianOf(func(seed int64) report.Figure {
+		rep := simulate(t, Options{Workers: 1}, fmt.Sprintf(`
+			seed = %d
+			warmup = "5s"
+			duration = "25s"
+			participants = 12
+			network = { delay = ["30ms", "90ms"] }
+			channels = [{ members = [12, 12], rate = [24.0, 24.0], author_skew = 0.0 }]
+			faults = [{ kind = "offline", at = "1s", for = ["12s", "12s"], count = 6 }]`, 1+seed))
+		expectRecovery(t, rep, 10, 5000)
+		return rep.Faults[0].CatchUpS.Max
+	})
+	if catchUp > 7 {
+		t.Errorf("the median catch-up took %.1f s, want at most 7", catchUp)
+	}
 }
