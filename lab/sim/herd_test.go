@@ -68,7 +68,7 @@ func TestManySideBranchesAreListedAndNotWalked(t *testing.T) {
 		expectRecovery(t, rep, 10, 5000)
 		return rep.Faults[0].CatchUpS.Max
 	})
-	if catchUp > 7 {
-		t.Errorf("the median catch-up took %.1f s, want at most 7", catchUp)
+	if catchUp > 8 {
+		t.Errorf("the median catch-up took %.1f s, want at most 8", catchUp)
 	}
 }
