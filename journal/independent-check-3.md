@@ -124,3 +124,96 @@ Easings:
 | The judge | A holder is excused for 30 s after a return. A message may stay unconfirmed if its other holders have all gone. A start from now may be dated later, so more counts as history. |
 | The audit | A gap in history is a fault only if a steady member held it. Its start from now moved in the same way. |
 | `promises.md` | It was narrowed three times for the faults above: leavers must reach each other, a lost record of IDs skips new messages, and a catch-up may put a search off by 81 s. |
+
+## The repeat at 5f2259e
+
+Another model that wrote none of the code repeated the check after the round's last fixes, with fresh seeds, on eight cores of a machine at a load of 15 to 65.
+No rule was relaxed, and each count is from the first run. It found one new fault: a loss that used to be reported is now silent.
+
+### The promises
+
+The list above still covers the documents, and `promises.md` is as it was at 6ae7ffd. Since ee477e0 it has been narrowed in these ways:
+
+- Fewer than three receipts confirm after 10 s of asking. They used to only if the sender could reach no more.
+- A message that was given up may still come, marked `Late`. It used never to come.
+- A catch-up may put a search off by 81 s. Arriving history could by 27 s, though a catch-up that made progress reported nothing.
+- A member that has lost its record of trimmed IDs skips new messages.
+- The promise about leavers is new, and was cut back to those that can reach each other.
+
+Two more came after 6ae7ffd, in other documents. `limits.md` says that an author that is catching up has its messages only in its outbox.
+`retention.md` reports a restored author's message under the horizon only while it spreads as new, or once its author packs it anew. `promises.md` still says without a condition that it is reported.
+
+### The runs
+
+| Part | Result |
+| --- | --- |
+| Staged cases, real | 58 of 64 pass. The six are those that failed at 6ae7ffd, and one of them is worse. |
+| Recorded runs, real | 14 of 15 pass: 48,266 sends, 460,004 entries read, 1,600 of them late, 444 syncs and 663 faults. No log repeated a message or had an unmarked one out of order. |
+| Planted bugs | All 13 are caught. One had to be moved, since its line had changed. |
+
+**The new fault.** A member that trims loses its `floor` file, and an author that was away then writes. The member skips that message, as it did before, but may no longer report it.
+A minute later it has a reply to the message, and `Skipped` is 0. That breaks "skips and reports". The case was already on the list of failures, so only its output showed the change.
+
+The cause is 6cb98e1. To end false gaps, `arrivedOld` counts a covered bundle as delivered, with no report, if it was fetched and not pushed.
+But after such damage a blind height covers every chain, so a new message is covered too.
+
+| Build | Runs in which the loss was silent |
+| --- | --- |
+| The parent of 6cb98e1 | 0 of 3 |
+| 6cb98e1 | 3 of 3 |
+| 5f2259e | 2 of 4 |
+| 5f2259e without that shortcut | 0 of 6 |
+
+**The recorded run that failed** (seed 306) upgraded from cbd3bc4. A member lacked 18 messages with no report. The record shows that the old binary passed over all 18, at least 9 s before its upgrade.
+A later restore kept the hole, and the checker does not follow such a loss through a restore. It is no fault of 5f2259e.
+
+### Open at 5f2259e
+
+- The silent loss above.
+- Four leavers that are paused or just woken all delete a message that an absent member lacks. That is two staged cases.
+- A limit that is first set on a former carrier while it is offline leaves expired text. That is two more.
+- With `log/ID` and `ID.sent` both deleted, a node repeats a key and sends out of order.
+- A report of a missing message is slow under load. The two runs took 43 and 77 s, against a bound of 90.
+- **Drawn seed 701979** (simulated) has 4 deliveries lost and 23 out of order, with rollbacks and members from now. The seed passes at 6ae7ffd. The cause is not known, and is not that shortcut.
+- **Drawn seed 703918** (simulated) never confirms 55 messages that another member has. It fails at 6ae7ffd too.
+
+### A hold that was fitted to the test
+
+In drawn seed 810250, a member whose neighbours have all vanished keeps 21 of its own saved messages out of its own log. Commit 97abeca cut that hold from 10 minutes to 5, and the seed passes.
+
+| Hold | The test's time to settle | Result |
+| --- | --- | --- |
+| 10 minutes | 10 minutes | Fails |
+| 10 minutes | 20 minutes | Passes |
+| 5 minutes | 10 minutes | Passes |
+| 5 minutes | 5 minutes | Fails, with 21 again |
+
+So it halves the wait and fits the test, and does not remove the cause. Nothing was lost under either hold.
+
+### The simulated disk
+
+Deltas and cloning on write do not weaken a power loss. The code that undoes unsynced writes is unchanged, and every change to a cloned file copies it first.
+We ran 60,000 random steps on up to four clones, against the disk of ee477e0 and a plain model. In 6,565 full power losses the file went back to exactly its synced bytes,
+and in 6,752 random ones it matched the old disk.
+
+### The tests changed from 6ae7ffd to 5fd46c7
+
+The judge changed only in an import, and the audit not at all. Nine tests are new. `TestForgettingIsExactOnBothSides` follows a changed signature.
+
+| Test | As strict? |
+| --- | --- |
+| `TestManySideBranchesAreListedAndNotWalked` | **No.** Seed 1 had to catch up in 8 s, and takes 8.3. Now it may take 10, with a median of 8 over three seeds. Over 20 seeds the median went from 5.6 s at ee477e0 to 6.5. The old form failed at 6ae7ffd too. |
+| `TestStandbyCoversWithin150Milliseconds` | **No.** Covering is as quick, but the standby has 800 ms to take the place, and had 300. That follows a change of design. |
+| `TestFewMessagesMakeAChannelBusyIfMostPacketsAreLost` | **No.** It sends 19 messages a second, and sent 16. The threshold rose. |
+| `TestSeedsFollowTheLossAndTheUplink`, `TestNewPublisherSeeds...` | **Not quite.** The figures follow seven pieces in place of six, and one range grew from 30-33 to 33-39. |
+| `TestChildGetsOnlyThePieces...`, `TestParityIsFixed`, `TestGapFollowsTheRoundTrip...` | Yes. They pin exact new figures. The last has two new inputs for two old ones. |
+| `TestLowHeadsAreFetchedOnceTheirHolderStandsStill` | Yes. It follows a new wait of 2 s, and checks both sides of it. |
+| `TestTheAlarmIsNeverEarly...` | Removed with the late alarm that it tested. The alarm that came back has no test of its own. |
+
+Of the earlier easings, these have **not** been put back:
+
+| Test | State at 5f2259e |
+| --- | --- |
+| `TestStrongPhonesRelayAndWeakOnesRetire` | Its workload of ee477e0 fails on all three seeds. Weak phones upload 0.52 to 0.57 of what strong ones do, against a bound of a third. |
+| `TestEnoughPiecesRebuildNearlyEveryBundle` | Its bound of 1% fails: 87 of 5,000 bundles of 1,200 bytes are not rebuilt at a loss of 20%. |
+| The tests of spreading in 9b9cf5f | Still 66 slots for 58, 45 children for 40, and 95 seeds for 144. A relay may still get no seed, though all that it gets must now be of its colour. |
