@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -141,6 +142,28 @@ func TestForgottenHeadOfAReturningMemberCausesNoGap(t *testing.T) {
 	away.restart()
 	s.wait(time.Minute)
 	s.expect(bob.status().Skipped == 0, "Bob has had everything, and reports %v", bob.status().Gaps)
+}
+
+func TestMemberThatLosesItsCutReportsWhatItThenSkips(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	archive, away := s.pair()
+	s.invite.RetainBytes = storageCap
+	bob := s.join()
+	s.wait(time.Second)
+	s.cut(away)
+	said := away.say("written offline")
+	s.chatter(400, archive)
+	s.wait(10 * time.Second)
+	s.hush()
+	s.wait(5 * time.Second)
+	bob.kill()
+	bob.lose(func(name string) bool { return path.Base(name) == "floor" })
+	s.heal()
+	archive.hears(time.Minute, said)
+
+	bob.restart()
+	s.within(2*time.Minute, "Bob has it or reports it", func() bool { return bob.has(said) || slices.Contains(bob.status().Gaps, said) })
 }
 
 func TestRestoredAuthorThatIsOlderThanTheRecordIsReportedByID(t *testing.T) {

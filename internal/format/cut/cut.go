@@ -112,6 +112,9 @@ func (c Cut) Covers(chain wire.Chain, height uint64) bool {
 	return height < c.blind || chain.OfBundles() && height < c.blindBundles || height <= c.heights[chain]
 }
 
+// Reached reports whether the chain is known to have reached that height. A blind height does not count.
+func (c Cut) Reached(chain wire.Chain, height uint64) bool { return height <= c.heights[chain] }
+
 // CoversMessage reports whether m may be part of the history.
 func (c Cut) CoversMessage(m *wire.Message) bool {
 	return m.Format1 && m.ID.Height < c.blindFormat1 || c.Covers(m.Chain(), m.ID.Height)

@@ -66,7 +66,7 @@ func (c *Channel) packedLongAgo(b *wire.Bundle) bool {
 	for i := range b.Messages {
 		m := &b.Messages[i]
 		carried = carried || m.Author != b.Publisher
-		fresh = fresh || !c.store.Forgotten().CoversMessage(m)
+		fresh = fresh || !c.store.Forgotten().Reached(m.Chain(), m.ID.Height)
 	}
 	return carried && !fresh || c.store.InSkipped(b)
 }
@@ -87,14 +87,15 @@ func (c *Channel) recognise(b *wire.Bundle) {
 }
 
 // arrivedOld takes a bundle that the member's own cut covers. Nearly always the member has had it, and fetched it
-// only because something cites or names it. One that spreads as new may be a restored author's, and is reported.
+// only because something cites or names it. One that spreads as new may be a restored author's, and one that only
+// a blind height covers may be anybody's. Those are reported.
 func (c *Channel) arrivedOld(a *fetch.Arrival) {
 	b := a.Bundle
 	if !a.History {
 		c.shareRefetched(b, c.server.Obtained(c.now(), b, a.Holders))
 	}
 	// A member that has fetched a bundle announces it with the last hop count, and so do all after it.
-	if a.Hop.Next() < frame.FarHop {
+	if a.Hop.Next() < frame.FarHop || !c.store.Forgotten().Reached(b.Chain(), b.ID.Height) {
 		c.retryLaterIf(c.graph.Add(b, causal.Origin{Source: causal.Source(a.From.Slot), At: c.now()}))
 		return
 	}
