@@ -75,11 +75,14 @@ func TestRetryAfterALostReplyPostsOnce(t *testing.T) {
 	var lost atomic.Int32
 	var healed atomic.Bool
 	link := n.tunnel(func(r *http.Response) error {
-		if r.Request.Method == http.MethodPost && strings.HasSuffix(r.Request.URL.Path, ann.ID().String()+"/messages") && !healed.Load() {
-			lost.Add(1)
-			return errors.New("lost")
+		if !strings.HasSuffix(r.Request.URL.Path, ann.ID().String()+"/messages") || healed.Load() {
+			return nil
 		}
-		return nil
+		// Reads are lost too, since a page that finds the message in the log has no need to retry.
+		if r.Request.Method == http.MethodPost {
+			lost.Add(1)
+		}
+		return errors.New("lost")
 	})
 	b := openTab(t, link)
 	b.choose("one")
