@@ -89,6 +89,7 @@ The six in bold, in order, say why Skein has its shape.
 | [independent-check](independent-check.md) | What does a check written from the documents alone find? |
 | [independent-check-2](independent-check-2.md) | What did real nodes get wrong in the second design, and which tests were eased? |
 | [independent-check-3](independent-check-3.md) | What did real nodes get wrong about late delivery, recovery and leaving, and which tests were eased? |
+| **[open-faults](open-faults.md)** | Which faults are still open, and how are they reproduced? |
 | [real-processes](real-processes.md) | How to measure a real node without measuring the lab? |
 | [real-machines](real-machines.md) | Do separate machines agree with the simulator? |
 | [real-machines-heal](real-machines-heal.md) | How much does a healing partition slow 5,000 members on real machines? |

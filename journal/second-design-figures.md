@@ -1,6 +1,6 @@
 # What the rewrite gained and lost
 
-The control layer was rewritten after the release, cbd3bc4. [docs/performance.md](../docs/performance.md) has the second design's figures, of 95b9b87.
+The control layer was rewritten after the release, cbd3bc4. The second design's figures, of 95b9b87, are [at the end](#the-second-designs-figures).
 This page compares the two, and keeps what was measured only on the first.
 
 ## Method
@@ -80,3 +80,94 @@ A run took 9 minutes on 26 cores and most of 125 GB. One of `headroom.toml` took
 With 2,000 members on 160 machines (242fb4d) the p99 was 378 / 354 / 355 ms, within 6% of the simulator's. Gossipsub, untuned and as go-waku sets it, had
 1,233 / 1,266 / 1,249. The largest run (46476fc) had 180,000 phones on 450 machines and 173 million deliveries, with a p99 of 510 ms in the busy channel.
 With 100,000 phones and faults from outside it was 7 s. [real-machines.md](real-machines.md) and [gossipsub-comparison.md](gossipsub-comparison.md) have every run.
+
+## The second design's figures
+
+These are of 95b9b87, with the targets of that time in brackets. Three figures in a cell are seeds 1, 2 and 3.
+
+### The main job
+
+Simulated: 20,000 members at 300 messages a second, with restarts, and the carrier killed at 10 s and 20 s.
+
+```sh
+go run ./cmd/skein-lab sim scenarios/peak.toml --seed 1 --json   # 80-90 s and 30 GB on 32 cores, with GOGC=300
+```
+
+| | Target | 95b9b87 | cbd3bc4 |
+| --- | --- | --- | --- |
+| Wait p50, ms | | 303 / 306 / 303 | 333 / 328 / 328 |
+| Wait p99, ms | 400 | **411 / 415 / 424** | 453 / 454 / 439 |
+| Wait p99.9, ms | 700 | 498 / 503 / 499 | 569 / 602 / 578 |
+| Confirmed p99, ms | 1,000 | 819 / 821 / 823 | 901 / 897 / 895 |
+| Catch-up p99, s | 1.5 | **1.68 / 1.67 / 1.53** | 1.61 / 1.77 / 1.54 |
+| Mean upload, Mbit/s | 0.95 | **1.14 / 1.15 / 1.11** | 1.18 / 1.19 / 1.16 |
+| Most upload, Mbit/s | 5 | 4.76 / 4.78 / 4.82 | 4.64 / 4.50 / 4.44 |
+| Packets a second | 215 | **245 / 245 / 241** | 258 / 256 / 255 |
+
+Most seconds have a p99 of 370-400 ms, and the worst around a kill 460-525. [The journal](peak-budget.md) says where the time and the bytes go.
+
+### Other scenarios
+
+Simulated, seed 1, one run each: `skein-lab sim scenarios/NAME.toml --json`. Of these 22, 12 meet all their targets.
+
+| Scenario | Members and load | Wait p99, ms | Mean upload, Mbit/s | Also |
+| --- | --- | --- | --- | --- |
+| harsh | 5,000 at 300/s, 19-36% loss | 547 (650) | 1.34 (1.5) |  |
+| flash | 5,000, from 3 to 300/s | 349 (450) | 0.598 | Most upload 4.71 Mbit/s (5) |
+| pile-up | 1,000 at 300/s; 9,000 messages parked | **797** (600) | 2.09 | Catch-up p99 1.71 s (2) |
+| return | 60 at 300/s; one owed 180,000 messages | 269 | 1.18 | Catch-up max 16 s (20); **most upload 5.29 Mbit/s** (5) |
+| landing | 150 at 300/s; 60 away for four minutes | 1,294 (1,500) | 1.17 | Catch-up p99 of its two faults **81.3** and 39 s (60) |
+| long-split | 10 at 300/s, split for five minutes | 1,425 (3,000) | 1.68 | **Catch-up p99 60.8 s** (20) |
+| split | 200 at 30/s, partitions | 396 | 0.368 | Catch-up p99 2.58 and 1.7 s (10); drain p99 1.88 s (10) |
+| returning-author | 30 at 300/s; the busiest offline for 60 s | 485 (1,000) | 1.27 |  |
+| blackout | 100 at 30/s; all lose power | 854 | 0.405 | Catch-up p99 2.9 s (5) |
+| disks | 60 at 30/s; lost and full disks | 267 | 0.364 | 11 sends refused |
+| forgetful | 200 at 100/s that keep little | 1,749 | 0.596 | Drain p99 4.03 s (15) |
+| dead-relay | 3 that meet through a relay | 519 | 0.0363 | Catch-up max 3.49 s (10) |
+| thin | 30 at 30/s on 0.38 Mbit/s | **2,179** (1,300) | 0.212 |  |
+| weak-nat | 100 at 100/s, thin uplinks, symmetric NAT | **4,293** (1,000) | 0.583 |  |
+| starved | 100 at 300/s, overloaded | | 0.622 | 960 sends refused; all others arrive |
+| jitter | 30 at 300/s, much jitter | **2,146** (1,500) | 1.3 |  |
+| slow-disk | 40 at 300/s, syncs of 120 ms | **1,384** (1,000) | 1.17 |  |
+| large | 60 at 300/s, 1% over 16 KB | **2,654** (1,500) | 4.83 |  |
+| paste | 8; one pastes 7 MB | 16,286 (20,000) | 3.49 | Wait p50 7,946 ms (12,000) |
+| trickle | 50 in 50 slow channels | 694 (800) | 0.0949 (0.1) |  |
+| idle | 1,000 in 128 near-silent channels | 584 (2,000) | 0.254 kbit/s (0.35) |  |
+| night | 1,200, a third asleep | 983 (2,000) | **1.1 kbit/s** (1) | In smaller channels 1,294 (2,000) and 1,565 ms (3,000); catch-up p50 0.776 s (1.5); catch-up p99 7 s (10) |
+
+Three ran only cut down, at a4d6aa0, and so say little about their full size.
+`everyday` and `herd` did not finish simulating in the time allowed, and `storm`, `field` and `kestrel` were not run.
+
+| Scenario and flags | Wait p99, ms | Also |
+| --- | --- | --- |
+| `rush --participants 5000 --warmup 60s --duration 8s --settle 12s` | 526 | 1.18 Mbit/s. It ends before the partition. |
+| `servers --participants 5000 --warmup 50s --duration 12s --settle 10s` | 342 | |
+| `headroom --participants 1700 --warmup 25s --duration 5s --settle 2s` | 678 | **3.40 Mbit/s** (3.2), and **10.5** (10) at most. cbd3bc4 waits 553 ms. |
+
+**Networks that it was not tuned to are often much slower.** We drew 60 at random, each with capacity to spare, with a script that is not in this
+repository, and 58 finished simulating in the time allowed. Over the p99 that a network's distances allow, the measured one had a median of **1.37** (0.9) and a p90 of **10.07** (1.25).
+It was **over 2 in 23** (none), with a p99 of up to 20 s, and one of them refused 17 sends. The worst have uplinks of 0.5 to 4.4 Mbit/s.
+
+### Real processes on one machine
+
+`fifty.toml` with its `duration` cut to 20 s, in turn with cbd3bc4 on an otherwise idle machine. CPU includes the lab's own network model.
+
+```sh
+sed 's/^duration = .*/duration = "20s"/' scenarios/fifty.toml > short.toml
+go run ./cmd/skein-lab run --seed 1 --json short.toml
+```
+
+| | Target | 95b9b87 | cbd3bc4 |
+| --- | --- | --- | --- |
+| Wait p50, ms | | 172 / 169 / 171 | 183 / 188 / 196 |
+| Wait p99, ms | 230 | **304 / 301 / 285** | 272 / 274 / 276 |
+| Bytes a delivery | 400 | **576 / 575 / 583** | 545 / 546 / 554 |
+| Most upload, Mbit/s | 5 | **7.4 / 6.7 / 8.7** | 3.9 / 3.8 / 3.7 |
+| Packets a second | | 335 / 339 / 341 | 271 / 272 / 270 |
+| CPU s a million deliveries | 0.7 of cbd3bc4's | **151 / 138 / 148** | 125 / 125 / 127 |
+| Most memory, MB | 20 | 19.2 / 19.1 / 19.2 | 17.6 / 17.3 / 17.3 |
+
+The first four seconds have a p99 of 280-400 ms, and most later ones 220-250. `village.toml`, `peak-small.toml` and `backlog.toml` have not been measured.
+
+The [baseline](baseline.md), commit 3859ce8, in which every author floods its own messages, is quicker here, since this file has no limit on upload. Over 30 s, on seeds 11-13, its p99 was
+172 / 155 / 157 ms, for 10-11 Mbit/s, 4,392-4,673 bytes a delivery and 1,067-1,082 CPU s a million. In turn with it, 9a2b0b5 had 384 / 271 / 362 ms.
