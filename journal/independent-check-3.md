@@ -217,3 +217,16 @@ Of the earlier easings, these have **not** been put back:
 | `TestStrongPhonesRelayAndWeakOnesRetire` | Its workload of ee477e0 fails on all three seeds. Weak phones upload 0.52 to 0.57 of what strong ones do, against a bound of a third. |
 | `TestEnoughPiecesRebuildNearlyEveryBundle` | Its bound of 1% fails: 87 of 5,000 bundles of 1,200 bytes are not rebuilt at a loss of 20%. |
 | The tests of spreading in 9b9cf5f | Still 66 slots for 58, 45 children for 40, and 95 seeds for 144. A relay may still get no seed, though all that it gets must now be of its colour. |
+
+## The repeat after 7ae59e7
+
+A model that wrote none of the code ran the staged cases and the recorded runs once more, on real nodes at 12a8574, with fresh seeds. The planted bugs were not repeated.
+All 15 recorded runs pass, with 50,142 sends and 452,963 entries read. Of the 64 staged cases, 57 pass. The six known ones still fail.
+The member that loses its `floor` file still skips the new message, but in this one run it reported it by ID.
+
+The seventh failure is new. With an old copy of its segments, an author's next message was in its outbox and not yet in its own log when the case read that log.
+The case waits for another member to have the message, but not for the author, and `embedding.md` allows the author a delay. It ended in its usual 15 s, so no wait ran out.
+That points to a race in the case, but is not proved: 18 runs made to time the delay did not show it. The case is unchanged, and counts as failed.
+
+`TestRetryAfterALostReplyPostsOnce` had failed once under load, and 12a8574 replaced it with a form that also loses reads of the log. The test was wrong, since the page stops retrying once it sees its message there.
+With a sleep of 2 s after the first send, the old form was still waiting for more retries at 40 s, and the new one passes. With a fresh key planted on each retry, both forms fail on the duplicate. Each was run once.
