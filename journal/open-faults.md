@@ -5,7 +5,9 @@ All seeds are simulated, and replay exactly only on the commit named.
 
 ## Drawn seeds
 
-At 5f2259e, 2 of 10,000 fresh seeds failed (700000 on), and 2 of 2,000 with carriers off (720000 on). An earlier batch of 2,000, at f70ce12, had one failure.
+At 5f2259e, 2 of 10,000 fresh seeds failed (700000 on), and 2 of 2,000 with carriers off (720000 on). An earlier batch of 2,000, at f70ce12, had one failure, and
+a later one of 3,000, at 7ae59e7, had two. One of those was a crash, which is fixed: a carrier looked up its standby by an address that had changed.
+After that fix, 4,000 more had none.
 The 4,000 seeds before that had none, which made us think too early that the work was done.
 
 | Seed | What happens | Cause, as far as it was traced |
@@ -15,6 +17,7 @@ The 4,000 seeds before that had none, which made us think too early that the wor
 | 601647, at f70ce12 | A gap is given up, and one ancestor is never fetched | A member that was working through its own gaps had got that ancestor 14 s before. A search by range is true only for its moment. |
 | 721246, no carriers | 17 messages are given up while a connected member held them | Not traced. It looks like the one above. |
 | 720395, no carriers | One message stays unconfirmed | Not traced |
+| 730295, at 7ae59e7 | After a full disk, a kill and two rotten bytes, the app's position is stale | Not traced. Damage may do that, but the judge expected no cut of the log here. |
 | 810250 | A lone survivor's own messages stay out of its log | It holds them for a carrier. The hold went from 10 minutes to 5, which only fits the time that the test allows. |
 
 ## Longer runs

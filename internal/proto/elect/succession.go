@@ -145,16 +145,17 @@ func (e *Election) improved(now mono.Time) [frame.CrewSize]netip.AddrPort {
 
 // makeWay hands the channel to a standby that has been clearly the better carrier at two reviews in a row.
 func (e *Election) makeWay(now mono.Time) bool {
-	c, next, other := e.crew, e.mate(1), e.roster.Crew[2]
+	// The successor is known by its rank, since its link may have moved from the address in the roster.
+	c, rank, next, other := e.crew, 1, e.mate(1), e.roster.Crew[2]
 	if reserve := e.mate(2); reserve != nil && (next == nil || e.cost(now, reserve) < e.cost(now, next)) {
-		next, other = reserve, e.roster.Crew[1]
+		rank, next, other = 2, reserve, e.roster.Crew[1]
 	}
 	if next == nil || !beats(e.cost(now, next), e.cost(now, nil)) {
 		c.outdone = 0
 		return false
 	}
 	c.outdone++
-	if c.outdone < 2 && !e.Member.Stalled() || !e.hadItsChance(now, settling) || now.Sub(c.joinedAt[slices.Index(e.roster.Crew[:], next.Addr)]) < settling {
+	if c.outdone < 2 && !e.Member.Stalled() || !e.hadItsChance(now, settling) || now.Sub(c.joinedAt[rank]) < settling {
 		return false
 	}
 	e.issue(now, frame.Roster{Carrier: next.Key, Copies: max(e.roster.Copies, frame.MaxCopies-1), Crew: [frame.CrewSize]netip.AddrPort{next.Addr, other}})
