@@ -101,12 +101,10 @@ func TestAProgramOnAStoppedNodesPortGetsNothingThatWorks(t *testing.T) {
 	other.Start()
 	defer other.Close()
 	b.shows("#problem", "not your node")
-	// A request that the node had just let pass may reach the other program. Its pass is tried on the node below.
-	underWay := len(heard.String())
 	b.say("private")
 	b.shows("#unsent p", "private")
 	b.do(chromedp.Reload())
-	if got := heard.String(); strings.Contains(got[underWay:], "Authorization") || strings.Contains(got, n.token) || strings.Contains(got, "private") {
+	if got := heard.String(); strings.Contains(got, "Authorization") || strings.Contains(got, n.token) || strings.Contains(got, "private") {
 		t.Fatalf("it heard %q", got)
 	}
 
