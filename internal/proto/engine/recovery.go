@@ -177,7 +177,7 @@ func (c *Channel) waitedOut() bool {
 // hasKnownMessages reports whether the log has all the messages that the member knows it sent, and all that they follow.
 func (c *Channel) hasKnownMessages() bool {
 	// A new message cites only what is synced, so it follows these only once they are.
-	unsynced := func(id wire.ID) bool { return !c.log().Settled(id) && !c.store.GivenUp(id) && c.Unconfirmed(id) == nil }
+	unsynced := func(id wire.ID) bool { return !(*syncView)(c).Settled(id) && c.Unconfirmed(id) == nil }
 	return !c.refilling && c.stalled == nil && !c.orphaned() && len(c.store.Damaged()) == 0 &&
 		!slices.ContainsFunc(c.settings.Recovery.Awaited, unsynced)
 }
