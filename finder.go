@@ -13,6 +13,7 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/hosts"
+	"kestrel.example/skein/internal/net/directory"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/net/udp"
 	"kestrel.example/skein/internal/proto/engine"
@@ -40,7 +41,7 @@ type IntroducerStatus struct {
 	State string
 }
 
-func publicIntroducer(in engine.Introducer) IntroducerStatus {
+func publicIntroducer(in directory.Introducer) IntroducerStatus {
 	return IntroducerStatus{in.Name, in.State.String()}
 }
 
@@ -48,7 +49,7 @@ func publicIntroducer(in engine.Introducer) IntroducerStatus {
 // take them unless they are given others, and every channel falls back on them. They last until Close.
 func (n *Node) SetIntroducers(list ...string) error {
 	err := ErrClosed
-	n.step(func(e *engine.Node, now mono.Time) { err = e.SetIntroducers(now, list) })
+	n.step(func(e *engine.Node, now mono.Time) { err = e.Directory.SetOwn(now, list) })
 	return err
 }
 
@@ -176,10 +177,10 @@ func (found *finding) pause(l lookup, now time.Time, rarest time.Duration) time.
 
 // needs returns the names that the node needs now, and the longest pause between look-ups of one that does not work.
 func (f *finder) needs() (lookups []lookup, rarest time.Duration) {
-	var introducers []engine.Introducer
+	var introducers []directory.Introducer
 	var asleep, connecting, offline bool
 	f.node.step(func(e *engine.Node, _ mono.Time) {
-		introducers, asleep, offline = e.Introducers(), e.Asleep(), e.Alone()
+		introducers, asleep, offline = e.Directory.All(), e.Asleep(), e.Alone()
 		connecting = slices.ContainsFunc(e.Channels(), (*engine.Channel).Awake)
 	})
 	f.logChanges(introducers)
@@ -201,9 +202,9 @@ func (f *finder) needs() (lookups []lookup, rarest time.Duration) {
 	return lookups, lookupRarest
 }
 
-func (f *finder) introducer(in engine.Introducer, host string, port uint16) lookup {
+func (f *finder) introducer(in directory.Introducer, host string, port uint16) lookup {
 	use := func(ips []netip.Addr) error {
-		f.node.step(func(e *engine.Node, now mono.Time) { e.Resolved(now, in.Name, atPort(ips, port)) })
+		f.node.step(func(e *engine.Node, now mono.Time) { e.Directory.Resolved(now, in.Name, atPort(ips, port)) })
 		return nil
 	}
 	doubted := in.Doubted || f.states[in.Name] == mesh.Unreachable // until a new address has answered
@@ -227,7 +228,7 @@ func atPort(ips []netip.Addr, port uint16) []netip.AddrPort {
 	return mergeAddrs(addrs)
 }
 
-func (f *finder) logChanges(introducers []engine.Introducer) {
+func (f *finder) logChanges(introducers []directory.Introducer) {
 	states := map[string]mesh.Reachability{}
 	for _, in := range introducers {
 		states[in.Name] = cmp.Or(in.State, f.states[in.Name])

@@ -97,6 +97,9 @@ func TestFolderOfFormat1OpensWhole(t *testing.T) {
 			t.Parallel()
 			c := was.in(node)
 			was.checkStored(t, c)
+			if s := c.Status(); s.Skipped > 0 {
+				t.Fatalf("it skipped nothing, and reports %v", s.Gaps)
+			}
 			newcomer := nodetest.Open(t, t.TempDir(), skein.Options{Conn: fence(&old.ours)})
 			theirs := nodetest.Must(newcomer.Join(nodetest.Must(skein.ParseInvite(was.Invite))))
 			if nodetest.Must(newcomer.Join(c.Invite())).ID() != theirs.ID() {
@@ -104,6 +107,38 @@ func TestFolderOfFormat1OpensWhole(t *testing.T) {
 			}
 			was.checkServed(t, c, theirs)
 		})
+	}
+}
+
+func TestWhatFormat1SkippedIsReportedAsAGap(t *testing.T) {
+	t.Parallel()
+	old := unpackOld(t, "testdata/format1_gap.zip")
+	node, _ := old.open(t, "node")
+	for _, was := range old.Channels {
+		c := was.in(node)
+		was.checkStored(t, c)
+		if s := c.Status(); len(s.Gaps) != 1 || s.Gaps[0].Height != s.Floor-1 {
+			t.Errorf("%s: the floor is %d, and the gaps are %v", was.Name, s.Floor, s.Gaps)
+		}
+	}
+}
+
+func TestUnsentMessagesUnderTheFloorOfFormat1AreSent(t *testing.T) {
+	t.Parallel()
+	old := unpackOld(t, "testdata/format1_unsent.zip")
+	node, _ := old.open(t, "node")
+	keeper, _ := old.open(t, "keeper")
+	was := &old.Channels[0]
+	c := was.in(node)
+	if s := c.Status(); s.Recovering != "" || s.Counters.OutboxLost > 0 || s.Outbox != len(was.Unsent) {
+		t.Fatalf("it takes the trimming for damage: %+v", s)
+	}
+	theirs := nodetest.Must(keeper.Join(c.Invite()))
+	nodetest.Eventually(t, "the unsent messages to be confirmed", func() bool { return c.Status().Outbox == 0 })
+	for _, id := range was.Unsent {
+		if !strings.Contains(strings.Join(entriesOf(theirs), ","), " "+id) {
+			t.Fatalf("the keeper lacks %s", id)
+		}
 	}
 }
 

@@ -30,6 +30,7 @@ type app struct {
 	last   atomic.Value // the position of the last of them
 	status atomic.Pointer[status]
 	trims  bool // the node has a retention limit
+	calls  bool // the app syncs and gives up, so nothing may be missing or recovering at the end
 }
 
 // sleep reports whether it slept the whole time.
@@ -50,6 +51,7 @@ func (a *app) start(ctx context.Context, record []event) {
 	lives := splitLives(0, record)
 	life := lives[len(lives)-1]
 	a.read.Store(int64(len(life.log)))
+	a.last.Store(life.lastPosition())
 	a.startAuthor(ctx, record, life)
 	a.tasks.Go(func() { a.follow(ctx, life.lastPosition()) })
 	a.tasks.Go(func() { a.watch(ctx) })
@@ -91,6 +93,7 @@ func (a *app) follow(ctx context.Context, position string) {
 func (a *app) watch(ctx context.Context) {
 	reported, begun := map[string]bool{}, false
 	var keptAt int64
+	lost, stranded := 0, 0
 	for sleep(ctx, pollGap) {
 		var s status
 		asked := now()
@@ -121,7 +124,13 @@ func (a *app) watch(ctx context.Context) {
 			a.unexpected("the parked messages", err)
 			a.rec.add(event{At: asked, Kind: missing, IDs: s.Missing, Parked: parked})
 		}
-		if s.Outbox > outboxLimit {
+		if s.OutboxLost > lost {
+			a.rec.add(event{Kind: dropped, Size: s.OutboxLost - lost})
+		}
+		if err == nil {
+			lost = s.OutboxLost // a restart may reset it
+		}
+		if stranded = max(stranded, s.Stranded); s.Outbox > outboxLimit+stranded { // the limit does not count those
 			a.rec.add(event{Kind: broke, Text: fmt.Sprintf("the outbox holds %d, over its limit", s.Outbox)})
 		}
 	}
@@ -131,7 +140,7 @@ func (a *app) watch(ctx context.Context) {
 func (a *app) idle() bool {
 	s := a.status.Load()
 	readAll := int64(s.Messages) == a.read.Load() || a.trims && a.last.Load() == s.End
-	return len(a.sends) == 0 && readAll && len(unfinished(*s)) == 0
+	return len(a.sends) == 0 && readAll && len(unfinished(*s)) == 0 && !a.waiting(s)
 }
 
 // finish offers the node the positions of earlier lives, and rereads the log both ways.
@@ -141,16 +150,22 @@ func (a *app) finish(ctx context.Context, record []event) {
 		a.offer(ctx, old.lastPosition())
 	}
 	end := event{Kind: ended, Status: &status{}}
-	if err := a.get(ctx, a.channel, end.Status); err != nil {
-		a.rec.add(event{Kind: broke, Text: fmt.Sprintf("no last status: %v", err)})
-		return
+	for start := ""; ; {
+		if err := a.get(ctx, a.channel, end.Status); err != nil {
+			a.rec.add(event{Kind: broke, Text: fmt.Sprintf("no last status: %v", err)})
+			return
+		}
+		if end.Sum != "" && (!a.trims || end.Status.Start == start) { // or retention has moved the start meanwhile
+			break
+		}
+		if a.trims {
+			start = end.Status.Start
+		}
+		end.Sum, end.BackSum = a.reread(ctx, "after", start), a.reread(ctx, "before", "end")
 	}
-	start := ""
-	if a.trims {
-		start = end.Status.Start
+	if a.waiting(end.Status) {
+		a.rec.add(event{Kind: broke, Text: fmt.Sprintf("it ended with %d IDs missing, and recovering from %q", len(end.Status.Missing), end.Status.Recovering)})
 	}
-	end.Sum = a.reread(ctx, "after", start)
-	end.BackSum = a.reread(ctx, "before", "end")
 	a.rec.add(end)
 }
 
@@ -158,7 +173,7 @@ func (a *app) finish(ctx context.Context, record []event) {
 func (a *app) offer(ctx context.Context, position string) {
 	if _, err := a.page(ctx, "after", position); err == nil {
 		a.rec.add(event{Kind: accepted, Position: position})
-	} else if code := codeOf(err); code != "stale_position" && (code != "trimmed" || !a.trims) {
+	} else if code := codeOf(err); code != "stale_position" && code != "damaged" && (code != "trimmed" || !a.trims) {
 		a.unexpected("a read after an old position", err)
 	}
 }

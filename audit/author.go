@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -30,6 +31,7 @@ type load struct {
 	peak     float64 // messages a second in the whole channel
 	start    time.Time
 	duration time.Duration
+	share    *atomic.Int64 // in a staged case, the percent of the peak that is written now
 }
 
 func (l load) end() time.Time { return l.start.Add(l.duration) }
@@ -44,6 +46,8 @@ func (l load) rate(member int) float64 {
 	switch done := time.Since(l.start).Seconds() / l.duration.Seconds(); {
 	case done < 0 || done > 1:
 		return 0
+	case l.share != nil:
+		return l.peak * float64(l.share.Load()) / 100 * weight(member) / total
 	case done < 0.2 || done > 0.8:
 		return min(quietRate, l.peak) * weight(member) / total
 	}

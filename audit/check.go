@@ -21,6 +21,7 @@ const (
 	idempotent    promise = "one key, one message"
 	explicitError promise = "a refusal is explicit and true"
 	exactAck      promise = "confirmed means held by another"
+	upToDate      promise = "sync brings what the others had"
 	honestMissing promise = "missing is true and visible"
 	stableLog     promise = "positions and pages are exact"
 	recovers      promise = "nodes recover unaided"
@@ -29,7 +30,7 @@ const (
 
 var promises = []promise{
 	keepsSaved, atMostOnce, intact, causalOrder, idempotent, explicitError,
-	exactAck, honestMissing, stableLog, recovers, fairTest,
+	exactAck, upToDate, honestMissing, stableLog, recovers, fairTest,
 }
 
 // withdrawalTime is how long a member may go on calling a message missing after a holder became reachable.
@@ -44,13 +45,25 @@ const (
 // quorum is how many other folders confirm a message.
 const quorum = 3
 
-// check fills in the findings. The first two steps tie IDs to sends, which the others rely on.
-func (h *history) check() {
-	for _, step := range []func(*life){h.checkAnswers, h.checkDeliveries, h.checkOrder, h.checkMarks, h.checkCuts, h.checkMissing, h.checkGaps, h.checkSearches, h.checkEnd} {
+// rememberedIDs is how many trimmed IDs a member remembers at least, as documented.
+const rememberedIDs = 9216
+
+// identify ties IDs to sends, which all other checks rely on.
+func (h *history) identify() { h.eachLife(h.checkDrops, h.checkAnswers, h.checkDeliveries) }
+
+func (h *history) eachLife(steps ...func(*life)) {
+	for _, step := range steps {
 		for _, l := range h.lives {
 			step(l)
 		}
 	}
+}
+
+// check fills in the findings.
+func (h *history) check() {
+	h.identify()
+	h.eachLife(h.checkOrder, h.checkMarks, h.checkCuts, h.checkMissing, h.checkGaps, h.checkSearches, h.checkEnd,
+		h.checkSyncs, h.checkConsent, h.checkRecovery)
 	h.checkCompleteness()
 	h.checkPositions()
 	for _, member := range h.members() {
@@ -69,6 +82,7 @@ func (h *history) check() {
 func (h *history) checkAnswers(l *life) {
 	for _, e := range only(l.events, saved, refused, forgotten) {
 		switch s := h.byKey[e.Key]; {
+		case e.Kind == forgotten && h.dropped[e.ID]:
 		case e.Kind == forgotten && l.trims && (!l.last || heightOf(e.ID) < l.floor): // it must have been confirmed, and is checked as such
 		case e.Kind == forgotten:
 			h.find(keepsSaved, "%v saved %s and then called it unknown", l, e.ID)
@@ -142,7 +156,7 @@ func (h *history) checkOrder(reader *life) {
 				if !ok {
 					continue
 				}
-				if place < latest {
+				if place < latest && !reader.isOlder(latest) {
 					h.find(causalOrder, "%v got %s before %s, which its author, %v, already had", reader, id, latestID, author)
 				}
 				for _, earlier := range absent {
@@ -159,6 +173,10 @@ func (h *history) checkOrder(reader *life) {
 
 // checkAbsent faults an entry that follows more absent messages than had been trimmed unread before it.
 func (h *history) checkAbsent(reader *life, needed map[string]int) {
+	maps.DeleteFunc(needed, func(id string, place int) bool {
+		reader.passedOver[id] = reader.isOlder(place)
+		return reader.passedOver[id]
+	})
 	ids := slices.SortedFunc(maps.Keys(needed), func(a, b string) int { return cmp.Or(cmp.Compare(needed[a], needed[b]), cmp.Compare(a, b)) })
 	for i, id := range ids {
 		if place := needed[id]; i >= reader.unreadBefore(place) && !reader.mayHaveGapBefore(place) {
@@ -179,7 +197,7 @@ func (h *history) checkMarks(l *life) {
 	}
 	for _, e := range gaps {
 		for _, id := range e.IDs {
-			if place, read := l.place[id]; read && !l.log[place].Late {
+			if place, read := l.place[id]; read && !l.log[place].Late && !l.isOlder(place) && !h.isBeyondRecall(l, place, e.At) {
 				h.find(honestMissing, "%v reported %s as given up, and got it unmarked", l, id)
 			} else if h.isHistory(l, id) && h.steadyHolder(id, e.At-withdrawalTime.Microseconds(), e.At) != nil && !h.cutOff(l.member, l.events[0].At, e.At) {
 				h.find(honestMissing, "%v reported %s as given up, though it is from before its start", l, id)
@@ -188,9 +206,18 @@ func (h *history) checkMarks(l *life) {
 	}
 }
 
-// mayHaveGapBefore reports whether a short memory's life ended before its app could see a gap in the status.
+// isBeyondRecall reports whether a life may have forgotten an entry's ID by some time, and had nobody to show it the message.
+// Each later entry may take two of the IDs that it remembers: its own and its bundle's.
+func (h *history) isBeyondRecall(l *life, place int, at int64) bool {
+	entry, since := l.log[place], at-withdrawalTime.Microseconds()
+	return l.trims && slices.ContainsFunc(l.log, func(e event) bool {
+		return e.At < at+statusLag.Microseconds() && heightOf(e.Position) >= heightOf(entry.Position)+rememberedIDs/2
+	}) && (h.steadyHolder(entry.ID, since, at) == nil || h.cutOff(l.member, since, at))
+}
+
+// mayHaveGapBefore reports whether a life with a short memory, or that gave up, ended before its app could see a gap in the status.
 func (l *life) mayHaveGapBefore(place int) bool {
-	return (l.trims || l.fromNow) && l.endedSoonAfter(place)
+	return l.endedSoonAfter(place) && (l.trims || l.fromNow || len(only(l.events, gaveUp)) > 0)
 }
 
 // endedSoonAfter reports whether a life ended before its app could read the status that went with an entry.
@@ -213,7 +240,7 @@ func (h *history) checkCompleteness() {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(acknowledged)) {
-		if due[id] == "" {
+		if due[id] == "" && !h.dropped[id] {
 			h.find(exactAck, "%s was confirmed, but vanished with its author's disk", id)
 		}
 	}
@@ -377,16 +404,27 @@ func (h *history) checkPositions() {
 			continue
 		}
 		earlier := h.lives[i-l.number+1 : i]
-		kept := only(h.lives[i-1].events[:h.lives[i-1].backup], got)
+		kept := h.lives[i-1].log[:h.lives[i-1].backupLog]
 		if !l.beginsWith(kept) {
 			h.find(stableLog, "%v does not begin with the %d messages of its backup", l, len(kept))
 		}
 		for _, e := range only(l.events, accepted) {
-			if !slices.ContainsFunc(earlier, func(old *life) bool { return old.lastPosition() == e.Position && l.beginsWith(old.log) }) {
+			if !slices.ContainsFunc(earlier, func(old *life) bool { return old.lastPosition() == e.Position && l.agreesWith(old.log) }) {
 				h.find(stableLog, "%v accepted %s, from a log that it no longer has", l, cmp.Or(e.Position, "the start"))
 			}
 		}
 	}
+}
+
+// agreesWith is beginsWith for a log whose front may have been trimmed unread.
+func (l *life) agreesWith(entries []event) bool {
+	if l.unread() == 0 && (!l.trims || len(l.log) > 0) {
+		return l.beginsWith(entries)
+	}
+	return !slices.ContainsFunc(entries, func(e event) bool {
+		place, read := l.place[e.ID]
+		return read && l.log[place].Position != e.Position
+	})
 }
 
 // beginsWith compares the log with entries. A life that was cut short may have read only some of them.

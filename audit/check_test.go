@@ -196,6 +196,22 @@ func TestAllowedHistoriesPass(t *testing.T) {
 			s.get(c, "b0")
 			s.getLate(c, "a0")
 		},
+		"a recovery is given up while a member is off, and takes an unsent message along": func(s *story) {
+			s.send(a, "a1")
+			s.cutOff(b, func() { s.add(a, event{Kind: gaveUp, Text: "restored"}) })
+			s.add(a, event{Kind: dropped, Size: 1})
+		},
+		"an older release passed over a message": func(s *story) {
+			s.add(c, event{Kind: born, Author: "2", Trims: true, Older: true})
+			s.get(c, "b0")
+			s.add(c, event{Kind: upgraded, Position: "1.b0"})
+		},
+		"a gap names a message that is beyond recall": func(s *story) {
+			s.add(c, event{Kind: born, Author: "2", Trims: true})
+			s.get(c, "a0")
+			s.add(c, event{Kind: got, Position: fmt.Sprint(rememberedIDs), ID: "b0", Author: "1", Sum: "b0"})
+			s.add(c, event{Kind: gap, IDs: []string{"a0"}})
+		},
 		"missing after its holder has trimmed it": func(s *story) { s.missingWhileATrimmerStartsAt("3.c1") },
 		"confirmed by one, after long dialling":   func(s *story) { s.confirmedByOne(dialling) },
 		"missing while the holder is cut off": func(s *story) {
@@ -406,6 +422,37 @@ var plants = []struct {
 		s.setBack(c)
 		s.add(c, event{Kind: accepted, Position: "4.b1"})
 		s.get(c, "a0", "b0", "b1", "a1")
+	}},
+	{"synced too soon", upToDate, func(s *story) {
+		s.send(a, "a1")
+		s.get(a, "a1")
+		s.get(b, "a1")
+		s.add(c, event{Kind: synced, Position: "2.b0"})
+		s.get(c, "a1")
+	}},
+	{"given up unasked", honestMissing, func(s *story) {
+		s.add(c, event{Kind: synced, Position: "2.b0"})
+		s.add(c, event{Kind: gap, IDs: []string{"a1"}})
+	}},
+	{"a recovery that does not end", recovers, func(s *story) { s.add(a, event{Kind: gaveUp, Text: "restored"}) }},
+	{"sent before what a backup had forgotten", causalOrder, func(s *story) {
+		s.send(a, "a1")
+		s.add(a, event{Kind: born, Author: "0", Recovers: true})
+		s.send(a, "a2")
+		s.get(a, "a0", "b0")
+		s.allGet("a2", "a1")
+	}},
+	{"counted as lost for no cause", keepsSaved, func(s *story) { s.send(a, "a1"); s.add(a, event{Kind: dropped, Size: 1}) }},
+	{"gone with a leaver", keepsSaved, func(s *story) {
+		s.send(a, "a1")
+		s.add(a, event{Kind: left})
+		s.setBack(a)
+		s.get(a, "a0", "b0")
+	}},
+	{"passed over after an upgrade", causalOrder, func(s *story) {
+		s.add(c, event{Kind: born, Author: "2", FromNow: true, Older: true})
+		s.add(c, event{Kind: upgraded, Position: "0"})
+		s.get(c, "b0", "a0")
 	}},
 	{"a crash", recovers, func(s *story) { s.add(c, event{Kind: broke}) }},
 	{"catching up for ever", recovers, func(s *story) { s.end(c, status{CatchingUp: true}) }},

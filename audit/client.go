@@ -51,6 +51,9 @@ type status struct {
 	Floor      uint64     `json:"floor"`
 	Start      string     `json:"start"`
 	End        string     `json:"end"`
+	Stranded   int        `json:"stranded"`
+	Recovering string     `json:"recovering"`
+	OutboxLost int        `json:"outbox_lost"`
 }
 
 // A problem is an error that the node itself answered.
@@ -108,7 +111,7 @@ func (c client) call(ctx context.Context, method, path string, body []byte, head
 	}
 	defer r.Close()
 	text, err := io.ReadAll(r)
-	if err != nil {
+	if err != nil || reply == nil {
 		return err
 	}
 	return json.Unmarshal(text, reply)
@@ -124,6 +127,11 @@ func (c client) post(ctx context.Context, path string, request map[string]any, r
 		return err
 	}
 	return c.call(ctx, http.MethodPost, path, body, map[string]string{"Content-Type": "application/json"}, reply)
+}
+
+// do makes a request that has no body and no reply.
+func (c client) do(ctx context.Context, method, path string) error {
+	return c.call(ctx, method, path, nil, nil, nil)
 }
 
 func (c client) send(ctx context.Context, key string, payload []byte) (id string, err error) {

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync"
 	"syscall"
@@ -67,6 +68,13 @@ func (in *injector) nodeBlows() []blow {
 		blows = append(blows, blow{"damaged record", in.some(3), in.damage}, blow{"failed syncs", in.busyAuthor, in.failSyncs},
 			blow{"failed syncs at the carrier", in.carrier, in.failSyncs})
 	}
+	if in.options.calls {
+		blows = append(blows, blow{"restored backup", in.some(1), in.restoreBackup}, blow{"old disk of anybody", in.some(1), in.restore},
+			blow{"leave", in.some(1), in.leave}, blow{"sleep", in.some(2), in.doze})
+	}
+	if in.options.ruin {
+		blows = append(blows, blow{"ruined file", in.some(1), in.ruin}, blow{"ruined file of an author", in.busyAuthor, in.ruin})
+	}
 	return blows
 }
 
@@ -106,13 +114,16 @@ func (in *injector) run() {
 }
 
 func (in *injector) deal(track string, blows []blow, gap time.Duration, strike func(blow, group, time.Duration)) {
-	r := dice(in.load.seed, "faults", track)
-	for {
+	r, stretch := dice(in.load.seed, "faults", track), time.Duration(in.options.stretch)
+	if pattern := in.options.without; pattern != "" {
+		blows = slices.DeleteFunc(blows, func(b blow) bool { return regexp.MustCompile(pattern).MatchString(b.name) })
+	}
+	for len(blows) > 0 {
 		for _, i := range r.Perm(len(blows)) {
-			if !sleep(in.ctx, gap) || time.Now().After(in.load.end()) {
+			if !sleep(in.ctx, gap*stretch) || time.Now().After(in.load.end()) {
 				return
 			}
-			strike(blows[i], blows[i].victims(r), time.Duration(r.Int64N(int64(longestFault))))
+			strike(blows[i], blows[i].victims(r), stretch*time.Duration(r.Int64N(int64(longestFault))))
 		}
 	}
 }
@@ -204,7 +215,11 @@ func (in *injector) upgrade(g group, _ time.Duration) error {
 		m.busy.Lock()
 		defer m.busy.Unlock()
 		m.skein = in.options.skein
-		return in.restart([]syscall.Signal{syscall.SIGKILL, syscall.SIGTERM}[m.index%2])(group{m}, 0)
+		var s status
+		a := m.app.Load()
+		err := errors.Join(in.restart([]syscall.Signal{syscall.SIGKILL, syscall.SIGTERM}[m.index%2])(group{m}, 0), a.get(in.ctx, a.channel, &s))
+		m.rec.add(event{Kind: upgraded, Position: s.End})
+		return err
 	})
 }
 

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,7 +29,7 @@ func newGroup(o options, hosts []string, first, last int) (group, error) {
 	var g group
 	for i := first; i < last; i++ {
 		m := &member{
-			index: i, skein: o.skein, records: o.records, disk: filepath.Join(o.data, strconv.Itoa(i)),
+			index: i, skein: cmp.Or(o.older, o.skein), options: o, records: o.records, disk: filepath.Join(o.data, strconv.Itoa(i)),
 			udp: udp(i), http: fmt.Sprintf("127.0.0.1:%d", firstHTTPPort+i),
 		}
 		for back := 1; back <= seedCount && back < len(hosts); back++ {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
@@ -23,7 +24,7 @@ func (in *injector) damage(g group, d time.Duration) error {
 	g.halt(syscall.SIGKILL)
 	return g.each(func(m *member) error {
 		r := dice(in.load.seed, "damage", m.index, d)
-		files, _ := filepath.Glob(filepath.Join(m.dir(), "log", "*", "*")) // the pattern is sound
+		files := m.files("log/*/*")
 		if len(files) == 0 {
 			return in.boot(m)
 		}
@@ -37,6 +38,43 @@ func (in *injector) damage(g group, d time.Duration) error {
 		}
 		return errors.Join(err, in.boot(m))
 	})
+}
+
+// ruin kills a node, and deletes, zeroes or halves one file of its channel.
+func (in *injector) ruin(g group, d time.Duration) error {
+	m, r := g[0], dice(in.load.seed, "ruin", g[0].index, d)
+	m.halt(syscall.SIGKILL)
+	files := slices.Concat(m.files("log/*/*"), m.files("channels/*"))
+	if len(files) == 0 || !m.upToDate.Load() {
+		return in.boot(m)
+	}
+	return in.bootWithout(m, r.IntN(3), files[r.IntN(len(files))])
+}
+
+func (m *member) files(pattern string) []string {
+	names, _ := filepath.Glob(filepath.Join(m.dir(), pattern)) // the patterns are sound
+	return names
+}
+
+// bootWithout starts a stopped node with only so many halves of some files left, or with 2 only zeros.
+// Positions may go stale if one is a segment of the log, so that begins a new life.
+func (in *injector) bootWithout(m *member, halves int, files ...string) (err error) {
+	for _, name := range files {
+		content, readErr := os.ReadFile(name)
+		log.Printf("       member %d: %s %s", m.index, []string{"deleted", "halved", "zeroed"}[halves], filepath.Base(name))
+		if halves == 2 {
+			clear(content)
+		}
+		if err = errors.Join(err, readErr, os.Remove(name)); halves > 0 {
+			err = errors.Join(err, os.WriteFile(name, content[:len(content)*halves/2], 0o600))
+		}
+	}
+	if !slices.ContainsFunc(files, func(name string) bool { return filepath.Ext(name) == ".log" }) {
+		return errors.Join(err, in.boot(m))
+	}
+	m.app.Load().close()
+	m.recovers = true
+	return errors.Join(err, m.live(in.ctx, in.load, in.invite, true))
 }
 
 // failSyncs makes every third sync of each of a node's threads fail for a time.

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 )
 
@@ -20,9 +21,14 @@ type life struct {
 	began          int64  // when it had surely chosen its start, or 0
 	events         []event
 	log            []event        // the got events
+	keeps          []event        // the keeps events
 	place          map[string]int // ID -> first index in log
 	next           *life
 	backup         int // how many of the events the next life's disk has seen
+	backupLog      int // and how many of the log's entries
+	recovers, left bool
+	olderEnd       uint64          // the index of the last entry that an older release wrote, if it has a short memory
+	passedOver     map[string]bool // what those entries follow, and the log lacks
 }
 
 func (l *life) String() string { return fmt.Sprintf("member %d (life %d)", l.member, l.number) }
@@ -32,9 +38,13 @@ func splitLives(member int, record []event) (lives []*life) {
 	for _, e := range record {
 		if e.Kind == born {
 			before := l
-			l = &life{member: member, number: len(lives) + 1, author: e.Author, fromNow: e.FromNow, trims: e.Trims, place: map[string]int{}}
+			l = &life{member: member, number: len(lives) + 1, author: e.Author, fromNow: e.FromNow, trims: e.Trims, recovers: e.Recovers, place: map[string]int{}, passedOver: map[string]bool{}}
+			if e.Older && (e.Trims || e.FromNow) {
+				l.olderEnd = math.MaxUint64
+			}
 			if lives = append(lives, l); before != nil {
 				before.next = l
+				l.inherit(before)
 			}
 		}
 		if l == nil {
@@ -57,7 +67,13 @@ func splitLives(member int, record []event) (lives []*life) {
 		case ended:
 			l.floor = e.Status.Floor
 		case backedUp:
-			l.backup = len(l.events)
+			l.backup, l.backupLog = len(l.events), len(l.log)
+		case upgraded:
+			l.olderEnd = min(l.olderEnd, heightOf(e.Position))
+		case keeps:
+			l.keeps = append(l.keeps, e)
+		case left:
+			l.left = true
 		}
 		l.events = append(l.events, e)
 	}
@@ -65,6 +81,20 @@ func splitLives(member int, record []event) (lives []*life) {
 		l.last = true
 	}
 	return lives
+}
+
+// inherit starts a life that trims with what its app had read at the backup, since it cannot read all that again.
+func (l *life) inherit(before *life) {
+	if !l.trims || before.backup == 0 {
+		return
+	}
+	l.log, l.gapsBelow = slices.Clone(before.log[:before.backupLog]), before.gapsBelow
+	if n := len(l.log); n > 0 && before.olderEnd > 0 {
+		l.olderEnd = max(l.olderEnd, min(before.olderEnd, heightOf(l.log[n-1].Position)))
+	}
+	for i, e := range slices.Backward(l.log) {
+		l.place[e.ID] = i
+	}
 }
 
 func (l *life) lastPosition() string {
@@ -77,7 +107,7 @@ func (l *life) lastPosition() string {
 // surviving is the events whose effects were never taken off the disk. A restored backup can be wiped in its turn.
 func (l *life) surviving() []event {
 	switch {
-	case l.last:
+	case l.last, l.left:
 		return l.events
 	case len(l.next.surviving()) == 0:
 		return nil
@@ -122,6 +152,7 @@ type history struct {
 	byKey    map[string]*send
 	byID     map[string]*send
 	contents map[content][]*send
+	dropped  map[string]bool // IDs of saved messages that nobody got, and that their node counted as lost
 	findings map[promise][]string
 }
 
@@ -131,7 +162,7 @@ const faultsMember = -1
 func newHistory(records map[int][]event) *history {
 	h := &history{
 		records: records, byKey: map[string]*send{}, byID: map[string]*send{},
-		contents: map[content][]*send{}, findings: map[promise][]string{},
+		contents: map[content][]*send{}, dropped: map[string]bool{}, findings: map[promise][]string{},
 	}
 	for _, member := range h.members() {
 		h.faults = append(h.faults, only(records[member], fault)...)
@@ -153,7 +184,12 @@ func (s *send) content() content { return content{s.life.author, s.try.Sum} }
 // history to one that joined from now. That it is not if the life wrote it, or had begun when it was written.
 func (h *history) excused(l *life, id string) bool {
 	s := h.byID[id]
-	return heightOf(id) < l.gapsBelow || l.fromNow && s != nil && s.life != l && (l.began == 0 || s.try.At < l.began)
+	return h.dropped[id] || l.passedOver[id] || heightOf(id) < l.gapsBelow || l.fromNow && s != nil && s.life != l && (l.began == 0 || s.try.At < l.began)
+}
+
+// isOlder reports whether an older release wrote an entry. With a short memory, those skipped messages unreported.
+func (l *life) isOlder(place int) bool {
+	return l.olderEnd > 0 && heightOf(l.log[place].Position) <= l.olderEnd
 }
 
 // unread returns how many entries retention took from the log before the app had read them.
@@ -170,14 +206,16 @@ func (l *life) unreadBefore(place int) int {
 // holdsUntil reports whether the app got a message, and retention had not removed it by a time.
 func (l *life) holdsUntil(id string, at int64) bool {
 	place, read := l.place[id]
-	return read && (!l.trims || slices.ContainsFunc(l.events, func(e event) bool {
-		return e.Kind == keeps && e.At >= at && heightOf(e.Position) < heightOf(l.log[place].Position)
+	return read && (!l.trims || slices.ContainsFunc(l.keeps, func(e event) bool {
+		return e.At >= at && heightOf(e.Position) < heightOf(l.log[place].Position)
 	}))
 }
 
 // heightOf returns the number that starts an ID or a position.
 func heightOf(id string) (height uint64) {
-	_, _ = fmt.Sscanf(id, "%d", &height) // 0 if there is none
+	for i := 0; i < len(id) && '0' <= id[i] && id[i] <= '9'; i++ {
+		height = 10*height + uint64(id[i]-'0')
+	}
 	return height
 }
 

@@ -10,13 +10,18 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"maps"
 	"os"
 	"os/signal"
+	"regexp"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 )
 
 const usage = `usage: audit run [flags]       everything, on this machine, as root
+       audit suite [flags]     every kind of run and every staged case, likewise
        audit invite [flags]    several machines: make the channel, on the first
        audit machine [flags]   several machines: run this one's members
        audit check FOLDER...   check kept records
@@ -40,7 +45,11 @@ type options struct {
 	start                int64
 	fromNow, hardware    bool
 	older                string
-	retain               int
+	retain, trimmers     int
+	calls, ruin          bool
+	without, stage       string
+	only                 string
+	jobs, stretch        int
 }
 
 func (o *options) flags() *flag.FlagSet {
@@ -53,8 +62,16 @@ func (o *options) flags() *flag.FlagSet {
 	f.DurationVar(&o.settle, "settle", 90*time.Second, "time allowed afterwards for everything to arrive")
 	f.BoolVar(&o.fromNow, "from-now", false, "the last member is also wiped and joins from now (run)")
 	f.BoolVar(&o.hardware, "hardware", false, "add damaged records, failed syncs and jams; needs strace (run)")
-	f.IntVar(&o.retain, "retain", 0, "the last member keeps only this many bytes of history (run)")
-	f.StringVar(&o.older, "older", "", "an older program, on which all start and from which all are upgraded under load (run)")
+	f.IntVar(&o.retain, "retain", 0, "the last -trimmers members keep only this many bytes of history (run)")
+	f.IntVar(&o.trimmers, "trimmers", 1, "how many members -retain applies to (run)")
+	f.BoolVar(&o.calls, "calls", false, "apps also sync, give up, leave, sleep and restore backups (run)")
+	f.BoolVar(&o.ruin, "ruin", false, "files are also deleted, zeroed or cut short (run)")
+	f.IntVar(&o.stretch, "stretch", 1, "faults last so many times as long, and are as much rarer (run)")
+	f.StringVar(&o.without, "without", "", "leave out the faults whose names match this pattern (run)")
+	f.StringVar(&o.stage, "case", "", "play this staged case in place of drawn faults (run)")
+	f.StringVar(&o.only, "only", "", "only the runs whose names match this pattern (suite)")
+	f.IntVar(&o.jobs, "jobs", 4, "runs at a time (suite)")
+	f.StringVar(&o.older, "older", "", "an older program, on which all start and from which all are upgraded under load (run); several, with commas (suite)")
 	f.StringVar(&o.skein, "skein", "", "the program to test (run builds it by default)")
 	f.StringVar(&o.records, "records", "", "keep the records and the nodes' logs in this new folder")
 	f.StringVar(&o.data, "data", "", "folder for the nodes' disks (invite, machine)")
@@ -86,7 +103,7 @@ func dispatch(ctx context.Context) error {
 	var o options
 	f := o.flags()
 	commands := map[string]func(context.Context, options) error{
-		"run": runIsolated, "inside": runInside, "invite": printInvite, "machine": runMachine,
+		"run": runIsolated, "suite": runSuite, "inside": runInside, "invite": printInvite, "machine": runMachine,
 		"check": func(context.Context, options) error { return checkFolders(f.Args()...) },
 	}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
@@ -99,6 +116,13 @@ func dispatch(ctx context.Context) error {
 		return fmt.Errorf("unexpected argument %q", f.Arg(0))
 	case o.members < fewestMembers || o.rate <= 0 || o.duration <= 0 || o.loss < 0 || o.loss > 99:
 		return fmt.Errorf("give at least %d -members, a -rate and a -duration above 0, and a -loss from 0 to 99", fewestMembers)
+	case o.trimmers > o.members || o.stretch < 1:
+		return errors.New("give no more -trimmers than -members, and a -stretch of 1 or more")
+	case o.stage != "" && stages[o.stage].play == nil:
+		return fmt.Errorf("the cases are %s", strings.Join(slices.Sorted(maps.Keys(stages)), ", "))
+	}
+	if _, err := regexp.Compile(o.without + "|" + o.only); err != nil {
+		return err
 	}
 	return commands[os.Args[1]](ctx, o)
 }

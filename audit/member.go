@@ -31,7 +31,10 @@ type member struct {
 	rec       *recorder
 	fromNow   atomic.Bool // it skips the history whenever it joins
 
-	retain int // bytes of history that it keeps; 0 is all
+	options  options
+	upToDate atomic.Bool // it runs the program under test, and not an older one
+	retain   int         // bytes of history that it keeps; 0 is all
+	recovers bool        // its next life begins on a disk that shows a loss
 
 	busy    sync.Mutex // held by a fault
 	app     atomic.Pointer[app]
@@ -66,6 +69,7 @@ func (m *member) boot(ctx context.Context) (c client, key string, err error) {
 	}
 	m.process, m.exited = cmd.Process, make(chan struct{})
 	m.doomed.Store(false)
+	m.upToDate.Store(m.skein == m.options.skein)
 	go m.reap(cmd, m.exited)
 
 	ctx, cancel := context.WithTimeout(ctx, processTimeout)
@@ -142,6 +146,14 @@ func (m *member) create(ctx context.Context) (invite string, err error) {
 	return reply.Invite, err
 }
 
+func (m *member) join(ctx context.Context, c client, invite string) error {
+	request := map[string]any{"invite": invite, "members": m.seeds, "from_now": m.fromNow.Load(), "retain_bytes": m.retain}
+	if err := c.post(ctx, "/v1/join", request, nil); err != nil {
+		return fmt.Errorf("member %d joining: %w", m.index, err)
+	}
+	return nil
+}
+
 // live starts the node and its app. A new life joins the channel; one that goes on must still be in it.
 func (m *member) live(ctx context.Context, l load, invite string, newLife bool) error {
 	c, key, err := m.boot(ctx)
@@ -149,11 +161,11 @@ func (m *member) live(ctx context.Context, l load, invite string, newLife bool) 
 		return err
 	}
 	if newLife {
-		join := map[string]any{"invite": invite, "members": m.seeds, "from_now": m.fromNow.Load(), "retain_bytes": m.retain}
-		if err := c.post(ctx, "/v1/join", join, &struct{}{}); err != nil {
-			return fmt.Errorf("member %d joining: %w", m.index, err)
+		if err := m.join(ctx, c, invite); err != nil {
+			return err
 		}
-		m.rec.add(event{Kind: born, Author: key, FromNow: m.fromNow.Load(), Trims: m.retain > 0})
+		m.rec.add(event{Kind: born, Author: key, FromNow: m.fromNow.Load(), Trims: m.retain > 0, Recovers: m.recovers, Older: !m.upToDate.Load()})
+		m.recovers = false
 	}
 	var joined struct{ Channels []struct{ ID string } }
 	if err := c.get(ctx, "/v1/channels", &joined); err != nil || len(joined.Channels) != 1 {
@@ -169,6 +181,9 @@ func (m *member) live(ctx context.Context, l load, invite string, newLife bool) 
 		a.offer(ctx, lives[len(lives)-2].lastPosition())
 	}
 	a.start(ctx, record)
+	if m.options.calls {
+		a.startCalls(&m.upToDate, m.options.stage == "")
+	}
 	m.app.Store(a)
 	return nil
 }

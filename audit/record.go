@@ -18,7 +18,7 @@ import (
 type kind string
 
 const (
-	born      kind = "born"      // a life begins, on a new, wiped or restored disk: Author, FromNow, Trims
+	born      kind = "born"      // a life begins, on a new, wiped or restored disk: Author, FromNow, Trims, Recovers, Older
 	backedUp  kind = "backed-up" // the disk is copied after this, and the next life starts from the copy
 	tried     kind = "tried"     // before a send's first request: Key, Text, Size, Sum
 	saved     kind = "saved"     // a send returned: Key, ID
@@ -34,6 +34,11 @@ const (
 	keeps     kind = "keeps"     // a log with a retention limit still held all after Position
 	began     kind = "began"     // the status first shows a floor, or that the node is synced
 	carrying  kind = "carrying"  // the status says that the node has become a carrier
+	synced    kind = "synced"    // a sync was called At and returned by Until, when the log ended at Position
+	gaveUp    kind = "gave-up"   // before a call of give-up: IDs that were missing, Text of a recovery
+	dropped   kind = "dropped"   // the status counts Size more unconfirmed messages as lost
+	left      kind = "left"      // the node has left, and has deleted its copy of its own accord
+	upgraded  kind = "upgraded"  // the program under test has opened an older one's log, which ends at Position
 	ended     kind = "ended"     // the last status, and both rereadings of the log: Status, Sum, BackSum
 	broke     kind = "broke"     // the node did what the documents do not allow: Text
 	fault     kind = "fault"     // from At to Until: Text, Members, Network, Cut, Linked
@@ -57,7 +62,9 @@ type event struct {
 	Until    int64    `json:"until,omitempty"`
 	Members  []int    `json:"members,omitempty"`
 	FromNow  bool     `json:"from_now,omitempty"`
-	Trims    bool     `json:"trims,omitempty"` // the life has a retention limit
+	Trims    bool     `json:"trims,omitempty"`    // the life has a retention limit
+	Recovers bool     `json:"recovers,omitempty"` // its disk shows that it has lost something, so it must get its own messages back
+	Older    bool     `json:"older,omitempty"`    // it begins on an older release
 	Parked   []string `json:"parked,omitempty"`
 	Network  bool     `json:"network,omitempty"` // the fault is of the network, and not of a process
 	Linked   bool     `json:"linked,omitempty"`  // as the cut began, each of Members had a quorum of neighbours outside it

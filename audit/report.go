@@ -72,7 +72,7 @@ func (h *history) printTotals() {
 	events, faults := map[string]int{}, map[string]int{}
 	calledMissing := map[string]bool{}
 	for _, l := range h.lives {
-		for _, e := range only(l.events, tried, refused, retried, got, confirmed, carrying) {
+		for _, e := range only(l.events, tried, refused, retried, got, confirmed, carrying, synced, gaveUp, dropped, left) {
 			name := string(e.Kind)
 			if e.Kind == refused {
 				name += " as " + e.Text

@@ -3,7 +3,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -36,11 +36,8 @@ func runIsolated(ctx context.Context, o options) error {
 	if err := os.Mkdir(o.records, 0o755); err != nil {
 		return err
 	}
-	if o.skein == "" {
-		o.skein = filepath.Join(scratch, "skein")
-		if err := command("", "go", "build", "-o", o.skein, "kestrel.example/skein/cmd/skein"); err != nil {
-			return err
-		}
+	if err := o.build(scratch); err != nil {
+		return err
 	}
 	args := slices.Concat([]string{"inside"}, os.Args[2:], []string{"-skein", o.skein, "-records", o.records, "-data", filepath.Join(scratch, "data")})
 	cmd := exec.CommandContext(ctx, "/proc/self/exe", args...)
@@ -55,10 +52,23 @@ func runIsolated(ctx context.Context, o options) error {
 	return checkFolders(o.records)
 }
 
+// build makes the program to test in a folder, unless one was given.
+func (o *options) build(folder string) error {
+	if o.skein != "" {
+		return nil
+	}
+	o.skein = filepath.Join(folder, "skein")
+	return command("", "go", "build", "-o", o.skein, "kestrel.example/skein/cmd/skein")
+}
+
 // runInside is the whole run on one machine.
 func runInside(ctx context.Context, o options) error {
 	if os.Getpid() != 1 {
 		return errors.New(`"inside" changes the network and the mounts, so only "run" may start it`)
+	}
+	staged, isStaged := stages[o.stage]
+	if isStaged {
+		o = staged.apply(o)
 	}
 	g, err := prepare(o)
 	if err != nil {
@@ -71,12 +81,19 @@ func runInside(ctx context.Context, o options) error {
 	if in.invite, err = g[0].create(ctx); err != nil {
 		return err
 	}
-	in.load = load{o.seed, o.members, o.rate, time.Now().Add(warmUp), o.duration}
+	in.load = load{o.seed, o.members, o.rate, time.Now().Add(warmUp), o.duration, nil}
+	if isStaged {
+		in.load.share = new(atomic.Int64)
+	}
 	if err := g.each(func(m *member) error { return m.live(ctx, in.load, in.invite, true) }); err != nil {
 		return err
 	}
 	sleep(ctx, time.Until(in.load.start))
-	in.run()
+	if isStaged {
+		in.perform(staged)
+	} else {
+		in.run()
+	}
 	healed := time.Now()
 	g.settle(ctx, o.settle)
 	log.Printf("settling took %.1fs", time.Since(healed).Seconds())
@@ -100,10 +117,9 @@ func prepare(o options) (group, error) {
 	for i := range hosts {
 		hosts[i] = loopbackHost(i)
 	}
-	o.skein = cmp.Or(o.older, o.skein)
 	g, err := newGroup(o, hosts, 0, o.members)
-	if err == nil {
-		g[len(g)-1].retain = o.retain
+	for i := len(g) - o.trimmers; i < len(g) && err == nil; i++ {
+		g[i].retain = o.retain
 	}
 	for i := 0; i < len(g) && err == nil; i += tmpfsEvery {
 		err = syscall.Mount("tmpfs", g[i].disk, "tmpfs", 0, tmpfsSize)
@@ -111,19 +127,30 @@ func prepare(o options) (group, error) {
 	return g, err
 }
 
-// settle waits until all members are idle with equally long logs, or for the limit.
+// settle waits until all members are idle and have what is due, or for the limit.
 func (g group) settle(ctx context.Context, limit time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	for calm := time.Now(); time.Since(calm) < calmTime && sleep(ctx, pollGap); {
-		length := g[0].app.Load().read.Load()
-		if slices.ContainsFunc(g, func(m *member) bool {
-			a := m.app.Load()
-			return !a.idle() || a.read.Load() != length && !m.fromNow.Load() && m.retain == 0
-		}) {
+		busy := slices.ContainsFunc(g, func(m *member) bool { return !m.app.Load().idle() })
+		if busy || time.Since(calm) >= calmTime && !isComplete(g[0].records) {
 			calm = time.Now()
 		}
 	}
+}
+
+// isComplete reports whether the records so far show every member with all that it is due.
+func isComplete(folder string) bool {
+	records, err := readFolders([]string{folder}) // it fails on a line that is being written
+	if err != nil {
+		return false
+	}
+	h := newHistory(records)
+	h.identify()
+	h.eachLife(h.checkOrder) // it finds what an older release passed over
+	clear(h.findings)
+	h.checkCompleteness()
+	return len(h.findings[keepsSaved]) == 0
 }
 
 // machineGroup is one machine's share of the members. They are dealt out in blocks.
@@ -168,7 +195,7 @@ func runMachine(ctx context.Context, o options) error {
 		return err
 	}
 	defer g.halt(syscall.SIGTERM)
-	l := load{o.seed, o.members, o.rate, time.Unix(o.start, 0), o.duration}
+	l := load{o.seed, o.members, o.rate, time.Unix(o.start, 0), o.duration, nil}
 	err = g.each(func(m *member) error {
 		record, err := readRecord(m.file(recordExtension))
 		if err != nil {

@@ -85,3 +85,14 @@ One Chromium with a profile for each test, in place of one for each test, took t
 `x/term` drops tabs, bytes that are not UTF-8, and all after 4,096 characters, but keeps whatever comes as a bracketed paste.
 Wrapping each character as a paste keeps the library and its redrawing. With the output redirected the terminal stays in its own line
 mode, since raw mode would garble the next program's output, and a line near the kernel's limit of 4,095 bytes is refused.
+
+## The race between a proof and a request
+
+A node can die after its proof, and another program take the port before the request leaves. That program then gets one request, with a pass that died with the node. We looked for a simple cure, and built none.
+
+| Option | Why not |
+| --- | --- |
+| Send the request on the proved connection | `fetch` cannot choose its connection, and the browser repeats a request on a new one after a reset |
+| A pass that is good for one request | The pass is already worthless. The request's path and text are what leaks. |
+| Encrypt each body under a key of the run | Hides the text but not the channel, and gives the API a second encoding |
+| Carry all requests over one WebSocket | Closes the race, but replaces the page's whole transport |

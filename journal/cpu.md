@@ -262,3 +262,52 @@ The library's calls are announced to the scheduler, so they wake the monitor. A 
 All but the signatures follows the number of bundles and sends, so a longer gap is the one large saving, and it costs wait.
 The disk's third of the cost could be cut safely by making the commit do all writing, on one thread outside the scheduler. That was not built: a full disk
 would then show only at the sync, which changes the store's handling of errors.
+
+## Raw calls, a second time
+
+4edb455 built the first row of "What lost" again, for the processes that package `frugal` sets up. A busy node took about a tenth less CPU, on a loaded machine; no alternating run confirmed it.
+It needed a second change, 3118d10, since with the monitor asleep a flood of packets kept the app from running. e3eebc6 took both back. `frugal` also applies in `mobile`, so a disk that hangs would
+stop all of that process's Go code. And 300 lines with a private function of the runtime would still not have reached the bar. Writing zeros ahead was tried again too (c914bdb), and lost again.
+
+Oracles on `slow-disk.toml` (simulated, seeds 1 to 3) show what its bar of 1,000 ms needs:
+
+| Given for free | p99, ms |
+| --- | --- |
+| Nothing | 1,320-1,430 |
+| The log and the outbox in one sync | 1,110-1,210 |
+| Sealing a segment, the directory's sync and the neighbours' file | 963-973 |
+| Both | 730-740 |
+
+[slow-commits.md](slow-commits.md) says what was done about that.
+
+## Fewer writes and syncs
+
+**The bar of 0.7 is still missed: the ratio of medians is 0.99 on `fifty.toml` and 0.91 on `peak-small.toml`.** The whole scenarios, seed 1, in turn on an otherwise idle machine. No promise was broken.
+
+| | ee477e0 | `cd26fdd` |
+| --- | --- | --- |
+| `fifty.toml`, CPU s a million | 144 / 137 / 142 | 140 / 140 / 142 |
+| Wait p99, ms | 267 / 278 / 272 | 253 / 248 / 246 |
+| `peak-small.toml`, CPU s a million | 146 / 144 / 135 | 131 / 134 / 128 |
+| Wait p99, ms | 762 / 462 / 584 | 310 / 306 / 299 |
+
+Over half of a node's wake-ups come from the disk, so I expected a commit that does all its writing at once to save much of the CPU. Two oracles show that it cannot.
+They drop the work outright, so they are unsafe and were not committed. Each ran in turn with `5471921`, three times, on `fifty.toml` cut to 30 s and an otherwise idle machine.
+
+| | CPU s a million | `5471921` | Ratio of medians |
+| --- | --- | --- | --- |
+| ee477e0 | 148 / 155 / 156 | 156 / 154 / 158 | 0.99 |
+| One write for each bundle or send: no second copy, spare, marks, confirmations or `ID.sent`, and no look at a synced file's name | 143 / 148 / 147 | 155 / 154 / 149 | 0.95 |
+| The same, and no sync for sends, as if the outbox were part of the log | 149 / 146 / 140 | 159 / 155 / 150 | 0.94 |
+
+The steps of the first oracle ran together, three times, on a machine at a load of 100 to 190:
+
+| Dropped, each on top of the last | CPU s a million |
+| --- | --- |
+| Nothing | 122 / 131 / 133 |
+| The writes of a confirmation | 122 / 130 / 133 |
+| `ID.sent`, and an entry's second copy | 118 / 130 / 131 |
+| The marks, the spare, and the look at the name | 117 / 119 / 122 |
+
+Only the first two steps could be had without finding less damage, by writing later and in one call. They are worth 1 to 2%, which is within the noise, so they were not built.
+What remains is one sync for each bundle, which the app waits for. By `perf`, signatures are 23% of a node, syncs 10%, polling 9%, sending 8%, the runtime's monitor 8% and writes 4%.

@@ -57,7 +57,9 @@ Most were found by drawn seeds, which failed about 2 times in 100 when they firs
 | A search is cheap | In a jam every member searched at once, and made the jam | No round is shorter than a round trip |
 | Those who keep everything can serve old cites | With one such member in ten, each returning author sent all the others to them: p99 4.3 s at 100 members, simulated | Old bundles are passed on for a moment. That alone gave 0.73 s. |
 
-## What is still wrong
+## What was still wrong
+
+[Late delivery](late-delivery.md) has since replaced this way of giving up.
 
 At 9d6b8dd, 9 of 10,400 fresh drawn seeds fail. Four look like faults of the judge, which is not confirmed. In 7053 the only other holder was wiped, and
 joined again from now. In 31594 the message was logged, and trimmed while the app was slow. In 36321 the member is blocked, and reports other IDs as missing.

@@ -35,3 +35,9 @@ before, 458 and 489 with up to 6 short pieces in a bundle, and 429 and 454 with 
 
 The minority pays: in the trials, what it wrote just after the heal waited up to 5 s. A branch that overflows the buffer is released early.
 The trials also made `returning-author` and the offline authors of `split` slower, and `landing` refuse sends. Those three were not traced to a cause here.
+
+## When the carrier dies at the heal
+
+`rush` at 2,000 members had a p99 of 3,752 ms on seed 901 at e56ffc7, where three other seeds of that day had 588 to 707. The first carrier was among the tenth that was cut off. The larger side's carrier
+named a new crew, and a random kill took it 5 ms later, in the second of the heal. Nobody covered, so the larger side adopted the only roster with a stream: the smaller side's. That carrier held the larger side's
+branch as late, and 900 messages waited 4 s for it. This was traced and not mended. A carrier that most authors hand messages of another branch should release that branch as soon as it has it.

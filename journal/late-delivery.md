@@ -87,7 +87,7 @@ Other changes landed between the rows, so a seed is not the same run throughout.
 a reply arrived before the author had noticed anything, with no gap. Calling a message at the very top of its chain "had" lost too, because a restored
 author's first message can have just that height.
 
-**What is left is not exact.** An author that went offline before it saw its last message published hands it over again on its return. If that is after
+**What was left was not exact,** and [dates](dated-messages.md) have replaced these rules. An author that went offline before it saw its last message published hands it over again on its return. If that is after
 the record has moved on, every member with retention reports it: those are the 136. The error is on the safe side, a report of a hole that is none.
 Two exact cures were not built. The cut could keep a few bytes of each chain's last ID. Or a returning author could ask its neighbours before it hands over again.
 

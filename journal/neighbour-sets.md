@@ -65,3 +65,15 @@ for members behind NAT, and does not help siblings.
 Among 200 members one colour often has only 4, and each of those must then serve 49 others. With a
 bound of 42 links, a fifth of the members still lacked that colour after 20 s. A member that finds few siblings
 now accepts 58.
+
+## Which rules do the tests hold?
+
+We switched off fifteen rules in turn, and ran the package's own tests. No whole channel was run, so nothing was deleted.
+
+| Result | Rules |
+| --- | --- |
+| A test fails | Excusing pings in an outage, more pings at high loss, pursuing a lost member, room for a rare colour, keeping rosters from a dead link |
+| All pass | Splicing, shedding a link, ending a walk at a neighbour from another channel, `resumeBackoff`, `gained`, `hasten`, `hostsSymmetric`, members only heard of, `noticeRestart`, yielding a crossed dial |
+
+The second row is under 200 lines. In the rate controller such rules mostly proved to be [needed in whole channels](rate-control.md#which-rules-can-go).
+The demands `Calm` and `Busy` are never set by the product, though many of the mesh's tests use them. Those tests should move to `Idle` and `Ready`, and the two should go.

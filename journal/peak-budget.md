@@ -97,7 +97,38 @@ What remains of the gap to the first design is mostly the time that leaves take 
   p99 at 20,000 was 623 ms. With 22 siblings for every relay it was 409 against 379, at 5,000.
 - **"The oldest messages of a failover gain from a short bundle."** The oldest in a standby's pool are mostly in the dead carrier's last bundles, which have not reached it yet.
 
+## The third round
+
+At c127f9f the p99 at 20,000 was 450 ms on seed 81, against 423 at ee477e0. We timed each bundle at each hop, and split the run by seconds.
+
+| Part of the wait, at 20,000 | Median | p99 |
+| --- | --- | --- |
+| From the author's disk to the carrier's bundle | 74 ms | 144 |
+| From there to a relay, by the hops that it took: 1, 2, 3, 4, 5 | 46, 94, 134, 166, 196 | |
+| From the carrier to a whole bundle | 219 | 319 |
+| The same, for the 0.25% that were asked for | 399 | 1,165 |
+
+Ordinary seconds had a p99 of 385 to 426 ms. Five had 467 to 541: those around the two kills, and one in which long messages made the stream 1.4 times as heavy.
+A tenth of the relays got their stripe only at the fifth hop or later, by order and not by the first hops' extra copies.
+
+| Change, by itself | Where | p99 without | With | Upload | Kept |
+| --- | --- | --- | --- | --- | --- |
+| Beats say what is published, and may be 8 ms apart | 3,000 members, one kill in 14 s | 376 | 356 | The same | Yes. At 20,000 it gave only 450 to 449, since other seconds then filled the 1%. |
+| Four unordered copies for each relay, not 2.5 | 20,000, the first 7 s | About 400 | 387 | 2.5% more | Yes, as 0.6 times the logarithm of the relays |
+| 20 siblings, not 12 | The same | About 400 | 398 | The same | No |
+| A relay grants a fifth fewer slots, so more members relay | 8,000 | 410 | 412 | 1% more | No |
+| That, a gap of 58 ms and five pieces | 8,000 | 412 | 396 | 6% more | No: upload misses its bar by more than the wait does |
+| No allowance at all, as an oracle | 2,000 | 382 | 386 | | |
+| An allowance of 465 kB/s with a burst of 150 kB | 2,000 | 382 | 414 | | No |
+| In silence a carrier makes way for one that is 8% better, not 25% | 1,600, eight seeds: its access delay | 10-11 ms | 10-13 | | No |
+
+"About 400" is from the seconds of the full run. The losers were trials behind switches, and were not committed.
+With these and the same day's changes to pacing and catching up, seed 81 gave 403 ms at e410ed9. That is far more than the kept rows add up to, and we did not separate the rest.
+One likely part is that 1% of the phones had [proved an uplink that they did not have](rate-control.md), and taken too many children.
+
+The bytes did not move. Plain pieces are 88% of them: 12.6 pieces of 763 bytes for a bundle of 5,000. Only less parity would reach 1.05 Mbit/s, and each request that it causes waits 180 ms longer.
+
 ## Not tried
 
-- A beat could say when the carrier last published. The standby could then leave out those repeats, which by the bundles' times are a quarter to a half of its first one.
-- A short label for the ID in a piece would save about 2% of the bytes.
+- Two tiers of relays. The nearest relays of a colour would feed only other relays, 40 each. By arithmetic that saves over half a hop, about 40 ms, at 20,000. It needs a new kind of link.
+- [bytes-of-a-delivery.md](bytes-of-a-delivery.md) has a later budget, and the shorter encodings that were weighed.

@@ -119,3 +119,41 @@ cannot have queued longer than the round trip exceeds its least, so the baseline
 - **Slow start for live frames.** A carrier needs 3 Mbit/s in its first round trip. Only history starts low. The price is one overflow on a thin line that has not been probed.
 
 These three were rejected by reasoning, and not built.
+
+## Which rules can go?
+
+The package had 1,876 lines, and we wanted 1,300. We put 41 rules behind switches, ran the bench with each off, and then whole channels.
+`thin.toml` is the sharpest of those: the geometric mean of its p99 is 1,362 ms over 24 seeds, and 1,300 over 64. Single rules differ by about 5% by chance.
+
+| Rule | Without it | |
+| --- | --- | --- |
+| Trains; the probe for a roomy uplink | A server is held to a phone's allowance, on 6 or 7 seeds of 8 | stays |
+| A controller for a path; starting one at its first history | 32 kbit/s is not found in time, on all seeds | stays |
+| The sender's slow start for history | Live frames on 0.7 Mbit/s wait up to 338 ms, not 113, and 32 kbit/s is found in 15-18 s, not 3. So history stays paced at both ends. | stays |
+| History may pass the allowance; a foreign delay; jitter on the way back | Their bench tests fail on all seeds | stay |
+| The wait for a stall; taking a cut back; a second cut's floor; the cap on a delivery rate; two proofs of eight; the count of arrivals | Bench tests fail on 1 to 4 runs | stay |
+| Calibrating a link on an idle line | thin 3,289 ms (median of 8), with refused sends | stays |
+| An uncalibrated link proves only an average | thin 2,436 | stays |
+| Overtaking bounds the jitter | thin 2,360 | stays |
+| A calibrated link overrules another | Nothing alone, and 1,490 against 1,340 once eleven small rules were off too | stays |
+| A cut that came back is sure; a deeper cut after a long queue | 3% of thin's p99, and 1.4% of its upload | stay |
+| Two witnesses on a limited line; the cap on one sample's jitter; no train after a cut or while frames wait | Live messages beside history on thin uplinks: 363 ms against 330, for the four together, with the six below off (40 seeds) | stay |
+| The floor for a sender with little in the queue; fair steps; no leap while climbing | With other small rules off: 32 kbit/s takes 6.3 s, and the least of six senders gets 0.44 of its part | stay |
+| Repeating trains, their cap on the limit, believing a queue behind one | thin 1,586 with all the small rules off too. Not separated. | stay |
+| A link is calibrated on a fast line only if another shows it clear | The same figures in thin and in the story that it was written for | **deleted** |
+| Six small ones: an urgent stamp on each packet while most are dropped, larger steps after a deep cut, a second correction for drops, the knee above the run's rate, a cap on proofs behind a queue, jitter measured within the run | Nothing that we could measure | stay, with no test |
+
+The last six are 20 lines. Without them the story of a quiet channel beside an overloaded one fails on its three seeds, at 735 ms against 600.
+Over 24 seeds, 8 are above that bound without them and 9 with them. So the story is what needs work, or the first second on such a line.
+`rules_test.go` has a test for each of the other rules that the bench does not hold.
+
+Our wrong guess was that rules which no test needs are idle. Most are guards that overlap: each can go alone, and the loss shows only when several do.
+A package of 1,300 lines would need another design. The queues and the scheduler alone have over 1,000.
+
+## A proof that lifts the allowance
+
+At the peak, about 1% of phones on 10 Mbit/s proved over 20, and so lost their allowance. A burst of 12 KB waits 10 ms on such a line, and 10 ms of
+jitter can hide all of that. With 1,000 members the most upload was 4.7 to 8.7 Mbit/s over four seeds.
+
+Counting at least the jitter's whole spread as waited, in every proof, cost the trains too much: 7.2 Mbit/s proved of 10, and 264 of 1,000.
+So only a proof that would lift the allowance counts it. The most upload is now 4.8 to 4.9 Mbit/s, and the wait is unchanged.

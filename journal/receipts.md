@@ -51,9 +51,22 @@ A leaver now answers "leaving". That fixes the reported cases, but three more lo
 | B confirms and leaves. Then A leaves, with an empty outbox. | A notes on disk that its last confirmation left a known member out, and hands its log on before it deletes it. |
 | A leaves on B's receipt. Then B leaves. | A's query says that it is leaving, so B makes the same note. |
 
-Handing the log on at every `Leave` would need no note. But then leaving while offline would never delete at once, even in a large channel, and users expect that it does.
-The independent check then had three witnesses and their author all leave, and the message went with them. So every leaver that has a neighbour now hands the log on, which takes a round trip.
-What remains: `Discard` and a lost disk tell nobody.
+The two notes were meant to let an offline member delete at once. They failed twice. The independent check had three witnesses and their author all leave, so every leaver with a neighbour
+was made to hand its log on. The next check paused the four first, or restarted them without a link, and the message went with them again (real nodes).
+
+No note can be right, because the danger lies in what other members do later. So both notes are gone, and every leaver with a log hands it on, linked or not.
+The price is that leaving while offline deletes nothing until the node has met a member that stays. `Discard` is there for an app that wants it gone.
+
+Reading the new rule then showed three more ways to lose the message, each now a story:
+
+| Order of events | Cure |
+| --- | --- |
+| The holders hand the log to a newcomer that has never met the absent member. It leaves as the last member. | A leaver's query names the absent members. A flag would have done for the waiting, but nothing could ever clear it, and the newcomer could dial nobody. |
+| They hand it to a member from now, whose receipt for the heads says nothing of older messages | Such a receipt does not count while a member is absent. Three of them do, or a leaver among phones would never go. |
+| A leaver has lost its file of neighbours, and so knows of nobody | An empty list counts only if it was read from that file, or the member has since been synced |
+
+Counting members that were only heard of made the last member of a channel wait for ever, since the introducer still named those that had left. A goodbye now says that its sender has left.
+What remains: `Discard` and a lost disk tell nobody, and a member that takes the log may trim it.
 
 ## Found by drawn scenarios
 

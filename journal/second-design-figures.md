@@ -171,3 +171,157 @@ The first four seconds have a p99 of 280-400 ms, and most later ones 220-250. `v
 
 The [baseline](baseline.md), commit 3859ce8, in which every author floods its own messages, is quicker here, since this file has no limit on upload. Over 30 s, on seeds 11-13, its p99 was
 172 / 155 / 157 ms, for 10-11 Mbit/s, 4,392-4,673 bytes a delivery and 1,067-1,082 CPU s a million. In turn with it, 9a2b0b5 had 384 / 271 / 362 ms.
+
+## The simulated figures at 5f2259e
+
+### The main job
+
+Simulated: 20,000 members at 300 messages a second, with restarts, and the carrier killed at 10 s and 20 s.
+
+```sh
+go run ./cmd/skein-lab sim scenarios/peak.toml --seed 81 --json   # about 4 minutes on 12 cores
+```
+
+| | Target | Seeds 81 / 82 | ee477e0, seed 81 |
+| --- | --- | --- | --- |
+| Wait p50, ms | | 314 / 308 | 307 |
+| Wait p99, ms | 400 | **450 / 414** | 423 |
+| Wait p99.9, ms | 700 | 537 / 514 | 522 |
+| Confirmed p99, ms | 1,000 | 848 / 840 | 821 |
+| Catch-up p99, s | 1.5 | **2.08 / 1.86** | 1.64 |
+| Mean upload, Mbit/s | 1.05 | **1.16 / 1.17** | 1.12 |
+| Most upload, Mbit/s | 5 | **6.96 / 6.06** | 4.82 |
+| Packets a second | 215 | 207 / 211 | 239 |
+
+`rush.toml` adds a partition of 12 s that heals. On seed 81 its p99 is **922 ms** (700), on 1.34 Mbit/s (1.4), and the side that was cut off catches up in **12 s** (8).
+That run takes 45 GB, and about 18 minutes on a busy machine.
+
+### Other scenarios
+
+Simulated, seed 81, one run each: `skein-lab sim scenarios/NAME.toml --seed 81 --json`. Of these 24, 15 meet all their targets.
+Small scenarios can differ by a factor of two between seeds.
+
+| Scenario | Members and load | Wait p99, ms | Mean upload, Mbit/s | Also |
+| --- | --- | --- | --- | --- |
+| sudden | 600, from silence to 300/s | 463 (600) | 1.29 | |
+| stuck-quarter | 1,600 at 300/s; a quarter wait at a gap | **2,122** (550) | 1.11 (1.35) | Catch-up p99 1.62 s (2.5) |
+| pile-up | 1,000 at 300/s; 9,000 messages parked | **913** (600) | 1.30 | Catch-up p99 1.27 s (2) |
+| return | 60 at 300/s; one owed 180,000 messages | 265 | 1.20 | Catch-up 17.2 s (20) |
+| landing | 150 at 300/s; 60 away for four minutes | 799 (1,500) | 1.12 | Catch-up p99 33.7 and 24.2 s (60); **88 sends refused** |
+| long-split | 10 at 300/s, split for five minutes | **7,422** (3,000) | 1.45 | Catch-up p99 16 s (20) |
+| split | 200 at 30/s, partitions | 1,696 | 0.254 | Catch-up p99 1.85 and 4.06 s (10) |
+| returning-author | 30 at 300/s; the busiest offline for 60 s | **1,692** (1,000) | 1.31 | |
+| blackout | 100 at 30/s; all lose power | 639 | 0.238 | Catch-up p99 1.44 s (5) |
+| disks | 60 at 30/s; lost and full disks | 410 | 0.214 | 21 sends refused |
+| forgetful | 200 at 100/s that keep little | 1,737 | 0.519 | Drain p99 8.7 s (15); **3 false reports of a gap** |
+| dead-relay | 3 that meet through a relay | 856 | 0.026 | Catch-up 1.24 s (10) |
+| pair | 2, with one author | 121 (300) | 1.18 | |
+| bot | 12, with one heavy author | 1,864 (2,000) | 3.14 | |
+| thin | 30 at 30/s on 0.38 Mbit/s | 1,040 (1,300) | 0.181 | |
+| weak-nat | 100 at 100/s, thin uplinks, symmetric NAT | **2,060** (1,000) | 0.499 | |
+| starved | 100 at 300/s, overloaded | | 0.553 | 870 sends refused; all others arrive |
+| jitter | 30 at 300/s, much jitter | 1,196 (1,500) | 1.11 | |
+| slow-disk | 40 at 300/s, syncs of 120 ms | **1,286** (1,000) | 1.12 | |
+| large | 60 at 300/s, 1% over 16 KB | | 4.27 | **230 sends refused**, which is over 1% |
+| paste | 8; one pastes 7 MB | 15,663 (20,000) | 4.59 | Wait p50 7,684 ms (12,000) |
+| trickle | 50 in 50 slow channels | 760 (800) | 0.090 (0.1) | |
+| idle | 1,000 in 128 near-silent channels | 625 (2,000) | 0.26 kbit/s (0.35) | |
+| night | 1,200, a third asleep | 1,532 (2,000) | 0.87 kbit/s (1) | Catch-up p99 6.6 s (10) |
+
+`harsh`, `flash`, `everyday`, `herd`, `storm`, `field`, `servers`, `headroom` and `kestrel` have not been run at full size on this code.
+
+#### Networks that it was not tuned to
+
+Simulated: `lab/worlds FAMILY run ./skein-lab 9100 100`. The score is the p99 over what a network's distances allow, for 100 drawn networks with capacity to spare.
+
+| Family | Median (1.0) | p90 (1.8) | Over 2 | At ee477e0 |
+| --- | --- | --- | --- | --- |
+| `channels`, 20 to 3,000 members | **1.38** | **4.79** | 28 | 1.49, 8.91, 35 |
+| `groups`, 2 to 16 members | 0.85 | 1.41 | 3 | 1.01, 2.00, 9 |
+
+#### Cost at each rate
+
+Simulated, 500 members: `lab/rates ./skein-lab 81`.
+
+| Messages a second | 1 | 3 | 10 | 30 | 100 | 300 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Upload, kbit/s | 8 (9) | 24 (27) | **86** (85) | 168 (190) | **467** (460) | **1,199** (1,050) |
+| Packets a second | 5 (5) | 12 (14) | 34 (35) | 68 (70) | **139** (135) | **234** (215) |
+| The median second's p99, ms (400) | 356 | 352 | 352 | 360 | 319 | 319 |
+
+## At c643660, before backlogs and bursts were mended
+
+### The main job
+
+Simulated, at 18af7fb: 20,000 members at 300 messages a second, with restarts, and the carrier killed at 10 s and 20 s. Seed 81 is of e410ed9.
+
+```sh
+go run ./cmd/skein-lab sim scenarios/peak.toml --seed 101 --json   # about 5 minutes on 8 cores
+```
+
+| | Target | Seeds 81 / 101 / 102 | ee477e0, seed 81 |
+| --- | --- | --- | --- |
+| Wait p50, ms | | 306 / 301 / 304 | 307 |
+| Wait p99, ms | 400 | **403** / 396 / **427** | 423 |
+| Wait p99.9, ms | 700 | 489 / 478 / 514 | 522 |
+| Confirmed p99, ms | 1,000 | 831 / 834 / 836 | 821 |
+| Catch-up p99, s | 1.5 | **1.61 / 1.59 / 1.67** | 1.64 |
+| Mean upload, Mbit/s | 1.05 | **1.19 / 1.21 / 1.21** | 1.12 |
+| Most upload, Mbit/s | 5 | **5.29** / 4.84 / 4.83 | 4.82 |
+| Packets a second | 215 | 211 / 214 / **215.4** | 239 |
+
+`rush.toml` adds a partition of 12 s that heals. Its last run at full size was of 5f2259e, on seed 81: a p99 of **922 ms** (700), on 1.34 Mbit/s (1.4), and the side that was cut off caught up in **12 s** (8).
+That run takes 45 GB, and about 18 minutes on a busy machine.
+
+### Other scenarios
+
+Simulated, one run each: `skein-lab sim scenarios/NAME.toml --seed 3 --json`. The commit is 0be1674. `stuck-quarter` is seed 42 at 07f6173, and `weak-nat` and `slow-disk` are from shortly before.
+Small scenarios can differ by a factor of two or more between seeds.
+
+| Scenario | Members and load | Wait p99, ms | Mean upload, Mbit/s | Also |
+| --- | --- | --- | --- | --- |
+| sudden | 600, from silence to 300/s | 365 (600) | 1.25 | |
+| stuck-quarter | 1,600 at 300/s; a quarter wait at a gap | 535 (550) | | |
+| pile-up | 1,000 at 300/s; 9,000 messages parked | **895** (600) | 1.32 | Catch-up p99 1.46 s (2) |
+| return | 60 at 300/s; one owed 180,000 messages | 267 | 1.21 | Catch-up 15.7 s (20) |
+| landing | 150 at 300/s; 60 away for four minutes | **7,537** (1,500) | 1.13 | Catch-up p99 32 and 33 s (60); **474 sends refused** |
+| long-split | 10 at 300/s, split for five minutes | 526 (3,000) | 1.46 | Catch-up p99 16.5 s (20) |
+| split | 200 at 30/s, partitions | 441 | 0.253 | Catch-up p99 2.1 and 2.9 s (10) |
+| returning-author | 30 at 300/s; the busiest offline for 60 s | 649 (1,000) | 1.36 | |
+| blackout | 100 at 30/s; all lose power | 805 | 0.238 | Catch-up p99 1.81 s (5) |
+| disks | 60 at 30/s; lost and full disks | 418 | 0.228 | 19 sends refused |
+| dead-relay | 3 that meet through a relay | 664 | 0.026 | Catch-up 3.1 s (10) |
+| pair | 2, with one author | 100 (300) | 1.22 | |
+| bot | 12, with one heavy author | 1,225 (2,000) | 2.33 | |
+| thin | 30 at 30/s on 0.38 Mbit/s | 1,290 (1,300) | 0.191 | |
+| weak-nat | 100 at 100/s, thin uplinks, symmetric NAT | **1,184** (1,000) | 0.512 | |
+| starved | 100 at 300/s, overloaded | | 0.881 | 158 sends refused; all others arrive |
+| jitter | 30 at 300/s, much jitter | 1,217 (1,500) | 1.13 | |
+| slow-disk | 40 at 300/s, syncs of 120 ms | **1,360** (1,000) | 1.11 | |
+| large | 60 at 300/s, 1% over 16 KB | **1,532** (1,500) | 4.76 | |
+| paste | 8; one pastes 7 MB | 15,270 (20,000) | 5.10 | Wait p50 7,406 ms (12,000) |
+| trickle | 50 in 50 slow channels | 745 (800) | 0.087 (0.1) | |
+| idle | 1,000 in 128 near-silent channels | 715 (2,000) | 0.25 kbit/s (0.35) | |
+| night | 1,200, a third asleep | 1,405 (2,000) | 0.88 kbit/s (1) | Catch-up p99 4.7 s (10) |
+
+`forgetful` meets its targets on 5 of seeds 210 to 217, with no false report of a gap. On the other three the drain is **over 15 s**.
+`harsh`, `flash`, `everyday`, `herd`, `storm`, `field`, `servers`, `headroom` and `kestrel` have not been run at full size on this code.
+
+#### Networks that it was not tuned to
+
+Simulated: `lab/worlds FAMILY run ./skein-lab 9200 COUNT`. The score is the p99 over what a network's distances allow, for drawn networks with capacity to spare.
+
+| Family | Commit | Median (1.0) | p90 (1.8) | Over 2 |
+| --- | --- | --- | --- | --- |
+| 40 of `quick`, 20 to 400 members | e3eebc6 | **1.55** | **3.56** | 12, and one refuses 9 sends |
+| 100 of `groups`, 2 to 16 members | 18af7fb | 0.86 | **1.86** | 8 |
+
+#### Cost at each rate
+
+Simulated, 500 members, at 0be1674: `lab/rates ./skein-lab 3`.
+
+| Messages a second | 1 | 3 | 10 | 30 | 100 | 300 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Upload, kbit/s | 7 (9) | 20 (27) | **89** (85) | 170 (190) | 444 (460) | **1,152** (1,050) |
+| Packets a second | 3 (5) | 8 (14) | 29 (35) | 68 (70) | 134 (135) | **226** (215) |
+| The median second's p99, ms (400) | 360 | 377 | 377 | 344 | 352 | 319 |

@@ -80,3 +80,27 @@ that the protocol need not do:
 
 A real node in 1,000 empty channels of four still has 13.9 KB live for each, against 8.5 at cbd3bc4, which accounts for most of its 46 MB against 32. The growth is spread
 over all the parts: the largest are the store and the engine's channel, at 1.8 KB each, and the election at 1.2. Only building a channel's parts at their first use would win it back.
+
+## After links were found ahead of a stream
+
+Members of large channels now find about 50 links when they join, and most of those then lie dormant. At c643660 `kestrel.toml` at 20,000 phones had 2.7 GB live and took 6.3 GB.
+Links are 45% of that: 512 bytes for each `Peer`, dormant or not, and tables and maps with room for the most links that there ever were.
+The heap is nearly as large in the warm-up, while all those links are up. Finding them takes about two thirds of the run's time.
+
+These are single runs on a shared machine at a load of 20 to 200. Each pair gave a byte-identical report.
+
+| Change | Scenario | Live at the end, MB | Process, MB | CPU s | Kept |
+| --- | --- | --- | --- | --- | --- |
+| Maps of nodes and of parked bundles, and mailboxes, give back their room; with a limit of 3,750 MiB | kestrel at 20,000 | 2,753 to 2,589 | 6,250 to 3,940 | 1,154 to 1,377 | Yes |
+| The first and last of those, tables that hold a pointer for each link and free it with the link, and `GOGC=50` | kestrel at 20,000 | 2,739 to 2,355 | 6,190 to 4,840 | 993 to 1,199 | No |
+| The same with `GOGC=100` | peak at 2,000 | 624 to 597 | 1,470 to 1,500 | 168 to 178 | No |
+
+The tables of pointers hardly lower the warm-up's peak, and cost every packet a cache miss. They were not committed. `GOGC=50` took the collector from 5% to 12% of the time,
+and a memory limit does the same only when it is needed. That limit is now two thirds of the memory that is available, since others may be using the machine.
+
+**At a tenth of its size** `kestrel.toml` has crews in its largest channels. Shortly before e7d07e7, with a tenth of the limit that a machine of 125 GiB would get, it had 6.4 GB live, took 8.6 GiB and needed 5,300 CPU s.
+Times ten, the whole takes 93 GB and about half an hour on 30 cores. That is an extrapolation. The runtime needs a fifth of the limit for itself, so the collector ran almost without pause;
+a higher `GOMEMLIMIT` should save much of that time.
+
+**Catching up has no hot spot.** With 1,000 of 2,500 members of `rush.toml` cut off, no function takes 4% of the time. Planning stripes takes 12%, the scheduler 12% and the delivery rule 5%.
+Memory doubles at the heal, from 0.67 to 1.55 GB at 2,500 with a tenth cut off, and no part of it is a tenth: parked bundles, packets on their way, half-built bundles and the disks all grow.

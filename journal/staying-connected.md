@@ -52,3 +52,12 @@ Drawn seed 203339 at `580d2b4` left a member behind a symmetric NAT alone for te
 calls it awake while its node is there for other channels. Each roster gets one relayed dial, which always went to the best contact: the leaver.
 The contacts now take turns, and one whose address already has a link under another ID is passed over. The mesh's test of this failed on
 30 seeds of 30, and now passes on 100 of 100.
+
+## Two slow ways back
+
+Both were found by stories that failed on a few seeds in a hundred. Figures are simulated.
+
+| Case | Cause | Change | Effect |
+| --- | --- | --- | --- |
+| Six of twelve members go offline, and one of the rest had links only to them | It asked for a roster only after the verdict on its links, 5 s later | It asks once no link has answered three probes | A p99 over 5 s on 4 seeds of 100, and now on none. On other seeds 2 runs of 93 still took over 6 s, and were not traced. |
+| Four members restart in turn, and one dial is lost | A member that had just been tried was left alone for 32 s, so confirmation waited out its 10 s | An author that is short of links dials it again | The story failed on 8 seeds of 100, and fails on 2 of 200 |

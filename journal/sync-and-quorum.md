@@ -34,3 +34,18 @@ bundle. It now logs its message alone when it sees it there.
 | **Ask eight, with a serial. The silent get eight tries, or 3 s.** | |
 
 A neighbour that is itself behind says so, and is asked again. Without that, two phones that wake together assure each other.
+
+## One frame for heads
+
+Sync had two frames of its own, and a second way to page through heads. A question is now a summary with a serial, and on a new link it is the greeting itself.
+That removed a package and two kinds of frame, and 32 small groups and the quiet scenarios score as before. It saved almost no lines. We had expected 450, but
+the frames were the small part: what takes the room is when a round may end, and each of those rules keeps a case of the promise.
+
+An answer could not simply be the summary either. It must name a message that is saved and not yet published, and IDs that are known to be lost.
+In every summary, the first would have neighbours fetch from its author what the carrier is about to pack, and the second would never be acked.
+
+At a stream's start each revived link got a list of 30 to 60 heads. While the heads keep changing, only the highest is named now, in place of a limit for each link.
+`thin.toml` went from 1,447 to 1,270 ms (geometric mean of 16 seeds, with small changes to pacing too), and `weak-nat.toml` from 1,585 to 1,475 (4 seeds). Twelve drawn worlds showed no gain: 1.84 and 1.91.
+
+A member that follows a slow stream still takes up to 5 s to notice that it missed the last message. We did not change that. A stream's end looks like any gap, and
+at one message a second over half of the gaps are longer than 0.6 s, so noticing that soon costs packets in each of them.

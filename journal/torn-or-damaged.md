@@ -22,6 +22,10 @@ matters more than it does now, an appended mark for the log alone is the thing t
 
 After a power loss the mark can be one commit old. Damage in that one commit is then taken for a tear.
 
+A failed write of the mark was first ignored, since an old mark "only detects less damage". Drawn seed 730295 (at 7ae59e7) showed what that costs. A full disk refused two marks, as a
+copy-on-write file system may. The app read six entries with the mark at the first, the node was killed, and a rotten byte in the fifth passed for a tear. Trying again would not have helped, since the
+disk was full until the kill. So the mark is now written in the commit, which fails without it.
+
 ## What can be saved
 
 Each record's head has its own checksum, the bundle's ID, and the running hash both before and after. So a bad

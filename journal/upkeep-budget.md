@@ -95,5 +95,4 @@ These were trials behind switches, and were not committed.
 ## Not tried
 
 - Letting the standing links of a large channel lie dormant. They are most of its excess at low rates.
-- Leaving the ID out of a whole push, where it is 22 of about 340 bytes.
 - Receipts and their queries were 1% of the packets at the peak and in `trickle.toml`, and were left alone.

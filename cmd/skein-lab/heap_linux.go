@@ -1,9 +1,11 @@
 package main
 
 import (
+	"fmt"
 	"math"
 	"os"
 	"runtime/debug"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,18 +13,26 @@ import (
 // heapPerPhone is more memory than a simulated phone takes, in bytes.
 const heapPerPhone = 1 << 20
 
-// prepareHeap keeps a simulation's garbage from taking the process past three quarters of the machine's memory,
-// unless GOMEMLIMIT sets another limit.
+// prepareHeap keeps a simulation's garbage from taking the process past two thirds of the memory that is
+// available at its start, unless GOMEMLIMIT sets another limit.
 func prepareHeap(phones int) {
-	var system unix.Sysinfo_t
-	if unix.Sysinfo(&system) != nil {
+	limit := availableMemory() / 3 * 2
+	if limit == 0 {
 		return
 	}
-	limit := uint64(system.Totalram) * uint64(system.Unit) / 4 * 3 //nolint:unconvert // not on 32 bits
 	preferHugePages(min(uint64(phones)*heapPerPhone, limit, math.MaxInt/2))
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(limit))
 	}
+}
+
+// availableMemory returns how many bytes the system can give without swapping, or 0 if it does not say.
+func availableMemory() uint64 {
+	info, _ := os.ReadFile("/proc/meminfo")
+	_, rest, _ := strings.Cut(string(info), "MemAvailable:")
+	var kibibytes uint64
+	_, _ = fmt.Sscan(rest, &kibibytes)
+	return kibibytes << 10
 }
 
 // preferHugePages asks the kernel to back so many bytes of heap with huge pages. Each window visits most

@@ -18,6 +18,8 @@ import (
 // simProgressEvery is the least real time between two lines of progress.
 const simProgressEvery = 5 * time.Second
 
+const mockCiphersUsage = "leave out the key exchange and the encryption of links, which changes no result"
+
 // simFlags are the flags of the sim command.
 type simFlags struct {
 	json                   bool
@@ -39,8 +41,12 @@ func simCommand(ctx context.Context, args []string) error {
 	flags.DurationVar(&f.duration, "duration", 0, "replace the sending period, and drop the faults and bursts after it")
 	flags.DurationVar(&f.settle, "settle", 0, "replace the time allowed for settling")
 	flags.BoolVar(&f.options.NoCarriers, "no-carriers", false, "make every author publish its own messages")
-	flags.BoolVar(&f.options.MockCiphers, "mock-ciphers", true, "leave out the key exchange and the encryption of links, which changes no result")
+	flags.BoolVar(&f.options.MockCiphers, "mock-ciphers", true, mockCiphersUsage)
 	flags.BoolVar(&f.options.Costs, "costs", false, "measure the mean phone's work, CPU time and memory")
+	flags.BoolFunc("trace", "print all that the apps do and are told, to standard error", func(string) error {
+		f.options.Trace, f.options.Workers = os.Stderr, 1
+		return nil
+	})
 	flags.StringVar(&f.cpuProfile, "cpuprofile", "", "write a CPU profile to this `file`")
 	flags.StringVar(&f.memProfile, "memprofile", "", "write a heap profile of the end of the run to this `file`")
 	files, err := parseFlags(flags, args)

@@ -26,9 +26,10 @@ func fuzzCommand(ctx context.Context, args []string) error {
 	size := flags.Int("size", 1, "multiply the phones and the messages of each scenario")
 	asJSON := flags.Bool("json", false, "print a single seed's report as JSON")
 	noCarriers := flags.Bool("no-carriers", false, "have every author publish its own messages, whatever the seed draws")
+	mockCiphers := flags.Bool("mock-ciphers", true, mockCiphersUsage)
 	trace := flags.Bool("trace", false, "print all that a single seed's apps do and are told, to standard error")
 	rest, err := parseFlags(flags, args)
-	draw := sim.Drawing{Size: *size, NoCarriers: *noCarriers}
+	draw := sim.Drawing{Size: *size, NoCarriers: *noCarriers, MockCiphers: *mockCiphers}
 	if *trace && *count == 1 {
 		draw.Trace = os.Stderr
 	}

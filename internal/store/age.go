@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 )
@@ -10,13 +11,15 @@ import (
 // the app sees never change.
 
 const (
-	// clockName is the small file that holds clock.behind, as a varint.
+	// clockName is the small file that holds what clock.append writes.
 	clockName = "clock"
 	// minStep is the least change of the wall clock that counts as setting it.
 	minStep = 2 * time.Second
 	// maxSilence is the longest time between two records, in seconds, that is believed. Across a longer one the
 	// clock was set, as from 1970 to the present.
 	maxSilence = 10 * 365 * 24 * 60 * 60
+	// settling is how soon after a start a clock that is set back is taken to have been ahead at that start.
+	settling = 10 * time.Minute
 )
 
 // clock is what a store has noticed of the wall clock.
@@ -28,6 +31,28 @@ type clock struct {
 	// behind is by how many seconds the clock has been set back, and not forward again. due is true if the file differs.
 	behind int64
 	due    bool
+	// bootBase is the base, in Unix seconds, that was last seen in the boot of that name. The file has both too.
+	boot     string
+	bootBase int64
+	// off is how many seconds the first look counted since the last record, which was dated offSince. The steady
+	// clock then read startedAt.
+	off, offSince int64
+	startedAt     time.Duration
+}
+
+// append encodes the file. In earlier folders it ends after behind.
+//
+//	behind | boot base | boot
+func (c *clock) append(b []byte) []byte {
+	return append(binary.AppendVarint(binary.AppendVarint(b, c.behind), c.bootBase), c.boot...)
+}
+
+func (c *clock) parse(data []byte) {
+	for _, field := range []*int64{&c.behind, &c.bootBase} {
+		value, size := binary.Varint(data)
+		*field, data = value, data[max(0, size):]
+	}
+	c.boot = string(data)
 }
 
 func (s *Store) now() int64 { return s.nowMilli() / 1000 }
@@ -67,19 +92,43 @@ func (s *Store) noticeClock() error {
 	var err error
 	base := wall.Add(-s.options.Steady())
 	if c.base.IsZero() {
-		err = s.resumeClock(wall.Unix())
+		err = s.resumeClock(wall.Unix(), base.Unix())
 	} else if step := base.Sub(c.base); step.Abs() >= minStep {
-		err = s.moveDates(int64(step.Round(time.Second).Seconds()))
+		err = s.clockWasSet(int64(step.Round(time.Second).Seconds()))
 	}
-	if err == nil {
-		c.base, c.lookedAt = base, wall.Unix()
+	if err != nil {
+		return err
 	}
-	return err
+	c.base, c.lookedAt = base, wall.Unix()
+	if boot := s.options.Boot; boot != "" && (boot != c.boot || base.Sub(time.Unix(c.bootBase, 0)).Abs() >= minStep) {
+		c.boot, c.bootBase, c.due, s.maintenanceDue = boot, base.Unix(), true, true
+	}
+	return nil
 }
 
-// resumeClock is the first look. No steady clock spans a restart, so the time since the last record counts as
-// the wall clock gives it, unless that is not to be believed, or the clock has caught up after being set back.
-func (s *Store) resumeClock(now int64) error {
+// clockWasSet moves the dates by step. If that corrects the clock of the start, the records from before the start
+// have aged less than it seemed, so theirs move less.
+func (s *Store) clockWasSet(step int64) error {
+	c, excess := &s.clock, int64(0)
+	if step < 0 && s.options.Steady()-c.startedAt < settling {
+		excess = min(-step, c.off)
+	}
+	if err := s.moveDates(step); err != nil {
+		return err
+	}
+	for _, g := range s.segments {
+		if g.newest <= c.offSince+step {
+			s.moveDate(g, excess)
+		}
+	}
+	c.off, c.offSince, c.behind = c.off-excess, c.offSince+step+excess, max(0, c.behind-excess)
+	return nil
+}
+
+// resumeClock is the first look. No steady clock spans a reboot, so the time since the last record counts as the wall
+// clock gives it. The exceptions are a time that is not to be believed, a clock that has caught up after being set
+// back, and one that was set forward with no reboot.
+func (s *Store) resumeClock(now, base int64) error {
 	dated := slices.DeleteFunc(slices.Clone(s.segments), func(g *segment) bool { return g.newest == 0 })
 	if len(dated) == 0 {
 		return nil
@@ -96,6 +145,10 @@ func (s *Store) resumeClock(now int64) error {
 	if step == 0 && gap >= s.clock.behind-int64(minStep.Seconds()) {
 		step = min(gap, s.clock.behind)
 	}
+	if forward := min(gap, base-s.clock.bootBase); s.clock.boot != "" && s.clock.boot == s.options.Boot && forward >= int64(minStep.Seconds()) {
+		step = max(step, forward)
+	}
+	s.clock.off, s.clock.offSince, s.clock.startedAt = gap-step, now-gap+step, s.options.Steady()
 	return s.moveDates(step)
 }
 

@@ -43,7 +43,7 @@ func TestCutOutLosesOnlyItsRecordWhereverThePowerFails(t *testing.T) {
 			if s.Get(lost.ID); !s.Has(lost.ID) {
 				return nil
 			}
-			return s.CutOut(lost.ID)
+			return cutBack(s, lost.ID)
 		}
 		var crashes []*memdisk.Disk
 		first := open(t, damaged, 2)
@@ -90,6 +90,59 @@ func TestWhatFollowsAnUnreadableStretchComesBackFromTheSameDisk(t *testing.T) {
 		must(t, errors.Join(s.Append(bundles[0]), s.Flush()))
 		if refill(t, s); !slices.EqualFunc(readAll(t, s), log, func(a, b line) bool { return a.id == b.id }) {
 			t.Fatalf("%d of %d entries are back, with the files %v", len(readAll(t, s)), len(log), d.Files())
+		}
+	}
+}
+
+func TestFullDiskAtTheStartCostsNoRecordAfterTheDamage(t *testing.T) {
+	t.Parallel()
+	for _, place := range []int{0, 4} {
+		var a author
+		d := memdisk.New()
+		s := open(t, d, 1)
+		bundles, name := a.chain(t, s, 12), s.name(1, logSuffix)
+		entries := len(readAll(t, s))
+		at := int64(bytes.Index(contentOf(t, d, name), bundles[place].Raw))
+		zero(t, d, name, at-30, at+30)
+		d.SetFull(true)
+		s = open(t, d, 2)
+		d.SetFull(false)
+		if !s.Lost() || s.Fault() == nil || s.Append(bundles[place]) == nil {
+			t.Fatalf("record %d: the log is written over, or the fault is %v", place, s.Fault())
+		}
+		s.Probe()
+		must(t, s.Flush())
+		must(t, cutBack(s, wire.ID{}))
+		must(t, errors.Join(s.Append(bundles[place]), s.Flush()))
+		if refill(t, s); len(readAll(t, s)) != entries {
+			t.Fatalf("record %d: %d of %d entries are back", place, len(readAll(t, s)), entries)
+		}
+	}
+}
+
+// Some file systems refuse even to overwrite when they are full, and then a commit can sync but not write its mark.
+func TestEntryThatWasReadSurvivesRotWheneverTheDiskFilled(t *testing.T) {
+	t.Parallel()
+	for fullAt := range 6 {
+		var a author
+		d := memdisk.New()
+		s := open(t, d, 1)
+		s.segmentBytes = 1000
+		for i := range 6 {
+			_ = errors.Join(s.Append(a.solo(100, s.Heads()...)), s.Append(a.solo(100, s.Heads()...)))
+			d.SetFull(i >= fullAt)
+			_ = s.Flush()
+		}
+		d.SetFull(false)
+		entries, err := s.Read(s.First(), make([]Entry, 0, 12))
+		must(t, err)
+		for _, e := range entries {
+			at, _ := s.find(&e.Message.ID)
+			rotten, name := d.Clone(), s.name(at.segment.number, logSuffix)
+			must(t, rotten.Corrupt(name, int64(bytes.Index(contentOf(t, d, name), s.Get(e.Message.ID).Raw)+10)))
+			if end := open(t, rotten, 2).End(); end != s.End() {
+				t.Fatalf("full at commit %d, rot in entry %d: the log ends at %v, and ended at %v", fullAt, e.Position.Index, end, s.End())
+			}
 		}
 	}
 }

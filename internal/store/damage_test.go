@@ -58,7 +58,7 @@ func (f *folder) mend(t *testing.T, s *Store) []line {
 			t.Fatalf("%v, with nothing to do about it", err)
 		}
 		if s.Lost() {
-			must(t, s.CutBack())
+			must(t, cutBack(s, wire.ID{}))
 			f.offerAgain(s)
 		}
 		for _, id := range s.Damaged() {
@@ -228,7 +228,7 @@ func TestSegmentBeyondRepairIsFetchedAgain(t *testing.T) {
 			if err := s.Append(f.bundles[0]); !errors.Is(err, ErrDamaged) || !s.Lost() {
 				t.Fatalf("Append must not guess: %v", err)
 			}
-			must(t, s.CutBack())
+			must(t, cutBack(s, wire.ID{}))
 		}
 		if _, err := readFrom(s, f.log[len(f.log)-1].position); !errors.Is(err, ErrStalePosition) {
 			t.Fatalf("a position after the cut: %v", err)

@@ -38,7 +38,7 @@ func TestTrimmedTextLeavesRemnantsAndShelvedFiles(t *testing.T) {
 				must(t, d.Corrupt(name, int64(bytes.Index(contentOf(t, d, name), b.Raw)+len(b.Raw)-1)))
 			}
 			s = open(t, d, 2)
-			must(t, s.CutOut(lost.ID))
+			must(t, cutBack(s, lost.ID))
 		}
 		for _, b := range chains[1] {
 			must(t, errors.Join(s.Append(b), s.Flush()))

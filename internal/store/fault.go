@@ -38,7 +38,7 @@ func (s *Store) planProbe(c *Commit) {
 		c.probeName = s.path(probeName)
 		for _, t := range [...]*tail{&s.active().log, &s.outbox.log} {
 			if t.file != nil {
-				c.files = append(c.files, t.file)
+				c.syncs = append(c.syncs, t.file)
 			}
 		}
 	}

@@ -1,11 +1,13 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
 	"testing"
 
+	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk/memdisk"
 )
@@ -60,16 +62,17 @@ func TestForgettingIsExactOnBothSides(t *testing.T) {
 	}
 	// An author who was away is new at any height, and so is a restored one above the horizon.
 	recent, ancient := all[len(all)-100].ID, all[0].ID
-	away, restored, lost := written(authors+1, 0, 1), written(1, 0, 2, recent), written(1, 0, 3, ancient)
+	away, restored := written(authors+1, 0, 1), written(1, 0, 2, recent)
 	if s.Lookup(away.ID) != Unsure || s.Lookup(restored.ID) != Absent {
 		t.Fatal(s.Lookup(away.ID), s.Lookup(restored.ID))
 	}
-	mixed, end := pack(s.Heads(), away, restored, lost), s.End()
-	waiver := s.WaiverFor(mixed)
-	same(t, "reported", waiver.Gaps, []wire.ID{lost.ID})
+	// Under the horizon, a restored one is new by its date.
+	dated := wire.NewDated(testChannel, testKey, restored.Messages[0].Nonce, 1, []wire.ID{ancient}, nil)
+	mixed, end := pack(s.Heads(), away, restored, dated, all[0].Messages[7].Alone()), s.End()
+	same(t, "reported", s.WaiverFor(mixed).Gaps, nil)
 	must(t, errors.Join(s.Append(mixed), s.Flush()))
 	added, err := readFrom(s, end)
-	if must(t, err); len(added) != 2 || added[0].id != away.ID || added[1].id != restored.ID || s.Has(lost.ID) {
+	if must(t, err); len(added) != 3 || added[0].id != away.ID || added[1].id != restored.ID || added[2].id != dated.ID {
 		t.Fatalf("appended %v", added)
 	}
 }
@@ -87,6 +90,81 @@ func TestDamageToThePastNeverCausesADuplicate(t *testing.T) {
 			if err := s.Append(b.Messages[seed%50].Alone()); err == nil {
 				t.Fatalf("seed %d: %v came twice", seed, b.Messages[seed%50].ID)
 			}
+		}
+	}
+}
+
+func TestEitherCopyOfThePastIsEnough(t *testing.T) {
+	t.Parallel()
+	sound := memdisk.New()
+	s := open(t, sound, 1)
+	all := appendPacked(t, s, 40, maxRecent+500, 1, trimTo(t, s, 50_000))
+	older := sound.Clone()
+	all = append(all, appendPacked(t, s, 60, maxRecent+500, 1, trimTo(t, s, 50_000))...)
+	for _, name := range []string{s.path(floorName), s.path(forgottenName)} {
+		for harm, content := range map[string][]byte{"emptied": nil, "put back": contentOf(t, older, name)} {
+			d := sound.Clone()
+			// The first start mends the copy, or the second loss would leave none.
+			for _, lost := range []string{name, name + twinSuffix} {
+				put(t, d, lost, content)
+				got := open(t, d, 2)
+				if !bytes.Equal(got.Forgotten().Append(nil), s.Forgotten().Append(nil)) || got.Horizon() != s.Horizon() || !got.Had(all[0].ID) {
+					t.Fatalf("%s was %s, and the past has changed", lost, harm)
+				}
+			}
+		}
+	}
+}
+
+func TestMessageThatOnlyABlindHeightKeepsOutIsReported(t *testing.T) {
+	s := open(t, memdisk.New(), 1)
+	s.past.lose(10)
+	low := written(1, 0, 1)
+	for _, b := range []*wire.Bundle{low, pack(nil, low), pack([]wire.ID{{Height: 20}}, low)} {
+		same(t, "reported", s.WaiverFor(b).Gaps, []wire.ID{low.ID})
+	}
+}
+
+func TestCoveredMessageIsReportedOnlyIfItsChainMayRepeatHeightsUnseen(t *testing.T) {
+	s := open(t, memdisk.New(), 1)
+	message := func(date uint64, format1 bool) *wire.Message {
+		return &wire.Message{ID: wire.ID{Height: 1}, Author: wire.KeyOf(testKey), Date: date, Format1: format1}
+	}
+	packed := func(series wire.Series, m *wire.Message) *wire.Bundle {
+		return series.Pack(testChannel, testKey, nil, []*wire.Message{m})
+	}
+	s.past.skip(10)
+	s.past.forgotten.AddBundle(message(5, false).Alone())
+	for i := range uint64(cut.MaxBursts) { // another author's push it into its row
+		s.past.forgotten.AddBundle((&wire.Message{ID: wire.ID{Height: 1}, Date: 100 + 2*i}).Alone())
+	}
+	for name, c := range map[string]struct {
+		b       *wire.Bundle
+		reports int
+	}{
+		"published again":        {message(4, false).Alone(), 0},
+		"packed again":           {packed(wire.Series{1}, message(4, false)), 0},
+		"said to repeat":         {packed(wire.Repeating, message(4, false)), 1},
+		"said to repeat but new": {packed(wire.Repeating, message(6, false)), 0},
+		"of format 1":            {message(0, true).Alone(), 1},
+	} {
+		if got := s.WaiverFor(c.b).Gaps; len(got) != c.reports {
+			t.Errorf("%s, it gives the reports %v", name, got)
+		}
+	}
+}
+
+func TestCutVouchesOnlyForWhatTheMemberCannotHaveSkipped(t *testing.T) {
+	message := func(height, date uint64) *wire.Bundle {
+		return (&wire.Message{ID: wire.ID{Height: height}, Date: date}).Alone()
+	}
+	s := open(t, memdisk.New(), 1)
+	s.past.floor, s.past.horizon, s.waivers.above = 10, 10, 5
+	s.past.forgotten.AddBundle(message(2, 100))
+	s.past.forgotten.AddBundle(message(8, 0))
+	for b, want := range map[*wire.Bundle]bool{message(2, 100): true, message(4, 0): false, message(5, 0): true} {
+		if s.Recognise(b); !s.Has(b.ID) || s.Had(b.ID) != want {
+			t.Errorf("it has had the message at height %d: %v", b.ID.Height, s.Had(b.ID))
 		}
 	}
 }

@@ -12,7 +12,11 @@ import (
 	"kestrel.example/skein/internal/store/disk"
 )
 
-const testDir = "channel"
+const (
+	testDir = "channel"
+	// testGarbage makes rewrites of the outbox frequent.
+	testGarbage = 128 << 10
+)
 
 var (
 	testChannel = wire.Secret{1}.Channel()
@@ -30,7 +34,16 @@ func open(t testing.TB, fsys disk.FS, salt uint64) *Store {
 	t.Helper()
 	s, err := Open(fsys, testDir, Options{Channel: testChannel, Salt: salt, Wall: ticking(salt)})
 	must(t, err)
+	s.minGarbage = testGarbage
 	return s
+}
+
+// cutBack cuts the log back, before a damaged record if giveUp names one.
+func cutBack(s *Store, giveUp wire.ID) error {
+	c := s.BeginCutBack(giveUp)
+	err := c.Run()
+	s.FinishCutBack(c, err)
+	return err
 }
 
 // ticking returns a clock that moves on each time it is read.

@@ -121,6 +121,15 @@ func (s *Store) readIDs(l ledger) (ids []wire.ID, err error) {
 	return ids, err
 }
 
+// lastTrimmed returns up to count of the highest IDs in the latest ledgers, as far as those can be read.
+func (s *Store) lastTrimmed(count int) (ids []wire.ID) {
+	for i := len(s.past.ledgers) - 1; i >= 0 && len(ids) < count; i-- {
+		listed, _ := s.readIDs(s.past.ledgers[i])
+		ids = append(ids, listed[max(0, len(listed)-count+len(ids)):]...)
+	}
+	return ids
+}
+
 // writeLedger makes the file and its name durable, so that the floor file may list it.
 func (s *Store) writeLedger(l ledger, ids []wire.ID) error {
 	return replaceFile(s.fs, s.name(l.number, ledgerSuffix), func(file disk.File) error {

@@ -282,7 +282,7 @@ func (m *model) reopen() {
 		s, err := Open(m.disk, testDir, Options{Channel: testChannel, Salt: m.rng.Uint64()})
 		if err == nil {
 			m.store, m.fuse, m.calm = s, 1+m.rng.IntN(200), false
-			s.segmentBytes = 500 + m.rng.Int64N(8000)
+			s.segmentBytes, s.minGarbage = 500+m.rng.Int64N(8000), testGarbage
 			if m.trims && m.rng.IntN(2) == 0 { // so that the front of a segment is trimmed
 				s.segmentBytes = segmentBytes
 			}

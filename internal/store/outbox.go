@@ -69,7 +69,7 @@ func (s *Store) Save(b *wire.Bundle, key string) error {
 		return errKeyUsed
 	}
 	if end := s.active().end; end != s.durable.end {
-		h.kind, h.follows = kindFollows, end.last
+		h.kind, h.follows = kindFollows, positionOf(end.last.Index, end.chain) // the chain covers records without entries too
 	}
 	if err := s.addEntry(h, b.Raw); err != nil {
 		return s.failed(err)
@@ -133,6 +133,13 @@ func (s *Store) noteThrough() {
 		o.stale, s.maintenanceDue = true, true
 	} else {
 		s.writeUnsynced(outboxFrame{entryHead{kind: kindThrough}, binary.AppendUvarint(nil, o.through)})
+	}
+}
+
+// CreateOutbox has the next commit write the outbox's files, if there are none.
+func (s *Store) CreateOutbox() {
+	if s.outbox.log.size == 0 {
+		s.noteThrough()
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 func openAsAuthor(t testing.TB, d *memdisk.Disk) *Store {
 	s, err := Open(d, testDir, Options{Channel: testChannel, Author: wire.KeyOf(testKey)})
 	must(t, err)
+	s.minGarbage = testGarbage
 	return s
 }
 
@@ -310,6 +311,49 @@ func TestUnmarkedMessageIsKeptOnlyWithItsCiteThoughDamageHidesThat(t *testing.T)
 		must(t, d.Corrupt(name, int64(bytes.Index(contentOf(t, d, name), hiding.Raw)+10)))
 		if kept := slices.Contains(idsOf(open(t, d, 2).Outbox()), reply.ID); kept != logSynced {
 			t.Errorf("the log was synced: %v, and the message is kept: %v", logSynced, kept)
+		}
+	}
+}
+
+// A record without entries moves no position, and yet a message may cite it.
+func TestUnmarkedMessageIsKeptOnlyWithTheEmptyBundleThatItCites(t *testing.T) {
+	for _, logSynced := range []bool{false, true} {
+		var a author
+		d := memdisk.New()
+		s := open(t, d, 1)
+		first := a.solo(20)
+		hiding, fold := pack(nil, first, a.solo(20, first.ID)), pack(nil)
+		must(t, errors.Join(s.Save(a.solo(20), ""), s.Append(hiding), s.Flush(), s.active().log.file.Sync()))
+		reply := a.solo(20, first.ID, fold.ID)
+		must(t, errors.Join(s.Append(fold), s.Save(reply, ""), s.outbox.log.file.Sync()))
+		if logSynced {
+			must(t, s.active().log.file.Sync())
+		}
+		d.PowerLoss(nil)
+		name := s.name(1, logSuffix)
+		must(t, d.Corrupt(name, int64(bytes.Index(contentOf(t, d, name), hiding.Raw)+10)))
+		if kept := slices.Contains(idsOf(open(t, d, 2).Outbox()), reply.ID); kept != logSynced {
+			t.Errorf("the log was synced: %v, and the message is kept: %v", logSynced, kept)
+		}
+	}
+}
+
+// The first start keeps the message, since its cite is there. The second could not tell, so it must not have to.
+func TestUnmarkedMessageThatAStartHasKeptStays(t *testing.T) {
+	var a author
+	d := memdisk.New()
+	s := open(t, d, 1)
+	first := a.solo(20)
+	hiding, reply := pack(nil, first, a.solo(20, first.ID)), a.solo(20, first.ID)
+	must(t, errors.Join(s.Save(a.solo(20), ""), s.Append(hiding), s.Flush(), s.active().log.file.Sync()))
+	must(t, errors.Join(s.Append(a.solo(20)), s.Save(reply, ""), s.outbox.log.file.Sync()))
+	for start := range uint64(2) {
+		d.PowerLoss(nil)
+		if !slices.Contains(idsOf(open(t, d, 2+start).Outbox()), reply.ID) {
+			t.Fatalf("start %d has dropped it", start)
+		}
+		if name := s.name(1, logSuffix); start == 0 {
+			must(t, d.Corrupt(name, int64(bytes.Index(contentOf(t, d, name), hiding.Raw)+10)))
 		}
 	}
 }

@@ -28,7 +28,7 @@ const (
 	kindSince     = 7  // an entry whose body is the outbox's since, through and strays
 	kindThrough   = 8  // no entry: its body is a later through
 	kindStrays    = 9  // an entry like kindKeyRows, whose rows are strays
-	kindFollows   = 10 // kindEarly with the position of the log's last entry at the time
+	kindFollows   = 10 // kindEarly with the log's last index and its chain at the time, as a position
 )
 
 // entryHead is the meta of a frame in the outbox:

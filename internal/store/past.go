@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -14,6 +15,8 @@ const (
 	floorName = "floor"
 	// forgottenName is the small file that holds the forgotten cut, but for what the floor file adds.
 	forgottenName = "forgotten"
+	// twinSuffix ends the name of the second copy of each of those files. No neighbour could give them back.
+	twinSuffix = "2"
 	// The floor file takes maxRecent chains, or one in recentShare of all if that is more, before the whole cut is
 	// written anew. That balances what each trim writes against how often one writes everything.
 	maxRecent   = 1024
@@ -49,20 +52,58 @@ func (s *Store) Floor() uint64 { return max(s.past.floor, s.waivers.floor, s.wai
 // Horizon returns the height under which an unknown ID may have been had.
 func (s *Store) Horizon() uint64 { return s.past.horizon }
 
-// Forgotten returns the chains' heights in all that was trimmed. The caller must not change it.
-func (s *Store) Forgotten() cut.Cut { return s.past.forgotten }
+// Forgotten returns a new cut of all that was trimmed.
+func (s *Store) Forgotten() cut.Cut { return s.past.forgotten.Clone() }
 
 // writePast adds c to next's cut, and writes next with first as the start of the log. It changes nothing in the store.
 func (s *Store) writePast(next *past, c cut.Cut, first origin) error {
 	next.forgotten, next.recent = next.forgotten.Clone(), next.recent.Clone()
 	next.forgotten.Merge(c)
 	if next.recent.Merge(c); next.recent.Len() > max(maxRecent, next.forgotten.Len()/recentShare) {
-		if err := WriteFile(s.fs, s.path(forgottenName), next.forgotten.Append(nil)); err != nil {
+		if err := s.writeTwins(forgottenName, next.forgotten.Append(nil)); err != nil {
 			return err
 		}
 		next.recent, next.split = cut.Cut{}, true
 	}
-	return WriteFile(s.fs, s.path(floorName), next.append(nil, first))
+	return s.writeTwins(floorName, next.append(nil, first))
+}
+
+// writeTwins writes both copies of a file.
+func (s *Store) writeTwins(name string, data []byte) error {
+	if err := WriteFile(s.fs, s.path(name), data); err != nil {
+		return err
+	}
+	return WriteFile(s.fs, s.path(name+twinSuffix), data)
+}
+
+// readTwins returns the copy of a file that has the greater rank, or nil if neither can be read. The other copy is
+// written anew. If the disk is too full for that it is deleted, so that it can never stand in for the newer one.
+func (s *Store) readTwins(names []string, name string, rank func([]byte) uint64) ([]byte, error) {
+	data, err := s.readOptional(names, name)
+	other, otherErr := s.readOptional(names, name+twinSuffix)
+	if err := errors.Join(err, otherErr); err != nil || bytes.Equal(data, other) {
+		return data, err
+	}
+	stale := name + twinSuffix
+	if data == nil || rank(other) > rank(data) {
+		data, stale = other, name
+	}
+	if WriteFile(s.fs, s.path(stale), data) != nil {
+		return data, s.removeDurably(s.path(stale))
+	}
+	return data, nil
+}
+
+// lastLedgerIn ranks floor files: each trim writes a ledger of a higher number.
+func lastLedgerIn(floor []byte) uint64 {
+	p, _, _ := parsePast(floor)
+	return p.lastLedger()
+}
+
+// topOf ranks the files of the forgotten cut, which only grows.
+func topOf(forgotten []byte) uint64 {
+	c, _ := cut.Parse(forgotten)
+	return c.Top()
 }
 
 // append encodes the floor file. In format 1 it ends after the origin.
@@ -70,7 +111,8 @@ func (s *Store) writePast(next *past, c cut.Cut, first origin) error {
 //	floor | origin | horizon | adopted | flags[1] | count, chainless IDs if flagged | recent cut | ledgers
 func (p *past) append(b []byte, first origin) []byte {
 	b = binary.AppendUvarint(first.append(binary.AppendUvarint(b, p.floor)), p.horizon)
-	b = append(binary.AppendUvarint(b, p.adopted), flagSplit*boolByte(p.split)|flagChainless*boolByte(len(p.chainless) > 0))
+	flags := flagSplit*boolByte(p.split) | flagChainless*boolByte(len(p.chainless) > 0)
+	b = append(binary.AppendUvarint(b, p.adopted), flags)
 	if len(p.chainless) > 0 {
 		b = wire.AppendIDs(b, p.chainless)
 	}
@@ -104,8 +146,8 @@ func parsePast(data []byte) (p past, first origin, ok bool) {
 
 // loadPast returns where the log starts, as far as the floor file says.
 func (s *Store) loadPast(names []string) (origin, error) {
-	data, floorErr := s.readOptional(names, floorName)
-	whole, cutErr := s.readOptional(names, forgottenName)
+	data, floorErr := s.readTwins(names, floorName, lastLedgerIn)
+	whole, cutErr := s.readTwins(names, forgottenName, topOf)
 	if err := errors.Join(floorErr, cutErr); err != nil {
 		return origin{}, err
 	}
@@ -155,8 +197,17 @@ func (p *past) skip(under uint64) {
 	p.floor, p.horizon, p.adopted = max(p.floor, under), max(p.horizon, under), max(p.adopted, under)
 }
 
-// cutBytes returns about what the cut takes on disk.
-func (p *past) cutBytes() int64 { return int64(copies * p.forgotten.Len() * (len(wire.Chain{}) + 3)) }
+// cutBytes returns about what the cut takes on disk, in both files.
+func (p *past) cutBytes() int64 {
+	return int64(2 * copies * p.forgotten.Len() * (len(wire.Chain{}) + 3))
+}
+
+func (p *past) lastLedger() (number uint64) {
+	for _, l := range p.ledgers {
+		number = max(number, l.number)
+	}
+	return number
+}
 
 func (p *past) hasLedger(number uint64) bool {
 	return slices.ContainsFunc(p.ledgers, func(l ledger) bool { return l.number == number })

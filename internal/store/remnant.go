@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"errors"
-	"io/fs"
 	"path"
 	"slices"
 
@@ -18,11 +17,9 @@ const remnantSuffix = ".remnant"
 // back, so the loss of one record takes no later one with it, even if no neighbour has that.
 type remnant struct {
 	number uint64
-	// next is the first bundle that the log lacks, which ends at offset, or nil.
-	next   *wire.Bundle
-	offset int64
-	// ahead is how far the bundles after next have been offered since an earlier one was last taken.
-	ahead int64
+	// offset is how far its bundles have been offered. The first that had to wait is waiting, which ends at resume.
+	offset, resume int64
+	waiting        *wire.Bundle
 }
 
 // remnants are in the order of their numbers.
@@ -32,13 +29,6 @@ type remnants []remnant
 func (all remnants) rewind() {
 	for i, r := range all {
 		all[i] = remnant{number: r.number}
-	}
-}
-
-// lookAgain has the bundles that were refused offered again, after the log has taken an earlier one.
-func (all remnants) lookAgain() {
-	for i := range all {
-		all[i].ahead = 0
 	}
 }
 
@@ -57,44 +47,6 @@ func (all *remnants) add(number uint64) {
 	slices.SortFunc(*all, func(a, b remnant) int { return cmp.Compare(a.number, b.number) })
 }
 
-// Lost reports whether a segment has lost both its index and some of its records. Lookups that may concern
-// it fail until CutBack.
-func (s *Store) Lost() bool { return s.lost }
-
-// CutBack ends the log where it is no longer whole, so that the rest is delivered again. As after a failed
-// commit, all that was not durable is forgotten. Positions after the cut are stale. No commit may be
-// running. After an error the store is closed, until a later call works.
-func (s *Store) CutBack() error { return s.reopen(func() error { return nil }) }
-
-// CutOut is CutBack to just before a damaged record, which then no longer counts as delivered. All that followed
-// it is kept as remnants. After ErrNotCut the store is as it was.
-func (s *Store) CutOut(id wire.ID) error {
-	i := s.damageOf(id)
-	if i < 0 || s.frozen > 0 {
-		return ErrNotCut
-	}
-	at := s.damaged[i].at
-	name, end := s.name(at.segment.number, logSuffix), headerSize(logMarkValues)
-	if at.record > 0 {
-		before, err := s.place(at.segment, at.record-1)
-		if err != nil {
-			return errors.Join(ErrNotCut, err)
-		}
-		end = before.body.end()
-	}
-	file, err := s.fs.Open(name)
-	if errors.Is(err, fs.ErrNotExist) {
-		return s.CutBack()
-	} else if err != nil {
-		return errors.Join(ErrNotCut, s.failed(err))
-	}
-	defer release(file)
-	if err := s.copyRemnant(file, at.segment.number); err != nil {
-		return errors.Join(ErrNotCut, s.failed(err))
-	}
-	return s.reopen(func() error { return (&tail{file: file}).adopt(min(end, file.Size())) })
-}
-
 // copyRemnant keeps a durable copy of a log file. Frames are summed with their offsets, so it takes all of it.
 func (s *Store) copyRemnant(log disk.File, number uint64) error {
 	data := make([]byte, log.Size())
@@ -107,35 +59,6 @@ func (s *Store) copyRemnant(log disk.File, number uint64) error {
 		s.remnants.add(number)
 	}
 	return err
-}
-
-// reopen closes the files, deletes the manifest, calls cut, and scans the whole log again.
-func (s *Store) reopen(cut func() error) error {
-	if s.frozen > 0 {
-		return ErrFrozen
-	}
-	if _, closed := s.fs.(closedFS); !closed {
-		s.rollBack()
-		s.rollBackOutbox()
-		s.closeFiles()
-	}
-	s.lost = true // until Open has worked
-	if err := remove(s.home, s.path(manifestName)); err != nil {
-		return s.failed(err)
-	}
-	if err := s.home.SyncDir(s.dir); err != nil {
-		return s.failed(err)
-	}
-	if err := cut(); err != nil {
-		return s.failed(err)
-	}
-	s.options.Salt = mix(s.options.Salt, 1) // positions after the cut must not be used again
-	fresh, err := Open(s.home, s.dir, s.options)
-	if err != nil {
-		return s.failed(err)
-	}
-	*s = *fresh
-	return nil
 }
 
 // keepRemnant keeps a log file that Open could not use, if a commit had covered any of it.
@@ -172,38 +95,35 @@ const refillBundles = 256
 // Refill returns the lowest bundle that waits, or nil, and whether it has left more to offer. Call it again after each
 // commit: it deletes a remnant once the log on disk has all of it.
 func (s *Store) Refill(offer func(*wire.Bundle) bool) (stalled *wire.Bundle, more bool, err error) {
-	left := refillBundles
+	left, taken := refillBundles, false
 	for i := range s.remnants {
 		r := &s.remnants[i]
-		for ; err == nil; left-- {
-			if r.next == nil || s.Has(r.next.ID) {
-				before := r.offset
-				if r.next, r.offset, err = s.readRemnant(r.number, before); r.offset > before {
-					s.remnants[i:].lookAgain()
-				}
-			}
-			if r.next == nil || left == 0 || !offer(r.next) {
-				break
-			}
-			r.next = nil
+		if r.waiting != nil && (s.Has(r.waiting.ID) || offer(r.waiting)) {
+			r.offset, r.waiting, taken = r.resume, nil, true
+		} else if r.waiting != nil && taken { // what was refused may follow a bundle of an earlier remnant
+			r.offset = r.resume
 		}
-		for r.ahead = max(r.ahead, r.offset); err == nil && r.next != nil && left > 0; left-- {
+		for ; err == nil && left > 0; left-- {
 			var b *wire.Bundle
-			if b, r.ahead, err = s.readRemnant(r.number, r.ahead); b == nil {
+			if b, r.offset, err = s.readRemnant(r.number, r.offset); b == nil {
 				break
 			}
-			offer(b)
+			if offer(b) {
+				taken = true
+			} else if r.waiting == nil {
+				r.waiting, r.resume = b, r.offset
+			}
 		}
-		if r.next != nil && (stalled == nil || r.next.ID.Compare(stalled.ID) < 0) {
-			stalled = r.next
+		if r.waiting != nil && (stalled == nil || r.waiting.ID.Compare(stalled.ID) < 0) {
+			stalled = r.waiting
 		}
 	}
-	if err == nil && s.active().end == s.durable.end && s.frozen == 0 {
+	if err == nil && left > 0 && s.active().end == s.durable.end && s.frozen == 0 {
 		s.remnants = slices.DeleteFunc(s.remnants, func(r remnant) bool {
-			if r.next == nil {
+			if r.waiting == nil {
 				s.deleteLater(r.number, remnantSuffix)
 			}
-			return r.next == nil
+			return r.waiting == nil
 		})
 	}
 	return stalled, left == 0, err

@@ -121,13 +121,15 @@ func (s *Store) planTrim() *trimJob {
 func (s *Store) trimTarget(g *segment, total int64) trimTarget {
 	l := &s.retention.limits
 	v := trimTarget{segment: g, summary: g.summary, records: max(s.overSize(g, total), s.overAge(g))}
-	if v.records == 0 || s.NeedsProof() && g.end.last.Index >= s.retention.unproven {
+	if v.records == 0 {
 		return trimTarget{}
 	}
 	v.records = min(v.records, s.released(g))
 	if v.records < g.records {
-		// A segment of ordinary size is not worth copying: it waits until all of it may go.
-		if !s.oversized(g) && !s.overlong(g) || g.unmendable {
+		// A segment of ordinary size is not worth copying: it waits until all of it may go. But expired text does not
+		// wait for what holds the rest, since that takes a neighbour.
+		worthCopying := s.oversized(g) || s.overlong(g) || s.expired(g.newest, l.Age)
+		if !worthCopying || g.unmendable {
 			return trimTarget{}
 		}
 		v.records = s.lastWithEntry(g, v.records)
@@ -197,8 +199,12 @@ func (s *Store) overAge(g *segment) int {
 // released returns how many of g's records precede all that must stay.
 func (s *Store) released(g *segment) int {
 	l, count := &s.retention.limits, g.records
-	if g.end.last.Index > l.UpTo {
-		count = s.firstRecord(g, func(p place) bool { return p.through > l.UpTo })
+	upTo := l.UpTo
+	if s.NeedsProof() && g.end.last.Index >= s.retention.unproven {
+		upTo = min(upTo, l.Proven)
+	}
+	if g.end.last.Index > upTo {
+		count = s.firstRecord(g, func(p place) bool { return p.through > upTo })
 	}
 	for _, id := range l.Keep {
 		if at, _ := s.find(&id); at.segment == g {
@@ -237,10 +243,7 @@ func (s *Store) beginTrim() *trimJob {
 		return nil
 	}
 	r := &s.retention
-	for _, l := range s.past.ledgers {
-		r.lastLedger = max(r.lastLedger, l.number)
-	}
-	r.lastLedger++
+	r.lastLedger = max(r.lastLedger, s.past.lastLedger()) + 1
 	job.unconfirmedFrom = math.MaxUint64
 	for _, b := range s.outbox.bundles {
 		job.unconfirmedFrom = min(job.unconfirmedFrom, b.ID.Height)

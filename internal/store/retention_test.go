@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -24,6 +25,8 @@ type phone struct {
 	disk *memdisk.Disk
 	// now is the true time since the test began, and wrong is how far the wall clock is off.
 	now, wrong time.Duration
+	booted     time.Duration
+	boots      int
 	limits     Limits
 	author     author
 	// came holds the true time at which each entry arrived.
@@ -38,13 +41,19 @@ func newPhone(t *testing.T, limits Limits) *phone {
 	return p
 }
 
+// restart reboots the phone.
 func (p *phone) restart() {
+	p.booted, p.boots = p.now, p.boots+1
+	p.reopen()
+}
+
+func (p *phone) reopen() {
 	p.disk.PowerLoss(nil)
-	booted := p.now
 	s, err := Open(p.disk, testDir, Options{
 		Channel: testChannel,
 		Wall:    func() time.Time { return testEpoch.Add(p.now + p.wrong) },
-		Steady:  func() time.Duration { return p.now - booted },
+		Steady:  func() time.Duration { return p.now - p.booted },
+		Boot:    strconv.Itoa(p.boots),
 	})
 	must(p.t, err)
 	p.Store = s
@@ -227,6 +236,37 @@ func TestClockSetWhileTheNodeIsStopped(t *testing.T) {
 		p.now += 40 * day
 		p.restart()
 		p.wantAges(name + ", and then it was off for 40 days")
+	}
+}
+
+func TestClockSetBetweenTwoStartsOfOneBootChangesNoAge(t *testing.T) {
+	p := newPhone(t, Limits{Age: 30 * day})
+	for _, wrong := range []time.Duration{0, year, 0, 2 * year, 3 * year} {
+		p.now, p.wrong = p.now+5*day, wrong
+		p.reopen()
+		p.wantAges("at the start")
+		p.hear(3, 10, day)
+	}
+	p.now += 40 * day
+	p.reopen()
+	p.wantAges("after it was stopped for 40 days")
+}
+
+func TestClockThatIsAheadAtEachStartAndSoonPutRightAgesNothing(t *testing.T) {
+	p := newPhone(t, Limits{Age: 30 * day})
+	p.hear(3, 10, time.Hour)
+	for range 8 {
+		p.wrong = 10 * day
+		p.restart()
+		p.hear(1, 10, time.Second)
+		p.wrong = 0
+		p.wait(time.Second)
+		p.wantAges("put right")
+		p.wait(2 * day)
+	}
+	for range 40 {
+		p.wait(day)
+		p.wantAges("afterwards")
 	}
 }
 

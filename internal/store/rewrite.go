@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// minGarbage is the least that a rewrite must save, in bytes. It costs a sync: one in 250 sends or so.
-	minGarbage = 128 << 10
+	// minGarbage is the least that a rewrite must save, in bytes. It delays two commits, once in 2,000 sends or so.
+	minGarbage = 1 << 20
 	// keysPerEntry keeps an entry of retired keys within a scan's window.
 	keysPerEntry = 1000
 )
@@ -33,9 +33,9 @@ type rewriteJob struct {
 	// incomplete is true if the old outbox lacks entries. It then takes no writes, and Run replaces it.
 	incomplete bool
 
-	// written is how far Run has written the new files. Its spare is 0 if that file has failed.
-	written outboxPoint
-	err     error
+	// written is how far Run has written the new files.
+	written       outboxPoint
+	err, spareErr error
 }
 
 // outboxHoldsTrimmed reports whether the outbox's files may still hold the text of a confirmed message that
@@ -47,7 +47,7 @@ func (s *Store) outboxHoldsTrimmed() bool {
 // planRewrite returns nil if no rewrite is due.
 func (s *Store) planRewrite() *rewriteJob {
 	o := &s.outbox
-	if s.frozen > 0 || !o.stale && !s.outboxHoldsTrimmed() && o.garbage < max(minGarbage, o.log.size/2) {
+	if s.frozen > 0 || !o.stale && !s.outboxHoldsTrimmed() && o.garbage < max(s.minGarbage, o.log.size/2) {
 		return nil
 	}
 	job := &rewriteJob{
@@ -70,6 +70,7 @@ func (s *Store) planRewrite() *rewriteJob {
 		job.add(entryHead{kind: kindSaved, key: o.notes[i].key}, b.Raw)
 		job.serials[b.ID] = uint64(len(job.entries))
 	}
+	job.written.serial = uint64(len(job.entries))
 	if o.incomplete {
 		o.log.closeFile() // Windows replaces no open file
 	}
@@ -98,32 +99,37 @@ func (job *rewriteJob) repeat(f outboxFrame, id wire.ID) {
 	}
 }
 
-func (job *rewriteJob) run(s *Store) {
+// addWrites has the commit write the new files beside its own syncs.
+func (job *rewriteJob) addWrites(c *Commit) {
 	if job == nil {
 		return
 	}
-	job.written.serial = uint64(len(job.entries))
-	write := func(file disk.File) (err error) {
-		job.written.size, err = job.writeEntries(file, copies)
-		return err
+	s := c.store
+	if !job.incomplete {
+		c.beside(&job.err, func() error { return writeSynced(s.fs, temporary(s.outboxPath()), job.writeOutbox) })
 	}
-	if job.incomplete {
-		// The old spare may be the only copy of an entry, so it stays until the new name is durable.
-		job.err = replaceFile(s.fs, s.outboxPath(), write)
-	} else {
-		job.err = writeSynced(s.fs, temporary(s.outboxPath()), write)
+	c.beside(&job.spareErr, func() error { return job.writeSpare(s) })
+}
+
+// run follows the commit's syncs, and replaces an incomplete outbox. The old spare may be the only copy of an entry,
+// so it stays until the new name is durable.
+func (job *rewriteJob) run(s *Store) {
+	if job != nil && job.incomplete {
+		job.err = replaceFile(s.fs, s.outboxPath(), job.writeOutbox)
 	}
-	if job.err != nil {
-		return
-	}
-	// The spare is synced too, or a power loss could leave its mark without its entries, which would count as lost.
-	err := writeSynced(s.fs, temporary(s.path(spareName)), func(file disk.File) (err error) {
+}
+
+func (job *rewriteJob) writeOutbox(file disk.File) (err error) {
+	job.written.size, err = job.writeEntries(file, copies)
+	return err
+}
+
+// writeSpare syncs too, or a power loss could leave the spare's mark without its entries, which would count as lost.
+func (job *rewriteJob) writeSpare(s *Store) error {
+	return writeSynced(s.fs, temporary(s.path(spareName)), func(file disk.File) (err error) {
 		job.written.spare, err = job.writeEntries(file, 1)
 		return err
 	})
-	if err != nil {
-		job.written.spare = 0
-	}
 }
 
 // writeEntries fills a new file, and returns its size.
@@ -183,7 +189,7 @@ func (s *Store) replaceOutbox(job *rewriteJob, log *tail) (err error) {
 func (s *Store) replaceSpare(job *rewriteJob) {
 	t, name := &s.outbox.spare, s.path(spareName)
 	t.close()
-	if job.written.spare > 0 && s.fs.Rename(temporary(name), name) == nil {
+	if job.spareErr == nil && s.fs.Rename(temporary(name), name) == nil {
 		t.file, _ = s.fs.Open(name)
 	}
 	if t.file == nil {

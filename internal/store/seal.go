@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"kestrel.example/skein/internal/store/disk"
@@ -9,16 +8,23 @@ import (
 
 // sealing is the part of a commit that writes indexes and the manifest. It covers only segments that an
 // earlier commit made durable, so its failure loses nothing, and the next commit tries again.
+//
+// Sealing a segment takes four syncs: the index, the manifest, the folder and the table of chains. Sends and
+// reads must not wait for them all, so each is one step, which a commit runs beside its own syncs.
 type sealing struct {
 	indexes []indexJob
 	// manifest, unless nil, lists the segments through that number.
 	manifest []byte
 	through  uint64
+	// names is true if the folder is synced. Only then can no power loss take those segments out of the manifest.
+	names bool
 	// clock, unless nil, is the new content of the clock's file.
 	clock []byte
-	err   error
 	// chainsLag, unless nil, holds the sealed segments for updateChains, and afterwards those that it has left.
 	chainsLag []summary
+	// step is true if the plan is a single step. Otherwise it follows the commit's syncs.
+	step bool
+	err  error
 }
 
 type indexJob struct {
@@ -27,55 +33,82 @@ type indexJob struct {
 	table   *table
 }
 
-// planSealing returns nil if there is nothing to seal.
-func (s *Store) planSealing() *sealing {
+// planSealing returns nil if there is nothing to seal, or the next step must wait for room in a commit.
+func (s *Store) planSealing(room bool) *sealing {
 	closed := s.rank(s.durable.number)
-	if closed == s.sealed && !s.indexDue && !s.manifestDue && !s.clock.due && s.chainsLag < chainsStep {
+	if s.indexDue || s.manifestDue || s.clock.due || closed > s.sealed+1 {
+		return s.planWholeSealing(closed)
+	}
+	if !room || closed == s.sealed && s.chainsLag < chainsStep {
 		return nil
 	}
+	plan := &sealing{step: true}
+	switch g := s.segments[s.sealed]; {
+	case closed == s.sealed:
+		plan.chainsLag = s.summaries(s.sealed)
+	case g.needsIndex():
+		plan.indexes = []indexJob{{g, g.summary, g.table}}
+	case g.number != s.inManifest:
+		plan.manifest, plan.through = encodeManifest(s.segments[:closed], g.heads), g.number
+	default:
+		plan.names, plan.through = true, g.number
+	}
+	return plan
+}
+
+// planWholeSealing is for segments that have changed, or that close faster than steps can seal them.
+func (s *Store) planWholeSealing(closed int) *sealing {
 	plan := new(sealing)
 	if s.chainsLag >= chainsStep {
 		plan.chainsLag = s.summaries(s.sealed)
 	}
 	for _, g := range s.segments[:closed] {
-		// A segment with opaque records keeps its table: an index could not list their messages.
-		if g.table != nil && len(g.table.opaque) == 0 {
+		if g.needsIndex() {
 			plan.indexes = append(plan.indexes, indexJob{g, g.summary, g.table})
 		}
 	}
 	if s.clock.due {
-		plan.clock = binary.AppendVarint(nil, s.clock.behind)
+		plan.clock = s.clock.append(nil)
 	}
 	if closed > s.sealed || s.manifestDue && closed > 0 {
 		last := s.segments[closed-1]
-		plan.manifest, plan.through = encodeManifest(s.segments[:closed], last.heads), last.number
+		plan.manifest, plan.through, plan.names = encodeManifest(s.segments[:closed], last.heads), last.number, true
 	}
 	s.indexDue, s.manifestDue, s.clock.due = false, false, false
 	return plan
 }
 
-func (p *sealing) run(s *Store) {
-	if p == nil {
-		return
-	}
+// sealingDue reports whether a step of sealing is left.
+func (s *Store) sealingDue() bool {
+	return s.rank(s.durable.number) > s.sealed || s.chainsLag >= chainsStep
+}
+
+// needsIndex is false while g has opaque records. It then keeps its table: an index could not list their messages.
+func (g *segment) needsIndex() bool { return g.table != nil && len(g.table.opaque) == 0 }
+
+func (p *sealing) run(s *Store) (err error) {
 	for i := range p.indexes {
 		job := &p.indexes[i]
-		p.err = writeSynced(s.fs, s.name(job.summary.number, indexSuffix), func(file disk.File) error { return writeIndex(file, &job.summary, job.table) })
-		if p.err != nil {
-			return
+		err = writeSynced(s.fs, s.name(job.summary.number, indexSuffix), func(file disk.File) error { return writeIndex(file, &job.summary, job.table) })
+		if err != nil {
+			return err
 		}
 	}
 	if p.manifest != nil {
-		p.err = WriteFile(s.fs, s.path(manifestName), p.manifest)
+		err = stageFile(s.fs, s.path(manifestName), smallWriter(p.manifest))
 	}
-	if p.err == nil && p.clock != nil {
-		p.err = WriteFile(s.fs, s.path(clockName), p.clock)
+	if err == nil && p.names {
+		err = s.fs.SyncDir(s.dir)
 	}
-	if p.err == nil && p.chainsLag != nil {
-		if p.chainsLag, p.err = s.updateChains(p.chainsLag); p.chainsLag == nil {
+	if err == nil && p.clock != nil {
+		err = WriteFile(s.fs, s.path(clockName), p.clock)
+	}
+	if err == nil && p.chainsLag != nil {
+		if p.chainsLag, err = s.updateChains(p.chainsLag); p.chainsLag == nil {
 			p.chainsLag = []summary{}
 		}
 	}
+	return err
 }
 
 // sealAgain leaves what a commit has failed to write to the next.
@@ -84,27 +117,31 @@ func (s *Store) sealAgain(p *sealing) {
 }
 
 func (s *Store) finishSealing(p *sealing) {
-	if p == nil {
-		return
-	}
-	if s.failed(p.err) != nil {
+	if p != nil && s.failed(p.err) != nil {
 		s.sealAgain(p)
 		return
 	}
+	if p != nil {
+		s.noteSealed(p)
+	}
+	s.maintenanceDue = s.maintenanceDue || s.sealingDue()
+}
+
+func (s *Store) noteSealed(p *sealing) {
 	if p.chainsLag != nil {
 		s.noteChainsLag(p.chainsLag)
 	}
 	for _, job := range p.indexes {
 		job.segment.table = nil
 	}
-	if i := slices.IndexFunc(s.segments, func(g *segment) bool { return g.number == p.through }); i >= 0 {
+	s.inManifest = max(s.inManifest, p.through)
+	if i := slices.IndexFunc(s.segments, func(g *segment) bool { return g.number == p.through }); i >= 0 && p.names {
 		for ; s.sealed <= i; s.sealed++ {
 			if s.sealed > 0 {
 				s.segments[s.sealed-1].heads = nil
 			}
 			s.chainsLag += s.segments[s.sealed].size
 		}
-		s.maintenanceDue = s.maintenanceDue || s.chainsLag >= chainsStep
 		s.cachedCut = cachedCut{}
 		s.noteThrough()
 	}

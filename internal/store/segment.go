@@ -110,7 +110,7 @@ func (s *Store) rotate() error {
 	if err := g.log.truncate(); err != nil {
 		return err
 	}
-	g.log.unsynced, g.heads = true, slices.Clone(s.heads)
+	g.heads = slices.Clone(s.heads)
 	s.segments = append(s.segments, newSegment(g.number+1, g.end))
 	s.maintenanceDue = true
 	return nil

@@ -14,7 +14,19 @@ const copies = 2
 
 // WriteFile replaces a small file in one step, durably. It holds data twice, with checksums.
 func WriteFile(fsys disk.FS, name string, data []byte) error {
-	return replaceFile(fsys, name, func(file disk.File) error { return file.Append(encodeSmall(data), nil) })
+	return replaceFile(fsys, name, smallWriter(data))
+}
+
+// WriteSteps is WriteFile in steps of one sync. Until the last, a power loss may bring back the old file.
+func WriteSteps(fsys disk.FS, name string, data []byte) []disk.SyncFunc {
+	return []disk.SyncFunc{
+		func() error { return stageFile(fsys, name, smallWriter(data)) },
+		func() error { return fsys.SyncDir(path.Dir(name)) },
+	}
+}
+
+func smallWriter(data []byte) func(disk.File) error {
+	return func(file disk.File) error { return file.Append(encodeSmall(data), nil) }
 }
 
 func encodeSmall(data []byte) []byte {
@@ -52,14 +64,17 @@ func WriteNote(fsys disk.FS, name string, data []byte) error {
 
 // replaceFile has write fill a new file, which then takes the name in one step, durably.
 func replaceFile(fsys disk.FS, name string, write func(disk.File) error) error {
-	err := writeSynced(fsys, temporary(name), write)
-	if err == nil {
-		err = fsys.Rename(temporary(name), name)
-	}
-	if err != nil {
+	if err := stageFile(fsys, name, write); err != nil {
 		return err
 	}
 	return fsys.SyncDir(path.Dir(name))
+}
+
+func stageFile(fsys disk.FS, name string, write func(disk.File) error) error {
+	if err := writeSynced(fsys, temporary(name), write); err != nil {
+		return err
+	}
+	return fsys.Rename(temporary(name), name)
 }
 
 // ReadFile returns what WriteFile wrote, or fails with fs.ErrNotExist, ErrNewerFormat or, if both

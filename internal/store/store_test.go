@@ -126,7 +126,7 @@ func TestTrimByAge(t *testing.T) {
 		same(t, "heads", s.Heads(), []wire.ID{last.ID})
 		now = now.Add(time.Hour)
 	}
-	same(t, "files", d.Files(), []string{"channel/00000008.ids", "channel/floor", "channel/manifest", "channel/outbox", "channel/runs", "channel/spare"})
+	same(t, "files", d.Files(), []string{"channel/00000008.ids", "channel/floor", "channel/floor2", "channel/manifest", "channel/outbox", "channel/runs", "channel/spare"})
 }
 
 func TestKeysOutliveConfirmationWithinABound(t *testing.T) {

@@ -54,12 +54,14 @@ func (job *trimJob) write(s *Store) error {
 	var first origin
 	var runs []run
 	for _, v := range job.targets {
-		var own bool
+		lastOwn := -1
 		var its cut.Cut
 		found, err := s.rescan(&v.summary, func(record int, b *wire.Bundle, _ *skips) {
 			if record < v.records {
 				its.AddBundle(b)
-				own = own || b.Publisher == s.options.Author && (!b.Solo() || b.ID.Height >= job.unconfirmedFrom)
+			}
+			if record < v.records && b.Publisher == s.options.Author && (!b.Solo() || b.ID.Height >= job.unconfirmedFrom) {
+				lastOwn = record
 			}
 		})
 		if err != nil {
@@ -69,7 +71,7 @@ func (job *trimJob) write(s *Store) error {
 			job.damage = &found
 			break
 		}
-		if own && v.summary.end.last.Index > job.proven {
+		if lastOwn >= 0 && found.table.place(lastOwn, v.summary.start.last.Index).through > job.proven {
 			break
 		}
 		first, runs = v.summary.next(), appendRuns(runs, &v.summary, &found, v.records)

@@ -1,6 +1,7 @@
 package impair
 
 import (
+	"encoding/binary"
 	"maps"
 	"net/netip"
 	"time"
@@ -33,8 +34,16 @@ type NAT struct {
 	kind     NATKind
 	timeout  time.Duration
 	port     uint16 // for a symmetric NAT, the one handed out last
-	mappings map[netip.AddrPort]mapping
+	mappings map[remote]mapping
 	sweepAt  mono.Time
+}
+
+// remote is an IPv4 address and a port in one word. A map of those is half the size, and the collector skips it.
+type remote uint64
+
+func remoteOf(addr netip.AddrPort) remote {
+	ip := addr.Addr().As16()
+	return remote(binary.BigEndian.Uint64(ip[8:])<<16 | uint64(addr.Port()))
 }
 
 type mapping struct {
@@ -46,7 +55,7 @@ type mapping struct {
 func (p *Profile) NewNAT(port uint16) *NAT {
 	n := &NAT{kind: p.NAT, timeout: p.NATTimeout, port: port}
 	if n.kind != Public {
-		n.mappings = make(map[netip.AddrPort]mapping)
+		n.mappings = make(map[remote]mapping)
 	}
 	return n
 }
@@ -58,10 +67,10 @@ func (n *NAT) Out(now mono.Time, to netip.AddrPort) uint16 {
 		return n.port
 	}
 	if now >= n.sweepAt {
-		maps.DeleteFunc(n.mappings, func(_ netip.AddrPort, m mapping) bool { return now > m.expires })
+		maps.DeleteFunc(n.mappings, func(_ remote, m mapping) bool { return now > m.expires })
 		n.sweepAt = now.Add(n.timeout)
 	}
-	m, ok := n.mappings[to]
+	m, ok := n.mappings[remoteOf(to)]
 	if !ok || now > m.expires {
 		if n.kind == Symmetric {
 			n.port = uint16(firstPort + (int(n.port)-firstPort+portStride)%(1<<16-firstPort))
@@ -69,7 +78,7 @@ func (n *NAT) Out(now mono.Time, to netip.AddrPort) uint16 {
 		m.port = n.port
 	}
 	m.expires = now.Add(n.timeout)
-	n.mappings[to] = m
+	n.mappings[remoteOf(to)] = m
 	return m.port
 }
 
@@ -78,6 +87,6 @@ func (n *NAT) In(now mono.Time, from netip.AddrPort, port uint16) bool {
 	if n.kind == Public {
 		return port == n.port
 	}
-	m, ok := n.mappings[from]
+	m, ok := n.mappings[remoteOf(from)]
 	return ok && now <= m.expires && m.port == port
 }

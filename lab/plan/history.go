@@ -155,10 +155,9 @@ func (h *History) CutOff(a, b int, since, now mono.Time) bool {
 }
 
 // Connected reports whether a member that gives up on a message now should have found it at holder. Both are
-// within reach, and for FaultMemory nothing has hit the holder or come between them. The member's own
+// within reach, and from since on nothing has hit the holder or come between them. The member's own
 // absence is no excuse, since it must compare with others before it gives anything up.
-func (h *History) Connected(member, holder int, now mono.Time) bool {
-	since := now.Add(-FaultMemory)
+func (h *History) Connected(member, holder int, since, now mono.Time) bool {
 	return h.Running(member, now) && h.Passes(member, holder, now) && !h.CutOff(holder, holder, since, now) &&
 		!h.parted(member, holder, since, now) && !h.parted(holder, member, since, now)
 }

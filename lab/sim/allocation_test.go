@@ -22,6 +22,7 @@ func TestPacketsThatBringNothingNewAllocateNothing(t *testing.T) {
 	r.keep = func(packet []byte) { packets = append(packets, bytes.Clone(packet)) }
 	for name, frames := range map[string][]byte{
 		"push":         frame.Push{Piece: frame.Cut(&r.cutter, held, false, 0)}.Append(nil),
+		"lone message": frame.Lone{Piece: frame.Cut(&r.cutter, held, false, 0)}.Append(nil),
 		"stripe":       r.stripe(held.ID, len(held.Raw)),
 		"announcement": frame.Have{ID: held.ID}.Append(nil),
 		"order":        frame.Order{Stripes: 1}.Append(nil),

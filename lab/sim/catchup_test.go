@@ -141,9 +141,9 @@ func TestPagingDuringACatchUpNeitherSkipsNorRepeats(t *testing.T) {
 			paged = append(paged, e.Message.ID)
 		}
 		position = entries[0].Position
+		s.within(10*time.Second, "more has arrived since he began to page", func() bool { return len(bob.log) > len(want)+1 })
 	}
 	slices.Reverse(paged)
-	s.expect(len(bob.log) > len(want)+1, "more arrived while he paged")
 	s.expect(slices.Equal(paged, want), "the pages hold each earlier message once")
 }
 
@@ -156,7 +156,7 @@ func TestStartDoesNotGrowWithHistory(t *testing.T) {
 		for len(history) < messages/100 {
 			batch := make([]*wire.Message, 100)
 			for i := range batch {
-				batch[i] = &wire.Message{Deps: heads, Nonce: wire.Nonce{byte(i)}}
+				batch[i] = &wire.Message{Author: wire.KeyOf(historian), Deps: heads, Nonce: wire.Nonce{byte(i)}}
 			}
 			b := wire.NewPacked(storySecret.Channel(), historian, heads, batch)
 			history, heads = append(history, b), []wire.ID{b.ID}

@@ -42,6 +42,9 @@ type Chaos struct {
 	GivesUp float64
 	// Syncs is how many times each app calls Sync, each at a random time.
 	Syncs int
+	// FaultMemory, unless zero, is a shorter time than the scenario format's for which a fault excuses a member from
+	// finding a holder before it gives up.
+	FaultMemory time.Duration
 	// Twins gives the second phone the first one's key.
 	Twins bool
 	// Leaves is the share of apps with one channel that leave it, soon after LeaveAt in the sending period, and

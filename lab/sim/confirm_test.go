@@ -123,3 +123,17 @@ func TestSendFailsUnlessTheLogHasWhatItAnswers(t *testing.T) {
 	own := bob.say("aside")
 	s.expect(answer(first, own) == nil, "one to what he has or wrote succeeds, offline too")
 }
+
+func TestReceiptOfAPhoneThatHasSinceBeenWipedDoesNotCount(t *testing.T) {
+	s := newStory(t, setting{noLoss: true})
+	people := s.gather(4)
+	alice, wiped := people[0], people[1]
+	s.wait(time.Minute)
+	people[3].pause(true)
+	id := alice.say("hello")
+	wiped.hears(time.Second, id)
+	s.wait(time.Second)
+	wiped.restore(emptyPhone())
+	s.throughout(7*time.Second, "two phones are no quorum", func() bool { return alice.state(id) == engine.StateSaved })
+	s.expect(wiped.has(id), "the wiped phone has it again")
+}

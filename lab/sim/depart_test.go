@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"path"
 	"slices"
 	"testing"
 	"time"
@@ -160,5 +161,70 @@ func TestLastOfManyHoldersThatLeaveWaitsForTheMemberThatIsAway(t *testing.T) {
 		away.restart()
 		away.hears(2*time.Minute, id)
 		s.within(2*time.Minute, "then they all go", func() bool { return every(holders, (*person).gone) })
+	}
+}
+
+func TestHoldersThatLeaveWithNoLinkWaitForTheMemberThatIsAway(t *testing.T) {
+	t.Parallel()
+	for name, unlink := range map[string]func(*story, *person){
+		"paused":    func(_ *story, p *person) { p.do(func() { p.channel.SetPaused(p.clock, true) }) },
+		"restarted": func(s *story, p *person) { p.kill(); s.cut(p); p.restart() },
+		"with no note of its neighbours": func(s *story, p *person) {
+			p.kill()
+			p.lose(func(name string) bool { return path.Ext(name) == ".neighbours" })
+			s.cut(p)
+			p.restart()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, setting{})
+			people := s.gather(5)
+			away, holders := people[0], people[1:]
+			s.wait(time.Minute)
+			away.kill()
+			id := holders[0].say("last words")
+			s.allArrive(time.Minute)
+			for _, p := range holders {
+				unlink(s, p)
+				p.depart()
+				s.wait(time.Second)
+				s.heal()
+				s.wait(5 * time.Second)
+			}
+			away.restart()
+			away.hears(2*time.Minute, id)
+			s.within(5*time.Minute, "then they all go", func() bool { return every(holders, (*person).gone) })
+		})
+	}
+}
+
+// The member that the leavers hand the log to has never met the one that is away. It leaves too, or lacks the history.
+func TestNewcomerDoesNotEndTheWaitForTheMemberThatIsAway(t *testing.T) {
+	t.Parallel()
+	for _, fromNow := range []bool{false, true} {
+		s, ann, bob, cat := trioLessOne(t)
+		id := ann.say("last words")
+		s.allArrive(time.Minute)
+		s.wait(time.Hour) // the introducer forgets the third
+		var newcomer *person
+		if fromNow {
+			newcomer = s.joinFromNow()
+		} else {
+			newcomer = s.join()
+			newcomer.hears(time.Minute, id)
+		}
+		for _, p := range []*person{ann, bob} {
+			p.depart()
+			s.wait(time.Minute)
+		}
+		if !fromNow {
+			s.expect(ann.gone() && bob.gone(), "the newcomer has taken the log")
+			newcomer.kill()
+			newcomer.restart()
+			newcomer.depart()
+		}
+		s.wait(time.Minute)
+		cat.restart()
+		cat.hears(5*time.Minute, id)
 	}
 }

@@ -5,10 +5,12 @@ import (
 	"net/netip"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/lab/fixture"
@@ -133,8 +135,36 @@ func TestHistoryReachesANewcomerThroughAMemberThatSkippedIt(t *testing.T) {
 
 // The author dies before it can learn that it is an older copy, so only its last message is named to the newcomer.
 func TestMemberThatJoinedFromNowGetsTheWholeRunOfARestoredAuthor(t *testing.T) {
-	for seed := range int64(4) {
-		s := newStory(t, setting{seed: seed})
+	for trial := range int64(8) {
+		s, wrongClock := newStory(t, setting{seed: trial % 4}), trial < 4
+		alice, keeper := s.pair()
+		backup, stale := alice.backUp(), keeper.backUp()
+		for range cut.MaxBursts + 10 { // so many that his start lists only the latest exactly
+			alice.say("old news")
+			s.wait(2 * time.Minute)
+		}
+		s.allArrive(10 * time.Second)
+		bob := s.joinFromNow()
+		s.cut(alice, keeper)
+		alice.restore(backup)
+		keeper.restore(stale)
+		if wrongClock {
+			alice.skew = -24 * time.Hour
+		}
+		run := []wire.ID{alice.say("one"), alice.say("two"), alice.say("three")}
+		keeper.hears(time.Minute, run...)
+		alice.kill()
+		s.heal()
+		bob.hears(2*time.Minute, run...)
+		entry, err := bob.channel.Get(run[0])
+		s.expect(err == nil && entry.Late == wrongClock, "what its start covers is marked, and nothing else: %v", err)
+	}
+}
+
+// No head names the run: only its last message is cited, by another author, who may be behind too.
+func TestMemberThatJoinedFromNowGetsARestoredAuthorsRunThatAnotherAnswers(t *testing.T) {
+	for trial := range int64(4) {
+		s, behind := newStory(t, setting{seed: trial}), trial%2 == 0
 		alice, keeper := s.pair()
 		backup, stale := alice.backUp(), keeper.backUp()
 		for range 10 {
@@ -142,16 +172,19 @@ func TestMemberThatJoinedFromNowGetsTheWholeRunOfARestoredAuthor(t *testing.T) {
 		}
 		s.allArrive(10 * time.Second)
 		bob := s.joinFromNow()
-		s.cut(alice, keeper)
+		s.cut(alice)
 		alice.restore(backup)
-		keeper.restore(stale)
 		run := []wire.ID{alice.say("one"), alice.say("two"), alice.say("three")}
+		s.cut(alice, keeper)
+		if behind {
+			keeper.restore(stale)
+		}
 		keeper.hears(time.Minute, run...)
 		alice.kill()
+		reply := keeper.say("noted")
+		s.wait(inFlight)
 		s.heal()
-		bob.hears(2*time.Minute, run...)
-		entry, err := bob.channel.Get(run[0])
-		s.expect(err == nil && entry.Late, "what its start covers is marked: %v", err)
+		bob.hears(2*time.Minute, append(run, reply)...)
 	}
 }
 
@@ -167,4 +200,48 @@ func TestMemberThatLosesTheRecordOfItsStartDoesNotStartAgain(t *testing.T) {
 	said := []wire.ID{alice.say("one"), alice.say("two"), alice.say("three")}
 	bob.restart()
 	bob.hears(time.Minute, said...)
+}
+
+// The newcomer's start must list the last IDs although its source keeps only a few messages.
+func TestCiteFromJustBeforeAStartBringsNoHistoryWhereMembersTrim(t *testing.T) {
+	s := newStory(t, setting{})
+	keeper := s.join()
+	s.invite.RetainBytes = storageCap
+	alice, away := s.pair()
+	s.cut(keeper)
+	away.hears(time.Minute, alice.say("old news"))
+	s.cut(away)
+	s.heal(keeper)
+	keeper.hears(time.Minute, s.saved...)
+	for range 200 {
+		keeper.hears(time.Minute, alice.say(strings.Repeat("x", 4000)))
+	}
+	s.cut(keeper)
+	s.wait(time.Minute)
+	bob := s.joinFromNow()
+	reply := away.say("from the tunnel")
+	s.heal()
+	bob.hears(time.Minute, reply)
+	s.expect(len(bob.log) == 2, "Bob has the newest old message and the reply, and not %d", len(bob.log))
+}
+
+// The neighbour from which Bob starts has only the second copy's messages, which are as high as the first's, and later.
+func TestMemberThatJoinedFromNowGetsWhatAnEarlierCopyWrote(t *testing.T) {
+	s := newStory(t, setting{})
+	alice, keeper, away := s.trio()
+	backup := alice.backUp()
+	s.cut(alice, away)
+	first := []wire.ID{alice.say("one"), alice.say("two")}
+	away.hears(time.Minute, first...)
+	alice.restore(backup)
+	s.heal(alice)
+	for range 4 {
+		keeper.hears(time.Minute, alice.say("from the second copy"))
+	}
+	alice.kill()
+	bob := s.joinFromNow()
+	s.wait(10 * time.Second)
+	reply := away.say("noted")
+	s.heal()
+	bob.hears(2*time.Minute, append(first, reply)...)
 }

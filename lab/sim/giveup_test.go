@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -13,9 +14,8 @@ import (
 	"kestrel.example/skein/internal/proto/engine"
 )
 
-// giveUpMissing returns when the library's GiveUp would: after the next commit.
-func (p *person) giveUpMissing() {
-	var err error
+// tryGiveUp returns when the library's GiveUp would: after the next commit.
+func (p *person) tryGiveUp() (err error) {
 	returned := false
 	p.do(func() {
 		if err = p.channel.GiveUp(p.clock); err == nil {
@@ -23,6 +23,11 @@ func (p *person) giveUpMissing() {
 		}
 	})
 	p.story.within(time.Second, "GiveUp returns", func() bool { return returned || err != nil })
+	return err
+}
+
+func (p *person) giveUpMissing() {
+	err := p.tryGiveUp()
 	p.story.expect(err == nil, "phone %d can give up: %v", p.index, err)
 }
 
@@ -51,6 +56,16 @@ func TestNeighboursThatHaveTrimmedMakeNobodyElseGiveUp(t *testing.T) {
 	s.heal()
 	s.allArrive(2 * searchTime)
 	s.expect(len(late.log) == len(archive.log) && len(late.status().Missing) == 0, "it has everything once the archive is back")
+}
+
+func TestMemberThatWritesAtAGapUnderLoadReportsItOnTime(t *testing.T) {
+	t.Parallel()
+	for seed := range int64(3) {
+		s := newStory(t, setting{seed: seed})
+		late, archive, _ := outlast(s)
+		s.chatter(30, except(s.people, archive)...)
+		s.within(50*time.Second, "it says what it lacks", func() bool { return len(late.status().Missing) > 0 })
+	}
 }
 
 func TestWhatIsGivenUpIsReportedForGoodAndNotFetchedAgain(t *testing.T) {
@@ -121,7 +136,7 @@ func TestLiarMakesAMemberWithRetentionNeitherDeafNorMute(t *testing.T) {
 		invented := r.invent(height)
 		bait := r.write(8, invented)
 		r.act = func() {
-			r.tell(frame.Search{Radius: 24, Stance: frame.Forgot, ID: invented}.Append(nil))
+			r.tell(frame.Search{Reply: true, Stance: frame.Forgot, ID: invented}.Append(nil))
 			r.push(bait, r.tell)
 		}
 		s.wait(2 * searchTime)
@@ -193,4 +208,22 @@ func TestGapIsReportedWhileTheMemberBehindItKeepsWriting(t *testing.T) {
 	late, _, _ := outlast(s)
 	s.chatter(2, late)
 	s.within(searchTime, "something is missing", func() bool { return len(late.status().Missing) > 0 })
+}
+
+// The neighbours go on trimming, so what is parked here is soon the only copy.
+func TestFailedCommitDropsNothingThatIsParkedAtAGap(t *testing.T) {
+	t.Parallel()
+	for _, fullFromTheStart := range []bool{false, true} {
+		s := newStory(t, setting{})
+		late, archive, last := outlast(s)
+		late.disk.SetFull(fullFromTheStart)
+		s.chatter(10, except(s.people, late, archive)...)
+		s.within(searchTime, "something is missing", func() bool { return len(late.status().Missing) > 0 })
+		late.disk.SetFull(true)
+		s.expect(errors.Is(late.tryGiveUp(), engine.ErrFull), "GiveUp says that there is no room")
+		s.wait(3 * time.Second)
+		late.disk.SetFull(false)
+		late.giveUpMissing()
+		late.hears(15*time.Second, last)
+	}
 }

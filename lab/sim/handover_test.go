@@ -72,6 +72,25 @@ func TestBacklogOfAReturningAuthorGoesThroughTheCarrier(t *testing.T) {
 	}
 }
 
+// It cannot tell whether it has lost the network, or is the last member left.
+func TestAuthorThatIsCutOffInAStreamReadsItsOwnMessages(t *testing.T) {
+	s, people := busyChannel(t)
+	away := except(people, s.soleCarrier(people))[:2]
+	for _, p := range away {
+		s.cut(p)
+	}
+	s.wait(time.Second)
+	for _, p := range away {
+		p.hears(5*time.Second, p.say("is anybody there?"))
+		p.hears(2*time.Second, p.say("hello?"))
+	}
+	s.hush()
+	away[0].kill()
+	away[0].restart()
+	s.heal()
+	s.allArrive(30 * time.Second)
+}
+
 func TestChannelWithNoPublicMemberGetsACarrier(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, setting{phones: 60, nat: 1})

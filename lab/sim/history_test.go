@@ -84,6 +84,23 @@ func TestOneGiveUpIsNoConsentToTheNext(t *testing.T) {
 	})
 }
 
+// Summaries name only delivered heads, and the one neighbour that has the message still waits at the gap.
+func TestMemberThatGivesUpGetsWhatItsNeighbourHasParked(t *testing.T) {
+	s := newStory(t, setting{})
+	people := s.gather(4)
+	alice, bob, carol := people[0], people[1], people[2]
+	loseOne(s, alice, people[1:])
+	s.cut(carol)
+	bob.giveUpMissing()
+	s.wait(time.Second)
+	said := bob.say("let us go on")
+	s.wait(10 * time.Second)
+	bob.kill()
+	s.heal()
+	carol.giveUpMissing()
+	carol.hears(15*time.Minute, said)
+}
+
 // Two members that keep everything wait for history that all others have trimmed. In the control they have called GiveUp.
 func TestMessageOfAMemberThatIsBehindIsDeliveredOrReported(t *testing.T) {
 	controlAndCase(t, func(t *testing.T, waiting bool) {
@@ -140,9 +157,9 @@ func claimTrimmed(r *rogue, height uint64) {
 		}
 		r.push(bait, r.tellAll)
 		for serial := range uint64(8) { // as its head, too
-			r.tellAll(frame.Heads{Serial: serial, Top: bait.ID.Height, IDs: []wire.ID{bait.ID}}.Append(nil))
+			r.tellAll((&frame.Summary{Flags: frame.SummaryAnswer, Serial: serial, Top: bait.ID.Height, Heads: []wire.ID{bait.ID}}).Append(nil))
 		}
-		r.tellAll(frame.Search{Radius: 24, Stance: frame.Forgot, ID: invented}.Append(nil))
+		r.tellAll(frame.Search{Reply: true, Stance: frame.Forgot, ID: invented}.Append(nil))
 		for _, p := range r.group.Peers() {
 			shelf.Serve(r.clock, direct{r: r}, p, frame.AskCut{Kind: frame.CutForgotten}, 0)
 		}
@@ -258,7 +275,7 @@ func TestOldMessagesDoNotHideANewcomersFirst(t *testing.T) {
 	})
 }
 
-// One neighbour answers every search with a radius of zero, as a member does that has no room to join it.
+// One neighbour answers every search as a member does that has no room to join it.
 func TestOneNeighbourCannotKeepASearchFromEnding(t *testing.T) {
 	controlAndCase(t, func(t *testing.T, answers bool) {
 		s := newStory(t, setting{})
@@ -267,8 +284,8 @@ func TestOneNeighbourCannotKeepASearchFromEnding(t *testing.T) {
 		r.hear = func(frames []byte) {
 			for at := range frames {
 				if in := wire.NewReader(frames[at:]); answers && frame.Kind(in.Byte()) == frame.KindSearch {
-					if f := frame.ReadSearch(&in); in.Err() == nil && f.Life > 0 {
-						r.group.Send(r.clock, r.speaker, frame.Search{ID: f.ID}.Append(nil))
+					if f := frame.ReadSearch(&in); in.Err() == nil && !f.Reply {
+						r.group.Send(r.clock, r.speaker, frame.Search{ID: f.ID, Reply: true, Flags: frame.SearchCrowded}.Append(nil))
 					}
 				}
 			}

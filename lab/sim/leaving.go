@@ -6,7 +6,6 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/lab/judge"
-	"kestrel.example/skein/lab/plan"
 )
 
 // This file has apps that leave their channel and join it again. To the judge, an app that has left has nothing,
@@ -129,11 +128,14 @@ func (m *member) noteReturn(s *seat) {
 	s.left, s.returnedAt, s.whileAway = false, m.stepAt, nil
 }
 
-// wasAway reports whether the app has been out of a channel within plan.FaultMemory of a time. Like a restart, that
-// excuses others from finding what its node holds.
+// linkTime is how long a member that returns to a channel gets to link, and to answer the searches that stand.
+const linkTime = 5 * time.Second
+
+// wasAway reports whether the app has been out of a channel within linkTime of a time. That excuses others from finding
+// what its node holds.
 func (m *member) wasAway(channel wire.ChannelID, now mono.Time) bool {
 	s := m.seat(channel)
-	return s.left || s.returnedAt != 0 && now.Sub(s.returnedAt) < plan.FaultMemory
+	return s.left || s.returnedAt != 0 && now.Sub(s.returnedAt) < linkTime
 }
 
 // keepsAndStays is keeps for a member that has not left the channel.

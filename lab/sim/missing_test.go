@@ -91,9 +91,15 @@ func TestMissingIsRaisedBehindALongPileAndHoldsUpNoOtherAuthor(t *testing.T) {
 	}
 }
 
+// Once the message can pass, each member must ask its neighbour as soon as that has it, however old the gap is.
 func TestMissingIsNotRaisedWhileOneFarMemberHoldsTheMessage(t *testing.T) {
+	for seed := range int64(6) {
+		farMemberHoldsTheMessage(newStory(t, setting{seed: seed, noIntroducer: true, noLoss: true}))
+	}
+}
+
+func farMemberHoldsTheMessage(s *story) {
 	const members = 10
-	s := newStory(t, setting{noIntroducer: true, noLoss: true})
 	// Each member can reach only the next on each side, and Alice is at one end.
 	s.reaches = func(from, to int) bool { return from-to == 1 || to-from == 1 }
 	alice := s.join()

@@ -27,23 +27,28 @@ func TestMeteredPhonesUploadAFractionAndWaitNoLonger(t *testing.T) {
 	for name, c := range map[string]struct{ rate, share float64 }{"stream": {200, 0.1}, "conversation": {8, 0.6}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := newStory(t, setting{phones: 40})
-			people := s.gather(40)
-			others, metered := people[:32], people[32:]
-			for _, p := range metered {
-				p.do(func() { p.node.SetMetered(p.clock, true) })
-			}
-			s.chatter(c.rate, others...)
-			s.wait(8 * time.Second)
+			wait := medianOf(func(seed int64) time.Duration {
+				s := newStory(t, setting{phones: 40, seed: seed})
+				people := s.gather(40)
+				others, metered := people[:32], people[32:]
+				for _, p := range metered {
+					p.do(func() { p.node.SetMetered(p.clock, true) })
+				}
+				s.chatter(c.rate, others...)
+				s.wait(8 * time.Second)
 
-			from := len(s.saved)
-			rates := s.uploadOf(5*time.Second, others, metered)
-			s.hush()
-			s.allArrive(5 * time.Second)
-			wait := s.waitP99(from, metered...)
-			t.Logf("others send %.0f bit/s, and the metered %.0f; their p99 is %v", rates[0], rates[1], wait)
-			s.expect(rates[1] < c.share*rates[0], "the metered send %.0f bit/s, and others %.0f", rates[1], rates[0])
-			s.expect(wait < 600*time.Millisecond, "the metered wait as others do: %v", wait)
+				from := len(s.saved)
+				rates := s.uploadOf(5*time.Second, others, metered)
+				s.hush()
+				s.allArrive(5 * time.Second)
+				wait := s.waitP99(from, metered...)
+				t.Logf("others send %.0f bit/s, and the metered %.0f; their p99 is %v", rates[0], rates[1], wait)
+				s.expect(rates[1] < c.share*rates[0], "the metered send %.0f bit/s, and others %.0f", rates[1], rates[0])
+				return wait
+			})
+			if wait >= 600*time.Millisecond {
+				t.Errorf("the metered wait longer than others do: %v", wait)
+			}
 		})
 	}
 }
@@ -52,13 +57,9 @@ func TestStrongPhonesRelayAndWeakOnesRetire(t *testing.T) {
 	t.Parallel()
 	share := medianOf(func(seed int64) float64 {
 		s := newStory(t, setting{phones: 120, seed: seed})
-		for _, h := range s.world.hosts[80:120] {
-			profile := h.link.Profile
-			profile.Uplink = 1.5 * megabit
-			h.link = impair.NewLink(profile, uint64(h.index))
-		}
 		people := s.gather(120)
 		strong, weak := people[:80], people[80:]
+		connect(func(p *impair.Profile) { p.Uplink = 1.5 * megabit }, weak...)
 		s.chatter(100, people...)
 		s.wait(12 * time.Second)
 		rates := s.uploadOf(2*time.Second, strong, weak)

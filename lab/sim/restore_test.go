@@ -49,6 +49,7 @@ func (p *person) lose(which func(name string) bool) {
 
 func outboxFile(name string) bool { return path.Base(name) == "outbox" || path.Base(name) == "spare" }
 func logFile(name string) bool    { return path.Ext(name) == logExt }
+func noteFile(name string) bool   { return path.Ext(name) == ".sent" }
 func storeFile(name string) bool  { return strings.HasPrefix(name, "log/") }
 
 func TestBackupRefusesARetryUntilItHasTheMessageBack(t *testing.T) {
@@ -87,9 +88,11 @@ func TestNewMessageWaitsForTheOnlyHolderOfItsAuthorsLast(t *testing.T) {
 		lost   func(string) bool // or nil for a restore
 		absent time.Duration
 	}{
-		"log":    {logFile, 5 * time.Minute},
-		"folder": {storeFile, 5 * time.Minute},
-		"backup": {nil, 20 * time.Second},
+		"log":             {logFile, 5 * time.Minute},
+		"folder":          {storeFile, 5 * time.Minute},
+		"backup":          {nil, time.Hour},
+		"folder and note": {func(name string) bool { return storeFile(name) || noteFile(name) }, time.Hour},
+		"log and note":    {func(name string) bool { return logFile(name) || noteFile(name) }, time.Hour},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStory(t, setting{})
@@ -218,7 +221,156 @@ func TestBackupWaitsForARestartingHolderHoweverManyStaleMembersItMeets(t *testin
 	for _, p := range stale {
 		p.restart()
 	}
-	s.throughout(15*time.Second, "she refuses new messages", alice.isBusy)
+	s.throughout(10*time.Minute, "she refuses new messages", alice.isBusy)
 	holder.restart()
 	s.expect(alice.sendWhenFree(2*time.Minute, "key", "pay 5") == first, "the retry gives the first message")
+}
+
+func TestRestoredAuthorWaitsForEachKnownMemberOnceOrUntilItsAppGivesUp(t *testing.T) {
+	t.Parallel()
+	for _, givesUp := range []bool{false, true} {
+		s := newStory(t, setting{})
+		alice, bob, carol := s.trio()
+		alice.say("before the backup")
+		s.wait(time.Minute)
+		backup := alice.archive()
+		carol.kill()
+		alice.restore(backup)
+		s.throughout(5*time.Minute, "she waits for Carol", alice.isBusy)
+		bob.kill()
+		alice.kill()
+		alice.restart()
+		if givesUp {
+			alice.do(func() { s.expect(alice.channel.GiveUp(alice.clock) == nil, "she can give up") })
+		} else {
+			carol.restart()
+		}
+		alice.sayWhenFree(2*time.Minute, "Bob need not answer twice")
+	}
+}
+
+// A wipe, or a restart after a recovery, gives a phone a new ID. Nobody will ever answer under the old one.
+func TestRecoveryDoesNotWaitForAMemberWhosePhoneHasANewID(t *testing.T) {
+	t.Parallel()
+	for seed := range int64(12) {
+		s := newStory(t, setting{seed: seed, noIntroducer: seed%2 == 1})
+		alice, bob, carol := s.trio()
+		alice.say("before the backup")
+		s.allArrive(time.Minute)
+		s.wait(time.Minute)
+		backup := alice.archive()
+		switch seed / 2 % 3 {
+		case 0:
+			bob.restore(emptyPhone())
+		case 1:
+			bob.restore(bob.archive())
+			bob.sayWhenFree(time.Minute, "Bob is back")
+			bob.kill()
+			bob.restart()
+		case 2:
+			alice.restore(backup)
+			alice.sayWhenFree(time.Minute, "Alice is back")
+			alice.kill()
+			alice.restart()
+		}
+		s.allArrive(time.Minute)
+		s.wait(time.Minute)
+		if seed >= 6 {
+			backup = alice.archive()
+		}
+		alice.restore(backup)
+		carol.hears(time.Minute, alice.sayWhenFree(30*time.Second, "afterwards"))
+	}
+}
+
+func TestFirstSendWithNoNeighbourReturnsOnlyOnceTheSettingsRecordIt(t *testing.T) {
+	s := newStory(t, setting{})
+	alice := s.join()
+	s.wait(time.Second)
+	alice.sabotage = func(_ memdisk.Op, name string) error {
+		s.expect(len(alice.past) == 0 || !strings.Contains(name, ".settings"), "the settings are not written after Send has returned")
+		return nil
+	}
+	alice.say("first")
+	s.wait(time.Second)
+	alice.losePower()
+	alice.lose(func(name string) bool { return storeFile(name) || noteFile(name) })
+	alice.restore(copyOfPhone{alice.disk, newMemory()})
+	s.expect(alice.status().Counters.OutboxLost == 1, "the folder knows that it has lost a message")
+}
+
+// Nobody recalls what the saved message follows, but it is history that the others have had.
+func TestSettingsNeverDiscardASavedMessage(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	s.invite.RetainBytes = storageCap
+	alice, bob, carol := s.trio()
+	bob.say("question")
+	s.allArrive(10 * time.Second)
+	s.cut(alice)
+	answer := alice.say("answer")
+	alice.kill()
+	alice.lose(logFile)
+	forgetIDs(s, bob)
+	s.heal()
+	alice.restore(copyOfPhone{alice.disk, newMemory()})
+	carol.hears(3*searchTime, answer)
+	s.expect(alice.status().Counters.OutboxLost == 0, "nothing is counted as lost")
+}
+
+func TestRecoveryDoesNotWaitForAMemberThatIsBehindButGetsWhatItHasParked(t *testing.T) {
+	t.Parallel()
+	for _, onlyHolder := range []bool{false, true} {
+		s := newStory(t, setting{})
+		alice, bob, stuck := s.trio()
+		s.wait(time.Minute)
+		backup := alice.archive()
+		stuck.disk.SetFull(true)
+		for range 100 {
+			alice.hears(time.Minute, bob.say("news"))
+		}
+		if onlyHolder {
+			s.cut(bob)
+			s.wait(inFlight)
+		}
+		first := alice.say("first")
+		s.wait(10 * time.Second)
+		s.expect(stuck.status().CatchingUp && bob.has(first) != onlyHolder, "one member is behind")
+		alice.kill()
+		stuck.pause(true) // so that Alice has caught up with Bob before she hears of her message
+		s.heal()
+		alice.restore(backup)
+		s.wait(2 * time.Second)
+		stuck.pause(false)
+		second := alice.sayWhenFree(30*time.Second, "second")
+		bob.hears(time.Minute, first, second)
+		s.expect(slices.Index(bob.log, first) < slices.Index(bob.log, second), "Bob has them in order")
+	}
+}
+
+func TestCopyThatWasMadeDuringARecoveryRecoversAfresh(t *testing.T) {
+	t.Parallel()
+	for _, byBackup := range []bool{true, false} {
+		s := newStory(t, setting{})
+		alice, bob, carol := s.trio()
+		s.wait(time.Minute)
+		carol.kill()
+		alice.restore(alice.archive())
+		s.throughout(time.Minute, "she has compared with Bob, and waits for Carol", alice.isBusy)
+		copied, mark := alice.backUp(), alice.mark()
+		if byBackup {
+			copied = alice.archive()
+		}
+		carol.restart()
+		carol.hears(time.Minute, alice.sayWhenFree(2*time.Minute, "first"))
+		carol.kill()
+		second := alice.sendWhenFree(0, "key", "second")
+		bob.hears(time.Minute, second)
+		bob.kill()
+		alice.restore(copied)
+		carol.restart()
+		s.throughout(5*time.Minute, "she waits for Bob again", alice.isBusy)
+		bob.restart()
+		s.expect(alice.sendWhenFree(2*time.Minute, "key", "second") == second && alice.mark() != mark, "she has her message back, and a new mark")
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/history"
 )
@@ -68,12 +69,13 @@ func TestMessageFromBeforeEverybodysFloorArrives(t *testing.T) {
 	s.expect(bob.status().Skipped == 0, "Bob skipped nothing")
 }
 
-func TestFullOutboxFromBeforeEverybodysFloorDrains(t *testing.T) {
-	s := newStory(t, setting{})
+// longAbsence has Carol fill her outbox while she is cut off, and the others trim all that she has seen.
+func longAbsence(t *testing.T, seed int64) (s *story, alice, bob, carol *person, saved []wire.ID) {
+	t.Helper()
+	s = newStory(t, setting{seed: seed})
 	s.invite.RetainBytes = storageCap
-	alice, bob, carol := s.trio()
+	alice, bob, carol = s.trio()
 	s.cut(carol)
-	var saved []wire.ID
 	for text := strings.Repeat("x", wire.MaxPayload); ; {
 		id, err := carol.send("", text)
 		if err != nil {
@@ -84,10 +86,88 @@ func TestFullOutboxFromBeforeEverybodysFloorDrains(t *testing.T) {
 	for range 2000 {
 		alice.say(strings.Repeat("x", 300))
 	}
+	return s, alice, bob, carol, saved
+}
+
+// One receipt confirms a message after 10 s, so a slower reader may still be fetching when the outbox is empty.
+func TestFullOutboxFromBeforeEverybodysFloorDrains(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []int64{0, 102, 105, 115, 117, 122, 123} {
+		s, alice, bob, carol, saved := longAbsence(t, seed)
+		s.heal()
+		s.within(3*time.Minute, "her outbox is empty", func() bool { return carol.status().Outbox == 0 })
+		s.within(time.Minute, "the others have read it all, and her disk is near its cap again", func() bool {
+			return alice.has(saved...) && bob.has(saved...) && carol.disk.Usage() < 3*storageCap
+		})
+	}
+}
+
+// The others got her last messages before the cut, and have forgotten even their IDs when she asks for receipts.
+func TestMessagesThatTheirReadersHaveLongForgottenAreConfirmed(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		offline int
+		rate    float64
+		gap     bool
+	}{{0, 300, false}, {20, 300, false}, {20, 1, true}} {
+		s := newStory(t, setting{})
+		s.invite.RetainBytes = storageCap
+		people := s.gather(4)
+		alice, bob, carol := people[0], people[1], people[2]
+		s.chatter(c.rate, alice, bob, carol)
+		s.wait(10 * time.Second)
+		s.reaches = func(_, to int) bool { return to != carol.index }
+		s.wait(200 * time.Millisecond)
+		s.hush()
+		bob.hears(10*time.Second, carol.say("can you hear me?"))
+		s.cut(carol)
+		for range c.offline {
+			carol.say("written offline")
+		}
+		forgetIDs(s, alice)
+		if c.gap { // a receipt from the only reader then speaks for no earlier message
+			s.cut(bob)
+			forgetIDs(s, alice)
+			s.heal(bob)
+			bob.hears(2*time.Minute, alice.say("welcome back"))
+			alice.kill()
+			people[3].kill()
+		}
+		s.expect(carol.status().Outbox > c.offline, "she has not heard that they have her messages")
+		s.reaches = nil
+		s.heal()
+		s.within(2*time.Minute, "her outbox is empty", func() bool { return carol.status().Outbox == 0 })
+	}
+}
+
+func TestFullOutboxFromBeforeEverybodysFloorReachesAllWhileItIsKept(t *testing.T) {
+	s, alice, bob, carol, saved := longAbsence(t, 0)
+	s.wait(5 * time.Second)
+	s.expect(alice.status().Floor > 0 && bob.status().Floor > 0, "both readers have trimmed")
+	alice.retain(0, 0)
+	bob.retain(0, 0)
 	s.heal()
-	s.within(3*time.Minute, "her outbox is empty", func() bool { return carol.status().Outbox == 0 })
-	s.expect(alice.has(saved...) && bob.has(saved...), "the others have read it all")
-	s.within(time.Minute, "her disk is near its cap again", func() bool { return carol.disk.Usage() < 3*storageCap })
+	s.within(3*time.Minute, "her outbox is empty, and the others have read it all", func() bool {
+		return carol.status().Outbox == 0 && alice.has(saved...) && bob.has(saved...)
+	})
+}
+
+// The message that Bob has skipped stays in Alice's outbox, long after her log has forgotten it.
+func TestStrandedMessageThatIsTrimmedHoldsUpNoLaterOne(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	s.invite.RetainBytes = storageCap
+	alice := s.join()
+	for range 3 {
+		alice.say("before Bob")
+		s.wait(time.Second)
+	}
+	bob := s.joinFromNow()
+	s.within(time.Minute, "a message is stranded", func() bool { return alice.status().Stranded > 0 })
+	forgetIDs(s, bob)
+	said := alice.say("hello")
+	alice.hears(10*time.Second, said, bob.say("hello"))
+	bob.hears(10*time.Second, said)
 }
 
 // forgetIDs has Alice write more than a member with a storage cap keeps even the IDs of.
@@ -146,65 +226,130 @@ func TestForgottenHeadOfAReturningMemberCausesNoGap(t *testing.T) {
 
 func TestMemberThatLosesItsCutReportsWhatItThenSkips(t *testing.T) {
 	t.Parallel()
-	s := newStory(t, setting{})
-	archive, away := s.pair()
-	s.invite.RetainBytes = storageCap
-	bob := s.join()
-	s.wait(time.Second)
-	s.cut(away)
-	said := away.say("written offline")
-	s.chatter(400, archive)
-	s.wait(10 * time.Second)
-	s.hush()
-	s.wait(5 * time.Second)
-	bob.kill()
-	bob.lose(func(name string) bool { return path.Base(name) == "floor" })
-	s.heal()
-	archive.hears(time.Minute, said)
+	for _, lost := range [][]string{{"floor"}, {"floor", "floor2"}} {
+		s := newStory(t, setting{})
+		archive, away := s.pair()
+		s.invite.RetainBytes = storageCap
+		bob := s.join()
+		s.wait(time.Second)
+		s.cut(away)
+		said := away.say("written offline")
+		s.chatter(400, archive)
+		s.wait(10 * time.Second)
+		s.hush()
+		s.wait(5 * time.Second)
+		bob.kill()
+		bob.lose(func(name string) bool { return slices.Contains(lost, path.Base(name)) })
+		s.heal()
+		archive.hears(time.Minute, said)
 
-	bob.restart()
-	s.within(2*time.Minute, "Bob has it or reports it", func() bool { return bob.has(said) || slices.Contains(bob.status().Gaps, said) })
+		bob.restart()
+		s.within(2*time.Minute, "Bob has it, or reports it if no copy is left", func() bool {
+			return bob.has(said) || len(lost) > 1 && slices.Contains(bob.status().Gaps, said)
+		})
+	}
 }
 
-func TestRestoredAuthorThatIsOlderThanTheRecordIsReportedByID(t *testing.T) {
-	s := newStory(t, setting{})
-	archive := s.join()
-	s.invite.RetainBytes = storageCap
-	alice, bob := s.pair()
+// copyBack has Alice write from a copy of her folder that is older than all that Bob remembers, with her clock off by skew.
+// Since the copy, she has also written so many bursts of one message.
+func copyBack(s *story, alice *person, skew time.Duration, bursts int) (stale wire.ID) {
+	s.Helper()
 	backup := alice.backUp()
+	for range bursts {
+		alice.say("now and then")
+		s.wait(2 * time.Minute)
+	}
 	forgetIDs(s, alice)
-
 	s.cut(alice)
 	alice.restore(backup)
-	stale := alice.say("from an old backup")
+	alice.skew = skew
+	stale = alice.say("from an old backup")
 	s.heal()
-	archive.hears(time.Minute, stale)
-	bob.hears(time.Minute, archive.say("reply"))
-	bob.losePower()
-	bob.restart()
-	s.expect(!bob.has(stale) && slices.Contains(bob.status().Gaps, stale), "Bob is told of it, for good: %v", bob.status().Gaps)
+	return stale
 }
 
-// The rogue stands for a carrier that packs a new message together with one from an old copy of a folder.
-func TestMessageThatIsLeftOutOfAPackedBundleIsReportedByID(t *testing.T) {
+func TestRestoredAuthorThatIsOlderThanTheRecordIsHeard(t *testing.T) {
+	t.Parallel()
+	// Either a right clock or a list of all her bursts shows that the message is new.
+	for skew, bursts := range map[time.Duration]int{0: cut.MaxBursts + 1, -time.Hour: 0} {
+		s := newStory(t, setting{})
+		archive := s.join()
+		s.invite.RetainBytes = storageCap
+		alice, bob := s.pair()
+		stale := copyBack(s, alice, skew, bursts)
+		archive.hears(time.Minute, stale)
+		bob.hears(time.Minute, stale, archive.say("reply"))
+		s.wait(2 * time.Minute)
+		s.expect(bob.status().Skipped == 0, "Bob reports %v", bob.status().Gaps)
+	}
+}
+
+// Both copies write at the same height. A member that is catching up gets the second message at once, since it is a
+// head, and has forgotten its ID when history brings the first.
+func TestMessagesOfTwoCopiesArriveInEitherOrder(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	archive, _ := s.pair()
+	s.invite.RetainBytes = storageCap
+	alice, bob := s.pair()
+	alice.say("before the backup")
+	s.allArrive(10 * time.Second)
+	bob.kill()
+	backup := alice.backUp()
+	var said []wire.ID
+	for _, text := range []string{"from the first copy", "from the second"} {
+		alice.kill()
+		forgetIDs(s, archive)
+		s.chatter(100, archive)
+		s.wait(5 * time.Second)
+		alice.restore(backup)
+		said = append(said, alice.say(text))
+		archive.hears(time.Minute, said...)
+		s.hush()
+	}
+	bob.restart()
+	for _, p := range []*person{alice, bob} {
+		p.hears(2*time.Minute, said...)
+		s.expect(p.status().Skipped == 0, "phone %d reports %v", p.index, p.status().Gaps)
+	}
+}
+
+func TestRestoredAuthorWhoseClockIsWrongTooIsReportedByID(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	_, alice := s.pair()
+	s.invite.RetainBytes = storageCap
+	bob := s.join()
+	stale := copyBack(s, alice, -24*time.Hour, cut.MaxBursts+1)
+	s.within(2*time.Minute, "Bob is told of it", func() bool { return slices.Contains(bob.status().Gaps, stale) })
+	bob.losePower()
+	bob.restart()
+	s.expect(!bob.has(stale) && slices.Contains(bob.status().Gaps, stale), "that is for good: %v", bob.status().Gaps)
+}
+
+// The rogue stands for a carrier that packs a new message, one that it is handed again, and one from an old copy of a folder.
+func TestPackedBundleUnderTheHorizonGivesExactlyItsNewMessages(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, setting{noLoss: true})
 	s.invite.RetainBytes = storageCap
 	alice, bob := s.pair()
-	first := func(text string) *wire.Bundle {
-		return wire.NewSolo(storySecret.Channel(), historian, wire.Nonce{}, nil, []byte(text))
+	first := func(date uint64) *wire.Bundle {
+		return wire.NewDated(storySecret.Channel(), historian, wire.Nonce{}, date, nil, nil)
 	}
-	r, original := s.rogue(), first("before the copy was restored")
+	r, original := s.rogue(), first(1)
 	r.push(original, r.tellAll)
 	bob.hears(10*time.Second, original.ID)
 	forgetIDs(s, alice)
 
-	stale, fresh := first("from the old copy"), r.write(8)
-	r.push(wire.NewPacked(storySecret.Channel(), r.key, nil, []*wire.Message{&stale.Messages[0], &fresh.Messages[0]}), r.tellAll)
-	bob.hears(10*time.Second, fresh.ID)
-	bob.losePower()
-	bob.restart()
-	s.expect(!bob.has(stale.ID) && slices.Contains(bob.status().Gaps, stale.ID), "Bob is told of it, for good: %v", bob.status().Gaps)
+	before, stale, fresh := len(bob.log), first(2), r.write(8)
+	r.push(wire.NewPacked(storySecret.Channel(), r.key, nil, []*wire.Message{&original.Messages[0], &stale.Messages[0], &fresh.Messages[0]}), r.tellAll)
+	bob.hears(10*time.Second, stale.ID, fresh.ID)
+	s.expect(len(bob.log) == before+2 && bob.status().Skipped == 0, "Bob got %d messages, and reports %v", len(bob.log)-before, bob.status().Gaps)
+
+	// Bob has seen that the original is old, and need not fetch it to see that again.
+	reply := r.write(8, original.ID)
+	r.push(reply, r.tellAll)
+	bob.hears(time.Second, reply.ID)
 }
 
 func TestCarrierWithRetentionIsHeardAgainAfterAnOutage(t *testing.T) {
@@ -412,4 +557,62 @@ func TestFormerCarrierKeepsItsAgeLimitWithNobodyInReach(t *testing.T) {
 	carrier.kill()
 	carrier.restart()
 	s.within(90*time.Second, "all has expired", func() bool { return carrier.channel.First() == carrier.channel.End() })
+}
+
+func TestAgeLimitFirstSetOnAFormerCarrierWithNobodyInReach(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		s := newStory(t, setting{})
+		people := s.gather(8)
+		s.chatter(100, people...)
+		s.wait(10 * time.Second)
+		carrier := people[slices.IndexFunc(people, func(p *person) bool { return p.status().Carrying })]
+		s.hush()
+		s.allArrive(10 * time.Second)
+		s.wait(5 * time.Second)
+		s.cut(carrier)
+		if restarts {
+			carrier.kill()
+			carrier.restart()
+		}
+		carrier.retain(0, time.Minute)
+		s.within(90*time.Second, "all has expired", func() bool { return carrier.channel.First() == carrier.channel.End() })
+	}
+}
+
+func TestCarrierThatIsCutOffMidStreamKeepsOnlyWhatIsUnproven(t *testing.T) {
+	s := newStory(t, setting{})
+	people := s.gather(8)
+	s.chatter(100, people...)
+	s.wait(30 * time.Second)
+	carrier := people[slices.IndexFunc(people, func(p *person) bool { return p.status().Carrying })]
+	s.cut(carrier)
+	s.hush()
+	s.wait(2 * time.Minute)
+	carrier.retain(0, time.Minute)
+	s.within(time.Minute, "most has expired", func() bool { return carrier.channel.First().Index > carrier.channel.End().Index/2 })
+}
+
+func TestWhatAnAuthorWroteWhileAwayIsConfirmedBeforeItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	s.invite.RetainBytes = storageCap
+	people := s.gather(5)
+	s.chatter(100, people...)
+	s.wait(5 * time.Second)
+	away := except(people, s.soleCarrier(people))[0]
+	s.hush()
+	s.chatter(100, except(people, away)...)
+	s.cut(away)
+	said := []wire.ID{away.post("one"), away.post("two")}
+	s.wait(time.Minute)
+	s.heal()
+	s.within(15*time.Second, "they are confirmed", func() bool { return away.has(said...) && away.status().Outbox == 0 })
+	s.expect(!away.status().Synced, "it still waits for history that all have trimmed")
+
+	// After a start it may be an older copy, whose new messages would hide forgotten ones if they were logged first.
+	away.kill()
+	away.restart()
+	early := away.post("three")
+	except(people, away)[0].hears(10*time.Second, early)
+	s.throughout(5*time.Second, "that one waits for the catch-up", func() bool { return !away.has(early) })
 }

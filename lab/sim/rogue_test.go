@@ -234,6 +234,8 @@ func firstPiece(frames []byte) (p frame.Piece, ok bool) {
 		p = frame.ReadPiece(&r)
 	case frame.KindPush:
 		p = frame.ReadPush(&r).Piece
+	case frame.KindLone:
+		p = frame.ReadLone(&r, storySecret.Channel()).Piece
 	case frame.KindStripe:
 		p = frame.ReadStripe(&r).Piece
 	default:

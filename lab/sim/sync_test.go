@@ -37,6 +37,20 @@ func TestSyncEndsOnlyWithWhatWasWaiting(t *testing.T) {
 	}
 }
 
+// The start makes the member drop its round and ask for another, while the app's call waits for the one after.
+func TestSyncThatIsCalledBeforeAStartFromNowEndsAfterIt(t *testing.T) {
+	s := newStory(t, setting{})
+	alice := s.join()
+	alice.say("old news")
+	newest := alice.say("newer news")
+	bob := s.newcomer()
+	bob.invite.FromNow = true
+	bob.restart()
+	s.within(10*time.Second, "Bob has a neighbour", func() bool { return len(bob.status().Neighbours) > 0 })
+	s.within(15*time.Second, "Sync ends", bob.sync())
+	s.expect(bob.has(newest) && bob.status().Synced, "he has what follows his start")
+}
+
 func TestMemberThatReachesNobodyIsNeverSynced(t *testing.T) {
 	s := newStory(t, setting{})
 	alice, _, _ := s.trio()
@@ -82,4 +96,19 @@ func TestSyncEndsInABusyChannelAndAfterAPause(t *testing.T) {
 	s.wait(beat)
 	s.within(30*time.Second, "the status says synced again", func() bool { return phone.status().Synced })
 	s.expect(phone.has(owed...), "and not before it is true")
+}
+
+func TestTwoThatRestartAreSyncedAlthoughTheThirdStaysBehind(t *testing.T) {
+	s := newStory(t, setting{})
+	alice, bob, stuck := s.trio()
+	stuck.disk.SetFull(true)
+	for range 100 {
+		alice.hears(time.Minute, bob.say("news"))
+	}
+	alice.kill()
+	bob.kill()
+	alice.restart()
+	bob.restart()
+	s.within(20*time.Second, "both are synced", func() bool { return alice.status().Synced && bob.status().Synced })
+	s.expect(stuck.status().CatchingUp, "the third is still behind")
 }

@@ -47,7 +47,7 @@ func (b *Bucket) Take(now mono.Time, limit Limit, amount int) bool {
 // Refilled returns when something is left again.
 func (b *Bucket) Refilled(now mono.Time, limit Limit) mono.Time {
 	debt := max(0, -b.Left(now, limit))
-	return now.Add(time.Duration(debt/limit.Rate*float64(time.Second)) + time.Millisecond)
+	return now.Add(mono.Seconds(debt/limit.Rate) + time.Millisecond)
 }
 
 // Meter is a count that fades exponentially. The zero value is empty.

@@ -21,3 +21,6 @@ func (t Time) Add(d time.Duration) Time { return t + Time(d) }
 
 // Sub returns how long after u the time t is.
 func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }
+
+// Seconds returns so many seconds as a duration.
+func Seconds(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }

@@ -1,11 +1,13 @@
-// Package cut sums up a stretch of history by the greatest height that each chain reached in it.
+// Package cut sums up a stretch of history by the greatest height and the latest date that each chain reached in it.
 //
-// The heights of a chain only rise, so whatever a cut does not cover is certainly no part of that history.
-// The reverse holds only for honest authors whose folders were never restored.
+// Whatever a cut does not cover is certainly no part of that history. The reverse holds as long as a chain's heights
+// only rise. A folder that was copied back repeats its heights, and then only its dates show that a message is new.
 //
-//	cut    blind | blind for format 1 | blind for bundles | count, rows
-//	row    chain[16] | height
+//	cut    blind | blind for format 1 | blind for bundles | count, rows | count, bursts
+//	row    chain[16] | height | date, if the top bit of the chain's last byte is set
+//	burst  chain[16] | height | first date | last date - first date
 //
+// The count of rows has withBursts added if bursts follow.
 // Numbers are varints. Rows ascend by chain, and none is under the blind height.
 package cut
 
@@ -19,21 +21,31 @@ import (
 )
 
 const (
-	// MaxChains bounds a cut at about 5 MB when encoded. Past it the lowest chains give way to a blind height.
+	// MaxChains bounds a cut at about 7 MB when encoded. Past it the lowest chains give way to a blind height.
 	MaxChains = 1 << 18
 	// MaxBytes is the longest encoding.
-	MaxBytes = (4+MaxChains)*binary.MaxVarintLen64 + MaxChains*len(wire.Chain{})
+	MaxBytes = (5+2*MaxChains+3*MaxBursts)*binary.MaxVarintLen64 + (MaxChains+MaxBursts)*len(wire.Chain{})
 	// keptChains is how many chains an overflow leaves, so that the next one is far off.
 	keptChains = MaxChains - MaxChains/8
 	// maxSeries is about how many series of bundles are kept. They are made without end, and must not push out
 	// the authors. Past it the lower half give way to a blind height of their own, which hides no message.
 	maxSeries = 1 << 12
+	// datedRow is set in the last byte of an encoded chain if a date follows its height.
+	datedRow   = 0x80
+	withBursts = 2 * MaxChains
 )
 
-// Cut holds the greatest height of each chain. The zero value is empty. Copies share their table, as
+// reach is the greatest height and the latest date in a chain. They need not be those of one message.
+type reach struct{ height, date uint64 }
+
+func (r reach) covers(other reach) bool { return other.height <= r.height && other.date <= r.date }
+
+// Cut holds the reach of each chain. The zero value is empty. Copies share their table, as
 // copies of a map do: change only a Clone.
 type Cut struct {
-	heights map[wire.Chain]uint64
+	chains map[wire.Chain]reach
+	// bursts holds what the rows leave out, by ascending first date.
+	bursts []burst
 	// Every chain counts as covered under blind, and all that was signed in format 1 under blindFormat1.
 	blind, blindFormat1 uint64
 	// Every series counts as covered under blindBundles.
@@ -41,83 +53,114 @@ type Cut struct {
 }
 
 // Add raises a chain's height.
-func (c *Cut) Add(chain wire.Chain, height uint64) {
-	if c.Covers(chain, height) {
+func (c *Cut) Add(chain wire.Chain, height uint64) { c.raise(chain, reach{height: height}) }
+
+func (c *Cut) raise(chain wire.Chain, to reach) {
+	known := c.chains[chain]
+	if to.height == 0 || c.blindTo(chain, to.height) || known.covers(to) {
 		return
 	}
-	before := len(c.heights)
-	switch c.set(chain, height); {
-	case len(c.heights) > MaxChains:
-		heights := slices.Sorted(maps.Values(c.heights))
+	before := len(c.chains)
+	c.set(chain, reach{max(known.height, to.height), max(known.date, to.date)})
+	switch {
+	case len(c.chains) > MaxChains:
+		heights := c.heights(func(wire.Chain) bool { return true })
 		c.Blind(heights[len(heights)-keptChains-1] + 1)
-	case len(c.heights) > before && len(c.heights)%maxSeries == 0:
-		var heights []uint64
-		for chain, height := range c.heights {
-			if chain.OfBundles() {
-				heights = append(heights, height)
-			}
-		}
-		if slices.Sort(heights); len(heights) >= maxSeries {
+	case len(c.chains) > before && len(c.chains)%maxSeries == 0:
+		if heights := c.heights(wire.Chain.OfBundles); len(heights) >= maxSeries {
 			c.blindSeries(heights[len(heights)-maxSeries/2])
 		}
 	}
 }
 
-func (c *Cut) set(chain wire.Chain, height uint64) {
-	if c.heights == nil {
-		c.heights = make(map[wire.Chain]uint64)
+// heights returns those of the wanted chains, in ascending order.
+func (c *Cut) heights(wanted func(wire.Chain) bool) (heights []uint64) {
+	for chain, r := range c.chains {
+		if wanted(chain) {
+			heights = append(heights, r.height)
+		}
 	}
-	c.heights[chain] = height
+	slices.Sort(heights)
+	return heights
+}
+
+func (c *Cut) set(chain wire.Chain, r reach) {
+	if c.chains == nil {
+		c.chains = make(map[wire.Chain]reach)
+	}
+	c.chains[chain] = r
 }
 
 func (c *Cut) blindSeries(under uint64) {
 	if under > c.blindBundles {
 		c.blindBundles = under
-		maps.DeleteFunc(c.heights, func(chain wire.Chain, height uint64) bool { return chain.OfBundles() && height < under })
+		maps.DeleteFunc(c.chains, func(chain wire.Chain, r reach) bool { return chain.OfBundles() && r.height < under })
 	}
 }
 
 // Lower takes a chain back to at most height, as far as the blind height allows.
 func (c *Cut) Lower(chain wire.Chain, height uint64) {
-	if c.heights[chain] > height {
-		delete(c.heights, chain)
-		c.Add(chain, height)
+	if known := c.chains[chain]; known.height > height {
+		delete(c.chains, chain)
+		c.raise(chain, reach{height, known.date})
 	}
+	for i := range c.bursts {
+		if b := &c.bursts[i]; b.chain == chain {
+			b.height = min(b.height, height)
+		}
+	}
+	c.bursts = slices.DeleteFunc(c.bursts, func(b burst) bool { return b.height == 0 })
 }
 
 // AddBundle adds b and each of its messages. A bundle with no messages is part of no chain.
 func (c *Cut) AddBundle(b *wire.Bundle) {
 	for i := range b.Messages {
-		c.Add(b.Messages[i].Chain(), b.Messages[i].ID.Height)
+		if m := &b.Messages[i]; m.Date > 0 {
+			c.addBurst(burst{m.Chain(), m.Date, reachOf(m)})
+		} else {
+			c.raise(m.Chain(), reachOf(m))
+		}
 	}
-	if len(b.Messages) > 0 {
+	if len(b.Messages) > 0 && !b.Solo() {
 		c.Add(b.Chain(), b.ID.Height)
 	}
 }
+
+func reachOf(m *wire.Message) reach { return reach{m.ID.Height, m.Date} }
 
 // Blind covers every chain under a height. It stands in for history whose chains are not known.
 func (c *Cut) Blind(under uint64) {
 	if under > c.blind {
 		c.blind = under
-		maps.DeleteFunc(c.heights, func(_ wire.Chain, height uint64) bool { return height < under })
+		maps.DeleteFunc(c.chains, func(_ wire.Chain, r reach) bool { return r.height < under })
 	}
 }
 
 // BlindFormat1 is Blind for history that holds nothing newer than format 1.
 func (c *Cut) BlindFormat1(under uint64) { c.blindFormat1 = max(c.blindFormat1, under) }
 
-// Covers reports whether the chain may have reached that height. It leaves out BlindFormat1, which a
+// blindTo reports whether a blind height covers that place in a chain. It leaves out BlindFormat1, which a
 // chain alone cannot decide.
-func (c Cut) Covers(chain wire.Chain, height uint64) bool {
-	return height < c.blind || chain.OfBundles() && height < c.blindBundles || height <= c.heights[chain]
+func (c Cut) blindTo(chain wire.Chain, height uint64) bool {
+	return height < c.blind || chain.OfBundles() && height < c.blindBundles
 }
 
-// Reached reports whether the chain is known to have reached that height. A blind height does not count.
-func (c Cut) Reached(chain wire.Chain, height uint64) bool { return height <= c.heights[chain] }
+// Covers reports whether the chain may have reached that height.
+func (c Cut) Covers(chain wire.Chain, height uint64) bool {
+	return c.blindTo(chain, height) || height <= c.reachOfChain(chain).height
+}
+
+// Reached reports whether m's chain is known to have got as far as m. A blind height does not count.
+func (c Cut) Reached(m *wire.Message) bool {
+	return c.chains[m.Chain()].covers(reachOf(m)) || c.InBurst(m)
+}
+
+// Latest returns the latest date in a chain, or 0.
+func (c Cut) Latest(chain wire.Chain) uint64 { return c.reachOfChain(chain).date }
 
 // CoversMessage reports whether m may be part of the history.
 func (c Cut) CoversMessage(m *wire.Message) bool {
-	return m.Format1 && m.ID.Height < c.blindFormat1 || c.Covers(m.Chain(), m.ID.Height)
+	return m.Format1 && m.ID.Height < c.blindFormat1 || m.ID.Height < c.blind || c.Reached(m)
 }
 
 // CoversBundle reports whether b itself may be part of the history, whatever its messages are.
@@ -130,29 +173,32 @@ func (c *Cut) Merge(other Cut) {
 	c.Blind(other.blind)
 	c.BlindFormat1(other.blindFormat1)
 	c.blindSeries(other.blindBundles)
-	if len(c.heights)+len(other.heights) < maxSeries {
-		for chain, height := range other.heights {
-			c.Add(chain, height)
+	for _, b := range other.bursts {
+		c.addBurst(b)
+	}
+	if len(c.chains)+len(other.chains) < maxSeries {
+		for chain, r := range other.chains {
+			c.raise(chain, r)
 		}
 		return
 	}
 	// What an overflow keeps must not depend on the order of a map.
 	var added Cut
-	for chain, height := range other.heights {
-		if _, known := c.heights[chain]; known {
-			c.Add(chain, height)
-		} else if !c.Covers(chain, height) {
-			added.set(chain, height)
+	for chain, r := range other.chains {
+		if _, known := c.chains[chain]; known {
+			c.raise(chain, r)
+		} else if !c.blindTo(chain, r.height) {
+			added.set(chain, r)
 		}
 	}
 	for _, r := range added.rows() {
-		c.Add(r.chain, r.height)
+		c.raise(r.chain, r.reach)
 	}
 }
 
 // Clone returns a copy that shares nothing.
 func (c Cut) Clone() Cut {
-	c.heights = maps.Clone(c.heights)
+	c.chains, c.bursts = maps.Clone(c.chains), slices.Clone(c.bursts)
 	return c
 }
 
@@ -160,7 +206,11 @@ func (c Cut) Clone() Cut {
 func (c Cut) Capped(height uint64) Cut {
 	capped := Cut{blind: min(c.blind, height+1), blindFormat1: min(c.blindFormat1, height+1), blindBundles: min(c.blindBundles, height+1)}
 	for _, r := range c.rows() {
-		capped.Add(r.chain, min(r.height, height))
+		capped.raise(r.chain, reach{min(r.height, height), r.date})
+	}
+	for _, b := range c.bursts {
+		b.height = min(b.height, height)
+		capped.addBurst(b)
 	}
 	return capped
 }
@@ -168,25 +218,28 @@ func (c Cut) Capped(height uint64) Cut {
 // Top returns the greatest height that is covered, or 0.
 func (c Cut) Top() uint64 {
 	top := max(c.blind, c.blindFormat1, c.blindBundles, 1) - 1
-	for _, height := range c.heights {
-		top = max(top, height)
+	for _, r := range c.chains {
+		top = max(top, r.height)
+	}
+	for _, b := range c.bursts {
+		top = max(top, b.height)
 	}
 	return top
 }
 
-// Len returns the number of chains.
-func (c Cut) Len() int { return len(c.heights) }
+// Len returns the number of rows and bursts.
+func (c Cut) Len() int { return len(c.chains) + len(c.bursts) }
 
 type row struct {
-	chain  wire.Chain
-	height uint64
+	chain wire.Chain
+	reach
 }
 
 // rows returns the chains in ascending order.
 func (c Cut) rows() []row {
-	rows := make([]row, 0, len(c.heights))
-	for chain, height := range c.heights {
-		rows = append(rows, row{chain, height})
+	rows := make([]row, 0, len(c.chains))
+	for chain, r := range c.chains {
+		rows = append(rows, row{chain, r})
 	}
 	slices.SortFunc(rows, func(a, b row) int { return compare(&a.chain, &b.chain) })
 	return rows
@@ -203,10 +256,19 @@ func compare(a, b *wire.Chain) int {
 // Append appends the encoding. Equal cuts have equal encodings.
 func (c Cut) Append(b []byte) []byte {
 	b = binary.AppendUvarint(binary.AppendUvarint(b, c.blind), c.blindFormat1)
-	b = binary.AppendUvarint(binary.AppendUvarint(b, c.blindBundles), uint64(len(c.heights)))
-	b = slices.Grow(b, len(c.heights)*(len(wire.Chain{})+binary.MaxVarintLen32))
+	b = binary.AppendUvarint(binary.AppendUvarint(b, c.blindBundles), uint64(len(c.chains)+withBursts*min(len(c.bursts), 1)))
+	b = slices.Grow(b, len(c.chains)*(len(wire.Chain{})+binary.MaxVarintLen32))
 	for _, r := range c.rows() {
+		if r.date > 0 {
+			r.chain[len(r.chain)-1] |= datedRow
+		}
 		b = binary.AppendUvarint(append(b, r.chain[:]...), r.height)
+		if r.date > 0 {
+			b = binary.AppendUvarint(b, r.date)
+		}
+	}
+	if len(c.bursts) > 0 {
+		b = c.appendBursts(b)
 	}
 	return b
 }
@@ -214,18 +276,30 @@ func (c Cut) Append(b []byte) []byte {
 // Read reads what Append wrote.
 func Read(r *wire.Reader) Cut {
 	c := Cut{blind: r.Height(), blindFormat1: r.Height(), blindBundles: r.Height()}
-	count := r.Count(min(MaxChains, r.Len()/len(wire.Chain{})))
+	flagged := r.Count(withBursts + MaxChains)
+	count := flagged % withBursts
+	if count > min(MaxChains, r.Len()/len(wire.Chain{})) {
+		r.Fail()
+		return c
+	}
 	if count > 0 {
-		c.heights = make(map[wire.Chain]uint64, count)
+		c.chains = make(map[wire.Chain]reach, count)
 	}
 	var chain, last wire.Chain
 	for i := range count {
 		r.Fill(chain[:])
-		height := r.Height()
-		if height < max(c.blind, 1) || i > 0 && compare(&chain, &last) <= 0 {
+		got, dated := reach{height: r.Height()}, chain[len(chain)-1]&datedRow != 0
+		if dated {
+			chain[len(chain)-1] &^= datedRow
+			got.date = r.Uvarint()
+		}
+		if got.height < max(c.blind, 1) || dated && got.date == 0 || i > 0 && compare(&chain, &last) <= 0 {
 			r.Fail()
 		}
-		c.heights[chain], last = height, chain
+		c.chains[chain], last = got, chain
+	}
+	if flagged >= withBursts {
+		c.readBursts(r)
 	}
 	return c
 }

@@ -80,10 +80,34 @@ func TestBlindHeightOfFormat1SparesNewerMessages(t *testing.T) {
 	}
 }
 
+func TestCutCoversWhatWasAddedAndNothingDatedLater(t *testing.T) {
+	for seed := range uint64(200) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		var parts [2]Cut
+		var highest, latest uint64
+		for range 1 + rng.IntN(6) {
+			m := wire.Message{ID: wire.ID{Height: 1 + rng.Uint64N(9)}, Date: rng.Uint64N(9) * rng.Uint64N(2)}
+			parts[rng.IntN(2)].AddBundle(m.Alone())
+			highest, latest = max(highest, m.ID.Height), max(latest, m.Date)
+		}
+		for i := range uint64(MaxBursts) { // these push the others into their row
+			parts[1].addBurst(burst{wire.Chain{1}, 100 + 2*i, reach{1, 100 + 2*i}})
+		}
+		parts[0].Merge(parts[1])
+		c, err := Parse(parts[0].Capped(10).Append(nil))
+		for n := range uint64(100) {
+			m := wire.Message{ID: wire.ID{Height: 1 + n/10}, Date: n % 10}
+			if err != nil || c.CoversMessage(&m) != (m.ID.Height <= highest && m.Date <= latest) {
+				t.Fatalf("seed %d: height %d and date %d, after %d and %d: %v", seed, m.ID.Height, m.Date, highest, latest, err)
+			}
+		}
+	}
+}
+
 func FuzzParse(f *testing.F) {
 	var c Cut
 	c.Add(chain(1), 7)
-	c.Add(chain(2), 300)
+	c.raise(chain(2), reach{300, 5})
 	f.Add(c.Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if c, err := Parse(data); err == nil && !bytes.Equal(c.Append(nil), data) {

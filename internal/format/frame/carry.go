@@ -141,20 +141,22 @@ func ReadNotice(r *wire.Reader) Notice {
 
 // Beat tells a standby that somebody of a lower rank works.
 //
-//	rank | period in ms
+//	rank | period in ms | pending in ms
 type Beat struct {
 	Rank int
 	// Period is the time between the sender's beats while it is handed messages.
 	Period time.Duration
+	// Pending is how long ago the sender had last published all that it had been handed.
+	Pending time.Duration
 }
 
 // Append appends the frame.
 func (t Beat) Append(b []byte) []byte {
-	return appendDelay(append(b, byte(KindBeat), byte(t.Rank)), t.Period)
+	return appendDelay(appendDelay(append(b, byte(KindBeat), byte(t.Rank)), t.Period), t.Pending)
 }
 
 // ReadBeat reads the frame after its kind.
-func ReadBeat(r *wire.Reader) Beat { return Beat{r.Count(CrewSize - 1), readDelay(r)} }
+func ReadBeat(r *wire.Reader) Beat { return Beat{r.Count(CrewSize - 1), readDelay(r), readDelay(r)} }
 
 const (
 	// FragmentLen is the most bytes of a message in one Hand. It leaves room for an Along around it.
@@ -169,11 +171,13 @@ type Progress struct {
 	Top, Parked uint64
 	// Stuck says that the carrier's bundles have long been arriving, and none could be delivered.
 	Stuck bool
+	// Returning says that it still has messages to publish that it wrote while it was away or far behind.
+	Returning bool
 }
 
 // Hand gives a fragment of a message to a member of the crew.
 //
-//	top | 2*parked + stuck | prefix[8] | size | index | data
+//	top | 4*parked + 2*returning + stuck | prefix[8] | size | index | data
 type Hand struct {
 	Progress
 	// Prefix is that of the message's ID. Two messages with one prefix cost a retry, nothing more.
@@ -193,7 +197,7 @@ func HandOf(b *wire.Bundle, index int, progress Progress) Hand {
 
 // Append appends the frame.
 func (h Hand) Append(b []byte) []byte {
-	b = binary.AppendUvarint(binary.AppendUvarint(append(b, byte(KindHand)), h.Top), h.Parked<<1|bit(h.Stuck))
+	b = binary.AppendUvarint(binary.AppendUvarint(append(b, byte(KindHand)), h.Top), h.Parked<<2|bit(h.Returning)<<1|bit(h.Stuck))
 	b = binary.BigEndian.AppendUint64(b, h.Prefix)
 	return append(append(binary.AppendUvarint(b, uint64(h.Size)), byte(h.Index)), h.Data...)
 }
@@ -201,7 +205,7 @@ func (h Hand) Append(b []byte) []byte {
 // ReadHand reads the frame after its kind.
 func ReadHand(r *wire.Reader) Hand {
 	top, parked := r.Height(), r.Uvarint()
-	h := Hand{Progress: Progress{top, parked >> 1, parked&1 != 0}, Prefix: r.Uint64(), Size: r.Count(MaxHanded), Index: int(r.Byte())}
+	h := Hand{Progress: Progress{top, parked >> 2, parked&1 != 0, parked&2 != 0}, Prefix: r.Uint64(), Size: r.Count(MaxHanded), Index: int(r.Byte())}
 	if h.Index >= Fragments(h.Size) {
 		r.Fail()
 		return Hand{}

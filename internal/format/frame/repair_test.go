@@ -22,9 +22,15 @@ func init() {
 	pin("11 01 0102 03 PIECE", frame.Answer{Flags: frame.AnswerHistory, Stamp: 0x102, Of: 3, Piece: stripe}, frame.ReadAnswer)
 	pin("12 64 REF", frame.Decline{Wait: 100 * time.Millisecond, ID: ref}, frame.ReadDecline)
 	pin("13 02 ID REF", frame.Offer{IDs: []wire.ID{id, ref}}, frame.ReadOffer)
+	readSummary := func(r *wire.Reader) *frame.Summary { return new(frame.ReadSummary(r, nil)) }
 	pin("05 05 07 02 0000000000000009 00000003 01 ID",
-		&frame.Summary{Flags: frame.SummaryAsks | frame.SummaryAcks, Top: 7, Floor: 2, Digest: 9, Ack: 3, Heads: []wire.ID{id}},
-		func(r *wire.Reader) *frame.Summary { return new(frame.ReadSummary(r, nil)) })
+		&frame.Summary{Flags: frame.SummaryAsks | frame.SummaryAcks, Top: 7, Floor: 2, Digest: 9, Ack: 3, Heads: []wire.ID{id}}, readSummary)
+	pin("05 08 07 02 0000000000000009 03 00 01 ID",
+		&frame.Summary{Flags: frame.SummaryQuestion, Top: 7, Floor: 2, Digest: 9, Serial: 3, Heads: []wire.ID{id}}, readSummary)
+	pin("05 08 07 02 0000000000000009 03 01 ID 01 REF",
+		&frame.Summary{Flags: frame.SummaryQuestion, Top: 7, Floor: 2, Digest: 9, Serial: 3, After: id, Heads: []wire.ID{ref}}, readSummary)
+	pin("05 9002 07 02 0000000000000009 03 01 ID",
+		&frame.Summary{Flags: frame.SummaryAnswer | frame.SummaryNewcomer, Top: 7, Floor: 2, Digest: 9, Serial: 3, Heads: []wire.ID{id}}, readSummary)
 	span := frame.Span{From: id, To: wire.ID{Height: 304}}
 	pin("06 07 02 02 0501aa b00200 00 0501aa b00200 03 0000000000000009",
 		frame.Compare{Serial: 7, Pages: 2, Ranges: []frame.Range{{Span: span}, {Span: span, Count: 3, Sum: 9}}}, frame.ReadCompare)
@@ -51,7 +57,10 @@ func TestLargestRepairFramesFitAPacket(t *testing.T) {
 		rising[i].Height = 2*high.Height + uint64(i)*frame.MaxRise
 	}
 	expectFit(t, mesh.MaxPayload,
-		&frame.Summary{Top: high.Height, Floor: high.Height, Heads: slices.Repeat([]wire.ID{high}, frame.MaxSummaryHeads)},
+		&frame.Summary{
+			Flags: frame.SummaryAcks | frame.SummaryQuestion | frame.SummaryNewcomer, Top: high.Height, Floor: high.Height,
+			Serial: 1 << 63, After: high, Heads: slices.Repeat([]wire.ID{high}, frame.MaxSummaryHeads),
+		},
 		frame.Offer{IDs: slices.Repeat([]wire.ID{high}, frame.MaxOffer)},
 		frame.Answer{Piece: largest},
 		frame.Compare{Ranges: slices.Repeat([]frame.Range{{Span: widest, Count: frame.MaxCount}}, frame.MaxRanges)},

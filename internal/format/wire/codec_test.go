@@ -3,11 +3,14 @@ package wire_test
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha512"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"slices"
 	"testing"
+
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
 	"kestrel.example/skein/internal/format/wire"
 )
@@ -33,29 +36,39 @@ func oddPoints() (points [][32]byte) {
 	return points
 }
 
-func TestSingleAndBatchChecksFollowZIP215(t *testing.T) {
+func TestSingleAndBatchChecksRefuseKeysOfSmallOrder(t *testing.T) {
 	question, _, _ := sample()
 	order, _ := hex.DecodeString("edd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010")
-	verdicts := map[bool]int{}
-	// All the points are of small order but those with y = 2.
-	small := func(point [32]byte) bool { return point[0] != 2 }
 	for _, author := range oddPoints() {
 		for _, r := range oddPoints() {
 			for _, s := range [][32]byte{{}, {1}, [32]byte(order)} {
 				m := question.Messages[0]
 				m.Author, m.Signature = author, wire.Signature(slices.Concat(r[:], s[:]))
 				packed := wire.NewPacked(channel, key(3), nil, []*wire.Message{&m})
-				// Keys of small order sign every message or none.
-				want := small(author) && small(r) && s == [32]byte{}
-				alone, batched := wire.Direct{}.Verify(packed.Messages[0].Alone()), wire.Direct{}.Verify(packed)
-				if verdicts[want]++; alone != want || batched != want {
-					t.Errorf("key %x, signature %x: alone %v, in a batch %v, want %v", author, m.Signature, alone, batched, want)
+				if alone, batched := (wire.Direct{}).Verify(packed.Messages[0].Alone()), (wire.Direct{}).Verify(packed); alone || batched {
+					t.Errorf("key %x, signature %x passes: alone %v, in a batch %v", author, m.Signature, alone, batched)
 				}
 			}
 		}
 	}
-	if verdicts[true] != 14*14 {
-		t.Errorf("verdicts %v, but ZIP 215 accepts all pairs of the 14 encodings of small order", verdicts)
+}
+
+// An author can sign with an R of small order. Members must agree on that, however they check it.
+func TestSingleAndBatchChecksAgreeOnAnOddR(t *testing.T) {
+	m := wire.NewSolo(channel, key(1), wire.Nonce{}, nil, nil).Messages[0]
+	expanded := sha512.Sum512(key(1).Seed())
+	expanded[0], expanded[31] = expanded[0]&248, expanded[31]&127|64
+	secret, _ := scalar.NewFromBytesModOrder(expanded[:32])
+	for _, r := range oddPoints() {
+		hash := sha512.Sum512(slices.Concat(r[:], m.Author[:], m.Sum()))
+		s, _ := scalar.NewFromBytesModOrderWide(hash[:])
+		encoded, _ := s.Mul(s, secret).MarshalBinary()
+		m.Signature = wire.Signature(slices.Concat(r[:], encoded))
+		packed := wire.NewPacked(channel, key(3), nil, []*wire.Message{&m})
+		want := r[0] != 2 // all the points are of small order but those with y = 2
+		if alone, batched := (wire.Direct{}).Verify(packed.Messages[0].Alone()), (wire.Direct{}).Verify(packed); alone != want || batched != want {
+			t.Errorf("R %x: alone %v, in a batch %v, want %v", r, alone, batched, want)
+		}
 	}
 }
 

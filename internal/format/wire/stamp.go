@@ -31,9 +31,9 @@ func NewStamp(channel ChannelID, author ed25519.PrivateKey, first FolderMark, ke
 // Nonce returns that of a message with this stamp and that mark.
 func (s Stamp) Nonce(mark FolderMark) Nonce { return Nonce(slices.Concat(mark[:], s.sum)) }
 
-// Solo is NewSolo for a message with this stamp.
-func (s Stamp) Solo(mark FolderMark, deps []ID, payload []byte) *Bundle {
-	return seal(s.channel, unsignedSolo(s.author, s.Nonce(mark), deps, payload), s.sign)
+// Solo is NewDated for a message with this stamp.
+func (s Stamp) Solo(mark FolderMark, date uint64, deps []ID, payload []byte) *Bundle {
+	return seal(s.channel, unsignedSolo(s.author, s.Nonce(mark), date, deps, payload), s.sign)
 }
 
 // IsOn reports whether m has this stamp.

@@ -17,7 +17,7 @@ func TestStampTellsApartKeysWithOneNonce(t *testing.T) {
 		if seen[stamp.Nonce(mark)] = stamp; !collides {
 			continue
 		}
-		packed := wire.NewPacked(channel, key(2), nil, []*wire.Message{&stamp.Solo(mark, nil, []byte("ok")).Messages[0]})
+		packed := wire.NewPacked(channel, key(2), nil, []*wire.Message{&stamp.Solo(mark, 0, nil, []byte("ok")).Messages[0]})
 		if m := &packed.Messages[0]; !(wire.Direct{}).Verify(packed) || m.Nonce != other.Nonce(mark) || !stamp.IsOn(m) || other.IsOn(m) {
 			t.Fatalf("its own stamp is on it: %v, and the other: %v", stamp.IsOn(m), other.IsOn(m))
 		}

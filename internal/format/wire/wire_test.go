@@ -79,6 +79,21 @@ func TestBundlesFollowTheirLayout(t *testing.T) {
 	}
 }
 
+func TestDateFollowsTheNonceAndIsSigned(t *testing.T) {
+	b := wire.NewDated(channel, key(1), wire.Nonce{}, 300, nil, []byte("hi"))
+	want := slices.Concat([]byte{5, 0}, key(1)[ed25519.SeedSize:], make([]byte, 6), []byte{0xac, 2, 2, 'h', 'i'}, b.Messages[0].Signature[:])
+	if !bytes.Equal(b.Raw, want) {
+		t.Fatalf("got %x, want %x", b.Raw, want)
+	}
+	want[41]++
+	if later, err := wire.Parse(channel, want); err != nil || later.ID == b.ID || (wire.Direct{}).Verify(later) {
+		t.Fatalf("another date gives the same ID, or passes: %v", err)
+	}
+	if _, err := wire.Parse(channel, slices.Replace(want, 40, 42, 0)); err == nil {
+		t.Fatal("a message with no date has a second encoding")
+	}
+}
+
 func TestNoChangedBitPasses(t *testing.T) {
 	_, solo, packed := sample()
 	for _, b := range []*wire.Bundle{solo, packed} {
@@ -113,7 +128,7 @@ func TestLargestMessageFits(t *testing.T) {
 	for i := range deps {
 		deps[i].Height = 1<<55 + uint64(i)
 	}
-	b := wire.NewSolo(channel, key(1), wire.Nonce{}, deps, make([]byte, wire.MaxPayload))
+	b := wire.NewDated(channel, key(1), wire.Nonce{}, 1<<63, deps, make([]byte, wire.MaxPayload))
 	if len(b.Messages[0].Payload) != wire.MaxPayload || b.ID.Height != 1<<55+uint64(len(deps)) {
 		t.Errorf("%d bytes at height %d", len(b.Messages[0].Payload), b.ID.Height)
 	}
@@ -126,7 +141,8 @@ func TestPackingKeepsEachMessage(t *testing.T) {
 		var messages []*wire.Message
 		for range rapid.IntRange(0, 12).Draw(t, "messages") {
 			deps := rapid.SliceOfN(rapid.SampledFrom(known), 0, 4).Draw(t, "deps")
-			b := wire.NewSolo(channel, key(1), wire.Nonce{}, deps, rapid.SliceOfN(rapid.Byte(), 0, 200).Draw(t, "payload"))
+			date := rapid.SampledFrom([]uint64{0, 1, 1 << 41}).Draw(t, "date")
+			b := wire.NewDated(channel, key(1), wire.Nonce{}, date, deps, rapid.SliceOfN(rapid.Byte(), 0, 200).Draw(t, "payload"))
 			if known = append(known, b.ID); rapid.Bool().Draw(t, "packed") && !slices.Contains(known[:len(known)-1], b.ID) {
 				solos, messages = append(solos, b), append(messages, &b.Messages[0])
 			}

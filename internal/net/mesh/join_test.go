@@ -221,3 +221,46 @@ func TestAMeteredNodeKeepsFewLinks(t *testing.T) {
 		}
 	})
 }
+
+// It may be the only holder of a message.
+func TestAMeteredNodeAdmitsEveryMemberThatApproachesIt(t *testing.T) {
+	eachSeed(t, 3, func(t *testing.T, w *world) {
+		others := w.settled(30, Calm, 0, 0)
+		h := w.phone(link.Public)
+		h.node.SetMetered(true)
+		metered := h.join(0)
+		w.run(5 * time.Second)
+		neighbour := others[slices.IndexFunc(others, func(m *member) bool { return m.linkTo(metered.id) != nil })]
+		contact := neighbour.linkTo(metered.id).Contact()
+		for _, m := range others[:16] {
+			m.Approach(w.now, contact, nil)
+			m.host.schedule()
+			w.within(3*time.Second, "it has a link", func() bool { return m.linkTo(contact.ID) != nil })
+		}
+	})
+}
+
+// The introducer goes on naming those who have left, so a newcomer's dials to its seniors nearly all go astray.
+func TestEldestFindsANewcomerAmongManyThatHaveLeft(t *testing.T) {
+	t.Parallel()
+	const worlds = 12
+	found := 0
+	for seed := range uint64(worlds) {
+		w := newWorld(t, seed, 1)
+		eldest := w.phone(link.Symmetric).join(0)
+		w.run(time.Second)
+		crowd := w.crowd(25, 1, 0)
+		w.run(20 * time.Second)
+		for _, m := range crowd {
+			m.Leave(w.now)
+			m.host.join(1)
+		}
+		w.run(15 * time.Second)
+		w.crowd(3, 1, 0)
+		w.run(time.Minute)
+		found += min(len(eldest.Peers()), 1)
+	}
+	if found < worlds*3/4 {
+		t.Errorf("it has a link after a minute in %d of %d worlds", found, worlds)
+	}
+}

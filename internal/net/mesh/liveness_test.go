@@ -55,3 +55,23 @@ func TestALinkThatWasJustHeardIsTestedOnlyAfterSeveralPacketsOneWay(t *testing.T
 		}
 	}
 }
+
+func TestMemberWhoseNeighboursAllVanishDialsOthersBeforeItDropsThem(t *testing.T) {
+	eachSeed(t, 3, func(t *testing.T, w *world) {
+		w.loss = 0
+		members := w.crowd(40, 0, 0)
+		w.run(5 * time.Minute)
+		a := members[len(members)-1]
+		old := slices.Clone(a.peers)
+		for i, m := range members {
+			if p := a.linkTo(m.id); p != nil {
+				w.phones[i].kill()
+				a.Send(w.now, p, []byte("unanswered"))
+			}
+		}
+		w.within(10*time.Second, "linked anew", func() bool { return a.find(func(p *Peer) bool { return !slices.Contains(old, p) }) != nil })
+		if slices.ContainsFunc(old, (*Peer).Gone) {
+			t.Error("it waited for the verdict on a dead link")
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -48,6 +49,10 @@ func (n *Node) unbind(p *Peer) {
 	r := p.remote
 	if r.links = without(r.links, p); len(r.links) == 0 {
 		delete(n.remotes, p.remoteKey())
+		// A map never gives back its room, and most of a stream's links go when it ends.
+		if n.mostRemotes = max(n.mostRemotes, len(n.remotes)); len(n.remotes) < n.mostRemotes/2 {
+			n.remotes, n.mostRemotes = maps.Collect(maps.All(n.remotes)), 0
+		}
 	}
 	if r.prober == p {
 		r.prober = nil

@@ -54,12 +54,22 @@ func (g *Group) settled(now mono.Time) bool { return g.introduced() && now >= g.
 // wantsRoster reports whether the group should ask for contacts, now or after a pause.
 func (g *Group) wantsRoster() bool {
 	r := &g.rendezvous
-	if !g.anchored() {
+	// The eldest needs no anchor. But among many that have left, the others may take minutes to find it.
+	if !g.anchored() || len(g.peers) == 0 && r.othersAwake {
 		return true
 	}
 	anchor := g.linkTo(r.anchor)
 	costly := anchor != nil && (anchor.Relayed || !anchor.Public && g.demand == Idle)
-	return r.asks > 0 && (costly || r.lonely || len(g.peers) < g.fewest())
+	return r.asks > 0 && (costly || r.lonely || g.linksLeft() < g.fewest())
+}
+
+// linksLeft returns how many links are up, or 0 if none answers its probes. A member that may be cut off so dials
+// others while it waits for the verdict on those.
+func (g *Group) linksLeft() int {
+	if g.find(func(p *Peer) bool { return p.probes < doubtAfter }) == nil {
+		return 0
+	}
+	return len(g.peers)
 }
 
 // fewest returns how many links the group gets from rosters.
@@ -109,6 +119,7 @@ func (g *Group) receiveRoster(now mono.Time, v *visit, answer *introducer.Answer
 		g.considerAnchor(p)
 	}
 	none := bits.OnesCount8(answer.Silent) == len(answer.Seniors)+len(answer.Others)
+	r.othersAwake = !none
 	seniors, others := answer.Awake(func(c link.Contact) bool {
 		if !g.settled(now) {
 			return none || r.rosters > 0
@@ -118,7 +129,7 @@ func (g *Group) receiveRoster(now mono.Time, v *visit, answer *introducer.Answer
 	for _, c := range others {
 		g.hearOf(c)
 	}
-	anchor, short := g.linkTo(r.anchor), g.fewest()-len(g.peers)
+	anchor, short := g.linkTo(r.anchor), g.fewest()-g.linksLeft()
 	count := max(short, 0)
 	switch {
 	case anchor == nil && !g.settled(now):
@@ -160,7 +171,8 @@ func (g *Group) dialSome(now mono.Time, v *visit, contacts []link.Contact, count
 			if !mayRelay && self.reach == link.Hidden && !settled {
 				g.call(c.ID) // this node may be public without knowing it
 			}
-		case !settled || r.try(now, c.ID, false):
+		// An author that is short of links for its receipts tries a member again, since the last dial may just have been lost.
+		case !settled || r.try(now, c.ID, false) || len(g.peers) < g.needed:
 			g.dial(now, c, intent{purpose: link.Connect, rounds: helloRounds, cold: true, call: true})
 			dialled++
 		}

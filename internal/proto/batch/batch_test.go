@@ -29,6 +29,7 @@ type carrier struct {
 	bundles []*wire.Bundle
 	times   []mono.Time
 	parked  uint64          // what authors report
+	away    int             // the authors under this one are returning
 	last    map[int]wire.ID // by author
 }
 
@@ -59,7 +60,7 @@ func (c *carrier) write(author, size int) *wire.Bundle {
 
 func (c *carrier) hand(author int, b *wire.Bundle, top uint64) (ack frame.Ack, owed bool) {
 	for index := range frame.Fragments(len(b.Raw)) {
-		ack, owed = c.Hand(c.now, route(author), frame.HandOf(b, index, frame.Progress{Top: top, Parked: c.parked, Stuck: top == 0 && c.parked > 0}), c.trip)
+		ack, owed = c.Hand(c.now, route(author), frame.HandOf(b, index, frame.Progress{Top: top, Parked: c.parked, Stuck: top == 0 && c.parked > 0, Returning: author < c.away}), c.trip)
 	}
 	return ack, owed
 }
@@ -108,6 +109,42 @@ func TestEachHandOverGetsOneAnswer(t *testing.T) {
 	}
 }
 
+func TestStandbyLeavesOutWhatTheCarrierHasPublished(t *testing.T) {
+	c := newCarrier()
+	old, recent := c.write(1, 10), c.write(2, 10)
+	c.hand(1, old, 0)
+	c.now = c.now.Add(2 * c.trip)
+	c.hand(2, recent, 0)
+	c.now = c.now.Add(c.trip)
+	if pending := c.Pending(c.now); pending != 3*c.trip {
+		t.Errorf("messages have been pending for %v", pending)
+	}
+	c.Overtaken(c.now, c.trip)
+	c.run(time.Second)
+	if c.has[old.ID] || !c.has[recent.ID] || c.Pending(c.now) != 0 {
+		t.Errorf("published: the old message %v, and the recent one %v", c.has[old.ID], c.has[recent.ID])
+	}
+	c.hand(1, old, 0)
+	if c.run(time.Second); !c.has[old.ID] {
+		t.Error("a message that is handed over again is not published")
+	}
+}
+
+func TestBundleCitesTheLastFewOfItsStream(t *testing.T) {
+	c := newCarrier()
+	for author := range 200 {
+		c.hand(author, c.write(author, 200), 0)
+		c.run(4 * time.Millisecond)
+		for _, b := range c.bundles {
+			c.has[b.ID] = true
+		}
+	}
+	last := len(c.bundles) - 1
+	if want := []wire.ID{c.bundles[last-3].ID, c.bundles[last-2].ID, c.bundles[last-1].ID}; !slices.Equal(c.bundles[last].Parents, want) {
+		t.Errorf("its parents are %v, want %v", c.bundles[last].Parents, want)
+	}
+}
+
 func TestBacklogNeitherDelaysNorCrowdsOutOthers(t *testing.T) {
 	c := newCarrier()
 	var ack frame.Ack
@@ -124,6 +161,59 @@ func TestBacklogNeitherDelaysNorCrowdsOutOthers(t *testing.T) {
 	}
 	if ack, _ = c.hand(2, c.write(2, 10), 0); ack.Credit.Full {
 		t.Error("one author's paste makes the stream full")
+	}
+}
+
+func TestReturningAuthorsComeLastAndDoNotFillTheStream(t *testing.T) {
+	c := newCarrier()
+	c.away = 200
+	for author := range 2 * c.away {
+		c.hand(author/2, c.write(author/2, 800), 0)
+	}
+	var fresh []*wire.Bundle
+	for range 3 {
+		fresh = append(fresh, c.write(c.away, 10))
+		c.hand(c.away, fresh[len(fresh)-1], 0)
+	}
+	if c.run(0); slices.ContainsFunc(fresh, func(b *wire.Bundle) bool { return c.bundles[0].Find(b.ID) == nil }) {
+		t.Error("a new message is not in the first bundle")
+	}
+	if ack, _ := c.hand(c.away, c.write(c.away, 10), 0); ack.Credit.Full {
+		t.Error("their backlog makes the stream full, so that Send would be refused")
+	}
+}
+
+func TestStreamIsFullOnlyOnceSeveralBundlesHaveBeen(t *testing.T) {
+	for messages, want := range map[int]bool{50: false, 500: true} {
+		c := newCarrier()
+		c.hand(0, c.write(0, 10), 0)
+		c.run(c.trip)
+		for i := range messages {
+			c.hand(i%25, c.write(i%25, 800), 0)
+		}
+		c.run(time.Second)
+		if ack, _ := c.hand(0, c.write(0, 10), 0); ack.Credit.Full != want {
+			t.Errorf("after a burst of %d messages, Full is %v", messages, ack.Credit.Full)
+		}
+	}
+}
+
+func TestMessageIsKeptForTheWaitThatItsAuthorWasTold(t *testing.T) {
+	c := newCarrier()
+	for author := range 600 {
+		c.hand(1+author/20, c.write(1+author/20, 800), 0)
+	}
+	first, second := c.write(0, 10), c.write(0, 10)
+	for range 20 {
+		c.hand(0, c.write(0, 800), 0)
+	}
+	ack, _ := c.hand(0, second, 0)
+	if c.run(3 * ack.Credit.Wait / 2); ack.Credit.Wait < 2*time.Second {
+		t.Fatalf("the wait is only %v", ack.Credit.Wait)
+	}
+	c.hand(0, first, 0)
+	if c.run(time.Second); !c.has[second.ID] {
+		t.Error("it was dropped before its author was due to ask again")
 	}
 }
 

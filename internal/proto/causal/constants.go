@@ -13,8 +13,6 @@ const (
 	// maxWatched is how many cites of one bundle are waited for at a time, so that one message cannot set off
 	// hundreds of requests.
 	maxWatched = 8
-	// foreseen is how many bundles ahead deps are looked at, once one has been found lacking.
-	foreseen = 64
 	// maxFailures is how many refusals in a row end a Retry, since a full disk refuses every bundle.
 	maxFailures = 4
 )

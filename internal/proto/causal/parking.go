@@ -1,11 +1,14 @@
 package causal
 
 import (
-	"container/heap"
 	"slices"
 
+	"kestrel.example/skein/internal/base/ranked"
 	"kestrel.example/skein/internal/format/wire"
 )
+
+// keptRoom is how many bundles an empty buffer keeps room for. A steady stream parks fewer.
+const keptRoom = 32
 
 // parked is a bundle that waits. Its parsed form would take three times the memory.
 type parked struct {
@@ -14,12 +17,13 @@ type parked struct {
 	raw      []byte
 	messages int
 	// watched holds the cites that it was last found to lack, and lacks counts those still to come.
-	watched []wire.ID
-	lacks   int
-	place   int // in its account's heap
-	// foreseen is true once its deps have been looked at ahead of its turn.
-	foreseen bool
+	watched      []wire.ID
+	lacks        int
+	ranked.Place // in its account
 }
+
+// Before puts the highest bundle first.
+func (p *parked) Before(other *parked) bool { return p.ID.Compare(other.ID) > 0 }
 
 // usage is an amount of the buffer.
 type usage struct{ bytes, messages int }
@@ -39,32 +43,14 @@ type buffer struct {
 	accounts     []account // by source, from Own up
 	// copies counts the parked bundles that hold each message, by the prefix of its ID.
 	copies map[uint64]int32
+	// grown is true if the maps have held over keptRoom bundles.
+	grown bool
 }
 
-// account holds what one source has parked, as a heap with the highest bundle on top.
+// account holds what one source has parked.
 type account struct {
-	parked []*parked
+	parked ranked.Queue[*parked]
 	usage
-}
-
-func (a *account) Len() int { return len(a.parked) }
-
-func (a *account) Less(i, j int) bool { return a.parked[i].ID.Compare(a.parked[j].ID) > 0 }
-
-func (a *account) Swap(i, j int) {
-	a.parked[i], a.parked[j] = a.parked[j], a.parked[i]
-	a.parked[i].place, a.parked[j].place = i, j
-}
-
-func (a *account) Push(x any) {
-	p := x.(*parked)
-	p.place, a.parked = len(a.parked), append(a.parked, p)
-}
-
-func (a *account) Pop() any {
-	last := len(a.parked) - 1
-	a.parked[last], a.parked = nil, a.parked[:last]
-	return nil
 }
 
 func (g *Graph) park(b *wire.Bundle, origin Origin) *parked {
@@ -77,15 +63,19 @@ func (g *Graph) park(b *wire.Bundle, origin Origin) *parked {
 	}
 	p := &parked{Contents: b.Contents, Origin: origin, raw: b.Raw, messages: len(b.Messages)}
 	g.parked[b.ID] = p
-	heap.Push(&g.accounts[p.Source-Own], p)
+	g.accounts[p.Source-Own].parked.Set(p)
 	g.charge(p, 1)
+	g.grown = g.grown || len(g.parked) > keptRoom
 	return p
 }
 
 func (g *Graph) unpark(p *parked) {
 	delete(g.parked, p.ID)
-	heap.Remove(&g.accounts[p.Source-Own], p.place)
+	g.accounts[p.Source-Own].parked.Remove(p)
 	g.charge(p, -1)
+	if g.grown && len(g.parked) == 0 && len(g.waiting) == 0 { // a map never gives back its room
+		g.parked, g.waiting, g.copies, g.accounts, g.grown = nil, nil, nil, nil, false
+	}
 }
 
 func (b *buffer) charge(p *parked, sign int) {

@@ -47,6 +47,8 @@ func (m *member) Able() bool                      { return true }
 func (m *member) Top() uint64                     { return 0 }
 func (m *member) Loss() float64                   { return m.loss }
 
+func (m *member) Pending() time.Duration { return 0 }
+
 func (m *member) Stalled() bool { return m.stalled }
 
 func (m *member) Standing(p *mesh.Peer) frame.Standing {
@@ -172,16 +174,29 @@ func TestStandbyOnlyCoversWhileTheCarriersBundlesArrive(t *testing.T) {
 }
 
 func TestFewMessagesMakeAChannelBusyIfMostPacketsAreLost(t *testing.T) {
-	for loss, busy := range map[float64]bool{0.3: false, 0.6: true} {
-		m := newMember(60)
-		m.loss = loss
-		for range 100 {
-			m.Observe(m.now, &wire.Bundle{Messages: make([]wire.Message, 1), Raw: []byte{3}})
-			m.run(52 * time.Millisecond)
+	for _, rate := range []time.Duration{16, 19, 22} {
+		for loss, busy := range map[float64]bool{0.3: false, 0.6: true} {
+			m := newMember(60)
+			m.loss = loss
+			for range 100 {
+				m.Observe(m.now, &wire.Bundle{Messages: make([]wire.Message, 1), Raw: []byte{3}})
+				m.run(time.Second / rate)
+			}
+			if m.Busy(m.now) != busy {
+				t.Errorf("at %d messages a second and a loss of %v, busy is %v", rate, loss, !busy)
+			}
 		}
-		if m.Busy(m.now) != busy {
-			t.Errorf("at 19 messages a second and a loss of %v, busy is %v", loss, !busy)
-		}
+	}
+}
+
+func TestHeavyStreamMakesAChannelBusyWithinADozenMessages(t *testing.T) {
+	m := newMember(60)
+	for range 12 {
+		m.Observe(m.now, &wire.Bundle{Messages: make([]wire.Message, 1), Raw: []byte{3}})
+		m.run(3 * time.Millisecond)
+	}
+	if !m.Busy(m.now) {
+		t.Error("it is not busy")
 	}
 }
 
@@ -237,7 +252,7 @@ func TestStandbyCoversWithin150Milliseconds(t *testing.T) {
 	if !m.Publishing() || m.Carrying() {
 		t.Fatal("it does not cover")
 	}
-	m.run(800 * time.Millisecond)
+	m.run(300 * time.Millisecond)
 	if m.follows(t, me, "the silence has lasted"); m.Roster().Crew[1] != addr(2) {
 		t.Error("the reserve is not its standby")
 	}

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
@@ -12,18 +11,10 @@ import (
 // shareEvery is how often at most the budget is divided again, which looks at every channel.
 const shareEvery = time.Second
 
-// budget is the app's limit on all channels together. It is kept by one limit for each channel, the same
-// for all and as high as the budget allows, so only the largest channels lose history.
+// budget is the app's limit on all channels together, or 0, and each channel's share of it until shareAt.
 type budget struct {
-	bytes    int64 // 0 for no limit
-	share    int64
-	sharedAt mono.Time
-}
-
-func (n *Node) loadBudget() error {
-	bytes, err := folder.LoadBudget(n.config.FS)
-	n.budget = budget{bytes: bytes, sharedAt: mono.LongAgo}
-	return err
+	bytes, share int64
+	shareAt      mono.Time
 }
 
 // SetBudget bounds the disk that all channels take together. 0 is no limit. The budget holds once it is on disk, and
@@ -32,7 +23,7 @@ func (n *Node) SetBudget(now mono.Time, bytes int64, done func(error)) {
 	fsys := n.config.FS
 	finish := func(err error) {
 		if err == nil {
-			n.budget = budget{bytes: bytes, sharedAt: mono.LongAgo}
+			n.budget = budget{bytes: bytes}
 			for _, c := range n.channels {
 				c.planUpkeep(0)
 			}
@@ -58,42 +49,25 @@ func (n *Node) Disk() (bytes, budget int64, fault error) {
 
 // shareBudget divides the budget again if that is due, and has the channels that are over their share trimmed.
 func (n *Node) shareBudget(now mono.Time) {
-	b := &n.budget
-	if b.bytes == 0 || now < b.sharedAt.Add(shareEvery) {
+	if n.budget.bytes == 0 || now < n.budget.shareAt {
 		return
 	}
 	sizes := make([]int64, len(n.channels))
 	for i, c := range n.channels {
 		sizes[i] = c.store.Bytes()
 	}
-	b.share, b.sharedAt = fairShare(b.bytes, slices.Clone(sizes)), now
+	n.budget.share, n.budget.shareAt = folder.FairShare(n.budget.bytes, sizes), now.Add(shareEvery)
 	for i, c := range n.channels {
-		if sizes[i] > b.share {
+		if sizes[i] > n.budget.share {
 			c.planUpkeep(shareEvery)
 		}
 	}
 }
 
-// fairShare returns the greatest size to which the largest of sizes may come, or must be cut, for their sum
-// to be total. It sorts sizes.
-func fairShare(total int64, sizes []int64) int64 {
-	slices.Sort(sizes)
-	for i, size := range sizes {
-		if rest := int64(len(sizes) - i); size > total/rest || rest == 1 {
-			return total / rest
-		}
-		total -= size
-	}
-	return total
-}
-
 // retainBytes returns the most that the channel's log may take, or 0 for no limit.
 func (c *Channel) retainBytes() int64 {
-	own, b := c.settings.RetainBytes, &c.node.budget
-	if b.bytes == 0 {
-		return own
+	if c.node.budget.bytes == 0 {
+		return c.settings.RetainBytes
 	}
-	// The outbox, the keys and the record of trimmed IDs count too, but must not squeeze out all history.
-	share := max(1, b.share/2, b.share-(c.store.Bytes()-c.store.LogBytes()))
-	return min(cmp.Or(own, share), share)
+	return folder.LogLimit(c.store, c.node.budget.share, c.settings.RetainBytes)
 }

@@ -8,8 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
@@ -48,6 +50,37 @@ func TestOnlyACommitSyncsOrDeletesHistory(t *testing.T) {
 	}
 }
 
+func TestLogIsCutBackByACommit(t *testing.T) {
+	d, secret := memdisk.New(), wire.Secret{1}
+	h := newHermit(t, d)
+	c := h.join(secret)
+	for i := range 150 { // more than one segment
+		_, _, err := c.Send(h.now, "", fmt.Appendf(nil, "%60000d", i))
+		must(t, err)
+		h.run(time.Second)
+	}
+	first := path.Join("log", secret.Channel().String(), "00000001")
+	put(t, d, first+".log", strings.NewReader("garbage"))
+	must(t, d.Remove(first+".idx"))
+	h = newHermit(t, d)
+	c = h.Channels()[0]
+	cuts := 0
+	d.SetHook(func(op memdisk.Op, name string) error {
+		if (op == memdisk.OpSync || op == memdisk.OpSyncDir) && !h.running {
+			t.Errorf("%s of %s outside a commit", op, name)
+		}
+		if op == memdisk.OpRemove && path.Base(name) == "manifest" {
+			cuts++
+		}
+		return nil
+	})
+	h.run(time.Minute)
+	entries, err := c.Read(c.First(), make([]store.Entry, 0, 200))
+	if cuts != 1 || len(entries) != 150 {
+		t.Fatalf("after %d cuts the log has %d entries: %v", cuts, len(entries), err)
+	}
+}
+
 func TestChannelThatCannotBeDeletedIsSetAsideWhole(t *testing.T) {
 	d, secret := memdisk.New(), wire.Secret{1}
 	h := newHermit(t, d)
@@ -81,6 +114,39 @@ func TestLostOutboxReportsHowManyMessagesItHeld(t *testing.T) {
 		}
 		if lost := newHermit(t, d).Channels()[0].Status().Counters.OutboxLost; lost != 10 {
 			t.Errorf("after %d that are in the log, %d are reported lost", logged, lost)
+		}
+	}
+}
+
+// A step that fails, or that a close cuts short, is made up for.
+func TestSettingsInStepsEndOnDisk(t *testing.T) {
+	for _, trouble := range []string{"none", "failure", "close"} {
+		d, secret := memdisk.New(), wire.Secret{1}
+		h := newHermit(t, d)
+		c := h.join(secret)
+		h.run(time.Minute)
+		c.NoteHasSent(h.now)
+		for range 2 {
+			if trouble == "failure" {
+				d.SetHook(func(memdisk.Op, string) error { return io.ErrNoProgress })
+			}
+			before := d.Syncs()
+			if commit := h.BeginCommit(h.now); commit != nil {
+				_ = commit.Run()
+				h.FinishCommit(h.now, commit)
+			}
+			if syncs := d.Syncs() - before; syncs > 1 {
+				t.Errorf("%s: a commit made %d syncs", trouble, syncs)
+			}
+		}
+		if d.SetHook(nil); trouble == "close" {
+			must(t, h.Close(h.now))
+		} else {
+			h.run(time.Minute)
+		}
+		d.PowerLoss(nil)
+		if settings, err := folder.LoadSettings(d, secret.Channel()); err != nil || !settings.Sent {
+			t.Errorf("%s: the settings do not say that it has sent: %v", trouble, err)
 		}
 	}
 }

@@ -26,3 +26,15 @@ type Counters struct {
 	// and so is its last note of what it held, this is a lower bound.
 	OutboxLost uint64
 }
+
+// allCounters adds the parts' counts to the channel's own.
+func (c *Channel) allCounters() Counters {
+	sum, spread := c.counters, c.spreader.Counters
+	sum.Requests, sum.RepairBytes, sum.HistoryBytes = c.fetcher.Requests, c.server.RepairBytes, c.server.HistoryBytes
+	sum.SpreadBytes, sum.SummaryBytes = spread.Bytes, c.reconciler.Bytes+c.syncer.Bytes
+	sum.Handed, sum.Fallbacks = c.handover.Handed, c.handover.Fallbacks
+	sum.Rosters, sum.Evicted = c.election.Rosters, c.graph.Evicted
+	sum.Rejected += spread.Rejected + c.fetcher.Rejected
+	sum.OverQuota += spread.OverQuota + c.fetcher.OverQuota + c.server.OverQuota + c.reconciler.OverQuota
+	return sum
+}

@@ -32,10 +32,6 @@ type DiskStatus struct {
 	Recovering string
 }
 
-func (c *Channel) diskStatus() DiskStatus {
-	return DiskStatus{c.diskFault(), c.store.Bytes(), c.store.Shelved(), c.Recovering()}
-}
-
 // diskFault returns the first error of the disk's present trouble, or nil if there is none.
 func (c *Channel) diskFault() error {
 	if fault := cmp.Or(c.store.Fault(), c.settingsErr); fault != nil {
@@ -64,7 +60,7 @@ func (c *Channel) tickDisk() {
 		c.amended = c.amended || c.settingsErr != nil
 		c.store.Probe()
 		if c.cutDeadline() <= c.now() {
-			c.cutBack()
+			c.planCut()
 		}
 	}
 	if fault := c.diskFault(); (fault != nil) != (c.disk.told != nil) {

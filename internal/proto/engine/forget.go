@@ -15,7 +15,7 @@ import (
 )
 
 // Under its horizon a member cannot tell by an ID whether it has had a bundle. It fetches the bundle, and goes by
-// its authors' heights: what is higher than all that it has trimmed of them is new.
+// its own cut: a message is new if it is higher, or dated later, than all that the member has trimmed of its chain.
 
 const (
 	// maxRefetched is how many trimmed bundles that were fetched again are kept for neighbours.
@@ -39,36 +39,18 @@ func (c *Channel) appendToLog(b *wire.Bundle) error {
 	if b.Contents.Low >= c.store.FetchFrom() {
 		return c.store.Append(b)
 	}
-	w := c.store.WaiverFor(b)
-	for i := range b.Messages {
-		// A member has had its own messages. It may get the carrier's bundles of them only after a long catch-up.
-		if m := &b.Messages[i]; m.SentBy(c.node.Key(), c.settings.Mark) {
-			w.Gaps = slices.DeleteFunc(w.Gaps, func(id wire.ID) bool { return id == m.ID })
-		}
-	}
-	if (len(w.Gaps) > 0 || w.LateUnder > 0) && !c.packedLongAgo(b) {
+	if w := c.store.WaiverFor(b); len(w.Gaps) > 0 || w.LateUnder > 0 {
 		return c.waiveFirst(w)
 	}
-	if c.store.Old(b) {
-		c.recognise(b)
-		return nil
+	if !c.store.Old(b) {
+		if err := c.store.Append(b); err != nil {
+			return err
+		}
 	}
-	return c.store.Append(b)
-}
-
-// packedLongAgo reports whether b is a packed bundle of skipped history, or an old one of a carrier's with nothing new
-// in it. Two carriers may pack the same messages, and one's bundle may turn up only when a member returns with it.
-func (c *Channel) packedLongAgo(b *wire.Bundle) bool {
-	if b.Solo() {
-		return false
-	}
-	carried, fresh := false, b.ID.Height >= c.store.Horizon()
-	for i := range b.Messages {
-		m := &b.Messages[i]
-		carried = carried || m.Author != b.Publisher
-		fresh = fresh || !c.store.Forgotten().Reached(m.Chain(), m.ID.Height)
-	}
-	return carried && !fresh || c.store.InSkipped(b)
+	c.store.Recognise(b)
+	c.syncer.Changed(c.now())
+	c.outbox.Committed(c.now(), c.peers())
+	return nil
 }
 
 // waiveFirst has the next commit store w, and refuses a bundle until then.
@@ -79,36 +61,19 @@ func (c *Channel) waiveFirst(w store.Waiver) error {
 	return errWaiving
 }
 
-// recognise counts a bundle that the member's own cut covers as delivered.
-func (c *Channel) recognise(b *wire.Bundle) {
-	c.store.Recognise(b)
-	c.syncer.Changed(c.now())
-	c.outbox.Committed(c.now(), c.peers())
-}
-
-// arrivedOld takes a bundle that the member's own cut covers. Nearly always the member has had it, and fetched it
-// only because something cites or names it. One that spreads as new may be a restored author's, and one that only
-// a blind height covers may be anybody's. Those are reported.
+// arrivedOld takes a bundle that the member's own cut covers. Nearly always something cites or names it.
 func (c *Channel) arrivedOld(a *fetch.Arrival) {
-	b := a.Bundle
 	if !a.History {
-		c.shareRefetched(b, c.server.Obtained(c.now(), b, a.Holders))
+		c.shareRefetched(a.Bundle, c.server.Obtained(c.now(), a.Bundle, a.Holders))
 	}
-	// A member that has fetched a bundle announces it with the last hop count, and so do all after it.
-	if a.Hop.Next() < frame.FarHop || !c.store.Forgotten().Reached(b.Chain(), b.ID.Height) {
-		c.retryLaterIf(c.graph.Add(b, causal.Origin{Source: causal.Source(a.From.Slot), At: c.now()}))
-		return
-	}
-	c.recognise(b)
-	if c.graph.Awaits(b.ID) {
-		c.planRecheck()
-	}
+	c.retryLaterIf(c.graph.Add(a.Bundle, causal.Origin{Source: causal.Source(a.From.Slot), At: c.now()}))
 }
 
 // IgnoresCites reports whether b is part of history that the member does not wait for.
 //
-// A lone message under the borrowed cut may be one of a run that a restored author has written since. So its cites
-// are followed, unless it is only here because another author cites it, or the run has grown long.
+// A lone message under the borrowed cut may be one of a run that a restored author has written since, with its
+// clock set back too. So its cites are followed, unless it is only here because another author cites it, or the run
+// has grown long.
 func (d *deliveries) IgnoresCites(b *wire.Bundle) bool {
 	c := (*Channel)(d)
 	if !c.store.InSkipped(b) {
@@ -135,7 +100,7 @@ func (c *Channel) shareRefetched(b *wire.Bundle, holders []*mesh.Peer) {
 	peers, have := c.peers(), frame.Have{Hop: frame.FarHop, ID: b.ID}.Append(nil)
 	for _, i := range c.node.rand.Perm(len(peers))[:min(len(peers), refetchedFanOut)] {
 		if !slices.Contains(holders, peers[i]) {
-			c.out().Send(c.now(), peers[i], pace.Terms{Class: pace.Relay, Life: time.Second}, have)
+			c.queue.Send(c.now(), peers[i], pace.Terms{Class: pace.Relay, Life: time.Second}, have)
 		}
 	}
 }

@@ -9,35 +9,49 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/elect"
 )
 
 // listener is a channel as the mesh sees it. It hands each frame to the part that it is for.
 type listener Channel
 
 func (l *listener) Up(_ mono.Time, peer *mesh.Peer) {
-	c := (*Channel)(l)
+	c, now := (*Channel)(l), l.node.now
 	if c.left {
 		return
 	}
-	c.upFetching(peer)
-	c.upKeeping(peer)
-	c.upCarrying(peer)
-	c.upMoving(peer)
-	c.spreader.Up(c.now(), peer)
-	c.queue.Up(c.now())
+	c.outbox.Up(now, c.peers())
+	c.syncer.Up(now, peer)
+	if c.newcomer && c.syncer.Synced() {
+		c.syncer.Request(now)
+	}
+	c.history.Up(now, peer)
+	if c.synced > 0 && len(c.peers()) == 1 {
+		c.noteWrittenAway()
+	}
+	c.election.Up(now, peer)
+	c.editions.Reset(peer)
+	c.tellMove()
+	c.spreader.Up(now, peer)
+	c.queue.Up(now)
 	c.neighboursChanged()
 }
 
 func (l *listener) Down(_ mono.Time, peer *mesh.Peer) {
-	c := (*Channel)(l)
+	c, now := (*Channel)(l), l.node.now
 	if c.left {
 		return
 	}
 	c.queue.Down(peer)
-	c.downFetching(peer)
-	c.downKeeping(peer)
-	c.downCarrying(peer)
-	c.spreader.Down(c.now(), peer)
+	c.fetcher.Down(now, peer)
+	c.server.Down(peer)
+	c.reconciler.Down(peer)
+	c.claims.Down(peer)
+	c.outbox.Down(now, peer)
+	c.syncer.Down(now, peer)
+	c.history.Down(now, peer)
+	c.election.Down(now, peer)
+	c.spreader.Down(now, peer)
 	c.neighboursChanged()
 }
 
@@ -47,25 +61,27 @@ func (l *listener) OtherVersion(_ mono.Time, other mesh.OtherVersion) {
 }
 
 func (l *listener) Letter(_ mono.Time, from netip.AddrPort, payload []byte) {
-	c := (*Channel)(l)
-	if c.left || c.node.config.NoCarriers {
-		return
+	if !l.node.config.NoCarriers {
+		(*Channel)(l).receive(elect.Route{Addr: from}, payload)
 	}
-	c.touch()
-	c.receiveLetter(from, payload)
 }
 
 func (l *listener) Receive(_ mono.Time, peer *mesh.Peer, payload []byte) {
-	c := (*Channel)(l)
-	if c.left {
+	(*Channel)(l).receive(elect.Route{Peer: peer}, payload)
+}
+
+// receive handles the frames of one packet. Only the crew's frames may come in a letter, or along several links.
+func (c *Channel) receive(from elect.Route, frames []byte) {
+	if c.left || c.cutting {
 		return
 	}
 	c.touch()
-	r := wire.NewReader(payload)
+	r, peer := wire.NewReader(frames), from.Peer
 	for r.Len() > 0 {
 		kind := frame.Kind(r.Byte())
-		if !c.receiveSpreading(kind, peer, &r) && !c.receiveFetching(kind, peer, &r) && !c.receiveKeeping(kind, peer, &r) && !c.receiveCarrying(kind, peer, &r) &&
-			!c.receiveMoving(kind, peer, &r) {
+		taken := peer != nil && !from.Along &&
+			(c.receiveSpreading(kind, peer, &r) || c.receiveFetching(kind, peer, &r) || c.receiveKeeping(kind, peer, &r) || c.receiveMoving(kind, peer, &r))
+		if !taken && !c.receiveCarrying(kind, from, &r) {
 			r.Fail()
 		}
 	}

@@ -1,35 +1,14 @@
 package engine
 
-import (
-	"encoding/binary"
-	"math"
-
-	"kestrel.example/skein/internal/folder"
-	"kestrel.example/skein/internal/format/wire"
-)
+import "kestrel.example/skein/internal/folder"
 
 // Settings are what a member stores about a channel.
 type Settings = folder.Settings
 
-// newMembership returns that of a folder that joins for the first time.
-func (n *Node) newMembership() folder.Membership {
-	return folder.Membership{Mark: n.newMark(), Joining: true}
-}
-
-// newMark never returns zero, which is the mark of format 1.
-func (n *Node) newMark() (mark wire.FolderMark) {
-	binary.BigEndian.PutUint16(mark[:], uint16(1+n.rand.UintN(math.MaxUint16)))
-	return mark
-}
-
-// drawMark starts a new chain of messages, for a folder that might otherwise repeat heights of its old one.
+// drawMark starts a new chain of messages.
 func (c *Channel) drawMark() {
-	first, mark := c.settings.JoinedWith(), c.settings.Mark
-	for mark == c.settings.Mark || mark == first {
-		mark = c.node.newMark()
-	}
-	c.amend(func(s *Settings) { s.FirstMark, s.Mark = &first, mark })
-	c.store.SetMark(mark)
+	c.amend(func(s *Settings) { s.DrawMark(c.node.rand) })
+	c.store.SetMark(c.settings.Mark)
 }
 
 // amending is the state of the writing of a channel's settings.

@@ -8,6 +8,7 @@ import (
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/hosts"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/directory"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/pace"
 )
@@ -29,6 +30,15 @@ type moving struct {
 	movePause time.Duration
 	// followAt is when a neighbour may next change the settings, so that none can keep the disk busy.
 	followAt mono.Time
+}
+
+// Introducers describes the channel's own.
+func (c *Channel) Introducers() []directory.Introducer {
+	return c.node.Directory.Describe(c.settings.AllIntroducers())
+}
+
+func (c *Channel) useIntroducers() {
+	c.node.Directory.Use(c.now(), c.group, c.settings.AllIntroducers())
 }
 
 // SetIntroducers replaces the channel's introducers, each as "host:port", here and then at every member.
@@ -62,13 +72,8 @@ func (c *Channel) tellMove() {
 	}
 }
 
-func (c *Channel) upMoving(p *mesh.Peer) {
-	c.editions.Reset(p)
-	c.tellMove()
-}
-
 func moveTerms(kind frame.Kind) pace.Terms {
-	return pace.Terms{Life: time.Second, Key: uint64(kind) << 56}
+	return pace.Terms{Life: time.Second, Key: pace.Key(kind, 0)}
 }
 
 func (c *Channel) tickMoving() {
@@ -78,7 +83,7 @@ func (c *Channel) tickMoving() {
 	c.moveAt = mono.Never
 	for _, p := range c.peers() {
 		if *c.editions.At(p) < c.settings.Move.Edition {
-			c.out().Send(c.now(), p, moveTerms(frame.KindMove), c.settings.Move.Append(nil))
+			c.queue.Send(c.now(), p, moveTerms(frame.KindMove), c.settings.Move.Append(nil))
 			c.moveAt = c.now().Add(c.movePause)
 		}
 	}
@@ -99,7 +104,7 @@ func (c *Channel) receiveMoving(kind frame.Kind, from *mesh.Peer, r *wire.Reader
 			_ = c.move(frame.Move{Edition: min(f.Edition, own+editionLeap), List: f.List})
 		}
 		*c.editions.At(from) = f.Edition
-		c.out().Send(c.now(), from, moveTerms(frame.KindMoved), frame.AppendMoved(nil, c.settings.Move.Edition))
+		c.queue.Send(c.now(), from, moveTerms(frame.KindMoved), frame.AppendMoved(nil, c.settings.Move.Edition))
 	case frame.KindMoved:
 		if edition := r.Uvarint(); c.settings.Move.Edition != 0 {
 			*c.editions.At(from) = edition

@@ -33,7 +33,7 @@ func openOld(t *testing.T, membership folder.Membership, fill func(*store.Store)
 
 func TestFolderWithTheMarkOfFormat1DrawsItsOwnAndKeepsItsKeys(t *testing.T) {
 	var shared wire.FolderMark
-	stamped := wire.NewStamp(oldSecret.Channel(), oldKey, shared, "hello").Solo(shared, nil, []byte("hello"))
+	stamped := wire.NewStamp(oldSecret.Channel(), oldKey, shared, "hello").Solo(shared, 0, nil, []byte("hello"))
 	h, c := openOld(t, folder.Membership{}, func(s *store.Store) error { return s.Append(stamped) })
 	if again := h.say(c, "hello"); again != stamped.ID {
 		t.Errorf("the key that only the stamp records gives %v, not %v", again, stamped.ID)

@@ -1,16 +1,25 @@
 package engine
 
 import (
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/history"
 	"kestrel.example/skein/internal/store"
 )
 
-// trimming is the state of a member with a retention limit.
+// storeProofEvery is how often a carrier with an age limit stores how far others have its log. Other carriers
+// store that only when they stop, since it delays a commit.
+const storeProofEvery = 10 * time.Second
+
+// trimming is what a member needs to apply a retention limit.
 type trimming struct {
 	history.Trimmer
 	// first is where the log started when the app was last told.
 	first store.Position
+	// storedAt is when a proof was last put in the settings.
+	storedAt mono.Time
 }
 
 // limited reports whether any limit may come to trim the channel.
@@ -38,18 +47,29 @@ func (c *Channel) trim() {
 		c.planUpkeep(history.ReadingTime)
 	}
 	c.retryLaterIf(c.store.Retain(store.Limits{
-		Bytes: c.retainBytes(), Age: c.settings.RetainAge, UpTo: hold.UpTo, Keep: hold.Keep, Proven: max(hold.Proven, c.settings.Proven),
+		Bytes: c.retainBytes(), Age: c.settings.RetainAge, UpTo: hold.UpTo, Keep: hold.Keep, Proven: max(t.Proven(), c.settings.Proven),
 	}))
-	if c.settings.RetainAge > 0 && hold.Proven > c.settings.Proven {
-		c.amend(func(s *Settings) { s.Proven = hold.Proven })
+	c.proveLog()
+	if wait, more := t.Wait(end, c.settings.RetainAge); more && c.limited() {
+		c.planUpkeep(wait)
 	}
-	if c.store.NeedsProof() || c.settings.RetainAge > 0 && t.ProofDue(now, c.packedAt) {
-		for _, id := range t.Prove(now, end, c.store.DurableHeads()) {
+}
+
+// proveLog finds out and stores how far other members have the log, since this one may not trim its own bundles before.
+func (c *Channel) proveLog() {
+	t, now := &c.trimming, c.now()
+	if c.store.NeedsProof() || t.ProofDue(now, c.packedAt, c.outbox.Last() != nil) && !c.syncing() {
+		for _, id := range t.Prove(now, c.store.End().Index, c.store.DurableHeads()) {
 			c.outbox.Pin(now, id)
 		}
 	}
-	if wait, more := t.Wait(end, c.settings.RetainAge); more && c.limited() {
-		c.planUpkeep(wait)
+	packing := now.Sub(c.packedAt) < history.PackingPause
+	if packing {
+		c.planUpkeep(history.PackingPause)
+	}
+	if t.Proven() > c.settings.Proven && (!packing || c.settings.RetainAge > 0 && now.Sub(t.storedAt) >= storeProofEvery) {
+		t.storedAt = now
+		c.amend(func(s *Settings) { s.Proven = t.Proven() })
 	}
 }
 
@@ -63,7 +83,7 @@ func (c *Channel) oldestUnconfirmed() []*wire.Message {
 
 // unpin takes an ID that is confirmed.
 func (c *Channel) unpin(id wire.ID) {
-	if c.trimming.Confirmed(id) && c.limited() {
+	if c.trimming.Confirmed(id) && (c.limited() || c.trimming.Proven() > c.settings.Proven) {
 		c.planUpkeep(0)
 	}
 }

@@ -47,6 +47,17 @@ func TestWaitForStripesGrowsUntilFewRequestsAreNeedless(t *testing.T) {
 	m.expect(early > 0 && m.Requests-early < 20, "under a tenth of the later bundles were asked for: %d", m.Requests-early)
 }
 
+func TestAnswerThatOvertakesQueuedStripesCountsAsNeedless(t *testing.T) {
+	bundles := chain(100, 3000)
+	m := newMember(t, 1, shelfOf(bundles...))
+	for _, b := range bundles {
+		m.stripes(m.neighbours[0], b, 0, piece.Needed-1)
+		m.run(2 * roundTrip)
+		m.stripes(m.neighbours[0], b, piece.Needed-1, piece.Needed)
+	}
+	m.expect(m.Requests < 20, "few bundles were asked for: %d", m.Requests)
+}
+
 func TestFalsePieceCostsOneFetchAndIsNeverPassedOn(t *testing.T) {
 	b := chain(1, 3000)[0]
 	m := newMember(t, 1, shelfOf(), shelfOf(b))
@@ -154,6 +165,19 @@ func TestBusyServerIsLeftAloneForAWhile(t *testing.T) {
 	m.until(10*time.Second, bundles[0]) // the asker's patience follows the wait that it was told of
 }
 
+func TestOneRefusalDoesNotSlowTheRetries(t *testing.T) {
+	bundles := chain(2, 100)
+	m := newMember(t, 1, shelfOf(bundles...))
+	n := m.neighbours[0]
+	n.out.Waits[pace.History] = 2 * time.Second
+	m.catchUp(bundles)
+	m.run(roundTrip)
+	n.out.Waits[pace.History], n.mute = 0, true
+	m.run(time.Second + roundTrip) // it rests, and its next request is lost
+	n.mute = false
+	m.until(time.Second, bundles[0])
+}
+
 func TestManyLinksAreNotAllAskedAtOnce(t *testing.T) {
 	bundles := chain(2000, 800)
 	m := newMember(t, 1, slices.Repeat([]*shelf{shelfOf(bundles...)}, 60)...)
@@ -214,6 +238,34 @@ func TestCiteOfAFetchedBundleIsALead(t *testing.T) {
 	m.Need(m.now, bundles[0].ID, 0, new(m.has[bundles[1].ID]))
 	m.expect(slices.Equal(m.Leads, []fetch.Lead{{Peer: m.peers[0], ID: bundles[0].ID, Deep: true}}), "its server is to be compared with")
 	m.expect(m.until(time.Second, bundles[0]) == roundTrip, "the walk goes on meanwhile")
+}
+
+func TestPublisherIsComparedWithInPlaceOfTheServer(t *testing.T) {
+	bundles := chain(2, 10)
+	m := newMember(t, 1, shelfOf(bundles...), shelfOf(bundles...))
+	m.peers[1].Key = bundles[1].Publisher
+	m.Need(m.now, bundles[0].ID, 0, &fetch.Arrival{Bundle: bundles[1], From: m.peers[0], Asked: true})
+	m.expect(len(m.Leads) == 1 && m.Leads[0].Peer == m.peers[1], "the publisher is to be compared with")
+}
+
+func TestBundleOfABusyChannelTakesOneRoundTrip(t *testing.T) {
+	bundles := chain(2, 8000)
+	m := newMember(t, 1, shelfOf(bundles...))
+	m.catchUp(bundles)
+	m.until(roundTrip+roundTrip/10, bundles[0])
+}
+
+func TestLargeBundleDoesNotCrawlAfterOneAnswerWasCutShort(t *testing.T) {
+	bundles := chain(2, 40_000)
+	m := newMember(t, 1, shelfOf(bundles...))
+	n := m.neighbours[0]
+	m.needs[bundles[0].ID] = true
+	n.busyFor = 3 * roundTrip / 2 // others' queue keeps the window at its least
+	n.cutTo = 2
+	m.catchUp(bundles)
+	m.run(5 * roundTrip)
+	n.cutTo = 0
+	m.until(8*(roundTrip+n.busyFor), bundles[0])
 }
 
 func TestAnyMixOfLossSilenceAndDeparturesEndsWithEverything(t *testing.T) {
@@ -313,5 +365,25 @@ func TestEveryRequestAsksForSomething(t *testing.T) {
 		m.catchUp(bundles)
 		m.run(time.Minute)
 		m.expect(!slices.ContainsFunc(m.neighbours[0].wants, func(w frame.Want) bool { return w.Most == 0 }), "seed %d asked for a piece each time", seed)
+	}
+}
+
+func TestBranchFarUnderAFlowingStreamIsFetchedAsHistory(t *testing.T) {
+	t.Parallel()
+	for _, late := range []bool{false, true} {
+		branch := chain(2, 200)
+		m := newMember(t, 1, shelfOf(branch...))
+		if late {
+			m.lateUnder = branch[1].ID.Height + 1
+		}
+		m.Claimed(m.now, m.peers[0], 0, idsOf(branch[1:]))
+		m.until(5*time.Second, branch[1])
+		head := m.has[branch[1].ID]
+		m.expect(head.History == late, "a summary's head came as history: %v, when late: %v", head.History, late)
+
+		head.History, m.needs[branch[0].ID] = false, true
+		m.Need(m.now, branch[0].ID, m.peers[0].Slot, &head)
+		m.until(5*time.Second, branch[0])
+		m.expect(m.has[branch[0].ID].History == late, "its parent came as history: %v, when late: %v", m.has[branch[0].ID].History, late)
 	}
 }

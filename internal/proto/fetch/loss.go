@@ -20,7 +20,7 @@ const (
 // lossLimit bounds a window on a path whose queue is too short to show as delay, as behind a policer or CoDel.
 //
 // A radio loses packets at any rate, so only the loss that goes away at a lower rate is congestion. The usual loss
-// therefore falls whenever little is lost, but rises only if a cut has not helped.
+// therefore falls whenever little is lost, but rises only at the start, and if a cut has not helped.
 type lossLimit struct {
 	// bytes is the limit, or 0 for none.
 	bytes float64
@@ -41,6 +41,11 @@ func (l *lossLimit) judge(count mesh.Packets, window float64) bool {
 	loss := max(0, 1-float64(count.Arrived-l.began.Arrived)/sent)
 	l.began = count
 	l.recent += (loss - l.recent) / 4
+	// A node that has just started does not know its radio's loss yet. What a small window loses is taken for that.
+	if l.bytes == 0 && window <= 2*firstWindow {
+		l.usual = max(l.usual, min(loss, mostRandomLoss))
+		l.recent = l.usual
+	}
 	if l.justCut {
 		l.usual += (min(loss, mostRandomLoss) - l.usual) / 3
 	}

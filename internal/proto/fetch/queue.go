@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -98,7 +99,11 @@ func (f *Fetcher) Decline(now mono.Time, from *mesh.Peer, decline frame.Decline)
 			w.silences, w.shunned = w.silences+1, from
 		} else {
 			l.window.sample(from, from.RTT()+decline.Wait, w.bytes)
-			l.window.declined = decline.Wait
+			// A longer patience also makes each lost request cost more. So it waits for a second refusal after a rest,
+			// since a server that is still measuring its uplink overstates its first.
+			if l.restUntil != 0 && w.askedAt >= l.restUntil {
+				l.window.declined = decline.Wait
+			}
 		}
 		l.strikes, l.restUntil = 0, now.Add(min(decline.Wait, maxPatience)/2)
 	} else {
@@ -110,7 +115,7 @@ func (f *Fetcher) Decline(now mono.Time, from *mesh.Peer, decline frame.Decline)
 		}
 	}
 	f.land(w)
-	f.timers.set(w, now)
+	f.setTimer(w, now)
 }
 
 func (q *queue) search(id wire.ID) int {
@@ -133,7 +138,7 @@ func (f *Fetcher) enqueue(now mono.Time, w *want) {
 		w.dropPieces()
 		f.bill(w, 0)
 	}
-	f.timers.remove(w)
+	f.timers.Remove(w)
 	w.queued, f.ready = true, slices.Insert(f.ready, f.search(w.id), w)
 }
 
@@ -219,7 +224,6 @@ func (f *Fetcher) serveQueue(now mono.Time) {
 		l := f.links.At(p)
 		fresh := l.window.delay == 0 && l.window.requests == 0
 		switch {
-		case f.flying >= crowded && l.window.sitsOut(now):
 		case l.restUntil > now:
 			due = min(due, l.restUntil)
 		case l.window.hasRoom() && l.next != math.MaxUint64 && (!fresh || untried < mostUntried):
@@ -240,7 +244,7 @@ func (f *Fetcher) review(now mono.Time) {
 	for _, w := range slices.Clone(f.ready[:min(len(f.ready), reviewed)]) {
 		if w.shunned = nil; !f.sourced(w, false) {
 			f.dequeue(w)
-			f.timers.set(w, now)
+			f.setTimer(w, now)
 		}
 	}
 }
@@ -265,9 +269,9 @@ func (f *Fetcher) fill(now mono.Time, p *mesh.Peer, l *link) {
 }
 
 // admits reports whether there is room for w. Once there is a ceiling, the member takes what parked bundles wait for,
-// and a few at a time of what it may be able to deliver at once. So a full buffer slows a catch-up, and never stops it.
+// and what lies just above its log. So a full buffer slows a catch-up, and never stops it.
 func (f *Fetcher) admits(w *want) bool {
-	return f.ceiling == math.MaxUint64 || w.asked || w.awaited || w.id.Height <= f.ceiling && f.flying < trickle
+	return f.ceiling == math.MaxUint64 || w.asked || w.awaited || w.id.Height <= f.ceiling
 }
 
 // diversify returns the want at that place in the queue, or another near it while neighbours catch up too. If all
@@ -289,18 +293,14 @@ func (f *Fetcher) diversify(now mono.Time, at int, p *mesh.Peer, l *link) *want 
 // nearlyDone reports whether so little is left that round trips count for more than bytes.
 func (f *Fetcher) nearlyDone() bool { return f.Behind() < listedAhead/2 }
 
-// askHistory asks for no more pieces than w lacks while a catch-up is bound by bytes, unless w keeps being lost.
+// askHistory asks for no more pieces than w lacks while a catch-up is bound by bytes.
 func (f *Fetcher) askHistory(now mono.Time, w *want, p *mesh.Peer, l *link) {
 	short, length := f.short(w)
 	timeout := l.window.timeout(p)
 	share := max(requestShare, 1/float64(2+f.Behind()))
 	r := frame.Want{Flags: frame.WantHistory, Most: l.window.pieces(share), Patience: timeout - p.RTT()/2}
-	if !w.overflowed {
-		r.Most = max(r.Most, usualPieces)
-	}
-	l.window.askedAt = now
-	w.tries++
-	if w.tries > plainTries || f.nearlyDone() {
+	r.Most = max(r.Most, uint8(cmp.Or(w.fits, usualPieces)))
+	if f.nearlyDone() {
 		r.Spare = spareFor(short, f.View.Loss())
 	}
 	f.request(now, w, p, r, pace.Terms{Key: keyOf(frame.KindWant, w.id, 0)})

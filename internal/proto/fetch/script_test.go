@@ -72,6 +72,9 @@ type neighbour struct {
 	offered     []wire.ID
 	pieces      int
 	longest     time.Duration // that a frame has queued on the line
+	// busyFor delays every frame, and cutTo, unless 0, is how many frames of a burst the line takes.
+	busyFor time.Duration
+	cutTo   int
 }
 
 type event struct {
@@ -91,13 +94,14 @@ type member struct {
 	events     []event
 	loss       float64
 
-	needs    map[wire.ID]bool
-	enclosed map[wire.ID]bool
-	has      map[wire.ID]fetch.Arrival
-	order    []wire.ID
-	ceiling  uint64
-	farAbove uint64
-	cutter   piece.Cutter
+	needs     map[wire.ID]bool
+	enclosed  map[wire.ID]bool
+	has       map[wire.ID]fetch.Arrival
+	order     []wire.ID
+	ceiling   uint64
+	farAbove  uint64
+	lateUnder uint64
+	cutter    piece.Cutter
 }
 
 func newMember(t *testing.T, seed uint64, shelves ...*shelf) *member {
@@ -123,6 +127,7 @@ func (v view) Needs(id wire.ID) bool     { return v.m.needs[id] && !v.Holds(id) 
 func (v view) Enclosed(id wire.ID) bool  { return v.m.enclosed[id] }
 func (v view) Ceiling() uint64           { return v.m.ceiling }
 func (v view) Far(height uint64) bool    { return height > v.m.farAbove }
+func (v view) Late(height uint64) bool   { return height < v.m.lateUnder }
 func (v view) Peers() []*mesh.Peer       { return v.m.peers }
 func (v view) Loss() float64             { return v.m.loss }
 func (v view) Spent(p *mesh.Peer) bool   { return v.m.neighbours[p.Slot].spent }
@@ -185,12 +190,16 @@ func (m *member) flush() {
 		m.carry(m.now, func() { m.serve(m.neighbours[f.To.Slot], f.Data) })
 	}
 	for _, n := range m.neighbours {
-		for _, f := range n.out.Take() {
+		frames := n.out.Take()
+		if n.cutTo > 0 {
+			frames = frames[:min(len(frames), n.cutTo)]
+		}
+		for _, f := range frames {
 			if n.idleAt = max(n.idleAt, m.now); n.rate > 0 {
 				n.longest, n.idleAt = max(n.longest, n.idleAt.Sub(m.now)), n.idleAt.Add(time.Duration(float64(len(f.Data))/n.rate*float64(time.Second)))
 			}
 			n.pieces += min(f.Cargo.Bytes, 1)
-			m.carry(n.idleAt, func() { m.receive(n, f.Data) })
+			m.carry(n.idleAt.Add(n.busyFor), func() { m.receive(n, f.Data) })
 		}
 	}
 }

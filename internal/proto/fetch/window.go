@@ -5,7 +5,6 @@ import (
 	"math"
 	"time"
 
-	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/piece"
 	"kestrel.example/skein/internal/net/mesh"
 )
@@ -14,14 +13,11 @@ import (
 // within the limit that loss sets.
 type window struct {
 	bytes float64
-	// cruising is true once a queue has shown. Until then the window doubles each round trip.
-	cruising bool
-	loss     lossLimit
+	loss  lossLimit
 	// asked counts the bytes that have been asked for, and cut is that count at the last cut for loss.
 	// A neighbour answers in order, so all bytes up to passed have either come or been lost.
 	asked, passed, cut int64
 	requests           int // that are out
-	askedAt            mono.Time
 
 	// Of the answers: the least delay, the smoothed one and its variation, the last, and the smoothed
 	// difference from one to the next. All are zero before the first.
@@ -60,17 +56,6 @@ func (w *window) ended() {
 
 // untried reports whether the neighbour has been asked, and has yet to answer for the first time.
 func (w *window) untried() bool { return w.requests > 0 && w.delay == 0 }
-
-// sitsOut reports whether the window is at its least and was used lately. The least windows of thirty links would
-// keep a shared queue full, so such a link is asked only now and then while others are busy.
-func (w *window) sitsOut(now mono.Time) bool {
-	return w.bytes < 1.5*leastWindow && now.Sub(w.askedAt) < max(time.Second, 2*w.delay)
-}
-
-// shrink takes twice so many bytes off the window.
-func (w *window) shrink(bytes int) {
-	w.bytes, w.cruising = max(w.bytes-float64(2*bytes), leastWindow), true
-}
 
 // hasRoom reports whether enough of the window is free for a refill, which is at least a packet's worth. So requests
 // share packets, and so do their answers. TCP avoids silly windows in the same way.
@@ -115,9 +100,9 @@ func (w *window) sample(p *mesh.Peer, took time.Duration, bytes int) {
 
 	base, target := min(w.base, p.RTT()), w.target()
 	off := min(max(1-float64(took-base)/float64(target), -2), 1)
-	w.cruising = w.cruising || w.delay-base > target/2
 	gain := 1.0
-	if w.cruising { // a change shows a round trip later, so a greater gain would overshoot
+	// While no queue shows, the window doubles each round trip. With one, so great a gain would overshoot.
+	if w.delay-base > target/2 {
 		gain = float64(target) / float64(base+target)
 	}
 	// A window grows only while it is used. A lone request takes half of it, and less as its pieces come.

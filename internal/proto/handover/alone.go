@@ -21,6 +21,8 @@ type soloing struct {
 	// aloneAt is when it last published. It does not try the crew again before aloneUntil.
 	aloneAt, aloneUntil mono.Time
 	awaitsSync          bool
+	// largeAt is when it last published a message too large to carry. Until heavyUntil such messages count as frequent.
+	largeAt, heavyUntil mono.Time
 }
 
 // Observe takes a live bundle that neither a carrier nor this member has published.
@@ -50,6 +52,9 @@ func (q *Queue) goAlone(now mono.Time, v *View, first int, fx *Effects) {
 		if e.state != saved && e.state != alone {
 			q.Fallbacks++
 		}
+		if !carriable(e.bundle) {
+			q.noteLarge(now, v.Trip)
+		}
 		e.state, e.due = alone, now.Add(logWait)
 		q.limit.Spend(now, throttle.Limit, len(e.bundle.Raw))
 		fx.Alone = append(fx.Alone, e.bundle)
@@ -63,6 +68,15 @@ func (q *Queue) goAlone(now mono.Time, v *View, first int, fx *Effects) {
 	}
 	q.released, q.aloneAt = max(q.released, first+count), now
 	q.wakeAt(now)
+}
+
+// noteLarge has an author publish all its messages itself while large ones are frequent. Each change between the crew
+// and itself takes a round trip, so it would fall ever further behind.
+func (q *Queue) noteLarge(now mono.Time, trip time.Duration) {
+	if now.Sub(q.largeAt) < largeTrips*trip {
+		q.heavyUntil = now.Add(largeTrips * trip)
+	}
+	q.largeAt = now
 }
 
 // waitsForDeps reports whether the log lacks a dep of entries[at]. A bundle could not cite that.
@@ -108,6 +122,9 @@ func (q *Queue) nextAlone(now mono.Time, v *View, b *wire.Bundle, full, failed b
 	if at := q.aloneAt.Add(gap); at > now && v.Packs && !full {
 		return at
 	}
+	if now < q.heavyUntil { // its large messages cost the channel more, and wait for no turn
+		return now
+	}
 	return q.turn(now, v, failed)
 }
 
@@ -117,7 +134,8 @@ func (q *Queue) turn(now mono.Time, v *View, failed bool) mono.Time {
 	if v.Crew == nil || !v.Busy {
 		affordable = max(crewlessRate, q.out.Uplink().Share)
 	}
-	crowded := q.solos.Rate(now, soloMemory) > affordable || v.Busy && (q.out.Wait(now, pace.Relay) > v.Trip || v.Lossy && v.Crew == nil)
+	queued := q.out.Wait(now, pace.Relay) > v.Trip && !q.out.Uplink().Exempt
+	crowded := q.solos.Rate(now, soloMemory) > affordable || v.Busy && (queued || v.Lossy && v.Crew == nil)
 	switch {
 	case q.turnAt == mono.Never && !crowded && (!failed || !v.Busy): // in a calm channel few authors give up together
 		return now

@@ -13,6 +13,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/elect"
 	"kestrel.example/skein/internal/proto/handover"
+	"kestrel.example/skein/internal/proto/pace"
 	"kestrel.example/skein/internal/proto/pace/pacetest"
 )
 
@@ -263,5 +264,44 @@ func TestAuthorWaitsForACrewWhileFloodsDieOut(t *testing.T) {
 	}
 	if a.run(21 * time.Second); len(a.alone) != 1 {
 		t.Error("its wait is not bounded")
+	}
+}
+
+func TestAuthorThatReturnsGivesTheCrewTimeToAnswer(t *testing.T) {
+	a := newAuthor()
+	crew := a.view.Crew
+	a.write(10)
+	a.run(trip)
+	a.view.Crew, a.view.Held = nil, true // the channel seems calm to a member that hears nothing
+	a.run(time.Minute)
+	a.view.Crew, a.view.Held, a.handed[0] = crew, false, nil
+	a.Wake(a.now)
+	if a.run(3 * trip); a.alone != nil || len(a.handed[0]) == 0 {
+		t.Errorf("it published %d bundles alone, and handed over %d copies", len(a.alone), len(a.handed[0]))
+	}
+}
+
+func TestMessagesThatWaitOnlyForACatchUpAreNoOverload(t *testing.T) {
+	a := newAuthor()
+	a.view.Behind = true
+	a.answerAll(frame.Queued, frame.Credit{Window: 9000, Wait: time.Second, Full: true})
+	for range 100 {
+		b := a.write(10)
+		a.run(2 * trip)
+		a.Returned(a.now, wire.NewPacked(wire.ChannelID{}, key, nil, []*wire.Message{&b.Messages[0]}))
+		if a.Overloaded(a.now) {
+			t.Fatal("it refuses sends although the carrier has published them all")
+		}
+	}
+}
+
+func TestAuthorTakesTurnsBehindAQueueUnlessItsMessageIsExempt(t *testing.T) {
+	for _, exempt := range []bool{false, true} {
+		a := newAuthor()
+		a.view.Crew, a.out.Waits[pace.Relay], a.out.Link = nil, 2*trip, pace.Uplink{Rate: pace.Allowance, Exempt: exempt}
+		a.write(10)
+		if a.run(0); (len(a.alone) == 1) != exempt {
+			t.Errorf("exempt is %v, and it has published %d bundles", exempt, len(a.alone))
+		}
 	}
 }

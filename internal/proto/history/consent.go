@@ -30,19 +30,21 @@ func wasTrimmed(f Finding, own frame.Stance) bool {
 	if own == frame.NeverHad {
 		against++
 	}
-	return !f.Taken.Has(frame.Insists) && unsure >= against && (unsure > 0 || own == frame.Unsure)
+	return f.Flags&frame.SearchInsists == 0 && unsure >= against && (unsure > 0 || own == frame.Unsure)
 }
 
 // hasCuts reports whether each gap has the cut of a neighbour that has trimmed it, or no such neighbour is left to
 // ask. Otherwise it asks one.
 func (h *History) hasCuts(now mono.Time, gaps []*gap) bool {
 	for _, g := range gaps {
-		if g.past == nil && len(g.finding.Forgetful) > 0 {
-			if h.download == nil {
-				h.download = NewDownload(now, h.out, g.finding.Forgetful[0], frame.CutForgotten)
-			}
-			return false
+		next := slices.IndexFunc(g.finding.Forgetful, func(p *mesh.Peer) bool { return !slices.Contains(g.asked, p) })
+		if g.past != nil || next < 0 {
+			continue
 		}
+		if h.download == nil {
+			h.download = NewDownload(now, h.out, g.finding.Forgetful[next], frame.CutForgotten)
+		}
+		return false
 	}
 	return true
 }
@@ -51,8 +53,7 @@ func (h *History) hasCuts(now mono.Time, gaps []*gap) bool {
 func (h *History) borrow(now mono.Time, from *mesh.Peer, past *Past) {
 	for _, g := range h.list {
 		if g.past == nil && slices.Contains(g.finding.Forgetful, from) {
-			g.past = past
-			g.finding.forget(from)
+			g.past, g.asked = past, append(g.asked, from)
 		}
 	}
 	h.reviewAt = now
@@ -60,6 +61,7 @@ func (h *History) borrow(now mono.Time, from *mesh.Peer, past *Past) {
 
 // GiveUp gives up the IDs that are missing now, and no others.
 func (h *History) GiveUp() {
+	h.Changed()
 	h.giveUp(slices.DeleteFunc(slices.Clone(h.list), func(g *gap) bool { return !g.missing || !h.mayGiveUp(g.id) }), false)
 }
 

@@ -24,18 +24,22 @@ type actor struct {
 
 	// waits holds the gaps that parked bundles wait at, and ahead those that they will meet next.
 	waits, ahead, holds []wire.ID
-	stance              frame.Stance
-	past                history.Past
-	tops                []uint64
-	// A stubborn actor answers every search with a radius of zero.
-	consents, joining, fromNow, gaining, stubborn, owed bool
+	// enclosed holds the messages inside those bundles.
+	enclosed []wire.ID
+	stance   frame.Stance
+	past     history.Past
+	tops     []uint64
+	// A stubborn actor answers every search as one does that has no room for it.
+	consents, joining, fromNow, stubborn, owed, head bool
 }
 
-func (a *actor) Peers() []*mesh.Peer         { return a.peers }
-func (a *actor) Serves(id wire.ID) bool      { return slices.Contains(a.holds, id) }
+func (a *actor) Peers() []*mesh.Peer { return a.peers }
+func (a *actor) Serves(id wire.ID) bool {
+	return slices.Contains(a.holds, id) || slices.Contains(a.enclosed, id)
+}
 func (a *actor) Stance(wire.ID) frame.Stance { return a.stance }
 func (a *actor) Blocks(wire.ID) bool         { return true }
-func (a *actor) Gaining() bool               { return a.gaining }
+func (a *actor) Start() uint64               { return 0 }
 func (a *actor) Top() uint64                 { return 10 }
 func (a *actor) Consents(wire.ID) bool       { return a.consents || a.joining }
 func (a *actor) Joining() bool               { return a.joining }
@@ -44,14 +48,16 @@ func (a *actor) Tops() ([]uint64, bool)      { return a.tops, false }
 func (a *actor) Behind() bool                { return false }
 func (a *actor) End() store.Position         { return store.Position{} }
 func (a *actor) Forgotten() uint64           { return 0 }
-func (a *actor) Lacks(id wire.ID) bool       { return !a.Serves(id) && !slices.Contains(a.givenUp(), id) }
+func (a *actor) Lacks(id wire.ID) bool {
+	return !slices.Contains(a.holds, id) && !slices.Contains(a.givenUp(), id)
+}
+
+func (a *actor) IsHead(wire.ID) bool { return a.head }
 
 func (a *actor) Owed(wire.ID) bool { return a.owed }
 
-func (a *actor) HighestUnder(height uint64) uint64 { return min(height-1, a.Top()) }
-
-func (a *actor) HoldsBetween(from, under uint64) bool {
-	return slices.ContainsFunc(a.holds, func(id wire.ID) bool { return from <= id.Height && id.Height < under })
+func (a *actor) HeadsUnder(height uint64) []wire.ID {
+	return slices.DeleteFunc(slices.Clone(a.holds), func(id wire.ID) bool { return id.Height >= height })
 }
 
 func (a *actor) Past(frame.CutKind, store.Position) (history.Past, error) { return a.past, nil }
@@ -130,7 +136,7 @@ func (p *play) deliver(from *actor, f pacetest.Frame) {
 	switch {
 	case p.rng.Float64() < p.loss:
 	case to.stubborn && kind == frame.KindSearch:
-		to.out.Send(p.now, back, f.Terms, frame.Search{ID: frame.ReadSearch(&r).ID}.Append(nil))
+		to.out.Send(p.now, back, f.Terms, frame.Search{ID: frame.ReadSearch(&r).ID, Reply: true, Flags: frame.SearchCrowded}.Append(nil))
 	default:
 		to.Receive(p.now, kind, back, &r)
 	}
@@ -220,9 +226,6 @@ func TestOneGiveUpCoversAllGapsAheadAndNoLaterOne(t *testing.T) {
 		a.GiveUp()
 		p.same("given up", a.givenUp(), at(2, 7, 8, 9))
 	}
-	if last := a.Listers[len(a.Listers)-1]; last.ID.Height != 9 {
-		t.Errorf("the neighbour was asked for what lies under %v", last.ID)
-	}
 	a.waits = at(3)
 	a.Watch(p.now)
 	p.run(time.Hour, nil)
@@ -255,16 +258,80 @@ func TestHolderThatRestartsCausesNoGap(t *testing.T) {
 	}
 }
 
-func TestDistantHolderOfAGapsAncestorsIsDialled(t *testing.T) {
-	for _, held := range []uint64{10, 30, 60} {
+// The holder may have any height under the gap, also one that the member has itself passed.
+func TestDistantHolderOfAGapsAncestorsIsDialledBeforeItIsGivenUp(t *testing.T) {
+	for _, held := range []uint64{5, 30, 60} {
 		p, a := newPlay(t, at(50), frame.Forgot)
 		a.consents = true
-		p.add(p.add(p.actors[1], frame.Forgot), frame.Unaware).holds = at(held)
-		p.decide(a)
-		if p.same("given up", a.givenUp(), at(50)); len(a.Dials) > 0 != (held == 30) {
-			t.Errorf("the holder of height %d was dialled %d times", held, len(a.Dials))
+		holder := p.add(p.add(p.actors[1], frame.Forgot), frame.Unaware)
+		holder.holds = at(held)
+		holder.Heads(p.now, holder.peers[0], &frame.Summary{Top: 100, Floor: 70}, 0)
+		p.run(50*time.Second, nil)
+		if ancestor := held < 50; len(a.Dials) > 0 != ancestor || len(a.Waivers) == 0 != ancestor {
+			t.Errorf("the holder of height %d was dialled %d times, and %v given up", held, len(a.Dials), a.givenUp())
+		}
+		a.holds = at(held)
+		p.run(3*time.Second, nil)
+		p.same("given up once it has come", a.givenUp(), at(50))
+	}
+}
+
+func TestOfferedHeadAboveAGapIsFetchedForItsAncestors(t *testing.T) {
+	p, a := newPlay(t, at(50), frame.Forgot)
+	holder := p.add(p.actors[1], frame.Unaware)
+	holder.holds, holder.waits = at(60), at(65)
+	holder.Watch(p.now)
+	holder.Heads(p.now, holder.peers[0], &frame.Summary{Top: 100, Floor: 70}, 0)
+	p.run(20*time.Second, nil)
+	p.same("awaited too", a.Uncited(), at(60))
+}
+
+// New gaps keep opening, above and under the first, as they do for a member that others trim faster than it fetches.
+func TestNewGapsDoNotPutAReportOff(t *testing.T) {
+	for seed := range uint64(10) {
+		p, a := newPlay(t, at(500), frame.Forgot, frame.Forgot)
+		p.loss, p.rng = 0.2, rand.New(rand.NewPCG(seed, 0))
+		for range 50 {
+			a.waits = append(a.waits, at(p.rng.Uint64N(1000), p.rng.Uint64N(1000), p.rng.Uint64N(1000))...)
+			p.run(time.Second, nil)
+		}
+		if !slices.Contains(a.Missing, at(500)[0]) {
+			t.Errorf("seed %d: after 50 s it has reported %v", seed, a.Missing)
 		}
 	}
+}
+
+func TestLowerIDsPutAGiveUpOffOnlyForSoLong(t *testing.T) {
+	p, a := newPlay(t, at(5, 9), frame.Forgot)
+	a.consents, p.actors[1].holds = true, at(5)
+	p.run(90*time.Second, nil)
+	p.same("given up while a lower ID is said to be held", a.givenUp(), nil)
+	p.run(10*time.Second, nil)
+	p.same("given up in the end", a.givenUp(), at(9))
+}
+
+func TestMemberBeginsWithFewSearchesAndRunsMoreAsTheyFindNobodyNearby(t *testing.T) {
+	p, a := newPlay(t, at(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15), frame.Unaware)
+	searched := func() (ids []wire.ID) {
+		for range 200 {
+			p.now = p.now.Add(25 * time.Millisecond)
+			a.Tick(p.now)
+			for _, f := range a.out.Take() {
+				r := wire.NewReader(f.Data[1:])
+				ids = append(ids, frame.ReadSearch(&r).ID)
+			}
+		}
+		return slices.Compact(slices.SortedFunc(slices.Values(ids), wire.ID.Compare))
+	}
+	p.same("at first", searched(), at(1, 2, 3))
+	p.same("while none is answered", searched(), at(1, 2, 3))
+	for _, id := range at(1, 2, 3) {
+		r := wire.NewReader(frame.Search{ID: id, Reply: true}.Append(nil)[1:])
+		a.Receive(p.now, frame.KindSearch, a.peers[0], &r)
+	}
+	p.same("once three have got past the neighbour", searched(), at(1, 2, 3, 4, 5, 6, 7, 8, 9))
+	a.waits = append(a.waits, wire.ID{Hash: [wire.HashSize]byte{1}})
+	p.same("a lower one is not kept out", searched()[:1], a.waits[15:])
 }
 
 func TestMemberThatNeverHadATrimmedIDLearnsOfItFromAnothersSearch(t *testing.T) {
@@ -277,16 +344,24 @@ func TestMemberThatNeverHadATrimmedIDLearnsOfItFromAnothersSearch(t *testing.T) 
 	}
 }
 
-func TestNothingIsDecidedAloneOrDuringACatchUp(t *testing.T) {
+func TestMemberFromNowLearnsOfATrimmedIDUnderItsStartOnlyIfThatIsAHead(t *testing.T) {
+	for head, want := range map[bool][]wire.ID{true: at(5), false: nil} {
+		p, a := newPlay(t, at(5), frame.Forgot)
+		p.actors[1].head = head
+		far := p.add(p.add(a, frame.Unaware), frame.Insists)
+		p.run(2*time.Minute, nil)
+		p.same("missing three links from the one that trimmed it", far.MissingIDs(), want)
+	}
+}
+
+func TestNothingIsDecidedAlone(t *testing.T) {
 	p, a := newPlay(t, at(5))
 	p.run(10*time.Minute, nil)
 	p.add(a, frame.Forgot)
-	p.run(history.MissingAfter-time.Second, nil)
-	a.gaining = true
-	p.run(time.Minute, nil)
+	p.run(history.MissingAfter, nil)
 	p.same("reported", a.Missing, nil)
-	p.decide(a)
-	p.same("reported although the catch-up goes on", a.Missing, at(5))
+	p.run(5*time.Second, nil)
+	p.same("reported after the whole wait", a.Missing, at(5))
 }
 
 func TestSearchEndsDespiteANeighbourThatNeverJoinsIt(t *testing.T) {
@@ -305,6 +380,15 @@ func TestMissingIDsLeaveRoomForANewGap(t *testing.T) {
 	a.waits = append(a.waits, at(9)...)
 	p.run(time.Minute, nil)
 	p.same("reported last", a.Missing[300:], at(9))
+}
+
+func TestMissingMessageThatTurnsUpInAParkedBundleIsNotGivenUp(t *testing.T) {
+	p, a := newPlay(t, at(8, 9), frame.Unaware)
+	p.run(time.Minute, func() bool { return len(a.Missing) == 2 })
+	a.enclosed = at(9)
+	a.GiveUp()
+	p.same("found", a.Found, at(9))
+	p.same("given up", a.givenUp(), at(8))
 }
 
 func TestStartReachesNoHigherThanMostNeighboursSay(t *testing.T) {
@@ -330,4 +414,16 @@ func TestLowHeadsAreFetchedOnceTheirHolderStandsStill(t *testing.T) {
 	p.same("above the floor", named(200, 300), at(200))
 	p.decide(a)
 	p.same("trimmed by the neighbour that names it", a.Missing, at(200))
+}
+
+func TestBundlesThatOnlyWaitForEachOtherAreUnpacked(t *testing.T) {
+	p, a := newPlay(t, at(5, 6, 7), frame.Unaware)
+	a.enclosed = at(5, 6)
+	if p.run(10*time.Second, nil); a.Unpack {
+		t.Error("a bundle that has yet to come may release them")
+	}
+	a.holds = at(7)
+	if p.run(2*time.Second, nil); !a.Unpack {
+		t.Error("they stay parked")
+	}
 }

@@ -25,8 +25,7 @@ type member struct {
 	stance frame.Stance
 	peers  []*mesh.Peer
 	// far holds, by slot, the member at the other end and its link back.
-	far     []end
-	effects history.Leads
+	far []end
 }
 
 type end struct {
@@ -36,11 +35,9 @@ type end struct {
 
 func (m *member) Serves(wire.ID) bool { return m.holds }
 
-func (m *member) Stance(wire.ID) frame.Stance { return m.stance }
+func (m *member) IsHead(wire.ID) bool { return false }
 
-func (m *member) note(e history.Leads) {
-	m.effects.Offers, m.effects.Dials = append(m.effects.Offers, e.Offers...), append(m.effects.Dials, e.Dials...)
-}
+func (m *member) Stance(wire.ID) frame.Stance { return m.stance }
 
 // network passes frames between members every 25 ms, and loses a share of them.
 type network struct {
@@ -67,6 +64,8 @@ func (n *network) link(i, j int) {
 	there.Addr, back.Addr = addrOf(j), addrOf(i)
 	a.peers, a.far = append(a.peers, there), append(a.far, end{b, back})
 	b.peers, b.far = append(b.peers, back), append(b.far, end{a, there})
+	a.Wake(n.now)
+	b.Wake(n.now)
 }
 
 func addrOf(i int) netip.AddrPort {
@@ -85,40 +84,44 @@ func (n *network) run(d time.Duration) {
 	for end := n.now.Add(d); n.now < end; n.now = n.now.Add(25 * time.Millisecond) {
 		var flying [][]pacetest.Frame
 		for _, m := range n.members {
-			m.note(m.Tick(n.now, m.peers))
+			m.Tick(n.now, m.peers)
 			flying = append(flying, m.out.Take())
 		}
 		for i, frames := range flying {
 			for _, f := range frames {
-				to, r := n.members[i].far[f.To.Slot], wire.NewReader(f.Data)
-				switch n.frames++; {
-				case n.rng.Float64() < n.loss:
-				case frame.Kind(r.Byte()) == frame.KindSearch:
-					to.member.Report(n.now, to.back, frame.ReadSearch(&r))
-				default:
-					to.member.note(to.member.Holder(n.now, to.back, frame.ReadHolder(&r), to.member.peers))
+				to, r := n.members[i].far[f.To.Slot], wire.NewReader(f.Data[1:])
+				if n.frames++; n.rng.Float64() >= n.loss {
+					to.member.Receive(n.now, to.back, frame.ReadSearch(&r), len(to.member.peers))
 				}
 			}
 		}
 	}
 }
 
-func (n *network) radius() int { return n.members[0].Finding(n.now, wanted, n.members[0].peers).Radius }
+func (n *network) finding() history.Finding {
+	return n.members[0].Finding(n.now, wanted, n.members[0].peers)
+}
 
-func TestSearchWithNoHolderCoversTheChannelAndThenDiesOut(t *testing.T) {
+func TestSearchWithNoHolderEndsAfterTheWaitAndThenDiesOut(t *testing.T) {
 	n := line(3)
-	n.members[1].stance = frame.Forgot
+	n.members[1].stance, n.members[2].stance = frame.Forgot, frame.Insists
 	n.members[0].Begin(n.now, wanted)
-	n.run(6 * time.Second)
-	if f := n.members[0].Finding(n.now, wanted, n.members[0].peers); f.Radius != history.Everywhere || len(f.Forgetful) != 1 || f.Stances != [frame.Stances]int{frame.Forgot: 1} {
+	if n.run(history.MissingAfter); n.finding().Ended {
+		t.Fatal("it has ended early")
+	}
+	n.run(4 * time.Second)
+	if f := n.finding(); !f.Ended || len(f.Forgetful) != 1 || f.Stances != [frame.Stances]int{frame.Forgot: 1} || f.Flags&frame.SearchInsists == 0 {
 		t.Fatalf("found %+v", f)
 	}
 	n.members[0].End(wanted)
-	n.run(15 * time.Second)
+	n.run(35 * time.Second)
 	for i, m := range n.members {
 		if m.Deadline() != mono.Never {
 			t.Errorf("member %d is still searching", i)
 		}
+	}
+	if n.frames > 16 {
+		t.Errorf("it took %d frames on two links", n.frames)
 	}
 }
 
@@ -128,7 +131,7 @@ func TestNeighbourThatHoldsItEndsTheSearchAtOnce(t *testing.T) {
 	n.members[4].holds = true
 	n.members[0].Begin(n.now, wanted)
 	n.run(5 * time.Second)
-	if e := n.members[0].effects; len(e.Offers) == 0 || e.Offers[0].From.Addr != addrOf(4) || len(e.Dials) > 0 || n.members[1].Deadline() != mono.Never {
+	if e := n.members[0].Leads; len(e.Offers) == 0 || e.Offers[0].From.Addr != addrOf(4) || len(e.Dials) > 0 || n.members[1].Deadline() != mono.Never {
 		t.Errorf("the effects are %+v, and another member is due at %v", e, n.members[1].Deadline())
 	}
 }
@@ -139,15 +142,42 @@ func TestDistantHolderIsDialledDirectlyAndThenThroughOthers(t *testing.T) {
 	n.members[0].Begin(n.now, wanted)
 	n.run(8 * time.Second)
 	var got []string
-	for _, d := range n.members[0].effects.Dials[:5] {
+	for _, d := range n.members[0].Dials[:5] {
 		got = append(got, fmt.Sprint(d.To.Addr.Port()-1, d.Via != nil))
 	}
 	if want := []string{"5 false", "5 false", "5 false", "5 true", "2 false"}; !slices.Equal(got, want) {
 		t.Errorf("dialled %v, want %v", got, want)
 	}
 	n.members[5].holds = false
-	if n.run(15 * time.Second); n.radius() != history.Everywhere {
-		t.Errorf("with the holder gone, the radius is %d", n.radius())
+	if n.run(history.MissingAfter); n.finding().Ended {
+		t.Error("the wait did not begin again when the holder went")
+	}
+	if n.run(16 * time.Second); !n.finding().Ended {
+		t.Errorf("with the holder gone, it has found %+v", n.finding())
+	}
+}
+
+// Members pass the claim on to each other, and back to the holder.
+func TestClaimDoesNotOutliveItsHolder(t *testing.T) {
+	for seed := range uint64(40) {
+		n := newNetwork(5, seed)
+		for i := 1; i < 5; i++ {
+			for j := max(0, i-2); j < i; j++ {
+				n.link(i, j)
+			}
+		}
+		n.loss = 0.2
+		for _, m := range n.members[:2] {
+			m.Begin(n.now, wanted)
+		}
+		n.run(5 * time.Second)
+		holder := n.members[2+seed%3]
+		holder.holds = true
+		n.run(5*time.Second + time.Duration(n.rng.Int64N(int64(time.Minute))))
+		holder.holds = false
+		if n.run(50 * time.Second); !n.finding().Ended || len(n.members[0].Offers)+len(n.members[0].Dials) == 0 {
+			t.Errorf("seed %d: it has found %+v", seed, n.finding())
+		}
 	}
 }
 
@@ -155,13 +185,43 @@ func TestMemberWithNoNeighboursOrOnlySilentOnesFindsNothing(t *testing.T) {
 	for _, n := range []*network{line(1), line(2)} {
 		n.loss = 1
 		n.members[0].Begin(n.now, wanted)
-		if n.run(time.Minute); n.radius() != 0 {
-			t.Errorf("the radius is %d", n.radius())
+		if n.run(time.Minute); n.finding().Spread {
+			t.Errorf("it has found %+v", n.finding())
 		}
 	}
 }
 
-// In any connected graph and under loss, the search covers the channel exactly if nobody holds the ID.
+func TestMemberThatIsCutOffDuringTheWaitFindsNothingUntilItIsBack(t *testing.T) {
+	n := line(2)
+	n.members[0].Begin(n.now, wanted)
+	n.run(20 * time.Second)
+	n.loss, n.members[1].holds = 1, true
+	for i := range 100 {
+		if n.run(time.Second / 2); n.finding().Ended {
+			t.Fatalf("it has ended after %d steps", i)
+		}
+		n.loss = float64(min(1, max(0, 60-i)))
+	}
+}
+
+func TestSearchThatAMemberHasNoRoomForTakesLonger(t *testing.T) {
+	n := line(4)
+	for i := range uint64(1024) {
+		n.members[2].Receive(n.now, n.members[2].peers[1], frame.Search{ID: wire.ID{Height: 100 + i}, Flags: frame.SearchWanted, Life: time.Minute}, 2)
+	}
+	n.members[3].holds = true
+	n.members[0].Begin(n.now, wanted)
+	for range 80 {
+		if n.run(time.Second); n.finding().Ended {
+			t.Fatal("nobody is said to hold it")
+		}
+	}
+	if len(n.members[0].Dials) == 0 {
+		t.Error("the holder was not found once there was room")
+	}
+}
+
+// In any connected graph and under loss, the search ends exactly if nobody holds the ID.
 func TestFindingIsTrueInRandomGraphs(t *testing.T) {
 	for seed := range uint64(60) {
 		n := newNetwork(2+int(seed)%19, seed)
@@ -172,50 +232,13 @@ func TestFindingIsTrueInRandomGraphs(t *testing.T) {
 		held := seed%2 == 0
 		n.loss, n.members[size-1].holds = 0.3, held
 		n.members[0].Begin(n.now, wanted)
-		for range 300 {
-			if n.run(100 * time.Millisecond); held && n.radius() == history.Everywhere {
+		for range 450 {
+			if n.run(100 * time.Millisecond); held && n.finding().Ended {
 				t.Fatalf("seed %d: nobody is said to hold it", seed)
 			}
 		}
-		if e := n.members[0].effects; held == (len(e.Offers)+len(e.Dials) == 0) || !held && n.radius() != history.Everywhere {
-			t.Errorf("seed %d: held is %v, the radius %d and the effects %+v", seed, held, n.radius(), e)
+		if e := n.members[0].Leads; held == (len(e.Offers)+len(e.Dials) == 0) || !held && !n.finding().Ended {
+			t.Errorf("seed %d: held is %v, the finding %+v and the leads %+v", seed, held, n.finding(), e)
 		}
-	}
-}
-
-func TestMemberBeginsWithFewSearchesAndRunsMoreAsTheyFindNobodyNearby(t *testing.T) {
-	n := newNetwork(2, 1)
-	n.link(0, 1)
-	m := n.members[0]
-	searched := func() int {
-		for height := range uint64(20) {
-			m.Begin(n.now, wire.ID{Height: 1 + height})
-		}
-		n.now = n.now.Add(time.Second)
-		m.Tick(n.now, m.peers)
-		return len(m.out.Take())
-	}
-	if first, unanswered := searched(), searched(); first != 3 || unanswered != 3 {
-		t.Errorf("it runs %d searches, and %d while none is answered", first, unanswered)
-	}
-	for height := range uint64(3) {
-		m.Report(n.now, m.peers[0], frame.Search{ID: wire.ID{Height: 1 + height}})
-	}
-	if searched(); searched() != 9 {
-		t.Error("three searches that got past the neighbour did not let it begin six more")
-	}
-}
-
-func TestLowerSearchesAreNeverKeptOutByHigherOnes(t *testing.T) {
-	n := newNetwork(1, 1)
-	m := n.members[0]
-	for height := uint64(200); height > 100; height-- {
-		id := wire.ID{Height: height}
-		if m.Begin(n.now, id); !m.Finding(n.now, id, nil).Running {
-			t.Fatalf("the search for %v does not run", id)
-		}
-	}
-	if m.Finding(n.now, wire.ID{Height: 200}, nil).Running {
-		t.Error("the highest has not made room")
 	}
 }

@@ -115,7 +115,7 @@ func (s *Shelf) Serve(now mono.Time, out pace.Sender, to *mesh.Peer, ask frame.A
 }
 
 func terms(kind frame.Kind, class pace.Class, page int) pace.Terms {
-	return pace.Terms{Class: class, Life: patience, Key: uint64(kind)<<56 | uint64(page)}
+	return pace.Terms{Class: class, Life: patience, Key: pace.Key(kind, uint64(page))}
 }
 
 // Deadline returns when Tick is next due.

@@ -43,6 +43,16 @@ func TestTrimmerKeepsWhatAnUnconfirmedMessageCites(t *testing.T) {
 	}
 }
 
+func TestTrimmerSparesAMessageForABoundedTime(t *testing.T) {
+	var trimmer Trimmer
+	id, end := wire.ID{Height: 1}, mono.Time(0).Add(spareFor)
+	trimmer.Spare(0, []wire.ID{id})
+	keep := trimmer.Hold(end-1, 0, nil).Keep
+	if _, more := trimmer.Wait(0, 0); !slices.Equal(keep, []wire.ID{id}) || !more || trimmer.Hold(end, 0, nil).Keep != nil {
+		t.Fatalf("it keeps %v, and looks again: %v", keep, more)
+	}
+}
+
 func TestTrimmerTakesReceiptsForAllHeadsAsProof(t *testing.T) {
 	var trimmer Trimmer
 	left, right, later := wire.ID{Height: 8}, wire.ID{Height: 9}, wire.ID{Height: 20}
@@ -50,13 +60,13 @@ func TestTrimmerTakesReceiptsForAllHeadsAsProof(t *testing.T) {
 	if !slices.Equal(trimmer.Prove(0, 10, heads), heads) || trimmer.Prove(0, 30, []wire.ID{later}) != nil {
 		t.Fatal("it should pin the first heads, and no more until they are confirmed")
 	}
-	if trimmer.Confirmed(later) || trimmer.Confirmed(left) || trimmer.Confirmed(left) || trimmer.Hold(0, 30, nil).Proven != 0 {
+	if trimmer.Confirmed(later) || trimmer.Confirmed(left) || trimmer.Confirmed(left) || trimmer.Proven() != 0 {
 		t.Fatal("one head of two proves nothing")
 	}
-	if !trimmer.Confirmed(right) || trimmer.Hold(0, 30, nil).Proven != 10 {
+	if !trimmer.Confirmed(right) || trimmer.Proven() != 10 {
 		t.Fatal("both heads prove the log as it was when they were pinned")
 	}
-	if len(trimmer.Prove(0, 30, []wire.ID{later})) != 1 || !trimmer.Confirmed(later) || trimmer.Hold(0, 30, nil).Proven != 30 {
+	if len(trimmer.Prove(0, 30, []wire.ID{later})) != 1 || !trimmer.Confirmed(later) || trimmer.Proven() != 30 {
 		t.Fatal("the next proof did not follow")
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // jitter measures how much delays differ by chance. Queues that come and go make them differ too, so it takes
-// three measures, of which a queue on the way out, one on the way back, or both leave at least one alone.
+// three measures. Wherever the queues are, at least one of the three is free of them.
 type jitter struct {
 	// out and in are the mean changes from one sample to the next, on the way out and on the echoes' way back.
 	out, in time.Duration
@@ -52,14 +52,17 @@ func (j *jitter) smooth(mean *time.Duration, change time.Duration) {
 // mean returns the jitter on the way out.
 func (j *jitter) mean() time.Duration { return j.given(j.out) }
 
-// given returns the jitter, for such a mean change on the way out. Jitter is much the same both ways, so it
-// is the greater of the two changes, as far as the other measures bear that out.
+// given returns the jitter, for such a mean change on the way out. Jitter is much the same both ways, so it is the
+// greater of the two changes, as far as the lesser one and the overtaking bear that out.
 func (j *jitter) given(out time.Duration) time.Duration {
 	return min(max(out, j.in), 2*min(out, j.in)+link.Tick, slightJitter+4*j.overtaking)
 }
 
 // error returns by how much a sample may understate its wait, since a link's least delay is only the least seen.
 func (j *jitter) error() time.Duration { return j.mean() + 4*link.Tick }
+
+// spread returns the range over which jitter spreads delays, and so the longest wait that it can hide.
+func (j *jitter) spread() time.Duration { return 3*j.mean() + 4*link.Tick }
 
 // luck returns the delay that all of n samples exceed by jitter alone, once in about ten thousand times. Delays
 // that differ by jitter on average are spread over three times that, and (1 - 9/(n+4))^n is about that rare.

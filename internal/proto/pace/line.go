@@ -33,10 +33,6 @@ type line struct {
 	// queued holds the samples that met a queue, and were sent after the last one that did not, at clearAt.
 	queued  samples
 	clearAt mono.Time
-	// provedClearAt is when the last stamp was sent that met no queue, on a link that can tell, or 0.
-	// The odometer then stood at provedClearAfter.
-	provedClearAt    mono.Time
-	provedClearAfter uint32
 	// trainAt is when the last train was sent, or 0.
 	trainAt mono.Time
 	// forming is true if the latest sample waited longer than any jitter, though it may be too soon to cut.
@@ -75,7 +71,7 @@ func (l *line) pace() flow.Limit {
 }
 
 // tolerated returns the queue that is not yet congestion.
-func (l *line) tolerated() time.Duration { return max(l.target, duration(leastQueued/l.limit)) }
+func (l *line) tolerated() time.Duration { return max(l.target, mono.Seconds(leastQueued/l.limit)) }
 
 // delivered returns the share of what was sent that the line took. It means something only while there is a queue.
 func (l *line) delivered() float64 { return min(1, l.lately/l.arrived) }
@@ -91,12 +87,12 @@ func (l *line) quorum() int {
 	return l.witnesses
 }
 
-// suspects reports whether the queued samples show more than jitter would, so far.
+// suspects reports whether the samples that have waited did so for longer than jitter explains.
 func (l *line) suspects() bool {
 	return len(l.queued) > 0 && l.queued.least() > luck(l.jitter.mean(), len(l.queued))
 }
 
-// overrules reports whether a link that can tell has shown a far longer queue than s, which is from one that cannot.
+// overrules reports whether s is from an uncalibrated link, and a calibrated one has just shown a far longer queue.
 func (l *line) overrules(s link.Sample) bool {
 	return !s.Calibrated && slices.ContainsFunc(l.queued, func(known sample) bool {
 		return known.Calibrated && known.Queue-luck(l.jitter.mean(), 1) > 2*s.Queue && s.Sent.Sub(known.Sent) < time.Second
@@ -106,7 +102,7 @@ func (l *line) overrules(s link.Sample) bool {
 // stands reports whether a queue on this line may explain the wait of a stamp that was sent at that time.
 func (l *line) stands(sent mono.Time) bool { return sent <= l.cut.at || l.queued.seenBy(l.witnesses) }
 
-// sent records a packet.
+// sent records a packet in the odometer.
 func (l *line) sent(now mono.Time, p *mesh.Peer, bytes int, stamp link.Stamp) {
 	if stamp.Urgent() {
 		l.askedAt, l.askedAfter = now, l.bytes
@@ -120,14 +116,14 @@ func (l *line) sent(now mono.Time, p *mesh.Peer, bytes int, stamp link.Stamp) {
 	}
 }
 
-// mayAsk reports whether another urgent stamp is worth its echo: once in a target's time, by the clock or by the
-// bytes of a burst, and on a slow line that is full, for each packet.
+// mayAsk reports whether another urgent stamp is worth its echo. One is for every uplinkTarget of sending, in time or
+// in the bytes of a burst, and for every burstTime while frames wait.
 func (l *line) mayAsk(now mono.Time) bool {
 	bytes, elapsed := float64(l.bytes-l.askedAfter), now.Sub(l.askedAt)
 	if len(l.queued) > 0 && l.forming && l.delivered() < 1/daring {
-		return elapsed >= grain // most are being dropped
+		return elapsed >= grain // most stamps are being dropped
 	}
-	inBurst := duration(bytes / min(l.limit, max(l.proven, Allowance)))
+	inBurst := mono.Seconds(bytes / min(l.limit, max(l.proven, Allowance)))
 	return bytes >= leastBurst && max(elapsed, 2*inBurst) >= uplinkTarget || l.held && elapsed >= burstTime
 }
 
@@ -141,14 +137,15 @@ func (l *line) echoed(now mono.Time, p *mesh.Peer, s link.Sample) (backlog float
 	s.Queue -= l.foreign
 	// What was sent before a cut may have been dropped, and proves nothing.
 	rate := before.explain(l.cut.at, s.Queue+l.jitter.error())
-	if l.observe(now, s); s.Calibrated && !l.forming && s.Sent > l.provedClearAt {
-		l.provedClearAt, l.provedClearAfter = s.Sent, before.sent()
+	if rate >= roomy && l.proven < roomy { // this proof would lift the allowance, so it must hold whatever the jitter hid
+		rate = before.explain(l.cut.at, s.Queue+l.jitter.spread())
 	}
+	l.observe(now, s)
 	switch {
 	case s.Sent <= l.cut.at:
 		return 0, l.undoCut(s)
 	case s.Queue <= l.tolerated() && !s.Calibrated && l.suspects(), l.overrules(s):
-		// Its link may have come up behind the queue that others show.
+		// This link may have come up behind the queue that the others show, so it cannot say that there is none.
 	case s.Queue <= l.tolerated():
 		l.clearAt = max(l.clearAt, s.Sent)
 		l.queued = slices.DeleteFunc(l.queued, func(old sample) bool { return old.Sent <= s.Sent })
@@ -158,35 +155,28 @@ func (l *line) echoed(now mono.Time, p *mesh.Peer, s link.Sample) (backlog float
 		if backlog, changed = l.cutIfCongested(now); changed {
 			return backlog, true
 		}
-		if rate *= l.delivered(); len(l.queued) > witnesses {
+		rate *= l.delivered()
+		if len(l.queued) > witnesses {
 			rate = min(rate, l.queued.rate(1)) // the queue may be full by now
 		}
 	}
 	l.rise(now, s)
-	if !s.Calibrated { // its wait may be hidden, but not for long
+	if !s.Calibrated { // such a link may hide the wait behind a burst, but not that behind a second of sending
 		rate = min(rate, before.average(s.Queue)*l.delivered())
 	}
 	l.prove(now, l.proofs.add(rate))
 	return 0, false
 }
 
-// idle reports whether a stamp can have waited only briefly behind what was sent before it. A link that has had
-// no such stamp may take a queue for its least delay, and would prove too much.
+// idle reports whether a stamp can have waited only briefly behind what was sent before it. Such a stamp calibrates its
+// link. Until then the link may take a queue for its least delay, and would prove too high a rate.
 func (l *line) idle(p *mesh.Peer, sent mono.Time) bool {
-	if len(l.queued) >= witnesses { // others may be filling it
-		return false
-	}
 	before, known := l.find(sent, p.Slot), l.proven
-	switch {
-	case before == nil:
-		return false
-	case l.knee > 0:
-	case l.provedClearAt == 0 || sent.Sub(l.provedClearAt) < lasting || int32(before.sent()-l.provedClearAfter) < unwatched:
+	if l.knee == 0 {
 		known = max(known, likely)
-	default: // the line may have slowed since its proof
-		known = likely
 	}
-	return before.explain(mono.LongAgo, l.target/2) <= known
+	// If several samples have waited, other senders may be filling the queue.
+	return before != nil && len(l.queued) < witnesses && before.explain(mono.LongAgo, l.target/2) <= known
 }
 
 // observe updates what is usual on the line.
@@ -217,17 +207,18 @@ func (l *line) rise(now mono.Time, s link.Sample) {
 	}
 }
 
-// prove notes that the line has carried a rate. While the limit is still climbing from a cut, that is no reason
-// to leap: a burst shows all of a line that others share.
+// prove notes that the line has carried a rate. While the limit is still climbing from a cut, a proof does not
+// raise it: a burst can get all of a shared line for a moment, and the others would lose their part.
 func (l *line) prove(now mono.Time, rate float64) {
 	climbing := now.Sub(l.changedAt) < settling && now.Sub(l.cut.at) < forgetQueue
 	if climbing {
 		rate = min(rate, l.limit)
 	}
-	if l.proven = max(l.proven, rate); l.proven > l.knee*daring {
+	l.proven, l.limit = max(l.proven, rate), max(l.limit, rate*usable)
+	if l.proven > l.knee*daring {
 		l.knee = 0
 	}
-	if l.limit = max(l.limit, rate*usable); l.knee == 0 && !climbing {
+	if l.knee == 0 && !climbing {
 		l.limit = max(l.limit, daring*rate)
 	}
 }

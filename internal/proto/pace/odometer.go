@@ -101,5 +101,3 @@ func (p past) average(waited time.Duration) float64 {
 	first := p[firstFrom(p, last.at.Add(-time.Second))]
 	return float64(last.bytes-first.bytes) / (time.Second + waited).Seconds()
 }
-
-func duration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }

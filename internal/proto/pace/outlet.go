@@ -2,9 +2,11 @@ package pace
 
 import (
 	"net/netip"
+	"slices"
 	"sync"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/base/ranked"
 	"kestrel.example/skein/internal/net/mesh"
 )
 
@@ -16,9 +18,9 @@ const smallFrame = 128
 
 // frame is a frame that waits.
 type frame struct {
-	next *frame
 	data []byte
-	// Frames that were queued together share a packet only if they are of the same turn. Apart begins the next.
+	// Frames that were queued at the same time, born, share a packet only if their turn is the same too. A frame
+	// with Terms.Apart begins a new turn, so that one lost packet does not take both copies.
 	born    mono.Time
 	turn    uint16
 	class   Class
@@ -44,34 +46,10 @@ func framePool(bytes int) *sync.Pool {
 
 func (f *frame) free() { framePool(cap(f.data)).Put(f) }
 
-// frames is a list, oldest first.
+// frames is a list, oldest first, and the sum of its bytes.
 type frames struct {
-	head, tail *frame
-	bytes      int
-}
-
-// insert puts f after before, or first if that is nil.
-func (l *frames) insert(before, f *frame) {
-	if before == nil {
-		f.next, l.head = l.head, f
-	} else {
-		f.next, before.next = before.next, f
-	}
-	if l.bytes += len(f.data); f.next == nil {
-		l.tail = f
-	}
-}
-
-// remove takes out f, which follows before.
-func (l *frames) remove(before, f *frame) {
-	if before == nil {
-		l.head = f.next
-	} else {
-		before.next = f.next
-	}
-	if l.bytes -= len(f.data); f.next == nil {
-		l.tail = before
-	}
+	all   []*frame
+	bytes int
 }
 
 // outlet holds one channel's frames for one receiver. It exists only while there are any.
@@ -81,19 +59,22 @@ type outlet struct {
 	addr  netip.AddrPort
 	lists [lingering + 1]frames
 
-	// For each class, ringed says whether the outlet stands in its ring, and behind who stands next.
+	// For each class, ringed says whether the outlet is in that class's ring, and behind is the next outlet there.
 	ringed [lingering]bool
 	behind [lingering]*outlet
 	// heldUntil, unless zero, is when the path to the receiver takes more than Control frames again.
 	heldUntil mono.Time
-	// due is when a lingering frame or the hold next ends. While there is one, timer is its place in the heap, plus one.
-	due   mono.Time
-	timer int
+	// due is when a lingering frame or the hold next ends. Until then the outlet has a place among the timers.
+	due mono.Time
+	ranked.Place
 
 	// lastBorn and lastTurn are those of the latest frame.
 	lastBorn mono.Time
 	lastTurn uint16
 }
+
+// Before puts the outlet that is due first at the front of the timers.
+func (o *outlet) Before(other *outlet) bool { return o.due < other.due }
 
 // room returns the most bytes that one packet holds.
 func (o *outlet) room() int {
@@ -108,16 +89,14 @@ func (o *outlet) ready(list Class) bool {
 	return list == Control || list < lingering && o.heldUntil == 0
 }
 
-// withKey returns the frame of a key, its list and the frame before it.
-func (o *outlet) withKey(key uint64) (list Class, before, f *frame) {
+// withKey returns the list that has the frame of a key, and the frame's index there, or -1.
+func (o *outlet) withKey(key uint64) (list Class, at int) {
 	for list := range o.lists {
-		for before, f = nil, o.lists[list].head; f != nil; before, f = f, f.next {
-			if f.key == key {
-				return Class(list), before, f
-			}
+		if at := slices.IndexFunc(o.lists[list].all, func(f *frame) bool { return f.key == key }); at >= 0 {
+			return Class(list), at
 		}
 	}
-	return 0, nil, nil
+	return 0, -1
 }
 
 // ring is the outlets that take turns in one class.
@@ -137,30 +116,5 @@ func (r *ring) pop(class Class) *outlet {
 	if r.head, o.ringed[class] = o.behind[class], false; r.head == nil {
 		r.tail = nil
 	}
-	return o
-}
-
-// timers is a heap of outlets, by due.
-type timers []*outlet
-
-func (t *timers) Len() int           { return len(*t) }
-func (t *timers) Less(i, j int) bool { return (*t)[i].due < (*t)[j].due }
-
-func (t *timers) Swap(i, j int) {
-	h := *t
-	h[i], h[j] = h[j], h[i]
-	h[i].timer, h[j].timer = i+1, j+1
-}
-
-func (t *timers) Push(x any) {
-	o := x.(*outlet)
-	*t = append(*t, o)
-	o.timer = len(*t)
-}
-
-func (t *timers) Pop() any {
-	last := len(*t) - 1
-	o := (*t)[last]
-	(*t)[last], *t, o.timer = nil, (*t)[:last], 0
 	return o
 }

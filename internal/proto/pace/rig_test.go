@@ -36,7 +36,7 @@ func (b *bottleneck) pass(now mono.Time, bytes int) (mono.Time, bool) {
 		return 0, false
 	}
 	b.carried += bytes
-	b.idleAt = now.Add(wait + duration(float64(bytes)/b.rate))
+	b.idleAt = now.Add(wait + mono.Seconds(float64(bytes)/b.rate))
 	return b.idleAt, true
 }
 

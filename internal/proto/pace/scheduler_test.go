@@ -282,7 +282,7 @@ func TestRandomFramesLeaveOnceOrAreCountedAsDropped(t *testing.T) {
 				delete(waiting, data)
 			}
 		}
-		if sure > 0 && len(waiting) != int(s.Dropped()) || s.bytes|s.liveBytes|s.historyBytes|s.outlets|s.activeCount|len(s.timers) != 0 {
+		if sure > 0 && len(waiting) != int(s.Dropped()) || s.bytes|s.liveBytes|s.historyBytes|s.outlets|len(s.active)|len(s.timers) != 0 {
 			t.Fatalf("seed %d: %d frames never left, and the scheduler ends as %+v", seed, len(waiting), s.Scheduler)
 		}
 	}
@@ -305,4 +305,28 @@ func BenchmarkRelay(b *testing.B) {
 		s.run(70 * ms)
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(s.peers)), "ns/frame")
+}
+
+func TestOnlyAFewFirstCopiesGoOnCreditAndOnlyWhileNoLimitIsKnown(t *testing.T) {
+	for _, c := range []struct {
+		limited             bool
+		links, copies, sent int
+	}{{false, 2, 2, 2}, {false, 2, 20, 0}, {true, 2, 2, 0}, {false, 12, 2, 0}} {
+		s := newScript(c.links)
+		if c.limited {
+			s.limit(Allowance)
+		}
+		q := s.Open(s)
+		for range 100 {
+			q.Send(s.now, s.peers[0], in(Answer), full("a"))
+		}
+		s.run(0)
+		for range c.copies {
+			q.Send(s.now, s.peers[1], in(Publish), full("p"))
+		}
+		waits := q.Wait(s.now, Publish) > 0
+		if s.run(0); s.count("p") != 1000*c.sent || waits != (c.sent == 0) {
+			t.Errorf("%+v: %d bytes have left, and Wait says %v", c, s.count("p"), waits)
+		}
+	}
 }

@@ -6,70 +6,43 @@ import (
 	"kestrel.example/skein/internal/net/mesh"
 )
 
-// claim is the greatest height that a neighbour has said it has.
-type claim struct {
-	known bool
-	top   uint64
-}
-
-// Claims holds what the neighbours say of how far the channel has come. The zero value is ready.
+// Claims holds what the last few neighbours that spoke said of how far the channel has come. The zero value is ready.
 type Claims struct {
-	links mesh.Table[claim]
-	known int
-	// recent holds the last few neighbours that spoke, the latest last, and tops their tops, ascending.
-	recent []*mesh.Peer
-	tops   []uint64
+	recent []claim  // the latest last
+	tops   []uint64 // of recent, ascending
 }
 
-// Any reports whether any neighbour has made a claim.
-func (c *Claims) Any() bool { return c.known > 0 }
+type claim struct {
+	from *mesh.Peer
+	top  uint64
+}
 
-// Usual returns the greatest height that at least half of the recent claims reach, so that one liar cannot set it.
-// Of two, it is the lesser.
-func (c *Claims) Usual() uint64 {
+// Any reports whether there is a claim.
+func (c *Claims) Any() bool { return len(c.tops) > 0 }
+
+// Agreed returns the greatest height that two of the recent claims reach, so that one liar cannot set it, or the
+// height of the only claim. A majority would not do: members that are behind hear most often from each other.
+func (c *Claims) Agreed() uint64 {
 	if len(c.tops) == 0 {
 		return 0
 	}
-	return c.tops[(len(c.tops)-1)/2]
-}
-
-// Highest returns the greatest height that a recent claim reaches.
-func (c *Claims) Highest() uint64 {
-	if len(c.tops) == 0 {
-		return 0
-	}
-	return c.tops[len(c.tops)-1]
+	return c.tops[max(0, len(c.tops)-2)]
 }
 
 // Take takes the top of a neighbour's summary.
 func (c *Claims) Take(from *mesh.Peer, top uint64) {
-	c.forget(from)
-	*c.links.At(from), c.known = claim{true, top}, c.known+1
+	c.Down(from)
 	if len(c.recent) == recentClaims {
-		c.recent = slices.Delete(c.recent, 0, 1)
+		c.Down(c.recent[0].from)
 	}
-	c.recent = append(c.recent, from)
-	c.rank()
+	i, _ := slices.BinarySearch(c.tops, top)
+	c.recent, c.tops = append(c.recent, claim{from, top}), slices.Insert(c.tops, i, top)
 }
 
-// Down forgets a neighbour.
+// Down forgets a neighbour's claim.
 func (c *Claims) Down(p *mesh.Peer) {
-	c.forget(p)
-	c.rank()
-}
-
-func (c *Claims) forget(p *mesh.Peer) {
-	if c.links.At(p).known {
-		c.known--
+	if i := slices.IndexFunc(c.recent, func(old claim) bool { return old.from == p }); i >= 0 {
+		rank := slices.Index(c.tops, c.recent[i].top)
+		c.recent, c.tops = slices.Delete(c.recent, i, i+1), slices.Delete(c.tops, rank, rank+1)
 	}
-	c.links.Reset(p)
-	c.recent = slices.DeleteFunc(c.recent, func(other *mesh.Peer) bool { return other == p })
-}
-
-func (c *Claims) rank() {
-	c.tops = c.tops[:0]
-	for _, p := range c.recent {
-		c.tops = append(c.tops, c.links[p.Slot].top)
-	}
-	slices.Sort(c.tops)
 }

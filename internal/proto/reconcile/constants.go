@@ -35,14 +35,14 @@ const (
 	// Heads must stay as they are for leastLull before they are compared. By then a bundle that is spreading has
 	// reached the neighbours. Over livelyRate changes a second, that is lullGaps usual gaps, up to mostLull.
 	leastLull, mostLull, livelyRate, lullGaps = 250 * time.Millisecond, 600 * time.Millisecond, 2, 4
+	// While the heads change over restlessRate times a second, only the highest is named: the next bundle cites the
+	// others, and a stream that starts would otherwise send every new link a long list. All are named after a lull.
+	restlessRate = 1
 	// period is how often a watched link is told while the heads keep changing, and slowPeriod any other.
 	period, slowPeriod = time.Second, 30 * time.Second
 	// A summary is repeated promptTries times a timeout apart, then twice as rarely each time up to longestRetry.
 	promptTries, longestRetry = 3, time.Minute
 )
-
-// headsLimit is the heads a second that are named to one neighbour, about 1 kbit/s. Beyond it only the highest is.
-var headsLimit = flow.Limit{Rate: 6, Burst: 128}
 
 // wasteLimit is the IDs a second that may be listed although they were known, about 32 kbit/s. A session counts for
 // sessionCost. So a member that is stuck does not add to the load that holds it up.

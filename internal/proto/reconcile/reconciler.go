@@ -1,9 +1,10 @@
 // Package reconcile finds out which bundles a neighbour has and this member lacks.
 //
-// Summaries show that two neighbours differ (summaries.go). When a gap proves deeper than one bundle, the member
-// that has it compares fingerprints of ranges of IDs with one neighbour, downwards from the gap until a range
-// agrees. The neighbour lists a range that differs, or has it split if both hold much of it. It keeps no state,
-// and each verdict stands by itself, so a lost packet costs only its own span.
+// Summaries show that two neighbours differ (summaries.go), and a round of them that a member is up to date (sync.go).
+//
+// When a gap proves deeper than one bundle, the member that has it compares fingerprints of ranges of IDs with one
+// neighbour, downwards from the gap until a range agrees. The neighbour lists a range that differs, or has it split
+// if both hold much of it. It keeps no state, and each verdict stands by itself, so a lost packet costs only its own span.
 package reconcile
 
 import (
@@ -217,7 +218,7 @@ func (r *Reconciler) ask(now mono.Time, s *session) {
 	s.out, s.heard, s.listed, s.due = true, 0, 0, now.Add(timeout+r.out.Wait(now, pace.Control))
 	r.scratch = c.Append(r.scratch[:0])
 	r.Bytes += uint64(len(r.scratch))
-	r.out.Send(now, s.peer, pace.Terms{Life: timeout, Key: uint64(frame.KindCompare) << 56}, r.scratch)
+	r.out.Send(now, s.peer, pace.Terms{Life: timeout, Key: pace.Key(frame.KindCompare, 0)}, r.scratch)
 	if s.pages <= firstPages && s.silences == 0 { // all else waits for these rounds, and their replies are small
 		r.out.Send(now, s.peer, pace.Terms{Class: pace.Spare, Life: timeout / 2, Apart: true}, r.scratch)
 	}

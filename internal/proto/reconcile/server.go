@@ -1,6 +1,8 @@
 package reconcile
 
 import (
+	"slices"
+
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
@@ -13,17 +15,12 @@ func (r *Reconciler) scan(span frame.Span, limit int) []wire.ID {
 	var ids []wire.ID
 	for from, step := span.From, frame.PageSize+1; len(ids) < limit; step *= 4 {
 		step = min(step, limit-len(ids))
-		page := r.view.List(from, span.To.Height+1, make([]wire.ID, 0, step))
-		for _, id := range page {
-			if id.Compare(span.To) >= 0 {
-				return ids
-			}
-			ids = append(ids, id)
+		room := len(ids) + step
+		ids = r.view.List(from, span.To.Height+1, slices.Grow(ids, step)[:len(ids):room])
+		if end, _ := slices.BinarySearchFunc(ids, span.To, wire.ID.Compare); end < room {
+			return ids[:end]
 		}
-		if len(page) < step {
-			break
-		}
-		from = page[len(page)-1].Next()
+		from = ids[room-1].Next()
 	}
 	return ids
 }

@@ -56,6 +56,6 @@ func (s *stream) follows(now mono.Time, links int) bool {
 	if s.run < leastRun || now >= s.stallsAt() {
 		return false
 	}
-	fast := stallGaps*s.gap <= mostLull // the next cite comes as soon as a summary would
+	fast := stallGaps*s.gap <= period // the next cite comes as soon as a summary would
 	return fast || s.gap < slowestGap && links >= leastSources && s.wary == 0
 }

@@ -1,9 +1,11 @@
 package reconcile
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/base/flow"
@@ -14,47 +16,56 @@ import (
 	"kestrel.example/skein/internal/proto/pace"
 )
 
-// Contents is what a summary describes.
-type Contents interface {
+// Member is what a Syncer may ask about its member.
+type Member interface {
 	// DurableHeads returns the heads of what is on disk, in ascending order.
 	DurableHeads() []wire.ID
+	// Report returns what an answer adds to those heads: further IDs that Sync must wait for, and flags.
+	Report() ([]wire.ID, frame.SummaryFlags)
 	// Floor returns the height under which the log is not whole.
 	Floor() uint64
-	// Delivered reports whether id is in the log.
+	// Delivered reports whether id is in the log, and Settled whether it is on disk too or will never come.
 	Delivered(id wire.ID) bool
-	// Peers returns the links that are up.
+	Settled(id wire.ID) bool
+	// Peers returns the links that are up, oldest first. Unreached reports whether further known members are being dialled.
 	Peers() []*mesh.Peer
+	Unreached() bool
+	// ToAsk returns the same links, in the order in which a round asks them.
+	ToAsk() []*mesh.Peer
 }
 
 // exchange is the state of the summaries on one link.
 type exchange struct {
+	// known is true once the neighbour has sent a summary.
 	known bool
-	// watching is true if this member has asked to hear of changes promptly, told if it has said so since
-	// that last changed, and watched if the neighbour has asked.
+	// watching is true if this member wants to hear of the neighbour's changes promptly, and told if it has said so
+	// since that last changed. Watched is true if the neighbour wants the same.
 	watching, told, watched bool
-	// theirs is the neighbour's digest, sent the last one sent to it, and acked the last that it has all of.
+	// theirs is the neighbour's digest, sent the last digest sent to it, and acked the last whose heads it has all.
 	theirs, sent uint64
 	acked        uint32
 	sentAt       mono.Time
-	tries        int // of the digest sent
-	turn         int // the next head to send, when they do not all fit
-	named        flow.Bucket
-	// pushed is the digest of the last bundle that it pushed, taken as a lone head, until that is acked.
+	tries        int // how often the digest in sent has asked for a reply
+	turn         int // the index of the next head to send, when they do not all fit
+	// pushed is the digest of the last bundle that the neighbour pushed, taken as a lone head, until that is acked.
 	pushed uint64
 }
 
-// Summaries tells each neighbour of this member's heads until it has them all. So the loss of a channel's last
+// Syncer exchanges summaries with a member's neighbours, and runs its rounds of Sync (sync.go).
+//
+// It tells each neighbour of this member's heads until the neighbour has them all. So the loss of a channel's last
 // message is noticed, and a channel in which nothing happens costs nothing.
 //
 // Each member watches a few neighbours, and the two ends of a watched link tell each other promptly. That reaches
 // everybody at a cost that does not grow with the number of links. The other links are told every slowPeriod.
 // A member that follows a stream watches nobody, since the next bundle's cite shows what it has lost.
-type Summaries struct {
+type Syncer struct {
+	rounds
 	// Bytes counts the frames that it has queued.
 	Bytes uint64
 
 	out       pace.Sender
-	contents  Contents
+	member    Member
 	rand      *rand.Rand
 	exchanges mesh.Table[exchange]
 	watching  int // links
@@ -67,19 +78,22 @@ type Summaries struct {
 	// lullAt is when the heads will have been still for long enough, and lulled is true once that has been acted on.
 	lullAt, due mono.Time
 	lulled      bool
-	// changedAt is when they first changed after a lull.
+	// changedAt is when the heads first changed after a lull.
 	changedAt mono.Time
 	scratch   []byte
 }
 
-// NewSummaries returns the summaries of one channel.
-func NewSummaries(out pace.Sender, contents Contents, rand *rand.Rand) *Summaries {
-	return &Summaries{out: out, contents: contents, rand: rand, due: mono.Never, lulled: true, changedAt: mono.LongAgo, stream: stream{arrivedAt: mono.LongAgo}}
+// NewSyncer returns the Syncer of a member that has just started, and so wants a round.
+func NewSyncer(out pace.Sender, member Member, rand *rand.Rand) *Syncer {
+	return &Syncer{
+		rounds: rounds{wanted: 1, current: 1, roundDue: mono.Never}, out: out, member: member, rand: rand,
+		due: mono.Never, lulled: true, changedAt: mono.LongAgo, stream: stream{arrivedAt: mono.LongAgo},
+	}
 }
 
 // Deadline returns when Tick is next due.
-func (s *Summaries) Deadline() mono.Time {
-	due := s.due
+func (s *Syncer) Deadline() mono.Time {
+	due := min(s.due, s.roundDue)
 	if !s.lulled {
 		due = min(due, s.lullAt)
 	}
@@ -90,30 +104,39 @@ func (s *Summaries) Deadline() mono.Time {
 }
 
 // Up greets a new neighbour.
-func (s *Summaries) Up(now mono.Time, p *mesh.Peer) {
+func (s *Syncer) Up(now mono.Time, p *mesh.Peer) {
 	s.exchanges.Reset(p)
-	if s.watching < s.wanted() {
+	if s.watching < s.toWatch() {
 		s.exchanges.At(p).watching, s.watching = true, s.watching+1
 	}
 	s.send(now, p, frame.Summary{Flags: frame.SummaryAsks}, 0)
+	if len(s.member.Peers()) == 1 {
+		s.linkedAt, s.dialledAll = now, false
+	}
+	s.Changed(now)
 }
 
-// Down forgets a neighbour.
-func (s *Summaries) Down(now mono.Time, p *mesh.Peer) {
+// Down forgets a neighbour, which has left the member's peers.
+func (s *Syncer) Down(now mono.Time, p *mesh.Peer) {
 	if s.exchanges.At(p).watching {
 		s.watching, s.due = s.watching-1, now
 	}
 	s.exchanges.Reset(p)
+	s.questions = slices.DeleteFunc(s.questions, func(q question) bool { return q.to == p })
+	s.Changed(now)
+	if len(s.member.Peers()) == 0 {
+		s.LostTouch(now)
+	}
 }
 
 // SetEager says whether many neighbours are to be watched, as by a member that looks for sources of history.
-func (s *Summaries) SetEager(now mono.Time, eager bool) {
+func (s *Syncer) SetEager(now mono.Time, eager bool) {
 	if eager != s.eager {
 		s.eager, s.due = eager, now
 	}
 }
 
-func (s *Summaries) wanted() int {
+func (s *Syncer) toWatch() int {
 	switch {
 	case s.eager:
 		return eagerlyWatched
@@ -124,16 +147,16 @@ func (s *Summaries) wanted() int {
 }
 
 // Arrived notes a new bundle from a neighbour, and whether the member had to ask for it.
-func (s *Summaries) Arrived(now mono.Time, asked bool) { s.stream.arrived(now, asked) }
+func (s *Syncer) Arrived(now mono.Time, asked bool) { s.stream.arrived(now, asked) }
 
-// Changed notes that the heads on disk, or the floor, may have changed.
-func (s *Summaries) Changed(now mono.Time) {
+// HeadsChanged notes that the heads on disk, or the floor, may have changed.
+func (s *Syncer) HeadsChanged(now mono.Time) {
 	s.changes.Add(now, changeMemory, 1)
 	s.stream.loggedAt = now
 	wait := leastLull
 	// In a lively channel the next bundle shows what was lost, at no cost.
 	if rate := s.changes.Rate(now, changeMemory); rate > livelyRate {
-		wait = min(max(time.Duration(lullGaps/rate*float64(time.Second)), leastLull), mostLull)
+		wait = min(max(mono.Seconds(lullGaps/rate), leastLull), mostLull)
 	}
 	if s.lulled {
 		s.changedAt = now
@@ -143,8 +166,8 @@ func (s *Summaries) Changed(now mono.Time) {
 		return
 	}
 	s.owesAcks = false
-	for _, p := range s.contents.Peers() {
-		if e := s.exchanges.At(p); e.pushed == s.current() {
+	for _, p := range s.member.Peers() {
+		if e := s.exchanges.At(p); e.pushed == s.ownDigest() {
 			e.theirs, e.pushed = e.pushed, 0
 			if s.prompt(now, e) {
 				s.send(now, p, frame.Summary{}, 0)
@@ -153,28 +176,62 @@ func (s *Summaries) Changed(now mono.Time) {
 	}
 }
 
-// Receive takes a neighbour's summary, and answers it if it asks. The caller looks at its heads.
-func (s *Summaries) Receive(now mono.Time, from *mesh.Peer, got *frame.Summary) {
+// Receive takes a neighbour's summary, and replies if it asks. An answer names the IDs in also too.
+// The caller looks at its heads.
+func (s *Syncer) Receive(now mono.Time, from *mesh.Peer, got *frame.Summary, also ...wire.ID) {
 	e := s.exchanges.At(from)
-	e.known, e.theirs, e.watched = true, got.Digest, got.Flags&frame.SummaryWatches != 0
-	if got.Flags&frame.SummaryAcks != 0 {
+	e.known, e.theirs, e.watched = true, got.Digest, got.Flags.Has(frame.SummaryWatches)
+	if got.Flags.Has(frame.SummaryAcks) {
 		e.acked = got.Ack
 	}
-	// One that has just left is crossing theirs, and says all that a reply would.
-	crossed := e.sent == s.current() && e.theirs == e.sent && now.Sub(e.sentAt) < from.RTT()
-	if got.Flags&frame.SummaryAsks != 0 && !crossed {
-		var reply frame.Summary
-		if got.Digest != s.current() && s.hasAll(got) {
-			reply = frame.Summary{Flags: frame.SummaryAcks, Ack: uint32(got.Digest)}
-		}
-		s.send(now, from, reply, 0)
+	if got.Flags.Has(frame.SummaryAnswer) {
+		s.takeAnswer(now, from, got)
+	}
+	// If an equal summary has just left, it is crossing this one and says all that a plain reply would.
+	crossed := e.sent == s.ownDigest() && e.theirs == e.sent && now.Sub(e.sentAt) < from.RTT()
+	switch {
+	case got.Flags.Has(frame.SummaryQuestion):
+		s.answer(now, from, got, also)
+	case got.Flags.Has(frame.SummaryAsks) && !crossed:
+		s.send(now, from, s.replyTo(got), 0)
 	}
 	s.due = min(s.due, s.next(now, from))
 }
 
+// replyTo begins a reply. It acks a digest that differs from this member's, if all of its heads are in the log.
+func (s *Syncer) replyTo(got *frame.Summary) frame.Summary {
+	lacks := func(id wire.ID) bool { return !s.member.Delivered(id) }
+	if got.Digest == s.ownDigest() || got.Flags.Has(frame.SummaryPartial) || slices.ContainsFunc(got.Heads, lacks) {
+		return frame.Summary{}
+	}
+	return frame.Summary{Flags: frame.SummaryAcks, Ack: uint32(got.Digest)}
+}
+
+// answer sends the page of heads that a question asks for. Pages ascend, so a head that stops being one between two
+// pages is covered by a higher head on a later page.
+func (s *Syncer) answer(now mono.Time, to *mesh.Peer, question *frame.Summary, also []wire.ID) {
+	extra, flags := s.member.Report()
+	heads := slices.Concat(s.member.DurableHeads(), extra, also)
+	slices.SortFunc(heads, wire.ID.Compare)
+	heads = slices.Compact(heads)
+	from, _ := slices.BinarySearchFunc(heads, question.After.Next(), wire.ID.Compare)
+	reply := s.replyTo(question)
+	reply.Flags, reply.Serial = reply.Flags|flags|frame.SummaryAnswer, question.Serial
+	name(&reply, heads, from)
+	s.transmit(now, to, reply, 0)
+}
+
+// name puts as many heads in a summary as fit, from an index on.
+func name(summary *frame.Summary, heads []wire.ID, from int) {
+	summary.Heads = heads[from:min(len(heads), from+frame.MaxSummaryHeads)]
+	if len(summary.Heads) < len(heads) {
+		summary.Flags |= frame.SummaryPartial
+	}
+}
+
 // Pushed notes that a neighbour has sent or offered a bundle unasked. In a calm channel that bundle is mostly the only head,
 // so the neighbour needs no summary of it. It needs an ack, unless this member's own push has crossed it.
-func (s *Summaries) Pushed(now mono.Time, from *mesh.Peer, id wire.ID, held bool) {
+func (s *Syncer) Pushed(now mono.Time, from *mesh.Peer, id wire.ID, held bool) {
 	if s.changes.Rate(now, changeMemory) > livelyRate {
 		return
 	}
@@ -184,22 +241,18 @@ func (s *Summaries) Pushed(now mono.Time, from *mesh.Peer, id wire.ID, held bool
 	}
 }
 
-func (s *Summaries) hasAll(got *frame.Summary) bool {
-	for _, id := range got.Heads {
-		if !s.contents.Delivered(id) {
-			return false
-		}
+// Tick sends the summaries that are due, and returns the heads that the running round needs fetched.
+func (s *Syncer) Tick(now mono.Time) []Lack {
+	lacks := s.runRounds(now)
+	if s.Deadline() <= now {
+		s.tell(now)
 	}
-	return got.Flags&frame.SummaryPartial == 0
+	return lacks
 }
 
-// Tick sends the summaries that are due.
-func (s *Summaries) Tick(now mono.Time) {
-	if s.Deadline() > now {
-		return
-	}
+func (s *Syncer) tell(now mono.Time) {
 	s.due, s.lulled = mono.Never, s.lulled || now >= s.lullAt
-	peers := s.contents.Peers()
+	peers := s.member.Peers()
 	s.following = s.stream.follows(now, len(peers))
 	s.rewatch(peers)
 	for _, p := range peers {
@@ -217,8 +270,8 @@ func (s *Summaries) Tick(now mono.Time) {
 }
 
 // rewatch draws links to watch, or lets some go, until they are as many as wanted.
-func (s *Summaries) rewatch(peers []*mesh.Peer) {
-	wanted := min(s.wanted(), len(peers))
+func (s *Syncer) rewatch(peers []*mesh.Peer) {
+	wanted := min(s.toWatch(), len(peers))
 	if s.watching == wanted {
 		return
 	}
@@ -226,16 +279,14 @@ func (s *Summaries) rewatch(peers []*mesh.Peer) {
 	for _, i := range s.rand.Perm(len(peers)) {
 		if e := s.exchanges.At(peers[i]); e.watching != more && s.watching != wanted {
 			e.watching, e.told = more, false
-			if s.watching--; more {
-				s.watching += 2
-			}
+			s.watching += cmp.Compare(wanted, s.watching)
 		}
 	}
 }
 
 // next returns when p is owed a summary.
-func (s *Summaries) next(now mono.Time, p *mesh.Peer) mono.Time {
-	e, digest := s.exchanges.At(p), s.current()
+func (s *Syncer) next(now mono.Time, p *mesh.Peer) mono.Time {
+	e, digest := s.exchanges.At(p), s.ownDigest()
 	retry := e.sentAt.Add(min(p.Timeout()*5/4<<min(max(0, e.tries-promptTries), 12), longestRetry))
 	switch {
 	case !e.known:
@@ -255,13 +306,44 @@ func (s *Summaries) next(now mono.Time, p *mesh.Peer) mono.Time {
 }
 
 // prompt reports whether a link is told of a change as soon as the heads are still.
-func (s *Summaries) prompt(now mono.Time, e *exchange) bool {
-	return e.watching || e.watched || s.changes.Rate(now, changeMemory) < calmRate && len(s.contents.Peers()) <= eagerlyWatched
+func (s *Syncer) prompt(now mono.Time, e *exchange) bool {
+	return e.watching || e.watched || s.changes.Rate(now, changeMemory) < calmRate && len(s.member.Peers()) <= eagerlyWatched
 }
 
-func (s *Summaries) send(now mono.Time, to *mesh.Peer, summary frame.Summary, linger time.Duration) {
-	e, heads := s.exchanges.At(to), s.contents.DurableHeads()
-	summary.Floor, summary.Digest = s.contents.Floor(), s.current()
+// send sends a summary that is no answer. It replaces one that still waits, so it carries any open question.
+func (s *Syncer) send(now mono.Time, to *mesh.Peer, summary frame.Summary, linger time.Duration) {
+	e, heads := s.exchanges.At(to), s.member.DurableHeads()
+	if q := s.questionTo(to); q != nil && q.serial != 0 {
+		summary.Flags, summary.Serial, summary.After = summary.Flags|frame.SummaryQuestion, q.serial, q.after
+		if s.Recovering {
+			summary.Flags |= frame.SummaryRecovering
+		}
+	}
+	more := false
+	switch {
+	case e.theirs == s.ownDigest():
+	case len(heads) > 1 && !s.lulled && s.changes.Rate(now, changeMemory) > restlessRate:
+		name(&summary, heads, len(heads)-1)
+	default:
+		if e.turn >= len(heads) || len(heads) <= frame.MaxSummaryHeads {
+			e.turn = 0
+		}
+		name(&summary, heads, e.turn)
+		e.turn += frame.MaxSummaryHeads
+		more = e.turn < len(heads)
+	}
+	s.transmit(now, to, summary, linger)
+	// The backoff counts whole passes over the heads.
+	if summary.Flags.Has(frame.SummaryAsks) && (e.tries == 0 || !more) {
+		e.tries++
+	}
+	s.due = min(s.due, s.next(now, to))
+}
+
+// transmit adds what every summary says, and queues it.
+func (s *Syncer) transmit(now mono.Time, to *mesh.Peer, summary frame.Summary, linger time.Duration) {
+	e, heads := s.exchanges.At(to), s.member.DurableHeads()
+	summary.Floor, summary.Digest = s.member.Floor(), s.ownDigest()
 	if e.watching {
 		summary.Flags |= frame.SummaryWatches
 	}
@@ -271,37 +353,21 @@ func (s *Summaries) send(now mono.Time, to *mesh.Peer, summary frame.Summary, li
 	if e.sent != summary.Digest {
 		e.tries = 0
 	}
-	spent := false
-	switch {
-	case e.theirs == summary.Digest:
-	case len(heads) > 1 && !e.named.Take(now, headsLimit, min(len(heads), frame.MaxSummaryHeads)):
-		summary.Heads, summary.Flags, spent = heads[len(heads)-1:], summary.Flags|frame.SummaryPartial, true
-	case len(heads) <= frame.MaxSummaryHeads:
-		summary.Heads = heads
-	default: // the highest come first, and then the rest in turn
-		end := len(heads) - e.turn%len(heads)
-		summary.Heads, summary.Flags = heads[max(0, end-frame.MaxSummaryHeads):end], summary.Flags|frame.SummaryPartial
-		e.turn = (e.turn%len(heads) + len(summary.Heads)) % len(heads)
-	}
-	// Backing off counts whole rounds of the heads.
-	if summary.Flags&frame.SummaryAsks != 0 && (e.tries == 0 || e.turn == 0 || spent || summary.Flags&frame.SummaryPartial == 0) {
-		e.tries++
-	}
 	e.sent, e.sentAt, e.told = summary.Digest, now, true
 	s.scratch = summary.Append(s.scratch[:0])
 	s.Bytes += uint64(len(s.scratch))
-	s.out.Send(now, to, pace.Terms{Life: linger + period, Linger: linger, Key: uint64(frame.KindSummary) << 56}, s.scratch)
-	s.due = min(s.due, s.next(now, to))
+	key := pace.Key(frame.KindSummary, uint64(summary.Flags&frame.SummaryAnswer)) // only an answer replaces an answer
+	s.out.Send(now, to, pace.Terms{Life: linger + period, Linger: linger, Key: key}, s.scratch)
 }
 
-func (s *Summaries) current() uint64 {
+func (s *Syncer) ownDigest() uint64 {
 	if s.digest == 0 {
-		s.digest = s.digestOf(s.contents.DurableHeads())
+		s.digest = s.digestOf(s.member.DurableHeads())
 	}
 	return s.digest
 }
 
-func (s *Summaries) digestOf(heads []wire.ID) uint64 {
+func (s *Syncer) digestOf(heads []wire.ID) uint64 {
 	s.scratch = wire.AppendIDs(s.scratch[:0], heads)
 	sum := sha256.Sum256(s.scratch)
 	return binary.BigEndian.Uint64(sum[:]) | 1

@@ -15,17 +15,25 @@ import (
 
 // teller is a member's summaries. Its link to another has that one's index as its slot.
 type teller struct {
-	*reconcile.Summaries
+	*reconcile.Syncer
 	out   pacetest.Sender
 	peers []*mesh.Peer
 	heads []wire.ID
 	// had holds what it has delivered beside its heads, and heard the heads that it has been told of.
 	had, heard map[wire.ID]bool
+	unreached  bool
+	// unsent is what it has saved and yet to publish.
+	unsent []wire.ID
 }
+
+func (t *teller) Report() ([]wire.ID, frame.SummaryFlags) { return t.unsent, 0 }
 
 func (t *teller) DurableHeads() []wire.ID   { return t.heads }
 func (t *teller) Floor() uint64             { return 0 }
 func (t *teller) Delivered(id wire.ID) bool { return t.had[id] || slices.Contains(t.heads, id) }
+func (t *teller) Settled(id wire.ID) bool   { return t.Delivered(id) }
+func (t *teller) Unreached() bool           { return t.unreached }
+func (t *teller) ToAsk() []*mesh.Peer       { return t.peers }
 func (t *teller) Peers() []*mesh.Peer       { return t.peers }
 
 // circle is members that are all linked, with no delay.
@@ -41,7 +49,7 @@ func newCircle(count int, heads ...wire.ID) *circle {
 	c := &circle{now: mono.Time(time.Hour), lose: func() bool { return false }}
 	for i := range count {
 		t := &teller{heads: heads, had: map[wire.ID]bool{}, heard: map[wire.ID]bool{}}
-		t.Summaries = reconcile.NewSummaries(&t.out, t, seeded(uint64(i)))
+		t.Syncer = reconcile.NewSyncer(&t.out, t, seeded(uint64(i)))
 		c.members, c.links = append(c.members, t), append(c.links, mesh.NewPeer(i, roundTrip))
 	}
 	for i, t := range c.members {
@@ -78,7 +86,7 @@ func (c *circle) run(d time.Duration) (sent int) {
 func (c *circle) deliver(id wire.ID, members ...*teller) {
 	for _, t := range members {
 		t.heads = []wire.ID{id}
-		t.Changed(c.now)
+		t.HeadsChanged(c.now)
 	}
 }
 
@@ -88,8 +96,15 @@ func (c *circle) atRest() bool {
 
 func TestLinkWithNothingNewCostsOneSummaryEachWay(t *testing.T) {
 	c := newCircle(2, wire.ID{Height: 1})
+	if sent := c.run(time.Minute); sent != 4 || !c.atRest() || !c.members[0].Synced() {
+		t.Errorf("%d summaries at the start, for a question and an answer each way", sent)
+	}
+	for i, member := range c.members {
+		member.Down(c.now, c.links[1-i])
+		member.Up(c.now, c.links[1-i])
+	}
 	if sent := c.run(time.Minute); sent != 2 || !c.atRest() {
-		t.Errorf("%d summaries", sent)
+		t.Errorf("%d summaries between members that are synced", sent)
 	}
 }
 
@@ -166,6 +181,21 @@ func TestFollowersOfAStreamTellEachLinkOnlyRarely(t *testing.T) {
 	}
 }
 
+func TestLossInAFastStreamCostsNoSummaries(t *testing.T) {
+	const gap, linkEnds = 120 * time.Millisecond, 6 * 5
+	c, sent := newCircle(6), 0
+	c.flow(40, gap)
+	for range 25 {
+		for _, m := range c.members {
+			m.Arrived(c.now, true)
+		}
+		sent += c.flow(20, gap)
+	}
+	if sent > 3*linkEnds {
+		t.Errorf("%d summaries in a minute", sent)
+	}
+}
+
 func TestFollowerHearsOfTheLastBundleThatItMissed(t *testing.T) {
 	for gap, within := range map[time.Duration]time.Duration{70 * time.Millisecond: time.Second, time.Second: 5 * time.Second} {
 		c := newCircle(6)
@@ -195,24 +225,33 @@ func TestManyHeadsAreAllToldInTurn(t *testing.T) {
 	c := newCircle(2)
 	c.run(time.Second)
 	c.members[0].heads = chain(seeded(1), 0, 1, 100)
-	c.members[0].Changed(c.now)
+	c.members[0].HeadsChanged(c.now)
 	if c.run(2 * time.Second); len(c.members[1].heard) != 100 {
 		t.Errorf("it heard of %d", len(c.members[1].heard))
 	}
 }
 
-func TestOneClaimDoesNotSetTheUsualTop(t *testing.T) {
+func TestItTakesTwoClaimsToSetTheTop(t *testing.T) {
 	var claims reconcile.Claims
 	liar, honest := mesh.NewPeer(0, roundTrip), mesh.NewPeer(1, roundTrip)
 	claims.Take(honest, 10)
 	for range 20 {
 		claims.Take(liar, 1<<50)
 	}
-	if claims.Usual() != 10 || claims.Highest() != 1<<50 {
-		t.Error(claims.Usual(), claims.Highest())
+	if claims.Agreed() != 10 {
+		t.Errorf("one liar set it to %d", claims.Agreed())
 	}
-	claims.Down(liar)
-	if claims.Down(honest); claims.Any() || claims.Highest() != 0 {
+	stuck := []*mesh.Peer{mesh.NewPeer(2, roundTrip), mesh.NewPeer(3, roundTrip), mesh.NewPeer(4, roundTrip)}
+	for _, p := range stuck {
+		claims.Take(p, 3)
+	}
+	if claims.Agreed() != 10 {
+		t.Errorf("a majority that is behind set it to %d", claims.Agreed())
+	}
+	for _, p := range append(stuck, liar, honest) {
+		claims.Down(p)
+	}
+	if claims.Any() || claims.Agreed() != 0 {
 		t.Error("claims should go with their links")
 	}
 }

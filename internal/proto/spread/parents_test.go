@@ -44,6 +44,22 @@ func TestMemberOrdersEveryStripeAndStatesItsLoss(t *testing.T) {
 	}
 }
 
+func TestRelayCountsOnItsOwnStripe(t *testing.T) {
+	misses := func(reserved bool) int {
+		r := quiet(t)
+		r.loss = 0.5
+		r.Set(r.now, spread.Setting{Members: 2000, Crewed: true, Reserved: reserved})
+		for colour := range piece.Stripes {
+			r.link(colour)
+		}
+		r.stream(8*time.Second, bundleBytes)
+		return int(r.neighbours[r.peers[1]].told.Misses)
+	}
+	if relay, leaf := misses(false), misses(true); relay != leaf-2 {
+		t.Errorf("a relay expects to miss %d pieces of 64, and a leaf %d", relay, leaf)
+	}
+}
+
 func TestSilenceCostsNoFrames(t *testing.T) {
 	for _, r := range []*rig{ready(t), quiet(t)} {
 		r.link(3)
@@ -96,6 +112,20 @@ func TestParentThatFailsOrRefusesIsReplaced(t *testing.T) {
 				t.Error("the mesh is not asked for another of its colour")
 			}
 		})
+	}
+}
+
+func TestParentGetsMoreBundlesUnderHeavyLoss(t *testing.T) {
+	r := ready(t)
+	r.loss = 0.4
+	r.stream(time.Second, bundleBytes)
+	p := r.parent()
+	r.neighbours[p].mute = true
+	if r.stream(8*gap, bundleBytes); r.Use(p) == mesh.Useless {
+		t.Error("a parent is given up after eight bundles")
+	}
+	if r.stream(5*gap, bundleBytes); r.Use(p) != mesh.Useless {
+		t.Error("a parent is kept after thirteen bundles")
 	}
 }
 

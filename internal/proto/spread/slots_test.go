@@ -1,6 +1,7 @@
 package spread_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -100,6 +101,24 @@ func TestRelayRetiresWhileBetterSiblingsHaveRoom(t *testing.T) {
 	r.children(1, 1, symmetric)
 	tell(rtt/2, 10)
 	r.expectDemand("with a child that can reach few others", mesh.Ready)
+}
+
+func TestLeafRelaysAgainToRelieveAFarWeakerSibling(t *testing.T) {
+	r := ready(t)
+	r.say(r.peers[0], func(o *frame.Order) {
+		o.Standing = frame.Standing{Uplink: 10 * mbit, Near: rtt / 2, Slots: 39, Load: 5}
+	})
+	weak := r.link(0)
+	for _, c := range []struct {
+		load   int
+		demand mesh.Demand
+	}{{5, mesh.Leaf}, {20, mesh.Ready}} {
+		r.say(weak, func(o *frame.Order) {
+			o.Standing = frame.Standing{Uplink: 1.5 * mbit, Near: rtt, Slots: 9, Load: c.load}
+		})
+		r.wait(5 * time.Second)
+		r.expectDemand(fmt.Sprint("beside a weak sibling with a load of ", c.load), c.demand)
+	}
 }
 
 func TestMeteredMemberIsALeafThatOnlyOffers(t *testing.T) {

@@ -37,11 +37,11 @@ func (s *Spreader) pushLater(now mono.Time, to *mesh.Peer, b *wire.Bundle, hop f
 	p := frame.Cut(&s.node.cutter, b, false, 0)
 	linger := to.RTT()
 	terms := pace.Terms{Class: pace.Relay, Life: linger + fresh, Linger: linger, Key: pushKey(b.ID), Cargo: pace.Cargo{ID: b.ID, Bytes: len(p.Data)}}
-	s.out.Send(now, to, terms, frame.Push{Hop: hop, Piece: p}.Append(s.node.buffer()))
+	s.out.Send(now, to, terms, s.encodePush(b, frame.Push{Hop: hop, Piece: p}))
 	s.Counters.Bytes += uint64(len(p.Data))
 }
 
 // Pushed notes that a neighbour has pushed a bundle, and so needs no copy of it.
 func (s *Spreader) Pushed(from *mesh.Peer, id wire.ID) { s.out.Withdraw(from, pushKey(id)) }
 
-func pushKey(id wire.ID) uint64 { return uint64(frame.KindPush)<<56 | id.Prefix()>>8 }
+func pushKey(id wire.ID) uint64 { return pace.Key(frame.KindPush, id.Prefix()>>8) }

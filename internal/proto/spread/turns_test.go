@@ -12,7 +12,7 @@ import (
 // waiting returns the neighbours to which a push lingers.
 func waiting(frames []pacetest.Frame) (to []*mesh.Peer) {
 	for _, f := range frames {
-		if frame.Kind(f.Data[0]) == frame.KindPush && f.Linger > 0 {
+		if frame.Kind(f.Data[0]) == frame.KindLone && f.Linger > 0 {
 			to = append(to, f.To)
 		}
 	}

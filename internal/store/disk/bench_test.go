@@ -21,13 +21,13 @@ func BenchmarkSync(b *testing.B) {
 			defer d.Close()
 			log, logErr := d.Create("log")
 			outbox, outboxErr := d.Create("outbox")
-			files, data := []disk.File{log, outbox}[:c.files], make([]byte, 2000)
+			files, syncs, data := []disk.File{log, outbox}[:c.files], []disk.Syncer{log, outbox}, make([]byte, 2000)
 			for err = errors.Join(logErr, outboxErr); err == nil && b.Loop(); {
 				for _, file := range files {
 					err = errors.Join(err, file.Append(data, nil))
 				}
 				for i := 0; i < len(files); i += c.batch {
-					err = errors.Join(err, d.SyncAll(files[i:i+c.batch]))
+					err = errors.Join(err, d.SyncAll(syncs[i:i+c.batch]))
 				}
 			}
 			if err != nil {

@@ -33,13 +33,33 @@ type FS interface {
 	List(dir string) ([]string, error)
 	// SyncDir makes the names in a folder durable. It may run on any goroutine.
 	SyncDir(dir string) error
-	// SyncAll syncs files at the same time, so in no order. It may run on any goroutine.
-	SyncAll(files []File) error
+	// SyncAll runs syncs at the same time, so in no order. It may run on any goroutine.
+	SyncAll(syncs []Syncer) error
+}
+
+// Syncer is a File, or other work that ends in a sync.
+type Syncer interface{ Sync() error }
+
+// SyncFunc is a function as a Syncer.
+type SyncFunc func() error
+
+// Sync implements Syncer.
+func (f SyncFunc) Sync() error { return f() }
+
+// InTurn runs steps one after another, up to the first that fails.
+func InTurn(steps []SyncFunc) error {
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // File is an open file.
 type File interface {
 	io.ReaderAt
+	// WriteAt may run on another goroutine during the other calls, if it does not extend the file.
 	io.WriterAt
 	// Append writes head and then shared at Size. The caller may reuse head, but must never change
 	// shared, so that simulated disks can share one copy. After an error, Size is as it was.

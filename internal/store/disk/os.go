@@ -109,16 +109,19 @@ func (d *Dir) SyncDir(dir string) error {
 }
 
 // SyncAll implements FS. The system can serve syncs that wait together with one flush of the device.
-func (d *Dir) SyncAll(files []File) error {
-	if len(files) == 0 {
+func (d *Dir) SyncAll(syncs []Syncer) error {
+	switch len(syncs) {
+	case 0:
 		return nil
+	case 1:
+		return syncs[0].Sync()
 	}
 	var others sync.WaitGroup
-	errs := make([]error, len(files))
-	for i := 1; i < len(files); i++ {
-		others.Go(func() { errs[i] = files[i].Sync() })
+	errs := make([]error, len(syncs))
+	for i := 1; i < len(syncs); i++ {
+		others.Go(func() { errs[i] = syncs[i].Sync() })
 	}
-	errs[0] = files[0].Sync()
+	errs[0] = syncs[0].Sync()
 	others.Wait()
 	return errors.Join(errs...)
 }

@@ -39,12 +39,13 @@ func TestSkippedFsyncOfACommitIsCaught(t *testing.T) {
 	must(t, syscall.Mkfifo(filepath.Join(root, "pipe"), 0o600))
 	for _, names := range [][]string{{"pipe"}, {"pipe", "a", "b"}, {"a", "pipe", "b"}, {"a", "b", "pipe"}} {
 		var files []disk.File
+		var syncs []disk.Syncer
 		for _, name := range names {
 			file, err := dir.Create(name)
 			must(t, err)
-			files = append(files, file)
+			files, syncs = append(files, file), append(syncs, file)
 		}
-		if err := dir.SyncAll(files); !errors.Is(err, syscall.EINVAL) {
+		if err := dir.SyncAll(syncs); !errors.Is(err, syscall.EINVAL) {
 			t.Errorf("of %v, the pipe's sync did not reach the kernel: %v", names, err)
 		}
 		for _, file := range files {

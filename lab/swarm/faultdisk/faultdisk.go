@@ -125,7 +125,7 @@ func (d *Disk) Rename(from, to string) error {
 func (d *Disk) List(dir string) ([]string, error) { return d.real.List(dir) }
 
 // SyncAll implements disk.FS.
-func (d *Disk) SyncAll(files []disk.File) error { return d.real.SyncAll(files) }
+func (d *Disk) SyncAll(syncs []disk.Syncer) error { return d.real.SyncAll(syncs) }
 
 // SyncDir implements disk.FS.
 func (d *Disk) SyncDir(dir string) error {

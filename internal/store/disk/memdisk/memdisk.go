@@ -184,20 +184,24 @@ func (d *Disk) List(dir string) ([]string, error) {
 	return slices.Compact(names), nil
 }
 
-// SyncAll implements disk.FS. It takes the files in turn, and starts one further on at each call, so that
+// SyncAll implements disk.FS. It takes the syncs in turn, and starts one further on at each call, so that
 // faults meet every order and a run can be repeated.
-func (d *Disk) SyncAll(files []disk.File) (err error) {
-	d.mu.Lock()
-	first := d.overlapped
-	d.overlapped += max(0, len(files)-1)
-	d.mu.Unlock()
-	for i := range files {
-		err = errors.Join(err, files[(first+i)%len(files)].Sync())
+func (d *Disk) SyncAll(syncs []disk.Syncer) (err error) {
+	first, synced := d.Overlapped(), 0
+	for i := range syncs {
+		before := d.Syncs()
+		failure := syncs[(first+i)%len(syncs)].Sync()
+		if err = errors.Join(err, failure); failure != nil || d.Syncs() > before {
+			synced++
+		}
 	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.overlapped += max(0, synced-1)
 	return err
 }
 
-// Overlapped returns how many syncs have run beside another.
+// Overlapped returns how many syncs have run beside another. Of a Syncer that makes several, one counts.
 func (d *Disk) Overlapped() int {
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -1,4 +1,4 @@
-package syncer_test
+package reconcile_test
 
 import (
 	"slices"
@@ -10,53 +10,54 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/pace/pacetest"
-	"kestrel.example/skein/internal/proto/syncer"
+	"kestrel.example/skein/internal/proto/reconcile"
 )
 
-// script drives a Syncer by hand.
+// script drives a member's rounds by hand.
 type script struct {
 	testing.TB
-	*syncer.Syncer
-	out       pacetest.Sender
-	now       mono.Time
-	peers     []*mesh.Peer
-	unreached bool
-	log       map[wire.ID]bool
-	asked     map[*mesh.Peer]frame.AskHeads
-	lacks     []syncer.Lack
+	teller
+	now   mono.Time
+	asked map[*mesh.Peer]frame.Summary
+	lacks []reconcile.Lack
 }
 
-func (s *script) Settled(id wire.ID) bool { return s.log[id] }
-
 func newScript(t *testing.T, neighbours int) *script {
-	s := &script{TB: t, now: mono.Time(time.Hour), log: map[wire.ID]bool{}, asked: map[*mesh.Peer]frame.AskHeads{}}
-	s.Syncer = syncer.New(&s.out, s)
+	s := &script{TB: t, now: mono.Time(time.Hour), teller: teller{had: map[wire.ID]bool{}}, asked: map[*mesh.Peer]frame.Summary{}}
+	s.Syncer = reconcile.NewSyncer(&s.out, &s.teller, seeded(1))
 	for slot := range neighbours {
 		s.peers = append(s.peers, mesh.NewPeer(slot, 50*time.Millisecond))
-		s.Up(s.now, s.peers)
+		s.Up(s.now, s.peers[slot])
 	}
 	s.wait(0)
 	return s
 }
 
+func summaryIn(f pacetest.Frame) frame.Summary {
+	r := wire.NewReader(f.Data[1:])
+	return frame.ReadSummary(&r, nil)
+}
+
 func (s *script) wait(d time.Duration) {
 	for end := s.now.Add(d); s.Deadline() <= end || s.now < end; {
 		s.now = min(end, max(s.now, s.Deadline()))
-		s.lacks = append(s.lacks, s.Tick(s.now, s.peers, s.unreached)...)
+		s.lacks = append(s.lacks, s.Tick(s.now)...)
 		for _, f := range s.out.Take() {
-			r := wire.NewReader(f.Data[1:])
-			s.asked[f.To] = frame.ReadAskHeads(&r)
+			if summary := summaryIn(f); summary.Flags.Has(frame.SummaryQuestion) {
+				s.asked[f.To] = summary
+			}
 		}
 	}
 }
 
-func (s *script) answer(slot int, flags frame.HeadsFlags, ids ...wire.ID) {
-	s.Heads(s.now, s.peers[slot], frame.Heads{Serial: s.asked[s.peers[slot]].Serial, Flags: flags, IDs: ids})
+func (s *script) answer(slot int, flags frame.SummaryFlags, ids ...wire.ID) {
+	asked := s.asked[s.peers[slot]]
+	s.Receive(s.now, s.peers[slot], &frame.Summary{Flags: flags | frame.SummaryAnswer, Serial: asked.Serial, Digest: asked.Digest, Heads: ids})
 	s.wait(0)
 }
 
 func (s *script) deliver(id wire.ID) {
-	s.log[id] = true
+	s.had[id] = true
 	s.Changed(s.now)
 	s.wait(0)
 }
@@ -74,7 +75,7 @@ func TestRoundWaitsForWhatAnyNeighbourNames(t *testing.T) {
 	s := newScript(t, 4)
 	s.answer(3, 0, head)
 	for slot := range 3 {
-		s.answer(slot, frame.HeadsSynced)
+		s.answer(slot, frame.SummarySynced)
 	}
 	s.wait(time.Minute)
 	s.expect(false, "one neighbour has more")
@@ -89,7 +90,7 @@ func TestRoundWaitsForWhatAnyNeighbourNames(t *testing.T) {
 }
 
 func TestThreeAnswersEndARoundOnlyIfOneIsFromAMemberThatIsUpToDate(t *testing.T) {
-	for flags, synced := range map[frame.HeadsFlags]bool{0: false, frame.HeadsSynced: true} {
+	for flags, synced := range map[frame.SummaryFlags]bool{0: false, frame.SummarySynced: true} {
 		s := newScript(t, 5)
 		s.answer(0, 0)
 		s.answer(1, 0)
@@ -105,7 +106,7 @@ func TestThreeAnswersEndARoundOnlyIfOneIsFromAMemberThatIsUpToDate(t *testing.T)
 func TestKnownMembersGetTimeToBeReached(t *testing.T) {
 	s := newScript(t, 1)
 	s.unreached = true
-	s.answer(0, frame.HeadsSynced)
+	s.answer(0, frame.SummarySynced)
 	s.wait(2 * time.Second)
 	s.expect(false, "another is being dialled")
 	s.wait(time.Second)
@@ -114,7 +115,7 @@ func TestKnownMembersGetTimeToBeReached(t *testing.T) {
 
 func TestSilenceAndNeighboursThatAreBehindProveNothing(t *testing.T) {
 	s := newScript(t, 2)
-	s.answer(0, frame.HeadsBehind)
+	s.answer(0, frame.SummaryBehind)
 	s.wait(time.Hour)
 	s.expect(false, "nobody has vouched")
 	s.answer(0, 0)
@@ -125,7 +126,8 @@ func TestAnswerFromBeforeARequestDoesNotCount(t *testing.T) {
 	s := newScript(t, 1)
 	old, ticket := s.asked[s.peers[0]], s.Request(s.now)
 	s.answer(0, 0)
-	s.Heads(s.now, s.peers[0], frame.Heads{Serial: old.Serial})
+	s.Receive(s.now, s.peers[0], &frame.Summary{Flags: frame.SummaryAnswer, Serial: old.Serial})
+	s.Receive(s.now, s.peers[0], &frame.Summary{Flags: frame.SummaryAcks})
 	if s.wait(time.Second); s.Finished(ticket) {
 		t.Fatal("an old answer ended the round")
 	}
@@ -139,29 +141,45 @@ func TestAnswerFromBeforeARequestDoesNotCount(t *testing.T) {
 func TestManyHeadsComeInPages(t *testing.T) {
 	s, other := newScript(t, 1), newScript(t, 0)
 	var heads []wire.ID
-	for height := range uint64(3*frame.MaxHeads - 5) {
+	for height := range uint64(3*frame.MaxSummaryHeads - 5) {
 		heads = append(heads, wire.ID{Height: 1 + height})
 	}
+	other.heads = heads
 	for range 3 {
 		s.expect(false, "pages remain")
-		other.Answer(s.now, s.peers[0], s.asked[s.peers[0]], heads, 0)
-		r := wire.NewReader(other.out.Take()[0].Data[1:])
-		page := frame.ReadHeads(&r)
-		s.answer(0, page.Flags, slices.Clone(page.IDs)...)
-		for _, id := range page.IDs {
+		other.Receive(s.now, s.peers[0], new(s.asked[s.peers[0]]))
+		page := summaryIn(other.out.Take()[0])
+		s.answer(0, page.Flags, page.Heads...)
+		for _, id := range page.Heads {
 			s.deliver(id)
 		}
 	}
-	s.expect(len(s.log) == len(heads), "all have come")
+	s.expect(len(s.had) == len(heads), "all have come")
 	s.expect(true, "all have come")
 }
 
 func TestNeighbourThatStaysBehindHoldsARoundUpOnlyForAWhile(t *testing.T) {
 	s := newScript(t, 2)
-	s.answer(0, frame.HeadsBehind)
-	s.answer(1, frame.HeadsSynced)
+	s.answer(0, frame.SummaryBehind)
+	s.answer(1, frame.SummarySynced)
 	s.wait(5 * time.Second)
 	s.expect(false, "the other may yet catch up")
 	s.wait(10 * time.Second)
 	s.expect(true, "one that is up to date has vouched")
+}
+
+func TestRoundWaitsForAnUnpublishedMessageThoughTheDigestsAgree(t *testing.T) {
+	c := newCircle(2, wire.ID{Height: 1})
+	c.run(time.Second)
+	asker := c.members[0]
+	c.members[1].unsent = []wire.ID{head}
+	ticket := asker.Request(c.now)
+	if c.run(time.Minute); asker.Finished(ticket) || !slices.Contains(asker.Lacking(), head) {
+		t.Fatalf("the round lacks %v", asker.Lacking())
+	}
+	asker.had[head] = true
+	asker.Changed(c.now)
+	if c.run(time.Second); !asker.Finished(ticket) {
+		t.Error("the round has not ended")
+	}
 }

@@ -1,4 +1,4 @@
-package engine
+package folder
 
 import (
 	"slices"
@@ -16,7 +16,7 @@ func TestFairShareKeepsTheBudgetAndCutsNoMore(t *testing.T) {
 			}
 			return sum
 		}
-		share := fairShare(total, slices.Clone(sizes))
+		share := FairShare(total, sizes)
 		if under(share) > total || share < slices.Max(sizes) && under(share+1) <= total {
 			t.Fatalf("a share of %d keeps %d", share, under(share))
 		}

@@ -1,0 +1,106 @@
+package folder
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/directory"
+	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/store/disk"
+)
+
+// Files is what an open channel starts from.
+type Files struct {
+	Settings   Settings
+	Store      *store.Store
+	Neighbours []byte
+}
+
+// Open opens a channel that the folder is in. After an error, the result still has the settings if they could be read.
+// It may sync.
+func Open(fsys disk.FS, id wire.ChannelID, options store.Options) (Files, error) {
+	settings, err := LoadSettings(fsys, id)
+	if err != nil {
+		return Files{}, err
+	}
+	return open(fsys, settings, options)
+}
+
+func open(fsys disk.FS, settings Settings, options store.Options) (Files, error) {
+	id := settings.Secret.Channel()
+	log, err := OpenStore(fsys, &settings, options)
+	if err != nil {
+		return Files{Settings: settings}, fmt.Errorf("channel %s: %w", id, err)
+	}
+	return Files{settings, log, loadNeighbours(fsys, id)}, nil
+}
+
+// Join stores a channel's settings, durably, and opens it. Aside says that the folder has files of the channel which
+// could not be opened before.
+func Join(fsys disk.FS, settings Settings, aside bool, options store.Options) (Files, error) {
+	err := FinishLeaving(fsys, settings.Secret.Channel())
+	if err == nil && aside {
+		settings, err = reclaim(fsys, settings, options)
+	}
+	if err == nil {
+		err = SaveSettings(fsys, settings)
+	}
+	if err != nil {
+		return Files{}, err
+	}
+	return open(fsys, settings, options)
+}
+
+// reclaim returns the settings with which to open a channel that was set aside. The channel goes on where it was if
+// its files can be opened now. They are shelved only if their content rules that out: any other error may pass, and
+// they may hold the only copy of a message.
+func reclaim(fsys disk.FS, fresh Settings, options store.Options) (Settings, error) {
+	id, rejoined := fresh.Secret.Channel(), fresh
+	if old, err := LoadSettings(fsys, id); err == nil {
+		rejoined = old
+		rejoined.Rejoin(fresh)
+	}
+	s, err := OpenStore(fsys, &rejoined, options)
+	switch {
+	case errors.Is(err, store.ErrForeign) || errors.Is(err, store.ErrNewerFormat):
+		return fresh, store.Shelve(fsys, storeDir(id))
+	case err != nil:
+		return fresh, err
+	}
+	return rejoined, s.Close()
+}
+
+// Rejoin takes the settings of a later join, but for what only the first join decides.
+func (s *Settings) Rejoin(later Settings) {
+	later.Invited, later.FromNow, later.Membership = s.Invited, s.FromNow, s.Membership
+	*s = later
+}
+
+// AllIntroducers returns the channel's introducers, by address and by name.
+func (s *Settings) AllIntroducers() directory.List {
+	return directory.List{Addrs: s.Introducers, Names: s.IntroducerNames}
+}
+
+// NewMembership returns that of a folder that joins for the first time.
+func NewMembership(random *rand.Rand) Membership {
+	return Membership{Mark: newMark(random), Joining: true}
+}
+
+// DrawMark starts a new chain of messages, for a folder that might otherwise repeat heights of its old one.
+func (m *Membership) DrawMark(random *rand.Rand) {
+	first, last := m.JoinedWith(), m.Mark
+	for m.Mark == last || m.Mark == first {
+		m.Mark = newMark(random)
+	}
+	m.FirstMark = &first
+}
+
+// newMark never returns zero, which is the mark of format 1.
+func newMark(random *rand.Rand) (mark wire.FolderMark) {
+	binary.BigEndian.PutUint16(mark[:], uint16(1+random.UintN(math.MaxUint16)))
+	return mark
+}

@@ -1,0 +1,101 @@
+package frame
+
+import (
+	"encoding/binary"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/link"
+)
+
+// KindSearch is the frame that looks for a member that holds an ID.
+const KindSearch Kind = 10
+
+// Stance is what a member that cannot serve an ID knows of it.
+type Stance uint8
+
+const (
+	// Unaware says nothing either way.
+	Unaware Stance = iota
+	// Forgot means that the member has had the ID and trimmed it, or has given it up.
+	Forgot
+	// Unsure means that the ID is older than all that the member remembers.
+	Unsure
+	// NeverHad means that the member's log has passed the ID's height without it.
+	NeverHad
+	// Insists means that the member is synced, has not had it, and will not go on without it unless its app says so.
+	Insists
+
+	// Stances is how many there are.
+	Stances
+)
+
+// SearchFlags say what some member in a search has said. Each member passes on all that it has heard.
+type SearchFlags uint8
+
+const (
+	// SearchWanted means that a member needs the ID.
+	SearchWanted SearchFlags = 1 << iota
+	// SearchOffered means that a member holds it, and that members which wait at a higher gap may lack it.
+	SearchOffered
+	// SearchForgot and SearchInsists mean that a member takes that stance.
+	SearchForgot
+	SearchInsists
+	// SearchCrowded means that a member had no room to join, so that the search may not have passed it.
+	SearchCrowded
+	// SearchHead means that a member has trimmed it, and that nothing in that member's log cites it.
+	SearchHead
+)
+
+// Search is all that its sender knows of the search for an ID. Its life is in tenths of a second, rounded down.
+//
+//	ID | stance*4 + claimed*2 + reply | flags[1] | life | if claimed: hops | count, contacts
+type Search struct {
+	ID wire.ID
+	// Reply is true if it answers a Search. Any other is answered.
+	Reply  bool
+	Stance Stance
+	Flags  SearchFlags
+	// Life is how long the sender stays in the search. With none, the frame only asks or answers a neighbour.
+	Life time.Duration
+	// Claim is nil unless the sender knows of a holder.
+	Claim *Claim
+}
+
+// Claim says that a member which is Hops links from the sender holds the ID.
+type Claim struct {
+	Hops int
+	// Way holds the sender's next neighbour towards that member, and then the member if that is another.
+	Way []link.Contact
+}
+
+const (
+	// MaxSearchLife is the life with which a search begins.
+	MaxSearchLife = time.Minute
+	// MaxClaimHops is where a claim's hops stop counting.
+	MaxClaimHops = 127
+
+	lifeUnit = 100 * time.Millisecond
+)
+
+// Append appends the frame.
+func (s Search) Append(b []byte) []byte {
+	b = wire.AppendID(append(b, byte(KindSearch)), s.ID)
+	b = append(b, byte(s.Stance)<<2|byte(bit(s.Claim != nil)<<1|bit(s.Reply)), byte(s.Flags))
+	b = binary.AppendUvarint(b, uint64(s.Life/lifeUnit))
+	if s.Claim == nil {
+		return b
+	}
+	return link.AppendContacts(append(b, byte(s.Claim.Hops)), s.Claim.Way)
+}
+
+// ReadSearch reads the frame after its kind.
+func ReadSearch(r *wire.Reader) Search {
+	id, bits := r.ID(), r.Count(4*int(Stances)-1)
+	s := Search{ID: id, Reply: bits&1 != 0, Stance: Stance(bits >> 2), Flags: SearchFlags(r.Count(2*int(SearchHead) - 1))}
+	s.Life = lifeUnit * time.Duration(r.Count(int(MaxSearchLife/lifeUnit)))
+	if bits&2 != 0 {
+		s.Claim = &Claim{Hops: r.Count(MaxClaimHops), Way: link.ReadContacts(r, 2)}
+	}
+	return s
+}

@@ -1,0 +1,35 @@
+package engine
+
+import (
+	"errors"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/causal"
+)
+
+// NoteHasSent does what a first message does in a channel with neighbours.
+func (c *Channel) NoteHasSent(now mono.Time) {
+	c.node.now = now
+	c.noteHasSent()
+	c.touch()
+	c.node.settle()
+}
+
+// ParkLate parks bundles as a late branch is parked.
+func (c *Channel) ParkLate(bundles ...*wire.Bundle) (err error) {
+	for _, b := range bundles {
+		err = errors.Join(err, c.graph.Add(b, causal.Origin{Source: causal.Own, At: c.now(), Delayed: true}))
+	}
+	return err
+}
+
+// FollowAuthors does what a carrier does after it has answered a hand-over.
+func (c *Channel) FollowAuthors(now mono.Time, top uint64, ack frame.Ack) {
+	c.node.now = now
+	c.followAuthors(top, ack)
+}
+
+// Logged reports whether id has been delivered.
+func (c *Channel) Logged(id wire.ID) bool { return c.store.Has(id) }

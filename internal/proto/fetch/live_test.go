@@ -1,0 +1,37 @@
+package fetch_test
+
+import (
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/piece"
+	"kestrel.example/skein/internal/proto/fetch"
+)
+
+// A server has many links, and a bundle's parent may be at only one of them.
+func TestCiteIsAskedOfTheNeighbourThatSentIt(t *testing.T) {
+	bundles, shelves := chain(2, 10), make([]*shelf, 200)
+	for i := range shelves {
+		shelves[i] = shelfOf()
+	}
+	shelves[7] = shelfOf(bundles...)
+	m := newMember(t, 1, shelves...)
+	m.needs[bundles[0].ID] = true
+	m.Need(m.now, bundles[0].ID, 7, &fetch.Arrival{Bundle: bundles[1], From: m.peers[7]})
+	m.expect(m.until(time.Second, bundles[0]) <= 2*roundTrip, "the first request brought it")
+}
+
+func TestLastPiecesTakeOneRoundTripThoughOneNeighboursRadioIsOut(t *testing.T) {
+	b := chain(1, 7000)[0]
+	var took [2]time.Duration
+	for out := range took {
+		m := newMember(t, 1, shelfOf(b), shelfOf(b))
+		m.neighbours[out].mute = true
+		m.stripes(m.neighbours[0], b, 0, 3)
+		m.stripes(m.neighbours[1], b, 3, piece.Needed-1)
+		took[out] = m.until(time.Second, b)
+	}
+	if (took[0] - took[1]).Abs() > roundTrip/2 {
+		t.Errorf("it took %v or %v, by which of the two was out", took[0], took[1])
+	}
+}
