@@ -89,7 +89,7 @@ func TestFolderOfFormat1OpensWhole(t *testing.T) {
 	t.Parallel()
 	old := unpackOld(t, "testdata/format1.zip")
 	node, dir := old.open(t, "node")
-	if key := nodetest.Must(os.ReadFile(filepath.Join(dir, "key"))); node.Key().String() != old.Key || !strings.Contains(string(key), "skein\x03") {
+	if key := nodetest.Must(os.ReadFile(filepath.Join(dir, "key"))); node.Key().String() != old.Key || !strings.Contains(string(key), "skein\x04") {
 		t.Fatal("the key has changed, or an old version would still open the folder")
 	}
 	for _, was := range old.Channels {
@@ -142,9 +142,14 @@ func TestUnsentMessagesUnderTheFloorOfFormat1AreSent(t *testing.T) {
 	}
 }
 
-func TestFolderOfFormat2OpensWhole(t *testing.T) {
+func TestFolderOfFormat2OpensWhole(t *testing.T) { checkOpensWhole(t, "testdata/format2.zip") }
+
+func TestFolderOfFormat3OpensWhole(t *testing.T) { checkOpensWhole(t, "testdata/format3.zip") }
+
+// checkOpensWhole checks an archive that make_format2.py has made.
+func checkOpensWhole(t *testing.T, archive string) {
 	t.Parallel()
-	old := unpackOld(t, "testdata/format2.zip")
+	old := unpackOld(t, archive)
 	node, _ := old.open(t, "node")
 	keeper, _ := old.open(t, "keeper")
 	laggard, _ := old.open(t, "laggard")

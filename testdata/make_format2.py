@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""Makes format2.zip: three folders as a version with disk format 2 leaves them, and what the first should hold.
+"""Makes format2.zip or format3.zip: three folders as a version with that disk format leaves them, and what the first should hold.
 
 "node" has trimmed history, joined from now and given up a gap. "keeper" has all the history that it lacks.
 "laggard" stopped early, with an unsent message in each channel that cites that history.
 
-usage: make_format2.py OLD_SKEIN_BINARY format2.zip
+usage: make_format2.py OLD_SKEIN_BINARY ARCHIVE.zip
 """
 import time
 from typing import Any
