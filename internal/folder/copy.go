@@ -24,17 +24,21 @@ func NewCopy(fsys disk.FS) *Copy { return &Copy{fs: fsys} }
 
 // AddChannel adds an open channel, given the images of its frozen store.
 func (c *Copy) AddChannel(id wire.ChannelID, images []store.Image) error {
+	err := errors.Join(c.addSettings(id), c.add(channelFile(id, neighboursExt)))
 	c.images = append(c.images, images...)
-	return errors.Join(c.addSettings(id), c.add(channelFile(id, neighboursExt)))
+	return err
 }
 
 // AddAside adds a channel that could not be opened, with whatever its store's files hold.
 func (c *Copy) AddAside(id wire.ChannelID) error {
+	if err := c.addSettings(id); err != nil {
+		return err
+	}
 	names, err := c.fs.List(storeDir(id))
 	for _, name := range names {
 		c.images = append(c.images, store.Image{Name: path.Join(storeDir(id), name), Size: -1})
 	}
-	return errors.Join(err, c.addSettings(id))
+	return err
 }
 
 // AddNode adds the files that belong to no channel, the key last.

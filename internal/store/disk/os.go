@@ -23,7 +23,7 @@ const (
 type Dir struct {
 	root     string
 	identity fs.FileInfo
-	lock     *flock.Flock
+	locks    []*flock.Flock
 	files    descriptors
 	// linked holds the folders whose own names this process has made durable.
 	linked sync.Map
@@ -38,24 +38,31 @@ func OS(dir string) (*Dir, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Dir{root: root, lock: flock.New(filepath.Join(root, "lock"), flock.SetPermissions(fileMode))}
+	d := &Dir{root: root, locks: append(folderLocks(root), flock.New(filepath.Join(root, "lock"), flock.SetPermissions(fileMode)))}
 	if err := makeFolders(root); err != nil {
 		return nil, err
 	}
 	if d.identity, err = os.Stat(root); err != nil {
 		return nil, err
 	}
-	switch locked, err := d.lock.TryLock(); {
-	case err != nil:
-		return nil, fmt.Errorf("locking %s: %w", dir, named(err))
-	case !locked:
-		return nil, fmt.Errorf("%s: %w", dir, ErrLocked)
+	for _, lock := range d.locks {
+		switch locked, err := lock.TryLock(); {
+		case err != nil:
+			return nil, errors.Join(fmt.Errorf("locking %s: %w", dir, named(err)), d.Close())
+		case !locked:
+			return nil, errors.Join(fmt.Errorf("%s: %w", dir, ErrLocked), d.Close())
+		}
 	}
 	return d, nil
 }
 
-// Close releases the lock.
-func (d *Dir) Close() error { return d.lock.Close() }
+// Close releases the folder.
+func (d *Dir) Close() (err error) {
+	for _, lock := range d.locks {
+		err = errors.Join(err, lock.Close())
+	}
+	return err
+}
 
 func (d *Dir) path(name string) string { return filepath.Join(d.root, filepath.FromSlash(name)) }
 
