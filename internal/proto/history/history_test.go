@@ -30,7 +30,7 @@ type actor struct {
 	past     history.Past
 	tops     []uint64
 	// A stubborn actor answers every search as one does that has no room for it.
-	consents, joining, fromNow, stubborn, owed, head bool
+	consents, joining, fromNow, stubborn, owed, head, crowded bool
 }
 
 func (a *actor) Peers() []*mesh.Peer { return a.peers }
@@ -53,6 +53,8 @@ func (a *actor) Lacks(id wire.ID) bool {
 }
 
 func (a *actor) IsHead(wire.ID) bool { return a.head }
+
+func (a *actor) Crowded() bool { return a.crowded }
 
 func (a *actor) Owed(wire.ID) bool { return a.owed }
 
@@ -299,6 +301,16 @@ func TestNewGapsDoNotPutAReportOff(t *testing.T) {
 			t.Errorf("seed %d: after 50 s it has reported %v", seed, a.Missing)
 		}
 	}
+}
+
+// What a full buffer evicts opens new gaps, which the neighbours hold for now.
+func TestMemberWithAFullBufferGivesUpWithoutWaitingForHigherGaps(t *testing.T) {
+	p, a := newPlay(t, at(5, 900), frame.Forgot)
+	a.consents, a.crowded, p.actors[1].holds = true, true, at(900)
+	if took := p.decide(a); took < history.MissingAfter || took > 35*time.Second {
+		t.Errorf("it took %v", took)
+	}
+	p.same("given up", a.givenUp(), at(5))
 }
 
 func TestLowerIDsPutAGiveUpOffOnlyForSoLong(t *testing.T) {
