@@ -2,6 +2,7 @@ package introducer
 
 import (
 	"encoding/binary"
+	"math"
 	"net/netip"
 	"slices"
 	"time"
@@ -12,6 +13,9 @@ import (
 
 // rosterHalf is the most contacts in each list of a roster: enough that one is alive and has room.
 const rosterHalf = 4
+
+// Unlisted is the rank of every member for which the introducer has no room.
+const Unlisted = math.MaxUint64
 
 // Register asks an introducer to list the sender under a topic.
 type Register struct {

@@ -1,6 +1,6 @@
 // Package introducer is the public node that tells the members of a channel of each other, and
 // passes sealed packets between those that cannot meet. It holds no channel's secret, does no I/O,
-// and never sends an unproven address more bytes than came from it.
+// and never sends an unproven address more bytes or datagrams than came from it.
 package introducer
 
 import (
@@ -106,10 +106,19 @@ func (s *Server) Receive(now mono.Time, from netip.AddrPort, data []byte) {
 			s.relay(now, sender, link.MemberID(binary.BigEndian.Uint64(data[1:])), data[link.RelayHeader:])
 		}
 	case link.KindBatch:
-		for packet := range link.Batched(data) {
-			s.Receive(now, from, packet)
-		}
+		s.registerAll(now, from, data)
 	default:
+	}
+}
+
+// registerAll takes a batch, which holds only registrations. It stops at the first challenge, so an unproven
+// address gets one datagram for one.
+func (s *Server) registerAll(now mono.Time, from netip.AddrPort, batch []byte) {
+	for packet := range link.Batched(batch) {
+		m, err := parseRegister(packet)
+		if link.Kind(packet[0]) != link.KindRegister || err != nil || !s.register(now, from, &m) {
+			return
+		}
 	}
 }
 
@@ -144,18 +153,19 @@ func (s *Server) hear(now mono.Time, from netip.AddrPort) *client {
 	return c
 }
 
-func (s *Server) register(now mono.Time, from netip.AddrPort, m *Register) {
+// register answers a registration, and reports whether its address is proven.
+func (s *Server) register(now mono.Time, from netip.AddrPort, m *Register) (proven bool) {
 	answer := Answer{Kind: link.KindRoster, Nonce: m.Nonce, Seen: from}
 	epoch := uint64(now / mono.Time(cookieLife))
 	if cookie := s.cookie(epoch, from); m.Cookie != cookie && m.Cookie != s.cookie(epoch-1, from) {
 		answer.Kind, answer.Cookie = link.KindChallenge, cookie
 		s.out.Packet(from, answer.Append(s.buffer[:0]))
-		return
+		return false
 	}
 	// Of two nodes with one ID the later start keeps it. The other is made to ask, if it still runs.
 	if rival := s.table.rival(from, m); rival != nil && m.Renews {
 		s.out.Packet(from, answer.Append(s.buffer[:0]))
-		return
+		return true
 	} else if rival != nil {
 		s.out.Packet(rival.addr, append(s.buffer[:0], byte(link.KindUnknown)))
 	}
@@ -164,11 +174,11 @@ func (s *Server) register(now mono.Time, from netip.AddrPort, m *Register) {
 		answer.Silent = s.table.silent(now, slices.Concat(answer.Seniors, answer.Others))
 	}
 	s.stats.Registrations++
-	var listed bool
-	if answer.Rank, listed = s.table.list(now, from, m); !listed {
+	if answer.Rank = s.table.list(now, from, m); answer.Rank == Unlisted {
 		s.stats.Unlisted++
 	}
 	s.out.Packet(from, answer.Append(s.buffer[:0]))
+	return true
 }
 
 func (s *Server) cookie(epoch uint64, addr netip.AddrPort) uint64 {

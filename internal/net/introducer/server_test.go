@@ -15,11 +15,12 @@ import (
 // bench is a Server and what it has sent.
 type bench struct {
 	*Server
-	t     *testing.T
-	now   mono.Time
-	to    netip.AddrPort
-	last  []byte
-	bytes int
+	t    *testing.T
+	now  mono.Time
+	to   netip.AddrPort
+	last []byte
+	// packets and bytes count all that it has sent.
+	packets, bytes int
 }
 
 func newBench(t *testing.T) *bench {
@@ -30,6 +31,7 @@ func newBench(t *testing.T) *bench {
 
 func (b *bench) Packet(to netip.AddrPort, data []byte) {
 	b.to, b.last = to, bytes.Clone(data)
+	b.packets++
 	b.bytes += len(data)
 }
 
@@ -161,4 +163,48 @@ func FuzzServer(f *testing.F) {
 			t.Errorf("%x parsed as %+v", data, answer)
 		}
 	})
+}
+
+func TestAnUnprovenAddressGetsOneDatagramForOne(t *testing.T) {
+	call := append(AppendRelayHeader(nil, 1), byte(link.KindCall))
+	for _, packet := range [][]byte{{byte(link.KindKeepAlive)}, (&Register{}).Append(nil), call} {
+		b := newBench(t)
+		b.enrol(addrOf(1), 1, 0)
+		batch := []byte{byte(link.KindBatch)}
+		for range 20 {
+			batch = link.AppendBatched(batch, packet)
+		}
+		b.packets = 0
+		if b.Receive(0, addrOf(2), batch); b.packets > 1 {
+			t.Errorf("%d datagrams for a batch of %x", b.packets, packet)
+		}
+	}
+}
+
+func TestAnUnlistedMembersRankDoesNotChange(t *testing.T) {
+	b := newBench(t)
+	for id := range maxPerClient {
+		b.enrol(addrOf(1), id, byte(id))
+	}
+	first := b.enrol(addrOf(1), maxPerClient, 0).Rank
+	b.enrol(addrOf(2), maxPerClient+1, 0)
+	if again := b.enrol(addrOf(1), maxPerClient, 0).Rank; again != first {
+		t.Errorf("rank %d and then %d, which says that the introducer has restarted", first, again)
+	}
+}
+
+func TestARosterNamesTheOneMemberThatIsAwake(t *testing.T) {
+	const members, awake = 20_000, 777
+	b := newBench(t)
+	for id := 1; id <= members; id++ {
+		b.enrol(addrOf(id), id, 1)
+	}
+	for newcomer := members + 1; newcomer <= members+20; newcomer++ {
+		b.now = b.now.Add(recently)
+		b.Receive(b.now, addrOf(awake), []byte{byte(link.KindKeepAlive)})
+		answer := b.enrol(addrOf(newcomer), newcomer, 1)
+		if seniors, _ := answer.Awake(func(link.Contact) bool { return false }); len(seniors) != 1 || seniors[0].ID != awake {
+			t.Fatalf("the seniors that are awake: %v", seniors)
+		}
+	}
 }

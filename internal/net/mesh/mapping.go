@@ -22,18 +22,21 @@ var periods = [...]time.Duration{keepAliveEvery, 18 * time.Second, 13 * time.Sec
 // mappingTrial finds out how long the NAT keeps a mapping. The node asks an introducer for an echo just
 // before its next round, and shortens the rounds until one gets in.
 type mappingTrial struct {
-	// with is the introducer that has been asked. It is cleared by any other packet to it, which renews the mapping.
+	// with is the introducer that has been asked. It is cleared by a later packet to it, which renews the mapping.
 	with    netip.AddrPort
 	askedAt mono.Time
 	step    uint8 // in periods
 	misses  uint8
 	passed  bool
+	// inRound is true for the first second after askedAt.
+	inRound bool
 }
 
 func (m *mappingTrial) period() time.Duration { return periods[m.step] }
 
+// sent calls the trial off, unless the packet belongs to the round that began it. Some channels send one in every round.
 func (m *mappingTrial) sent(to netip.AddrPort) {
-	if to == m.with {
+	if to == m.with && !m.inRound {
 		m.with = netip.AddrPort{}
 	}
 }

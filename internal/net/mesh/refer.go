@@ -25,7 +25,7 @@ func (g *Group) refer(now mono.Time, to route) {
 func (g *Group) receiveOpen(r *wire.Reader) {
 	if addr := r.Addr(); r.Err() == nil {
 		g.node.self.sentTo(addr)
-		g.node.sendKeepAlive(addr)
+		g.node.emit(route{addr: addr}, []byte{byte(link.KindKeepAlive)})
 	}
 }
 

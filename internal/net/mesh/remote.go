@@ -21,6 +21,9 @@ type remote struct {
 	probingAt mono.Time
 	// round is the last round of keep-alives that dealt with it.
 	round int
+	// tally is the sum of its links' weights, and checkedAt when they were last all checked.
+	tally     uint16
+	checkedAt mono.Time
 }
 
 // remoteKey holds the address, so that no member can speak for a node that is elsewhere.
@@ -39,14 +42,16 @@ func (p *Peer) remoteKey() remoteKey {
 
 func (n *Node) bind(p *Peer) {
 	if p.remote = n.remotes[p.remoteKey()]; p.remote == nil {
-		p.remote = &remote{}
+		p.remote = &remote{checkedAt: mono.LongAgo}
 		n.remotes[p.remoteKey()] = p.remote
 	}
 	p.remote.links, p.remote.heard = append(p.remote.links, p), max(p.remote.heard, p.Heard)
+	p.remote.tally += p.weight()
 }
 
 func (n *Node) unbind(p *Peer) {
 	r := p.remote
+	r.tally -= p.weight()
 	if r.links = without(r.links, p); len(r.links) == 0 {
 		delete(n.remotes, p.remoteKey())
 		// A map never gives back its room, and most of a stream's links go when it ends.
@@ -65,11 +70,12 @@ func (r *remote) silent() bool {
 }
 
 // waitsForProber reports whether another link is already asking if the node is there. If none is, p does.
+// Nobody waits for a node that has just been heard.
 func (r *remote) waitsForProber(now mono.Time, p *Peer) bool {
 	if r.prober == nil || r.prober.probeAt == mono.Never {
 		r.prober, r.probingAt = p, now
 	}
-	return r.prober != p && r.silent()
+	return r.prober != p && r.silent() && now.Sub(r.heard) > replyWithin
 }
 
 // noticeRestart gives the links to an earlier life of p's node a moment in which to be replaced.

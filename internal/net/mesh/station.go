@@ -176,7 +176,7 @@ func (n *Node) keepStations(now mono.Time) {
 		n.askEcho(now, s)
 		if trial {
 			n.emit(route{addr: s.addr}, introducer.AppendEchoRequest(n.begin(route{}, 0), n.mapping.period()-echoMargin))
-			n.mapping.with, n.mapping.askedAt, trial = s.addr, now, false
+			n.mapping.with, n.mapping.askedAt, n.mapping.inRound, trial = s.addr, now, true, false
 		}
 	}
 }
@@ -198,6 +198,7 @@ func (n *Node) repeatEchoes(now mono.Time) {
 			n.askEcho(now, s)
 		}
 	}
+	n.mapping.inRound = false
 }
 
 func (n *Node) receiveFromIntroducer(now mono.Time, from netip.AddrPort, packet []byte) {
