@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -29,8 +31,8 @@ type chatCommand struct {
 	Advertise  string        `placeholder:"HOST:PORT" help:"An address at which anybody can reach you, such as a port that a router maps to --listen."`
 	FromNow    bool          `help:"When joining, skip the channel's history."`
 	History    int           `default:"100" placeholder:"N" help:"Show this many stored messages first, or all with --history=-1 (default: ${default})."`
-	Wait       time.Duration `default:"30s" placeholder:"TIME" help:"Wait this long at most for the history before a pipe is read, and for confirmations after the input ends (default: ${default})."`
-	GiveUp     bool          `help:"Give up messages that no member in reach holds, and show those that wait for them."`
+	Wait       time.Duration `default:"30s" placeholder:"TIME" help:"Wait this long at most for the history before a pipe is read, for a restored folder to take its lines, and for confirmations after the input ends (default: ${default})."`
+	GiveUp     bool          `help:"Give up messages that no member in reach holds, and show those that wait for them. In a pipe, also give up a recovery after --wait."`
 	Follow     bool          `short:"f" help:"Keep showing messages after the input ends."`
 }
 
@@ -53,17 +55,12 @@ func (c *chatCommand) Run(ctx context.Context, parsed *kong.Context) (err error)
 	if err := new(skein.Invite).AddIntroducers(c.Introducer...); err != nil {
 		return fmt.Errorf("--introducer: %w", err)
 	}
-	node, err := c.open(parsed.Model.Vars()["folders"])
+	joining := inv != nil
+	node, inv, err := c.open(parsed.Model.Vars()["folders"], inv)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, node.Close()) }()
-	joining := inv != nil
-	if !joining {
-		if inv, err = c.choose(node); err != nil {
-			return err
-		}
-	}
 	_ = inv.AddIntroducers(c.Introducer...) // checked above, before the folder was made
 	var options []skein.JoinOption
 	if c.FromNow {
@@ -114,22 +111,45 @@ func (c *chatCommand) invite() (*skein.Invite, error) {
 	return &inv, err
 }
 
-// open opens the folder asked for, or else the first default one that no other chat is using.
-func (c *chatCommand) open(folders string) (node *skein.Node, err error) {
-	options := skein.Options{Listen: c.Listen, Advertise: c.Advertise}
-	if c.Dir != "" {
-		return skein.Open(c.Dir, options)
-	}
-	c.Dir = folders + "/chat"
-	for next := 2; ; next++ {
-		if node, err = skein.Open(c.Dir, options); !errors.Is(err, skein.ErrLocked) || next > maxChats {
-			return node, err
+// open returns a node, and the invite of the channel to chat in: the one given, a stored one or a new one.
+func (c *chatCommand) open(folders string, given *skein.Invite) (*skein.Node, *skein.Invite, error) {
+	options, dirs := skein.Options{Listen: c.Listen, Advertise: c.Advertise}, []string{c.Dir}
+	if c.Dir == "" {
+		dirs[0] = folders + "/chat"
+		for next := 2; next <= maxChats; next++ {
+			dirs = append(dirs, fmt.Sprintf("%s/chat-%d", folders, next))
 		}
-		c.Dir = fmt.Sprintf("%s/chat-%d", folders, next)
 	}
+	var inUse error
+	for _, c.Dir = range dirs {
+		if _, err := os.Stat(c.Dir); given == nil && errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		node, err := skein.Open(c.Dir, options)
+		if errors.Is(err, skein.ErrLocked) {
+			inUse = cmp.Or(inUse, err)
+			continue
+		} else if err != nil || given != nil {
+			return node, given, err
+		}
+		inv, err := c.choose(node)
+		if inv != nil {
+			return node, inv, nil
+		}
+		if err = errors.Join(err, node.Close()); err != nil {
+			return nil, nil, err
+		}
+	}
+	// A folder that is in use may hold the channel that is meant, and a new channel would pass for it.
+	if inUse != nil {
+		return nil, nil, fmt.Errorf("the folder is in use; close that chat, or give an invite or another --dir: %w", inUse)
+	}
+	c.Dir = dirs[0]
+	node, err := skein.Open(c.Dir, options)
+	return node, new(skein.NewInvite(cmp.Or(c.Channel, "chat"))), err
 }
 
-// choose returns an invite to the stored channel that the user means, or to a new one.
+// choose returns an invite to the stored channel that the user means, or nil if the node has none.
 func (c *chatCommand) choose(node *skein.Node) (*skein.Invite, error) {
 	meant := func(id skein.ChannelID, name string) bool {
 		return c.Channel == "" || c.Channel == name || c.Channel == id.String()
@@ -142,7 +162,7 @@ func (c *chatCommand) choose(node *skein.Node) (*skein.Invite, error) {
 				return nil, fmt.Errorf("channel %v is set aside; join it again with an invite: %s", aside.ID, aside.Reason)
 			}
 		}
-		return new(skein.NewInvite(cmp.Or(c.Channel, "chat"))), nil
+		return nil, nil
 	case 1:
 		return &skein.Invite{Secret: matches[0].Invite().Secret}, nil
 	}

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	. "kestrel.example/skein/internal/nodetest"
+)
+
+func TestInterruptedPipeSaysWhereItStopped(t *testing.T) {
+	t.Parallel()
+	for range 5 {
+		ann, dir := Found(t), t.TempDir()
+		p := start(t, "chat", "--dir", dir, "--listen", Loopback, ann.Invite().String())
+		go func() {
+			for i := 1; Context(t).Err() == nil; i++ {
+				if _, err := fmt.Fprintln(p.in, i); err != nil {
+					return
+				}
+			}
+		}()
+		ann.Hear(20)
+		Check(p.Process.Signal(syscall.SIGTERM))
+		p.exits(t, 1, "was not sent, nor any after it")
+		first := Must(strconv.Atoi(regexp.MustCompile(`line (\d+) was not sent`).FindStringSubmatch(p.err.String())[1]))
+
+		again := start(t, "chat", "--dir", dir, "--listen", Loopback, ann.Invite().String())
+		Must(fmt.Fprintln(again.in, first))
+		Check(again.in.Close())
+		again.exits(t, 0, "")
+		if count := ann.Channel.End().Index; count != uint64(first) {
+			t.Fatalf("after resending from line %d, the other member has %d lines", first, count)
+		}
+	}
+}
+
+func TestPipeThatIsInterruptedBeforeItsFirstLineFails(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	invite := ann.Invite().String()
+	ann.Node.Sleep()
+	p := start(t, "chat", "--listen", Loopback, invite)
+	Must(fmt.Fprintln(p.in, "build passed"))
+	Check(p.in.Close())
+	p.err.Await(t, "with your key and messages")
+	Check(p.Process.Signal(syscall.SIGTERM))
+	p.exits(t, 1, "line 1 was not sent")
+}
+
+func TestChatMakesNoSecondChannelOfOneName(t *testing.T) {
+	t.Parallel()
+	home := t.TempDir()
+	chat := func(args ...string) *process {
+		return spawn(t, home, os.Args[0], append([]string{"chat", "--listen", Loopback}, args...)...)
+	}
+	first := chat("--channel", "ops")
+	first.err.Await(t, "others join with")
+	second := chat("--channel", "ops", "--wait", "1s")
+	_ = second.in.Close() // it may have ended
+	second.exits(t, 1, "is in use")
+
+	// A channel that was joined while the first folder was in use is in the second.
+	ann := Found(t)
+	joined := chat(ann.Invite().String())
+	Check(joined.in.Close())
+	joined.exits(t, 0, "chat-2")
+	Check(first.in.Close())
+	first.exits(t, 0, "")
+	later := chat("--channel", ann.Name(), "--wait", "10s")
+	Must(fmt.Fprintln(later.in, "build passed"))
+	Check(later.in.Close())
+	if later.exits(t, 0, "chat-2"); !strings.Contains(Texts(ann.Hear(1))[0], "build passed") {
+		t.Fatal("the line went elsewhere")
+	}
+}
