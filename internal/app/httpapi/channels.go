@@ -131,7 +131,7 @@ func syncChannel(w http.ResponseWriter, r *http.Request, c *skein.Channel) error
 }
 
 func awaitSync(w http.ResponseWriter, r *http.Request, sync func(context.Context) error) error {
-	wait, err := waitOf(r, defaultSyncWait)
+	wait, err := waitOf(w, r, defaultSyncWait)
 	if err != nil {
 		return err
 	}

@@ -48,7 +48,7 @@ func sendEphemeral(w http.ResponseWriter, r *http.Request, c *skein.Channel) err
 }
 
 func getMessage(w http.ResponseWriter, r *http.Request, c *skein.Channel) error {
-	wait, err := waitOf(r, 0)
+	wait, err := waitOf(w, r, 0)
 	if err != nil {
 		return err
 	}

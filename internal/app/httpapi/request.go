@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -58,6 +59,10 @@ func readPayload(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, e
 	if _, over := errors.AsType[*http.MaxBytesError](err); over {
 		return nil, fmt.Errorf("%w: the limit is %d bytes", skein.ErrTooLarge, limit)
 	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		// The node itself may have been frozen. Clients retry after a broken connection, and never after a 400.
+		panic(http.ErrAbortHandler)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: reading the body: %w", view.ErrBadRequest, err)
 	}
@@ -103,7 +108,11 @@ func channelID(r *http.Request) (skein.ChannelID, error) {
 }
 
 // waitOf returns the time that a request whose only parameter is "wait" asks for, or else usual.
-func waitOf(r *http.Request, usual time.Duration) (time.Duration, error) {
+func waitOf(w http.ResponseWriter, r *http.Request, usual time.Duration) (time.Duration, error) {
+	// A wait must end when its client goes, and the server notices that only once the body has been read.
+	if _, err := readPayload(w, r, maxJSON); err != nil {
+		return 0, err
+	}
 	query, err := parameters(r, "wait")
 	if err != nil || query.Get("wait") == "" {
 		return usual, err
