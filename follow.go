@@ -101,6 +101,9 @@ func (n *Node) Batches(ctx context.Context, after map[ChannelID]Position) iter.S
 				return
 			}
 			for i, c := range changed {
+				if ctx.Err() != nil { // the caller may have ended ctx in the last yield
+					break
+				}
 				fault := all.read(c)
 				if len(all.batch) > 0 && (fault != nil || all.reader.bytes >= batchBytes || i == len(changed)-1) {
 					if !yield(all.batch, nil) {
@@ -109,10 +112,7 @@ func (n *Node) Batches(ctx context.Context, after map[ChannelID]Position) iter.S
 					clear(all.batch)
 					all.batch, all.reader.bytes = all.batch[:0], 0
 				}
-				if ctx.Err() != nil {
-					break
-				}
-				if fault != nil && !yield(nil, fault) {
+				if fault != nil && ctx.Err() == nil && !yield(nil, fault) {
 					return
 				}
 			}

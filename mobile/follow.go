@@ -72,7 +72,7 @@ func (s *Subscription) check(err error) {
 // onMessages and onEnd, so no messages come after the end.
 func (s *Subscription) deliver(batches iter.Seq2[[]skein.Message, error], onMessages func(*Page) error, onEnd func(string) error) {
 	for batch, err := range batches {
-		if err != nil {
+		if err != nil || s.ctx.Err() != nil {
 			s.cancel(err)
 			break
 		}
@@ -85,6 +85,9 @@ func (s *Subscription) deliver(batches iter.Seq2[[]skein.Message, error], onMess
 
 // Follow passes the listener all that follows a position, and then all that arrives.
 func (c *Channel) Follow(position string, listener Listener) (*Subscription, error) {
+	if listener == nil {
+		return nil, null("listener")
+	}
 	after, err := view.ParsePosition(position)
 	if err != nil {
 		return nil, coded(err)
@@ -107,6 +110,9 @@ func (c *Channel) Follow(position string, listener Listener) (*Subscription, err
 // Follow is [Channel.Follow] for all channels, those joined later included. positions is a JSON object
 // from channel IDs to positions. A channel that is not in it is read from its start.
 func (n *Node) Follow(positions string, listener NodeListener) (*Subscription, error) {
+	if listener == nil {
+		return nil, null("listener")
+	}
 	var after map[skein.ChannelID]skein.Position
 	if err := json.Unmarshal([]byte(positions), &after); err != nil {
 		return nil, coded(view.BadRequest(fmt.Errorf("the positions: %w", err)))

@@ -205,6 +205,9 @@ func (c *Channel) GiveUp() error { return coded(c.channel.GiveUp()) }
 
 // SetRetention bounds the history kept, by bytes of disk and by age. Zero means no limit.
 func (n *Node) SetRetention(c *Channel, bytes, seconds int64) error {
+	if c == nil {
+		return null("channel")
+	}
 	retain, err := view.Retain(bytes, seconds)
 	if err != nil {
 		return coded(err)
@@ -289,4 +292,9 @@ func coded(err error) error {
 func ErrorCode(message string) string {
 	code, _, _ := strings.Cut(message, ":")
 	return code
+}
+
+// null refuses a null argument, since a panic would end the app.
+func null(argument string) error {
+	return coded(view.BadRequest(errors.New("the " + argument + " is null")))
 }
