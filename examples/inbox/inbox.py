@@ -36,6 +36,8 @@ CREATE TABLE IF NOT EXISTS drafts (
     key TEXT PRIMARY KEY, channel TEXT NOT NULL, payload BLOB NOT NULL, answers TEXT NOT NULL, refusal TEXT);
 """
 RETRY_SECONDS = 0.2
+# Other channels' drafts wait while one channel syncs.
+SYNC_SECONDS = 15
 # The stream carries a comment every 15 s, so a longer silence means that the node is gone.
 SILENCE_SECONDS = 40
 
@@ -49,6 +51,7 @@ class Inbox:
         self.folder = Path(folder)
         self.db = sqlite3.connect(database, timeout=60)
         self.db.executescript(SCHEMA)
+        self.reasons: dict[str, str] = {}  # why each channel's drafts last had to wait
 
     def request(self, path: str, body: bytes | None = None, key: str = "") -> http.client.HTTPResponse:
         headers = {"Authorization": "Bearer " + (self.folder / "token").read_text(), "Idempotency-Key": key}
@@ -106,17 +109,37 @@ class Inbox:
             if channel in waiting:
                 continue
             try:
-                self.request(f"/v1/channels/{channel}/messages?answers={answers}", payload, key).close()
+                self.send(key, channel, payload, answers)
                 with self.db:  # A crash before this sends the draft again, and its key makes that harmless.
                     self.db.execute("DELETE FROM drafts WHERE key = ?", (key,))
             except urllib.error.HTTPError as error:
-                if error.code in (401, 409, 429) or error.code >= 500:  # 409: what it answers has yet to come back
+                reason = json.load(error)["error"]
+                # 404: a wiped node is in no channel until it has joined again. 409: it is asleep.
+                if error.code in (401, 404, 409, 429) or error.code >= 500:
+                    if self.reasons.get(channel) != reason:
+                        print("a draft waits:", reason, file=sys.stderr)
+                    self.reasons[channel] = reason
                     waiting.add(channel)
                     continue
-                refusal = json.load(error)["error"]
-                print("a draft was refused:", refusal, file=sys.stderr)
+                print("a draft was refused:", reason, file=sys.stderr)
                 with self.db:
-                    self.db.execute("UPDATE drafts SET refusal = ? WHERE key = ?", (refusal, key))
+                    self.db.execute("UPDATE drafts SET refusal = ? WHERE key = ?", (reason, key))
+
+    def send(self, key: str, channel: str, payload: bytes, answers: str) -> None:
+        """Sends a draft. It names what it answers, unless the node lacks that even when it is up to date."""
+        path = f"/v1/channels/{channel}"
+        try:
+            self.request(f"{path}/messages?answers={answers}", payload, key).close()
+        except urllib.error.HTTPError as error:
+            if error.code != 409:  # unknown_answer
+                raise
+            self.request(f"{path}/sync?wait={SYNC_SECONDS}", b"").close()
+            try:
+                self.request(f"{path}/messages?answers={answers}", payload, key).close()
+            except urllib.error.HTTPError as again:
+                if again.code != 409:
+                    raise
+                self.request(f"{path}/messages", payload, key).close()
 
     def unread(self) -> None:
         counts = "SELECT id, (SELECT count(*) FROM messages WHERE channel = c.id AND unread), gap FROM channels c ORDER BY id"

@@ -1,0 +1,33 @@
+package inbox_test
+
+import (
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"kestrel.example/skein"
+	. "kestrel.example/skein/internal/nodetest"
+)
+
+// A wiped node is in no channel at first, and may never have the message that a draft answers.
+func TestDraftsOutlastAWipe(t *testing.T) {
+	t.Parallel()
+	dir, database, other := t.TempDir(), filepath.Join(t.TempDir(), "inbox.db"), Found(t)
+	command := func(arguments ...string) *exec.Cmd {
+		return exec.CommandContext(Context(t), "python3", append([]string{"inbox.py", dir, database}, arguments...)...)
+	}
+	absent := Found(t).Say("of another log")
+	Check(command("say", other.ID().String(), "answer", absent.String()).Run())
+	Check(command("say", other.ID().String(), "later").Run())
+	node, _ := serve(t, dir)
+	follow, out := command("follow"), new(Output)
+	follow.Stderr = out
+	Check(follow.Start())
+	t.Cleanup(func() { _, _ = follow.Process.Kill(), follow.Wait() })
+	out.Await(t, "not found")
+	Must(node.Join(other.Invite(), skein.FromNow()))
+	if got := Texts(other.Hear(2)); !slices.Equal(got, []string{"answer", "later"}) {
+		t.Fatalf("the drafts arrived as %q", got)
+	}
+}
