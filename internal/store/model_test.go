@@ -23,13 +23,29 @@ func TestAgainstTwin(t *testing.T) {
 			m := &model{t: t, rng: seeded(uint64(seed)), disk: memdisk.New(), keys: map[string]*wire.Bundle{}}
 			m.trims, m.failOneIn = seed%3 == 0, []int{0, 200, 20, 8}[seed%4]
 			m.rots = seed%3 == 1
-			m.reopen()
-			for range 250 {
-				m.step()
-			}
-			m.crash(m.disk, true)
+			m.run()
 		})
 	}
+}
+
+// The same, where a sync that fails leaves its bytes readable but unwritten.
+func TestAgainstTwinWithDroppedWrites(t *testing.T) {
+	for seed := range *modelSeeds {
+		t.Run(strconv.Itoa(seed), func(t *testing.T) {
+			t.Parallel()
+			m := &model{t: t, rng: seeded(uint64(seed)), disk: memdisk.New(), keys: map[string]*wire.Bundle{}}
+			m.trims, m.failOneIn, m.drops = seed%2 == 0, 20, true
+			m.run()
+		})
+	}
+}
+
+func (m *model) run() {
+	m.reopen()
+	for range 250 {
+		m.step()
+	}
+	m.crash(m.disk, true)
 }
 
 var errInjected = errors.New("injected failure")
@@ -41,6 +57,7 @@ type model struct {
 	store       *Store
 	author      author
 	trims, rots bool
+	drops       bool
 	failOneIn   int
 
 	twin      twin
@@ -77,6 +94,12 @@ func (m *model) hook(op memdisk.Op, name string) error {
 		m.wreck = m.disk.Clone()
 	}
 	if m.wreck != nil || m.failOneIn > 0 && m.rng.IntN(m.failOneIn) == 0 {
+		if m.drops && op == memdisk.OpSync {
+			m.disk.DropWrites(name)
+			if m.fuse > 0 && m.wreck == nil && m.rng.IntN(2) == 0 { // before the store can cut the bytes off
+				m.wreck = m.disk.Clone()
+			}
+		}
 		return errInjected
 	}
 	return nil
@@ -301,7 +324,7 @@ func (m *model) crash(wreck *memdisk.Disk, powerLoss bool) {
 	if m.disk = wreck; powerLoss {
 		wreck.PowerLoss(m.rng)
 	}
-	wreck.SetFull(m.rng.IntN(5) == 0)
+	wreck.SetFull(m.rng.IntN(5) == 0 && !m.drops) // a full disk cannot take dropped bytes again
 	m.reopen()
 	m.calm = true
 	m.noteFloor()

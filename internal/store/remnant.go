@@ -61,16 +61,15 @@ func (s *Store) copyRemnant(log disk.File, number uint64) error {
 	return err
 }
 
-// keepRemnant keeps a log file that Open could not use, if a commit had covered any of it.
+// keepRemnant keeps a log file that Open could not use, unless its header shows that no commit had covered any of it.
 func (s *Store) keepRemnant(number uint64) (kept bool, err error) {
 	name := s.name(number, logSuffix)
 	file, err := s.fs.Open(name)
 	if err != nil {
 		return false, err
 	}
-	var mark [logMarkValues]uint64
-	err = newWindow(file).header(name, mark[:])
-	if release(file); err != nil || mark[0] == 0 {
+	mark, headless, err := newWindow(file).logMark(name)
+	if release(file); err != nil || mark[0] == 0 && !headless {
 		return false, err
 	}
 	number = s.remnants.free(number)

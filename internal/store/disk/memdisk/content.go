@@ -165,6 +165,18 @@ type inode struct {
 	overwrites []overwrite // below synced, oldest first
 	undo       []byte      // the bytes that they replaced
 	uncut      *inode      // the file before the first truncation below synced
+	dropped    []span      // bytes that can be read, but that no sync will write until they are written again
+}
+
+type span struct{ from, to int64 }
+
+// undrop takes a range out of the dropped bytes.
+func (n *inode) undrop(from, to int64) {
+	var rest []span
+	for _, d := range n.dropped {
+		rest = append(rest, span{d.from, min(d.to, from)}, span{max(d.from, to), d.to})
+	}
+	n.dropped = slices.DeleteFunc(rest, func(d span) bool { return d.from >= d.to })
 }
 
 type overwrite struct {
@@ -187,6 +199,7 @@ func (n *inode) write(data []byte, offset int64) {
 		n.read(n.undo[from:], offset)
 		n.overwrites = append(n.overwrites, overwrite{offset, uint32(from), uint32(len(n.undo))})
 	}
+	n.undrop(offset, offset+int64(len(data)))
 	n.overwrite(data, offset)
 }
 
@@ -197,6 +210,7 @@ func (n *inode) truncate(size int64) {
 		}
 		n.synced = size
 	}
+	n.undrop(size, n.size())
 	n.cut(min(size, n.size()))
 }
 
@@ -205,5 +219,5 @@ func (n *inode) clone() *inode {
 		return nil
 	}
 	n.cloned = true
-	return &inode{n.content, n.synced, slices.Clone(n.overwrites), bytes.Clone(n.undo), n.uncut.clone()}
+	return &inode{n.content, n.synced, slices.Clone(n.overwrites), bytes.Clone(n.undo), n.uncut.clone(), slices.Clone(n.dropped)}
 }

@@ -62,6 +62,16 @@ func (d *Disk) Corrupt(name string, offset int64) error {
 	return nil
 }
 
+// DropWrites does to a file what a failed sync does on Linux. The bytes appended since its last sync can still be
+// read, and the next sync succeeds. But unless they are written again, they are zeros after a power loss.
+func (d *Disk) DropWrites(name string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if node := d.find(name); node != nil && node.synced < node.size() {
+		node.dropped = append(node.dropped, span{node.synced, node.size()})
+	}
+}
+
 // Clone returns a disk with the same files, synced as far as these are. It has no hook and is not full.
 func (d *Disk) Clone() *Disk {
 	d.mu.Lock()
@@ -127,6 +137,10 @@ func (n *inode) powerLoss(rng *rand.Rand) {
 			n.overwrite(n.undo[o.from:min(int64(o.to), int64(o.from)+kept)], o.offset)
 		}
 	}
+	for _, d := range n.dropped {
+		n.overwrite(make([]byte, d.to-d.from), d.from)
+	}
+	n.dropped = nil
 	tail := n.size() - n.synced
 	switch {
 	case rng == nil:
