@@ -21,7 +21,7 @@ db.execute("CREATE TABLE IF NOT EXISTS messages (position TEXT, id TEXT, author 
 
 def request(path, headers, body=None):
     url = f"{(folder / 'url').read_text()}/v1/channels/{channel}/{path}"
-    headers["Authorization"] = f"Bearer {(folder / 'token').read_text()}"
+    headers["Authorization"] = f"Bearer {(folder / 'token').read_text(encoding='utf-8-sig').strip()}"
     # The stream carries a comment every 15 s, so a longer silence means that the node is gone.
     return urllib.request.urlopen(urllib.request.Request(url, body, headers), timeout=40)
 

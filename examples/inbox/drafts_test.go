@@ -1,6 +1,7 @@
 package inbox_test
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -10,17 +11,20 @@ import (
 	. "kestrel.example/skein/internal/nodetest"
 )
 
-// A wiped node is in no channel at first, and may never have the message that a draft answers.
+// A wiped node is in no channel at first, and may never have the message that a draft answers. Names, IDs and
+// the token are as people paste them.
 func TestDraftsOutlastAWipe(t *testing.T) {
 	t.Parallel()
 	dir, database, other := t.TempDir(), filepath.Join(t.TempDir(), "inbox.db"), Found(t)
 	command := func(arguments ...string) *exec.Cmd {
 		return exec.CommandContext(Context(t), "python3", append([]string{"inbox.py", dir, database}, arguments...)...)
 	}
+	Check(command("say", "café", "to no channel").Run())
 	absent := Found(t).Say("of another log")
-	Check(command("say", other.ID().String(), "answer", absent.String()).Run())
+	Check(command("say", other.ID().String(), "answer", " "+absent.String()).Run())
 	Check(command("say", other.ID().String(), "later").Run())
 	node, _ := serve(t, dir)
+	Check(os.WriteFile(filepath.Join(dir, "token"), []byte("sesame\r\n"), 0o600))
 	follow, out := command("follow"), new(Output)
 	follow.Stderr = out
 	Check(follow.Start())

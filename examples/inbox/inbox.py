@@ -17,6 +17,7 @@ import sys
 import threading
 import time
 import urllib.error
+import urllib.parse
 import urllib.request
 import uuid
 from collections.abc import Callable
@@ -54,7 +55,7 @@ class Inbox:
         self.reasons: dict[str, str] = {}  # why each channel's drafts last had to wait
 
     def request(self, path: str, body: bytes | None = None, key: str = "") -> http.client.HTTPResponse:
-        headers = {"Authorization": "Bearer " + (self.folder / "token").read_text(), "Idempotency-Key": key}
+        headers = {"Authorization": "Bearer " + (self.folder / "token").read_text(encoding="utf-8-sig").strip(), "Idempotency-Key": key}
         request = urllib.request.Request((self.folder / "url").read_text() + path, body, headers)
         response: http.client.HTTPResponse = urllib.request.urlopen(request, timeout=SILENCE_SECONDS)
         return response
@@ -127,7 +128,7 @@ class Inbox:
 
     def send(self, key: str, channel: str, payload: bytes, answers: str) -> None:
         """Sends a draft. It names what it answers, unless the node lacks that even when it is up to date."""
-        path = f"/v1/channels/{channel}"
+        path, answers = f"/v1/channels/{urllib.parse.quote(channel, safe='')}", urllib.parse.quote(answers.strip())
         try:
             self.request(f"{path}/messages?answers={answers}", payload, key).close()
         except urllib.error.HTTPError as error:
