@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/proto/engine"
 )
 
@@ -29,9 +30,23 @@ func (n *Node) SetDiskBudget(bytes int64) error {
 // Backup writes the node's folder to w as a tar file, while the node goes on working. Unpacked, it opens
 // like the folder of a node that lost power as the call began, and then recovers what it sent later: see
 // [Status.Recovering]. It holds the node's key and every channel's secret.
-// Retention waits until Backup returns. After an error, what was written is not a backup.
+// Retention waits until Backup returns, and so does another Backup. After an error, what was written is not a backup.
 func (n *Node) Backup(ctx context.Context, w io.Writer) error {
-	snapshot, err := n.snapshot()
+	var lender *folder.Lender
+	select {
+	case lender = <-n.lender:
+	case <-ctx.Done():
+		return fmt.Errorf("back up: %w", ctx.Err())
+	case <-n.done:
+		return fmt.Errorf("back up: %w", ErrClosed)
+	}
+	defer func() {
+		if err := lender.Recall(); err != nil {
+			n.log.Warn("files of a channel that was left during a backup stay until the next start", "error", err)
+		}
+		n.lender <- lender
+	}()
+	snapshot, err := n.snapshot(lender)
 	if err != nil {
 		return fmt.Errorf("back up: %w", err)
 	}
@@ -39,6 +54,12 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 	buffered, began := bufio.NewWriterSize(w, backupBuffer), time.Now()
 	archive, buffer := tar.NewWriter(buffered), make([]byte, backupBuffer)
 	err = snapshot.Each(func(name string, size int64, content io.Reader) error {
+		// Once this node has closed, another may have changed the files. The key, which comes last, then stays out.
+		select {
+		case <-n.done:
+			return ErrClosed
+		default:
+		}
 		if err := archive.WriteHeader(&tar.Header{Name: name, Size: size, Mode: 0o600, ModTime: began}); err != nil {
 			return err
 		}
@@ -54,12 +75,14 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 	return nil
 }
 
-func (n *Node) snapshot() (*engine.Snapshot, error) {
+func (n *Node) snapshot(lender *folder.Lender) (*engine.Snapshot, error) {
 	var snapshot *engine.Snapshot
 	err := n.request(func(now mono.Time, done func(error)) {
 		n.engine.BetweenCommits(now, func() {
 			var err error
-			snapshot, err = n.engine.Snapshot()
+			if snapshot, err = n.engine.Snapshot(); err == nil {
+				lender.Lend(snapshot.Copy)
+			}
 			done(err)
 		})
 	})

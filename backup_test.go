@@ -1,0 +1,83 @@
+package skein_test
+
+import (
+	"archive/tar"
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrel.example/skein"
+	. "kestrel.example/skein/internal/nodetest"
+)
+
+// slowTarget lets something happen when a backup first writes to it.
+type slowTarget struct {
+	bytes.Buffer
+	meanwhile func()
+}
+
+func (s *slowTarget) Write(data []byte) (int, error) {
+	if s.Len() == 0 {
+		s.meanwhile()
+	}
+	return s.Buffer.Write(data)
+}
+
+func unpackBackup(t *testing.T, backup io.Reader) (dir string) {
+	dir, archive := t.TempDir(), tar.NewReader(backup)
+	for header, err := archive.Next(); !errors.Is(err, io.EOF); header, err = archive.Next() {
+		Check(err)
+		name := filepath.Join(dir, header.Name)
+		Check(os.MkdirAll(filepath.Dir(name), 0o700))
+		Check(os.WriteFile(name, Must(io.ReadAll(archive)), 0o600))
+	}
+	return dir
+}
+
+// fillLog sends more than a backup buffers, and waits until that is in the log.
+func fillLog(t *testing.T, c *skein.Channel, text string, count int) {
+	for range count {
+		Must(c.Send(Context(t), "", bytes.Repeat([]byte(text), 5000)))
+	}
+	Eventually(t, "the log", func() bool { return c.End().Index == uint64(count) })
+}
+
+func TestBackupHoldsAChannelThatIsDiscardedWhileItRuns(t *testing.T) {
+	t.Parallel()
+	for _, joinsAgain := range []bool{false, true} {
+		ann := Found(t)
+		inv := Must(ann.Node.Create("other")).Invite()
+		last := Must(ann.Node.Join(inv))
+		fillLog(t, ann.Channel, "first", 10)
+		fillLog(t, last, "before", 10)
+		want := entriesOf(last)
+		backup := slowTarget{meanwhile: func() {
+			Check(ann.Node.Discard(last.ID()))
+			if joinsAgain {
+				again := Must(ann.Node.Join(inv))
+				Check(again.GiveUp()) // nobody can give it its earlier messages back
+				fillLog(t, again, "after!", 20)
+			}
+		}}
+		Check(ann.Node.Backup(Context(t), &backup))
+		Eventually(t, "the deletion", func() bool { return !ann.Stores(strings.Repeat("before", 3)) })
+		ann.Stop()
+		restored, ok := Open(t, unpackBackup(t, &backup), skein.Options{}).Channel(last.ID())
+		if !ok || !slices.Equal(entriesOf(restored), want) {
+			t.Fatalf("the backup has the channel: %v, but not its log as it was", ok)
+		}
+	}
+}
+
+// Once the folder is free, another node may change the files that the backup has yet to read.
+func TestBackupFailsIfItsNodeCloses(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	fillLog(t, ann.Channel, "first", 10)
+	wantError(t, ann.Node.Backup(Context(t), &slowTarget{meanwhile: ann.Stop}), skein.ErrClosed)
+}

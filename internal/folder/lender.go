@@ -1,0 +1,86 @@
+package folder
+
+import (
+	"errors"
+	"fmt"
+	"path"
+	"sync"
+
+	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/store/disk"
+)
+
+// lentDir holds the files that the node has removed and a backup has yet to read.
+const lentDir = "lent"
+
+// Lender is a node's folder, in which a file that is lent to a backup outlasts its removal. So a channel may be
+// deleted, and joined again, while the backup still reads it as it was. It serves one backup at a time.
+type Lender struct {
+	disk.FS
+	mu sync.Mutex
+	// lent gives each lent file's present name, which is another once the node has removed the file.
+	lent  map[string]string
+	moved int
+}
+
+// NewLender deletes what a node that died during a backup has left.
+func NewLender(fsys disk.FS) *Lender {
+	_ = store.Destroy(fsys, lentDir) // the next start tries again
+	return &Lender{FS: fsys}
+}
+
+// Lend keeps the files of a copy for it, until Recall.
+func (l *Lender) Lend(c *Copy) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.lent, c.fs = map[string]string{}, borrowed{l}
+	for _, m := range c.images {
+		if m.Size != int64(len(m.Head)) {
+			l.lent[m.Name] = m.Name
+		}
+	}
+}
+
+// Recall ends a loan, and deletes the files that were removed meanwhile.
+func (l *Lender) Recall() error {
+	l.mu.Lock()
+	moved := l.moved
+	l.lent, l.moved = nil, 0
+	l.mu.Unlock()
+	if moved == 0 {
+		return nil
+	}
+	return store.Destroy(l.FS, lentDir)
+}
+
+// Remove implements disk.FS.
+func (l *Lender) Remove(name string) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.lent[name] != name {
+		return l.FS.Remove(name)
+	}
+	l.moved++
+	to := path.Join(lentDir, fmt.Sprint(l.moved))
+	l.lent[name] = to
+	file, err := l.Create(to) // which makes the folder
+	if err == nil && errors.Join(file.Close(), l.Rename(name, to)) == nil {
+		return nil
+	}
+	// Deleting must work on a full disk too. The backup then fails, as it finds no file.
+	l.lent[name] = to + ".gone"
+	return l.FS.Remove(name)
+}
+
+// borrowed is the folder as the backup sees it.
+type borrowed struct{ *Lender }
+
+func (b borrowed) Open(name string) (disk.File, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	file, err := b.FS.Open(b.lent[name])
+	if err != nil {
+		return nil, fmt.Errorf("copy %s: %s", name, err.Error()) // a lent file that is gone is a failure, and not absent
+	}
+	return file, nil
+}
