@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"math/rand/v2"
 
@@ -39,6 +40,36 @@ func open(fsys disk.FS, settings Settings, options store.Options) (Files, error)
 	return Files{settings, log, loadNeighbours(fsys, id)}, nil
 }
 
+// PeekSettings returns a channel's stored settings, or zero ones if its files hold none that this version can use.
+// It writes nothing.
+func PeekSettings(fsys disk.FS, id wire.ChannelID) (Settings, error) {
+	settings, _, err := readEither(fsys, id, store.PeekFile)
+	for _, lasting := range []error{fs.ErrNotExist, store.ErrDamaged, store.ErrForeign, store.ErrNewerFormat} {
+		if errors.Is(err, lasting) {
+			return Settings{}, nil
+		}
+	}
+	return settings, err
+}
+
+// ErrHalfJoined means that a join has failed and left settings on the disk, from which the next start opens the channel.
+var ErrHalfJoined = errors.New("its settings could not be removed")
+
+// unjoin removes the settings of a first join that has failed with cause, so that it does not hold after a restart.
+func unjoin(fsys disk.FS, id wire.ChannelID, cause error) error {
+	for _, ext := range []string{settingsExt, spareExt} {
+		name := channelFile(id, ext)
+		if err := fsys.Remove(name); err == nil || errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if _, err := store.PeekFile(fsys, name); !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%w, and %w", cause, ErrHalfJoined)
+		}
+	}
+	_ = fsys.SyncDir(channelsDir) // a retry that succeeds syncs this folder too
+	return cause
+}
+
 // Join stores a channel's settings, durably, and opens it. Aside says that the folder has files of the channel which
 // could not be opened before.
 func Join(fsys disk.FS, settings Settings, aside bool, options store.Options) (Files, error) {
@@ -46,13 +77,17 @@ func Join(fsys disk.FS, settings Settings, aside bool, options store.Options) (F
 	if err == nil && aside {
 		settings, err = reclaim(fsys, settings, options)
 	}
-	if err == nil {
-		err = SaveSettings(fsys, settings)
-	}
 	if err != nil {
 		return Files{}, err
 	}
-	return open(fsys, settings, options)
+	var files Files
+	if err = SaveSettings(fsys, settings); err == nil {
+		files, err = open(fsys, settings, options)
+	}
+	if err != nil && !aside {
+		err = unjoin(fsys, settings.Secret.Channel(), err)
+	}
+	return files, err
 }
 
 // reclaim returns the settings with which to open a channel that was set aside. The channel goes on where it was if

@@ -14,10 +14,11 @@ import (
 )
 
 const (
-	// editionStep leaves an edition's low bits to chance, so that two changes made at once have a winner.
+	// An edition counts milliseconds in steps of editionStep. Its low bits are left to chance, so that two changes made
+	// at once have a winner.
 	editionStep = 1 << 16
-	// editionLeap is the most that one frame raises the edition, so that a member cannot use up the numbers.
-	editionLeap = 1 << 10 * editionStep
+	// editionLeap, a day, is the most that one frame raises the edition past the clock, so that a member cannot use up the numbers.
+	editionLeap = 24 * 60 * 60 * 1000 * editionStep
 	// moveRetry is the first pause before a move is told again, and rarestMove the longest.
 	moveRetry, rarestMove = 300 * time.Millisecond, 5 * time.Minute
 )
@@ -30,6 +31,8 @@ type moving struct {
 	movePause time.Duration
 	// followAt is when a neighbour may next change the settings, so that none can keep the disk busy.
 	followAt mono.Time
+	// invited are the introducers of the last invite that was joined with after a move.
+	invited directory.List
 }
 
 // Introducers describes the channel's own.
@@ -38,14 +41,30 @@ func (c *Channel) Introducers() []directory.Introducer {
 }
 
 func (c *Channel) useIntroducers() {
-	c.node.Directory.Use(c.now(), c.group, c.settings.AllIntroducers())
+	own := c.settings.AllIntroducers()
+	c.node.Directory.Use(c.now(), c.group, directory.List{
+		Addrs: slices.Concat(own.Addrs, c.invited.Addrs), Names: slices.Concat(own.Names, c.invited.Names),
+	})
+}
+
+// TryIntroducers uses further introducers until the next move or restart. They are neither stored nor passed on, since
+// an invite does not say whether it is older than the last move.
+func (c *Channel) TryIntroducers(now mono.Time, list directory.List) {
+	c.node.now, c.invited = now, list
+	defer c.node.settle()
+	c.useIntroducers()
+}
+
+// latestEdition is above every move that was made before now, also one that this member has missed.
+func (c *Channel) latestEdition() uint64 {
+	return max(c.settings.Move.Edition, uint64(max(0, c.node.config.Wall().UnixMilli()))*editionStep)
 }
 
 // SetIntroducers replaces the channel's introducers, each as "host:port", here and then at every member.
 func (c *Channel) SetIntroducers(now mono.Time, list []string) error {
 	c.node.now = now
 	defer c.node.settle()
-	edition := (c.settings.Move.Edition/editionStep+1)*editionStep + c.node.rand.Uint64N(editionStep)
+	edition := (c.latestEdition()/editionStep+1)*editionStep + c.node.rand.Uint64N(editionStep)
 	return c.move(frame.Move{Edition: edition, List: list})
 }
 
@@ -59,6 +78,7 @@ func (c *Channel) move(to frame.Move) error {
 		to.List = append(to.List, addr.String())
 	}
 	c.amend(func(s *Settings) { s.Introducers, s.IntroducerNames, s.Move = addrs, names, to })
+	c.invited = directory.List{}
 	c.useIntroducers()
 	c.tellMove()
 	c.emit(Event{Kind: StatusChanged})
@@ -98,10 +118,10 @@ func (c *Channel) receiveMoving(kind frame.Kind, from *mesh.Peer, r *wire.Reader
 		if r.Err() != nil {
 			break
 		}
-		if own := c.settings.Move.Edition; f.Edition > own && c.now() >= c.followAt {
+		if f.Edition > c.settings.Move.Edition && c.now() >= c.followAt {
 			// A neighbour tries again while the answer names an older edition, and on each new link.
 			c.followAt = c.now().Add(moveRetry)
-			_ = c.move(frame.Move{Edition: min(f.Edition, own+editionLeap), List: f.List})
+			_ = c.move(frame.Move{Edition: min(f.Edition, c.latestEdition()+editionLeap), List: f.List})
 		}
 		*c.editions.At(from) = f.Edition
 		c.queue.Send(c.now(), from, moveTerms(frame.KindMoved), frame.AppendMoved(nil, c.settings.Move.Edition))
