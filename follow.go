@@ -141,7 +141,7 @@ func (r *nodeReader) read(c *Channel) (err error) {
 	switch {
 	case len(r.batch) > had:
 		r.positions[c.id] = r.reader.position
-	case err == nil || errors.Is(err, ErrDamaged) || errors.Is(err, ErrClosed):
+	case err == nil || isAwaited(err) || errors.Is(err, ErrClosed):
 		return nil // the channel announces a repair, and its end is no fault
 	case errors.Is(err, ErrTrimmed):
 		r.positions[c.id] = c.Start()

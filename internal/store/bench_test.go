@@ -119,7 +119,7 @@ func (h *history) run(b *testing.B) {
 		{"Has", func(i int) bool { return s.Has(h.messages[i]) }},
 		{"HasNot", func(i int) bool { return !s.Has(wire.ID{Height: h.messages[i].Height}) }},
 		{"Get", func(i int) bool { return s.Get(h.bundles[i]) != nil }},
-		{"List100", func(i int) bool { return len(s.List(h.bundles[i], s.Top()+1, refs)) == cap(refs) }},
+		{"List100", func(i int) bool { ids, _ := s.List(h.bundles[i], s.Top()+1, refs); return len(ids) == cap(refs) }},
 		{"Read100", func(i int) bool { got, _ := s.Read(h.positions[i], entries); return len(got) == cap(entries) }},
 	} {
 		b.Run(query.name, func(b *testing.B) {

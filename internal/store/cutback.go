@@ -29,10 +29,11 @@ func (s *Store) Lost() bool { return s.lost }
 // BeginCutBack closes the store and forgets all that was not durable, as after a failed commit. If giveUp is among
 // Damaged, the log will end before that record at the latest. No commit may be running.
 //
-// It returns nil and changes nothing during a backup, and while the disk fails, since remnants need room.
+// It returns nil and changes nothing during a backup, and while the disk fails, since remnants need room, and a record that cannot
+// be read may be whole.
 func (s *Store) BeginCutBack(giveUp wire.ID) *CutBack {
 	_, closed := s.fs.(closedFS)
-	if s.frozen > 0 || s.fault != nil && !closed {
+	if s.frozen > 0 || s.Fault() != nil && !closed {
 		return nil
 	}
 	s.options.Salt = mix(s.options.Salt, 1) // positions after the cut must not be used again

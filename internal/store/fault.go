@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -14,11 +15,14 @@ const (
 	probeBytes = (copies + 2) * wire.MaxBundle
 )
 
-// Fault returns why a write or a sync last failed, until a probe has found that the disk works again.
-func (s *Store) Fault() error { return s.fault }
+// Fault returns why a write, a sync or a read has failed, until a probe has found that the disk works again.
+func (s *Store) Fault() error { return cmp.Or(s.fault, s.unread.err) }
 
-// Probe has the next commit try the disk, if there is a Fault.
+// Probe tries the disk, if there is a Fault. It reads at once, and has the next commit write.
 func (s *Store) Probe() {
+	if s.unread.err != nil {
+		s.readAgain()
+	}
 	if s.fault != nil {
 		s.probeDue, s.maintenanceDue = true, true
 	}

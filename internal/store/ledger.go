@@ -54,6 +54,8 @@ func readLedger(r *wire.Reader) ledger {
 
 func (l ledger) file() pagedFile { return pagedFile{fileKey{l.number, ledgerSuffix}, l.chain} }
 
+func (l ledger) whole() fileRange { return fileRange{l.file().fileKey, 0, l.bytes()} }
+
 // ledgersHold reports whether a ledger lists id. One that is damaged leaves the horizon above it.
 func (s *Store) ledgersHold(id *wire.ID) (held bool, failure error) {
 	for _, l := range slices.Backward(s.past.ledgers) {
@@ -67,7 +69,7 @@ func (s *Store) ledgersHold(id *wire.ID) (held bool, failure error) {
 		case permanent(pages.err):
 			s.past.horizon = max(s.past.horizon, l.high+1)
 		case pages.err != nil:
-			failure = pages.err
+			failure = s.noteRead(l.whole(), pages.err)
 		}
 	}
 	return false, failure
@@ -121,13 +123,17 @@ func (s *Store) readIDs(l ledger) (ids []wire.ID, err error) {
 	return ids, err
 }
 
-// lastTrimmed returns up to count of the highest IDs in the latest ledgers, as far as those can be read.
-func (s *Store) lastTrimmed(count int) (ids []wire.ID) {
+// lastTrimmed returns up to count of the highest IDs in the latest ledgers, as far as those are whole.
+func (s *Store) lastTrimmed(count int) (ids []wire.ID, err error) {
 	for i := len(s.past.ledgers) - 1; i >= 0 && len(ids) < count; i-- {
-		listed, _ := s.readIDs(s.past.ledgers[i])
+		l := s.past.ledgers[i]
+		listed, err := s.readIDs(l)
+		if err = s.noteRead(l.whole(), err); errors.Is(err, ErrUnreadable) {
+			return nil, err
+		}
 		ids = append(ids, listed[max(0, len(listed)-count+len(ids)):]...)
 	}
-	return ids
+	return ids, nil
 }
 
 // writeLedger makes the file and its name durable, so that the floor file may list it.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -39,6 +40,12 @@ func (s *Store) reaching(height uint64) []*segment {
 func (s *Store) Durable(id wire.ID) bool {
 	at, _ := s.find(&id)
 	return at.segment != nil && s.durableAt(at)
+}
+
+// Logged reports whether the log has a synced record of id, be it damaged or not. The app may have read it.
+func (s *Store) Logged(id wire.ID) bool {
+	at, _ := s.find(&id)
+	return at.segment != nil && at.record < s.durableRecords(at.segment)
 }
 
 func (s *Store) durableAt(at recordRef) bool {
@@ -84,8 +91,8 @@ func (s *Store) Enclosing(id wire.ID) (wire.ID, bool) {
 }
 
 // List appends to into, as far as its capacity, the lowest IDs of delivered bundles that are at least
-// from and whose heights are less than below, in ascending order.
-func (s *Store) List(from wire.ID, below uint64, into []wire.ID) []wire.ID {
+// from and whose heights are less than below, in ascending order. With ErrUnreadable some may be left out.
+func (s *Store) List(from wire.ID, below uint64, into []wire.ID) (_ []wire.ID, failure error) {
 	found := into[len(into):]
 	// keep merges one segment's next ID into found, and reports whether a later one could follow it.
 	keep := func(r wire.ID) bool {
@@ -103,8 +110,10 @@ func (s *Store) List(from wire.ID, below uint64, into []wire.ID) []wire.ID {
 	}
 	for _, g := range s.reaching(from.Height) {
 		if g.high >= from.Height && g.lowBundle < below {
-			_ = s.walk(g, &from, keep) // a segment that cannot be read lists nothing
+			if err := s.walk(g, &from, keep); !permanent(err) { // a segment that is lost has nothing to list
+				failure = cmp.Or(failure, err)
+			}
 		}
 	}
-	return into[:len(into)+len(found)]
+	return into[:len(into)+len(found)], failure
 }

@@ -90,5 +90,7 @@ func (m *model) checkLookups() {
 	}
 	from := wire.ID{Height: m.twin.floor + m.rng.Uint64N(s.Top()+1), Hash: [wire.HashSize]byte{byte(m.rng.Uint64())}}
 	below, limit := from.Height+m.rng.Uint64N(60), m.rng.IntN(40)
-	same(m.t, "list", s.List(from, below, make([]wire.ID, 0, limit)), m.twin.list(from, below, limit))
+	listed, err := s.List(from, below, make([]wire.ID, 0, limit))
+	must(m.t, err)
+	same(m.t, "list", listed, m.twin.list(from, below, limit))
 }

@@ -111,7 +111,7 @@ func (s *Store) planTrim() *trimJob {
 		}
 		total, read = total-g.bytes(), read+g.size
 	}
-	if len(targets) == 0 {
+	if len(targets) == 0 || s.unread.err != nil { // a lookup of what must stay may have failed
 		return nil
 	}
 	return &trimJob{targets: targets, proven: l.Proven, bound: ledgerBound(l.Bytes)}

@@ -32,13 +32,16 @@ func (s *Store) nextChain(before uint64, id wire.ID) uint64 {
 	return mix(s.options.Salt, 0)<<tagBits | mix(before^s.options.Salt, id.Prefix())>>tagBits
 }
 
-// readRuns returns none if the file cannot be read. It may run on any goroutine.
-func (s *Store) readRuns() (runs []run) {
-	data, _ := PeekFile(s.fs, s.path(runsName))
+// readRuns returns none if the file is absent or damaged. It may run on any goroutine.
+func (s *Store) readRuns() (runs []run, err error) {
+	data, err := PeekFile(s.fs, s.path(runsName))
+	if err != nil && !permanent(err) {
+		return nil, err
+	}
 	for r := wire.NewReader(data); r.Len() > 0; {
 		runs = append(runs, run{r.Uvarint(), r.Uint32()})
 	}
-	return runs
+	return runs, nil
 }
 
 // writeRuns adds the runs of records that are about to be trimmed, given in the order of the log.
@@ -46,7 +49,10 @@ func (s *Store) writeRuns(trimmed []run) error {
 	if len(trimmed) == 0 {
 		return nil
 	}
-	known := s.readRuns()
+	known, err := s.readRuns()
+	if err != nil {
+		return err
+	}
 	runs := slices.Concat(known[:runsBefore(known, trimmed[0].first)], trimmed)
 	runs = slices.CompactFunc(runs, func(a, b run) bool { return a.tag == b.tag })
 	if slices.Equal(runs, known) {
@@ -82,9 +88,14 @@ func appendRuns(runs []run, g *summary, found *scanResult, records int) []run {
 	return runs
 }
 
-// fromAnotherLog reports whether a position under the first is certainly not one that this log has had.
-func (s *Store) fromAnotherLog(p Position) bool {
-	runs := s.readRuns()
-	count := runsBefore(runs, p.Index+1)
-	return count > 0 && runs[count-1].tag != 0 && runs[count-1].tag != tagOfChain(p.chain())
+// checkEarlier returns the error for a position under the first: it is stale if this log has certainly never had it.
+func (s *Store) checkEarlier(p Position) error {
+	runs, err := s.readRuns()
+	if err != nil {
+		return err
+	}
+	if count := runsBefore(runs, p.Index+1); count > 0 && runs[count-1].tag != 0 && runs[count-1].tag != tagOfChain(p.chain()) {
+		return ErrStalePosition
+	}
+	return &TrimmedError{s.First()}
 }

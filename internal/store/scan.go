@@ -121,7 +121,7 @@ func (s *Store) rebuild(g *segment) error {
 		s.dropReadCache()
 		found, err := s.rescan(&g.summary, nil)
 		if err != nil {
-			return err
+			return s.scanFailed(g, err)
 		}
 		if g.lost = !found.whole; !g.lost {
 			g.table, s.maintenanceDue, s.indexDue = found.table, true, true
@@ -134,6 +134,12 @@ func (s *Store) rebuild(g *segment) error {
 		s.lost = true
 	}
 	return fmt.Errorf("%w: neither %s nor its index can be read", ErrDamaged, s.name(g.number, logSuffix))
+}
+
+// scanFailed notes that g's log could not be read to its end, and has the record at fault found so that it can be mended.
+func (s *Store) scanFailed(g *segment, err error) error {
+	s.checkSegment(g)
+	return s.noteRead(fileRange{fileKey{g.number, logSuffix}, 0, g.size}, err)
 }
 
 // scanResult is what the log of a segment turned out to hold.

@@ -38,7 +38,9 @@ type trimJob struct {
 	damage *scanResult
 	// rest is what remains of a target that is not trimmed whole.
 	rest *segment
-	err  error
+	// unscanned is the target, if any, whose reading gave err.
+	unscanned *segment
+	err       error
 }
 
 // run reads only sealed segments, so it may run on any goroutine.
@@ -65,6 +67,7 @@ func (job *trimJob) write(s *Store) error {
 			}
 		})
 		if err != nil {
+			job.unscanned = v.segment
 			return err
 		}
 		if found.blind > 0 && !v.forced {
@@ -142,6 +145,10 @@ func (s *Store) unreadIDs(g *summary, found *scanResult) (ids []wire.ID, err err
 // finishTrim takes on what a commit has trimmed. The next commit deletes the files.
 func (s *Store) finishTrim(job *trimJob) {
 	if job == nil {
+		return
+	}
+	if job.unscanned != nil {
+		_ = s.scanFailed(job.unscanned, job.err)
 		return
 	}
 	if s.failed(job.err) != nil {

@@ -15,7 +15,7 @@ type page [64]store.Entry
 var pages = sync.Pool{New: func() any { return new(page) }}
 
 // follow gives got each entry after a position, and moves the position on. It stops at a damaged
-// record, because the node says when to read again.
+// record or a failed read, because the node says when to read again.
 func follow(c *engine.Channel, position *store.Position, got func(store.Entry)) error {
 	room := pages.Get().(*page)
 	defer pages.Put(room)
@@ -25,7 +25,7 @@ func follow(c *engine.Channel, position *store.Position, got func(store.Entry)) 
 			got(entry)
 			*position = entry.Position
 		}
-		if errors.Is(err, store.ErrDamaged) {
+		if errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrUnreadable) {
 			return nil
 		} else if err != nil {
 			return fmt.Errorf("reading after %v: %w", *position, err)

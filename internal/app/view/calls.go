@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrel.example/skein"
+	"kestrel.example/skein/internal/store"
 )
 
 // Retain checks retention limits that come from another language.
@@ -94,7 +95,7 @@ func Invite(c *skein.Channel) (string, error) {
 // State returns the state of the message with that ID, once it is confirmed or wait has passed.
 func State(ctx context.Context, c *skein.Channel, id skein.ID, wait time.Duration) (string, error) {
 	err := Within(ctx, wait, func(ctx context.Context) error { return c.WaitConfirmed(ctx, id) })
-	if errors.Is(err, skein.ErrClosed) {
+	if errors.Is(err, skein.ErrClosed) || errors.Is(err, store.ErrUnreadable) {
 		return "", err
 	}
 	return c.State(id).String(), nil

@@ -21,7 +21,7 @@ type diskWatch struct {
 
 // DiskStatus is the part of a channel's status that its store gives.
 type DiskStatus struct {
-	// DiskError is why the channel cannot write to its disk, until it can again.
+	// DiskError is why the channel cannot use its disk, until it can again.
 	DiskError error
 	// DiskBytes is about how much its history, outbox and keys take.
 	DiskBytes int64
@@ -34,7 +34,7 @@ type DiskStatus struct {
 
 // diskFault returns the first error of the disk's present trouble, or nil if there is none.
 func (c *Channel) diskFault() error {
-	if fault := cmp.Or(c.store.Fault(), c.settingsErr); fault != nil {
+	if fault := cmp.Or(c.store.Fault(), c.settingsErr, c.node.hang.err); fault != nil {
 		return cmp.Or(c.disk.told, fault)
 	}
 	return nil
@@ -58,7 +58,7 @@ func (c *Channel) tickDisk() {
 	if c.disk.retryAt <= c.now() {
 		c.disk.retryAt = c.now().Add(probeEvery)
 		c.amended = c.amended || c.settingsErr != nil
-		c.store.Probe()
+		c.probe()
 		if c.cutDeadline() <= c.now() {
 			c.planCut()
 		}
@@ -69,6 +69,28 @@ func (c *Channel) tickDisk() {
 		c.emit(Event{Kind: StatusChanged})
 	}
 }
+
+// probe tries the disk. Once it can be read again, all that a failed lookup may have held up is looked at anew.
+func (c *Channel) probe() {
+	unreadable := c.store.ReadFault() != nil
+	if c.store.Probe(); unreadable && c.store.ReadFault() == nil {
+		c.planRecheck()
+		c.settled()
+		c.emit(Event{Kind: Readable})
+	} else if unreadable {
+		c.planUpkeep(0) // a neighbour may be able to mend it
+	}
+}
+
+// noticeReadFault makes a Tick due at once if a read has failed in a call that runs no timers.
+func (c *Channel) noticeReadFault() {
+	if c.store.ReadFault() != nil && c.disk.told == nil {
+		c.due, c.node.due = c.now(), c.now()
+	}
+}
+
+// ReadFault returns an error while the disk fails reads. Meanwhile an Unknown state, or any other "no", may be wrong.
+func (c *Channel) ReadFault() error { return c.store.ReadFault() }
 
 // Get returns the entry of a message that the app can read, or store.ErrNotInLog.
 func (c *Channel) Get(id wire.ID) (store.Entry, error) {

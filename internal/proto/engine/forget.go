@@ -40,6 +40,9 @@ func (c *Channel) appendToLog(b *wire.Bundle) error {
 		return c.store.Append(b)
 	}
 	if w := c.store.WaiverFor(b); len(w.Gaps) > 0 || w.LateUnder > 0 {
+		if err := c.store.ReadFault(); err != nil { // what seems to be lacking may be here
+			return err
+		}
 		return c.waiveFirst(w)
 	}
 	if !c.store.Old(b) {

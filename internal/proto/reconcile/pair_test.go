@@ -32,12 +32,12 @@ func logOf(sets ...[]wire.ID) *log {
 	return &log{ids: ids}
 }
 
-func (l *log) List(from wire.ID, below uint64, into []wire.ID) []wire.ID {
+func (l *log) List(from wire.ID, below uint64, into []wire.ID) ([]wire.ID, error) {
 	at, _ := slices.BinarySearchFunc(l.ids, from, wire.ID.Compare)
 	for ; !l.blind && at < len(l.ids) && l.ids[at].Height < below && len(into) < cap(into); at++ {
 		into, l.read = append(into, l.ids[at]), l.read+1
 	}
-	return into
+	return into, nil
 }
 
 func (l *log) Delivered(id wire.ID) bool {

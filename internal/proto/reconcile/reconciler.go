@@ -21,8 +21,9 @@ import (
 
 // View is what a Reconciler may ask about its member.
 type View interface {
-	// List appends the delivered bundles from one ID up to a height, as far as into has room.
-	List(from wire.ID, below uint64, into []wire.ID) []wire.ID
+	// List appends the delivered bundles from one ID up to a height, as far as into has room. With an error
+	// some may be left out.
+	List(from wire.ID, below uint64, into []wire.ID) ([]wire.ID, error)
 	// Delivered reports whether id is in the log, and Top returns the greatest height there.
 	Delivered(id wire.ID) bool
 	Top() uint64
@@ -206,7 +207,7 @@ func (r *Reconciler) ask(now mono.Time, s *session) {
 	c := frame.Compare{Serial: r.serial, Pages: s.pages}
 	for i, scanned := 0, 0; i < min(len(s.pending), frame.MaxRanges) && scanned < maxScanned/2; i++ {
 		span := &s.pending[i]
-		ids := r.scan(*span, frame.MaxCount+1)
+		ids, _ := r.scan(*span, frame.MaxCount+1) // what is left out is only listed in vain
 		if len(ids) > frame.MaxCount {
 			rest := frame.Span{From: ids[frame.MaxCount], To: span.To}
 			span.To, ids = rest.From, ids[:frame.MaxCount]
@@ -296,7 +297,7 @@ func (s *session) settle(done frame.Span) bool {
 
 // split makes a span pending again, in parts with equal shares of this member's IDs.
 func (r *Reconciler) split(s *session, span frame.Span) {
-	ids := r.scan(span, frame.MaxCount)
+	ids, _ := r.scan(span, frame.MaxCount) // any bounds will do
 	var parts []frame.Span
 	step := max(frame.PageSize/4, (len(ids)+frame.MaxRanges-1)/frame.MaxRanges)
 	for at := step; at < len(ids); at += step {

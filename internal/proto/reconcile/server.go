@@ -10,19 +10,18 @@ import (
 	"kestrel.example/skein/internal/proto/pace"
 )
 
-// scan returns the lowest IDs of the log in a span, up to limit.
-func (r *Reconciler) scan(span frame.Span, limit int) []wire.ID {
-	var ids []wire.ID
+// scan returns the lowest IDs of the log in a span, up to limit. With an error some may be left out.
+func (r *Reconciler) scan(span frame.Span, limit int) (ids []wire.ID, err error) {
 	for from, step := span.From, frame.PageSize+1; len(ids) < limit; step *= 4 {
 		step = min(step, limit-len(ids))
 		room := len(ids) + step
-		ids = r.view.List(from, span.To.Height+1, slices.Grow(ids, step)[:len(ids):room])
-		if end, _ := slices.BinarySearchFunc(ids, span.To, wire.ID.Compare); end < room {
-			return ids[:end]
+		ids, err = r.view.List(from, span.To.Height+1, slices.Grow(ids, step)[:len(ids):room])
+		if end, _ := slices.BinarySearchFunc(ids, span.To, wire.ID.Compare); end < room || err != nil {
+			return ids[:end], err
 		}
 		from = ids[room-1].Next()
 	}
-	return ids
+	return ids, nil
 }
 
 // sum returns the fingerprint of some IDs. An author can make two sets with one sum, and so hide a bundle from
@@ -57,8 +56,10 @@ func (r *Reconciler) Compare(now mono.Time, from *mesh.Peer, c frame.Compare) {
 			break
 		}
 		// One more than twice their count shows that a listing is mostly news to them.
-		ids := r.scan(theirs.Span, max(room, 2*theirs.Count)+1)
-		scanned += frame.PageSize + len(ids)
+		ids, err := r.scan(theirs.Span, max(room, 2*theirs.Count)+1)
+		if scanned += frame.PageSize + len(ids); err != nil { // a short list would say that there is no more
+			break
+		}
 		switch last := len(verdicts) - 1; {
 		case len(ids) > 0 && (len(ids) != theirs.Count || sum(ids) != theirs.Sum):
 			if len(ids) > frame.PageSize && len(ids) <= 2*theirs.Count {

@@ -1,0 +1,99 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// Only a missing file, a short file or a bad checksum is a fact about data. Any other failure of a read says nothing of
+// what the bytes hold. Most lookups have no error to return, so the failure is kept as a fault until the same bytes have been
+// read. While it stands, a "no" from the store may mean that it could not look. So nothing is trimmed or cut, and
+// a caller that acts on a "no" asks ReadFault after it.
+
+// ErrUnreadable means that the disk has failed a read, of bytes that may well be whole.
+var ErrUnreadable = errors.New("the disk cannot be read")
+
+// maxUnread bounds the failed reads that are kept. Any others fail again when they are next made.
+const maxUnread = maxDamaged
+
+// fileRange is some bytes of a numbered file.
+type fileRange struct {
+	file           fileKey
+	offset, length int64
+}
+
+// unread is the reads that have failed, and the error of the first.
+type unread struct {
+	ranges []fileRange
+	err    error
+}
+
+// ReadFault returns an ErrUnreadable from the moment that a read fails until Probe has read the same bytes.
+func (s *Store) ReadFault() error { return s.unread.err }
+
+// MayHold reports whether the log may hold id, although Get has just returned nil, because the disk fails.
+func (s *Store) MayHold(id wire.ID) bool {
+	if s.unread.err == nil {
+		return false
+	}
+	verdict, err := s.lookup(id)
+	return verdict == Held || errors.Is(err, ErrUnreadable)
+}
+
+// noteRead takes the result of a read. It returns nil and facts about the data as they are, and keeps any other error as a fault.
+func (s *Store) noteRead(r fileRange, err error) error {
+	if err == nil || permanent(err) {
+		return err
+	}
+	err = fmt.Errorf("%w: %w", ErrUnreadable, err)
+	u := &s.unread
+	if u.err == nil {
+		u.err = err
+	}
+	if len(u.ranges) < maxUnread && !slices.Contains(u.ranges, r) {
+		u.ranges = append(u.ranges, r)
+	}
+	if a := s.cache; a != nil { // the fault may lie in a descriptor
+		a.log.close()
+		a.index.close()
+	}
+	return err
+}
+
+// readAgain repeats the reads that have failed, up to the first that still does. If none does, the fault is over.
+func (s *Store) readAgain() {
+	s.inspect()
+	u := &s.unread
+	for ; len(u.ranges) > 0; u.ranges = u.ranges[1:] {
+		if err := s.readRange(u.ranges[0]); err != nil && !permanent(err) {
+			return
+		}
+	}
+	*u = unread{}
+	for _, d := range slices.Clone(s.damaged) {
+		p, err := s.place(d.at.segment, d.at.record)
+		if err != nil {
+			continue
+		}
+		if b, _ := s.readBody(d.at.segment, &p); b != nil { // a failure begins a new fault
+			s.clearDamage(d.at, b)
+		}
+	}
+}
+
+func (s *Store) readRange(r fileRange) error {
+	file, err := s.fs.Open(s.name(r.file.number, r.file.suffix))
+	if err != nil {
+		return err
+	}
+	defer release(file)
+	w := newWindow(file)
+	w.size = min(w.size, r.offset+r.length) // a bad sector beyond the range is not this read's
+	for offset := r.offset; offset < w.size; offset += windowSize {
+		w.at(offset, windowSize)
+	}
+	return w.err
+}
