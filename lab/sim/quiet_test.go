@@ -48,14 +48,3 @@ func TestWakingInManyQuietChannelsIsCheap(t *testing.T) {
 		s.expect(sent <= mostPackets && bytes <= mostBytes, "all together sent little: %d packets, %d bytes", sent, bytes)
 	}
 }
-
-func TestAMemberThatSaidGoodbyeDoesNotDelayConfirmation(t *testing.T) {
-	t.Parallel()
-	s := newStory(t, setting{noLoss: true})
-	ann, _, cat := s.trio()
-	s.wait(time.Minute)
-	cat.do(func() { cat.node.Sleep(cat.clock) })
-	s.wait(time.Second)
-	id := ann.say("hello")
-	s.within(2*time.Second, "it is confirmed", func() bool { return ann.state(id) == engine.StateConfirmed })
-}

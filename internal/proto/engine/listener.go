@@ -20,6 +20,7 @@ func (l *listener) Up(_ mono.Time, peer *mesh.Peer) {
 	if c.left {
 		return
 	}
+	c.roll.Up(now, peer)
 	c.outbox.Up(now, c.peers())
 	c.syncer.Up(now, peer)
 	if c.newcomer && c.syncer.Synced() {
@@ -47,6 +48,7 @@ func (l *listener) Down(_ mono.Time, peer *mesh.Peer) {
 	c.server.Down(peer)
 	c.reconciler.Down(peer)
 	c.claims.Down(peer)
+	c.roll.Down(now, peer)
 	c.outbox.Down(now, peer)
 	c.syncer.Down(now, peer)
 	c.history.Down(now, peer)

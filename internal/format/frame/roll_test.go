@@ -1,0 +1,40 @@
+package frame_test
+
+import (
+	"math"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/net/mesh"
+)
+
+func init() {
+	pin("3c 02 01 01 0000000000000005 06 01 0000000000000007 00 01 0000000000000007 00 04 c0000201 1d17", frame.Roll{
+		Edition: 2, Seen: 1, Asks: true, Sender: frame.Name{ID: 5, Turn: 1, Tenure: frame.Left},
+		Names: []frame.Name{{ID: 7}}, Absent: []link.Contact{{ID: 7, Addr: netip.MustParseAddrPort("192.0.2.1:7447")}},
+	}, frame.ReadRoll)
+	pin("3d 03 01 ID", frame.Bequest{Serial: 3, IDs: []wire.ID{id}}, frame.ReadBequest)
+	pin("3e 03 09 01", frame.Accepted{Serial: 3, From: 9, All: true}, frame.ReadAccepted)
+}
+
+func TestMalformedRollFrames(t *testing.T) {
+	expectRefused(t, map[string]string{
+		"unknown tenure": "3c 01 00 00 0000000000000005 03 00 00",
+		"member zero":      "3c 01 00 00 0000000000000000 00 00 00",
+	})
+}
+
+func TestLargestRollFramesFitAPacket(t *testing.T) {
+	name := frame.Name{ID: 1, Turn: math.MaxUint16, Tenure: frame.Left}
+	far := link.Contact{ID: 1, Addr: netip.MustParseAddrPort("[2001:db8::1]:7447")}
+	expectFit(t, mesh.MaxPayload,
+		frame.Roll{
+			Edition: math.MaxUint64, Seen: math.MaxUint64, Sender: name,
+			Names: slices.Repeat([]frame.Name{name}, frame.MaxNames+frame.MaxLeft), Absent: slices.Repeat([]link.Contact{far}, frame.MaxAbsent),
+		},
+		frame.Bequest{Serial: math.MaxUint64, IDs: slices.Repeat([]wire.ID{{Height: wire.MaxHeight}}, frame.MaxBequeathed)})
+}

@@ -1,0 +1,283 @@
+package roll
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/net/mesh"
+)
+
+// A leaver deletes its copy only once a member that is staying has shown that it holds all of it and the roll, or each member
+// on the roll has left or has all of it that it wants. One such heir is enough, since it has the same duty. No timer ends the wait.
+
+const (
+	// A leaver that waits dials the absent members after firstSeek, and then ever more rarely, up to rarestSeek.
+	firstSeek, rarestSeek = 2 * time.Second, 10 * time.Minute
+	// mostLinks is how many links a leaver looks for while its neighbours decline.
+	mostLinks = 12
+)
+
+// Log is what a Keeper asks of the member's history.
+type Log interface {
+	// Sending reports whether the member has unconfirmed messages.
+	Sending() bool
+	// Heads returns the heads that are on disk, or were.
+	Heads() []wire.ID
+	// Trimmed reports whether id is known to have left the log.
+	Trimmed(id wire.ID) bool
+	// List appends to into, as far as its capacity, the lowest of the log's bundles that are at least from and lower than
+	// below. It returns false if the log could not be read.
+	List(from wire.ID, below uint64, into []wire.ID) ([]wire.ID, bool)
+	// KeepsFrom returns the height from which the log holds all that its bundles depend on. It returns false while the
+	// member cannot vouch for its log.
+	KeepsFrom() (uint64, bool)
+	// Interest says what the member makes of a bundle that a leaver holds. Fetch gets a wanted one.
+	Interest(id wire.ID) Interest
+	Fetch(from *mesh.Peer, id wire.ID)
+}
+
+// Interest is what a member makes of a leaver's bundle.
+type Interest uint8
+
+const (
+	// Wanted means that it is not on disk yet.
+	Wanted Interest = iota
+	// Held means that it is in the log on disk.
+	Held
+	// Unwanted means that it was trimmed, or is history that the member does not take.
+	Unwanted
+)
+
+type departure struct {
+	// inherited is the edition of the roll that an heir had with the whole log, or 0.
+	inherited uint64
+	// served holds the members on the roll that have all of the log that they want.
+	served  []link.MemberID
+	serial  uint64
+	seekAt  mono.Time
+	seekGap time.Duration
+}
+
+// heir is how far one neighbour has been asked about the log: first about the heads, and then about each bundle under the
+// height from which those speak for the rest.
+type heir struct {
+	heads []wire.ID
+	next  wire.ID
+	under uint64
+	// asked is the open Bequest, which was made at that edition of the roll. Its serial is zero if there is none.
+	asked   frame.Bequest
+	edition uint64
+	// declines is true once it has not wanted something, and done once there is nothing more to ask.
+	declines, done bool
+}
+
+func (k *Keeper) leaving() bool { return k.Self.Tenure == frame.Left }
+
+// SetLeaving begins a departure afresh, or calls one off.
+func (k *Keeper) SetLeaving(now mono.Time, leaving bool) {
+	k.departure = departure{serial: k.serial, seekAt: now.Add(firstSeek), seekGap: firstSeek}
+	for i := range k.neighbours {
+		k.neighbours[i].heir = nil
+	}
+	if leaving == k.leaving() {
+		k.Changed(now)
+		return
+	}
+	if leaving {
+		k.Self.Tenure = frame.Left
+		k.changed()
+	} else {
+		k.Self.Tenure = frame.Staying
+		k.nextTurn(k.Self.Turn)
+	}
+	for _, p := range k.member.Peers() {
+		n := k.neighbours.At(p)
+		n.owed, n.asked = nil, false
+		k.ask(now, n)
+	}
+	k.settle(now)
+}
+
+// Farewell returns the frame for the neighbours of a member that deletes its copy, released or not.
+func (k *Keeper) Farewell() []byte {
+	k.Self.Tenure = frame.Left
+	return k.frame(0, false)
+}
+
+// Released reports whether a leaver may delete its copy.
+func (k *Keeper) Released() bool {
+	switch {
+	case !k.leaving() || k.member.Sending():
+		return false
+	case k.inherited == k.edition:
+		return true
+	// A neighbour that has not heard would wait for this member for ever, if it left in turn.
+	case slices.ContainsFunc(k.member.Peers(), func(p *mesh.Peer) bool { return k.neighbours.At(p).seen < k.edition }):
+		return false
+	case k.holdsNothing():
+		return true
+	}
+	// Confirmed history with nobody on the roll means that the roll was lost, or is a crowd.
+	return len(k.Members) > 0 && !slices.ContainsFunc(k.Members, func(e folder.Enrolled) bool {
+		return !hasLeft(e) && !slices.Contains(k.served, e.ID)
+	})
+}
+
+func (k *Keeper) holdsNothing() bool {
+	if slices.ContainsFunc(k.member.Heads(), func(id wire.ID) bool { return !k.member.Trimmed(id) }) {
+		return false
+	}
+	late, ok := k.member.List(wire.ID{}, math.MaxUint64, make([]wire.ID, 0, 1))
+	return ok && len(late) == 0
+}
+
+// Inherited reports whether a member that is staying has taken the whole log of this leaver.
+func (k *Keeper) Inherited() bool { return k.inherited != 0 }
+
+// Links returns how many neighbours a leaver has use for: a few more than those that will not take its log.
+func (k *Keeper) Links() int {
+	if !k.leaving() {
+		return 0
+	}
+	links := 3
+	for _, p := range k.member.Peers() {
+		if h := k.neighbours.At(p).heir; k.Gone(idOf(p)) || h != nil && h.declines {
+			links++
+		}
+	}
+	return min(links, mostLinks)
+}
+
+// tickDeparture dials the absent members, and asks those that have declined again, since this log may have been trimmed meanwhile.
+func (k *Keeper) tickDeparture(now mono.Time) {
+	if !k.leaving() {
+		return
+	}
+	if k.seekAt <= now {
+		k.seekGap = min(2*k.seekGap, rarestSeek)
+		k.seekAt = now.Add(k.seekGap)
+		for _, c := range k.Absent() {
+			k.member.Expect(c)
+		}
+		k.member.Seek()
+		for _, p := range k.member.Peers() {
+			if n := k.neighbours.At(p); n.heir != nil && n.heir.done {
+				n.heir = nil
+			}
+		}
+	}
+	k.due = min(k.due, k.seekAt)
+}
+
+func (k *Keeper) bequeathsTo(p *mesh.Peer) bool {
+	if !k.leaving() || k.member.Sending() || k.inherited == k.edition {
+		return false
+	}
+	e, h := k.find(idOf(p)), k.neighbours.At(p).heir
+	return (e == nil || !hasLeft(*e)) && (h == nil || !h.done)
+}
+
+// bequeath asks a neighbour that has the present roll about the next part of the log.
+func (k *Keeper) bequeath(now mono.Time, p *mesh.Peer) {
+	n := k.neighbours.At(p)
+	if n.heir == nil {
+		n.heir = &heir{heads: slices.Clone(k.member.Heads())}
+	}
+	// What was asked before may have been trimmed here since, so each try names what the log holds now.
+	h := n.heir
+	ids, ok := k.nextPart(h)
+	if !ok {
+		return
+	}
+	if h.asked.Serial == 0 || h.edition != k.edition || !slices.Equal(ids, h.asked.IDs) {
+		k.serial++
+		h.asked, h.edition = frame.Bequest{Serial: k.serial, IDs: slices.Clone(ids)}, k.edition
+	}
+	k.send(now, p, frame.KindBequest, h.asked.Append(nil))
+}
+
+func (k *Keeper) nextPart(h *heir) ([]wire.ID, bool) {
+	h.heads = slices.DeleteFunc(h.heads, k.member.Trimmed)
+	if len(h.heads) > 0 || h.declines {
+		return h.heads[:min(len(h.heads), frame.MaxBequeathed)], true
+	}
+	return k.member.List(h.next, h.under, make([]wire.ID, 0, frame.MaxBequeathed))
+}
+
+func (k *Keeper) receiveAccepted(now mono.Time, from *mesh.Peer, f frame.Accepted) {
+	n := k.neighbours.At(from)
+	h := n.heir
+	if h == nil || h.asked.Serial == 0 || f.Serial != h.asked.Serial {
+		return
+	}
+	if ids := h.asked.IDs; len(h.heads) > 0 {
+		h.heads = slices.DeleteFunc(h.heads, func(id wire.ID) bool { return slices.Contains(ids, id) })
+	} else if len(ids) > 0 {
+		h.next = ids[len(ids)-1].Next()
+	}
+	h.under, h.declines, h.asked = max(h.under, f.From), h.declines || !f.All, frame.Bequest{}
+	n.due, n.tries, k.due = now, 0, now
+	if rest, ok := k.nextPart(h); !ok || len(rest) > 0 || h.edition != k.edition {
+		return
+	}
+	if id := idOf(from); !h.declines {
+		k.inherited = k.edition
+	} else if h.done = true; k.find(id) != nil && !slices.Contains(k.served, id) {
+		k.served = append(slices.DeleteFunc(k.served, func(old link.MemberID) bool { return k.find(old) == nil }), id)
+	}
+}
+
+// Changed notes that more of the log is on disk, or that the outbox has changed.
+func (k *Keeper) Changed(now mono.Time) {
+	if k.leaving() || slices.ContainsFunc(k.neighbours, func(n neighbour) bool { return n.owed != nil }) {
+		k.due = now
+	}
+}
+
+func (k *Keeper) receiveBequest(now mono.Time, from *mesh.Peer, f *frame.Bequest) {
+	n := k.neighbours.At(from)
+	if k.leaving() {
+		return
+	}
+	if n.heard == 0 { // the leaver's roll came on a link that this end has forgotten
+		k.ask(now, n)
+		return
+	}
+	n.owed, k.due, k.storing = f, now, k.stored // a write that has failed is tried again
+	for _, id := range f.IDs {
+		if k.member.Interest(id) == Wanted {
+			k.member.Fetch(from, id)
+		}
+	}
+}
+
+// answerBequest answers once the roll and all that the member wants are on disk.
+func (k *Keeper) answerBequest(now mono.Time, p *mesh.Peer) {
+	n := k.neighbours.At(p)
+	if n.owed == nil {
+		return
+	}
+	if edition := k.edition; k.stored < edition {
+		if k.storing < edition {
+			k.storing = edition
+			k.member.SaveNow(func() { k.stored, k.due = max(k.stored, edition), min(k.due, now) })
+		}
+		return
+	}
+	from, sound := k.member.KeepsFrom()
+	answer := frame.Accepted{Serial: n.owed.Serial, From: from, All: true}
+	for _, id := range n.owed.IDs {
+		interest := k.member.Interest(id)
+		sound, answer.All = sound && interest != Wanted, answer.All && interest == Held
+	}
+	if sound {
+		n.owed = nil
+		k.send(now, p, frame.KindAccepted, answer.Append(nil))
+	}
+}

@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/proto/engine"
+)
+
+func (p *person) sleep() { p.do(func() { p.node.Sleep(p.clock) }) }
+
+func (p *person) wake() { p.do(func() { p.node.Wake(p.clock) }) }
+
+// relayOnly lets p exchange packets with the introducer alone.
+func (s *story) relayOnly(p *person) {
+	introducer := s.introducer().index
+	s.reaches = func(from, to int) bool {
+		return from != p.index && to != p.index || from == introducer || to == introducer
+	}
+}
+
+// However a member went, one receipt confirms only once it has been waited for. That wait is not repeated.
+func TestAbsentMemberIsWaitedForOnceWhateverItsLinkWas(t *testing.T) {
+	t.Parallel()
+	for name, relayed := range map[string]bool{"direct": false, "relayed": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, setting{noLoss: true})
+			ann, _ := s.pair()
+			cat := s.newcomer()
+			if relayed {
+				s.relayOnly(cat)
+			}
+			cat.restart()
+			s.wait(time.Minute)
+			s.expect(len(ann.status().Neighbours) == 2, "the author has met both")
+			cat.sleep()
+			s.wait(time.Second)
+			id := ann.say("hello")
+			s.throughout(8*time.Second, "one receipt is not enough", func() bool { return ann.state(id) == engine.StateSaved })
+			s.within(2*time.Second, "it is confirmed", func() bool { return ann.state(id) == engine.StateConfirmed })
+			id = ann.say("again")
+			s.within(2*time.Second, "the next is confirmed", func() bool { return ann.state(id) == engine.StateConfirmed })
+		})
+	}
+}
+
+func TestMembersThatSleptEarlierCountAfterAWake(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{noLoss: true})
+	people := s.gather(4)
+	ann, late, early := people[0], people[:2], people[2:]
+	for _, group := range [][]*person{early, late} {
+		for _, p := range group {
+			p.sleep()
+		}
+		s.wait(time.Minute)
+	}
+	s.cut(early...)
+	for _, p := range people {
+		p.wake()
+	}
+	id := ann.say("hello")
+	s.throughout(3*time.Second, "one receipt is not enough", func() bool { return ann.state(id) == engine.StateSaved })
+	s.heal()
+	s.allArrive(time.Minute)
+}
+
+func TestShortWakesAddUpToAConfirmation(t *testing.T) {
+	t.Parallel()
+	s, ann, _, _ := trioLessOne(t)
+	ann.sleep()
+	id := ann.say("hello")
+	for range 4 {
+		ann.wake()
+		s.wait(6 * time.Second)
+		ann.sleep()
+		s.wait(3 * time.Second)
+	}
+	s.expect(ann.state(id) == engine.StateConfirmed, "it is confirmed")
+}
