@@ -15,6 +15,7 @@ func lastWords(t *testing.T) (s *story, ann, bob, cat *person, id wire.ID) {
 	t.Helper()
 	s, ann, bob, cat = trioLessOne(t)
 	id = ann.say("last words")
+	ann.say("and a postscript")
 	s.allArrive(time.Minute)
 	return s, ann, bob, cat, id
 }
@@ -110,8 +111,8 @@ func TestLeaverGoesOnceEveryMemberHasAllThatItWants(t *testing.T) {
 	s := newStory(t, setting{})
 	ann, bob := s.pair()
 	ann.say("old")
+	ann.say("news")
 	s.allArrive(time.Minute)
-	s.wait(time.Hour)
 	s.joinFromNow()
 	s.leaveInTurn(bob)
 	ann.depart()
