@@ -15,7 +15,9 @@ func lastWords(t *testing.T) (s *story, ann, bob, cat *person, id wire.ID) {
 	t.Helper()
 	s, ann, bob, cat = trioLessOne(t)
 	id = ann.say("last words")
-	ann.say("and a postscript")
+	for range 30 {
+		ann.say("and a postscript")
+	}
 	s.allArrive(time.Minute)
 	return s, ann, bob, cat, id
 }
