@@ -24,7 +24,7 @@ func init() {
 func TestMalformedRollFrames(t *testing.T) {
 	expectRefused(t, map[string]string{
 		"unknown tenure": "3c 01 00 00 0000000000000005 03 00 00",
-		"member zero":      "3c 01 00 00 0000000000000000 00 00 00",
+		"member zero":    "3c 01 00 00 0000000000000000 00 00 00",
 	})
 }
 
