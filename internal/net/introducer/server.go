@@ -23,6 +23,8 @@ import (
 const (
 	// Refresh is how often a member registers again.
 	Refresh = 30 * time.Minute
+	// RelayRate is the bytes a second that are relayed for one address.
+	RelayRate = 2e6 / 8
 	// memberLife lets a member miss one refresh.
 	memberLife = 2*Refresh + 5*time.Minute
 	// cookieLife is the least that a cookie lasts; the most is twice that.
@@ -38,7 +40,7 @@ const (
 // The quotas on relaying, in bytes, with bursts of half a second.
 var (
 	// clientRelay carries one member's share of a busy channel.
-	clientRelay = flow.Limit{Rate: 2e6 / 8, Burst: 1e6 / 8}
+	clientRelay = flow.Limit{Rate: RelayRate, Burst: 1e6 / 8}
 	// totalRelay leaves most of a 100 Mbit/s line for introductions.
 	totalRelay = flow.Limit{Rate: 40e6 / 8, Burst: 20e6 / 8}
 )

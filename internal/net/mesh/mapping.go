@@ -22,27 +22,29 @@ var periods = [...]time.Duration{keepAliveEvery, 18 * time.Second, 13 * time.Sec
 // mappingTrial finds out how long the NAT keeps a mapping. The node asks an introducer for an echo just
 // before its next round, and shortens the rounds until one gets in.
 type mappingTrial struct {
-	// with is the introducer that has been asked. It is cleared by a later packet to it, which renews the mapping.
+	// with is the introducer that has been asked.
 	with    netip.AddrPort
 	askedAt mono.Time
 	step    uint8 // in periods
 	misses  uint8
 	passed  bool
-	// inRound is true for the first second after askedAt.
-	inRound bool
+	// inRound is true for the first second after askedAt, and renewed once a later packet has gone to the introducer.
+	inRound, renewed bool
 }
 
 func (m *mappingTrial) period() time.Duration { return periods[m.step] }
 
-// sent calls the trial off, unless the packet belongs to the round that began it. Some channels send one in every round.
+func (m *mappingTrial) begin(now mono.Time, with netip.AddrPort) {
+	m.with, m.askedAt, m.inRound, m.renewed = with, now, true, false
+}
+
+// sent notes a packet. One that comes after the round renews the mapping, so the echo proves nothing and counts as a miss.
 func (m *mappingTrial) sent(to netip.AddrPort) {
-	if to == m.with && !m.inRound {
-		m.with = netip.AddrPort{}
-	}
+	m.renewed = m.renewed || to == m.with && !m.inRound
 }
 
 func (m *mappingTrial) echoed(now mono.Time, from netip.AddrPort) {
-	if from == m.with && now.Sub(m.askedAt) >= m.period()-echoMargin {
+	if from == m.with && !m.renewed && now.Sub(m.askedAt) >= m.period()-echoMargin {
 		m.with, m.passed = netip.AddrPort{}, true
 	}
 }

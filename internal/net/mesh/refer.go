@@ -12,7 +12,7 @@ import (
 // refer sends a newcomer on to a random neighbour, in fewer bytes than its hello had. A neighbour
 // behind a NAT is asked to open the way.
 func (g *Group) refer(now mono.Time, to route) {
-	p := g.pick(func(p *Peer) bool { return p.reach != link.Symmetric && !p.Relayed })
+	p := g.pick((*Peer).takesReferrals)
 	if p == nil {
 		return
 	}
@@ -21,6 +21,8 @@ func (g *Group) refer(now mono.Time, to route) {
 	}
 	g.post(to, 0, link.KindReferral, link.AppendContact(nil, p.contact()))
 }
+
+func (p *Peer) takesReferrals() bool { return p.reach != link.Symmetric && !p.Relayed }
 
 func (g *Group) receiveOpen(r *wire.Reader) {
 	if addr := r.Addr(); r.Err() == nil {

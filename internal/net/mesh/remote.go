@@ -117,6 +117,17 @@ func (p *Peer) moveTo(addr netip.AddrPort) {
 	p.timing.Reset()
 }
 
+// MoveHandler is a Handler that hears when a neighbour's address or reach has changed, and so what Remembered returns.
+type MoveHandler interface {
+	Moved(now mono.Time)
+}
+
+func (g *Group) tellMove(now mono.Time) {
+	if h, ok := g.handler.(MoveHandler); ok {
+		h.Moved(now)
+	}
+}
+
 // recent is a set of addresses that is emptied now and then.
 type recent struct {
 	addrs map[netip.AddrPort]bool

@@ -130,6 +130,7 @@ func (g *Group) receiveRoster(now mono.Time, v *visit, answer *introducer.Answer
 		g.hearOf(c)
 	}
 	anchor, short := g.linkTo(r.anchor), g.fewest()-g.linksLeft()
+	r.adrift = anchor == nil && (r.adrift || r.rosters >= relayAfter)
 	count := max(short, 0)
 	switch {
 	case anchor == nil && !g.settled(now):

@@ -176,7 +176,8 @@ func (n *Node) keepStations(now mono.Time) {
 		n.askEcho(now, s)
 		if trial {
 			n.emit(route{addr: s.addr}, introducer.AppendEchoRequest(n.begin(route{}, 0), n.mapping.period()-echoMargin))
-			n.mapping.with, n.mapping.askedAt, n.mapping.inRound, trial = s.addr, now, true, false
+			n.mapping.begin(now, s.addr)
+			trial = false
 		}
 	}
 }

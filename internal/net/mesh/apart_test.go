@@ -1,0 +1,82 @@
+package mesh
+
+import (
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/net/link"
+)
+
+func TestAMemberWithNobodyToReferToAdmitsANewcomer(t *testing.T) {
+	eachSeed(t, 1, func(_ *testing.T, w *world) {
+		server := w.phone(link.Public).join(0)
+		w.run(5 * time.Second)
+		for range 14 {
+			w.phone(link.Symmetric).join(0)
+		}
+		w.run(2 * time.Minute)
+		w.introducers[0].machine = nil
+		newcomer := w.phone(link.Symmetric).join(0, server.host)
+		w.within(10*time.Second, "admitted", func() bool { return newcomer.linkTo(server.id) != nil })
+	})
+}
+
+// Whichever introducer a channel ranks first, its eldest member there is gone.
+func TestMembersAtDifferentIntroducersMeetAfterTheEldestHasGone(t *testing.T) {
+	const channels = 8
+	for name, asleep := range map[string]bool{"awake": false, "asleep when the newcomer joins": true} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 2, func(_ *testing.T, w *world) {
+				var members [channels][]*member
+				enter := func(h *host) *host {
+					for channel := range byte(channels) {
+						members[channel] = append(members[channel], h.join(channel))
+					}
+					return h
+				}
+				enter(w.phone(link.Public))
+				w.run(5 * time.Second)
+				w.phones[0].kill()
+				members = [channels][]*member{}
+				w.cut = func(from, to *host) bool { return to == w.introducers[0] && from.index <= 3 }
+				for range 3 {
+					enter(w.phone(link.Public))
+				}
+				w.run(time.Minute)
+				for _, h := range w.phones[1:] {
+					h.paused = asleep
+				}
+				w.run(time.Minute)
+				enter(w.phone(link.Public))
+				w.run(time.Minute)
+				for _, h := range w.phones[1:] {
+					h.resume()
+				}
+				w.within(2*time.Minute, "every channel in one piece", func() bool {
+					for _, all := range members {
+						if !connected(all)() {
+							return false
+						}
+					}
+					return true
+				})
+			})
+		})
+	}
+}
+
+func TestANodeThatNeverLeavesItsIntroducerAloneDoesNotTrustItsNAT(t *testing.T) {
+	eachSeed(t, 1, func(t *testing.T, w *world) {
+		w.loss = 0
+		phone := w.phone(link.Hidden)
+		phone.hasty = 10 * time.Second
+		m := phone.join(0)
+		for range 30 {
+			m.registerAgain(w.now)
+			w.run(5 * time.Second)
+		}
+		if period := phone.node.mapping.period(); period >= 20*time.Second {
+			t.Errorf("with mappings of 20 s, a keep-alive every %v", period)
+		}
+	})
+}
