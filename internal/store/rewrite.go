@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// minGarbage is the least that a rewrite must save, in bytes. It delays two commits, once in 2,000 sends or so.
-	minGarbage = 1 << 20
+	// minGarbage is the least that a rewrite must save, in bytes. It delays two commits, once in 250 sends or so. A disk
+	// budget counts the garbage, so more of it would push history out.
+	minGarbage = 128 << 10
 	// keysPerEntry keeps an entry of retired keys within a scan's window.
 	keysPerEntry = 1000
 )

@@ -1,0 +1,10 @@
+# A create that had failed came back after a restart, and took over its key
+
+- **Found by** a model acting as tester, at c127f9f.
+- **How it showed.** On a nearly full disk a keyed create got 507, and its retry succeeded. After a restart the node was in two channels for each key (real).
+- **Cause.** The first of the settings' two files had been written, and a lone one counts as a channel.
+- **Fix.** A first join that fails removes its settings. If that fails too, the channel is set aside, and `CreateOnce` looks for its key among those as well.
+  While a set-aside channel's settings cannot be read, a keyed create fails, since it cannot know that the key is new.
+- **Not chosen:** deriving the secret from the key. A create after leaving would then reopen the old channel, with its old members.
+- **Tests.** `TestCreateThatFailsAtAnyStepLeavesOneChannelForItsKey` fails each disk operation in turn. It caught the first form of the fix, which took "no such file" for a failure to remove. Case `create_on_full_disk`.
+- **Cost.** None in normal use.

@@ -1,0 +1,9 @@
+# A newer list of introducers was undone in silence
+
+- **Found by** two models acting as testers, at c127f9f.
+- **How it showed.** A member that had missed two replacements, or was restored, accepted a new list, and went back to the older one at its first link (real).
+- **Cause.** It numbered the edition from the last that it had seen.
+- **Fix.** An edition is at least the wall clock's milliseconds, so the list that was set last wins. One frame can raise it to a day past the receiver's clock.
+- **Not chosen:** keeping a change pending until a neighbour has it, and numbering it above whatever is met. A change made offline a week ago would then undo yesterday's.
+- **Tests.** `TestLatestIntroducersWinThoughTheirSetterMissedEarlierOnes`; cases `stale_introducer_change` and `restored_node_loses_new_introducers`.
+- **Cost.** Between two changes by members that have not heard of each other's, the clocks decide. Messages and their order still depend on no clock.
