@@ -7,7 +7,6 @@ import (
 	"iter"
 	"maps"
 	"slices"
-	"time"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/proto/engine"
@@ -154,31 +153,4 @@ func (r *nodeReader) read(c *Channel) (err error) {
 	defer c.node.mu.Unlock()
 	r.follower.add(c)
 	return err
-}
-
-// Watch is [Channel.Watch] for all of the node's channels. It yields each of them now, when it is joined
-// and after it may have changed. It yields a channel that is left once more, with [Status.Left] set. It
-// ends with ctx or the node.
-func (n *Node) Watch(ctx context.Context) iter.Seq2[*Channel, Status] {
-	return func(yield func(*Channel, Status) bool) {
-		f, stop := n.follow()
-		defer stop()
-		for {
-			changed, err := n.changes(ctx, f)
-			if err != nil {
-				return
-			}
-			pause := time.After(watchPause)
-			for _, c := range changed {
-				status, _, err := c.snapshot()
-				if err != nil && !status.Left || !yield(c, status) {
-					return
-				}
-			}
-			select {
-			case <-pause:
-			case <-ctx.Done():
-			}
-		}
-	}
 }

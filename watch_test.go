@@ -1,0 +1,42 @@
+package skein_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"kestrel.example/skein"
+	. "kestrel.example/skein/internal/nodetest"
+)
+
+// The channel is silent and has no neighbour, so nothing but the introducer's answer changes.
+func TestWatchYieldsAChangeThatComesWithNoOther(t *testing.T) {
+	t.Parallel()
+	addr, stop := serveIntroducer(t, Loopback)
+	stop()
+	ann := Join(t, skein.NewInvite("lunch", addr))
+	ctx, cancel := context.WithTimeout(Context(t), time.Minute)
+	defer cancel()
+	seen := make(chan bool, 2)
+	go func() {
+		defer func() { seen <- ctx.Err() == nil }()
+		for s := range ann.Watch(ctx) {
+			if s.Introducers[0].State == "reachable" {
+				return
+			}
+		}
+	}()
+	go func() {
+		defer func() { seen <- ctx.Err() == nil }()
+		for _, s := range ann.Node.Watch(ctx) {
+			if s.Introducers[0].State == "reachable" {
+				return
+			}
+		}
+	}()
+	time.Sleep(2 * time.Second)
+	serveIntroducer(t, addr.String())
+	if first, second := <-seen, <-seen; !first || !second {
+		t.Fatalf("a watcher never heard that the introducer is %s", ann.Status().Introducers[0].State)
+	}
+}
