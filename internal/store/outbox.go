@@ -24,7 +24,7 @@ type outbox struct {
 	since uint64
 	// through is a later index. If the file is whole, those up to it that it does not list are confirmed.
 	through uint64
-	// strays is true if a stray has ever been given a key. Until then Stray reads no table.
+	// strays is true if a stray has ever been given a key. Until then Strays reads no table.
 	strays bool
 
 	// serial numbers the last entry in the file.
@@ -129,7 +129,7 @@ func (s *Store) cancel(id wire.ID, kind byte) {
 // noteThrough records that the outbox is as new as the log, so that Open need not look for own messages in what is sealed.
 func (s *Store) noteThrough() {
 	o := &s.outbox
-	if o.through = s.End().Index; o.log.size == 0 {
+	if o.through = s.End().Index; o.log.size == 0 || o.stale { // stale files may lack the row of a stray
 		o.stale, s.maintenanceDue = true, true
 	} else {
 		s.writeUnsynced(outboxFrame{entryHead{kind: kindThrough}, binary.AppendUvarint(nil, o.through)})

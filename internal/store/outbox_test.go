@@ -278,7 +278,7 @@ func TestStraysAreFoundByNonceWhateverACrashTakes(t *testing.T) {
 			d.PowerLoss(rng)
 			s = openAsAuthor(t, d)
 			for _, b := range all {
-				if id, found, err := s.Stray(b.Messages[0].Nonce); id != b.ID || !found {
+				if ids, err := s.Strays(b.Messages[0].Nonce); !slices.Equal(ids, []wire.ID{b.ID}) {
 					t.Fatalf("seed %d: %v is not found: %v", seed, b.ID, err)
 				}
 			}

@@ -1,0 +1,138 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk/memdisk"
+)
+
+func wantStrays(t *testing.T, s *Store, bundles ...*wire.Bundle) {
+	t.Helper()
+	for _, b := range bundles {
+		if ids, err := s.Strays(b.Messages[0].Nonce); !slices.Contains(ids, b.ID) {
+			t.Fatalf("%v is not among %v: %v", b.ID, ids, err)
+		}
+	}
+}
+
+// sendConfirmed takes a message through the outbox into the log.
+func sendConfirmed(t *testing.T, s *Store, serial, size int) *wire.Bundle {
+	b := written(0, serial, size, s.Heads()...)
+	must(t, errors.Join(s.Save(b, fmt.Sprint(serial)), s.Append(b)))
+	if s.Confirm(b.ID); serial%100 == 0 {
+		must(t, s.Flush())
+	}
+	return b
+}
+
+// The folder may have drawn those marks since it was copied. A kill may come before the outbox has the row.
+func TestStraysUnderAnyMarkAndWithOneNonceAreAllFound(t *testing.T) {
+	for _, killed := range []bool{false, true} {
+		d := memdisk.New()
+		s := openAsAuthor(t, d)
+		sendConfirmed(t, s, 0, 1)
+		var all []*wire.Bundle
+		for mark := range 6 {
+			all = append(all, written(1+mark, 7, 1, s.Heads()...))
+		}
+		d.SetHook(func(_ memdisk.Op, name string) error {
+			if killed && (name == s.outboxPath() || name == s.path(spareName)) {
+				return errors.New("the process is gone")
+			}
+			return nil
+		})
+		must(t, errors.Join(s.Append(all[0]), s.Append(pack(s.Heads(), all[1:]...))))
+		wantStrays(t, s, all...)
+		d.SetHook(nil)
+		for range 2 {
+			s = openAsAuthor(t, d)
+			wantStrays(t, s, all...)
+			must(t, s.Flush())
+		}
+	}
+}
+
+func TestStrayOutlastsTheTableOfAnEarlierOneWithItsNonce(t *testing.T) {
+	s := openAsAuthor(t, memdisk.New())
+	must(t, s.Append(written(1, 7, 1)))
+	useKeys(t, s, written(0, 0, 1), tableKeys)
+	later := written(2, 7, 1, s.Heads()...)
+	must(t, s.Append(later))
+	s.keyTables = nil // as when they expire
+	wantStrays(t, s, later)
+}
+
+func TestKeysOfALostOutboxAreFoundBehindAllThatCanReturnToIt(t *testing.T) {
+	t.Parallel()
+	d := memdisk.New()
+	s := openAsAuthor(t, d)
+	var all []*wire.Bundle
+	for i := range 3 * tableKeys {
+		all = append(all, sendConfirmed(t, s, i, 2*MaxOutboxBytes/(3*tableKeys)))
+	}
+	must(t, errors.Join(s.Flush(), d.Remove(s.outboxPath()), d.Remove(s.path(spareName))))
+	for range 2 {
+		s = openAsAuthor(t, d)
+		wantStrays(t, s, all...)
+		must(t, s.Flush())
+	}
+}
+
+func TestKeysThatATableLosesInBothCopiesAreFoundByTheirMessages(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		page      int64
+		rewritten bool
+	}{"header": {0, false}, "page": {3, false}, "page that a rewrite meets": {3, true}} {
+		t.Run(name, func(t *testing.T) {
+			d := memdisk.New()
+			s := openAsAuthor(t, d)
+			var all []*wire.Bundle
+			for i := range tableKeys + 200 {
+				all = append(all, sendConfirmed(t, s, i, 1))
+			}
+			must(t, errors.Join(s.Flush(), s.Flush()))
+			for _, suffix := range keySuffixes {
+				must(t, d.Corrupt(s.name(1, suffix), c.page*pageSize+10))
+			}
+			if s = openAsAuthor(t, d); c.rewritten {
+				s.keyTables[0].badCopy, s.maintenanceDue = true, true
+				must(t, errors.Join(s.Flush(), s.Flush(), s.Flush()))
+				s = openAsAuthor(t, d)
+			}
+			lost := 0
+			for i, b := range all {
+				if !knows(t, s, i, b) {
+					lost++
+					wantStrays(t, s, b)
+				}
+			}
+			if lost == 0 {
+				t.Fatal("the damage took no key")
+			}
+		})
+	}
+}
+
+func TestMessageIsNotLoggedWhileItsRowCannotBeLookedUp(t *testing.T) {
+	d := memdisk.New()
+	s := openAsAuthor(t, d)
+	useKeys(t, s, written(0, 0, 1), tableKeys)
+	d.SetHook(func(op memdisk.Op, name string) error {
+		if op == memdisk.OpRead && isKeyTable(name) {
+			return errors.New("input/output error")
+		}
+		return nil
+	})
+	b := written(1, 7, 1)
+	if s.Append(b) == nil || s.Has(b.ID) {
+		t.Fatal("it is logged")
+	}
+	d.SetHook(nil)
+	must(t, s.Append(b))
+	wantStrays(t, s, b)
+}
