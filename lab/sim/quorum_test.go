@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -77,4 +78,19 @@ func TestShortWakesAddUpToAConfirmation(t *testing.T) {
 		s.wait(3 * time.Second)
 	}
 	s.expect(ann.state(id) == engine.StateConfirmed, "it is confirmed")
+}
+
+func TestMessageIsConfirmedByDistantMembersWhileAllNeighboursAreStuck(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{phones: 24, nat: 0.5})
+	people := s.gather(24)
+	s.wait(5 * time.Minute)
+	ann := slices.MinFunc(people, func(a, b *person) int { return len(a.status().Neighbours) - len(b.status().Neighbours) })
+	ann.say("hello") // it gets the links for a quorum
+	s.allArrive(time.Minute)
+	id := ann.say("is anybody there?")
+	for _, p := range except(people, ann) {
+		p.disk.SetFull(slices.ContainsFunc(ann.status().Neighbours, func(n engine.Neighbour) bool { return n.Key == p.node.Key() }))
+	}
+	s.within(2*time.Minute, "it is confirmed", func() bool { return ann.state(id) == engine.StateConfirmed })
 }

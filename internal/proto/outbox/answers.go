@@ -19,6 +19,12 @@ type debt struct {
 // Query answers a neighbour's request for a receipt, now or once it can. It reports whether the neighbour
 // was waiting already, which means that the message is not on its way here and should be fetched.
 func (o *Outbox) Query(now mono.Time, from *mesh.Peer, q frame.Query, peers []*mesh.Peer) (lacking bool) {
+	if q.Glance {
+		if o.log.Settled(q.ID) {
+			o.answer(now, from, q.ID, len(peers), false)
+		}
+		return false
+	}
 	w := o.witnesses.At(from)
 	waiting, repeated := o.dropDebt(from), w.lastQuery == q.ID
 	w.lastQuery = q.ID
