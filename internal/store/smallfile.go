@@ -99,10 +99,18 @@ func PeekFile(fsys disk.FS, name string) ([]byte, error) {
 	return good[0], nil
 }
 
+// FormatOf returns the format that a small file was written in, or 0 if its header is damaged.
+func FormatOf(fsys disk.FS, name string) (int, error) {
+	m, err := ImageOf(fsys, name)
+	if at := frameFixed + len(magic); err == nil && len(m.Head) > at && string(m.Head[frameFixed:at]) == magic {
+		return int(m.Head[at]), nil
+	}
+	return 0, err
+}
+
 // Renew writes a small file anew if its format is an older one, so that older versions refuse it.
 func Renew(fsys disk.FS, name string) error {
-	m, err := ImageOf(fsys, name)
-	if at := frameFixed + len(magic); err != nil || len(m.Head) > at && m.Head[at] == version {
+	if format, err := FormatOf(fsys, name); err != nil || format == version {
 		return err
 	}
 	data, err := ReadFile(fsys, name)
