@@ -40,6 +40,7 @@ func (c *Channel) trim() {
 		c.emit(Event{Kind: Readable}) // a reader may be waiting at damage that is now gone
 	}
 	c.node.shareBudget(now)
+	t.EndSparing(now, c.settings.RetainAge)
 	hold := t.Hold(now, end, c.oldestUnconfirmed())
 	// Trimmed, such a record would pass for history that others have had.
 	if c.unconfirmedIsDamaged() || c.Recovering() != "" && len(c.store.Damaged()) > 0 {
