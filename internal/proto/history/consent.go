@@ -60,16 +60,19 @@ func (h *History) borrow(now mono.Time, from *mesh.Peer, past *Past) {
 }
 
 // GiveUp gives up the IDs that are missing now, and no others.
-func (h *History) GiveUp() {
+func (h *History) GiveUp(now mono.Time) {
 	h.Changed()
-	h.giveUp(slices.DeleteFunc(slices.Clone(h.list), func(g *gap) bool { return !g.missing || !h.mayGiveUp(g.id) }), false)
+	h.giveUp(now, slices.DeleteFunc(slices.Clone(h.list), func(g *gap) bool { return !g.missing || !h.mayGiveUp(g.id) }), false)
 }
 
 // giveUp makes a waiver for each gap, lowest first, so that what the member holds between two gaps is delivered unmarked.
 //
 // A neighbour's cut covers all the ancestors of an ID that it has trimmed. Without one, any lower message may be
 // an ancestor, and must be marked late.
-func (h *History) giveUp(gaps []*gap, start bool) {
+func (h *History) giveUp(now mono.Time, gaps []*gap, start bool) {
+	if len(gaps) > 0 {
+		h.passed(now)
+	}
 	var borrowed []*Past
 	for _, g := range gaps {
 		above := g.id.Height + 1

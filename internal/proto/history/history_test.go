@@ -30,7 +30,7 @@ type actor struct {
 	past     history.Past
 	tops     []uint64
 	// A stubborn actor answers every search as one does that has no room for it.
-	consents, joining, fromNow, stubborn, owed, head, crowded bool
+	consents, joining, fromNow, stubborn, owed, head, crowded, idle, deaf bool
 }
 
 func (a *actor) Peers() []*mesh.Peer { return a.peers }
@@ -38,7 +38,7 @@ func (a *actor) Serves(id wire.ID) bool {
 	return slices.Contains(a.holds, id) || slices.Contains(a.enclosed, id)
 }
 func (a *actor) Stance(wire.ID) frame.Stance { return a.stance }
-func (a *actor) Blocks(wire.ID) bool         { return true }
+func (a *actor) Blocks(wire.ID) bool         { return !a.idle }
 func (a *actor) Start() uint64               { return 0 }
 func (a *actor) Top() uint64                 { return 10 }
 func (a *actor) Consents(wire.ID) bool       { return a.consents || a.joining }
@@ -55,6 +55,8 @@ func (a *actor) Lacks(id wire.ID) bool {
 func (a *actor) IsHead(wire.ID) bool { return a.head }
 
 func (a *actor) Crowded() bool { return a.crowded }
+
+func (a *actor) Synced() bool { return false }
 
 func (a *actor) Owed(wire.ID) bool { return a.owed }
 
@@ -105,14 +107,18 @@ func (p *play) add(to *actor, stance frame.Stance) *actor {
 	a.past.Cut.Add(wire.Chain{1}, 1000)
 	p.actors = append(p.actors, a)
 	if to != nil {
-		for _, pair := range [][2]*actor{{a, to}, {to, a}} {
-			peer := mesh.NewPeer(len(pair[0].peers), 50*time.Millisecond)
-			peer.Addr = addrOf(slices.Index(p.actors, pair[1]))
-			pair[0].peers, pair[0].far = append(pair[0].peers, peer), append(pair[0].far, pair[1])
-			pair[0].Up(p.now, peer)
-		}
+		p.link(a, to)
 	}
 	return a
+}
+
+func (p *play) link(a, b *actor) {
+	for _, pair := range [][2]*actor{{a, b}, {b, a}} {
+		peer := mesh.NewPeer(len(pair[0].peers), 50*time.Millisecond)
+		peer.Addr = addrOf(slices.Index(p.actors, pair[1]))
+		pair[0].peers, pair[0].far = append(pair[0].peers, peer), append(pair[0].far, pair[1])
+		pair[0].Up(p.now, peer)
+	}
 }
 
 // run plays for a time, or until stop is true, and returns how long that took.
@@ -136,7 +142,7 @@ func (p *play) deliver(from *actor, f pacetest.Frame) {
 	to, r := from.far[f.To.Slot], wire.NewReader(f.Data)
 	back, kind := to.peers[slices.Index(to.far, from)], frame.Kind(r.Byte())
 	switch {
-	case p.rng.Float64() < p.loss:
+	case p.rng.Float64() < p.loss || to.deaf:
 	case to.stubborn && kind == frame.KindSearch:
 		to.out.Send(p.now, back, f.Terms, frame.Search{ID: frame.ReadSearch(&r).ID, Reply: true, Flags: frame.SearchCrowded}.Append(nil))
 	default:
@@ -212,7 +218,7 @@ func TestWaiverBorrowsACutOrElseMarksAllLowerMessages(t *testing.T) {
 	}
 	p, a = newPlay(t, at(5), frame.Insists)
 	p.decide(a)
-	a.GiveUp()
+	a.GiveUp(p.now)
 	if w := a.Waivers[0]; w.Cut.Top() != 0 || w.Floor != 0 || w.LateUnder != 6 || w.Start != 0 {
 		t.Errorf("without one: %+v", w)
 	}
@@ -225,7 +231,7 @@ func TestOneGiveUpCoversAllGapsAheadAndNoLaterOne(t *testing.T) {
 		p, a = newPlay(t, at(9), frame.Forgot)
 		a.ahead, p.loss, p.rng = at(7, 8, 2), 0.4, rand.New(rand.NewPCG(seed, 0))
 		p.decide(a)
-		a.GiveUp()
+		a.GiveUp(p.now)
 		p.same("given up", a.givenUp(), at(2, 7, 8, 9))
 	}
 	a.waits = at(3)
@@ -239,7 +245,7 @@ func TestHeightThatNoChannelReachesIsNeverGivenUp(t *testing.T) {
 	p, a := newPlay(t, at(1<<40), frame.Forgot)
 	a.consents = true
 	p.decide(a)
-	a.GiveUp()
+	a.GiveUp(p.now)
 	p.same("given up", a.givenUp(), nil)
 }
 
@@ -252,7 +258,10 @@ func TestHolderThatRestartsCausesNoGap(t *testing.T) {
 			p.add(p.actors[len(p.actors)-1], frame.Forgot)
 		}
 		p.run(time.Duration(p.rng.Int64N(int64(history.MissingAfter))), nil)
-		p.add(p.actors[len(p.actors)-1], frame.Unaware).holds = at(5)
+		holder := p.add(p.actors[len(p.actors)-1], frame.Unaware)
+		holder.holds = at(5)
+		p.run(45*time.Second, nil)
+		p.link(a, holder)
 		p.run(3*time.Minute, nil)
 		if len(a.Waivers)+len(a.Missing) > 0 || len(a.Dials) == 0 {
 			t.Errorf("seed %d: it gave up %v, reported %v and dialled %d times", seed, a.givenUp(), a.Missing, len(a.Dials))
@@ -313,13 +322,17 @@ func TestMemberWithAFullBufferGivesUpWithoutWaitingForHigherGaps(t *testing.T) {
 	p.same("given up", a.givenUp(), at(5))
 }
 
-func TestLowerIDsPutAGiveUpOffOnlyForSoLong(t *testing.T) {
+// The lower ID stands for a long catch-up, all of which would come marked late.
+func TestGapAboveAnIDThatMayStillComeIsReportedAndNotGivenUp(t *testing.T) {
 	p, a := newPlay(t, at(5, 9), frame.Forgot)
 	a.consents, p.actors[1].holds = true, at(5)
-	p.run(90*time.Second, nil)
+	p.run(100*time.Second, nil)
+	p.same("reported", a.Missing, at(9))
+	p.run(time.Hour, nil)
 	p.same("given up while a lower ID is said to be held", a.givenUp(), nil)
+	a.holds = at(5)
 	p.run(10*time.Second, nil)
-	p.same("given up in the end", a.givenUp(), at(9))
+	p.same("given up once that has come", a.givenUp(), at(9))
 }
 
 func TestMemberBeginsWithFewSearchesAndRunsMoreAsTheyFindNobodyNearby(t *testing.T) {
@@ -398,7 +411,7 @@ func TestMissingMessageThatTurnsUpInAParkedBundleIsNotGivenUp(t *testing.T) {
 	p, a := newPlay(t, at(8, 9), frame.Unaware)
 	p.run(time.Minute, func() bool { return len(a.Missing) == 2 })
 	a.enclosed = at(9)
-	a.GiveUp()
+	a.GiveUp(p.now)
 	p.same("found", a.Found, at(9))
 	p.same("given up", a.givenUp(), at(8))
 }

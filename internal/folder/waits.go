@@ -1,0 +1,24 @@
+package folder
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// Waits is how long a member has waited at its gaps, so that runs which are each too short for a search add up.
+// Losing it only costs time.
+type Waits struct {
+	Gaps []GapWait `json:"gaps,omitempty"`
+	// InVain is how long it has searched for trimmed history, whichever the IDs were, since it last got past a gap.
+	InVain time.Duration `json:"in_vain,omitempty"`
+}
+
+// GapWait is the time that one ID has been searched for.
+type GapWait struct {
+	ID wire.ID `json:"id"`
+	// Unheld is how long the search has stood with no word of a holder.
+	Unheld time.Duration `json:"unheld,omitempty"`
+	// Hindered is how long it has not reached a holder that it knows of, or members that it must ask.
+	Hindered time.Duration `json:"hindered,omitempty"`
+}

@@ -1,0 +1,138 @@
+package history
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// A gap is decided however the member's time online is cut up, and however fast its neighbours trim. So the time for
+// which a search has stood adds up over links and restarts. Only time with a link counts, so a holder that is away
+// once, for less than MissingAfter, is still found.
+
+const (
+	// unreachedAfter is how long a search may be hindered before its ID is reported. It outlasts a renewal, which
+	// clears an old refusal, and several dials of each kind.
+	unreachedAfter = time.Minute
+	// longestStep is the most time that one review adds. A longer pause means that the process was frozen.
+	longestStep = time.Second
+	// storeWaitsEvery is how much of a wait a kill may undo, and maxStoredWaits for how many of the lowest gaps it is stored.
+	storeWaitsEvery, maxStoredWaits = 2 * time.Second, 64
+)
+
+type waits struct {
+	// earlier holds the waits of gaps that are not open now, and stored is what the settings have.
+	earlier  []folder.GapWait
+	stored   folder.Waits
+	storedAt mono.Time
+	inVain   time.Duration
+	// countedAt is the time of the last review.
+	countedAt mono.Time
+	// outrunUntil is until when the member has served its wait for all trimmed history.
+	outrunUntil mono.Time
+}
+
+// Resume takes what the member's last run has stored.
+func (h *History) Resume(stored folder.Waits) {
+	h.stored, h.earlier, h.inVain = stored, stored.Gaps, stored.InVain
+	h.interrupted()
+}
+
+// interrupted follows a restart or a loss of touch. If the neighbours trim meanwhile, the gap has another ID each time.
+func (h *History) interrupted() {
+	if h.inVain >= MissingAfter {
+		h.outrunUntil = mono.Never
+	}
+}
+
+// passed follows a give-up. A member with a full buffer has had to leave history with its neighbours, who went on
+// trimming. Were it to wait as long again for that, it would never catch up.
+func (h *History) passed(now mono.Time) {
+	if h.inVain, h.storedAt = 0, mono.LongAgo; h.member.Crowded() {
+		h.outrunUntil = now.Add(MissingAfter)
+	} else {
+		h.outrunUntil = min(h.outrunUntil, now.Add(sharedWait))
+	}
+}
+
+// setAside keeps the wait of a gap that may open again: a head is forgotten with the link that named it.
+func (h *History) setAside(w folder.GapWait) {
+	if w.Unheld+w.Hindered > 0 {
+		h.earlier = slices.Concat(h.earlier[max(0, len(h.earlier)+1-maxStoredWaits):], []folder.GapWait{w})
+	}
+}
+
+// waitOf returns the wait with which a gap opens.
+func (h *History) waitOf(id wire.ID) folder.GapWait {
+	if at := slices.IndexFunc(h.earlier, func(w folder.GapWait) bool { return w.ID == id }); at >= 0 {
+		w := h.earlier[at]
+		h.earlier = slices.Concat(h.earlier[:at], h.earlier[at+1:])
+		return w
+	}
+	return folder.GapWait{ID: id}
+}
+
+// outrun reports whether id is trimmed history for which the member has waited already, at a lower ID.
+func (h *History) outrun(now mono.Time, id wire.ID) bool {
+	return now < h.outrunUntil && id.Height < h.trimmedUnder
+}
+
+// countWaits adds the time since the last review. A gap that has no search, since others are refused, is hindered too.
+func (h *History) countWaits(now mono.Time) {
+	step, trimmed := min(now.Sub(h.countedAt), longestStep), false
+	refused := slices.ContainsFunc(h.list, func(g *gap) bool { return g.finding.Refused })
+	for _, g := range h.list {
+		f, w := &g.finding, &g.wait
+		if f.Claimed || f.Refused {
+			w.Unheld, g.unheld = 0, g.unheld && !f.Claimed
+		} else if f.Remote {
+			w.Unheld, trimmed = min(w.Unheld+step, MissingAfter), trimmed || g.id.Height < h.trimmedUnder
+		}
+		switch {
+		case f.Hindered || refused && !f.Running && !g.missing:
+			w.Hindered += step
+		case f.Claimed:
+			w.Hindered = 0
+		}
+	}
+	if h.countedAt = now; trimmed {
+		h.inVain = min(h.inVain+step, MissingAfter)
+	}
+}
+
+// storeWaits has the waits stored if they have changed. Until a gap has opened again, those of the last run stay.
+func (h *History) storeWaits(now mono.Time) {
+	if now.Sub(h.storedAt) < storeWaitsEvery {
+		return
+	}
+	next := folder.Waits{InVain: h.inVain}
+	for _, g := range h.list {
+		w := g.wait
+		if g.missing && !g.unheld {
+			w.Hindered = unreachedAfter - crossing
+		}
+		if w.Unheld+w.Hindered >= nearby && len(next.Gaps) < maxStoredWaits {
+			next.Gaps = append(next.Gaps, w)
+		}
+	}
+	if len(next.Gaps) == 0 && h.inVain > 0 || next.InVain == h.stored.InVain && slices.Equal(next.Gaps, h.stored.Gaps) {
+		return
+	}
+	if len(next.Gaps) > 0 || len(h.earlier) == 0 {
+		h.stored, h.storedAt, h.Waits = next, now, &next
+	}
+}
+
+// endWaits forgets them all once the member is up to date.
+func (h *History) endWaits() {
+	if len(h.list) > 0 || len(h.stored.Gaps)+len(h.earlier) == 0 && h.inVain == 0 && h.outrunUntil == 0 || !h.member.Synced() {
+		return
+	}
+	if len(h.stored.Gaps) > 0 {
+		h.Waits = &folder.Waits{}
+	}
+	h.waits = waits{}
+}
