@@ -155,6 +155,11 @@ func (c Cut) Reached(m *wire.Message) bool {
 	return c.chains[m.Chain()].covers(reachOf(m)) || c.InBurst(m)
 }
 
+// Names reports whether m's date shows it to be part of the history. A folder never repeats a date, even if it is copied back.
+func (c Cut) Names(m *wire.Message) bool {
+	return c.InBurst(m) || m.Date > 0 && c.Reached(m) && m.Date == c.Latest(m.Chain())
+}
+
 // Latest returns the latest date in a chain, or 0.
 func (c Cut) Latest(chain wire.Chain) uint64 { return c.reachOfChain(chain).date }
 

@@ -33,8 +33,13 @@ var errWaiving = errors.New("a gap is being stored")
 // reported first, so that nothing comes twice and nothing is dropped in silence.
 func (c *Channel) appendToLog(b *wire.Bundle) error {
 	if start := c.settings.Start; start != nil && b.Contents.Low < start.Height && c.store.WholeFrom() < start.Height {
-		// The store has lost its record of the start, so any lower message may precede what the log has.
-		return c.waiveFirst(store.Waiver{Start: start.Height, LateUnder: start.Height})
+		// The store has lost its record of the start, so any lower message may precede what the log has. A folder of
+		// format 1 never had one: its log holds those messages, ahead of the app's first entry.
+		w := store.Waiver{Start: start.Height}
+		if start.Index == 0 || c.store.End().Index < start.Index {
+			w.LateUnder = start.Height
+		}
+		return c.waiveFirst(w)
 	}
 	if b.Contents.Low >= c.store.FetchFrom() {
 		return c.store.Append(b)
@@ -75,14 +80,14 @@ func (c *Channel) arrivedOld(a *fetch.Arrival) {
 // IgnoresCites reports whether b is part of history that the member does not wait for.
 //
 // A lone message under the borrowed cut may be one of a run that a restored author has written since, with its
-// clock set back too. So its cites are followed, unless it is only here because another author cites it, or the run
-// has grown long.
+// clock set back too. So its cites are followed, unless the cut names it exactly, it is only here because another author
+// cites it, or the run has grown long.
 func (d *deliveries) IgnoresCites(b *wire.Bundle) bool {
 	c := (*Channel)(d)
 	if !c.store.InSkipped(b) {
 		return false
 	}
-	if !b.Solo() || c.store.Old(b) {
+	if !b.Solo() || c.store.Old(b) || c.store.Waived().Cut.Names(&b.Messages[0]) {
 		return true
 	}
 	for id, run := b.ID, 0; c.graph.Awaits(id); run++ {

@@ -1,0 +1,125 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+// outlasted returns a member with a limit that is down, after two others have trimmed what it missed.
+func outlasted(s *story) (phone, alice *person) {
+	s.Helper()
+	s.invite.RetainBytes = storageCap
+	alice, _, phone = s.trio()
+	phone.hears(10*time.Second, alice.say("see you"))
+	phone.kill()
+	overrun(s, alice)
+	return phone, alice
+}
+
+func TestPhoneThatIsNeverOnlineForLongPassesAGap(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ sleeps, trimming bool }{
+		"it sleeps": {sleeps: true}, "it is killed": {}, "it is killed, and the others trim on": {trimming: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, setting{})
+			phone, alice := outlasted(s)
+			phone.restart()
+			for turn := 0; ; turn++ {
+				s.expect(turn < 8, "eight stays of 12 s are enough")
+				news := alice.say("news")
+				if s.wait(12 * time.Second); phone.has(news) {
+					return
+				}
+				if c.sleeps {
+					phone.do(func() { phone.node.Sleep(phone.clock) })
+					s.wait(time.Minute)
+					phone.do(func() { phone.node.Wake(phone.clock) })
+					continue
+				}
+				phone.kill()
+				if s.wait(time.Minute); c.trimming {
+					for range 100 {
+						alice.say(strings.Repeat("x", storageCap/50))
+					}
+					s.wait(5 * time.Second)
+				}
+				phone.restart()
+			}
+		})
+	}
+}
+
+func lateCount(p *person) (count int) {
+	for _, id := range p.log {
+		if entry, err := p.channel.Get(id); err == nil && entry.Late {
+			count++
+		}
+	}
+	return count
+}
+
+func TestNewcomersFirstMessageIsNotMarkedLateAfterAnOldCite(t *testing.T) {
+	s := newStory(t, setting{})
+	keeper, away := s.pair()
+	for range 20 {
+		away.hears(time.Minute, keeper.say("old news"))
+	}
+	s.cut(away)
+	for range 1200 {
+		keeper.say("more")
+	}
+	bob := s.joinFromNow()
+	reply := away.say("from the train")
+	s.heal()
+	bob.hears(time.Minute, reply)
+	s.expect(lateCount(bob) == 1, "one look shows the old cite to be history, and not %d", lateCount(bob))
+
+	carol := s.newcomer()
+	s.cut(carol)
+	carol.restart()
+	hello := carol.say("hello, I am new")
+	s.heal()
+	bob.hears(time.Minute, hello)
+	entry, err := bob.channel.Get(hello)
+	s.expect(err == nil && !entry.Late, "it is unmarked: %v", err)
+}
+
+// Each newcomer starts from the one before, whose log is empty.
+func TestStartIsPassedOnByAMemberThatHasNoMessage(t *testing.T) {
+	s := newStory(t, setting{})
+	s.invite.RetainAge = 3 * time.Second
+	alice, bob := s.pair()
+	for i := range 20 {
+		bob.hears(time.Minute, alice.say(fmt.Sprint("old news ", i)))
+	}
+	s.wait(time.Minute)
+	s.invite.RetainAge = 0
+	first := s.joinFromNow()
+	alice.kill()
+	bob.kill()
+	s.wait(time.Minute)
+	second := s.joinFromNow()
+	s.expect(second.status().Floor == first.status().Floor, "they have one start")
+	alice.restart()
+	second.hears(20*time.Second, alice.say("news"))
+	s.expect(second.status().Skipped == 0, "it needs no gap for that")
+}
+
+// Neither newcomer can know that there is history, until the member that has trimmed it is back.
+func TestMemberThatJoinedFromNowAmongNewcomersIsNotBlockedByOldHistory(t *testing.T) {
+	s := newStory(t, setting{})
+	s.invite.RetainAge = 3 * time.Second
+	alice, bob := s.pair()
+	bob.hears(time.Minute, alice.say(strings.Repeat("old news", 3)))
+	s.wait(time.Minute)
+	alice.kill()
+	bob.kill()
+	s.invite.RetainAge, s.invite.FromNow = 0, true
+	_, second := s.pair()
+	s.wait(5 * time.Minute)
+	alice.restart()
+	second.hears(2*time.Minute, alice.say("news"))
+}
