@@ -16,6 +16,8 @@ type channelFacts struct {
 	Holdings holdings
 	// Spans lists, by Seq, when and where apps had a message, apart from what Holdings says.
 	Spans map[uint32][]span
+	// FirstGap is when an app was first told that something is given up, or never.
+	FirstGap int64
 }
 
 // send is one call of send, and what its author saw of it.
@@ -44,7 +46,7 @@ type declaration struct {
 func (f *facts) channel(index, messages int) *channelFacts {
 	c := f.Channels[index]
 	if c == nil {
-		c = &channelFacts{Holdings: slices.Repeat(holdings{{first: never, always: never, anyone: never, steady: never}}, messages+1)}
+		c = &channelFacts{FirstGap: never, Holdings: slices.Repeat(holdings{{first: never, always: never, anyone: never, steady: never}}, messages+1)}
 		if f.Channels == nil {
 			f.Channels = make(map[int]*channelFacts)
 		}
@@ -57,7 +59,7 @@ func (f *facts) merge(other *facts) {
 	f.Missing = append(f.Missing, other.Missing...)
 	for index, theirs := range other.Channels {
 		ours := f.channel(index, len(theirs.Holdings)-1)
-		ours.Sends = append(ours.Sends, theirs.Sends...)
+		ours.Sends, ours.FirstGap = append(ours.Sends, theirs.Sends...), min(ours.FirstGap, theirs.FirstGap)
 		for seq, h := range theirs.Holdings {
 			our := &ours.Holdings[seq]
 			*our = holding{
@@ -104,6 +106,9 @@ func (w *worker) gather() {
 		w.markOwn(t)
 		for life := range t.lives {
 			w.gatherHoldings(c, t, life, presence, remains && life == len(t.lives)-1)
+			if gaps := t.lives[life].gaps; len(gaps) > 0 {
+				c.FirstGap = min(c.FirstGap, gaps[0].at)
+			}
 			if len(t.sends) > 0 {
 				w.gatherSends(c, t, life)
 			}

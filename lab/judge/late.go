@@ -1,41 +1,26 @@
 package judge
 
 import (
-	"math"
 	"slices"
 
 	"kestrel.example/skein/lab/plan"
 )
 
-// This file is the rule on late messages. Only a member that has given something up, or joined from now, may get
-// a marked entry. From then on, a message that it gets marked may come after messages that follow it.
+// This file is the rule on late messages. A mark excuses nothing: a message may come after those that follow it only if
+// the member was entitled to go without it (waiver.go), and then it must be marked.
 
-// firstGaveUp returns from when on an app may get marked entries in a life, or never.
-func (w *worker) firstGaveUp(t *thread, life int) int64 {
-	if w.plan.FromNow(t.channel, w.node, w.history) {
-		return math.MinInt64
-	}
-	if gaps := t.lives[life].gaps; len(gaps) > 0 {
-		return gaps[0].at - w.options.Slack.Microseconds()
-	}
-	return never
-}
-
-// passLate lets the reader go on without the messages that it gets marked in a life.
-func (w *worker) passLate(t *thread, life int) {
-	for _, e := range t.fresh(life) {
-		if e.late {
-			w.reader.pass(w.ledgers[t.channel].bySeq[e.seq])
-		}
-	}
-}
-
-// countLate judges a marked entry.
-func (w *worker) countLate(t *thread, e event, gaveUp int64) {
-	w.sheet.Tally.Late++
-	if e.at < gaveUp {
+// countLate judges a marked entry. The worker's waived must be that of its life.
+//
+// Nobody knows what a lost message followed, so from its first gap on a member may mark what turns out to be in order.
+// A member from now inherits that doubt with its start. Otherwise it may mark only history.
+func (w *worker) countLate(t *thread, life int, e event) {
+	c, by := w.ledgers[t.channel], e.at+w.options.Slack.Microseconds()
+	gaps := t.lives[life].gaps
+	gaveUp := len(gaps) > 0 && gaps[0].at <= by
+	skipped := w.plan.FromNow(t.channel, w.node, w.history) && (w.waived.all.has(c.bySeq[e.seq]) || c.FirstGap <= by)
+	if w.sheet.Tally.Late++; !gaveUp && !skipped {
 		w.sheet.Tally.WronglyLate++
-		w.cite("got message %d of channel %d marked late at %v, though it had given nothing up", e.seq, t.channel, asDuration(e.at))
+		w.cite("got message %d of channel %d marked late at %v, though it had neither skipped it nor given anything up", e.seq, t.channel, asDuration(e.at))
 	}
 }
 

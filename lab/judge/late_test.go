@@ -55,6 +55,12 @@ func TestLateMessages(t *testing.T) {
 			late(s, 6, 0)
 			s.get(6, 2, cat)
 		}},
+		"a mark on a message that no gap stands for": {late: 1, want: report.Promises{Reordered: 1}, play: func(s *stage) {
+			s.phones[cat].GaveUp(at(5), 0, plan.Corrupt)
+			s.get(6, 1, cat)
+			late(s, 7, 0)
+			s.get(7, 2, cat)
+		}},
 		"a mark after a wipe undid the giving up": {late: 3, want: report.Promises{WronglyLate: 3}, play: func(s *stage) {
 			giveUp(s)
 			s.hit(scenario.Wipe, cat, 7, 8)
@@ -94,6 +100,16 @@ func TestMemberFromNowMayGetHistoryMarked(t *testing.T) {
 	s.phones[cat].GotLate(at(50), 0, 1)
 	if r := s.judge(t); r.Broken() || r.Late != 1 || r.Skipped != 1 || r.Faults[0].CatchUpS.Max != 0 {
 		t.Errorf("%+v, %d late, %d skipped, caught up after %v s", r.Promises, r.Late, r.Skipped, r.Faults[0].CatchUpS.Max)
+	}
+}
+
+func TestMemberFromNowMayNotMarkWhatCameAfterItsStart(t *testing.T) {
+	s := threeMessages(t, ", from_now_share = 1")
+	s.hit(scenario.Join, cat, 2.5, 2.5)
+	s.phones[cat].Waived(at(2.6), 0, []plan.Seq{0, 1}, judge.Before)
+	s.phones[cat].GotLate(at(4), 0, 2)
+	if r := s.judge(t); r.Promises != (report.Promises{WronglyLate: 1}) {
+		t.Errorf("%+v", r.Promises)
 	}
 }
 

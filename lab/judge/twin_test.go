@@ -367,7 +367,7 @@ func (w *twin) compareCounts(t *testing.T, r *report.Report, excused map[name]bo
 			count(&want.Late, era.late[d.name])
 			count(&want.Promises.WronglyLate, era.late[d.name] && !gaveUp)
 			count(&want.Promises.Reordered, slices.ContainsFunc(d.before, func(n name) bool {
-				return (!gaveUp || !era.late[n]) && !era.waives(n, judge.Before, judge.Unheld, judge.Withheld)
+				return !era.waives(n, judge.Before, judge.Unheld, judge.Withheld)
 			}))
 		}
 		for n := range era.got {
