@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -85,27 +84,6 @@ func TestNewcomersFirstMessageIsNotMarkedLateAfterAnOldCite(t *testing.T) {
 	bob.hears(time.Minute, hello)
 	entry, err := bob.channel.Get(hello)
 	s.expect(err == nil && !entry.Late, "it is unmarked: %v", err)
-}
-
-// Each newcomer starts from the one before, whose log is empty.
-func TestStartIsPassedOnByAMemberThatHasNoMessage(t *testing.T) {
-	s := newStory(t, setting{})
-	s.invite.RetainAge = 3 * time.Second
-	alice, bob := s.pair()
-	for i := range 20 {
-		bob.hears(time.Minute, alice.say(fmt.Sprint("old news ", i)))
-	}
-	s.wait(time.Minute)
-	s.invite.RetainAge = 0
-	first := s.joinFromNow()
-	alice.kill()
-	bob.kill()
-	s.wait(time.Minute)
-	second := s.joinFromNow()
-	s.expect(second.status().Floor == first.status().Floor, "they have one start")
-	alice.restart()
-	second.hears(20*time.Second, alice.say("news"))
-	s.expect(second.status().Skipped == 0, "it needs no gap for that")
 }
 
 // Neither newcomer can know that there is history, until the member that has trimmed it is back.

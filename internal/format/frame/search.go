@@ -45,6 +45,8 @@ const (
 	SearchCrowded
 	// SearchHead means that a member has trimmed it, and that nothing in that member's log cites it.
 	SearchHead
+	// SearchUnsure means that a member takes that stance.
+	SearchUnsure
 )
 
 // Search is all that its sender knows of the search for an ID. Its life is in tenths of a second, rounded down.
@@ -92,7 +94,7 @@ func (s Search) Append(b []byte) []byte {
 // ReadSearch reads the frame after its kind.
 func ReadSearch(r *wire.Reader) Search {
 	id, bits := r.ID(), r.Count(4*int(Stances)-1)
-	s := Search{ID: id, Reply: bits&1 != 0, Stance: Stance(bits >> 2), Flags: SearchFlags(r.Count(2*int(SearchHead) - 1))}
+	s := Search{ID: id, Reply: bits&1 != 0, Stance: Stance(bits >> 2), Flags: SearchFlags(r.Count(2*int(SearchUnsure) - 1))}
 	s.Life = lifeUnit * time.Duration(r.Count(int(MaxSearchLife/lifeUnit)))
 	if bits&2 != 0 {
 		s.Claim = &Claim{Hops: r.Count(MaxClaimHops), Way: link.ReadContacts(r, 2)}
