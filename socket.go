@@ -22,8 +22,10 @@ import (
 )
 
 const (
-	// readBuffer exceeds the largest packet, 1,280 bytes, with room for a test rig's own header.
-	readBuffer = 2048
+	// longestPacket exceeds the largest packet, 1,280 bytes, with room for a test rig's own header.
+	longestPacket = 2048
+	// readBuffer holds any datagram, since Windows fails the read of one that does not fit, and a stranger can send those.
+	readBuffer = 1 << 16
 	// readRetry is the pause after a failed read, so that a broken socket does not spin.
 	readRetry = 50 * time.Millisecond
 	// maxOwnAddrs leaves room in an invite for other members, on a machine with many interfaces.
@@ -147,8 +149,9 @@ func readPackets(conn Conn, done <-chan struct{}, log *slog.Logger, receive func
 	for failing := false; ; {
 		size, from, err := conn.ReadFromUDPAddrPort(buffer)
 		if err == nil {
-			failing = false
-			receive(wire.Unmap(from), buffer[:size])
+			if failing = false; size <= longestPacket {
+				receive(wire.Unmap(from), buffer[:size])
+			}
 			continue
 		}
 		if errors.Is(err, net.ErrClosed) {

@@ -31,8 +31,8 @@ func arrivals(conn *net.UDPConn) (times []time.Time) {
 			}
 		}
 		lastRead()
-		// A peek counts as a read, and leaves the packet in the queue.
-		_, _, _ = unix.RawSyscall6(unix.SYS_RECVFROM, fd, 0, 0, unix.MSG_PEEK|unix.MSG_DONTWAIT, 0, 0)
+		// A peek counts as a read, and leaves the packet in the queue. It is no raw call, which Android forbids on x86.
+		_, _, _ = unix.Recvfrom(int(fd), nil, unix.MSG_PEEK|unix.MSG_DONTWAIT)
 		lastRead()
 	})
 	return times

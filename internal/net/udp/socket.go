@@ -174,14 +174,16 @@ func (s *Socket) write(data []byte, to netip.AddrPort) error {
 	return err
 }
 
-func unroutable(err error) bool {
-	return errors.Is(err, syscall.ENETUNREACH) || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.EADDRNOTAVAIL)
+func unroutable(err error) bool { return isAny(err, unroutableErrors) }
+
+func isAny(err error, targets []error) bool {
+	return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
 }
 
 // mend binds the same address anew if err says that p is of no more use, as after iOS has suspended the app.
 // It reports whether it did.
 func (s *Socket) mend(p *port, err error) bool {
-	defunct := errors.Is(err, syscall.ENOTCONN) || errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNABORTED) || errors.Is(err, net.ErrClosed)
+	defunct := isAny(err, defunctErrors) || errors.Is(err, net.ErrClosed)
 	if !defunct || !s.owned || s.closed || p != s.port.Load() || time.Since(s.reboundAt) < rebindEvery {
 		return false
 	}

@@ -6,6 +6,13 @@ import (
 	"net"
 	"net/netip"
 	"strconv"
+	"syscall"
+)
+
+// The system's errors for the lack of a route, and for a socket that is of no more use.
+var (
+	unroutableErrors = []error{syscall.ENETUNREACH, syscall.EHOSTUNREACH, syscall.EADDRNOTAVAIL}
+	defunctErrors    = []error{syscall.ENOTCONN, syscall.EPIPE, syscall.ECONNABORTED}
 )
 
 // controlSize holds the control messages of both families.
