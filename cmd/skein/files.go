@@ -66,7 +66,7 @@ func replaceFile(path string, content io.Reader) error {
 	if err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(dir, name+".*")
+	file, err := disk.CreatePrivate(filepath.Join(dir, name+"."+rand.Text()[:10]))
 	if err != nil {
 		return err
 	}

@@ -45,6 +45,7 @@ func OS(dir string) (*Dir, error) {
 	if d.identity, err = os.Stat(root); err != nil {
 		return nil, err
 	}
+	d.files.root, d.files.folder = root, d.identity
 	for _, lock := range d.locks {
 		switch locked, err := lock.TryLock(); {
 		case err != nil:
@@ -67,7 +68,7 @@ func (d *Dir) Close() (err error) {
 func (d *Dir) path(name string) string { return filepath.Join(d.root, filepath.FromSlash(name)) }
 
 // Open implements FS.
-func (d *Dir) Open(name string) (File, error) { return d.files.open(d.path(name), 0) }
+func (d *Dir) Open(name string) (File, error) { return d.files.open(d.path(name)) }
 
 // Create implements FS.
 func (d *Dir) Create(name string) (File, error) {
@@ -82,7 +83,7 @@ func (d *Dir) Create(name string) (File, error) {
 		}
 		d.linked.Clear()
 	}
-	return d.files.open(d.path(name), os.O_CREATE|os.O_TRUNC)
+	return d.files.adopt(createOrEmpty(d.path(name)))
 }
 
 // Remove implements FS.
@@ -142,7 +143,7 @@ func makeFolders(path string) error {
 	if err := makeFolders(parent); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(path, folderMode); err != nil {
+	if err := makePrivateFolder(path); err != nil && !errors.Is(err, fs.ErrExist) {
 		return named(err)
 	}
 	return named(syncFolder(parent))

@@ -69,3 +69,26 @@ func TestNothingIsSavedInAFolderThatIsGone(t *testing.T) {
 		_ = errors.Join(file.Close(), d.Close())
 	}
 }
+
+// FAT and many FUSE volumes draw a file's inode number anew whenever it enters the cache. A copy stands in for that.
+func TestAFileIsKnownAgainUnderAnotherInodeNumberIfItIsUnchanged(t *testing.T) {
+	for content, want := range map[string]error{"same": nil, "longer": ErrGone} {
+		d, err := OS(t.TempDir())
+		if err != nil {
+			t.Fatal(err)
+		}
+		file, err := d.Create("log")
+		if err := errors.Join(err, file.Append([]byte("same"), nil), file.Sync(), file.(*osFile).dropDescriptor()); err != nil {
+			t.Fatal(err)
+		}
+		info, err := os.Stat(d.path("log"))
+		if err := errors.Join(err, os.WriteFile(d.path("new"), []byte(content), fileMode),
+			os.Chtimes(d.path("new"), info.ModTime(), info.ModTime()), d.Rename("new", "log")); err != nil {
+			t.Fatal(err)
+		}
+		if err := errors.Join(file.Append([]byte("more"), nil), file.Sync()); !errors.Is(err, want) {
+			t.Errorf("with %s content: %v", content, err)
+		}
+		_ = errors.Join(file.Close(), d.Close())
+	}
+}

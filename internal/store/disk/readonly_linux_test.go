@@ -21,12 +21,12 @@ func TestReadOnlyVolumeIsReadAndLaterWrittenAgain(t *testing.T) {
 	}
 	var pool descriptors
 	name := filepath.Join(volume, "file")
-	file, err := pool.open(name, syscall.O_CREAT)
+	file, err := pool.adopt(createOrEmpty(name))
 	check(err)
 	check(errors.Join(file.Append([]byte("old"), nil), file.Close()))
 
 	check(syscall.Mount("", volume, "", syscall.MS_REMOUNT|syscall.MS_RDONLY, ""))
-	file, err = pool.open(name, 0)
+	file, err = pool.open(name)
 	check(err)
 	got := make([]byte, file.Size())
 	if _, err := file.ReadAt(got, 0); err != nil || string(got) != "old" {
