@@ -31,6 +31,8 @@ type Chaos struct {
 	MidOperation bool
 	// FailedSyncs is the share of syncs that fail.
 	FailedSyncs float64
+	// FailingDisks is the share of phones whose disks, for a while, fail reads, open no files or turn read-only.
+	FailingDisks float64
 	// Damage is how many bytes of the first phone's disk rot, each at a random time. A byte is
 	// spared if that could destroy the only copy of a message.
 	Damage int
@@ -63,6 +65,7 @@ type chaos struct {
 	fuse     int
 	survivor survivor
 	absence  absence
+	spell    spell
 	rotting
 }
 
@@ -70,7 +73,7 @@ func newChaos(m *member, c Chaos) *chaos {
 	ch := &chaos{Chaos: c, m: m, rng: rand.New(rand.NewChaCha8(m.keySeed))}
 	ch.considerate = ch.rng.Float64() < c.Considerate
 	ch.metered = ch.considerate && ch.rng.IntN(2) == 0
-	m.sabotage = ch.beforeDiskOp
+	m.sabotage, ch.spell = ch.beforeDiskOp, ch.drawSpell()
 	s := m.run.scenario
 	for i := 0; i < c.Damage && m.index == rottingPhone; i++ {
 		m.at(s.Start().Add(time.Duration(ch.rng.Int64N(int64(s.Duration)))), func(mono.Time) { m.world.later(m.host, ch.rot) })
@@ -94,6 +97,12 @@ func (c *chaos) beforeDiskOp(op memdisk.Op, name string) error {
 	s := c.m.run.scenario
 	if isSync(op) && c.m.clock >= s.Start() && c.m.clock < s.End() && c.rng.Float64() < c.FailedSyncs {
 		return errSyncFailed
+	}
+	if c.m.node == nil {
+		c.spell.endSoon(c.m.clock)
+	}
+	if err := c.spell.refuses(op, c.m.clock); err != nil {
+		return err
 	}
 	if c.Damage > 0 && c.m.index == rottingPhone && !c.m.crashed {
 		c.watch(op, name)

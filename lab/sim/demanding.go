@@ -43,7 +43,7 @@ func (c *chaos) probe(s *seat) {
 	_, _, reused := s.channel.Send(m.mono(), key, last.Payload[1:])
 	_, _, unknown := s.channel.Send(m.mono(), "", nil, wire.ID{Height: last.id.Height})
 	switch {
-	case m.crashed:
+	case m.crashed || c.spell.explains(replayed, reused, unknown):
 	case replayed != nil || id != last.id || !saved:
 		panic(fmt.Sprintf("key %s gave %v, and now gives %v, saved %v, %v", key, last.id, id, saved, replayed))
 	case !errors.Is(reused, engine.ErrKeyReused):

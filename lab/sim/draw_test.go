@@ -22,7 +22,8 @@ func TestTheSuitesSeedsDrawEveryFeature(t *testing.T) {
 			"stopped clocks": slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.ClockStops }),
 			"giving up":      o.Chaos.GivesUp > 0 && hasFault(s, scenario.Wipe), "Sync": o.Chaos.Syncs > 0,
 			"keys and answers": o.Chaos.Considerate > 0, "twins": o.Chaos.Twins, "no carriers": o.NoCarriers, "rot": o.Chaos.Damage > 0,
-			"Leave": o.Chaos.Leaves > 0 && len(s.Channels) == 1, "Leave by all": o.Chaos.Leaves == 1 && len(s.Channels) == 1,
+			"failing disks": o.Chaos.FailingDisks > 0 && c.RetainShare > 0,
+			"Leave":         o.Chaos.Leaves > 0 && len(s.Channels) == 1, "Leave by all": o.Chaos.Leaves == 1 && len(s.Channels) == 1,
 		} {
 			draws[feature] = append(draws[feature], drawn)
 		}

@@ -13,8 +13,6 @@ import (
 	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
-var errReadFailed = errors.New("input/output error")
-
 // sealedHistory returns a phone whose first segment is sealed, and the IDs in its log.
 func sealedHistory() (copyOfPhone, []wire.ID) {
 	var history []*wire.Bundle
