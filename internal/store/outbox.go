@@ -18,6 +18,7 @@ type outbox struct {
 	log, spare tail
 	bundles    []*wire.Bundle
 	notes      []note // one for each of bundles
+	wrappers   wrappers
 	keyring
 	// since is an index of the log. This node's messages up to it are confirmed, and the file lists each later one,
 	// as saved or as confirmed.
@@ -108,21 +109,16 @@ func (s *Store) Outbox() []*wire.Bundle { return s.outbox.bundles }
 
 // Confirm takes a message out of the outbox. That needs no sync and no room on the disk: if the note of
 // it is lost, the message is back after a restart, and is confirmed again.
-func (s *Store) Confirm(id wire.ID) { s.cancel(id, kindConfirmed) }
-
-// Discard is Confirm for a message that will never be sent. Its key is free again.
-func (s *Store) Discard(id wire.ID) { s.cancel(id, kindDiscarded) }
-
-func (s *Store) cancel(id wire.ID, kind byte) {
+func (s *Store) Confirm(id wire.ID) {
 	o := &s.outbox
 	i := slices.IndexFunc(o.bundles, func(b *wire.Bundle) bool { return b.ID == id })
 	if i < 0 {
 		return
 	}
-	f := outboxFrame{entryHead: entryHead{kind: kind, serial: o.notes[i].serial}}
+	f := outboxFrame{entryHead: entryHead{kind: kindConfirmed, serial: o.notes[i].serial}}
 	s.writeUnsynced(f)
 	o.rewrite.repeat(f, id)
-	o.cancel(i, kind)
+	o.cancel(i, kindConfirmed)
 	s.maintenanceDue = s.maintenanceDue || s.outboxHoldsTrimmed()
 }
 
@@ -165,6 +161,7 @@ func (o *outbox) cancel(i int, kind byte) {
 	} else {
 		o.bundles, o.notes = slices.Delete(o.bundles, i, i+1), slices.Delete(o.notes, i, i+1)
 	}
+	o.dropWrappers(b.ID.Height)
 	switch {
 	case o.uses[key].id != b.ID:
 	case kind == kindDiscarded:

@@ -113,15 +113,13 @@ func TestKeysSurviveACrashAtAnyStepOfAMerge(t *testing.T) {
 	}
 }
 
-func TestDiscardFreesTheKey(t *testing.T) {
+func TestMessageThatFormat3DiscardedStaysSoAndFreesItsKey(t *testing.T) {
 	d, b := memdisk.New(), written(0, 0, 5)
 	s := open(t, d, 1)
 	must(t, errors.Join(s.Save(b, "0"), s.Flush()))
-	s.Discard(b.ID)
-	for _, s := range []*Store{s, open(t, d, 2)} {
-		if knows(t, s, 0, b) || len(s.Outbox()) > 0 {
-			t.Fatal("it is still there")
-		}
+	s.writeUnsynced(outboxFrame{entryHead: entryHead{kind: kindDiscarded, serial: s.outbox.serial}})
+	if s = open(t, d, 2); knows(t, s, 0, b) || len(s.Outbox()) > 0 {
+		t.Fatal("it is still there")
 	}
 }
 

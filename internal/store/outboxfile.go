@@ -23,12 +23,13 @@ const (
 	kindEarly     = 2  // the same, saved while the log was not all durable; only in formats 1 and 2
 	kindKeys      = 3  // an entry whose body is retired keys, each with its ID; only in format 1
 	kindConfirmed = 4  // no entry: it cancels the one with its serial number
-	kindDiscarded = 5  // the same, for a message that was never sent
+	kindDiscarded = 5  // the same, for a message that was never sent; only in formats 2 and 3
 	kindKeyRows   = 6  // an entry whose body is retired keys, as rows of a key table
 	kindSince     = 7  // an entry whose body is the outbox's since, through and strays
 	kindThrough   = 8  // no entry: its body is a later through
 	kindStrays    = 9  // an entry like kindKeyRows, whose rows are strays
 	kindFollows   = 10 // kindEarly with the log's last index and its chain at the time, as a position
+	kindWrapper   = 11 // no entry: its body is a bundle that saved messages may cite
 )
 
 // entryHead is the meta of a frame in the outbox:
@@ -72,7 +73,7 @@ type outboxFrame struct {
 
 // isEntry reports whether the frame has a serial number of its own. The others stand once and need no sync.
 func (h entryHead) isEntry() bool {
-	return h.kind != kindConfirmed && h.kind != kindDiscarded && h.kind != kindThrough
+	return h.kind != kindConfirmed && h.kind != kindDiscarded && h.kind != kindThrough && h.kind != kindWrapper
 }
 
 // appendEntries writes all the frames or none, each entry in that many copies.

@@ -128,20 +128,6 @@ func (s *Store) Refill(offer func(*wire.Bundle) bool) (stalled *wire.Bundle, mor
 	return stalled, left == 0, err
 }
 
-// EachRemnant shows visit every bundle of the remnants that the log lacks.
-func (s *Store) EachRemnant(visit func(*wire.Bundle)) error {
-	for _, r := range s.remnants {
-		b, offset, err := s.readRemnant(r.number, 0)
-		for ; b != nil; b, offset, err = s.readRemnant(r.number, offset) {
-			visit(b)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // readRemnant returns the first good bundle from offset on that the log has never had, or nil, and where to go on.
 func (s *Store) readRemnant(number uint64, offset int64) (*wire.Bundle, int64, error) {
 	file, err := s.fs.Open(s.name(number, remnantSuffix))

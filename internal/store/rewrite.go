@@ -24,6 +24,8 @@ type rewriteJob struct {
 	// entries are the outbox as the commit began, numbered from 1. serials gives each message's new number.
 	entries []outboxFrame
 	serials map[wire.ID]uint64
+	// wrappers follow them in the new files.
+	wrappers []outboxFrame
 	// oldSerial is the last serial number in the old files at that time, and later holds what was written since.
 	oldSerial uint64
 	later     []outboxFrame
@@ -70,6 +72,9 @@ func (s *Store) planRewrite() *rewriteJob {
 	for i, b := range o.bundles {
 		job.add(entryHead{kind: kindSaved, key: o.notes[i].key}, b.Raw)
 		job.serials[b.ID] = uint64(len(job.entries))
+	}
+	for _, b := range o.wrappers.bundles {
+		job.wrappers = append(job.wrappers, wrapperFrame(b))
 	}
 	job.written.serial = uint64(len(job.entries))
 	if o.incomplete {
@@ -139,7 +144,7 @@ func (job *rewriteJob) writeEntries(file disk.File, times int) (int64, error) {
 	if err := t.appendHeader(job.written.serial); err != nil {
 		return 0, err
 	}
-	err := t.appendEntries(times, job.entries...)
+	err := t.appendEntries(times, slices.Concat(job.entries, job.wrappers)...)
 	return t.size, err
 }
 

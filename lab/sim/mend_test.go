@@ -101,11 +101,20 @@ func TestAuthorIsHeardAfterEveryCopyOfAnUnsentMessageIsDamaged(t *testing.T) {
 			return alice.isBusy() && alice.status().Counters.OutboxLost == 1
 		})
 		alice.recoverOrGiveUp()
-		carol.hears(10*time.Second, sent[0], alice.say("afterwards"))
+		afterwards := alice.say("afterwards")
+		if followers := sent[2:]; len(followers) > 0 { // only a reader's own app may pass over what they follow
+			s.forget(sent[1])
+			for _, reader := range []*person{bob, carol} {
+				s.within(2*searchTime, "a reader finds it missing", func() bool { return slices.Contains(reader.status().Missing, sent[1]) })
+				reader.giveUpMissing()
+			}
+		}
+		whole := slices.Concat(sent[:1], sent[2:], []wire.ID{afterwards})
+		carol.hears(10*time.Second, whole...)
 		log := alice.logged()
-		s.expect(slices.Contains(log, meanwhile) && slices.Contains(log, sent[0]) && !slices.Contains(log, sent[1]), "her log has all but what was lost")
+		s.expect(slices.Contains(log, meanwhile) && !slices.ContainsFunc(whole, func(id wire.ID) bool { return !slices.Contains(log, id) }) && !slices.Contains(log, sent[1]), "her log has all but what was lost")
 		lost := alice.status().Counters.OutboxLost
-		s.expect(int(lost) == len(sent)-1, "it and what followed it are reported lost: %d", lost)
+		s.expect(lost == 1, "it alone is reported lost: %d", lost)
 
 		alice.losePower()
 		alice.restart()
@@ -177,5 +186,38 @@ func TestSendAfterTheLogWasCutFollowsItsAuthorsEarlierMessages(t *testing.T) {
 		next := alice.sayWhenFree(5*time.Second, "next")
 		s.expect(next.Height > last.Height, "%v follows %v", next, last)
 		bob.hears(5*time.Second, next)
+	}
+}
+
+func TestSavedMessagesOutliveTheBundleThatTheirAuthorPacked(t *testing.T) {
+	for name, harm := range map[string]func(p *person, log string){
+		"bad bundle": func(p *person, log string) { p.rot("burst 19", func(name string) bool { return name == log }) },
+		"log lost":   func(p *person, log string) { p.story.expect(p.disk.Remove(log) == nil, "the log can be deleted") },
+		"log halved": func(p *person, log string) {
+			file, err := p.disk.Open(log)
+			p.story.expect(errors.Join(err, file.Truncate(file.Size()/2)) == nil, "the log can be cut")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, setting{})
+			alice, bob := s.pair()
+			alice.stall(true)
+			s.cut(alice)
+			s.wait(5 * time.Minute)
+			var sent []wire.ID
+			for i := range 20 {
+				sent = append(sent, alice.post(fmt.Sprint("burst ", i)))
+			}
+			s.wait(10 * time.Second)
+			sent = append(sent, alice.say("cites the packed burst"))
+			s.wait(10 * time.Second)
+			alice.losePower()
+			harm(alice, logFiles(alice.disk, storySecret.Channel())[0])
+			alice.restart()
+			s.heal()
+			bob.hears(2*time.Minute, sent...)
+			bob.hears(10*time.Second, alice.sayWhenFree(10*time.Second, "next"))
+			s.expect(len(alice.status().Missing)+len(bob.status().Missing) == 0, "nothing is missing")
+		})
 	}
 }
