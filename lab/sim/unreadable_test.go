@@ -107,6 +107,8 @@ func TestFailedLookupIsNoUnknownMessage(t *testing.T) {
 			s.expect(errors.Is(err, errReadFailed) && !errors.Is(err, store.ErrDamaged), "Get gives the cause: %v", err)
 			state := keeper.state(ids[5])
 			s.expect(state == engine.StateConfirmed || suffix == "", "a record that cannot be read is %v", state)
+			_, _, err = keeper.channel.Send(keeper.mono(), "", []byte("answer"), ids[5])
+			s.expect(!errors.Is(err, engine.ErrUnknownAnswer), "an answer to it: %v", err)
 		})
 	}
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
@@ -88,6 +89,17 @@ func (c *Channel) noticeReadFault() {
 		c.due, c.node.due = c.now(), c.now()
 	}
 }
+
+// unknownAnswer returns the error for an answer to a message that was not found, which a failing disk does not prove absent.
+func (c *Channel) unknownAnswer(id wire.ID) error {
+	if fault := c.store.ReadFault(); fault != nil {
+		c.noticeReadFault()
+		return fmt.Errorf("%w: cannot look up %v: %w", ErrBusy, id, fault)
+	}
+	return fmt.Errorf("%w: %v", ErrUnknownAnswer, id)
+}
+
+func (l *logView) InDoubt(id wire.ID) bool { return l.store.Logged(id) || l.store.ReadFault() != nil }
 
 // ReadFault returns an error while the disk fails reads. Meanwhile an Unknown state, or any other "no", may be wrong.
 func (c *Channel) ReadFault() error { return c.store.ReadFault() }

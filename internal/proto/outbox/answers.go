@@ -59,6 +59,9 @@ func (o *Outbox) answer(now mono.Time, to *mesh.Peer, id wire.ID, others int, ur
 		ID: id, From: o.log.WholeFrom(), Mark: o.mark, Others: min(others, frame.MaxOthers),
 		Skipped: !o.log.Had(id), Leaving: o.log.Leaving(),
 	}
+	if receipt.Skipped && o.log.InDoubt(id) { // that would be a refusal, and the neighbour asks again
+		return
+	}
 	o.send(now, to, receipt.Append(nil), urgent || others <= Quorum)
 }
 
