@@ -94,3 +94,35 @@ func TestMessageIsConfirmedByDistantMembersWhileAllNeighboursAreStuck(t *testing
 	}
 	s.within(2*time.Minute, "it is confirmed", func() bool { return ann.state(id) == engine.StateConfirmed })
 }
+
+func TestStrandedHeadDoesNotStopRetention(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	ann := s.newcomer()
+	ann.invite.RetainAge = 4 * time.Second
+	ann.restart()
+	ann.say("welcome")
+	s.wait(8 * time.Second)
+	ann.say("anybody")
+	ann.say("here?")
+	bob := s.joinFromNow()
+	ann.hears(time.Minute, bob.say("hello"))
+	s.within(15*time.Second, "all has expired", func() bool { return ann.channel.First() == ann.channel.End() })
+	s.expect(ann.status().Stranded > 0, "a message is stranded")
+}
+
+func TestBurstExpiresWhileItsAuthorSleeps(t *testing.T) {
+	t.Parallel()
+	for seed := range int64(8) {
+		s := newStory(t, setting{seed: seed, noLoss: true})
+		s.invite.RetainAge = 8 * time.Second
+		ann, _, _ := s.trio()
+		for range 8 {
+			ann.post("one of a few lines")
+			s.wait(5 * time.Millisecond)
+		}
+		s.allArrive(10 * time.Second)
+		ann.sleep()
+		s.within(20*time.Second, "all has expired", func() bool { return ann.channel.First() == ann.channel.End() })
+	}
+}

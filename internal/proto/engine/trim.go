@@ -59,9 +59,21 @@ func (c *Channel) trim() {
 // proveLog finds out and stores how far other members have the log, since this one may not trim its own bundles before.
 func (c *Channel) proveLog() {
 	t, now := &c.trimming, c.now()
-	if c.store.NeedsProof() || t.ProofDue(now, c.packedAt, c.outbox.Last() != nil) && !c.syncing() {
-		for _, id := range t.Prove(now, c.store.End().Index, c.store.DurableHeads()) {
+	asking := c.outbox.Last() != nil
+	if due := t.ProofDue(now, c.packedAt, asking) && !c.syncing(); due || c.store.NeedsProof() {
+		end, heads := c.store.End().Index, c.store.DurableHeads()
+		pins := t.Prove(now, end, heads)
+		if pins == nil && due && asking {
+			pins = t.ProveAhead(end, heads)
+		}
+		if len(pins) > 0 {
+			c.outbox.Unpin(t.Pinned)
+		}
+		for _, id := range pins {
 			c.outbox.Pin(now, id)
+		}
+		if at, stale := t.ReplaceAt(end); stale {
+			c.planUpkeep(at.Sub(now))
 		}
 	}
 	packing := now.Sub(c.packedAt) < history.PackingPause

@@ -70,3 +70,19 @@ func TestTrimmerTakesReceiptsForAllHeadsAsProof(t *testing.T) {
 		t.Fatal("the next proof did not follow")
 	}
 }
+
+func TestProofThatNobodyAnswersGivesWayToALaterOne(t *testing.T) {
+	var trimmer Trimmer
+	old, later := []wire.ID{{Height: 8}}, []wire.ID{{Height: 20}}
+	trimmer.Prove(0, 10, old)
+	now := mono.Time(0).Add(2 * proveEvery)
+	if trimmer.Prove(now, 10, old) != nil || trimmer.Prove(now-1, 30, later) != nil {
+		t.Fatal("it starts again too soon, or for the same log")
+	}
+	if trimmer.Prove(now, 30, later) == nil || trimmer.Prove(now.Add(2*proveEvery), 40, old) != nil {
+		t.Fatal("the later proof should begin, and get longer than the first")
+	}
+	if trimmer.Confirmed(old[0]) || !trimmer.Confirmed(later[0]) || trimmer.Proven() != 30 {
+		t.Fatalf("%d entries are proven", trimmer.Proven())
+	}
+}

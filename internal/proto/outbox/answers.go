@@ -14,7 +14,11 @@ import (
 type debt struct {
 	to *mesh.Peer
 	id wire.ID
+	at mono.Time
 }
+
+// mostDebts is how many of the queries that came together are answered later: a few pins, and the message that goes with them.
+const mostDebts = 4
 
 // Query answers a neighbour's request for a receipt, now or once it can. It reports whether the neighbour
 // was waiting already, which means that the message is not on its way here and should be fetched.
@@ -26,21 +30,28 @@ func (o *Outbox) Query(now mono.Time, from *mesh.Peer, q frame.Query, peers []*m
 		return false
 	}
 	w := o.witnesses.At(from)
-	waiting, repeated := o.dropDebt(from), w.lastQuery == q.ID
+	waiting, repeated := o.makeRoom(now, from, q.ID), w.lastQuery == q.ID
 	w.lastQuery = q.ID
 	if q.Passed || o.log.Leaving() || o.log.Settled(q.ID) {
 		o.answer(now, from, q.ID, len(peers), waiting || repeated)
 		return false
 	}
-	o.owed = append(o.owed, debt{from, q.ID})
+	o.owed = append(o.owed, debt{from, q.ID, now})
 	return waiting || repeated
 }
 
-// dropDebt forgets the query that p waits to have answered, and reports whether there was one.
-func (o *Outbox) dropDebt(p *mesh.Peer) bool {
-	before := len(o.owed)
-	o.owed = slices.DeleteFunc(o.owed, func(d debt) bool { return d.to == p })
-	return len(o.owed) < before
+// makeRoom forgets the queries that a further one from p replaces, and reports whether p was waiting for any.
+func (o *Outbox) makeRoom(now mono.Time, p *mesh.Peer, id wire.ID) (waiting bool) {
+	kept := 0
+	for i, d := range slices.Backward(o.owed) {
+		if d.to != p {
+			continue
+		}
+		if waiting, kept = true, kept+1; d.at != now || d.id == id || kept >= mostDebts {
+			o.owed = slices.Delete(o.owed, i, i+1)
+		}
+	}
+	return waiting
 }
 
 // answerOwed answers the queries whose messages have reached the disk.
