@@ -80,3 +80,21 @@ func TestANodeThatNeverLeavesItsIntroducerAloneDoesNotTrustItsNAT(t *testing.T) 
 		}
 	})
 }
+
+func TestManyChannelsMeetSoonAfterAnOutageOfAnyLength(t *testing.T) {
+	for outage, limit := range map[time.Duration]time.Duration{time.Minute: 5 * time.Second, 17 * time.Minute: 15 * time.Second} {
+		eachSeed(t, 0, func(_ *testing.T, w *world) {
+			w.loss = 0
+			a, b := w.phone(link.Public), w.phone(link.Public)
+			for channel := range byte(250) {
+				a.join(channel)
+				b.join(channel, a)
+			}
+			w.run(time.Minute)
+			w.cut = func(_, _ *host) bool { return true }
+			w.run(outage)
+			w.cut = nil
+			w.within(limit, "linked", linkedBothWays(b, a))
+		})
+	}
+}
