@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
 )
 
@@ -111,4 +112,68 @@ func TestTwoThatRestartAreSyncedAlthoughTheThirdStaysBehind(t *testing.T) {
 	bob.restart()
 	s.within(20*time.Second, "both are synced", func() bool { return alice.status().Synced && bob.status().Synced })
 	s.expect(stuck.status().CatchingUp, "the third is still behind")
+}
+
+// namedAndGone has Bob call Sync, and Alice name a message that cannot pass, and then go to sleep.
+func namedAndGone(s *story, alice, bob, carol *person) (id wire.ID, ended func() bool) {
+	lift := s.blackhole(bob, carol)
+	id = alice.say("question")
+	ended = bob.sync()
+	s.throughout(5*time.Second, "Sync waits for what Alice has named", func() bool { return !ended() })
+	alice.do(func() { alice.node.Sleep(alice.clock) })
+	s.wait(inFlight)
+	lift()
+	return id, ended
+}
+
+func TestSyncWaitsForAHeadWhoseHolderHasGone(t *testing.T) {
+	s := newStory(t, setting{})
+	alice, bob, carol := s.trio()
+	id, ended := namedAndGone(s, alice, bob, carol)
+	s.throughout(2*time.Minute, "Sync does not succeed", func() bool { return !ended() })
+	s.expect(bob.missing[id] && !bob.status().Synced, "Bob is told what he lacks")
+	s.within(15*time.Second, "Carol, to whom nobody named it, can sync", carol.sync())
+	alice.do(func() { alice.node.Wake(alice.clock) })
+	s.within(15*time.Second, "Sync ends once Alice is back", ended)
+	s.expect(bob.has(id), "with her message")
+}
+
+func TestSyncEndsOnceAHeadWhoseHolderHasGoneIsGivenUp(t *testing.T) {
+	s := newStory(t, setting{})
+	alice, bob, carol := s.trio()
+	id, ended := namedAndGone(s, alice, bob, carol)
+	s.within(searchTime, "it is reported", func() bool { return bob.missing[id] })
+	bob.giveUpMissing()
+	s.within(15*time.Second, "Sync ends", ended)
+}
+
+func TestNeitherSyncNorTheStatusClaimsMoreWhileAMessageIsHeldBack(t *testing.T) {
+	s := newStory(t, setting{})
+	alice, bob, carol := s.trio()
+	question, _, lift := strand(s, alice)
+	alice.kill()
+	s.wait(inFlight)
+	lift()
+	for range 3 {
+		bob.hears(5*time.Second, carol.say("other news"))
+	}
+	s.wait(3 * time.Second)
+	s.expect(!bob.status().Synced, "a message has been parked for seconds")
+	s.within(searchTime, "the question is reported", func() bool { return bob.missing[question] })
+	ended := bob.sync()
+	s.throughout(time.Minute, "Sync does not succeed", func() bool { return !ended() })
+	alice.restart()
+	s.within(time.Minute, "it ends once the question has come", ended)
+	s.expect(bob.has(question) && bob.status().Synced, "and the status agrees")
+}
+
+func TestAMemberWhoseOnlyNeighbourLagsBehindItCanSync(t *testing.T) {
+	s := newStory(t, setting{})
+	alice, stuck := s.pair()
+	stuck.disk.SetFull(true)
+	for range 100 {
+		alice.say("news")
+	}
+	s.within(time.Minute, "the other is far behind", func() bool { return stuck.status().CatchingUp })
+	s.within(20*time.Second, "Alice's Sync ends", alice.sync())
 }

@@ -29,6 +29,9 @@ func (c *Claims) Agreed() uint64 {
 	return c.tops[max(0, len(c.tops)-2)]
 }
 
+// Above reports whether any recent claim is above a height.
+func (c *Claims) Above(height uint64) bool { return c.Any() && c.tops[len(c.tops)-1] > height }
+
 // Take takes the top of a neighbour's summary.
 func (c *Claims) Take(from *mesh.Peer, top uint64) {
 	c.Down(from)

@@ -20,8 +20,8 @@ import (
 type Member interface {
 	// DurableHeads returns the heads of what is on disk, in ascending order.
 	DurableHeads() []wire.ID
-	// Report returns what an answer adds to those heads: further IDs that Sync must wait for, and flags.
-	Report() ([]wire.ID, frame.SummaryFlags)
+	// Report returns what an answer adds to those heads, for an asker with that top: further IDs that Sync must wait for, and flags.
+	Report(top uint64) ([]wire.ID, frame.SummaryFlags)
 	// Floor returns the height under which the log is not whole.
 	Floor() uint64
 	// Delivered reports whether id is in the log, and Settled whether it is on disk too or will never come.
@@ -122,7 +122,7 @@ func (s *Syncer) Down(now mono.Time, p *mesh.Peer) {
 		s.watching, s.due = s.watching-1, now
 	}
 	s.exchanges.Reset(p)
-	s.questions = slices.DeleteFunc(s.questions, func(q question) bool { return q.to == p })
+	s.dropQuestions(func(q question) bool { return q.to == p })
 	s.Changed(now)
 	if len(s.member.Peers()) == 0 {
 		s.LostTouch(now)
@@ -210,7 +210,7 @@ func (s *Syncer) replyTo(got *frame.Summary) frame.Summary {
 // answer sends the page of heads that a question asks for. Pages ascend, so a head that stops being one between two
 // pages is covered by a higher head on a later page.
 func (s *Syncer) answer(now mono.Time, to *mesh.Peer, question *frame.Summary, also []wire.ID) {
-	extra, flags := s.member.Report()
+	extra, flags := s.member.Report(question.Top)
 	heads := slices.Concat(s.member.DurableHeads(), extra, also)
 	slices.SortFunc(heads, wire.ID.Compare)
 	heads = slices.Compact(heads)

@@ -26,7 +26,7 @@ type teller struct {
 	unsent []wire.ID
 }
 
-func (t *teller) Report() ([]wire.ID, frame.SummaryFlags) { return t.unsent, 0 }
+func (t *teller) Report(uint64) ([]wire.ID, frame.SummaryFlags) { return t.unsent, 0 }
 
 func (t *teller) DurableHeads() []wire.ID   { return t.heads }
 func (t *teller) Floor() uint64             { return 0 }

@@ -183,3 +183,64 @@ func TestRoundWaitsForAnUnpublishedMessageThoughTheDigestsAgree(t *testing.T) {
 		t.Error("the round has not ended")
 	}
 }
+
+// drop takes a neighbour's link down.
+func (s *script) drop(slot int) {
+	p := s.peers[slot]
+	s.peers = slices.Delete(s.peers, slot, slot+1)
+	s.Down(s.now, p)
+	s.wait(0)
+}
+
+func TestANamedHeadOutlastsItsLinkAndItsRound(t *testing.T) {
+	for _, lose := range []func(*script){func(s *script) { s.drop(1) }, func(s *script) { s.LostTouch(s.now); s.drop(1) }} {
+		s := newScript(t, 2)
+		s.answer(1, frame.SummarySynced, head)
+		lose(s)
+		s.answer(0, frame.SummarySynced)
+		s.wait(time.Minute)
+		s.expect(false, "a head was named")
+		if !slices.Contains(s.Lacking(), head) {
+			t.Fatal("nobody searches for it")
+		}
+		s.deliver(head)
+		s.expect(true, "it has come")
+	}
+}
+
+func TestHeadsOfNeighboursThatComeAndGoAreBounded(t *testing.T) {
+	s := newScript(t, 1)
+	for turn := range uint64(1000) {
+		s.peers = append(s.peers, mesh.NewPeer(1, 50*time.Millisecond))
+		s.Up(s.now, s.peers[1])
+		s.wait(0)
+		var heads []wire.ID
+		for i := range uint64(20) {
+			heads = append(heads, wire.ID{Height: 1 + 20*turn + i})
+		}
+		s.answer(1, 0, heads...)
+		s.drop(1)
+	}
+	lacking := s.Lacking()
+	if len(lacking) == 0 || len(lacking) > 2000 {
+		t.Fatalf("it waits for %d heads", len(lacking))
+	}
+	s.answer(0, frame.SummarySynced)
+	for _, id := range lacking {
+		s.expect(false, "a head is lacking")
+		s.deliver(id)
+	}
+	s.expect(true, "all have come")
+}
+
+func TestANeighbourThatIsHeardGetsLongerToAnswer(t *testing.T) {
+	s := newScript(t, 2)
+	s.answer(0, 0)
+	for range 8 {
+		s.peers[1].Heard = s.now
+		s.wait(time.Second)
+		s.expect(false, "its answer may wait in a queue")
+	}
+	s.wait(7 * time.Second)
+	s.expect(true, "it has had its time")
+}

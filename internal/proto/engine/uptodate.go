@@ -1,0 +1,42 @@
+package engine
+
+import "kestrel.example/skein/internal/base/mono"
+
+// freshness is what the app was last told of upToDate, and when that was looked at.
+type freshness struct {
+	told     bool
+	lookedAt mono.Time
+}
+
+// upToDate reports whether the member has compared with its neighbours since it last lost touch, and knows of nothing
+// that it lacks beyond what is on its way. Both Sync and the status go by it.
+func (c *Channel) upToDate() bool {
+	return c.syncer.Synced() && !c.catchingUp() && c.diskFault() == nil && len(c.missing()) == 0 &&
+		!c.graph.HoldsBack(c.now().Add(-stubborn))
+}
+
+func (c *Channel) catchingUp() bool {
+	return c.phase() != phaseLive || len(c.peers()) > 0 && (!c.informed() || c.choosingStart())
+}
+
+// tellFreshness tells the app when upToDate has changed. While anything is parked, that takes a pass over all of it.
+func (c *Channel) tellFreshness() {
+	f := &c.freshness
+	if wait := f.lookedAt.Add(statusEvery).Sub(c.now()); wait > 0 && c.graph.Copies() > 0 {
+		if !f.told {
+			c.planUpkeep(wait)
+		}
+		return
+	}
+	f.lookedAt = c.now()
+	if upToDate := c.upToDate(); upToDate != f.told {
+		f.told = upToDate
+		c.emit(Event{Kind: StatusChanged})
+	}
+}
+
+// trails reports whether the member's answer proves little to an asker with that top, since more is on its way here.
+// One that only lags behind the asker, as with a full disk, has nothing to add, and must not hold up the asker's Sync.
+func (c *Channel) trails(top uint64) bool {
+	return c.choosingStart() || c.phase() >= phaseCatchingUp && (c.claims.Above(top) || c.fruitful() && len(c.peers()) > 1)
+}
