@@ -244,3 +244,23 @@ func TestANeighbourThatIsHeardGetsLongerToAnswer(t *testing.T) {
 	s.wait(7 * time.Second)
 	s.expect(true, "it has had its time")
 }
+
+func TestALaterCallDoesNotCancelAnEarlierOnesRound(t *testing.T) {
+	s := newScript(t, 1)
+	ticket := s.Request(s.now)
+	s.LostTouch(s.now)
+	s.Request(s.now)
+	s.wait(0)
+	if s.answer(0, frame.SummarySynced); !s.Finished(ticket) {
+		t.Error("the earlier call still waits")
+	}
+}
+
+func TestHeadsFromBeforeAStartAreNotWaitedFor(t *testing.T) {
+	s := newScript(t, 1)
+	s.answer(0, 0, head)
+	s.Started(s.now)
+	s.wait(0)
+	s.answer(0, frame.SummarySynced)
+	s.expect(true, "that head is history")
+}
