@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
-	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/lender"
 	"kestrel.example/skein/internal/proto/engine"
 )
 
@@ -32,21 +32,21 @@ func (n *Node) SetDiskBudget(bytes int64) error {
 // [Status.Recovering]. It holds the node's key and every channel's secret.
 // Retention waits until Backup returns, and so does another Backup. After an error, what was written is not a backup.
 func (n *Node) Backup(ctx context.Context, w io.Writer) error {
-	var lender *folder.Lender
+	var files *lender.Lender
 	select {
-	case lender = <-n.lender:
+	case files = <-n.idle:
 	case <-ctx.Done():
 		return fmt.Errorf("back up: %w", ctx.Err())
 	case <-n.done:
 		return fmt.Errorf("back up: %w", ErrClosed)
 	}
 	defer func() {
-		if err := lender.Recall(); err != nil {
+		if err := files.Recall(); err != nil {
 			n.log.Warn("files of a channel that was left during a backup stay until the next start", "error", err)
 		}
-		n.lender <- lender
+		n.idle <- files
 	}()
-	snapshot, err := n.snapshot(lender)
+	snapshot, err := n.snapshot(files)
 	if err != nil {
 		return fmt.Errorf("back up: %w", err)
 	}
@@ -75,13 +75,13 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 	return nil
 }
 
-func (n *Node) snapshot(lender *folder.Lender) (*engine.Snapshot, error) {
+func (n *Node) snapshot(files *lender.Lender) (*engine.Snapshot, error) {
 	var snapshot *engine.Snapshot
 	err := n.request(func(now mono.Time, done func(error)) {
 		n.engine.BetweenCommits(now, func() {
 			var err error
 			if snapshot, err = n.engine.Snapshot(); err == nil {
-				lender.Lend(snapshot.Copy)
+				snapshot.Borrow(files.Lend)
 			}
 			done(err)
 		})

@@ -3,7 +3,7 @@
 - **Found by** models acting as testers, at c127f9f.
 - **How it showed.** While a client read a backup slowly, a channel was left and joined again. The backup succeeded with the old settings and the new log. Without the second join, the whole backup failed (real).
 - **Cause.** The backup opens each file by name when its turn comes, and checked only its size.
-- **Fix.** `folder.Lender` sits under the node's file system. Removing a file that a backup has yet to read moves it to `lent/`, which is emptied when the backup ends, or at the next start.
+- **Fix.** Package `lender` sits under the node's file system. Removing a file that a backup has yet to read moves it to `lent/`, which is emptied when the backup ends, or at the next start.
   Backups take turns, so there is one loan at a time. A backup also fails once its node has closed, since another node may then change the files.
 
 | Option | Against it |

@@ -3,6 +3,7 @@
 - **Found by** a model acting as tester, at c127f9f.
 - **How it showed.** While a chat was open, `echo … | skein chat --channel ops` made another "ops" in the next folder, and called the line saved (real).
 - **Cause.** A folder that was in use was passed over, and "not in this folder" was taken for "no such channel".
-- **Fix.** With no invite, the chat looks through all the default folders. It creates a channel only if none has one that is meant, and none is in use. That also covers the reverse, where the channel is in `chat-2` and `chat` is free.
+- **Fix.** With no invite, the chat looks through all the default folders. It creates a channel only if none has one that is meant, and reads the settings of those that are in use to know. That also covers the reverse, where the channel is in `chat-2` and `chat` is free.
 - **Tests.** `TestChatMakesNoSecondChannelOfOneName`; case `chat_makes_second_channel`.
-- **Cost.** Creating a channel while another chat is open needs `--dir`.
+- **A wrong turn.** We first created nothing while any folder was in use. A new tester showed that the released manual allows a second chat with a new name.
+- **Cost.** A second chat in the same channel needs its invite.

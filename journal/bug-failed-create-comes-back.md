@@ -7,4 +7,5 @@
   While a set-aside channel's settings cannot be read, a keyed create fails, since it cannot know that the key is new.
 - **Not chosen:** deriving the secret from the key. A create after leaving would then reopen the old channel, with its old members.
 - **Tests.** `TestCreateThatFailsAtAnyStepLeavesOneChannelForItsKey` fails each disk operation in turn. It caught the first form of the fix, which took "no such file" for a failure to remove. Case `create_on_full_disk`.
+- **A slip.** The first form looked each channel up again by its ID, which a new tester timed at 106 ms under the mutex with 6,000 channels (real). It is one pass again.
 - **Cost.** None in normal use.

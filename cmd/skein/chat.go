@@ -15,6 +15,8 @@ import (
 
 	"kestrel.example/skein"
 	"kestrel.example/skein/internal/app/chat"
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/store/disk"
 )
 
 // maxChats is how many chats one user may run at once without naming their folders.
@@ -121,13 +123,17 @@ func (c *chatCommand) open(folders string, given *skein.Invite) (*skein.Node, *s
 		}
 	}
 	var inUse error
+	var free []string
 	for _, c.Dir = range dirs {
 		if _, err := os.Stat(c.Dir); given == nil && errors.Is(err, fs.ErrNotExist) {
+			free = append(free, c.Dir)
 			continue
 		}
 		node, err := skein.Open(c.Dir, options)
 		if errors.Is(err, skein.ErrLocked) {
-			inUse = cmp.Or(inUse, err)
+			if given != nil || len(dirs) == 1 || c.mayBeIn(c.Dir) {
+				inUse = cmp.Or(inUse, err)
+			}
 			continue
 		} else if err != nil || given != nil {
 			return node, given, err
@@ -139,26 +145,39 @@ func (c *chatCommand) open(folders string, given *skein.Invite) (*skein.Node, *s
 		if err = errors.Join(err, node.Close()); err != nil {
 			return nil, nil, err
 		}
+		free = append(free, c.Dir)
 	}
-	// A folder that is in use may hold the channel that is meant, and a new channel would pass for it.
-	if inUse != nil {
-		return nil, nil, fmt.Errorf("the folder is in use; close that chat, or give an invite or another --dir: %w", inUse)
+	// A new channel would pass for the one that is meant.
+	if inUse != nil || len(free) == 0 {
+		return nil, nil, fmt.Errorf("the folder is in use; close that chat, or give an invite or another --dir: %w", cmp.Or(inUse, skein.ErrLocked))
 	}
-	c.Dir = dirs[0]
+	c.Dir = free[0]
 	node, err := skein.Open(c.Dir, options)
 	return node, new(skein.NewInvite(cmp.Or(c.Channel, "chat"))), err
 }
 
+func (c *chatCommand) means(id skein.ChannelID, name string) bool {
+	return c.Channel == "" || c.Channel == name || c.Channel == id.String()
+}
+
+// mayBeIn reports whether a folder that another chat is using may hold the channel that the user means.
+func (c *chatCommand) mayBeIn(dir string) bool {
+	names, err := folder.PeekNames(disk.Peek(dir))
+	for id, name := range names {
+		if c.means(skein.ChannelID(id), name) {
+			return true
+		}
+	}
+	return err != nil
+}
+
 // choose returns an invite to the stored channel that the user means, or nil if the node has none.
 func (c *chatCommand) choose(node *skein.Node) (*skein.Invite, error) {
-	meant := func(id skein.ChannelID, name string) bool {
-		return c.Channel == "" || c.Channel == name || c.Channel == id.String()
-	}
-	matches := slices.DeleteFunc(node.Channels(), func(channel *skein.Channel) bool { return !meant(channel.ID(), channel.Name()) })
+	matches := slices.DeleteFunc(node.Channels(), func(channel *skein.Channel) bool { return !c.means(channel.ID(), channel.Name()) })
 	switch len(matches) {
 	case 0:
 		for _, aside := range node.Status().SetAside {
-			if meant(aside.ID, aside.Name) { // a new channel would pass for it
+			if c.means(aside.ID, aside.Name) { // a new channel would pass for it
 				return nil, fmt.Errorf("channel %v is set aside; join it again with an invite: %s", aside.ID, aside.Reason)
 			}
 		}

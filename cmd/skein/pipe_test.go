@@ -64,6 +64,10 @@ func TestChatMakesNoSecondChannelOfOneName(t *testing.T) {
 	_ = second.in.Close() // it may have ended
 	second.exits(t, 1, "is in use")
 
+	other := chat("--channel", "new")
+	Check(other.in.Close())
+	other.exits(t, 0, "others join with")
+
 	// A channel that was joined while the first folder was in use is in the second.
 	ann := Found(t)
 	joined := chat(ann.Invite().String())

@@ -180,7 +180,7 @@ def main(arguments: list[str]) -> None:
             Inbox(folder, database).unread()
         case [folder, database, "read", channel]:
             Inbox(folder, database).read(channel)
-        case [folder, database, "say", channel, text, *answers] if len(answers) <= 1:
+        case [folder, database, "say", channel, text, *answers] if channel.strip(". ") and len(answers) <= 1:
             Inbox(folder, database).say(channel, text, *answers)
         case _:
             sys.exit(__doc__)

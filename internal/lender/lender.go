@@ -1,4 +1,5 @@
-package folder
+// Package lender keeps the files that a backup has yet to read, whatever the node deletes meanwhile.
+package lender
 
 import (
 	"errors"
@@ -23,22 +24,21 @@ type Lender struct {
 	moved int
 }
 
-// NewLender deletes what a node that died during a backup has left.
-func NewLender(fsys disk.FS) *Lender {
+// New deletes what a node that died during a backup has left.
+func New(fsys disk.FS) *Lender {
 	_ = store.Destroy(fsys, lentDir) // the next start tries again
 	return &Lender{FS: fsys}
 }
 
-// Lend keeps the files of a copy for it, until Recall.
-func (l *Lender) Lend(c *Copy) {
+// Lend keeps these files until Recall, and returns the folder in which to read them.
+func (l *Lender) Lend(names []string) disk.FS {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.lent, c.fs = map[string]string{}, borrowed{l}
-	for _, m := range c.images {
-		if m.Size != int64(len(m.Head)) {
-			l.lent[m.Name] = m.Name
-		}
+	l.lent = map[string]string{}
+	for _, name := range names {
+		l.lent[name] = name
 	}
+	return borrowed{l}
 }
 
 // Recall ends a loan, and deletes the files that were removed meanwhile.
