@@ -29,6 +29,7 @@ type actor struct {
 	stance   frame.Stance
 	past     history.Past
 	tops     []uint64
+	start    uint64
 	// A stubborn actor answers every search as one does that has no room for it.
 	consents, joining, fromNow, stubborn, owed, head, crowded, idle, deaf bool
 }
@@ -39,7 +40,7 @@ func (a *actor) Serves(id wire.ID) bool {
 }
 func (a *actor) Stance(wire.ID) frame.Stance { return a.stance }
 func (a *actor) Blocks(wire.ID) bool         { return !a.idle }
-func (a *actor) Start() uint64               { return 0 }
+func (a *actor) Start() uint64               { return a.start }
 func (a *actor) Top() uint64                 { return 10 }
 func (a *actor) Consents(wire.ID) bool       { return a.consents || a.joining }
 func (a *actor) Joining() bool               { return a.joining }
@@ -295,6 +296,18 @@ func TestOfferedHeadAboveAGapIsFetchedForItsAncestors(t *testing.T) {
 	holder.Heads(p.now, holder.peers[0], &frame.Summary{Top: 100, Floor: 70}, 0)
 	p.run(20*time.Second, nil)
 	p.same("awaited too", a.Uncited(), at(60))
+}
+
+// A gap under a start is in the branch of an author who was behind, and so are its ancestors.
+func TestMemberFromNowFetchesAnOfferedHeadUnderItsStartOnlyIfItHasAGapThere(t *testing.T) {
+	for gap, want := range map[uint64][]wire.ID{20: at(10), 50: nil} {
+		p, a := newPlay(t, at(gap), frame.Forgot)
+		holder := p.add(p.actors[1], frame.Unaware)
+		a.start, holder.holds = 30, at(10)
+		holder.Heads(p.now, holder.peers[0], &frame.Summary{Top: 100, Floor: 70}, 0)
+		p.run(20*time.Second, nil)
+		p.same("awaited too", a.Uncited(), want)
+	}
 }
 
 // New gaps keep opening, above and under the first, as they do for a member that others trim faster than it fetches.
