@@ -31,6 +31,8 @@ type outbox struct {
 	// serial numbers the last entry in the file.
 	serial  uint64
 	durable outboxPoint
+	// confirmedThrough is what the mark says: the messages up to that serial number are confirmed.
+	confirmedThrough uint64
 	// garbage is how many bytes of the file a rewrite would save.
 	garbage int64
 	// lowestRemoved is the least height among the messages that have left the outbox but not its files, or 0.
@@ -107,8 +109,8 @@ func (o *outbox) add(b *wire.Bundle, n note) {
 // until the store changes.
 func (s *Store) Outbox() []*wire.Bundle { return s.outbox.bundles }
 
-// Confirm takes a message out of the outbox. That needs no sync and no room on the disk: if the note of
-// it is lost, the message is back after a restart, and is confirmed again.
+// Confirm takes a message out of the outbox. That needs no sync and no room on the disk: if a power loss takes
+// the note of it, the message is back after a restart, and is confirmed again.
 func (s *Store) Confirm(id wire.ID) {
 	o := &s.outbox
 	i := slices.IndexFunc(o.bundles, func(b *wire.Bundle) bool { return b.ID == id })
@@ -119,6 +121,9 @@ func (s *Store) Confirm(id wire.ID) {
 	s.writeUnsynced(f)
 	o.rewrite.repeat(f, id)
 	o.cancel(i, kindConfirmed)
+	if o.stale && !o.incomplete {
+		o.markConfirmed()
+	}
 	s.maintenanceDue = s.maintenanceDue || s.outboxHoldsTrimmed()
 }
 
@@ -182,8 +187,7 @@ func (s *Store) advanceOutbox(p outboxPoint) {
 		return
 	}
 	o.durable = p
-	o.log.mark(p.serial)
-	o.spare.mark(p.serial)
+	o.markFiles()
 }
 
 func (s *Store) rollBackOutbox() {

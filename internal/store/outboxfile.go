@@ -11,8 +11,9 @@ import (
 const (
 	outboxName = "outbox"
 	spareName  = "spare"
-	// outboxMarkValues counts the values in the outbox's mark: the last synced serial number.
-	outboxMarkValues = 1
+	// outboxMarkValues counts the values in the outbox's mark. Its one value holds two serial numbers of serialBits each:
+	// above, one up to which all messages are confirmed, or 0; below, the last that is synced.
+	outboxMarkValues, serialBits = 1, 32
 	// entryOverhead is about the size of an entry's head, in bytes.
 	entryOverhead = frameFixed + 4 + len(keyHash{})
 )
@@ -96,6 +97,23 @@ func (o *outbox) writeSpare(frames ...outboxFrame) {
 		o.spare.close()
 		o.stale = true
 	}
+}
+
+// markValue returns the mark of files that are synced through that serial number.
+func (o *outbox) markValue(synced uint64) uint64 { return o.confirmedThrough<<serialBits | synced }
+
+// markFiles writes the mark of both files.
+func (o *outbox) markFiles() {
+	o.log.mark(o.markValue(o.durable.serial))
+	o.spare.mark(o.markValue(o.durable.serial))
+}
+
+// markConfirmed stands in for notes of confirmation that could not be appended. The mark needs no room on the disk.
+func (o *outbox) markConfirmed() {
+	if o.confirmedThrough = o.durable.serial; len(o.notes) > 0 {
+		o.confirmedThrough = min(o.confirmedThrough, o.notes[0].serial-1)
+	}
+	o.markFiles()
 }
 
 func (s *Store) outboxPath() string { return s.path(outboxName) }

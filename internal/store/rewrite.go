@@ -169,7 +169,7 @@ func (s *Store) finishRewrite(job *rewriteJob, commitErr error) {
 		o.notes[i].serial = job.renumber(o.notes[i].serial, b.ID)
 	}
 	o.serial, o.durable = job.written.serial+o.serial-job.oldSerial, job.written
-	o.log, o.since, o.through, o.incomplete = log, job.since, job.through, false
+	o.log, o.since, o.through, o.incomplete, o.confirmedThrough = log, job.since, job.through, false, 0
 	s.replaceSpare(job)
 	s.namesUnsynced, s.maintenanceDue = true, true
 }

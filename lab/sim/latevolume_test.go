@@ -1,0 +1,41 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+)
+
+func TestMessagesThatComeBackNoLongerCountAsLost(t *testing.T) {
+	s := newStory(t, setting{})
+	alice, bob := s.pair()
+	alice.stall(true)
+	s.cut(alice)
+	var sent []wire.ID
+	for i := range 5 {
+		sent = append(sent, alice.say(fmt.Sprint("message ", i)))
+	}
+	alice.kill()
+	move := func(from, to string) {
+		for _, name := range alice.disk.Files() {
+			if rest, inside := strings.CutPrefix(name, from); inside {
+				s.expect(alice.disk.Rename(name, to+rest) == nil, "%s can be moved", name)
+			}
+		}
+	}
+	move("log/", "unmounted/")
+	alice.restart()
+	s.wait(time.Second)
+	s.expect(alice.status().Counters.OutboxLost == 5, "without its volume, all five count as lost")
+
+	alice.kill()
+	move("log/", "hidden/")
+	move("unmounted/", "log/")
+	alice.restart()
+	s.heal()
+	bob.hears(time.Minute, sent...)
+	s.within(time.Minute, "none counts as lost", func() bool { return alice.status().Counters.OutboxLost == 0 })
+}
