@@ -40,3 +40,26 @@ func TestWatchYieldsAChangeThatComesWithNoOther(t *testing.T) {
 		t.Fatalf("a watcher never heard that the introducer is %s", ann.Status().Introducers[0].State)
 	}
 }
+
+// A round over all channels takes this watcher longer than the time between two of its own checks.
+func TestSlowWatcherHearsThatAChannelWasLeft(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	other := Must(ann.Node.Create("other"))
+	ctx, cancel := context.WithTimeout(Context(t), 30*time.Second)
+	defer cancel()
+	yields := 0
+	for c, s := range ann.Node.Watch(ctx) {
+		if s.Left {
+			return
+		}
+		if yields++; yields == 4 {
+			Check(ann.Node.Discard(other.ID()))
+		}
+		if c == ann.Channel {
+			ann.Say("a change")
+			time.Sleep(1100 * time.Millisecond)
+		}
+	}
+	t.Fatal("it never heard")
+}
