@@ -256,3 +256,22 @@ func TestNewsOfADepartureReachesAMemberThatWasAway(t *testing.T) {
 	s.leaveInTurn(bob, cat)
 	s.expect(every(s.people, (*person).gone), "all have gone")
 }
+
+// By its height alone, the message could be history that they have trimmed.
+func TestMembersThatHaveMovedFarOnStillTakeALeaversBranch(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	ann, bob := s.pair()
+	s.invite.RetainBytes = storageCap
+	cat, dan := s.pair()
+	ann.say("hello")
+	s.allArrive(time.Minute)
+	s.cut(ann, bob)
+	id := ann.say("last words")
+	forgetIDs(s, cat)
+	s.leaveInTurn(ann, bob)
+	s.heal()
+	cat.hears(2*time.Minute, id)
+	dan.hears(time.Minute, id)
+	s.within(15*time.Minute, "both have gone", func() bool { return ann.gone() && bob.gone() })
+}

@@ -17,7 +17,7 @@ func init() {
 		Edition: 2, Seen: 1, Asks: true, Sender: frame.Name{ID: 5, Turn: 1, Tenure: frame.Left},
 		Names: []frame.Name{{ID: 7}}, Absent: []link.Contact{{ID: 7, Addr: netip.MustParseAddrPort("192.0.2.1:7447")}},
 	}, frame.ReadRoll)
-	pin("3d 03 01 ID", frame.Bequest{Serial: 3, IDs: []wire.ID{id}}, frame.ReadBequest)
+	pin("3d 03 01 01 ID", frame.Bequest{Serial: 3, Heads: true, IDs: []wire.ID{id}}, frame.ReadBequest)
 	pin("3e 03 09 01", frame.Accepted{Serial: 3, From: 9, All: true}, frame.ReadAccepted)
 }
 

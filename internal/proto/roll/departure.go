@@ -38,7 +38,7 @@ type Log interface {
 	// member cannot vouch for its log.
 	KeepsFrom() (uint64, bool)
 	// Interest says what the member makes of a bundle that a leaver holds. Fetch gets a wanted one.
-	Interest(id wire.ID) Interest
+	Interest(id wire.ID, head bool) Interest
 	Fetch(from *mesh.Peer, id wire.ID)
 }
 
@@ -197,7 +197,7 @@ func (k *Keeper) bequeath(now mono.Time, p *mesh.Peer) {
 	}
 	if h.asked.Serial == 0 || h.edition != k.edition || !slices.Equal(ids, h.asked.IDs) {
 		k.serial++
-		h.asked, h.edition = frame.Bequest{Serial: k.serial, IDs: slices.Clone(ids)}, k.edition
+		h.asked, h.edition = frame.Bequest{Serial: k.serial, Heads: len(h.heads) > 0, IDs: slices.Clone(ids)}, k.edition
 	}
 	k.send(now, p, frame.KindBequest, h.asked.Append(nil))
 }
@@ -216,7 +216,7 @@ func (k *Keeper) receiveAccepted(now mono.Time, from *mesh.Peer, f frame.Accepte
 	if h == nil || h.asked.Serial == 0 || f.Serial != h.asked.Serial {
 		return
 	}
-	if ids := h.asked.IDs; len(h.heads) > 0 {
+	if ids := h.asked.IDs; h.asked.Heads {
 		h.heads = slices.DeleteFunc(h.heads, func(id wire.ID) bool { return slices.Contains(ids, id) })
 	} else if len(ids) > 0 {
 		h.next = ids[len(ids)-1].Next()
@@ -251,7 +251,7 @@ func (k *Keeper) receiveBequest(now mono.Time, from *mesh.Peer, f *frame.Bequest
 	}
 	n.owed, k.due, k.storing = f, now, k.stored // a write that has failed is tried again
 	for _, id := range f.IDs {
-		if k.member.Interest(id) == Wanted {
+		if k.member.Interest(id, f.Heads) == Wanted {
 			k.member.Fetch(from, id)
 		}
 	}
@@ -273,7 +273,7 @@ func (k *Keeper) answerBequest(now mono.Time, p *mesh.Peer) {
 	from, sound := k.member.KeepsFrom()
 	answer := frame.Accepted{Serial: n.owed.Serial, From: from, All: true}
 	for _, id := range n.owed.IDs {
-		interest := k.member.Interest(id)
+		interest := k.member.Interest(id, n.owed.Heads)
 		sound, answer.All = sound && interest != Wanted, answer.All && interest == Held
 	}
 	if sound {
