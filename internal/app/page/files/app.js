@@ -1,6 +1,7 @@
 // Asks the node how it is, again and again, and draws the page from the last answer.
 
-import { call, decode, indexOf } from "./api.js";
+import { pass } from "./access.js";
+import { call, decode } from "./api.js";
 import { compose, startComposer } from "./composer.js";
 import { startDialogs, updateDialogs } from "./dialogs.js";
 import { $, button, element, isolated, list, nameOf, say, short, sleep } from "./dom.js";
@@ -9,10 +10,10 @@ import { drafts, read, unsent } from "./kept.js";
 import { listen } from "./live.js";
 import { Room } from "./room.js";
 import { unsentRow } from "./rows.js";
-import { send, waiting } from "./sender.js";
+import { send, strand, waiting } from "./sender.js";
 import { showNode, showStatus, stateOf } from "./status.js";
 import { began } from "./typing.js";
-import { placeOwn, unreadCounter } from "./unread.js";
+import { placeMarks, placeOwn, unreadCounter } from "./unread.js";
 
 const REFRESH_MS = 1000; // at the latest; an event brings a refresh on sooner
 const REST_MS = 50; // the least pause between two
@@ -59,7 +60,7 @@ function showChannels() {
   say("unread", total > 0 && total.toLocaleString("en"));
 }
 
-/** Shows text that was written for a channel that the node has left. It is there again if the node rejoins. */
+/** Shows text that was written for a channel that the node has left. If the node rejoins it is there again, and still not sent. */
 function showOrphans() {
   const orphans = [...waiting(), ...drafts.all()].filter(({ channel, text }) => text.trim() && !channels.some(({ id }) => id === channel));
   list($("orphans"), orphans, ({ channel, title, text, key, at }) => element("div", "banner warn",
@@ -87,6 +88,11 @@ function changed() {
   wake();
 }
 
+function sent(message, id) {
+  if (id && message.channel === room?.id) room.showSaved(message, id);
+  changed();
+}
+
 function fail(error) {
   console.debug(error);
   problem = `${explain(error)} What you write is kept, and the page keeps trying.`;
@@ -95,13 +101,15 @@ function fail(error) {
 
 async function refresh() {
   const before = entries;
-  const marks = new Map(channels.map(({ id }) => [id, indexOf(read.get(id))]));
+  const [marks, asked] = [new Map(channels.map(({ id }) => [id, read.get(id)])), Date.now()];
   const overdue = setTimeout(fail, OVERDUE_MS, new Error());
-  const [itsNode, its] = await Promise.all([call("GET", "/node"), call("GET", "/channels")]).finally(() => clearTimeout(overdue));
-  await placeOwn(its.channels).catch(console.debug); // a failure only makes a count too high
+  const [shown, itsNode, its] = await pass().then((shown) => Promise.all([shown, call("GET", "/node", { shown }), call("GET", "/channels", { shown })]))
+    .finally(() => clearTimeout(overdue));
+  // A failure only makes a count wrong until the next refresh.
+  await placeMarks(its.channels, marks, shown).then(() => placeOwn(its.channels)).catch(console.debug);
   if (entries !== before) return;
   [node, channels, problem] = [itsNode, its.channels.sort(byName), ""];
-  for (const { id, end } of channels) if (marks.get(id) > indexOf(end)) read.set(id, end); // the log was restored or made anew
+  strand(channels, asked);
   if (room && (!current() || room.self !== node.key)) {
     room.close();
     room = undefined;
@@ -112,7 +120,7 @@ async function refresh() {
   }
   show();
   room?.update(current());
-  send(node.key, channels, changed);
+  send(node.key, channels, sent);
 }
 
 // In a quiet channel the node takes over a minute to miss a member, unless it has asked that member something.
@@ -122,8 +130,8 @@ setInterval(() => {
 
 startComposer(() => node.key, () => {
   changed();
-  room.showLatest();
-  if (!problem) send(node.key, channels, changed);
+  room.showSent();
+  if (!problem) send(node.key, channels, sent);
 });
 startDialogs(current, (channel) => {
   entries++;

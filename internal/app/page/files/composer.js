@@ -33,7 +33,11 @@ function edit(change) {
 }
 
 /** Turns the composer to a channel. */
-export const compose = (channel) => show(stored({ channel: channel.id, title: nameOf(channel) }));
+export function compose(channel) {
+  // Undo belongs to the element, and must never bring one channel's text to another's people.
+  if (draft && draft.channel !== channel.id) $("text").replaceWith($("text").cloneNode());
+  show(stored({ channel: channel.id, title: nameOf(channel) }));
+}
 
 /** Makes the draft a reply to a message, or with no ID to none. */
 export function answer(id = "", quote = "") {
@@ -67,11 +71,12 @@ export function startComposer(node, sent) {
   restore();
   $("name").oninput = () => { localStorage.name = $("name").value; };
   $("cancel-reply").onclick = () => answer();
-  $("text").oninput = () => {
+  $("composer").oninput = () => {
     edit({ text: $("text").value });
     typed();
   };
-  $("text").onkeydown = (event) => {
+  $("composer").onkeydown = (event) => {
+    if (event.target !== $("text")) return;
     if (event.key === "Escape") answer();
     if (event.key !== "Enter" || event.shiftKey || event.isComposing || touchScreen.matches) return;
     event.preventDefault();

@@ -92,7 +92,8 @@ export function updateDialogs(node, channels) {
   if (!shown?.subject) return;
   const subjects = shown.id === "discard-dialog" ? [...node.leaving, ...node.set_aside] : channels;
   const subject = subjects.find(({ id }) => id === shown.subject.id);
-  if (subject) describe(subject);
+  const settled = shown.id === "give-up-dialog" && subject?.missing.length === 0 && !subject.recovering;
+  if (subject && !settled) describe(subject);
   else close();
 }
 

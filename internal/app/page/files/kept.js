@@ -20,6 +20,9 @@ export const unsent = shelf("unsent");
 /** By channel, the position of the last message that the user has seen. An earlier version stored only its index. */
 export const read = shelf("read");
 
+/** By channel, that message's {id, position}. A restored node gives it another position, which only its ID can tell. */
+export const lastSeen = shelf("seen");
+
 /** By ID, messages that were sent from this browser and lie after the user's place: {id, channel, index}. */
 export const own = shelf("own");
 

@@ -7,7 +7,7 @@ import { early, read } from "./kept.js";
 import { addTick, confirm, label, logRow, pointUp, quoteOf, row } from "./rows.js";
 import { saved } from "./sender.js";
 import { ended, forgetTypists } from "./typing.js";
-import { readUpTo, unreadCounter } from "./unread.js";
+import { markRead, readUpTo, unreadCounter } from "./unread.js";
 
 const PAGE = 100; // messages fetched at a time
 const MAX_SHOWN = 1000; // past this the window drops its far end
@@ -29,6 +29,10 @@ export class Room {
   #following = true;
   #away; // true from when the reader cannot see the log until they are back at their first unread message
   #missed; // the position after which messages came too fast for a reader who follows the end to see them
+  #held = false; // true while the reader has passed #missed by sending, so that the messages after it stay unread
+  #adrift = false; // true from when the reader asks for the end until the window is there
+  #pending = []; // {id, post} of the user's messages that are saved and not in the log
+  #justSaved = new Map(); // ID -> post, from the node's answer until the window or the node's word replaces it
   #top = 0;
   #shape; // the log's size and last row when #top was noted
   #day;
@@ -44,6 +48,7 @@ export class Room {
     $("log").replaceChildren();
     for (const part of ["pending", "blocked", "early", "missed"]) list($(part), [], String);
     if (channel.synced) early.delete(this.id);
+    if (channel.start === channel.end && read.get(this.id) === null) read.set(this.id, channel.start);
     forgetTypists();
   }
 
@@ -54,15 +59,43 @@ export class Room {
   async #page(side, position) { return (await this.#get(`/messages?${side}=${encodeURIComponent(position)}&limit=${PAGE}`)).messages; }
 
   #run(task) {
-    const done = this.#work.then(task).finally(() => this.#abort.signal.aborted || this.#settle());
+    const done = this.#work.then(() => this.#abort.signal.aborted || task()).finally(() => this.#settle());
     this.#work = done.catch(() => {});
     return done;
   }
 
-  /** Returns the messages after a position, with some before them. */
+  /**
+   * Returns the messages after a position, with some before them. This is where a lost position is handled: if it
+   * is trimmed, they are the oldest that are kept, and if it is of a log from before a restore, those as far along this one.
+   */
   async #around(position) {
-    const after = await this.#page("after", position);
-    return [...(await this.#page("before", after[0]?.position ?? "end")), ...after];
+    try {
+      const after = await this.#page("after", position);
+      return [...(await this.#page("before", after[0]?.position ?? "end")), ...after];
+    } catch (error) {
+      if (!positionLost(error) && error.code !== "bad_request") throw error;
+    }
+    const { start } = await this.#get("");
+    if (indexOf(position) <= indexOf(start)) {
+      const lost = indexOf(start) - indexOf(position);
+      if (lost > 0) notify(`Messages were removed before they were shown: ${lost.toLocaleString("en")}.`);
+      return this.#page("after", start);
+    }
+    let [earlier, later] = [await this.#page("before", "end"), []];
+    while (earlier.length > 0 && indexOf(earlier[0].position) > indexOf(position)) {
+      [earlier, later] = [await this.#page("before", earlier[0].position), earlier];
+    }
+    return [...earlier, ...later];
+  }
+
+  /** Adds up to most messages to the window, or moves it if the log no longer has its last row. */
+  async #extend(most = PAGE) {
+    try {
+      this.#append((await this.#page("after", this.#last)).slice(0, most));
+    } catch (error) {
+      if (!positionLost(error)) throw error;
+      this.#replace(await (this.#following ? this.#page("before", "end") : this.#around(this.#last)));
+    }
   }
 
   get #last() { return this.#rows.at(-1)?.message.position ?? this.#channel.start; }
@@ -78,6 +111,7 @@ export class Room {
       const place = readUpTo(this.#channel);
       const unread = unreadCounter()(this.#channel);
       await this.#advance();
+      this.#adrift = false;
       this.#settle();
       if (unread > 0 && this.#following && !this.#away && this.#above(indexOf(place) + 1)) this.#missed ??= place;
       this.#showMissed();
@@ -94,10 +128,7 @@ export class Room {
     const position = readUpTo(this.#channel);
     if (unreadCounter()(this.#channel) > 0) {
       if (!this.#rows.some(({ message }) => indexOf(message.position) === indexOf(position) + 1)) {
-        this.#replace(await this.#around(position).catch((error) => {
-          if (!positionLost(error) && error.code !== "bad_request") throw error;
-          return this.#page("before", "end");
-        }));
+        this.#replace(await this.#around(position));
       }
       const first = this.#rows.find(({ message }) => indexOf(message.position) > indexOf(position) && message.author !== this.self);
       if (first && this.#away) this.#point(first.row, "first-unread");
@@ -120,14 +151,8 @@ export class Room {
     const far = indexOf(this.#channel.end) - indexOf(this.#last) > PAGE;
     if (this.#rows.length === 0 || (far && this.#following)) return this.#replace(await this.#page("before", "end"));
     if (!this.#following && (far || this.#rows.length >= MAX_SHOWN)) return;
-    try {
-      const messages = await this.#page("after", this.#last);
-      // Making room would drop the top of the window, where a reader who does not follow may be.
-      this.#append(this.#following ? messages : messages.slice(0, MAX_SHOWN - this.#rows.length));
-    } catch (error) {
-      if (!positionLost(error)) throw error;
-      this.#replace(await this.#page("before", "end"));
-    }
+    // Making room would drop the top of the window, where a reader who does not follow may be.
+    await this.#extend(this.#following ? PAGE : MAX_SHOWN - this.#rows.length);
   }
 
   #replace(messages) {
@@ -142,6 +167,9 @@ export class Room {
     $("log").append(...added.map(({ row }) => row));
     for (const { row } of this.#rows.splice(0, this.#rows.length - MAX_SHOWN)) row.remove();
     for (const { author } of messages) ended(author);
+    for (const { id } of messages) this.#justSaved.delete(id);
+    this.#pending = this.#pending.filter(({ id }) => !this.#shown(id));
+    this.#showPending();
     for (const quote of $("log").querySelectorAll(".quote:disabled")) {
       if (messages.some(({ id }) => id === quote.dataset.id)) quote.classList.remove("sought"); // its question came late
     }
@@ -161,13 +189,37 @@ export class Room {
     }).catch(report);
   }
 
-  showLater() { this.#run(async () => this.#append(await this.#page("after", this.#last))).catch(report); }
+  showLater() { this.#run(() => this.#extend()).catch(report); }
 
+  /** Moves to the end, and counts all before it as read. */
   showLatest() {
-    [this.#following, this.#away, this.#missed, this.#shape] = [true, false, undefined, undefined];
+    [this.#missed, this.#held] = [undefined, false];
     read.set(this.id, this.#channel.end);
+    this.#toEnd();
+  }
+
+  /** Moves to the end, where the user has just written. What they had yet to see stays unread. */
+  showSent() {
+    if (!this.#following && unreadCounter()(this.#channel) > 0) [this.#missed, this.#held] = [this.#missed ?? readUpTo(this.#channel), true];
+    this.#toEnd();
+  }
+
+  #toEnd() {
+    [this.#following, this.#away, this.#shape] = [true, false, undefined];
+    this.#adrift = indexOf(this.#last) < indexOf(this.#channel.end);
     this.#settle();
     this.update(this.#channel);
+  }
+
+  /** Keeps a message that the node has just saved in view, whether or not the node answers again. */
+  showSaved({ name, text }, id) {
+    if (!this.#shown(id)) this.#justSaved.set(id, { name, text });
+    this.#showPending();
+  }
+
+  #showPending() {
+    const recent = [...this.#justSaved].filter(([id]) => !this.#pending.some((message) => message.id === id)).map(([id, post]) => ({ id, post }));
+    list($("pending"), [...this.#pending, ...recent], ({ id, post }) => this.#drawOwn(row(this.self, post), id, post));
   }
 
   /** Moves the window to a message, however old. */
@@ -189,8 +241,9 @@ export class Room {
   async #find(id) {
     const known = this.#shown(id)?.message ?? this.#looked.get(id);
     if (known) return known;
-    const message = await this.#get(`/messages/${encodeURIComponent(id)}`).catch((error) => {
-      if (error.code !== "bad_request") throw error; // anyone may write anything as the ID that they answer
+    if (!/^[\w-]+$/.test(id)) return undefined; // anyone may write anything as the ID that they answer, even a path
+    const message = await this.#get(`/messages/${id}`).catch((error) => {
+      if (error.code !== "bad_request") throw error;
     });
     if (!message?.position) return undefined;
     if (this.#looked.size >= MAX_SHOWN) this.#looked.clear();
@@ -227,12 +280,14 @@ export class Room {
   async #showWaiting() {
     const pending = [];
     for (const message of this.#channel.outbox > 0 ? (await this.#get(`/outbox?limit=${PAGE}`)).messages : []) {
-      if (!(await this.#find(message.id))) pending.push(message);
+      if (!(await this.#find(message.id))) pending.push({ id: message.id, post: decode(message.payload) });
     }
-    list($("pending"), pending, ({ id, payload }) => {
-      const post = decode(payload);
-      return this.#drawOwn(row(this.self, post), id, post);
-    });
+    for (const id of [...this.#justSaved.keys()]) {
+      const { state, position } = await this.#get(`/messages/${id}`);
+      if (state === "unknown" || (position && (!this.#following || indexOf(position) <= indexOf(this.#last)))) this.#justSaved.delete(id);
+    }
+    this.#pending = pending;
+    this.#showPending();
     const blocked = this.#channel.missing.length > 0 ? (await this.#get("/blocked?limit=20")).messages : [];
     list($("blocked"), blocked, ({ author, payload }) => row(author, decode(payload)));
   }
@@ -246,7 +301,7 @@ export class Room {
 
   /** Offers the way back to the first message that went by unseen, as a backlog does after an outage. */
   #showMissed() {
-    pointUp($("missed"), this.#missed && "First unread message", () => { this.#missed = undefined; }, () => {
+    pointUp($("missed"), this.#missed && "First unread message", () => { [this.#missed, this.#held] = [undefined, false]; }, () => {
       read.set(this.id, this.#missed);
       this.#away = true;
       this.update(this.#channel);
@@ -287,9 +342,10 @@ export class Room {
   }
 
   #settle() {
+    if (this.#abort.signal.aborted) return; // the screen is another room's by now, and says nothing of what was read here
     const { start, end } = this.#channel;
     $("earlier").hidden = this.#rows.length === 0 || indexOf(this.#rows[0].message.position) <= indexOf(start) + 1;
-    $("later").hidden = this.#following || indexOf(this.#last) >= indexOf(end);
+    $("later").hidden = (this.#following && !this.#adrift) || indexOf(this.#last) >= indexOf(end);
     // With the same shape only the reader can have scrolled, and the event for that may still be on its way.
     const shape = `${$("scroller").scrollHeight} ${$("scroller").clientHeight} ${this.#last}`;
     if (shape !== this.#shape) {
@@ -307,10 +363,7 @@ export class Room {
     this.#away ||= !watched() && this.#following;
     const { bottom } = $("scroller").getBoundingClientRect();
     const seen = this.#following ? this.#rows.at(-1) : this.#rows.findLast(({ row }) => row.getBoundingClientRect().bottom <= bottom);
-    if (seen && watched() && !this.#away && indexOf(seen.message.position) > indexOf(read.get(this.id) ?? 0)) {
-      read.set(this.id, seen.message.position);
-      this.#changed();
-    }
+    if (seen && watched() && !this.#away && !this.#held && markRead(this.id, seen.message)) this.#changed();
     const fresh = unreadCounter()(this.#channel);
     say("below", !this.#following && `↓ ${fresh > 0 ? plural(fresh, "new message") : "Latest"}`);
   }

@@ -7,7 +7,7 @@ import { explain } from "./errors.js";
 import { early, own, unsent } from "./kept.js";
 
 // Only these say that the node has not saved the message and never will, so that it is safe to edit it.
-const FINAL = ["too_large", "unknown_answer", "bad_request"];
+const FINAL = ["too_large", "bad_request"];
 const SYNC_S = 5; // long enough for a node that has just started to reach a member who is online
 
 /** The unsent messages, oldest first. */
@@ -77,32 +77,53 @@ async function offer(message, end) {
   return (await call("POST", `/channels/${channel}/messages${query}`, { body, shown, headers: { "Idempotency-Key": key } })).id;
 }
 
-let sending = false;
+/** Stops offering what was submitted before a time to a channel that is not among these, since the page calls it not sent. */
+export function strand(channels, before) {
+  for (const message of waiting()) {
+    if (message.refused || message.at >= before || channels.some(({ id }) => id === message.channel)) continue;
+    note(message, { refused: true, trouble: "This node was no longer in the channel." });
+  }
+}
 
-/** Sends what waits for the channels given, in order within each. node is the node's key; changed follows each change. */
-export async function send(node, channels, changed) {
-  if (sending) return;
-  sending = true;
-  const open = new Map(channels.map((channel) => [channel.id, channel]));
-  try {
-    for (let message; (message = waiting().find((m) => open.has(m.channel) && !m.refused)); ) {
-      if (message.node !== node) { // keys are a node's own, so this one cannot tell whether the other saved it
-        note(message, { refused: true, trouble: "It was written for another node, which may have sent it." });
-        continue;
-      }
-      try {
-        const channel = open.get(message.channel);
-        saved(channel, message.key, await offer(message, channel.end));
-        changed();
-      } catch (error) {
-        const refused = FINAL.includes(error.code);
-        // The banner reports a silent node. Noted here, that would still be shown after the node is back.
-        note(message, { refused, trouble: typeof error.code === "string" ? explain(error) : "" });
-        if (refused) changed();
-        else open.delete(message.channel);
-      }
+/** Reports whether an error is final. A node that is getting its history back may yet get what a message answers. */
+async function final(error, channel) {
+  if (error.code !== "unknown_answer") return FINAL.includes(error.code);
+  const behind = ({ recovering, catching_up }) => recovering || catching_up;
+  return !behind(channel) && !(await call("GET", `/channels/${channel.id}`).then(behind, () => true));
+}
+
+/** Sends what waits for one channel, in order, until one must wait. */
+async function sendIn(channel, node, changed) {
+  for (let message; (message = waiting().find((m) => m.channel === channel.id && !m.refused)); ) {
+    if (message.node !== node) { // keys are a node's own, so this one cannot tell whether the other saved it
+      note(message, { refused: true, trouble: "It was written for another node, which may have sent it." });
+      continue;
     }
-  } finally {
-    sending = false;
+    if (channel.recovering) return; // a banner says so, and the node would hold one of the browser's few connections
+    try {
+      const id = await offer(message, channel.end);
+      changed(message, saved(channel, message.key, id) && id);
+    } catch (error) {
+      const refused = await final(error, channel);
+      // The banner reports a silent node. Noted here, that would still be shown after the node is back.
+      const told = typeof error.code === "string" && (refused || error.code !== "unknown_answer");
+      note(message, { refused, trouble: told ? explain(error) : "" });
+      if (!refused) return;
+      changed(message);
+    }
+  }
+}
+
+const sending = new Set(); // of channels' IDs
+
+/**
+ * Sends what waits for the channels given, each by itself. node is the node's key. changed follows each change, with the
+ * message, and with its ID if that is new.
+ */
+export function send(node, channels, changed) {
+  const wanted = new Set(waiting().map(({ channel }) => channel));
+  for (const channel of channels.filter(({ id }) => wanted.has(id) && !sending.has(id))) {
+    sending.add(channel.id);
+    sendIn(channel, node, changed).catch(console.error).finally(() => sending.delete(channel.id));
   }
 }

@@ -1,10 +1,46 @@
 // What the user has read, and which messages are their own and so never unread.
 
 import { call, indexOf } from "./api.js";
-import { own, read } from "./kept.js";
+import { lastSeen, own, read } from "./kept.js";
 
 /** Returns the position after which a channel's messages are unread. */
 export const readUpTo = ({ id, start }) => (indexOf(read.get(id)) > indexOf(start) ? read.get(id) : start);
+
+function place(channel, { id, position }) {
+  read.set(channel, position);
+  lastSeen.set(channel, { id, position });
+}
+
+/** Notes that the user has seen a message, and reports whether they had not read so far. */
+export function markRead(channel, message) {
+  const further = indexOf(message.position) > indexOf(read.get(channel) ?? 0);
+  const unnamed = message.position === read.get(channel) && indexOf(lastSeen.get(channel)?.position ?? 0) < indexOf(message.position);
+  if (further || unnamed) place(channel, message);
+  return further;
+}
+
+const checked = new Map(); // channel -> the node's run in which its message was found, or that and the log's end if it was not
+
+/**
+ * Keeps each mark on the message that the user saw last, also in a log that was restored or made anew. Until that
+ * message is back, the mark is no further than the log's end. marks holds them as they were before channels was fetched.
+ */
+export async function placeMarks(channels, marks, run) {
+  for (const { id, start, end } of channels) {
+    if (indexOf(marks.get(id)) > indexOf(end)) {
+      read.set(id, end);
+      checked.delete(id);
+    }
+    const seen = lastSeen.get(id);
+    if (!seen) continue;
+    const state = checked.get(id) === run ? run : `${run} ${end}`;
+    const passed = indexOf(read.get(id)) > indexOf(seen.position);
+    if (checked.get(id) === state || passed || (seen.position === read.get(id) && indexOf(seen.position) <= indexOf(start))) continue;
+    const { position } = seen.position === end ? seen : await call("GET", `/channels/${id}/messages/${seen.id}`);
+    if (position && position !== read.get(id) && lastSeen.get(id).id === seen.id) place(id, { id: seen.id, position });
+    checked.set(id, position ? run : state);
+  }
+}
 
 /** Returns a function that counts a channel's unread messages. */
 export function unreadCounter() {

@@ -1,0 +1,192 @@
+package browser
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"kestrel.example/skein"
+	. "kestrel.example/skein/internal/nodetest"
+)
+
+// backUp takes a backup, and returns the function that starts the node from it once it has been killed.
+func (n *node) backUp() (restore func()) {
+	archive := filepath.Join(n.t.TempDir(), "node.tar")
+	Check(exec.Command(binary, "backup", "--dir", n.dir, archive).Run())
+	return func() {
+		n.dir = n.t.TempDir()
+		Check(exec.Command("tar", "-xf", archive, "-C", n.dir).Run())
+		Check(os.WriteFile(filepath.Join(n.dir, "token"), []byte(n.token), 0o600))
+		n.start("--http", strings.TrimPrefix(n.url, "http://"))
+	}
+}
+
+// breakableLink returns a link to the page whose replies are lost while down is set.
+func (n *node) breakableLink() (link string, down *atomic.Bool) {
+	down = new(atomic.Bool)
+	return n.tunnel(func(*http.Response) error {
+		if down.Load() {
+			return errors.New("lost")
+		}
+		return nil
+	}), down
+}
+
+// meet gives the node the address that a member has now.
+func (n *node) meet(m *Member) { n.call("POST /v1/join", fmt.Sprintf(`{"invite": "%v"}`, m.Invite())) }
+
+func (b tab) scrollToTop() {
+	eval[bool](b, `document.getElementById("scroller").scrollTop = 0, true`)
+	b.shows("#below", "↓")
+}
+
+func TestHoleLeftByRetentionIsMarkedAndCanBePassed(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	ann.Say(numbered(0, 40)...)
+	n := startNode(t, ann)
+	link, down := n.breakableLink()
+	b := openTab(t, link)
+	b.shows("#log p", "number 39")
+	b.scrollToTop()
+	down.Store(true)
+	for _, text := range numbered(40, 190) {
+		ann.Say(text + strings.Repeat(" ", 4000))
+	}
+	n.awaitMessages(ann, 190)
+	n.call("POST /v1/join", fmt.Sprintf(`{"invite": "%v", "retain_bytes": 300000}`, ann.Invite()))
+	Eventually(t, "the trim", func() bool {
+		return Must(skein.ParsePosition(n.call("GET /v1/channels/"+ann.ID().String(), "")["start"].(string))).Index > 41
+	})
+	down.Store(false)
+	b.click("#later")
+	b.shows("#notice", "removed before they were shown")
+	b.shows("#gone", "Earlier history")
+	equal(t, b.count("#log article") > 0 && !strings.Contains(b.texts("#log p"), "number 39|"), true)
+}
+
+func TestUpdateThatIsQueuedWhenAChannelIsClosedMarksNothingRead(t *testing.T) {
+	t.Parallel()
+	ann, bob := found(t, "one"), found(t, "two")
+	ann.Say("seen")
+	absent, asked := bob.Say("of another channel"), make(chan struct{}, 1000)
+	b := openTab(t, startNode(t, ann, bob).tunnel(func(r *http.Response) error {
+		if strings.HasSuffix(r.Request.URL.Path, ann.ID().String()+"/messages/"+absent.String()) {
+			asked <- struct{}{}
+			<-r.Request.Context().Done() // one update waits here, and the next behind it
+		}
+		return nil
+	}))
+	b.shows("#log p", "seen")
+	b.choose("two")
+	ann.Say(append(numbered(0, 59), post("Ann", "a reply", absent))...)
+	b.shows("#channels .unread", "60")
+	b.choose("one")
+	<-asked
+	time.Sleep(2 * time.Second)
+	b.choose("two")
+	time.Sleep(time.Second)
+	b.shows("#channels .unread", "5")
+}
+
+func TestPlaceOutlastsARestore(t *testing.T) {
+	t.Parallel()
+	for _, later := range []int{0, 250} {
+		t.Run(fmt.Sprint(later, " later"), func(t *testing.T) {
+			t.Parallel()
+			ann, bob := found(t, "one"), found(t, "two")
+			ann.Say("early")
+			n := startNode(t, ann, bob)
+			link, down := n.breakableLink()
+			b := openTab(t, link)
+			b.shows("#log p", "early")
+			restore := n.backUp()
+			ann.Say(numbered(0, 5)...)
+			b.shows("#log p", "number 4")
+			b.say("mine")
+			b.shows("#log .tick.confirmed", "✓✓")
+			b.choose("two")
+			n.kill()
+			down.Store(later > 0) // the page then sees the node only once its log has grown past the old place
+			ann.Say(numbered(100, 100+later)...)
+			Check(ann.Pause())
+			restore()
+			if later == 0 {
+				b.shows("#problem", "")
+				time.Sleep(2 * time.Second)
+			}
+			Check(ann.Resume())
+			n.meet(ann)
+			n.awaitMessages(ann, float64(7+later))
+			down.Store(false)
+			n.meet(bob)
+			bob.Say("once this shows, the page knows of the others")
+			b.shows("#log p", "once this shows")
+			if later == 0 {
+				b.shows("#channels .unread", "")
+				return
+			}
+			b.shows("#channels .unread", "250")
+			b.choose("one")
+			b.shows(".first-unread p", "number 100")
+		})
+	}
+}
+
+func TestSendingLeavesUnseenMessagesUnread(t *testing.T) {
+	t.Parallel()
+	ann, bob := found(t, "one"), found(t, "two")
+	ann.Say("seen")
+	b := openTab(t, startNode(t, ann, bob).link())
+	b.shows("#log p", "seen")
+	b.choose("two")
+	ann.Say(numbered(0, 60)...)
+	b.shows("#channels .unread", "60")
+	b.choose("one")
+	b.shows(".first-unread p", "number 0")
+	b.say("mine")
+	b.shows("#log article:last-child p", "mine")
+	b.sees("#log article:last-child")
+	b.shows("#missed p", "First unread message")
+	b.shows("#channels .unread", "5")
+	b.click("#missed [aria-label=Dismiss]")
+	b.shows("#channels .unread", "")
+}
+
+func TestSendingFromFarBackWhileTheNodeIsDownShowsTheGap(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	ann.Say(numbered(0, 250)...)
+	ann.Say(post("Ann", "about the first", ann.Hear(1)[0].ID))
+	n := startNode(t, ann)
+	b := openTab(t, n.link())
+	b.shows("#log .quote", "number 0")
+	b.click("#log .quote")
+	b.shows(".found p", "number 0")
+	n.kill()
+	b.say("mine")
+	b.shows("#unsent p", "mine")
+	b.shows("#later", "later")
+}
+
+func TestChannelThatWasEmptyOpensAtItsFirstMessage(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	n := startNode(t, ann)
+	b := openTab(t, n.link())
+	b.shows("#state", "up to date")
+	b.do(chromedp.Navigate("about:blank"))
+	ann.Say(numbered(0, 60)...)
+	n.awaitMessages(ann, 60)
+	b.do(chromedp.Navigate(n.url + "/?again"))
+	b.shows(".first-unread p", "number 0")
+}

@@ -1,0 +1,132 @@
+package browser
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	. "kestrel.example/skein/internal/nodetest"
+)
+
+func TestUndoBringsNoOtherChannelsText(t *testing.T) {
+	t.Parallel()
+	b := openTab(t, startNode(t, found(t, "family"), found(t, "work")).link())
+	b.choose("family")
+	b.write("#text", "my boss is awful")
+	eval[bool](b, `document.execCommand("selectAll") && document.execCommand("delete")`)
+	b.choose("work")
+	b.write("#text", "hello")
+	for _, command := range []string{"undo", "undo", "undo", "redo", "redo"} {
+		if eval[bool](b, `document.execCommand(%q)`, command); strings.Contains(b.texts("#text"), "boss") {
+			t.Fatalf("after %s the composer holds %q", command, b.texts("#text"))
+		}
+	}
+}
+
+func TestMessageShownAsNotSentStaysUnsentAfterAJoin(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	n := startNode(t, ann)
+	b := openTab(t, n.link())
+	b.shows("#state", "up to date")
+	n.limitFiles("0")
+	b.say("second thoughts")
+	b.shows("#unsent .fate", "no room")
+	n.call("DELETE /v1/channels/"+ann.ID().String()+"?discard=true", "")
+	b.shows("#orphans", "Not sent")
+	n.limitFiles("unlimited")
+	n.meet(ann)
+	b.choose("test")
+	b.say("on purpose")
+	hears(t, ann, "on purpose")
+	b.shows(".refused p", "second thoughts")
+}
+
+func TestReplyWaitsForItsQuestionInARecovery(t *testing.T) {
+	t.Parallel()
+	ann := found(t, "one")
+	ann.Say(post("Ann", "early"))
+	n := startNode(t, ann)
+	b := openTab(t, n.link())
+	b.shows("#log p", "early")
+	restore := n.backUp()
+	ann.Say(post("Ann", "lunch?"))
+	b.shows("#log p", "lunch?")
+	n.kill()
+	b.click("#log article:last-child .answer")
+	b.say("yes")
+	Check(ann.Pause())
+	restore()
+	b.shows("#missing summary", "Sending waits")
+	time.Sleep(2 * time.Second)
+	equal(t, b.count(".refused"), 0)
+	Check(ann.Resume())
+	n.meet(ann)
+	hears(t, ann, "early", "lunch?", "yes")
+}
+
+func TestSlowSendHoldsUpNoOtherChannel(t *testing.T) {
+	t.Parallel()
+	ann, bob := found(t, "one"), found(t, "two")
+	answered := make(chan struct{})
+	defer close(answered)
+	b := openTab(t, startNode(t, ann, bob).tunnel(func(r *http.Response) error {
+		if r.Request.Method == http.MethodPost && strings.HasSuffix(r.Request.URL.Path, ann.ID().String()+"/messages") {
+			<-answered
+		}
+		return nil
+	}))
+	b.choose("one")
+	eval[bool](b, `AbortSignal.timeout = () => new AbortController().signal, true`) // or the wait would only be long
+	b.say("slow")
+	b.choose("two")
+	b.say("quick")
+	hears(t, bob, "quick")
+}
+
+func TestReplyToAPathHarmsNothing(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	ann.Say(`{"text": "odd", "reply_to": ".."}`)
+	b := openTab(t, startNode(t, ann).link())
+	b.shows("#log .quote", "not kept here")
+	b.say("mine")
+	b.shows("#log .tick", "✓✓")
+}
+
+func TestMessageStaysInViewIfTheNodeHangsJustAfterSavingIt(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	var hung atomic.Bool
+	b := openTab(t, startNode(t, ann).tunnel(func(r *http.Response) error {
+		if r.Request.Method == http.MethodPost && strings.HasSuffix(r.Request.URL.Path, "/messages") {
+			hung.Store(true)
+		} else if hung.Load() {
+			return errors.New("lost")
+		}
+		return nil
+	}))
+	b.shows("#state", "up to date")
+	b.say("mine")
+	b.shows("#state", "does not answer")
+	b.shows("#unsent p", "")
+	b.shows("#scroller article p", "mine")
+	hung.Store(false)
+	b.shows("#log p", "mine")
+	equal(t, b.texts("#scroller article p"), "mine")
+}
+
+func TestGiveUpDialogClosesWhenNothingIsMissingAnyMore(t *testing.T) {
+	t.Parallel()
+	gap, n := NewGap(t), startNode(t)
+	n.call("POST /v1/join", `{"invite": "`+gap.Invite.String()+`"}`)
+	b := openTab(t, n.link())
+	b.click("#give-up")
+	b.shows("#give-up-dialog h2", "1 missing message")
+	gap.Holder.Restart()
+	b.shows("#log p", LostText)
+	b.shows("dialog", "")
+}
