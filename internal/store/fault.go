@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"io/fs"
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk"
@@ -16,7 +17,12 @@ const (
 )
 
 // Fault returns why a write, a sync or a read has failed, until a probe has found that the disk works again.
-func (s *Store) Fault() error { return cmp.Or(s.fault, s.unread.err) }
+func (s *Store) Fault() error {
+	if errors.Is(s.unread.err, fs.ErrClosed) { // the log is being cut back
+		return s.fault
+	}
+	return cmp.Or(s.fault, s.unread.err)
+}
 
 // Probe tries the disk, if there is a Fault. It reads at once, and has the next commit write.
 func (s *Store) Probe() {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"io"
 	"testing"
 
 	"kestrel.example/skein/internal/store/disk"
@@ -99,5 +100,50 @@ func TestAppReadsNothingPastAMarkThatCannotBeWritten(t *testing.T) {
 	d.SetFull(true)
 	if err := s.Flush(); !errors.Is(err, disk.ErrFull) || s.End() != end {
 		t.Fatalf("the commit gave %v, and the log ends at %v", err, s.End())
+	}
+}
+
+func TestSegmentThatGotNoHeaderIsNoDamage(t *testing.T) {
+	for _, sealed := range []bool{false, true} {
+		for _, content := range [][]byte{nil, make([]byte, 10), make([]byte, 4096)} {
+			var a author
+			d := memdisk.New()
+			s := open(t, d, 1)
+			a.chain(t, s, 3)
+			if must(t, s.rotate()); sealed {
+				must(t, s.Flush())
+			}
+			put(t, d, s.name(2, logSuffix), content) // as a full disk or a power loss leaves it
+			if s = open(t, d, 2); s.shortened || len(s.remnants) > 0 {
+				t.Errorf("%d zeros, after a segment that is sealed: %v, count as damage", len(content), sealed)
+			}
+		}
+	}
+}
+
+func TestBackupKeepsWhatHadNoRoomForARemnant(t *testing.T) {
+	for _, from := range []int64{0, 2 * sector} {
+		var a author
+		d, backup := memdisk.New(), memdisk.New()
+		s := open(t, d, 1)
+		bundles := a.chain(t, s, 20)
+		zero(t, d, s.name(1, logSuffix), from, from+2*sector)
+		d.SetFull(true)
+		images, err := open(t, d, 2).Freeze()
+		must(t, err)
+		for _, m := range images {
+			must(t, m.Visit(d, func(name string, _ int64, content io.Reader) error {
+				data, err := io.ReadAll(content)
+				put(t, backup, name, data)
+				return err
+			}))
+		}
+		s = open(t, backup, 3)
+		for _, b := range bundles[:10] {
+			must(t, s.Mend(b))
+			_ = s.Append(b) // unless it has it
+		}
+		refill(t, s)
+		same(t, "heads", s.Heads(), idsOf(bundles[19:]))
 	}
 }

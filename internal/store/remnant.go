@@ -61,15 +61,18 @@ func (s *Store) copyRemnant(log disk.File, number uint64) error {
 	return err
 }
 
-// keepRemnant keeps a log file that Open could not use, unless its header shows that no commit had covered any of it.
+// keepRemnant keeps a log file that Open could not use, if a commit may have covered a record in it.
 func (s *Store) keepRemnant(number uint64) (kept bool, err error) {
 	name := s.name(number, logSuffix)
 	file, err := s.fs.Open(name)
 	if err != nil {
 		return false, err
 	}
-	mark, headless, err := newWindow(file).logMark(name)
-	if release(file); err != nil || mark[0] == 0 && !headless {
+	w := newWindow(file)
+	mark, headless, err := w.logMark(name)
+	_, first := w.seek(0, w.size)
+	release(file)
+	if err = cmp.Or(err, w.err); err != nil || mark[0] == 0 && (!headless || first == w.size) {
 		return false, err
 	}
 	number = s.remnants.free(number)

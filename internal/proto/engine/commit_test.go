@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"path"
@@ -71,6 +72,10 @@ func TestLogIsCutBackByACommit(t *testing.T) {
 		}
 		if op == memdisk.OpRemove && path.Base(name) == "manifest" {
 			cuts++
+			_, _, err := c.Send(h.now, "", nil, wire.ID{Height: 1})
+			if recovering := new(engine.RecoveryError); !errors.As(err, &recovering) || c.Status().DiskError != nil {
+				t.Errorf("during the cut an answer gives %v, and the disk %v", err, c.Status().DiskError)
+			}
 		}
 		return nil
 	})

@@ -90,8 +90,12 @@ func (c *Channel) noticeReadFault() {
 	}
 }
 
-// unknownAnswer returns the error for an answer to a message that was not found, which a failing disk does not prove absent.
+// unknownAnswer returns the error for an answer to a message that was not found, which a failing disk or a
+// closed store does not prove absent.
 func (c *Channel) unknownAnswer(id wire.ID) error {
+	if c.cutting {
+		return c.checkLosses()
+	}
 	if fault := c.store.ReadFault(); fault != nil {
 		c.noticeReadFault()
 		return fmt.Errorf("%w: cannot look up %v: %w", ErrBusy, id, fault)
