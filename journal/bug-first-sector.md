@@ -10,7 +10,7 @@ read as if its mark were zero. Everything in it then counted as a torn write, an
 
 **Fix.** A lost header now means "unknown", and any part of the file may have been synced.
 
-- A log with no header keeps a remnant, and counts as shortened. So does a later segment.
+- A log with no header and a good record keeps a remnant, and counts as shortened. So does a later segment. At first an empty file did too, [which was wrong](bug-empty-segment-taken-for-damage.md).
 - An outbox with no header is read past its holes. Entries that neither it nor the spare has are counted as lost.
 - A read that fails while the scan looks for records after the damage now fails the start. It used to mean that there were none.
 

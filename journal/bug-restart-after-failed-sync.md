@@ -8,7 +8,7 @@
 The sync had nothing to write, and succeeded.
 
 **Fix.** A start writes all that it keeps past a file's mark again, and then syncs. If the disk has no room even for that, the channel still opens,
-and those bytes are written before any others.
+with a disk error, and those bytes are written before any others, or by the probe.
 
 **Tests.** The simulated disk could not show this: a failed sync left its bytes to the next. `memdisk.DropWrites` now does what Linux does.
 `TestStartAfterAFailedSyncWritesTheBytesAgain` failed before the fix. `TestAgainstTwinWithDroppedWrites` mixes the fault with all others, and passed 2,000 seeds. The case passes.
