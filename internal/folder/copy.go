@@ -42,14 +42,17 @@ func (c *Copy) AddAside(id wire.ChannelID) error {
 }
 
 // AddNode adds the files that belong to no channel, the key last.
-func (c *Copy) AddNode() error { return c.add(nodeFiles...) }
+func (c *Copy) AddNode() error { return errors.Join(c.addFormer(), c.add(nodeFiles...)) }
 
 // addSettings copies a channel's settings, and marks them so that a node which opens the copy knows it for one.
 func (c *Copy) addSettings(id wire.ChannelID) error {
 	name := channelFile(id, settingsExt)
 	settings, _, err := readEither(c.fs, id, store.PeekFile)
-	if err != nil {
+	switch {
+	case lostForGood(err):
 		return c.add(name) // the channel is set aside in the copy too
+	case err != nil:
+		return err
 	}
 	settings.Restored = true
 	data, err := json.Marshal(settings)

@@ -34,6 +34,13 @@ func Open(fsys disk.FS, id wire.ChannelID, options store.Options) (Files, error)
 func open(fsys disk.FS, settings Settings, options store.Options) (Files, error) {
 	id := settings.Secret.Channel()
 	log, err := OpenStore(fsys, &settings, options)
+	if err == nil && settings.needsSalt() {
+		if err = settings.takeSalt(log, options.Salt); err != nil {
+			_ = log.Close() // nothing was written
+		} else {
+			_ = SaveSettings(fsys, settings) // a full disk must not keep the channel shut
+		}
+	}
 	if err != nil {
 		return Files{Settings: settings}, fmt.Errorf("channel %s: %w", id, err)
 	}
@@ -44,10 +51,8 @@ func open(fsys disk.FS, settings Settings, options store.Options) (Files, error)
 // It writes nothing.
 func PeekSettings(fsys disk.FS, id wire.ChannelID) (Settings, error) {
 	settings, _, err := readEither(fsys, id, store.PeekFile)
-	for _, lasting := range []error{fs.ErrNotExist, store.ErrDamaged, store.ErrForeign, store.ErrNewerFormat} {
-		if errors.Is(err, lasting) {
-			return Settings{}, nil
-		}
+	if lostForGood(err) {
+		return Settings{}, nil
 	}
 	return settings, err
 }
@@ -73,7 +78,11 @@ func unjoin(fsys disk.FS, id wire.ChannelID, cause error) error {
 // Join stores a channel's settings, durably, and opens it. Aside says that the folder has files of the channel which
 // could not be opened before.
 func Join(fsys disk.FS, settings Settings, aside bool, options store.Options) (Files, error) {
+	settings.StampSalt = options.Salt
 	err := FinishLeaving(fsys, settings.Secret.Channel())
+	if err == nil {
+		err = settings.resume(fsys, settings.Secret.Channel())
+	}
 	if err == nil && aside {
 		settings, err = reclaim(fsys, settings, options)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"path"
 	"slices"
 	"strings"
@@ -17,6 +18,10 @@ import (
 
 // recoveryWait is how long the library's Send waits for a recovery.
 const recoveryWait = 10 * time.Second
+
+// canvassTime is how long a folder that does not know its last message waits for members that may hold one. One that
+// returns after withinCanvass is in time.
+const canvassTime, withinCanvass = 40 * time.Second, 30 * time.Second
 
 func (p *person) mark() wire.FolderMark { return p.channel.Settings().Mark }
 
@@ -90,8 +95,8 @@ func TestNewMessageWaitsForTheOnlyHolderOfItsAuthorsLast(t *testing.T) {
 	}{
 		"log":             {logFile, 5 * time.Minute},
 		"folder":          {storeFile, 5 * time.Minute},
-		"backup":          {nil, time.Hour},
-		"folder and note": {func(name string) bool { return storeFile(name) || noteFile(name) }, time.Hour},
+		"backup":          {nil, withinCanvass},
+		"folder and note": {func(name string) bool { return storeFile(name) || noteFile(name) }, withinCanvass},
 		"log and note":    {func(name string) bool { return logFile(name) || noteFile(name) }, time.Hour},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -221,31 +226,62 @@ func TestBackupWaitsForARestartingHolderHoweverManyStaleMembersItMeets(t *testin
 	for _, p := range stale {
 		p.restart()
 	}
-	s.throughout(10*time.Minute, "she refuses new messages", alice.isBusy)
+	s.throughout(withinCanvass, "she refuses new messages", alice.isBusy)
 	holder.restart()
 	s.expect(alice.sendWhenFree(2*time.Minute, "key", "pay 5") == first, "the retry gives the first message")
 }
 
-func TestRestoredAuthorWaitsForEachKnownMemberOnceOrUntilItsAppGivesUp(t *testing.T) {
+func TestRestoredAuthorCountsOnlyTheTimeThatItIsLinkedAndAddsItUpAcrossRestarts(t *testing.T) {
 	t.Parallel()
 	for _, givesUp := range []bool{false, true} {
 		s := newStory(t, setting{})
-		alice, bob, carol := s.trio()
+		alice, _, carol := s.trio()
 		alice.say("before the backup")
 		s.wait(time.Minute)
 		backup := alice.archive()
 		carol.kill()
+		s.cut(alice)
 		alice.restore(backup)
-		s.throughout(5*time.Minute, "she waits for Carol", alice.isBusy)
-		bob.kill()
-		alice.kill()
-		alice.restart()
-		if givesUp {
+		s.throughout(5*time.Minute, "she waits while she is alone", alice.isBusy)
+		s.heal()
+		s.within(time.Minute, "she has a neighbour", func() bool { return len(alice.status().Neighbours) > 0 })
+		alice.pause(true)
+		s.wait(5 * time.Minute)
+		alice.pause(false)
+		if s.expect(alice.isBusy(), "a pause does not count"); givesUp {
 			alice.do(func() { s.expect(alice.channel.GiveUp(alice.clock) == nil, "she can give up") })
-		} else {
-			carol.restart()
+			alice.say("at once")
+			continue
 		}
-		alice.sayWhenFree(2*time.Minute, "Bob need not answer twice")
+		runs := 0
+		for ; alice.status().Recovering != ""; runs++ {
+			s.expect(runs < 8, "runs of 15 s add up, although Carol never returns")
+			alice.kill()
+			alice.restart()
+			s.wait(15 * time.Second)
+		}
+		s.expect(runs >= 3, "she has waited for %d runs", runs)
+	}
+}
+
+func TestBackupWaitsForHoldersThatJoinedAfterIt(t *testing.T) {
+	t.Parallel()
+	for seed := range int64(6) {
+		s := newStory(t, setting{seed: seed, noIntroducer: true})
+		alice, sleeper := s.pair()
+		s.wait(time.Minute)
+		backup := alice.archive()
+		sleeper.kill()
+		holder := s.newcomer()
+		holder.invite.Members = []netip.AddrPort{alice.socketAddr()}
+		holder.restart()
+		first := alice.sendWhenFree(0, "key", "pay 5")
+		s.allArrive(time.Minute)
+		alice.kill()
+		s.wait(100 * time.Second)
+		sleeper.restart()
+		alice.restore(backup)
+		s.expect(alice.sendWhenFree(canvassTime+recoveryWait, "key", "pay 5") == first, "seed %d: the retry gives the first message", seed)
 	}
 }
 
@@ -275,10 +311,14 @@ func TestRecoveryDoesNotWaitForAMemberWhosePhoneHasANewID(t *testing.T) {
 		}
 		s.allArrive(time.Minute)
 		s.wait(time.Minute)
-		if seed >= 6 {
-			backup = alice.archive()
+		if seed < 6 {
+			alice.restore(backup)
+			s.wait(canvassTime)
+		} else {
+			alice.kill()
+			alice.lose(func(name string) bool { return storeFile(name) || noteFile(name) })
+			alice.restore(copyOfPhone{alice.disk, newMemory()})
 		}
-		alice.restore(backup)
 		carol.hears(time.Minute, alice.sayWhenFree(30*time.Second, "afterwards"))
 	}
 }
@@ -342,7 +382,7 @@ func TestRecoveryDoesNotWaitForAMemberThatIsBehindButGetsWhatItHasParked(t *test
 		alice.restore(backup)
 		s.wait(2 * time.Second)
 		stuck.pause(false)
-		second := alice.sayWhenFree(30*time.Second, "second")
+		second := alice.sayWhenFree(canvassTime+recoveryWait, "second")
 		bob.hears(time.Minute, first, second)
 		s.expect(slices.Index(bob.log, first) < slices.Index(bob.log, second), "Bob has them in order")
 	}
@@ -356,7 +396,7 @@ func TestCopyThatWasMadeDuringARecoveryRecoversAfresh(t *testing.T) {
 		s.wait(time.Minute)
 		carol.kill()
 		alice.restore(alice.archive())
-		s.throughout(time.Minute, "she has compared with Bob, and waits for Carol", alice.isBusy)
+		s.throughout(withinCanvass, "she has compared with Bob, and waits for Carol", alice.isBusy)
 		copied, mark := alice.backUp(), alice.mark()
 		if byBackup {
 			copied = alice.archive()
@@ -369,7 +409,7 @@ func TestCopyThatWasMadeDuringARecoveryRecoversAfresh(t *testing.T) {
 		bob.kill()
 		alice.restore(copied)
 		carol.restart()
-		s.throughout(5*time.Minute, "she waits for Bob again", alice.isBusy)
+		s.throughout(withinCanvass, "she waits for Bob again", alice.isBusy)
 		bob.restart()
 		s.expect(alice.sendWhenFree(2*time.Minute, "key", "second") == second && alice.mark() != mark, "she has her message back, and a new mark")
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	hedged "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -17,7 +18,8 @@ import (
 type Stamp struct {
 	channel ChannelID
 	author  ed25519.PrivateKey
-	sum     []byte
+	// The nonce is taken from sum.
+	sum, randomness []byte
 }
 
 // NewStamp returns the stamp of an idempotency key in one folder. It takes the first mark that the folder had,
@@ -25,7 +27,19 @@ type Stamp struct {
 func NewStamp(channel ChannelID, author ed25519.PrivateKey, first FolderMark, key string) Stamp {
 	mac := hmac.New(sha256.New, author.Seed())
 	mac.Write(slices.Concat([]byte("skein/2 stamp "), channel[:], first[:], []byte(key)))
-	return Stamp{channel, author, mac.Sum(nil)}
+	sum := mac.Sum(nil)
+	return Stamp{channel, author, sum, sum}
+}
+
+// Salted returns the stamp of the same key in a folder that has a salt, unless that is zero. A mark is short, and all
+// folders of format 1 have the same, so only the salt keeps two folders with one key from sharing their stamps.
+func (s Stamp) Salted(salt uint64) Stamp {
+	if salt != 0 {
+		mac := hmac.New(sha256.New, s.sum)
+		mac.Write(binary.BigEndian.AppendUint64(nil, salt))
+		s.randomness = mac.Sum(nil)
+	}
+	return s
 }
 
 // Nonce returns that of a message with this stamp and that mark.
@@ -40,7 +54,7 @@ func (s Stamp) Solo(mark FolderMark, date uint64, deps []ID, payload []byte) *Bu
 func (s Stamp) IsOn(m *Message) bool { return hmac.Equal(s.sign(m.sum[:]), m.Signature[:]) }
 
 func (s Stamp) sign(sum []byte) []byte {
-	signature, err := hedged.PrivateKey(s.author).Sign(bytes.NewReader(s.sum), sum, &hedged.Options{AddedRandomness: true})
+	signature, err := hedged.PrivateKey(s.author).Sign(bytes.NewReader(s.randomness), sum, &hedged.Options{AddedRandomness: true})
 	if err != nil {
 		panic("wire: " + err.Error()) // only a key of the wrong size fails
 	}

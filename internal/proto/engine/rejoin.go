@@ -1,0 +1,144 @@
+package engine
+
+import (
+	"slices"
+
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/store"
+)
+
+// A member that leaves keeps the heads of its log, which cover all that its app has sent or read. If it joins again it
+// recovers until it has them back. So its next message follows the old ones, and a retry finds its message.
+
+const (
+	// maxFollows bounds the former heads that a message cites besides those of the log.
+	maxFollows = 64
+	// maxFormerHeads bounds those that are waited for. Honest members fold more.
+	maxFormerHeads = 4 * maxHeads
+)
+
+// former returns what the folder keeps when it leaves, or nil if that is nothing new.
+func (c *Channel) former() *folder.Former {
+	former := c.settings.Former()
+	heads, unconfirmed := c.spreadHeads()
+	if len(heads) == 0 && !unconfirmed && !c.settings.Sent && c.Recovering() == "" {
+		return nil
+	}
+	former.KnowsLast = c.Recovering() == "" || c.settings.Recovery.KnowsLast
+	former.Dropped = unconfirmed || former.Dropped && c.Recovering() != ""
+	if c.leavesLastCopy() {
+		former.GoneUnder = max(former.GoneUnder, c.store.Top()+1)
+		heads = nil
+	}
+	former.Follows = highest(maxFollows, heads, c.follows())
+	// What has expired here may have everywhere. It is only cited, as it would be if the member had stayed.
+	expired := func(id wire.ID) bool {
+		return c.store.Lookup(id) == store.Forgotten && slices.Contains(former.Follows, id)
+	}
+	former.Awaited = slices.DeleteFunc(highest(maxFormerHeads, heads, former.Awaited), func(id wire.ID) bool {
+		return expired(id) || c.store.GivenUp(id) && !c.store.Has(id)
+	})
+	return &former
+}
+
+// leavesLastCopy reports whether a departure ends because no member stays. One that declines the log may hold its heads.
+func (c *Channel) leavesLastCopy() bool {
+	stays := func(p *mesh.Peer) bool { return !c.roll.Gone(p.Contact().ID) }
+	return c.settings.Departing && !c.Owes() && !c.roll.Inherited() && !c.unreached() && !slices.ContainsFunc(c.peers(), stays)
+}
+
+// highest returns up to count of the distinct IDs in the lists, ascending.
+func highest(count int, lists ...[]wire.ID) []wire.ID {
+	ids := slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(lists...)), wire.ID.Compare))
+	return ids[max(0, len(ids)-count):]
+}
+
+// spreadHeads returns the heads of the log without the member's unconfirmed messages and the bundles that it made for
+// them. Nobody may have those, and to wait for them could be in vain. It also reports whether there are any such messages.
+func (c *Channel) spreadHeads() (heads []wire.ID, unconfirmed bool) {
+	seen := map[wire.ID]bool{}
+	for open := slices.Clone(c.store.DurableHeads()); len(open) > 0; {
+		id := open[len(open)-1]
+		if open = open[:len(open)-1]; seen[id] {
+			continue
+		}
+		seen[id] = true
+		b, _ := c.outbox.Find(id)
+		if b == nil && c.outbox.Last() != nil {
+			b = c.store.Get(id)
+		}
+		if b == nil || !c.onlyHere(b) {
+			heads = append(heads, id)
+		} else {
+			open = slices.Concat(open, b.Cites, b.Contents.Messages)
+		}
+	}
+	return heads, c.outbox.Last() != nil
+}
+
+// onlyHere reports whether b is an unconfirmed message of this member's, or a bundle that it may have made for one.
+func (c *Channel) onlyHere(b *wire.Bundle) bool {
+	unconfirmed := func(m wire.Message) bool { return c.Unconfirmed(m.ID) != nil }
+	return b.Publisher == c.node.Key() && (len(b.Messages) == 0 || slices.ContainsFunc(b.Messages, unconfirmed))
+}
+
+// follows returns the former heads that a new message must cite, since the log's own do not cover them. One that was
+// given up is cited only if a neighbour's cut shows that members have had it. Otherwise all would wait for it.
+func (c *Channel) follows() []wire.ID {
+	if c.settings.Sent { // its first message has cited them
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(c.settings.Follows), func(id wire.ID) bool {
+		return c.store.Durable(id) || c.store.GivenUp(id) && c.store.Waived().Cut.Top() < id.Height
+	})
+}
+
+// keepFollowing forgets the former heads that fail a test.
+func (c *Channel) keepFollowing(keep func(wire.ID) bool) {
+	follows := slices.DeleteFunc(slices.Clone(c.settings.Follows), func(id wire.ID) bool { return !keep(id) })
+	if len(follows) < len(c.settings.Follows) {
+		c.amend(func(s *Settings) { s.Follows = follows })
+	}
+}
+
+// formerHead reports whether the member waits for id, or cites it, only because it had it before it left.
+func (c *Channel) formerHead(id wire.ID) bool {
+	return c.Recovering() == folder.CauseRejoin && slices.Contains(c.settings.Recovery.Awaited, id) || slices.Contains(c.settings.Follows, id)
+}
+
+// precedesStart takes a former head that a member from now has fetched, if that is part of the history which it skips.
+// The fetch has shown that it can be cited, and the app must not get it.
+func (c *Channel) precedesStart(b *wire.Bundle) bool {
+	if !c.settings.FromNow || b.ID.Height >= c.store.Waived().Start {
+		return false
+	}
+	ids := slices.DeleteFunc(append([]wire.ID{b.ID}, b.Contents.Messages...), func(id wire.ID) bool { return !c.formerHead(id) })
+	if len(ids) == 0 || len(b.Messages) > 0 && !c.store.InSkipped(b) {
+		return false
+	}
+	if !c.store.Waiving() {
+		c.store.Waive(store.Waiver{Before: ids})
+	}
+	c.planUpkeep(statusEvery)
+	return true
+}
+
+// forgoes stops the wait for a former head in place of a waiver that the settings allow, and that no neighbour has a
+// cut for. That history is gone, so heights begin again, and the waiver would mark all the new messages under it late.
+func (c *Channel) forgoes(w store.Waiver) bool {
+	if len(w.Gaps) != 1 || w.Floor > 0 {
+		return false
+	}
+	id := w.Gaps[0]
+	if !c.formerHead(id) || c.graph.Awaits(id) || slices.Contains(c.missing(), id) {
+		return false
+	}
+	c.keepFollowing(func(other wire.ID) bool { return other != id })
+	c.amend(func(s *Settings) {
+		s.Recovery.Awaited = slices.DeleteFunc(slices.Clone(s.Recovery.Awaited), func(other wire.ID) bool { return other == id })
+	})
+	c.planUpkeep(0)
+	return true
+}

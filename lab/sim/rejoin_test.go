@@ -1,0 +1,185 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/store/disk/memdisk"
+)
+
+// quit leaves, and waits until the copy is deleted.
+func (p *person) quit() {
+	p.story.Helper()
+	p.depart()
+	p.story.within(2*time.Minute, "the copy is deleted", p.gone)
+	p.story.wait(time.Second)
+}
+
+// discard is the app's Discard, and returns what that does.
+func (p *person) discard() (err error) {
+	p.story.wait(time.Second)
+	p.do(func() { p.node.Leave(p.clock, storySecret.Channel(), func(failure error) { err = failure }) })
+	p.story.wait(time.Second)
+	return err
+}
+
+// comeBack joins again, with an app that starts from nothing.
+func (p *person) comeBack() {
+	p.story.Helper()
+	p.memory, p.covered = newMemory(), coverage{}
+	p.do(func() { p.story.expect(p.opened() == nil, "phone %d joins again", p.index) })
+}
+
+// hearsInOrder waits until the app has read the messages, and expects them in that order.
+func (p *person) hearsInOrder(limit time.Duration, ids ...wire.ID) {
+	p.story.Helper()
+	p.hears(limit, ids...)
+	got := slices.DeleteFunc(slices.Clone(p.log), func(id wire.ID) bool { return !slices.Contains(ids, id) })
+	p.story.expect(slices.Equal(got, ids), "phone %d has %v, and not %v", p.index, ids, got)
+}
+
+func TestMemberThatJoinsAgainWritesAfterAllThatItSentOrRead(t *testing.T) {
+	t.Parallel()
+	for _, way := range []string{"sent", "read", "discarded", "from now", "backed up", "left twice"} {
+		t.Run(way, func(t *testing.T) {
+			s, ann, bob, cat := trioLessOne(t)
+			author := ann
+			if way == "read" {
+				author = bob
+			}
+			first := author.say("first")
+			s.allArrive(time.Minute)
+			s.wait(time.Minute)
+			if way == "discarded" {
+				s.cut(ann)
+				ann.say("never sent")
+				s.expect(ann.discard() == nil, "she discards the channel")
+				s.heal()
+			} else {
+				ann.quit()
+			}
+			bob.kill()
+			cat.restart()
+			ann.invite.FromNow = way == "from now"
+			if way == "backed up" {
+				backup := ann.archive()
+				ann.restore(copyOfPhone{backup.disk, newMemory()})
+			} else {
+				ann.comeBack()
+			}
+			if way == "left twice" {
+				s.expect(ann.discard() == nil, "she discards the channel")
+				ann.comeBack()
+			}
+			s.throughout(5*time.Minute, "Send is refused while the only holder is away", ann.isBusy)
+			ann.losePower()
+			ann.restart()
+			s.expect(ann.isBusy(), "a restart does not end that")
+			bob.restart()
+			cat.hearsInOrder(time.Minute, first, ann.sayWhenFree(2*time.Minute, "second"))
+		})
+	}
+}
+
+func TestKeysOutlastLeaving(t *testing.T) {
+	s := newStory(t, setting{})
+	ann, bob := s.pair()
+	sent := map[string]wire.ID{}
+	for _, key := range []string{"first", "second", "third"} {
+		sent[key] = ann.sendWhenFree(recoveryWait, key, "pay 5")
+		s.allArrive(time.Minute)
+		ann.quit()
+		s.expect(!strings.Contains(strings.Join(ann.disk.Files(), " "), storySecret.Channel().String()), "no file names the channel")
+		ann.comeBack()
+		for key, id := range sent {
+			s.expect(ann.sendWhenFree(recoveryWait, key, "pay 5") == id, "the retry of %q gives the first message", key)
+		}
+		_, err := ann.send(key, "pay 6")
+		s.expect(errors.Is(err, engine.ErrKeyReused), "another payload is refused: %v", err)
+	}
+	s.expect(len(bob.log) == 3, "Bob has %d messages", len(bob.log))
+}
+
+func TestMemberThatJoinsAgainFromNowFollowsItsOldMessageWithoutGettingIt(t *testing.T) {
+	t.Parallel()
+	for _, later := range []int{1, 600} { // with 600 it is not among the IDs that come with the start
+		s, ann, bob, cat := trioLessOne(t)
+		first := ann.say("first")
+		s.allArrive(time.Minute)
+		ann.quit()
+		for range later {
+			bob.say("news")
+		}
+		ann.invite.FromNow = true
+		ann.comeBack()
+		second := ann.sayWhenFree(recoveryWait, "second")
+		ann.hears(time.Minute, second)
+		bob.hears(time.Minute, second)
+		s.expect(!ann.has(first) && ann.status().Skipped == 0, "the first is neither delivered nor reported")
+		cat.restart()
+		cat.hearsInOrder(time.Minute, first, second)
+	}
+}
+
+func TestWaitOfAMemberThatJoinsAgainEndsIfNobodyKeepsItsHistory(t *testing.T) {
+	t.Parallel()
+	for _, way := range []string{"expired before", "expired since", "all left"} {
+		t.Run(way, func(t *testing.T) {
+			s := newStory(t, setting{})
+			if way != "all left" {
+				s.invite.RetainAge = 2 * time.Minute
+			}
+			ann, bob := s.pair()
+			ann.say("first")
+			ann.say("second")
+			s.allArrive(time.Minute)
+			limit := 3 * searchTime
+			if way == "expired before" {
+				limit = recoveryWait
+				s.wait(10 * time.Minute)
+			}
+			ann.quit()
+			if s.wait(10 * time.Minute); way == "all left" {
+				bob.quit()
+				bob.comeBack()
+			}
+			ann.invite.RetainAge = 0
+			ann.comeBack()
+			id := ann.sayWhenFree(limit, "back")
+			bob.hears(time.Minute, id)
+			s.within(3*searchTime, "it is confirmed", func() bool { return ann.state(id) == engine.StateConfirmed })
+			ann.hears(time.Minute, bob.sayWhenFree(recoveryWait, "welcome"))
+			s.expect(way != "all left" || ann.status().Skipped == 0, "she gives nothing up, so no new message is marked late")
+		})
+	}
+}
+
+func TestLeaveKeepsTheChannelUnlessItCanNoteWhatWasSent(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		s := newStory(t, setting{})
+		ann, _ := s.pair()
+		first := ann.sendWhenFree(0, "key", "pay 5")
+		s.allArrive(time.Minute)
+		s.wait(time.Minute)
+		ann.disk.SetFull(full)
+		ann.sabotage = func(op memdisk.Op, name string) error {
+			if op == memdisk.OpRemove && logFile(name) {
+				defer ann.disk.SetFull(false)
+			}
+			if !full && strings.Contains(name, ".former") {
+				return errors.New("input/output error")
+			}
+			return nil
+		}
+		err := ann.discard()
+		s.expect((err == nil) == full && full != slices.ContainsFunc(ann.disk.Files(), logFile), "only a full disk is no reason to keep it: %v", err)
+		ann.sabotage = nil
+		ann.comeBack()
+		s.expect(ann.sendWhenFree(recoveryWait, "key", "pay 5") == first, "the retry gives the first message")
+	}
+}
