@@ -105,6 +105,7 @@ type Channel struct {
 	Synced        bool           `json:"synced"`
 	Paused        bool           `json:"paused"`
 	Gaps          []string       `json:"gaps"`
+	Unverified    []string       `json:"unverified"`
 	DiskBytes     int64          `json:"disk_bytes"`
 	DiskError     string         `json:"disk_error"`
 	Recovering    string         `json:"recovering"`
@@ -149,7 +150,8 @@ func ChannelOf(c *skein.Channel, s skein.Status) Channel {
 		Outbox: s.Outbox, Stranded: s.Stranded, Recovering: s.Recovering, OutboxLost: s.Counters.OutboxLost,
 		Parked: s.Parked, ParkedMs: s.ParkedFor.Milliseconds(), Heads: s.Heads, Busy: s.Busy, Carrying: s.Carrying,
 		Floor: s.Floor, Skipped: s.Skipped, RetainBytes: bytes, RetainSeconds: int64(age / time.Second),
-		Synced: s.Synced, Paused: s.Paused, Gaps: list(s.Gaps, skein.ID.String), DiskBytes: s.DiskBytes, DiskError: s.DiskError, Shelved: s.Shelved,
+		Unverified: list(s.Unverified, skein.ID.String),
+		Synced:     s.Synced, Paused: s.Paused, Gaps: list(s.Gaps, skein.ID.String), DiskBytes: s.DiskBytes, DiskError: s.DiskError, Shelved: s.Shelved,
 		OtherVersions: list(s.OtherVersions, func(o skein.OtherVersion) OtherVersion { return OtherVersion(o) }),
 		Introducers:   list(s.Introducers, introducerOf),
 		TopAuthors:    list(s.TopAuthors, func(a skein.Author) Author { return Author(a) }),
