@@ -14,7 +14,7 @@ import (
 func init() {
 	far := link.Contact{ID: 7, Reach: link.Public, Addr: netip.MustParseAddrPort("192.0.2.1:7447")}
 	pin("08 ID 01", frame.Query{ID: id, Passed: true}, frame.ReadQuery)
-	pin("08 ID 02", frame.Query{ID: id, Glance: true}, frame.ReadQuery)
+	pin("08 ID 06", frame.Query{ID: id, Glance: true, Pin: true}, frame.ReadQuery)
 	pin("09 ID 02 0304 8a", frame.Receipt{ID: id, From: 2, Mark: wire.FolderMark{3, 4}, Others: 5, Leaving: true}, frame.ReadReceipt)
 	pin("09 ID 02 0304 0b", frame.Receipt{ID: id, From: 2, Mark: wire.FolderMark{3, 4}, Others: 5, Skipped: true}, frame.ReadReceipt)
 	pin("0a ID 05 09 14", frame.Search{ID: id, Reply: true, Stance: frame.Forgot, Flags: frame.SearchWanted | frame.SearchInsists, Life: 2 * time.Second}, frame.ReadSearch)
