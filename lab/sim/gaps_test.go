@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -100,4 +101,47 @@ func TestMemberThatJoinedFromNowAmongNewcomersIsNotBlockedByOldHistory(t *testin
 	s.wait(5 * time.Minute)
 	alice.restart()
 	second.hears(2*time.Minute, alice.say("news"))
+}
+
+func TestMessageThatWaitsForTheCarrierIsNotMissing(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{noLoss: true})
+	people := s.gather(6)
+	s.chatter(40, people...)
+	s.wait(10 * time.Second)
+	rest := except(people, s.soleCarrier(people))
+	author, reader := rest[0], rest[1]
+	s.chatter(40, reader)
+	s.cut(author)
+	s.wait(time.Second)
+	for range 3900 {
+		author.post(strings.Repeat("x", 4000))
+	}
+	s.heal()
+	s.wait(4 * time.Second)
+	reader.do(func() { reader.channel.Sync(reader.clock) })
+	s.wait(36 * time.Second)
+	s.expect(author.status().Outbox > 0, "the backlog is still there")
+	s.expect(every(people, func(p *person) bool { return p.alarms == 0 }), "nobody has called it missing")
+}
+
+// Each newcomer starts from the one before, whose log is empty.
+func TestStartIsPassedOnByAMemberThatHasNoMessage(t *testing.T) {
+	s := newStory(t, setting{})
+	s.invite.RetainAge = 3 * time.Second
+	alice, bob := s.pair()
+	for i := range 20 {
+		bob.hears(time.Minute, alice.say(fmt.Sprint("old news ", i)))
+	}
+	s.wait(time.Minute)
+	s.invite.RetainAge = 0
+	first := s.joinFromNow()
+	alice.kill()
+	bob.kill()
+	s.wait(time.Minute)
+	second := s.joinFromNow()
+	s.expect(second.status().Floor == first.status().Floor, "they have one start")
+	alice.restart()
+	second.hears(20*time.Second, alice.say("news"))
+	s.expect(second.status().Skipped == 0, "it needs no gap for that")
 }

@@ -44,6 +44,10 @@ func (h *History) ChooseStart(now mono.Time) {
 	}
 	tops, empty := h.member.Tops()
 	peers := h.member.Peers()
+	if empty { // a neighbour with no message may still have a start to pass on
+		tops = h.floors()
+		empty = len(tops) == 0
+	}
 	switch {
 	case empty:
 		h.startFrom(now, &Past{})
@@ -55,6 +59,17 @@ func (h *History) ChooseStart(now mono.Time) {
 		h.ceiling = min(tops[len(tops)/2], wire.MaxHeight/4)
 		h.download = NewDownload(now, h.out, peers[h.failures%len(peers)], frame.CutAtMeeting)
 	}
+}
+
+// floors returns the greatest heights under the neighbours' floors, ascending, if any has one.
+func (h *History) floors() (tops []uint64) {
+	for _, p := range h.member.Peers() {
+		tops = append(tops, max(h.neighbours.At(p).floor, 1)-1)
+	}
+	if slices.Sort(tops); len(tops) == 0 || tops[len(tops)-1] == 0 {
+		return nil
+	}
+	return tops
 }
 
 // startFrom takes the end of the download. Past is nil if it failed.
