@@ -34,6 +34,7 @@ func (c *chaos) answers(s *seat) []wire.ID {
 
 // probe sometimes repeats the app's last send, uses its key for another payload, and answers nothing real.
 func (c *chaos) probe(s *seat) {
+	c.retryOld(s)
 	if c == nil || !c.considerate || s.lastSent == nil || c.rng.Float64() >= probeShare {
 		return
 	}
@@ -72,7 +73,7 @@ func (c *chaos) considerGivingUp(s *seat) {
 		held := slices.ContainsFunc(missing, func(id wire.ID) bool { return m.run.heldByAnother(s.room, id, m.index, (*member).holds) })
 		if !held && !m.frozen {
 			m.clock = max(m.clock, m.world.now)
-			m.stepAt = m.clock
+			m.stepAt, s.formerly = m.clock, nil
 			if err := s.channel.GiveUp(m.mono()); err != nil && !m.crashed {
 				m.run.complain(m.host, "give up", err)
 			}

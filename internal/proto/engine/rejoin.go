@@ -19,13 +19,10 @@ const (
 	maxFormerHeads = 4 * maxHeads
 )
 
-// former returns what the folder keeps when it leaves, or nil if that is nothing new.
-func (c *Channel) former() *folder.Former {
+// former returns what the folder keeps when it leaves.
+func (c *Channel) former() folder.Former {
 	former := c.settings.Former()
 	heads, unconfirmed := c.spreadHeads()
-	if len(heads) == 0 && !unconfirmed && !c.settings.Sent && c.Recovering() == "" {
-		return nil
-	}
 	former.KnowsLast = c.Recovering() == "" || c.settings.Recovery.KnowsLast
 	former.Dropped = unconfirmed || former.Dropped && c.Recovering() != ""
 	if c.leavesLastCopy() {
@@ -40,7 +37,7 @@ func (c *Channel) former() *folder.Former {
 	former.Awaited = slices.DeleteFunc(highest(maxFormerHeads, heads, former.Awaited), func(id wire.ID) bool {
 		return expired(id) || c.store.GivenUp(id) && !c.store.Has(id)
 	})
-	return &former
+	return former
 }
 
 // leavesLastCopy reports whether a departure ends because no member stays. One that declines the log may hold its heads.
