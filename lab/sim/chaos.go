@@ -53,6 +53,10 @@ type Chaos struct {
 	// join it again later.
 	Leaves  float64
 	LeaveAt time.Duration
+	// Exodus keeps those that are offline when the sending period ends in the channel, and asleep while the others leave.
+	Exodus bool
+	// Goodbyes makes every app put its node to sleep just before it goes offline, so that its neighbours hear of it.
+	Goodbyes bool
 }
 
 // chaos applies a Chaos to one phone.
@@ -116,6 +120,7 @@ func (c *chaos) prepare(hit plan.Hit) {
 	if c.considerate {
 		m.at(hit.At, func(mono.Time) { c.forewarn(hit.Kind) })
 	}
+	c.planGoodbye(hit)
 	if hit.Kind == scenario.PowerLoss {
 		m.at(hit.At, func(mono.Time) { c.losePower() })
 	}

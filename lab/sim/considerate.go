@@ -17,15 +17,17 @@ func (c *chaos) key(send plan.Send) string {
 }
 
 func (c *chaos) opened() {
-	if c != nil && c.considerate {
-		c.asleep = false
+	if c == nil {
+		return
+	}
+	if c.asleep = false; c.considerate {
 		c.m.node.SetMetered(c.m.mono(), c.metered)
 	}
 }
 
 // conform puts a considerate app's running node to sleep while it is offline.
 func (c *chaos) conform(now mono.Time) {
-	if c == nil || !c.considerate || c.asleep == c.m.run.schedule.Under(c.m.index, scenario.Offline, now) {
+	if c == nil || !c.considerate && !c.Goodbyes || c.asleep == (c.m.run.schedule.Under(c.m.index, scenario.Offline, now) || c.sleepsOn(now)) {
 		return
 	}
 	if c.asleep = !c.asleep; c.asleep {

@@ -23,7 +23,8 @@ func TestTheSuitesSeedsDrawEveryFeature(t *testing.T) {
 			"giving up":      o.Chaos.GivesUp > 0 && hasFault(s, scenario.Wipe), "Sync": o.Chaos.Syncs > 0,
 			"keys and answers": o.Chaos.Considerate > 0, "twins": o.Chaos.Twins, "no carriers": o.NoCarriers, "rot": o.Chaos.Damage > 0,
 			"failing disks": o.Chaos.FailingDisks > 0 && c.RetainShare > 0,
-			"Leave":         o.Chaos.Leaves > 0 && len(s.Channels) == 1, "Leave by all": o.Chaos.Leaves == 1 && len(s.Channels) == 1,
+			"goodbyes":      o.Chaos.Goodbyes && hasFault(s, scenario.Offline), "Leave while one is away": o.Chaos.Exodus,
+			"Leave": o.Chaos.Leaves > 0 && len(s.Channels) == 1, "Leave by all": o.Chaos.Leaves == 1 && len(s.Channels) == 1,
 		} {
 			draws[feature] = append(draws[feature], drawn)
 		}

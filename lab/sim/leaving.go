@@ -35,6 +35,10 @@ func (c *chaos) planAbsence() {
 	s := c.m.run.scenario
 	from := s.Start().Add(c.LeaveAt + time.Duration(c.rng.Float64()*c.rng.Float64()*float64(leaveSpread)))
 	until := from.Add(time.Duration(c.rng.Float64() * c.rng.Float64() * float64(s.End().Add(longestAway).Sub(from))))
+	if c.Exodus {
+		until = until.Add(exodusTime)
+		c.m.at(c.exodusEnds(), func(now mono.Time) { c.m.run.conform(c.m.host, now) })
+	}
 	c.absence = absence{from: from, until: until}
 	c.m.at(from, func(mono.Time) { c.comeOrGo() })
 	c.m.at(until, func(mono.Time) { c.comeOrGo() })
@@ -42,7 +46,7 @@ func (c *chaos) planAbsence() {
 
 // comeOrGo makes the app leave or return if it is time to, and tries until it has.
 func (c *chaos) comeOrGo() {
-	if c == nil || c.absence.until == 0 || c.absence.retrying {
+	if c == nil || c.absence.until == 0 || c.absence.retrying || c.missesExodus() {
 		return
 	}
 	m, s, a := c.m, &c.m.seats[0], &c.absence
@@ -135,7 +139,7 @@ const linkTime = 5 * time.Second
 // what its node holds.
 func (m *member) wasAway(channel wire.ChannelID, now mono.Time) bool {
 	s := m.seat(channel)
-	return s.left || s.returnedAt != 0 && now.Sub(s.returnedAt) < linkTime
+	return m.chaos.sleepsOn(now) || m.chaos.sleepsOn(now.Add(-linkTime)) || s.left || s.returnedAt != 0 && now.Sub(s.returnedAt) < linkTime
 }
 
 // keepsAndStays is keeps for a member that has not left the channel.
