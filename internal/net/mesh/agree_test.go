@@ -102,3 +102,27 @@ func TestAChannelThatAsksForRostersDoesNotHideAHastyNAT(t *testing.T) {
 		}
 	})
 }
+
+// While neighbours keep vanishing, a node checks only those that it has not heard.
+func TestALinkThatOnlyOneEndHasIsMendedThoughAnotherToThatNodeIsLively(t *testing.T) {
+	eachSeed(t, 1, func(_ *testing.T, w *world) {
+		phone, server := w.served(100, link.Hidden)
+		for range 5 {
+			h := w.phone(link.Symmetric)
+			for _, m := range server.members {
+				h.join(m.channel)
+			}
+		}
+		w.run(5 * time.Minute)
+		links := phone.members[0].linkTo(server.members[0].id).remote.links
+		lastNamed := links[phone.node.rounds%len(links)]
+		lost := slices.IndexFunc(phone.members, func(m *member) bool { return m.Group == lastNamed.group })
+		w.forsake(server.members[lost:lost+1], phone)
+		lively := server.members[(lost+1)%len(server.members)]
+		w.within(3*time.Minute, "mended", func() bool {
+			phone.node.churnAt = w.now
+			lively.Send(w.now, lively.linkTo(phone.members[lively.channel].id), []byte("chat"))
+			return linkedBothWays(phone, server)()
+		})
+	})
+}
