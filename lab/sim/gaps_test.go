@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -144,4 +145,36 @@ func TestStartIsPassedOnByAMemberThatHasNoMessage(t *testing.T) {
 	alice.restart()
 	second.hears(20*time.Second, alice.say("news"))
 	s.expect(second.status().Skipped == 0, "it needs no gap for that")
+}
+
+func TestOneAppsGivingUpIsNoConsentForAnother(t *testing.T) {
+	s := newStory(t, setting{noLoss: true})
+	alice, bob := s.pair()
+	s.invite.RetainBytes = storageCap
+	carol, _ := s.pair()
+	question, _, _ := strand(s, alice)
+	s.wait(inFlight)
+	alice.kill()
+	s.within(2*searchTime, "it is missing", func() bool { return bob.missing[question] })
+	bob.giveUpMissing()
+	s.throughout(30*time.Minute, "Carol waits for her own app", func() bool { return carol.status().Skipped == 0 })
+}
+
+// Nothing in the log of the newcomer's only neighbour cites the history.
+func TestNewcomerLearnsOfHistoryFromAMemberThatSkippedItAll(t *testing.T) {
+	s := newStory(t, setting{})
+	s.invite.RetainAge = 3 * time.Second
+	alice, bob := s.pair()
+	last := alice.say("old news")
+	bob.hears(time.Minute, last)
+	s.wait(time.Minute)
+	s.invite.RetainAge = 0
+	s.joinFromNow()
+	alice.kill()
+	bob.kill()
+	carol := s.join()
+	s.within(2*time.Minute, "she is told that there is history", func() bool {
+		status := carol.status()
+		return slices.Contains(status.Gaps, last) || slices.Contains(status.Missing, last)
+	})
 }

@@ -24,7 +24,7 @@ func init() {
 }
 
 func TestMalformedKeepFrames(t *testing.T) {
-	expectRefused(t, map[string]string{"unknown stance": "0a ID 14 00 00", "page past the last": "2c 00 0000000000000002 04 04 02 dead"})
+	expectRefused(t, map[string]string{"unknown stance": "0a ID 18 00 00", "page past the last": "2c 00 0000000000000002 04 04 02 dead"})
 }
 
 func TestLargestKeepFramesFitAPacket(t *testing.T) {

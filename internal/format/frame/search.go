@@ -17,7 +17,7 @@ type Stance uint8
 const (
 	// Unaware says nothing either way.
 	Unaware Stance = iota
-	// Forgot means that the member has had the ID and trimmed it, or has given it up.
+	// Forgot means that the member has had the ID and trimmed it, or has given it up as trimmed history.
 	Forgot
 	// Unsure means that the ID is older than all that the member remembers.
 	Unsure
@@ -25,6 +25,8 @@ const (
 	NeverHad
 	// Insists means that the member is synced, has not had it, and will not go on without it unless its app says so.
 	Insists
+	// Passed means that the member's app has given it up, although nobody seemed to have had it.
+	Passed
 
 	// Stances is how many there are.
 	Stances
@@ -38,7 +40,7 @@ const (
 	SearchWanted SearchFlags = 1 << iota
 	// SearchOffered means that a member holds it, and that members which wait at a higher gap may lack it.
 	SearchOffered
-	// SearchForgot and SearchInsists mean that a member takes that stance.
+	// SearchForgot and SearchInsists mean that a member takes that stance. Passed counts as Forgot.
 	SearchForgot
 	SearchInsists
 	// SearchCrowded means that a member had no room to join, so that the search may not have passed it.

@@ -25,6 +25,10 @@ func wasTrimmed(f Finding, own frame.Stance) bool {
 	if forgot := f.Stances[frame.Forgot]; forgot > 0 {
 		return forgot > f.Stances[frame.Insists]
 	}
+	// One app's word is no consent for others. But nobody is left to wait for it once all neighbours are past it.
+	if passed := f.Stances[frame.Passed]; passed > 0 && f.Stances == [frame.Stances]int{frame.Passed: passed} {
+		return true
+	}
 	// If no neighbour recalls trimming the ID, each member that provably never had it votes against.
 	unsure, against := f.Stances[frame.Unsure], f.Stances[frame.NeverHad]
 	if own == frame.NeverHad {

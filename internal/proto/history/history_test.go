@@ -59,6 +59,8 @@ func (a *actor) Crowded() bool { return a.crowded }
 
 func (a *actor) Synced() bool { return false }
 
+func (a *actor) Passed() []wire.ID { return a.givenUp() }
+
 func (a *actor) Owed(wire.ID) bool { return a.owed }
 
 func (a *actor) HeadsUnder(height uint64) []wire.ID {
@@ -196,6 +198,8 @@ func TestSettingsGiveUpOnlyWhatOthersHaveTrimmed(t *testing.T) {
 		"more trimmed than insist":     {neighbours: stances{frame.Forgot, frame.Forgot, frame.Insists}, givesUp: true},
 		"all have forgotten the ID":    {own: frame.NeverHad, neighbours: stances{frame.Unsure}, givesUp: true},
 		"one word against another":     {neighbours: stances{frame.Forgot, frame.Insists}},
+		"one app has given it up":      {neighbours: stances{frame.Passed, frame.Unaware}},
+		"all have given it up":         {neighbours: stances{frame.Passed, frame.Passed}, givesUp: true},
 		"nobody knows of it":           {neighbours: stances{frame.Unaware, frame.Unaware}},
 		"most never had it":            {own: frame.NeverHad, neighbours: stances{frame.Unsure, frame.NeverHad}},
 		"a neighbour keeps everything": {own: frame.Unsure, neighbours: stances{frame.Unsure, frame.Unsure, frame.Insists}},

@@ -138,3 +138,14 @@ func TestMissingBundleIsWithdrawnOnceItHoldsUpNothing(t *testing.T) {
 	p.same("withdrawn", a.Found, at(5))
 	p.same("dropped with what is parked behind it", a.Dropped, at(5))
 }
+
+func TestNewNeighbourIsAskedForWhatTheAppHasGivenUp(t *testing.T) {
+	p, a := newPlay(t, at(5), frame.Insists)
+	p.decide(a)
+	a.GiveUp(p.now)
+	p.run(time.Hour, nil)
+	p.add(a, frame.Unaware).holds = at(5)
+	if p.run(time.Second, nil); len(a.Offers) != 1 || a.Offers[0] != (history.Offer{From: a.peers[1], ID: at(5)[0]}) {
+		t.Errorf("it fetches %v", a.Offers)
+	}
+}
