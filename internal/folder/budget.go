@@ -17,8 +17,9 @@ import (
 
 // LogLimit returns the most that a channel's log may take, given its share and its own limit, which is 0 for none.
 func LogLimit(s *store.Store, share, own int64) int64 {
-	// The outbox, the keys and the record of trimmed IDs count too, but must not squeeze out all history.
-	share = max(1, share/2, share-(s.Bytes()-s.LogBytes()))
+	// The outbox, the keys and the record of trimmed IDs count too, but must not squeeze out all history. The keys of
+	// short messages take as much room as the log, and go only with it.
+	share = max(1, share/4, share/2-s.KeyBytes(), share-(s.Bytes()-s.LogBytes()))
 	return min(cmp.Or(own, share), share)
 }
 
@@ -49,7 +50,11 @@ func LoadBudget(fsys disk.FS) (bytes int64, err error) {
 	return bytes, nil
 }
 
-// SaveBudget stores it, durably.
-func SaveBudget(fsys disk.FS, bytes int64) error {
-	return store.WriteFile(fsys, budgetFile, strconv.AppendInt(nil, bytes, 10))
+// SaveBudget stores it, durably. On a full disk it borrows the reserve, if there is one: a budget may be what makes room.
+func SaveBudget(fsys disk.FS, reserve store.Reserve, bytes int64) error {
+	save := func() error { return store.WriteFile(fsys, budgetFile, strconv.AppendInt(nil, bytes, 10)) }
+	if err := save(); reserve == nil || !errors.Is(err, disk.ErrFull) {
+		return err
+	}
+	return reserve.Lend(save)
 }

@@ -42,7 +42,14 @@ func (c *Copy) AddAside(id wire.ChannelID) error {
 }
 
 // AddNode adds the files that belong to no channel, the key last.
-func (c *Copy) AddNode() error { return errors.Join(c.addFormer(), c.add(nodeFiles...)) }
+func (c *Copy) AddNode() error {
+	err := errors.Join(c.addFormer(), c.add(nodeFiles...))
+	// The copy's settings are of this version, even if a full disk has kept the folder's key from being renewed.
+	if seed, unread := store.PeekFile(c.fs, keyFile); err == nil && unread == nil {
+		c.images[len(c.images)-1] = store.SmallImage(keyFile, seed)
+	}
+	return err
+}
 
 // addSettings copies a channel's settings, and marks them so that a node which opens the copy knows it for one.
 func (c *Copy) addSettings(id wire.ChannelID) error {

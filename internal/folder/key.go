@@ -37,9 +37,17 @@ func LoadKey(fsys disk.FS, given ed25519.PrivateKey, random io.Reader) (ed25519.
 	if given != nil && !key.Equal(ed25519.NewKeyFromSeed(given.Seed())) {
 		return nil, fmt.Errorf("%w: %v", ErrWrongKey, wire.KeyOf(key))
 	}
-	// A full disk must not stop the node. Each file that it goes on to write has the new version too.
-	_ = store.Renew(fsys, keyFile)
+	_ = RenewKey(fsys) // a full disk must not stop the node, which tries again before it writes anything else
 	return key, nil
+}
+
+// RenewKey makes older versions refuse the folder. That must come before any other write, since an older version sets a
+// channel with newer files aside, and a Join then shelves its unsent messages.
+func RenewKey(fsys disk.FS) error {
+	if err := store.Renew(fsys, keyFile); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 func writeKey(fsys disk.FS, given ed25519.PrivateKey, random io.Reader) (seed []byte, err error) {

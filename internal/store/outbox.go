@@ -74,6 +74,9 @@ func (s *Store) Save(b *wire.Bundle, key string) error {
 	if end := s.active().end; end != s.durable.end {
 		h.kind, h.follows = kindFollows, positionOf(end.last.Index, end.chain) // the chain covers records without entries too
 	}
+	if err := s.holdRoom(); err != nil {
+		return s.failed(err)
+	}
 	if err := s.addEntry(h, b.Raw); err != nil {
 		return s.failed(err)
 	}

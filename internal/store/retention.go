@@ -30,6 +30,8 @@ type Limits struct {
 	// Proven is the index up to which other members have the log. Past it, this node's packed bundles and
 	// unconfirmed messages stay.
 	Proven uint64
+	// Beside, unless zero, is the room for the keys and the record of what was trimmed. Keys of trimmed messages go to meet it.
+	Beside int64
 }
 
 // retention is a store's limits, and what it has learnt in applying them.
@@ -63,6 +65,10 @@ func (s *Store) Retain(l Limits) error {
 		if err := s.rotate(); err != nil {
 			return err
 		}
+	}
+	_ = s.holdRoom() // the next record finds the disk full
+	if s.frozen == 0 && s.commit.keys == nil {
+		s.expireKeys()
 	}
 	s.noteTrimDue()
 	return nil
@@ -103,7 +109,7 @@ func (s *Store) planTrim() *trimJob {
 	total, read := s.sealedBytes(), int64(0)
 	for i, g := range s.segments[:s.sealed] {
 		v := s.trimTarget(g, total)
-		if v.records == 0 || v.records < g.records && i > 0 || read >= trimBytes {
+		if v.records == 0 || v.records < g.records && i > 0 || read >= trimBytes || i > 0 && s.starved() {
 			break
 		}
 		if targets = append(targets, v); v.records < g.records {

@@ -20,7 +20,7 @@ type budget struct {
 // SetBudget bounds the disk that all channels take together. 0 is no limit. The budget holds once it is on disk, and
 // done is then called. After an error the old one stays.
 func (n *Node) SetBudget(now mono.Time, bytes int64, done func(error)) {
-	fsys := n.config.FS
+	fsys, reserve := n.config.FS, n.config.Reserve
 	finish := func(err error) {
 		if err == nil {
 			n.budget = budget{bytes: bytes}
@@ -35,7 +35,7 @@ func (n *Node) SetBudget(now mono.Time, bytes int64, done func(error)) {
 			done(nil)
 			return nil
 		}
-		return &task{run: func() error { return folder.SaveBudget(fsys, bytes) }, finish: finish}
+		return &task{run: func() error { return folder.SaveBudget(fsys, reserve, bytes) }, finish: finish}
 	})
 }
 

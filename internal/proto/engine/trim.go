@@ -20,6 +20,9 @@ type trimming struct {
 	first store.Position
 	// storedAt is when a proof was last put in the settings.
 	storedAt mono.Time
+	// awaited is true while a snapshot waits for what is due. Entries after awaitedEnd then stay, so the wait ends under any load.
+	awaited    bool
+	awaitedEnd uint64
 }
 
 // limited reports whether any limit may come to trim the channel.
@@ -47,8 +50,12 @@ func (c *Channel) trim() {
 		hold.UpTo = 0
 		c.planUpkeep(history.ReadingTime)
 	}
+	if t.awaited {
+		hold.UpTo = min(hold.UpTo, t.awaitedEnd)
+	}
 	c.retryLaterIf(c.store.Retain(store.Limits{
 		Bytes: c.retainBytes(), Age: c.settings.RetainAge, UpTo: hold.UpTo, Keep: hold.Keep, Proven: max(t.Proven(), c.settings.Proven),
+		Beside: c.node.budget.share / 2,
 	}))
 	c.proveLog()
 	if wait, more := t.Wait(end, c.settings.RetainAge); more && c.limited() {

@@ -1,0 +1,102 @@
+// Package reserve holds room back on a disk, for the writes that must come before history can be deleted.
+package reserve
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"kestrel.example/skein/internal/store/disk"
+)
+
+const (
+	fileName = "reserve"
+	// step is the unit in which the file grows.
+	step = 64 << 10
+)
+
+var errLent = fmt.Errorf("%w: old history is being deleted", disk.ErrFull)
+
+// Reserve is a file that is as large as the greatest need of its owners, who take turns with it. Its content
+// means nothing, so it is never synced. It is safe for concurrent use.
+type Reserve struct {
+	fs disk.FS
+
+	mu    sync.Mutex
+	needs map[string]int64
+	// wanted is the greatest of needs, and held how much of that the file is known to have.
+	wanted, held int64
+	lent         bool
+}
+
+// New returns the reserve of a folder. It writes nothing yet.
+func New(fsys disk.FS) *Reserve { return &Reserve{fs: fsys, needs: map[string]int64{}} }
+
+// Hold notes what an owner needs, in whole steps. It fails with disk.ErrFull while the file is short of what any owner
+// needs. The caller must then take no room itself.
+func (r *Reserve) Hold(owner string, bytes int64) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if bytes -= bytes % step; bytes != r.needs[owner] {
+		r.needs[owner] = bytes
+		r.wanted = slices.Max(slices.Collect(maps.Values(r.needs)))
+	}
+	if r.lent {
+		return errLent
+	}
+	return r.fit()
+}
+
+// Lend frees the room while work runs, and then takes back what is left of it.
+func (r *Reserve) Lend(work func() error) error {
+	r.mu.Lock()
+	r.lent, r.held = true, 0
+	_ = r.edit(func(file disk.File) error { return file.Truncate(0) }) // work fails by itself if it has no room
+	r.mu.Unlock()
+	defer func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.lent = false
+		_ = r.fit() // Hold tries again
+	}()
+	return work()
+}
+
+// fit grows the file, or shrinks one that has come to be far too large. Any other fault than a full disk is left for the
+// node's own files to show.
+func (r *Reserve) fit() error {
+	if r.wanted <= r.held && r.held <= 2*r.wanted+step {
+		return nil
+	}
+	err := r.edit(func(file disk.File) (err error) {
+		if r.held > r.wanted {
+			err = file.Truncate(r.wanted)
+		}
+		noise := rand.NewChaCha8([32]byte{}) // a file system that compresses would keep no room for zeros
+		for filler := make([]byte, step); err == nil && file.Size() < r.wanted; {
+			_, _ = noise.Read(filler)
+			err = file.Append(filler, nil)
+		}
+		r.held = min(file.Size(), r.wanted)
+		return err
+	})
+	if errors.Is(err, disk.ErrFull) {
+		return err
+	}
+	return nil
+}
+
+func (r *Reserve) edit(change func(disk.File) error) error {
+	file, err := r.fs.Open(fileName)
+	if errors.Is(err, fs.ErrNotExist) {
+		file, err = r.fs.Create(fileName)
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(change(file), file.Close())
+}

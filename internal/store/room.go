@@ -1,0 +1,67 @@
+package store
+
+import (
+	"errors"
+
+	"kestrel.example/skein/internal/store/disk"
+)
+
+// History can be deleted only once its IDs are on record, and that takes room. So a store takes no new record or message
+// unless that room is held back, and a commit that deletes history from a full disk borrows it.
+
+const (
+	// smallFilesRoom is for the small files that sealing and trimming replace, and for a Reserve's rounding.
+	smallFilesRoom = 128 << 10
+	// entryRoom is what a trimmed entry adds to the ledger and, if its author is new, to the cut.
+	entryRoom = 64
+	// A log with no limit holds back at most one part in idleShare of its size, for a limit that is set once the disk is full.
+	idleShare = 8
+)
+
+// Reserve is room on the disk that a node's stores share.
+type Reserve interface {
+	// Hold notes how much an owner needs. It fails unless that is held back.
+	Hold(owner string, bytes int64) error
+	// Lend frees the room while work runs. It may run on any goroutine.
+	Lend(work func() error) error
+}
+
+// holdRoom fails if the disk is too full to seal a segment and trim it.
+func (s *Store) holdRoom() error {
+	if s.options.Reserve == nil {
+		return nil
+	}
+	// The last sealed segment stands for the size that the next will reach, so that the need does not swing.
+	need := s.segments[0].roomToTrim()
+	for _, g := range s.segments[max(0, s.sealed-1):] {
+		need = max(need, g.roomToTrim())
+	}
+	need += smallFilesRoom + min(s.past.ledgerBytes(), maxRewrite) + s.past.cutBytes()
+	if l := &s.retention.limits; l.Bytes == 0 && l.Age == 0 {
+		need = min(need, s.leastLogBytes()/idleShare)
+	}
+	return s.options.Reserve.Hold(s.dir, need)
+}
+
+func (g *summary) roomToTrim() int64 {
+	return g.bytes() - g.size + entryRoom*int64(g.end.last.Index-g.start.last.Index)
+}
+
+// leastLogBytes is LogBytes for the first few segments, which is all that holdRoom has to tell apart.
+func (s *Store) leastLogBytes() (total int64) {
+	for _, g := range s.segments[:min(len(s.segments), 4*idleShare)] {
+		total += g.size
+	}
+	return total
+}
+
+// starved reports whether a commit that deletes history must borrow the reserve.
+func (s *Store) starved() bool { return s.options.Reserve != nil && errors.Is(s.fault, disk.ErrFull) }
+
+// trimDue reports whether the limits call for a trim, or for sealing a segment so that it can be trimmed.
+func (s *Store) trimDue() bool {
+	if g := s.segments[0]; s.sealed == 0 {
+		return g != s.active() && s.frozen == 0 && s.trimTarget(g, s.sealedBytes()).records > 0
+	}
+	return s.planTrim() != nil
+}
