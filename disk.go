@@ -19,7 +19,7 @@ const backupBuffer = 64 << 10
 
 // SetDiskBudget bounds what all channels take on disk together, to about bytes. Zero means no limit, which
 // is the default. The budget is stored. Over it, the largest channels lose their oldest messages as they
-// would by [Retain], and the small ones lose nothing.
+// would by [Retain], and the small ones lose nothing. Idempotency keys may then go with their messages.
 func (n *Node) SetDiskBudget(bytes int64) error {
 	if bytes < 0 {
 		return errors.New("the disk budget is negative")
@@ -30,7 +30,8 @@ func (n *Node) SetDiskBudget(bytes int64) error {
 // Backup writes the node's folder to w as a tar file, while the node goes on working. Unpacked, it opens
 // like the folder of a node that lost power as the call began, and then recovers what it sent later: see
 // [Status.Recovering]. It holds the node's key and every channel's secret.
-// Retention waits until Backup returns, and so does another Backup. After an error, what was written is not a backup.
+// What retention is due to delete goes first. Retention then waits until Backup returns, and so does another Backup.
+// After an error, what was written is not a backup.
 func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 	var files *lender.Lender
 	select {
@@ -46,7 +47,7 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 		}
 		n.idle <- files
 	}()
-	snapshot, err := n.snapshot(files)
+	snapshot, err := n.snapshot(ctx, files)
 	if err != nil {
 		return fmt.Errorf("back up: %w", err)
 	}
@@ -75,21 +76,32 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 	return nil
 }
 
-func (n *Node) snapshot(files *lender.Lender) (*engine.Snapshot, error) {
-	var snapshot *engine.Snapshot
-	err := n.request(func(now mono.Time, done func(error)) {
-		n.engine.BetweenCommits(now, func() {
-			var err error
-			if snapshot, err = n.engine.Snapshot(); err == nil {
-				snapshot.Borrow(files.Lend)
-			}
-			done(err)
+// snapshot first lets retention do what is due, which backups in a row would otherwise hold off for good.
+func (n *Node) snapshot(ctx context.Context, files *lender.Lender) (*engine.Snapshot, error) {
+	n.step(func(e *engine.Node, now mono.Time) { e.AwaitTidy(now, true) })
+	defer n.step(func(e *engine.Node, now mono.Time) { e.AwaitTidy(now, false) })
+	for ctx.Err() == nil {
+		var snapshot *engine.Snapshot
+		err := n.request(func(now mono.Time, done func(error)) {
+			n.engine.BetweenCommits(now, func() {
+				var err error
+				if n.engine.Tidy() {
+					snapshot, err = n.engine.Snapshot()
+				}
+				if snapshot != nil {
+					snapshot.Borrow(files.Lend)
+				}
+				done(err)
+			})
 		})
-	})
-	if err != nil {
-		return nil, err
+		if err != nil {
+			return nil, err
+		}
+		if snapshot != nil {
+			return snapshot, nil
+		}
 	}
-	return snapshot, nil
+	return nil, ctx.Err()
 }
 
 // contextReader fails once its context has ended.

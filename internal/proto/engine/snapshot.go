@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
 )
 
@@ -10,6 +11,32 @@ import (
 type Snapshot struct {
 	*folder.Copy
 	frozen []*Channel
+}
+
+// AwaitTidy begins or ends a wait for Tidy.
+func (n *Node) AwaitTidy(now mono.Time, waiting bool) {
+	n.now = now
+	for _, c := range n.channels {
+		c.trimming.awaited, c.trimming.awaitedEnd = waiting, c.store.End().Index
+		if c.limited() {
+			c.planUpkeep(0)
+		}
+	}
+	n.settle()
+}
+
+// Tidy reports whether a snapshot would hold no text that is due to be deleted. If not, the next commit works on that.
+// No commit may be running.
+func (n *Node) Tidy() bool {
+	tidy := true
+	for _, c := range n.channels {
+		if !c.cutting && !c.store.Tidy() {
+			tidy = false
+			c.touch()
+		}
+	}
+	n.settle()
+	return tidy
 }
 
 // Snapshot takes a snapshot. It reads only small files. No commit may be running.
