@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""inbox.py runs beside a node in a channel of three. The node is backed up, the third member then leaves the channel properly (or with `off` is switched
-off), and the node is restored. The peer that has everything is in reach. The user writes a draft.
-Right (E12: "each draft is sent once", also after a restore; U5 at c127f9f: a recovery ends 27 s after the comparison): the peer gets the draft within 100 s.
+"""inbox.py runs beside a node in a channel of three. The node is backed up, the third member then leaves the channel,
+and the node is restored. The peer that has everything is in reach. The user writes a draft.
+Right: nobody waits for a member that has left, so the peer gets the draft within 100 s.
 With `control` the third member stays. The checkout is SKEIN_SRC, or the current folder."""
 import os, sys
 sys.dont_write_bytecode = True
@@ -16,12 +16,8 @@ def case(net):
     def leave():
         third.ok("DELETE", "")
         assert until(lambda: not third.ok("GET", "/v1/node")["leaving"], 20)
-    if "before" in sys.argv:
-        leave(), sleep(1)
     net.inside(me.ns, lambda: sh(net.binary, "backup", "--dir", me.dir, me.dir + ".tar"))
-    if "off" in sys.argv:
-        third.kill()
-    elif not sys.argv[2:]:
+    if "control" not in sys.argv:
         leave()
     me.kill(), shutil.rmtree(me.dir), os.mkdir(me.dir), sh("tar", "-xf", me.dir + ".tar", "-C", me.dir), me.start()
     began = now()

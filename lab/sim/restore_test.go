@@ -19,9 +19,8 @@ import (
 // recoveryWait is how long the library's Send waits for a recovery.
 const recoveryWait = 10 * time.Second
 
-// canvassTime is how long a folder that does not know its last message waits for members that may hold one. One that
-// returns after withinCanvass is in time.
-const canvassTime, withinCanvass = 40 * time.Second, 30 * time.Second
+// canvassTime is how long a backup waits for members that it cannot know.
+const canvassTime = 40 * time.Second
 
 func (p *person) mark() wire.FolderMark { return p.channel.Settings().Mark }
 
@@ -95,8 +94,8 @@ func TestNewMessageWaitsForTheOnlyHolderOfItsAuthorsLast(t *testing.T) {
 	}{
 		"log":             {logFile, 5 * time.Minute},
 		"folder":          {storeFile, 5 * time.Minute},
-		"backup":          {nil, withinCanvass},
-		"folder and note": {func(name string) bool { return storeFile(name) || noteFile(name) }, withinCanvass},
+		"backup":          {nil, time.Hour},
+		"folder and note": {func(name string) bool { return storeFile(name) || noteFile(name) }, time.Hour},
 		"log and note":    {func(name string) bool { return logFile(name) || noteFile(name) }, time.Hour},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -226,41 +225,80 @@ func TestBackupWaitsForARestartingHolderHoweverManyStaleMembersItMeets(t *testin
 	for _, p := range stale {
 		p.restart()
 	}
-	s.throughout(withinCanvass, "she refuses new messages", alice.isBusy)
+	s.throughout(10*time.Minute, "she refuses new messages", alice.isBusy)
 	holder.restart()
 	s.expect(alice.sendWhenFree(2*time.Minute, "key", "pay 5") == first, "the retry gives the first message")
 }
 
-func TestRestoredAuthorCountsOnlyTheTimeThatItIsLinkedAndAddsItUpAcrossRestarts(t *testing.T) {
+func TestRestoredAuthorWaitsForEachKnownMemberOnceOrUntilItsAppGivesUp(t *testing.T) {
 	t.Parallel()
 	for _, givesUp := range []bool{false, true} {
 		s := newStory(t, setting{})
-		alice, _, carol := s.trio()
+		alice, bob, carol := s.trio()
 		alice.say("before the backup")
 		s.wait(time.Minute)
 		backup := alice.archive()
 		carol.kill()
-		s.cut(alice)
 		alice.restore(backup)
-		s.throughout(5*time.Minute, "she waits while she is alone", alice.isBusy)
-		s.heal()
-		s.within(time.Minute, "she has a neighbour", func() bool { return len(alice.status().Neighbours) > 0 })
-		alice.pause(true)
-		s.wait(5 * time.Minute)
-		alice.pause(false)
-		if s.expect(alice.isBusy(), "a pause does not count"); givesUp {
+		s.throughout(5*time.Minute, "she waits for Carol", alice.isBusy)
+		bob.kill()
+		alice.kill()
+		alice.restart()
+		if givesUp {
 			alice.do(func() { s.expect(alice.channel.GiveUp(alice.clock) == nil, "she can give up") })
-			alice.say("at once")
-			continue
+		} else {
+			carol.restart()
 		}
-		runs := 0
-		for ; alice.status().Recovering != ""; runs++ {
-			s.expect(runs < 8, "runs of 15 s add up, although Carol never returns")
+		alice.sayWhenFree(2*time.Minute, "Bob need not answer twice")
+	}
+}
+
+func TestBackupCountsOnlyTheTimeThatItIsLinkedAndAddsItUpAcrossRestarts(t *testing.T) {
+	s := newStory(t, setting{})
+	alice, _ := s.pair()
+	alice.say("before the backup")
+	s.wait(time.Minute)
+	backup := alice.archive()
+	s.cut(alice)
+	alice.restore(backup)
+	s.throughout(5*time.Minute, "she waits while she is alone", alice.isBusy)
+	s.heal()
+	s.within(time.Minute, "she has a neighbour", func() bool { return len(alice.status().Neighbours) > 0 })
+	alice.pause(true)
+	s.wait(5 * time.Minute)
+	alice.pause(false)
+	runs := 0
+	for ; alice.status().Recovering != ""; runs++ {
+		s.expect(runs < 8, "runs of 15 s add up")
+		alice.kill()
+		alice.restart()
+		s.wait(15 * time.Second)
+	}
+	s.expect(runs >= 3, "she has waited for %d runs", runs)
+}
+
+func TestRecoveryDoesNotWaitForAMemberThatHasLeftSinceTheCopy(t *testing.T) {
+	t.Parallel()
+	for seed := range int64(8) {
+		s := newStory(t, setting{seed: seed})
+		alice, bob, carol := s.trio()
+		alice.say("before the copy")
+		s.wait(time.Minute)
+		copied := alice.backUp()
+		if seed%2 == 0 {
+			copied = alice.archive()
+		}
+		first := alice.sendWhenFree(0, "key", "pay 5")
+		s.allArrive(time.Minute)
+		if seed >= 4 {
 			alice.kill()
-			alice.restart()
-			s.wait(15 * time.Second)
 		}
-		s.expect(runs >= 3, "she has waited for %d runs", runs)
+		carol.quit()
+		bob.kill()
+		bob.restart()
+		alice.restore(copied)
+		alice.hears(time.Minute, first)
+		alice.sayWhenFree(canvassTime+recoveryWait, "afterwards")
 	}
 }
 
@@ -396,7 +434,7 @@ func TestCopyThatWasMadeDuringARecoveryRecoversAfresh(t *testing.T) {
 		s.wait(time.Minute)
 		carol.kill()
 		alice.restore(alice.archive())
-		s.throughout(withinCanvass, "she has compared with Bob, and waits for Carol", alice.isBusy)
+		s.throughout(time.Minute, "she has compared with Bob, and waits for Carol", alice.isBusy)
 		copied, mark := alice.backUp(), alice.mark()
 		if byBackup {
 			copied = alice.archive()
@@ -409,7 +447,7 @@ func TestCopyThatWasMadeDuringARecoveryRecoversAfresh(t *testing.T) {
 		bob.kill()
 		alice.restore(copied)
 		carol.restart()
-		s.throughout(withinCanvass, "she waits for Bob again", alice.isBusy)
+		s.throughout(5*time.Minute, "she waits for Bob again", alice.isBusy)
 		bob.restart()
 		s.expect(alice.sendWhenFree(2*time.Minute, "key", "second") == second && alice.mark() != mark, "she has her message back, and a new mark")
 	}

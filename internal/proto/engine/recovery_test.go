@@ -53,3 +53,42 @@ func TestMessageThatFormat2BypassedStaysSavedAndHoldsUpNoOther(t *testing.T) {
 		t.Fatalf("the new message is in the log: %v; the status is %+v", c.Holds(next), s)
 	}
 }
+
+// oldFolder opens a folder that joined in format 1, with a log that was written under that salt.
+func oldFolder(t *testing.T, settings folder.Settings, salt uint64, log ...*wire.Bundle) (*hermit, *engine.Channel) {
+	d := memdisk.New()
+	settings.Secret = oldSecret
+	_, err := folder.LoadKey(d, oldKey, nil)
+	must(t, err)
+	s, err := folder.OpenStore(d, &settings, store.Options{Author: wire.KeyOf(oldKey), Salt: salt})
+	must(t, errors.Join(err, folder.SaveSettings(d, settings)))
+	for _, b := range log {
+		must(t, s.Append(b))
+	}
+	must(t, errors.Join(s.Flush(), s.Close()))
+	h, err := tryHermit(t, d, oldKey)
+	must(t, err)
+	return h, h.Channel(oldSecret.Channel())
+}
+
+// The second folder's log has the message that the first has sent under a key since the upgrade.
+func TestFoldersOfFormat1ShareKeysOnlyWithTheirCopies(t *testing.T) {
+	history := wire.NewSolo(oldSecret.Channel(), oldKey, wire.Nonce{9}, nil, nil)
+	for name, c := range map[string]struct {
+		settings folder.Settings
+		salt     uint64 // of the second log; the first has 1
+		copied   bool
+	}{
+		"two devices":               {salt: 2},
+		"a copy":                    {salt: 1, copied: true},
+		"a copy that trims":         {folder.Settings{RetainBytes: 1 << 20}, 2, true},
+		"a backup with another log": {folder.Settings{Membership: folder.Membership{Restored: true}}, 2, true},
+	} {
+		h, first := oldFolder(t, folder.Settings{}, 1, history)
+		sent := first.Unconfirmed(h.say(first, "ok")).Alone()
+		h, second := oldFolder(t, c.settings, c.salt, history, sent)
+		if id, _, err := second.Send(h.now, "ok", []byte("ok")); err != nil || (id == sent.ID) != c.copied {
+			t.Errorf("%s: the key gave %v, and gives %v, %v", name, sent.ID, id, err)
+		}
+	}
+}
