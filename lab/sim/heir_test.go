@@ -2,6 +2,7 @@ package sim
 
 import (
 	"path"
+	"slices"
 	"testing"
 	"time"
 
@@ -274,4 +275,33 @@ func TestMembersThatHaveMovedFarOnStillTakeALeaversBranch(t *testing.T) {
 	cat.hears(2*time.Minute, id)
 	dan.hears(time.Minute, id)
 	s.within(15*time.Minute, "both have gone", func() bool { return ann.gone() && bob.gone() })
+}
+
+// The later messages wait in a file that was set aside, until the member that has the damaged ones is back.
+func TestLeaverHandsOnWhatDamageHasSetAside(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	ann, bob, cat := s.trio()
+	for range 10 {
+		ann.say("early")
+		s.wait(time.Second)
+	}
+	s.allArrive(time.Minute)
+	cat.kill()
+	id := ann.say("last words")
+	s.allArrive(time.Minute)
+	ann.do(func() { ann.node.Leave(ann.clock, storySecret.Channel(), func(error) {}) })
+	s.wait(time.Second)
+	bob.kill()
+	logs := slices.DeleteFunc(bob.disk.Files(), func(name string) bool { return !logFile(name) })
+	for offset := range int64(400) {
+		s.expect(bob.disk.Corrupt(logs[0], 700+offset) == nil, "the log rots")
+	}
+	bob.restart()
+	s.join()
+	s.wait(10 * time.Second)
+	s.leaveInTurn(bob)
+	cat.restart()
+	cat.hears(2*time.Minute, id)
+	s.within(time.Minute, "the leaver has gone", bob.gone)
 }

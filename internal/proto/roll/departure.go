@@ -19,6 +19,8 @@ import (
 const (
 	// A leaver that waits dials the absent members after firstSeek, and then ever more rarely, up to rarestSeek.
 	firstSeek, rarestSeek = 2 * time.Second, 10 * time.Minute
+	// mendingLook is how often a leaver looks whether its log is whole again.
+	mendingLook = time.Second
 	// mostLinks is how many links a leaver looks for while its neighbours decline.
 	mostLinks = 12
 )
@@ -27,7 +29,9 @@ const (
 type Log interface {
 	// Sending reports whether the member has unconfirmed messages.
 	Sending() bool
-	// Heads returns the heads that are on disk, or were.
+	// Mending reports whether the folder may hold bundles that the log cannot show yet, because of damage.
+	Mending() bool
+	// Heads returns the log's heads, trimmed or not.
 	Heads() []wire.ID
 	// Trimmed reports whether id is known to have left the log.
 	Trimmed(id wire.ID) bool
@@ -81,10 +85,8 @@ func (k *Keeper) leaving() bool { return k.Self.Tenure == frame.Left }
 
 // SetLeaving begins a departure afresh, or calls one off.
 func (k *Keeper) SetLeaving(now mono.Time, leaving bool) {
-	k.departure = departure{serial: k.serial, seekAt: now.Add(firstSeek), seekGap: firstSeek}
-	for i := range k.neighbours {
-		k.neighbours[i].heir = nil
-	}
+	k.seekAt, k.seekGap = now.Add(firstSeek), firstSeek
+	k.forgetHeirs()
 	if leaving == k.leaving() {
 		k.Changed(now)
 		return
@@ -104,6 +106,13 @@ func (k *Keeper) SetLeaving(now mono.Time, leaving bool) {
 	k.settle(now)
 }
 
+func (k *Keeper) forgetHeirs() {
+	k.inherited, k.served = 0, nil
+	for i := range k.neighbours {
+		k.neighbours[i].heir = nil
+	}
+}
+
 // Farewell returns the frame for the neighbours of a member that deletes its copy, released or not.
 func (k *Keeper) Farewell() []byte {
 	k.Self.Tenure = frame.Left
@@ -115,17 +124,17 @@ func (k *Keeper) Released() bool {
 	switch {
 	case !k.leaving() || k.member.Sending():
 		return false
-	case k.inherited == k.edition:
+	case k.inherited == k.edition && !k.member.Mending():
 		return true
 	// A neighbour that has not heard would wait for this member for ever, if it left in turn.
 	case slices.ContainsFunc(k.member.Peers(), func(p *mesh.Peer) bool { return k.neighbours.At(p).seen < k.edition }):
 		return false
-	case k.holdsNothing():
+	case !k.member.Mending() && k.holdsNothing():
 		return true
 	}
 	// Confirmed history with nobody on the roll means that the roll was lost, or is a crowd.
 	return len(k.Members) > 0 && !slices.ContainsFunc(k.Members, func(e folder.Enrolled) bool {
-		return !hasLeft(e) && !slices.Contains(k.served, e.ID)
+		return !hasLeft(e) && (k.member.Mending() || !slices.Contains(k.served, e.ID))
 	})
 }
 
@@ -159,6 +168,10 @@ func (k *Keeper) tickDeparture(now mono.Time) {
 	if !k.leaving() {
 		return
 	}
+	if k.member.Mending() { // what the heirs have said is of a shorter log
+		k.forgetHeirs()
+		k.due = now.Add(mendingLook)
+	}
 	if k.seekAt <= now {
 		k.seekGap = min(2*k.seekGap, rarestSeek)
 		k.seekAt = now.Add(k.seekGap)
@@ -176,7 +189,7 @@ func (k *Keeper) tickDeparture(now mono.Time) {
 }
 
 func (k *Keeper) bequeathsTo(p *mesh.Peer) bool {
-	if !k.leaving() || k.member.Sending() || k.inherited == k.edition {
+	if !k.leaving() || k.member.Sending() || k.member.Mending() || k.inherited == k.edition {
 		return false
 	}
 	e, h := k.find(idOf(p)), k.neighbours.At(p).heir
