@@ -21,7 +21,8 @@ type Options struct {
 	// Logger receives the node's log. Nil means none. Secrets and payloads are never logged. It is called from a
 	// goroutine of its own, so one that stalls only loses lines. If it takes level debug at Open, it gets changes of state too.
 	Logger *slog.Logger
-	// OutboxLimit is how many unconfirmed messages a channel holds before Send fails. 0 means the default.
+	// OutboxLimit is how many unconfirmed messages a channel holds before Send fails, besides those that
+	// are stranded. 0 means the default.
 	OutboxLimit int
 	// Key is the node's identity, which a new folder stores. Open fails with [ErrWrongKey] if the folder has
 	// another. Nil means the folder's, or a new one.

@@ -180,7 +180,8 @@ func (c *Channel) Invite() (string, error) {
 // InviteText is Invite, in a form that throws in Swift.
 func (c *Channel) InviteText() (*Text, error) { return boxed(c.Invite()) }
 
-// Leave quits the channel, and deletes this node's copy of it once all that it has sent is confirmed.
+// Leave quits the channel. It deletes this node's copy once all that it has sent is confirmed and a member that
+// stays has the log, and lists the channel as leaving until then. Discard deletes at once.
 func (c *Channel) Leave() error { return coded(c.channel.Leave()) }
 
 // SetIntroducers replaces the channel's introducers, for every member. The list is as for [Node.Create].
