@@ -42,7 +42,7 @@ func (c *Channel) appendToLog(b *wire.Bundle) error {
 		return c.waiveFirst(w)
 	}
 	if b.Contents.Low >= c.store.FetchFrom() {
-		return c.store.Append(b)
+		return c.store.AppendExactly(b)
 	}
 	if w := c.store.WaiverFor(b); len(w.Gaps) > 0 || w.LateUnder > 0 {
 		if err := c.store.ReadFault(); err != nil { // what seems to be lacking may be here
@@ -51,7 +51,7 @@ func (c *Channel) appendToLog(b *wire.Bundle) error {
 		return c.waiveFirst(w)
 	}
 	if !c.store.Old(b) {
-		if err := c.store.Append(b); err != nil {
+		if err := c.store.AppendExactly(b); err != nil {
 			return err
 		}
 	}

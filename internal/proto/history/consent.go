@@ -76,6 +76,7 @@ func (h *History) GiveUp(now mono.Time) {
 func (h *History) giveUp(now mono.Time, gaps []*gap, start bool) {
 	if len(gaps) > 0 {
 		h.passed(now)
+		h.beginAsking(now)
 	}
 	var borrowed []*Past
 	for _, g := range gaps {

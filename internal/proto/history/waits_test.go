@@ -149,3 +149,14 @@ func TestNewNeighbourIsAskedForWhatTheAppHasGivenUp(t *testing.T) {
 		t.Errorf("it fetches %v", a.Offers)
 	}
 }
+
+func TestNeighbourThatGetsWhatTheAppHasGivenUpIsAskedAgain(t *testing.T) {
+	p, a := newPlay(t, at(5), frame.Insists)
+	p.decide(a)
+	a.GiveUp(p.now)
+	p.run(10*time.Second, nil)
+	p.actors[1].holds = at(5)
+	if p.run(10*time.Second, nil); len(a.Offers) == 0 {
+		t.Error("it is not fetched")
+	}
+}
