@@ -18,7 +18,7 @@ const (
 	// maxSilence is the longest time between two records, in seconds, that is believed. Across a longer one the
 	// clock was set, as from 1970 to the present.
 	maxSilence = 10 * 365 * 24 * 60 * 60
-	// settling is how soon after a start a clock that is set back is taken to have been ahead at that start.
+	// settling is how long the clock gets after a reboot to be put right. If it is set back by then, it was ahead.
 	settling = 10 * time.Minute
 )
 
@@ -34,25 +34,46 @@ type clock struct {
 	// bootBase is the base, in Unix seconds, that was last seen in the boot of that name. The file has both too.
 	boot     string
 	bootBase int64
-	// off is how many seconds the first look counted since the last record, which was dated offSince. The steady
-	// clock then read startedAt.
-	off, offSince int64
-	startedAt     time.Duration
+	// off is how many seconds only the wall clock vouches for, until it has settled. They passed after the record
+	// that is dated offSince, and before the first look of this boot, when the steady clock read startedAt seconds.
+	off, offSince, startedAt int64
 }
 
 // append encodes the file. In earlier folders it ends after behind.
 //
-//	behind | boot base | boot
+//	behind | boot base | off | off since | started at | boot
 func (c *clock) append(b []byte) []byte {
-	return append(binary.AppendVarint(binary.AppendVarint(b, c.behind), c.bootBase), c.boot...)
+	for _, field := range c.fields() {
+		b = binary.AppendVarint(b, *field)
+	}
+	return append(b, c.boot...)
+}
+
+func (c *clock) fields() []*int64 {
+	return []*int64{&c.behind, &c.bootBase, &c.off, &c.offSince, &c.startedAt}
 }
 
 func (c *clock) parse(data []byte) {
-	for _, field := range []*int64{&c.behind, &c.bootBase} {
+	for _, field := range c.fields() {
 		value, size := binary.Varint(data)
 		*field, data = value, data[max(0, size):]
 	}
 	c.boot = string(data)
+}
+
+// sinceStart returns the time since the first look of this boot.
+func (s *Store) sinceStart() time.Duration {
+	return s.options.Steady() - time.Duration(s.clock.startedAt)*time.Second
+}
+
+// doubted returns how much of the time since a date must not delete anything yet. A clock is most often wrong just after a
+// reboot, and what it has deleted cannot be given back. The wait is kept to one step of the age limit.
+func (s *Store) doubted(date int64) int64 {
+	c := &s.clock
+	if c.off == 0 || date > c.offSince || s.options.Boot == "" || s.sinceStart() >= min(settling, s.retention.limits.Age/trimSteps) {
+		return 0
+	}
+	return c.off
 }
 
 func (s *Store) now() int64 { return s.nowMilli() / 1000 }
@@ -100,19 +121,22 @@ func (s *Store) noticeClock() error {
 		return err
 	}
 	c.base, c.lookedAt = base, wall.Unix()
-	if boot := s.options.Boot; boot != "" && (boot != c.boot || base.Sub(time.Unix(c.bootBase, 0)).Abs() >= minStep) {
+	// A look may come long after the clock was put right, so the first one past the time still counts.
+	settled := c.off > 0 && s.sinceStart() >= settling
+	if settled {
+		c.off = 0
+	}
+	if boot := s.options.Boot; boot != "" && (settled || boot != c.boot || base.Sub(time.Unix(c.bootBase, 0)).Abs() >= minStep) {
 		c.boot, c.bootBase, c.due, s.maintenanceDue = boot, base.Unix(), true, true
 	}
 	return nil
 }
 
-// clockWasSet moves the dates by step. If that corrects the clock of the start, the records from before the start
+// clockWasSet moves the dates by step. If that corrects a clock that had yet to settle, the records from before the reboot
 // have aged less than it seemed, so theirs move less.
 func (s *Store) clockWasSet(step int64) error {
-	c, excess := &s.clock, int64(0)
-	if step < 0 && s.options.Steady()-c.startedAt < settling {
-		excess = min(-step, c.off)
-	}
+	c := &s.clock
+	excess := max(0, min(-step, c.off))
 	if err := s.moveDates(step); err != nil {
 		return err
 	}
@@ -129,8 +153,11 @@ func (s *Store) clockWasSet(step int64) error {
 // clock gives it. The exceptions are a time that is not to be believed, a clock that has caught up after being set
 // back, and one that was set forward with no reboot.
 func (s *Store) resumeClock(now, base int64) error {
+	c := &s.clock
+	lastStart, sameBoot := c.bootBase+c.startedAt, c.boot != "" && c.boot == s.options.Boot
 	dated := slices.DeleteFunc(slices.Clone(s.segments), func(g *segment) bool { return g.newest == 0 })
 	if len(dated) == 0 {
+		c.off, c.startedAt = 0, now-base
 		return nil
 	}
 	// Earlier versions left the dates as they were, so the same goes for each segment and the next.
@@ -142,14 +169,23 @@ func (s *Store) resumeClock(now, base int64) error {
 	}
 	gap := now - dated[len(dated)-1].newest
 	step = gap - plausibleGap(0, gap)
-	if step == 0 && gap >= s.clock.behind-int64(minStep.Seconds()) {
-		step = min(gap, s.clock.behind)
+	if step == 0 && gap >= c.behind-int64(minStep.Seconds()) {
+		step = min(gap, c.behind)
 	}
-	if forward := min(gap, base-s.clock.bootBase); s.clock.boot != "" && s.clock.boot == s.options.Boot && forward >= int64(minStep.Seconds()) {
+	if forward := min(gap, base-c.bootBase); sameBoot && forward >= int64(minStep.Seconds()) {
 		step = max(step, forward)
 	}
-	s.clock.off, s.clock.offSince, s.clock.startedAt = gap-step, now-gap+step, s.options.Steady()
-	return s.moveDates(step)
+	unsettled := c.off
+	if err := s.clockWasSet(step); err != nil {
+		return err
+	}
+	if sameBoot {
+		c.off = max(0, min(c.off, unsettled+base-c.bootBase))
+		return nil
+	}
+	// Time that two boots agree on is believed, or a machine that is never up for long would keep everything.
+	c.off, c.offSince, c.startedAt = max(0, min(gap-step, now-lastStart)), now-gap+step, now-base
+	return nil
 }
 
 // moveDates moves every date. It closes the active segment, so that no segment spans a setting of the clock.

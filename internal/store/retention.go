@@ -61,7 +61,7 @@ func (s *Store) Retain(l Limits) error {
 	// Only sealed segments are trimmed, so one that has its share of a limit must close even if nothing follows.
 	g := s.active()
 	large := l.Bytes > 0 && total > l.Bytes && g.size >= s.segmentBytes
-	if g.records > 0 && (large || s.expired(g.oldest, l.Age/trimSteps)) {
+	if g.records > 0 && (large || l.Age > 0 && s.now()-g.oldest > int64((l.Age/trimSteps).Seconds())) {
 		if err := s.rotate(); err != nil {
 			return err
 		}
@@ -96,7 +96,7 @@ func (s *Store) sealedBytes() (total int64) {
 
 // expired reports whether there is an age limit, and a date is more than age ago.
 func (s *Store) expired(date int64, age time.Duration) bool {
-	return s.retention.limits.Age > 0 && s.now()-date > int64(age.Seconds())
+	return s.retention.limits.Age > 0 && s.now()-date-s.doubted(date) > int64(age.Seconds())
 }
 
 // planTrim returns the next step towards the limits, or nil: some whole segments, or the front of the oldest.

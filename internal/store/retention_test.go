@@ -182,6 +182,7 @@ func TestAgeLimitSetLaterKeepsAboutThatLong(t *testing.T) {
 		p.now += silence
 		p.limits.Age = 30 * day
 		p.restart()
+		p.wait(settling)
 		for range 45 {
 			p.wantAges(fmt.Sprint("after a silence of ", silence))
 			p.wait(day)
@@ -235,6 +236,7 @@ func TestClockSetWhileTheNodeIsStopped(t *testing.T) {
 		p.hear(1, 10, 0)
 		p.now += 40 * day
 		p.restart()
+		p.wait(settling)
 		p.wantAges(name + ", and then it was off for 40 days")
 	}
 }

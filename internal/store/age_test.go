@@ -1,0 +1,49 @@
+package store
+
+import (
+	"testing"
+	"time"
+)
+
+func TestClockThatIsAheadAfterARebootDeletesNothing(t *testing.T) {
+	for name, meanwhile := range map[string]func(*phone){
+		"put right at once":        func(p *phone) { p.wrong = 0 },
+		"put right after messages": func(p *phone) { p.hear(3, 10, time.Minute); p.wrong = 0 },
+		"noticed late":             func(p *phone) { p.wait(time.Minute); p.wrong, p.now = 0, p.now+time.Hour },
+		"after a restart":          func(p *phone) { p.hear(1, 10, time.Minute); p.reopen(); p.wait(time.Minute); p.wrong = 0 },
+		"between two runs":         func(p *phone) { p.wrong, p.now = 0, p.now+time.Hour; p.reopen() },
+		"between runs, with news":  func(p *phone) { p.hear(2, 10, time.Second); p.wrong, p.now = 0, p.now+time.Hour; p.reopen() },
+		"by the next reboot":       func(p *phone) { p.hear(2, 10, time.Second); p.wrong = 0; p.restart() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPhone(t, Limits{Age: 30 * day})
+			p.hear(20, 10, day)
+			p.wrong = year
+			p.restart()
+			meanwhile(p)
+			for range 45 {
+				p.wait(day)
+				p.wantAges("afterwards")
+			}
+		})
+	}
+}
+
+func TestWhatExpiredWhileTheMachineWasOffGoesOnceTheClockHasSettled(t *testing.T) {
+	for name, then := range map[string]func(*phone){
+		"in one run":       func(p *phone) { p.wait(settling) },
+		"in short runs":    func(p *phone) { p.now += settling / 2; p.reopen(); p.now += settling / 2; p.reopen() },
+		"in short boots":   func(p *phone) { p.now += time.Second; p.restart() },
+		"by a short limit": func(p *phone) { p.limits.Age = time.Minute; p.wait(time.Minute / trimSteps) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPhone(t, Limits{Age: 30 * day})
+			p.hear(5, 10, day)
+			p.now += 40 * day
+			p.restart()
+			if then(p); p.First() != p.End() {
+				t.Fatalf("only %d of 5 entries are gone", p.First().Index)
+			}
+		})
+	}
+}
