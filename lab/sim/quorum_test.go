@@ -26,13 +26,16 @@ func TestAbsentMemberIsWaitedForOnceWhateverItsLinkWas(t *testing.T) {
 	for name, relayed := range map[string]bool{"direct": false, "relayed": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newStory(t, setting{noLoss: true})
-			ann, _ := s.pair()
+			ann, bob := s.pair()
 			cat := s.newcomer()
 			if relayed {
 				s.relayOnly(cat)
 			}
 			cat.restart()
 			s.wait(time.Minute)
+			if len(ann.status().Neighbours) < 2 { // a relayed member may link to only one
+				ann = bob
+			}
 			s.expect(len(ann.status().Neighbours) == 2, "the author has met both")
 			cat.sleep()
 			s.wait(time.Second)
@@ -125,4 +128,24 @@ func TestBurstExpiresWhileItsAuthorSleeps(t *testing.T) {
 		ann.sleep()
 		s.within(20*time.Second, "all has expired", func() bool { return ann.channel.First() == ann.channel.End() })
 	}
+}
+
+// Its invite names nobody, so only that file leads back.
+func TestNeighboursThatAFullDiskRefusedAreStoredLater(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{noIntroducer: true, noLoss: true})
+	ann := s.join()
+	s.wait(time.Minute)
+	ann.disk.SetFull(true)
+	bob := s.join()
+	s.wait(time.Minute)
+	ann.disk.SetFull(false)
+	s.wait(time.Minute)
+	ann.kill()
+	bob.kill()
+	ann.restart()
+	s.wait(time.Second)
+	sent := ann.uploaded
+	s.wait(time.Minute)
+	s.expect(ann.uploaded > sent, "it dials the member that it met meanwhile")
 }

@@ -22,3 +22,10 @@ func (h *chores) next() (step disk.SyncFunc) {
 	}
 	return step
 }
+
+// storeNeighboursAgain follows a failed write. In a quiet channel no change may come to cause another.
+func (c *Channel) storeNeighboursAgain() {
+	c.group.NotStored()
+	c.chores.neighbours, c.upkeep.moved = nil, true
+	c.planUpkeep(firstStore)
+}
