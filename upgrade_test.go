@@ -48,6 +48,8 @@ type oldChannel struct {
 	Gaps    []skein.ID
 	Skipped uint64
 	Laggard skein.ID
+	// Away holds the messages that another member has yet to send.
+	Away []string
 }
 
 // oldFolders is an archive of folders, with what the one named "node" should hold.
@@ -139,6 +141,29 @@ func TestUnsentMessagesUnderTheFloorOfFormat1AreSent(t *testing.T) {
 		if !strings.Contains(strings.Join(entriesOf(theirs), ","), " "+id) {
 			t.Fatalf("the keeper lacks %s", id)
 		}
+	}
+}
+
+func TestMemberThatTrimmedInFormat1GetsWhatWasUnsentThenAndNothingTwice(t *testing.T) {
+	t.Parallel()
+	old := unpackOld(t, "testdata/format1_away.zip")
+	node, _ := old.open(t, "node")
+	keeper, _ := old.open(t, "keeper")
+	author, _ := old.open(t, "author")
+	was := &old.Channels[0]
+	c := was.in(node)
+	end := c.End()
+	nodetest.Must(keeper.Join(c.Invite()))
+	nodetest.Must(author.Join(was.in(keeper).Invite()))
+	var got []string
+	nodetest.Eventually(t, "the author's messages to arrive", func() bool {
+		for _, m := range nodetest.Must(c.After(end, 1000)) {
+			got, end = append(got, m.ID.String()), m.Position
+		}
+		return len(got) >= len(was.Away)
+	})
+	if !slices.Equal(got, was.Away) {
+		t.Fatalf("it got %v", got)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 
+	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/directory"
 	"kestrel.example/skein/internal/store"
@@ -38,6 +39,9 @@ func open(fsys disk.FS, settings Settings, options store.Options) (Files, error)
 		if err = settings.takeSalt(log, options.Salt); err != nil {
 			_ = log.Close() // nothing was written
 		} else {
+			if log.Floor() > 0 {
+				settings.Format1Heads = log.TrimmedHeads(frame.MaxSummaryHeads - 1)
+			}
 			_ = SaveSettings(fsys, settings) // a full disk must not keep the channel shut
 		}
 	}

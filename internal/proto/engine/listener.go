@@ -82,7 +82,8 @@ func (c *Channel) receive(from elect.Route, frames []byte) {
 	for r.Len() > 0 {
 		kind := frame.Kind(r.Byte())
 		taken := peer != nil && !from.Along &&
-			(c.receiveSpreading(kind, peer, &r) || c.receiveFetching(kind, peer, &r) || c.receiveKeeping(kind, peer, &r) || c.receiveMoving(kind, peer, &r))
+			(c.receiveSpreading(kind, peer, &r) || c.receiveFetching(kind, peer, &r) || c.receiveKeeping(kind, peer, &r) || c.receiveMoving(kind, peer, &r) ||
+				c.receiveDoubting(kind, peer, &r))
 		if !taken && !c.receiveCarrying(kind, from, &r) {
 			r.Fail()
 		}

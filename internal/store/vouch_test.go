@@ -1,0 +1,30 @@
+package store
+
+import (
+	"errors"
+	"testing"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk/memdisk"
+)
+
+func TestOnlyAMessageThatCameAfterAllTheHeadsIsVouchedFor(t *testing.T) {
+	var a author
+	s := open(t, memdisk.New(), 1)
+	before := a.solo(1)
+	head, after, late, absent := a.solo(1, before.ID), a.solo(2, before.ID), a.solo(3), a.solo(4)
+	must(t, errors.Join(s.Append(before), s.Append(head), s.Append(after)))
+	s.waivers.add(Waiver{Gaps: []wire.ID{late.ID}})
+	must(t, errors.Join(s.Append(late), s.Flush()))
+	for name, c := range map[string]struct {
+		b, head      *wire.Bundle
+		after, known bool
+	}{
+		"later": {after, head, true, true}, "ancestor": {before, head, false, true}, "the head": {head, head, false, true},
+		"given up": {late, head, false, true}, "unknown head": {after, absent, false, true}, "not here yet": {absent, head, false, false},
+	} {
+		if after, known := s.LoggedAfter(c.b.ID, []wire.ID{c.head.ID}); after != c.after || known != c.known {
+			t.Errorf("%s: after %v, known %v", name, after, known)
+		}
+	}
+}
