@@ -78,6 +78,14 @@ func (s *Store) doubted(date int64) int64 {
 
 func (s *Store) now() int64 { return s.nowMilli() / 1000 }
 
+// checkedNow is the time against which the dates hold. The clock may have been set since the last look.
+func (s *Store) checkedNow() int64 {
+	if s.options.Steady == nil {
+		return s.now()
+	}
+	return s.clock.lookedAt
+}
+
 func (s *Store) nowMilli() int64 {
 	if s.options.Wall == nil {
 		return 0

@@ -3,6 +3,8 @@ package store
 import (
 	"testing"
 	"time"
+
+	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
 func TestClockThatIsAheadAfterARebootDeletesNothing(t *testing.T) {
@@ -46,4 +48,34 @@ func TestWhatExpiredWhileTheMachineWasOffGoesOnceTheClockHasSettled(t *testing.T
 			}
 		})
 	}
+}
+
+func TestCommitThatComesFirstAfterTheClockIsSetDeletesNothing(t *testing.T) {
+	p := newPhone(t, Limits{Age: 30 * day})
+	p.hear(20, 10, day)
+	p.wrong = year
+	must(t, p.Save(p.author.solo(10, p.Heads()...), ""))
+	must(t, p.Flush())
+	p.wantAges("after a send")
+}
+
+func TestAgeLimitSealsNoSegmentThatHasYetToBeCutBack(t *testing.T) {
+	var a author
+	d := memdisk.New()
+	s := open(t, d, 1)
+	bundles := a.chain(t, s, 20)
+	zero(t, d, s.name(1, logSuffix), 2*sector, 4*sector)
+	d.SetFull(true)
+	s = open(t, d, 1e6)
+	d.SetFull(false)
+	_ = s.Retain(Limits{Age: time.Second})
+	s.Probe()
+	must(t, s.Flush())
+	s = open(t, d, 2e6)
+	for _, b := range bundles[:10] {
+		must(t, s.Mend(b))
+		_ = s.Append(b) // unless it has it
+	}
+	refill(t, s)
+	same(t, "heads", s.Heads(), idsOf(bundles[19:]))
 }

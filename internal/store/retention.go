@@ -96,7 +96,7 @@ func (s *Store) sealedBytes() (total int64) {
 
 // expired reports whether there is an age limit, and a date is more than age ago.
 func (s *Store) expired(date int64, age time.Duration) bool {
-	return s.retention.limits.Age > 0 && s.now()-date-s.doubted(date) > int64(age.Seconds())
+	return s.retention.limits.Age > 0 && s.checkedNow()-date-s.doubted(date) > int64(age.Seconds())
 }
 
 // planTrim returns the next step towards the limits, or nil: some whole segments, or the front of the oldest.

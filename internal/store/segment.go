@@ -104,6 +104,9 @@ func (g *segment) add(h *recordHead, body extent, b *wire.Bundle) {
 
 // rotate closes the active segment. The next one has no file until its first record.
 func (s *Store) rotate() error {
+	if s.lost { // sealed short, the segment would hide the whole records after its damage
+		return errLost
+	}
 	g := s.active()
 	// Rolled-back records left at the end of g would hide the next segment from Open, so their removal
 	// must be durable first.
