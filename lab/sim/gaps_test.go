@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"kestrel.example/skein/internal/format/wire"
 )
 
 // outlasted returns a member with a limit that is down, after two others have trimmed what it missed.
@@ -177,4 +179,47 @@ func TestNewcomerLearnsOfHistoryFromAMemberThatSkippedItAll(t *testing.T) {
 		status := carol.status()
 		return slices.Contains(status.Gaps, last) || slices.Contains(status.Missing, last)
 	})
+}
+
+// The others have forgotten the heights of Alice's branch. Walking it from its head takes a round trip for each message.
+func TestLongBranchUnderTheHorizonArrivesBeforeItsHoldersTrimIt(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	s.invite.RetainBytes = storageCap
+	people := s.gather(4)
+	alice, witness, bob := people[0], people[1], people[2]
+	alice.say("hello")
+	s.allArrive(10 * time.Second)
+	s.cut(alice, witness)
+	var branch []wire.ID
+	for range 600 {
+		branch = append(branch, alice.say("the last word"))
+		s.wait(200 * time.Millisecond)
+	}
+	witness.hears(10*time.Second, branch...)
+	forgetIDs(s, bob)
+	s.heal()
+	s.chatter(30, bob)
+	s.within(2*time.Minute, "the sides are linked", func() bool { return len(bob.status().Neighbours) > 1 })
+	bob.hears(20*time.Second, branch...)
+	s.expect(bob.status().Skipped == 0, "Bob has skipped nothing")
+}
+
+func TestLongBranchUnderAStartArrivesQuicklyAndWithoutTheHistoryBesideIt(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	alice, witness, keeper := s.trio()
+	s.cut(alice, witness)
+	var branch []wire.ID
+	for range 600 {
+		branch = append(branch, alice.say("the last word"))
+		keeper.say("old news")
+		keeper.say("old news")
+		s.wait(500 * time.Millisecond)
+	}
+	bob := s.joinFromNow()
+	s.heal()
+	keeper.hears(3*time.Minute, branch...)
+	bob.hears(15*time.Second, branch...)
+	s.expect(len(bob.log) <= len(branch)+10, "of the history Bob has only a few heads, and not %d", len(bob.log)-len(branch))
 }

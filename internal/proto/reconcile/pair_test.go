@@ -52,7 +52,7 @@ func (l *log) Top() uint64 {
 	return l.ids[len(l.ids)-1].Height
 }
 
-func (l *log) Horizon() uint64               { return l.horizon }
+func (l *log) HorizonFor(wire.ID) uint64     { return l.horizon }
 func (l *log) Explained(wire.ID) bool        { return l.explained }
 func (l *log) Known(id wire.ID) bool         { return l.Delivered(id) }
 func (l *log) Full(*mesh.Peer, wire.ID) bool { return l.full }

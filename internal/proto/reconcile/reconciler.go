@@ -27,8 +27,8 @@ type View interface {
 	// Delivered reports whether id is in the log, and Top returns the greatest height there.
 	Delivered(id wire.ID) bool
 	Top() uint64
-	// Horizon returns the height under which the member cannot tell what it has had.
-	Horizon() uint64
+	// HorizonFor returns the height down to which a lead is followed. Under that the member cannot tell what it has had.
+	HorizonFor(lead wire.ID) uint64
 	// Explained reports whether id is being fetched because a neighbour listed it.
 	Explained(id wire.ID) bool
 	// Known reports whether id is held or wanted.
@@ -74,6 +74,8 @@ type session struct {
 	// something new in it, the comparison goes further down.
 	lowest frame.Span
 	span   uint64
+	// bottom is where it stops.
+	bottom uint64
 
 	// due is when the frame that is out times out. If none is, it is when Full is asked again.
 	due             mono.Time
@@ -168,17 +170,17 @@ func (r *Reconciler) begin(now mono.Time) {
 	l := r.links.At(p)
 	id := l.lead
 	l.lead, r.turns = wire.ID{}, slices.Delete(r.turns, next, next+1)
-	lowest := r.view.Horizon()
+	lowest := r.view.HorizonFor(id)
 	if id.Height < lowest || r.view.Delivered(id) || r.view.Explained(id) && (!r.partial || !r.adjoins(p)) {
 		return
 	}
 	r.partial = !r.adjoins(p)
 	anchor := wire.ID{Height: max(min(r.view.Top(), id.Height)+1, lowest)}
-	s := &session{peer: p, began: now, lowest: frame.Span{From: anchor}, span: firstSpan, pages: firstPages}
+	s := &session{peer: p, began: now, lowest: frame.Span{From: anchor}, span: firstSpan, bottom: lowest, pages: firstPages}
 	if anchor.Height <= id.Height {
 		s.pending = []frame.Span{{From: anchor, To: wire.ID{Height: id.Height + 1}}}
 	}
-	s.deepen(firstSpans, lowest)
+	s.deepen(firstSpans)
 	r.session = s
 	r.wasted(now, sessionCost)
 }
@@ -193,11 +195,11 @@ func (r *Reconciler) wasted(now mono.Time, ids int) {
 	}
 }
 
-// deepen adds up to count ranges under the lowest, down to a height.
-func (s *session) deepen(count int, bottom uint64) {
-	for ; count > 0 && s.lowest.From.Height > max(bottom, 1); count-- {
+// deepen adds up to count ranges under the lowest.
+func (s *session) deepen(count int) {
+	for ; count > 0 && s.lowest.From.Height > max(s.bottom, 1); count-- {
 		top := s.lowest.From
-		s.lowest = frame.Span{From: wire.ID{Height: max(top.Height-min(top.Height, s.span), bottom, 1)}, To: top}
+		s.lowest = frame.Span{From: wire.ID{Height: max(top.Height-min(top.Height, s.span), s.bottom, 1)}, To: top}
 		s.pending, s.span = slices.Insert(s.pending, 0, s.lowest), min(4*s.span, widestSpan)
 	}
 }
@@ -247,7 +249,7 @@ func (r *Reconciler) Verdict(now mono.Time, from *mesh.Peer, v frame.Verdict) []
 		first = lacking[0]
 	}
 	if first.Compare(s.lowest.To) < 0 {
-		s.deepen(frame.MaxRanges, r.view.Horizon())
+		s.deepen(frame.MaxRanges)
 	}
 	if v.Serial == r.serial && s.out {
 		s.heard, s.listed = s.heard+1, s.listed+listed
