@@ -35,5 +35,6 @@ Three drawn seeds in ten now have disks that fail reads, open no files or turn r
 **What failed first.** Of 2,300 seeds two failed (simulated). In the one that was traced, a holder restarted on a read-only disk and stayed down, while the judge, which goes by the schedule,
 took it for being in reach. Such a spell now ends a second after a start, and both seeds pass.
 
-**Cost.** A sector that fails for good, and that no neighbour can replace, keeps the fault standing until the operator copies the folder to a sound disk. Meanwhile that channel is not trimmed,
-and other members wait for what it may hold, with no report.
+With retention and such disks forced on in every seed, 1 of 2,500 failed: a member from now had its own message marked late, after its disk had been read-only.
+
+**Cost.** While the fault stands the channel is not trimmed, and other members wait for what it may hold, with no report. At first that could last [for ever](bug-bad-sector-stops-trimming.md).

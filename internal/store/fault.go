@@ -29,7 +29,7 @@ func (s *Store) Probe() {
 	if s.unread.err != nil {
 		s.readAgain()
 	}
-	if s.fault != nil {
+	if s.fault != nil || s.unread.writeOffDue() {
 		s.probeDue, s.maintenanceDue = true, true
 	}
 }
@@ -55,7 +55,12 @@ func (s *Store) planProbe(c *Commit) {
 }
 
 func probe(fsys disk.FS, name string) error {
-	err := writeSynced(fsys, name, func(file disk.File) error { return file.Append(make([]byte, probeBytes), nil) })
+	err := writeSynced(fsys, name, func(file disk.File) error {
+		if err := file.Append(make([]byte, probeBytes), nil); err != nil {
+			return err
+		}
+		return readFull(file, make([]byte, 1), 0)
+	})
 	return errors.Join(err, remove(fsys, name))
 }
 

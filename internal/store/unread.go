@@ -29,7 +29,12 @@ type fileRange struct {
 type unread struct {
 	ranges []fileRange
 	err    error
+	// probes counts those that have failed. blamed is true if the last could open the first range's file, and not read it.
+	probes int
+	blamed bool
 }
+
+func (u *unread) writeOffDue() bool { return u.probes >= writeOffAfter && u.blamed }
 
 // ReadFault returns an ErrUnreadable from the moment that a read fails until Probe has read the same bytes.
 func (s *Store) ReadFault() error { return s.unread.err }
@@ -68,7 +73,8 @@ func (s *Store) readAgain() {
 	s.inspect()
 	u := &s.unread
 	for ; len(u.ranges) > 0; u.ranges = u.ranges[1:] {
-		if err := s.readRange(u.ranges[0]); err != nil && !permanent(err) {
+		if opened, err := s.readRange(u.ranges[0]); err != nil && !permanent(err) {
+			u.probes, u.blamed = u.probes+1, opened && blamesBytes(err)
 			return
 		}
 	}
@@ -84,10 +90,10 @@ func (s *Store) readAgain() {
 	}
 }
 
-func (s *Store) readRange(r fileRange) error {
+func (s *Store) readRange(r fileRange) (opened bool, err error) {
 	file, err := s.fs.Open(s.name(r.file.number, r.file.suffix))
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer release(file)
 	w := newWindow(file)
@@ -95,5 +101,5 @@ func (s *Store) readRange(r fileRange) error {
 	for offset := r.offset; offset < w.size; offset += windowSize {
 		w.at(offset, windowSize)
 	}
-	return w.err
+	return true, w.err
 }

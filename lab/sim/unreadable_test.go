@@ -125,3 +125,14 @@ func TestHungSyncIsADiskFault(t *testing.T) {
 	bob.hears(2*time.Minute, id)
 	s.within(5*time.Second, "the fault ends", func() bool { return bob.status().DiskError == nil && bob.status().Synced })
 }
+
+func TestFileThatNeverReadsIsInTheEndReportedMissing(t *testing.T) {
+	t.Parallel()
+	phone, ids := sealedHistory()
+	s := newStory(t, setting{})
+	keeper := s.keeperOf(phone)
+	keeper.failReads(memdisk.OpRead, "1"+logExt)
+	keeper.stall(false)
+	s.join()
+	s.within(5*time.Minute+2*searchTime, "its first message is missing", func() bool { return slices.Contains(keeper.status().Missing, ids[0]) })
+}

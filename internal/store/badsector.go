@@ -1,0 +1,103 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"strings"
+
+	"kestrel.example/skein/internal/store/disk"
+)
+
+// A bad sector fails every read for good, and a fault that never ended would stop trimming and GiveUp for good. So a file is
+// written off once its reads have failed for minutes on a disk that writes, syncs and reads another. What cannot be read of it
+// then shows as zeros, which is damage like any other. Nothing is overwritten for that, so bytes that come back still count.
+
+const (
+	// writeOffAfter is how many probes in a row a fault must outlast. They come a second apart.
+	writeOffAfter = 300
+	// blockSize is the unit in which the system reads a file.
+	blockSize = 4096
+)
+
+// blamesBytes reports whether the error of a read may be due to the place that was read.
+func blamesBytes(err error) bool {
+	for _, other := range [...]error{io.EOF, disk.ErrTooManyFiles, disk.ErrGone, fs.ErrClosed, fs.ErrPermission} {
+		if errors.Is(err, other) {
+			return false
+		}
+	}
+	return err != nil
+}
+
+// writeOff follows a commit whose probe has worked, when no other goroutine uses the files.
+func (s *Store) writeOff() {
+	u := &s.unread
+	if !u.writeOffDue() {
+		return
+	}
+	key := u.ranges[0].file
+	s.home = writtenOffFS{s.home, s.name(key.number, key.suffix)}
+	s.fs, u.blamed = s.home, false
+	s.closeReadCache()
+	for _, g := range s.segments[s.sealed:] {
+		if g.log.file != nil && key == (fileKey{g.number, logSuffix}) {
+			g.log.file = writtenOffFile{g.log.file}
+		}
+	}
+}
+
+// writtenOffFS is a folder in which one file is written off, also once it has become a remnant.
+type writtenOffFS struct {
+	disk.FS
+	name string
+}
+
+func (w writtenOffFS) Open(name string) (disk.File, error) {
+	file, err := w.FS.Open(name)
+	if err == nil && strings.Replace(name, remnantSuffix, logSuffix, 1) == w.name {
+		file = writtenOffFile{file}
+	}
+	return file, err
+}
+
+type writtenOffFile struct{ disk.File }
+
+// ReadAt gives zeros for each block that cannot be read.
+func (f writtenOffFile) ReadAt(into []byte, offset int64) (n int, err error) {
+	if n, err = f.File.ReadAt(into, offset); !blamesBytes(err) {
+		return n, err
+	}
+	there := int(min(int64(len(into)), max(0, f.Size()-offset)))
+	for n = 0; n < there; {
+		at := offset + int64(n)
+		block := into[n:min(there, n+int(blockSize-at%blockSize))]
+		if _, err := f.File.ReadAt(block, at); blamesBytes(err) {
+			clear(block)
+		} else if err != nil {
+			return n, err
+		}
+		n += len(block)
+	}
+	if n < len(into) {
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+// WriteAt writes whole blocks if it must, since the system reads a block to write a part of it.
+func (f writtenOffFile) WriteAt(data []byte, offset int64) (int, error) {
+	if n, err := f.File.WriteAt(data, offset); !blamesBytes(err) || errors.Is(err, disk.ErrFull) {
+		return n, err
+	}
+	from, end := offset-offset%blockSize, offset+int64(len(data))
+	blocks := make([]byte, max(end, min(f.Size(), (end+blockSize-1)/blockSize*blockSize))-from)
+	if _, err := f.ReadAt(blocks, from); err != nil && !errors.Is(err, io.EOF) {
+		return 0, err
+	}
+	copy(blocks[offset-from:], data)
+	if _, err := f.File.WriteAt(blocks, from); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
