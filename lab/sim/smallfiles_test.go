@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"errors"
+	"path"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/store/disk/memdisk"
+)
+
+// failReads makes reading fail for files with those endings.
+func failReads(exts ...string) func(memdisk.Op, string) error {
+	return func(op memdisk.Op, name string) error {
+		if op == memdisk.OpRead && slices.Contains(exts, path.Ext(name)) {
+			return errors.New("input/output error")
+		}
+		return nil
+	}
+}
+
+func TestUnreadableNoteIsNotTakenForNeverSent(t *testing.T) {
+	s := newStory(t, setting{})
+	alice := s.join()
+	alice.say("first")
+	s.wait(time.Second)
+	alice.kill()
+	alice.disk.SetHook(failReads(".sent"))
+	_, sent := folder.LoadLastSent(alice.disk, storySecret.Channel())
+	s.expect(sent, "the folder may have sent")
+}
+
+func TestBackupFailsWhileTheSettingsCannotBeRead(t *testing.T) {
+	s := newStory(t, setting{})
+	alice := s.join()
+	s.wait(time.Second)
+	fail, reads := failReads(".settings", ".spare"), 0
+	alice.sabotage = func(op memdisk.Op, name string) error {
+		err := fail(op, name)
+		if err != nil {
+			if reads++; reads > 2 { // the error passes
+				return nil
+			}
+		}
+		return err
+	}
+	alice.do(func() {
+		_, err := alice.node.Snapshot()
+		s.expect(err != nil, "there is no backup that does not know itself for one")
+	})
+}
