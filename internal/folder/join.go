@@ -135,16 +135,16 @@ func (s *Settings) AllIntroducers() directory.List {
 
 // NewMembership returns that of a folder that joins for the first time.
 func NewMembership(random *rand.Rand) Membership {
-	return Membership{Mark: newMark(random), Joining: true}
+	return Membership{Mark: newMark(random), MarkIsDated: true, Joining: true}
 }
 
 // DrawMark starts a new chain of messages, for a folder that might otherwise repeat heights of its old one.
 func (m *Membership) DrawMark(random *rand.Rand) {
-	first, last := m.JoinedWith(), m.Mark
-	for m.Mark == last || m.Mark == first {
+	first, last, chain := m.JoinedWith(), m.Mark, m.ChainMark()
+	for m.Mark == last || m.Mark == first || m.Mark == chain {
 		m.Mark = newMark(random)
 	}
-	m.FirstMark = &first
+	m.FirstMark, m.MarkIsDated = &first, true
 }
 
 // newMark never returns zero, which is the mark of format 1.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store"
 )
@@ -30,22 +31,37 @@ func saveUndated(c copyOfPhone) (wire.ID, error) {
 	return b.ID, errors.Join(s.Save(b, ""), s.Flush(), s.Close())
 }
 
+// A folder of an earlier release leaves that release's chain alone, so the message is known for new. Otherwise, as after a
+// second rollback, it is reported.
 func TestUndatedMessageOfARolledBackAuthorIsNeverSkippedInSilence(t *testing.T) {
 	t.Parallel()
-	s := newStory(t, setting{})
-	archive := s.join()
-	s.invite.RetainBytes = storageCap
-	alice, bob := s.pair()
-	alice.say("before the upgrade")
-	s.allArrive(10 * time.Second)
-	old := alice.backUp()
-	forgetIDs(s, alice)
-	id, err := saveUndated(old)
-	s.expect(err == nil, "saving: %v", err)
-	alice.restore(old)
-	s.said[id] = &utterance{text: []byte(undatedText), author: alice.memory, after: slices.Clip(alice.past), sentAt: s.world.now}
-	s.holes.sent(alice.host, 0, id)
-	s.within(3*time.Minute, "the keeper has it, and Bob has it or reports it", func() bool {
-		return archive.channel.Holds(id) && (slices.Contains(bob.log, id) || slices.Contains(bob.status().Gaps, id))
-	})
+	for _, upgraded := range []bool{true, false} {
+		s := newStory(t, setting{})
+		archive, alice := s.pair()
+		s.invite.RetainBytes = storageCap
+		bob := s.join()
+		alice.say("before the upgrade")
+		s.allArrive(10 * time.Second)
+		alice.kill()
+		old := alice.backUp()
+		settings, err := folder.LoadSettings(old.disk, storySecret.Channel())
+		settings.MarkIsDated = !upgraded
+		s.expect(errors.Join(err, folder.SaveSettings(old.disk, settings)) == nil, "the settings cannot be changed")
+		alice.restore(old)
+		for range cut.MaxBursts + 5 { // so many that the first go into her chain's row
+			alice.say("now and then")
+			s.wait(2 * time.Minute)
+		}
+		forgetIDs(s, alice)
+
+		id, err := saveUndated(old)
+		s.expect(err == nil, "saving: %v", err)
+		alice.restore(old)
+		s.said[id] = &utterance{text: []byte(undatedText), author: alice.memory, after: slices.Clip(alice.past), sentAt: s.world.now}
+		s.holes.sent(alice.host, 0, id)
+		s.within(time.Minute, "she knows herself for a copy", func() bool { return alice.status().Recovering != "" })
+		s.within(3*time.Minute, "the keeper has it, and Bob has it or else reports it", func() bool {
+			return archive.channel.Holds(id) && (upgraded && slices.Contains(bob.log, id) || !upgraded && slices.Contains(bob.status().Gaps, id))
+		})
+	}
 }
