@@ -135,7 +135,7 @@ func (h *history) trace(l *life, e event) {
 
 // checkOrder holds a reader's log against every author's record. Of all that the author had got or saved before a
 // send, it follows the message that stands latest in the reader's log, and the new message must stand later still.
-// An entry that is marked late may stand anywhere.
+// A mark frees an entry from that only if the reader was entitled to go without it.
 func (h *history) checkOrder(reader *life) {
 	needed := map[string]int{} // what the log lacks -> the first place of an entry that follows it
 	for _, author := range h.lives {
@@ -147,7 +147,7 @@ func (h *history) checkOrder(reader *life) {
 				place, ok := reader.place[e.ID]
 				if !ok && !h.excused(reader, e.ID) {
 					absent = append(absent, e.ID)
-				} else if ok && place > latest && !reader.log[place].Late {
+				} else if ok && place > latest && !h.mayComeLate(reader, place) {
 					latest, latestID = place, e.ID
 				}
 			case tried:
@@ -171,6 +171,12 @@ func (h *history) checkOrder(reader *life) {
 	h.checkAbsent(reader, needed)
 }
 
+// mayComeLate reports whether an entry is marked, and is one that the life or an older release may have passed over.
+func (h *history) mayComeLate(l *life, place int) bool {
+	e := l.log[place]
+	return e.Late && (h.excused(l, e.ID) || l.olderEnd > 0 || l.mayHaveGapBefore(place))
+}
+
 // checkAbsent faults an entry that follows more absent messages than had been trimmed unread before it.
 func (h *history) checkAbsent(reader *life, needed map[string]int) {
 	maps.DeleteFunc(needed, func(id string, place int) bool {
@@ -186,12 +192,14 @@ func (h *history) checkAbsent(reader *life, needed map[string]int) {
 	}
 }
 
-// checkMarks faults a late mark in a life that neither joined from now nor gave anything up, and a gap that names
-// a message which the life got unmarked, or chose to skip and could have looked at.
+// checkMarks faults a late mark in a life that gave nothing up. One that joined from now may mark history, and anything
+// once some member has had a gap, since it inherits that doubt. It also faults a gap that names a message which
+// the life got unmarked, or chose to skip and could have looked at.
 func (h *history) checkMarks(l *life) {
 	gaps := only(l.events, gap)
+	doubts := slices.ContainsFunc(h.lives, func(other *life) bool { return len(other.gaps) > 0 || other.olderEnd > 0 })
 	for place, e := range l.log {
-		if e.Late && !l.fromNow && len(gaps) == 0 && !l.endedSoonAfter(place) {
+		if e.Late && len(gaps) == 0 && (!l.fromNow || !doubts && !h.excused(l, e.ID)) && !l.endedSoonAfter(place) {
 			h.find(causalOrder, "%v got %s marked late, though it gave nothing up", l, e.ID)
 		}
 	}
@@ -304,9 +312,7 @@ func (h *history) checkGaps(l *life) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(h.byID)) {
 		s := h.byID[id]
-		first := slices.IndexFunc(gaps, func(e event) bool {
-			return slices.ContainsFunc(e.IDs, func(top string) bool { return heightOf(id) <= heightOf(top) })
-		})
+		first := slices.IndexFunc(gaps, func(e event) bool { return h.liesUnder(id, e) })
 		_, has := l.place[id]
 		if has || first < 0 || l.fromNow && s.try.At < l.began || l.unread() > 0 && !slices.Contains(gaps[first].IDs, id) {
 			continue

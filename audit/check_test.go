@@ -377,6 +377,30 @@ var plants = []struct {
 		s.end(c, status{Floor: 1})
 	}},
 	{"marked with nothing given up", causalOrder, func(s *story) { s.send(a, "a1"); s.get(a, "a1"); s.get(b, "a1"); s.getLate(c, "a1") }},
+	{"written after a gap, no higher, and never delivered", keepsSaved, func(s *story) {
+		s.add(c, event{Kind: born, Author: "2", Trims: true})
+		s.cutOff(c, func() { s.add(c, event{Kind: gap, IDs: []string{"b0"}}) })
+		s.send(a, "a1")
+		s.get(a, "a1")
+		s.get(b, "a1")
+	}},
+	{"marked and out of order, though no gap stands for it", causalOrder, func(s *story) {
+		s.add(c, event{Kind: born, Author: "2", Trims: true})
+		s.cutOff(c, func() { s.add(c, event{Kind: gap, IDs: []string{"b0"}}) })
+		s.send(a, "a1", "a2")
+		s.get(a, "a1", "a2")
+		s.get(b, "a1", "a2")
+		s.get(c, "a2")
+		s.getLate(c, "a1")
+	}},
+	{"marked by a member from now, though written after its start", causalOrder, func(s *story) {
+		s.add(c, event{Kind: born, Author: "2", FromNow: true})
+		s.add(c, event{Kind: began})
+		s.send(a, "a1")
+		s.get(a, "a1")
+		s.get(b, "a1")
+		s.getLate(c, "a1")
+	}},
 	{"again, marked", atMostOnce, func(s *story) {
 		s.add(c, event{Kind: born, Author: "2", FromNow: true})
 		s.get(c, "b0")

@@ -16,9 +16,9 @@ type life struct {
 	author         string
 	last, fromNow  bool
 	trims          bool
-	floor          uint64 // in its last status
-	gapsBelow      uint64 // above the greatest height that it reported as given up
-	began          int64  // when it had surely chosen its start, or 0
+	floor          uint64  // in its last status
+	gaps           []event // its reports of what it gave up
+	began          int64   // when it had surely chosen its start, or 0
 	events         []event
 	log            []event        // the got events
 	keeps          []event        // the keeps events
@@ -61,9 +61,7 @@ func splitLives(member int, record []event) (lives []*life) {
 		case began:
 			l.began = cmp.Or(l.began, e.At)
 		case gap:
-			for _, id := range e.IDs {
-				l.gapsBelow = max(l.gapsBelow, heightOf(id)+1)
-			}
+			l.gaps = append(l.gaps, e)
 		case ended:
 			l.floor = e.Status.Floor
 		case backedUp:
@@ -88,7 +86,7 @@ func (l *life) inherit(before *life) {
 	if !l.trims || before.backup == 0 {
 		return
 	}
-	l.log, l.gapsBelow = slices.Clone(before.log[:before.backupLog]), before.gapsBelow
+	l.log, l.gaps = slices.Clone(before.log[:before.backupLog]), slices.Clone(before.gaps)
 	if n := len(l.log); n > 0 && before.olderEnd > 0 {
 		l.olderEnd = max(l.olderEnd, min(before.olderEnd, heightOf(l.log[n-1].Position)))
 	}
@@ -184,7 +182,17 @@ func (s *send) content() content { return content{s.life.author, s.try.Sum} }
 // history to one that joined from now. That it is not if the life wrote it, or had begun when it was written.
 func (h *history) excused(l *life, id string) bool {
 	s := h.byID[id]
-	return h.dropped[id] || l.passedOver[id] || heightOf(id) < l.gapsBelow || l.fromNow && s != nil && s.life != l && (l.began == 0 || s.try.At < l.began)
+	return h.dropped[id] || l.passedOver[id] || slices.ContainsFunc(l.gaps, func(e event) bool { return h.liesUnder(id, e) }) ||
+		l.fromNow && s != nil && s.life != l && (l.began == 0 || s.try.At < l.began)
+}
+
+// liesUnder reports whether a gap can stand for a message. The API does not show what a lost message follows, but that
+// is no higher, and was written before the report. What an author who was behind writes afterwards is still owed.
+func (h *history) liesUnder(id string, gap event) bool {
+	if s := h.byID[id]; s != nil && s.try.At > gap.At {
+		return slices.Contains(gap.IDs, id)
+	}
+	return slices.ContainsFunc(gap.IDs, func(top string) bool { return heightOf(id) <= heightOf(top) })
 }
 
 // isOlder reports whether an older release wrote an entry. With a short memory, those skipped messages unreported.
