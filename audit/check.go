@@ -272,7 +272,7 @@ func (h *history) checkCuts(l *life) {
 		if !cut.Cut {
 			continue
 		}
-		inside := slices.Contains(cut.Members, l.member)
+		inside, askingSince := slices.Contains(cut.Members, l.member), h.askingSince(l, cut.At)
 		for _, e := range events {
 			switch s := h.byID[e.ID]; {
 			case s == nil || s.try.At < cut.At || e.At > cut.Until:
@@ -280,11 +280,23 @@ func (h *history) checkCuts(l *life) {
 				h.find(fairTest, "%s crossed a partition to %v", e.ID, l)
 			case e.Kind == confirmed && inside && len(cut.Members) == 1:
 				h.find(exactAck, "%v called %s confirmed while it was cut off", l, e.ID)
-			case e.Kind == confirmed && inside && len(cut.Members) <= quorum && cut.Linked && e.At-cut.At < dialling.Microseconds():
+			case e.Kind == confirmed && inside && len(cut.Members) <= quorum && cut.Linked && e.At-askingSince < dialling.Microseconds():
 				h.find(exactAck, "%v called %s confirmed by %d others, %d ms after it lost the rest", l, e.ID, len(cut.Members)-1, (e.At-cut.At)/1000)
 			}
 		}
 	}
+}
+
+// askingSince returns from when on a life that is cut off at a time may have asked for receipts in vain. That is
+// earlier if the cut came while a message was waiting for them.
+func (h *history) askingSince(l *life, cutAt int64) int64 {
+	since := cutAt
+	for _, e := range only(l.events, confirmed) {
+		if s := h.byID[e.ID]; s != nil && e.At > cutAt {
+			since = min(since, s.try.At)
+		}
+	}
+	return since
 }
 
 // checkMissing faults a report if a member had long held the message, and neither of the two had been disturbed.

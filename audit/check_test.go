@@ -214,6 +214,12 @@ func TestAllowedHistoriesPass(t *testing.T) {
 		},
 		"missing after its holder has trimmed it": func(s *story) { s.missingWhileATrimmerStartsAt("3.c1") },
 		"confirmed by one, after long dialling":   func(s *story) { s.confirmedByOne(dialling) },
+		"confirmed by one, after asking since before the cut": func(s *story) {
+			s.send(a, "a9")
+			s.allGet("a9")
+			s.confirmedByOne(dialling / 2)
+			s.add(a, event{Kind: confirmed, ID: "a9"})
+		},
 		"missing while the holder is cut off": func(s *story) {
 			s.cutOff(a, func() {
 				s.send(a, "a1")
