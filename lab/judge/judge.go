@@ -39,6 +39,11 @@ type Options struct {
 	// Slack is how far two phones' records may be out of step. It is granted where a confirmation or a
 	// declaration of missing is checked against another phone's record, and nowhere else.
 	Slack time.Duration
+	// FaultMemory, unless zero, replaces plan.FaultMemory in judging a declaration of missing.
+	FaultMemory time.Duration
+	// Traced says that the driver knows what every message follows, and has recorded a waiver for each that waits for a
+	// missing one. Then following a destroyed message is no excuse by itself.
+	Traced bool
 }
 
 // Logs returns a node's whole log. It is called from many goroutines, and once for each round.

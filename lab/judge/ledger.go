@@ -39,7 +39,7 @@ func (x *Examiner) newLedger(channel int) *ledger {
 	c := &ledger{channelFacts: x.facts.Channels[channel], messages: spec.Messages(), backlog: spec.Backlog}
 	c.rank()
 	c.tracePasts()
-	c.excuse()
+	c.excuse(x.options.Traced)
 	c.attempted, c.owed = c.attempted.empty(c.messages), c.owed.empty(c.messages)
 	for seq := range uint32(c.backlog) {
 		if !c.excused.has(seq) {
@@ -60,14 +60,14 @@ func (x *Examiner) newLedger(channel int) *ledger {
 	return c
 }
 
-// excuse finds the messages of which no copy is left, and those that depend on one. An app forgets only
-// when its disk is destroyed, so a message that no remaining app or disk has was destroyed by a fault.
-func (c *ledger) excuse() {
+// excuse finds the messages of which no copy is left and, unless the run is traced, those that depend on one.
+// An app forgets only when its disk is destroyed, so a message that no remaining app or disk has was destroyed by a fault.
+func (c *ledger) excuse(traced bool) {
 	c.excused = c.excused.empty(c.messages)
 	destroyed := false
 	for seq := range uint32(c.backlog) {
 		// The backlog is a chain, so all that follows a destroyed message depends on it.
-		if destroyed = destroyed || !c.Holdings[seq].survives && !c.Holdings[c.messages].survives; destroyed {
+		if destroyed = destroyed && !traced || !c.Holdings[seq].survives && !c.Holdings[c.messages].survives; destroyed {
 			c.excused.add(seq)
 		}
 	}
@@ -78,7 +78,7 @@ func (c *ledger) excuse() {
 			destroyed = true
 		}
 	}
-	for destroyed {
+	for destroyed && !traced {
 		destroyed = c.excuseDependents()
 	}
 }

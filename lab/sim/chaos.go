@@ -45,7 +45,7 @@ type Chaos struct {
 	// Syncs is how many times each app calls Sync, each at a random time.
 	Syncs int
 	// FaultMemory, unless zero, is a shorter time than the scenario format's for which a fault excuses a member from
-	// finding a holder before it gives up.
+	// finding a holder before it gives up, or calls a message missing.
 	FaultMemory time.Duration
 	// Twins gives the second phone the first one's key.
 	Twins bool

@@ -44,12 +44,12 @@ func (c *chaos) probe(s *seat) {
 	_, _, reused := s.channel.Send(m.mono(), key, last.Payload[1:])
 	_, _, unknown := s.channel.Send(m.mono(), "", nil, wire.ID{Height: last.id.Height})
 	switch {
-	case m.crashed || c.spell.explains(replayed, reused, unknown):
-	case replayed != nil || id != last.id || !saved:
+	case m.crashed:
+	case !c.spell.explains(replayed) && (replayed != nil || id != last.id || !saved):
 		panic(fmt.Sprintf("key %s gave %v, and now gives %v, saved %v, %v", key, last.id, id, saved, replayed))
-	case !errors.Is(reused, engine.ErrKeyReused):
+	case !c.spell.explains(reused) && !errors.Is(reused, engine.ErrKeyReused):
 		panic(fmt.Sprintf("key %s with another payload: %v", key, reused))
-	case !errors.Is(unknown, engine.ErrUnknownAnswer):
+	case !c.spell.explains(unknown) && !errors.Is(unknown, engine.ErrUnknownAnswer):
 		panic(fmt.Sprintf("an answer to a message that does not exist: %v", unknown))
 	}
 }
@@ -91,6 +91,8 @@ func (c *chaos) considerGivingUp(s *seat) {
 type syncing struct {
 	ticket engine.Ticket
 	at     mono.Time
+	// linked lists the neighbours at the call.
+	linked []int
 	// had is what each member's app had read at the call. It counts only while the app's own set is still the one in reads.
 	had, reads map[int]*bitset
 }
@@ -105,7 +107,7 @@ func (c *chaos) sync() {
 	if s.left {
 		return
 	}
-	call := &syncing{at: m.clock, ticket: s.channel.Sync(m.mono()), had: map[int]*bitset{}, reads: map[int]*bitset{}}
+	call := &syncing{at: m.clock, linked: m.neighbours(s), ticket: s.channel.Sync(m.mono()), had: map[int]*bitset{}, reads: map[int]*bitset{}}
 	s.syncing = append(s.syncing, call)
 	m.world.later(m.host, func() error { // no question can have reached anyone by then
 		for _, phone := range s.members {
@@ -120,7 +122,7 @@ func (c *chaos) sync() {
 
 // checkSyncs follows each change of status. A Sync that has returned must have brought all that the neighbours which
 // answered had at the call. The simulator does not see who answered. But a round that ends within syncPatience has heard
-// syncQuorum neighbours, or all if there are fewer, and a longer one has heard at least one.
+// syncQuorum neighbours, or all if there are fewer, and a longer one may only have passed over those that a fault kept silent.
 func (m *member) checkSyncs(s *seat) {
 	s.syncing = slices.DeleteFunc(s.syncing, func(call *syncing) bool {
 		if !s.channel.Synced(call.ticket) {
@@ -134,6 +136,7 @@ func (m *member) checkSyncs(s *seat) {
 			if late || m.node == nil || s.settled != settled {
 				return nil // the simulator cannot tell what the log has had
 			}
+			answered = max(answered, min(m.countSteady(call, neighbours, now), syncQuorum))
 			s.lineage.refresh()
 			var lacking []string
 			for _, phone := range neighbours {
@@ -155,4 +158,14 @@ func (m *member) checkSyncs(s *seat) {
 		})
 		return true
 	})
+}
+
+// countSteady counts the neighbours that were linked at a call and at its end, with no fault between them and the caller.
+func (m *member) countSteady(call *syncing, neighbours []int, now mono.Time) (steady int) {
+	for _, phone := range neighbours {
+		if slices.Contains(call.linked, phone) && m.wasSteady(phone, call.at, now) {
+			steady++
+		}
+	}
+	return steady
 }

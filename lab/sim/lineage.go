@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/lab/plan"
 )
@@ -21,6 +22,8 @@ type lineage struct {
 	mu    sync.Mutex
 	kin   map[wire.ID]*kin
 	bySeq []wire.ID
+	// writtenAt holds, by Seq, when send was first called. Only the author's host sets it.
+	writtenAt []mono.Time
 }
 
 // kin is a message or a packed bundle.
@@ -35,6 +38,7 @@ func newLineage(p *plan.Plan, channel int, parsed func() []*wire.Bundle) *lineag
 		identify: func(payload []byte) plan.Seq { return plan.Identify(p.Scenario.Seed, channel, payload) },
 		parsed:   parsed,
 		kin:      map[wire.ID]*kin{}, bySeq: make([]wire.ID, p.Channels[channel].Messages()),
+		writtenAt: make([]mono.Time, p.Channels[channel].Messages()),
 	}
 }
 

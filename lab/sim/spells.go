@@ -71,7 +71,5 @@ func (s *spell) refuses(op memdisk.Op, now mono.Time) error {
 	return nil
 }
 
-// explains reports whether one of errs is the spell's.
-func (s *spell) explains(errs ...error) bool {
-	return s.err != nil && errors.Is(errors.Join(errs...), s.err)
-}
+// explains reports whether err is the spell's.
+func (s *spell) explains(err error) bool { return s.err != nil && errors.Is(err, s.err) }

@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/lab/judge"
+	"kestrel.example/skein/lab/plan"
+	"kestrel.example/skein/lab/report"
+	"kestrel.example/skein/lab/scenario"
+)
+
+// This file bounds the judge's excuses in a run with chaos. Each needs a cause that the product could not have prevented.
+
+// linkLag is how much later than one end of a link the other may come up.
+const linkLag = 3 * time.Second
+
+func (r *run) judging() judge.Options {
+	return judge.Options{Mode: "sim", FaultMemory: r.chaos.FaultMemory, Traced: r.chaos != (Chaos{})}
+}
+
+// noteAcquaintance follows each change of status.
+func (m *member) noteAcquaintance(s *seat) {
+	if c := m.run.chaos; c.Leaves > 0 && !s.acquainted && m.clock < m.run.scenario.Start().Add(c.LeaveAt) {
+		s.acquainted = len(s.channel.Status().Neighbours) > 0
+	}
+}
+
+// checkLastCopies fails a run in which a message has no copy left, although no fault took a disk. Leavers may only
+// delete what no member that they can know of still wants. Only phones that are in no other channel than the first leave.
+func (r *run) checkLastCopies(rep *report.Report) error {
+	if rep.Excused <= r.unownedBacklog() || r.chaos == (Chaos{}) || hasFault(r.scenario, scenario.Wipe, scenario.Rollback, scenario.Vanish) {
+		return nil
+	}
+	wanted := r.scenario.Channels[0].RetainShare == 0 && slices.ContainsFunc(r.members, func(m *member) bool {
+		s := m.seat(r.rooms[0].id)
+		return s.acquainted && s.returnedAt == 0 && !s.left && r.plan.KeepsAll(0, m.index, r.schedule.History)
+	})
+	if r.chaos.Leaves > 0 && !wanted {
+		return nil
+	}
+	return fmt.Errorf("the last copies of %d messages were deleted, while a member that stays wants them", rep.Excused)
+}
+
+// unownedBacklog counts the backlogs that nobody was given, since all members of their channels join late.
+func (r *run) unownedBacklog() (messages int64) {
+	for _, c := range r.plan.Channels {
+		if !slices.ContainsFunc(c.Members, func(phone int32) bool { return !r.schedule.Joiner(int(phone)) }) {
+			messages += int64(c.Backlog)
+		}
+	}
+	return messages
+}
+
+// checkNothingWaitsUnreported fails a run that ends with a parked message and no report, at a member that has somebody
+// to ask. The judge would miss that if the message is parked and nowhere else.
+func (r *run) checkNothingWaitsUnreported() error {
+	for _, m := range r.members {
+		for i := range m.seats {
+			if s := &m.seats[i]; m.chaos != nil && m.node != nil && !s.left && s.waitsUnreported() && len(m.neighbours(s)) > 0 {
+				return fmt.Errorf("phone %d ends with parked messages in channel %d, and calls nothing missing", m.index, s.index)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *seat) waitsUnreported() bool {
+	return len(s.channel.Status().Missing) == 0 && len(s.channel.Blocked(1)) > 0
+}
+
+// noteWaitForStart follows each change at a member from now that has yet to find its start.
+func (m *member) noteWaitForStart(s *seat) {
+	since := map[int]mono.Time{}
+	for _, phone := range m.neighbours(s) {
+		if since[phone] = m.clock; s.linkedSince[phone] != 0 && !s.left {
+			since[phone] = s.linkedSince[phone]
+		}
+	}
+	s.linkedSince = since
+}
+
+// latestStart follows the finding of a start, and returns after when nothing that is written can be history to the member.
+// That is when its oldest link came up, of those that no fault has hit since. It returns mono.Never if there is none.
+func (m *member) latestStart(s *seat) mono.Time {
+	latest := mono.Never
+	for _, phone := range m.neighbours(s) {
+		if since := s.linkedSince[phone]; since != 0 && m.wasSteady(phone, since, m.clock) {
+			latest = min(latest, since.Add(linkLag))
+		}
+	}
+	s.linkedSince = nil
+	return latest
+}
+
+// goneAtAny reports whether one of the phones has trimmed or skipped a message. The cut that it lends then covers that.
+func (r *run) goneAtAny(room *room, phones []int, seq plan.Seq) bool {
+	return slices.ContainsFunc(phones, func(phone int) bool {
+		m := r.members[phone]
+		return m.seat(room.id).ever.has(int(seq)) && !m.holds(room.id, room.lineage.bySeq[seq])
+	})
+}
+
+// wasSteady reports whether no fault has come between the member and a neighbour. Of two phones with one key,
+// the simulator cannot tell which is the neighbour.
+func (m *member) wasSteady(phone int, since, now mono.Time) bool {
+	twin := m.run.chaos.Twins && phone < 2
+	return !twin && !m.run.schedule.CutOff(m.index, phone, since, now)
+}
