@@ -10,6 +10,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/unmet"
 )
 
 func TestEmptyStoreMakesNoFile(t *testing.T) {
@@ -88,13 +89,16 @@ func TestTrimBoundsTheDisk(t *testing.T) {
 	unconfirmed := a.solo(1)
 	must(t, s.Save(unconfirmed, ""))
 	var all []*wire.Bundle
+	var most int64
 	for round := range 200 {
 		all = append(all, a.chain(t, s, 8)...)
 		must(t, s.Retain(Limits{Bytes: limit, UpTo: s.End().Index}))
 		if used := d.Usage() - s.past.ledgerBytes(); used > limit*1.05 || round > 50 && used < limit*0.7 {
 			t.Fatalf("round %d: %d bytes on disk", round, used)
 		}
+		most = max(most, d.Usage())
 	}
+	unmet.Bound(t, most <= limit*1.05, "with the record of trimmed IDs, %d bytes are on disk under a limit of %d", most, limit)
 	s = open(t, d, 2)
 	if _, err := readFrom(s, Position{}); !errors.Is(err, ErrTrimmed) {
 		t.Fatal(err)
@@ -143,6 +147,7 @@ func TestKeysOutliveConfirmationWithinABound(t *testing.T) {
 	if d.Usage()-s.keyBytes() > 2<<20 {
 		t.Errorf("the outbox takes %d bytes", d.Usage())
 	}
+	unmet.Bound(t, d.Usage() <= 2<<20, "with the tables of keys, %d bytes are on disk, want at most 2 MiB", d.Usage())
 	s = open(t, d, 2)
 	for i := range sent {
 		if _, known, err := s.Recall(fmt.Sprint(i), make([]byte, 100)); !known || err != nil {

@@ -13,6 +13,7 @@ import (
 	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/unmet"
 	"kestrel.example/skein/lab/fixture"
 )
 
@@ -56,6 +57,26 @@ func TestMemberThatJoinsFromNowGetsWhatAuthorsWhoAreBehindWriteLater(t *testing.
 	s.expect(len(bob.log) == 4 && bob.log[0] == newest && bob.status().Skipped == 0, "Bob has the newest old message and the three new ones")
 	page, err := bob.channel.ReadBefore(bob.position, make([]store.Entry, 0, 100))
 	s.expect(err == nil && len(page) == 3, "paging back stops where his log begins: %d, %v", len(page), err)
+}
+
+// A start leaves out the newest bundle, and that may hold several messages.
+func TestMemberThatJoinsFromNowJustAfterABurstGetsOnlyItsEnd(t *testing.T) {
+	s := newStory(t, setting{})
+	alice, _, away := s.trio()
+	s.cut(away)
+	var old []wire.ID
+	for range 30 {
+		old = append(old, alice.say("old news"))
+	}
+	s.wait(5 * time.Second)
+	bob := s.joinFromNow()
+	said := []wire.ID{away.say("from the tunnel"), away.say("still in it")}
+	s.heal()
+	bob.hears(time.Minute, said...)
+	extra := len(bob.log) - len(said)
+	s.expect(extra > 0 && extra < len(old) && slices.Equal(bob.log, slices.Concat(old[len(old)-extra:], said)) && bob.status().Skipped == 0,
+		"Bob has the end of the burst with no hole, and then the new ones")
+	unmet.Bound(t, extra == 1, "he gets %d old messages, want only the newest", extra)
 }
 
 func TestMemberThatJoinsFromNowGetsWhatANewcomerToALongHistoryWrites(t *testing.T) {

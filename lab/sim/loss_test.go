@@ -187,7 +187,7 @@ func TestMemberIsUpToDateSoonAfterAnOutageInAStream(t *testing.T) {
 
 // 100 KB is 25 s of that line with no loss and no headers.
 func TestSlowLineGetsItsHistoryAndALargeMessage(t *testing.T) {
-	took := medianOf(func(seed int64) time.Duration {
+	took := firstAndMedianOf(func(seed int64) time.Duration {
 		s := newStory(t, setting{noLoss: true, seed: seed})
 		alice := s.join()
 		for i := range 200 {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/unmet"
 	"kestrel.example/skein/lab/impair"
 )
 
@@ -27,7 +28,7 @@ func TestMeteredPhonesUploadAFractionAndWaitNoLonger(t *testing.T) {
 	for name, c := range map[string]struct{ rate, share float64 }{"stream": {200, 0.1}, "conversation": {8, 0.6}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			wait := medianOf(func(seed int64) time.Duration {
+			wait := firstAndMedianOf(func(seed int64) time.Duration {
 				s := newStory(t, setting{phones: 40, seed: seed})
 				people := s.gather(40)
 				others, metered := people[:32], people[32:]
@@ -55,7 +56,7 @@ func TestMeteredPhonesUploadAFractionAndWaitNoLonger(t *testing.T) {
 
 func TestStrongPhonesRelayAndWeakOnesRetire(t *testing.T) {
 	t.Parallel()
-	share := medianOf(func(seed int64) float64 {
+	share, worst := figuresOf(func(seed int64) float64 {
 		s := newStory(t, setting{phones: 120, seed: seed})
 		people := s.gather(120)
 		strong, weak := people[:80], people[80:]
@@ -71,4 +72,5 @@ func TestStrongPhonesRelayAndWeakOnesRetire(t *testing.T) {
 	if share >= 1.0/3 {
 		t.Errorf("the weak send %.2f of what the strong do", share)
 	}
+	unmet.Bound(t, worst < 1.0/3, "on the worst seed the weak send %.2f of what the strong do, want under a third", worst)
 }

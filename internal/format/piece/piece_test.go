@@ -10,6 +10,7 @@ import (
 
 	"kestrel.example/skein/internal/format/piece"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/unmet"
 )
 
 func noise(size int, seed byte) []byte {
@@ -87,7 +88,10 @@ func FuzzFalsePieces(f *testing.F) {
 }
 
 func TestEnoughPiecesRebuildNearlyEveryBundle(t *testing.T) {
-	rng := rand.New(rand.NewPCG(1, 2))
+	rng, worst := rand.New(rand.NewPCG(1, 2)), 0
+	defer func() {
+		unmet.Bound(t, worst <= 50, "%d of 5,000 small bundles need a repair, want at most 1%%", worst)
+	}()
 	for _, size := range []int{1200, 3 * piece.MaxLen, 8 * piece.MaxLen, wire.MaxBundle} {
 		for _, loss := range []piece.Loss{1, 6, 13} {
 			shape := piece.Shape{Size: size, Striped: true}
@@ -103,9 +107,12 @@ func TestEnoughPiecesRebuildNearlyEveryBundle(t *testing.T) {
 				}
 				return failed
 			}
-			if enough := shape.Enough(loss); failures(enough) > 50+70*(3/shape.K()) || failures(enough-1) < 20 {
+			enough := shape.Enough(loss)
+			failed := failures(enough)
+			if failed > 50+70*(3/shape.K()) || failures(enough-1) < 20 {
 				t.Errorf("%d pieces are too few or too many for %d bytes at a loss of %d", enough, size, loss)
 			}
+			worst = max(worst, failed)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"kestrel.example/skein/internal/format/piece"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/pace"
+	"kestrel.example/skein/internal/unmet"
 )
 
 func TestGrantsFollowTheUplink(t *testing.T) {
@@ -35,6 +36,24 @@ func TestBurstCutsGrantsWithinASecond(t *testing.T) {
 	r.expect("slots before", r.sum(children, granted), 45, 45)
 	r.stream(time.Second, bundleBytes)
 	r.expect("slots in the burst", r.sum(children, granted), 20, 44)
+}
+
+func TestGrantsKeepTheirFormerMargins(t *testing.T) {
+	r := ready(t)
+	r.uplink(1000 * mbit)
+	children := r.children(100, piece.All, leaf)
+	r.stream(2*time.Second, bundleBytes)
+	slots := r.sum(children, granted)
+	unmet.Bound(t, slots <= 58, "a gigabit relay grants %d slots, want at most 58", slots)
+
+	r = ready(t)
+	r.uplink(2 * mbit)
+	children = r.children(40, 1, leaf)
+	r.stream(10*time.Second, bundleBytes/6)
+	r.expect("slots before", r.sum(children, granted), 40, 40)
+	r.stream(time.Second, bundleBytes)
+	slots = r.sum(children, granted)
+	unmet.Bound(t, slots < 40, "%d of 40 children keep their slots in a burst, want fewer", slots)
 }
 
 func TestGrantsAreFairAndScarceChildrenComeFirst(t *testing.T) {
