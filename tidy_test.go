@@ -103,3 +103,16 @@ func TestFolderThatIsUpgradedOnAFullDiskHasItsKeyRenewedFirst(t *testing.T) {
 		t.Fatalf("a message is saved, and the key is of format %d", format)
 	}
 }
+
+func TestChannelThatIsDiscardedLeavesNoRoomHeldBack(t *testing.T) {
+	t.Parallel()
+	d := memdisk.New()
+	node := Open(t, "", rig.With(skein.Options{}, rig.Hooks{FS: d}))
+	c := Must(node.Join(Must(node.Create("test")).Invite(), skein.Retain(0, time.Hour)))
+	fillLog(t, c, "text", 1)
+	held := Must(store.ImageOf(d, "reserve")).Size
+	Check(node.Discard(c.ID()))
+	if left := Must(store.ImageOf(d, "reserve")).Size; held == 0 || left > 0 {
+		t.Fatalf("it held %d bytes back, and now %d", held, left)
+	}
+}

@@ -43,6 +43,13 @@ func (s *Store) holdRoom() error {
 	return s.options.Reserve.Hold(s.dir, need)
 }
 
+// ReleaseRoom gives up the room of a store that is about to be deleted.
+func (s *Store) ReleaseRoom() {
+	if s.options.Reserve != nil {
+		_ = s.options.Reserve.Hold(s.dir, 0) // the other stores see for themselves if their room is short
+	}
+}
+
 func (g *summary) roomToTrim() int64 {
 	return g.bytes() - g.size + entryRoom*int64(g.end.last.Index-g.start.last.Index)
 }
