@@ -326,7 +326,7 @@ func TestBackupWaitsForHoldersThatJoinedAfterIt(t *testing.T) {
 // A wipe, or a restart after a recovery, gives a phone a new ID. Nobody will ever answer under the old one.
 func TestRecoveryDoesNotWaitForAMemberWhosePhoneHasANewID(t *testing.T) {
 	t.Parallel()
-	for seed := range int64(12) {
+	for seed := range int64(18) {
 		s := newStory(t, setting{seed: seed, noIntroducer: seed%2 == 1})
 		alice, bob, carol := s.trio()
 		alice.say("before the backup")
@@ -349,15 +349,19 @@ func TestRecoveryDoesNotWaitForAMemberWhosePhoneHasANewID(t *testing.T) {
 		}
 		s.allArrive(time.Minute)
 		s.wait(time.Minute)
-		if seed < 6 {
+		limit := canvassTime + recoveryWait
+		switch seed / 6 {
+		case 0:
 			alice.restore(backup)
-			s.wait(canvassTime)
-		} else {
+		case 1:
 			alice.kill()
 			alice.lose(func(name string) bool { return storeFile(name) || noteFile(name) })
 			alice.restore(copyOfPhone{alice.disk, newMemory()})
+			limit = 30 * time.Second
+		case 2:
+			alice.restore(alice.archive())
 		}
-		carol.hears(time.Minute, alice.sayWhenFree(30*time.Second, "afterwards"))
+		carol.hears(time.Minute, alice.sayWhenFree(limit, "afterwards"))
 	}
 }
 
