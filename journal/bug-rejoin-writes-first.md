@@ -5,6 +5,7 @@
 - **Cause.** Leaving deleted all that the folder knew, so a second join was a first one: a new first mark, and no memory of what it had sent or read.
 - **Fix.** Leaving keeps a small file, named by a hash, with the folder's stamp identity and the heads of its log. A join that finds it recovers until those heads are back.
   The heads, and not only the last message sent, since what the app has read binds it too. Backups hold the file. If it cannot be written, leaving fails and keeps the channel; on a full disk it is written after the deletion.
+  Drawn seeds 20452 and 20574 showed that the disk may still be full then. So the renamed settings stay until the file is written, and stand in for it, without the heads.
 - **How the wait ends by itself.**
   - A head that had expired here is only cited, as it would have been had the member stayed.
   - A member from now fetches the head, as proof that it can be cited, and counts it as before its start.
@@ -16,4 +17,4 @@
 - **Tests.** `TestMemberThatJoinsAgainWritesAfterAllThatItSentOrRead`, `TestKeysOutlastLeaving`, `TestMemberThatJoinsAgainFromNowFollowsItsOldMessageWithoutGettingIt` and `TestLeaveKeepsTheChannelUnlessItCanNoteWhatWasSent` fail without it.
   `TestWaitOfAMemberThatJoinsAgainEndsIfNobodyKeepsItsHistory` guards the ends. Drawn seeds check the first message after a rejoin, and retry old keys: with the file ignored, 6 of 300 fail (simulated).
   Cases `rejoin_writes_first`, `reply_first_after_rejoin`, `rejoin_forgets_keys`.
-- **Cost.** One small file for each channel that was left, which shows some IDs and no text. Sends are refused until the member has caught up to where it left. A kill between the deletion and the late write on a full disk loses the file.
+- **Cost.** One small file for each channel that was left, which shows some IDs and no text. Sends are refused until the member has caught up to where it left. On a disk that stays full, the channel's secret stays until the next start or join.

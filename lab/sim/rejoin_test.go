@@ -160,7 +160,8 @@ func TestWaitOfAMemberThatJoinsAgainEndsIfNobodyKeepsItsHistory(t *testing.T) {
 }
 
 func TestLeaveKeepsTheChannelUnlessItCanNoteWhatWasSent(t *testing.T) {
-	for _, full := range []bool{false, true} {
+	for _, fault := range []string{"error", "full until the deletion", "full"} {
+		full := fault != "error"
 		s := newStory(t, setting{})
 		ann, _ := s.pair()
 		first := ann.sendWhenFree(0, "key", "pay 5")
@@ -168,7 +169,7 @@ func TestLeaveKeepsTheChannelUnlessItCanNoteWhatWasSent(t *testing.T) {
 		s.wait(time.Minute)
 		ann.disk.SetFull(full)
 		ann.sabotage = func(op memdisk.Op, name string) error {
-			if op == memdisk.OpRemove && logFile(name) {
+			if fault != "full" && op == memdisk.OpRemove && logFile(name) {
 				defer ann.disk.SetFull(false)
 			}
 			if !full && strings.Contains(name, ".former") {
@@ -179,6 +180,7 @@ func TestLeaveKeepsTheChannelUnlessItCanNoteWhatWasSent(t *testing.T) {
 		err := ann.discard()
 		s.expect((err == nil) == full && full != slices.ContainsFunc(ann.disk.Files(), logFile), "only a full disk is no reason to keep it: %v", err)
 		ann.sabotage = nil
+		ann.disk.SetFull(false)
 		ann.comeBack()
 		s.expect(ann.sendWhenFree(recoveryWait, "key", "pay 5") == first, "the retry gives the first message")
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
@@ -50,4 +51,20 @@ func TestBackupFailsWhileTheSettingsCannotBeRead(t *testing.T) {
 		_, err := alice.node.Snapshot()
 		s.expect(err != nil, "there is no backup that does not know itself for one")
 	})
+}
+
+func TestRetryThatCannotReadItsMessageReportsTheDisk(t *testing.T) {
+	s := newStory(t, setting{})
+	alice, bob := s.pair()
+	first := alice.sendWhenFree(0, "key", "pay 5")
+	s.allArrive(time.Minute)
+	alice.quit()
+	alice.comeBack()
+	alice.hears(time.Minute, first)
+	for range 100 { // so that the message is no longer in memory
+		alice.hears(time.Minute, bob.say(string(make([]byte, 20_000))))
+	}
+	alice.sabotage = failReads(logExt)
+	_, err := alice.begin("key", "pay 5")
+	s.expect(errors.Is(err, store.ErrUnreadable), "the error is the disk's: %v", err)
 }
