@@ -98,14 +98,24 @@ func (s *story) crowd(rate int) {
 // The stream needs about 5,500 packets a second through each queue.
 func TestChannelRecoversFromQueuesThatItsMembersShare(t *testing.T) {
 	t.Parallel()
-	_, worst := figuresOf(func(seed int64) time.Duration {
-		s := newStory(t, setting{phones: 60, seed: seed})
-		people := s.gather(60)
-		s.crowd(4000)
-		s.chatter(peakRate, people...)
-		s.wait(8 * time.Second)
-		s.hush()
-		return s.allArrive(time.Minute)
-	})
+	recoverFromCrowding(t, 0, 30*time.Second)
+}
+
+func TestChannelRecoversFromSharedQueuesOnOtherSeeds(t *testing.T) {
+	t.Parallel()
+	median, worst := figuresOf(func(seed int64) time.Duration { return recoverFromCrowding(t, 1+seed, 5*time.Minute) })
+	if median > 30*time.Second {
+		t.Errorf("it usually takes %v", median)
+	}
 	unmet.Bound(t, worst <= 30*time.Second, "on the worst seed it takes %v, want at most 30 s", worst)
+}
+
+func recoverFromCrowding(t *testing.T, seed int64, limit time.Duration) time.Duration {
+	s := newStory(t, setting{phones: 60, seed: seed})
+	people := s.gather(60)
+	s.crowd(4000)
+	s.chatter(peakRate, people...)
+	s.wait(8 * time.Second)
+	s.hush()
+	return s.allArrive(limit)
 }
