@@ -223,3 +223,28 @@ func TestLongBranchUnderAStartArrivesQuicklyAndWithoutTheHistoryBesideIt(t *test
 	bob.hears(15*time.Second, branch...)
 	s.expect(len(bob.log) <= len(branch)+10, "of the history Bob has only a few heads, and not %d", len(bob.log)-len(branch))
 }
+
+// The rogue stands for a carrier that has packed Ann's last message again, and for an author who cites that bundle.
+func TestBundleThatHoldsAFormerHeadBlocksNoMemberThatJoinsAgainFromNow(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{noLoss: true})
+	ann, bob := s.pair()
+	first := ann.say("first")
+	s.allArrive(time.Minute)
+	ann.quit()
+	entry, err := bob.channel.Get(first)
+	s.expect(err == nil, "Bob has it: %v", err)
+	r := s.rogue()
+	packed := wire.NewPacked(storySecret.Channel(), r.key, nil, []*wire.Message{entry.Message})
+	r.push(packed, r.tellAll)
+	for range 600 {
+		bob.say("news")
+	}
+	ann.invite.FromNow = true
+	ann.comeBack()
+	s.wait(time.Minute)
+	reply := r.write(8, packed.ID)
+	r.push(reply, r.tellAll)
+	ann.hears(time.Minute, reply.ID)
+	s.expect(!ann.has(first), "she does not get her old message")
+}

@@ -111,7 +111,7 @@ func (c *Channel) precedesStart(b *wire.Bundle) bool {
 	if !c.settings.FromNow || b.ID.Height >= c.store.Waived().Start {
 		return false
 	}
-	ids := slices.DeleteFunc(append([]wire.ID{b.ID}, b.Contents.Messages...), func(id wire.ID) bool { return !c.formerHead(id) })
+	ids := slices.DeleteFunc(append([]wire.ID{b.ID}, b.Contents.Messages...), func(id wire.ID) bool { return !c.formerHead(id) || c.store.Has(id) })
 	if len(ids) == 0 || len(b.Messages) > 0 && !c.store.InSkipped(b) {
 		return false
 	}
