@@ -18,7 +18,8 @@ To deliver that exactly once, it must know whether it was in the subset, which t
 | The author packs the forgotten message again | Not built. It helps only if the author is there, and has itself kept everything. |
 | **A list of their own, which claims no loss** | Chosen |
 
-## Two related limits
+## Related limits
 
+- A low branch that all its holders have trimmed, and that nothing cites, is known only by its head. Members name and search for such heads, but an earlier run with a shortened record showed one that was not reported. That was not traced again.
 - A member that has given up a message, and has since trimmed a later one of that author's, cannot deliver it late. The gap stands for it, and it is listed too if it is looked at.
 - A member from now is given old history, marked late, when a member that is behind cites it. Dropping what a borrowed cut covers would let one neighbour's word keep a message out of a log. `mixed_faults 3 short` ignores the mark, and so still fails.
