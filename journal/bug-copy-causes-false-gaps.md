@@ -1,0 +1,8 @@
+# A copy that was put back had delivered messages reported as gaps
+
+- **Found by** a model checking the audit, on real nodes. It came from the first fix of [the rolled-back author](bug-rollback-skipped.md).
+- **How it showed.** Members that trim named messages as gaps that they had delivered.
+- **Cause.** The copy took its whole outbox for messages that it had written as a copy. The folder's later messages are always dated after those, so it believed that its clock was set back, and said that they might repeat.
+- **Fix.** A saved message that something cites no higher than the folder's forgotten messages was in the outbox when the copy was made. It and all before it are left alone.
+- **Tests.** `TestCopyDoesNotHaveADeliveredMessageReportedAsAGap`.
+- **Left.** If nobody keeps that history, an undated message in the outbox may still be reported in vain.
