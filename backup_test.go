@@ -81,3 +81,16 @@ func TestBackupFailsIfItsNodeCloses(t *testing.T) {
 	fillLog(t, ann.Channel, "first", 10)
 	wantError(t, ann.Node.Backup(Context(t), &slowTarget{meanwhile: ann.Stop}), skein.ErrClosed)
 }
+
+// The folder keeps only so many descriptors, and the other channels take the one that the backup reads from.
+func TestBusyNodesBackupOutlastsTheDeletionOfTheLogThatItReads(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	fillLog(t, ann.Channel, "first", 10)
+	Check(ann.Node.Backup(Context(t), &slowTarget{meanwhile: func() {
+		Check(ann.Node.Discard(ann.ID()))
+		for range 50 {
+			fillLog(t, Must(ann.Node.Create("other")), "", 1)
+		}
+	}}))
+}

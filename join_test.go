@@ -125,3 +125,18 @@ func TestLatestIntroducersWinThoughTheirSetterMissedEarlierOnes(t *testing.T) {
 		t.Fatalf("%v was set last, and the members have %v", list, got)
 	}
 }
+
+func TestChangeOfIntroducersWinsOverOneMadeUnderAFastClock(t *testing.T) {
+	t.Parallel()
+	bob := Found(t)
+	nextYear := func() time.Time { return time.Now().AddDate(1, 0, 0) }
+	ann := Must(Open(t, t.TempDir(), rig.With(skein.Options{}, rig.Hooks{Wall: nextYear})).Join(bob.Invite()))
+	for _, setter := range []*skein.Channel{ann, bob.Channel} {
+		addr, _ := serveIntroducer(t, Loopback)
+		list := []string{addr.String()}
+		Check(setter.SetIntroducers(list...))
+		Eventually(t, "the list", func() bool {
+			return slices.Equal(introducersOf(ann), list) && slices.Equal(introducersOf(bob.Channel), list)
+		})
+	}
+}

@@ -158,7 +158,9 @@ func TestSendingLeavesUnseenMessagesUnread(t *testing.T) {
 	b.sees("#log article:last-child")
 	b.shows("#missed p", "First unread message")
 	b.shows("#channels .unread", "5")
-	b.click("#missed [aria-label=Dismiss]")
+	b.scrollToTop()
+	b.shows("#missed p", "")
+	eval[bool](b, `document.getElementById("scroller").scrollTop = 1e6, true`)
 	b.shows("#channels .unread", "")
 }
 
@@ -189,4 +191,25 @@ func TestChannelThatWasEmptyOpensAtItsFirstMessage(t *testing.T) {
 	n.awaitMessages(ann, 60)
 	b.do(chromedp.Navigate(n.url + "/?again"))
 	b.shows(".first-unread p", "number 0")
+}
+
+func TestMessagesAfterAJoinFromNowAreUnread(t *testing.T) {
+	t.Parallel()
+	ann, bob := found(t, "one"), found(t, "two")
+	ann.Say(numbered(0, 50)...)
+	n := startNode(t, ann, bob)
+	b := openTab(t, n.link())
+	b.shows("#log p", "number 49")
+	b.choose("two")
+	b.do(chromedp.Navigate("about:blank"))
+	ann.Say(numbered(50, 60)...)
+	ann.Confirm()
+	n.call("DELETE /v1/channels/"+ann.ID().String()+"?discard=true", "")
+	n.call("POST /v1/join", fmt.Sprintf(`{"invite": "%v", "from_now": true}`, ann.Invite()))
+	n.call("POST /v1/channels/"+ann.ID().String()+"/sync", "")
+	before := n.call("GET /v1/channels/"+ann.ID().String(), "")["messages"].(float64)
+	ann.Say(numbered(60, 100)...)
+	n.awaitMessages(ann, before+40)
+	b.do(chromedp.Navigate(n.url + "/?again"))
+	b.shows("#channels .unread", fmt.Sprint(before+40))
 }

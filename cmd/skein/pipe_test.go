@@ -82,3 +82,28 @@ func TestChatMakesNoSecondChannelOfOneName(t *testing.T) {
 		t.Fatal("the line went elsewhere")
 	}
 }
+
+func TestChatFindsItsChannelsFolderWhateverElseIsOpen(t *testing.T) {
+	t.Parallel()
+	home, family := t.TempDir(), Found(t)
+	chat := func(args ...string) *process {
+		return spawn(t, home, os.Args[0], append([]string{"chat", "--listen", Loopback, "--wait", "1s"}, args...)...)
+	}
+	team, twin := chat("--channel", "team"), chat("--channel", "team")
+	Eventually(t, "one of two chats that start at once to be refused", func() bool {
+		return strings.Contains(team.err.String()+twin.err.String(), "is in use")
+	})
+	invite := family.Invite().String()
+	family.Node.Sleep()
+	piped := chat(invite)
+	Must(fmt.Fprintln(piped.in, "home late"))
+	Check(piped.in.Close())
+	piped.exits(t, 1, "chat-2")
+	chat().exits(t, 1, "is in use") // it means the team, and must not open the family instead
+
+	team.kill()
+	twin.kill()
+	family.Node.Wake()
+	chat(invite).err.Await(t, "chat-2")
+	family.Hear(1)
+}

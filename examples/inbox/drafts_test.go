@@ -5,13 +5,15 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"kestrel.example/skein"
 	. "kestrel.example/skein/internal/nodetest"
 )
 
-// A wiped node is in no channel at first, and may never have the message that a draft answers. Names, IDs and
+// A wiped node is in no channel at first, and may never have the message that a draft answers. An answer
+// goes without its question only if the node has skipped that. Names, IDs and
 // the token are as people paste them.
 func TestDraftsOutlastAWipe(t *testing.T) {
 	t.Parallel()
@@ -20,8 +22,12 @@ func TestDraftsOutlastAWipe(t *testing.T) {
 		return exec.CommandContext(Context(t), "python3", append([]string{"inbox.py", dir, database}, arguments...)...)
 	}
 	Check(command("say", "café", "to no channel").Run())
-	absent := Found(t).Say("of another log")
-	Check(command("say", other.ID().String(), "answer", " "+absent.String()).Run())
+	Check(command("say", other.ID().String(), "too early", "9999-"+strings.Repeat("ab", 20)).Run())
+	skipped := other.Say("question")
+	Join(t, other.Invite())
+	other.Say(slices.Repeat([]string{"chatter"}, 19)...)
+	other.Confirm()
+	Check(command("say", other.ID().String(), "answer", " "+skipped.String()).Run())
 	Check(command("say", other.ID().String(), "later").Run())
 	node, _ := serve(t, dir)
 	Check(os.WriteFile(filepath.Join(dir, "token"), []byte("sesame\r\n"), 0o600))
@@ -31,7 +37,7 @@ func TestDraftsOutlastAWipe(t *testing.T) {
 	t.Cleanup(func() { _, _ = follow.Process.Kill(), follow.Wait() })
 	out.Await(t, "not found")
 	Must(node.Join(other.Invite(), skein.FromNow()))
-	if got := Texts(other.Hear(2)); !slices.Equal(got, []string{"answer", "later"}) {
+	if got := Texts(other.Hear(22))[20:]; !slices.Equal(got, []string{"answer", "later"}) {
 		t.Fatalf("the drafts arrived as %q", got)
 	}
 }

@@ -37,8 +37,6 @@ CREATE TABLE IF NOT EXISTS drafts (
     key TEXT PRIMARY KEY, channel TEXT NOT NULL, payload BLOB NOT NULL, answers TEXT NOT NULL, refusal TEXT);
 """
 RETRY_SECONDS = 0.2
-# Other channels' drafts wait while one channel syncs.
-SYNC_SECONDS = 15
 # The stream carries a comment every 15 s, so a longer silence means that the node is gone.
 SILENCE_SECONDS = 40
 
@@ -52,7 +50,7 @@ class Inbox:
         self.folder = Path(folder)
         self.db = sqlite3.connect(database, timeout=60)
         self.db.executescript(SCHEMA)
-        self.reasons: dict[str, str] = {}  # why each channel's drafts last had to wait
+        self.reasons: dict[str, str] = {}  # by key, why a draft last had to wait
 
     def request(self, path: str, body: bytes | None = None, key: str = "") -> http.client.HTTPResponse:
         headers = {"Authorization": "Bearer " + (self.folder / "token").read_text(encoding="utf-8-sig").strip(), "Idempotency-Key": key}
@@ -110,37 +108,43 @@ class Inbox:
             if channel in waiting:
                 continue
             try:
-                self.send(key, channel, payload, answers)
+                if not self.send(key, channel, payload, answers.strip()):
+                    self.tell(key, "no member in reach has the message that it answers; later drafts go first")
+                    continue
                 with self.db:  # A crash before this sends the draft again, and its key makes that harmless.
                     self.db.execute("DELETE FROM drafts WHERE key = ?", (key,))
             except urllib.error.HTTPError as error:
                 reason = json.load(error)["error"]
-                # 404: a wiped node is in no channel until it has joined again. 409: it is asleep.
-                if error.code in (401, 404, 409, 429) or error.code >= 500:
-                    if self.reasons.get(channel) != reason:
-                        print("a draft waits:", reason, file=sys.stderr)
-                    self.reasons[channel] = reason
+                if error.code in (401, 404, 409, 429) or error.code >= 500:  # 404, 409: a wiped node must join and catch up
+                    self.tell(key, reason)
                     waiting.add(channel)
                     continue
                 print("a draft was refused:", reason, file=sys.stderr)
                 with self.db:
                     self.db.execute("UPDATE drafts SET refusal = ? WHERE key = ?", (reason, key))
 
-    def send(self, key: str, channel: str, payload: bytes, answers: str) -> None:
-        """Sends a draft. It names what it answers, unless the node lacks that even when it is up to date."""
-        path, answers = f"/v1/channels/{urllib.parse.quote(channel, safe='')}", urllib.parse.quote(answers.strip())
+    def send(self, key: str, channel: str, payload: bytes, answers: str) -> bool:
+        """Sends a draft, unless the node has yet to get what it answers. It names that, unless the node has skipped it."""
+        path = f"/v1/channels/{urllib.parse.quote(channel, safe='')}"
         try:
-            self.request(f"{path}/messages?answers={answers}", payload, key).close()
+            self.request(f"{path}/messages?answers={urllib.parse.quote(answers)}", payload, key).close()
+            return True
         except urllib.error.HTTPError as error:
             if error.code != 409:  # unknown_answer
                 raise
-            self.request(f"{path}/sync?wait={SYNC_SECONDS}", b"").close()
-            try:
-                self.request(f"{path}/messages?answers={answers}", payload, key).close()
-            except urllib.error.HTTPError as again:
-                if again.code != 409:
-                    raise
-                self.request(f"{path}/messages", payload, key).close()
+            with self.request(path) as reply:
+                status = json.load(reply)
+            if not status["synced"]:
+                raise
+        if int(answers.partition("-")[0]) >= status["floor"] and answers not in status["gaps"]:
+            return False
+        self.request(f"{path}/messages", payload, key).close()
+        return True
+
+    def tell(self, key: str, reason: str) -> None:
+        if self.reasons.get(key) != reason:
+            print("a draft waits:", reason, file=sys.stderr)
+        self.reasons[key] = reason
 
     def unread(self) -> None:
         counts = "SELECT id, (SELECT count(*) FROM messages WHERE channel = c.id AND unread), gap FROM channels c ORDER BY id"

@@ -76,11 +76,44 @@ func (l *Lender) Remove(name string) error {
 type borrowed struct{ *Lender }
 
 func (b borrowed) Open(name string) (disk.File, error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	file, err := b.FS.Open(b.lent[name])
-	if err != nil {
-		return nil, fmt.Errorf("copy %s: %s", name, err.Error()) // a lent file that is gone is a failure, and not absent
+	f := &borrowedFile{lender: b.Lender, name: name}
+	if err := f.open(); err != nil {
+		return nil, err
 	}
-	return file, nil
+	return f, nil
+}
+
+// borrowedFile follows its file to another name, since a folder keeps few descriptors and opens the others again by name.
+type borrowedFile struct {
+	disk.File
+	lender *Lender
+	name   string
+}
+
+func (f *borrowedFile) open() error {
+	f.lender.mu.Lock()
+	defer f.lender.mu.Unlock()
+	file, err := f.lender.Open(f.lender.lent[f.name])
+	if err != nil {
+		return fmt.Errorf("copy %s: %s", f.name, err.Error()) // a lent file that is gone is a failure, and not absent
+	}
+	f.File = file
+	return nil
+}
+
+func (f *borrowedFile) ReadAt(into []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(into, offset)
+	if !errors.Is(err, disk.ErrGone) || !f.moved() {
+		return n, err
+	}
+	if err := errors.Join(f.Close(), f.open()); err != nil {
+		return 0, err
+	}
+	return f.File.ReadAt(into, offset)
+}
+
+func (f *borrowedFile) moved() bool {
+	f.lender.mu.Lock()
+	defer f.lender.mu.Unlock()
+	return f.lender.lent[f.name] != f.name
 }

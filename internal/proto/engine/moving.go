@@ -19,6 +19,8 @@ const (
 	editionStep = 1 << 16
 	// editionLeap, a day, is the most that one frame raises the edition past the clock, so that a member cannot use up the numbers.
 	editionLeap = 24 * 60 * 60 * 1000 * editionStep
+	// longestLeap, a century, is the same for a change by this member's own app.
+	longestLeap = 100 * 365 * editionLeap
 	// moveRetry is the first pause before a move is told again, and rarestMove the longest.
 	moveRetry, rarestMove = 300 * time.Millisecond, 5 * time.Minute
 )
@@ -64,7 +66,12 @@ func (c *Channel) latestEdition() uint64 {
 func (c *Channel) SetIntroducers(now mono.Time, list []string) error {
 	c.node.now = now
 	defer c.node.settle()
-	edition := (c.latestEdition()/editionStep+1)*editionStep + c.node.rand.Uint64N(editionStep)
+	// A neighbour's edition may be further ahead than this member has followed it, if a clock was wrong.
+	latest := c.latestEdition()
+	for _, p := range c.peers() {
+		latest = max(latest, min(*c.editions.At(p), c.latestEdition()+longestLeap))
+	}
+	edition := (latest/editionStep+1)*editionStep + c.node.rand.Uint64N(editionStep)
 	return c.move(frame.Move{Edition: edition, List: list})
 }
 

@@ -361,6 +361,10 @@ export class Room {
   /** Notes how far the reader has come, and says what is below them. */
   #showPlace() {
     this.#away ||= !watched() && this.#following;
+    if (this.#held && !this.#adrift && !this.#above(indexOf(this.#missed) + 1)) { // they are back at what they had passed
+      [this.#missed, this.#held] = [undefined, false];
+      this.#showMissed();
+    }
     const { bottom } = $("scroller").getBoundingClientRect();
     const seen = this.#following ? this.#rows.at(-1) : this.#rows.findLast(({ row }) => row.getBoundingClientRect().bottom <= bottom);
     if (seen && watched() && !this.#away && !this.#held && markRead(this.id, seen.message)) this.#changed();

@@ -19,6 +19,16 @@ export function markRead(channel, message) {
   return further;
 }
 
+/** Returns the position of a log's last message that is no higher than one which the log lacks. An ID begins with its height. */
+async function upTo(channel, start, id) {
+  for (let before = "end"; ; ) {
+    const { messages } = await call("GET", `/channels/${channel}/messages?limit=1000&before=${encodeURIComponent(before)}`);
+    const last = messages.findLast((message) => parseInt(message.id, 10) <= parseInt(id, 10));
+    if (last || messages.length === 0) return last?.position ?? start;
+    before = messages[0].position;
+  }
+}
+
 const checked = new Map(); // channel -> the node's run in which its message was found, or that and the log's end if it was not
 
 /**
@@ -38,6 +48,7 @@ export async function placeMarks(channels, marks, run) {
     if (checked.get(id) === state || passed || (seen.position === read.get(id) && indexOf(seen.position) <= indexOf(start))) continue;
     const { position } = seen.position === end ? seen : await call("GET", `/channels/${id}/messages/${seen.id}`);
     if (position && position !== read.get(id) && lastSeen.get(id).id === seen.id) place(id, { id: seen.id, position });
+    if (!position && !checked.get(id)?.startsWith(`${run} `)) read.set(id, await upTo(id, start, seen.id));
     checked.set(id, position ? run : state);
   }
 }
