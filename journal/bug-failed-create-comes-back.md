@@ -8,4 +8,5 @@
 - **Not chosen:** deriving the secret from the key. A create after leaving would then reopen the old channel, with its old members.
 - **Tests.** `TestCreateThatFailsAtAnyStepLeavesOneChannelForItsKey` fails each disk operation in turn. It caught the first form of the fix, which took "no such file" for a failure to remove. Case `create_on_full_disk`.
 - **A slip.** The first form looked each channel up again by its ID, which a new tester timed at 106 ms under the mutex with 6,000 channels (real). It is one pass again.
+- **More of the kind.** Over HTTP a limit was set by a second step, which could fail alone, and leave a channel with none (`failed_create_with_limit_stays`, from a new tester). `CreateWith` makes it one step: `TestCreateWithALimitThatFailsLeavesNoChannel`.
 - **Cost.** None in normal use.

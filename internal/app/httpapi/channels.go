@@ -58,10 +58,7 @@ func (s *server) create(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	c, err := s.node.CreateOnce(key, body.Name, body.Introducers...)
-	if err == nil && options != nil {
-		_, err = s.node.Join(skein.Invite{Secret: c.Invite().Secret}, options...)
-	}
+	c, err := s.node.CreateWith(key, body.Name, body.Introducers, options...)
 	if err != nil {
 		return err
 	}

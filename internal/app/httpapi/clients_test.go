@@ -3,12 +3,19 @@ package httpapi
 import (
 	"bufio"
 	"io"
+	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"kestrel.example/skein"
 	. "kestrel.example/skein/internal/nodetest"
+	"kestrel.example/skein/internal/rig"
+	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
 func TestWaitEndsWhenAClientThatSentABodyGoes(t *testing.T) {
@@ -42,5 +49,27 @@ func TestBackupIsRefusedToAClientThatCannotSeeItCutShort(t *testing.T) {
 	reply := Must(http.ReadResponse(bufio.NewReader(conn), nil))
 	if reply.StatusCode != http.StatusBadRequest || !strings.Contains(string(Must(io.ReadAll(reply.Body))), "HTTP/1.1") {
 		t.Fatalf("got %s", reply.Status)
+	}
+}
+
+func TestCreateWithALimitThatFailsLeavesNoChannel(t *testing.T) {
+	t.Parallel()
+	for room, code := int32(0), 0; code != http.StatusCreated; room++ {
+		files := memdisk.New()
+		node := Open(t, "", rig.With(skein.Options{}, rig.Hooks{FS: files}))
+		var created atomic.Int32
+		files.SetHook(func(op memdisk.Op, _ string) error {
+			if op == memdisk.OpCreate && created.Add(1) > room {
+				return disk.ErrFull
+			}
+			return nil
+		})
+		r, reply := httptest.NewRequest("POST", "/v1/channels", strings.NewReader(`{"name": "room", "retain_seconds": 60}`)), httptest.NewRecorder()
+		r.Header.Set("Authorization", "Bearer sesame")
+		New(node, "sesame", slog.New(slog.DiscardHandler)).ServeHTTP(reply, r)
+		files.SetHook(nil)
+		if code = reply.Code; (code == http.StatusCreated) != (len(node.Channels()) == 1) {
+			t.Fatalf("with room for %d files it gave %d, and is in %d channels", room, code, len(node.Channels()))
+		}
 	}
 }
