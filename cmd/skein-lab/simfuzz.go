@@ -26,10 +26,11 @@ func fuzzCommand(ctx context.Context, args []string) error {
 	size := flags.Int("size", 1, "multiply the phones and the messages of each scenario")
 	asJSON := flags.Bool("json", false, "print a single seed's report as JSON")
 	noCarriers := flags.Bool("no-carriers", false, "have every author publish its own messages, whatever the seed draws")
+	overrun := flags.Bool("overrun", false, "draw a few phones that trim, and more messages than they remember the IDs of")
 	mockCiphers := flags.Bool("mock-ciphers", true, mockCiphersUsage)
 	trace := flags.Bool("trace", false, "print all that a single seed's apps do and are told, to standard error")
 	rest, err := parseFlags(flags, args)
-	draw := sim.Drawing{Size: *size, NoCarriers: *noCarriers, MockCiphers: *mockCiphers}
+	draw := sim.Drawing{Size: *size, NoCarriers: *noCarriers, Overrun: *overrun, MockCiphers: *mockCiphers}
 	if *trace && *count == 1 {
 		draw.Trace = os.Stderr
 	}
@@ -66,6 +67,9 @@ func trySeeds(ctx context.Context, first, count int64, draw sim.Drawing) error {
 	flags := fmt.Sprint("--size ", draw.Size)
 	if draw.NoCarriers {
 		flags += " --no-carriers"
+	}
+	if draw.Overrun {
+		flags += " --overrun"
 	}
 	var taken, failed, deliveries atomic.Int64
 	var workers sync.WaitGroup

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/lab/judge"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/report"
@@ -17,14 +18,18 @@ import (
 // linkLag is how much later than one end of a link the other may come up.
 const linkLag = 3 * time.Second
 
+// recalledEntries is how many of the latest entries a member knows by ID at least. Each may take two of the 9,216 IDs in
+// its record: its own and its bundle's.
+const recalledEntries = 9216 / 2
+
 func (r *run) judging() judge.Options {
 	return judge.Options{Mode: "sim", FaultMemory: r.chaos.FaultMemory, Traced: r.chaos != (Chaos{})}
 }
 
 // noteAcquaintance follows each change of status.
 func (m *member) noteAcquaintance(s *seat) {
-	if c := m.run.chaos; c.Leaves > 0 && !s.acquainted && m.clock < m.run.scenario.Start().Add(c.LeaveAt) {
-		s.acquainted = len(s.channel.Status().Neighbours) > 0
+	if c := m.run.chaos; c.Leaves > 0 && m.clock < m.run.scenario.Start().Add(c.LeaveAt) {
+		s.acquainted = slices.Compact(slices.Sorted(slices.Values(append(s.acquainted, m.neighbours(s)...))))
 	}
 }
 
@@ -34,9 +39,12 @@ func (r *run) checkLastCopies(rep *report.Report) error {
 	if rep.Excused <= r.unownedBacklog() || r.chaos == (Chaos{}) || hasFault(r.scenario, scenario.Wipe, scenario.Rollback, scenario.Vanish) {
 		return nil
 	}
+	left := func(phone int) bool {
+		s := r.members[phone].seat(r.rooms[0].id)
+		return s.left || s.returnedAt != 0
+	}
 	wanted := r.scenario.Channels[0].RetainShare == 0 && slices.ContainsFunc(r.members, func(m *member) bool {
-		s := m.seat(r.rooms[0].id)
-		return s.acquainted && s.returnedAt == 0 && !s.left && r.plan.KeepsAll(0, m.index, r.schedule.History)
+		return !left(m.index) && slices.ContainsFunc(m.seat(r.rooms[0].id).acquainted, left) && r.plan.KeepsAll(0, m.index, r.schedule.History)
 	})
 	if r.chaos.Leaves > 0 && !wanted {
 		return nil
@@ -108,4 +116,22 @@ func (r *run) goneAtAny(room *room, phones []int, seq plan.Seq) bool {
 func (m *member) wasSteady(phone int, since, now mono.Time) bool {
 	twin := m.run.chaos.Twins && phone < 2
 	return !twin && !m.run.schedule.CutOff(m.index, phone, since, now)
+}
+
+// notePlace follows each entry that the app reads.
+func (m *member) notePlace(s *seat, seq plan.Seq, at store.Position) {
+	if m.chaos == nil {
+		return
+	}
+	if s.places == nil {
+		s.places = map[plan.Seq]uint64{}
+	}
+	s.places[seq] = at.Index
+}
+
+// isBeyondRecall reports whether a member that has read a message may have forgotten its ID. If nobody can show it the
+// message, it cannot know that it had it, and must report it.
+func (s *seat) isBeyondRecall(seq plan.Seq) bool {
+	place, read := s.places[seq]
+	return read && s.channel != nil && place+recalledEntries <= s.channel.First().Index
 }
