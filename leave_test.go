@@ -1,35 +1,23 @@
 package skein_test
 
 import (
-	"path"
-	"sync/atomic"
 	"testing"
 
 	"kestrel.example/skein"
 	. "kestrel.example/skein/internal/nodetest"
 	"kestrel.example/skein/internal/rig"
-	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
 func TestLeaveOnAFullDiskEitherDeletesOrChangesNothing(t *testing.T) {
 	t.Parallel()
-	ann, files := Found(t), memdisk.New()
-	node := Open(t, "", rig.With(skein.Options{}, rig.Hooks{FS: files}))
+	ann, disk := Found(t), memdisk.New()
+	node := Open(t, "", rig.With(skein.Options{}, rig.Hooks{FS: disk}))
 	channel := Must(node.Join(ann.Invite()))
 	Check(channel.WaitConfirmed(Context(t), Must(channel.Send(Context(t), "", []byte("hello")))))
 	ann.Node.Sleep()
 	Check(channel.Pause())
-	var freed atomic.Bool // the disk is full until the log is deleted
-	files.SetHook(func(op memdisk.Op, name string) error {
-		if op == memdisk.OpRemove && path.Ext(name) == ".log" {
-			freed.Store(true)
-		}
-		if !freed.Load() && (op == memdisk.OpWrite || op == memdisk.OpCreate) {
-			return disk.ErrFull
-		}
-		return nil
-	})
+	disk.SetFull(true)
 	for range 2 {
 		wantError(t, channel.Leave(), skein.ErrFull)
 		if _, found := node.Channel(channel.ID()); !found || !channel.Status().Paused || len(node.Status().Leaving) > 0 {
