@@ -1,0 +1,44 @@
+# Changed tests, and their check
+
+A model that wrote none of the changes read every line that was removed from a test, the simulator, the judge, the audit and the cases since the fixes began.
+The question each time: was the old test wrong, and is the new one as strict? The cases that existed are unchanged.
+
+## The old test was wrong, and the new one is as strict
+
+| Old test | What was wrong | New form |
+| --- | --- | --- |
+| `TestAMemberThatSaidGoodbyeDoesNotDelayConfirmation` | It demanded a confirmation on one receipt while a sleeper is known | Not before 8 s, by 10 s, and the next message in the old 2 s. Its author is whichever of two members has met the sleeper, which is asserted. |
+| Two tests of a leaver's pins in `outbox_test.go` | One demanded that three receipts from members with less history release the log | `heir_test.go` has each of their cases as a story, the called-off departure too |
+| `TestAuthorIsHeardAfterEveryCopy...` | It demanded that `GiveUp` destroys whole messages | They must arrive. Readers must now give the lost one up first, as the order requires. |
+| `TestDiscardFreesTheKey` | The call is gone | The old frame must still be read so |
+| `TestLowerIDsPutAGiveUpOff...` | It demanded giving up above an ID that a neighbour holds | Reported by 100 s, kept for an hour, given up within 10 s of the lower one |
+| `TestHolderThatRestartsCausesNoGap` | Its holder never linked, and it demanded silence all the same | The holder links after 45 s. One that never does must be reported, and not given up. |
+| The judge's marks and its end of a run | They excused too much | Only stricter |
+| Frames, `List`, `Strays`, `GiveUp`, `Report`, the format's number | Signatures and formats changed | The same assertions |
+
+## A bound moved, as the cost of a fix
+
+These are not as strict on time. In each the old bound and the fix exclude each other, and the new bound is the designed wait.
+
+| Test | Was | Is | Why |
+| --- | --- | --- | --- |
+| `TestRecoveryDoesNotWaitForAMemberThatIsBehind...`, `...WhosePhoneHasANewID` | 30 s | 50 s | A backup waits 40 s for holders that joined after it was made |
+| `TestAgeLimitSetLater...`, the end of `TestClockSetWhileTheNodeIsStopped` | At once after a reboot | 10 minutes after | A clock that is ahead looks the same in that time |
+
+## Eased, and put back
+
+| Test | Easing | Outcome |
+| --- | --- | --- |
+| Four tests of a restored author's wait | The holder was away for 30 s, where it had been 1 to 60 minutes | As they were (7a65e1c) |
+| `...WhosePhoneHasANewID` | It allowed 70 s, and had lost its case of a fresh backup | 50 s, with that case |
+| `TestLeaveOnAFullDisk...` | Deleting the log made room on the disk. The old form was called wrong, but a leaver did lose its identity on a disk that stays full. | As it was, since d6cdb8b fixed that |
+| The simulator's probing calls | One disk error excused all three | Each by itself |
+| `TestChannelRecoversFromQueues...` | Its 30 s were made an expected failure, by the author of this page | As it was (ea1bc4c) |
+
+## Changed by the author of this page
+
+Another model has to check these.
+
+- The audit counted the 10 s before fewer than a quorum confirm from the recorded start of a cut. It faulted a message that was saved 28 ms before that, and confirmed after the full 10 s. It now counts from the cut, or from a message that was waiting then.
+- The check that leavers keep a last copy now needs a member that stays and that one of them has met. In return it applies to every drawn run that loses no disk.
+- A report of a message that the member has had passes in the simulator if the ID is beyond its record and nobody in reach holds it, as in the audit. Only the new seeds that overrun get that far.
