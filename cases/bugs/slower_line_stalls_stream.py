@@ -5,32 +5,7 @@ import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))
 from rig import *
-
-SWITCH = r'''
-import collections, random, select, socket, sys, time
-socks, queue = {}, collections.deque()
-for n in sys.argv[1:]:
-    s = socks[int(n)] = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(3))
-    s.bind(("v" + n, 3)), s.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
-delay, loss = 0.005, 0
-while True:
-    for s in select.select([*socks.values(), sys.stdin], [], [], max(0, queue[0][0] - time.monotonic()) if queue else 1)[0]:
-        if s is sys.stdin:
-            delay, loss = map(float, s.readline().split() or sys.exit())
-            continue
-        p, a = s.recvfrom(2000)
-        if a[2] != socket.PACKET_OUTGOING and a[1] == 0x0800 and p[23] == 17 and p[33] in socks and random.random() >= loss:
-            queue.append((time.monotonic() + delay, p[:40] + b"\0\0" + p[42:]))
-    while queue and queue[0][0] <= time.monotonic():
-        p = queue.popleft()[1]
-        socks[p[33]].send(p)
-'''
-
-def switch(net, nodes):
-    """The nodes' UDP goes through a switch of ours, since the kernel has no netem. Returns the function that sets its round trip and loss."""
-    p = subprocess.Popen([sys.executable, "-c", SWITCH, *[str(n.n) for n in nodes]], stdin=subprocess.PIPE, text=True)
-    sleep(0.5), net.rule("switch", "ip protocol udp")
-    return lambda trip, loss: print(trip / 2, loss, file=p.stdin, flush=True)
+from line import switch
 
 def case(net):
     nodes = [Node(net).start() for _ in range(6)]
