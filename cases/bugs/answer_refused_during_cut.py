@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A node's log has a damaged record that nobody holds, and the app gives it up, so the node cuts its log there. The disk is slow (syncs of 0.3 s).
 Meanwhile the app answers an earlier message, which is whole, and is in the log before and after the cut.
-Right (O3, H1): the send works, or gets an error that says to retry. It never gets 409 `unknown_answer`, "the node lacks that message".
+Right: the send works, or gets an error that says to retry. It never gets 409 `unknown_answer`, "the node lacks that message".
 With `control` nothing is given up. Needs strace."""
 import os, sys
 sys.dont_write_bytecode = True

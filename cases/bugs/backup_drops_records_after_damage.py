@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A keeper holds the only copy of 40 confirmed messages. It starts on a full disk, with two bad sectors early in its last segment, so it has no room to
 set the rest aside. The operator moves it to a larger disk with `skein backup`, gives up what is missing, and a newcomer joins.
-Right (U1, D6, S6): a backup opens like the folder did, so the whole records after them are delivered again, or else the backup fails.
+Right: a backup opens like the folder did, so the whole records after them are delivered again, or else the backup fails.
 With `control` the folder is moved by a plain copy."""
 import os, sys
 sys.dont_write_bytecode = True

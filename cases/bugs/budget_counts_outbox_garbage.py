@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A bot with a disk budget of 6 MB writes 240 messages of 1,000 bytes into each of 12 channels. All are confirmed. The logs take about 3.4 MB.
-Right (R6; `go doc` SetDiskBudget: "bounds what all channels take on disk together, to about bytes"): once all is quiet the folder is within
+Right (`go doc` SetDiskBudget: "bounds what all channels take on disk together, to about bytes"): once all is quiet the folder is within
 about the budget (here: a quarter over), and history that takes little more than half of the budget is not deleted.
 With `control` the other member writes the same messages."""
 import os, sys

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """While a chat is open in one channel, a user pipes a line into `skein chat INVITE` of another, whose other member is off. The line is saved,
 and the manual says not to send it again. Later, with no chat open and the member back, the user runs the same command twice, and then --channel.
-Right (B1, C4): the line arrives. With `control` the first chat was closed before the line was saved."""
+Right: the line arrives. With `control` the first chat was closed before the line was saved."""
 import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))

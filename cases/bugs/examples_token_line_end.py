@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """The file `token` ends in a line break, as after `echo SECRET > token` or a save in an editor. The node and `skein status` take it.
-Right (cli.md: "Files with a key, an invite or the token may have any line ends"; E12): both examples store a message. With `control` there is no line break.
+Right (cli.md: "Files with a key, an invite or the token may have any line ends"): both examples store a message. With `control` there is no line break.
 The checkout is SKEIN_SRC, or the current folder."""
 import os, sys
 sys.dont_write_bytecode = True

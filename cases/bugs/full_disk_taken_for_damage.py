@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A node with an age limit, which was once moved with `skein backup`, finds its disk full just as a new segment is due. The operator stops it (SIGTERM), makes
 room and starts it. One member, a phone, is switched off. No byte is damaged.
-Right (D1: a full disk "changes nothing"; U3, Y6): the node reports no damage, and sends at once.
+Right (a full disk "changes nothing"): the node reports no damage, and sends at once.
 With `control` the disk does not fill. With `unmoved` the node was never moved, and only the false report and a wait of up to 5 s remain."""
 import os, sys
 sys.dont_write_bytecode = True

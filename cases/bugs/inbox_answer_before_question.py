@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """inbox.py has stored a question that a third member, who is off, lacks. The asker goes off too, the node's folder is wiped and joins again with all history,
 and the third member returns. The user answers the question by its ID. Then the asker returns.
-Right (B3): no log has the answer before its question. With `control` the folder is not wiped. The checkout is SKEIN_SRC, or the current folder."""
+Right: no log has the answer before its question. With `control` the folder is not wiped. The checkout is SKEIN_SRC, or the current folder."""
 import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """An inbox.py user answers a message with an ID that was pasted with a space before it (`name`: writes to a channel by its name, "café", by mistake).
 Then the user writes a good draft to another channel, and restarts inbox.py.
-Right (E12): the good draft is sent. The first is sent or refused. With `control` the ID has no space. The checkout is SKEIN_SRC, or the current folder."""
+Right: the good draft is sent. The first is sent or refused. With `control` the ID has no space. The checkout is SKEIN_SRC, or the current folder."""
 import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))

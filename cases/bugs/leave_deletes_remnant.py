@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """An author and a keeper hold 40 confirmed messages; a third member has the first 10 and is away. The author discards the channel. Two sectors of the keeper's
 log go bad, among those first 10, so it sets the rest aside as a remnant. A newcomer joins, and the keeper leaves. Then the third member returns.
-Right (S6, S10, D6): the 30 later messages are whole on the keeper's disk and in no other, so it keeps its copy until they are handed on, and the third member gets them.
+Right: the 30 later messages are whole on the keeper's disk and in no other, so it keeps its copy until they are handed on, and the third member gets them.
 With `control` the keeper stays."""
 import os, sys
 sys.dont_write_bytecode = True

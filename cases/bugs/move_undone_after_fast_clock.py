@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A member sets the introducers while its clock is a year ahead, and the clock is then put right. All three members show that list.
 Then another member, linked to all, sets a new one. Only that one process sees the wrong time, as in clock_ahead_at_start_trims.
-Right (N8): every member gets the new list. With `control` the clock was never wrong."""
+Right: every member gets the new list. With `control` the clock was never wrong."""
 import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))

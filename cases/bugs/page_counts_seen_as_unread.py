@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A user opens a channel at the first of 40 unread messages, sends a line, scrolls through them all, and watches 3 more arrive. Needs chromium.
-Right (C8; page.md: the number is of messages that have not been on the screen): none is unread. With `control` the user sends nothing."""
+Right (page.md: the number is of messages that have not been on the screen): none is unread. With `control` the user sends nothing."""
 import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A user has read 50 messages in the page. With the page closed, the node leaves the channel and joins it again from now, and 40 new messages come. Needs chromium.
-Right (C8): the page counts them as unread. With `control` the page stays open, in another channel."""
+Right: the page counts them as unread. With `control` the page stays open, in another channel."""
 import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))

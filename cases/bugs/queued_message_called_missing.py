@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """No loss and no fault. In a channel of six with 40 messages a second, A resumes with 3,900 saved messages of 4,000 bytes, which the carrier publishes in about 45 s.
 R, a neighbour of A's, calls Sync meanwhile.
-Right (the brief: "declared missing only when no reachable peer holds it"): nobody reports a message missing, or gives one up, while its author is linked and holds it.
+Right ("declared missing only when no reachable peer holds it"): nobody reports a message missing, or gives one up, while its author is linked and holds it.
 With `control` R does not call Sync. With `retain` all but A have a byte limit, and A was away for 14,000 messages."""
 import os, sys
 sys.dont_write_bytecode = True

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A Go app is in 30 channels that each get a message twice a second. It takes 50 ms for each status from `node.Watch`. It leaves a quiet 31st channel.
-Right (Y5; go doc Node.Watch: "It yields a channel that is left once more, with Status.Left set"): the watcher hears of that within 40 s.
+Right (go doc Node.Watch: "It yields a channel that is left once more, with Status.Left set"): the watcher hears of that within 40 s.
 With `control` the watcher takes no time. The checkout is SKEIN_SRC, or the current folder; the app is built against it."""
 import os, sys
 sys.dont_write_bytecode = True

@@ -2,7 +2,7 @@
 """usage: upgrade_format3_on_full_disk.py SKEIN OLDER [control], where OLDER is the release before SKEIN.
 A node is upgraded while its disk is full. Room is made, and it saves 10 messages while alone. Then the old binary is started by mistake, and the start-up
 script joins the channel as it always does. The new binary is put back.
-Right (U7: "old versions then refuse them"; B1): the old binary refuses the folder, and the other member gets all 10.
+Right ("old versions then refuse them"): the old binary refuses the folder, and the other member gets all 10.
 With `control` the disk is not full."""
 import os, sys
 sys.dont_write_bytecode = True

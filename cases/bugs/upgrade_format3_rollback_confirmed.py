@@ -2,7 +2,7 @@
 """usage: upgrade_format3_rollback_confirmed.py SKEIN OLDER [control], where OLDER is the release before SKEIN.
 An operator follows docs/upgrading.md: stops a bot, copies its folder, and upgrades all but one always-on member (step 3). The channel is busy for a while. Then the bot is
 rolled back as that page allows (the copy, with the old binary), and sends 10 messages, which that member confirms. Then both upgrade. No clock is wrong.
-Right (R1, R2, U8, B2, B5): the member with a byte limit gets all 10, as the one that keeps everything does, or at least reports a gap.
+Right: the member with a byte limit gets all 10, as the one that keeps everything does, or at least reports a gap.
 With `control` the bot writes them just after both have upgraded, still out of the others' reach."""
 import os, sys
 sys.dont_write_bytecode = True

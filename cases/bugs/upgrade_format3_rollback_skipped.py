@@ -2,7 +2,7 @@
 """usage: upgrade_format3_rollback_skipped.py SKEIN OLDER [control], where OLDER is the release before SKEIN.
 An operator follows docs/upgrading.md: stops a bot, copies its folder, and upgrades everybody. The channel is busy for a while. Then the bot is
 rolled back as that page allows (the copy, with the old binary), saves 10 messages there, and is upgraded again. No clock is wrong.
-Right (R1, R2, U8, B2, B5): the member with a byte limit gets all 10, as the one that keeps everything does, or at least reports a gap.
+Right: the member with a byte limit gets all 10, as the one that keeps everything does, or at least reports a gap.
 With `control` the bot writes them just after its second upgrade, still out of reach."""
 import os, sys
 sys.dont_write_bytecode = True
