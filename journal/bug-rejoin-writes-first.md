@@ -10,7 +10,7 @@
   - A head that had expired here is only cited, as it would have been had the member stayed.
   - A member from now fetches the head, as proof that it can be cited, and counts it as before its start.
   - A head that others have trimmed is given up after the usual search.
-  - The last member to leave remembers that history ended with it, and says so in searches. The other then drops its wait and stores no waiver.
+  - The last member to leave remembers that history ended with it, and says so in searches. Both then drop their wait, and store no waiver.
   - After `Discard`, unconfirmed messages are not waited for. What they cite is.
 - **Rejected.** Ending the wait whenever a head is missing, since a holder that is away for a minute would then cause a wrong order. Giving up the heads of a channel that all had left, since heights begin again and every new message under the old top would be marked late.
   Writing no file for an empty log, since an older backup of the folder would then have other stamps than the folder.

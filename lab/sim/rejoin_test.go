@@ -185,3 +185,42 @@ func TestLeaveKeepsTheChannelUnlessItCanNoteWhatWasSent(t *testing.T) {
 		s.expect(ann.sendWhenFree(recoveryWait, "key", "pay 5") == first, "the retry gives the first message")
 	}
 }
+
+// Ann deletes her copy as the last member, since Bob has said that he leaves. But his last words keep his copy.
+func TestLastLeaverThatJoinsAgainWaitsForAnotherThatStillHasTheLog(t *testing.T) {
+	s := newStory(t, setting{})
+	ann, bob := s.pair()
+	first := ann.sendWhenFree(0, "key", "pay 5")
+	s.allArrive(time.Minute)
+	s.cut(bob)
+	s.wait(inFlight)
+	bob.say("bye")
+	bob.depart()
+	ann.depart()
+	s.heal()
+	s.within(2*time.Minute, "Ann's copy is deleted", ann.gone)
+	s.wait(time.Second)
+	s.expect(!bob.gone(), "Bob's is not")
+	bob.kill()
+	ann.comeBack()
+	s.throughout(5*time.Minute, "Send is refused", ann.isBusy)
+	bob.restart()
+	s.expect(ann.sendWhenFree(2*time.Minute, "key", "pay 5") == first, "the retry gives the first message")
+}
+
+func TestLastLeaverThatJoinsAgainWritesOnceANewcomerHasShownThatTheHistoryIsGone(t *testing.T) {
+	s := newStory(t, setting{})
+	ann, bob := s.pair()
+	ann.say("first")
+	s.allArrive(time.Minute)
+	bob.quit()
+	ann.quit()
+	cat, dan := s.pair()
+	for range 3 {
+		dan.hears(time.Minute, cat.say("a fresh start"))
+	}
+	s.wait(2 * time.Minute)
+	ann.comeBack()
+	cat.hears(time.Minute, ann.sayWhenFree(3*searchTime, "back"))
+	s.within(searchTime, "nothing stays missing", func() bool { return len(ann.status().Missing) == 0 && ann.status().Synced })
+}

@@ -27,7 +27,8 @@ func (c *Channel) former() folder.Former {
 	former.Dropped = unconfirmed || former.Dropped && c.Recovering() != ""
 	if c.leavesLastCopy() {
 		former.GoneUnder = max(former.GoneUnder, c.store.Top()+1)
-		heads = nil
+		// A member that is leaving too may yet have the others, so they are searched for. What has expired is not cited.
+		heads = slices.DeleteFunc(heads, func(id wire.ID) bool { return c.store.Lookup(id) == store.Forgotten })
 	}
 	former.Follows = highest(maxFollows, heads, c.follows())
 	// What has expired here may have everywhere. It is only cited, as it would be if the member had stayed.
@@ -132,10 +133,25 @@ func (c *Channel) forgoes(w store.Waiver) bool {
 	if !c.formerHead(id) || c.graph.Awaits(id) || slices.Contains(c.missing(), id) {
 		return false
 	}
+	c.forgo(id)
+	return true
+}
+
+// forgoGone stops the wait for the former heads of a last leaver once they are missing. No member stayed to take them.
+func (c *Channel) forgoGone() {
+	for _, id := range c.missing() {
+		if id.Height < c.settings.GoneUnder && c.formerHead(id) && !c.graph.Awaits(id) {
+			c.forgo(id)
+			c.history.Withdraw(id)
+			c.drainHistory()
+		}
+	}
+}
+
+func (c *Channel) forgo(id wire.ID) {
 	c.keepFollowing(func(other wire.ID) bool { return other != id })
 	c.amend(func(s *Settings) {
 		s.Recovery.Awaited = slices.DeleteFunc(slices.Clone(s.Recovery.Awaited), func(other wire.ID) bool { return other == id })
 	})
 	c.planUpkeep(0)
-	return true
 }
