@@ -1,6 +1,7 @@
 # Can retention spare the last copy, and erase every copy of a text?
 
-Models acting as testers found both at earlier releases. We looked for a fix to each, and changed no code.
+Models acting as testers found both at earlier releases. We looked for a fix to each, and changed no code. Both are open, and fail on real nodes:
+`limit_deletes_last_copy.py` and `trimmed_text_in_kept_bundle.py` in `cases/bugs`. In the second, 10 of 519 trimmed texts stayed (one run).
 
 ## The only other holder trims a confirmed message
 
