@@ -57,8 +57,8 @@ An expected failure runs in full and still fails on a broken promise. Only its s
 | Where | What | Outcome |
 | --- | --- | --- |
 | Seed 9400694 with no carriers | A member that left on a full disk posted a retry twice after it joined again | Passes since d6cdb8b |
-| Seed 9400422 with no carriers | A member gave up a gap 0.6 s after another had delivered three of its ancestors, and never fetched them | See below |
-| Audit, `long-mixed`, seed 11 (real; the rule is an old one) | A member that trims reported nine messages that it had got, while a keeper held them. Their author had been put back to a copy. | See below |
+| Seed 9400422 with no carriers | A member gave up a gap 0.6 s after another had delivered three of its ancestors, and never fetched them | [Open](bug-higher-gap-given-up-first.md) |
+| Audit, `long-mixed`, seed 11 (real; the rule is an old one) | A member that trims reported nine messages that it had got, while a keeper held them. Their author had been put back to a copy. | [Fixed](bug-copy-causes-false-gaps.md) |
 
 ## Wrong guesses
 

@@ -6,7 +6,7 @@
   Earlier work since that release had cured those by waiting for every known member. That left the members which joined after the backup.
 - **Fix.** The known members come from the roll, and a neighbour counts only once it has given its own roll. That brings newer members, and strikes those that have left.
   A backup also stays 40 s for members that nobody names, since those dial it within 37.5 s. So does a member of a crowd. Only time spent linked counts, it adds up across restarts, and a fresh round follows it.
-- **A wrong turn.** A tester found that the shipped clients hung while a member was off or had left. On the lead developer's decision the whole wait was bounded by 40 s, and four fault tests were eased to match.
+- **A wrong turn.** A tester found that the shipped clients hung while a member was off or had left. We bounded the whole wait by 40 s, and eased four fault tests to match.
   That let a retry post twice whenever the only holder stayed away, so it was undone within ten minutes and the tests were put back. A wrong answer is worse than a wait that `GiveUp` ends.
 - **Tests.** `TestBackupWaitsForHoldersThatJoinedAfterIt`, `TestBackupCountsOnlyTheTimeThatItIsLinkedAndAddsItUpAcrossRestarts` and `TestRecoveryDoesNotWaitForAMemberThatHasLeftSinceTheCopy`, beside the earlier ones in `restore_test.go`.
   Cases `recovery_*`, `restored_behind_nat_does_not_wait`, `sleep_counts_as_recovery_wait`, `backup_during_recovery_*`, `chat_copy_waits_for_ever`, `inbox_stuck_after_restore`.

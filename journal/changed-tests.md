@@ -37,8 +37,13 @@ These are not as strict on time. In each the old bound and the fix exclude each 
 
 ## Changed by the author of this page
 
-Another model has to check these.
+A third model, which wrote none of them, read these changes. It ran no plant of its own.
 
 - The audit counted the 10 s before fewer than a quorum confirm from the recorded start of a cut. It faulted a message that was saved 28 ms before that, and confirmed after the full 10 s. It now counts from the cut, or from a message that was waiting then.
+  **Sound:** the promise counts from the asking. It is looser for a cut that finds a message which has already waited 10 s.
 - The check that leavers keep a last copy now needs a member that stays and that one of them has met. In return it applies to every drawn run that loses no disk.
+  **Narrower, and rightly:** leavers cannot wait for a member that they know nothing of. It goes by whom the stayer has met, so it leaves out one that a leaver has only heard of.
 - A report of a message that the member has had passes in the simulator if the ID is beyond its record and nobody in reach holds it, as in the audit. Only the new seeds that overrun get that far.
+  **Sound:** no bounded record can know, and one that a member in reach holds still fails.
+
+The same commit also excuses a member from now from what was written before its start and waits behind a destroyed message. That is within the excuse that c127f9f had.

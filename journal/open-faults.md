@@ -1,4 +1,6 @@
-# Which faults did fresh seeds find, and which are still open?
+# Which faults did fresh seeds find?
+
+This ends at e551971. The README has today's [known issues](../README.md#known-issues).
 
 Late delivery, receipts and recovery cured the cases that they were built for. Fresh seeds and an [independent check](independent-check-3.md) then found these.
 All seeds are simulated, and replay exactly only on the commit named. So each fault has a scripted test or a story of its kind.
@@ -108,4 +110,4 @@ Three were faults of the simulator, two are fixed, and the last is open. So a cl
 | Run | What happens | Cause | State |
 | --- | --- | --- | --- |
 | Seed 2508940, at 953a4c8 | A rolled-back member lacks two trimmed messages, reports nothing, and never syncs | Its neighbour's head was a bundle whose one message it had unpacked. A gap that held up no message was never searched for. | Fixed: a gap that holds up `Sync` counts too |
-| Seed 2411764, without carriers | 19 messages stay unconfirmed, although one member has them | Five members were rolled back, and all the author's neighbours wait at a gap before those messages. Its link to the one member that had given the gap up was closed 12 s after that member delivered them. An author with no receipt at all looks for no further links. | **Open** |
+| Seed 2411764, without carriers | 19 messages stay unconfirmed, although one member has them | Five members were rolled back, and all the author's neighbours wait at a gap before those messages. Its link to the one member that had given the gap up was closed 12 s after that member delivered them. An author with no receipt at all looks for no further links. | [Fixed since](bug-stuck-neighbours-never-confirm.md) |
