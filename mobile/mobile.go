@@ -198,7 +198,7 @@ func (c *Channel) Resume() error { return coded(c.channel.Resume()) }
 // Wake connects this one channel although it is paused or the node sleeps, until the next Pause or Sleep.
 func (c *Channel) Wake() error { return coded(c.channel.Wake()) }
 
-// Sync returns once the log has all that the neighbours have now. It fails after waitMillis.
+// Sync returns once the log has all that the neighbours have now, and nothing is missing. It fails after waitMillis.
 func (c *Channel) Sync(waitMillis int32) error { return within(waitMillis, c.channel.Sync) }
 
 // GiveUp gives up the messages that the status lists as missing, so that those behind them are delivered.
