@@ -22,6 +22,7 @@ func (l *listener) Up(_ mono.Time, peer *mesh.Peer) {
 	}
 	c.roll.Up(now, peer)
 	c.outbox.Up(now, c.peers())
+	c.returned.Up(now, c.peers())
 	c.syncer.Up(now, peer)
 	if c.newcomer && c.syncer.Synced() {
 		c.syncer.Request(now)
@@ -50,6 +51,7 @@ func (l *listener) Down(_ mono.Time, peer *mesh.Peer) {
 	c.claims.Down(peer)
 	c.roll.Down(now, peer)
 	c.outbox.Down(now, peer)
+	c.returned.Down(now, peer)
 	c.syncer.Down(now, peer)
 	c.history.Down(now, peer)
 	c.election.Down(now, peer)

@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+)
+
+func (p *person) allAre(state engine.State, ids ...wire.ID) func() bool {
+	return func() bool { return !slices.ContainsFunc(ids, func(id wire.ID) bool { return p.state(id) != state }) }
+}
+
+// forgotten has Ann send messages that only Bob gets, and then go back to a copy from before them.
+func forgotten(t *testing.T, count int, copyOf func(*person) copyOfPhone) (s *story, people []*person, ids []wire.ID) {
+	s = newStory(t, setting{noLoss: true})
+	people = s.gather(4)
+	ann, bob := people[0], people[1]
+	ann.say("before")
+	s.allArrive(10 * time.Second)
+	s.wait(5 * time.Second)
+	older := copyOf(ann)
+	people[2].kill()
+	people[3].kill()
+	for i := range count {
+		ids = append(ids, ann.post(fmt.Sprint(i)))
+	}
+	bob.hears(5*time.Second, ids...)
+	s.expect(ann.allAre(engine.StateSaved, ids...)(), "one receipt has not confirmed them")
+	ann.restore(older)
+	return s, people, ids
+}
+
+func TestForgottenMessagesThatReturnNeedReceipts(t *testing.T) {
+	t.Parallel()
+	for name, copyOf := range map[string]func(*person) copyOfPhone{"backup": (*person).archive, "plain copy": (*person).backUp} {
+		t.Run(name, func(t *testing.T) {
+			s, people, ids := forgotten(t, 100, copyOf)
+			ann := people[0]
+			ann.hears(5*time.Second, ids...)
+			s.throughout(3*time.Second, "one holder confirms nothing", ann.allAre(engine.StateSaved, ids...))
+			ann.losePower()
+			ann.restart()
+			s.throughout(3*time.Second, "nor does a restart", ann.allAre(engine.StateSaved, ids...))
+			people[2].restart()
+			people[3].restart()
+			s.within(5*time.Second, "three holders do", ann.allAre(engine.StateConfirmed, ids...))
+			s.expect(people[2].has(ids...) && people[3].has(ids...), "they hold them")
+			s.wait(time.Second)
+			s.cut(ann)
+			ann.kill()
+			ann.restart()
+			s.throughout(time.Second, "that outlasts a restart", ann.allAre(engine.StateConfirmed, ids...))
+		})
+	}
+}
+
+func TestMessageThatReturnsAfterTheRecoveryNeedsReceipts(t *testing.T) {
+	t.Parallel()
+	s, people, ids := forgotten(t, 1, (*person).archive)
+	ann, bob := people[0], people[1]
+	bob.kill()
+	ann.do(func() { ann.channel.GiveUp(ann.clock) })
+	s.within(time.Minute, "the recovery ends", func() bool { return ann.status().Recovering == "" })
+	bob.restart()
+	ann.hears(time.Minute, ids...)
+	s.throughout(time.Second, "one holder confirms nothing at first", ann.allAre(engine.StateSaved, ids...))
+	s.within(10*time.Second, "it does once the others were dialled in vain", ann.allAre(engine.StateConfirmed, ids...))
+}
+
+func TestReturnedMessageStaysSavedWhileNoMemberHasIt(t *testing.T) {
+	t.Parallel()
+	s, people, ids := forgotten(t, 1, (*person).archive)
+	ann := people[0]
+	ann.hears(5*time.Second, ids...)
+	people[1].kill()
+	s.throughout(2*time.Minute, "it takes a receipt", ann.allAre(engine.StateSaved, ids...))
+	people[2].restart()
+	s.within(time.Minute, "another member takes it", ann.allAre(engine.StateConfirmed, ids...))
+	s.expect(people[2].has(ids...), "and holds it")
+}
