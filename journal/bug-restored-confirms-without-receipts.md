@@ -1,16 +1,18 @@
-# A restored node calls a message that comes back confirmed, with no receipts (open)
+# A restored node called a message that came back confirmed, with no receipts
 
-**Found by** a model, by reading. `cases/bugs/restored_confirms_without_receipts.py` shows it on real nodes.
-
-**How it shows.** A node is restored from a backup that is older than one of its messages. As soon as a member has given that back, its state is `confirmed`, although fewer than three others may have it.
-It is then on the author's disk and held by that member, and it spreads like any other.
-
-**Cause.** A message counts as confirmed if it is in the log and not in the outbox. The restored outbox has never heard of it.
+- **Found by** a model, by reading. `cases/bugs/restored_confirms_without_receipts.py` shows it on real nodes.
+- **How it showed.** A node was restored from a backup that was older than one of its messages. As soon as one member had given that back, its state was `confirmed`.
+- **Cause.** A message counted as confirmed if it was in the log and not in the outbox. The restored outbox had never heard of it.
+- **Fix.** Such a message counts as saved until it has receipts, by the outbox's rule. `outbox.Returned` asks about each by itself, 32 at a time and newest first, since they may be on several branches.
+  The settings hold the position from which the log may have such messages, so a restart finds them again. That covers a backup, an older copy, a lost outbox and a join after `Discard`, also if the holder turns up after the recovery.
+- **Tests.** `lab/sim/returned_test.go`, whose three tests fail without the fix. The case now confirms after 10.2 s of dialling in vain (real).
+- **Cost.** A message that was confirmed before the restore reads `saved` for a round trip for each 32 newer ones, or up to 10 s with few members in reach. It is not listed or counted in the outbox.
+  A folder that has once been restored asks for receipts of its twin's messages too.
+- **What is left.** A message that is followed by more returned ones than an outbox holds is taken as confirmed. Where the first returned message itself shows the loss, or comes after the recovery,
+  the position is stored just after the log is synced, and a crash between the two leaves that message confirmed as before.
 
 | Thought through, and not built | Why not |
 | --- | --- |
-| Put each such message back in the outbox | There a receipt for one message stands for all before it. Messages by one key may be on several branches, so a message that nobody has could be confirmed and dropped. That is worse. |
+| Put each such message back in the outbox | There a receipt for one message stands for all before it. Messages by one key may be on several branches, so a message that nobody has could be confirmed and dropped. |
 | Ask for one receipt of the newest | It is not the three that are promised, and a restart forgets it |
-| Call them saved until the recovery ends | That is no receipt either. And most of them were confirmed before the restore, so they would go back to saved. |
-
-A full fix needs entries of the outbox that stand apart from the others, and stay so across a restart.
+| Call them saved until the recovery ends | That is no receipt either |
