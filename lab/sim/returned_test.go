@@ -63,7 +63,7 @@ func TestMessageThatReturnsAfterTheRecoveryNeedsReceipts(t *testing.T) {
 	s, people, ids := forgotten(t, 1, (*person).archive)
 	ann, bob := people[0], people[1]
 	bob.kill()
-	ann.do(func() { ann.channel.GiveUp(ann.clock) })
+	ann.giveUpMissing()
 	s.within(time.Minute, "the recovery ends", func() bool { return ann.status().Recovering == "" })
 	bob.restart()
 	ann.hears(time.Minute, ids...)
