@@ -15,7 +15,7 @@
 | Drawn runs: "missing" for 30 s after a fault at the holder | 10 s, as for giving up | `TestShorterFaultMemoryFaults...` |
 | Drawn runs: parked messages and no report at the end | A failure, if the member has a neighbour | Its first form failed three lone survivors. No plant was tried. |
 | Drawn runs: a `Sync` of 3 s or more had to hear one neighbour | Up to three of those that stayed linked with no fault | No plant was tried |
-| Drawn runs: all that neighbours had when a member from now found its start | Not what was written 3 s after its oldest sound link came up, unless a neighbour has trimmed or skipped it | A plant that serves the cut 6 s late and as of then fails 4 of seeds 1 to 100. All four pass without the rule. |
+| Drawn runs: all that neighbours had when a member from now found its start | Not what was written 3 s after the newest of its first links came up, unless a fault has hit one, or a neighbour has trimmed or skipped it | A plant that serves the cut 6 s late and as of then fails seed 34, of 1 to 100, which passes without the rule |
 | Drawn runs: any wrong answer to three probing calls, if one met a failing disk | Each call by itself | |
 | No seed made a member forget an ID | `fuzz --overrun` | |
 | Audit: any message no higher than a gap | Only if it was written before the report | Three plants in `TestPlantedViolationsAreFound`, which the old checker passes |
@@ -56,15 +56,21 @@ An expected failure runs in full and still fails on a broken promise. Only its s
 
 | Where | What | Outcome |
 | --- | --- | --- |
-| Seed 9400694 with no carriers | A member that left on a full disk posted a retry twice after it joined again | Passes since d6cdb8b |
-| Seed 9400422 with no carriers | A member gave up a gap 0.6 s after another had delivered three of its ancestors, and never fetched them | [Open](bug-higher-gap-given-up-first.md) |
-| Audit, `long-mixed`, seed 11 (real; the rule is an old one) | A member that trims reported nine messages that it had got, while a keeper held them. Their author had been put back to a copy. | [Fixed](bug-copy-causes-false-gaps.md) |
+| Seeds 9400694 with no carriers, and 9500397 at size 3 | A member that left on a full disk posted a retry twice after it joined again | d6cdb8b fixed that cause, and both pass |
+| Seed 9400422 with no carriers | A member gave up a gap 0.6 s after another had delivered three of its ancestors, and never fetched them | [Open](bug-higher-gap-given-up-first.md). The seed passes on later commits, with no fix. |
+| Audit, `long-mixed`, seed 11 (real; the rule is an old one) | A member that trims reported nine messages that it had got, while a keeper held them. Their author had been put back to a copy. | [Fixed](bug-copy-causes-false-gaps.md), and the run passes |
+| Seed 9600012 with `--overrun` | The same after that fix, for two messages of an author that was put back three times | Open, and not traced further: `TestSeedWithFalseGapsAfterRepeatedRollbacks` |
+| Seed 9700820 (an old rule) | An answer came before its question, after a power loss and damage to the last record | [Open](bug-damaged-last-record-after-power-loss.md) |
+
+Fresh seeds, simulated, from 4b7a0cd to da6d04e: 5,500 plain, 4,000 with no carriers, 650 at size 3, and over 150 that overrun. Five failed by faults of the product, as above, and six by faults of the new rules.
 
 ## Wrong guesses
 
 - A bound on how long finding a start takes failed only where disks were failing. The cut is of the time of the meeting, so the delay hides nothing. The rule now dates messages instead.
 - The first check of last copies faulted backlogs that nobody had been given, and leavers that had met no member who stays (seeds 9100016 and 9300383).
   Such leavers do delete the last copy of their conversation, and a member that none of them has heard of never gets it.
+- Dating a start by the oldest link was more than the product promises: it turns to a later neighbour if the first is behind (9600106).
+- A link counted as sound just after one end had changed its address (9702419, 9800608, 9801585).
 - Two phones with one key counted as two neighbours for `Sync`.
 - The recovery from shared queues failed at 31 s on its own seed, and I marked that bound as an expected failure. That was an easing of a test that c127f9f passes,
   and it was reverted: the delay had a cause in the product.

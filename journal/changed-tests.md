@@ -47,3 +47,4 @@ A third model, which wrote none of them, read these changes. It ran no plant of 
   **Sound:** no bounded record can know, and one that a member in reach holds still fails.
 
 The same commit also excuses a member from now from what was written before its start and waits behind a destroyed message. That is within the excuse that c127f9f had.
+- The new rules on a slow `Sync` and on the date of a start were each corrected after wrong verdicts. [Their entry](bug-checks-excused-broken-promises.md#wrong-guesses) has the seeds. Both are still stricter than what was there.

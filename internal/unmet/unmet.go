@@ -1,6 +1,7 @@
-// Package unmet marks a bound on speed or cost that the system is known to miss, at least on some seeds, as an expected failure.
+// Package unmet marks as an expected failure a bound that the system is known to miss, at least on some seeds:
+// one on speed or cost, or an open bug that only the simulator has shown.
 //
-// The test runs and measures in full, and its checks of the promises fail it as usual. Only the marked bound cannot.
+// The test runs and measures in full, and its other checks fail it as usual. Only the marked bound cannot.
 // Any change to timing draws a simulated run anew, so meeting the bound once fails nothing either.
 // `go test -v ./... | grep EXPECTED` lists them, and -unmet makes each one count.
 package unmet

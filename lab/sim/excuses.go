@@ -86,18 +86,23 @@ func (m *member) noteWaitForStart(s *seat) {
 		if since[phone] = m.clock; s.linkedSince[phone] != 0 && !s.left {
 			since[phone] = s.linkedSince[phone]
 		}
+		s.lastLinkedAt = max(s.lastLinkedAt, since[phone])
 	}
 	s.linkedSince = since
 }
 
 // latestStart follows the finding of a start, and returns after when nothing that is written can be history to the member.
-// That is when its oldest link came up, of those that no fault has hit since. It returns mono.Never if there is none.
+// The cut is of the time of a meeting, and any neighbour may have lent it, so that is when the newest link came up.
+// It returns mono.Never if a fault may have replaced a link unseen.
 func (m *member) latestStart(s *seat) mono.Time {
-	latest := mono.Never
+	latest := s.lastLinkedAt.Add(linkLag)
 	for _, phone := range m.neighbours(s) {
-		if since := s.linkedSince[phone]; since != 0 && m.wasSteady(phone, since, m.clock) {
-			latest = min(latest, since.Add(linkLag))
+		if since := s.linkedSince[phone]; since == 0 || !m.wasSteady(phone, since, m.clock) {
+			latest = mono.Never
 		}
+	}
+	if len(m.neighbours(s)) == 0 {
+		latest = mono.Never
 	}
 	s.linkedSince = nil
 	return latest
@@ -112,10 +117,13 @@ func (r *run) goneAtAny(room *room, phones []int, seq plan.Seq) bool {
 }
 
 // wasSteady reports whether no fault has come between the member and a neighbour. Of two phones with one key,
-// the simulator cannot tell which is the neighbour.
+// the simulator cannot tell which is the neighbour. A link may look sound for a while after either end has moved.
 func (m *member) wasSteady(phone int, since, now mono.Time) bool {
+	moved := slices.ContainsFunc(m.run.schedule.Hits, func(hit plan.Hit) bool {
+		return hit.Kind == scenario.Readdress && (hit.Node == phone || hit.Node == m.index) && since.Add(-plan.FaultMemory) < hit.At && hit.At <= now
+	})
 	twin := m.run.chaos.Twins && phone < 2
-	return !twin && !m.run.schedule.CutOff(m.index, phone, since, now)
+	return !twin && !moved && !m.run.schedule.CutOff(m.index, phone, since, now)
 }
 
 // notePlace follows each entry that the app reads.
