@@ -224,3 +224,47 @@ func TestLastLeaverThatJoinsAgainWritesOnceANewcomerHasShownThatTheHistoryIsGone
 	cat.hears(time.Minute, ann.sayWhenFree(3*searchTime, "back"))
 	s.within(searchTime, "nothing stays missing", func() bool { return len(ann.status().Missing) == 0 && ann.status().Synced })
 }
+
+func TestMemberThatJoinsAgainCitesNoExpiredHeadThatNobodyRecalls(t *testing.T) {
+	s := newStory(t, setting{})
+	s.invite.RetainAge = time.Minute
+	ann, bob := s.pair()
+	ann.say("first")
+	s.allArrive(time.Minute)
+	s.wait(10 * time.Minute)
+	ann.quit()
+	bob.quit()
+	cat := s.join()
+	ann.comeBack()
+	id := ann.sayWhenFree(3*searchTime, "back")
+	cat.hears(10*time.Second, id)
+	ann.hears(10*time.Second, id)
+	s.within(searchTime, "nobody reports anything", func() bool {
+		return every([]*person{ann, cat}, func(p *person) bool { return len(p.status().Missing) == 0 && p.status().Skipped == 0 })
+	})
+}
+
+func TestOldPhoneThatLeavesDoesNotSpeakForTheOneRestoredFromItsBackup(t *testing.T) {
+	s := newStory(t, setting{})
+	ann, bob, old := s.trio()
+	s.wait(time.Minute)
+	backup := old.archive()
+	old.kill()
+	moved := s.newcomer()
+	moved.keySeed = old.keySeed
+	moved.restore(backup)
+	ann.hears(time.Minute, moved.sayWhenFree(2*time.Minute, "hello from my new phone"))
+	s.wait(time.Minute)
+	moved.kill()
+	old.restart()
+	s.wait(time.Minute)
+	old.quit()
+	last := ann.say("the last word")
+	s.within(time.Minute, "it is confirmed", func() bool { return ann.state(last) == engine.StateConfirmed })
+	ann.depart()
+	s.wait(time.Minute)
+	bob.depart()
+	s.wait(time.Minute)
+	moved.restart()
+	moved.hears(2*time.Minute, last)
+}

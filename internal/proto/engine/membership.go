@@ -1,20 +1,37 @@
 package engine
 
-import "kestrel.example/skein/internal/folder"
+import (
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/wire"
+)
 
 // Settings are what a member stores about a channel.
 type Settings = folder.Settings
 
 // drawMark starts a new chain of messages.
 func (c *Channel) drawMark() {
+	if c.markIsNew {
+		return
+	}
 	c.amend(func(s *Settings) { s.DrawMark(c.node.rand) })
 	c.store.SetMark(c.settings.Mark)
+}
+
+// drawOwnID has a backup draw its mark before it takes its member ID from it. Under the ID of the folder that it is a copy
+// of, either could leave in the name of both. The mark of format 1 is left to noteLosses, which goes by it.
+func (c *Channel) drawOwnID() {
+	if c.settings.Restored && c.settings.Mark != (wire.FolderMark{}) {
+		c.drawMark()
+		c.markIsNew = true
+	}
 }
 
 // amending is the state of the writing of a channel's settings.
 type amending struct {
 	// amended is true if the settings have changed since the last commit began.
 	amended bool
+	// markIsNew is true while the channel opens, if it has drawn a mark for that already.
+	markIsNew bool
 	// settingsErr is why they could not be written, until they are.
 	settingsErr error
 }

@@ -31,12 +31,11 @@ func (c *Channel) former() folder.Former {
 		heads = slices.DeleteFunc(heads, func(id wire.ID) bool { return c.store.Lookup(id) == store.Forgotten })
 	}
 	former.Follows = highest(maxFollows, heads, c.follows())
-	// What has expired here may have everywhere. It is only cited, as it would be if the member had stayed.
-	expired := func(id wire.ID) bool {
-		return c.store.Lookup(id) == store.Forgotten && slices.Contains(former.Follows, id)
-	}
-	former.Awaited = slices.DeleteFunc(highest(maxFormerHeads, heads, former.Awaited), func(id wire.ID) bool {
-		return expired(id) || c.store.GivenUp(id) && !c.store.Has(id)
+	former.Expired = slices.DeleteFunc(slices.Clone(former.Follows), func(id wire.ID) bool {
+		return c.store.Lookup(id) != store.Forgotten && (c.store.Has(id) || !slices.Contains(former.Expired, id))
+	})
+	former.Awaited = slices.DeleteFunc(highest(maxFormerHeads, heads, former.Awaited, former.Expired), func(id wire.ID) bool {
+		return c.store.GivenUp(id) && !c.store.Has(id)
 	})
 	return former
 }
@@ -137,10 +136,16 @@ func (c *Channel) forgoes(w store.Waiver) bool {
 	return true
 }
 
-// forgoGone stops the wait for the former heads of a last leaver once they are missing. No member stayed to take them.
+// forgoGone stops the wait for former heads that may be gone everywhere: they had expired here, or no member stayed to
+// take them. One that is missing is dropped. One that has expired at a neighbour too is cited, as if this member had stayed.
 func (c *Channel) forgoGone() {
+	for _, id := range c.settings.Expired {
+		if c.history.Recalled(id) && slices.Contains(c.settings.Recovery.Awaited, id) {
+			c.stopAwaiting(id)
+		}
+	}
 	for _, id := range c.missing() {
-		if id.Height < c.settings.GoneUnder && c.formerHead(id) && !c.graph.Awaits(id) {
+		if (id.Height < c.settings.GoneUnder || slices.Contains(c.settings.Expired, id)) && c.formerHead(id) && !c.graph.Awaits(id) {
 			c.forgo(id)
 			c.history.Withdraw(id)
 			c.drainHistory()
@@ -150,6 +155,10 @@ func (c *Channel) forgoGone() {
 
 func (c *Channel) forgo(id wire.ID) {
 	c.keepFollowing(func(other wire.ID) bool { return other != id })
+	c.stopAwaiting(id)
+}
+
+func (c *Channel) stopAwaiting(id wire.ID) {
 	c.amend(func(s *Settings) {
 		s.Recovery.Awaited = slices.DeleteFunc(slices.Clone(s.Recovery.Awaited), func(other wire.ID) bool { return other == id })
 	})
