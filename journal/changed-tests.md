@@ -1,7 +1,7 @@
 # Changed tests, and their check
 
 A model that wrote none of the changes read every line that was removed from a test, the simulator, the judge, the audit and the cases since the fixes began.
-The question each time: was the old test wrong, and is the new one as strict? The cases that existed are unchanged.
+The question each time: was the old test wrong, and is the new one as strict? The cases from before the fixes differ only in their comments and the wording of their findings.
 
 ## The old test was wrong, and the new one is as strict
 
@@ -14,6 +14,8 @@ The question each time: was the old test wrong, and is the new one as strict? Th
 | `TestLowerIDsPutAGiveUpOff...` | It demanded giving up above an ID that a neighbour holds | Reported by 100 s, kept for an hour, given up within 10 s of the lower one |
 | `TestHolderThatRestartsCausesNoGap` | Its holder never linked, and it demanded silence all the same | The holder links after 45 s. One that never does must be reported, and not given up. |
 | The judge's marks and its end of a run | They excused too much | Only stricter |
+| `TestDraftsOutlastAWipe` | It demanded that an answer goes without a question that might still come | Such an answer must wait. One whose question the node has skipped must go. |
+| `TestSendingLeavesUnseenMessagesUnread` | It cleared the count by dismissing a notice | The reader scrolls to the messages. The counts are the same. |
 | Frames, `List`, `Strays`, `GiveUp`, `Report`, the format's number | Signatures and formats changed | The same assertions |
 
 ## A bound moved, as the cost of a fix
@@ -24,6 +26,8 @@ These are not as strict on time. In each the old bound and the fix exclude each 
 | --- | --- | --- | --- |
 | `TestRecoveryDoesNotWaitForAMemberThatIsBehind...`, `...WhosePhoneHasANewID` | 30 s | 50 s | A backup waits 40 s for holders that joined after it was made |
 | `TestAgeLimitSetLater...`, the end of `TestClockSetWhileTheNodeIsStopped` | At once after a reboot | 10 minutes after | A clock that is ahead looks the same in that time |
+| The set-up of case `full_disk_taken_for_damage` | 30 s for a move by backup | 60 s, as its tester has it now | The same wait of 40 s. The case could no longer reach its setting. Its verdict is unchanged. |
+| Cases `chat_copy_waits_for_ever` and `inbox_stuck_after_restore` | A restored node sends while a known member is off | Only once that member has left | Bounding that wait let a retry post twice, so it lasts until the app gives up. The first form is tested no more. |
 
 ## Eased, and put back
 

@@ -18,7 +18,7 @@ def case(net):
     if "unmoved" not in sys.argv:
         net.inside(node.ns, lambda: sh(net.binary, "backup", "--dir", node.dir, volume + ".tar"))
         node.kill(), shutil.rmtree(node.dir), os.mkdir(node.dir, 0o700), sh("tar", "-xf", volume + ".tar", "-C", node.dir), node.start()
-        if not until(lambda: not node.status()["recovering"], 30):
+        if not until(lambda: not node.status()["recovering"], 60):
             raise RuntimeError("the move did not end")
     sleep(2), phone.kill()
     if "control" not in sys.argv:
