@@ -98,3 +98,19 @@ func TestManyChannelsMeetSoonAfterAnOutageOfAnyLength(t *testing.T) {
 		})
 	}
 }
+
+func TestAPairLinksOverARoundTripOfSeconds(t *testing.T) {
+	for _, trip := range []time.Duration{3 * time.Second, 4500 * time.Millisecond, 7 * time.Second} {
+		eachSeed(t, 0, func(t *testing.T, w *world) {
+			a, b := w.phone(link.Public), w.phone(link.Public)
+			a.delay, b.delay = trip/4, trip/4
+			a.join(0)
+			b.join(0, a)
+			w.within(time.Minute, "linked", linkedBothWays(b, a))
+			downs := a.members[0].downs + b.members[0].downs
+			if w.run(time.Minute); a.members[0].downs+b.members[0].downs > downs {
+				t.Errorf("at %v the link did not last", trip)
+			}
+		})
+	}
+}
