@@ -1,6 +1,8 @@
-# Two members never link at a round trip of 4.5 s (open)
+# Two members with a round trip of 4.5 s never linked
 
-- **Found by** a model acting as tester, at c127f9f. `cases/bugs/slow_pair_never_links.py` shows it on real nodes.
-- **How it shows.** With no loss, the pair has no link after 90 s. At 0.5 s the message comes after 2 s. Nothing is lost: it stays saved, and neither is synced.
-- **Likely cause,** from reading. Until a round trip is known a handshake lives for 4 s (`openingLife` in `mesh/dial.go`), and each new dial has fresh keys, so the answer always finds its handshake gone.
-- **Not tried.** A life that grows with each failed dial.
+- **Found by** a model acting as tester, at c127f9f.
+- **How it showed.** No link and no message in 90 s (real).
+- **Cause.** The answering end forgot a handshake after 4 s, and the dialler's proof came later. The dialler also gave a new link only 2.7 s to answer. Timeouts stretch with measured round trips, and there were none yet.
+- **Fix.** Each copy of the hello renews the handshake. A new link's pings do not count for as long as its dial took, up to 9 s.
+- **Tests.** `TestAPairLinksOverARoundTripOfSeconds`, up to 7 s; case `slow_pair_never_links`: the message came after 16 s.
+- **Cost.** A link that never answers after a long dial is dropped up to 9 s later. Stamps cannot measure a round trip of over 8 s.
