@@ -268,3 +268,74 @@ func TestOldPhoneThatLeavesDoesNotSpeakForTheOneRestoredFromItsBackup(t *testing
 	moved.restart()
 	moved.hears(2*time.Minute, last)
 }
+
+func TestGivingUpAFormerHeadMarksNothingLateAndTroublesNobodyElse(t *testing.T) {
+	s := newStory(t, setting{})
+	ann, bob := s.pair()
+	for range 20 {
+		ann.say("history")
+	}
+	s.allArrive(time.Minute)
+	ann.quit()
+	bob.quit()
+	cat := s.join()
+	ann.comeBack()
+	s.within(3*searchTime, "the head is missing", func() bool { return len(ann.status().Missing) > 0 })
+	s.wait(2 * searchTime)
+	ann.giveUpMissing()
+	cat.hears(time.Minute, ann.sayWhenFree(recoveryWait, "back"))
+	ann.hears(time.Minute, cat.say("welcome"))
+	s.wait(2 * searchTime)
+	s.expect(ann.status().Skipped == 0 && len(ann.status().Missing) == 0, "no waiver marks the new heights late")
+	s.expect(cat.alarms == 0 && cat.status().Synced, "Cat misses nothing")
+}
+
+func TestBackupFromBeforeTheJoinKnowsItsKeysOnceItHasTheirMessages(t *testing.T) {
+	s := newStory(t, setting{})
+	bob, ann := s.join(), s.newcomer()
+	ann.invite.Secret = wire.Secret{2}
+	ann.restart()
+	backup := ann.archive()
+	ann.invite.Secret = storySecret
+	ann.comeBack()
+	first := ann.sendWhenFree(0, "key", "pay 5")
+	bob.hears(time.Minute, first)
+	ann.restore(backup)
+	ann.hears(time.Minute, first)
+	s.expect(ann.sendWhenFree(recoveryWait, "key", "pay 5") == first, "the retry gives the first message")
+}
+
+func TestBackupDoesNotWaitForItsOwnLaterSelf(t *testing.T) {
+	s := newStory(t, setting{})
+	ann, bob := s.pair()
+	s.wait(time.Minute)
+	backup := ann.archive()
+	ann.quit()
+	ann.comeBack()
+	bob.hears(time.Minute, ann.sayWhenFree(time.Minute, "back"))
+	s.wait(time.Minute)
+	ann.kill()
+	moved := s.newcomer()
+	moved.keySeed = ann.keySeed
+	moved.restore(backup)
+	bob.hears(time.Minute, moved.sayWhenFree(2*time.Minute, "from the new phone"))
+}
+
+func TestMemberThatLeftLongAgoIsNotWaitedForAgain(t *testing.T) {
+	s := newStory(t, setting{})
+	ann, bob, guest := s.trio()
+	bob.say("hello")
+	s.allArrive(time.Minute)
+	s.wait(time.Minute)
+	backup := ann.archive()
+	ann.kill()
+	guest.quit()
+	visitor := s.join()
+	for range 30 {
+		s.within(time.Minute, "the visitor is in", func() bool { return visitor.status().Synced })
+		visitor.quit()
+		visitor.comeBack()
+	}
+	ann.restore(backup)
+	ann.sayWhenFree(2*time.Minute, "afterwards")
+}

@@ -122,17 +122,19 @@ func (c *Channel) precedesStart(b *wire.Bundle) bool {
 	return true
 }
 
-// forgoes stops the wait for a former head in place of a waiver that the settings allow, and that no neighbour has a
+// forgoes stops the wait for a former head in place of a waiver that no neighbour has a
 // cut for. That history is gone, so heights begin again, and the waiver would mark all the new messages under it late.
 func (c *Channel) forgoes(w store.Waiver) bool {
 	if len(w.Gaps) != 1 || w.Floor > 0 {
 		return false
 	}
 	id := w.Gaps[0]
-	if !c.formerHead(id) || c.graph.Awaits(id) || slices.Contains(c.missing(), id) {
+	if !c.formerHead(id) || c.graph.Awaits(id) {
 		return false
 	}
-	c.forgo(id)
+	if c.forgo(id); slices.Contains(c.missing(), id) {
+		c.history.Withdraw(id)
+	}
 	return true
 }
 
