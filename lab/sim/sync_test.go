@@ -7,6 +7,7 @@ import (
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/lab/impair"
 )
 
 // sync calls Sync, and returns how to ask whether it has ended.
@@ -176,4 +177,35 @@ func TestAMemberWhoseOnlyNeighbourLagsBehindItCanSync(t *testing.T) {
 	}
 	s.within(time.Minute, "the other is far behind", func() bool { return stuck.status().CatchingUp })
 	s.within(20*time.Second, "Alice's Sync ends", alice.sync())
+}
+
+// The carrier's last bundles never get out, and their messages come in another's.
+func TestADeadCarriersLastBundleIsNotMissing(t *testing.T) {
+	t.Parallel()
+	for seed := range int64(4) {
+		s := newStory(t, setting{seed: seed})
+		people := s.gather(7)
+		s.chatter(120, people...)
+		s.wait(6 * time.Second)
+		carrier := people[slices.IndexFunc(people, func(p *person) bool { return p.status().Carrying })]
+		others := except(people, carrier)
+		s.chatter(120, others...)
+		s.within(10*time.Second, "it has no message of its own", func() bool { return carrier.status().Outbox == 0 })
+		connect(func(p *impair.Profile) { p.Uplink = 0.1 * megabit }, carrier)
+		for range 5 {
+			for _, p := range others {
+				p.sync()
+			}
+			s.wait(300 * time.Millisecond)
+		}
+		carrier.kill()
+		s.wait(4 * time.Second)
+		s.hush()
+		s.allArrive(30 * time.Second)
+		s.wait(searchTime)
+		for _, p := range others {
+			s.expect(len(p.status().Missing) == 0, "phone %d, which has every message, reports none missing", p.index)
+			s.within(15*time.Second, "Sync ends", p.sync())
+		}
+	}
 }

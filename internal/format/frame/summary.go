@@ -33,6 +33,8 @@ const (
 	SummaryNewcomer
 	// SummaryRecovering, in a question, asks also for the asker's own messages that are parked.
 	SummaryRecovering
+	// SummaryPacked, in an answer, says that Packed and Within are present.
+	SummaryPacked
 
 	allSummaryFlags = 1<<iota - 1
 )
@@ -43,11 +45,14 @@ func (f SummaryFlags) Has(flags SummaryFlags) bool { return f&flags != 0 }
 // MaxSummaryHeads is the most heads in one Summary. A member with more takes them in turn.
 const MaxSummaryHeads = 28
 
+// MaxSummaryWithin is the most messages that an answer names for its packed heads.
+const MaxSummaryWithin = 6
+
 // Summary says exactly what its sender has on disk: its heads, and so all that they depend on. It leaves the
 // heads out if the receiver has sent the same digest. An answer never does, and adds the IDs that Sync must wait for too.
 //
 //	flags | top | floor | digest[8] | ack[4], if flagged | serial, in a question or answer
-//	| 0, or 1 and the ID to go on after, in a question | count, IDs
+//	| 0, or 1 and the ID to go on after, in a question | count, IDs | if flagged: packed | count, IDs
 type Summary struct {
 	Flags SummaryFlags
 	// Top is the greatest height that the sender has, and Floor the height under which its log is not whole.
@@ -60,6 +65,9 @@ type Summary struct {
 	Serial uint64
 	After  wire.ID
 	Heads  []wire.ID
+	// Packed has a bit for each head that is a packed bundle, of whose last messages some are in Within, ascending.
+	Packed uint32
+	Within []wire.ID
 }
 
 // Append appends the frame.
@@ -76,7 +84,10 @@ func (s *Summary) Append(b []byte) []byte {
 	if s.Flags.Has(SummaryQuestion) {
 		b = wire.AppendIDs(b, []wire.ID{s.After}[:bit(s.After != wire.ID{})])
 	}
-	return wire.AppendIDs(b, s.Heads)
+	if b = wire.AppendIDs(b, s.Heads); s.Flags.Has(SummaryPacked) {
+		b = wire.AppendIDs(binary.AppendUvarint(b, uint64(s.Packed)), s.Within)
+	}
+	return b
 }
 
 // ReadSummary reads the frame after its kind. It appends the heads to heads.
@@ -91,6 +102,8 @@ func ReadSummary(r *wire.Reader, heads []wire.ID) Summary {
 	if s.Flags.Has(SummaryQuestion) && r.Count(1) == 1 {
 		s.After = r.ID()
 	}
-	s.Heads = r.IDs(heads, MaxSummaryHeads)
+	if s.Heads = r.IDs(heads, MaxSummaryHeads); s.Flags.Has(SummaryPacked) {
+		s.Packed, s.Within = uint32(r.Count(1<<MaxSummaryHeads-1)), r.IDs(nil, MaxSummaryWithin)
+	}
 	return s
 }

@@ -22,6 +22,8 @@ type Member interface {
 	DurableHeads() []wire.ID
 	// Report returns what an answer adds to those heads, for an asker with that top: further IDs that Sync must wait for, and flags.
 	Report(top uint64) ([]wire.ID, frame.SummaryFlags)
+	// LastMessages returns the messages of a packed bundle in the log that no other in it depends on, the last first.
+	LastMessages(id wire.ID) []wire.ID
 	// Floor returns the height under which the log is not whole.
 	Floor() uint64
 	// Delivered reports whether id is in the log, and Settled whether it is on disk too or will never come.
@@ -217,8 +219,27 @@ func (s *Syncer) answer(now mono.Time, to *mesh.Peer, question *frame.Summary, a
 	from, _ := slices.BinarySearchFunc(heads, question.After.Next(), wire.ID.Compare)
 	reply := s.replyTo(question)
 	reply.Flags, reply.Serial = reply.Flags|flags|frame.SummaryAnswer, question.Serial
-	name(&reply, heads, from)
+	if name(&reply, heads, from); question.Digest != s.ownDigest() {
+		s.nameWithin(&reply)
+	}
 	s.transmit(now, to, reply, 0)
+}
+
+// nameWithin adds the last messages of the highest packed heads. Such a bundle may die with its carrier, while its
+// messages come in another.
+func (s *Syncer) nameWithin(answer *frame.Summary) {
+	for i, head := range slices.Backward(answer.Heads) {
+		room := frame.MaxSummaryWithin - len(answer.Within)
+		if room == 0 || len(answer.Heads)-i > frame.MaxSummaryWithin {
+			break
+		}
+		if last := s.member.LastMessages(head); len(last) > 0 {
+			answer.Flags, answer.Packed = answer.Flags|frame.SummaryPacked, answer.Packed|1<<i
+			answer.Within = append(answer.Within, last[:min(len(last), room/2+1)]...)
+		}
+	}
+	slices.SortFunc(answer.Within, wire.ID.Compare)
+	answer.Within = slices.Compact(answer.Within)
 }
 
 // name puts as many heads in a summary as fit, from an index on.

@@ -19,6 +19,8 @@ type teller struct {
 	out   pacetest.Sender
 	peers []*mesh.Peer
 	heads []wire.ID
+	// packed holds the last messages of those heads that are packed bundles.
+	packed map[wire.ID][]wire.ID
 	// had holds what it has delivered beside its heads, and heard the heads that it has been told of.
 	had, heard map[wire.ID]bool
 	unreached  bool
@@ -27,6 +29,8 @@ type teller struct {
 }
 
 func (t *teller) Report(uint64) ([]wire.ID, frame.SummaryFlags) { return t.unsent, 0 }
+
+func (t *teller) LastMessages(id wire.ID) []wire.ID { return t.packed[id] }
 
 func (t *teller) DurableHeads() []wire.ID   { return t.heads }
 func (t *teller) Floor() uint64             { return 0 }

@@ -264,3 +264,16 @@ func TestHeadsFromBeforeAStartAreNotWaitedFor(t *testing.T) {
 	s.answer(0, frame.SummarySynced)
 	s.expect(true, "that head is history")
 }
+
+func TestAPackedHeadWhoseHolderHasGoneIsOwedAsItsLastMessages(t *testing.T) {
+	s, other, message := newScript(t, 2), newScript(t, 0), wire.ID{Height: 2}
+	other.heads, other.packed = []wire.ID{head}, map[wire.ID][]wire.ID{head: {message}}
+	other.Receive(s.now, s.peers[1], new(s.asked[s.peers[1]]))
+	s.Receive(s.now, s.peers[1], new(summaryIn(other.out.Take()[0])))
+	s.answer(0, frame.SummarySynced)
+	s.drop(1)
+	s.wait(time.Minute)
+	s.expect(false, "the message is lacking")
+	s.deliver(message)
+	s.expect(true, "it has come in another bundle")
+}
