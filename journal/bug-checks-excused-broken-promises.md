@@ -64,6 +64,9 @@ An expected failure runs in full and still fails on a broken promise. Only its s
 
 Fresh seeds, simulated, from 4b7a0cd to da6d04e: 5,500 plain, 4,000 with no carriers, 650 at size 3, and over 150 that overrun. Five failed by faults of the product, as above, and six by faults of the new rules.
 
+At 6a9284b, 2,500 more plain seeds and 250 at size 3 all pass, and 1 of 2,000 with no carriers fails. In 9810912 a `Sync` returned without what two members had that were off at the call, and had linked 0.15 s before its return.
+The rule is an old one, and takes a quick `Sync` to have heard three neighbours. The round had probably ended before they linked, which the promise allows. That was not confirmed, and the rule is unchanged.
+
 ## Wrong guesses
 
 - A bound on how long finding a start takes failed only where disks were failing. The cut is of the time of the meeting, so the delay hides nothing. The rule now dates messages instead.
