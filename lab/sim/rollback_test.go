@@ -54,6 +54,8 @@ func TestUndatedMessageOfARolledBackAuthorIsNeverSkippedInSilence(t *testing.T) 
 		}
 		forgetIDs(s, alice)
 
+		settings.MarkIsDated = false // an earlier release runs on the copy
+		s.expect(folder.SaveSettings(old.disk, settings) == nil, "the settings cannot be changed")
 		id, err := saveUndated(old)
 		s.expect(err == nil, "saving: %v", err)
 		alice.restore(old)

@@ -16,6 +16,8 @@ type earlySends struct {
 	// savedBefore are from before the start.
 	early       []*wire.Bundle
 	savedBefore int
+	// upgraded is true if an earlier release may have saved some of those.
+	upgraded bool
 	// topAtStart is the greatest height that the log had then. No message that the folder had sent and confirmed is higher.
 	topAtStart uint64
 	// citedAt holds, for those from before the start, the height of the lowest bundle that has come and cites or holds one.
@@ -76,7 +78,11 @@ func (c *Channel) noteSent(b *wire.Bundle) {
 // one that has trimmed that far reports them.
 func (c *Channel) republishEarly() {
 	early := slices.DeleteFunc(c.unshared(), func(b *wire.Bundle) bool { return !c.store.Durable(b.ID) || len(b.Raw) > wire.MaxPayload })
-	mayRepeat := func(b *wire.Bundle) bool { return b.Messages[0].Date <= c.forgottenDate }
+	// This release leaves out the date only while it follows a stream, and so repeats no height.
+	mayRepeat := func(b *wire.Bundle) bool {
+		date := b.Messages[0].Date
+		return date == 0 && c.upgraded || date > 0 && date <= c.forgottenDate
+	}
 	c.early, c.savedBefore, c.packed, c.packedAt = nil, 0, wire.ID{}, mono.LongAgo
 	for len(early) > 0 {
 		count := fitting(early)
