@@ -49,6 +49,8 @@ A third model, which wrote none of them, read these changes. It ran no plant of 
   **Narrower, and rightly:** leavers cannot wait for a member that they know nothing of. It goes by whom the stayer has met, so it leaves out one that a leaver has only heard of.
 - A report of a message that the member has had passes in the simulator if the ID is beyond its record and nobody in reach holds it, as in the audit. Only the new seeds that overrun get that far.
   **Sound:** no bounded record can know, and one that a member in reach holds still fails.
-
-The same commit also excuses a member from now from what was written before its start and waits behind a destroyed message. That is within the excuse that c127f9f had.
+- A member from now is excused from what was written before its start and waits behind a destroyed message.
+  **Sound:** it is within the excuse that c127f9f had.
 - The new rules on a slow `Sync` and on the date of a start were each corrected after wrong verdicts. [Their entry](bug-checks-excused-broken-promises.md#wrong-guesses) has the seeds. Both are still stricter than what was there.
+  **Sound,** but the rule on a start is now off if a fault has hit any one first link, and its plant should be run again.
+- The longer set-up of `full_disk_taken_for_damage` is **sound:** its verdict does not rest on that time.

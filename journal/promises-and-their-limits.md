@@ -11,7 +11,7 @@ Each is **fixed**, **asked for** by the app or by those promises themselves, has
 | --- | --- | --- |
 | Resending may end at one receipt after 10 s, or sooner if no more members could be reached | Fixed in part; the rest is asked for | [Sleepers and relayed members now count](bug-goodbye-shrinks-quorum.md). A peer has confirmed, the author keeps the message in its log, and members go on comparing. Waiting for three would fill the outbox of any pair whose third member has gone. |
 | That receipt may be a liar's, or from the author's other device | No fix | Keys are free, and a member can delete what it has proved that it holds. Another device is another disk. |
-| A restored node calls a message that comes back confirmed | [Open](bug-restored-confirms-without-receipts.md) | |
+| A restored node calls a message that comes back confirmed | [Fixed](bug-restored-confirms-without-receipts.md) | |
 | `Discard` loses saved messages, and tells nobody | Asked for | That is the call. `Leave` loses none. |
 | So does a lost, wiped or restored disk, or damage to both outbox files | No fix | `Send` returns offline, when one disk has the message. Once all its copies are gone, nobody has the bytes or knows of them. |
 | `OutboxLost` may be too low | No fix | The count comes from a third file. Whatever file is the last to survive may be older than the last send. |
@@ -24,14 +24,14 @@ Each is **fixed**, **asked for** by the app or by those promises themselves, has
 | The manual said | Verdict | Why |
 | --- | --- | --- |
 | Once is for the log, and the app must store positions | No fix | A crash can fall between the app's effect and any record that Skein keeps of it. Only the app's own transaction holds both. |
-| After a wipe, a restore or damage, even one bad byte after a power loss, positions are stale and the app must skip IDs itself | No fix | The order of concurrent messages was only in the lost bytes. The app gets an error, and no repeat. Most damage is mended in place, [also on a full disk](bug-mark-refused-by-full-disk.md). |
+| After a wipe, a restore or damage, even one bad byte after a power loss, positions are stale and the app must skip IDs itself | No fix, but open for that byte | The order of concurrent messages was only in the lost bytes. The app gets an error, and no repeat. Most damage is mended in place, [also on a full disk](bug-mark-refused-by-full-disk.md). A bad byte after a power loss passes for a torn write, and [can put an answer first](bug-damaged-last-record-after-power-loss.md). |
 | A key is forgotten if the log and the note of the last message are both deleted | [Fixed](bug-key-unknown-though-in-log.md) | So is [joining again](bug-rejoin-writes-first.md) |
 | A key is forgotten with its trimmed message | Asked for | The limit bounds the disk. Without a budget the last 10,000 keys outlast their messages. |
 | A key is forgotten by a wipe | No fix | Keys are private to a folder, and an empty folder is the same as a new device |
 | The page may post twice after an older disk with nobody in reach | No fix but to refuse sends offline | A plain copy is, byte for byte, a node that was switched off. A `Backup` is marked, and waits. |
 | `skein chat` shows history again at each run | Asked for | `--history` says how much |
 | Delivery needs a holder online at the same time | No fix | No server holds messages. It is a delay, and an always-on member ends it. |
-| Delivery needs UDP, and one version | Not built | Both act as a partition: they delay, and lose nothing. A round trip of 4.5 s does too, which is [open](bug-slow-pair-never-links.md). |
+| Delivery needs UDP, and one version | Not built | Both act as a partition: they delay, and lose nothing. A round trip of 4.5 s did too, which is [fixed](bug-slow-pair-never-links.md). |
 | From now skips history. A slow reader gets `ErrTrimmed`, since retention may remove unread entries after 1 s. | Asked for | Each is an option that is off by default, and is reported |
 | With a limit, or on a first catch-up, trimmed history is given up unasked, and a holder that is away for longer is too late | Asked for | The first has agreed to keep less, and the second is owed what follows its join. The gap is reported. |
 | What all have trimmed is a gap | [Open](what-retention-cannot-do.md) | The member that goes without may have asked for no limit. We know of no fix that keeps the holder's limit. |
@@ -60,7 +60,7 @@ Each is **fixed**, **asked for** by the app or by those promises themselves, has
 | The manual said | Verdict | Why |
 | --- | --- | --- |
 | "Reachable" means connected during two searches, and a member may give up what a neighbour has just got | [Fixed](standing-search.md) | A search now stands. A holder that comes after it has ended withdraws the report, or its message comes late. |
-| A member with retention may report a message that it has had | [Fixed](dated-messages.md), unless it has forgotten the ID and nobody holds the message | That rest has [no fix](bug-skipped-without-a-report.md#why-it-cannot-always-be-delivered) |
+| A member with retention may report a message that it has had | [Fixed](dated-messages.md), unless it has forgotten the ID and nobody holds the message | That rest has [no fix](bug-skipped-without-a-report.md#why-it-cannot-always-be-delivered). False gaps after repeated rollbacks are [open](bug-checks-excused-broken-promises.md). |
 | `forgetful.toml` made false reports of a gap | [Fixed](bug-new-messages-marked-late.md) | None in ten seeds (simulated) |
 | About one drawn seed in 3,000 fails | Fixed for those seeds' causes | Fresh ones still fail now and then, as above |
 | A report may take over 90 s, since a catch-up puts it off | [Fixed](bug-outrun-by-trimming.md) | |
