@@ -24,6 +24,8 @@ The first test of the slow send measured seconds, and failed on a crowded machin
 A new tester then found two wrong counts. If the last message seen never came back, the old index stayed the mark: it now goes by that message's height (`TestMessagesAfterAJoinFromNowAreUnread`).
 And after a send, scrolling back marked nothing until the cue was clicked.
 
+An older test lost a click on "Discard" once, on a crowded machine. By reading, the node's two answers can show a channel as open and as left, with the dialog still in front. The page now shows it as one or the other. That was not reproduced.
+
 **Cost.** After each start of the node, one request for each channel with unread messages. A message that was concurrent with the last one read may count as read after a restore.
 
 **Not changed.** The page can still post twice if the node returns with a plain older copy and reaches nobody in 5 s, since nothing can tell that copy from the real folder. The dots of quiet channels that are not open still lag.

@@ -109,6 +109,8 @@ async function refresh() {
   await placeMarks(its.channels, marks, shown).then(() => placeOwn(its.channels)).catch(console.debug);
   if (entries !== before) return;
   [node, channels, problem] = [itsNode, its.channels.sort(byName), ""];
+  // The two answers are of different moments, and a channel must not be shown as both open and left.
+  node.leaving = node.leaving.filter(({ id }) => !channels.some((channel) => channel.id === id));
   strand(channels, asked);
   if (room && (!current() || room.self !== node.key)) {
     room.close();
