@@ -74,10 +74,14 @@ func (s *Store) Save(b *wire.Bundle, key string) error {
 	if end := s.active().end; end != s.durable.end {
 		h.kind, h.follows = kindFollows, positionOf(end.last.Index, end.chain) // the chain covers records without entries too
 	}
-	if err := s.holdRoom(); err != nil {
-		return s.failed(err)
+	room := roomToLog(&b.Messages[0])
+	s.oweBacklog(room)
+	err := s.holdRoom()
+	if err == nil {
+		err = s.addEntry(h, b.Raw)
 	}
-	if err := s.addEntry(h, b.Raw); err != nil {
+	if err != nil {
+		s.oweBacklog(-room)
 		return s.failed(err)
 	}
 	o.add(b, note{o.serial, h.key})
@@ -124,6 +128,7 @@ func (s *Store) Confirm(id wire.ID) {
 	s.writeUnsynced(f)
 	o.rewrite.repeat(f, id)
 	o.cancel(i, kindConfirmed)
+	s.backlog.counted = s.backlog.counted && len(o.bundles) > 0 // some may have left without entering the log
 	if o.stale && !o.incomplete {
 		o.markConfirmed()
 	}

@@ -31,8 +31,9 @@ type rewriteJob struct {
 	later     []outboxFrame
 
 	since, through uint64
-	// lowestRemoved is the outbox's, in case the old files stay.
+	// lowestRemoved and garbage are the outbox's, in case the old files stay.
 	lowestRemoved uint64
+	garbage       int64
 	// incomplete is true if the old outbox lacks entries. It then takes no writes, and Run replaces it.
 	incomplete bool
 
@@ -50,12 +51,12 @@ func (s *Store) outboxHoldsTrimmed() bool {
 // planRewrite returns nil if no rewrite is due.
 func (s *Store) planRewrite() *rewriteJob {
 	o := &s.outbox
-	if s.frozen > 0 || !o.stale && !s.outboxHoldsTrimmed() && o.garbage < max(s.minGarbage, o.log.size/2) {
+	if s.frozen > 0 || !o.stale && !s.rewriteFrees() {
 		return nil
 	}
 	job := &rewriteJob{
 		serials: make(map[wire.ID]uint64, len(o.bundles)), oldSerial: o.serial,
-		since: s.End().Index, through: s.End().Index, lowestRemoved: o.lowestRemoved, incomplete: o.incomplete,
+		since: s.End().Index, through: s.End().Index, lowestRemoved: o.lowestRemoved, garbage: o.garbage, incomplete: o.incomplete,
 	}
 	for _, b := range o.bundles {
 		job.since = min(job.since, s.indexBefore(b.ID))
@@ -159,7 +160,7 @@ func (s *Store) finishRewrite(job *rewriteJob, commitErr error) {
 	}
 	o.rewrite = nil
 	if err != nil {
-		o.stale = true
+		o.stale, o.garbage = true, o.garbage+job.garbage
 		o.noteRemoved(job.lowestRemoved)
 		_ = remove(s.fs, temporary(s.outboxPath())) // Open removes a leftover
 		_ = remove(s.fs, temporary(s.path(spareName)))

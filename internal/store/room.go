@@ -22,6 +22,8 @@ const (
 type Reserve interface {
 	// Hold notes how much an owner needs. It fails unless that is held back.
 	Hold(owner string, bytes int64) error
+	// Owe notes room that an owner is bound to take later. Hold holds back that of all owners besides.
+	Owe(owner string, bytes int64)
 	// Lend frees the room while work runs. It may run on any goroutine.
 	Lend(work func() error) error
 }
@@ -40,14 +42,27 @@ func (s *Store) holdRoom() error {
 	if l := &s.retention.limits; l.Bytes == 0 && l.Age == 0 {
 		need = min(need, s.leastLogBytes()/idleShare)
 	}
-	return s.options.Reserve.Hold(s.dir, need)
+	s.oweBacklog(0)
+	return s.options.Reserve.Hold(s.dir, max(need, s.roomToRewrite()))
 }
 
 // ReleaseRoom gives up the room of a store that is about to be deleted.
 func (s *Store) ReleaseRoom() {
 	if s.options.Reserve != nil {
+		s.options.Reserve.Owe(s.dir, 0)
 		_ = s.options.Reserve.Hold(s.dir, 0) // the other stores see for themselves if their room is short
 	}
+}
+
+// roomToRewrite is what new files of the outbox take once all is confirmed. A small outbox is not worth that.
+func (s *Store) roomToRewrite() int64 {
+	o := &s.outbox
+	return min(smallFilesRoom+(copies+1)*int64(len(o.uses)*keyRowSize), o.log.size)
+}
+
+// rewriteFrees reports whether rewriting the outbox would give a full disk room.
+func (s *Store) rewriteFrees() bool {
+	return s.outboxHoldsTrimmed() || s.frozen == 0 && s.outbox.garbage >= max(s.minGarbage, s.outbox.log.size/2)
 }
 
 func (g *summary) roomToTrim() int64 {

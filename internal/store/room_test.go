@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -111,5 +112,66 @@ func TestKeysOfTrimmedMessagesYieldToABudget(t *testing.T) {
 				t.Fatalf("key %d is gone, and the log starts after %d: %v", i, p.First().Index, err)
 			}
 		}
+	}
+}
+
+func TestOutboxThatFillsTheDiskIsLoggedAndFreed(t *testing.T) {
+	for name, c := range map[string]struct {
+		payload, packed int
+		logsAtOnce      bool
+		restarts        bool
+	}{
+		"unsent":              {payload: 4000, packed: 1},
+		"unsent, packed":      {payload: 4000, packed: 8},
+		"unsent, restart":     {payload: 4000, packed: 8, restarts: true},
+		"unsent and short":    {payload: 20, packed: 100},
+		"logged, unconfirmed": {payload: 4000, packed: 1, logsAtOnce: true},
+		"logged and short":    {payload: 20, packed: 1, logsAtOnce: true, restarts: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var a author
+			v := &volume{memdisk.New(), 4 << 20}
+			next := a.solo(c.payload)
+			start := func() *Store {
+				s, err := Open(v, testDir, Options{Channel: testChannel, Author: next.Publisher, Reserve: reserve.New(v)})
+				must(t, err)
+				return s
+			}
+			s := start()
+			var saved []*wire.Bundle
+			for ; s.Save(next, fmt.Sprint(a.count)) == nil; next = a.solo(c.payload, next.ID) {
+				if saved = append(saved, next); c.logsAtOnce {
+					_ = s.Append(next) // it is tried again below
+				}
+				_ = s.Flush()
+			}
+			if v.size = v.Usage(); c.restarts { // another program takes the rest
+				s = start()
+			}
+			for part := range slices.Chunk(saved, c.packed) {
+				b := part[0]
+				if c.packed > 1 {
+					b = pack(s.Heads(), part...)
+				}
+				if !s.Has(b.ID) {
+					_ = s.Append(b) // the last few may have to wait for the rewrite
+				}
+				_ = s.Flush()
+			}
+			for range 3 {
+				for _, b := range saved {
+					if s.Has(b.ID) || s.Append(b) == nil {
+						s.Confirm(b.ID)
+					}
+				}
+				_ = s.Append(a.solo(4000, s.Heads()...)) // a neighbour's, which finds the disk full
+				s.Probe()
+				_ = s.Flush()
+			}
+			if len(s.Outbox()) > 0 || s.Fault() != nil {
+				t.Fatalf("%d of %d are left in the outbox, and the fault is %v", len(s.Outbox()), len(saved), s.Fault())
+			}
+			must(t, s.Save(next, "next"))
+		})
 	}
 }

@@ -28,10 +28,11 @@ func (w *wrappers) add(b *wire.Bundle) bool {
 // Wrappers returns the copies, oldest first. The slice is valid until the store changes.
 func (s *Store) Wrappers() []*wire.Bundle { return s.outbox.wrappers.bundles }
 
-// keepWrapper copies a bundle that has entered the log, if it is a wrapper of what is still unconfirmed.
+// keepWrapper copies a bundle that has entered the log, if it is a wrapper of what is still unconfirmed. On a full disk the
+// copy would take the room that the rest of the outbox needs to enter the log.
 func (s *Store) keepWrapper(b *wire.Bundle) {
 	o := &s.outbox
-	if b.Solo() || b.Publisher != s.options.Author || slices.ContainsFunc(b.Messages, func(m wire.Message) bool { return m.Author != b.Publisher }) {
+	if s.starved() || b.Solo() || b.Publisher != s.options.Author || slices.ContainsFunc(b.Messages, func(m wire.Message) bool { return m.Author != b.Publisher }) {
 		return
 	}
 	if n := len(b.Messages); n > 0 && (len(o.bundles) == 0 || b.Messages[n-1].ID.Height < o.bundles[0].ID.Height) {

@@ -21,20 +21,22 @@ const (
 
 var errLent = fmt.Errorf("%w: old history is being deleted", disk.ErrFull)
 
-// Reserve is a file that is as large as the greatest need of its owners, who take turns with it. Its content
-// means nothing, so it is never synced. It is safe for concurrent use.
+// Reserve is a file that is as large as the greatest need of its owners, who take turns with it, and all that
+// they owe. Its content means nothing, so it is never synced. It is safe for concurrent use.
 type Reserve struct {
 	fs disk.FS
 
-	mu    sync.Mutex
-	needs map[string]int64
-	// wanted is the greatest of needs, and held how much of that the file is known to have.
+	mu           sync.Mutex
+	needs, debts map[string]int64
+	// wanted is the greatest of needs and the sum of debts, and held how much of that the file is known to have.
 	wanted, held int64
 	lent         bool
 }
 
 // New returns the reserve of a folder. It writes nothing yet.
-func New(fsys disk.FS) *Reserve { return &Reserve{fs: fsys, needs: map[string]int64{}} }
+func New(fsys disk.FS) *Reserve {
+	return &Reserve{fs: fsys, needs: map[string]int64{}, debts: map[string]int64{}}
+}
 
 // Hold notes what an owner needs, in whole steps. It fails with disk.ErrFull while the file is short of what any owner
 // needs. The caller must then take no room itself.
@@ -42,13 +44,31 @@ func (r *Reserve) Hold(owner string, bytes int64) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if bytes -= bytes % step; bytes != r.needs[owner] {
+		before := r.greatestNeed()
 		r.needs[owner] = bytes
-		r.wanted = slices.Max(slices.Collect(maps.Values(r.needs)))
+		r.wanted += r.greatestNeed() - before
 	}
 	if r.lent {
 		return errLent
 	}
 	return r.fit()
+}
+
+func (r *Reserve) greatestNeed() int64 {
+	return slices.Max(slices.AppendSeq([]int64{0}, maps.Values(r.needs)))
+}
+
+// Owe notes room that an owner is bound to take later, in whole steps. The next Hold holds that back too. If it is less
+// than before, the difference is free at once.
+func (r *Reserve) Owe(owner string, bytes int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	more := bytes - bytes%step - r.debts[owner]
+	r.debts[owner], r.wanted = r.debts[owner]+more, r.wanted+more
+	if more < 0 {
+		r.held = min(r.held, r.wanted)
+		_ = r.edit(func(file disk.File) error { return file.Truncate(min(file.Size(), r.wanted)) }) // the owner's write shows a fault
+	}
 }
 
 // Lend frees the room while work runs, and then takes back what is left of it.

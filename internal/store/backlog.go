@@ -1,0 +1,65 @@
+package store
+
+import (
+	"errors"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk"
+)
+
+// A saved message can be confirmed, and so free its room in the outbox, only once it is in the log. So the room for its
+// record is held back from when it is saved, and nothing else may take that.
+
+// backlog is the room for the records of the saved messages that the log lacks.
+type backlog struct {
+	bytes int64
+	// counted is false until bytes has been worked out from the outbox, and again after a failed commit.
+	counted bool
+}
+
+// roomToLog allows for a message's record, its part of an index, and what a longer log adds to the reserve.
+func roomToLog(m *wire.Message) int64 { return int64(512 + len(m.Deps)*idSize + len(m.Payload)*5/4) }
+
+// oweBacklog has that room held back, and more bytes besides.
+func (s *Store) oweBacklog(more int64) {
+	if s.options.Reserve == nil {
+		return
+	}
+	if !s.backlog.counted {
+		s.backlog = backlog{counted: true}
+		for _, b := range s.outbox.bundles {
+			if !s.Has(b.ID) {
+				s.backlog.bytes += roomToLog(&b.Messages[0])
+			}
+		}
+	}
+	s.backlog.bytes = max(0, s.backlog.bytes+more)
+	s.options.Reserve.Owe(s.dir, s.backlog.bytes)
+}
+
+// backlogIn returns the room that is held back for the messages that b is about to log.
+func (s *Store) backlogIn(b *wire.Bundle, skipped *skips) (bytes int64) {
+	for i := range b.Messages {
+		if m := &b.Messages[i]; m.Author == s.options.Author && !skipped.has(i) && s.outbox.holds(m.ID) {
+			bytes += roomToLog(m)
+		}
+	}
+	return bytes
+}
+
+// writeOwed runs write, with the room that is held back for it. On a full disk it draws on the rest of the backlog's.
+func (s *Store) writeOwed(owed int64, write func() error) error {
+	if owed == 0 || s.options.Reserve == nil {
+		return write()
+	}
+	s.oweBacklog(-owed)
+	err := write()
+	for errors.Is(s.failed(err), disk.ErrFull) && s.backlog.bytes > 0 {
+		s.oweBacklog(-wire.MaxBundle)
+		err = write()
+	}
+	if err != nil {
+		s.backlog.counted = false
+	}
+	return err
+}
