@@ -26,7 +26,7 @@ func wasTrimmed(f Finding, own frame.Stance) bool {
 		return forgot > f.Stances[frame.Insists]
 	}
 	// One app's word is no consent for others. But nobody is left to wait for it once all neighbours are past it.
-	if passed := f.Stances[frame.Passed]; passed > 0 && f.Stances == [frame.Stances]int{frame.Passed: passed} {
+	if allPassed(f) {
 		return true
 	}
 	// If no neighbour recalls trimming the ID, each member that provably never had it votes against.
@@ -35,6 +35,11 @@ func wasTrimmed(f Finding, own frame.Stance) bool {
 		against++
 	}
 	return f.Flags&frame.SearchInsists == 0 && unsure >= against && (unsure > 0 || own == frame.Unsure)
+}
+
+func allPassed(f Finding) bool {
+	passed := f.Stances[frame.Passed]
+	return passed > 0 && f.Stances == [frame.Stances]int{frame.Passed: passed}
 }
 
 // hasCuts reports whether each gap has the cut of a neighbour that has trimmed it, or no such neighbour is left to
@@ -81,7 +86,10 @@ func (h *History) giveUp(now mono.Time, gaps []*gap, start bool) {
 	var borrowed []*Past
 	for _, g := range gaps {
 		above := g.id.Height + 1
-		w := store.Waiver{Gaps: []wire.ID{g.id}, LateUnder: above}
+		w := store.Waiver{Gaps: []wire.ID{g.id}, LateUnder: above, Unspread: g.unspread && !start}
+		if w.Unspread { // a neighbour that has only given it up knows nothing of its ancestors
+			g.past = nil
+		}
 		if g.past != nil {
 			w.Floor, w.LateUnder = above, min(above, g.past.LateUnder)
 		}

@@ -20,8 +20,8 @@ import (
 type Member interface {
 	// DurableHeads returns the heads of what is on disk, in ascending order.
 	DurableHeads() []wire.ID
-	// Report returns what an answer adds to those heads, for an asker with that top: further IDs that Sync must wait for, and flags.
-	Report(top uint64) ([]wire.ID, frame.SummaryFlags)
+	// Report returns what an answer adds to those heads, for an asker with that top and floor: further IDs that Sync must wait for, and flags.
+	Report(top, floor uint64) ([]wire.ID, frame.SummaryFlags)
 	// LastMessages returns the messages of a packed bundle in the log that no other in it depends on, the last first.
 	LastMessages(id wire.ID) []wire.ID
 	// Floor returns the height under which the log is not whole.
@@ -212,7 +212,7 @@ func (s *Syncer) replyTo(got *frame.Summary) frame.Summary {
 // answer sends the page of heads that a question asks for. Pages ascend, so a head that stops being one between two
 // pages is covered by a higher head on a later page.
 func (s *Syncer) answer(now mono.Time, to *mesh.Peer, question *frame.Summary, also []wire.ID) {
-	extra, flags := s.member.Report(question.Top)
+	extra, flags := s.member.Report(question.Top, question.Floor)
 	heads := slices.Concat(s.member.DurableHeads(), extra, also)
 	slices.SortFunc(heads, wire.ID.Compare)
 	heads = slices.Compact(heads)

@@ -28,7 +28,7 @@ type teller struct {
 	unsent []wire.ID
 }
 
-func (t *teller) Report(uint64) ([]wire.ID, frame.SummaryFlags) { return t.unsent, 0 }
+func (t *teller) Report(_, _ uint64) ([]wire.ID, frame.SummaryFlags) { return t.unsent, 0 }
 
 func (t *teller) LastMessages(id wire.ID) []wire.ID { return t.packed[id] }
 
