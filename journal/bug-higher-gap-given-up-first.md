@@ -7,4 +7,4 @@
 - **Also.** A member from now ignored offered heads under its start, even with a gap there. In drawn seed 5000842 two members so gave up a returning author's branch, of which others had a part parked. They now fetch those.
 - **Tests.** `TestGapAboveAnIDThatMayStillComeIsReportedAndNotGivenUp`, which replaces a test that demanded the give-up; `TestMemberFromNowFetchesAnOfferedHeadUnderItsStartOnlyIfItHasAGapThere`.
 - **Cost.** A member that keeps naming low IDs can turn a give-up into a report. `GiveUp` is the app's word, and does not wait for lower IDs.
-- **Open.** In drawn seed 9400422 without carriers, at 4b7a0cd, a member gave up a gap and never got three of its ancestors, which another member had parked and delivered 0.6 s earlier. The gap reports them. It was 1 of 4,000 seeds, and was traced no further. A guess: parked heads are offered only under a neighbour's floor, although no summary names them anywhere.
+- **Later.** Drawn seed 9400422 had [another cause](bug-parked-ancestors-not-offered.md).

@@ -1,9 +1,14 @@
-# One app's `GiveUp` made other members give up, and the message then never came
+# One app's giving up of a message that had never spread harmed other members
 
-- **Found by** a model, which traced why `TestEveryInterfaceMarksALateMessage` failed in 4 of 30 runs on a loaded machine.
-- **How it showed.** A newcomer skipped a message unasked that it should have listed as missing. In other runs the holder returned, and readers that had given the message up never got it.
-- **Causes.** A member that had given an ID up said in searches that it had trimmed it, and settings give up what is trimmed. And a returning holder names only its heads, so it hid the message once it had fetched the answer.
-- **Fix.** An ID that only the app has given up has a stance of its own, which counts once all neighbours take it. A member asks each new neighbour for the last eight such IDs, and asks all of them at doubling pauses after a give-up.
-- **Tried.** Asking only new neighbours still failed 2 of 30 runs: the holder linked to one old neighbour, which then had the message. With the repeated question 60 of 60 runs passed, 20 at a time.
-- **Tests.** `TestOneAppsGivingUpIsNoConsentForAnother`, `TestNewNeighbourIsAskedForWhatTheAppHasGivenUp`, `TestNeighbourThatGetsWhatTheAppHasGivenUpIsAskedAgain`.
-- **Cost.** Up to eight small frames for each new link, while such an ID is lacking. A newcomer beside a member that still waits needs its own `GiveUp`.
+**Found by** a model acting as tester, on real nodes, in the new rules for `Sync` and for giving up.
+
+| How it showed | Case in `cases/bugs` | Cause |
+| --- | --- | --- |
+| Every other member listed the ID as missing, and failed each `Sync` | `give_up_fails_all_syncs.py` | Every answer named the given-up head as lost |
+| A newcomer from now started above it, and never got 100 messages | `from_now_starts_at_given_up_head.py` | The cut for a start counted that head as history |
+| Members with a limit gave it up unasked, and did not get it when its holder was back | `one_give_up_loses_message_for_all.py` | Any member with a limit said that it had trimmed what it had given up. So did the second to give up, which borrowed a floor from the first. |
+
+- **Fix.** A member stores which gaps it gave up although its search found nobody who may have had them. It borrows no cut for those, calls them passed whatever its settings, and names them to nobody.
+- **Tests.** Four stories in `lab/sim/named_test.go`, each seen to fail before.
+- **Cost.** Up to 256 more IDs in `waived`. A member hears of such a head only from its author.
+- **Wrong guess.** The first rule told the two kinds of gap apart by the member's floor and settings. Neither says why one ID was given up.
