@@ -16,6 +16,8 @@ func TestHeadThatOneAppGaveUpHoldsUpNoOtherSync(t *testing.T) {
 	s.within(15*time.Second, "Bob's Sync ends", ended)
 	s.within(15*time.Second, "Carol can sync", carol.sync())
 	s.within(15*time.Second, "and so can a newcomer", s.join().sync())
+	s.throughout(5*time.Minute, "Carol lacks nothing", func() bool { return len(carol.status().Missing) == 0 })
+	s.within(15*time.Second, "and can still sync", carol.sync())
 }
 
 func TestHistoryThatASleeperSkippedIsNoGapForALaterStart(t *testing.T) {
@@ -42,6 +44,8 @@ func TestHistoryThatASleeperSkippedIsNoGapForALaterStart(t *testing.T) {
 func TestNewcomerFromNowDoesNotStartAtAHeadThatWasGivenUp(t *testing.T) {
 	s := newStory(t, setting{})
 	alice, bob, carol := s.trio()
+	alice.say("old news")
+	s.allArrive(10 * time.Second)
 	id, _ := namedAndGone(s, alice, bob, carol)
 	s.within(searchTime, "it is reported", func() bool { return bob.missing[id] })
 	bob.giveUpMissing()
@@ -50,6 +54,7 @@ func TestNewcomerFromNowDoesNotStartAtAHeadThatWasGivenUp(t *testing.T) {
 	newcomer := s.joinFromNow()
 	alice.wake()
 	newcomer.hears(time.Minute, id)
+	s.expect(newcomer.status().Floor <= id.Height && newcomer.status().Skipped == 0, "it has skipped only the old news")
 }
 
 // strandedAtSleeper returns a question that only a sleeping holder has, once the readers report it.

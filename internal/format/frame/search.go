@@ -40,14 +40,14 @@ const (
 	SearchWanted SearchFlags = 1 << iota
 	// SearchOffered means that a member holds it, and that members which wait at a higher gap may lack it.
 	SearchOffered
-	// SearchForgot and SearchInsists mean that a member takes that stance. Passed counts as Forgot.
+	// SearchForgot and SearchInsists mean that a member takes that stance.
 	SearchForgot
 	SearchInsists
 	// SearchCrowded means that a member had no room to join, so that the search may not have passed it.
 	SearchCrowded
 	// SearchHead means that a member has trimmed it, and that nothing in that member's log cites it.
 	SearchHead
-	// SearchUnsure means that a member takes that stance.
+	// SearchUnsure means that a member takes that stance, or Passed. Neither shows that anybody has had the ID.
 	SearchUnsure
 )
 
