@@ -4,7 +4,7 @@
 
 | How it showed | Case in `cases/bugs` | Cause |
 | --- | --- | --- |
-| Every other member listed the ID as missing, and failed each `Sync` | `give_up_fails_all_syncs.py` | Every answer named the given-up head as lost |
+| Every other member listed the ID as missing, and failed each `Sync` | `give_up_fails_all_syncs.py` | Every answer named the given-up head as lost, and a search for it said that it was trimmed |
 | A newcomer from now started above it, and never got 100 messages | `from_now_starts_at_given_up_head.py` | The cut for a start counted that head as history |
 | Members with a limit gave it up unasked, and did not get it when its holder was back | `one_give_up_loses_message_for_all.py` | Any member with a limit said that it had trimmed what it had given up. So did the second to give up, which borrowed a floor from the first. |
 
@@ -12,3 +12,4 @@
 - **Tests.** Four stories in `lab/sim/named_test.go`, each seen to fail before.
 - **Cost.** Up to 256 more IDs in `waived`. A member hears of such a head only from its author.
 - **Wrong guess.** The first rule told the two kinds of gap apart by the member's floor and settings. Neither says why one ID was given up.
+  The first fix only stopped naming the ID. Its story passed and the real case did not, because the story ended before another member heard the search.

@@ -44,8 +44,10 @@ func TestHistoryThatASleeperSkippedIsNoGapForALaterStart(t *testing.T) {
 func TestNewcomerFromNowDoesNotStartAtAHeadThatWasGivenUp(t *testing.T) {
 	s := newStory(t, setting{})
 	alice, bob, carol := s.trio()
-	alice.say("old news")
-	s.allArrive(10 * time.Second)
+	for range 3 {
+		alice.say("old news")
+		s.allArrive(10 * time.Second)
+	}
 	id, _ := namedAndGone(s, alice, bob, carol)
 	s.within(searchTime, "it is reported", func() bool { return bob.missing[id] })
 	bob.giveUpMissing()
