@@ -6,6 +6,26 @@ import "kestrel.example/skein/internal/base/mono"
 type freshness struct {
 	told     bool
 	lookedAt mono.Time
+	// asked is the round that the app's calls of Sync wait for, until it has ended with the member up to date.
+	// Outdated is true if it has ended otherwise, and redone is the last round that was run in place of such a one.
+	asked, redone Ticket
+	outdated      bool
+}
+
+// redoSync runs another round for calls of Sync that something has held up after theirs. It may have done so for long,
+// and the neighbours may be others by now.
+func (c *Channel) redoSync() {
+	f := &c.freshness
+	switch {
+	case f.asked == 0 || !c.syncer.Finished(f.asked):
+	case !c.upToDate():
+		f.outdated = true
+	case f.outdated:
+		f.redone = c.syncer.Request(c.now())
+		f.asked, f.outdated = f.redone, false
+	default:
+		f.asked = 0
+	}
 }
 
 // upToDate reports whether the member has compared with its neighbours since it last lost touch, and knows of nothing
@@ -22,6 +42,9 @@ func (c *Channel) catchingUp() bool {
 // tellFreshness tells the app when upToDate has changed. While anything is parked, that takes a pass over all of it.
 func (c *Channel) tellFreshness() {
 	f := &c.freshness
+	if !f.outdated {
+		c.redoSync()
+	}
 	if wait := f.lookedAt.Add(statusEvery).Sub(c.now()); wait > 0 && c.graph.Copies() > 0 {
 		if !f.told {
 			c.planUpkeep(wait)
@@ -29,6 +52,7 @@ func (c *Channel) tellFreshness() {
 		return
 	}
 	f.lookedAt = c.now()
+	c.redoSync()
 	if upToDate := c.upToDate(); upToDate != f.told {
 		f.told = upToDate
 		c.emit(Event{Kind: StatusChanged})
