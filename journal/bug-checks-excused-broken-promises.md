@@ -57,7 +57,7 @@ An expected failure runs in full and still fails on a broken promise. Only its s
 | Where | What | Outcome |
 | --- | --- | --- |
 | Seeds 9400694 with no carriers, and 9500397 at size 3 | A member that left on a full disk posted a retry twice after it joined again | d6cdb8b fixed that cause, and both pass |
-| Seed 9400422 with no carriers | A member gave up a gap 0.6 s after another had delivered three of its ancestors, and never fetched them | [Open](bug-higher-gap-given-up-first.md). The seed passes on later commits, with no fix. |
+| Seed 9400422 with no carriers | A member gave up a gap 0.6 s after another had delivered three of its ancestors, and never fetched them | [Fixed](bug-parked-ancestors-not-offered.md), from its trace. The seed had stopped replaying. |
 | Audit, `long-mixed`, seed 11 (real; the rule is an old one) | A member that trims reported nine messages that it had got, while a keeper held them. Their author had been put back to a copy. | [Fixed](bug-copy-causes-false-gaps.md), and the run passes |
 | Seed 9600012 with `--overrun` | The same after that fix, for two messages of an author that was put back three times | Open, and not traced further: `TestSeedWithFalseGapsAfterRepeatedRollbacks` |
 | Seed 9700820 (an old rule) | An answer came before its question, after a power loss and damage to the last record | [Open](bug-damaged-last-record-after-power-loss.md) |

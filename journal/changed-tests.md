@@ -13,6 +13,7 @@ The question each time: was the old test wrong, and is the new one as strict? Th
 | `TestDiscardFreesTheKey` | The call is gone | The old frame must still be read so |
 | `TestLowerIDsPutAGiveUpOff...` | It demanded giving up above an ID that a neighbour holds | Reported by 100 s, kept for an hour, given up within 10 s of the lower one |
 | `TestHolderThatRestartsCausesNoGap` | Its holder never linked, and it demanded silence all the same | The holder links after 45 s. One that never does must be reported, and not given up. |
+| The simulator's test for rest | It ended a run while a commit was about to deliver a message | It runs on, to the same limit. The verdicts are unchanged. |
 | The judge's marks and its end of a run | They excused too much | Only stricter |
 | `TestDraftsOutlastAWipe` | It demanded that an answer goes without a question that might still come | Such an answer must wait. One whose question the node has skipped must go. |
 | `TestSendingLeavesUnseenMessagesUnread` | It cleared the count by dismissing a notice | The reader scrolls to the messages. The counts are the same. |
@@ -52,5 +53,5 @@ A third model, which wrote none of them, read these changes. It ran no plant of 
 - A member from now is excused from what was written before its start and waits behind a destroyed message.
   **Sound:** it is within the excuse that c127f9f had.
 - The new rules on a slow `Sync` and on the date of a start were each corrected after wrong verdicts. [Their entry](bug-checks-excused-broken-promises.md#wrong-guesses) has the seeds. Both are still stricter than what was there.
-  **Sound,** but the rule on a start is now off if a fault has hit any one first link, and its plant should be run again.
+  **Sound,** but the rule on a start is now off if a fault has hit any one first link. Its plant still fails a seed.
 - The longer set-up of `full_disk_taken_for_damage` is **sound:** its verdict does not rest on that time.

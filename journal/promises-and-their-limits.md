@@ -49,7 +49,7 @@ Each is **fixed**, **asked for** by the app or by those promises themselves, has
 | The manual said | Verdict | Why |
 | --- | --- | --- |
 | After a gap is given up, or from now, a question may come after its reply, marked late, or never | Asked for | Once the reply is delivered, the question can only come late or not at all. It takes `GiveUp`, `FromNow`, a limit, or history from before the join. [Needless marks](bug-new-messages-marked-late.md) and [give-ups that spread](bug-one-give-up-spreads.md) are fixed. |
-| An ancestor of a gap that the search misses comes late or never | [Fixed](bug-refused-search-is-no-finding.md), but [open in one drawn seed](bug-higher-gap-given-up-first.md) | That seed is simulated, and has no case on real nodes |
+| An ancestor of a gap that the search misses comes late or never | [Fixed](bug-refused-search-is-no-finding.md) | So are [ancestors that are parked elsewhere](bug-parked-ancestors-not-offered.md) |
 | After a restore, a new message may precede its author's earlier ones if their holders are away for over 27 s | [Fixed](bug-recovery-ends-too-early.md) for members that anybody in reach knows | Open for an unknown holder, and for [a retry after `GiveUp`](bug-retry-after-give-up.md) |
 | The same after a plain copy | No fix but to refuse sends offline | As for the page, above |
 | It may also precede what the app had read and did not name | No fix | The disk has forgotten it, and only the app knows. `Send` takes those IDs. |

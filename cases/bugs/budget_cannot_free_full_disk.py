@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A keeper with no limits has eight channels, which fill its 40 MB volume. Its operator then sets a disk budget of 24 MB.
-Right (R6; storage.md, Trimming: a commit that deletes history from a full disk borrows the reserve): the logs shrink to the budget, and the keeper sends and
+Right (storage.md, Trimming: a commit that deletes history from a full disk borrows the reserve): the logs shrink to the budget, and the keeper sends and
 receives again, at the latest after a restart. With `control` the volume is 48 MB, and so not quite full."""
 import os, sys
 sys.dont_write_bytecode = True

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """An author whose link is down sends a burst, until its 16 MB volume is full. The link comes back, and the other member gets every message.
-Right (D1: on a full disk "confirming goes on"): the messages are confirmed, which frees the outbox's three copies of each, and the author reads, sends and
+Right (on a full disk "confirming goes on"): the messages are confirmed, which frees the outbox's three copies of each, and the author reads, sends and
 receives again, at the latest after a restart. With `control` the author stops while 10.5 MB are free, and with `early` while 6 MB are. `age` and `budget` set a limit too."""
 import os, sys
 sys.dont_write_bytecode = True

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Two members keep 4 s of history, and all of it has expired when F joins from now. F sleeps with an empty log. The two write on, and G joins from now.
 Then F wakes, with nothing in its log, and G calls Sync. No fault, no loss.
-Right (Y1, R2, BUGS row 30): G, which has every message since its start, syncs within 15 s and reports no gap. With `control` F stays asleep."""
+Right: G, which has every message since its start, syncs within 15 s and reports no gap. With `control` F stays asleep."""
 import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))
