@@ -28,3 +28,18 @@ func TestOnlyAMessageThatCameAfterAllTheHeadsIsVouchedFor(t *testing.T) {
 		}
 	}
 }
+
+func TestSavedMessageThatFormat1TrimmedIsNoGap(t *testing.T) {
+	s := open(t, memdisk.New(), 1)
+	s.past.skip(10)
+	s.past.forgotten.BlindFormat1(10)
+	message := func(height uint64) *wire.Bundle {
+		return (&wire.Message{ID: wire.ID{Height: height}, Author: wire.KeyOf(testKey), Format1: true}).Alone()
+	}
+	saved, otherDevices := message(1), message(2)
+	must(t, s.Save(saved, ""))
+	same(t, "gaps for the saved message", s.WaiverFor(saved).Gaps, nil)
+	same(t, "gaps for another with the same key", s.WaiverFor(otherDevices).Gaps, []wire.ID{otherDevices.ID})
+	s.Recognise(saved)
+	same(t, "unverified", s.Unverified(), []wire.ID{saved.ID})
+}
