@@ -1,9 +1,11 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"kestrel.example/skein/internal/store/disk"
@@ -11,7 +13,7 @@ import (
 
 // A bad sector fails every read for good, and a fault that never ended would stop trimming and GiveUp for good. So a file is
 // written off once its reads have failed for minutes on a disk that writes, syncs and reads another. What cannot be read of it
-// then shows as zeros, which is damage like any other. Nothing is overwritten for that, so bytes that come back still count.
+// then shows as zeros, which is damage like any other. Only a write into such a block overwrites it, so other bytes that come back still count.
 
 const (
 	// writeOffAfter is how many probes in a row a fault must outlast. They come a second apart.
@@ -37,7 +39,7 @@ func (s *Store) writeOff() {
 		return
 	}
 	key := u.ranges[0].file
-	s.home = writtenOffFS{s.home, s.name(key.number, key.suffix)}
+	s.home = writtenOffFS{s.home, s.name(key.number, key.suffix), u.err}
 	s.fs, u.blamed = s.home, false
 	s.closeReadCache()
 	for _, g := range s.segments[s.sealed:] {
@@ -47,10 +49,30 @@ func (s *Store) writeOff() {
 	}
 }
 
+// SectorFault returns why a file was written off, for as long as it has a damaged record. Unlike a Fault, it stops nothing.
+func (s *Store) SectorFault() error {
+	for w, ok := s.home.(writtenOffFS); ok; w, ok = w.FS.(writtenOffFS) {
+		if slices.ContainsFunc(s.damaged, func(d damage) bool { return s.name(d.at.segment.number, logSuffix) == w.name }) {
+			return w.cause
+		}
+	}
+	return nil
+}
+
+// readsBack reports whether data, which has just been written, can be read. Only a file that was written off is in doubt.
+func readsBack(file disk.File, data []byte, offset int64) bool {
+	if _, doubted := file.(writtenOffFile); !doubted {
+		return true
+	}
+	read := make([]byte, len(data))
+	return readFull(file, read, offset) == nil && bytes.Equal(read, data)
+}
+
 // writtenOffFS is a folder in which one file is written off, also once it has become a remnant.
 type writtenOffFS struct {
 	disk.FS
-	name string
+	name  string
+	cause error
 }
 
 func (w writtenOffFS) Open(name string) (disk.File, error) {
@@ -85,7 +107,8 @@ func (f writtenOffFile) ReadAt(into []byte, offset int64) (n int, err error) {
 	return n, nil
 }
 
-// WriteAt writes whole blocks if it must, since the system reads a block to write a part of it.
+// WriteAt writes whole blocks if it must, since the system reads a block to write a part of it. It keeps all that
+// can be read of them.
 func (f writtenOffFile) WriteAt(data []byte, offset int64) (int, error) {
 	if n, err := f.File.WriteAt(data, offset); !blamesBytes(err) || errors.Is(err, disk.ErrFull) {
 		return n, err

@@ -20,7 +20,13 @@ type remnant struct {
 	// offset is how far its bundles have been offered. The first that had to wait is waiting, which ends at resume.
 	offset, resume int64
 	waiting        *wire.Bundle
+	// ids holds the bundles that have had to wait, and their messages. Those that found no room are under unlistedUnder.
+	ids           map[wire.ID]bool
+	unlistedUnder uint64
 }
+
+// maxRemnantIDs bounds the IDs that all remnants list.
+const maxRemnantIDs = 1 << 16
 
 // remnants are in the order of their numbers.
 type remnants []remnant
@@ -45,6 +51,30 @@ func (all remnants) free(number uint64) uint64 {
 func (all *remnants) add(number uint64) {
 	*all = append(*all, remnant{number: number})
 	slices.SortFunc(*all, func(a, b remnant) int { return cmp.Compare(a.number, b.number) })
+}
+
+// list notes that b, in r, has had to wait.
+func (all remnants) list(r *remnant, b *wire.Bundle) {
+	listed := len(b.Messages)
+	for i := range all {
+		listed += len(all[i].ids)
+	}
+	if listed >= maxRemnantIDs {
+		r.unlistedUnder = max(r.unlistedUnder, b.ID.Height+1)
+		return
+	}
+	if r.ids == nil {
+		r.ids = map[wire.ID]bool{}
+	}
+	r.ids[b.ID] = true
+	for i := range b.Messages {
+		r.ids[b.Messages[i].ID] = true
+	}
+}
+
+// InRemnant reports whether id is, or may be, whole in the part of a remnant that Refill has offered.
+func (s *Store) InRemnant(id wire.ID) bool {
+	return slices.ContainsFunc(s.remnants, func(r remnant) bool { return r.ids[id] || id.Height < r.unlistedUnder })
 }
 
 // copyRemnant keeps a durable copy of a log file. Frames are summed with their offsets, so it takes all of it.
@@ -112,7 +142,9 @@ func (s *Store) Refill(offer func(*wire.Bundle) bool) (stalled *wire.Bundle, mor
 			}
 			if offer(b) {
 				taken = true
-			} else if r.waiting == nil {
+				continue
+			}
+			if s.remnants.list(r, b); r.waiting == nil {
 				r.waiting, r.resume = b, r.offset
 			}
 		}

@@ -42,7 +42,7 @@ func (n *Node) SetBudget(now mono.Time, bytes int64, done func(error)) {
 // Disk returns what all channels take, the budget, and the error of some channel that cannot write.
 func (n *Node) Disk() (bytes, budget int64, fault error) {
 	for _, c := range n.channels {
-		bytes, fault = bytes+c.store.Bytes(), cmp.Or(fault, c.diskFault())
+		bytes, fault = bytes+c.store.Bytes(), cmp.Or(fault, c.diskTrouble())
 	}
 	return bytes, n.budget.bytes, fault
 }

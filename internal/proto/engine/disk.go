@@ -41,6 +41,9 @@ func (c *Channel) diskFault() error {
 	return nil
 }
 
+// diskTrouble is diskFault for the status, which also shows a sector that is still bad.
+func (c *Channel) diskTrouble() error { return cmp.Or(c.diskFault(), c.store.SectorFault()) }
+
 func (c *Channel) diskDeadline() mono.Time {
 	switch faulty := c.diskFault() != nil; {
 	case faulty != (c.disk.told != nil):

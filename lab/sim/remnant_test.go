@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store"
+)
+
+// zero destroys the bytes of a stopped phone's first log from an offset on. A negative one counts from the end.
+func (p *person) zero(offset int64, length int) {
+	file, err := p.disk.Open(logFiles(p.disk, storySecret.Channel())[0])
+	p.story.expect(err == nil, "the log opens: %v", err)
+	if offset < 0 {
+		offset += file.Size()
+	}
+	_, err = file.WriteAt(make([]byte, length), offset)
+	p.story.expect(err == nil && file.Sync() == nil, "the log can be damaged: %v", err)
+}
+
+func TestWhatIsWholeInARemnantIsNotCalledMissing(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	alice, bob := s.pair()
+	alice.stall(true)
+	for i := range 20 {
+		[]*person{bob, alice}[i%2].say(fmt.Sprintf("%1000d", i))
+		s.wait(time.Second)
+	}
+	s.within(time.Minute, "all is confirmed", func() bool { return alice.status().Outbox == 0 })
+	ids := alice.logged()
+	s.joinFromNow()
+	bob.kill()
+	alice.kill()
+	alice.zero(0, 512)
+	alice.restart()
+
+	s.within(2*searchTime, "something is missing", func() bool { return len(alice.status().Missing) > 0 })
+	s.throughout(searchTime, "only the damaged message is missing", func() bool { return slices.Equal(alice.status().Missing, ids[:1]) })
+	alice.giveUpMissing()
+	s.wait(2 * searchTime)
+	var unmarked []wire.ID
+	alice.do(func() {
+		from := alice.channel.First()
+		err := follow(alice.channel, &from, func(e store.Entry) {
+			if !e.Late {
+				unmarked = append(unmarked, e.Message.ID)
+			}
+		})
+		s.expect(err == nil, "the log can be read: %v", err)
+	})
+	s.expect(slices.Equal(unmarked, ids[1:]), "the rest is back in order, and not late: %v", unmarked)
+	s.expect(slices.Equal(alice.status().Gaps, ids[:1]) && len(alice.status().Missing) == 0, "the one gap is the damaged message")
+}
