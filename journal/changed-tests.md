@@ -14,6 +14,7 @@ The question each time: was the old test wrong, and is the new one as strict? Th
 | `TestLowerIDsPutAGiveUpOff...` | It demanded giving up above an ID that a neighbour holds | Reported by 100 s, kept for an hour, given up within 10 s of the lower one |
 | `TestHolderThatRestartsCausesNoGap` | Its holder never linked, and it demanded silence all the same | The holder links after 45 s. One that never does must be reported, and not given up. |
 | The simulator's test for rest | It ended a run while a commit was about to deliver a message | It runs on, to the same limit. The verdicts are unchanged. |
+| `TestSendFollowsALastRecordThatWasDamaged` | It was an expected failure | A plain assertion, with the same set-up |
 | The judge's marks and its end of a run | They excused too much | Only stricter |
 | `TestDraftsOutlastAWipe` | It demanded that an answer goes without a question that might still come | Such an answer must wait. One whose question the node has skipped must go. |
 | `TestSendingLeavesUnseenMessagesUnread` | It cleared the count by dismissing a notice | The reader scrolls to the messages. The counts are the same. |

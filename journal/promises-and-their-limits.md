@@ -24,8 +24,8 @@ Each is **fixed**, **asked for** by the app or by those promises themselves, has
 | The manual said | Verdict | Why |
 | --- | --- | --- |
 | Once is for the log, and the app must store positions | No fix | A crash can fall between the app's effect and any record that Skein keeps of it. Only the app's own transaction holds both. |
-| After a wipe, a restore or damage, even one bad byte after a power loss, positions are stale and the app must skip IDs itself | No fix, but open for that byte | The order of concurrent messages was only in the lost bytes. The app gets an error, and no repeat. Most damage is mended in place, [also on a full disk](bug-mark-refused-by-full-disk.md). A bad byte after a power loss passes for a torn write, and [can put an answer first](bug-damaged-last-record-after-power-loss.md). |
-| A key is forgotten if the log and the note of the last message are both deleted | [Fixed](bug-key-unknown-though-in-log.md) | So is [joining again](bug-rejoin-writes-first.md) |
+| After a wipe, a restore or damage, even one bad byte after a power loss, positions are stale and the app must skip IDs itself | No fix, but open for that byte | The order of concurrent messages was only in the lost bytes. The app gets an error, and no repeat. Most damage is mended in place, [also on a full disk](bug-mark-refused-by-full-disk.md). A bad byte after a power loss passes for a torn write, and [can put an answer first](bug-damaged-last-record-after-power-loss.md) if no holder is in reach. |
+| A key is forgotten if the log and the note of the last message are both deleted | [Fixed](bug-key-unknown-though-in-log.md) | So is [joining again](bug-rejoin-writes-first.md). [Two kinds of key](bug-keys-not-known-again.md) are open. |
 | A key is forgotten with its trimmed message | Asked for | The limit bounds the disk. Without a budget the last 10,000 keys outlast their messages. |
 | A key is forgotten by a wipe | No fix | Keys are private to a folder, and an empty folder is the same as a new device |
 | The page may post twice after an older disk with nobody in reach | No fix but to refuse sends offline | A plain copy is, byte for byte, a node that was switched off. A `Backup` is marked, and waits. |

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Two members write in turn. One stops for good, and the first sector of the other's log goes bad, which takes its first message. A third member, from now,
 is linked. The app gives up what is missing.
-Right (B4, M6; storage.md, Damage: whole bundles after a cut "are delivered again in their order, from this disk"): only what was damaged is reported and
+Right (storage.md, Damage: whole bundles after a cut "are delivered again in their order, from this disk"): only what was damaged is reported and
 given up, and the rest returns unmarked. With `age` the member has a limit of an hour, and gives up by itself. With `control` the third member keeps everything."""
 import os, sys
 sys.dont_write_bytecode = True

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """usage: upgrade_reports_read_messages.py SKEIN FIRST [control], where FIRST is the release cbd3bc4.
 Under that release a member that keeps 300 kB sends a burst, and its app reads every message. Some stay in its outbox, stranded. Then both members are upgraded.
-Right (U7, R2: a gap is what the member may not get): the member reports no gap for a message that its app has read.
+Right (a gap is what the member may not get): the member reports no gap for a message that its app has read.
 With `control` it has no limit."""
 import os, sys
 sys.dont_write_bytecode = True
