@@ -6,25 +6,26 @@ import "kestrel.example/skein/internal/base/mono"
 type freshness struct {
 	told     bool
 	lookedAt mono.Time
-	// asked is the round that the app's calls of Sync wait for, until it has ended with the member up to date.
-	// Outdated is true if it has ended otherwise, and redone is the last round that was run in place of such a one.
-	asked, redone Ticket
-	outdated      bool
+	// asked is the last round that a call of Sync waits for, and judged the last whose end redoSync has seen.
+	asked, judged Ticket
+	// outdated is true if such a round has ended while the member was not up to date. Redone is the last that was run for that.
+	outdated bool
+	redone   Ticket
 }
 
 // redoSync runs another round for calls of Sync that something has held up after theirs. It may have done so for long,
 // and the neighbours may be others by now.
 func (c *Channel) redoSync() {
 	f := &c.freshness
+	ended := f.judged < min(f.asked, c.synced)
+	f.judged = c.synced
 	switch {
-	case f.asked == 0 || !c.syncer.Finished(f.asked):
+	case !ended && !f.outdated:
 	case !c.upToDate():
 		f.outdated = true
 	case f.outdated:
 		f.redone = c.syncer.Request(c.now())
 		f.asked, f.outdated = f.redone, false
-	default:
-		f.asked = 0
 	}
 }
 
