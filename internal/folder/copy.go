@@ -43,7 +43,6 @@ func (c *Copy) AddAside(id wire.ChannelID) error {
 
 // AddNode adds the files that belong to no channel, the key last.
 func (c *Copy) AddNode() error {
-	c.images = append(c.images, store.SmallImage(restoredFile, nil))
 	err := errors.Join(c.addFormer(), c.add(nodeFiles...))
 	// The copy's settings are of this version, even if a full disk has kept the folder's key from being renewed.
 	if seed, unread := store.PeekFile(c.fs, keyFile); err == nil && unread == nil {

@@ -85,9 +85,6 @@ func Join(fsys disk.FS, settings Settings, aside bool, options store.Options) (F
 	settings.StampSalt = options.Salt
 	err := FinishLeaving(fsys, settings.Secret.Channel())
 	if err == nil {
-		settings.SaltMayDiffer, err = wasRestored(fsys)
-	}
-	if err == nil {
 		err = settings.resume(fsys, settings.Secret.Channel())
 	}
 	if err == nil && aside {
@@ -138,7 +135,7 @@ func (s *Settings) AllIntroducers() directory.List {
 
 // NewMembership returns that of a folder that joins for the first time.
 func NewMembership(random *rand.Rand) Membership {
-	return Membership{Identity: Identity{FirstMark: new(wire.FolderMark)}, Mark: newMark(random), MarkIsDated: true, Joining: true}
+	return Membership{Mark: newMark(random), MarkIsDated: true, Joining: true}
 }
 
 // DrawMark starts a new chain of messages, for a folder that might otherwise repeat heights of its old one.

@@ -290,37 +290,6 @@ func TestGivingUpAFormerHeadMarksNothingLateAndTroublesNobodyElse(t *testing.T) 
 	s.expect(cat.alarms == 0 && cat.status().Synced, "Cat misses nothing")
 }
 
-func TestBackupFromBeforeTheJoinKnowsItsKeysOnceItHasTheirMessages(t *testing.T) {
-	s := newStory(t, setting{})
-	bob, ann := s.join(), s.newcomer()
-	ann.invite.Secret = wire.Secret{2}
-	ann.restart()
-	backup := ann.archive()
-	ann.invite.Secret = storySecret
-	ann.comeBack()
-	first := ann.sendWhenFree(0, "key", "pay 5")
-	bob.hears(time.Minute, first)
-	ann.restore(backup)
-	ann.hears(time.Minute, first)
-	s.expect(ann.sendWhenFree(recoveryWait, "key", "pay 5") == first, "the retry gives the first message")
-}
-
-func TestBackupDoesNotWaitForItsOwnLaterSelf(t *testing.T) {
-	s := newStory(t, setting{})
-	ann, bob := s.pair()
-	s.wait(time.Minute)
-	backup := ann.archive()
-	ann.quit()
-	ann.comeBack()
-	bob.hears(time.Minute, ann.sayWhenFree(time.Minute, "back"))
-	s.wait(time.Minute)
-	ann.kill()
-	moved := s.newcomer()
-	moved.keySeed = ann.keySeed
-	moved.restore(backup)
-	bob.hears(time.Minute, moved.sayWhenFree(2*time.Minute, "from the new phone"))
-}
-
 func TestMemberThatLeftLongAgoIsNotWaitedForAgain(t *testing.T) {
 	s := newStory(t, setting{})
 	ann, bob, guest := s.trio()
@@ -338,4 +307,38 @@ func TestMemberThatLeftLongAgoIsNotWaitedForAgain(t *testing.T) {
 	}
 	ann.restore(backup)
 	ann.sayWhenFree(2*time.Minute, "afterwards")
+}
+
+func TestRestoredFolderTakesNoOtherDevicesMessageForItsOwn(t *testing.T) {
+	s := newStory(t, setting{})
+	phone, laptop := s.newcomer(), s.newcomer()
+	laptop.keySeed, phone.invite.Secret = phone.keySeed, wire.Secret{2}
+	phone.restart()
+	backup := phone.archive()
+	phone.invite.Secret = storySecret
+	phone.restore(backup)
+	laptop.restart()
+	first := laptop.sendWhenFree(0, "1", "ok")
+	phone.hears(time.Minute, first)
+	s.expect(phone.sendWhenFree(recoveryWait, "1", "ok") != first, "the same key and text make a message of its own")
+}
+
+func TestBackupWaitsForALaterDeviceWithItsKeyThatANeighbourNames(t *testing.T) {
+	s := newStory(t, setting{})
+	phone, bob := s.pair()
+	s.wait(time.Minute)
+	backup, tablet := phone.archive(), s.newcomer()
+	tablet.keySeed = phone.keySeed
+	tablet.restart()
+	s.within(time.Minute, "Bob has met the tablet", func() bool { return len(bob.status().Neighbours) == 2 })
+	s.wait(time.Minute)
+	bob.kill()
+	first := phone.sendWhenFree(0, "key", "pay 5")
+	tablet.hears(time.Minute, first)
+	tablet.kill()
+	phone.restore(backup)
+	bob.restart()
+	s.throughout(5*time.Minute, "Send is refused", phone.isBusy)
+	tablet.restart()
+	s.expect(phone.sendWhenFree(2*time.Minute, "key", "pay 5") == first, "the retry gives the first message")
 }

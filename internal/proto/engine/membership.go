@@ -20,12 +20,6 @@ func (c *Channel) drawMark() {
 // drawOwnID has a backup draw its mark before it takes its member ID from it. Under the ID of the folder that it is a copy
 // of, either could leave in the name of both. The mark of format 1 is left to noteLosses, which goes by it.
 func (c *Channel) drawOwnID() {
-	if c.settings.Restored {
-		c.settings.BackupKnew = nil
-		for _, member := range c.settings.Roll.Members {
-			c.settings.BackupKnew = append(c.settings.BackupKnew, member.ID)
-		}
-	}
 	if c.settings.Restored && c.settings.Mark != (wire.FolderMark{}) {
 		c.drawMark()
 		c.markIsNew = true
