@@ -7,4 +7,4 @@
 - **A bug of that fix,** found by another model acting as tester: retention moves the first position, so a backup took another salt and posted a retry twice. Nothing in a trimming log stays put.
   So such a folder, if it trims or learns that it was restored, also accepts a message with the key's nonce and the same payload.
 - **Tests.** `TestFoldersOfFormat1ShareKeysOnlyWithTheirCopies`; case `upgrade_devices_share_keys`.
-- **Left.** Two such devices that trim, or were restored, still take one key with one payload for one message. A plain copy of format 1 whose log was empty has another salt.
+- **Left.** Two such devices that trim, or were restored, still take one key with one payload for one message (case `upgrade_trimming_devices_share_keys`). A plain copy of format 1 whose log was empty has another salt.

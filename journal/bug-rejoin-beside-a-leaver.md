@@ -6,4 +6,4 @@
 - **Fix.** The last leaver waits for its heads like any other. It only stops waiting by itself once a search has found no holder.
 - **Tests.** `TestLastLeaverThatJoinsAgainWaitsForAnotherThatStillHasTheLog` fails without it. `TestLastLeaverThatJoinsAgainWritesOnceANewcomerHasShownThatTheHistoryIsGone` guards the end. Case `rejoin_beside_leaver`.
 - **Cost.** It refuses sends for about 30 s after it has a neighbour, and until `GiveUp` if it stays alone.
-- **Left.** If that other leaver is out of reach for the whole search, while a third member is linked, the wait ends without it.
+- **Left.** If that other leaver is out of reach for the whole search, while a third member is linked, the wait ends without it, and a retry posts twice (case `rejoin_misses_absent_leaver`).

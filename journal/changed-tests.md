@@ -56,3 +56,13 @@ A third model, which wrote none of them, read these changes. It ran no plant of 
 - The new rules on a slow `Sync` and on the date of a start were each corrected after wrong verdicts. [Their entry](bug-checks-excused-broken-promises.md#wrong-guesses) has the seeds. Both are still stricter than what was there.
   **Sound,** but the rule on a start is now off if a fault has hit any one first link. Its plant still fails a seed.
 - The longer set-up of `full_disk_taken_for_damage` is **sound:** its verdict does not rest on that time.
+
+## Two later changes of a set-up
+
+A model that wrote neither read both, and ran each against a fault.
+
+- `TestUndatedMessageOfARolledBackAuthorIsNeverSkippedInSilence` now marks the copy as an earlier release's before it saves an undated message there (3d2ab5d). The assertions are the same.
+  **Sound:** the old set-up, which now fails, had an earlier release write in a folder with this release's mark. The programs of cbd3bc4 and c127f9f refuse to open such a folder (real).
+  The test still fails if no undated message is called a possible repeat.
+- Case `rejoin_cites_lost_head` repeats each send under a key for up to 60 s, where its tester demanded that the first try is taken (f38d9fd). The check of delivery is the same.
+  **Sound, but not as strict on time:** the refusal during a search is the fix's recorded cost. The new form still fails on the commit before the fix (real). Sends that are refused for good exit 2, which `cases/run` counts as a failure too.
