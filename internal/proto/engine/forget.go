@@ -44,7 +44,7 @@ func (c *Channel) appendToLog(b *wire.Bundle) error {
 	if b.Contents.Low >= c.store.FetchFrom() {
 		return c.store.AppendExactly(b)
 	}
-	if w := c.store.WaiverFor(b); len(w.Gaps) > 0 || w.LateUnder > 0 {
+	if w := c.store.WaiverFor(b); w.Marks() {
 		if err := c.store.ReadFault(); err != nil { // what seems to be lacking may be here
 			return err
 		}
