@@ -9,3 +9,12 @@
   A backup of format 3 or earlier that is cut within its first log therefore still opens, as a node in no channel.
 - **Tests.** `TestFolderThatHasLostItsKeyDrawsNoNewOne`, `TestLinkToAKeyThatIsOutOfReachStays`, `TestBackupThatIsCutBetweenTwoFilesDoesNotOpen`; cases `key_out_of_reach` and `partial_archive_takes_new_key`.
 - **Cost.** A folder that has lost its key for good no longer starts by itself.
+
+## It still took any key that the app gave
+
+- **Found by** a model acting as tester, by reading the fix above.
+- **How it showed.** With `key` gone, another node's `--key-file` opened the folder and was stored. The channels went on under a new author, whose stamps match none of the old messages.
+- **Cause.** Nothing but `key` said whose the folder is.
+- **Fix.** Each channel's settings name the public key, and a key that differs is `ErrWrongKey` before anything is written.
+- **Test.** `TestFolderThatHasLostItsKeyTakesNoOther`.
+- **Cost.** The first start after an upgrade writes each channel's settings once. A folder that lost its key before that start has nothing to compare with.

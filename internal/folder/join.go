@@ -35,18 +35,20 @@ func Open(fsys disk.FS, id wire.ChannelID, options store.Options) (Files, error)
 func open(fsys disk.FS, settings Settings, options store.Options) (Files, error) {
 	id := settings.Secret.Channel()
 	log, err := OpenStore(fsys, &settings, options)
+	outdated := settings.needsSalt() || settings.Author != options.Author.String()
 	if err == nil && settings.needsSalt() {
 		if err = settings.takeSalt(log, options.Salt); err != nil {
 			_ = log.Close() // nothing was written
-		} else {
-			if log.Floor() > 0 {
-				settings.Format1Heads = log.TrimmedHeads(frame.MaxSummaryHeads - 1)
-			}
-			_ = SaveSettings(fsys, settings) // a full disk must not keep the channel shut
+		} else if log.Floor() > 0 {
+			settings.Format1Heads = log.TrimmedHeads(frame.MaxSummaryHeads - 1)
 		}
 	}
 	if err != nil {
 		return Files{Settings: settings}, fmt.Errorf("channel %s: %w", id, err)
+	}
+	if outdated {
+		settings.Author = options.Author.String()
+		_ = SaveSettings(fsys, settings) // a full disk must not keep the channel shut
 	}
 	return Files{settings, log, loadNeighbours(fsys, id)}, nil
 }
@@ -82,7 +84,7 @@ func unjoin(fsys disk.FS, id wire.ChannelID, cause error) error {
 // Join stores a channel's settings, durably, and opens it. Aside says that the folder has files of the channel which
 // could not be opened before.
 func Join(fsys disk.FS, settings Settings, aside bool, options store.Options) (Files, error) {
-	settings.StampSalt = options.Salt
+	settings.StampSalt, settings.Author = options.Salt, options.Author.String()
 	err := FinishLeaving(fsys, settings.Secret.Channel())
 	if err == nil {
 		err = settings.resume(fsys, settings.Secret.Channel())

@@ -51,7 +51,7 @@ func RenewKey(fsys disk.FS) error {
 }
 
 func writeKey(fsys disk.FS, given ed25519.PrivateKey, random io.Reader) (seed []byte, err error) {
-	if err := mayTakeKey(fsys, given != nil); err != nil {
+	if err := mayTakeKey(fsys, given); err != nil {
 		return nil, err
 	}
 	seed = make([]byte, ed25519.SeedSize)
@@ -65,7 +65,7 @@ func writeKey(fsys disk.FS, given ed25519.PrivateKey, random io.Reader) (seed []
 
 // mayTakeKey keeps a folder's author the same for as long as it has channels. A backup begins with a channel's
 // settings and ends with the key, so not even the right key, given by the app, makes a backup without it whole.
-func mayTakeKey(fsys disk.FS, given bool) error {
+func mayTakeKey(fsys disk.FS, given ed25519.PrivateKey) error {
 	names, err := fsys.List(".")
 	if err != nil {
 		return err
@@ -82,8 +82,12 @@ func mayTakeKey(fsys disk.FS, given bool) error {
 		if !ok {
 			continue
 		}
-		if settings, _, err := readEither(fsys, id, store.PeekFile); !given || err != nil || settings.Restored {
+		settings, _, err := readEither(fsys, id, store.PeekFile)
+		if given == nil || err != nil || settings.Restored {
 			return errKeyLost
+		}
+		if author := settings.Author; author != "" && author != wire.KeyOf(ed25519.NewKeyFromSeed(given.Seed())).String() {
+			return fmt.Errorf("%w: %s", ErrWrongKey, author)
 		}
 	}
 	return nil
