@@ -48,10 +48,11 @@ func (c *chatCommand) Run(ctx context.Context, parsed *kong.Context) (err error)
 	if err := new(skein.Invite).AddIntroducers(c.Introducer...); err != nil {
 		return fmt.Errorf("--introducer: %w", err)
 	}
-	node, channel, founded, err := c.enter(parsed.Model.Vars()["folders"], inv)
+	own, leftovers, err := c.enter(ctx, parsed.Model.Vars()["folders"], inv)
 	if err != nil {
 		return err
 	}
+	node, channel := own.node, own.channel
 	defer func() { err = errors.Join(err, node.Close()) }()
 
 	console, err := chat.Standard()
@@ -59,7 +60,8 @@ func (c *chatCommand) Run(ctx context.Context, parsed *kong.Context) (err error)
 		return err
 	}
 	defer console.Restore()
-	console.Note("in %q, with your key and messages in %s", channel.Name(), c.Dir)
+	console.Note("in %q, with your key and messages in %s", channel.Name(), own.dir)
+	finish := sendLeftovers(ctx, console, leftovers, c.Wait)
 	for _, aside := range node.Status().SetAside {
 		console.Note("channel %v is set aside: %s", aside.ID, chat.Printable(aside.Reason))
 	}
@@ -68,9 +70,11 @@ func (c *chatCommand) Run(ctx context.Context, parsed *kong.Context) (err error)
 	}
 	room := chat.Room{
 		Console: console, Channel: channel, Self: node.Key(), Name: c.Name,
-		History: c.History, Wait: c.Wait, Follow: c.Follow, GiveUp: c.GiveUp, Founded: founded,
+		History: c.History, Wait: c.Wait, Follow: c.Follow, GiveUp: c.GiveUp, Founded: own.founded,
 	}
-	return room.Run(ctx)
+	err = room.Run(ctx)
+	console.Restore() // so that Ctrl-C ends the wait
+	return errors.Join(err, finish())
 }
 
 // invite returns the invite that the user gave, or nil.

@@ -107,3 +107,26 @@ func TestChatFindsItsChannelsFolderWhateverElseIsOpen(t *testing.T) {
 	chat(invite).err.Await(t, "chat-2")
 	family.Hear(1)
 }
+
+func TestChatSendsWhatAnotherFolderOfItsChannelHasSaved(t *testing.T) {
+	t.Parallel()
+	home, team := t.TempDir(), Found(t)
+	invite := team.Invite().String()
+	chat := func(wait string) *process {
+		return spawn(t, home, os.Args[0], "chat", "--listen", Loopback, "--wait", wait, invite)
+	}
+	team.Node.Sleep()
+	open := chat("1s")
+	open.err.Await(t, "with your key")
+	piped := chat("1s")
+	Must(fmt.Fprintln(piped.in, "build passed"))
+	Check(piped.in.Close())
+	piped.exits(t, 1, "chat-2")
+	open.kill()
+
+	team.Node.Wake()
+	next := chat("30s")
+	Check(next.in.Close())
+	next.exits(t, 0, "chat-2")
+	team.Hear(1)
+}
