@@ -94,3 +94,24 @@ func TestBusyNodesBackupOutlastsTheDeletionOfTheLogThatItReads(t *testing.T) {
 		}
 	}}))
 }
+
+// A backup that passed for whole would replace the last good one.
+func TestBackupFailsIfItsFolderIsGone(t *testing.T) {
+	t.Parallel()
+	move := func(dir string) { Check(os.Rename(dir, filepath.Join(t.TempDir(), "moved"))) }
+	remove := func(name string) func(string) {
+		return func(dir string) { Check(os.RemoveAll(filepath.Join(dir, name))) }
+	}
+	for name, lose := range map[string]func(dir string){
+		"moved":    move,
+		"replaced": func(dir string) { move(dir); Check(Open(t, dir, skein.Options{}).Close()) },
+		"key":      remove("key"), "settings": remove("channels"), "log": remove("log"),
+	} {
+		ann := Found(t)
+		fillLog(t, ann.Channel, "first", 10)
+		lose(ann.Dir)
+		if err := ann.Node.Backup(Context(t), io.Discard); err == nil || !strings.Contains(err.Error(), "deleted or moved") {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package folder
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"path"
@@ -24,7 +25,7 @@ func NewCopy(fsys disk.FS) *Copy { return &Copy{fs: fsys} }
 
 // AddChannel adds an open channel, given the images of its frozen store.
 func (c *Copy) AddChannel(id wire.ChannelID, images []store.Image) error {
-	err := errors.Join(c.addSettings(id), c.add(channelFile(id, neighboursExt)))
+	err := errors.Join(c.addSettings(id), c.require(channelFile(id, settingsExt)), c.add(channelFile(id, neighboursExt)))
 	c.images = append(c.images, images...)
 	return err
 }
@@ -43,7 +44,7 @@ func (c *Copy) AddAside(id wire.ChannelID) error {
 
 // AddNode adds the files that belong to no channel, the key last.
 func (c *Copy) AddNode() error {
-	err := errors.Join(c.addFormer(), c.add(nodeFiles...))
+	err := errors.Join(c.addFormer(), c.add(nodeFiles...), c.require(keyFile))
 	// The copy's settings are of this version, even if a full disk has kept the folder's key from being renewed.
 	if seed, unread := store.PeekFile(c.fs, keyFile); err == nil && unread == nil {
 		c.images[len(c.images)-1] = store.SmallImage(keyFile, seed)
@@ -65,6 +66,14 @@ func (c *Copy) addSettings(id wire.ChannelID) error {
 	data, err := json.Marshal(settings)
 	c.images = append(c.images, store.SmallImage(name, data))
 	return err
+}
+
+// require fails unless name is the file that was added last. A copy without it must not pass for a backup.
+func (c *Copy) require(name string) error {
+	if len(c.images) == 0 || c.images[len(c.images)-1].Name != name {
+		return fmt.Errorf("%s: %w", name, disk.ErrGone)
+	}
+	return nil
 }
 
 // add copies those of the small files that exist.

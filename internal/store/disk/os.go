@@ -67,13 +67,26 @@ func (d *Dir) Close() (err error) {
 
 func (d *Dir) path(name string) string { return filepath.Join(d.root, filepath.FromSlash(name)) }
 
+// inPlace returns ErrGone unless the root still names the folder that was locked. All that takes a name asks first.
+// Otherwise every file would pass for absent, or another node's for this one's.
+func (d *Dir) inPlace() error {
+	if d.identity == nil { // from Peek
+		return nil
+	}
+	return stillThere(d.root, d.identity)
+}
+
 // Open implements FS.
-func (d *Dir) Open(name string) (File, error) { return d.files.open(d.path(name)) }
+func (d *Dir) Open(name string) (File, error) {
+	if err := d.inPlace(); err != nil {
+		return nil, err
+	}
+	return d.files.open(d.path(name))
+}
 
 // Create implements FS.
 func (d *Dir) Create(name string) (File, error) {
-	// A folder made anew would hold this file, but not the key, the settings or the lock.
-	if err := stillThere(d.root, d.identity); err != nil {
+	if err := d.inPlace(); err != nil {
 		return nil, err
 	}
 	dir := d.path(path.Dir(name))
@@ -87,13 +100,26 @@ func (d *Dir) Create(name string) (File, error) {
 }
 
 // Remove implements FS.
-func (d *Dir) Remove(name string) error { return named(os.Remove(d.path(name))) }
+func (d *Dir) Remove(name string) error {
+	if err := d.inPlace(); err != nil {
+		return err
+	}
+	return named(os.Remove(d.path(name)))
+}
 
 // Rename implements FS.
-func (d *Dir) Rename(from, to string) error { return named(os.Rename(d.path(from), d.path(to))) }
+func (d *Dir) Rename(from, to string) error {
+	if err := d.inPlace(); err != nil {
+		return err
+	}
+	return named(os.Rename(d.path(from), d.path(to)))
+}
 
 // List implements FS.
 func (d *Dir) List(dir string) ([]string, error) {
+	if err := d.inPlace(); err != nil {
+		return nil, err
+	}
 	entries, err := os.ReadDir(d.path(dir))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
