@@ -171,6 +171,8 @@ func TestFolderOfFormat2OpensWhole(t *testing.T) { checkOpensWhole(t, "testdata/
 
 func TestFolderOfFormat3OpensWhole(t *testing.T) { checkOpensWhole(t, "testdata/format3.zip") }
 
+func TestFolderOfFormat4OpensWhole(t *testing.T) { checkOpensWhole(t, "testdata/format4.zip") }
+
 // checkOpensWhole checks an archive that make_format2.py has made.
 func checkOpensWhole(t *testing.T, archive string) {
 	t.Parallel()

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Makes format2.zip or format3.zip: three folders as a version with that disk format leaves them, and what the first should hold.
+"""Makes format2.zip or a later one: three folders as a version with that disk format leaves them, and what the first should hold.
 
 "node" has trimmed history, joined from now and given up a gap. "keeper" has all the history that it lacks.
 "laggard" stopped early, with an unsent message in each channel that cites that history.
@@ -45,6 +45,8 @@ def record(nodes: list[Node]) -> dict[str, Any]:
             chatter(others[:1], path, 5 if name == "from now" else 250, 0)
         channels[path] = {"name": name, "invite": invite, "keys": keys, "laggard": late}
     time.sleep(5)
+    while others[0].call(path)["trimmed"] < 50:
+        time.sleep(1)
     keeper.stop()
     laggard.stop()
     give_up(subject, path)
