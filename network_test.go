@@ -237,3 +237,40 @@ func TestASleepThatNobodyAnnouncedIsNoticed(t *testing.T) {
 		Eventually(t, "the second sync", func() bool { return c.Status().Synced })
 	}
 }
+
+func TestANameIsLookedUpAgainAfterItsLastChannelWasLeft(t *testing.T) {
+	t.Parallel()
+	var dns zone
+	addr, _ := serveIntroducer(t, "127.0.0.1:0")
+	dns.Store(new(addr.Addr()))
+	node, name := Open(t, t.TempDir(), rig.With(skein.Options{}, rig.Hooks{Resolver: &dns})), fmt.Sprint("meet.test:", addr.Port())
+	for range 2 {
+		inv := skein.NewInvite("lunch")
+		Check(inv.AddIntroducers(name))
+		c := Must(node.Join(inv))
+		awaitIntroducers(t, c, skein.IntroducerStatus{Name: name, State: "reachable"})
+		time.Sleep(100 * time.Millisecond) // until the finder has nothing more to do
+		Check(node.Discard(c.ID()))
+		node.Status()
+	}
+}
+
+func TestLeavingAPausedChannelLooksUpItsIntroducer(t *testing.T) {
+	t.Parallel()
+	var dns zone
+	addr, _ := serveIntroducer(t, "127.0.0.1:0")
+	dns.Store(new(addr.Addr()))
+	dir, options, inv := t.TempDir(), rig.With(skein.Options{}, rig.Hooks{Resolver: &dns}), skein.NewInvite("lunch")
+	Check(inv.AddIntroducers(fmt.Sprint("meet.test:", addr.Port())))
+	node := Open(t, dir, options)
+	c := Must(node.Join(inv))
+	Check(c.Pause())
+	last := Must(c.Send(Context(t), "", []byte("goodbye")))
+	Check(node.Close())
+
+	stays := Must(Open(t, t.TempDir(), options).Join(inv))
+	c, _ = Open(t, dir, options).Channel(c.ID())
+	time.Sleep(100 * time.Millisecond) // until the finder has seen that nothing is awake
+	Check(c.Leave())
+	Eventually(t, "the last message", func() bool { return stays.State(last) == skein.Confirmed })
+}

@@ -131,7 +131,7 @@ func (d *Directory) Describe(list List) (described []Introducer) {
 			}
 			answers = answers || one == mesh.Reachable && !d.mesh.Doubts(addr)
 		}
-		described = append(described, Introducer{name, state, state != mesh.Untried && !answers})
+		described = append(described, Introducer{name, state, !tried || state != mesh.Untried && !answers})
 	}
 	return described
 }

@@ -69,6 +69,9 @@ func (n *Node) connect(now mono.Time) {
 		}
 		n.mesh.Wake(now)
 	})
+	if n.config.OnIntroducers != nil { // names are looked up only while a channel is awake
+		n.config.OnIntroducers()
+	}
 }
 
 // longPause is how late a node must be woken for it to doubt that it is up to date.
