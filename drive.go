@@ -20,6 +20,7 @@ func (n *Node) start() {
 	n.workers.Go(func() { n.alarm.run(n.tick) })
 	n.workers.Go(n.runCommits)
 	n.workers.Go(n.finder.run)
+	n.workers.Go(n.reopenChannels)
 }
 
 // lock takes the mutex for a call that may give the engine work, and returns the time.

@@ -32,6 +32,7 @@ func TestReadOnlyVolumeIsReadAndLaterWrittenAgain(t *testing.T) {
 	if _, err := file.ReadAt(got, 0); err != nil || string(got) != "old" {
 		t.Fatalf("read %q: %v", got, err)
 	}
+	check(file.Sync())
 	if err := file.Append([]byte("new"), nil); !errors.Is(err, syscall.EROFS) {
 		t.Fatalf("a write: %v", err)
 	}
