@@ -20,8 +20,8 @@ const (
 	probeShare = 0.2
 	// giveUpAgain is how long an app waits before it looks again whether it may give up.
 	giveUpAgain = 5 * time.Second
-	// As docs/protocol.md says, Sync passes over a silent neighbour after syncPatience, or sooner if syncQuorum others have answered.
-	syncPatience, syncQuorum = 3 * time.Second, 3
+	// As docs/protocol.md says, Sync waits for syncQuorum neighbours, and dials one whose link ends for syncPatience.
+	syncPatience, syncQuorum = 3 * time.Second, 8
 )
 
 // answers returns what a considerate app's next message answers: the last that it read, if the log has it.

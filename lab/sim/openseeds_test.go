@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"strings"
 	"testing"
 
 	"kestrel.example/skein/internal/unmet"
@@ -19,14 +18,4 @@ func TestSeedWithFalseGapsAfterRepeatedRollbacks(t *testing.T) {
 		t.Error(err)
 	}
 	unmet.Bound(t, falseGaps == 0, "%d gaps are false, want none", falseGaps)
-}
-
-// A Sync returns after 3.1 s without a message that one of its three neighbours had at the call.
-func TestSeedInWhichSyncPassesOverANeighbour(t *testing.T) {
-	t.Parallel()
-	_, err := Drawing{Size: 1, MockCiphers: true}.Try(t.Context(), 7102857)
-	if err != nil && !strings.Contains(err.Error(), "Sync of channel") {
-		t.Fatal(err)
-	}
-	unmet.Bound(t, err == nil, "%v, want no error", err)
 }

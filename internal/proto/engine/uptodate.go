@@ -17,14 +17,14 @@ type freshness struct {
 // and the neighbours may be others by now.
 func (c *Channel) redoSync() {
 	f := &c.freshness
-	ended := f.judged < min(f.asked, c.synced)
-	f.judged = c.synced
+	ended := f.judged < min(f.asked, c.syncer.Vouched())
+	f.judged = c.syncer.Vouched()
 	switch {
 	case !ended && !f.outdated:
 	case !c.upToDate():
 		f.outdated = true
 	case f.outdated:
-		f.redone = c.syncer.Request(c.now())
+		f.redone = c.syncer.Demand(c.now())
 		f.asked, f.outdated = f.redone, false
 	}
 }

@@ -124,7 +124,7 @@ func (s *Syncer) Down(now mono.Time, p *mesh.Peer) {
 		s.watching, s.due = s.watching-1, now
 	}
 	s.exchanges.Reset(p)
-	s.dropQuestions(func(q question) bool { return q.to == p })
+	s.lose(now, p)
 	s.Changed(now)
 	if len(s.member.Peers()) == 0 {
 		s.LostTouch(now)

@@ -95,11 +95,53 @@ func TestThreeAnswersEndARoundOnlyIfOneIsFromAMemberThatIsUpToDate(t *testing.T)
 		s.answer(0, 0)
 		s.answer(1, 0)
 		s.answer(2, flags)
-		s.expect(false, "two have been asked only once")
-		s.wait(2 * time.Second)
-		s.expect(synced, "two have yet to answer")
-		s.wait(2 * time.Second)
+		s.answer(3, frame.SummaryBehind)
+		s.expect(false, "one has yet to answer")
+		s.answer(4, frame.SummaryBehind)
+		s.expect(synced, "two are behind")
+		s.wait(15 * time.Second)
 		s.expect(true, "they have had their time")
+	}
+}
+
+func TestTheAppsRoundWaitsForALinkedNeighbourHoweverLongItIsSilent(t *testing.T) {
+	s := newScript(t, 4)
+	ticket := s.Demand(s.now)
+	for second := range 120 {
+		for slot := range 3 {
+			s.answer(slot, frame.SummarySynced)
+		}
+		if s.wait(time.Second); s.Vouched() >= ticket || s.Synced() && second < 9 {
+			t.Fatalf("the fourth is passed over after %d s", second+1)
+		}
+	}
+	s.expect(true, "the member's own work goes on")
+	for slot := range 3 {
+		s.answer(slot, frame.SummarySynced)
+	}
+	if s.answer(3, 0, head); s.Vouched() >= ticket {
+		t.Fatal("its head is not waited for")
+	}
+	if s.deliver(head); s.Vouched() < ticket {
+		t.Error("its head has come, and the round goes on")
+	}
+}
+
+func TestANeighbourWhoseLinkEndsBeforeItHasAnsweredTheAppIsDialled(t *testing.T) {
+	s := newScript(t, 2)
+	s.answer(0, frame.SummarySynced)
+	s.answer(1, frame.SummarySynced)
+	ticket := s.Demand(s.now)
+	s.wait(0)
+	s.answer(0, frame.SummarySynced)
+	s.wait(4 * time.Second)
+	s.unreached = true
+	s.drop(1)
+	if s.wait(2 * time.Second); s.Vouched() >= ticket || !s.WantsLinks {
+		t.Fatal("it has no time to link again")
+	}
+	if s.wait(time.Second); s.Vouched() < ticket {
+		t.Error("it is waited for although it is out of reach")
 	}
 }
 

@@ -1,0 +1,11 @@
+# `Sync` succeeded without the message of a neighbour that was silent for 3 s
+
+- **Found by** drawn seed 7102857. A model acting as tester had seen the like on real nodes at 15% loss, and the promise was then narrowed to the neighbours that answer.
+- **How it showed.** `Sync` returned after 3.1 s, with a neighbour still listed whose messages the log lacked. On real nodes, a neighbour that is out of coverage for 3.5 s does the same.
+- **Cause.** A round took 3 s of silence for an answer, or 0.8 s once three others had answered. A quiet link is dialled afresh only after 3.3 s, and ends after 4.2 s. So the round always gave up before the mesh had found out whether the neighbour was there.
+- **Fix.** A round waits for each neighbour that it has asked, until that answers or its link ends. If the link ends first, the app's round dials it for 3 s more.
+  The member's own work, such as a first join, must not hang on one neighbour that answers pings and nothing else. So a round still ends after 10 s, but then does not count for `Sync`, and another follows.
+- **Tests.** `TestSeedInWhichSyncMeetsADeadLink`, two scripted ones in `reconcile/sync_test.go`, and the case `sync_passes_silent_neighbour`. Drawn scenarios now demand the messages of eight neighbours, not three.
+- **Cost.** With a neighbour that has just vanished, `Sync` takes about 7 s, not 3. It fails while a neighbour that it has asked stays linked and never answers.
+- **Wrong guess.** We had put the seed down to loss. The neighbour had been wiped, so it had no keys for the link, and was the only way to the other half of the channel.
+- **What stays.** A round asks eight neighbours at most, since a server has thousands. Nobody can answer for a member that is out of reach.
