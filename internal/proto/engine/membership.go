@@ -8,12 +8,15 @@ import (
 // Settings are what a member stores about a channel.
 type Settings = folder.Settings
 
-// drawMark starts a new chain of messages.
+// drawMark starts a new chain of messages. The member keeps its ID, unless that is the one which all folders of format 1 share.
 func (c *Channel) drawMark() {
 	if c.markIsNew {
 		return
 	}
-	c.amend(func(s *Settings) { s.DrawMark(c.node.rand) })
+	c.amend(func(s *Settings) {
+		s.Number = s.MemberNumber()
+		s.DrawMark(c.node.rand)
+	})
 	c.store.SetMark(c.settings.Mark)
 }
 
@@ -23,8 +26,12 @@ func (c *Channel) drawOwnID() {
 	if c.settings.Restored && c.settings.Mark != (wire.FolderMark{}) {
 		c.drawMark()
 		c.markIsNew = true
+		c.leaveIDToOriginal()
 	}
 }
+
+// leaveIDToOriginal has a copy that has drawn its mark take its ID from that, from its next start at the latest.
+func (c *Channel) leaveIDToOriginal() { c.amend(func(s *Settings) { s.Number = 0 }) }
 
 // amending is the state of the writing of a channel's settings.
 type amending struct {

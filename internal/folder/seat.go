@@ -1,0 +1,21 @@
+package folder
+
+import (
+	"cmp"
+	"encoding/binary"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/link"
+)
+
+// Seat is how other members know a folder. A member's ID stands for one disk: it stays through any damage, and a copy
+// takes another.
+type Seat struct {
+	// Number makes the member's ID from its key. Zero stands for the folder's mark.
+	Number link.Folder `json:"number,omitempty"`
+}
+
+// MemberNumber returns the number that the member's ID is made from.
+func (m *Membership) MemberNumber() link.Folder { return cmp.Or(m.Number, numberOf(m.Mark)) }
+
+func numberOf(mark wire.FolderMark) link.Folder { return link.Folder(binary.BigEndian.Uint16(mark[:])) }
