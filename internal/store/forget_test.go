@@ -181,7 +181,7 @@ func TestTrimStopsWhereItIsTold(t *testing.T) {
 	}{
 		{Limits{UpTo: 150, Proven: 500}, 150},
 		{Limits{UpTo: 500, Proven: 500, Keep: []wire.ID{all[8].ID, all[5].Messages[3].ID}}, 250},
-		{Limits{UpTo: 500, Proven: 350}, 350},
+		{Limits{UpTo: 500, Proven: 350}, 300},
 		{Limits{UpTo: 500, Proven: 500}, 450},
 	} {
 		step.limits.Bytes = 1

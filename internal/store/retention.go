@@ -27,8 +27,8 @@ type Limits struct {
 	UpTo uint64
 	// Keep names bundles or messages that must stay, with all that follows them in the log.
 	Keep []wire.ID
-	// Proven is the index up to which other members have the log. Past it, this node's packed bundles and
-	// unconfirmed messages stay.
+	// Proven is the index up to which other members have the log. Past it, this node's packed bundles, what
+	// they cite, and its unconfirmed messages stay.
 	Proven uint64
 	// Beside, unless zero, is the room for the keys and the record of what was trimmed. Keys of trimmed messages go to meet it.
 	Beside int64
@@ -39,6 +39,9 @@ type retention struct {
 	limits Limits
 	// unproven is the last index of the oldest segment that was found to hold something that must stay until it is proven.
 	unproven uint64
+	// packed holds this node's unproven bundles, and citedBy is the last index of one whose cites have held up a trim.
+	packed  map[wire.ID]packed
+	citedBy uint64
 	// lastLedger is the greatest number that a ledger has been given, even by a trim that then failed.
 	lastLedger uint64
 	// sideHeights holds what the last trim has left in each remnant and shelved file, so that most trims read none.
@@ -75,7 +78,9 @@ func (s *Store) Retain(l Limits) error {
 }
 
 // NeedsProof reports whether trimming waits for Limits.Proven to pass something that this node published.
-func (s *Store) NeedsProof() bool { return s.retention.unproven > s.retention.limits.Proven }
+func (s *Store) NeedsProof() bool {
+	return max(s.retention.unproven, s.retention.citedBy) > s.retention.limits.Proven
+}
 
 // noteTrimDue asks for a commit if there is something to trim. A failing disk is left to the probe's commits.
 func (s *Store) noteTrimDue() {
@@ -130,7 +135,7 @@ func (s *Store) trimTarget(g *segment, total int64) trimTarget {
 	if v.records == 0 {
 		return trimTarget{}
 	}
-	v.records = min(v.records, s.released(g))
+	v.records = s.uncited(g, min(v.records, s.released(g)))
 	if v.records < g.records {
 		// A segment of ordinary size is not worth copying: it waits until all of it may go. But expired text does not
 		// wait for what holds the rest, since that takes a neighbour.
@@ -206,7 +211,7 @@ func (s *Store) overAge(g *segment) int {
 func (s *Store) released(g *segment) int {
 	l, count := &s.retention.limits, g.records
 	upTo := l.UpTo
-	if s.NeedsProof() && g.end.last.Index >= s.retention.unproven {
+	if unproven := s.retention.unproven; unproven > l.Proven && g.end.last.Index >= unproven {
 		upTo = min(upTo, l.Proven)
 	}
 	if g.end.last.Index > upTo {
