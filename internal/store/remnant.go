@@ -23,6 +23,9 @@ type remnant struct {
 	// ids holds the bundles that have had to wait, and their messages. Those that found no room are under unlistedUnder.
 	ids           map[wire.ID]bool
 	unlistedUnder uint64
+	// stretches says where in the file they are, and newest is the last of them.
+	stretches []stretch
+	newest    wire.ID
 }
 
 // maxRemnantIDs bounds the IDs that all remnants list.
@@ -137,13 +140,15 @@ func (s *Store) Refill(offer func(*wire.Bundle) bool) (stalled *wire.Bundle, mor
 		}
 		for ; err == nil && left > 0; left-- {
 			var b *wire.Bundle
-			if b, r.offset, err = s.readRemnant(r.number, r.offset); b == nil {
+			from := r.offset
+			if b, r.offset, err = s.readRemnant(r.number, from); b == nil {
 				break
 			}
 			if offer(b) {
 				taken = true
 				continue
 			}
+			r.index(b, from)
 			if s.remnants.list(r, b); r.waiting == nil {
 				r.waiting, r.resume = b, r.offset
 			}

@@ -55,3 +55,31 @@ func TestWhatIsWholeInARemnantIsNotCalledMissing(t *testing.T) {
 	s.expect(slices.Equal(unmarked, ids[1:]), "the rest is back in order, and not late: %v", unmarked)
 	s.expect(slices.Equal(alice.status().Gaps, ids[:1]) && len(alice.status().Missing) == 0, "the one gap is the damaged message")
 }
+
+// Only Alice has the messages that follow her damaged one, and a member from now has the newest.
+func TestOtherMembersFetchWhatWaitsInARemnant(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	alice, bob, absent := s.trio()
+	alice.stall(true)
+	absent.kill()
+	for i := range 40 {
+		bob.say(fmt.Sprintf("%1000d", i))
+		s.wait(time.Second)
+	}
+	s.wait(10 * time.Second)
+	ids := alice.logged()
+	recent := s.joinFromNow()
+	recent.hears(time.Minute, bob.say("the newest"))
+	s.wait(10 * time.Second)
+	bob.kill()
+	alice.kill()
+	alice.zero(0, 512)
+	alice.restart()
+	absent.restart()
+
+	s.within(2*searchTime, "something is missing", func() bool { return len(absent.status().Missing) > 0 })
+	s.expect(slices.Equal(absent.status().Missing, ids[:1]), "only the damaged message is missing, and not %v", absent.status().Missing)
+	absent.giveUpMissing()
+	absent.hears(time.Minute, ids[1:]...)
+}
