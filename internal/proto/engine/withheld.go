@@ -26,10 +26,16 @@ type withholding struct {
 	heldSince mono.Time
 }
 
-func (w *withholding) withholds(id wire.ID) bool {
-	_, found := slices.BinarySearchFunc(w.withheld, id, wire.ID.Compare)
-	return found
+func (c *Channel) withholds(id wire.ID) bool {
+	_, found := slices.BinarySearchFunc(c.withheld, id, wire.ID.Compare)
+	return found || c.awaitsStart(id)
 }
+
+func (l *logView) withholds(id wire.ID) bool { return (*Channel)(l).withholds(id) }
+
+// awaitsStart reports whether id is a message of this member's that no other may have yet, because the member has no start on
+// its disk. A start that was chosen after the message had left could cover the answers to it.
+func (c *Channel) awaitsStart(id wire.ID) bool { return c.choosingStart() && c.Unconfirmed(id) != nil }
 
 // logWithheld delivers the saved messages here, if nobody can get them now.
 func (c *Channel) logWithheld() {
@@ -79,7 +85,7 @@ func (c *Channel) notePublished(published func(wire.ID) bool) {
 
 // publishedHeads returns the heads on disk that other members may be told of.
 func (c *Channel) publishedHeads() []wire.ID {
-	if len(c.withheld) == 0 {
+	if len(c.withheld) == 0 && !c.choosingStart() {
 		return c.store.DurableHeads()
 	}
 	return slices.DeleteFunc(slices.Clone(c.store.DurableHeads()), c.withholds)

@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// The newcomer goes as soon as anybody has its question. A start that it chose on its return would cover the answers.
+func TestMemberFromNowGetsTheAnswersToItsFirstMessage(t *testing.T) {
+	t.Parallel()
+	for seed := range int64(6) {
+		s := newStory(t, setting{seed: seed, noLoss: seed < 2})
+		alice := s.join()
+		for range 5 {
+			alice.say("old news")
+		}
+		bob := s.newcomer()
+		bob.invite.FromNow = true
+		if seed%2 == 1 { // it has written before its last start
+			s.cut(bob)
+		}
+		bob.restart()
+		question := bob.say("is anybody there?")
+		if seed%2 == 1 {
+			s.wait(time.Second)
+			bob.kill()
+			s.heal()
+			bob.restart()
+		}
+		alice.hears(time.Minute, question)
+		bob.kill()
+		var answers []wire.ID
+		for range 10 {
+			answers = append(answers, alice.say("yes"))
+			s.wait(time.Second)
+		}
+		bob.restart()
+		bob.hears(time.Minute, answers...)
+	}
+}
