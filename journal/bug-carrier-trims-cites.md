@@ -1,7 +1,9 @@
-# A carrier that is cut off trims what its unspread bundle cites (open)
+# A carrier that was cut off trimmed what its unspread bundle cited
 
 - **Found by** a model acting as tester, in the check after the fixes.
-- **How it showed.** In 4 of 4 runs (real, at 7242112), and in 1 of 10 of the audit's `trimmed-absent`. Nothing is lost.
-- **Cause.** By reading: a hold keeps what the member's unconfirmed messages cite, and its unproven bundle, but not what that bundle cites.
-- **State.** No fix has been tried. The hold should cover those cites too.
-- **Test.** `cases/bugs/cut_off_carrier_trims_cites.py`, which is expected to fail.
+- **How it showed.** The others had forgotten those IDs by its return, so its next message waited 35 s and they reported gaps for messages that they had had. In 4 of 4 runs (real, at 7242112), and in 1 of 10 of the audit's `trimmed-absent`. Nothing was lost.
+- **Cause.** Retention kept what the member's unconfirmed messages cite, and its unproven bundles, but not what those bundles cite. A message of an author that lags cites far back.
+- **Fix.** Before a trim the store follows its heads, and the cites of unconfirmed messages, through its own unproven bundles, and keeps the earliest record that each cites. If that holds up the trim, it asks for a proof at once. It reads the log for that, so a restart loses nothing.
+- **Rejected.** Noting the cites as a bundle is packed, which a restart forgets. The least cited height, by which one very old cite would keep the whole log.
+- **Tests.** `TestTrimKeepsWhatAnUnprovenBundleCites` fails without the fix. Case `cut_off_carrier_trims_cites`. One row of `TestTrimStopsWhereItIsTold` had demanded that such a cite be trimmed, and now demands the opposite.
+- **Cost.** A carrier that is cut off keeps its log from the earliest such cite on, past its limit, until a neighbour is back.

@@ -7,4 +7,4 @@
 - **Rejected.** A height alone. It would keep every unrelated gap under it from its search until the app gave up the first.
 - **Tests.** `TestWhatIsWholeInARemnantIsNotCalledMissing` fails without the fix. `TestRemnantsListABoundedNumberOfIDsAndAnswerForAll`; case `first_sector_gives_up_whole`.
 - **Cost.** A few MB while a large remnant waits. Several holes in one remnant are reported one after another.
-- **Left.** A remnant is not served. Until its hole is filled or given up, another member can call missing what only that remnant has (case `remnant_is_not_served`). In a first form of that case a newcomer reported nothing missing: it skipped that history.
+- **Left.** A remnant was not served, which is [fixed too](bug-remnant-not-served.md).
