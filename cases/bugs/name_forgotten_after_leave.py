@@ -4,6 +4,7 @@ Right (network.md: each member looks a name up for itself; an invite works while
 With `control` it does not read the status in between."""
 import os, sys
 sys.dont_write_bytecode = True
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))
 from inet import *
 
 def case(net):

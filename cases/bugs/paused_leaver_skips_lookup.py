@@ -3,6 +3,7 @@
 Right (api.md: Leave goes on sending): the other gets the message within 90 s. With `control` the introducer is given by its address."""
 import os, sys
 sys.dont_write_bytecode = True
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))
 from inet import *
 
 def case(net):
