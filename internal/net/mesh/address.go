@@ -49,6 +49,15 @@ func (n *Node) Advertise(addr netip.AddrPort) {
 	n.setAddress(n.ticked, addr, link.Public)
 }
 
+// portFor returns the port to announce to a remote, or 0 for the one that its packets come from. The advertised port
+// belongs to the advertised host. A remote on the near side of that router sees another host, where the port leads nowhere.
+func (a *address) portFor(remote netip.AddrPort) uint16 {
+	if scope(remote.Addr()) < scope(a.advertised.Addr()) {
+		return 0
+	}
+	return a.advertised.Port()
+}
+
 func (a *address) lasting() (netip.AddrPort, link.Reach) {
 	if a.addr.IsValid() {
 		return a.addr, a.reach

@@ -106,6 +106,25 @@ func TestAnAdvertisedPortTakesMembersBehindASymmetricNAT(t *testing.T) {
 	})
 }
 
+func TestAMappedPortIsNotTakenForThePortOnTheLAN(t *testing.T) {
+	eachSeed(t, 0, func(t *testing.T, w *world) {
+		server, phone := w.phone(link.Public), w.phone(link.Public)
+		toLAN := func(h *host, n byte) {
+			h.addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 168, 1, n}), 7000)
+			w.hosts[h.addr.Addr()] = h
+		}
+		server.node.Advertise(netip.AddrPortFrom(server.addr.Addr(), 7777))
+		toLAN(server, 2)
+		toLAN(phone, 3)
+		server.join(0)
+		m := phone.join(0, server)
+		w.within(5*time.Second, "linked", func() bool { return len(m.Peers()) == 1 })
+		if kept := m.Peers()[0].Contact().Addr; kept != server.addr {
+			t.Errorf("the phone would dial %v, and the server listens at %v", kept, server.addr)
+		}
+	})
+}
+
 func TestAShortSleepKeepsWhatTheNodeHasLearntAndItsRegistration(t *testing.T) {
 	eachSeed(t, 1, func(t *testing.T, w *world) {
 		w.loss = 0

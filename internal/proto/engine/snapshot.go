@@ -1,7 +1,7 @@
 package engine
 
 import (
-	"errors"
+	"cmp"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
@@ -53,7 +53,7 @@ func (n *Node) Snapshot() (*Snapshot, error) {
 	for _, a := range n.aside {
 		errs = append(errs, s.AddAside(a.Channel))
 	}
-	if err := errors.Join(append(errs, s.AddNode())...); err != nil {
+	if err := cmp.Or(append(errs, s.AddNode())...); err != nil {
 		s.Release()
 		return nil, err
 	}
