@@ -22,7 +22,7 @@ type Listener interface {
 	OnMessages(page *Page) error
 	// OnStatus takes the JSON of [Channel.Status], at once and after each change.
 	OnStatus(status string) error
-	// OnEphemeral takes an ephemeral message and its sender's key.
+	// OnEphemeral takes an ephemeral message and its sender's key. Objective-C must copy the payload to keep it.
 	OnEphemeral(from string, payload []byte) error
 	// OnEnd says why no more messages follow, unless the reason is Cancel. See [ErrorCode]. Its own error
 	// is dropped.
