@@ -1,11 +1,15 @@
-# A budget that is set on a full disk may free nothing (open)
+# A budget that was set on a full disk could free nothing
 
 - **Found by** a model acting as tester, on real nodes (`cases/bugs/budget_cannot_free_full_disk.py`).
-- **How it shows.** Eight channels of 5 MB fill a volume. A budget of 24 MB is accepted, nothing is trimmed, and sends give 507 until room is made from outside. Nothing is lost.
-- **Cause.** Each log is one segment, of which only the front must go. The rest is copied first, which takes 2.6 MB, and the reserve has an eighth of one log at most.
+- **How it showed.** Eight channels of 5 MB filled a volume. A budget of 24 MB was accepted, nothing was trimmed, and sends gave 507 until room was made from outside. Nothing was lost.
+- **Cause.** Each log was one segment, of which only the front had to go. The rest is copied first, which took 2.6 MB, and the reserve had an eighth of one log at most.
+- **Fix.** The reserve covers the copy of a segment, whether or not a limit is set yet.
+- **Test.** `TestFirstLimitFreesAFullDiskOfFewSegments`, which fails without the fix. The case passes (real).
+- **Cost.** A node's disk is full sooner by its largest segment: up to 8 MiB, or an eighth of a byte limit. A node with one short log takes about twice that log's size.
+- **What is left.** A disk that filled up under an earlier release has no such reserve.
 
 | Thought through, and not built | Why not |
 | --- | --- |
 | Keep only as much as fits the reserve | It deletes history that the budget allows, for good, to cure a wait that shows its cause |
-| Hold back an eighth of all logs, up to a segment | It would cure this case but not one small channel, and every disk would be full sooner. There was no time to test it. |
-| Split the segment from its end, in steps that fit | A full fix, and a new kind of step to recover after a crash |
+| Hold back an eighth of all logs, up to a segment | It would cure the case, but not one small channel |
+| Split the segment from its end, in steps that fit | It needs no reserve, but is a new kind of step to recover after a crash |

@@ -1,7 +1,9 @@
-# Another channel takes the room that is held for a full outbox (open)
+# Another channel took the room that was held for a full outbox
 
-- **Found by** a model acting as tester, in the check after the fixes.
+- **Found by** a model acting as tester, in the check after the fixes (`cases/bugs/other_channel_takes_outbox_room.py`).
 - **How it showed.** 28 to 77 messages stayed unconfirmed although the other member had them, in 11 of 12 runs (real, at 70675e5 and bd3b109). c127f9f is stuck there too.
-- **Cause.** By reading: the reserve frees room to the whole disk in steps of 64 KiB, and the other channel takes what a record does not use. The rewrite that would free the rest then does not fit.
-- **State.** No fix has been tried.
-- **Test.** `cases/bugs/other_channel_takes_outbox_room.py`, which is expected to fail.
+- **Cause.** The reserve freed room to the whole disk in steps of 64 KiB, and the other channel took what a record did not use. The record also had to wait for a reserve that its own log made larger.
+- **Fix.** A record of saved messages draws on the reserve's file directly, however short that is. A short reserve stops every other record, so nothing else can take the room.
+  One that also holds others' messages leaves the room for trimming.
+- **Test.** `TestOtherChannelCannotTakeTheRoomOfAnOutbox`, which fails without the fix. The case passes (real).
+- **Cost.** The reserve is 64 KiB larger, for its rounding.

@@ -1,11 +1,6 @@
 package store
 
-import (
-	"errors"
-
-	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/store/disk"
-)
+import "kestrel.example/skein/internal/format/wire"
 
 // A saved message can be confirmed, and so free its room in the outbox, only once it is in the log. So the room for its
 // record is held back from when it is saved, and nothing else may take that.
@@ -17,7 +12,7 @@ type backlog struct {
 	counted bool
 }
 
-// roomToLog allows for a message's record, its part of an index, and what a longer log adds to the reserve.
+// roomToLog allows for a message's record and its part of an index.
 func roomToLog(m *wire.Message) int64 { return int64(512 + len(m.Deps)*idSize + len(m.Payload)*5/4) }
 
 // oweBacklog has that room held back, and more bytes besides.
@@ -47,19 +42,25 @@ func (s *Store) backlogIn(b *wire.Bundle, skipped *skips) (bytes int64) {
 	return bytes
 }
 
-// writeOwed runs write, with the room that is held back for it. On a full disk it draws on the rest of the backlog's.
-func (s *Store) writeOwed(owed int64, write func() error) error {
+// writeInRoom runs the write of a record of that size. One that is owed no room fails while the reserve is short.
+//
+// One that is owed room takes it from the reserve itself, since any other channel may take what is merely freed. That
+// leaves the reserve short, which stops them. If it holds others' messages besides, the room for trimming stays.
+func (s *Store) writeInRoom(size, owed int64, write func() error) error {
 	if owed == 0 || s.options.Reserve == nil {
+		if err := s.holdRoom(); err != nil {
+			return err
+		}
 		return write()
 	}
-	s.oweBacklog(-owed)
-	err := write()
-	for errors.Is(s.failed(err), disk.ErrFull) && s.backlog.bytes > 0 {
-		s.oweBacklog(-wire.MaxBundle)
-		err = write()
+	var keep int64
+	if size > owed {
+		keep = s.roomNeeded()
 	}
-	if err != nil {
-		s.backlog.counted = false
+	_ = s.failed(s.holdRoom())
+	err := s.options.Reserve.Draw(keep, write)
+	if err == nil {
+		s.oweBacklog(-owed)
 	}
 	return err
 }

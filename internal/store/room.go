@@ -11,11 +11,9 @@ import (
 
 const (
 	// smallFilesRoom is for the small files that sealing and trimming replace, and for a Reserve's rounding.
-	smallFilesRoom = 128 << 10
+	smallFilesRoom = 192 << 10
 	// entryRoom is what a trimmed entry adds to the ledger and, if its author is new, to the cut.
 	entryRoom = 64
-	// A log with no limit holds back at most one part in idleShare of its size, for a limit that is set once the disk is full.
-	idleShare = 8
 )
 
 // Reserve is room on the disk that a node's stores share.
@@ -24,6 +22,8 @@ type Reserve interface {
 	Hold(owner string, bytes int64) error
 	// Owe notes room that an owner is bound to take later. Hold holds back that of all owners besides.
 	Owe(owner string, bytes int64)
+	// Draw runs write, and while that finds the disk full gives up room for it, down to keep bytes.
+	Draw(keep int64, write func() error) error
 	// Lend frees the room while work runs. It may run on any goroutine.
 	Lend(work func() error) error
 }
@@ -33,17 +33,22 @@ func (s *Store) holdRoom() error {
 	if s.options.Reserve == nil {
 		return nil
 	}
+	s.oweBacklog(0)
+	return s.options.Reserve.Hold(s.dir, s.roomNeeded())
+}
+
+// roomNeeded is what the next trim or rewrite may take before it frees anything, whatever limit is set by then.
+func (s *Store) roomNeeded() int64 {
 	// The last sealed segment stands for the size that the next will reach, so that the need does not swing.
 	need := s.segments[0].roomToTrim()
 	for _, g := range s.segments[max(0, s.sealed-1):] {
 		need = max(need, g.roomToTrim())
 	}
 	need += smallFilesRoom + min(s.past.ledgerBytes(), maxRewrite) + s.past.cutBytes()
-	if l := &s.retention.limits; l.Bytes == 0 && l.Age == 0 {
-		need = min(need, s.leastLogBytes()/idleShare)
+	if l := &s.retention.limits; l.Bytes == 0 && l.Age == 0 && s.sealed == 0 { // a short log is not worth all that
+		need = min(need, s.LogBytes()*3/2)
 	}
-	s.oweBacklog(0)
-	return s.options.Reserve.Hold(s.dir, max(need, s.roomToRewrite()))
+	return max(need, s.roomToRewrite())
 }
 
 // ReleaseRoom gives up the room of a store that is about to be deleted.
@@ -65,16 +70,9 @@ func (s *Store) rewriteFrees() bool {
 	return s.outboxHoldsTrimmed() || s.frozen == 0 && s.outbox.garbage >= max(s.minGarbage, s.outbox.log.size/2)
 }
 
+// roomToTrim is for g's index, its IDs, and the copy of what stays if only its front goes.
 func (g *summary) roomToTrim() int64 {
-	return g.bytes() - g.size + entryRoom*int64(g.end.last.Index-g.start.last.Index)
-}
-
-// leastLogBytes is LogBytes for the first few segments, which is all that holdRoom has to tell apart.
-func (s *Store) leastLogBytes() (total int64) {
-	for _, g := range s.segments[:min(len(s.segments), 4*idleShare)] {
-		total += g.size
-	}
-	return total
+	return g.bytes() + entryRoom*int64(g.end.last.Index-g.start.last.Index)
 }
 
 // starved reports whether a commit that deletes history must borrow the reserve.

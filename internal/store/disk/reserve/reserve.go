@@ -28,9 +28,9 @@ type Reserve struct {
 
 	mu           sync.Mutex
 	needs, debts map[string]int64
-	// wanted is the greatest of needs and the sum of debts, and held how much of that the file is known to have.
-	wanted, held int64
-	lent         bool
+	// owed is the sum of debts. wanted is that and the greatest of needs, and held how much of it the file is known to have.
+	owed, wanted, held int64
+	lent               bool
 }
 
 // New returns the reserve of a folder. It writes nothing yet.
@@ -58,24 +58,50 @@ func (r *Reserve) greatestNeed() int64 {
 	return slices.Max(slices.AppendSeq([]int64{0}, maps.Values(r.needs)))
 }
 
-// Owe notes room that an owner is bound to take later, in whole steps. The next Hold holds that back too. If it is less
-// than before, the difference is free at once.
+// Owe notes room that an owner is bound to take later. The next Hold holds back the sum of that too, in whole steps.
+// If that is less than before, the difference is free at once.
 func (r *Reserve) Owe(owner string, bytes int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	more := bytes - bytes%step - r.debts[owner]
-	r.debts[owner], r.wanted = r.debts[owner]+more, r.wanted+more
-	if more < 0 {
-		r.held = min(r.held, r.wanted)
-		_ = r.edit(func(file disk.File) error { return file.Truncate(min(file.Size(), r.wanted)) }) // the owner's write shows a fault
+	before := r.owed / step
+	r.owed, r.debts[owner] = r.owed+bytes-r.debts[owner], bytes
+	more := (r.owed/step - before) * step
+	if r.wanted += more; more < 0 {
+		r.shrink(func(int64) int64 { return r.wanted })
 	}
+}
+
+// Draw runs write. While that finds the disk full, it frees a step of the file and tries again, but leaves keep bytes.
+// Hold then fails until the file has what is wanted again.
+func (r *Reserve) Draw(keep int64, write func() error) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.lent {
+		return errLent
+	}
+	err := write()
+	for errors.Is(err, disk.ErrFull) && r.shrink(func(size int64) int64 { return max(keep, size-step) }) {
+		err = write()
+	}
+	return err
+}
+
+// shrink cuts the file to the size that to returns for its present one, and reports whether that has freed any room.
+func (r *Reserve) shrink(to func(size int64) int64) (freed bool) {
+	_ = r.edit(func(file disk.File) error { // the write that needs the room shows a fault
+		size := file.Size()
+		freed = to(size) < size && file.Truncate(to(size)) == nil
+		r.held = min(r.held, file.Size())
+		return nil
+	})
+	return freed
 }
 
 // Lend frees the room while work runs, and then takes back what is left of it.
 func (r *Reserve) Lend(work func() error) error {
 	r.mu.Lock()
 	r.lent, r.held = true, 0
-	_ = r.edit(func(file disk.File) error { return file.Truncate(0) }) // work fails by itself if it has no room
+	r.shrink(func(int64) int64 { return 0 })
 	r.mu.Unlock()
 	defer func() {
 		r.mu.Lock()

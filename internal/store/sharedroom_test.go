@@ -1,0 +1,91 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/disk/reserve"
+)
+
+// neighbours opens stores that share a volume and its reserve. The first author's key is theirs.
+func neighbours(t *testing.T, v *volume, count int) (stores []*Store) {
+	shared, key := reserve.New(v), new(author).solo(1).Publisher
+	for i := range count {
+		s, err := Open(v, fmt.Sprint("channel", i), Options{Channel: testChannel, Author: key, Reserve: shared})
+		must(t, err)
+		stores = append(stores, s)
+	}
+	return stores
+}
+
+func TestOtherChannelCannotTakeTheRoomOfAnOutbox(t *testing.T) {
+	for _, payload := range []int{20, 4000, 60_000} {
+		var own, other author
+		stores := neighbours(t, &volume{memdisk.New(), 8 << 20}, 2)
+		s, busy := stores[0], stores[1]
+		busy.options.Author[0]++
+		takeAll := func() {
+			for busy.Append(other.solo(1000, busy.Heads()...)) == nil {
+				_ = busy.Flush()
+			}
+		}
+		for next := own.solo(payload); s.Save(next, fmt.Sprint(own.count)) == nil; next = own.solo(payload, next.ID) {
+			_ = s.Flush()
+		}
+		takeAll()
+		saved := len(s.Outbox())
+		for _, b := range s.Outbox() {
+			if err := s.Append(b); err != nil {
+				t.Fatalf("of %d bytes: message %d of %d: %v", payload, b.ID.Height, saved, err)
+			}
+			_ = s.Flush()
+			takeAll()
+		}
+		for len(s.Outbox()) > 0 {
+			s.Confirm(s.Outbox()[0].ID)
+		}
+		for range 3 {
+			takeAll()
+			s.Probe()
+			if _ = s.Flush(); s.outbox.garbage == 0 {
+				break
+			}
+		}
+		if err := s.Save(own.solo(payload, s.Heads()...), "next"); err != nil {
+			t.Fatalf("of %d bytes: after all are confirmed: %v", payload, err)
+		}
+	}
+}
+
+func TestFirstLimitFreesAFullDiskOfFewSegments(t *testing.T) {
+	for _, c := range []struct{ channels, size, keptPercent int }{{1, 5 << 20, 60}, {1, 2 << 20, 95}, {1, 20 << 20, 90}, {8, 40 << 20, 60}} {
+		var a author
+		v := &volume{memdisk.New(), int64(c.size)}
+		stores := neighbours(t, v, c.channels)
+		for err := error(nil); !errors.Is(err, disk.ErrFull); {
+			for _, s := range stores {
+				s.options.Author = [32]byte{1}
+				err = s.Append(a.solo(20_000, s.Heads()...))
+				_ = s.Flush()
+			}
+		}
+		v.size = v.Usage()
+		limit := stores[0].LogBytes() * int64(c.keptPercent) / 100
+		for range 10 {
+			for _, s := range stores {
+				must(t, s.Retain(Limits{Bytes: limit, UpTo: s.End().Index}))
+				s.Probe()
+				_ = s.Flush()
+			}
+		}
+		for _, s := range stores {
+			if s.LogBytes() > limit || s.LogBytes() < limit*7/10 {
+				t.Fatalf("%v: the log takes %d bytes under a limit of %d, and the fault is %v", c, s.LogBytes(), limit, s.Fault())
+			}
+		}
+		must(t, stores[0].Append(a.solo(20_000, stores[0].Heads()...)))
+	}
+}
