@@ -8,8 +8,11 @@
 - **Tests.** `lab/sim/returned_test.go`, whose three tests fail without the fix. The case now confirms after 10.2 s of dialling in vain (real).
 - **Cost.** A message that was confirmed before the restore reads `saved` for a round trip for each 32 newer ones, or up to 10 s with few members in reach. It is not listed or counted in the outbox.
   A folder that has once been restored asks for receipts of its twin's messages too.
-- **What is left.** A message that is followed by more returned ones than an outbox holds is taken as confirmed. Where the first returned message itself shows the loss, or comes after the recovery,
-  the position is stored just after the log is synced, and a crash between the two leaves that message confirmed as before.
+- **Two gaps in that fix,** which its author named and a model later showed in the simulator (`lab/sim/returnedcrash_test.go`; both tests fail without what follows).
+  - The position was stored just after the log was synced. A crash between the two left the message confirmed, and an older copy unaware of what it is.
+    Now the log refuses such a message until the settings are on disk. That delays it by one write of the settings, and for as long as they cannot be written.
+  - A message that was followed by over 10,000 returned ones was taken as confirmed, since no outbox holds more. But they may be of several branches or devices, and stranded ones do not count towards that limit.
+    Now the log is read on only as the queue empties, and what is unread counts as saved.
 
 | Thought through, and not built | Why not |
 | --- | --- |

@@ -2,7 +2,9 @@ package engine
 
 import (
 	"errors"
+	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/outbox"
@@ -12,8 +14,16 @@ import (
 // An own message that is in the log and not in the outbox is confirmed, unless the folder had forgotten it. Then nothing
 // shows how many members have it, so it counts as saved until they have given receipts again.
 
-// returnsRead is how many entries of the log are read at once in looking for such messages.
-const returnsRead = 1024
+const (
+	// returnsRead is how many entries of the log are read at once in looking for such messages.
+	returnsRead = 1024
+	// returnsQueued is how many may wait to be asked about. The rest of the log is read as those are confirmed.
+	returnsQueued = 10_000
+	// returnsLinger is how long the settings keep their position for a message that is about to return.
+	returnsLinger = 5 * time.Second
+)
+
+var errReturnHeld = errors.New("the settings are being stored")
 
 // returning is the state of that.
 type returning struct {
@@ -22,12 +32,15 @@ type returning struct {
 	lookedTo store.Position
 	// lastReturn is the last that entered the log, perhaps not yet on disk.
 	lastReturn wire.ID
+	// returnHolds counts the writes of the settings that they wait for. Until lookUntil, the settings keep their position.
+	returnHolds int
+	lookUntil   mono.Time
 	// returnsChanged is true if messages have returned or been confirmed since the settings were last brought up to date.
 	returnsChanged bool
 }
 
 func (c *Channel) openReturning() {
-	c.returned = outbox.NewReturned(c.queue, c.log(), max(c.node.config.OutboxLimit, defaultOutboxLimit))
+	c.returned = outbox.NewReturned(c.queue, c.log())
 	c.returned.Add(c.now(), c.settings.Returns.Unheld)
 	if after := c.settings.Returns.After; after != nil {
 		c.lookedTo = *after
@@ -49,19 +62,43 @@ func (c *Channel) lookForReturns() {
 		c.lookedTo = end
 		c.amend(func(s *Settings) { s.Returns.Expected, s.Returns.After = true, &end })
 	}
+	c.holdReturns()
 }
 
-// noteLateReturns is called for each bundle that enters the log, since a holder may turn up long after the recovery.
-func (c *Channel) noteLateReturns(b *wire.Bundle) {
+// holdReturns keeps such messages out of the log until the settings, as they are now, are on disk.
+func (c *Channel) holdReturns() {
+	c.returnHolds++
+	c.touch()
+	c.waiting = append(c.waiting, func(error) {
+		if c.returnHolds--; !c.left {
+			c.lookUntil = c.now().Add(returnsLinger)
+			c.planUpkeep(0)
+		}
+	})
+}
+
+// prepareReturns is called before any bundle enters the log, since a holder may turn up long after the recovery. It refuses
+// one with such a message until the settings on disk would have a restart find it.
+func (c *Channel) prepareReturns(b *wire.Bundle) error {
 	if !c.settings.Returns.Expected || c.Recovering() == causeLog {
-		return
+		return nil
 	}
 	for i := range b.Messages {
-		if c.hasReturned(&b.Messages[i]) {
-			c.lastReturn = b.Messages[i].ID
+		if !c.hasReturned(&b.Messages[i]) {
+			continue
+		}
+		if c.settings.Returns.After == nil {
 			c.lookForReturns()
 		}
+		if c.returnHolds > 0 {
+			return errReturnHeld
+		}
+		if c.settingsErr != nil {
+			return c.settingsErr
+		}
+		c.lastReturn, c.lookUntil = b.Messages[i].ID, c.now().Add(returnsLinger)
 	}
+	return nil
 }
 
 // hasReturned reports whether a new entry of the log has this member's key, and was not saved since the mark was drawn.
@@ -77,7 +114,7 @@ func (c *Channel) reviewReturns() {
 	if looking && !c.readReturns() || c.returned.Asking() {
 		return
 	}
-	goesOn := looking && (c.Recovering() != "" || c.returnUnsynced())
+	goesOn := looking && (c.Recovering() != "" || c.returnUnsynced() || c.returnHolds > 0 || c.now() < c.lookUntil)
 	if c.returnsChanged || looking != goesOn {
 		next := folder.Returns{Expected: true, Unheld: c.returned.IDs()}
 		if end := c.lookedTo; goesOn {
@@ -92,9 +129,12 @@ func (c *Channel) returnUnsynced() bool {
 	return c.lastReturn != wire.ID{} && c.store.Has(c.lastReturn) && !c.log().Settled(c.lastReturn)
 }
 
-// readReturns reads the log to its end, and reports whether the disk has let it.
+// readReturns reads on in the log, and reports whether it has reached the end.
 func (c *Channel) readReturns() bool {
 	for c.lookedTo != c.store.End() {
+		if c.returned.Queued() >= returnsQueued {
+			return false
+		}
 		entries, err := c.store.Read(c.lookedTo, make([]store.Entry, 0, min(returnsRead, c.store.End().Index-c.lookedTo.Index)))
 		switch {
 		case len(entries) > 0:
@@ -118,7 +158,7 @@ func (c *Channel) takeReturns(entries []store.Entry) {
 			ids, c.returnsChanged = append(ids, e.Message.ID), true
 		}
 	}
-	c.confirmReturns(c.returned.Add(c.now(), ids))
+	c.returned.Add(c.now(), ids)
 }
 
 func (c *Channel) confirmReturns(ids []wire.ID) {

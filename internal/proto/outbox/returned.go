@@ -24,12 +24,11 @@ type Returned struct {
 	retryAt        mono.Time
 	retryGap       time.Duration
 	all            map[wire.ID]bool
-	limit          int
 }
 
-// NewReturned returns an empty set. Limit is the most messages that the folder's outbox can have held.
-func NewReturned(out pace.Sender, log Log, limit int) *Returned {
-	return &Returned{batch: New(out, log, wire.FolderMark{}), all: map[wire.ID]bool{}, limit: limit}
+// NewReturned returns an empty set.
+func NewReturned(out pace.Sender, log Log) *Returned {
+	return &Returned{batch: New(out, log, wire.FolderMark{}), all: map[wire.ID]bool{}}
 }
 
 // Has reports whether id waits for receipts.
@@ -41,23 +40,15 @@ func (r *Returned) IDs() []wire.ID { return slices.SortedFunc(maps.Keys(r.all), 
 // Asking reports whether any message is being asked about, or has yet to be.
 func (r *Returned) Asking() bool { return len(r.all) > len(r.unheld) }
 
-// Add takes messages in the order of the log. It returns those that are followed by more than an outbox holds,
-// and so were confirmed before the folder forgot them.
-func (r *Returned) Add(now mono.Time, ids []wire.ID) (confirmed []wire.ID) {
+// Queued counts the messages that wait for their batch.
+func (r *Returned) Queued() int { return len(r.queued) }
+
+// Add takes messages in the order of the log.
+func (r *Returned) Add(now mono.Time, ids []wire.ID) {
 	for _, id := range ids {
 		if !r.all[id] {
 			r.all[id], r.queued, r.batch.due = true, append(r.queued, id), now
 		}
-	}
-	over := max(0, len(r.queued)-r.limit)
-	confirmed, r.queued = r.queued[:over], r.queued[over:]
-	r.remove(confirmed)
-	return confirmed
-}
-
-func (r *Returned) remove(ids []wire.ID) {
-	for _, id := range ids {
-		delete(r.all, id)
 	}
 }
 
@@ -90,7 +81,9 @@ func (r *Returned) Deadline() mono.Time { return r.batch.due }
 func (r *Returned) Tick(now mono.Time, peers []*mesh.Peer, unreached bool) (confirmed []wire.ID) {
 	o := r.batch
 	confirmed = o.Tick(now, peers, unreached).Messages
-	r.remove(confirmed)
+	for _, id := range confirmed {
+		delete(r.all, id)
+	}
 	if len(peers) > 0 {
 		r.setAside(now, peers)
 		r.nextBatch(now)
