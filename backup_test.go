@@ -115,3 +115,20 @@ func TestBackupFailsIfItsFolderIsGone(t *testing.T) {
 		}
 	}
 }
+
+func TestBackupOfASetAsideChannelKnowsWhomToDial(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	Check(Join(t, ann.Invite()).Sync(Context(t)))
+	neighbours := filepath.Join("channels", ann.ID().String()+".neighbours")
+	ann.Stop()
+	for _, ext := range []string{".settings", ".spare"} {
+		Check(os.WriteFile(filepath.Join(ann.Dir, "channels", ann.ID().String()+ext), []byte("damaged"), 0o600))
+	}
+	node := Open(t, ann.Dir, skein.Options{})
+	var backup bytes.Buffer
+	Check(node.Backup(Context(t), &backup))
+	if _, err := os.Stat(filepath.Join(unpackBackup(t, &backup), neighbours)); err != nil || len(node.Status().SetAside) != 1 {
+		t.Fatalf("%v, with %v set aside", err, node.Status().SetAside)
+	}
+}

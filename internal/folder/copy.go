@@ -32,7 +32,7 @@ func (c *Copy) AddChannel(id wire.ChannelID, images []store.Image) error {
 
 // AddAside adds a channel that could not be opened, with whatever its store's files hold.
 func (c *Copy) AddAside(id wire.ChannelID) error {
-	if err := c.addSettings(id); err != nil {
+	if err := errors.Join(c.addSettings(id), c.add(channelFile(id, neighboursExt))); err != nil {
 		return err
 	}
 	names, err := c.fs.List(storeDir(id))

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"io"
 	"testing"
 	"time"
 
@@ -47,6 +48,32 @@ func TestWhatExpiredWhileTheMachineWasOffGoesOnceTheClockHasSettled(t *testing.T
 				t.Fatalf("only %d of 5 entries are gone", p.First().Index)
 			}
 		})
+	}
+}
+
+func TestBackupKnowsThatTheClockWasSetBack(t *testing.T) {
+	p := newPhone(t, Limits{Age: 30 * day})
+	p.hear(5, 10, day)
+	p.wrong = -year
+	p.hear(2, 10, time.Minute)
+	images, err := p.Freeze()
+	must(t, err)
+	backup := memdisk.New()
+	for _, m := range images {
+		must(t, m.Visit(p.disk, func(name string, _ int64, content io.Reader) error {
+			data, err := io.ReadAll(content)
+			must(t, err)
+			put(t, backup, name, data)
+			file, err := backup.Open(name)
+			must(t, err)
+			return file.Sync()
+		}))
+	}
+	must(t, backup.SyncDir(testDir))
+	p.disk, p.wrong = backup, 0
+	p.restart()
+	if p.wait(day); p.First().Index != 0 || p.End().Index != 7 {
+		t.Fatalf("the log runs from %d to %d", p.First().Index, p.End().Index)
 	}
 }
 

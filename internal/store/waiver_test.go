@@ -75,6 +75,19 @@ func TestWaiverHasNoEffectUntilItIsOnDisk(t *testing.T) {
 	}
 }
 
+func TestGapsOutlastABadSectorInEitherCopy(t *testing.T) {
+	d, gaps := memdisk.New(), []wire.ID{{Height: 3}}
+	s := open(t, d, 1)
+	must(t, waive(s, Waiver{Gaps: gaps, Floor: 4}))
+	for _, name := range []string{waivedName, waivedName + twinSuffix, waivedName} {
+		put(t, d, s.path(name), make([]byte, sector))
+		s = open(t, d, 2)
+		if same(t, "gaps", s.Gaps(), gaps); s.Floor() != 4 || s.Skipped() != 1 {
+			t.Fatalf("without %s the floor is %d, with %d skipped", name, s.Floor(), s.Skipped())
+		}
+	}
+}
+
 func TestLateMarksOutlastSealingAndTheLossOfAnIndex(t *testing.T) {
 	d := memdisk.New()
 	s := open(t, d, 1)

@@ -217,7 +217,7 @@ func TestMemberThatLosesTheRecordOfItsStartDoesNotStartAgain(t *testing.T) {
 	bob := s.joinFromNow()
 	s.wait(time.Second)
 	bob.kill()
-	bob.lose(func(name string) bool { return path.Base(name) == "waived" })
+	bob.lose(func(name string) bool { return path.Base(name) == "waived" || path.Base(name) == "waived2" })
 	said := []wire.ID{alice.say("one"), alice.say("two"), alice.say("three")}
 	bob.restart()
 	bob.hears(time.Minute, said...)
