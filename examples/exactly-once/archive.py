@@ -15,6 +15,7 @@ import urllib.request
 from pathlib import Path
 
 folder, channel, database = Path(sys.argv[1]), sys.argv[2], sys.argv[3]
+direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))  # a proxy must not see the token
 db = sqlite3.connect(database)
 db.execute("CREATE TABLE IF NOT EXISTS messages (position TEXT, id TEXT, author TEXT, payload BLOB)")
 
@@ -23,7 +24,7 @@ def request(path, headers, body=None):
     url = f"{(folder / 'url').read_text()}/v1/channels/{channel}/{path}"
     headers["Authorization"] = f"Bearer {(folder / 'token').read_text(encoding='utf-8-sig').strip()}"
     # The stream carries a comment every 15 s, so a longer silence means that the node is gone.
-    return urllib.request.urlopen(urllib.request.Request(url, body, headers), timeout=40)
+    return direct.open(urllib.request.Request(url, body, headers), timeout=40)
 
 
 def handle(message):

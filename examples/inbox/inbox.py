@@ -24,6 +24,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))  # a proxy must not see the token
 SCHEMA = """
 PRAGMA journal_mode = WAL;
 -- position is where to read on from. gap is 1 if retention removed messages before they were read.
@@ -55,7 +56,7 @@ class Inbox:
     def request(self, path: str, body: bytes | None = None, key: str = "") -> http.client.HTTPResponse:
         headers = {"Authorization": "Bearer " + (self.folder / "token").read_text(encoding="utf-8-sig").strip(), "Idempotency-Key": key}
         request = urllib.request.Request((self.folder / "url").read_text() + path, body, headers)
-        response: http.client.HTTPResponse = urllib.request.urlopen(request, timeout=SILENCE_SECONDS)
+        response: http.client.HTTPResponse = DIRECT.open(request, timeout=SILENCE_SECONDS)
         return response
 
     def receive(self) -> None:

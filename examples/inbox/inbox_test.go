@@ -36,7 +36,9 @@ func TestKilledInboxStoresCountsAndSendsEachMessageOnce(t *testing.T) {
 	const channels, history, lives = 5, 40, 8
 	dir, database := t.TempDir(), filepath.Join(t.TempDir(), "inbox.db")
 	command := func(arguments ...string) *exec.Cmd {
-		return exec.CommandContext(Context(t), "python3", append([]string{"inbox.py", dir, database}, arguments...)...)
+		process := exec.CommandContext(Context(t), "python3", append([]string{"inbox.py", dir, database}, arguments...)...)
+		process.Env = append(os.Environ(), "http_proxy=http://127.0.0.1:9", "no_proxy=") // it must not be used
+		return process
 	}
 	run := func(arguments ...string) string { return string(Must(command(arguments...).Output())) }
 	follow := func() (out *Output, kill func()) {
