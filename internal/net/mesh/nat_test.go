@@ -37,6 +37,39 @@ func TestEveryMixOfNATsConnectsAndStaysConnected(t *testing.T) {
 	}
 }
 
+func TestARelayedLinkIsRevivedAtTheIntroducerThatAnswers(t *testing.T) {
+	eachSeed(t, 2, func(t *testing.T, w *world) {
+		others, phone := []*host{w.phone(link.Hidden), w.phone(link.Hidden), w.phone(link.Hidden)}, w.phone(link.Symmetric)
+		dead := w.introducers[0]
+		w.cut = func(from, to *host) bool { return from == phone && to == w.introducers[1] }
+		for channel := range byte(8) {
+			for _, h := range append(others, phone) {
+				h.join(channel)
+			}
+		}
+		w.run(time.Minute)
+		dead.machine, w.cut = nil, nil
+		w.demand(Calm, phone.members...)
+		w.run(time.Second)
+		var before []*Peer
+		for _, m := range phone.members {
+			before = append(before, m.Peers()...)
+		}
+		w.within(150*time.Second, "relayed by the other", func() bool {
+			relayed := 0
+			for _, m := range phone.members {
+				if slices.ContainsFunc(m.Peers(), func(p *Peer) bool { return p.Addr == dead.addr && !slices.Contains(before, p) }) {
+					t.Fatal("a link has come up at the dead introducer")
+				}
+				if slices.ContainsFunc(m.Peers(), func(p *Peer) bool { return p.Addr != dead.addr }) {
+					relayed++
+				}
+			}
+			return relayed == len(phone.members)
+		})
+	})
+}
+
 func TestARelayedLinkGivesWayToADirectOne(t *testing.T) {
 	eachSeed(t, 1, func(_ *testing.T, w *world) {
 		w.cut = func(from, to *host) bool { return from.node != nil && to.node != nil }
