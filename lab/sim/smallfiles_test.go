@@ -29,8 +29,9 @@ func TestUnreadableNoteIsNotTakenForNeverSent(t *testing.T) {
 	s.wait(time.Second)
 	alice.kill()
 	alice.disk.SetHook(failReads(".sent"))
-	_, sent := folder.LoadLastSent(alice.disk, storySecret.Channel())
-	s.expect(sent, "the folder may have sent")
+	settings := folder.Settings{Secret: storySecret}
+	_, err := folder.OpenStore(alice.disk, &settings, store.Options{})
+	s.expect(err != nil || settings.Sent, "the folder may have sent")
 }
 
 func TestBackupFailsWhileTheSettingsCannotBeRead(t *testing.T) {
