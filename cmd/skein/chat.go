@@ -48,11 +48,10 @@ func (c *chatCommand) Run(ctx context.Context, parsed *kong.Context) (err error)
 	if err := new(skein.Invite).AddIntroducers(c.Introducer...); err != nil {
 		return fmt.Errorf("--introducer: %w", err)
 	}
-	own, leftovers, err := c.enter(ctx, parsed.Model.Vars()["folders"], inv)
+	node, channel, founded, err := c.enter(ctx, parsed.Model.Vars()["folders"], inv)
 	if err != nil {
 		return err
 	}
-	node, channel := own.node, own.channel
 	defer func() { err = errors.Join(err, node.Close()) }()
 
 	console, err := chat.Standard()
@@ -60,8 +59,7 @@ func (c *chatCommand) Run(ctx context.Context, parsed *kong.Context) (err error)
 		return err
 	}
 	defer console.Restore()
-	console.Note("in %q, with your key and messages in %s", channel.Name(), own.dir)
-	finish := sendLeftovers(ctx, console, leftovers, c.Wait)
+	console.Note("in %q, with your key and messages in %s", channel.Name(), c.Dir)
 	for _, aside := range node.Status().SetAside {
 		console.Note("channel %v is set aside: %s", aside.ID, chat.Printable(aside.Reason))
 	}
@@ -70,11 +68,9 @@ func (c *chatCommand) Run(ctx context.Context, parsed *kong.Context) (err error)
 	}
 	room := chat.Room{
 		Console: console, Channel: channel, Self: node.Key(), Name: c.Name,
-		History: c.History, Wait: c.Wait, Follow: c.Follow, GiveUp: c.GiveUp, Founded: own.founded,
+		History: c.History, Wait: c.Wait, Follow: c.Follow, GiveUp: c.GiveUp, Founded: founded,
 	}
-	err = room.Run(ctx)
-	console.Restore() // so that Ctrl-C ends the wait
-	return errors.Join(err, finish())
+	return room.Run(ctx)
 }
 
 // invite returns the invite that the user gave, or nil.

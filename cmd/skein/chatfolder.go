@@ -23,41 +23,27 @@ const maxChats = 20
 // turnPoll is how often a chat that is starting looks whether the one before it has chosen its folder.
 const turnPoll = 10 * time.Millisecond
 
-// seat is a channel in one of the user's folders.
-type seat struct {
-	dir     string
-	node    *skein.Node
-	channel *skein.Channel
-	founded bool
-}
-
-// enter opens the channel to chat in: that of the invite, if one is given, or else a stored or a new one.
-// It also opens the other default folders that have unsent lines for that channel.
-func (c *chatCommand) enter(ctx context.Context, folders string, inv *skein.Invite) (own seat, leftovers []seat, err error) {
-	if c.Dir != "" {
-		own, err = c.open([]string{c.Dir}, inv)
-		return own, nil, err
+// enter opens a node, and the channel to chat in: that of the invite, if one is given, or else a stored or a new one.
+func (c *chatCommand) enter(ctx context.Context, folders string, inv *skein.Invite) (node *skein.Node, channel *skein.Channel, founded bool, err error) {
+	dirs := []string{c.Dir}
+	if c.Dir == "" {
+		// Chats choose in turn, so that each sees the channel that the one before it has made.
+		if err := os.MkdirAll(folders, 0o700); err != nil {
+			return nil, nil, false, err
+		}
+		turn := flock.New(folders + "/chat.lock")
+		defer turn.Close()
+		if _, err := turn.TryLockContext(ctx, turnPoll); err != nil {
+			return nil, nil, false, fmt.Errorf("waiting for another chat to start: %w", err)
+		}
+		holders, others, meant := c.defaultDirs(folders, inv)
+		for _, dir := range holders[min(1, len(holders)):] {
+			c.sendLeftovers(ctx, dir, meant[0], inv)
+		}
+		dirs = slices.Concat(holders, others)
 	}
-	// Chats choose in turn, so that each sees the channel that the one before it has made.
-	if err := os.MkdirAll(folders, 0o700); err != nil {
-		return seat{}, nil, err
-	}
-	turn := flock.New(folders + "/chat.lock")
-	defer turn.Close()
-	if _, err := turn.TryLockContext(ctx, turnPoll); err != nil {
-		return seat{}, nil, fmt.Errorf("waiting for another chat to start: %w", err)
-	}
-	holders, others := c.defaultDirs(folders, inv)
-	if own, err = c.open(slices.Concat(holders, others), inv); err != nil {
-		return seat{}, nil, err
-	}
-	return own, c.openLeftovers(holders, own), nil
-}
-
-// open opens the channel in the first of dirs that is not in use.
-func (c *chatCommand) open(dirs []string, inv *skein.Invite) (s seat, err error) {
-	for _, s.dir = range dirs {
-		if s.node, err = skein.Open(s.dir, skein.Options{Listen: c.Listen, Advertise: c.Advertise}); !errors.Is(err, skein.ErrLocked) {
+	for _, c.Dir = range dirs {
+		if node, err = skein.Open(c.Dir, skein.Options{Listen: c.Listen, Advertise: c.Advertise}); !errors.Is(err, skein.ErrLocked) {
 			break
 		}
 	}
@@ -65,12 +51,12 @@ func (c *chatCommand) open(dirs []string, inv *skein.Invite) (s seat, err error)
 		err = fmt.Errorf("the folder is in use; close that chat, or give an invite or another --dir: %w", err)
 	}
 	if err != nil {
-		return seat{}, err
+		return nil, nil, false, err
 	}
-	if s.channel, s.founded, err = c.join(s.node, inv); err != nil {
-		return seat{}, errors.Join(err, s.node.Close())
+	if channel, founded, err = c.join(node, inv); err != nil {
+		return nil, nil, false, errors.Join(err, node.Close())
 	}
-	return s, nil
+	return node, channel, founded, nil
 }
 
 func (c *chatCommand) join(node *skein.Node, inv *skein.Invite) (channel *skein.Channel, founded bool, err error) {
@@ -94,8 +80,7 @@ func (c *chatCommand) join(node *skein.Node, inv *skein.Invite) (channel *skein.
 // defaultDirs returns the folders to try, in order. The channel that is meant does not depend on which are in use:
 // it is the invite's, or that of the first folder with a match. Those that hold it come first, since they may hold
 // its unsent lines. Others follow only if opening one cannot make a second channel of its name.
-func (c *chatCommand) defaultDirs(folders string, inv *skein.Invite) (holders, others []string) {
-	var meant []skein.ChannelID
+func (c *chatCommand) defaultDirs(folders string, inv *skein.Invite) (holders, others []string, meant []skein.ChannelID) {
 	if inv != nil {
 		meant = append(meant, inv.Channel())
 	}
@@ -112,13 +97,13 @@ func (c *chatCommand) defaultDirs(folders string, inv *skein.Invite) (holders, o
 		if !holds {
 			others = append(others, dir)
 		} else if holders = append(holders, dir); len(meant) != 1 {
-			return holders, nil // opening it says why no channel can be chosen
+			return holders, nil, meant // opening it says why no channel can be chosen
 		}
 	}
 	if inv == nil && len(holders) > 0 {
-		return holders, nil
+		others = nil
 	}
-	return holders, others
+	return holders, others, meant
 }
 
 func (c *chatCommand) means(id skein.ChannelID, name string) bool {

@@ -2,59 +2,43 @@ package main
 
 import (
 	"context"
-	"errors"
-	"net"
-	"sync"
+	"fmt"
+	"os"
 	"time"
 
 	"kestrel.example/skein"
 	"kestrel.example/skein/internal/app/chat"
 )
 
-// openLeftovers opens those of holders that have unsent lines for the channel of own. A chat that ran beside another
-// saved them there, and told the user not to send them again, so no choice of folder may leave them behind.
+// sendLeftovers sends the unsent lines that dir has for a channel. A chat that ran beside another saved them there, and
+// told the user not to send them again, so no choice of folder may leave them behind. It ends before the chat opens its
+// own folder, or each would take the other for a member that has its lines.
+//
 // A folder that is in use sends its own, and one that does not open is left for the chat that chooses it to report.
-func (c *chatCommand) openLeftovers(holders []string, own seat) (leftovers []seat) {
-	var options skein.Options
-	if host, _, err := net.SplitHostPort(c.Listen); err == nil {
-		options.Listen = net.JoinHostPort(host, "0")
+func (c *chatCommand) sendLeftovers(ctx context.Context, dir string, id skein.ChannelID, inv *skein.Invite) {
+	node, err := skein.Open(dir, skein.Options{Listen: c.Listen, Advertise: c.Advertise})
+	if err != nil {
+		return
 	}
-	for _, dir := range holders {
-		node, err := skein.Open(dir, options)
-		if err != nil {
-			continue
+	defer node.Close()
+	channel, ok := node.Channel(id)
+	if !ok || channel.Status().Outbox == 0 {
+		return
+	}
+	if inv != nil {
+		_, _ = node.Join(*inv) // it only adds whom to dial
+	}
+	fmt.Fprintf(os.Stderr, "* first sending what an earlier chat saved in %s\n", dir)
+	ctx, cancel := context.WithTimeout(ctx, c.Wait)
+	defer cancel()
+	alone := time.AfterFunc(chat.MeetingSpell, cancel)
+	for status := range channel.Watch(ctx) {
+		if status.Outbox == 0 {
+			return
 		}
-		if channel, ok := node.Channel(own.channel.ID()); ok && channel.Status().Outbox > 0 {
-			_, _ = node.Join(own.channel.Invite()) // only adds whom to dial
-			leftovers = append(leftovers, seat{dir: dir, node: node, channel: channel})
-		} else {
-			_ = node.Close() // nothing was written
+		if len(status.Neighbours) > 0 {
+			alone.Stop()
 		}
 	}
-	return leftovers
-}
-
-// sendLeftovers closes each folder once its lines are confirmed. finish closes the rest, when they have had patience.
-func sendLeftovers(ctx context.Context, console chat.Console, leftovers []seat, patience time.Duration) (finish func() error) {
-	ctx, stop := context.WithCancel(ctx)
-	deadline := time.Now().Add(patience)
-	var sending sync.WaitGroup
-	errs := make([]error, len(leftovers))
-	for i, s := range leftovers {
-		console.Note("also sending what an earlier chat saved in %s", s.dir)
-		sending.Go(func() {
-			for status := range s.channel.Watch(ctx) {
-				if status.Outbox == 0 {
-					break
-				}
-			}
-			errs[i] = s.node.Close()
-		})
-	}
-	return func() error {
-		defer stop()
-		defer time.AfterFunc(time.Until(deadline), stop).Stop()
-		sending.Wait()
-		return errors.Join(errs...)
-	}
+	fmt.Fprintln(os.Stderr, "* that is not yet confirmed; the next chat tries again")
 }

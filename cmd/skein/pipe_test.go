@@ -108,11 +108,11 @@ func TestChatFindsItsChannelsFolderWhateverElseIsOpen(t *testing.T) {
 	family.Hear(1)
 }
 
-func TestChatSendsWhatAnotherFolderOfItsChannelHasSaved(t *testing.T) {
-	t.Parallel()
+// withLeftover leaves a line in the second of two default folders of a channel, whose only other member sleeps.
+func withLeftover(t *testing.T) (chat func(wait string) *process, team *Member) {
 	home, team := t.TempDir(), Found(t)
 	invite := team.Invite().String()
-	chat := func(wait string) *process {
+	chat = func(wait string) *process {
 		return spawn(t, home, os.Args[0], "chat", "--listen", Loopback, "--wait", wait, invite)
 	}
 	team.Node.Sleep()
@@ -123,10 +123,23 @@ func TestChatSendsWhatAnotherFolderOfItsChannelHasSaved(t *testing.T) {
 	Check(piped.in.Close())
 	piped.exits(t, 1, "chat-2")
 	open.kill()
+	return chat, team
+}
 
+func TestChatSendsWhatAnotherFolderOfItsChannelHasSaved(t *testing.T) {
+	t.Parallel()
+	chat, team := withLeftover(t)
 	team.Node.Wake()
 	next := chat("30s")
 	Check(next.in.Close())
 	next.exits(t, 0, "chat-2")
 	team.Hear(1)
+}
+
+func TestChatTakesNoFolderOfItsOwnForAnotherMember(t *testing.T) {
+	t.Parallel()
+	chat, _ := withLeftover(t)
+	next := chat("2s")
+	Check(next.in.Close())
+	next.exits(t, 1, "")
 }

@@ -8,8 +8,8 @@ import (
 	"kestrel.example/skein/internal/app/view"
 )
 
-// meetingSpell is long enough to link to a member in reach, even on a poor network.
-const meetingSpell = 3 * time.Second
+// MeetingSpell is long enough to link to a member in reach, even on a poor network.
+const MeetingSpell = 3 * time.Second
 
 // arrive gives a pipe a moment to catch up, so that its lines follow what the others have said and History
 // applies to what it fetched. If no member is in reach it goes on without.
@@ -19,7 +19,7 @@ func (r *Room) arrive(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.Wait)
 	defer cancel()
-	meeting, stopMeeting := context.WithTimeout(ctx, meetingSpell)
+	meeting, stopMeeting := context.WithTimeout(ctx, MeetingSpell)
 	defer stopMeeting()
 	for s := range r.Channel.Watch(meeting) {
 		if len(s.Neighbours) > 0 {
