@@ -3,7 +3,8 @@
 - **Found by** a model acting as tester, in the check after the fixes.
 - **How it showed.** Later runs exited 0, and the line never arrived, in 2 of 2 runs (real, at bd3b109). c127f9f does the same.
 - **Cause.** Two default folders then hold the channel, and the first always wins.
-- **Fix.** A chat also opens each other free default folder that has unsent lines for its channel, and closes it once they are confirmed.
+- **Fix.** Before a chat opens its own folder, it opens each other free default folder that has unsent lines for its channel, until they are confirmed.
+- **A wrong turn.** We first ran those folders beside the chat's own, so as not to delay it. A tester showed within ten minutes that each took the other for a member: with the network down a pipe exited 0, in 4 of 5 runs (real).
 - **Not taken.** Choosing the folder with unsent lines first was our first idea. It changes the user's key and history from run to run, needs one run for each such folder, and in a channel with nobody else the two folders would never meet.
-- **Tests.** `TestChatSendsWhatAnotherFolderOfItsChannelHasSaved`; case `chat_strands_line_of_open_channel`.
-- **Cost.** While such lines are unconfirmed, a chat ends no sooner than `--wait` after its start, unless it is interrupted.
+- **Tests.** `TestChatSendsWhatAnotherFolderOfItsChannelHasSaved` and `TestChatTakesNoFolderOfItsOwnForAnotherMember`; cases `chat_strands_line_of_open_channel` and `chat_confirmed_by_own_leftover`.
+- **Cost.** While there are such lines, a chat starts 3 s later with nobody in reach, and otherwise as late as their confirmation, up to `--wait`.
