@@ -2,6 +2,7 @@ package skein
 
 import (
 	"net/netip"
+	"time"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/proto/engine"
@@ -13,6 +14,9 @@ import (
 //
 // Nothing that holds the mutex waits for the app. It reads files, appends to them, and creates or renames a few, all
 // of which the system's cache takes. It syncs only to cut a log whose damage cannot be mended, and in Close.
+
+// diskPatience is how long a read or an append may hold the mutex before it counts as failed.
+const diskPatience = 10 * time.Second
 
 func (n *Node) start() {
 	n.unlock(n.lock())

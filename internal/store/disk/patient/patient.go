@@ -1,0 +1,211 @@
+// Package patient makes an error of a read or an append that hangs, so that its caller's mutex is not held for good.
+//
+// The system cannot cancel such a call, so it may still take effect later. Only calls are given up whose late effect is
+// none, or can be undone before anything else is written: opening, reading and appending. Any other is waited for,
+// or refused before it begins. So to its callers this is a disk whose calls fail with no effect.
+package patient
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"kestrel.example/skein/internal/store/disk"
+)
+
+const (
+	// The patience is counted in ticks, so that time in which the process was frozen counts as one at most.
+	ticks = 10
+	// longAppend is the size from which an append is waited for, since a slow disk may need any time for it.
+	longAppend = 128 << 10
+)
+
+// FS is a file system with that rule. A call that is given up is disk.ErrHung, and so are all of its kind until it has ended.
+type FS struct {
+	disk.FS
+	tick time.Duration
+	// late counts the calls that were given up, until they have ended and are undone.
+	late    sync.WaitGroup
+	closing chan struct{}
+
+	mu sync.Mutex
+	// reads counts the late opens and reads, and appends holds the files with a late append.
+	reads   int
+	appends []*file
+}
+
+// New returns fsys with calls given up after patience.
+func New(fsys disk.FS, patience time.Duration) *FS {
+	return &FS{FS: fsys, tick: patience / ticks, closing: make(chan struct{})}
+}
+
+// Close waits for the calls that were given up. Until then no other node may have the folder.
+func (p *FS) Close() {
+	close(p.closing)
+	p.late.Wait()
+}
+
+// await runs call, and reports whether it has ended in time. If not, it calls giveUp at once and undo after the call.
+func (p *FS) await(call, giveUp, undo func()) bool {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		call()
+	}()
+	ticker := time.NewTicker(p.tick)
+	defer ticker.Stop()
+	for range ticks {
+		select {
+		case <-done:
+			return true
+		case <-ticker.C:
+		}
+	}
+	p.locked(giveUp)
+	p.late.Go(func() {
+		<-done
+		undo()
+	})
+	return false
+}
+
+func (p *FS) locked(do func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	do()
+}
+
+// read runs a call that changes no file, and reports whether it has ended in time. If it ends later, discard follows it.
+func (p *FS) read(call, discard func()) bool {
+	var hung bool
+	p.locked(func() { hung = p.reads > 0 })
+	return !hung && p.await(call, func() { p.reads++ }, func() {
+		discard()
+		p.locked(func() { p.reads-- })
+	})
+}
+
+// write runs a call that changes a file, unless an append is late.
+func (p *FS) write(call func() error) error {
+	var hung bool
+	if p.locked(func() { hung = len(p.appends) > 0 }); hung {
+		return disk.ErrHung
+	}
+	return call()
+}
+
+// Open implements disk.FS. It refuses a file with a late append, whose size may yet change.
+func (p *FS) Open(name string) (disk.File, error) {
+	var hung bool
+	p.locked(func() { hung = slices.ContainsFunc(p.appends, func(f *file) bool { return f.name == name }) })
+	var opened disk.File
+	var err error
+	if hung || !p.read(func() { opened, err = p.FS.Open(name) }, func() {
+		if err == nil {
+			_ = opened.Close() // nothing was written
+		}
+	}) {
+		return nil, disk.ErrHung
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &file{File: opened, fs: p, name: name}, nil
+}
+
+// Create implements disk.FS.
+func (p *FS) Create(name string) (disk.File, error) {
+	f := &file{fs: p, name: name}
+	if err := p.write(func() (err error) { f.File, err = p.FS.Create(name); return err }); err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+// Remove implements disk.FS.
+func (p *FS) Remove(name string) error { return p.write(func() error { return p.FS.Remove(name) }) }
+
+// Rename implements disk.FS.
+func (p *FS) Rename(from, to string) error {
+	return p.write(func() error { return p.FS.Rename(from, to) })
+}
+
+type file struct {
+	disk.File
+	fs   *FS
+	name string
+
+	// The file system's mutex guards the rest. While an append is late, size is that from before it, and Close only sets closed.
+	late, closed bool
+	size         int64
+}
+
+func (f *file) ReadAt(into []byte, offset int64) (int, error) {
+	own := make([]byte, len(into)) // a late read must not write to the caller's buffer
+	var n int
+	var err error
+	if !f.fs.read(func() { n, err = f.File.ReadAt(own, offset) }, func() {}) {
+		return 0, disk.ErrHung
+	}
+	return copy(into, own[:n]), err
+}
+
+func (f *file) Append(head, shared []byte) error {
+	return f.fs.write(func() error {
+		if len(head)+len(shared) >= longAppend {
+			return f.File.Append(head, shared)
+		}
+		own, size := slices.Clone(head), f.File.Size()
+		giveUp := func() { f.late, f.size, f.fs.appends = true, size, append(f.fs.appends, f) }
+		var err error
+		if !f.fs.await(func() { err = f.File.Append(own, shared) }, giveUp, f.undoAppend) {
+			return disk.ErrHung
+		}
+		return err
+	})
+}
+
+// undoAppend cuts off what a late append has written. All writes are refused until that has worked.
+func (f *file) undoAppend() {
+	for trying := true; trying && f.File.Size() > f.size && f.File.Truncate(f.size) != nil; {
+		select {
+		case <-f.fs.closing: // the next start finds an unsynced frame, as after a crash
+			trying = false
+		case <-time.After(f.fs.tick):
+		}
+	}
+	var closed bool
+	f.fs.locked(func() {
+		f.late, closed = false, f.closed
+		f.fs.appends = slices.DeleteFunc(f.fs.appends, func(other *file) bool { return other == f })
+	})
+	if closed {
+		_ = f.File.Close() // its owner has gone
+	}
+}
+
+func (f *file) WriteAt(data []byte, offset int64) (n int, err error) {
+	err = f.fs.write(func() (err error) { n, err = f.File.WriteAt(data, offset); return err })
+	return n, err
+}
+
+func (f *file) Truncate(size int64) error {
+	return f.fs.write(func() error { return f.File.Truncate(size) })
+}
+
+func (f *file) Size() int64 {
+	f.fs.mu.Lock()
+	defer f.fs.mu.Unlock()
+	if f.late {
+		return f.size
+	}
+	return f.File.Size()
+}
+
+func (f *file) Close() error {
+	var late bool
+	if f.fs.locked(func() { f.closed, late = true, f.late }); late {
+		return nil
+	}
+	return f.File.Close()
+}

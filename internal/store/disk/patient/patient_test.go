@@ -1,0 +1,116 @@
+package patient_test
+
+import (
+	"errors"
+	"io"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/disk/patient"
+)
+
+// slow is a disk on which the next read or append takes a minute, once armed.
+type slow struct {
+	*memdisk.Disk
+	mu    sync.Mutex
+	armed bool
+}
+
+type slowFile struct {
+	disk.File
+	on *slow
+}
+
+func (d *slow) Create(name string) (disk.File, error) {
+	file, err := d.Disk.Create(name)
+	return slowFile{file, d}, err
+}
+
+func (d *slow) arm(armed bool) (was bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	was, d.armed = d.armed, armed
+	return was
+}
+
+func (d *slow) delay() {
+	if d.arm(false) {
+		time.Sleep(time.Minute)
+	}
+}
+
+func (f slowFile) Append(head, shared []byte) error {
+	f.on.delay()
+	return f.File.Append(head, shared)
+}
+
+func (f slowFile) ReadAt(into []byte, offset int64) (int, error) {
+	f.on.delay()
+	return f.File.ReadAt(into, offset)
+}
+
+func want(t *testing.T, what string, err, wanted error) {
+	t.Helper()
+	if !errors.Is(err, wanted) {
+		t.Fatalf("%s: %v, want %v", what, err, wanted)
+	}
+}
+
+func start(t *testing.T) (*slow, *patient.FS, disk.File) {
+	d := &slow{Disk: memdisk.New()}
+	fsys := patient.New(d, 10*time.Second)
+	t.Cleanup(fsys.Close)
+	file, err := fsys.Create("file")
+	want(t, "create", errors.Join(err, file.Append([]byte("old"), nil)), nil)
+	d.arm(true)
+	return d, fsys, file
+}
+
+func TestLateAppendIsUndoneBeforeAnyOtherWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, fsys, file := start(t)
+		want(t, "the append", file.Append([]byte("late"), nil), disk.ErrHung)
+		_, err := file.ReadAt(make([]byte, 3), 0)
+		want(t, "a read", errors.Join(err, file.Close()), nil)
+		d.SetHook(func(op memdisk.Op, _ string) error {
+			if op == memdisk.OpTruncate {
+				return io.ErrNoProgress
+			}
+			return nil
+		})
+		for range 2 { // before it lands, and while it cannot be cut off
+			_, err := fsys.Open("file")
+			want(t, "an open", err, disk.ErrHung)
+			want(t, "a rename", fsys.Rename("file", "other"), disk.ErrHung)
+			time.Sleep(time.Minute)
+		}
+		d.SetHook(nil)
+		time.Sleep(2 * time.Second)
+		file, err = fsys.Open("file")
+		if want(t, "afterwards", err, nil); file.Size() != 3 {
+			t.Fatalf("the file has %d bytes", file.Size())
+		}
+	})
+}
+
+func TestLateReadLeavesTheBufferAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, _, file := start(t)
+		into := make([]byte, 3)
+		for range 2 {
+			_, err := file.ReadAt(into, 0)
+			want(t, "a read", err, disk.ErrHung)
+		}
+		time.Sleep(time.Minute)
+		if into[0] != 0 {
+			t.Fatalf("the buffer holds %q", into)
+		}
+		if _, err := file.ReadAt(into, 0); err != nil || string(into) != "old" {
+			t.Fatalf("afterwards %q, %v", into, err)
+		}
+	})
+}
