@@ -8,7 +8,7 @@ import (
 )
 
 // Bob's start covers the answer only because a copy of its author's folder has gone further. It does not cover the question.
-func TestWhatACopiedFoldersMessageFollowsIsMarkedLate(t *testing.T) {
+func TestMemberFromNowGetsWhatACopiedFoldersMessageFollows(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, setting{})
 	people := s.gather(4)
@@ -33,7 +33,7 @@ func TestWhatACopiedFoldersMessageFollowsIsMarkedLate(t *testing.T) {
 	keeper.kill()
 	carol.restart()
 	bob.hears(2*time.Minute, thanks)
-	s.expect(!bob.has(question), "nothing has made him fetch the question yet")
+	s.expect(bob.has(question), "the question has come first")
 
 	s.cut(dave)
 	dave.restart()

@@ -79,9 +79,9 @@ func (c *Channel) arrivedOld(a *fetch.Arrival) {
 
 // IgnoresCites reports whether b is part of history that the member does not wait for.
 //
-// A lone message under the borrowed cut may be one of a run that a restored author has written since, with its
-// clock set back too. So its cites are followed, unless the cut names it exactly, it is only here because another author
-// cites it, or the run has grown long.
+// A copy of a folder forks its chain, and the borrowed cut then also covers lone messages that are no part of its history. Their
+// ancestors may be new. So a lone message's cites are followed, unless the cut names it exactly, it is only here because another
+// author's covered message cites it, or its author's run has grown long.
 func (d *deliveries) IgnoresCites(b *wire.Bundle) bool {
 	c := (*Channel)(d)
 	if !c.store.InSkipped(b) {
@@ -94,7 +94,7 @@ func (d *deliveries) IgnoresCites(b *wire.Bundle) bool {
 		citer := c.graph.Parked(c.graph.Waiter(id).Of)
 		byAuthor := slices.ContainsFunc(citer.Messages, func(m wire.Message) bool { return m.Chain() == b.Chain() && slices.Contains(m.Deps, id) })
 		if !byAuthor || run == longestRun {
-			return run == 0 || byAuthor
+			return run == 0 && c.store.InSkipped(citer) || byAuthor
 		}
 		id = citer.ID
 	}
