@@ -127,6 +127,27 @@ func TestTheAppsRoundWaitsForALinkedNeighbourHoweverLongItIsSilent(t *testing.T)
 	}
 }
 
+func TestTheAppsRoundWaitsForANeighbourThatMayNotYetNameItsMessages(t *testing.T) {
+	s := newScript(t, 2)
+	ticket := s.Demand(s.now)
+	for range 60 {
+		s.answer(0, frame.SummarySynced)
+		s.answer(1, frame.SummaryBehind|frame.SummaryPartial)
+		s.wait(time.Second)
+	}
+	if s.expect(true, "the member's own work goes on"); s.Vouched() >= ticket {
+		t.Fatal("the neighbour is passed over")
+	}
+	for range 2 {
+		s.answer(0, frame.SummarySynced)
+		s.answer(1, 0, head)
+		s.deliver(head)
+	}
+	if s.Vouched() < ticket {
+		t.Error("its message has come, and the round goes on")
+	}
+}
+
 func TestANeighbourWhoseLinkEndsBeforeItHasAnsweredTheAppIsDialled(t *testing.T) {
 	s := newScript(t, 2)
 	s.answer(0, frame.SummarySynced)
