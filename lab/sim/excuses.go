@@ -34,7 +34,7 @@ func (m *member) noteAcquaintance(s *seat) {
 }
 
 // checkLastCopies fails a run in which a message has no copy left, although no fault took a disk. Leavers may only
-// delete what no member that they can know of still wants. Only phones that are in no other channel than the first leave.
+// delete what no member that they can know of still wants. It looks at the first channel, which has all the phones but the other channels' servers.
 func (r *run) checkLastCopies(rep *report.Report) error {
 	if rep.Excused <= r.unownedBacklog() || r.chaos == (Chaos{}) || hasFault(r.scenario, scenario.Wipe, scenario.Rollback, scenario.Vanish) {
 		return nil
@@ -43,7 +43,8 @@ func (r *run) checkLastCopies(rep *report.Report) error {
 		s := r.members[phone].seat(r.rooms[0].id)
 		return s.left || s.returnedAt != 0
 	}
-	wanted := r.scenario.Channels[0].RetainShare == 0 && slices.ContainsFunc(r.members, func(m *member) bool {
+	wanted := r.scenario.Channels[0].RetainShare == 0 && slices.ContainsFunc(r.plan.Channels[0].Members, func(phone int32) bool {
+		m := r.members[phone]
 		return !left(m.index) && slices.ContainsFunc(m.seat(r.rooms[0].id).acquainted, left) && r.plan.KeepsAll(0, m.index, r.schedule.History)
 	})
 	if r.chaos.Leaves > 0 && !wanted {
