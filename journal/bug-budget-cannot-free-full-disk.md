@@ -4,9 +4,11 @@
 - **How it showed.** Eight channels of 5 MB filled a volume. A budget of 24 MB was accepted, nothing was trimmed, and sends gave 507 until room was made from outside. Nothing was lost.
 - **Cause.** Each log was one segment, of which only the front had to go. The rest is copied first, which took 2.6 MB, and the reserve had an eighth of one log at most.
 - **Fix.** The reserve covers the copy of a segment, whether or not a limit is set yet.
+- **A regression of that fix.** What stays of such a segment is nearly the whole log, so the reserve went on doubling a log that had met its budget: 3.8 MB on disk for a budget of 2 MB (real).
+  A log that has come within its byte limit now holds that room only while both fit the limit. `TestLogAtItsByteLimitHoldsBackNoCopyOfItself` fails without that.
 - **Test.** `TestFirstLimitFreesAFullDiskOfFewSegments`, which fails without the fix. The case passes (real).
-- **Cost.** A node's disk is full sooner by its largest segment: up to 8 MiB, or an eighth of a byte limit. A node with one short log takes about twice that log's size.
-- **What is left.** A disk that filled up under an earlier release has no such reserve.
+- **Cost.** A node's disk is full sooner by its largest segment: up to 8 MiB. A node with one short log takes about twice that log's size.
+- **What is left.** A disk that filled up under an earlier release has no such reserve. Nor has a log that is near its limit and still mostly one segment, if the limit is lowered again.
 
 | Thought through, and not built | Why not |
 | --- | --- |

@@ -33,6 +33,11 @@ func (s *Store) holdRoom() error {
 	if s.options.Reserve == nil {
 		return nil
 	}
+	if limit := s.retention.limits.Bytes; s.withinLimit {
+		s.withinLimit = s.LogBytes() <= limit+limit/trimSteps // it passes the limit a little before each trim
+	} else {
+		s.withinLimit = limit > 0 && s.LogBytes() <= limit
+	}
 	s.oweBacklog(0)
 	return s.options.Reserve.Hold(s.dir, s.roomNeeded())
 }
@@ -40,9 +45,9 @@ func (s *Store) holdRoom() error {
 // roomNeeded is what the next trim or rewrite may take before it frees anything, whatever limit is set by then.
 func (s *Store) roomNeeded() int64 {
 	// The last sealed segment stands for the size that the next will reach, so that the need does not swing.
-	need := s.segments[0].roomToTrim()
+	need := s.roomToTrim(s.segments[0])
 	for _, g := range s.segments[max(0, s.sealed-1):] {
-		need = max(need, g.roomToTrim())
+		need = max(need, s.roomToTrim(g))
 	}
 	need += smallFilesRoom + min(s.past.ledgerBytes(), maxRewrite) + s.past.cutBytes()
 	if l := &s.retention.limits; l.Bytes == 0 && l.Age == 0 && s.sealed == 0 { // a short log is not worth all that
@@ -70,9 +75,14 @@ func (s *Store) rewriteFrees() bool {
 	return s.outboxHoldsTrimmed() || s.frozen == 0 && s.outbox.garbage >= max(s.minGarbage, s.outbox.log.size/2)
 }
 
-// roomToTrim is for g's index, its IDs, and the copy of what stays if only its front goes.
-func (g *summary) roomToTrim() int64 {
-	return g.bytes() + entryRoom*int64(g.end.last.Index-g.start.last.Index)
+// roomToTrim is for g's index, its IDs, and the copy of what stays if only its front goes. Once the log has come within
+// a byte limit, the room for that copy must not take it over again.
+func (s *Store) roomToTrim(g *segment) int64 {
+	room := g.bytes() + entryRoom*int64(g.end.last.Index-g.start.last.Index)
+	if s.withinLimit && s.LogBytes()+g.size > s.retention.limits.Bytes {
+		room -= g.size
+	}
+	return room
 }
 
 // starved reports whether a commit that deletes history must borrow the reserve.

@@ -89,3 +89,23 @@ func TestFirstLimitFreesAFullDiskOfFewSegments(t *testing.T) {
 		must(t, stores[0].Append(a.solo(20_000, stores[0].Heads()...)))
 	}
 }
+
+func TestLogAtItsByteLimitHoldsBackNoCopyOfItself(t *testing.T) {
+	const limit = 2 << 20
+	var a author
+	v := &volume{memdisk.New(), 1 << 30}
+	s := neighbours(t, v, 1)[0]
+	s.options.Author[0]++
+	for i := range 2000 {
+		must(t, errors.Join(s.Append(a.solo(4000, s.Heads()...)), s.Flush()))
+		if i < 1500 {
+			continue
+		}
+		for range 3 {
+			must(t, errors.Join(s.Retain(Limits{Bytes: limit, UpTo: s.End().Index}), s.Flush()))
+		}
+		if v.Usage() > limit*3/2 {
+			t.Fatalf("after %d messages, %d bytes are on disk", i, v.Usage())
+		}
+	}
+}
