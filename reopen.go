@@ -6,6 +6,7 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
 )
 
@@ -35,18 +36,28 @@ func (n *Node) reopenChannels() {
 			return
 		case <-time.After(wait):
 		}
-		for _, a := range shut {
-			_ = n.request(func(now mono.Time, done func(error)) { // it fails only if the node closes
-				n.engine.Reopen(now, a.Channel, func(inner *engine.Channel) {
-					if inner != nil {
-						n.log.Info("a channel that was set aside is open again", "channel", a.Channel.String())
-						n.resume(inner)
-					}
-					done(nil)
-				})
-			})
+		select { // a backup reads their files as it finds them
+		case <-n.done:
+			return
+		case files := <-n.idle:
+			for _, a := range shut {
+				n.reopen(a.Channel)
+			}
+			n.idle <- files
 		}
 	}
+}
+
+func (n *Node) reopen(id wire.ChannelID) {
+	_ = n.request(func(now mono.Time, done func(error)) { // it fails only if the node closes
+		n.engine.Reopen(now, id, func(inner *engine.Channel) {
+			if inner != nil {
+				n.log.Info("a channel that was set aside is open again", "channel", id.String())
+				n.resume(inner)
+			}
+			done(nil)
+		})
+	})
 }
 
 // resume takes up a channel that was opened from its files.
