@@ -39,6 +39,7 @@ type member struct {
 	// near is the round trip that each neighbour reports, if not the usual.
 	near    map[*mesh.Peer]time.Duration
 	stalled bool
+	outrun  *mesh.Peer
 }
 
 func (m *member) Peers() []*mesh.Peer             { return m.peers }
@@ -50,6 +51,8 @@ func (m *member) Loss() float64                   { return m.loss }
 func (m *member) Pending() time.Duration { return 0 }
 
 func (m *member) Stalled() bool { return m.stalled }
+
+func (m *member) Outrun(p *mesh.Peer) bool { return p == m.outrun }
 
 func (m *member) Standing(p *mesh.Peer) frame.Standing {
 	return frame.Standing{Uplink: 1e6, Near: cmp.Or(m.near[p], trip)}

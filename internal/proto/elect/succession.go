@@ -52,10 +52,11 @@ func (e *Election) replacedLately(now mono.Time, key wire.Key) bool {
 
 func beats(cost, other time.Duration) bool { return float64(cost) < margin*float64(other) }
 
-// fit reports whether a neighbour could carry.
+// fit reports whether a neighbour could carry. The crew is sent every message again, so one that the stream has outrun
+// would never catch up in it.
 func (e *Election) fit(p *mesh.Peer) bool {
 	l := e.notices.links.At(p)
-	return p.Public && !p.Relayed && !p.Doubted && l.known && !l.declines
+	return p.Public && !p.Relayed && !p.Doubted && l.known && !l.declines && !e.Member.Outrun(p)
 }
 
 // candidate returns the best neighbour that could carry and is neither in taken nor in the roster, or nil.

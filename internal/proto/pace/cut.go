@@ -36,14 +36,14 @@ func (l *line) cutIfCongested(now mono.Time) (backlog float64, done bool) {
 	if l.knee == 0 && rate <= floor || !again && l.mayBeStall(rate, last.Sent) {
 		return 0, false
 	}
-	least, foreign := l.queued.least(), again && !l.cut.sure && l.surprised() && l.unmoved(run)
+	foreign := again && !l.cut.sure && l.surprised() && l.unmoved(run)
 	l.cut.byTrain = l.disproved(rate, last.Sent)
 	l.cut.sure = l.drops() || again && l.cut.sure || !again && now.Sub(l.cut.at) < forgetQueue
 	l.cut.at, l.cut.queue, l.cut.samples = now, run.least(), len(run)
 	l.changedAt, l.held, l.queued, l.proofs = now, false, l.queued[:0], proofs{}
 	switch {
 	case foreign:
-		l.foreign, l.estimate = l.foreign+least, l.cut.before
+		l.disown(now, l.cut.before)
 		return 0, false
 	case again: // the samples are from a pause and show too low a rate, so this cut takes a third at most
 		floor = max(floor, l.limit*l.delivered()/daring)
@@ -57,6 +57,12 @@ func (l *line) cutIfCongested(now mono.Time) (backlog float64, done bool) {
 	l.cut.by, l.estimate = run[0].Sent, estimate{limit: l.backoff() * rate, proven: knee, knee: knee}
 	backlog = rate*(last.Queue-now.Sub(last.Sent)).Seconds() + float64(l.bytes-last.after)
 	return min(max(backlog, 0), daring*rate*last.Queue.Seconds()), true
+}
+
+// disown takes back the cuts for a delay that sending less does not shorten. All stamps so far have that delay in them.
+func (l *line) disown(now mono.Time, before estimate) {
+	l.foreign, l.estimate, l.detour = true, before, detour{since: now}
+	l.queued, l.clearAt, l.changedAt = l.queued[:0], now, now
 }
 
 // mayBeStall reports whether a queue is too young to tell from a radio's stall: it formed while we sent well under the

@@ -37,8 +37,9 @@ type line struct {
 	trainAt mono.Time
 	// forming is true if the latest sample waited longer than any jitter, though it may be too soon to cut.
 	forming bool
-	// foreign is a delay that this sender does not cause. It is taken off all samples, until one is less.
-	foreign time.Duration
+	// foreign is set when the delay has proved to be none of this sender's making. The scheduler clears it.
+	foreign bool
+	detour  detour
 	proofs  proofs
 	// jitter is the node's, since one link alone has too few samples to show it.
 	jitter *jitter
@@ -133,8 +134,10 @@ func (l *line) echoed(now mono.Time, p *mesh.Peer, s link.Sample) (backlog float
 	if before == nil {
 		return 0, false
 	}
-	l.foreign = min(l.foreign, s.Queue)
-	s.Queue -= l.foreign
+	if l.detour.add(s, l) {
+		l.disown(now, l.detour.before)
+		return 0, true
+	}
 	// What was sent before a cut may have been dropped, and proves nothing.
 	rate := before.explain(l.cut.at, s.Queue+l.jitter.error())
 	if rate >= roomy && l.proven < roomy { // this proof would lift the allowance, so it must hold whatever the jitter hid
