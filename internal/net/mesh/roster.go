@@ -180,9 +180,18 @@ func (g *Group) dialSome(now mono.Time, v *visit, contacts []link.Contact, count
 		// Each roster gets one relayed dial. Contacts take turns at it, since the best may have left the channel.
 		turn := settled || i >= (r.rosters-relayAfter)%len(contacts)
 		if mayRelay && turn && c.ID != g.id && linked == nil && (!settled || r.try(now, c.ID, true)) {
-			g.dial(now, link.Contact{ID: c.ID, Addr: v.addr}, intent{purpose: link.Connect, rounds: helloRounds, relay: true})
+			g.dial(now, link.Contact{ID: c.ID, Addr: v.addr}, intent{purpose: link.Connect, rounds: helloRounds, relay: true, every: relayedPause(now.Sub(v.askedAt))})
 			mayRelay = false
 		}
 	}
 	return dialled
+}
+
+// relayedPause returns the time between the hellos of a relayed dial, or 0 for the usual one, if the roster took so long
+// to come. Only the next roster repeats the dial, so its hellos must keep the handshake alive for a whole round trip.
+func relayedPause(took time.Duration) time.Duration {
+	if took < openingLife/2 {
+		return 0
+	}
+	return min(took/3, openingLife/2)
 }
