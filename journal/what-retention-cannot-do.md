@@ -5,17 +5,7 @@ Models acting as testers found both at earlier releases. We looked for a fix to 
 
 ## The only other holder trims a confirmed message
 
-An author gets its one receipt from a member with a limit, and dies. The member trims the message before a keeper comes back, and the keeper reports it missing.
-
-From the author's death on, one disk has the message, and its owner has asked for it to be deleted by a certain age or size. No member that could take it is online before then. So either the limit breaks or the message goes, whatever the protocol is.
-
-| Option | Verdict |
-| --- | --- |
-| Trim only what a keeper has acknowledged | One phone that stays off fills every other disk, and keeps expired text for good |
-| Count no receipt from a member with a limit | The message is lost all the same, and only its label changes. A channel in which all have limits would confirm nothing, and refuse sends once the outboxes are full. |
-| Ask every known member before confirming on fewer than three receipts | Already so, for 10 s. It helps whenever a keeper is in reach. |
-
-While the author's disk lives and has no limit, it serves the message when it is back. The loss is reported, and an always-on member with no limit prevents it.
+It has [a file of its own](bug-limit-deletes-last-copy.md).
 
 ## Trimmed text in other places
 
