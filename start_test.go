@@ -44,6 +44,7 @@ func TestCopiedFolderOutlastsAPowerLossOnceItHasStarted(t *testing.T) {
 func TestStartOnAVolumeThatRefusesWritesReadsAndLaterSends(t *testing.T) {
 	t.Parallel()
 	d, before := stoppedFolder(t)
+	d.PowerLoss(nil) // which leaves the marks one commit old
 	for _, name := range d.Files() {
 		if path.Ext(name) == ".log" {
 			Check(Must(d.Open(name)).Append([]byte("torn"), nil))

@@ -5,6 +5,7 @@
 - **Cause.** A start syncs the log, and a sync asked for a descriptor that may write. Besides, a channel that any passing error had set aside was never tried again, and counted as no fault of the disk.
 - **Fix.** A sync makes do with a descriptor for reading. Cutting a torn write waits for the next write, as on a full disk. A channel that a start could not open, for a reason other than what its files hold,
   shows in the node's `DiskError`. It is tried again after 1 s, and then up to every 16 s.
+- **A miss.** The first fix left out the outbox's mark, which a start writes after a power loss (`read_only_start_after_power_loss.py`, by the same tester). That waits too.
 - **Tests.** `TestStartOnAVolumeThatRefusesWritesReadsAndLaterSends` and `TestChannelThatAFaultKeptShutOpensOnceThatHasPassed` fail without the fix. The case passes (real).
 - **Cost.** A bad sector in a file that a start reads now fails the health check, and is read again every 16 s, until the channel is mended or discarded.
 - **What is left.** If a crash has left a temporary file that cannot be deleted, the channel stays shut until the volume is writable.
