@@ -45,10 +45,12 @@ func SmallImage(name string, data []byte) Image {
 	return Image{name, whole, int64(len(whole))}
 }
 
-// WriteNote writes a small file in place, with no sync. After a power loss it may be older, damaged or gone.
-func WriteNote(fsys disk.FS, name string, data []byte) error {
+// WriteNote writes a small file in place. Unless it is synced, a power loss may leave it older, damaged or gone.
+func WriteNote(fsys disk.FS, name string, data []byte, synced bool) error {
 	file, err := fsys.Open(name)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) && synced {
+		return errors.Join(writeSynced(fsys, name, smallWriter(data)), fsys.SyncDir(path.Dir(name)))
+	} else if errors.Is(err, fs.ErrNotExist) {
 		file, err = fsys.Create(name)
 	}
 	if err != nil {
@@ -58,6 +60,9 @@ func WriteNote(fsys disk.FS, name string, data []byte) error {
 	_, err = file.WriteAt(whole, 0)
 	if err == nil && file.Size() > int64(len(whole)) {
 		err = file.Truncate(int64(len(whole)))
+	}
+	if err == nil && synced {
+		err = file.Sync()
 	}
 	return errors.Join(err, file.Close())
 }

@@ -1,0 +1,16 @@
+# After a power loss, lost messages were counted short or not at all (in part open)
+
+- **Found by** a model, by reading. The second form turned up when a model wrote the test for the first.
+- **How it showed.** Ten saved messages, a power loss, and then both files of the outbox gone: `OutboxLost` was 1. With only their entries zeroed it was 0, and no recovery began (both simulated).
+- **Cause.** `ID.sent` gives the count, and was not synced. And the outbox's mark is one commit old after a power loss, so damage to that commit's entries passed for a torn write.
+- **Fix.** A member with no neighbour syncs the note after the outbox, and before `Send` returns. A message that the note names and no file holds counts as lost, even if the outbox looks whole.
+- **Test.** `TestLostMessagesAreCountedAfterAPowerLoss`, which fails in both forms without the fix.
+- **Cost.** A commit that saves a message offline takes one more sync.
+- **Still open.** A member that has a link does not sync the note. If it loses power before the system writes that out, and damage then takes messages that had reached nobody, they are counted short.
+  The member may also take an earlier message for its last. `TestMessagesSavedOnADeadLinkAreCountedAfterAPowerLoss` is the expected failure.
+
+| Tried or thought through | Result |
+| --- | --- |
+| Sync the note for every send | Built, and it counts exactly. Every message then waits for three syncs in place of two. That moves all simulated timings, and in `TestWeakUplinksRelayLessAndDelayNobody` one phone then sent 400,630 bit/s, over its bound of 400,000. We did not trace that, and so could not land it. It is one line: pass true to `SaveLastSent`. |
+| Sync it beside the outbox | Not built. A crash could leave a note of a message that was never saved, which nothing tells from a loss. |
+| Publish at once, and only have `Send` wait for the note | Not built. It delays no reader, but splits "saved" into two states. |
