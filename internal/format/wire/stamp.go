@@ -63,5 +63,8 @@ func (s Stamp) sign(sum []byte) []byte {
 
 // SentBy reports whether m is from the folder with that key and mark.
 func (m *Message) SentBy(author Key, mark FolderMark) bool {
-	return FolderMark(m.Nonce[:]) == mark && m.Author == author && !m.Format1
+	return m.Mark() == mark && m.Author == author && !m.Format1
 }
+
+// Mark returns the folder mark that m was sent under.
+func (m *Message) Mark() FolderMark { return FolderMark(m.Nonce[:]) }

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,12 +32,18 @@ func openOld(t *testing.T, membership folder.Membership, fill func(*store.Store)
 	return h, h.Channel(oldSecret.Channel())
 }
 
+// namesMessage reports whether err refuses a key because of that message.
+func namesMessage(err error, id wire.ID) bool {
+	return errors.Is(err, engine.ErrKeyReused) && strings.Contains(err.Error(), id.String())
+}
+
 func TestFolderWithTheMarkOfFormat1DrawsItsOwnAndKeepsItsKeys(t *testing.T) {
 	var shared wire.FolderMark
 	stamped := wire.NewStamp(oldSecret.Channel(), oldKey, shared, "hello").Solo(shared, 0, nil, []byte("hello"))
 	h, c := openOld(t, folder.Membership{}, func(s *store.Store) error { return s.Append(stamped) })
-	if again := h.say(c, "hello"); again != stamped.ID {
-		t.Errorf("the key that only the stamp records gives %v, not %v", again, stamped.ID)
+	// Any device with the same key has made the same stamps.
+	if again, _, err := c.Send(h.now, "hello", []byte("hello")); !namesMessage(err, stamped.ID) {
+		t.Errorf("the key that only the stamp records gives %v, %v, and no error that names %v", again, err, stamped.ID)
 	}
 	if m := c.Unconfirmed(h.say(c, "new")); m.Chain() == stamped.Messages[0].Chain() {
 		t.Error("a new message goes on in the chain that all such folders share")
@@ -77,17 +84,19 @@ func TestFoldersOfFormat1ShareKeysOnlyWithTheirCopies(t *testing.T) {
 	for name, c := range map[string]struct {
 		settings folder.Settings
 		salt     uint64 // of the second log; the first has 1
-		copied   bool
+		want     string
 	}{
-		"two devices":               {salt: 2},
-		"a copy":                    {salt: 1, copied: true},
-		"a copy that trims":         {folder.Settings{RetainBytes: 1 << 20}, 2, true},
-		"a backup with another log": {folder.Settings{Membership: folder.Membership{Restored: true}}, 2, true},
+		"two devices":                         {salt: 2, want: "sent"},
+		"a copy":                              {salt: 1, want: "known"},
+		"a copy with a limit":                 {folder.Settings{RetainBytes: 1 << 20}, 1, "known"},
+		"a device or a copy that trims":       {folder.Settings{RetainBytes: 1 << 20}, 2, "refused"},
+		"either's backup, with another start": {folder.Settings{Membership: folder.Membership{Restored: true}}, 2, "refused"},
 	} {
 		h, first := oldFolder(t, folder.Settings{}, 1, history)
 		sent := first.Unconfirmed(h.say(first, "ok")).Alone()
 		h, second := oldFolder(t, c.settings, c.salt, history, sent)
-		if id, _, err := second.Send(h.now, "ok", []byte("ok")); err != nil || (id == sent.ID) != c.copied {
+		id, _, err := second.Send(h.now, "ok", []byte("ok"))
+		if got := map[string]bool{"sent": err == nil && id != sent.ID, "known": id == sent.ID, "refused": namesMessage(err, sent.ID)}; !got[c.want] {
 			t.Errorf("%s: the key gave %v, and gives %v, %v", name, sent.ID, id, err)
 		}
 	}

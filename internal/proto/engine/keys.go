@@ -1,0 +1,81 @@
+package engine
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// An idempotency key is used, unused, or in doubt. To take a new message for a retry loses it, and to take a retry for a
+// new message posts it twice. So an earlier ID is returned only on proof, and in doubt the send is refused.
+
+// clockSlack is by how much another device's clock may be ahead, and its message still count as written just now.
+const clockSlack = time.Minute
+
+// keying is what a member holds in memory for that.
+type keying struct {
+	// openedAt is when the channel was opened, in Unix milliseconds.
+	openedAt int64
+}
+
+func (c *Channel) openKeying() { c.openedAt = c.node.config.Wall().UnixMilli() }
+
+func (c *Channel) stamp(key string) wire.Stamp {
+	return wire.NewStamp(c.ID(), c.node.key, c.settings.JoinedWith(), key)
+}
+
+// recall returns the message that was sent under a key. If the folder has lost the key, the message's stamp tells.
+func (c *Channel) recall(key string, payload []byte) (wire.ID, bool, error) {
+	id, found, err := c.store.Recall(key, payload)
+	if found || err != nil || key == "" {
+		return id, found, err
+	}
+	stamp := c.stamp(key)
+	strays, err := c.store.Strays(stamp.Nonce(c.settings.Mark))
+	for _, id := range strays {
+		b := c.store.Get(id)
+		if b == nil && c.store.ReadFault() != nil {
+			return wire.ID{}, false, fmt.Errorf("message %v may have this key: %w", id, c.store.ReadFault())
+		} else if b == nil || !c.store.Durable(id) {
+			return wire.ID{}, false, fmt.Errorf("%w: message %v may have this key, and is on its way to the disk", ErrBusy, id)
+		}
+		m := &b.Messages[0]
+		switch same, whose := bytes.Equal(m.Payload, payload), c.settings.Judge(m, stamp); {
+		case whose == folder.Own && same:
+			return id, true, nil
+		case whose == folder.Own:
+			return wire.ID{}, false, fmt.Errorf("%w, in message %v", ErrKeyReused, id)
+		case whose == folder.Doubtful && same: // unless a later one brings proof
+			err = doubtError{id}
+		}
+	}
+	return wire.ID{}, false, err
+}
+
+// doubtError is the ErrKeyReused of a send that may be a retry of a message, or may only be like another device's.
+type doubtError struct{ id wire.ID }
+
+func (e doubtError) Error() string {
+	return fmt.Sprintf("message %v has the same author and payload, and this folder cannot tell whether it has sent that under this "+
+		"idempotency key: if this is no retry, use another key", e.id)
+}
+
+func (doubtError) Unwrap() error { return ErrKeyReused }
+
+// noteTwins is called for each bundle that arrives. A folder is put back only between two runs, so what its key has
+// written elsewhere during this one is not from a life that it has forgotten.
+func (c *Channel) noteTwins(b *wire.Bundle) {
+	for i := range b.Messages {
+		m := &b.Messages[i]
+		if m.Date <= uint64(c.openedAt) || !c.hasReturned(m) || slices.Contains(c.settings.Twins, m.Mark()) {
+			continue
+		}
+		if m.Date <= uint64(c.node.config.Wall().Add(clockSlack).UnixMilli()) {
+			c.amend(func(s *Settings) { s.AddTwin(m.Mark()) })
+		}
+	}
+}
