@@ -8,6 +8,7 @@ import (
 
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store"
 )
 
 // An idempotency key is used, unused, or in doubt. To take a new message for a retry loses it, and to take a retry for a
@@ -20,6 +21,8 @@ const clockSlack = time.Minute
 type keying struct {
 	// openedAt is when the channel was opened, in Unix milliseconds.
 	openedAt int64
+	// kept holds the keys from before the folder last left, once they are read.
+	kept store.KeptKeys
 }
 
 func (c *Channel) openKeying() { c.openedAt = c.node.config.Wall().UnixMilli() }
@@ -28,12 +31,31 @@ func (c *Channel) stamp(key string) wire.Stamp {
 	return wire.NewStamp(c.ID(), c.node.key, c.settings.JoinedWith(), key)
 }
 
-// recall returns the message that was sent under a key. If the folder has lost the key, the message's stamp tells.
+// recall returns the message that was sent under a key.
 func (c *Channel) recall(key string, payload []byte) (wire.ID, bool, error) {
 	id, found, err := c.store.Recall(key, payload)
 	if found || err != nil || key == "" {
 		return id, found, err
 	}
+	if id, found, err = c.recallKept(key, payload); err != nil || found && c.store.Durable(id) {
+		return id, found, err
+	} else if found { // while a recovery may yet bring the message, its ID would be unknown to every other call
+		return id, true, c.checkLosses()
+	}
+	return c.recallStamped(key, payload)
+}
+
+func (c *Channel) recallKept(key string, payload []byte) (id wire.ID, found bool, err error) {
+	if c.settings.KeptKeys && c.kept == nil {
+		if c.kept, err = folder.LoadKeptKeys(c.node.config.FS, c.id); err != nil {
+			return wire.ID{}, false, fmt.Errorf("this key may be from before the channel was left: %w", err)
+		}
+	}
+	return c.kept.Recall(key, payload)
+}
+
+// recallStamped finds the message of a key that the folder has lost, if that is in the log.
+func (c *Channel) recallStamped(key string, payload []byte) (wire.ID, bool, error) {
 	stamp := c.stamp(key)
 	strays, err := c.store.Strays(stamp.Nonce(c.settings.Mark))
 	for _, id := range strays {

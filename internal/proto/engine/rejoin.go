@@ -20,8 +20,8 @@ const (
 )
 
 // former returns what the folder keeps when it leaves.
-func (c *Channel) former() folder.Former {
-	former := c.settings.Former()
+func (c *Channel) former() (former folder.Former, err error) {
+	former = c.settings.Former()
 	heads, unconfirmed := c.spreadHeads()
 	former.KnowsLast = c.Recovering() == "" || c.settings.Recovery.KnowsLast
 	former.Dropped = unconfirmed || former.Dropped && c.Recovering() != ""
@@ -37,7 +37,8 @@ func (c *Channel) former() folder.Former {
 	former.Awaited = slices.DeleteFunc(highest(maxFormerHeads, heads, former.Awaited, former.Expired), func(id wire.ID) bool {
 		return c.store.GivenUp(id) && !c.store.Has(id)
 	})
-	return former
+	former.Keys, err = c.store.KeepKeys()
+	return former, err
 }
 
 // leavesLastCopy reports whether a departure ends because no member stays. One that declines the log may hold its heads.
