@@ -84,10 +84,13 @@ func unjoin(fsys disk.FS, id wire.ChannelID, cause error) error {
 // Join stores a channel's settings, durably, and opens it. Aside says that the folder has files of the channel which
 // could not be opened before.
 func Join(fsys disk.FS, settings Settings, aside bool, options store.Options) (Files, error) {
-	settings.StampSalt, settings.Author = options.Salt, options.Author.String()
+	settings.Author = options.Author.String()
 	err := FinishLeaving(fsys, settings.Secret.Channel())
 	if err == nil {
-		err = settings.resume(fsys, settings.Secret.Channel())
+		err = settings.joinFirst(fsys, options)
+	}
+	if err == nil {
+		err = settings.resume(fsys, settings.Secret.Channel(), options.Wall())
 	}
 	if err == nil && aside {
 		settings, err = reclaim(fsys, settings, options)

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -99,4 +100,90 @@ func TestRetryOfAMessageThatWasDiscardedUnsentIsSent(t *testing.T) {
 	s.heal()
 	ann.comeBack()
 	bob.hears(time.Minute, ann.sendWhenFree(3*searchTime, "key", "pay 5"))
+}
+
+// beforeJoin starts a person in another channel, and returns a backup and a plain copy of that folder.
+func (p *person) beforeJoin() (backup, plain copyOfPhone) {
+	p.invite.Secret = wire.Secret{2}
+	p.restart()
+	p.story.wait(time.Second)
+	backup, plain = p.archive(), p.backUp()
+	p.invite.Secret = storySecret
+	return backup, plain
+}
+
+func TestCopyFromBeforeAJoinPostsNoRetryTwice(t *testing.T) {
+	t.Parallel()
+	for _, way := range []string{"backup", "backup that has joined before", "plain copy"} {
+		t.Run(way, func(t *testing.T) {
+			s := newStory(t, setting{})
+			bob, ann := s.join(), s.newcomer()
+			backup, plain := ann.beforeJoin()
+			if ann.invite.Invited = true; way == "backup that has joined before" {
+				ann.restore(backup)
+			} else {
+				ann.restart()
+			}
+			first := ann.sendWhenFree(recoveryWait, "key", "pay 5")
+			bob.hears(time.Minute, first)
+			s.wait(time.Minute)
+			if way == "plain copy" { // it could be a second device
+				ann.restore(plain)
+				ann.hears(time.Minute, first)
+				ann.doubts("key", "pay 5", first)
+				return
+			}
+			bob.kill()
+			ann.restore(backup)
+			s.throughout(5*time.Minute, "Send is refused until she has caught up", ann.isBusy)
+			bob.restart()
+			s.expect(ann.sendWhenFree(2*time.Minute, "key", "pay 5") == first, "the retry gives the first message")
+			_, err := ann.send("key", "pay 6")
+			s.expect(errors.Is(err, engine.ErrKeyReused), "another payload is refused: %v", err)
+		})
+	}
+}
+
+func TestDevicesMadeFromOneFolderLoseNoSendThatIsAlike(t *testing.T) {
+	t.Parallel()
+	for _, way := range []string{"backup", "plain copy"} {
+		s := newStory(t, setting{})
+		bob, laptop, phone := s.join(), s.newcomer(), s.newcomer()
+		backup, image := laptop.beforeJoin()
+		if phone.keySeed = laptop.keySeed; way == "backup" {
+			image = backup
+		}
+		phone.restore(image)
+		s.wait(time.Second)
+		phone.kill()
+		laptop.restart()
+		first, other := laptop.sendWhenFree(0, "1", "ok"), laptop.sendWhenFree(0, "2", "from the laptop")
+		bob.hears(time.Minute, other)
+		s.wait(2 * time.Minute)
+		phone.restart()
+		phone.hears(time.Minute, first, other)
+		phone.doubts("1", "ok", first)
+		bob.hears(time.Minute, phone.sendWhenFree(0, "2", "from the phone"))
+		phone.hears(time.Minute, laptop.say("written while the phone runs"))
+		s.expect(phone.sendWhenFree(0, "1", "ok") != first, "%s: the same key and text make a message of its own", way)
+	}
+}
+
+func TestKeysOutlastDamageToWhatALeaverKeeps(t *testing.T) {
+	t.Parallel()
+	for _, files := range []string{".former", ".former*"} {
+		s := newStory(t, setting{})
+		ann, _ := s.pair()
+		first := ann.sendWhenFree(0, "key", "pay 5")
+		s.allArrive(time.Minute)
+		ann.quit()
+		for _, name := range ann.disk.Files() {
+			if hit, _ := path.Match("channels/*"+files, name); hit {
+				file, err := ann.disk.Create(name)
+				s.expect(errors.Join(err, file.Append(make([]byte, 600), nil), file.Close()) == nil, "%s is zeroed", name)
+			}
+		}
+		ann.comeBack()
+		s.expect(ann.sendWhenFree(recoveryWait, "key", "pay 5") == first, "without %s the retry gives the first message", files)
+	}
 }

@@ -19,16 +19,16 @@ const clockSlack = time.Minute
 
 // keying is what a member holds in memory for that.
 type keying struct {
-	// openedAt is when the channel was opened, in Unix milliseconds.
-	openedAt int64
+	// mindfulSince is the node's, as the channel was opened.
+	mindfulSince int64
 	// kept holds the keys from before the folder last left, once they are read.
 	kept store.KeptKeys
 }
 
-func (c *Channel) openKeying() { c.openedAt = c.node.config.Wall().UnixMilli() }
+func (c *Channel) openKeying() { c.mindfulSince = c.node.mindfulSince }
 
 func (c *Channel) stamp(key string) wire.Stamp {
-	return wire.NewStamp(c.ID(), c.node.key, c.settings.JoinedWith(), key)
+	return wire.NewStamp(c.ID(), c.node.key, c.settings.StampMark(), key)
 }
 
 // recall returns the message that was sent under a key.
@@ -56,6 +56,9 @@ func (c *Channel) recallKept(key string, payload []byte) (id wire.ID, found bool
 
 // recallStamped finds the message of a key that the folder has lost, if that is in the log.
 func (c *Channel) recallStamped(key string, payload []byte) (wire.ID, bool, error) {
+	if s := &c.settings; s.HeirUntil != 0 && s.HeirUnder == 0 && !s.Joining && c.Recovering() == "" {
+		c.amend(func(s *Settings) { s.HeirUnder = c.store.Top() + 1 }) // a device that goes on may date its burst earlier
+	}
 	stamp := c.stamp(key)
 	strays, err := c.store.Strays(stamp.Nonce(c.settings.Mark))
 	for _, id := range strays {
@@ -93,7 +96,7 @@ func (doubtError) Unwrap() error { return ErrKeyReused }
 func (c *Channel) noteTwins(b *wire.Bundle) {
 	for i := range b.Messages {
 		m := &b.Messages[i]
-		if m.Date <= uint64(c.openedAt) || !c.hasReturned(m) || slices.Contains(c.settings.Twins, m.Mark()) {
+		if m.Date <= uint64(c.mindfulSince) || !c.hasReturned(m) || slices.Contains(c.settings.Twins, m.Mark()) {
 			continue
 		}
 		if m.Date <= uint64(c.node.config.Wall().Add(clockSlack).UnixMilli()) {

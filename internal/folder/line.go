@@ -1,0 +1,124 @@
+package folder
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/store/disk"
+)
+
+// A folder and all its copies are one line. A copy from before a join lacks the identity that was drawn at that join,
+// so only the line tells it which messages may be its own.
+
+const lineFile = "line"
+
+// CauseUnknownJoin is the cause of the recovery with which a restored folder joins a channel that its backup was not in.
+const CauseUnknownJoin = "the folder was restored, and may have been in this channel since its backup"
+
+// line is what a folder stores about that.
+type line struct {
+	// Secret is zero if the folder has no line.
+	Secret uint64 `json:"secret"`
+	// Restored is true in a backup, until a node opens it. RestoredAt is when one last did, in Unix milliseconds.
+	Restored   bool  `json:"restored,omitempty"`
+	RestoredAt int64 `json:"restored_at,omitempty"`
+}
+
+// RenewLine is called at each start. It begins a line if the folder has none, and dates a restore. It may sync.
+func RenewLine(fsys disk.FS, secret uint64, now time.Time) error {
+	l, err := readLine(fsys, store.ReadFile)
+	if err != nil || l.Secret != 0 && !l.Restored {
+		return err
+	}
+	data, err := json.Marshal(line{Secret: cmp.Or(l.Secret, secret), RestoredAt: l.restoredAt(now)})
+	if err != nil {
+		return err
+	}
+	return store.WriteFile(fsys, lineFile, data)
+}
+
+func (l line) restoredAt(now time.Time) int64 {
+	if l.Restored {
+		return now.UnixMilli()
+	}
+	return l.RestoredAt
+}
+
+// readLine returns the zero line if the file is absent or destroyed.
+func readLine(fsys disk.FS, read fileReader) (l line, err error) {
+	data, err := read(fsys, lineFile)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, store.ErrDamaged) {
+		return line{}, nil
+	} else if err == nil {
+		err = json.Unmarshal(data, &l)
+	}
+	return l, err
+}
+
+// addLine copies the line, and marks it so that a node which opens the copy knows it for one.
+func (c *Copy) addLine() error {
+	l, err := readLine(c.fs, store.PeekFile)
+	if err != nil || l.Secret == 0 {
+		return err
+	}
+	l.Restored = true
+	data, err := json.Marshal(l)
+	c.images = append(c.images, store.SmallImage(lineFile, data))
+	return err
+}
+
+// Kinship ties a membership to its line.
+type Kinship struct {
+	// Line is the same wherever that line joins this channel. It is zero if the folder had no line at the join.
+	Line uint64 `json:"line,omitempty"`
+	// A restored folder is heir to what its line has sent before HeirUntil, the date of the restore. Once it has caught up,
+	// HeirUnder is above all those messages.
+	HeirUntil int64  `json:"heir_until,omitempty"`
+	HeirUnder uint64 `json:"heir_under,omitempty"`
+}
+
+// joinFirst gives its identity to a folder that does not remember having been in the channel. If it was restored, it
+// catches up before it sends.
+func (s *Settings) joinFirst(fsys disk.FS, options store.Options) error {
+	l, err := readLine(fsys, store.PeekFile)
+	if s.StampSalt = options.Salt; err != nil || l.Secret == 0 {
+		return err
+	}
+	channel := s.Secret.Channel()
+	s.Kinship = Kinship{Line: derive(l.Secret, channel[:]), HeirUntil: l.restoredAt(options.Wall())}
+	s.StampSalt = s.saltOfKin(s.Mark)
+	if s.HeirUntil != 0 && s.Invited {
+		s.Recovery = Recovery{Cause: CauseUnknownJoin, KnowsLast: true}
+	}
+	return nil
+}
+
+// saltOfKin returns the salt of the folder of this line that joined with a mark.
+func (k *Kinship) saltOfKin(mark wire.FolderMark) uint64 { return derive(k.Line, mark[:]) }
+
+// inherits reports whether m, if it is of this line, was sent before this folder was restored.
+func (k *Kinship) inherits(m *wire.Message) bool {
+	return m.Date != 0 && int64(m.Date) <= k.HeirUntil && (k.HeirUnder == 0 || m.ID.Height < k.HeirUnder)
+}
+
+// StampMark returns the mark that stamps are made from. The whole line has one, and so finds its messages by their nonces.
+func (m *Membership) StampMark() wire.FolderMark {
+	if m.Line == 0 {
+		return m.JoinedWith()
+	}
+	return wire.FolderMark(binary.BigEndian.AppendUint64(nil, m.Line))
+}
+
+// derive never returns zero.
+func derive(secret uint64, from []byte) uint64 {
+	sum := sha256.Sum256(slices.Concat(binary.BigEndian.AppendUint64([]byte("skein line "), secret), from))
+	return max(1, binary.BigEndian.Uint64(sum[:]))
+}
