@@ -148,12 +148,25 @@ func (c *Channel) forgoGone() {
 		}
 	}
 	for _, id := range c.missing() {
-		if (id.Height < c.settings.GoneUnder || slices.Contains(c.settings.Expired, id)) && c.formerHead(id) && !c.graph.Awaits(id) {
+		if !c.formerHead(id) || c.graph.Awaits(id) {
+			continue
+		}
+		if id.Height < c.settings.GoneUnder || slices.Contains(c.settings.Expired, id) || c.history.Bygone(id) && c.nobodyIsAway() {
 			c.forgo(id)
 			c.history.Withdraw(id)
 			c.drainHistory()
 		}
 	}
+}
+
+// nobodyIsAway reports whether every member that this one or its neighbours know is linked. A head that is missing then
+// has no holder. That a neighbour has never had it is no reason to wait, since a head that is dropped is never cited.
+func (c *Channel) nobodyIsAway() bool {
+	compared := true
+	for _, p := range c.peers() {
+		compared = c.roll.Compare(c.now(), p) && compared
+	}
+	return compared && !c.unreached()
 }
 
 func (c *Channel) forgo(id wire.ID) {
