@@ -8,7 +8,6 @@ import (
 
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/store"
 )
 
 // An idempotency key is used, unused, or in doubt. To take a new message for a retry loses it, and to take a retry for a
@@ -16,16 +15,6 @@ import (
 
 // clockSlack is by how much another device's clock may be ahead, and its message still count as written just now.
 const clockSlack = time.Minute
-
-// keying is what a member holds in memory for that.
-type keying struct {
-	// mindfulSince is the node's, as the channel was opened.
-	mindfulSince int64
-	// kept holds the keys from before the folder last left, once they are read.
-	kept store.KeptKeys
-}
-
-func (c *Channel) openKeying() { c.mindfulSince = c.node.mindfulSince }
 
 func (c *Channel) stamp(key string) wire.Stamp {
 	return wire.NewStamp(c.ID(), c.node.key, c.settings.StampMark(), key)
@@ -96,7 +85,7 @@ func (doubtError) Unwrap() error { return ErrKeyReused }
 func (c *Channel) noteTwins(b *wire.Bundle) {
 	for i := range b.Messages {
 		m := &b.Messages[i]
-		if m.Date <= uint64(c.mindfulSince) || !c.hasReturned(m) || slices.Contains(c.settings.Twins, m.Mark()) {
+		if m.Date <= uint64(c.node.mindfulSince) || !c.hasReturned(m) || slices.Contains(c.settings.Twins, m.Mark()) {
 			continue
 		}
 		if m.Date <= uint64(c.node.config.Wall().Add(clockSlack).UnixMilli()) {
