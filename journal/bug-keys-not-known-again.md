@@ -1,8 +1,13 @@
-# Two kinds of key are not known again, so a retry posts twice (open)
+# A key came back only with its message, so a retry after joining again posted twice
 
-**Found by** a model acting as tester, on real nodes. The causes are from reading, and no fix was tried, for lack of time.
-
-| How it shows | Case in `cases/bugs` | Likely cause |
-| --- | --- | --- |
-| A folder is put back to a copy from before a send under cbd3bc4. That key stays unknown after `Sync`. | `upgrade_copy_forgets_first_keys.py` | A key comes back by its message's stamp, and that release wrote none |
-| A member leaves and joins again from now. Its earlier keys are unknown. | `from_now_rejoin_forgets_keys.py` | Keys come back only from messages in the log, and such a start fetches none |
+- **Found by** models acting as testers, on real nodes.
+- **How it showed.** A member left, joined again from now, and retried: every other member had the text twice. So it was if the [only holder was away](bug-rejoin-beside-a-leaver.md) for the whole search.
+- **Cause.** Leaving deleted the keys. A stamp gives one back only once its message is in the log, and in both cases that never happened.
+- **Fix.** Leaving keeps the keys of the last 10,000 confirmed messages, which is as many as outlast retention, in the file that it keeps anyway. Later departures add to them.
+  A row has the message's ID and two hashes under the idempotency key, so that nobody who lacks that key can test a guess at a deleted text.
+  Keys of unconfirmed messages are not kept: nobody may have those, and their retry must be sent.
+- **The same mistake elsewhere.** `Leave` forgot the key of `CreateOnce`, so after a `Join` its retry made a second channel. A hash of it is kept too. A channel that the key has created meanwhile goes first.
+- **Tests.** `TestKeysOutlastLeavingAlthoughTheirMessagesDoNotComeBack` and `TestKeyOfAChannelOutlastsLeavingAndJoiningIt` fail without it. `TestRetryOfAMessageThatWasDiscardedUnsentIsSent` and `TestKeptKeysAreThoseOfTheLastConfirmedMessages` guard it.
+  Cases `from_now_rejoin_forgets_keys`, `rejoin_misses_absent_leaver`.
+- **Cost.** 320 bytes of disk for each key, so up to 3.2 MB for a channel that was left, outside the disk budget. Leaving reads the newest key tables, and sets the channel aside if it cannot.
+- **Left.** After a join from now, a key is unknown if its message was unconfirmed at a `Discard`, or if the folder knew it only by its stamp.

@@ -6,4 +6,5 @@
 - **Fix.** The last leaver waits for its heads like any other. It only stops waiting by itself once a search has found no holder.
 - **Tests.** `TestLastLeaverThatJoinsAgainWaitsForAnotherThatStillHasTheLog` fails without it. `TestLastLeaverThatJoinsAgainWritesOnceANewcomerHasShownThatTheHistoryIsGone` guards the end. Case `rejoin_beside_leaver`.
 - **Cost.** It refuses sends for about 30 s after it has a neighbour, and until `GiveUp` if it stays alone.
-- **Left.** If that other leaver is out of reach for the whole search, while a third member is linked, the wait ends without it, and a retry posts twice (case `rejoin_misses_absent_leaver`).
+- **Later.** If that other leaver was out of reach for the whole search, while a third member was linked, the wait ended without it, and a retry posted twice (case `rejoin_misses_absent_leaver`). Leaving now [keeps the keys](bug-keys-not-known-again.md).
+- **Left.** A new message may then precede the history that this leaver brings back. Nobody can tell such a leaver from one that has deleted its copy.
