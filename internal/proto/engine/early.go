@@ -28,7 +28,7 @@ type earlySends struct {
 
 // compareEarly notes what a bundle that has arrived shows of the early messages.
 func (c *Channel) compareEarly(b *wire.Bundle) {
-	c.noteTwins(b)
+	c.noteNamesakes(b)
 	if len(c.early) == 0 {
 		return
 	}

@@ -31,7 +31,10 @@ func (c *Channel) recall(key string, payload []byte) (wire.ID, bool, error) {
 	} else if found { // while a recovery may yet bring the message, its ID would be unknown to every other call
 		return id, true, c.checkLosses()
 	}
-	return c.recallStamped(key, payload)
+	if id, found, err = c.recallStamped(key, payload); found || err != nil {
+		return id, found, err
+	}
+	return wire.ID{}, false, c.checkUnstamped(key, payload)
 }
 
 func (c *Channel) recallKept(key string, payload []byte) (id wire.ID, found bool, err error) {
@@ -80,16 +83,21 @@ func (e doubtError) Error() string {
 
 func (doubtError) Unwrap() error { return ErrKeyReused }
 
-// noteTwins is called for each bundle that arrives. A folder is put back only between two runs, so what its key has
-// written elsewhere during this one is not from a life that it has forgotten.
-func (c *Channel) noteTwins(b *wire.Bundle) {
+// noteNamesakes is called for each bundle that arrives, and looks for messages that this node's key has sent elsewhere.
+func (c *Channel) noteNamesakes(b *wire.Bundle) {
 	for i := range b.Messages {
-		m := &b.Messages[i]
-		if m.Date <= uint64(c.node.mindfulSince) || !c.hasReturned(m) || slices.Contains(c.settings.Twins, m.Mark()) {
-			continue
+		if m := &b.Messages[i]; c.hasReturned(m) {
+			c.noteTwin(m)
+			c.noteUnstamped(m)
 		}
-		if m.Date <= uint64(c.node.config.Wall().Add(clockSlack).UnixMilli()) {
-			c.amend(func(s *Settings) { s.AddTwin(m.Mark()) })
-		}
+	}
+}
+
+// noteTwin goes by this: a folder is put back only between two runs, so what was written during this one is not from a
+// life that it has forgotten.
+func (c *Channel) noteTwin(m *wire.Message) {
+	date := int64(m.Date)
+	if date > max(0, c.node.mindfulSince) && date <= c.node.config.Wall().Add(clockSlack).UnixMilli() && !slices.Contains(c.settings.Twins, m.Mark()) {
+		c.amend(func(s *Settings) { s.AddTwin(m.Mark()) })
 	}
 }
