@@ -2,6 +2,8 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -26,13 +28,14 @@ func (c *Channel) recall(key string, payload []byte) (wire.ID, bool, error) {
 	if found || err != nil || key == "" {
 		return id, found, err
 	}
-	if id, found, err = c.recallKept(key, payload); err != nil || found && c.store.Durable(id) {
-		return id, found, err
-	} else if found { // while a recovery may yet bring the message, its ID would be unknown to every other call
-		return id, true, c.checkLosses()
+	id, found, doubt := c.recallStamped(key, payload)
+	if _, unsure := errors.AsType[doubtError](doubt); found || doubt != nil && !unsure {
+		return id, found, doubt
 	}
-	if id, found, err = c.recallStamped(key, payload); found || err != nil {
-		return id, found, err
+	if id, found, err = c.recallKept(key, payload); found {
+		return id, true, c.checkLosses() // while a recovery may yet bring the message, no other call would know its ID
+	} else if err = cmp.Or(err, doubt); err != nil {
+		return wire.ID{}, false, err
 	}
 	return wire.ID{}, false, c.checkUnstamped(key, payload)
 }

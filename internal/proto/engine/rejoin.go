@@ -29,6 +29,8 @@ func (c *Channel) former() (former folder.Former, err error) {
 		former.GoneUnder = max(former.GoneUnder, c.store.Top()+1)
 		// A member that is leaving too may yet have the others, so they are searched for. What has expired is not cited.
 		heads = slices.DeleteFunc(heads, func(id wire.ID) bool { return c.store.Lookup(id) == store.Forgotten })
+	} else if c.Recovering() == "" { // heights have begun again since, and these are not gone
+		former.GoneUnder = 0
 	}
 	former.Follows = highest(maxFollows, heads, c.follows())
 	former.Expired = slices.DeleteFunc(slices.Clone(former.Follows), func(id wire.ID) bool {
@@ -142,6 +144,9 @@ func (c *Channel) forgoes(w store.Waiver) bool {
 // forgoGone stops the wait for former heads that may be gone everywhere: they had expired here, or no member stayed to
 // take them. One that is missing is dropped. One that has expired at a neighbour too is cited, as if this member had stayed.
 func (c *Channel) forgoGone() {
+	if c.Recovering() == folder.CauseRejoin {
+		c.compareRolls()
+	}
 	for _, id := range c.settings.Expired {
 		if c.history.Recalled(id) && slices.Contains(c.settings.Recovery.Awaited, id) {
 			c.stopAwaiting(id)
@@ -151,7 +156,7 @@ func (c *Channel) forgoGone() {
 		if !c.formerHead(id) || c.graph.Awaits(id) {
 			continue
 		}
-		if id.Height < c.settings.GoneUnder || slices.Contains(c.settings.Expired, id) || c.history.Bygone(id) && c.nobodyIsAway() {
+		if id.Height < c.settings.GoneUnder || slices.Contains(c.settings.Expired, id) || c.history.Bygone(id) {
 			c.forgo(id)
 			c.history.Withdraw(id)
 			c.drainHistory()
@@ -159,19 +164,28 @@ func (c *Channel) forgoGone() {
 	}
 }
 
-// nobodyIsAway reports whether every member that this one or its neighbours know is linked. A head that is missing then
-// has no holder. That a neighbour has never had it is no reason to wait, since a head that is dropped is never cited.
-func (c *Channel) nobodyIsAway() bool {
-	compared := true
-	for _, p := range c.peers() {
-		compared = c.roll.Compare(c.now(), p) && compared
-	}
-	return compared && !c.unreached()
-}
-
+// forgo drops a former head. A member that is away may hold it, so if there is one this member waits for all, as a backup does.
 func (c *Channel) forgo(id wire.ID) {
 	c.keepFollowing(func(other wire.ID) bool { return other != id })
 	c.stopAwaiting(id)
+	if !c.compareRolls() || c.roll.Unreached() || c.roll.IsCrowd() {
+		c.setKnowsLast(false)
+	}
+}
+
+// compareRolls asks the neighbours who else is in the channel, and reports whether all have answered.
+func (c *Channel) compareRolls() bool {
+	all := true
+	for _, p := range c.peers() {
+		all = c.roll.Compare(c.now(), p) && all
+	}
+	return all
+}
+
+func (c *Channel) setKnowsLast(knows bool) {
+	if c.Recovering() != "" {
+		c.amend(func(s *Settings) { s.Recovery.KnowsLast = knows })
+	}
 }
 
 func (c *Channel) stopAwaiting(id wire.ID) {
