@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -33,12 +34,16 @@ type line struct {
 }
 
 // RenewLine is called at each start. It begins a line if the folder has none, and dates a restore. It may sync.
-func RenewLine(fsys disk.FS, secret uint64, now time.Time) error {
+// It takes a copy of the node's generator, so that a seed's run does not depend on the file, and stores only a hash of
+// what that draws, since the node will draw the same.
+func RenewLine(fsys disk.FS, random rand.ChaCha8, now time.Time) error {
 	l, err := readLine(fsys, store.ReadFile)
 	if err != nil || l.Secret != 0 && !l.Restored {
 		return err
 	}
-	data, err := json.Marshal(line{Secret: cmp.Or(l.Secret, secret), RestoredAt: l.restoredAt(now)})
+	var drawn [64]byte
+	_, _ = random.Read(drawn[:]) // a generator never fails
+	data, err := json.Marshal(line{Secret: cmp.Or(l.Secret, derive(0, drawn[:])), RestoredAt: l.restoredAt(now)})
 	if err != nil {
 		return err
 	}
