@@ -50,9 +50,9 @@ func (n *Node) Advertise(addr netip.AddrPort) {
 }
 
 // portFor returns the port to announce to a remote, or 0 for the one that its packets come from. The advertised port
-// belongs to the advertised host. A remote on the near side of that router sees another host, where the port leads nowhere.
+// belongs to the advertised host. A remote on the near side of that router, or of another family, sees another host, where the port leads nowhere.
 func (a *address) portFor(remote netip.AddrPort) uint16 {
-	if scope(remote.Addr()) < scope(a.advertised.Addr()) {
+	if scope(remote.Addr()) < scope(a.advertised.Addr()) || remote.Addr().Is4() != a.advertised.Addr().Is4() {
 		return 0
 	}
 	return a.advertised.Port()
