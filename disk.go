@@ -47,6 +47,7 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 		}
 		n.idle <- files
 	}()
+	joins := n.asideJoins.Load()
 	snapshot, err := n.snapshot(ctx, files)
 	if err != nil {
 		return fmt.Errorf("back up: %w", err)
@@ -60,6 +61,9 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 		case <-n.done:
 			return ErrClosed
 		default:
+		}
+		if n.asideJoins.Load() != joins {
+			return errors.New("a channel that was set aside was joined again meanwhile, which may have changed its files: try again")
 		}
 		if err := archive.WriteHeader(&tar.Header{Name: name, Size: size, Mode: 0o600, ModTime: began}); err != nil {
 			return err

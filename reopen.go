@@ -60,6 +60,13 @@ func (n *Node) reopen(id wire.ChannelID) {
 	})
 }
 
+// noteJoin counts a join of a channel that is set aside, which fails a running backup. The mutex must be held.
+func (n *Node) noteJoin(id wire.ChannelID) {
+	if slices.ContainsFunc(n.engine.SetAside(), func(a engine.Aside) bool { return a.Channel == id }) {
+		n.asideJoins.Add(1)
+	}
+}
+
 // resume takes up a channel that was opened from its files.
 func (n *Node) resume(inner *engine.Channel) {
 	if !inner.Settings().Departing {
