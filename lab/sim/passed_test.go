@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+)
+
+// No head of the holder's leads to the questions, since Bob has what follows each.
+func TestAllThatWasGivenUpComesFromAHolderThatReturnsMuchLater(t *testing.T) {
+	t.Parallel()
+	for seed := range int64(4) {
+		s := newStory(t, setting{seed: seed})
+		people := s.gather(4)
+		alice, bob, holder, bystander := people[0], people[1], people[2], people[3]
+		var questions []wire.ID
+		for range 12 {
+			s.blackhole(bob, bystander)
+			questions = append(questions, alice.say(strings.Repeat("?", 5000)))
+			s.wait(time.Second)
+			holder.hears(time.Minute, alice.say("a follow-up"))
+			s.wait(time.Second)
+		}
+		s.within(time.Minute, "Bob has the follow-ups", func() bool { return bob.status().Parked == len(questions) })
+		alice.kill()
+		holder.kill()
+		s.wait(inFlight)
+		for i := range s.holes {
+			clear(s.holes[i].ends)
+		}
+		s.within(4*searchTime, "the questions are missing", func() bool { return len(bob.status().Missing) == len(questions) })
+		bob.giveUpMissing()
+		bystander.kill() // or it would fetch them for itself, and name them
+		s.wait(time.Hour)
+		holder.restart()
+		bob.hears(time.Minute, questions...)
+	}
+}
+
+// This is why Carol cannot follow Bob's giving up: she cannot tell that Alice is only away.
+func TestOneMembersGivingUpReordersNothingAtAnother(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	alice, bob, carol := s.trio()
+	question, followUp, lift := strand(s, alice)
+	alice.kill()
+	s.wait(inFlight)
+	lift()
+	s.within(searchTime, "the question is missing", func() bool { return bob.missing[question] })
+	bob.giveUpMissing()
+	bob.hears(time.Second, followUp)
+	reply := bob.say("a reply to the follow-up")
+	s.wait(time.Hour)
+	s.expect(carol.missing[question] && !carol.has(reply) && bob.state(reply) == engine.StateSaved, "the reply waits, and both apps can see that")
+
+	alice.restart()
+	carol.hears(2*time.Minute, question, followUp, reply)
+	s.expect(lateCount(carol) == 0 && carol.status().Skipped == 0, "Carol has all three in order, with no gap")
+}
