@@ -60,3 +60,32 @@ func TestOneMembersGivingUpReordersNothingAtAnother(t *testing.T) {
 	carol.hears(2*time.Minute, question, followUp, reply)
 	s.expect(lateCount(carol) == 0 && carol.status().Skipped == 0, "Carol has all three in order, with no gap")
 }
+
+// A message that never spread stays missing for hours. That is no wait for trimmed history, so the next gap gets a full search.
+func TestOldMissingMessageShortensNoLaterSearch(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	gone, keeper := s.pair()
+	s.invite.RetainBytes = storageCap
+	alice, phone := s.pair()
+	question, followUp, _ := strand(s, gone)
+	gone.kill()
+	s.forget(question, followUp)
+	s.within(searchTime, "the question is missing", func() bool { return phone.missing[question] })
+	for range 100 {
+		phone.hears(time.Minute, alice.say(strings.Repeat("x", storageCap/50)))
+	}
+	s.wait(longerThanEveryTimeout)
+
+	s.cut(phone)
+	last := overrun(s, alice)
+	keeper.hears(time.Minute, last)
+	s.wait(time.Minute)
+	keeper.kill()
+	s.heal()
+	s.within(time.Minute, "the phone is back", func() bool { return len(phone.status().Neighbours) > 0 })
+	s.wait(15 * time.Second)
+	keeper.restart()
+	phone.hears(2*time.Minute, last)
+	s.expect(phone.status().Skipped == 0, "it has waited for the keeper")
+}

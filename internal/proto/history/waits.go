@@ -58,6 +58,9 @@ func (h *History) passed(now mono.Time) {
 	}
 }
 
+// notOutrun follows a whole search for an ID that proves to be no trimmed history. That wait must shorten no other.
+func (h *History) notOutrun() { h.inVain, h.storedAt = 0, mono.LongAgo }
+
 // setAside keeps the wait of a gap that may open again: a head is forgotten with the link that named it.
 func (h *History) setAside(w folder.GapWait) {
 	if w.Unheld+w.Hindered > 0 {
@@ -88,7 +91,7 @@ func (h *History) countWaits(now mono.Time) {
 		f, w := &g.finding, &g.wait
 		if f.Claimed || f.Refused {
 			w.Unheld, g.unheld = 0, g.unheld && !f.Claimed
-		} else if f.Remote {
+		} else if f.Remote && w.Unheld < MissingAfter { // a gap counts once, however often it is searched for
 			w.Unheld, trimmed = min(w.Unheld+step, MissingAfter), trimmed || g.id.Height < h.trimmedUnder
 		}
 		switch {
