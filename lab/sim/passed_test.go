@@ -89,3 +89,22 @@ func TestOldMissingMessageShortensNoLaterSearch(t *testing.T) {
 	phone.hears(2*time.Minute, last)
 	s.expect(phone.status().Skipped == 0, "it has waited for the keeper")
 }
+
+// Dave links between the loss and its report, so no live traffic and no answer to his first Sync tells him of the follow-up.
+func TestMemberThatComesBeforeAReportLearnsOfWhatIsParked(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{noLoss: true})
+	people := s.gather(4)
+	alice, bob, dave := people[0], people[1], people[3]
+	dave.kill()
+	lift := s.blackhole(people[1:]...)
+	question, followUp := alice.say("question"), alice.say("follow-up")
+	s.within(10*time.Second, "Bob has parked the follow-up", func() bool { return bob.status().Parked == 1 })
+	alice.kill()
+	s.wait(5 * time.Second)
+	lift()
+	dave.restart()
+	s.within(3*searchTime, "Dave reports the question", func() bool { return dave.missing[question] })
+	dave.giveUpMissing()
+	dave.hears(time.Second, followUp)
+}
