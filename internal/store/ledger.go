@@ -94,15 +94,18 @@ func (s *Store) addLedger(next *past, number uint64, ids []wire.ID, bound int64)
 	}
 	slices.SortFunc(ids, wire.ID.Compare)
 	ids = slices.Compact(ids)
-	if excess := int64(len(ids)) - bound/pageSize*(pageRoom/idSize); excess > 0 {
+	capacity := bound / pageSize * (pageRoom / idSize)
+	if excess := int64(len(ids)) - capacity; excess > 0 {
 		next.horizon, ids = max(next.horizon, ids[excess-1].Height+1), ids[excess:]
 	}
-	if len(ids) > 0 {
-		l := ledger{number, mix(ids[0].Prefix(), uint64(len(ids))), len(ids), ids[0].Height, ids[len(ids)-1].Height}
-		if err := s.writeLedger(l, ids); err != nil {
+	// A ledger is forgotten whole, so a large trim writes several.
+	for parts := max(1, len(ids)/int(capacity/trimSteps)); len(ids) > 0; parts, number = parts-1, number+1 {
+		part := ids[:len(ids)/parts]
+		l := ledger{number, mix(part[0].Prefix(), uint64(len(part))), len(part), part[0].Height, part[len(part)-1].Height}
+		if err := s.writeLedger(l, part); err != nil {
 			return err
 		}
-		ledgers = append(ledgers, l)
+		ledgers, ids = append(ledgers, l), ids[len(part):]
 	}
 	for next.ledgers = ledgers; next.ledgerBytes() > bound; next.ledgers = next.ledgers[1:] {
 		next.horizon = max(next.horizon, next.ledgers[0].high+1)

@@ -42,7 +42,7 @@ type retention struct {
 	// packed holds this node's unproven bundles, and citedBy is the last index of one whose cites have held up a trim.
 	packed  map[wire.ID]packed
 	citedBy uint64
-	// lastLedger is the greatest number that a ledger has been given, even by a trim that then failed.
+	// lastLedger is the greatest number that a ledger may have been given, even by a trim that then failed.
 	lastLedger uint64
 	// sideHeights holds what the last trim has left in each remnant and shelved file, so that most trims read none.
 	sideHeights map[string]heightRange
@@ -254,12 +254,13 @@ func (s *Store) beginTrim() *trimJob {
 		return nil
 	}
 	r := &s.retention
-	r.lastLedger = max(r.lastLedger, s.past.lastLedger()) + 1
+	job.ledger = max(r.lastLedger, s.past.lastLedger()) + 1
+	r.lastLedger = job.ledger + trimSteps - 1
 	job.unconfirmedFrom = math.MaxUint64
 	for _, b := range s.outbox.bundles {
 		job.unconfirmedFrom = min(job.unconfirmedFrom, b.ID.Height)
 	}
-	job.past, job.ledger, job.sideFiles = s.past, r.lastLedger, s.sideFiles()
+	job.past, job.sideFiles = s.past, s.sideFiles()
 	job.past.ledgers = slices.Clone(s.past.ledgers)
 	return job
 }

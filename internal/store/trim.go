@@ -25,7 +25,7 @@ type trimJob struct {
 	targets []trimTarget
 	// proven is Limits.Proven. This node's messages are confirmed under the height unconfirmedFrom.
 	proven, unconfirmedFrom uint64
-	// bound is the room for all ledgers, and ledger the number of the new one.
+	// bound is the room for all ledgers, and ledger the number of the first new one.
 	bound  int64
 	ledger uint64
 	// past starts as a copy of the store's, and ends as its successor.
@@ -185,7 +185,7 @@ func (s *Store) drop(job *trimJob) error {
 	}
 	// A lookup that met a bad ledger during the commit has raised the horizon.
 	job.past.horizon = max(job.past.horizon, s.past.horizon)
-	s.past, s.reading = job.past, recordRef{}
+	s.past, s.reading, s.retention.lastLedger = job.past, recordRef{}, job.ledger
 	if job.rest != nil {
 		err := s.renameRest(job.rest.number)
 		if err == nil {
