@@ -108,3 +108,11 @@ func TestMemberThatComesBeforeAReportLearnsOfWhatIsParked(t *testing.T) {
 	dave.giveUpMissing()
 	dave.hears(time.Second, followUp)
 }
+
+// A copy that was put back gives up 80 gaps. One of its own messages is parked among them, and the log refuses that for one commit.
+func TestSeedInWhichTheLogRefusesAMessageBetweenTwoGaps(t *testing.T) {
+	t.Parallel()
+	if _, err := (Drawing{Size: 1, MockCiphers: true}).Try(t.Context(), 13000412); err != nil {
+		t.Error(err)
+	}
+}
