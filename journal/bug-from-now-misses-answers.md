@@ -3,8 +3,8 @@
 - **Found by** a model acting as tester, at 366cc61, in 8 of 8 runs with one or two other members (real).
 - **How it showed.** A newcomer asked a question, saw it confirmed 0.04 to 0.25 s after the join, and slept. On its return it got 1 of 10 answers, with no gap, and `Sync` succeeded.
 - **Cause.** With few neighbours, choosing a start takes half a second. The member did not push its messages meanwhile, but it named them as heads, asked for receipts and served them. The start that it chose at the next meeting covered the answers.
-- **Fix.** Until its start is on its disk, a member serves none of its messages, asks for no receipts, and names them only to a `Sync`. So whatever follows one of them is written after that start.
-- **A mistake.** The first form hid them from a neighbour's `Sync` too, which then succeeded without them (drawn seed 164).
+- **Fix.** Until its start is on its disk, a member names, serves and asks receipts for none of its messages. So whatever follows one of them is written after that start.
+- **A mistake.** The first form hid them from a neighbour's `Sync` too, which then succeeded without them (drawn seed 164). The answer now says that it is partial. Naming them in it made every round wait, and made them missing everywhere if the newcomer went.
 - **Rejected.** Storing the first height that it has heard. A height cannot tell history from what an author that is behind writes later.
 - **Tests.** `TestMemberFromNowGetsTheAnswersToItsFirstMessage` fails without the fix. Case `from_now_misses_answers`.
 - **Cost.** In a channel of two or three, the first message of a member from now leaves half a second later. None leaves while its disk cannot store the start.
