@@ -7,3 +7,5 @@
   An undated message is called a possible repeat only in a folder of an earlier release, which drawn seed 9600012 with `--overrun` showed.
 - **Tests.** `TestCopyDoesNotHaveADeliveredMessageReportedAsAGap`.
 - **Left.** If nobody keeps that history, an undated message in the outbox of such a folder may still be reported in vain.
+
+Seed 9600012 stayed on the list of known issues after that last change had cured it. It has six false gaps just before 3d2ab5d and none at it. Its test now allows none.
