@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"path"
 	"slices"
 	"testing"
 	"time"
@@ -54,5 +55,47 @@ func TestAnswerFollowsAQuestionWhoseWholeRecordWasDestroyed(t *testing.T) {
 		alice.restart()
 		answer := alice.sayWhenFree(5*time.Second, "the answer")
 		s.expect(answer.Height > question.Height, "%v follows %v", answer, question)
+	}
+}
+
+// Carol is in reach, and has never had the question. Bob has it, and is off.
+func TestAnswerWaitsForALostQuestionWhoseHolderIsAway(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(*person, int64){
+		"its record is zeroed": func(p *person, record int64) { p.zero(-record, int(record)) },
+		"the log is deleted":   func(p *person, _ int64) { p.lose(func(name string) bool { return path.Ext(name) == ".log" }) },
+	} {
+		for _, givesUp := range []bool{false, true} {
+			s := newStory(t, setting{})
+			alice, bob, carol := s.trio()
+			bob.say("hello")
+			s.allArrive(10 * time.Second)
+			s.wait(2 * time.Second)
+			carol.kill()
+			before := alice.status().DiskBytes
+			question := bob.say("the question")
+			alice.hears(10*time.Second, question)
+			record := alice.status().DiskBytes - before
+			alice.kill()
+			bob.kill()
+			damage(alice, record)
+			alice.stall(true)
+			alice.restart()
+			s.throughout(time.Minute, name+", and she may not answer alone", alice.isBusy)
+			carol.restart()
+			s.within(2*searchTime, "the question is missing", func() bool { return slices.Contains(alice.status().Missing, question) })
+			s.expect(alice.isBusy(), "%s, and she may not answer beside Carol", name)
+			if givesUp {
+				alice.giveUpMissing()
+				s.within(time.Minute, "she may write", func() bool { return alice.status().Recovering == "" })
+				alice.kill()
+				alice.restart()
+				s.expect(alice.status().Recovering == "", "%s, and she does not wait again", name)
+				continue
+			}
+			bob.restart()
+			answer := alice.sayWhenFree(time.Minute, "the answer")
+			s.expect(answer.Height > question.Height, "%s, and %v follows %v", name, answer, question)
+		}
 	}
 }
