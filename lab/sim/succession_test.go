@@ -68,3 +68,165 @@ func TestDamageLeavesNoNameForTheLastLeaverToWaitFor(t *testing.T) {
 	s.leaveInTurn(ann, bob)
 	s.expect(bob.gone(), "the last leaver has gone")
 }
+
+// Whatever IDs the device has had since the backup, nobody's recovery waits for them.
+func TestRestoreReplacesEveryEarlierIDOfItsDevice(t *testing.T) {
+	t.Parallel()
+	for seed := range int64(16) {
+		s := newStory(t, setting{seed: seed, noIntroducer: seed%2 == 1})
+		bob, cat, ann := s.trio()
+		bob.hears(time.Minute, ann.say("hello"))
+		s.wait(time.Minute)
+		backup, bobs := ann.archive(), bob.archive()
+		switch seed / 2 % 4 {
+		case 0: // a trial that ends within the recovery
+			ann = ann.moveTo(backup)
+			s.wait(10 * time.Second)
+		case 1:
+			ann = ann.moveTo(backup)
+			bob.hears(time.Minute, ann.sayWhenFree(canvassTime+recoveryWait, "on the second phone"))
+		case 2:
+			ann.quit()
+			ann.comeBack()
+			s.wait(time.Minute)
+		case 3: // the original has called a departure off, which raises its turn
+			ann.do(func() { ann.channel.Depart(ann.clock)(ann.clock) })
+			s.wait(time.Minute)
+		}
+		ann = ann.moveTo(backup)
+		cat.hears(time.Minute, ann.sayWhenFree(canvassTime+2*recoveryWait, "on the last phone"))
+		if seed >= 8 {
+			ann.hears(time.Minute, bob.moveTo(bobs).sayWhenFree(canvassTime+2*recoveryWait, "Bob has moved too"))
+		}
+	}
+}
+
+// Cat never meets the second phone, and learns its origin with the roll of Bob, who leaves.
+func TestOriginOfAMemberOutlastsThoseThatMetIt(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	bob, cat, ann := s.trio()
+	s.wait(time.Minute)
+	backup := ann.archive()
+	cat.kill()
+	ann = ann.moveTo(backup)
+	s.wait(time.Minute)
+	ann.kill()
+	cat.restart()
+	s.wait(time.Minute)
+	bob.quit()
+	cat.hears(time.Minute, ann.moveTo(backup).sayWhenFree(canvassTime+2*recoveryWait, "back"))
+}
+
+// A backup that runs beside its original has become a second device.
+func TestBackupWaitsForACopyThatHasRunBesideItsOriginal(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	bob, phone := s.pair()
+	s.wait(time.Minute)
+	backup, tablet := phone.archive(), s.newcomer()
+	tablet.keySeed = phone.keySeed
+	tablet.restore(backup)
+	s.wait(2 * time.Minute)
+	bob.kill()
+	first := phone.sendWhenFree(0, "key", "pay 5")
+	tablet.hears(time.Minute, first)
+	tablet.kill()
+	phone = phone.moveTo(backup)
+	bob.restart()
+	s.throughout(5*time.Minute, "Send is refused", phone.isBusy)
+	tablet.restart()
+	s.expect(phone.sendWhenFree(2*time.Minute, "key", "pay 5") == first, "the retry gives the first message")
+}
+
+// Two plain copies start with one ID. A recovery needs the roll of each, and neither leaves in the name of both.
+func TestCopiesThatRunTogetherBecomeTwoMembers(t *testing.T) {
+	t.Parallel()
+	for seed := range int64(8) {
+		s := newStory(t, setting{seed: seed, noIntroducer: seed%2 == 1})
+		bob, ann := s.pair()
+		s.wait(time.Minute)
+		clone := s.newcomer()
+		clone.keySeed = ann.keySeed
+		clone.restore(ann.backUp())
+		s.wait(time.Minute)
+		bob.restore(bob.archive())
+		bob.sayWhenFree(canvassTime+2*recoveryWait, "back")
+		s.allArrive(time.Minute)
+		stays, goes := ann, clone
+		if seed >= 4 {
+			stays, goes = clone, ann
+		}
+		stays.kill()
+		goes.quit()
+		s.leaveInTurn(bob)
+		s.expect(!bob.gone(), "Bob keeps his copy for the one that is off")
+	}
+}
+
+func TestManyRestoresMakeNoCrowd(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	bob, ann := s.pair()
+	s.wait(time.Minute)
+	backup := ann.archive()
+	for range 60 {
+		ann.restore(backup)
+		s.wait(10 * time.Second)
+	}
+	bob.hears(time.Minute, ann.sayWhenFree(canvassTime+recoveryWait, "back"))
+	s.expect(!bob.channel.Settings().Roll.Crowd && !ann.channel.Settings().Roll.Crowd, "two members are no crowd")
+}
+
+// The backup knows them only from its neighbours' rolls, and they have links enough.
+func TestBackupReachesTheMembersThatJoinedAfterIt(t *testing.T) {
+	t.Parallel()
+	for seed := range int64(9) {
+		s := newStory(t, setting{seed: seed, phones: 32, noIntroducer: seed%3 == 1, nat: float64(seed%3/2) / 2})
+		_, ann := s.pair()
+		s.wait(time.Minute)
+		backup := ann.archive()
+		for range 4 + seed/3*10 {
+			s.join()
+			s.wait(time.Second)
+		}
+		s.wait(5 * time.Minute)
+		ann.moveTo(backup).sayWhenFree(3*canvassTime, "back")
+	}
+}
+
+func TestSecondLossOfTheSameLastMessageIsNoticed(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	ann, bob := s.pair()
+	bob.hears(time.Minute, ann.say("hello"))
+	s.wait(time.Minute)
+	ann.recoverFromDamage()
+	ann.recoverFromDamage()
+}
+
+// The phones reach only the server. Bob is off when the newcomer joins, and again when the server sends.
+func TestBackupHearsOfAHolderThatOnlyItsOriginalMet(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{noIntroducer: true})
+	server, bob := s.pair()
+	s.reaches = func(from, to int) bool { return from == server.index || to == server.index }
+	s.wait(time.Minute)
+	backup := server.archive()
+	bob.kill()
+	holder := s.join()
+	s.wait(time.Minute)
+	server.kill()
+	server.restart()
+	bob.restart()
+	s.wait(10 * time.Second)
+	bob.kill()
+	first := server.sendWhenFree(0, "key", "pay 5")
+	holder.hears(time.Minute, first)
+	holder.kill()
+	server.restore(backup)
+	bob.restart()
+	s.throughout(5*time.Minute, "Send is refused", server.isBusy)
+	holder.restart()
+	s.expect(server.sendWhenFree(2*time.Minute, "key", "pay 5") == first, "the retry gives the first message")
+}

@@ -49,6 +49,7 @@ func (n *Node) Snapshot() (*Snapshot, error) {
 			s.frozen = append(s.frozen, c)
 		}
 		errs = append(errs, err, s.AddChannel(c.ID(), images))
+		c.roll.NoteCopy(c.now())
 	}
 	for _, a := range n.aside {
 		errs = append(errs, s.AddAside(a.Channel))

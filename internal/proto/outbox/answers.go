@@ -65,15 +65,15 @@ func (o *Outbox) answerOwed(now mono.Time, peers []*mesh.Peer) {
 	})
 }
 
-func (o *Outbox) answer(now mono.Time, to *mesh.Peer, id wire.ID, others int, urgent bool) {
+func (o *Outbox) answer(now mono.Time, to *mesh.Peer, id wire.ID, links int, urgent bool) {
 	receipt := frame.Receipt{
-		ID: id, From: o.log.WholeFrom(), Mark: o.mark, Others: min(others, frame.MaxOthers),
+		ID: id, From: o.log.WholeFrom(), Mark: o.mark, Others: min(links+o.log.Absent(), frame.MaxOthers),
 		Skipped: !o.log.Had(id), Leaving: o.log.Leaving(),
 	}
 	if receipt.Skipped && o.log.InDoubt(id) { // that would be a refusal, and the neighbour asks again
 		return
 	}
-	o.send(now, to, receipt.Append(nil), urgent || others <= Quorum)
+	o.send(now, to, receipt.Append(nil), urgent || links <= Quorum)
 }
 
 func (o *Outbox) send(now mono.Time, to *mesh.Peer, encoded []byte, urgent bool) {

@@ -100,7 +100,7 @@ func (k *Keeper) SetLeaving(now mono.Time, leaving bool) {
 	}
 	for _, p := range k.member.Peers() {
 		n := k.neighbours.At(p)
-		n.owed, n.asked = nil, false
+		n.owed, n.asked, n.handing = nil, false, handing{}
 		k.ask(now, n)
 	}
 	k.settle(now)
@@ -113,10 +113,16 @@ func (k *Keeper) forgetHeirs() {
 	}
 }
 
-// Farewell returns the frame for the neighbours of a member that deletes its copy, released or not.
-func (k *Keeper) Farewell() []byte {
+// Farewell returns the frames for a neighbour of a member that deletes its copy, released or not.
+func (k *Keeper) Farewell(to *mesh.Peer) (frames [][]byte) {
 	k.Self.Tenure = frame.Left
-	return k.frame(0, false)
+	for page := range slices.Chunk(k.unhanded(to), frame.MaxAbsent) {
+		frames = append(frames, k.frame(to, page, false))
+	}
+	if len(frames) == 0 {
+		frames = append(frames, k.frame(to, nil, false))
+	}
+	return frames
 }
 
 // Released reports whether a leaver may delete its copy.
@@ -131,6 +137,8 @@ func (k *Keeper) Released() bool {
 		return false
 	case !k.member.Mending() && k.holdsNothing():
 		return true
+	case slices.ContainsFunc(k.Departed, func(n frame.Name) bool { return n.Tenure == frame.Replaced }):
+		return false
 	}
 	// Confirmed history with nobody on the roll means that the roll was lost, or is a crowd.
 	return len(k.Members) > 0 && !slices.ContainsFunc(k.Members, func(e folder.Enrolled) bool {
@@ -175,9 +183,7 @@ func (k *Keeper) tickDeparture(now mono.Time) {
 	if k.seekAt <= now {
 		k.seekGap = min(2*k.seekGap, rarestSeek)
 		k.seekAt = now.Add(k.seekGap)
-		for _, c := range k.Absent() {
-			k.member.Expect(c)
-		}
+		k.recall()
 		k.member.Seek()
 		for _, p := range k.member.Peers() {
 			if n := k.neighbours.At(p); n.heir != nil && n.heir.done {

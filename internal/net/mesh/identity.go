@@ -1,0 +1,41 @@
+package mesh
+
+import (
+	"math"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/net/link"
+)
+
+// IDHandler is a Handler that hears when the member has taken another ID. It has no links then.
+type IDHandler interface {
+	Renumbered(now mono.Time, number link.Folder)
+}
+
+// ID returns this member's.
+func (g *Group) ID() link.MemberID { return g.id }
+
+// IDOf returns the ID that a folder with this member's key and that number has.
+func (g *Group) IDOf(number link.Folder) link.MemberID { return g.keys.Member(g.node.key, number) }
+
+// BecomeOrigin has the member greet others as its own origin from now on. It returns that number.
+func (g *Group) BecomeOrigin() link.Folder {
+	g.origin = max(1, g.folder)
+	return g.origin
+}
+
+// takeAnotherID gives way to a copy of this folder that runs too. A link has one ID for life, so all are made anew.
+func (g *Group) takeAnotherID(now mono.Time) {
+	g.closeAll(now, byeForget)
+	g.forgetDormant(func(*Peer) bool { return true })
+	g.folder = link.Folder((uint(g.folder)+g.node.rng.UintN(math.MaxUint16-1))%math.MaxUint16 + 1)
+	g.id = g.IDOf(g.folder)
+	for i := range g.rendezvous.visits {
+		v := &g.rendezvous.visits[i]
+		v.rank, v.unanswered, v.dueAt = 0, 0, now
+	}
+	g.reconnect(now)
+	if h, ok := g.handler.(IDHandler); ok {
+		h.Renumbered(now, g.folder)
+	}
+}
