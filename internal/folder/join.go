@@ -116,6 +116,8 @@ func reclaim(fsys disk.FS, fresh Settings, options store.Options) (Settings, err
 	if old, err := LoadSettings(fsys, id); err == nil {
 		rejoined = old
 		rejoined.Rejoin(fresh)
+	} else if !lostForGood(err) { // fresh settings would replace the folder's identity
+		return fresh, err
 	}
 	s, err := OpenStore(fsys, &rejoined, options)
 	switch {

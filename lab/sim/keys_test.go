@@ -12,6 +12,8 @@ import (
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
 // doubts expects a send to be refused, with the ID of the message that it may be a retry of.
@@ -186,4 +188,34 @@ func TestKeysOutlastDamageToWhatALeaverKeeps(t *testing.T) {
 		ann.comeBack()
 		s.expect(ann.sendWhenFree(recoveryWait, "key", "pay 5") == first, "without %s the retry gives the first message", files)
 	}
+}
+
+// The app joins a channel that is set aside, and its settings fail to be read just then.
+func TestJoinThatCannotReadTheSettingsKeepsTheFoldersStamps(t *testing.T) {
+	s := newStory(t, setting{})
+	ann, bob := s.pair()
+	s.wait(time.Minute)
+	older := ann.backUp()
+	first := ann.sendWhenFree(0, "key", "pay 5")
+	bob.hears(time.Minute, first)
+	ann.kill()
+
+	fsys, id := older.disk, storySecret.Channel()
+	before, _ := folder.PeekSettings(fsys, id)
+	fsys.SetHook(func(op memdisk.Op, name string) error {
+		if op == memdisk.OpRead && strings.HasPrefix(name, "channels/") {
+			return errors.New("input/output error")
+		}
+		return nil
+	})
+	fresh := folder.Settings{Secret: storySecret, Membership: folder.NewMembership(s.rng)}
+	files, err := folder.Join(fsys, fresh, true, store.Options{Codec: storyCodec, Wall: func() time.Time { return epoch }})
+	if fsys.SetHook(nil); err == nil {
+		err = files.Store.Close()
+	}
+	after, _ := folder.PeekSettings(fsys, id)
+	s.expect(after.StampSalt == before.StampSalt, "the join keeps the salt, and gives %v", err)
+	ann.restore(older)
+	ann.hears(time.Minute, first)
+	s.expect(ann.sendWhenFree(recoveryWait, "key", "pay 5") == first, "the retry gives the first message")
 }
