@@ -8,4 +8,5 @@
 - **A miss.** The first fix left out the outbox's mark, which a start writes after a power loss (`read_only_start_after_power_loss.py`, by the same tester). That waits too.
 - **Tests.** `TestStartOnAVolumeThatRefusesWritesReadsAndLaterSends` and `TestChannelThatAFaultKeptShutOpensOnceThatHasPassed` fail without the fix. The case passes (real).
 - **Cost.** A bad sector in a file that a start reads now fails the health check, and is read again every 16 s, until the channel is mended or discarded.
-- **What is left.** If a crash has left a temporary file that cannot be deleted, the channel stays shut until the volume is writable.
+- **Another miss.** A temporary or trimmed file that could not be deleted kept the channel shut (`read_only_start_with_leftovers.py`). It now stays for the time being: `TestReadOnlyStoreOpensDespiteLeftovers`.
+- **What is left.** A leftover that a later start could mistake for part of the log, or a replaced table of keys, keeps the channel shut until the volume is writable. So does [a volume whose syncs fail](bug-start-on-aborted-volume.md).

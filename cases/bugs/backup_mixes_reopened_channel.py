@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A member has sent 4,000 keyed messages. It starts on a read-only volume where a crash has left a temporary file, so its channel is set aside. The operator begins a backup,
+"""A member has sent 4,000 keyed messages. It starts on a read-only volume where a file lies that a start must remove, so its channel is set aside. The operator begins a backup,
 which is read slowly, and remounts the volume. The channel opens again by itself, and sends 300 more. The backup ends with success, and is restored later.
 Right (a backup "opens like a folder that lost power as the call began"; a restored folder knows its keys): the backup fails, or a retry of an old send returns its first ID.
 With `control` the backup has ended before the volume is remounted."""
@@ -15,7 +15,7 @@ def case(net):
     linked([a, b]), chatter(b, 200, size=60000, readers=[a])  # more than the sockets buffer
     ids = {f"k{i}": a.send(f"k{i}", f"k{i}") for i in range(4000)}
     until(lambda: not a.status()["outbox"], 30), a.kill()
-    open(a.file("outbox") + ".new", "w").close(), sh("mount", "-o", "remount,ro", a.dir), a.start()
+    open(os.path.dirname(a.file("outbox")) + "/00000099.idx", "w").close(), sh("mount", "-o", "remount,ro", a.dir), a.start()
     assert a.ok("GET", "/v1/node")["set_aside"]
     backup = net.inside(a.ns, lambda: subprocess.Popen([net.binary, "backup", "--dir", a.dir, "-"], stdout=subprocess.PIPE))
     data = backup.stdout.read(-1 if "control" in sys.argv else 100_000)

@@ -88,7 +88,7 @@ func (s *Store) readTwins(names []string, name string, rank func([]byte) uint64)
 	if data == nil || rank(other) > rank(data) {
 		data, stale = other, name
 	}
-	if WriteFile(s.fs, s.path(stale), data) != nil {
+	if WriteFile(s.fs, s.path(stale), data) != nil && slices.Contains(names, stale) {
 		return data, s.removeDurably(s.path(stale))
 	}
 	return data, nil

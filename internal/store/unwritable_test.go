@@ -1,0 +1,67 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"path"
+	"slices"
+	"syscall"
+	"testing"
+
+	"kestrel.example/skein/internal/store/disk/memdisk"
+)
+
+func TestReadOnlyStoreOpensDespiteLeftovers(t *testing.T) {
+	var a author
+	d := memdisk.New()
+	s := open(t, d, 1)
+	for range 40 {
+		a.chain(t, s, 8)
+		must(t, errors.Join(s.Retain(Limits{Bytes: 50_000, UpTo: s.End().Index}), s.Flush()))
+	}
+	trimmed := s.name(1, logSuffix)
+	for _, name := range []string{trimmed, s.name(1, indexSuffix), s.path(probeName), temporary(s.path(manifestName))} {
+		must(t, WriteFile(d, name, nil))
+	}
+	must(t, d.Remove(s.path(floorName+twinSuffix)))
+	d.SetHook(func(op memdisk.Op, _ string) error {
+		if slices.Contains([]memdisk.Op{memdisk.OpCreate, memdisk.OpWrite, memdisk.OpRemove, memdisk.OpRename, memdisk.OpTruncate}, op) {
+			return syscall.EROFS
+		}
+		return nil
+	})
+	opened := open(t, d, 2)
+	same(t, "heads", opened.Heads(), s.Heads())
+	d.SetHook(nil)
+	if must(t, opened.Flush()); slices.Contains(d.Files(), trimmed) {
+		t.Fatal("trimmed text stays once the disk is writable")
+	}
+}
+
+func TestSnapshotOfADamagedOutboxHasItsSpare(t *testing.T) {
+	var a author
+	d, copied := memdisk.New(), memdisk.New()
+	s := open(t, d, 1)
+	next := a.solo(500)
+	for range 20 {
+		must(t, errors.Join(s.Save(next, ""), s.Flush()))
+		next = a.solo(500, next.ID)
+	}
+	_, err := s.outbox.log.file.WriteAt(make([]byte, 4096), 8192)
+	must(t, err)
+	images, err := s.Freeze()
+	must(t, err)
+	saved := idsOf(s.Outbox())
+	must(t, errors.Join(s.Save(next, ""), s.Flush()))
+	for _, m := range images {
+		must(t, m.Visit(d, func(name string, _ int64, content io.Reader) error {
+			data, readErr := io.ReadAll(content)
+			file, err := copied.Create(path.Clean(name))
+			return errors.Join(readErr, err, file.Append(data, nil))
+		}))
+	}
+	restored := open(t, copied, 2)
+	if same(t, "outbox", idsOf(restored.Outbox()), saved); restored.Losses().Messages > 0 {
+		t.Fatal(restored.Losses())
+	}
+}
