@@ -19,6 +19,7 @@ import (
 const diskPatience = 10 * time.Second
 
 func (n *Node) start() {
+	n.disk.Start() // until now nobody could ask the node anything, so a slow disk was waited for
 	n.unlock(n.lock())
 	n.socket.reader.Go(func() { readPackets(n.socket.conn, n.done, n.log, n.receive) })
 	n.workers.Go(func() { n.alarm.run(n.tick) })

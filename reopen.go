@@ -16,7 +16,10 @@ const firstReopen, rarestReopen = time.Second, 16 * time.Second
 
 // stillShut returns those channels, for as long as their fault may pass. The mutex must be held.
 func (n *Node) stillShut() []engine.Aside {
-	return slices.DeleteFunc(n.engine.SetAside(), func(a engine.Aside) bool { return !n.shutAtStart[a.Channel] || !folder.MayPass(a.Err) })
+	if !n.reopening {
+		return nil
+	}
+	return slices.DeleteFunc(n.engine.SetAside(), func(a engine.Aside) bool { return n.shutAtStart[a.Channel] == nil || !folder.MayPass(a.Err) })
 }
 
 // reopenChannels tries them until none is left.
@@ -24,9 +27,8 @@ func (n *Node) reopenChannels() {
 	for wait := firstReopen; ; wait = min(2*wait, rarestReopen) {
 		var shut []engine.Aside
 		n.step(func(*engine.Node, mono.Time) {
-			if shut = n.stillShut(); len(shut) == 0 {
-				n.shutAtStart = nil
-			}
+			shut = n.stillShut()
+			n.reopening = len(shut) > 0
 		})
 		if len(shut) == 0 {
 			return
@@ -49,15 +51,31 @@ func (n *Node) reopenChannels() {
 }
 
 func (n *Node) reopen(id wire.ChannelID) {
-	_ = n.request(func(now mono.Time, done func(error)) { // it fails only if the node closes
-		n.engine.Reopen(now, id, func(inner *engine.Channel) {
-			if inner != nil {
-				n.log.Info("a channel that was set aside is open again", "channel", id.String())
-				n.resume(inner)
-			}
-			done(nil)
-		})
-	})
+	defer n.holdShut(id)()
+	var r *engine.Reopening
+	if n.step(func(e *engine.Node, _ mono.Time) { r = e.BeginReopening(id) }); r == nil {
+		return
+	}
+	r.Run()
+	now := n.lock()
+	defer n.unlock(now)
+	if n.closed {
+		r.Abandon()
+	} else if inner := n.engine.FinishReopening(now, r); inner != nil {
+		n.log.Info("a channel that was set aside is open again", "channel", id.String())
+		n.resume(inner)
+	}
+}
+
+// holdShut lets only one of reopening, Join and Discard work on the files of a channel that the start set aside, until
+// release is called. The node's mutex must be free.
+func (n *Node) holdShut(id wire.ChannelID) (release func()) {
+	turn := n.shutAtStart[id]
+	if turn == nil {
+		return func() {}
+	}
+	turn.Lock()
+	return turn.Unlock
 }
 
 // noteJoin counts a join of a channel that is set aside, which fails a running backup. The mutex must be held.

@@ -6,7 +6,7 @@
 - **Fix.** A layer on the disk, `disk/patient`, gives up an open, a read or an append after 10 s. To the store that is a call that failed with no effect, which it already handles.
   A late read goes to a buffer of its own. A late append is cut off again, and until then every write is refused before it begins. `Close` waits for it, so no other node can have the folder meanwhile.
 - **Tests.** `TestWriteThatHangsFailsItsSendAndLeavesNoTrace` fails without the layer, which has two tests of its own. Both cases pass (real).
-- **Cost.** A goroutine and a copy for each read and append. A send fails on a disk that takes over 10 s for a write, where it used to wait. While a read hangs, all channels' reads fail, and while an append does, all their writes.
+- **Cost.** A goroutine and a copy for each read and append. A send fails on a disk that takes over 10 s for a write, where it used to wait. While an append hangs, all channels' writes fail, and while reads of two files do, all their reads.
 - **What is left.** The node is still silent for those 10 s. If the first call to hang is a rename, a removal, the making or cutting of a file or an overwrite, under the mutex, it is silent until that ends.
   A bad sector whose reads take over 10 s is never taken for damage, so it stays a fault until a neighbour has mended it.
 

@@ -4,34 +4,50 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/store/disk"
 )
 
-// Reopen tries the files of a channel that is set aside again, as a start would. Done gets the channel if that has opened it,
-// and otherwise nil. It is never called if the node closes first.
-func (n *Node) Reopen(now mono.Time, id wire.ChannelID, done func(*Channel)) {
-	n.enqueue(now, func() *task {
-		if n.findAside(id) < 0 {
-			done(nil)
-			return nil
-		}
-		fsys, options := n.config.FS, n.storeOptions()
-		var files folder.Files
-		run := func() (err error) {
-			files, err = folder.Open(fsys, id, options)
-			return err
-		}
-		return &task{run: run, finish: func(err error) {
-			if err != nil {
-				n.aside[n.findAside(id)].Err = err
-				done(nil)
-				return
-			}
-			c := n.openChannel(files)
-			if c.settings.Departing {
-				n.departing = append(n.departing, c)
-			}
-			n.connect(n.now)
-			done(c)
-		}}
-	})
+// Reopening tries the files of a channel that is set aside again, as a start would. It is no part of a commit, since a
+// disk may take many seconds to fail a read. Until it has ended, the caller must not join, leave or back up that channel.
+type Reopening struct {
+	id      wire.ChannelID
+	fs      disk.FS
+	options store.Options
+	files   folder.Files
+	err     error
+}
+
+// BeginReopening returns nil unless the channel is set aside.
+func (n *Node) BeginReopening(id wire.ChannelID) *Reopening {
+	if n.findAside(id) < 0 {
+		return nil
+	}
+	return &Reopening{id: id, fs: n.config.FS, options: n.storeOptions()}
+}
+
+// Run opens the files. It may run on any goroutine.
+func (r *Reopening) Run() { r.files, r.err = folder.Open(r.fs, r.id, r.options) }
+
+// Abandon ends a reopening that has run, if the node has closed meanwhile.
+func (r *Reopening) Abandon() {
+	if r.err == nil {
+		_ = r.files.Store.Close() // all that it found is durable
+	}
+}
+
+// FinishReopening ends one that has run. It returns the channel if that is open now, and otherwise nil.
+func (n *Node) FinishReopening(now mono.Time, r *Reopening) *Channel {
+	if r.err != nil {
+		n.aside[n.findAside(r.id)].Err = r.err
+		return nil
+	}
+	n.now = now
+	c := n.openChannel(r.files)
+	if c.settings.Departing {
+		n.departing = append(n.departing, c)
+	}
+	n.connect(now)
+	n.settle()
+	return c
 }

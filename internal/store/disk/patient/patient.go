@@ -8,6 +8,7 @@ package patient
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel.example/skein/internal/store/disk"
@@ -18,26 +19,33 @@ const (
 	ticks = 10
 	// longAppend is the size from which an append is waited for, since a slow disk may need any time for it.
 	longAppend = 128 << 10
+	// One file with a late read may have a bad sector. With sickFiles of them, the whole disk counts as hung.
+	sickFiles = 2
 )
 
-// FS is a file system with that rule. A call that is given up is disk.ErrHung, and so are all of its kind until it has ended.
+// FS is a file system with that rule. A call that is given up is disk.ErrHung. Until it has ended, so are
+// the reads of its file, or after an append all writes.
 type FS struct {
 	disk.FS
 	tick time.Duration
 	// late counts the calls that were given up, until they have ended and are undone.
 	late    sync.WaitGroup
 	closing chan struct{}
+	started atomic.Bool
 
 	mu sync.Mutex
-	// reads counts the late opens and reads, and appends holds the files with a late append.
-	reads   int
+	// reads names the files with a late open or read, and appends holds those with a late append.
+	reads   []string
 	appends []*file
 }
 
-// New returns fsys with calls given up after patience.
+// New returns fsys with calls given up after patience, from Start on.
 func New(fsys disk.FS, patience time.Duration) *FS {
 	return &FS{FS: fsys, tick: patience / ticks, closing: make(chan struct{})}
 }
+
+// Start ends the time in which every call is waited for.
+func (p *FS) Start() { p.started.Store(true) }
 
 // Close waits for the calls that were given up. Until then no other node may have the folder.
 func (p *FS) Close() {
@@ -47,6 +55,10 @@ func (p *FS) Close() {
 
 // await runs call, and reports whether it has ended in time. If not, it calls giveUp at once and undo after the call.
 func (p *FS) await(call, giveUp, undo func()) bool {
+	if !p.started.Load() {
+		call()
+		return true
+	}
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
@@ -76,12 +88,15 @@ func (p *FS) locked(do func()) {
 }
 
 // read runs a call that changes no file, and reports whether it has ended in time. If it ends later, discard follows it.
-func (p *FS) read(call, discard func()) bool {
+func (p *FS) read(name string, call, discard func()) bool {
 	var hung bool
-	p.locked(func() { hung = p.reads > 0 })
-	return !hung && p.await(call, func() { p.reads++ }, func() {
+	p.locked(func() { hung = len(p.reads) >= sickFiles || slices.Contains(p.reads, name) })
+	return !hung && p.await(call, func() { p.reads = append(p.reads, name) }, func() {
 		discard()
-		p.locked(func() { p.reads-- })
+		p.locked(func() {
+			i := slices.Index(p.reads, name)
+			p.reads = slices.Delete(p.reads, i, i+1)
+		})
 	})
 }
 
@@ -100,7 +115,7 @@ func (p *FS) Open(name string) (disk.File, error) {
 	p.locked(func() { hung = slices.ContainsFunc(p.appends, func(f *file) bool { return f.name == name }) })
 	var opened disk.File
 	var err error
-	if hung || !p.read(func() { opened, err = p.FS.Open(name) }, func() {
+	if hung || !p.read(name, func() { opened, err = p.FS.Open(name) }, func() {
 		if err == nil {
 			_ = opened.Close() // nothing was written
 		}
@@ -144,7 +159,7 @@ func (f *file) ReadAt(into []byte, offset int64) (int, error) {
 	own := make([]byte, len(into)) // a late read must not write to the caller's buffer
 	var n int
 	var err error
-	if !f.fs.read(func() { n, err = f.File.ReadAt(own, offset) }, func() {}) {
+	if !f.fs.read(f.name, func() { n, err = f.File.ReadAt(own, offset) }, func() {}) {
 		return 0, disk.ErrHung
 	}
 	return copy(into, own[:n]), err

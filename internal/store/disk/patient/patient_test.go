@@ -3,6 +3,7 @@ package patient_test
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -63,6 +64,7 @@ func want(t *testing.T, what string, err, wanted error) {
 func start(t *testing.T) (*slow, *patient.FS, disk.File) {
 	d := &slow{Disk: memdisk.New()}
 	fsys := patient.New(d, 10*time.Second)
+	fsys.Start()
 	t.Cleanup(fsys.Close)
 	file, err := fsys.Create("file")
 	want(t, "create", errors.Join(err, file.Append([]byte("old"), nil)), nil)
@@ -99,12 +101,14 @@ func TestLateAppendIsUndoneBeforeAnyOtherWrite(t *testing.T) {
 
 func TestLateReadLeavesTheBufferAlone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, _, file := start(t)
+		_, fsys, file := start(t)
 		into := make([]byte, 3)
 		for range 2 {
 			_, err := file.ReadAt(into, 0)
 			want(t, "a read", err, disk.ErrHung)
 		}
+		_, err := fsys.Open("other")
+		want(t, "another file", err, fs.ErrNotExist)
 		time.Sleep(time.Minute)
 		if into[0] != 0 {
 			t.Fatalf("the buffer holds %q", into)
