@@ -83,8 +83,8 @@ func (h *History) outrun(now mono.Time, id wire.ID) bool {
 	return now < h.outrunUntil && id.Height < h.trimmedUnder
 }
 
-// countWaits adds the time since the last review. A gap that has no search, since others are refused, is hindered too.
-func (h *History) countWaits(now mono.Time) {
+// countWaits adds the time since the last review. A gap that has no search, since others are refused or the line is jammed, is hindered too.
+func (h *History) countWaits(now mono.Time, jammed bool) {
 	step, trimmed := min(now.Sub(h.countedAt), longestStep), false
 	refused := slices.ContainsFunc(h.list, func(g *gap) bool { return g.finding.Refused })
 	for _, g := range h.list {
@@ -95,7 +95,7 @@ func (h *History) countWaits(now mono.Time) {
 			w.Unheld, trimmed = min(w.Unheld+step, MissingAfter), trimmed || g.id.Height < h.trimmedUnder
 		}
 		switch {
-		case f.Hindered || refused && !f.Running && !g.missing:
+		case f.Hindered || !f.Running && !g.missing && (refused || jammed && h.waitsForJam(now, g)):
 			w.Hindered += step
 		case f.Claimed:
 			w.Hindered = 0

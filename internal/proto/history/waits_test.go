@@ -23,14 +23,17 @@ func (p *play) sleep(a *actor, d time.Duration) {
 }
 
 // restart leaves a member only what it has stored.
-func (p *play) restart(a *actor, stored *folder.Waits) {
+func (p *play) restart(a *actor, stored *folder.Waits) { p.restartAfter(time.Minute, a, stored) }
+
+// restartAfter is restart for a member that finds its neighbour after so long.
+func (p *play) restartAfter(alone time.Duration, a *actor, stored *folder.Waits) {
 	if a.Waits != nil {
 		*stored = *a.Waits
 	}
 	a.History = history.New(&a.out, a)
 	a.Resume(*stored)
 	a.Watch(p.now)
-	p.sleep(a, time.Minute)
+	p.sleep(a, alone)
 }
 
 func TestShortWakesAddUpToTheWholeWaitAndNoLess(t *testing.T) {
