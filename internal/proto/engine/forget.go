@@ -80,8 +80,8 @@ func (c *Channel) arrivedOld(a *fetch.Arrival) {
 // IgnoresCites reports whether b is part of history that the member does not wait for.
 //
 // A copy of a folder forks its chain, and the borrowed cut then also covers lone messages that are no part of its history. Their
-// ancestors may be new. So a lone message's cites are followed, unless the cut names it exactly, it is only here because another
-// author's covered message cites it, or its author's run has grown long.
+// ancestors may be new. So a lone message's cites are followed, unless the cut names it exactly or its author's run has grown long.
+// If it is only here because another author cites it, that must be a new message, and the cites worth following.
 func (d *deliveries) IgnoresCites(b *wire.Bundle) bool {
 	c := (*Channel)(d)
 	if !c.store.InSkipped(b) {
@@ -94,11 +94,18 @@ func (d *deliveries) IgnoresCites(b *wire.Bundle) bool {
 		citer := c.graph.Parked(c.graph.Waiter(id).Of)
 		byAuthor := slices.ContainsFunc(citer.Messages, func(m wire.Message) bool { return m.Chain() == b.Chain() && slices.Contains(m.Deps, id) })
 		if !byAuthor || run == longestRun {
-			return run == 0 && c.store.InSkipped(citer) || byAuthor
+			return run == 0 && (c.store.InSkipped(citer) || !c.worthFollowing(b)) || byAuthor
 		}
 		id = citer.ID
 	}
 	return false
+}
+
+// worthFollowing reports whether to follow the cites of an old, lone message that a new one cites. Dates have told a copy's
+// messages apart for as long as that is likely to matter. And the new one's author keeps only what it cites itself, so a neighbour must keep the rest.
+func (c *Channel) worthFollowing(b *wire.Bundle) bool {
+	gone := func(id wire.ID) bool { return !c.satisfied(id) && !c.history.NeighbourKeeps(id.Height) }
+	return b.Messages[0].Date == 0 && !slices.ContainsFunc(b.Cites, gone)
 }
 
 // shareRefetched keeps a trimmed bundle for a while and announces it. Something new cites it, so every neighbour with
