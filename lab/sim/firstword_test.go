@@ -40,3 +40,30 @@ func TestMemberFromNowGetsTheAnswersToItsFirstMessage(t *testing.T) {
 		bob.hears(time.Minute, answers...)
 	}
 }
+
+// The question leaves although no start can be stored. A start that is chosen after the restart would cover the answers.
+func TestMemberFromNowWithAFullDiskIsHeardAndGetsItsAnswers(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	alice, _ := s.pair()
+	alice.say("old news")
+	bob := s.newcomer()
+	bob.invite.FromNow = true
+	s.cut(bob)
+	bob.restart()
+	question := bob.say("is anybody there?")
+	s.wait(time.Second)
+	bob.disk.SetFull(true)
+	s.heal()
+	s.within(time.Minute, "it is confirmed", func() bool { return bob.status().Outbox == 0 })
+	alice.hears(time.Second, question)
+	bob.kill()
+	var answers []wire.ID
+	for range 10 {
+		answers = append(answers, alice.say("yes"))
+		s.wait(time.Second)
+	}
+	bob.disk.SetFull(false)
+	bob.restart()
+	bob.hears(time.Minute, answers...)
+}

@@ -1,10 +1,30 @@
 package engine
 
-import "kestrel.example/skein/internal/store"
+import (
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store"
+)
 
 // choosingStart reports whether the member is to start from now, and does not yet know where that is.
 func (c *Channel) choosingStart() bool {
 	return c.settings.FromNow && c.settings.Start == nil && c.store.Waived().Start == 0
+}
+
+// sparesAnswers returns w, unless that is a start which covers the member's own first message. Then the message has left
+// before a start could be stored, and nothing tells its answers from history. So the member skips nothing.
+func (c *Channel) sparesAnswers(w store.Waiver) store.Waiver {
+	if !c.choosingStart() || w.Start == 0 {
+		return w
+	}
+	first := c.outbox.After(wire.ID{}, 1)
+	entries, err := c.store.Read(c.store.First(), make([]store.Entry, 0, 1))
+	if len(entries) > 0 {
+		first = []*wire.Message{entries[0].Message}
+	}
+	if err != nil || len(first) > 0 && w.Cut.Reached(first[0]) {
+		return store.Waiver{Floor: 1, SkipUnder: 1, Start: 1}
+	}
+	return w
 }
 
 // First returns the position before the oldest message that the app can read.

@@ -33,9 +33,11 @@ func (c *Channel) withholds(id wire.ID) bool {
 
 func (l *logView) withholds(id wire.ID) bool { return (*Channel)(l).withholds(id) }
 
-// awaitsStart reports whether id is a message of this member's that no other may have yet, because the member has no start on
-// its disk. A start that was chosen after the message had left could cover the answers to it.
-func (c *Channel) awaitsStart(id wire.ID) bool { return c.choosingStart() && c.Unconfirmed(id) != nil }
+// holdsForStart reports whether no other member may have this one's messages yet, because it has no start on its disk. A start
+// that was chosen after a message had left could cover the answers to it. A failing disk must not keep them for good: see sparesAnswers.
+func (c *Channel) holdsForStart() bool { return c.choosingStart() && c.diskFailedAt == mono.LongAgo }
+
+func (c *Channel) awaitsStart(id wire.ID) bool { return c.holdsForStart() && c.Unconfirmed(id) != nil }
 
 // logWithheld delivers the saved messages here, if nobody can get them now.
 func (c *Channel) logWithheld() {
