@@ -6,8 +6,9 @@
 - **Cause.** Two copies of a folder wrote on one chain, on the two sides of a partition. The newcomer borrowed its cut from one side, and the chain's row also covered the other side's messages.
   It took those without their cites, since a cut covers all the ancestors of its messages. But they were not its messages, so their ancestors came later, and unmarked.
   The upgrade only made that likely: ee477e0 wrote no dates, which tell copies apart. Today's release did the same once 256 bursts had passed.
-- **Fix.** Only a date proves that a lone message is in the cut. Otherwise its cites are now followed also when another author cites it, as they were for a head or a run. On a forked branch that reaches every ancestor which the cut does not cover, and those are delivered first.
+- **Fix.** If a new message cites a covered, lone one that has no date, and a neighbour's log is whole that far down, its cites are followed too, as they were for a head or a run. On a forked branch that reaches the ancestors which the cut does not cover, and those are delivered first.
 - **A first fix did harm.** It stored the height of such a message, and marked all that was lower and not dated later. Drawn seed 20050 at size 3 then had 49 needless marks with no copied folder at all: in a busy channel few messages have dates, and absent authors are low. It was taken back.
-- **Tests.** `TestMemberFromNowGetsWhatACopiedFoldersMessageFollows` fails without the fix. Case `upgrade_format2_clone_reorders` passed 3 of 3 runs.
-- **Cost.** Such an old cite brings its own cites too, marked late. If every member has trimmed those, the new message waits for a search, and they are reported as gaps.
-- **Left.** The walk stops at a covered message of a second author, and after 256 of one. So two forked folders whose branches cite each other, or a longer undated branch, can still hide an ancestor. Going further would fetch whole histories where nothing has forked.
+- **So did a second.** It followed every such message that the cut did not name. A model acting as tester showed that in a quiet channel an old cite then stalled the member for 33 s and gave it a gap, or brought 258 old messages. Authors keep only what they cite themselves.
+- **Tests.** `TestMemberFromNowGetsWhatACopiedFoldersMessageFollows` fails without the fix, and `TestOldCiteCostsAMemberFromNowOneFetch` without either condition. Cases `upgrade_format2_clone_reorders` (3 of 3 runs) and `old_cite_stalls_from_now`.
+- **Cost.** An undated old cite brings its own cites too, marked late, and up to 256 messages of its author's run.
+- **Left.** A fork can still hide an ancestor if its message is dated and older than the cut's 256 bursts, if no neighbour's log is whole that far down, or if it cites a second forked chain. Nothing tells those from plain history, and following them harmed plain use.
