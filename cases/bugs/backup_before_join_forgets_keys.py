@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A node is backed up, joins a channel, and sends under a key. It is restored from the backup, joins again, and syncs, so the message is in its log.
-Right: a restored folder knows its keys again once their messages are in its log, so a retry returns the first ID.
+Right: one message. A second device that was set up from the backup would look the same, so the retry may be refused, with the first ID.
 With `control` the backup is made just after the join."""
 import os, sys
 sys.dont_write_bytecode = True
@@ -18,8 +18,9 @@ def case(net):
     a.kill(), shutil.rmtree(a.dir), os.mkdir(a.dir, 0o700), sh("tar", "-xf", a.dir + ".tar", "-C", a.dir)
     a.start().join(b)
     assert a.key == key and until(lambda: a.has(first), 30)
-    again = until(lambda: a.post("pay Bob 10", "order-17")[1].get("id"), 90)
-    assert until(lambda: b.has(again), 30)
-    return again == first, f"the first send gave {first[:10]}, the retry {again[:10]}; B has {len(b.log())} message(s)"
+    status, reply = until(lambda: (r := a.post("pay Bob 10", "order-17"))[0] != 429 and r, 90)
+    assert until(lambda id=a.send("afterwards"): b.has(id), 30)
+    named, count = status in (200, 422) and first in json.dumps(reply), len(b.log()) - 1
+    return named and count == 1, f"the retry gave {status}, and names the first message: {named}; B has the text {count} time(s)"
 
 launch(case)

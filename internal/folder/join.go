@@ -90,7 +90,7 @@ func Join(fsys disk.FS, settings Settings, aside bool, options store.Options) (F
 		err = settings.joinFirst(fsys, options)
 	}
 	if err == nil {
-		err = settings.resume(fsys, settings.Secret.Channel(), options.Wall())
+		err = settings.resume(fsys, settings.Secret.Channel())
 	}
 	if err == nil && aside {
 		settings, err = reclaim(fsys, settings, options)

@@ -21,6 +21,9 @@ import (
 
 const lineFile = "line"
 
+// retryTime is how long after a restore the app may still be joining its old channels, and repeating its open sends.
+const retryTime = 24 * time.Hour
+
 // CauseUnknownJoin is the cause of the recovery with which a restored folder joins a channel that its backup was not in.
 const CauseUnknownJoin = "the folder was restored, and may have been in this channel since its backup"
 
@@ -84,23 +87,19 @@ func (c *Copy) addLine() error {
 type Kinship struct {
 	// Line is the same wherever that line joins this channel. It is zero if the folder had no line at the join.
 	Line uint64 `json:"line,omitempty"`
-	// A restored folder is heir to what its line has sent before HeirUntil, the date of the restore. Once it has caught up,
-	// HeirUnder is above all those messages.
-	HeirUntil int64  `json:"heir_until,omitempty"`
-	HeirUnder uint64 `json:"heir_under,omitempty"`
 }
 
-// joinFirst gives its identity to a folder that does not remember having been in the channel. If it was restored, it
-// catches up before it sends.
+// joinFirst gives its identity to a folder that does not remember having been in the channel. If it was lately restored,
+// it catches up before it sends.
 func (s *Settings) joinFirst(fsys disk.FS, options store.Options) error {
 	l, err := readLine(fsys, store.PeekFile)
 	if s.StampSalt = options.Salt; err != nil || l.Secret == 0 {
 		return err
 	}
 	channel := s.Secret.Channel()
-	s.Kinship = Kinship{Line: derive(l.Secret, channel[:]), HeirUntil: l.restoredAt(options.Wall())}
+	s.Kinship = Kinship{Line: derive(l.Secret, channel[:])}
 	s.StampSalt = s.saltOfKin(s.Mark)
-	if s.HeirUntil != 0 && s.Invited {
+	if at := l.restoredAt(options.Wall()); at != 0 && s.Invited && options.Wall().Sub(time.UnixMilli(at)) < retryTime {
 		s.Recovery = Recovery{Cause: CauseUnknownJoin, KnowsLast: true}
 	}
 	return nil
@@ -108,11 +107,6 @@ func (s *Settings) joinFirst(fsys disk.FS, options store.Options) error {
 
 // saltOfKin returns the salt of the folder of this line that joined with a mark.
 func (k *Kinship) saltOfKin(mark wire.FolderMark) uint64 { return derive(k.Line, mark[:]) }
-
-// inherits reports whether m, if it is of this line, was sent before this folder was restored.
-func (k *Kinship) inherits(m *wire.Message) bool {
-	return m.Date != 0 && int64(m.Date) <= k.HeirUntil && (k.HeirUnder == 0 || m.ID.Height < k.HeirUnder)
-}
 
 // StampMark returns the mark that stamps are made from. The whole line has one, and so finds its messages by their nonces.
 func (m *Membership) StampMark() wire.FolderMark {

@@ -129,19 +129,15 @@ func TestCopyFromBeforeAJoinPostsNoRetryTwice(t *testing.T) {
 			first := ann.sendWhenFree(recoveryWait, "key", "pay 5")
 			bob.hears(time.Minute, first)
 			s.wait(time.Minute)
-			if way == "plain copy" { // it could be a second device
+			if way == "plain copy" {
 				ann.restore(plain)
 				ann.hears(time.Minute, first)
-				ann.doubts("key", "pay 5", first)
-				return
+			} else {
+				ann.restore(backup)
+				s.within(time.Minute, "Send is busy until she has caught up", func() bool { return ann.has(first) || !ann.isBusy() })
+				s.within(time.Minute, "she has recovered", func() bool { return ann.status().Recovering == "" })
 			}
-			bob.kill()
-			ann.restore(backup)
-			s.throughout(5*time.Minute, "Send is refused until she has caught up", ann.isBusy)
-			bob.restart()
-			s.expect(ann.sendWhenFree(2*time.Minute, "key", "pay 5") == first, "the retry gives the first message")
-			_, err := ann.send("key", "pay 6")
-			s.expect(errors.Is(err, engine.ErrKeyReused), "another payload is refused: %v", err)
+			ann.doubts("key", "pay 5", first) // she could be a second device
 		})
 	}
 }
@@ -186,7 +182,12 @@ func TestKeysOutlastDamageToWhatALeaverKeeps(t *testing.T) {
 			}
 		}
 		ann.comeBack()
-		s.expect(ann.sendWhenFree(recoveryWait, "key", "pay 5") == first, "without %s the retry gives the first message", files)
+		if files == ".former" {
+			s.expect(ann.sendWhenFree(recoveryWait, "key", "pay 5") == first, "the retry gives the first message")
+			continue
+		}
+		s.within(recoveryWait, "she has recovered", func() bool { return ann.status().Recovering == "" })
+		ann.doubts("key", "pay 5", first)
 	}
 }
 
@@ -218,4 +219,29 @@ func TestJoinThatCannotReadTheSettingsKeepsTheFoldersStamps(t *testing.T) {
 	ann.restore(older)
 	ann.hears(time.Minute, first)
 	s.expect(ann.sendWhenFree(recoveryWait, "key", "pay 5") == first, "the retry gives the first message")
+}
+
+// The laptop goes on. The phone is set up from its backup only after it has written.
+func TestDeviceThatIsRestoredLaterTakesNoOtherDevicesMessageForItsOwn(t *testing.T) {
+	s := newStory(t, setting{})
+	bob, laptop, phone := s.join(), s.newcomer(), s.newcomer()
+	backup, _ := laptop.beforeJoin()
+	laptop.restart()
+	first := laptop.sendWhenFree(0, "1", "ok")
+	bob.hears(time.Minute, first)
+	s.wait(time.Minute)
+	phone.keySeed = laptop.keySeed
+	phone.restore(backup)
+	phone.hears(time.Minute, first)
+	phone.doubts("1", "ok", first)
+	bob.hears(time.Minute, phone.sendWhenFree(0, "1", "another text"))
+}
+
+func TestRestoredFolderSavesASendInANewChannelWithNobodyInReach(t *testing.T) {
+	s := newStory(t, setting{})
+	ann := s.newcomer()
+	backup, _ := ann.beforeJoin()
+	ann.invite.Invited = true
+	ann.restore(backup)
+	ann.sendWhenFree(10*time.Second, "key", "hello")
 }

@@ -98,3 +98,19 @@ func TestMemberThatJoinsAgainWhileNobodyInReachKnowsTheHolderOfItsExpiredHead(t 
 	s.wait(3 * searchTime)
 	unmet.Bound(t, ann.status().Recovering != "", "she may write, and would not follow her last message")
 }
+
+// She must be able to write in a new channel with nobody in reach, and this one looks the same.
+func TestBackupFromBeforeAJoinThatRetriesAlone(t *testing.T) {
+	s := newStory(t, setting{})
+	bob, ann := s.join(), s.newcomer()
+	backup, _ := ann.beforeJoin()
+	ann.invite.Invited = true
+	ann.restart()
+	first := ann.sendWhenFree(recoveryWait, "key", "pay 5")
+	bob.hears(time.Minute, first)
+	bob.kill()
+	ann.restore(backup)
+	s.wait(time.Minute)
+	id, err := ann.send("key", "pay 5")
+	unmet.Bound(t, err != nil, "the retry of %v gives %v, want a refusal", first, id)
+}

@@ -51,9 +51,6 @@ func (c *Channel) recallKept(key string, payload []byte) (id wire.ID, found bool
 
 // recallStamped finds the message of a key that the folder has lost, if that is in the log.
 func (c *Channel) recallStamped(key string, payload []byte) (wire.ID, bool, error) {
-	if s := &c.settings; s.HeirUntil != 0 && s.HeirUnder == 0 && !s.Joining && c.Recovering() == "" {
-		c.amend(func(s *Settings) { s.HeirUnder = c.store.Top() + 1 }) // a device that goes on may date its burst earlier
-	}
 	stamp := c.stamp(key)
 	strays, err := c.store.Strays(stamp.Nonce(c.settings.Mark))
 	for _, id := range strays {
