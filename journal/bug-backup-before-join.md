@@ -1,4 +1,4 @@
-# A backup from before a join never knew its keys in that channel
+# A backup from before a join posted a retry twice
 
 - **Found by** a model acting as tester, on real nodes.
 - **How it showed.** A retry posted twice, although the first message was in the log.
@@ -6,12 +6,14 @@
 - **Tried, and undone.** A folder that had been restored took a message with the key's nonce and the same payload for its own. Another model acting as tester showed that it then dropped, in silence, a send that a second device had made alike.
   That is worse than a duplicate. `TestRestoredFolderTakesNoOtherDevicesMessageForItsOwn` and the case `restored_drops_twins_key` guard against it.
 - **Rejected.** One salt for the whole folder, since two devices made from one empty folder would drop each other's sends in the same way.
-- **Fix.** A folder draws a secret at its first start, the file `line`. A join's salt is a hash of that, the channel and the join's own mark. So two joins by one line have different stamps, and each can check the other's exactly, from the mark in the message.
-  A restored backup takes such a message for its own if it is from before the restore, and was there when it had caught up. To any other folder of the line the key is [in doubt](keys-in-doubt.md).
-  A retry could still come before the message was back, so a restored folder recovers in each channel that an invite brings it into, until it has compared with its neighbours.
-- **Tests.** `TestCopyFromBeforeAJoinPostsNoRetryTwice` and `TestDevicesMadeFromOneFolderLoseNoSendThatIsAlike` fail without it. Case `backup_before_join_forgets_keys`.
-- **Cost.** One small file. A folder that was ever restored cannot send in a new channel before it has caught up there, or until `GiveUp`.
+- **Fix.** A folder draws a secret at its first start, the file `line`. Nonces come from that, and a join's salt from that and the join's own mark. So a copy from before the join finds the message, and its key is [in doubt](keys-in-doubt.md): the retry is refused, with the message's ID.
+  A retry could still come before the message was back. So for a day after a restore, a folder that an invite brings into a channel first compares with its neighbours.
+- **Two bugs of the first form of that fix,** found by another model acting as tester.
+  - A restored folder returned the ID if the message was dated before the restore. A phone that was set up from a laptop's backup then lost a send that was like the laptop's: a second restore moved the date, and dates lag in a burst.
+    No better date helps. A backup that is opened beside an original that goes on has the same files, and gets the same messages, as one whose original is dead. So that rule is gone.
+  - The wait had no end, and came at every join for the folder's life, so a send could not be saved offline. It now ends after 5 s with no link.
+- **Tests.** `TestCopyFromBeforeAJoinPostsNoRetryTwice` and `TestDevicesMadeFromOneFolderLoseNoSendThatIsAlike` fail without the fix. `TestDeviceThatIsRestoredLaterTakesNoOtherDevicesMessageForItsOwn` and `TestRestoredFolderSavesASendInANewChannelWithNobodyInReach` fail with its first form.
+  Cases `restored_takes_twins_send`, `once_restored_cannot_greet`, and `backup_before_join_forgets_keys`, which demanded the ID and now accepts that refusal.
+- **Cost.** One small file, and that wait. The retry gets an error in place of the ID.
   Two devices made from one folder refuse a send that is like the other's in key and text, until they have seen each other write.
-- **Left.** A backup that an earlier release made has no line, and one that joins from now does not get the message.
-  A message with no date, or under a later mark than its join's, is in doubt, so its retry gets the error and not the ID.
-  A backup that is restored beside an original that goes on shares the keys from before the restore with it, as it does in the channels that it holds.
+- **Left.** The retry posts twice if its message is not in the log: nobody is in reach (`TestBackupFromBeforeAJoinThatRetriesAlone`), or the folder joins from now. So it does from a backup of an earlier release, which has no line.

@@ -3,6 +3,6 @@
 - **Found by** a model acting as tester, at 366cc61.
 - **How it showed.** A member left, one sector was zeroed, and after joining again its retry was a new message (real).
 - **Cause.** `HASH.former` alone held the folder's salt, and both its copies lay in one sector.
-- **Fix.** It has a spare file. The spare may be older, so a member that needs it compares with all members. If both are lost, the folder takes what its [line](bug-backup-before-join.md) has sent so far for its own.
+- **Fix.** It has a spare file. The spare may be older, so a member that needs it compares with all members. If both are lost, the folder still finds the message by its [line](bug-backup-before-join.md), and refuses the retry.
 - **Tests.** `TestKeysOutlastDamageToWhatALeaverKeeps` fails without it. Case `former_sector_forgets_keys`.
 - **Cost.** One more file for each channel that was left.

@@ -9,11 +9,10 @@ Seven bugs of idempotency keys had one cause. Where a folder had no trace of a k
 | Has run all along | Its table of keys |
 | Has left and joined again | The [keys that it kept](bug-keys-not-known-again.md), or else the stamp |
 | Is a copy from after the join | The stamp, under its own salt |
-| Is a backup from before the join | The stamp, under a salt from its [line](bug-backup-before-join.md), on a message from before the restore |
-| Is a plain copy from before the join, or [joined in format 1](bug-format1-devices-share-keys.md) and trims | None. A second device would look the same, so the key is in doubt. |
+| Is a copy from [before the join](bug-backup-before-join.md), or [joined in format 1](bug-format1-devices-share-keys.md) and trims | None. A second device would look the same, so the key is in doubt. |
 
 **What ends a doubt.** A folder is put back only between two runs. So a mark under which its key writes during a run is another device's, and messages under it are not its own.
 
-**Clocks.** Two of these go by a message's date. A wrong clock can turn a refusal into a second post, or the proof of a backup into a refusal.
+**Clocks.** That goes by a message's date. A wrong clock can turn a refusal into a second post, and never into a lost send. A rule that returned an ID on a date lost sends, and was taken out.
 
 **What no rule can do** is to refuse a retry of which the folder has no trace at all: [after `GiveUp`](bug-retry-after-give-up.md), or [from a plain copy that is alone](bug-plain-copy-retries-alone.md).
