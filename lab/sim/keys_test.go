@@ -134,7 +134,7 @@ func TestCopyFromBeforeAJoinPostsNoRetryTwice(t *testing.T) {
 				ann.hears(time.Minute, first)
 			} else {
 				ann.restore(backup)
-				s.within(time.Minute, "Send is busy until she has caught up", func() bool { return ann.has(first) || !ann.isBusy() })
+				s.expect(ann.isBusy(), "Send is refused before she has caught up")
 				s.within(time.Minute, "she has recovered", func() bool { return ann.status().Recovering == "" })
 			}
 			ann.doubts("key", "pay 5", first) // she could be a second device
