@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -17,6 +18,8 @@ const (
 	// maxRuns bounds the runs that are kept, at 16 KB of file. A position from before them counts as trimmed.
 	maxRuns = 1024
 	tagBits = 32
+	// lostTag stands for the runs of a damaged file.
+	lostTag = 1
 )
 
 type run struct {
@@ -32,10 +35,13 @@ func (s *Store) nextChain(before uint64, id wire.ID) uint64 {
 	return mix(s.options.Salt, 0)<<tagBits | mix(before^s.options.Salt, id.Prefix())>>tagBits
 }
 
-// readRuns returns none if the file is absent or damaged. It may run on any goroutine.
+// readRuns returns none if the file is absent. For a damaged one it returns a run that matches no position, since an app
+// that takes a position for stale only reads again. It may run on any goroutine.
 func (s *Store) readRuns() (runs []run, err error) {
 	data, err := PeekFile(s.fs, s.path(runsName))
-	if err != nil && !permanent(err) {
+	if errors.Is(err, ErrDamaged) {
+		return []run{{tag: lostTag}}, nil
+	} else if err != nil && !permanent(err) {
 		return nil, err
 	}
 	for r := wire.NewReader(data); r.Len() > 0; {
