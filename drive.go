@@ -15,7 +15,7 @@ import (
 // Nothing that holds the mutex waits for the app. It reads files, appends to them, and creates or renames a few, all
 // of which the system's cache takes. It syncs only to cut a log whose damage cannot be mended, and in Close.
 
-// diskPatience is how long a read or an append may hold the mutex before it counts as failed.
+// diskPatience is how long an append may hold the mutex before it counts as failed.
 const diskPatience = 10 * time.Second
 
 func (n *Node) start() {

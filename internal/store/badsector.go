@@ -24,7 +24,7 @@ const (
 
 // blamesBytes reports whether the error of a read may be due to the place that was read.
 func blamesBytes(err error) bool {
-	for _, other := range [...]error{io.EOF, disk.ErrTooManyFiles, disk.ErrGone, disk.ErrHung, fs.ErrClosed, fs.ErrPermission} {
+	for _, other := range [...]error{io.EOF, disk.ErrTooManyFiles, disk.ErrGone, fs.ErrClosed, fs.ErrPermission} {
 		if errors.Is(err, other) {
 			return false
 		}

@@ -1,8 +1,7 @@
-// Package patient makes an error of a read or an append that hangs, so that its caller's mutex is not held for good.
+// Package patient makes an error of an append that hangs, so that its caller's mutex is not held for good.
 //
-// The system cannot cancel such a call, so it may still take effect later. Only calls are given up whose late effect is
-// none, or can be undone before anything else is written: opening, reading and appending. Any other is waited for,
-// or refused before it begins. So to its callers this is a disk whose calls fail with no effect.
+// The system cannot cancel such a call, so it may still take effect later. But an append can be undone before anything else
+// is written. Any other write is waited for, or refused before it begins. So to its callers this is a disk whose writes fail with no effect.
 package patient
 
 import (
@@ -19,12 +18,9 @@ const (
 	ticks = 10
 	// longAppend is the size from which an append is waited for, since a slow disk may need any time for it.
 	longAppend = 128 << 10
-	// One file with a late read may have a bad sector. With sickFiles of them, the whole disk counts as hung.
-	sickFiles = 2
 )
 
-// FS is a file system with that rule. A call that is given up is disk.ErrHung. Until it has ended, so are
-// the reads of its file, or after an append all writes.
+// FS is a file system with that rule. An append that is given up is disk.ErrHung, and so are all writes until it is undone.
 type FS struct {
 	disk.FS
 	tick time.Duration
@@ -34,8 +30,7 @@ type FS struct {
 	started atomic.Bool
 
 	mu sync.Mutex
-	// reads names the files with a late open or read, and appends holds those with a late append.
-	reads   []string
+	// appends holds the files with a late append.
 	appends []*file
 }
 
@@ -87,19 +82,6 @@ func (p *FS) locked(do func()) {
 	do()
 }
 
-// read runs a call that changes no file, and reports whether it has ended in time. If it ends later, discard follows it.
-func (p *FS) read(name string, call, discard func()) bool {
-	var hung bool
-	p.locked(func() { hung = len(p.reads) >= sickFiles || slices.Contains(p.reads, name) })
-	return !hung && p.await(call, func() { p.reads = append(p.reads, name) }, func() {
-		discard()
-		p.locked(func() {
-			i := slices.Index(p.reads, name)
-			p.reads = slices.Delete(p.reads, i, i+1)
-		})
-	})
-}
-
 // write runs a call that changes a file, unless an append is late.
 func (p *FS) write(call func() error) error {
 	var hung bool
@@ -113,15 +95,10 @@ func (p *FS) write(call func() error) error {
 func (p *FS) Open(name string) (disk.File, error) {
 	var hung bool
 	p.locked(func() { hung = slices.ContainsFunc(p.appends, func(f *file) bool { return f.name == name }) })
-	var opened disk.File
-	var err error
-	if hung || !p.read(name, func() { opened, err = p.FS.Open(name) }, func() {
-		if err == nil {
-			_ = opened.Close() // nothing was written
-		}
-	}) {
+	if hung {
 		return nil, disk.ErrHung
 	}
+	opened, err := p.FS.Open(name)
 	if err != nil {
 		return nil, err
 	}
@@ -153,16 +130,6 @@ type file struct {
 	// The file system's mutex guards the rest. While an append is late, size is that from before it, and Close only sets closed.
 	late, closed bool
 	size         int64
-}
-
-func (f *file) ReadAt(into []byte, offset int64) (int, error) {
-	own := make([]byte, len(into)) // a late read must not write to the caller's buffer
-	var n int
-	var err error
-	if !f.fs.read(f.name, func() { n, err = f.File.ReadAt(own, offset) }, func() {}) {
-		return 0, disk.ErrHung
-	}
-	return copy(into, own[:n]), err
 }
 
 func (f *file) Append(head, shared []byte) error {

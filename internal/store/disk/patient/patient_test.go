@@ -3,7 +3,6 @@ package patient_test
 import (
 	"errors"
 	"io"
-	"io/fs"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -14,7 +13,7 @@ import (
 	"kestrel.example/skein/internal/store/disk/patient"
 )
 
-// slow is a disk on which the next read or append takes a minute, once armed.
+// slow is a disk on which the next append takes a minute, once armed.
 type slow struct {
 	*memdisk.Disk
 	mu    sync.Mutex
@@ -47,11 +46,6 @@ func (d *slow) delay() {
 func (f slowFile) Append(head, shared []byte) error {
 	f.on.delay()
 	return f.File.Append(head, shared)
-}
-
-func (f slowFile) ReadAt(into []byte, offset int64) (int, error) {
-	f.on.delay()
-	return f.File.ReadAt(into, offset)
 }
 
 func want(t *testing.T, what string, err, wanted error) {
@@ -95,26 +89,6 @@ func TestLateAppendIsUndoneBeforeAnyOtherWrite(t *testing.T) {
 		file, err = fsys.Open("file")
 		if want(t, "afterwards", err, nil); file.Size() != 3 {
 			t.Fatalf("the file has %d bytes", file.Size())
-		}
-	})
-}
-
-func TestLateReadLeavesTheBufferAlone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		_, fsys, file := start(t)
-		into := make([]byte, 3)
-		for range 2 {
-			_, err := file.ReadAt(into, 0)
-			want(t, "a read", err, disk.ErrHung)
-		}
-		_, err := fsys.Open("other")
-		want(t, "another file", err, fs.ErrNotExist)
-		time.Sleep(time.Minute)
-		if into[0] != 0 {
-			t.Fatalf("the buffer holds %q", into)
-		}
-		if _, err := file.ReadAt(into, 0); err != nil || string(into) != "old" {
-			t.Fatalf("afterwards %q, %v", into, err)
 		}
 	})
 }
