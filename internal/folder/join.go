@@ -126,6 +126,7 @@ func reclaim(fsys disk.FS, fresh Settings, options store.Options) (Settings, err
 	case err != nil:
 		return fresh, err
 	}
+	rejoined.Shortened = rejoined.Shortened || s.Losses().Read // the next open finds the files repaired
 	return rejoined, s.Close()
 }
 

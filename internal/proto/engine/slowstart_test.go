@@ -1,0 +1,72 @@
+package engine_test
+
+import (
+	"io"
+	"math/rand/v2"
+	"path"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/store/disk/memdisk"
+)
+
+// folderWithCutLog returns a folder whose log has lost an end that held none of its own messages.
+func folderWithCutLog(t *testing.T) *memdisk.Disk {
+	d, secret := memdisk.New(), wire.Secret{1}
+	h := newHermit(t, d)
+	h.say(h.join(secret), "own")
+	file, err := d.Open(path.Join("log", secret.Channel().String(), "00000001.log"))
+	must(t, err)
+	must(t, file.Append(make([]byte, 300), nil)) // a record that damage has zeroed, past the mark
+	return d
+}
+
+func TestOpenThatFailsAfterCuttingTheLogDoesNotForgetTheCut(t *testing.T) {
+	d := folderWithCutLog(t)
+	if newHermit(t, d.Clone()).Channels()[0].Recovering() == "" {
+		t.Fatal("the damage starts no recovery")
+	}
+	d.SetHook(func(op memdisk.Op, name string) error {
+		if op == memdisk.OpRead && path.Base(name) == "outbox" {
+			return io.ErrNoProgress
+		}
+		return nil
+	})
+	newHermit(t, d)
+	d.SetHook(nil)
+	if newHermit(t, d).Channels()[0].Recovering() == "" {
+		t.Fatal("the next start knows nothing of it")
+	}
+}
+
+func TestSlowStartUsesUpNoWait(t *testing.T) {
+	h := &hermit{t: t, now: mono.Time(time.Minute)}
+	var err error
+	h.Node, err = engine.Open(0, engine.Config{
+		FS: folderWithCutLog(t), Rand: rand.NewChaCha8([32]byte{}), Codec: wire.Direct{}, Out: h,
+		Wall: func() time.Time { return time.Unix(1e9, 0).Add(h.now.Sub(0)) }, Opened: func() mono.Time { return h.now },
+	})
+	must(t, err)
+	c := h.Channels()[0]
+	if h.Tick(h.now); c.Recovering() == "" {
+		t.Fatal("the recovery ended before any neighbour could answer")
+	}
+}
+
+func TestJoinOfAChannelThatWasSetAsideDoesNotForgetACut(t *testing.T) {
+	d := folderWithCutLog(t)
+	d.SetHook(func(_ memdisk.Op, name string) error {
+		if path.Ext(name) == ".log" {
+			return io.ErrNoProgress
+		}
+		return nil
+	})
+	h := newHermit(t, d)
+	d.SetHook(nil)
+	if h.join(wire.Secret{1}).Recovering() == "" {
+		t.Fatal("no recovery has begun")
+	}
+}
