@@ -7,7 +7,9 @@
   A row has the message's ID and two hashes under the idempotency key, so that nobody who lacks that key can test a guess at a deleted text.
   Keys of unconfirmed messages are not kept: nobody may have those, and their retry must be sent.
 - **The same mistake elsewhere.** `Leave` forgot the key of `CreateOnce`, so after a `Join` its retry made a second channel. A hash of it is kept too. A channel that the key has created meanwhile goes first.
+- **A gap in that fix,** found by another model acting as tester: keys that a restored folder knew only by their stamps were not kept. A key is now stored once a retry has proved it.
+  The last 1,024 other such messages are kept by nonce and payload, which proves nothing, so their retries are [refused](keys-in-doubt.md). `TestKeysThatARestoreHadLostOutlastLeaving` fails without it; case `leave_drops_recovered_keys`.
 - **Tests.** `TestKeysOutlastLeavingAlthoughTheirMessagesDoNotComeBack` and `TestKeyOfAChannelOutlastsLeavingAndJoiningIt` fail without it. `TestRetryOfAMessageThatWasDiscardedUnsentIsSent` and `TestKeptKeysAreThoseOfTheLastConfirmedMessages` guard it.
   Cases `from_now_rejoin_forgets_keys`, `rejoin_misses_absent_leaver`.
 - **Cost.** 320 bytes of disk for each key, so up to 3.2 MB for a channel that was left, outside the disk budget. Leaving reads the newest key tables, and sets the channel aside if it cannot.
-- **Left.** After a join from now, a key is unknown if its message was unconfirmed at a `Discard`, or if the folder knew it only by its stamp.
+- **Left.** After a join from now, a key is unknown if its message was unconfirmed at a `Discard`, or is older than those kept.

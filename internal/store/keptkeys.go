@@ -19,6 +19,8 @@ type KeptKeys []byte
 const (
 	keptSumSize = 16
 	keptRowSize = 2*keptSumSize + idSize
+	// keptStrays bounds the strays beside them, which stand under their nonces. Each takes a read of the log.
+	keptStrays = 1024
 )
 
 func keptSum(key keyHash, data []byte) []byte {
@@ -45,8 +47,20 @@ func (s *Store) KeepKeys() (kept KeptKeys, err error) {
 		return bytes.Compare(a[len(keyHash{}):], b[len(keyHash{}):])
 	})
 	s.hashFormat1(byID)
+	keys, strays := 0, 0
 	for _, row := range slices.Backward(byID) {
-		if key, u := parseKeyRow(row); u.payload != (payloadHash{}) && len(kept) < keptKeys*keptRowSize {
+		key, u := parseKeyRow(row)
+		if u.payload != (payloadHash{}) {
+			if keys++; keys > keptKeys {
+				break
+			}
+		} else if strays < keptStrays {
+			strays++
+			if b := s.Get(u.id); b != nil {
+				u.payload = hashPayload(b.Messages[0].Payload)
+			}
+		}
+		if u.payload != (payloadHash{}) {
 			kept = append(appendFixedID(append(kept, keptSum(key, nil)...), &u.id), keptSum(key, u.payload[:])...)
 		}
 	}
@@ -73,7 +87,7 @@ func (s *Store) hashFormat1(ascending [][]byte) {
 func (k KeptKeys) Then(older KeptKeys) (all KeptKeys) {
 	seen := map[[keptSumSize]byte]bool{}
 	for row := range slices.Chunk(slices.Concat(k, older), keptRowSize) {
-		if len(row) == keptRowSize && len(seen) < keptKeys && !seen[[keptSumSize]byte(row)] {
+		if len(row) == keptRowSize && len(seen) < keptKeys+keptStrays && !seen[[keptSumSize]byte(row)] {
 			all, seen[[keptSumSize]byte(row)] = append(all, row...), true
 		}
 	}
@@ -82,7 +96,21 @@ func (k KeptKeys) Then(older KeptKeys) (all KeptKeys) {
 
 // Recall is [Store.Recall] for these keys.
 func (k KeptKeys) Recall(key string, payload []byte) (id wire.ID, found bool, err error) {
-	hash := hashKey(key)
+	return k.recall(hashKey(key), payload)
+}
+
+// KeptStray returns a stray among k that has that nonce and payload. Without the message nothing proves its key.
+func (s *Store) KeptStray(k KeptKeys, nonce wire.Nonce, payload []byte) (wire.ID, bool) {
+	id, found, _ := k.recall(s.strayKey(nonce, 0), payload) // another payload is another message
+	return id, found
+}
+
+// Learn notes the idempotency key that a stray has proved to have, so that the key outlasts the message.
+func (s *Store) Learn(key string, m *wire.Message) {
+	s.noteStrays(use{m.ID, hashPayload(m.Payload)}.appendRow(nil, hashKey(key)))
+}
+
+func (k KeptKeys) recall(hash keyHash, payload []byte) (id wire.ID, found bool, err error) {
 	tag := keptSum(hash, nil)
 	for row := range slices.Chunk(k, keptRowSize) {
 		if len(row) < keptRowSize || !bytes.HasPrefix(row, tag) {

@@ -245,3 +245,19 @@ func TestRestoredFolderSavesASendInANewChannelWithNobodyInReach(t *testing.T) {
 	ann.restore(backup)
 	ann.sendWhenFree(10*time.Second, "key", "hello")
 }
+
+func TestKeysThatARestoreHadLostOutlastLeaving(t *testing.T) {
+	s := newStory(t, setting{})
+	ann, bob := s.pair()
+	backup := ann.archive()
+	retried, other := ann.sendWhenFree(0, "retried", "pay 5"), ann.sendWhenFree(0, "other", "pay 6")
+	bob.hears(time.Minute, retried, other)
+	ann.restore(backup)
+	s.expect(ann.sendWhenFree(2*time.Minute, "retried", "pay 5") == retried, "the retry gives the first message")
+	ann.hears(time.Minute, bob.say("news"))
+	ann.quit()
+	ann.invite.FromNow = true
+	ann.comeBack()
+	s.expect(ann.sendWhenFree(2*time.Minute, "retried", "pay 5") == retried, "so it does after joining again")
+	ann.doubts("other", "pay 6", other)
+}

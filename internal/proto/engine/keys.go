@@ -46,7 +46,13 @@ func (c *Channel) recallKept(key string, payload []byte) (id wire.ID, found bool
 			return wire.ID{}, false, fmt.Errorf("this key may be from before the channel was left: %w", err)
 		}
 	}
-	return c.kept.Recall(key, payload)
+	if id, found, err = c.kept.Recall(key, payload); found || err != nil || c.kept == nil {
+		return id, found, err
+	}
+	if id, found = c.store.KeptStray(c.kept, c.stamp(key).Nonce(c.settings.Mark), payload); found && !c.store.Logged(id) {
+		return wire.ID{}, false, cmp.Or(c.checkLosses(), error(doubtError{id})) // a recovery may yet bring its stamp
+	}
+	return wire.ID{}, false, nil
 }
 
 // recallStamped finds the message of a key that the folder has lost, if that is in the log.
@@ -63,6 +69,7 @@ func (c *Channel) recallStamped(key string, payload []byte) (wire.ID, bool, erro
 		m := &b.Messages[0]
 		switch same, whose := bytes.Equal(m.Payload, payload), c.settings.Judge(m, stamp); {
 		case whose == folder.Own && same:
+			c.store.Learn(key, m)
 			return id, true, nil
 		case whose == folder.Own:
 			return wire.ID{}, false, fmt.Errorf("%w, in message %v", ErrKeyReused, id)
