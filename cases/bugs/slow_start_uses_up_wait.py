@@ -2,7 +2,7 @@
 """B reads a question, and stops. Damage takes the end of its log. At its next start a read of its outbox takes 6 s, and succeeds.
 B's app answers as soon as it may. The asker is back in reach a second later. C has been away, and can reach only B.
 Right (a member whose log is cut waits 5 s for what it has read): C gets the question before the answer.
-With `control` the read takes 1 s. Needs strace, which holds up the read."""
+With `control` the read takes 1 s, and with `longer` 12 s. Needs strace, which holds up the read."""
 import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))
@@ -22,7 +22,7 @@ def case(net):
         f.write(f'#!/bin/sh\nstrace -f -qq -o /dev/null -p $$ -P {b.file("outbox")} -e trace=pread64 -e inject=pread64:delay_enter=100000000 >/dev/null &\n'
                 f'echo $! >{net.folder}/pid; sleep 0.5; exec {binary} "$@"\n')
     os.chmod(net.binary, 0o755)
-    threading.Timer(1.5 if "control" in sys.argv else 6.5, lambda: os.kill(int(open(net.folder + "/pid").read()), signal.SIGTERM)).start()
+    threading.Timer(1.5 if "control" in sys.argv else 12.5 if "longer" in sys.argv else 6.5, lambda: os.kill(int(open(net.folder + "/pid").read()), signal.SIGTERM)).start()
     b.start(), until(lambda: b.call("GET", "")[0] == 200, 40)
     recovering = b.status()["recovering"]
     threading.Timer(1, net.heal, ["a"]).start()
