@@ -43,7 +43,8 @@ var (
 	ErrBusy = engine.ErrBusy
 	// ErrTooLarge means that a payload or an idempotency key is over its limit.
 	ErrTooLarge = engine.ErrTooLarge
-	// ErrKeyReused means that an idempotency key was used before, with another payload or name.
+	// ErrKeyReused means that an idempotency key was used before, with another payload or name. A restored or upgraded
+	// folder also gives it if it cannot tell a retry from a message like another device's, which the error then names.
 	ErrKeyReused = engine.ErrKeyReused
 	// ErrUnknownAnswer means that a message was refused because the node lacks one that it answers.
 	ErrUnknownAnswer = engine.ErrUnknownAnswer
