@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """SKEIN FIRST_RELEASE. A member's folder is copied under the first release, as docs/upgrading.md says. It then sends under a key, and all upgrade.
 Its disk is lost and the copy is put back under the new version. It syncs, has the message in its log, and the app retries the key.
-Right: there is one message. Nothing shows its key, so the retry may be refused, with its ID. With `control` the message is sent just after the upgrade."""
+Right: a key is known whenever its message is in the log, so the retry returns the first ID.
+With `refusal` an error that names it passes too. With `control` the message is sent just after the upgrade."""
 import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))
@@ -25,9 +26,9 @@ def case(net):
     a.ok("POST", "/sync?wait=40", timeout=50)
     assert a.has(first)
     answers = [until(lambda: (r := a.post("pay invoice 7", "invoice-7"))[0] != 429 and r, 90) for _ in range(3)]
-    named = all(status in (200, 422) and first in json.dumps(reply) for status, reply in answers)
+    named = all(status in ((200, 422) if "refusal" in sys.argv else (200,)) and first in json.dumps(reply) for status, reply in answers)
     assert until(lambda id=a.send("afterwards"): b.has(id), 40)
     count = sum(base64.b64decode(m["payload"]) == b"pay invoice 7" for m in b.log())
-    return named and count == 1, f"the retries gave {[status for status, _ in answers]}, and name the first message: {named}; another member has the text {count} times"
+    return named and count == 1, f"the retries gave {[status for status, _ in answers]}, and are accepted answers with the first ID: {named}; another member has the text {count} times"
 
 launch(case)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"kestrel.example/skein/internal/unmet"
 )
 
 // answerPassesItsQuestion has Alice read a question and stop. Its record is damaged, and she answers as soon as she is back.
@@ -81,7 +83,7 @@ func TestAnswerWaitsForALostQuestionWhoseHolderIsAway(t *testing.T) {
 			damage(alice, record)
 			alice.stall(true)
 			alice.restart()
-			s.throughout(time.Minute, name+", and she may not answer alone", alice.isBusy)
+			s.throughout(20*time.Minute, name+", and she may not answer alone", alice.isBusy)
 			carol.restart()
 			s.within(2*searchTime, "the question is missing", func() bool { return slices.Contains(alice.status().Missing, question) })
 			s.expect(alice.isBusy(), "%s, and she may not answer beside Carol", name)
@@ -98,4 +100,23 @@ func TestAnswerWaitsForALostQuestionWhoseHolderIsAway(t *testing.T) {
 			s.expect(answer.Height > question.Height, "%s, and %v follows %v", name, answer, question)
 		}
 	}
+}
+
+// The disk then looks as if the question's commit had never ended.
+func TestAnswerAloneAfterAPowerLossAndDamageToItsQuestion(t *testing.T) {
+	s := newStory(t, setting{})
+	alice, bob := s.pair()
+	alice.hears(10*time.Second, bob.say("hello"))
+	s.wait(2 * time.Second)
+	before := alice.status().DiskBytes
+	alice.hears(10*time.Second, bob.say("the question"))
+	record := alice.status().DiskBytes - before
+	alice.kill()
+	bob.kill()
+	alice.disk.PowerLoss(nil)
+	alice.zero(-record, int(record))
+	alice.stall(true)
+	alice.restart()
+	s.wait(time.Minute)
+	unmet.Bound(t, alice.isBusy(), "her answer waits for the question: %v", alice.isBusy())
 }

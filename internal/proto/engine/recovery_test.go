@@ -13,6 +13,7 @@ import (
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/unmet"
 )
 
 var (
@@ -42,9 +43,11 @@ func TestFolderWithTheMarkOfFormat1DrawsItsOwnAndKeepsItsKeys(t *testing.T) {
 	stamped := wire.NewStamp(oldSecret.Channel(), oldKey, shared, "hello").Solo(shared, 0, nil, []byte("hello"))
 	h, c := openOld(t, folder.Membership{}, func(s *store.Store) error { return s.Append(stamped) })
 	// Any device with the same key has made the same stamps.
-	if again, _, err := c.Send(h.now, "hello", []byte("hello")); !namesMessage(err, stamped.ID) {
+	again, _, err := c.Send(h.now, "hello", []byte("hello"))
+	if again != stamped.ID && !namesMessage(err, stamped.ID) {
 		t.Errorf("the key that only the stamp records gives %v, %v, and no error that names %v", again, err, stamped.ID)
 	}
+	unmet.Bound(t, again == stamped.ID, "the retry gives %v, %v, want %v", again, err, stamped.ID)
 	if m := c.Unconfirmed(h.say(c, "new")); m.Chain() == stamped.Messages[0].Chain() {
 		t.Error("a new message goes on in the chain that all such folders share")
 	}
@@ -98,6 +101,9 @@ func TestFoldersOfFormat1ShareKeysOnlyWithTheirCopies(t *testing.T) {
 		id, _, err := second.Send(h.now, "ok", []byte("ok"))
 		if got := map[string]bool{"sent": err == nil && id != sent.ID, "known": id == sent.ID, "refused": namesMessage(err, sent.ID)}; !got[c.want] {
 			t.Errorf("%s: the key gave %v, and gives %v, %v", name, sent.ID, id, err)
+		}
+		if c.want == "refused" { // right for a second device, but a copy is promised the ID
+			unmet.Bound(t, id == sent.ID, "%s: a copy's retry gives %v, %v, want %v", name, id, err, sent.ID)
 		}
 	}
 }

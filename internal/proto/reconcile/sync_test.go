@@ -99,7 +99,7 @@ func TestThreeAnswersEndARoundOnlyIfOneIsFromAMemberThatIsUpToDate(t *testing.T)
 		s.expect(false, "one has yet to answer")
 		s.answer(4, frame.SummaryBehind)
 		s.expect(synced, "two are behind")
-		s.wait(15 * time.Second)
+		s.wait(12 * time.Second)
 		s.expect(true, "they have had their time")
 	}
 }
