@@ -1,4 +1,4 @@
-# A backup from before a join posted a retry twice
+# A backup from before a join posted a retry twice (in part open)
 
 - **Found by** a model acting as tester, on real nodes.
 - **How it showed.** A retry posted twice, although the first message was in the log.
@@ -13,7 +13,7 @@
     No better date helps. A backup that is opened beside an original that goes on has the same files, and gets the same messages, as one whose original is dead. So that rule is gone.
   - The wait had no end, and came at every join for the folder's life, so a send could not be saved offline. It now ends after 5 s with no link.
 - **Tests.** `TestCopyFromBeforeAJoinPostsNoRetryTwice` and `TestDevicesMadeFromOneFolderLoseNoSendThatIsAlike` fail without the fix. `TestDeviceThatIsRestoredLaterTakesNoOtherDevicesMessageForItsOwn` and `TestRestoredFolderSavesASendInANewChannelWithNobodyInReach` fail with its first form.
-  Cases `restored_takes_twins_send`, `once_restored_cannot_greet`, and `backup_before_join_forgets_keys`, which demanded the ID and now accepts that refusal.
+  Cases `restored_takes_twins_send`, `once_restored_cannot_greet`, and `backup_before_join_posts_twice`.
 - **Cost.** One small file, and that wait. The retry gets an error in place of the ID.
   Two devices made from one folder refuse a send that is like the other's in key and text, until they have seen each other write.
-- **Left.** The retry posts twice if its message is not in the log: nobody is in reach (`TestBackupFromBeforeAJoinThatRetriesAlone`), or the folder joins from now. So it does from a backup of an earlier release, which has no line.
+- **Left.** The refusal is not the promised ID, so `backup_before_join_forgets_keys` is an expected failure. The retry posts twice if its message is not in the log: nobody is in reach (`TestBackupFromBeforeAJoinThatRetriesAlone`), or the folder joins from now. So it does from a backup of an earlier release, which has no line. `TestRetryFromABackupFromBeforeAJoin` shows those two.

@@ -1,4 +1,4 @@
-# After a folder was cloned, a member from now got old messages out of order, unmarked
+# After a folder was cloned, a member from now got old messages out of order, unmarked (in part open)
 
 - **Found by** a model acting as tester, at 15d8dc5, in the audit's upgrades from ee477e0 under load.
 - **How it showed.** A member from now got 8 messages from before its join after their successors, with no mark and no gap, in 5 of 5 runs of seed 9342 (real).
@@ -11,4 +11,4 @@
 - **So did a second.** It followed every such message that the cut did not name. A model acting as tester showed that in a quiet channel an old cite then stalled the member for 33 s and gave it a gap, or brought 258 old messages. Authors keep only what they cite themselves.
 - **Tests.** `TestMemberFromNowGetsWhatACopiedFoldersMessageFollows` fails without the fix, and `TestOldCiteCostsAMemberFromNowOneFetch` without either condition. Cases `upgrade_format2_clone_reorders` (3 of 3 runs) and `old_cite_stalls_from_now`.
 - **Cost.** An undated old cite brings its own cites too, marked late, and up to 256 messages of its author's run.
-- **Left.** A fork can still hide an ancestor if its message is dated and older than the cut's 256 bursts, if no neighbour's log is whole that far down, or if it cites a second forked chain. Nothing tells those from plain history, and following them harmed plain use.
+- **Left.** A fork can still hide an ancestor if its message is dated and older than the cut's 256 bursts, if no neighbour's log is whole that far down, or if it cites a second forked chain. Nothing tells those from plain history, and following them harmed plain use. `TestMemberFromNowAndACopiedFoldersDatedMessage` shows the first.

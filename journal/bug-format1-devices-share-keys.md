@@ -1,4 +1,4 @@
-# Two devices that joined in format 1 shared their idempotency keys
+# Two devices that joined in format 1 shared their idempotency keys (in part open)
 
 - **Found by** a model acting as tester, at c127f9f.
 - **How it showed.** The laptop's send returned 200 with the phone's ID, and sent nothing (real).

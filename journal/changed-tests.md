@@ -66,3 +66,35 @@ A model that wrote neither read both, and ran each against a fault.
   The test still fails if no undated message is called a possible repeat.
 - Case `rejoin_cites_lost_head` repeats each send under a key for up to 60 s, where its tester demanded that the first try is taken (f38d9fd). The check of delivery is the same.
   **Sound, but not as strict on time:** the refusal during a search is the fix's recorded cost. The new form still fails on the commit before the fix (real). Sends that are refused for good exit 2, which `cases/run` counts as a failure too.
+
+## Changes since 366cc61
+
+A model that wrote none of them read every line that was removed from a test, the judge or a case, also from those that were added since. The audit is unchanged.
+
+### Eased, and put back
+
+An error that names the first message posts nothing twice, but the promise is that a retry returns its ID. The strict forms fail, so they are expected failures, each with a line in the known issues.
+
+| Test | Easing | Outcome |
+| --- | --- | --- |
+| Cases `backup_before_join_forgets_keys` and `upgrade_copy_forgets_first_keys` | They accepted that error, and were taken off the open list | They demand the ID, and are open again. The weaker forms are `backup_before_join_posts_twice` and `upgrade_copy_posts_twice`, which pass (real). |
+| `TestFolderWithTheMarkOfFormat1...`, two rows of `TestFoldersOfFormat1Share...` | They demanded that error, where 366cc61 gave the ID | They also expect the ID, and fail that. To give it drops another device's send, so the change is right, and has this cost. |
+| `TestCopyFromBeforeAJoin...`, `TestKeysOutlastDamage...` | The same, and no more wait while nobody is in reach | The ID is demanded in `firstid_test.go`, and the wait in `TestBackupFromBeforeAJoinThatRetriesAlone` |
+| `TestMemberFromNowGetsWhatACopiedFoldersMessageFollows` | Its forked message lost its date when the fix was narrowed, and its last check went | The old story is `TestMemberFromNowAndACopiedFoldersDatedMessage` |
+| Case `offline_answer_passes_lost_question` | The node is alone for 60 s, where it was until the case timed out | The old form could not pass, and the new one also demands the answer. Its story now keeps the node alone for 20 minutes, which is more than the old form asked. It passes. |
+
+### The old test was wrong, or only its set-up changed
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `TestThreeAnswersEndARoundOnlyIf...` | It demanded that a round ends over two silent neighbours. They now answer that they are behind, and silence has three tests of its own. | **Sound, but not as strict on time.** It allowed 15 s in place of 4, and now 12, the least whole second that passes. 366cc61 does not end the new round in 4 s either. |
+| `TestTrimStopsWhereItIsTold` | One row demanded trimming what an unproven bundle cites | **Sound:** still an exact figure |
+| `TestUnreadableNoteIsNotTakenForNeverSent` | The open may now fail, in place of assuming a send | **Sound:** the same fault, and "never sent" still fails it |
+| `TestMemberThatLosesTheRecordOfItsStart...` | It deletes both copies of `waived` | **Sound:** with one left it would test nothing |
+| Case `colliding_stamps_post_twice` | It reads the stamps' mark from the line | **Sound:** the bytes are those of `StampMark` |
+| Case `backup_mixes_reopened_channel` | Another leftover file keeps the channel shut | **Sound:** it still asserts that the channel is set aside |
+| Seeds 7102857 and 9600012 | Expected failures became plain tests | **Stricter** |
+| The judge's rule on `Sync` | Eight neighbours in place of three | **Stricter** |
+| The judge's check of last copies | It looks only at the first channel's members | **Sound:** other phones have no seat there |
+| `TestLateReadLeavesTheBufferAlone` | Deleted with the fix that gave up reads | **Sound:** the bug is open again, as case `hung_read_stops_node` |
+| The cases in `field`, and those that shift a clock or drive the page | They share their rigs | **Sound:** compared function by function. Limits and verdicts are the same, but that in nine an error now exits 2, not 1, which fails too. |
