@@ -83,7 +83,7 @@ func (s *Store) MayHaveTrimmed(id wire.ID) bool {
 // permanent reports whether err would come again, since the bytes are gone.
 func permanent(err error) bool { return errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) }
 
-// addLedger writes a ledger of ids under a new number, and gives it to next in place of those that no longer fit
+// addLedger writes ids as ledgers numbered from number on, and gives them to next in place of those that no longer fit
 // the bound. It changes nothing in the store, so it may run on any goroutine.
 func (s *Store) addLedger(next *past, number uint64, ids []wire.ID, bound int64) error {
 	ledgers := next.ledgers

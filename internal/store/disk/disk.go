@@ -14,7 +14,7 @@ var (
 	ErrTooManyFiles = errors.New("no more files can be opened: raise the limit (ulimit -n, or LimitNOFILE in a systemd unit)")
 	// ErrGone means that the folder, or a file in it, was deleted or moved while the node ran.
 	ErrGone = errors.New("it was deleted or moved while the node ran")
-	// ErrHung means that a call, or an earlier one, has not ended in time. It has had no effect.
+	// ErrHung means that an append, this call or an earlier one, has not ended in time. The call has had no effect.
 	ErrHung = errors.New("the disk does not answer")
 	// ErrLocked means that another node has the folder open.
 	ErrLocked = errors.New("the folder is in use by another node")

@@ -24,7 +24,7 @@ const (
 type FS struct {
 	disk.FS
 	tick time.Duration
-	// late counts the calls that were given up, until they have ended and are undone.
+	// late counts the appends that were given up, until they have ended and are undone.
 	late    sync.WaitGroup
 	closing chan struct{}
 	started atomic.Bool
@@ -34,7 +34,7 @@ type FS struct {
 	appends []*file
 }
 
-// New returns fsys with calls given up after patience, from Start on.
+// New returns fsys with appends given up after patience, from Start on.
 func New(fsys disk.FS, patience time.Duration) *FS {
 	return &FS{FS: fsys, tick: patience / ticks, closing: make(chan struct{})}
 }
@@ -42,7 +42,7 @@ func New(fsys disk.FS, patience time.Duration) *FS {
 // Start ends the time in which every call is waited for.
 func (p *FS) Start() { p.started.Store(true) }
 
-// Close waits for the calls that were given up. Until then no other node may have the folder.
+// Close waits for the appends that were given up. Until then no other node may have the folder.
 func (p *FS) Close() {
 	close(p.closing)
 	p.late.Wait()
