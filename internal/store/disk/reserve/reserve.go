@@ -104,7 +104,7 @@ func (r *Reserve) shrink(to func(size int64) int64) (freed bool) {
 func (r *Reserve) Lend(work func() error) error {
 	r.mu.Lock()
 	r.lent, r.held = true, 0
-	r.shrink(func(int64) int64 { return r.owed })
+	r.shrink(func(int64) int64 { return r.owed + min(2*r.owed, step) }) // a draw may lose its room to another program, and need more
 	r.mu.Unlock()
 	defer func() {
 		r.mu.Lock()
