@@ -5,4 +5,5 @@
 - **Cause.** An entry's two copies in `outbox` lie side by side, and damage to them shows only at a start. The backup took the file unchecked, and not the third copy.
 - **Fix.** It takes the spare too, as far as the same entry.
 - **Test.** `TestSnapshotOfADamagedOutboxHasItsSpare`, which fails without the fix. The case passes (real).
+- **A regression of that fix.** A spare that could not be read then failed every backup (`bad_spare_fails_backup.py`). Such blocks now go as zeros: `TestUnreadableSpareFailsNoSnapshot`.
 - **Cost.** A backup is larger by half the outbox.

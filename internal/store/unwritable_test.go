@@ -65,3 +65,24 @@ func TestSnapshotOfADamagedOutboxHasItsSpare(t *testing.T) {
 		t.Fatal(restored.Losses())
 	}
 }
+
+func TestUnreadableSpareFailsNoSnapshot(t *testing.T) {
+	var a author
+	d := memdisk.New()
+	s := open(t, d, 1)
+	must(t, errors.Join(s.Save(a.solo(500), ""), s.Flush()))
+	d.SetHook(func(op memdisk.Op, name string) error {
+		if op == memdisk.OpRead && name == s.path(spareName) {
+			return io.ErrNoProgress
+		}
+		return nil
+	})
+	images, err := s.Freeze()
+	must(t, err)
+	for _, m := range images {
+		must(t, m.Visit(d, func(_ string, _ int64, content io.Reader) error {
+			_, err := io.Copy(io.Discard, content)
+			return err
+		}))
+	}
+}
