@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/unmet"
 )
 
 // moveTo kills a phone, and restores a backup on another, at another address.
@@ -69,7 +70,16 @@ func TestDamageLeavesNoNameForTheLastLeaverToWaitFor(t *testing.T) {
 	s.expect(bob.gone(), "the last leaver has gone")
 }
 
-// Whatever IDs the device has had since the backup, nobody's recovery waits for them.
+// givesUpOtherCopy is for a recovery that cannot tell a dead copy of a backup from a second device that is off.
+func (p *person) givesUpOtherCopy(t *testing.T) {
+	t.Helper()
+	p.story.wait(canvassTime + 2*recoveryWait)
+	unmet.Bound(t, p.channel.Recovering() == "", "the recovery is %q, want none, since the other copy is dead", p.channel.Recovering())
+	p.giveUpMissing()
+}
+
+// Whatever IDs the original has had since the backup, nobody's recovery waits for them. Another copy of the backup is waited
+// for, as in [TestBackupWaitsForASecondDeviceThatNobodySawBesideIt].
 func TestRestoreReplacesEveryEarlierIDOfItsDevice(t *testing.T) {
 	t.Parallel()
 	for seed := range int64(16) {
@@ -94,14 +104,21 @@ func TestRestoreReplacesEveryEarlierIDOfItsDevice(t *testing.T) {
 			s.wait(time.Minute)
 		}
 		ann = ann.moveTo(backup)
+		twice := seed/2%4 < 2
+		if twice {
+			ann.givesUpOtherCopy(t)
+		}
 		cat.hears(time.Minute, ann.sayWhenFree(canvassTime+2*recoveryWait, "on the last phone"))
 		if seed >= 8 {
-			ann.hears(time.Minute, bob.moveTo(bobs).sayWhenFree(canvassTime+2*recoveryWait, "Bob has moved too"))
+			if bob = bob.moveTo(bobs); twice {
+				bob.givesUpOtherCopy(t)
+			}
+			ann.hears(time.Minute, bob.sayWhenFree(canvassTime+2*recoveryWait, "Bob has moved too"))
 		}
 	}
 }
 
-// Cat never meets the second phone, and learns its origin with the roll of Bob, who leaves.
+// Cat never meets Ann under her second ID, and learns its origin with the roll of Bob, who leaves.
 func TestOriginOfAMemberOutlastsThoseThatMetIt(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, setting{})
@@ -109,7 +126,8 @@ func TestOriginOfAMemberOutlastsThoseThatMetIt(t *testing.T) {
 	s.wait(time.Minute)
 	backup := ann.archive()
 	cat.kill()
-	ann = ann.moveTo(backup)
+	ann.quit()
+	ann.comeBack()
 	s.wait(time.Minute)
 	ann.kill()
 	cat.restart()

@@ -30,6 +30,7 @@ func (g *Group) takeAnotherID(now mono.Time) {
 	g.forgetDormant(func(*Peer) bool { return true })
 	g.folder = link.Folder((uint(g.folder)+g.node.rng.UintN(math.MaxUint16-1))%math.MaxUint16 + 1)
 	g.id = g.IDOf(g.folder)
+	g.BecomeOrigin()
 	for i := range g.rendezvous.visits {
 		v := &g.rendezvous.visits[i]
 		v.rank, v.unanswered, v.dueAt = 0, 0, now

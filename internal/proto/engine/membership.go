@@ -30,8 +30,8 @@ func (c *Channel) drawOwnID() {
 	}
 }
 
-// leaveIDToOriginal has a copy that has drawn its mark take its ID from that, from its next start at the latest.
-func (c *Channel) leaveIDToOriginal() { c.amend(func(s *Settings) { s.Number = 0 }) }
+// leaveIDToOriginal has a copy that has drawn its mark take its ID and origin from that, from its next start at the latest.
+func (c *Channel) leaveIDToOriginal() { c.amend((*Settings).BecomeCopy) }
 
 // amending is the state of the writing of a channel's settings.
 type amending struct {

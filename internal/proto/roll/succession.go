@@ -11,8 +11,9 @@ import (
 	"kestrel.example/skein/internal/net/mesh"
 )
 
-// A device has one ID after another, since each copy of its folder takes a new one. The first is their origin. To restore a
-// folder is to say that the device's other folders are gone, so the copy replaces every name of its origin, and no other.
+// A disk has one ID after another, since each rejoin takes a new one. The first is their origin, and a copy has its own.
+// To restore a backup is to say that the folder which it was made of is gone, so the copy replaces every name of that origin.
+// It says nothing of other copies, since any may have become a second device that alone holds the original's messages.
 // That is a claim and no proof: a member that still runs overrules it, and a leaver waits for a replaced name all the same.
 
 // Rename makes the member the bearer of another ID. The former may live on in the folder that this is a copy of.
@@ -28,12 +29,18 @@ func (k *Keeper) Rename(now mono.Time, id link.MemberID) {
 	k.settle(now)
 }
 
-// Succeed replaces the other members of this one's origin. It is for a folder that has been put back, until it has recovered.
-func (k *Keeper) Succeed(now mono.Time) {
+// Succeed replaces the names of the folder that this is a copy of. It is for a folder that has been put back, until it has
+// recovered. Answered holds the members that it has compared with.
+func (k *Keeper) Succeed(now mono.Time, answered []link.MemberID) {
 	k.NoteCopy(now)
+	// A name that has raised its turn may have outlived another copy, and that copy may be the one which is being restored.
+	// So it is replaced only once every other name has shown that it is not.
+	inDoubt := slices.ContainsFunc(k.Members, func(e folder.Enrolled) bool {
+		return !k.precedes(e.ID, e.Origin) && (isReplaced(e) || k.misses(e) && !slices.Contains(answered, e.ID))
+	})
 	edition := k.edition
 	for _, e := range slices.Clone(k.Members) {
-		if k.misses(e) && k.sameOrigin(e.ID, e.Origin) {
+		if k.misses(e) && k.precedes(e.ID, e.Origin) && (e.Turn == 0 || !inDoubt) {
 			e.Tenure = frame.Replaced
 			k.hear(e.Name)
 		}
@@ -44,24 +51,29 @@ func (k *Keeper) Succeed(now mono.Time) {
 	}
 }
 
-// sameOrigin reports whether another member has this one's origin, or is or stems from the one that this is a copy of.
-func (k *Keeper) sameOrigin(id, origin link.MemberID) bool {
+// precedes reports whether a name is of this folder, or of the one that this is a copy of.
+func (k *Keeper) precedes(id, origin link.MemberID) bool {
 	origin = cmp.Or(origin, id)
-	return origin == k.Self.Origin || id == k.Former || origin == k.Former
+	return origin == k.Self.Origin || origin == k.source || id == k.Former || origin == k.Former
 }
 
-// branchFrom makes the member its own origin if a neighbour shares its present one. Two folders that run together are two devices: each may
-// be the only holder of the other's messages, so neither's backup may replace the other.
+// branchFrom ends the claim to follow a neighbour, since two folders that run together are two devices.
 func (k *Keeper) branchFrom(now mono.Time, p *mesh.Peer) {
-	if idOf(p) == k.Self.ID || !k.sameOrigin(idOf(p), p.Origin) {
-		return
+	if idOf(p) != k.Self.ID && k.precedes(idOf(p), p.Origin) {
+		k.Branch(now)
 	}
-	k.Former, k.unsaved = 0, true
+}
+
+// Branch makes the member its own origin, which follows no other. It is for a folder that runs beside its original or a copy:
+// each may be the only holder of the other's messages, so neither's backup may replace the other.
+func (k *Keeper) Branch(now mono.Time) {
+	k.Former, k.source, k.unsaved = 0, 0, true
 	if origin := k.member.BecomeOrigin(); origin != k.Self.Origin {
 		k.Self.Origin = origin
 		k.nextTurn(k.Self.Turn)
 		k.askAll(now)
 	}
+	k.settle(now)
 }
 
 // askReplaced lets the neighbours that are said to be replaced overrule that.

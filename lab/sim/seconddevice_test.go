@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// retriesOnlyWithHolder has a message reach only the holder, and its author be put back to a backup while the holder is off.
+// The third member is off until then.
+func retriesOnlyWithHolder(author, holder, third *person, backup copyOfPhone) {
+	s := author.story
+	s.Helper()
+	first := author.sendWhenFree(0, "key", "pay 5")
+	holder.hears(time.Minute, first)
+	holder.kill()
+	author.kill()
+	third.restart()
+	author.restore(backup)
+	s.throughout(5*time.Minute, "Send is refused", author.isBusy)
+	holder.restart()
+	s.expect(author.sendWhenFree(2*time.Minute, "key", "pay 5") == first, "the retry gives the first message")
+}
+
+// Bob has known the phone only as the laptop's successor, for a moment or for longer than its recovery.
+func TestBackupWaitsForASecondDeviceThatNobodySawBesideIt(t *testing.T) {
+	t.Parallel()
+	for _, known := range []time.Duration{5 * time.Second, 2 * time.Minute} {
+		s := newStory(t, setting{})
+		bob, laptop := s.pair()
+		s.wait(time.Minute)
+		backup := laptop.archive()
+		phone := laptop.moveTo(backup)
+		s.wait(known)
+		bob.kill()
+		laptop.restart()
+		s.wait(2 * time.Minute)
+		retriesOnlyWithHolder(laptop, phone, bob, backup)
+	}
+}
+
+// The phone is put back to a backup of its own, or to the laptop's from which it was set up.
+func TestSecondDeviceThatIsRestoredWaitsForItsOriginal(t *testing.T) {
+	t.Parallel()
+	for _, own := range []bool{true, false} {
+		s := newStory(t, setting{})
+		bob, laptop := s.pair()
+		s.wait(time.Minute)
+		backup := laptop.archive()
+		phone := laptop.moveTo(backup)
+		s.wait(2 * time.Minute)
+		if own {
+			backup = phone.archive()
+		}
+		laptop.restart()
+		s.wait(2 * time.Minute)
+		bob.kill()
+		retriesOnlyWithHolder(phone, laptop, bob, backup)
+	}
+}
