@@ -28,7 +28,7 @@ def case(net):
         linked([a, b]), sleep(3)
     a = restore(a, tar)
     if not until(lambda: a.post("on the third machine")[0] == 200, 70):
-        raise RuntimeError("the recovery did not end")
+        return False, f"the second restore gives {a.post('on the third machine')}; {a.brief()}"
     sleep(3)
     old = b if "other" in sys.argv else a
     new, began = restore(old, backup(old)), now()
