@@ -8,14 +8,15 @@ Taking any member with the own key for an earlier self let a retry post twice, s
 ## The design
 
 1. **An ID stands for one disk.** Damage leaves it alone. A backup takes another before its first link, and a plain copy once it knows itself for one. Two copies that run together under one ID find that out from the introducer or by linking, and one takes another for good.
-2. **An origin stands for one device.** It is the first ID that the folder had in the channel, so all its copies know it and no other device has it. A member gives its origin in its greeting, and rolls pass it on.
-3. **To put a folder back is to say that the device's other folders are gone.** While it recovers, it marks every name of its origin as replaced, and no other. The others learn that with its roll.
+2. **An origin stands for that disk through its rejoins.** It is the first ID that the disk had in the channel. A copy takes its own, and remembers that of its source. A member gives its origin in its greeting, and rolls pass it on.
+3. **To put a backup back is to say that the folder which it was made of is gone.** While it recovers, it marks every name of that origin as replaced, and no other. The others learn that with its roll.
 4. **That is a claim and no proof.** A member that still runs overrules it, and a neighbour asks it to. A leaver waits for a replaced name like any other.
-5. **Two folders of one origin that link are two devices.** Each may then be the only holder of the other's messages. Each becomes its own origin, so neither's backup replaces the other.
+5. **A copy and its source that link are two devices.** Each may then be the only holder of the other's messages, so the copy ends its claim.
 
 | State | What happens |
 | --- | --- |
-| A restore, however many IDs the device has had since the backup | All are replaced by rule 3 |
+| A restore, however many IDs the original has had since the backup | All are replaced by rule 3 |
+| Another copy of the same backup | It may be a second device, so it is waited for, unless its address is taken |
 | A second device with the same key | Another origin, so it is waited for |
 | A copy that ran beside its original, and was switched off without leaving | A member that has vanished. Recoveries wait for it until `GiveUp`. |
 | The old machine is started again, and leaves | It speaks for its own ID only |
@@ -38,6 +39,7 @@ A recovery faces the same two histories and does not wait, because otherwise no 
 
 | Option | Why not |
 | --- | --- |
+| One origin for all copies of a folder, until two of them link | It was built first. [A restore replaced a second device](bug-restore-replaces-second-device.md), and a retry posted twice. |
 | One ID for all copies, with a generation in the turn | The mesh and the introducer tell members apart by ID, and older members would read the turn wrongly |
 | IDs from a short secret sequence, so that nothing new is sent | With 16 bits, a second device would fall into it once in a few thousand times |
 | The copy that ran last stands for the device | The old machine, started only to leave, would speak for the new one |
@@ -46,9 +48,9 @@ A recovery faces the same two histories and does not wait, because otherwise no 
 ## What it costs
 
 - Two bytes in the greeting of a member that is not its own origin, and 9 for each such name in a roll.
-- Each restore leaves a replaced name. When the roll is full, the oldest of those make room, so they never make a crowd.
+- Each restore leaves a replaced name. When the roll is full, the oldest of those make room, so they never make a crowd. Dead copies of one backup at different addresses do count towards one.
 - Two origins of one key are the same once in 65,535 times, as their first IDs are.
 
 ## Tests
 
-`lab/sim/succession_test.go`. The cases `old_device_leaves_for_new`, `restore_skips_second_device` and `restored_drops_twins_key` guard against the fixes that were undone.
+`lab/sim/succession_test.go` and `seconddevice_test.go`. The cases `old_device_leaves_for_new`, `restore_skips_second_device` and `restored_drops_twins_key` guard against the fixes that were undone.
