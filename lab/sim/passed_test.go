@@ -90,21 +90,28 @@ func TestOldMissingMessageShortensNoLaterSearch(t *testing.T) {
 	s.expect(phone.status().Skipped == 0, "it has waited for the keeper")
 }
 
-// Dave links between the loss and its report, so no live traffic and no answer to his first Sync tells him of the follow-up.
-func TestMemberThatComesBeforeAReportLearnsOfWhatIsParked(t *testing.T) {
+// Dave has missed the follow-up, and his only neighbour has it parked. He is owed it once some member has delivered it.
+func TestParkedMessageIsNamedOnlyOnceSomeMemberHasDeliveredIt(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, setting{noLoss: true})
 	people := s.gather(4)
-	alice, bob, dave := people[0], people[1], people[3]
+	alice, bob, carol, dave := people[0], people[1], people[2], people[3]
 	dave.kill()
 	lift := s.blackhole(people[1:]...)
 	question, followUp := alice.say("question"), alice.say("follow-up")
-	s.within(10*time.Second, "Bob has parked the follow-up", func() bool { return bob.status().Parked == 1 })
+	s.within(10*time.Second, "the follow-up is parked", func() bool { return bob.status().Parked+carol.status().Parked == 2 })
 	alice.kill()
 	s.wait(5 * time.Second)
 	lift()
+	s.reaches = func(from, to int) bool {
+		return from != carol.index && to != carol.index || from != dave.index && to != dave.index
+	}
 	dave.restart()
-	s.within(3*searchTime, "Dave reports the question", func() bool { return dave.missing[question] })
+	s.wait(3 * searchTime)
+	s.expect(bob.missing[question] && dave.status().Synced, "Bob's trouble stays his own")
+
+	carol.giveUpMissing()
+	s.within(10*searchTime, "Dave reports the question", func() bool { return dave.missing[question] })
 	dave.giveUpMissing()
 	dave.hears(time.Second, followUp)
 }
