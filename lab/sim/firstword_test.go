@@ -67,3 +67,26 @@ func TestMemberFromNowWithAFullDiskIsHeardAndGetsItsAnswers(t *testing.T) {
 	bob.restart()
 	bob.hears(time.Minute, answers...)
 }
+
+// Bob sleeps each time between his first link and his start.
+func TestMemberFromNowWithShortStaysIsHeard(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{noLoss: true})
+	stuck, _, _ := outlast(s)
+	s.wait(5 * time.Second) // he is behind, and so leaves a newcomer six seconds at each link to find a better start
+	s.invite.RetainBytes, s.invite.FromNow = 0, true
+	bob := s.newcomer()
+	s.reaches = func(from, to int) bool {
+		other := from + to - bob.index
+		return from != bob.index && to != bob.index || other == stuck.index || other == s.introducer().index
+	}
+	bob.restart()
+	hello := bob.say("hello")
+	for turn := 0; !stuck.has(hello); turn++ {
+		s.expect(turn < 4, "four stays of 3 s are enough")
+		s.wait(3 * time.Second)
+		bob.do(func() { bob.node.Sleep(bob.clock) })
+		s.wait(time.Second)
+		bob.do(func() { bob.node.Wake(bob.clock) })
+	}
+}

@@ -83,3 +83,34 @@ func TestOtherMembersFetchWhatWaitsInARemnant(t *testing.T) {
 	absent.giveUpMissing()
 	absent.hears(time.Minute, ids[1:]...)
 }
+
+// Each can fetch the end of the log from the other's remnant, and so could find the upper hole first.
+func TestWhatLiesBetweenTwoHolesIsNeitherLateNorPassed(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	alice, bob := s.pair()
+	var ends []int64
+	for i := range 30 {
+		bob.hears(time.Minute, alice.say(fmt.Sprintf("%1000d", i)))
+		s.wait(2 * time.Second)
+		ends = append(ends, bob.status().DiskBytes)
+	}
+	ids := bob.logged()
+	for _, p := range []*person{alice, bob} {
+		p.stall(true)
+		p.kill()
+		for _, hole := range []int{5, 20} {
+			p.zero(ends[hole-1]-ends[len(ends)-1], 512)
+		}
+	}
+	alice.restart()
+	bob.restart()
+	s.within(5*searchTime, "both holes are given up", func() bool {
+		if s.wait(searchTime); len(bob.status().Missing) > 0 {
+			bob.giveUpMissing()
+		}
+		return bob.status().Skipped == 2
+	})
+	s.wait(time.Second)
+	s.expect(slices.Equal(bob.logged(), slices.Concat(ids[:5], ids[6:20], ids[21:])) && lateCount(bob) == 0, "the rest is in order, and unmarked")
+}

@@ -24,6 +24,8 @@ type withholding struct {
 	sharedTop uint64
 	// heldSince is since when messages have waited while the member was cut off, or zero.
 	heldSince mono.Time
+	// startFailed is true once an attempt to fetch a start from now has failed.
+	startFailed bool
 }
 
 func (c *Channel) withholds(id wire.ID) bool {
@@ -34,8 +36,17 @@ func (c *Channel) withholds(id wire.ID) bool {
 func (l *logView) withholds(id wire.ID) bool { return (*Channel)(l).withholds(id) }
 
 // holdsForStart reports whether no other member may have this one's messages yet, because it has no start on its disk. A start
-// that was chosen after a message had left could cover the answers to it. A failing disk must not keep them for good: see sparesAnswers.
-func (c *Channel) holdsForStart() bool { return c.choosingStart() && c.diskFailedAt == mono.LongAgo }
+// that was chosen after a message had left could cover the answers to it. Once getting or storing a start has failed they
+// leave all the same, and sparesAnswers keeps that safe.
+func (c *Channel) holdsForStart() bool {
+	return c.choosingStart() && !c.startFailed && c.diskFailedAt == mono.LongAgo
+}
+
+func (c *Channel) stopHoldingForStart() {
+	c.startFailed = true
+	c.outbox.Committed(c.now(), c.peers())
+	c.syncer.HeadsChanged(c.now())
+}
 
 func (c *Channel) awaitsStart(id wire.ID) bool { return c.holdsForStart() && c.Unconfirmed(id) != nil }
 

@@ -75,7 +75,7 @@ func (h *History) floors() (tops []uint64) {
 // startFrom takes the end of the download. Past is nil if it failed.
 func (h *History) startFrom(now mono.Time, past *Past) {
 	if past == nil {
-		h.failures, h.startAt = h.failures+1, now
+		h.failures, h.startAt, h.StartFailed = h.failures+1, now, true
 		return
 	}
 	recent := slices.DeleteFunc(past.Recent, func(id wire.ID) bool { return id.Height > h.ceiling })
