@@ -261,3 +261,40 @@ func TestKeysThatARestoreHadLostOutlastLeaving(t *testing.T) {
 	s.expect(ann.sendWhenFree(2*time.Minute, "retried", "pay 5") == retried, "so it does after joining again")
 	ann.doubts("other", "pay 6", other)
 }
+
+func TestCopyThatRunsBesideItsOriginalHasKeysOfItsOwn(t *testing.T) {
+	s := newStory(t, setting{})
+	laptop, bob := s.pair()
+	phone := s.newcomer()
+	phone.keySeed = laptop.keySeed
+	phone.restore(laptop.archive())
+	s.within(2*time.Minute, "the phone has recovered", func() bool { return phone.status().Recovering == "" })
+	s.wait(time.Minute)
+	phone.kill()
+	unseen := laptop.sendWhenFree(0, "1", "ok")
+	s.wait(2 * time.Minute)
+	phone.restart()
+	phone.hears(time.Minute, unseen)
+	phone.doubts("1", "ok", unseen)
+
+	s.within(time.Minute, "it is up to date", func() bool { return phone.status().Synced })
+	seen := laptop.sendWhenFree(0, "2", "ok")
+	phone.hears(time.Minute, seen, laptop.sendWhenFree(0, "3", "see you"))
+	own := phone.sendWhenFree(0, "2", "ok")
+	s.expect(own != seen, "the same key and text make a message of its own")
+	bob.hears(time.Minute, own, phone.sendWhenFree(0, "3", "bye"))
+}
+
+func TestFastClockMakesNoOtherDeviceOfAFoldersOwnPast(t *testing.T) {
+	s := newStory(t, setting{})
+	bob, ann := s.join(), s.newcomer()
+	backup, _ := ann.beforeJoin()
+	ann.invite.Invited, ann.skew = true, 30*time.Second
+	ann.restart()
+	first := ann.sendWhenFree(recoveryWait, "key", "pay 5")
+	bob.hears(time.Minute, first)
+	ann.skew = 0
+	ann.restore(backup)
+	ann.hears(time.Minute, first)
+	ann.doubts("key", "pay 5", first)
+}

@@ -114,3 +114,18 @@ func TestBackupFromBeforeAJoinThatRetriesAlone(t *testing.T) {
 	id, err := ann.send("key", "pay 5")
 	unmet.Bound(t, err != nil, "the retry of %v gives %v, want a refusal", first, id)
 }
+
+// The phone sees the same as if it had replaced the laptop, and then this would be a retry.
+func TestCopyThatNeverRunsBesideItsOriginal(t *testing.T) {
+	s := newStory(t, setting{})
+	laptop, bob := s.pair()
+	backup, phone := laptop.archive(), s.newcomer()
+	first := laptop.sendWhenFree(0, "1", "ok")
+	bob.hears(time.Minute, first)
+	laptop.kill()
+	phone.keySeed = laptop.keySeed
+	phone.restore(backup)
+	phone.hears(time.Minute, first)
+	id, _ := phone.send("1", "ok")
+	unmet.Bound(t, id != first, "a new message under the laptop's key gives the laptop's ID")
+}

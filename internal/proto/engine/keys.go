@@ -10,6 +10,7 @@ import (
 
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
 )
 
 // An idempotency key is used, unused, or in doubt. To take a new message for a retry loses it, and to take a retry for a
@@ -101,10 +102,24 @@ func (c *Channel) noteNamesakes(b *wire.Bundle) {
 }
 
 // noteTwin goes by this: a folder is put back only between two runs, so what was written during this one is not from a
-// life that it has forgotten.
+// life that it has forgotten. A clock may be wrong, so a rival's message must also be news to a member that had caught up.
 func (c *Channel) noteTwin(m *wire.Message) {
-	date := int64(m.Date)
-	if date > max(0, c.node.mindfulSince) && date <= c.node.config.Wall().Add(clockSlack).UnixMilli() && !slices.Contains(c.settings.Twins, m.Mark()) {
+	if date := int64(m.Date); date <= max(0, c.node.mindfulSince) || date > c.node.config.Wall().Add(clockSlack).UnixMilli() {
+		return
+	}
+	if !slices.Contains(c.settings.Twins, m.Mark()) {
 		c.amend(func(s *Settings) { s.AddTwin(m.Mark()) })
+	}
+	if c.synced > 0 && !c.newcomer && c.Recovering() == "" && c.settings.RivalOf(m.Mark()) == nil && c.forgot(m.ID) {
+		c.amend(func(s *Settings) { s.AddRival(m) })
+	}
+}
+
+// noteBranch notes that another device with this key is in use. It may be a copy, and then the stamps of later messages no
+// longer show which of the two has sent them.
+func (c *Channel) noteBranch() {
+	mark, namesake := c.settings.ChainMark(), func(p *mesh.Peer) bool { return p.Key == c.node.Key() }
+	if b := c.settings.Branch; (b == nil || b.Mark != mark) && c.Recovering() == "" && c.syncer.Synced() && slices.ContainsFunc(c.peers(), namesake) {
+		c.amend(func(s *Settings) { s.Branch = &folder.Fork{Mark: mark, From: c.store.Top() + 1} })
 	}
 }
