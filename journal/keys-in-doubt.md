@@ -13,6 +13,8 @@ Seven bugs of idempotency keys had one cause. Where a folder had no trace of a k
 
 **What ends a doubt.** A folder is put back only between two runs. So a mark under which its key writes during a run is another device's, and messages under it are not its own.
 
+That holds for a [copy with the same stamps](bug-branched-copy-shares-keys.md) too, from the first such message on.
+
 **Clocks.** That goes by a message's date. A wrong clock can turn a refusal into a second post, and never into a lost send. A rule that returned an ID on a date lost sends, and was taken out.
 
 **What no rule can do** is to refuse a retry of which the folder has no trace at all: [after `GiveUp`](bug-retry-after-give-up.md), or [from a plain copy that is alone](bug-plain-copy-retries-alone.md).
