@@ -111,7 +111,7 @@ func TestParkedMessageIsNamedOnlyOnceSomeMemberHasDeliveredIt(t *testing.T) {
 	s.expect(bob.missing[question] && dave.status().Synced, "Bob's trouble stays his own")
 
 	carol.giveUpMissing()
-	s.within(10*searchTime, "Dave reports the question", func() bool { return dave.missing[question] })
+	s.within(3*searchTime, "Dave reports the question", func() bool { return dave.missing[question] })
 	dave.giveUpMissing()
 	dave.hears(time.Second, followUp)
 }

@@ -121,19 +121,28 @@ func TestRestoreReplacesEveryEarlierIDOfItsDevice(t *testing.T) {
 // Cat never meets Ann under her second ID, and learns its origin with the roll of Bob, who leaves.
 func TestOriginOfAMemberOutlastsThoseThatMetIt(t *testing.T) {
 	t.Parallel()
-	s := newStory(t, setting{})
-	bob, cat, ann := s.trio()
-	s.wait(time.Minute)
-	backup := ann.archive()
-	cat.kill()
-	ann.quit()
-	ann.comeBack()
-	s.wait(time.Minute)
-	ann.kill()
-	cat.restart()
-	s.wait(time.Minute)
-	bob.quit()
-	cat.hears(time.Minute, ann.moveTo(backup).sayWhenFree(canvassTime+2*recoveryWait, "back"))
+	for _, restores := range []bool{false, true} {
+		s := newStory(t, setting{})
+		bob, cat, ann := s.trio()
+		s.wait(time.Minute)
+		backup := ann.archive()
+		cat.kill()
+		if restores {
+			ann = ann.moveTo(backup)
+		} else {
+			ann.quit()
+			ann.comeBack()
+		}
+		s.wait(time.Minute)
+		ann.kill()
+		cat.restart()
+		s.wait(time.Minute)
+		bob.quit()
+		if ann = ann.moveTo(backup); restores {
+			ann.givesUpOtherCopy(t)
+		}
+		cat.hears(time.Minute, ann.sayWhenFree(canvassTime+2*recoveryWait, "back"))
+	}
 }
 
 // A backup that runs beside its original has become a second device.
