@@ -1,4 +1,4 @@
-# A device that was set up from a backup lost a send that was like its original's
+# A device that was set up from a backup lost a send that was like its original's (in part open)
 
 - **Found by** a model acting as tester, on real nodes. It was so at 366cc61 too.
 - **How it showed.** Both devices stayed in use and numbered their sends. The phone's "ok" returned the laptop's ID and posted nothing, and another text under a used number was refused.

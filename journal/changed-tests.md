@@ -81,6 +81,9 @@ An error that names the first message posts nothing twice, but the promise is th
 | `TestFolderWithTheMarkOfFormat1...`, two rows of `TestFoldersOfFormat1Share...` | They demanded that error, where 366cc61 gave the ID | They also expect the ID, and fail that. To give it drops another device's send, so the change is right, and has this cost. |
 | `TestCopyFromBeforeAJoin...`, `TestKeysOutlastDamage...` | The same, and no more wait while nobody is in reach | The ID is demanded in `firstid_test.go`, and the wait in `TestBackupFromBeforeAJoinThatRetriesAlone` |
 | `TestMemberFromNowGetsWhatACopiedFoldersMessageFollows` | Its forked message lost its date when the fix was narrowed, and its last check went | The old story is `TestMemberFromNowAndACopiedFoldersDatedMessage` |
+| `TestRestoreReplacesEveryEarlierIDOfItsDevice`, case `restored_twice_leaves_ghost` | A second restore from one backup may now wait until `GiveUp` | Their author kept the strict forms as expected failures, with the same limits. To pass them let a retry post twice. |
+| `TestOriginOfAMemberOutlastsThoseThatMetIt` | A rejoin took the place of the first restore | It runs both ways. The old way is an expected failure. |
+| `TestParkedMessageIsNamedOnlyOnce...`, once `TestMemberThatComesBeforeAReport...` | The report is owed only once a member has delivered the message, and it was allowed 10 minutes | The old demand was the bug, since it failed every `Sync`. The limit is 3 minutes again, and it passes. |
 | Case `offline_answer_passes_lost_question` | The node is alone for 60 s, where it was until the case timed out | The old form could not pass, and the new one also demands the answer. Its story now keeps the node alone for 20 minutes, which is more than the old form asked. It passes. |
 
 ### The old test was wrong, or only its set-up changed
