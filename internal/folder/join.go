@@ -48,7 +48,7 @@ func open(fsys disk.FS, settings Settings, options store.Options) (Files, error)
 	}
 	if outdated {
 		settings.Author = options.Author.String()
-		_ = SaveSettings(fsys, settings) // a full disk must not keep the channel shut
+		_ = saveWithCut(fsys, settings, log.Losses().Read) // a full disk must not keep the channel shut
 	}
 	return Files{settings, log, loadNeighbours(fsys, id)}, nil
 }

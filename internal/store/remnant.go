@@ -108,6 +108,7 @@ func (s *Store) keepRemnant(number uint64) (kept bool, err error) {
 	if err = cmp.Or(err, w.err); err != nil || mark[0] == 0 && (!headless || first == w.size) {
 		return false, err
 	}
+	s.announceCut()
 	number = s.remnants.free(number)
 	s.remnants.add(number)
 	return true, errors.Join(s.fs.Rename(name, s.name(number, remnantSuffix)), s.fs.SyncDir(s.dir))

@@ -1,0 +1,70 @@
+package engine_test
+
+import (
+	"io"
+	"path"
+	"testing"
+
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/unmet"
+)
+
+func TestCrashAtAnyStepOfAStartDoesNotForgetACut(t *testing.T) {
+	d := folderWithCutLog(t)
+	syncLog(t, d)
+	crashes := map[*memdisk.Disk]string{}
+	d.SetHook(func(op memdisk.Op, name string) error {
+		killed, unpowered := d.Clone(), d.Clone()
+		unpowered.PowerLoss(nil)
+		crashes[killed], crashes[unpowered] = "a kill before "+string(op)+" "+name, "a power loss before "+string(op)+" "+name
+		return nil
+	})
+	newHermit(t, d).commit()
+	d.SetHook(nil)
+	for left, crash := range crashes {
+		if newHermit(t, left).Channels()[0].Recovering() == "" {
+			t.Errorf("after %s, the next start knows of no loss", crash)
+		}
+	}
+}
+
+// The settings cannot note the cut, and the channel opens all the same.
+func TestCrashOnAFullDiskAfterACut(t *testing.T) {
+	d := folderWithCutLog(t)
+	d.SetFull(true)
+	if newHermit(t, d).Channels()[0].Recovering() == "" {
+		t.Fatal("the damage starts no recovery")
+	}
+	cause := newHermit(t, d.Clone()).Channels()[0].Recovering()
+	unmet.Bound(t, cause != "", "the next start recovers from %q, want a cause", cause)
+}
+
+// Only the note of the heads shows that the log has lost a message of another member's.
+func TestStartThatCannotReadTheHeads(t *testing.T) {
+	d, secret := memdisk.New(), wire.Secret{1}
+	h := newHermit(t, d)
+	h.say(h.join(secret), "own")
+	must(t, folder.SaveHeads(d, secret.Channel(), []wire.ID{{Height: 9}}))
+	if newHermit(t, d.Clone()).Channels()[0].Recovering() == "" {
+		t.Fatal("a lost head starts no recovery")
+	}
+	d.SetHook(func(op memdisk.Op, name string) error {
+		if op == memdisk.OpRead && path.Ext(name) == ".heads" {
+			return io.ErrNoProgress
+		}
+		return nil
+	})
+	newHermit(t, d).commit()
+	d.SetHook(nil)
+	cause := newHermit(t, d).Channels()[0].Recovering()
+	unmet.Bound(t, cause != "", "the next start recovers from %q, want a cause", cause)
+}
+
+// syncLog makes the damage outlast a power loss.
+func syncLog(t *testing.T, d *memdisk.Disk) {
+	file, err := d.Open(path.Join("log", wire.Secret{1}.Channel().String(), "00000001.log"))
+	must(t, err)
+	must(t, file.Sync())
+}
