@@ -11,6 +11,7 @@
 
 | Tried or thought through | Result |
 | --- | --- |
-| Sync the note for every send | Built, and it counts exactly. Every message then waits for three syncs in place of two. That moves all simulated timings, and in `TestWeakUplinksRelayLessAndDelayNobody` one phone then sent 400,630 bit/s, over its bound of 400,000. We did not trace that, and so could not land it. It is one line: pass true to `SaveLastSent`. |
+| Sync the note for every send | Built, and it counts exactly. Every message then waits for three syncs in place of two. That moves all simulated timings, and in `TestWeakUplinksRelayLessAndDelayNobody` one phone then sent 400,630 bit/s, over its bound of 400,000. It is one line: pass true to `SaveLastSent`. |
+| The same, a second time | That miss was a new draw: of the seed offsets 0 to 19, six fail with the sync and six without. The sync runs outside the node's mutex. But `TestOldCiteCostsAMemberFromNowOneFetch` then fails, on [an older fault](bug-clone-before-upgrade-reorders.md) whose stall came in 8 of 24 draws with the sync and in 2 without. That is no mere bound on speed, so it must be cured first. `TestWaitIsTheSumOfDelaysSyncsAndChecks` must count three syncs. The cost, simulated once with seed 311: the p99 goes from 101 to 110 ms in `pair`, and from 1,073 to 1,647 ms in `slow-disk`. |
 | Sync it beside the outbox | Not built. A crash could leave a note of a message that was never saved, which nothing tells from a loss. |
 | Publish at once, and only have `Send` wait for the note | Not built. It delays no reader, but splits "saved" into two states. |

@@ -15,3 +15,5 @@
 - **Fix.** A loan leaves what is owed and a little more, since the last message still stuck in one run of three (six of six pass with that). It is not made for a rewrite that cannot fit. A record frees only its own blocks.
 - **Test.** `TestRewriteThatCannotFitGivesNoRoomAway`, which fails without the fix. The case passes (real).
 - **What is left.** Room that is freed is anybody's for a moment, so a quick enough program can still win it.
+  `TestSavedMessagesBesideAProgramThatWinsAllFreedRoom` is the expected failure: 20 of 20 stay unconfirmed, and all reach the log once there is room (simulated).
+  A cure would have to write records into blocks that the log already owns, which changes how its end is found. We have not tried that.

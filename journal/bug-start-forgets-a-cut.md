@@ -9,4 +9,13 @@
 | The 5 s for the neighbours counted from before the files were read | A start reads all channels' files, and then takes the time again | `TestSlowStartUsesUpNoWait` |
 
 - **Cost.** After such an open, a member that has never sent waits for every member that it knows, and not 5 s.
-- **What is left.** A crash between the cut and the first write of the settings forgets it all the same. That is from reading, and was not run.
+
+## A crash forgot it too
+
+- **Found by** a model, by reading, and then shown on the simulated disk.
+- **Cause.** The start cut the log, and only the first commit stored the recovery. A kill or a power loss in between left files that looked whole.
+- **Fix.** The store tells its owner before it changes what shows the loss, and the settings note the cut then. The stored recovery replaces that note.
+- **Test.** `TestCrashAtAnyStepOfAStartDoesNotForgetACut` crashes before each disk operation of a start. It fails without the fix.
+- **Cost.** A start that cuts the log writes the settings once more. After a crash just then, the longer wait above applies.
+- **Still open.** If the settings cannot be written, as on a full disk, the log is cut all the same, since the channel must open. A crash before there is room then forgets the cut, unless `ID.heads` or `ID.sent` shows it.
+  `TestCrashOnAFullDiskAfterACut` is the expected failure. Leaving the log uncut until the note is stored would cure it. We had no time to build that.
