@@ -27,6 +27,7 @@ const turnPoll = 10 * time.Millisecond
 func (c *chatCommand) enter(ctx context.Context, folders string, inv *skein.Invite) (node *skein.Node, channel *skein.Channel, founded bool, err error) {
 	dirs := []string{c.Dir}
 	if c.Dir == "" {
+		c.sendLeftovers(ctx, folders, inv)
 		// Chats choose in turn, so that each sees the channel that the one before it has made.
 		if err := os.MkdirAll(folders, 0o700); err != nil {
 			return nil, nil, false, err
@@ -36,10 +37,7 @@ func (c *chatCommand) enter(ctx context.Context, folders string, inv *skein.Invi
 		if _, err := turn.TryLockContext(ctx, turnPoll); err != nil {
 			return nil, nil, false, fmt.Errorf("waiting for another chat to start: %w", err)
 		}
-		holders, others, meant := c.defaultDirs(folders, inv)
-		for _, dir := range holders[min(1, len(holders)):] {
-			c.sendLeftovers(ctx, dir, meant[0], inv)
-		}
+		holders, others, _ := c.defaultDirs(folders, inv)
 		dirs = slices.Concat(holders, others)
 	}
 	for _, c.Dir = range dirs {

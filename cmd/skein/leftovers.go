@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"net"
 	"os"
 	"time"
 
@@ -10,35 +11,51 @@ import (
 	"kestrel.example/skein/internal/app/chat"
 )
 
-// sendLeftovers sends the unsent lines that dir has for a channel. A chat that ran beside another saved them there, and
-// told the user not to send them again, so no choice of folder may leave them behind. It ends before the chat opens its
-// own folder, or each would take the other for a member that has its lines.
-//
-// A folder that is in use sends its own, and one that does not open is left for the chat that chooses it to report.
-func (c *chatCommand) sendLeftovers(ctx context.Context, dir string, id skein.ChannelID, inv *skein.Invite) {
-	node, err := skein.Open(dir, skein.Options{Listen: c.Listen, Advertise: c.Advertise})
+// sendLeftovers sends the unsent lines that the other default folders have for the channel, within one --wait. A chat that
+// ran beside another saved them there, and told the user not to send them again, so no choice of folder may leave them
+// behind. It ends before the chat opens its own folder, or each would take the other for a member that has its lines.
+func (c *chatCommand) sendLeftovers(ctx context.Context, folders string, inv *skein.Invite) {
+	ctx, cancel := context.WithTimeout(ctx, c.Wait)
+	defer cancel()
+	holders, _, meant := c.defaultDirs(folders, inv)
+	for _, dir := range holders[min(1, len(holders)):] {
+		if !c.sendFrom(ctx, dir, meant[0], inv) {
+			fmt.Fprintln(os.Stderr, "* that is not yet confirmed; the next chat tries again")
+			return
+		}
+	}
+}
+
+// sendFrom does that for one folder, and reports whether to go on. A folder that is in use sends its own lines, and one
+// that does not open is left for the chat that chooses it to report.
+func (c *chatCommand) sendFrom(ctx context.Context, dir string, id skein.ChannelID, inv *skein.Invite) bool {
+	var options skein.Options
+	if host, _, err := net.SplitHostPort(c.Listen); err == nil { // the folder keeps its port, which its invites name
+		options.Listen = net.JoinHostPort(host, "0")
+	}
+	node, err := skein.Open(dir, options)
 	if err != nil {
-		return
+		return true
 	}
 	defer node.Close()
 	channel, ok := node.Channel(id)
 	if !ok || channel.Status().Outbox == 0 {
-		return
+		return true
 	}
 	if inv != nil {
 		_, _ = node.Join(*inv) // it only adds whom to dial
 	}
 	fmt.Fprintf(os.Stderr, "* first sending what an earlier chat saved in %s\n", dir)
-	ctx, cancel := context.WithTimeout(ctx, c.Wait)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	alone := time.AfterFunc(chat.MeetingSpell, cancel)
 	for status := range channel.Watch(ctx) {
 		if status.Outbox == 0 {
-			return
+			return true
 		}
 		if len(status.Neighbours) > 0 {
 			alone.Stop()
 		}
 	}
-	fmt.Fprintln(os.Stderr, "* that is not yet confirmed; the next chat tries again")
+	return false
 }

@@ -2,12 +2,16 @@ package main
 
 import (
 	"fmt"
+	"net"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/gofrs/flock"
 
 	. "kestrel.example/skein/internal/nodetest"
 )
@@ -109,11 +113,11 @@ func TestChatFindsItsChannelsFolderWhateverElseIsOpen(t *testing.T) {
 }
 
 // withLeftover leaves a line in the second of two default folders of a channel, whose only other member sleeps.
-func withLeftover(t *testing.T) (chat func(wait string) *process, team *Member) {
+func withLeftover(t *testing.T) (chat func(wait string, more ...string) *process, team *Member) {
 	home, team := t.TempDir(), Found(t)
 	invite := team.Invite().String()
-	chat = func(wait string) *process {
-		return spawn(t, home, os.Args[0], "chat", "--listen", Loopback, "--wait", wait, invite)
+	chat = func(wait string, more ...string) *process {
+		return spawn(t, home, os.Args[0], append([]string{"chat", "--listen", Loopback, "--wait", wait, invite}, more...)...)
 	}
 	team.Node.Sleep()
 	open := chat("1s")
@@ -142,4 +146,24 @@ func TestChatTakesNoFolderOfItsOwnForAnotherMember(t *testing.T) {
 	next := chat("2s")
 	Check(next.in.Close())
 	next.exits(t, 1, "")
+}
+
+func TestSendingLeftoversTakesNeitherTheirFoldersPortNorAnotherChatsTurn(t *testing.T) {
+	t.Parallel()
+	chat, _ := withLeftover(t)
+	probe := Must(net.ListenPacket("udp", Loopback))
+	Check(probe.Close())
+	next := chat("30s", "--listen", probe.LocalAddr().String())
+	dir := regexp.MustCompile(`/\S+chat-2`)
+	Eventually(t, "the leftover's folder", func() bool { return dir.MatchString(next.err.String()) })
+	folder := dir.FindString(next.err.String())
+	turn := flock.New(filepath.Join(folder, "../chat.lock"))
+	if !Must(turn.TryLock()) {
+		t.Error("no other chat can start")
+	}
+	Check(turn.Close())
+	_, port, _ := net.SplitHostPort(probe.LocalAddr().String())
+	if strings.Contains(string(Must(os.ReadFile(filepath.Join(folder, "port")))), port) {
+		t.Error("the folder has taken the chat's port")
+	}
 }
