@@ -18,11 +18,17 @@ const recallEvery = 24 * time.Hour
 
 // handing is how far a leaver has told one neighbour its addresses, which take several frames.
 type handing struct {
-	// page is in every frame from the edition pageFrom on, so an answer to any of those shows that it has arrived.
-	page     []link.Contact
+	// rest holds those that it has yet to get, and handed those that it has.
+	rest   []link.Contact
+	handed []link.MemberID
+	// pages were last sent together, numbered from pageFrom. An answer gives the greatest number that has arrived, so it
+	// shows that of one page only.
+	pages    [][]link.Contact
 	pageFrom uint64
-	handed   []link.MemberID
 }
+
+// mostPages is how many are sent together. A full roll's addresses fit.
+const mostPages = frame.MaxNames / frame.MaxAbsent
 
 // recall gives the mesh the roll's addresses. Its own list is stored later than the roll, and may be lost.
 func (k *Keeper) recall() {
@@ -54,22 +60,44 @@ func (k *Keeper) unhanded(to *mesh.Peer) []link.Contact {
 	})
 }
 
-// turnPages goes on for the neighbours that have their page. Each new one is a new edition, which keeps the leaver waiting.
-func (k *Keeper) turnPages(now mono.Time) {
+// listUnhanded finds what each neighbour has yet to get. That holds up no other: only its own answer to a Bequest is void.
+func (k *Keeper) listUnhanded() {
 	for _, p := range k.member.Peers() {
 		n := k.neighbours.At(p)
-		if n.seen < n.pageFrom {
-			continue
-		}
-		for _, c := range n.page {
-			n.handed = append(n.handed[max(0, len(n.handed)+1-mostHanded):], c.ID)
-		}
-		rest := k.unhanded(p)
-		if n.page = rest[:min(len(rest), frame.MaxAbsent)]; len(n.page) > 0 {
-			k.edition++
-			n.pageFrom, n.due, n.tries = k.edition, now, 0
+		if n.rest = k.unhanded(p); len(n.rest) > 0 && n.heir != nil {
+			n.heir.edition = 0
 		}
 	}
+}
+
+// lacksRoll reports whether a leaver's neighbour has yet to show that it has the present roll, and all addresses.
+func (k *Keeper) lacksRoll(p *mesh.Peer) bool {
+	n := k.neighbours.At(p)
+	return n.seen < k.edition || len(n.rest) > 0
+}
+
+// tell sends a neighbour the roll, once for each page of addresses that a leaver owes it.
+func (k *Keeper) tell(now mono.Time, p *mesh.Peer) {
+	n := k.neighbours.At(p)
+	n.pages = slices.Collect(slices.Chunk(n.rest[:min(len(n.rest), mostPages*frame.MaxAbsent)], frame.MaxAbsent))
+	if n.pageFrom = k.numbered + 1; len(n.pages) == 0 {
+		k.sendRoll(now, p, k.frame(p, k.edition, k.contacts(), true), 0)
+	}
+	for _, page := range n.pages {
+		k.numbered++
+		k.sendRoll(now, p, k.frame(p, k.numbered, page, true), k.numbered)
+	}
+}
+
+// notePage takes the number in an answer. It reports whether no later page is on its way.
+func (h *handing) notePage(seen uint64) (last bool) {
+	end := h.pageFrom + uint64(len(h.pages))
+	if h.pageFrom <= seen && seen < end {
+		for _, c := range h.pages[seen-h.pageFrom] {
+			h.handed = append(h.handed[max(0, len(h.handed)+1-mostHanded):], c.ID)
+		}
+	}
+	return len(h.pages) == 0 || seen+1 >= end
 }
 
 // mostHanded is over all that a roll and the mesh can list at once.

@@ -11,6 +11,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/pace"
 )
 
 // A leaver deletes its copy only once a member that is staying has shown that it holds all of it and the roll, or each member
@@ -117,10 +118,10 @@ func (k *Keeper) forgetHeirs() {
 func (k *Keeper) Farewell(to *mesh.Peer) (frames [][]byte) {
 	k.Self.Tenure = frame.Left
 	for page := range slices.Chunk(k.unhanded(to), frame.MaxAbsent) {
-		frames = append(frames, k.frame(to, page, false))
+		frames = append(frames, k.frame(to, k.edition, page, false))
 	}
 	if len(frames) == 0 {
-		frames = append(frames, k.frame(to, nil, false))
+		frames = append(frames, k.frame(to, k.edition, nil, false))
 	}
 	return frames
 }
@@ -133,7 +134,7 @@ func (k *Keeper) Released() bool {
 	case k.inherited == k.edition && !k.member.Mending():
 		return true
 	// A neighbour that has not heard would wait for this member for ever, if it left in turn.
-	case slices.ContainsFunc(k.member.Peers(), func(p *mesh.Peer) bool { return k.neighbours.At(p).seen < k.edition }):
+	case slices.ContainsFunc(k.member.Peers(), k.lacksRoll):
 		return false
 	case !k.member.Mending() && k.holdsNothing():
 		return true
@@ -218,7 +219,7 @@ func (k *Keeper) bequeath(now mono.Time, p *mesh.Peer) {
 		k.serial++
 		h.asked, h.edition = frame.Bequest{Serial: k.serial, Heads: len(h.heads) > 0, IDs: slices.Clone(ids)}, k.edition
 	}
-	k.send(now, p, frame.KindBequest, h.asked.Append(nil))
+	k.send(now, p, pace.Key(frame.KindBequest, 0), h.asked.Append(nil))
 }
 
 func (k *Keeper) nextPart(h *heir) ([]wire.ID, bool) {
@@ -297,6 +298,6 @@ func (k *Keeper) answerBequest(now mono.Time, p *mesh.Peer) {
 	}
 	if sound {
 		n.owed = nil
-		k.send(now, p, frame.KindAccepted, answer.Append(nil))
+		k.send(now, p, pace.Key(frame.KindAccepted, 0), answer.Append(nil))
 	}
 }

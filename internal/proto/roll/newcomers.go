@@ -32,7 +32,7 @@ func (k *Keeper) tellOfNewcomers(now mono.Time) {
 	for _, p := range k.member.Peers() {
 		switch e, n := k.find(idOf(p)), k.neighbours.At(p); {
 		case e == nil || !e.Untold:
-		case n.seen == k.edition:
+		case n.seen >= k.edition:
 			e.Untold, k.unsaved = false, true
 		default:
 			k.ask(now, n)
