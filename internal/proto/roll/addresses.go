@@ -21,14 +21,20 @@ type handing struct {
 	// rest holds those that it has yet to get, and handed those that it has.
 	rest   []link.Contact
 	handed []link.MemberID
+	// waits is true while it is other neighbours' turn to get theirs.
+	waits bool
 	// pages were last sent together, numbered from pageFrom. An answer gives the greatest number that has arrived, so it
 	// shows that of one page only.
 	pages    [][]link.Contact
 	pageFrom uint64
 }
 
-// mostPages is how many are sent together. A full roll's addresses fit.
-const mostPages = frame.MaxNames / frame.MaxAbsent
+const (
+	// mostPages is how many are sent together. A full roll's addresses fit.
+	mostPages = frame.MaxNames / frame.MaxAbsent
+	// mostPaged is how many neighbours get pages at a time. One heir is enough, and pages for all would fill a phone's line.
+	mostPaged = 4
+)
 
 // recall gives the mesh the roll's addresses. Its own list is stored later than the roll, and may be lost.
 func (k *Keeper) recall() {
@@ -44,29 +50,41 @@ func (k *Keeper) tickRecall(now mono.Time) {
 	}
 }
 
-// unhanded returns the addresses that a neighbour has yet to get. Those of the other neighbours count, since the two may never meet.
-func (k *Keeper) unhanded(to *mesh.Peer) []link.Contact {
+// addresses returns all that a leaver has. Those of its neighbours count, since they may never meet.
+func (k *Keeper) addresses() []link.Contact {
 	if k.Crowd {
 		return nil
 	}
-	contacts, handed := k.Absent(), k.neighbours.At(to).handed
+	contacts := k.Absent()
 	for _, p := range k.member.Peers() {
 		if !p.Relayed && !k.Gone(idOf(p)) {
 			contacts = append(contacts, p.Contact())
 		}
 	}
-	return slices.DeleteFunc(contacts, func(c link.Contact) bool {
+	return contacts
+}
+
+// unhanded returns those of the addresses that a neighbour has yet to get.
+func (k *Keeper) unhanded(to *mesh.Peer, contacts []link.Contact) []link.Contact {
+	handed := k.neighbours.At(to).handed
+	return slices.DeleteFunc(slices.Clone(contacts), func(c link.Contact) bool {
 		return !c.Addr.IsValid() || c.ID == idOf(to) || slices.Contains(handed, c.ID)
 	})
 }
 
-// listUnhanded finds what each neighbour has yet to get. That holds up no other: only its own answer to a Bequest is void.
+// listUnhanded finds what each neighbour has yet to get. What is owed is fixed for each edition, or every link that a
+// waiting leaver makes would void its heir's answer. A member that links later gets the addresses itself.
 func (k *Keeper) listUnhanded() {
+	if k.listed != k.edition {
+		k.listed, k.toHand = k.edition, k.addresses()
+	}
+	paged := 0
 	for _, p := range k.member.Peers() {
 		n := k.neighbours.At(p)
-		if n.rest = k.unhanded(p); len(n.rest) > 0 && n.heir != nil {
-			n.heir.edition = 0
+		if n.rest = k.unhanded(p, k.toHand); len(n.rest) > 0 {
+			paged++
 		}
+		n.waits = len(n.rest) > 0 && paged > mostPaged
 	}
 }
 
@@ -79,7 +97,9 @@ func (k *Keeper) lacksRoll(p *mesh.Peer) bool {
 // tell sends a neighbour the roll, once for each page of addresses that a leaver owes it.
 func (k *Keeper) tell(now mono.Time, p *mesh.Peer) {
 	n := k.neighbours.At(p)
-	n.pages = slices.Collect(slices.Chunk(n.rest[:min(len(n.rest), mostPages*frame.MaxAbsent)], frame.MaxAbsent))
+	if n.pages = nil; !n.waits {
+		n.pages = slices.Collect(slices.Chunk(n.rest[:min(len(n.rest), mostPages*frame.MaxAbsent)], frame.MaxAbsent))
+	}
 	if n.pageFrom = k.numbered + 1; len(n.pages) == 0 {
 		k.sendRoll(now, p, k.frame(p, k.edition, k.contacts(), true), 0)
 	}

@@ -62,6 +62,9 @@ const (
 type departure struct {
 	// inherited is the edition of the roll that an heir had with the whole log, or 0.
 	inherited uint64
+	// toHand holds the addresses that the leaver had at the edition listed.
+	toHand []link.Contact
+	listed uint64
 	// served holds the members on the roll that have all of the log that they want.
 	served  []link.MemberID
 	serial  uint64
@@ -117,7 +120,7 @@ func (k *Keeper) forgetHeirs() {
 // Farewell returns the frames for a neighbour of a member that deletes its copy, released or not.
 func (k *Keeper) Farewell(to *mesh.Peer) (frames [][]byte) {
 	k.Self.Tenure = frame.Left
-	for page := range slices.Chunk(k.unhanded(to), frame.MaxAbsent) {
+	for page := range slices.Chunk(k.unhanded(to, k.addresses()), frame.MaxAbsent) {
 		frames = append(frames, k.frame(to, k.edition, page, false))
 	}
 	if len(frames) == 0 {
