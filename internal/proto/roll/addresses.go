@@ -23,15 +23,21 @@ type handing struct {
 	handed []link.MemberID
 	// waits is true while it is other neighbours' turn to get theirs.
 	waits bool
-	// pages were last sent together, numbered from pageFrom. An answer gives the greatest number that has arrived, so it
-	// shows that of one page only.
-	pages    [][]link.Contact
-	pageFrom uint64
+	// pages holds the latest that were sent. An answer gives the greatest number that has arrived, so it shows that of one only.
+	pages []page
+}
+
+// page is the addresses in one frame, which has a number of its own in place of the edition.
+type page struct {
+	number   uint64
+	contacts []link.Contact
 }
 
 const (
 	// mostPages is how many are sent together. A full roll's addresses fit.
 	mostPages = frame.MaxNames / frame.MaxAbsent
+	// keptPages lets an answer count that comes after its page has been sent again a few times.
+	keptPages = 4 * mostPages
 	// mostPaged is how many neighbours get pages at a time. One heir is enough, and pages for all would fill a phone's line.
 	mostPaged = 4
 )
@@ -97,27 +103,26 @@ func (k *Keeper) lacksRoll(p *mesh.Peer) bool {
 // tell sends a neighbour the roll, once for each page of addresses that a leaver owes it.
 func (k *Keeper) tell(now mono.Time, p *mesh.Peer) {
 	n := k.neighbours.At(p)
-	if n.pages = nil; !n.waits {
-		n.pages = slices.Collect(slices.Chunk(n.rest[:min(len(n.rest), mostPages*frame.MaxAbsent)], frame.MaxAbsent))
-	}
-	if n.pageFrom = k.numbered + 1; len(n.pages) == 0 {
+	if n.waits || len(n.rest) == 0 {
 		k.sendRoll(now, p, k.frame(p, k.edition, k.contacts(), true), 0)
+		return
 	}
-	for _, page := range n.pages {
+	for contacts := range slices.Chunk(n.rest[:min(len(n.rest), mostPages*frame.MaxAbsent)], frame.MaxAbsent) {
 		k.numbered++
-		k.sendRoll(now, p, k.frame(p, k.numbered, page, true), k.numbered)
+		n.pages = append(n.pages[max(0, len(n.pages)+1-keptPages):], page{k.numbered, contacts})
+		k.sendRoll(now, p, k.frame(p, k.numbered, contacts, true), k.numbered)
 	}
 }
 
 // notePage takes the number in an answer. It reports whether no later page is on its way.
 func (h *handing) notePage(seen uint64) (last bool) {
-	end := h.pageFrom + uint64(len(h.pages))
-	if h.pageFrom <= seen && seen < end {
-		for _, c := range h.pages[seen-h.pageFrom] {
+	if at := slices.IndexFunc(h.pages, func(p page) bool { return p.number == seen }); at >= 0 {
+		for _, c := range h.pages[at].contacts {
 			h.handed = append(h.handed[max(0, len(h.handed)+1-mostHanded):], c.ID)
 		}
 	}
-	return len(h.pages) == 0 || seen+1 >= end
+	h.pages = slices.DeleteFunc(h.pages, func(p page) bool { return p.number <= seen })
+	return len(h.pages) == 0
 }
 
 // mostHanded is over all that a roll and the mesh can list at once.
