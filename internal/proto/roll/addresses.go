@@ -39,7 +39,7 @@ const (
 	// keptPages lets an answer count that comes after its page has been sent again a few times.
 	keptPages = 4 * mostPages
 	// mostPaged is how many neighbours get pages at a time. One heir is enough, and pages for all would fill a phone's line.
-	mostPaged = 4
+	mostPaged = 8
 )
 
 // recall gives the mesh the roll's addresses. Its own list is stored later than the roll, and may be lost.

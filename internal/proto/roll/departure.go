@@ -89,7 +89,8 @@ func (k *Keeper) leaving() bool { return k.Self.Tenure == frame.Left }
 
 // SetLeaving begins a departure afresh, or calls one off.
 func (k *Keeper) SetLeaving(now mono.Time, leaving bool) {
-	k.seekAt, k.seekGap = now.Add(firstSeek), firstSeek
+	// A long roll takes longer to hand on, and to dial all of it meanwhile would fill a phone's line.
+	k.seekAt, k.seekGap = now.Add(firstSeek*time.Duration(1+len(k.Members)/(2*frame.MaxAbsent))), firstSeek
 	k.forgetHeirs()
 	if leaving == k.leaving() {
 		k.Changed(now)
