@@ -55,9 +55,18 @@ func TestMemberFromNowGetsWhatACopiedFoldersMessageFollows(t *testing.T) {
 	s.expect(bob.has(question), "the question has come first")
 }
 
-// The same with a dated answer, which Bob cannot tell from plain history. Dave later makes him fetch the question.
+// The same with a dated answer, which Bob cannot tell from plain history once the copy's first bursts are in her chain's row.
 func TestMemberFromNowAndACopiedFoldersDatedMessage(t *testing.T) {
 	t.Parallel()
+	if !questionPrecedesDatedAnswer(t, 10) {
+		t.Error("after a few bursts, the question has not come first")
+	}
+	first := questionPrecedesDatedAnswer(t, cut.MaxBursts+10)
+	unmet.Bound(t, first, "the question has come first: %v", first)
+}
+
+// questionPrecedesDatedAnswer has the copy write so many bursts before Bob joins. Dave later makes him fetch the question.
+func questionPrecedesDatedAnswer(t *testing.T, bursts int) bool {
 	s := newStory(t, setting{})
 	people := s.gather(4)
 	alice, keeper, carol, dave := people[0], people[1], people[2], people[3]
@@ -72,7 +81,7 @@ func TestMemberFromNowAndACopiedFoldersDatedMessage(t *testing.T) {
 	carol.kill()
 	alice.restore(backup)
 	s.heal()
-	for range cut.MaxBursts + 10 { // so many that the first go into her chain's row
+	for range bursts {
 		alice.say("from the copy")
 		s.wait(2 * time.Minute)
 	}
@@ -81,9 +90,8 @@ func TestMemberFromNowAndACopiedFoldersDatedMessage(t *testing.T) {
 	keeper.kill()
 	carol.restart()
 	bob.hears(2*time.Minute, thanks)
-	unmet.Bound(t, bob.has(question), "the question has come first: %v", bob.has(question))
 	if !bob.has(question) {
-		return // it would now come unmarked, which no story allows
+		return false // it would now come unmarked, which no story allows
 	}
 
 	s.cut(dave)
@@ -97,6 +105,7 @@ func TestMemberFromNowAndACopiedFoldersDatedMessage(t *testing.T) {
 	bob.hears(2*time.Minute, question, aside, hello)
 	entry, err := bob.channel.Get(hello)
 	s.expect(err == nil && !entry.Late, "a low message that was written later is unmarked: %v", err)
+	return true
 }
 
 // Nobody has copied a folder, so nothing under the old cite is new.

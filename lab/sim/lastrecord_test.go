@@ -102,8 +102,8 @@ func TestAnswerWaitsForALostQuestionWhoseHolderIsAway(t *testing.T) {
 	}
 }
 
-// The disk then looks as if the question's commit had never ended.
-func TestAnswerAloneAfterAPowerLossAndDamageToItsQuestion(t *testing.T) {
+// waitsAloneForItsQuestion has Alice stop just after she has read a question. Its record is destroyed, and Bob is off.
+func waitsAloneForItsQuestion(t *testing.T, losesPower bool) bool {
 	s := newStory(t, setting{})
 	alice, bob := s.pair()
 	alice.hears(10*time.Second, bob.say("hello"))
@@ -113,10 +113,21 @@ func TestAnswerAloneAfterAPowerLossAndDamageToItsQuestion(t *testing.T) {
 	record := alice.status().DiskBytes - before
 	alice.kill()
 	bob.kill()
-	alice.disk.PowerLoss(nil)
+	if losesPower {
+		alice.disk.PowerLoss(nil)
+	}
 	alice.zero(-record, int(record))
 	alice.stall(true)
 	alice.restart()
 	s.wait(time.Minute)
-	unmet.Bound(t, alice.isBusy(), "her answer waits for the question: %v", alice.isBusy())
+	return alice.isBusy()
+}
+
+// The disk then looks as if the question's commit had never ended.
+func TestAnswerAloneAfterAPowerLossAndDamageToItsQuestion(t *testing.T) {
+	if !waitsAloneForItsQuestion(t, false) {
+		t.Error("after a kill, her answer does not wait for the question")
+	}
+	waits := waitsAloneForItsQuestion(t, true)
+	unmet.Bound(t, waits, "her answer waits for the question: %v", waits)
 }
