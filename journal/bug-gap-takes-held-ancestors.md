@@ -4,7 +4,8 @@
 - **How it shows.** Several members with limits of 3 to 27 KB catch up at once. One gives up an ID that nobody holds, and goes without ancestors of it that another has parked, or delivers and trims about then. The gap is reported.
 - **Cause.** Nobody knows what a lost ID cites. Members [offer their heads](bug-parked-ancestors-not-offered.md) during a search, but only those that stand still, so what passes through a small log can be missed.
 - **State.** No fix has been tried.
-- **Test.** `TestSeedInWhichAGapTakesMessagesThatANeighbourHeld`, which is expected to fail.
+- **Test.** `TestGapTakesNoAncestorThatAConnectedMemberHasJustFetched`, which is expected to fail. A member that is no neighbour fetches an ancestor in the last 3 s or so of the search, and the reader never gets it. One that fetched it 5 s before the end was in time.
+  That story was written from the cause above, and not from a trace. It replaces a run of the seed, which took 130 s: `skein-lab fuzz --seed 12300689 --overrun` loses 28 messages at a9a3a11.
 
 Two more seeds with no carriers failed once each, and no longer replay. Neither was fixed.
 
