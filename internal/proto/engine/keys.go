@@ -115,11 +115,12 @@ func (c *Channel) noteTwin(m *wire.Message) {
 	}
 }
 
-// noteBranch notes that another device with this key is in use. It may be a copy, and then the stamps of later messages no
-// longer show which of the two has sent them.
+// noteBranch notes that another device with this key is in use, unless it has shown that it is no copy. With a copy, the
+// stamps of later messages no longer show which of the two has sent them.
 func (c *Channel) noteBranch() {
-	mark, namesake := c.settings.ChainMark(), func(p *mesh.Peer) bool { return p.Key == c.node.Key() }
-	if b := c.settings.Branch; (b == nil || b.Mark != mark) && c.Recovering() == "" && c.syncer.Synced() && slices.ContainsFunc(c.peers(), namesake) {
+	mark := c.settings.ChainMark()
+	mayBeCopy := func(p *mesh.Peer) bool { return p.Key == c.node.Key() && !p.Lineage.Excludes(c.settings.Lineage()) }
+	if b := c.settings.Branch; (b == nil || b.Mark != mark) && c.Recovering() == "" && c.syncer.Synced() && slices.ContainsFunc(c.peers(), mayBeCopy) {
 		c.amend(func(s *Settings) { s.Branch = &folder.Fork{Mark: mark, From: c.store.Top() + 1} })
 	}
 }
