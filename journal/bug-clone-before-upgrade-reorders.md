@@ -11,6 +11,6 @@
 - **So did a second.** It followed every such message that the cut did not name. A model acting as tester showed that in a quiet channel an old cite then stalled the member for 33 s and gave it a gap, or brought 258 old messages. Authors keep only what they cite themselves.
 - **Tests.** `TestMemberFromNowGetsWhatACopiedFoldersMessageFollows` fails without the fix, and `TestOldCiteCostsAMemberFromNowOneFetch` without either condition. Cases `upgrade_format2_clone_reorders` (3 of 3 runs) and `old_cite_stalls_from_now`.
 - **Cost.** An undated old cite brings its own cites too, marked late, and up to 256 messages of its author's run.
-- **Left.** A fork can still hide an ancestor if its message is dated and older than the cut's 256 bursts, if no neighbour's log is whole that far down, or if it cites a second forked chain. Nothing tells those from plain history, and following them harmed plain use. `TestMemberFromNowAndACopiedFoldersDatedMessage` shows the first, and `TestMemberFromNowAndAMessageThatCitesASecondCopiedFolder` the last.
-- **Also left,** found by a model that drew `TestOldCiteCostsAMemberFromNowOneFetch` anew. Its trimmed, undated form fails for 9 of the seed offsets 0 to 23 (simulated). Seven bring 6 to 9 late messages. Offsets 8 and 19 stall for 35 s and report a gap.
-  The likely cause, from reading: only the first old message is checked against what a neighbour keeps, and its author's run is then followed past that. No fix was tried.
+- **Left.** A fork can still hide an ancestor if its message is dated and older than the cut's 256 bursts, if every neighbour has trimmed, or if it cites a second forked chain. Nothing tells those from plain history, and following them harmed plain use. `TestMemberFromNowAndACopiedFoldersDatedMessage` shows the first, and `TestMemberFromNowAndAMessageThatCitesASecondCopiedFolder` the last.
+- **A second wrong turn,** found by a model that drew `TestOldCiteCostsAMemberFromNowOneFetch` anew. We had followed the cites if a neighbour's log was whole from their height. Its trimmed, undated form then failed for 9 of the seed offsets 0 to 23 (simulated): seven brought 6 to 9 late messages, and two stalled for 35 s and reported a gap.
+  Only the first cite was checked, and the run was followed on to where that neighbour's log ended. Now the neighbour must have trimmed nothing, and all of offsets 0 to 47 pass. The test has two of those seeds.

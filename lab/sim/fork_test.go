@@ -114,8 +114,12 @@ func TestOldCiteCostsAMemberFromNowOneFetch(t *testing.T) {
 	for name, c := range map[string]struct {
 		undated bool
 		age     time.Duration
-	}{"all is kept": {}, "it is trimmed": {age: time.Hour}, "it is trimmed, and has no date": {true, time.Hour}} {
-		s := newStory(t, setting{})
+		seed    int64
+	}{
+		"all is kept": {}, "it is trimmed": {age: time.Hour}, "it is trimmed, and has no date": {true, time.Hour, 0},
+		"its author still has a few before it": {true, time.Hour, 3}, "its author trims those meanwhile": {true, time.Hour, 8},
+	} {
+		s := newStory(t, setting{seed: c.seed})
 		s.invite.RetainAge = c.age
 		alice, away := s.pair()
 		for range 20 {
