@@ -28,15 +28,11 @@ func (c *chatCommand) enter(ctx context.Context, folders string, inv *skein.Invi
 	dirs := []string{c.Dir}
 	if c.Dir == "" {
 		c.sendLeftovers(ctx, folders, inv)
-		// Chats choose in turn, so that each sees the channel that the one before it has made.
-		if err := os.MkdirAll(folders, 0o700); err != nil {
+		turn, err := takeTurn(ctx, folders)
+		if err != nil {
 			return nil, nil, false, err
 		}
-		turn := flock.New(folders + "/chat.lock")
 		defer turn.Close()
-		if _, err := turn.TryLockContext(ctx, turnPoll); err != nil {
-			return nil, nil, false, fmt.Errorf("waiting for another chat to start: %w", err)
-		}
 		holders, others, _ := c.defaultDirs(folders, inv)
 		dirs = slices.Concat(holders, others)
 	}
@@ -55,6 +51,19 @@ func (c *chatCommand) enter(ctx context.Context, folders string, inv *skein.Invi
 		return nil, nil, false, errors.Join(err, node.Close())
 	}
 	return node, channel, founded, nil
+}
+
+// takeTurn waits until no other chat is looking through the default folders. So each sees the channel that the one before
+// it has made, and takes no folder for in use that another only looks into.
+func takeTurn(ctx context.Context, folders string) (*flock.Flock, error) {
+	if err := os.MkdirAll(folders, 0o700); err != nil {
+		return nil, err
+	}
+	turn := flock.New(folders + "/chat.lock")
+	if _, err := turn.TryLockContext(ctx, turnPoll); err != nil {
+		return nil, fmt.Errorf("waiting for another chat to start: %w", err)
+	}
+	return turn, nil
 }
 
 func (c *chatCommand) join(node *skein.Node, inv *skein.Invite) (channel *skein.Channel, founded bool, err error) {

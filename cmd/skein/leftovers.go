@@ -19,7 +19,7 @@ func (c *chatCommand) sendLeftovers(ctx context.Context, folders string, inv *sk
 	defer cancel()
 	holders, _, meant := c.defaultDirs(folders, inv)
 	for _, dir := range holders[min(1, len(holders)):] {
-		if !c.sendFrom(ctx, dir, meant[0], inv) {
+		if !c.sendFrom(ctx, folders, dir, meant[0], inv) {
 			fmt.Fprintln(os.Stderr, "* that is not yet confirmed; the next chat tries again")
 			return
 		}
@@ -28,11 +28,16 @@ func (c *chatCommand) sendLeftovers(ctx context.Context, folders string, inv *sk
 
 // sendFrom does that for one folder, and reports whether to go on. A folder that is in use sends its own lines, and one
 // that does not open is left for the chat that chooses it to report.
-func (c *chatCommand) sendFrom(ctx context.Context, dir string, id skein.ChannelID, inv *skein.Invite) bool {
+func (c *chatCommand) sendFrom(ctx context.Context, folders, dir string, id skein.ChannelID, inv *skein.Invite) bool {
 	var options skein.Options
 	if host, _, err := net.SplitHostPort(c.Listen); err == nil { // the folder keeps its port, which its invites name
 		options.Listen = net.JoinHostPort(host, "0")
 	}
+	turn, err := takeTurn(ctx, folders)
+	if err != nil {
+		return true // the chat's own turn reports it
+	}
+	defer turn.Close()
 	node, err := skein.Open(dir, options)
 	if err != nil {
 		return true
@@ -42,6 +47,7 @@ func (c *chatCommand) sendFrom(ctx context.Context, dir string, id skein.Channel
 	if !ok || channel.Status().Outbox == 0 {
 		return true
 	}
+	_ = turn.Close() // the folder is now really in use
 	if inv != nil {
 		_, _ = node.Join(*inv) // it only adds whom to dial
 	}

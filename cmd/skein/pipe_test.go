@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -113,8 +114,8 @@ func TestChatFindsItsChannelsFolderWhateverElseIsOpen(t *testing.T) {
 }
 
 // withLeftover leaves a line in the second of two default folders of a channel, whose only other member sleeps.
-func withLeftover(t *testing.T) (chat func(wait string, more ...string) *process, team *Member) {
-	home, team := t.TempDir(), Found(t)
+func withLeftover(t *testing.T, home string) (chat func(wait string, more ...string) *process, team *Member) {
+	team = Found(t)
 	invite := team.Invite().String()
 	chat = func(wait string, more ...string) *process {
 		return spawn(t, home, os.Args[0], append([]string{"chat", "--listen", Loopback, "--wait", wait, invite}, more...)...)
@@ -132,7 +133,7 @@ func withLeftover(t *testing.T) (chat func(wait string, more ...string) *process
 
 func TestChatSendsWhatAnotherFolderOfItsChannelHasSaved(t *testing.T) {
 	t.Parallel()
-	chat, team := withLeftover(t)
+	chat, team := withLeftover(t, t.TempDir())
 	team.Node.Wake()
 	next := chat("30s")
 	Check(next.in.Close())
@@ -142,7 +143,7 @@ func TestChatSendsWhatAnotherFolderOfItsChannelHasSaved(t *testing.T) {
 
 func TestChatTakesNoFolderOfItsOwnForAnotherMember(t *testing.T) {
 	t.Parallel()
-	chat, _ := withLeftover(t)
+	chat, _ := withLeftover(t, t.TempDir())
 	next := chat("2s")
 	Check(next.in.Close())
 	next.exits(t, 1, "")
@@ -150,7 +151,7 @@ func TestChatTakesNoFolderOfItsOwnForAnotherMember(t *testing.T) {
 
 func TestSendingLeftoversTakesNeitherTheirFoldersPortNorAnotherChatsTurn(t *testing.T) {
 	t.Parallel()
-	chat, _ := withLeftover(t)
+	chat, _ := withLeftover(t, t.TempDir())
 	probe := Must(net.ListenPacket("udp", Loopback))
 	Check(probe.Close())
 	next := chat("30s", "--listen", probe.LocalAddr().String())
@@ -166,4 +167,19 @@ func TestSendingLeftoversTakesNeitherTheirFoldersPortNorAnotherChatsTurn(t *test
 	if strings.Contains(string(Must(os.ReadFile(filepath.Join(folder, "port")))), port) {
 		t.Error("the folder has taken the chat's port")
 	}
+}
+
+func TestChatLooksIntoOtherFoldersOnlyInItsTurn(t *testing.T) {
+	t.Parallel()
+	home := t.TempDir()
+	chat, _ := withLeftover(t, home)
+	turn := flock.New(Must(filepath.Glob(filepath.Join(home, "*/chat.lock")))[0])
+	Check(turn.Lock())
+	next := chat("30s")
+	time.Sleep(time.Second)
+	if said := next.err.String(); said != "" {
+		t.Errorf("out of turn, it said %q", said)
+	}
+	Check(turn.Close())
+	next.err.Await(t, "chat-2")
 }
