@@ -8,12 +8,13 @@
 - **Test.** `TestOtherChannelCannotTakeTheRoomOfAnOutbox`, which fails without the fix. The case passes (real).
 - **Cost.** The reserve is 64 KiB larger, for its rounding.
 
-## Another program could still take it
+## Another program can still take it (open)
 
 - **Found by** a model acting as tester (`cases/bugs/rewrite_lends_backlog_room.py`): 110 of 200 messages stayed unconfirmed beside a program that took every free block.
 - **Cause.** A loan for the outbox's rewrite freed the room that was owed too, although that rewrite could not fit. We cured that first, and the case still failed: each record also freed 64 KiB, of which it used 20.
-- **Fix.** A loan leaves what is owed and a little more, since the last message still stuck in one run of three (six of six pass with that). It is not made for a rewrite that cannot fit. A record frees only its own blocks.
-- **Test.** `TestRewriteThatCannotFitGivesNoRoomAway`, which fails without the fix. The case passes (real).
-- **What is left.** Room that is freed is anybody's for a moment, so a quick enough program can still win it.
+- **A fix that we undid** (bdaec14 and 55857f3). A loan left what was owed and a little more, and was not made for a rewrite that could not fit. A record freed only its own blocks. The case then passed six times of six.
+  But a keeper with an age limit freed its full disk more slowly. `full_disk_never_expires` took 38, 55 and 60 s, and failed once more at 60 s with a send refused. Without the fix it takes 35, 35 and 36 s (real). We did not trace why. That needs only a full disk, so it is the worse bug.
+- **Test.** That case is expected to fail.
+- **Even with that fix,** room that is freed is anybody's for a moment, so a quick enough program can still win it.
   `TestSavedMessagesBesideAProgramThatWinsAllFreedRoom` is the expected failure: 20 of 20 stay unconfirmed, and all reach the log once there is room (simulated).
   A cure would have to write records into blocks that the log already owns, which changes how its end is found. We have not tried that.
