@@ -8,13 +8,20 @@
 - **Test.** `TestOtherChannelCannotTakeTheRoomOfAnOutbox`, which fails without the fix. The case passes (real).
 - **Cost.** The reserve is 64 KiB larger, for its rounding.
 
-## Another program can still take it (open)
+## Another program could still take it
 
 - **Found by** a model acting as tester (`cases/bugs/rewrite_lends_backlog_room.py`): 110 of 200 messages stayed unconfirmed beside a program that took every free block.
 - **Cause.** A loan for the outbox's rewrite freed the room that was owed too, although that rewrite could not fit. We cured that first, and the case still failed: each record also freed 64 KiB, of which it used 20.
-- **A fix that we undid** (bdaec14 and 55857f3). A loan left what was owed and a little more, and was not made for a rewrite that could not fit. A record freed only its own blocks. The case then passed six times of six.
-  But a keeper with an age limit freed its full disk more slowly. `full_disk_never_expires` took 38, 55 and 60 s, and failed once more at 60 s with a send refused. Without the fix it takes 35, 35 and 36 s (real). We did not trace why. That needs only a full disk, so it is the worse bug.
-- **Test.** That case is expected to fail.
-- **Even with that fix,** room that is freed is anybody's for a moment, so a quick enough program can still win it.
+- **Fix.** A loan leaves what is owed and a little more, since the last message still stuck in one run of three (six of six pass with that). It is not made for a rewrite that cannot fit. A record frees only its own blocks.
+- **Test.** `TestRewriteThatCannotFitGivesNoRoomAway`, which fails without the fix. The case passes (real).
+- **What is left.** Room that is freed is anybody's for a moment, so a quick enough program can still win it.
   `TestSavedMessagesBesideAProgramThatWinsAllFreedRoom` is the expected failure: 20 of 20 stay unconfirmed, and all reach the log once there is room (simulated).
   A cure would have to write records into blocks that the log already owns, which changes how its end is found. We have not tried that.
+
+## A full disk with an age limit is slower to clear (open)
+
+- **How it shows.** `full_disk_never_expires` failed once, at f83a97a: after 60 s the keeper was still fetching the burst, and a send was refused.
+- **A wrong guess.** We blamed the narrower loans above, and undid them on the strength of three runs each: 35, 35 and 36 s without them, against 38, 55 and 60 s.
+  Eight more runs each showed no difference: all of those without them took 60 s, and seven of those with them. So they are back.
+- **The likely cause.** At 366cc61 eight runs took 17 to 21 s, and the 2 MB disk held 909 messages or more. The reserve has since grown by a segment, for `budget_cannot_free_full_disk`, and the most seen is about 700. The burst then takes more rounds of the age limit.
+- **State.** No fix has been tried. The case passes in most runs, and is listed as open.

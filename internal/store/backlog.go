@@ -58,7 +58,7 @@ func (s *Store) writeInRoom(size, owed int64, write func() error) error {
 		keep = s.roomNeeded()
 	}
 	_ = s.failed(s.holdRoom())
-	err := s.options.Reserve.Draw(keep, write)
+	err := s.options.Reserve.Draw(size+frameFixed+maxMeta, keep, write)
 	if err == nil {
 		s.oweBacklog(-owed)
 	}

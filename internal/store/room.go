@@ -22,9 +22,9 @@ type Reserve interface {
 	Hold(owner string, bytes int64) error
 	// Owe notes room that an owner is bound to take later. Hold holds back that of all owners besides.
 	Owe(owner string, bytes int64)
-	// Draw runs write, and while that finds the disk full gives up room for it, down to keep bytes.
-	Draw(keep int64, write func() error) error
-	// Lend frees the room while work runs. It may run on any goroutine.
+	// Draw runs a write of about that many bytes, and while that finds the disk full gives up room for it, down to keep bytes.
+	Draw(bytes, keep int64, write func() error) error
+	// Lend frees the room that is not owed while work runs. It may run on any goroutine.
 	Lend(work func() error) error
 }
 
@@ -68,6 +68,16 @@ func (s *Store) ReleaseRoom() {
 func (s *Store) roomToRewrite() int64 {
 	o := &s.outbox
 	return min(smallFilesRoom+(copies+1)*int64(len(o.uses)*keyRowSize), o.log.size)
+}
+
+// rewriteFits reports whether the reserve has room for the messages that a rewrite would copy. What is lent for one that
+// fails may go to another program.
+func (s *Store) rewriteFits() bool {
+	var bytes int
+	for _, b := range s.outbox.bundles {
+		bytes += (copies + 1) * len(b.Raw)
+	}
+	return int64(bytes) <= s.roomNeeded()
 }
 
 // rewriteFrees reports whether rewriting the outbox would give a full disk room.

@@ -109,3 +109,32 @@ func TestLogAtItsByteLimitHoldsBackNoCopyOfItself(t *testing.T) {
 		}
 	}
 }
+
+// greedy is a volume on which another program takes all room that is free once a file has been removed.
+type greedy struct{ *volume }
+
+func (g greedy) Remove(name string) error {
+	defer func() { g.size = g.Usage() }()
+	return g.volume.Remove(name)
+}
+
+func TestRewriteThatCannotFitGivesNoRoomAway(t *testing.T) {
+	var a author
+	v := &volume{memdisk.New(), 1 << 30}
+	next := a.solo(20_000)
+	s, err := Open(greedy{v}, testDir, Options{Channel: testChannel, Author: next.Publisher, Reserve: reserve.New(v)})
+	must(t, err)
+	for range 200 {
+		must(t, errors.Join(s.Save(next, ""), s.Flush()))
+		next = a.solo(20_000, next.ID)
+	}
+	v.size = v.Usage()
+	for len(s.Outbox()) > 0 {
+		b := s.Outbox()[0]
+		if err := s.Append(b); err != nil {
+			t.Fatalf("with %d left: %v", len(s.Outbox()), err)
+		}
+		s.Confirm(b.ID)
+		_ = s.Flush()
+	}
+}

@@ -17,6 +17,8 @@ const (
 	fileName = "reserve"
 	// step is the unit in which the file grows.
 	step = 64 << 10
+	// block is the unit in which most disks give room.
+	block = 4096
 )
 
 var errLent = fmt.Errorf("%w: old history is being deleted", disk.ErrFull)
@@ -71,16 +73,17 @@ func (r *Reserve) Owe(owner string, bytes int64) {
 	}
 }
 
-// Draw runs write. While that finds the disk full, it frees a step of the file and tries again, but leaves keep bytes.
+// Draw runs a write of about that many bytes. While that finds the disk full, it frees as much of the file and tries again,
+// but leaves keep bytes. It frees no more, since another program may take the rest.
 // Hold then fails until the file has what is wanted again.
-func (r *Reserve) Draw(keep int64, write func() error) error {
+func (r *Reserve) Draw(bytes, keep int64, write func() error) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.lent {
 		return errLent
 	}
 	err := write()
-	for errors.Is(err, disk.ErrFull) && r.shrink(func(size int64) int64 { return max(keep, size-step) }) {
+	for errors.Is(err, disk.ErrFull) && r.shrink(func(size int64) int64 { return max(keep, size-(bytes+block-1)/block*block) }) {
 		err = write()
 	}
 	return err
@@ -97,11 +100,11 @@ func (r *Reserve) shrink(to func(size int64) int64) (freed bool) {
 	return freed
 }
 
-// Lend frees the room while work runs, and then takes back what is left of it.
+// Lend frees the room that is not owed while work runs, and then takes back what is left of it.
 func (r *Reserve) Lend(work func() error) error {
 	r.mu.Lock()
 	r.lent, r.held = true, 0
-	r.shrink(func(int64) int64 { return 0 })
+	r.shrink(func(int64) int64 { return r.owed + min(2*r.owed, step) }) // a draw may lose its room to another program, and need more
 	r.mu.Unlock()
 	defer func() {
 		r.mu.Lock()
