@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/unmet"
+)
+
+// catchUpFromARemnant has Carol return to a history that only Alice's remnant holds. She gives up its damaged first
+// message, and gets six times as long for the rest as a file may fail before it counts as damaged.
+func catchUpFromARemnant(t *testing.T, then func(alice *person)) (alice, carol *person) {
+	s := newStory(t, setting{})
+	alice, bob, carol := s.trio()
+	alice.stall(true)
+	carol.kill()
+	for i := range 40 {
+		bob.say(fmt.Sprintf("%1000d", i))
+		s.wait(time.Second)
+	}
+	s.wait(10 * time.Second)
+	first := alice.logged()[0]
+	s.joinFromNow().hears(time.Minute, bob.say("the newest"))
+	s.wait(10 * time.Second)
+	bob.kill()
+	alice.kill()
+	alice.zero(0, 512)
+	alice.restart()
+	s.wait(10 * time.Second)
+	then(alice)
+	carol.restart()
+	s.within(2*searchTime, "the damaged message is missing", func() bool { return carol.missing[first] })
+	carol.giveUpMissing()
+	s.wait(30 * time.Minute)
+	return alice, carol
+}
+
+func TestRemnantThatNeverReadsIsInTheEndReported(t *testing.T) {
+	t.Parallel()
+	if _, carol := catchUpFromARemnant(t, func(*person) {}); len(carol.log) != 40 {
+		t.Errorf("from a remnant that reads, Carol gets %d messages, want 40", len(carol.log))
+	}
+	alice, carol := catchUpFromARemnant(t, func(p *person) { p.failReads(memdisk.OpRead, ".remnant") })
+	missing, fault := carol.status().Missing, alice.status().DiskError
+	unmet.Bound(t, len(missing) > 0, "Carol has read %d of 40 messages and calls %d missing, want a report", len(carol.log), len(missing))
+	unmet.Bound(t, errors.Is(fault, errReadFailed), "Alice's disk error is %v, want the failed read", fault)
+}
