@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/internal/store/disk/memdisk"
@@ -136,5 +137,31 @@ func TestRewriteThatCannotFitGivesNoRoomAway(t *testing.T) {
 		}
 		s.Confirm(b.ID)
 		_ = s.Flush()
+	}
+}
+
+func TestShortAgeLimitLeavesTheDiskToTheLog(t *testing.T) {
+	const size = 2 << 20
+	var a author
+	var now time.Duration
+	v := &volume{memdisk.New(), size}
+	s, err := Open(v, testDir, Options{Channel: testChannel, Wall: func() time.Time { return testEpoch.Add(now) }, Reserve: reserve.New(v)})
+	must(t, err)
+	for round := range 3 {
+		for range 3 {
+			must(t, s.Retain(Limits{Age: 20 * time.Second, UpTo: s.End().Index}))
+			s.Probe()
+			_ = s.Flush()
+		}
+		if s.Fault() != nil || s.First() != s.End() {
+			t.Fatalf("before burst %d, the log goes from %v to %v, and the fault is %v", round, s.First(), s.End(), s.Fault())
+		}
+		for s.Append(a.solo(1000, s.Heads()...)) == nil {
+			_ = s.Flush()
+		}
+		if s.LogBytes() < size*2/3 {
+			t.Fatalf("burst %d finds the disk full with %d bytes of log", round, s.LogBytes())
+		}
+		now += 30 * time.Second
 	}
 }
