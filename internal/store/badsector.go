@@ -49,10 +49,12 @@ func (s *Store) writeOff() {
 	}
 }
 
-// SectorFault returns why a file was written off, for as long as it has a damaged record. Unlike a Fault, it stops nothing.
+// SectorFault returns why a file was written off, for as long as it has a damaged record or is a remnant.
+// Unlike a Fault, it stops nothing.
 func (s *Store) SectorFault() error {
 	for w, ok := s.home.(writtenOffFS); ok; w, ok = w.FS.(writtenOffFS) {
-		if slices.ContainsFunc(s.damaged, func(d damage) bool { return s.name(d.at.segment.number, logSuffix) == w.name }) {
+		if slices.ContainsFunc(s.damaged, func(d damage) bool { return s.name(d.at.segment.number, logSuffix) == w.name }) ||
+			slices.ContainsFunc(s.remnants, func(r remnant) bool { return s.name(r.number, remnantSuffix) == w.name }) {
 			return w.cause
 		}
 	}
@@ -77,7 +79,7 @@ type writtenOffFS struct {
 
 func (w writtenOffFS) Open(name string) (disk.File, error) {
 	file, err := w.FS.Open(name)
-	if err == nil && strings.Replace(name, remnantSuffix, logSuffix, 1) == w.name {
+	if err == nil && (name == w.name || strings.Replace(name, remnantSuffix, logSuffix, 1) == w.name) {
 		file = writtenOffFile{file}
 	}
 	return file, err

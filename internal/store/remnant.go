@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"math"
 	"path"
 	"slices"
 
@@ -170,7 +171,9 @@ func (s *Store) Refill(offer func(*wire.Bundle) bool) (stalled *wire.Bundle, mor
 }
 
 // readRemnant returns the first good bundle from offset on that the log has never had, or nil, and where to go on.
-func (s *Store) readRemnant(number uint64, offset int64) (*wire.Bundle, int64, error) {
+// A failed read is a fault like a log's, so it shows, and the file is written off in the end.
+func (s *Store) readRemnant(number uint64, offset int64) (_ *wire.Bundle, _ int64, err error) {
+	defer func() { err = s.noteRead(fileRange{fileKey{number, remnantSuffix}, 0, math.MaxUint32}, err) }()
 	file, err := s.fs.Open(s.name(number, remnantSuffix))
 	if permanent(err) {
 		return nil, offset, nil

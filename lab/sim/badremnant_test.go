@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/store/disk/memdisk"
-	"kestrel.example/skein/internal/unmet"
 )
 
 // catchUpFromARemnant has Carol return to a history that only Alice's remnant holds. She gives up its damaged first
@@ -45,6 +44,32 @@ func TestRemnantThatNeverReadsIsInTheEndReported(t *testing.T) {
 	}
 	alice, carol := catchUpFromARemnant(t, func(p *person) { p.failReads(memdisk.OpRead, ".remnant") })
 	missing, fault := carol.status().Missing, alice.status().DiskError
-	unmet.Bound(t, len(missing) > 0, "Carol has read %d of 40 messages and calls %d missing, want a report", len(carol.log), len(missing))
-	unmet.Bound(t, errors.Is(fault, errReadFailed), "Alice's disk error is %v, want the failed read", fault)
+	if len(missing) == 0 {
+		t.Errorf("Carol has read %d of 40 messages and calls none missing", len(carol.log))
+	}
+	if !errors.Is(fault, errReadFailed) {
+		t.Errorf("Alice's disk error is %v, want the failed read", fault)
+	}
+}
+
+func TestRemnantThatNeverReadsDoesNotKeepItsMemberFromSending(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	alice, bob := s.pair()
+	alice.stall(true)
+	for i := range 40 {
+		bob.say(fmt.Sprintf("%1000d", i))
+		s.wait(time.Second)
+	}
+	bob.kill()
+	alice.kill()
+	alice.zero(0, 512)
+	alice.restart()
+	s.wait(10 * time.Second)
+	alice.failReads(memdisk.OpRead, ".remnant")
+	bob.restart()
+	s.within(time.Minute, "her status shows the failed read", func() bool { return errors.Is(alice.status().DiskError, errReadFailed) })
+	answer := alice.sayWhenFree(6*time.Minute, "the answer")
+	s.expect(answer.Height > 40, "%v follows all that she had read", answer)
+	s.within(time.Minute, "the fault is over", func() bool { return alice.status().DiskError == nil })
 }
