@@ -48,7 +48,7 @@ func open(fsys disk.FS, settings Settings, options store.Options) (Files, error)
 	}
 	if outdated {
 		settings.Author = options.Author.String()
-		_ = saveWithCut(fsys, settings, log.Losses().Read) // a full disk must not keep the channel shut
+		_ = SaveSettings(fsys, settings) // a full disk must not keep the channel shut
 	}
 	return Files{settings, log, loadNeighbours(fsys, id)}, nil
 }
@@ -126,7 +126,6 @@ func reclaim(fsys disk.FS, fresh Settings, options store.Options) (Settings, err
 	case err != nil:
 		return fresh, err
 	}
-	rejoined.Shortened = rejoined.Shortened || s.Losses().Read // the next open finds the files repaired
 	return rejoined, s.Close()
 }
 

@@ -77,7 +77,7 @@ func TestFailedCommitLeavesNoMarkPastTheLog(t *testing.T) {
 		t.Fatal("the commit did not fail")
 	}
 	d.SetHook(nil)
-	if s = open(t, d, 2); s.shortened {
+	if s = open(t, d, 2); s.shortened == Shortened {
 		t.Error("the log is taken to have lost its end")
 	}
 	same(t, "heads", s.Heads(), []wire.ID{first.ID})

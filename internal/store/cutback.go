@@ -101,6 +101,7 @@ func (c *CutBack) eraseHead() error {
 // FinishCutBack takes what Run returned. After an error the store stays closed and Lost, until a later cut works.
 func (s *Store) FinishCutBack(c *CutBack, err error) {
 	if s.failed(err) != nil {
+		s.options.Shortened = Shortened // the next Open may find the files repaired
 		return
 	}
 	queued := s.waivers.queued

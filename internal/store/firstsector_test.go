@@ -25,7 +25,7 @@ func TestBadFirstSectorOfALogSparesItsOtherRecords(t *testing.T) {
 		zero(t, d, s.name(uint64(segments), logSuffix), 0, sector)
 
 		s = open(t, d, 2)
-		if !s.shortened {
+		if s.shortened != Shortened {
 			t.Errorf("%d segments: the loss went unnoticed", segments)
 		}
 		for _, b := range bundles[len(bundles)-12:][:3] { // what stood in that sector

@@ -114,7 +114,7 @@ func TestSegmentThatGotNoHeaderIsNoDamage(t *testing.T) {
 				must(t, s.Flush())
 			}
 			put(t, d, s.name(2, logSuffix), content) // as a full disk or a power loss leaves it
-			if s = open(t, d, 2); s.shortened || len(s.remnants) > 0 {
+			if s = open(t, d, 2); s.shortened == Shortened || len(s.remnants) > 0 {
 				t.Errorf("%d zeros, after a segment that is sealed: %v, count as damage", len(content), sealed)
 			}
 		}

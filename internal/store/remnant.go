@@ -95,7 +95,8 @@ func (s *Store) copyRemnant(log disk.File, number uint64) error {
 	return err
 }
 
-// keepRemnant keeps a log file that Open could not use, if a commit may have covered a record in it.
+// keepRemnant keeps a log file that Open could not use, if a commit may have covered a record in it, or while
+// it shows a loss that has yet to be noted.
 func (s *Store) keepRemnant(number uint64) (kept bool, err error) {
 	name := s.name(number, logSuffix)
 	file, err := s.fs.Open(name)
@@ -106,10 +107,15 @@ func (s *Store) keepRemnant(number uint64) (kept bool, err error) {
 	mark, headless, err := w.logMark(name)
 	_, first := w.seek(0, w.size)
 	release(file)
-	if err = cmp.Or(err, w.err); err != nil || mark[0] == 0 && (!headless || first == w.size) {
+	if err = cmp.Or(err, w.err); err != nil {
 		return false, err
 	}
-	s.announceCut()
+	if mark[0] == 0 && (!headless || first == w.size) {
+		return !s.mayCut(), nil
+	}
+	if s.shortened = Shortened; !s.mayCut() {
+		return true, nil
+	}
 	number = s.remnants.free(number)
 	s.remnants.add(number)
 	return true, errors.Join(s.fs.Rename(name, s.name(number, remnantSuffix)), s.fs.SyncDir(s.dir))

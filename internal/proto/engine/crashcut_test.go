@@ -37,8 +37,29 @@ func TestCrashOnAFullDiskAfterACut(t *testing.T) {
 	if newHermit(t, d).Channels()[0].Recovering() == "" {
 		t.Fatal("the damage starts no recovery")
 	}
-	cause := newHermit(t, d.Clone()).Channels()[0].Recovering()
-	unmet.Bound(t, cause != "", "the next start recovers from %q, want a cause", cause)
+	if newHermit(t, d.Clone()).Channels()[0].Recovering() == "" {
+		t.Fatal("the next start knows of no loss")
+	}
+}
+
+func TestCrashDuringAStartLengthensNoRecovery(t *testing.T) {
+	d, secret := memdisk.New(), wire.Secret{1}
+	newHermit(t, d).join(secret) // it never sends
+	file, err := d.Create(path.Join("log", secret.Channel().String(), "00000001.log"))
+	must(t, err)
+	must(t, file.Append(make([]byte, 4096), nil))
+	var crashes []*memdisk.Disk
+	d.SetHook(func(memdisk.Op, string) error {
+		crashes = append(crashes, d.Clone())
+		return nil
+	})
+	newHermit(t, d).commit()
+	d.SetHook(nil)
+	for i, left := range crashes {
+		if r := newHermit(t, left).Channels()[0].Settings().Recovery; r.Cause == "" || !r.KnowsLast {
+			t.Errorf("after a kill at step %d, the recovery is %+v", i, r)
+		}
+	}
 }
 
 // Only the note of the heads shows that the log has lost a message of another member's.
