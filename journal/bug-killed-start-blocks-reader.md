@@ -1,7 +1,9 @@
-# After a torn write and a killed start, a member that never sent waits for all (open)
+# After a torn write and a killed start, a member that never sent waited for all
 
-- **Found by** a model acting as tester, on real nodes.
-- **How it shows.** A member has only read. Its log has an unsynced tail, and the next start is killed as it cuts that off. With one member away, each send is then refused, with disk damage as the reason. At 366cc61 it could send.
-- **Cause,** from the code. It came with 2639054. `BeforeCut` stores `Shortened` also when the log only may be so. The start after that takes it for a certain loss, and with no `.sent` file does not know its last message. Counting a folder that never sent as knowing that is the first thing to try, but for format 2.
-- **State.** No fix has been tried.
-- **Test.** The case `killed_start_blocks_reader`, which is expected to fail. Its control passes.
+- **Found by** a model acting as tester, on real nodes (`cases/bugs/killed_start_blocks_reader.py`).
+- **How it showed.** A member had only read. Its log had an unsynced tail, and the next start was killed as it cut that off. With one member away, each send was then refused, with disk damage as the reason. At 366cc61 it could send.
+- **Cause.** It came with 2639054. The settings noted a possible loss and a certain one alike, and the next start took the note for the worst.
+- **Fix.** The settings hold what was found, and hand it back to the store. So an interrupted start comes to the same finding, by the same code. That replaces `ErrShortened` and two more places that stored the note.
+- **Not built.** Counting a folder with no `ID.sent` as one that never sent. That is wrong for format 2.
+- **Test.** `TestCrashDuringAStartLengthensNoRecovery` kills a start at each step, and fails without the fix. The case passes (real).
+- **Cost.** One more field in the settings, which is absent once the recovery is stored.

@@ -17,11 +17,3 @@
 - **What is left.** Room that is freed is anybody's for a moment, so a quick enough program can still win it.
   `TestSavedMessagesBesideAProgramThatWinsAllFreedRoom` is the expected failure: 20 of 20 stay unconfirmed, and all reach the log once there is room (simulated).
   A cure would have to write records into blocks that the log already owns, which changes how its end is found. We have not tried that.
-
-## A full disk with an age limit is slower to clear (open)
-
-- **How it shows.** `full_disk_never_expires` failed once, at f83a97a: after 60 s the keeper was still fetching the burst, and a send was refused.
-- **A wrong guess.** We blamed the narrower loans above, and undid them on the strength of three runs each: 35, 35 and 36 s without them, against 38, 55 and 60 s.
-  Eight more runs each showed no difference: all of those without them took 60 s, and seven of those with them. So they are back.
-- **The likely cause.** At 366cc61 eight runs took 17 to 21 s, and the 2 MB disk held 909 messages or more. The reserve has since grown by a segment, for `budget_cannot_free_full_disk`, and the most seen is about 700. The burst then takes more rounds of the age limit.
-- **State.** No fix has been tried. The case passes in most runs, and is listed as open.

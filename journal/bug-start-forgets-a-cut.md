@@ -16,6 +16,13 @@
 - **Cause.** The start cut the log, and only the first commit stored the recovery. A kill or a power loss in between left files that looked whole.
 - **Fix.** The store tells its owner before it changes what shows the loss, and the settings note the cut then. The stored recovery replaces that note.
 - **Test.** `TestCrashAtAnyStepOfAStartDoesNotForgetACut` crashes before each disk operation of a start. It fails without the fix.
-- **Cost.** A start that cuts the log writes the settings once more. After a crash just then, the longer wait above applies.
-- **Still open.** If the settings cannot be written, as on a full disk, the log is cut all the same, since the channel must open. A crash before there is room then forgets the cut, unless `ID.heads` or `ID.sent` shows it.
-  `TestCrashOnAFullDiskAfterACut` is the expected failure. Leaving the log uncut until the note is stored would cure it. We had no time to build that.
+- **Cost.** A start that cuts the log writes the settings once more.
+
+## So did a full disk
+
+- **Found by** a model, by reading.
+- **Cause.** If the settings could not be written, the log was cut all the same, since the channel must open. A crash before there was room then forgot the cut.
+- **Fix.** The note draws on the reserve. If it still fails, the files stay as they are, and the log takes nothing new until it can be cut, as when a remnant has no room.
+- **Also found.** A cut of a running channel wrote its note into the settings as they were at the start, so a crash just then undid later changes. It now amends the stored ones.
+- **Test.** `TestCrashOnAFullDiskAfterACut`, which fails without the fix.
+- **Cost.** After such a start, the whole log is scanned once the disk takes writes again.
