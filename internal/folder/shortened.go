@@ -29,13 +29,13 @@ func (c *Cut) shortening() store.Shortening {
 // noteCut adds a cut to the settings that a store was opened with, and to the stored ones. Those are newer if the
 // log is cut while the channel runs.
 func noteCut(fsys disk.FS, opened *Settings, found store.Shortening) error {
-	opened.Cut.add(found)
+	opened.add(found)
 	stored, _, err := readEither(fsys, opened.Secret.Channel(), store.PeekFile)
 	if lostForGood(err) {
 		stored = *opened
 	} else if err != nil {
 		return err
 	}
-	stored.Cut.add(found)
+	stored.add(found)
 	return SaveSettings(fsys, stored)
 }
