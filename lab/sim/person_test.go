@@ -151,10 +151,10 @@ func (p *person) do(f func()) {
 }
 
 // begin calls Send, and does not wait for it to return.
-func (p *person) begin(key, text string) (id wire.ID, err error) {
+func (p *person) begin(key, text string, answers ...wire.ID) (id wire.ID, err error) {
 	p.do(func() {
 		var saved bool
-		if id, saved, err = p.channel.Send(p.clock, key, []byte(text)); err != nil {
+		if id, saved, err = p.channel.Send(p.clock, key, []byte(text), answers...); err != nil {
 			return
 		}
 		if p.story.said[id] == nil {

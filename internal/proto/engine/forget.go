@@ -71,6 +71,9 @@ func (c *Channel) waiveFirst(w store.Waiver) error {
 
 // arrivedOld takes a bundle that the member's own cut covers. Nearly always something cites or names it.
 func (c *Channel) arrivedOld(a *fetch.Arrival) {
+	if c.history.Recognised(a.Bundle) && !c.graph.Awaits(a.Bundle.ID) { // it was fetched only to be looked at
+		return
+	}
 	if !a.History {
 		c.shareRefetched(a.Bundle, c.server.Obtained(c.now(), a.Bundle, a.Holders))
 	}

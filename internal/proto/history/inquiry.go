@@ -1,0 +1,113 @@
+package history
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+)
+
+// An answer follows its question only if the member has had that. Under its horizon it cannot tell by the ID, so it asks
+// neighbours, whose memory may be longer. It takes the app's word only if none of them can tell either.
+
+const (
+	// The oldest inquiryLinks neighbours are asked every inquiryPause, for up to inquiryTime.
+	inquiryLinks, inquiryPause, inquiryTime = 8, 200 * time.Millisecond, 3 * time.Second
+	// inquiryLife is how long an outcome stands. It outlasts the other inquiries of the same message.
+	inquiryLife = 3 * inquiryTime
+	// MaxInquiries bounds the IDs that are asked about at once.
+	MaxInquiries = 256
+)
+
+// Recall is what an inquiry has shown of an ID.
+type Recall uint8
+
+const (
+	// Asking means that answers are awaited.
+	Asking Recall = iota
+	// Trusted means that the ID is old history, or that no neighbour can tell.
+	Trusted
+	// Denied means that a neighbour has come past all that the member has forgotten, and certainly without the ID.
+	Denied
+)
+
+type inquiry struct {
+	id           wire.ID
+	since, askAt mono.Time
+	answered     []*mesh.Peer
+	horizon      uint64
+	held, denied bool
+	outcome      Recall
+}
+
+// Inquire says what is known of an ID under the member's horizon. The caller repeats it while that is Asking.
+func (h *History) Inquire(now mono.Time, id wire.ID, horizon uint64) Recall {
+	h.inquiries = slices.DeleteFunc(h.inquiries, func(q *inquiry) bool { return now.Sub(q.since) > inquiryLife })
+	q := h.inquiryOf(id)
+	if q == nil {
+		if len(h.inquiries) == MaxInquiries {
+			return Asking
+		}
+		q = &inquiry{id: id, since: now, horizon: horizon}
+		h.inquiries = append(h.inquiries, q)
+	}
+	if q.outcome != Asking {
+		return q.outcome
+	}
+	peers := h.member.Peers()
+	silent := slices.DeleteFunc(slices.Clone(peers[:min(len(peers), inquiryLinks)]), func(p *mesh.Peer) bool { return slices.Contains(q.answered, p) })
+	switch {
+	case len(silent) > 0 && now.Sub(q.since) < inquiryTime:
+		if q.askAt <= now {
+			q.askAt = now.Add(inquiryPause)
+			for _, p := range silent {
+				h.searcher.Ask(now, p, id)
+			}
+		}
+		return Asking
+	case q.denied && !q.held:
+		q.outcome = Denied
+	default:
+		q.outcome = Trusted
+	}
+	return q.outcome
+}
+
+func (h *History) inquiryOf(id wire.ID) *inquiry {
+	if at := slices.IndexFunc(h.inquiries, func(q *inquiry) bool { return q.id == id }); at >= 0 {
+		return h.inquiries[at]
+	}
+	return nil
+}
+
+// takeRecall takes a neighbour's word. What a neighbour holds may have only just come, so the member fetches it, and goes
+// by its own cut. That neighbour is asked again meanwhile, since the fetch may fail.
+func (h *History) takeRecall(from *mesh.Peer, said frame.Search) {
+	q := h.inquiryOf(said.ID)
+	if q == nil || q.outcome != Asking || slices.Contains(q.answered, from) {
+		return
+	}
+	switch {
+	case said.Claim != nil && said.Claim.Hops == 0:
+		q.held, h.Offers = true, append(h.Offers, Offer{from, said.ID})
+		return
+	case said.Stance == frame.Forgot:
+		q.outcome = Trusted
+	case said.Stance == frame.NeverHad || said.Stance == frame.Insists || said.Stance == frame.Passed:
+		q.denied = q.denied || h.neighbours.At(from).top+1 >= q.horizon
+	}
+	q.answered = append(q.answered, from)
+}
+
+// Recognised takes a bundle that the member's own cut covers, and reports whether an inquiry was waiting for it.
+func (h *History) Recognised(b *wire.Bundle) (awaited bool) {
+	for _, q := range h.inquiries {
+		if q.outcome == Asking && (b.ID == q.id || b.Find(q.id) != nil) {
+			q.outcome, awaited = Trusted, true
+		}
+	}
+	return awaited
+}
