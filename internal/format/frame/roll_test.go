@@ -24,6 +24,17 @@ func init() {
 	pin("3e 03 09 01", frame.Accepted{Serial: 3, From: 9, All: true}, frame.ReadAccepted)
 }
 
+func TestAcceptedHasItsLimitsWhereAnEarlierParserStops(t *testing.T) {
+	f := frame.Accepted{Serial: 3, From: 9, All: true, Limits: frame.Limits{Bytes: 5, Age: 7}}
+	encoded := f.Append(nil)
+	if want := []byte{0x3e, 3, 9, 1, 72, 5, 7}; !slices.Equal(encoded, want) {
+		t.Fatalf("got % x, want % x", encoded, want)
+	}
+	if r := wire.NewReader(encoded[1:]); frame.ReadAccepted(&r) != f || r.Len() > 0 || r.Err() != nil {
+		t.Fatal("it does not read back")
+	}
+}
+
 func TestMalformedRollFrames(t *testing.T) {
 	expectRefused(t, map[string]string{
 		"unknown tenure":   "3c 01 00 00 0000000000000005 03 00 00",

@@ -15,7 +15,8 @@ import (
 )
 
 // A leaver deletes its copy only once a member that is staying has shown that it holds all of it and the roll, or each member
-// on the roll has left or has all of it that it wants. One such heir is enough, since it has the same duty. No timer ends the wait.
+// on the roll has left or has all of it that it wants. One such heir is enough, since it has the same duty, unless its retention
+// would delete what the leaver's keeps. No timer ends the wait.
 
 const (
 	// A leaver that waits dials the absent members after firstSeek, and then ever more rarely, up to rarestSeek.
@@ -42,6 +43,8 @@ type Log interface {
 	// KeepsFrom returns the height from which the log holds all that its bundles depend on. It returns false while the
 	// member cannot vouch for its log.
 	KeepsFrom() (uint64, bool)
+	// Limits returns the member's retention limits.
+	Limits() frame.Limits
 	// Interest says what the member makes of a bundle that a leaver holds. Fetch gets a wanted one.
 	Interest(id wire.ID, head bool) Interest
 	Fetch(from *mesh.Peer, id wire.ID)
@@ -81,7 +84,7 @@ type heir struct {
 	// asked is the open Bequest, which was made at that edition of the roll. Its serial is zero if there is none.
 	asked   frame.Bequest
 	edition uint64
-	// declines is true once it has not wanted something, and done once there is nothing more to ask.
+	// declines is true once it has not wanted something or would trim it sooner, and done once there is nothing more to ask.
 	declines, done bool
 }
 
@@ -250,6 +253,7 @@ func (k *Keeper) receiveAccepted(now mono.Time, from *mesh.Peer, f frame.Accepte
 	if rest, ok := k.nextPart(h); !ok || len(rest) > 0 || h.edition != k.edition {
 		return
 	}
+	h.declines = h.declines || f.Limits.Tighter(k.member.Limits())
 	if id := idOf(from); !h.declines {
 		k.inherited = k.edition
 	} else if h.done = true; k.find(id) != nil && !slices.Contains(k.served, id) {
@@ -295,7 +299,7 @@ func (k *Keeper) answerBequest(now mono.Time, p *mesh.Peer) {
 		return
 	}
 	from, sound := k.member.KeepsFrom()
-	answer := frame.Accepted{Serial: n.owed.Serial, From: from, All: true}
+	answer := frame.Accepted{Serial: n.owed.Serial, From: from, All: true, Limits: k.member.Limits()}
 	for _, id := range n.owed.IDs {
 		interest := k.member.Interest(id, n.owed.Heads)
 		sound, answer.All = sound && interest != Wanted, answer.All && interest == Held
