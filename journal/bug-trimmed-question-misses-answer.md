@@ -1,7 +1,9 @@
-# A member from now skips the answers to a question that has expired (open)
+# A member from now skipped the answers to a question that had expired
 
 - **Found by** a model acting as tester, on real nodes.
-- **How it shows.** The phone's only neighbour is behind, so its start fails, and its question leaves without one. It sleeps past its limit, and the host answers. In 40 s after it wakes it gets neither the answer nor the next message, and lists no gap. 366cc61 fails too.
-- **Cause,** from the code. `sparesAnswers` looks for the member's first message in the log and the outbox. Once that is confirmed and trimmed it is in neither, so the start may cover it and its answers.
-- **State.** No fix has been tried.
-- **Test.** The case `trimmed_question_misses_answer`, which is expected to fail. Its control passes.
+- **How it showed.** The phone's only neighbour is behind, so its start fails, and its question leaves without one. It sleeps past its limit, and the host answers. In 40 s after it woke it got neither the answer nor the next message, and listed no gap. 366cc61 fails too.
+- **Cause.** `sparesAnswers` looked for the member's first message in the log and the outbox. Once that was confirmed and trimmed it was in neither, and "not found" was taken for "has not written". So the start covered it and its answers.
+- **Fix.** Until it has a start, a member's log holds only its own messages, and it trims none that has not left. So one that has trimmed anything by then skips no history.
+- **Rejected.** Looking for the member's chain in the borrowed cut. A folder draws new marks, so it does not know all its chains.
+- **Tests.** `TestMemberFromNowGetsTheAnswersToAQuestionThatItHasTrimmed` fails without the fix. Case `trimmed_question_misses_answer`.
+- **Cost.** Such a member catches up on the history that its neighbours have, as a first `Join` does.

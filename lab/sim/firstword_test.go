@@ -90,3 +90,29 @@ func TestMemberFromNowWithShortStaysIsHeard(t *testing.T) {
 		bob.do(func() { bob.node.Wake(bob.clock) })
 	}
 }
+
+// Bob's question leaves without a start, and he has trimmed it by the time that he gets one.
+func TestMemberFromNowGetsTheAnswersToAQuestionThatItHasTrimmed(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	alice, _ := s.pair()
+	alice.say("old news")
+	bob := s.newcomer()
+	bob.invite.FromNow, bob.invite.RetainAge = true, time.Minute
+	s.cut(bob)
+	bob.restart()
+	question := bob.say("is anybody there?")
+	s.wait(time.Second)
+	bob.disk.SetFull(true)
+	s.heal()
+	s.within(time.Minute, "it is confirmed", func() bool { return bob.status().Outbox == 0 })
+	alice.hears(time.Second, question)
+	s.cut(bob)
+	s.wait(time.Minute)
+	bob.disk.SetFull(false)
+	answers := []wire.ID{alice.say("yes"), alice.say("we are"), alice.say("all of us")}
+	s.wait(10 * time.Minute)
+	s.expect(bob.channel.First().Index == 1 && bob.channel.Settings().Start == nil, "he has trimmed it, and has no start")
+	s.heal()
+	bob.hears(2*time.Minute, answers...)
+}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store"
 )
@@ -10,21 +11,25 @@ func (c *Channel) choosingStart() bool {
 	return c.settings.FromNow && c.settings.Start == nil && c.store.Waived().Start == 0
 }
 
-// sparesAnswers returns w, unless that is a start which covers the member's own first message. Then the message has left
+// sparesAnswers returns w, unless that is a start which may cover the member's own first message. Then the message has left
 // before a start could be stored, and nothing tells its answers from history. So the member skips nothing.
 func (c *Channel) sparesAnswers(w store.Waiver) store.Waiver {
-	if !c.choosingStart() || w.Start == 0 {
-		return w
+	if c.choosingStart() && w.Start > 0 && c.mayCoverFirstWord(w.Cut) {
+		return store.Waiver{Floor: 1, SkipUnder: 1, Start: 1}
 	}
+	return w
+}
+
+// mayCoverFirstWord is false only if the member has written nothing, or can show that start leaves its first message out.
+// Until it has a start, its log holds only its own messages.
+func (c *Channel) mayCoverFirstWord(start cut.Cut) bool {
 	first := c.outbox.After(wire.ID{}, 1)
 	entries, err := c.store.Read(c.store.First(), make([]store.Entry, 0, 1))
 	if len(entries) > 0 {
 		first = []*wire.Message{entries[0].Message}
 	}
-	if err != nil || len(first) > 0 && w.Cut.Reached(first[0]) {
-		return store.Waiver{Floor: 1, SkipUnder: 1, Start: 1}
-	}
-	return w
+	trimmed := c.store.First().Index > 0
+	return err != nil || trimmed || len(first) > 0 && start.Reached(first[0])
 }
 
 // First returns the position before the oldest message that the app can read.
