@@ -12,6 +12,8 @@ type Waits struct {
 	Gaps []GapWait `json:"gaps,omitempty"`
 	// InVain is how long it has searched for trimmed history, whichever the IDs were, since it last got past a gap.
 	InVain time.Duration `json:"in_vain,omitempty"`
+	// InVainFor is the last of those IDs.
+	InVainFor wire.ID `json:"in_vain_for,omitzero"`
 }
 
 // GapWait is the time that one ID has been searched for.

@@ -28,7 +28,10 @@ type waits struct {
 	earlier  []folder.GapWait
 	stored   folder.Waits
 	storedAt mono.Time
-	inVain   time.Duration
+	// inVain is the time spent at gaps that the neighbours have trimmed, and inVainFor the last of those. The sum is of
+	// one stretch of history, and ends when that ID is given up, comes, or proves never to have spread.
+	inVain    time.Duration
+	inVainFor wire.ID
 	// countedAt is the time of the last review.
 	countedAt mono.Time
 	// outrunUntil is until when the member has served its wait for all trimmed history.
@@ -37,7 +40,7 @@ type waits struct {
 
 // Resume takes what the member's last run has stored.
 func (h *History) Resume(stored folder.Waits) {
-	h.stored, h.earlier, h.inVain = stored, stored.Gaps, stored.InVain
+	h.stored, h.earlier, h.inVain, h.inVainFor = stored, stored.Gaps, stored.InVain, stored.InVainFor
 	h.interrupted()
 }
 
@@ -51,15 +54,18 @@ func (h *History) interrupted() {
 // passed follows a give-up. A member with a full buffer has had to leave history with its neighbours, who went on
 // trimming. Were it to wait as long again for that, it would never catch up.
 func (h *History) passed(now mono.Time) {
-	if h.inVain, h.storedAt = 0, mono.LongAgo; h.member.Crowded() {
-		h.outrunUntil = now.Add(MissingAfter)
-	} else {
-		h.outrunUntil = min(h.outrunUntil, now.Add(sharedWait))
+	until := min(h.outrunUntil, now.Add(sharedWait))
+	if h.member.Crowded() {
+		until = now.Add(MissingAfter)
 	}
+	h.notOutrun()
+	h.outrunUntil = until
 }
 
-// notOutrun follows a whole search for an ID that proves to be no trimmed history. That wait must shorten no other.
-func (h *History) notOutrun() { h.inVain, h.storedAt = 0, mono.LongAgo }
+// notOutrun ends the sum, so that it shortens no later search.
+func (h *History) notOutrun() {
+	h.inVain, h.inVainFor, h.outrunUntil, h.storedAt = 0, wire.ID{}, 0, mono.LongAgo
+}
 
 // setAside keeps the wait of a gap that may open again: a head is forgotten with the link that named it.
 func (h *History) setAside(w folder.GapWait) {
@@ -92,7 +98,10 @@ func (h *History) countWaits(now mono.Time, jammed bool) {
 		if f.Claimed || f.Refused {
 			w.Unheld, g.unheld = 0, g.unheld && !f.Claimed
 		} else if f.Remote && w.Unheld < MissingAfter { // a gap counts once, however often it is searched for
-			w.Unheld, trimmed = min(w.Unheld+step, MissingAfter), trimmed || g.id.Height < h.trimmedUnder
+			w.Unheld = min(w.Unheld+step, MissingAfter)
+			if g.id.Height < h.trimmedUnder && wasTrimmed(*f, h.member.Stance(g.id)) {
+				trimmed, h.inVainFor = true, g.id
+			}
 		}
 		switch {
 		case f.Hindered || !f.Running && !g.missing && (refused || jammed && h.waitsForJam(now, g)):
@@ -111,7 +120,7 @@ func (h *History) storeWaits(now mono.Time) {
 	if now.Sub(h.storedAt) < storeWaitsEvery {
 		return
 	}
-	next := folder.Waits{InVain: h.inVain}
+	next := folder.Waits{InVain: h.inVain, InVainFor: h.inVainFor}
 	for _, g := range h.list {
 		w := g.wait
 		if g.missing && !g.unheld {
@@ -129,8 +138,11 @@ func (h *History) storeWaits(now mono.Time) {
 	}
 }
 
-// endWaits forgets them all once the member is up to date.
+// endWaits forgets them all once the member is up to date. One with a missing message never is.
 func (h *History) endWaits() {
+	if h.inVain > 0 && !h.member.Lacks(h.inVainFor) {
+		h.notOutrun()
+	}
 	if len(h.list) > 0 || len(h.stored.Gaps)+len(h.earlier) == 0 && h.inVain == 0 && h.outrunUntil == 0 || !h.member.Synced() {
 		return
 	}

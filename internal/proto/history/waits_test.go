@@ -163,3 +163,21 @@ func TestNeighbourThatGetsWhatTheAppHasGivenUpIsAskedAgain(t *testing.T) {
 		t.Error("it is not fetched")
 	}
 }
+
+// A message that stays missing keeps the member from being synced, which would end all its waits.
+func TestWaitForHistoryThatHasComeShortensNoLaterSearch(t *testing.T) {
+	p, a := newPlay(t, at(5), frame.Forgot)
+	a.consents = true
+	a.Heads(p.now, a.peers[0], &frame.Summary{Top: 9000, Floor: 1000}, 0)
+	p.run(28*time.Second, nil)
+	a.holds, a.waits = at(5), nil
+	a.Changed()
+	p.sleep(a, time.Hour)
+	a.waits = at(900)
+	a.Watch(p.now)
+	online := p.run(10*time.Second, nil)
+	p.sleep(a, time.Second)
+	if online += p.decide(a); online < history.MissingAfter {
+		t.Errorf("it gave up %v after %v", a.givenUp(), online)
+	}
+}

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"kestrel.example/skein/internal/unmet"
 )
 
 // returnBeforeTheKeeper has a phone with a limit search for a message that never spread, and lies under its floor.
@@ -52,5 +50,7 @@ func TestInterruptedSearchForALostMessageShortensNoLaterOne(t *testing.T) {
 		p.story.wait(time.Minute)
 		p.do(func() { p.node.Wake(p.clock) })
 	})
-	unmet.Bound(t, phone.has(keeper.log...), "a phone that slept gets %d of the keeper's %d messages, want all", len(phone.log), len(keeper.log))
+	if !phone.has(keeper.log...) {
+		t.Errorf("a phone that slept gets %d of the keeper's %d messages, want all", len(phone.log), len(keeper.log))
+	}
 }
