@@ -174,5 +174,16 @@ func (m *member) keeps(channel wire.ChannelID, id wire.ID) bool {
 		return false
 	}
 	*last = survivor{m.disk, channel, s}
-	return s.Durable(id)
+	// Rot that a running node has yet to notice may have a start cut the log before id, which then waits in a remnant.
+	return s.Durable(id) || m.node != nil && len(m.chaos.rotten) > 0 && inRemnant(s, id)
+}
+
+func inRemnant(s *store.Store, id wire.ID) (found bool) {
+	for more := true; more && !found; {
+		_, more, _ = s.Refill(func(b *wire.Bundle) bool {
+			found = found || b.Covers(id)
+			return false
+		})
+	}
+	return found
 }

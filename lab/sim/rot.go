@@ -97,7 +97,7 @@ func (c *chaos) losePower() {
 	}
 }
 
-// watch follows the syncs of logs, and looks at each last segment as a starting node finds it.
+// watch follows the syncs of logs, and looks at each last segment as a node finds it that opens its channel.
 func (c *chaos) watch(op memdisk.Op, name string) {
 	for i := range c.m.seats {
 		s := &c.m.seats[i]
@@ -107,7 +107,7 @@ func (c *chaos) watch(op memdisk.Op, name string) {
 		switch w := c.watched(s); {
 		case op == memdisk.OpSync && s.channel != nil:
 			w.marked, w.lostPower = s.channel.End().Index, false
-		case op == memdisk.OpOpen && c.m.node == nil && len(c.rotten[name]) > 0:
+		case op == memdisk.OpOpen && (c.m.node == nil || c.m.node.Channel(s.id) == nil) && len(c.rotten[name]) > 0:
 			unmarked := uint64(math.MaxUint64)
 			if w.lostPower {
 				unmarked = w.marked

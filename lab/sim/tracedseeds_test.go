@@ -1,0 +1,34 @@
+package sim
+
+import "testing"
+
+func replay(t *testing.T, d Drawing, seeds ...int64) {
+	t.Parallel()
+	d.Size, d.MockCiphers = 1, true
+	for _, seed := range seeds {
+		if _, err := d.Try(t.Context(), seed); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// An author falls far behind, and the others trim its messages before it has them back. What it has parked cites one
+// that is still in its outbox, and the carrier does not publish that again.
+func TestSeedsInWhichAnAuthorWaitedForItsOwnMessage(t *testing.T) {
+	replay(t, Drawing{Overrun: true}, 12300770, 15003013)
+}
+
+// An ancestor of a gap comes marked late, within the window in which the gap is given up.
+func TestSeedInWhichALateMessageFollowsAGapAtOnce(t *testing.T) {
+	replay(t, Drawing{NoCarriers: true}, 14101336)
+}
+
+// A record rots unnoticed, before those that the member gives receipts for.
+func TestSeedInWhichAReceiptFollowsDamage(t *testing.T) {
+	replay(t, Drawing{NoCarriers: true}, 14102518)
+}
+
+// A failed sync keeps a channel shut at the start, and its rotten log is cut at the next try.
+func TestSeedInWhichARunningNodeCutsItsLog(t *testing.T) {
+	replay(t, Drawing{NoCarriers: true}, 15009275)
+}
