@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+	"time"
 	"unicode"
 
 	"pgregory.net/rapid"
@@ -30,14 +31,28 @@ func readAll(readLine func() (string, error)) (lines []string) {
 }
 
 func edited(keys io.Reader) []string {
-	editor := newEditor(keys, io.Discard)
-	return readAll(func() (string, error) {
-		line, err := editor.ReadLine()
-		if err != nil {
-			return "", err
+	return readAll(newEditor(keys, io.Discard, func() (int, int) { return 0, 0 }).ReadLine)
+}
+
+func TestMessageThatArrivesWithAnEnterIsNotErased(t *testing.T) {
+	var screen strings.Builder
+	var e *editor
+	sizings, shown := 0, make(chan struct{})
+	e = newEditor(strings.NewReader("hello\r"), &screen, func() (int, int) {
+		if sizings++; sizings == 2 { // the line is entered, and not yet erased
+			go func() { _, _ = e.Write([]byte("news\n")); close(shown) }()
+			select {
+			case <-shown:
+			case <-time.After(100 * time.Millisecond):
+			}
 		}
-		return typed(line)
+		return 80, 24
 	})
+	line, err := e.ReadLine()
+	<-shown
+	if _, stays, _ := strings.Cut(screen.String(), "\x1b[J"); line != "hello" || !strings.Contains(stays, "news") {
+		t.Errorf("the line is %q, %v, and the screen got %q", line, err, screen.String())
+	}
 }
 
 func TestPipedLinesAreWholeOrRefused(t *testing.T) {

@@ -43,39 +43,68 @@ func terminal(in, out *os.File) (Console, error) {
 	if err != nil {
 		return Console{}, fmt.Errorf("set up the terminal: %w", err)
 	}
-	editor := newEditor(in, out)
-	editor.SetBracketedPasteMode(true)
+	editor := newEditor(in, out, func() (width, height int) {
+		width, height, _ = term.GetSize(int(out.Fd())) // zero leaves the editor's own guess
+		return width, height
+	})
+	editor.screen.SetBracketedPasteMode(true)
 	return Console{
-		Out: editor, Notes: editor, Interactive: true,
+		Out: editor, Notes: editor, ReadLine: editor.ReadLine, Interactive: true,
 		Restore: sync.OnceFunc(func() {
-			editor.SetBracketedPasteMode(false)
-			editor.SetPrompt("")
-			_, _ = editor.Write(nil) // erases the prompt
+			editor.screen.SetBracketedPasteMode(false)
+			editor.screen.SetPrompt("")
+			_, _ = editor.screen.Write(nil) // erases the prompt
 			_ = term.Restore(int(in.Fd()), before)
 		}),
-		ReadLine: func() (string, error) {
-			if width, height, err := term.GetSize(int(out.Fd())); err == nil && width > 0 {
-				_ = editor.SetSize(width, height)
-			}
-			line, err := editor.ReadLine()
-			if err != nil {
-				return "", err
-			}
-			rows := 1
-			if width, _, _ := term.GetSize(int(out.Fd())); width > 0 {
-				rows += (utf8.RuneCountInString(line) + len(prompt)) / width
-			}
-			_, _ = fmt.Fprintf(editor, "\x1b[%dA\x1b[J", rows) // the message is shown when it comes back from the log
-			return typed(line)
-		},
 	}, nil
 }
 
-func newEditor(in io.Reader, out io.Writer) *term.Terminal {
-	return term.NewTerminal(struct {
+// editor erases each line that is entered, since the message is shown when it comes back from the log.
+type editor struct {
+	screen *term.Terminal
+	keys   keyboard
+	size   func() (width, height int)
+	// turn is held by ReadLine except while it waits for a key. Output between an Enter and the erasing would be erased instead.
+	turn sync.Mutex
+}
+
+func newEditor(in io.Reader, out io.Writer, size func() (width, height int)) *editor {
+	e := &editor{keys: keyboard{in: bufio.NewReader(in)}, size: size}
+	e.screen = term.NewTerminal(struct {
 		io.Reader
 		io.Writer
-	}{&keyboard{in: bufio.NewReader(in)}, out}, prompt)
+	}{e, out}, prompt)
+	return e
+}
+
+func (e *editor) Read(p []byte) (int, error) {
+	e.turn.Unlock()
+	defer e.turn.Lock()
+	return e.keys.Read(p)
+}
+
+func (e *editor) Write(p []byte) (int, error) {
+	e.turn.Lock()
+	defer e.turn.Unlock()
+	return e.screen.Write(p)
+}
+
+func (e *editor) ReadLine() (string, error) {
+	e.turn.Lock()
+	defer e.turn.Unlock()
+	if width, height := e.size(); width > 0 {
+		_ = e.screen.SetSize(width, height)
+	}
+	line, err := e.screen.ReadLine()
+	if err != nil {
+		return "", err
+	}
+	rows := 1
+	if width, _ := e.size(); width > 0 {
+		rows += (utf8.RuneCountInString(line) + len(prompt)) / width
+	}
+	_, _ = fmt.Fprintf(e.screen, "\x1b[%dA\x1b[J", rows)
+	return typed(line)
 }
 
 // typed returns the text that a line of the editor stands for.
