@@ -130,3 +130,22 @@ func TestGiveUpDialogClosesWhenNothingIsMissingAnyMore(t *testing.T) {
 	b.shows("#log p", LostText)
 	b.shows("dialog", "")
 }
+
+func TestDraftThatAKilledBrowserBringsBackHoldsNothingUp(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	b := openTab(t, startNode(t, ann).link())
+	b.write("#text", "first")
+	item := "draft:" + ann.ID().String()
+	draft := eval[string](b, `localStorage.getItem(%q)`, item)
+	b.say("")
+	b.shows("#log p", "first")
+	b.shows(".unsent", "")
+	// The browser had stored the draft, and not yet that it was sent.
+	eval[bool](b, `localStorage.setItem(%q, %q), dispatchEvent(new StorageEvent("storage", { key: %[1]q }))`, item, draft)
+	equal(t, b.texts("#text"), "first")
+	b.say("")
+	b.say("second")
+	hears(t, ann, "first", "second")
+	b.shows(".unsent", "")
+}

@@ -104,6 +104,12 @@ async function sendIn(channel, node, changed) {
       const id = await offer(message, channel.end);
       changed(message, saved(channel, message.key, id) && id);
     } catch (error) {
+      // Each edit draws a new key, so this text is saved. A browser that was killed has brought the draft back.
+      if (error.code === "key_reused") {
+        unsent.delete(message.key);
+        changed(message);
+        continue;
+      }
       const refused = await final(error, channel);
       // The banner reports a silent node. Noted here, that would still be shown after the node is back.
       const told = typeof error.code === "string" && (refused || error.code !== "unknown_answer");
