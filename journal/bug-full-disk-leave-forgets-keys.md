@@ -1,7 +1,11 @@
-# Leaving on a full disk can drop the latest keys (open)
+# Leaving on a full disk dropped the latest keys
 
 - **Found by** a model acting as tester, on real nodes.
-- **How it shows.** An earlier departure has left 10,000 keys. The present log is small, so deleting it frees too little to write them again. `Leave` succeeds with no disk error, and after a join from now a retry of the latest key posts twice, in 3 of 3 runs.
-- **Cause,** from the code. `Leave` accepts a full disk once only its mark is left, when the outbox is deleted and the keys are only in memory. Deleting the old spare `.former2` first would make the room. A first departure on a full disk keeps its keys, but never writes that spare.
-- **State.** No fix has been tried.
-- **Test.** The case `full_disk_leave_forgets_keys`, which is expected to fail. Its control passes.
+- **How it showed.** An earlier departure had left 10,000 keys. The present log was small, so deleting it freed too little to write them again. `Leave` succeeded with no disk error, and after a join from now a retry of the latest key posted twice, in 3 of 3 runs.
+- **Cause.** To make room, `Leave` deleted the outbox while its keys were only in memory, and then accepted a full disk. A kill at that point lost them too.
+- **Fix.** The keys never leave the disk. The log and the second copies go first, and if need be the old spare of `HASH.former`. The outbox and one copy of each key table go only once that file is written. The spare is written last, when there is most room.
+  If the disk is full even then, the outbox's keys are written over its text in place, and the next start, `Join` or `Discard` finishes.
+- **What failed.** The first draft returned `ErrFull` in that last case, with the outbox whole. Two tests rightly demand that leaving works on a disk that stays full.
+- **Cost.** On such a disk the hashes of keys stay, in a folder that names the channel, until there is room.
+- **Left.** A disk that refuses even that overwriting, as a copy-on-write one may, leaves a choice between the text and the keys. The text goes, and the outbox's keys with it (`TestKeysOutlastLeavingOnADiskThatTakesNoWrite`, expected to fail). A power loss during the overwriting loses them too.
+- **Test.** `TestKeysOutlastLeavingOnAFullDisk` and `TestLeavingOnAFullDiskWritesTheSpareOnceThereIsRoom` failed before the fix. The case `full_disk_leave_forgets_keys` passes.

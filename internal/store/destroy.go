@@ -34,22 +34,32 @@ func Shelve(fsys disk.FS, dir string) error {
 // Shelved returns how many such files Open found.
 func (s *Store) Shelved() int { return len(s.shelved) }
 
-// Destroy removes dir and every file in it. The store must be closed. Each step
-// leaves a folder that opens, so a crash on the way does no harm.
+// Destroy removes dir and every file in it. The store must be closed.
 func Destroy(fsys disk.FS, dir string) error {
-	names, err := fsys.List(dir)
-	if err != nil || len(names) == 0 {
+	if names, err := fsys.List(dir); err != nil || len(names) == 0 {
 		return err
 	}
-	// Descending order takes the outbox and the manifest first, and then the log from its end.
+	if err := removeAllBut(fsys, dir, func(string) bool { return false }); err != nil {
+		return err
+	}
+	_ = remove(fsys, dir) // it may hold another program's folders
+	return fsys.SyncDir(path.Dir(dir))
+}
+
+// DestroyHistory is Destroy that leaves one copy of what SalvageKeys reads.
+func DestroyHistory(fsys disk.FS, dir string) error {
+	return removeAllBut(fsys, dir, func(name string) bool { return name == outboxName || path.Ext(name) == keySuffixes[0] })
+}
+
+func removeAllBut(fsys disk.FS, dir string, stays func(name string) bool) error {
+	names, err := fsys.List(dir)
+	if names = slices.DeleteFunc(names, stays); err != nil || len(names) == 0 {
+		return err
+	}
 	for _, name := range slices.Backward(names) {
 		if err := remove(fsys, path.Join(dir, name)); err != nil && owned(name) {
 			return err
 		}
 	}
-	if err := fsys.SyncDir(dir); err != nil {
-		return err
-	}
-	_ = remove(fsys, dir) // it may hold another program's folders
-	return fsys.SyncDir(path.Dir(dir))
+	return fsys.SyncDir(dir)
 }

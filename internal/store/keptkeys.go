@@ -29,56 +29,42 @@ func keptSum(key keyHash, data []byte) []byte {
 	return mac.Sum(nil)[:keptSumSize]
 }
 
-// KeepKeys returns the store's. It may read a few key tables.
-func (s *Store) KeepKeys() (kept KeptKeys, err error) {
-	var rows []byte
-	for _, key := range s.outbox.retired {
-		rows = s.outbox.uses[key].appendRow(rows, key)
-	}
-	for _, t := range slices.Backward(s.keyTables) {
-		if len(rows) >= keptKeys*keyRowSize {
-			break
-		}
-		if rows, err = s.readKeys(rows, t, true); err != nil {
-			return nil, err
-		}
-	}
-	byID := slices.SortedFunc(slices.Chunk(rows, keyRowSize), func(a, b []byte) int {
-		return bytes.Compare(a[len(keyHash{}):], b[len(keyHash{}):])
+// KeepKeys returns the store's. It reads every key table.
+func (s *Store) KeepKeys() (KeptKeys, error) {
+	keys, strays := lastRows{count: keptKeys}, lastRows{count: keptStrays}
+	err := s.eachKeyBatch(func(rows []keyUse) {
+		s.hashFormat1(rows)
+		keys.add(rows, keyUse.hashed)
+		strays.add(rows, func(r keyUse) bool { return !r.hashed() })
 	})
-	s.hashFormat1(byID)
-	keys, strays := 0, 0
-	for _, row := range slices.Backward(byID) {
-		key, u := parseKeyRow(row)
-		if u.payload != (payloadHash{}) {
-			if keys++; keys > keptKeys {
-				break
-			}
-		} else if strays < keptStrays {
-			strays++
-			if b := s.Get(u.id); b != nil {
-				u.payload = hashPayload(b.Messages[0].Payload)
-			}
-		}
-		if u.payload != (payloadHash{}) {
-			kept = append(appendFixedID(append(kept, keptSum(key, nil)...), &u.id), keptSum(key, u.payload[:])...)
+	for i, r := range strays.rows {
+		if b := s.Get(r.id); b != nil {
+			strays.rows[i].payload = hashPayload(b.Messages[0].Payload)
 		}
 	}
-	return kept, nil
+	keys.count += keptStrays
+	keys.add(strays.rows, keyUse.hashed)
+	return keptOf(keys.rows), err
+}
+
+func keptOf(rows []keyUse) (kept KeptKeys) {
+	for _, r := range rows {
+		kept = append(appendFixedID(append(kept, keptSum(r.key, nil)...), &r.id), keptSum(r.key, r.payload[:])...)
+	}
+	return kept
 }
 
 // hashFormat1 fills in the payloads' hashes that keys of format 1 lack. The rows of strays lack them too, and come later.
-func (s *Store) hashFormat1(ascending [][]byte) {
-	for _, row := range ascending {
-		_, u := parseKeyRow(row)
-		if u.payload != (payloadHash{}) {
+func (s *Store) hashFormat1(rows []keyUse) {
+	slices.SortFunc(rows, keyUse.compare)
+	for i, r := range rows {
+		if r.hashed() {
 			continue
 		}
-		if b := s.Get(u.id); b != nil && !b.Format1() {
+		if b := s.Get(r.id); b != nil && !b.Format1() {
 			return
 		} else if b != nil {
-			sum := hashPayload(b.Messages[0].Payload)
-			copy(row[keyRowSize-len(sum):], sum[:])
+			rows[i].payload = hashPayload(b.Messages[0].Payload)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math"
 	"testing"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -31,5 +32,44 @@ func TestKeptKeysAreThoseOfTheLastConfirmedMessages(t *testing.T) {
 	}
 	if _, found, _ := kept.Recall("unconfirmed", unconfirmed.Messages[0].Payload); found {
 		t.Error("a message that may have reached nobody counts as sent")
+	}
+}
+
+func TestAnotherDevicesMessagesDoNotCrowdOutKeptKeys(t *testing.T) {
+	s := openAsAuthor(t, memdisk.New())
+	own := sendConfirmed(t, s, 0, 8)
+	for serial := range 3*tableKeys + keptKeys {
+		if must(t, s.Append(written(0, 1+serial, 8, s.Heads()...))); serial%1024 == 0 {
+			must(t, s.Flush())
+		}
+	}
+	kept, err := s.KeepKeys()
+	must(t, err)
+	if id, _, err := kept.Recall("0", own.Messages[0].Payload); id != own.ID {
+		t.Fatalf("the key gives %v, %v", id, err)
+	}
+}
+
+func TestAnotherDevicesMessagesDoNotExpireTheLastKeys(t *testing.T) {
+	d := memdisk.New()
+	s := openAsAuthor(t, d)
+	s.segmentBytes = 64 << 10
+	var own []*wire.Bundle
+	for serial := range 10 * tableKeys {
+		if serial%(tableKeys/2) == 0 {
+			own = append(own, sendConfirmed(t, s, serial, 8))
+		} else if must(t, s.Append(written(0, serial, 8, s.Heads()...))); serial%256 == 1 {
+			must(t, errors.Join(s.Retain(Limits{Bytes: 256 << 10, UpTo: s.End().Index, Proven: math.MaxUint64}), s.Flush()))
+		}
+	}
+	if most := int64(copies * (keptKeys + 3*tableKeys) * keyRowSize); s.KeyBytes() > most {
+		t.Errorf("the keys take %d bytes", s.KeyBytes())
+	}
+	must(t, errors.Join(s.Flush(), s.Close()))
+	s = openAsAuthor(t, d)
+	for i, b := range own {
+		if id, _, err := s.Recall(fmt.Sprint(i*tableKeys/2), b.Messages[0].Payload); id != b.ID {
+			t.Errorf("key %d gives %v, %v", i, id, err)
+		}
 	}
 }

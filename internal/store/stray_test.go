@@ -136,3 +136,34 @@ func TestMessageIsNotLoggedWhileItsRowCannotBeLookedUp(t *testing.T) {
 	must(t, s.Append(b))
 	wantStrays(t, s, b)
 }
+
+func TestKeysOfATableWhoseFilesAreGoneAreFoundByTheirMessages(t *testing.T) {
+	d := memdisk.New()
+	s := openAsAuthor(t, d)
+	var all []*wire.Bundle
+	for i := range tableKeys + 200 {
+		all = append(all, sendConfirmed(t, s, i, 1))
+	}
+	must(t, errors.Join(s.Flush(), d.Remove(s.name(1, keySuffixes[0])), d.Remove(s.name(1, keySuffixes[1]))))
+	for _, lost := range []uint64{1, 0} {
+		if s = openAsAuthor(t, d); s.lostKeyTable != lost {
+			t.Errorf("table %d counts as lost", s.lostKeyTable)
+		}
+		wantStrays(t, s, all[:tableKeys]...)
+		must(t, s.Flush())
+	}
+}
+
+func TestKeyOfALostOutboxIsFoundOnceItsRecordIsMended(t *testing.T) {
+	d := memdisk.New()
+	s := openAsAuthor(t, d)
+	b := sendConfirmed(t, s, 0, 100)
+	sendConfirmed(t, s, 1, 100)
+	must(t, errors.Join(s.rotate(), s.Append(written(1, 0, 1, s.Heads()...)), s.Flush()))
+	at, err := s.place(s.segments[0], 0)
+	must(t, errors.Join(err, d.Corrupt(s.name(1, logSuffix), at.body.end()-1), d.Remove(s.outboxPath()), d.Remove(s.path(spareName))))
+	s = openAsAuthor(t, d)
+	must(t, errors.Join(s.Flush(), s.Mend(b), s.Flush()))
+	wantStrays(t, s, b)
+	wantStrays(t, openAsAuthor(t, d), b)
+}

@@ -1,0 +1,99 @@
+package folder
+
+import (
+	"errors"
+	"io/fs"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/store/disk"
+)
+
+// A channel is left in one step, by a mark, and deleted in many. Its keys are on the disk throughout: in the store's
+// files until what the folder keeps has been written.
+
+// Leave deletes a closed channel, and keeps former. If kept is true, it has failed and the channel is
+// whole. After any other failure the next start, Join or Discard deletes the rest.
+func Leave(fsys disk.FS, id wire.ChannelID, former Former) (kept bool, err error) {
+	// On a full disk only the deletion makes room.
+	noRoom := saveFormer(fsys, id, former)
+	if noRoom != nil && !errors.Is(noRoom, disk.ErrFull) {
+		return true, noRoom
+	}
+	if err := markLeft(fsys, id); err != nil {
+		return true, err
+	}
+	stillFull := false
+	err = finishLeaving(fsys, id, func() error {
+		if noRoom != nil {
+			noRoom = saveFormer(fsys, id, former)
+		}
+		stillFull = errors.Is(noRoom, disk.ErrFull)
+		return noRoom
+	})
+	if stillFull { // the keys wait where they are, and the text goes
+		return false, store.StripOutbox(fsys, storeDir(id), id)
+	}
+	return false, err
+}
+
+func markLeft(fsys disk.FS, id wire.ChannelID) error {
+	err := fsys.Rename(channelFile(id, settingsExt), channelFile(id, leavingExt))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fsys.Rename(channelFile(id, spareExt), channelFile(id, leavingExt))
+	}
+	return err
+}
+
+// HalfLeft reports whether a channel may have files that FinishLeaving has yet to delete.
+func HalfLeft(fsys disk.FS, id wire.ChannelID) bool {
+	_, err := store.PeekFile(fsys, channelFile(id, leavingExt))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// FinishLeaving deletes a channel's files if it has been marked as left.
+func FinishLeaving(fsys disk.FS, id wire.ChannelID) error {
+	return finishLeaving(fsys, id, func() error { return formerFromMark(fsys, id) })
+}
+
+// finishLeaving calls keep once there is most room, and while the mark and the keys are there to stand in for what it writes.
+func finishLeaving(fsys disk.FS, id wire.ChannelID, keep func() error) error {
+	mark, err := fsys.Open(channelFile(id, leavingExt))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	// The mark must be durable before anything is deleted.
+	if err := errors.Join(mark.Close(), fsys.SyncDir(channelsDir)); err != nil {
+		return err
+	}
+	if err := store.DestroyHistory(fsys, storeDir(id)); err != nil {
+		return err
+	}
+	// The mark goes last, or a power loss could bring the channel back from its spare.
+	if err := removeInTurn(fsys, id, neighboursExt, headsExt, sentExt, spareExt); err != nil {
+		return err
+	}
+	if err := keep(); err != nil {
+		return err
+	}
+	if err := store.Destroy(fsys, storeDir(id)); err != nil {
+		return err
+	}
+	copyFormer(fsys, id)
+	return removeInTurn(fsys, id, leavingExt)
+}
+
+func removeInTurn(fsys disk.FS, id wire.ChannelID, exts ...string) error {
+	for _, ext := range exts {
+		if err := fsys.Remove(channelFile(id, ext)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if err := fsys.SyncDir(channelsDir); err != nil {
+			return err
+		}
+	}
+	return nil
+}
