@@ -28,7 +28,6 @@ type earlySends struct {
 
 // compareEarly notes what a bundle that has arrived shows of the early messages.
 func (c *Channel) compareEarly(b *wire.Bundle) {
-	c.noteNamesakes(b)
 	if len(c.early) == 0 {
 		return
 	}

@@ -11,6 +11,7 @@ import (
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/fetch"
 )
 
 // An idempotency key is used, unused, or in doubt. To take a new message for a retry loses it, and to take a retry for a
@@ -92,9 +93,9 @@ func (e doubtError) Error() string {
 func (doubtError) Unwrap() error { return ErrKeyReused }
 
 // noteNamesakes is called for each bundle that arrives, and looks for messages that this node's key has sent elsewhere.
-func (c *Channel) noteNamesakes(b *wire.Bundle) {
-	for i := range b.Messages {
-		if m := &b.Messages[i]; c.hasReturned(m) {
+func (c *Channel) noteNamesakes(a *fetch.Arrival) {
+	for i := range a.Bundle.Messages {
+		if m := &a.Bundle.Messages[i]; c.hasReturned(m) {
 			c.noteTwin(m)
 			c.noteUnstamped(m)
 		}
