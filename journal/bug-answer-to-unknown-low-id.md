@@ -1,10 +1,28 @@
-# A member that trims takes an answer to a low ID that it has never had (open)
+# A member that trims took an answer to a low ID that it had never had
 
 - **Found by** a model acting as tester, at 366cc61.
 - **How it showed.** A sleeping phone wrote a question. 18,000 messages later the user's laptop, which keeps 100 KB, was given its ID to answer. The send succeeded, and a keeper had the answer above the question, unmarked, in 2 of 2 runs (real).
-- **Cause.** Under the horizon a member cannot tell by its ID alone whether it has had a message, and the released manual promises to take an answer to any that it has trimmed.
-- **Options.**
-  - Refuse. That breaks the promise, for every reply to an old message (`answer_to_trimmed`).
-  - Cite the ID. Readers then keep the order. But where all have trimmed it, which is the usual case, the reply waits for a search and leaves a false gap at each. An ID from another channel would hold back all that its author writes.
-  - Ask the neighbours first, and refuse if one that keeps everything has never had it. That is right where there is such a member, and makes `Send` wait for the network.
-- **Test.** `cases/bugs/trimming_accepts_unknown_answer.py`, which is expected to fail.
+- **Cause.** Under the horizon a member cannot tell by its ID alone whether it has had a message, and the released manual promises to take an answer to any that it has trimmed. So it took them all.
+- **Fix.** `Send` first asks up to eight neighbours, with the frame of a search, so older builds answer too.
+
+  | A neighbour | The send |
+  | --- | --- |
+  | Holds it | Fetches it, and goes by the member's own cut. A new one is delivered first. The neighbour's word is not enough, since it may have the message parked. |
+  | Recalls trimming it | Is taken |
+  | Has come past this member's horizon, and has certainly never had it | Is `ErrUnknownAnswer`, unless another holds or recalls it |
+  | Cannot tell, is behind, or is silent for 3 s | Is taken, as before |
+
+- **Tests.** `TestMemberThatTrimsAsksWhetherItHasHadAnOldQuestion` fails without the fix. `TestOldQuestionIsAnsweredWhereNobodyRemembersIt` guards the other side. `trimming_accepts_unknown_answer` and `answer_to_trimmed` both pass (real).
+- **Cost.** Such a send takes a round trip or a fetch, and 3 s beside a silent neighbour. A neighbour that was split from this member and has passed its horizon on another branch can cause a false refusal.
+
+## What stays open
+
+If no neighbour remembers so far back, or there is no link, the answer is still taken on trust. `nobody_remembers_question` shows that (real).
+
+No member of bounded memory can decide it. Take a channel in which all have byte limits, and more messages than all their disks have bits. Two histories then leave the same disks, and some ID is in one and not in the other.
+In the one, the answer must be taken. In the other, that ID can be a question which an absent author has yet to send, and the answer must be refused. A Bloom filter only moves the horizon, and then errs too.
+
+| Other way | Why not |
+| --- | --- |
+| Refuse, or wait for a link | Every reply to an old message would fail where all trim, or offline. That is plain use, and this bug needs an ID from another device. |
+| Cite the ID | Readers would keep the order. But where all have trimmed it, the reply waits 33 s and leaves a false gap at each. An ID from another channel would hold back all that its author writes. |

@@ -17,20 +17,31 @@ So if another member X delivers W after any finite time in the first run, it doe
 X's app has done nothing, and a partition alone has cost it a right answer. So W must wait in both runs, until Q comes or X's own app gives up promise 2 for Q.
 
 A report does not change that. A message may be *declared* missing once no reachable peer holds it, and X does declare Q. But that is as true in the second run, where Q comes.
-Nor does the late mark: it tells an app that has asked for it about a reorder, and a member that gives nothing up is promised never to see one. Each design only chooses what to break:
+Nor does the late mark: it tells an app that has asked for it about a reorder, and a member that gives nothing up is promised never to see one.
+
+## What we built and ran
+
+`promises/give_up_reorders_nobody` plays the second run on real nodes, with the author back after 90 s. We built three designs as throw-away patches, and ran both cases on each, once.
+
+| Design | `give_up_mutes_member` | The others' logs in the second run | Breaks |
+| --- | --- | --- | --- |
+| As it is | Fails | Q, F, W | |
+| W cites only what does not rest on Q | Passes | W, Q, F, with no mark and no gap | 2: the reply is above what it answers |
+| X gives Q up too, once its own search has failed and a neighbour that has given Q up has written | Passes | F, W, Q marked late, and a gap | 2: one member's app reorders the channel for all, in a partition of about a minute |
+| `GiveUp` takes effect only once all neighbours have given up too | Passes | W, Q, F, and M does not have F when it writes | 1. It also fails `give_up_drops_later_saved`, where each of two members waits for the other. |
+
+These were not built:
 
 | Design | Breaks |
 | --- | --- |
-| W does not cite F | 2 at every member that has not given up: F comes after W, unmarked |
-| W says what its author gave up, and X delivers it once X's own search has failed too. Q and F come later, marked. | 2 at X. Any one member could reorder the channel for all, in any partition of over 30 s. |
+| The first of those, with F marked late at X | 2, at a member that is promised never to see the mark. W would have to name F in a way that earlier builds cannot parse. |
+| W cites F only if the app has read F | Nothing in this case, whose app never reads. An app that shows its log has read F at once, and is muted as before. |
 | X delivers F and W, reports a gap, and drops Q if it comes | 3 at X |
-| Settings give Q up at X after some time | 2 or 3, in any partition that lasts longer |
-| `GiveUp` drops F, or takes effect only once all neighbours have given up too | 1. The case would pass, since it does not look for F at M. But M would stay blocked for as long as any neighbour's app does nothing. |
 | `Send` fails after such a `GiveUp` | Nothing, but W still reaches nobody |
 
 A fault may cost time but never a right answer, so W waits. Nothing is lost or hidden: M sees W as saved and not confirmed. X's app is told what is missing, can show W from `Blocked`, and releases it with its own `GiveUp`.
 An app that prefers progress to order calls `GiveUp` whenever something is missing.
 
-`TestOneMembersGivingUpReordersNothingAtAnother` plays the second run: after an hour the author returns, and X gets Q, F and W in order, with no mark and no gap. Any change that makes the case pass must fail that test, at M or at X.
+`TestOneMembersGivingUpReordersNothingAtAnother` plays it in the simulator: after an hour the author returns, and X gets Q, F and W in order, with no mark and no gap. Any change that makes the case pass must fail that test, at M or at X.
 
 The same holds for a member from now whose first neighbour vanishes with messages that nobody else had: it has received their followers.

@@ -3,6 +3,7 @@
 - **Found by** a model acting as tester, at 9d6b8dd.
 - **How it shows.** Of three members one is off, and one keeps 20 s of history. The third sends a message, which is confirmed, and is then gone for good. The first returns after the message has expired, and never gets it (real).
   It is told: the message is reported missing. The case is `limit_deletes_last_copy`, and its control, with no limit, passes.
+- **Fixed:** the variant in which the author, or any holder, [leaves](bug-heir-trims-last-copy.md). What is open needs every holder with a longer limit to be destroyed, discarded or off for good.
 
 ## Why no protocol keeps both promises
 
@@ -10,23 +11,22 @@ From the author's end until the absent member's return, one device is on. So wha
 
 | The holder's app has asked for | What follows |
 | --- | --- |
-| A byte limit | The author can write any number of random bytes before it goes, and all are confirmed. They do not fit in the limit, in any coding. |
+| A byte limit | The author can write any number of random bytes before it goes. They do not fit in the limit, in any coding. |
 | An age limit | After a quarter past the limit the text is in none of the holder's files. A holder that could still serve it would have broken that. |
 
-Either way the deletion is the one that the app asked for, by an option that is off by default. A channel with one member that is online and has no limit loses nothing, and nor does one whose author comes back.
+So the two kinds of limit do not differ. The one assumption left is that those messages are confirmed. We tried dropping that, and dropping the limit.
 
-## What we weighed
+## What we built and ran
 
-None of these was built.
+Each was a throw-away patch, run once on real nodes.
 
-| Option | Verdict |
-| --- | --- |
-| Trim only what a keeper has acknowledged | It breaks both limits for as long as one phone stays off |
-| Count no receipt from a member with a limit | The message is lost all the same, and only its label changes. A channel in which all have limits would confirm nothing, and refuse sends once the outboxes are full. |
-| Ask every known member before confirming on fewer than three receipts | Already so, for 10 s. It helps whenever a keeper is in reach. |
-| Keep expired messages encrypted to the absent members' keys | The one way round the age limit's wording, and it would pass the case. But the store must be bounded, so a longer absence loses the message as before. And whoever takes the holder's disk and one absent phone reads all that was meant to be gone, which is what an age limit is set to prevent. |
+| Patch | `limit_deletes_last_copy` | Elsewhere |
+| --- | --- | --- |
+| A member with a limit gives no receipt | The message is never confirmed. Only its label changes: it is still on no disk but its author's and the holder's. | `stranded_stops_retention` does not reach its setting. Where all have limits, nothing could be confirmed, and sends would fail once the outboxes were full. |
+| A member trims nothing while one on its roll is out of reach | Passes | `sleep_after_burst_keeps_expired` fails: the text is in three files at 2.5 times the limit. One lost phone would end retention for good. |
 
-## A related way, which could be closed
+Before it confirms on fewer than three receipts, an author already dials every known member for 10 s. That helps whenever a keeper is in reach.
 
-A member with no limit that leaves deletes its copy once one that stays has the log, also if that one has a limit. If it then trims before an absent member returns, the end is the same. We read this in the code, and did not run it.
-Both apps asked for their deletions. The leaver could wait for an heir with no limit, but in a channel where all have limits and one phone is lost, no `Leave` would end before its own copy had expired.
+Keeping expired messages encrypted to the absent members' keys was not built. The store must be bounded, so a longer absence loses the message as before. And whoever takes the holder's disk and one absent phone reads all that was meant to be gone.
+
+A channel with one member that is online and has no limit loses nothing, and nor does one whose author comes back.
