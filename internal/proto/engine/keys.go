@@ -5,20 +5,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
-	"time"
 
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/net/mesh"
-	"kestrel.example/skein/internal/proto/fetch"
 )
 
 // An idempotency key is used, unused, or in doubt. To take a new message for a retry loses it, and to take a retry for a
 // new message posts it twice. So an earlier ID is returned only on proof, and in doubt the send is refused.
-
-// clockSlack is by how much another device's clock may be ahead, and its message still count as written just now.
-const clockSlack = time.Minute
 
 func (c *Channel) stamp(key string) wire.Stamp {
 	return wire.NewStamp(c.ID(), c.node.key, c.settings.StampMark(), key)
@@ -30,6 +23,7 @@ func (c *Channel) recall(key string, payload []byte) (wire.ID, bool, error) {
 	if found || err != nil || key == "" {
 		return id, found, err
 	}
+	c.noteBranch()
 	id, found, doubt := c.recallStamped(key, payload)
 	if _, unsure := errors.AsType[doubtError](doubt); found || doubt != nil && !unsure {
 		return id, found, doubt
@@ -91,37 +85,3 @@ func (e doubtError) Error() string {
 }
 
 func (doubtError) Unwrap() error { return ErrKeyReused }
-
-// noteNamesakes is called for each bundle that arrives, and looks for messages that this node's key has sent elsewhere.
-func (c *Channel) noteNamesakes(a *fetch.Arrival) {
-	for i := range a.Bundle.Messages {
-		if m := &a.Bundle.Messages[i]; c.hasReturned(m) {
-			c.noteTwin(m)
-			c.noteUnstamped(m)
-		}
-	}
-}
-
-// noteTwin goes by this: a folder is put back only between two runs, so what was written during this one is not from a
-// life that it has forgotten. A clock may be wrong, so a rival's message must also be news to a member that had caught up.
-func (c *Channel) noteTwin(m *wire.Message) {
-	if date := int64(m.Date); date <= max(0, c.node.mindfulSince) || date > c.node.config.Wall().Add(clockSlack).UnixMilli() {
-		return
-	}
-	if !slices.Contains(c.settings.Twins, m.Mark()) {
-		c.amend(func(s *Settings) { s.AddTwin(m.Mark()) })
-	}
-	if c.synced > 0 && !c.newcomer && c.Recovering() == "" && c.settings.RivalOf(m.Mark()) == nil && c.forgot(m.ID) {
-		c.amend(func(s *Settings) { s.AddRival(m) })
-	}
-}
-
-// noteBranch notes that another device with this key is in use, unless it has shown that it is no copy. With a copy, the
-// stamps of later messages no longer show which of the two has sent them.
-func (c *Channel) noteBranch() {
-	mark := c.settings.ChainMark()
-	mayBeCopy := func(p *mesh.Peer) bool { return p.Key == c.node.Key() && !p.Lineage.Excludes(c.settings.Lineage()) }
-	if b := c.settings.Branch; (b == nil || b.Mark != mark) && c.Recovering() == "" && c.syncer.Synced() && slices.ContainsFunc(c.peers(), mayBeCopy) {
-		c.amend(func(s *Settings) { s.Branch = &folder.Fork{Mark: mark, From: c.store.Top() + 1} })
-	}
-}

@@ -14,29 +14,32 @@ const burstPause = time.Minute
 type signing struct {
 	// lastDate is that of its last dated message since it started, which it wrote at datedAt.
 	lastDate, datedAt int64
+	// inherited is at least the height of every message in the log that the folder has sent and forgotten.
+	inherited uint64
 }
 
 func (c *Channel) sign(key string, deps []wire.ID, payload []byte) *wire.Bundle {
 	mark := c.settings.ChainMark()
 	if key != "" {
-		return c.stamp(key).Salted(c.settings.StampSalt).Solo(mark, c.nextDate(), deps, payload)
+		return c.settings.OwnStamp(c.stamp(key)).Solo(mark, c.nextDate(c.watched()), deps, payload)
 	}
 	var nonce wire.Nonce
 	copy(nonce[:], mark[:])
 	binary.BigEndian.PutUint32(nonce[len(wire.FolderMark{}):], c.node.rand.Uint32())
-	return wire.NewDated(c.ID(), c.node.key, nonce, c.nextDate(), deps, payload)
+	return wire.NewDated(c.ID(), c.node.key, nonce, c.nextDate(false), deps, payload)
 }
 
 // nextDate returns the date of a new message. The folder may be an older copy that repeats its heights, and readers
 // that have forgotten those then know the message for new by its date. One that follows a live stream needs none.
 //
 // The messages of one burst have consecutive dates, so that a reader can remember exactly which it has had.
-func (c *Channel) nextDate() uint64 {
-	if c.streamFlows() {
+// If timely is true, there is a date and it is near the clock.
+func (c *Channel) nextDate(timely bool) uint64 {
+	if c.streamFlows() && !timely {
 		return 0
 	}
 	wall := c.node.config.Wall().UnixMilli()
-	if c.lastDate++; wall < c.datedAt || wall-c.datedAt > burstPause.Milliseconds() {
+	if c.lastDate++; wall < c.datedAt || wall-c.datedAt > burstPause.Milliseconds() || timely && wall-c.lastDate > watchedLag.Milliseconds() {
 		c.lastDate = max(c.lastDate, wall)
 	}
 	c.datedAt = wall

@@ -1,0 +1,91 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/fetch"
+)
+
+// A message with this node's key that the folder does not remember is from a life that it has forgotten, or from another
+// device. A folder is put back only between two runs, so whatever is written during this one is another device's.
+// A date can prove that. A link, or a message that is being published, proves only that another device is in use.
+
+const (
+	// clockSlack is by how much another device's clock may be ahead, and its message still count as written just now.
+	clockSlack = time.Minute
+	// watchedLag is by how much the date of a keyed message may lag behind the clock, if a copy may be reading it. That is
+	// far less than a backup's recovery takes.
+	watchedLag = 10 * time.Second
+)
+
+// noteNamesakes is called for each bundle that arrives, and looks for messages that this node's key has sent elsewhere.
+func (c *Channel) noteNamesakes(a *fetch.Arrival) {
+	// What was fetched and passed on has a hop count at which counting has stopped.
+	published := !a.History && (a.Striped || a.Hop < frame.FarHop-1)
+	for i := range a.Bundle.Messages {
+		if m := &a.Bundle.Messages[i]; c.hasReturned(m) {
+			c.noteTwin(m, published)
+			c.noteUnstamped(m)
+		}
+	}
+}
+
+// noteTwin takes such a message. A clock may be wrong, so a rival's must also be news to a member that had caught up.
+// One that is published with an earlier date or none may have waited in an outbox, or be part of a burst.
+func (c *Channel) noteTwin(m *wire.Message, published bool) {
+	fresh, mark := c.datedInThisRun(m), m.Mark()
+	if fresh && !slices.Contains(c.settings.Twins, mark) {
+		c.amend(func(s *Settings) { s.AddTwin(mark) })
+	}
+	news := c.synced > 0 && !c.newcomer && c.forgot(m.ID)
+	switch {
+	case c.settings.RivalOf(mark) != nil:
+	case news && fresh && (published || !c.inherits()):
+		c.amend(func(s *Settings) { s.AddRival(m) })
+	case c.inherits():
+		c.inherited = max(c.inherited, m.ID.Height)
+	case news && published && c.settings.SharesNumberWith(mark):
+		c.amend(func(s *Settings) { s.PlanBranch(c.group.ID()%2 == 1) })
+		c.branchAbove(max(c.inherited, m.ID.Height-1))
+	}
+}
+
+func (c *Channel) datedInThisRun(m *wire.Message) bool {
+	date := int64(m.Date)
+	return date > max(0, c.node.mindfulSince) && date <= c.node.config.Wall().Add(clockSlack).UnixMilli()
+}
+
+// inherits reports whether the folder expects messages that it has sent and forgotten.
+func (c *Channel) inherits() bool { return c.settings.Joining || c.Recovering() != "" }
+
+// noteBranch parts this folder's stamps from those of any neighbour that may be a copy of it.
+func (c *Channel) noteBranch() {
+	s, own := &c.settings, c.settings.Lineage()
+	for _, p := range c.peers() {
+		if p.Key != c.node.Key() || p.Lineage.Excludes(own) {
+			continue
+		}
+		if number := s.NumberOf(p.Lineage); s.IsStrange(number) {
+			c.amend(func(s *Settings) { s.AddTaken(number) })
+		}
+		if s.NextBranch == 0 && (p.Lineage == own || s.BranchNumber() == 0) {
+			c.amend(func(s *Settings) { s.PlanBranch(c.group.ID() < p.Contact().ID) })
+		}
+	}
+	if s.BranchIsDue() && !c.inherits() {
+		c.branchAbove(c.inherited)
+	}
+}
+
+// branchAbove also ends the burst, so that the copy sees the next message dated in its run.
+func (c *Channel) branchAbove(height uint64) {
+	c.amend(func(s *Settings) { s.AddBranch(height + 1) })
+	c.group.SetLineage(c.settings.Lineage())
+	c.datedAt = 0
+}
+
+// watched reports whether a copy of this folder may be in use: it has met one, or has had to overrule what was said of it.
+func (c *Channel) watched() bool { return c.settings.Branch != nil || c.roll.Self.Turn > 0 }
