@@ -1,7 +1,16 @@
-# A copy that once ran beside its original spoils retries after later restores (open)
+# A copy that once ran beside its original spoiled retries after later restores
 
 - **Found by** a model acting as tester, on real nodes.
-- **How it shows.** A backup runs on a second machine for 8 s, writes nothing and leaves. The original later leaves, joins again, is backed up, sends, and is restored once. The retry is refused. A move to a new phone while the old one still runs does the same. At 366cc61 it returned the first ID.
-- **Cause,** from the code. It came with a93cce3. `noteBranch` moves `Branch` to a new mark only while a namesake is linked, and nothing clears it. So each own stamp under a later mark is judged doubtful. Remembering the marks that the folder draws itself is the first thing to try.
-- **State.** No fix has been tried.
-- **Test.** The case `past_trial_spoils_retry`, which is expected to fail. Its control passes.
+- **How it showed.** A backup ran on a second machine for 8 s, wrote nothing and left. The original later left, joined again, was backed up, sent, and was restored once. The retry was refused. A move to a new phone while the old one still ran did the same. At 366cc61 it returned the first ID.
+- **Cause.** It came with a93cce3. A folder that had met a copy trusted only stamps under the mark that it had then. But a mark changes at each rejoin, loss and restore, and a backup cannot know the later ones.
+- **Fix.** Each of two copies that meet takes one of 62 branch numbers, which goes into the salt of its stamps. Any copy can read it by signing again with each. The number stays through new marks, and backups have it.
+  A folder that has met a copy trusts its own number and marks, and what is lower than the meeting. One that has not trusts all numbers but those that it has seen in neighbours' greetings.
+- **The same mistake elsewhere.** The meeting was placed at the top of the log, which moved with each new mark. An original that had been off while its copy wrote took those messages for its own, and lost a send that was alike. It is now placed above the last message that the folder can have forgotten.
+- **Rejected,** and not built.
+  - Remembering the marks that the folder draws. That passes the case, and fails if the rejoin comes after the backup.
+  - Forgetting a copy once it has left. It may join again, and a send like its own would be lost.
+  - A new secret salt for each copy. A backup from before the meeting could not read it.
+  - Letting only the copy take a number. The original would then rely on a step that the copy may not live to take.
+- **Tests.** `TestCopiesThatHaveMetKeepTheirKeysApartUnderNewMarks`, `TestOriginalThatMeetsItsCopyLateLosesNoSend` and `TestOriginalThatIsRestoredFromBeforeItsCopyLosesNoSend` fail without it. Case `past_trial_spoils_retry`.
+- **Cost.** Up to 64 signatures for a send whose nonce is that of a message which the folder does not remember. An earlier release cannot read a numbered stamp.
+- **Left.** A retry is refused if, since the backup, a folder that had met a copy before has met another and has also drawn a new mark. So it is on a new phone whose old one still runs, and has taken its number since the backup. Two copies that take their numbers without a link have the same once in 31 to 62 times, until they link.

@@ -6,4 +6,4 @@
 - **Fix.** A greeting carries the folder's lineage, 24 bits of a hash of what its stamps rest on. A neighbour whose lineage differs is no copy. One that gives none, or the same, is still taken for one, so an error here is a refusal and never a lost send. The bytes were zeros that readers ignore, so no packet grows and the version stays.
 - **Rejected,** by reading the code. Going by origins: a copy takes an origin of its own, so its original could not tell it from a device that joined by invite, and would drop a send that is like the copy's. Doubting only the marks of neighbours that were seen: a copy that rejoins has a new one.
 - **Tests.** `TestSecondDeviceThatJoinedByInviteSpoilsNoRetry` fails without it. `TestOriginalThatHasMetItsCopyLosesNoSendThatIsAlike` guards the other side. Case `second_device_spoils_retry`.
-- **Left.** The retry is still refused if either device joined in format 1, or the other runs a build that gives no lineage. So it is for one pair of devices in 16 million, whose lineages are equal by chance.
+- **Afterwards.** The retry was still refused if either device had joined in format 1, or the other gave no lineage. [Branch numbers](bug-past-trial-spoils-retry.md) ended that.

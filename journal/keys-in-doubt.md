@@ -9,12 +9,33 @@ Seven bugs of idempotency keys had one cause. Where a folder had no trace of a k
 | Has run all along | Its table of keys |
 | Has left and joined again | The [keys that it kept](bug-keys-not-known-again.md), or else the stamp |
 | Is a copy from after the join | The stamp, under its own salt |
+| Has met a copy of itself | The stamp, with its own [branch number](bug-past-trial-spoils-retry.md) |
 | Is a copy from [before the join](bug-backup-before-join.md), or [joined in format 1](bug-format1-devices-share-keys.md) and trims | None. A second device would look the same, so the key is in doubt. |
 
-**What ends a doubt.** A folder is put back only between two runs. So a mark under which its key writes during a run is another device's, and messages under it are not its own.
+## What can be decided
 
-That holds for a [copy with the same stamps](bug-branched-copy-shares-keys.md) too, from the first such message on.
+A message with the folder's key that it does not remember is from a life that it has forgotten, or from another device. A folder is put back only between two runs, so the question is when the message was written, and by which disk.
 
-**Clocks.** That goes by a message's date. A wrong clock can turn a refusal into a second post, and never into a lost send. A rule that returned an ID on a date lost sends, and was taken out.
+| Evidence | Proves | Does not prove |
+| --- | --- | --- |
+| A whole stamp | The same idempotency key, in a copy of this folder | Which copy |
+| A date in this run, on news to a member that had caught up | Another device wrote it, and the rest of its chain | Anything, if the date is earlier: a burst's dates lag |
+| The message is being published | Another device is in use | That it is new: [it may have waited in an outbox](bug-burst-hides-running-copy.md) |
+| A link to a folder of the same lineage | Another device is in use | Which marks it will draw |
+| A branch number in the stamp | Which of two copies that have met wrote it, under any mark | Anything about copies that have not met |
 
-**What no rule can do** is to refuse a retry of which the folder has no trace at all: [after `GiveUp`](bug-retry-after-give-up.md), or [from a plain copy that is alone](bug-plain-copy-retries-alone.md).
+So a date makes a message another device's. Proof that a copy is in use makes the folder take a branch number, and puts later stamps without that number in doubt. With neither, a whole stamp is the folder's own.
+
+**Clocks.** A wrong clock can turn a new send into a refusal, or a refusal into a second post. A rule that returned an ID on a date lost sends, and was taken out.
+
+## What cannot be decided
+
+In each row the two histories leave the same files and bring the same packets.
+
+| One history | The other | The answer |
+| --- | --- | --- |
+| A restore, whose original is dead | A second device from a backup, whose original is off and has never run beside it | The ID, which the first is promised. The second loses a send with the same key and text. |
+| The same, from a backup from before the join | The same | A refusal |
+| A copy of format 1 whose log starts elsewhere than its original's did | A second device of format 1 that trims | A refusal. 366cc61 gave the ID, and lost the second device's send. |
+| A stamp from before format 4 in a folder of format 1, under a mark that is not its own alone | Another such device's | A refusal, for the same reason |
+| A retry [after `GiveUp`](bug-retry-after-give-up.md), [from a plain copy that is alone](bug-plain-copy-retries-alone.md), or from before the join with nobody in reach | A new key | It is sent |
