@@ -118,6 +118,34 @@ func TestRestoreReplacesEveryEarlierIDOfItsDevice(t *testing.T) {
 	}
 }
 
+// Calling a departure off raises the turn, as outliving a copy does. But no name on the roll can be a copy of Ann's backup.
+func TestBackupReplacesAnOriginalThatCalledOffALeaveWhoeverWasRestoredBefore(t *testing.T) {
+	t.Parallel()
+	for _, earlier := range []string{"Bob", "Bob, after her backup", "Ann"} {
+		t.Run(earlier, func(t *testing.T) {
+			s := newStory(t, setting{})
+			bob, cat, ann := s.trio()
+			s.wait(time.Minute)
+			backup := ann.archive()
+			if earlier == "Ann" {
+				ann = ann.moveTo(backup)
+			} else {
+				bob.restore(bob.archive())
+			}
+			if s.wait(2 * time.Minute); earlier != "Bob, after her backup" {
+				backup = ann.archive()
+			}
+			ann.do(func() { ann.channel.Depart(ann.clock)(ann.clock) })
+			s.wait(time.Minute)
+			ann = ann.moveTo(backup)
+			s.wait(time.Second)
+			ann.kill()
+			ann.restart()
+			cat.hears(time.Minute, ann.sayWhenFree(canvassTime+2*recoveryWait, "back"))
+		})
+	}
+}
+
 // Cat never meets Ann under her second ID, and learns its origin with the roll of Bob, who leaves.
 func TestOriginOfAMemberOutlastsThoseThatMetIt(t *testing.T) {
 	t.Parallel()

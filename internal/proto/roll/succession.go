@@ -36,7 +36,7 @@ func (k *Keeper) Succeed(now mono.Time, answered []link.MemberID) {
 	// A name that has raised its turn may have outlived another copy, and that copy may be the one which is being restored.
 	// So it is replaced only once every other name has shown that it is not.
 	inDoubt := slices.ContainsFunc(k.Members, func(e folder.Enrolled) bool {
-		return !k.precedes(e.ID, e.Origin) && (isReplaced(e) || k.misses(e) && !slices.Contains(answered, e.ID))
+		return !k.precedes(e.ID, e.Origin) && (k.mayBeReplacedCopy(e) || k.misses(e) && !slices.Contains(answered, e.ID))
 	})
 	edition := k.edition
 	for _, e := range slices.Clone(k.Members) {
@@ -49,6 +49,20 @@ func (k *Keeper) Succeed(now mono.Time, answered []link.MemberID) {
 		k.askAll(now)
 		k.settle(now)
 	}
+}
+
+// mayBeReplacedCopy reports whether a replaced name can be of another copy of this backup. Such a copy has this member's
+// key, and came after the backup.
+func (k *Keeper) mayBeReplacedCopy(e folder.Enrolled) bool {
+	return isReplaced(e) && e.ID.SharesKey(k.base) && !e.Earlier
+}
+
+// noteEarlier marks the names that a backup has as replaced. Any news of one clears its mark.
+func (l *list) noteEarlier() {
+	for i := range l.Members {
+		l.Members[i].Earlier = isReplaced(l.Members[i])
+	}
+	l.unsaved = true
 }
 
 // precedes reports whether a name is of this folder, or of the one that this is a copy of.
