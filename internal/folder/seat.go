@@ -17,6 +17,8 @@ type Seat struct {
 	Origin link.Folder `json:"origin,omitempty"`
 	// Source is the origin of the folder that this is a copy of, until the two have met.
 	Source link.Folder `json:"source,omitempty"`
+	// Birth is the folder's [Birth] when the member last compared with its neighbours, or zero if that is not known.
+	Birth int64 `json:"birth,omitempty"`
 }
 
 // BecomeCopy makes the folder's ID and origin from its mark, which it must have drawn as a copy. No other copy of its

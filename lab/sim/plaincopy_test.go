@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/proto/engine"
+)
+
+// bornAt gives the phone's files a time of birth, from its next start on.
+func (p *person) bornAt(birth int64) { p.config.Birth = func() int64 { return birth } }
+
+func (p *person) refusesKey(key, text string) bool {
+	_, err := p.begin(key, text)
+	return errors.Is(err, engine.ErrBusy)
+}
+
+// pairWithBirths returns Ann, who had joined before her files showed their birth, and Bob.
+func pairWithBirths(t *testing.T) (s *story, ann, bob *person) {
+	s = newStory(t, setting{})
+	ann, bob = s.pair()
+	s.wait(time.Minute)
+	ann.kill()
+	ann.bornAt(1)
+	ann.restart()
+	s.wait(time.Minute)
+	return s, ann, bob
+}
+
+func TestPlainCopyTakesNoUnknownKeyUntilItHasCompared(t *testing.T) {
+	t.Parallel()
+	s, ann, bob := pairWithBirths(t)
+	known := ann.sendWhenFree(0, "known", "pay 4")
+	s.wait(time.Minute)
+	plain := ann.backUp()
+	first := ann.sendWhenFree(0, "key", "pay 5")
+	bob.hears(time.Minute, first)
+	bob.kill()
+	ann.bornAt(2)
+	ann.restore(plain)
+	s.expect(ann.sendWhenFree(0, "known", "pay 4") == known && ann.status().Recovering == "", "a known key works")
+	for range 2 {
+		s.throughout(5*time.Minute, "the retry is refused", func() bool { return ann.refusesKey("key", "pay 5") })
+		s.expect(ann.status().Recovering != "", "the status says why")
+		ann.kill()
+		ann.restart()
+	}
+	bob.restart()
+	s.expect(ann.sendWhenFree(2*time.Minute, "key", "pay 5") == first, "the retry gives the first message")
+}
+
+func TestMovedFolderWaitsOnlyOnceAndOnlyWithAKey(t *testing.T) {
+	t.Parallel()
+	for _, givesUp := range []bool{false, true} {
+		s, ann, bob := pairWithBirths(t)
+		bob.kill()
+		ann.bornAt(2)
+		ann.restore(ann.backUp())
+		ann.sayWhenFree(0, "with no key")
+		s.expect(ann.refusesKey("key", "pay 5"), "a key is refused")
+		if givesUp {
+			ann.giveUpMissing()
+		} else {
+			bob.restart()
+			ann.sendWhenFree(time.Minute, "key", "pay 5")
+			bob.kill()
+		}
+		s.expect(ann.status().Recovering == "", "the wait has ended")
+		s.wait(time.Second)
+		ann.kill()
+		ann.restart()
+		ann.sendWhenFree(0, "another", "pay 6")
+	}
+}
+
+func TestMovedFolderThatKnowsNobodyTakesKeys(t *testing.T) {
+	t.Parallel()
+	ann := newStory(t, setting{}).newcomer()
+	ann.bornAt(1)
+	ann.restart()
+	ann.story.wait(time.Minute)
+	ann.bornAt(2)
+	ann.restore(ann.backUp())
+	ann.sendWhenFree(0, "key", "pay 5")
+}
