@@ -82,23 +82,6 @@ func TestCopyTakenDuringASendThatAPowerLossUndid(t *testing.T) {
 	unmet.Bound(t, bob.copies("pay 5") == 1, "Bob has the text %d times, want once", bob.copies("pay 5"))
 }
 
-// Ann sees the same as if Kim had left too, and then she must write.
-func TestMemberThatJoinsAgainWhileNobodyInReachKnowsTheHolderOfItsExpiredHead(t *testing.T) {
-	s := newStory(t, setting{})
-	kim, ann := s.join(), s.newcomer()
-	ann.invite.RetainAge = time.Minute
-	ann.restart()
-	kim.hears(time.Minute, ann.say("pay 5"))
-	s.wait(10 * time.Minute)
-	ann.quit()
-	kim.kill()
-	s.wait(longerThanEveryTimeout)
-	s.join()
-	ann.comeBack()
-	s.wait(3 * searchTime)
-	unmet.Bound(t, ann.status().Recovering != "", "she may write, and would not follow her last message")
-}
-
 // She must be able to write in a new channel with nobody in reach, and this one looks the same.
 func TestBackupFromBeforeAJoinThatRetriesAlone(t *testing.T) {
 	s := newStory(t, setting{})

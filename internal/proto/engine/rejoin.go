@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/store"
 )
@@ -39,8 +41,45 @@ func (c *Channel) former() (former folder.Former, err error) {
 	former.Awaited = slices.DeleteFunc(highest(maxFormerHeads, heads, former.Awaited, former.Expired), func(id wire.ID) bool {
 		return c.store.GivenUp(id) && !c.store.Has(id)
 	})
+	former.Holders = c.holdersOf(former.Awaited)
 	former.Keys, err = c.store.KeepKeys()
 	return former, err
+}
+
+// askFloors has the neighbours of a leaver say whether its heads have expired there too, which they do not tell unasked.
+// The departure does not wait for that.
+func (c *Channel) askFloors() {
+	if slices.ContainsFunc(c.store.Heads(), (*enrolled)(c).Trimmed) {
+		c.syncer.Request(c.now())
+	}
+}
+
+// holdersOf returns the members that may keep some of the heads, which ascend. Only a neighbour's floor rules it out.
+func (c *Channel) holdersOf(heads []wire.ID) []link.MemberID {
+	if len(heads) == 0 {
+		return nil
+	}
+	holders := c.roll.Staying()
+	for _, p := range c.peers() {
+		if c.history.FloorOf(p) > heads[len(heads)-1].Height {
+			holders = slices.DeleteFunc(holders, func(id link.MemberID) bool { return id == p.Contact().ID })
+		}
+	}
+	for _, member := range c.unknownHolders() {
+		holders = append(holders, member.ID)
+	}
+	return holders[:min(len(holders), frame.MaxNames)]
+}
+
+// unknownHolders returns those from the last departure of which no roll has said anything since. They stay off the roll,
+// which would pass them on for good, since they may have left with nobody to tell.
+func (c *Channel) unknownHolders() (members []link.Contact) {
+	for _, id := range c.settings.Holders {
+		if !c.roll.Knows(id) {
+			members = append(members, link.Contact{ID: id})
+		}
+	}
+	return members
 }
 
 // leavesLastCopy reports whether a departure ends because no member stays. One that declines the log may hold its heads.
@@ -168,7 +207,10 @@ func (c *Channel) forgoGone() {
 func (c *Channel) forgo(id wire.ID) {
 	c.keepFollowing(func(other wire.ID) bool { return other != id })
 	c.stopAwaiting(id)
-	if !c.compareRolls() || c.roll.Unreached() || c.roll.IsCrowd() {
+	if c.history.Bygone(id) { // all the others had left before that neighbour did
+		c.amend(func(s *Settings) { s.Holders = nil })
+	}
+	if !c.compareRolls() || c.roll.Unreached() || c.roll.IsCrowd() || len(c.unknownHolders()) > 0 {
 		c.setKnowsLast(false)
 	}
 }
