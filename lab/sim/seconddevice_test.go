@@ -57,3 +57,42 @@ func TestSecondDeviceThatIsRestoredWaitsForItsOriginal(t *testing.T) {
 		retriesOnlyWithHolder(phone, laptop, bob, backup)
 	}
 }
+
+// Bob is off whenever the laptop is on, so only the phone can tell him that it is back.
+func TestBackupHearsOfAReplacedMemberThatCameBack(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	bob, laptop := s.pair()
+	s.wait(time.Minute)
+	phone := laptop.moveTo(laptop.archive())
+	s.wait(2 * time.Minute)
+	backup := phone.archive()
+	for _, turn := range [][2]*person{{bob, laptop}, {laptop, bob}, {bob, laptop}} {
+		turn[0].kill()
+		turn[1].restart()
+		s.within(2*time.Minute, "it meets the phone", func() bool { return len(turn[1].status().Neighbours) > 0 })
+		s.wait(10 * time.Second)
+	}
+	retriesOnlyWithHolder(phone, laptop, bob, backup)
+}
+
+// The phone looks like the laptop's successor, and the laptop meets only Bob afterwards. So the phone must not replace it.
+func TestBackupWaitsForTheOriginalOfADeviceThatJoinedByItself(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	bob, laptop := s.join(), s.newcomer()
+	early, _ := laptop.beforeJoin()
+	laptop.invite.Invited = true
+	laptop.restart()
+	s.wait(time.Minute)
+	laptop.kill()
+	phone := s.newcomer()
+	phone.keySeed, phone.invite.Invited = laptop.keySeed, true
+	phone.restore(early)
+	s.wait(2 * time.Minute)
+	backup := bob.archive()
+	phone.kill()
+	laptop.restart()
+	s.wait(2 * time.Minute)
+	retriesOnlyWithHolder(bob, laptop, phone, backup)
+}

@@ -16,7 +16,7 @@ func (k *Keeper) NoteCopy(now mono.Time) {
 	}
 }
 
-// noteNewcomer is called before a member that is staying enters the roll.
+// noteNewcomer is called before a member that is staying enters the roll, or one that was Gone comes back.
 func (l *list) noteNewcomer() {
 	for i := range l.Members {
 		e := &l.Members[i]
