@@ -285,3 +285,18 @@ func TestBackupHearsOfAHolderThatOnlyItsOriginalMet(t *testing.T) {
 	holder.restart()
 	s.expect(server.sendWhenFree(2*time.Minute, "key", "pay 5") == first, "the retry gives the first message")
 }
+
+// Bob sees the same as if Ann's first phone had died.
+func TestLastLeaverKeepsItsCopyForAnOriginalThatWasOnlyOff(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	bob, ann := s.pair()
+	s.wait(time.Minute)
+	trial := ann.moveTo(ann.archive())
+	last := bob.say("the last word")
+	trial.hears(time.Minute, last)
+	s.wait(2 * time.Minute)
+	s.leaveInTurn(trial, bob)
+	ann.restart()
+	ann.hears(2*time.Minute, last)
+}
