@@ -1,11 +1,25 @@
-# A plain copy that is put back posts a retry twice before it has met a holder (open)
+# A plain copy that was put back posted a retry twice before it had met a holder (in part open)
 
 - **Found by** models acting as testers, also through the chat page.
-- **How it shows,** in two ways.
-  - A stopped node's folder is put back while no holder of its later message is in reach. The retry is taken as new: `cases/bugs/plain_copy_retries_alone.py` (real).
-  - A running node's folder is copied during a `Send`, a power loss undoes that send, and the retry succeeds. Put back, the copy publishes the first try: `TestCopyTakenDuringASendThatAPowerLossUndid` (simulated).
-- **Cause.** Such a copy is, byte for byte, the folder of a node that was switched off at that moment, and nothing has reached it that says otherwise.
-- **Why no fix is possible.** That other node must take a new key offline, and must deliver what its outbox holds, to its own app at once. Whatever it does, the copy does too.
-  Afterwards the second message [cannot be taken back](bug-retry-after-give-up.md).
-- **Rejected, and not built.** Noting a file's inode, to tell a copy from its original. A snapshot of the disk keeps it. And every folder that is only moved, or lies on a file system with no stable inodes, would refuse keyed sends offline.
-- **What avoids it.** A copy made by `Backup` knows what it is, and holds no unsynced message. With any other, call `Sync` before a retry.
+- **How it showed.** A stopped node's folder was put back while no holder of its later message was in reach. The retry was taken as new: `cases/bugs/plain_copy_retries_alone.py` (real).
+- **Cause.** Such a copy is, byte for byte, the folder of a node that was switched off, and that node must take a new key offline.
+- **Fix.** The settings hold the time of birth of the file `key`, which no copy can keep. If that differs, a send under an unknown key is `ErrBusy` until the member has compared with its neighbours, or the app calls `GiveUp`.
+  A folder that knows no other member refuses nothing.
+- **Tests.** `TestPlainCopyTakesNoUnknownKeyUntilItHasCompared` and `TestOnlyACopyOfAFolderHoldsBackNewKeys` fail without it. The case passes (real).
+- **Cost.** A folder that is moved to another volume, or whose `key` is repaired, takes no new key offline until it has had a neighbour once. A folder of an earlier version writes its settings once more.
+
+| Rejected | Why |
+| --- | --- |
+| The inode's number, which is why this was first thought impossible | FAT draws it anew, and a copy may get the number of the file that it replaces |
+| The time of the last change of status | `chown -R`, which containers run at each start, would pass for a copy |
+| A whole recovery, as for a backup | A folder that was only moved would refuse all sends until every member had been online |
+| [Readers drop the second message](recognising-a-repeat.md) | It loses messages |
+
+## What is left
+
+- A snapshot of the disk keeps the time of birth, and so does copying into the old files. Nothing then tells the copy from a node that was off: `cases/bugs/snapshot_retries_alone.py` (real).
+- Only Linux is asked, and not Android. Some file systems keep no such time.
+- The copy compares with its neighbours only, so a holder that is off while they lack the message is missed.
+- A running node's folder is copied during a `Send`, a power loss undoes that send, and the retry succeeds. Put back, the copy publishes the first try: `TestCopyTakenDuringASendThatAPowerLossUndid` (simulated).
+
+A copy made by `Backup` has none of these.

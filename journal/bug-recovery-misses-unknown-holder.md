@@ -15,6 +15,6 @@ So the restored node does the same in both. In the second it must take the send,
 | --- | --- |
 | The original gives a newcomer nothing until an older member has heard of it | A member that was backed up while alone could never be heard again, and one whose others are off could not be heard meanwhile |
 | The retry has the first message's ID | An ID covers what the message follows. The two folders have read different messages, so one of the two would be out of causal order. |
-| Readers drop the second of two messages under one key | The app is given an ID that is in no log. Readers also see only four bytes of a stamp, so they would drop other sends that happen to share them. |
+| Readers drop the second of two messages under one key | [It was tried](recognising-a-repeat.md). The app is given an ID that is in no log. Readers also see only four bytes of a stamp, so they would drop other sends that happen to share them. |
 
 An introducer could remember the name, but it stores nothing, and a channel need not have one. An always-on member that the backup knows closes the gap.

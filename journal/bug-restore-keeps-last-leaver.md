@@ -5,3 +5,4 @@
 - **Cause.** The folder that was restored has never said that it leaves, so a leaver waits for it.
 - **The part that is fixed.** It also happened after any recovery from damage, where no second folder exists. See [the first restore](bug-first-restore-waits-for-original.md).
 - **Why the rest stays.** No member can tell an original that has died from one that is off, and deleting would lose confirmed messages that the second is owed. [The design](ids-and-origins.md#why-the-last-leaver-still-waits-after-a-restore) has the argument.
+- **Tried.** With a leaver that does not wait for replaced names, the case passed (real). `TestLastLeaverKeepsItsCopyForAnOriginalThatWasOnlyOff` then lost a confirmed message (simulated).

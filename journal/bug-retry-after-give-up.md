@@ -6,7 +6,7 @@
 - **Why no answer is right.** Take two channels. In one the absent member holds a message with this key, and will return. In the other the key is new, and that member is gone for good. The node sees the same in both, for as long as the member is away.
   In the second it must at some time take the send, and `GiveUp` is how the app says when. At that time it takes it in the first too.
 
-None of these was built.
+The last of these was [built, and lost messages](recognising-a-repeat.md).
 
 | Way out | Why not |
 | --- | --- |

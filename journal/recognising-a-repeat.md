@@ -1,0 +1,39 @@
+# Can readers drop a retry that was posted twice?
+
+## The problem
+
+A folder that has forgotten a send takes its retry for a new message, unless a holder of the first try reaches it in time. No wait covers every history:
+[after `GiveUp`](bug-retry-after-give-up.md), [after a snapshot](bug-plain-copy-retries-alone.md), with [a holder that nobody can name](bug-recovery-misses-unknown-holder.md),
+or [one that came back unseen](bug-restore-skips-returned-original.md). A cure at the readers would need no wait at all.
+
+## What was built, and thrown away
+
+A prototype gave no log entry to a message if the log had one with the same author, the same four bytes of stamp and the same payload, which it did not follow.
+The bundle was still stored, served and cited. It searched the log from its start, and left packed bundles alone. All runs were on real nodes, once each.
+
+| Run | Without it | With it |
+| --- | --- | --- |
+| `retry_after_give_up_posts_twice` | Two copies | One copy |
+| The same, where the first try answers a question and is answered | The author reads answer, question, answer, thanks | It reads answer, question, thanks. It never gets the ID that "thanks" answers, and the other member never gets the retry's ID, which is confirmed. |
+| `plain_copy_retries_alone` | Two copies | The retry's ID never reaches the other member's log |
+| `recovery_misses_unknown_holder` | Another ID | Another ID |
+| `restore_skips_returned_original` | Two copies | The case stops at its check that both IDs reach the log |
+| A laptop and a phone that was set up from its backup each say "ok" under their own key "1", while apart | Both arrive | Both are confirmed, and one never arrives |
+
+So it turns a duplicate into a lost message and a wrong order, which are worse.
+
+## Why no such cure is right
+
+Let the first try follow a question Q, and reach only B. The restored author has neither. It retries, and the retry reaches C.
+
+1. Author and C see the same as if the key were new, and Q and B's message did not exist. So C's app gets the text at some time, without Q.
+2. Then B returns with Q. C can give its app the first try after Q, which is the text twice. Or it can leave it out, and then its only copy of the answer precedes the question.
+
+That holds however messages are named, so a retry that always had the first ID would not help either. It would also end the promise that an ID compares above all that its author had read.
+An app that prefers one copy to the order can put its key in the payload, and drop repeats by author and key. It knows its keys to be unique, which a node does not.
+
+## What was done instead
+
+The folder learns more before it sends. [A copy of a folder knows itself](bug-plain-copy-retries-alone.md) on Linux, and [a member that comes back is announced](bug-return-not-announced.md).
+
+Not built: a recovery could also wait for the members that an introducer lists. That covers only the hour for which it keeps a name, and needs each member's turn in its registration.
