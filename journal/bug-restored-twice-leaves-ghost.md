@@ -5,7 +5,7 @@
 - **Cause.** Since [a restore takes its own member ID at once](bug-backup-shares-member-id.md), the first machine's ID stayed on every roll, and the second replaced only the ID that the backup had.
   Taking any member with the own key for the folder itself was tried for a related wait, and let a retry post twice.
 - **Tried, and undone.** The restores of one backup shared an [origin](ids-and-origins.md), and each replaced the earlier ones. [That replaced a second device too](bug-restore-replaces-second-device.md), and a retry posted twice. A wrong answer is worse than a wait.
-- **Tried again.** A prototype replaced every absent name with the member's key. Five stories of second devices then took a retry for a new message (simulated).
+- **Tried again.** A prototype replaced every absent name with the member's key. The case passed, and a retry posted twice in `restore_replaces_live_clone` and `restore_skips_second_device` (real).
 - **Why it stays.** The first copy may be dead. Or it may have run beside the original while the others were off, and hold its last message. Every file and packet in reach is the same in both. The wait ends with `GiveUp`, and there is none if the second restore has the first one's address.
 - **Tests.** Case `restored_twice_leaves_ghost`, and the expected failures of `TestRestoreReplacesEveryEarlierIDOfItsDevice`.
 - **Fixed.** Replaced names no longer make a crowd: `TestManyRestoresMakeNoCrowd`.
