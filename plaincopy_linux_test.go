@@ -15,7 +15,7 @@ func TestOnlyACopyOfAFolderHoldsBackNewKeys(t *testing.T) {
 	if folder.Birth(ann.Dir) == 0 {
 		t.Skip("this file system keeps no times of birth")
 	}
-	bob := Join(t, ann.Channel.Invite())
+	bob := Join(t, ann.Invite())
 	ann.Say("hello")
 	ann.Confirm()
 	ann.Stop()
@@ -27,16 +27,16 @@ func TestOnlyACopyOfAFolderHoldsBackNewKeys(t *testing.T) {
 	Check(os.Chmod(filepath.Join(moved, "key"), 0o700))
 	ann.Dir = moved
 	ann.Restart()
-	Must(ann.Channel.Send(Context(t), "key", []byte("pay 5")))
+	Must(ann.Send(Context(t), "key", []byte("pay 5")))
 	ann.Stop()
 
 	plain.Restart()
 	sent := make(chan error, 1)
 	go func() {
-		_, err := plain.Channel.Send(Context(t), "key", []byte("pay 5"))
+		_, err := plain.Send(Context(t), "key", []byte("pay 5"))
 		sent <- err
 	}()
 	Eventually(t, "the copy to say why it waits", func() bool { return plain.Channel.Status().Recovering != "" })
-	Check(plain.Channel.GiveUp())
+	Check(plain.GiveUp())
 	Check(<-sent)
 }
