@@ -1,6 +1,8 @@
 package mesh
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -111,6 +113,34 @@ func TestAPairLinksOverARoundTripOfSeconds(t *testing.T) {
 			if w.run(time.Minute); a.members[0].downs+b.members[0].downs > downs {
 				t.Errorf("at %v the link did not last", trip)
 			}
+		})
+	}
+}
+
+// Those who stay still have links, so none of them looks cut off.
+func TestMembersWhoseOtherNeighboursVanishFindTheRestWithNoIntroducer(t *testing.T) {
+	for _, side := range []int{2, 3} {
+		t.Run(fmt.Sprint(side), func(t *testing.T) {
+			eachSeed(t, 0, func(_ *testing.T, w *world) {
+				members := []*member{w.phone(link.Public).join(0)}
+				for range 23 {
+					members = append(members, w.phone(link.Public).join(0, members[len(members)-1].host))
+					w.run(time.Second)
+				}
+				w.run(5 * time.Minute)
+				linked := func(m *member, to []*member) bool {
+					return slices.ContainsFunc(to, func(other *member) bool { return m.linkTo(other.id) != nil })
+				}
+				few := slices.Clone(members[len(members)-side:])
+				online := slices.DeleteFunc(members, func(m *member) bool {
+					if slices.Contains(few, m) || !linked(m, few) {
+						return false
+					}
+					m.host.kill()
+					return true
+				})
+				w.within(3*time.Minute, "one graph", connected(online))
+			})
 		})
 	}
 }

@@ -49,6 +49,9 @@ func (k *Keeper) recall() {
 	}
 }
 
+// RecallSoon has the next tick give the mesh the roll's addresses. The mesh keeps only a few of the links that it did not need.
+func (k *Keeper) RecallSoon(now mono.Time) { k.recallAt = now }
+
 func (k *Keeper) tickRecall(now mono.Time) {
 	if k.recallAt <= now {
 		k.recallAt = now.Add(recallEvery)
