@@ -213,7 +213,11 @@ func (n *Node) SetRetention(c *Channel, bytes, seconds int64) error {
 	if err != nil {
 		return coded(err)
 	}
-	_, err = n.node.Join(skein.Invite{Secret: c.channel.Invite().Secret}, retain)
+	secret := c.channel.Invite().Secret
+	if err := c.ended(); err != nil {
+		return err
+	}
+	_, err = n.node.Join(skein.Invite{Secret: secret}, retain)
 	return coded(err)
 }
 

@@ -132,3 +132,17 @@ func TestIntroducersOfTheNodeAndOfAChannel(t *testing.T) {
 		t.Error(status, node.Status())
 	}
 }
+
+func TestEndedChannelIsNotTakenForAnEmptyOne(t *testing.T) {
+	node := start(t)
+	c := nodetest.Must(node.Create("lunch", ""))
+	nodetest.Must(c.Send("1", []byte("unconfirmed")))
+	nodetest.Check(c.Leave())
+	_, want := c.Send("2", nil)
+	_, outbox := c.Outbox("", 10)
+	for _, err := range []error{outbox, node.SetRetention(c, 1<<30, 0)} {
+		if err == nil || ErrorCode(err.Error()) != ErrorCode(want.Error()) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package mobile
 
 import (
 	"cmp"
+	"errors"
 
 	"kestrel.example/skein"
 	"kestrel.example/skein/internal/app/view"
@@ -91,7 +92,19 @@ func (c *Channel) Outbox(after string, limit int) (*Page, error) {
 	if err != nil {
 		return nil, coded(err)
 	}
-	return &Page{c.channel.Outbox(parsed, limit)}, nil
+	page := &Page{c.channel.Outbox(parsed, limit)}
+	if err := c.ended(); err != nil {
+		return nil, err
+	}
+	return page, nil
+}
+
+// ended fails after Leave or Close. The Go API's getters give zero values then, which are no answers.
+func (c *Channel) ended() error {
+	if _, err := c.channel.Message(skein.ID{}); errors.Is(err, skein.ErrLeft) || errors.Is(err, skein.ErrClosed) {
+		return coded(err)
+	}
+	return nil
 }
 
 // Blocked returns up to limit messages that wait for an earlier one.

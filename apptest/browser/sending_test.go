@@ -149,3 +149,18 @@ func TestDraftThatAKilledBrowserBringsBackHoldsNothingUp(t *testing.T) {
 	hears(t, ann, "first", "second")
 	b.shows(".unsent", "")
 }
+
+func TestDiscardIsNotChosenOnceItIsHidden(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	b := openTab(t, startNode(t, ann).link())
+	b.shows("#state", "up to date")
+	Check(ann.Pause())
+	b.say("soon confirmed")
+	b.shows("#log p", "soon confirmed")
+	b.click("#leave")
+	b.click("#leave-discard input")
+	Check(ann.Resume())
+	b.shows("#leave-outbox", "is confirmed")
+	equal(t, b.count("#leave-discard input:checked"), 0)
+}

@@ -41,3 +41,26 @@ func TestDraftsOutlastAWipe(t *testing.T) {
 		t.Fatalf("the drafts arrived as %q", got)
 	}
 }
+
+func TestSendingOutlastsAnErrorOfTheDatabase(t *testing.T) {
+	t.Parallel()
+	dir, database, other := t.TempDir(), filepath.Join(t.TempDir(), "inbox.db"), Found(t)
+	python := func(arguments ...string) *exec.Cmd { return exec.CommandContext(Context(t), "python3", arguments...) }
+	sql := func(statement string) {
+		Check(python("-c", "import sqlite3, sys; sqlite3.connect(sys.argv[1], timeout=60).executescript(sys.argv[2])", database, statement).Run())
+	}
+	node, _ := serve(t, dir)
+	Must(node.Join(other.Invite()))
+	Check(python("inbox.py", dir, database, "say", other.ID().String(), "first").Run())
+	Check(python("inbox.py", dir, database, "say", other.ID().String(), "second").Run())
+	sql("CREATE TRIGGER fault BEFORE DELETE ON drafts BEGIN DELETE FROM no_such_table; END")
+	follow, out := python("inbox.py", dir, database, "follow"), new(Output)
+	follow.Stderr = out
+	Check(follow.Start())
+	t.Cleanup(func() { _, _ = follow.Process.Kill(), follow.Wait() })
+	out.Await(t, "no such table")
+	sql("DROP TRIGGER fault")
+	if got := Texts(other.Hear(2)); !slices.Equal(got, []string{"first", "second"}) {
+		t.Fatalf("the drafts arrived as %q", got)
+	}
+}

@@ -170,7 +170,7 @@ def repeat(folder: str, database: str, step: Callable[[Inbox], None]) -> None:
     while True:
         try:
             step(inbox)
-        except (OSError, http.client.HTTPException) as error:
+        except (OSError, http.client.HTTPException, sqlite3.OperationalError) as error:
             print("trying again:", error, file=sys.stderr)
         time.sleep(RETRY_SECONDS)
 

@@ -52,6 +52,7 @@ type retention struct {
 // above what it removes, and keeps the IDs and the chains' heights. Size alone never takes the newest entry.
 // Retain may leave the store Dirty. Call it after each commit, and now and then for age.
 func (s *Store) Retain(l Limits) error {
+	l.Age = min(l.Age, math.MaxInt64/2) // 146 years, so that twice the limit is a duration too
 	s.retention.limits, s.segmentBytes = l, segmentBytes
 	if err := s.noticeClock(); err != nil {
 		return err

@@ -175,6 +175,22 @@ func TestDamagedSegmentIsMendedBeforeItsFrontIsTrimmed(t *testing.T) {
 	}
 }
 
+func TestLongestAgeLimitMakesNoDamagedSegmentOverdue(t *testing.T) {
+	p := newPhone(t, Limits{})
+	all := appendPacked(t, p.Store, 30, 3, 1, func() {})
+	must(t, errors.Join(p.rotate(), p.Flush(), p.disk.Corrupt(p.name(1, logSuffix), p.segments[0].size-500)))
+	if p.restart(); p.Get(all[29].ID) != nil {
+		t.Fatal("the damage was not found")
+	}
+	appendPacked(t, p.Store, 58, 3, 1, func() {})
+	must(t, errors.Join(p.rotate(), p.Flush()))
+	p.limits.Bytes = p.LogBytes() * 6 / 10
+	p.limits.Age = 200 * year
+	if p.settle(); p.First().Index > 0 {
+		t.Fatalf("it has trimmed to %d, and the damage is in %v", p.First().Index, p.Damaged())
+	}
+}
+
 func TestAgeLimitSetLaterKeepsAboutThatLong(t *testing.T) {
 	for _, silence := range []time.Duration{0, 20 * day, 100 * day} {
 		p := newPhone(t, Limits{})

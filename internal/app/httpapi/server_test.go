@@ -167,3 +167,15 @@ func TestOneConnectionTooManyIsRefused(t *testing.T) {
 		return status(conn) == 200
 	})
 }
+
+func TestHeadOfAStreamEnds(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	conn := usual.serve(t, ann).write(head("HEAD", ann, "/stream") + "\r\n" + head("HEAD", ann, "/events") + "\r\n" + head("HEAD", ann, "") + "\r\n")
+	replies := bufio.NewReader(conn)
+	for i := range 3 {
+		if response, err := http.ReadResponse(replies, &http.Request{Method: http.MethodHead}); err != nil || response.StatusCode != http.StatusOK {
+			t.Fatalf("reply %d is %v: %v", i, response, err)
+		}
+	}
+}

@@ -35,6 +35,9 @@ func openStream(w http.ResponseWriter, r *http.Request) *stream {
 	w.Header().Set("Content-Type", "text/event-stream")
 	w.Header().Set("X-Accel-Buffering", "no") // or nginx holds events back until its buffer is full
 	s.write([]byte(": open\n\n"))
+	if r.Method == http.MethodHead { // its client reads no events, and may wait to send its next request
+		s.stop()
+	}
 	s.writers.Go(func() {
 		for tick := time.Tick(keepAlive); ; {
 			select {

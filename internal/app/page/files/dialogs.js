@@ -85,6 +85,7 @@ function describe(subject) {
     : `Not yet confirmed: ${plural(subject.outbox, "message")} of yours. The node goes on sending until others have them.`);
   say("leave-unsent", unsaved > 0 && `Not yet saved by the node, and so not sent: ${plural(unsaved, "message")}.`);
   $("leave-discard").hidden = subject.outbox === 0;
+  $("leave-discard").control.checked &&= subject.outbox > 0; // unseen, it would still delete the last copy of the history
 }
 
 /** Keeps the open dialog true to its channel, and closes it once the channel is no longer as the dialog says. */
