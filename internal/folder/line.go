@@ -34,23 +34,36 @@ type line struct {
 	// Restored is true in a backup, until a node opens it. RestoredAt is when one last did, in Unix milliseconds.
 	Restored   bool  `json:"restored,omitempty"`
 	RestoredAt int64 `json:"restored_at,omitempty"`
+	// Unlined is true if that backup had no line.
+	Unlined bool `json:"unlined,omitempty"`
 }
 
 // RenewLine is called at each start. It begins a line if the folder has none, and dates a restore. It may sync.
 // It takes a copy of the node's generator, so that a seed's run does not depend on the file, and stores only a hash of
 // what that draws, since the node will draw the same.
-func RenewLine(fsys disk.FS, random rand.ChaCha8, now time.Time) error {
+func RenewLine(fsys disk.FS, channels []wire.ChannelID, random rand.ChaCha8, now time.Time) error {
 	l, err := readLine(fsys, store.ReadFile)
 	if err != nil || l.Secret != 0 && !l.Restored {
 		return err
 	}
+	if l.Unlined = l.Secret == 0 && holdsBackup(fsys, channels); l.Unlined {
+		l.Restored = true
+	}
 	var drawn [64]byte
 	_, _ = random.Read(drawn[:]) // a generator never fails
-	data, err := json.Marshal(line{Secret: cmp.Or(l.Secret, derive(0, drawn[:])), RestoredAt: l.restoredAt(now)})
+	data, err := json.Marshal(line{Secret: cmp.Or(l.Secret, derive(0, drawn[:])), RestoredAt: l.restoredAt(now), Unlined: l.Unlined})
 	if err != nil {
 		return err
 	}
 	return store.WriteFile(fsys, lineFile, data)
+}
+
+// holdsBackup reports whether the settings of some channel show that the folder is a backup which no node has opened.
+func holdsBackup(fsys disk.FS, channels []wire.ChannelID) bool {
+	return slices.ContainsFunc(channels, func(id wire.ChannelID) bool {
+		settings, _ := PeekSettings(fsys, id) // another channel's may be readable
+		return settings.Restored
+	})
 }
 
 func (l line) restoredAt(now time.Time) int64 {
@@ -87,6 +100,13 @@ func (c *Copy) addLine() error {
 type Kinship struct {
 	// Line is the same wherever that line joins this channel. It is zero if the folder had no line at the join.
 	Line uint64 `json:"line,omitempty"`
+	// UnlinedAt is when the folder was restored, in Unix milliseconds, if its backup had no line and it joined soon after.
+	UnlinedAt int64 `json:"unlined_at,omitempty"`
+}
+
+// MayRetryUnlined reports whether the app may still be repeating sends that such a backup's original made here.
+func (k *Kinship) MayRetryUnlined(now time.Time) bool {
+	return k.UnlinedAt != 0 && now.Sub(time.UnixMilli(k.UnlinedAt)) < retryTime
 }
 
 // joinFirst gives its identity to a folder that does not remember having been in the channel. If it was lately restored,
@@ -101,6 +121,9 @@ func (s *Settings) joinFirst(fsys disk.FS, options store.Options) error {
 	s.StampSalt = s.saltOfKin(s.Mark)
 	if at := l.restoredAt(options.Wall()); at != 0 && s.Invited && options.Wall().Sub(time.UnixMilli(at)) < retryTime {
 		s.Recovery = Recovery{Cause: CauseUnknownJoin, KnowsLast: true}
+		if l.Unlined {
+			s.UnlinedAt = at
+		}
 	}
 	return nil
 }

@@ -176,3 +176,19 @@ func TestQuickRestoreAfterAFastClockKeepsTheKeys(t *testing.T) {
 		s.expect(ann.sendWhenFree(2*time.Minute, "key", "pay 5") == first, "after %v the retry gives the first message", delay)
 	}
 }
+
+// The two have one line and other salts, so neither takes a branch number.
+func TestDeviceFromBeforeAJoinSeesTheOtherWriteInABurst(t *testing.T) {
+	s := newStory(t, setting{})
+	bob, laptop, phone := s.join(), s.newcomer(), s.newcomer()
+	backup, _ := laptop.beforeJoin()
+	laptop.restart()
+	bob.hears(time.Minute, laptop.say("the burst begins"))
+	s.wait(time.Second)
+	phone.keySeed = laptop.keySeed
+	phone.restore(backup)
+	s.wait(30 * time.Second)
+	theirs := laptop.sendWhenFree(0, "1", "ok")
+	phone.hears(time.Minute, theirs)
+	s.expect(phone.sendWhenFree(0, "1", "ok") != theirs, "the same key and text make a message of its own")
+}

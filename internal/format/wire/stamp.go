@@ -6,6 +6,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	hedged "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -29,6 +30,20 @@ func NewStamp(channel ChannelID, author ed25519.PrivateKey, first FolderMark, ke
 	mac.Write(slices.Concat([]byte("skein/2 stamp "), channel[:], first[:], []byte(key)))
 	sum := mac.Sum(nil)
 	return Stamp{channel, author, sum, sum}
+}
+
+// FindByKey returns one of the messages whose nonce is from that idempotency key in any folder of the author, or nil.
+// It tries every mark, so it takes some 65,000 hashes, and errs for one message in as many.
+func FindByKey(channel ChannelID, author ed25519.PrivateKey, key string, messages []*Message) *Message {
+	for i := 0; i <= math.MaxUint16 && len(messages) > 0; i++ {
+		stamp := NewStamp(channel, author, FolderMark{byte(i >> 8), byte(i)}, key)
+		for _, m := range messages {
+			if bytes.HasPrefix(stamp.sum, m.Nonce[len(FolderMark{}):]) {
+				return m
+			}
+		}
+	}
+	return nil
 }
 
 // Salted returns the stamp of the same key in a folder that has a salt, unless that is zero. A mark is short, and all

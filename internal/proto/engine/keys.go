@@ -33,6 +33,9 @@ func (c *Channel) recall(key string, payload []byte) (wire.ID, bool, error) {
 	} else if err = cmp.Or(err, doubt); err != nil {
 		return wire.ID{}, false, err
 	}
+	if c.settings.UnsaltedMark == nil {
+		return wire.ID{}, false, c.checkUnlined(key, payload)
+	}
 	return wire.ID{}, false, c.checkUnstamped(key, payload)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/fetch"
 )
 
@@ -29,6 +30,7 @@ func (c *Channel) noteNamesakes(a *fetch.Arrival) {
 		if m := &a.Bundle.Messages[i]; c.hasReturned(m) {
 			c.noteTwin(m, published)
 			c.noteUnstamped(m)
+			c.noteUnlined(m)
 		}
 	}
 }
@@ -65,7 +67,7 @@ func (c *Channel) inherits() bool { return c.settings.Joining || c.Recovering() 
 func (c *Channel) noteBranch() {
 	s, own := &c.settings, c.settings.Lineage()
 	for _, p := range c.peers() {
-		if p.Key != c.node.Key() || p.Lineage.Excludes(own) {
+		if !c.isNamesake(p) || p.Lineage.Excludes(own) {
 			continue
 		}
 		if number := s.NumberOf(p.Lineage); s.IsStrange(number) {
@@ -87,5 +89,10 @@ func (c *Channel) branchAbove(height uint64) {
 	c.datedAt = 0
 }
 
-// watched reports whether a copy of this folder may be in use: it has met one, or has had to overrule what was said of it.
-func (c *Channel) watched() bool { return c.settings.Branch != nil || c.roll.Self.Turn > 0 }
+// watched reports whether another device with this key may be in use: the folder has met a copy, has had to overrule what
+// was said of it, or is linked to one.
+func (c *Channel) watched() bool {
+	return c.settings.Branch != nil || c.roll.Self.Turn > 0 || slices.ContainsFunc(c.peers(), c.isNamesake)
+}
+
+func (c *Channel) isNamesake(p *mesh.Peer) bool { return p.Key == c.node.Key() }
