@@ -1,6 +1,7 @@
 package history_test
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -26,10 +27,12 @@ type actor struct {
 	waits, ahead, holds []wire.ID
 	// enclosed holds the messages inside those bundles.
 	enclosed []wire.ID
-	stance   frame.Stance
-	past     history.Past
-	tops     []uint64
-	start    uint64
+	// stances overrides stance for some heights.
+	stance  frame.Stance
+	stances map[uint64]frame.Stance
+	past    history.Past
+	tops    []uint64
+	start   uint64
 	// A stubborn actor answers every search as one does that has no room for it.
 	consents, joining, fromNow, stubborn, owed, head, crowded, idle, deaf bool
 }
@@ -38,17 +41,17 @@ func (a *actor) Peers() []*mesh.Peer { return a.peers }
 func (a *actor) Serves(id wire.ID) bool {
 	return slices.Contains(a.holds, id) || slices.Contains(a.enclosed, id)
 }
-func (a *actor) Stance(wire.ID) frame.Stance { return a.stance }
-func (a *actor) Blocks(wire.ID) bool         { return !a.idle }
-func (a *actor) Start() uint64               { return a.start }
-func (a *actor) Top() uint64                 { return 10 }
-func (a *actor) Consents(wire.ID) bool       { return a.consents || a.joining }
-func (a *actor) Joining() bool               { return a.joining }
-func (a *actor) ChoosingStart() bool         { return a.fromNow && len(a.Waivers) == 0 }
-func (a *actor) Tops() ([]uint64, bool)      { return a.tops, false }
-func (a *actor) Behind() bool                { return false }
-func (a *actor) End() store.Position         { return store.Position{} }
-func (a *actor) Forgotten() uint64           { return 0 }
+func (a *actor) Stance(id wire.ID) frame.Stance { return cmp.Or(a.stances[id.Height], a.stance) }
+func (a *actor) Blocks(wire.ID) bool            { return !a.idle }
+func (a *actor) Start() uint64                  { return a.start }
+func (a *actor) Top() uint64                    { return 10 }
+func (a *actor) Consents(wire.ID) bool          { return a.consents || a.joining }
+func (a *actor) Joining() bool                  { return a.joining }
+func (a *actor) ChoosingStart() bool            { return a.fromNow && len(a.Waivers) == 0 }
+func (a *actor) Tops() ([]uint64, bool)         { return a.tops, false }
+func (a *actor) Behind() bool                   { return false }
+func (a *actor) End() store.Position            { return store.Position{} }
+func (a *actor) Forgotten() uint64              { return 0 }
 func (a *actor) Lacks(id wire.ID) bool {
 	return !slices.Contains(a.holds, id) && !slices.Contains(a.givenUp(), id)
 }
