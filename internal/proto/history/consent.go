@@ -82,6 +82,7 @@ func (h *History) giveUp(now mono.Time, gaps []*gap, start bool) {
 	if len(gaps) > 0 {
 		h.passed(now)
 		h.beginAsking(now)
+		h.lastGiven = givenGaps{h.lowestOffer(gaps[0]), gaps[len(gaps)-1].id.Height, now.Add(offerTime)}
 	}
 	var borrowed []*Past
 	for _, g := range gaps {

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"kestrel.example/skein/internal/unmet"
 )
 
 // gapTakesHeldAncestor has a reader and a holder return together to a gap, with no link between them. So long after that,
@@ -52,6 +50,9 @@ func TestGapTakesNoAncestorThatAConnectedMemberHasJustFetched(t *testing.T) {
 	if held, got := gapTakesHeldAncestor(t, 10*time.Second); !held || !got {
 		t.Errorf("early in the search, the holder has the ancestor: %v, and the reader gets it: %v", held, got)
 	}
-	held, got := gapTakesHeldAncestor(t, 30*time.Second)
-	unmet.Bound(t, got || !held, "a connected member holds the ancestor at the give-up: %v, and the reader gets it: %v", held, got)
+	for after := 27 * time.Second; after <= 33*time.Second; after += time.Second / 2 {
+		if held, got := gapTakesHeldAncestor(t, after); held && !got {
+			t.Errorf("after %v, a connected member holds the ancestor at the give-up, and the reader never gets it", after)
+		}
+	}
 }
