@@ -119,9 +119,20 @@ func (r *run) goneAtAny(room *room, phones []int, seq plan.Seq) bool {
 
 // wasSteady reports whether no fault has come between the member and a neighbour. Of two phones with one key,
 // the simulator cannot tell which is the neighbour. A link may look sound for a while after either end has moved.
+// And a node whose wall clock jumps forward takes that for a sleep, and links anew.
 func (m *member) wasSteady(phone int, since, now mono.Time) bool {
 	moved := slices.ContainsFunc(m.run.schedule.Hits, func(hit plan.Hit) bool {
-		return hit.Kind == scenario.Readdress && (hit.Node == phone || hit.Node == m.index) && since.Add(-plan.FaultMemory) < hit.At && hit.At <= now
+		if hit.Node != phone && hit.Node != m.index {
+			return false
+		}
+		if hit.Kind == scenario.ClockSkew {
+			jump := hit.At
+			if hit.Offset < 0 {
+				jump = hit.End
+			}
+			return since <= jump && jump <= now
+		}
+		return hit.Kind == scenario.Readdress && since.Add(-plan.FaultMemory) < hit.At && hit.At <= now
 	})
 	twin := m.run.chaos.Twins && phone < 2
 	return !twin && !moved && !m.run.schedule.CutOff(m.index, phone, since, now)

@@ -32,3 +32,13 @@ func TestSeedInWhichAReceiptFollowsDamage(t *testing.T) {
 func TestSeedInWhichARunningNodeCutsItsLog(t *testing.T) {
 	replay(t, Drawing{NoCarriers: true}, 15009275)
 }
+
+// Members with very small limits catch up at once. One gave up a gap before the missing IDs under it.
+func TestSeedInWhichGapsWereGivenUpOutOfTurn(t *testing.T) {
+	replay(t, Drawing{Overrun: true}, 12300689)
+}
+
+// The only neighbour of a member from now has a clock that jumps, and links anew each time.
+func TestSeedInWhichAClockPutsAStartOff(t *testing.T) {
+	replay(t, Drawing{NoCarriers: true}, 12121544)
+}

@@ -1,13 +1,0 @@
-# The simulator's judge raised three false alarms
-
-**Found by** fresh drawn seeds with `--no-carriers`, and traced by a model. In each the product had kept its promise.
-
-| Seed | The judge said | What had happened | Fix |
-| --- | --- | --- | --- |
-| 14101336 | A message came before an earlier one | The reader had given up a gap that follows the earlier one, which then came marked late. The judge lists a gap's ancestors at the end of the window, and left out what the app had read by then. | It goes by what the app had when it was told. Such an ancestor is still owed. |
-| 14102518 | Three messages were confirmed while no other member had them | They were synced and whole in the other member's log. Two bytes of an earlier record had rotted, one of them unnoticed. The judge opens a copy of the disk, which cut the log there and set the rest aside. | If the running node holds a message, a remnant of a rotten log counts as keeping it. |
-| 15009275 | A position became stale without cause | The header and a record of the last segment had rotted, so the log may be cut. A failed sync kept the channel shut at the start, and the judge looked at logs only while a node starts. | It looks whenever a channel opens. |
-
-**Tests.** `TestSeedInWhichAReceiptFollowsDamage` and `TestSeedInWhichARunningNodeCutsItsLog` failed without their fixes. The seed of `TestSeedInWhichALateMessageFollowsAGapAtOnce` replays only at ccc9f58, where it fails, and passes with the judge's fix alone.
-
-**A wrong guess.** For the second we had supposed that the messages were only unread. The judge already allowed for that.
