@@ -181,7 +181,7 @@ func (m *member) keeps(channel wire.ChannelID, id wire.ID) bool {
 func inRemnant(s *store.Store, id wire.ID) (found bool) {
 	for more := true; more && !found; {
 		_, more, _ = s.Refill(func(b *wire.Bundle) bool {
-			found = found || b.Covers(id)
+			found = found || b.Find(id) != nil
 			return false
 		})
 	}
