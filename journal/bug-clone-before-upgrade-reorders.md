@@ -11,6 +11,10 @@
 - **So did a second.** It followed every such message that the cut did not name. A model acting as tester showed that in a quiet channel an old cite then stalled the member for 33 s and gave it a gap, or brought 258 old messages. Authors keep only what they cite themselves.
 - **Tests.** `TestMemberFromNowGetsWhatACopiedFoldersMessageFollows` fails without the fix, and `TestOldCiteCostsAMemberFromNowOneFetch` without either condition. Cases `upgrade_format2_clone_reorders` (3 of 3 runs) and `old_cite_stalls_from_now`.
 - **Cost.** An undated old cite brings its own cites too, marked late, and up to 256 messages of its author's run.
-- **Left.** A fork can still hide an ancestor if its message is dated and older than the cut's 256 bursts, if every neighbour has trimmed, or if it cites a second forked chain. Nothing tells those from plain history, and following them harmed plain use. `TestMemberFromNowAndACopiedFoldersDatedMessage` shows the first, and `TestMemberFromNowAndAMessageThatCitesASecondCopiedFolder` the last.
 - **A second wrong turn,** found by a model that drew `TestOldCiteCostsAMemberFromNowOneFetch` anew. We had followed the cites if a neighbour's log was whole from their height. Its trimmed, undated form then failed for 9 of the seed offsets 0 to 23 (simulated): seven brought 6 to 9 late messages, and two stalled for 35 s and reported a gap.
   Only the first cite was checked, and the run was followed on to where that neighbour's log ended. Now the neighbour must have trimmed nothing, and all of offsets 0 to 47 pass. The test has two of those seeds.
+- **A further fix, for where the cites are not followed:** the message is dated and older than the cut's 256 bursts, every neighbour has trimmed, or it is cited by a second forked chain. The member now stores the IDs of those cites, the latest 256. If one comes and the cut does not cover it, that proves the fork, and all up to its height is marked late. Plain history never gives that proof, so plain use gets no mark, fetch or gap from it.
+  `TestMemberFromNowAndACopiedFoldersDatedMessage` and `TestMemberFromNowAndAMessageThatCitesASecondCopiedFolder` fail without it. They used to demand that the question comes first, which nothing promises of history before a start, and now bring the question afterwards.
+  It costs one more commit for an old cite. After a proof, new messages under that height are marked late too.
+- **Left.** An ancestor that is no direct cite, and comes before any that is, has no mark: `TestMemberFromNowGetsAnIndirectAncestorOfACopiedFoldersMessage`, which is expected to fail. The member then holds the same messages as one that hears from an absent author in a channel with no fork, and that one is promised no mark.
+  Only the messages between tell the two apart. Fetching them is a walk through all history in plain use, and they may be trimmed.

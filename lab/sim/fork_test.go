@@ -7,7 +7,6 @@ import (
 
 	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/unmet"
 )
 
 // sayUndated has a member send one message as an earlier release would.
@@ -55,27 +54,21 @@ func TestMemberFromNowGetsWhatACopiedFoldersMessageFollows(t *testing.T) {
 	s.expect(bob.has(question), "the question has come first")
 }
 
-// The same with a dated answer, which Bob cannot tell from plain history once the copy's first bursts are in her chain's row.
-func TestMemberFromNowAndACopiedFoldersDatedMessage(t *testing.T) {
-	t.Parallel()
-	if !questionPrecedesDatedAnswer(t, 10) {
-		t.Error("after a few bursts, the question has not come first")
-	}
-	first := questionPrecedesDatedAnswer(t, cut.MaxBursts+10)
-	unmet.Bound(t, first, "the question has come first: %v", first)
-}
-
-// questionPrecedesDatedAnswer has the copy write so many bursts before Bob joins. Dave later makes him fetch the question.
-func questionPrecedesDatedAnswer(t *testing.T, bursts int) bool {
+// datedFork has Carol write some messages behind a partition, of which Dave reads the first so many. Alice answers the last, and Carol thanks her.
+// An older copy of Alice's folder then writes so many bursts on the other side. Bob joins there from now, and gets Carol's thanks.
+func datedFork(t *testing.T, written, read, bursts int) (bob, dave *person, questions []wire.ID) {
 	s := newStory(t, setting{})
 	people := s.gather(4)
 	alice, keeper, carol, dave := people[0], people[1], people[2], people[3]
 	backup := alice.backUp()
 	s.cut(alice, carol, dave)
-	question := carol.say("the question")
-	dave.hears(time.Minute, question)
-	alice.hears(time.Minute, question)
-	dave.kill()
+	for i := range written {
+		if questions = append(questions, carol.say("a question")); i == read-1 {
+			dave.hears(time.Minute, questions...)
+			dave.kill()
+		}
+	}
+	alice.hears(time.Minute, questions...)
 	carol.hears(time.Minute, alice.say("the answer"))
 	thanks := carol.say("thanks")
 	carol.kill()
@@ -86,26 +79,46 @@ func questionPrecedesDatedAnswer(t *testing.T, bursts int) bool {
 		s.wait(2 * time.Minute)
 	}
 	alice.kill()
-	bob := s.joinFromNow()
+	bob = s.joinFromNow()
 	keeper.kill()
 	carol.restart()
 	bob.hears(2*time.Minute, thanks)
-	if !bob.has(question) {
-		return false // it would now come unmarked, which no story allows
-	}
+	return bob, dave, questions
+}
 
-	s.cut(dave)
-	dave.restart()
-	aside := dave.say("a good question")
+// remark has a member that was away write what follows all that it has, and come back.
+func (p *person) remark() wire.ID {
+	p.story.cut(p)
+	p.restart()
+	id := p.say("a good question")
+	p.story.heal(p)
+	return id
+}
+
+func TestMemberFromNowGetsWhatACopiedFoldersRecentMessageFollows(t *testing.T) {
+	t.Parallel()
+	bob, dave, questions := datedFork(t, 1, 1, 10)
+	s := bob.story
+	s.expect(bob.has(questions...), "the question has come first")
 	newcomer := s.newcomer()
 	s.cut(newcomer)
 	newcomer.restart()
 	hello := newcomer.say("hello, I am new")
 	s.heal()
-	bob.hears(2*time.Minute, question, aside, hello)
+	bob.hears(2*time.Minute, dave.remark(), hello)
 	entry, err := bob.channel.Get(hello)
 	s.expect(err == nil && !entry.Late, "a low message that was written later is unmarked: %v", err)
-	return true
+}
+
+// Bob cannot tell the answer from plain history once the copy's first bursts are in her chain's row. A story fails at an unmarked reorder.
+func TestMemberFromNowAndACopiedFoldersDatedMessage(t *testing.T) {
+	t.Parallel()
+	for _, count := range []int{1, 5} {
+		bob, dave, questions := datedFork(t, count, count, cut.MaxBursts+10)
+		bob.kill()
+		bob.restart()
+		bob.hears(2*time.Minute, append(questions, dave.remark())...)
+	}
 }
 
 // Nobody has copied a folder, so nothing under the old cite is new.
@@ -140,4 +153,50 @@ func TestOldCiteCostsAMemberFromNowOneFetch(t *testing.T) {
 		bob.hears(10*time.Second, reply)
 		s.expect(lateCount(bob) == 1 && bob.status().Skipped == 0, "%s, and he has %d old messages and no gap", name, lateCount(bob))
 	}
+}
+
+// questionPrecedesThanks has Dave, Alice and Carol follow Carol's question in turn, behind a partition. An older copy of
+// Alice's folder then writes on the other side, and so may one of Dave's. Bob joins there from now, and meets Carol.
+// In the end a witness brings him the question.
+func questionPrecedesThanks(t *testing.T, daveForks bool) bool {
+	s := newStory(t, setting{})
+	people := s.gather(5)
+	alice, keeper, carol, dave, witness := people[0], people[1], people[2], people[3], people[4]
+	hers, his := alice.backUp(), dave.backUp()
+	s.cut(alice, carol, dave, witness)
+	question := carol.say("the question")
+	dave.hears(time.Minute, question)
+	witness.hears(time.Minute, question)
+	witness.kill()
+	aside := dave.sayUndated()
+	alice.hears(time.Minute, question, aside)
+	carol.hears(time.Minute, aside, alice.sayUndated())
+	thanks := carol.say("thanks")
+	carol.kill()
+	dave.kill()
+	alice.restore(hers)
+	s.heal()
+	if daveForks {
+		dave.restore(his)
+		talkForHours(s, dave)
+		dave.kill()
+	}
+	talkForHours(s, alice)
+	alice.kill()
+	bob := s.joinFromNow()
+	keeper.kill()
+	carol.restart()
+	bob.hears(2*time.Minute, thanks)
+	first := bob.has(question)
+	witness.remark()
+	bob.hears(2*time.Minute, question)
+	return first
+}
+
+func TestMemberFromNowAndAMessageThatCitesASecondCopiedFolder(t *testing.T) {
+	t.Parallel()
+	if !questionPrecedesThanks(t, false) {
+		t.Error("with one copied folder, the question has not come first")
+	}
+	questionPrecedesThanks(t, true) // it comes marked, or the story fails
 }

@@ -4,46 +4,19 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/unmet"
 )
 
-// questionPrecedesThanks has Dave, Alice and Carol follow Carol's question in turn, behind a partition. An older copy of
-// Alice's folder then writes on the other side, and so may one of Dave's. Bob joins there from now, and meets Carol.
-func questionPrecedesThanks(t *testing.T, daveForks bool) bool {
-	s := newStory(t, setting{})
-	people := s.gather(4)
-	alice, keeper, carol, dave := people[0], people[1], people[2], people[3]
-	hers, his := alice.backUp(), dave.backUp()
-	s.cut(alice, carol, dave)
-	question := carol.say("the question")
-	dave.hears(time.Minute, question)
-	aside := dave.sayUndated()
-	alice.hears(time.Minute, question, aside)
-	carol.hears(time.Minute, aside, alice.sayUndated())
-	thanks := carol.say("thanks")
-	carol.kill()
-	dave.kill()
-	alice.restore(hers)
-	s.heal()
-	if daveForks {
-		dave.restore(his)
-		talkForHours(s, dave)
-		dave.kill()
-	}
-	talkForHours(s, alice)
-	alice.kill()
-	bob := s.joinFromNow()
-	keeper.kill()
-	carol.restart()
-	bob.hears(2*time.Minute, thanks)
-	return bob.has(question)
-}
-
-func TestMemberFromNowAndAMessageThatCitesASecondCopiedFolder(t *testing.T) {
+// Nothing that Bob has names the first question, and he sees the same as if Carol had been away and nobody had answered it.
+func TestMemberFromNowGetsAnIndirectAncestorOfACopiedFoldersMessage(t *testing.T) {
 	t.Parallel()
-	if !questionPrecedesThanks(t, false) {
-		t.Error("with one copied folder, the question has not come first")
-	}
-	first := questionPrecedesThanks(t, true)
-	unmet.Bound(t, first, "with two copied folders, the question has come first: %v", first)
+	bob, dave, questions := datedFork(t, 2, 1, cut.MaxBursts+10)
+	first := bob.has(questions[0])
+	bob.stall(true) // no story's app may read an unmarked reorder
+	remark := dave.remark()
+	bob.story.within(2*time.Minute, "the remark is in his log", func() bool { return bob.channel.Holds(remark) })
+	entry, err := bob.channel.Get(questions[0])
+	bob.story.expect(err == nil, "so is the question: %v", err)
+	unmet.Bound(t, first || entry.Late, "the question came before the thanks: %v; it is marked late: %v", first, entry.Late)
 }

@@ -44,7 +44,8 @@ func (c *Channel) appendToLog(b *wire.Bundle) error {
 	if b.Contents.Low >= c.store.FetchFrom() {
 		return c.store.AppendExactly(b)
 	}
-	if w := c.store.WaiverFor(b); w.Marks() {
+	w := c.store.WaiverFor(b)
+	if w.Unfollowed, w.LateUnder = c.store.Unfollowed(b), max(w.LateUnder, c.store.ForkUnder(b)); w.Marks() || len(w.Unfollowed) > 0 {
 		if err := c.store.ReadFault(); err != nil { // what seems to be lacking may be here
 			return err
 		}
@@ -67,6 +68,17 @@ func (c *Channel) waiveFirst(w store.Waiver) error {
 		c.store.Waive(w)
 	}
 	return errWaiving
+}
+
+// revealsFork reports whether b shows that the log lacks ancestors which the borrowed cut does not cover. It is then dropped and
+// fetched again, so that none of those is delivered before their mark is on disk.
+func (c *Channel) revealsFork(b *wire.Bundle) bool {
+	under := c.store.ForkUnder(b)
+	if under > 0 {
+		_ = c.waiveFirst(store.Waiver{LateUnder: under})
+		c.planReview()
+	}
+	return under > 0
 }
 
 // arrivedOld takes a bundle that the member's own cut covers. Nearly always something cites or names it.
