@@ -16,4 +16,4 @@
   Cases `restored_takes_twins_send`, `once_restored_cannot_greet`, and `backup_before_join_posts_twice`.
 - **Cost.** One small file, and that wait. The retry gets an error in place of the ID.
   Two devices made from one folder refuse a send that is like the other's in key and text, until they have seen each other write.
-- **Left.** The refusal is not the promised ID, so `backup_before_join_forgets_keys` is an expected failure. The retry posts twice if its message is not in the log: nobody is in reach (`TestBackupFromBeforeAJoinThatRetriesAlone`), or the folder joins from now. So it does from a backup of an earlier release, which has no line. `TestRetryFromABackupFromBeforeAJoin` shows those two.
+- **Left.** The refusal is not the promised ID, so `backup_before_join_forgets_keys` is an expected failure. The retry posts twice if its message is not in the log: nobody is in reach (`TestBackupFromBeforeAJoinThatRetriesAlone`), or the folder joins from now. `TestRetryFromABackupFromBeforeAJoin` shows that. A backup of an earlier release has no line, and [a fix of its own](bug-old-backup-before-join.md).
