@@ -105,6 +105,9 @@ func Join(fsys disk.FS, settings Settings, aside bool, options store.Options) (F
 	if err != nil && !aside {
 		err = unjoin(fsys, settings.Secret.Channel(), err)
 	}
+	if err == nil {
+		createHeads(fsys, settings.Secret.Channel(), files.Store)
+	}
 	return files, err
 }
 

@@ -45,8 +45,9 @@ func (s *Store) failed(err error) error {
 // planProbe has c sync the open files too, since the fault may lie in one of them.
 func (s *Store) planProbe(c *Commit) {
 	if c.probes, s.probeDue = s.probeDue, false; c.probes {
-		c.probeName = s.path(probeName)
-		for _, t := range [...]*tail{&s.active().log, &s.outbox.log} {
+		log := &s.active().log
+		c.probeName, c.settles = s.path(probeName), !s.lost && (log.file == nil || !log.excess)
+		for _, t := range [...]*tail{log, &s.outbox.log} {
 			if t.file != nil {
 				c.syncs = append(c.syncs, t.file)
 			}

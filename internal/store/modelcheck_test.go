@@ -26,7 +26,9 @@ func (m *model) check() {
 	m.calm = true
 	defer func() { m.calm = false }()
 	s := m.store
-	m.mend()
+	if m.mend(); s.ReadFault() != nil { // a record that could not be read counts as damaged until a probe has read it
+		s.readAgain()
+	}
 	same(m.t, "heads", s.Heads(), headsOf(m.twin.records))
 	same(m.t, "durable heads", s.DurableHeads(), headsOf(m.twin.records[:m.twin.durable]))
 	m.checkLog()

@@ -116,14 +116,15 @@ func (o *outbox) add(b *wire.Bundle, n note) {
 // until the store changes.
 func (s *Store) Outbox() []*wire.Bundle { return s.outbox.bundles }
 
-// Confirm takes a message out of the outbox. That needs no sync and no room on the disk: if a power loss takes
-// the note of it, the message is back after a restart, and is confirmed again.
-func (s *Store) Confirm(id wire.ID) {
+// Confirm takes a message out of the outbox, and returns it, or nil. The next commit makes that durable, and needs no
+// room on the disk for it.
+func (s *Store) Confirm(id wire.ID) *wire.Bundle {
 	o := &s.outbox
 	i := slices.IndexFunc(o.bundles, func(b *wire.Bundle) bool { return b.ID == id })
 	if i < 0 {
-		return
+		return nil
 	}
+	b := o.bundles[i]
 	f := outboxFrame{entryHead: entryHead{kind: kindConfirmed, serial: o.notes[i].serial}}
 	s.writeUnsynced(f)
 	o.rewrite.repeat(f, id)
@@ -132,7 +133,9 @@ func (s *Store) Confirm(id wire.ID) {
 	if o.stale && !o.incomplete {
 		o.markConfirmed()
 	}
+	o.log.unsynced = o.log.unsynced || o.log.file != nil && !o.incomplete
 	s.maintenanceDue = s.maintenanceDue || s.outboxHoldsTrimmed()
+	return b
 }
 
 // noteThrough records that the outbox is as new as the log, so that Open need not look for own messages in what is sealed.
@@ -152,7 +155,7 @@ func (s *Store) CreateOutbox() {
 	}
 }
 
-// writeUnsynced adds a frame that has no serial number of its own. If a crash loses it, messages are only confirmed twice.
+// writeUnsynced adds a frame that has no serial number of its own, and asks for no commit.
 func (s *Store) writeUnsynced(f outboxFrame) {
 	o := &s.outbox
 	size, unsynced := o.log.size, o.log.unsynced
@@ -191,11 +194,10 @@ func (o *outbox) noteRemoved(height uint64) {
 
 func (s *Store) advanceOutbox(p outboxPoint) {
 	o := &s.outbox
-	if p.serial == o.durable.serial {
-		return
+	grown := p.serial != o.durable.serial
+	if o.durable = p; grown {
+		o.markFiles()
 	}
-	o.durable = p
-	o.markFiles()
 }
 
 func (s *Store) rollBackOutbox() {

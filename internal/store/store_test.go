@@ -37,7 +37,7 @@ func TestCommitIsOneSync(t *testing.T) {
 	}{
 		{"Save", func() error { return s.Save(b, "key") }, 1},
 		{"Append", func() error { return s.Append(b) }, 1},
-		{"Confirm", func() error { s.Confirm(b.ID); return nil }, 0},
+		{"Confirm", func() error { s.Confirm(b.ID); return nil }, 1},
 	} {
 		before := d.Syncs()
 		must(t, errors.Join(step.do(), s.Flush()))

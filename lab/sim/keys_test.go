@@ -19,7 +19,12 @@ import (
 // doubts expects a send to be refused, with the ID of the message that it may be a retry of.
 func (p *person) doubts(key, text string, id wire.ID) {
 	p.story.Helper()
-	again, err := p.send(key, text)
+	var again wire.ID
+	var err error
+	p.story.within(time.Second, "that message is no longer on its way to the disk", func() bool {
+		again, err = p.send(key, text)
+		return !errors.Is(err, engine.ErrBusy)
+	})
 	p.story.expect(errors.Is(err, engine.ErrKeyReused) && strings.Contains(err.Error(), id.String()), "the key of %v gives %v, %v", id, again, err)
 }
 

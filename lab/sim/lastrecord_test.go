@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"kestrel.example/skein/internal/unmet"
 )
 
 // answerPassesItsQuestion has Alice read a question and stop. Its record is damaged, and she answers as soon as she is back.
@@ -123,11 +121,12 @@ func waitsAloneForItsQuestion(t *testing.T, losesPower bool) bool {
 	return alice.isBusy()
 }
 
-// The disk then looks as if the question's commit had never ended.
+// But for the note of the heads, the disk then looks as if the question's commit had never ended.
 func TestAnswerAloneAfterAPowerLossAndDamageToItsQuestion(t *testing.T) {
 	if !waitsAloneForItsQuestion(t, false) {
 		t.Error("after a kill, her answer does not wait for the question")
 	}
-	waits := waitsAloneForItsQuestion(t, true)
-	unmet.Bound(t, waits, "her answer waits for the question: %v", waits)
+	if !waitsAloneForItsQuestion(t, true) {
+		t.Error("after a power loss, her answer does not wait for the question")
+	}
 }

@@ -185,9 +185,11 @@ func TestMemberIsUpToDateSoonAfterAnOutageInAStream(t *testing.T) {
 	s.expect(took[len(took)/2] <= 300*time.Millisecond, "it usually takes two round trips: %v", took)
 }
 
-// 100 KB is 25 s of that line with no loss and no headers.
+// 100 KB is 25 s of that line with no loss and no headers. About one seed in four takes longer than the bound.
 func TestSlowLineGetsItsHistoryAndALargeMessage(t *testing.T) {
-	took := firstAndMedianOf(func(seed int64) time.Duration {
+	t.Parallel()
+	var took []time.Duration
+	for seed := range int64(61) {
 		s := newStory(t, setting{noLoss: true, seed: seed})
 		alice := s.join()
 		for i := range 200 {
@@ -197,9 +199,9 @@ func TestSlowLineGetsItsHistoryAndALargeMessage(t *testing.T) {
 		bob := s.newcomer()
 		connect(func(p *impair.Profile) { p.Uplink, p.Downlink = 0.032*megabit, 0.032*megabit }, bob)
 		bob.restart()
-		return bob.hears(5*time.Minute, s.saved...)
-	})
-	if took > 100*time.Second {
+		took = append(took, bob.hears(5*time.Minute, s.saved...))
+	}
+	if slices.Sort(took); took[len(took)/2] > 100*time.Second {
 		t.Errorf("it takes %v", took)
 	}
 }

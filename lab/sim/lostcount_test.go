@@ -4,11 +4,9 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"kestrel.example/skein/internal/unmet"
 )
 
-// The note of the last message is synced only by a member with no neighbour, and a link that has just died still counts as one.
+// A link that has just died still counts as a neighbour.
 func TestMessagesSavedOnADeadLinkAreCountedAfterAPowerLoss(t *testing.T) {
 	s := newStory(t, setting{})
 	alice, _ := s.pair()
@@ -25,5 +23,5 @@ func TestMessagesSavedOnADeadLinkAreCountedAfterAPowerLoss(t *testing.T) {
 	alice.restart()
 	lost := alice.status().Counters.OutboxLost
 	s.expect(lost > 0 && alice.isBusy(), "she knows of a loss")
-	unmet.Bound(t, lost == 5, "%d messages count as lost, want 5", lost)
+	s.expect(lost == 5, "%d messages count as lost, want 5", lost)
 }

@@ -3,12 +3,12 @@ package engine_test
 import (
 	"io"
 	"path"
+	"slices"
 	"testing"
 
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk/memdisk"
-	"kestrel.example/skein/internal/unmet"
 )
 
 func TestCrashAtAnyStepOfAStartDoesNotForgetACut(t *testing.T) {
@@ -45,6 +45,7 @@ func TestCrashOnAFullDiskAfterACut(t *testing.T) {
 func TestCrashDuringAStartLengthensNoRecovery(t *testing.T) {
 	d, secret := memdisk.New(), wire.Secret{1}
 	newHermit(t, d).join(secret) // it never sends
+	removeHeads(t, d)
 	file, err := d.Create(path.Join("log", secret.Channel().String(), "00000001.log"))
 	must(t, err)
 	must(t, file.Append(make([]byte, 4096), nil))
@@ -79,8 +80,26 @@ func TestStartThatCannotReadTheHeads(t *testing.T) {
 	})
 	newHermit(t, d).commit()
 	d.SetHook(nil)
-	cause := newHermit(t, d).Channels()[0].Recovering()
-	unmet.Bound(t, cause != "", "the next start recovers from %q, want a cause", cause)
+	if r := newHermit(t, d).Channels()[0].Settings().Recovery; r.Cause == "" || !slices.Equal(r.Awaited, []wire.ID{{Height: 9}}) {
+		t.Fatalf("the next start has the recovery %+v", r)
+	}
+}
+
+func TestOnlyTwoUnreadableNotesOfTheHeadsStartARecovery(t *testing.T) {
+	for _, bad := range [][]string{{".heads"}, {".heads2"}, {".heads", ".heads2"}} {
+		d := memdisk.New()
+		h := newHermit(t, d)
+		h.say(h.join(wire.Secret{1}), "own")
+		d.SetHook(func(op memdisk.Op, name string) error {
+			if op == memdisk.OpRead && slices.Contains(bad, path.Ext(name)) {
+				return io.ErrNoProgress
+			}
+			return nil
+		})
+		if r := newHermit(t, d).Channels()[0].Settings().Recovery; (r.Cause != "") != (len(bad) == 2) || r.KnowsLast {
+			t.Errorf("with %v unreadable, the recovery is %+v", bad, r)
+		}
+	}
 }
 
 // syncLog makes the damage outlast a power loss.

@@ -106,7 +106,9 @@ func (c *Channel) unknownAnswer(id wire.ID) error {
 	return fmt.Errorf("%w: %v", ErrUnknownAnswer, id)
 }
 
-func (l *logView) InDoubt(id wire.ID) bool { return l.store.Logged(id) || l.store.ReadFault() != nil }
+func (l *logView) InDoubt(id wire.ID) bool {
+	return l.store.Logged(id) || l.store.ReadFault() != nil || l.store.Unsettled()
+}
 
 // ReadFault returns an error while the disk fails reads. Meanwhile an Unknown state, or any other "no", may be wrong.
 func (c *Channel) ReadFault() error { return c.store.ReadFault() }
@@ -124,11 +126,6 @@ func (c *Channel) Get(id wire.ID) (store.Entry, error) {
 		return store.Entry{}, store.ErrNotInLog
 	}
 	return e, nil
-}
-
-// Outbox returns up to limit of the saved, unconfirmed messages whose IDs follow after, in ascending order.
-func (c *Channel) Outbox(after wire.ID, limit int) []*wire.Message {
-	return c.outbox.After(after, limit)
 }
 
 // Unconfirmed returns the saved, unconfirmed message with an ID, or nil.

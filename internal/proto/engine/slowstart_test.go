@@ -13,15 +13,55 @@ import (
 	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
-// folderWithCutLog returns a folder whose log has lost an end that held none of its own messages.
-func folderWithCutLog(t *testing.T) *memdisk.Disk {
-	d, secret := memdisk.New(), wire.Secret{1}
+// folderWithBadTail returns a folder whose log has a bad end that held none of its own messages.
+func folderWithBadTail(t *testing.T) *memdisk.Disk {
+	d := memdisk.New()
 	h := newHermit(t, d)
-	h.say(h.join(secret), "own")
-	file, err := d.Open(path.Join("log", secret.Channel().String(), "00000001.log"))
+	h.say(h.join(wire.Secret{1}), "own")
+	spoilTail(t, d)
+	return d
+}
+
+func spoilTail(t *testing.T, d *memdisk.Disk) {
+	file, err := d.Open(path.Join("log", wire.Secret{1}.Channel().String(), "00000001.log"))
 	must(t, err)
 	must(t, file.Append(make([]byte, 300), nil)) // a record that damage has zeroed, past the mark
+}
+
+// folderWithCutLog has no synced note of the heads, so the app may have read that record.
+func folderWithCutLog(t *testing.T) *memdisk.Disk {
+	d := folderWithBadTail(t)
+	removeHeads(t, d)
 	return d
+}
+
+func removeHeads(t *testing.T, d *memdisk.Disk) {
+	must(t, d.Remove(path.Join("channels", wire.Secret{1}.Channel().String()+".heads")))
+	must(t, d.SyncDir("channels"))
+}
+
+func TestTornWriteThatTheAppCannotHaveReadStartsNoRecovery(t *testing.T) {
+	if cause := newHermit(t, folderWithBadTail(t)).Channels()[0].Recovering(); cause != "" {
+		t.Fatal(cause)
+	}
+}
+
+func TestNoteOfTheHeadsThatFailedIsNotTrusted(t *testing.T) {
+	d := memdisk.New()
+	h := newHermit(t, d)
+	c := h.join(wire.Secret{1})
+	h.say(c, "first")
+	d.SetHook(func(op memdisk.Op, name string) error {
+		if op == memdisk.OpWrite && path.Ext(name) == ".heads" {
+			return io.ErrShortWrite
+		}
+		return nil
+	})
+	h.say(c, "second")
+	d.SetHook(nil)
+	if spoilTail(t, d); newHermit(t, d).Channels()[0].Recovering() == "" {
+		t.Fatal("no recovery has begun")
+	}
 }
 
 func TestOpenThatFailsAfterCuttingTheLogDoesNotForgetTheCut(t *testing.T) {

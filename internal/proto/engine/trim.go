@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
@@ -98,7 +99,7 @@ func (c *Channel) proveLog() {
 func (c *Channel) oldestUnconfirmed() []*wire.Message {
 	stranded := c.outbox.Stranded(c.peers())
 	messages := c.outbox.After(wire.ID{}, stranded+history.HeldMessages)
-	return messages[min(stranded, len(messages)):]
+	return slices.Concat(c.confirming[:min(len(c.confirming), history.HeldMessages)], messages[min(stranded, len(messages)):])
 }
 
 // unpin takes an ID that is confirmed.
