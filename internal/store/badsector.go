@@ -77,9 +77,13 @@ type writtenOffFS struct {
 	cause error
 }
 
+func (w writtenOffFS) covers(name string) bool {
+	return name == w.name || strings.Replace(name, remnantSuffix, logSuffix, 1) == w.name
+}
+
 func (w writtenOffFS) Open(name string) (disk.File, error) {
 	file, err := w.FS.Open(name)
-	if err == nil && (name == w.name || strings.Replace(name, remnantSuffix, logSuffix, 1) == w.name) {
+	if err == nil && w.covers(name) {
 		file = writtenOffFile{file}
 	}
 	return file, err

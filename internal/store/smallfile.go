@@ -42,7 +42,7 @@ func encodeSmall(data []byte) []byte {
 // SmallImage returns an image of the file that WriteFile would write.
 func SmallImage(name string, data []byte) Image {
 	whole := encodeSmall(data)
-	return Image{name, whole, int64(len(whole))}
+	return Image{Name: name, Head: whole, Size: int64(len(whole))}
 }
 
 // WriteNote writes a small file in place. Unless it is synced, a power loss may leave it older, damaged or gone.

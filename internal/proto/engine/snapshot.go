@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"io"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
@@ -11,6 +12,13 @@ import (
 type Snapshot struct {
 	*folder.Copy
 	frozen []*Channel
+	failed error
+}
+
+// Each is that of the Copy. Release tells the channels of a read that has failed.
+func (s *Snapshot) Each(visit func(name string, size int64, content io.Reader) error) error {
+	s.failed = s.Copy.Each(visit)
+	return s.failed
 }
 
 // AwaitTidy begins or ends a wait for Tidy.
@@ -65,6 +73,7 @@ func (n *Node) Snapshot() (*Snapshot, error) {
 func (s *Snapshot) Release() {
 	for _, c := range s.frozen {
 		c.store.Thaw()
+		c.store.CopyFailed(s.failed)
 		c.touch()
 	}
 	s.frozen = nil

@@ -1,0 +1,64 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"math"
+	"path"
+	"slices"
+
+	"kestrel.example/skein/internal/store/disk"
+)
+
+// A backup may be the only reader of old history. So a read that fails there is a fault of the store like any other: it
+// shows, neighbours are asked for the records, and in the end the file is written off.
+
+// copyError is a failed read of an image's file.
+type copyError struct {
+	error
+	name string
+}
+
+func (e copyError) Unwrap() error { return e.error }
+
+// copiedFile marks the errors of its reads as copyErrors.
+type copiedFile struct {
+	disk.File
+	name string
+}
+
+func (f copiedFile) ReadAt(into []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(into, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		err = copyError{err, f.name}
+	}
+	return n, err
+}
+
+// CopyFailed takes an error of Image.Visit. It ignores all but failed reads of this store's files.
+func (s *Store) CopyFailed(err error) {
+	failed, ok := errors.AsType[copyError](err)
+	if !ok || path.Dir(failed.name) != s.dir {
+		return
+	}
+	number, numbered := segmentNumber(path.Base(failed.name))
+	if !numbered { // it is the outbox, all of which is in memory
+		s.outbox.stale, s.maintenanceDue = true, true
+		return
+	}
+	key := fileKey{number, path.Ext(failed.name)}
+	_ = s.noteRead(fileRange{key, 0, math.MaxUint32}, failed.error)
+	if i := slices.IndexFunc(s.segments, func(g *segment) bool { return key == fileKey{g.number, logSuffix} }); i >= 0 {
+		s.checkSegment(s.segments[i])
+	}
+}
+
+// isWrittenOff reports whether what cannot be read of a file counts as damage.
+func (s *Store) isWrittenOff(name string) bool {
+	for w, ok := s.home.(writtenOffFS); ok; w, ok = w.FS.(writtenOffFS) {
+		if w.covers(name) {
+			return true
+		}
+	}
+	return false
+}
