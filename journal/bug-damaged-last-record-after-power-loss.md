@@ -7,4 +7,4 @@
 - **Tried.** A second sync for the mark. It doubles every commit's wait for the disk, and the four tests that count syncs or their time failed. It would not help a record that has lost its ID either.
 - **Tests.** `TestSendFollowsALastRecordThatWasDamaged` and `TestAnswerFollowsAQuestionWhoseWholeRecordWasDestroyed` fail without the fix. `TestOnlyARecordThatIsCutShortIsCertainlyTorn` guards the other side.
 - **Cost.** A power loss that leaves a hole in the log costs that wait and a new folder mark, and the status blames damage. A member that has never sent now waits after damage like any other.
-- **Left.** If no holder of the question was in reach for those 5 s, the answer still passed it. That is [fixed too](bug-offline-answer-passes-lost-question.md), unless the power failed as well.
+- **Left.** If no holder of the question was in reach for those 5 s, the answer still passed it. That is [fixed too](bug-offline-answer-passes-lost-question.md). With the [heads synced](notes-are-synced.md), this rule and its cost apply only to a folder that has no such note.
