@@ -9,3 +9,5 @@
 **Fix.** A message that is not found during a cut gives the recovery's error, for which `Send` waits.
 
 **Test.** `TestLogIsCutBackByACommit` now sends an answer during the cut, and failed before the fix. The case passes.
+
+**Cost,** by the code and not measured. Such a send waits for the cut, where it failed at once.

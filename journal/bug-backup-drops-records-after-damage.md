@@ -9,3 +9,5 @@
 **Fix.** A log that has yet to be cut back is copied as it is.
 
 **Test.** `TestBackupKeepsWhatHadNoRoomForARemnant` failed before the fix. The case passes.
+
+**Cost,** by the code and not measured. Such a backup is larger by the records after the damage.

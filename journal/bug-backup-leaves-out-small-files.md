@@ -6,3 +6,4 @@
 - **Fix.** Both are copied.
 - **Tests.** `TestBackupKnowsThatTheClockWasSetBack` and `TestBackupOfASetAsideChannelKnowsWhomToDial`; cases `backup_forgets_clock` and `aside_backup_knows_nobody`.
 - **A wrong turn.** The first draft of the clock's test passed without the fix, since its simulated reboot emptied the unsynced copy.
+- **Cost,** by the code and not measured. Two small files more for a channel in a backup.

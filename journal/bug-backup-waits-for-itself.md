@@ -7,3 +7,4 @@
   A wrong answer is worse than a wait. `TestBackupWaitsForALaterDeviceWithItsKeyThatANeighbourNames` and the case `restore_skips_second_device` guard against it.
 - **Fix.** Names on the roll have an [origin](ids-and-origins.md), which tells the two apart. A restored folder replaces those of the folder that it is a copy of.
 - **Tests.** `TestRestoreReplacesEveryEarlierIDOfItsDevice` and `TestOriginOfAMemberOutlastsThoseThatMetIt` fail without it. Case `restored_waits_for_itself`. Its kind `twice` [stays open](bug-restored-twice-leaves-ghost.md).
+- **Cost,** by the code and not measured. An origin in each greeting, and beside names on the roll.

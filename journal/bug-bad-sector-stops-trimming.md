@@ -16,3 +16,5 @@ Writing zeros over the sector would have been simpler. It would also destroy byt
 All are simulated: no real bad sector was tried.
 
 **Not covered.** A restart begins the five minutes again. A bad sector in a file that a start must read, such as the last segment, sets the channel aside.
+
+**Cost,** by the code and not measured. Trimming and `GiveUp` still wait those five minutes, and the probe takes a sync.

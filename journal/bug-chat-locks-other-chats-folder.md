@@ -5,3 +5,4 @@
 - **Cause.** Our fix 22a3e6d looked for unsent lines before taking `chat.lock`. That look locks each other folder of the channel for a moment.
 - **Fix.** The look is made in a turn, which is given up only to wait for a confirmation.
 - **Tests.** `TestChatLooksIntoOtherFoldersOnlyInItsTurn`; case `chat_locks_other_chats_folder`.
+- **Cost,** by the code and not measured. Chats that start together look into the folders one after another.

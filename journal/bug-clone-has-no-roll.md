@@ -10,3 +10,4 @@
 
 We took this for the cause of that run, but the run failed again after the fix. Its log showed another: the original ended its recovery and sent, the clone learned from that what it was, and began its 40 s anew.
 Time that a copy has been linked since its own start is its own, so that now still counts. `TestCloneOfARecoveringBackupDoesNotWaitItsTimeTwice` fails without it.
+- **Cost,** by the code and not measured. The copy that gives way makes its links anew.

@@ -12,3 +12,5 @@ which is zero in older files.
 **Test.** `TestConfirmationsOutliveARestartOnAFullDisk` failed before the fix. The case passes.
 
 **Not covered.** A message that is confirmed while an earlier one is not, a full disk that refuses overwrites too, and a power loss before the note is written out. Such a message is confirmed a second time.
+
+**Cost,** by the code and not measured. A write in place. Serial numbers have 32 bits between two rewrites of the outbox.

@@ -9,3 +9,4 @@
 - **Left.** If nobody keeps that history, an undated message in the outbox of such a folder may still be reported in vain.
 
 Seed 9600012 stayed on the list of known issues after that last change had cured it. It has six false gaps just before 3d2ab5d and none at it. Its test now allows none.
+- **Cost,** by the code and not measured. None in time or disk.

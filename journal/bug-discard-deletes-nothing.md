@@ -6,3 +6,4 @@
 - **Fix.** It is excused only once the files are gone. After any earlier failure the call says so, and a further call goes on from there.
 - **Test.** `TestDeletionThatCannotSyncFailsAndCanBeRepeated`, which fails without the fix.
 - **What is left.** If a `Leave` has lingered and its deletion then fails, nobody is there to be told. The next start, `Join` or `Discard` deletes the rest.
+- **Cost,** by the code and not measured. `Discard` can fail on such a disk, and must then be called again.

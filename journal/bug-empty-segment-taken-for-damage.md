@@ -9,3 +9,5 @@
 **Fix.** Such a file counts as damaged only if it holds a good record.
 
 **Test.** `TestSegmentThatGotNoHeaderIsNoDamage` failed before the fix. The case passes.
+
+**Cost,** by the code and not measured. None in time or disk.

@@ -5,3 +5,4 @@
 - **Cause.** `urllib` uses that proxy for loopback addresses too, and so does curl.
 - **Fix.** The examples use no proxy, and the manual's curl lines have `--noproxy '*'`.
 - **Tests.** `TestKilledInboxStoresCountsAndSendsEachMessageOnce` runs with a dead proxy set; case `examples_send_token_to_proxy`.
+- **Cost,** by the code and not measured. The examples cannot reach a node through a proxy.

@@ -6,3 +6,4 @@
 - **Fix.** A message of format 1 follows nothing of a later format. So its gap marks only lower messages of format 1. That height is one more entry in the file `waived`, and is lent with a cut.
 - **Tests.** `TestGapOfFormat1MarksOnlyMessagesOfThatFormat` fails without the fix. Case `upgrade_marks_new_late` passed 5 of 5 runs.
 - **Left.** Those old messages are still reported as gaps, as docs/retention.md says. A folder that has already stored the height keeps it.
+- **Cost,** by the code and not measured. One more entry in that file.

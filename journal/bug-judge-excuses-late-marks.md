@@ -6,3 +6,4 @@
 - **What it found.** [Needless marks](bug-new-messages-marked-late.md) in 2 of 400 fresh seeds, which pass with that fix.
 - **Tests.** "A mark on a message that no gap stands for" in `TestLateMessages`, and `TestMemberFromNowMayNotMarkWhatCameAfterItsStart`. The naive twin has the new rule on order.
 - **What still passes.** After a gap, a mark on an entry that is in order. The judge knows no heights, and the member cannot know what a lost message followed.
+- **Cost,** by the code and not measured. Some runs take longer to come to rest. The product is unchanged.

@@ -14,3 +14,5 @@
 **Wrong guesses.** For the second we had supposed that the messages were only unread. The judge already allowed for that. For the last we had taken the jumps for restarts.
 
 **Rejected.** Having a neighbour remember a newcomer's first meeting across links. A member that leaves and soon joins again from now would get all the history between.
+
+**Cost,** by the code and not measured. None to the product.

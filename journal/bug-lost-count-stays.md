@@ -11,3 +11,5 @@
 **Test.** `TestMessagesThatComeBackNoLongerCountAsLost` failed before the fix.
 
 **Not covered.** If only some come back, the count stays as it was, and is too high.
+
+**Cost,** by the code and not measured. None in time or disk.

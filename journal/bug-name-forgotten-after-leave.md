@@ -5,3 +5,4 @@
 - **Cause.** Two places kept what was known of a name. Reading the status dropped its addresses from one, and the other still held that it had just been looked up.
 - **Fix.** A name with no answer on record counts as doubted, so it is looked up within a second, whoever dropped the answer.
 - **Tests.** `TestANameIsLookedUpAgainAfterItsLastChannelWasLeft`; case `name_forgotten_after_leave`.
+- **Cost,** by the code and not measured. One more look-up of the name.

@@ -5,3 +5,4 @@
 - **Cause.** Names are looked up only while a channel is awake. `Resume` and `Wake` each told the look-ups so, and `Leave`, which wakes a channel too, did not.
 - **Fix.** The one function that puts channels on the network tells them. The two separate calls are gone.
 - **Tests.** `TestLeavingAPausedChannelLooksUpItsIntroducer`; case `paused_leaver_skips_lookup`.
+- **Cost,** by the code and not measured. A look-up when a paused channel is left.

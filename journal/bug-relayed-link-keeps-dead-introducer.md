@@ -6,3 +6,4 @@
 - **Fix.** A dormant relayed link takes the relay through which it is revived. A revival from the other end did so already.
 - **Tests.** `TestARelayedLinkIsRevivedAtTheIntroducerThatAnswers` (simulated); case `relayed_link_keeps_dead_introducer`.
 - **Wrong guesses.** Three drafts of the test passed without the fix. In two the phone had links through both introducers, and in the third the others dialled it after 49 s. It now checks that no link comes up at the dead address.
+- **Cost,** by the code and not measured. None in time or traffic.

@@ -5,3 +5,4 @@
 - **Cause.** The IDs that a recovery waited for stayed in the settings, so that those which were given up start no other. That also covered those which had come back.
 - **Fix.** Only those that never came stay.
 - **Test.** `TestSecondLossOfTheSameLastMessageIsNoticed` fails without it.
+- **Cost,** by the code and not measured. One more recovery, where it is due.

@@ -6,3 +6,4 @@
 - **Fix.** It is not named to an asker whose floor is above it.
 - **Test.** `TestHistoryThatASleeperSkippedIsNoGapForALaterStart`, seen to fail before.
 - **Wrong guess.** The asker's top does not serve, since a member from now with an empty log has none.
+- **Cost,** by the code and not measured. None in time or traffic.

@@ -6,3 +6,4 @@
 - **Fix.** If nothing lies past the marks, the channel opens, reads and serves. A copied folder may not be durable even so, and it [gives no receipts](bug-receipt-for-unwritten-bytes.md) until a sync works.
 - **Test.** `TestStartOnAVolumeThatRefusesSyncsReadsAndServes`, which fails without the fix. The case passes (real).
 - **Left.** With a record past a mark, the channel is still set aside. That is most likely the write whose sync failed, and the app would read it again after a reboot. Hiding it would be wrong if the app has read it and a power loss took the mark.
+- **Cost,** by the code and not measured. Such a member confirms nothing for others until a sync works.

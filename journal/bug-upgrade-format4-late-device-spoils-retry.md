@@ -5,3 +5,4 @@
 - **Cause.** It came with a93cce3. An earlier release sends no lineage, so that device was taken for a copy, and only the mark of that time was trusted from then on.
 - **Fix.** It is still taken for a copy, which it may be. That no longer does harm, since a [branch number](bug-past-trial-spoils-retry.md) outlasts the mark. A folder in which ccc9f58 has noted a copy takes a number at its next start.
 - **Tests.** The case `upgrade_format4_late_device_spoils_retry`, and those of that fix.
+- **Cost,** by the code and not measured. That of the branch number.
