@@ -71,11 +71,8 @@ func (s *Store) Get(id wire.ID) *wire.Bundle {
 		return nil
 	}
 	b, err := s.load(at)
-	if err != nil {
-		return nil
-	}
-	if b.ID == id {
-		return s.restored(b)
+	if err != nil || b.ID == id {
+		return b
 	}
 	if m := b.Find(id); m != nil {
 		return m.Alone()

@@ -86,9 +86,7 @@ func (m *model) checkLookups() {
 		if outer, inside := s.Enclosing(id); kept && inside != (outer != id) || inside && s.Get(outer).Find(id) == nil {
 			m.t.Fatalf("Enclosing(%v) = %v, %v", id, outer, inside)
 		}
-		// A bundle that came under a limit lacks exactly the texts that have been trimmed since.
-		abridged := b.Without(testChannel, func(m *wire.Message) bool { return s.Lookup(m.ID) != Held })
-		if found := s.Get(id); found == nil && kept || found != nil && (!has || !bytes.Equal(found.Raw, b.Raw) && !bytes.Equal(found.Raw, abridged.Raw)) {
+		if found := s.Get(id); found == nil && kept || found != nil && (!has || !bytes.Equal(found.Raw, b.Raw)) {
 			m.t.Fatalf("Get(%v) = %v", id, found)
 		}
 	}
