@@ -1,24 +1,35 @@
-# Trimmed text stayed in a later bundle that repeats it
+# Trimmed text stays in a later bundle that repeats it (open)
 
 - **Found by** a model acting as tester, at an earlier release.
-- **How it showed.** A carrier was not heard for 18 s, so some messages were packed twice. Once a reader had trimmed them, the text of 10 of 519 was still in its files (real).
-- **Cause.** The later bundle is signed and cited, so it was kept whole until its own turn came.
-- **Fix.** A store with a limit keeps each text only in the record that logs it. A bundle's hash takes each payload's own hash in its place, so the bundle can be **abridged** and keep its ID and signatures.
-  - It is abridged when it is appended. So no sealed file is rewritten, and a crash has no new step to fall into.
-  - It is served whole again for as long as the log has those texts. The abridged form leaves a member only after that.
-  - The parser turns an omitted message into a cite. So no other code can meet a message with no payload, and nobody can hide a message by omitting it: the reader waits for it, fetches it, or reports it.
-  - The signatures of omitted messages are still checked, or some members would take a bundle that others refuse.
-  - Mending works out which form the damaged record had.
-- **Tests.** `TestTrimmedTextIsInNoBundleThatRepeatsIt` fails without the fix. `lab/sim/abridged_test.go` has the readers of an abridged bundle. `trimmed_text_in_kept_bundle` passes, with 0 of 523 texts left, and so does `repeated_bundle_is_served` (real).
-  The store's model check now expects a bundle either whole or without exactly the texts that the log lacks.
-- **Cost.**
-  - A member that never had an expired message now reports it as a gap, where the later bundle brought it back.
-  - At a member with a limit, such a bundle is no second copy against damage.
-  - The unreleased builds 366cc61 and ccc9f58 cannot parse the form. With only such a holder in reach, ccc9f58 kept its link, sent 235 packets in 20 s, and did not get the bundle or what follows it (real).
-- **Not chosen.** Trimming the later bundle early deletes younger entries. Keeping the earlier entry as long breaks the age limit. Overwriting in place has no room for the hash of a short text. Erasing on disk alone swaps the leak for a gap.
+- **How it shows.** A carrier is not heard for 18 s, so some messages are packed twice. Once a reader has trimmed them, the text of 16 of 497 is still in its files (real, at ccc9f58). It goes when the later bundle expires. The case is `trimmed_text_in_kept_bundle`.
+- **Cause.** The later bundle is signed and cited, so it is kept whole until its own turn comes.
 
-## What stays open
+## The fix that we built, and took out
 
-A bundle that came while the member had no limit is whole, and stays so if a limit is set later: `late_limit_leaves_repeated_text` (real). Abridging at every member would cure that. But members with no limit would lose a second copy against damage, for a promise that they have not asked for.
+It is commit dcaef20. A bundle's hash takes each payload's own hash in its place, so a bundle can be **abridged** and keep its ID and signatures.
 
-A bundle also stays whole if it or the message is of format 1, which hashes payloads in place; if it is of the series `0xffff`; or if the hashes would take it over the largest size.
+- A store with a limit abridged a bundle as it appended it, so that each text was only in the record that logs it. No sealed file was rewritten.
+- It served the bundle whole for as long as it had those texts.
+- The parser turned an omitted message into a cite, so nobody could hide a message by omitting it.
+
+Among members of that build it worked. The case passed, with 0 of 523 texts left, and so did `promises/repeated_bundle_is_served` (real). Two runs of 300 drawn seeds passed, one with every repeat abridged and served so (simulated).
+It left the text in bundles that had come before the limit was set: 17 of 508 (real).
+
+But ccc9f58 has the same wire and disk version, and cannot parse the form. We had seen it wait at such a bundle, and wrongly judged that tolerable. A model acting as tester then showed, on real nodes:
+
+| With ccc9f58 | Result |
+| --- | --- |
+| A newcomer among five members with byte limits | No message after 100 s, and no other version reported, in 4 of 5 runs |
+| Started on such a folder, and joined again | It shelved the channel, and 10 of 10 saved messages were lost, in 5 of 6 runs |
+
+That is worse than the bug. The commit can go back in with the next wire and disk version.
+
+## Why there is no fix within these formats
+
+A member that lacks the bundle takes it only with every payload. So one that can serve it has the text, and one that has erased the text cannot serve it. If all have limits, an absent member then gets a gap in place of messages that have not expired.
+
+| Other way | Why not |
+| --- | --- |
+| Trim the later bundle early | It deletes the younger entries before it |
+| Keep the earlier entry as long | The text stays just as long, and the age limit breaks too |
+| Keep the whole bundle only in memory | A restart brings the gap |
