@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"math"
 	"slices"
 
 	"kestrel.example/skein/internal/folder"
@@ -24,9 +25,9 @@ const (
 // former returns what the folder keeps when it leaves.
 func (c *Channel) former() (former folder.Former, err error) {
 	former = c.settings.Former()
-	heads, unconfirmed := c.spreadHeads()
+	heads := c.spreadHeads()
 	former.KnowsLast = c.Recovering() == "" || c.settings.Recovery.KnowsLast
-	former.Dropped = unconfirmed || former.Dropped && c.Recovering() != ""
+	former.Dropped = c.outbox.Last() != nil || former.Dropped && c.Recovering() != ""
 	if c.leavesLastCopy() {
 		former.GoneUnder = max(former.GoneUnder, c.store.Top()+1)
 		// A member that is leaving too may yet have the others, so they are searched for. What has expired is not cited.
@@ -94,33 +95,41 @@ func highest(count int, lists ...[]wire.ID) []wire.ID {
 	return ids[max(0, len(ids)-count):]
 }
 
-// spreadHeads returns the heads of the log without the member's unconfirmed messages and the bundles that it made for
-// them. Nobody may have those, and to wait for them could be in vain. It also reports whether there are any such messages.
-func (c *Channel) spreadHeads() (heads []wire.ID, unconfirmed bool) {
-	seen := map[wire.ID]bool{}
-	for open := slices.Clone(c.store.DurableHeads()); len(open) > 0; {
+// spreadHeads returns IDs that cover the log, but for what nobody else may have: to wait for that could be in vain. A bundle
+// that the member has packed gives way to its messages, which their authors publish again if it did not get out.
+func (c *Channel) spreadHeads() (heads []wire.ID) {
+	if c.outbox.Last() == nil && c.syncer.Matched() {
+		return slices.Clone(c.store.DurableHeads())
+	}
+	covered := map[wire.ID]bool{}
+	// The highest comes first, so whatever covers an ID has been seen before it.
+	for open := highest(math.MaxInt, c.store.DurableHeads()); len(open) > 0; {
 		id := open[len(open)-1]
-		if open = open[:len(open)-1]; seen[id] {
-			continue
-		}
-		seen[id] = true
+		open = open[:len(open)-1]
 		b, _ := c.outbox.Find(id)
-		if b == nil && c.outbox.Last() != nil {
+		if b == nil {
 			b = c.store.Get(id)
 		}
-		if b == nil || !c.onlyHere(b) {
+		if b != nil && !covered[id] && c.mayBeOnlyHere(b) {
+			inside := slices.DeleteFunc(slices.Clone(b.Contents.Messages), func(m wire.ID) bool { return m == id })
+			open = highest(math.MaxInt, open, b.Cites, inside)
+			continue
+		}
+		if !covered[id] {
 			heads = append(heads, id)
-		} else {
-			open = slices.Concat(open, b.Cites, b.Contents.Messages)
+		}
+		if b != nil {
+			for _, under := range slices.Concat(b.Cites, b.Contents.Messages) {
+				covered[under] = true
+			}
 		}
 	}
-	return heads, c.outbox.Last() != nil
+	return heads
 }
 
-// onlyHere reports whether b is an unconfirmed message of this member's, or a bundle that it may have made for one.
-func (c *Channel) onlyHere(b *wire.Bundle) bool {
-	unconfirmed := func(m wire.Message) bool { return c.Unconfirmed(m.ID) != nil }
-	return b.Publisher == c.node.Key() && (len(b.Messages) == 0 || slices.ContainsFunc(b.Messages, unconfirmed))
+// mayBeOnlyHere reports whether b is an unconfirmed message of this member's, or a bundle that it has packed.
+func (c *Channel) mayBeOnlyHere(b *wire.Bundle) bool {
+	return b.Publisher == c.node.Key() && (!b.Solo() || c.Unconfirmed(b.ID) != nil)
 }
 
 // follows returns the former heads that a new message must cite, since the log's own do not cover them. One that was
