@@ -1,4 +1,4 @@
-# A copy that once ran beside its original spoiled retries after later restores
+# A copy that once ran beside its original spoiled retries after later restores (in part open)
 
 - **Found by** a model acting as tester, on real nodes.
 - **How it showed.** A backup ran on a second machine for 8 s, wrote nothing and left. The original later left, joined again, was backed up, sent, and was restored once. The retry was refused. A move to a new phone while the old one still ran did the same. At 366cc61 it returned the first ID.
@@ -13,4 +13,4 @@
   - Letting only the copy take a number. The original would then rely on a step that the copy may not live to take.
 - **Tests.** `TestCopiesThatHaveMetKeepTheirKeysApartUnderNewMarks`, `TestOriginalThatMeetsItsCopyLateLosesNoSend` and `TestOriginalThatIsRestoredFromBeforeItsCopyLosesNoSend` fail without it. Case `past_trial_spoils_retry`.
 - **Cost.** Up to 64 signatures for a send whose nonce is that of a message which the folder does not remember. An earlier release cannot read a numbered stamp.
-- **Left.** A retry is refused if, since the backup, a folder that had met a copy before has met another and has also drawn a new mark. So it is on a new phone whose old one still runs, and has taken its number since the backup. Two copies that take their numbers without a link have the same once in 31 to 62 times, until they link.
+- **Left.** A retry is refused if, since the backup, a folder that had met a copy before has met another and has also drawn a new mark. So it is on a new phone whose old one still runs, and has taken its number since the backup. That is a cost of this fix: `TestMoveToANewPhoneWhoseOldOneHasBranchedSinceTheBackup` gets the first ID at ccc9f58, and is now expected to fail. Two copies that take their numbers without a link have the same once in 31 to 62 times, until they link.

@@ -23,7 +23,7 @@ func (p *person) doubts(key, text string, id wire.ID) {
 	var err error
 	p.story.within(time.Second, "that message is no longer on its way to the disk", func() bool {
 		again, err = p.send(key, text)
-		return !errors.Is(err, engine.ErrBusy)
+		return !errors.Is(err, engine.ErrBusy) || !strings.Contains(err.Error(), id.String())
 	})
 	p.story.expect(errors.Is(err, engine.ErrKeyReused) && strings.Contains(err.Error(), id.String()), "the key of %v gives %v, %v", id, again, err)
 }

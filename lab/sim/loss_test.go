@@ -10,6 +10,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/unmet"
 	"kestrel.example/skein/lab/impair"
 )
 
@@ -188,8 +189,7 @@ func TestMemberIsUpToDateSoonAfterAnOutageInAStream(t *testing.T) {
 // 100 KB is 25 s of that line with no loss and no headers. About one seed in four takes longer than the bound.
 func TestSlowLineGetsItsHistoryAndALargeMessage(t *testing.T) {
 	t.Parallel()
-	var took []time.Duration
-	for seed := range int64(61) {
+	measure := func(seed int64) time.Duration {
 		s := newStory(t, setting{noLoss: true, seed: seed})
 		alice := s.join()
 		for i := range 200 {
@@ -199,7 +199,13 @@ func TestSlowLineGetsItsHistoryAndALargeMessage(t *testing.T) {
 		bob := s.newcomer()
 		connect(func(p *impair.Profile) { p.Uplink, p.Downlink = 0.032*megabit, 0.032*megabit }, bob)
 		bob.restart()
-		took = append(took, bob.hears(5*time.Minute, s.saved...))
+		return bob.hears(5*time.Minute, s.saved...)
+	}
+	first := firstAndMedianOf(measure)
+	unmet.Bound(t, first <= 100*time.Second, "on the first seed, or the median of three, it takes %v, want at most 100 s", first)
+	var took []time.Duration
+	for seed := range int64(61) {
+		took = append(took, measure(seed))
 	}
 	if slices.Sort(took); took[len(took)/2] > 100*time.Second {
 		t.Errorf("it takes %v", took)

@@ -11,6 +11,7 @@ import (
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/pace/pacetest"
 	"kestrel.example/skein/internal/proto/reconcile"
+	"kestrel.example/skein/internal/unmet"
 )
 
 // script drives a member's rounds by hand.
@@ -99,8 +100,15 @@ func TestThreeAnswersEndARoundOnlyIfOneIsFromAMemberThatIsUpToDate(t *testing.T)
 		s.expect(false, "one has yet to answer")
 		s.answer(4, frame.SummaryBehind)
 		s.expect(synced, "two are behind")
-		s.wait(12 * time.Second)
-		s.expect(true, "they have had their time")
+		var took time.Duration
+		for ; !s.Synced() && took < 10*time.Second; took += time.Second {
+			s.answer(3, frame.SummaryBehind)
+			s.answer(4, frame.SummaryBehind)
+			s.wait(time.Second)
+		}
+		if s.expect(true, "they have had their time"); !synced {
+			unmet.Bound(t, took <= 4*time.Second, "with two neighbours that stay behind and none up to date, a round takes %v, want at most 4 s", took)
+		}
 	}
 }
 
