@@ -65,6 +65,8 @@ const (
 type departure struct {
 	// inherited is the edition of the roll that an heir had with the whole log, or 0.
 	inherited uint64
+	// entrusted is the edition that a member which stays has last shown to be on its disk, with the log or without.
+	entrusted uint64
 	// toHand holds the addresses that the leaver had at the edition listed.
 	toHand []link.Contact
 	listed uint64
@@ -115,7 +117,7 @@ func (k *Keeper) SetLeaving(now mono.Time, leaving bool) {
 }
 
 func (k *Keeper) forgetHeirs() {
-	k.inherited, k.served = 0, nil
+	k.inherited, k.entrusted, k.served = 0, 0, nil
 	for i := range k.neighbours {
 		k.neighbours[i].heir = nil
 	}
@@ -143,7 +145,8 @@ func (k *Keeper) Released() bool {
 	// A neighbour that has not heard would wait for this member for ever, if it left in turn.
 	case slices.ContainsFunc(k.member.Peers(), k.lacksRoll):
 		return false
-	case !k.member.Mending() && k.holdsNothing():
+	// The roll may be all that joins the others, and they must hear that this member has left.
+	case !k.member.Mending() && k.holdsNothing() && (k.entrusted == k.edition || len(k.Staying()) == 0):
 		return true
 	case slices.ContainsFunc(k.Departed, func(n frame.Name) bool { return n.Tenure == frame.Replaced }):
 		return false
@@ -253,7 +256,7 @@ func (k *Keeper) receiveAccepted(now mono.Time, from *mesh.Peer, f frame.Accepte
 	if rest, ok := k.nextPart(h); !ok || len(rest) > 0 || h.edition != k.edition {
 		return
 	}
-	h.declines = h.declines || f.Limits.Tighter(k.member.Limits())
+	k.entrusted, h.declines = k.edition, h.declines || f.Limits.Tighter(k.member.Limits())
 	if id := idOf(from); !h.declines {
 		k.inherited = k.edition
 	} else if h.done = true; k.find(id) != nil && !slices.Contains(k.served, id) {
