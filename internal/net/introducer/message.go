@@ -72,6 +72,24 @@ func parseRegister(packet []byte) (m Register, err error) {
 	return m, r.Err()
 }
 
+// Withdraw says that a member has paused or left a channel. Its node's keep-alives then no longer show it to be awake there.
+type Withdraw struct {
+	Member link.MemberID
+	// Nonce is that of its last Register. So a stranger cannot forge one, and one that comes late undoes no later Register.
+	Nonce uint64
+}
+
+// Append appends the packet to b.
+func (m Withdraw) Append(b []byte) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(b, byte(link.KindWithdraw)), uint64(m.Member)), m.Nonce)
+}
+
+func parseWithdraw(packet []byte) (Withdraw, error) {
+	r := wire.NewReader(packet[1:])
+	m := Withdraw{link.MemberID(r.Uint64()), r.Uint64()}
+	return m, r.Err()
+}
+
 // Answer is a challenge or a roster. A challenge is shorter than the Register that it answers.
 type Answer struct {
 	Kind  link.Kind

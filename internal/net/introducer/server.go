@@ -99,6 +99,10 @@ func (s *Server) Receive(now mono.Time, from netip.AddrPort, data []byte) {
 		if m, err := parseRegister(data); err == nil {
 			s.register(now, from, &m)
 		}
+	case link.KindWithdraw:
+		if m, err := parseWithdraw(data); err == nil {
+			s.table.withdraw(from, m)
+		}
 	case link.KindKeepAlive:
 		if c := s.hear(now, from); c != nil && len(data) > 1 {
 			s.planEcho(now, c, time.Duration(data[1])*time.Second)

@@ -33,6 +33,7 @@ const (
 	KindNod                          // "I do"
 	KindRevive                       // takes a dormant link into its next epoch
 	KindBatch                        // small packets of several channels
+	KindWithdraw                     // member to introducer: I am off this channel, though you may go on hearing me
 
 	KindData Kind = 0x80
 )
