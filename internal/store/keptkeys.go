@@ -11,7 +11,7 @@ import (
 )
 
 // KeptKeys holds the idempotency keys of the last keptKeys confirmed messages of a store that is deleted, newest first.
-// Only whoever knows a key can test a guess at its payload.
+// Only whoever knows a key can test a guess at its payload. Strays follow a row of zeros, and so take no key's place.
 //
 //	row   tag[16] | height[8] | hash[20] | check[16]
 type KeptKeys []byte
@@ -42,9 +42,26 @@ func (s *Store) KeepKeys() (KeptKeys, error) {
 			strays.rows[i].payload = hashPayload(b.Messages[0].Payload)
 		}
 	}
-	keys.count += keptStrays
-	keys.add(strays.rows, keyUse.hashed)
-	return keptOf(keys.rows), err
+	strays.rows = slices.DeleteFunc(strays.rows, func(r keyUse) bool { return !r.hashed() })
+	return keptOf(keys.rows).with(keptOf(strays.rows)), err
+}
+
+var strayDivider [keptRowSize]byte
+
+func (k KeptKeys) with(strays KeptKeys) KeptKeys {
+	if len(strays) == 0 {
+		return k
+	}
+	return slices.Concat(k, strayDivider[:], strays)
+}
+
+func (k KeptKeys) split() (keys, strays KeptKeys) {
+	for at := 0; at < len(k); at += keptRowSize {
+		if bytes.HasPrefix(k[at:], strayDivider[:]) {
+			return k[:at], k[at+keptRowSize:]
+		}
+	}
+	return k, nil
 }
 
 func keptOf(rows []keyUse) (kept KeptKeys) {
@@ -70,9 +87,15 @@ func (s *Store) hashFormat1(rows []keyUse) {
 }
 
 // Then returns k followed by the older keys that it lacks, as far as there is room.
-func (k KeptKeys) Then(older KeptKeys) (all KeptKeys) {
+func (k KeptKeys) Then(older KeptKeys) KeptKeys {
+	keys, strays := k.split()
+	olderKeys, olderStrays := older.split()
+	return distinctRows(keys, olderKeys).with(distinctRows(strays, olderStrays))
+}
+
+func distinctRows(newer, older KeptKeys) (all KeptKeys) {
 	seen := map[[keptSumSize]byte]bool{}
-	for row := range slices.Chunk(slices.Concat(k, older), keptRowSize) {
+	for row := range slices.Chunk(slices.Concat(newer, older), keptRowSize) {
 		if len(row) == keptRowSize && len(seen) < keptKeys+keptStrays && !seen[[keptSumSize]byte(row)] {
 			all, seen[[keptSumSize]byte(row)] = append(all, row...), true
 		}

@@ -73,3 +73,27 @@ func TestAnotherDevicesMessagesDoNotExpireTheLastKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestAnotherDevicesMessagesDoNotCrowdOutKeysOfEarlierMemberships(t *testing.T) {
+	s := openAsAuthor(t, memdisk.New())
+	own := sendConfirmed(t, s, 0, 8)
+	all, err := s.KeepKeys()
+	must(t, err)
+	for membership := range 12 {
+		s = openAsAuthor(t, memdisk.New())
+		var stray *wire.Bundle
+		for serial := range keptStrays {
+			stray = written(0, 1+membership*keptStrays+serial, 8, s.Heads()...)
+			must(t, s.Append(stray))
+		}
+		kept, err := s.KeepKeys()
+		must(t, err)
+		all = kept.Then(all)
+		if _, found := s.KeptStray(all, stray.Messages[0].Nonce, stray.Messages[0].Payload); !found {
+			t.Fatal("the last stray is not kept")
+		}
+	}
+	if id, _, err := all.Recall("0", own.Messages[0].Payload); id != own.ID {
+		t.Fatalf("the key gives %v, %v", id, err)
+	}
+}
