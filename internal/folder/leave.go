@@ -31,9 +31,12 @@ func Leave(fsys disk.FS, id wire.ChannelID, former Former) (kept bool, err error
 		stillFull = errors.Is(noRoom, disk.ErrFull)
 		return noRoom
 	})
-	if stillFull { // the keys wait where they are, and the text goes
-		return false, store.StripOutbox(fsys, storeDir(id), id)
+	if !stillFull {
+		return false, err
 	}
+	// The keys wait where they are. The text goes, and the rest is small.
+	err, former.Keys = store.StripOutbox(fsys, storeDir(id), id), nil
+	_ = saveFormer(fsys, id, former) // without it the next join waits for every member
 	return false, err
 }
 
@@ -53,7 +56,13 @@ func HalfLeft(fsys disk.FS, id wire.ChannelID) bool {
 
 // FinishLeaving deletes a channel's files if it has been marked as left.
 func FinishLeaving(fsys disk.FS, id wire.ChannelID) error {
-	return finishLeaving(fsys, id, func() error { return formerFromMark(fsys, id) })
+	return finishLeaving(fsys, id, func() error {
+		former, unsaved, err := formerOfMarked(fsys, id)
+		if err != nil || !unsaved {
+			return err
+		}
+		return saveFormer(fsys, id, former)
+	})
 }
 
 // finishLeaving calls keep once there is most room, and while the mark and the keys are there to stand in for what it writes.

@@ -103,3 +103,31 @@ func TestKeysOutlastLeavingOnADiskThatTakesNoWrite(t *testing.T) {
 	again := ann.sendWhenFree(recoveryWait, "key", "pay 5")
 	unmet.Bound(t, again == first, "the retry of %v gives %v", first, again)
 }
+
+// Only the text of the outbox makes room, which is enough for a small file.
+func TestLeavingWithNoRoomForTheKeysKeepsTheHeadsAndABackupHasBoth(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		s, ann, bob, cat := trioLessOne(t)
+		first := ann.sendWhenFree(0, "key", "pay 5")
+		for range 5 {
+			bob.say("news")
+			s.wait(time.Second)
+		}
+		s.wait(time.Minute)
+		stripped := false
+		ann.sabotage = func(op memdisk.Op, name string) error {
+			stripped = stripped || op == memdisk.OpTruncate && strings.HasSuffix(name, "/outbox")
+			if op == memdisk.OpCreate && !stripped {
+				return disk.ErrFull
+			}
+			return nil
+		}
+		s.expect(ann.discard() == nil, "the channel is discarded")
+		if ann.sabotage = nil; restored {
+			cat.restart()
+			ann.invite.FromNow = true
+			ann.restore(ann.archive())
+		}
+		ann.retriesFromNow(first)
+	}
+}
