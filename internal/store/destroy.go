@@ -36,14 +36,7 @@ func (s *Store) Shelved() int { return len(s.shelved) }
 
 // Destroy removes dir and every file in it. The store must be closed.
 func Destroy(fsys disk.FS, dir string) error {
-	if names, err := fsys.List(dir); err != nil || len(names) == 0 {
-		return err
-	}
-	if err := removeAllBut(fsys, dir, func(string) bool { return false }); err != nil {
-		return err
-	}
-	_ = remove(fsys, dir) // it may hold another program's folders
-	return fsys.SyncDir(path.Dir(dir))
+	return removeAllBut(fsys, dir, func(string) bool { return false })
 }
 
 // DestroyHistory is Destroy that leaves one copy of what SalvageKeys reads.
@@ -51,8 +44,10 @@ func DestroyHistory(fsys disk.FS, dir string) error {
 	return removeAllBut(fsys, dir, func(name string) bool { return name == outboxName || path.Ext(name) == keySuffixes[0] })
 }
 
+// removeAllBut removes dir too, if nothing stays.
 func removeAllBut(fsys disk.FS, dir string, stays func(name string) bool) error {
 	names, err := fsys.List(dir)
+	all := !slices.ContainsFunc(names, stays)
 	if names = slices.DeleteFunc(names, stays); err != nil || len(names) == 0 {
 		return err
 	}
@@ -61,5 +56,9 @@ func removeAllBut(fsys disk.FS, dir string, stays func(name string) bool) error 
 			return err
 		}
 	}
-	return fsys.SyncDir(dir)
+	if err := fsys.SyncDir(dir); err != nil || !all {
+		return err
+	}
+	_ = remove(fsys, dir) // it may hold another program's folders
+	return fsys.SyncDir(path.Dir(dir))
 }
