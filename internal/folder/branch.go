@@ -30,6 +30,8 @@ type Branching struct {
 	NextBranch uint8 `json:"next_branch,omitempty"`
 	// Taken holds the latest numbers that it has seen neighbours use, and has never had itself.
 	Taken []uint8 `json:"taken,omitempty"`
+	// OriginalNumber, unless zero, is that of the folder which this is a copy of, and so of what this one has forgotten.
+	OriginalNumber uint8 `json:"original_number,omitempty"`
 }
 
 // BranchNumber returns the number that new stamps show.
@@ -54,7 +56,8 @@ func (b *Branching) SharesNumberWith(mark wire.FolderMark) bool {
 
 // IsStrange reports whether there is such a number, and the folder knows of nobody who has had it.
 func (b *Branching) IsStrange(number uint8) bool {
-	return number != 0 && !slices.Contains(b.Taken, number) && !slices.ContainsFunc(b.branches(), func(e Branch) bool { return e.Number == number })
+	return number != 0 && number != b.OriginalNumber && !slices.Contains(b.Taken, number) &&
+		!slices.ContainsFunc(b.branches(), func(e Branch) bool { return e.Number == number })
 }
 
 // AddTaken adds a number to Taken.

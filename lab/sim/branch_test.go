@@ -192,3 +192,30 @@ func TestDeviceFromBeforeAJoinSeesTheOtherWriteInABurst(t *testing.T) {
 	phone.hears(time.Minute, theirs)
 	s.expect(phone.sendWhenFree(0, "1", "ok") != theirs, "the same key and text make a message of its own")
 }
+
+// The old phone's number is news to the backup, and is that of its own later messages.
+func TestMoveToANewPhoneAfterATrialOfItsBackupKeepsTheKeys(t *testing.T) {
+	s := newStory(t, setting{})
+	old, bob := s.pair()
+	backup := old.archive()
+	s.copyOf(old, backup).quit()
+	first := old.sendWhenFree(0, "key", "pay 5")
+	bob.hears(time.Minute, first)
+	s.wait(time.Minute)
+	phone := s.newcomer()
+	phone.keySeed = old.keySeed
+	phone.restore(backup)
+	s.wait(10 * time.Second)
+	phone.kill()
+	phone.restart()
+	s.expect(phone.sendWhenFree(2*time.Minute, "key", "pay 5") == first, "the retry gives the first message")
+
+	s.within(2*time.Minute, "it has recovered", func() bool { return phone.status().Recovering == "" })
+	s.wait(time.Second)
+	phone.kill()
+	unseen := old.sendWhenFree(0, "1", "ok")
+	s.wait(time.Minute)
+	phone.restart()
+	phone.hears(time.Minute, unseen)
+	phone.doubts("1", "ok", unseen)
+}

@@ -1,11 +1,13 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/fetch"
 )
@@ -21,6 +23,18 @@ const (
 	// far less than a backup's recovery takes.
 	watchedLag = 10 * time.Second
 )
+
+// kinship is what a member knows in this run of the folder that it may be a copy of.
+type kinship struct {
+	// original is that folder's origin.
+	original link.MemberID
+	// inherited is at least the height of every message in the log that this folder has sent and forgotten.
+	inherited uint64
+}
+
+func (c *Channel) openKinship() {
+	c.kinship = kinship{c.group.IDOf(cmp.Or(c.settings.Source, c.settings.OriginNumber())), c.store.Top()}
+}
 
 // noteNamesakes is called for each bundle that arrives, and looks for messages that this node's key has sent elsewhere.
 func (c *Channel) noteNamesakes(a *fetch.Arrival) {
@@ -70,7 +84,11 @@ func (c *Channel) noteBranch() {
 		if !c.isNamesake(p) || p.Lineage.Excludes(own) {
 			continue
 		}
-		if number := s.NumberOf(p.Lineage); s.IsStrange(number) {
+		switch number := s.NumberOf(p.Lineage); {
+		case !s.IsStrange(number):
+		case cmp.Or(p.Origin, p.Contact().ID) == c.original:
+			c.amend(func(s *Settings) { s.OriginalNumber = number })
+		default:
 			c.amend(func(s *Settings) { s.AddTaken(number) })
 		}
 		if s.NextBranch == 0 && (p.Lineage == own || s.BranchNumber() == 0) {

@@ -14,8 +14,7 @@ const burstPause = time.Minute
 type signing struct {
 	// lastDate is that of its last dated message since it started, which it wrote at datedAt.
 	lastDate, datedAt int64
-	// inherited is at least the height of every message in the log that the folder has sent and forgotten.
-	inherited uint64
+	kinship
 }
 
 func (c *Channel) sign(key string, deps []wire.ID, payload []byte) *wire.Bundle {
