@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -140,6 +141,40 @@ func TestMembersWhoseOtherNeighboursVanishFindTheRestWithNoIntroducer(t *testing
 					return true
 				})
 				w.within(3*time.Minute, "one graph", connected(online))
+			})
+		})
+	}
+}
+
+// The introducer hears the eldest members and names them first, but no other can link to them, as if they were of another version.
+func TestGroupsMeetBehindSeniorsThatAnswerOnlyTheIntroducer(t *testing.T) {
+	for _, deaf := range []int{2, 6} {
+		t.Run(fmt.Sprint(deaf), func(t *testing.T) {
+			eachSeed(t, 1, func(_ *testing.T, w *world) {
+				const old, first, second = 1, 2, 3
+				intro, side := w.introducers[0], map[*host]int{}
+				enter := func(nat link.Reach, count, group int) (members []*member) {
+					for range count {
+						h := w.phone(nat)
+						side[h] = group
+						members = append(members, h.join(0))
+						w.run(time.Second)
+					}
+					return members
+				}
+				offline, relayed := false, false
+				w.tap = func(_ *host, _ netip.AddrPort, data []byte) { relayed = slices.Contains(kinds(data), link.KindRelay) }
+				w.cut = func(from, to *host) bool {
+					return side[from] == old && (relayed || to != intro) || offline && (side[from] == first) != (side[to] == first)
+				}
+				enter(link.Public, deaf, old)
+				members := enter(link.Hidden, 4, first)
+				w.run(5 * time.Minute)
+				offline = true
+				members = append(members, enter(link.Hidden, 4, second)...)
+				w.run(5 * time.Minute)
+				offline = false
+				w.within(5*time.Minute, "one graph", connected(members))
 			})
 		})
 	}

@@ -135,6 +135,8 @@ func (g *Group) receiveRoster(now mono.Time, v *visit, answer *introducer.Answer
 	switch {
 	case anchor == nil && !g.settled(now):
 		count = max(count, 1) + r.rosters
+	case r.adrift: // the best seniors may answer only the introducer, as those of another version do
+		count = max(count, len(seniors))
 	case anchor == nil || anchor.Relayed || !anchor.Public && len(seniors) > 0 && seniors[0].Reach == link.Public:
 		count = max(count, 1)
 	}
@@ -178,7 +180,7 @@ func (g *Group) dialSome(now mono.Time, v *visit, contacts []link.Contact, count
 			dialled++
 		}
 		// Each roster gets one relayed dial. Contacts take turns at it, since the best may have left the channel.
-		turn := settled || i >= (r.rosters-relayAfter)%len(contacts)
+		turn := settled && !r.adrift || i >= (r.rosters-relayAfter)%len(contacts)
 		if mayRelay && turn && c.ID != g.id && linked == nil && (!settled || r.try(now, c.ID, true)) {
 			g.dial(now, link.Contact{ID: c.ID, Addr: v.addr}, intent{purpose: link.Connect, rounds: helloRounds, relay: true, every: relayedPause(now.Sub(v.askedAt))})
 			mayRelay = false
