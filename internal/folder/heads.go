@@ -28,13 +28,13 @@ func SaveHeads(fsys disk.FS, id wire.ChannelID, heads []wire.ID) error {
 
 // createHeads makes the files for an empty log, so that its commits need no room for them.
 func createHeads(fsys disk.FS, id wire.ChannelID, log *store.Store) {
-	if noted, err := LoadHeads(fsys, id); err == nil && len(noted)+len(log.Heads()) == 0 {
+	if noted, err := LoadHeads(fsys, id); err == nil && len(noted)+len(log.Heads()) == 0 && !log.Losses().Read {
 		_ = SaveHeads(fsys, id, nil) // each commit tries again
 	}
 }
 
-// headsCoverReads reports whether the app can have read nothing that the note does not lead to.
-func headsCoverReads(fsys disk.FS, id wire.ChannelID) bool {
+// HeadsCoverReads reports whether the app can have read nothing that the note does not lead to.
+func HeadsCoverReads(fsys disk.FS, id wire.ChannelID) bool {
 	data, err := store.PeekFile(fsys, channelFile(id, headsExt))
 	r := wire.NewReader(data)
 	r.IDs(nil, MaxHeads)
