@@ -14,6 +14,9 @@ const (
 	trimSteps = 8
 	// minSegmentBytes keeps a tiny limit from spending more on indexes and syncs than on records.
 	minSegmentBytes = 8 << 10
+	// Under an age limit a segment closes at one part in agedShare of the log, or at agedSegmentBytes if that is more.
+	// The reserve covers the copy of a segment, and would otherwise take half of a small disk that a burst has filled.
+	agedShare, agedSegmentBytes = 16, 128 << 10
 	// trimBytes is how much log one commit trims, if it has the choice. Parsing that takes about 40 ms.
 	trimBytes = 4 << 20
 )
@@ -61,6 +64,9 @@ func (s *Store) Retain(l Limits) error {
 	if l.Bytes > 0 {
 		// While trimming is held up, segments grow with the log, so that lookups have few of them to search.
 		s.segmentBytes = max(minSegmentBytes, min(segmentBytes, max(l.Bytes, total)/trimSteps))
+	}
+	if l.Age > 0 {
+		s.segmentBytes = min(s.segmentBytes, max(agedSegmentBytes, total/agedShare))
 	}
 	// Only sealed segments are trimmed, so one that has its share of a limit must close even if nothing follows.
 	g := s.active()
@@ -112,10 +118,11 @@ func (s *Store) planTrim() *trimJob {
 		return nil
 	}
 	var targets []trimTarget
-	total, read := s.sealedBytes(), int64(0)
+	total, read, room := s.sealedBytes(), int64(0), s.roomToTrim(s.segments[0])
 	for i, g := range s.segments[:s.sealed] {
 		v := s.trimTarget(g, total)
-		if v.records == 0 || v.records < g.records && i > 0 || read >= trimBytes || i > 0 && s.starved() {
+		room -= g.roomForIDs() // a full disk has only the reserve for them
+		if v.records == 0 || v.records < g.records && i > 0 || read >= trimBytes || room < 0 && s.starved() {
 			break
 		}
 		if targets = append(targets, v); v.records < g.records {

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"time"
 
 	"kestrel.example/skein/internal/store/disk"
 )
@@ -15,8 +14,6 @@ const (
 	smallFilesRoom = 192 << 10
 	// entryRoom is what a trimmed entry adds to the ledger and, if its author is new, to the cut.
 	entryRoom = 64
-	// shortAge is the longest age limit for which a full disk waits, rather than hold back room to copy a segment.
-	shortAge = 5 * time.Minute
 )
 
 // Reserve is room on the disk that a node's stores share.
@@ -88,16 +85,17 @@ func (s *Store) rewriteFrees() bool {
 	return s.outboxHoldsTrimmed() || s.frozen == 0 && s.outbox.garbage >= max(s.minGarbage, s.outbox.log.size/2)
 }
 
-// roomToTrim is for g's index, its IDs, and the copy of what stays if only its front goes. That copy only saves
-// waiting until all of g may go. So its room must not crowd out a log that soon expires, nor take one over its byte limit again.
+// roomToTrim is for g's index, its IDs, and the copy of what stays if only its front goes. Once the log has come within
+// a byte limit, the room for that copy must not take it over again.
 func (s *Store) roomToTrim(g *segment) int64 {
-	room := g.bytes() + entryRoom*int64(g.end.last.Index-g.start.last.Index)
-	l := &s.retention.limits
-	if l.Age > 0 && l.Age <= shortAge && !s.oversized(g) || s.withinLimit && s.LogBytes()+g.size > l.Bytes {
+	room := g.bytes() + g.roomForIDs()
+	if s.withinLimit && s.LogBytes()+g.size > s.retention.limits.Bytes {
 		room -= g.size
 	}
 	return room
 }
+
+func (g *summary) roomForIDs() int64 { return entryRoom * int64(g.end.last.Index-g.start.last.Index) }
 
 // starved reports whether a commit that deletes history must borrow the reserve.
 func (s *Store) starved() bool { return s.options.Reserve != nil && errors.Is(s.fault, disk.ErrFull) }

@@ -158,10 +158,34 @@ func TestShortAgeLimitLeavesTheDiskToTheLog(t *testing.T) {
 		}
 		for s.Append(a.solo(1000, s.Heads()...)) == nil {
 			_ = s.Flush()
+			must(t, s.Retain(Limits{Age: 20 * time.Second, UpTo: s.End().Index}))
 		}
 		if s.LogBytes() < size*2/3 {
 			t.Fatalf("burst %d finds the disk full with %d bytes of log", round, s.LogBytes())
 		}
 		now += 30 * time.Second
+	}
+}
+
+func TestByteLimitInPlaceOfAnAgeLimitFreesAFullDisk(t *testing.T) {
+	for _, size := range []int64{2 << 20, 4 << 20, 30 << 20} {
+		for _, limit := range []int64{100 << 10, size / 4, size / 2} {
+			var a author
+			v := &volume{memdisk.New(), size}
+			s := neighbours(t, v, 1)[0]
+			s.options.Author[0]++
+			for s.Retain(Limits{Age: time.Minute, UpTo: s.End().Index}) == nil && s.Append(a.solo(10_000, s.Heads()...)) == nil {
+				_ = s.Flush()
+			}
+			v.size = v.Usage()
+			for range 10 {
+				must(t, s.Retain(Limits{Bytes: limit, UpTo: s.End().Index}))
+				s.Probe()
+				_ = s.Flush()
+			}
+			if s.LogBytes() > limit || s.LogBytes() < limit*7/10 {
+				t.Errorf("of %d: the log takes %d bytes under a limit of %d, and the fault is %v", size, s.LogBytes(), limit, s.Fault())
+			}
+		}
 	}
 }
