@@ -14,6 +14,8 @@
 
 - **Tests.** `TestMemberThatTrimsAsksWhetherItHasHadAnOldQuestion` fails without the fix. `TestOldQuestionIsAnsweredWhereNobodyRemembersIt` guards the other side. `trimming_accepts_unknown_answer` and `answer_to_trimmed` both pass (real).
 - **Cost.** Such a send takes a round trip or a fetch, and 3 s beside a silent neighbour. A neighbour that was split from this member and has passed its horizon on another branch can cause a false refusal.
+- **A fault of the first fix,** found by a model acting as tester. Several answers to messages of one bundle fetched it several times, and all but the first arrival were listed in `Unverified` and passed on to the neighbours: 181 entries for 200 answers (real).
+  Settled inquiries also kept their places, which capped such answers at 28 a second. Now a settled inquiry still claims its bundle, and only open ones count. `TestAnsweringManyOldMessagesIsQuickAndReportsNothing` and `answers_fill_unverified` show it.
 
 ## What stays open
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -71,4 +72,24 @@ func TestOldQuestionIsAnsweredWhereNobodyRemembersIt(t *testing.T) {
 
 	s.cut(bob)
 	s.expect(bob.answer(third) == nil, "and one while the neighbours are silent")
+}
+
+func TestAnsweringManyOldMessagesIsQuickAndReportsNothing(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	keeper := s.join()
+	s.invite.RetainBytes = 50_000
+	bot, bystander := s.pair()
+	outlastRecord(s, keeper, bot)
+	open := slices.Clone(keeper.log[1000:1600])
+	s.within(8*time.Second, "all are answered", func() bool {
+		open = slices.DeleteFunc(open, func(id wire.ID) bool {
+			_, err := bot.begin("", "answer", id)
+			s.expect(err == nil || errors.Is(err, engine.ErrAsking), "the answer is taken: %v", err)
+			return err == nil
+		})
+		return len(open) == 0
+	})
+	s.wait(time.Minute)
+	s.expect(len(bot.status().Unverified)+len(bystander.status().Unverified) == 0, "nothing is unverified: %d and %d", len(bot.status().Unverified), len(bystander.status().Unverified))
 }

@@ -83,7 +83,8 @@ func (c *Channel) revealsFork(b *wire.Bundle) bool {
 
 // arrivedOld takes a bundle that the member's own cut covers. Nearly always something cites or names it.
 func (c *Channel) arrivedOld(a *fetch.Arrival) {
-	if c.history.Recognised(a.Bundle) && !c.graph.Awaits(a.Bundle.ID) { // it was fetched only to be looked at
+	awaited := c.graph.Awaits(a.Bundle.ID) || slices.ContainsFunc(a.Bundle.Contents.Messages, c.graph.Awaits)
+	if c.history.Recognised(c.now(), a.Bundle) && !awaited { // it was fetched only to be looked at
 		return
 	}
 	if !a.History {

@@ -16,10 +16,10 @@ import (
 const (
 	// The oldest inquiryLinks neighbours are asked every inquiryPause, for up to inquiryTime.
 	inquiryLinks, inquiryPause, inquiryTime = 8, 200 * time.Millisecond, 3 * time.Second
-	// inquiryLife is how long an outcome stands. It outlasts the other inquiries of the same message.
+	// inquiryLife is how long an outcome stands. It outlasts the other inquiries of the same message, and the fetch that it began.
 	inquiryLife = 3 * inquiryTime
-	// MaxInquiries bounds the IDs that are asked about at once.
-	MaxInquiries = 256
+	// MaxInquiries bounds the IDs that are asked about at once, and maxRemembered those whose inquiry is kept.
+	MaxInquiries, maxRemembered = 256, 4096
 )
 
 // Recall is what an inquiry has shown of an ID.
@@ -45,14 +45,14 @@ type inquiry struct {
 
 // Inquire says what is known of an ID under the member's horizon. The caller repeats it while that is Asking.
 func (h *History) Inquire(now mono.Time, id wire.ID, horizon uint64) Recall {
-	h.inquiries = slices.DeleteFunc(h.inquiries, func(q *inquiry) bool { return now.Sub(q.since) > inquiryLife })
+	h.forgetInquiries(now)
 	q := h.inquiryOf(id)
 	if q == nil {
-		if len(h.inquiries) == MaxInquiries {
+		if h.openInquiries(now) >= MaxInquiries {
 			return Asking
 		}
 		q = &inquiry{id: id, since: now, horizon: horizon}
-		h.inquiries = append(h.inquiries, q)
+		h.inquiries = append(h.inquiries[max(0, len(h.inquiries)+1-maxRemembered):], q)
 	}
 	if q.outcome != Asking {
 		return q.outcome
@@ -74,6 +74,21 @@ func (h *History) Inquire(now mono.Time, id wire.ID, horizon uint64) Recall {
 		q.outcome = Trusted
 	}
 	return q.outcome
+}
+
+func (h *History) forgetInquiries(now mono.Time) {
+	for len(h.inquiries) > 0 && now.Sub(h.inquiries[0].since) > inquiryLife {
+		h.inquiries = h.inquiries[1:]
+	}
+}
+
+func (h *History) openInquiries(now mono.Time) (count int) {
+	for _, q := range h.inquiries {
+		if q.outcome == Asking && now.Sub(q.since) < inquiryTime {
+			count++
+		}
+	}
+	return count
 }
 
 func (h *History) inquiryOf(id wire.ID) *inquiry {
@@ -102,12 +117,14 @@ func (h *History) takeRecall(from *mesh.Peer, said frame.Search) {
 	q.answered = append(q.answered, from)
 }
 
-// Recognised takes a bundle that the member's own cut covers, and reports whether an inquiry was waiting for it.
-func (h *History) Recognised(b *wire.Bundle) (awaited bool) {
+// Recognised takes a bundle that the member's own cut covers, and reports whether an inquiry may have fetched it. One
+// that is settled counts too, since several may fetch the same bundle.
+func (h *History) Recognised(now mono.Time, b *wire.Bundle) (fetched bool) {
+	h.forgetInquiries(now)
 	for _, q := range h.inquiries {
-		if q.outcome == Asking && (b.ID == q.id || b.Find(q.id) != nil) {
-			q.outcome, awaited = Trusted, true
+		if b.ID == q.id || b.Contents.MayHold(q.id) && b.Find(q.id) != nil {
+			q.outcome, fetched = Trusted, true
 		}
 	}
-	return awaited
+	return fetched
 }
