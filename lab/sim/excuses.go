@@ -76,6 +76,30 @@ func (r *run) checkNothingWaitsUnreported() error {
 	return nil
 }
 
+// checkUnconfirmedIsReported fails a run that ends with an unconfirmed message at a member that has a neighbour, unless some
+// app is told why: it is stranded, or a neighbour or its author waits for a missing message. The judge asks only who has it.
+func (r *run) checkUnconfirmedIsReported() error {
+	for _, m := range r.members {
+		for i := range m.seats {
+			s := &m.seats[i]
+			if m.chaos == nil || m.node == nil || s.left {
+				continue
+			}
+			misses := func(phone int) bool {
+				other := r.members[phone]
+				theirs := other.seat(s.id)
+				return other.node != nil && !theirs.left && len(theirs.channel.Status().Missing) > 0
+			}
+			status, neighbours := s.channel.Status(), m.neighbours(s)
+			if status.Outbox > status.Stranded && len(neighbours) > 0 && !misses(m.index) && !slices.ContainsFunc(neighbours, misses) {
+				return fmt.Errorf("phone %d ends with %d unconfirmed messages in channel %d, of which %d are stranded, and no cause is reported",
+					m.index, status.Outbox, s.index, status.Stranded)
+			}
+		}
+	}
+	return nil
+}
+
 func (s *seat) waitsUnreported() bool {
 	return len(s.channel.Status().Missing) == 0 && len(s.channel.Blocked(1)) > 0
 }
@@ -98,7 +122,7 @@ func (m *member) noteWaitForStart(s *seat) {
 func (m *member) latestStart(s *seat) mono.Time {
 	latest := s.lastLinkedAt.Add(linkLag)
 	for _, phone := range m.neighbours(s) {
-		if since := s.linkedSince[phone]; since == 0 || !m.wasSteady(phone, since, m.clock) {
+		if since := s.linkedSince[phone]; since == 0 || !m.wasSteady(phone, since, m.clock) || m.clockJumped(phone, since) {
 			latest = mono.Never
 		}
 	}
@@ -119,23 +143,24 @@ func (r *run) goneAtAny(room *room, phones []int, seq plan.Seq) bool {
 
 // wasSteady reports whether no fault has come between the member and a neighbour. Of two phones with one key,
 // the simulator cannot tell which is the neighbour. A link may look sound for a while after either end has moved.
-// And a node whose wall clock jumps forward takes that for a sleep, and links anew.
 func (m *member) wasSteady(phone int, since, now mono.Time) bool {
 	moved := slices.ContainsFunc(m.run.schedule.Hits, func(hit plan.Hit) bool {
-		if hit.Node != phone && hit.Node != m.index {
-			return false
-		}
-		if hit.Kind == scenario.ClockSkew {
-			jump := hit.At
-			if hit.Offset < 0 {
-				jump = hit.End
-			}
-			return since <= jump && jump <= now
-		}
-		return hit.Kind == scenario.Readdress && since.Add(-plan.FaultMemory) < hit.At && hit.At <= now
+		return hit.Kind == scenario.Readdress && (hit.Node == phone || hit.Node == m.index) && since.Add(-plan.FaultMemory) < hit.At && hit.At <= now
 	})
 	twin := m.run.chaos.Twins && phone < 2
 	return !twin && !moved && !m.run.schedule.CutOff(m.index, phone, since, now)
+}
+
+// clockJumped reports whether the wall clock of the member or of a neighbour has jumped forward since a time. Its node
+// takes that for a sleep, and links anew. That may put a start off, but excuses no Sync, which dials again.
+func (m *member) clockJumped(phone int, since mono.Time) bool {
+	return slices.ContainsFunc(m.run.schedule.Hits, func(hit plan.Hit) bool {
+		jump := hit.At
+		if hit.Offset < 0 {
+			jump = hit.End
+		}
+		return hit.Kind == scenario.ClockSkew && (hit.Node == phone || hit.Node == m.index) && since <= jump && jump <= m.clock
+	})
 }
 
 // notePlace follows each entry that the app reads.
