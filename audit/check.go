@@ -98,7 +98,7 @@ func (h *history) checkAnswers(l *life) {
 		case h.byID[e.ID] != nil && h.byID[e.ID] != s:
 			h.find(idempotent, "%v answered keys %s and %s both with %s", l, h.byID[e.ID].try.Key, e.Key, e.ID)
 		default:
-			s.id, h.byID[e.ID] = e.ID, s
+			s.id, s.savedAt, h.byID[e.ID] = e.ID, cmp.Or(s.savedAt, e.At), s
 		}
 	}
 }

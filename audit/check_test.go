@@ -390,6 +390,13 @@ var plants = []struct {
 		s.get(a, "a1")
 		s.get(b, "a1")
 	}},
+	{"written after the message that a gap names, no higher, and never delivered", keepsSaved, func(s *story) {
+		s.add(c, event{Kind: born, Author: "2", Trims: true})
+		s.send(a, "a1")
+		s.get(a, "a1")
+		s.get(b, "a1")
+		s.cutOff(c, func() { s.add(c, event{Kind: gap, IDs: []string{"b0"}}) })
+	}},
 	{"marked and out of order, though no gap stands for it", causalOrder, func(s *story) {
 		s.add(c, event{Kind: born, Author: "2", Trims: true})
 		s.cutOff(c, func() { s.add(c, event{Kind: gap, IDs: []string{"b0"}}) })

@@ -137,6 +137,7 @@ type send struct {
 	life    *life
 	id      string // from the answer or, if there was none, from a delivery
 	refusal string
+	savedAt int64 // when it was first answered with its ID, or 0
 }
 
 // content is what a reader can tell a message's origin by.
@@ -187,12 +188,17 @@ func (h *history) excused(l *life, id string) bool {
 }
 
 // liesUnder reports whether a gap can stand for a message. The API does not show what a lost message follows, but that
-// is no higher, and was written before the report. What an author who was behind writes afterwards is still owed.
+// is no higher, and was written before the lost one was saved. Of a bundle, only the time of the report is known.
+// What an author who was behind writes afterwards is still owed.
 func (h *history) liesUnder(id string, gap event) bool {
-	if s := h.byID[id]; s != nil && s.try.At > gap.At {
-		return slices.Contains(gap.IDs, id)
-	}
-	return slices.ContainsFunc(gap.IDs, func(top string) bool { return heightOf(id) <= heightOf(top) })
+	s := h.byID[id]
+	return slices.ContainsFunc(gap.IDs, func(top string) bool {
+		latest := gap.At
+		if lost := h.byID[top]; lost != nil && lost.savedAt != 0 {
+			latest = min(latest, lost.savedAt)
+		}
+		return id == top || heightOf(id) <= heightOf(top) && (s == nil || s.try.At <= latest)
+	})
 }
 
 // isOlder reports whether an older release wrote an entry. With a short memory, those skipped messages unreported.

@@ -1,9 +1,5 @@
 package judge
 
-import (
-	"slices"
-)
-
 // ledger is all that is known of one channel's messages once every log has been read.
 type ledger struct {
 	*channelFacts
@@ -108,9 +104,19 @@ func (c *ledger) due(seq uint32, side uint64, at int64) bool {
 
 // charge ties a declaration of missing to the message that it names, and reports whether there is one.
 func (c *ledger) charge(index int, d *declaration) bool {
-	i := slices.IndexFunc(c.Sends, func(s send) bool { return s.ID == d.ID && s.ID != 0 })
-	if i >= 0 {
-		c.declared = append(c.declared, charge{index, c.Sends[i].Seq})
+	seq, known := c.named(d.ID)
+	if known {
+		c.declared = append(c.declared, charge{index, seq})
 	}
-	return i >= 0
+	return known
+}
+
+// named returns the message that the product calls ref.
+func (c *ledger) named(ref int64) (seq uint32, known bool) {
+	for i := 0; ref != 0 && i < len(c.Sends); i++ {
+		if c.Sends[i].ID == ref {
+			return c.Sends[i].Seq, true
+		}
+	}
+	return 0, false
 }

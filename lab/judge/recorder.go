@@ -151,7 +151,11 @@ func (r *Recorder) Began(now mono.Time, channel int) { r.waive(now, channel, 0, 
 
 // Gap notes that the app was told of messages that it will not get. It is for a driver that cannot tell
 // which, or who holds them, and waives all but those of members that keep everything and are never hit.
-func (r *Recorder) Gap(now mono.Time, channel int) { r.waive(now, channel, 0, 0, gap) }
+// ref is the product's name for what was given up, or zero. If that is a message, nothing written after it is waived.
+func (r *Recorder) Gap(now mono.Time, channel int, ref uint64) {
+	r.seek(now, channel)
+	r.put(opWaived, int64(ref), 0, int64(gap))
+}
 
 // Trimmed notes that so many entries left the log while the app could not read. A driver must not note
 // those that an app missed though it read promptly.

@@ -111,7 +111,10 @@ func (s *story) apply(code op, args [4]int64, at int64, t *thread) bool {
 		}
 		s.missing = append(s.missing, declaration{Phone: s.node, Channel: t.channel, At: at, ID: args[1], Looked: args[0] != 0})
 	case opWaived:
-		record := waiver{at, uint32(args[0]), uint32(args[1]), Grounds(args[2])}
+		record := waiver{at, uint32(args[0]), uint32(args[1]), Grounds(args[2]), 0}
+		if record.grounds == gap {
+			record.ref = args[0]
+		}
 		if t == nil || uint64(args[2]) > uint64(trimmed) || args[1] < 0 || record.grounds < began && (!t.knows(args[0]) || !t.knows(args[0]+args[1]-1)) {
 			return false
 		}

@@ -26,7 +26,7 @@ const (
 
 	// began is Before for all that any member had at the time.
 	began
-	// gap is a report of all that was due by the time. It is Withheld if a steady member had it.
+	// gap is a report of all that was due by the time, and before the message that it names was saved. It is Withheld if a steady member had it.
 	gap
 	// trimmed means that so many entries left the log while the app could not read.
 	trimmed
@@ -42,6 +42,8 @@ type waiver struct {
 	at           int64
 	first, count uint32
 	grounds      Grounds
+	// ref is what a gap names.
+	ref int64
 }
 
 // waived is what one life's waivers come to, as sets of ranks that the app did not get, or got late.
@@ -83,9 +85,13 @@ func (w *worker) waive(t *thread, index int) {
 		if record.grounds >= began {
 			first, end = 0, uint32(t.messages)
 		}
+		latest := record.at
+		if named, known := c.named(record.ref); known {
+			latest = min(latest-w.options.Slack.Microseconds(), c.Holdings[named].anyone) + w.options.Slack.Microseconds()
+		}
 		for seq := first; seq < end; seq++ {
 			if rank := c.bySeq[seq]; !have.has(rank) {
-				if grounds, ok := w.groundsFor(c, record, seq); ok && (grounds != Before || !wrote.has(rank)) {
+				if grounds, ok := w.groundsFor(c, record, latest, seq); ok && (grounds != Before || !wrote.has(rank)) {
 					v.add(rank, grounds)
 				}
 			}
@@ -111,10 +117,11 @@ func (v *waived) add(rank uint32, grounds Grounds) {
 	}
 }
 
-// groundsFor reports whether a record covers a message in its range, and on what grounds.
-func (w *worker) groundsFor(c *ledger, record waiver, seq uint32) (Grounds, bool) {
+// groundsFor reports whether a record covers a message in its range, and on what grounds. One that names no
+// messages covers none that was due after latest.
+func (w *worker) groundsFor(c *ledger, record waiver, latest int64, seq uint32) (Grounds, bool) {
 	h, backlog := c.Holdings[seq], int(seq) < c.backlog
-	exists := backlog || c.attempted.has(c.bySeq[seq]) && c.byRank[c.bySeq[seq]].due <= record.at
+	exists := backlog || c.attempted.has(c.bySeq[seq]) && c.byRank[c.bySeq[seq]].due <= latest
 	switch record.grounds {
 	case began:
 		return Before, backlog || exists && h.anyone <= record.at+w.options.Slack.Microseconds()

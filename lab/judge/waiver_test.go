@@ -63,10 +63,16 @@ func TestShortMemories(t *testing.T) {
 			s.send(5, bob, 3)
 			s.get(6, 3, ann)
 		}},
-		"a gap in what a steady member has": {want: report.Promises{Lost: 3}, play: func(s *stage) { s.phones[cat].Gap(at(5), 0) }},
+		"a gap in what a steady member has": {want: report.Promises{Lost: 3}, play: func(s *stage) { s.phones[cat].Gap(at(5), 0, 0) }},
 		"a gap while the others are cut off": {skipped: 3, play: func(s *stage) {
 			s.hit(scenario.Partition, cat, 3, 9)
-			s.phones[cat].Gap(at(5), 0)
+			s.phones[cat].Gap(at(5), 0, 0)
+		}},
+		"a gap covers nothing that was written after its message": {skipped: 3, want: report.Promises{Lost: 1}, play: func(s *stage) {
+			s.hit(scenario.Partition, cat, 3, 9)
+			s.send(4, bob, 3)
+			s.get(4.1, 3, ann)
+			s.phones[cat].Gap(at(5), 0, 102)
 		}},
 	} {
 		s := stageFor(newPlan(t, `warmup = "0s"

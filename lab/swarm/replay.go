@@ -86,7 +86,7 @@ func (n entering) enter(e record.Event) {
 			seq = plan.Corrupt
 		}
 		r.GaveUp(e.At, channel, seq)
-		r.Gap(e.At, channel)
+		r.Gap(e.At, channel, e.ID.Prefix())
 	case record.Keeps:
 		r.Keeps(e.At, channel, max(0, int(n.read[e.Channel])-int(e.Position.Index)))
 	case record.Trimmed:
