@@ -6,6 +6,8 @@
 - **Fix.** The settings hold the time of birth of the file `key`, which no copy can keep. If that differs, a send under an unknown key is `ErrBusy` until the member has compared with its neighbours, or the app calls `GiveUp`.
   A folder that knows no other member refuses nothing.
 - **Tests.** `TestPlainCopyTakesNoUnknownKeyUntilItHasCompared` and `TestOnlyACopyOfAFolderHoldsBackNewKeys` fail without it. The case passes (real).
+- **A fault of that fix,** found by a model acting as tester: no comparison ends while a message is missing, so a moved folder refused keys until `GiveUp`. The report of the missing message now ends the wait,
+  unless a forgotten message with the node's key is parked. `TestMovedFolderThatMissesAMessageTakesKeys`, and the case `moved_folder_missing_blocks_keys`.
 - **Cost.** A folder that is moved to another volume, or whose `key` is repaired, takes no new key offline until it has had a neighbour once. A folder of an earlier version writes its settings once more.
 
 | Rejected | Why |
@@ -18,6 +20,7 @@
 ## What is left
 
 - A snapshot of the disk keeps the time of birth, and so does copying into the old files. Nothing then tells the copy from a node that was off: `cases/bugs/snapshot_retries_alone.py` (real).
+- An old folder that is used again, after the node has run in a copy of it, has its own time of birth. A copy from an earlier version has stored none.
 - Only Linux is asked, and not Android. Some file systems keep no such time.
 - The copy compares with its neighbours only, so a holder that is off while they lack the message is missed.
 - A running node's folder is copied during a `Send`, a power loss undoes that send, and the retry succeeds. Put back, the copy publishes the first try: `TestCopyTakenDuringASendThatAPowerLossUndid` (simulated).

@@ -84,3 +84,19 @@ func TestMovedFolderThatKnowsNobodyTakesKeys(t *testing.T) {
 	ann.restore(ann.backUp())
 	ann.sendWhenFree(0, "key", "pay 5")
 }
+
+// No comparison ends while a message is missing. But the folder has all that it can get by then.
+func TestMovedFolderThatMissesAMessageTakesKeys(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	late, _, _ := outlast(s)
+	for birth := range int64(2) {
+		late.kill()
+		late.bornAt(1 + birth)
+		late.restart()
+		s.within(3*searchTime, "a message is missing", func() bool { return len(late.status().Missing) > 0 })
+		s.wait(2 * time.Second)
+		s.expect(late.channel.Settings().Birth == 1+birth, "the folder takes its files for its own")
+	}
+	late.sendWhenFree(0, "key", "pay 5")
+}

@@ -45,3 +45,22 @@ func TestGiveUpEndsTheWaitForAHolderThatNobodyKnows(t *testing.T) {
 	stranger.hears(time.Minute, ann.sayWhenFree(recoveryWait, "back"))
 	s.expect(len(stranger.channel.Settings().Roll.Members) == 1, "the stranger has only her on its roll")
 }
+
+// Bob's roll no longer has room to say that Cat has left.
+func TestRestoredLeaverDoesNotWaitForAMemberThatLeftLongAgo(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	bob, cat, ann := s.trio()
+	bob.hears(time.Minute, ann.say("hello"))
+	s.wait(time.Minute)
+	ann.quit()
+	backup := ann.archive()
+	cat.quit()
+	for range 30 {
+		cat.comeBack()
+		s.wait(time.Minute)
+		cat.quit()
+	}
+	ann.restore(backup)
+	bob.hears(time.Minute, ann.sayWhenFree(canvassTime+recoveryWait, "back"))
+}

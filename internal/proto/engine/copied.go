@@ -1,6 +1,13 @@
 package engine
 
-import "cmp"
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+)
 
 // A plain copy of a folder has the same bytes as the folder had, so it may lack a key that the app is about to retry. But
 // its files were made later. A folder that sees that takes no unknown key until it has compared with its neighbours.
@@ -30,6 +37,20 @@ func (c *Channel) checkNewKey(key string) error {
 		c.emit(Event{Kind: RecoveryChanged, Err: &RecoveryError{Cause: causeNewFiles}})
 	}
 	return &RecoveryError{Cause: causeNewFiles, Missing: len(c.missing()) > 0}
+}
+
+// reviewCopy ends the wait of a member whose comparison cannot end, since a message is missing. It has all that it can get
+// by then, so only a forgotten message of its own that waits behind the gap is a reason to go on.
+func (c *Channel) reviewCopy() {
+	if c.settings.Birth == c.node.birth || len(c.peers()) == 0 {
+		return
+	}
+	forgotten := func(m *wire.Message) bool { return m.Author == c.node.Key() && c.forgot(m.ID) }
+	if len(c.missing()) > 0 && !slices.ContainsFunc(c.graph.Blocked(math.MaxUint64, math.MaxInt), forgotten) {
+		c.adoptFiles()
+	} else {
+		c.planUpkeep(time.Second)
+	}
 }
 
 // adoptFiles is called when the member has compared with its neighbours, or the app no longer waits for that.

@@ -76,7 +76,7 @@ func (c *Channel) holdersOf(heads []wire.ID) []link.MemberID {
 // which would pass them on for good, since they may have left with nobody to tell.
 func (c *Channel) unknownHolders() (members []link.Contact) {
 	for _, id := range c.settings.Holders {
-		if !c.roll.Knows(id) {
+		if !c.roll.AccountsFor(id) {
 			members = append(members, link.Contact{ID: id})
 		}
 	}

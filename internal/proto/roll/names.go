@@ -15,5 +15,8 @@ func (k *Keeper) Staying() (ids []link.MemberID) {
 	return ids
 }
 
-// Knows reports whether the roll has a member, be it staying or Gone.
-func (k *Keeper) Knows(id link.MemberID) bool { return k.find(id) != nil || k.Gone(id) }
+// AccountsFor reports whether the roll has a member, be it staying or Gone, or has as many leavers as a frame has room
+// for. The others then no longer name those that left before.
+func (k *Keeper) AccountsFor(id link.MemberID) bool {
+	return k.find(id) != nil || k.Gone(id) || k.count(hasLeft) >= frame.MaxLeft
+}
