@@ -36,4 +36,4 @@ An app that prefers one copy to the order can put its key in the payload, and dr
 
 The folder learns more before it sends. [A copy of a folder knows itself](bug-plain-copy-retries-alone.md) on Linux, and [a member that comes back is announced](bug-return-not-announced.md).
 
-Not built: a recovery could also wait for the members that an introducer lists. That covers only the hour for which it keeps a name, and needs each member's turn in its registration.
+Not built: an introducer could give each member's turn with its name, so that a backup hears of a replaced one that came back. That covers only the hour for which it keeps a name.

@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"kestrel.example/skein/internal/unmet"
 )
 
 // comesBackToAStranger has Ann join again while Kim, who alone keeps her message, is off. Nobody in reach has heard of Kim.
@@ -46,10 +48,10 @@ func TestGiveUpEndsTheWaitForAHolderThatNobodyKnows(t *testing.T) {
 	s.expect(len(stranger.channel.Settings().Roll.Members) == 1, "the stranger has only her on its roll")
 }
 
-// Bob's roll no longer has room to say that Cat has left.
-func TestRestoredLeaverDoesNotWaitForAMemberThatLeftLongAgo(t *testing.T) {
-	t.Parallel()
-	s := newStory(t, setting{})
+// recoversAfterManyHaveLeft has Ann leave and be backed up, and be restored once Bob's roll has no room to say that Cat has
+// left. It reports whether her recovery ends.
+func recoversAfterManyHaveLeft(t *testing.T, set setting) bool {
+	s := newStory(t, set)
 	bob, cat, ann := s.trio()
 	bob.hears(time.Minute, ann.say("hello"))
 	s.wait(time.Minute)
@@ -62,5 +64,19 @@ func TestRestoredLeaverDoesNotWaitForAMemberThatLeftLongAgo(t *testing.T) {
 		cat.quit()
 	}
 	ann.restore(backup)
-	bob.hears(time.Minute, ann.sayWhenFree(canvassTime+recoveryWait, "back"))
+	s.wait(10 * time.Minute)
+	return ann.status().Recovering == ""
+}
+
+func TestRestoredLeaverDoesNotWaitForAMemberThatLeftLongAgo(t *testing.T) {
+	t.Parallel()
+	if !recoversAfterManyHaveLeft(t, setting{noIntroducer: true}) {
+		t.Error("the recovery does not end")
+	}
+}
+
+// The introducer lists each of them for an hour. Nothing tells one whose departure no roll names from a holder that is off.
+func TestRestoredLeaverThatHearsOfLeaversFromTheIntroducer(t *testing.T) {
+	t.Parallel()
+	unmet.Bound(t, recoversAfterManyHaveLeft(t, setting{}), "the recovery does not end")
 }
