@@ -7,6 +7,7 @@
   If the disk is full even then, the outbox's keys are written over its text in place, and the next start, `Join` or `Discard` finishes.
 - **What failed.** The first draft returned `ErrFull` in that last case, with the outbox whole. Two tests rightly demand that leaving works on a disk that stays full.
 - **The fix caused a bug,** which its tester found. With the outbox and tables kept, 10,000 keys often no longer fitted, and the heads were dropped with them: a rejoin waited for every member, and a backup had nothing of the channel. The heads are now written without the keys, and a backup takes the keys from the store's files (`TestLeavingWithNoRoomForTheKeysKeepsTheHeadsAndABackupHasBoth`, seen to fail; case `full_disk_leave_is_put_off`).
+- **So did that.** It told a file without the keys from a whole one by comparing them with the store's. After a kill amid the deletion the store has only older tables, and those pushed out the newest keys. The file now says if it lacks them (`TestDeletionThatIsCutShortKeepsTheNewestKeys`, seen to fail; case `killed_leave_drops_recent_keys`).
 - **Cost.** On such a disk the hashes of keys stay, in a folder that names the channel, until there is room.
 - **Left.** A disk that refuses even that overwriting, as a copy-on-write one may, leaves a choice between the text and the keys. The text goes, and the outbox's keys with it (`TestKeysOutlastLeavingOnADiskThatTakesNoWrite`, expected to fail). A power loss during the overwriting loses them too.
 - **Test.** `TestKeysOutlastLeavingOnAFullDisk` and `TestLeavingOnAFullDiskWritesTheSpareOnceThereIsRoom` failed before the fix. The case `full_disk_leave_forgets_keys` passes.

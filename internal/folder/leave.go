@@ -35,7 +35,8 @@ func Leave(fsys disk.FS, id wire.ChannelID, former Former) (kept bool, err error
 		return false, err
 	}
 	// The keys wait where they are. The text goes, and the rest is small.
-	err, former.Keys = store.StripOutbox(fsys, storeDir(id), id), nil
+	err = store.StripOutbox(fsys, storeDir(id), id)
+	former.Keys, former.LacksKeys = nil, true
 	_ = saveFormer(fsys, id, former) // without it the next join waits for every member
 	return false, err
 }
