@@ -29,3 +29,6 @@ The new timings drew such a tail in `TestBusyChannelKeepsItsPromisesWithNoCarrie
 
 **Two things went wrong on the way.** The second file of the heads was first made by the first commit, and took the last free block in the set-up of `create_on_full_disk`. A join makes both now.
 And retention could trim a message between its receipts and the telling, so that it went from saved to unknown (seed 807). It is held until then.
+
+**A regression.** Each channel's notes were first synced right after its own data. A model acting as tester put a node in 60 channels on a disk with syncs of 100 ms (`cases/bugs/many_channels_look_hung.py`).
+A commit then passed 10 s, and the disk was reported as hung. Now the notes of all channels are synced together at its end. `TestNotesOfManyChannelsAreSyncedSideBySide` fails without that.

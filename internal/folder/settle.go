@@ -9,9 +9,6 @@ import (
 	"kestrel.example/skein/internal/store/disk"
 )
 
-// settleWidth is how many syncs run side by side, so that the system can serve them with one flush of the device.
-const settleWidth = 32
-
 // Settle makes a node's files durable as they are. A folder that has just been copied or unpacked may be only in the
 // system's cache, and all that the node confirms rests on it. Settle goes on after an error.
 func Settle(fsys disk.FS) error {
@@ -36,10 +33,7 @@ func Settle(fsys disk.FS) error {
 	for _, dir := range append(dirs, logsDir, ".") {
 		syncs = append(syncs, ifThere(func() error { return fsys.SyncDir(dir) }))
 	}
-	for batch := range slices.Chunk(syncs, settleWidth) {
-		errs = append(errs, fsys.SyncAll(batch))
-	}
-	return errors.Join(errs...)
+	return errors.Join(append(errs, disk.SyncMany(fsys, syncs))...)
 }
 
 func ifThere(sync func() error) disk.SyncFunc {

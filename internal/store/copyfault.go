@@ -11,7 +11,7 @@ import (
 )
 
 // A backup may be the only reader of old history. So a read that fails there is a fault of the store like any other: it
-// shows, neighbours are asked for the records, and in the end the file is written off.
+// shows, and neighbours are asked for the records.
 
 // copyError is a failed read of an image's file.
 type copyError struct {
@@ -51,14 +51,4 @@ func (s *Store) CopyFailed(err error) {
 	if i := slices.IndexFunc(s.segments, func(g *segment) bool { return key == fileKey{g.number, logSuffix} }); i >= 0 {
 		s.checkSegment(s.segments[i])
 	}
-}
-
-// isWrittenOff reports whether what cannot be read of a file counts as damage.
-func (s *Store) isWrittenOff(name string) bool {
-	for w, ok := s.home.(writtenOffFS); ok; w, ok = w.FS.(writtenOffFS) {
-		if w.covers(name) {
-			return true
-		}
-	}
-	return false
 }

@@ -8,7 +8,7 @@ import (
 	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
-func TestFileThatACopyCannotReadIsAFaultAndInTheEndDamage(t *testing.T) {
+func TestLogThatACopyCannotReadIsAFaultAndNeverGoesAsZeros(t *testing.T) {
 	for _, suffix := range []string{logSuffix, indexSuffix} {
 		var a author
 		d := memdisk.New()
@@ -34,6 +34,10 @@ func TestFileThatACopyCannotReadIsAFaultAndInTheEndDamage(t *testing.T) {
 			s.CopyFailed(err)
 			return err
 		}
+		if suffix == indexSuffix { // a restored node builds it again
+			must(t, backUp())
+			continue
+		}
 		if err := backUp(); !errors.Is(err, errInjected) || !errors.Is(s.Fault(), errInjected) {
 			t.Fatalf("%s: the copy gives %v, and the fault is %v", suffix, err, s.Fault())
 		}
@@ -41,8 +45,8 @@ func TestFileThatACopyCannotReadIsAFaultAndInTheEndDamage(t *testing.T) {
 			s.Probe()
 			must(t, s.Flush())
 		}
-		if must(t, backUp()); suffix == logSuffix && len(s.Damaged()) != 5 {
-			t.Fatalf("%d records are asked for, want 5", len(s.Damaged()))
+		if err := backUp(); !errors.Is(err, errInjected) || len(s.Damaged()) != 5 {
+			t.Fatalf("once it is written off, the copy gives %v, and %d of 5 records are asked for", err, len(s.Damaged()))
 		}
 	}
 }
