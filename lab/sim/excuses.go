@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/lab/judge"
 	"kestrel.example/skein/lab/plan"
@@ -172,6 +173,17 @@ func (m *member) notePlace(s *seat, seq plan.Seq, at store.Position) {
 		s.places = map[plan.Seq]uint64{}
 	}
 	s.places[seq] = at.Index
+}
+
+// showsConfirmed reports whether an app that has started finds a send confirmed. A kill may fall between the commit that
+// confirms a message and the news of it. If retention has taken it since, it is unknown, and is judged as confirmed.
+func (s *seat) showsConfirmed(sent sending) bool {
+	if s.channel == nil {
+		return false
+	}
+	state := s.channel.State(sent.id)
+	place, read := s.places[sent.Seq]
+	return state == engine.StateConfirmed || state == engine.Unknown && read && place <= s.channel.First().Index
 }
 
 // isBeyondRecall reports whether a member that has read a message may have forgotten its ID. If nobody can show it the
