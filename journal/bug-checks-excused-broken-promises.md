@@ -21,11 +21,20 @@
 | Audit: any message no higher than a gap | Only if it was written before the report | Three plants in `TestPlantedViolationsAreFound`, which the old checker passes |
 | Audit: a marked entry anywhere, and any mark at a member from now | As in the judge | The same |
 
+## Narrowed later
+
+| Was excused | Now | Shown to bite by |
+| --- | --- | --- |
+| Drawn runs: any unconfirmed message that no other remaining member has | Only if it is stranded, its author has no neighbour, or the author or a neighbour reports something missing | A plant that counts nothing as stranded fails 10 of seeds 1 to 200, and none without the rule |
+| Real runs and the audit: whatever was written before a gap was reported | If the gap names a message, only what was written before that was saved | A new row in `TestShortMemories`, and one in `TestPlantedViolationsAreFound` that the old checker passes |
+
+The first raised no alarm in over 1,300 fresh seeds (simulated). The second raised none in three real runs that skipped 510 to 674 deliveries each, or in six audits, of which two were checked to have gaps.
+
 ## Excuses that stay
 
 | Excuse | Why |
 | --- | --- |
-| A message that no other remaining member has may stay unconfirmed | Confirming it would be false. If a member is owed it, it is `lost` anyway. |
+| A message that no other remaining member has may stay unconfirmed, if a cause is reported | Confirming it would be false. If a member is owed it, it is `lost` anyway. |
 | A holder does not count for 10 s after a fault, or 30 s in scenario files and the real runs; 20 s in the audit | It has to link first. Only the drawn runs were tightened. |
 | A position may go stale after damage that cuts the log under it | The error is the promised answer |
 | A member may report a message that it had 4,608 entries before the start of its log, if nobody in reach holds it | A bounded record cannot know. The audit had this rule, and the seeds that overrun need it (30037). |

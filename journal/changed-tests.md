@@ -101,3 +101,48 @@ An error that names the first message posts nothing twice, but the promise is th
 | The judge's check of last copies | It looks only at the first channel's members | **Sound:** other phones have no seat there |
 | `TestLateReadLeavesTheBufferAlone` | Deleted with the fix that gave up reads | **Sound:** the bug is open again, as case `hung_read_stops_node` |
 | The cases in `field`, and those that shift a clock or drive the page | They share their rigs | **Sound:** compared function by function. Limits and verdicts are the same, but that in nine an error now exits 2, not 1, which fails too. |
+
+## Changes since ccc9f58
+
+A model that wrote none of them read every line that was removed from a test, the judge or a case, also from those that were added since.
+
+### Eased, and put back
+
+| Test | Easing | Outcome |
+| --- | --- | --- |
+| `TestSlowLineGetsItsHistory...` | Its 100 s held the median of 61 seeds, in place of the first seed and the median of three | It has both. The old form takes 110 s since the second sync, and is an expected failure. |
+| The judge's rule on a start from now | A clock that jumps forward excuses a later start. That was put in a function which the rule on `Sync` shares, so it excused that too. | It excuses only the start |
+| The stories' check of a refused key | It retried any `ErrBusy` for 1 s | Only the one that names that message as on its way to the disk |
+| `TestThreeAnswersEndARoundOnlyIf...`, from earlier | 12 s, where it had 4 | The neighbours go on answering, and the round must end in the designed 10 s. The 4 s are an expected failure. |
+
+### Changed rules of the judge
+
+Each was tried against a fault planted in the product, on seeds 1 to 200 (simulated). The new judge failed every seed that the old one did.
+
+| [Rule](bug-judge-three-false-alarms.md) | Plant | Seeds that fail, old and new |
+| --- | --- | --- |
+| An ancestor that is read in a gap's window is still owed | No entry is marked late | 3 and 3 |
+| A remnant of a rotten log keeps a message that the running node holds | Receipts are given before the sync | 60 and 61 |
+| A log may be cut whenever its channel opens | Any damaged record makes positions stale | 7 and 7 |
+| A clock that jumps puts a start off | The cut is served 6 s late, and as of then | 2 and 2 |
+
+`TestSeedInWhichALateMessageFollowsAGapAtOnce` guards the first only at ccc9f58, since its seed no longer replays.
+
+### The old test was wrong, or only its set-up changed
+
+These were read, and no plant was run.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `TestWaitIsTheSumOfDelaysSyncsAndChecks`, `TestCommitIsOneSync` | Four syncs in place of two, and one for a confirmation | **Sound:** still exact figures, and the recorded cost of a fix |
+| The store's model | It reads again after a failed read, as the engine does | **Sound:** only while the store reports that fault |
+| Tests of a start that cuts the log | They remove `ID.heads` | **Sound:** the same assertions. The folder with that file has a test of its own. |
+| Two tests of a member from now and a copied folder | They demanded that the question comes first, and were expected failures. It may now come marked late. | **Sound:** the promise allows that for history. What comes unmarked is a new expected failure. |
+| Tests of `causal` | They count copies, in place of messages | **Sound:** that is the old count under a new name |
+| Tests of abridged bundles | Deleted with that fix, and the store's model is as it was | **Sound:** the bug is open again |
+| Other expected failures, and three seeds | They became plain tests, with the same set-ups | **Stricter** |
+
+### Changed by that model
+
+[Two excuses are narrower](bug-checks-excused-broken-promises.md#narrowed-later). One is wider, as in the audit: a simulated app that starts and finds a message unknown takes it for confirmed,
+if it has read it and retention has removed it. The judge then checks that confirmation like any other. Seed 520030 with `--overrun`, at 7eaf2f6, had called 143 such messages unconfirmed, and passes with this alone.
