@@ -78,5 +78,11 @@ func TestRestoredLeaverDoesNotWaitForAMemberThatLeftLongAgo(t *testing.T) {
 // The introducer lists each of them for an hour. Nothing tells one whose departure no roll names from a holder that is off.
 func TestRestoredLeaverThatHearsOfLeaversFromTheIntroducer(t *testing.T) {
 	t.Parallel()
-	unmet.Bound(t, recoversAfterManyHaveLeft(t, setting{}), "the recovery does not end")
+	stuck := 0
+	for seed := range int64(16) {
+		if !recoversAfterManyHaveLeft(t, setting{seed: seed}) {
+			stuck++
+		}
+	}
+	unmet.Bound(t, stuck == 0, "the recovery does not end on %d of 16 seeds", stuck)
 }
