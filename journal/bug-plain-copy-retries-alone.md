@@ -7,7 +7,8 @@
   A folder that knows no other member refuses nothing.
 - **Tests.** `TestPlainCopyTakesNoUnknownKeyUntilItHasCompared` and `TestOnlyACopyOfAFolderHoldsBackNewKeys` fail without it. The case passes (real).
 - **A fault of that fix,** found by a model acting as tester: no comparison ends while a message is missing, so a moved folder refused keys until `GiveUp`. The report of the missing message now ends the wait,
-  unless a forgotten message with the node's key is parked. `TestMovedFolderThatMissesAMessageTakesKeys`, and the case `moved_folder_missing_blocks_keys`.
+  but for the keys of the node's own parked messages. At first any such message kept all keys refused, and so did a second device's.
+  `TestMovedFolderThatMissesAMessageTakesKeys`, `TestCopyThatMissesAMessageRefusesOnlyTheKeysThatWaitBehindIt`, and the case `moved_folder_missing_blocks_keys`.
 - **Cost.** A folder that is moved to another volume, or whose `key` is repaired, takes no new key offline until it has had a neighbour once. A folder of an earlier version writes its settings once more.
 
 | Rejected | Why |

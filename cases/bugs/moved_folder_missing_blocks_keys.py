@@ -1,13 +1,15 @@
 #!/usr/bin/env python3
 """X has a missing message, whose only holder is away. Its folder is moved to another volume and started. A neighbour is online and answers.
-Right (M5: all else flows; Send: "until it has had a neighbour"): a keyed send is taken. With `control` the folder is only restarted."""
+Right (M5: all else flows; Send: "until it has had a neighbour"): a keyed send is taken. With `control` the folder is only restarted. With `twin` the others are devices with the same node key."""
 import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))
 from rig import *
 
 def case(net):
-    x, *rest = nodes = net.members(3)
+    key = ("--key-file", net.folder + "/key.pem")
+    sh("openssl", "genpkey", "-algorithm", "ed25519", "-out", key[1])
+    x, *rest = nodes = net.members(3, *key * ("twin" in sys.argv))
     for n in rest:
         n.join(n, retain_bytes=100_000)
     sleep(5), x.kill(), chatter(rest[0], 1000, 300, rest, rate=200)
@@ -19,7 +21,7 @@ def case(net):
         sh("cp", "-a", x.dir, x.dir + ".new"), shutil.rmtree(x.dir), os.rename(x.dir + ".new", x.dir)
     x.start(), linked(nodes)
     began, last = now(), []
-    got = until(lambda: last.append(x.post("after", "k2")) or last[-1][0] == 200, 100, 1)
+    got = until(lambda: last.append(x.post("after", "k2")) or last[-1][0] == 200, 80, 1)
     return bool(got), f"after {now() - began:.0f} s a send gives {last[-1]}; {x.brief()}"
 
 launch(case)

@@ -100,3 +100,29 @@ func TestMovedFolderThatMissesAMessageTakesKeys(t *testing.T) {
 	}
 	late.sendWhenFree(0, "key", "pay 5")
 }
+
+// The later self of a copy and a second device both write under a mark that the copy does not know.
+func TestCopyThatMissesAMessageRefusesOnlyTheKeysThatWaitBehindIt(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	ann := s.newcomer()
+	ann.bornAt(1)
+	ann.restart()
+	s.invite.RetainBytes = storageCap
+	bob, _ := s.pair()
+	s.wait(time.Minute)
+	plain := ann.backUp()
+	ann.restore(ann.archive())
+	ann.sayWhenFree(canvassTime+recoveryWait, "under a new mark")
+	overrun(s, bob)
+	s.allArrive(time.Minute)
+	bob.hears(time.Minute, ann.sendWhenFree(0, "key", "pay 5"))
+	ann.bornAt(2)
+	ann.restore(plain)
+	s.expect(ann.refusesKey("new", "pay 6"), "at first any key is refused")
+	s.within(3*searchTime, "a message is missing", func() bool { return len(ann.status().Missing) > 0 })
+	s.wait(2 * time.Second)
+	s.expect(ann.refusesKey("key", "pay 5"), "the retry is refused")
+	ann.sendWhenFree(0, "new", "pay 6")
+	s.expect(ann.status().Recovering == "", "the status shows no wait")
+}

@@ -32,21 +32,34 @@ func (c *Channel) checkNewKey(key string) error {
 	if key == "" || !c.mayLackKeys() {
 		return nil
 	}
-	if !c.refusedKey {
+	if c.hasAllInReach() {
+		stamp := c.stamp(key)
+		if !c.parksForgotten(func(m *wire.Message) bool { return m.Nonce == stamp.Nonce(m.Mark()) }) {
+			return nil
+		}
+	} else if !c.refusedKey {
 		c.refusedKey = true
 		c.emit(Event{Kind: RecoveryChanged, Err: &RecoveryError{Cause: causeNewFiles}})
 	}
 	return &RecoveryError{Cause: causeNewFiles, Missing: len(c.missing()) > 0}
 }
 
-// reviewCopy ends the wait of a member whose comparison cannot end, since a message is missing. It has all that it can get
-// by then, so only a forgotten message of its own that waits behind the gap is a reason to go on.
+// hasAllInReach reports whether a comparison cannot end, since a message is missing. The member has fetched all else by then.
+func (c *Channel) hasAllInReach() bool { return len(c.peers()) > 0 && len(c.missing()) > 0 }
+
+// parksForgotten reports whether a message that passes a test waits behind a gap, and may be one that the folder has forgotten.
+func (c *Channel) parksForgotten(test func(*wire.Message) bool) bool {
+	return slices.ContainsFunc(c.graph.Blocked(math.MaxUint64, math.MaxInt), func(m *wire.Message) bool {
+		return m.Author == c.node.Key() && test(m) && c.forgot(m.ID)
+	})
+}
+
+// reviewCopy ends the wait of a member that has all in reach, unless the keys of parked messages must still be refused.
 func (c *Channel) reviewCopy() {
 	if c.settings.Birth == c.node.birth || len(c.peers()) == 0 {
 		return
 	}
-	forgotten := func(m *wire.Message) bool { return m.Author == c.node.Key() && c.forgot(m.ID) }
-	if len(c.missing()) > 0 && !slices.ContainsFunc(c.graph.Blocked(math.MaxUint64, math.MaxInt), forgotten) {
+	if c.hasAllInReach() && !c.parksForgotten(func(*wire.Message) bool { return true }) {
 		c.adoptFiles()
 	} else {
 		c.planUpkeep(time.Second)
@@ -66,7 +79,7 @@ func (c *Channel) adoptFiles() {
 
 // refusalCause returns why sends are refused, for the status. An app that uses no keys is not troubled with a copy.
 func (c *Channel) refusalCause() string {
-	if c.refusedKey && c.mayLackKeys() {
+	if c.refusedKey && c.mayLackKeys() && !c.hasAllInReach() {
 		return cmp.Or(c.Recovering(), causeNewFiles)
 	}
 	return c.Recovering()
