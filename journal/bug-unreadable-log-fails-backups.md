@@ -8,3 +8,13 @@
   (`cases/bugs/backup_of_zeros_replaces_good.py`). We had assumed that a restored node can always mend damage. Now the backup goes on failing.
 - **Test.** `TestLogThatACopyCannotReadIsAFaultAndNeverGoesAsZeros`, which fails with the zeros. The first case fails at ccc9f58.
 - **Cost.** Backups fail until the records are mended or given up. As with any failed read, trimming waits for up to five minutes.
+
+## A small file does the same (open)
+
+A model acting as tester gave the lead, and `cases/bugs/unreadable_manifest_fails_backups_unseen.py` is the expected failure. Each backup fails with the cause, so nothing is lost or passes for whole. We built no fix.
+
+| Thought through | Against it |
+| --- | --- |
+| Make it a fault like a log's | It stops trimming until the file is written off, and then the backup would take zeros for it |
+| Show the last backup's error in `DiskError` | Nothing would read the file again, so one passing error would stand until the next backup |
+| Write the file anew from memory | It is the cure, but each of these files has a writer of its own, which runs only when its content changes |
