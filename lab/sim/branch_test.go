@@ -219,3 +219,44 @@ func TestMoveToANewPhoneAfterATrialOfItsBackupKeepsTheKeys(t *testing.T) {
 	phone.hears(time.Minute, unseen)
 	phone.doubts("1", "ok", unseen)
 }
+
+func TestCopiesThatHaveOnlySeenEachOtherWriteLoseNoSendUnderANewMark(t *testing.T) {
+	s := newStory(t, setting{})
+	laptop, bob := s.pair()
+	s.keepApart(laptop.index, len(s.people))
+	phone := s.copyOf(laptop, laptop.archive())
+	laptop.hears(time.Minute, phone.sendWhenFree(0, "a", "hello"))
+	s.wait(time.Second)
+	laptop.kill()
+	phone.quit()
+	phone.comeBack()
+	theirs := phone.sendWhenFree(2*time.Minute, "1", "ok")
+	bob.hears(time.Minute, theirs)
+	s.wait(time.Minute)
+	laptop.restart()
+	laptop.hears(time.Minute, theirs)
+	laptop.doubts("1", "ok", theirs)
+}
+
+// Each sees the other write, and cannot tell that it has another salt.
+func TestSecondDeviceThatWritesSpoilsNoRetry(t *testing.T) {
+	s := newStory(t, setting{})
+	phone, bob := s.pair()
+	laptop := s.newcomer()
+	laptop.keySeed = phone.keySeed
+	laptop.restart()
+	s.wait(time.Minute)
+	phone.hears(time.Minute, laptop.say("hello"))
+	s.wait(time.Second)
+	backup := phone.archive()
+	laptop.quit()
+	laptop.comeBack()
+	phone.restore(backup)
+	s.within(2*time.Minute, "the phone has recovered", func() bool { return phone.status().Recovering == "" })
+	phone.hears(time.Minute, laptop.sayWhenFree(time.Minute, "hello again"))
+	first := phone.sendWhenFree(0, "key", "pay 5")
+	bob.hears(time.Minute, first)
+	s.wait(time.Minute)
+	phone.restore(backup)
+	s.expect(phone.sendWhenFree(2*time.Minute, "key", "pay 5") == first, "the retry gives the first message")
+}

@@ -66,5 +66,5 @@ func TestMoveToANewPhoneWhoseOldOneHasBranchedSinceTheBackup(t *testing.T) {
 	bob.hears(time.Minute, first)
 	s.wait(time.Minute)
 	id, err := s.copyOf(old, backup).send("key", "pay 5")
-	unmet.Bound(t, id == first, "the retry gives %v, %v, want %v", id, err, first)
+	s.expect(id == first, "the retry gives %v, %v, want %v", id, err, first)
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -61,10 +62,22 @@ func (c *Channel) noteTwin(m *wire.Message, published bool) {
 	case c.settings.RivalOf(mark) != nil:
 	case news && fresh && (published || !c.inherits()):
 		c.amend(func(s *Settings) { s.AddRival(m) })
+		c.branchBeside(m)
 	case c.inherits():
 		c.inherited = max(c.inherited, m.ID.Height)
-	case news && published && c.settings.SharesNumberWith(mark):
-		c.amend(func(s *Settings) { s.PlanBranch(c.group.ID()%2 == 1) })
+	case news && published:
+		c.branchBeside(m)
+	}
+}
+
+// branchBeside parts this folder's stamps from those of the device that has written m, which may yet draw other marks.
+func (c *Channel) branchBeside(m *wire.Message) {
+	own, theirs := c.settings.ChainMark(), m.Mark()
+	if c.settings.NextBranch != 0 || !c.settings.SharesNumberWith(theirs) {
+		return
+	}
+	c.amend(func(s *Settings) { s.PlanBranch(bytes.Compare(own[:], theirs[:]) < 0) })
+	if !c.inherits() {
 		c.branchAbove(max(c.inherited, m.ID.Height-1))
 	}
 }

@@ -1,0 +1,43 @@
+#!/usr/bin/env python3
+"""A phone is set up from a backup of a laptop. Both stay in use, with no link between them, and each watches the other write. While the laptop is off the phone leaves, joins again and sends "ok" under its key "7". The laptop comes back and sends "ok" under its own key "7".
+Right (storage.md: copies that learn of each other "by a message that is being published" take branch numbers, and later messages are in doubt; E8): a new message, or a refusal. With `control` the phone does not leave. With `linked` the two have a link."""
+import os, sys
+sys.dont_write_bytecode = True
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))
+from rig import *
+
+def backup(n):
+    n.net.inside(n.ns, lambda: sh(n.net.binary, "backup", "--dir", n.dir, n.dir + ".tar"))
+    return n.dir + ".tar"
+
+def restore(n, tar, channel):
+    shutil.rmtree(n.dir, ignore_errors=True), os.mkdir(n.dir, 0o700), sh("tar", "-xf", tar, "-C", n.dir)
+    n.channel = channel
+    return n.start()
+
+def case(net):
+    b, laptop = net.members(2)
+    chatter(b, 3, readers=[b, laptop]), sleep(2)
+    phone = Node(net)
+    "linked" in sys.argv or net.cut("nat", [phone], [laptop])
+    restore(phone, backup(laptop), b.channel)
+    until(lambda: not phone.status()["recovering"], 48) or phone.ok("POST", "/give-up")
+    for i in range(3):
+        for writer, reader in (phone, laptop), (laptop, phone):
+            sent = writer.send(f"hello {i}", f"{writer.n}-{i}")
+            assert until(lambda: reader.has(sent), 10)
+    sleep(2), print("neighbours:", laptop.status()["neighbours"])
+    laptop.proc.terminate(), laptop.proc.wait()
+    if "control" not in sys.argv:
+        phone.ok("DELETE", "")
+        assert until(lambda: not phone.ok("GET", "/v1/node")["leaving"], 30)
+        phone.join(b)
+    theirs = until(lambda: phone.post("ok", "7")[1].get("id"), 60)
+    assert phone.state(theirs, 30) == "confirmed"
+    laptop.start()
+    assert until(lambda: laptop.has(theirs), 30)
+    sleep(2)
+    status, reply = laptop.post("ok", "7")
+    return reply.get("id") != theirs, f"the laptop gets {status} {reply}; the phone has sent {theirs}"
+
+launch(case)
