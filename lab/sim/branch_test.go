@@ -260,3 +260,35 @@ func TestSecondDeviceThatWritesSpoilsNoRetry(t *testing.T) {
 	phone.restore(backup)
 	s.expect(phone.sendWhenFree(2*time.Minute, "key", "pay 5") == first, "the retry gives the first message")
 }
+
+// The laptop takes its number only after its greeting, so the phone never learns which.
+func TestCopyThatMeetsAnotherEarlyInItsRecoveryLosesNoSend(t *testing.T) {
+	t.Parallel()
+	for _, other := range []string{"its original", "another copy"} {
+		t.Run(other, func(t *testing.T) {
+			s := newStory(t, setting{})
+			laptop, bob := s.pair()
+			backup := laptop.archive()
+			first := laptop.sendWhenFree(0, "key", "pay 5")
+			bob.hears(time.Minute, first)
+			if other == "another copy" {
+				laptop.restore(backup)
+				s.wait(time.Minute)
+			}
+			phone := s.newcomer()
+			phone.keySeed = laptop.keySeed
+			phone.restore(backup)
+			s.wait(15 * time.Second)
+			phone.kill()
+			theirs := laptop.sendWhenFree(0, "1", "ok")
+			bob.hears(time.Minute, theirs)
+			s.wait(time.Minute)
+			laptop.kill()
+			phone.restart()
+			phone.hears(time.Minute, theirs)
+			s.wait(time.Minute)
+			phone.doubts("1", "ok", theirs)
+			s.expect(phone.sendWhenFree(0, "key", "pay 5") == first, "the retry gives the first message")
+		})
+	}
+}

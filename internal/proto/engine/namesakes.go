@@ -90,16 +90,19 @@ func (c *Channel) datedInThisRun(m *wire.Message) bool {
 // inherits reports whether the folder expects messages that it has sent and forgotten.
 func (c *Channel) inherits() bool { return c.settings.Joining || c.Recovering() != "" }
 
-// noteBranch parts this folder's stamps from those of any neighbour that may be a copy of it.
+// noteBranch parts this folder's stamps from those of any neighbour that may be a copy of it. A recovery puts that off, since
+// it may yet bring own messages. But where no number shows which are the neighbour's, only a height can, so the folder
+// branches as soon as it has all that the neighbour had.
 func (c *Channel) noteBranch() {
-	s, own := &c.settings, c.settings.Lineage()
+	s, own, ready := &c.settings, c.settings.Lineage(), !c.inherits()
 	for _, p := range c.peers() {
 		if !c.isNamesake(p) || p.Lineage.Excludes(own) {
 			continue
 		}
-		switch number := s.NumberOf(p.Lineage); {
+		number, original := s.NumberOf(p.Lineage), cmp.Or(p.Origin, p.Contact().ID) == c.original
+		switch {
 		case !s.IsStrange(number):
-		case cmp.Or(p.Origin, p.Contact().ID) == c.original:
+		case original:
 			c.amend(func(s *Settings) { s.OriginalNumber = number })
 		default:
 			c.amend(func(s *Settings) { s.AddTaken(number) })
@@ -107,8 +110,11 @@ func (c *Channel) noteBranch() {
 		if s.NextBranch == 0 && (p.Lineage == own || s.BranchNumber() == 0) {
 			c.amend(func(s *Settings) { s.PlanBranch(c.group.ID() < p.Contact().ID) })
 		}
+		if original || p.Lineage != 0 && !slices.Contains(s.Taken, number) {
+			ready = ready || slices.Contains(s.Recovery.Compared, p.Contact().ID)
+		}
 	}
-	if s.BranchIsDue() && !c.inherits() {
+	if ready && s.BranchIsDue() {
 		c.branchAbove(c.inherited)
 	}
 }
