@@ -292,3 +292,29 @@ func TestCopyThatMeetsAnotherEarlyInItsRecoveryLosesNoSend(t *testing.T) {
 		})
 	}
 }
+
+// The laptop has a number from a trial. An absent member holds the phone's first comparison up, so some meetings end before it.
+func TestCopyThatMeetsItsNumberedOriginalBrieflyLosesNoSend(t *testing.T) {
+	t.Parallel()
+	for _, meeting := range []time.Duration{2 * time.Second, 15 * time.Second} {
+		t.Run(meeting.String(), func(t *testing.T) {
+			s := newStory(t, setting{})
+			laptop, bob, kim := s.trio()
+			backup := laptop.archive()
+			s.copyOf(laptop, backup).quit()
+			kim.kill()
+			phone := s.newcomer()
+			phone.keySeed = laptop.keySeed
+			phone.restore(backup)
+			s.wait(meeting)
+			phone.kill()
+			theirs := laptop.sendWhenFree(0, "1", "ok")
+			bob.hears(time.Minute, theirs)
+			laptop.kill()
+			s.wait(time.Minute)
+			phone.restart()
+			phone.hears(time.Minute, theirs)
+			phone.doubts("1", "ok", theirs)
+		})
+	}
+}

@@ -95,11 +95,13 @@ func (c *Channel) inherits() bool { return c.settings.Joining || c.Recovering() 
 // branches as soon as it has all that the neighbour had.
 func (c *Channel) noteBranch() {
 	s, own, ready := &c.settings, c.settings.Lineage(), !c.inherits()
+	besideOriginal := false
 	for _, p := range c.peers() {
 		if !c.isNamesake(p) || p.Lineage.Excludes(own) {
 			continue
 		}
 		number, original := s.NumberOf(p.Lineage), cmp.Or(p.Origin, p.Contact().ID) == c.original
+		besideOriginal = besideOriginal || original
 		switch {
 		case !s.IsStrange(number):
 		case original:
@@ -113,6 +115,9 @@ func (c *Channel) noteBranch() {
 		if original || p.Lineage != 0 && !slices.Contains(s.Taken, number) {
 			ready = ready || slices.Contains(s.Recovery.Compared, p.Contact().ID)
 		}
+	}
+	if s.BranchNumber() == 0 && s.OriginalNumber != 0 && !besideOriginal { // nothing shows any more what it wrote after they met
+		c.amend(func(s *Settings) { s.AddTaken(s.OriginalNumber); s.OriginalNumber = 0 })
 	}
 	if ready && s.BranchIsDue() {
 		c.branchAbove(c.inherited)
