@@ -80,7 +80,7 @@ func (h *History) GiveUp(now mono.Time) {
 // an ancestor, and must be marked late.
 func (h *History) giveUp(now mono.Time, gaps []*gap, start bool) {
 	if len(gaps) > 0 {
-		h.passed(now)
+		h.passed(now, gaps[len(gaps)-1].id)
 		h.beginAsking(now)
 		h.lastGiven = givenGaps{h.lowestOffer(gaps[0]), gaps[len(gaps)-1].id.Height, now.Add(offerTime)}
 	}

@@ -52,13 +52,16 @@ func (h *History) interrupted() {
 }
 
 // passed follows a give-up. A member with a full buffer has had to leave history with its neighbours, who went on
-// trimming. Were it to wait as long again for that, it would never catch up.
-func (h *History) passed(now mono.Time) {
+// trimming. Were it to wait as long again for that, it would never catch up. A member that has
+// only given up what lies under the gap that it waited at last has not got past that history yet, and keeps its sum.
+func (h *History) passed(now mono.Time, highest wire.ID) {
 	until := min(h.outrunUntil, now.Add(sharedWait))
 	if h.member.Crowded() {
 		until = now.Add(MissingAfter)
 	}
-	h.notOutrun()
+	if highest.Compare(h.inVainFor) >= 0 {
+		h.notOutrun()
+	}
 	h.outrunUntil = until
 }
 

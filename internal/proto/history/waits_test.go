@@ -181,3 +181,22 @@ func TestWaitForHistoryThatHasComeShortensNoLaterSearch(t *testing.T) {
 		t.Errorf("it gave up %v after %v", a.givenUp(), online)
 	}
 }
+
+// The member's earlier searches still stand at each start, so their gaps open again. Only the newest holds up its messages.
+func TestShortRunsGetPastTheNewestGapWhileOlderOnesAreGivenUp(t *testing.T) {
+	p, a := newPlay(t, at(5), frame.Forgot)
+	var stored folder.Waits
+	a.consents = true
+	for range 12 {
+		newest := a.waits[len(a.waits)-1]
+		a.Heads(p.now, a.peers[0], &frame.Summary{Top: 9000, Floor: newest.Height + 1}, 0)
+		if p.run(9*time.Second, nil); slices.Contains(a.givenUp(), newest) {
+			return
+		}
+		given := a.Waivers
+		a.waits = append(a.waits, at(newest.Height+100)...)
+		p.restart(a, &stored)
+		a.Waivers = given
+	}
+	t.Errorf("it has given up only %v", a.givenUp())
+}
