@@ -30,7 +30,9 @@ func (r *run) judging() judge.Options {
 // noteAcquaintance follows each change of status.
 func (m *member) noteAcquaintance(s *seat) {
 	if c := m.run.chaos; c.Leaves > 0 && m.clock < m.run.scenario.Start().Add(c.LeaveAt) {
-		s.acquainted = slices.Compact(slices.Sorted(slices.Values(append(s.acquainted, m.neighbours(s)...))))
+		// A twin that has yet to join has only its key in common with the neighbour.
+		met := slices.DeleteFunc(m.neighbours(s), func(phone int) bool { return m.run.schedule.Under(phone, scenario.Join, m.clock) })
+		s.acquainted = slices.Compact(slices.Sorted(slices.Values(append(s.acquainted, met...))))
 	}
 }
 

@@ -42,3 +42,8 @@ func TestSeedInWhichGapsWereGivenUpOutOfTurn(t *testing.T) {
 func TestSeedInWhichAClockPutsAStartOff(t *testing.T) {
 	replay(t, Drawing{NoCarriers: true}, 12121544)
 }
+
+// Those who stay have met only the twin of one that leaves.
+func TestSeedInWhichOnlyALeaversTwinIsKnown(t *testing.T) {
+	replay(t, Drawing{NoCarriers: true}, 15101158)
+}
