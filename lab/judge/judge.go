@@ -22,6 +22,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/report"
 )
@@ -44,6 +45,8 @@ type Options struct {
 	// Traced says that the driver knows what every message follows, and has recorded a waiver for each that waits for a
 	// missing one. Then following a destroyed message is no excuse by itself.
 	Traced bool
+	// Asleep, unless nil, reports whether the driver has kept a phone from its links at a time, with no fault in the history.
+	Asleep func(phone int, at mono.Time) bool `json:"-"`
 }
 
 // Logs returns a node's whole log. It is called from many goroutines, and once for each round.

@@ -24,7 +24,11 @@ const linkLag = 3 * time.Second
 const recalledEntries = 9216 / 2
 
 func (r *run) judging() judge.Options {
-	return judge.Options{Mode: "sim", FaultMemory: r.chaos.FaultMemory, Traced: r.chaos != (Chaos{})}
+	asleep := func(phone int, at mono.Time) bool {
+		c := r.members[phone].chaos
+		return c.sleepsOn(at) || c.sleepsOn(at.Add(-linkTime))
+	}
+	return judge.Options{Mode: "sim", FaultMemory: r.chaos.FaultMemory, Traced: r.chaos != (Chaos{}), Asleep: asleep}
 }
 
 // noteAcquaintance follows each change of status.

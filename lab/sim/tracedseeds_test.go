@@ -47,3 +47,8 @@ func TestSeedInWhichAClockPutsAStartOff(t *testing.T) {
 func TestSeedInWhichOnlyALeaversTwinIsKnown(t *testing.T) {
 	replay(t, Drawing{NoCarriers: true}, 15101158)
 }
+
+// The only holder has slept through an exodus, and woke 4 s before the report.
+func TestSeedInWhichAHolderHasJustWokenFromAnExodus(t *testing.T) {
+	replay(t, Drawing{}, 15108737)
+}
