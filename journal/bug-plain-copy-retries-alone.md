@@ -9,6 +9,8 @@
 - **A fault of that fix,** found by a model acting as tester: no comparison ends while a message is missing, so a moved folder refused keys until `GiveUp`. The report of the missing message now ends the wait,
   but for the keys of the node's own parked messages. At first any such message kept all keys refused, and so did a second device's.
   `TestMovedFolderThatMissesAMessageTakesKeys`, `TestCopyThatMissesAMessageRefusesOnlyTheKeysThatWaitBehindIt`, and the case `moved_folder_missing_blocks_keys`.
+- **And of that one,** found the same way: the report can come while a thin line still brings the first try, and a retry posted twice. The wait now goes on until no history is queued or has come for 5 s.
+  `TestCopyThatMissesAMessageRefusesKeysWhileItStillFetches` fails without that; case `slow_copy_takes_key_early`.
 - **Cost.** A folder that is moved to another volume, or whose `key` is repaired, takes no new key offline until it has had a neighbour once. A folder of an earlier version writes its settings once more.
 
 | Rejected | Why |
@@ -22,6 +24,7 @@
 
 - A snapshot of the disk keeps the time of birth, and so does copying into the old files. Nothing then tells the copy from a node that was off: `cases/bugs/snapshot_retries_alone.py` (real).
 - An old folder that is used again, after the node has run in a copy of it, has its own time of birth. A copy from an earlier version has stored none.
+- While a message is missing, the copy sees only what it has room to park. A first try beyond that was not tested.
 - Only Linux is asked, and not Android. Some file systems keep no such time.
 - The copy compares with its neighbours only, so a holder that is off while they lack the message is missed.
 - A running node's folder is copied during a `Send`, a power loss undoes that send, and the retry succeeds. Put back, the copy publishes the first try: `TestCopyTakenDuringASendThatAPowerLossUndid` (simulated).

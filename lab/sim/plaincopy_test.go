@@ -2,10 +2,12 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/lab/impair"
 )
 
 // bornAt gives the phone's files a time of birth, from its next start on.
@@ -125,4 +127,35 @@ func TestCopyThatMissesAMessageRefusesOnlyTheKeysThatWaitBehindIt(t *testing.T) 
 	s.expect(ann.refusesKey("key", "pay 5"), "the retry is refused")
 	ann.sendWhenFree(0, "new", "pay 6")
 	s.expect(ann.status().Recovering == "", "the status shows no wait")
+}
+
+// What the others have trimmed is reported missing long before a thin line has brought what they hold.
+func TestCopyThatMissesAMessageRefusesKeysWhileItStillFetches(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	ann := s.newcomer()
+	ann.bornAt(1)
+	ann.restart()
+	s.invite.RetainBytes = 3 << 20
+	bob, _ := s.pair()
+	s.wait(time.Minute)
+	plain := ann.backUp()
+	write := func(count int) {
+		for range count {
+			bob.post(fmt.Sprintf("%08000d", len(s.said)))
+			s.wait(time.Second / 10)
+		}
+	}
+	write(450)
+	first := ann.sendWhenFree(0, "key", "pay 5")
+	bob.hears(time.Minute, first)
+	ann.kill()
+	write(80)
+	thin := s.world.hosts[ann.index].link.Profile
+	thin.Downlink = 0.2 * megabit
+	s.world.hosts[ann.index].link = impair.NewLink(thin, 0)
+	ann.bornAt(2)
+	ann.restore(plain)
+	s.throughout(5*time.Minute, "the retry is refused", func() bool { return ann.refusesKey("key", "pay 5") })
+	s.expect(len(ann.status().Missing) > 0, "a message is missing")
 }

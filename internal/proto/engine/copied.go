@@ -44,8 +44,10 @@ func (c *Channel) checkNewKey(key string) error {
 	return &RecoveryError{Cause: causeNewFiles, Missing: len(c.missing()) > 0}
 }
 
-// hasAllInReach reports whether a comparison cannot end, since a message is missing. The member has fetched all else by then.
-func (c *Channel) hasAllInReach() bool { return len(c.peers()) > 0 && len(c.missing()) > 0 }
+// hasAllInReach reports whether a comparison cannot end, since a message is missing, and nothing else is left to fetch.
+func (c *Channel) hasAllInReach() bool {
+	return len(c.peers()) > 0 && len(c.missing()) > 0 && c.fetcher.Behind() == 0 && c.reconciler.Unlisted() == 0 && !c.fruitful()
+}
 
 // parksForgotten reports whether a message that passes a test waits behind a gap, and may be one that the folder has forgotten.
 func (c *Channel) parksForgotten(test func(*wire.Message) bool) bool {
