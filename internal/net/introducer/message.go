@@ -72,7 +72,7 @@ func parseRegister(packet []byte) (m Register, err error) {
 	return m, r.Err()
 }
 
-// Withdraw says that a member has paused or left a channel. Its node's keep-alives then no longer show it to be awake there.
+// Withdraw says that a member has paused or left a channel. Rosters then name a member that is in it first, if there is one.
 type Withdraw struct {
 	Member link.MemberID
 	// Nonce is that of its last Register. So a stranger cannot forge one, and one that comes late undoes no later Register.

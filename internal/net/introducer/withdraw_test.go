@@ -2,20 +2,23 @@ package introducer
 
 import (
 	"encoding/hex"
+	"slices"
 	"testing"
 
 	"kestrel.example/skein/internal/net/link"
 )
 
-func TestWithdrawnMemberIsSilentUntilItRegistersAgain(t *testing.T) {
+func TestWithdrawnMemberGivesWayUntilItRegistersAgain(t *testing.T) {
 	b := newBench(t)
-	m := Register{Topic: link.Topic{1}, Member: 1, Nonce: 7}
+	b.enrol(addrOf(2), 2, 1)
+	m := Register{Topic: link.Topic{1}, Member: 1, Nonce: 7, Reach: link.Public}
 	m.Cookie = b.ask(addrOf(1), m).Cookie
 	rank := b.ask(addrOf(1), m).Rank
-	expect := func(what string, silent bool) {
+	// It is public, and so comes first otherwise. A recovery must hear of it either way, so it is never silent.
+	expect := func(what string, first link.MemberID) {
 		t.Helper()
-		b.Receive(b.now, addrOf(1), AppendEchoRequest(nil, 0))
-		if got := b.enrol(addrOf(2), 2, 1); len(got.Seniors) != 1 || got.Silent&1 != 0 != silent {
+		got := b.enrol(addrOf(3), 3, 1)
+		if len(got.Others) != 2 || got.Others[0].ID != first || got.Silent != 0 {
 			t.Fatalf("%s: %+v", what, got)
 		}
 	}
@@ -23,14 +26,31 @@ func TestWithdrawnMemberIsSilentUntilItRegistersAgain(t *testing.T) {
 	if got := hex.EncodeToString(packet); got != "20"+"0000000000000001"+"0000000000000007" {
 		t.Errorf("the packet is %s", got)
 	}
-	b.Receive(b.now, addrOf(3), packet)
+	b.Receive(b.now, addrOf(4), packet)
 	b.Receive(b.now, addrOf(1), packet[:len(packet)-1])
-	expect("after a stranger's word, and a short packet", false)
+	expect("after a stranger's word, and a short packet", 1)
 	b.Receive(b.now, addrOf(1), packet)
-	expect("withdrawn", true)
+	expect("withdrawn", 2)
 	if m.Nonce++; b.ask(addrOf(1), m).Rank != rank {
 		t.Error("it has lost its rank")
 	}
 	b.Receive(b.now, addrOf(1), packet)
-	expect("registered again, before a late copy", false)
+	expect("registered again, before a late copy", 1)
+}
+
+func TestEachRosterLeadsToAMemberThatHasNotWithdrawnAndNamesTheOthersToo(t *testing.T) {
+	for _, count := range []int{10, 200} {
+		b := newBench(t)
+		for id := 1; id <= count; id++ {
+			if b.enrol(addrOf(id), id, 1); id != 5 {
+				b.Receive(b.now, addrOf(id), Withdraw{Member: link.MemberID(id)}.Append(nil))
+			}
+		}
+		for range 20 {
+			got := b.enrol(addrOf(count+1), count+1, 1)
+			if len(got.Others) != rosterHalf || got.Others[0].ID != 5 || got.Silent != 0 || slices.Contains(got.Others[1:], got.Others[0]) {
+				t.Fatalf("of %d members: %+v", count, got)
+			}
+		}
+	}
 }
