@@ -7,4 +7,4 @@
   If the link to an original that has a number ends sooner, all its messages with that number are in doubt. To trust that number had turned a refusal into this loss.
 - **Test.** `TestCopyThatMeetsAnotherEarlyInItsRecoveryLosesNoSend` and `TestCopyThatMeetsItsNumberedOriginalBrieflyLosesNoSend` fail without it. Case `met_copy_in_recovery_drops_send`.
 - **Cost.** A retry is refused if its message is above that branch, because only a member that was away held it.
-- **Left.** A link that ends before the comparison does leaves the loss, if the other has no number yet.
+- **Left.** A link that ends before the comparison does leaves the loss, if the other has no number yet: `TestCopyThatMeetsItsOriginalOnlyBeforeItHasCompared`.
