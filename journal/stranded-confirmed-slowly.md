@@ -7,3 +7,5 @@ The author has just been refused those few, and hears of them only in its next r
 With 20, 40 or 180 minutes to settle, every message that another member has is confirmed. Nothing is lost, and no answer is wrong.
 
 We left it. Clearing the refusals at each round would be quicker, but would hold up newer messages meanwhile, and make `Stranded` flicker. That is from the code, and was not tried.
+
+`TestSeedInWhichStrandedMessagesAreConfirmedSlowly` shows it, and is expected to fail.
