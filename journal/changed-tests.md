@@ -125,8 +125,12 @@ Each was tried against a fault planted in the product, on seeds 1 to 200 (simula
 | A remnant of a rotten log keeps a message that the running node holds | Receipts are given before the sync | 60 and 61 |
 | A log may be cut whenever its channel opens | Any damaged record makes positions stale | 7 and 7 |
 | A clock that jumps puts a start off | The cut is served 6 s late, and as of then | 2 and 2 |
+| A twin that has yet to join is no acquaintance | A leaver deletes its copy at once | 27 and 27 |
+| A holder that slept through an exodus gets 5 s to link, as the simulator's look at the disks already gave it | Some confirmed messages are called missing | 127 and 127, with 643 and 641 reports faulted |
 
-`TestSeedInWhichALateMessageFollowsAGapAtOnce` guards the first only at ccc9f58, since its seed no longer replays.
+A search of 1 s in place of 27 failed none of those seeds under either judge, so they do not guard that time.
+
+`TestSeedInWhichALateMessageFollowsAGapAtOnce` guards the first rule only at ccc9f58, since its seed no longer replays.
 
 ### The old test was wrong, or only its set-up changed
 
@@ -140,9 +144,13 @@ These were read, and no plant was run.
 | Two tests of a member from now and a copied folder | They demanded that the question comes first, and were expected failures. It may now come marked late. | **Sound:** the promise allows that for history. What comes unmarked is a new expected failure. |
 | Tests of `causal` | They count copies, in place of messages | **Sound:** that is the old count under a new name |
 | Tests of abridged bundles | Deleted with that fix, and the store's model is as it was | **Sound:** the bug is open again |
+| `TestLogThatACopyCannotRead...` | It demanded a backup with zeros for an unreadable log, and now demands the error. An index may be unreadable. | **Sound:** the old demand was a bug |
+| `TestWithdrawnMember...` | It demanded that such a member counts as silent, and now that it is named after the others | **Sound:** the same four steps, and a recovery must hear of it |
+| Case `moved_folder_missing_blocks_keys` | 80 s in place of 100 | **Stricter** |
 | Other expected failures, and three seeds | They became plain tests, with the same set-ups | **Stricter** |
 
 ### Changed by that model
 
 [Two excuses are narrower](bug-checks-excused-broken-promises.md#narrowed-later). One is wider, as in the audit: a simulated app that starts and finds a message unknown takes it for confirmed,
 if it has read it and retention has removed it. The judge then checks that confirmation like any other. Seed 520030 with `--overrun`, at 7eaf2f6, had called 143 such messages unconfirmed, and passes with this alone.
+Another model read that change and found it **sound:** an unconfirmed message reads as saved even once it is trimmed. It ran no plant.
