@@ -115,6 +115,9 @@ A model that wrote none of them read every line that was removed from a test, th
 | The stories' check of a refused key | It retried any `ErrBusy` for 1 s | Only the one that names that message as on its way to the disk |
 | `TestThreeAnswersEndARoundOnlyIf...`, from earlier | 12 s, where it had 4 | The neighbours go on answering, and the round must end in the designed 10 s. The 4 s are an expected failure. |
 
+One easing stays. Case `leave_pages_take_long` had to pass, and is now on the open list, with the same limit and a line in the known issues.
+It fails in some runs, also at ccc9f58, and the cause is [not traced](bug-leave-pages-take-long.md). So it no longer guards against the 25 s that were fixed. Its story still does.
+
 ### Changed rules of the judge
 
 Each was tried against a fault planted in the product, on seeds 1 to 200 (simulated). The new judge failed every seed that the old one did.
