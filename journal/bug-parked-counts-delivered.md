@@ -6,3 +6,4 @@
 - **Fix.** `ParkedFor` goes by the oldest bundle that has a message which the log lacks, and `Parked` leaves out the bundles that are older than that.
 - **Test.** `TestParkedCopyOfADeliveredMessageIsNotCounted` fails without the fix.
 - **Left.** While a new message waits, copies that came after it are counted too. An exact count would take a look-up for each parked message at each status.
+- **Cost,** by the code and not measured. Each status looks up the messages of the oldest parked bundles.

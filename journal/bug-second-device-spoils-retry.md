@@ -7,3 +7,4 @@
 - **Rejected,** by reading the code. Going by origins: a copy takes an origin of its own, so its original could not tell it from a device that joined by invite, and would drop a send that is like the copy's. Doubting only the marks of neighbours that were seen: a copy that rejoins has a new one.
 - **Tests.** `TestSecondDeviceThatJoinedByInviteSpoilsNoRetry` fails without it. `TestOriginalThatHasMetItsCopyLosesNoSendThatIsAlike` guards the other side. Case `second_device_spoils_retry`.
 - **Afterwards.** The retry was still refused if either device had joined in format 1, or the other gave no lineage. [Branch numbers](bug-past-trial-spoils-retry.md) ended that.
+- **Cost,** by the code and not measured. Three bytes of a greeting that were spare.
