@@ -28,7 +28,7 @@ Each is **fixed**, **asked for** by the app or by those promises themselves, has
 | A key is forgotten if the log and the note of the last message are both deleted | [Fixed](bug-key-unknown-though-in-log.md) | So is [joining again](bug-rejoin-writes-first.md). [Two kinds of key](bug-keys-not-known-again.md) are open. |
 | A key is forgotten with its trimmed message | Asked for | The limit bounds the disk. Without a budget the last 10,000 keys outlast their messages. |
 | A key is forgotten by a wipe | No fix | Keys are private to a folder, and an empty folder is the same as a new device |
-| The page may post twice after an older disk with nobody in reach | No fix but to refuse sends offline | A plain copy is, byte for byte, a node that was switched off. A `Backup` is marked, and waits. |
+| The page may post twice after an older disk with nobody in reach | [Fixed](bug-page-resends-in-doubt.md) | A plain copy is, byte for byte, a node that was switched off. But the page knows that it is retrying, and waits. |
 | `skein chat` shows history again at each run | Asked for | `--history` says how much |
 | Delivery needs a holder online at the same time | No fix | No server holds messages. It is a delay, and an always-on member ends it. |
 | Delivery needs UDP, and one version | Not built | Both act as a partition: they delay, and lose nothing. A round trip of 4.5 s did too, which is [fixed](bug-slow-pair-never-links.md). |

@@ -3,6 +3,7 @@
 import { answer, rewrite } from "./composer.js";
 import { avatar, button, clip, element, list, short } from "./dom.js";
 import { unsent } from "./kept.js";
+import { sendAnyway } from "./sender.js";
 
 const QUOTE_WIDTH = 80;
 const SKEW_MS = 60_000; // how far an author's clock may run ahead of this node's
@@ -71,13 +72,15 @@ export function pointUp(parent, text, forget, go) {
     button("quote", () => { go(); dismiss(); }, `↑ ${text}`), Object.assign(button("", dismiss, "×"), { ariaLabel: "Dismiss" })));
 }
 
-/** Draws a message that only the browser has. changed follows if the user takes it back. */
+/** Draws a message that only the browser has. changed follows if the user decides on it. */
 export function unsentRow(message, changed) {
   const made = row(message.node, message);
   const cause = message.trouble ? ` ${message.trouble}` : "";
   const state = element("div", "fate", message.refused ? `Not sent.${cause} ` : `Not saved yet.${cause} It is kept here, and is sent when the node takes it.`);
   if (message.refused) {
     state.append(button("edit", () => { rewrite(message); changed(); }, "Edit"), button("", () => { unsent.delete(message.key); changed(); }, "Discard"));
+  } else if (message.doubt) {
+    state.append(button("anyway", () => { sendAnyway(message); changed(); }, "Send anyway"));
   }
   made.className = message.refused ? "refused" : "unsent";
   made.querySelector(".body").append(state);

@@ -50,18 +50,19 @@ async function search({ channel, key, node, tried }) {
 /**
  * Returns the ID of a message that an earlier run of the node has sent, if it has. This run may have an older disk
  * that does not know the key. The other members then have the message, so they are asked if the log lacks it.
+ * With none in reach nobody knows, and it throws.
  */
 async function sentEarlier(message) {
   const id = await search(message);
   if (id) return id;
-  const path = `/channels/${message.channel}`;
-  await call("POST", `${path}/sync?wait=${SYNC_S}`).catch(async (error) => {
-    if (error.code !== "not_synced" && error.code !== "asleep") throw error;
-    const { neighbours, missing } = await call("GET", path);
-    if (neighbours.length > 0 && missing.length === 0) throw error; // more is coming
+  await call("POST", `/channels/${message.channel}/sync?wait=${SYNC_S}`).catch((error) => {
+    throw error.code === "not_synced" || error.code === "asleep" ? Object.assign(error, { code: "in_doubt" }) : error;
   });
   return search(message);
 }
+
+/** Offers a message that is in doubt as if it were new. */
+export const sendAnyway = (message) => note(message, { tried: undefined, doubt: false, trouble: "" });
 
 /** Returns the message's ID once the node has saved it. end is a position that the channel's log had before now. */
 async function offer(message, end) {
@@ -113,7 +114,8 @@ async function sendIn(channel, node, changed) {
       const refused = await final(error, channel);
       // The banner reports a silent node. Noted here, that would still be shown after the node is back.
       const told = typeof error.code === "string" && (refused || error.code !== "unknown_answer");
-      note(message, { refused, trouble: told ? explain(error) : "" });
+      if (error.code === "in_doubt" && !unsent.get(message.key)?.tried) continue; // the user has settled it meanwhile
+      note(message, { refused, doubt: error.code === "in_doubt", trouble: told ? explain(error) : "" });
       if (!refused) return;
       changed(message);
     }
