@@ -41,6 +41,9 @@ func (r *Room) show(batch []skein.Message) error {
 	defer r.mu.Unlock()
 	var lines strings.Builder
 	for _, m := range batch {
+		if r.shown = m.Position; m.Repeat {
+			continue
+		}
 		p := decode(m.Payload)
 		author := fmt.Sprintf("[%.*s] %s", keyDigits, m.Author, Printable(clip(p.Name, nameWidth)))
 		if m.Late {
@@ -51,7 +54,7 @@ func (r *Room) show(batch []skein.Message) error {
 			fmt.Fprintf(&lines, " (to %s)", r.quote(p.ReplyTo))
 		}
 		fmt.Fprintf(&lines, ": %s\n", Printable(*p.Text))
-		if r.shown = m.Position; m.Author != r.Self {
+		if m.Author != r.Self {
 			r.last = m.ID
 		}
 	}
@@ -75,7 +78,12 @@ func (r *Room) skipHistory() {
 	// A page may hold fewer messages than asked for, so this walks back to the newest one that is not to be shown.
 	page, err := r.Channel.Latest(min(r.History, restPage) + 1)
 	for wanted := r.History + 1; err == nil && len(page) > 0; page, err = r.Channel.Before(page[0].Position, min(wanted, restPage)) {
-		if wanted -= len(page); wanted == 0 {
+		for _, m := range page {
+			if !m.Repeat {
+				wanted--
+			}
+		}
+		if wanted == 0 {
 			r.Note("%d earlier messages are not shown; --history=-1 shows all", page[0].Position.Index-r.shown.Index)
 			r.shown = page[0].Position
 			return
