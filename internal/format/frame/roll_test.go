@@ -17,29 +17,14 @@ func init() {
 		Edition: 2, Seen: 1, Asks: true, Sender: frame.Name{ID: 5, Turn: 1, Tenure: frame.Left},
 		Names: []frame.Name{{ID: 7}}, Absent: []link.Contact{{ID: 7, Addr: netip.MustParseAddrPort("192.0.2.1:7447")}},
 	}, frame.ReadRoll)
-	pin("3f 02 00 00 0000000000000005 00 02 0000000000000007 00 0000000000000008 00 00 02 00 0000000000000003 02 0000000000000004", frame.OriginRoll{Roll: frame.Roll{
-		Edition: 2, Sender: frame.Name{ID: 5, Origin: 3}, Names: []frame.Name{{ID: 7}, {ID: 8, Origin: 4}},
-	}}, frame.ReadOriginRoll)
 	pin("3d 03 01 01 ID", frame.Bequest{Serial: 3, Heads: true, IDs: []wire.ID{id}}, frame.ReadBequest)
-	pin("3e 03 09 01", frame.Accepted{Serial: 3, From: 9, All: true}, frame.ReadAccepted)
-}
-
-func TestAcceptedHasItsLimitsWhereAnEarlierParserStops(t *testing.T) {
-	f := frame.Accepted{Serial: 3, From: 9, All: true, Limits: frame.Limits{Bytes: 5, Age: 7}}
-	encoded := f.Append(nil)
-	if want := []byte{0x3e, 3, 9, 1, 72, 5, 7}; !slices.Equal(encoded, want) {
-		t.Fatalf("got % x, want % x", encoded, want)
-	}
-	if r := wire.NewReader(encoded[1:]); frame.ReadAccepted(&r) != f || r.Len() > 0 || r.Err() != nil {
-		t.Fatal("it does not read back")
-	}
+	pin("3e 03 09 01 05 07", frame.Accepted{Serial: 3, From: 9, All: true, Limits: frame.Limits{Bytes: 5, Age: 7}}, frame.ReadAccepted)
 }
 
 func TestMalformedRollFrames(t *testing.T) {
 	expectRefused(t, map[string]string{
-		"unknown tenure":   "3c 01 00 00 0000000000000005 03 00 00",
-		"origin of nobody": "3f 01 00 00 0000000000000005 00 00 00 01 01 0000000000000003",
-		"member zero":      "3c 01 00 00 0000000000000000 00 00 00",
+		"unknown tenure": "3c 01 00 00 0000000000000005 03 00 00",
+		"member zero":    "3c 01 00 00 0000000000000000 00 00 00",
 	})
 }
 
@@ -51,9 +36,5 @@ func TestLargestRollFramesFitAPacket(t *testing.T) {
 			Edition: math.MaxUint64, Seen: math.MaxUint64, Sender: name,
 			Names: slices.Repeat([]frame.Name{name}, frame.MaxNames+frame.MaxLeft), Absent: slices.Repeat([]link.Contact{far}, frame.MaxAbsent),
 		},
-		frame.OriginRoll{Roll: frame.Roll{
-			Edition: math.MaxUint64, Seen: math.MaxUint64, Sender: name,
-			Names: slices.Repeat([]frame.Name{{ID: 1, Turn: math.MaxUint16, Origin: 2}}, frame.MaxNames+frame.MaxLeft), Absent: slices.Repeat([]link.Contact{far}, frame.MaxAbsent),
-		}},
 		frame.Bequest{Serial: math.MaxUint64, IDs: slices.Repeat([]wire.ID{{Height: wire.MaxHeight}}, frame.MaxBequeathed)})
 }

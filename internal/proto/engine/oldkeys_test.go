@@ -33,6 +33,12 @@ func openOld(t *testing.T, membership folder.Membership, fill func(*store.Store)
 	return h, h.Channel(oldSecret.Channel())
 }
 
+// stampedInFormat1Folder returns a message that format 2 or 3 sent under a mark, in a folder that joined in format 1.
+func stampedInFormat1Folder(mark wire.FolderMark, key, text string) *wire.Bundle {
+	stamp := wire.OldStamp(oldSecret.Channel(), oldKey, wire.FolderMark{}, key)
+	return wire.NewSolo(oldSecret.Channel(), oldKey, wire.Nonce(slices.Concat(mark[:], stamp[:])), nil, []byte(text))
+}
+
 // namesMessage reports whether err refuses a key because of that message.
 func namesMessage(err error, id wire.ID) bool {
 	return errors.Is(err, engine.ErrKeyReused) && strings.Contains(err.Error(), id.String())
@@ -40,7 +46,7 @@ func namesMessage(err error, id wire.ID) bool {
 
 func TestFolderWithTheMarkOfFormat1DrawsItsOwnAndKeepsItsKeys(t *testing.T) {
 	var shared wire.FolderMark
-	stamped := wire.NewStamp(oldSecret.Channel(), oldKey, shared, "hello").Solo(shared, 0, nil, []byte("hello"))
+	stamped := stampedInFormat1Folder(shared, "hello", "hello")
 	h, c := openOld(t, folder.Membership{}, func(s *store.Store) error { return s.Append(stamped) })
 	// Any device with the same key has made the same stamps.
 	again, _, err := c.Send(h.now, "hello", []byte("hello"))
