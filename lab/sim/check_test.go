@@ -24,6 +24,20 @@ func (p *person) checkMark(e store.Entry) {
 	}
 }
 
+// checkRepeat fails unless an entry is marked as a repeat exactly if the log has had its post before.
+func (p *person) checkRepeat(e store.Entry) {
+	post, readAll := e.Message.Post(), int(e.Position.Index) == len(p.log)+1
+	switch {
+	case p.posts[post] && !e.Repeat:
+		panic(fmt.Sprintf("the app was shown the post %q twice", e.Message.Payload))
+	case e.Repeat && !p.posts[post] && readAll:
+		panic(fmt.Sprintf("the app got the first try of %q as a repeat", e.Message.Payload))
+	case e.Repeat:
+		p.repeats = append(p.repeats, e.Message.ID)
+	}
+	p.posts[post] = true
+}
+
 // check fails if the app gets a message changed, or without one that its author had sent or read and that the app is owed.
 func (p *person) check(e store.Entry, u *utterance) {
 	if !bytes.Equal(e.Message.Payload, u.text) {

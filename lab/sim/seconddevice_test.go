@@ -29,32 +29,12 @@ func TestBackupWaitsForASecondDeviceThatNobodySawBesideIt(t *testing.T) {
 		bob, laptop := s.pair()
 		s.wait(time.Minute)
 		backup := laptop.archive()
-		phone := laptop.moveTo(backup)
+		phone := laptop.moveTo(s.newDevice(backup))
 		s.wait(known)
 		bob.kill()
 		laptop.restart()
 		s.wait(2 * time.Minute)
 		retriesOnlyWithHolder(laptop, phone, bob, backup)
-	}
-}
-
-// The phone is put back to a backup of its own, or to the laptop's from which it was set up.
-func TestSecondDeviceThatIsRestoredWaitsForItsOriginal(t *testing.T) {
-	t.Parallel()
-	for _, own := range []bool{true, false} {
-		s := newStory(t, setting{})
-		bob, laptop := s.pair()
-		s.wait(time.Minute)
-		backup := laptop.archive()
-		phone := laptop.moveTo(backup)
-		s.wait(2 * time.Minute)
-		if own {
-			backup = phone.archive()
-		}
-		laptop.restart()
-		s.wait(2 * time.Minute)
-		bob.kill()
-		retriesOnlyWithHolder(phone, laptop, bob, backup)
 	}
 }
 
@@ -64,7 +44,7 @@ func TestBackupHearsOfAReplacedMemberThatCameBack(t *testing.T) {
 	s := newStory(t, setting{})
 	bob, laptop := s.pair()
 	s.wait(time.Minute)
-	phone := laptop.moveTo(laptop.archive())
+	phone := laptop.moveTo(s.newDevice(laptop.archive()))
 	s.wait(2 * time.Minute)
 	backup := phone.archive()
 	for _, turn := range [][2]*person{{bob, laptop}, {laptop, bob}, {bob, laptop}} {
@@ -88,11 +68,48 @@ func TestBackupWaitsForTheOriginalOfADeviceThatJoinedByItself(t *testing.T) {
 	laptop.kill()
 	phone := s.newcomer()
 	phone.keySeed, phone.invite.Invited = laptop.keySeed, true
-	phone.restore(early)
+	phone.restore(s.newDevice(early))
 	s.wait(2 * time.Minute)
 	backup := bob.archive()
 	phone.kill()
 	laptop.restart()
 	s.wait(2 * time.Minute)
 	retriesOnlyWithHolder(bob, laptop, phone, backup)
+}
+
+func TestSecondDeviceThatIsRestoredWaitsForItsOriginal(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	bob, laptop := s.pair()
+	s.wait(time.Minute)
+	phone := laptop.moveTo(s.newDevice(laptop.archive()))
+	s.wait(2 * time.Minute)
+	backup := phone.archive()
+	laptop.restart()
+	s.wait(2 * time.Minute)
+	bob.kill()
+	retriesOnlyWithHolder(phone, laptop, bob, backup)
+}
+
+// Without NewDevice the laptop and the phone are one device, whose recovery does not wait for itself.
+func TestRetryIsPostedOnceThoughOnlyAnUndeclaredCopyHoldsTheFirstTry(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	bob, laptop := s.pair()
+	s.wait(time.Minute)
+	backup := laptop.archive()
+	phone := laptop.moveTo(backup)
+	s.wait(2 * time.Minute)
+	laptop.restart()
+	s.wait(2 * time.Minute)
+	bob.kill()
+	first := phone.sendWhenFree(0, "key", "pay 5")
+	laptop.hears(time.Minute, first)
+	laptop.kill()
+	phone.kill()
+	bob.restart()
+	phone.restore(backup)
+	again := phone.sendWhenFree(2*time.Minute, "key", "pay 5")
+	laptop.restart()
+	s.postedOnce("pay 5", first, again, bob, laptop, phone)
 }

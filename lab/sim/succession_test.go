@@ -13,10 +13,7 @@ func (p *person) moveTo(backup copyOfPhone) *person {
 	if p.node != nil {
 		p.kill()
 	}
-	next := p.story.newcomer()
-	next.keySeed = p.keySeed
-	next.restore(backup)
-	return next
+	return p.beside(backup)
 }
 
 // recoverFromDamage has a phone lose its log and fetch it again, and then restarts it.
@@ -173,15 +170,13 @@ func TestOriginOfAMemberOutlastsThoseThatMetIt(t *testing.T) {
 	}
 }
 
-// A backup that runs beside its original has become a second device.
 func TestBackupWaitsForACopyThatHasRunBesideItsOriginal(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, setting{})
 	bob, phone := s.pair()
 	s.wait(time.Minute)
-	backup, tablet := phone.archive(), s.newcomer()
-	tablet.keySeed = phone.keySeed
-	tablet.restore(backup)
+	backup := phone.archive()
+	tablet := phone.secondDevice(backup)
 	s.wait(2 * time.Minute)
 	bob.kill()
 	first := phone.sendWhenFree(0, "key", "pay 5")

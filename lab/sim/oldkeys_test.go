@@ -14,15 +14,7 @@ import (
 	"kestrel.example/skein/internal/unmet"
 )
 
-// copies counts the messages with a text that the app has read.
-func (p *person) copies(text string) (count int) {
-	for _, id := range p.log {
-		if string(p.story.said[id].text) == text && !slices.Contains(p.repeats, id) {
-			count++
-		}
-	}
-	return count
-}
+// These stories are about keys in folders and backups that earlier releases made.
 
 // copyOfFormat1 starts Ann from a copy of that format. Since then she has sent "pay 5" in it, which Bob has.
 func copyOfFormat1(t *testing.T) (ann, bob *person, first wire.ID) {
@@ -63,54 +55,45 @@ func TestCopyOfFormat1ThatWritesTheSameTextBeforeItsRetry(t *testing.T) {
 	unmet.Bound(t, id == first || errors.Is(err, engine.ErrKeyReused), "the retry gives %v, %v, want %v or a refusal", id, err, first)
 }
 
-// The copy has the first try in its outbox, like any folder whose node was killed.
-func TestCopyTakenDuringASendThatAPowerLossUndid(t *testing.T) {
-	s := newStory(t, setting{})
-	ann, bob := s.pair()
-	s.wait(time.Minute)
-	synced := ann.backUp()
-	s.cut(ann)
-	_, err := ann.begin("key", "pay 5")
-	s.expect(err == nil, "the send begins: %v", err)
-	during := ann.backUp()
-	ann.restore(synced) // as a power loss may leave it
-	s.heal()
-	s.wait(time.Minute)
-	bob.hears(time.Minute, ann.sendWhenFree(0, "key", "pay 5"))
-	ann.restore(during)
-	s.wait(2 * time.Minute)
-	unmet.Bound(t, bob.copies("pay 5") == 1, "Bob has the text %d times, want once", bob.copies("pay 5"))
+// upgradeFromFormat1 starts a folder that joined in that format, with a limit on history.
+func (p *person) upgradeFromFormat1() {
+	p.story.Helper()
+	p.invite.RetainBytes = 64 << 20
+	p.restart()
+	p.kill()
+	p.story.expect(folder.SaveSettings(p.disk, p.invite) == nil, "its settings have no mark and no salt")
+	p.restart()
 }
 
-// She must be able to write in a new channel with nobody in reach, and this one looks the same.
-func TestBackupFromBeforeAJoinThatRetriesAlone(t *testing.T) {
+func TestDevicesOfFormat1WithALimitLoseNoSendThatIsAlike(t *testing.T) {
+	s := newStory(t, setting{})
+	bob, phone, laptop := s.join(), s.newcomer(), s.newcomer()
+	laptop.keySeed = phone.keySeed
+	phone.upgradeFromFormat1()
+	laptop.upgradeFromFormat1()
+	laptop.kill()
+	first := phone.sendWhenFree(0, "1", "ok")
+	bob.hears(time.Minute, first)
+	laptop.restart()
+	laptop.hears(time.Minute, first)
+	laptop.postsItsOwn(0, "1", "ok", first, bob, phone)
+}
+
+func TestBackupOfAnEarlierReleaseFromBeforeAJoinPostsNoRetryTwice(t *testing.T) {
 	s := newStory(t, setting{})
 	bob, ann := s.join(), s.newcomer()
 	backup, _ := ann.beforeJoin()
+	s.expect(backup.disk.Remove("line") == nil, "it has no line")
 	ann.invite.Invited = true
 	ann.restart()
 	first := ann.sendWhenFree(recoveryWait, "key", "pay 5")
 	bob.hears(time.Minute, first)
-	bob.kill()
 	ann.restore(backup)
-	s.wait(time.Minute)
-	id, err := ann.send("key", "pay 5")
-	s.expect(err == nil, "the retry is sent: %v", err)
-	bob.restart()
-	s.postedOnce("pay 5", first, id, ann, bob)
-}
-
-// The phone sees the same as if it had replaced the laptop, and then this would be a retry.
-func TestCopyThatNeverRunsBesideItsOriginal(t *testing.T) {
-	s := newStory(t, setting{})
-	laptop, bob := s.pair()
-	backup, phone := laptop.archive(), s.newcomer()
-	first := laptop.sendWhenFree(0, "1", "ok")
-	bob.hears(time.Minute, first)
-	laptop.kill()
-	phone.keySeed = laptop.keySeed
-	phone.restore(backup)
-	phone.hears(time.Minute, first)
-	id, _ := phone.send("1", "ok")
-	unmet.Bound(t, id != first, "a new message under the laptop's key gives the laptop's ID")
+	s.expect(ann.isBusy(), "Send is refused before she has caught up")
+	s.within(time.Minute, "she has recovered", func() bool { return ann.status().Recovering == "" })
+	ann.doubts("key", "pay 5", first)
+	s.wait(time.Second)
+	ann.restart()
+	ann.doubts("key", "pay 5", first)
+	bob.hears(time.Minute, ann.sendWhenFree(0, "another key", "pay 5"), ann.sendWhenFree(0, "key", "another text"))
 }
