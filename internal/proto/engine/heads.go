@@ -27,9 +27,9 @@ func (c *Channel) noteLostHeads() {
 	noted, err := folder.LoadHeads(c.node.config.FS, c.id)
 	heads := highest(folder.MaxHeads, c.store.DurableHeads())
 	if err != nil { // any member may be the only holder of what they were
-		c.beginRecovery(causeLog, false)
+		c.beginRecovery(folder.CauseLog, false)
 	} else if lost := slices.DeleteFunc(slices.Clone(noted), func(id wire.ID) bool { return !c.forgot(id) }); len(lost) > 0 {
-		c.beginRecovery(causeLog, true, lost...)
+		c.beginRecovery(folder.CauseLog, true, lost...)
 	} else if !slices.Equal(noted, heads) && c.Recovering() == "" {
 		_ = folder.SaveHeads(c.node.config.FS, c.id, heads) // a channel opens on a full disk too
 	}

@@ -153,7 +153,7 @@ func (c *Channel) keepFollowing(keep func(wire.ID) bool) {
 
 // formerHead reports whether the member waits for id, or cites it, only because it had it before it left.
 func (c *Channel) formerHead(id wire.ID) bool {
-	return c.Recovering() == folder.CauseRejoin && slices.Contains(c.settings.Recovery.Awaited, id) || slices.Contains(c.settings.Follows, id)
+	return c.Recovering() == folder.CauseRejoined && slices.Contains(c.settings.Recovery.Awaited, id) || slices.Contains(c.settings.Follows, id)
 }
 
 // precedesStart takes a former head that a member from now has fetched, if that is part of the history which it skips.
@@ -192,7 +192,7 @@ func (c *Channel) forgoes(w store.Waiver) bool {
 // forgoGone stops the wait for former heads that may be gone everywhere: they had expired here, or no member stayed to
 // take them. One that is missing is dropped. One that has expired at a neighbour too is cited, as if this member had stayed.
 func (c *Channel) forgoGone() {
-	if c.Recovering() == folder.CauseRejoin {
+	if c.Recovering() == folder.CauseRejoined {
 		c.compareRolls()
 	}
 	for _, id := range c.settings.Expired {

@@ -50,7 +50,7 @@ func (c *Channel) openReturning() {
 // expectReturns is called for a recovery. Its outbox tells a folder that has lost only its log what is unconfirmed, and one
 // that has left had no unconfirmed messages unless it dropped them.
 func (c *Channel) expectReturns(cause string) {
-	if cause != causeLog && (cause != folder.CauseRejoin || c.settings.Dropped) {
+	if cause != folder.CauseLog && (cause != folder.CauseRejoined || c.settings.Dropped) {
 		c.lookForReturns()
 	}
 }
@@ -80,7 +80,7 @@ func (c *Channel) holdReturns() {
 // prepareReturns is called before any bundle enters the log, since a holder may turn up long after the recovery. It refuses
 // one with such a message until the settings on disk would have a restart find it.
 func (c *Channel) prepareReturns(b *wire.Bundle) error {
-	if !c.settings.Returns.Expected || c.Recovering() == causeLog {
+	if !c.settings.Returns.Expected || c.Recovering() == folder.CauseLog {
 		return nil
 	}
 	for i := range b.Messages {
