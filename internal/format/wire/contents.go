@@ -10,6 +10,8 @@ type Contents struct {
 	Low uint64
 	// Messages holds the IDs of a packed bundle's messages, in order. It is empty for a solo bundle.
 	Messages []ID
+	// Posts holds the post of each message, in a solo bundle too, or zero for one with no tag. It is nil if none has a tag.
+	Posts []PostID
 	// Repeats is true if a message occurs twice.
 	Repeats bool
 
@@ -17,7 +19,7 @@ type Contents struct {
 }
 
 func packedContents(id ID, messages []Message) *Contents {
-	c := &Contents{ID: id, Low: id.Height, Messages: make([]ID, 0, len(messages)), filter: NewFilter(len(messages))}
+	c := &Contents{ID: id, Low: id.Height, Messages: make([]ID, 0, len(messages)), Posts: postsOf(messages), filter: NewFilter(len(messages))}
 	for i := range messages {
 		id := messages[i].ID
 		c.Repeats = c.Repeats || c.MayHold(id) && slices.Contains(c.Messages, id)
@@ -25,6 +27,18 @@ func packedContents(id ID, messages []Message) *Contents {
 		c.filter.Add(id)
 	}
 	return c
+}
+
+func postsOf(messages []Message) (posts []PostID) {
+	for i := range messages {
+		if m := &messages[i]; m.Tagged() {
+			if posts == nil {
+				posts = make([]PostID, len(messages))
+			}
+			posts[i] = m.post
+		}
+	}
+	return posts
 }
 
 // MayHold is true if id is among Messages, and seldom otherwise.

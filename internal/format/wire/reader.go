@@ -47,6 +47,9 @@ func (r *Reader) Bytes(n int) []byte {
 	return taken
 }
 
+// Sized returns the bytes that follow their length.
+func (r *Reader) Sized() []byte { return r.Bytes(r.Count(r.Len())) }
+
 // Fill copies the next len(into) bytes.
 func (r *Reader) Fill(into []byte) { copy(into, r.Bytes(len(into))) }
 

@@ -30,7 +30,7 @@ func sample() (question, answer, packed *wire.Bundle) {
 	return question, answer, wire.NewPacked(channel, key(3), []wire.ID{question.ID}, []*wire.Message{&answer.Messages[0], &remark.Messages[0]})
 }
 
-// The bytes are built here from the layout in the package comment, without the package's help.
+// The bytes are built here from the layout in docs/protocol.md, without the package's help.
 func TestBundlesFollowTheirLayout(t *testing.T) {
 	join := func(parts ...[]byte) []byte { return bytes.Join(parts, nil) }
 	public := func(n byte) []byte { return key(n)[ed25519.SeedSize:] }
@@ -96,7 +96,7 @@ func TestDateFollowsTheNonceAndIsSigned(t *testing.T) {
 
 func TestNoChangedBitPasses(t *testing.T) {
 	_, solo, packed := sample()
-	for _, b := range []*wire.Bundle{solo, packed} {
+	for _, b := range []*wire.Bundle{solo, packed, extended()} {
 		passes := func(in wire.ChannelID, raw []byte) bool {
 			parsed, err := wire.Parse(in, raw)
 			return err == nil && wire.Direct{}.Verify(parsed)
@@ -124,11 +124,11 @@ func TestCarrierCannotVouchForAForgedMessage(t *testing.T) {
 }
 
 func TestLargestMessageFits(t *testing.T) {
-	deps := make([]wire.ID, wire.DepsWith(wire.MaxPayload))
+	deps := make([]wire.ID, wire.DepsWith(wire.MaxExtensions+wire.MaxPayload))
 	for i := range deps {
 		deps[i].Height = 1<<55 + uint64(i)
 	}
-	b := wire.NewDated(channel, key(1), wire.Nonce{}, 1<<63, deps, make([]byte, wire.MaxPayload))
+	b := wire.Draft{Tag: wire.Tag{1}, Date: 1 << 63, Deps: deps, Extensions: make([]byte, wire.MaxExtensions), Payload: make([]byte, wire.MaxPayload)}.Sign(channel, key(1))
 	if len(b.Messages[0].Payload) != wire.MaxPayload || b.ID.Height != 1<<55+uint64(len(deps)) {
 		t.Errorf("%d bytes at height %d", len(b.Messages[0].Payload), b.ID.Height)
 	}
@@ -190,14 +190,19 @@ func checkBundle(t interface{ Fatalf(string, ...any) }, b *wire.Bundle) {
 
 func FuzzParse(f *testing.F) {
 	question, answer, packed := sample()
-	for _, b := range []*wire.Bundle{question, answer, packed} {
+	mixed := wire.NewPacked(channel, key(3), nil, []*wire.Message{&question.Messages[0], &extended().Messages[0]})
+	for _, b := range []*wire.Bundle{question, answer, packed, extended(), mixed} {
 		f.Add(b.Raw)
+		f.Add(b.Without(channel, (*wire.Message).Tagged).Raw)
 	}
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		if b, err := wire.Parse(channel, raw); err == nil {
 			checkBundle(t, b)
 			if b.Solo() && !bytes.Equal(b.Messages[0].Alone().Raw, raw) {
 				t.Error("one message has two encodings")
+			}
+			if back := b.Without(channel, (*wire.Message).Unsupported).Restored(channel, b.Find); !bytes.Equal(back.Raw, raw) {
+				t.Errorf("abridged and restored, it is %x", back.Raw)
 			}
 		}
 	})

@@ -1,0 +1,67 @@
+package wire
+
+import (
+	"crypto/sha256"
+	"slices"
+)
+
+// A message's text is its extensions and its payload. Every hash takes in the text's digest in its place, so the
+// text can be erased while IDs, posts and signatures stay as they are.
+
+// The digest is the payload's SHA-256. If there are extensions, that of the essential ones follows, and then that of all.
+const plainDigest, extendedDigest = sha256.Size, 3 * sha256.Size
+
+// omission is what an abridged bundle keeps of a text.
+type omission struct {
+	extensions, payload int // lengths
+	digest              []byte
+}
+
+// Size returns the bytes of m's extensions and payload.
+func (m *Message) Size() int { return len(m.Extensions) + len(m.Payload) }
+
+// lengths returns those of m's extensions and payload, even if they are omitted.
+func (m *Message) lengths() (extensions, payload int) {
+	if m.omitted != nil {
+		return m.omitted.extensions, m.omitted.payload
+	}
+	return len(m.Extensions), len(m.Payload)
+}
+
+func (m *Message) extended() bool {
+	extensions, _ := m.lengths()
+	return extensions > 0
+}
+
+func (m *Message) appendText(b []byte) []byte {
+	return append(append(b, m.Extensions...), m.Payload...)
+}
+
+// appendDigest appends what stands for m's text in a hash. In format 1 that is the payload itself.
+func (m *Message) appendDigest(b []byte) []byte {
+	switch {
+	case m.omitted != nil:
+		return append(b, m.omitted.digest...)
+	case m.Format1:
+		return append(b, m.Payload...)
+	case m.extended():
+		return appendSum(appendSum(appendSum(b, m.Payload), m.Extensions.essential()), m.Extensions)
+	}
+	return appendSum(b, m.Payload)
+}
+
+var sumOfNothing = appendSum(nil, nil)
+
+// meaning returns the part of a digest that covers the payload and the essential extensions, if there are any.
+// So a try that only adds an extension which readers may ignore means the same.
+func meaning(digest []byte) []byte {
+	if len(digest) == plainDigest || slices.Equal(digest[sha256.Size:2*sha256.Size], sumOfNothing) {
+		return digest[:sha256.Size]
+	}
+	return digest[:2*sha256.Size]
+}
+
+func appendSum(b, data []byte) []byte {
+	sum := sha256.Sum256(data)
+	return append(b, sum[:]...)
+}
