@@ -1,0 +1,18 @@
+# A catch-up crawled for good once its path had grown longer
+
+- **Found by** a model acting as tester, at a80de10, on real nodes with delay. Case `catch_up_crawls_after_move`.
+- **Cause.** A history window follows the delay above the least that it has seen, and never forgot that least. A longer route passed for a queue, so the window stayed at two pieces for the life of the link.
+- **The kind** is wider than the case: no address need change, and 80 ms more is enough.
+
+Messages fetched in 20 s at 4 Mbit/s with loss, 25 s after the change (simulated, four seeds):
+
+| The round trip | Before | With the link's least round trip as a floor |
+| --- | --- | --- |
+| is 300 ms from the start | 27,750-36,105 | 32,325-37,110 |
+| grows from 40 to 300 ms | 750-840 | 32,445-34,965 |
+| is 120 ms from the start | 34,995-42,180 | 37,170-40,785 |
+| grows from 40 to 120 ms | 6,585-7,380 | 35,160-37,845 |
+
+- **A plain floor lost.** The link's least round trip is forgotten every 10 to 20 s, so a window's own queue enters it. On a 1 Mbit/s line with no loss the round trip then stood at 127-166 ms after four minutes, against 102-119. Through a short queue, 1.57 times the history was sent at the ninth decile of 40 seeds, against 1.51.
+- **Fix.** The base moves up only when the link's least round trip exceeds it by more than the 50 ms that the window aims at. The short queue's figures are then those of before. Paths that grow by 40, 60, 80 and 260 ms all keep 0.88 or more of the speed of one that began so (three seeds each).
+- **Test.** `TestCatchUpKeepsItsSpeedWhenThePathGrowsLonger`.
