@@ -14,9 +14,10 @@ import (
 	"kestrel.example/skein/internal/proto/engine"
 )
 
-// advertised returns the address that Options.Advertise names, if any, and has the finder follow a name. A name that
-// does not exist is an error. If DNS is only out of reach, as early in a boot, the node starts without the address.
-func (f *finder) advertised(address string) (netip.AddrPort, error) {
+// advertised returns the address that Options.Advertise names, if any, and has the finder follow a name. At a node's
+// first start, a name that does not exist is probably mistyped, and is an error. Later its record may only have lapsed.
+// Then the node starts without the address, as it does if DNS is out of reach.
+func (f *finder) advertised(address string, firstStart bool) (netip.AddrPort, error) {
 	if address == "" {
 		return netip.AddrPort{}, nil
 	}
@@ -28,17 +29,20 @@ func (f *finder) advertised(address string) (netip.AddrPort, error) {
 	ips, err := f.addresses(host)
 	dns, _ := errors.AsType[*net.DNSError](err)
 	switch addrs := atPort(ips, port); {
-	case dns != nil && dns.IsNotFound:
-		return current, fmt.Errorf("advertise: %w", err)
 	case len(addrs) > 0:
 		current = addrs[0]
-	case err == nil:
+	case firstStart && dns != nil && dns.IsNotFound:
+		return current, fmt.Errorf("advertise: %w", err)
+	case firstStart && err == nil:
 		return current, errNotDialable(address)
 	}
 	use := func(ips []netip.Addr) error {
 		addrs := atPort(ips, port)
+		if len(addrs) == 0 {
+			return errNotDialable(address)
+		}
 		f.node.step(func(e *engine.Node, now mono.Time) {
-			if len(addrs) > 0 && !slices.Contains(addrs, current) {
+			if !slices.Contains(addrs, current) {
 				current = addrs[0]
 				f.node.log.Info("the advertised name has a new address", "name", address, "address", current)
 				f.node.socket.prefer(current)
