@@ -1,4 +1,4 @@
-# After a folder was cloned, a member from now got old messages out of order, unmarked (in part open)
+# After a folder was cloned, a member from now got old messages out of order, unmarked
 
 - **Found by** a model acting as tester, at 15d8dc5, in the audit's upgrades from ee477e0 under load.
 - **How it showed.** A member from now got 8 messages from before its join after their successors, with no mark and no gap, in 5 of 5 runs of seed 9342 (real).
@@ -18,3 +18,7 @@
   It costs one more commit for an old cite. After a proof, new messages under that height are marked late too.
 - **Left.** An ancestor that is no direct cite, and comes before any that is, has no mark: `TestMemberFromNowGetsAnIndirectAncestorOfACopiedFoldersMessage`, which is expected to fail. The member then holds the same messages as one that hears from an absent author in a channel with no fork, and that one is promised no mark.
   Only the messages between tell the two apart. Fetching them is a walk through all history in plain use, and they may be trimmed.
+- **Closed by marking more.** No rule can give the needed mark there and spare the needless one, so we chose: a needless mark is milder than an unmarked reorder.
+  Once a member takes a lone message without its cites, and the cut does not name it exactly, it marks all that is lower. That is the first fix again, without its use of dates.
+  The list of unfollowed cites, the proof of a fork and the dropped arrival went with it: 45 lines. A list that an earlier release stored becomes a height when it is read.
+  The test above passes. The price is that a member from now may mark a newcomer's first message late, after it has taken an old cite that the cut's 256 bursts no longer list.

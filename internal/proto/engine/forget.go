@@ -45,7 +45,10 @@ func (c *Channel) appendToLog(b *wire.Bundle) error {
 		return c.store.AppendExactly(b)
 	}
 	w := c.store.WaiverFor(b)
-	if w.Unfollowed, w.LateUnder = c.store.Unfollowed(b), max(w.LateUnder, c.store.ForkUnder(b)); w.Marks() || len(w.Unfollowed) > 0 {
+	if c.store.SkipsAncestors(b) {
+		w.LateUnder = max(w.LateUnder, b.ID.Height)
+	}
+	if w.Marks() {
 		if err := c.store.ReadFault(); err != nil { // what seems to be lacking may be here
 			return err
 		}
@@ -68,17 +71,6 @@ func (c *Channel) waiveFirst(w store.Waiver) error {
 		c.store.Waive(w)
 	}
 	return errWaiving
-}
-
-// revealsFork reports whether b shows that the log lacks ancestors which the borrowed cut does not cover. It is then dropped and
-// fetched again, so that none of those is delivered before their mark is on disk.
-func (c *Channel) revealsFork(b *wire.Bundle) bool {
-	under := c.store.ForkUnder(b)
-	if under > 0 {
-		_ = c.waiveFirst(store.Waiver{LateUnder: under})
-		c.planReview()
-	}
-	return under > 0
 }
 
 // arrivedOld takes a bundle that the member's own cut covers. Nearly always something cites or names it.
