@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -61,4 +62,22 @@ func TestStoppedClockHidesAPauseFromTheNode(t *testing.T) {
 	s.expect(ann.mono() == before && ann.clock >= s.world.now, "her clock shows the time at which it stopped")
 	ann.pause(false)
 	ann.hears(time.Minute, bob.say("are you there?"))
+}
+
+// A failing disk draws for each operation, so it shows a node that reads in the order of a map.
+func TestSeedsWithFailingDisksReplayExactly(t *testing.T) {
+	t.Parallel()
+	for size, seeds := range map[int][]int64{3: {20019}} {
+		for _, seed := range seeds {
+			var traces [2]strings.Builder
+			for i := range traces {
+				if _, err := (Drawing{Size: size, MockCiphers: true, Trace: &traces[i]}).Try(t.Context(), seed); err != nil {
+					t.Errorf("seed %d: %v", seed, err)
+				}
+			}
+			if traces[0].String() != traces[1].String() {
+				t.Errorf("two runs of seed %d differ", seed)
+			}
+		}
+	}
 }

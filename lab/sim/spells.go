@@ -49,9 +49,11 @@ func (s *spell) endSoon(now mono.Time) {
 	}
 }
 
+func (s *spell) lasts(now mono.Time) bool { return s.from <= now && now < s.until }
+
 // refuses returns the error, if any, of an operation.
 func (s *spell) refuses(op memdisk.Op, now mono.Time) error {
-	if now < s.from || now >= s.until {
+	if !s.lasts(now) {
 		return nil
 	}
 	var fails bool
