@@ -55,7 +55,7 @@ func (s *story) rogue() *rogue {
 	seed := s.plan.KeySeed(h.index)
 	r := &rogue{host: h, key: ed25519.NewKeyFromSeed(seed[:]), entropy: rand.NewChaCha8(seed), turnAt: s.world.now}
 	r.rng, h.clock, h.program = rand.New(r.entropy), s.world.now, r
-	r.node = mesh.NewNode(h.clock, wire.KeyOf(r.key), r.rng, r.entropy, link.Secure{}, r)
+	r.node = mesh.NewNode(h.clock, r.key, r.rng, r.entropy, link.Secure{}, r)
 	seeds := mesh.Seeds{Introducers: s.invite.Introducers}
 	r.group = r.node.Join(h.clock, storySecret, seeds, r)
 	r.group.SetDemand(h.clock, mesh.Carrier)

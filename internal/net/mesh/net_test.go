@@ -15,6 +15,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/introducer"
 	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/net/link/linktest"
 )
 
 var seedCount = flag.Int("seeds", 1, "how many seeds each story of the mesh runs on")
@@ -184,7 +185,7 @@ func (w *world) phone(nat link.Reach) *host {
 // start runs a new node, which joins the host's channels again.
 func (h *host) start() {
 	entropy := h.w.entropy()
-	h.node = NewNode(h.w.now, h.key, rand.New(entropy), entropy, link.Secure{}, h)
+	h.node = NewNode(h.w.now, linktest.Private(h.key), rand.New(entropy), entropy, linktest.Unsigned{}, h)
 	h.machine = h.node
 	for _, m := range h.members {
 		m.Group = h.node.Join(h.w.now, wire.Secret{m.channel}, m.seeds, m)

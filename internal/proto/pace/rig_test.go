@@ -11,7 +11,7 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/net/link/linktest"
 	"kestrel.example/skein/internal/net/mesh"
 )
 
@@ -116,7 +116,7 @@ func newRig(t *testing.T, seed uint64, senders, receivers int) *rig {
 			scheduler: New(false), due: mono.Never, lag: time.Duration(r.rng.Int64N(int64(time.Hour))),
 		}
 		entropy := rand.NewChaCha8([32]byte{byte(i), byte(seed)})
-		h.node = mesh.NewNode(h.clock(), wire.Key{byte(i)}, rand.New(entropy), entropy, link.Secure{}, h)
+		h.node = mesh.NewNode(h.clock(), linktest.Private(wire.Key{byte(i)}), rand.New(entropy), entropy, linktest.Unsigned{}, h)
 		h.node.SetGauge(h.scheduler)
 		if h.sends {
 			h.group, seeds = h.node.Join(h.clock(), wire.Secret{1}, mesh.Seeds{}, h), append(seeds, h.addr)
