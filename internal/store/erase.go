@@ -40,8 +40,8 @@ func (s *Store) sideFiles() (files []sideFile) {
 
 // erase durably zeroes the bundles of f whose IDs are among trimmed, which ascend. In a remnant it also zeroes what
 // is damaged, since that may hold the same text and will never be delivered. It may run on any goroutine.
-func (s *Store) erase(f *sideFile, trimmed []wire.ID) error {
-	if len(trimmed) == 0 || trimmed[0].Height > f.heights.high || trimmed[len(trimmed)-1].Height < f.heights.low {
+func (s *Store) erase(f *sideFile, trimmed []trimmedID) error {
+	if len(trimmed) == 0 || trimmed[0].id.Height > f.heights.high || trimmed[len(trimmed)-1].id.Height < f.heights.low {
 		return nil
 	}
 	file, err := s.fs.Open(f.name)
@@ -62,7 +62,7 @@ func (s *Store) erase(f *sideFile, trimmed []wire.ID) error {
 		}
 		offset = next.body.end()
 		b := s.bundleIn(w, next)
-		if b != nil && listed(trimmed, b.ID) || b == nil && f.remnant {
+		if b != nil && among(trimmed, b.ID) || b == nil && f.remnant {
 			w.zero(int64(next.body.offset), offset)
 		} else if b != nil {
 			left = heightRange{min(left.low, b.ID.Height), max(left.high, b.ID.Height)}
@@ -73,6 +73,11 @@ func (s *Store) erase(f *sideFile, trimmed []wire.ID) error {
 	}
 	f.heights = left
 	return file.Sync()
+}
+
+func among(trimmed []trimmedID, id wire.ID) bool {
+	_, found := slices.BinarySearchFunc(trimmed, id, func(t trimmedID, id wire.ID) int { return t.id.Compare(id) })
+	return found
 }
 
 // bundleIn returns the good bundle that is the body of a frame, or nil.

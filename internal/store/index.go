@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -8,17 +9,19 @@ import (
 	"kestrel.example/skein/internal/store/disk"
 )
 
-// An index file holds four arrays of fixed-size rows, each starting on a new page:
+// An index file holds five arrays of fixed-size rows, each starting on a new page:
 //
 //	bundles, by ID    height[8] | hash[20] | record[2]
 //	messages, by ID   the same, for the entries that came in packed bundles
 //	records, in order height[8] | hash[20] | offset[4] | length[4] | sum[4] | chain[8] | after[4] | through[4]
 //	arrivals, in order Unix milliseconds[8]; format 1 lacks this one
+//	posts, sorted     post[20] | record[2], for the entries that have a tag
 const (
 	idSize     = 8 + wire.HashSize
 	keyRow     = idSize + 2
 	recordRow  = idSize + 28
 	arrivalRow = 8
+	postRow    = wire.HashSize + 2
 )
 
 // array is where rows of one kind lie in an index.
@@ -39,8 +42,10 @@ func (g *summary) arrivals() array {
 	return array{records.endPage(), g.records, arrivalRow}
 }
 
+func (g *summary) postArray() array { return array{g.arrivals().endPage(), g.posts, postRow} }
+
 // bytes returns the room that the segment takes once it is sealed.
-func (g *summary) bytes() int64 { return g.size + int64(g.arrivals().endPage())*pageSize }
+func (g *summary) bytes() int64 { return g.size + int64(g.postArray().endPage())*pageSize }
 
 func appendFixedID(b []byte, id *wire.ID) []byte {
 	return append(binary.BigEndian.AppendUint64(b, id.Height), id.Hash[:]...)
@@ -79,6 +84,15 @@ func writeIndex(file disk.File, g *summary, t *table) error {
 	for n := range t.records {
 		row = binary.BigEndian.AppendUint64(row[:0], uint64(t.records[n].arrived))
 		w.add(row)
+	}
+	w.endPage()
+	posts := make([][postRow]byte, 0, g.posts)
+	for n, post := range t.loggedPosts(0) {
+		posts = append(posts, [postRow]byte(binary.BigEndian.AppendUint16(append(row[:0], post[:]...), uint16(n))))
+	}
+	slices.SortFunc(posts, func(a, b [postRow]byte) int { return bytes.Compare(a[:], b[:]) })
+	for i := range posts {
+		w.add(posts[i][:])
 	}
 	w.endPage()
 	return w.flush()
@@ -126,6 +140,14 @@ func (x *index) find(k *wire.ID) (int, bool, error) {
 		if row := x.search(a, k); row != nil {
 			return int(binary.BigEndian.Uint16(row[idSize:])), true, nil
 		}
+	}
+	return 0, false, x.err
+}
+
+// firstWithPost returns the first record that logs post.
+func (x *index) firstWithPost(post *wire.PostID) (int, bool, error) {
+	if _, row := x.searchPost(x.segment.postArray(), post); row != nil {
+		return int(binary.BigEndian.Uint16(row[wire.HashSize:])), true, nil
 	}
 	return 0, false, x.err
 }

@@ -1,9 +1,12 @@
 package store
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io/fs"
+	"iter"
 	"math"
 	"slices"
 
@@ -13,21 +16,29 @@ import (
 
 const (
 	ledgerSuffix = ".ids"
-	// The ledgers take up to a quarter of the byte limit, and minLedgerBytes (9,216 IDs) however small that
-	// is. With no byte limit they take defaultLedgerBytes: half an hour of the busiest channel.
+	// The ledgers take up to a quarter of the byte limit. However small that is, their IDs may take minLedgerBytes: 9,216 of them,
+	// whose posts add up to 220 KiB. With no byte limit they take defaultLedgerBytes: a quarter of an hour of the busiest channel.
 	ledgerShare        = 4
 	minLedgerBytes     = 256 << 10
 	defaultLedgerBytes = 16 << 20
 	// maxRewrite is the size from which a ledger is no longer written anew to take more IDs.
 	maxRewrite = 1 << 20
+	// trimmedPostRow is a post, and the rank of its message among the ledger's IDs.
+	trimmedPostRow = wire.HashSize + 4
 )
 
-// ledger is a file of IDs that were trimmed: one sorted array, in pages like an index's.
+// trimmedID is what a ledger keeps of a bundle or a message. Only an entry with a tag has a post.
+type trimmedID struct {
+	id   wire.ID
+	post wire.PostID
+}
+
+// ledger is a file of what was trimmed: a sorted array of IDs and one of posts, in pages like an index's.
 type ledger struct {
-	number    uint64
-	chain     uint64 // seeds the pages' checksums
-	rows      int
-	low, high uint64
+	number      uint64
+	chain       uint64 // seeds the pages' checksums
+	rows, posts int
+	low, high   uint64
 }
 
 func ledgerBound(maxBytes int64) int64 {
@@ -39,17 +50,34 @@ func ledgerBound(maxBytes int64) int64 {
 
 func (l ledger) array() array { return array{0, l.rows, idSize} }
 
-func (l ledger) bytes() int64 { return int64(l.array().endPage()) * pageSize }
+func (l ledger) postArray() array { return array{l.array().endPage(), l.posts, trimmedPostRow} }
+
+func (l ledger) bytes() int64 { return int64(l.postArray().endPage()) * pageSize }
+
+// ledgerOf describes the file that would hold ids, which ascend.
+func ledgerOf(number uint64, ids []trimmedID) ledger {
+	l := ledger{number: number, rows: len(ids)}
+	if len(ids) > 0 {
+		l.chain, l.low, l.high = mix(ids[0].id.Prefix(), uint64(len(ids))), ids[0].id.Height, ids[len(ids)-1].id.Height
+	}
+	for i := range ids {
+		l.posts += int(boolByte(isPost(&ids[i].post)))
+	}
+	return l
+}
 
 func (l ledger) append(b []byte) []byte {
-	for _, v := range [...]uint64{l.number, l.chain, uint64(l.rows), l.low, l.high} {
+	for _, v := range [...]uint64{l.number, l.chain, twoCounts(l.rows, l.posts), l.low, l.high} {
 		b = binary.AppendUvarint(b, v)
 	}
 	return b
 }
 
 func readLedger(r *wire.Reader) ledger {
-	return ledger{r.Uvarint(), r.Uvarint(), r.Count(math.MaxInt32), r.Uvarint(), r.Uvarint()}
+	l := ledger{number: r.Uvarint(), chain: r.Uvarint()}
+	l.rows, l.posts = readTwoCounts(r, math.MaxInt32, math.MaxInt32)
+	l.low, l.high = r.Uvarint(), r.Uvarint()
+	return l
 }
 
 func (l ledger) file() pagedFile { return pagedFile{fileKey{l.number, ledgerSuffix}, l.chain} }
@@ -75,6 +103,20 @@ func (s *Store) ledgersHold(id *wire.ID) (held bool, failure error) {
 	return false, failure
 }
 
+// tries yields the IDs of the messages that l lists with a post. It stops at a page that fails, and pages keeps the error.
+func (l ledger) tries(pages *pageReader, post *wire.PostID) iter.Seq[wire.ID] {
+	return func(yield func(wire.ID) bool) {
+		for rank, row := pages.searchPost(l.postArray(), post); row != nil; row = pages.rowWith(l.postArray(), rank, post[:]) {
+			if id := fixedID(pages.row(l.array(), rankInPostRow(row))); pages.err != nil || !yield(id) {
+				return
+			}
+			rank++
+		}
+	}
+}
+
+func rankInPostRow(row []byte) int { return int(binary.BigEndian.Uint32(row[wire.HashSize:])) }
+
 // MayHaveTrimmed reports whether id lies in trimmed history that the ledgers no longer list, and is no reported gap.
 func (s *Store) MayHaveTrimmed(id wire.ID) bool {
 	return s.First().Index > 0 && id.Height > 0 && id.Height < s.past.horizon && s.Lookup(id) != Held && !slices.Contains(s.Gaps(), id)
@@ -85,32 +127,47 @@ func permanent(err error) bool { return errors.Is(err, ErrDamaged) || errors.Is(
 
 // addLedger writes ids as ledgers numbered from number on, and gives them to next in place of those that no longer fit
 // the bound. It changes nothing in the store, so it may run on any goroutine.
-func (s *Store) addLedger(next *past, number uint64, ids []wire.ID, bound int64) error {
+func (s *Store) addLedger(next *past, number uint64, ids []trimmedID, bound int64) error {
 	ledgers := next.ledgers
 	if n := len(ledgers) - 1; n >= 0 && ledgers[n].bytes() < min(bound/trimSteps, maxRewrite) {
-		if older, err := s.readIDs(ledgers[n]); err == nil {
+		if older, err := s.readLedgerFile(ledgers[n]); err == nil {
 			ids, ledgers = append(ids, older...), ledgers[:n]
 		}
 	}
-	slices.SortFunc(ids, wire.ID.Compare)
-	ids = slices.Compact(ids)
-	capacity := bound / pageSize * (pageRoom / idSize)
+	// Of two rows with one ID, that with a post stays.
+	slices.SortFunc(ids, func(a, b trimmedID) int { return cmp.Or(a.id.Compare(b.id), bytes.Compare(b.post[:], a.post[:])) })
+	ids = slices.CompactFunc(ids, func(a, b trimmedID) bool { return a.id == b.id })
+	capacity := ledgerOf(number, ids).roomForIDs(bound) / pageSize * (pageRoom / idSize)
 	if excess := int64(len(ids)) - capacity; excess > 0 {
-		next.horizon, ids = max(next.horizon, ids[excess-1].Height+1), ids[excess:]
+		next.horizon, ids = max(next.horizon, ids[excess-1].id.Height+1), ids[excess:]
 	}
 	// A ledger is forgotten whole, so a large trim writes several.
 	for parts := max(1, len(ids)/int(capacity/trimSteps)); len(ids) > 0; parts, number = parts-1, number+1 {
 		part := ids[:len(ids)/parts]
-		l := ledger{number, mix(part[0].Prefix(), uint64(len(part))), len(part), part[0].Height, part[len(part)-1].Height}
+		l := ledgerOf(number, part)
 		if err := s.writeLedger(l, part); err != nil {
 			return err
 		}
 		ledgers, ids = append(ledgers, l), ids[len(part):]
 	}
-	for next.ledgers = ledgers; next.ledgerBytes() > bound; next.ledgers = next.ledgers[1:] {
+	for next.ledgers = ledgers; next.ledgerBytes() > bound && next.idBytes() > minLedgerBytes; next.ledgers = next.ledgers[1:] {
 		next.horizon = max(next.horizon, next.ledgers[0].high+1)
 	}
 	return nil
+}
+
+// roomForIDs returns what IDs may take of a bound, if they come with posts as often as l's.
+func (l ledger) roomForIDs(bound int64) int64 {
+	ids := float64(l.rows*idSize + 1)
+	return max(minLedgerBytes, int64(float64(bound)*(ids/(ids+float64(l.posts*trimmedPostRow)))))
+}
+
+// idBytes is ledgerBytes without the posts.
+func (p *past) idBytes() (total int64) {
+	for _, l := range p.ledgers {
+		total += int64(l.array().endPage()) * pageSize
+	}
+	return total
 }
 
 func (p *past) ledgerBytes() (total int64) {
@@ -120,7 +177,19 @@ func (p *past) ledgerBytes() (total int64) {
 	return total
 }
 
-// readIDs returns all that a ledger lists.
+// readLedgerFile returns all that a ledger lists.
+func (s *Store) readLedgerFile(l ledger) (ids []trimmedID, err error) {
+	if err = s.eachRow(l.file(), l.array(), func(row []byte) { ids = append(ids, trimmedID{id: fixedID(row)}) }); err != nil {
+		return nil, err
+	}
+	return ids, s.eachRow(l.file(), l.postArray(), func(row []byte) {
+		if rank := rankInPostRow(row); rank < len(ids) {
+			ids[rank].post = wire.PostID(row)
+		}
+	})
+}
+
+// readIDs returns a ledger's IDs.
 func (s *Store) readIDs(l ledger) (ids []wire.ID, err error) {
 	err = s.eachRow(l.file(), l.array(), func(row []byte) { ids = append(ids, fixedID(row)) })
 	return ids, err
@@ -140,12 +209,21 @@ func (s *Store) lastTrimmed(count int) (ids []wire.ID, err error) {
 }
 
 // writeLedger makes the file and its name durable, so that the floor file may list it.
-func (s *Store) writeLedger(l ledger, ids []wire.ID) error {
+func (s *Store) writeLedger(l ledger, ids []trimmedID) error {
 	return replaceFile(s.fs, s.name(l.number, ledgerSuffix), func(file disk.File) error {
 		w := pageWriter{file: file, chain: l.chain}
 		var row []byte
+		posts := make([]uint32, 0, l.posts)
 		for i := range ids {
-			row = appendFixedID(row[:0], &ids[i])
+			row = appendFixedID(row[:0], &ids[i].id)
+			if w.add(row); isPost(&ids[i].post) {
+				posts = append(posts, uint32(i))
+			}
+		}
+		w.endPage()
+		slices.SortFunc(posts, func(a, b uint32) int { return cmp.Or(bytes.Compare(ids[a].post[:], ids[b].post[:]), cmp.Compare(a, b)) })
+		for _, rank := range posts {
+			row = binary.BigEndian.AppendUint32(append(row[:0], ids[rank].post[:]...), rank)
 			w.add(row)
 		}
 		w.endPage()

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 	"path"
 	"slices"
 
@@ -27,12 +28,24 @@ func (g *summary) origin() origin { return origin{g.number, g.start} }
 
 func (g *summary) next() origin { return origin{g.number + 1, g.end} }
 
+// twoCounts puts the count of a file's posts above that of its other rows. So a file from before format 5 has none.
+func twoCounts(rows, posts int) uint64 { return uint64(posts)<<32 | uint64(rows) }
+
+func readTwoCounts(r *wire.Reader, maxRows, maxPosts uint64) (rows, posts int) {
+	both := r.Uvarint()
+	if both&math.MaxUint32 > maxRows || both>>32 > maxPosts {
+		r.Fail()
+		return 0, 0
+	}
+	return int(both & math.MaxUint32), int(both >> 32)
+}
+
 func encodeManifest(segments []*segment, heads []wire.ID) []byte {
 	b := segments[0].origin().append(wire.AppendIDs(nil, heads))
 	for _, g := range segments {
 		b = g.end.append(b)
 		for _, v := range [...]uint64{
-			uint64(g.size), uint64(g.records), uint64(g.messages), g.low, g.lowBundle, g.high, uint64(g.newest),
+			uint64(g.size), twoCounts(g.records, g.posts), uint64(g.messages), g.low, g.lowBundle, g.high, uint64(g.newest),
 		} {
 			b = binary.AppendUvarint(b, v)
 		}
@@ -44,11 +57,9 @@ func parseManifest(data []byte) (segments []*segment, heads []wire.ID, ok bool) 
 	r := wire.NewReader(data)
 	heads = r.IDs(nil, r.Len())
 	for at := readOrigin(&r); r.Len() > 0; {
-		g := &segment{summary: summary{
-			number: at.number, start: at.start, end: readState(&r),
-			size: int64(r.Count(2 * segmentBytes)), records: r.Count(segmentRecords), messages: r.Count(segmentBytes),
-			low: r.Uvarint(), lowBundle: r.Uvarint(), high: r.Uvarint(), newest: int64(r.Uvarint()),
-		}}
+		g := &segment{summary: summary{number: at.number, start: at.start, end: readState(&r), size: int64(r.Count(2 * segmentBytes))}}
+		g.records, g.posts = readTwoCounts(&r, segmentRecords, segmentBytes)
+		g.messages, g.low, g.lowBundle, g.high, g.newest = r.Count(segmentBytes), r.Uvarint(), r.Uvarint(), r.Uvarint(), int64(r.Uvarint())
 		segments, at = append(segments, g), g.next()
 	}
 	return segments, heads, r.Err() == nil && len(segments) > 0

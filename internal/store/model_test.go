@@ -40,6 +40,18 @@ func TestAgainstTwinWithDroppedWrites(t *testing.T) {
 	}
 }
 
+// The same, where most messages are keyed, and many are retries.
+func TestRepeatsAgainstTwin(t *testing.T) {
+	for seed := range *modelSeeds {
+		t.Run(strconv.Itoa(seed), func(t *testing.T) {
+			t.Parallel()
+			m := &model{t: t, rng: seeded(uint64(seed)), disk: memdisk.New(), keys: map[string]*wire.Bundle{}}
+			m.trims, m.rots, m.failOneIn, m.retries = seed%3 == 0, seed%3 == 1, []int{0, 200, 20, 8}[seed%4], true
+			m.run()
+		})
+	}
+}
+
 func (m *model) run() {
 	m.reopen()
 	for range 250 {
@@ -51,14 +63,14 @@ func (m *model) run() {
 var errInjected = errors.New("injected failure")
 
 type model struct {
-	t           *testing.T
-	rng         *rand.Rand
-	disk        *memdisk.Disk
-	store       *Store
-	author      author
-	trims, rots bool
-	drops       bool
-	failOneIn   int
+	t              *testing.T
+	rng            *rand.Rand
+	disk           *memdisk.Disk
+	store          *Store
+	author         author
+	trims, rots    bool
+	drops, retries bool
+	failOneIn      int
 
 	twin      twin
 	forgotten [][]twinRecord // logs that a failed commit cut back, which a crash may yet bring back
@@ -150,7 +162,11 @@ func (m *model) message() *wire.Bundle {
 			return old
 		}
 	}
-	m.messages = append(m.messages, m.author.solo(m.rng.IntN(300), m.deps()...))
+	if m.retries && m.rng.IntN(5) > 0 {
+		m.messages = append(m.messages, m.author.try(m.rng.IntN(200), m.deps()...))
+	} else {
+		m.messages = append(m.messages, m.author.solo(m.rng.IntN(300), m.deps()...))
+	}
 	return m.messages[len(m.messages)-1]
 }
 

@@ -26,12 +26,14 @@ func (m *model) check() {
 	m.calm = true
 	defer func() { m.calm = false }()
 	s := m.store
+	m.checkRepeats(false)
 	if m.mend(); s.ReadFault() != nil { // a record that could not be read counts as damaged until a probe has read it
 		s.readAgain()
 	}
 	same(m.t, "heads", s.Heads(), headsOf(m.twin.records))
 	same(m.t, "durable heads", s.DurableHeads(), headsOf(m.twin.records[:m.twin.durable]))
 	m.checkLog()
+	m.checkRepeats(true)
 	m.checkLookups()
 	same(m.t, "damaged", s.Damaged(), nil)
 	same(m.t, "outbox", idsOf(s.Outbox()), idsOf(m.saved))
@@ -65,6 +67,19 @@ func (m *model) checkLog() {
 		entries, err := m.store.ReadBefore(all[i].position, make([]Entry, 0, limit))
 		must(m.t, err)
 		same(m.t, "page", lines(entries), all[max(0, i-limit):i])
+	}
+}
+
+// checkRepeats asks for each entry. Before mending a read may fail, but its answer may not be wrong.
+func (m *model) checkRepeats(mended bool) {
+	if !m.retries {
+		return
+	}
+	repeats := m.twin.repeats()
+	for _, id := range m.twin.log()[m.twin.trimmed:] {
+		if e, err := m.store.Entry(id); err == nil && e.Repeat != repeats[id] || err != nil && mended {
+			m.t.Fatalf("Repeat of %v is %v: %v", id, e.Repeat, err)
+		}
 	}
 }
 

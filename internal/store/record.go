@@ -65,6 +65,7 @@ func (s state) link() link { return link{s.last.Index, s.chain} }
 const (
 	flagSolo  = 1
 	flagTimed = 2
+	flagPosts = 4
 )
 
 // lateShift is where an arrival keeps its late count: one more than the index of the record's highest late message,
@@ -84,7 +85,7 @@ func isLate(arrived int64, b *wire.Bundle, m *wire.Message) bool {
 
 // recordHead is the meta of a frame whose body is a bundle:
 //
-//	flags[1] | ID | index before | chain before[8] | chain[8] | entries | arrived, step if timed | skips
+//	flags[1] | ID | index before | chain before[8] | chain[8] | entries | arrived, step if timed | hints if it logs posts | skips
 //
 // It says enough to keep every position valid, and to ask for the bundle, if the body is lost. It also
 // says what the head before it would have.
@@ -97,17 +98,21 @@ type recordHead struct {
 	// arrived and previous are the arrivals of this record and of the one before in its segment,
 	// or 0. The step is their XOR.
 	arrived, previous int64
+	posts             postHints
 	skips             *skips
 }
 
 func (h *recordHead) append(b []byte) []byte {
 	timed := h.arrived != 0 || h.previous != 0
-	b = append(b, flagSolo*boolByte(h.solo)|flagTimed*boolByte(timed))
+	b = append(b, flagSolo*boolByte(h.solo)|flagTimed*boolByte(timed)|flagPosts*boolByte(h.posts.count > 0))
 	b = binary.AppendUvarint(wire.AppendID(b, h.id), h.before.index)
 	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, h.before.chain), h.chain)
 	b = binary.AppendUvarint(b, uint64(h.entries))
 	if timed {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(h.arrived)), uint64(h.arrived^h.previous))
+	}
+	if h.posts.count > 0 {
+		b = h.posts.append(b)
 	}
 	if h.skips != nil {
 		b = append(b, bytes.TrimRight(h.skips[:], "\x00")...)
@@ -117,11 +122,14 @@ func (h *recordHead) append(b []byte) []byte {
 
 func parseRecordHead(meta []byte) (recordHead, bool) {
 	r := wire.NewReader(meta)
-	flags := r.Count(flagSolo | flagTimed)
+	flags := r.Count(flagSolo | flagTimed | flagPosts)
 	h := recordHead{solo: flags&flagSolo != 0, id: r.ID(), before: link{r.Uvarint(), r.Uint64()}, chain: r.Uint64(), entries: r.Count(wire.MaxMessages)}
 	if flags&flagTimed != 0 {
 		h.arrived = int64(r.Uvarint())
 		h.previous = h.arrived ^ int64(r.Uvarint())
+	}
+	if flags&flagPosts != 0 {
+		h.posts = readHints(&r)
 	}
 	if r.Len() > len(skips{}) {
 		return h, false

@@ -95,7 +95,9 @@ func (s *Store) roomToTrim(g *segment) int64 {
 	return room
 }
 
-func (g *summary) roomForIDs() int64 { return entryRoom * int64(g.end.last.Index-g.start.last.Index) }
+func (g *summary) roomForIDs() int64 {
+	return entryRoom*int64(g.end.last.Index-g.start.last.Index) + trimmedPostRow*int64(g.posts)
+}
 
 // starved reports whether a commit that deletes history must borrow the reserve.
 func (s *Store) starved() bool { return s.options.Reserve != nil && errors.Is(s.fault, disk.ErrFull) }

@@ -92,6 +92,7 @@ func (c *scanner) salvage(offset int64) (h recordHead, body extent, b *wire.Bund
 		}
 	}
 	h.before, h.chain, h.arrived, h.previous = before, after.chain, arrived, c.segment.arrived
+	h.posts = hintsOf(b, h.skips)
 	head := h.append(beginFrame(nil))
 	if body = endFrame(head, offset, b.Raw); after.index-before.index != uint64(h.entries) || body.end() != end {
 		return h, body, nil, false

@@ -83,8 +83,10 @@ func (s *Store) sealingDue() bool {
 	return s.rank(s.durable.number) > s.sealed || s.chainsLag >= chainsStep
 }
 
-// needsIndex is false while g has opaque records. It then keeps its table: an index could not list their messages.
-func (g *segment) needsIndex() bool { return g.table != nil && len(g.table.opaque) == 0 }
+// needsIndex is false while damage hides some of g's IDs or posts. It then keeps its table: an index could not list them.
+func (g *segment) needsIndex() bool {
+	return g.table != nil && len(g.table.opaque) == 0 && len(g.table.hinted) == 0
+}
 
 func (p *sealing) run(s *Store) (err error) {
 	for i := range p.indexes {

@@ -1,26 +1,29 @@
 package store
 
 import (
+	"bytes"
+	"encoding/binary"
 	"sort"
 
 	"kestrel.example/skein/internal/format/wire"
 )
 
 const (
-	// searchCacheBytes bounds a store's search caches. It holds those of 1,000 small arrays, or of 12 of the largest.
-	searchCacheBytes = 320 << 10
-	// searchCacheOverhead is about what a cache takes beyond its heights and its filter.
+	// searchCacheBytes bounds a store's search caches. It holds those of 2,000 small arrays, or of the IDs and the posts in
+	// six of the largest segments.
+	searchCacheBytes = 640 << 10
+	// searchCacheOverhead is about what a cache takes beyond its firsts and its filter.
 	searchCacheOverhead = 160
-	// maxFiltered is the most rows that get a filter, which then takes 8 KiB. A larger array spans so much
-	// history that few of them share a height.
+	// maxFiltered is the most IDs that get a filter, which then takes 8 KiB. A larger array spans so much
+	// history that few of them share a height. Posts have no heights to go by, so every array of those may get one.
 	maxFiltered = 4096
 )
 
-// searchCache is what searches have learnt of one sorted array of IDs.
+// searchCache is what searches have learnt of one sorted array. Each row starts with its key, an ID or a post, which ends in a hash.
 type searchCache struct {
-	// firstHeights holds the height of each page's first row, or 0 if no search has read it. With them a search
+	// firsts holds the first eight bytes of each page, or 0 if no search has read it. With them a search
 	// reads one page, and not one for each of its steps.
-	firstHeights []uint64
+	firsts []uint64
 	// filter is made once the searches have cost as much as making it does.
 	filter   wire.Filter
 	searches int
@@ -46,35 +49,60 @@ func (g *searchCaches) of(file pagedFile, a array) *searchCache {
 	if g.all == nil || g.bytes > searchCacheBytes {
 		*g = searchCaches{all: map[searchKey]*searchCache{}}
 	}
-	made := &searchCache{firstHeights: make([]uint64, a.endPage()-a.firstPage)}
-	g.all[key], g.bytes = made, g.bytes+searchCacheOverhead+8*len(made.firstHeights)
+	made := &searchCache{firsts: make([]uint64, a.endPage()-a.firstPage)}
+	g.all[key], g.bytes = made, g.bytes+searchCacheOverhead+8*len(made.firsts)
 	return made
 }
 
 // search returns the row that starts with k, or nil.
 func (x *pageReader) search(a array, k *wire.ID) []byte {
+	_, row := x.searchRows(a, appendFixedID(make([]byte, 0, idSize), k), a.rows <= maxFiltered)
+	return row
+}
+
+// searchPost returns the first row that starts with post and its rank, or nil.
+func (x *pageReader) searchPost(a array, post *wire.PostID) (rank int, row []byte) {
+	return x.searchRows(a, post[:], true)
+}
+
+func (x *pageReader) searchRows(a array, key []byte, filtered bool) (rank int, row []byte) {
 	if a.rows == 0 {
-		return nil
+		return 0, nil
 	}
 	caches := &x.store.readCache().searchCaches
 	g := caches.of(x.file, a)
 	g.searches++
-	if g.searches == len(g.firstHeights)+1 && a.rows <= maxFiltered {
-		g.filter = x.filter(a)
+	if g.searches == len(g.firsts)+1 && filtered {
+		g.filter = x.filter(a, len(key))
 		caches.bytes += 2 * a.rows
 	}
-	if g.filter != nil && !g.filter.MayHold(*k) {
-		return nil
+	if g.filter != nil && !g.filter.MayHold(filterKey(key)) {
+		return 0, nil
 	}
-	_, row := x.locate(a, g.firstHeights, k)
-	return row
+	rank = x.locate(a, g.firsts, key)
+	return rank, x.rowWith(a, rank, key)
+}
+
+// rowWith returns the row of that rank if it starts with key, and otherwise nil.
+func (x *pageReader) rowWith(a array, rank int, key []byte) []byte {
+	if rank < a.rows {
+		if row := x.row(a, rank); x.err == nil && bytes.HasPrefix(row, key) {
+			return row
+		}
+	}
+	return nil
+}
+
+// filterKey returns what a filter takes of a key: its hash.
+func filterKey(key []byte) wire.ID {
+	return wire.ID{Hash: [wire.HashSize]byte(key[len(key)-wire.HashSize:])}
 }
 
 // filter returns nil if a page is bad. That fails only the searches that need the page.
-func (x *pageReader) filter(a array) wire.Filter {
+func (x *pageReader) filter(a array, keySize int) wire.Filter {
 	f, pages := wire.NewFilter(a.rows), *x
 	for i := range a.rows {
-		f.Add(fixedID(pages.row(a, i)))
+		f.Add(filterKey(pages.row(a, i)[:keySize]))
 	}
 	if pages.err != nil {
 		return nil
@@ -87,28 +115,24 @@ func (x *pageReader) rank(a array, k *wire.ID) int {
 	if a.rows == 0 {
 		return 0
 	}
-	rank, _ := x.locate(a, x.store.readCache().searchCaches.of(x.file, a).firstHeights, k)
-	return rank
+	return x.locate(a, x.store.readCache().searchCaches.of(x.file, a).firsts, appendFixedID(make([]byte, 0, idSize), k))
 }
 
-// locate returns k's rank, and its row if it has one.
-func (x *pageReader) locate(a array, firstHeights []uint64, k *wire.ID) (rank int, row []byte) {
-	perPage := a.perPage()
-	page := sort.Search(len(firstHeights), func(page int) bool {
-		if height := firstHeights[page]; height != 0 && height != k.Height {
-			return height > k.Height
+// locate returns how many rows are below key.
+func (x *pageReader) locate(a array, firsts []uint64, key []byte) int {
+	perPage, start := a.perPage(), binary.BigEndian.Uint64(key)
+	reaches := func(row []byte) bool { return bytes.Compare(row[:len(key)], key) >= 0 }
+	page := sort.Search(len(firsts), func(page int) bool {
+		if first := firsts[page]; first != 0 && first != start {
+			return first > start
 		}
-		first := fixedID(x.row(a, page*perPage))
-		firstHeights[page] = first.Height
-		return below(k, &first)
+		row := x.row(a, page*perPage)
+		firsts[page] = binary.BigEndian.Uint64(row)
+		return reaches(row)
 	}) - 1
 	if page < 0 {
-		return 0, nil
+		return 0
 	}
 	rows := x.row(a, page*perPage)
-	i, found := sort.Find(min(perPage, a.rows-page*perPage), func(i int) int { return k.Compare(fixedID(rows[i*a.width:])) })
-	if found && x.err == nil {
-		row = rows[i*a.width:]
-	}
-	return page*perPage + i, row
+	return page*perPage + sort.Search(min(perPage, a.rows-page*perPage), func(i int) bool { return reaches(rows[i*a.width:]) })
 }

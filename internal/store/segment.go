@@ -30,6 +30,7 @@ type summary struct {
 	size       int64 // of the log file
 	records    int
 	messages   int // entries that came in packed bundles
+	posts      int // entries that have a tag
 	// No bundle is outside [lowBundle, high], and no message outside [low, high].
 	low, lowBundle, high uint64
 	// oldest and newest date its first and last records, in Unix seconds by the wall clock as it is set now.
@@ -92,6 +93,12 @@ func (g *segment) add(h *recordHead, body extent, b *wire.Bundle) {
 		if b == nil && h.entries > 0 {
 			g.table.opaque, g.low = append(g.table.opaque, uint16(g.records)), 0
 		}
+	}
+	if g.posts += h.posts.count; b == nil && h.posts.count > 0 {
+		if g.table.hinted == nil {
+			g.table.hinted = map[int]postHints{}
+		}
+		g.table.hinted[g.records] = h.posts
 	}
 	if h.arrived != 0 {
 		g.newest = milliOf(h.arrived) / 1000

@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -20,6 +21,9 @@ type table struct {
 	late []slot
 	// opaque lists the damaged packed bundles, whose messages' IDs are unknown until they are mended.
 	opaque []uint16
+	// hinted holds the damaged records that log posts. Until they are mended, only their heads tell of those.
+	hinted map[int]postHints
+	posts  postSet
 	// evicted is the first record that may still have its bundle.
 	evicted int
 	cached  int // the cost of those bundles
@@ -156,6 +160,21 @@ func (t *table) cut(count int) {
 	t.sorted, t.late = slices.DeleteFunc(t.sorted, gone), slices.DeleteFunc(t.late, gone)
 	t.packed = slices.DeleteFunc(t.packed, func(s span) bool { return int(s.record) >= count })
 	t.opaque = slices.DeleteFunc(t.opaque, func(n uint16) bool { return int(n) >= count })
+	maps.DeleteFunc(t.hinted, func(n int, _ postHints) bool { return n >= count })
+	t.posts = postSet{}
+}
+
+// lacks reports whether damage keeps the IDs or the posts of a record out of the table.
+func (t *table) lacks(n int) bool {
+	return slices.Contains(t.opaque, uint16(n)) || t.hinted[n].count > 0
+}
+
+// fill gives such a record its contents.
+func (t *table) fill(n int, contents *wire.Contents) {
+	t.records[n].contents, t.posts = contents, postSet{}
+	t.opaque = slices.DeleteFunc(t.opaque, func(other uint16) bool { return int(other) == n })
+	delete(t.hinted, n)
+	t.addSpan(n)
 }
 
 // find returns the number of the record that is, or that logged, k.
@@ -192,15 +211,25 @@ func (r *record) logged(k *wire.ID) bool {
 }
 
 // appendIDs appends the ID of each bundle, and of each message that one logged.
-func (t *table) appendIDs(ids []wire.ID) []wire.ID {
+func (t *table) appendIDs(ids []trimmedID) []trimmedID {
 	for n := range t.records {
 		r := &t.records[n]
+		entry := func(i int, id wire.ID) trimmedID {
+			if i >= len(r.contents.Posts) || r.skips.has(i) {
+				return trimmedID{id: id}
+			}
+			return trimmedID{id, r.contents.Posts[i]}
+		}
 		for i, id := range r.contents.Messages {
 			if !r.skips.has(i) {
-				ids = append(ids, id)
+				ids = append(ids, entry(i, id))
 			}
 		}
-		ids = append(ids, r.contents.ID)
+		if solo := len(r.contents.Messages) == 0; solo {
+			ids = append(ids, entry(0, r.contents.ID))
+		} else {
+			ids = append(ids, trimmedID{id: r.contents.ID})
+		}
 	}
 	return ids
 }

@@ -51,7 +51,7 @@ func (job *trimJob) run(s *Store) {
 }
 
 func (job *trimJob) write(s *Store) error {
-	var ids []wire.ID
+	var ids []trimmedID
 	var chains cut.Cut
 	var first origin
 	var runs []run
@@ -97,14 +97,16 @@ func (job *trimJob) write(s *Store) error {
 				return err
 			}
 			job.past.addChainless(unread)
-			ids = append(ids, unread...)
+			for _, id := range unread { // their posts are forgotten, since the app may never have got their texts
+				ids = append(ids, trimmedID{id: id})
+			}
 		}
 		job.done++
 	}
 	if job.done == 0 {
 		return nil
 	}
-	slices.SortFunc(ids, wire.ID.Compare)
+	slices.SortFunc(ids, func(a, b trimmedID) int { return a.id.Compare(b.id) })
 	for i := range job.sideFiles {
 		if err := s.erase(&job.sideFiles[i], ids); err != nil {
 			return err

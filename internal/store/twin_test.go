@@ -54,6 +54,18 @@ func (w *twin) log() (ids []wire.ID) {
 	return ids
 }
 
+// repeats says of each entry whether an earlier one, trimmed or not, has its post.
+func (w *twin) repeats() map[wire.ID]bool {
+	seen, repeats := map[wire.PostID]bool{}, map[wire.ID]bool{}
+	for _, r := range w.records {
+		for _, id := range r.entries {
+			post := r.bundle.Find(id).Post()
+			repeats[id], seen[post] = seen[post], true
+		}
+	}
+	return repeats
+}
+
 func (w *twin) list(from wire.ID, below uint64, limit int) (refs []wire.ID) {
 	for _, r := range w.records {
 		if ref := r.bundle.ID; ref.Compare(from) >= 0 && ref.Height < below {
