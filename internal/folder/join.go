@@ -34,8 +34,10 @@ func Open(fsys disk.FS, id wire.ChannelID, options store.Options) (Files, error)
 
 func open(fsys disk.FS, settings Settings, options store.Options) (Files, error) {
 	id := settings.Secret.Channel()
+	l, _ := readLine(fsys, store.PeekFile) // NewDevice has told each channel too, unless it failed
+	forked := settings.follow(l)
 	log, err := OpenStore(fsys, &settings, options)
-	outdated := settings.needsSalt() || settings.Author != options.Author.String()
+	outdated := forked || settings.needsSalt() || settings.Author != options.Author.String()
 	if err == nil && settings.needsSalt() {
 		if err = settings.takeSalt(log, options.Salt); err != nil {
 			_ = log.Close() // nothing was written

@@ -1,0 +1,77 @@
+package folder
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/store/disk"
+)
+
+// ErrNoNode means that a folder has no key: no node has run on it, or it is a backup that was cut short.
+var ErrNoNode = errors.New("the folder is no node's")
+
+// CheckKey fails with ErrNoNode unless the folder has a node's key. It writes nothing.
+func CheckKey(fsys disk.FS) error {
+	_, err := store.PeekFile(fsys, keyFile)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, store.ErrDamaged) {
+		return fmt.Errorf("%w: %w", ErrNoNode, err)
+	}
+	return err
+}
+
+// NewDevice makes a copy of a folder, which no node has open, a device of its own. One write of the line decides that.
+// A membership that a crash or an error leaves behind, or that the folder has left, follows when it is next opened.
+func NewDevice(fsys disk.FS, random *rand.Rand) error {
+	if err := CheckKey(fsys); err != nil {
+		return err
+	}
+	if err := RenewKey(fsys); err != nil {
+		return err
+	}
+	l := line{Secret: max(1, random.Uint64()), Forked: true}
+	data, err := json.Marshal(l)
+	if err != nil {
+		return err
+	}
+	if err := store.WriteFile(fsys, lineFile, data); err != nil {
+		return err
+	}
+	ids, err := Channels(fsys)
+	for _, id := range ids {
+		settings, failed := LoadSettings(fsys, id)
+		if failed == nil && settings.follow(l) {
+			failed = SaveSettings(fsys, settings)
+		}
+		if !lostForGood(failed) {
+			err = errors.Join(err, failed)
+		}
+	}
+	return err
+}
+
+// follow moves a membership to the line that NewDevice has drawn, and reports whether it had yet to. The result depends
+// on the line alone, so it is the same at each start if it cannot be stored.
+//
+// The log, the outbox and the saved keys stay, since they are this device's past as much as the original's. So does a
+// recovery under way, since the folder still lacks what it has sent or read.
+func (s *Settings) follow(l line) bool {
+	kinship := l.in(s.Secret.Channel())
+	if !l.Forked || s.Line == kinship.Line {
+		return false
+	}
+	if s.Mark != (wire.FolderMark{}) { // a folder of format 1 draws one as it opens
+		s.DrawMark(rand.New(rand.NewPCG(l.Secret, kinship.Line)))
+	}
+	if s.Roll.Self.Tenure != frame.Staying { // otherwise the original's name joins the others on the roll
+		s.Roll.Self = frame.Name{}
+	}
+	s.Kinship, s.Unstamped, s.Restored = kinship, nil, false
+	s.BecomeCopy()
+	return true
+}
