@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
+	"slices"
 
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
@@ -71,7 +72,8 @@ func (s *Settings) follow(l line) bool {
 	if s.Roll.Self.Tenure != frame.Staying { // otherwise the original's name joins the others on the roll
 		s.Roll.Self = frame.Name{}
 	}
-	s.Kinship, s.Unstamped, s.Restored = kinship, nil, false
+	s.EarlierScopes = slices.Concat([]Scope{s.Scope()}, s.EarlierScopes[:min(len(s.EarlierScopes), maxEarlierScopes-1)])
+	s.Kinship, s.Unstamped, s.Restored, s.Continuity = kinship, nil, false, Continuity{}
 	s.BecomeCopy()
 	return true
 }

@@ -50,7 +50,7 @@ func TestDeletionThatIsCutShortKeepsTheNewestKeys(t *testing.T) {
 	d.SetHook(nil)
 	must(FinishLeaving(d, id))
 	kept, err := LoadKeptKeys(d, id)
-	if _, found, _ := kept.Recall(fmt.Sprint(sent-1500), []byte("text")); !found {
+	if _, found, _ := kept.FindKey(store.KeyForms{Plain: fmt.Sprint(sent - 1500)}, []byte("text")); !found {
 		t.Errorf("a recent key is gone: %v", err)
 	}
 }

@@ -82,14 +82,14 @@ func TestAnotherDevicesMessagesDoNotCrowdOutKeysOfEarlierMemberships(t *testing.
 	for membership := range 12 {
 		s = openAsAuthor(t, memdisk.New())
 		var stray *wire.Bundle
-		for serial := range keptStrays {
-			stray = written(0, 1+membership*keptStrays+serial, 8, s.Heads()...)
+		for serial := range 1024 {
+			stray = written(0, 1+membership*1024+serial, 8, s.Heads()...)
 			must(t, s.Append(stray))
 		}
 		kept, err := s.KeepKeys()
 		must(t, err)
 		all = kept.Then(all)
-		if _, found := s.KeptStray(all, stray.Messages[0].Nonce, stray.Messages[0].Payload); !found {
+		if _, found, _ := all.FindKey(formsOf(stray), stray.Messages[0].Payload); !found {
 			t.Fatal("the last stray is not kept")
 		}
 	}

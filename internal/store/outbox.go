@@ -25,8 +25,8 @@ type outbox struct {
 	since uint64
 	// through is a later index. If the file is whole, those up to it that it does not list are confirmed.
 	through uint64
-	// strays is true if a stray has ever been given a key. Until then Strays reads no table.
-	strays bool
+	// strays says which kinds of row strays have ever been given.
+	strays strayRows
 
 	// serial numbers the last entry in the file.
 	serial  uint64

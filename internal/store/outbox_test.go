@@ -275,11 +275,7 @@ func TestStraysAreFoundByNonceWhateverACrashTakes(t *testing.T) {
 		for range 2 {
 			d.PowerLoss(rng)
 			s = openAsAuthor(t, d)
-			for _, b := range all {
-				if ids, err := s.Strays(b.Messages[0].Nonce); !slices.Equal(ids, []wire.ID{b.ID}) {
-					t.Fatalf("seed %d: %v is not found: %v", seed, b.ID, err)
-				}
-			}
+			wantStrays(t, s, all...)
 			s.outbox.stale, s.maintenanceDue = true, true
 			must(t, s.Flush())
 		}

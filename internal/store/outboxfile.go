@@ -28,9 +28,10 @@ const (
 	kindKeyRows   = 6  // an entry whose body is retired keys, as rows of a key table
 	kindSince     = 7  // an entry whose body is the outbox's since, through and strays
 	kindThrough   = 8  // no entry: its body is a later through
-	kindStrays    = 9  // an entry like kindKeyRows, whose rows are strays
+	kindOldStrays = 9  // kindStrays with rows by nonce; only in formats 2 to 4
 	kindFollows   = 10 // kindEarly with the log's last index and its chain at the time, as a position
 	kindWrapper   = 11 // no entry: its body is a bundle that saved messages may cite
+	kindStrays    = 12 // an entry like kindKeyRows, whose rows are strays
 )
 
 // entryHead is the meta of a frame in the outbox:

@@ -62,7 +62,7 @@ func (s *Store) planRewrite() *rewriteJob {
 		job.since = min(job.since, s.indexBefore(b.ID))
 	}
 	indexes := binary.AppendUvarint(binary.AppendUvarint(nil, job.since), job.through)
-	job.add(entryHead{kind: kindSince}, s.appendKeyTables(append(indexes, boolByte(o.strays))))
+	job.add(entryHead{kind: kindSince}, s.appendKeyTables(append(indexes, byte(o.strays))))
 	for keys := range slices.Chunk(o.retired, keysPerEntry) {
 		var rows []byte
 		for _, key := range keys {

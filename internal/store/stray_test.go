@@ -3,18 +3,34 @@ package store
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
+func (s *Store) Recall(key string, payload []byte) (wire.ID, bool, error) {
+	return s.recall(hashKey(key), payload)
+}
+
+func (k KeptKeys) Recall(key string, payload []byte) (wire.ID, bool, error) {
+	return k.recall(hashKey(key), payload)
+}
+
+func formsOf(b *wire.Bundle) KeyForms {
+	m := &b.Messages[0]
+	return KeyForms{Tag: m.Tag, Plain: "unknown", Stamp: (*[4]byte)(m.Nonce[2:])}
+}
+
+func tagged(mark byte, key int, text string, deps ...wire.ID) *wire.Bundle {
+	return wire.NewTagged(testChannel, testKey, wire.FolderMark{0, mark}, wire.Tag{1, byte(key >> 8), byte(key)}, 0, deps, []byte(text))
+}
+
 func wantStrays(t *testing.T, s *Store, bundles ...*wire.Bundle) {
 	t.Helper()
 	for _, b := range bundles {
-		if ids, err := s.Strays(b.Messages[0].Nonce); !slices.Contains(ids, b.ID) {
-			t.Fatalf("%v is not among %v: %v", b.ID, ids, err)
+		if got, _, err := s.FindKey(formsOf(b), b.Messages[0].Payload); got.ID != b.ID {
+			t.Fatalf("the key of %v gives %v, %v", b.ID, got.ID, err)
 		}
 	}
 }
@@ -30,14 +46,14 @@ func sendConfirmed(t *testing.T, s *Store, serial, size int) *wire.Bundle {
 }
 
 // The folder may have drawn those marks since it was copied. A kill may come before the outbox has the row.
-func TestStraysUnderAnyMarkAndWithOneNonceAreAllFound(t *testing.T) {
+func TestStraysUnderAnyMarkAndWithOneTagAreAllFound(t *testing.T) {
 	for _, killed := range []bool{false, true} {
 		d := memdisk.New()
 		s := openAsAuthor(t, d)
 		sendConfirmed(t, s, 0, 1)
 		var all []*wire.Bundle
 		for mark := range 6 {
-			all = append(all, written(1+mark, 7, 1, s.Heads()...))
+			all = append(all, tagged(byte(1+mark), 7, fmt.Sprint("text ", mark), s.Heads()...))
 		}
 		d.SetHook(func(_ memdisk.Op, name string) error {
 			if killed && (name == s.outboxPath() || name == s.path(spareName)) {
@@ -56,11 +72,11 @@ func TestStraysUnderAnyMarkAndWithOneNonceAreAllFound(t *testing.T) {
 	}
 }
 
-func TestStrayOutlastsTheTableOfAnEarlierOneWithItsNonce(t *testing.T) {
+func TestStrayOutlastsTheTableOfAnEarlierOneWithItsTag(t *testing.T) {
 	s := openAsAuthor(t, memdisk.New())
-	must(t, s.Append(written(1, 7, 1)))
+	must(t, s.Append(tagged(1, 7, "one")))
 	useKeys(t, s, written(0, 0, 1), tableKeys)
-	later := written(2, 7, 1, s.Heads()...)
+	later := tagged(2, 7, "other", s.Heads()...)
 	must(t, s.Append(later))
 	s.keyTables = nil // as when they expire
 	wantStrays(t, s, later)

@@ -92,7 +92,7 @@ func (p *person) beforeJoin() (backup, plain copyOfPhone) {
 func (s *story) newDevice(c copyOfPhone) copyOfPhone {
 	s.Helper()
 	c.disk = c.disk.Clone()
-	err := folder.NewDevice(c.disk, []wire.ChannelID{storySecret.Channel()}, s.rng)
+	err := folder.NewDevice(c.disk, s.rng)
 	s.expect(err == nil, "the copy becomes a device: %v", err)
 	return c
 }

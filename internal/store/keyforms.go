@@ -1,0 +1,74 @@
+package store
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"slices"
+
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// KeyForms is all that one idempotency key may be filed under.
+type KeyForms struct {
+	// Tag finds the messages of this device, whichever of its copies has sent them.
+	Tag wire.Tag
+	// EarlierTags find only what this folder saved before it became this device. The original goes on using them.
+	EarlierTags []wire.Tag
+	// Plain is the key itself, under which formats 1 to 4 saved a message.
+	Plain string
+	// Stamp, unless nil, finds the strays of formats 2 to 4 that have the same payload.
+	Stamp *[4]byte
+}
+
+// Keyed is the message that was sent under a key. Its Tag is zero if it is older than format 5.
+type Keyed struct {
+	ID  wire.ID
+	Tag wire.Tag
+}
+
+// TagKey returns what Save takes for a message with a tag.
+func TagKey(tag wire.Tag) string { return "\x00tag" + string(tag[:]) }
+
+// straySuffix ends the key of a stray's row, so that another device's messages are not counted among this one's last.
+// A search guesses a row's page from the start of its key, so that stays a hash.
+const straySuffix = "\x00str"
+
+func strayKey(parts ...[]byte) (key keyHash) {
+	sum := sha256.Sum256(slices.Concat(parts...))
+	return keyHash(append(sum[:len(key)-len(straySuffix)], straySuffix...))
+}
+
+func (k keyHash) isStray() bool { return string(k[len(k)-len(straySuffix):]) == straySuffix }
+
+// exactKey is for a stray whose tag has a row for other words, and for one whose stamp is too short to stand alone.
+func exactKey(tagOrStamp, payload []byte) keyHash {
+	sum := hashPayload(payload)
+	return strayKey(tagOrStamp, sum[:])
+}
+
+// find returns the first row that has the payload. It fails with ErrKeyReused if there are only rows with others.
+func (f KeyForms) find(payload []byte, recall func(keyHash, []byte) (wire.ID, bool, error)) (_ Keyed, found bool, reused error) {
+	type form struct {
+		key keyHash
+		tag wire.Tag
+	}
+	forms := []form{{hashKey(TagKey(f.Tag)), f.Tag}, {strayKey(f.Tag[:]), f.Tag}, {exactKey(f.Tag[:], payload), f.Tag}, {key: hashKey(f.Plain)}}
+	for _, tag := range f.EarlierTags {
+		forms = append(forms, form{hashKey(TagKey(tag)), tag})
+	}
+	if f.Stamp != nil {
+		forms = append(forms, form{key: exactKey(f.Stamp[:], payload)})
+	}
+	for _, form := range forms {
+		switch id, found, err := recall(form.key, payload); {
+		case found:
+			return Keyed{id, form.tag}, true, nil
+		case errors.Is(err, ErrKeyReused):
+			reused = cmp.Or(reused, err)
+		case err != nil:
+			return Keyed{}, false, err
+		}
+	}
+	return Keyed{}, false, reused
+}
