@@ -1,0 +1,52 @@
+package outbox
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/folder"
+)
+
+// heldStep is how much longer messages have waited each time that their wait is stored.
+const heldStep = time.Second
+
+// Resume takes the wait that an earlier run stored. It comes before Restore.
+func (o *Outbox) Resume(held folder.Held) { o.held = held }
+
+// resumedWait returns how long e waited in earlier runs.
+func (o *Outbox) resumedWait(e *entry) time.Duration {
+	if e.id == o.held.First || !e.apart && e.id.Compare(o.held.First) > 0 && e.id.Compare(o.held.Last) <= 0 {
+		return o.held.For
+	}
+	return 0
+}
+
+// noteHeld returns the wait of the oldest messages if it is due to be stored, or nil. Only those that have already outlived
+// a run count, so a node that stays up writes nothing.
+func (o *Outbox) noteHeld(now mono.Time) *folder.Held {
+	var first, last *entry
+	for e := range o.awaiting {
+		waits := e.restored && e.heldSince != 0
+		if first == nil && waits {
+			first = e
+		} else if first != nil && (!waits || e.apart || e.heldSince.Sub(first.heldSince) > heldStep) {
+			break
+		}
+		if waits && (last == nil || e.heldSince >= last.heldSince) {
+			last = e
+		}
+	}
+	if first == nil {
+		return nil
+	}
+	held, stored := folder.Held{First: first.id, Last: last.id, For: now.Sub(last.heldSince)}, o.resumedWait(first)
+	if stored >= patience {
+		return nil
+	}
+	if early := stored + heldStep - held.For; early > 0 {
+		o.due = min(o.due, now.Add(early))
+		return nil
+	}
+	o.held, o.due = held, min(o.due, now.Add(heldStep))
+	return &held
+}
