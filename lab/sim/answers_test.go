@@ -50,7 +50,7 @@ func TestMemberThatTrimsAsksWhetherItHasHadAnOldQuestion(t *testing.T) {
 	s.expect(laptop.answer(unsent) == nil, "the question can be answered once it has come")
 }
 
-func TestOldQuestionIsAnsweredWhereNobodyRemembersIt(t *testing.T) {
+func TestAnAnswerIsRefusedWhereNobodyRemembersItsQuestion(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, setting{})
 	away := s.join()
@@ -58,8 +58,14 @@ func TestOldQuestionIsAnsweredWhereNobodyRemembersIt(t *testing.T) {
 	alice, bob := s.pair()
 	s.cut(away)
 	first, second, third := alice.say("first"), alice.say("second"), alice.say("third")
+	unsent := away.say("a question that has yet to leave")
 	outlastRecord(s, alice, bob)
-	s.expect(bob.answer(first) == nil, "the answer is taken")
+	refused := func(question wire.ID) bool {
+		err := bob.answer(question)
+		return errors.Is(err, engine.ErrForgottenAnswer) && !errors.Is(err, engine.ErrUnknownAnswer) && bob.status().Outbox == 0
+	}
+	s.expect(refused(unsent), "an answer to what Bob has never had is refused")
+	s.expect(refused(first), "so is one to what he has had, since he cannot tell them apart")
 
 	// A member that has not had the history at all is no witness.
 	for range 5 {
@@ -68,10 +74,13 @@ func TestOldQuestionIsAnsweredWhereNobodyRemembersIt(t *testing.T) {
 	s.heal()
 	s.within(time.Minute, "all are linked", func() bool { return len(bob.status().Neighbours) == 2 })
 	s.wait(time.Second)
-	s.expect(bob.answer(second) == nil, "so is one beside a member that has been away")
+	s.expect(refused(second), "so is one beside a member that has been away")
 
 	s.cut(bob)
-	s.expect(bob.answer(third) == nil, "and one while the neighbours are silent")
+	s.expect(refused(third), "and one while the neighbours are silent")
+	s.within(time.Minute, "he has no link", func() bool { return len(bob.status().Neighbours) == 0 })
+	s.expect(refused(third), "and one with no neighbour")
+	bob.say("the same answer, without the ID")
 }
 
 func TestAnsweringManyOldMessagesIsQuickAndReportsNothing(t *testing.T) {

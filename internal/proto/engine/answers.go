@@ -14,6 +14,10 @@ import (
 // and has an outcome within seconds.
 var ErrAsking = fmt.Errorf("%w: its neighbours are being asked about the message that is answered", ErrBusy)
 
+// ErrForgottenAnswer means that a message was to answer one so old that neither this member nor its neighbours can tell
+// whether the member has had it. Nothing was saved.
+var ErrForgottenAnswer = errors.New("the message answers one that is older than this node and its neighbours remember")
+
 // checkOrder returns an error unless a new message would follow all that the app has sent, and the messages that it answers.
 func (c *Channel) checkOrder(answers []wire.ID) error {
 	err := c.checkAnswers(answers)
@@ -36,11 +40,13 @@ func (c *Channel) checkAnswers(ids []wire.ID) (err error) {
 			return c.unknownAnswer(id)
 		}
 		if inquiries++; inquiries > history.MaxInquiries {
-			continue
+			return fmt.Errorf("%w: it answers over %d that are that old", ErrForgottenAnswer, history.MaxInquiries)
 		}
 		switch c.history.Inquire(c.now(), id, c.store.Horizon()) {
 		case history.Denied:
 			return c.unknownAnswer(id)
+		case history.Forgotten:
+			return fmt.Errorf("%w: %v", ErrForgottenAnswer, id)
 		case history.Asking:
 			err = ErrAsking
 		}

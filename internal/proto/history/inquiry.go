@@ -11,13 +11,15 @@ import (
 )
 
 // An answer follows its question only if the member has had that. Under its horizon it cannot tell by the ID, so it asks
-// neighbours, whose memory may be longer. It takes the app's word only if none of them can tell either.
+// neighbours, whose memory may be longer. If none of them can tell either, the answer is refused.
 
 const (
 	// The oldest inquiryLinks neighbours are asked every inquiryPause, for up to inquiryTime.
 	inquiryLinks, inquiryPause, inquiryTime = 8, 200 * time.Millisecond, 3 * time.Second
+	// heldTime is the limit once a neighbour holds the ID, which is then fetched.
+	heldTime = 2 * inquiryTime
 	// inquiryLife is how long an outcome stands. It outlasts the other inquiries of the same message, and the fetch that it began.
-	inquiryLife = 3 * inquiryTime
+	inquiryLife = 2 * heldTime
 	// MaxInquiries bounds the IDs that are asked about at once, and maxRemembered those whose inquiry is kept.
 	MaxInquiries, maxRemembered = 256, 4096
 )
@@ -28,9 +30,12 @@ type Recall uint8
 const (
 	// Asking means that answers are awaited.
 	Asking Recall = iota
-	// Trusted means that the ID is old history, or that no neighbour can tell.
-	Trusted
+	// Recalled means that the ID is old history, which the member has had.
+	Recalled
+	// Forgotten means that no neighbour can tell.
+	Forgotten
 	// Denied means that a neighbour has come past all that the member has forgotten, and certainly without the ID.
+	// Or one holds it, and it has not come in time.
 	Denied
 )
 
@@ -43,11 +48,20 @@ type inquiry struct {
 	outcome      Recall
 }
 
+// open reports whether answers are still waited for.
+func (q *inquiry) open(now mono.Time) bool {
+	age := now.Sub(q.since)
+	return q.outcome == Asking && (age < inquiryTime || q.held && age < heldTime)
+}
+
 // Inquire says what is known of an ID under the member's horizon. The caller repeats it while that is Asking.
 func (h *History) Inquire(now mono.Time, id wire.ID, horizon uint64) Recall {
 	h.forgetInquiries(now)
 	q := h.inquiryOf(id)
 	if q == nil {
+		if len(h.member.Peers()) == 0 {
+			return Forgotten
+		}
 		if h.openInquiries(now) >= MaxInquiries {
 			return Asking
 		}
@@ -60,7 +74,7 @@ func (h *History) Inquire(now mono.Time, id wire.ID, horizon uint64) Recall {
 	peers := h.member.Peers()
 	silent := slices.DeleteFunc(slices.Clone(peers[:min(len(peers), inquiryLinks)]), func(p *mesh.Peer) bool { return slices.Contains(q.answered, p) })
 	switch {
-	case len(silent) > 0 && now.Sub(q.since) < inquiryTime:
+	case len(silent) > 0 && q.open(now):
 		if q.askAt <= now {
 			q.askAt = now.Add(inquiryPause)
 			for _, p := range silent {
@@ -68,10 +82,10 @@ func (h *History) Inquire(now mono.Time, id wire.ID, horizon uint64) Recall {
 			}
 		}
 		return Asking
-	case q.denied && !q.held:
+	case q.denied || q.held:
 		q.outcome = Denied
 	default:
-		q.outcome = Trusted
+		q.outcome = Forgotten
 	}
 	return q.outcome
 }
@@ -84,7 +98,7 @@ func (h *History) forgetInquiries(now mono.Time) {
 
 func (h *History) openInquiries(now mono.Time) (count int) {
 	for _, q := range h.inquiries {
-		if q.outcome == Asking && now.Sub(q.since) < inquiryTime {
+		if q.open(now) {
 			count++
 		}
 	}
@@ -109,8 +123,10 @@ func (h *History) takeRecall(from *mesh.Peer, said frame.Search) {
 	case said.Claim != nil && said.Claim.Hops == 0:
 		q.held, h.Offers = true, append(h.Offers, Offer{from, said.ID})
 		return
+	case said.Stance == frame.Forgot && !h.member.Synced(): // it may have come and gone while this member was away
+		return
 	case said.Stance == frame.Forgot:
-		q.outcome = Trusted
+		q.outcome = Recalled
 	case said.Stance == frame.NeverHad || said.Stance == frame.Insists || said.Stance == frame.Passed:
 		q.denied = q.denied || h.neighbours.At(from).top+1 >= q.horizon
 	}
@@ -123,7 +139,7 @@ func (h *History) Recognised(now mono.Time, b *wire.Bundle) (fetched bool) {
 	h.forgetInquiries(now)
 	for _, q := range h.inquiries {
 		if b.ID == q.id || b.Contents.MayHold(q.id) && b.Find(q.id) != nil {
-			q.outcome, fetched = Trusted, true
+			q.outcome, fetched = Recalled, true
 		}
 	}
 	return fetched
