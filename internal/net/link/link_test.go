@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"encoding/hex"
 	"math/rand/v2"
 	"net/netip"
@@ -17,8 +18,15 @@ import (
 
 var (
 	keys     = Derive(Secure{}, wire.Secret{1})
-	dialler  = Greeting{Version: 2, Key: wire.Key{1}, Instance: 2, Serial: 3, Link: 4, To: netip.MustParseAddrPort("192.0.2.1:7"), Purpose: Connect, Cold: true, Resume: 5}
-	answerer = Greeting{Version: 2, Key: wire.Key{6}, Instance: 7, Serial: 8, Link: 9, To: netip.MustParseAddrPort("[2001:db8::1]:7"), State: State{Demand: 3, Reach: Symmetric}}
+	ann, bob = ed25519.NewKeyFromSeed(make([]byte, 32)), ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, 32))
+	dialler  = Greeting{
+		Dialect: Dialect{5, 7, 0b011}, Key: wire.KeyOf(ann), Folder: 10, Device: 11, Port: 12, Instance: 2, Serial: 3, Link: 4,
+		To: netip.MustParseAddrPort("192.0.2.1:7"), Purpose: Connect, Cold: true, Resume: 5,
+	}
+	answerer = Greeting{
+		Dialect: Dialect{5, 6, 0b110}, Key: wire.KeyOf(bob), Instance: 7, Serial: 8, Link: 9,
+		To: netip.MustParseAddrPort("[2001:db8::1]:7"), State: State{Demand: 3, Reach: Symmetric},
+	}
 )
 
 func entropy(seed byte) *rand.ChaCha8 { return rand.NewChaCha8([32]byte{seed}) }
@@ -31,12 +39,13 @@ type exchange struct {
 
 func begin(t testing.TB) (e exchange) {
 	t.Helper()
-	e.waiting, e.hello = keys.Dial(entropy(1), dialler)
-	h, theirs, ok := keys.ReadHello(entropy(2), e.hello)
-	if !ok || theirs != dialler {
-		t.Fatalf("the hello gave %+v", theirs)
+	e.waiting, e.hello = keys.Dial(entropy(1), ann, dialler)
+	h, ok := keys.ReadHello(entropy(2), e.hello)
+	proved, signed := h.Prove()
+	if !ok || !signed || h.Greeting != dialler {
+		t.Fatalf("the hello gave %+v", h.Greeting)
 	}
-	if e.answerer, e.welcome, ok = h.Welcome(theirs.Link, answerer); !ok {
+	if e.answerer, e.welcome, ok = proved.Welcome(bob, answerer); !ok {
 		t.Fatal("no welcome")
 	}
 	return e
@@ -59,11 +68,14 @@ func TestFormatsAreFixed(t *testing.T) {
 		got  []byte
 		want string
 	}{
-		{"hello", e.hello, "11ee9ebadbc1d02ee02a92b7344e112cbbc2c1674b413a5a35399a978e14abc40dfd36b4affbe24264fb4c421d825d68b0dc05cecba72f2ff026defa97bed90d00a4f4a00dfe40a1a739ed4ad4233dc5e396c860b88d506cdbe2b16a8a9c1d36e7aaa3d3088393008c882982c119974245f025f4134949c162f44cced54b5329c1926b7c9ce9f9f0c698"},
-		{"welcome", e.welcome, "12000004642d4a3ddb0d4b641a0b14446f1cec1791e1a504d791e694f3c1bc169714ab691326df919a332a9ef038144f6e66668045861531d0dcabcb72bd1aac846ed7204eb971e85e5b09bbef5c7970fb3580d10e64c5f5c0e636a09ffc58bdfc3b5f17ccf817c80f160336e8338d9f614326b3d5cca1cad4406213cc74e76b66ffd3db63"},
+		{"hello", e.hello, "11ee9ebadbc1d02ee02a92b7344e112cbbc2c1674b413a5a35399a978e14abc40dfd36b4affbe24264c12665a14cebcc9dbea6661b8d40228343ecefe0a33b4ea69e34e8ac75197b8e39ed4ad4233dc5e396c860b88d506cdbe2b16a8a9c1d36e7aaa3d3088393008c8f2e82c11994424ff029f4184949c162f416dc54688bf47b8e9ba74b28a5a8acec8634edcbf8718f302712bb114b2de237352dd234cfef73c5ef6ea5d183c1c391644177e706e7258b035ee42d0c0e45b7ab95b663b5209c36042692a8fc2ee2f613bd"},
+		{"welcome", e.welcome, "12000004642d4a3ddb0d4b641a0b14446f1cec1791e1a504d791e694f3c1bc169714ab699fae3c4cee3adb0b0d6acf6252dc3bf28fe11c8ecd48b9d081c992ad3061b87c4eb971e85e5b09bbef5c7970fb3580d10e64c5f5c0e636a09ffc58bdfc3b5f17ccf817c80f160336e8338d9f664526b3d53f74c7625a955c10716bb628d5873c4c7a8d962130006db61facb2581f8f56e3be9c8b1ef5abb6f331de3cfbe8055cc1e9230855ea6b4e27baa48c0eade33f738fc14ad4cb4077b9adefe2464b48a8f2696d0fd4278364"},
 		{"data", s.Seal(nil, Frame{State: State{Demand: 1, Reach: Public}, Stamp: 1<<32 | 2, Payload: []byte("hi")}), "a90000090000000153d38dcc5ecc10b147528cbc455880afcb40165a6d9bcba7e48a"},
 		{"letter", keys.SealLetter(nil, KindLetter, entropy(3), []byte("hi")), "13ee9ebadbc1d02ee0c6c150a912520b1c7c69c20d48c464e39aad038be1ff290506367329a95075d1bea6134ca553d8a9856c"},
-		{"contact", AppendContact(nil, Contact{keys.Member(dialler.Key, 0), dialler.To, Public}), "bf48d428b14474c50104c00002010007"},
+		{"contact", AppendContact(nil, Contact{keys.Member(wire.Key{1}, 0, 0), dialler.To, Public}), "bf48d428b14474c50104c00002010007"},
+		{"member of format 4", AppendContact(nil, Contact{keys.Member(wire.Key{1}, 0, 3), dialler.To, Public})[:8], "1925f8556e304bc5"},
+		{"member with a device", AppendContact(nil, Contact{keys.Member(wire.Key{1}, 2, 3), dialler.To, Public})[:8], "e87ea781a91ce251"},
+		{"greeting", dialler.encode()[len(dialler.Key):], "0000000000000002" + "0000000000000003" + "000004000005" + "000201" + "04c00002010007" + "0507" + "00000003" + "000a000c000b"},
 	} {
 		if got := hex.EncodeToString(c.got); got != c.want {
 			t.Errorf("%s is %s", c.name, got)
@@ -76,7 +88,7 @@ func TestFormatsAreFixed(t *testing.T) {
 
 func TestAnotherSecretOpensNothing(t *testing.T) {
 	other := Derive(Secure{}, wire.Secret{2})
-	_, _, hello := other.ReadHello(entropy(1), begin(t).hello)
+	_, hello := other.ReadHello(entropy(1), begin(t).hello)
 	_, letter := other.OpenLetter(keys.SealLetter(nil, KindLetter, entropy(1), nil))
 	if hello || letter {
 		t.Errorf("hello %v, letter %v", hello, letter)
@@ -152,6 +164,11 @@ func FuzzPackets(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		e := begin(t)
 		keys.ReadHello(entropy(1), data)
+		if h, ok := keys.ReadHello(entropy(1), helloOf(data)); ok {
+			if _, signed := h.Prove(); signed {
+				t.Errorf("%x proves a key", data)
+			}
+		}
 		keys.OpenLetter(bytes.Clone(data))
 		e.answerer.Open(bytes.Clone(data))
 		if g, ok := parseGreeting(data); ok {

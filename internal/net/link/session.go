@@ -56,20 +56,25 @@ type Session struct {
 	seal, open cipher.AEAD
 	window     window
 	remote     ID
+	dialect    Dialect
 	sent       uint32
 	nonce      [chacha20poly1305.NonceSize]byte // here because a local one would escape to the heap
 }
 
-func newSession(suite Suite, remote ID, sealKey, openKey [32]byte) Session {
+func newSession(suite Suite, remote ID, dialect Dialect, sealKey, openKey [32]byte) Session {
 	return Session{
-		remote: remote,
-		seal:   suite.Cipher(sealKey),
-		open:   suite.Cipher(openKey),
+		remote:  remote,
+		dialect: dialect,
+		seal:    suite.Cipher(sealKey),
+		open:    suite.Cipher(openKey),
 	}
 }
 
 // Remote returns the other end's ID of the link.
 func (s *Session) Remote() ID { return s.remote }
+
+// Dialect returns what both ends have announced.
+func (s *Session) Dialect() Dialect { return s.dialect }
 
 // Spent reports whether the counter has run out, so that the link must be replaced.
 func (s *Session) Spent() bool { return s.sent == math.MaxUint32 }

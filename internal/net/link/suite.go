@@ -3,10 +3,13 @@ package link
 import (
 	"crypto/cipher"
 	"crypto/ecdh"
+	"crypto/ed25519"
 	"io"
 
 	"github.com/flynn/noise"
 	"golang.org/x/crypto/chacha20poly1305"
+
+	"kestrel.example/skein/internal/format/wire"
 )
 
 // Suite is the costly arithmetic of links. It is an interface so that a large simulation can leave it out.
@@ -15,9 +18,12 @@ type Suite interface {
 	Exchange() noise.DHFunc
 	// Cipher returns the cipher for one direction of a link.
 	Cipher(key [32]byte) cipher.AEAD
+	// Sign and Verify prove a member's key in a handshake.
+	Sign(key ed25519.PrivateKey, message []byte) wire.Signature
+	Verify(key wire.Key, message []byte, signature wire.Signature) bool
 }
 
-// Secure is the Suite of every real node: X25519 and ChaCha20-Poly1305.
+// Secure is the Suite of every real node: X25519, ChaCha20-Poly1305 and Ed25519.
 type Secure struct{}
 
 // Exchange implements Suite.
@@ -25,6 +31,16 @@ func (Secure) Exchange() noise.DHFunc { return &ephemeral{} }
 
 // Cipher implements Suite.
 func (Secure) Cipher(key [32]byte) cipher.AEAD { return must(chacha20poly1305.New(key[:])) }
+
+// Sign implements Suite.
+func (Secure) Sign(key ed25519.PrivateKey, message []byte) wire.Signature {
+	return wire.Sign(key, message)
+}
+
+// Verify implements Suite.
+func (Secure) Verify(key wire.Key, message []byte, signature wire.Signature) bool {
+	return wire.Direct{}.VerifySignature(key, message, signature)
+}
 
 // ephemeral is X25519 for one handshake. Unlike the library's, it derives each public key once,
 // which saves a third of the multiplications, and it does not fail on a weak key, after which the library would not

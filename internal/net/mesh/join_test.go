@@ -43,7 +43,7 @@ func TestSiblingsStayRandomWhileAChannelGrows(t *testing.T) {
 	for len(siblings) < 120 {
 		// Mostly of one colour, which makes a large sibling graph cheap.
 		h := w.phone(link.Public)
-		for keys := link.Derive(link.Secure{}, wire.Secret{}); len(members)%3 > 0 && colourOf(keys.Member(h.key, 0)) != 0; {
+		for keys := link.Derive(link.Secure{}, wire.Secret{}); len(members)%3 > 0 && colourOf(keys.Member(h.key, 0, 0)) != 0; {
 			h.key[8+w.rng.IntN(24)]++
 		}
 		h.start()

@@ -7,6 +7,7 @@ import (
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/net/link/linktest"
 )
 
 func TestTwoFoldersWithOneKeyMeetThroughNAT(t *testing.T) {
@@ -82,7 +83,7 @@ func TestAHelloFromAnotherPortOfAKnownHostProvesNothing(t *testing.T) {
 		phone.lax = true
 		m := phone.join(0)
 		w.run(time.Minute)
-		_, hello := m.keys.Dial(w.entropy(), link.Greeting{Version: link.Version, Key: wire.Key{1}, Link: 1, To: phone.addr, Cold: true})
+		_, hello := m.keys.Dial(w.entropy(), linktest.Private(wire.Key{1}), link.Greeting{Dialect: link.Speaking(0), Key: wire.Key{1}, Link: 1, To: phone.addr, Cold: true})
 		phone.deliver(netip.AddrPortFrom(w.introducers[0].addr.Addr(), 9), phone.addr, hello)
 		if _, public := phone.node.Public(); public || len(m.pending) != 1 {
 			t.Errorf("public: %v, with %d handshakes", public, len(m.pending))

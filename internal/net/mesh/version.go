@@ -16,9 +16,10 @@ const (
 	otherVersionLife = time.Hour
 )
 
-// OtherVersion is a member that has the channel's secret, but speaks another version of the protocol.
+// OtherVersion is a member that has the channel's secret, but no version of the protocol in common with this one.
 type OtherVersion struct {
-	Addr    netip.AddrPort
+	Addr netip.AddrPort
+	// Version is the one of its versions that is nearest to this node's.
 	Version int
 
 	id link.MemberID
@@ -35,19 +36,43 @@ func (g *Group) OtherVersions(now mono.Time) []OtherVersion {
 	return slices.DeleteFunc(slices.Clone(g.lost.others), func(o OtherVersion) bool { return now.Sub(o.at) > otherVersionLife })
 }
 
-// compatible reports whether an authentic greeting is of this version, and keeps the list of those that are not.
+// FeatureHandler is a Handler that has features to announce.
+type FeatureHandler interface {
+	Features() link.Features
+}
+
+func (g *Group) dialect() link.Dialect {
+	if h, ok := g.handler.(FeatureHandler); ok {
+		return link.Speaking(h.Features())
+	}
+	return link.Speaking(0)
+}
+
+// tellVersion answers the hello of a later version that has dropped this one, so that it can list this member too.
+func (g *Group) tellVersion(now mono.Time, from route, hello *link.Hello) {
+	if hello.Dialect.Lowest <= link.Version {
+		return
+	}
+	if proved, ok := g.prove(now, hello); ok {
+		if _, welcome, ok := proved.Welcome(g.node.private, link.Greeting{Dialect: g.dialect(), Key: g.node.key, Link: 1, To: from.addr}); ok {
+			g.send(from, g.idOf(&hello.Greeting), welcome)
+		}
+	}
+}
+
+// compatible reports whether a member's greeting has a version in common with this one, and keeps the list of those that have none.
 func (g *Group) compatible(now mono.Time, from route, theirs *link.Greeting) bool {
-	others := &g.lost.others
-	if theirs.Version == link.Version && len(*others) == 0 {
+	others, meets := &g.lost.others, g.dialect().Meets(theirs.Dialect)
+	if meets && len(*others) == 0 {
 		return true
 	}
-	id, listed := g.keys.Member(theirs.Key, 0), len(*others)
+	id, listed := g.keys.Member(theirs.Key, 0, 0), len(*others)
 	*others = slices.DeleteFunc(*others, func(o OtherVersion) bool { return o.id == id })
-	if theirs.Version == link.Version {
+	if meets {
 		return true
 	}
 	if len(*others) < maxOtherVersions {
-		other, known := OtherVersion{from.addr, int(theirs.Version), id, now}, len(*others) < listed
+		other, known := OtherVersion{from.addr, int(max(theirs.Dialect.Lowest, min(theirs.Dialect.Highest, link.Version))), id, now}, len(*others) < listed
 		*others = append(*others, other)
 		if h, ok := g.handler.(VersionHandler); ok && !known {
 			h.OtherVersion(now, other)

@@ -83,6 +83,10 @@ func (c *Channel) receive(from elect.Route, frames []byte) {
 	r, peer := wire.NewReader(frames), from.Peer
 	for r.Len() > 0 {
 		kind := frame.Kind(r.Byte())
+		if kind >= frame.FirstSized {
+			r.Sized()
+			continue
+		}
 		taken := peer != nil && !from.Along &&
 			(c.receiveSpreading(kind, peer, &r) || c.receiveFetching(kind, peer, &r) || c.receiveKeeping(kind, peer, &r) || c.receiveMoving(kind, peer, &r) ||
 				c.receiveDoubting(kind, peer, &r))

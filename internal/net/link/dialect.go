@@ -1,0 +1,31 @@
+package link
+
+// FirstVersion and Version are the lowest and the highest version that this build speaks. Raising the first would
+// split every channel. docs/protocol.md says how to add to the protocol without that.
+const FirstVersion, Version = 5, 5
+
+// Features has a bit for each part of the protocol that a node may lack, whatever its version. None is defined yet.
+type Features uint32
+
+// Dialect is what a node can speak, or what both ends of a link can.
+type Dialect struct {
+	Lowest, Highest uint8
+	Features        Features
+}
+
+// Speaking returns the dialect of this build with those features.
+func Speaking(features Features) Dialect { return Dialect{FirstVersion, Version, features} }
+
+// Common returns what both d and other have. A link uses the Highest of that.
+func (d Dialect) Common(other Dialect) Dialect {
+	return Dialect{max(d.Lowest, other.Lowest), min(d.Highest, other.Highest), d.Features & other.Features}
+}
+
+// Meets reports whether d and other have a version in common.
+func (d Dialect) Meets(other Dialect) bool {
+	common := d.Common(other)
+	return common.Lowest <= common.Highest
+}
+
+// Has reports whether d has all those features.
+func (d Dialect) Has(features Features) bool { return d.Features&features == features }
