@@ -1,19 +1,51 @@
 package folder
 
-import "kestrel.example/skein/internal/format/wire"
+import (
+	"fmt"
 
-// Cause is why a member recovers.
-type Cause = string
-
-// The causes of a recovery.
-const (
-	CauseBackup       Cause = "the folder was restored from a backup"
-	CauseCopy         Cause = "another member holds a later message from this folder, so it is an older copy"
-	CauseLog          Cause = "disk damage has cut the log"
-	CauseOutbox       Cause = "disk damage has destroyed the outbox or a part of it"
-	CauseRejoined     Cause = "this folder has been in the channel before"
-	CauseRestoredJoin Cause = "the folder was restored, and may have been in this channel since its backup"
+	"kestrel.example/skein/internal/format/wire"
 )
+
+// Cause is why a member may not send. Its values are stored, and the empty one means that it may.
+type Cause string
+
+// The first six start a recovery. The others hold sends back only while they last.
+const (
+	CauseBackup       Cause = "backup"
+	CauseCopy         Cause = "copy"
+	CauseLog          Cause = "log"
+	CauseOutbox       Cause = "outbox"
+	CauseRejoined     Cause = "rejoined"
+	CauseRestoredJoin Cause = "restored-join"
+	CauseDamagedSend  Cause = "damaged-send"
+	CauseNewFiles     Cause = "new-files"
+)
+
+// sentences are what the status and the errors say. Formats 3 and 4 stored the first six, so those are a format too.
+var sentences = map[Cause]string{
+	"":                "",
+	CauseBackup:       "the folder was restored from a backup",
+	CauseCopy:         "another member holds a later message from this folder, so it is an older copy",
+	CauseLog:          "disk damage has cut the log",
+	CauseOutbox:       "disk damage has destroyed the outbox or a part of it",
+	CauseRejoined:     "this folder has been in the channel before",
+	CauseRestoredJoin: "the folder was restored, and may have been in this channel since its backup",
+	CauseDamagedSend:  "disk damage has hit an unconfirmed message",
+	CauseNewFiles:     "the folder has been copied, and may lack messages that were sent since",
+}
+
+func (c Cause) String() string { return sentences[c] }
+
+// UnmarshalText reads a stored value, or the sentence that an earlier format has in its place.
+func (c *Cause) UnmarshalText(text []byte) error {
+	for cause, sentence := range sentences {
+		if string(text) == string(cause) || string(text) == sentence {
+			*c = cause
+			return nil
+		}
+	}
+	return fmt.Errorf("unknown cause of a recovery: %q", text)
+}
 
 // Running reports whether the recovery has yet to end.
 func (r Recovery) Running() bool { return r.Cause != "" }
@@ -22,6 +54,15 @@ func (r Recovery) Running() bool { return r.Cause != "" }
 type Continuity struct {
 	// MadeAt is the folder's [Birth] when the member last compared with its neighbours, or zero if that is not known.
 	MadeAt int64 `json:"made_at,omitempty"`
-	// Overtaken holds the latest own messages that came back only after the member had written later ones.
+	// Written is a message that it wrote while it may have lacked earlier ones. While Resuming, the next takes its place.
+	Written  Written `json:"written,omitzero"`
+	Resuming bool    `json:"resuming,omitempty"`
+	// Overtaken holds the latest own messages that came back only after it had written later ones.
 	Overtaken []wire.ID `json:"overtaken,omitempty"`
+}
+
+// Written is a message's height, and its date in Unix milliseconds or zero.
+type Written struct {
+	Height uint64 `json:"height"`
+	Date   uint64 `json:"date,omitempty"`
 }

@@ -19,7 +19,7 @@ func (all confirming) has(id wire.ID) bool {
 // confirmed takes a message that has its receipts.
 func (c *Channel) confirmed(id wire.ID) {
 	c.unpin(id)
-	c.returnsChanged = c.returnsChanged || c.settings.Returns.After != nil
+	c.returns.Confirmed(false)
 	b := c.store.Confirm(id)
 	if b != nil {
 		c.confirming = append(c.confirming, &b.Messages[0])

@@ -9,11 +9,12 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/recovery"
 	"kestrel.example/skein/internal/store"
 )
 
 // A member that leaves keeps the heads of its log, which cover all that its app has sent or read. If it joins again it
-// recovers until it has them back. So its next message follows the old ones, and a retry finds its message.
+// recovers until it has them back, so that its next message follows the old ones.
 
 const (
 	// maxFollows bounds the former heads that a message cites besides those of the log.
@@ -26,20 +27,20 @@ const (
 func (c *Channel) former() (former folder.Former, err error) {
 	former = c.settings.Former()
 	heads := c.spreadHeads()
-	former.KnowsLast = c.Recovering() == "" || c.settings.Recovery.KnowsLast
-	former.Dropped = c.outbox.Last() != nil || former.Dropped && c.Recovering() != ""
+	former.KnowsLast = !c.isRecovering() || c.settings.Recovery.KnowsLast
+	former.Dropped = c.outbox.Last() != nil || former.Dropped && c.isRecovering()
 	if c.leavesLastCopy() {
 		former.GoneUnder = max(former.GoneUnder, c.store.Top()+1)
 		// A member that is leaving too may yet have the others, so they are searched for. What has expired is not cited.
 		heads = slices.DeleteFunc(heads, func(id wire.ID) bool { return c.store.Lookup(id) == store.Forgotten })
-	} else if c.Recovering() == "" { // heights have begun again since, and these are not gone
+	} else if !c.isRecovering() { // heights have begun again since, and these are not gone
 		former.GoneUnder = 0
 	}
-	former.Follows = highest(maxFollows, heads, c.follows())
+	former.Follows = recovery.Highest(maxFollows, heads, c.follows())
 	former.Expired = slices.DeleteFunc(slices.Clone(former.Follows), func(id wire.ID) bool {
 		return c.store.Lookup(id) != store.Forgotten && (c.store.Has(id) || !slices.Contains(former.Expired, id))
 	})
-	former.Awaited = slices.DeleteFunc(highest(maxFormerHeads, heads, former.Awaited, former.Expired), func(id wire.ID) bool {
+	former.Awaited = slices.DeleteFunc(recovery.Highest(maxFormerHeads, heads, former.Awaited, former.Expired), func(id wire.ID) bool {
 		return c.store.GivenUp(id) && !c.store.Has(id)
 	})
 	former.Holders = c.holdersOf(former.Awaited)
@@ -66,33 +67,14 @@ func (c *Channel) holdersOf(heads []wire.ID) []link.MemberID {
 			holders = slices.DeleteFunc(holders, func(id link.MemberID) bool { return id == p.Contact().ID })
 		}
 	}
-	for _, member := range c.unknownHolders() {
-		holders = append(holders, member.ID)
-	}
+	holders = append(holders, c.recovery.UnknownHolders()...)
 	return holders[:min(len(holders), frame.MaxNames)]
-}
-
-// unknownHolders returns those from the last departure of which no roll has said anything since. They stay off the roll,
-// which would pass them on for good, since they may have left with nobody to tell.
-func (c *Channel) unknownHolders() (members []link.Contact) {
-	for _, id := range c.settings.Holders {
-		if !c.roll.AccountsFor(id) {
-			members = append(members, link.Contact{ID: id})
-		}
-	}
-	return members
 }
 
 // leavesLastCopy reports whether a departure ends because no member stays. One that declines the log may hold its heads.
 func (c *Channel) leavesLastCopy() bool {
 	stays := func(p *mesh.Peer) bool { return !c.roll.Gone(p.Contact().ID) }
 	return c.settings.Departing && !c.Owes() && !c.roll.Inherited() && !c.unreached() && !slices.ContainsFunc(c.peers(), stays)
-}
-
-// highest returns up to count of the distinct IDs in the lists, ascending.
-func highest(count int, lists ...[]wire.ID) []wire.ID {
-	ids := slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(lists...)), wire.ID.Compare))
-	return ids[max(0, len(ids)-count):]
 }
 
 // spreadHeads returns IDs that cover the log, but for what nobody else may have: to wait for that could be in vain. A bundle
@@ -103,7 +85,7 @@ func (c *Channel) spreadHeads() (heads []wire.ID) {
 	}
 	covered := map[wire.ID]bool{}
 	// The highest comes first, so whatever covers an ID has been seen before it.
-	for open := highest(math.MaxInt, c.store.DurableHeads()); len(open) > 0; {
+	for open := recovery.Highest(math.MaxInt, c.store.DurableHeads()); len(open) > 0; {
 		id := open[len(open)-1]
 		open = open[:len(open)-1]
 		b, _ := c.outbox.Find(id)
@@ -112,7 +94,7 @@ func (c *Channel) spreadHeads() (heads []wire.ID) {
 		}
 		if b != nil && !covered[id] && c.mayBeOnlyHere(b) {
 			inside := slices.DeleteFunc(slices.Clone(b.Contents.Messages), func(m wire.ID) bool { return m == id })
-			open = highest(math.MaxInt, open, b.Cites, inside)
+			open = recovery.Highest(math.MaxInt, open, b.Cites, inside)
 			continue
 		}
 		if !covered[id] {
@@ -143,19 +125,6 @@ func (c *Channel) follows() []wire.ID {
 	})
 }
 
-// keepFollowing forgets the former heads that fail a test.
-func (c *Channel) keepFollowing(keep func(wire.ID) bool) {
-	follows := slices.DeleteFunc(slices.Clone(c.settings.Follows), func(id wire.ID) bool { return !keep(id) })
-	if len(follows) < len(c.settings.Follows) {
-		c.amend(func(s *Settings) { s.Follows = follows })
-	}
-}
-
-// formerHead reports whether the member waits for id, or cites it, only because it had it before it left.
-func (c *Channel) formerHead(id wire.ID) bool {
-	return c.Recovering() == folder.CauseRejoined && slices.Contains(c.settings.Recovery.Awaited, id) || slices.Contains(c.settings.Follows, id)
-}
-
 // precedesStart takes a former head that a member from now has fetched, if that is part of the history which it skips.
 // The fetch has shown that it can be cited, and the app must not get it.
 func (c *Channel) precedesStart(b *wire.Bundle) bool {
@@ -173,75 +142,17 @@ func (c *Channel) precedesStart(b *wire.Bundle) bool {
 	return true
 }
 
+// formerHead reports whether the member waits for id, or cites it, only because it had it before it left.
+func (c *Channel) formerHead(id wire.ID) bool { return c.recovery.IsFormerHead(id) }
+
 // forgoes stops the wait for a former head in place of a waiver that no neighbour has a
 // cut for. That history is gone, so heights begin again, and the waiver would mark all the new messages under it late.
 func (c *Channel) forgoes(w store.Waiver) bool {
-	if len(w.Gaps) != 1 || w.Floor > 0 {
+	if len(w.Gaps) != 1 || w.Floor > 0 || !c.recovery.Forgo(w.Gaps[0]) {
 		return false
 	}
-	id := w.Gaps[0]
-	if !c.formerHead(id) || c.graph.Awaits(id) {
-		return false
-	}
-	if c.forgo(id); slices.Contains(c.missing(), id) {
-		c.history.Withdraw(id)
+	if slices.Contains(c.missing(), w.Gaps[0]) {
+		c.history.Withdraw(w.Gaps[0])
 	}
 	return true
-}
-
-// forgoGone stops the wait for former heads that may be gone everywhere: they had expired here, or no member stayed to
-// take them. One that is missing is dropped. One that has expired at a neighbour too is cited, as if this member had stayed.
-func (c *Channel) forgoGone() {
-	if c.Recovering() == folder.CauseRejoined {
-		c.compareRolls()
-	}
-	for _, id := range c.settings.Expired {
-		if c.history.Recalled(id) && slices.Contains(c.settings.Recovery.Awaited, id) {
-			c.stopAwaiting(id)
-		}
-	}
-	for _, id := range c.missing() {
-		if !c.formerHead(id) || c.graph.Awaits(id) {
-			continue
-		}
-		if id.Height < c.settings.GoneUnder || slices.Contains(c.settings.Expired, id) || c.history.Bygone(id) {
-			c.forgo(id)
-			c.history.Withdraw(id)
-			c.drainHistory()
-		}
-	}
-}
-
-// forgo drops a former head. A member that is away may hold it, so if there is one this member waits for all, as a backup does.
-func (c *Channel) forgo(id wire.ID) {
-	c.keepFollowing(func(other wire.ID) bool { return other != id })
-	c.stopAwaiting(id)
-	if c.history.Bygone(id) { // all the others had left before that neighbour did
-		c.amend(func(s *Settings) { s.Holders = nil })
-	}
-	if !c.compareRolls() || c.roll.Unreached() || c.roll.IsCrowd() || len(c.unknownHolders()) > 0 {
-		c.setKnowsLast(false)
-	}
-}
-
-// compareRolls asks the neighbours who else is in the channel, and reports whether all have answered.
-func (c *Channel) compareRolls() bool {
-	all := true
-	for _, p := range c.peers() {
-		all = c.roll.Compare(c.now(), p) && all
-	}
-	return all
-}
-
-func (c *Channel) setKnowsLast(knows bool) {
-	if c.Recovering() != "" {
-		c.amend(func(s *Settings) { s.Recovery.KnowsLast = knows })
-	}
-}
-
-func (c *Channel) stopAwaiting(id wire.ID) {
-	c.amend(func(s *Settings) {
-		s.Recovery.Awaited = slices.DeleteFunc(slices.Clone(s.Recovery.Awaited), func(other wire.ID) bool { return other == id })
-	})
-	c.planUpkeep(0)
 }

@@ -47,7 +47,7 @@ func (c *Channel) trim() {
 	t.EndSparing(now, c.settings.RetainAge)
 	hold := t.Hold(now, end, c.oldestUnconfirmed())
 	// Trimmed, such a record would pass for history that others have had.
-	if c.unconfirmedIsDamaged() || c.Recovering() != "" && len(c.store.Damaged()) > 0 {
+	if c.unconfirmedIsDamaged() || c.isRecovering() && len(c.store.Damaged()) > 0 {
 		hold.UpTo = 0
 		c.planUpkeep(history.ReadingTime)
 	}

@@ -1,0 +1,74 @@
+package engine
+
+import (
+	"slices"
+
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/recovery"
+)
+
+// Damage can take messages from the log and the outbox, IDs and all. So a commit notes the log's heads and the last saved
+// message in files of their own, before the app is told of them, and a start looks for what the notes name.
+
+// noteLosses starts a recovery for what the files show on opening, or after a cut.
+func (c *Channel) noteLosses() {
+	c.recovery.Resume(c.now())
+	if c.settings.Mark == (wire.FolderMark{}) { // every folder of format 1 has this mark
+		c.drawMark()
+		if !c.settings.FromNow {
+			c.store.ReportPassedOver()
+		}
+	}
+	fs := c.node.config.FS
+	note, _ := folder.LoadLastSent(fs, c.id) // without it, the member does not know its last message
+	noted, err := folder.LoadHeads(fs, c.id)
+	c.recovery.Examine(c.now(), recovery.Evidence{
+		Losses: c.store.Losses(), Note: note, Kept: len(c.outbox.After(wire.ID{Height: note.Lowest}, note.Unconfirmed)), Orphaned: c.orphaned(),
+		Heads: noted, HeadsUnread: err != nil, HeadsCoverReads: !c.settings.Sent && folder.HeadsCoverReads(fs, c.id),
+	})
+	// The app may read what a commit had written before a kill, or an earlier release.
+	if heads := recovery.Highest(folder.MaxHeads, c.store.DurableHeads()); !slices.Equal(noted, heads) && !c.isRecovering() {
+		_ = folder.SaveHeads(fs, c.id, heads) // a channel opens on a full disk too
+	}
+	c.counters.OutboxLost = max(c.counters.OutboxLost, c.settings.Recovery.Lost)
+}
+
+// headsToNote returns the heads for a commit that begins now, and whether it must note them. A recovery's end must, or the
+// next start would wait for them again. The note is not replaced while the settings may lack what it has shown.
+func (c *Channel) headsToNote(amended bool) ([]wire.ID, bool) {
+	heads := c.store.Heads()
+	due := !slices.Equal(heads, c.store.DurableHeads()) || amended && len(c.settings.Recovery.Awaited) > 0
+	if !due || !amended && c.settingsErr != nil && c.isRecovering() {
+		return nil, false
+	}
+	return recovery.Highest(folder.MaxHeads, heads), true
+}
+
+// noteHasSent stores that the folder has saved a message. That takes one write of the settings in its whole life.
+func (c *Channel) noteHasSent() {
+	if !c.settings.Sent {
+		c.settings.Sent = true
+		c.chores.settings = folder.SettingsSteps(c.node.config.FS, c.settings)
+	}
+}
+
+// lastSent returns the note by which a start counts the messages of an outbox that is gone. It must not be empty.
+func (c *Channel) lastSent() folder.LastSent {
+	saved := c.store.Outbox()
+	return folder.LastSent{ID: c.outbox.Last().ID, Unconfirmed: len(saved), Lowest: saved[0].ID.Height}
+}
+
+// reviewLostCount is called when a recovery has ended. If the outbox was gone, the messages that count as lost are those
+// of the last note. Each follows the one before, so if the last is back and none was given up, then none is lost.
+func (c *Channel) reviewLostCount() {
+	if c.counters.OutboxLost == 0 || c.store.Losses().Messages > 0 { // those may be later than the note
+		return
+	}
+	note, _ := folder.LoadLastSent(c.node.config.FS, c.id)
+	givenUp := slices.ContainsFunc(c.store.Gaps(), func(id wire.ID) bool { return id.Height >= note.Lowest })
+	if c.counters.OutboxLost <= uint64(note.Unconfirmed) && c.store.Has(note.ID) && !givenUp {
+		c.counters.OutboxLost = 0
+		c.emit(Event{Kind: StatusChanged})
+	}
+}
