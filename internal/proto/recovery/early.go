@@ -38,7 +38,9 @@ func (e *Early) Len() int { return len(e.sent) }
 func (e *Early) Add(b *wire.Bundle) { e.sent = append(e.sent, b) }
 
 // InChain reports whether m is of the chain of the early messages.
-func (e *Early) InChain(m *wire.Message) bool { return len(e.sent) > 0 && m.Chain() == e.sent[0].Chain() }
+func (e *Early) InChain(m *wire.Message) bool {
+	return len(e.sent) > 0 && m.Chain() == e.sent[0].Chain()
+}
 
 // Forgotten takes a message that the folder has sent and does not have.
 func (e *Early) Forgotten(m *wire.Message) {
