@@ -77,6 +77,9 @@ func (c *Channel) waiveFirst(w store.Waiver) error {
 func (c *Channel) arrivedOld(a *fetch.Arrival) {
 	awaited := c.graph.Awaits(a.Bundle.ID) || slices.ContainsFunc(a.Bundle.Contents.Messages, c.graph.Awaits)
 	if c.history.Recognised(c.now(), a.Bundle) && !awaited { // it was fetched only to be looked at
+		for _, id := range a.Bundle.Contents.Messages {
+			c.fetcher.Drop(id)
+		}
 		return
 	}
 	if !a.History {

@@ -16,8 +16,9 @@ import (
 const (
 	// The oldest inquiryLinks neighbours are asked every inquiryPause, for up to inquiryTime.
 	inquiryLinks, inquiryPause, inquiryTime = 8, 200 * time.Millisecond, 3 * time.Second
-	// heldTime is the limit once a neighbour holds the ID, which is then fetched.
-	heldTime = 2 * inquiryTime
+	// heldTime is the limit once a neighbour holds the ID, which is then fetched. It is asked again only after
+	// fetchPause: requests for the messages of a bundle go before the request for that bundle, and would starve it.
+	heldTime, fetchPause = 2 * inquiryTime, 2 * time.Second
 	// inquiryLife is how long an outcome stands. It outlasts the other inquiries of the same message, and the fetch that it began.
 	inquiryLife = 2 * heldTime
 	// MaxInquiries bounds the IDs that are asked about at once, and maxRemembered those whose inquiry is kept.
@@ -114,14 +115,14 @@ func (h *History) inquiryOf(id wire.ID) *inquiry {
 
 // takeRecall takes a neighbour's word. What a neighbour holds may have only just come, so the member fetches it, and goes
 // by its own cut. That neighbour is asked again meanwhile, since the fetch may fail.
-func (h *History) takeRecall(from *mesh.Peer, said frame.Search) {
+func (h *History) takeRecall(now mono.Time, from *mesh.Peer, said frame.Search) {
 	q := h.inquiryOf(said.ID)
 	if q == nil || q.outcome != Asking || slices.Contains(q.answered, from) {
 		return
 	}
 	switch {
 	case said.Claim != nil && said.Claim.Hops == 0:
-		q.held, h.Offers = true, append(h.Offers, Offer{from, said.ID})
+		q.held, q.askAt, h.Offers = true, now.Add(fetchPause), append(h.Offers, Offer{from, said.ID})
 		return
 	case said.Stance == frame.Forgot && !h.member.Synced(): // it may have come and gone while this member was away
 		return
