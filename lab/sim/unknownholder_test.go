@@ -3,8 +3,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"kestrel.example/skein/internal/unmet"
 )
 
 // comesBackToAStranger has Ann join again while Kim, who alone keeps her message, is off. Nobody in reach has heard of Kim.
@@ -75,8 +73,8 @@ func TestRestoredLeaverDoesNotWaitForAMemberThatLeftLongAgo(t *testing.T) {
 	}
 }
 
-// The introducer lists each of them for an hour. Nothing tells one whose departure no roll names from a holder that is off.
-func TestRestoredLeaverThatHearsOfLeaversFromTheIntroducer(t *testing.T) {
+// If the introducer went on listing them, nothing would tell one whose departure no roll names from a holder that is off.
+func TestRestoredLeaverHearsOfNoLeaversFromTheIntroducer(t *testing.T) {
 	t.Parallel()
 	stuck := 0
 	for seed := range int64(16) {
@@ -84,5 +82,7 @@ func TestRestoredLeaverThatHearsOfLeaversFromTheIntroducer(t *testing.T) {
 			stuck++
 		}
 	}
-	unmet.Bound(t, stuck == 0, "the recovery does not end on %d of 16 seeds", stuck)
+	if stuck > 0 {
+		t.Errorf("the recovery does not end on %d of 16 seeds", stuck)
+	}
 }

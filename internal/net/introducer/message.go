@@ -66,9 +66,8 @@ func parseRegister(packet []byte) (m Register, err error) {
 	m.Member, m.Nonce, m.Cookie = link.MemberID(r.Uint64()), r.Uint64(), r.Uint64()
 	m.Reach = link.ReadReach(&r)
 	flags := r.Byte()
-	if m.WantRoster, m.Renews = flags&wantRosterBit != 0, flags&renewsBit != 0; r.Len() > 0 {
-		m.Instance, m.Port = link.ReadUint16(&r), link.ReadUint16(&r)
-	}
+	m.WantRoster, m.Renews = flags&wantRosterBit != 0, flags&renewsBit != 0
+	m.Instance, m.Port = link.ReadUint16(&r), link.ReadUint16(&r)
 	return m, r.Err()
 }
 
@@ -77,17 +76,38 @@ type Withdraw struct {
 	Member link.MemberID
 	// Nonce is that of its last Register. So a stranger cannot forge one, and one that comes late undoes no later Register.
 	Nonce uint64
+	// Deleted says that it has left for good, so that no roster names it again. Only such a Withdraw is answered.
+	Deleted bool
 }
+
+// deletedBit is the only bit of a Withdraw's flags.
+const deletedBit = 1
 
 // Append appends the packet to b.
 func (m Withdraw) Append(b []byte) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(b, byte(link.KindWithdraw)), uint64(m.Member)), m.Nonce)
+	var flags byte
+	if m.Deleted {
+		flags |= deletedBit
+	}
+	return binary.BigEndian.AppendUint64(append(appendWithdrawHead(b, m.Nonce), flags), uint64(m.Member))
 }
 
 func parseWithdraw(packet []byte) (Withdraw, error) {
 	r := wire.NewReader(packet[1:])
-	m := Withdraw{link.MemberID(r.Uint64()), r.Uint64()}
+	m := Withdraw{Nonce: r.Uint64(), Deleted: r.Byte()&deletedBit != 0, Member: link.MemberID(r.Uint64())}
 	return m, r.Err()
+}
+
+// appendWithdrawHead appends the start of a Withdraw, which is all of its answer.
+func appendWithdrawHead(b []byte, nonce uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(b, byte(link.KindWithdraw)), nonce)
+}
+
+// ParseDeleted returns the nonce in the answer to a Withdraw.
+func ParseDeleted(packet []byte) (nonce uint64, err error) {
+	r := wire.NewReader(packet[1:])
+	nonce = r.Uint64()
+	return nonce, r.Err()
 }
 
 // Answer is a challenge or a roster. A challenge is shorter than the Register that it answers.
@@ -116,10 +136,7 @@ func (m *Answer) Append(b []byte) []byte {
 		return binary.BigEndian.AppendUint64(b, m.Cookie)
 	}
 	b = binary.BigEndian.AppendUint64(b, m.Rank)
-	if b = link.AppendContacts(link.AppendContacts(b, m.Seniors), m.Others); m.Silent != 0 {
-		b = append(b, m.Silent)
-	}
-	return b
+	return append(link.AppendContacts(link.AppendContacts(b, m.Seniors), m.Others), m.Silent)
 }
 
 // Awake returns the contacts that are not silent, or that the caller knows better of.
@@ -146,9 +163,7 @@ func ParseAnswer(packet []byte) (Answer, error) {
 	case link.KindRoster:
 		m.Rank = r.Uint64()
 		m.Seniors = link.ReadContacts(&r, rosterHalf)
-		if m.Others = link.ReadContacts(&r, rosterHalf); r.Len() > 0 {
-			m.Silent = r.Byte()
-		}
+		m.Others, m.Silent = link.ReadContacts(&r, rosterHalf), r.Byte()
 	default:
 		r.Fail()
 	}

@@ -25,8 +25,8 @@ const (
 	Refresh = 30 * time.Minute
 	// RelayRate is the bytes a second that are relayed for one address.
 	RelayRate = 2e6 / 8
-	// memberLife lets a member miss one refresh.
-	memberLife = 2*Refresh + 5*time.Minute
+	// MemberLife is how long a registration lasts. It lets a member miss one refresh.
+	MemberLife = 2*Refresh + 5*time.Minute
 	// cookieLife is the least that a cookie lasts; the most is twice that.
 	cookieLife = 2 * time.Hour
 	// sweepEvery is how often expired members are removed, which visits the whole table.
@@ -34,7 +34,7 @@ const (
 
 	// smallPacket is the size, in bytes, of the calls and handshakes that may overdraw a quota by
 	// its burst, so that they still pass when relayed traffic has used it up.
-	smallPacket = 192
+	smallPacket = 256
 )
 
 // The quotas on relaying, in bytes, with bursts of half a second.
@@ -101,7 +101,9 @@ func (s *Server) Receive(now mono.Time, from netip.AddrPort, data []byte) {
 		}
 	case link.KindWithdraw:
 		if m, err := parseWithdraw(data); err == nil {
-			s.table.withdraw(from, m)
+			if s.table.withdraw(now, from, m); m.Deleted {
+				s.out.Packet(from, appendWithdrawHead(s.buffer[:0], m.Nonce))
+			}
 		}
 	case link.KindKeepAlive:
 		if c := s.hear(now, from); c != nil && len(data) > 1 {

@@ -62,7 +62,7 @@ func TestFormatsAreFixed(t *testing.T) {
 	roster := Answer{Kind: link.KindRoster, Nonce: 3, Seen: addr, Rank: 5, Seniors: []link.Contact{{ID: 6, Addr: addr}}}
 	for want, got := range map[string][]byte{
 		"16" + "01000000000000000000000000000000" + "0000000000000002" + "0000000000000003" + "0000000000000004" + "0101" + "00000000": register.Append(nil),
-		"18" + "0000000000000003" + "04c00002010007" + "0000000000000005" + "01" + "00000000000000060004c00002010007" + "00":           roster.Append(nil),
+		"18" + "0000000000000003" + "04c00002010007" + "0000000000000005" + "01" + "00000000000000060004c00002010007" + "00" + "00":    roster.Append(nil),
 	} {
 		if hex.EncodeToString(got) != want {
 			t.Errorf("got %x, want %s", got, want)
@@ -119,7 +119,7 @@ func TestStateIsBoundedAndExpires(t *testing.T) {
 	if s := b.Stats(); s.Members != maxPerClient || s.Unlisted != 10 || s.Clients != 2 {
 		t.Errorf("%+v", s)
 	}
-	b.Tick(b.now.Add(memberLife + sweepEvery))
+	b.Tick(b.now.Add(MemberLife + sweepEvery))
 	if s := b.Stats(); s.Members+s.Clients+s.Channels != 0 {
 		t.Errorf("%+v", s)
 	}

@@ -23,7 +23,7 @@ func TestWithdrawnMemberGivesWayUntilItRegistersAgain(t *testing.T) {
 		}
 	}
 	packet := Withdraw{Member: 1, Nonce: 7}.Append(nil)
-	if got := hex.EncodeToString(packet); got != "20"+"0000000000000001"+"0000000000000007" {
+	if got := hex.EncodeToString(packet); got != "20"+"0000000000000007"+"00"+"0000000000000001" {
 		t.Errorf("the packet is %s", got)
 	}
 	b.Receive(b.now, addrOf(4), packet)
@@ -52,5 +52,31 @@ func TestEachRosterLeadsToAMemberThatHasNotWithdrawnAndNamesTheOthersToo(t *test
 				t.Fatalf("of %d members: %+v", count, got)
 			}
 		}
+	}
+}
+
+func TestDeletedMemberIsInNoRosterAndIsAnswered(t *testing.T) {
+	b := newBench(t)
+	b.enrol(addrOf(2), 2, 1)
+	m := Register{Topic: link.Topic{1}, Member: 1, Nonce: 7}
+	m.Cookie = b.ask(addrOf(1), m).Cookie
+	b.ask(addrOf(1), m)
+	// It has moved since. A word with the wrong nonce is answered too, since it may repeat one that has had its effect.
+	for _, c := range []struct{ nonce, named uint64 }{{6, 2}, {7, 1}, {7, 1}} {
+		packet := Withdraw{Member: 1, Nonce: c.nonce, Deleted: true}.Append(nil)
+		b.Receive(b.now, addrOf(9), packet)
+		if nonce, err := ParseDeleted(b.last); err != nil || nonce != c.nonce || b.to != addrOf(9) || len(b.last) > len(packet) {
+			t.Fatalf("the answer is %x to %v", b.last, b.to)
+		}
+		if got := b.enrol(addrOf(3), 3, 1); len(got.Others) != int(c.named) || len(got.Seniors) != int(c.named) {
+			t.Fatalf("after nonce %d: %+v", c.nonce, got)
+		}
+	}
+	b.Receive(b.now, addrOf(1), append(AppendRelayHeader(nil, 2), byte(link.KindData)))
+	if b.to != addrOf(2) {
+		t.Error("its farewell is not relayed")
+	}
+	if b.Tick(b.Deadline()); b.Stats().Members != 2 {
+		t.Errorf("after a sweep: %+v", b.Stats())
 	}
 }

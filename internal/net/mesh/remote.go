@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
 )
 
@@ -29,13 +30,14 @@ type remote struct {
 // remoteKey holds the address, so that no member can speak for a node that is elsewhere.
 type remoteKey struct {
 	addr netip.AddrPort
-	// instance tells apart the nodes behind one relay.
+	// key and instance tell apart the nodes behind one relay.
+	key      wire.Key
 	instance uint64
 }
 
 func (p *Peer) remoteKey() remoteKey {
 	if p.Relayed {
-		return remoteKey{p.Addr, p.instance}
+		return remoteKey{p.Addr, p.Key, p.instance}
 	}
 	return remoteKey{addr: p.Addr}
 }

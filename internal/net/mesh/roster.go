@@ -152,7 +152,7 @@ func (g *Group) receiveRoster(now mono.Time, v *visit, answer *introducer.Answer
 	if r.asks--; g.settled(now) && short <= 0 {
 		r.asks = 0 // another roster would offer no better anchor
 	}
-	if g.settled(now) && len(g.pending) == pending && (r.rosters > relayAfter || len(seniors) == 0) {
+	if g.settled(now) && len(g.pending) == pending && (r.rosters > relayAfter || len(seniors) == 0 && len(g.peers) > 0) {
 		r.askAt, r.asks = g.node.keepAliveAt, 0 // nobody is left to try until somebody wakes
 	}
 }

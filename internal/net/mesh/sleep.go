@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"kestrel.example/skein/internal/base/mono"
-	"kestrel.example/skein/internal/net/introducer"
 )
 
 // Sleep says goodbye on the group's links, and takes it out of its node's rounds. It then sends and
@@ -15,22 +14,6 @@ func (g *Group) Sleep(now mono.Time) {
 		g.closeAll(now, byeSleep)
 		g.withdraw()
 		g.detach()
-	}
-}
-
-// withdrawals is how often a Withdraw is sent, since nothing answers it.
-const withdrawals = 3
-
-// withdraw tells the introducers that the group is off. They hear the node's keep-alives for its other groups, and would
-// go on naming this member in place of those that are awake.
-func (g *Group) withdraw() {
-	for _, v := range g.rendezvous.visits {
-		if v.rank == 0 || v.unanswered > 0 || g.node.asleep { // an open request is repeated with its nonce
-			continue
-		}
-		for range withdrawals {
-			g.node.emit(route{addr: v.addr}, introducer.Withdraw{Member: g.id, Nonce: v.nonce}.Append(g.node.begin(route{}, 0)))
-		}
 	}
 }
 

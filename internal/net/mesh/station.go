@@ -216,6 +216,8 @@ func (n *Node) receiveFromIntroducer(now mono.Time, from netip.AddrPort, packet 
 			g.renew(now, v)
 			g.scout(now) // the others may have restarted too, and a spare would not say so for minutes
 		})
+	case kind == link.KindWithdraw:
+		n.receiveDeleted(packet)
 	case kind == link.KindChallenge || kind == link.KindRoster:
 		if answer, err := introducer.ParseAnswer(packet); err == nil {
 			n.receiveAnswer(now, &answer)

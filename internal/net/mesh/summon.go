@@ -69,7 +69,6 @@ func (g *Group) summonable() (addrs []netip.AddrPort) {
 	return addrs
 }
 
-// tickSummons dials by address alone, and so with whole handshakes: a server has forgotten most of its dormant links.
 func (g *Group) tickSummons(now mono.Time) {
 	s := &g.summons
 	if !s.on || !g.due(now, s.dueAt) {
@@ -78,17 +77,30 @@ func (g *Group) tickSummons(now mono.Time) {
 	addrs := g.summonable()
 	for range min(len(addrs), summonsPerTurn) {
 		s.next %= len(addrs)
-		g.dial(now, link.Contact{Addr: addrs[s.next], Reach: link.Public}, intent{purpose: link.Fetch, rounds: summonRounds})
+		g.summon(now, addrs[s.next])
 		s.next++
 	}
 	s.dueAt = now.Add(g.node.about(min(max(now.Sub(s.since)/4, g.node.atPace(summonEvery)), rarestSummons)))
 	g.wake(s.dueAt)
 }
 
+// summon dials by address alone, and so with whole handshakes: a server has forgotten most of its dormant links. It
+// replaces a dial that a full member would ignore.
+func (g *Group) summon(now mono.Time, addr netip.AddrPort) {
+	why := intent{purpose: link.Fetch, rounds: summonRounds}
+	for _, p := range g.pending {
+		if o := p.opening; p.phase == dialling && p.route() == (route{addr: addr}) && o.purpose == link.Connect {
+			why.invited = o.invited
+			g.abandon(p)
+		}
+	}
+	g.dial(now, link.Contact{Addr: addr, Reach: link.Public}, why)
+}
+
 // summonedNeighbour reports whether a summons has reached a neighbour at another of its addresses, and notes that.
 // A new link would replace the one on which that neighbour is being asked.
 func (g *Group) summonedNeighbour(p *Peer, theirs *link.Greeting) bool {
-	linked := g.find(func(q *Peer) bool { return q.instance == theirs.Instance && !q.Relayed })
+	linked := g.find(func(q *Peer) bool { return q.instance == theirs.Instance && q.Key == theirs.Key && !q.Relayed })
 	if linked == nil || p.id != 0 || p.opening.purpose != link.Fetch {
 		return false
 	}
