@@ -71,8 +71,11 @@ func (s *Store) Get(id wire.ID) *wire.Bundle {
 		return nil
 	}
 	b, err := s.load(at)
-	if err != nil || b.ID == id {
-		return b
+	if err != nil {
+		return nil
+	}
+	if b.ID == id {
+		return s.restored(b)
 	}
 	if m := b.Find(id); m != nil {
 		return m.Alone()

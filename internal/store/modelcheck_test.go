@@ -101,7 +101,9 @@ func (m *model) checkLookups() {
 		if outer, inside := s.Enclosing(id); kept && inside != (outer != id) || inside && s.Get(outer).Find(id) == nil {
 			m.t.Fatalf("Enclosing(%v) = %v, %v", id, outer, inside)
 		}
-		if found := s.Get(id); found == nil && kept || found != nil && (!has || !bytes.Equal(found.Raw, b.Raw)) {
+		// A bundle lacks exactly the texts that have been trimmed since.
+		abridged := b.Without(testChannel, func(m *wire.Message) bool { return s.Lookup(m.ID) != Held })
+		if found := s.Get(id); found == nil && kept || found != nil && (!has || !bytes.Equal(found.Raw, b.Raw) && !bytes.Equal(found.Raw, abridged.Raw)) {
 			m.t.Fatalf("Get(%v) = %v", id, found)
 		}
 	}

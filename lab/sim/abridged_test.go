@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// repeatLate has the rogue stand for a carrier that packs a message again, 40 minutes after the people have had it. It returns
+// once that message has expired at the holder. Those that are away miss the bundle.
+func repeatLate(s *story, holder *person, away ...*person) (original, fresh wire.ID) {
+	s.Helper()
+	r := s.rogue()
+	s.wait(2 * time.Second)
+	first := r.write(100)
+	r.push(first, r.tellAll)
+	for _, p := range append(away, holder) {
+		p.hears(10*time.Second, first.ID)
+	}
+	s.cut(away...)
+	s.wait(40 * time.Minute)
+	second := r.write(100, first.ID)
+	r.push(wire.NewPacked(storySecret.Channel(), r.key, nil, []*wire.Message{&first.Messages[0], &second.Messages[0]}), r.tellAll)
+	holder.hears(10*time.Second, second.ID)
+	s.sides[r.index] = -1 // it answers no search
+	s.within(40*time.Minute, "the first has expired", func() bool { return !holder.channel.Holds(first.ID) })
+	return first.ID, second.ID
+}
+
+func TestMemberThatHasHadAnExpiredMessageGetsTheBundleThatRepeatsIt(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{noLoss: true})
+	keeper := s.join()
+	s.invite.RetainAge = time.Hour
+	holder, phone := s.pair()
+	_, fresh := repeatLate(s, holder, keeper, phone)
+	s.heal(keeper, phone)
+	for _, p := range []*person{keeper, phone} {
+		p.hears(time.Minute, fresh, holder.say("hello"))
+		s.expect(p.status().Skipped == 0 && p.alarms == 0 && lateCount(p) == 0, "it has no gap")
+	}
+}
+
+func TestNewcomerGetsTheRestOfABundleThatRepeatsAnExpiredMessage(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{noLoss: true})
+	s.invite.RetainAge = time.Hour
+	holder := s.join()
+	original, fresh := repeatLate(s, holder)
+	newcomer := s.join()
+	newcomer.hears(2*time.Minute, fresh)
+	s.expect(!newcomer.has(original) && newcomer.reported(original), "the expired message is a gap")
+}
+
+// Bob has the message only inside the bundle, of which Carol holds the other form.
+func TestOmittedMessageIsFetchedFromAMemberThatHasTheBundleWhole(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{noLoss: true})
+	bob, carol := s.pair()
+	r := s.rogue()
+	s.wait(2 * time.Second)
+	first := r.write(3000)
+	second := r.write(100, first.ID)
+	packed := wire.NewPacked(storySecret.Channel(), r.key, nil, []*wire.Message{&first.Messages[0], &second.Messages[0]})
+	s.reaches = func(from, to int) bool { return from != bob.index && to != bob.index }
+	r.push(packed.Without(storySecret.Channel(), func(m *wire.Message) bool { return m.ID == first.ID }), r.tellAll)
+	s.within(time.Second, "Carol has parked the rest", func() bool { return carol.status().Parked == 1 })
+	s.reaches = func(from, to int) bool { return from != carol.index && to != carol.index }
+	r.push(packed, r.tellAll)
+	bob.hears(time.Second, first.ID, second.ID)
+	s.reaches = nil
+	carol.hearsInOrder(20*time.Second, first.ID, second.ID)
+	s.join().hearsInOrder(20*time.Second, first.ID, second.ID)
+}
+
+func TestOmittedMessageUnderTheHorizonIsNotWaitedFor(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{noLoss: true})
+	s.invite.RetainBytes = storageCap
+	alice, bob := s.pair()
+	r := s.rogue()
+	s.wait(2 * time.Second)
+	first := wire.NewDated(storySecret.Channel(), historian, wire.Nonce{}, 1, nil, []byte("first"))
+	r.push(first, r.tellAll)
+	bob.hears(10*time.Second, first.ID)
+	forgetIDs(s, alice)
+	second := r.write(8, bob.log[len(bob.log)-1])
+	packed := wire.NewPacked(storySecret.Channel(), r.key, nil, []*wire.Message{&first.Messages[0], &second.Messages[0]})
+	r.push(packed.Without(storySecret.Channel(), func(m *wire.Message) bool { return m.ID == first.ID }), r.tellAll)
+	bob.hears(time.Second, second.ID)
+	s.expect(bob.status().Skipped == 0, "Bob reports no gap")
+}
