@@ -270,7 +270,7 @@ func BenchmarkRepeat(b *testing.B) {
 				defer s.Close()
 				next := func(deps []wire.ID) *wire.Message {
 					serial++
-					m := &wire.Message{Deps: deps, Payload: binary.BigEndian.AppendUint64(make([]byte, payloadSize-8), serial)}
+					m := &wire.Message{Author: wire.Key{1}, Deps: deps, Payload: binary.BigEndian.AppendUint64(make([]byte, payloadSize-8), serial)}
 					if m.Tag[15] = boolByte(tagged); len(deps) > 0 {
 						m.ID.Height = deps[0].Height
 					}
