@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/folder"
-	"kestrel.example/skein/internal/unmet"
 )
 
 // moveTo kills a phone, and restores a backup on another, at another address.
@@ -67,16 +66,35 @@ func TestDamageLeavesNoNameForTheLastLeaverToWaitFor(t *testing.T) {
 	s.expect(bob.gone(), "the last leaver has gone")
 }
 
-// givesUpOtherCopy is for a recovery that cannot tell a dead copy of a backup from a second device that is off.
-func (p *person) givesUpOtherCopy(t *testing.T) {
-	t.Helper()
-	p.story.wait(canvassTime + 2*recoveryWait)
-	unmet.Bound(t, p.channel.Recovering() == "", "the recovery is %q, want none, since the other copy is dead", p.channel.Recovering())
-	p.giveUpMissing()
+// The copy has no sign of its earlier self. It joins while nobody is there, so any wait of its own is over before it hears of that.
+func TestCopyFromBeforeAJoinReplacesItsEarlierSelf(t *testing.T) {
+	t.Parallel()
+	for seed := range int64(8) {
+		s := newStory(t, setting{seed: seed})
+		bob := s.join()
+		ann := s.newcomer()
+		ann.invite.Secret[0]++
+		ann.restart()
+		s.wait(time.Second)
+		before := ann.backUp()
+		if seed%2 == 0 {
+			before = ann.archive()
+		}
+		ann.kill()
+		ann.invite = bob.invite
+		ann.restart()
+		bob.hears(time.Minute, ann.say("hello"))
+		s.wait(time.Minute)
+		bob.kill()
+		ann = ann.moveTo(before)
+		s.wait(time.Minute)
+		bob.restart()
+		s.wait(2 * time.Minute)
+		ann.hears(time.Minute, bob.moveTo(bob.archive()).sayWhenFree(canvassTime+2*recoveryWait, "back"))
+	}
 }
 
-// Whatever IDs the original has had since the backup, nobody's recovery waits for them. Another copy of the backup is waited
-// for, as in [TestBackupWaitsForASecondDeviceThatNobodySawBesideIt].
+// Whatever IDs the original or other copies have had since the backup, nobody's recovery waits for them.
 func TestRestoreReplacesEveryEarlierIDOfItsDevice(t *testing.T) {
 	t.Parallel()
 	for seed := range int64(16) {
@@ -101,15 +119,9 @@ func TestRestoreReplacesEveryEarlierIDOfItsDevice(t *testing.T) {
 			s.wait(time.Minute)
 		}
 		ann = ann.moveTo(backup)
-		twice := seed/2%4 < 2
-		if twice {
-			ann.givesUpOtherCopy(t)
-		}
 		cat.hears(time.Minute, ann.sayWhenFree(canvassTime+2*recoveryWait, "on the last phone"))
 		if seed >= 8 {
-			if bob = bob.moveTo(bobs); twice {
-				bob.givesUpOtherCopy(t)
-			}
+			bob = bob.moveTo(bobs)
 			ann.hears(time.Minute, bob.sayWhenFree(canvassTime+2*recoveryWait, "Bob has moved too"))
 		}
 	}
@@ -143,8 +155,8 @@ func TestBackupReplacesAnOriginalThatCalledOffALeaveWhoeverWasRestoredBefore(t *
 	}
 }
 
-// Cat never meets Ann under her second ID, and learns its origin with the roll of Bob, who leaves.
-func TestOriginOfAMemberOutlastsThoseThatMetIt(t *testing.T) {
+// Cat never meets Ann under her second ID, and learns of it with the roll of Bob, who leaves.
+func TestBackupReplacesAnIDThatNobodyPresentHasMet(t *testing.T) {
 	t.Parallel()
 	for _, restores := range []bool{false, true} {
 		s := newStory(t, setting{})
@@ -163,9 +175,7 @@ func TestOriginOfAMemberOutlastsThoseThatMetIt(t *testing.T) {
 		cat.restart()
 		s.wait(time.Minute)
 		bob.quit()
-		if ann = ann.moveTo(backup); restores {
-			ann.givesUpOtherCopy(t)
-		}
+		ann = ann.moveTo(backup)
 		cat.hears(time.Minute, ann.sayWhenFree(canvassTime+2*recoveryWait, "back"))
 	}
 }

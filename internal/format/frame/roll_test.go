@@ -13,8 +13,8 @@ import (
 )
 
 func init() {
-	pin("3c 02 01 01 0000000000000005 06 01 0000000000000007 00 01 0000000000000007 00 04 c0000201 1d17", frame.Roll{
-		Edition: 2, Seen: 1, Asks: true, Sender: frame.Name{ID: 5, Turn: 1, Tenure: frame.Left},
+	pin("3c 02 01 05 0000000000000005 06 01 0000000000000007 00 01 0000000000000007 00 04 c0000201 1d17", frame.Roll{
+		Edition: 2, Seen: 1, Asks: true, Sending: true, Sender: frame.Name{ID: 5, Turn: 1, Tenure: frame.Left},
 		Names: []frame.Name{{ID: 7}}, Absent: []link.Contact{{ID: 7, Addr: netip.MustParseAddrPort("192.0.2.1:7447")}},
 	}, frame.ReadRoll)
 	pin("3d 03 01 01 ID", frame.Bequest{Serial: 3, Heads: true, IDs: []wire.ID{id}}, frame.ReadBequest)

@@ -61,7 +61,7 @@ func (c *Channel) holdersOf(heads []wire.ID) []link.MemberID {
 	if len(heads) == 0 {
 		return nil
 	}
-	holders := c.roll.Staying()
+	holders := c.roll.Holders()
 	for _, p := range c.peers() {
 		if c.history.FloorOf(p) > heads[len(heads)-1].Height {
 			holders = slices.DeleteFunc(holders, func(id link.MemberID) bool { return id == p.Contact().ID })

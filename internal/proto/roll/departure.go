@@ -71,7 +71,11 @@ type departure struct {
 	toHand []link.Contact
 	listed uint64
 	// served holds the members on the roll that have all of the log that they want.
-	served  []link.MemberID
+	served []link.MemberID
+	// lingering holds the other leavers that have said, during this departure, that they cannot delete their copies yet.
+	lingering []link.MemberID
+	// deleted is true once the member says its farewells.
+	deleted bool
 	serial  uint64
 	seekAt  mono.Time
 	seekGap time.Duration
@@ -105,7 +109,7 @@ func (k *Keeper) SetLeaving(now mono.Time, leaving bool) {
 		k.Self.Tenure = frame.Left
 		k.changed()
 	} else {
-		k.Self.Tenure = frame.Staying
+		k.Self.Tenure, k.lingering = frame.Staying, nil
 		k.nextTurn(k.Self.Turn)
 	}
 	for _, p := range k.member.Peers() {
@@ -123,9 +127,20 @@ func (k *Keeper) forgetHeirs() {
 	}
 }
 
+func (k *Keeper) noteLingering(f *frame.Roll) {
+	k.lingering = slices.DeleteFunc(k.lingering, func(id link.MemberID) bool { return id == f.Sender.ID })
+	if f.Sending && k.leaving() && len(k.lingering) < frame.MaxLeft {
+		k.lingering = append(k.lingering, f.Sender.ID)
+	}
+}
+
+// Holders returns the members that may keep the log after this leaver: those that stay, and the leavers that must wait
+// until one that stays has their last messages.
+func (k *Keeper) Holders() []link.MemberID { return append(k.Staying(), k.lingering...) }
+
 // Farewell returns the frames for a neighbour of a member that deletes its copy, released or not.
 func (k *Keeper) Farewell(to *mesh.Peer) (frames [][]byte) {
-	k.Self.Tenure = frame.Left
+	k.Self.Tenure, k.deleted = frame.Left, true
 	for page := range slices.Chunk(k.unhanded(to, k.addresses()), frame.MaxAbsent) {
 		frames = append(frames, k.frame(to, k.edition, page, false))
 	}

@@ -1,0 +1,136 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// reportsOvertaken expects the status to list these messages, also after a restart.
+func (p *person) reportsOvertaken(ids ...wire.ID) {
+	p.story.Helper()
+	for range 2 {
+		p.story.wait(time.Second)
+		p.story.expect(slices.Equal(p.channel.Overtaken(), ids), "phone %d reports %v as overtaken, and not %v", p.index, ids, p.channel.Overtaken())
+		p.kill()
+		p.restart()
+	}
+}
+
+// Until the holder is back, Ann's files and packets are the same as if it had never joined.
+func TestOwnMessageThatAnUnknownHolderBringsAfterALaterOneIsReported(t *testing.T) {
+	t.Parallel()
+	for seed := range int64(4) {
+		s := newStory(t, setting{seed: seed, noIntroducer: true})
+		ann, bob := s.pair()
+		bob.hears(time.Minute, ann.say("hello"))
+		s.wait(time.Minute)
+		backup := ann.archive()
+		bob.kill()
+		holder := s.newcomer()
+		holder.invite.Members = bob.invite.Members
+		holder.restart()
+		forgotten := []wire.ID{ann.say("pay 5"), ann.say("pay 6"), ann.say("pay 7")}
+		holder.hears(time.Minute, forgotten...)
+		holder.kill()
+		ann.restore(backup)
+		bob.restart()
+		bob.hears(time.Minute, ann.sayWhenFree(canvassTime+2*recoveryWait, "cancel that"))
+		ann.reportsOvertaken()
+		holder.restart()
+		ann.hears(3*time.Minute, forgotten...)
+		ann.reportsOvertaken(forgotten...)
+	}
+}
+
+func TestOwnMessageThatComesAfterAGiveUpIsReportedOnlyIfALaterOneWasWritten(t *testing.T) {
+	t.Parallel()
+	for _, writes := range []bool{false, true} {
+		s := newStory(t, setting{})
+		ann, bob := s.pair()
+		s.wait(time.Minute)
+		backup := ann.archive()
+		first := ann.say("pay 5")
+		bob.hears(time.Minute, first)
+		bob.kill()
+		ann.restore(backup)
+		ann.giveUpMissing()
+		var overtaken []wire.ID
+		if writes {
+			ann.say("cancel that")
+			overtaken = []wire.ID{first}
+		}
+		bob.restart()
+		ann.hears(time.Minute, first)
+		ann.reportsOvertaken(overtaken...)
+	}
+}
+
+func TestSnapshotReportsTheMessagesThatItHasOvertaken(t *testing.T) {
+	t.Parallel()
+	for _, writes := range []bool{false, true} {
+		s := newStory(t, setting{})
+		ann, bob := s.pair()
+		bob.hears(time.Minute, ann.say("hello"))
+		s.wait(time.Minute)
+		snapshot := ann.backUp()
+		forgotten := []wire.ID{ann.say("pay 5"), ann.say("pay 6")}
+		bob.hears(time.Minute, forgotten...)
+		bob.kill()
+		ann.restore(snapshot)
+		var overtaken []wire.ID
+		if writes {
+			ann.say("cancel that")
+			ann.kill()
+			ann.restart()
+			overtaken = forgotten
+		}
+		bob.restart()
+		ann.hears(time.Minute, forgotten...)
+		bob.hears(time.Minute, ann.sayWhenFree(time.Minute, "back"))
+		ann.reportsOvertaken(overtaken...)
+	}
+}
+
+// Ann hears that Bob is leaving while he owes nothing, so he may have deleted his copy, with a farewell that was lost.
+func TestLastLeaverReportsAMessageThatAnotherLeaverHadKept(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	ann, bob := s.pair()
+	first := ann.say("pay 5")
+	s.allArrive(time.Minute)
+	s.wait(time.Minute)
+	s.cut(bob)
+	s.wait(inFlight)
+	bob.depart()
+	ann.depart()
+	s.wait(time.Second)
+	died := bob.backUp() // as if he had died just before he deleted it
+	s.heal()
+	s.within(2*time.Minute, "both copies are deleted", func() bool { return ann.gone() && bob.gone() })
+	s.wait(time.Second)
+	bob.kill()
+	cat := s.join()
+	ann.comeBack()
+	cat.hears(time.Minute, ann.sayWhenFree(3*searchTime, "cancel that"))
+	bob.restore(died)
+	ann.hears(3*time.Minute, first)
+	ann.reportsOvertaken(first)
+}
+
+func TestLogThatIsFetchedAgainHasNothingOvertaken(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	ann, bob := s.pair()
+	for range 3 {
+		bob.hears(time.Minute, ann.sayWhenFree(canvassTime+recoveryWait, "hello"))
+		s.wait(time.Minute)
+		ann.recoverFromDamage()
+		bob.hears(time.Minute, ann.say("again"))
+		ann.quit()
+		ann.comeBack()
+	}
+	ann.reportsOvertaken()
+}
