@@ -26,6 +26,7 @@ type commands struct {
 	Node       nodeCommand       `cmd:"" help:"Run a node with an HTTP API and a chat page."`
 	Status     statusCommand     `cmd:"" help:"Show how a running node and its channels are doing."`
 	Backup     backupCommand     `cmd:"" help:"Copy a running node's folder into a tar file."`
+	NewDevice  newDeviceCommand  `cmd:"" help:"Make a copy of a node's folder a device of its own."`
 	Introducer introducerCommand `cmd:"" help:"Run a public node that helps members behind NAT to meet."`
 }
 
