@@ -28,10 +28,12 @@ def request(path, headers, body=None):
 
 
 def handle(message):
+    if message.get("repeat"):  # a second try of a send that has been handled
+        return
     payload = base64.b64decode(message["payload"])
     if payload == b"ping":
-        # A crash after this line repeats it, and the key makes the repeat harmless.
-        request("messages", {"Idempotency-Key": f"pong {message['id']}"}, b"pong").close()
+        # A crash after this line sends it again, and the key makes that harmless.
+        request("messages", {"Idempotency-Key": f"pong {message['post']}"}, b"pong").close()
     with db:  # The effect and the position are one transaction.
         row = (message["position"], message["id"], message["author"], payload)
         db.execute("INSERT INTO messages VALUES (?, ?, ?, ?)", row)

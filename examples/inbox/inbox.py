@@ -33,6 +33,8 @@ CREATE TABLE IF NOT EXISTS messages (
     seq INTEGER PRIMARY KEY AUTOINCREMENT, channel TEXT NOT NULL, id TEXT NOT NULL, author TEXT NOT NULL,
     arrived TEXT, payload BLOB NOT NULL, unread INTEGER NOT NULL, UNIQUE (channel, id));
 CREATE INDEX IF NOT EXISTS unread ON messages (channel) WHERE unread;
+-- A send may reach the log twice, under two IDs. Its post is the same.
+CREATE TABLE IF NOT EXISTS posts (channel TEXT NOT NULL, post TEXT NOT NULL, PRIMARY KEY (channel, post));
 -- key is random, since a row's number comes again once the row is deleted.
 CREATE TABLE IF NOT EXISTS drafts (
     key TEXT PRIMARY KEY, channel TEXT NOT NULL, payload BLOB NOT NULL, answers TEXT NOT NULL, refusal TEXT);
@@ -76,10 +78,11 @@ class Inbox:
 
     def store(self, message: Json, me: str) -> None:
         channel, author = message["channel"], message["author"]
-        row = (channel, message["id"], author, message.get("arrived"), base64.b64decode(message["payload"]), author != me)
+        payload = b"(needs a later version of Skein)" if message.get("unsupported") else base64.b64decode(message["payload"])
+        row = (channel, message["id"], author, message.get("arrived"), payload, author != me)
         with self.db:  # The message, its unread mark and the position are one transaction.
-            # Only a channel that is read again from its start, after a stale position, repeats an ID.
-            self.db.execute("INSERT OR IGNORE INTO messages VALUES (NULL, ?, ?, ?, ?, ?, ?)", row)
+            if not message.get("repeat") and self.db.execute("INSERT OR IGNORE INTO posts VALUES (?, ?)", (channel, message["post"])).rowcount:
+                self.db.execute("INSERT OR IGNORE INTO messages VALUES (NULL, ?, ?, ?, ?, ?, ?)", row)
             self.move(channel, message["position"])
         print(channel, message["id"], flush=True)
 
@@ -125,19 +128,20 @@ class Inbox:
                     self.db.execute("UPDATE drafts SET refusal = ? WHERE key = ?", (reason, key))
 
     def send(self, key: str, channel: str, payload: bytes, answers: str) -> bool:
-        """Sends a draft, unless the node has yet to get what it answers. It names that, unless the node has skipped it."""
+        """Sends a draft, unless the node has yet to get what it answers. It names that, unless the node has skipped or forgotten it."""
         path = f"/v1/channels/{urllib.parse.quote(channel, safe='')}"
         try:
             self.request(f"{path}/messages?answers={urllib.parse.quote(answers)}", payload, key).close()
             return True
         except urllib.error.HTTPError as error:
-            if error.code != 409:  # unknown_answer
+            if error.code != 409:  # unknown_answer or forgotten_answer
                 raise
             with self.request(path) as reply:
                 status = json.load(reply)
             if not status["synced"]:
                 raise
-        if int(answers.partition("-")[0]) >= status["floor"] and answers not in status["gaps"]:
+            forgotten = json.load(error)["code"] == "forgotten_answer"
+        if not forgotten and int(answers.partition("-")[0]) >= status["floor"] and answers not in status["gaps"]:
             return False
         self.request(f"{path}/messages", payload, key).close()
         return True
