@@ -1,11 +1,14 @@
 package skein_test
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"path"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -69,4 +72,76 @@ func TestWriteThatHangsFailsItsSendAndLeavesNoTrace(t *testing.T) {
 	if s := c.Status(); s.Outbox != 2 || s.Recovering != "" || c.State(after) != skein.Saved {
 		t.Fatalf("after a restart: %+v", s)
 	}
+}
+
+// hanging is a disk on which reads of a log wait while hang is locked.
+type hanging struct {
+	*memdisk.Disk
+	hang    sync.RWMutex
+	waiting atomic.Int32
+}
+
+type hangingFile struct {
+	disk.File
+	on *hanging
+}
+
+func (d *hanging) Open(name string) (disk.File, error) {
+	file, err := d.Disk.Open(name)
+	if err == nil && path.Ext(name) == ".log" {
+		file = hangingFile{file, d}
+	}
+	return file, err
+}
+
+func (f hangingFile) ReadAt(into []byte, offset int64) (int, error) {
+	f.on.waiting.Add(1)
+	f.on.hang.RLock()
+	defer f.on.hang.RUnlock()
+	f.on.waiting.Add(-1)
+	return f.File.ReadAt(into, offset)
+}
+
+// during starts read, and returns once it hangs. The result lets it go on.
+func (d *hanging) during(t *testing.T, read func()) (resume func()) {
+	d.hang.Lock()
+	resume = sync.OnceFunc(d.hang.Unlock)
+	t.Cleanup(resume)
+	time.AfterFunc(time.Minute, resume)
+	go read()
+	Eventually(t, "the read", func() bool { return d.waiting.Load() > 0 })
+	return resume
+}
+
+// onHangingDisk returns a channel of 50 unconfirmed messages, of which the first is on the disk alone.
+func onHangingDisk(t *testing.T) (d *hanging, node *skein.Node, c *skein.Channel, first skein.ID) {
+	d = &hanging{Disk: memdisk.New()}
+	node = openOn(t, d.Disk)
+	c = Must(node.Create("lunch"))
+	for i := range 50 {
+		first = cmp.Or(first, Must(c.Send(Context(t), "", bytes.Repeat([]byte{byte(i)}, 60_000))))
+	}
+	Eventually(t, "their entries", func() bool { return c.End().Index == 50 })
+	Check(node.Close())
+	node = Open(t, "", rig.With(skein.Options{}, rig.Hooks{FS: d}))
+	return d, node, node.Channels()[0], first
+}
+
+func TestStatusNamesTheDiskWhileItStallsTheNode(t *testing.T) {
+	t.Parallel()
+	d, node, c, first := onHangingDisk(t)
+	Must(c.Send(Context(t), "", []byte("after the status was last asked for")))
+	Eventually(t, "its entry", func() bool { return c.End().Index == 51 })
+	resume := d.during(t, func() { _, _ = c.Message(first) })
+	s := c.Status()
+	if !strings.Contains(s.DiskError, "whole node") || s.Name != "lunch" || s.End.Index != 51 || s.Outbox != 51 || s.Synced {
+		t.Fatalf("during the stall: %+v", s)
+	}
+	found, _ := node.Channel(c.ID())
+	if node.Traffic(); found != c || len(node.Channels()) != 1 || node.Status().DiskError != s.DiskError {
+		t.Fatalf("the node, during the stall: %+v", node.Status())
+	}
+	resume()
+	Eventually(t, "the end of the stall", func() bool { return node.Status().DiskError == "" && c.Status().DiskError == "" })
+	Must(c.Send(Context(t), "", []byte("after")))
 }

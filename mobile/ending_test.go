@@ -17,8 +17,6 @@ func (q *quitter) OnChannelError(_, _, _ string) error {
 	return errors.New("stale")
 }
 
-func (q *quitter) OnEphemeral(_, _ string, _ []byte) error { return nil }
-
 func TestNoMessageFollowsAThrowInOnChannelError(t *testing.T) {
 	node := start(t)
 	var ends []string

@@ -22,8 +22,8 @@ type Listener interface {
 	OnMessages(page *Page) error
 	// OnStatus takes the JSON of [Channel.Status], at once and after each change.
 	OnStatus(status string) error
-	// OnEphemeral takes an ephemeral message and its sender's key. Objective-C must copy the payload to keep it.
-	OnEphemeral(from string, payload []byte) error
+	// OnEphemeral takes an ephemeral message.
+	OnEphemeral(message *Ephemeral) error
 	// OnEnd says why no more messages follow, unless the reason is Cancel. See [ErrorCode]. Its own error
 	// is dropped.
 	OnEnd(message string) error
@@ -38,11 +38,24 @@ type NodeListener interface {
 	OnChannelError(channel, message, start string) error
 	// OnStatus takes the JSON of [Channel.Status] for each channel, at once and after each change.
 	OnStatus(status string) error
-	// OnEphemeral takes an ephemeral message, its channel's ID and its sender's key.
-	OnEphemeral(channel, from string, payload []byte) error
+	// OnEphemeral takes an ephemeral message.
+	OnEphemeral(message *Ephemeral) error
 	// OnEnd is as in [Listener].
 	OnEnd(message string) error
 }
+
+// Ephemeral is a message that is not stored. It is an object because Objective-C only borrows the bytes of an
+// argument, but gets a copy of those that a method returns.
+type Ephemeral struct{ heard skein.Ephemeral }
+
+// Channel returns the ID of its channel.
+func (e *Ephemeral) Channel() string { return e.heard.Channel.String() }
+
+// From returns its sender's key.
+func (e *Ephemeral) From() string { return e.heard.From.String() }
+
+// Payload returns its bytes.
+func (e *Ephemeral) Payload() []byte { return e.heard.Payload }
 
 // Subscription is a running [Channel.Follow] or [Node.Follow].
 type Subscription struct {
@@ -101,7 +114,7 @@ func (c *Channel) Follow(position string, listener Listener) (*Subscription, err
 	}()
 	go func() {
 		for e := range c.channel.Ephemerals(s.ctx) {
-			s.check(listener.OnEphemeral(e.From.String(), e.Payload))
+			s.check(listener.OnEphemeral(&Ephemeral{e}))
 		}
 	}()
 	return s, nil
@@ -136,7 +149,7 @@ func (n *Node) Follow(positions string, listener NodeListener) (*Subscription, e
 	}()
 	go func() {
 		for e := range n.node.Ephemerals(s.ctx) {
-			s.check(listener.OnEphemeral(e.Channel.String(), e.From.String(), e.Payload))
+			s.check(listener.OnEphemeral(&Ephemeral{e}))
 		}
 	}()
 	return s, nil

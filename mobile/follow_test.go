@@ -58,8 +58,8 @@ func TestAnyMethodThatThrowsEndsTheSubscription(t *testing.T) {
 // nodeRecorder is a NodeListener that writes a line for each call.
 type nodeRecorder struct{ recorder }
 
-func (r *nodeRecorder) OnEphemeral(channel, _ string, payload []byte) error {
-	return r.line(fmt.Sprintf("ephemeral %s %s", channel, payload))
+func (r *nodeRecorder) OnEphemeral(message *Ephemeral) error {
+	return r.line(fmt.Sprintf("ephemeral %s %s", message.Channel(), message.Payload()))
 }
 
 func (r *nodeRecorder) OnChannelError(channel, message, _ string) error {

@@ -49,6 +49,10 @@ func open(dir string, o skein.Options) (*Node, error) {
 	return &Node{node}, nil
 }
 
+// NewDevice makes a copy of a node's folder a device of its own. Call it before the first Open of a copy that is to
+// run beside its original.
+func NewDevice(dir string) error { return coded(skein.NewDevice(dir)) }
+
 // Close stops the node.
 func (n *Node) Close() error { return coded(n.node.Close()) }
 
@@ -206,22 +210,35 @@ func (c *Channel) GiveUp() error { return coded(c.channel.GiveUp()) }
 
 // SetRetention bounds the history kept, by bytes of disk and by age. Zero means no limit.
 func (n *Node) SetRetention(c *Channel, bytes, seconds int64) error {
-	if c == nil {
-		return null("channel")
-	}
 	retain, err := view.Retain(bytes, seconds)
 	if err != nil {
 		return coded(err)
+	}
+	return n.set(c, retain)
+}
+
+// SetGiveUpAfter gives up each message that has been missing for that long, as GiveUp would. Zero means never.
+func (n *Node) SetGiveUpAfter(c *Channel, seconds int64) error {
+	giveUp, err := view.GiveUpAfter(seconds)
+	if err != nil {
+		return coded(err)
+	}
+	return n.set(c, giveUp)
+}
+
+func (n *Node) set(c *Channel, option skein.JoinOption) error {
+	if c == nil {
+		return null("channel")
 	}
 	secret := c.channel.Invite().Secret
 	if err := c.ended(); err != nil {
 		return err
 	}
-	_, err = n.node.Join(skein.Invite{Secret: secret}, retain)
+	_, err := n.node.Join(skein.Invite{Secret: secret}, option)
 	return coded(err)
 }
 
-// Send returns the message's ID once it is on disk. A repeat of a key that is not empty sends nothing.
+// Send returns the message's ID once it is on disk. A retry with a key that is not empty posts nothing more.
 // Swift should call Post.
 func (c *Channel) Send(key string, payload []byte) (string, error) {
 	id, err := c.Post(key, payload, "")
@@ -234,14 +251,34 @@ func (c *Channel) Send(key string, payload []byte) (string, error) {
 // Post is Send with the IDs that the message answers, separated by commas or spaces. It fails if the
 // node lacks one of them, and throws in Swift.
 func (c *Channel) Post(key string, payload []byte, answers string) (*Text, error) {
+	sent, err := c.Submit(key, payload, answers)
+	if err != nil {
+		return nil, err
+	}
+	return &Text{sent.ID}, nil
+}
+
+// Sent is the result of [Channel.Submit].
+type Sent struct {
+	// Post is the same for every retry, also if ID is not.
+	ID, Post string
+	// AlreadySent is true if the node knew the key, and so sent nothing.
+	AlreadySent bool
+}
+
+// Submit is Post with a fuller result.
+func (c *Channel) Submit(key string, payload []byte, answers string) (*Sent, error) {
 	ids, err := view.ParseIDs(answers)
 	if err != nil {
 		return nil, coded(err)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), sendTimeout)
 	defer cancel()
-	id, err := c.channel.Send(ctx, key, payload, ids...)
-	return boxed(id.String(), coded(err))
+	sent, err := c.channel.Submit(ctx, key, payload, ids...)
+	if err != nil {
+		return nil, coded(err)
+	}
+	return &Sent{sent.ID.String(), sent.Post.String(), sent.AlreadySent}, nil
 }
 
 // SendEphemeral offers a payload to the members who are online now.

@@ -27,8 +27,8 @@ func (r *recorder) OnMessages(page *Page) error {
 	return nil
 }
 func (r *recorder) OnStatus(status string) error { return r.line("status " + status) }
-func (r *recorder) OnEphemeral(_ string, payload []byte) error {
-	return r.line("ephemeral " + string(payload))
+func (r *recorder) OnEphemeral(message *Ephemeral) error {
+	return r.line("ephemeral " + string(message.Payload()))
 }
 func (r *recorder) OnEnd(message string) error { return r.line("end " + ErrorCode(message)) }
 

@@ -125,14 +125,13 @@ func (c *counter) OnMessages(page *mobile.Page) error {
 	}
 	return nil
 }
-func (*counter) OnStatus(string) error            { return nil }
-func (*counter) OnEphemeral(string, []byte) error { return nil }
-func (*counter) OnEnd(message string) error       { panic(message) }
+func (*counter) OnStatus(string) error               { return nil }
+func (*counter) OnEphemeral(*mobile.Ephemeral) error { return nil }
+func (*counter) OnEnd(message string) error          { panic(message) }
 
 // nodeCounter is a counter for all channels.
 type nodeCounter struct{ *counter }
 
-func (nodeCounter) OnEphemeral(string, string, []byte) error  { return nil }
 func (nodeCounter) OnChannelError(_, message, _ string) error { panic(message) }
 
 func listen(count int, follow func(*counter) (*mobile.Subscription, error)) {

@@ -214,3 +214,37 @@ func TestSettingIntroducers(t *testing.T) {
 	c.want(204, "PUT "+path+"/introducers", `{"introducers": []}`)
 	equal(t, fmt.Sprint(c.want(200, "GET "+path, "")["introducers"]), "[]")
 }
+
+func TestRetriesAndRepeats(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	bob := Join(t, ann.Invite())
+	first, repeat := bob.SayTwice(ann, "once")
+	c, messages := serve(t, ann.Node), pathOf(ann)+"/messages"
+	page := c.want(200, "GET "+messages, "")["messages"].([]any)
+	tried, again := page[1].(object), page[2].(object)
+	equal(t, fmt.Sprintln(tried["id"], payload(tried), tried["repeat"]), fmt.Sprintln(first, "once", nil))
+	equal(t, fmt.Sprintln(again["id"], payload(again), again["repeat"], again["post"]), fmt.Sprintln(repeat, "", true, tried["post"]))
+	equal(t, fmt.Sprint(c.follow(pathOf(ann)+"/stream?after="+tried["position"].(string))().data), fmt.Sprint(again))
+	alone := c.want(200, "GET "+messages+"/"+repeat.String(), "")
+	equal(t, fmt.Sprintln(payload(alone), alone["repeat"], alone["post"]), fmt.Sprintln("once", true, tried["post"]))
+
+	sent := c.want(200, "POST "+messages, "mine", "Idempotency-Key", "k")
+	retried := c.want(200, "POST "+messages, "mine", "Idempotency-Key", "k")
+	equal(t, fmt.Sprintln(sent["already_sent"], retried["already_sent"], retried["post"]), fmt.Sprintln(nil, true, sent["post"]))
+	equal(t, sent["post"].(string), ann.Hear(4)[3].Post.String())
+}
+
+func TestGivingUpAfterATimeIsASettingOfItsOwn(t *testing.T) {
+	t.Parallel()
+	c := serve(t, Open(t, t.TempDir(), skein.Options{}))
+	path := fmt.Sprint("/v1/channels/", c.want(201, "POST /v1/channels", `{"give_up_after_seconds": 90, "retain_bytes": 1000000}`)["id"])
+	join := func(status int, setting string) string {
+		channel := c.want(status, "POST /v1/join", fmt.Sprintf(`{"invite": %q, %s}`, c.want(200, "GET "+path+"/invite", "")["invite"], setting))
+		return fmt.Sprint(channel["give_up_after_seconds"], channel["retain_bytes"])
+	}
+	equal(t, join(200, `"retain_bytes": 500000`), "90 500000")
+	equal(t, join(200, `"give_up_after_seconds": 0`), "0 500000")
+	equal(t, c.want(400, "POST /v1/channels", `{"give_up_after_seconds": 9223372037}`)["code"], "bad_request")
+	equal(t, c.want(400, "POST /v1/channels", `{"give_up_after_seconds": -1}`)["code"], "bad_request")
+}

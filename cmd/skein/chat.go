@@ -14,19 +14,20 @@ import (
 )
 
 type chatCommand struct {
-	Invite     []string      `arg:"" optional:"" help:"An invite to join. Spaces in it do no harm."`
-	InviteFile string        `type:"existingfile" placeholder:"FILE" help:"Read the invite from a file."`
-	Name       string        `default:"${user}" placeholder:"NAME" help:"What to call you (default: your login name)."`
-	Channel    string        `placeholder:"NAME" help:"Open the channel with this name or ID, or create one of this name."`
-	Introducer []string      `placeholder:"HOST:PORT" help:"An introducer through which members meet, by address or DNS name. On one network none is needed."`
-	Dir        string        `type:"path" placeholder:"DIR" help:"The folder for your key and messages (default: ${folders}/chat, or chat-2 and so on while that is in use)."`
-	Listen     string        `placeholder:"HOST:PORT" help:"The UDP address for other members (default: all interfaces, and the port used last)."`
-	Advertise  string        `placeholder:"HOST:PORT" help:"An address at which anybody can reach you, such as a port that a router maps to --listen."`
-	FromNow    bool          `help:"When joining, skip the channel's history."`
-	History    int           `default:"100" placeholder:"N" help:"Show this many stored messages first, or all with --history=-1 (default: ${default})."`
-	Wait       time.Duration `default:"30s" placeholder:"TIME" help:"Wait this long at most for the history before a pipe is read, for a restored folder to take its lines, and for confirmations after the input ends (default: ${default})."`
-	GiveUp     bool          `help:"Give up messages that no member in reach holds, and show those that wait for them. In a pipe, also give up a recovery after --wait."`
-	Follow     bool          `short:"f" help:"Keep showing messages after the input ends."`
+	Invite      []string       `arg:"" optional:"" help:"An invite to join. Spaces in it do no harm."`
+	InviteFile  string         `type:"existingfile" placeholder:"FILE" help:"Read the invite from a file."`
+	Name        string         `default:"${user}" placeholder:"NAME" help:"What to call you (default: your login name)."`
+	Channel     string         `placeholder:"NAME" help:"Open the channel with this name or ID, or create one of this name."`
+	Introducer  []string       `placeholder:"HOST:PORT" help:"An introducer through which members meet, by address or DNS name. On one network none is needed."`
+	Dir         string         `type:"path" placeholder:"DIR" help:"The folder for your key and messages (default: ${folders}/chat, or chat-2 and so on while that is in use)."`
+	Listen      string         `placeholder:"HOST:PORT" help:"The UDP address for other members (default: all interfaces, and the port used last)."`
+	Advertise   string         `placeholder:"HOST:PORT" help:"An address at which anybody can reach you, such as a port that a router maps to --listen."`
+	FromNow     bool           `help:"When joining, skip the channel's history."`
+	History     int            `default:"100" placeholder:"N" help:"Show this many stored messages first, or all with --history=-1 (default: ${default})."`
+	Wait        time.Duration  `default:"30s" placeholder:"TIME" help:"Wait this long at most for the history before a pipe is read, for a restored folder to take its lines, and for confirmations after the input ends (default: ${default})."`
+	GiveUp      bool           `help:"Give up messages that no member in reach holds, and show those that wait for them. In a pipe, also give up a recovery after --wait."`
+	GiveUpAfter *time.Duration `placeholder:"TIME" help:"Give up each message that has been missing for this long. The channel keeps this setting, and 0 ends it."`
+	Follow      bool           `short:"f" help:"Keep showing messages after the input ends."`
 }
 
 func (*chatCommand) Help() string {
@@ -44,6 +45,9 @@ func (c *chatCommand) Run(ctx context.Context, parsed *kong.Context) (err error)
 	inv, err := c.invite()
 	if err != nil {
 		return err
+	}
+	if c.GiveUpAfter != nil && *c.GiveUpAfter < 0 {
+		return errors.New("--give-up-after is negative")
 	}
 	if err := new(skein.Invite).AddIntroducers(c.Introducer...); err != nil {
 		return fmt.Errorf("--introducer: %w", err)

@@ -80,6 +80,9 @@ func (c *chatCommand) join(node *skein.Node, inv *skein.Invite) (channel *skein.
 	if c.FromNow {
 		options = append(options, skein.FromNow())
 	}
+	if c.GiveUpAfter != nil {
+		options = append(options, skein.GiveUpAfter(*c.GiveUpAfter))
+	}
 	channel, err = node.Join(*inv, options...)
 	return channel, founded, err
 }

@@ -103,3 +103,15 @@ func TestHistoryIsNotCutToOnePage(t *testing.T) {
 		t.Fatalf("%d shown, not %d: %s", got, shown, &notes)
 	}
 }
+
+func TestRepeatIsNotShownOrCountedAndIsQuotedAsItsPost(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	_, repeat := Join(t, ann.Invite()).SayTwice(ann, "lunch?")
+	ann.Say(`{"text": "yes", "reply_to": "` + repeat.String() + `"}`)
+	ann.Hear(4)
+	var out, notes Output
+	room := Room{Console: pipes(strings.NewReader(""), &out, &notes, 1), Channel: ann.Channel, History: 2, Wait: time.Minute, Founded: true}
+	Check(room.Run(Context(t)))
+	out.Await(t, `^\[\w+\]: lunch\?\n\[\w+\] \(to "lunch\?"\): yes\n$`)
+}

@@ -148,6 +148,8 @@ func (r *Room) send(ctx context.Context, payload []byte, answers []skein.ID) err
 		is := func(target error) bool { return errors.Is(err, target) }
 		recovering := is(skein.ErrBusy) && r.Channel.Status().Recovering != ""
 		switch {
+		case is(skein.ErrForgottenAnswer): // the question was read in this log, so the answer follows it anyway
+			answers = nil
 		case err != nil && !slices.ContainsFunc(refusals, is):
 			return fmt.Errorf("%w: %w", errUnsure, err)
 		case r.Interactive || !is(skein.ErrBusy) && !is(skein.ErrFull):

@@ -8,6 +8,8 @@ import (
 	"time"
 	"unicode"
 	"unicode/utf8"
+
+	"kestrel.example/skein"
 )
 
 // post is the payload that this package and the chat page exchange, as JSON.
@@ -27,6 +29,14 @@ func (p post) encode() []byte {
 	encoder.SetEscapeHTML(false)
 	_ = encoder.Encode(p) // strings always encode
 	return []byte(strings.TrimSuffix(b.String(), "\n"))
+}
+
+// postOf returns what to show for a message.
+func postOf(m skein.Message) post {
+	if m.Unsupported {
+		return post{Text: new("(this message needs a later version of Skein)")}
+	}
+	return decode(m.Payload)
 }
 
 // decode reads a post. Any other payload is taken as plain text.

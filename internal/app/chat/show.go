@@ -33,7 +33,7 @@ func (r *Room) quote(text string) string {
 	if err != nil {
 		return "a message that is not kept here"
 	}
-	return `"` + Printable(clip(*decode(question.Payload).Text, quoteWidth)) + `"`
+	return `"` + Printable(clip(*postOf(question).Text, quoteWidth)) + `"`
 }
 
 func (r *Room) show(batch []skein.Message) error {
@@ -44,7 +44,7 @@ func (r *Room) show(batch []skein.Message) error {
 		if r.shown = m.Position; m.Repeat {
 			continue
 		}
-		p := decode(m.Payload)
+		p := postOf(m)
 		author := fmt.Sprintf("[%.*s] %s", keyDigits, m.Author, Printable(clip(p.Name, nameWidth)))
 		if m.Late {
 			lines.WriteString("(late) ") // before the key, where no author can write it

@@ -20,32 +20,36 @@ func (s *server) listChannels(w http.ResponseWriter, _ *http.Request) error {
 	return reply(w, http.StatusOK, map[string]any{"channels": channels})
 }
 
-// retention is absent where a request leaves the channel's limits alone.
-type retention struct {
-	Bytes   *int64 `json:"retain_bytes"`
-	Seconds *int64 `json:"retain_seconds"`
+// settings are the options of a channel. Each is absent where a request leaves it alone.
+type settings struct {
+	RetainBytes   *int64 `json:"retain_bytes"`
+	RetainSeconds *int64 `json:"retain_seconds"`
+	GiveUpAfter   *int64 `json:"give_up_after_seconds"`
 }
 
-func (r retention) options() ([]skein.JoinOption, error) {
-	if r.Bytes == nil && r.Seconds == nil {
-		return nil, nil
+func (s settings) options() (options []skein.JoinOption, err error) {
+	if s.RetainBytes != nil || s.RetainSeconds != nil {
+		option, err := view.Retain(*cmp.Or(s.RetainBytes, new(int64)), *cmp.Or(s.RetainSeconds, new(int64)))
+		if err != nil {
+			return nil, err
+		}
+		options = append(options, option)
 	}
-	var bytes, seconds int64
-	if r.Bytes != nil {
-		bytes = *r.Bytes
+	if s.GiveUpAfter != nil {
+		option, err := view.GiveUpAfter(*s.GiveUpAfter)
+		if err != nil {
+			return nil, err
+		}
+		options = append(options, option)
 	}
-	if r.Seconds != nil {
-		seconds = *r.Seconds
-	}
-	option, err := view.Retain(bytes, seconds)
-	return []skein.JoinOption{option}, err
+	return options, nil
 }
 
 func (s *server) create(w http.ResponseWriter, r *http.Request) error {
 	var body struct {
 		Name        string   `json:"name"`
 		Introducers []string `json:"introducers"`
-		retention
+		settings
 	}
 	if err := decode(w, r, &body); err != nil {
 		return err
@@ -70,7 +74,7 @@ func (s *server) join(w http.ResponseWriter, r *http.Request) error {
 		Invite  string           `json:"invite"`
 		Members []netip.AddrPort `json:"members"`
 		FromNow bool             `json:"from_now"`
-		retention
+		settings
 	}
 	if err := decode(w, r, &body); err != nil {
 		return err

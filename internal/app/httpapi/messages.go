@@ -15,6 +15,12 @@ type stateReply struct {
 	State string `json:"state"`
 }
 
+type sentReply struct {
+	stateReply
+	Post        skein.PostID `json:"post"`
+	AlreadySent bool         `json:"already_sent,omitempty"`
+}
+
 func send(w http.ResponseWriter, r *http.Request, c *skein.Channel) error {
 	query, err := parameters(r, "answers")
 	if err != nil {
@@ -32,11 +38,11 @@ func send(w http.ResponseWriter, r *http.Request, c *skein.Channel) error {
 	if err != nil {
 		return err
 	}
-	id, err := c.Send(r.Context(), key, payload, answers...)
+	sent, err := c.Submit(r.Context(), key, payload, answers...)
 	if err != nil {
 		return err
 	}
-	return reply(w, http.StatusOK, stateReply{id.String(), c.State(id).String()})
+	return reply(w, http.StatusOK, sentReply{stateReply{sent.ID.String(), c.State(sent.ID).String()}, sent.Post, sent.AlreadySent})
 }
 
 func sendEphemeral(w http.ResponseWriter, r *http.Request, c *skein.Channel) error {

@@ -37,13 +37,6 @@ type nodeState struct {
 	channels int
 }
 
-type channelState struct {
-	skein.Status
-	start, end skein.Position
-}
-
-func stateOf(c *skein.Channel) channelState { return channelState{c.Status(), c.Start(), c.End()} }
-
 var socketFigures = []figure[skein.Traffic]{
 	{"skein_packets_in_total", "UDP packets received.",
 		func(t skein.Traffic) float64 { return float64(t.PacketsIn) }},
@@ -76,88 +69,88 @@ var reachFigures = []figure[skein.IntroducerStatus]{
 }
 
 // channelFigures have help texts that are true of one channel, and of the sum of all.
-var channelFigures = []figure[channelState]{
+var channelFigures = []figure[skein.Status]{
 	{"skein_delivered_total", "Messages that have entered the log.",
-		func(s channelState) float64 { return float64(s.end.Index) }},
+		func(s skein.Status) float64 { return float64(s.End.Index) }},
 	{"skein_trimmed_total", "Messages that retention has removed, or a start from now has hidden.",
-		func(s channelState) float64 { return float64(s.start.Index) }},
+		func(s skein.Status) float64 { return float64(s.Start.Index) }},
 	{"skein_skipped_total", "Messages that were given up or skipped.",
-		func(s channelState) float64 { return float64(s.Skipped) }},
+		func(s skein.Status) float64 { return float64(s.Skipped) }},
 	{"skein_neighbours", "Links to other members.",
-		func(s channelState) float64 { return float64(len(s.Neighbours)) }},
+		func(s skein.Status) float64 { return float64(len(s.Neighbours)) }},
 	{"skein_behind", "Messages still to fetch, estimated.",
-		func(s channelState) float64 { return float64(s.Behind) }},
+		func(s skein.Status) float64 { return float64(s.Behind) }},
 	{"skein_missing", "Messages that no reachable member holds.",
-		func(s channelState) float64 { return float64(len(s.Missing)) }},
+		func(s skein.Status) float64 { return float64(len(s.Missing)) }},
 	{"skein_outbox", "Own messages that are not yet confirmed.",
-		func(s channelState) float64 { return float64(s.Outbox) }},
+		func(s skein.Status) float64 { return float64(s.Outbox) }},
 	{"skein_stranded", "Own unconfirmed messages that no neighbour can take.",
-		func(s channelState) float64 { return float64(s.Stranded) }},
+		func(s skein.Status) float64 { return float64(s.Stranded) }},
 	{"skein_recovering", "1 while a restored or damaged channel refuses new messages.",
-		func(s channelState) float64 { return flag(s.Recovering != "") }},
+		func(s skein.Status) float64 { return flag(s.Recovering != "") }},
 	{"skein_parked", "Messages that wait for an earlier one.",
-		func(s channelState) float64 { return float64(s.Parked) }},
+		func(s skein.Status) float64 { return float64(s.Parked) }},
 	{"skein_heads", "Bundles that no other cites yet.",
-		func(s channelState) float64 { return float64(s.Heads) }},
+		func(s skein.Status) float64 { return float64(s.Heads) }},
 	{"skein_disk_bytes", "Bytes of disk that logs and outboxes take.",
-		func(s channelState) float64 { return float64(s.DiskBytes) }},
+		func(s skein.Status) float64 { return float64(s.DiskBytes) }},
 	{"skein_disk_errors", "Channels that cannot store messages, because the disk is full or failing.",
-		func(s channelState) float64 { return flag(s.DiskError != "") }},
+		func(s skein.Status) float64 { return flag(s.DiskError != "") }},
 	{"skein_other_versions", "Peers lately met that speak another version of the protocol.",
-		func(s channelState) float64 { return float64(len(s.OtherVersions)) }},
+		func(s skein.Status) float64 { return float64(len(s.OtherVersions)) }},
 	{"skein_synced", "Channels whose log has all that the neighbours have.",
-		func(s channelState) float64 { return flag(s.Synced) }},
+		func(s skein.Status) float64 { return flag(s.Synced) }},
 	{"skein_alone", "Channels with no link to another member.",
-		func(s channelState) float64 { return flag(len(s.Neighbours) == 0) }},
+		func(s skein.Status) float64 { return flag(len(s.Neighbours) == 0) }},
 	{"skein_paused", "Channels that are paused.",
-		func(s channelState) float64 { return flag(s.Paused) }},
+		func(s skein.Status) float64 { return flag(s.Paused) }},
 	{"skein_catching_up", "Channels in which the node is catching up.",
-		func(s channelState) float64 { return flag(s.CatchingUp) }},
+		func(s skein.Status) float64 { return flag(s.CatchingUp) }},
 	{"skein_busy", "Channels whose messages go through a carrier.",
-		func(s channelState) float64 { return flag(s.Busy) }},
+		func(s skein.Status) float64 { return flag(s.Busy) }},
 	{"skein_carrying", "Channels whose carrier is this node.",
-		func(s channelState) float64 { return flag(s.Carrying) }},
+		func(s skein.Status) float64 { return flag(s.Carrying) }},
 	{"skein_channel_delivered_total", "Bundles delivered.",
-		func(s channelState) float64 { return float64(s.Counters.Delivered) }},
+		func(s skein.Status) float64 { return float64(s.Counters.Delivered) }},
 	{"skein_channel_published_total", "Bundles that this node published.",
-		func(s channelState) float64 { return float64(s.Counters.Published) }},
+		func(s skein.Status) float64 { return float64(s.Counters.Published) }},
 	{"skein_channel_repaired_total", "Bundles that came only after a request.",
-		func(s channelState) float64 { return float64(s.Counters.Repaired) }},
+		func(s skein.Status) float64 { return float64(s.Counters.Repaired) }},
 	{"skein_channel_requests_total", "Requests sent for what this node lacks.",
-		func(s channelState) float64 { return float64(s.Counters.Requests) }},
+		func(s skein.Status) float64 { return float64(s.Counters.Requests) }},
 	{"skein_channel_repair_bytes_total", "Bytes sent to fill other members' live gaps.",
-		func(s channelState) float64 { return float64(s.Counters.RepairBytes) }},
+		func(s skein.Status) float64 { return float64(s.Counters.RepairBytes) }},
 	{"skein_channel_history_bytes_total", "Bytes of history sent to members that are catching up.",
-		func(s channelState) float64 { return float64(s.Counters.HistoryBytes) }},
+		func(s skein.Status) float64 { return float64(s.Counters.HistoryBytes) }},
 	{"skein_channel_spread_bytes_total", "Bytes sent to spread new bundles.",
-		func(s channelState) float64 { return float64(s.Counters.SpreadBytes) }},
+		func(s skein.Status) float64 { return float64(s.Counters.SpreadBytes) }},
 	{"skein_channel_summary_bytes_total", "Bytes sent to compare holdings with neighbours.",
-		func(s channelState) float64 { return float64(s.Counters.SummaryBytes) }},
+		func(s skein.Status) float64 { return float64(s.Counters.SummaryBytes) }},
 	{"skein_channel_handed_total", "Own messages handed to a carrier.",
-		func(s channelState) float64 { return float64(s.Counters.Handed) }},
+		func(s skein.Status) float64 { return float64(s.Counters.Handed) }},
 	{"skein_channel_fallbacks_total", "Own messages that were handed to a carrier, and that this node had to publish after all.",
-		func(s channelState) float64 { return float64(s.Counters.Fallbacks) }},
+		func(s skein.Status) float64 { return float64(s.Counters.Fallbacks) }},
 	{"skein_channel_rosters_total", "Rosters of carriers heard of or issued.",
-		func(s channelState) float64 { return float64(s.Counters.Rosters) }},
+		func(s skein.Status) float64 { return float64(s.Counters.Rosters) }},
 	{"skein_channel_evicted_total", "Parked bundles dropped for want of room, to be fetched again.",
-		func(s channelState) float64 { return float64(s.Counters.Evicted) }},
+		func(s skein.Status) float64 { return float64(s.Counters.Evicted) }},
 	{"skein_channel_rejected_total", "Frames and bundles that were malformed or badly signed.",
-		func(s channelState) float64 { return float64(s.Counters.Rejected) }},
+		func(s skein.Status) float64 { return float64(s.Counters.Rejected) }},
 	{"skein_channel_over_quota_total", "Requests ignored because their link was over its quota.",
-		func(s channelState) float64 { return float64(s.Counters.OverQuota) }},
+		func(s skein.Status) float64 { return float64(s.Counters.OverQuota) }},
 	{"skein_channel_throttled_total", "Messages turned away for now, because their author was over its limit.",
-		func(s channelState) float64 { return float64(s.Counters.Throttled) }},
+		func(s skein.Status) float64 { return float64(s.Counters.Throttled) }},
 	{"skein_channel_outbox_lost_total", "Saved messages that disk damage destroyed before they were confirmed.",
-		func(s channelState) float64 { return float64(s.Counters.OutboxLost) }},
+		func(s skein.Status) float64 { return float64(s.Counters.OutboxLost) }},
 }
 
 // storedCounters are those of channelFigures that a restart does not set to zero.
 var storedCounters = []string{"skein_delivered_total", "skein_trimmed_total", "skein_skipped_total"}
 
 // labelledFigures have no sum.
-var labelledFigures = []figure[channelState]{
+var labelledFigures = []figure[skein.Status]{
 	{"skein_floor", "The height below which history is not fetched.",
-		func(s channelState) float64 { return float64(s.Floor) }},
+		func(s skein.Status) float64 { return float64(s.Floor) }},
 }
 
 var introducerFigures = []figure[skein.IntroducerStats]{

@@ -39,7 +39,7 @@ func Node(node *skein.Node) http.Handler {
 		"": handler(whole, totals.collect),
 		"channel": handler(whole, func(out chan<- prometheus.Metric) {
 			for _, c := range node.Channels() {
-				s, labels := stateOf(c), prometheus.Labels{"channel": c.ID().String()}
+				s, labels := c.Status(), prometheus.Labels{"channel": c.ID().String()}
 				report(out, channelFigures, s, labels)
 				report(out, labelledFigures, s, labels)
 			}
@@ -89,7 +89,7 @@ func newTotals(node *skein.Node) *totals {
 func (t *totals) update() []float64 {
 	gauges, now := make([]float64, len(channelFigures)), map[skein.ChannelID][]float64{}
 	for _, c := range t.node.Channels() {
-		s, last := stateOf(c), t.last[c.ID()]
+		s, last := c.Status(), t.last[c.ID()]
 		if last == nil {
 			last = make([]float64, len(channelFigures))
 		}

@@ -14,10 +14,22 @@ import (
 
 // Retain checks retention limits that come from another language.
 func Retain(bytes, seconds int64) (skein.JoinOption, error) {
-	if bytes < 0 || seconds < 0 || seconds > math.MaxInt64/int64(time.Second) {
+	if bytes < 0 || !isDuration(seconds) {
 		return nil, fmt.Errorf("%w: a retention limit is negative or too large", ErrBadRequest)
 	}
 	return skein.Retain(bytes, time.Duration(seconds)*time.Second), nil
+}
+
+// GiveUpAfter checks a time that comes from another language.
+func GiveUpAfter(seconds int64) (skein.JoinOption, error) {
+	if !isDuration(seconds) {
+		return nil, fmt.Errorf("%w: the time after which to give up is negative or too large", ErrBadRequest)
+	}
+	return skein.GiveUpAfter(time.Duration(seconds) * time.Second), nil
+}
+
+func isDuration(seconds int64) bool {
+	return 0 <= seconds && seconds <= math.MaxInt64/int64(time.Second)
 }
 
 // SetDiskBudget checks a budget that comes from another language, and sets it.

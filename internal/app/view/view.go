@@ -62,8 +62,8 @@ func NodeOf(node *skein.Node) Node {
 		Leaving:     list(s.Leaving, func(l skein.Leaving) Leaving { return Leaving(l) }),
 		SetAside:    list(s.SetAside, func(a skein.SetAside) SetAside { return SetAside(a) }),
 	}
-	if addr, reachable := node.PublicAddr(); addr.IsValid() {
-		v.Public, v.Reachable = addr.String(), reachable
+	if s.Public.IsValid() {
+		v.Public, v.Reachable = s.Public.String(), s.Reachable
 	}
 	return v
 }
@@ -102,6 +102,8 @@ type Channel struct {
 	RetainBytes   int64       `json:"retain_bytes"`
 	RetainSeconds int64       `json:"retain_seconds"`
 
+	GiveUpAfterSeconds int64 `json:"give_up_after_seconds"`
+
 	Synced        bool           `json:"synced"`
 	Paused        bool           `json:"paused"`
 	Gaps          []string       `json:"gaps"`
@@ -109,6 +111,7 @@ type Channel struct {
 	DiskBytes     int64          `json:"disk_bytes"`
 	DiskError     string         `json:"disk_error"`
 	Recovering    string         `json:"recovering"`
+	Overtaken     []string       `json:"overtaken"`
 	Shelved       int            `json:"shelved"`
 	OtherVersions []OtherVersion `json:"other_versions"`
 	TopAuthors    []Author       `json:"top_authors"`
@@ -141,17 +144,15 @@ type Neighbour struct {
 
 // ChannelOf describes c, whose status is s.
 func ChannelOf(c *skein.Channel, s skein.Status) Channel {
-	start, end := c.Start(), c.End()
-	bytes, age := c.Retention()
 	return Channel{
-		ID: c.ID().String(), Name: c.Name(), Start: start.String(), End: end.String(),
-		Messages: max(end.Index, start.Index) - start.Index, Trimmed: start.Index,
+		ID: c.ID().String(), Name: s.Name, Start: s.Start.String(), End: s.End.String(),
+		Messages: max(s.End.Index, s.Start.Index) - s.Start.Index, Trimmed: s.Start.Index,
 		Neighbours: list(s.Neighbours, neighbourOf), CatchingUp: s.CatchingUp, Behind: s.Behind, Missing: list(s.Missing, skein.ID.String),
 		Outbox: s.Outbox, Stranded: s.Stranded, Recovering: s.Recovering, OutboxLost: s.Counters.OutboxLost,
 		Parked: s.Parked, ParkedMs: s.ParkedFor.Milliseconds(), Heads: s.Heads, Busy: s.Busy, Carrying: s.Carrying,
-		Floor: s.Floor, Skipped: s.Skipped, RetainBytes: bytes, RetainSeconds: int64(age / time.Second),
-		Unverified: list(s.Unverified, skein.ID.String),
-		Synced:     s.Synced, Paused: s.Paused, Gaps: list(s.Gaps, skein.ID.String), DiskBytes: s.DiskBytes, DiskError: s.DiskError, Shelved: s.Shelved,
+		Floor: s.Floor, Skipped: s.Skipped, RetainBytes: s.RetainBytes, RetainSeconds: int64(s.RetainAge / time.Second),
+		Unverified: list(s.Unverified, skein.ID.String), Overtaken: list(s.Overtaken, skein.ID.String), GiveUpAfterSeconds: int64(s.GiveUpAfter / time.Second),
+		Synced: s.Synced, Paused: s.Paused, Gaps: list(s.Gaps, skein.ID.String), DiskBytes: s.DiskBytes, DiskError: s.DiskError, Shelved: s.Shelved,
 		OtherVersions: list(s.OtherVersions, func(o skein.OtherVersion) OtherVersion { return OtherVersion(o) }),
 		Introducers:   list(s.Introducers, introducerOf),
 		TopAuthors:    list(s.TopAuthors, func(a skein.Author) Author { return Author(a) }),
@@ -195,6 +196,9 @@ func (c Channel) Summary() string {
 	}
 	if c.Recovering != "" {
 		text += "; sending waits for your earlier messages, since " + c.Recovering
+	}
+	if len(c.Overtaken) > 0 {
+		text += fmt.Sprintf("; %d of yours came back after you had written later ones", len(c.Overtaken))
 	}
 	if c.Shelved > 0 {
 		text += fmt.Sprintf("; %d unreadable files kept aside", c.Shelved)
