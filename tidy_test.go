@@ -94,7 +94,7 @@ func TestFolderThatIsUpgradedOnAFullDiskHasItsKeyRenewedFirst(t *testing.T) {
 		}
 	}
 	var backup bytes.Buffer
-	if Check(node.Backup(Context(t), &backup)); !slices.Contains(holders(&backup, "skein\x04"), "key") {
+	if Check(node.Backup(Context(t), &backup)); !slices.Contains(holders(&backup, presentFormat(t)), "key") {
 		t.Error("the old version would open a backup")
 	}
 	d.full.Store(false)

@@ -87,11 +87,19 @@ func entriesOf(c *skein.Channel) (entries []string) {
 	return entries
 }
 
+// presentFormat returns the bytes by which a file's header names the format of a new folder.
+func presentFormat(t *testing.T) string {
+	dir := t.TempDir()
+	nodetest.Check(nodetest.Open(t, dir, skein.Options{Listen: nodetest.Loopback}).Close())
+	_, after, _ := strings.Cut(string(nodetest.Must(os.ReadFile(filepath.Join(dir, "key")))), "skein")
+	return "skein" + after[:1]
+}
+
 func TestFolderOfFormat1OpensWhole(t *testing.T) {
 	t.Parallel()
 	old := unpackOld(t, "testdata/format1.zip")
 	node, dir := old.open(t, "node")
-	if key := nodetest.Must(os.ReadFile(filepath.Join(dir, "key"))); node.Key().String() != old.Key || !strings.Contains(string(key), "skein\x04") {
+	if key := nodetest.Must(os.ReadFile(filepath.Join(dir, "key"))); node.Key().String() != old.Key || !strings.Contains(string(key), presentFormat(t)) {
 		t.Fatal("the key has changed, or an old version would still open the folder")
 	}
 	for _, was := range old.Channels {

@@ -1,7 +1,6 @@
 package folder
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -36,11 +35,7 @@ func NewDevice(fsys disk.FS, random *rand.Rand) error {
 		return err
 	}
 	l := line{Secret: max(1, random.Uint64()), Forked: true}
-	data, err := json.Marshal(l)
-	if err != nil {
-		return err
-	}
-	if err := store.WriteFile(fsys, lineFile, data); err != nil {
+	if err := l.save(fsys); err != nil {
 		return err
 	}
 	ids, err := Channels(fsys)
@@ -66,7 +61,7 @@ func (s *Settings) follow(l line) bool {
 	if !l.Forked || s.Line == kinship.Line {
 		return false
 	}
-	if s.Mark != (wire.FolderMark{}) { // a folder of format 1 draws one as it opens
+	if s.Mark != (wire.FolderMark{}) { // the upgrade draws one for the rest
 		s.DrawMark(rand.New(rand.NewPCG(l.Secret, kinship.Line)))
 	}
 	if s.Roll.Self.Tenure != frame.Staying { // otherwise the original's name joins the others on the roll

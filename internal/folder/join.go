@@ -8,7 +8,6 @@ import (
 	"math"
 	"math/rand/v2"
 
-	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/directory"
 	"kestrel.example/skein/internal/store"
@@ -37,12 +36,10 @@ func open(fsys disk.FS, settings Settings, options store.Options) (Files, error)
 	l, _ := readLine(fsys, store.PeekFile) // NewDevice has told each channel too, unless it failed
 	forked := settings.follow(l)
 	log, err := OpenStore(fsys, &settings, options)
-	outdated := forked || settings.needsSalt() || settings.Author != options.Author.String()
-	if err == nil && settings.needsSalt() {
-		if err = settings.takeSalt(log, options.Salt); err != nil {
+	outdated := forked || settings.Format < settingsFormat || settings.Author != options.Author.String()
+	if err == nil && settings.Format < settingsFormat {
+		if err = settings.upgrade(log, options); err != nil {
 			_ = log.Close() // nothing was written
-		} else if log.Floor() > 0 {
-			settings.Format1Heads = log.TrimmedHeads(frame.MaxSummaryHeads - 1)
 		}
 	}
 	if err != nil {
@@ -147,16 +144,16 @@ func (s *Settings) AllIntroducers() directory.List {
 
 // NewMembership returns that of a folder that joins for the first time.
 func NewMembership(random *rand.Rand) Membership {
-	return Membership{Mark: newMark(random), MarkIsDated: true, Joining: true}
+	return Membership{Format: settingsFormat, Mark: newMark(random), MarkIsDated: true, Joining: true}
 }
 
 // DrawMark starts a new chain of messages, for a folder that might otherwise repeat heights of its old one.
 func (m *Membership) DrawMark(random *rand.Rand) {
-	first, last, chain := m.JoinedWith(), m.Mark, m.ChainMark()
-	for m.Mark == last || m.Mark == first || m.Mark == chain {
+	first, before := m.JoinedWith(), *m
+	for m.Mark == first || before.HasMark(m.Mark) {
 		m.Mark = newMark(random)
 	}
-	m.FirstMark, m.MarkIsDated = &first, true
+	m.FirstMark, m.PriorMark = &first, nil
 }
 
 // newMark never returns zero, which is the mark of format 1.

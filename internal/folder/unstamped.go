@@ -11,8 +11,8 @@ import (
 // maxUnstamped bounds Identity.Unstamped. The highest stay, since a retry is of a recent send.
 const maxUnstamped = 256
 
-// Unstamped is a message of format 1, by the folder's key, that came from another member after the upgrade. The folder
-// may be an older copy of its author, and nothing in it shows its idempotency key.
+// Unstamped is a message of an older format, by the folder's key, that came from another member after the upgrade. The
+// folder may be an older copy of its author, and cannot look its idempotency key up.
 type Unstamped struct {
 	ID   wire.ID `json:"id"`
 	Size int     `json:"size"`

@@ -9,7 +9,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 )
 
-// KeyForms is all that one idempotency key may be filed under.
+// KeyForms is all that one idempotency key may be filed under. A zero field is left out.
 type KeyForms struct {
 	// Tag finds the messages of this device, whichever of its copies has sent them.
 	Tag wire.Tag
@@ -17,7 +17,7 @@ type KeyForms struct {
 	EarlierTags []wire.Tag
 	// Plain is the key itself, under which formats 1 to 4 saved a message.
 	Plain string
-	// Stamp, unless nil, finds the strays of formats 2 to 4 that have the same payload.
+	// Stamp, unless nil, finds the strays that have the same payload, and whose nonce ends with it.
 	Stamp *[4]byte
 }
 
@@ -53,7 +53,13 @@ func (f KeyForms) find(payload []byte, recall func(keyHash, []byte) (wire.ID, bo
 		key keyHash
 		tag wire.Tag
 	}
-	forms := []form{{hashKey(TagKey(f.Tag)), f.Tag}, {strayKey(f.Tag[:]), f.Tag}, {exactKey(f.Tag[:], payload), f.Tag}, {key: hashKey(f.Plain)}}
+	var forms []form
+	if f.Tag != (wire.Tag{}) {
+		forms = []form{{hashKey(TagKey(f.Tag)), f.Tag}, {strayKey(f.Tag[:]), f.Tag}, {exactKey(f.Tag[:], payload), f.Tag}}
+	}
+	if f.Plain != "" {
+		forms = append(forms, form{key: hashKey(f.Plain)})
+	}
 	for _, tag := range f.EarlierTags {
 		forms = append(forms, form{hashKey(TagKey(tag)), tag})
 	}

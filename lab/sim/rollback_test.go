@@ -26,7 +26,7 @@ func saveUndated(c copyOfPhone) (wire.ID, error) {
 		return wire.ID{}, err
 	}
 	var nonce wire.Nonce
-	copy(nonce[:], settings.Mark[:])
+	copy(nonce[:], settings.PriorMark[:])
 	b := wire.NewSolo(storySecret.Channel(), key, nonce, s.Heads(), []byte(undatedText))
 	return b.ID, errors.Join(s.Save(b, ""), s.Flush(), s.Close())
 }
@@ -45,7 +45,10 @@ func TestUndatedMessageOfARolledBackAuthorIsNeverSkippedInSilence(t *testing.T) 
 		alice.kill()
 		old := alice.backUp()
 		settings, err := folder.LoadSettings(old.disk, storySecret.Channel())
-		settings.MarkIsDated = !upgraded
+		undated := settings
+		if undated.Format = 0; upgraded {
+			settings = undated
+		}
 		s.expect(errors.Join(err, folder.SaveSettings(old.disk, settings)) == nil, "the settings cannot be changed")
 		alice.restore(old)
 		for range cut.MaxBursts + 5 { // so many that the first go into her chain's row
@@ -54,8 +57,7 @@ func TestUndatedMessageOfARolledBackAuthorIsNeverSkippedInSilence(t *testing.T) 
 		}
 		forgetIDs(s, alice)
 
-		settings.MarkIsDated = false // an earlier release runs on the copy
-		s.expect(folder.SaveSettings(old.disk, settings) == nil, "the settings cannot be changed")
+		s.expect(folder.SaveSettings(old.disk, undated) == nil, "an earlier release runs on the copy")
 		id, err := saveUndated(old)
 		s.expect(err == nil, "saving: %v", err)
 		alice.restore(old)

@@ -13,7 +13,6 @@ import (
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk/memdisk"
-	"kestrel.example/skein/internal/unmet"
 )
 
 var (
@@ -50,10 +49,9 @@ func TestFolderWithTheMarkOfFormat1DrawsItsOwnAndKeepsItsKeys(t *testing.T) {
 	h, c := openOld(t, folder.Membership{}, func(s *store.Store) error { return s.Append(stamped) })
 	// Any device with the same key has made the same stamps.
 	again, _, err := c.Send(h.now, "hello", []byte("hello"))
-	if again != stamped.ID && !namesMessage(err, stamped.ID) {
+	if !namesMessage(err, stamped.ID) {
 		t.Errorf("the key that only the stamp records gives %v, %v, and no error that names %v", again, err, stamped.ID)
 	}
-	unmet.Bound(t, again == stamped.ID, "the retry gives %v, %v, want %v", again, err, stamped.ID)
 	if m := c.Unconfirmed(h.say(c, "new")); m.Chain() == stamped.Messages[0].Chain() {
 		t.Error("a new message goes on in the chain that all such folders share")
 	}
@@ -108,8 +106,17 @@ func TestFoldersOfFormat1ShareKeysOnlyWithTheirCopies(t *testing.T) {
 		if got := map[string]bool{"sent": err == nil && id != sent.ID, "known": id == sent.ID, "refused": namesMessage(err, sent.ID)}; !got[c.want] {
 			t.Errorf("%s: the key gave %v, and gives %v, %v", name, sent.ID, id, err)
 		}
-		if c.want == "refused" { // right for a second device, but a copy is promised the ID
-			unmet.Bound(t, id == sent.ID, "%s: a copy's retry gives %v, %v, want %v", name, id, err, sent.ID)
-		}
+	}
+}
+
+// Format 3 drew a mark for a folder of format 1, and went on with the stamps that all such folders shared.
+func TestCopyOfFormat1PostsNoRetryOfASendFromFormat3Twice(t *testing.T) {
+	sent := stampedInFormat1Folder(wire.FolderMark{7}, "key", "pay 5")
+	h, c := openOld(t, folder.Membership{}, func(s *store.Store) error { return s.Append(sent) })
+	if id, _, err := c.Send(h.now, "key", []byte("pay 5")); !namesMessage(err, sent.ID) {
+		t.Errorf("the retry gives %v, %v, and no error that names %v", id, err, sent.ID)
+	}
+	if _, _, err := c.Send(h.now, "key", []byte("another device's text")); err != nil {
+		t.Errorf("another text gives %v", err)
 	}
 }
