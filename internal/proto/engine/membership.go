@@ -2,13 +2,12 @@ package engine
 
 import (
 	"kestrel.example/skein/internal/folder"
-	"kestrel.example/skein/internal/format/wire"
 )
 
 // Settings are what a member stores about a channel.
 type Settings = folder.Settings
 
-// drawMark starts a new chain of messages. The member keeps its ID, unless that is the one which all folders of format 1 share.
+// drawMark starts a new chain of messages. The member keeps its ID.
 func (c *Channel) drawMark() {
 	if c.markIsNew {
 		return
@@ -21,16 +20,16 @@ func (c *Channel) drawMark() {
 }
 
 // drawOwnID has a backup draw its mark before it takes its member ID from it. Under the ID of the folder that it is a copy
-// of, either could leave in the name of both. The mark of format 1 is left to noteLosses, which goes by it.
+// of, either could leave in the name of both.
 func (c *Channel) drawOwnID() {
-	if c.settings.Restored && c.settings.Mark != (wire.FolderMark{}) {
+	if c.settings.Restored {
 		c.drawMark()
 		c.markIsNew = true
 		c.leaveIDToOriginal()
 	}
 }
 
-// leaveIDToOriginal has a copy that has drawn its mark take its ID and origin from that, from its next start at the latest.
+// leaveIDToOriginal has a copy that has drawn its mark take its ID from that, from its next start at the latest.
 func (c *Channel) leaveIDToOriginal() { c.amend((*Settings).BecomeCopy) }
 
 // amending is the state of the writing of a channel's settings.

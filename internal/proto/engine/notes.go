@@ -14,12 +14,6 @@ import (
 // noteLosses starts a recovery for what the files show on opening, or after a cut.
 func (c *Channel) noteLosses() {
 	c.recovery.Resume(c.now())
-	if c.settings.Mark == (wire.FolderMark{}) { // every folder of format 1 has this mark
-		c.drawMark()
-		if !c.settings.FromNow {
-			c.store.ReportPassedOver()
-		}
-	}
 	fs := c.node.config.FS
 	note, _ := folder.LoadLastSent(fs, c.id) // without it, the member does not know its last message
 	noted, err := folder.LoadHeads(fs, c.id)

@@ -16,8 +16,8 @@ type Early struct {
 	// sent ascends. The first savedBefore are from before the start.
 	sent        []*wire.Bundle
 	savedBefore int
-	// upgraded is true if an earlier release may have saved some of those.
-	upgraded bool
+	// undated is true if some of those may be from a release that dated no message.
+	undated bool
 	// topAtStart is the greatest height that the log had then. No message that the folder had sent and confirmed is higher.
 	topAtStart uint64
 	// citedAt holds, for those from before the start, the height of the lowest bundle that has come and cites or holds one.
@@ -27,8 +27,8 @@ type Early struct {
 }
 
 // NewEarly takes the outbox and the top of the log at a start.
-func NewEarly(saved []*wire.Bundle, top uint64, upgraded bool) Early {
-	return Early{sent: saved, savedBefore: len(saved), upgraded: upgraded, topAtStart: top, citedAt: map[wire.ID]uint64{}}
+func NewEarly(saved []*wire.Bundle, top uint64, undated bool) Early {
+	return Early{sent: saved, savedBefore: len(saved), undated: undated, topAtStart: top, citedAt: map[wire.ID]uint64{}}
 }
 
 // Len counts the messages.
@@ -87,5 +87,5 @@ func (e *Early) Unshared() []*wire.Bundle {
 // while it follows a stream, and so repeats no height.
 func (e *Early) MayRepeat(b *wire.Bundle) bool {
 	date := b.Messages[0].Date
-	return date == 0 && e.upgraded || date > 0 && date <= e.forgottenDate
+	return date == 0 && e.undated || date > 0 && date <= e.forgottenDate
 }
