@@ -20,3 +20,17 @@ type Addition interface {
 	// Frame gets the frames that would otherwise be skipped.
 	Frame(from elect.Route, kind frame.Kind, body []byte)
 }
+
+type noAddition struct{}
+
+func (noAddition) Features() link.Features                    { return 0 }
+func (noAddition) Extensions([]byte) wire.Extensions          { return nil }
+func (noAddition) Packet(mono.Time, elect.Route, pace.Sender) {}
+func (noAddition) Frame(elect.Route, frame.Kind, []byte)      {}
+
+func (n *Node) addition() Addition {
+	if n.config.Addition == nil {
+		return noAddition{}
+	}
+	return n.config.Addition
+}

@@ -59,6 +59,8 @@ func (l *listener) Down(_ mono.Time, peer *mesh.Peer) {
 	c.neighboursChanged()
 }
 
+func (l *listener) Features() link.Features { return l.node.addition().Features() }
+
 func (l *listener) OtherVersion(_ mono.Time, other mesh.OtherVersion) {
 	err := fmt.Errorf("the member at %v speaks version %d of the protocol, and this node version %d", other.Addr, other.Version, link.Version)
 	(*Channel)(l).emit(Event{Kind: OtherVersion, Err: err})
@@ -74,17 +76,21 @@ func (l *listener) Receive(_ mono.Time, peer *mesh.Peer, payload []byte) {
 	(*Channel)(l).receive(elect.Route{Peer: peer}, payload)
 }
 
-// receive handles the frames of one packet. Only the crew's frames may come in a letter, or along several links.
+// receive handles the frames of one packet, and skips the sized ones that it does not know.
+// Only the crew's frames may come in a letter, or along several links.
 func (c *Channel) receive(from elect.Route, frames []byte) {
 	if c.left || c.cutting {
 		return
 	}
 	c.touch()
+	c.node.addition().Packet(c.now(), from, c.queue)
 	r, peer := wire.NewReader(frames), from.Peer
 	for r.Len() > 0 {
 		kind := frame.Kind(r.Byte())
 		if kind >= frame.FirstSized {
-			r.Sized()
+			if body := r.Sized(); r.Err() == nil {
+				c.node.addition().Frame(from, kind, body)
+			}
 			continue
 		}
 		taken := peer != nil && !from.Along &&
