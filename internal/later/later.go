@@ -74,9 +74,10 @@ func (*Build) Extensions(payload []byte) (list wire.Extensions) {
 // NeedsEssential reports whether a Build gives the payload an essential extension.
 func NeedsEssential(payload []byte) bool { return len(payload) > 0 && payload[len(payload)-1]%3 == 2 }
 
-// Packet implements engine.Addition. It answers every eighth with its frames, which so go ahead of the real answer.
+// Packet implements engine.Addition. It answers one in eight with a frame of its own, which so goes ahead of the real answer.
+// Letters are fewer, so it answers half of those.
 func (b *Build) Packet(now mono.Time, from elect.Route, out pace.Sender) {
-	if b.packets++; b.packets%8 != 0 {
+	if b.packets++; b.packets%8 != 0 && (from.Peer != nil || b.packets%2 != 0) {
 		return
 	}
 	kind := kindHint
