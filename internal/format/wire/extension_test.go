@@ -83,6 +83,9 @@ func TestOnlyEssentialExtensionsChangeHowAMessageIsRead(t *testing.T) {
 		{message(2, 5, 'x'), message(4, 0, 2, 5, 'x')}, // cut short
 		{message(0x82, 0, 0)},                          // a padded type
 	}
+	if wire.PostOf(wire.KeyOf(key(1)), wire.Tag{1}, []byte("hi")) != groups[0][0].Post() {
+		t.Error("PostOf gives another post")
+	}
 	posts, ids := map[wire.PostID]bool{}, map[wire.ID]bool{}
 	for i, group := range groups {
 		posts[group[0].Post()] = true

@@ -13,9 +13,8 @@ import (
 
 // unsigned returns the next message of h, with that body as it is.
 func unsigned(h Handshake, header, body []byte) []byte {
-	h.exchange.pair = must(h.exchange.DHFunc.GenerateKeypair(h.entropy))
-	packet, _, _, err := h.state.WriteMessage(header, body)
-	return must(packet, err)
+	packet, _, _ := h.write(header, nil, body)
+	return packet
 }
 
 func helloHeader() []byte { return append([]byte{byte(KindHello)}, keys.Tag[:]...) }

@@ -48,15 +48,14 @@ func (g *Group) dialect() link.Dialect {
 	return link.Speaking(0)
 }
 
-// tellVersion answers the hello of a later version that has dropped this one, so that it can list this member too.
-func (g *Group) tellVersion(now mono.Time, from route, hello *link.Hello) {
-	if hello.Dialect.Lowest <= link.Version {
+// refuse answers a hello with no version in common, so that its sender can list this member too.
+// Version 1 would take the answer for a link.
+func (g *Group) refuse(now mono.Time, from route, hello *link.Hello) {
+	if hello.Dialect.Highest == 1 || !g.ration(now) {
 		return
 	}
-	if proved, ok := g.prove(now, hello); ok {
-		if _, welcome, ok := proved.Welcome(g.node.private, link.Greeting{Dialect: g.dialect(), Key: g.node.key, Link: 1, To: from.addr}); ok {
-			g.send(from, g.idOf(&hello.Greeting), welcome)
-		}
+	if welcome, ok := hello.Refuse(link.Greeting{Dialect: g.dialect(), Key: g.node.key, Link: 1, To: from.addr}); ok {
+		g.send(from, g.idOf(&hello.Greeting), welcome)
 	}
 }
 

@@ -24,13 +24,13 @@ func (h *host) answers(packet []byte) (replies [][]byte) {
 	return replies
 }
 
-func TestOlderVersionIsListedAndNotAnswered(t *testing.T) {
+func TestOlderVersionIsListedAndToldOfThisOne(t *testing.T) {
 	const helloOfVersion2 = "11ee9ebadbc1d02ee02a92b7344e112cbbc2c1674b413a5a35399a978e14abc40dfd36b4affbe24264fb4c421d825d68b0dc05cecba72f2ff026defa97bed90d00a4f4a00dfe40a1a739ed4ad4233dc5e396c860b88d506cdbe2b16a8a9c1d36e7aaa3d3088393008c882982c119974245f025f4134949c162f44cced54b5329c1926b7c9ce9f9f0c698"
 	hello, _ := hex.DecodeString(helloOfVersion2)
 	w := newWorld(t, 0, 0)
 	m := w.phone(link.Public).join(1)
 	replies := m.host.answers(hello)
-	if others := m.OtherVersions(w.now); len(replies) > 0 || len(m.pending) > 0 || len(others) != 1 || others[0].Version != 2 {
+	if others := m.OtherVersions(w.now); len(replies) != 1 || len(replies[0]) > len(hello) || len(m.pending) > 0 || len(others) != 1 || others[0].Version != 2 {
 		t.Errorf("%d replies, %d handshakes, and the other versions %+v", len(replies), len(m.pending), others)
 	}
 }
