@@ -302,6 +302,8 @@ func TestLastLeaverKeepsItsCopyForAnOriginalThatWasOnlyOff(t *testing.T) {
 	trial.hears(time.Minute, last)
 	s.wait(2 * time.Minute)
 	s.leaveInTurn(trial, bob)
+	members, replaced := bob.channel.Unserved()
+	s.expect(members == 1 && replaced == 1, "Bob says that he waits for %d members, %d of them replaced", members, replaced)
 	ann.restart()
 	ann.hears(2*time.Minute, last)
 }

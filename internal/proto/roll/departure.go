@@ -172,6 +172,23 @@ func (k *Keeper) Released() bool {
 	})
 }
 
+// Unserved counts the members that a leaver may keep its copy for, and those of them that are replaced. No member can tell
+// whether one of the latter has died or is only off.
+func (k *Keeper) Unserved() (members, replaced int) {
+	names := slices.Clone(k.Departed)
+	for _, e := range k.Members {
+		names = append(names, e.Name)
+	}
+	for _, n := range names {
+		if n.Tenure != frame.Left && !slices.Contains(k.served, n.ID) {
+			if members++; n.Tenure == frame.Replaced {
+				replaced++
+			}
+		}
+	}
+	return members, replaced
+}
+
 func (k *Keeper) holdsNothing() bool {
 	if slices.ContainsFunc(k.member.Heads(), func(id wire.ID) bool { return !k.member.Trimmed(id) }) {
 		return false
