@@ -27,10 +27,11 @@ func fuzzCommand(ctx context.Context, args []string) error {
 	asJSON := flags.Bool("json", false, "print a single seed's report as JSON")
 	noCarriers := flags.Bool("no-carriers", false, "have every author publish its own messages, whatever the seed draws")
 	overrun := flags.Bool("overrun", false, "draw a few phones that trim, and more messages than they remember the IDs of")
+	noRetries := flags.Bool("no-retries", false, "leave out retries after a set-back, second devices and giving up after a time")
 	mockCiphers := flags.Bool("mock-ciphers", true, mockCiphersUsage)
 	trace := flags.Bool("trace", false, "print all that a single seed's apps do and are told, to standard error")
 	rest, err := parseFlags(flags, args)
-	draw := sim.Drawing{Size: *size, NoCarriers: *noCarriers, Overrun: *overrun, MockCiphers: *mockCiphers}
+	draw := sim.Drawing{Size: *size, NoCarriers: *noCarriers, Overrun: *overrun, NoRetries: *noRetries, MockCiphers: *mockCiphers}
 	if *trace && *count == 1 {
 		draw.Trace = os.Stderr
 	}
@@ -71,6 +72,10 @@ func trySeeds(ctx context.Context, first, count int64, draw sim.Drawing) error {
 	if draw.Overrun {
 		flags += " --overrun"
 	}
+	if draw.NoRetries {
+		flags += " --no-retries"
+	}
+	var reached sim.Coverage
 	var taken, failed, deliveries atomic.Int64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
@@ -80,6 +85,7 @@ func trySeeds(ctx context.Context, first, count int64, draw sim.Drawing) error {
 				rep, err := draw.Try(ctx, seed)
 				if err == nil {
 					deliveries.Add(rep.Deliveries)
+					reached.Add(rep)
 				} else if ctx.Err() == nil {
 					failed.Add(1)
 					fmt.Printf("skein-lab fuzz --seed %d %s  # %v\n", seed, flags, err)
@@ -94,6 +100,7 @@ func trySeeds(ctx context.Context, first, count int64, draw sim.Drawing) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
+	fmt.Print(&reached)
 	fmt.Printf("%d seeds tried, %d failed; those that passed made %d deliveries\n", count, failed.Load(), deliveries.Load())
 	if failed.Load() > 0 {
 		return errBroken

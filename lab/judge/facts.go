@@ -22,7 +22,8 @@ type channelFacts struct {
 
 // send is one call of send, and what its author saw of it.
 type send struct {
-	Seq               uint32
+	// Post is the Seq of the first try, which is its own unless it is a retry.
+	Seq, Post         uint32
 	Author            int
 	Due, Confirmed    int64
 	Returned, Refused bool

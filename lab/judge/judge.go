@@ -122,6 +122,7 @@ type worker struct {
 	sheet sheet
 	// The rest is scratch space for the node at hand.
 	own, waited set
+	posts       set // the Seqs of those that the app has had a try of, in this life
 	unowed      set // ranks that were waived in any life
 	waived      waived
 	learnt      growth

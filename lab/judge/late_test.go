@@ -31,7 +31,7 @@ func TestLateMessages(t *testing.T) {
 	}
 	late := func(s *stage, now float64, seqs ...plan.Seq) {
 		for _, seq := range seqs {
-			s.phones[cat].GotLate(at(now), 0, seq)
+			s.phones[cat].GotMarked(at(now), 0, seq, judge.Late)
 		}
 	}
 	for name, c := range map[string]struct {
@@ -97,7 +97,7 @@ func TestMemberFromNowMayGetHistoryMarked(t *testing.T) {
 	s.hit(scenario.Join, cat, 2.5, 2.5)
 	s.phones[cat].Waived(at(2.6), 0, []plan.Seq{0, 1}, judge.Before)
 	s.get(4, 2, cat)
-	s.phones[cat].GotLate(at(50), 0, 1)
+	s.phones[cat].GotMarked(at(50), 0, 1, judge.Late)
 	if r := s.judge(t); r.Broken() || r.Late != 1 || r.Skipped != 1 || r.Faults[0].CatchUpS.Max != 0 {
 		t.Errorf("%+v, %d late, %d skipped, caught up after %v s", r.Promises, r.Late, r.Skipped, r.Faults[0].CatchUpS.Max)
 	}
@@ -107,9 +107,23 @@ func TestMemberFromNowMayNotMarkWhatCameAfterItsStart(t *testing.T) {
 	s := threeMessages(t, ", from_now_share = 1")
 	s.hit(scenario.Join, cat, 2.5, 2.5)
 	s.phones[cat].Waived(at(2.6), 0, []plan.Seq{0, 1}, judge.Before)
-	s.phones[cat].GotLate(at(4), 0, 2)
+	s.phones[cat].GotMarked(at(4), 0, 2, judge.Late)
 	if r := s.judge(t); r.Promises != (report.Promises{WronglyLate: 1}) {
 		t.Errorf("%+v", r.Promises)
+	}
+}
+
+func TestMemberFromNowMayMarkOnlyWhatIsLowerThanAMarkedEntry(t *testing.T) {
+	for height, want := range map[uint64]report.Promises{4: {}, 5: {WronglyLate: 1}} {
+		s := threeMessages(t, ", from_now_share = 1")
+		s.hit(scenario.Join, cat, 2.5, 2.5)
+		s.phones[cat].Waived(at(2.6), 0, []plan.Seq{0, 1}, judge.Before)
+		var marker judge.Marker
+		s.phones[cat].GotMarked(at(3), 0, 1, marker.Next(5, true, false))
+		s.phones[cat].GotMarked(at(4), 0, 2, marker.Next(height, true, false))
+		if r := s.judge(t); r.Promises != want {
+			t.Errorf("at height %d, under a mark at 5: %+v", height, r.Promises)
+		}
 	}
 }
 

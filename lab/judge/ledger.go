@@ -16,10 +16,10 @@ type ledger struct {
 // message is what the last round needs for each delivery.
 type message struct {
 	past
-	due    int64
-	seq    uint32
-	author int32 // or -1, if it is of the backlog or was never sent
-	step   int32 // of the timeline
+	due       int64
+	seq, post uint32
+	author    int32 // or -1, if it is of the backlog or was never sent
+	step      int32 // of the timeline
 	// live says that its author is not out, and refused that its wait is endless whatever happens.
 	live, refused bool
 }
@@ -47,7 +47,7 @@ func (x *Examiner) newLedger(channel int) *ledger {
 		rank := c.bySeq[s.Seq]
 		m := &c.byRank[rank]
 		m.due, m.step, m.refused = s.Due, int32(x.stepOf(s.Due)), s.Refused && !s.Returned
-		m.author = int32(s.Author)
+		m.author, m.post = int32(s.Author), s.Post
 		c.attempted.add(rank)
 		if s.Returned && !c.excused.has(s.Seq) {
 			c.owed.add(rank)

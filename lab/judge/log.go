@@ -28,9 +28,10 @@ const (
 	opUsage               // 0, CPU nanoseconds, resident bytes
 	opTraffic             // second, bytes up, bytes down, packets sent
 	opWaived              // first Seq, count, Grounds
-	opLate                // the next delivery is marked late
+	opMarked              // the Marks of the next delivery
 	opGaveUp              // Seq or plan.Corrupt
 	opKeeps               // entries
+	opRetry               // Seq, the Seq of its post
 	firstGot
 )
 
@@ -40,7 +41,7 @@ const repairUnits = 1e6
 // cursor is what the records of a log are relative to.
 type cursor struct {
 	at, channel, seq int64
-	late             bool
+	marks            Marks
 }
 
 func micros(t mono.Time) int64 { return int64(t) / 1000 }
@@ -49,6 +50,7 @@ func micros(t mono.Time) int64 { return int64(t) / 1000 }
 var operands = [firstGot]int{
 	opTime: 1, opChannel: 1, opSending: 2, opSent: 2, opRefused: 2, opConfirmed: 2, opMissing: 2, opSetBack: 2,
 	opHolder: 1, opStored: 3, opRepair: 3, opUsage: 3, opTraffic: 4, opWaived: 3, opGaveUp: 1, opKeeps: 1,
+	opMarked: 1, opRetry: 2,
 }
 
 // parse reads a log into s. It ignores a last record that is cut short.
@@ -67,11 +69,11 @@ func (s *story) parse(log []byte) error {
 			step := code - uint64(firstGot)
 			c.seq += int64(step>>1) ^ -int64(step&1)
 			if t.knows(c.seq) {
-				t.events = append(t.events, event{c.at, uint32(c.seq), got, c.late})
+				t.events = append(t.events, event{c.at, uint32(c.seq), got, c.marks})
 			} else {
 				s.garbled++
 			}
-			c.late = false
+			c.marks = 0
 			continue
 		}
 		var args [4]int64
@@ -86,8 +88,8 @@ func (s *story) parse(log []byte) error {
 			c, t = cursor{}, s.thread(0)
 		case opTime:
 			c.at += args[0]
-		case opLate:
-			c.late = true
+		case opMarked:
+			c.marks = Marks(args[0])
 		case opChannel:
 			t = s.thread(args[0])
 		default:

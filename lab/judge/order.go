@@ -31,7 +31,7 @@ func (c *ledger) rank() {
 	c.bySeq = make([]uint32, c.messages)
 	c.byRank = make([]message, c.messages)
 	for seq := range c.byRank {
-		c.byRank[seq] = message{seq: uint32(seq), author: -1, past: past{floor: uint32(min(seq, c.backlog)), previous: none}}
+		c.byRank[seq] = message{seq: uint32(seq), post: uint32(seq), author: -1, past: past{floor: uint32(min(seq, c.backlog)), previous: none}}
 	}
 	slices.SortStableFunc(c.byRank[c.backlog:], func(a, b message) int {
 		return cmp.Compare(c.Holdings[a.seq].first, c.Holdings[b.seq].first)

@@ -163,7 +163,7 @@ func (y *toy) read(now mono.Time, phone int, m name) {
 }
 
 func (y *toy) readLate(now mono.Time, phone int, m name) {
-	y.phones[phone].GotLate(now, m.channel, y.apps[phone].Got(now, m.channel, y.payloads[m]))
+	y.phones[phone].GotMarked(now, m.channel, y.apps[phone].Got(now, m.channel, y.payloads[m]), judge.Late)
 	y.twin.get(now, phone, m, true)
 }
 

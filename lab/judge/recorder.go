@@ -25,6 +25,34 @@ const (
 	NotHeld
 )
 
+// Marks say how an entry was given to the app.
+type Marks uint8
+
+const (
+	// Late and Repeat are the product's marks.
+	Late Marks = 1 << iota
+	Repeat
+	// UnderLate means that the entry is lower than an earlier one of the log which was marked late.
+	UnderLate
+)
+
+// Marker works out the Marks of one log's entries, in order.
+type Marker struct{ highestLate uint64 }
+
+// Next returns those of the next entry.
+func (m *Marker) Next(height uint64, late, repeat bool) (marks Marks) {
+	if repeat {
+		marks = Repeat
+	}
+	if late {
+		if marks |= Late; height < m.highestLate {
+			marks |= UnderLate
+		}
+		m.highestLate = max(m.highestLate, height)
+	}
+	return marks
+}
+
 // recentSeconds is how far back Load looks.
 const recentSeconds = 5
 
@@ -70,6 +98,12 @@ func (r *Recorder) Sending(now mono.Time, s plan.Send) {
 	r.note(now, opSending, s.Channel, int64(s.Seq), micros(now)-micros(s.Due))
 }
 
+// Retry follows Sending, and notes that the call repeats the key and payload of the same device's message post.
+// The judge takes each try for a message of its own, so it is owed and ordered like any other.
+func (r *Recorder) Retry(now mono.Time, channel int, seq, post plan.Seq) {
+	r.note(now, opRetry, channel, int64(seq), int64(post))
+}
+
 // Sent notes that send returned. ref is the product's own name for the message, or zero. It only
 // serves to tell which message a declaration of Missing is about.
 func (r *Recorder) Sent(now mono.Time, channel int, seq plan.Seq, ref uint64) {
@@ -89,10 +123,11 @@ func (r *Recorder) Got(now mono.Time, channel int, seq plan.Seq) {
 	r.log = binary.AppendUvarint(r.log, uint64(step<<1^step>>63)+uint64(firstGot))
 }
 
-// GotLate is Got for an entry that is marked late.
-func (r *Recorder) GotLate(now mono.Time, channel int, seq plan.Seq) {
-	r.seek(now, channel)
-	r.put(opLate)
+// GotMarked is Got for an entry that may have marks. The driver must find the Seq of a repeat by its ID.
+func (r *Recorder) GotMarked(now mono.Time, channel int, seq plan.Seq, marks Marks) {
+	if r.seek(now, channel); marks != 0 {
+		r.put(opMarked, int64(marks))
+	}
 	r.Got(now, channel, seq)
 }
 

@@ -33,11 +33,13 @@ type thread struct {
 }
 
 type event struct {
-	at   int64
-	seq  uint32
-	kind eventKind
-	late bool // the entry was marked
+	at    int64
+	seq   uint32
+	kind  eventKind
+	marks Marks
 }
+
+func (e event) is(mark Marks) bool { return e.marks&mark != 0 }
 
 type eventKind uint8
 
@@ -168,13 +170,16 @@ func (t *thread) applySend(code op, author int, seq uint32, at, detail int64) bo
 		if t.sends == nil {
 			t.sends = make(map[uint32]*send)
 		}
-		t.sends[seq] = &send{Seq: seq, Author: author, Due: at - detail, Confirmed: never}
+		t.sends[seq] = &send{Seq: seq, Post: seq, Author: author, Due: at - detail, Confirmed: never}
 		t.events = append(t.events, event{at: at, seq: seq, kind: calling})
 	case s == nil:
 		return false
 	case code == opSent:
 		s.Returned, s.ID = true, detail
 		t.events = append(t.events, event{at: at, seq: seq, kind: returned})
+	case code == opRetry:
+		s.Post = uint32(detail)
+		return t.knows(detail)
 	case code == opRefused:
 		s.Refused = true
 	case code == opConfirmed && s.Confirmed == never:

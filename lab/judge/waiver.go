@@ -73,7 +73,7 @@ func (w *worker) waive(t *thread, index int) {
 			switch rank := c.bySeq[e.seq]; {
 			case e.kind != got:
 				wrote.add(rank)
-			case e.late:
+			case e.is(Late):
 				late.add(rank)
 			case !late.has(rank): // a second delivery is only a duplicate
 				have.add(rank)

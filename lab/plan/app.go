@@ -70,12 +70,14 @@ func (a *App) Got(now mono.Time, channel int, data []byte) Seq {
 	return seq
 }
 
-// Restart forgets what the app had meant to send before its process started again.
-func (a *App) Restart(at mono.Time) {
+// Restart forgets what the app had meant to send before its process started again. It returns the slots that it never began.
+func (a *App) Restart(at mono.Time) (missed []Slot) {
+	first := a.next
 	for a.next < len(a.slots) && a.slots[a.next].At < at {
 		a.next++
 	}
 	a.waiting, a.ready = nil, nil
+	return a.slots[first:a.next]
 }
 
 func (a *App) advance(now mono.Time) {

@@ -149,6 +149,6 @@ func (r *Report) writeVerdict(text *strings.Builder) {
 	if r.Broken() {
 		verdict = "PROMISES BROKEN"
 	}
-	fmt.Fprintf(text, "%s: %d lost, %d duplicated, %d reordered, %d corrupted, %d wrongly missing, %d falsely confirmed, %d wrongly late.\n",
-		verdict, p.Lost, p.Duplicated, p.Reordered, p.Corrupted, p.WronglyMissing, p.FalselyConfirmed, p.WronglyLate)
+	fmt.Fprintf(text, "%s: %d lost, %d duplicated, %d reordered, %d corrupted, %d wrongly missing, %d falsely confirmed, %d wrongly late, %d wrongly repeated.\n",
+		verdict, p.Lost, p.Duplicated, p.Reordered, p.Corrupted, p.WronglyMissing, p.FalselyConfirmed, p.WronglyLate, p.WronglyRepeated)
 }

@@ -49,6 +49,11 @@ type Chaos struct {
 	FaultMemory time.Duration
 	// Twins gives the second phone the first one's key.
 	Twins bool
+	// SecondDevices sets a twin that is wiped up again from a copy of the other's folder, with NewDevice.
+	SecondDevices bool
+	// Retries is the share of a considerate app's sends in place of which it repeats one from before it was last set back.
+	// Unless that is zero, it also repeats a few at each start.
+	Retries float64
 	// Leaves is the share of apps with one channel that leave it, soon after LeaveAt in the sending period, and
 	// join it again later.
 	Leaves  float64
@@ -63,7 +68,7 @@ type Chaos struct {
 type chaos struct {
 	Chaos
 	m                                     *member
-	rng                                   *rand.Rand
+	rng, retryDice                        *rand.Rand
 	considerate, metered, asleep, givesUp bool
 	// fuse is how many more disk operations the process lives to begin; zero if it is not lit.
 	fuse     int
@@ -74,7 +79,7 @@ type chaos struct {
 }
 
 func newChaos(m *member, c Chaos) *chaos {
-	ch := &chaos{Chaos: c, m: m, rng: rand.New(rand.NewChaCha8(m.keySeed))}
+	ch := &chaos{Chaos: c, m: m, rng: rand.New(rand.NewChaCha8(m.keySeed)), retryDice: retryDiceOf(m)}
 	ch.considerate = ch.rng.Float64() < c.Considerate
 	ch.metered = ch.considerate && ch.rng.IntN(2) == 0
 	m.sabotage, ch.spell = ch.beforeDiskOp, ch.drawSpell()

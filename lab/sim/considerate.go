@@ -8,9 +8,10 @@ import (
 	"kestrel.example/skein/lab/scenario"
 )
 
-// key returns the idempotency key for a send. Like opened and conform, it may be called on nil.
+// key returns the idempotency key for a send. Like opened and conform, it may be called on nil: in a run without chaos
+// every send has a key, as the documents advise.
 func (c *chaos) key(send plan.Send) string {
-	if c == nil || !c.considerate {
+	if c != nil && !c.considerate {
 		return ""
 	}
 	return strconv.Itoa(int(send.Seq))

@@ -34,12 +34,12 @@ func (c *chaos) answers(s *seat) []wire.ID {
 
 // probe sometimes repeats the app's last send, uses its key for another payload, and answers nothing real.
 func (c *chaos) probe(s *seat) {
-	c.retryOld(s)
+	c.retryHeld(s)
 	if c == nil || !c.considerate || s.lastSent == nil || c.rng.Float64() >= probeShare {
 		return
 	}
 	last, m := s.lastSent, c.m
-	key := c.key(last.Send)
+	key := last.key
 	id, saved, replayed := s.channel.Send(m.mono(), key, last.Payload)
 	_, _, reused := s.channel.Send(m.mono(), key, last.Payload[1:])
 	_, _, unknown := s.channel.Send(m.mono(), "", nil, wire.ID{Height: last.id.Height})

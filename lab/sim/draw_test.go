@@ -25,7 +25,9 @@ func TestTheSuitesSeedsDrawEveryFeature(t *testing.T) {
 			"keys and answers": o.Chaos.Considerate > 0, "twins": o.Chaos.Twins, "no carriers": o.NoCarriers, "rot": o.Chaos.Damage > 0,
 			"failing disks": o.Chaos.FailingDisks > 0 && c.RetainShare > 0,
 			"goodbyes":      o.Chaos.Goodbyes && hasFault(s, scenario.Offline), "Leave while one is away": o.Chaos.Exodus,
-			"Leave": o.Chaos.Leaves > 0 && len(s.Channels) == 1, "Leave by all": o.Chaos.Leaves == 1 && len(s.Channels) == 1,
+			"retries after a rollback": o.Chaos.Retries > 0 && hasFault(s, scenario.Rollback), "second devices": o.Chaos.SecondDevices,
+			"retries after a rejoin from now": o.Chaos.Retries > 0 && o.Chaos.Leaves > 0 && c.FromNowShare > 0,
+			"Leave":                           o.Chaos.Leaves > 0 && len(s.Channels) == 1, "Leave by all": o.Chaos.Leaves == 1 && len(s.Channels) == 1,
 		} {
 			draws[feature] = append(draws[feature], drawn)
 		}
@@ -71,7 +73,7 @@ func TestSeedsWithFailingDisksReplayExactly(t *testing.T) {
 		for _, seed := range seeds {
 			var traces [2]strings.Builder
 			for i := range traces {
-				if _, err := (Drawing{Size: size, MockCiphers: true, Trace: &traces[i]}).Try(t.Context(), seed); err != nil {
+				if _, err := (Drawing{Size: size, NoRetries: true, MockCiphers: true, Trace: &traces[i]}).Try(t.Context(), seed); err != nil {
 					t.Errorf("seed %d: %v", seed, err)
 				}
 			}

@@ -115,6 +115,9 @@ func (m *member) noteDeleted(s *seat) {
 	left := s.left
 	m.unacked = nil
 	s.setProgress(progress{left: left, leftAt: judge.Wiped})
+	if s.lost = byRejoin; m.settingsFor(s.room).FromNow {
+		s.lost = byRejoinFromNow
+	}
 	if !left {
 		m.recorder.SetBack(m.clock, judge.Wiped)
 	}

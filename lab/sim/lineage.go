@@ -19,6 +19,9 @@ type lineage struct {
 	parsed func() []*wire.Bundle
 	taken  int
 
+	// retries maps the ID of each message that repeats another's payload to its own Seq.
+	retries sync.Map
+
 	mu    sync.Mutex
 	kin   map[wire.ID]*kin
 	bySeq []wire.ID
@@ -59,8 +62,18 @@ func (l *lineage) addBundle(b *wire.Bundle) {
 	l.add(b.ID, plan.Corrupt, follows)
 }
 
+// number returns the Seq of a message, given the one in its payload. It may be called on nil.
+func (l *lineage) number(id wire.ID, inPayload plan.Seq) plan.Seq {
+	if l != nil {
+		if seq, found := l.retries.Load(id); found {
+			return seq.(plan.Seq)
+		}
+	}
+	return inPayload
+}
+
 func (l *lineage) addMessage(m *wire.Message) {
-	seq := l.identify(m.Payload)
+	seq := l.number(m.ID, l.identify(m.Payload))
 	if int(seq) >= len(l.bySeq) { // a damaged record may parse, and is refused only afterwards
 		seq = plan.Corrupt
 	}

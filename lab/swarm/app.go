@@ -159,7 +159,7 @@ func (a *app) read(ctx context.Context, node Node, c Channel) {
 		}
 		position = d.Position
 		seq := a.script.Got(a.now(), c.Index, d.Payload)
-		a.write(record.Event{Kind: record.Got, Channel: int32(c.Index), Seq: seq, ID: d.ID, Position: d.Position, Late: d.Late})
+		a.write(record.Event{Kind: record.Got, Channel: int32(c.Index), Seq: seq, ID: d.ID, Position: d.Position, Late: d.Late, Repeat: d.Repeat})
 		a.arm()
 	})
 	if ctx.Err() == nil {

@@ -16,7 +16,7 @@ func replay(records string, notes *Notes, node int, used usage, load *Load) ([]b
 	r := judge.NewRecorder(s.Start(), s.End())
 	// A confirmation or a gap names an ID, and may be recorded before the ID is known to the app.
 	// A confirmation for a message of the backlog is about no send.
-	entry, sent := entering{r, map[wire.ID]plan.Seq{}, map[wire.ID]plan.Seq{}, map[int32]uint64{}}, map[message]bool{}
+	entry, sent := entering{r, map[wire.ID]plan.Seq{}, map[wire.ID]plan.Seq{}, map[int32]uint64{}, map[int32]judge.Marker{}}, map[message]bool{}
 	_, firstErr := record.Read(path, 0, func(e record.Event) {
 		if m := (message{e.Channel, e.Seq}); e.Kind == record.Sending {
 			sent[m] = true
@@ -48,7 +48,8 @@ type entering struct {
 	// own holds the messages that the app ever sent, and got those that it ever got.
 	own, got map[wire.ID]plan.Seq
 	// read holds, by channel, the index of the entry that the app read last.
-	read map[int32]uint64
+	read    map[int32]uint64
+	markers map[int32]judge.Marker
 }
 
 func (n entering) enter(e record.Event) {
@@ -62,11 +63,9 @@ func (n entering) enter(e record.Event) {
 		r.Refused(e.At, channel, e.Seq)
 	case record.Got:
 		n.read[e.Channel] = e.Position.Index
-		if e.Late {
-			r.GotLate(e.At, channel, e.Seq)
-		} else {
-			r.Got(e.At, channel, e.Seq)
-		}
+		marker := n.markers[e.Channel]
+		r.GotMarked(e.At, channel, e.Seq, marker.Next(e.ID.Height, e.Late, e.Repeat))
+		n.markers[e.Channel] = marker
 	case record.Stored:
 		r.Stored(e.At, channel, e.Seq)
 	case record.Confirmed:
@@ -76,7 +75,9 @@ func (n entering) enter(e record.Event) {
 	case record.Missing:
 		r.Missing(e.At, channel, e.ID.Prefix(), nil, false)
 	case record.SetBack:
-		clear(n.read)
+		if clear(n.read); e.Then == judge.Wiped {
+			clear(n.markers)
+		}
 		r.SetBack(e.At, e.Then)
 	case record.Began:
 		r.Began(e.At, channel)

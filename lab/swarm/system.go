@@ -46,7 +46,8 @@ type Delivery struct {
 	Position record.Position
 	ID       wire.ID
 	Payload  []byte
-	Late     bool
+	// A repeat has no payload in a stream, so the system looks it up.
+	Late, Repeat bool
 }
 
 // Phone is what a [System] is given to run one phone or introducer.

@@ -43,13 +43,13 @@ type Position struct{ Index, Hash uint64 }
 
 // Event is one line of an app's record. Its kind says which fields are set.
 type Event struct {
-	Kind     Kind
-	Channel  int32
-	At, Then mono.Time
-	Seq      plan.Seq
-	Late     bool // of Got: the entry is marked
-	ID       wire.ID
-	Position Position
+	Kind         Kind
+	Channel      int32
+	At, Then     mono.Time
+	Seq          plan.Seq
+	Late, Repeat bool // of Got: the entry's marks
+	ID           wire.ID
+	Position     Position
 }
 
 const eventSize = int64(unsafe.Sizeof(Event{}))
