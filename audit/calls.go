@@ -94,15 +94,23 @@ func (in *injector) restoreBackup(g group, d time.Duration) error {
 	return errors.Join(err, in.unarchive(g[0], backup))
 }
 
-// unarchive starts a new life from a backup. Its app at once repeats the last send that was confirmed, which must give
-// the same ID. One with a short memory does not, since a key lasts only as long as its message.
+// unarchive starts a new life from a backup.
 func (in *injector) unarchive(m *member, backup string) error {
 	m.recovers = true
 	if err := in.setBack(m, backup); err != nil {
 		return err
 	}
+	if in.options.older != "" && (m.retain > 0 || m.fromNow.Load()) {
+		return nil
+	}
+	return m.repeatLast()
+}
+
+// repeatLast has an app that was set back repeat at once the last send that was confirmed, which must be posted once.
+// A try that an older release made is recognised only by a folder that gets it back, so the callers leave some out.
+func (m *member) repeatLast() error {
 	record, err := readRecord(m.file(recordExtension))
-	if err != nil || m.retain > 0 || m.fromNow.Load() {
+	if err != nil {
 		return err
 	}
 	lives := splitLives(m.index, record)
@@ -110,6 +118,7 @@ func (in *injector) unarchive(m *member, backup string) error {
 	if sure := only(events, confirmed); len(sure) > 0 {
 		key := events[slices.IndexFunc(events, func(e event) bool { return e.Kind == saved && e.ID == sure[len(sure)-1].ID })].Key
 		try := record[slices.IndexFunc(record, func(e event) bool { return e.Kind == tried && e.Key == key })]
+		a.rec.add(event{Kind: retried, Key: key})
 		a.tasks.Go(func() { a.insist(a.ctx, try, true) })
 	}
 	return nil

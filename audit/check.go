@@ -18,7 +18,7 @@ const (
 	atMostOnce    promise = "at most once"
 	intact        promise = "only what was sent"
 	causalOrder   promise = "causal order"
-	idempotent    promise = "one key, one message"
+	idempotent    promise = "one key, one post"
 	explicitError promise = "a refusal is explicit and true"
 	exactAck      promise = "confirmed means held by another"
 	upToDate      promise = "sync brings what the others had"
@@ -49,7 +49,9 @@ const quorum = 3
 const rememberedIDs = 9216
 
 // identify ties IDs to sends, which all other checks rely on.
-func (h *history) identify() { h.eachLife(h.checkDrops, h.checkAnswers, h.checkDeliveries) }
+func (h *history) identify() {
+	h.eachLife(h.checkDrops, h.checkAnswers, h.checkPosts, h.checkDeliveries)
+}
 
 func (h *history) eachLife(steps ...func(*life)) {
 	for _, step := range steps {
@@ -62,7 +64,7 @@ func (h *history) eachLife(steps ...func(*life)) {
 // check fills in the findings.
 func (h *history) check() {
 	h.identify()
-	h.eachLife(h.checkOrder, h.checkMarks, h.checkCuts, h.checkMissing, h.checkGaps, h.checkSearches, h.checkEnd,
+	h.eachLife(h.checkOrder, h.checkMarks, h.checkRepeats, h.checkCuts, h.checkMissing, h.checkGaps, h.checkSearches, h.checkEnd,
 		h.checkSyncs, h.checkConsent, h.checkRecovery)
 	h.checkCompleteness()
 	h.checkPositions()
@@ -80,6 +82,7 @@ func (h *history) check() {
 }
 
 func (h *history) checkAnswers(l *life) {
+	answers := map[string]string{} // key -> ID
 	for _, e := range only(l.events, saved, refused, forgotten) {
 		switch s := h.byKey[e.Key]; {
 		case e.Kind == forgotten && h.dropped[e.ID]:
@@ -93,12 +96,16 @@ func (h *history) checkAnswers(l *life) {
 			}
 		case s.try.Size > maxPayload:
 			h.find(explicitError, "%v accepted %d bytes", l, s.try.Size)
-		case s.id != "" && s.id != e.ID:
-			h.find(idempotent, "%v answered key %s with %s and then with %s", l, e.Key, s.id, e.ID)
-		case h.byID[e.ID] != nil && h.byID[e.ID] != s:
+		case cmp.Or(answers[e.Key], e.ID) != e.ID:
+			h.find(idempotent, "%v answered key %s with %s and then with %s", l, e.Key, answers[e.Key], e.ID)
+		case h.byID[e.ID] != nil && h.byID[e.ID].try.Key != e.Key:
 			h.find(idempotent, "%v answered keys %s and %s both with %s", l, h.byID[e.ID].try.Key, e.Key, e.ID)
+		case s.id != "" && h.byID[e.ID] == nil:
+			answers[e.Key] = e.ID
+			h.addTry(l, s, e.ID).savedAt = e.At
 		default:
-			s.id, s.savedAt, h.byID[e.ID] = e.ID, cmp.Or(s.savedAt, e.At), s
+			s = cmp.Or(h.byID[e.ID], s)
+			s.id, s.savedAt, h.byID[e.ID], answers[e.Key] = e.ID, cmp.Or(s.savedAt, e.At), s, e.ID
 		}
 	}
 }
@@ -110,7 +117,7 @@ func (h *history) checkDeliveries(l *life) {
 		}
 		if s := h.byID[e.ID]; s == nil {
 			h.trace(l, e)
-		} else if s.content() != (content{e.Author, e.Sum}) {
+		} else if e.Author != s.life.author || !e.Repeat && e.Sum != s.try.Sum {
 			h.find(intact, "%v got %s with another author or payload than was sent", l, e.ID)
 		}
 	}
@@ -121,7 +128,9 @@ func (h *history) trace(l *life, e event) {
 	sends := h.contents[content{e.Author, e.Sum}]
 	open := slices.IndexFunc(sends, func(s *send) bool { return s.id == "" && s.refusal == "" })
 	turnedDown := slices.IndexFunc(sends, func(s *send) bool { return s.refusal != "" })
-	switch {
+	switch first := h.byPost[e.Post]; {
+	case first != nil && h.retrier(first) != nil:
+		h.addTry(h.retrier(first), first, e.ID)
 	case open >= 0:
 		sends[open].id, h.byID[e.ID] = e.ID, sends[open]
 	case turnedDown >= 0:
@@ -192,16 +201,21 @@ func (h *history) checkAbsent(reader *life, needed map[string]int) {
 	}
 }
 
-// checkMarks faults a late mark in a life that gave nothing up. One that joined from now may mark history, and anything
-// once some member has had a gap, since it inherits that doubt. It also faults a gap that names a message which
-// the life got unmarked, or chose to skip and could have looked at.
+// checkMarks faults a late mark in a life that gave nothing up. One that joined from now may mark history, what is lower
+// than a marked entry, and anything once some member has had a gap, since it inherits that doubt. It also faults
+// a gap that names a message which the life got unmarked, or chose to skip and could have looked at.
 func (h *history) checkMarks(l *life) {
 	gaps := only(l.events, gap)
 	doubts := slices.ContainsFunc(h.lives, func(other *life) bool { return len(other.gaps) > 0 || other.olderEnd > 0 })
+	var highest uint64 // of the marked entries so far
 	for place, e := range l.log {
-		if e.Late && len(gaps) == 0 && (!l.fromNow || !doubts && !h.excused(l, e.ID)) && !l.endedSoonAfter(place) {
+		if !e.Late {
+			continue
+		}
+		if len(gaps) == 0 && (!l.fromNow || !doubts && !h.excused(l, e.ID) && heightOf(e.ID) >= highest) && !l.endedSoonAfter(place) {
 			h.find(causalOrder, "%v got %s marked late, though it gave nothing up", l, e.ID)
 		}
+		highest = max(highest, heightOf(e.ID))
 	}
 	for _, e := range gaps {
 		for _, id := range e.IDs {

@@ -28,13 +28,13 @@ type client struct {
 }
 
 type message struct {
-	Position, ID, Author string
-	Payload              []byte
-	Late                 bool
+	Position, ID, Author, Post string
+	Payload                    []byte
+	Late, Repeat               bool
 }
 
 func (m message) event() event {
-	return event{Kind: got, Position: m.Position, ID: m.ID, Author: m.Author, Sum: sum(m.Payload), Late: m.Late}
+	return event{Kind: got, Position: m.Position, ID: m.ID, Author: m.Author, Sum: sum(m.Payload), Late: m.Late, Post: m.Post, Repeat: m.Repeat}
 }
 
 type status struct {

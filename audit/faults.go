@@ -260,17 +260,23 @@ func (in *injector) restore(g group, d time.Duration) error {
 	g[0].rec.add(event{Kind: backedUp})
 	backup, err := in.backUp(g[0], g[0])
 	sleep(in.ctx, d)
-	return errors.Join(err, in.setBack(g[0], backup))
+	if err := errors.Join(err, in.setBack(g[0], backup)); err != nil || in.options.older != "" {
+		return err
+	}
+	return g[0].repeatLast()
 }
 
-// clone gives the second member a copy of the first one's disk. Both go on, with the same key.
+// clone gives the second member a copy of the first one's disk. Both go on, with the same key. Every other
+// member declares such a copy a new device.
 // It waits for any partition to end, because the copy would carry messages across.
 func (in *injector) clone(g group, _ time.Duration) error {
 	in.cutting.Lock()
 	defer in.cutting.Unlock()
 	backup, err := in.backUp(g[0], g[1])
 	if g[0].skein == in.options.skein { // no older program is promised to open a newer one's folder
-		g[1].skein = g[0].skein
+		if g[1].skein = g[0].skein; g[1].index%2 == 0 {
+			err = errors.Join(err, command("", g[1].skein, "new-device", "--dir", backup))
+		}
 	}
 	return errors.Join(err, in.setBack(g[1], backup))
 }

@@ -131,13 +131,14 @@ func only(events []event, kinds ...kind) (chosen []event) {
 	return chosen
 }
 
-// A send is all the requests made under one key.
+// A send is all the requests made under one key, or those of a later life that made a second message of it.
 type send struct {
 	try     event
 	life    *life
 	id      string // from the answer or, if there was none, from a delivery
 	refusal string
-	savedAt int64 // when it was first answered with its ID, or 0
+	post    string // as its deliveries show it
+	savedAt int64  // when it was first answered with its ID, or 0
 }
 
 // content is what a reader can tell a message's origin by.
@@ -150,6 +151,7 @@ type history struct {
 	lives    []*life
 	byKey    map[string]*send
 	byID     map[string]*send
+	byPost   map[string]*send
 	contents map[content][]*send
 	dropped  map[string]bool // IDs of saved messages that nobody got, and that their node counted as lost
 	findings map[promise][]string
@@ -160,7 +162,7 @@ const faultsMember = -1
 
 func newHistory(records map[int][]event) *history {
 	h := &history{
-		records: records, byKey: map[string]*send{}, byID: map[string]*send{},
+		records: records, byKey: map[string]*send{}, byID: map[string]*send{}, byPost: map[string]*send{},
 		contents: map[content][]*send{}, dropped: map[string]bool{}, findings: map[promise][]string{},
 	}
 	for _, member := range h.members() {

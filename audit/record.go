@@ -23,8 +23,8 @@ const (
 	tried     kind = "tried"     // before a send's first request: Key, Text, Size, Sum
 	saved     kind = "saved"     // a send returned: Key, ID
 	refused   kind = "refused"   // a send was told that nothing was sent, and is given up: Key, Text
-	retried   kind = "retried"   // a send's outcome is unknown, so it is repeated: Key
-	got       kind = "got"       // the stream gave a message: Position, ID, Author, Sum, Late
+	retried   kind = "retried"   // a send is repeated, since its outcome is unknown or its disk was set back: Key
+	got       kind = "got"       // the stream gave a message: Position, ID, Author, Sum, Late, Post, Repeat
 	confirmed kind = "confirmed" // ID
 	forgotten kind = "forgotten" // the node called a saved message unknown: ID
 	stale     kind = "stale"     // the node rejected a position of this life: Position
@@ -56,6 +56,8 @@ type event struct {
 	Author   string   `json:"author,omitempty"`
 	Sum      string   `json:"sum,omitempty"`
 	Late     bool     `json:"late,omitempty"`
+	Post     string   `json:"post,omitempty"`
+	Repeat   bool     `json:"repeat,omitempty"`
 	BackSum  string   `json:"back_sum,omitempty"`
 	IDs      []string `json:"ids,omitempty"`
 	Status   *status  `json:"status,omitempty"`
@@ -83,7 +85,7 @@ func sum(b []byte) string {
 func logSum(entries []event) string {
 	var b []byte
 	for _, e := range entries {
-		b = fmt.Appendln(b, e.Position, e.ID, e.Author, e.Sum, e.Late)
+		b = fmt.Appendln(b, e.Position, e.ID, e.Author, e.Sum, e.Late, e.Post, e.Repeat)
 	}
 	return fmt.Sprintf("%d:%s", len(entries), sum(b))
 }

@@ -77,6 +77,9 @@ func (h *history) printTotals() {
 			if e.Kind == refused {
 				name += " as " + e.Text
 			}
+			if e.Repeat {
+				name += " as a repeat"
+			}
 			if e.Late {
 				name += " late"
 			}
