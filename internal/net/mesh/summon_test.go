@@ -98,7 +98,7 @@ func TestARevivalThatAServerHasForgottenFallsBackToHellos(t *testing.T) {
 		server.members[0].forgetDormant(func(*Peer) bool { return true })
 		w.cut = func(_, to *host) bool { return to == w.introducers[0] } // no roster leads to it
 		phone.node.Wake(w.now)
-		w.within(1500*time.Millisecond, "linked", func() bool { return len(m.peers) > 0 })
+		w.within(time.Second, "linked", func() bool { return len(m.peers) > 0 })
 	})
 }
 
