@@ -94,11 +94,16 @@ func TestARevivalThatAServerHasForgottenFallsBackToHellos(t *testing.T) {
 		phone, server := w.served(1, link.Hidden)
 		m := phone.members[0]
 		phone.node.Sleep(w.now)
-		w.run(time.Second)
+		w.run(time.Minute)
 		server.members[0].forgetDormant(func(*Peer) bool { return true })
+		server.members[0].lost.entries, server.members[0].lost.known = nil, nil
 		w.cut = func(_, to *host) bool { return to == w.introducers[0] } // no roster leads to it
+		hello := false
+		w.tap = func(_ *host, _ netip.AddrPort, data []byte) {
+			hello = hello || link.Kind(data[0]) == link.KindHello && m.relaxed() // before it has given up on the introducer
+		}
 		phone.node.Wake(w.now)
-		w.within(time.Second, "linked", func() bool { return len(m.peers) > 0 })
+		w.within(time.Second, "linked", func() bool { return hello && len(m.peers) > 0 })
 	})
 }
 
