@@ -124,7 +124,7 @@ func textOf(payload []byte) string {
 
 // textsOf waits for the first count posts of m's log.
 func textsOf(m *Member, count int) (texts []string) {
-	for _, message := range m.Hear(count) {
+	for _, message := range m.HearPosts(count) {
 		texts = append(texts, textOf(message.Payload))
 	}
 	return texts

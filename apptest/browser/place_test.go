@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,7 +15,6 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"kestrel.example/skein"
 	. "kestrel.example/skein/internal/nodetest"
 )
 
@@ -63,10 +63,7 @@ func TestHoleLeftByRetentionIsMarkedAndCanBePassed(t *testing.T) {
 		ann.Say(text + strings.Repeat(" ", 4000))
 	}
 	n.awaitMessages(ann, 190)
-	n.call("POST /v1/join", fmt.Sprintf(`{"invite": "%v", "retain_bytes": 300000}`, ann.Invite()))
-	Eventually(t, "the trim", func() bool {
-		return Must(skein.ParsePosition(n.call("GET /v1/channels/"+ann.ID().String(), "")["start"].(string))).Index > 41
-	})
+	n.trim(ann, 300_000, 41)
 	down.Store(false)
 	b.click("#later")
 	b.shows("#notice", "removed before they were shown")
@@ -212,4 +209,102 @@ func TestMessagesAfterAJoinFromNowAreUnread(t *testing.T) {
 	n.awaitMessages(ann, before+40)
 	b.do(chromedp.Navigate(n.url + "/?again"))
 	b.shows("#channels .unread", fmt.Sprint(before+40))
+}
+
+// trim lowers the retention of m's channel, and waits until more than least messages have gone.
+func (n *node) trim(m *Member, bytes int, least float64) {
+	n.call("POST /v1/join", fmt.Sprintf(`{"invite": "%v", "retain_bytes": %d}`, m.Invite(), bytes))
+	Eventually(n.t, "the trim", func() bool { return n.call("GET /v1/channels/"+m.ID().String(), "")["trimmed"].(float64) > least })
+}
+
+func TestPagingPastRemovedMessagesLeavesTheKeptOnesUnread(t *testing.T) {
+	t.Parallel()
+	ann, bob := found(t, "one"), found(t, "two")
+	ann.Say("seen")
+	n := startNode(t, ann, bob)
+	b := openTab(t, n.link())
+	b.shows("#log p", "seen")
+	b.choose("two")
+	for _, text := range numbered(0, 400) {
+		ann.Say(text + strings.Repeat(" ", 4000))
+	}
+	b.shows("#channels .unread", "400")
+	b.choose("one")
+	b.shows(".first-unread p", "number 0")
+	n.trim(ann, 350_000, 300)
+	eval[bool](b, `document.getElementById("scroller").scrollTop = 1e6, true`)
+	b.click("#later")
+	b.shows("#notice", "removed before they were shown")
+	b.sees("#log article:first-child")
+	b.shows("#below", "new messages")
+	unread := Must(strconv.Atoi(b.texts("#channels .unread")))
+	equal(t, unread >= b.count("#log article")-15 && unread > 20, true)
+}
+
+func TestBacklogThatPassedUnseenStaysUnread(t *testing.T) {
+	t.Parallel()
+	for _, reload := range []bool{false, true} {
+		t.Run(fmt.Sprint("reload ", reload), func(t *testing.T) {
+			t.Parallel()
+			ann, bob := found(t, "one"), found(t, "two")
+			ann.Say("seen")
+			n := startNode(t, ann, bob)
+			link, down := n.breakableLink()
+			b := openTab(t, link)
+			b.shows("#log p", "seen")
+			b.shows("#state", "up to date")
+			down.Store(true)
+			ann.Say(numbered(0, 60)...)
+			n.awaitMessages(ann, 61)
+			down.Store(false)
+			b.shows("#missed p", "First unread message")
+			if reload {
+				b.do(chromedp.Reload())
+			} else {
+				b.choose("two")
+				b.shows("#channels .unread", "60")
+				b.choose("one")
+			}
+			b.shows(".first-unread p", "number 0")
+			b.shows("#below", "↓ 5")
+		})
+	}
+}
+
+func TestReaderFarUpKeepsTheirPlaceThroughARestore(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	ann.Say("early")
+	n := startNode(t, ann)
+	n.awaitMessages(ann, 1)
+	restore := n.backUp()
+	// These come in another order after the restore, so that no later position is the same.
+	n.call("POST /v1/channels/"+ann.ID().String()+"/pause", "")
+	ann.Say(numbered(0, 5)...)
+	n.call("POST /v1/channels/"+ann.ID().String()+"/messages", "concurrent")
+	n.call("POST /v1/channels/"+ann.ID().String()+"/resume", "")
+	ann.Hear(7)
+	ann.Say(numbered(5, 400)...)
+	n.awaitMessages(ann, 402)
+	b := openTab(t, n.link())
+	b.shows("#log p", "number 399")
+	b.shows("#channels .unread", "")
+	b.scrollToTop()
+	eval[bool](b, `document.querySelector("#log article").id = "old", true`)
+
+	n.kill()
+	Check(ann.Pause())
+	restore()
+	b.shows("#count", "1")
+	b.shows("#state", "no other member in reach")
+	Check(ann.Resume())
+	n.meet(ann)
+	Eventually(t, "the rows of the new log", func() bool { return b.count("#old") == 0 })
+	b.shows("#count", "402")
+	b.shows("#below", "Latest")
+	b.shows("#channels .unread", "")
+	eval[bool](b, `[...document.querySelectorAll("#log article")].find((row) => row.querySelector("p").textContent == "number 300").id = "reading", true`)
+	b.sees("#reading")
+	b.click("#earlier")
+	b.shows("#log p", "|number 150|")
 }

@@ -164,3 +164,61 @@ func TestDiscardIsNotChosenOnceItIsHidden(t *testing.T) {
 	b.shows("#leave-outbox", "is confirmed")
 	equal(t, b.count("#leave-discard input:checked"), 0)
 }
+
+func TestMessagesThatAFullOutboxRefusedGoAfterARestart(t *testing.T) {
+	t.Parallel()
+	n := startNode(t)
+	n.kill()
+	n.start("--outbox-limit", "3")
+	n.call("POST /v1/channels", `{"name": "alone"}`)
+	b := openTab(t, n.link())
+	for _, text := range []string{"a", "b", "c", "d", "e"} {
+		b.say(text)
+	}
+	b.shows(".unsent .fate", "no room")
+	n.kill()
+	n.start()
+	b.shows("#log p", "a|b|c|d|e")
+	b.shows(".unsent", "")
+}
+
+func TestRefusalInAnotherChannelIsMarkedInTheList(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, found(t, "one"), found(t, "two"))
+	b := openTab(t, n.link())
+	b.choose("one")
+	n.kill()
+	b.paste(strings.Repeat("long ", 14_000))
+	b.say("")
+	b.shows("#unsent .fate", "Not saved yet")
+	b.choose("two")
+	n.start()
+	b.shows("#channels button:first-child .not-sent", "not sent")
+	equal(t, b.texts("#channels button:last-child .not-sent"), "")
+	b.phone()
+	b.shows("#menu .not-sent", "not sent")
+	b.click("#menu")
+	b.choose("one")
+	b.click(".refused .edit")
+	b.shows(".not-sent", "")
+}
+
+// It takes tens of thousands of messages to forget an ID, so the browser is given the refusal.
+func TestReplyToAForgottenMessageKeepsItsTextAndHoldsNothingUp(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	ann.Say(post("Ann", "lunch?"))
+	b := openTab(t, startNode(t, ann).link())
+	b.shows("#log p", "lunch?")
+	eval[bool](b, `{ const real = fetch; fetch = (url, options) => url.includes("?answers=")
+		? Promise.resolve(Response.json({ code: "forgotten_answer", error: "" }, { status: 409 })) : real(url, options); true }`)
+	b.click("#log .answer")
+	b.say("yes")
+	b.say("later")
+	hears(t, ann, "lunch?", "later")
+	b.shows(".refused .fate", "too old")
+	b.click(".refused .edit")
+	b.click("#cancel-reply")
+	b.say("")
+	hears(t, ann, "lunch?", "later", "yes")
+}

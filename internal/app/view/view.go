@@ -14,6 +14,7 @@ import (
 // Node describes a node.
 type Node struct {
 	Key    string `json:"key"`
+	Device string `json:"device"`
 	Listen string `json:"listen"`
 	// Public is the node's address as others see it, or empty.
 	Public    string `json:"public"`
@@ -56,7 +57,7 @@ type SetAside struct {
 func NodeOf(node *skein.Node) Node {
 	s := node.Status()
 	v := Node{
-		Key: node.Key().String(), Listen: node.LocalAddr().String(), Metered: s.Metered, Asleep: s.Asleep,
+		Key: node.Key().String(), Device: s.Device, Listen: node.LocalAddr().String(), Metered: s.Metered, Asleep: s.Asleep,
 		DiskBytes: s.DiskBytes, DiskBudget: s.DiskBudget, DiskError: s.DiskError,
 		Introducers: list(s.Introducers, introducerOf),
 		Leaving:     list(s.Leaving, func(l skein.Leaving) Leaving { return Leaving(l) }),

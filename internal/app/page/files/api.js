@@ -61,8 +61,14 @@ export function decode(payload) {
   return { name: "", text, reply_to: "" };
 }
 
+/** Reads a message as decode reads its payload. */
+export const postOf = ({ payload, unsupported }) => (unsupported ? { name: "", text: "This message needs a later version of Skein.", reply_to: "" } : decode(payload));
+
 /** Reports whether an error says that a channel's log no longer has a position. */
 export const positionLost = ({ code }) => code === "stale_position" || code === "trimmed";
 
 /** The number of messages up to a position. */
 export const indexOf = (position) => parseInt(position, 10);
+
+/** The height of a message, with which its ID begins. */
+export const heightOf = (id) => parseInt(id, 10);

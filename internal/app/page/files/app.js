@@ -13,7 +13,7 @@ import { unsentRow } from "./rows.js";
 import { send, strand, waiting } from "./sender.js";
 import { showNode, showStatus, stateOf } from "./status.js";
 import { began } from "./typing.js";
-import { placeMarks, placeOwn, unreadCounter } from "./unread.js";
+import { placeMarks, placeOwn, sift, unreadCounter } from "./unread.js";
 
 const REFRESH_MS = 1000; // at the latest; an event brings a refresh on sooner
 const REST_MS = 50; // the least pause between two
@@ -47,17 +47,21 @@ const byName = (a, b) => nameOf(a).localeCompare(nameOf(b), [], { numeric: true 
 
 function showChannels() {
   const unreadIn = unreadCounter();
+  const refused = new Set(waiting().filter((message) => message.refused).map(({ channel }) => channel));
   const rows = channels.map((c) => ({ id: c.id, name: nameOf(c), state: stateOf(c, !problem)[0], open: c.id === room?.id, unread: unreadIn(c) }));
   // The buttons outlive their counts, so that a busy channel does not take a click or the focus away.
   list($("channels"), rows.map(({ id, name }) => ({ id, name })), ({ id, name }) =>
-    button("", () => choose(channels.find((c) => c.id === id), true), element("bdi", "name", name), element("span", "unread")));
-  rows.forEach(({ state, open, unread }, i) => {
+    button("", () => choose(channels.find((c) => c.id === id), true),
+      element("bdi", "name", name), element("span", "not-sent", "not sent"), element("span", "unread")));
+  rows.forEach(({ id, state, open, unread }, i) => {
     const made = Object.assign($("channels").children[i], { className: state, ariaCurrent: open });
+    made.querySelector(".not-sent").hidden = !refused.has(id);
     Object.assign(made.lastChild, { hidden: unread === 0, textContent: unread.toLocaleString("en") });
   });
   const total = rows.reduce((sum, { unread }) => sum + unread, 0);
   document.title = total > 0 ? `(${total}) Skein` : "Skein";
   say("unread", total > 0 && total.toLocaleString("en"));
+  say("not-sent", rows.some(({ id, open }) => refused.has(id) && !open) && "not sent");
 }
 
 /** Shows text that was written for a channel that the node has left. If the node rejoins it is there again, and still not sent. */
@@ -106,7 +110,7 @@ async function refresh() {
   const [shown, itsNode, its] = await pass().then((shown) => Promise.all([shown, call("GET", "/node", { shown }), call("GET", "/channels", { shown })]))
     .finally(() => clearTimeout(overdue));
   // A failure only makes a count wrong until the next refresh.
-  await placeMarks(its.channels, marks, shown).then(() => placeOwn(its.channels)).catch(console.debug);
+  await placeMarks(its.channels, marks, shown).then(() => placeOwn(its.channels)).then(() => sift(its.channels, itsNode.key)).catch(console.debug);
   if (entries !== before) return;
   [node, channels, problem] = [itsNode, its.channels.sort(byName), ""];
   // The two answers are of different moments, and a channel must not be shown as both open and left.
@@ -122,7 +126,7 @@ async function refresh() {
   }
   show();
   room?.update(current());
-  send(node.key, channels, sent);
+  send(node, channels, sent);
 }
 
 // In a quiet channel the node takes over a minute to miss a member, unless it has asked that member something.
@@ -133,7 +137,7 @@ setInterval(() => {
 startComposer(() => node.key, () => {
   changed();
   room.showSent();
-  if (!problem) send(node.key, channels, sent);
+  if (!problem) send(node, channels, sent);
 });
 startDialogs(current, (channel) => {
   entries++;

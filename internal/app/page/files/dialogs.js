@@ -78,6 +78,7 @@ function describe(subject) {
   if (shown.id === "give-up-dialog") {
     const { missing, recovering } = subject;
     say("give-up-count", recovering && missing.length === 0 ? "your earlier messages" : plural(missing.length, "missing message"));
+    say("give-up-sending", recovering && missing.length === 0 && "Sending then goes on, and what you write may come before them.");
   }
   if (shown.id !== "leave-dialog") return;
   const unsaved = waiting().filter(({ channel }) => channel === subject.id).length;
@@ -123,6 +124,6 @@ export function startDialogs(current, entered, changed) {
     attempt(async (signal) => {
       $("invite-text").value = (await call("GET", `/channels/${shown.subject.id}/invite`, { signal })).invite;
       $("invite-text").select();
-    });
+    }).then(() => { $("invite-dialog").querySelector(".primary").disabled = !$("invite-text").value; });
   };
 }

@@ -11,7 +11,7 @@ const words = {
   not_found: "This node is no longer in that channel.",
   too_large: "It is too long: a message holds about 64,000 bytes.",
   unknown_answer: "The message that it answers is no longer kept here, so it cannot be a reply.",
-  in_doubt: "The node may have sent it before it stopped, and has yet to hear from the other members.",
+  forgotten_answer: "The message that it answers is too old for any member in reach to remember, so it cannot be a reply.",
   busy: "The channel cannot take it yet.",
   full: "The node has no room: its disk is full, or too many of your messages are not yet confirmed.",
   damaged: "The node is repairing damage on its disk.",

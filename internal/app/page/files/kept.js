@@ -14,7 +14,7 @@ function shelf(kind) {
 /** By channel, what is in the composer: {channel, title, key, text, answers, quote}. Each edit draws a new key. */
 export const drafts = shelf("draft");
 
-/** By key, drafts that were sent and that the node has yet to save, with {name, node, at, written, tried, trouble, refused}. */
+/** By key, drafts that were sent and that the node has yet to save, with {name, node, device, at, written, trouble, refused}. */
 export const unsent = shelf("unsent");
 
 /** By channel, the position of the last message that the user has seen. An earlier version stored only its index. */
@@ -23,8 +23,11 @@ export const read = shelf("read");
 /** By channel, that message's {id, position}. A restored node gives it another position, which only its ID can tell. */
 export const lastSeen = shelf("seen");
 
-/** By ID, messages that were sent from this browser and lie after the user's place: {id, channel, index}. */
+/** By ID, messages that were sent from this browser and lie after the user's place: {id, key, channel, index}. */
 export const own = shelf("own");
+
+/** By channel, which of the messages after the user's place are no news: {from, through, indexes}. */
+export const sifted = shelf("sifted");
 
 /** By channel, the ID of the user's last message, if the node was behind when it saved that. */
 export const early = shelf("early");

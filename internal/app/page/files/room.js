@@ -1,13 +1,13 @@
 // One open channel: a window on its log, in the log's order, and the user's messages that have yet to enter it.
 
-import { call, decode, indexOf, positionLost } from "./api.js";
+import { call, indexOf, positionLost, postOf } from "./api.js";
 import { $, element, isolated, list, plural, say } from "./dom.js";
 import { notify, report } from "./errors.js";
 import { early, read } from "./kept.js";
 import { addTick, confirm, label, logRow, pointUp, quoteOf, row } from "./rows.js";
 import { saved } from "./sender.js";
 import { ended, forgetTypists } from "./typing.js";
-import { markRead, readUpTo, unreadCounter } from "./unread.js";
+import { markRead, readUpTo, unmark, unreadCounter } from "./unread.js";
 
 const PAGE = 100; // messages fetched at a time
 const MAX_SHOWN = 1000; // past this the window drops its far end
@@ -24,12 +24,14 @@ export class Room {
   #queued = false;
   #channel;
   #changed;
-  #rows = []; // {message, row}, an unbroken run of the log
+  #rows = []; // {message, row, key}, an unbroken run of the log; key is that of the user's own send
   #looked = new Map(); // ID -> a message of the log outside the window
   #following = true;
   #away; // true from when the reader cannot see the log until they are back at their first unread message
-  #missed; // the position after which messages came too fast for a reader who follows the end to see them
-  #held = false; // true while the reader has passed #missed by sending, so that the messages after it stay unread
+  #missed; // the position after which the window has moved past messages that the reader had not seen
+  #held = false; // true while those stay unread
+  #newcomer; // true until a channel that was just joined has its history, which is not held as unread
+  #stale = false; // true while the rows are of the log that the node had before it was restored
   #adrift = false; // true from when the reader asks for the end until the window is there
   #pending = []; // {id, post} of the user's messages that are saved and not in the log
   #justSaved = new Map(); // ID -> post, from the node's answer until the window or the node's word replaces it
@@ -43,7 +45,7 @@ export class Room {
    */
   constructor(channel, self, resume, changed) {
     Object.assign(this, { id: channel.id, self });
-    this.#away = resume;
+    [this.#away, this.#newcomer] = [resume, !resume];
     [this.#channel, this.#changed] = [channel, changed];
     $("log").replaceChildren();
     for (const part of ["pending", "blocked", "early", "missed"]) list($(part), [], String);
@@ -56,7 +58,7 @@ export class Room {
 
   #get(path) { return call("GET", `/channels/${this.id}${path}`, { signal: this.#abort.signal }); }
 
-  async #page(side, position) { return (await this.#get(`/messages?${side}=${encodeURIComponent(position)}&limit=${PAGE}`)).messages; }
+  async #page(side, position, limit = PAGE) { return (await this.#get(`/messages?${side}=${encodeURIComponent(position)}&limit=${limit}`)).messages; }
 
   #run(task) {
     const done = this.#work.then(() => this.#abort.signal.aborted || task()).finally(() => this.#settle());
@@ -89,13 +91,39 @@ export class Room {
   }
 
   /** Adds up to most messages to the window, or moves it if the log no longer has its last row. */
-  async #extend(most = PAGE) {
+  async #extend(most, patient) {
     try {
-      this.#append((await this.#page("after", this.#last)).slice(0, most));
+      this.#append((await this.#page("after", this.#last, most || 1)).slice(0, most));
     } catch (error) {
       if (!positionLost(error)) throw error;
-      this.#replace(await (this.#following ? this.#page("before", "end") : this.#around(this.#last)));
+      if (this.#following) return this.#replace(await this.#page("before", "end"));
+      if (error.code === "stale_position") return this.#relocate(patient);
+      if (most > 0) await this.#moveTo(this.#last);
     }
+  }
+
+  /** Moves the window to the first message after a position, or to the nearest that the log has. */
+  async #moveTo(position) {
+    const messages = await this.#around(position);
+    this.#following = false;
+    this.#replace(messages);
+    (this.#rows.find(({ message }) => indexOf(message.position) > indexOf(position)) ?? this.#rows.at(-1))?.row.scrollIntoView();
+  }
+
+  /**
+   * Takes the rows anew from a restored log, and keeps the one that is being read where it is. If patient is true
+   * the old rows stay for as long as the node may yet get that message back.
+   */
+  async #relocate(patient) {
+    this.#stale = true;
+    const topOf = ({ row }) => row.getBoundingClientRect().top;
+    const reading = this.#rows.find(({ message }) => !this.#above(indexOf(message.position))) ?? this.#rows.at(-1);
+    const { position } = await this.#get(`/messages/${reading.message.id}`);
+    if (!position) return patient && !this.#channel.synced ? undefined : this.#moveTo(reading.message.position);
+    const [messages, was] = [await this.#around(position), topOf(reading)];
+    this.#replace(messages);
+    this.#showButtons();
+    $("scroller").scrollTop += topOf(this.#shown(reading.message.id) ?? this.#rows[0]) - was;
   }
 
   get #last() { return this.#rows.at(-1)?.message.position ?? this.#channel.start; }
@@ -108,12 +136,10 @@ export class Room {
     this.#run(async () => {
       this.#queued = false;
       if (this.#away && watched()) await this.#resume();
-      const place = readUpTo(this.#channel);
-      const unread = unreadCounter()(this.#channel);
       await this.#advance();
       this.#adrift = false;
       this.#settle();
-      if (unread > 0 && this.#following && !this.#away && this.#above(indexOf(place) + 1)) this.#missed ??= place;
+      if (this.#channel.synced && this.#last === this.#channel.end) this.#newcomer = false;
       this.#showMissed();
       await this.#showWaiting();
       this.#settle();
@@ -130,10 +156,23 @@ export class Room {
       if (!this.#rows.some(({ message }) => indexOf(message.position) === indexOf(position) + 1)) {
         this.#replace(await this.#around(position));
       }
-      const first = this.#rows.find(({ message }) => indexOf(message.position) > indexOf(position) && message.author !== this.self);
+      const first = this.#newsAfter(position);
       if (first && this.#away) this.#point(first.row, "first-unread");
     }
     this.#away = false;
+  }
+
+  /** Returns the first row after a position that is neither the user's own nor a repeat. */
+  #newsAfter(position) {
+    return this.#rows.find(({ message }) => indexOf(message.position) > indexOf(position) && message.author !== this.self && !message.repeat);
+  }
+
+  /** Reports whether the first unread message is above the screen. */
+  #passedUnread() {
+    const place = readUpTo(this.#channel);
+    if (this.#rows.length > 0 && indexOf(this.#rows[0].message.position) > indexOf(place) + 1) return unreadCounter()(this.#channel) > 0;
+    const first = this.#newsAfter(place);
+    return Boolean(first) && this.#above(indexOf(first.message.position));
   }
 
   /** Gives one row a class, and scrolls to it. */
@@ -150,14 +189,15 @@ export class Room {
     if (this.#last === this.#channel.end) return;
     const far = indexOf(this.#channel.end) - indexOf(this.#last) > PAGE;
     if (this.#rows.length === 0 || (far && this.#following)) return this.#replace(await this.#page("before", "end"));
-    if (!this.#following && (far || this.#rows.length >= MAX_SHOWN)) return;
-    // Making room would drop the top of the window, where a reader who does not follow may be.
-    await this.#extend(this.#following ? PAGE : MAX_SHOWN - this.#rows.length);
+    // Making room would drop the top of the window, where a reader who does not follow may be. Adding none still
+    // finds out whether the rows are of this log.
+    const room = far ? 0 : Math.min(PAGE, MAX_SHOWN - this.#rows.length);
+    await this.#extend(this.#following ? PAGE : room, true);
   }
 
   #replace(messages) {
     $("log").replaceChildren();
-    this.#rows = [];
+    [this.#rows, this.#stale] = [[], false];
     this.#append(messages);
   }
 
@@ -177,7 +217,9 @@ export class Room {
 
   showEarlier() {
     this.#run(async () => {
-      const added = (await this.#page("before", this.#rows[0].message.position)).map((message) => this.#draw(message));
+      const earlier = () => this.#page("before", this.#rows[0].message.position);
+      const messages = await earlier().catch((error) => (error.code === "stale_position" ? this.#relocate().then(earlier) : Promise.reject(error)));
+      const added = messages.map((message) => this.#draw(message));
       const anchor = this.#rows[0].row;
       const was = anchor.getBoundingClientRect().top;
       this.#following = false;
@@ -189,7 +231,7 @@ export class Room {
     }).catch(report);
   }
 
-  showLater() { this.#run(() => this.#extend()).catch(report); }
+  showLater() { this.#run(() => this.#extend(PAGE)).catch(report); }
 
   /** Moves to the end, and counts all before it as read. */
   showLatest() {
@@ -212,51 +254,71 @@ export class Room {
   }
 
   /** Keeps a message that the node has just saved in view, whether or not the node answers again. */
-  showSaved({ name, text }, id) {
-    if (!this.#shown(id)) this.#justSaved.set(id, { name, text });
+  showSaved({ name, text, key }, id) {
+    if (!this.#shown(id)) this.#justSaved.set(id, { name, text, key });
     this.#showPending();
   }
 
   #showPending() {
     const recent = [...this.#justSaved].filter(([id]) => !this.#pending.some((message) => message.id === id)).map(([id, post]) => ({ id, post }));
-    list($("pending"), [...this.#pending, ...recent], ({ id, post }) => this.#drawOwn(row(this.self, post), id, post));
+    // The log may have another try of the same send.
+    const logged = ({ key }) => key && this.#rows.some((entry) => entry.key === key);
+    list($("pending"), [...this.#pending, ...recent].filter(({ post }) => !logged(post)), ({ id, post }) => this.#drawOwn(row(this.self, post), id, post));
   }
 
   /** Moves the window to a message, however old. */
   #goTo(id) {
     this.#run(async () => {
-      if (!this.#shown(id)) {
-        const message = await this.#get(`/messages/${encodeURIComponent(id)}`);
-        if (!message.position) return notify("That message is no longer kept on this node.");
+      const message = await this.#firstTry(this.#shown(id)?.message ?? (await this.#get(`/messages/${encodeURIComponent(id)}`)));
+      if (!message?.position) return notify("That message is no longer kept on this node.");
+      if (!this.#shown(message.id)) {
         const [before, after] = [await this.#page("before", message.position), await this.#page("after", message.position)];
         this.#replace([...before, message, ...after]);
       }
-      this.#point(this.#shown(id).row, "found");
+      this.#point(this.#shown(message.id).row, "found");
     }).catch(report);
+  }
+
+  /** Returns the message that stands for a repeat, if it is kept, and any other message as it is. */
+  async #firstTry(message) {
+    if (!message?.repeat) return message;
+    const stands = ({ post, repeat }) => post === message.post && !repeat;
+    const known = this.#rows.find((entry) => stands(entry.message))?.message ?? [...this.#looked.values()].find(stands);
+    if (known) return known;
+    for (let page = [message]; page.length > 0; page = await this.#page("before", page[0].position, MAX_SHOWN)) {
+      const first = page.find(stands);
+      if (first) return this.#remember(first);
+    }
+    return undefined;
   }
 
   #shown(id) { return this.#rows.findLast(({ message }) => message.id === id); }
 
-  /** Returns the message of the log with that ID, or nothing. */
+  /** Returns the message of the log with that ID and its payload, which the window lacks for a repeat, or nothing. */
   async #find(id) {
-    const known = this.#shown(id)?.message ?? this.#looked.get(id);
+    const shown = this.#shown(id)?.message;
+    const known = shown && !shown.repeat ? shown : this.#looked.get(id);
     if (known) return known;
     if (!/^[\w-]+$/.test(id)) return undefined; // anyone may write anything as the ID that they answer, even a path
     const message = await this.#get(`/messages/${id}`).catch((error) => {
       if (error.code !== "bad_request") throw error;
     });
-    if (!message?.position) return undefined;
+    return message?.position ? this.#remember(message) : undefined;
+  }
+
+  #remember(message) {
     if (this.#looked.size >= MAX_SHOWN) this.#looked.clear();
-    this.#looked.set(id, message);
+    this.#looked.set(message.id, message);
     return message;
   }
 
   #draw(message) {
-    const post = decode(message.payload);
+    const post = postOf(message);
     const made = logRow(message, post, (id) => this.#goTo(id));
-    if (message.author === this.self) this.#drawOwn(made, message.id, post);
+    const own = message.author === this.self && !message.repeat;
+    if (own) this.#drawOwn(made, message.id, post);
     if (post.name) this.names.set(message.author, post.name);
-    return { message, row: made };
+    return { message, row: made, key: own && post.key };
   }
 
   /** Marks a row as the user's. The node has that message, so the row replaces any that said "not saved yet". */
@@ -268,7 +330,7 @@ export class Room {
   async #showQuotes() {
     for (const quote of [...$("log").querySelectorAll(".quote:not(.sought)")].reverse()) {
       const question = await this.#find(quote.dataset.id);
-      const post = question && decode(question.payload);
+      const post = question && postOf(question);
       if (post) quote.replaceChildren(element("bdi", "who", post.name || "anonymous"), " ", isolated(quoteOf(post)));
       else quote.replaceChildren("a message that is not kept here");
       quote.disabled = !post;
@@ -280,7 +342,7 @@ export class Room {
   async #showWaiting() {
     const pending = [];
     for (const message of this.#channel.outbox > 0 ? (await this.#get(`/outbox?limit=${PAGE}`)).messages : []) {
-      if (!(await this.#find(message.id))) pending.push({ id: message.id, post: decode(message.payload) });
+      if (!(await this.#find(message.id))) pending.push({ id: message.id, post: postOf(message) });
     }
     for (const id of [...this.#justSaved.keys()]) {
       const { state, position } = await this.#get(`/messages/${id}`);
@@ -288,8 +350,10 @@ export class Room {
     }
     this.#pending = pending;
     this.#showPending();
-    const blocked = this.#channel.missing.length > 0 ? (await this.#get("/blocked?limit=20")).messages : [];
-    list($("blocked"), blocked, ({ author, payload }) => row(author, decode(payload)));
+    const blocked = this.#channel.missing.length > 0 ? (await this.#get(`/blocked?limit=${PAGE}`)).messages : [];
+    const more = blocked.length > 0 ? this.#channel.parked - blocked.length : 0;
+    list($("blocked"), more > 0 ? [...blocked, { more }] : blocked, (message) =>
+      (message.more ? element("p", "note", `and ${plural(more, "more message")}`) : row(message.author, postOf(message))));
   }
 
   /** Reports whether the message with that index has left the screen at the top. */
@@ -301,8 +365,12 @@ export class Room {
 
   /** Offers the way back to the first message that went by unseen, as a backlog does after an outage. */
   #showMissed() {
-    pointUp($("missed"), this.#missed && "First unread message", () => { [this.#missed, this.#held] = [undefined, false]; }, () => {
-      read.set(this.id, this.#missed);
+    const forget = () => {
+      [this.#missed, this.#held] = [undefined, false];
+      this.#showPlace();
+    };
+    pointUp($("missed"), this.#missed && "First unread message", forget, () => {
+      if (!this.#held) unmark(this.id, this.#missed);
       this.#away = true;
       this.update(this.#channel);
     });
@@ -311,10 +379,10 @@ export class Room {
   /** Keeps the user's last message in sight if history that the node had yet to fetch has pushed it up. */
   async #showEarly() {
     const id = early.get(this.id);
-    const message = id && (await this.#find(id));
+    const message = id && (await this.#firstTry(await this.#find(id)));
     const buried = message && this.#above(indexOf(message.position));
     if (message && !buried && this.#channel.synced && this.#last === this.#channel.end) early.delete(this.id);
-    pointUp($("early"), buried && `You wrote: ${quoteOf(decode(message.payload))}`, () => early.delete(this.id), () => this.#goTo(early.get(this.id) ?? id));
+    pointUp($("early"), buried && `You wrote: ${quoteOf(postOf(message))}`, () => early.delete(this.id), () => this.#goTo(early.get(this.id) ?? id));
   }
 
   // Messages are confirmed roughly in order, so the first that is not ends the round.
@@ -341,15 +409,19 @@ export class Room {
     this.#showPlace();
   }
 
-  #settle() {
-    if (this.#abort.signal.aborted) return; // the screen is another room's by now, and says nothing of what was read here
+  #showButtons() {
     const { start, end } = this.#channel;
     $("earlier").hidden = this.#rows.length === 0 || indexOf(this.#rows[0].message.position) <= indexOf(start) + 1;
     $("later").hidden = (this.#following && !this.#adrift) || indexOf(this.#last) >= indexOf(end);
+  }
+
+  #settle() {
+    if (this.#abort.signal.aborted) return; // the screen is another room's by now, and says nothing of what was read here
+    this.#showButtons();
     // With the same shape only the reader can have scrolled, and the event for that may still be on its way.
     const shape = `${$("scroller").scrollHeight} ${$("scroller").clientHeight} ${this.#last}`;
     if (shape !== this.#shape) {
-      if (this.#following) $("scroller").scrollTop = $("scroller").scrollHeight;
+      if (this.#following) this.#jumpToEnd();
       [this.#top, this.#shape] = [$("scroller").scrollTop, shape];
     }
     this.#showPlace();
@@ -358,16 +430,23 @@ export class Room {
     this.#day = today;
   }
 
+  /** Scrolls to the end. What the reader had not seen, and is now above them, stays unread. */
+  #jumpToEnd() {
+    $("scroller").scrollTop = $("scroller").scrollHeight;
+    if (!watched() || this.#away || this.#held || !this.#passedUnread()) return;
+    [this.#missed, this.#held] = [this.#missed ?? readUpTo(this.#channel), !this.#newcomer];
+  }
+
   /** Notes how far the reader has come, and says what is below them. */
   #showPlace() {
     this.#away ||= !watched() && this.#following;
-    if (this.#held && !this.#adrift && !this.#above(indexOf(this.#missed) + 1)) { // they are back at what they had passed
+    if (this.#held && !this.#adrift && !this.#passedUnread()) { // they are back at what they had passed
       [this.#missed, this.#held] = [undefined, false];
       this.#showMissed();
     }
     const { bottom } = $("scroller").getBoundingClientRect();
     const seen = this.#following ? this.#rows.at(-1) : this.#rows.findLast(({ row }) => row.getBoundingClientRect().bottom <= bottom);
-    if (seen && watched() && !this.#away && !this.#held && markRead(this.id, seen.message)) this.#changed();
+    if (seen && watched() && !this.#away && !this.#held && !this.#stale && markRead(this.id, seen.message)) this.#changed();
     const fresh = unreadCounter()(this.#channel);
     say("below", !this.#following && `↓ ${fresh > 0 ? plural(fresh, "new message") : "Latest"}`);
   }

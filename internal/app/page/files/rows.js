@@ -3,7 +3,6 @@
 import { answer, rewrite } from "./composer.js";
 import { avatar, button, clip, element, list, short } from "./dom.js";
 import { unsent } from "./kept.js";
-import { sendAnyway } from "./sender.js";
 
 const QUOTE_WIDTH = 80;
 const SKEW_MS = 60_000; // how far an author's clock may run ahead of this node's
@@ -38,6 +37,7 @@ function addTime(made, { written }, arrival) {
 
 /** Draws a message of the log. goTo gets the ID of its question if the user asks for that. */
 export function logRow(message, post, goTo) {
+  if (message.repeat) return element("div", "repeat"); // it takes no room, but has a place to scroll past
   const made = row(message.author, post);
   addTime(made, post, message.arrived);
   if (message.late) made.querySelector("p").before(element("div", "late", "Late: this had been given up, so replies to it may be above."));
@@ -79,8 +79,6 @@ export function unsentRow(message, changed) {
   const state = element("div", "fate", message.refused ? `Not sent.${cause} ` : `Not saved yet.${cause} It is kept here, and is sent when the node takes it.`);
   if (message.refused) {
     state.append(button("edit", () => { rewrite(message); changed(); }, "Edit"), button("", () => { unsent.delete(message.key); changed(); }, "Discard"));
-  } else if (message.doubt) {
-    state.append(button("anyway", () => { sendAnyway(message); changed(); }, "Send anyway"));
   }
   made.className = message.refused ? "refused" : "unsent";
   made.querySelector(".body").append(state);

@@ -23,7 +23,8 @@ export function showNode(node, open) {
   list($("node-troubles"), node.set_aside, (channel) => element("p", "banner bad", "Channel ", isolated(nameOf(channel)),
     ` is set aside, since its files cannot be used. Join it again to mend it. (${channel.reason}) `, discard(channel)));
   list($("leaving"), node.leaving, (channel) =>
-    element("p", "note", "Left ", isolated(nameOf(channel)), `, and still sending ${plural(channel.outbox, "message")}. `, discard(channel)));
+    element("p", "note", "Left ", isolated(nameOf(channel)), channel.outbox > 0 ? `, and still sending ${plural(channel.outbox, "message")}. `
+      : ". Its history is kept until a member who stays has it. ", discard(channel)));
 }
 
 /** Shows a channel's status. names maps keys to the names that they have used. */
@@ -44,11 +45,13 @@ export function showStatus(channel, names, answering) {
     channel.disk_error && ["bad", `New messages cannot be stored: ${channel.disk_error}`],
     channel.stranded > 0 && ["bad", `${plural(channel.stranded, "message")} of yours waited so long that no neighbour keeps history that far back.`],
     channel.outbox_lost > 0 && ["bad", `Disk damage destroyed ${plural(channel.outbox_lost, "unconfirmed message")} of yours.`],
+    channel.overtaken.length > 0 &&
+      ["warn", `${plural(channel.overtaken.length, "earlier message")} of yours came back only after you had written later ones, which others may have read first.`],
     channel.shelved > 0 && ["warn", `${plural(channel.shelved, "file")} of this channel could not be read, and what they hold is not shown or sent.`],
     // A gap also stands for whatever it follows, so nobody knows how many messages are absent.
     channel.skipped > 0 && ["warn", "This history has gaps: some messages were given up or skipped. Any that still arrive are marked as late."],
     channel.other_versions.length > 0 &&
-      ["warn", `This node cannot talk to ${plural(channel.other_versions.length, "member")} with another version of Skein. All members need the same one.`],
+      ["warn", `This node cannot talk to ${plural(channel.other_versions.length, "member")} with another version of Skein.`],
   ].filter(Boolean), banner);
   $("troubles").title = [...channel.gaps, ...channel.other_versions.map(({ addr, version }) => `${addr}: version ${version}`)].join("\n");
   const waits = [

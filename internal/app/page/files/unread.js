@@ -1,7 +1,10 @@
-// What the user has read, and which messages are their own and so never unread.
+// What the user has read, and which messages are never unread: their own, and repeats.
 
-import { call, indexOf } from "./api.js";
-import { lastSeen, own, read } from "./kept.js";
+import { call, decode, heightOf, indexOf, positionLost } from "./api.js";
+import { lastSeen, own, read, sifted, unsent } from "./kept.js";
+
+const SIFT_PAGE = 500; // messages of one channel that a refresh looks through
+const SIFT_MS = 200; // after this it leaves the other channels to the next refresh
 
 /** Returns the position after which a channel's messages are unread. */
 export const readUpTo = ({ id, start }) => (indexOf(read.get(id)) > indexOf(start) ? read.get(id) : start);
@@ -15,15 +18,25 @@ function place(channel, { id, position }) {
 export function markRead(channel, message) {
   const further = indexOf(message.position) > indexOf(read.get(channel) ?? 0);
   const unnamed = message.position === read.get(channel) && indexOf(lastSeen.get(channel)?.position ?? 0) < indexOf(message.position);
-  if (further || unnamed) place(channel, message);
+  const seen = lastSeen.get(channel);
+  // A restored node may have yet to get back the message seen last, and the mark must then return to it.
+  const awaited = seen && indexOf(seen.position) > indexOf(message.position) && heightOf(seen.id) > heightOf(message.id);
+  if (further && awaited) read.set(channel, message.position);
+  else if (further || unnamed) place(channel, message);
   return further;
 }
 
-/** Returns the position of a log's last message that is no higher than one which the log lacks. An ID begins with its height. */
+/** Makes all after a position unread again. */
+export function unmark(channel, position) {
+  read.set(channel, position);
+  lastSeen.delete(channel);
+}
+
+/** Returns the position of a log's last message that is no higher than one which the log lacks. */
 async function upTo(channel, start, id) {
   for (let before = "end"; ; ) {
     const { messages } = await call("GET", `/channels/${channel}/messages?limit=1000&before=${encodeURIComponent(before)}`);
-    const last = messages.findLast((message) => parseInt(message.id, 10) <= parseInt(id, 10));
+    const last = messages.findLast((message) => heightOf(message.id) <= heightOf(id));
     if (last || messages.length === 0) return last?.position ?? start;
     before = messages[0].position;
   }
@@ -58,7 +71,8 @@ export function unreadCounter() {
   const sent = own.all();
   return (channel) => {
     const [from, to] = [indexOf(readUpTo(channel)), indexOf(channel.end)];
-    return Math.max(0, to - from - sent.filter((m) => m.channel === channel.id && m.index > from && m.index <= to).length);
+    const known = new Set([...sent.filter((m) => m.channel === channel.id).map((m) => m.index), ...(sifted.get(channel.id)?.indexes ?? [])]);
+    return Math.max(0, to - from - [...known].filter((index) => index > from && index <= to).length);
   };
 }
 
@@ -73,5 +87,35 @@ export async function placeOwn(channels) {
       if (position) own.set(sent.id, { ...sent, index: indexOf(position) });
       else if (state !== "saved") own.delete(sent.id);
     }
+  }
+}
+
+/** Looks through a further page of a channel's unread messages for repeats, and for other tries of the user's own. */
+async function siftIn(channel, self) {
+  const [place, was] = [readUpTo(channel), sifted.get(channel.id)];
+  const from = indexOf(place);
+  if (from >= indexOf(channel.end)) return sifted.delete(channel.id);
+  const { through, indexes } = was && was.from <= from && from <= indexOf(was.through) ? was : { through: place, indexes: [] };
+  if (through === channel.end) return undefined;
+  try {
+    const { messages } = await call("GET", `/channels/${channel.id}/messages?limit=${SIFT_PAGE}&after=${encodeURIComponent(through)}`);
+    const keys = new Set([...own.all(), ...unsent.all()].map(({ key }) => key));
+    const found = messages.filter(({ repeat, author, payload }) => repeat || (author === self && keys.has(decode(payload).key)));
+    return sifted.set(channel.id, {
+      from, through: messages.at(-1)?.position ?? through,
+      indexes: [...indexes.filter((index) => index > from), ...found.map(({ position }) => indexOf(position))],
+    });
+  } catch (error) {
+    if (positionLost(error)) return sifted.delete(channel.id);
+    throw error;
+  }
+}
+
+let turn = 0; // so that busy channels do not keep the others waiting
+
+/** Goes on looking for the messages of these channels that are no news. self is the node's key. */
+export async function sift(channels, self) {
+  for (let [left, until] = [channels.length, performance.now() + SIFT_MS]; left > 0 && performance.now() < until; left--) {
+    await siftIn(channels[turn++ % channels.length], self);
   }
 }
