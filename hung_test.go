@@ -145,3 +145,32 @@ func TestStatusNamesTheDiskWhileItStallsTheNode(t *testing.T) {
 	Eventually(t, "the end of the stall", func() bool { return node.Status().DiskError == "" && c.Status().DiskError == "" })
 	Must(c.Send(Context(t), "", []byte("after")))
 }
+
+func TestPageThatHangsHoldsUpNothingElse(t *testing.T) {
+	t.Parallel()
+	for name, page := range map[string]func(*skein.Channel) ([]skein.Message, error){
+		"forward":  func(c *skein.Channel) ([]skein.Message, error) { return c.After(c.Start(), 50) },
+		"backward": func(c *skein.Channel) ([]skein.Message, error) { return c.Latest(50) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, node, c, _ := onHangingDisk(t)
+			paged := make(chan []skein.Message, 1)
+			resume := d.during(t, func() { paged <- Must(page(c)) })
+			other := Must(node.Create("other"))
+			Must(other.Send(Context(t), "", []byte("goes on")))
+			if d.waiting.Load() == 0 {
+				t.Fatal("another channel had to wait for the page")
+			}
+			resume()
+			messages := <-paged
+			for i, m := range messages {
+				if !bytes.Equal(m.Payload, bytes.Repeat([]byte{byte(i)}, 60_000)) {
+					t.Fatalf("message %d is wrong", i)
+				}
+			}
+			if len(messages) != 50 {
+				t.Fatalf("the page has %d messages", len(messages))
+			}
+		})
+	}
+}
