@@ -1,7 +1,7 @@
-# A moved folder with a full parking buffer goes on refusing keys (open)
+# A moved folder with a full parking buffer went on refusing keys
 
 - **Found by** a model acting as tester, on real nodes. It came with 59a62a1, which cured a retry that posted twice, and so stays.
 - **How it shows.** A member was off while its neighbours trimmed, and its folder was moved. In a busy channel its keyed sends were still refused after 80 s and 110 s. ccc9f58 takes them at once.
 - **Cause,** from the code. A copied folder waits until nothing is left to fetch. What overflows the parking buffer is fetched again and again, so that never holds.
-- **State.** No fix has been tried. By the code `GiveUp` ends the wait, but that was not run.
-- **Test.** The case `moved_folder_full_buffer_blocks_keys`, which is expected to fail. Its control passes.
+- **Fix.** A crowded buffer ends the wait too, once a message is missing, since the member can see no further. A retry from beyond it is a repeat, which readers recognise.
+- **Tests.** `TestMovedFolderWithAFullBufferTakesKeysOnceAMessageIsMissing` fails without it (simulated). Case `moved_folder_full_buffer_blocks_keys`.

@@ -1,4 +1,4 @@
-# A plain copy that was put back posted a retry twice before it had met a holder (in part open)
+# A plain copy that was put back posted a retry twice before it had met a holder
 
 - **Found by** models acting as testers, also through the chat page.
 - **How it showed.** A stopped node's folder was put back while no holder of its later message was in reach. The retry was taken as new: `cases/bugs/plain_copy_retries_alone.py` (real).
@@ -20,7 +20,9 @@
 | A whole recovery, as for a backup | A folder that was only moved would refuse all sends until every member had been online |
 | [Readers drop the second message](recognising-a-repeat.md) | It loses messages |
 
-## What is left
+## What was left
+
+Readers have since come to recognise a retry, so none of these posts twice. The wait stays for order, and [dates another file](recovery-machine.md#the-wait-of-a-plain-copy).
 
 - A snapshot of the disk keeps the time of birth, and so does copying into the old files. Nothing then tells the copy from a node that was off: `cases/bugs/snapshot_retries_alone.py` (real).
 - An old folder that is used again, after the node has run in a copy of it, has its own time of birth. A copy from an earlier version has stored none.

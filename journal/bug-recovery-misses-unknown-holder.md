@@ -1,12 +1,13 @@
-# A restored node cannot wait for a holder that nobody can name (open)
+# A restored node cannot wait for a holder that nobody can name
 
 - **Found by** a model acting as tester, on real nodes.
 - **How it shows.** A member joins after a backup, becomes the only holder of a message, and is switched off. The backup is restored, hears from every member that it knows, and after 40 s takes the retry for a new message.
 - **The part that is fixed.** The members that the backup knew could be online all along and still never hear of the newcomer, as when phones reach only a server. A folder that has been backed up now tells each member of every newcomer, at once or at their next link.
   `TestBackupHearsOfAHolderThatOnlyItsOriginalMet` and the case `backup_misses_holder_of_star` fail without that. It costs a roll for each member and newcomer, and members that know more others wait for those too.
 - **What is left.** No member that the backup can reach had a link to the original between the newcomer's joining and the original's end. Case `recovery_misses_unknown_holder`.
+- **Since then** readers recognise the retry, so it is one post. Only the order of a new message is left, and [that is reported](order-after-a-restore.md).
 
-## Why no fix is possible
+## Why no wait can cure it
 
 Take a second history in which nobody joined and nothing was sent. The backup, the other members' disks and every packet are the same in both until the holder returns, which may be after any time.
 So the restored node does the same in both. In the second it must take the send, or no restore would ever end without `GiveUp`. That leaves three ways out, and each breaks another promise.

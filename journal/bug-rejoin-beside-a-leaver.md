@@ -1,4 +1,4 @@
-# The last member to leave forgot its heads, though another leaver still had the log (in part open)
+# The last member to leave forgot its heads, though another leaver still had the log
 
 - **Found by** a model acting as tester, in the first fix of [joining again](bug-rejoin-writes-first.md).
 - **How it showed.** With no fault, a retry posted twice, and a new message preceded its author's earlier ones (real).
@@ -7,4 +7,4 @@
 - **Tests.** `TestLastLeaverThatJoinsAgainWaitsForAnotherThatStillHasTheLog` fails without it. `TestLastLeaverThatJoinsAgainWritesOnceANewcomerHasShownThatTheHistoryIsGone` guards the end. Case `rejoin_beside_leaver`.
 - **Cost.** It refuses sends for about 30 s after it has a neighbour, and until `GiveUp` if it stays alone.
 - **Later.** If that other leaver was out of reach for the whole search, while a third member was linked, the wait ended without it, and a retry posted twice (case `rejoin_misses_absent_leaver`). Leaving now [keeps the keys](bug-keys-not-known-again.md).
-- **Left.** A new message may then precede the history that this leaver brings back. Nobody can tell such a leaver from one that has deleted its copy. `TestLastLeaverThatJoinsAgainWhileAnotherThatHasTheLogIsAway` shows it, and is expected to fail.
+- **Last.** A new message could then precede the history that this leaver brought back. A leaver with unconfirmed messages is now waited for, and [what is left is reported](order-after-a-restore.md).

@@ -1,5 +1,7 @@
 # What a restored or copied folder is on the roll
 
+Origins are gone: see [the last section](#devices-took-the-place-of-origins). The rest is why they were tried.
+
 ## The problem
 
 Three fixes in a row each added a rule, and each caused a bug. A member's ID was made from its mark, so every recovery changed it, and nothing related one ID of a device to the next.
@@ -54,3 +56,19 @@ A recovery faces the same two histories and does not wait, because otherwise no 
 ## Tests
 
 `lab/sim/succession_test.go` and `seconddevice_test.go`. The cases `old_device_leaves_for_new`, `restore_skips_second_device` and `restored_drops_twins_key` guard against the fixes that were undone.
+
+## Devices took the place of origins
+
+Origins guessed which copy was a second device, because a wrong guess posted a retry twice. Each cautious guess left a dead name that every later recovery waited for.
+Now readers recognise a retry, and the app declares a second device. So an ID is made from the key, the device and a number, and a member knows the names of its own device without any word from others.
+
+1. **While it recovers, a folder that was put back replaces every absent name of its device.** That alone cures [two restores of one backup](bug-restored-twice-leaves-ghost.md).
+2. **Any member replaces such a name once, when it first hears of it in a roll.** That cures [a copy from before the join](bug-backup-before-join-leaves-ghost.md).
+
+| Option for the second | Verdict |
+| --- | --- |
+| A join after a restore waits for its neighbours' rolls, and then applies the first rule | Built first, and the case passed (real). It misses a join with nobody in reach, a join after a day, and a plain copy. |
+| Replace absent names of the device at every exchange of rolls | Not built. Two copies that run and have no link to each other would overrule each other for ever. |
+
+A membership from before format 5 has no device in its ID, so all its folders with one key look like one device. It keeps to the first rule.
+The price is that a copy which serves as a second device without `NewDevice` is not waited for while it is off, until it has overruled that.

@@ -28,3 +28,31 @@ func TestLastLeaverThatJoinsAgainWhileAnotherThatHasTheLogIsAway(t *testing.T) {
 	bob.restart()
 	cat.hearsInOrder(2*time.Minute, first, ann.sayWhenFree(3*time.Minute, "cancel that"))
 }
+
+// Bob's farewell or goodbye takes back what his roll has said. If both are lost she cannot know, and waits until GiveUp.
+func TestLastLeaverThatJoinsAgainDoesNotWaitForAnotherThatHasDiscardedTheLog(t *testing.T) {
+	t.Parallel()
+	for seed := range int64(16) {
+		s := newStory(t, setting{seed: seed, noLoss: true})
+		ann, bob, cat := s.trio()
+		ann.say("pay 5")
+		s.allArrive(time.Minute)
+		s.wait(time.Minute)
+		s.cut(bob)
+		s.cut(cat)
+		s.wait(inFlight)
+		bob.say("bye")
+		bob.depart()
+		ann.depart()
+		cat.depart()
+		s.heal(bob)
+		s.wait(10 * time.Second)
+		s.expect(!ann.gone() && bob.discard() == nil, "Bob discards his copy while Ann waits for Cat")
+		s.heal()
+		s.within(2*time.Minute, "the other copies are deleted", func() bool { return ann.gone() && cat.gone() })
+		s.wait(time.Second)
+		s.join()
+		ann.comeBack()
+		ann.sayWhenFree(3*searchTime, "back")
+	}
+}

@@ -127,10 +127,10 @@ func (k *Keeper) forgetHeirs() {
 	}
 }
 
-func (k *Keeper) noteLingering(f *frame.Roll) {
-	k.lingering = slices.DeleteFunc(k.lingering, func(id link.MemberID) bool { return id == f.Sender.ID })
-	if f.Sending && k.leaving() && len(k.lingering) < frame.MaxLeft {
-		k.lingering = append(k.lingering, f.Sender.ID)
+func (k *Keeper) noteLingering(member link.MemberID, sending bool) {
+	k.lingering = slices.DeleteFunc(k.lingering, func(id link.MemberID) bool { return id == member })
+	if sending && k.leaving() && len(k.lingering) < frame.MaxLeft {
+		k.lingering = append(k.lingering, member)
 	}
 }
 

@@ -1,0 +1,44 @@
+# Where is it decided whether a member may send?
+
+## The problem
+
+Eight files of the engine, 1,175 lines, shared all the state of `Channel`. Ten files compared the cause of a recovery, which was one of six English sentences that were also stored.
+No rule could be tested without a whole simulated channel, and each fix had put its condition wherever the data was at hand.
+
+## The design
+
+`internal/proto/recovery` has one `Machine` for each channel. Its inputs are calls: `Examine` with the `Evidence` of the files, `FoundOwn`, `Review`, `GiveUp`, `Wrote` and `Returned`.
+Its answer is `Refuses`. It knows members only by their IDs, so a script stands in for the mesh, the roll, the syncer and the store.
+
+`folder.Cause` is a short name. Reading accepts the sentences of formats 3 and 4, and the next write replaces them. The status still shows the same sentences.
+
+| Option | Verdict |
+| --- | --- |
+| A struct with a view of the channel, passed to each call | Not built. A review changes the roll and then reads it, so the view would be stale within one call. |
+| Interfaces that the roll, the mesh and the syncer satisfy as they are | Not built. It saves about 50 lines of glue, but a script cannot give a `mesh.Peer` an ID. |
+| A copy of the stored state inside the machine | Not built. Joins, upgrades and backups also write those fields, so there would be two truths. The machine has a pointer to the membership. |
+| Move orphans and the heads of a leaver too | They walk the store and the outbox, and decide nothing about sending. They stay. |
+
+## What it gave
+
+- **The same behaviour.** With the two additions below switched off, 398 of 400 drawn seeds gave the same trace before and after (simulated). Seeds 199 and 253 pass, but differ in timing, and were not traced.
+  The commit's message says 400, which is wrong: eight other differences were only the order of error texts, and these two were taken for the same.
+- **Tests in milliseconds.** The scripts cover 88% of the package in 0.02 s, with waits of an hour.
+- **No fewer lines.** The package has about 890, of which 90 are the additions: the wait of a plain copy, and [overtaken messages](order-after-a-restore.md). The engine keeps about 760, of which 260 are orphans and leaving.
+  The guess had been 800 in all. The interface and its glue cost about 170 lines, and no rule turned out to be needless.
+
+## The wait of a plain copy
+
+It was first there for keys, and [marking repeats](recognising-a-repeat.md) made that needless. But without it a copy writes "cancel that" before its forgotten "pay 5":
+`TestPlainCopyWritesAfterAMessageThatOnlyAnAbsentMemberHolds` fails (simulated). So it came back, without its search of parked messages for a key.
+
+| File to date | Verdict |
+| --- | --- |
+| `key` | Users link it to a store of secrets, and make the link anew at each boot. That passed for a copy: `relinked_key_blocks_sends` (real). |
+| `lock` | Start scripts delete lock files |
+| `line` | It is written anew at each restore and repair |
+| A folder | Unpacking an archive over a folder makes new files, and keeps the folders |
+| `birth`, empty and made once | Chosen. It costs one `statx` for each channel at a start. A call that fails means unknown, and changes nothing. |
+
+A send with no key does not wait, as before. To hold it back would protect its order too, but an app that was told so could no longer write offline after a move to another volume.
+What it overtakes is reported. A copy of a folder of format 4 has no date yet, and is not noticed at its first start.
