@@ -14,7 +14,7 @@ const (
 	// lossSlack is the excess loss that never counts as congestion.
 	lossSlack = 0.02
 	// The limit rises by lossGrowth after a batch that lost no more than usual. A cut goes to lossBackoff of what the path took.
-	lossGrowth, lossBackoff = 1.05, 0.85
+	lossGrowth, lossBackoff = 1.02, 0.85
 )
 
 // lossLimit bounds a window on a path whose queue is too short to show as delay, as behind a policer or CoDel.

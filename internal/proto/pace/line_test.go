@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/unmet"
 )
 
 // onSeeds runs a test on several seeds. With -v, each logs its figures.
@@ -31,6 +32,7 @@ func onMostSeeds(t *testing.T, test func(t *testing.T, seed uint64) (meetsAim bo
 		})
 	}
 	expect(t, met > seeds/2, "%d seeds of %d meet the aim", met, seeds)
+	unmet.Bound(t, met == seeds, "%d seeds of %d meet the aim, and all should", met, seeds)
 }
 
 // expect logs a figure, and fails the test unless it is good.
