@@ -25,7 +25,7 @@ Its answer is `Refuses`. It knows members only by their IDs, so a script stands 
   The commit's message says 400, which is wrong: eight other differences were only the order of error texts, and these two were taken for the same.
 - **Tests in milliseconds.** The scripts cover 88% of the package in 0.02 s, with waits of an hour.
 - **No fewer lines.** The package has about 890, of which 90 are the additions: the wait of a plain copy, and [overtaken messages](order-after-a-restore.md). The engine keeps about 760, of which 260 are orphans and leaving.
-  The guess had been 800 in all. The interface and its glue cost about 170 lines, and no rule turned out to be needless.
+  The guess had been 800 in all. The interface and its glue cost about 330 lines, and no rule turned out to be needless.
 
 ## The wait of a plain copy
 
