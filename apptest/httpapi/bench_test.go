@@ -3,6 +3,8 @@ package httpapi_test
 import (
 	"bufio"
 	"bytes"
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +16,7 @@ import (
 	"testing"
 
 	"kestrel.example/skein"
+	"kestrel.example/skein/internal/format/wire"
 	. "kestrel.example/skein/internal/nodetest"
 	"kestrel.example/skein/mobile"
 )
@@ -58,12 +61,13 @@ func (w *ways) run(b *testing.B, jobs []job) {
 
 // fetch returns the reply to a request, unchecked, since checking would be most of the time. A path with no
 // "/v1" is in the channel.
-func (w *ways) fetch(method, path, body string) *http.Response {
+func (w *ways) fetch(method, path, body string, key ...string) *http.Response {
 	if !strings.HasPrefix(path, "/v1") {
 		path = pathOf(w.Member) + path
 	}
 	r := Must(http.NewRequest(method, w.url+path, strings.NewReader(body)))
 	r.Header.Set("Authorization", "Bearer "+testToken)
+	r.Header["Idempotency-Key"] = key
 	response := Must(http.DefaultClient.Do(r))
 	if response.StatusCode >= http.StatusBadRequest {
 		panic(string(Must(io.ReadAll(response.Body))))
@@ -72,9 +76,9 @@ func (w *ways) fetch(method, path, body string) *http.Response {
 }
 
 // call returns a function that makes a request, and takes all of its reply.
-func (w *ways) call(method, path, body string) func() {
+func (w *ways) call(method, path, body string, key ...string) func() {
 	return func() {
-		response := w.fetch(method, path, body)
+		response := w.fetch(method, path, body, key...)
 		Must(io.Copy(io.Discard, response.Body))
 		Check(response.Body.Close())
 	}
@@ -144,26 +148,32 @@ func BenchmarkSend(b *testing.B) {
 	for _, size := range []int{100, skein.MaxPayload / 10, skein.MaxPayload} {
 		b.Run(fmt.Sprint(size, "B"), func(b *testing.B) {
 			w, payload, sent := &ways{Member: Found(b)}, strings.Repeat("x", size), 0
-			invite := w.Invite()
 			// The channel is renewed every hundred messages, so that its outbox never fills.
 			full := func() bool { sent++; return sent%100 == 0 }
-			renew := func() {
-				if full() {
+			renew := func(renewing bool) {
+				if renewing && full() {
 					Check(w.Node.Discard(w.ID()))
-					w.Channel = Must(w.Node.Join(invite))
+					w.Channel = Must(w.Node.Join(skein.NewInvite("next")))
 				}
 			}
-			post := w.call("POST", "/messages", payload)
-			w.run(b, []job{{
-				"send", func() { renew(); Must(w.Send(b.Context(), "", []byte(payload))) }, func() { renew(); post() },
-				func() {
-					if full() {
-						Check(w.phone.Discard(w.channel.ID()))
-						w.channel = Must(w.phone.Join(invite.String(), false))
-					}
-					Must(w.channel.Post("", []byte(payload), ""))
-				},
-			}})
+			sending := func(name string, key func() string, renewing bool) job {
+				return job{
+					name,
+					func() { renew(renewing); Must(w.Submit(b.Context(), key(), []byte(payload))) },
+					func() { renew(renewing); w.call("POST", "/messages", payload, key())() },
+					func() {
+						if renewing && full() {
+							Check(w.phone.Discard(w.channel.ID()))
+							w.channel = Must(w.phone.Join(skein.NewInvite("next").String(), false))
+						}
+						Must(w.channel.Submit(key(), []byte(payload), ""))
+					},
+				}
+			}
+			w.run(b, []job{
+				sending("send", func() string { return "" }, true), sending("keyed", rand.Text, true),
+				sending("retry", func() string { return "the same" }, false),
+			})
 		})
 	}
 }
@@ -199,6 +209,40 @@ func BenchmarkHistory(b *testing.B) {
 						return errors.Join(err, response.Body.Close())
 					}),
 					func() { Check(errors.Join(w.phone.Backup(backup), os.Remove(backup))) }},
+			})
+		})
+	}
+}
+
+// BenchmarkRepeats reads keyed messages, of which one in a hundred is a second try of the one fifty before it.
+func BenchmarkRepeats(b *testing.B) {
+	for _, history := range []struct{ count, size int }{{1_000, 100}, {180_000, 100}, {1_000, skein.MaxPayload - 100}} {
+		b.Run(fmt.Sprintf("%dx%dB", history.count, history.size), func(b *testing.B) {
+			count, payload := history.count, make([]byte, history.size)
+			w := &ways{Member: WithDrafts(b, count, min(15, skein.MaxPayload/history.size), func(i int) wire.Draft {
+				if i%100 == 99 {
+					i -= 50
+				}
+				draft := wire.Draft{Payload: payload}
+				binary.BigEndian.PutUint64(draft.Tag[:], uint64(i+1))
+				return draft
+			})}
+			all := w.Hear(count)
+			for i, m := range all {
+				if m.Repeat != (i%100 == 99) {
+					b.Fatalf("message %d has Repeat %t", i, m.Repeat)
+				}
+			}
+			middle := all[count/2-1]
+			id, position := middle.ID.String(), middle.Position.String()
+			w.run(b, []job{
+				{"all", func() { take(count, w.Batches(b.Context(), skein.Position{})) }, w.stream("GET", "/stream", count),
+					func() {
+						listen(count, func(c *counter) (*mobile.Subscription, error) { return w.channel.Follow("", c) })
+					}},
+				{"after", func() { Must(w.After(middle.Position, 100)) }, w.call("GET", "/messages?after="+position, ""),
+					func() { visit(w.channel.After(position, 100)) }},
+				{"message", func() { Must(w.Message(middle.ID)) }, w.call("GET", "/messages/"+id, ""), func() { Must(w.channel.Message(id)) }},
 			})
 		})
 	}

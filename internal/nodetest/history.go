@@ -12,7 +12,21 @@ import (
 
 // WithHistory returns a member whose log holds count messages of a size, bundled as a busy channel's are.
 func WithHistory(t testing.TB, count, size int) *Member {
-	inv, key, payload := skein.NewInvite("history"), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), make([]byte, size)
+	payload := make([]byte, size)
+	return WithDrafts(t, count, min(15, wire.MaxPayload/size), func(i int) wire.Draft { return wire.Draft{Nonce: wire.Nonce{byte(i)}, Payload: payload} })
+}
+
+// WithUnsupported returns a member whose only message needs a later version.
+func WithUnsupported(t testing.TB, payload string) *Member {
+	const essential = 1 // as every odd type is
+	return WithDrafts(t, 1, 1, func(int) wire.Draft {
+		return wire.Draft{Extensions: wire.Extensions(nil).With(essential, nil), Payload: []byte(payload)}
+	})
+}
+
+// WithDrafts returns a member whose log holds count messages of another author, so many to a bundle.
+func WithDrafts(t testing.TB, count, perBundle int, draft func(i int) wire.Draft) *Member {
+	inv, key := skein.NewInvite("history"), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	m := &Member{Dir: t.TempDir(), t: t}
 	Check(Open(t, m.Dir, skein.Options{}).Close())
 	locked, channel := Must(disk.OS(m.Dir)), wire.ChannelID(inv.Channel())
@@ -20,8 +34,10 @@ func WithHistory(t testing.TB, count, size int) *Member {
 		var heads []wire.ID
 		for made := 0; made < count; {
 			var messages []*wire.Message
-			for ; made < count && len(messages) < min(15, wire.MaxPayload/size); made++ {
-				messages = append(messages, &wire.NewSolo(channel, key, wire.Nonce{byte(made)}, heads, payload).Messages[0])
+			for ; made < count && len(messages) < perBundle; made++ {
+				next := draft(made)
+				next.Deps = heads
+				messages = append(messages, &next.Sign(channel, key).Messages[0])
 			}
 			bundle := wire.NewPacked(channel, key, heads, messages)
 			if heads = []wire.ID{bundle.ID}; !yield(bundle) {
