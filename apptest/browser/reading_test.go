@@ -222,3 +222,9 @@ func TestRowsSayWhenTheyWereWritten(t *testing.T) {
 	eval[bool](b, `{ const Real = Date; Date = class extends Real { constructor(at = "2998-06-01") { super(at) } }; true }`)
 	b.shows("#log article:last-child time", fmt.Sprint(written.Local().Year()))
 }
+
+func TestUnsupportedMessageIsShownAsSuch(t *testing.T) {
+	t.Parallel()
+	b := openTab(t, startNode(t, WithUnsupported(t, "unreadable")).link())
+	b.shows("#log p", "needs a later version")
+}

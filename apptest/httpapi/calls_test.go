@@ -54,7 +54,7 @@ func TestLeavingShowsUntilDiscarded(t *testing.T) {
 	ann.Say("unconfirmed")
 	c.want(204, "DELETE "+pathOf(ann), "")
 	c.want(404, "GET "+pathOf(ann), "")
-	equal(t, fmt.Sprint(c.want(200, "GET /v1/node", "")["leaving"]), fmt.Sprintf("[map[id:%v name:test outbox:1]]", ann.ID()))
+	equal(t, fmt.Sprint(c.want(200, "GET /v1/node", "")["leaving"]), fmt.Sprintf("[map[id:%v members:0 name:test outbox:1 replaced:0]]", ann.ID()))
 	c.want(204, "DELETE "+pathOf(ann)+"?discard=true", "")
 	equal(t, fmt.Sprint(c.want(200, "GET /v1/node", "")["leaving"]), "[]")
 }
@@ -247,4 +247,14 @@ func TestGivingUpAfterATimeIsASettingOfItsOwn(t *testing.T) {
 	equal(t, join(200, `"give_up_after_seconds": 0`), "0 500000")
 	equal(t, c.want(400, "POST /v1/channels", `{"give_up_after_seconds": 9223372037}`)["code"], "bad_request")
 	equal(t, c.want(400, "POST /v1/channels", `{"give_up_after_seconds": -1}`)["code"], "bad_request")
+}
+
+func TestUnsupportedMessageHasItsMarkAndNoPayload(t *testing.T) {
+	t.Parallel()
+	ann := WithUnsupported(t, "unreadable")
+	c, messages := serve(t, ann.Node), "GET "+pathOf(ann)+"/messages"
+	paged := c.want(200, messages, "")["messages"].([]any)[0].(object)
+	for _, m := range []object{paged, c.want(200, messages+"/"+paged["id"].(string), ""), c.follow(pathOf(ann) + "/stream")().data} {
+		equal(t, fmt.Sprintln(m["unsupported"], payload(m)), "true \n")
+	}
 }

@@ -67,7 +67,7 @@ func (s nodeStatus) print(url string) error {
 		fmt.Fprintf(w, "set aside\t%s (%s): %s\n", c.ID, chat.Printable(c.Name), chat.Printable(c.Reason))
 	}
 	for _, c := range s.Leaving {
-		fmt.Fprintf(w, "leaving\t%s (%s): %d still to be confirmed\n", c.ID, chat.Printable(c.Name), c.Outbox)
+		fmt.Fprintf(w, "leaving\t%s (%s): %s\n", c.ID, chat.Printable(c.Name), c.Summary())
 	}
 	fmt.Fprintf(w, "page\t%s\n\n", url)
 	if len(s.Channels) == 0 {

@@ -115,3 +115,11 @@ func TestRepeatIsNotShownOrCountedAndIsQuotedAsItsPost(t *testing.T) {
 	Check(room.Run(Context(t)))
 	out.Await(t, `^\[\w+\]: lunch\?\n\[\w+\] \(to "lunch\?"\): yes\n$`)
 }
+
+func TestUnsupportedMessageIsShownAsSuch(t *testing.T) {
+	t.Parallel()
+	var out, notes Output
+	room := Room{Console: pipes(strings.NewReader(""), &out, &notes, 1), Channel: WithUnsupported(t, "unreadable").Channel, History: -1, Founded: true}
+	Check(room.Run(Context(t)))
+	out.Await(t, `^\[\w+\]: \(this message needs a later version of Skein\)\n$`)
+}

@@ -41,9 +41,20 @@ func introducerOf(s skein.IntroducerStatus) Introducer { return Introducer(s) }
 
 // Leaving describes a channel that the app has left, and in which the node is still sending.
 type Leaving struct {
-	ID     skein.ChannelID `json:"id"`
-	Name   string          `json:"name"`
-	Outbox int             `json:"outbox"`
+	ID       skein.ChannelID `json:"id"`
+	Name     string          `json:"name"`
+	Outbox   int             `json:"outbox"`
+	Members  int             `json:"members"`
+	Replaced int             `json:"replaced"`
+}
+
+// Summary says in a few words what the departure waits for.
+func (l Leaving) Summary() string {
+	text := fmt.Sprintf("%d still to be confirmed, %d members may be owed the log", l.Outbox, l.Members)
+	if l.Replaced > 0 {
+		text += fmt.Sprintf(", of whom %d were replaced by another folder and may never return", l.Replaced)
+	}
+	return text
 }
 
 // SetAside describes a channel whose files could not be opened.

@@ -16,6 +16,13 @@ export function stateOf(channel, answering) {
 
 const banner = ([kind, ...texts]) => element("p", `banner ${kind}`, ...texts.map(isolated));
 
+/** Says why the node still has a channel that it has left. */
+function departure({ outbox, replaced }) {
+  if (outbox > 0) return `, and still sending ${plural(outbox, "message")}. `;
+  const doubt = replaced > 0 ? `It waits for ${plural(replaced, "member")} that another folder has replaced, and that may never return. ` : "";
+  return `. Its history is kept until a member who stays has it. ${doubt}`;
+}
+
 /** Shows what is wrong with the node as a whole, apart from what the banners of the open channel say. */
 export function showNode(node, open) {
   const discard = (channel) => button("discard", () => offerDiscard(channel), "Discard…");
@@ -23,8 +30,7 @@ export function showNode(node, open) {
   list($("node-troubles"), node.set_aside, (channel) => element("p", "banner bad", "Channel ", isolated(nameOf(channel)),
     ` is set aside, since its files cannot be used. Join it again to mend it. (${channel.reason}) `, discard(channel)));
   list($("leaving"), node.leaving, (channel) =>
-    element("p", "note", "Left ", isolated(nameOf(channel)), channel.outbox > 0 ? `, and still sending ${plural(channel.outbox, "message")}. `
-      : ". Its history is kept until a member who stays has it. ", discard(channel)));
+    element("p", "note", "Left ", isolated(nameOf(channel)), departure(channel), discard(channel)));
 }
 
 /** Shows a channel's status. names maps keys to the names that they have used. */
