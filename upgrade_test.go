@@ -44,6 +44,8 @@ type oldChannel struct {
 	// Entries are each a position and an ID. Each key is also its message's payload.
 	Entries, Unsent []string
 	Keys            map[string]string
+	// LaterKeys were sent after the backup.
+	LaterKeys map[string]string `json:"later_keys"`
 	// From format 2 on: the reported gaps, and a message that another member wrote early and never sent.
 	Gaps    []skein.ID
 	Skipped uint64
@@ -56,8 +58,10 @@ type oldChannel struct {
 type oldFolders struct {
 	Key      string
 	Channels []oldChannel
-	archive  fs.FS
-	ours     sync.Map
+	// Left is a channel that it has left.
+	Left    oldChannel
+	archive fs.FS
+	ours    sync.Map
 }
 
 func unpackOld(t *testing.T, name string) *oldFolders {
@@ -69,9 +73,12 @@ func unpackOld(t *testing.T, name string) *oldFolders {
 }
 
 // open opens a copy of a folder twice, so that whatever the first start converts is read back.
-func (old *oldFolders) open(t *testing.T, folder string) (node *skein.Node, dir string) {
+func (old *oldFolders) open(t *testing.T, folder string, first ...func(dir string) error) (node *skein.Node, dir string) {
 	dir = t.TempDir()
 	nodetest.Check(os.CopyFS(dir, nodetest.Must(fs.Sub(old.archive, folder))))
+	for _, step := range first {
+		nodetest.Check(step(dir))
+	}
 	nodetest.Check(nodetest.Open(t, dir, skein.Options{Conn: fence(&old.ours)}).Close())
 	return nodetest.Open(t, dir, skein.Options{Conn: fence(&old.ours)}), dir
 }
@@ -180,6 +187,11 @@ func TestFolderOfFormat2OpensWhole(t *testing.T) { checkOpensWhole(t, "testdata/
 func TestFolderOfFormat3OpensWhole(t *testing.T) { checkOpensWhole(t, "testdata/format3.zip") }
 
 func TestFolderOfFormat4OpensWhole(t *testing.T) { checkOpensWhole(t, "testdata/format4.zip") }
+
+// The last release of that format, a80de10, has made this one.
+func TestFolderOfTheLastReleaseOfFormat4OpensWhole(t *testing.T) {
+	checkOpensWhole(t, "testdata/format4_last.zip")
+}
 
 // checkOpensWhole checks an archive that make_format2.py has made.
 func checkOpensWhole(t *testing.T, archive string) {

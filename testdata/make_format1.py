@@ -25,10 +25,10 @@ class Node:
         self.url = self.process.stdout.readline().strip()
         self.token = (folder / "token").read_text()
 
-    def call(self, path: str, body: dict[str, Any] | str | None = None, key: str = "") -> Any:
+    def call(self, path: str, body: dict[str, Any] | str | None = None, key: str = "", method: str | None = None) -> Any:
         data = None if body is None else (body if isinstance(body, str) else json.dumps(body)).encode()
         headers = {"Authorization": "Bearer " + self.token} | ({"Idempotency-Key": key} if key else {})
-        with urllib.request.urlopen(urllib.request.Request(self.url + "/v1" + path, data, headers)) as reply:
+        with urllib.request.urlopen(urllib.request.Request(self.url + "/v1" + path, data, headers, method=method)) as reply:
             return json.loads(reply.read() or "{}")
 
     def send(self, channel: str, text: str, keyed: bool = False) -> str:

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A node is backed up, joins a channel, and sends under a key. It is restored from the backup, joins again, and syncs, so the message is in its log.
-Right: a restored folder knows its keys again once their messages are in its log, so a retry returns the first ID. With `refusal` an error that names it passes too.
+Right: a restored folder knows its keys again once their messages are in its log, so a retry returns the first ID.
 With `control` the backup is made just after the join."""
 import os, sys
 sys.dont_write_bytecode = True
@@ -20,7 +20,7 @@ def case(net):
     assert a.key == key and until(lambda: a.has(first), 30)
     status, reply = until(lambda: (r := a.post("pay Bob 10", "order-17"))[0] != 429 and r, 90)
     assert until(lambda id=a.send("afterwards"): b.has(id), 30)
-    named, count = status in ((200, 422) if "refusal" in sys.argv else (200,)) and first in json.dumps(reply), len(b.log()) - 1
-    return named and count == 1, f"the retry gave {status}, and is an accepted answer with the first ID: {named}; B has the text {count} time(s)"
+    named, count = status == 200 and reply["id"] == first, len(b.log()) - 1
+    return named and count == 1, f"the retry gave {status}, with the first ID: {named}; B has the text {count} time(s)"
 
 launch(case)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A phone is set up from a laptop's backup, and both stay in use. They link, so each is "a member of its own" (limits.md). Each numbers its own sends.
+"""A phone is set up from a laptop's backup, as a new device, and both stay in use. Each numbers its own sends.
 The phone watches the laptop say "ok" under its key "1", and "see you" under "2". Then it says "ok" under its own key "1", and "bye" under "2".
-Right: keys are private to a folder (E8, devices.md), so B gets all four. At least, no send returns success and posts nothing.
+Right: keys are private to a device (devices.md), so B gets all four.
 control: the phone has the same signing key, and joins by invite."""
 import os, sys
 sys.dont_write_bytecode = True
@@ -15,7 +15,7 @@ def case(net):
     laptop.join(b), linked([b, laptop])
     if "control" not in sys.argv:
         net.inside(laptop.ns, lambda: sh(net.binary, "backup", "--dir", laptop.dir, laptop.dir + ".tar"))
-        os.mkdir(phone.dir, 0o700), sh("tar", "-xf", laptop.dir + ".tar", "-C", phone.dir)
+        os.mkdir(phone.dir, 0o700), sh("tar", "-xf", laptop.dir + ".tar", "-C", phone.dir), phone.new_device()
     phone.start().join(b), linked([b, laptop, phone])
     assert until(lambda: not phone.status()["recovering"], 70)
     first, second = laptop.send("ok", "1"), laptop.send("see you", "2")

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A laptop has just sent something. A phone is set up from its backup, and both stay in use, linked. The phone watches the laptop send twice, and then sends the second text under the same key.
-Right (storage.md: a folder is in doubt only about what its copy wrote "before it was seen writing"; E8): that posts a new message. With `control` the laptop had sent nothing before the phone started.
+"""A laptop has just sent something. A phone is set up from its backup as a new device, and both stay in use, linked. The phone watches the laptop send twice, and then sends the second text under the same key.
+Right (devices.md): that posts a new message. With `control` the laptop had sent nothing before the phone started.
 With `apart` the two devices cannot reach each other directly."""
 import os, sys
 sys.dont_write_bytecode = True
@@ -14,9 +14,7 @@ def case(net):
     "apart" in sys.argv and net.cut("nat", [phone], [laptop])
     net.inside(laptop.ns, lambda: sh(net.binary, "backup", "--dir", laptop.dir, laptop.dir + ".tar"))
     os.mkdir(phone.dir, 0o700), sh("tar", "-xf", laptop.dir + ".tar", "-C", phone.dir)
-    phone.start().channel = b.channel
-    if not until(lambda: not phone.status()["recovering"], 48):
-        phone.ok("POST", "/give-up"), print("gave up")
+    phone.new_device().start().channel = b.channel
     for key in "12":
         sleep(1)
         theirs = laptop.send("ok", key)

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A phone is set up from a backup of a laptop, is linked to it for 8 s, and is switched off before its recovery has ended. The laptop sends "ok" under its key "7", and is switched off. The phone comes back, recovers, and sends "ok" under its own key "7".
-Right (storage.md: a folder that "has learned of a copy that is in use" is in doubt about its later messages; E8): a new message, or a refusal. With `control` the phone first runs until it has recovered. With `online` the laptop stays on.
+"""A phone is set up from a backup of a laptop as a new device, is linked to it for 8 s, and is switched off. The laptop sends "ok" under its key "7", and is switched off. The phone comes back and sends "ok" under its own key "7".
+Right (devices.md): a new message. With `control` the phone first runs for longer. With `online` the laptop stays on.
 With `trial` the backup has first been tried out on another machine, which has left."""
 import os, sys
 sys.dont_write_bytecode = True
@@ -14,7 +14,7 @@ def backup(n):
 def restore(n, tar, channel):
     shutil.rmtree(n.dir, ignore_errors=True), os.mkdir(n.dir, 0o700), sh("tar", "-xf", tar, "-C", n.dir)
     n.channel = channel
-    return n.start()
+    return n.new_device().start()
 
 def case(net):
     b, laptop = net.members(2)
@@ -26,17 +26,14 @@ def case(net):
     phone = restore(Node(net), tar, b.channel)
     linked([b, laptop, phone]), sleep(8)
     if "control" in sys.argv:
-        assert until(lambda: not phone.status()["recovering"], 60)
-        sleep(1)
+        sleep(40)
     phone.proc.terminate(), phone.proc.wait()
     assert laptop.state(theirs := laptop.send("ok", "7"), 30) == "confirmed"
     if "online" not in sys.argv:
         laptop.proc.terminate(), laptop.proc.wait()
     phone.start()
     assert until(lambda: phone.has(theirs), 30)
-    if not until(lambda: not phone.status()["recovering"], 50):
-        phone.ok("POST", "/give-up"), print("gave up")
     status, reply = phone.post("ok", "7")
-    return reply.get("id") != theirs, f"the phone gets {status} {reply}; the laptop has sent {theirs}"
+    return status == 200 and reply["id"] != theirs, f"the phone gets {status} {reply}; the laptop has sent {theirs}"
 
 launch(case)

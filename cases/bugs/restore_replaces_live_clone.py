@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""A phone is set up from a laptop's backup while the laptop is off. Later both run together for a while, so they are two members. B is away at that time.
+"""A phone is set up from a laptop's backup, as a new device, while the laptop is off. Later both run together for a while. B is away at that time.
 The laptop sends under a key, and the phone confirms it. The phone is switched off, B is back, and the laptop is restored from its backup and retries.
 With `phone` B has seen the two together. The phone sends, the laptop confirms, and the phone is restored from a backup of its first day.
 
-Right: "a copy that has run beside its original is a member of its own, and is waited for" (limits.md), so there is one message (E7, U5).
+Right: a new device is a member of its own, and is waited for (devices.md), so the retry returns the first ID.
 control: the backup is made after the two have run together."""
 import os, sys
 sys.dont_write_bytecode = True
@@ -14,7 +14,8 @@ def case(net):
     def backup(n):
         net.inside(n.ns, lambda: sh(net.binary, "backup", "--dir", n.dir, n.dir + ".tar"))
     def restore(n, of):
-        shutil.rmtree(n.dir, ignore_errors=True), os.mkdir(n.dir, 0o700), sh("tar", "-xf", of.dir + ".tar", "-C", n.dir), n.start()
+        shutil.rmtree(n.dir, ignore_errors=True), os.mkdir(n.dir, 0o700), sh("tar", "-xf", of.dir + ".tar", "-C", n.dir)
+        (n if n is of else n.new_device()).start()
     (b, laptop), phone, seen = net.members(2), Node(net), "phone" in sys.argv
     chatter(laptop, 1, readers=[b]), sleep(2), backup(laptop), laptop.kill()
     phone.channel = b.channel

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A node is backed up, sends under a key, and is restored while the only other member is off. Its app ends the recovery by giving up, and retries the key.
 The other member then returns.
-Right: the retry leaves one message. With `control` the app gives nothing up, and retries until the other is back."""
+Right: the retry leaves one post, its text once, and every returned ID in every log. With `control` the app gives nothing up, and retries until the other is back."""
 import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))
@@ -19,11 +19,11 @@ def case(net):
         raise RuntimeError("the restored node is not recovering")
     if "control" not in sys.argv:
         a.ok("POST", "/give-up")
-    a.post("pay invoice 7", "invoice-7"), b.start()
-    if not until(lambda: a.post("pay invoice 7", "invoice-7")[0] == 200, 90):
+    early = a.post("pay invoice 7", "invoice-7")[1].get("id")
+    b.start()
+    if not (again := until(lambda: a.post("pay invoice 7", "invoice-7")[1].get("id"), 90)):
         raise RuntimeError("the retry was never taken")
     a.ok("POST", "/sync"), b.ok("POST", "/sync")
-    copies = sum(base64.b64decode(m["payload"]) == b"pay invoice 7" for m in b.log())
-    return copies == 1, f"copies of the text in the other member's log: {copies}"
+    return posted_once([a, b], "pay invoice 7", first, early or again, again)
 
 launch(case)

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A phone is set up from a backup of a laptop. Both stay in use, with no link between them, and each watches the other write. While the laptop is off the phone leaves, joins again and sends "ok" under its key "7". The laptop comes back and sends "ok" under its own key "7".
-Right (storage.md: copies that learn of each other "by a message that is being published" take branch numbers, and later messages are in doubt; E8): a new message, or a refusal. With `control` the phone does not leave. With `linked` the two have a link."""
+"""A phone is set up from a backup of a laptop as a new device. Both stay in use, with no link between them, and each watches the other write. While the laptop is off the phone leaves, joins again and sends "ok" under its key "7". The laptop comes back and sends "ok" under its own key "7".
+Right (devices.md): a new message. With `control` the phone does not leave. With `linked` the two have a link."""
 import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))
@@ -13,7 +13,7 @@ def backup(n):
 def restore(n, tar, channel):
     shutil.rmtree(n.dir, ignore_errors=True), os.mkdir(n.dir, 0o700), sh("tar", "-xf", tar, "-C", n.dir)
     n.channel = channel
-    return n.start()
+    return n.new_device().start()
 
 def case(net):
     b, laptop = net.members(2)
@@ -21,7 +21,6 @@ def case(net):
     phone = Node(net)
     "linked" in sys.argv or net.cut("nat", [phone], [laptop])
     restore(phone, backup(laptop), b.channel)
-    until(lambda: not phone.status()["recovering"], 48) or phone.ok("POST", "/give-up")
     for i in range(3):
         for writer, reader in (phone, laptop), (laptop, phone):
             sent = writer.send(f"hello {i}", f"{writer.n}-{i}")
@@ -38,6 +37,6 @@ def case(net):
     assert until(lambda: laptop.has(theirs), 30)
     sleep(2)
     status, reply = laptop.post("ok", "7")
-    return reply.get("id") != theirs, f"the laptop gets {status} {reply}; the phone has sent {theirs}"
+    return status == 200 and reply["id"] != theirs, f"the laptop gets {status} {reply}; the phone has sent {theirs}"
 
 launch(case)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A stopped node's disk gets a snapshot. The node then sends under a key, and is rolled back while the only other member is off. The app retries the key.
-A rollback makes no file anew that has not changed, so here the file `key` stays and all else is put back.
-Right: one message, or a refusal until the other is back. With `control` the key is put back from the copy too."""
+A rollback makes no file anew that has not changed, so here the files `key` and `birth` stay and all else is put back.
+Right: one post, its text once, and every returned ID in every log. With `control` those are put back from the copy too."""
 import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))
@@ -11,18 +11,18 @@ def case(net):
     a, b = net.members(2)
     chatter(a, 3, readers=[a, b]), sleep(2)
     a.proc.terminate(), a.proc.wait(), shutil.copytree(a.dir, a.dir + ".copy"), a.start()
-    if a.state(a.send("pay invoice 7", "invoice-7"), wait=30) != "confirmed":
+    if a.state(first := a.send("pay invoice 7", "invoice-7"), wait=30) != "confirmed":
         raise RuntimeError("the message was not confirmed")
     b.kill(), a.kill()
     if "control" not in sys.argv:
-        os.rename(a.dir + "/key", a.dir + ".copy/key")
+        for name in ("key", "birth"):
+            os.rename(f"{a.dir}/{name}", f"{a.dir}.copy/{name}")
     shutil.rmtree(a.dir), os.rename(a.dir + ".copy", a.dir), a.start()
-    status = a.post("pay invoice 7", "invoice-7")[0]
+    early = a.post("pay invoice 7", "invoice-7")[1].get("id")
     b.start()
     again = until(lambda: a.post("pay invoice 7", "invoice-7")[1].get("id"), 90)
     if not again or not until(lambda: b.has(again), 60):
         raise RuntimeError("the retry did not reach the other member")
-    copies = sum(base64.b64decode(m["payload"]) == b"pay invoice 7" for m in b.log())
-    return copies == 1, f"the retry gave {status}; copies of the text in the other member's log: {copies}"
+    return posted_once([a, b], "pay invoice 7", first, early or again, again)
 
 launch(case)

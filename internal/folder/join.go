@@ -144,7 +144,7 @@ func (s *Settings) AllIntroducers() directory.List {
 
 // NewMembership returns that of a folder that joins for the first time.
 func NewMembership(random *rand.Rand) Membership {
-	return Membership{Format: settingsFormat, Mark: newMark(random), MarkIsDated: true, Joining: true}
+	return Membership{Format: settingsFormat, Mark: newMark(random), Joining: true}
 }
 
 // DrawMark starts a new chain of messages, for a folder that might otherwise repeat heights of its old one.

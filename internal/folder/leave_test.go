@@ -16,28 +16,22 @@ var authorKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
 // The key tables that outlast the outbox hold more older keys than a folder keeps.
 func TestDeletionThatIsCutShortKeepsTheNewestKeys(t *testing.T) {
-	must := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	d, settings := memdisk.New(), Settings{Secret: wire.Secret{1}}
 	id := settings.Secret.Channel()
-	must(SaveSettings(d, settings))
+	must(t, SaveSettings(d, settings))
 	log, err := store.Open(d, storeDir(id), store.Options{Channel: id})
-	must(err)
+	must(t, err)
 	const sent = 4*4096 + 2000
 	for serial := range sent {
 		b := wire.NewSolo(id, authorKey, wire.Nonce{byte(serial), byte(serial >> 8)}, log.Heads(), []byte("text"))
-		must(errors.Join(log.Save(b, fmt.Sprint(serial)), log.Append(b)))
+		must(t, errors.Join(log.Save(b, fmt.Sprint(serial)), log.Append(b)))
 		if log.Confirm(b.ID); serial%100 == 99 {
-			must(log.Flush())
+			must(t, log.Flush())
 		}
 	}
 	former := settings.Former()
 	former.Keys, err = log.KeepKeys()
-	must(errors.Join(err, log.Flush(), log.Close()))
+	must(t, errors.Join(err, log.Flush(), log.Close()))
 	d.SetHook(func(op memdisk.Op, name string) error {
 		if op == memdisk.OpRemove && strings.HasSuffix(name, ".keys") {
 			return errors.New("killed")
@@ -48,7 +42,7 @@ func TestDeletionThatIsCutShortKeepsTheNewestKeys(t *testing.T) {
 		t.Fatal("the deletion was not cut short")
 	}
 	d.SetHook(nil)
-	must(FinishLeaving(d, id))
+	must(t, FinishLeaving(d, id))
 	kept, err := LoadKeptKeys(d, id)
 	if _, found, _ := kept.FindKey(store.KeyForms{Plain: fmt.Sprint(sent - 1500)}, []byte("text")); !found {
 		t.Errorf("a recent key is gone: %v", err)

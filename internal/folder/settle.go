@@ -13,7 +13,7 @@ import (
 // system's cache, and all that the node confirms rests on it. Settle goes on after an error.
 func Settle(fsys disk.FS) error {
 	logs, err := fsys.List(logsDir)
-	errs, dirs, files := []error{err}, []string{channelsDir}, slices.Clone(nodeFiles)
+	errs, dirs, files := []error{err}, []string{channelsDir}, append(slices.Clone(nodeFiles), lineFile)
 	for _, name := range logs {
 		if _, ok := channelOf(name); ok {
 			dirs = append(dirs, path.Join(logsDir, name))

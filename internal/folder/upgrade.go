@@ -18,8 +18,8 @@ import (
 // This file alone knows what the settings of formats 1 to 4 lack. What needs only the file is done at each reading, and
 // gives the same in every copy. The rest is done once, when the store is open.
 
-// settingsFormat is Membership.Format once both are done.
-const settingsFormat = 5
+// Membership.Format is zero before both, halfUpgraded between them, and settingsFormat afterwards.
+const halfUpgraded, settingsFormat = 4, 5
 
 // oldSettings holds the fields that only formats 1 to 4 have.
 type oldSettings struct {
@@ -29,13 +29,14 @@ type oldSettings struct {
 
 // parseSettings reads those of any format.
 func parseSettings(data []byte) (s Settings, err error) {
-	if err := json.Unmarshal(data, &s); err != nil || s.Format >= settingsFormat {
+	if err := json.Unmarshal(data, &s); err != nil || s.Format != 0 {
 		return s, err
 	}
 	var old oldSettings
-	if err = json.Unmarshal(data, &old); !old.MarkIsDated && s.Mark != (wire.FolderMark{}) && s.PriorMark == nil {
+	if err = json.Unmarshal(data, &old); !old.MarkIsDated && s.Mark != (wire.FolderMark{}) {
 		s.leaveUndatedChain()
 	}
+	s.Format = halfUpgraded
 	return s, err
 }
 

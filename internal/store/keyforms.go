@@ -17,8 +17,9 @@ type KeyForms struct {
 	EarlierTags []wire.Tag
 	// Plain is the key itself, under which formats 1 to 4 saved a message.
 	Plain string
-	// Stamp, unless nil, finds the strays that have the same payload, and whose nonce ends with it.
-	Stamp *[4]byte
+	// Stamp, unless nil, finds the strays that have the same payload, and whose nonce ends like it. It begins with the
+	// folder's first mark.
+	Stamp *wire.Nonce
 }
 
 // Keyed is the message that was sent under a key. Its Tag is zero if it is older than format 5.
@@ -47,6 +48,10 @@ func exactKey(tagOrStamp, payload []byte) keyHash {
 	return strayKey(tagOrStamp, sum[:])
 }
 
+func stampKey(nonce wire.Nonce, payload []byte) keyHash {
+	return exactKey(nonce[len(wire.FolderMark{}):], payload)
+}
+
 // find returns the first row that has the payload. It fails with ErrKeyReused if there are only rows with others.
 func (f KeyForms) find(payload []byte, recall func(keyHash, []byte) (wire.ID, bool, error)) (_ Keyed, found bool, reused error) {
 	type form struct {
@@ -64,7 +69,7 @@ func (f KeyForms) find(payload []byte, recall func(keyHash, []byte) (wire.ID, bo
 		forms = append(forms, form{hashKey(TagKey(tag)), tag})
 	}
 	if f.Stamp != nil {
-		forms = append(forms, form{key: exactKey(f.Stamp[:], payload)})
+		forms = append(forms, form{key: stampKey(*f.Stamp, payload)})
 	}
 	for _, form := range forms {
 		switch id, found, err := recall(form.key, payload); {

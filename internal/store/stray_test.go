@@ -19,7 +19,7 @@ func (k KeptKeys) Recall(key string, payload []byte) (wire.ID, bool, error) {
 
 func formsOf(b *wire.Bundle) KeyForms {
 	m := &b.Messages[0]
-	return KeyForms{Tag: m.Tag, Plain: "unknown", Stamp: (*[4]byte)(m.Nonce[2:])}
+	return KeyForms{Tag: m.Tag, Plain: "unknown", Stamp: &m.Nonce}
 }
 
 func tagged(mark byte, key int, text string, deps ...wire.ID) *wire.Bundle {

@@ -3,15 +3,12 @@ package sim
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/unmet"
 )
 
 // These stories are about keys in folders and backups that earlier releases made.
@@ -47,12 +44,14 @@ func TestCopyOfFormat1RefusesARetryWhoseKeyItCannotKnow(t *testing.T) {
 	ann.story.expect(second != first, "the text can be sent again")
 }
 
-// No rule can tell the two keys apart.
-func TestCopyOfFormat1ThatWritesTheSameTextBeforeItsRetry(t *testing.T) {
-	ann, _, first := copyOfFormat1(t)
+// No rule can tell the two keys apart, so the doubt falls on the first. Its error names the message, and the app that goes
+// on to retry has been told that it may be there.
+func TestCopyOfFormat1ThatWritesTheSameTextBeforeItsRetryIsToldOfTheFirstTry(t *testing.T) {
+	ann, bob, first := copyOfFormat1(t)
 	ann.doubts("a new key", "pay 5", first)
-	id, err := ann.send("key", "pay 5")
-	unmet.Bound(t, id == first || errors.Is(err, engine.ErrKeyReused), "the retry gives %v, %v, want %v or a refusal", id, err, first)
+	bob.hears(time.Minute, ann.sendWhenFree(0, "key", "pay 5"))
+	ann.doubts("a new key", "pay 5", first)
+	ann.story.expect(bob.copies("pay 5") == 2, "two sends show the text twice, not %d times", bob.copies("pay 5"))
 }
 
 // upgradeFromFormat1 starts a folder that joined in that format, with a limit on history.

@@ -1,0 +1,57 @@
+package skein_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"kestrel.example/skein"
+	. "kestrel.example/skein/internal/nodetest"
+)
+
+func TestNewDeviceRefusesAFolderThatIsInUseOrNoNodes(t *testing.T) {
+	t.Parallel()
+	wantError(t, skein.NewDevice(Found(t).Dir), skein.ErrLocked)
+	dir := t.TempDir()
+	wantError(t, skein.NewDevice(dir), skein.ErrNoNode)
+	wantError(t, skein.NewDevice(filepath.Join(dir, "absent")), skein.ErrNoNode)
+	Check(os.WriteFile(filepath.Join(dir, "key"), []byte("to the shed"), 0o600))
+	wantError(t, skein.NewDevice(dir), skein.ErrNoNode)
+	if files := Must(os.ReadDir(dir)); len(files) != 1 {
+		t.Errorf("the folder now holds %v", files)
+	}
+}
+
+// The backup has an unconfirmed message under key "1". Its original then sends under "2".
+func TestCopyHasKeysOfItsOwnOnlyAsANewDevice(t *testing.T) {
+	t.Parallel()
+	for _, isNew := range []bool{false, true} {
+		ann := Found(t)
+		first := Must(ann.Submit(Context(t), "1", []byte("shared")))
+		var backup bytes.Buffer
+		Check(ann.Node.Backup(Context(t), &backup))
+		theirs := Must(ann.Submit(Context(t), "2", []byte("ok")))
+		dir, want := unpackBackup(t, &backup), []string{"shared", "ok"}
+		if isNew {
+			Check(skein.NewDevice(dir))
+			want = append(want, "ok")
+		}
+		phone := Must(Open(t, dir, skein.Options{}).Join(ann.Invite()))
+		if recovers := phone.Status().Recovering != ""; recovers == isNew {
+			t.Errorf("new device: %v, and it recovers: %v", isNew, recovers)
+		}
+		Eventually(t, "the original's message", func() bool { _, err := phone.Message(theirs.ID); return err == nil })
+		if again := Must(phone.Submit(Context(t), "1", []byte("shared"))); again.ID != first.ID || again.Post != first.Post || !again.AlreadySent {
+			t.Errorf("new device: %v, and a key from before the copy gives %+v", isNew, again)
+		}
+		own := Must(phone.Submit(Context(t), "2", []byte("ok")))
+		if own.AlreadySent == isNew || (own.Post == theirs.Post) == isNew {
+			t.Errorf("new device: %v, and the original's later key gives %+v", isNew, own)
+		}
+		if got := Texts(ann.Hear(len(want))); !slices.Equal(got, want) {
+			t.Errorf("new device: %v, and the original reads %q", isNew, got)
+		}
+	}
+}
