@@ -99,7 +99,7 @@ func TestFolderThatIsUpgradedOnAFullDiskHasItsKeyRenewedFirst(t *testing.T) {
 	}
 	d.full.Store(false)
 	Must(c.Send(Context(t), "", []byte("finds room")))
-	if format := Must(store.FormatOf(d, "key")); format != 4 {
+	if format := Must(store.FormatOf(d, "key")); format != int(presentFormat(t)[len("skein")]) {
 		t.Fatalf("a message is saved, and the key is of format %d", format)
 	}
 }
