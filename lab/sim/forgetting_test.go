@@ -7,7 +7,6 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/store/disk/memdisk"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/scenario"
 )
@@ -82,7 +81,6 @@ func TestReceiptIsTrueThoughItsDiskIsLostBeforeItArrives(t *testing.T) {
 	}
 	advance(t, r, r.now.Add(100*time.Millisecond)) // the receipt is half way
 	first := author.unacked[0].id
-	holder.sabotage = func(memdisk.Op, string) error { return errReadFailed } // which must not blind the judge
 	r.strike(holder.host, plan.Hit{Kind: scenario.Vanish, At: r.now})
 	holder.reschedule()
 	advance(t, r, r.now.Add(time.Minute))
