@@ -40,6 +40,9 @@ func listing(t *testing.T, s *Store) string {
 		if byID, err := s.Entry(e.Message.ID); err != nil || byID.Position != e.Position {
 			t.Errorf("by its ID, %v is at %v: %v", e.Position, byID.Position, err)
 		}
+		if e.Message.Tagged() {
+			fmt.Fprintf(&text, "post %x, repeat %v\n", e.Message.Post(), e.Repeat)
+		}
 		if !e.Arrived.IsZero() {
 			fmt.Fprintln(&text, "arrived", e.Arrived.UnixMilli())
 		}
@@ -88,7 +91,18 @@ func TestGoldenFolders(t *testing.T) {
 func writeGolden(t *testing.T, golden string) {
 	f := newFolder(t)
 	s, b := open(t, f.disk, 2), written(0, 0, 5)
-	must(t, errors.Join(s.Save(b, "0"), waive(s, Waiver{Gaps: []wire.ID{{Height: 3}}}), s.Retain(Limits{Bytes: 10_000, UpTo: s.End().Index}), s.Flush()))
+	// Post 1 is first trimmed, post 2 sealed, and post 3 in the last segment.
+	post := func(posts ...int) {
+		for _, post := range posts {
+			must(t, s.Append(f.author.try(post, s.Heads()...)))
+		}
+	}
+	post(1)
+	must(t, errors.Join(s.rotate(), s.Flush()))
+	post(2)
+	must(t, errors.Join(s.rotate(), s.Flush()))
+	post(3, 1, 2, 3)
+	must(t, errors.Join(s.Save(b, "0"), waive(s, Waiver{Gaps: []wire.ID{{Height: 3}}}), s.Retain(Limits{Bytes: 12_000, UpTo: s.End().Index}), s.Flush()))
 	s.Confirm(b.ID)
 	job := &keyJob{table: keyTable{number: 1, first: 1, segment: 3}, fresh: s.outbox.uses[hashKey("0")].appendRow(nil, hashKey("0"))}
 	job.run(s)

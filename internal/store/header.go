@@ -12,7 +12,7 @@ import (
 const (
 	magic = "skein"
 	// version is the format that this code writes, and the newest that it reads.
-	version = 4
+	version = 5
 )
 
 // headerSize returns the length of a header with that many values.
