@@ -54,7 +54,7 @@ func (l ledger) postArray() array { return array{l.array().endPage(), l.posts, t
 
 func (l ledger) bytes() int64 { return int64(l.postArray().endPage()) * pageSize }
 
-// ledgerOf describes the file that would hold ids, which ascend.
+// ledgerOf describes the file that would hold ids. Its heights are right if they ascend.
 func ledgerOf(number uint64, ids []trimmedID) ledger {
 	l := ledger{number: number, rows: len(ids)}
 	if len(ids) > 0 {
@@ -134,15 +134,11 @@ func (s *Store) addLedger(next *past, number uint64, ids []trimmedID, bound int6
 			ids, ledgers = append(ids, older...), ledgers[:n]
 		}
 	}
-	// Of two rows with one ID, that with a post stays.
-	slices.SortFunc(ids, func(a, b trimmedID) int { return cmp.Or(a.id.Compare(b.id), bytes.Compare(b.post[:], a.post[:])) })
-	ids = slices.CompactFunc(ids, func(a, b trimmedID) bool { return a.id == b.id })
-	capacity := ledgerOf(number, ids).roomForIDs(bound) / pageSize * (pageRoom / idSize)
-	if excess := int64(len(ids)) - capacity; excess > 0 {
-		next.horizon, ids = max(next.horizon, ids[excess-1].id.Height+1), ids[excess:]
-	}
+	capacity := int(ledgerOf(number, ids).roomForIDs(bound) / pageSize * (pageRoom / idSize))
+	ids, horizon := highest(ids, capacity)
+	next.horizon = max(next.horizon, horizon)
 	// A ledger is forgotten whole, so a large trim writes several.
-	for parts := max(1, len(ids)/int(capacity/trimSteps)); len(ids) > 0; parts, number = parts-1, number+1 {
+	for parts := max(1, len(ids)/(capacity/trimSteps)); len(ids) > 0; parts, number = parts-1, number+1 {
 		part := ids[:len(ids)/parts]
 		l := ledgerOf(number, part)
 		if err := s.writeLedger(l, part); err != nil {
@@ -154,6 +150,17 @@ func (s *Store) addLedger(next *past, number uint64, ids []trimmedID, bound int6
 		next.horizon = max(next.horizon, next.ledgers[0].high+1)
 	}
 	return nil
+}
+
+// highest sorts ids, and returns up to count of the highest, each once, and a height above all the others, or 0.
+func highest(ids []trimmedID, count int) (_ []trimmedID, horizon uint64) {
+	// Of two rows with one ID, that with a post stays.
+	slices.SortFunc(ids, func(a, b trimmedID) int { return cmp.Or(a.id.Compare(b.id), bytes.Compare(b.post[:], a.post[:])) })
+	ids = slices.CompactFunc(ids, func(a, b trimmedID) bool { return a.id == b.id })
+	if excess := len(ids) - count; excess > 0 {
+		return ids[excess:], ids[excess-1].id.Height + 1
+	}
+	return ids, 0
 }
 
 // roomForIDs returns what IDs may take of a bound, if they come with posts as often as l's.
@@ -197,6 +204,10 @@ func (s *Store) readIDs(l ledger) (ids []wire.ID, err error) {
 
 // lastTrimmed returns up to count of the highest IDs in the latest ledgers, as far as those are whole.
 func (s *Store) lastTrimmed(count int) (ids []wire.ID, err error) {
+	loose := s.past.stubs.loose
+	for _, v := range loose[len(loose)-max(0, min(count, len(loose))):] {
+		ids = append(ids, v.id)
+	}
 	for i := len(s.past.ledgers) - 1; i >= 0 && len(ids) < count; i-- {
 		l := s.past.ledgers[i]
 		listed, err := s.readIDs(l)

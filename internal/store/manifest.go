@@ -86,16 +86,19 @@ func (s *Store) floorIsLost(names []string) bool {
 func (s *Store) loadSealed(names []string) (origin, error) {
 	first, pastErr := s.loadPast(names)
 	manifestData, manifestErr := s.readOptional(names, manifestName)
-	if err := errors.Join(pastErr, manifestErr); err != nil {
+	trimmed, stubErr := s.readStubs(names)
+	if err := errors.Join(pastErr, manifestErr, stubErr); err != nil {
 		return origin{}, err
 	}
+	first = s.adoptStubs(trimmed, first)
 	segments, heads, ok := parseManifest(manifestData)
-	if !ok {
+	if !ok || len(s.past.stubs.numbers) > 0 && first.number > segments[len(segments)-1].number+1 { // stubs have passed the manifest
+		s.heads = slices.Clone(s.past.stubs.heads)
 		return first, nil
 	}
 	gone := func(g *segment) bool { return !s.listed(names, g, logSuffix) && !s.listed(names, g, indexSuffix) }
 	// The manifest may list segments that have been trimmed since, which only the floor file would have said.
-	if s.floorIsLost(names) && gone(segments[0]) {
+	if s.floorIsLost(names) && len(s.past.stubs.numbers) == 0 && gone(segments[0]) {
 		for len(segments) > 0 && gone(segments[0]) {
 			first, segments = segments[0].next(), segments[1:]
 		}

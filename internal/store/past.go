@@ -44,6 +44,8 @@ type past struct {
 	// recent is the part of forgotten that the floor file holds. If split is true, another file has the rest.
 	forgotten, recent cut.Cut
 	split             bool
+	// stubs are not in the floor file.
+	stubs stubs
 }
 
 // Floor returns the height under which the log is not whole.
@@ -57,15 +59,20 @@ func (s *Store) Forgotten() cut.Cut { return s.past.forgotten.Clone() }
 
 // writePast adds c to next's cut, and writes next with first as the start of the log. It changes nothing in the store.
 func (s *Store) writePast(next *past, c cut.Cut, first origin) error {
-	next.forgotten, next.recent = next.forgotten.Clone(), next.recent.Clone()
-	next.forgotten.Merge(c)
-	if next.recent.Merge(c); next.recent.Len() > max(maxRecent, next.forgotten.Len()/recentShare) {
+	if next.merge(c); next.recent.Len() > max(maxRecent, next.forgotten.Len()/recentShare) {
 		if err := s.writeTwins(forgottenName, next.forgotten.Append(nil)); err != nil {
 			return err
 		}
 		next.recent, next.split = cut.Cut{}, true
 	}
 	return s.writeTwins(floorName, next.append(nil, first))
+}
+
+// merge adds c to the cut.
+func (p *past) merge(c cut.Cut) {
+	p.forgotten, p.recent = p.forgotten.Clone(), p.recent.Clone()
+	p.forgotten.Merge(c)
+	p.recent.Merge(c)
 }
 
 // writeTwins writes both copies of a file.

@@ -49,6 +49,10 @@ type retention struct {
 	lastLedger uint64
 	// sideHeights holds what the last trim has left in each remnant and shelved file, so that most trims read none.
 	sideHeights map[string]heightRange
+	// noRoom is true if the last commit that borrowed the reserve has found the disk full all the same.
+	noRoom bool
+	// unwritten holds the stubs that the next commit writes.
+	unwritten []stubFile
 }
 
 // Retain sets the limits that the following commits apply, oldest records first. A commit raises the floor
@@ -114,15 +118,36 @@ func (s *Store) expired(date int64, age time.Duration) bool {
 // planTrim returns the next step towards the limits, or nil: some whole segments, or the front of the oldest.
 func (s *Store) planTrim() *trimJob {
 	l := &s.retention.limits
-	if l.Bytes == 0 && l.Age == 0 || s.frozen > 0 { // a backup may be reading the files
+	if l.Bytes == 0 && l.Age == 0 || s.frozen > 0 || len(s.retention.unwritten) > 0 { // a backup may be reading the files
 		return nil
 	}
-	var targets []trimTarget
+	job := &trimJob{proven: l.Proven, bound: ledgerBound(l.Bytes)}
+	if s.retention.noRoom && s.starved() {
+		job.targets = s.trimTargets(true)
+	}
+	if job.inPlace = len(job.targets) > 0; !job.inPlace {
+		job.targets = s.trimTargets(false)
+	}
+	if len(job.targets) == 0 || s.unread.err != nil { // a lookup of what must stay may have failed
+		return nil
+	}
+	return job
+}
+
+// trimTargets returns what one commit can trim. In place that is whole segments, sealed or only closed.
+func (s *Store) trimTargets(inPlace bool) (targets []trimTarget) {
+	candidates := s.sealed
+	if inPlace {
+		candidates = s.rank(s.durable.number)
+	}
 	total, read, room := s.sealedBytes(), int64(0), s.roomToTrim(s.segments[0])
-	for i, g := range s.segments[:s.sealed] {
+	for i, g := range s.segments[:candidates] {
 		v := s.trimTarget(g, total)
+		if inPlace {
+			v.heads, v.forced = g.heads, false // a stub has no place for what damage hides
+		}
 		room -= g.roomForIDs() // a full disk has only the reserve for them
-		if v.records == 0 || v.records < g.records && i > 0 || read >= trimBytes || room < 0 && s.starved() {
+		if v.records == 0 || v.records < g.records && (i > 0 || inPlace) || read >= trimBytes || room < 0 && s.starved() && !inPlace {
 			break
 		}
 		if targets = append(targets, v); v.records < g.records {
@@ -130,10 +155,7 @@ func (s *Store) planTrim() *trimJob {
 		}
 		total, read = total-g.bytes(), read+g.size
 	}
-	if len(targets) == 0 || s.unread.err != nil { // a lookup of what must stay may have failed
-		return nil
-	}
-	return &trimJob{targets: targets, proven: l.Proven, bound: ledgerBound(l.Bytes)}
+	return targets
 }
 
 // trimTarget works out what to trim of g, if g and the segments after it take total bytes.

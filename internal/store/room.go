@@ -102,6 +102,19 @@ func (g *summary) roomForIDs() int64 {
 // starved reports whether a commit that deletes history must borrow the reserve.
 func (s *Store) starved() bool { return s.options.Reserve != nil && errors.Is(s.fault, disk.ErrFull) }
 
+// noteLoan takes what became of a commit. If one way of trimming has failed, the next commit tries the other.
+func (s *Store) noteLoan(c *Commit) {
+	failedFor := func(err error) bool { return c.borrows && errors.Is(err, disk.ErrFull) }
+	switch r := &s.retention; {
+	case c.trim != nil && c.trim.inPlace:
+		r.noRoom = c.trim.err == nil && c.trim.done > 0
+	case c.trim != nil && failedFor(c.trim.err) || c.seal != nil && failedFor(c.seal.err):
+		r.noRoom = true
+	case s.fault == nil:
+		r.noRoom = false
+	}
+}
+
 // trimDue reports whether the limits call for a trim, or for sealing a segment so that it can be trimmed.
 func (s *Store) trimDue() bool {
 	if g := s.segments[0]; s.sealed == 0 {

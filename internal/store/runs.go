@@ -28,6 +28,12 @@ type run struct {
 	tag   uint32
 }
 
+func (r run) append(b []byte) []byte {
+	return binary.BigEndian.AppendUint32(binary.AppendUvarint(b, r.first), r.tag)
+}
+
+func readRun(r *wire.Reader) run { return run{r.Uvarint(), r.Uint32()} }
+
 func tagOfChain(chain uint64) uint32 { return uint32(chain >> tagBits) }
 
 // nextChain returns the chain of a record that is appended in this run.
@@ -45,7 +51,7 @@ func (s *Store) readRuns() (runs []run, err error) {
 		return nil, err
 	}
 	for r := wire.NewReader(data); r.Len() > 0; {
-		runs = append(runs, run{r.Uvarint(), r.Uint32()})
+		runs = append(runs, readRun(&r))
 	}
 	return runs, nil
 }
@@ -59,16 +65,24 @@ func (s *Store) writeRuns(trimmed []run) error {
 	if err != nil {
 		return err
 	}
-	runs := slices.Concat(known[:runsBefore(known, trimmed[0].first)], trimmed)
-	runs = slices.CompactFunc(runs, func(a, b run) bool { return a.tag == b.tag })
+	runs := withRuns(known, trimmed)
 	if slices.Equal(runs, known) {
 		return nil
 	}
 	var data []byte
 	for _, r := range runs[max(0, len(runs)-maxRuns):] {
-		data = binary.BigEndian.AppendUint32(binary.AppendUvarint(data, r.first), r.tag)
+		data = r.append(data)
 	}
 	return WriteFile(s.fs, s.path(runsName), data)
+}
+
+// withRuns returns the known runs, and from the first of the later ones on, those.
+func withRuns(known, later []run) []run {
+	if len(later) == 0 {
+		return known
+	}
+	runs := slices.Concat(known[:runsBefore(known, later[0].first)], later)
+	return slices.CompactFunc(runs, func(a, b run) bool { return a.tag == b.tag })
 }
 
 // runsBefore counts the runs that begin before an index.
@@ -100,6 +114,7 @@ func (s *Store) checkEarlier(p Position) error {
 	if err != nil {
 		return err
 	}
+	runs = withRuns(runs, s.past.stubs.runs)
 	if count := runsBefore(runs, p.Index+1); count > 0 && runs[count-1].tag != 0 && runs[count-1].tag != tagOfChain(p.chain()) {
 		return ErrStalePosition
 	}

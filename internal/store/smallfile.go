@@ -32,11 +32,16 @@ func smallWriter(data []byte) func(disk.File) error {
 func encodeSmall(data []byte) []byte {
 	whole := make([]byte, 0, copies*(int(headerSize(0))+len(data)))
 	for range copies {
-		head := beginHeader(nil, nil)
-		endFrame(head, int64(len(whole)), data)
-		whole = append(append(whole, head...), data...)
+		whole = appendCopy(whole, data)
 	}
 	return whole
+}
+
+// appendCopy appends one copy of data to the content of a small file.
+func appendCopy(content, data []byte) []byte {
+	head := beginHeader(nil, nil)
+	endFrame(head, int64(len(content)), data)
+	return append(append(content, head...), data...)
 }
 
 // SmallImage returns an image of the file that WriteFile would write.

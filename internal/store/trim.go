@@ -15,6 +15,8 @@ type trimTarget struct {
 	segment *segment
 	summary summary
 	records int
+	// heads is the segment's, for a stub.
+	heads []wire.ID
 	// forced is true if the records go even if some are damaged.
 	forced bool
 }
@@ -31,6 +33,9 @@ type trimJob struct {
 	// past starts as a copy of the store's, and ends as its successor.
 	past      past
 	sideFiles []sideFile
+	// inPlace is true if each target becomes one of stubs. They need not be sealed then.
+	inPlace bool
+	stubs   []stubFile
 
 	// done counts the targets that are trimmed. If that is not all, the next one has damage, or else something
 	// of this node's that is not proven.
@@ -51,10 +56,9 @@ func (job *trimJob) run(s *Store) {
 }
 
 func (job *trimJob) write(s *Store) error {
-	var ids []trimmedID
 	var chains cut.Cut
 	var first origin
-	var runs []run
+	ids, runs := slices.Clone(job.past.stubs.loose), slices.Clone(job.past.stubs.runs)
 	for _, v := range job.targets {
 		lastOwn := -1
 		var its cut.Cut
@@ -76,6 +80,14 @@ func (job *trimJob) write(s *Store) error {
 		}
 		if lastOwn >= 0 && found.table.place(lastOwn, v.summary.start.last.Index).through > job.proven {
 			break
+		}
+		if job.inPlace {
+			if err := job.addStub(s, &v, &found, its); err != nil && job.done == 0 {
+				return err
+			} else if err != nil {
+				job.targets = job.targets[:job.done]
+				break
+			}
 		}
 		first, runs = v.summary.next(), appendRuns(runs, &v.summary, &found, v.records)
 		top := first.start.top
@@ -112,6 +124,15 @@ func (job *trimJob) write(s *Store) error {
 			return err
 		}
 	}
+	if job.inPlace {
+		return nil
+	}
+	return job.record(s, ids, runs, chains, first)
+}
+
+// record writes the files that take the place of what is trimmed, and of the stubs.
+func (job *trimJob) record(s *Store, ids []trimmedID, runs []run, chains cut.Cut, first origin) error {
+	job.past.stubs = stubs{}
 	if err := s.writeRuns(runs); err != nil {
 		return err
 	}
@@ -181,6 +202,11 @@ func (s *Store) drop(job *trimJob) error {
 			s.deleteLater(l.number, ledgerSuffix)
 		}
 	}
+	if !job.inPlace {
+		for _, number := range s.past.stubs.numbers {
+			s.deleteLater(number, stubSuffix)
+		}
+	}
 	s.retention.sideHeights = make(map[string]heightRange, len(job.sideFiles))
 	for _, f := range job.sideFiles {
 		s.retention.sideHeights[f.name] = f.heights
@@ -195,10 +221,14 @@ func (s *Store) drop(job *trimJob) error {
 		}
 		return err
 	}
-	for _, g := range s.segments[:job.done] {
-		s.deleteLater(g.number, logSuffix, indexSuffix, restSuffix)
+	if job.inPlace {
+		s.retention.unwritten, s.maintenanceDue = job.stubs, true
+	} else {
+		for _, g := range s.segments[:job.done] {
+			s.deleteLater(g.number, logSuffix, indexSuffix, restSuffix)
+		}
 	}
-	s.segments, s.sealed = slices.Delete(s.segments, 0, job.done), s.sealed-job.done
+	s.segments, s.sealed = slices.Delete(s.segments, 0, job.done), max(0, s.sealed-job.done)
 	s.expireKeys()
 	s.forgetDamage(func(at recordRef) bool { return at.segment.number < s.segments[0].number })
 	return nil

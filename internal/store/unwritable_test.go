@@ -38,6 +38,24 @@ func TestReadOnlyStoreOpensDespiteLeftovers(t *testing.T) {
 	}
 }
 
+type readOnlyDisk struct{ *memdisk.Disk }
+
+func (readOnlyDisk) ReadOnly() error { return syscall.EROFS }
+
+func TestStartOnAReadOnlyVolumeIsAFaultUntilAWriteWorks(t *testing.T) {
+	var a author
+	d := memdisk.New()
+	for range 2 { // with no files, and with a log
+		s := open(t, readOnlyDisk{d}, 1)
+		if !errors.Is(s.Fault(), syscall.EROFS) {
+			t.Fatalf("the fault is %v", s.Fault())
+		}
+		s.Probe()
+		must(t, errors.Join(s.Flush(), s.Fault()))
+		a.chain(t, s, 1)
+	}
+}
+
 func TestSnapshotOfADamagedOutboxHasItsSpare(t *testing.T) {
 	var a author
 	d, copied := memdisk.New(), memdisk.New()

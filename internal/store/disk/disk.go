@@ -37,6 +37,8 @@ type FS interface {
 	SyncDir(dir string) error
 	// SyncAll runs syncs at the same time, so in no order. It may run on any goroutine.
 	SyncAll(syncs []Syncer) error
+	// ReadOnly returns why the folder takes no writes at all, or nil. It writes nothing.
+	ReadOnly() error
 }
 
 // Syncer is a File, or other work that ends in a sync.

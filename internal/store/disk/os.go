@@ -19,6 +19,8 @@ const (
 	fileMode   = 0o600
 )
 
+const lockName = "lock"
+
 // Dir is a real folder, locked against other nodes until Close or the end of the process.
 type Dir struct {
 	root     string
@@ -38,7 +40,7 @@ func OS(dir string) (*Dir, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Dir{root: root, locks: append(folderLocks(root), flock.New(filepath.Join(root, "lock"), flock.SetPermissions(fileMode)))}
+	d := &Dir{root: root, locks: append(folderLocks(root), flock.New(filepath.Join(root, lockName), flock.SetPermissions(fileMode)))}
 	if err := makeFolders(root); err != nil {
 		return nil, err
 	}
@@ -74,6 +76,17 @@ func (d *Dir) inPlace() error {
 		return nil
 	}
 	return stillThere(d.root, d.identity)
+}
+
+// ReadOnly implements FS.
+func (d *Dir) ReadOnly() error {
+	file, err := os.OpenFile(d.path(lockName), os.O_WRONLY, 0)
+	if err == nil {
+		_ = file.Close() // nothing was written
+	} else if RefusesWrites(err) {
+		return fmt.Errorf("the folder is read-only: %w", err)
+	}
+	return nil
 }
 
 // Open implements FS.
@@ -177,14 +190,17 @@ func makeFolders(path string) error {
 
 // named marks the system's errors for a full disk and for a lack of descriptors.
 func named(err error) error {
-	is := func(target error) bool { return errors.Is(err, target) }
 	switch {
-	case slices.ContainsFunc(fullErrors, is):
+	case isOneOf(err, fullErrors):
 		return fmt.Errorf("%w: %w", ErrFull, err)
-	case slices.ContainsFunc(tooManyErrors, is):
+	case isOneOf(err, tooManyErrors):
 		return fmt.Errorf("%w: %w", ErrTooManyFiles, err)
 	}
 	return err
+}
+
+func isOneOf(err error, all []error) bool {
+	return slices.ContainsFunc(all, func(target error) bool { return errors.Is(err, target) })
 }
 
 // stillThere returns ErrGone unless path names the file that it did.

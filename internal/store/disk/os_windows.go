@@ -1,11 +1,16 @@
 package disk
 
 import (
+	"syscall"
+
 	"github.com/gofrs/flock"
 	"golang.org/x/sys/windows"
 )
 
 var fullErrors = []error{windows.ERROR_DISK_FULL, windows.ERROR_HANDLE_DISK_FULL}
+
+// readOnlyErrors has EROFS, which Windows never returns, for the simulated disks.
+var readOnlyErrors = []error{windows.ERROR_WRITE_PROTECT, syscall.EROFS}
 
 var tooManyErrors = []error{windows.ERROR_TOO_MANY_OPEN_FILES}
 

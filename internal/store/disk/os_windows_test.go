@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"io/fs"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -30,5 +31,11 @@ func TestNewFilesAndFoldersAreClosedToOtherUsers(t *testing.T) {
 				t.Errorf("%s has %v", path, security)
 			}
 		}
+	}
+}
+
+func TestWriteProtectedVolumeRefusesWrites(t *testing.T) {
+	if !RefusesWrites(&fs.PathError{Op: "open", Path: "key", Err: windows.ERROR_WRITE_PROTECT}) {
+		t.Fatal("its files would not be opened for reading")
 	}
 }

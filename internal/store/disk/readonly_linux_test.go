@@ -25,7 +25,17 @@ func TestReadOnlyVolumeIsReadAndLaterWrittenAgain(t *testing.T) {
 	check(err)
 	check(errors.Join(file.Append([]byte("old"), nil), file.Close()))
 
+	folder, err := OS(volume)
+	check(err)
+	check(errors.Join(folder.ReadOnly(), folder.Close()))
+
 	check(syscall.Mount("", volume, "", syscall.MS_REMOUNT|syscall.MS_RDONLY, ""))
+	folder, err = OS(volume)
+	check(err)
+	if err := folder.ReadOnly(); !errors.Is(err, syscall.EROFS) {
+		t.Fatalf("the folder says %v", err)
+	}
+	check(folder.Close())
 	file, err = pool.open(name)
 	check(err)
 	got := make([]byte, file.Size())

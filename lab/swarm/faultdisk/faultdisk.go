@@ -127,6 +127,9 @@ func (d *Disk) List(dir string) ([]string, error) { return d.real.List(dir) }
 // SyncAll implements disk.FS.
 func (d *Disk) SyncAll(syncs []disk.Syncer) error { return d.real.SyncAll(syncs) }
 
+// ReadOnly implements disk.FS.
+func (d *Disk) ReadOnly() error { return d.real.ReadOnly() }
+
 // SyncDir implements disk.FS.
 func (d *Disk) SyncDir(dir string) error {
 	return d.change(func() error {

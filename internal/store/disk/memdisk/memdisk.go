@@ -208,6 +208,9 @@ func (d *Disk) Overlapped() int {
 	return d.overlapped
 }
 
+// ReadOnly implements disk.FS. A hook that refuses writes shows only when they are made.
+func (d *Disk) ReadOnly() error { return nil }
+
 // SyncDir implements disk.FS.
 func (d *Disk) SyncDir(dir string) error {
 	if err := d.begin(OpSyncDir, dir); err != nil {

@@ -2,6 +2,7 @@
 package reserve
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -125,9 +126,8 @@ func (r *Reserve) fit() error {
 		if r.held > r.wanted {
 			err = file.Truncate(r.wanted)
 		}
-		noise := rand.NewChaCha8([32]byte{}) // a file system that compresses would keep no room for zeros
 		for filler := make([]byte, step); err == nil && file.Size() < r.wanted; {
-			_, _ = noise.Read(filler)
+			fillWithNoise(filler, file.Size())
 			err = file.Append(filler, nil)
 		}
 		r.held = min(file.Size(), r.wanted)
@@ -137,6 +137,14 @@ func (r *Reserve) fit() error {
 		return err
 	}
 	return nil
+}
+
+// fillWithNoise makes the part of the file at an offset. A file system that compresses, or shares equal blocks, would keep
+// less room for parts that repeat.
+func fillWithNoise(part []byte, offset int64) {
+	var seed [32]byte
+	binary.BigEndian.PutUint64(seed[:], uint64(offset))
+	_, _ = rand.NewChaCha8(seed).Read(part)
 }
 
 func (r *Reserve) edit(change func(disk.File) error) error {
