@@ -363,3 +363,21 @@ func BenchmarkDelivery(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*messages*p.Phones), "ns/delivery")
 }
+
+func TestSparedFiguresLeaveOutPhonesThatAnyFaultHits(t *testing.T) {
+	s := newStage(t)
+	s.hit(scenario.Pause, cat, 90, 91)
+	s.send(1, ann, 0)
+	s.send(1, cat, 1)
+	s.get(1.1, 0, bob)
+	s.get(1.9, 0, cat)
+	s.get(1.9, 1, ann, bob)
+	for phone, packets := range []int{10, 20, 90} {
+		s.phones[phone].Traffic(at(1.95), 1000*packets, 0, packets)
+	}
+	step := s.judge(t).Timeline[1]
+	near(t, "p99 of all", step.WaitP99MS, 900)
+	near(t, "p99 of the spared", step.SparedP99MS, 100)
+	near(t, "their packets", step.SparedPackets, 15)
+	near(t, "their upload", step.SparedUploadMbit, 0.12)
+}
