@@ -23,7 +23,7 @@ const (
 	SummaryQuestion
 	// SummaryAnswer marks the answer to the question of that Serial. If it has MaxSummaryHeads, more may follow.
 	SummaryAnswer
-	// SummarySynced, in an answer, says that the sender has compared with its own neighbours since it woke.
+	// SummarySynced, in an answer, says that the sender is a witness: it has been shown to be up to date since it woke.
 	SummarySynced
 	// SummaryPartial says that the sender has heads that this summary does not name.
 	SummaryPartial
@@ -31,7 +31,8 @@ const (
 	SummaryBehind
 	// SummaryNewcomer, in an answer, says that the sender was invited, and has compared only with other newcomers.
 	SummaryNewcomer
-	// SummaryRecovering, in a question, asks also for the asker's own messages that are parked.
+	// SummaryRecovering says that the sender may have lost messages. A question then asks also for the asker's own
+	// messages that are parked.
 	SummaryRecovering
 	// SummaryPacked, in an answer, says that Packed and Within are present.
 	SummaryPacked

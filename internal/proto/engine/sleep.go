@@ -55,6 +55,11 @@ func (c *Channel) Awake() bool { return c.woken || !c.node.asleep && !c.settings
 
 // connect puts the channels that are awake on the network, and takes the others off it.
 func (n *Node) connect(now mono.Time) {
+	for _, c := range n.channels {
+		if !c.Awake() { // no link may be left whose end would say so
+			c.syncer.LostTouch(now)
+		}
+	}
 	if n.asleep && !slices.ContainsFunc(n.channels, (*Channel).Awake) {
 		n.tellMesh(now, n.mesh.Sleep)
 		return

@@ -29,10 +29,10 @@ func (c *Channel) redoSync() {
 	}
 }
 
-// upToDate reports whether the member has compared with its neighbours since it last lost touch, and knows of nothing
+// upToDate reports whether the member has been assured by its neighbours since it last lost touch, and knows of nothing
 // that it lacks beyond what is on its way. Both Sync and the status go by it.
 func (c *Channel) upToDate() bool {
-	return c.syncer.Synced() && !c.catchingUp() && c.diskFault() == nil && len(c.missing()) == 0 &&
+	return c.syncer.Assured() && !c.catchingUp() && c.diskFault() == nil && len(c.missing()) == 0 &&
 		!c.graph.HoldsBack(c.now().Add(-stubborn))
 }
 

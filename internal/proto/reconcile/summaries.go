@@ -32,6 +32,10 @@ type Member interface {
 	// Peers returns the links that are up, oldest first. Unreached reports whether further known members are being dialled.
 	Peers() []*mesh.Peer
 	Unreached() bool
+	// Everyone reports whether the neighbours are known to be all the other members.
+	Everyone() bool
+	// Public reports whether any member can dial this one.
+	Public() bool
 	// ToAsk returns the same links, in the order in which a round asks them.
 	ToAsk() []*mesh.Peer
 }
@@ -88,14 +92,14 @@ type Syncer struct {
 // NewSyncer returns the Syncer of a member that has just started, and so wants a round.
 func NewSyncer(out pace.Sender, member Member, rand *rand.Rand) *Syncer {
 	return &Syncer{
-		rounds: rounds{wanted: 1, current: 1, roundDue: mono.Never}, out: out, member: member, rand: rand,
+		rounds: rounds{proof: noProof(), wanted: 1, current: 1, roundDue: mono.Never}, out: out, member: member, rand: rand,
 		due: mono.Never, lulled: true, changedAt: mono.LongAgo, stream: stream{arrivedAt: mono.LongAgo},
 	}
 }
 
 // Deadline returns when Tick is next due.
 func (s *Syncer) Deadline() mono.Time {
-	due := min(s.due, s.roundDue)
+	due := min(s.due, s.roundDue, s.repeatAt)
 	if !s.lulled {
 		due = min(due, s.lullAt)
 	}
@@ -115,6 +119,7 @@ func (s *Syncer) Up(now mono.Time, p *mesh.Peer) {
 	if len(s.member.Peers()) == 1 {
 		s.linkedAt, s.dialledAll = now, false
 	}
+	s.Reconsider(now)
 	s.Changed(now)
 }
 
@@ -126,8 +131,13 @@ func (s *Syncer) Down(now mono.Time, p *mesh.Peer) {
 	s.exchanges.Reset(p)
 	s.lose(now, p)
 	s.Changed(now)
-	if len(s.member.Peers()) == 0 {
-		s.LostTouch(now)
+	if len(s.member.Peers()) > 0 {
+		return
+	}
+	witnessAt := s.witnessAt
+	// A server whose phones have all gone to sleep has missed nothing: the first to wake dials it.
+	if s.LostTouch(now); p.SaidGoodbye && s.member.Public() {
+		s.witnessAt = witnessAt
 	}
 }
 
@@ -225,17 +235,20 @@ func (s *Syncer) answer(now mono.Time, to *mesh.Peer, question *frame.Summary, a
 	s.transmit(now, to, reply, 0)
 }
 
-// nameWithin adds the last messages of the highest packed heads. Such a bundle may die with its carrier, while its
-// messages come in another.
+// nameWithin marks the packed heads, and adds as many of their last messages as fit, from each in turn. Such a bundle may
+// die with its carrier, while its messages come in another.
 func (s *Syncer) nameWithin(answer *frame.Summary) {
+	var lasts [][]wire.ID
 	for i, head := range slices.Backward(answer.Heads) {
-		room := frame.MaxSummaryWithin - len(answer.Within)
-		if room == 0 || len(answer.Heads)-i > frame.MaxSummaryWithin {
-			break
-		}
 		if last := s.member.LastMessages(head); len(last) > 0 {
-			answer.Flags, answer.Packed = answer.Flags|frame.SummaryPacked, answer.Packed|1<<i
-			answer.Within = append(answer.Within, last[:min(len(last), room/2+1)]...)
+			answer.Flags, answer.Packed, lasts = answer.Flags|frame.SummaryPacked, answer.Packed|1<<i, append(lasts, last)
+		}
+	}
+	for turn := range frame.MaxSummaryWithin {
+		for _, last := range lasts {
+			if turn < len(last) && len(answer.Within) < frame.MaxSummaryWithin {
+				answer.Within = append(answer.Within, last[turn])
+			}
 		}
 	}
 	slices.SortFunc(answer.Within, wire.ID.Compare)

@@ -22,8 +22,8 @@ type teller struct {
 	// packed holds the last messages of those heads that are packed bundles.
 	packed map[wire.ID][]wire.ID
 	// had holds what it has delivered beside its heads, and heard the heads that it has been told of.
-	had, heard map[wire.ID]bool
-	unreached  bool
+	had, heard               map[wire.ID]bool
+	unreached, crowd, public bool
 	// unsent is what it has saved and yet to publish.
 	unsent []wire.ID
 }
@@ -37,6 +37,8 @@ func (t *teller) Floor() uint64             { return 0 }
 func (t *teller) Delivered(id wire.ID) bool { return t.had[id] || slices.Contains(t.heads, id) }
 func (t *teller) Settled(id wire.ID) bool   { return t.Delivered(id) }
 func (t *teller) Unreached() bool           { return t.unreached }
+func (t *teller) Everyone() bool            { return !t.unreached && !t.crowd }
+func (t *teller) Public() bool              { return t.public }
 func (t *teller) ToAsk() []*mesh.Peer       { return t.peers }
 func (t *teller) Peers() []*mesh.Peer       { return t.peers }
 

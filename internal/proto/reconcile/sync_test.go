@@ -348,3 +348,22 @@ func TestAPackedHeadWhoseHolderHasGoneIsOwedAsItsLastMessages(t *testing.T) {
 	s.deliver(message)
 	s.expect(true, "it has come in another bundle")
 }
+
+func TestEveryPackedHeadIsMarkedHoweverManyMessagesTheyEndWith(t *testing.T) {
+	s, other := newScript(t, 2), newScript(t, 0)
+	other.packed = map[wire.ID][]wire.ID{}
+	for i := range uint64(8) {
+		bundle := wire.ID{Height: 100 + i}
+		other.heads, other.packed[bundle] = append(other.heads, bundle), []wire.ID{{Height: 1 + 3*i}, {Height: 2 + 3*i}, {Height: 3 + 3*i}}
+	}
+	other.Receive(s.now, s.peers[1], new(s.asked[s.peers[1]]))
+	s.Receive(s.now, s.peers[1], new(summaryIn(other.out.Take()[0])))
+	s.answer(0, frame.SummarySynced)
+	s.drop(1)
+	for _, messages := range other.packed {
+		for _, id := range messages {
+			s.deliver(id)
+		}
+	}
+	s.expect(true, "all the messages have come in other bundles")
+}

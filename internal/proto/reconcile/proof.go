@@ -1,0 +1,115 @@
+package reconcile
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/frame"
+)
+
+// A round that has ended shows that the member has what its neighbours had. That is enough for its own work, but members
+// that have just woken agree with each other whatever they have missed. So the app is told that it is up to date only once
+//
+//   - a witness has answered, which is a member that has been shown to be up to date itself, or
+//   - every member of the channel has answered, or
+//   - some member has answered, and absent ones have been dialled for longDial.
+//
+// Until then the rounds repeat. An answer from a member that is recovering counts for none of these.
+// The first two make this member a witness too. The third does not, or one unlucky member would pass its guess on to all.
+
+// witnessAfter is how long a member must stay in touch to become a witness by itself, as the first to start must. By then
+// each running member that knows of it has dialled it.
+const witnessAfter = 40 * time.Second
+
+// Doubt is why the neighbours' answers do not show that the member is up to date.
+type Doubt uint8
+
+const (
+	// NoDoubt means that they do, or that no round has ended.
+	NoDoubt Doubt = iota
+	// NoWitness means that none of those that answered is a witness, and that absent members are being dialled.
+	NoWitness
+	// OnlyRecovering means that all that answered may have lost messages.
+	OnlyRecovering
+)
+
+// proof is what the rounds have shown since the member last lost touch.
+type proof struct {
+	// assured is true once a round has ended with no doubt, and doubt is that of the last.
+	assured bool
+	doubt   Doubt
+	// repeatAt is when a round in doubt is repeated. The pauses grow with the time since doubtedAt.
+	repeatAt, doubtedAt mono.Time
+	// witnessAt is from when the member is a witness.
+	witnessAt mono.Time
+}
+
+func noProof() proof { return proof{repeatAt: mono.Never, witnessAt: mono.Never} }
+
+// counts reports whether the answer is evidence.
+func (q *question) counts() bool { return q.done() && !q.flags.Has(frame.SummaryRecovering) }
+
+func (q *question) fromWitness() bool { return q.counts() && q.flags.Has(frame.SummarySynced) }
+
+func (r *rounds) hasWitness() bool {
+	return slices.ContainsFunc(r.questions, func(q question) bool { return q.fromWitness() })
+}
+
+// Assured reports whether a round has shown that the member is up to date, since it last lost touch.
+func (r *rounds) Assured() bool { return r.assured }
+
+// Witness reports whether the member's answers may end the rounds of others.
+func (r *rounds) Witness(now mono.Time) bool { return r.witnessAt <= now }
+
+// Doubt returns that of the last round.
+func (r *rounds) Doubt() Doubt { return r.doubt }
+
+// SeeksWitness reports whether the members that are likely to be witnesses should be dialled.
+func (r *rounds) SeeksWitness() bool {
+	return (r.demanded > r.vouched || r.doubt != NoDoubt) && !r.hasWitness()
+}
+
+// Reconsider repeats a round in doubt at once, since the member has learnt of who is there.
+func (r *rounds) Reconsider(now mono.Time) {
+	if r.repeatAt != mono.Never {
+		r.repeatAt = now
+	}
+}
+
+// weigh judges the answers of a round that is ending, and plans another if they leave a doubt that matters.
+func (s *Syncer) weigh(now mono.Time) {
+	counted := 0
+	for i := range s.questions {
+		if s.questions[i].counts() {
+			counted++
+		}
+	}
+	before, dialUntil := s.doubt, s.linkedAt.Add(longDial)
+	s.doubt, s.repeatAt = NoDoubt, mono.Never
+	switch {
+	case counted == 0:
+		s.doubt = OnlyRecovering
+	case s.hasWitness() || (now < dialUntil || !s.Witness(now)) && counted == len(s.member.Peers()) && s.member.Everyone():
+		s.witnessAt = min(s.witnessAt, now)
+	case now < dialUntil:
+		s.doubt = NoWitness
+	}
+	s.assured = s.assured || s.doubt == NoDoubt
+	if s.assured && s.demanded <= s.vouched {
+		s.doubt = NoDoubt
+	}
+	if s.doubt == NoDoubt {
+		return
+	}
+	if before == NoDoubt {
+		s.doubtedAt = now
+	}
+	s.repeatAt = now.Add(min(max(patience/4, now.Sub(s.doubtedAt)/4), longDial))
+	if now < dialUntil {
+		s.repeatAt = min(s.repeatAt, dialUntil)
+	}
+	if s.demanded > s.vouched && !s.dialledAll {
+		s.WantsLinks, s.dialledAll = true, true
+	}
+}

@@ -1,0 +1,73 @@
+package reconcile_test
+
+import (
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/proto/reconcile"
+)
+
+// keepAnswering has every neighbour answer with those flags, each time that it is asked.
+func (s *script) keepAnswering(d time.Duration, flags frame.SummaryFlags) {
+	for end := s.now.Add(d); s.now < end; s.wait(100 * time.Millisecond) {
+		for slot := range s.peers {
+			s.answer(slot, flags)
+		}
+	}
+}
+
+func TestWhatAnswersProve(t *testing.T) {
+	const never = time.Hour
+	for name, c := range map[string]struct {
+		flags            frame.SummaryFlags
+		unreached, crowd bool
+		assured, witness time.Duration
+	}{
+		"a witness":               {frame.SummarySynced, true, true, 0, 0},
+		"every member":            {0, false, false, 0, 0},
+		"all but an absent one":   {0, true, false, 10 * time.Second, 40 * time.Second},
+		"a part of a crowd":       {0, false, true, 10 * time.Second, 40 * time.Second},
+		"all, but all recovering": {frame.SummaryRecovering, false, false, never, never},
+	} {
+		s := newScript(t, 12)
+		s.unreached, s.crowd = c.unreached, c.crowd
+		ticket := s.Demand(s.now)
+		for began := s.now; s.now.Sub(began) < time.Minute; {
+			s.keepAnswering(300*time.Millisecond, c.flags)
+			assured, witness := s.now.Sub(began) > c.assured, s.now.Sub(began) > c.witness
+			if s.Assured() != assured || s.Vouched() >= ticket != assured || s.SeeksWitness() == assured || s.Witness(s.now) != witness {
+				t.Fatalf("%s, after %v: assured %v, seeking %v, witness %v", name, s.now.Sub(began), s.Assured(), s.SeeksWitness(), s.Witness(s.now))
+			}
+		}
+		if s.expect(true, "the member's own work goes on"); (s.Doubt() == reconcile.OnlyRecovering) != (c.assured == never) {
+			t.Errorf("%s: the doubt is %v", name, s.Doubt())
+		}
+	}
+}
+
+func TestAWitnessIsFoundBehindEightThatHaveJustWoken(t *testing.T) {
+	s := newScript(t, 12)
+	s.crowd = true
+	ticket := s.Demand(s.now)
+	for range 3 {
+		for slot := range 11 {
+			s.answer(slot, 0)
+		}
+		s.answer(11, frame.SummarySynced)
+	}
+	if s.Vouched() < ticket {
+		t.Error("the last neighbour is not asked")
+	}
+}
+
+func TestOnlyAGoodbyeLeavesAPublicMemberAWitness(t *testing.T) {
+	for _, c := range []struct{ goodbye, public bool }{{true, true}, {true, false}, {false, true}} {
+		s := newScript(t, 1)
+		s.answer(0, frame.SummarySynced)
+		s.public, s.peers[0].SaidGoodbye = c.public, c.goodbye
+		if s.drop(0); s.Witness(s.now) != (c.goodbye && c.public) || s.Assured() {
+			t.Errorf("%+v: witness %v, assured %v", c, s.Witness(s.now), s.Assured())
+		}
+	}
+}
