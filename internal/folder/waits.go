@@ -23,4 +23,6 @@ type GapWait struct {
 	Unheld time.Duration `json:"unheld,omitempty"`
 	// Hindered is how long it has not reached a holder that it knows of, or members that it must ask.
 	Hindered time.Duration `json:"hindered,omitempty"`
+	// MissingSince is when it was first missing under a GiveUpAfter, in Unix milliseconds, or zero.
+	MissingSince int64 `json:"missing_since,omitempty"`
 }

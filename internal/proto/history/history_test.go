@@ -46,6 +46,8 @@ func (a *actor) Blocks(wire.ID) bool            { return !a.idle }
 func (a *actor) Start() uint64                  { return a.start }
 func (a *actor) Top() uint64                    { return 10 }
 func (a *actor) Consents(wire.ID) bool          { return a.consents || a.joining }
+func (a *actor) GiveUpAfter() time.Duration     { return 0 }
+func (a *actor) Wall() time.Time                { return time.Time{} }
 func (a *actor) Joining() bool                  { return a.joining }
 func (a *actor) ChoosingStart() bool            { return a.fromNow && len(a.Waivers) == 0 }
 func (a *actor) Tops() ([]uint64, bool)         { return a.tops, false }
