@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""As bugs/give_up_mutes_member, but the author is only cut off, and returns 90 s after the member that gave its question up has written a reply to the follow-up.
+"""As give_up_after_a_time, with default settings, but the author is only cut off, and returns 90 s after the member that gave its question up has written a reply to the follow-up.
 Until then the others see the same packets in both cases.
 Right: the member has the follow-up once it has given up. The others, who did nothing, get question, follow-up and reply in that order, with no mark and no gap."""
 import os, sys
