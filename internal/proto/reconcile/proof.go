@@ -36,16 +36,18 @@ const (
 
 // proof is what the rounds have shown since the member last lost touch.
 type proof struct {
-	// assured is true once a round has ended with no doubt, and doubt is that of the last.
+	// assured is true once a round has shown that the member is up to date, and doubt is why the last has not.
 	assured bool
 	doubt   Doubt
 	// repeatAt is when a round in doubt is repeated. The pauses grow with the time since doubtedAt.
 	repeatAt, doubtedAt mono.Time
+	// soughtAt is when the app first waited for a round, or mono.Never.
+	soughtAt mono.Time
 	// witnessAt is from when the member is a witness.
 	witnessAt mono.Time
 }
 
-func noProof() proof { return proof{repeatAt: mono.Never, witnessAt: mono.Never} }
+func noProof() proof { return proof{repeatAt: mono.Never, soughtAt: mono.Never, witnessAt: mono.Never} }
 
 // counts reports whether the answer is evidence.
 func (q *question) counts() bool { return q.done() && !q.flags.Has(frame.SummaryRecovering) }
@@ -65,10 +67,9 @@ func (r *rounds) Witness(now mono.Time) bool { return r.witnessAt <= now }
 // Doubt returns that of the last round.
 func (r *rounds) Doubt() Doubt { return r.doubt }
 
-// SeeksWitness reports whether the members that are likely to be witnesses should be dialled.
-func (r *rounds) SeeksWitness() bool {
-	return (r.demanded > r.vouched || r.doubt != NoDoubt) && !r.hasWitness()
-}
+// SeeksWitness reports whether the members that are likely to be witnesses should be dialled. That is only for the
+// app's Sync, or all the members of a new channel would link to each other.
+func (r *rounds) SeeksWitness() bool { return r.demanded > r.vouched && !r.hasWitness() }
 
 // Reconsider repeats a round in doubt at once, since the member has learnt of who is there.
 func (r *rounds) Reconsider(now mono.Time) {
@@ -86,6 +87,10 @@ func (s *Syncer) weigh(now mono.Time) {
 		}
 	}
 	before, dialUntil := s.doubt, s.linkedAt.Add(longDial)
+	s.assured = s.assured || counted > 0 && now >= dialUntil
+	if s.demanded > s.vouched && !s.Witness(now) { // witnesses were not dialled before the call
+		dialUntil = max(dialUntil, s.soughtAt.Add(longDial))
+	}
 	s.doubt, s.repeatAt = NoDoubt, mono.Never
 	switch {
 	case counted == 0:

@@ -71,3 +71,22 @@ func TestOnlyAGoodbyeLeavesAPublicMemberAWitness(t *testing.T) {
 		}
 	}
 }
+
+func TestWitnessesGetTheirTimeFromTheAppsFirstCall(t *testing.T) {
+	s := newScript(t, 3)
+	s.crowd = true
+	if s.keepAnswering(15*time.Second, 0); !s.Assured() || s.SeeksWitness() {
+		t.Fatal("a member whose app does not wait goes on looking")
+	}
+	ticket := s.Demand(s.now)
+	if s.keepAnswering(9*time.Second, 0); s.Vouched() >= ticket {
+		t.Fatal("nobody has been dialled for long")
+	}
+	if s.keepAnswering(2*time.Second, 0); s.Vouched() < ticket {
+		t.Fatal("they have had their time")
+	}
+	ticket = s.Demand(s.now)
+	if s.keepAnswering(time.Second, 0); s.Vouched() < ticket {
+		t.Error("the next call waits again")
+	}
+}
