@@ -121,16 +121,19 @@ func TestARecoveringServerEndsNoSync(t *testing.T) {
 	s.within(time.Minute, "it ends once Ann is back", ended)
 }
 
-func TestSyncEndsSoonAfterTheOnlyNeighboursRecovery(t *testing.T) {
-	s := newStory(t, setting{})
-	server, _, bob := s.trio()
-	s.people[1].kill()
-	server.restore(server.archive())
-	s.wait(30 * time.Second)
-	ended := bob.sync()
-	s.throughout(10*time.Minute, "Sync does not end", func() bool { return !ended() })
-	server.giveUpMissing()
-	s.within(15*time.Second, "it ends", ended)
+func TestEitherAppsGiveUpEndsTheWaitBesideARecoveringServer(t *testing.T) {
+	for _, giver := range []int{0, 1} {
+		s := newStory(t, setting{})
+		server, bob, gone := s.trio()
+		gone.kill()
+		bob.giveUpMissing() // says nothing of a later loss
+		server.restore(server.archive())
+		s.wait(30 * time.Second)
+		ended := bob.sync()
+		s.throughout(10*time.Minute, "Sync does not end", func() bool { return !ended() })
+		s.people[giver].giveUpMissing()
+		s.within(15*time.Second, "it ends", ended)
+	}
 }
 
 func TestAHalfSentMessageHoldsUpOnlyThoseThatHaveItsSequel(t *testing.T) {

@@ -15,7 +15,8 @@ import (
 //   - every member of the channel has answered, or
 //   - some member has answered, and absent ones have been dialled for longDial.
 //
-// Until then the rounds repeat. An answer from a member that is recovering counts for none of these.
+// Until then the rounds repeat. An answer from a member that is recovering counts for none of these,
+// unless the app has excused it, and then for the last.
 // The first two make this member a witness too. The third does not, or one unlucky member would pass its guess on to all.
 
 // witnessAfter is how long a member must stay in touch to become a witness by itself, as the first to start must. By then
@@ -41,6 +42,8 @@ type proof struct {
 	doubt   Doubt
 	// repeatAt is when a round in doubt is repeated. The pauses grow with the time since doubtedAt.
 	repeatAt, doubtedAt mono.Time
+	// excused is true once the app has given up what recovering neighbours may have lost.
+	excused bool
 	// soughtAt is when the app first waited for a round, or mono.Never.
 	soughtAt mono.Time
 	// witnessAt is from when the member is a witness.
@@ -78,6 +81,14 @@ func (r *rounds) Reconsider(now mono.Time) {
 	}
 }
 
+// Excuse says that the app no longer waits for what the neighbours that are recovering now may have lost.
+func (r *rounds) Excuse(now mono.Time) {
+	if r.doubt == OnlyRecovering || slices.ContainsFunc(r.questions, func(q question) bool { return q.flags.Has(frame.SummaryRecovering) }) {
+		r.excused = true
+		r.Reconsider(now)
+	}
+}
+
 // weigh judges the answers of a round that is ending, and plans another if they leave a doubt that matters.
 func (s *Syncer) weigh(now mono.Time) {
 	counted := 0
@@ -86,35 +97,32 @@ func (s *Syncer) weigh(now mono.Time) {
 			counted++
 		}
 	}
-	before, dialUntil := s.doubt, s.linkedAt.Add(longDial)
-	s.assured = s.assured || counted > 0 && now >= dialUntil
-	if s.demanded > s.vouched && !s.Witness(now) { // witnesses were not dialled before the call
+	awaited, dialUntil := s.demanded > s.vouched, s.linkedAt.Add(longDial)
+	if awaited && !s.Witness(now) { // witnesses were not dialled before the call
 		dialUntil = max(dialUntil, s.soughtAt.Add(longDial))
 	}
-	s.doubt, s.repeatAt = NoDoubt, mono.Never
+	doubt := NoDoubt
 	switch {
-	case counted == 0:
-		s.doubt = OnlyRecovering
+	case counted == 0 && !s.excused:
+		doubt = OnlyRecovering
 	case s.hasWitness() || (now < dialUntil || !s.Witness(now)) && counted == len(s.member.Peers()) && s.member.Everyone():
 		s.witnessAt = min(s.witnessAt, now)
 	case now < dialUntil:
-		s.doubt = NoWitness
+		doubt = NoWitness
 	}
-	s.assured = s.assured || s.doubt == NoDoubt
-	if s.assured && s.demanded <= s.vouched {
-		s.doubt = NoDoubt
-	}
-	if s.doubt == NoDoubt {
+	s.assured = s.assured || doubt == NoDoubt || doubt == NoWitness && now.Sub(s.linkedAt) >= longDial
+	if doubt == NoDoubt || s.assured && !awaited {
+		s.doubt, s.repeatAt = NoDoubt, mono.Never
 		return
 	}
-	if before == NoDoubt {
+	if s.doubt == NoDoubt {
 		s.doubtedAt = now
 	}
-	s.repeatAt = now.Add(min(max(patience/4, now.Sub(s.doubtedAt)/4), longDial))
+	s.doubt, s.repeatAt = doubt, now.Add(min(max(patience/4, now.Sub(s.doubtedAt)/4), longDial))
 	if now < dialUntil {
 		s.repeatAt = min(s.repeatAt, dialUntil)
 	}
-	if s.demanded > s.vouched && !s.dialledAll {
+	if awaited && !s.dialledAll {
 		s.WantsLinks, s.dialledAll = true, true
 	}
 }
