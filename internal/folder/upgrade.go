@@ -50,6 +50,9 @@ func (m *Membership) leaveUndatedChain() {
 
 // upgrade finishes the upgrade of the settings. It may sync.
 func (s *Settings) upgrade(log *store.Store, options store.Options) error {
+	if s.Restored { // its original may have taken a branch or a salt since
+		s.UnsureUntil = options.Wall().UnixMilli()
+	}
 	if s.JoinedWith() == (wire.FolderMark{}) {
 		if err := s.upgradeJoinOfFormat1(log, options); err != nil {
 			return err
@@ -75,7 +78,7 @@ func (s *Settings) upgradeJoinOfFormat1(log *store.Store, options store.Options)
 	if err != nil && !errors.Is(err, store.ErrDamaged) {
 		return err
 	}
-	if s.Line == 0 && (len(first) == 0 || s.Restored || s.RetainBytes > 0 || s.RetainAge > 0 || log.First().Index > 0) {
+	if s.Line == 0 && (len(first) == 0 || s.RetainBytes > 0 || s.RetainAge > 0 || log.First().Index > 0) {
 		s.UnsureUntil = options.Wall().UnixMilli()
 	}
 	if s.StampSalt != 0 { // format 4 has done the rest

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"testing"
@@ -26,7 +27,7 @@ func saveUndated(c copyOfPhone) (wire.ID, error) {
 		return wire.ID{}, err
 	}
 	var nonce wire.Nonce
-	copy(nonce[:], settings.PriorMark[:])
+	copy(nonce[:], cmp.Or(settings.PriorMark, &settings.Mark)[:])
 	b := wire.NewSolo(storySecret.Channel(), key, nonce, s.Heads(), []byte(undatedText))
 	return b.ID, errors.Join(s.Save(b, ""), s.Flush(), s.Close())
 }

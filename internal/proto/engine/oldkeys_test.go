@@ -120,3 +120,27 @@ func TestCopyOfFormat1PostsNoRetryOfASendFromFormat3Twice(t *testing.T) {
 		t.Errorf("another text gives %v", err)
 	}
 }
+
+// Format 4 gave a number to each of two copies that were both in use, and from then on their keys were their own.
+func TestCopiesThatFormat4ToldApartStayTwoDevices(t *testing.T) {
+	branch := func(number uint8, restored bool) folder.Settings {
+		identity := folder.Identity{Kinship: folder.Kinship{Line: 7 << 48, Branch: folder.Branch{Number: number}}}
+		return folder.Settings{Membership: folder.Membership{Mark: wire.FolderMark{number, 1}, Identity: identity, Restored: restored}}
+	}
+	h, laptop := oldFolder(t, branch(2, false), 1)
+	sent := laptop.Unconfirmed(h.say(laptop, "ok")).Alone()
+	stamp := wire.OldStamp(oldSecret.Channel(), oldKey, wire.FolderMark{0, 7}, "old")
+	old := wire.NewSolo(oldSecret.Channel(), oldKey, wire.Nonce(append([]byte{2, 1}, stamp[:]...)), nil, []byte("old"))
+
+	h, phone := oldFolder(t, branch(3, false), 1, old, sent)
+	if id, _, err := phone.Send(h.now, "ok", []byte("ok")); err != nil || id == sent.ID {
+		t.Errorf("the other device's key gives %v, %v", id, err)
+	}
+	if id, _, err := phone.Send(h.now, "old", []byte("old")); !namesMessage(err, old.ID) {
+		t.Errorf("a key that either may have used before the upgrade gives %v, %v", id, err)
+	}
+	h, earlier := oldFolder(t, branch(0, true), 1, sent)
+	if id, _, err := earlier.Send(h.now, "ok", []byte("ok")); !namesMessage(err, sent.ID) {
+		t.Errorf("the retry from a backup with no number gives %v, %v", id, err)
+	}
+}
