@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Two members. A's machine dies, and its backup is restored on another. Later both leave.
-Right: the last deletes its copy, since nobody is left. With `control` A only restarts."""
+Right: the last cannot know that A's first machine is dead. It keeps its copy, says that it waits for one replaced member, and deletes it at a discard.
+With `control` A only restarts, and the last deletes its copy by itself."""
 import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))
@@ -15,7 +16,12 @@ def case(net):
         a.channel = b.channel
         os.mkdir(a.dir, 0o700), sh("tar", "-xf", tar, "-C", a.dir)
     a.start(), linked([a, b]), sleep(3), a.ok("DELETE", ""), sleep(3), b.ok("DELETE", "")
-    gone = until(lambda: not b.ok("GET", "/v1/node")["leaving"], 20)
-    return gone, f"the last leaver has {'deleted' if gone else 'kept'} its copy"
+    leaving = lambda: b.ok("GET", "/v1/node")["leaving"]
+    gone = until(lambda: not leaving(), 20)
+    if gone or "control" in sys.argv:
+        return gone and "control" in sys.argv, f"the last leaver has {'deleted' if gone else 'kept'} its copy"
+    shown = leaving()[0]
+    b.ok("DELETE", "?discard=true")
+    return (shown["members"], shown["replaced"]) == (1, 1) and not leaving(), f"the last leaver showed {shown}, and after a discard {leaving()}"
 
 launch(case)
