@@ -1,4 +1,4 @@
-# A backup from before a join posted a retry twice (in part open)
+# A backup from before a join posted a retry twice
 
 - **Found by** a model acting as tester, on real nodes.
 - **How it showed.** A retry posted twice, although the first message was in the log.
@@ -17,3 +17,5 @@
 - **Cost.** One small file, and that wait. The retry gets an error in place of the ID.
   Two devices made from one folder refuse a send that is like the other's in key and text, until they have seen each other write.
 - **Left.** The refusal is not the promised ID, so `backup_before_join_forgets_keys` is an expected failure. The retry posts twice if its message is not in the log: nobody is in reach (`TestBackupFromBeforeAJoinThatRetriesAlone`), or the folder joins from now. `TestRetryFromABackupFromBeforeAJoin` shows that. A backup of an earlier release has no line, and [a fix of its own](bug-old-backup-before-join.md).
+
+**Fixed by [posting once](posting-once.md).** Tags rest on `line` alone, so the retry gets the first ID, or is marked as a repeat. A second device from such a backup needs `NewDevice`.

@@ -1,4 +1,4 @@
-# A device that was set up from a backup lost a send that was like its original's (in part open)
+# A device that was set up from a backup lost a send that was like its original's
 
 - **Found by** a model acting as tester, on real nodes. It was so at 366cc61 too.
 - **How it showed.** Both devices stayed in use and numbered their sends. The phone's "ok" returned the laptop's ID and posted nothing, and another text under a used number was refused.
@@ -11,3 +11,5 @@
 - **Cost.** Once two copies have run together, a retry on the other is a new message.
 - **Left.** A copy still shares the keys of what the other wrote before it could know of that one: before it was restored, or while the two were never linked or running together. It has the same files and messages as a folder whose original is dead, which must know those keys.
   `TestCopyThatNeverRunsBesideItsOriginal` shows it.
+
+**Since format 5** the app declares a second device, with `NewDevice`, and branch numbers are gone. Without that call [no rule can tell](posting-once.md#what-no-rule-can-fix), and the send says `AlreadySent`.

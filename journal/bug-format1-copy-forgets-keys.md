@@ -1,4 +1,4 @@
-# A copy from the first release posted a retry twice (in part open)
+# A copy from the first release posted a retry twice
 
 - **Found by** a model acting as tester, on real nodes.
 - **How it showed.** A folder was put back to a copy from before a send under cbd3bc4. After `Sync` the message was in its log, and the retry made a second.
@@ -10,3 +10,5 @@
 - **Tests.** `TestCopyOfFormat1RefusesARetryWhoseKeyItCannotKnow` fails without it. Case `upgrade_copy_posts_twice`.
 - **Cost.** Such a second device has one send refused for each of those texts that it repeats.
 - **Left.** The refusal is not the promised ID, so `upgrade_copy_forgets_first_keys` is an expected failure. If the app sends that text under a new key before it retries the old one, the retry posts twice: `TestCopyOfFormat1ThatWritesTheSameTextBeforeItsRetry`. So it does for a message older than those 256.
+
+**Now a stated limit.** [No rule does better](posting-once.md#what-no-rule-can-fix), so the tests expect the refusal. The case that expected the ID is deleted.

@@ -1,4 +1,4 @@
-# Two devices that joined in format 1 shared their idempotency keys (in part open)
+# Two devices that joined in format 1 shared their idempotency keys
 
 - **Found by** a model acting as tester, at c127f9f.
 - **How it showed.** The laptop's send returned 200 with the phone's ID, and sent nothing (real).
@@ -14,3 +14,5 @@
 - **Tests.** `TestDevicesOfFormat1WithALimitLoseNoSendThatIsAlike` and `TestFoldersOfFormat1ShareKeysOnlyWithTheirCopies` fail without it. Cases `upgrade_devices_share_keys`, `upgrade_trimming_devices_share_keys`.
 - **Cost.** A copy of such a folder from before the upgrade gets `ErrKeyReused` for a retry, in place of the ID, if the log's start had moved by the upgrade. So does a device for a send that is like another's, until it has seen that one write.
 - **Left.** A plain copy of format 1 whose log was empty has another salt, and does not know it unless it has a limit or learns that it is a copy.
+
+**Since format 5** the salt goes into the tag. A copy that may have taken another [refuses a possible retry](posting-once.md#doubts-that-remain), which is a stated limit.

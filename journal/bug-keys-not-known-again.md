@@ -1,4 +1,4 @@
-# A key came back only with its message, so a retry after joining again posted twice (in part open)
+# A key came back only with its message, so a retry after joining again posted twice
 
 - **Found by** models acting as testers, on real nodes.
 - **How it showed.** A member left, joined again from now, and retried: every other member had the text twice. So it was if the [only holder was away](bug-rejoin-beside-a-leaver.md) for the whole search.
@@ -14,3 +14,5 @@
   Cases `from_now_rejoin_forgets_keys`, `rejoin_misses_absent_leaver`.
 - **Cost.** 320 bytes of disk for each key, so up to 3.2 MB for a channel that was left, outside the disk budget. Leaving reads the newest key tables, and sets the channel aside if it cannot.
 - **Left.** After a join from now, a key is unknown if its message was unconfirmed at a `Discard`, or is older than those kept. `TestRetryOfAMessageThatHadSpreadUnconfirmedAtADiscard` shows the first, and is expected to fail.
+
+**Fixed by [posting once](posting-once.md).** A retry whose key is gone has the same tag, so readers mark it.

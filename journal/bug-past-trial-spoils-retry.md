@@ -1,4 +1,4 @@
-# A copy that once ran beside its original spoiled retries after later restores (in part open)
+# A copy that once ran beside its original spoiled retries after later restores
 
 - **Found by** a model acting as tester, on real nodes.
 - **How it showed.** A backup ran on a second machine for 8 s, wrote nothing and left. The original later left, joined again, was backed up, sent, and was restored once. The retry was refused. A move to a new phone while the old one still ran did the same. At 366cc61 it returned the first ID.
@@ -17,3 +17,5 @@
 - **Tests.** `TestCopiesThatHaveMetKeepTheirKeysApartUnderNewMarks`, `TestOriginalThatMeetsItsCopyLateLosesNoSend` and `TestOriginalThatIsRestoredFromBeforeItsCopyLosesNoSend` fail without it. Case `past_trial_spoils_retry`.
 - **Cost.** Up to 64 signatures for a send whose nonce is that of a message which the folder does not remember. An earlier release cannot read a numbered stamp.
 - **Left.** A retry is refused if, since the backup, a folder that had met a copy before has met another and has also drawn a new mark: `TestRetryAfterASecondTrialAndARejoin`. Two copies that take their numbers without a link can have the same, until they link.
+
+**Fixed by [posting once](posting-once.md).** A trial copy changes no tag, so no retry is in doubt.

@@ -1,4 +1,4 @@
-# A key that is retried after `GiveUp` has ended a recovery posts twice (open)
+# A key that is retried after `GiveUp` has ended a recovery posts twice
 
 - **Found by** a model acting as checker. `cases/bugs/retry_after_give_up_posts_twice.py` shows it on real nodes.
 - **How it shows.** A node is restored while the only holder of its last message is off. The app gives the wait up, and retries that message's key. When the holder returns, the text is in the log twice.
@@ -16,3 +16,5 @@ The last of these was [built, and lost messages](recognising-a-repeat.md).
 | Readers drop the second message with one stamp | They see only four bytes of it, and so would drop other messages too. They would differ in which they keep, and the app would hold an ID that is in no log. |
 
 An app that must not post twice should not call `GiveUp` while it has a send to retry.
+
+**Fixed by [posting once](posting-once.md).** The node does take the send, and readers mark it. The case gives two IDs, one post and one text in both logs (real).

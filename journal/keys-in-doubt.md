@@ -1,5 +1,7 @@
 # A key is used, unused, or in doubt
 
+Since format 5 [readers recognise a retry](posting-once.md), and only copies from earlier releases have doubts. This is the design before that.
+
 Seven bugs of idempotency keys had one cause. Where a folder had no trace of a key it answered "unused", and posted a retry twice. Two fixes answered "used" on a likeness, and lost another device's send.
 
 **The rule.** An earlier ID is returned only on proof. A likeness without proof refuses the send with `ErrKeyReused`, which names the message. And a folder keeps its proofs for as long as it can.

@@ -1,5 +1,7 @@
 # Can readers drop a retry that was posted twice?
 
+They cannot drop it, but they can mark it: see [the last section](#what-was-wrong-with-this-conclusion).
+
 ## The problem
 
 A folder that has forgotten a send takes its retry for a new message, unless a holder of the first try reaches it in time. No wait covers every history:
@@ -37,3 +39,15 @@ An app that prefers one copy to the order can put its key in the payload, and dr
 The folder learns more before it sends. [A copy of a folder knows itself](bug-plain-copy-retries-alone.md) on Linux, and [a member that comes back is announced](bug-return-not-announced.md).
 
 Not built: an introducer could give each member's turn with its name, so that a backup hears of a replaced one that came back. That covers only the hour for which it keeps a name.
+
+## What was wrong with this conclusion
+
+The prototype hid the second try. [The design that replaced it](posting-once.md) delivers every try and only marks the later ones, which answers all three objections.
+
+| Objection | Answer |
+| --- | --- |
+| An ID never reaches a log | Every ID enters every log. Only the payload is left out. |
+| A second device's send is lost | The tag has 16 bytes and covers the device, which the app declares |
+| The text can precede the question that its first try answered | True, but it did so before too, where the reader also got the text twice. Naming the question in `answers` prevents it. |
+
+The proof above asks for one text and the first try's order at once. It shows that no design has both, and not that one text is impossible.
