@@ -26,6 +26,9 @@ const (
 	// doubtEvery is how many rosters pass before the silent members in one are dialled all the same, since they
 	// may be cut off from the introducer only.
 	doubtEvery = 16
+	// starvedAfter is how long a group lacks links that it needs before it takes relayed ones. A message in a small
+	// channel is confirmed sooner.
+	starvedAfter = 15 * time.Second
 	// triedLife outlasts the time that an introducer takes to notice that a member has fallen asleep.
 	triedLife = keepAliveEvery + 5*time.Second
 )
@@ -83,6 +86,26 @@ func (g *Group) Need(now mono.Time, links int) {
 			g.lost.all, g.rendezvous.tried = true, nil
 		}
 		g.wake(now)
+	}
+	if len(g.peers) >= links {
+		g.rendezvous.shortSince, g.rendezvous.starved = 0, false
+	}
+}
+
+// tickNeed asks for further rosters, ever more rarely, while the group has fewer links than it needs. The members that
+// it needs may be any, and within reach of the relay only.
+func (g *Group) tickNeed(now mono.Time) {
+	r := &g.rendezvous
+	switch {
+	case len(g.peers) >= g.needed:
+		r.shortSince, r.starved = 0, false
+	case r.shortSince == 0:
+		r.shortSince, r.starvedAt = now, now.Add(starvedAfter)
+		g.wake(r.starvedAt)
+	case g.due(now, r.starvedAt):
+		r.starved, r.rosters, r.asks, r.askAt = true, max(r.rosters, relayAfter), max(r.asks, firstAsks/2), now
+		r.starvedAt = g.node.withKeepAlive(now, min(max(now.Sub(r.shortSince)/4, starvedAfter), rarestRetry))
+		g.wake(r.starvedAt)
 	}
 }
 
@@ -145,7 +168,7 @@ func (g *Group) receiveRoster(now mono.Time, v *visit, answer *introducer.Answer
 		count, short = min(count, 1), short-pending
 	}
 	if dialled := g.dialSome(now, v, seniors, count, anchor == nil); short > dialled || short > 0 && r.rosters > 0 {
-		g.dialSome(now, v, others, short, g.find(func(p *Peer) bool { return !p.Relayed }) == nil)
+		g.dialSome(now, v, others, short, r.starved || g.find(func(p *Peer) bool { return !p.Relayed }) == nil)
 	}
 	r.askAt = now.Add(g.node.about(backoff(rosterPause, r.rosters/retriesPerDoubling, maxPause)))
 	r.rosters++
