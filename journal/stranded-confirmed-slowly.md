@@ -15,6 +15,10 @@ A receipt for an old message now makes the author ask about the refused one befo
 | Drop them only around a refusal that is taken back | Passes, but of a backlog of 1,000 that arrives together, 901 stay. |
 | **Likewise, and go on from each of those that gets a receipt** | Passes, and so does the backlog. |
 
+On real nodes the backlog's case then took 15 to 25 s in most runs, where it had taken under 10. We guessed that 32 was too few, but a growing reach changed nothing. The single
+question was also sent about messages that only *another* neighbour had refused, and while it was out no batch went: 12 messages a second. Without those, all six runs had confirmed the backlog
+by the time that it had arrived.
+
 A message that arrives by itself, with no question about a neighbouring one, still waits for the round of retries.
 
 The tests are `TestStrandedMessagesThatArriveWithALaterOneAreConfirmedSoon` and `TestSeedInWhichStrandedMessagesArriveJustAfterTheirRefusal`.
