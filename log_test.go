@@ -6,10 +6,13 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"kestrel.example/skein"
 	. "kestrel.example/skein/internal/nodetest"
+	"kestrel.example/skein/internal/rig"
+	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
 // writerFunc makes a function an io.Writer.
@@ -62,4 +65,15 @@ func TestStatusShowsALinksLossAndRates(t *testing.T) {
 	if lossy.RateIn <= lossy.RateOut || clean.RateOut <= clean.RateIn {
 		t.Errorf("the reader has %+v, and the writer %+v", lossy, clean)
 	}
+}
+
+type readOnly struct{ *memdisk.Disk }
+
+func (readOnly) ReadOnly() error { return syscall.EROFS }
+
+func TestReadOnlyVolumeIsLoggedAtTheStart(t *testing.T) {
+	t.Parallel()
+	var log Output
+	Open(t, "", rig.With(skein.Options{Logger: slog.New(slog.NewTextHandler(&log, nil))}, rig.Hooks{FS: readOnly{memdisk.New()}}))
+	log.Await(t, `level=ERROR msg="the node cannot write to its folder" error="read-only file system"`)
 }

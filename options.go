@@ -53,8 +53,9 @@ func Retain(bytes int64, age time.Duration) JoinOption {
 	return func(s *engine.Settings) { s.RetainBytes, s.RetainAge = bytes, age }
 }
 
-// GiveUpAfter gives up each message that has been in [Status.Missing] for that long, as [Channel.GiveUp] would. Only time
-// with a neighbour counts. Zero means never, which is the default. It does not end the wait of [Status.Recovering].
+// GiveUpAfter gives up each message that has been in [Status.Missing] for that long, as [Channel.GiveUp] would, once a
+// last search has failed. Time asleep or closed counts too. Zero means never, which is the default. It does not end
+// the wait of [Status.Recovering].
 func GiveUpAfter(wait time.Duration) JoinOption {
 	return func(s *engine.Settings) { s.GiveUpAfter = wait }
 }
