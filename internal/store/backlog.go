@@ -13,7 +13,7 @@ type backlog struct {
 }
 
 // roomToLog allows for a message's record and its part of an index.
-func roomToLog(m *wire.Message) int64 { return int64(512 + len(m.Deps)*idSize + len(m.Payload)*5/4) }
+func roomToLog(m *wire.Message) int64 { return int64(512 + len(m.Deps)*idSize + m.Size()*5/4) }
 
 // oweBacklog has that room held back, and more bytes besides.
 func (s *Store) oweBacklog(more int64) {

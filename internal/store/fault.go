@@ -21,7 +21,7 @@ func (s *Store) Fault() error {
 	if errors.Is(s.unread.err, fs.ErrClosed) { // the log is being cut back
 		return s.fault
 	}
-	return cmp.Or(s.fault, s.unread.err)
+	return cmp.Or(s.fault, s.unread.err, s.unreadFiles.err)
 }
 
 // Probe tries the disk, if there is a Fault. It reads at once, and has the next commit write.
@@ -29,7 +29,7 @@ func (s *Store) Probe() {
 	if s.unread.err != nil {
 		s.readAgain()
 	}
-	if s.fault != nil || s.unread.writeOffDue() {
+	if s.fault != nil || s.unread.writeOffDue() || s.unreadFiles.err != nil {
 		s.probeDue, s.maintenanceDue = true, true
 	}
 }

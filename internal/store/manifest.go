@@ -90,7 +90,7 @@ func (s *Store) loadSealed(names []string) (origin, error) {
 	if err := errors.Join(pastErr, manifestErr, stubErr); err != nil {
 		return origin{}, err
 	}
-	first = s.adoptStubs(trimmed, first)
+	first, s.manifest = s.adoptStubs(trimmed, first), manifestData
 	segments, heads, ok := parseManifest(manifestData)
 	if !ok || len(s.past.stubs.numbers) > 0 && first.number > segments[len(segments)-1].number+1 { // stubs have passed the manifest
 		s.heads = slices.Clone(s.past.stubs.heads)
@@ -116,6 +116,7 @@ func (s *Store) loadSealed(names []string) (origin, error) {
 	segments = segments[min(first.number-segments[0].number, uint64(len(segments))):]
 	if slices.ContainsFunc(segments, gone) {
 		// A scan from the start finds where the log stops being whole.
+		s.manifest = nil
 		return first, s.removeDurably(s.path(manifestName))
 	}
 	if s.segments, s.sealed, s.heads = segments, len(segments), heads; s.sealed > 0 {

@@ -41,6 +41,8 @@ type outbox struct {
 	stale bool
 	// incomplete is true if memory holds entries that the log lacks. It takes no more until it is rewritten.
 	incomplete bool
+	// noRoom is true if a rewrite has found the disk full since the last erasure.
+	noRoom bool
 	// rewrite is the running commit's, or nil.
 	rewrite *rewriteJob
 	// lost, whole and confirmed are what Open found: see Losses.

@@ -32,6 +32,7 @@ const (
 	kindFollows   = 10 // kindEarly with the log's last index and its chain at the time, as a position
 	kindWrapper   = 11 // no entry: its body is a bundle that saved messages may cite
 	kindStrays    = 12 // an entry like kindKeyRows, whose rows are strays
+	kindErased    = 13 // an entry that was saved and confirmed: its body is a row of a key table, and zeros
 )
 
 // entryHead is the meta of a frame in the outbox:

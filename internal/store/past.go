@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -15,8 +14,6 @@ const (
 	floorName = "floor"
 	// forgottenName is the small file that holds the forgotten cut, but for what the floor file adds.
 	forgottenName = "forgotten"
-	// twinSuffix ends the name of the second copy of each of those files. No neighbour could give them back.
-	twinSuffix = "2"
 	// The floor file takes maxRecent chains, or one in recentShare of all if that is more, before the whole cut is
 	// written anew. That balances what each trim writes against how often one writes everything.
 	maxRecent   = 1024
@@ -44,7 +41,10 @@ type past struct {
 	// recent is the part of forgotten that the floor file holds. If split is true, another file has the rest.
 	forgotten, recent cut.Cut
 	split             bool
-	// stubs are not in the floor file.
+	// first is where the floor file says that the log starts.
+	first origin
+	// runs and stubs have files of their own.
+	runs  []run
 	stubs stubs
 }
 
@@ -60,12 +60,13 @@ func (s *Store) Forgotten() cut.Cut { return s.past.forgotten.Clone() }
 // writePast adds c to next's cut, and writes next with first as the start of the log. It changes nothing in the store.
 func (s *Store) writePast(next *past, c cut.Cut, first origin) error {
 	if next.merge(c); next.recent.Len() > max(maxRecent, next.forgotten.Len()/recentShare) {
-		if err := s.writeTwins(forgottenName, next.forgotten.Append(nil)); err != nil {
+		if err := forgottenFiles.write(s, next.forgotten.Append(nil)); err != nil {
 			return err
 		}
 		next.recent, next.split = cut.Cut{}, true
 	}
-	return s.writeTwins(floorName, next.append(nil, first))
+	next.first = first
+	return floorFiles.write(s, next.append(nil, first))
 }
 
 // merge adds c to the cut.
@@ -75,31 +76,7 @@ func (p *past) merge(c cut.Cut) {
 	p.recent.Merge(c)
 }
 
-// writeTwins writes both copies of a file.
-func (s *Store) writeTwins(name string, data []byte) error {
-	if err := WriteFile(s.fs, s.path(name), data); err != nil {
-		return err
-	}
-	return WriteFile(s.fs, s.path(name+twinSuffix), data)
-}
-
-// readTwins returns the copy of a file that has the greater rank, or nil if neither can be read. The other copy is
-// written anew. If the disk is too full for that it is deleted, so that it can never stand in for the newer one.
-func (s *Store) readTwins(names []string, name string, rank func([]byte) uint64) ([]byte, error) {
-	data, err := s.readOptional(names, name)
-	other, otherErr := s.readOptional(names, name+twinSuffix)
-	if err := errors.Join(err, otherErr); err != nil || bytes.Equal(data, other) {
-		return data, err
-	}
-	stale := name + twinSuffix
-	if data == nil || rank(other) > rank(data) {
-		data, stale = other, name
-	}
-	if WriteFile(s.fs, s.path(stale), data) != nil && slices.Contains(names, stale) {
-		return data, s.removeDurably(s.path(stale))
-	}
-	return data, nil
-}
+var floorFiles, forgottenFiles = twins{floorName, lastLedgerIn}, twins{forgottenName, topOf}
 
 // lastLedgerIn ranks floor files: each trim writes a ledger of a higher number.
 func lastLedgerIn(floor []byte) uint64 {
@@ -153,8 +130,8 @@ func parsePast(data []byte) (p past, first origin, ok bool) {
 
 // loadPast returns where the log starts, as far as the floor file says.
 func (s *Store) loadPast(names []string) (origin, error) {
-	data, floorErr := s.readTwins(names, floorName, lastLedgerIn)
-	whole, cutErr := s.readTwins(names, forgottenName, topOf)
+	data, floorErr := floorFiles.read(s, names)
+	whole, cutErr := forgottenFiles.read(s, names)
 	if err := errors.Join(floorErr, cutErr); err != nil {
 		return origin{}, err
 	}
@@ -173,6 +150,7 @@ func (s *Store) loadPast(names []string) (origin, error) {
 		p.split = false
 		p.blind(p.floor)
 	}
+	p.first, p.runs = first, s.readRuns(names)
 	s.past = p
 	return first, nil
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"path"
 	"slices"
 	"testing"
@@ -114,17 +113,7 @@ func TestRepeatOfATrimmedPostIsFoundAlsoInABackup(t *testing.T) {
 		trimTo(t, p.Store, 50_000)()
 	}
 	retry, fresh := p.post(1), p.post(2)
-	images, err := p.Freeze()
-	must(t, err)
-	backup := memdisk.New()
-	for _, m := range images {
-		must(t, m.Visit(p.disk, func(name string, _ int64, content io.Reader) error {
-			data, err := io.ReadAll(content)
-			put(t, backup, name, data)
-			return err
-		}))
-	}
-	for _, p.disk = range []*memdisk.Disk{p.disk, backup} {
+	for _, p.disk = range []*memdisk.Disk{p.disk, backUp(t, p.Store, p.disk)} {
 		if p.restart(); p.Lookup(first.ID) != Forgotten {
 			t.Fatal("the first try is", p.Lookup(first.ID))
 		}

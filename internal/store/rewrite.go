@@ -158,7 +158,7 @@ func (s *Store) finishRewrite(job *rewriteJob, commitErr error) {
 	if err == nil && !job.incomplete {
 		err = s.failed(s.replaceOutbox(job, &log))
 	}
-	o.rewrite = nil
+	o.rewrite, o.noRoom = nil, errors.Is(err, disk.ErrFull)
 	if err != nil {
 		o.stale, o.garbage = true, o.garbage+job.garbage
 		o.noteRemoved(job.lowestRemoved)

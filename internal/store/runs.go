@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -41,39 +40,37 @@ func (s *Store) nextChain(before uint64, id wire.ID) uint64 {
 	return mix(s.options.Salt, 0)<<tagBits | mix(before^s.options.Salt, id.Prefix())>>tagBits
 }
 
-// readRuns returns none if the file is absent. For a damaged one it returns a run that matches no position, since an app
-// that takes a position for stale only reads again. It may run on any goroutine.
-func (s *Store) readRuns() (runs []run, err error) {
+// readRuns returns none if the file is absent. For one that is damaged or cannot be read it returns a run that matches no
+// position, since an app that takes a position for stale only reads again.
+func (s *Store) readRuns(names []string) (runs []run) {
+	if !slices.Contains(names, runsName) {
+		return nil
+	}
 	data, err := PeekFile(s.fs, s.path(runsName))
-	if errors.Is(err, ErrDamaged) {
-		return []run{{tag: lostTag}}, nil
-	} else if err != nil && !permanent(err) {
-		return nil, err
+	if err != nil {
+		return []run{{tag: lostTag}}
 	}
 	for r := wire.NewReader(data); r.Len() > 0; {
 		runs = append(runs, readRun(&r))
 	}
-	return runs, nil
+	return runs
 }
 
-// writeRuns adds the runs of records that are about to be trimmed, given in the order of the log.
-func (s *Store) writeRuns(trimmed []run) error {
-	if len(trimmed) == 0 {
+// writeRuns adds to next the runs of records that are about to be trimmed, given in the order of the log.
+func (s *Store) writeRuns(next *past, trimmed []run) error {
+	runs := withRuns(next.runs, trimmed)
+	if slices.Equal(runs, next.runs) {
 		return nil
 	}
-	known, err := s.readRuns()
-	if err != nil {
-		return err
+	next.runs = runs[max(0, len(runs)-maxRuns):]
+	return WriteFile(s.fs, s.path(runsName), appendRunsFile(nil, next.runs))
+}
+
+func appendRunsFile(b []byte, runs []run) []byte {
+	for _, r := range runs {
+		b = r.append(b)
 	}
-	runs := withRuns(known, trimmed)
-	if slices.Equal(runs, known) {
-		return nil
-	}
-	var data []byte
-	for _, r := range runs[max(0, len(runs)-maxRuns):] {
-		data = r.append(data)
-	}
-	return WriteFile(s.fs, s.path(runsName), data)
+	return b
 }
 
 // withRuns returns the known runs, and from the first of the later ones on, those.
@@ -110,11 +107,7 @@ func appendRuns(runs []run, g *summary, found *scanResult, records int) []run {
 
 // checkEarlier returns the error for a position under the first: it is stale if this log has certainly never had it.
 func (s *Store) checkEarlier(p Position) error {
-	runs, err := s.readRuns()
-	if err != nil {
-		return err
-	}
-	runs = withRuns(runs, s.past.stubs.runs)
+	runs := withRuns(s.past.runs, s.past.stubs.runs)
 	if count := runsBefore(runs, p.Index+1); count > 0 && runs[count-1].tag != 0 && runs[count-1].tag != tagOfChain(p.chain()) {
 		return ErrStalePosition
 	}

@@ -136,7 +136,9 @@ func (s *Store) noteSealed(p *sealing) {
 	for _, job := range p.indexes {
 		job.segment.table = nil
 	}
-	s.inManifest = max(s.inManifest, p.through)
+	if s.inManifest = max(s.inManifest, p.through); p.manifest != nil {
+		s.manifest = p.manifest
+	}
 	if i := slices.IndexFunc(s.segments, func(g *segment) bool { return g.number == p.through }); i >= 0 && p.names {
 		for ; s.sealed <= i; s.sealed++ {
 			if s.sealed > 0 {

@@ -130,6 +130,22 @@ func Renew(fsys disk.FS, name string) error {
 	return WriteFile(fsys, name, data)
 }
 
+// RenewIfUnreadable replaces a small file whose bytes the disk will not read, or removes it if data is nil.
+func RenewIfUnreadable(fsys disk.FS, name string, data []byte) error {
+	if _, err := ImageOf(fsys, name); permanent(err) || !blamesBytes(err) {
+		return nil
+	}
+	return replaceSmall(fsys, name, data)
+}
+
+// replaceSmall is WriteFile, but removes the file if data is nil.
+func replaceSmall(fsys disk.FS, name string, data []byte) error {
+	if data == nil {
+		return errors.Join(remove(fsys, name), fsys.SyncDir(path.Dir(name)))
+	}
+	return WriteFile(fsys, name, data)
+}
+
 // IsSmallFile reports whether some version of WriteFile wrote the file. It changes nothing.
 func IsSmallFile(fsys disk.FS, name string) bool {
 	_, err := readCopies(fsys, name)

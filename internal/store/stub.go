@@ -42,10 +42,7 @@ type stub struct {
 func (t *stub) append(b []byte) []byte {
 	b = t.end.append(binary.AppendUvarint(binary.AppendUvarint(b, t.under), t.horizon))
 	b = binary.AppendUvarint(wire.AppendIDs(b, t.heads), uint64(len(t.runs)))
-	for _, r := range t.runs {
-		b = r.append(b)
-	}
-	b = t.chains.Append(b)
+	b = t.chains.Append(appendRunsFile(b, t.runs))
 	for i := range t.ids {
 		v := &t.ids[i]
 		if b = append(wire.AppendID(b, v.id), boolByte(isPost(&v.post))); isPost(&v.post) {

@@ -24,16 +24,24 @@ type cramped struct {
 	bundles []*wire.Bundle
 }
 
-// newCramped logs posts 1 to 60, a minute apart. The last of them are in no sealed segment.
+const firstSaved = 50
+
+// newCramped logs posts 1 to 60, a minute apart. The last of them are in no sealed segment. Those from firstSaved on are
+// also in the outbox's files, as confirmed.
 func newCramped(t *testing.T) *cramped {
 	c := &cramped{poster: newPoster(t)}
 	c.restart()
 	for post := 1; post <= 60; post++ {
 		b := c.try(post, c.Heads()...)
+		own := b.ID
+		if post >= firstSaved {
+			must(t, c.Save(b, strconv.Itoa(post)))
+		}
 		if post%3 == 0 {
 			b = pack(c.Heads(), b)
 		}
 		c.bundles = append(c.bundles, c.add(b))
+		c.Confirm(own)
 		c.pass(time.Minute)
 	}
 	return c
@@ -51,7 +59,7 @@ func (c *cramped) restart() {
 // pass lets time pass, and does what the engine does in a few seconds.
 func (c *cramped) pass(d time.Duration) {
 	c.now += d
-	for range 4 {
+	for range 6 {
 		_ = c.Retain(Limits{Age: time.Hour, UpTo: c.End().Index, Proven: c.End().Index})
 		c.Probe()
 		_ = c.Flush()
@@ -70,6 +78,12 @@ func (c *cramped) check(heads []wire.ID, positions []line) {
 		}
 		if _, err := c.Read(positions[i].position, nil); uint64(i+1) < gone && !errors.Is(err, ErrTrimmed) {
 			c.Fatalf("a read after %v gives %v", positions[i].position, err)
+		}
+	}
+	for post := firstSaved; post <= len(c.bundles); post++ {
+		m := &c.bundles[post-1].Messages[0]
+		if id, _, err := c.Recall(strconv.Itoa(post), m.Payload); id != m.ID || len(c.Outbox()) > 0 || c.Losses().Messages > 0 {
+			c.Fatalf("key %d gives %v: %v; the outbox has %v, and has lost %d", post, id, err, idsOf(c.Outbox()), c.Losses().Messages)
 		}
 	}
 	if forgotten := c.Forgotten(); c.Horizon() > 0 || c.WholeFrom() > 0 || gone > 0 && !forgotten.Reached(&c.bundles[gone-1].Messages[0]) {
@@ -153,6 +167,24 @@ func TestTrimmingInPlaceSurvivesACrashOrAFailureAtEachStep(t *testing.T) {
 // filesWithTextCalmly looks at a copy, which has no hook.
 func (c *cramped) filesWithTextCalmly() []string {
 	return (&cramped{poster: &poster{T: c.T, disk: c.disk.Clone()}}).filesWithText()
+}
+
+func TestErasingTheOutboxKeepsWhatIsUnconfirmed(t *testing.T) {
+	c := newCramped(t)
+	unsent := c.solo(10, c.Heads()...)
+	must(t, errors.Join(c.Save(unsent, "unsent"), c.Flush()))
+	c.full = true
+	c.pass(2 * time.Hour)
+	c.pass(0)
+	same(t, "the files with text", c.filesWithText(), nil)
+	for _, gone := range []string{outboxName, spareName} {
+		d := c.disk.Clone()
+		must(t, d.Remove(c.path(gone)))
+		s := open(t, d, 2)
+		if same(t, "outbox", idsOf(s.Outbox()), []wire.ID{unsent.ID}); s.Losses().Messages > 0 {
+			t.Fatal(s.Losses())
+		}
+	}
 }
 
 func TestBackupHasTheStubsThatAreYetToBeWritten(t *testing.T) {

@@ -133,7 +133,7 @@ func (job *trimJob) write(s *Store) error {
 // record writes the files that take the place of what is trimmed, and of the stubs.
 func (job *trimJob) record(s *Store, ids []trimmedID, runs []run, chains cut.Cut, first origin) error {
 	job.past.stubs = stubs{}
-	if err := s.writeRuns(runs); err != nil {
+	if err := s.writeRuns(&job.past, runs); err != nil {
 		return err
 	}
 	if err := s.addLedger(&job.past, job.ledger, ids, job.bound); err != nil {

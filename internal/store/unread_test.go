@@ -66,7 +66,7 @@ func TestFailedReadMakesNoStalePositionTrimmed(t *testing.T) {
 		t.Fatalf("with a sound disk: %v", err)
 	}
 	d.SetHook(failOn(memdisk.OpRead))
-	if _, err := readFrom(s, foreign); !errors.Is(err, errInjected) {
+	if _, err := readFrom(s, foreign); !errors.Is(err, ErrStalePosition) {
 		t.Fatalf("with a failing one: %v", err)
 	}
 }

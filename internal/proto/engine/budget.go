@@ -44,7 +44,7 @@ func (n *Node) Disk() (bytes, budget int64, fault error) {
 	for _, c := range n.channels {
 		bytes, fault = bytes+c.store.Bytes(), cmp.Or(fault, c.diskTrouble())
 	}
-	return bytes, n.budget.bytes, fault
+	return bytes, n.budget.bytes, cmp.Or(fault, n.small.unread)
 }
 
 // shareBudget divides the budget again if that is due, and has the channels that are over their share trimmed.

@@ -18,6 +18,8 @@ type diskWatch struct {
 	// told is the fault that the app has been told of, or nil.
 	told    error
 	retryAt mono.Time
+	// unread is why a backup cannot read the settings or the neighbours, or nil.
+	unread error
 }
 
 // DiskStatus is the part of a channel's status that its store gives.
@@ -35,7 +37,7 @@ type DiskStatus struct {
 
 // diskFault returns the first error of the disk's present trouble, or nil if there is none.
 func (c *Channel) diskFault() error {
-	if fault := cmp.Or(c.store.Fault(), c.settingsErr, c.node.hang.err); fault != nil {
+	if fault := cmp.Or(c.store.Fault(), c.settingsErr, c.node.hang.err, c.disk.unread, c.node.small.unread); fault != nil {
 		return cmp.Or(c.disk.told, fault)
 	}
 	return nil
@@ -63,6 +65,7 @@ func (c *Channel) tickDisk() {
 		c.disk.retryAt = c.now().Add(probeEvery)
 		c.amended = c.amended || c.settingsErr != nil
 		c.probe()
+		c.probeSmallFiles()
 		if c.cutDeadline() <= c.now() {
 			c.planCut()
 		}

@@ -56,14 +56,17 @@ func (n *Node) Snapshot() (*Snapshot, error) {
 		if err == nil {
 			s.frozen = append(s.frozen, c)
 		}
-		errs = append(errs, err, s.AddChannel(c.ID(), images))
+		c.disk.unread = s.AddChannel(c.ID(), images)
+		errs = append(errs, err, c.disk.unread)
 		c.roll.NoteCopy(c.now())
 	}
 	for _, a := range n.aside {
 		errs = append(errs, s.AddAside(a.Channel))
 	}
-	if err := cmp.Or(append(errs, s.AddNode())...); err != nil {
+	n.small.unread = s.AddNode()
+	if err := cmp.Or(append(errs, n.small.unread)...); err != nil {
 		s.Release()
+		n.renewSmallFiles()
 		return nil, err
 	}
 	return s, nil

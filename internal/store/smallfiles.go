@@ -1,0 +1,98 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// A start reads the small files, and after that only a backup does. Memory has all that they say, so a backup takes from
+// there one that the disk will not give. That is a Fault until a commit has written the file anew.
+
+// smallFiles gives, for each small file that a backup copies, its data as the last commit left it, or nil if it has none.
+var smallFiles = map[string]func(*Store) []byte{
+	manifestName:               func(s *Store) []byte { return s.manifest },
+	floorName:                  (*Store).floorData,
+	floorName + twinSuffix:     (*Store).floorData,
+	forgottenName:              (*Store).forgottenData,
+	forgottenName + twinSuffix: (*Store).forgottenData,
+	runsName:                   func(s *Store) []byte { return appendRunsFile(nil, s.past.runs) },
+	waivedName:                 (*Store).waivedData,
+	waivedName + twinSuffix:    (*Store).waivedData,
+	passedName:                 func(s *Store) []byte { v := s.waivers.stored(); return v.appendFormat2(nil) },
+	borrowedName:               func(s *Store) []byte { v := s.waivers.stored(); return v.borrowed.Append(nil) },
+	skippedName:                (*Store).skippedData,
+	clockName:                  func(s *Store) []byte { return s.clock.append(nil) },
+}
+
+func isSmallFile(name string) bool { return smallFiles[name] != nil }
+
+func (s *Store) floorData() []byte     { return s.past.append(nil, s.past.first) }
+func (s *Store) forgottenData() []byte { return s.past.forgotten.Append(nil) }
+
+func (s *Store) waivedData() []byte {
+	v := s.waivers.stored()
+	return v.append(nil)
+}
+
+func (s *Store) skippedData() []byte {
+	if v := s.waivers.stored(); v.skippedCut != nil {
+		return v.skippedCut.Append(nil)
+	}
+	return nil
+}
+
+// unreadFiles is the small files whose reads have failed, and the error of the first.
+type unreadFiles struct {
+	names []string
+	err   error
+}
+
+// smallImages returns the image of a small file, or none if it has no data. No commit may be running.
+func (s *Store) smallImages(name string) []Image {
+	m, err := ImageOf(s.fs, s.path(name))
+	if err == nil {
+		return []Image{m}
+	}
+	if u := &s.unreadFiles; !slices.Contains(u.names, name) {
+		if u.names, s.maintenanceDue = append(u.names, name), true; u.err == nil {
+			u.err = fmt.Errorf("%w: %w", ErrUnreadable, err)
+		}
+	}
+	if data := smallFiles[name](s); data != nil {
+		return []Image{SmallImage(s.path(name), data)}
+	}
+	return nil
+}
+
+// renewJob is the part of a commit that writes those files anew. It precedes the others, which may write later data.
+type renewJob struct {
+	files map[string][]byte
+	err   error
+}
+
+func (s *Store) planRenewal() (job renewJob) {
+	if s.fault != nil && !s.probeDue { // a failing disk is left to the probe's commits
+		return job
+	}
+	for _, name := range s.unreadFiles.names {
+		if job.files == nil {
+			job.files = map[string][]byte{}
+		}
+		job.files[name] = smallFiles[name](s)
+	}
+	return job
+}
+
+func (job *renewJob) run(s *Store) {
+	for _, name := range slices.Sorted(maps.Keys(job.files)) {
+		job.err = errors.Join(job.err, replaceSmall(s.fs, s.path(name), job.files[name]))
+	}
+}
+
+func (s *Store) finishRenewal(job renewJob) {
+	if s.failed(job.err) == nil && len(job.files) == len(s.unreadFiles.names) {
+		s.unreadFiles = unreadFiles{}
+	}
+}

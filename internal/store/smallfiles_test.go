@@ -1,0 +1,126 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+	"testing"
+
+	"kestrel.example/skein/internal/format/cut"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk/memdisk"
+)
+
+// withSmallFiles returns a store that has every small file of the present format. Its sealed segments are all trimmed if bare is true.
+func withSmallFiles(t *testing.T, d *memdisk.Disk, bare bool) *Store {
+	s := open(t, d, 1)
+	appendPacked(t, s, 30, maxRecent+100, 1, trimTo(t, s, 50_000))
+	var near, far cut.Cut
+	near.Add(wire.Chain{1}, 5)
+	far.Add(wire.Chain{2}, 9)
+	must(t, errors.Join(waive(s, Waiver{Cut: near, Floor: 6, SkipUnder: 6}), waive(s, Waiver{Cut: far, Floor: 10, Gaps: []wire.ID{{Height: 9}}})))
+	s.clock.behind, s.clock.due, s.maintenanceDue = 7, true, true
+	if must(t, s.Flush()); bare {
+		must(t, errors.Join(s.rotate(), s.Flush()))
+		s.retention.limits.Age = 1
+		for _, g := range s.segments[:s.sealed] {
+			g.oldest, g.newest = 1, 1
+		}
+		s.noteTrimDue()
+		must(t, s.Flush())
+	}
+	return s
+}
+
+// knowledge describes all that a store has from its small files.
+func knowledge(t *testing.T, s *Store) string {
+	forgotten := s.Forgotten()
+	return fmt.Sprint([]any{s.First(), readAll(t, s), s.Heads(), s.Floor(), s.Horizon(), forgotten.Append(nil), s.past.runs, s.past.ledgers,
+		s.waivedData(), s.waivers.borrowed.Append(nil), s.skippedData(), s.clock.behind})
+}
+
+// badSectors fails the reads of each of those files until it is replaced.
+func badSectors(d *memdisk.Disk, names ...string) {
+	d.SetHook(func(op memdisk.Op, name string) error {
+		switch i := slices.Index(names, path.Base(name)); {
+		case i >= 0 && op == memdisk.OpRead:
+			return errInjected
+		case op == memdisk.OpRename:
+			names = slices.DeleteFunc(names, func(bad string) bool { return path.Base(name) == temporary(bad) })
+		}
+		return nil
+	})
+}
+
+func backUp(t *testing.T, s *Store, d *memdisk.Disk) *memdisk.Disk {
+	backup := memdisk.New()
+	images, err := s.Freeze()
+	must(t, err)
+	defer s.Thaw()
+	for _, m := range images {
+		must(t, m.Visit(d, func(name string, _ int64, content io.Reader) error {
+			data, err := io.ReadAll(content)
+			put(t, backup, name, data)
+			return err
+		}))
+	}
+	return backup
+}
+
+func TestUnreadableSmallFilesAreAFaultUntilTheyAreWrittenFromMemory(t *testing.T) {
+	t.Parallel()
+	for _, bare := range []bool{false, true} {
+		d := memdisk.New()
+		s := withSmallFiles(t, d, bare)
+		var names []string
+		for name := range smallFiles {
+			if names = append(names, name); name != passedName && !slices.Contains(d.Files(), s.path(name)) || bare != (s.sealed == 0) {
+				t.Fatalf("the folder has no %s, or %d sealed segments", name, s.sealed)
+			}
+		}
+		want := []string{knowledge(t, open(t, d.Clone(), 2))}
+		badSectors(d, names...)
+		same(t, "the backup", []string{knowledge(t, open(t, backUp(t, s, d), 2))}, want)
+		if !errors.Is(s.Fault(), errInjected) {
+			t.Fatalf("the fault is %v", s.Fault())
+		}
+		must(t, errors.Join(s.Flush(), s.Fault()))
+		d.PowerLoss(nil)
+		same(t, "the folder", []string{knowledge(t, open(t, d, 2))}, want)
+	}
+}
+
+func TestUnreadableSmallFileStaysAFaultOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	d := memdisk.New()
+	s := withSmallFiles(t, d, false)
+	badSectors(d, manifestName)
+	backUp(t, s, d)
+	for _, full := range []bool{true, true, false} {
+		d.SetFull(full)
+		s.Probe()
+		if _ = s.Flush(); full != (s.Fault() != nil) {
+			t.Fatalf("full is %v, and the fault %v", full, s.Fault())
+		}
+	}
+	open(t, d, 2)
+}
+
+func TestTwinStandsInForOneThatAStartCannotRead(t *testing.T) {
+	t.Parallel()
+	d := memdisk.New()
+	withSmallFiles(t, d, false)
+	want := []string{knowledge(t, open(t, d, 2))}
+	for _, name := range []string{floorName, forgottenName, waivedName} {
+		for _, bad := range []string{name, name + twinSuffix} {
+			badSectors(d, bad)
+			same(t, "without "+bad, []string{knowledge(t, open(t, d, 2))}, want)
+		}
+		badSectors(d, name, name+twinSuffix)
+		if _, err := Open(d, testDir, Options{Channel: testChannel}); !errors.Is(err, errInjected) {
+			t.Fatalf("without both copies of %s: %v", name, err)
+		}
+	}
+}
