@@ -7,3 +7,9 @@
 - **Rejected.** Naming every message of such bundles: in a fast stream the pages of an answer would never end.
 - **Tests.** `TestADeadCarriersLastBundleIsNotMissing`, `TestAPackedHeadWhoseHolderHasGoneIsOwedAsItsLastMessages`; case `dead_carrier_leaves_false_missing`.
 - **Cost.** Up to 150 bytes and six reads of the log for an answer. If a neighbour goes during a round, `Sync` can end without a message that only its unsent bundles held, that none of the six follows, and whose author does not answer. That author still has it unconfirmed.
+
+## A second cause
+
+A redraw failed the same test, and so did 4 of 16 further sets of four seeds. An answer marked packed heads only while it had room for their messages. With three such heads, two used up
+the six places, and the third passed for a message that had to come. Now every packed head is marked, and the places go to each in turn. 26 sets pass, and `TestEveryPackedHeadIsMarkedHoweverManyMessagesTheyEndWith` pins it.
+An answer now reads up to 28 heads from the log.

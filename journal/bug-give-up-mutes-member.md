@@ -1,6 +1,6 @@
-# What a member writes after `GiveUp` waits at all the others (open)
+# What a member writes after `GiveUp` waits at all the others (a limit)
 
-- **Found by** a model acting as tester, at c127f9f. Case `give_up_mutes_member` still fails.
+- **Found by** a model acting as tester, at c127f9f. The case was `give_up_mutes_member`. It asked for the impossible, and `promises/give_up_after_a_time` now checks what members see.
 - **How it shows.** An author's question Q is lost, its follow-up F arrives, and the author goes. M gives Q up, reads F, and writes W. W waits at every member that has not given Q up. They report Q as missing, and M sees W as saved and never confirmed.
 - **Cause.** The promise on order: M had received F before it wrote W, and F's author had sent Q before F. So every member must get Q, F and W in that order.
 
@@ -40,8 +40,13 @@ These were not built:
 | `Send` fails after such a `GiveUp` | Nothing, but W still reaches nobody |
 
 A fault may cost time but never a right answer, so W waits. Nothing is lost or hidden: M sees W as saved and not confirmed. X's app is told what is missing, can show W from `Blocked`, and releases it with its own `GiveUp`.
-An app that prefers progress to order calls `GiveUp` whenever something is missing.
+An app that prefers progress to order sets [`GiveUpAfter`](giving-up-after-a-time.md).
 
-`TestOneMembersGivingUpReordersNothingAtAnother` plays it in the simulator: after an hour the author returns, and X gets Q, F and W in order, with no mark and no gap. Any change that makes the case pass must fail that test, at M or at X.
+`TestOneMembersGivingUpReordersNothingAtAnother` plays it in the simulator: after an hour the author returns, and X gets Q, F and W in order, with no mark and no gap. Any change that lets W through unasked must fail that test, at M or at X.
 
 The same holds for a member from now whose first neighbour vanishes with messages that nobody else had: it has received their followers.
+
+## The argument, checked again
+
+It rests on one step: X sees the same packets in both runs. That holds for every design, since only Q's author knows which run it is, and no packet of hers arrives. So no new frame or format helps.
+An always-on member does not either, since it is one more X. The only free choice is the first premise, and its alternative is in the table. What is left is to let X agree beforehand.

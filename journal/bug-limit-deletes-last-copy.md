@@ -1,9 +1,9 @@
-# Retention removes the last copy of a confirmed message (open)
+# Retention removes the last copy of a confirmed message (a limit)
 
 - **Found by** a model acting as tester, at 9d6b8dd.
 - **How it shows.** Of three members one is off, and one keeps 20 s of history. The third sends a message, which is confirmed, and is then gone for good. The first returns after the message has expired, and never gets it (real).
-  It is told: the message is reported missing. The case is `limit_deletes_last_copy`, and its control, with no limit, passes.
-- **Fixed:** the variant in which the author, or any holder, [leaves](bug-heir-trims-last-copy.md). What is open needs every holder with a longer limit to be destroyed, discarded or off for good.
+  It is told: the message is reported missing. The case was `limit_deletes_last_copy`. It asked for the impossible, and `promises/expired_last_copy_is_reported` now checks the report.
+- **Fixed:** the variant in which the author, or any holder, [leaves](bug-heir-trims-last-copy.md). What is left needs every holder with a longer limit to be destroyed, discarded or off for good.
 
 ## Why no protocol keeps both promises
 
@@ -30,3 +30,8 @@ Before it confirms on fewer than three receipts, an author already dials every k
 Keeping expired messages encrypted to the absent members' keys was not built. The store must be bounded, so a longer absence loses the message as before. And whoever takes the holder's disk and one absent phone reads all that was meant to be gone.
 
 A channel with one member that is online and has no limit loses nothing, and nor does one whose author comes back.
+
+## The argument, checked again
+
+It uses no property of this protocol or its formats: only that one disk is on, that the absence has no bound, and that the disk's app has bounded it. The holder cannot trim later for a member
+that will return, since that member is as silent as one that never will. The loss can always be reported, because an ID takes bounded room and shows no text: the holder goes on naming its newest.

@@ -6,3 +6,7 @@
 - **Fix.** A report is also withdrawn once all that is parked behind the ID is in the log, and no `Sync` waits for it. Those bundles are dropped. A report stays if nothing is parked behind it at all, as after an eviction.
 - **Tests.** `TestMissingBundleIsWithdrawnOnceItHoldsUpNothing`; case `missing_bundle_never_withdrawn`.
 - **Cost.** None.
+
+## Does the case still test it?
+
+One run on a busy machine did not reach its setting. With the withdrawal taken out, the case fails 2 of 2 runs, on an ID that is no message. Unchanged, it passes 13 of 13 (real). So it does.
