@@ -1,6 +1,7 @@
 package chat
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"kestrel.example/skein"
 	"kestrel.example/skein/internal/app/view"
 	. "kestrel.example/skein/internal/nodetest"
 )
@@ -122,4 +124,27 @@ func TestUnsupportedMessageIsShownAsSuch(t *testing.T) {
 	room := Room{Console: pipes(strings.NewReader(""), &out, &notes, 1), Channel: WithUnsupported(t, "unreadable").Channel, History: -1, Founded: true}
 	Check(room.Run(Context(t)))
 	out.Await(t, `^\[\w+\]: \(this message needs a later version of Skein\)\n$`)
+}
+
+func TestReplyToAMessageThatNobodyRemembersIsSent(t *testing.T) {
+	t.Parallel()
+	const outlast = 12_000 // messages: more than the record of trimmed IDs holds
+	ann := Found(t)
+	question := ann.Say("lunch?")
+	bob := Must(OpenInMemory(t).Join(ann.Invite(), skein.Retain(50_000, 0)))
+	Check(bob.Sync(Context(t)))
+	send := func(answers ...skein.ID) error {
+		_, err := bob.Send(Context(t), "", []byte("chatter"), answers...)
+		return err
+	}
+	for range outlast {
+		Eventually(t, "room to send", func() bool { return send() == nil })
+	}
+	Eventually(t, "the trim", func() bool { return bob.Status().Outbox == 0 && bob.Start().Index > outlast-1000 })
+	ann.Stop()
+	Eventually(t, "the question to be forgotten", func() bool { return errors.Is(send(question), skein.ErrForgottenAnswer) })
+
+	room := Room{Console: Console{Interactive: true}, Channel: bob, last: question}
+	Check(room.obey(Context(t), "/reply yes"))
+	Eventually(t, "the reply", func() bool { return decode(Must(bob.Latest(1))[0].Payload).ReplyTo == question.String() })
 }
