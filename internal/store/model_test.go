@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
@@ -52,6 +53,18 @@ func TestRepeatsAgainstTwin(t *testing.T) {
 	}
 }
 
+// The same, where a full disk gives no room however much is freed, but takes overwrites.
+func TestTrimmingInPlaceAgainstTwin(t *testing.T) {
+	for seed := range *modelSeeds {
+		t.Run(strconv.Itoa(seed), func(t *testing.T) {
+			t.Parallel()
+			m := &model{t: t, rng: seeded(uint64(seed)), disk: memdisk.New(), keys: map[string]*wire.Bundle{}}
+			m.trims, m.failOneIn, m.retries, m.cramped = true, []int{0, 200, 30}[seed%3], true, new(bool)
+			m.run()
+		})
+	}
+}
+
 func (m *model) run() {
 	m.reopen()
 	for range 250 {
@@ -71,6 +84,9 @@ type model struct {
 	trims, rots    bool
 	drops, retries bool
 	failOneIn      int
+
+	// cramped, unless nil, says whether the disk gives no room.
+	cramped *bool
 
 	twin      twin
 	forgotten [][]twinRecord // logs that a failed commit cut back, which a crash may yet bring back
@@ -127,6 +143,8 @@ func (m *model) step() {
 		m.confirm()
 	case n < 88:
 		m.stepCommit()
+	case n < 90 && m.cramped != nil:
+		m.cramp()
 	case n < 90:
 		m.disk.SetFull(m.rng.IntN(3) == 0)
 	case n < 95 && m.trims:
@@ -267,6 +285,21 @@ func (m *model) trim() {
 	m.noteFloor()
 }
 
+// cramp takes all room away for some commits, under a limit that the log is over.
+func (m *model) cramp() {
+	*m.cramped = true
+	for range m.rng.IntN(25) {
+		if m.rng.IntN(4) == 0 {
+			_ = m.store.Retain(Limits{Bytes: 1000, UpTo: m.store.End().Index})
+		}
+		m.store.Probe()
+		if m.stepCommit(); m.wreck != nil {
+			break
+		}
+	}
+	*m.cramped = false
+}
+
 // waive gives an ID up in a commit of its own, and reports whether that has worked.
 func (m *model) waive(id wire.ID) bool {
 	if m.commit != nil {
@@ -318,7 +351,11 @@ func (m *model) reopen() {
 	defer func() { m.maySync = false }()
 	for try := 0; ; try++ {
 		m.calm = try > 5
-		s, err := Open(m.disk, testDir, Options{Channel: testChannel, Salt: m.rng.Uint64()})
+		fsys, options := disk.FS(m.disk), Options{Channel: testChannel, Salt: m.rng.Uint64()}
+		if m.cramped != nil {
+			fsys, options.Reserve = noGrowth{m.disk, m.cramped}, noReserve{}
+		}
+		s, err := Open(fsys, testDir, options)
 		if err == nil {
 			m.store, m.fuse, m.calm = s, 1+m.rng.IntN(200), false
 			s.segmentBytes, s.minGarbage = 500+m.rng.Int64N(8000), testGarbage
@@ -342,7 +379,9 @@ func (m *model) crash(wreck *memdisk.Disk, powerLoss bool) {
 	}
 	wreck.SetFull(m.rng.IntN(5) == 0 && !m.drops) // a full disk cannot take dropped bytes again
 	m.reopen()
-	m.calm = true
+	if m.calm = true; m.cramped != nil { // segments come back if their stubs were not written
+		m.twin.floor, m.twin.trimmed = 0, 0
+	}
 	m.noteFloor()
 	m.adoptLog()
 	m.adoptOutbox()

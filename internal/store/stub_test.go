@@ -24,6 +24,14 @@ type cramped struct {
 	bundles []*wire.Bundle
 }
 
+// noReserve is a Reserve that has nothing to give.
+type noReserve struct{}
+
+func (noReserve) Hold(string, int64) error                  { return nil }
+func (noReserve) Owe(string, int64)                         {}
+func (noReserve) Draw(_, _ int64, write func() error) error { return write() }
+func (noReserve) Lend(work func() error) error              { return work() }
+
 const firstSaved = 50
 
 // newCramped logs posts 1 to 60, a minute apart. The last of them are in no sealed segment. Those from firstSaved on are
