@@ -24,6 +24,8 @@ type identity struct {
 	tries        []try
 	old, retried int
 	lost         loss
+	// missed holds the slots that have fallen due since the app left.
+	missed []plan.Slot
 	// twinsLast is the latest try of the phone with the same author key, until this one has repeated it.
 	twinsLast *try
 	// formerly holds what the app had read in logs that were deleted when it left, until it sends again.

@@ -66,7 +66,9 @@ func (c *chaos) comeOrGo() {
 			} else {
 				m.leave(s)
 			}
-			m.settle()
+			if m.node != nil {
+				m.settle()
+			}
 		}
 		a.retrying = true
 		m.at(m.clock.Add(leaveAgain), func(mono.Time) {
@@ -92,7 +94,11 @@ func (m *member) leave(s *seat) {
 func (m *member) rejoin(s *seat) {
 	if err := m.takeSeat(s); err != nil {
 		m.run.complain(m.host, "join", err)
+		return
 	}
+	m.settle()
+	m.chaos.retryAtStart(s.missed)
+	s.missed = nil
 }
 
 // keepLeaving follows a start while the app is away. A crash may have cut its call of Leave short.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
@@ -78,7 +79,7 @@ func (c *chaos) twin() *member {
 
 // pick returns the send to repeat: the twin's last, or one from before the last set-back, mostly a late one.
 func (c *chaos) pick(s *seat) *try {
-	if t := s.twinsLast; t != nil && c.retryDice.IntN(3) == 0 {
+	if t := s.twinsLast; t != nil && (s.lost == byNewDevice || c.retryDice.IntN(3) == 0) {
 		s.twinsLast = nil
 		return t
 	}
@@ -107,12 +108,15 @@ func (c *chaos) retryHeld(s *seat) {
 	}
 }
 
-// retryAtStart follows a start. It may use the slots that fell due while the phone was down.
+// retryAtStart follows a start or a return. It may use the slots that fell due while the app was down or away, or else takes the next.
 func (c *chaos) retryAtStart(missed []plan.Slot) {
 	if c == nil || c.Retries == 0 {
 		return
 	}
 	m := c.m
+	if c.considerate && slices.ContainsFunc(m.seats, func(s seat) bool { return s.old > 0 }) && len(missed) == 0 && m.script.Next() != mono.Never {
+		missed = m.script.Restart(m.script.Next() + 1)
+	}
 	for _, slot := range missed[:min(len(missed), retriesAtStart)] {
 		if m.node == nil {
 			return
