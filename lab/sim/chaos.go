@@ -42,6 +42,8 @@ type Chaos struct {
 	Considerate float64
 	// GivesUp is the share of apps that give up a missing message once it is on no disk.
 	GivesUp float64
+	// GiveUpAfter, unless zero, is the time after which half of the other apps have their nodes give up.
+	GiveUpAfter time.Duration
 	// Syncs is how many times each app calls Sync, each at a random time.
 	Syncs int
 	// FaultMemory, unless zero, is a shorter time than the scenario format's for which a fault excuses a member from
@@ -76,6 +78,7 @@ type chaos struct {
 	absence  absence
 	spell    spell
 	rotting
+	patience
 }
 
 func newChaos(m *member, c Chaos) *chaos {
@@ -88,6 +91,7 @@ func newChaos(m *member, c Chaos) *chaos {
 		m.at(s.Start().Add(time.Duration(ch.rng.Int64N(int64(s.Duration)))), func(mono.Time) { m.world.later(m.host, ch.rot) })
 	}
 	ch.givesUp = ch.rng.Float64() < c.GivesUp
+	ch.patience = ch.drawPatience()
 	for range c.Syncs {
 		m.at(mono.Time(ch.rng.Int64N(int64(s.End()+s.End()/4))), func(mono.Time) { ch.sync() })
 	}

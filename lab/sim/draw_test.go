@@ -27,6 +27,7 @@ func TestTheSuitesSeedsDrawEveryFeature(t *testing.T) {
 			"goodbyes":      o.Chaos.Goodbyes && hasFault(s, scenario.Offline), "Leave while one is away": o.Chaos.Exodus,
 			"retries after a rollback": o.Chaos.Retries > 0 && hasFault(s, scenario.Rollback), "second devices": o.Chaos.SecondDevices,
 			"retries after a rejoin from now": o.Chaos.Retries > 0 && o.Chaos.Leaves > 0 && c.FromNowShare > 0,
+			"giving up after a time":          o.Chaos.GiveUpAfter > 0 && o.Chaos.GivesUp < 1 && hasFault(s, scenario.Wipe),
 			"Leave":                           o.Chaos.Leaves > 0 && len(s.Channels) == 1, "Leave by all": o.Chaos.Leaves == 1 && len(s.Channels) == 1,
 		} {
 			draws[feature] = append(draws[feature], drawn)

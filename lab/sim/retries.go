@@ -244,7 +244,7 @@ func (m *member) canStandFor(other *member) bool {
 	return !slices.ContainsFunc(m.seats, func(s seat) bool {
 		bytes, age := p.Retain(s.index, m.index)
 		otherBytes, otherAge := p.Retain(s.index, other.index)
-		return s.left || s.device == unknownDevice || s.mayBeDeleted || bytes != otherBytes || age != otherAge || s.channel.Status().Skipped > 0 ||
+		return m.chaos.patient() != other.chaos.patient() || s.left || s.device == unknownDevice || s.mayBeDeleted || bytes != otherBytes || age != otherAge || s.channel.Status().Skipped > 0 ||
 			p.FromNow(s.index, m.index, hits) || p.FromNow(s.index, other.index, hits)
 	})
 }
