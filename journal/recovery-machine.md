@@ -38,7 +38,7 @@ It was first there for keys, and [marking repeats](recognising-a-repeat.md) made
 | `lock` | Start scripts delete lock files |
 | `line` | It is written anew at each restore and repair |
 | A folder | Unpacking an archive over a folder makes new files, and keeps the folders |
-| `birth`, empty and made once | Chosen. It costs one `statx` for each channel at a start. A call that fails means unknown, and changes nothing. |
+| `birth`, made once | Chosen. At first it was empty, and the case that flips a bit in each file stopped at it, so it holds a line that says what it is for. It costs one `statx` for each channel at a start. A call that fails means unknown, and changes nothing. |
 
 A send with no key does not wait, as before. To hold it back would protect its order too, but an app that was told so could no longer write offline after a move to another volume.
 What it overtakes is reported. A copy of a folder of format 4 has no date yet, and is not noticed at its first start.

@@ -9,15 +9,22 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// birthFile is empty. Only the node makes it, and never again, so nothing but a copy changes its time of birth.
-const birthFile = "birth"
+// Only the node makes birthFile, and never again, so nothing but a copy changes its time of birth. Its text is not read.
+const (
+	birthFile = "birth"
+	birthText = "Skein tells a copy of this folder by when this file was made. Leave it as it is.\n"
+)
 
 // Birth returns when the node's folder in dir was made or copied, in Unix nanoseconds, or 0 if the system does not say.
 // No program can set that time, and a change of owner or a move within the volume keeps it.
 func Birth(dir string) int64 {
 	name := filepath.Join(dir, birthFile)
-	if openAndSync(name, unix.O_CREAT|unix.O_EXCL) { // or a power loss would pass for a copy
-		openAndSync(dir, unix.O_DIRECTORY)
+	if fd, err := unix.Open(name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, 0o600); err == nil {
+		_, _ = unix.Write(fd, []byte(birthText))
+		syncAndClose(fd)
+		if fd, err = unix.Open(dir, unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
+			syncAndClose(fd)
+		}
 	}
 	var file unix.Statx_t
 	if err := unix.Statx(unix.AT_FDCWD, name, 0, unix.STATX_BTIME, &file); err != nil || file.Mask&unix.STATX_BTIME == 0 {
@@ -26,11 +33,8 @@ func Birth(dir string) int64 {
 	return time.Unix(file.Btime.Sec, int64(file.Btime.Nsec)).UnixNano()
 }
 
-func openAndSync(name string, flags int) bool {
-	fd, err := unix.Open(name, flags|unix.O_RDONLY|unix.O_CLOEXEC, 0o600)
-	if err != nil {
-		return false
-	}
-	defer unix.Close(fd)
-	return unix.Fsync(fd) == nil
+// syncAndClose keeps a power loss from passing for a copy. If it fails, that costs one wait at worst.
+func syncAndClose(fd int) {
+	_ = unix.Fsync(fd)
+	_ = unix.Close(fd)
 }
