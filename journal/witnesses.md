@@ -24,7 +24,8 @@ docs/repair.md has the rules. Repeating also asks the same neighbours again, so 
 | Waiting never makes a witness | A restarted server would never be one again while any member is absent, and each `Sync` would take 10 s for good. So 40 s in touch do. Argued. |
 | Dial for a witness whenever there is a doubt | Built. Forty members of a new channel all dialled each other, and metered phones sent 38 to 56 kbit/s in place of 17 (simulated). Now only the app's `Sync` dials, and its 10 s count from its first call. |
 | "Everybody has answered" by the member's own roll | A phone that slept while a server joined would think so wrongly, and then vouch. So it exchanges rolls first. Argued. |
-| Count a recovering member towards "everybody" | The holder of what it has lost may have joined after the backup, unknown to both. Argued. |
+| Always count a recovering member towards "everybody" | The holder of what it has lost may have joined after the backup, while the asker slept. A story now plays that. |
+| Never count it | Built. In a pair, the member that had everything failed its `Sync` for 40 s, and so did `restored_retry_duplicates` (real). Now it counts if the asker was a witness and has only lost links since. |
 | A recovering neighbour vetoes the 10 s | One stuck phone would fail everybody's `Sync`. Argued. |
 | Only the neighbour's own recovery ends the wait | Built. `skein chat --give-up` then hung for good beside a member whose damage nobody could mend. Now the asker's `GiveUp` ends it too. |
 | Any member outlasts a goodbye | A phone with no link cannot notice that it is cut off, and nobody may be able to dial it. Argued. |
@@ -41,4 +42,5 @@ Real nodes, one run each: 0 of 140 phones were fooled and none failed; the phone
 
 - Where no member stays online and one is absent, each `Sync` after a wake takes 10 s, unless a neighbour has been up for 40 s. It took 3 s with three neighbours.
 - For 40 s after a lone server's restart, `Sync` takes 10 s.
+- A member that was cut off, and not asleep, while a holder joined and the server was restored, takes the server for everybody.
 - A server that is out of reach for over 10 s is passed over. No bounded wait can tell it from a dead one.

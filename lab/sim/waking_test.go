@@ -136,6 +136,32 @@ func TestEitherAppsGiveUpEndsTheWaitBesideARecoveringServer(t *testing.T) {
 	}
 }
 
+func TestTheOnlyOtherMemberSyncsBesideARecoveryIfItHasStayedOnline(t *testing.T) {
+	s := newStory(t, setting{})
+	alice, bob := s.pair()
+	backup := alice.archive()
+	bob.hears(5*time.Second, alice.say("news"))
+	alice.restore(backup)
+	s.within(15*time.Second, "Sync ends", bob.sync())
+	s.expect(alice.status().Recovering != "", "she is still recovering")
+}
+
+func TestASleeperCannotKnowThatARecoveringServerIsEverybody(t *testing.T) {
+	s := newStory(t, setting{})
+	server, bob := s.pair()
+	bob.sleep()
+	backup := server.archive()
+	ann := s.join()
+	s.within(time.Minute, "Ann has joined", ann.sync())
+	server.hears(5*time.Second, ann.say("news"))
+	ann.sleep()
+	server.restore(backup)
+	ended := push(s, bob)
+	s.throughout(20*time.Second, "Sync does not end", func() bool { return !ended() })
+	ann.wake()
+	s.within(time.Minute, "it ends once Ann is back", ended)
+}
+
 func TestAHalfSentMessageHoldsUpOnlyThoseThatHaveItsSequel(t *testing.T) {
 	s := newStory(t, setting{})
 	server, ann, bob := s.trio()

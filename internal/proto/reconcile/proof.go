@@ -16,7 +16,7 @@ import (
 //   - some member has answered, and absent ones have been dialled for longDial.
 //
 // Until then the rounds repeat. An answer from a member that is recovering counts for none of these,
-// unless the app has excused it, and then for the last.
+// since the holder of what that has lost may be unknown to both: but see stayed and excused.
 // The first two make this member a witness too. The third does not, or one unlucky member would pass its guess on to all.
 
 // witnessAfter is how long a member must stay in touch to become a witness by itself, as the first to start must. By then
@@ -42,7 +42,10 @@ type proof struct {
 	doubt   Doubt
 	// repeatAt is when a round in doubt is repeated. The pauses grow with the time since doubtedAt.
 	repeatAt, doubtedAt mono.Time
-	// excused is true once the app has given up what recovering neighbours may have lost.
+	// stayed is true if the member was a witness, and has only lost links since. It has been there to meet whoever
+	// joined, so recovering members count towards every member.
+	stayed bool
+	// excused is true once the app has given up what recovering neighbours may have lost. They then count as some member.
 	excused bool
 	// soughtAt is when the app first waited for a round, or mono.Never.
 	soughtAt mono.Time
@@ -91,10 +94,13 @@ func (r *rounds) Excuse(now mono.Time) {
 
 // weigh judges the answers of a round that is ending, and plans another if they leave a doubt that matters.
 func (s *Syncer) weigh(now mono.Time) {
-	counted := 0
+	counted, present := 0, 0
 	for i := range s.questions {
 		if s.questions[i].counts() {
 			counted++
+		}
+		if s.questions[i].counts() || s.questions[i].done() && s.stayed {
+			present++
 		}
 	}
 	awaited, dialUntil := s.demanded > s.vouched, s.linkedAt.Add(longDial)
@@ -103,10 +109,10 @@ func (s *Syncer) weigh(now mono.Time) {
 	}
 	doubt := NoDoubt
 	switch {
+	case s.hasWitness() || (counted == 0 || now < dialUntil || !s.Witness(now)) && present == len(s.member.Peers()) && s.member.Everyone():
+		s.witnessAt = min(s.witnessAt, now)
 	case counted == 0 && !s.excused:
 		doubt = OnlyRecovering
-	case s.hasWitness() || (now < dialUntil || !s.Witness(now)) && counted == len(s.member.Peers()) && s.member.Everyone():
-		s.witnessAt = min(s.witnessAt, now)
 	case now < dialUntil:
 		doubt = NoWitness
 	}

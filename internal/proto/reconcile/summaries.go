@@ -134,9 +134,11 @@ func (s *Syncer) Down(now mono.Time, p *mesh.Peer) {
 	if len(s.member.Peers()) > 0 {
 		return
 	}
-	witnessAt := s.witnessAt
+	witnessAt, stayed := s.witnessAt, s.stayed || s.Witness(now)
+	s.LostTouch(now)
+	s.stayed = stayed
 	// A server whose phones have all gone to sleep has missed nothing: the first to wake dials it.
-	if s.LostTouch(now); p.SaidGoodbye && s.member.Public() {
+	if p.SaidGoodbye && s.member.Public() {
 		s.witnessAt = witnessAt
 	}
 }
