@@ -43,4 +43,5 @@ Real nodes, one run each: 0 of 140 phones were fooled and none failed; the phone
 - Where no member stays online and one is absent, each `Sync` after a wake takes 10 s, unless a neighbour has been up for 40 s. It took 3 s with three neighbours.
 - For 40 s after a lone server's restart, `Sync` takes 10 s.
 - A member that was cut off, and not asleep, while a holder joined and the server was restored, takes the server for everybody.
+- A server that does not advertise its address, and that no stranger has dialled, does not know that it is public, and still takes a goodbye for a loss of touch. One of ten seeds drew that.
 - A server that is out of reach for over 10 s is passed over. No bounded wait can tell it from a dead one.

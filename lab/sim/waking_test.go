@@ -8,14 +8,17 @@ import (
 
 // asleepBesideServer returns a server that has posted news while all its phones sleep.
 func asleepBesideServer(s *story, count int) (server *person, phones []*person) {
-	people := s.gather(count + 1)
+	server = s.newcomer()
+	server.config.Advertise = server.socketAddr()
+	server.restart()
+	phones = s.gather(count)
 	s.wait(time.Minute)
-	for _, p := range people[1:] {
+	for _, p := range phones {
 		p.sleep()
 	}
 	s.wait(2 * time.Second)
-	people[0].say("news")
-	return people[0], people[1:]
+	server.say("news")
+	return server, phones
 }
 
 // push wakes phones and has them call Sync. It returns how to ask whether all have ended, which fails the story if one
