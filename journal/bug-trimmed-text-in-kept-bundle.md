@@ -1,4 +1,4 @@
-# Trimmed text stays in a later bundle that repeats it (open)
+# Trimmed text stayed in a later bundle that repeats it
 
 - **Found by** a model acting as tester, at an earlier release.
 - **How it shows.** A carrier is not heard for 18 s, so some messages are packed twice. Once a reader has trimmed them, the text of 16 of 497 is still in its files (real, at ccc9f58). It goes when the later bundle expires. The case is `trimmed_text_in_kept_bundle`.
@@ -22,9 +22,26 @@ But ccc9f58 has the same wire and disk version, and cannot parse the form. We ha
 | A newcomer among five members with byte limits | No message after 100 s, and no other version reported, in 4 of 5 runs |
 | Started on such a folder, and joined again | It shelved the channel, and 10 of 10 saved messages were lost, in 5 of 6 runs |
 
-That is worse than the bug. The commit can go back in with the next wire and disk version.
+That was worse than the bug, so the commit waited for a new format.
 
-## Why there is no fix within these formats
+## The fix, in format 5
+
+It is the same, with two changes.
+
+- **Every store abridges, with a limit or without.** A limit or a budget can be set later, which had left 17 of 508 texts.
+- **A record with both a repeat and a late message can be mended.** The first version took every message that had been given up for omitted, and so could not find the stored form.
+
+The case passes, with 0 of 493 texts left (real). Abridging always has a cost in the simulator, where members share a bundle's bytes. These are single runs of `rush.toml` with 1,000 members and 60 s of warm-up, on a busy machine:
+
+| | CPU, s | Peak memory, GB |
+| --- | --- | --- |
+| Only under a limit, so not at all here | 196 | 1.67 |
+| Always | 203 | 1.99 |
+| Always, and parsed again by the shared codec (chosen; a slightly later commit) | 207 | 1.71 |
+
+The first two gave the same report, byte for byte. What stays whole is a bundle that an earlier format stored, and one of the series in which a restored author packs its messages again.
+
+## Why there was no fix within format 4
 
 A member that lacks the bundle takes it only with every payload. So one that can serve it has the text, and one that has erased the text cannot serve it. If all have limits, an absent member then gets a gap in place of messages that have not expired.
 

@@ -9,9 +9,9 @@
 - **Test.** `TestLogThatACopyCannotReadIsAFaultAndNeverGoesAsZeros`, which fails with the zeros. The first case fails at ccc9f58.
 - **Cost.** Backups fail until the records are mended or given up. As with any failed read, trimming waits for up to five minutes.
 
-## A small file does the same (open)
+## A small file did the same
 
-A model acting as tester gave the lead, and `cases/bugs/unreadable_manifest_fails_backups_unseen.py` is the expected failure. Each backup fails with the cause, so nothing is lost or passes for whole. We built no fix.
+A model acting as tester gave the lead, and `cases/bugs/unreadable_manifest_fails_backups_unseen.py` shows it. It has [a fix of its own](bug-unreadable-small-files.md).
 
 | Thought through | Against it |
 | --- | --- |

@@ -18,7 +18,7 @@ remnants. Each ended by its own rule, and two of those rules were timers that re
 ## One state
 
 All of them now start one recovery: a new mark, a cause in the status, and no new messages until the node's own are back or the app gives them up.
-[storage.md](../docs/storage.md#recovery) has the rules.
+[recovery.md](../docs/recovery.md) has the rules.
 
 **Comparing with the neighbours is not enough.** In the first case the node was up to date with the only member in reach. It must know the ID of its last
 message, and wait for that like any gap. The outbox forgets an unkeyed message soon after it is confirmed, and may be what was lost.

@@ -35,7 +35,7 @@ Each is **fixed**, **asked for** by the app or by those promises themselves, has
 | From now skips history. A slow reader gets `ErrTrimmed`, since retention may remove unread entries after 1 s. | Asked for | Each is an option that is off by default, and is reported |
 | With a limit, or on a first catch-up, trimmed history is given up unasked, and a holder that is away for longer is too late | Asked for | The first has agreed to keep less, and the second is owed what follows its join. The gap is reported. |
 | What all have trimmed is a gap | [Open](what-retention-cannot-do.md) | The member that goes without may have asked for no limit. We know of no fix that keeps the holder's limit. |
-| Trimmed text may stay in a kept bundle | [Open](bug-trimmed-text-in-kept-bundle.md) | The fix needs a new wire and disk version |
+| Trimmed text may stay in a kept bundle | [Fixed](bug-trimmed-text-in-kept-bundle.md) | Format 5 abridges such a bundle |
 | With retention or from now, messages of an author that was copied back may be skipped, even unreported | [Fixed](bug-skipped-without-a-report.md), but for a rest with no fix | They are delivered by their dates. No bounded memory can tell all of them from history, and those are listed in `Unverified`. |
 | A lost record of trimmed IDs skips and reports new messages | Fixed for one file | It has a second copy. With both lost there is no fix: the other choice is to deliver twice. |
 | So does a cut of over 262,144 chains | No fix | Keys are free, and memory is bounded. It is reported. |

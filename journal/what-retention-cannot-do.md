@@ -10,7 +10,7 @@ It has [a file of its own](bug-limit-deletes-last-copy.md).
 
 | Where | Why it stays |
 | --- | --- |
-| A later bundle that repeats the message | It is signed and cited. [A fix](bug-trimmed-text-in-kept-bundle.md) was built, and needs a new wire and disk version. |
+| A later bundle that repeats the message | It is signed and cited. [A fix](bug-trimmed-text-in-kept-bundle.md) came with format 5. |
 | The outbox, while the message is unconfirmed | That may be the only copy of a saved message |
 | Blocks of deleted files | Flash storage and copy-on-write file systems put an overwrite elsewhere, so zeros would erase nothing there. Encrypt the volume. |
 
