@@ -28,4 +28,18 @@ An older test lost a click on "Discard" once, on a crowded machine. By reading, 
 
 **Cost.** After each start of the node, one request for each channel with unread messages. A message that was concurrent with the last one read may count as read after a restore.
 
-**Not changed.** The page can still post twice if the node returns with a plain older copy and reaches nobody in 5 s, since nothing can tell that copy from the real folder. The dots of quiet channels that are not open still lag.
+**Not changed.** The dots of quiet channels that are not open still lag.
+
+## Five more, at a80de10
+
+A model acting as tester found these too. Each test fails on that page.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| Paging over a hole left by retention marked up to 90 unseen messages read | The rows were replaced, and the scroll position kept | The view moves to the first kept message | `TestPagingPastRemovedMessagesLeavesTheKeptOnesUnread` |
+| A backlog that passed unseen counted as read after a reload | Only the open room remembered it, and the stored mark went to the end | The mark stays whenever the page itself scrolls past an unread row. A history that was just joined is exempt. | `TestBacklogThatPassedUnseenStaysUnread` |
+| After a restore, a reader far up had 1,191 "new" messages, and paging failed | The row on the screen overwrote the last message seen, which had yet to come back. The window kept the old log's positions. | A lower message never replaces it. The window is checked at each update, and taken anew around the row being read. | `TestReaderFarUpKeepsTheirPlaceThroughARestore` |
+| A refused message "may have been sent" after a restart | A refusal did not clear the doubt | There is [no doubt any more](repeats-in-apps.md) | `TestMessagesThatAFullOutboxRefusedGoAfterARestart` |
+| A refusal in a channel that was not open showed nowhere | | The list of channels marks it | `TestRefusalInAnotherChannelIsMarkedInTheList` |
+
+**Cost.** There is one mark for a channel. So while a passed backlog is unread, the count also includes what the reader sees after it.

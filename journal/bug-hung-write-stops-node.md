@@ -1,4 +1,4 @@
-# An append that hung stopped the whole node, and a read still does (in part open)
+# An append that hung stopped the whole node
 
 - **Found by** a model reading the code. On real nodes, `cases/bugs/hung_write_stops_node.py` shows it for one file, `frozen_volume_stops_node.py` for a volume under `fsfreeze`, and `hung_read_stops_node.py` for a read.
 - **How it showed.** One write to one channel's log was held up. After 15 s the node answered neither a status nor a page of another channel. No answer was wrong.
@@ -7,7 +7,7 @@
   A late append is cut off again, and until then every write is refused before it begins. `Close` waits for it, so no other node can have the folder meanwhile.
 - **Tests.** `TestWriteThatHangsFailsItsSendAndLeavesNoTrace` fails without the layer, which has a test of its own. The first two cases pass (real).
 - **Cost.** A goroutine for each append. A send fails on a disk that takes over 10 s for a write, where it used to wait. While an append hangs, all channels' writes fail.
-- **Still open.** The node is silent for those 10 s. It is silent to the end if a read hangs, or if the first write to hang is a rename, a removal, an overwrite, or the making or cutting of a file.
+- **What is left.** The node is silent for those 10 s. Other calls that hang stall it to their end, but [the status then says so, and an app's page stalls only its reader](stalled-node.md).
 
 | Tried or thought through | Result |
 | --- | --- |

@@ -7,3 +7,4 @@
 - **Wrong guess.** We had written that the only cure is to refuse all sends offline. That holds for the node, which cannot know that a send is a retry. The page knows, so only that message waits.
 - **Tests.** `TestMessageInDoubtWaitsForAMember` and `TestMessageInDoubtIsSentIfTheUserSaysSo`, in a browser beside real nodes. Both failed without the fix.
 - **Cost.** If a node restarts after a send that it did not save, and nobody is in reach, that message and later ones stay in the browser until a member comes or the user presses the button.
+- **Replaced.** Since readers recognise a retry, the page [offers the message again at once](repeats-in-apps.md). The wait, the button and those two tests are gone. `TestRetryToASnapshotIsSentAtOnceAndShownOnce` has the same setting.

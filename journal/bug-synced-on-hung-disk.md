@@ -12,4 +12,4 @@
 
 **Cost.** A disk that is merely that slow shows the error too.
 
-**Not covered.** Reads and appends run between packets. If one of those hangs, the node [answers nothing at all](bug-hung-write-stops-node.md), which a health check sees as a timeout.
+**Not covered.** Reads and appends run between packets. If one of those hangs, the node [stalls, and its status says so](stalled-node.md).
