@@ -122,7 +122,7 @@ async function refresh() {
   }
   if (!chosen && channels.length > 0) {
     const last = channels.find(({ id }) => id === (sessionStorage.channel ?? localStorage.channel)) ?? channels[0];
-    choose(last, read.get(last.id) !== null);
+    choose(last, read.get(last.id) !== null && sessionStorage.joining !== last.id);
   }
   show();
   room?.update(current());

@@ -131,6 +131,7 @@ export class Room {
   /** Brings the room up to a status of its channel. A failure is mended by the next one. */
   update(channel) {
     this.#channel = channel;
+    sessionStorage.joining = this.#newcomer && channel.behind > 0 ? this.id : ""; // so that a reload goes on following
     if (this.#queued) return;
     this.#queued = true;
     this.#run(async () => {
