@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"kestrel.example/skein"
+	"kestrel.example/skein/internal/app/view"
 	. "kestrel.example/skein/internal/nodetest"
 )
 
@@ -130,5 +131,29 @@ func TestBackupOfASetAsideChannelKnowsWhomToDial(t *testing.T) {
 	Check(node.Backup(Context(t), &backup))
 	if _, err := os.Stat(filepath.Join(unpackBackup(t, &backup), neighbours)); err != nil || len(node.Status().SetAside) != 1 {
 		t.Fatalf("%v, with %v set aside", err, node.Status().SetAside)
+	}
+}
+
+func TestStatusNamesAnOwnMessageThatCameBackAfterALaterOne(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	bob := Join(t, ann.Invite())
+	bob.Say("before the backup")
+	bob.Confirm()
+	var backup bytes.Buffer
+	Check(bob.Node.Backup(Context(t), &backup))
+	earlier := bob.Say("pay 5")
+	ann.Hear(2)
+	Check(ann.Pause())
+	bob.Stop()
+	bob.Dir = unpackBackup(t, &backup)
+	bob.Restart()
+	Check(bob.GiveUp())
+	bob.Say("cancel that")
+	Check(ann.Resume())
+	Must(bob.Node.Join(ann.Invite()))
+	Eventually(t, "the report", func() bool { return slices.Equal(bob.Status().Overtaken, []skein.ID{earlier}) })
+	if v := view.ChannelOf(bob.Channel, bob.Status()); !slices.Equal(v.Overtaken, []string{earlier.String()}) || !strings.Contains(v.Summary(), "1 of yours came back") {
+		t.Fatalf("other languages see %+v", v)
 	}
 }

@@ -115,3 +115,14 @@ func TestChannelsKeepTheirOrderAndNoNameIsBlank(t *testing.T) {
 	b.do(chromedp.Reload())
 	b.shows("#channels .name", want)
 }
+
+func TestNoInviteIsCopiedWhileTheNodeIsDown(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, found(t, "test"))
+	b := openTab(t, n.link())
+	b.shows("#title", "test")
+	n.kill()
+	b.click("#invite")
+	b.shows("#invite-dialog output", "does not answer")
+	equal(t, b.count("#invite-dialog .primary:disabled"), 1)
+}

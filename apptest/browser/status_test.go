@@ -75,12 +75,12 @@ func TestShowsAChannelThatIsSetAside(t *testing.T) {
 	b.shows("#node-troubles, dialog", "")
 }
 
-// These states are over too soon on loopback, or need root, so they are written into the node's replies.
-func TestHeaderAndBannersFollowTheStatus(t *testing.T) {
-	t.Parallel()
-	var fields atomic.Value
-	fields.Store(`{}`)
-	b := openTab(t, startNode(t, Found(t)).tunnel(func(r *http.Response) error {
+// withStatus returns a link to the page, and the JSON of the fields that then replace those of the node's first channel.
+// It is for states that are over too soon on loopback, or need root.
+func (n *node) withStatus(initial string) (link string, fields *atomic.Value) {
+	fields = new(atomic.Value)
+	fields.Store(initial)
+	return n.tunnel(func(r *http.Response) error {
 		if r.Request.URL.Path != "/v1/channels" {
 			return nil
 		}
@@ -92,12 +92,45 @@ func TestHeaderAndBannersFollowTheStatus(t *testing.T) {
 		r.Header.Del("Content-Length")
 		r.Body = io.NopCloser(bytes.NewReader(Must(json.Marshal(map[string]any{"channels": reply.Channels}))))
 		return nil
-	}))
+	}), fields
+}
+
+func TestReloadDuringTheFirstCatchUpShowsTheNewest(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	ann.Say("first")
+	n := startNode(t, ann)
+	link, _ := n.withStatus(`{"synced": false, "catching_up": true, "behind": 1000}`)
+	b := openTab(t, link)
+	b.shows("#log p", "first")
+	b.do(chromedp.Navigate("about:blank"))
+	ann.Say(numbered(0, 250)...)
+	n.awaitMessages(ann, 251)
+	b.do(chromedp.Navigate(link))
+	b.shows("#log article:last-child p", "number 249")
+	b.sees("#log article:last-child")
+}
+
+func TestMessagesThatWaitAreCountedBeyondThoseShown(t *testing.T) {
+	t.Parallel()
+	n := startNode(t)
+	n.call("POST /v1/join", `{"invite": "`+NewGap(t).Invite.String()+`"}`)
+	link, _ := n.withStatus(`{"parked": 131}`)
+	b := openTab(t, link)
+	b.click("#missing summary")
+	b.shows("#blocked p", BlockedText+"|and 130 more messages")
+}
+
+func TestHeaderAndBannersFollowTheStatus(t *testing.T) {
+	t.Parallel()
+	link, fields := startNode(t, Found(t)).withStatus(`{}`)
+	b := openTab(t, link)
 	for _, c := range []struct{ fields, want string }{
 		{`{}`, "up to date"},
 		{`{"synced": false}`, "not yet up to date"},
 		{`{"disk_error": "no space left"}`, "cannot store messages|New messages cannot be stored: no space left"},
 		{`{"other_versions": [{"addr": "192.0.2.1:1", "version": 1}]}`, "1 member with another version"},
+		{`{"overtaken": ["1-ab"]}`, "1 earlier message of yours came back only after"},
 		{`{"floor": 9, "stranded": 2}`, "2 messages of yours waited so long that no neighbour keeps history that far back.|Earlier history is not"},
 		{`{"synced": false, "catching_up": true, "behind": 135000, "messages": 45000}`, "catching up, 135,000 behind"},
 	} {

@@ -61,3 +61,11 @@ func TestEveryInterfaceMarksALateMessage(t *testing.T) {
 	}
 	chat.out.Await(t, `^\[\w+\]: `+BlockedText+`\n\(late\) \[\w+\]: `+LostText+`\n$`)
 }
+
+func TestChatGivesUpAfterATime(t *testing.T) {
+	t.Parallel()
+	gap := NewGap(t)
+	start(t, "chat", "--give-up-after=-1s", gap.Invite.String()).exits(t, 1, "negative")
+	chat := start(t, "chat", "--listen", Loopback, "--follow", "--wait", "1s", "--give-up-after", "1s", gap.Invite.String())
+	chat.out.Await(t, BlockedText)
+}

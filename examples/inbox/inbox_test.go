@@ -99,3 +99,23 @@ func TestKilledInboxStoresCountsAndSendsEachMessageOnce(t *testing.T) {
 		t.Fatalf("%d were shown, and then the counts are\n%s", shown, run("unread"))
 	}
 }
+
+func TestRepeatIsNeitherStoredNorCounted(t *testing.T) {
+	t.Parallel()
+	dir, database, ann := t.TempDir(), filepath.Join(t.TempDir(), "inbox.db"), Found(t)
+	command := func(arguments ...string) *exec.Cmd {
+		return exec.CommandContext(Context(t), "python3", append([]string{"inbox.py", dir, database}, arguments...)...)
+	}
+	Join(t, ann.Invite()).SayTwice(ann, "once")
+	last := ann.Say("last")
+	node, _ := serve(t, dir)
+	Must(node.Join(ann.Invite()))
+	follow, out := command("follow"), new(Output)
+	follow.Stdout = out
+	Check(follow.Start())
+	t.Cleanup(func() { _, _ = follow.Process.Kill(), follow.Wait() })
+	out.Await(t, last.String())
+	if read := string(Must(command("read", ann.ID().String()).Output())); strings.Count(read, "\n") != 3 || strings.Count(read, "'once'") != 1 {
+		t.Fatalf("unread were:\n%s", read)
+	}
+}
