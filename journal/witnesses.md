@@ -23,6 +23,7 @@ docs/repair.md has the rules. Repeating also asks the same neighbours again, so 
 | Make each round wait for proof, as a first trial did | Two restored members would wait for each other, unless their rounds were exempt. Answers would be 10 s old when the wait ended. Not built again. |
 | Waiting never makes a witness | A restarted server would never be one again while any member is absent, and each `Sync` would take 10 s for good. So 40 s in touch do. Argued. |
 | Dial for a witness whenever there is a doubt | Built. Forty members of a new channel all dialled each other, and metered phones sent 38 to 56 kbit/s in place of 17 (simulated). Now only the app's `Sync` dials, and its 10 s count from its first call. |
+| Repeat rounds for the status as for `Sync` | Built. A new channel of 60 has no witness, so all its members were in rounds when a jam began. Recovery from it took a median of 33 s in place of 14 (simulated, 5 seeds). No repeats in a lively channel gave 20 s, since rounds from just before the stream lingered. Now the status repeats them only among up to nine members that are all there: 13.5 s (10 seeds each). |
 | "Everybody has answered" by the member's own roll | A phone that slept while a server joined would think so wrongly, and then vouch. So it exchanges rolls first. Argued. |
 | Always count a recovering member towards "everybody" | The holder of what it has lost may have joined after the backup, while the asker slept. A story now plays that. |
 | Never count it | Built. In a pair, the member that had everything failed its `Sync` for 40 s, and so did `restored_retry_duplicates` (real). Now it counts if the asker was a witness and has only lost links since. |

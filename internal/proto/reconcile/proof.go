@@ -92,6 +92,21 @@ func (r *rounds) Excuse(now mono.Time) {
 	}
 }
 
+// repeat begins another round. If only the status waits for a witness, it does so only among a few members that are all
+// there, and otherwise lets the time pass. Rounds by all the members of a new, busy channel would feed a jam.
+func (s *Syncer) repeat(now mono.Time) {
+	dialUntil := s.linkedAt.Add(longDial)
+	s.repeatAt = mono.Never
+	switch forStatus := s.doubt == NoWitness && s.demanded <= s.vouched; {
+	case forStatus && now >= dialUntil:
+		s.assured, s.doubt = true, NoDoubt
+	case forStatus && (s.member.Unreached() || len(s.member.Peers()) > maxAsked):
+		s.repeatAt = dialUntil
+	default:
+		s.Request(now)
+	}
+}
+
 // weigh judges the answers of a round that is ending, and plans another if they leave a doubt that matters.
 func (s *Syncer) weigh(now mono.Time) {
 	counted, present := 0, 0

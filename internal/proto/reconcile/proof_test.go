@@ -90,3 +90,14 @@ func TestWitnessesGetTheirTimeFromTheAppsFirstCall(t *testing.T) {
 		t.Error("the next call waits again")
 	}
 }
+
+func TestTheStatusWaitsForAWitnessWithoutFurtherRounds(t *testing.T) {
+	s := newScript(t, 3)
+	s.unreached = true
+	if s.keepAnswering(9*time.Second, 0); s.Assured() || !s.Finished(1) || s.Finished(2) {
+		t.Fatalf("assured %v, after a second round: %v", s.Assured(), s.Finished(2))
+	}
+	if s.wait(time.Second); !s.Assured() {
+		t.Error("the absent have had their time")
+	}
+}
