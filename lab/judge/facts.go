@@ -8,6 +8,7 @@ import (
 type facts struct {
 	Channels map[int]*channelFacts
 	Missing  []declaration
+	Naps     []nap
 }
 
 type channelFacts struct {
@@ -57,7 +58,7 @@ func (f *facts) channel(index, messages int) *channelFacts {
 }
 
 func (f *facts) merge(other *facts) {
-	f.Missing = append(f.Missing, other.Missing...)
+	f.Missing, f.Naps = append(f.Missing, other.Missing...), append(f.Naps, other.Naps...)
 	for index, theirs := range other.Channels {
 		ours := f.channel(index, len(theirs.Holdings)-1)
 		ours.Sends, ours.FirstGap = append(ours.Sends, theirs.Sends...), min(ours.FirstGap, theirs.FirstGap)
@@ -99,8 +100,8 @@ func (c *channelFacts) within(seq uint32, side uint64, at int64) bool {
 // gather does the first round for the worker's story.
 func (w *worker) gather() {
 	f := &w.sheet.Facts
-	f.Missing = append(f.Missing, w.missing...)
-	presence, remains := w.presence(w.node), w.history.Remains(w.node)
+	f.Missing, f.Naps = append(f.Missing, w.missing...), append(f.Naps, w.naps...)
+	presence, remains := w.awake(w.presence(w.node)), w.history.Remains(w.node)
 	for i := range w.threads {
 		t := &w.threads[i]
 		c := f.channel(t.channel, t.messages)
@@ -133,7 +134,7 @@ func (w *worker) markOwn(t *thread) {
 
 func (w *worker) gatherHoldings(c *channelFacts, t *thread, index int, presence []span, survives bool) {
 	l := &t.lives[index]
-	steady := w.history.Spared(w.node) && w.plan.KeepsAll(t.channel, w.node, w.history)
+	steady := w.history.Spared(w.node) && len(w.naps) == 0 && w.plan.KeepsAll(t.channel, w.node, w.history)
 	var handedOut []event
 	if l.backlog {
 		handedOut = []event{{seq: uint32(t.messages), kind: returned}}

@@ -190,6 +190,7 @@ func (x *Examiner) accept(found *sheet) {
 }
 
 func (x *Examiner) acceptFacts(found facts) {
+	x.acceptNaps(found.Naps)
 	x.facts, x.ledgers = found, make([]*ledger, len(x.plan.Channels))
 	inParallel(runtime.GOMAXPROCS(0), len(x.ledgers), func(_, channel int) { x.ledgers[channel] = x.newLedger(channel) })
 	slices.SortStableFunc(x.facts.Missing, func(a, b declaration) int { return cmp.Compare(a.Phone, b.Phone) })
@@ -208,7 +209,11 @@ func (x *Examiner) acceptRecoveries(found []recovery) {
 	for _, c := range x.ledgers {
 		for i := range c.Sends {
 			s := &c.Sends[i]
-			c.byRank[c.bySeq[s.Seq]].live = live(x.recoveries[s.Author], s.Due)
+			m, outs := &c.byRank[c.bySeq[s.Seq]], x.recoveries[s.Author]
+			if m.live = live(outs, s.Due); !m.live && x.plan.Sleeps(s.Author) {
+				outs = slices.DeleteFunc(slices.Clone(outs), func(r recovery) bool { return r.Fault == napFault })
+			}
+			m.unhit = live(outs, s.Due)
 		}
 	}
 }

@@ -20,8 +20,9 @@ type message struct {
 	seq, post uint32
 	author    int32 // or -1, if it is of the backlog or was never sent
 	step      int32 // of the timeline
-	// live says that its author is not out, and refused that its wait is endless whatever happens.
-	live, refused bool
+	// live says that its author is not out, and unhit that at most its sleep makes it so.
+	// refused says that its wait is endless whatever happens.
+	live, unhit, refused bool
 }
 
 // charge links an index into the list of declarations to a message.

@@ -32,6 +32,9 @@ const (
 	opGaveUp              // Seq or plan.Corrupt
 	opKeeps               // entries
 	opRetry               // Seq, the Seq of its post
+	opNap                 // 1 if it begins or 0 if it ends, 0
+	opLook                // when it began, microseconds that it took or -1
+	opLookCost            // when it began, bytes
 	firstGot
 )
 
@@ -50,7 +53,7 @@ func micros(t mono.Time) int64 { return int64(t) / 1000 }
 var operands = [firstGot]int{
 	opTime: 1, opChannel: 1, opSending: 2, opSent: 2, opRefused: 2, opConfirmed: 2, opMissing: 2, opSetBack: 2,
 	opHolder: 1, opStored: 3, opRepair: 3, opUsage: 3, opTraffic: 4, opWaived: 3, opGaveUp: 1, opKeeps: 1,
-	opMarked: 1, opRetry: 2,
+	opMarked: 1, opRetry: 2, opNap: 2, opLook: 2, opLookCost: 2,
 }
 
 // parse reads a log into s. It ignores a last record that is cut short.

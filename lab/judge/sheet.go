@@ -73,7 +73,9 @@ func (x *Examiner) fingerprint() uint64 {
 	_, _ = fmt.Fprint(hash, *x.plan.Scenario) // a hash never fails
 	sum := hash.Sum64()
 	for _, hit := range x.history.Hits {
-		sum = sum*31 + uint64(hit.Node) + uint64(hit.End)
+		if hit.Fault != napFault {
+			sum = sum*31 + uint64(hit.Node) + uint64(hit.End)
+		}
 	}
 	return sum
 }

@@ -15,11 +15,14 @@ type story struct {
 	node    int
 	threads []thread
 	// garbled counts the deliveries that can be no message of the node's channels.
-	garbled  int64
-	missing  []declaration
-	traffic  []second
-	repairs  []int64 // by fault, in repairUnits
-	cpu, rss int64
+	garbled   int64
+	missing   []declaration
+	traffic   []second
+	repairs   []int64 // by fault, in repairUnits
+	cpu, rss  int64
+	naps      []nap
+	sleptAt   []int64
+	lookCosts []lookCost
 }
 
 // thread is the part of a story that lies in one channel.
@@ -28,6 +31,7 @@ type thread struct {
 	events            []event
 	stored            []event
 	sends             map[uint32]*send
+	looks             []look
 	// lives has one entry, and one more for each time that the app was set back.
 	lives []life
 }
@@ -73,6 +77,7 @@ type second struct{ up, down, packets int64 }
 // read replaces s with the story of a node.
 func (s *story) read(node int, log []byte) error {
 	s.node, s.garbled, s.missing, s.cpu, s.rss = node, 0, nil, 0, 0
+	s.naps, s.sleptAt, s.lookCosts = nil, nil, nil
 	s.traffic = append(s.traffic[:0], make([]second, s.seconds)...)
 	s.repairs = append(s.repairs[:0], make([]int64, len(s.plan.Scenario.Faults))...)
 	channels := s.plan.ChannelsOf(node)
@@ -145,6 +150,8 @@ func (s *story) apply(code op, args [4]int64, at int64, t *thread) bool {
 			return false
 		}
 		t.stored = append(t.stored, event{at: args[2], seq: uint32(args[1])})
+	case opNap, opLook, opLookCost:
+		return s.applySleep(code, args, at, t)
 	case opRepair:
 		if uint64(args[0]) < uint64(len(s.repairs)) {
 			s.repairs[args[0]] += args[2]

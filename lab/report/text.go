@@ -36,7 +36,7 @@ func (r *Report) WriteText(w io.Writer) error {
 		fmt.Fprintf(&text, "; short memories skipped %d deliveries", r.Skipped)
 	}
 	text.WriteString("\n")
-	for _, rows := range [][][]any{r.channelRows(), r.faultRows(), r.trafficRows(), r.costRows()} {
+	for _, rows := range [][][]any{r.channelRows(), r.sleepRows(), r.faultRows(), r.trafficRows(), r.costRows()} {
 		writeTable(&text, rows)
 	}
 	r.writeVerdict(&text)
@@ -68,6 +68,16 @@ func (r *Report) channelRows() [][]any {
 	return rows
 }
 
+func (r *Report) sleepRows() [][]any {
+	rows := [][]any{{"a sleeper's look, ms", "looks", "p50", "p99", "p99.9", "max", "pocketed"}}
+	for i, c := range r.Channels {
+		if w := c.WakeMS; w.Count > 0 || c.PocketedShare > 0 {
+			rows = append(rows, []any{fmt.Sprintf("channels[%d]", i), w.Count, w.P50, w.P99, w.P999, w.Max, (100 * c.PocketedShare).String() + "%"})
+		}
+	}
+	return rows
+}
+
 func (r *Report) faultRows() [][]any {
 	rows := [][]any{{"after a fault, s", "hits", "catch-up p50", "p99", "max", "drain p50", "p99", "max"}}
 	for i, f := range r.Faults {
@@ -92,6 +102,9 @@ func (r *Report) trafficRows() [][]any {
 	}
 	if r.ServerMbit.Max > 0 {
 		rows = append(rows, row("servers, Mbit/s", r.ServerMbit))
+	}
+	if r.WakeKB.Max > 0 {
+		rows = append(rows, row("a look, KB beyond the messages", r.WakeKB))
 	}
 	return rows
 }

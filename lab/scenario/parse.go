@@ -59,6 +59,7 @@ func readScenario(t *table) *Scenario {
 		Introducers:  get(t, "introducers", whole, 3),
 		Phone:        child(t, "phone", readPhone),
 		Network:      child(t, "network", readNetwork),
+		Sleep:        child(t, "sleep", readSleep),
 		Channels:     children(t, "channels", readChannels),
 		Faults:       children(t, "faults", readFault),
 	}
@@ -68,6 +69,19 @@ func readPhone(t *table) Phone {
 	return Phone{
 		Sync:   get(t, "sync", duration, 5*time.Millisecond),
 		Verify: get(t, "verify", duration, 30*time.Microsecond),
+		Packet: get(t, "packet", duration, 0),
+	}
+}
+
+func readSleep(t *table) Sleep {
+	if t.values == nil {
+		return Sleep{}
+	}
+	return Sleep{
+		Share:     need(t, "share", number),
+		LookEvery: get(t, "look_every", duration, 10*time.Minute),
+		AwakeFor:  get(t, "awake_for", pair(duration), Range[time.Duration]{5 * time.Second, 30 * time.Second}),
+		ColdShare: get(t, "cold_share", number, 0),
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/lab/judge"
+	"kestrel.example/skein/lab/plan"
 )
 
 // This file has apps that leave their channel and join it again. To the judge, an app that has left has nothing,
@@ -144,11 +145,11 @@ func (m *member) noteReturn(s *seat) {
 // linkTime is how long a member that returns to a channel gets to link, and to answer the searches that stand.
 const linkTime = 5 * time.Second
 
-// wasAway reports whether the app has been out of a channel within linkTime of a time. That excuses others from finding
+// wasAway reports whether the app has been out of a channel within linkTime of a time, or has lately slept. That excuses others from finding
 // what its node holds.
 func (m *member) wasAway(channel wire.ChannelID, now mono.Time) bool {
 	s := m.seat(channel)
-	return m.chaos.sleepsOn(now) || m.chaos.sleepsOn(now.Add(-linkTime)) || s.left || s.returnedAt != 0 && now.Sub(s.returnedAt) < linkTime
+	return m.sleeper.sleptSince(now.Add(-plan.FaultMemory)) || m.chaos.sleepsOn(now) || m.chaos.sleepsOn(now.Add(-linkTime)) || s.left || s.returnedAt != 0 && now.Sub(s.returnedAt) < linkTime
 }
 
 // keepsAndStays is keeps for a member that has not left the channel.

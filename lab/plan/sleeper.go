@@ -1,0 +1,110 @@
+package plan
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/lab/scenario"
+)
+
+const (
+	// SleepLag is how long after an app has put its node to sleep packets still pass.
+	SleepLag = 100 * time.Millisecond
+	// firstSleepLead is how long before the sending period the sleepers first fall asleep, and lastWakeWithin how soon
+	// after it they wake for good.
+	firstSleepLead, lastWakeWithin = time.Second, 30 * time.Second
+)
+
+// Turn is something that a sleeper does of its own accord.
+type Turn uint8
+
+const (
+	// Look wakes the phone, if it sleeps, and syncs all its channels.
+	Look Turn = iota
+	// Sleep puts it to sleep. SleepCold also ends its process.
+	Sleep
+	SleepCold
+	// Rise wakes it for good.
+	Rise
+)
+
+// Sleeper decides when one phone sleeps and looks. Its driver tells it what else wakes or stops the phone.
+type Sleeper struct {
+	spec scenario.Sleep
+	end  mono.Time
+	// The looks have a stream of their own, so that they do not depend on the sends.
+	looks, spans *rand.Rand
+
+	asleep                      bool
+	lookAt, sleepAt, lastWakeAt mono.Time
+}
+
+// drawSleepers gives the sleepers their exact share of the phones.
+func (p *Plan) drawSleepers() {
+	if s := p.Scenario; s.Sleep.Share > 0 {
+		p.sleeps = make([]bool, s.Participants)
+		for _, phone := range p.rand(forSleepers, 0).Perm(s.Participants)[:shareOf(s.Sleep.Share, s.Participants)] {
+			p.sleeps[phone] = true
+		}
+	}
+}
+
+// Sleeps reports whether a node is a sleeper.
+func (p *Plan) Sleeps(node int) bool { return node < len(p.sleeps) && p.sleeps[node] }
+
+// NewSleeper returns a sleeper as it is at the start of the run: awake.
+func (p *Plan) NewSleeper(phone int) *Sleeper {
+	s := p.Scenario
+	z := &Sleeper{spec: s.Sleep, end: s.End(), looks: p.rand(forLooks, phone), spans: p.rand(forWakes, phone), lookAt: s.Start()}
+	z.sleepAt = max(s.Start().Add(-firstSleepLead), p.StartOf(phone)+1)
+	z.lastWakeAt = s.End().Add(between(z.spans, scenario.Range[time.Duration]{High: lastWakeWithin}))
+	z.drawLook()
+	return z
+}
+
+func (z *Sleeper) drawLook() {
+	if gap := z.looks.ExpFloat64() * float64(z.spec.LookEvery); gap < float64(z.end.Sub(z.lookAt)) {
+		z.lookAt = z.lookAt.Add(time.Duration(gap))
+	} else {
+		z.lookAt = mono.Never
+	}
+}
+
+// Asleep reports whether the phone is meant to sleep.
+func (z *Sleeper) Asleep() bool { return z.asleep }
+
+// Next returns when Turn should be called, or mono.Never once the phone is awake for good.
+func (z *Sleeper) Next() mono.Time {
+	if z.asleep {
+		return min(z.lookAt, z.lastWakeAt)
+	}
+	return min(z.lookAt, z.sleepAt)
+}
+
+// Turn returns what is due.
+func (z *Sleeper) Turn(now mono.Time) Turn {
+	switch {
+	case z.Next() == z.lookAt:
+		z.drawLook()
+		z.Rouse(now)
+		return Look
+	case z.asleep:
+		z.asleep, z.sleepAt = false, mono.Never
+		return Rise
+	}
+	if z.asleep = true; z.spans.Float64() < z.spec.ColdShare {
+		return SleepCold
+	}
+	return Sleep
+}
+
+// Rouse wakes the phone, or keeps it awake, as a send does.
+func (z *Sleeper) Rouse(now mono.Time) {
+	if z.asleep, z.sleepAt = false, now.Add(between(z.spans, z.spec.AwakeFor)); z.sleepAt >= z.end {
+		z.sleepAt = mono.Never
+	}
+}
+
+// Stop follows a fault that ends the phone's process. It comes back asleep.
+func (z *Sleeper) Stop() { z.asleep = true }
