@@ -45,7 +45,8 @@ type proof struct {
 	// stayed is true if the member was a witness, and has only lost links since. It has been there to meet whoever
 	// joined, so recovering members count towards every member.
 	stayed bool
-	// excused is true once the app has given up what recovering neighbours may have lost. They then count as some member.
+	// excused is true once the app has given up what recovering neighbours may have lost. They then count as some
+	// member, over new links too, until a round has none.
 	excused bool
 	// soughtAt is when the app first waited for a round, or mono.Never.
 	soughtAt mono.Time
@@ -62,6 +63,10 @@ func (q *question) fromWitness() bool { return q.counts() && q.flags.Has(frame.S
 
 func (r *rounds) hasWitness() bool {
 	return slices.ContainsFunc(r.questions, func(q question) bool { return q.fromWitness() })
+}
+
+func (r *rounds) hasRecovering() bool {
+	return slices.ContainsFunc(r.questions, func(q question) bool { return q.flags.Has(frame.SummaryRecovering) })
 }
 
 // Assured reports whether a round has shown that the member is up to date, since it last lost touch.
@@ -86,7 +91,7 @@ func (r *rounds) Reconsider(now mono.Time) {
 
 // Excuse says that the app no longer waits for what the neighbours that are recovering now may have lost.
 func (r *rounds) Excuse(now mono.Time) {
-	if r.doubt == OnlyRecovering || slices.ContainsFunc(r.questions, func(q question) bool { return q.flags.Has(frame.SummaryRecovering) }) {
+	if r.doubt == OnlyRecovering || r.hasRecovering() {
 		r.excused = true
 		r.Reconsider(now)
 	}
@@ -122,6 +127,7 @@ func (s *Syncer) weigh(now mono.Time) {
 	if awaited && !s.Witness(now) { // witnesses were not dialled before the call
 		dialUntil = max(dialUntil, s.soughtAt.Add(longDial))
 	}
+	s.excused = s.excused && s.hasRecovering()
 	doubt := NoDoubt
 	switch {
 	case s.hasWitness() || (counted == 0 || now < dialUntil || !s.Witness(now)) && present == len(s.member.Peers()) && s.member.Everyone():

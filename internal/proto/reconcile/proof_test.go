@@ -101,3 +101,24 @@ func TestTheStatusWaitsForAWitnessWithoutFurtherRounds(t *testing.T) {
 		t.Error("the absent have had their time")
 	}
 }
+
+func TestAnExcuseOutlastsALinkAndEndsWithTheRecovery(t *testing.T) {
+	s := newScript(t, 1)
+	s.unreached = true
+	relink := func(flags frame.SummaryFlags) {
+		p := s.peers[0]
+		s.drop(0)
+		s.peers = append(s.peers, p)
+		s.Up(s.now, p)
+		s.keepAnswering(15*time.Second, flags)
+	}
+	relink(frame.SummaryRecovering)
+	s.Excuse(s.now)
+	if relink(frame.SummaryRecovering); !s.Assured() {
+		t.Fatal("a new link has undone the app's word")
+	}
+	relink(0)
+	if relink(frame.SummaryRecovering); s.Assured() {
+		t.Error("it covers a later recovery too")
+	}
+}

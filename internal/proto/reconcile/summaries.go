@@ -134,9 +134,9 @@ func (s *Syncer) Down(now mono.Time, p *mesh.Peer) {
 	if len(s.member.Peers()) > 0 {
 		return
 	}
-	witnessAt, stayed := s.witnessAt, s.stayed || s.Witness(now)
+	witnessAt, stayed, excused := s.witnessAt, s.stayed || s.Witness(now), s.excused
 	s.LostTouch(now)
-	s.stayed = stayed
+	s.stayed, s.excused = stayed, excused
 	// A server whose phones have all gone to sleep has missed nothing: the first to wake dials it.
 	if p.SaidGoodbye && s.member.Public() {
 		s.witnessAt = witnessAt
