@@ -8,3 +8,5 @@
 - **Test.** `TestParkedMessageIsNamedOnlyOnceSomeMemberHasDeliveredIt` checks both sides, and the seed passes.
 - **Cost.** Up to 16 small frames a link for each such search. `Sync` fails at the members that are told, until they give up too.
 - **Left.** The word goes two links from the member that gave up. Those further away learn of it once that member writes.
+
+Drawn seed 211855 later showed that the same 16 highest heads were named each time, so a member never heard of a lower branch. Each call now draws 16 (`TestEveryParkedBranchIsNamedInTheEnd`).

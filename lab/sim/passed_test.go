@@ -116,6 +116,28 @@ func TestParkedMessageIsNamedOnlyOnceSomeMemberHasDeliveredIt(t *testing.T) {
 	dave.hears(time.Second, followUp)
 }
 
+func TestEveryParkedBranchIsNamedInTheEnd(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{phones: 23, noLoss: true})
+	people := s.gather(23)
+	bob, carol, dave, authors := people[0], people[1], people[2], people[3:]
+	dave.kill()
+	for i, author := range authors {
+		s.blackhole(except(people, author)...)
+		author.say("question")
+		author.say("follow-up")
+		s.within(time.Minute, "it is parked", func() bool { return min(bob.status().Parked, carol.status().Parked) == i+1 })
+		author.kill()
+	}
+	s.within(3*searchTime, "all are missing", func() bool { return len(carol.status().Missing) == len(authors) })
+	s.reaches = func(from, to int) bool {
+		return from != carol.index && to != carol.index || from != dave.index && to != dave.index
+	}
+	dave.restart()
+	carol.giveUpMissing()
+	s.within(2*time.Hour, "Dave has parked every follow-up", func() bool { return dave.status().Parked == len(authors) })
+}
+
 // A copy that was put back gives up 80 gaps. One of its own messages is parked among them, and the log refuses that for one commit.
 func TestSeedInWhichTheLogRefusesAMessageBetweenTwoGaps(t *testing.T) {
 	t.Parallel()
