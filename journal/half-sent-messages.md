@@ -16,3 +16,10 @@ The author could hold a message back until some neighbour has its long predecess
 - Every message after a long one would wait a round trip more.
 - If she never returns, nobody learns that anything was lost. Now the server reports it, and can show the caption.
 - Twelve cases reach their setting by letting a short message overtake a long one, and would need another way.
+
+## Should those who hold the caption sync too?
+
+A model acting as tester showed that one lost packet and a suspended phone are enough (`lost_packet_fails_all_syncs`). With ten phones that woke briefly, 15% loss and six messages a second, 3 of 129 syncs failed so (real).
+We left it. The manual promises that `Sync` fails while a message is missing, and `sync_succeeds_while_missing` checks that in the same setting. Passing only the 30 s before the report would make `Sync`
+succeed at 5 s and fail at 35 s, with nothing changed. The error says that messages wait, the log can be read all the same, and `GiveUpAfter` bounds it.
+What could make it rarer is to send an unacknowledged short predecessor again beside its successor. We have not tried that.

@@ -28,7 +28,7 @@ docs/repair.md has the rules. Repeating also asks the same neighbours again, so 
 | Always count a recovering member towards "everybody" | The holder of what it has lost may have joined after the backup, while the asker slept. A story now plays that. |
 | Never count it | Built. In a pair, the member that had everything failed its `Sync` for 40 s, and so did `restored_retry_duplicates` (real). Now it counts if the asker was a witness and has only lost links since. |
 | A recovering neighbour vetoes the 10 s | One stuck phone would fail everybody's `Sync`. Argued. |
-| Only the neighbour's own recovery ends the wait | Built. `skein chat --give-up` then hung for good beside a member whose damage nobody could mend. Now the asker's `GiveUp` ends it too. |
+| Only the neighbour's own recovery ends the wait | Built. `skein chat --give-up` then hung for good beside a member whose damage nobody could mend. Now the asker's `GiveUp` ends it too. At first a new link undid that, in 1 run of 24. The link was dropped since the mesh had set a deadline in the past, which passed for a freeze. |
 | Any member outlasts a goodbye | A phone with no link cannot notice that it is cut off, and nobody may be able to dial it. Argued. |
 
 Two details were needed. Eight phones that have answered must not use up the round's eight places, or the server's new link is never asked.
