@@ -239,3 +239,34 @@ func TestDiskThatTakesNoOverwriteKeepsItsLogWhole(t *testing.T) {
 	c.pass(2 * time.Hour)
 	same(t, "the files with text", c.filesWithText(), nil)
 }
+
+// A torn stub is a damaged log. With its index that costs nothing. Without, the log is cut there, which the store must report.
+func TestTornStubIsDamage(t *testing.T) {
+	c := newCramped(t)
+	c.full = true
+	var torn []*memdisk.Disk
+	c.disk.SetHook(func(op memdisk.Op, name string) error {
+		if op == memdisk.OpTruncate && path.Ext(name) == stubSuffix {
+			torn = append(torn, c.disk.Clone())
+			must(t, torn[len(torn)-1].Corrupt(name, 30))
+		}
+		return nil
+	})
+	end, sealed := c.End(), c.sealed
+	c.pass(2 * time.Hour)
+	if len(torn) <= sealed {
+		t.Fatalf("there are %d stubs of %d sealed segments", len(torn), sealed)
+	}
+	for i, wreck := range torn {
+		c.disk, c.full = wreck, false
+		c.restart()
+		if whole := c.End() == end; !whole && (i < sealed || !c.Losses().Read) {
+			t.Fatalf("with stub %d torn the log ends at %v, and its losses are %+v", i, c.End(), c.Losses())
+		}
+		c.pass(3 * time.Hour)
+		c.pass(0)
+		if i < sealed && (!c.Had(c.bundles[0].ID) || c.Horizon() > 0 || len(c.filesWithText()) > 0) {
+			t.Fatalf("with stub %d torn the horizon is %d, and text is left in %v", i, c.Horizon(), c.filesWithText())
+		}
+	}
+}
