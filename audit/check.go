@@ -102,7 +102,7 @@ func (h *history) checkAnswers(l *life) {
 			h.find(idempotent, "%v answered keys %s and %s both with %s", l, h.byID[e.ID].try.Key, e.Key, e.ID)
 		case s.id != "" && h.byID[e.ID] == nil:
 			answers[e.Key] = e.ID
-			h.addTry(l, s, e.ID).savedAt = e.At
+			h.addTry(l, s, e.ID, e.At)
 		default:
 			s = cmp.Or(h.byID[e.ID], s)
 			s.id, s.savedAt, h.byID[e.ID], answers[e.Key] = e.ID, cmp.Or(s.savedAt, e.At), s, e.ID
@@ -130,7 +130,7 @@ func (h *history) trace(l *life, e event) {
 	turnedDown := slices.IndexFunc(sends, func(s *send) bool { return s.refusal != "" })
 	switch first := h.byPost[e.Post]; {
 	case first != nil && h.retrier(first) != nil:
-		h.addTry(h.retrier(first), first, e.ID)
+		h.addTry(h.retrier(first), first, e.ID, 0)
 	case open >= 0:
 		sends[open].id, h.byID[e.ID] = e.ID, sends[open]
 	case turnedDown >= 0:

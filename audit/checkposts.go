@@ -6,10 +6,14 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 )
 
 // This file checks retries. A life that has forgotten a send may make a second message of it. Both are then one post,
 // which each app is shown once.
+
+// commitTime is how long an undisturbed node may take to answer a send that it has accepted.
+const commitTime = time.Second
 
 // retrier returns a later life that has repeated a send, or nil.
 func (h *history) retrier(s *send) *life {
@@ -31,15 +35,25 @@ func (l *life) retriedAt(key string) int64 {
 	return 0
 }
 
-// addTry notes a second message for a send. It faults a life that had the first in its log by then.
-func (h *history) addTry(l *life, first *send, id string) *send {
-	again := &send{try: first.try, life: l, id: id, post: first.post}
+// addTry notes a second message for a send. It faults a life that had the first in its log when it began to retry, or
+// so long before the answer that no commit explains it. savedAt is 0 if there was no answer.
+func (h *history) addTry(l *life, first *send, id string, savedAt int64) {
+	again := &send{try: first.try, life: l, id: id, post: first.post, savedAt: savedAt}
 	again.try.At = l.retriedAt(first.try.Key)
-	if place, read := l.place[first.id]; read && l.log[place].At < again.try.At && !l.trims {
-		h.find(idempotent, "%v made %s for key %s, though its log had %s", l, id, first.try.Key, first.id)
+	if place, read := l.place[first.id]; read && !l.trims {
+		had := l.log[place].At
+		if had < again.try.At || savedAt-had > commitTime.Microseconds() && !h.stalled(l.member, had, savedAt) {
+			h.find(idempotent, "%v made %s for key %s, though its log had %s", l, id, first.try.Key, first.id)
+		}
 	}
 	h.byID[id] = again
-	return again
+}
+
+// stalled is disturbed for faults of the process or its disk alone.
+func (h *history) stalled(member int, from, to int64) bool {
+	return slices.ContainsFunc(h.faults, func(f event) bool {
+		return !f.Network && !f.Cut && f.At <= to && f.Until >= from && slices.Contains(f.Members, member)
+	})
 }
 
 // checkPosts requires one post for all the messages of a key, and another for each other key. An older release shows none.

@@ -76,3 +76,24 @@ func TestSecondTryIsFaultedIfTheLogHadTheFirst(t *testing.T) {
 		t.Errorf("broken are %q", got)
 	}
 }
+
+// The app retries at once. The node waits for its recovery, gets the first try back, and still makes a second.
+func TestSecondTryIsFaultedIfARecoveryBroughtTheFirstBack(t *testing.T) {
+	got := broken(tell(func(s *story) {
+		s.send(a, "a1")
+		s.getTry(b, "a1", "P", false)
+		s.getTry(c, "a1", "P", false)
+		s.setBack(a)
+		s.add(a, event{Kind: retried, Key: "a1"})
+		s.get(a, "a0", "b0")
+		s.getTry(a, "a1", "P", false)
+		s.clock += 40_000_000
+		s.add(a, event{Kind: saved, Key: "a1", ID: "a2"})
+		for member := range 3 {
+			s.getTry(member, "a2", "P", true)
+		}
+	}))
+	if !slices.Equal(got, []promise{idempotent}) {
+		t.Errorf("broken are %q", got)
+	}
+}

@@ -91,3 +91,21 @@ func TestReceiptIsTrueThoughItsDiskIsLostBeforeItArrives(t *testing.T) {
 		t.Errorf("%v, %+v", err, rep.Promises)
 	}
 }
+
+// A kill hid the news of the confirmation, and at the start the node could not tell the message's state.
+func TestAppAsksAgainAboutASendThatItsStartDidNotList(t *testing.T) {
+	r := twoPhones(t, "")
+	author := r.members[0]
+	for len(author.unacked) == 0 || !author.unacked[0].returned {
+		advance(t, r, r.now.Add(time.Millisecond))
+	}
+	sent := author.unacked[0]
+	author.unacked = author.unacked[1:]
+	advance(t, r, r.now.Add(2*time.Second))
+	sent.unlisted = true
+	author.unacked = append(author.unacked, sent)
+	advance(t, r, r.now.Add(time.Minute))
+	if rep, err := r.judge(); err != nil || rep.Broken() || rep.Unconfirmed > 0 {
+		t.Errorf("%v, %+v, %d unconfirmed", err, rep.Promises, rep.Unconfirmed)
+	}
+}
