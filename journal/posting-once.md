@@ -89,3 +89,12 @@ If neither has seen the other's message, both sends succeed and every reader, bo
 Real nodes, one run each. Five cases that were open pass: `recovery_misses_unknown_holder`, `retry_after_give_up_posts_twice`, `snapshot_retries_alone` and `restore_skips_returned_original` each give two IDs, one post and one text in every log, and `backup_before_join_forgets_keys` gives the first ID.
 Six cases that use a copy as a second device failed without `NewDevice`, and pass with it.
 The refusals are in `lab/sim/oldkeys_test.go` and `internal/proto/engine/oldkeys_test.go`, and `AlreadySent` is in `TestCopyHasKeysOfItsOwnOnlyAsANewDevice`.
+
+## What a review then found
+
+A model that had written none of this read it, and proved three faults with tests.
+
+- **A silent loss.** A hit on four stamp bytes and the text counted as proof, and tagged and unkeyed messages of format 5 were filed under such rows too. That is the design which we had rejected: a bot with 10,000 equal texts back after a restore would lose one of its next 10,000 with a chance of 2% (calculated).
+  Now those tagged rows have a key of their own, which only raises a doubt, and a line that format 5 drew looks up no stamp at all. `TestKeysWithOneOldStampAreTwoPosts`.
+- **A plain copy of format 4 no longer waited,** since its stored date was of another file, and so posted a retry twice. The first start now compares that date with the key file's, before it replaces the file. Case `format4_plain_copy_waits`.
+- **A restored phone did not wait for its owner's laptop** if both had joined before format 5, since their IDs show only the key. It now spares the names that were on its own roll. `TestBackupOfAnOldMembershipWaitsForASecondDeviceThatItKnows`.

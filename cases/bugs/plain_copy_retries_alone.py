@@ -10,7 +10,7 @@ def case(net):
     a, b = net.members(2)
     chatter(a, 3, readers=[a, b]), sleep(2)
     a.proc.terminate(), a.proc.wait(), shutil.copytree(a.dir, a.dir + ".copy"), a.start()
-    if a.state(a.send("pay invoice 7", "invoice-7"), wait=30) != "confirmed":
+    if a.state(first := a.send("pay invoice 7", "invoice-7"), wait=30) != "confirmed":
         raise RuntimeError("the message was not confirmed")
     b.kill(), a.kill(), shutil.rmtree(a.dir), os.rename(a.dir + ".copy", a.dir), a.start()
     if "control" in sys.argv:
@@ -22,6 +22,6 @@ def case(net):
     if not again or not until(lambda: b.has(again), 60):
         raise RuntimeError("the retry did not reach the other member")
     copies = sum(base64.b64decode(m["payload"]) == b"pay invoice 7" for m in b.log())
-    return copies == 1, f"the retry gave {status}; copies of the text in the other member's log: {copies}"
+    return copies == 1 and again == first, f"the retry gave {status}, and in the end the first ID: {again == first}; copies of the text in the other member's log: {copies}"
 
 launch(case)

@@ -26,8 +26,15 @@ func Birth(dir string) int64 {
 			syncAndClose(fd)
 		}
 	}
+	return birthOf(name)
+}
+
+// KeyBirth returns the Birth of format 4, which dated the key file. The upgrade replaces that file.
+func KeyBirth(dir string) int64 { return birthOf(filepath.Join(dir, keyFile)) }
+
+func birthOf(name string) int64 {
 	var file unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, name, 0, unix.STATX_BTIME, &file); err != nil || file.Mask&unix.STATX_BTIME == 0 {
+	if err := unix.Statx(unix.AT_FDCWD, name, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BTIME, &file); err != nil || file.Mask&unix.STATX_BTIME == 0 {
 		return 0
 	}
 	return time.Unix(file.Btime.Sec, int64(file.Btime.Nsec)).UnixNano()

@@ -34,7 +34,7 @@ func NewDevice(fsys disk.FS, random *rand.Rand) error {
 	if err := RenewKey(fsys); err != nil {
 		return err
 	}
-	l := line{Secret: max(1, random.Uint64()), Forked: true}
+	l := line{Secret: max(1, random.Uint64()), TagsOnly: true, Forked: true}
 	if err := l.save(fsys); err != nil {
 		return err
 	}

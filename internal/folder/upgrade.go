@@ -25,6 +25,8 @@ const halfUpgraded, settingsFormat = 4, 5
 type oldSettings struct {
 	// MarkIsDated is true if no release that leaves messages undated has had the mark.
 	MarkIsDated bool `json:"mark_is_dated"`
+	// Birth is the folder's [KeyBirth] when the member last compared with its neighbours.
+	Birth int64 `json:"birth"`
 }
 
 // parseSettings reads those of any format.
@@ -36,8 +38,16 @@ func parseSettings(data []byte) (s Settings, err error) {
 	if err = json.Unmarshal(data, &old); !old.MarkIsDated && s.Mark != (wire.FolderMark{}) {
 		s.leaveUndatedChain()
 	}
-	s.Format = halfUpgraded
+	s.Format, s.MadeAt = halfUpgraded, old.Birth
 	return s, err
+}
+
+// ForgetKeyBirth drops the date that format 4 stored if it is still that of the key file, so that the folder is dated anew.
+// Any other stays, and shows a plain copy.
+func (m *Membership) ForgetKeyBirth(keyBirth int64) {
+	if m.MadeAt == keyBirth {
+		m.MadeAt = 0
+	}
 }
 
 // leaveUndatedChain moves to the next mark. A copy from before the upgrade may yet be run by its own release, which dates

@@ -20,6 +20,8 @@ type KeyForms struct {
 	// Stamp, unless nil, finds the strays that have the same payload, and whose nonce ends like it. It begins with the
 	// folder's first mark.
 	Stamp *wire.Nonce
+	// Alike finds a tagged message whose tag begins with that stamp. Four bytes prove nothing, so it is only for doubts.
+	Alike *wire.Nonce
 }
 
 // Keyed is the message that was sent under a key. Its Tag is zero if it is older than format 5.
@@ -52,6 +54,10 @@ func stampKey(nonce wire.Nonce, payload []byte) keyHash {
 	return exactKey(nonce[len(wire.FolderMark{}):], payload)
 }
 
+func alikeKey(nonce wire.Nonce, payload []byte) keyHash {
+	return exactKey(append([]byte("alike"), nonce[len(wire.FolderMark{}):]...), payload)
+}
+
 // find returns the first row that has the payload. It fails with ErrKeyReused if there are only rows with others.
 func (f KeyForms) find(payload []byte, recall func(keyHash, []byte) (wire.ID, bool, error)) (_ Keyed, found bool, reused error) {
 	type form struct {
@@ -70,6 +76,9 @@ func (f KeyForms) find(payload []byte, recall func(keyHash, []byte) (wire.ID, bo
 	}
 	if f.Stamp != nil {
 		forms = append(forms, form{key: stampKey(*f.Stamp, payload)})
+	}
+	if f.Alike != nil {
+		forms = append(forms, form{key: alikeKey(*f.Alike, payload)})
 	}
 	for _, form := range forms {
 		switch id, found, err := recall(form.key, payload); {

@@ -32,8 +32,8 @@ func TestLastLeaverThatJoinsAgainWhileAnotherThatHasTheLogIsAway(t *testing.T) {
 // Bob's farewell or goodbye takes back what his roll has said. If both are lost she cannot know, and waits until GiveUp.
 func TestLastLeaverThatJoinsAgainDoesNotWaitForAnotherThatHasDiscardedTheLog(t *testing.T) {
 	t.Parallel()
-	for seed := range int64(16) {
-		s := newStory(t, setting{seed: seed, noLoss: true})
+	for run := range int64(32) {
+		s := newStory(t, setting{seed: run / 2, noLoss: run%2 == 0})
 		ann, bob, cat := s.trio()
 		ann.say("pay 5")
 		s.allArrive(time.Minute)
