@@ -50,3 +50,4 @@ A member that lacks the bundle takes it only with every payload. So one that can
 | Trim the later bundle early | It deletes the younger entries before it |
 | Keep the earlier entry as long | The text stays just as long, and the age limit breaks too |
 | Keep the whole bundle only in memory | A restart brings the gap |
+- **A stall that the fix brought,** found by drawn seed 230063 with `--overrun`. A member had an abridged bundle parked, asked for an omitted message, and was told that it is inside that bundle. It then waited 7 s for a bundle that it already had, once for each of 100 messages in a chain. Now it asks for the message alone at once. `TestMessageThatAParkedBundleOmitsIsFetchedAloneAtOnce`.

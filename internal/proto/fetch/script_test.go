@@ -96,6 +96,7 @@ type member struct {
 
 	needs     map[wire.ID]bool
 	enclosed  map[wire.ID]bool
+	parked    wire.ID
 	has       map[wire.ID]fetch.Arrival
 	order     []wire.ID
 	ceiling   uint64
@@ -121,9 +122,10 @@ func newMember(t *testing.T, seed uint64, shelves ...*shelf) *member {
 
 type view struct{ m *member }
 
-func (v view) Delivered(id wire.ID) bool { return v.Holds(id) }
+func (v view) Delivered(id wire.ID) bool { return v.Holds(id) && id != v.m.parked }
 func (v view) Holds(id wire.ID) bool     { return v.m.has[id].Bundle != nil }
 func (v view) Needs(id wire.ID) bool     { return v.m.needs[id] && !v.Holds(id) }
+func (v view) Encloses(id wire.ID) bool  { return v.m.enclosed[id] }
 func (v view) Enclosed(id wire.ID) bool  { return v.m.enclosed[id] }
 func (v view) Ceiling() uint64           { return v.m.ceiling }
 func (v view) Far(height uint64) bool    { return height > v.m.farAbove }
