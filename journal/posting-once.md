@@ -98,3 +98,4 @@ A model that had written none of this read it, and proved three faults with test
   Now those tagged rows have a key of their own, which only raises a doubt, and a line that format 5 drew looks up no stamp at all. `TestKeysWithOneOldStampAreTwoPosts`.
 - **A plain copy of format 4 no longer waited,** since its stored date was of another file, and so posted a retry twice. The first start now compares that date with the key file's, before it replaces the file. Case `format4_plain_copy_waits`.
 - **A restored phone did not wait for its owner's laptop** if both had joined before format 5, since their IDs show only the key. It now spares the names that were on its own roll. `TestBackupOfAnOldMembershipWaitsForASecondDeviceThatItKnows`.
+  Our first fix marked those names when the ID changed, which a plain copy does only later. They are now marked when the folder learns that it was put back.

@@ -18,6 +18,6 @@ def case(net):
     status, reply = until(lambda: (r := d.post("pay invoice 7", "invoice-7"))[0] == 200 and r, 90)
     until(lambda: b.has(reply["id"]), 40)
     count = sum(base64.b64decode(m["payload"]) == b"pay invoice 7" for m in b.log())
-    return count == 1, f"the retry returned {'the same' if reply['id'] == first else 'another'} ID; another member has the text {count} times"
+    return count == 1 and reply["id"] == first, f"the retry returned {'the same' if reply['id'] == first else 'another'} ID; another member has the text {count} times"
 
 launch(case)

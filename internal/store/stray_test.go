@@ -10,11 +10,13 @@ import (
 )
 
 func (s *Store) Recall(key string, payload []byte) (wire.ID, bool, error) {
-	return s.recall(hashKey(key), payload)
+	sent, found, err := s.FindKey(KeyForms{Plain: key}, payload)
+	return sent.ID, found, err
 }
 
 func (k KeptKeys) Recall(key string, payload []byte) (wire.ID, bool, error) {
-	return k.recall(hashKey(key), payload)
+	sent, found, err := k.FindKey(KeyForms{Plain: key}, payload)
+	return sent.ID, found, err
 }
 
 func formsOf(b *wire.Bundle) KeyForms {

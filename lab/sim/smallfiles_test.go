@@ -67,5 +67,5 @@ func TestRetryThatCannotReadItsMessagePostsNothing(t *testing.T) {
 	}
 	alice.sabotage = failReads(logExt)
 	id, err := alice.begin("key", "pay 5")
-	s.expect(id == first || errors.Is(err, store.ErrUnreadable), "the retry gives its first ID or the disk's error: %v, %v", id, err)
+	s.expect(id == first, "the retry gives its first ID: %v, %v", id, err)
 }
