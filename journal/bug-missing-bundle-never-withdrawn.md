@@ -10,3 +10,6 @@
 ## Does the case still test it?
 
 One run on a busy machine did not reach its setting. With the withdrawal taken out, the case fails 2 of 2 runs, on an ID that is no message. Unchanged, it passes 13 of 13 (real). So it does.
+
+On overloaded cores it missed its setting in 2 of 10 runs, since it gave all three bystanders 1 s to park the short message. It now goes by those that have, and also requires that what they miss is no message.
+Under the same load it then passed 10 of 10, and failed 2 of 2 without the withdrawal.
