@@ -44,11 +44,18 @@ func TestShortfalls(t *testing.T) {
 
 func TestEveryTargetNamesAFigure(t *testing.T) {
 	for name := range loadTargets() {
-		for _, s := range Shortfalls(&Report{Name: name, Channels: make([]Channels, 5), Faults: make([]Fault, 3)}) {
+		for _, s := range Shortfalls(&Report{Name: name, Channels: make([]Channels, 5), Faults: make([]Fault, 3), Timeline: make([]Step, 1)}) {
 			if s.Value == Endless {
 				t.Errorf("%s: a report has no %s", name, s.Path)
 			}
 		}
+	}
+}
+
+func TestWorstIsTheGreatestInAList(t *testing.T) {
+	r := &Report{Name: "peak-flap", Deliveries: 1, Faults: make([]Fault, 1), Timeline: []Step{{SparedP99MS: 500}, {SparedP99MS: 700}, {}}}
+	if short := Shortfalls(r); len(short) != 1 || short[0].Value != 700 {
+		t.Error(short)
 	}
 }
 

@@ -52,17 +52,26 @@ func loadTargets() map[string]map[string]string {
 	return targets
 }
 
+// lookUp follows a path of keys and indexes. The index "worst" stands for the item with the greatest figure.
 func lookUp(tree any, path string) Figure {
-	for step := range strings.SplitSeq(path, ".") {
-		object, _ := tree.(map[string]any)
-		list, _ := tree.([]any)
-		tree = object[step]
-		if i, err := strconv.Atoi(step); err == nil && i < len(list) {
-			tree = list[i]
+	step, rest, _ := strings.Cut(path, ".")
+	switch node := tree.(type) {
+	case float64:
+		if path == "" {
+			return Figure(node)
 		}
-	}
-	if value, ok := tree.(float64); ok {
-		return Figure(value)
+	case map[string]any:
+		return lookUp(node[step], rest)
+	case []any:
+		if i, err := strconv.Atoi(step); err == nil && i < len(node) {
+			return lookUp(node[i], rest)
+		} else if step == "worst" && len(node) > 0 {
+			var worst Figure
+			for _, item := range node {
+				worst = max(worst, lookUp(item, rest))
+			}
+			return worst
+		}
 	}
 	return Endless
 }
