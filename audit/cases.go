@@ -31,6 +31,8 @@ var stages = map[string]stage{
 	"upgrade-unsent":          {8, 4, 200, upgradeWithUnsentMessages},
 	"erased":                  {4, 3, 60, trimmedTextIsErased},
 	"backup-member-gone":      {4, 0, 60, knownMemberIsGone},
+	"second-try":              {4, 0, 60, retryAlone},
+	"second-try-trimming":     {4, 4, 60, retryAlone},
 	"copied-back":             {4, 3, 60, copiedBack(1, 10*time.Second)},
 	"copied-back-far":         {4, 3, 300, copiedBack(1, 50*time.Second)},
 	"copied-back-twice":       {4, 3, 300, copiedBack(2, 50*time.Second)},
@@ -180,6 +182,23 @@ func knownMemberIsGone(s scene, g group) {
 		s.throughout(30*time.Second, "it refuses new messages", func() bool { return s.say(g[0]) == "" })
 		s.must(g[0].app.Load().giveUp())
 		s.within(15*time.Second, "it sends again", func() bool { return s.say(g[0]) != "" })
+	})
+}
+
+// retryAlone has a restored author give up its recovery and retry while all who hold the first try are off.
+func retryAlone(s scene, g group) {
+	restore := fromBackup(s, g[0])
+	s.pass(5 * time.Second)
+	s.hush(g...)
+	s.off(g[1:], func() {
+		s.during("restored backup", g[:1], steps(func() { s.must(restore()) }))
+		s.within(linkTime, "it recovers", func() bool { return g[0].status().Recovering != "" })
+		s.must(g[0].app.Load().giveUp())
+		s.within(linkTime, "the retry is saved", func() bool { return g[0].status().Outbox > 0 })
+	})
+	s.chatter(0)
+	s.within(searchTime, "all get a repeat", func() bool {
+		return !slices.ContainsFunc(g, func(m *member) bool { return !slices.ContainsFunc(s.logOf(m), func(e event) bool { return e.Repeat }) })
 	})
 }
 

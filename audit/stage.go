@@ -126,15 +126,18 @@ func (s scene) post(m *member) (id string) {
 	return id
 }
 
-// has reports whether a member's app has got a message in its present life.
-func (s scene) has(m *member, id string) bool {
+// logOf returns what a member's app has got in its present life.
+func (s scene) logOf(m *member) []event {
 	record, _ := readRecord(m.file(recordExtension)) // it fails on a line that is being written
 	lives := splitLives(m.index, record)
 	if len(lives) == 0 {
-		return false
+		return nil
 	}
-	_, read := lives[len(lives)-1].place[id]
-	return read
+	return lives[len(lives)-1].log
+}
+
+func (s scene) has(m *member, id string) bool {
+	return slices.ContainsFunc(s.logOf(m), func(e event) bool { return e.ID == id })
 }
 
 func (s scene) hears(d time.Duration, m *member, id string) {
