@@ -10,6 +10,7 @@ Always: servers and phones are killed, stopped, frozen, cut off and lose power. 
   retain    phones keep little history         bare      so do the servers     lapse=N   give_up_after_seconds
   wakes     phones sleep, and wake to sync     full      servers' disks fill   steady    servers have no faults
   lone      the first server is put back too   calm      no faults             old=SKEIN start with that release, and upgrade
+  hasty     a node is cut off before and after it forgets      patience=SECONDS before an app gives up
   servers=N phones=N rate=N secs=N loss=PERCENT trip=MS gap=SECONDS (between one node's faults) size=BYTES"""
 import fcntl, os, pickle, struct, sys, zlib
 sys.dont_write_bytecode = True
@@ -155,7 +156,7 @@ class App(Host):
             s["neighbours"] = [n["key"] for n in s["neighbours"]]
             self.note("statuses", t0=t0, t1=now(), epoch=epoch, status={k: v for k, v in s.items() if k not in ("counters", "top_authors", "introducers")})
             stuck = (stuck or now()) if s.get("recovering") or s["missing"] and "lapse" not in MODE else None
-            if stuck and now() - stuck > 100:
+            if stuck and now() - stuck > number("patience", 100):
                 self.note("giveups", t=now(), status=s), self.call("POST", "/give-up")
                 stuck = None
             mine = [r for r in self.run.record["sends"][-100:] if r["app"] == self.name and "id" in r["reply"]]
@@ -195,7 +196,7 @@ class App(Host):
         self.retries.extend(self.drafts[max(0, since):])
 
     def unfinished(self) -> int:
-        return min([len(self.drafts) - 3] + [self.drafts.index(d) for d in list(self.retries) if d["t"] > now() - 120][:1])
+        return min([len(self.drafts) - 3] + [self.drafts.index(d) for d in list(self.retries) if d["t"] > now() - 120 and d["app"] == self.name][:1])
 
     def fault(self, kind: str, span: float) -> None:
         if kind in ("kill", "term", "power"):
@@ -211,7 +212,7 @@ class App(Host):
         elif kind == "freeze":
             self.proc.send_signal(signal.SIGSTOP), sleep(span), self.proc.send_signal(signal.SIGCONT)
         elif kind == "cut":
-            self.run.cut(self, True), sleep(span), self.run.cut(self, False)
+            self.run.cut(self.ip4, True), sleep(span), self.run.cut(self.ip4, False)
         elif kind in ("sleep", "pause"):
             self.ok("POST", "/v1/node/sleep" if kind == "sleep" else "/pause"), sleep(span), self.ok("POST", "/v1/node/wake" if kind == "sleep" else "/resume")
         elif kind == "move":
@@ -245,9 +246,11 @@ class App(Host):
             self.enter()
         elif kind == "device":
             how, path = self.rng.choice(["backup", "copy"]), self.disk + ".device"
+            saved = {s["draft"] for s in self.run.record["sends"][-300:] if s["app"] == self.name and s["life"] == self.life and "id" in s["reply"]}
             self.set_aside(how, path)
             twin = App(self.run, f"d{next(self.run.devices)}", Home(self.net), self.options, self.rate)
             twin.count, twin.channel, twin.inside = self.count, self.channel, True
+            twin.retries.extend(d for d in self.drafts if d["name"] in saved)
             twin.unpack(path), twin.new_device().start().note("joins", t=now(), options=self.options, copy_of=self.name)
             self.run.add(twin)
         elif kind == "upgrade":
@@ -290,9 +293,15 @@ class App(Host):
             kind = rng.choice(kinds + risky * 2 + ["sleep", "pause"] * (not self.server and "cbd3bc4" not in self.binary))
             if kind in ROLLBACKS and not self.new():
                 continue
+            hasty = "hasty" in MODE and kind in apps_check.FORGETS and rng.random() < 0.7
+            if hasty:
+                row, ip = self.note("faults", kind="cut", t0=now(), t1=float("inf")), self.ip4
+                run.cut(ip, True), sleep(rng.choice([0.1, 2]))
             self.suffer(kind, span)
             if kind in ROLLBACKS and self.call("GET", "")[0] == 404:
                 self.enter()
+            if hasty:
+                sleep(rng.choice([0, 2, 10])), run.cut(ip, False), row.update(t1=now())
             if not self.server and rng.random() < 0.5:
                 self.sync("after " + kind)
             due = now() + rng.expovariate(1 / number("gap", 25)) * (2 if self.server else 1)
@@ -305,9 +314,9 @@ class Run:
         self.epochs, self.devices, self.images = itertools.count(), itertools.count(), number("phones", 8) < 30
         self.record = collections.defaultdict(list, began=now(), mode=MODE, seed=sys.argv[2])
 
-    def cut(self, app: App, off: bool) -> None:
+    def cut(self, address: str, off: bool) -> None:
         with self.net.lock:
-            self.off.add(app.ip4) if off else self.off.discard(app.ip4)
+            self.off.add(address) if off else self.off.discard(address)
             drop(*(f"ip {end} {ip}" for ip in self.off for end in ("saddr", "daddr")))
 
     def nap(self, rng: random.Random) -> float:
