@@ -36,3 +36,6 @@ A commit first writes the same bytes back, so on such a volume the log stays who
 
 The reserve drew the same noise for each step, so btrfs with compression kept 2.0 MB for 3.7 (real, before the fix). The noise is now seeded by its offset. A test shows that no block repeats; we did not measure btrfs again.
 A start on a read-only volume had nothing to write, and so reported nothing. It now asks the folder. Windows has an error of its own for such a volume, which we did not run.
+
+A model acting as tester then cut the power inside a trim and started the node on a read-only volume. The start had a file to rename or remove, failed, and set the channel aside (`read_only_start_during_trim`).
+That was the third such place, after leftovers and marks, so we fixed the kind. A start that is refused a write runs again on `disk/deferred`, which keeps renames and removals in memory and makes them before the first write.

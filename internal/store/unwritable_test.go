@@ -7,6 +7,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"kestrel.example/skein/internal/store/disk/memdisk"
 )
@@ -24,17 +25,70 @@ func TestReadOnlyStoreOpensDespiteLeftovers(t *testing.T) {
 		must(t, WriteFile(d, name, nil))
 	}
 	must(t, d.Remove(s.path(floorName+twinSuffix)))
+	refuseWrites(d)
+	opened := open(t, d, 2)
+	same(t, "heads", opened.Heads(), s.Heads())
+	d.SetHook(nil)
+	if must(t, opened.Flush()); slices.Contains(d.Files(), trimmed) {
+		t.Fatal("trimmed text stays once the disk is writable")
+	}
+}
+
+func refuseWrites(d *memdisk.Disk) {
 	d.SetHook(func(op memdisk.Op, _ string) error {
 		if slices.Contains([]memdisk.Op{memdisk.OpCreate, memdisk.OpWrite, memdisk.OpRemove, memdisk.OpRename, memdisk.OpTruncate}, op) {
 			return syscall.EROFS
 		}
 		return nil
 	})
-	opened := open(t, d, 2)
-	same(t, "heads", opened.Heads(), s.Heads())
-	d.SetHook(nil)
-	if must(t, opened.Flush()); slices.Contains(d.Files(), trimmed) {
-		t.Fatal("trimmed text stays once the disk is writable")
+}
+
+func TestStoreThatCrashedInATrimOpensOnAReadOnlyVolume(t *testing.T) {
+	for name, trim := range map[string]func(*cramped){
+		"whole segments": func(c *cramped) { c.pass(30 * time.Minute) },
+		"in place":       func(c *cramped) { c.full = true; c.pass(2 * time.Hour) },
+		"a front": func(c *cramped) {
+			must(c.T, c.Retain(Limits{}))
+			for post := 100; post < 300; post++ {
+				c.post(post)
+			}
+			c.seal()
+			_ = c.Retain(Limits{Bytes: 60_000, UpTo: c.End().Index, Proven: c.End().Index})
+			_ = c.Flush()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, rng := newCramped(t), seeded(1)
+			var wrecks []*memdisk.Disk
+			c.disk.SetHook(func(op memdisk.Op, _ string) error {
+				if op == memdisk.OpRename || op == memdisk.OpRemove || op == memdisk.OpSyncDir {
+					wrecks = append(wrecks, c.disk.Clone())
+				}
+				return nil
+			})
+			trim(c)
+			c.full = false
+			for i, wreck := range wrecks {
+				if i%2 == 0 {
+					wreck.PowerLoss(rng)
+				}
+				want := readAll(t, open(t, wreck.Clone(), 2))
+				refuseWrites(wreck)
+				c.disk = wreck
+				c.restart()
+				same(t, "the log", readAll(t, c.Store), want)
+				same(t, "its backup", readAll(t, open(t, backUp(t, c.Store, wreck), 2)), want)
+
+				wreck.SetHook(nil)
+				c.Probe()
+				must(t, errors.Join(c.Flush(), c.Fault()))
+				last := c.post(1)
+				wreck.PowerLoss(nil)
+				c.restart()
+				c.expect(last, true)
+				same(t, "the log once it is writable", readAll(t, c.Store)[:len(want)], want)
+			}
+		})
 	}
 }
 
