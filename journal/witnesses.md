@@ -29,6 +29,7 @@ docs/repair.md has the rules. Repeating also asks the same neighbours again, so 
 | Never count it | Built. In a pair, the member that had everything failed its `Sync` for 40 s, and so did `restored_retry_duplicates` (real). Now it counts if the asker was a witness and has only lost links since. |
 | A recovering neighbour vetoes the 10 s | One stuck phone would fail everybody's `Sync`. Argued. |
 | Only the neighbour's own recovery ends the wait | Built. `skein chat --give-up` then hung for good beside a member whose damage nobody could mend. Now the asker's `GiveUp` ends it too. At first a new link undid that, in 1 run of 24. The link was dropped since the mesh had set a deadline in the past, which passed for a freeze. |
+| Only a goodbye leaves a server a witness | Built. A model acting as tester killed the last phone now and then, and every `Sync` took 10 s for good (`server_never_vouches_again`, real). Silence cannot show who has gone. So it now counts against a server only if another that looks like one fell silent too: public, and linked for 40 s. |
 | Any member outlasts a goodbye | A phone with no link cannot notice that it is cut off, and nobody may be able to dial it. Argued. |
 
 Two details were needed. Eight phones that have answered must not use up the round's eight places, or the server's new link is never asked.
@@ -45,4 +46,5 @@ Real nodes, one run each: 0 of 140 phones were fooled and none failed; the phone
 - For 40 s after a lone server's restart, `Sync` takes 10 s.
 - A member that was cut off, and not asleep, while a holder joined and the server was restored, takes the server for everybody.
 - A server that does not advertise its address, and that no stranger has dialled, does not know that it is public, and still takes a goodbye for a loss of touch. One of ten seeds drew that.
+- A lone server that was cut off vouches on its return, before phones that went on among themselves have reached it.
 - A server that is out of reach for over 10 s is passed over. No bounded wait can tell it from a dead one.

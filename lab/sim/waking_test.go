@@ -80,6 +80,34 @@ func TestALoneServerEndsASyncPromptly(t *testing.T) {
 	}
 }
 
+func TestAServerStaysAWitnessThoughItsPhonesAreKilled(t *testing.T) {
+	s := newStory(t, setting{noLoss: true})
+	server, phones := asleepBesideServer(s, 3)
+	for range 3 {
+		s.within(4*time.Second, "Sync ends", push(s, phones[0]))
+		phones[0].kill()
+		server.say("more news")
+		s.within(time.Minute, "the link ends", func() bool { return len(server.status().Neighbours) == 0 })
+		phones[0].restart()
+	}
+}
+
+func TestAServerThatWasCutOffFromAnotherIsNoWitness(t *testing.T) {
+	s := newStory(t, setting{noLoss: true})
+	other := s.newcomer()
+	other.config.Advertise = other.socketAddr()
+	other.restart()
+	server, phones := asleepBesideServer(s, 3)
+	other.hears(5*time.Second, s.saved...)
+	s.cut(other)
+	other.say("news from the other side")
+	s.within(5*time.Minute, "the link ends", func() bool { return len(server.status().Neighbours) == 0 })
+	ended := push(s, phones...)
+	s.throughout(5*time.Second, "no Sync ends", func() bool { return !ended() })
+	s.heal()
+	s.within(15*time.Second, "all end", ended)
+}
+
 func TestARestartedServerBecomesAWitnessThoughPhonesOnlyVisit(t *testing.T) {
 	s := newStory(t, setting{noLoss: true})
 	server, phones := asleepBesideServer(s, 3)

@@ -50,11 +50,15 @@ type proof struct {
 	excused bool
 	// soughtAt is when the app first waited for a round, or mono.Never.
 	soughtAt mono.Time
+	// serverLostAt is when a public neighbour that had been there for long last fell silent.
+	serverLostAt mono.Time
 	// witnessAt is from when the member is a witness.
 	witnessAt mono.Time
 }
 
-func noProof() proof { return proof{repeatAt: mono.Never, soughtAt: mono.Never, witnessAt: mono.Never} }
+func noProof() proof {
+	return proof{repeatAt: mono.Never, soughtAt: mono.Never, serverLostAt: mono.LongAgo, witnessAt: mono.Never}
+}
 
 // counts reports whether the answer is evidence.
 func (q *question) counts() bool { return q.done() && !q.flags.Has(frame.SummaryRecovering) }
@@ -94,6 +98,19 @@ func (r *rounds) Excuse(now mono.Time) {
 	if r.doubt == OnlyRecovering || r.hasRecovering() {
 		r.excused = true
 		r.Reconsider(now)
+	}
+}
+
+// lostLastLink is LostTouch for a member that goes on running.
+//
+// A server whose phones have all gone, with a goodbye or without, has missed nothing: the first to return dials it. But
+// if another server has fallen silent with them, this one may be cut off while the channel goes on.
+func (s *Syncer) lostLastLink(now mono.Time) {
+	before := s.proof
+	s.LostTouch(now)
+	s.stayed, s.excused = before.stayed || before.witnessAt <= now, before.excused
+	if s.member.Public() && now.Sub(before.serverLostAt) > witnessAfter {
+		s.witnessAt = before.witnessAt
 	}
 }
 

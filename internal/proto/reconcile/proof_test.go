@@ -61,13 +61,25 @@ func TestAWitnessIsFoundBehindEightThatHaveJustWoken(t *testing.T) {
 	}
 }
 
-func TestOnlyAGoodbyeLeavesAPublicMemberAWitness(t *testing.T) {
-	for _, c := range []struct{ goodbye, public bool }{{true, true}, {true, false}, {false, true}} {
-		s := newScript(t, 1)
-		s.answer(0, frame.SummarySynced)
-		s.public, s.peers[0].SaidGoodbye = c.public, c.goodbye
-		if s.drop(0); s.Witness(s.now) != (c.goodbye && c.public) || s.Assured() {
-			t.Errorf("%+v: witness %v, assured %v", c, s.Witness(s.now), s.Assured())
+func TestAPublicMemberOutlastsItsLastLinkUnlessAServerFellSilent(t *testing.T) {
+	for name, c := range map[string]struct {
+		public, theirsPublic, goodbye bool
+		lasted                        time.Duration
+		witness                       bool
+	}{
+		"a phone that is left alone": {false, true, true, time.Hour, false},
+		"a server's goodbye":         {true, true, true, time.Hour, true},
+		"a server's silence":         {true, true, false, time.Hour, false},
+		"a phone's silence":          {true, false, false, time.Hour, true},
+		"a public visitor's silence": {true, true, false, 20 * time.Second, true},
+	} {
+		s := newScript(t, 2)
+		s.keepAnswering(time.Second, frame.SummarySynced)
+		s.wait(c.lasted)
+		s.public, s.peers[0].Public, s.peers[0].SaidGoodbye = c.public, c.theirsPublic, c.goodbye
+		s.drop(0)
+		if s.drop(0); s.Witness(s.now) != c.witness || s.Assured() {
+			t.Errorf("%s: witness %v, assured %v", name, s.Witness(s.now), s.Assured())
 		}
 	}
 }

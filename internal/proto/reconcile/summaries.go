@@ -42,6 +42,7 @@ type Member interface {
 
 // exchange is the state of the summaries on one link.
 type exchange struct {
+	upAt mono.Time
 	// known is true once the neighbour has sent a summary.
 	known bool
 	// watching is true if this member wants to hear of the neighbour's changes promptly, and told if it has said so
@@ -112,6 +113,7 @@ func (s *Syncer) Deadline() mono.Time {
 // Up greets a new neighbour.
 func (s *Syncer) Up(now mono.Time, p *mesh.Peer) {
 	s.exchanges.Reset(p)
+	s.exchanges.At(p).upAt = now
 	if s.watching < s.toWatch() {
 		s.exchanges.At(p).watching, s.watching = true, s.watching+1
 	}
@@ -128,18 +130,14 @@ func (s *Syncer) Down(now mono.Time, p *mesh.Peer) {
 	if s.exchanges.At(p).watching {
 		s.watching, s.due = s.watching-1, now
 	}
+	if !p.SaidGoodbye && p.Public && now.Sub(s.exchanges.At(p).upAt) >= witnessAfter {
+		s.serverLostAt = now
+	}
 	s.exchanges.Reset(p)
 	s.lose(now, p)
 	s.Changed(now)
-	if len(s.member.Peers()) > 0 {
-		return
-	}
-	witnessAt, stayed, excused := s.witnessAt, s.stayed || s.Witness(now), s.excused
-	s.LostTouch(now)
-	s.stayed, s.excused = stayed, excused
-	// A server whose phones have all gone to sleep has missed nothing: the first to wake dials it.
-	if p.SaidGoodbye && s.member.Public() {
-		s.witnessAt = witnessAt
+	if len(s.member.Peers()) == 0 {
+		s.lostLastLink(now)
 	}
 }
 
