@@ -108,7 +108,7 @@ class App(Host):
         name, log, answers = f"{self.name}-{self.count}", self.epoch["log"], None
         size = rng.choice([40, 40, 100, 200, 200, int(number("size", 600))]) if rng.random() > 0.005 else 20000
         text = (name + " ").ljust(size, "x")
-        if self.count % 10 == 0 and "old" not in MODE:
+        if self.count % 10 == 0:
             text = "ok"
         if log and rng.random() < 0.3:
             answers = (rng.choice(log) if rng.random() < 0.15 else rng.choice(log[-10:]))["id"], self.epoch["number"]
