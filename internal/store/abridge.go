@@ -67,6 +67,9 @@ func (s *Store) asStored(at recordRef, b *wire.Bundle) (*wire.Bundle, error) {
 			return form, nil
 		}
 	}
+	if slices.ContainsFunc(s.damaged, func(d damage) bool { return d.at.precedes(at) }) {
+		return nil, fmt.Errorf("%w: an earlier record, which may hold what bundle %v leaves out, must be mended first", ErrDamaged, b.ID)
+	}
 	// The publisher may have signed it twice.
 	for _, form := range []*wire.Bundle{whole, abridged, shortest} {
 		if len(form.Raw) == int(p.body.length) && len(form.Messages) >= int(p.through-p.after) {

@@ -76,6 +76,26 @@ func TestDamagedRecordIsMendedFromEitherFormOfItsBundle(t *testing.T) {
 	}
 }
 
+func TestAbridgedRecordWaitsForTheDamagedOneThatLogsWhatItOmits(t *testing.T) {
+	t.Parallel()
+	d := memdisk.New()
+	s := open(t, d, 1)
+	old := wire.NewSolo(testChannel, testKey, wire.Nonce{1}, nil, []byte("<old text>"))
+	fresh := wire.NewSolo(testChannel, testKey, wire.Nonce{2}, nil, []byte("<fresh text>"))
+	first, second := pack(nil, old), pack(nil, old, fresh)
+	must(t, errors.Join(s.Append(first), s.Append(second), s.Flush()))
+	want, name := readAll(t, s), s.name(1, logSuffix)
+	for _, b := range []*wire.Bundle{old, fresh} {
+		must(t, d.Corrupt(name, int64(bytes.Index(contentOf(t, d, name), b.Messages[0].Payload))))
+	}
+	s = open(t, d, 2)
+	if err := s.Mend(second); err == nil || errors.Is(err, ErrMendedInVain) {
+		t.Fatalf("out of turn it gives %v", err)
+	}
+	must(t, errors.Join(s.Mend(first), s.Mend(second), s.Flush()))
+	same(t, "the log", readAll(t, s), want)
+}
+
 func TestAbridgedRecordWithALateMessageIsMended(t *testing.T) {
 	t.Parallel()
 	d := memdisk.New()
