@@ -26,3 +26,16 @@ func TestMessageThatAParkedBundleOmitsIsFetchedAloneAtOnce(t *testing.T) {
 	m.need(message.ID)
 	m.until(3*roundTrip, message)
 }
+
+func TestMessageThatAParkedBundleOmitsIsFetchedThoughNothingWatchesIt(t *testing.T) {
+	bundles := chain(2, 100)
+	message, outer, holder := bundles[0], bundles[1], shelfOf(bundles...)
+	holder.inside[message.ID] = outer.ID
+	m := newMember(t, 1, holder)
+	m.parked = outer.ID
+	m.need(outer.ID)
+	m.until(2*roundTrip, outer)
+	m.need(message.ID)
+	delete(m.needs, message.ID)
+	m.until(3*roundTrip, message)
+}
