@@ -99,3 +99,5 @@ A model that had written none of this read it, and proved three faults with test
 - **A plain copy of format 4 no longer waited,** since its stored date was of another file, and so posted a retry twice. The first start now compares that date with the key file's, before it replaces the file. Case `format4_plain_copy_waits`.
 - **A restored phone did not wait for its owner's laptop** if both had joined before format 5, since their IDs show only the key. It now spares the names that were on its own roll. `TestBackupOfAnOldMembershipWaitsForASecondDeviceThatItKnows`.
   Our first fix marked those names when the ID changed, which a plain copy does only later. They are now marked when the folder learns that it was put back.
+
+Drawn seed 71000423 found a fourth. A failed sync at a folder's first start left it with no `line`, and it joined all the same. The next start drew one, took the folder for an old one, and refused a send. A join now stores the line first, or fails. `TestJoinStoresTheLineThatTheFirstStartCouldNot`.

@@ -38,7 +38,7 @@ func join(t *testing.T, d *memdisk.Disk, secret wire.Secret, random *rand.Rand) 
 func folderToCopy(t *testing.T, random *rand.Rand) (d *memdisk.Disk, all []Settings) {
 	d = memdisk.New()
 	_, keyErr := LoadKey(d, authorKey, nil)
-	_, err := RenewLine(d, nil, *rand.NewChaCha8([32]byte{}), time.Time{})
+	_, err := startLine(d, 0)
 	must(t, errors.Join(keyErr, err))
 	for _, secret := range testSecrets {
 		files := join(t, d, secret, random)
@@ -121,10 +121,15 @@ func TestFoldersThatShareOnlyTheirKeyAreTwoDevices(t *testing.T) {
 		d := memdisk.New()
 		_, err := LoadKey(d, authorKey, nil)
 		must(t, err)
-		names[i], err = RenewLine(d, nil, *rand.NewChaCha8([32]byte{byte(i)}), time.Time{})
+		names[i], err = startLine(d, byte(i))
 		must(t, err)
 	}
 	if names[0] == names[1] {
 		t.Error("they have one name")
 	}
+}
+
+func startLine(d *memdisk.Disk, seed byte) (DeviceName, error) {
+	device, err := RenewLine(d, nil, *rand.NewChaCha8([32]byte{seed}), time.Time{})
+	return device.Name, errors.Join(err, device.Save(d))
 }
