@@ -22,4 +22,19 @@ The author could hold a message back until some neighbour has its long predecess
 A model acting as tester showed that one lost packet and a suspended phone are enough (`lost_packet_fails_all_syncs`). With ten phones that woke briefly, 15% loss and six messages a second, 3 of 129 syncs failed so (real).
 We left it. The manual promises that `Sync` fails while a message is missing, and `sync_succeeds_while_missing` checks that in the same setting. Passing only the 30 s before the report would make `Sync`
 succeed at 5 s and fail at 35 s, with nothing changed. The error says that messages wait, the log can be read all the same, and `GiveUpAfter` bounds it.
-What could make it rarer is to send an unacknowledged short predecessor again beside its successor. We have not tried that.
+
+## Sending the predecessor again: built, and not kept
+
+[The patch](half-sent-messages.patch) has an author publish her last message again beside the next, if it is unconfirmed, under 400 bytes and under 1 s old. A phone wrote two lines to a server
+at 10-20% loss, and was then frozen. These are the seeds of 400 in which the server was left with the second line parked (simulated).
+
+| Between the lines | Frozen after 20 ms | After 300 ms | After 1 s | With the patch |
+| --- | --- | --- | --- | --- |
+| 20 ms | 48 | 3 | 0 | 0 |
+| 300 ms | 38 | 1 | 0 | 0 |
+| 1 s, or 3 s | 0 | 0 | 0 | 0 |
+
+It works because the two share a packet. Mean upload in `lab/rates` at 200 members rose by under 1% at every rate (one seed), but an author of three messages a second in a channel of four sent 7 to 14% more (five seeds).
+At least two stories no longer reached their setting, since losing the first line then loses the second too. It does nothing for a long predecessor.
+
+The table also shows how narrow the fault is: it takes two lines within a second, and a freeze within a second of the last. An app that stays up for one second after a send avoids it, so we left the protocol alone.
