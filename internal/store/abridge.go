@@ -42,10 +42,29 @@ func (s *Store) RecogniseOmitted(b *wire.Bundle) {
 	}
 }
 
-// asStored returns b in the form in which its damaged record had it. It fails with ErrMendedInVain if b
-// omits a message that the log lacks and the record had.
-func (s *Store) asStored(at recordRef, b *wire.Bundle) (*wire.Bundle, error) {
-	if b.Solo() {
+// partial is a damaged record whose bundle has come without some texts that the record had. Those messages are then
+// what must be found: a member that has the bundle only abridged is no holder of them.
+type partial struct {
+	at      recordRef
+	bundle  *wire.Bundle
+	lacking []wire.ID
+}
+
+// partialOf returns the partial copy for a record, which is usually the zero one.
+func (s *Store) partialOf(d damage) partial {
+	if s.partial.at == d.at {
+		return s.partial
+	}
+	return partial{}
+}
+
+// asStored returns the bundle of a damaged record in the form in which the record had it, given a copy of it or one of the
+// messages that its partial copy lacks. It fails with ErrDamaged while something else must come first.
+func (s *Store) asStored(d damage, b *wire.Bundle) (*wire.Bundle, error) {
+	at := d.at
+	if known := s.partialOf(d).bundle; known != nil {
+		b = known.Restored(s.options.Channel, b.Find)
+	} else if b.Solo() {
 		return b, nil
 	}
 	p, err := s.place(at.segment, at.record)
@@ -76,5 +95,17 @@ func (s *Store) asStored(at recordRef, b *wire.Bundle) (*wire.Bundle, error) {
 			return form, nil
 		}
 	}
+	if whole.Abridged() {
+		lacking := slices.DeleteFunc(slices.Clone(whole.Omitted), func(m wire.Message) bool { return elsewhere(&m) })
+		if len(lacking) == 0 { // an earlier format has stored it whole
+			lacking = whole.Omitted
+		}
+		s.partial = partial{at: at, bundle: whole}
+		for i := range lacking {
+			s.partial.lacking = append(s.partial.lacking, lacking[i].ID)
+		}
+		return nil, fmt.Errorf("%w: bundle %v came without %d of its texts", ErrDamaged, b.ID, len(lacking))
+	}
+	s.partial = partial{}
 	return nil, fmt.Errorf("bundle %v came in another form than it was stored in: %w", b.ID, ErrMendedInVain)
 }

@@ -110,15 +110,30 @@ func TestAbridgedRecordWithALateMessageIsMended(t *testing.T) {
 	same(t, "the log", readAll(t, s), want)
 }
 
-func TestBundleThatOmitsWhatARecordLoggedDoesNotMendIt(t *testing.T) {
+func TestRecordLacksTheMessagesThatItsCopyOmits(t *testing.T) {
 	t.Parallel()
-	d := memdisk.New()
-	_, _, fresh, packed, _ := repeated(t, d, repeatLimit)
-	name := filesWith(t, d, fresh)[0]
-	must(t, d.Corrupt(name, int64(bytes.Index(contentOf(t, d, name), fresh.Messages[0].Payload))))
-	s, before := open(t, d, 2), contentOf(t, d, name)
-	if err := s.Mend(packed.Without(testChannel, func(*wire.Message) bool { return true })); !errors.Is(err, ErrMendedInVain) {
-		t.Fatal(err)
+	for _, then := range []string{"the message comes", "the whole bundle comes", "it is given up"} {
+		d := memdisk.New()
+		s, _, fresh, packed, _ := repeated(t, d, repeatLimit)
+		want, name := readAll(t, s), filesWith(t, d, fresh)[0]
+		must(t, d.Corrupt(name, int64(bytes.Index(contentOf(t, d, name), fresh.Messages[0].Payload))))
+		s, before := open(t, d, 2), contentOf(t, d, name)
+		if err := s.Mend(packed.Without(testChannel, func(*wire.Message) bool { return true })); !errors.Is(err, ErrDamaged) {
+			t.Fatal(err)
+		}
+		same(t, "the file", contentOf(t, d, name), before)
+		same(t, "what is to be found", s.Damaged(), []wire.ID{fresh.ID})
+		switch then {
+		case "the message comes":
+			must(t, s.Mend(fresh))
+		case "the whole bundle comes":
+			must(t, s.Mend(packed))
+		default:
+			must(t, cutBack(s, fresh.ID))
+			want = want[:len(want)-1]
+		}
+		must(t, s.Flush())
+		same(t, then+", and the log", readAll(t, s), want)
+		same(t, then+", and the damage", s.Damaged(), nil)
 	}
-	same(t, "the file", contentOf(t, d, name), before)
 }

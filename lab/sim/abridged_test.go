@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store"
 )
 
 // repeatLate has the rogue stand for a carrier that packs a message again, 40 minutes after the people have had it. It returns
@@ -90,4 +93,52 @@ func TestOmittedMessageUnderTheHorizonIsNotWaitedFor(t *testing.T) {
 	r.push(packed.Without(storySecret.Channel(), func(m *wire.Message) bool { return m.ID == first.ID }), r.tellAll)
 	bob.hears(time.Second, second.ID)
 	s.expect(bob.status().Skipped == 0, "Bob reports no gap")
+}
+
+// The keeper's record of a bundle is damaged. Its neighbour has the bundle without a text, which has expired there.
+func TestDamagedRecordWhoseTextNobodyElseHasIsMissing(t *testing.T) {
+	t.Parallel()
+	for _, holderComes := range []bool{false, true} {
+		s := newStory(t, setting{noLoss: true})
+		keeper, other := s.pair()
+		s.invite.RetainAge = time.Hour
+		phone := s.join()
+		r := s.rogue()
+		s.wait(2 * time.Second)
+		first := wire.NewSolo(storySecret.Channel(), r.key, wire.Nonce{1}, nil, []byte("<first text>"))
+		second := wire.NewSolo(storySecret.Channel(), r.key, wire.Nonce{2}, []wire.ID{first.ID}, []byte("<second text>"))
+		keeper.kill()
+		other.kill()
+		r.push(first, r.tellAll)
+		phone.hears(10*time.Second, first.ID)
+		s.wait(40 * time.Minute)
+		phone.kill()
+		keeper.restart()
+		other.restart()
+		s.wait(time.Minute)
+		r.push(wire.NewPacked(storySecret.Channel(), r.key, nil, []*wire.Message{&first.Messages[0], &second.Messages[0]}), r.tellAll)
+		keeper.hears(time.Minute, first.ID, second.ID)
+		other.hears(time.Minute, first.ID, second.ID)
+		s.sides[r.index] = -1
+		phone.restart()
+		phone.hears(time.Minute, second.ID)
+		other.kill()
+		s.within(40*time.Minute, "the first has expired", func() bool { return !phone.channel.Holds(first.ID) })
+		keeper.kill()
+		for _, name := range slices.DeleteFunc(keeper.disk.Files(), func(name string) bool { return !logFile(name) }) {
+			image, err := store.ImageOf(keeper.disk, name)
+			s.expect(err == nil && keeper.disk.Corrupt(name, int64(bytes.Index(image.Head, []byte("<first text>")))) == nil, "the text is damaged")
+		}
+		keeper.restart()
+		s.within(2*time.Minute, "the message is missing", func() bool { return slices.Contains(keeper.status().Missing, first.ID) })
+		if holderComes {
+			other.restart()
+		} else {
+			s.expect(keeper.tryGiveUp() == nil, "it gives up")
+		}
+		s.within(2*time.Minute, "the log can be read", func() bool {
+			_, err := keeper.channel.Get(second.ID)
+			return err == nil && len(keeper.status().Missing) == 0
+		})
+	}
 }
