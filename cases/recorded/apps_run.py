@@ -10,8 +10,8 @@ Always: servers and phones are killed, stopped, frozen, cut off and lose power. 
   retain    phones keep little history         bare      so do the servers     lapse=N   give_up_after_seconds
   wakes     phones sleep, and wake to sync     full      servers' disks fill   steady    servers have no faults
   lone      the first server is put back too   calm      no faults             old=SKEIN start with that release, and upgrade
-  hasty     a node is cut off before and after it forgets      patience=SECONDS before an app gives up
-  servers=N phones=N rate=N secs=N loss=PERCENT trip=MS gap=SECONDS (between one node's faults) size=BYTES"""
+  hasty     a node is cut off before and after it forgets      mute      only servers write
+  patience=SECONDS (before an app gives up) servers=N phones=N rate=N secs=N loss=PERCENT trip=MS gap=SECONDS (between one node's faults) size=BYTES"""
 import fcntl, os, pickle, struct, sys, zlib
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))
@@ -133,7 +133,7 @@ class App(Host):
         rng, due = random.Random(self.rng.random()), now()
         while not self.run.over:
             if not self.retries:
-                if self.run.quiet or now() < due or not (self.awake or rng.random() < 0.01):
+                if self.run.quiet or now() < due or "mute" in MODE and not self.server or not (self.awake or rng.random() < 0.01):
                     sleep(0.03)
                     continue
                 due = max(due, now() - 2) + rng.expovariate(self.rate)
@@ -249,7 +249,7 @@ class App(Host):
             saved = {s["draft"] for s in self.run.record["sends"][-300:] if s["app"] == self.name and s["life"] == self.life and "id" in s["reply"]}
             self.set_aside(how, path)
             twin = App(self.run, f"d{next(self.run.devices)}", Home(self.net), self.options, self.rate)
-            twin.count, twin.channel, twin.inside = self.count, self.channel, True
+            twin.count, twin.channel, twin.inside, twin.binary = self.count, self.channel, True, self.binary
             twin.retries.extend(d for d in self.drafts if d["name"] in saved)
             twin.unpack(path), twin.new_device().start().note("joins", t=now(), options=self.options, copy_of=self.name)
             self.run.add(twin)
