@@ -11,9 +11,10 @@ import (
 const (
 	// SleepLag is how long after an app has put its node to sleep packets still pass.
 	SleepLag = 100 * time.Millisecond
-	// firstSleepLead is how long before the sending period the sleepers first fall asleep, and lastWakeWithin how soon
-	// after it they wake for good.
-	firstSleepLead, lastWakeWithin = time.Second, 30 * time.Second
+	// LastWakeWithin is how soon after the sending period the sleepers wake for good.
+	LastWakeWithin = 30 * time.Second
+	// firstSleepLead is how long before that period they first fall asleep.
+	firstSleepLead = time.Second
 )
 
 // Turn is something that a sleeper does of its own accord.
@@ -58,7 +59,7 @@ func (p *Plan) NewSleeper(phone int) *Sleeper {
 	s := p.Scenario
 	z := &Sleeper{spec: s.Sleep, end: s.End(), looks: p.rand(forLooks, phone), spans: p.rand(forWakes, phone), lookAt: s.Start()}
 	z.sleepAt = max(s.Start().Add(-firstSleepLead), p.StartOf(phone)+1)
-	z.lastWakeAt = s.End().Add(between(z.spans, scenario.Range[time.Duration]{High: lastWakeWithin}))
+	z.lastWakeAt = s.End().Add(between(z.spans, scenario.Range[time.Duration]{High: LastWakeWithin}))
 	z.drawLook()
 	return z
 }

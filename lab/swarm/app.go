@@ -22,11 +22,14 @@ type app struct {
 	ledger *record.Ledger // as it was at the start
 	log    *record.Log
 	alarm  *time.Timer // rings when a message may be due
+	sleeper
 
 	mu     sync.Mutex
 	script *plan.App
 	next   mono.Time // what the alarm is set for
-	failed chan error
+	// positions holds, by channel, how far it has read.
+	positions map[int]record.Position
+	failed    chan error
 }
 
 func newApp(w *world) (*app, error) {
@@ -35,10 +38,22 @@ func newApp(w *world) (*app, error) {
 		return nil, err
 	}
 	log, err := record.Append(w.Record, ledger.Events)
-	return &app{
+	a := &app{
+		sleeper: sleeper{nudges: make(chan nudge, maxNudges)}, positions: map[int]record.Position{},
 		world: w, ledger: ledger, log: log, alarm: time.NewTimer(0),
 		script: plan.NewApp(w.Seed, w.End), failed: make(chan error, 1),
-	}, err
+	}
+	for _, c := range w.Channels {
+		position, known := ledger.Positions[int32(c.Index)]
+		if !known && !ledger.Wiped {
+			position = c.Start
+		}
+		a.positions[c.Index] = position
+	}
+	if w.Asleep {
+		a.mutedFrom.Store(int64(w.now()))
+	}
+	return a, err
 }
 
 func (a *app) add(slots []plan.Slot) {
@@ -96,6 +111,11 @@ func (a *app) keeps(channel int, start record.Position) {
 func (a *app) run(ctx context.Context, node Node) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if a.Sleeps {
+		if err := a.followNudges(ctx, node); err != nil {
+			return err
+		}
+	}
 	for id, channel := range a.ledger.Unconfirmed {
 		if node.Confirmed(int(channel), id) {
 			a.note(record.Confirmed, int(channel), id)
@@ -143,10 +163,9 @@ func (a *app) send(ctx context.Context, node Node, send plan.Send) {
 
 // read follows one channel from where the app had got to.
 func (a *app) read(ctx context.Context, node Node, c Channel) {
-	position, known := a.ledger.Positions[int32(c.Index)]
-	if !known && !a.ledger.Wiped {
-		position = c.Start
-	}
+	a.mu.Lock()
+	position := a.positions[c.Index]
+	a.mu.Unlock()
 	err := node.Follow(ctx, c.Index, position, func(d Delivery) {
 		a.gate.pass()
 		if a.under(scenario.SlowApp) {
@@ -157,7 +176,8 @@ func (a *app) read(ctx context.Context, node Node, c Channel) {
 		if (c.RetainBytes > 0 || c.RetainAge > 0) && d.Position.Index > position.Index+1 {
 			a.write(record.Event{Kind: record.Trimmed, Channel: int32(c.Index), Seq: plan.Seq(d.Position.Index - position.Index - 1)})
 		}
-		position = d.Position
+		position, a.positions[c.Index] = d.Position, d.Position
+		a.overhead.Add(-int64(d.Size))
 		seq := a.script.Got(a.now(), c.Index, d.Payload)
 		a.write(record.Event{Kind: record.Got, Channel: int32(c.Index), Seq: seq, ID: d.ID, Position: d.Position, Late: d.Late, Repeat: d.Repeat})
 		a.arm()

@@ -112,9 +112,10 @@ func (c *conn) WriteToUDPAddrPort(data []byte, to netip.AddrPort) (int, error) {
 	now := c.now()
 	c.move(now)
 	c.meter.Sent(now, len(data)+impair.HeaderBytes)
+	c.app.overhead.Add(int64(len(data) + impair.HeaderBytes))
 	to = wire.Unmap(to)
 	at, copies := c.link.Send(now, len(data))
-	if copies == 0 || c.history.Load().Under(c.Node, scenario.Offline, now) {
+	if copies == 0 || c.app.muted(now) || c.history.Load().Under(c.Node, scenario.Offline, now) {
 		return len(data), nil
 	}
 	from := netip.AddrPortFrom(c.addr, c.nat.Out(now, to))
@@ -198,6 +199,7 @@ func (c *conn) arrived() (_ *parcel, wait time.Duration, listen bool) {
 			heap.Push(&c.queue, p)
 		default:
 			c.meter.Received(p.at, p.size+impair.HeaderBytes, c.lateness(p.at, now))
+			c.app.overhead.Add(int64(p.size + impair.HeaderBytes))
 			return p, 0, false
 		}
 	}
@@ -223,7 +225,7 @@ func (c *conn) lateness(due, now mono.Time) time.Duration {
 // admit takes a packet through the node's NAT and downlink, and moves its time on.
 func (c *conn) admit(p *parcel, now mono.Time) bool {
 	c.move(now)
-	if p.to.Addr() != c.addr || !c.nat.In(p.at, p.from, p.to.Port()) {
+	if c.app.muted(now) || p.to.Addr() != c.addr || !c.nat.In(p.at, p.from, p.to.Port()) {
 		return false
 	}
 	p.at, p.passed = c.link.Receive(p.at, p.size)

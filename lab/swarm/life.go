@@ -13,6 +13,8 @@ import (
 type life interface {
 	// tell gives the node the hits known so far, and more to send.
 	tell(history *plan.History, slots []plan.Slot)
+	// nudge passes on what is due to a sleeper.
+	nudge(n nudge)
 	// freeze returns once the node's folder stands still. Calls of freeze and thaw alternate.
 	freeze()
 	thaw()

@@ -35,6 +35,8 @@ var errKilled = errors.New("killed from outside")
 type orders struct {
 	Hits  []plan.Hit
 	Slots []plan.Slot
+	// Nudge, unless nil, stands alone.
+	Nudge *nudge
 }
 
 // process is a node in a process of its own.
@@ -102,8 +104,10 @@ func (p *process) tell(history *plan.History, slots []plan.Slot) {
 	hits := slices.DeleteFunc(slices.Clone(history.Hits), func(hit plan.Hit) bool {
 		return hit.Node != p.node && hit.Kind != scenario.Offline && hit.Kind != scenario.Partition
 	})
-	p.orders <- orders{hits, slots}
+	p.orders <- orders{Hits: hits, Slots: slots}
 }
+
+func (p *process) nudge(n nudge) { p.orders <- orders{Nudge: &n} }
 
 func (p *process) ended() <-chan error { return p.end }
 
@@ -173,7 +177,11 @@ func obey(w *world, decoder *gob.Decoder) {
 			pprof.StopCPUProfile()
 			os.Exit(0)
 		}
-		w.tell(plan.NewHistory(w.Nodes, o.Hits), o.Slots)
+		if o.Nudge != nil {
+			w.nudge(*o.Nudge)
+		} else {
+			w.tell(plan.NewHistory(w.Nodes, o.Hits), o.Slots)
+		}
 	}
 }
 

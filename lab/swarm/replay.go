@@ -92,6 +92,14 @@ func (n entering) enter(e record.Event) {
 		r.Keeps(e.At, channel, max(0, int(n.read[e.Channel])-int(e.Position.Index)))
 	case record.Trimmed:
 		r.Trimmed(e.At, channel, int(e.Seq))
+	case record.Slept:
+		r.Slept(e.At)
+	case record.Woke:
+		r.Woke(e.At)
+	case record.Looked, record.LookedInVain:
+		r.Looked(e.At, channel, e.Then, e.Kind == record.Looked)
+	case record.LookCost:
+		r.LookCost(e.At, e.Then, int64(e.Seq))
 	case record.Repaired: // only shown, not judged
 	}
 }

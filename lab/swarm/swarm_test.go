@@ -99,6 +99,32 @@ func TestShortMemoriesServersAndStoppedClocksRunOnRealNodes(t *testing.T) {
 	}
 }
 
+func TestSleepersRunOnRealNodes(t *testing.T) {
+	t.Parallel()
+	for name, command := range map[string]func() *exec.Cmd{"apart": testPhone, "together": nil} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := small(t, "120s", "servers = 1", fault("kill", "1s", briefly), fault("pause", "2s", briefly),
+				"[sleep]", "share = 0.75", `look_every = "1s"`, `awake_for = ["200ms", "2s"]`, "cold_share = 0.5")
+			naps, saved := 0, int64(0)
+			r, err := Run(t.Context(), Config{Scenario: s, System: Skein{}, Command: command, Watch: func(_ int, e record.Event) {
+				if e.Kind == record.Slept {
+					naps++
+				} else if e.Kind == record.Saved {
+					saved++
+				}
+			}})
+			wantKept(t, r, err)
+			if c := r.Channels[0]; naps < 6 || c.WakeMS.Count == 0 || c.LiveShare == 1 || r.Unconfirmed > 0 {
+				t.Errorf("%d naps, %d looks, %v of the pairs live, %d unconfirmed", naps, c.WakeMS.Count, c.LiveShare, r.Unconfirmed)
+			}
+			if saved != r.Sent {
+				t.Errorf("%d messages took %d sends", r.Sent, saved)
+			}
+		})
+	}
+}
+
 func TestAnAppIsSetBackWithItsDisk(t *testing.T) {
 	t.Parallel()
 	s := small(t, "60s", fault("wipe", "2500ms", briefly), fault("rollback", "2500ms", briefly, `age = "2s"`))

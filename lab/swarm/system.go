@@ -41,11 +41,23 @@ type Node interface {
 	Close() error
 }
 
+// SleepyNode is a [Node] that a sleeper can use.
+type SleepyNode interface {
+	Sleep()
+	// Wake wakes all channels, and WakeChannel one.
+	Wake()
+	WakeChannel(channel int)
+	// Sync returns the end of the log once that has all that the neighbours had.
+	Sync(ctx context.Context, channel int) (record.Position, error)
+}
+
 // Delivery is a message on its way to the app. A system without a log sets only the payload.
 type Delivery struct {
 	Position record.Position
 	ID       wire.ID
 	Payload  []byte
+	// Size is that of the encoded message. Only a sleeper needs it.
+	Size int
 	// A repeat has no payload in a stream, so the system looks it up.
 	Late, Repeat bool
 }
@@ -55,6 +67,7 @@ type Phone struct {
 	Index    int
 	KeySeed  [32]byte
 	Channels []Channel
+	Sleeps   bool
 	// Addr returns the address at which a node starts.
 	Addr func(node int) netip.AddrPort
 	// Conn is the impaired socket. It is nil under a [Network]: then listen on Addr(Index).

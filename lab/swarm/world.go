@@ -54,7 +54,9 @@ type setup struct {
 	// Addrs holds every node's address under a Network, and is empty otherwise.
 	Addrs                       []netip.AddrPort
 	Dir, Record, Meter, Profile string
-	MayLosePower                bool
+	// Sleeps is true for a sleeper, and Asleep if it starts so.
+	Sleeps, Asleep bool
+	MayLosePower   bool
 }
 
 // gate freezes a node that shares its process: its socket and its app wait at it.
@@ -109,11 +111,13 @@ func (w *world) tell(history *plan.History, slots []plan.Slot) {
 	w.app.add(slots)
 }
 
+func (w *world) nudge(n nudge) { w.app.nudges <- n }
+
 // live runs the node until it fails or ctx ends.
 func (w *world) live(ctx context.Context, system System) error {
 	opened := w.now()
 	p := &Phone{
-		Index: w.Node, KeySeed: w.KeySeed, Channels: w.Channels, Addr: firstAddr, FS: w.disk, Note: w.app.note, Keeps: w.app.keeps,
+		Index: w.Node, KeySeed: w.KeySeed, Channels: w.Channels, Sleeps: w.Sleeps, Addr: firstAddr, FS: w.disk, Note: w.app.note, Keeps: w.app.keeps,
 		Wall: func() time.Time { return time.Now().Add(w.history.Load().Skew(w.Node, w.now())) },
 		Uptime: func() time.Duration {
 			now := w.now()

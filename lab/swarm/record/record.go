@@ -23,19 +23,24 @@ type Kind uint32
 
 // The kinds of event. Zero marks the end of a log.
 const (
-	Sending   Kind = iota + 1 // Send is about to be called for Seq, which was due at Then
-	Saved                     // Send returned ID for Seq
-	Refused                   // Send failed for Seq
-	Got                       // the app got Seq, with ID, and stands at Position
-	Stored                    // Seq is in the log, though the app has not read it
-	Confirmed                 // ID was confirmed
-	Missing                   // ID was declared missing
-	Repaired                  // ID came by repair
-	SetBack                   // the app is again as it was at Then
-	Began                     // the app, which joined from now, has found its start
-	Gap                       // the app was told that ID is given up
-	Trimmed                   // so many entries as Seq says left the log unread
-	Keeps                     // the log, which has a retention limit, starts after Position
+	Sending      Kind = iota + 1 // Send is about to be called for Seq, which was due at Then
+	Saved                        // Send returned ID for Seq
+	Refused                      // Send failed for Seq
+	Got                          // the app got Seq, with ID, and stands at Position
+	Stored                       // Seq is in the log, though the app has not read it
+	Confirmed                    // ID was confirmed
+	Missing                      // ID was declared missing
+	Repaired                     // ID came by repair
+	SetBack                      // the app is again as it was at Then
+	Began                        // the app, which joined from now, has found its start
+	Gap                          // the app was told that ID is given up
+	Trimmed                      // so many entries as Seq says left the log unread
+	Keeps                        // the log, which has a retention limit, starts after Position
+	Slept                        // the app has put its node to sleep, or comes back asleep from a fault
+	Woke                         // all its channels are awake
+	Looked                       // the look that was due at Then has synced the channel, and read it
+	LookedInVain                 // that look was cut short
+	LookCost                     // that look is done in all channels, and took so many bytes as Seq says, beyond the messages
 )
 
 // Position is where an app stands in a channel's log.
