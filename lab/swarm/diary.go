@@ -34,6 +34,8 @@ type Notes struct {
 	// Alive is when the supervisor last showed life, and Finished says that it ran to the end.
 	Alive    mono.Time
 	Finished bool
+	// Unsettled says what was still open at the deadline, on one machine.
+	Unsettled string
 	// Hits is the run's history if top uploaders were picked. Otherwise the seed gives it.
 	Hits    []plan.Hit
 	Outages []Outage

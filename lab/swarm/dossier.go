@@ -213,6 +213,9 @@ func (d *Dossier) Report() (*report.Report, error) {
 	}
 	r := j.Report()
 	r.Extra = map[string]any{"machines": machinesOf(d.Notes)}
+	if why := d.Notes[0].Unsettled; why != "" {
+		r.Extra["unsettled"] = why
+	}
 	var outside, crashes []string
 	for _, o := range d.outages() {
 		outside = append(outside, o.describe(d.Notes[0].Scenario))

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -160,17 +161,22 @@ func Read(path string, from int64, visit func(Event)) (int64, error) {
 	var events [64]Event
 	for {
 		n, err := f.ReadAt(bytesOf(events[:]), from*eventSize)
-		for _, e := range events[:int64(n)/eventSize] {
-			if e.Kind == 0 {
-				return from, nil
-			}
-			visit(e)
-			from++
+		whole := events[:int64(n)/eventSize]
+		if end := slices.IndexFunc(whole, func(e Event) bool { return e.Kind == 0 }); end >= 0 {
+			whole = whole[:end]
 		}
-		if errors.Is(err, io.EOF) {
+		if err != nil && !errors.Is(err, io.EOF) {
+			return from, err
+		} else if len(whole) == 0 {
 			return from, nil
-		} else if err != nil {
+		}
+		// The system copies in any order, so it may have taken an event's kind after it was stored, and the rest before.
+		if _, err := f.ReadAt(bytesOf(whole), from*eventSize); err != nil {
 			return from, err
 		}
+		for _, e := range whole {
+			visit(e)
+		}
+		from += int64(len(whole))
 	}
 }

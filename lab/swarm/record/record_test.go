@@ -2,7 +2,9 @@ package record
 
 import (
 	"path/filepath"
+	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"kestrel.example/skein/internal/base/mono"
@@ -73,5 +75,40 @@ func TestAConfirmationMayOvertakeTheReturnOfSend(t *testing.T) {
 	}
 	if _, ok := l.Unconfirmed[waiting]; !ok || len(l.Unconfirmed) != 1 {
 		t.Fatalf("unconfirmed: %v", l.Unconfirmed)
+	}
+}
+
+func TestLiveReaderSeesNoHalfWrittenEvent(t *testing.T) {
+	const count = 500_000
+	path := filepath.Join(t.TempDir(), "app")
+	log, err := Append(path, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	event := func(n uint64) Event { return Event{Kind: Got, Channel: int32(n), Position: Position{n, n}} }
+	var read atomic.Int64
+	written := make(chan error, 1)
+	go func() {
+		for n := range uint64(count) {
+			for read.Load() < int64(n)-4 { // so that the reader is always at the end
+				runtime.Gosched()
+			}
+			_ = log.Add(event(n)) // Close reports it
+		}
+		written <- log.Close()
+	}()
+	torn := 0
+	for next := uint64(0); next < count; read.Store(int64(next)) {
+		if _, err := Read(path, int64(next), func(e Event) {
+			if e != event(next) {
+				torn++
+			}
+			next++
+		}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := <-written; err != nil || torn > 0 {
+		t.Errorf("%d events were torn; %v", torn, err)
 	}
 }
