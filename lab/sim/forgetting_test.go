@@ -7,6 +7,7 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/scenario"
 )
@@ -107,5 +108,21 @@ func TestAppAsksAgainAboutASendThatItsStartDidNotList(t *testing.T) {
 	advance(t, r, r.now.Add(time.Minute))
 	if rep, err := r.judge(); err != nil || rep.Broken() || rep.Unconfirmed > 0 {
 		t.Errorf("%v, %+v, %d unconfirmed", err, rep.Promises, rep.Unconfirmed)
+	}
+}
+
+func TestRunComesToRestThoughSomePhoneAlwaysWrites(t *testing.T) {
+	r := twoPhones(t, "")
+	advance(t, r, r.scenario.End().Add(10*time.Second))
+	m := r.members[0]
+	m.commit, m.commitFrom = new(engine.Commit), r.now
+	for range 2 {
+		if r.atRest() {
+			t.Fatal("it is at rest, though a commit that was under way at the first look has not ended")
+		}
+		r.now = r.now.Add(stride)
+	}
+	if m.commitFrom = r.now; !r.atRest() {
+		t.Error("a later commit keeps it from rest")
 	}
 }
