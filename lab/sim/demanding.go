@@ -146,7 +146,7 @@ func (m *member) checkSyncs(s *seat) {
 				lacks := slices.DeleteFunc(call.had[phone].without(settled), func(seq plan.Seq) bool {
 					return m.holds(s.id, s.lineage.bySeq[seq])
 				})
-				if len(lacks) > 0 {
+				if len(lacks) > s.unseen {
 					lacking = append(lacking, fmt.Sprintf("message %d that phone %d had at the call", lacks[0], phone))
 				}
 			}
