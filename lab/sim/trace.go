@@ -24,6 +24,7 @@ func (m *member) traceEvent(e *engine.Event) {
 		m.trace(s, "%s %v", tracedEvents[e.Kind], e.ID)
 	case e.Kind == engine.Published && !e.Bundle.Solo():
 		m.trace(s, "published %v, citing %v, with %v", e.ID, e.Bundle.Cites, e.Bundle.Contents.Messages)
+	case m.chaos != nil && m.chaos.spell.err != nil: // a status may read the disk, which would draw its failures anew
 	case e.Kind == engine.StatusChanged && !s.left:
 		status := s.channel.Status()
 		m.trace(s, "neighbours %v, floor %d, synced %v, catching up %v", m.neighbours(s), status.Floor, status.Synced, status.CatchingUp)
