@@ -74,8 +74,17 @@ The stories in `devicekeys_test.go` cover it directly.
 | 110861 | The last look at a disk that was rolled back failed with the node's own reads, so a true receipt seemed false. | The simulator |
 | 120884 | A backup lacked the waivers that were worked out at the end of its window. | The simulator |
 | 15009275 | A refused read used up the permission for a cut of the log. | The simulator |
+| 211855 | A member told its neighbours always of the same 16 parked heads, so a low branch stayed unknown to them. | The product |
+| 230063, overrun | A holder answered that a message is inside a bundle, which the asker had parked abridged. It waited 7 s for each message of a long chain. | The product |
+| 240063, overrun | After that same answer, a message that no parked bundle watched was dropped. | The product |
+| 252126 | A join went on after the file `line` had failed to be written. | The product |
+| 81007611 | A start found an entry of the outbox only once and vouched for it, and then that copy rotted. | The product |
+| 81006488 | A sync on a full disk was taken to have written the log's mark. | The simulator |
+| 81003264; 81200435, size 3 | Failing reads kept an app from entries until retention took them. | The simulator |
+| 240191, overrun | A neighbour trimmed an ancestor of a gap 8 s after that was given up, just before it was asked for. It is reported, and not fixed. | A limit |
 
-My first guess at 20019 was that `--trace` changed the run. It only seemed to, because the seed did not replay at all.
+My first guess at 20019 was that `--trace` changed the run. It only seemed to, because the seed did not replay at all. But it did change 81200435: a status
+may read the disk. So a trace now leaves out the status of a phone whose disk is to fail.
 
 ## Needless late marks
 
