@@ -122,7 +122,7 @@ It fails in some runs, also at ccc9f58, and the cause is [not traced](bug-leave-
 
 Each was tried against a fault planted in the product, on seeds 1 to 200 (simulated). The new judge failed every seed that the old one did.
 
-| [Rule](bug-judge-three-false-alarms.md) | Plant | Seeds that fail, old and new |
+| [Rule](bug-judge-false-alarms.md) | Plant | Seeds that fail, old and new |
 | --- | --- | --- |
 | An ancestor that is read in a gap's window is still owed | No entry is marked late | 3 and 3 |
 | A remnant of a rotten log keeps a message that the running node holds | Receipts are given before the sync | 60 and 61 |
