@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/causal"
@@ -33,3 +34,15 @@ func (c *Channel) FollowAuthors(now mono.Time, top uint64, ack frame.Ack) {
 
 // Logged reports whether id has been delivered.
 func (c *Channel) Logged(id wire.ID) bool { return c.store.Has(id) }
+
+// Withhold treats logged messages as written while cut off.
+func (c *Channel) Withhold(ids ...wire.ID) { c.withheld = ids }
+
+// Listed returns the first page of a listing for a neighbour, and Serves whether one can fetch an ID.
+func (c *Channel) Listed(room int) ([]wire.ID, error) {
+	return (*member)(c).List(wire.ID{}, wire.MaxHeight, make([]wire.ID, 0, room))
+}
+
+func (c *Channel) Serves(id wire.ID) bool { return c.servable(id) != nil }
+
+func (c *Channel) Roll() folder.Roll { return c.roll.Roll }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/store"
@@ -142,5 +143,13 @@ func TestCopiesThatFormat4ToldApartStayTwoDevices(t *testing.T) {
 	h, earlier := oldFolder(t, branch(0, true), 1, sent)
 	if id, _, err := earlier.Send(h.now, "ok", []byte("ok")); !namesMessage(err, sent.ID) {
 		t.Errorf("the retry from a backup with no number gives %v, %v", id, err)
+	}
+}
+
+// The others begin their rolls with the IDs of format 1, and would wait for that one in every recovery.
+func TestFolderOfFormat1SaysThatItsFirstIDIsGone(t *testing.T) {
+	_, c := oldFolder(t, folder.Settings{}, 1)
+	if roll := c.Roll(); len(roll.Members) != 1 || roll.Members[0].Tenure != frame.Replaced {
+		t.Errorf("its roll is %+v", roll)
 	}
 }
