@@ -75,3 +75,15 @@ func TestMemberWhoseNeighboursAllVanishDialsOthersBeforeItDropsThem(t *testing.T
 		}
 	})
 }
+
+func TestARollCallDoubtsOnlyTheDeadWithinARound(t *testing.T) {
+	w := newWorld(t, 1, 1)
+	a, toB, toC := w.trio()
+	w.phones[1].kill()
+	a.RollCall(w.now, 0)
+	a.node.Flush()
+	w.run(time.Second)
+	if !toB.Doubted || toC.Doubted {
+		t.Errorf("the dead neighbour is doubted: %v, and the live one: %v", toB.Doubted, toC.Doubted)
+	}
+}
