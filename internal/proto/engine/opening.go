@@ -1,27 +1,34 @@
 package engine
 
-import "kestrel.example/skein/internal/folder"
+import (
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/store/disk"
+)
 
-// openStored opens the channels of the folder, and sets aside each that fails.
+// openStored opens the channels of the folder side by side, and sets aside each that fails.
 func (n *Node) openStored() error {
 	ids, err := folder.Channels(n.config.FS)
 	// A bad disk must not stop the node. A join tries again, and so does the next start.
 	n.device, _ = folder.RenewLine(n.config.FS, ids, *n.config.Rand, n.config.Wall())
 	_ = n.device.Save(n.config.FS)
-	var opened []folder.Files
-	for _, id := range ids {
-		files, err := folder.Open(n.config.FS, id, n.storeOptions())
-		if err != nil {
-			n.aside = append(n.aside, Aside{id, files.Settings.Name, err})
-			continue
+	opened, errs, jobs := make([]folder.Files, len(ids)), make([]error, len(ids)), make([]disk.SyncFunc, len(ids))
+	for i, id := range ids {
+		options := n.storeOptions()
+		jobs[i] = func() error {
+			opened[i], errs[i] = folder.Open(n.config.FS, id, options)
+			return nil
 		}
-		opened = append(opened, files)
 	}
+	_ = disk.SideBySide(n.config.FS, jobs) // each keeps its own error
 	if n.config.Opened != nil {
 		n.now = n.config.Opened()
 	}
-	for _, files := range opened {
-		n.openChannel(files)
+	for i, files := range opened {
+		if errs[i] != nil {
+			n.aside = append(n.aside, Aside{ids[i], files.Settings.Name, errs[i]})
+		} else {
+			n.openChannel(files)
+		}
 	}
 	return err
 }
