@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"kestrel.example/skein/internal/base/mono"
 )
 
 const (
@@ -26,7 +28,7 @@ func (n *Node) logChanges() {
 		}
 		now := map[*Channel]Status{}
 		for _, c := range n.Channels() {
-			status, _, err := c.snapshot()
+			status, err := c.snapshot(func(mono.Time) {})
 			if err == nil {
 				now[c] = status
 				logChange(n.log.With("channel", c.id.String()), last[c], status)

@@ -15,21 +15,46 @@ import (
 // follower queues the channels that have changed, each once, for one reader of all channels. So the
 // reader's work follows the traffic, and not the number of channels. The node's mutex guards it.
 type follower struct {
-	queue   []*Channel
-	queued  map[*Channel]bool
+	queue   channelQueue
 	nonzero signal
 }
 
 func (f *follower) add(c *Channel) {
-	if !f.queued[c] {
-		f.queued[c], f.queue = true, append(f.queue, c)
+	if f.queue.add(c) {
 		f.nonzero.raise()
 	}
 }
 
+// channelQueue holds each channel once, in the order of their coming.
+type channelQueue struct {
+	order  []*Channel
+	queued map[*Channel]bool
+}
+
+// add reports whether c is new to the queue.
+func (q *channelQueue) add(c *Channel) bool {
+	if q.queued[c] {
+		return false
+	}
+	if q.queued == nil {
+		q.queued = map[*Channel]bool{}
+	}
+	q.queued[c], q.order = true, append(q.order, c)
+	return true
+}
+
+// take empties the queue.
+func (q *channelQueue) take() (taken []*Channel) {
+	taken, q.order = q.order, nil
+	for _, c := range taken {
+		delete(q.queued, c)
+	}
+	return taken
+}
+
 // follow returns a follower with every channel queued, and the function that ends it.
 func (n *Node) follow() (f *follower, stop func()) {
-	f = &follower{queued: map[*Channel]bool{}}
+	f = new(follower)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, c := range n.joined() {
@@ -47,12 +72,7 @@ func (n *Node) follow() (f *follower, stop func()) {
 func (n *Node) changes(ctx context.Context, f *follower) (changed []*Channel, err error) {
 	for ctx.Err() == nil {
 		var ready <-chan struct{}
-		n.step(func(*engine.Node, mono.Time) {
-			changed, f.queue, ready = f.queue, nil, f.nonzero.next()
-			for _, c := range changed {
-				delete(f.queued, c)
-			}
-		})
+		n.step(func(*engine.Node, mono.Time) { changed, ready = f.queue.take(), f.nonzero.next() })
 		if len(changed) > 0 {
 			return changed, nil
 		}

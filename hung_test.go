@@ -174,3 +174,24 @@ func TestPageThatHangsHoldsUpNothingElse(t *testing.T) {
 		})
 	}
 }
+
+func TestWatcherAtRestHearsOfAStall(t *testing.T) {
+	t.Parallel()
+	d, node, c, first := onHangingDisk(t)
+	node.Sleep()
+	errs := make(chan string, 1000)
+	go func() {
+		for _, s := range node.Watch(t.Context()) {
+			errs <- s.DiskError
+		}
+	}()
+	time.Sleep(3 * time.Second) // it has then looked at all that the start stirred
+	resume := d.during(t, func() { _, _ = c.Message(first) })
+	go c.End()
+	heard := func(stalled bool) func() bool {
+		return func() bool { return len(errs) > 0 && strings.Contains(<-errs, "whole node") == stalled }
+	}
+	Eventually(t, "the stall", heard(true))
+	resume()
+	Eventually(t, "its end", heard(false))
+}

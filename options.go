@@ -24,6 +24,8 @@ type Options struct {
 	// OutboxLimit is how many unconfirmed messages a channel holds before Send fails, besides those that
 	// are stranded. 0 means the default.
 	OutboxLimit int
+	// Asleep and Metered start the node as [Node.Sleep] and [Node.SetMetered] would leave it, before it has sent anything.
+	Asleep, Metered bool
 	// Key is the node's identity, which a new folder stores. Open fails with [ErrWrongKey] if the folder has
 	// another. Nil means the folder's, or a new one.
 	Key ed25519.PrivateKey

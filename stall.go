@@ -23,6 +23,30 @@ type stallWatch struct {
 	began atomic.Int64
 	// found is true from when a caller has given up waiting until the mutex is free again.
 	found atomic.Bool
+	// waiting counts the steps that wait for the mutex, and armed is true while a timer runs to see whether they get it.
+	waiting atomic.Int32
+	armed   atomic.Bool
+}
+
+// lockWatchfully waits for the mutex, and sees to it that a stall is found although nobody asks for the status.
+// A node in which no step has to wait sets no timer.
+func (n *Node) lockWatchfully() {
+	n.stall.waiting.Add(1)
+	n.armStallWatch()
+	n.mu.Lock()
+	n.stall.waiting.Add(-1)
+}
+
+func (n *Node) armStallWatch() {
+	if n.stall.armed.Load() || n.stall.armed.Swap(true) {
+		return
+	}
+	time.AfterFunc(diskPatience, func() {
+		n.glance(func(mono.Time) {})
+		if n.stall.armed.Store(false); n.stall.waiting.Load() > 0 {
+			n.armStallWatch()
+		}
+	})
 }
 
 // glance runs call under the node's mutex, unless the node is stalled. It reports whether it did.
@@ -60,6 +84,7 @@ func (n *Node) lockUnlessStalled() bool {
 		if n.stall.began.Load() == began && n.alarm.now().Sub(mono.Time(began)) >= diskPatience {
 			if !n.stall.found.Swap(true) {
 				n.log.Error("the node is stalled", "error", errStalled)
+				n.watchers.stirAll()
 			}
 			close(gone)
 			return false

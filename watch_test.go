@@ -2,11 +2,13 @@ package skein_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"kestrel.example/skein"
 	. "kestrel.example/skein/internal/nodetest"
+	"kestrel.example/skein/internal/rig"
 )
 
 // The channel is silent and has no neighbour, so nothing but the introducer's answer changes.
@@ -62,4 +64,38 @@ func TestSlowWatcherHearsThatAChannelWasLeft(t *testing.T) {
 		}
 	}
 	t.Fatal("it never heard")
+}
+
+// Each step of a node reads its clock.
+func TestWatchersOfASleepingNodeTakeNoSteps(t *testing.T) {
+	t.Parallel()
+	var steps atomic.Int64
+	epoch := time.Now()
+	node := Open(t, t.TempDir(), rig.With(skein.Options{}, rig.Hooks{Uptime: func() time.Duration { steps.Add(1); return time.Since(epoch) }}))
+	c := Must(node.Create("quiet"))
+	node.Sleep()
+	ends := make(chan uint64, 1000)
+	go func() {
+		for s := range c.Watch(t.Context()) {
+			ends <- s.End.Index
+		}
+	}()
+	go func() {
+		for _, s := range node.Watch(t.Context()) {
+			ends <- s.End.Index
+		}
+	}()
+	Eventually(t, "three seconds without a step", func() bool {
+		before := steps.Load()
+		time.Sleep(3 * time.Second)
+		return steps.Load() == before
+	})
+	Must(c.Send(Context(t), "", []byte("news")))
+	told := uint64(0)
+	Eventually(t, "both watchers", func() bool {
+		if len(ends) > 0 {
+			told += <-ends
+		}
+		return told >= 2
+	})
 }

@@ -30,19 +30,46 @@ const sendTimeout = time.Minute
 // Node is one member. Keep one for the life of the app.
 type Node struct{ node *skein.Node }
 
-// Open starts a node on a private folder. listen is a UDP address, and is usually empty.
-func Open(dir, listen string) (*Node, error) { return open(dir, skein.Options{Listen: listen}) }
+// Options are those of [OpenWith]. All may be left as they are.
+type Options struct {
+	// Listen is a UDP address.
+	Listen string
+	// Asleep and Metered start the node as Sleep and SetMetered would leave it, before it has sent anything.
+	Asleep, Metered bool
 
-// OpenWithKey is Open with the 32-byte seed of an Ed25519 key, which one person's devices may share.
-func OpenWithKey(dir, listen string, seed []byte) (*Node, error) {
-	if len(seed) != ed25519.SeedSize {
-		return nil, coded(view.BadRequest(fmt.Errorf("the seed has %d bytes, not %d", len(seed), ed25519.SeedSize)))
-	}
-	return open(dir, skein.Options{Listen: listen, Key: ed25519.NewKeyFromSeed(seed)})
+	key ed25519.PrivateKey
 }
 
-func open(dir string, o skein.Options) (*Node, error) {
-	node, err := skein.Open(dir, o)
+// NewOptions returns the defaults.
+func NewOptions() *Options { return new(Options) }
+
+// SetKey takes the 32-byte seed of an Ed25519 key, which one person's devices may share.
+func (o *Options) SetKey(seed []byte) error {
+	if len(seed) != ed25519.SeedSize {
+		return coded(view.BadRequest(fmt.Errorf("the seed has %d bytes, not %d", len(seed), ed25519.SeedSize)))
+	}
+	o.key = ed25519.NewKeyFromSeed(seed)
+	return nil
+}
+
+// Open starts a node on a private folder. listen is a UDP address, and is usually empty.
+func Open(dir, listen string) (*Node, error) { return OpenWith(dir, &Options{Listen: listen}) }
+
+// OpenWithKey is Open with a key, as for [Options.SetKey].
+func OpenWithKey(dir, listen string, seed []byte) (*Node, error) {
+	o := &Options{Listen: listen}
+	if err := o.SetKey(seed); err != nil {
+		return nil, err
+	}
+	return OpenWith(dir, o)
+}
+
+// OpenWith is Open with options.
+func OpenWith(dir string, o *Options) (*Node, error) {
+	if o == nil {
+		return nil, null("options object")
+	}
+	node, err := skein.Open(dir, skein.Options{Listen: o.Listen, Key: o.key, Asleep: o.Asleep, Metered: o.Metered})
 	if err != nil {
 		return nil, coded(err)
 	}

@@ -146,3 +146,13 @@ func TestEndedChannelIsNotTakenForAnEmptyOne(t *testing.T) {
 		}
 	}
 }
+
+func TestOpenWithOptions(t *testing.T) {
+	o := NewOptions()
+	o.Listen, o.Asleep, o.Metered = nodetest.Loopback, true, true
+	node := nodetest.Must(OpenWith(t.TempDir(), o))
+	defer node.Close()
+	if _, err := OpenWith(t.TempDir(), nil); err == nil || !strings.Contains(node.Status(), `"metered":true,"asleep":true`) {
+		t.Fatalf("no options gave %v, and the status is %s", err, node.Status())
+	}
+}

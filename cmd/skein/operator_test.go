@@ -130,3 +130,10 @@ func TestSleepingNodeStaysAsleepWhenItIsContinued(t *testing.T) {
 	Check(node.Process.Signal(syscall.SIGCONT))
 	start(t, "status", "--dir", node.dir).out.Await(t, `asleep: true`)
 }
+
+func TestNodeStartsAsleepAndMetered(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	start(t, "node", "--dir", dir, "--listen", Loopback, "--asleep", "--metered").out.Await(t, `http://.*\n`)
+	start(t, "status", "--dir", dir).out.Await(t, "metered: true, asleep: true")
+}
