@@ -29,7 +29,7 @@ All figures are simulated, at 1,600 members and 300 messages a second, one run e
 
 ## What we left
 
-B, D and E are in [a patch](first-cures-for-failures.patch).
+B, D and E are in [a patch](first-cures-for-failures.patch), against the trial forms of A and C.
 
 - **B** gained nothing beside A here. Its earlier gain was with a standby that lives, which we did not run.
 - **D** halves the wait again, but every author that was cut off would keep silent for up to a quarter of that time, to 30 s, even if it returns alone. A phone that wakes for ten seconds with a message in its outbox might never send it. It should wait only when the carrier says that many have returned.
