@@ -38,4 +38,4 @@ The reserve drew the same noise for each step, so btrfs with compression kept 2.
 A start on a read-only volume had nothing to write, and so reported nothing. It now asks the folder. Windows has an error of its own for such a volume, which we did not run.
 
 A model acting as tester then cut the power inside a trim and started the node on a read-only volume. The start had a file to rename or remove, failed, and set the channel aside (`read_only_start_during_trim`).
-That was the third such place, after leftovers and marks, so we fixed the kind. A start that is refused a write runs again on `disk/deferred`, which keeps renames and removals in memory and makes them before the first write.
+That was the third such place, after leftovers and marks, so we fixed the kind. A start on such a volume runs on `disk/deferred`, which keeps renames and removals in memory and makes them before the first write.

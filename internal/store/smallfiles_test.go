@@ -10,6 +10,7 @@ import (
 
 	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
@@ -54,7 +55,7 @@ func badSectors(d *memdisk.Disk, names ...string) {
 	})
 }
 
-func backUp(t *testing.T, s *Store, d *memdisk.Disk) *memdisk.Disk {
+func backUp(t *testing.T, s *Store, d disk.FS) *memdisk.Disk {
 	backup := memdisk.New()
 	images, err := s.Freeze()
 	must(t, err)

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/store/disk/deferred"
 	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
@@ -74,10 +75,11 @@ func TestStoreThatCrashedInATrimOpensOnAReadOnlyVolume(t *testing.T) {
 				}
 				want := readAll(t, open(t, wreck.Clone(), 2))
 				refuseWrites(wreck)
-				c.disk = wreck
-				c.restart()
+				later := deferred.New(readOnlyDisk{wreck})
+				c.disk, c.Store = wreck, open(t, later, 3)
+				later.Start()
 				same(t, "the log", readAll(t, c.Store), want)
-				same(t, "its backup", readAll(t, open(t, backUp(t, c.Store, wreck), 2)), want)
+				same(t, "its backup", readAll(t, open(t, backUp(t, c.Store, later), 2)), want)
 
 				wreck.SetHook(nil)
 				c.Probe()

@@ -161,13 +161,6 @@ func (d *FS) List(dir string) ([]string, error) {
 	return slices.Compact(names), err
 }
 
-// Renamed reports whether a file has another name on the disk, so that only this FS opens it by that one.
-func (d *FS) Renamed(name string) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return slices.ContainsFunc(d.changes, func(c change) bool { return c.to == name })
-}
-
 type file struct {
 	fs   *FS
 	name string
