@@ -36,6 +36,8 @@ Each alone, on seeds 1 to 3. The waits are of phones that had not crashed, about
 Testing after 10 s looks cheap here, but raises the packets of `idle.toml` from 1.06 to 5.19 a second. Dialling those that were linked costs one byte in the file of neighbours, and no packets that showed here.
 On three fresh seeds it took the p99 from 1.0-2.6 s to 0.67-0.81 s, and the waits of over 10 s from 255 to 60. After a clean stop those dials are needless, since the file does not say how the run ended.
 
+**It is not in the product.** [The patch](crash-waves-in-small-groups.patch) passes the mesh's and the simulator's tests, but a server with thousands of channels would make up to 48 dials in each at a start, and we have not measured that.
+
 ## What is left
 
 The longest waits did not shrink, and we did not trace them again. This cure cannot reach a relayed neighbour, which is not remembered, nor one that linked since the file was last written, and does nothing while the crashed member stays away.
