@@ -3,6 +3,7 @@ package browser
 import (
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -11,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -40,9 +42,23 @@ type node struct {
 	dir, url, token string
 }
 
+var portsTried atomic.Int32
+
+// lastingAddress returns a free address below the ports that the system hands out. Any connection on the machine may
+// take one of those while a node is down, and the node then comes back where its tabs do not look.
+func lastingAddress() string {
+	for {
+		address := fmt.Sprint("127.0.0.1:", 10_000+(100*os.Getpid()+int(portsTried.Add(1)))%20_000)
+		if listener, err := net.Listen("tcp", address); err == nil {
+			Check(listener.Close())
+			return address
+		}
+	}
+}
+
 func startNode(t *testing.T, channels ...*Member) *node {
 	n := &node{t: t, dir: t.TempDir()}
-	n.start()
+	n.start("--http", lastingAddress())
 	t.Cleanup(n.kill)
 	for _, m := range channels {
 		n.call("POST /v1/join", fmt.Sprintf(`{"invite": "%v"}`, m.Invite()))

@@ -69,7 +69,7 @@ func TestRetryIsNotOfferedToAnotherDevice(t *testing.T) {
 	key := Must(x509.MarshalPKCS8PrivateKey(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))))
 	Check(os.WriteFile(keyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
 	n := &node{t: t, dir: t.TempDir()}
-	n.start("--key-file", keyFile)
+	n.start("--key-file", keyFile, "--http", lastingAddress())
 	t.Cleanup(n.kill)
 	n.meet(ann)
 	b := n.sendUnanswered(ann)
