@@ -8,3 +8,4 @@
 - **A slip.** At first an overdue check took the place of the announcements, so a slow watcher never heard that a channel was left. A new tester found that.
 - **Tests.** `TestWatchYieldsAChangeThatComesWithNoOther`, `TestSlowWatcherHearsThatAChannelWasLeft`; cases `watch_misses_changes` and `watch_misses_introducer`.
 - **Cost.** A process that watches wakes once a second, and takes one status for each channel watched. No packet is sent. Such a change is up to 1 s late.
+- **Since then** it compares [only the channels that were touched](resting-node.md).
