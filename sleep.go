@@ -7,7 +7,6 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/store/disk"
 )
 
 // A phone's system ends sleeping apps, and starts them again for a push. Such an app calls Sleep right after Open, and
@@ -20,32 +19,23 @@ const (
 	asleepFile = "asleep"
 )
 
-// slumber is what the driver knows of a node's sleep. The node's mutex guards it.
+// slumber is what the driver knows of a node's sleep.
 type slumber struct {
-	// marked is true if asleepFile exists.
-	marked bool
-	// drowsy is true while the engine sleeps although the app has not asked for that.
+	// found is true if asleepFile existed at the start.
+	found bool
+	// drowsy is true while the engine sleeps although the app has not asked for that. The node's mutex guards it.
 	drowsy bool
+	// said holds the app's latest word on whether the node sleeps, until runSlumber takes it.
+	said chan bool
 }
 
-func loadSlumber(fsys disk.FS, o Options) slumber {
-	file, err := fsys.Open(asleepFile)
-	marked := err == nil && file.Close() == nil
-	return slumber{marked: marked, drowsy: marked && !o.Asleep}
-}
-
-// startSlumber notes a start asleep, or limits a drowsy one. No goroutine of the node runs yet.
-func (n *Node) startSlumber(o Options) {
+// openSlumber makes the start drowsy if the node ended asleep.
+func (n *Node) openSlumber(o Options) {
+	file, err := n.disk.Open(asleepFile)
+	exists := err == nil && file.Close() == nil
+	n.slumber = slumber{found: exists, drowsy: exists, said: make(chan bool, 1)}
 	if o.Asleep {
 		n.markAsleep(true)
-	} else if n.slumber.drowsy {
-		n.workers.Go(func() {
-			select {
-			case <-time.After(drowsySpell):
-				n.step(n.rouse)
-			case <-n.done:
-			}
-		})
 	}
 }
 
@@ -57,18 +47,33 @@ func (n *Node) rouse(e *engine.Node, now mono.Time) {
 	}
 }
 
-// markAsleep takes the app's word on whether the node sleeps.
+// markAsleep takes the app's word on whether the node sleeps. It does not wait for the disk, since a phone calls Sleep
+// just before it is suspended.
 func (n *Node) markAsleep(asleep bool) {
-	s := &n.slumber
-	if s.drowsy = false; asleep == s.marked {
-		return
+	n.slumber.drowsy = false
+	select {
+	case <-n.slumber.said:
+	default:
 	}
-	if asleep {
-		file, err := n.disk.Create(asleepFile)
-		s.marked = err == nil && file.Close() == nil
-	} else {
-		err := n.disk.Remove(asleepFile)
-		s.marked = err != nil && !errors.Is(err, fs.ErrNotExist)
+	n.slumber.said <- asleep
+}
+
+// runSlumber limits a drowsy start, and makes and removes asleepFile until the node closes.
+func (n *Node) runSlumber() {
+	exists := n.slumber.found
+	if exists {
+		defer time.AfterFunc(drowsySpell, func() { n.step(n.rouse) }).Stop()
+	}
+	for asleep := range n.slumber.said {
+		switch {
+		case asleep == exists:
+		case asleep:
+			file, err := n.disk.Create(asleepFile)
+			exists = err == nil && file.Close() == nil
+		default:
+			err := n.disk.Remove(asleepFile)
+			exists = err != nil && !errors.Is(err, fs.ErrNotExist)
+		}
 	}
 }
 

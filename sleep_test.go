@@ -2,11 +2,16 @@ package skein_test
 
 import (
 	"errors"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"kestrel.example/skein"
 	. "kestrel.example/skein/internal/nodetest"
+	"kestrel.example/skein/internal/rig"
+	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
 // stoppedPhone returns a stopped member that has missed a message in each of two channels, whose introducer is up.
@@ -80,4 +85,42 @@ func TestNodeThatEndedAsleepGivesItsAppTimeToSayMore(t *testing.T) {
 		}
 		Eventually(t, "the message", func() bool { return messagesIn(phone.Node, pushed) == 1 })
 	})
+}
+
+// frozen is a disk on which no file is made or removed while ice is locked.
+type frozen struct {
+	*memdisk.Disk
+	ice sync.RWMutex
+}
+
+func (d *frozen) Create(name string) (disk.File, error) {
+	d.ice.RLock()
+	defer d.ice.RUnlock()
+	return d.Disk.Create(name)
+}
+
+func (d *frozen) Remove(name string) error {
+	d.ice.RLock()
+	defer d.ice.RUnlock()
+	return d.Disk.Remove(name)
+}
+
+func TestSleepAndWakeDoNotWaitForTheDisk(t *testing.T) {
+	t.Parallel()
+	d := &frozen{Disk: memdisk.New()}
+	node := Open(t, "", rig.With(skein.Options{}, rig.Hooks{FS: d}))
+	d.ice.Lock()
+	thaw := time.AfterFunc(30*time.Second, d.ice.Unlock)
+	for range 3 {
+		node.Wake()
+		node.Sleep()
+	}
+	if !thaw.Stop() {
+		t.Fatal("they waited")
+	}
+	d.ice.Unlock()
+	Check(node.Close())
+	if !slices.Contains(Must(d.List(".")), "asleep") {
+		t.Fatal("the last word was not stored")
+	}
 }

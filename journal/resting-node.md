@@ -47,4 +47,5 @@ A node in which nothing waits sets none (`TestWatcherAtRestHearsOfAStall`).
 | **Hold back a start that follows a sleep,** for 1 s or until the app says more | Chosen. An empty file, which is not synced, marks the sleep. Losing it costs only data. |
 
 **Cost.** If such an app calls neither `Wake` nor `Sync`, it connects a second later. Each `Sleep` and `Wake` of the node makes or removes one file.
+The first version did that under the node's mutex. A model acting as tester froze the volume, and `Sleep` then hung with all reads (`sleep_on_frozen_volume_stops_node`). A goroutine of its own does it now.
 A cold push still costs about twice a warm one. We did not trace why.
