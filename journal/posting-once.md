@@ -101,3 +101,5 @@ A model that had written none of this read it, and proved three faults with test
   Our first fix marked those names when the ID changed, which a plain copy does only later. They are now marked when the folder learns that it was put back.
 
 Drawn seed 71000423 found a fourth. A failed sync at a folder's first start left it with no `line`, and it joined all the same. The next start drew one, took the folder for an old one, and refused a send. A join now stores the line first, or fails. `TestJoinStoresTheLineThatTheFirstStartCouldNot`.
+
+A tester then killed a first start between the renewal of the key file and the storing of the settings. The next start took the folder for a plain copy, and refused keyed sends until it had met a neighbour. The file `birth` now keeps the key file's old date. Case `format4_killed_start_looks_copied`.

@@ -3,13 +3,16 @@
 package folder
 
 import (
+	"cmp"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// Only the node makes birthFile, and never again, so nothing but a copy changes its time of birth. Its text is not read.
+// Only the node makes birthFile, and never again, so nothing but a copy changes its time of birth. Its text ends with
+// the time of birth that the key file had then.
 const (
 	birthFile = "birth"
 	birthText = "Skein tells a copy of this folder by when this file was made. Leave it as it is.\n"
@@ -20,7 +23,7 @@ const (
 func Birth(dir string) int64 {
 	name := filepath.Join(dir, birthFile)
 	if fd, err := unix.Open(name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, 0o600); err == nil {
-		_, _ = unix.Write(fd, []byte(birthText))
+		_, _ = unix.Write(fd, strconv.AppendInt([]byte(birthText), birthOf(filepath.Join(dir, keyFile)), 10))
 		syncAndClose(fd)
 		if fd, err = unix.Open(dir, unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
 			syncAndClose(fd)
@@ -29,8 +32,23 @@ func Birth(dir string) int64 {
 	return birthOf(name)
 }
 
-// KeyBirth returns the Birth of format 4, which dated the key file. The upgrade replaces that file.
-func KeyBirth(dir string) int64 { return birthOf(filepath.Join(dir, keyFile)) }
+// KeyBirth returns the Birth of format 4, which dated the key file. The upgrade replaces that file, and a crash may
+// come before every channel has seen the date. So the first call stores it, and must precede [RenewKey].
+func KeyBirth(dir string) int64 {
+	present := birthOf(filepath.Join(dir, keyFile))
+	if present == 0 || Birth(dir) == 0 {
+		return present
+	}
+	var buffer [len(birthText) + 20]byte
+	fd, err := unix.Open(filepath.Join(dir, birthFile), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return present
+	}
+	n, _ := unix.Read(fd, buffer[:])
+	_ = unix.Close(fd)
+	stored, _ := strconv.ParseInt(string(buffer[len(birthText):max(n, len(birthText))]), 10, 64)
+	return cmp.Or(stored, present)
+}
 
 func birthOf(name string) int64 {
 	var file unix.Statx_t
