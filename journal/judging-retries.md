@@ -81,6 +81,7 @@ The stories in `devicekeys_test.go` cover it directly.
 | 81007611 | A start found an entry of the outbox only once and vouched for it, and then that copy rotted. | The product |
 | 81006488 | A sync on a full disk was taken to have written the log's mark. | The simulator |
 | 81003264; 81200435, size 3 | Failing reads kept an app from entries until retention took them. | The simulator |
+| 272302 | A member whose neighbours are all from now never hears of a side branch under their start, until a later message follows it. `openbranches_test.go` shows it on 3 of 6 seeds, and on 4 at a80de10. Seeking up to 12 links until one has no floor passed the seed, but left the story at 3 of 6. Not fixed. | The product |
 | 240191, overrun | A neighbour trimmed an ancestor of a gap 8 s after that was given up, just before it was asked for. It is reported, and not fixed. | A limit |
 
 My first guess at 20019 was that `--trace` changed the run. It only seemed to, because the seed did not replay at all. But it did change 81200435: a status
