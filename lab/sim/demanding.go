@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/lab/plan"
@@ -43,13 +44,15 @@ func (c *chaos) probe(s *seat) {
 	id, saved, replayed := s.channel.Send(m.mono(), key, last.Payload)
 	_, _, reused := s.channel.Send(m.mono(), key, last.Payload[1:])
 	_, _, unknown := s.channel.Send(m.mono(), "", nil, wire.ID{Height: last.id.Height})
+	refusal, recovering := errors.AsType[*engine.RecoveryError](unknown)
+	cutting := recovering && refusal.Cause == folder.CauseLog // a store that is closed for a cut proves nothing absent
 	switch {
 	case m.crashed:
 	case !c.spell.explains(replayed) && (replayed != nil || id != last.id || !saved):
 		panic(fmt.Sprintf("key %s gave %v, and now gives %v, saved %v, %v", key, last.id, id, saved, replayed))
 	case !c.spell.explains(reused) && !errors.Is(reused, engine.ErrKeyReused):
 		panic(fmt.Sprintf("key %s with another payload: %v", key, reused))
-	case !c.spell.explains(unknown) && !errors.Is(unknown, engine.ErrUnknownAnswer):
+	case !c.spell.explains(unknown) && !cutting && !errors.Is(unknown, engine.ErrUnknownAnswer):
 		panic(fmt.Sprintf("an answer to a message that does not exist: %v", unknown))
 	}
 }
