@@ -69,7 +69,8 @@ func (s *Settings) upgrade(log *store.Store, options store.Options) error {
 		}
 	}
 	if s.Mark == (wire.FolderMark{}) { // every folder of format 1 has this mark
-		s.DrawMark(rand.New(rand.NewPCG(options.Salt, 0)))
+		// A copy comes to the same mark by its salt, and so knows its original's later messages for its own.
+		s.DrawMark(rand.New(rand.NewPCG(s.StampSalt, s.Line)))
 		log.SetMark(s.Mark)
 		if !s.FromNow {
 			log.ReportPassedOver()

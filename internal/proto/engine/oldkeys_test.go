@@ -153,3 +153,19 @@ func TestFolderOfFormat1SaysThatItsFirstIDIsGone(t *testing.T) {
 		t.Errorf("its roll is %+v", roll)
 	}
 }
+
+// Otherwise a copy that is put back would be a second member, and every recovery would wait for the first.
+func TestOnlyCopiesOfAFolderOfFormat1ComeToTheSameMark(t *testing.T) {
+	history := wire.NewSolo(oldSecret.Channel(), oldKey, wire.Nonce{9}, nil, nil)
+	markOf := func(logSalt, startSalt uint64) wire.FolderMark {
+		d, settings := memdisk.New(), folder.Settings{Secret: oldSecret}
+		s, err := folder.OpenStore(d, &settings, store.Options{Author: wire.KeyOf(oldKey), Salt: logSalt})
+		must(t, errors.Join(err, folder.SaveSettings(d, settings), s.Append(history), s.Flush(), s.Close()))
+		files, err := folder.Open(d, oldSecret.Channel(), store.Options{Author: wire.KeyOf(oldKey), Salt: startSalt, Wall: time.Now})
+		must(t, err)
+		return files.Settings.Mark
+	}
+	if original, copied, other := markOf(1, 5), markOf(1, 6), markOf(2, 5); copied != original || other == original {
+		t.Errorf("the original has %v, its copy %v, and another device %v", original, copied, other)
+	}
+}
