@@ -108,9 +108,10 @@ func TestSleepersRunOnRealNodes(t *testing.T) {
 				"[sleep]", "share = 0.75", `look_every = "1s"`, `awake_for = ["200ms", "2s"]`, "cold_share = 0.5")
 			naps, saved := 0, int64(0)
 			r, err := Run(t.Context(), Config{Scenario: s, System: Skein{}, Command: command, Watch: func(_ int, e record.Event) {
-				if e.Kind == record.Slept {
+				switch e.Kind {
+				case record.Slept:
 					naps++
-				} else if e.Kind == record.Saved {
+				case record.Saved:
 					saved++
 				}
 			}})
