@@ -264,6 +264,8 @@ class App(Host):
             raise RuntimeError("the disk stayed busy")
 
     def suffer(self, kind: str, span: float = 0) -> None:
+        if self.proc.poll() is not None:
+            raise RuntimeError(f"{self.name} ended by itself with {self.proc.returncode}: {self.stderr()[-400:]}")
         row = self.note("faults", kind=kind, t0=now(), t1=float("inf"))
         self.fault(kind, span)
         row["t1"] = now()
@@ -369,6 +371,10 @@ def case(net: Net) -> tuple[bool, str]:
     for life in run.lives:
         life.join()
     run.record["calm"] = now()
+    if keep := os.environ.get("KEEP"):
+        os.makedirs(keep, exist_ok=True), sh("sh", "-c", f"cp {net.folder}/*.err {keep}")
+    if net.errors or any(a.proc.poll() is not None for a in run.apps):
+        return False, "".join(net.errors + [f"{a.name} ended with {a.proc.poll()}: {a.stderr()[-400:]}" for a in run.apps if a.proc.poll() is not None])
     until(run.settled, 200, 2)
     run.record["settled"] = now()
     for _ in range(2):
@@ -379,8 +385,8 @@ def case(net: Net) -> tuple[bool, str]:
         app.epoch["final"], app.epoch["status"], app.epoch["unsent"] = [entry(m) for m in app.log()], app.status(), len(app.retries)
     run.over = True
     record = pickle.loads(pickle.dumps(dict(run.record)))
-    if keep := os.environ.get("KEEP"):
-        os.makedirs(keep, exist_ok=True), pickle.dump(record, open(keep + "/record", "wb")), sh("sh", "-c", f"cp {net.folder}/*.err {keep}")
+    if keep:
+        pickle.dump(record, open(keep + "/record", "wb")), sh("sh", "-c", f"cp {net.folder}/*.err {keep}")
     return apps_check.report(record)
 
 launch(case, limit=int(number("secs", 150)) + 480)
