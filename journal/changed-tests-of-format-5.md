@@ -5,7 +5,7 @@ A model that had written none of the changes checked them, from the diff against
 ## How it was checked
 
 For each changed or deleted test, case, seed and rule of the judge and the audit, it asked whether a decision had outdated the old one, and what the new one lets pass.
-Then it broke the product or the simulator in 18 ways, one at a time, and ran the tests that should notice. 15 were caught, and the other three now are. Stories and Go tests are simulated, and cases are real, one run each.
+Then it broke the product or the simulator in 24 ways, one at a time, and ran the tests that should notice. 20 were caught at once, three are now, and one only by a case. Stories and Go tests are simulated, and cases are real, one run each.
 
 ## Sound
 
@@ -27,6 +27,10 @@ Then it broke the product or the simulator in 18 ways, one at a time, and ran th
 | The judge and the audit let a member from now mark what is lower than a marked entry | Decided. A planted test stands on each side of the boundary. | |
 | The simulator: a cut of a segment whose seal was interrupted, a late message that came while the app was away, waivers in a backup, the last look at a disk, no rest during a disk's spell | Each corrects what the simulator tells the judge, or makes a run longer | The first two taken out |
 | Pinned seeds run without retries | So their scenarios are as before | |
+| A server stays a witness when its last phone falls silent | Decided, and [the price](witnesses.md) is stated. In 240 stories of a lone server that was cut off, no `Sync` ended without the news. | Another server's silence not counted |
+| A damaged record whose copy comes abridged now seeks the messages | It still checks that the file is unchanged, and adds three endings | The copy taken for a mend in vain |
+| `missing_bundle_never_withdrawn` goes by the members that have parked; two cases of woken phones pin themselves to two cores | Only how they reach their setting | |
+| The simulator takes a refusal as busy while a log is being cut, and no mark from a full disk | Both are what the documents say | |
 
 ## Weaker, and repaired
 
@@ -48,6 +52,8 @@ Five of the ten were not edited at all. **A change that hides a fault's symptom 
 - **A recovery does not wait for a copy that runs without `NewDevice`.** Half of `TestSecondDeviceThatIsRestoredWaitsForItsOriginal` checked that wait, and now checks only one post. That is the stated price.
 - **Four pinned seeds no longer reach their bug,** since longer greetings changed which packets they lose: 16007383, 16009797, 52000116 and 51005016 pass with their fixes taken out. A scripted test catches each of the four. The seeds from before format 5 were not tried, and some will have lapsed too.
 - **The judge accepts a repeat whose first try was trimmed unread,** so that app never gets the text in a page. The node cannot know what its app has read.
+- **The simulator's check of `Sync`** excuses as many absent messages as a phone lost unread while its reads failed. It counts them, and does not know which they were.
+- **No Go test sees a start on a read-only volume put off its renames,** since the store's test builds that layer itself. The case `read_only_start_during_trim` fails without it.
 - **The stories of waking phones advertise their server.** One seed in ten failed without that, with a slow `Sync` and no wrong answer.
 
 ## The six claims that no fix is possible
