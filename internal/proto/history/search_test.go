@@ -242,3 +242,36 @@ func TestFindingIsTrueInRandomGraphs(t *testing.T) {
 		}
 	}
 }
+
+func TestManySearchesRepeatLittleOverRelayedLinksAndAllGetTheirTurn(t *testing.T) {
+	const searches, links = 300, 20
+	n := newNetwork(1+links, 1)
+	for i := range links {
+		n.link(0, 1+i)
+		n.members[0].peers[i].Relayed = true
+	}
+	seeker := n.members[0]
+	for height := range uint64(searches) {
+		seeker.Begin(n.now, wire.ID{Height: 1 + height})
+	}
+	n.loss = 1
+	n.run(10 * time.Second)
+	n.frames = 0
+	if n.run(10 * time.Second); n.frames > 600 {
+		t.Errorf("it sends %d frames in 10 s to a relay that passes none", n.frames)
+	}
+	n.loss, n.members[links].holds = 0, true
+	found := map[wire.ID]bool{}
+	for began := n.now; len(found) < searches; n.run(time.Second) {
+		for height := range uint64(searches) {
+			id := wire.ID{Height: 1 + height}
+			f := seeker.Finding(n.now, id, seeker.peers)
+			if f.Ended || n.now.Sub(began) > 5*time.Minute {
+				t.Fatalf("after %v, with %d found, the search for %v is %+v", n.now.Sub(began), len(found), id, f)
+			}
+			if f.Claimed {
+				found[id] = true
+			}
+		}
+	}
+}
