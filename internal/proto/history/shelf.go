@@ -31,25 +31,28 @@ const (
 
 // Past sums up a stretch of a member's history.
 //
-//	cut | late under | count, IDs
+//	cut | late under | count, recent IDs | count, heads
 type Past struct {
 	Cut cut.Cut
 	// LateUnder is the height under which the stretch may have messages that the cut does not cover.
 	LateUnder uint64
 	// Recent holds its last IDs. Those are cited for a while yet, and need not be fetched to be recognised.
 	Recent []wire.ID
+	// Heads holds up to MaxSideHeads of its IDs that nothing later is known to cite, ascending.
+	Heads []wire.ID
 }
 
 func (p Past) encode() []byte {
 	recent := slices.Clone(p.Recent)
 	slices.SortFunc(recent, wire.ID.Compare)
-	return wire.AppendIDs(binary.AppendUvarint(p.Cut.Append(nil), p.LateUnder), slices.Compact(recent))
+	return wire.AppendIDs(wire.AppendIDs(binary.AppendUvarint(p.Cut.Append(nil), p.LateUnder), slices.Compact(recent)), p.Heads)
 }
 
 func parsePast(data []byte) (Past, error) {
 	r := wire.NewReader(data)
 	p := Past{Cut: cut.Read(&r), LateUnder: r.Height()}
 	p.Recent = r.IDs(nil, r.Len())
+	p.Heads = r.IDs(nil, MaxSideHeads)
 	if r.Len() > 0 {
 		r.Fail()
 	}

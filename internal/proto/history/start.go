@@ -26,6 +26,8 @@ const (
 	busyMeeting = 6 * time.Second
 	// RecentIDs is how many of the last IDs travel with a cut: about two seconds of the busiest channel.
 	RecentIDs = 512
+	// MaxSideHeads is how many heads of the skipped history travel with it. They must leave room in an answer's page.
+	MaxSideHeads = 16
 )
 
 type start struct {
@@ -85,7 +87,7 @@ func (h *History) startFrom(now mono.Time, past *Past) {
 		top = max(top, id.Height)
 	}
 	w.Floor, w.SkipUnder, w.Start, w.LateUnder = top+1, top+1, top+1, min(top+1, past.LateUnder)
-	h.Waivers = append(h.Waivers, w)
+	h.Waivers, h.SideHeads = append(h.Waivers, w), slices.DeleteFunc(past.Heads, func(id wire.ID) bool { return id.Height > top })
 	h.chosenAt, h.startAt = now, now.Add(startRetry)
 }
 
