@@ -16,3 +16,9 @@ Messages fetched in 20 s at 4 Mbit/s with loss, 25 s after the change (simulated
 - **A plain floor lost.** The link's least round trip is forgotten every 10 to 20 s, so a window's own queue enters it. On a 1 Mbit/s line with no loss the round trip then stood at 127-166 ms after four minutes, against 102-119. Through a short queue, 1.57 times the history was sent at the ninth decile of 40 seeds, against 1.51.
 - **Fix.** The base moves up only when the link's least round trip exceeds it by more than the 50 ms that the window aims at. The short queue's figures are then those of before. Paths that grow by 40, 60, 80 and 260 ms all keep 0.88 or more of the speed of one that began so (three seeds each).
 - **Test.** `TestCatchUpKeepsItsSpeedWhenThePathGrowsLonger`.
+
+## A second cause, which medians hid
+
+The case then failed one real run in eight, though every simulated median was good. While the longer path held the window at its least, a cut for loss could set the limit that low too. That limit grew by 2% for each 48 packets, which at two pieces a round trip is once in seven seconds. [Slowing it from 5%](tests-fitted-to-seeds.md) had made that worse.
+
+A new base now clears the limit, and the limit grows by at least a piece. The lowest of 64 seeds fetched 1,815, 2,385 and 2,520 messages in 10 s before, and 6,345, 8,565 and 12,810 after, against a median of 16,900 (simulated, both changes together). The short queue's figures did not move. The case passed six of six real runs. `TestCatchUpAlwaysOutrunsThePeakAfterThePathHasGrown`.

@@ -45,3 +45,13 @@ func TestCatchUpKeepsItsSpeedWhenThePathGrowsLonger(t *testing.T) {
 		}
 	}
 }
+
+// A cut for loss that comes while the longer path has shrunk the window must not hold it down afterwards.
+func TestCatchUpAlwaysOutrunsThePeakAfterThePathHasGrown(t *testing.T) {
+	t.Parallel()
+	for seed := range int64(16) {
+		if got := catchUpOver(t, seed, 0, 130*time.Millisecond); got <= 10*peakRate {
+			t.Errorf("seed %d: %d messages in 10 s", seed, got)
+		}
+	}
+}
