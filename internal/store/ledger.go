@@ -41,11 +41,32 @@ type ledger struct {
 	low, high   uint64
 }
 
-func ledgerBound(maxBytes int64) int64 {
-	if maxBytes == 0 {
-		return defaultLedgerBytes
+// ledgerRoom is what the ledgers may take: bound, or as much as the least number of IDs needs, but never more than ceiling.
+type ledgerRoom struct{ bound, ceiling int64 }
+
+// ledgerRoom lets posts add to the least size only as far as a disk budget has room for them. Past that, fewer keyed
+// messages are remembered.
+func (l *Limits) ledgerRoom() ledgerRoom {
+	r := ledgerRoom{defaultLedgerBytes, math.MaxInt32}
+	if l.Bytes > 0 {
+		r.bound = max(minLedgerBytes, l.Bytes/ledgerShare)
 	}
-	return max(minLedgerBytes, maxBytes/ledgerShare)
+	if l.Beside > 0 {
+		r.ceiling = l.Beside
+	}
+	r.ceiling = max(r.ceiling, r.bound)
+	return r
+}
+
+func (r ledgerRoom) exceededBy(p *past) bool {
+	return p.ledgerBytes() > r.ceiling || p.ledgerBytes() > r.bound && p.idBytes() > minLedgerBytes
+}
+
+// forIDs returns what IDs may take, if they come with posts as often as l's.
+func (r ledgerRoom) forIDs(l ledger) int64 {
+	ids := float64(l.rows*idSize + 1)
+	share := ids / (ids + float64(l.posts*trimmedPostRow))
+	return min(int64(float64(r.ceiling)*share), max(minLedgerBytes, int64(float64(r.bound)*share)))
 }
 
 func (l ledger) array() array { return array{0, l.rows, idSize} }
@@ -127,14 +148,14 @@ func permanent(err error) bool { return errors.Is(err, ErrDamaged) || errors.Is(
 
 // addLedger writes ids as ledgers numbered from number on, and gives them to next in place of those that no longer fit
 // the bound. It changes nothing in the store, so it may run on any goroutine.
-func (s *Store) addLedger(next *past, number uint64, ids []trimmedID, bound int64) error {
+func (s *Store) addLedger(next *past, number uint64, ids []trimmedID, room ledgerRoom) error {
 	ledgers := next.ledgers
-	if n := len(ledgers) - 1; n >= 0 && ledgers[n].bytes() < min(bound/trimSteps, maxRewrite) {
+	if n := len(ledgers) - 1; n >= 0 && ledgers[n].bytes() < min(room.bound/trimSteps, maxRewrite) {
 		if older, err := s.readLedgerFile(ledgers[n]); err == nil {
 			ids, ledgers = append(ids, older...), ledgers[:n]
 		}
 	}
-	capacity := int(ledgerOf(number, ids).roomForIDs(bound) / pageSize * (pageRoom / idSize))
+	capacity := int(room.forIDs(ledgerOf(number, ids)) / pageSize * (pageRoom / idSize))
 	ids, horizon := highest(ids, capacity)
 	next.horizon = max(next.horizon, horizon)
 	// A ledger is forgotten whole, so a large trim writes several.
@@ -146,7 +167,7 @@ func (s *Store) addLedger(next *past, number uint64, ids []trimmedID, bound int6
 		}
 		ledgers, ids = append(ledgers, l), ids[len(part):]
 	}
-	for next.ledgers = ledgers; next.ledgerBytes() > bound && next.idBytes() > minLedgerBytes; next.ledgers = next.ledgers[1:] {
+	for next.ledgers = ledgers; room.exceededBy(next); next.ledgers = next.ledgers[1:] {
 		next.horizon = max(next.horizon, next.ledgers[0].high+1)
 	}
 	return nil
@@ -161,12 +182,6 @@ func highest(ids []trimmedID, count int) (_ []trimmedID, horizon uint64) {
 		return ids[excess:], ids[excess-1].id.Height + 1
 	}
 	return ids, 0
-}
-
-// roomForIDs returns what IDs may take of a bound, if they come with posts as often as l's.
-func (l ledger) roomForIDs(bound int64) int64 {
-	ids := float64(l.rows*idSize + 1)
-	return max(minLedgerBytes, int64(float64(bound)*(ids/(ids+float64(l.posts*trimmedPostRow)))))
 }
 
 // idBytes is ledgerBytes without the posts.

@@ -139,6 +139,20 @@ func TestPostsKeepTheRecordOfTrimmedIDsWithinItsBoundAndItsReach(t *testing.T) {
 	}
 }
 
+func TestPostsDoNotTakeTheRecordOverASmallBudget(t *testing.T) {
+	p := newPoster(t)
+	for p.Horizon() < 6000 {
+		p.fill(1)
+		must(t, errors.Join(p.Retain(Limits{Bytes: 50_000, Beside: 100_000, UpTo: p.End().Index}), p.Flush()))
+		if p.past.ledgerBytes() > minLedgerBytes {
+			t.Fatalf("it takes %d bytes", p.past.ledgerBytes())
+		}
+	}
+	if reach := p.Floor() - p.Horizon(); reach < 3500 {
+		t.Fatalf("it reaches %d heights", reach)
+	}
+}
+
 // A crash can leave a ledger that lists entries which are still in the log.
 func TestEntryIsNoRepeatOfItsOwnRowInALedger(t *testing.T) {
 	p := newPoster(t)

@@ -121,7 +121,7 @@ func (s *Store) planTrim() *trimJob {
 	if l.Bytes == 0 && l.Age == 0 || s.frozen > 0 || len(s.retention.unwritten) > 0 { // a backup may be reading the files
 		return nil
 	}
-	job := &trimJob{proven: l.Proven, bound: ledgerBound(l.Bytes)}
+	job := &trimJob{proven: l.Proven, room: l.ledgerRoom()}
 	if s.retention.noRoom && s.starved() {
 		job.targets = s.trimTargets(true)
 	}

@@ -27,8 +27,8 @@ type trimJob struct {
 	targets []trimTarget
 	// proven is Limits.Proven. This node's messages are confirmed under the height unconfirmedFrom.
 	proven, unconfirmedFrom uint64
-	// bound is the room for all ledgers, and ledger the number of the first new one.
-	bound  int64
+	// room is that for all ledgers, and ledger the number of the first new one.
+	room   ledgerRoom
 	ledger uint64
 	// past starts as a copy of the store's, and ends as its successor.
 	past      past
@@ -136,7 +136,7 @@ func (job *trimJob) record(s *Store, ids []trimmedID, runs []run, chains cut.Cut
 	if err := s.writeRuns(&job.past, runs); err != nil {
 		return err
 	}
-	if err := s.addLedger(&job.past, job.ledger, ids, job.bound); err != nil {
+	if err := s.addLedger(&job.past, job.ledger, ids, job.room); err != nil {
 		return err
 	}
 	if err := s.writePast(&job.past, chains, first); err != nil || job.rest == nil {
