@@ -21,4 +21,13 @@ Messages fetched in 20 s at 4 Mbit/s with loss, 25 s after the change (simulated
 
 The case then failed one real run in eight, though every simulated median was good. While the longer path held the window at its least, a cut for loss could set the limit that low too. That limit grew by 2% for each 48 packets, which at two pieces a round trip is once in seven seconds. [Slowing it from 5%](tests-fitted-to-seeds.md) had made that worse.
 
-A new base now clears the limit, and the limit grows by at least a piece. The lowest of 64 seeds fetched 1,815, 2,385 and 2,520 messages in 10 s before, and 6,345, 8,565 and 12,810 after, against a median of 16,900 (simulated, both changes together). The short queue's figures did not move. The case passed six of six real runs. `TestCatchUpAlwaysOutrunsThePeakAfterThePathHasGrown`.
+| Change | Fewest messages in 10 s, of 64 seeds (median 16,900) | 100 KB on 32 kbit/s, median of 200 seeds |
+| --- | --- | --- |
+| None | 1,815, 2,385, 2,520 | 96.0 s |
+| A new base clears the limit | 1,815, 8,565, 8,700 | 96.0 s |
+| The limit grows by at least a piece | 735, 795, 3,960 | 98.6 s |
+| Both | 6,345, 8,565, 12,810 | 98.6 s |
+| Both, growing so only while no queue shows | The same | 98.6 s |
+| **A new base clears the limit, and the next 150 KB are not judged for loss** | 8,565, 12,195, 12,735 | 96.0 s |
+
+All are simulated. We took "both" at first, and the slow line's test failed. On 128 fresh seeds the last row's least is 11,685. `TestCatchUpAlwaysOutrunsThePeakAfterThePathHasGrown`.

@@ -3,7 +3,6 @@ package fetch
 import (
 	"math"
 
-	"kestrel.example/skein/internal/format/piece"
 	"kestrel.example/skein/internal/net/mesh"
 )
 
@@ -14,7 +13,7 @@ const (
 	mostRandomLoss = 0.35
 	// lossSlack is the excess loss that never counts as congestion.
 	lossSlack = 0.02
-	// The limit rises by lossGrowth, or a piece if that is more, after a batch that lost no more than usual. A cut goes to lossBackoff of what the path took.
+	// The limit rises by lossGrowth after a batch that lost no more than usual. A cut goes to lossBackoff of what the path took.
 	lossGrowth, lossBackoff = 1.02, 0.85
 )
 
@@ -58,8 +57,8 @@ func (l *lossLimit) judge(count mesh.Packets, window float64) bool {
 	switch {
 	case l.justCut:
 		l.bytes = max(window*max(0.5, lossBackoff*(1-loss)/(1-l.usual)), leastWindow)
-	case !excess && l.bytes > 0:
-		l.bytes = min(max(l.bytes*lossGrowth, l.bytes+piece.MaxLen), mostWindow)
+	case !excess:
+		l.bytes = min(l.bytes*lossGrowth, mostWindow)
 	}
 	return l.justCut
 }

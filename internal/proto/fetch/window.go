@@ -94,7 +94,8 @@ func (w *window) sample(p *mesh.Peer, took time.Duration, bytes int) {
 		w.base, w.delay, w.variation, w.latest = took, took, took/4, took
 	}
 	if p.MinRTT() > w.base+queueTarget { // that is no queue of this window's making: the route has grown longer
-		w.base, w.loss.bytes = p.MinRTT(), 0
+		// The longer path has shrunk the window. A limit by loss that began from there would hold it down for minutes.
+		w.base, w.loss.bytes, w.cut = p.MinRTT(), 0, w.asked+4*evenWindow
 	}
 	w.base, w.declined = min(w.base, took), w.declined-w.declined/16
 	w.jitter += ((took - w.latest).Abs() - w.jitter) / 16
