@@ -64,5 +64,5 @@ Five of the ten were not edited at all. **A change that hides a fault's symptom 
 | [An old message shows no key](posting-once.md#what-no-rule-can-fix) | Holds for format 1. It did not cover a plain copy of format 4, whose files showed what it was, and that was fixed. For folders of format 1 that wrote in formats 2 to 4, a refusal in place of the ID is a choice. |
 | A copy that uses its original's key | Holds. Only the app knows. |
 | [The last leaver after a restore](order-after-a-restore.md#the-last-leaver-after-a-restore) | Holds: a dead original and one that is off send the same nothing |
-| [Retention removes the last copy](bug-limit-deletes-last-copy.md) | Holds, for any bounded store |
-| [Writes wait after a give-up](bug-give-up-mutes-member.md) | Holds, given the promise on order |
+| [Retention removes the last copy](bugs/limit-deletes-last-copy.md) | Holds, for any bounded store |
+| [Writes wait after a give-up](bugs/give-up-mutes-member.md) | Holds, given the promise on order |

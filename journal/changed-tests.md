@@ -53,7 +53,7 @@ A third model, which wrote none of them, read these changes. It ran no plant of 
   **Sound:** no bounded record can know, and one that a member in reach holds still fails.
 - A member from now is excused from what was written before its start and waits behind a destroyed message.
   **Sound:** it is within the excuse that c127f9f had.
-- The new rules on a slow `Sync` and on the date of a start were each corrected after wrong verdicts. [Their entry](bug-checks-excused-broken-promises.md#wrong-guesses) has the seeds. Both are still stricter than what was there.
+- The new rules on a slow `Sync` and on the date of a start were each corrected after wrong verdicts. [Their entry](bugs/checks-excused-broken-promises.md#wrong-guesses) has the seeds. Both are still stricter than what was there.
   **Sound,** but the rule on a start is now off if a fault has hit any one first link. Its plant still fails a seed.
 - The longer set-up of `full_disk_taken_for_damage` is **sound:** its verdict does not rest on that time.
 
@@ -116,13 +116,13 @@ A model that wrote none of them read every line that was removed from a test, th
 | `TestThreeAnswersEndARoundOnlyIf...`, from earlier | 12 s, where it had 4 | The neighbours go on answering, and the round must end in the designed 10 s. The 4 s are an expected failure. |
 
 One easing stays. Case `leave_pages_take_long` had to pass, and is now on the open list, with the same limit and a line in the known issues.
-It fails in some runs, also at ccc9f58, and the cause is [not traced](bug-leave-pages-take-long.md). So it no longer guards against the 25 s that were fixed. Its story still does.
+It fails in some runs, also at ccc9f58, and the cause is [not traced](bugs/leave-pages-take-long.md). So it no longer guards against the 25 s that were fixed. Its story still does.
 
 ### Changed rules of the judge
 
 Each was tried against a fault planted in the product, on seeds 1 to 200 (simulated). The new judge failed every seed that the old one did.
 
-| [Rule](bug-judge-false-alarms.md) | Plant | Seeds that fail, old and new |
+| [Rule](bugs/judge-false-alarms.md) | Plant | Seeds that fail, old and new |
 | --- | --- | --- |
 | An ancestor that is read in a gap's window is still owed | No entry is marked late | 3 and 3 |
 | A remnant of a rotten log keeps a message that the running node holds | Receipts are given before the sync | 60 and 61 |
@@ -154,6 +154,6 @@ These were read, and no plant was run.
 
 ### Changed by that model
 
-[Two excuses are narrower](bug-checks-excused-broken-promises.md#narrowed-later). One is wider, as in the audit: a simulated app that starts and finds a message unknown takes it for confirmed,
+[Two excuses are narrower](bugs/checks-excused-broken-promises.md#narrowed-later). One is wider, as in the audit: a simulated app that starts and finds a message unknown takes it for confirmed,
 if it has read it and retention has removed it. The judge then checks that confirmation like any other. Seed 520030 with `--overrun`, at 7eaf2f6, had called 143 such messages unconfirmed, and passes with this alone.
 Another model read that change and found it **sound:** an unconfirmed message reads as saved even once it is trimmed. It ran no plant.

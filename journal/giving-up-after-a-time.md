@@ -1,6 +1,6 @@
 # How does an app give up beforehand?
 
-[No protocol](bug-give-up-mutes-member.md) can pass a missing message for an app that has not agreed to it. But a server or a bot has nobody to ask, and
+[No protocol](bugs/give-up-mutes-member.md) can pass a missing message for an app that has not agreed to it. But a server or a bot has nobody to ask, and
 polling `Status.Missing` does not work for an app that runs for seconds at a time. So `GiveUpAfter` is stored with the channel. It is off by default, because it trades order for progress.
 
 | Which time? | Verdict |

@@ -41,7 +41,7 @@ A recovery faces the same two histories and does not wait, because otherwise no 
 
 | Option | Why not |
 | --- | --- |
-| One origin for all copies of a folder, until two of them link | It was built first. [A restore replaced a second device](bug-restore-replaces-second-device.md), and a retry posted twice. |
+| One origin for all copies of a folder, until two of them link | It was built first. [A restore replaced a second device](bugs/restore-replaces-second-device.md), and a retry posted twice. |
 | One ID for all copies, with a generation in the turn | The mesh and the introducer tell members apart by ID, and older members would read the turn wrongly |
 | IDs from a short secret sequence, so that nothing new is sent | With 16 bits, a second device would fall into it once in a few thousand times |
 | The copy that ran last stands for the device | The old machine, started only to leave, would speak for the new one |
@@ -62,8 +62,8 @@ A recovery faces the same two histories and does not wait, because otherwise no 
 Origins guessed which copy was a second device, because a wrong guess posted a retry twice. Each cautious guess left a dead name that every later recovery waited for.
 Now readers recognise a retry, and the app declares a second device. So an ID is made from the key, the device and a number, and a member knows the names of its own device without any word from others.
 
-1. **While it recovers, a folder that was put back replaces every absent name of its device.** That alone cures [two restores of one backup](bug-restored-twice-leaves-ghost.md).
-2. **Any member replaces such a name once, when it first hears of it in a roll.** That cures [a copy from before the join](bug-backup-before-join-leaves-ghost.md).
+1. **While it recovers, a folder that was put back replaces every absent name of its device.** That alone cures [two restores of one backup](bugs/restored-twice-leaves-ghost.md).
+2. **Any member replaces such a name once, when it first hears of it in a roll.** That cures [a copy from before the join](bugs/backup-before-join-leaves-ghost.md).
 
 | Option for the second | Verdict |
 | --- | --- |

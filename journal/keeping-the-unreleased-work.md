@@ -8,16 +8,16 @@
 | Pick the fixes out | No speed work comes along | It is one change over 294 files |
 | **Keep it, and take out what testers show to be worse** | On real nodes 30 of the 110 cases passed at once, and 62 of the 63 that c127f9f passes | It had changed both formats without raising their numbers, so they went to 4 |
 
-**What came out of it.** A larger [garbage limit](bug-outbox-garbage-in-budget.md) for the outbox, and three changes that hurt a thin reader. It had also deleted the rule that puts searches off in a jam, which is back, and it called a message missing that waited for the carrier.
+**What came out of it.** A larger [garbage limit](bugs/outbox-garbage-in-budget.md) for the outbox, and three changes that hurt a thin reader. It had also deleted the rule that puts searches off in a jam, which is back, and it called a message missing that waited for the carrier.
 Its other speed changes stay. Nobody went through them one by one.
 
 **Wrong guesses**
 
 - That a restored node should stop waiting for known members after 40 s, so that programs written for c127f9f never hang. That let a retry post twice again, and four fault tests had to be eased for it. It was undone within minutes: a wait that `GiveUp` ends is better than a wrong answer.
 - That a story which misses its limit by a second is only fitted to its seed. It was marked as an expected failure, and the deleted rule for jams was the real cause.
-- That a fix with a failing-first test is done. Each new tester found bugs, several of them caused by the fixes. The identity of a restored folder went wrong three times in a row, and is [still open](bug-first-restore-waits-for-original.md).
+- That a fix with a failing-first test is done. Each new tester found bugs, several of them caused by the fixes. The identity of a restored folder went wrong three times in a row, and is [still open](bugs/first-restore-waits-for-original.md).
 
-**Figures.** At bd3b109, 172 of those 173 cases pass (real, one run each). What is left is [writing after a give-up](bug-give-up-mutes-member.md).
+**Figures.** At bd3b109, 172 of those 173 cases pass (real, one run each). What is left is [writing after a give-up](bugs/give-up-mutes-member.md).
 
 | Fresh drawn seeds (simulated) | Commit | Failed |
 | --- | --- | --- |

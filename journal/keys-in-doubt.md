@@ -9,10 +9,10 @@ Seven bugs of idempotency keys had one cause. Where a folder had no trace of a k
 | The folder | Its proof |
 | --- | --- |
 | Has run all along | Its table of keys |
-| Has left and joined again | The [keys that it kept](bug-keys-not-known-again.md), or else the stamp |
+| Has left and joined again | The [keys that it kept](bugs/keys-not-known-again.md), or else the stamp |
 | Is a copy from after the join | The stamp, under its own salt |
-| Has met a copy of itself | The stamp, with its own [branch number](bug-past-trial-spoils-retry.md) |
-| Is a copy from [before the join](bug-backup-before-join.md), or [joined in format 1](bug-format1-devices-share-keys.md) and trims | None. A second device would look the same, so the key is in doubt. |
+| Has met a copy of itself | The stamp, with its own [branch number](bugs/past-trial-spoils-retry.md) |
+| Is a copy from [before the join](bugs/backup-before-join.md), or [joined in format 1](bugs/format1-devices-share-keys.md) and trims | None. A second device would look the same, so the key is in doubt. |
 
 ## What can be decided
 
@@ -22,7 +22,7 @@ A message with the folder's key that it does not remember is from a life that it
 | --- | --- | --- |
 | A whole stamp | The same idempotency key, in a copy of this folder | Which copy |
 | A date in this run, on news to a member that had caught up | Another device wrote it, and the rest of its chain | Anything, if the date is earlier: a burst's dates lag |
-| The message is being published | Another device is in use | That it is new: [it may have waited in an outbox](bug-burst-hides-running-copy.md) |
+| The message is being published | Another device is in use | That it is new: [it may have waited in an outbox](bugs/burst-hides-running-copy.md) |
 | A link to a folder of the same lineage | Another device is in use | Which marks it will draw |
 | A branch number in the stamp | Which of two copies that have met wrote it, under any mark | Anything about copies that have not met |
 
@@ -40,4 +40,4 @@ In each row the two histories leave the same files and bring the same packets.
 | The same, from a backup from before the join | The same | A refusal |
 | A copy of format 1 whose log starts elsewhere than its original's did | A second device of format 1 that trims | A refusal. 366cc61 gave the ID, and lost the second device's send. |
 | A stamp from before format 4 in a folder of format 1, under a mark that is not its own alone | Another such device's | A refusal, for the same reason |
-| A retry [after `GiveUp`](bug-retry-after-give-up.md), [from a plain copy that is alone](bug-plain-copy-retries-alone.md), or from before the join with nobody in reach | A new key | It is sent |
+| A retry [after `GiveUp`](bugs/retry-after-give-up.md), [from a plain copy that is alone](bugs/plain-copy-retries-alone.md), or from before the join with nobody in reach | A new key | It is sent |

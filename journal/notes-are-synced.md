@@ -4,9 +4,9 @@ Three bugs had one cause. The app was told something, and the only record of tha
 
 | The app had | Its record | Bug |
 | --- | --- | --- |
-| Read a message | `ID.heads` | [An answer passed its question](bug-offline-answer-passes-lost-question.md) |
-| Been told that a message is saved | `ID.sent` | [Losses were counted short](bug-lost-count-too-low.md) |
-| Been told that it is confirmed | A frame in the outbox | [It read as saved again](bug-confirmed-reads-as-saved.md) |
+| Read a message | `ID.heads` | [An answer passed its question](bugs/offline-answer-passes-lost-question.md) |
+| Been told that a message is saved | `ID.sent` | [Losses were counted short](bugs/lost-count-too-low.md) |
+| Been told that it is confirmed | A frame in the outbox | [It read as saved again](bugs/confirmed-reads-as-saved.md) |
 
 Now a commit syncs its data, then both notes side by side, and only then lets anything out. A confirmation is told after the next commit.
 

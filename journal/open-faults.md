@@ -110,4 +110,4 @@ Three were faults of the simulator, two are fixed, and the last is open. So a cl
 | Run | What happens | Cause | State |
 | --- | --- | --- | --- |
 | Seed 2508940, at 953a4c8 | A rolled-back member lacks two trimmed messages, reports nothing, and never syncs | Its neighbour's head was a bundle whose one message it had unpacked. A gap that held up no message was never searched for. | Fixed: a gap that holds up `Sync` counts too |
-| Seed 2411764, without carriers | 19 messages stay unconfirmed, although one member has them | Five members were rolled back, and all the author's neighbours wait at a gap before those messages. Its link to the one member that had given the gap up was closed 12 s after that member delivered them. An author with no receipt at all looks for no further links. | [Fixed since](bug-stuck-neighbours-never-confirm.md) |
+| Seed 2411764, without carriers | 19 messages stay unconfirmed, although one member has them | Five members were rolled back, and all the author's neighbours wait at a gap before those messages. Its link to the one member that had given the gap up was closed 12 s after that member delivered them. An author with no receipt at all looks for no further links. | [Fixed since](bugs/stuck-neighbours-never-confirm.md) |

@@ -5,8 +5,8 @@ They cannot drop it, but they can mark it: see [the last section](#what-was-wron
 ## The problem
 
 A folder that has forgotten a send takes its retry for a new message, unless a holder of the first try reaches it in time. No wait covers every history:
-[after `GiveUp`](bug-retry-after-give-up.md), [after a snapshot](bug-plain-copy-retries-alone.md), with [a holder that nobody can name](bug-recovery-misses-unknown-holder.md),
-or [one that came back unseen](bug-restore-skips-returned-original.md). A cure at the readers would need no wait at all.
+[after `GiveUp`](bugs/retry-after-give-up.md), [after a snapshot](bugs/plain-copy-retries-alone.md), with [a holder that nobody can name](bugs/recovery-misses-unknown-holder.md),
+or [one that came back unseen](bugs/restore-skips-returned-original.md). A cure at the readers would need no wait at all.
 
 ## What was built, and thrown away
 
@@ -36,7 +36,7 @@ An app that prefers one copy to the order can put its key in the payload, and dr
 
 ## What was done instead
 
-The folder learns more before it sends. [A copy of a folder knows itself](bug-plain-copy-retries-alone.md) on Linux, and [a member that comes back is announced](bug-return-not-announced.md).
+The folder learns more before it sends. [A copy of a folder knows itself](bugs/plain-copy-retries-alone.md) on Linux, and [a member that comes back is announced](bugs/return-not-announced.md).
 
 Not built: an introducer could give each member's turn with its name, so that a backup hears of a replaced one that came back. That covers only the hour for which it keeps a name.
 

@@ -10,7 +10,7 @@ The options below were reasoned, and only the chosen ones built.
 | The page's unread count, which was a difference of two positions | It reads on through each channel's unread messages, 500 at a time and for 200 ms a refresh, and stores the indexes of repeats | A count in the status makes every node search for repeats, also one whose app never reads |
 | A repeat in the page's window | An element of no height | Leaving it out breaks the rule that the rows are an unbroken run of the log |
 | An answer that names a repeat | The quote comes from `Message(id)`, and leads to the first try | Leading to the repeat would show nothing |
-| A send that was not answered | The page offers it again at once, if the node's `device` is the same | [Its search and its wait](bug-page-resends-in-doubt.md) are needless then, and are deleted |
+| A send that was not answered | The page offers it again at once, if the node's `device` is the same | [Its search and its wait](bugs/page-resends-in-doubt.md) are needless then, and are deleted |
 | The same, after a wipe that kept the author's key | "Not sent", until it turns up or the user decides | Offering it would post twice: the key is another device's |
 | `forgotten_answer` in the terminal | Send again without the ID, since `/reply` answers what this log has shown | |
 | The same in the page | "Not sent", with the text kept | A stored draft may be older than a restore, so the page cannot know that this log had the question |

@@ -2,7 +2,7 @@
 
 **Problem.** Two costs grew with the number of channels, although nothing happened in them. Each has a case on real nodes.
 
-- A status watcher [compared every channel each second](bug-watch-misses-changes.md), also asleep (`watcher_never_rests`). Each `Follow` of a phone starts one.
+- A status watcher [compared every channel each second](bugs/watch-misses-changes.md), also asleep (`watcher_never_rests`). Each `Follow` of a phone starts one.
 - A start dialled all channels before the app could say that a push was for one (`cold_push_connects_all`).
 
 Real, old and new in turn, three runs each, on a machine whose 32 cores had a load of about 50. The two changes share no code, and each row depends on one.

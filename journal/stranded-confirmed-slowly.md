@@ -10,7 +10,7 @@ A receipt for an old message now makes the author ask about the refused one befo
 
 | Option | The seed |
 | --- | --- |
-| Drop all that neighbour's refusals, as for a [backlog](bug-late-backlog-stays-stranded.md) | Fails: 6,008 messages are unconfirmed at the end, and only 2,272 of them count as stranded. |
+| Drop all that neighbour's refusals, as for a [backlog](bugs/late-backlog-stays-stranded.md) | Fails: 6,008 messages are unconfirmed at the end, and only 2,272 of them count as stranded. |
 | Drop the refusals within 32 messages of any receipt for an old message | Passes, but a skipped message then holds up the next. |
 | Drop them only around a refusal that is taken back | Passes, but of a backlog of 1,000 that arrives together, 901 stay. |
 | **Likewise, and go on from each of those that gets a receipt** | Passes, and so does the backlog. |

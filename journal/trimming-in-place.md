@@ -1,7 +1,7 @@
 # How does history expire when freeing the reserve gives no room?
 
 - **Found by** a model acting as tester (`cases/bugs/root_fills_disk_nothing_expires.py`). A program of root's filled an ext4 volume. After 83 s and a restart, all 100 messages had outlived a limit of 20 s.
-- **Cause.** A trim writes an index, a manifest, the IDs and the floor before it deletes, and [the reserve](bug-full-disk-never-expires.md) was to pay for those. But ext4 gives freed blocks to root's share first.
+- **Cause.** A trim writes an index, a manifest, the IDs and the floor before it deletes, and [the reserve](bugs/full-disk-never-expires.md) was to pay for those. But ext4 gives freed blocks to root's share first.
   The node can then only overwrite, rename, shorten and delete.
 
 | Option | Verdict |

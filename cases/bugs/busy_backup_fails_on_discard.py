@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A node writes in 100 channels. A client reads a backup slowly, and the channel whose log it has come to is discarded.
-Right (go doc Backup; journal/bug-backup-mixes-two-logs.md): the backup succeeds. With `control` the other channels are quiet meanwhile."""
+Right (go doc Backup; journal/bugs/backup-mixes-two-logs.md): the backup succeeds. With `control` the other channels are quiet meanwhile."""
 import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))

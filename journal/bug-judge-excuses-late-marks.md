@@ -1,9 +1,0 @@
-# The judge ended runs too early, and passed any entry that was marked late
-
-- **Found by** a model acting as tester, from drawn seeds at c127f9f.
-- **How it showed.** Three seeds failed with messages "never got" that were parked at that member, and would have come. And once a member had given anything up, or had joined from now, a marked entry could stand anywhere.
-- **Fix.** A channel is not at rest while a member has a parked message and no missing report. A mark excuses nothing any more: a message may follow its descendants only if a start or a reported gap stands for it. A member from now may mark only history, until some app in the channel has had a gap.
-- **What it found.** [Needless marks](bug-new-messages-marked-late.md) in 2 of 400 fresh seeds, which pass with that fix.
-- **Tests.** "A mark on a message that no gap stands for" in `TestLateMessages`, and `TestMemberFromNowMayNotMarkWhatCameAfterItsStart`. The naive twin has the new rule on order.
-- **What still passes.** After a gap, a mark on an entry that is in order. The judge knows no heights, and the member cannot know what a lost message followed.
-- **Cost,** by the code and not measured. Some runs take longer to come to rest. The product is unchanged.

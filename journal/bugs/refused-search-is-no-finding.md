@@ -1,0 +1,9 @@
+# A search that was refused counted as "nobody holds it"
+
+- **Found by** a model acting as tester, from drawn seeds at c127f9f.
+- **How it showed.** Members with dozens of gaps filled each other's 32 places. One gave up, after 123 s, a message that a connected member held (real).
+- **Cause.** A search that found no room ended by the clock. [Standing searches](../standing-search.md) gave it far more room, but a refused one still ended, 60 s later. So did one that a neighbour had never answered.
+- **Fix.** A refusal now acts like a claim: it spreads, stops the wait, and is voided by a renewal. A neighbour must have joined the search, or answered at its end. A search that is hindered for 60 s has its ID reported as missing, and settings do not give that up. It then rests for ever longer, and a member begins no more searches while its own are refused, so an overload drains. A member with thousands of links has four times the room.
+- **Not built.** Evicting the highest ID would need a reliable notice to all who think that the member has joined.
+- **Tests.** `TestSearchThatGetsNowhereIsReportedAndNeverGivenUpUnasked`, `TestRefusedSearchEndsOnceThereIsRoom`; cases `searches_crowd_each_other`, `crowded_search_misses_holder`. The cases did not reach their setting at first: see [expired text](spared-message-outlives-age-limit.md).
+- **Cost.** A neighbour that keeps refusing or ignoring searches turns an automatic give-up into a report, which the app must answer.
