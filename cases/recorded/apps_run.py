@@ -53,7 +53,7 @@ class App(Host):
             print(f"--- start at {now() - self.run.record['began']:.1f}", file=err, flush=True)
             self.proc = self.net.inside(self.ns, lambda: subprocess.Popen(
                 [self.binary, "node", "--dir", self.dir, "--http", "127.0.0.1:7001", *self.flags, *["--log-level", "debug"] * self.new()],
-                stdout=subprocess.PIPE, stderr=err, env={**os.environ, "GOMAXPROCS": "2"}))
+                stdout=subprocess.PIPE, stderr=err, start_new_session=True, env={**os.environ, "GOMAXPROCS": "2"}))
         if not self.proc.stdout.readline():
             raise RuntimeError(f"{self.name} did not start: {self.stderr()[-400:]}")
         self.proc.stdout.close()
