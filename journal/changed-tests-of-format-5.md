@@ -1,11 +1,11 @@
 # Are the tests that format 5 changed as strict as before?
 
-A model that had written none of the changes checked them, from the diff against a80de10. Most are as strict or stricter. Ten had become weaker, and were repaired. What stays weaker is at the end.
+A model that had written none of the changes checked them, from the diff between a80de10 and the last fixes. Most are as strict or stricter. Ten had become weaker, and were repaired. What stays weaker is at the end.
 
 ## How it was checked
 
 For each changed or deleted test, case, seed and rule of the judge and the audit, it asked whether a decision had outdated the old one, and what the new one lets pass.
-Then it broke the product or the simulator in 24 ways, one at a time, and ran the tests that should notice. 20 were caught at once, three are now, and one only by a case. Stories and Go tests are simulated, and cases are real, one run each.
+Then it broke the product or the simulator in 25 ways, one at a time, and ran the tests that should notice. 21 were caught at once, three are now, and one only by a case. Stories and Go tests are simulated, and cases are real, one run each.
 
 ## Sound
 
@@ -29,6 +29,7 @@ Then it broke the product or the simulator in 24 ways, one at a time, and ran th
 | Pinned seeds run without retries | So their scenarios are as before | |
 | A server stays a witness when its last phone falls silent | Decided, and [the price](witnesses.md) is stated. In 240 stories of a lone server that was cut off, no `Sync` ended without the news. | Another server's silence not counted |
 | A damaged record whose copy comes abridged now seeks the messages | It still checks that the file is unchanged, and adds three endings | The copy taken for a mend in vain |
+| The story of a side branch before a start is no longer an expected failure | Same plot and seeds, and 5 minutes where it had 30 | The skipped heads not named |
 | `missing_bundle_never_withdrawn` goes by the members that have parked; two cases of woken phones pin themselves to two cores | Only how they reach their setting | |
 | The simulator takes a refusal as busy while a log is being cut, and no mark from a full disk | Both are what the documents say | |
 
