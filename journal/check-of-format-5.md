@@ -4,7 +4,7 @@ A model did this check, and wrote none of the product's code. All figures are fr
 so the waits are rough.
 
 **Result.** In 45 recorded runs no message was lost, logged twice, swallowed or reordered outside the stated limits. One wrong answer and three stalls were found and fixed.
-`Sync` is honest, but still fails too often among phones that come and go. A plain copy can still leave a dead name, for which recoveries wait.
+`Sync` is honest, but still fails too often among phones that come and go. A plain copy from before the upgrade can still leave a dead name, for which recoveries wait.
 
 ## Method
 
@@ -20,7 +20,7 @@ a duplicate, a text under a second ID, a repeat with no first try, a swallowed s
 
 ## The runs
 
-From a278636 to e12cecb: 45 runs, with 155,088 saved sends, 1,456,494 reads of which 3,116 were repeats, 7,532 syncs and 5,563 faults. These are the last seven, at e12cecb:
+From a278636 to e12cecb: 45 runs, with 155,088 saved sends, 1,456,494 reads of which 3,116 were repeats, 7,532 syncs and 5,563 faults. Four ran a build that also printed its rolls. These are the last seven, at e12cecb:
 
 | Seed | Beside the usual faults | Nodes | Sends | Reads | Syncs (failed) | Faults | Broken |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -57,13 +57,14 @@ From a278636 to e12cecb: 45 runs, with 155,088 saved sends, 1,456,494 reads of w
 | `bugs/upgrade_move_leaves_ghost` | A phone of format 1 that had moved left a dead name, for which every recovery waited | Fixed |
 | `bugs/upgrade_copy_leaves_ghost` | So did a plain copy of format 1 | Fixed |
 | `bugs/lost_packet_fails_all_syncs` | One lost packet before a phone is suspended fails `Sync` at all who were awake, until it returns | Open: see [half-sent-messages.md](half-sent-messages.md) |
+| `upgrade/format4_copy_after_rejoin_leaves_ghost` | A plain copy from a80de10 leaves a dead name if its folder has joined again since. a80de10 does too. | Open |
 
 **Syncs among many phones.** With 90 phones that wake briefly and write, beside a server that never failed, 34 of 696 and 43 of 636 syncs failed after 30 s (f5a3de2, 6d3d020).
 About one in ten more took over 15 s. With 60 phones that do not write, 1 of 439 failed, against 0 of 444 at a80de10. So the likely cause is a phone that names a message and vanishes with it, which the manual allows.
 
-**A dead name after a plain copy.** In seed 54 three recoveries waited until `GiveUp` for a member that did not exist. Scripted runs from a80de10 show the same
-when a plain copy is put back at a new address, after its folder has been restored or has joined again: 4 of 7 sequences stalled, against 5 of 7 on a80de10 alone.
-One of them, a join and a message before the copy's return, passes on a80de10. Nothing is lost, but every later recovery in the channel needs `GiveUp`.
+**A dead name after an old plain copy.** In seed 54 three recoveries waited until `GiveUp` for a member that did not exist. Scripted runs show the same when a plain copy from a80de10
+is put back at a new address, after its upgraded folder has been restored or has joined again: 4 of 7 sequences stalled, against 5 of 7 on a80de10 alone.
+The one sequence that was tried with a copy of format 5 passes. Nothing is lost, but later recoveries in the channel need `GiveUp`.
 
 ## What went wrong in the check
 
@@ -77,4 +78,4 @@ One of them, a join and a message before the copy's return, passes on a80de10. N
 ## Not checked
 
 Over 91 nodes, over 120 messages a second, several channels together with restores, IPv6, damaged files, `Status.Overtaken`, the chat and the page.
-A member that has reported any gap is excused for all that it lacks, which hid nothing in the runs without gaps, but is weak for the one with them.
+A member that has reported any gap is excused for all that it lacks, so the check of losses is weak for it. That excuse was used for two members, in one run.
