@@ -26,10 +26,10 @@ Its other speed changes stay. Nobody went through them one by one.
 | 1,500 with no carriers, from 7300000 | 467b079 | 0 |
 | 300 at size 3, from 7400000 | 467b079 | 0 |
 
-[performance.md](../docs/performance.md#with-the-latest-fixes) has the cost to the main job. `peak.toml` on seed 70913 had a p99 of 446 ms at c127f9f and 439 ms at 45ccafe, so its present figure is within the noise of a redrawn run, and no gain.
+[performance.md](../docs/performance.md) has the cost to the main job. `peak.toml` on seed 70913 had a p99 of 446 ms at c127f9f and 439 ms at 45ccafe, so its present figure is within the noise of a redrawn run, and no gain.
 One real run of `fifty.toml` at c127f9f took the whole time to settle, with nothing lost.
 
 ## Later costs
 
 fifty.toml was timed twice more against c127f9f, in turn. At 13aa742 the p99 was 247, 247 and 244 ms against 243, 244 and 242, and the CPU 160, 155 and 156 s a million against 150, 148 and 141 (real).
-The [manual](../docs/performance.md#with-the-latest-fixes) has the runs of f83a97a. Their host was busier: the first run of c127f9f waited 74 s for its cores, against 3 s at most before. So its higher p99 shows no gain of ours.
+The [manual](../docs/performance.md) has the runs of f83a97a. Their host was busier: the first run of c127f9f waited 74 s for its cores, against 3 s at most before. So its higher p99 shows no gain of ours.
