@@ -1,0 +1,52 @@
+package engine
+
+import (
+	"slices"
+
+	"kestrel.example/skein/internal/base/agenda"
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/base/offload"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// common is what a node's channels have in common, so that its cost follows their traffic and not their number.
+type common struct {
+	byID      map[wire.ChannelID]*Channel
+	deadlines agenda.Agenda[*Channel]
+	jobs      offload.Queue
+}
+
+// enlist lets calls and ticks reach a channel.
+func (n *Node) enlist(c *Channel) {
+	if n.byID == nil {
+		n.byID = map[wire.ChannelID]*Channel{}
+	}
+	n.channels, n.byID[c.id] = append(n.channels, c), c
+	n.deadlines.Enrol(&c.due, c)
+}
+
+func (n *Node) delist(c *Channel) {
+	n.channels = slices.DeleteFunc(n.channels, func(other *Channel) bool { return other == c })
+	delete(n.byID, c.id)
+	n.deadlines.Remove(&c.due)
+}
+
+// startJobs hands the driver the jobs that have been started. If it takes none it does them, and reports whether there were any.
+func (n *Node) startJobs() (done bool) {
+	for _, job := range n.jobs.Take() {
+		if done = n.config.Offload == nil; done {
+			job.Run()
+			job.Done(n.now)
+		} else {
+			n.config.Offload(job)
+		}
+	}
+	return done
+}
+
+// FinishJob takes a job from [Config.Offload] that has run.
+func (n *Node) FinishJob(now mono.Time, job offload.Job) {
+	n.now = now
+	job.Done(now)
+	n.settle()
+}
