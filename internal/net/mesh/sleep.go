@@ -20,7 +20,7 @@ func (g *Group) Sleep(now mono.Time) {
 // Wake ends a Sleep, and dials the neighbours from before it.
 func (g *Group) Wake(now mono.Time) {
 	if g.asleep && !g.left {
-		g.asleep, g.deadline = false, mono.Never
+		g.asleep = false
 		g.attach()
 		g.reconnect(now)
 		g.registerAgain(now)
@@ -34,6 +34,7 @@ func (g *Group) Test(now mono.Time) { g.reconnect(now) }
 func (g *Group) attach() {
 	g.node.groups = append(g.node.groups, g)
 	g.node.byTag[g.keys.Tag] = g
+	g.node.deadlines.Enrol(&g.deadline, g)
 }
 
 func (g *Group) detach() {
@@ -41,4 +42,5 @@ func (g *Group) detach() {
 	// The caller may be ranging over the old slice.
 	n.groups = slices.DeleteFunc(slices.Clone(n.groups), func(other *Group) bool { return other == g })
 	delete(n.byTag, g.keys.Tag)
+	n.deadlines.Remove(&g.deadline)
 }

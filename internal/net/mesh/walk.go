@@ -252,9 +252,11 @@ func (g *Group) splices(now mono.Time, w *walk, from *Peer) bool {
 // sharesAddress reports whether the origin is Idle and already a neighbour in another channel, so
 // that one keep-alive would serve both links.
 func (g *Group) sharesAddress(w *walk) bool {
-	return w.demand == Idle && w.origin.Reach != link.Public && slices.ContainsFunc(g.node.groups, func(other *Group) bool {
-		return other != g && other.find(func(p *Peer) bool { return p.Addr == w.origin.Addr }) != nil
-	})
+	if w.demand != Idle || w.origin.Reach == link.Public {
+		return false
+	}
+	origin := g.node.remotes[remoteKey{addr: w.origin.Addr}]
+	return origin != nil && slices.ContainsFunc(origin.links, func(p *Peer) bool { return p.group != g })
 }
 
 // takes decides whether the walk ends here. Members that lack such a link come first, which keeps

@@ -92,7 +92,7 @@ func (c *Channel) probe() {
 // noticeReadFault makes a Tick due at once if a read has failed in a call that runs no timers.
 func (c *Channel) noticeReadFault() {
 	if c.store.ReadFault() != nil && c.disk.told == nil {
-		c.due, c.node.due = c.now(), c.now()
+		c.node.deadlines.Advance(&c.due, c.now())
 	}
 }
 
