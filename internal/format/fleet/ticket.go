@@ -1,0 +1,49 @@
+package fleet
+
+import (
+	"fmt"
+	"slices"
+
+	"kestrel.example/skein/internal/format/hosts"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// MaxTicket is the longest encoding of a ticket, so that one fits a packet.
+const MaxTicket = 900
+
+// Ticket asks a fleet to keep a channel. It lets a keeper link to the members, and holds no key to a sealed channel's text.
+//
+//	secret[32] | length, token | count, introducers | later fields
+type Ticket struct {
+	Secret wire.Secret
+	Token  Token
+	// Introducers are each a "host:port".
+	Introducers []string
+	// Later holds the fields that this version does not know, which keepers store and pass on.
+	Later []byte
+}
+
+// Append appends the encoding. It leaves out the last introducers if they would take it over MaxTicket.
+func (t Ticket) Append(b []byte) []byte {
+	for listed := len(t.Introducers); ; listed-- {
+		whole := append(hosts.AppendTexts(appendSized(append(b, t.Secret[:]...), t.Token), t.Introducers[:listed]), t.Later...)
+		if len(whole)-len(b) <= MaxTicket || listed == 0 {
+			return whole
+		}
+	}
+}
+
+// ParseTicket decodes a ticket, which shares no memory with raw. It does not open the token.
+func ParseTicket(raw []byte) (Ticket, error) {
+	var t Ticket
+	r := wire.NewReader(slices.Clone(raw))
+	r.Fill(t.Secret[:])
+	t.Token, t.Introducers = r.Sized(), hosts.ReadTexts(&r)
+	if r.Len() > 0 {
+		t.Later = r.Bytes(r.Len())
+	}
+	if _, _, err := hosts.ParseIntroducers(t.Introducers); err != nil || r.Err() != nil || len(raw) > MaxTicket {
+		return Ticket{}, fmt.Errorf("%w: the ticket is damaged", ErrInvalid)
+	}
+	return t, nil
+}
