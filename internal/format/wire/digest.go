@@ -2,6 +2,7 @@ package wire
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 )
 
@@ -11,11 +12,15 @@ import (
 // The digest is the payload's SHA-256. If there are extensions, that of the essential ones follows, and then that of all.
 const plainDigest, extendedDigest = sha256.Size, 3 * sha256.Size
 
-// omission is what an abridged bundle keeps of a text.
+// omission is what stays of a text that is omitted or erased.
 type omission struct {
 	extensions, payload int // lengths
 	digest              []byte
+	erased              bool
 }
+
+// Erased reports whether a redaction has removed m's text. Unlike an omitted message, it is delivered as it is.
+func (m *Message) Erased() bool { return m.omitted != nil && m.omitted.erased }
 
 // Size returns the bytes of m's extensions and payload.
 func (m *Message) Size() int { return len(m.Extensions) + len(m.Payload) }
@@ -33,9 +38,41 @@ func (m *Message) extended() bool {
 	return extensions > 0
 }
 
-func (m *Message) appendText(b []byte) []byte {
-	return append(append(b, m.Extensions...), m.Payload...)
+// appendLength appends the length of m's payload, plus a mark.
+func (m *Message) appendLength(b []byte, mark int) []byte {
+	_, payload := m.lengths()
+	return binary.AppendUvarint(b, uint64(payload+mark))
 }
+
+// appendText appends the length of m's payload, and as much as m has of its text.
+func (m *Message) appendText(b []byte) []byte {
+	if m.Erased() {
+		return m.appendErased(b)
+	}
+	return append(append(m.appendLength(b, 0), m.Extensions...), m.Payload...)
+}
+
+func (m *Message) appendErased(b []byte) []byte {
+	return m.appendDigest(m.appendLength(b, lengthErased))
+}
+
+func (m *Message) appendOmitted(b []byte) []byte { return m.appendDigest(m.appendLength(b, 0)) }
+
+// growth bounds how many bytes longer m becomes if it is erased.
+func (m *Message) growth() int {
+	const longerLength = 2
+	switch {
+	case m.Erased() || !m.granted():
+		return 0
+	case m.omitted != nil:
+		return longerLength
+	case m.extended():
+		return max(0, longerLength+extendedDigest-m.Size())
+	}
+	return max(0, longerLength+plainDigest-m.Size())
+}
+
+func (m *Message) granted() bool { return m.Under != GrantRef{} }
 
 // appendDigest appends what stands for m's text in a hash. In format 1 that is the payload itself.
 func (m *Message) appendDigest(b []byte) []byte {
