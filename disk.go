@@ -27,6 +27,11 @@ func (n *Node) SetDiskBudget(bytes int64) error {
 	return n.request(func(now mono.Time, done func(error)) { n.engine.SetBudget(now, bytes, done) })
 }
 
+// ForgetLeft deletes what the node keeps of the channels that it has left: see [NodeStatus.LeftBytes]. If it joins one
+// again, it knows an idempotency key only once that message is back, and a new message need not follow its old ones.
+// Under a disk budget they take a quarter at most, and those that were left first are forgotten first.
+func (n *Node) ForgetLeft() error { return n.request(n.engine.ForgetLeft) }
+
 // Backup writes the node's folder to w as a tar file, while the node goes on working. Unpacked, it opens
 // like the folder of a node that lost power as the call began, and then recovers what it sent later: see
 // [Status.Recovering]. It holds the node's key and every channel's secret.

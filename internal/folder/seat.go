@@ -21,4 +21,17 @@ func (m *Membership) MemberNumber() link.Folder { return cmp.Or(m.Number, number
 func numberOf(mark wire.FolderMark) link.Folder { return link.Folder(binary.BigEndian.Uint16(mark[:])) }
 
 // BecomeCopy makes the folder's ID from its mark, which it must have drawn as a copy.
-func (m *Membership) BecomeCopy() { m.Number = 0 }
+func (m *Membership) BecomeCopy() {
+	m.Number = 0
+	m.takeDevice()
+}
+
+// NextDevice returns the device in every ID that this folder or a copy of it takes from now on.
+func (m *Membership) NextDevice() link.Device {
+	scope := m.Scope()
+	return cmp.Or(m.Device, link.Device(derive(0, scope[:])), 1)
+}
+
+func (m *Membership) takeDevice() {
+	m.Device, m.KeyOnlyBefore = m.NextDevice(), m.KeyOnlyBefore || m.Device == 0
+}

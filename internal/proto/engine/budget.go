@@ -15,6 +15,7 @@ const shareEvery = time.Second
 type budget struct {
 	bytes, share int64
 	shareAt      mono.Time
+	left         leftChannels
 }
 
 // SetBudget bounds the disk that all channels take together. 0 is no limit. The budget holds once it is on disk, and
@@ -23,7 +24,9 @@ func (n *Node) SetBudget(now mono.Time, bytes int64, done func(error)) {
 	fsys, reserve := n.config.FS, n.config.Reserve
 	finish := func(err error) {
 		if err == nil {
-			n.budget = budget{bytes: bytes}
+			if n.budget = (budget{bytes: bytes, left: n.budget.left}); n.LeftBytes() > 0 {
+				n.limitLeft()
+			}
 			for _, c := range n.channels {
 				c.planUpkeep(0)
 			}
@@ -39,12 +42,12 @@ func (n *Node) SetBudget(now mono.Time, bytes int64, done func(error)) {
 	})
 }
 
-// Disk returns what all channels take, the budget, and the error of some channel that cannot write.
+// Disk returns what all channels take, with those that were left, the budget, and the error of some channel that cannot write.
 func (n *Node) Disk() (bytes, budget int64, fault error) {
 	for _, c := range n.channels {
 		bytes, fault = bytes+c.store.Bytes(), cmp.Or(fault, c.diskTrouble())
 	}
-	return bytes, n.budget.bytes, cmp.Or(fault, n.small.unread)
+	return bytes + n.LeftBytes(), n.budget.bytes, cmp.Or(fault, n.small.unread)
 }
 
 // shareBudget divides the budget again if that is due, and has the channels that are over their share trimmed.
@@ -56,7 +59,8 @@ func (n *Node) shareBudget(now mono.Time) {
 	for i, c := range n.channels {
 		sizes[i] = c.store.Bytes()
 	}
-	n.budget.share, n.budget.shareAt = folder.FairShare(n.budget.bytes, sizes), now.Add(shareEvery)
+	rest := n.budget.bytes - min(n.LeftBytes(), n.budget.bytes/leftShare)
+	n.budget.share, n.budget.shareAt = folder.FairShare(rest, sizes), now.Add(shareEvery)
 	for i, c := range n.channels {
 		if sizes[i] > n.budget.share {
 			c.planUpkeep(shareEvery)

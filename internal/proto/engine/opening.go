@@ -11,6 +11,8 @@ func (n *Node) openStored() error {
 	// A bad disk must not stop the node. A join tries again, and so does the next start.
 	n.device, _ = folder.RenewLine(n.config.FS, ids, *n.config.Rand, n.config.Wall())
 	_ = n.device.Save(n.config.FS)
+	left, _ := folder.CountLeft(n.config.FS)
+	n.budget.left = leftChannels{left, left.Bytes()}
 	opened, errs, jobs := make([]folder.Files, len(ids)), make([]error, len(ids)), make([]disk.SyncFunc, len(ids))
 	for i, id := range ids {
 		options := n.storeOptions()
