@@ -104,6 +104,9 @@ func (n *Node) Status() string { return asJSON(view.NodeOf(n.node)) }
 // SetDiskBudget bounds the bytes of history in all channels together. Zero means no limit.
 func (n *Node) SetDiskBudget(bytes int64) error { return coded(view.SetDiskBudget(n.node, bytes)) }
 
+// ForgetLeft deletes the keys and marks that the node keeps of the channels that it has left.
+func (n *Node) ForgetLeft() error { return coded(n.node.ForgetLeft()) }
+
 // Sync is [Channel.Sync] for all channels that are awake.
 func (n *Node) Sync(waitMillis int32) error { return within(waitMillis, n.node.Sync) }
 

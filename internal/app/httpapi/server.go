@@ -36,6 +36,7 @@ func (s *server) routes() map[string]handler {
 		"POST /v1/node/wake":            noContent(s.node.Wake),
 		"POST /v1/node/network-changed": noContent(s.node.NetworkChanged),
 		"PUT /v1/node/disk-budget":      s.setDiskBudget,
+		"POST /v1/node/forget-left":     func(w http.ResponseWriter, _ *http.Request) error { return done(w, s.node.ForgetLeft()) },
 		"PUT /v1/node/introducers":      s.setNodeIntroducers,
 		"POST /v1/node/sync":            s.syncNode,
 		"GET /v1/node/backup":           s.backup,

@@ -24,6 +24,7 @@ type Node struct {
 
 	DiskBytes  int64      `json:"disk_bytes"`
 	DiskBudget int64      `json:"disk_budget"`
+	LeftBytes  int64      `json:"left_bytes"`
 	DiskError  string     `json:"disk_error"`
 	Leaving    []Leaving  `json:"leaving"`
 	SetAside   []SetAside `json:"set_aside"`
@@ -69,7 +70,7 @@ func NodeOf(node *skein.Node) Node {
 	s := node.Status()
 	v := Node{
 		Key: node.Key().String(), Device: s.Device, Listen: node.LocalAddr().String(), Metered: s.Metered, Asleep: s.Asleep,
-		DiskBytes: s.DiskBytes, DiskBudget: s.DiskBudget, DiskError: s.DiskError,
+		DiskBytes: s.DiskBytes, DiskBudget: s.DiskBudget, LeftBytes: s.LeftBytes, DiskError: s.DiskError,
 		Introducers: list(s.Introducers, introducerOf),
 		Leaving:     list(s.Leaving, func(l skein.Leaving) Leaving { return Leaving(l) }),
 		SetAside:    list(s.SetAside, func(a skein.SetAside) SetAside { return SetAside(a) }),
