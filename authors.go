@@ -92,7 +92,7 @@ func (c *Channel) countAuthors(now mono.Time) {
 			c.counted = end
 		}
 		for _, e := range entries {
-			c.authors.add(Key(e.Message.Author), len(e.Message.Payload))
+			c.authors.add(Key(e.Message.Author), c.inner.Box().TextSize(e.Message.Payload))
 			c.counted = e.Position
 		}
 	}

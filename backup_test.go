@@ -66,7 +66,7 @@ func TestBackupHoldsAChannelThatIsDiscardedWhileItRuns(t *testing.T) {
 			}
 		}}
 		Check(ann.Node.Backup(Context(t), &backup))
-		Eventually(t, "the deletion", func() bool { return !ann.Stores(strings.Repeat("before", 3)) })
+		Eventually(t, "the deletion", func() bool { return !ann.Stores(inv, strings.Repeat("before", 3)) })
 		ann.Stop()
 		restored, ok := Open(t, unpackBackup(t, &backup), skein.Options{}).Channel(last.ID())
 		if !ok || !slices.Equal(entriesOf(restored), want) {

@@ -87,7 +87,7 @@ func TestLeavingSendsWhatWasSavedAcrossRestarts(t *testing.T) {
 	ann.Restart()
 	wantTexts(t, ann.Hear(2), "goodbye", "all")
 	Eventually(t, "the end of leaving", func() bool { return len(bob.Node.Status().Leaving) == 0 })
-	if bob.Stop(); bob.Stores("goodbye") {
+	if bob.Stop(); bob.Stores(ann.Invite(), "goodbye") {
 		t.Fatal("the channel's files are still there")
 	}
 }
@@ -109,12 +109,13 @@ func TestDiscardingDeletesAtOnce(t *testing.T) {
 	t.Parallel()
 	for _, leaveFirst := range []bool{false, true} {
 		ann := Found(t)
+		inv := ann.Invite()
 		ann.Say("never to be sent")
 		if leaveFirst {
 			Check(ann.Leave())
 		}
 		Check(ann.Node.Discard(ann.ID()))
-		if !ann.Status().Left || len(ann.Node.Status().Leaving) > 0 || ann.Stores("never to be sent") {
+		if !ann.Status().Left || len(ann.Node.Status().Leaving) > 0 || ann.Stores(inv, "never to be sent") {
 			t.Fatal("something is left of the channel")
 		}
 		wantError(t, ann.Node.Discard(ann.ID()), skein.ErrLeft)

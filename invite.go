@@ -24,7 +24,8 @@ type Invite struct {
 	Members []netip.AddrPort
 }
 
-// NewInvite returns an invite to a new channel, with a random secret.
+// NewInvite returns an invite to a new channel, with a random secret. The channel is sealed: its payloads are encrypted
+// end to end.
 func NewInvite(name string, introducers ...netip.AddrPort) Invite {
 	return publicInvite(invite.New(name, introducers...))
 }

@@ -21,7 +21,8 @@ func TestTrimmedTextIsInNoFileAndNoBackup(t *testing.T) {
 	ann.Confirm()
 	bob.Say(numbered(40, strings.Repeat(".", 2000))...)
 	ann.Hear(41)
-	if !ann.Stores(secret) {
+	inv := ann.Invite()
+	if !ann.Stores(inv, secret) {
 		t.Fatal("the search finds nothing even now")
 	}
 	Must(ann.Node.Join(ann.Invite(), skein.Retain(40_000, 0)))
@@ -29,7 +30,7 @@ func TestTrimmedTextIsInNoFileAndNoBackup(t *testing.T) {
 	var backup bytes.Buffer
 	Check(ann.Node.Backup(Context(t), &backup))
 	ann.Stop()
-	if inBackup := bytes.Contains(backup.Bytes(), []byte(secret)); inBackup || ann.Stores(secret) {
+	if inBackup := Holds(inv, backup.Bytes(), secret); inBackup || ann.Stores(inv, secret) {
 		t.Fatalf("it is still in a file, and %v is whether that is the backup", inBackup)
 	}
 }

@@ -22,10 +22,10 @@ import (
 )
 
 // holders returns the files of a backup that have a text.
-func holders(backup *bytes.Buffer, text string) (names []string) {
+func holders(inv skein.Invite, backup *bytes.Buffer, text string) (names []string) {
 	archive := tar.NewReader(backup)
 	for header, err := archive.Next(); !errors.Is(err, io.EOF); header, err = archive.Next() {
-		if Check(err); bytes.Contains(Must(io.ReadAll(archive)), []byte(text)) {
+		if Check(err); Holds(inv, Must(io.ReadAll(archive)), text) {
 			names = append(names, path.Base(header.Name))
 		}
 	}
@@ -48,7 +48,7 @@ func TestBackupThatFollowsAnotherHoldsNothingThatExpiredMeanwhile(t *testing.T) 
 		time.Sleep(4 * time.Second)
 	}}))
 	Check(<-done)
-	if names := holders(&second, secret); len(names) > 0 {
+	if names := holders(ann.Invite(), &second, secret); len(names) > 0 {
 		t.Fatalf("the text is in %v", names)
 	}
 }
@@ -94,7 +94,7 @@ func TestFolderThatIsUpgradedOnAFullDiskHasItsKeyRenewedFirst(t *testing.T) {
 		}
 	}
 	var backup bytes.Buffer
-	if Check(node.Backup(Context(t), &backup)); !slices.Contains(holders(&backup, presentFormat(t)), "key") {
+	if Check(node.Backup(Context(t), &backup)); !slices.Contains(holders(skein.NewInvite("any"), &backup, presentFormat(t)), "key") {
 		t.Error("the old version would open a backup")
 	}
 	d.full.Store(false)

@@ -102,7 +102,7 @@ func TestPhoneWakesOneChannelAndKeepsItsFolder(t *testing.T) {
 	}
 	nodetest.Must(channel.Post("", []byte("answer"), question+", "+draft))
 	nodetest.Check(errors.Join(phone.SetDiskBudget(1<<30), phone.Backup(backup)))
-	if !strings.Contains(string(nodetest.Must(os.ReadFile(backup))), "answer") || !strings.Contains(phone.Status(), `"disk_budget":1073741824`) {
+	if !nodetest.Holds(nodetest.Must(skein.ParseInvite(nodetest.Must(anns.Invite()))), nodetest.Must(os.ReadFile(backup)), "answer") || !strings.Contains(phone.Status(), `"disk_budget":1073741824`) {
 		t.Fatalf("the backup or the status is wrong: %s", phone.Status())
 	}
 

@@ -34,7 +34,9 @@ def case(net):
     for n in nodes:
         n.proc.terminate(), n.proc.wait()
         with open(n.file("*.log"), "r+b") as f:
-            os.pwrite(f.fileno(), f.read().replace(b"some words", b"some Words"), 0)
+            data = f.read()
+            for at in Stored(data).places(b"some words"):
+                os.pwrite(f.fileno(), bytes([data[at + 5] ^ 0x20]), at + 5)
         n.start()
         if not until(lambda: readable(n), 30, 0.5):
             return False, f"member {n.n} cannot read its log after 30 s, and says synced={n.status()['synced']} {n.brief()}"

@@ -15,7 +15,7 @@ def case(net):
     sleep(2)
     status = a.call("DELETE", "?discard=true")[0]
     tracer.terminate(), tracer.wait(), sleep(15)
-    left = subprocess.run(["grep", "-rla", "chatter", a.dir], capture_output=True, text=True).stdout.split()
+    left = [p for p in glob.glob(a.dir + "/**", recursive=True) if os.path.isfile(p) and b"chatter" in stored(p)]
     node = a.ok("GET", "/v1/node")
     return status != 204 or not left, (f"Discard gave {status}; the text is in {[os.path.basename(f) for f in left]}; leaving={node['leaving']} set_aside={node['set_aside']} "
         f"disk_error={node['disk_error']!r}; a second Discard gives {a.call('DELETE', '?discard=true')[0]}")

@@ -26,7 +26,7 @@ def case(net):
     seen = {p: set(), q: set()}
     until(lambda: all([got.update(n.ids()) or set(ids) <= got for n, got in seen.items()]), 80, 0.3)
     lost = [len(set(ids) - got) for got in seen.values()]
-    copies = [x for x in glob.glob(net.folder + "/n?/**", recursive=True) if os.path.isfile(x) and b"the last word 0" in open(x, "rb").read()]
+    copies = [x for x in glob.glob(net.folder + "/n?/**", recursive=True) if os.path.isfile(x) and b"the last word 0" in stored(x)]
     leaving = [len(n.ok("GET", "/v1/node")["leaving"]) for n in (a, k)]
     return not any(lost), f"P and Q lack {lost} of 100 confirmed messages; A and K still leaving: {leaving}; files on any disk that hold the first: {len(copies)}; P: {p.brief()}"
 

@@ -20,7 +20,7 @@ def case(net):
     author.ok("DELETE", "?discard=true"), sleep(1), author.kill(), keeper.kill()
     with open(keeper.file("*.log"), "r+b") as f:
         data = f.read()
-        start = data.index(b"m2-") - 160
+        start = Stored(data).index(b"m2-") - 160
         os.pwrite(f.fileno(), bytes(1024), start)
     keeper.start()
     remnant = os.path.getsize(keeper.file("*.remnant"))

@@ -28,7 +28,7 @@ def case(net):
     took, leaving = now() - t, len(k.ok("GET", "/v1/node")["leaving"])
     until(lambda: f.status()["messages"] > 1001 or f.status()["missing"], 90, 1)
     lost = set(ids) - set(f.ids())
-    copies = [x for x in glob.glob(net.folder + "/n?/**", recursive=True) if os.path.isfile(x) and b"word900 " in open(x, "rb").read()]
+    copies = [x for x in glob.glob(net.folder + "/n?/**", recursive=True) if os.path.isfile(x) and b"word900 " in stored(x)]
     return not lost, (f"F had {had} when K left, and lacks {len(lost)} of 1000 confirmed messages; Leave took {took:.2f} s, still leaving: {leaving}; "
                       f"files on any disk that hold number 900: {len(copies)}; F: {f.brief()}")
 

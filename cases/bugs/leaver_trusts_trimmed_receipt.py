@@ -24,7 +24,7 @@ def case(net):
     until(lambda: set(ids) <= set(f.ids()), 60, 1)
     control and k.ok("DELETE", "")
     lost = set(ids) - set(f.ids())
-    copies = [x for x in glob.glob(net.folder + "/n?/**", recursive=True) if os.path.isfile(x) and b"the last word 0" in open(x, "rb").read()]
+    copies = [x for x in glob.glob(net.folder + "/n?/**", recursive=True) if os.path.isfile(x) and b"the last word 0" in stored(x)]
     return not lost, f"F lacks {len(lost)} of 5 confirmed messages; K still leaving when F returned: {leaving}; files on any disk that hold the first: {len(copies)}; F: {f.brief()}"
 
 launch(case)

@@ -30,7 +30,7 @@ def case(net):
     f.start()
     until(lambda: set(ids) <= set(f.ids()), 40, 1)
     lost = set(ids) - set(f.ids())
-    copies = [p for p in glob.glob(net.folder + "/n?/**", recursive=True) if os.path.isfile(p) and b"the last word 0" in open(p, "rb").read()]
+    copies = [p for p in glob.glob(net.folder + "/n?/**", recursive=True) if os.path.isfile(p) and b"the last word 0" in stored(p)]
     return not lost, f"F lacks {len(lost)} of 5 confirmed messages; A and B still leaving: {leaving}; files on any disk that hold the first: {len(copies)}; F: {f.brief()}"
 
 launch(case)

@@ -18,7 +18,7 @@ def case(net):
     linked([a, b, recent]), sleep(3), chatter(b, 1, readers=[a, recent]), b.kill(), a.kill()
     if "control" not in sys.argv:
         with open(a.file("00000001.log"), "r+b") as f:  # a sector's worth, over the record's head and the start of its text
-            os.pwrite(f.fileno(), bytes(512), f.read().index(b"doomed") - 400)
+            os.pwrite(f.fileno(), bytes(512), Stored(f.read()).index(b"doomed") - 400)
     a.start(), absent.start()
     linked([a, recent, absent])
     named = set()

@@ -13,7 +13,7 @@ def texts(node):
     found = set()
     for path in glob.glob(os.path.join(node.dir, "log", node.channel, "*")):
         with contextlib.suppress(FileNotFoundError), open(path, "rb") as f:
-            found.update(re.findall(rb"secret-\d+-\d+;", f.read()))
+            found.update(x for _, part in Stored(f.read()).parts(b"secret-") for x in re.findall(rb"secret-\d+-\d+;", part))
     return found
 
 def logged(node):

@@ -13,7 +13,7 @@ def case(net):
     ids = [b.send(payload(f"m{i}-", 100)) for i in range(40) if not sleep(.15)]
     until(lambda: a.has(ids[-1]), 10), sleep(1), b.kill(), a.kill()
     with open(a.file("*.log"), "r+b") as f:
-        os.pwrite(f.fileno(), bytes(1024), f.read().index(b"m2-") - 160)
+        os.pwrite(f.fileno(), bytes(1024), Stored(f.read()).index(b"m2-") - 160)
     remnant = a.start().file("*.remnant")
     fault = [] if "control" in sys.argv else ["-e", "inject=pread64,read:error=EIO"]
     subprocess.Popen(["strace", "-f", "-qq", "-o", "/dev/null", "-p", str(a.proc.pid), "-P", remnant, "-e", "trace=pread64,read", *fault])

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/pem"
@@ -16,6 +15,7 @@ import (
 
 	encoding "golang.org/x/text/encoding/unicode"
 
+	"kestrel.example/skein"
 	. "kestrel.example/skein/internal/nodetest"
 )
 
@@ -95,7 +95,8 @@ func TestChatSendsNoLineOfUTF16(t *testing.T) {
 func TestBackupGoesWhereItsNameLeads(t *testing.T) {
 	t.Parallel()
 	node, dir := startNode(t, t.TempDir()), t.TempDir()
-	messages := "/v1/channels/" + node.post("/v1/channels", "", `{"name": "test"}`) + "/messages"
+	inv := skein.NewInvite("test")
+	messages := "/v1/channels/" + node.post("/v1/join", "", `{"invite": "`+inv.String()+`"}`) + "/messages"
 	in := func(name string) string { return filepath.Join(dir, name) }
 	// The link is relative, lies in a folder that is reached by another link, and at first leads to no file.
 	Check(errors.Join(os.MkdirAll(in("disk/links"), 0o700), os.Symlink("disk/links", in("links")), os.Symlink("../skein.tar", in("links/latest")),
@@ -113,7 +114,7 @@ func TestBackupGoesWhereItsNameLeads(t *testing.T) {
 		if step.kind == fs.ModeSymlink {
 			p.exits(t, 0, "")
 		}
-		if !bytes.Contains(Must(os.ReadFile(in(step.read))), []byte(step.text)) {
+		if !Holds(inv, Must(os.ReadFile(in(step.read))), step.text) {
 			t.Errorf("%s lacks %s", step.read, step.text)
 		}
 		if p.exits(t, 0, ""); Must(os.Lstat(in(step.name))).Mode().Type() != step.kind {

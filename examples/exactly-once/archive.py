@@ -28,7 +28,7 @@ def request(path, headers, body=None):
 
 
 def handle(message):
-    if message.get("repeat"):  # a second try of a send that has been handled
+    if message.get("repeat") or message.get("void"):  # a second try of a send, or no member's message
         return
     payload = base64.b64decode(message["payload"])
     if payload == b"ping":

@@ -81,7 +81,8 @@ class Inbox:
         payload = b"(needs a later version of Skein)" if message.get("unsupported") else base64.b64decode(message["payload"])
         row = (channel, message["id"], author, message.get("arrived"), payload, author != me)
         with self.db:  # The message, its unread mark and the position are one transaction.
-            if not message.get("repeat") and self.db.execute("INSERT OR IGNORE INTO posts VALUES (?, ?)", (channel, message["post"])).rowcount:
+            shown = not (message.get("repeat") or message.get("void"))
+            if shown and self.db.execute("INSERT OR IGNORE INTO posts VALUES (?, ?)", (channel, message["post"])).rowcount:
                 self.db.execute("INSERT OR IGNORE INTO messages VALUES (NULL, ?, ?, ?, ?, ?, ?)", row)
             self.move(channel, message["position"])
         print(channel, message["id"], flush=True)

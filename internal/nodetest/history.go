@@ -6,6 +6,7 @@ import (
 
 	"kestrel.example/skein"
 	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/seal"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk"
 )
@@ -26,7 +27,26 @@ func WithUnsupported(t testing.TB, payload string) *Member {
 
 // WithDrafts returns a member whose log holds count messages of another author, so many to a bundle.
 func WithDrafts(t testing.TB, count, perBundle int, draft func(i int) wire.Draft) *Member {
-	inv, key := skein.NewInvite("history"), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	inv := skein.NewInvite("history")
+	box := seal.New(inv.Secret)
+	return withPayloads(t, inv, count, perBundle, func(i int, author wire.Key) wire.Draft {
+		d := draft(i)
+		salt := d.Nonce.Salt()
+		if d.Tag != (wire.Tag{}) {
+			salt = wire.Salt(d.Tag[:])
+		}
+		d.Payload = box.Seal(author, salt, d.Payload)
+		return d
+	})
+}
+
+// WithRubbish returns a member of a sealed channel whose only message is not sealed.
+func WithRubbish(t testing.TB, payload string) *Member {
+	return withPayloads(t, skein.NewInvite("history"), 1, 1, func(int, wire.Key) wire.Draft { return wire.Draft{Payload: []byte(payload)} })
+}
+
+func withPayloads(t testing.TB, inv skein.Invite, count, perBundle int, draft func(i int, author wire.Key) wire.Draft) *Member {
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	m := &Member{Dir: t.TempDir(), t: t}
 	Check(Open(t, m.Dir, skein.Options{}).Close())
 	locked, channel := Must(disk.OS(m.Dir)), wire.ChannelID(inv.Channel())
@@ -35,7 +55,7 @@ func WithDrafts(t testing.TB, count, perBundle int, draft func(i int) wire.Draft
 		for made := 0; made < count; {
 			var messages []*wire.Message
 			for ; made < count && len(messages) < perBundle; made++ {
-				next := draft(made)
+				next := draft(made, wire.KeyOf(key))
 				next.Deps = heads
 				messages = append(messages, &next.Sign(channel, key).Messages[0])
 			}

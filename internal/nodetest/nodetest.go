@@ -159,9 +159,9 @@ func (m *Member) Ruin() skein.ChannelID {
 	return id
 }
 
-// Stores reports whether any file in the member's folder holds text.
-func (m *Member) Stores(text string) (found bool) {
-	m.EachFile(func(_ string, data []byte) { found = found || bytes.Contains(data, []byte(text)) })
+// Stores reports whether any file in the member's folder [Holds] text.
+func (m *Member) Stores(inv skein.Invite, text string) (found bool) {
+	m.EachFile(func(_ string, data []byte) { found = found || Holds(inv, data, text) })
 	return found
 }
 
@@ -212,9 +212,15 @@ func NewGap(t testing.TB) Gap {
 
 // Damage alters text wherever the member's files hold it, and restarts the member.
 func (m *Member) Damage(text string) {
+	inv := m.Invite()
 	m.Stop()
 	m.EachFile(func(path string, data []byte) {
-		Check(os.WriteFile(path, bytes.ReplaceAll(data, []byte(text), bytes.ToUpper([]byte(text))), 0o600))
+		for _, at := range places(inv, data, text) {
+			for i, upper := range bytes.ToUpper([]byte(text)) {
+				data[at+i] ^= upper ^ text[i]
+			}
+		}
+		Check(os.WriteFile(path, data, 0o600))
 	})
 	m.Restart()
 }

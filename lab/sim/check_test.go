@@ -128,7 +128,7 @@ type sharedLineage struct {
 }
 
 var storyLineage = sharedLineage{lineage: &lineage{
-	identify: func([]byte) plan.Seq { return plan.Corrupt },
+	identify: func(*wire.Message) plan.Seq { return plan.Corrupt },
 	parsed:   func() []*wire.Bundle { return storyCodec.Parsed(storySecret.Channel()) },
 	kin:      map[wire.ID]*kin{},
 }}

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/seal"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/lab/plan"
 )
@@ -14,7 +15,7 @@ import (
 // stands for all that it follows, so the simulator needs this to tell which messages were reported.
 // Any host may add to it, but it is only asked between windows.
 type lineage struct {
-	identify func(payload []byte) plan.Seq
+	identify func(*wire.Message) plan.Seq
 	// parsed returns every bundle that a phone has parsed. Those before taken have been added.
 	parsed func() []*wire.Bundle
 	taken  int
@@ -37,8 +38,9 @@ type kin struct {
 }
 
 func newLineage(p *plan.Plan, channel int, parsed func() []*wire.Bundle) *lineage {
+	box := seal.New(p.Secret(channel))
 	return &lineage{
-		identify: func(payload []byte) plan.Seq { return plan.Identify(p.Scenario.Seed, channel, payload) },
+		identify: func(m *wire.Message) plan.Seq { return plan.Identify(p.Scenario.Seed, channel, textOf(box, m)) },
 		parsed:   parsed,
 		kin:      map[wire.ID]*kin{}, bySeq: make([]wire.ID, p.Channels[channel].Messages()),
 		writtenAt: make([]mono.Time, p.Channels[channel].Messages()),
@@ -73,7 +75,7 @@ func (l *lineage) number(id wire.ID, inPayload plan.Seq) plan.Seq {
 }
 
 func (l *lineage) addMessage(m *wire.Message) {
-	seq := l.number(m.ID, l.identify(m.Payload))
+	seq := l.number(m.ID, l.identify(m))
 	if int(seq) >= len(l.bySeq) { // a damaged record may parse, and is refused only afterwards
 		seq = plan.Corrupt
 	}

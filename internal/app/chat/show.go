@@ -41,7 +41,7 @@ func (r *Room) show(batch []skein.Message) error {
 	defer r.mu.Unlock()
 	var lines strings.Builder
 	for _, m := range batch {
-		if r.shown = m.Position; m.Repeat {
+		if r.shown = m.Position; m.Repeat || m.Void {
 			continue
 		}
 		p := postOf(m)
@@ -79,7 +79,7 @@ func (r *Room) skipHistory() {
 	page, err := r.Channel.Latest(min(r.History, restPage) + 1)
 	for wanted := r.History + 1; err == nil && len(page) > 0; page, err = r.Channel.Before(page[0].Position, min(wanted, restPage)) {
 		for _, m := range page {
-			if !m.Repeat {
+			if !m.Repeat && !m.Void {
 				wanted--
 			}
 		}

@@ -65,10 +65,11 @@ type Invite struct {
 	Members []netip.AddrPort
 }
 
-// New returns an invite to a new channel.
+// New returns an invite to a new, sealed channel.
 func New(name string, introducers ...netip.AddrPort) Invite {
 	inv := Invite{Name: name, Introducers: introducers}
 	rand.Read(inv.Secret[:])
+	inv.Secret = inv.Secret.With(wire.Sealed)
 	return inv
 }
 
@@ -83,6 +84,10 @@ func (inv Invite) Check() error {
 	switch {
 	case inv.Secret == wire.Secret{}:
 		return fmt.Errorf("%w: it has no secret", ErrInvalid)
+	case inv.Secret.Traits()&wire.Blind != 0:
+		return fmt.Errorf("%w: its secret is a keeper's, which cannot read", ErrInvalid)
+	case inv.Secret.Traits()&^wire.Sealed != 0:
+		return errVersion
 	case len(inv.Name) > MaxName || !utf8.ValidString(inv.Name):
 		return fmt.Errorf("%w: a channel's name is at most %d bytes of UTF-8", ErrInvalid, MaxName)
 	}

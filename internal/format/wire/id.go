@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/ed25519"
-	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
@@ -12,17 +11,8 @@ import (
 	"strings"
 )
 
-// Secret is what an invite carries. Whoever has it is a member.
-type Secret [32]byte
-
 // ChannelID names a channel without revealing its secret.
 type ChannelID [16]byte
-
-// Channel returns the ID of the channel that s opens.
-func (s Secret) Channel() ChannelID {
-	sum := sha256.Sum256(append([]byte("skein/1 channel "), s[:]...))
-	return ChannelID(sum[:])
-}
 
 func (c ChannelID) String() string { return hex.EncodeToString(c[:]) }
 

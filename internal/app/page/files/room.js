@@ -165,7 +165,7 @@ export class Room {
 
   /** Returns the first row after a position that is neither the user's own nor a repeat. */
   #newsAfter(position) {
-    return this.#rows.find(({ message }) => indexOf(message.position) > indexOf(position) && message.author !== this.self && !message.repeat);
+    return this.#rows.find(({ message }) => indexOf(message.position) > indexOf(position) && message.author !== this.self && !message.repeat && !message.void);
   }
 
   /** Reports whether the first unread message is above the screen. */

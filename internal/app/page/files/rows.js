@@ -37,7 +37,7 @@ function addTime(made, { written }, arrival) {
 
 /** Draws a message of the log. goTo gets the ID of its question if the user asks for that. */
 export function logRow(message, post, goTo) {
-  if (message.repeat) return element("div", "repeat"); // it takes no room, but has a place to scroll past
+  if (message.repeat || message.void) return element("div", "repeat"); // it takes no room, but has a place to scroll past
   const made = row(message.author, post);
   addTime(made, post, message.arrived);
   if (message.late) made.querySelector("p").before(element("div", "late", "Late: this had been given up, so replies to it may be above."));

@@ -100,7 +100,7 @@ async function siftIn(channel, self) {
   try {
     const { messages } = await call("GET", `/channels/${channel.id}/messages?limit=${SIFT_PAGE}&after=${encodeURIComponent(through)}`);
     const keys = new Set([...own.all(), ...unsent.all()].map(({ key }) => key));
-    const found = messages.filter(({ repeat, author, payload }) => repeat || (author === self && keys.has(decode(payload).key)));
+    const found = messages.filter(({ repeat, void: isVoid, author, payload }) => repeat || isVoid || (author === self && keys.has(decode(payload).key)));
     return sifted.set(channel.id, {
       from, through: messages.at(-1)?.position ?? through,
       indexes: [...indexes.filter((index) => index > from), ...found.map(({ position }) => indexOf(position))],
