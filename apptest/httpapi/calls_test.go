@@ -194,7 +194,7 @@ func TestBudgetBackupAndAChannelSetAside(t *testing.T) {
 	c.want(204, "PUT /v1/node/disk-budget", `{"bytes": 5000000}`)
 	node := c.want(200, "GET /v1/node", "")
 	equal(t, fmt.Sprintln(node["disk_budget"], node["disk_bytes"].(float64) > 0, len(node["set_aside"].([]any))), "5e+06 true 1\n")
-	equal(t, strings.Contains(c.want(200, "GET /v1/node/backup", "")["text"].(string), "in the backup"), true)
+	equal(t, Holds(ann.Invite(), []byte(c.want(200, "GET /v1/node/backup", "")["text"].(string)), "in the backup"), true)
 	equal(t, c.want(503, "GET /v1/channels/"+damaged, "")["code"], "set_aside")
 	c.want(204, "DELETE /v1/channels/"+damaged+"?discard=true", "")
 	c.want(404, "GET /v1/channels/"+damaged, "")
