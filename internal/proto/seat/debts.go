@@ -1,0 +1,128 @@
+package seat
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+const (
+	// grace is how long news of a sibling's is left to come by itself. Authors give a message to all three keepers.
+	grace = 300 * time.Millisecond
+	// chaseEvery is how soon a debt is fetched again, and chasedAtOnce how many are after one poll.
+	chaseEvery, chasedAtOnce = time.Second, 256
+)
+
+// debt is what a sibling holds of a channel and this keeper lacks. A channel that is not open here lacks even no heads.
+type debt struct {
+	channel wire.ChannelID
+	heads   []wire.ID
+	// later, unless nil, are the sibling's newest heads. They wait their turn, so that a debt ends under any load.
+	later []wire.ID
+	// bars is true if the keeper may not count for the channel until it has the heads.
+	bars    bool
+	chaseAt mono.Time
+}
+
+// ledger holds the debts to one sibling.
+type ledger struct {
+	debts map[wire.ChannelID]*debt
+	// queue has them in the order in which to chase them, and some that are paid.
+	queue []*debt
+	// owing counts them by shard, and barring those that bar.
+	owing, barring [fleet.Shards]int
+	// ticketless holds the channels whose tickets the next poll asks for.
+	ticketless []wire.ChannelID
+}
+
+// Changed says that a channel has opened, or has more on disk. It must precede any receipt for that.
+func (s *Seats) Changed(now mono.Time, channel wire.ChannelID) {
+	s.feed.touch(channel)
+	if sh := &s.shards[fleet.ShardOf(channel)]; sh.stage != unseated {
+		for _, p := range sh.siblings {
+			if d := p.debts[channel]; d != nil {
+				s.pay(now, p, d)
+			}
+		}
+	}
+}
+
+// Closed says that a channel is no longer on the keeper's disk.
+func (s *Seats) Closed(now mono.Time, channel wire.ChannelID) {
+	if delete(s.feed.latest, channel); s.Seated(channel) {
+		s.Lost(now, channel)
+	}
+}
+
+func (s *Seats) lacks(channel wire.ChannelID, heads []wire.ID) bool {
+	return !s.feed.has(channel) || slices.ContainsFunc(heads, func(id wire.ID) bool { return !s.host.Has(channel, id) })
+}
+
+// owe takes an entry of a sibling's feed.
+func (s *Seats) owe(now mono.Time, p *peer, e entry) {
+	i := fleet.ShardOf(e.channel)
+	d := p.debts[e.channel]
+	if d == nil {
+		if !p.shared.has(i) || !s.lacks(e.channel, e.heads) {
+			return
+		}
+		if p.debts == nil {
+			p.debts = map[wire.ChannelID]*debt{}
+		}
+		d = &debt{channel: e.channel, heads: e.heads, chaseAt: now.Add(grace)}
+		p.debts[e.channel], p.queue = d, append(p.queue, d)
+		p.owing[i]++
+	}
+	if d.later = e.heads; s.shards[i].stage == comparing {
+		if !d.bars {
+			p.barring[i]++
+			d.bars, d.chaseAt = true, now
+		}
+		d.heads = e.heads
+	}
+}
+
+// pay ends as much of a debt as the keeper now has, and reports whether that is all.
+func (s *Seats) pay(now mono.Time, p *peer, d *debt) bool {
+	if s.lacks(d.channel, d.heads) {
+		return false
+	}
+	i := fleet.ShardOf(d.channel)
+	if d.bars {
+		d.bars = false
+		p.barring[i]--
+		s.host.Counts(d.channel)
+	}
+	if d.heads, d.chaseAt = d.later, now.Add(grace); s.lacks(d.channel, d.heads) {
+		return false
+	}
+	delete(p.debts, d.channel)
+	p.owing[i]--
+	return true
+}
+
+// chase has the debts fetched whose turn has come. They go to the back of the queue.
+func (s *Seats) chase(now mono.Time, p *peer) {
+	var chased []*debt
+	p.ticketless = nil
+	p.queue = slices.DeleteFunc(p.queue, func(d *debt) bool {
+		switch {
+		case p.debts[d.channel] != d:
+			return true
+		case d.chaseAt > now || len(chased) == chasedAtOnce:
+			return false
+		case s.pay(now, p, d):
+			return true
+		case s.feed.has(d.channel):
+			s.host.Fetch(d.channel, p.Keeper, d.heads)
+		default:
+			p.ticketless = append(p.ticketless, d.channel)
+		}
+		d.chaseAt, chased = now.Add(chaseEvery), append(chased, d)
+		return true
+	})
+	p.queue = append(p.queue, chased...)
+}

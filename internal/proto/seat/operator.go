@@ -1,0 +1,134 @@
+package seat
+
+import (
+	"encoding/json"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// lossesKept is how many accepted losses a record lists.
+const lossesKept = 16
+
+// Status is what a keeper tells the operator.
+type Status struct {
+	// List is the number of its list.
+	List uint64 `json:"list"`
+	// Seats counts its shards. It counts in those that are Ready, and is copying in those that are Filling. It is
+	// Waiting for a sibling's answer in some, and Stuck in those of which two disks are lost.
+	Seats   int `json:"seats"`
+	Ready   int `json:"ready"`
+	Filling int `json:"filling"`
+	Waiting int `json:"waiting"`
+	Stuck   int `json:"stuck"`
+	// Behind counts the channels in which it lacks what some sibling has, for the sibling with the most.
+	Behind int `json:"behind"`
+	// Silent holds the keys of the keepers that it has not heard for 5 s.
+	Silent []string `json:"silent"`
+	Losses []Loss   `json:"losses"`
+	Usage
+}
+
+// Usage is what a keeper stores.
+type Usage struct {
+	Channels int   `json:"channels"`
+	Bytes    int64 `json:"bytes"`
+	// Full counts the channels that take no more, and Broken those whose files it cannot use.
+	Full      int                `json:"full"`
+	Broken    int                `json:"broken"`
+	DiskError string             `json:"disk_error,omitempty"`
+	Accounts  map[string]Account `json:"accounts"`
+}
+
+// Account is what the channels of one account take.
+type Account struct {
+	Channels int64 `json:"channels"`
+	Bytes    int64 `json:"bytes"`
+}
+
+// Loss says that the operator let a keeper count in some shards, though kept messages may have been lost there.
+type Loss struct {
+	At     time.Time `json:"at"`
+	Shards int       `json:"shards"`
+}
+
+// PublishRequest gives a keeper a list. Anybody may. The operator gets a Status in JSON for it, as for the two below.
+func PublishRequest(list *fleet.List) []byte { return append([]byte{kindPublish}, list.Raw...) }
+
+// StatusRequest changes nothing.
+func StatusRequest() []byte { return []byte{kindStatus} }
+
+// AcceptLossRequest has a keeper go on in the shards that are stuck, or wait for a silent keeper, with what is left of them.
+func AcceptLossRequest() []byte { return []byte{kindAcceptLoss} }
+
+// Serve answers a request of a kind from FirstKind up, from one who has proved that key. It answers nothing to one that
+// is unknown, malformed or not allowed.
+func (s *Seats) Serve(now mono.Time, from wire.Key, request []byte) []byte {
+	r := wire.NewReader(request)
+	switch kind := r.Byte(); {
+	case kind == kindPoll:
+		if q := readPoll(&r); r.Err() == nil {
+			return s.answerPoll(now, from, q).append()
+		}
+		return nil
+	case kind == kindPublish:
+		if list, err := fleet.ParseList(request[1:]); err == nil {
+			s.Offer(now, list)
+		}
+	case kind == kindAcceptLoss && from == s.list.Fleet:
+		s.acceptLoss(now)
+	case kind != kindStatus:
+		return nil
+	}
+	if from != s.list.Fleet {
+		return nil
+	}
+	answer, _ := json.Marshal(s.Status(now)) //nolint:errchkjson // it fails only for a year past 9999
+	return answer
+}
+
+func (s *Seats) acceptLoss(now mono.Time) {
+	loss := Loss{At: s.host.Wall().UTC().Truncate(time.Second)}
+	for i := range fleet.Shard(fleet.Shards) {
+		sh := &s.shards[i]
+		if sh.stage != comparing || slices.ContainsFunc(sh.siblings[:], func(p *peer) bool { return !p.ended && !s.silent(now, p) }) {
+			continue
+		}
+		if s.fill(i, sh.told()); sh.stage == filling {
+			loss.Shards++
+		}
+	}
+	if loss.Shards > 0 {
+		earlier := s.record.Losses[max(0, len(s.record.Losses)+1-lossesKept):]
+		s.record.Losses, s.saveAt = append(slices.Clip(earlier), loss), now
+	}
+}
+
+// Status returns a snapshot.
+func (s *Seats) Status(now mono.Time) Status {
+	status := Status{List: s.list.Number, Losses: append([]Loss{}, s.record.Losses...), Silent: []string{}, Usage: s.host.Usage()}
+	for i := range s.shards {
+		switch sh := &s.shards[i]; {
+		case sh.stage == unseated:
+			continue
+		case sh.stage == ready:
+			status.Ready++
+		case sh.stage == filling:
+			status.Filling++
+		case len(sh.told()) == len(sh.siblings):
+			status.Stuck++
+		default:
+			status.Waiting++
+		}
+		status.Seats++
+	}
+	for _, p := range s.peers {
+		if status.Behind = max(status.Behind, len(p.debts)); s.silent(now, p) {
+			status.Silent = append(status.Silent, p.Key.String())
+		}
+	}
+	return status
+}

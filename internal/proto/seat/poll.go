@@ -1,0 +1,198 @@
+package seat
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+const (
+	// pollEvery is the pause between polls of a sibling, and rarePoll that for a keeper with no shard in common.
+	pollEvery, rarePoll = 200 * time.Millisecond, 2 * time.Second
+	// quietAfter is for how long a sibling may go unheard before the next seat acts for it.
+	quietAfter = 700 * time.Millisecond
+	// pageBytes is about how much of a feed one report holds.
+	pageBytes = 64 << 10
+)
+
+// peer is a keeper of the list, as this one knows it.
+type peer struct {
+	fleet.Keeper
+	// generation is the latest that this keeper has heard of.
+	generation Generation
+	// shared holds the shards in which both have a seat.
+	shared  shardSet
+	heardAt mono.Time
+	// pollAt is Never while a poll is out, which cancel ends.
+	pollAt mono.Time
+	cancel func()
+	// readings counts those that were begun.
+	readings int
+	reading
+}
+
+// reading is what a peer has told under the present list, and the present generations of both.
+type reading struct {
+	// cursor is the serial of the last change that was read from its feed, and ended is true once that has been the last of all.
+	cursor uint64
+	ended  bool
+	// standing and rumours are those of the last report that ended the feed.
+	standing
+	rumours []rumour
+	ledger
+}
+
+// readAgain forgets what a peer has told. A shard that was filling from it compares anew, since the rest may be gone.
+func (s *Seats) readAgain(now mono.Time, p *peer) {
+	p.reading, p.readings = reading{}, p.readings+1
+	p.pollAnew(now)
+	for i := range s.shards {
+		if sh := &s.shards[i]; sh.stage == filling && p.shared.has(fleet.Shard(i)) {
+			sh.stage, sh.sources = comparing, nil
+			for _, sibling := range sh.siblings { // what they have told since did not bar
+				s.readAgain(now, sibling)
+			}
+		}
+	}
+}
+
+func (p *peer) pollAnew(now mono.Time) {
+	if p.cancel != nil {
+		p.cancel()
+	}
+	p.pollAt, p.cancel = now, nil
+}
+
+func (s *Seats) poll(p *peer) {
+	request := poll{list: s.list.Number, generation: s.self.generation, cursor: p.cursor, tickets: p.ticketless}
+	p.pollAt = mono.Never
+	p.cancel = s.host.Call(p.Keeper, request.append(), func(now mono.Time, answer []byte) {
+		p.heardAt, p.pollAt, p.cancel = now, now.Add(pollEvery), nil
+		if p.shared == 0 {
+			p.pollAt = now.Add(rarePoll)
+		}
+		if r, ok := parseReport(answer); ok {
+			s.takeReport(now, p, r)
+		}
+	})
+}
+
+// answerPoll returns the report for a poll. Anybody is told of the list, and only a keeper on it of more.
+func (s *Seats) answerPoll(now mono.Time, from wire.Key, q poll) report {
+	r, index := report{list: s.list.Number}, s.list.Index(from)
+	if q.list < r.list {
+		r.newer = s.list.Raw
+	}
+	if q.list != r.list || index < 0 || from == s.self.Key {
+		return r
+	}
+	p := s.peers[index]
+	if now.Sub(p.heardAt) > quietAfter && p.cancel != nil { // its retries have grown rare
+		p.pollAnew(now)
+	}
+	p.heardAt = now
+	s.hear(now, p, q.generation)
+	for _, other := range s.peers {
+		r.rumours = append(r.rumours, rumour{other.generation, s.silent(now, other)})
+	}
+	r.standing = standing{
+		whole:  s.where(s.whole),
+		ready:  s.where(func(_ fleet.Shard, sh *shard) bool { return sh.stage == ready }),
+		covers: s.where(func(_ fleet.Shard, sh *shard) bool { return sh.cover.holds(sh) && sh.cover.absent != p }),
+	}
+	r.cursor, r.ended = s.feed.serial, true
+	size := 0
+	for c := range s.feed.after(q.cursor) {
+		if size > pageBytes {
+			r.cursor, r.ended = c.serial-1, false
+			break
+		}
+		if p.shared.has(fleet.ShardOf(c.channel)) {
+			e := entry{c.channel, s.host.Heads(c.channel)}
+			r.entries, size = append(r.entries, e), size+len(c.channel)+len(e.heads)*(wire.HashSize+4)
+		}
+	}
+	for _, channel := range q.tickets {
+		if p.shared.has(fleet.ShardOf(channel)) && s.feed.has(channel) {
+			r.tickets = append(r.tickets, s.host.Ticket(channel))
+		}
+	}
+	return r
+}
+
+// hear takes a generation of a keeper's, which may be this one.
+func (s *Seats) hear(now mono.Time, p *peer, g Generation) {
+	if !g.after(p.generation) {
+		return
+	}
+	if p.generation = g; p == s.self {
+		s.renew(now)
+		return
+	}
+	s.readAgain(now, p)
+	s.hashViews()
+}
+
+func (s *Seats) takeReport(now mono.Time, p *peer, r report) {
+	if r.list < s.list.Number {
+		s.publish(p)
+		return
+	}
+	if r.list > s.list.Number {
+		if list, err := fleet.ParseList(r.newer); err == nil {
+			s.Offer(now, list)
+		}
+		return
+	}
+	if len(r.rumours) != len(s.peers) {
+		return
+	}
+	readings := p.readings
+	for i, heard := range r.rumours {
+		s.hear(now, s.peers[i], heard.generation)
+	}
+	// The report may follow a cursor that no longer holds, or its sender have yet to hear that it must renew.
+	if p.readings != readings || r.rumours[s.list.Index(p.Key)].generation != p.generation {
+		return
+	}
+	for _, ticket := range r.tickets {
+		s.host.Open(ticket)
+	}
+	for _, e := range r.entries {
+		s.owe(now, p, e)
+	}
+	s.chase(now, p)
+	if p.cursor = r.cursor; !r.ended || len(p.ticketless) > 0 {
+		p.pollAt = now
+	}
+	if r.ended {
+		p.ended, p.standing, p.rumours = true, r.standing, r.rumours
+		s.advance(now)
+		s.coverAbsent(now, p)
+		s.release()
+	}
+}
+
+// publish gives a peer the list, and then polls it again.
+func (s *Seats) publish(p *peer) {
+	p.pollAt = mono.Never
+	p.cancel = s.host.Call(p.Keeper, PublishRequest(s.list), func(now mono.Time, _ []byte) { p.pollAt, p.cancel = now.Add(pollEvery), nil })
+}
+
+// Acts reports whether this keeper is the one to do what only one of a channel's should: it counts, and no earlier seat is
+// ready and heard from. For a moment two may, or none.
+func (s *Seats) Acts(now mono.Time, channel wire.ChannelID) bool {
+	i := fleet.ShardOf(channel)
+	for _, seat := range s.list.Shards[i] {
+		p := s.peers[seat.Keeper]
+		if p == s.self {
+			return s.View(channel) != fleet.View{}
+		}
+		if p.ready.has(i) && now.Sub(p.heardAt) <= quietAfter {
+			break
+		}
+	}
+	return false
+}

@@ -1,0 +1,69 @@
+package seat
+
+import (
+	"cmp"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+)
+
+// saveRetry is how soon a record that could not be written is tried again.
+const saveRetry = time.Second
+
+// Record is what a keeper stores about its seats. It is kept as JSON, so the names are a format.
+type Record struct {
+	List []byte `json:"list"`
+	// Whole has, for each shard, the Since of the seat in which this disk has been ready, or 0.
+	Whole [fleet.Shards]uint64 `json:"whole"`
+	// Birth tells the folder from a copy of it, or is 0.
+	Birth int64 `json:"birth,omitempty"`
+	// Losses are the latest that the operator has accepted.
+	Losses []Loss `json:"losses,omitempty"`
+}
+
+// Founder returns the record of a folder that is made together with its key. No message was kept under that key before,
+// so the folder is whole in any seat that the fleet's first list gives it.
+func Founder() (r Record) {
+	for i := range r.Whole {
+		r.Whole[i] = 1
+	}
+	return r
+}
+
+// saving is the state of the writing of the record.
+type saving struct {
+	record Record
+	// offered is a later list that is not yet on disk, or nil.
+	offered *fleet.List
+	saveAt  mono.Time
+	writing bool
+}
+
+// Offer takes a list if it is a later one of the fleet. It takes effect only once it is on disk. Otherwise two restarts
+// could bring back a keeper that was replaced, beside its successor.
+func (s *Seats) Offer(now mono.Time, list *fleet.List) {
+	if list.Supersedes(cmp.Or(s.offered, s.list)) {
+		s.offered, s.saveAt = list, now
+	}
+}
+
+func (s *Seats) saveDeadline() mono.Time {
+	if s.writing {
+		return mono.Never
+	}
+	return s.saveAt
+}
+
+func (s *Seats) save() {
+	list := cmp.Or(s.offered, s.list)
+	s.record.List, s.saveAt, s.writing = list.Raw, mono.Never, true
+	s.host.Save(s.record, func(now mono.Time, err error) {
+		if s.writing = false; err != nil {
+			s.saveAt = now.Add(saveRetry)
+		} else if list != s.list {
+			s.adopt(now, list)
+			s.host.Listed()
+		}
+	})
+}

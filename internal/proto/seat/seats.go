@@ -1,0 +1,309 @@
+// Package seat decides when a keeper's word counts, and has it copy what its siblings hold. docs/keepers.md gives the rules:
+//
+//   - Each run of a keeper is a new generation, since it cannot tell its disk from an older one.
+//   - It counts for a channel once both siblings know that generation, and it has all that they held then.
+//   - Two words count together only under equal views, and a view names the three generations.
+//
+// So a sibling that gave a receipt under a view with the old generation did so before it was copied from.
+package seat
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// Host is the node of a keeper. None of its methods may call back before it returns.
+type Host interface {
+	// Call repeats a request until it is answered or cancelled.
+	Call(to fleet.Keeper, request []byte, done func(now mono.Time, answer []byte)) (cancel func())
+	// Save writes the record durably.
+	Save(r Record, done func(now mono.Time, err error))
+	Wall() time.Time
+
+	// Heads returns those of an open channel that are on disk, and Ticket its ticket.
+	Heads(wire.ChannelID) []wire.ID
+	Ticket(wire.ChannelID) []byte
+	// Has reports whether an open channel has had id on disk, or has given it up.
+	Has(channel wire.ChannelID, id wire.ID) bool
+	// Open starts to open a channel that a sibling has admitted.
+	Open(ticket []byte)
+	// Fetch starts to get heads, and all that they follow, from a sibling.
+	Fetch(channel wire.ChannelID, from fleet.Keeper, heads []wire.ID)
+
+	// Listed says that List has changed, and Counts that View may have become non-zero for a channel.
+	Listed()
+	Counts(wire.ChannelID)
+	// Release says that a channel's seat has gone to another keeper, and that all three now have what this one had.
+	Release(wire.ChannelID)
+	Usage() Usage
+}
+
+// Generation tells the runs of one keeper apart. A later one has a greater Count once its siblings have answered it.
+type Generation struct {
+	Count uint64
+	// Salt is random, since all keepers may forget a Count. It is zero in a fence: see cover.go.
+	Salt uint64
+}
+
+func (g Generation) after(other Generation) bool {
+	return cmp.Or(cmp.Compare(g.Count, other.Count), cmp.Compare(g.Salt, other.Salt)) > 0
+}
+
+func (g Generation) append(b []byte) []byte {
+	return binary.BigEndian.AppendUint64(binary.AppendUvarint(b, g.Count), g.Salt)
+}
+
+// shardSet has a bit for each shard.
+type shardSet uint64
+
+func (s shardSet) has(shard fleet.Shard) bool { return s>>shard&1 != 0 }
+
+// stage is how far a keeper has come with a shard.
+type stage uint8
+
+const (
+	unseated stage = iota
+	// comparing has yet to learn what the siblings hold.
+	comparing
+	// filling knows that, and counts for each channel that lacks none of it.
+	filling
+	// ready lacks none of it.
+	ready
+)
+
+// shard is a keeper's state in one.
+type shard struct {
+	stage    stage
+	since    uint64
+	siblings [fleet.Seats - 1]*peer
+	view     fleet.View
+	// sources are the siblings that it is filling from.
+	sources  []*peer
+	cover    cover
+	released bool
+}
+
+// Seats is the state of one keeper in its fleet.
+type Seats struct {
+	host Host
+	rand *rand.Rand
+	self *peer
+	list *fleet.List
+	// peers has the list's keepers, in its order. Self is among them unless it was taken off the list.
+	peers  []*peer
+	shards [fleet.Shards]shard
+	feed   feed
+	saving
+}
+
+// New starts a keeper on the list of its record.
+func New(now mono.Time, host Host, random *rand.Rand, key wire.Key, list *fleet.List, record Record) *Seats {
+	s := &Seats{host: host, rand: random, self: &peer{Keeper: fleet.Keeper{Key: key}}, saving: saving{record: record, saveAt: mono.Never}}
+	s.adopt(now, list)
+	s.renew(now)
+	return s
+}
+
+// List returns the newest list that is on disk.
+func (s *Seats) List() *fleet.List { return s.list }
+
+// Seated reports whether the list makes this keeper one of a channel's three.
+func (s *Seats) Seated(channel wire.ChannelID) bool {
+	return s.shards[fleet.ShardOf(channel)].stage != unseated
+}
+
+// View returns the view under which what the keeper says of a channel at this moment counts, or zero if it does not.
+func (s *Seats) View(channel wire.ChannelID) fleet.View {
+	sh := &s.shards[fleet.ShardOf(channel)]
+	if sh.stage < filling {
+		return fleet.View{}
+	}
+	for _, p := range sh.sources {
+		if d := p.debts[channel]; d != nil && d.bars {
+			return fleet.View{}
+		}
+	}
+	return sh.view
+}
+
+// Lost says that the keeper has lost a part of a channel. It then counts as a new run on a disk that is not whole.
+func (s *Seats) Lost(now mono.Time, channel wire.ChannelID) {
+	s.record.Whole[fleet.ShardOf(channel)], s.saveAt = 0, now
+	s.renew(now)
+}
+
+// renew begins a generation above all that were heard of, which counts for nothing until it has compared.
+func (s *Seats) renew(now mono.Time) {
+	s.self.generation = Generation{s.self.generation.Count + 1, s.rand.Uint64() | 1}
+	for i := range s.shards {
+		if sh := &s.shards[i]; sh.stage != unseated {
+			*sh = shard{stage: comparing, since: sh.since, siblings: sh.siblings}
+		}
+	}
+	for _, p := range s.peers {
+		s.readAgain(now, p)
+	}
+	s.hashViews()
+}
+
+// adopt puts a list into effect.
+func (s *Seats) adopt(now mono.Time, list *fleet.List) {
+	known := map[wire.Key]*peer{s.self.Key: s.self}
+	for _, p := range s.peers {
+		known[p.Key] = p
+		s.readAgain(now, p)
+	}
+	s.list, s.peers = list, nil
+	for _, k := range list.Keepers {
+		p := cmp.Or(known[k.Key], &peer{heardAt: now, pollAt: now})
+		p.Keeper, p.shared = k, 0
+		s.peers = append(s.peers, p)
+	}
+	own := list.Index(s.self.Key)
+	for i, seats := range list.Shards {
+		sh, seat := &s.shards[i], list.SeatOf(fleet.Shard(i), own)
+		if seat < 0 {
+			*sh = shard{}
+			continue
+		}
+		if sh.since != seats[seat].Since {
+			*sh = shard{stage: comparing, since: seats[seat].Since}
+		}
+		for j := range sh.siblings {
+			sh.siblings[j] = s.peers[seats[(seat+1+j)%fleet.Seats].Keeper]
+			sh.siblings[j].shared |= 1 << i
+		}
+	}
+	s.hashViews()
+}
+
+func (s *Seats) hashViews() {
+	var b []byte
+	for i, seats := range s.list.Shards {
+		b = b[:0]
+		for _, seat := range seats {
+			p := s.peers[seat.Keeper]
+			b = p.generation.append(binary.AppendUvarint(append(b, p.Key[:]...), seat.Since))
+		}
+		sum := sha256.Sum256(b)
+		s.shards[i].view = fleet.View(sum[:])
+	}
+}
+
+// where returns the shards in which the keeper has a seat, and which pass a test.
+func (s *Seats) where(test func(fleet.Shard, *shard) bool) (set shardSet) {
+	for i := range s.shards {
+		if sh := &s.shards[i]; sh.stage != unseated && test(fleet.Shard(i), sh) {
+			set |= 1 << i
+		}
+	}
+	return set
+}
+
+// whole reports whether this disk has been ready in the present seat, and so lacks nothing that it gave a receipt for, unless it is an old copy.
+func (s *Seats) whole(i fleet.Shard, sh *shard) bool { return s.record.Whole[i] == sh.since }
+
+// advance takes each shard as far as what the siblings have told allows.
+func (s *Seats) advance(now mono.Time) {
+	for i := range fleet.Shard(fleet.Shards) {
+		sh := &s.shards[i]
+		if sh.stage == comparing {
+			s.fill(i, s.sources(i, sh))
+		}
+		barred := 0
+		for _, p := range sh.sources {
+			barred += p.barring[i]
+		}
+		if sh.stage == filling && barred == 0 {
+			if sh.stage, sh.sources = ready, nil; !s.whole(i, sh) {
+				s.record.Whole[i], s.saveAt = sh.since, now
+			}
+		}
+	}
+}
+
+// sources returns siblings that have told all they hold, and that with this disk have every kept message. It may be none.
+func (s *Seats) sources(i fleet.Shard, sh *shard) []*peer {
+	told, whole := sh.told(), 0
+	if s.whole(i, sh) {
+		whole++
+	}
+	for _, p := range told {
+		if p.covers.has(i) {
+			return []*peer{p}
+		}
+		if p.whole.has(i) {
+			whole++
+		}
+	}
+	if len(told) < len(sh.siblings) || whole < fleet.Quorum {
+		return nil
+	}
+	return told
+}
+
+// told returns the siblings whose feeds have been read to the end.
+func (sh *shard) told() (told []*peer) {
+	for _, p := range sh.siblings {
+		if p.ended {
+			told = append(told, p)
+		}
+	}
+	return told
+}
+
+func (s *Seats) fill(i fleet.Shard, sources []*peer) {
+	if len(sources) == 0 {
+		return
+	}
+	s.shards[i].stage, s.shards[i].sources = filling, sources
+	for _, channel := range s.feed.in(i) {
+		s.host.Counts(channel)
+	}
+}
+
+// release lets go of the channels of former seats, once their three keepers are ready.
+func (s *Seats) release() {
+	for i, seats := range s.list.Shards {
+		sh, safe := &s.shards[i], true
+		for _, seat := range seats {
+			safe = safe && s.peers[seat.Keeper].ready.has(fleet.Shard(i))
+		}
+		if sh.stage == unseated && !sh.released && safe {
+			sh.released = true
+			for _, channel := range s.feed.in(fleet.Shard(i)) {
+				s.host.Release(channel)
+			}
+		}
+	}
+}
+
+// Deadline returns when Tick is next due.
+func (s *Seats) Deadline() mono.Time {
+	due := s.saveDeadline()
+	for _, p := range s.peers {
+		if p != s.self {
+			due = min(due, p.pollAt)
+		}
+	}
+	return due
+}
+
+// Tick does what is due.
+func (s *Seats) Tick(now mono.Time) {
+	if s.saveDeadline() <= now {
+		s.save()
+	}
+	for _, p := range s.peers {
+		if p != s.self && p.pollAt <= now {
+			s.poll(p)
+		}
+	}
+}
