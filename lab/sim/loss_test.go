@@ -218,7 +218,7 @@ func TestLargestMessageComesThroughLossInAFewRoundTrips(t *testing.T) {
 	var slowest time.Duration
 	for i := range 10 {
 		lift := s.blackhole(bob)
-		id := alice.say(strings.Repeat(fmt.Sprint(i), wire.MaxPayload))
+		id := alice.say(strings.Repeat(fmt.Sprint(i), wire.MaxText))
 		s.wait(time.Second)
 		lift()
 		slowest = max(slowest, bob.hears(3*time.Second, id))

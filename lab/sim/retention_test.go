@@ -76,7 +76,7 @@ func longAbsence(t *testing.T, seed int64) (s *story, alice, bob, carol *person,
 	s.invite.RetainBytes = storageCap
 	alice, bob, carol = s.trio()
 	s.cut(carol)
-	for text := strings.Repeat("x", wire.MaxPayload); ; {
+	for text := strings.Repeat("x", wire.MaxText); ; {
 		id, err := carol.send("", text)
 		if err != nil {
 			break
@@ -389,7 +389,7 @@ func TestFoldOfTrimmedHeadsIsServed(t *testing.T) {
 	s.heal()
 	s.allArrive(10 * time.Minute)
 	s.wait(2 * time.Hour)
-	bob.say(strings.Repeat("x", wire.MaxPayload))
+	bob.say(strings.Repeat("x", wire.MaxText))
 	people[1].hears(10*time.Minute, bob.say("hello"))
 }
 
