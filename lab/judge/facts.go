@@ -9,6 +9,8 @@ type facts struct {
 	Channels map[int]*channelFacts
 	Missing  []declaration
 	Naps     []nap
+	// Pushes are by phone, in no order.
+	Pushes map[int][]push
 }
 
 type channelFacts struct {
@@ -19,6 +21,8 @@ type channelFacts struct {
 	Spans map[uint32][]span
 	// FirstGap is when an app was first told that something is given up, or never.
 	FirstGap int64
+	// Kept says, by Seq, when each message that is known to be kept was so at the latest.
+	Kept map[uint32]int64
 }
 
 // send is one call of send, and what its author saw of it.
@@ -59,6 +63,9 @@ func (f *facts) channel(index, messages int) *channelFacts {
 
 func (f *facts) merge(other *facts) {
 	f.Missing, f.Naps = append(f.Missing, other.Missing...), append(f.Naps, other.Naps...)
+	for _, pushes := range other.Pushes {
+		f.addPushes(pushes)
+	}
 	for index, theirs := range other.Channels {
 		ours := f.channel(index, len(theirs.Holdings)-1)
 		ours.Sends, ours.FirstGap = append(ours.Sends, theirs.Sends...), min(ours.FirstGap, theirs.FirstGap)
@@ -68,6 +75,9 @@ func (f *facts) merge(other *facts) {
 				min(our.first, h.first), min(our.always, h.always), min(our.anyone, h.anyone), min(our.steady, h.steady),
 				our.survives || h.survives, our.shared || h.shared,
 			}
+		}
+		for seq, at := range theirs.Kept {
+			ours.keep(seq, at)
 		}
 		for seq, spans := range theirs.Spans {
 			for _, s := range spans {
@@ -101,6 +111,7 @@ func (c *channelFacts) within(seq uint32, side uint64, at int64) bool {
 func (w *worker) gather() {
 	f := &w.sheet.Facts
 	f.Missing, f.Naps = append(f.Missing, w.missing...), append(f.Naps, w.naps...)
+	f.addPushes(w.pushes)
 	presence, remains := w.awake(w.presence(w.node)), w.history.Remains(w.node)
 	for i := range w.threads {
 		t := &w.threads[i]
@@ -114,6 +125,9 @@ func (w *worker) gather() {
 			if len(t.sends) > 0 {
 				w.gatherSends(c, t, life)
 			}
+		}
+		for _, e := range t.kept {
+			c.keep(e.seq, e.at)
 		}
 		for _, e := range t.stored {
 			h := &c.Holdings[e.seq]

@@ -13,28 +13,32 @@ import (
 type op uint8
 
 const (
-	opReset     op = iota // the cursor is zero again
-	opTime                // microseconds to add to the cursor
-	opChannel             // channel
-	opSending             // Seq, microseconds since it was due
-	opSent                // Seq, ref
-	opRefused             // Seq, 0
-	opConfirmed           // Seq, Evidence
-	opMissing             // 1 if the driver looked, ref
-	opSetBack             // 0, time in microseconds
-	opHolder              // a phone that held what the last opMissing named
-	opStored              // channel, Seq, time in microseconds
-	opRepair              // fault, 0, copies in repairUnits
-	opUsage               // 0, CPU nanoseconds, resident bytes
-	opTraffic             // second, bytes up, bytes down, packets sent
-	opWaived              // first Seq, count, Grounds
-	opMarked              // the Marks of the next delivery
-	opGaveUp              // Seq or plan.Corrupt
-	opKeeps               // entries
-	opRetry               // Seq, the Seq of its post
-	opNap                 // 1 if it begins or 0 if it ends, 0
-	opLook                // when it began, microseconds that it took or -1
-	opLookCost            // when it began, bytes
+	opReset      op = iota // the cursor is zero again
+	opTime                 // microseconds to add to the cursor
+	opChannel              // channel
+	opSending              // Seq, microseconds since it was due
+	opSent                 // Seq, ref
+	opRefused              // Seq, 0
+	opConfirmed            // Seq, Evidence
+	opMissing              // 1 if the driver looked, ref
+	opSetBack              // 0, time in microseconds
+	opHolder               // a phone that held what the last opMissing named
+	opStored               // channel, Seq, time in microseconds
+	opRepair               // fault, 0, copies in repairUnits
+	opUsage                // 0, CPU nanoseconds, resident bytes
+	opTraffic              // second, bytes up, bytes down, packets sent
+	opWaived               // first Seq, count, Grounds
+	opMarked               // the Marks of the next delivery
+	opGaveUp               // Seq or plan.Corrupt
+	opKeeps                // entries
+	opRetry                // Seq, the Seq of its post
+	opNap                  // 1 if it begins or 0 if it ends, 0
+	opLook                 // when it began, microseconds that it took or -1
+	opLookCost             // when it began, bytes
+	opKept                 // channel, Seq, time in microseconds
+	opKeeperSync           // when it was called, 0
+	opPushed               // phone, Seq, microseconds that it is on its way
+	opPushWoke
 	firstGot
 )
 
@@ -53,7 +57,7 @@ func micros(t mono.Time) int64 { return int64(t) / 1000 }
 var operands = [firstGot]int{
 	opTime: 1, opChannel: 1, opSending: 2, opSent: 2, opRefused: 2, opConfirmed: 2, opMissing: 2, opSetBack: 2,
 	opHolder: 1, opStored: 3, opRepair: 3, opUsage: 3, opTraffic: 4, opWaived: 3, opGaveUp: 1, opKeeps: 1,
-	opMarked: 1, opRetry: 2, opNap: 2, opLook: 2, opLookCost: 2,
+	opMarked: 1, opRetry: 2, opNap: 2, opLook: 2, opLookCost: 2, opKept: 3, opKeeperSync: 2, opPushed: 3,
 }
 
 // parse reads a log into s. It ignores a last record that is cut short.

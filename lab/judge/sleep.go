@@ -98,9 +98,11 @@ func (x *Examiner) acceptNaps(naps []nap) {
 }
 
 // wasHit reports whether a fault was on the story's phone during a look.
-func (s *story) wasHit(l look) bool {
-	for hit := range s.history.Of(s.node) {
-		if hit.Fault != napFault && micros(hit.From()) <= l.end && l.at <= micros(hit.End) {
+func (s *story) wasHit(l look) bool { return s.wasHitDuring(s.node, l.at, l.end) }
+
+func (x *Examiner) wasHitDuring(node int, from, to int64) bool {
+	for hit := range x.history.Of(node) {
+		if hit.Fault != napFault && micros(hit.From()) <= to && from <= micros(hit.End) {
 			return true
 		}
 	}
@@ -110,6 +112,7 @@ func (s *story) wasHit(l look) bool {
 // countSleep adds up a sleeper's looks, and the messages that it fell asleep on.
 func (w *worker) countSleep() {
 	total := &w.sheet.Tally
+	total.Keeping.PushWakes += w.pushWakes
 	for _, c := range w.lookCosts {
 		if !w.wasHit(c.look) {
 			total.WakeBytes.add(c.bytes)
@@ -119,8 +122,11 @@ func (w *worker) countSleep() {
 		t := &w.threads[i]
 		table := &total.Tables[w.plan.Channels[t.channel].Table]
 		for _, l := range t.looks {
-			if !w.wasHit(l) {
-				table.Wakes.add(l.took, 1)
+			if w.wasHit(l) {
+				continue
+			}
+			if table.Wakes.add(l.took, 1); l.took != never && slices.ContainsFunc(t.keeperSyncs, func(call look) bool { return call.at == l.at }) {
+				table.KeeperWakes++
 			}
 		}
 		for _, s := range t.sends {

@@ -23,15 +23,17 @@ type story struct {
 	naps      []nap
 	sleptAt   []int64
 	lookCosts []lookCost
+	pushes    []push
+	pushWakes int64
 }
 
 // thread is the part of a story that lies in one channel.
 type thread struct {
-	channel, messages int
-	events            []event
-	stored            []event
-	sends             map[uint32]*send
-	looks             []look
+	channel, messages  int
+	events             []event
+	stored, kept       []event
+	sends              map[uint32]*send
+	looks, keeperSyncs []look
 	// lives has one entry, and one more for each time that the app was set back.
 	lives []life
 }
@@ -77,7 +79,7 @@ type second struct{ up, down, packets int64 }
 // read replaces s with the story of a node.
 func (s *story) read(node int, log []byte) error {
 	s.node, s.garbled, s.missing, s.cpu, s.rss = node, 0, nil, 0, 0
-	s.naps, s.sleptAt, s.lookCosts = nil, nil, nil
+	s.naps, s.sleptAt, s.lookCosts, s.pushes, s.pushWakes = nil, nil, nil, nil, 0
 	s.traffic = append(s.traffic[:0], make([]second, s.seconds)...)
 	s.repairs = append(s.repairs[:0], make([]int64, len(s.plan.Scenario.Faults))...)
 	channels := s.plan.ChannelsOf(node)
@@ -140,7 +142,7 @@ func (s *story) apply(code op, args [4]int64, at int64, t *thread) bool {
 		l := &t.lives[len(t.lives)-1]
 		l.keeps = append(l.keeps, keeping{at, args[0]})
 	case opHolder:
-		if len(s.missing) == 0 || uint64(args[0]) >= uint64(s.plan.Phones) {
+		if len(s.missing) == 0 || uint64(args[0]) >= uint64(s.plan.FirstIntroducer()) {
 			return false
 		}
 		d := &s.missing[len(s.missing)-1]
@@ -152,6 +154,8 @@ func (s *story) apply(code op, args [4]int64, at int64, t *thread) bool {
 		t.stored = append(t.stored, event{at: args[2], seq: uint32(args[1])})
 	case opNap, opLook, opLookCost:
 		return s.applySleep(code, args, at, t)
+	case opKept, opKeeperSync, opPushed, opPushWoke:
+		return s.applyKeeping(code, args, at, t)
 	case opRepair:
 		if uint64(args[0]) < uint64(len(s.repairs)) {
 			s.repairs[args[0]] += args[2]

@@ -35,7 +35,7 @@ type Sleeper struct {
 	spec scenario.Sleep
 	end  mono.Time
 	// The looks have a stream of their own, so that they do not depend on the sends.
-	looks, spans *rand.Rand
+	looks, spans, pushes *rand.Rand
 
 	asleep                      bool
 	lookAt, sleepAt, lastWakeAt mono.Time
@@ -58,6 +58,7 @@ func (p *Plan) Sleeps(node int) bool { return node < len(p.sleeps) && p.sleeps[n
 func (p *Plan) NewSleeper(phone int) *Sleeper {
 	s := p.Scenario
 	z := &Sleeper{spec: s.Sleep, end: s.End(), looks: p.rand(forLooks, phone), spans: p.rand(forWakes, phone), lookAt: s.Start()}
+	z.pushes = p.rand(forPushes, phone)
 	z.sleepAt = max(s.Start().Add(-firstSleepLead), p.StartOf(phone)+1)
 	z.lastWakeAt = s.End().Add(between(z.spans, scenario.Range[time.Duration]{High: LastWakeWithin}))
 	z.drawLook()
@@ -105,6 +106,11 @@ func (z *Sleeper) Rouse(now mono.Time) {
 	if z.asleep, z.sleepAt = false, now.Add(between(z.spans, z.spec.AwakeFor)); z.sleepAt >= z.end {
 		z.sleepAt = mono.Never
 	}
+}
+
+// Push draws how long the push service takes with a push to this phone, and whether it then loses it.
+func (z *Sleeper) Push() (delay time.Duration, lost bool) {
+	return between(z.pushes, z.spec.PushDelay), z.pushes.Float64() < z.spec.PushLoss
 }
 
 // Stop follows a fault that ends the phone's process. It comes back asleep.

@@ -16,7 +16,7 @@ const (
 	inviteContacts = 3
 )
 
-// StartOf returns when a node first starts, unless it joins later: the introducers and servers at
+// StartOf returns when a node first starts, unless it joins later: the introducers, servers and keepers at
 // once, and the phones one after another.
 func (p *Plan) StartOf(node int) mono.Time {
 	phones := p.Scenario.Participants
@@ -48,7 +48,7 @@ func (p *Plan) Contacts(channel int, h *History) (phones []int) {
 func (p *Plan) Introducers(channel int) (nodes []int) {
 	all := p.Scenario.Introducers
 	for i := range min(all, invite.MaxAddrs) {
-		nodes = append(nodes, p.Phones+(channel*min(all, invite.MaxAddrs)+i)%all)
+		nodes = append(nodes, p.FirstIntroducer()+(channel*min(all, invite.MaxAddrs)+i)%all)
 	}
 	return nodes
 }

@@ -36,7 +36,7 @@ func (r *Report) WriteText(w io.Writer) error {
 		fmt.Fprintf(&text, "; short memories skipped %d deliveries", r.Skipped)
 	}
 	text.WriteString("\n")
-	for _, rows := range [][][]any{r.channelRows(), r.sleepRows(), r.faultRows(), r.trafficRows(), r.costRows()} {
+	for _, rows := range [][][]any{r.channelRows(), r.sleepRows(), r.keeperRows(), r.faultRows(), r.trafficRows(), r.costRows()} {
 		writeTable(&text, rows)
 	}
 	r.writeVerdict(&text)
@@ -62,7 +62,7 @@ func (r *Report) channelRows() [][]any {
 	for i, c := range r.Channels {
 		rows = append(rows, []any{
 			fmt.Sprintf("channels[%d]", i), c.WaitMS.P50, c.WaitMS.P99, c.WaitMS.P999, c.WaitMS.Max,
-			c.MemberP99MS, c.ConfirmMS.P50, c.ConfirmMS.P99, (100 * c.LiveShare).String() + "%",
+			c.MemberP99MS, c.ConfirmMS.P50, c.ConfirmMS.P99, c.LiveShare.percent(),
 		})
 	}
 	return rows
@@ -72,11 +72,23 @@ func (r *Report) sleepRows() [][]any {
 	rows := [][]any{{"a sleeper's look, ms", "looks", "p50", "p99", "p99.9", "max", "pocketed"}}
 	for i, c := range r.Channels {
 		if w := c.WakeMS; w.Count > 0 || c.PocketedShare > 0 {
-			rows = append(rows, []any{fmt.Sprintf("channels[%d]", i), w.Count, w.P50, w.P99, w.P999, w.Max, (100 * c.PocketedShare).String() + "%"})
+			rows = append(rows, []any{fmt.Sprintf("channels[%d]", i), w.Count, w.P50, w.P99, w.P999, w.Max, c.PocketedShare.percent()})
 		}
 	}
 	return rows
 }
+
+func (r *Report) keeperRows() [][]any {
+	rows := [][]any{{"keepers", "kept", "syncs ended", "pushes", "push p50, ms", "p99"}}
+	for i, c := range r.Channels {
+		if r.KeeperMbit.Max > 0 {
+			rows = append(rows, []any{fmt.Sprintf("channels[%d]", i), c.KeptShare.percent(), c.KeeperSyncShare.percent(), c.PushMS.Count, c.PushMS.P50, c.PushMS.P99})
+		}
+	}
+	return rows
+}
+
+func (f Figure) percent() string { return (100 * f).String() + "%" }
 
 func (r *Report) faultRows() [][]any {
 	rows := [][]any{{"after a fault, s", "hits", "catch-up p50", "p99", "max", "drain p50", "p99", "max"}}
@@ -103,6 +115,9 @@ func (r *Report) trafficRows() [][]any {
 	if r.ServerMbit.Max > 0 {
 		rows = append(rows, row("servers, Mbit/s", r.ServerMbit))
 	}
+	if r.KeeperMbit.Max > 0 {
+		rows = append(rows, row("keepers, Mbit/s", r.KeeperMbit))
+	}
 	if r.WakeKB.Max > 0 {
 		rows = append(rows, row("a look, KB beyond the messages", r.WakeKB))
 	}
@@ -111,6 +126,9 @@ func (r *Report) trafficRows() [][]any {
 
 func (r *Report) costRows() [][]any {
 	rows := [][]any{{"cost"}, {"bytes a delivery", r.BytesPerDelivery}}
+	if r.PushesPerWake > 0 {
+		rows = append(rows, []any{"pushes a wake", r.PushesPerWake})
+	}
 	if r.RSSMB.Max > 0 {
 		rows = append(rows, []any{"CPU s a million deliveries", r.CPUSPerMillion},
 			[]any{"memory a phone, MB", fmt.Sprintf("%v (at most %v)", r.RSSMB.Mean, r.RSSMB.Max)})
@@ -162,6 +180,10 @@ func (r *Report) writeVerdict(text *strings.Builder) {
 	if r.Broken() {
 		verdict = "PROMISES BROKEN"
 	}
-	fmt.Fprintf(text, "%s: %d lost, %d duplicated, %d reordered, %d corrupted, %d wrongly missing, %d falsely confirmed, %d wrongly late, %d wrongly repeated.\n",
+	fmt.Fprintf(text, "%s: %d lost, %d duplicated, %d reordered, %d corrupted, %d wrongly missing, %d falsely confirmed, %d wrongly late, %d wrongly repeated",
 		verdict, p.Lost, p.Duplicated, p.Reordered, p.Corrupted, p.WronglyMissing, p.FalselyConfirmed, p.WronglyLate, p.WronglyRepeated)
+	if r.KeeperMbit.Max > 0 {
+		fmt.Fprintf(text, ", %d falsely synced, %d unpushed", p.FalselySynced, p.Unpushed)
+	}
+	text.WriteString(".\n")
 }

@@ -57,6 +57,7 @@ func readScenario(t *table) *Scenario {
 		Settle:       get(t, "settle", duration, 120*time.Second),
 		Participants: need(t, "participants", whole),
 		Introducers:  get(t, "introducers", whole, 3),
+		Keepers:      get(t, "keepers", whole, 0),
 		Phone:        child(t, "phone", readPhone),
 		Network:      child(t, "network", readNetwork),
 		Sleep:        child(t, "sleep", readSleep),
@@ -82,6 +83,8 @@ func readSleep(t *table) Sleep {
 		LookEvery: get(t, "look_every", duration, 10*time.Minute),
 		AwakeFor:  get(t, "awake_for", pair(duration), Range[time.Duration]{5 * time.Second, 30 * time.Second}),
 		ColdShare: get(t, "cold_share", number, 0),
+		PushDelay: get(t, "push_delay", pair(duration), Range[time.Duration]{200 * time.Millisecond, 2 * time.Second}),
+		PushLoss:  get(t, "push_loss", number, 0),
 	}
 }
 
@@ -117,6 +120,8 @@ func readChannels(t *table) Channels {
 		RetainAge:    get(t, "retain_age", duration, 0),
 		FromNowShare: get(t, "from_now_share", number, 0),
 		Servers:      get(t, "servers", whole, 0),
+		Keepers:      get(t, "keepers", whole, 0),
+		PushShare:    get(t, "push_share", number, 0),
 	}
 	c.SizeP99 = get(t, "size_p99", whole, max(600, c.SizeMedian))
 	return c

@@ -22,7 +22,7 @@ func (s *Scenario) Scale(factor float64) *Scenario {
 		}
 	}
 	for i := range scaled.Faults {
-		if f := &scaled.Faults[i]; f.Who != Introducers {
+		if f := &scaled.Faults[i]; f.Who != Introducers && f.Who != Keepers {
 			f.Count = times(f.Count, factor)
 		}
 	}

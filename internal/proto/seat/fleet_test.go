@@ -25,6 +25,8 @@ type world struct {
 	keepers []*keeper
 	pending []step
 	cut     map[[2]*keeper]bool
+	// retainFrom is the height under which logs are trimmed, to keep them short.
+	retainFrom int
 }
 
 // step is dropped if its run has ended, and waits while it cannot pass between two keepers.
@@ -102,15 +104,17 @@ func (k *keeper) start() {
 }
 
 func (k *keeper) store(channel wire.ChannelID, ids ...wire.ID) {
-	log := slices.Clip(k.logs[channel])
+	log := slices.DeleteFunc(slices.Clone(k.logs[channel]), k.w.trimmed)
 	for _, id := range ids {
-		if !slices.Contains(log, id) {
+		if !slices.Contains(log, id) && !k.w.trimmed(id) {
 			log = append(log, id)
 		}
 	}
 	k.logs[channel] = log
 	k.seats.Changed(k.w.now, channel)
 }
+
+func (w *world) trimmed(id wire.ID) bool { return int(id.Height) < w.retainFrom }
 
 func (k *keeper) later(other *keeper, do func()) {
 	k.w.pending = append(k.w.pending, step{k.seats, k, other, do})
@@ -143,15 +147,17 @@ func (k *keeper) Fetch(channel wire.ChannelID, from fleet.Keeper, heads []wire.I
 	})
 }
 
-func (k *keeper) Open(ticket []byte)                    { k.later(k, func() { k.store(wire.ChannelID(ticket)) }) }
-func (k *keeper) Wall() time.Time                       { return time.Unix(1e9, 0) }
-func (k *keeper) Heads(c wire.ChannelID) []wire.ID      { return k.logs[c] }
-func (k *keeper) Ticket(c wire.ChannelID) []byte        { return c[:] }
-func (k *keeper) Has(c wire.ChannelID, id wire.ID) bool { return slices.Contains(k.logs[c], id) }
-func (k *keeper) Listed()                               {}
-func (k *keeper) Counts(wire.ChannelID)                 {}
-func (k *keeper) Release(c wire.ChannelID)              { k.released = append(k.released, c) }
-func (k *keeper) Usage() Usage                          { return Usage{} }
+func (k *keeper) Open(ticket []byte)               { k.later(k, func() { k.store(wire.ChannelID(ticket)) }) }
+func (k *keeper) Wall() time.Time                  { return time.Unix(1e9, 0) }
+func (k *keeper) Heads(c wire.ChannelID) []wire.ID { return k.logs[c] }
+func (k *keeper) Ticket(c wire.ChannelID) []byte   { return c[:] }
+func (k *keeper) Has(c wire.ChannelID, id wire.ID) bool {
+	return k.w.trimmed(id) || slices.Contains(k.logs[c], id)
+}
+func (k *keeper) Listed()                  {}
+func (k *keeper) Counts(wire.ChannelID)    {}
+func (k *keeper) Release(c wire.ChannelID) { k.released = append(k.released, c) }
+func (k *keeper) Usage() Usage             { return Usage{} }
 
 func (k *keeper) view(channel wire.ChannelID) fleet.View {
 	if k.seats == nil {

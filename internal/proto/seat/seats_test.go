@@ -194,7 +194,7 @@ func TestNoInterleavingHidesAKeptMessage(t *testing.T) {
 	for seed := range uint64(500) {
 		kept += interleave(t, seed)
 	}
-	if kept < 3000 {
+	if kept < 50_000 {
 		t.Errorf("only %d messages were kept", kept)
 	}
 }
@@ -234,13 +234,15 @@ func interleave(t *testing.T, seed uint64) (kept int) {
 		if hurt != nil && hurt.seats != nil && hurt.seats.Status(w.now).Ready == fleet.Shards && hurt.record.Whole == hurt.seats.record.Whole {
 			hurt = nil
 		}
-		if w.rand.IntN(20) == 0 {
-			receipts, denials = append(receipts, map[word]bool{}), append(denials, map[word]bool{})
+		// Each turn has a new message, and authors' retries of the last few reach keepers at random.
+		receipts, denials = append(receipts, map[word]bool{}), append(denials, map[word]bool{})
+		w.retainFrom = max(0, len(receipts)-40)
+		for _, k := range w.keepers {
+			if k.seats != nil {
+				k.store(room, wire.ID{Height: uint64(max(0, len(receipts)-1-w.rand.IntN(1+w.rand.IntN(30))))})
+			}
 		}
-		if k := w.keepers[w.rand.IntN(len(w.keepers))]; k.seats != nil && len(receipts) > 0 {
-			k.store(room, wire.ID{Height: uint64(len(receipts) - 1)})
-		}
-		for m := range receipts {
+		for m := w.retainFrom; m < len(receipts); m++ {
 			for _, k := range w.keepers {
 				switch {
 				case !k.counts(room):
