@@ -17,8 +17,11 @@ type parked struct {
 	raw      []byte
 	messages int
 	// watched holds the cites that it was last found to lack, and lacks counts those still to come.
-	watched      []wire.ID
-	lacks        int
+	watched []wire.ID
+	lacks   int
+	// author is whose pass it waits for, or nil.
+	author       *wire.Key
+	void         bool
 	ranked.Place // in its account
 }
 
@@ -61,7 +64,7 @@ func (g *Graph) park(b *wire.Bundle, origin Origin) *parked {
 	for int(origin.Source-Own) >= len(g.accounts) {
 		g.accounts = append(g.accounts, account{})
 	}
-	p := &parked{Contents: b.Contents, Origin: origin, raw: b.Raw, messages: len(b.Messages)}
+	p := &parked{Contents: b.Contents, Origin: origin, raw: b.Raw, messages: len(b.Messages), void: g.Gate.Void(b)}
 	g.parked[b.ID] = p
 	g.accounts[p.Source-Own].parked.Set(p)
 	g.charge(p, 1)
@@ -106,6 +109,7 @@ func (b *buffer) victim() *parked {
 
 func (g *Graph) drop(p *parked) {
 	g.unpark(p)
+	g.stopAwaitingPass(p)
 	same := func(other *parked) bool { return other == p }
 	if p.lacks == 0 {
 		g.ready, g.held = slices.DeleteFunc(g.ready, same), slices.DeleteFunc(g.held, same)

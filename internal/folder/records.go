@@ -1,0 +1,94 @@
+package folder
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io/fs"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/store/disk"
+)
+
+// An owned channel's records are in two files with the same content, since a moderator may have the only copy of one.
+// Each is a row of entries, and only grows:
+//
+//	length | entry | CRC-32C[4]
+
+const recordsExt, secondRecordsExt = ".records", ".records2"
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func recordFiles(id wire.ChannelID) []string {
+	return []string{channelFile(id, recordsExt), channelFile(id, secondRecordsExt)}
+}
+
+// Records is what those files hold.
+type Records struct {
+	Entries [][]byte
+	// Size is the length of each file, or 0 if they are to be written anew.
+	Size int64
+}
+
+// loadRecords takes each entry from whichever file has it whole, up to the first that neither has.
+func loadRecords(fsys disk.FS, id wire.ChannelID) (records Records, err error) {
+	var copies [][]byte
+	for _, name := range recordFiles(id) {
+		if m, unread := store.ImageOf(fsys, name); unread == nil {
+			copies = append(copies, m.Head)
+		} else if !errors.Is(unread, fs.ErrNotExist) {
+			err = unread
+		}
+	}
+	if len(copies) == 0 {
+		return records, err
+	}
+	at := 0
+	for found := true; found; {
+		found = false
+		for _, data := range copies {
+			r := wire.NewReader(data[min(at, len(data)):])
+			if entry := r.Sized(); r.Uint32() == crc32.Checksum(entry, castagnoli) && len(entry) > 0 && r.Err() == nil {
+				records.Entries, at, found = append(records.Entries, entry), len(data)-r.Len(), true
+				break
+			}
+		}
+	}
+	if len(copies) > 1 && bytes.Equal(copies[0], copies[1]) && at == len(copies[0]) {
+		records.Size = int64(at)
+	}
+	return records, nil
+}
+
+// Save adds the entries to files of that Size, durably, and returns their new size.
+func (r Records) Save(fsys disk.FS, id wire.ChannelID) (int64, error) {
+	var data []byte
+	for _, entry := range r.Entries {
+		data = append(binary.AppendUvarint(data, uint64(len(entry))), entry...)
+		data = binary.BigEndian.AppendUint32(data, crc32.Checksum(entry, castagnoli))
+	}
+	var writes []disk.Syncer
+	for _, name := range recordFiles(id) {
+		writes = append(writes, disk.SyncFunc(func() error {
+			if r.Size == 0 {
+				return store.ReplaceRaw(fsys, name, data)
+			}
+			return appendAt(fsys, name, r.Size, data)
+		}))
+	}
+	return r.Size + int64(len(data)), fsys.SyncAll(writes)
+}
+
+func appendAt(fsys disk.FS, name string, size int64, data []byte) error {
+	file, err := fsys.Open(name)
+	if err != nil {
+		return err
+	}
+	if file.Size() < size {
+		return errors.Join(store.ErrDamaged, file.Close())
+	}
+	err = disk.InTurn([]disk.SyncFunc{func() error { return file.Truncate(size) }, func() error { return file.Append(data, nil) }, file.Sync})
+	return errors.Join(err, file.Close())
+}

@@ -1,0 +1,149 @@
+// Package minutes keeps one member's records of an owned channel, and the list of the changes that they have made, and
+// says what of them to write. Each entry of their file is a type byte and a body.
+package minutes
+
+import (
+	"errors"
+	"slices"
+
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/record"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/policy"
+	"kestrel.example/skein/internal/store/disk"
+)
+
+const (
+	entryRecord byte = iota + 1
+	// entryChange covers what the records before it have changed.
+	entryChange
+	// entryErased says that the store has erased what the changes before it name.
+	entryErased
+)
+
+// Book is those records. One from a neighbour counts at once, so that a ban holds on a full disk too. One that is signed
+// here counts once it is stored.
+type Book struct {
+	*policy.State
+	// Full is true once a record has been refused because its signer was over its quota.
+	Full bool
+
+	channel wire.ChannelID
+	codec   wire.Codec
+	// size is that of the files, or 0 if they are to be written anew.
+	size int64
+	// unsaved holds the records that count and are not stored, and changed those of them, or of older ones, that
+	// no stored Change covers.
+	unsaved, changed []*record.Record
+	changes          []Change
+	// unerased holds the Redacts that the store may not have carried out, and erased is true if the files still say so in vain.
+	unerased []record.ID
+	erased   bool
+}
+
+// Open returns the book that files hold. Own are the records of the member's settings, which are trusted.
+func Open(channel wire.ChannelID, codec wire.Codec, owner wire.Key, own []*record.Record, files folder.Records) *Book {
+	b := &Book{State: policy.New(owner), channel: channel, codec: codec, size: files.Size}
+	for _, entry := range files.Entries {
+		switch body := entry[1:]; entry[0] {
+		case entryRecord:
+			if r, err := record.Parse(channel, body); err == nil {
+				b.changed = append(b.changed, b.Add(r)...)
+			}
+		case entryChange:
+			b.note(readChange(body))
+			b.changed = nil
+		case entryErased:
+			b.unerased = nil
+		}
+	}
+	for _, r := range own {
+		b.Take(r, true)
+	}
+	return b
+}
+
+// Take adds a record if it is new and good. One that is void or over its signer's quota is taken only if needed.
+func (b *Book) Take(r *record.Record, needed bool) bool {
+	prospect, ok := b.Consider(r)
+	if !ok || !needed && !prospect.Stands || !r.Verify(b.codec, b.channel, prospect.Signer) {
+		return false
+	}
+	if prospect.OverQuota && (!needed || r.Kind != record.Join) {
+		b.Full = true
+		return false
+	}
+	b.unsaved, b.changed = append(b.unsaved, r), append(b.changed, b.Add(r)...)
+	return true
+}
+
+// HasStoredPass reports whether a seat's messages may enter the log: no crash can leave them there without their pass.
+func (b *Book) HasStoredPass(seat policy.Seat) bool {
+	return b.HasPass(seat) && !slices.ContainsFunc(b.unsaved, func(r *record.Record) bool { return r.Subject == seat.Author && r.Kind != record.Lower })
+}
+
+// Dirty reports whether there is something to write.
+func (b *Book) Dirty() bool { return len(b.unsaved)+len(b.changed) > 0 || b.erased }
+
+// Write is one write of the files.
+type Write struct {
+	folder.Records
+	// Saved holds the records that counted before, and Signed those that count once it has succeeded.
+	Saved, Signed []*record.Record
+	// Change is nil unless it stores one.
+	Change  *Change
+	changed int
+	erased  bool
+}
+
+// Begin returns the next write. A change in it follows the entry of the log with that index, and has that tag.
+func (b *Book) Begin(index, tag uint64, signed []*record.Record) *Write {
+	w := &Write{Records: folder.Records{Size: b.size}, Saved: slices.Clip(b.unsaved), Signed: signed, changed: len(b.changed), erased: b.erased}
+	if b.size > 0 {
+		w.addRecords(b.unsaved)
+	} else {
+		w.addRecords(slices.Collect(b.All()))
+		for i := range b.changes {
+			w.Entries = append(w.Entries, b.changes[i].entry())
+		}
+	}
+	if len(b.unerased) == 0 && (b.erased || b.size == 0) {
+		w.Entries = append(w.Entries, []byte{entryErased})
+	}
+	if len(b.changed) > 0 {
+		w.Change = changeOf(index, tag, b.changed)
+		w.Entries = append(w.Entries, w.Change.entry())
+	}
+	w.addRecords(signed)
+	return w
+}
+
+func (w *Write) addRecords(records []*record.Record) {
+	for _, r := range records {
+		w.Entries = append(w.Entries, append([]byte{entryRecord}, r.Raw...))
+	}
+}
+
+// Finish takes the result of a write's Save.
+func (b *Book) Finish(w *Write, size int64, err error) {
+	if err != nil {
+		if !errors.Is(err, disk.ErrFull) { // a sync that has failed leaves unknown bytes
+			b.size = 0
+		}
+		return
+	}
+	b.size, b.erased = size, b.erased && !w.erased
+	b.unsaved, b.changed = slices.Clone(b.unsaved[len(w.Saved):]), slices.Clone(b.changed[w.changed:])
+	if w.Change != nil {
+		b.note(*w.Change)
+	}
+	for _, r := range w.Signed {
+		b.changed = append(b.changed, b.Add(r)...)
+	}
+}
+
+// Unerased returns the stored Redacts that the store may have yet to carry out.
+func (b *Book) Unerased() []record.ID { return b.unerased }
+
+// Erased says that it has carried them all out.
+func (b *Book) Erased() { b.unerased, b.erased = nil, true }

@@ -1,0 +1,123 @@
+package papers
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/flow"
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/record"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/pace"
+)
+
+// strangerLimit is how many answers a second a link gets that is not admitted. The burst holds the largest record.
+var strangerLimit = flow.Limit{Rate: 4, Burst: 1200}
+
+func (e *Exchange) allows(now mono.Time, p *mesh.Peer) bool {
+	return e.Admits(p) || e.links.At(p).allowance.Take(now, strangerLimit, 1)
+}
+
+func (e *Exchange) send(now mono.Time, to *mesh.Peer, class pace.Class, data []byte) {
+	e.Out.Send(now, to, pace.Terms{Class: class, Life: time.Second}, data)
+}
+
+// digestOf is never 0. A sum or an XOR would let a moderator choose records that hide another from the comparison.
+func digestOf(records []*record.Record) uint64 {
+	ids := make([]byte, 0, len(records)*len(record.ID{}))
+	for _, r := range records {
+		ids = append(ids, r.ID[:]...)
+	}
+	sum := sha256.Sum256(ids)
+	return binary.BigEndian.Uint64(sum[:]) | 1
+}
+
+func (e *Exchange) digest(tier record.Tier) uint64 {
+	if e.digests[tier] == 0 {
+		e.digests[tier] = digestOf(e.State.Standing(tier))
+	}
+	return e.digests[tier]
+}
+
+// inScope returns a scope's records in ascending order.
+func (e *Exchange) inScope(scope frame.Scope) []*record.Record {
+	switch scope.Kind {
+	case frame.ScopePapers:
+		return e.State.Papers(scope.About)
+	case frame.ScopeRedactions:
+		return e.State.Redactions(wire.PostID(scope.About[:]))
+	}
+	return e.State.Standing(record.Tier(scope.Kind))
+}
+
+// inRange returns those of some ascending records whose IDs begin with depth hex digits that make prefix.
+func inRange(records []*record.Record, depth int, prefix uint64) []*record.Record {
+	compare := func(r *record.Record, prefix uint64) int {
+		return cmp.Compare(binary.BigEndian.Uint64(r.ID[:])>>(64-4*depth), prefix)
+	}
+	from, _ := slices.BinarySearchFunc(records, prefix, compare)
+	count, _ := slices.BinarySearchFunc(records[from:], prefix+1, compare)
+	return records[from : from+count]
+}
+
+// shows reports whether a neighbour may list a scope.
+func (e *Exchange) shows(p *mesh.Peer, scope frame.Scope) bool {
+	about := scope.About
+	return e.State.Admits(p.Key) || scope.Kind == frame.ScopeKind(record.OfOwner) ||
+		scope.Kind == frame.ScopePapers && (about == p.Key || about == e.Self || e.State.IsInvite(about))
+}
+
+func (e *Exchange) serveRange(now mono.Time, to *mesh.Peer, ask frame.AskRange) {
+	var records []*record.Record
+	switch {
+	case !e.allows(now, to):
+		return
+	case e.shows(to, ask.Scope):
+		records = inRange(e.inScope(ask.Scope), ask.Depth, ask.Prefix)
+	case ask.Scope.Kind != frame.ScopePapers: // an empty answer would pass for a comparison
+		return
+	}
+	answer := frame.Listing{Tag: ask.Tag}
+	if len(records) > frame.MaxRecordIDs && ask.Depth < frame.MaxDepth {
+		for digit := range uint64(frame.Subranges) {
+			answer.Digests = append(answer.Digests, digestOf(inRange(records, ask.Depth+1, ask.Prefix<<4|digit)))
+		}
+		records = nil
+	}
+	for _, r := range records[:min(len(records), frame.MaxRecordIDs)] {
+		answer.IDs = append(answer.IDs, r.ID)
+	}
+	data := answer.Append(nil)
+	// Of a key's papers the asker usually lacks just the join, so that saves a round trip.
+	if at := slices.IndexFunc(records, func(r *record.Record) bool { return r.Kind == record.Join && r.Subject == ask.Scope.About }); at >= 0 {
+		data = partOf(records[at], 0).Append(data)
+	}
+	e.send(now, to, pace.Answer, data)
+}
+
+func partOf(r *record.Record, index int) frame.Part {
+	data := r.Raw[index*frame.PartLen:]
+	return frame.Part{PartName: frame.PartName{ID: r.ID, Index: index}, Size: len(r.Raw), Data: data[:min(len(data), frame.PartLen)]}
+}
+
+// fewParts is up to how many parts a request is taken to be urgent.
+const fewParts = 8
+
+func (e *Exchange) serveParts(now mono.Time, to *mesh.Peer, names frame.AskParts) {
+	for _, name := range names {
+		r := e.State.Record(name.ID)
+		if r == nil || name.Index*frame.PartLen >= len(r.Raw) || !e.allows(now, to) {
+			continue
+		}
+		class := pace.Answer
+		if r.Kind == record.Join && len(names) > fewParts {
+			class = pace.History
+		}
+		e.send(now, to, class, partOf(r, name.Index).Append(nil))
+	}
+}

@@ -1,0 +1,145 @@
+package policy
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"kestrel.example/skein/internal/format/record"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// ErrForbidden means that a role does not allow a call.
+var ErrForbidden = errors.New("not allowed")
+
+// ErrUnknownInvite means that a key is not known as an invite's, or is a member's.
+var ErrUnknownInvite = errors.New("this node knows no invite with that key")
+
+var errRank = fmt.Errorf("%w: only the owner can appoint a moderator or act against one, and nobody can become the owner", ErrForbidden)
+
+// Signer drafts the records of the owner or of one moderator, from what the state holds.
+type Signer struct {
+	state *State
+	rank  record.Role
+	// Under is the grant that its records name.
+	Under record.ID
+}
+
+// Signer returns a key as a signer, or ErrForbidden.
+func (s *State) Signer(key wire.Key) (Signer, error) {
+	if key == s.owner {
+		return Signer{state: s, rank: record.Owner}, nil
+	}
+	role, under := s.Role(key)
+	if role < record.Moderator {
+		return Signer{}, fmt.Errorf("%w: only a moderator or the channel's owner can do that", ErrForbidden)
+	}
+	return Signer{s, role, under}, nil
+}
+
+// Invite drafts the record that lets a key admit members.
+func (g Signer) Invite(key wire.Key, role record.Role) ([]record.Draft, error) {
+	if role != record.Reader && role != record.Writer {
+		return nil, fmt.Errorf("%w: an invite makes a writer or a reader", ErrForbidden)
+	}
+	return []record.Draft{{Kind: record.Invite, Under: g.Under, Subject: key, Role: role}}, nil
+}
+
+// SetRole drafts the records that give a key a role. If that cannot write, only the posts in keep go on standing.
+func (g Signer) SetRole(key wire.Key, role record.Role, keep []wire.PostID) ([]record.Draft, error) {
+	present, _ := g.state.Role(key)
+	switch {
+	case max(present, role) >= g.rank || key == g.state.owner:
+		return nil, errRank
+	case role > present:
+		return g.raise(key, role)
+	case role == present && role >= record.Writer:
+		return nil, nil
+	}
+	return g.lower(key, role, keep, nil), nil
+}
+
+func (g Signer) raise(key wire.Key, role record.Role) ([]record.Draft, error) {
+	d := record.Draft{Kind: record.Grant, Under: g.Under, Subject: key, Role: role}
+	for _, a := range g.state.about[key] {
+		switch {
+		case !a.lowers():
+		case a.rank() > g.rank && a.Role < role:
+			return nil, fmt.Errorf("%w: the owner has lowered that key, so only the owner can raise it", ErrForbidden)
+		case a.rank() > role: // a moderator's grant travels in invites, so it names no more than it must
+			d.List = append(d.List, a.ID)
+		}
+	}
+	return []record.Draft{d}, nil
+}
+
+// Revoke drafts the records that close an invite. The members that are known to have used it stay, but for those in except.
+func (g Signer) Revoke(invite wire.Key, except []wire.Key) ([]record.Draft, error) {
+	// A moderator can call any key an invite's, and revoking a member's would ban it.
+	if !g.state.IsInvite(invite) || slices.ContainsFunc(g.state.about[invite], func(a *act) bool { return a.confers() != nil }) {
+		return nil, ErrUnknownInvite
+	}
+	return g.lower(invite, record.None, nil, except), nil
+}
+
+func (g Signer) lower(key wire.Key, role record.Role, keep []wire.PostID, except []wire.Key) []record.Draft {
+	d := record.Draft{Kind: record.Lower, Under: g.Under, Subject: key, Role: role, List: g.demotions(key)}
+	for _, a := range g.state.about[key] {
+		if a.Kind == record.Grant && a.stands { // or a second ban could be the very record that this grant has lifted
+			d.List = append(d.List, a.ID)
+		}
+	}
+	excepted := map[wire.Key]bool{}
+	for _, key := range except {
+		excepted[key] = true
+	}
+	keep = slices.Clip(keep)
+	for _, a := range g.state.arrived {
+		if a.stands && g.state.signer(a) == key && !excepted[a.Subject] {
+			keep = append(keep, wire.PostID(a.ID))
+		}
+	}
+	if len(keep) == 0 {
+		return []record.Draft{d}
+	}
+	return split(d, keep)
+}
+
+// Redact drafts the records that erase posts. Seats are those of the posts' messages, as far as the caller knows them.
+func (g Signer) Redact(posts []wire.PostID, seats []Seat) ([]record.Draft, error) {
+	d := record.Draft{Kind: record.Redact, Under: g.Under}
+	for _, r := range g.state.standing[record.OfOwner] {
+		if r.Kind == record.Grant && r.Role == record.Moderator {
+			d.List = append(d.List, g.demotions(r.Subject)...)
+		}
+	}
+	slices.SortFunc(d.List, record.ID.Compare)
+	trial := &act{Record: &record.Record{Draft: d}, grant: g.state.held[g.Under]}
+	if slices.ContainsFunc(seats, func(seat Seat) bool { return g.state.spares(trial, seat) }) {
+		return nil, errRank
+	}
+	return split(d, posts), nil
+}
+
+// demotions returns the owner's Lowers of a key, which a moderator must name to reach it.
+func (g Signer) demotions(key wire.Key) (ids []record.ID) {
+	for _, a := range g.state.about[key] {
+		if a.lowers() && a.rank() > g.rank {
+			ids = append(ids, a.ID)
+		}
+	}
+	return ids
+}
+
+// split returns as many copies of d as it takes to add posts to their lists.
+func split(d record.Draft, posts []wire.PostID) (drafts []record.Draft) {
+	for chunk := range slices.Chunk(posts, max(1, record.MaxList-len(d.List))) {
+		part := d
+		part.List = slices.Clone(d.List)
+		for _, post := range chunk {
+			part.List = append(part.List, record.ID(post))
+		}
+		drafts = append(drafts, part)
+	}
+	return drafts
+}

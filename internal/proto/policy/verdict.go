@@ -1,0 +1,84 @@
+package policy
+
+import (
+	"slices"
+
+	"kestrel.example/skein/internal/format/record"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// Seat is an author, and the grant that it writes under.
+type Seat struct {
+	Author wire.Key
+	Under  wire.GrantRef
+}
+
+// Header is all that the policy needs of a message.
+type Header struct {
+	Seat
+	Post wire.PostID
+}
+
+// HeaderOf returns m's header.
+func HeaderOf(m *wire.Message) Header { return Header{Seat{m.Author, m.Under}, m.Post()} }
+
+// anyPass reports whether one of a seat's passes meets a test. Two grants may have one reference, and the better counts.
+func (s *State) anyPass(seat Seat, test func(pass, grant *act) bool) bool {
+	return slices.ContainsFunc(s.about[seat.Author], func(pass *act) bool {
+		grant := pass.confers()
+		return grant != nil && grant.ID.Ref() == seat.Under && test(pass, grant)
+	})
+}
+
+// HasPass reports whether a seat's messages may be delivered, if only as void ones. More records never undo that.
+func (s *State) HasPass(seat Seat) bool { return s.anyPass(seat, func(_, _ *act) bool { return true }) }
+
+// Stands reports whether a message is to be shown.
+func (s *State) Stands(h Header) bool {
+	return s.anyPass(h.Seat, func(pass, grant *act) bool {
+		return pass.stands && s.roleFor(h.Author, grant, (*record.ID)(&h.Post)) >= record.Writer
+	})
+}
+
+func (s *State) spares(redact *act, seat Seat) bool {
+	return s.anyPass(seat, func(_, grant *act) bool { return !s.reaches(redact, seat.Author, grant) })
+}
+
+// Redacted reports whether the text of a message that has its pass must be erased.
+func (s *State) Redacted(h Header) bool {
+	return slices.ContainsFunc(s.redacts[record.ID(h.Post)], func(redact *act) bool { return redact.stands && !s.spares(redact, h.Seat) })
+}
+
+// Excuses reports whether a neighbour may pass on such a message without its text. It may have erased that before it
+// heard that the Redact is void, unless it signed that Redact itself.
+func (s *State) Excuses(h Header, neighbour wire.Key) bool {
+	return slices.ContainsFunc(s.redacts[record.ID(h.Post)], func(redact *act) bool {
+		return (redact.stands || s.signer(redact) != neighbour) && !s.spares(redact, h.Seat)
+	})
+}
+
+// Posts returns those that a Redact names.
+func (s *State) Posts(redact record.ID) (posts []wire.PostID) {
+	if a := s.held[redact]; a != nil {
+		for _, id := range a.List {
+			if s.held[id] == nil {
+				posts = append(posts, wire.PostID(id))
+			}
+		}
+	}
+	return posts
+}
+
+// Erases returns a test of whether a Redact now erases a message, or nil if it is void. Any goroutine may run the test.
+func (s *State) Erases(redact record.ID) func(*wire.Message) bool {
+	a := s.held[redact]
+	if a == nil || !a.stands {
+		return nil
+	}
+	r, spared := a.Record, map[Seat]bool{}
+	for _, grant := range s.standing[record.OfOwner] {
+		seat := Seat{grant.Subject, grant.ID.Ref()}
+		spared[seat] = s.spares(a, seat)
+	}
+	return func(m *wire.Message) bool { return r.Lists(record.ID(m.Post())) && !spared[HeaderOf(m).Seat] }
+}
