@@ -7,10 +7,11 @@ import (
 
 	"kestrel.example/skein/internal/format/hosts"
 	"kestrel.example/skein/internal/format/invite"
+	"kestrel.example/skein/internal/format/record"
 )
 
-// Invite is all that it takes to join a channel. Whoever has it can read and write the channel. Its
-// String is the text to pass on, and it marshals as that text.
+// Invite is all that it takes to join a channel. Whoever has it can read the channel, and write unless it was
+// made for a [Reader]. Its String is the text to pass on, and it marshals as that text.
 type Invite struct {
 	// Secret identifies the channel, and lets a member in.
 	Secret [32]byte
@@ -22,6 +23,8 @@ type Invite struct {
 	IntroducerNames []string
 	// Members are addresses at which members could be reached when the invite was made.
 	Members []netip.AddrPort
+
+	owned *record.Ownership
 }
 
 // NewInvite returns an invite to a new channel, with a random secret. The channel is sealed: its payloads are encrypted
@@ -38,11 +41,11 @@ func ParseInvite(text string) (Invite, error) {
 }
 
 func publicInvite(inv invite.Invite) Invite {
-	return Invite{inv.Secret, inv.Name, inv.Introducers, inv.IntroducerNames, inv.Members}
+	return Invite{inv.Secret, inv.Name, inv.Introducers, inv.IntroducerNames, inv.Members, inv.Owned}
 }
 
 func (inv Invite) inner() invite.Invite {
-	return invite.Invite{Secret: inv.Secret, Name: inv.Name, Introducers: inv.Introducers, IntroducerNames: inv.IntroducerNames, Members: inv.Members}
+	return invite.Invite{Secret: inv.Secret, Name: inv.Name, Introducers: inv.Introducers, IntroducerNames: inv.IntroducerNames, Members: inv.Members, Owned: inv.owned}
 }
 
 // AddIntroducers puts introducers before those that inv has. Each is "host:port", with an address or a DNS name.

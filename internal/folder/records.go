@@ -17,7 +17,7 @@ import (
 //
 //	length | entry | CRC-32C[4]
 
-const recordsExt, secondRecordsExt = ".records", ".records2"
+const recordsExt, secondRecordsExt, newExt = ".records", ".records2", ".new"
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -33,9 +33,12 @@ type Records struct {
 }
 
 // loadRecords takes each entry from whichever file has it whole, up to the first that neither has.
-func loadRecords(fsys disk.FS, id wire.ChannelID) (records Records, err error) {
+func loadRecords(fsys disk.FS, settings *Settings) (records Records, err error) {
+	if settings.Owned == nil {
+		return records, nil
+	}
 	var copies [][]byte
-	for _, name := range recordFiles(id) {
+	for _, name := range recordFiles(settings.Secret.Channel()) {
 		if m, unread := store.ImageOf(fsys, name); unread == nil {
 			copies = append(copies, m.Head)
 		} else if !errors.Is(unread, fs.ErrNotExist) {
@@ -72,17 +75,21 @@ func (r Records) Save(fsys disk.FS, id wire.ChannelID) (int64, error) {
 	var writes []disk.Syncer
 	for _, name := range recordFiles(id) {
 		writes = append(writes, disk.SyncFunc(func() error {
-			if r.Size == 0 {
-				return store.ReplaceRaw(fsys, name, data)
+			if r.Size > 0 {
+				return appendAt(fsys.Open, name, r.Size, data)
 			}
-			return appendAt(fsys, name, r.Size, data)
+			return disk.InTurn([]disk.SyncFunc{
+				func() error { return appendAt(fsys.Create, name+newExt, 0, data) },
+				func() error { return fsys.Rename(name+newExt, name) },
+				func() error { return fsys.SyncDir(channelsDir) },
+			})
 		}))
 	}
 	return r.Size + int64(len(data)), fsys.SyncAll(writes)
 }
 
-func appendAt(fsys disk.FS, name string, size int64, data []byte) error {
-	file, err := fsys.Open(name)
+func appendAt(open func(string) (disk.File, error), name string, size int64, data []byte) error {
+	file, err := open(name)
 	if err != nil {
 		return err
 	}
@@ -91,4 +98,16 @@ func appendAt(fsys disk.FS, name string, size int64, data []byte) error {
 	}
 	err = disk.InTurn([]disk.SyncFunc{func() error { return file.Truncate(size) }, func() error { return file.Append(data, nil) }, file.Sync})
 	return errors.Join(err, file.Close())
+}
+
+// removeRecords leaves the sync of the folder to its caller.
+func removeRecords(fsys disk.FS, id wire.ChannelID) error {
+	for _, name := range recordFiles(id) {
+		for _, name := range []string{name, name + newExt} {
+			if err := fsys.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+	}
+	return nil
 }

@@ -3,7 +3,7 @@
 // The text is "skein", a version digit, and these bytes in lower-case base32:
 //
 //	groups | secret[32] | length, name | count, addresses (introducers)
-//	       | count, addresses (members) | count, texts (introducers by name) | zeros | CRC-32C[4]
+//	       | count, addresses (members) | ownership, in version 2 | count, texts (introducers by name) | zeros | CRC-32C[4]
 //
 // The names and their count are left out if there are none. groups is the whole length in units of 5 bytes, which the zeros round it up to. As the text states
 // its own length, a parser finds its end without relying on what follows it.
@@ -17,12 +17,14 @@ import (
 	"fmt"
 	"hash/crc32"
 	"log/slog"
+	"math"
 	"net/netip"
 	"regexp"
 	"strings"
 	"unicode/utf8"
 
 	"kestrel.example/skein/internal/format/hosts"
+	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
 )
 
@@ -32,7 +34,9 @@ const (
 	// MaxAddrs is the most introducers, and the most members, in an invite.
 	MaxAddrs = hosts.MaxAddrs
 
-	prefix     = "skein1"
+	// Releases that know no owned channels say that their invites are from another version.
+	stem, openVersion, ownedVersion = "skein", "1", "2"
+
 	groupBytes = 5 // base32 writes 5 bytes as 8 characters
 	groupChars = 8
 )
@@ -41,7 +45,7 @@ const (
 var ErrInvalid = hosts.ErrInvalid
 
 var (
-	errAbsent  = fmt.Errorf("%w: the text holds no invite; one starts with %q", ErrInvalid, prefix)
+	errAbsent  = fmt.Errorf("%w: the text holds no invite; one starts with %q or %q", ErrInvalid, stem+openVersion, stem+ownedVersion)
 	errVersion = fmt.Errorf("%w: it is from another version of Skein", ErrInvalid)
 	errCut     = fmt.Errorf("%w: it is cut short; copy all of it", ErrInvalid)
 	errDamaged = fmt.Errorf("%w: it is damaged or incomplete; copy it again", ErrInvalid)
@@ -49,7 +53,7 @@ var (
 
 	encoding   = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-	anyVersion = regexp.MustCompile(`(?i)skein[02-9][a-z2-7]{16}`)
+	anyVersion = regexp.MustCompile(`(?i)skein[03-9][a-z2-7]{16}`)
 )
 
 // Invite is all that it takes to join a channel. Whoever has it is a member.
@@ -63,6 +67,8 @@ type Invite struct {
 	IntroducerNames []string
 	// Members are addresses at which members could be reached when the invite was made.
 	Members []netip.AddrPort
+	// Owned is nil unless the channel has an owner. Only a node that is in such a channel can do without it.
+	Owned *record.Ownership
 }
 
 // New returns an invite to a new, sealed channel.
@@ -86,12 +92,21 @@ func (inv Invite) Check() error {
 		return fmt.Errorf("%w: it has no secret", ErrInvalid)
 	case inv.Secret.Traits()&wire.Blind != 0:
 		return fmt.Errorf("%w: its secret is a keeper's, which cannot read", ErrInvalid)
-	case inv.Secret.Traits()&^wire.Sealed != 0:
+	case inv.Secret.Traits()&^(wire.Sealed|wire.Owned) != 0:
 		return errVersion
 	case len(inv.Name) > MaxName || !utf8.ValidString(inv.Name):
 		return fmt.Errorf("%w: a channel's name is at most %d bytes of UTF-8", ErrInvalid, MaxName)
 	}
-	return hosts.Check(inv.Introducers, inv.IntroducerNames, inv.Members)
+	if err := hosts.Check(inv.Introducers, inv.IntroducerNames, inv.Members); err != nil || inv.Owned == nil {
+		return err
+	}
+	if len(inv.String()) > len(stem+ownedVersion)+math.MaxUint8*groupChars {
+		return fmt.Errorf("%w: its grants and its introducers' names are too long together", ErrInvalid)
+	}
+	if !inv.Owned.Opens(inv.Secret) {
+		return fmt.Errorf("%w: its signatures do not lead to the channel's owner", ErrInvalid)
+	}
+	return nil
 }
 
 // String returns the text of an invite that passes Check.
@@ -104,6 +119,10 @@ func (inv Invite) String() string {
 			b = wire.AppendAddr(b, addr)
 		}
 	}
+	version := openVersion
+	if inv.Owned != nil {
+		b, version = inv.Owned.Append(b), ownedVersion
+	}
 	if len(inv.IntroducerNames) > 0 {
 		b = hosts.AppendTexts(b, inv.IntroducerNames)
 	}
@@ -111,7 +130,7 @@ func (inv Invite) String() string {
 		b = append(b, 0)
 	}
 	b[0] = byte((len(b) + crc32.Size) / groupBytes)
-	return prefix + encoding.EncodeToString(binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli)))
+	return stem + version + encoding.EncodeToString(binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli)))
 }
 
 // Parse finds the invite in text. It ignores case, the words around the invite, and all that mail and
@@ -124,10 +143,14 @@ func Parse(text string) (Invite, error) {
 	}
 	for rest := lettersAndDigits(text); ; {
 		var more bool
-		if _, rest, more = strings.Cut(rest, prefix); !more {
+		if _, rest, more = strings.Cut(rest, stem); !more {
 			break
 		}
-		inv, err := decode(rest)
+		owned := strings.HasPrefix(rest, ownedVersion)
+		if !owned && !strings.HasPrefix(rest, openVersion) {
+			continue
+		}
+		inv, err := decode(rest[len(openVersion):], owned)
 		switch {
 		case err != nil:
 			failure = err
@@ -152,8 +175,8 @@ func lettersAndDigits(text string) string {
 	}, strings.ToLower(text))
 }
 
-// decode reads the invite at the start of text, which follows a prefix.
-func decode(text string) (Invite, error) {
+// decode reads the invite at the start of text, which follows its version.
+func decode(text string, owned bool) (Invite, error) {
 	if len(text) < groupChars {
 		return Invite{}, errCut
 	}
@@ -182,6 +205,9 @@ func decode(text string) (Invite, error) {
 		for range r.Count(MaxAddrs) {
 			*addrs = append(*addrs, r.Addr())
 		}
+	}
+	if owned {
+		inv.Owned = record.ReadOwnership(&r)
 	}
 	if r.Len() > 0 {
 		inv.IntroducerNames = hosts.ReadTexts(&r)

@@ -56,11 +56,11 @@ func TestParseAsPeoplePaste(t *testing.T) {
 
 func TestParseNamesTheFault(t *testing.T) {
 	for text, want := range map[string]error{
-		"":                                       errAbsent,
-		"hello":                                  errAbsent,
-		sampleText[3:]:                           errAbsent,
-		"skein2" + sampleText[len(prefix):]:      errVersion,
-		sampleText + " " + New("other").String(): errSeveral,
+		"":             errAbsent,
+		"hello":        errAbsent,
+		sampleText[3:]: errAbsent,
+		"skein3" + sampleText[len(stem+openVersion):]: errVersion,
+		sampleText + " " + New("other").String():      errSeveral,
 	} {
 		if _, err := Parse(text); !errors.Is(err, want) {
 			t.Errorf("%q: got %v, want %v", text, err, want)
@@ -69,7 +69,7 @@ func TestParseNamesTheFault(t *testing.T) {
 }
 
 func TestEveryCutAndTypoIsCaught(t *testing.T) {
-	for i := len(prefix); i < len(sampleText); i++ {
+	for i := len(stem + openVersion); i < len(sampleText); i++ {
 		if _, err := Parse(sampleText[:i]); !errors.Is(err, errCut) {
 			t.Fatalf("cut at %d: %v", i, err)
 		}

@@ -21,6 +21,8 @@ const (
 	Sealed Traits = 1 << iota
 	// Blind marks the result of [Secret.Link] in a sealed channel. Its holder can neither read nor post.
 	Blind
+	// Owned means that signed records say who may read and post.
+	Owned
 )
 
 const (

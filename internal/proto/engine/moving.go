@@ -26,7 +26,7 @@ const (
 )
 
 // moving tells each neighbour of the channel's latest introducers until it has them. It costs nothing
-// in a channel whose introducers were never replaced.
+// in a channel whose introducers were never replaced. In an owned channel, a record does its job.
 type moving struct {
 	editions  mesh.Table[uint64]
 	moveAt    mono.Time
@@ -93,7 +93,7 @@ func (c *Channel) move(to frame.Move) error {
 }
 
 func (c *Channel) tellMove() {
-	if c.settings.Move.Edition != 0 {
+	if c.settings.Move.Edition != 0 && c.owned == nil {
 		c.moveAt, c.movePause = c.now(), moveRetry
 		c.touch()
 	}
@@ -122,7 +122,7 @@ func (c *Channel) receiveMoving(kind frame.Kind, from *mesh.Peer, r *wire.Reader
 	switch kind {
 	case frame.KindMove:
 		f := frame.ReadMove(r)
-		if r.Err() != nil {
+		if r.Err() != nil || c.owned != nil {
 			break
 		}
 		if f.Edition > c.settings.Move.Edition && c.now() >= c.followAt {

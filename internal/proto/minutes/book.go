@@ -85,6 +85,9 @@ func (b *Book) HasStoredPass(seat policy.Seat) bool {
 // Dirty reports whether there is something to write.
 func (b *Book) Dirty() bool { return len(b.unsaved)+len(b.changed) > 0 || b.erased }
 
+// Changing reports whether verdicts have changed that no Change tells of yet.
+func (b *Book) Changing() bool { return len(b.changed) > 0 }
+
 // Write is one write of the files.
 type Write struct {
 	folder.Records

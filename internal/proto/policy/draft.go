@@ -3,6 +3,7 @@ package policy
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"kestrel.example/skein/internal/format/record"
@@ -95,7 +96,7 @@ func (g Signer) lower(key wire.Key, role record.Role, keep []wire.PostID, except
 	}
 	keep = slices.Clip(keep)
 	for _, a := range g.state.arrived {
-		if a.stands && g.state.signer(a) == key && !excepted[a.Subject] {
+		if a.stands && g.state.signer(a) == key && !excepted[a.Subject] && a.Edition < math.MaxInt64 {
 			keep = append(keep, wire.PostID(a.ID))
 		}
 	}
@@ -119,6 +120,18 @@ func (g Signer) Redact(posts []wire.PostID, seats []Seat) ([]record.Draft, error
 		return nil, errRank
 	}
 	return split(d, posts), nil
+}
+
+// Move drafts the record that replaces the channel's introducers. Its edition is at least now, in Unix milliseconds,
+// so that it beats an earlier one that the signer has missed.
+func (g Signer) Move(now uint64, introducers []string) ([]record.Draft, error) {
+	d := record.Draft{Kind: record.Move, Under: g.Under, Edition: max(now, 1), Introducers: introducers}
+	if last := g.state.Move(); last != nil {
+		if d.Edition = max(now, last.Edition+1); d.Edition <= last.Edition {
+			return nil, fmt.Errorf("%w: a moderator has used up the editions of the introducers, and must be demoted first", ErrForbidden)
+		}
+	}
+	return []record.Draft{d}, nil
 }
 
 // demotions returns the owner's Lowers of a key, which a moderator must name to reach it.

@@ -89,6 +89,17 @@ func (s *State) IsInvite(key wire.Key) bool {
 	return slices.ContainsFunc(s.about[key], func(a *act) bool { return a.Kind == record.Invite })
 }
 
+// Grants returns the bytes of the records that lead from the owner to the first one about a key.
+func (s *State) Grants(key wire.Key) (chain [][]byte) {
+	for _, a := range s.about[key] {
+		for ; a != nil; a = a.grant {
+			chain = slices.Insert(chain, 0, a.Raw)
+		}
+		break
+	}
+	return chain
+}
+
 // Member is a key that has a role.
 type Member struct {
 	Key  wire.Key
