@@ -56,6 +56,9 @@ func (n *Node) SetIntroducers(list ...string) error {
 // SetIntroducers replaces the channel's introducers, each as "host:port" with an address or a DNS name. It returns
 // once that is on disk. Every member follows as soon as it has a link, and later invites name the new ones.
 func (c *Channel) SetIntroducers(list ...string) error {
+	if c.owned {
+		return c.Admin().move(list)
+	}
 	return c.durably(func(now mono.Time) error { return c.inner.SetIntroducers(now, list) })
 }
 

@@ -130,7 +130,7 @@ func (c client) events(line, body string, headers ...string) func() event {
 			case field == "data":
 				Check(json.Unmarshal([]byte(value), &e.data))
 			case e.data != nil:
-				schema := map[string]string{"": "Message", "status": "Channel", "ephemeral": "Ephemeral", "error": "Problem", "left": "Left"}[e.name]
+				schema := map[string]string{"": "Entry", "status": "Channel", "ephemeral": "Ephemeral", "error": "Problem", "left": "Left"}[e.name]
 				Check(spec().Components.Schemas[schema].Value.VisitJSON(e.data))
 				return e
 			}

@@ -25,14 +25,14 @@ func NewCopy(fsys disk.FS) *Copy { return &Copy{fs: fsys} }
 
 // AddChannel adds an open channel, given the images of its frozen store.
 func (c *Copy) AddChannel(id wire.ChannelID, images []store.Image) error {
-	err := errors.Join(c.addSettings(id), c.require(channelFile(id, settingsExt)), c.add(channelFile(id, neighboursExt)))
+	err := errors.Join(c.addSettings(id), c.require(channelFile(id, settingsExt)), c.add(channelFile(id, neighboursExt)), c.add(recordFiles(id)...))
 	c.images = append(c.images, images...)
 	return err
 }
 
 // AddAside adds a channel that could not be opened, with whatever its store's files hold.
 func (c *Copy) AddAside(id wire.ChannelID) error {
-	if err := errors.Join(c.addSettings(id), c.add(channelFile(id, neighboursExt))); err != nil {
+	if err := errors.Join(c.addSettings(id), c.add(channelFile(id, neighboursExt)), c.add(recordFiles(id)...)); err != nil {
 		return err
 	}
 	names, err := c.fs.List(storeDir(id))

@@ -19,6 +19,7 @@ type Files struct {
 	Settings   Settings
 	Store      *store.Store
 	Neighbours []byte
+	Records    Records
 }
 
 // Open opens a channel that the folder is in. After an error, the result still has the settings if they could be read.
@@ -33,6 +34,10 @@ func Open(fsys disk.FS, id wire.ChannelID, options store.Options) (Files, error)
 
 func open(fsys disk.FS, settings Settings, options store.Options) (Files, error) {
 	id := settings.Secret.Channel()
+	records, err := loadRecords(fsys, &settings)
+	if err != nil {
+		return Files{Settings: settings}, fmt.Errorf("channel %s: %w", id, err)
+	}
 	l, _ := readLine(fsys, store.PeekFile) // NewDevice has told each channel too, unless it failed
 	forked := settings.follow(l)
 	log, err := OpenStore(fsys, &settings, options)
@@ -49,7 +54,7 @@ func open(fsys disk.FS, settings Settings, options store.Options) (Files, error)
 		settings.Author = options.Author.String()
 		_ = SaveSettings(fsys, settings) // a full disk must not keep the channel shut
 	}
-	return Files{settings, log, loadNeighbours(fsys, id)}, nil
+	return Files{settings, log, loadNeighbours(fsys, id), records}, nil
 }
 
 // PeekSettings returns a channel's stored settings, or zero ones if its files hold none that this version can use.

@@ -82,6 +82,9 @@ func finishLeaving(fsys disk.FS, id wire.ChannelID, keep func() error) error {
 	if err := store.DestroyHistory(fsys, storeDir(id)); err != nil {
 		return err
 	}
+	if err := removeRecords(fsys, id); err != nil {
+		return err
+	}
 	// The mark goes last, or a power loss could bring the channel back from its spare.
 	if err := removeInTurn(fsys, id, neighboursExt, headsExt, secondHeadsExt, sentExt, spareExt); err != nil {
 		return err

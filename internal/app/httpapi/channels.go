@@ -49,6 +49,7 @@ func (s *server) create(w http.ResponseWriter, r *http.Request) error {
 	var body struct {
 		Name        string   `json:"name"`
 		Introducers []string `json:"introducers"`
+		OwnerKey    *string  `json:"owner_key"`
 		settings
 	}
 	if err := decode(w, r, &body); err != nil {
@@ -62,7 +63,7 @@ func (s *server) create(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	c, err := s.node.CreateWith(key, body.Name, body.Introducers, options...)
+	c, err := view.Create(s.node, key, body.Name, body.OwnerKey, body.Introducers, options...)
 	if err != nil {
 		return err
 	}

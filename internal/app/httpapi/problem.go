@@ -26,6 +26,8 @@ var statusOfCode = map[string]int{
 	"bad_invite":       http.StatusBadRequest,
 	"bad_request":      http.StatusBadRequest,
 	"unauthorized":     http.StatusUnauthorized,
+	"not_allowed":      http.StatusForbidden,
+	"partial":          http.StatusConflict,
 	"not_found":        http.StatusNotFound,
 	"stale_position":   http.StatusConflict,
 	"unknown_answer":   http.StatusConflict,

@@ -64,6 +64,14 @@ func (s *server) routes() map[string]handler {
 		"POST /v1/channels/{channel}/resume":       s.in(act((*skein.Channel).Resume)),
 		"POST /v1/channels/{channel}/wake":         s.in(act((*skein.Channel).Wake)),
 
+		"GET /v1/channels/{channel}/members":               s.in(listMembers),
+		"PUT /v1/channels/{channel}/members/{key}":         s.in(setRole),
+		"GET /v1/channels/{channel}/invites":               s.in(listInvites),
+		"POST /v1/channels/{channel}/invites":              s.in(createInvite),
+		"POST /v1/channels/{channel}/invites/{key}/revoke": s.in(revoke),
+		"POST /v1/channels/{channel}/redactions":           s.in(redact),
+		"POST /v1/channels/{channel}/verdicts":             s.in(judge),
+
 		"GET /metrics": func(w http.ResponseWriter, r *http.Request) error {
 			scrape.ServeHTTP(w, r)
 			return nil

@@ -117,6 +117,11 @@ type Channel struct {
 
 	GiveUpAfterSeconds int64 `json:"give_up_after_seconds"`
 
+	Owner         skein.Key  `json:"owner,omitzero"`
+	Role          skein.Role `json:"role"`
+	RecordsSynced bool       `json:"records_synced"`
+	RecordsFull   bool       `json:"records_full"`
+
 	Synced        bool           `json:"synced"`
 	Paused        bool           `json:"paused"`
 	Gaps          []string       `json:"gaps"`
@@ -167,8 +172,9 @@ func ChannelOf(c *skein.Channel, s skein.Status) Channel {
 		Unverified: list(s.Unverified, skein.ID.String), Overtaken: list(s.Overtaken, skein.ID.String), GiveUpAfterSeconds: int64(s.GiveUpAfter / time.Second),
 		Synced: s.Synced, Paused: s.Paused, Gaps: list(s.Gaps, skein.ID.String), DiskBytes: s.DiskBytes, DiskError: s.DiskError, Shelved: s.Shelved,
 		OtherVersions: list(s.OtherVersions, func(o skein.OtherVersion) OtherVersion { return OtherVersion(o) }),
-		Introducers:   list(s.Introducers, introducerOf),
-		TopAuthors:    list(s.TopAuthors, func(a skein.Author) Author { return Author(a) }),
+		Owner:         s.Owner, Role: s.Role, RecordsSynced: s.RecordsSynced, RecordsFull: s.RecordsFull,
+		Introducers: list(s.Introducers, introducerOf),
+		TopAuthors:  list(s.TopAuthors, func(a skein.Author) Author { return Author(a) }),
 	}
 }
 
@@ -190,6 +196,8 @@ func (n Neighbour) Summary() string {
 func (c Channel) Summary() string {
 	text := "up to date"
 	switch {
+	case c.Owner != skein.Key{} && c.Role == skein.None:
+		text = "you are banned, or your invite was revoked"
 	case c.Paused && len(c.Neighbours) == 0:
 		text = "paused"
 	case len(c.Neighbours) == 0:

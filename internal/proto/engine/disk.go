@@ -37,7 +37,7 @@ type DiskStatus struct {
 
 // diskFault returns the first error of the disk's present trouble, or nil if there is none.
 func (c *Channel) diskFault() error {
-	if fault := cmp.Or(c.store.Fault(), c.settingsErr, c.node.hang.err, c.disk.unread, c.node.small.unread); fault != nil {
+	if fault := cmp.Or(c.store.Fault(), c.settingsErr, c.owned.fault(), c.node.hang.err, c.disk.unread, c.node.small.unread); fault != nil {
 		return cmp.Or(c.disk.told, fault)
 	}
 	return nil

@@ -74,6 +74,8 @@ const (
 	RecoveryChanged
 	// Left means that the node has closed the channel, and is deleting it.
 	Left
+	// Rejudged means that the records of an owned channel may have changed roles or verdicts.
+	Rejudged
 )
 
 // Event is something that happened in a channel.

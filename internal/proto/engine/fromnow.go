@@ -47,7 +47,9 @@ func (c *Channel) End() store.Position {
 }
 
 // visible returns the position that one from the app stands for.
-func (c *Channel) visible(p store.Position) store.Position {
+func (c *Channel) visible(p store.Position) store.Position { return c.Place(p).In }
+
+func (c *Channel) fromStart(p store.Position) store.Position {
 	if s := c.settings.Start; s != nil && p == (store.Position{}) {
 		return store.Position{Index: s.Index, Hash: s.Hash}
 	}

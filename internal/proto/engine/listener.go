@@ -17,7 +17,7 @@ type listener Channel
 
 func (l *listener) Up(_ mono.Time, peer *mesh.Peer) {
 	c, now := (*Channel)(l), l.node.now
-	if c.left {
+	if c.left || c.owned.hidesUp(peer) {
 		return
 	}
 	c.roll.Up(now, peer)
@@ -44,7 +44,9 @@ func (l *listener) Down(_ mono.Time, peer *mesh.Peer) {
 	if c.left {
 		return
 	}
-	c.queue.Down(peer)
+	if c.queue.Down(peer); c.owned.hidesDown(peer) {
+		return
+	}
 	c.fetcher.Down(now, peer)
 	c.server.Down(peer)
 	c.reconciler.Down(peer)
@@ -82,13 +84,16 @@ func (c *Channel) receive(from elect.Route, frames []byte) {
 	if c.left || c.cutting {
 		return
 	}
-	c.touch()
+	if c.touch(); c.owned.hidesPacket(from.Peer, frames) {
+		return
+	}
 	c.node.addition().Packet(c.now(), from, c.queue)
 	r, peer := wire.NewReader(frames), from.Peer
 	for r.Len() > 0 {
 		kind := frame.Kind(r.Byte())
 		if kind >= frame.FirstSized {
 			if body := r.Sized(); r.Err() == nil {
+				c.owned.receive(from, kind, body)
 				c.node.addition().Frame(from, kind, body)
 			}
 			continue

@@ -33,7 +33,7 @@ func (c *Channel) redoSync() {
 // that it lacks beyond what is on its way. Both Sync and the status go by it.
 func (c *Channel) upToDate() bool {
 	return c.syncer.Assured() && !c.catchingUp() && c.diskFault() == nil && len(c.missing()) == 0 &&
-		!c.graph.HoldsBack(c.now().Add(-stubborn))
+		!c.graph.HoldsBack(c.now().Add(-stubborn)) && c.owned.upToDate()
 }
 
 func (c *Channel) catchingUp() bool {
