@@ -16,6 +16,8 @@ import (
 type Suite interface {
 	// Exchange returns the Diffie-Hellman function for one handshake.
 	Exchange() noise.DHFunc
+	// Static returns the one for the handshakes of sessions.
+	Static() StaticExchange
 	// Cipher returns the cipher for one direction of a link.
 	Cipher(key [32]byte) cipher.AEAD
 	// Sign and Verify prove a member's key in a handshake.

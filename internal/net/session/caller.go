@@ -1,0 +1,269 @@
+package session
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/flynn/noise"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/net/link"
+)
+
+const (
+	// gather is how long a call waits for others to share its packet, as when an app syncs its channels in turn.
+	gather = 500 * time.Microsecond
+	// A hello is sent twice at a time for eagerHellos round trips. Then it goes singly and ever more rarely, up to rarestHello apart.
+	eagerHellos, rarestHello = 4, 15 * time.Second
+	// helloLife is after how long a hello is made anew, with the calls that have come since.
+	helloLife = time.Second
+	// pingAfter is how long a caller that waits for an answer lets its server be silent. It finds a dead one so, and keeps its NAT open.
+	pingAfter = 2 * time.Second
+	// A session is replaced once a packet has had no acknowledgement for deadAfter, and for deadTimeouts timeouts.
+	deadAfter, deadTimeouts = time.Second, 6
+	// callerIdle is how long a caller keeps a session that it does not use. It is shorter than a NAT's memory, and than guestIdle.
+	callerIdle = 20 * time.Second
+)
+
+// Call is a request, and what becomes of it.
+type Call struct {
+	To      Server
+	Request []byte
+	// Early, unless 0, lets the request go in the first packet, which anybody can replay. It is the usual length of its
+	// answer. The packet is padded to that, since a server sends no more than it has got to an address that is not proved.
+	Early int
+	// Done takes the answer, and may keep it. It may make and cancel calls.
+	Done func(now mono.Time, answer []byte)
+
+	caller  *caller // nil once it is answered or cancelled
+	inHello bool
+	number  uint64
+}
+
+// caller holds the calls to one server, across its sessions.
+type caller struct {
+	timer
+	endpoint *Endpoint
+	server   Server
+	// calls holds those that wait for an answer, by ascending number. Those from unsent on have yet to enter this session.
+	calls        []*Call
+	next, unsent uint64
+	calledAt     mono.Time
+
+	session id
+	stream  *stream // nil without a session
+	dial    dial
+}
+
+// dial is a caller's handshake.
+type dial struct {
+	state           *noise.HandshakeState
+	hello           []byte
+	madeAt, againAt mono.Time
+	// tries counts the sendings of all hellos since the last welcome or new call, and repeated is true if this one has had several.
+	tries    int
+	repeated bool
+	// failing is true once the server has let a session die, or the eager hellos go unanswered.
+	failing bool
+}
+
+// Call starts a call. Its request must be at most MaxMessage long.
+func (e *Endpoint) Call(now mono.Time, call *Call) {
+	c := e.callers[call.To]
+	if c == nil {
+		c = &caller{endpoint: e, server: call.To}
+		c.timer, e.callers[call.To] = e.newTimer(c.step), c
+	}
+	c.next++
+	call.caller, call.number = c, c.next
+	c.calls, c.calledAt = append(c.calls, call), now
+	if d := &c.dial; c.stream == nil && now.Sub(d.madeAt) >= helloLife {
+		d.tries, d.againAt = 0, now
+	}
+	e.plan(&c.timer, min(c.due, now.Add(gather)))
+}
+
+// Cancel drops a call, which may be nil or over. The server may get it all the same.
+func (e *Endpoint) Cancel(call *Call) {
+	if call == nil || call.caller == nil {
+		return
+	}
+	c := call.caller
+	if c.take(call.number); c.stream != nil {
+		c.stream.withdraw(call.number)
+	}
+}
+
+// Failing reports whether a server has stopped answering, or never began to.
+func (e *Endpoint) Failing(server Server) bool {
+	c := e.callers[server]
+	return c != nil && c.dial.failing
+}
+
+// HangUp ends the sessions that the node has dialled. Calls that still wait go on in new ones.
+func (e *Endpoint) HangUp(now mono.Time) {
+	for _, c := range slices.SortedFunc(maps.Values(e.callers), func(a, b *caller) int { return cmp.Compare(a.serial, b.serial) }) {
+		if c.stream != nil {
+			c.stream.sayGoodbye()
+		}
+		c.drop(now)
+		c.calledAt = mono.LongAgo
+		e.touch(&c.timer)
+	}
+}
+
+// drop forgets the session or the handshake.
+func (c *caller) drop(now mono.Time) {
+	delete(c.endpoint.dialled, c.session)
+	c.stream, c.dial = nil, dial{againAt: now}
+}
+
+// take removes a call from those that wait, and returns it or nil.
+func (c *caller) take(number uint64) *Call {
+	at, found := c.search(number)
+	if !found {
+		return nil
+	}
+	call := c.calls[at]
+	call.caller, c.calls = nil, slices.Delete(c.calls, at, at+1)
+	return call
+}
+
+func (c *caller) search(number uint64) (int, bool) {
+	return slices.BinarySearchFunc(c.calls, number, func(call *Call, number uint64) int { return cmp.Compare(call.number, number) })
+}
+
+func (c *caller) step(now mono.Time) mono.Time {
+	if s := c.stream; s != nil && now >= s.deadAt() {
+		c.drop(now)
+		c.dial.failing = true
+	} else if s != nil && now.Sub(s.heardAt) >= callerIdle {
+		c.drop(now)
+	}
+	switch forgetAt := c.calledAt.Add(callerIdle); {
+	case c.stream != nil:
+		return c.converse(now)
+	case len(c.calls) > 0:
+		return c.greet(now)
+	case now < forgetAt:
+		return forgetAt
+	}
+	c.drop(now)
+	delete(c.endpoint.callers, c.server)
+	return mono.Never
+}
+
+func (c *caller) converse(now mono.Time) mono.Time {
+	s := c.stream
+	first, _ := c.search(c.unsent)
+	for _, call := range c.calls[first:] {
+		s.enqueue(call.number, call.Request)
+	}
+	c.unsent = c.next + 1
+	due := s.heardAt.Add(callerIdle)
+	if len(c.calls) > 0 && s.idle() {
+		if pingAt := s.heardAt.Add(pingAfter); now < pingAt {
+			due = pingAt
+		} else {
+			s.ping()
+		}
+	}
+	return min(due, s.flush(now), s.deadAt())
+}
+
+// greet sends the hello when it is due.
+func (c *caller) greet(now mono.Time) mono.Time {
+	d := &c.dial
+	if now < d.againAt {
+		return d.againAt
+	}
+	if d.repeated = true; d.state == nil || now.Sub(d.madeAt) >= helloLife && (d.tries == 0 || d.tries > eagerHellos) {
+		c.makeHello(now)
+	}
+	wait, copies := timeoutFor(c.endpoint.trip), 2
+	if d.tries++; d.tries > eagerHellos {
+		wait, copies, d.failing = min(wait<<min(d.tries-eagerHellos, 10), rarestHello), 1, true
+	}
+	for i := 0; i < copies && d.state != nil; i++ {
+		c.endpoint.config.Send(c.server.Addr, d.hello)
+	}
+	d.againAt = now.Add(wait)
+	return d.againAt
+}
+
+// makeHello begins a handshake, with as many early calls as fit.
+func (c *caller) makeHello(now mono.Time) {
+	e := c.endpoint
+	const room = link.UsualPacket - helloOverhead
+	payload, welcome := slices.Clone(e.self.key[:]), welcomeOverhead
+	for _, call := range c.calls {
+		if call.inHello = call.Early > 0 && len(payload)+chunkHeader+len(call.Request) <= room; call.inHello {
+			payload, welcome = appendChunk(payload, call.number, call.Request, 0, len(call.Request)), welcome+usualChunkHeader+call.Early
+		}
+	}
+	payload = append(payload, make([]byte, max(0, min(welcome-helloOverhead, room)-len(payload)))...)
+	delete(e.dialled, c.session)
+	state, hello, ok := e.self.dial(e.config.Entropy, c.server.Key, payload)
+	if d := &c.dial; ok {
+		d.state, d.hello, d.madeAt, d.repeated = state, hello, now, false
+		c.session = id(hello[1:])
+		e.dialled[c.session] = c
+	}
+}
+
+func (c *caller) receive(now mono.Time, packet []byte) {
+	body, welcomed := idEnd, false
+	if packet[0] == kindWelcome {
+		if body += replySize; c.stream == nil && len(packet) > body {
+			welcomed = c.finishHandshake(now, packet[idEnd:body])
+		}
+	}
+	s := c.stream
+	if s == nil {
+		return
+	}
+	s.receive(now, packet, body, func(number uint64, answer []byte) {
+		if call := c.take(number); call != nil {
+			call.Done(now, answer)
+		}
+	})
+	// A server repeats nothing until a packet has proved the caller's address, so a welcome needs no acknowledgement. But
+	// nor does it send the answers that had no room there.
+	if packet[0] == kindWelcome {
+		s.ackAt = mono.Never
+	}
+	if welcomed && len(c.calls) > 0 && s.idle() {
+		s.ping()
+	}
+	if s.measured {
+		c.endpoint.trip = s.trip
+	}
+	if s.broken {
+		c.drop(now)
+	}
+	c.endpoint.touch(&c.timer)
+}
+
+// finishHandshake reports whether the reply is the server's. A stranger's forgery does not spoil the handshake.
+func (c *caller) finishHandshake(now mono.Time, reply []byte) bool {
+	e := c.endpoint
+	_, out, in, err := c.dial.state.ReadMessage(nil, reply)
+	if err != nil {
+		return false
+	}
+	c.stream = e.newStream(now, c.server.Addr, append([]byte{kindToServer}, c.session[:]...), out.UnsafeKey(), in.UnsafeKey(), callerWindow)
+	if trip := now.Sub(c.dial.madeAt); c.dial.repeated {
+		c.stream.guess(cmp.Or(e.trip, trip))
+	} else {
+		c.stream.measure(trip)
+	}
+	for _, call := range c.calls {
+		if !call.inHello {
+			c.stream.enqueue(call.number, call.Request)
+		}
+	}
+	c.unsent, c.dial = c.next+1, dial{}
+	return true
+}

@@ -1,0 +1,143 @@
+package session
+
+import (
+	"bytes"
+	"io"
+	"net/netip"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/base/offload"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+const (
+	// guestIdle is the silence after which a server forgets a session. Its caller has done so first.
+	guestIdle = callerIdle + 5*time.Second
+	// maxGuests bounds a server's sessions, and maxGreetings the handshakes that wait for a core. Further hellos get no answer.
+	maxGuests, maxGreetings = 1 << 18, 2048
+	// A session ends if its buffers hold more than maxHeld bytes, or more than fairHeld while all together hold maxHeldByAll.
+	// Its caller then begins another.
+	maxHeld, fairHeld, maxHeldByAll = 8 * MaxMessage, 64 << 10, 512 << 20
+)
+
+// guest is a server's end of one session.
+type guest struct {
+	timer
+	*stream
+	hello fingerprint
+	key   wire.Key
+	// counted is its part of the endpoint's held bytes.
+	counted int
+	// unproved is true until a packet has shown that the caller gets what is sent to its address. Meanwhile hellos counts those that wait for an answer.
+	unproved bool
+	hellos   int
+	ended    bool
+}
+
+// Request is one call, as its server sees it.
+type Request struct {
+	Body []byte
+	// Early is true if it came in a first packet. It may then be a replay, and must change nothing.
+	Early bool
+
+	guest  *guest
+	number uint64
+}
+
+// From returns the caller's key, which the handshake has proved.
+func (r Request) From() wire.Key { return r.guest.key }
+
+// Open reports whether an answer could still reach the caller.
+func (r Request) Open() bool { return !r.guest.ended }
+
+// Answer sends the answer with the next Flush. It must be at most MaxMessage long, and must not change afterwards.
+func (r Request) Answer(answer []byte) {
+	if g := r.guest; !g.ended {
+		g.enqueue(r.number, answer)
+		g.endpoint.touch(&g.timer)
+	}
+}
+
+// Guests returns how many sessions the server has.
+func (e *Endpoint) Guests() int { return len(e.guests) }
+
+func (e *Endpoint) receiveHello(from netip.AddrPort, packet []byte) {
+	mark := fingerprintOf(packet)
+	switch g, pending := e.guests[mark.session], e.greetings[mark.session]; {
+	case g != nil:
+		if g.hello == mark && g.addr == from && g.unproved {
+			g.hellos++
+			e.touch(&g.timer)
+		}
+	case pending != nil:
+		if pending.fingerprint == mark {
+			pending.copies = 1
+		}
+	case len(e.guests) < maxGuests && len(e.greetings) < maxGreetings:
+		hello, packet, seed := &greeting{fingerprint: mark}, slices.Clone(packet), make([]byte, 32)
+		if _, err := io.ReadFull(e.config.Entropy, seed); err != nil {
+			return
+		}
+		e.greetings[mark.session] = hello
+		e.config.Jobs.Start(offload.Job{
+			Run:  func() { hello.answer(e.self, bytes.NewReader(seed), packet) },
+			Done: func(now mono.Time) { e.admit(now, from, hello) },
+		})
+	}
+}
+
+func (e *Endpoint) admit(now mono.Time, from netip.AddrPort, hello *greeting) {
+	if delete(e.greetings, hello.session); hello.reply == nil {
+		return
+	}
+	g := &guest{hello: hello.fingerprint, key: hello.from}
+	g.stream = e.newStream(now, from, slices.Concat([]byte{kindWelcome}, hello.session[:], hello.reply), hello.out, hello.in, serverWindow)
+	g.unproved, g.hellos = true, 1+hello.copies
+	g.timer, e.guests[hello.session] = e.newTimer(g.step), g
+	e.touch(&g.timer)
+	r := wire.NewReader(hello.requests)
+	g.readChunks(&r, func(number uint64, body []byte) { e.Handler(now, Request{body, true, g, number}) })
+}
+
+func (g *guest) receive(now mono.Time, packet []byte) {
+	e := g.endpoint
+	if !g.stream.receive(now, packet, idEnd, func(number uint64, body []byte) { e.Handler(now, Request{body, false, g, number}) }) {
+		return
+	}
+	if g.unproved {
+		g.unproved, g.header = false, append([]byte{kindToCaller}, g.hello.session[:]...)
+	}
+	e.touch(&g.timer)
+}
+
+func (g *guest) step(now mono.Time) mono.Time {
+	e := g.endpoint
+	endAt := g.heardAt.Add(guestIdle)
+	held := g.queued + g.assembling
+	e.held, g.counted = e.held+held-g.counted, held
+	if g.ended = g.broken || now >= endAt || held > maxHeld || held > fairHeld && e.held > maxHeldByAll; g.ended {
+		e.held -= held
+		delete(e.guests, g.hello.session)
+		g.sender, g.receiver = sender{}, receiver{} // a request that waits may keep the guest for long
+		return mono.Never
+	}
+	if g.unproved {
+		g.welcome(now)
+		return endAt
+	}
+	return min(endAt, g.flush(now))
+}
+
+// welcome answers each hello with one packet that is no longer.
+func (g *guest) welcome(now mono.Time) {
+	if g.hellos == 0 {
+		return
+	}
+	if len(g.flight) == 0 {
+		g.cut(min(g.hello.size-welcomeOverhead, segmentSize-replySize))
+	}
+	g.transmit(now, g.flight[0], g.hellos)
+	g.hellos = 0
+}

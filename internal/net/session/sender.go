@@ -1,0 +1,242 @@
+package session
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+)
+
+const (
+	// A window counts the segments that may be on their way. A phone's starts smaller, since its uplink may be thin.
+	callerWindow, serverWindow, leastWindow, maxWindow = 8, 32, 3, 512
+	// queueTarget is how much longer than the shortest a round trip may be while the window still grows.
+	queueTarget = 50 * time.Millisecond
+	// lossWeight is what a lost segment takes off the window, where one that arrives adds 1. So a radio's loss of a fifth
+	// lets it grow, and a queue too short to show as delay stops it at a loss of a third.
+	lossWeight = 2
+	// tailSegments is how many of the last segments go twice. Nothing follows them, so their loss would cost a whole timeout.
+	tailSegments = 8
+	// A path needs no such copies once cleanAfter packets have crossed it, and fewer than one in cleanAfter were lost.
+	cleanAfter = 50
+	// unknownTrip stands in for the round trip until one is measured.
+	unknownTrip = 100 * time.Millisecond
+	// rarestProbe caps the wait between packets to an end that has fallen silent.
+	rarestProbe = 4 * time.Second
+)
+
+// sender gets messages to the other end.
+type sender struct {
+	// queue holds the messages that have yet to be cut up, shortest first, and queued counts the bytes that are left of them.
+	queue  []outgoing
+	queued int
+	// flight holds the segments that have no acknowledgement, by ascending number.
+	flight   []*segment
+	numbered uint64
+	pinging  bool
+	window   float64
+	// arrived is the highest counter that the other end has had.
+	arrived uint64
+	clean   bool
+
+	trip, spread, shortest time.Duration
+	measured               bool
+	// The sender has heard of no progress since stalledAt, and has probed so many times, last at probedAt.
+	stalledAt, probedAt mono.Time
+	probes              int
+}
+
+type outgoing struct {
+	call    uint64
+	message []byte
+	offset  int
+}
+
+type segment struct {
+	number uint64
+	chunks []byte
+	// It was last sent at sentAt, in the packets with the counters from first to last.
+	sentAt      mono.Time
+	first, last uint32
+}
+
+// ack is what each packet says of those that its sender has had.
+type ack struct {
+	// newest is their highest counter, and got their number.
+	newest, got uint64
+	// trip is the round trip as its sender knows it.
+	trip time.Duration
+	base uint64
+	bits []byte
+}
+
+func (a ack) covers(number uint64) bool {
+	at := number - a.base
+	return number < a.base || at/8 < uint64(len(a.bits)) && a.bits[at/8]>>(at%8)&1 != 0
+}
+
+func (s *sender) enqueue(call uint64, message []byte) {
+	at := len(s.queue)
+	for at > 0 && len(s.queue[at-1].message)-s.queue[at-1].offset > max(len(message), segmentSize) {
+		at--
+	}
+	s.queue, s.queued = slices.Insert(s.queue, at, outgoing{call: call, message: message}), s.queued+len(message)
+}
+
+// withdraw drops a call's message, unless a part of it has left.
+func (s *sender) withdraw(call uint64) {
+	if at := slices.IndexFunc(s.queue, func(m outgoing) bool { return m.call == call && m.offset == 0 }); at >= 0 {
+		s.queued -= len(s.queue[at].message)
+		s.queue = slices.Delete(s.queue, at, at+1)
+	}
+}
+
+// ping has a segment sent, be it empty.
+func (s *sender) ping() { s.pinging = true }
+
+func (s *sender) idle() bool { return len(s.queue)+len(s.flight) == 0 }
+
+// cut makes the next segment, with up to room bytes of chunks.
+func (s *sender) cut(room int) *segment {
+	seg := &segment{number: s.numbered, chunks: make([]byte, 0, max(0, min(room, s.queued+len(s.queue)*usualChunkHeader)))}
+	for len(s.queue) > 0 {
+		m := &s.queue[0]
+		to := len(m.message)
+		if len(seg.chunks)+to-m.offset > room || len(appendChunk(seg.chunks, m.call, m.message, m.offset, to)) > room {
+			if to = m.offset + room - len(seg.chunks) - chunkHeader; to <= m.offset {
+				break
+			}
+		}
+		seg.chunks = appendChunk(seg.chunks, m.call, m.message, m.offset, to)
+		if s.queued, m.offset = s.queued-(to-m.offset), to; to < len(m.message) {
+			break
+		}
+		s.queue[0], s.queue = outgoing{}, s.queue[1:]
+	}
+	if len(s.queue) == 0 {
+		s.queue = nil
+	}
+	s.numbered, s.flight, s.pinging = s.numbered+1, append(s.flight, seg), false
+	return seg
+}
+
+// timeoutFor returns how long to wait for an answer, given only a round trip, or 0 for none.
+func timeoutFor(trip time.Duration) time.Duration { return cmp.Or(trip, unknownTrip)*3/2 + 2*ackDelay }
+
+func (s *sender) timeout() time.Duration {
+	if !s.measured {
+		return timeoutFor(s.trip)
+	}
+	return s.trip + max(4*s.spread, ackDelay) + ackDelay
+}
+
+// guess takes a round trip that was measured elsewhere.
+func (s *sender) guess(trip time.Duration) {
+	if !s.measured {
+		s.trip = trip
+	}
+}
+
+func (s *sender) measure(trip time.Duration) {
+	if !s.measured {
+		s.trip, s.spread, s.shortest, s.measured = trip, trip/8, trip, true
+	}
+	s.spread += ((trip - s.trip).Abs() - s.spread) / 4
+	s.trip, s.shortest = s.trip+(trip-s.trip)/8, min(s.shortest, trip)
+}
+
+func (s *sender) acknowledged(now mono.Time, a ack) {
+	s.guess(a.trip)
+	if a.newest > s.arrived {
+		s.arrived, s.clean = a.newest, a.newest >= cleanAfter && a.got > a.newest-a.newest/cleanAfter
+	}
+	before, queueing := len(s.flight), false
+	s.flight = slices.DeleteFunc(s.flight, func(seg *segment) bool {
+		// The first segment may be a welcome, which is acknowledged only when the caller has something to say.
+		if a.covers(seg.number) && seg.number > 0 && uint64(seg.first) <= a.newest && a.newest <= uint64(seg.last) {
+			s.measure(now.Sub(seg.sentAt))
+			queueing = now.Sub(seg.sentAt) > s.shortest+queueTarget
+		}
+		return a.covers(seg.number)
+	})
+	count := float64(before - len(s.flight))
+	if count > 0 {
+		s.stalledAt, s.probedAt, s.probes = now, now, 0
+	}
+	if queueing {
+		s.window = max(s.window-count/2, leastWindow)
+	} else if len(s.queue) > 0 { // a window that is not in use proves nothing
+		s.window = min(s.window+count, maxWindow)
+	}
+}
+
+// deadAt returns when the other end counts as gone, unless it acknowledges something.
+func (s *sender) deadAt() mono.Time {
+	if len(s.flight) == 0 {
+		return mono.Never
+	}
+	return s.stalledAt.Add(max(deadAfter, deadTimeouts*s.timeout()))
+}
+
+// copies returns how many times to send a segment now.
+func (s *sender) copies() int {
+	if s.clean || s.queued >= tailSegments*segmentSize || 2*len(s.flight) > int(s.window) {
+		return 1
+	}
+	return 2
+}
+
+func (s *stream) transmit(now mono.Time, seg *segment, copies int) {
+	seg.sentAt, seg.first = now, s.sent+1
+	for range copies {
+		s.sendSegment(seg)
+	}
+	seg.last = s.sent
+}
+
+// flush sends what is due, and returns when more will be.
+func (s *stream) flush(now mono.Time) mono.Time {
+	if len(s.flight) == 0 {
+		s.stalledAt, s.probedAt, s.probes = now, now, 0
+	}
+	due := s.repeatLost(now)
+	for (len(s.queue) > 0 || s.pinging) && len(s.flight) < int(s.window) && (len(s.flight) == 0 || s.numbered-s.flight[0].number < maxWindow) {
+		seg := s.cut(segmentSize)
+		s.transmit(now, seg, s.copies())
+	}
+	due = min(due, s.probe(now))
+	if s.ackAt <= now {
+		s.sendSegment(nil)
+	}
+	return min(due, s.ackAt)
+}
+
+// repeatLost sends again the segments that later packets have overtaken by more than jitter explains.
+func (s *stream) repeatLost(now mono.Time) mono.Time {
+	due := mono.Never
+	for _, seg := range s.flight {
+		switch lostAt := seg.sentAt.Add(s.trip + max(s.spread, s.trip/8)); {
+		case uint64(seg.last) >= s.arrived:
+		case lostAt > now:
+			due = min(due, lostAt)
+		default:
+			s.window = max(s.window-lossWeight, leastWindow)
+			s.transmit(now, seg, s.copies())
+		}
+	}
+	return due
+}
+
+// probe sends the newest segment again after a silence. Its acknowledgement shows which of the others are lost.
+func (s *stream) probe(now mono.Time) mono.Time {
+	if len(s.flight) == 0 {
+		return mono.Never
+	}
+	wait := func() time.Duration { return min(s.timeout()<<min(s.probes/3, 10), max(rarestProbe, s.timeout())) }
+	if now.Sub(s.probedAt) >= wait() {
+		s.probedAt, s.probes = now, s.probes+1
+		s.transmit(now, s.flight[len(s.flight)-1], s.copies())
+	}
+	return s.probedAt.Add(wait())
+}

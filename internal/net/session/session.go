@@ -1,0 +1,165 @@
+// Package session carries calls from one node to another, outside any channel: a request, and later its answer.
+//
+// A caller needs only the server's key and address. One handshake proves both keys, and its first packet already holds
+// the calls that change nothing. A call is repeated until it is answered, over any number of handshakes, so a server
+// may get it more than once. docs/visits.md draws the packets.
+package session
+
+import (
+	"crypto/ed25519"
+	"io"
+	"net/netip"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/base/offload"
+	"kestrel.example/skein/internal/base/ranked"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/link"
+)
+
+// MaxMessage is the longest request or answer, in bytes.
+const MaxMessage = 1 << 20
+
+// The first bytes of packets.
+const (
+	kindHello = 0x21 + iota
+	kindWelcome
+	kindToServer
+	kindToCaller
+)
+
+// id names a session at both ends. It is the start of the caller's ephemeral key, and follows the kind in every packet.
+type id [8]byte
+
+const idEnd = 1 + len(id{})
+
+// Owns reports whether a packet is for Endpoint.Receive.
+func Owns(packet []byte) bool {
+	return len(packet) > idEnd && packet[0] >= kindHello && packet[0] <= kindToCaller
+}
+
+// IsHello reports whether a packet begins a handshake, which is all that costs a server public-key arithmetic.
+func IsHello(packet []byte) bool { return Owns(packet) && packet[0] == kindHello }
+
+// Server is whom a call is for.
+type Server struct {
+	Key  wire.Key
+	Addr netip.AddrPort
+}
+
+// Config is all that an Endpoint takes from its node.
+type Config struct {
+	Key     ed25519.PrivateKey
+	Suite   link.Suite
+	Entropy io.Reader
+	// Jobs takes a server's handshakes.
+	Jobs *offload.Queue
+	// Send sends a packet, which is valid only during the call.
+	Send func(to netip.AddrPort, packet []byte)
+}
+
+// Endpoint is a node's end of all its sessions. Its owner calls Flush after each input.
+type Endpoint struct {
+	config Config
+	self   identity
+	// Handler, unless nil, makes the node a server. It takes each request, and may keep its body.
+	Handler func(now mono.Time, r Request)
+
+	callers   map[Server]*caller
+	dialled   map[id]*caller
+	guests    map[id]*guest
+	greetings map[id]*greeting
+	// held counts the bytes in the buffers of all guests.
+	held int
+	// trip is the round trip that a caller last had, which is the best guess for a new one.
+	trip time.Duration
+
+	timers  ranked.Queue[*timer]
+	serial  uint64
+	touched []*timer
+	packet  []byte
+}
+
+// timer is a caller or a guest, as its endpoint schedules it.
+type timer struct {
+	ranked.Place
+	// step sends what is due, and returns when more will be.
+	step    func(now mono.Time) mono.Time
+	due     mono.Time
+	serial  uint64
+	touched bool
+}
+
+func (t *timer) Before(other *timer) bool {
+	return t.due < other.due || t.due == other.due && t.serial < other.serial
+}
+
+// New returns an endpoint with no sessions.
+func New(config Config) *Endpoint {
+	return &Endpoint{
+		config: config, self: identify(config.Suite, config.Key),
+		callers: map[Server]*caller{}, dialled: map[id]*caller{}, guests: map[id]*guest{}, greetings: map[id]*greeting{},
+	}
+}
+
+func (e *Endpoint) newTimer(step func(mono.Time) mono.Time) timer {
+	e.serial++
+	return timer{step: step, due: mono.Never, serial: e.serial}
+}
+
+// touch has t stepped by the next Flush.
+func (e *Endpoint) touch(t *timer) {
+	if !t.touched {
+		t.touched, e.touched = true, append(e.touched, t)
+	}
+}
+
+func (e *Endpoint) plan(t *timer, due mono.Time) {
+	if t.due = due; due == mono.Never {
+		e.timers.Remove(t)
+	} else {
+		e.timers.Set(t)
+	}
+}
+
+// Receive handles a packet that the endpoint Owns, and may overwrite it.
+func (e *Endpoint) Receive(now mono.Time, from netip.AddrPort, packet []byte) {
+	switch session := id(packet[1:]); packet[0] {
+	case kindHello:
+		if e.Handler != nil {
+			e.receiveHello(from, packet)
+		}
+	case kindToServer:
+		if g := e.guests[session]; g != nil && g.addr == from {
+			g.receive(now, packet)
+		}
+	default:
+		if c := e.dialled[session]; c != nil {
+			c.receive(now, packet)
+		}
+	}
+}
+
+// Deadline returns when Flush is next due, if no input comes first.
+func (e *Endpoint) Deadline() mono.Time {
+	if len(e.timers) == 0 {
+		return mono.Never
+	}
+	return e.timers[0].due
+}
+
+// Flush sends all that is due.
+func (e *Endpoint) Flush(now mono.Time) {
+	for e.Deadline() <= now {
+		t := e.timers[0]
+		e.plan(t, mono.Never)
+		e.touch(t)
+	}
+	for _, t := range e.touched {
+		t.touched = false
+		e.plan(t, t.step(now))
+	}
+	clear(e.touched)
+	e.touched = e.touched[:0]
+}

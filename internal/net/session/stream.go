@@ -1,0 +1,114 @@
+package session
+
+import (
+	"crypto/cipher"
+	"encoding/binary"
+	"math"
+	"net/netip"
+	"time"
+
+	"golang.org/x/crypto/chacha20poly1305"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/link"
+)
+
+// Messages are cut into chunks, and chunks are packed into numbered segments, one to a packet. A segment is repeated as
+// it is until it is acknowledged. It is read as soon as it comes, so a loss delays only the messages that it touches.
+
+const (
+	counterSize = 4
+	// longestAck bounds all that precedes a segment's chunks in a packet, and firstAck does so in a welcome.
+	longestAck, firstAck = 24 + maxWindow/8, 6
+	segmentSize          = link.UsualPacket - idEnd - counterSize - longestAck - macSize
+	welcomeOverhead      = idEnd + replySize + counterSize + firstAck + macSize
+)
+
+// stream is one end of a session, once it has keys.
+type stream struct {
+	endpoint *Endpoint
+	addr     netip.AddrPort
+	// header begins each packet that it sends.
+	header     []byte
+	seal, open cipher.AEAD
+	nonce      [chacha20poly1305.NonceSize]byte
+	// sent counts its packets. Of the other end's, newest is the highest counter that has come, and got their number.
+	sent, newest, got uint32
+	heardAt           mono.Time
+	// broken is true once the other end has said goodbye or broken the rules, or the counter has run out.
+	broken bool
+
+	sender
+	receiver
+}
+
+func (e *Endpoint) newStream(now mono.Time, addr netip.AddrPort, header []byte, sealKey, openKey [32]byte, window float64) *stream {
+	return &stream{
+		endpoint: e, addr: addr, header: header, seal: e.config.Suite.Cipher(sealKey), open: e.config.Suite.Cipher(openKey), heardAt: now,
+		sender: sender{window: window}, receiver: receiver{ackAt: mono.Never},
+	}
+}
+
+// send seals and sends a packet whose content fill appends.
+func (s *stream) send(fill func([]byte) []byte) {
+	if s.sent == math.MaxUint32 {
+		s.broken = true
+		return
+	}
+	s.sent++
+	e := s.endpoint
+	b := binary.BigEndian.AppendUint32(append(e.packet[:0], s.header...), s.sent)
+	body := len(b)
+	b = fill(b)
+	binary.LittleEndian.PutUint32(s.nonce[4:], s.sent)
+	e.packet = s.seal.Seal(b[:body], s.nonce[:], b[body:], b[:body])
+	e.config.Send(s.addr, e.packet)
+}
+
+// sendSegment sends an acknowledgement, with a segment unless that is nil.
+func (s *stream) sendSegment(seg *segment) {
+	s.ackAt, s.unacked = mono.Never, 0
+	s.send(func(b []byte) []byte {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.newest)), uint64(s.got))
+		b = s.appendReceived(binary.AppendUvarint(b, uint64(s.trip/time.Millisecond)))
+		if seg != nil {
+			b = append(binary.AppendUvarint(b, seg.number), seg.chunks...)
+		}
+		return b
+	})
+}
+
+// sayGoodbye sends an empty packet, unless the other end has had only hellos.
+func (s *stream) sayGoodbye() {
+	if s.sent > 0 {
+		s.send(func(b []byte) []byte { return b })
+	}
+}
+
+// receive opens a packet whose counter is at an offset, and reports whether it is genuine. It delivers each message that is now whole.
+func (s *stream) receive(now mono.Time, packet []byte, offset int, deliver func(call uint64, message []byte)) bool {
+	body := offset + counterSize
+	if len(packet) < body+macSize {
+		return false
+	}
+	counter := binary.BigEndian.Uint32(packet[offset:])
+	binary.LittleEndian.PutUint32(s.nonce[4:], counter)
+	content, err := s.open.Open(packet[body:body], s.nonce[:], packet[body:], packet[:body])
+	if err != nil {
+		return false
+	}
+	if s.got++; counter > s.newest { // a replay shows no life
+		s.newest, s.heardAt = counter, now
+	}
+	r := wire.NewReader(content)
+	a := ack{newest: r.Uvarint(), got: r.Uvarint(), trip: time.Duration(min(r.Uvarint(), 60_000)) * time.Millisecond, base: r.Uvarint(), bits: r.Sized()}
+	if r.Err() == nil {
+		s.acknowledged(now, a)
+	}
+	if r.Len() > 0 && s.isNew(now, r.Uvarint()) {
+		s.readChunks(&r, deliver)
+	}
+	s.broken = s.broken || r.Err() != nil
+	return true
+}

@@ -1,0 +1,46 @@
+package engine
+
+import (
+	"cmp"
+	"net/netip"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/net/session"
+)
+
+// calling is a node's part in sessions. A node that has nothing to do with keepers has none.
+type calling struct{ endpoint *session.Endpoint }
+
+// sessions returns the endpoint, and makes it at first use.
+func (n *Node) sessions() *session.Endpoint {
+	if n.endpoint == nil {
+		n.endpoint = session.New(session.Config{
+			Key: n.key, Suite: cmp.Or[link.Suite](n.config.Suite, link.Secure{}), Entropy: n.config.Rand, Jobs: &n.jobs,
+			Send: func(to netip.AddrPort, packet []byte) { n.config.Out.Packet(to, packet, nil) },
+		})
+	}
+	return n.endpoint
+}
+
+// route hands a packet to the sessions or the mesh.
+func (n *Node) route(from netip.AddrPort, packet []byte) {
+	if n.endpoint != nil && session.Owns(packet) {
+		n.endpoint.Receive(n.now, from, packet)
+	} else {
+		n.mesh.Receive(n.now, from, packet)
+	}
+}
+
+func (n *Node) sessionsDeadline() mono.Time {
+	if n.endpoint == nil {
+		return mono.Never
+	}
+	return n.endpoint.Deadline()
+}
+
+func (n *Node) flushSessions() {
+	if n.endpoint != nil {
+		n.endpoint.Flush(n.now)
+	}
+}
