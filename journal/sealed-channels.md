@@ -20,7 +20,9 @@ Three things constrain the design.
 An older secret has the mark by a chance of 2^-56, and 192 random bits are enough. A secret that an app makes by itself has no mark, so its channel is not sealed.
 The link secret is derived by HKDF and has a trait of its own, so a keeper's node knows that it cannot post, and `Join` refuses it as an invite.
 
-The price: a release from before format 5 parses a new invite, derives another channel, and finds nobody. It could not have linked either way, but it now gets no warning about versions.
+We first let older releases parse a new invite, thinking that they would only find nobody. A tester (a model) showed a loss: the old node saved messages under the ID that it derived, and after its upgrade that channel was set aside for good.
+A new invite now has its checksum inverted, so they refuse it. They call it damaged. A new version digit would have given a better error, but programs find invites by `skein1`.
+What is left is a program that hands the raw 32 bytes of a new secret to an old library.
 
 ## What the seal covers
 

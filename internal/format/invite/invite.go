@@ -130,7 +130,19 @@ func (inv Invite) String() string {
 		b = append(b, 0)
 	}
 	b[0] = byte((len(b) + crc32.Size) / groupBytes)
-	return stem + version + encoding.EncodeToString(binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli)))
+	return stem + version + encoding.EncodeToString(binary.BigEndian.AppendUint32(b, checksum(b)))
+}
+
+// checksum is inverted if the secret has traits, so that a release which knows of none refuses the invite. It would
+// file messages under another channel's ID, which no later version could open.
+func checksum(body []byte) uint32 {
+	var secret wire.Secret
+	copy(secret[:], body[1:])
+	sum := crc32.Checksum(body, castagnoli)
+	if secret.Traits() != 0 {
+		return ^sum
+	}
+	return sum
 }
 
 // Parse finds the invite in text. It ignores case, the words around the invite, and all that mail and
@@ -193,7 +205,7 @@ func decode(text string, owned bool) (Invite, error) {
 		return Invite{}, errDamaged
 	}
 	body, sum := b[:len(b)-crc32.Size], b[len(b)-crc32.Size:]
-	if crc32.Checksum(body, castagnoli) != binary.BigEndian.Uint32(sum) {
+	if checksum(body) != binary.BigEndian.Uint32(sum) {
 		return Invite{}, errDamaged
 	}
 
