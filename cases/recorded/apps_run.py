@@ -11,36 +11,38 @@ Always: servers and phones are killed, stopped, frozen, cut off and lose power. 
   wakes     phones sleep, and wake to sync     full      servers' disks fill   steady    servers have no faults
   lone      the first server is put back too   calm      no faults             old=SKEIN start with that release, and upgrade
   hasty     a node is cut off before and after it forgets      mute      only servers write
+  owned     the servers ban, mute, unban and redact            acts=SECONDS (between those)
+  keepers=N a fleet, whose keepers have the servers' faults    kgap=SECONDS (between one keeper's)   blackout   all lose power together
+  wipe rollback replace resize    what else befalls keepers, one at a time
   patience=SECONDS (before an app gives up) servers=N phones=N rate=N secs=N loss=PERCENT trip=MS gap=SECONDS (between one node's faults) size=BYTES"""
-import fcntl, os, pickle, struct, sys, zlib
+import contextlib, fcntl, os, pickle, struct, sys, zlib
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))
 from inet import *
 from far import far
+from traces import files_with, memory_has
 import apps_check
 
 MODE = {k: v for k, _, v in (word.partition("=") for word in "".join(sys.argv[3:4]).split(","))}
 number = lambda name, default: float(MODE.get(name, default))
+NAME = "The kestrel watchers"
 ROLLBACKS = [kind for kind in ("backup", "snapshot", "copy") if kind in MODE]
 
 def entry(m: dict) -> dict:
     data = base64.b64decode(m.get("payload", ""))
     return dict(position=m["position"], id=m["id"], post=m.get("post"), repeat=m.get("repeat", False), late=m.get("late", False),
+                void=m.get("void", False), erased=m.get("erased", False), under=m.get("under"),
                 author=m["author"], size=len(data), crc=zlib.crc32(data), name=data[:40].split(b" ")[0].decode(), t=now())
 
-class App(Host):
-    """A node and its app. An epoch is one log, as far as the app can tell. A life is one folder, until that is put back or deleted."""
-    def __init__(self, run: "Run", name: str, where, options: dict, rate: float):
+class Machine(Host):
+    """A process with a line and a disk of its own, and the faults that any such can have."""
+    def __init__(self, run: "Run", name: str, where):
         super().__init__(run.net, where, "--listen", ":7000")
-        self.run, self.name, self.options, self.rate, self.server = run, name, dict(options), rate, name[0] == "s"
-        self.rng, self.binary = random.Random(f"{sys.argv[2]} {name}"), MODE.get("old") or run.net.binary
-        self.life, self.drafts, self.retries, self.count, self.copies = 0, [], collections.deque(), 0, {}
-        self.inside, self.awake, self.echo, self.epoch, self.tried, self.left = False, True, None, None, 0, False
+        self.run, self.name, self.rng = run, name, random.Random(f"{sys.argv[2]} {name}")
         self.disk, self.dir = self.dir, self.dir + "/node"
         os.mkdir(self.disk)
         if run.images:
             sh("truncate", "-s", "256M", self.disk + ".img"), sh("mkfs.ext4", "-q", "-J", "size=4", "-b", "4096", "-m", "0", self.disk + ".img"), self.mount()
-        self.begin()
 
     def mount(self) -> None:
         sh("mount", "-o", "loop,noinit_itable", self.disk + ".img", self.disk)
@@ -48,15 +50,68 @@ class App(Host):
     def stderr(self) -> str:
         return open(f"{self.net.folder}/{self.name}.err").read()
 
-    def start(self) -> "App":
+    def execute(self, *command: str) -> None:
         with open(f"{self.net.folder}/{self.name}.err", "a") as err:
             print(f"--- start at {now() - self.run.record['began']:.1f}", file=err, flush=True)
-            self.proc = self.net.inside(self.ns, lambda: subprocess.Popen(
-                [self.binary, "node", "--dir", self.dir, "--http", "127.0.0.1:7001", *self.flags, *["--log-level", "debug"] * self.new()],
-                stdout=subprocess.PIPE, stderr=err, start_new_session=True, env={**os.environ, "GOMAXPROCS": "2"}))
+            self.proc = self.net.inside(self.ns, lambda: subprocess.Popen(command, stdout=subprocess.PIPE, stderr=err, start_new_session=True, env={**os.environ, "GOMAXPROCS": "2"}))
         if not self.proc.stdout.readline():
             raise RuntimeError(f"{self.name} did not start: {self.stderr()[-400:]}")
         self.proc.stdout.close()
+
+    def note(self, table: str, **more) -> dict:
+        self.run.record[table].append(row := dict(app=self.name, **more))
+        return row
+
+    def snapshot(self, path: str) -> None:
+        sh("fsfreeze", "-f", self.disk), sh("cp", "--sparse=always", self.disk + ".img", path), sh("fsfreeze", "-u", self.disk)
+
+    def roll_back(self, path: str) -> None:
+        self.unmount(), sh("cp", "--sparse=always", path, self.disk + ".img"), self.mount()
+
+    def unpack(self, path: str) -> None:
+        shutil.rmtree(self.dir, ignore_errors=True), os.mkdir(self.dir, 0o700), sh("tar", "-xf", path, "-C", self.dir), sh("sync", "-f", self.disk)
+
+    def fault(self, kind: str, span: float) -> None:
+        if kind in ("kill", "term", "power"):
+            if kind == "power":
+                self.proc.send_signal(signal.SIGSTOP), os.waitpid(self.proc.pid, os.WUNTRACED)
+                root = os.open(self.disk, os.O_RDONLY)
+                fcntl.ioctl(root, 0x8004587D, struct.pack("I", 2)), os.close(root)  # EXT4_IOC_SHUTDOWN with no flush
+            self.proc.terminate() if kind == "term" else self.proc.kill()
+            self.proc.wait()
+            if kind == "power":
+                self.unmount(), self.mount()
+            sleep(span), self.start()
+        elif kind == "freeze":
+            self.proc.send_signal(signal.SIGSTOP), sleep(span), self.proc.send_signal(signal.SIGCONT)
+        elif kind == "cut":
+            self.run.cut(self.ip4, True), sleep(span), self.run.cut(self.ip4, False)
+        elif kind == "full":
+            subprocess.run(f"fallocate -l $(( $(stat -f -c %a .) * 4096 - 400000 )) ballast; cat /dev/zero >> ballast", shell=True, cwd=self.disk, capture_output=True)
+            sleep(span * 2), os.remove(self.disk + "/ballast")
+
+    def unmount(self) -> None:
+        if not until(lambda: subprocess.run(["umount", self.disk], capture_output=True).returncode == 0, 10):
+            raise RuntimeError("the disk stayed busy")
+
+    def suffer(self, kind: str, span: float = 0) -> None:
+        if self.proc.poll() is not None:
+            raise RuntimeError(f"{self.name} ended by itself with {self.proc.returncode}: {self.stderr()[-400:]}")
+        row = self.note("faults", kind=kind, t0=now(), t1=float("inf"))
+        self.fault(kind, span)
+        row["t1"] = now()
+
+class App(Machine):
+    """A node and its app. An epoch is one log, as far as the app can tell. A life is one folder, until that is put back or deleted."""
+    def __init__(self, run: "Run", name: str, where, options: dict, rate: float):
+        super().__init__(run, name, where)
+        self.options, self.rate, self.server, self.binary = dict(options), rate, name[0] == "s", MODE.get("old") or run.net.binary
+        self.life, self.drafts, self.retries, self.count, self.copies = 0, [], collections.deque(), 0, {}
+        self.inside, self.awake, self.epoch, self.newest = False, True, None, None
+        self.begin()
+
+    def start(self) -> "App":
+        self.execute(self.binary, "node", "--dir", self.dir, "--http", "127.0.0.1:7001", *self.flags, *["--log-level", "debug"] * self.new())
         self.token, self.starts = open(self.dir + "/token").read().strip(), self.starts + 1
         self.key = self.ok("GET", "/v1/node")["key"]
         self.note("starts", key=self.key, t=now(), new=self.new())
@@ -65,12 +120,8 @@ class App(Host):
     def new(self) -> bool:
         return self.binary == self.net.binary
 
-    def note(self, table: str, **more) -> dict:
-        self.run.record[table].append(row := dict(app=self.name, **more))
-        return row
-
     def begin(self) -> None:
-        self.epoch = self.note("epochs", number=next(self.run.epochs), t=now(), log=[], trims=[], options=self.options, final=None)
+        self.epoch = self.note("epochs", number=next(self.run.epochs), t=now(), log=[], trims=[], changes=[], verdicts={}, options=self.options, final=None)
         self.position = None
 
     def enter(self) -> None:
@@ -87,7 +138,11 @@ class App(Host):
                 r = c.getresponse()
                 for data in [r.read()] if r.status != 200 else (line[6:] for line in r if line.startswith(b"data: ") and line.endswith(b"\n")):
                     m = json.loads(data)
-                    if "position" in m:
+                    if "change" in m:
+                        if not self.judge_again(m):
+                            break
+                        self.position = m["position"]
+                    elif "position" in m:
                         self.epoch["log"].append(entry(m))
                         self.position = m["position"]
                     elif m["code"] == "stale_position":
@@ -101,6 +156,20 @@ class App(Host):
             except DOWN:
                 pass
             sleep(0.1)
+
+    def judge_again(self, m: dict) -> bool:
+        """Asks for the verdicts on the stored messages that a change concerns."""
+        keys, erased = set(m["change"].get("keys") or []), set(m["change"].get("erased") or [])
+        stored = [x for x in self.epoch["log"] if x["author"] in keys or x["post"] in erased]
+        for page in (stored[i:i + 500] for i in range(0, len(stored), 500)):
+            status, reply = self.call("POST", "/verdicts", {"messages": [{k: x[k] for k in ("post", "author", "under")} for x in page]})
+            if status != 200:
+                if status in (400, 413, 500):
+                    self.note("errors", t=now(), reply=reply)
+                return False
+            self.epoch["verdicts"].update((x["id"], (v.get("void", False), v.get("erased", False))) for x, v in zip(page, reply["verdicts"]))
+        self.epoch["changes"].append(m["position"])
+        return True
 
     def draft(self, rng: random.Random) -> dict:
         """Keys are counters, and a tenth of the texts are "ok", so that a node has every chance to take one send for another."""
@@ -123,10 +192,14 @@ class App(Host):
         row.update(t1=now(), status=status, reply=reply, life_after=self.life)
         if status == 0 and "Refused" in reply["error"] or status in (401, 404):
             row["status"] = -1
+        if "id" in reply and not reply.get("already_sent"):
+            self.newest = reply["id"]
         if status == 409:
             d["refused"] = d.get("refused", now())
-            if reply["code"] == "forgotten_answer" or now() - d["refused"] > 8:
+            if reply["code"] == "forgotten_answer" or now() - d["refused"] > 8 or d.get("synced"):
                 d["answers"] = None
+            else:
+                d["synced"] = self.sync("refused", 8) == 204
         return status
 
     def write(self) -> None:
@@ -139,7 +212,7 @@ class App(Host):
                 due = max(due, now() - 2) + rng.expovariate(self.rate)
                 self.retries.append(rng.choice(self.drafts[-30:] if rng.random() < 0.7 else self.drafts) if self.drafts and rng.random() < 0.08 else self.draft(rng))
             d, life = self.retries[0], self.life
-            if self.inside and self.attempt(d) in (200, 201, 202, 422) and life == self.life:
+            if self.inside and self.attempt(d) in (200, 201, 202, 403, 422) and life == self.life:
                 self.retries.popleft()
             else:
                 sleep(0.3)
@@ -163,13 +236,24 @@ class App(Host):
             if mine and self.state(id := mine[-1]["reply"]["id"]) == "confirmed":
                 self.note("confirmed", id=id, t=now())
 
+    def watch_kept(self) -> None:
+        """Waits for the newest send to be kept, as an app does before it sleeps."""
+        done = None
+        while not self.run.over:
+            id = self.newest
+            if self.run.attached and id != done and self.call("GET", f"/messages/{id}?wait=2&until=kept")[1].get("kept"):
+                done = self.note("kept", id=id, t=now())["id"]
+            else:
+                sleep(0.05)
+
     def sync(self, why: str, wait: int = 30) -> int:
         if "cbd3bc4" in self.binary:
             return 0
         before, t0 = self.call("GET", "")[1], now()
-        status, reply = self.call("POST", f"/sync?wait={wait}", timeout=wait + 10)
-        t1, after = now(), self.call("GET", "")[1]
-        self.note("syncs", why=why, t0=t0, t1=t1, status=status, reply=reply, end=after.get("end"), new=self.new(), after={k: after.get(k) for k in ("skipped", "floor", "recovering")},
+        strict = self.run.attached and (why == "last" or self.rng.random() < 0.5)
+        status, reply = self.call("POST", ("/v1/node/sync" if self.run.attached and self.rng.random() < 0.5 else "/sync") + f"?wait={wait}" + "&by=keepers" * strict, timeout=wait + 10)
+        t1, by, after = now(), status and self.local.headers["Skein-Synced-By"], self.call("GET", "")[1]
+        self.note("syncs", strict=strict, by=by, why=why, t0=t0, t1=t1, status=status, reply=reply, end=after.get("end"), new=self.new(), after={k: after.get(k) for k in ("skipped", "floor", "recovering")},
                   neighbours=[[n["key"] for n in s.get("neighbours", [])] for s in (before, after)])
         return status
 
@@ -182,13 +266,10 @@ class App(Host):
             c.request("GET", "/v1/node/backup", headers={"Authorization": "Bearer " + self.token})
             open(path, "wb").write(c.getresponse().read())
         elif kind == "snapshot":
-            sh("fsfreeze", "-f", self.disk), sh("cp", "--sparse=always", self.disk + ".img", path), sh("fsfreeze", "-u", self.disk)
+            self.snapshot(path)
         else:
             self.kill(), sh("tar", "-cf", path, "-C", self.dir, "."), self.start()
         return True
-
-    def unpack(self, path: str) -> None:
-        shutil.rmtree(self.dir, ignore_errors=True), os.mkdir(self.dir, 0o700), sh("tar", "-xf", path, "-C", self.dir), sh("sync", "-f", self.disk)
 
     def forget(self, since: int) -> None:
         """The app's own data goes back too, so it sends again all that it had not finished then."""
@@ -199,29 +280,12 @@ class App(Host):
         return min([len(self.drafts) - 3] + [self.drafts.index(d) for d in list(self.retries) if d["t"] > now() - 120 and d["app"] == self.name][:1])
 
     def fault(self, kind: str, span: float) -> None:
-        if kind in ("kill", "term", "power"):
-            if kind == "power":
-                self.proc.send_signal(signal.SIGSTOP), os.waitpid(self.proc.pid, os.WUNTRACED)
-                root = os.open(self.disk, os.O_RDONLY)
-                fcntl.ioctl(root, 0x8004587D, struct.pack("I", 2)), os.close(root)  # EXT4_IOC_SHUTDOWN with no flush
-            self.proc.terminate() if kind == "term" else self.proc.kill()
-            self.proc.wait()
-            if kind == "power":
-                self.unmount(), self.mount()
-            sleep(span), self.start()
-        elif kind == "freeze":
-            self.proc.send_signal(signal.SIGSTOP), sleep(span), self.proc.send_signal(signal.SIGCONT)
-        elif kind == "cut":
-            self.run.cut(self.ip4, True), sleep(span), self.run.cut(self.ip4, False)
-        elif kind in ("sleep", "pause"):
+        if kind in ("sleep", "pause"):
             self.ok("POST", "/v1/node/sleep" if kind == "sleep" else "/pause"), sleep(span), self.ok("POST", "/v1/node/wake" if kind == "sleep" else "/resume")
         elif kind == "move":
             self.move(Home(self.net, self.rng.random() < 0.25))
             if self.rng.random() < 0.7:
                 self.ok("POST", "/v1/node/network-changed")
-        elif kind == "full":
-            subprocess.run(f"fallocate -l $(( $(stat -f -c %a .) * 4096 - 400000 )) ballast; cat /dev/zero >> ballast", shell=True, cwd=self.disk, capture_output=True)
-            sleep(span * 2), os.remove(self.disk + "/ballast")
         elif kind.startswith("make "):
             since, kind = self.unfinished(), kind[5:]
             if self.set_aside(kind, f"{self.disk}.{kind}"):
@@ -231,7 +295,7 @@ class App(Host):
             since, self.options = self.copies[kind]
             self.forget(since)
             if kind == "snapshot":
-                self.unmount(), sh("cp", "--sparse=always", f"{self.disk}.{kind}", self.disk + ".img"), self.mount()
+                self.roll_back(f"{self.disk}.{kind}")
             else:
                 self.unpack(f"{self.disk}.{kind}")
             if not self.server and self.rng.random() < 0.5:
@@ -258,17 +322,8 @@ class App(Host):
             self.proc.wait()
             self.binary = self.net.binary
             self.start()
-
-    def unmount(self) -> None:
-        if not until(lambda: subprocess.run(["umount", self.disk], capture_output=True).returncode == 0, 10):
-            raise RuntimeError("the disk stayed busy")
-
-    def suffer(self, kind: str, span: float = 0) -> None:
-        if self.proc.poll() is not None:
-            raise RuntimeError(f"{self.name} ended by itself with {self.proc.returncode}: {self.stderr()[-400:]}")
-        row = self.note("faults", kind=kind, t0=now(), t1=float("inf"))
-        self.fault(kind, span)
-        row["t1"] = now()
+        else:
+            super().fault(kind, span)
 
     def live(self) -> None:
         rng, run = self.rng, self.run
@@ -310,16 +365,122 @@ class App(Host):
         if not self.new():
             self.suffer("upgrade")
 
+class Keeper(Machine):
+    """A `skein keeper` whose key outlives its disk."""
+    def __init__(self, fleet: "Fleet"):
+        super().__init__(fleet.run, f"k{len(fleet.run.record['keepers'])}", "v4")
+        self.fleet, self.busy = fleet, threading.Lock()
+        self.key = sh(self.net.binary, "keeper", "init", self.dir, "--key", self.disk + ".key").strip()
+        self.address = f"{self.key}@{self.ip4}:7000"
+        self.note("keepers", key=self.key)
+
+    def start(self) -> "Keeper":
+        self.execute(self.net.binary, "keeper", "run", self.dir, "--list", self.fleet.dir + "/list", "--key", self.disk + ".key", *self.flags)
+        return self
+
+    def fault(self, kind: str, span: float) -> None:
+        if kind == "make snapshot":
+            self.snapshot(self.disk + ".snapshot")
+        elif kind == "snapshot":
+            self.kill(), self.roll_back(self.disk + ".snapshot"), sleep(span / 3), self.start()
+        elif kind == "wipe":
+            self.kill(), shutil.rmtree(self.dir), sleep(span / 3), self.start()
+        elif kind == "replace":
+            self.kill(), self.fleet.keepers.remove(self), sleep(span / 3), self.fleet.enlist("replace", self.key)
+        elif kind == "add":
+            self.fleet.enlist("add")
+        elif kind == "drain":
+            self.fleet.command("drain", self.key), self.fleet.mend(kind), self.fleet.command("remove", self.key), self.kill(), self.fleet.keepers.remove(self)
+        else:
+            super().fault(kind, span)
+
+    def live(self) -> None:
+        while self.run.pause(self.rng.expovariate(1 / number("kgap", 40))) and "calm" not in MODE:
+            with self.busy:
+                if self in self.fleet.keepers:
+                    self.suffer(self.rng.choice(["kill", "term", "freeze", "cut"] + ["power", "make snapshot"] * 2 * self.run.images + ["full"] * ("full" in MODE)), self.rng.choice([0.2, 1, 3, 6, 12]))
+
+    def leaks(self) -> list[str]:
+        """Where a text or the channel's name stands in the clear. Its memory holds what it took out of its links' encryption."""
+        secrets = [b"x" * 30, NAME.encode()]
+        return files_with(self.dir, *secrets) + ["memory"] * memory_has(self.proc.pid, *secrets)
+
+class Fleet:
+    """The keepers and their operator, who loses one disk at a time."""
+    def __init__(self, run: "Run"):
+        self.run, self.desk, self.dir, self.rng = run, Host(run.net, "v4"), run.net.folder + "/fleet", random.Random(sys.argv[2] + " fleet")
+        self.keepers = [Keeper(self) for _ in range(int(MODE["keepers"] or 3))]
+        self.command("new", *(k.address for k in self.keepers))
+        self.text = self.command("pass", "--account", "kestrel").strip()
+        for keeper in self.keepers:
+            keeper.start()
+
+    def command(self, verb: str, *words: str) -> str:
+        return self.run.net.inside(self.desk.ns, lambda: sh(self.run.net.binary, "fleet", verb, self.dir, *words))
+
+    def enlist(self, verb: str, *words: str) -> None:
+        keeper = Keeper(self)
+        self.command(verb, *words, keeper.address)
+        self.keepers.append(keeper.start())
+        self.run.lives.append(self.run.net.spawn(keeper.live))
+
+    def whole(self) -> bool:
+        return json.loads(self.command("status", "--json"))["whole"]
+
+    def mend(self, why: str) -> None:
+        t0 = now()
+        self.run.record["refills"].append(dict(why=why, t0=t0, whole=until(self.whole, 150, 1), t1=now()))
+
+    def live(self) -> None:
+        kinds = [kind for kind in ("wipe", "rollback", "replace", "resize", "blackout") if kind in MODE]
+        while kinds and self.run.pause(self.rng.uniform(3, 20)):
+            kind, keeper, span = self.rng.choice(kinds), self.rng.choice(self.keepers), self.rng.choice([0.2, 3, 12])
+            if kind == "blackout":
+                with contextlib.ExitStack() as held:
+                    for k in self.keepers:
+                        held.enter_context(k.busy)
+                    for t in [self.run.net.spawn(k.suffer, "power" if self.run.images else "kill", span) for k in self.keepers]:
+                        t.join()
+                continue
+            kind = {"rollback": "snapshot" if os.path.exists(keeper.disk + ".snapshot") else "make snapshot", "resize": "drain" if len(self.keepers) > 3 else "add"}.get(kind, kind)
+            with keeper.busy:
+                keeper.suffer(kind, span)
+            self.mend(kind)
+
+    def examine(self) -> None:
+        """Ends every member. A newcomer must then get all that was kept from the keepers alone, whichever one is out."""
+        run = self.run
+        for app in run.apps:
+            app.kill()
+        for keeper in self.keepers:
+            run.record["leaks"] += [f"{keeper.name}: {place}" for place in keeper.leaks()] * ("old" not in MODE)
+            run.cut(keeper.ip4, True)
+            new = App(run, "n" + keeper.name[1:], Home(run.net), {}, 0)
+            new.binary = run.net.binary
+            t0, (status, reply) = now(), new.start().join(run.invite).call("POST", "/sync?wait=40&by=keepers", timeout=50)
+            new.note("newcomers", t0=t0, status=status, reply=reply, ids={m.get("id") for m in new.log()}), new.kill(), run.cut(keeper.ip4, False)
+
 class Run:
     def __init__(self, net: Net):
         self.net, self.apps, self.lives, self.quiet, self.over, self.off = net, [], [], False, False, set()
         self.epochs, self.devices, self.images = itertools.count(), itertools.count(), number("phones", 8) < 30
+        self.attached, self.lowered = False, {}
         self.record = collections.defaultdict(list, began=now(), mode=MODE, seed=sys.argv[2])
 
     def cut(self, address: str, off: bool) -> None:
         with self.net.lock:
             self.off.add(address) if off else self.off.discard(address)
             drop(*(f"ip {end} {ip}" for ip in self.off for end in ("saddr", "daddr")))
+
+    def pause(self, seconds: float) -> bool:
+        """Waits, and returns whether the faults still go on."""
+        return not until(lambda: self.quiet, seconds, 0.2)
+
+    def attach(self, fleet: Fleet, app: App) -> None:
+        if not until(lambda: app.new() and app.call("PUT", "/fleet", {"fleet": fleet.text}, timeout=40)[0] == 204, 150, 1):
+            raise RuntimeError(f"the fleet was not attached: {app.call('PUT', '/fleet', {'fleet': fleet.text}, timeout=40)}")
+        self.attached = True
+        self.lives += [self.net.spawn(x.live) for x in (fleet, *fleet.keepers)]
 
     def nap(self, rng: random.Random) -> float:
         """Most wakes follow a push that all phones get together."""
@@ -328,13 +489,43 @@ class Run:
 
     def add(self, app: App) -> None:
         self.apps.append(app)
-        for work in (app.read, app.write, app.watch):
+        for work in (app.read, app.write, app.watch, app.watch_kept):
             self.net.spawn(work)
         self.lives.append(self.net.spawn(app.live))
 
+    def act(self, by: App, kind: str, target: str, method: str, path: str, body: dict) -> bool:
+        """A moderator's call, repeated until the node gives an answer that is final."""
+        row = by.note("acts", kind=kind, target=target, body=body, epoch=by.epoch["number"], seen=len(by.epoch["log"]), t0=now(), tries=1)
+        while (answer := by.call(method, path, body))[0] in (0, 401, 429, 500, 503, 507):
+            row["tries"] += 1
+            sleep(0.3)
+        row.update(t1=now(), status=answer[0], reply=answer[1])
+        return answer[0] < 300 or row["tries"] > 1
+
+    def moderate(self) -> None:
+        """The servers ban, mute and redact. A moderator lifts only its own bans, and in the end all but the first."""
+        rng, servers = random.Random(sys.argv[2] + " acts"), [a for a in self.apps if a.server]
+        def lift(app: App) -> None:
+            self.act(self.lowered.pop(app), "lift", app.name, "PUT", f"/members/{app.key}", {"role": "writer"})
+        while self.pause(rng.expovariate(1 / number("acts", 4))):
+            by, app = rng.choice(servers), rng.choice([a for a in self.apps if not a.server][::2])
+            if rng.random() < 0.5 and (log := by.epoch["log"]):
+                post = rng.choice(log[-5:] if rng.random() < 0.6 else log)["post"]
+                self.act(by, "redact", post, "POST", "/redactions", {"posts": [post]})
+            elif app in self.lowered:
+                lift(app)
+            elif self.act(by, "lower", app.name, "PUT", f"/members/{app.key}", {"role": rng.choice(["none", "none", "reader"]), "redact": rng.random() < 0.15}):
+                self.lowered[app] = by
+        for app in list(self.lowered)[1:]:
+            lift(app)
+
+    def members(self) -> list[App]:
+        return [a for a in self.apps if a not in self.lowered]
+
     def settled(self) -> bool:
-        statuses = [a.call("GET", "")[1] for a in self.apps]
-        return not any(a.retries or s.get("outbox", 1) > s.get("stranded", 0) or s.get("recovering") or s["missing"] or not s["synced"] for a, s in zip(self.apps, statuses))
+        lowered = {act["target"] for act in self.record["acts"]}
+        return not any(a.retries or "outbox" not in s or s["outbox"] > s["stranded"] and a.name not in lowered or s.get("recovering") or s["missing"] or not s["synced"]
+                       for a in self.members() for s in [a.call("GET", "")[1]])
 
 def case(net: Net) -> tuple[bool, str]:
     sh("mount", "-t", "tmpfs", "-o", "size=6G", "disks", net.folder), internet(net)
@@ -357,13 +548,22 @@ def case(net: Net) -> tuple[bool, str]:
             homes.append(Home(net, rng.random() < 0.25))
         where = "v4" if i < servers else homes[-1] if len(homes) < 30 else rng.choice(homes)
         apps.append(App(run, f"s{i}" if i < servers else f"p{i}", where, options, number("rate", 20) * share / sum(shares)).start())
-    run.invite, run.most = apps[0].create(introducers=[introducer.at4], **apps[0].options).invite(), len(apps) + 3
+    owner = {"owner_key": rng.randbytes(32).hex()} if "owned" in MODE else {}
+    run.invite, run.most = apps[0].create(name=NAME, introducers=[introducer.at4], **apps[0].options, **owner).invite(), len(apps) + 3
     for app in apps:
         app.enter()
     until(lambda: all(a.status()["neighbours"] for a in apps), 30, 1)
+    if owner:
+        for app in apps[1:servers]:
+            apps[0].ok("PUT", f"/members/{app.key}", {"role": "moderator", **owner})
+            until(lambda: app.status()["role"] == "moderator", 30)
+        run.lives.append(net.spawn(run.moderate))
+    fleet = Fleet(run) if "keepers" in MODE else None
     run.record["began"] = now()
     for app in apps:
         run.add(app)
+    if fleet:
+        run.lives.append(net.spawn(run.attach, fleet, apps[0]))
     if "old" in MODE:
         sleep(number("secs", 150) * 0.3), introducer.kill(), introducer.introduce()
     sleep(run.record["began"] + number("secs", 150) - now())
@@ -378,12 +578,15 @@ def case(net: Net) -> tuple[bool, str]:
     until(run.settled, 200, 2)
     run.record["settled"] = now()
     for _ in range(2):
-        for t in [net.spawn(a.sync, "last") for a in run.apps]:
+        for t in [net.spawn(a.sync, "last") for a in run.members()]:
             t.join()
     sleep(3)
-    for app in run.apps:
+    for app in run.members():
         app.epoch["final"], app.epoch["status"], app.epoch["unsent"] = [entry(m) for m in app.log()], app.status(), len(app.retries)
-    run.over = True
+        app.epoch["unkept"] = fleet and app.newest and app.state(app.newest) != "unknown" and not app.ok("GET", f"/messages/{app.newest}?wait=15&until=kept").get("kept") and app.newest
+    run.over, run.invite = True, apps[0].invite()
+    if fleet:
+        fleet.examine()
     record = pickle.loads(pickle.dumps(dict(run.record)))
     if keep:
         pickle.dump(record, open(keep + "/record", "wb")), sh("sh", "-c", f"cp {net.folder}/*.err {keep}")
