@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os/exec"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 )
@@ -219,15 +217,15 @@ func trimmedTextIsErased(s scene, g group) {
 	s.hush(g...)
 	backup, err := s.archive(g[1])
 	s.must(err)
-	var keys strings.Builder
-	for _, try := range only(record, tried) {
-		fmt.Fprintln(&keys, try.Key)
+	search, err := newTextSearch(g[0].dir(), only(record, tried))
+	s.must(err)
+	found := func(roots ...string) bool {
+		has, err := search.finds(roots...)
+		s.must(err)
+		return has
 	}
-	s.within(10*time.Second, "no file has the text", func() bool {
-		grep := exec.Command("grep", "-rlFf", "-", backup, g[1].dir(), g[2].dir(), g[3].dir())
-		grep.Stdin = strings.NewReader(keys.String())
-		return grep.Run() != nil && grep.ProcessState.ExitCode() == 1
-	})
+	s.expect(found(g[0].dir()), "the member that keeps everything has the text")
+	s.within(10*time.Second, "no file has the text", func() bool { return !found(backup, g[1].dir(), g[2].dir(), g[3].dir()) })
 }
 
 // upgradeWithUnsentMessages has members that trim read on while none of their packets gets out. All are killed then,

@@ -15,7 +15,7 @@ def case(net):
     c.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 65536)
     c.request("GET", "/v1/node/backup", None, {"Authorization": "Bearer " + me.token})
     reply, data = c.getresponse(), b""
-    while b"chatter1 " not in data:
+    while b"chatter1 " not in Stored(data[-66000:]):
         data += reply.read(65536)
     sleep(1)
     me.ok("DELETE", f"/v1/channels/{big}?discard=true")
