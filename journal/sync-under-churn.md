@@ -17,7 +17,22 @@ And a round that has left one out is followed by another, which asks everybody a
 | No second round. This bounds what asking only the left-out neighbours again could gain. | 2.9% | As patched, the promise to wait for a linked neighbour |
 | The last two | 1.6% | Both |
 
-We kept none. It costs time and no right answer, and each cure weakens the promise or needs a list of debts for each call. docs/limits.md states it.
-The root is how long a dead link lasts, so that is where to look next.
+We kept none of these, since each weakens the promise.
+
+## The cure: find the dead together
+
+The chain's root is that dead links are found one after another. So once a question of the app's round has had no answer for 2 s, every silent link is pinged.
+And whoever is asked in place of another is the neighbour that was heard last. Each asked neighbour is still waited for until its link ends, and redialled for 3 s.
+
+`TestSyncWaitsForVanishedNeighboursTogetherAndNotInTurn` is the story: six callers, while one of 14 others vanishes each second. These are eight seeds each at 5 and 60 messages a second (simulated).
+
+| | Calls | Over 20 s | p99, s | Longest, s |
+| --- | --- | --- | --- | --- |
+| Unchanged | 1,431 | 16 | 20.0 | 39.0 |
+| Ping every silent link | 1,778 | 0 | 10.4-11.6 | 17.8 |
+| **And ask the last heard** | 1,865 | 0 | 7.8 | 14.5 |
+
+**What is left.** While nobody is a witness, as in a channel's first 40 s, rounds repeat for 10 s, and each may meet a newly dead link. There 3 of 1,335 calls took 20 to 21.4 s, against 20 of 1,174 before.
+Our story at first had only that case, so that asking the last heard seemed to gain nothing.
 
 A wrong turn: the first version of the story healed the wrong phone, and showed a fifth of all calls failing with no neighbour.

@@ -38,6 +38,8 @@ type Member interface {
 	Public() bool
 	// ToAsk returns the same links, in the order in which a round asks them.
 	ToAsk() []*mesh.Peer
+	// RollCall tests the links that have been silent for so long.
+	RollCall(now mono.Time, silent time.Duration)
 }
 
 // exchange is the state of the summaries on one link.

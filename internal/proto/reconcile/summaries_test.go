@@ -30,6 +30,8 @@ type teller struct {
 
 func (t *teller) Report(_, _ uint64) ([]wire.ID, frame.SummaryFlags) { return t.unsent, 0 }
 
+func (t *teller) RollCall(mono.Time, time.Duration) {}
+
 func (t *teller) LastMessages(id wire.ID) []wire.ID { return t.packed[id] }
 
 func (t *teller) DurableHeads() []wire.ID   { return t.heads }
