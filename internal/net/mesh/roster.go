@@ -58,7 +58,7 @@ func (g *Group) settled(now mono.Time) bool { return g.introduced() && now >= g.
 func (g *Group) wantsRoster() bool {
 	r := &g.rendezvous
 	// The eldest needs no anchor. But among many that have left, the others may take minutes to find it.
-	if !g.anchored() || len(g.peers) == 0 && r.othersAwake {
+	if !g.anchored() || len(g.peers) == 0 && r.othersAwake || g.stranded() {
 		return true
 	}
 	anchor := g.linkTo(r.anchor)
@@ -74,6 +74,10 @@ func (g *Group) linksLeft() int {
 	}
 	return len(g.peers)
 }
+
+// stranded reports whether the group is missing a conversation, because none of its precarious links answers. It then dials
+// a roster's members through the relay at once: those that it could reach directly may be the ones that have crashed.
+func (g *Group) stranded() bool { return g.linksLeft() == 0 && g.find(g.precarious) != nil }
 
 // fewest returns how many links the group gets from rosters.
 func (g *Group) fewest() int { return max(firstLinks, g.needed) }
@@ -184,6 +188,7 @@ func (g *Group) receiveRoster(now mono.Time, v *visit, answer *introducer.Answer
 func (g *Group) dialSome(now mono.Time, v *visit, contacts []link.Contact, count int, mayRelay bool) (dialled int) {
 	r, self, settled := &g.rendezvous, &g.node.self, g.settled(now)
 	meets := func(c link.Contact) bool { return c.Reach.Meets(self.reach) }
+	stranded := g.stranded()
 	mayRelay = mayRelay && (r.rosters >= relayAfter || settled && !slices.ContainsFunc(contacts, meets))
 	for i, c := range contacts {
 		linked := g.linkTo(c.ID)
@@ -204,7 +209,7 @@ func (g *Group) dialSome(now mono.Time, v *visit, contacts []link.Contact, count
 		}
 		// Each roster gets one relayed dial. Contacts take turns at it, since the best may have left the channel.
 		turn := settled && !r.adrift || i >= (r.rosters-relayAfter)%len(contacts)
-		if mayRelay && turn && c.ID != g.id && linked == nil && (!settled || r.try(now, c.ID, true)) {
+		if c.ID != g.id && (stranded && (linked == nil || linked.Addr != v.addr) || mayRelay && turn && linked == nil && (!settled || r.try(now, c.ID, true))) {
 			g.dial(now, link.Contact{ID: c.ID, Addr: v.addr}, intent{purpose: link.Connect, rounds: helloRounds, relay: true, every: relayedPause(now.Sub(v.askedAt))})
 			mayRelay = false
 		}

@@ -18,6 +18,8 @@ type Wishes struct {
 	Full bool
 	// Short asks for more neighbours with free slots, of any colour.
 	Short bool
+	// Talking says that the channel has had several messages lately, so that somebody is likely to wait for the next.
+	Talking bool
 }
 
 // Use is what relaying makes of a link.
@@ -34,7 +36,7 @@ const (
 
 // SetWishes changes the set of neighbours that the group aims for.
 func (g *Group) SetWishes(now mono.Time, w Wishes) {
-	if w.Short && !g.wishes.Short {
+	if w.Short && !g.wishes.Short || w.Talking && !g.wishes.Talking {
 		g.wake(now)
 	}
 	g.wishes = w
