@@ -36,9 +36,26 @@ Each alone, on seeds 1 to 3. The waits are of phones that had not crashed, about
 Testing after 10 s looks cheap here, but raises the packets of `idle.toml` from 1.06 to 5.19 a second. Dialling those that were linked costs one byte in the file of neighbours, and no packets that showed here.
 On three fresh seeds it took the p99 from 1.0-2.6 s to 0.67-0.81 s, and the waits of over 10 s from 255 to 60. After a clean stop those dials are needless, since the file does not say how the run ended.
 
-**It is not in the product.** [The patch](crash-waves-in-small-groups.patch) passes the mesh's and the simulator's tests, but a server with thousands of channels would make up to 48 dials in each at a start, and we have not measured that.
+## The rest of the tail
+
+With that cure, nine in ten of the waits over 5 s were of phones behind a symmetric NAT. Nobody can dial those, so they have only the links that they made: to one public member, or two through a relay.
+Each row adds to those above it, on seeds 1 to 3.
+
+| | p99, s | p99.9, s | Catch-up p99, s | Packets a second |
+| --- | --- | --- | --- | --- |
+| Unchanged | 2.2-5.4 | 21.9-23.9 | 3.4-4.0 | 5.5 |
+| At a start, dial those that were linked | 0.71-0.81 | 5.5-7.9 | 2.8-3.3 | 5.4 |
+| Those that were relayed too | 0.71-0.77 | 5.5-6.7 | 1.6-2.2 | 5.4 |
+| In a conversation, check such a phone's links after 3 s | 0.64-0.72 | 4.8-5.4 | 1.7-1.8 | 6.1 |
+| **If none answers, dial through the relay at once** | 0.59-0.64 | 3.3-5.0 | 1.4-1.5 | 6.2 |
+| Not kept: check every member that has only two links | 0.60-0.65 | 2.7-5.1 | 1.4 | 6.4 |
+| What we kept, on fresh seeds 911-913 | 0.60-0.64 | 3.7-5.1 | 1.6 | 5.8 |
+
+A conversation is two messages within a minute, so `idle.toml` still sends 0.9 packets a second (200 phones, 20 minutes), and `night.toml` 1.9 against 1.8.
+
+**A server's cold start.** The dials are handshakes that its neighbours would make anyway, once their checks had failed. They are spread over 5 ms a channel, so 30 s for 6,000. That is by argument: we did not run such a server.
 
 ## What is left
 
-The longest waits did not shrink, and we did not trace them again. This cure cannot reach a relayed neighbour, which is not remembered, nor one that linked since the file was last written, and does nothing while the crashed member stays away.
-Of all that we tried, only testing links sooner ended them. It might be done only for a while after a neighbour has vanished. We have not tried that.
+In a channel that has been silent for a minute, a listener whose neighbours all stay away still finds out only at a round of keep-alives. `TestAListenerInASilentChannelSoonReplacesItsOnlyNeighbour` is that expected failure.
+Checking sooner is what the idle target forbids.
