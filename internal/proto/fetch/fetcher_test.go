@@ -387,3 +387,27 @@ func TestBranchFarUnderAFlowingStreamIsFetchedAsHistory(t *testing.T) {
 		m.expect(m.has[branch[0].ID].History == late, "its parent came as history: %v, when late: %v", m.has[branch[0].ID].History, late)
 	}
 }
+
+func TestGapsThatNobodyHoldsDoNotKeepTheOnlyLinkFromServingTheRest(t *testing.T) {
+	bundles := chain(30, 100)
+	m := newMember(t, 1, shelfOf(bundles...))
+	for i := range byte(20) {
+		m.need(wire.ID{Height: 1, Hash: [wire.HashSize]byte{i, 1}})
+	}
+	m.run(3 * time.Second)
+	m.catchUp(bundles)
+	m.until(5*roundTrip, bundles...)
+}
+
+func TestHeadOfALinkThatWasSilentIsAskedFor(t *testing.T) {
+	bundles := chain(31, 100)
+	m := newMember(t, 1, shelfOf(bundles...))
+	m.neighbours[0].mute = true
+	m.catchUp(bundles[:30])
+	for m.run(time.Second); m.Behind() > 0; {
+		m.run(roundTrip)
+	}
+	m.neighbours[0].mute = false
+	m.Claimed(m.now, m.peers[0], 0, idsOf(bundles[30:]))
+	m.until(10*roundTrip, bundles[30])
+}

@@ -29,9 +29,23 @@ type link struct {
 	heardAt, fruitAt mono.Time
 	stamp            frame.Stamp
 
-	// strikes counts timeouts in a row. The link rests until restUntil.
-	strikes             int
-	struckAt, restUntil mono.Time
+	// misses counts timeouts, and strikes those of requests for history. Only the latter say that the link is at fault:
+	// a neighbour that lacks the bundle declines those, but keeps a live request in case the bundle comes.
+	misses, strikes streak
+	restUntil       mono.Time
+}
+
+// streak counts timeouts in a row. Those of requests that were out together count as one.
+type streak struct {
+	count int
+	at    mono.Time
+}
+
+func (s *streak) add(now, askedAt mono.Time) (counted bool) {
+	if counted = s.at <= askedAt; counted {
+		*s = streak{min(s.count+1, deadStrikes), now}
+	}
+	return counted
 }
 
 func (l *link) reaches(height uint64) bool { return l.floor <= height && height <= l.reach }
@@ -42,28 +56,25 @@ func (l *link) answered(now mono.Time, stamp frame.Stamp) (took time.Duration) {
 	if gap := now.Sub(l.heardAt); stamp == l.stamp && gap <= took {
 		l.spacing += (gap - l.spacing) / 4
 	}
-	l.heardAt, l.stamp, l.strikes, l.restUntil = now, stamp, 0, 0
+	l.heardAt, l.stamp, l.misses.count, l.strikes.count, l.restUntil = now, stamp, 0, 0, 0
 	return took
 }
 
 // silent takes the timeout of a request. Only a link that has answered nothing since, twice, is backed off from.
-func (l *link) silent(now mono.Time, p *mesh.Peer, askedAt mono.Time) {
-	if l.heardAt > askedAt || l.struckAt > askedAt {
+func (l *link) silent(now mono.Time, p *mesh.Peer, w *want) {
+	if l.heardAt > w.askedAt {
 		return
 	}
-	l.strikes, l.struckAt = min(l.strikes+1, deadStrikes), now
-	if l.strikes < 2 {
-		return
-	}
-	l.restUntil = now.Add(p.Timeout() * time.Duration(l.strikes-2))
-	if l.window != nil {
+	l.misses.add(now, w.askedAt)
+	if w.bytes > 0 && l.strikes.add(now, w.askedAt) && l.strikes.count >= 2 {
+		l.restUntil = now.Add(p.Timeout() * time.Duration(l.strikes.count-2))
 		l.window.bytes = max(l.window.bytes/2, leastWindow)
 	}
 }
 
 // pardon gives a link that was given up one more try. Only an answer clears strikes, so it must be asked again some time.
 func (l *link) pardon(now mono.Time) {
-	if l.strikes == deadStrikes && now.Sub(l.struckAt) > pardonAfter {
-		l.strikes--
+	if l.strikes.count == deadStrikes && now.Sub(l.strikes.at) > pardonAfter {
+		l.strikes.count--
 	}
 }

@@ -94,7 +94,7 @@ func (f *Fetcher) Decline(now mono.Time, from *mesh.Peer, decline frame.Decline)
 		return
 	}
 	l := f.links.At(from)
-	if decline.Wait > 0 {
+	if l.misses.count, l.strikes.count = 0, 0; decline.Wait > 0 {
 		if w.bytes == 0 { // the next live request is a retry, and draws on the budget
 			w.silences, w.shunned = w.silences+1, from
 		} else {
@@ -105,7 +105,7 @@ func (f *Fetcher) Decline(now mono.Time, from *mesh.Peer, decline frame.Decline)
 				l.window.declined = decline.Wait
 			}
 		}
-		l.strikes, l.restUntil = 0, now.Add(min(decline.Wait, maxPatience)/2)
+		l.restUntil = now.Add(min(decline.Wait, maxPatience)/2)
 	} else {
 		l.reach = min(l.reach, w.id.Height-1)
 		w.forget(from)
@@ -170,12 +170,12 @@ func (w *want) heldBy(p *mesh.Peer, l *link) bool {
 	return slices.Contains(w.holders, p) || (!w.exact || len(w.holders) == 0) && l.reaches(w.id.Height)
 }
 
-// sourced reports whether a neighbour seems to hold w. One that never answers counts only for what is needed.
-// If only the one that failed w holds it, that one is asked again.
+// sourced reports whether a neighbour seems to hold w. One that never answers counts only for what is needed, or what may
+// never be named again. If only the one that failed w holds it, that one is asked again.
 func (f *Fetcher) sourced(w *want, needed bool) bool {
 	serves := func(p *mesh.Peer) bool {
 		l := f.links.At(p)
-		return (needed || l.strikes < deadStrikes) && w.heldBy(p, l)
+		return (needed || w.claimed || l.strikes.count < deadStrikes) && w.heldBy(p, l)
 	}
 	other := func(p *mesh.Peer) bool { return p != w.shunned && serves(p) }
 	if w.exact = w.exact && w.silences < stragglerSilences; slices.ContainsFunc(w.holders, other) || slices.ContainsFunc(f.View.Peers(), other) {
@@ -252,7 +252,7 @@ func (f *Fetcher) review(now mono.Time) {
 func (f *Fetcher) fill(now mono.Time, p *mesh.Peer, l *link) {
 	for at := f.search(wire.ID{Height: l.next}); at < len(f.ready) && f.ready[at].id.Height <= max(l.reach, l.named); {
 		switch w := f.ready[at]; {
-		case l.window.flying() >= l.window.bytes || l.window.requests > 0 && l.strikes > 1:
+		case l.window.flying() >= l.window.bytes || l.window.requests > 0 && l.strikes.count > 1:
 			l.next = w.id.Height
 			return
 		case !f.admits(w) || p == w.shunned || !w.heldBy(p, l):
