@@ -1,6 +1,16 @@
 package sim
 
-import "testing"
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/lab/impair"
+)
 
 // A member asks its only neighbour for two IDs that nobody holds, and must still fetch that neighbour's heads.
 func TestSeedInWhichRequestsInVainGoToTheOnlyLink(t *testing.T) {
@@ -8,4 +18,122 @@ func TestSeedInWhichRequestsInVainGoToTheOnlyLink(t *testing.T) {
 	if _, err := (Drawing{Size: 1, MockCiphers: true}).Try(t.Context(), 83009438); err != nil {
 		t.Error(err)
 	}
+}
+
+// arrears is a phone that wakes behind in many channels, while a friend writes to it in another.
+type arrears struct {
+	holders, channels, messages int // in each channel
+	downlinkMbit                float64
+}
+
+// wake returns how long the phone took, how many times the payloads were sent to it, and the longest wait of the friend's messages.
+func (a arrears) wake(t *testing.T, seed int64) (took time.Duration, cost float64, wait time.Duration) {
+	const size = 500
+	s := newStory(t, setting{phones: a.holders + 2, seed: seed, noLoss: true, noIntroducer: true})
+	friend, phone := s.pair()
+	var holders []*person
+	for i := range a.holders {
+		h := s.newcomer()
+		h.invite = engine.Settings{Secret: wire.Secret{3, byte(i)}}
+		h.restart()
+		h.app = heedless{h}
+		holders = append(holders, h)
+	}
+	var held, behind []*engine.Channel
+	join := func(p *person, invite engine.Settings) (c *engine.Channel) {
+		p.do(func() { c, _ = p.join(invite) })
+		return c
+	}
+	for i := range a.channels {
+		h, secret := holders[i%len(holders)], wire.Secret{2, byte(i), byte(i >> 8)}
+		held = append(held, join(h, engine.Settings{Secret: secret}))
+		behind = append(behind, join(phone, engine.Settings{Secret: secret, Members: []netip.AddrPort{h.socketAddr()}}))
+		s.wait(50 * time.Millisecond)
+	}
+	s.wait(20 * time.Second)
+	phone.do(func() { phone.node.Sleep(phone.clock) })
+	for range a.messages {
+		s.wait(time.Second)
+		for i, c := range held {
+			h := holders[i%len(holders)]
+			h.do(func() {
+				_, _, err := c.Send(h.clock, "", make([]byte, size))
+				s.expect(err == nil, "sending works: %v", err)
+			})
+		}
+	}
+	s.wait(5 * time.Second)
+	connect(func(p *impair.Profile) { p.Downlink = a.downlinkMbit * megabit }, phone)
+	before := s.uploaded() - phone.uploaded
+	phone.do(func() { phone.node.Wake(phone.clock) })
+	s.chatter(1, friend)
+	took = s.within(10*time.Minute, "it has caught up", func() bool {
+		for len(behind) > 0 && behind[0].End().Index == uint64(a.messages) {
+			behind = behind[1:]
+		}
+		return len(behind) == 0
+	})
+	cost = float64(s.uploaded()-phone.uploaded-before) / float64(a.channels*a.messages*size)
+	s.hush()
+	s.wait(10 * time.Second)
+	return took, cost, phone.slowestWait()
+}
+
+// One channel costs 1.6 times its payloads, with headers.
+func TestCatchUpsInManyChannelsShareASlowLine(t *testing.T) {
+	for _, holders := range []int{1, 10, 100} {
+		t.Run(fmt.Sprint(holders, " holders"), func(t *testing.T) {
+			t.Parallel()
+			var costs []float64
+			var waits []time.Duration
+			for seed := range int64(3) {
+				_, cost, wait := arrears{holders, 100, 30, 0.5}.wake(t, seed)
+				costs, waits = append(costs, cost), append(waits, wait)
+			}
+			slices.Sort(costs)
+			if slices.Sort(waits); costs[1] > 2.6 || waits[1] > 3*time.Second {
+				t.Errorf("the payloads were sent %.2f times, and the friend's messages waited up to %v", costs, waits)
+			}
+		})
+	}
+}
+
+func TestCatchUpsInManyChannelsDoNotWaitForEachOtherOnAFastLine(t *testing.T) {
+	t.Parallel()
+	if took, _, _ := (arrears{100, 100, 30, 30}).wake(t, 1); took > 8*time.Second { // three at a time take 28 s
+		t.Errorf("it took %v", took)
+	}
+}
+
+// heedless is an app that ignores its node's events.
+type heedless struct{ app }
+
+func (heedless) event(*engine.Event) {}
+
+func TestChannelsTakeTurnsAtDiallingOnASlowLine(t *testing.T) {
+	t.Parallel()
+	const channels = 200
+	s := newStory(t, setting{})
+	people := s.gather(4)
+	for _, p := range people {
+		for i := range byte(channels - 1) {
+			invite := p.invite
+			invite.Secret = wire.Secret{2, i}
+			p.do(func() { _, _ = p.join(invite) })
+			s.wait(50 * time.Millisecond)
+		}
+	}
+	s.wait(time.Minute)
+	phone := people[3]
+	phone.kill()
+	s.wait(time.Minute)
+	connect(func(p *impair.Profile) { p.Uplink, p.Downlink = megabit/2, megabit/2 }, phone)
+	before := phone.uploaded
+	phone.restart()
+	took := s.within(time.Minute, "every channel has a link", func() bool {
+		return !slices.ContainsFunc(phone.node.Channels(), func(c *engine.Channel) bool { return len(c.Status().Neighbours) == 0 })
+	})
+	sent := phone.uploaded - before
+	t.Log(took, sent)
+	s.expect(sent < 2500*channels, "its dials did not overflow the line: %d bytes in %v", sent, took)
 }

@@ -7,6 +7,7 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/base/offload"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/fetch"
 )
 
 // common is what a node's channels have in common, so that its cost follows their traffic and not their number.
@@ -14,6 +15,7 @@ type common struct {
 	byID      map[wire.ChannelID]*Channel
 	deadlines agenda.Agenda[*Channel]
 	jobs      offload.Queue
+	fetching  fetch.Node
 }
 
 // enlist lets calls and ticks reach a channel.
@@ -29,10 +31,13 @@ func (n *Node) delist(c *Channel) {
 	n.channels = slices.DeleteFunc(n.channels, func(other *Channel) bool { return other == c })
 	delete(n.byID, c.id)
 	n.deadlines.Remove(&c.due)
+	c.fetcher.Close()
 }
 
-// startJobs hands the driver the jobs that have been started. If it takes none it does them, and reports whether there were any.
+// startJobs lets the channels go on that waited for each other, and hands the driver the jobs that have been started.
+// If it takes none they are done here. It reports whether any of that may have left more to settle.
 func (n *Node) startJobs() (done bool) {
+	n.fetching.Serve(n.now)
 	for _, job := range n.jobs.Take() {
 		if done = n.config.Offload == nil; done {
 			job.Run()
@@ -41,7 +46,7 @@ func (n *Node) startJobs() (done bool) {
 			n.config.Offload(job)
 		}
 	}
-	return done
+	return done || len(n.touched) > 0
 }
 
 // FinishJob takes a job from [Config.Offload] that has run.

@@ -16,13 +16,15 @@ type link struct {
 	peer         *mesh.Peer // nil until a summary has come
 	floor, reach uint64
 	head         wire.ID
+	// wasLevel is true once a summary has named nothing that the member lacked, or the link has brought a stream.
+	wasLevel bool
 	// named is the greatest height of a want that it is known to hold.
 	named uint64
 	// next is the least height at which the queue may have something for it.
 	next uint64
 
-	// window is nil until the queue has a use for the link. Most links of a quiet channel never carry history.
-	window *window
+	// share is nil until the queue has a use for the link. Most links of a quiet channel never carry history.
+	share *share
 
 	// spacing is the smoothed time between the pieces of one answer.
 	spacing          time.Duration
@@ -68,7 +70,9 @@ func (l *link) silent(now mono.Time, p *mesh.Peer, w *want) {
 	l.misses.add(now, w.askedAt)
 	if w.bytes > 0 && l.strikes.add(now, w.askedAt) && l.strikes.count >= 2 {
 		l.restUntil = now.Add(p.Timeout() * time.Duration(l.strikes.count-2))
-		l.window.bytes = max(l.window.bytes/2, leastWindow)
+		if src := l.share.source; src.heardAt <= w.askedAt {
+			src.bytes = max(src.bytes/2, leastWindow)
+		}
 	}
 }
 

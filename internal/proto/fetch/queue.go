@@ -98,14 +98,14 @@ func (f *Fetcher) Decline(now mono.Time, from *mesh.Peer, decline frame.Decline)
 		if w.bytes == 0 { // the next live request is a retry, and draws on the budget
 			w.silences, w.shunned = w.silences+1, from
 		} else {
-			l.window.sample(from, from.RTT()+decline.Wait, w.bytes)
+			l.share.source.sample(from, from.RTT()+decline.Wait, w.bytes)
 			// A longer patience also makes each lost request cost more. So it waits for a second refusal after a rest,
 			// since a server that is still measuring its uplink overstates its first.
 			if l.restUntil != 0 && w.askedAt >= l.restUntil {
-				l.window.declined = decline.Wait
+				l.share.source.declined = decline.Wait
 			}
 		}
-		l.restUntil = now.Add(min(decline.Wait, maxPatience)/2)
+		l.restUntil = now.Add(min(decline.Wait, maxPatience) / 2)
 	} else {
 		l.reach = min(l.reach, w.id.Height-1)
 		w.forget(from)
@@ -157,8 +157,8 @@ func (q *queue) wake(now mono.Time) {
 	}
 }
 
-// source returns the state of p, with a claim that has been caught up with forgotten.
-func (f *Fetcher) source(p *mesh.Peer) *link {
+// claim returns the state of p, with a claim that has been caught up with forgotten.
+func (f *Fetcher) claim(p *mesh.Peer) *link {
 	l := f.links.At(p)
 	if l.reach > 0 && f.View.Delivered(l.head) {
 		l.reach = 0
@@ -192,6 +192,10 @@ func (f *Fetcher) sourced(w *want, needed bool) bool {
 
 // serveQueue gives each link that has room the lowest wants that it holds.
 func (f *Fetcher) serveQueue(now mono.Time) {
+	if len(f.ready) > 0 && !f.Seated(now) {
+		f.queue.due = mono.Never
+		return
+	}
 	peers, ceiling := f.View.Peers(), f.View.Ceiling()
 	// Under a ceiling, any arrival may make room. Looking through the whole queue for each would take too long.
 	if now >= f.reviewAt || f.ceiling < math.MaxUint64 && (ceiling == math.MaxUint64 || now >= f.rescanAt) {
@@ -211,24 +215,23 @@ func (f *Fetcher) serveQueue(now mono.Time) {
 	}
 	untried := 0
 	for _, p := range peers {
-		l := f.links.At(p)
-		if l.window == nil {
-			l.window = newWindow(f.View.Loss())
-		}
-		if l.window.untried() {
+		if f.share(p).untried() {
 			untried++
 		}
 	}
 	for i := range peers {
 		p := peers[(first+i)%len(peers)]
 		l := f.links.At(p)
-		fresh := l.window.delay == 0 && l.window.requests == 0
+		fresh := l.share.source.delay == 0 && l.share.requests == 0
 		switch {
 		case l.restUntil > now:
 			due = min(due, l.restUntil)
-		case l.window.hasRoom() && l.next != math.MaxUint64 && (!fresh || untried < mostUntried):
-			f.fill(now, p, f.source(p))
-			if fresh && l.window.untried() {
+		case l.next == math.MaxUint64 || fresh && untried >= mostUntried:
+		case !l.share.source.hasRoom():
+			l.share.wait()
+		default:
+			f.fill(now, p, f.claim(p))
+			if fresh && l.share.untried() {
 				untried++
 			}
 		}
@@ -252,8 +255,13 @@ func (f *Fetcher) review(now mono.Time) {
 func (f *Fetcher) fill(now mono.Time, p *mesh.Peer, l *link) {
 	for at := f.search(wire.ID{Height: l.next}); at < len(f.ready) && f.ready[at].id.Height <= max(l.reach, l.named); {
 		switch w := f.ready[at]; {
-		case l.window.flying() >= l.window.bytes || l.window.requests > 0 && l.strikes.count > 1:
+		case l.share.requests > 0 && l.strikes.count > 1:
 			l.next = w.id.Height
+			l.share.stopWaiting()
+			return
+		case l.share.source.full() || !l.share.hasTurn():
+			l.next = w.id.Height
+			l.share.wait()
 			return
 		case !f.admits(w) || p == w.shunned || !w.heldBy(p, l):
 			at++
@@ -266,6 +274,7 @@ func (f *Fetcher) fill(now mono.Time, p *mesh.Peer, l *link) {
 		}
 	}
 	l.next = math.MaxUint64
+	l.share.stopWaiting()
 }
 
 // admits reports whether there is room for w. Once there is a ceiling, the member takes what parked bundles wait for,
@@ -290,15 +299,15 @@ func (f *Fetcher) diversify(now mono.Time, at int, p *mesh.Peer, l *link) *want 
 	return lowest
 }
 
-// nearlyDone reports whether so little is left that round trips count for more than bytes.
-func (f *Fetcher) nearlyDone() bool { return f.Behind() < listedAhead/2 }
+// nearlyDone reports whether so little is left, in all channels, that round trips count for more than bytes.
+func (f *Fetcher) nearlyDone() bool { return f.Behind() < listedAhead/2 && !f.seat.contested() }
 
 // askHistory asks for no more pieces than w lacks while a catch-up is bound by bytes.
 func (f *Fetcher) askHistory(now mono.Time, w *want, p *mesh.Peer, l *link) {
 	short, length := f.short(w)
-	timeout := l.window.timeout(p)
+	timeout := l.share.source.timeout(p)
 	share := max(requestShare, 1/float64(2+f.Behind()))
-	r := frame.Want{Flags: frame.WantHistory, Most: l.window.pieces(share), Patience: timeout - p.RTT()/2}
+	r := frame.Want{Flags: frame.WantHistory, Most: l.share.source.pieces(share), Patience: timeout - p.RTT()/2}
 	r.Most = max(r.Most, uint8(cmp.Or(w.fits, usualPieces)))
 	if f.nearlyDone() {
 		r.Spare = spareFor(short, f.View.Loss())
@@ -325,7 +334,7 @@ func (f *Fetcher) sendOffers(now mono.Time) {
 	peers, left := f.View.Peers(), offered
 	for _, i := range f.Rand.Perm(len(peers)) {
 		p := peers[i]
-		l := f.source(p)
+		l := f.claim(p)
 		if ids = ids[:0]; l.peer == nil || left == 0 {
 			continue
 		}

@@ -110,9 +110,10 @@ func newMember(t *testing.T, seed uint64, shelves ...*shelf) *member {
 		t: t, now: mono.Time(time.Hour), rng: rand.New(rand.NewPCG(seed, 0)), needs: map[wire.ID]bool{}, has: map[wire.ID]fetch.Arrival{},
 		ceiling: math.MaxUint64, farAbove: math.MaxUint64,
 	}
-	m.Fetcher = fetch.New(fetch.Config{Codec: wire.Direct{}, Rand: m.rng, Out: &m.out, View: view{m}})
+	m.Fetcher = fetch.New(fetch.Config{Node: new(fetch.Node), Codec: wire.Direct{}, Rand: m.rng, Out: &m.out, View: view{m}})
 	for slot, s := range shelves {
 		n := &neighbour{Peer: mesh.NewPeer(slot, roundTrip), shelf: s}
+		n.Key[0] = byte(slot)
 		n.server = fetch.NewServer(&n.out, s, &m.cutter)
 		m.neighbours, m.peers = append(m.neighbours, n), append(m.peers, n.Peer)
 		m.Claimed(m.now, n.Peer, 0, nil)
@@ -131,6 +132,9 @@ func (v view) Ceiling() uint64           { return v.m.ceiling }
 func (v view) Far(height uint64) bool    { return height > v.m.farAbove }
 func (v view) Late(height uint64) bool   { return height < v.m.lateUnder }
 func (v view) Peers() []*mesh.Peer       { return v.m.peers }
+func (v view) Resume() bool              { return true }
+func (v view) Top() uint64               { return 0 }
+func (v view) Comparing() bool           { return false }
 func (v view) Loss() float64             { return v.m.loss }
 func (v view) Spent(p *mesh.Peer) bool   { return v.m.neighbours[p.Slot].spent }
 
@@ -163,6 +167,7 @@ func (m *member) run(d time.Duration) {
 			do()
 		case m.Deadline() <= m.now:
 			m.Tick(m.now)
+			m.Node.Serve(m.now)
 		default:
 			return
 		}

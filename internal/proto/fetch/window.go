@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/piece"
 	"kestrel.example/skein/internal/net/mesh"
 )
@@ -14,60 +15,42 @@ import (
 type window struct {
 	bytes float64
 	loss  lossLimit
-	// asked counts the bytes that have been asked for, and cut is that count at the last cut for loss.
-	// A neighbour answers in order, so all bytes up to passed have either come or been lost.
+	// asked counts the bytes that have been asked for, and passed those that have either come or been lost.
+	// cut is the first count at the last cut for loss.
 	asked, passed, cut int64
-	requests           int // that are out
+	// packets is the sum of its links' counts.
+	packets mesh.Packets
+	heardAt mono.Time
 
 	// Of the answers: the least delay, the smoothed one and its variation, the last, and the smoothed
 	// difference from one to the next. All are zero before the first.
 	base, delay, variation, latest, jitter time.Duration
+	// fastest is a link that has seen about the least delay.
+	fastest *mesh.Peer
+	// squeezed counts the answers in a row that have found the window at its least.
+	squeezed int
 	// declined is the wait at the neighbour that it last gave as a reason to decline. It fades with each answer.
 	declined time.Duration
 }
 
-// newWindow returns the window of a link that has yet to be asked. NodeLoss is the loss on all of the node's links.
-func newWindow(nodeLoss float64) *window {
+// newWindow returns the window of a neighbour that has yet to be asked. NodeLoss is the loss on all of the node's links.
+func newWindow(nodeLoss float64) window {
 	usual := min(nodeLoss, mostRandomLoss)
-	return &window{bytes: firstWindow, loss: lossLimit{usual: usual, recent: usual}}
+	return window{bytes: firstWindow, loss: lossLimit{usual: usual, recent: usual}}
 }
 
 // flying returns the bytes that are on their way.
 func (w *window) flying() float64 { return float64(w.asked - w.passed) }
 
-// ask counts a request for so many bytes, and returns the count of bytes before it.
-func (w *window) ask(bytes int) (offset int64) {
-	offset = w.asked
-	w.asked += int64(bytes)
-	w.requests++
-	return offset
-}
-
-// pass notes that the neighbour has got as far as an offset.
-func (w *window) pass(offset int64) { w.passed = max(w.passed, offset) }
-
-// ended counts the end of a request.
-func (w *window) ended() {
-	w.requests--
-	if w.requests == 0 {
-		w.passed = w.asked
-	}
-}
-
-// untried reports whether the neighbour has been asked, and has yet to answer for the first time.
-func (w *window) untried() bool { return w.requests > 0 && w.delay == 0 }
+func (w *window) full() bool { return w.flying() >= w.bytes }
 
 // hasRoom reports whether enough of the window is free for a refill, which is at least a packet's worth. So requests
 // share packets, and so do their answers. TCP avoids silly windows in the same way.
 func (w *window) hasRoom() bool { return w.flying() <= w.bytes-max(w.bytes/refills, piece.MaxLen) }
 
-// pieces returns how many pieces so many windows hold, and at least one. A nil window counts as a first one.
+// pieces returns how many pieces so many windows hold, and at least one.
 func (w *window) pieces(windows float64) uint8 {
-	bytes := float64(firstWindow)
-	if w != nil {
-		bytes = w.bytes
-	}
-	return uint8(min(max(windows*bytes/piece.MaxLen, 1), 255))
+	return uint8(min(max(windows*w.bytes/piece.MaxLen, 1), 255))
 }
 
 // target returns the queueing delay to aim at. It is shorter for a larger window, as in Swift, so that links which
@@ -87,13 +70,26 @@ func (w *window) timeout(p *mesh.Peer) time.Duration {
 	return min(learnt, 2*(p.RTT()+queueTarget+w.declined))
 }
 
+// noteLink keeps the link with the least round trip. That may be out of date if even the least window seems to queue.
+func (w *window) noteLink(p *mesh.Peer) {
+	if w.fastest == nil || w.fastest.Gone() || p.MinRTT() < w.fastest.MinRTT() || w.squeezed > lossBatch {
+		w.fastest = p
+	}
+}
+
 // sample takes the delay of so many bytes.
 func (w *window) sample(p *mesh.Peer, took time.Duration, bytes int) {
 	took = max(took, time.Millisecond)
+	if w.squeezed++; w.bytes > leastWindow {
+		w.squeezed = 0
+	}
+	w.noteLink(p)
 	if w.delay == 0 {
 		w.base, w.delay, w.variation, w.latest = took, took, took/4, took
 	}
-	if p.MinRTT() > w.base+queueTarget { // that is no queue of this window's making: the route has grown longer
+	if p != w.fastest { // it may only ever have been timed in the queue
+		w.base = min(w.base, w.fastest.MinRTT()+queueTarget/2)
+	} else if p.MinRTT() > w.base+queueTarget { // that is no queue of this window's making: the route has grown longer
 		// The longer path has shrunk the window. A limit by loss that began from there would hold it down for minutes.
 		w.base, w.loss.bytes, w.cut = p.MinRTT(), 0, w.asked+4*evenWindow
 	}
@@ -115,12 +111,14 @@ func (w *window) sample(p *mesh.Peer, took time.Duration, bytes int) {
 	}
 }
 
-// judgeLoss applies the limit that loss sets. What was asked for before a cut says nothing about the new window.
-func (w *window) judgeLoss(count mesh.Packets) {
+// judgeLoss takes a link's count of packets, now and at its last answer, and applies the limit that loss sets. What was
+// asked for before a cut says nothing about the new window.
+func (w *window) judgeLoss(count, before mesh.Packets) {
+	w.packets.Sent, w.packets.Arrived = w.packets.Sent+count.Sent-before.Sent, w.packets.Arrived+count.Arrived-before.Arrived
 	switch {
 	case w.passed <= w.cut:
-		w.loss.began = count
-	case w.loss.judge(count, w.bytes):
+		w.loss.began = w.packets
+	case w.loss.judge(w.packets, w.bytes):
 		w.bytes, w.cut = w.loss.bytes, w.asked
 	}
 }
