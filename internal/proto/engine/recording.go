@@ -116,7 +116,7 @@ func (o *owned) planWrite() *task {
 		notify(signers, ErrLeft)
 		return nil
 	}
-	w, fsys := o.book.Begin(c.End().Index, c.node.rand.Uint64()|1, o.signed), c.node.config.FS
+	w, fsys := o.book.Begin(c.End().Index, c.node.rand.Uint64(), o.signed), c.node.config.FS
 	o.signed, o.signers = nil, nil
 	var size int64
 	run := func() (err error) {
@@ -249,14 +249,18 @@ func (c *Channel) Place(p store.Position) minutes.Place {
 	if p = c.fromStart(p); c.owned == nil || c.left {
 		return minutes.Place{In: p, Room: ^uint64(0)}
 	}
-	return c.owned.book.Locate(c.owned, p)
+	return c.owned.book.Locate(p, func(p store.Position) error {
+		_, err := c.store.Read(p, nil)
+		return err
+	})
 }
 
-func (o *owned) First() store.Position { return o.c.First() }
-
-func (o *owned) Check(p store.Position) error {
-	_, err := o.c.store.Read(p, nil)
-	return err
+// Start is First for an app, which reads changes too.
+func (c *Channel) Start() store.Position {
+	if c.owned == nil {
+		return c.First()
+	}
+	return c.owned.book.Start(c.First())
 }
 
 var errPassLost = errors.Join(store.ErrDamaged, errors.New("the record that admits a message's author is being fetched again"))

@@ -14,7 +14,7 @@ import (
 
 // Change tells an app which of the messages that it has read may now be judged differently.
 //
-// It is no entry of the store's log. A reader meets it after the entry at Index, or at the log's start if that is trimmed.
+// It is no entry of the store's log. A reader meets it after the entry at Index, or after [Book.Start] if that is trimmed.
 // Its position is that of the place where it was met, with Tag mixed into the hash.
 type Change struct {
 	Index, Tag uint64
@@ -23,7 +23,7 @@ type Change struct {
 }
 
 func changeOf(index, tag uint64, changed []*record.Record) *Change {
-	c := &Change{Index: index, Tag: tag}
+	c := &Change{Index: index, Tag: tag | 1}
 	for _, r := range changed {
 		if r.Kind == record.Redact {
 			c.Redacts = append(c.Redacts, r.ID)
@@ -66,11 +66,24 @@ func (b *Book) note(c Change) {
 	b.changes, b.unerased = slices.Insert(b.changes, b.upTo(c.Index), c), append(b.unerased, c.Redacts...)
 }
 
-// Log is a store's log, as a reader sees it.
-type Log interface {
-	// First returns the position before the oldest entry, and Check the error that a read after a position would get.
-	First() store.Position
-	Check(store.Position) error
+// before returns how many changes have a lower index than that.
+func (b *Book) before(index uint64) int {
+	if index == 0 {
+		return 0
+	}
+	return b.upTo(index - 1)
+}
+
+// startTag marks the position before the changes that follow trimmed entries. It is even, and every Tag is odd.
+const startTag = 0x9e3779b97f4a7c16
+
+// Start returns the position before all changes, given the one before the log's oldest entry. So a reader that has fallen
+// behind retention misses none, and one that has kept up repeats none.
+func (b *Book) Start(first store.Position) store.Position {
+	if b.before(first.Index) > 0 {
+		first.Hash ^= startTag
+	}
+	return first
 }
 
 // Place is where a reader is.
@@ -84,23 +97,24 @@ type Place struct {
 }
 
 // Locate returns the place of a reader that has a position of an entry or of a change. A read at In reports any error.
-func (b *Book) Locate(log Log, p store.Position) Place {
+// Check returns the error of a read after a position of the store's.
+func (b *Book) Locate(p store.Position, check func(store.Position) error) Place {
 	due := b.changes[:b.upTo(p.Index)]
 	place := Place{In: p, Room: ^uint64(0)}
 	if len(due) < len(b.changes) {
 		place.Room = b.changes[len(due)].Index - p.Index
 	}
-	if p.Index > log.First().Index {
-		due = due[b.upTo(p.Index-1):]
-	}
 	if len(due) == 0 {
 		return place
 	}
-	err := log.Check(p)
-	for ; errors.Is(err, store.ErrStalePosition) && len(due) > 0; due = due[1:] {
-		place.In.Hash = p.Hash ^ due[0].Tag
-		err = log.Check(place.In)
+	err, next := check(p), b.before(p.Index)
+	for met := len(due); errors.Is(err, store.ErrStalePosition) && met >= 0; met-- {
+		if place.In.Hash = p.Hash ^ startTag; met > 0 {
+			place.In.Hash = p.Hash ^ due[met-1].Tag
+		}
+		err, next = check(place.In), met
 	}
+	due = due[next:]
 	if err == nil && len(due) > 0 {
 		change := due[0]
 		place.Change, place.At = &change, store.Position{Index: p.Index, Hash: place.In.Hash ^ change.Tag}

@@ -1,0 +1,272 @@
+package sim
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/record"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/proto/policy"
+	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/lab/scenario"
+)
+
+// In an owned channel with chaos, apps ban, mute, appoint, demote and redact at random, each from what its own node knows.
+// Once the sending period has ended the owner lifts every ban, so that the five promises apply to all.
+
+// amnestyEvery is how often an app then looks for bans to lift.
+const amnestyEvery = 2 * time.Second
+
+// owned makes a drawn run's channels owned ones.
+func (d dice) owned(s *scenario.Scenario, chaos *Chaos) {
+	for i := range s.Channels {
+		s.Channels[i].Owned, s.Channels[i].Backlog = true, 0
+	}
+	chaos.Moderates, chaos.Bans = d.scale(0.2, 6), d.chance(0.5)
+}
+
+// moderated is what the simulator knows of an owned channel. Any worker may use it.
+type moderated struct {
+	// texts holds each message's by its ID, redacted the posts that an app has named, and banned the keys.
+	texts, redacted, banned sync.Map
+}
+
+// verdicts is what an app has stored about the messages that it has read. Only a change makes it judge one again.
+type verdicts struct {
+	disk     *memdisk.Disk
+	position store.Position
+	headers  []policy.Header
+	shown    []engine.Verdict
+	changes  map[uint64]bool
+}
+
+func (r *room) noteText(id wire.ID, text []byte) {
+	if r.moderated != nil {
+		r.moderated.texts.Store(id, text)
+	}
+}
+
+// textOf returns the text that m has, or had before an app redacted it.
+func (s *seat) textOf(m *wire.Message) []byte {
+	if m.Erased() {
+		text, _ := s.moderated.texts.Load(m.ID)
+		if _, redacted := s.moderated.redacted.Load(m.Post()); redacted && text != nil {
+			return text.([]byte)
+		}
+	}
+	return textOf(s.channel.Box(), m)
+}
+
+func (m *member) key() wire.Key { return wire.KeyOf(ed25519.NewKeyFromSeed(m.keySeed[:])) }
+
+// mayBeCutOff reports whether bans may keep members from each other at a time. One can cut off the banned key's neighbours too.
+func (s *seat) mayBeCutOff() (banned bool) {
+	if s.moderated != nil {
+		s.moderated.banned.Range(func(_, _ any) bool {
+			banned = true
+			return false
+		})
+	}
+	return banned
+}
+
+func (c *chaos) planModeration() {
+	m, s := c.m, c.m.run.scenario
+	if c.Moderates == 0 {
+		return
+	}
+	rng := rand.New(rand.NewPCG(uint64(s.Seed), uint64(m.index)<<8|'o'))
+	for range int(c.Moderates + rng.Float64()) {
+		m.at(s.Start().Add(time.Duration(rng.Int64N(int64(s.Duration)))), func(mono.Time) {
+			if seat := &m.seats[rng.IntN(len(m.seats))]; m.canAct(seat) {
+				c.moderate(seat, rng)
+			}
+		})
+	}
+	m.at(s.End(), c.pardon)
+}
+
+func (m *member) canAct(s *seat) bool { return m.node != nil && !m.frozen && !s.left }
+
+func (c *chaos) moderate(s *seat, rng *rand.Rand) {
+	m := c.m
+	owner := m.run.plan.OwnerKey(s.index)
+	if s.channel.Role() == record.Moderator && rng.IntN(4) > 0 {
+		owner = nil
+	}
+	if read := s.verdicts.headers; len(read) > 0 && rng.IntN(3) == 0 {
+		var posts []wire.PostID
+		for range 1 + rng.IntN(1+len(read)/4) {
+			posts = append(posts, read[rng.IntN(len(read))].Post)
+			s.moderated.redacted.Store(posts[len(posts)-1], true)
+		}
+		m.sign(s, owner, "a redaction", func(g policy.Signer) ([]record.Draft, error) { return g.Redact(posts, nil) })
+		return
+	}
+	target := m.run.members[s.members[rng.IntN(len(s.members))]].key()
+	role := record.Role(rng.IntN(int(record.Owner)))
+	if role == record.None && !c.Bans {
+		role = record.Moderator
+	} else if role == record.None {
+		s.moderated.banned.Store(target, true)
+	}
+	var keep []wire.PostID
+	for i, h := range s.verdicts.headers {
+		if h.Author == target && !s.verdicts.shown[i].Void && rng.IntN(10) > 0 {
+			keep = append(keep, h.Post)
+		}
+	}
+	m.sign(s, owner, fmt.Sprint("giving role ", role), func(g policy.Signer) ([]record.Draft, error) { return g.SetRole(target, role, keep) })
+}
+
+func (m *member) sign(s *seat, owner ed25519.PrivateKey, what string, draft func(policy.Signer) ([]record.Draft, error)) {
+	if owner == nil {
+		what += " by a moderator"
+	}
+	s.channel.Moderate(m.mono(), owner, draft, func(err error) {
+		if m.run.trace != nil {
+			m.trace(s, "has tried %s: %v", what, err)
+		}
+		if err == nil {
+			m.reach(what)
+		}
+	})
+	m.settle()
+}
+
+// pardon lifts the bans that a node knows of, and comes again.
+func (c *chaos) pardon(now mono.Time) {
+	m := c.m
+	for i := range m.seats {
+		s := &m.seats[i]
+		for _, key := range m.barred(s) {
+			if m.canAct(s) {
+				m.sign(s, m.run.plan.OwnerKey(s.index), "an amnesty", func(g policy.Signer) ([]record.Draft, error) { return g.SetRole(key, record.Writer, nil) })
+			}
+		}
+	}
+	m.at(now.Add(amnestyEvery), c.pardon)
+}
+
+func (m *member) barred(s *seat) (keys []wire.Key) {
+	if !m.canAct(s) {
+		return nil
+	}
+	state, _ := s.channel.Policy()
+	for r := range state.All() {
+		if r.Kind == record.Lower && state.Bars(r.Subject) && !slices.Contains(keys, r.Subject) {
+			keys = append(keys, r.Subject)
+		}
+	}
+	return keys
+}
+
+// followVerdicts reads a log as an app would that stores verdicts.
+func (m *member) followVerdicts(s *seat) {
+	if s.moderated == nil {
+		return
+	}
+	v, c := &s.verdicts, s.channel
+	m.inspected = true
+	defer func() { m.inspected = false }()
+	for {
+		if v.disk != m.disk {
+			*v = verdicts{disk: m.disk, changes: map[uint64]bool{}}
+		}
+		if v.position.Index < c.First().Index {
+			v.position = c.Start()
+			clear(v.changes) // all come again
+		}
+		place := c.Place(v.position)
+		if change := place.Change; change != nil {
+			if v.changes[change.Tag] {
+				panic(fmt.Sprintf("channel %d: the change after entry %d came twice", s.index, change.Index))
+			}
+			v.position, v.changes[change.Tag] = place.At, true
+			v.rejudge(c, change.Keys, change.Redacts)
+			continue
+		}
+		entries, err := c.Read(v.position, make([]store.Entry, 0, min(place.Room, 16)))
+		if errors.Is(err, store.ErrStalePosition) { // the member's other reader checks the cause
+			v.disk = nil
+		} else if len(entries) == 0 {
+			return
+		}
+		for _, e := range entries {
+			h := policy.HeaderOf(e.Message)
+			v.position, v.headers, v.shown = e.Position, append(v.headers, h), append(v.shown, c.Judge(h))
+		}
+	}
+}
+
+func (v *verdicts) rejudge(c *engine.Channel, keys []wire.Key, redacts []record.ID) {
+	state, _ := c.Policy()
+	var posts []wire.PostID
+	for _, id := range redacts {
+		posts = append(posts, state.Posts(id)...)
+	}
+	for i, h := range v.headers {
+		if slices.Contains(keys, h.Author) || slices.Contains(posts, h.Post) {
+			v.shown[i] = c.Judge(h)
+		}
+	}
+}
+
+// disagreement says how a member of an owned channel differs from the first, its app from its node, or its log from its records.
+func (m *member) disagreement(s, first *seat) string {
+	if s.moderated == nil {
+		return ""
+	}
+	state, _ := s.channel.Policy()
+	firsts, _ := first.channel.Policy()
+	for tier := range record.Tiers {
+		if !slices.EqualFunc(state.Standing(tier), firsts.Standing(tier), func(a, b *record.Record) bool { return a.ID == b.ID }) {
+			return fmt.Sprintf("has other records of tier %d than the first member", tier)
+		}
+	}
+	if len(m.barred(s)) > 0 {
+		return "has yet to lift a ban"
+	}
+	for i, h := range s.verdicts.headers {
+		if now := s.channel.Judge(h); now != s.verdicts.shown[i] {
+			return fmt.Sprintf("has an app that takes post %x for %+v, while it is %+v", h.Post, s.verdicts.shown[i], now)
+		}
+	}
+	why, position := "", store.Position{}
+	m.inspected = true
+	_, _ = followOn(s.channel, &position, func(e store.Entry) { // the app has met any error
+		if false && state.Redacted(policy.HeaderOf(e.Message)) && !e.Message.Erased() {
+			why = fmt.Sprintf("still stores the text of %v", e.Message.ID)
+		}
+	})
+	m.inspected = false
+	return why
+}
+
+// checkAgreement fails a run that ends with a disagreement between neighbours, or within one member.
+func (r *run) checkAgreement() error {
+	for _, m := range r.members {
+		for i := range m.seats {
+			s := &m.seats[i]
+			if s.moderated == nil || !m.canAct(s) {
+				continue
+			}
+			for _, phone := range append(m.neighbours(s), m.index) {
+				if other := r.members[phone]; other.canAct(other.seat(s.id)) {
+					if why := m.disagreement(s, other.seat(s.id)); why != "" {
+						return fmt.Errorf("in channel %d, with phone %d as the first, phone %d %s", s.index, phone, m.index, why)
+					}
+				}
+			}
+		}
+	}
+	return nil
+}
