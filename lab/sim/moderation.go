@@ -68,9 +68,9 @@ func (s *seat) textOf(m *wire.Message) []byte {
 func (m *member) key() wire.Key { return wire.KeyOf(ed25519.NewKeyFromSeed(m.keySeed[:])) }
 
 // mayBeCutOff reports whether bans may keep members from each other at a time. One can cut off the banned key's neighbours too.
-func (s *seat) mayBeCutOff() (banned bool) {
-	if s.moderated != nil {
-		s.moderated.banned.Range(func(_, _ any) bool {
+func (r *room) mayBeCutOff() (banned bool) {
+	if r.moderated != nil {
+		r.moderated.banned.Range(func(_, _ any) bool {
 			banned = true
 			return false
 		})
@@ -136,7 +136,7 @@ func (m *member) sign(s *seat, owner ed25519.PrivateKey, what string, draft func
 			m.trace(s, "has tried %s: %v", what, err)
 		}
 		if err == nil {
-			m.reach(what)
+			m.reach("%s", what)
 		}
 	})
 	m.settle()

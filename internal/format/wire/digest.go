@@ -25,6 +25,14 @@ func (m *Message) Erased() bool { return m.omitted != nil && m.omitted.erased }
 // Size returns the bytes of m's extensions and payload.
 func (m *Message) Size() int { return len(m.Extensions) + len(m.Payload) }
 
+// PayloadSum returns the SHA-256 of m's payload, even if that is erased.
+func (m *Message) PayloadSum() [sha256.Size]byte {
+	if m.omitted != nil {
+		return [sha256.Size]byte(m.omitted.digest)
+	}
+	return sha256.Sum256(m.Payload)
+}
+
 // lengths returns those of m's extensions and payload, even if they are omitted.
 func (m *Message) lengths() (extensions, payload int) {
 	if m.omitted != nil {
