@@ -175,8 +175,6 @@ func (m *member) followVerdicts(s *seat) {
 		return
 	}
 	v, c := &s.verdicts, s.channel
-	m.inspected = true
-	defer func() { m.inspected = false }()
 	for {
 		if v.disk != m.disk {
 			*v = verdicts{disk: m.disk, changes: map[uint64]bool{}}
@@ -188,7 +186,7 @@ func (m *member) followVerdicts(s *seat) {
 		place := c.Place(v.position)
 		if change := place.Change; change != nil {
 			if v.changes[change.Tag] {
-				panic(fmt.Sprintf("channel %d: the change after entry %d came twice", s.index, change.Index))
+				panic(fmt.Sprintf("channel %d: the change after entry %d came twice", s.index, change.After.Index))
 			}
 			v.position, v.changes[change.Tag] = place.At, true
 			v.rejudge(c, change.Keys, change.Redacts)

@@ -75,6 +75,9 @@ func (o *owned) deadline() mono.Time {
 	case o.stale || o.erasingDue():
 		return o.c.now()
 	}
+	if !o.c.cutting {
+		o.book.EndsAt(o.c.End())
+	}
 	return min(o.exchange.Deadline(), o.writeAt())
 }
 
@@ -116,7 +119,7 @@ func (o *owned) planWrite() *task {
 		notify(signers, ErrLeft)
 		return nil
 	}
-	w, fsys := o.book.Begin(c.End().Index, c.node.rand.Uint64(), o.signed), c.node.config.FS
+	w, fsys := o.book.Begin(c.End(), c.node.rand.Uint64(), o.signed), c.node.config.FS
 	o.signed, o.signers = nil, nil
 	var size int64
 	run := func() (err error) {
@@ -140,7 +143,7 @@ func (o *owned) planWrite() *task {
 
 func (o *owned) written(w *minutes.Write) {
 	c := o.c
-	for _, r := range w.Saved {
+	for _, r := range slices.Concat(w.Saved, w.Signed) {
 		c.graph.Pass(r.Subject)
 	}
 	if !c.cutting {
@@ -249,10 +252,7 @@ func (c *Channel) Place(p store.Position) minutes.Place {
 	if p = c.fromStart(p); c.owned == nil || c.left {
 		return minutes.Place{In: p, Room: ^uint64(0)}
 	}
-	return c.owned.book.Locate(p, func(p store.Position) error {
-		_, err := c.store.Read(p, nil)
-		return err
-	})
+	return c.owned.book.Locate(p, c.First())
 }
 
 // Start is First for an app, which reads changes too.

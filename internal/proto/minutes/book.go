@@ -10,6 +10,7 @@ import (
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/policy"
+	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk"
 )
 
@@ -17,6 +18,9 @@ const (
 	entryRecord byte = iota + 1
 	// entryChange covers what the records before it have changed.
 	entryChange
+	// entryTold says that the write of the last change succeeded. One that has failed may be in the file all the same,
+	// at a place that readers have passed.
+	entryTold
 	// entryErased says that the store has erased what the changes before it name.
 	entryErased
 )
@@ -32,10 +36,13 @@ type Book struct {
 	codec   wire.Codec
 	// size is that of the files, or 0 if they are to be written anew.
 	size int64
-	// unsaved holds the records that count and are not stored, and changed those of them, or of older ones, that
-	// no stored Change covers.
-	unsaved, changed []*record.Record
-	changes          []Change
+	// unsaved holds the records that count and are not stored.
+	unsaved []*record.Record
+	// changes holds those that are stored, in order, and untold the next.
+	changes []Change
+	untold  Change
+	// telling is true while a change is being written, and told from then until the files say so.
+	telling, told bool
 	// unerased holds the Redacts that the store may not have carried out, and erased is true if the files still say so in vain.
 	unerased []record.ID
 	erased   bool
@@ -44,19 +51,25 @@ type Book struct {
 // Open returns the book that files hold. Own are the records of the member's settings, which are trusted.
 func Open(channel wire.ChannelID, codec wire.Codec, owner wire.Key, own []*record.Record, files folder.Records) *Book {
 	b := &Book{State: policy.New(owner), channel: channel, codec: codec, size: files.Size}
+	var unsure Change
 	for _, entry := range files.Entries {
 		switch body := entry[1:]; entry[0] {
 		case entryRecord:
 			if r, err := record.Parse(channel, body); err == nil {
-				b.changed = append(b.changed, b.Add(r)...)
+				b.untold.cover(b.Add(r))
 			}
 		case entryChange:
-			b.note(readChange(body))
-			b.changed = nil
+			change := readChange(body)
+			b.EndsAt(change.After)
+			b.note(change)
+			b.untold, unsure = Change{}, change
+		case entryTold:
+			unsure = Change{}
 		case entryErased:
 			b.unerased = nil
 		}
 	}
+	b.untold.merge(unsure)
 	for _, r := range own {
 		b.Take(r, true)
 	}
@@ -73,7 +86,8 @@ func (b *Book) Take(r *record.Record, needed bool) bool {
 		b.Full = true
 		return false
 	}
-	b.unsaved, b.changed = append(b.unsaved, r), append(b.changed, b.Add(r)...)
+	b.unsaved = append(b.unsaved, r)
+	b.untold.cover(b.Add(r))
 	return true
 }
 
@@ -83,10 +97,10 @@ func (b *Book) HasStoredPass(seat policy.Seat) bool {
 }
 
 // Dirty reports whether there is something to write.
-func (b *Book) Dirty() bool { return len(b.unsaved)+len(b.changed) > 0 || b.erased }
+func (b *Book) Dirty() bool { return len(b.unsaved) > 0 || !b.untold.empty() || b.told || b.erased }
 
 // Changing reports whether verdicts have changed that no Change tells of yet.
-func (b *Book) Changing() bool { return len(b.changed) > 0 }
+func (b *Book) Changing() bool { return b.telling || !b.untold.empty() }
 
 // Write is one write of the files.
 type Write struct {
@@ -94,14 +108,13 @@ type Write struct {
 	// Saved holds the records that counted before, and Signed those that count once it has succeeded.
 	Saved, Signed []*record.Record
 	// Change is nil unless it stores one.
-	Change  *Change
-	changed int
-	erased  bool
+	Change *Change
+	erased bool
 }
 
-// Begin returns the next write. A change in it follows the entry of the log with that index, and has that tag.
-func (b *Book) Begin(index, tag uint64, signed []*record.Record) *Write {
-	w := &Write{Records: folder.Records{Size: b.size}, Saved: slices.Clip(b.unsaved), Signed: signed, changed: len(b.changed), erased: b.erased}
+// Begin returns the next write. A change in it follows the log's end, and has that tag.
+func (b *Book) Begin(end store.Position, tag uint64, signed []*record.Record) *Write {
+	w := &Write{Records: folder.Records{Size: b.size}, Saved: slices.Clip(b.unsaved), Signed: signed, erased: b.erased}
 	if b.size > 0 {
 		w.addRecords(b.unsaved)
 	} else {
@@ -110,11 +123,16 @@ func (b *Book) Begin(index, tag uint64, signed []*record.Record) *Write {
 			w.Entries = append(w.Entries, b.changes[i].entry())
 		}
 	}
+	if b.told || b.size == 0 {
+		w.Entries = append(w.Entries, []byte{entryTold})
+	}
 	if len(b.unerased) == 0 && (b.erased || b.size == 0) {
 		w.Entries = append(w.Entries, []byte{entryErased})
 	}
-	if len(b.changed) > 0 {
-		w.Change = changeOf(index, tag, b.changed)
+	if !b.untold.empty() {
+		w.Change = &Change{After: end, Tag: tag}
+		w.Change.merge(b.untold)
+		b.untold, b.telling = Change{}, true
 		w.Entries = append(w.Entries, w.Change.entry())
 	}
 	w.addRecords(signed)
@@ -129,20 +147,27 @@ func (w *Write) addRecords(records []*record.Record) {
 
 // Finish takes the result of a write's Save.
 func (b *Book) Finish(w *Write, size int64, err error) {
-	if err != nil {
+	if b.telling = false; err != nil {
+		if w.Change != nil {
+			b.untold.merge(*w.Change)
+		}
 		if !errors.Is(err, disk.ErrFull) { // a sync that has failed leaves unknown bytes
 			b.size = 0
 		}
 		return
 	}
 	b.size, b.erased = size, b.erased && !w.erased
-	b.unsaved, b.changed = slices.Clone(b.unsaved[len(w.Saved):]), slices.Clone(b.changed[w.changed:])
+	b.unsaved, b.told = slices.Clone(b.unsaved[len(w.Saved):]), w.Change != nil
 	if w.Change != nil {
 		b.note(*w.Change)
 	}
 	for _, r := range w.Signed {
-		b.changed = append(b.changed, b.Add(r)...)
+		b.untold.cover(b.Add(r))
 	}
+}
+
+func (b *Book) note(c Change) {
+	b.changes, b.unerased = append(b.changes, c), append(b.unerased, c.Redacts...)
 }
 
 // Unerased returns the stored Redacts that the store may have yet to carry out.
