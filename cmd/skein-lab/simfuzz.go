@@ -28,10 +28,11 @@ func fuzzCommand(ctx context.Context, args []string) error {
 	noCarriers := flags.Bool("no-carriers", false, "have every author publish its own messages, whatever the seed draws")
 	overrun := flags.Bool("overrun", false, "draw a few phones that trim, and more messages than they remember the IDs of")
 	noRetries := flags.Bool("no-retries", false, "leave out retries after a set-back, second devices and giving up after a time")
+	owned := flags.Bool("owned", false, "make the channels owned ones, whose apps ban, appoint and redact")
 	mockCiphers := flags.Bool("mock-ciphers", true, mockCiphersUsage)
 	trace := flags.Bool("trace", false, "print all that a single seed's apps do and are told, to standard error")
 	rest, err := parseFlags(flags, args)
-	draw := sim.Drawing{Size: *size, NoCarriers: *noCarriers, Overrun: *overrun, NoRetries: *noRetries, MockCiphers: *mockCiphers}
+	draw := sim.Drawing{Size: *size, NoCarriers: *noCarriers, Overrun: *overrun, NoRetries: *noRetries, Owned: *owned, MockCiphers: *mockCiphers}
 	if *trace && *count == 1 {
 		draw.Trace = os.Stderr
 	}
@@ -68,6 +69,9 @@ func trySeeds(ctx context.Context, first, count int64, draw sim.Drawing) error {
 	flags := fmt.Sprint("--size ", draw.Size)
 	if draw.NoCarriers {
 		flags += " --no-carriers"
+	}
+	if draw.Owned {
+		flags += " --owned"
 	}
 	if draw.Overrun {
 		flags += " --overrun"

@@ -118,6 +118,7 @@ func readChannels(t *table) Channels {
 		RetainShare:  get(t, "retain_share", number, 0),
 		RetainBytes:  get(t, "retain_bytes", whole, 0),
 		RetainAge:    get(t, "retain_age", duration, 0),
+		Owned:        get(t, "owned", as[bool]("true or false"), false),
 		FromNowShare: get(t, "from_now_share", number, 0),
 		Servers:      get(t, "servers", whole, 0),
 		Keepers:      get(t, "keepers", whole, 0),

@@ -64,6 +64,9 @@ type Chaos struct {
 	Exodus bool
 	// Goodbyes makes every app put its node to sleep just before it goes offline, so that its neighbours hear of it.
 	Goodbyes bool
+	// Moderates is how many times each app moderates, on average. All channels must then be owned. With Bans it also bans.
+	Moderates float64
+	Bans      bool
 }
 
 // chaos applies a Chaos to one phone.
@@ -96,6 +99,7 @@ func newChaos(m *member, c Chaos) *chaos {
 		m.at(mono.Time(ch.rng.Int64N(int64(s.End()+s.End()/4))), func(mono.Time) { ch.sync() })
 	}
 	ch.planAbsence()
+	ch.planModeration()
 	if c.Twins && m.index == 1 {
 		m.keySeed = m.run.plan.KeySeed(0)
 	}

@@ -54,7 +54,7 @@ func (r *run) checkLastCopies(rep *report.Report) error {
 		m := r.members[phone]
 		return !left(m.index) && slices.ContainsFunc(m.seat(r.rooms[0].id).acquainted, left) && r.plan.KeepsAll(0, m.index, r.schedule.History)
 	})
-	if r.chaos.Leaves > 0 && !wanted {
+	if r.chaos.Leaves > 0 && (!wanted || r.rooms[0].mayBeCutOff()) { // a banned member counts as having left
 		return nil
 	}
 	return fmt.Errorf("the last copies of %d messages were deleted, while a member that stays wants them", rep.Excused)
