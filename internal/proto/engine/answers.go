@@ -36,6 +36,10 @@ func (c *Channel) checkAnswers(ids []wire.ID) (err error) {
 		if own, _ := c.outbox.Find(id); c.store.Logged(id) || c.store.Had(id) || own != nil && !slices.Contains(c.settings.Bypassed, id) {
 			continue
 		}
+		if c.visitor != nil && c.visitor.Current() && c.store.MayHaveTrimmed(id) && (c.onVisit || c.synced == 0) { // only neighbours can tell
+			c.stay()
+			return ErrAsking
+		}
 		if !c.mayHaveHadLongAgo(id) {
 			return c.unknownAnswer(id)
 		}

@@ -5,12 +5,19 @@ import (
 	"net/netip"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/session"
 )
 
 // calling is a node's part in sessions. A node that has nothing to do with keepers has none.
-type calling struct{ endpoint *session.Endpoint }
+type calling struct {
+	endpoint *session.Endpoint
+	host     KeeperHost // nil but on a keeper
+	// loaded is the last list that was read from settings, and relisting the call for a newer one, or nil.
+	loaded    *fleet.List
+	relisting *session.Call
+}
 
 // sessions returns the endpoint, and makes it at first use.
 func (n *Node) sessions() *session.Endpoint {
@@ -29,6 +36,15 @@ func (n *Node) route(from netip.AddrPort, packet []byte) {
 		n.endpoint.Receive(n.now, from, packet)
 	} else {
 		n.mesh.Receive(n.now, from, packet)
+	}
+}
+
+// hangUp ends the node's sessions, since it sleeps or may have another address.
+func (n *Node) hangUp(now mono.Time) {
+	if n.endpoint != nil {
+		n.endpoint.Cancel(n.relisting)
+		n.relisting = nil
+		n.endpoint.HangUp(now)
 	}
 }
 

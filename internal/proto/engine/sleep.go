@@ -42,8 +42,9 @@ func (c *Channel) SetPaused(now mono.Time, paused bool) {
 // Wake connects this one channel, though it is paused or the node sleeps, until the next pause or Sleep.
 func (c *Channel) Wake(now mono.Time) {
 	if c.node.now = now; c.Awake() {
-		c.syncer.LostTouch(now)
-		c.touch()
+		c.lostTouch(now)
+	}
+	if c.meshed() {
 		c.group.Test(now)
 	}
 	c.woken = true
@@ -55,25 +56,33 @@ func (c *Channel) Awake() bool { return c.woken || !c.node.asleep && !c.settings
 
 // connect puts the channels that are awake on the network, and takes the others off it.
 func (n *Node) connect(now mono.Time) {
+	n.now = now
 	for _, c := range n.channels {
-		if !c.Awake() { // no link may be left whose end would say so
+		if c.followSleep(now); !c.Awake() { // no link may be left whose end would say so
 			c.syncer.LostTouch(now)
 		}
 	}
 	if n.asleep && !slices.ContainsFunc(n.channels, (*Channel).Awake) {
-		n.tellMesh(now, n.mesh.Sleep)
+		n.hangUp(now)
+	}
+	n.tellMesh(now, n.placeGroups)
+}
+
+// placeGroups lets the mesh run for the channels that are to have links, and no others.
+func (n *Node) placeGroups(now mono.Time) {
+	visits := slices.ContainsFunc(n.channels, func(c *Channel) bool { return c.onVisit })
+	if (n.asleep || visits) && !slices.ContainsFunc(n.channels, (*Channel).meshed) {
+		n.mesh.Sleep(now)
 		return
 	}
-	n.tellMesh(now, func(now mono.Time) {
-		for _, c := range n.channels {
-			if c.Awake() {
-				c.group.Wake(now)
-			} else {
-				c.group.Sleep(now)
-			}
+	for _, c := range n.channels {
+		if c.meshed() {
+			c.group.Wake(now)
+		} else {
+			c.group.Sleep(now)
 		}
-		n.mesh.Wake(now)
-	})
+	}
+	n.mesh.Wake(now)
 	if n.config.OnIntroducers != nil { // names are looked up only while a channel is awake
 		n.config.OnIntroducers()
 	}
@@ -85,10 +94,17 @@ const longPause = 2 * time.Second
 // lostTouch has every channel compare with its neighbours again.
 func (n *Node) lostTouch(now mono.Time) {
 	for _, c := range n.channels {
-		c.syncer.LostTouch(now)
-		c.touch()
+		c.lostTouch(now)
 		c.emit(Event{Kind: StatusChanged})
 	}
+	n.hangUp(now)
+}
+
+func (c *Channel) lostTouch(now mono.Time) {
+	if c.syncer.LostTouch(now); c.visitor != nil && c.Awake() {
+		c.visitor.LostTouch(now)
+	}
+	c.touch()
 }
 
 // Thawed says that the process has been frozen, so that every channel has to compare with its neighbours again.

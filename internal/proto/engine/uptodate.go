@@ -1,16 +1,19 @@
 package engine
 
-import "kestrel.example/skein/internal/base/mono"
+import (
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/proto/reconcile"
+)
 
 // freshness is what the app was last told of upToDate, and when that was looked at.
 type freshness struct {
 	told     bool
 	lookedAt mono.Time
 	// asked is the last round that a call of Sync waits for, and judged the last whose end redoSync has seen.
-	asked, judged Ticket
+	asked, judged reconcile.Ticket
 	// outdated is true if such a round has ended while the member was not up to date. Redone is the last that was run for that.
 	outdated bool
-	redone   Ticket
+	redone   reconcile.Ticket
 }
 
 // redoSync runs another round for calls of Sync that something has held up after theirs. It may have done so for long,
@@ -21,7 +24,7 @@ func (c *Channel) redoSync() {
 	f.judged = c.syncer.Vouched()
 	switch {
 	case !ended && !f.outdated:
-	case !c.upToDate():
+	case !c.assuredByNeighbours():
 		f.outdated = true
 	case f.outdated:
 		f.redone = c.syncer.Demand(c.now())
@@ -29,9 +32,14 @@ func (c *Channel) redoSync() {
 	}
 }
 
-// upToDate reports whether the member has been assured by its neighbours since it last lost touch, and knows of nothing
-// that it lacks beyond what is on its way. Both Sync and the status go by it.
+// upToDate reports whether keepers or neighbours keep the member so. The status goes by it.
 func (c *Channel) upToDate() bool {
+	return c.visitor != nil && c.visitor.Current() && !c.choosingStart() && c.diskFault() == nil || c.assuredByNeighbours()
+}
+
+// assuredByNeighbours reports whether the member has been assured by its neighbours since it last lost touch, and knows of nothing
+// that it lacks beyond what is on its way.
+func (c *Channel) assuredByNeighbours() bool {
 	return c.syncer.Assured() && !c.catchingUp() && c.diskFault() == nil && len(c.missing()) == 0 &&
 		!c.graph.HoldsBack(c.now().Add(-stubborn)) && c.owned.upToDate()
 }

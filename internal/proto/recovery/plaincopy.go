@@ -14,21 +14,21 @@ type plainCopy struct {
 
 func (m *Machine) hasNewFiles() bool { return m.birth != 0 && m.birth != m.stored.MadeAt }
 
-// waitsAsCopy reports whether the folder's files are new, and it has somebody to ask.
-func (m *Machine) waitsAsCopy() bool {
+// WaitsAsCopy reports whether the folder's files are new, and it has somebody to ask.
+func (m *Machine) WaitsAsCopy() bool {
 	return m.hasNewFiles() && (m.linked() || m.member.IsCrowd() || len(m.member.Absent()) > 0)
 }
 
 // HoldsBackKey reports whether a send under a new key must wait, and whether it is the first that does.
 func (m *Machine) HoldsBackKey() (holds, first bool) {
 	m.reviewFiles()
-	holds = m.waitsAsCopy()
+	holds = m.WaitsAsCopy()
 	first, m.refusedKey = holds && !m.refusedKey, holds
 	return holds, first
 }
 
 // HasHeldBackKey reports whether that wait has refused a send, and goes on.
-func (m *Machine) HasHeldBackKey() bool { return m.refusedKey && m.waitsAsCopy() }
+func (m *Machine) HasHeldBackKey() bool { return m.refusedKey && m.WaitsAsCopy() }
 
 // reviewFiles ends the wait after a comparison. None ends while a message is missing, and then all that is in reach must do.
 func (m *Machine) reviewFiles() {

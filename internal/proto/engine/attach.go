@@ -1,0 +1,244 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/elect"
+	"kestrel.example/skein/internal/proto/policy"
+	"kestrel.example/skein/internal/proto/visit"
+)
+
+// ErrOtherFleet means that a channel has a fleet already, which is not the one to be attached.
+var ErrOtherFleet = errors.New("the channel is kept by another fleet")
+
+// attaching is how a channel gets its fleet: from its app, or from a neighbour.
+type attaching struct {
+	attachments []*Attachment
+	herald      visit.Herald
+	// listing holds the calls for the list that a neighbour has named.
+	listing []*session.Call
+}
+
+// Attachment is one call of AttachFleet.
+type Attachment struct {
+	attacher *visit.Attacher
+	done     func(error)
+}
+
+// Fleet returns the list of the channel's fleet, or nil.
+func (c *Channel) Fleet() *fleet.List {
+	switch {
+	case c.node.host != nil:
+		return c.node.host.List()
+	case c.visitor != nil:
+		return c.visitor.List()
+	}
+	return nil
+}
+
+// FleetRefusal returns why the keepers refuse this member or its messages, or nil.
+func (c *Channel) FleetRefusal() error {
+	if c.visitor == nil || c.visitor.Refusal() == 0 {
+		return nil
+	}
+	return c.visitor.Refusal()
+}
+
+// AttachFleet has a fleet keep the channel. It calls done once two keepers do and that is on disk, or with ErrOtherFleet or
+// a fleet.Refusal. It tries until then, or until the result is given to StopAttaching. Done must not call the node.
+func (c *Channel) AttachFleet(now mono.Time, pass fleet.Pass, done func(error)) *Attachment {
+	if c.owned != nil {
+		done(fmt.Errorf("%w: keepers do not hold an owned channel's records", policy.ErrForbidden))
+		return nil
+	}
+	if own := c.Fleet(); own != nil && own.Fleet != pass.List.Fleet {
+		done(ErrOtherFleet)
+		return nil
+	} else if own != nil && own.Supersedes(pass.List) {
+		pass.List = own
+	}
+	c.node.now = now
+	defer c.node.settle()
+	c.touch()
+	ticket := fleet.Ticket{Secret: c.settings.Secret.Link(), Token: pass.Token}
+	addrs, names := c.settings.Introducers, c.settings.IntroducerNames
+	if len(addrs)+len(names) == 0 {
+		addrs, names = c.node.Directory.Own()
+	}
+	ticket.Introducers = slices.Clone(names)
+	for _, addr := range addrs {
+		ticket.Introducers = append(ticket.Introducers, addr.String())
+	}
+	a := &Attachment{visit.Attach(now, c.visitConfig(), pass.List, ticket), done}
+	c.attachments = append(c.attachments, a)
+	return a
+}
+
+// StopAttaching ends a call of AttachFleet, if it is still going on.
+func (c *Channel) StopAttaching(a *Attachment) {
+	if i := slices.Index(c.attachments, a); i >= 0 {
+		a.attacher.Cancel()
+		c.attachments = slices.Delete(c.attachments, i, i+1)
+	}
+}
+
+func (c *Channel) visitConfig() visit.Config {
+	return visit.Config{Secret: c.settings.Secret.Link(), Self: c.node.Key(), Sessions: c.node.sessions(), Touch: c.touch}
+}
+
+func (c *Channel) attachingDeadline() mono.Time {
+	due := c.herald.Deadline()
+	for _, a := range c.attachments {
+		due = min(due, a.attacher.Deadline())
+	}
+	return due
+}
+
+func (c *Channel) tickAttaching() {
+	c.attachments = slices.DeleteFunc(c.attachments, func(a *Attachment) bool {
+		list, err := a.attacher.Tick(c.now())
+		if list != nil {
+			if c.learnFleet(list); c.Fleet().Fleet != list.Fleet {
+				err = ErrOtherFleet
+			}
+		}
+		if err != nil {
+			a.done(err)
+		} else if list != nil {
+			c.waiting = append(c.waiting, a.done)
+		}
+		return list != nil || err != nil
+	})
+	if c.herald.Deadline() <= c.now() {
+		c.herald.Tick(c.now(), c.queue, c.peers(), c.Fleet(), c.id)
+	}
+}
+
+// loadFleet takes the list in the settings. A node's channels mostly have the same, which is then checked once.
+func (c *Channel) loadFleet() {
+	n, raw := c.node, c.settings.Fleet.List
+	if len(raw) == 0 {
+		return
+	}
+	if n.loaded == nil || !bytes.Equal(n.loaded.Raw, raw) {
+		n.loaded, _ = fleet.ParseList(raw) // without it, the member learns it again from a neighbour
+	}
+	if n.loaded != nil {
+		c.useFleet(n.loaded)
+	}
+}
+
+// learnFleet takes a list, if it is better than the one that the channel has.
+func (c *Channel) learnFleet(list *fleet.List) {
+	own := visit.EditionOf(c.Fleet())
+	if c.left || c.node.host != nil || !visit.EditionOf(list).Beats(own) {
+		return
+	}
+	if list.Fleet != own.Fleet {
+		c.settings.Fleet.Kept, c.alsoKept = folder.Kept{}, nil
+	}
+	c.amend(func(s *Settings) { s.Fleet.List = list.Raw })
+	c.useFleet(list)
+	c.emit(Event{Kind: StatusChanged})
+}
+
+func (c *Channel) useFleet(list *fleet.List) {
+	if c.visitor == nil {
+		c.visitor, c.keptStoredAt = visit.New(c.visitConfig(), (*visited)(c), list), mono.LongAgo
+	}
+	if c.newest == (wire.ID{}) && c.settings.Sent {
+		note, _ := folder.LoadLastSent(c.node.config.FS, c.id) // without it, the next message covers the earlier ones
+		c.newest = note.ID
+	}
+	if c.visitor.SetList(c.now(), list); c.Awake() {
+		c.visitor.Wake(c.now())
+	}
+	c.dialKeepers()
+	c.tellFleet()
+}
+
+// tellFleet has the neighbours told that may lack the list.
+func (c *Channel) tellFleet() {
+	if c.Fleet() != nil && len(c.peers()) > 0 {
+		c.herald.Tell(c.now())
+		c.touch()
+	}
+}
+
+func (c *Channel) upAttaching(p *mesh.Peer) {
+	c.herald.Up(p)
+	c.tellFleet()
+}
+
+func (c *Channel) receiveFleet(from elect.Route, kind frame.Kind, body []byte) {
+	if kind != frame.KindFleet || from.Peer == nil || from.Along || c.owned != nil {
+		return
+	}
+	r, own := wire.NewReader(body), visit.EditionOf(c.Fleet())
+	f := frame.ReadFleet(&r)
+	if r.Err() != nil {
+		return
+	}
+	c.herald.Receive(c.now(), c.queue, from.Peer, f, own)
+	if c.node.host != nil || len(f.Keepers) == 0 || !(visit.Edition{Fleet: f.Key, Number: f.Number}).Beats(own) {
+		return
+	}
+	sessions := c.node.sessions()
+	if slices.ContainsFunc(c.listing, func(call *session.Call) bool { return !sessions.Failing(call.To) }) {
+		return
+	}
+	c.stopListing()
+	for _, k := range f.Keepers {
+		c.listing = append(c.listing, visit.FetchList(c.now(), sessions, k, func(_ mono.Time, list *fleet.List) {
+			if c.stopListing(); list != nil && list.Fleet == f.Key {
+				c.learnFleet(list)
+			}
+		}))
+	}
+}
+
+func (c *Channel) stopListing() {
+	for _, call := range c.listing {
+		c.node.sessions().Cancel(call)
+	}
+	c.listing = nil
+}
+
+// NewerList fetches it once for all the channels of that fleet.
+func (v *visited) NewerList(at fleet.Keeper) {
+	n, own := v.node, v.visitor.List().Fleet
+	if n.relisting != nil && !n.sessions().Failing(n.relisting.To) {
+		return
+	}
+	n.sessions().Cancel(n.relisting)
+	n.relisting = visit.FetchList(n.now, n.sessions(), at, func(_ mono.Time, list *fleet.List) {
+		n.relisting = nil
+		for _, c := range n.channels {
+			if list != nil && list.Fleet == own && visit.EditionOf(c.Fleet()).Fleet == own {
+				c.learnFleet(list)
+			}
+		}
+	})
+}
+
+// closeVisiting ends all the channel's calls.
+func (c *Channel) closeVisiting() {
+	if c.stopListing(); c.visitor != nil {
+		c.visitor.Sleep(c.now())
+	}
+	for _, a := range c.attachments {
+		a.attacher.Cancel()
+		a.done(ErrLeft)
+	}
+	c.attachments = nil
+}

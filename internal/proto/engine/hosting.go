@@ -1,0 +1,81 @@
+package engine
+
+import (
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/visit"
+)
+
+// KeeperHost is a keeper's seats, as its visitors see them. It is called within the node's steps.
+type KeeperHost interface {
+	List() *fleet.List
+	// Seat returns a channel and the view under which it stands at this moment, or a refusal.
+	Seat(id wire.ChannelID) (*Channel, fleet.View, fleet.Refusal)
+	// AdmitTicket returns 0 once the ticket is on disk. The visitor asks again after fleet.Opening.
+	AdmitTicket(ticket fleet.Ticket) fleet.Refusal
+	RefusesDeposit(c *Channel) fleet.Refusal
+	// Request takes those whose first byte is at least visit.FirstOtherKind. None is early.
+	Request(r session.Request)
+}
+
+// HostVisits makes the node answer visitors.
+func (n *Node) HostVisits(host KeeperHost) {
+	n.host = host
+	n.sessions().Handler = func(now mono.Time, r session.Request) {
+		if len(r.Body) == 0 || r.Body[0] < visit.FirstOtherKind {
+			visit.Serve(now, (*reception)(n), r)
+		} else if !r.Early {
+			host.Request(r)
+		}
+	}
+}
+
+// reception is a keeper's node as package visit sees it.
+type reception Node
+
+func (r *reception) Key() wire.Key { return (*Node)(r).Key() }
+
+func (r *reception) List() *fleet.List { return r.host.List() }
+
+func (r *reception) Admit(ticket fleet.Ticket) fleet.Refusal { return r.host.AdmitTicket(ticket) }
+
+func (r *reception) Desk(id wire.ChannelID) (*visit.Desk, fleet.Refusal) {
+	c, _, refusal := r.host.Seat(id)
+	if refusal != 0 {
+		return nil, refusal
+	}
+	if c.desk == nil {
+		c.desk = visit.NewDesk(r, (*visited)(c), c.settings.Secret.Link())
+	}
+	return c.desk, 0
+}
+
+// servesVisitor reports whether a keeper tells a key anything of the channel, or takes anything from it.
+func (c *Channel) servesVisitor(wire.Key) bool { return true }
+
+func (v *visited) Standing(visitor wire.Key) (fleet.View, fleet.Refusal) {
+	c, view, refusal := v.node.host.Seat(v.id)
+	switch {
+	case refusal != 0:
+		return fleet.View{}, refusal
+	case c != (*Channel)(v) || c.cutting:
+		return fleet.View{}, fleet.Opening
+	case !c.servesVisitor(visitor):
+		return fleet.View{}, fleet.Barred
+	}
+	return view, 0
+}
+
+func (v *visited) RefusesDeposit() fleet.Refusal { return v.node.host.RefusesDeposit((*Channel)(v)) }
+
+func (v *visited) Heads() []wire.ID { return v.store.DurableHeads() }
+
+func (v *visited) Had(id wire.ID) bool { return (*logView)(v).Had(id) }
+
+func (v *visited) Syncing(id wire.ID) bool { return v.store.Unsynced(id) }
+
+func (v *visited) WholeFrom() uint64 { return v.store.WholeFrom() }
+
+func (v *visited) Touch() { (*Channel)(v).touch() }

@@ -1,0 +1,166 @@
+package visit
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// A reader of a request or an answer ignores fields that follow those that it knows. docs/visits.md has the layouts.
+
+// kind is the first byte of a request.
+type kind byte
+
+const (
+	kindLook kind = iota + 1
+	kindFetch
+	kindWatch
+	kindDeposit
+	kindTicket
+	kindList
+)
+
+// FirstOtherKind is the lowest first byte of the requests that are not a visitor's.
+const FirstOtherKind = 64
+
+const (
+	// pageBytes is about how many bytes of bundles one call carries.
+	pageBytes = 128 << 10
+	// maxNamed is how many IDs a call asks for, maxHaves how many bundles it rules out, and maxHeads how many heads an answer can name.
+	maxNamed, maxHaves, maxHeads = 256, 1024, 16 << 10
+	// longestPatience bounds the time for which a keeper holds a deposit's answer back.
+	longestPatience = 2 * time.Second
+)
+
+// proof shows a keeper that a key's holder has a channel's secret. The handshake proves both keys, so it serves nobody else.
+type proof [16]byte
+
+func prove(link wire.Secret, visitor, keeper wire.Key) proof {
+	mac := hmac.New(sha256.New, link[:])
+	mac.Write(append(append([]byte("skein/5 visit "), visitor[:]...), keeper[:]...))
+	return proof(mac.Sum(nil))
+}
+
+func (p proof) equal(other proof) bool { return hmac.Equal(p[:], other[:]) }
+
+// standing begins every answer.
+type standing struct {
+	// refusal, unless 0, also ends it.
+	refusal fleet.Refusal
+	view    fleet.View
+	// list is the number of the keeper's list.
+	list uint64
+}
+
+// usualLook is the length of a look's answer that has one head.
+const usualLook = 36
+
+func (s standing) append(b []byte) []byte {
+	return binary.AppendUvarint(append(append(b, byte(s.refusal)), s.view[:]...), s.list)
+}
+
+func readStanding(r *wire.Reader) (s standing) {
+	s.refusal = fleet.Refusal(r.Byte())
+	r.Fill(s.view[:])
+	s.list = r.Uvarint()
+	return s
+}
+
+func appendBundles(b []byte, bundles []*wire.Bundle) []byte {
+	b = binary.AppendUvarint(b, uint64(len(bundles)))
+	for _, bundle := range bundles {
+		b = append(binary.AppendUvarint(b, uint64(len(bundle.Raw))), bundle.Raw...)
+	}
+	return b
+}
+
+func readBundles(r *wire.Reader) (raws [][]byte) {
+	for range r.Count(r.Len() / 64) { // a signature alone is that long
+		raws = append(raws, r.Sized())
+	}
+	return raws
+}
+
+// page gathers the bundles of one call, each once.
+type page struct {
+	bundles []*wire.Bundle
+	has     map[wire.ID]bool
+	bytes   int
+}
+
+func (p *page) full() bool { return p.bytes >= pageBytes }
+
+// add reports whether b is there, and new to the page.
+func (p *page) add(b *wire.Bundle) bool {
+	if b == nil || p.has[b.ID] {
+		return false
+	}
+	if p.has == nil {
+		p.has = map[wire.ID]bool{}
+	}
+	p.bundles, p.has[b.ID], p.bytes = append(p.bundles, b), true, p.bytes+len(b.Raw)
+	return true
+}
+
+// span is the bundles from an ID up to a height, which is not included.
+type span struct {
+	from  wire.ID
+	below uint64
+}
+
+func (s span) empty() bool { return s.from.Height >= s.below }
+
+// fetch asks for a span, and for some IDs besides.
+type fetch struct {
+	span
+	// haves holds short hashes of the visitor's own bundles in the span. One that matches by chance hides a bundle only until it is asked for by name.
+	haves []uint32
+	named []wire.ID
+}
+
+func shortHash(id wire.ID) uint32 { return uint32(id.Prefix()) }
+
+func (f fetch) append(b []byte) []byte {
+	b = binary.AppendUvarint(binary.AppendUvarint(wire.AppendID(b, f.from), f.below), uint64(len(f.haves)))
+	for _, have := range f.haves {
+		b = binary.BigEndian.AppendUint32(b, have)
+	}
+	return wire.AppendIDs(b, f.named)
+}
+
+func readFetch(r *wire.Reader) fetch {
+	f := fetch{span: span{r.ID(), r.Uvarint()}}
+	for range r.Count(maxHaves) {
+		f.haves = append(f.haves, r.Uint32())
+	}
+	f.named = r.IDs(nil, maxNamed)
+	return f
+}
+
+// receipt answers a deposit.
+type receipt struct {
+	// had is true if the message is or was on the keeper's disk. So then is all that it follows, down to wholeFrom.
+	had       bool
+	wholeFrom uint64
+	// Otherwise top is the height of the keeper's log, and lacks holds what the message may wait for there.
+	top   uint64
+	lacks []wire.ID
+}
+
+func (c receipt) append(b []byte) []byte {
+	if c.had {
+		return binary.AppendUvarint(append(b, 1), c.wholeFrom)
+	}
+	return wire.AppendIDs(binary.AppendUvarint(append(b, 0), c.top), c.lacks)
+}
+
+func readReceipt(r *wire.Reader) receipt {
+	if r.Byte() == 1 {
+		return receipt{had: true, wholeFrom: r.Uvarint()}
+	}
+	return receipt{top: min(r.Uvarint(), wire.MaxHeight), lacks: r.IDs(nil, maxNamed)}
+}

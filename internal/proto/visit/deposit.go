@@ -1,0 +1,150 @@
+package visit
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// A deposit asks all three keepers for a receipt for one message, and brings each what it lacks for that.
+
+const (
+	// shortDeposit is up to how many bytes go to all three at once. More go to one at a time, since a keeper passes them
+	// to its siblings much faster than a phone can.
+	shortDeposit = 3000
+	// otherWay is how long a keeper waits for a message that should reach it another way.
+	otherWay = 500 * time.Millisecond
+)
+
+type depositing struct {
+	deposit *deposit // or nil
+}
+
+type deposit struct {
+	poll
+	// messages ends with the one that is asked about.
+	messages  []*wire.Bundle
+	spreading bool
+	shares    [fleet.Seats]share
+}
+
+// share is one keeper's part in a deposit.
+type share struct {
+	receipt
+	// long is true while more than shortDeposit is on its way there.
+	long bool
+	// ancestors is how many of those of what it lacks it is sent next.
+	ancestors int
+}
+
+func (d *deposit) last() *wire.Bundle { return d.messages[len(d.messages)-1] }
+
+func (v *Visitor) stopDepositing() {
+	if v.deposit != nil {
+		v.deposit.cancel(v.Sessions)
+		v.deposit = nil
+	}
+}
+
+func (v *Visitor) tickDeposit(now mono.Time) {
+	if d := v.deposit; d != nil {
+		if a, b, ok := d.agreed(func(seat int) bool { return d.shares[seat].had }); ok {
+			v.stopDepositing()
+			v.member.Kept(d.last(), max(d.shares[a].wholeFrom, d.shares[b].wholeFrom))
+		}
+	}
+	// One that is stuck makes way if other messages now come first.
+	if d := v.deposit; d == nil || d.stuck {
+		messages, spreading := v.member.Unkept(pageBytes)
+		if len(messages) == 0 {
+			v.stopDepositing()
+			return
+		}
+		if d == nil || messages[0].ID != d.messages[0].ID {
+			v.stopDepositing()
+			v.deposit = &deposit{poll: poll{since: now}, messages: messages, spreading: spreading}
+		}
+	}
+	d := v.deposit
+	for i := range d.voters {
+		if seat := (i + int(v.Self[0])) % fleet.Seats; d.voters[seat].ready(now, &v.guest) {
+			v.askReceipt(now, d, seat)
+		}
+	}
+	if v.uploading(d) {
+		d.since = now
+	}
+	d.judge(now, &v.guest)
+}
+
+// uploading reports whether a long deposit is on its way to a keeper that answers.
+func (v *Visitor) uploading(d *deposit) bool {
+	for seat, s := range d.shares {
+		if s.long && !v.failing(seat) {
+			return true
+		}
+	}
+	return false
+}
+
+func (v *Visitor) askReceipt(now mono.Time, d *deposit, seat int) {
+	share, voter := &d.shares[seat], &d.voters[seat]
+	var p page
+	if !share.had && voter.refusal == 0 {
+		p = v.supply(d, share)
+	}
+	if p.bytes > shortDeposit && v.uploading(d) {
+		p = page{}
+	}
+	wait := otherWay
+	if share.long = p.bytes > shortDeposit; p.bytes > 0 {
+		wait = 0
+	}
+	fields := appendBundles(binary.AppendUvarint(wire.AppendID(nil, d.last().ID), uint64(wait/time.Millisecond)), p.bundles)
+	voter.call = v.ask(now, seat, kindDeposit, fields, func(now mono.Time, s standing, rest *wire.Reader) {
+		before := share.receipt
+		if share.receipt, share.long = readReceipt(rest), false; rest.Err() != nil {
+			share.receipt = receipt{}
+		}
+		voter.answered(now, s)
+		if len(share.lacks) > 0 && (!slices.Equal(share.lacks, before.lacks) || p.full() && share.top > before.top) { // it has got further
+			voter.againAt, voter.pause = now, 0
+		}
+	})
+}
+
+// supply returns what to send a keeper, lowest first.
+func (v *Visitor) supply(d *deposit, share *share) (p page) {
+	if len(share.lacks) == 0 && d.spreading {
+		return p
+	}
+	// All that is higher than its log is new to it.
+	if len(share.lacks) > 0 && share.top+1 < share.lacks[0].Height {
+		for _, id := range v.member.List(wire.ID{Height: share.top + 1}, share.lacks[0].Height, make([]wire.ID, 0, maxHaves)) {
+			if p.add(v.member.Bundle(id)); p.full() {
+				return p
+			}
+		}
+	}
+	if len(share.lacks) == 0 || slices.Contains(share.lacks, d.last().ID) {
+		for _, b := range d.messages {
+			p.add(b)
+		}
+	}
+	// Of a lower branch it is sent ever more, so that a long one takes few round trips.
+	queue := slices.Clone(share.lacks)
+	for i := 0; i < len(queue) && i < len(share.lacks)+share.ancestors && !p.full(); i++ {
+		if b := v.member.Bundle(queue[i]); p.add(b) {
+			queue = append(queue, b.Parents...)
+		}
+	}
+	if len(share.lacks) > 0 {
+		share.ancestors = min(max(firstDepth, share.ancestors*deepening), pageBytes)
+	}
+	slices.SortFunc(p.bundles, func(a, b *wire.Bundle) int { return a.ID.Compare(b.ID) })
+	return p
+}

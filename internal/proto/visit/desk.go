@@ -1,0 +1,268 @@
+package visit
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/session"
+)
+
+const (
+	// watchLife is after how long a watch is answered with no news, so that those which nobody renews are forgotten.
+	watchLife = time.Minute
+	// maxWaiting bounds the watches, and the deposits, that wait at one desk. The oldest is answered to make room.
+	maxWaiting = 1 << 15
+	// newsBytes is about how much comes with the answer to a watch. The visitor fetches the rest.
+	newsBytes = 16 << 10
+)
+
+// Keeper is a node as its visitors see it.
+type Keeper interface {
+	Key() wire.Key
+	List() *fleet.List
+	// Desk returns that of a channel for which the node has a seat, or a refusal.
+	Desk(channel wire.ChannelID) (*Desk, fleet.Refusal)
+	Admit(ticket fleet.Ticket) fleet.Refusal
+}
+
+// Shelf is a keeper's channel, as its desk sees it.
+type Shelf interface {
+	Log
+	// Standing returns the view under which the log stands at this moment, or why a key is served nothing.
+	Standing(visitor wire.Key) (fleet.View, fleet.Refusal)
+	// RefusesDeposit returns why the channel takes no more, or 0.
+	RefusesDeposit() fleet.Refusal
+	// Heads returns those of the log on disk, in ascending order.
+	Heads() []wire.ID
+	// Had reports whether id is or was in the log on disk, and Syncing whether it soon will be.
+	Had(id wire.ID) bool
+	Syncing(id wire.ID) bool
+	WholeFrom() uint64
+	// Touch has the owner look at the desk's Deadline.
+	Touch()
+}
+
+// Desk answers the visitors of one channel.
+type Desk struct {
+	keeper Keeper
+	shelf  Shelf
+	secret wire.Secret
+
+	// All the watches, oldest first, wait for the heads to differ from watched.
+	watches  []waiter
+	watched  []wire.ID
+	deposits []waiter
+	due      mono.Time
+}
+
+type waiter struct {
+	session.Request
+	until mono.Time
+	// id is the message of a deposit.
+	id wire.ID
+}
+
+// NewDesk returns the desk of the channel with that link secret.
+func NewDesk(keeper Keeper, shelf Shelf, secret wire.Secret) *Desk {
+	return &Desk{keeper: keeper, shelf: shelf, secret: secret, due: mono.Never}
+}
+
+// Serve answers a request whose kind is under FirstOtherKind, now or later.
+func Serve(now mono.Time, keeper Keeper, request session.Request) {
+	r := wire.NewReader(request.Body)
+	k := kind(r.Byte())
+	if request.Early && k != kindLook {
+		return
+	}
+	if k == kindList {
+		request.Answer(keeper.List().Raw)
+		return
+	}
+	var channel wire.ChannelID
+	var shown proof
+	r.Fill(channel[:])
+	r.Fill(shown[:])
+	refusal := fleet.BadToken
+	if k != kindTicket {
+		var d *Desk
+		if d, refusal = keeper.Desk(channel); refusal == 0 {
+			if refusal = d.serve(now, k, shown, request, &r); refusal == 0 {
+				return
+			}
+		}
+	} else if ticket, err := fleet.ParseTicket(r.Bytes(r.Len())); err == nil {
+		refusal = keeper.Admit(ticket)
+	}
+	request.Answer(standing{refusal: refusal, list: keeper.List().Number}.append(nil))
+}
+
+func (d *Desk) serve(now mono.Time, k kind, shown proof, request session.Request, r *wire.Reader) fleet.Refusal {
+	if !shown.equal(prove(d.secret, request.From(), d.keeper.Key())) {
+		return fleet.Barred
+	}
+	if _, refusal := d.shelf.Standing(request.From()); refusal != 0 {
+		return refusal
+	}
+	switch k {
+	case kindLook:
+		d.answer(request, wire.AppendIDs(nil, d.shelf.Heads()))
+	case kindFetch:
+		if f := readFetch(r); r.Err() == nil {
+			d.answer(request, d.fetch(f))
+		}
+	case kindWatch:
+		if seen := r.IDs(nil, maxHeads); r.Err() == nil {
+			d.watch(now, request, seen)
+		}
+	case kindDeposit:
+		return d.deposit(request, r)
+	default:
+		r.Fail()
+	}
+	if r.Err() != nil {
+		return fleet.NotUnderstood
+	}
+	return 0
+}
+
+// answer sends fields that were read in the same step as the view that goes with them.
+func (d *Desk) answer(request session.Request, fields []byte) {
+	s := standing{list: d.keeper.List().Number}
+	if s.view, s.refusal = d.shelf.Standing(request.From()); s.refusal != 0 {
+		fields = nil
+	}
+	request.Answer(append(s.append(make([]byte, 0, 16+len(fields))), fields...))
+}
+
+// fetch returns where to go on if the page is full, and the page.
+func (d *Desk) fetch(f fetch) []byte {
+	var p page
+	var ids []wire.ID
+	if !f.empty() {
+		ids = d.shelf.List(f.from, f.below, make([]wire.ID, 0, 16*min(f.below-f.from.Height, maxHaves/8)))
+	}
+	slices.Sort(f.haves)
+	next := f.from
+	for _, id := range ids {
+		if p.full() {
+			break
+		}
+		if _, had := slices.BinarySearch(f.haves, shortHash(id)); !had {
+			p.add(d.shelf.Bundle(id))
+		}
+		next = id.Next()
+	}
+	more := p.full() || len(ids) > 0 && len(ids) == cap(ids)
+	for i := 0; i < len(f.named) && !more; i++ {
+		p.add(d.shelf.Bundle(f.named[i]))
+		more = p.full()
+	}
+	if more {
+		return appendBundles(wire.AppendIDs(nil, []wire.ID{next}), p.bundles)
+	}
+	return appendBundles(wire.AppendIDs(nil, nil), p.bundles)
+}
+
+func (d *Desk) watch(now mono.Time, request session.Request, seen []wire.ID) {
+	if d.tellWatchers(); !slices.Equal(seen, d.shelf.Heads()) {
+		d.answer(request, d.news(seen))
+		return
+	}
+	d.watched, d.watches = seen, append(d.watches, waiter{Request: request, until: now.Add(watchLife)})
+	d.expireWatches(now)
+	d.shelf.Touch()
+}
+
+// news returns the heads, and the bundles that most likely came after others.
+func (d *Desk) news(seen []wire.ID) []byte {
+	var p page
+	heads, top := d.shelf.Heads(), (&source{heads: seen}).top()
+	queue := slices.DeleteFunc(slices.Clone(heads), func(id wire.ID) bool {
+		_, found := slices.BinarySearchFunc(seen, id, wire.ID.Compare)
+		return found
+	})
+	for i := 0; i < len(queue) && p.bytes < newsBytes; i++ {
+		if b := d.shelf.Bundle(queue[i]); p.add(b) {
+			queue = append(queue, slices.DeleteFunc(slices.Clone(b.Parents), func(id wire.ID) bool { return id.Height <= top })...)
+		}
+	}
+	slices.SortFunc(p.bundles, func(a, b *wire.Bundle) int { return a.ID.Compare(b.ID) })
+	return appendBundles(wire.AppendIDs(nil, heads), p.bundles)
+}
+
+func (d *Desk) tellWatchers() {
+	if len(d.watches) == 0 || slices.Equal(d.watched, d.shelf.Heads()) {
+		return
+	}
+	news := d.news(d.watched)
+	for _, w := range d.watches {
+		if w.Open() {
+			d.answer(w.Request, news)
+		}
+	}
+	d.watches, d.watched = nil, nil
+}
+
+func (d *Desk) expireWatches(now mono.Time) {
+	for len(d.watches) > maxWaiting || len(d.watches) > 0 && d.watches[0].until <= now {
+		d.answer(d.watches[0].Request, d.news(d.watched))
+		d.watches[0], d.watches = waiter{}, d.watches[1:]
+	}
+	if len(d.watches) > 0 {
+		d.due = min(d.due, d.watches[0].until)
+	}
+}
+
+func (d *Desk) deposit(request session.Request, r *wire.Reader) fleet.Refusal {
+	id, wait, raws := r.ID(), time.Duration(min(r.Uvarint(), uint64(longestPatience/time.Millisecond)))*time.Millisecond, readBundles(r)
+	if r.Err() != nil {
+		return fleet.NotUnderstood
+	}
+	if refusal := d.shelf.RefusesDeposit(); refusal != 0 {
+		if raws = nil; !d.shelf.Had(id) {
+			return refusal
+		}
+	}
+	d.shelf.Take(request.From(), raws, func(now mono.Time) {
+		request.Body = nil
+		if w := (waiter{request, now.Add(wait), id}); !d.settle(now, w, len(d.deposits) == maxWaiting) {
+			d.deposits = append(d.deposits, w)
+		}
+	})
+	return 0
+}
+
+// settle answers a deposit if it can or must, and reports whether it did.
+func (d *Desk) settle(now mono.Time, w waiter, must bool) bool {
+	c := receipt{had: d.shelf.Had(w.id), wholeFrom: d.shelf.WholeFrom(), top: d.shelf.Top()}
+	if !c.had && d.shelf.Syncing(w.id) {
+		w.until = w.until.Add(longestPatience)
+	}
+	switch {
+	case c.had:
+	case now < w.until && !must:
+		d.due = min(d.due, w.until)
+		return false
+	case d.shelf.Holds(w.id):
+		c.lacks = d.shelf.Gaps()
+		c.lacks = c.lacks[max(0, len(c.lacks)-maxNamed):]
+	default:
+		c.lacks = []wire.ID{w.id}
+	}
+	d.answer(w.Request, c.append(nil))
+	return true
+}
+
+// Deadline returns when Tick is next due.
+func (d *Desk) Deadline() mono.Time { return d.due }
+
+// Tick answers the calls that need wait no longer. It must also follow each commit.
+func (d *Desk) Tick(now mono.Time) {
+	d.due = mono.Never
+	d.deposits = slices.DeleteFunc(d.deposits, func(w waiter) bool { return d.settle(now, w, false) })
+	d.tellWatchers()
+	d.expireWatches(now)
+}

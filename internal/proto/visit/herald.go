@@ -1,0 +1,96 @@
+package visit
+
+import (
+	"bytes"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/pace"
+)
+
+// A neighbour that lacks the list is told again after firstRetelling, and then ever more rarely.
+const firstRetelling, rarestRetelling = 300 * time.Millisecond, 5 * time.Minute
+
+// Edition names a list. The zero value stands for none.
+type Edition struct {
+	Fleet  wire.Key
+	Number uint64
+}
+
+// EditionOf returns that of a list, which may be nil.
+func EditionOf(list *fleet.List) Edition {
+	if list == nil {
+		return Edition{}
+	}
+	return Edition{list.Fleet, list.Number}
+}
+
+// Beats reports whether a member that has old takes e instead. If two members have attached different fleets at once, the lower key wins.
+func (e Edition) Beats(old Edition) bool {
+	if e.Fleet == old.Fleet || e.Number == 0 || old.Number == 0 {
+		return e.Number > old.Number
+	}
+	return bytes.Compare(e.Fleet[:], old.Fleet[:]) < 0
+}
+
+// Herald tells each neighbour of the channel's keepers, until it has their list. The zero value costs nothing until Tell.
+type Herald struct {
+	heard mesh.Table[hearing]
+	// If telling is true, the next Tick is due at due.
+	telling bool
+	due     mono.Time
+	pause   time.Duration
+}
+
+type hearing struct {
+	Edition
+	answered bool
+}
+
+// Up notes a new neighbour.
+func (h *Herald) Up(p *mesh.Peer) { h.heard.Reset(p) }
+
+// Tell says that the member has a list, and a neighbour may lack it.
+func (h *Herald) Tell(now mono.Time) { h.telling, h.due, h.pause = true, now, firstRetelling }
+
+// Deadline returns when Tick is next due.
+func (h *Herald) Deadline() mono.Time {
+	if !h.telling {
+		return mono.Never
+	}
+	return h.due
+}
+
+// Tick tells the neighbours that may lack the list.
+func (h *Herald) Tick(now mono.Time, out pace.Sender, peers []*mesh.Peer, list *fleet.List, channel wire.ChannelID) {
+	h.telling, h.due, h.pause = false, now.Add(h.pause), min(h.pause*3/2, rarestRetelling)
+	for _, p := range peers {
+		if theirs := h.heard.At(p); EditionOf(list).Beats(theirs.Edition) {
+			f := frame.Fleet{Asks: true, Key: list.Fleet, Number: list.Number}
+			if keepers := list.Seats(channel); theirs.answered {
+				f.Keepers = keepers[:]
+			}
+			h.telling = true
+			send(now, out, p, f)
+		}
+	}
+}
+
+// Receive takes a neighbour's frame, given the member's own edition.
+func (h *Herald) Receive(now mono.Time, out pace.Sender, from *mesh.Peer, f frame.Fleet, own Edition) {
+	theirs := h.heard.At(from)
+	first := !theirs.answered
+	if *theirs = (hearing{Edition{f.Key, f.Number}, true}); first && own.Beats(theirs.Edition) {
+		h.Tell(now)
+	} else if f.Asks {
+		send(now, out, from, frame.Fleet{Key: own.Fleet, Number: own.Number})
+	}
+}
+
+func send(now mono.Time, out pace.Sender, to *mesh.Peer, f frame.Fleet) {
+	out.Send(now, to, pace.Terms{Life: time.Second, Key: pace.Key(frame.KindFleet, 0)}, f.Append(nil))
+}

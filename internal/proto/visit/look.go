@@ -1,0 +1,140 @@
+package visit
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// A kept message is on two of the three keepers, so the heads of any two cover it. A look asks all three for their heads, and
+// ends once the log on disk has all those of two that answered under one view.
+
+const (
+	// maxRounds is how many looks run at once. Further ones share the next.
+	maxRounds = 4
+	// glanceDelay is how long a look that nobody waits for lets a call of Sync catch up with it, and share its packet.
+	glanceDelay = 20 * time.Millisecond
+)
+
+// Round numbers the looks, from 1.
+type Round uint64
+
+type looking struct {
+	// rounds holds the looks under way, oldest first. All up to ended have ended, and those up to begun have begun.
+	rounds       []*round
+	begun, ended Round
+	// If wanted is true, another begins at wantedAt.
+	wanted   bool
+	wantedAt mono.Time
+	// current is true from the end of a look until the member loses touch. Looks up to outdated are from before that.
+	current  bool
+	outdated Round
+}
+
+type round struct {
+	poll
+	number Round
+	// heads holds those of each keeper that the log on disk lacks.
+	heads [fleet.Seats][]wire.ID
+}
+
+// Look begins a look, and returns its number.
+func (v *Visitor) Look(now mono.Time) Round {
+	v.want(now)
+	return v.begun + 1
+}
+
+// LostTouch says that the member may have missed messages. It looks again.
+func (v *Visitor) LostTouch(now mono.Time) {
+	v.current, v.outdated = false, v.begun
+	v.want(now.Add(glanceDelay))
+}
+
+func (v *Visitor) want(at mono.Time) {
+	if !v.wanted || at < v.wantedAt {
+		v.wanted, v.wantedAt = true, at
+	}
+	v.Changed(at)
+}
+
+// Ended reports whether the log on disk has all that was kept before that look began.
+func (v *Visitor) Ended(r Round) bool { return r != 0 && r <= v.ended }
+
+// Current reports whether a look has ended since the member last lost touch, and a keeper tells it of what is new.
+func (v *Visitor) Current() bool { return v.current }
+
+// LooksInVain reports whether the keepers cannot end a look for now.
+func (v *Visitor) LooksInVain() bool { return len(v.rounds) > 0 && v.rounds[0].stuck }
+
+// restartLooks replaces the looks under way by one that has yet to begin.
+func (v *Visitor) restartLooks(now mono.Time) {
+	for _, r := range v.rounds {
+		r.cancel(v.Sessions)
+		v.wanted = true
+	}
+	v.rounds, v.wantedAt = nil, now.Add(glanceDelay)
+}
+
+func (v *Visitor) tickLooks(now mono.Time) {
+	v.endLooks(now)
+	switch {
+	case !v.wanted || len(v.rounds) == maxRounds:
+	case now < v.wantedAt:
+		v.tickBy(v.wantedAt)
+	default:
+		v.wanted, v.begun = false, v.begun+1
+		v.rounds = append(v.rounds, &round{poll: poll{since: now}, number: v.begun})
+	}
+	for _, r := range v.rounds {
+		_, _, agreed := r.agreed(func(int) bool { return true })
+		if agreed && v.busy() {
+			r.since = now
+		}
+		for seat := range r.voters {
+			// Newer heads would only make the look longer. But those that it has may have been lost with their keeper.
+			if agreed && r.voters[seat].view != (fleet.View{}) && now.Sub(r.since) < patience {
+				v.tickBy(r.since.Add(patience))
+			} else if r.voters[seat].ready(now, &v.guest) {
+				v.askHeads(now, r, seat)
+			}
+		}
+		r.judge(now, &v.guest)
+	}
+}
+
+// endLooks ends the latest look that can, and with it the earlier ones.
+func (v *Visitor) endLooks(now mono.Time) {
+	for i, r := range slices.Backward(v.rounds) {
+		for seat := range r.heads {
+			r.heads[seat] = slices.DeleteFunc(r.heads[seat], v.member.Settled)
+		}
+		a, b, ok := r.agreed(func(seat int) bool { return len(r.heads[seat]) == 0 })
+		if !ok {
+			continue
+		}
+		for _, over := range v.rounds[:i+1] {
+			over.cancel(v.Sessions)
+		}
+		if v.rounds, v.ended = v.rounds[i+1:], r.number; !v.current && r.number > v.outdated {
+			v.current = true
+			v.startWatching(now, [...]int{a, b}[v.Self[0]%2])
+		}
+		return
+	}
+}
+
+func (v *Visitor) askHeads(now mono.Time, r *round, seat int) {
+	r.voters[seat].call = v.ask(now, seat, kindLook, nil, func(now mono.Time, s standing, rest *wire.Reader) {
+		heads := rest.IDs(nil, maxHeads)
+		if s.refusal == 0 && rest.Err() != nil {
+			s.refusal = fleet.Broken
+		}
+		if r.voters[seat].answered(now, s); s.refusal == 0 {
+			r.heads[seat] = slices.Clone(heads)
+			v.heard(seat, heads)
+		}
+	})
+}

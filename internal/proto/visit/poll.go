@@ -1,0 +1,89 @@
+package visit
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/net/session"
+)
+
+// A keeper whose answer did not settle a question is asked again after firstPause, and then ever more rarely.
+const firstPause, longestPause = 50 * time.Millisecond, 10 * time.Second
+
+// poll puts one question to all three keepers, until two have given answers that count together.
+type poll struct {
+	voters [fleet.Seats]voter
+	// since is when it began, or last got further. Stuck is true once it has got nowhere for all of patience, or cannot.
+	since mono.Time
+	stuck bool
+}
+
+// voter is one keeper's part in a poll.
+type voter struct {
+	standing
+	call    *session.Call // nil unless it is being asked
+	againAt mono.Time
+	pause   time.Duration
+}
+
+func (v *voter) answered(now mono.Time, s standing) {
+	v.pause = min(max(firstPause, v.pause*3/2), longestPause)
+	v.standing, v.call, v.againAt = s, nil, now.Add(v.pause)
+}
+
+// ready reports whether to ask the voter now, and otherwise has g ticked when it is time.
+func (v *voter) ready(now mono.Time, g *guest) bool {
+	if v.call == nil && now < v.againAt {
+		g.tickBy(v.againAt)
+	}
+	return v.call == nil && now >= v.againAt
+}
+
+// passing reports whether a refusal ends by itself: once the keeper has opened the channel, or one of the two has a later list.
+func passing(r fleet.Refusal) bool { return r == 0 || r == fleet.Opening || r == fleet.NotSeated }
+
+// agreed returns two seats whose answers are good and count together.
+func (p *poll) agreed(good func(seat int) bool) (a, b int, ok bool) {
+	for b := range p.voters {
+		for a := range b {
+			if x, y := &p.voters[a], &p.voters[b]; x.refusal|y.refusal == 0 && x.view.Agrees(y.view) && good(a) && good(b) {
+				return a, b, true
+			}
+		}
+	}
+	return 0, 0, false
+}
+
+// refusal returns why so many keepers refuse that too few are left, or 0.
+func (p *poll) refusal() (r fleet.Refusal) {
+	willing := fleet.Seats
+	for _, v := range p.voters {
+		if !passing(v.refusal) {
+			willing, r = willing-1, max(r, v.refusal)
+		}
+	}
+	if willing >= fleet.Quorum {
+		return 0
+	}
+	return r
+}
+
+// judge finds out whether the poll is stuck.
+func (p *poll) judge(now mono.Time, g *guest) {
+	willing := 0
+	for seat, v := range p.voters {
+		if passing(v.refusal) && !g.failing(seat) {
+			willing++
+		}
+	}
+	if p.stuck = p.stuck || willing < fleet.Quorum || now.Sub(p.since) >= patience; !p.stuck {
+		g.tickBy(now.Add(checkEvery))
+	}
+}
+
+func (p *poll) cancel(sessions Sessions) {
+	for _, v := range p.voters {
+		sessions.Cancel(v.call)
+	}
+}

@@ -1,0 +1,217 @@
+// Package visit is how a member uses its channel's keepers without joining the mesh. It looks at their heads, fetches
+// what it lacks, watches for more, and deposits its messages until they are kept. A Desk is the keeper's side.
+//
+// The visitor drives everything. Each call stands alone, so a keeper that restarts forgets nothing that matters.
+package visit
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/session"
+)
+
+const (
+	// patience is how long a look or a deposit may get nowhere before the member turns to the mesh as well.
+	patience = 3 * time.Second
+	// checkEvery is how often a visitor that waits for a keeper looks whether that has stopped answering.
+	checkEvery = 250 * time.Millisecond
+)
+
+// Log is what both ends read of their channel.
+type Log interface {
+	// Bundle returns one that can be served, or nil.
+	Bundle(id wire.ID) *wire.Bundle
+	// List appends the lowest IDs of delivered bundles from an ID up to a height, as far as into has room.
+	List(from wire.ID, below uint64, into []wire.ID) []wire.ID
+	Top() uint64
+	// Holds reports whether id is delivered or parked, and Gaps returns what parked bundles wait for, in ascending order.
+	Holds(id wire.ID) bool
+	Gaps() []wire.ID
+	// Take verifies bundles that have come from a key, delivers or parks them, and then calls done.
+	Take(from wire.Key, raws [][]byte, done func(now mono.Time))
+}
+
+// Member is a channel as its visitor sees it.
+type Member interface {
+	Log
+	// Settled reports whether id is in the log on disk, or will not be waited for.
+	Settled(id wire.ID) bool
+	// FetchFrom returns the height under which it wants only what is named.
+	FetchFrom() uint64
+	// Fetches reports whether it has use for bundles from keepers now.
+	Fetches() bool
+	// Unkept returns the next messages to be kept, of up to about so many bytes. Each follows the one before. Spreading
+	// is true if they will soon reach the keepers through the mesh.
+	Unkept(bytes int) (messages []*wire.Bundle, spreading bool)
+	// Kept says that a message is, with all that it follows down to a height.
+	Kept(message *wire.Bundle, from uint64)
+	// NewerList says that a keeper has a later list than the visitor's.
+	NewerList(at fleet.Keeper)
+}
+
+// Sessions is the part of a session.Endpoint that makes calls.
+type Sessions interface {
+	Call(now mono.Time, call *session.Call)
+	Cancel(call *session.Call)
+	Failing(server session.Server) bool
+}
+
+// Config is all that a Visitor takes from its node.
+type Config struct {
+	// Secret is the channel's link secret, and Self the node's key.
+	Secret   wire.Secret
+	Self     wire.Key
+	Sessions Sessions
+	// Touch is called at each answer. The owner then looks at Deadline.
+	Touch func()
+}
+
+// guest makes the calls about one channel.
+type guest struct {
+	Config
+	channel wire.ChannelID
+	list    *fleet.List
+	keepers [fleet.Seats]fleet.Keeper
+	due     mono.Time
+}
+
+func newGuest(config Config, list *fleet.List) guest {
+	channel := config.Secret.Channel()
+	return guest{config, channel, list, list.Seats(channel), mono.Never}
+}
+
+// Deadline returns when Tick is next due.
+func (g *guest) Deadline() mono.Time { return g.due }
+
+func (g *guest) tickBy(at mono.Time) { g.due = min(g.due, at) }
+
+func (g *guest) failing(seat int) bool { return g.Sessions.Failing(session.Server(g.keepers[seat])) }
+
+// call asks a seat's keeper. Done reads the rest of the answer, unless the standing has a refusal.
+func (g *guest) call(now mono.Time, seat int, k kind, fields []byte, done func(mono.Time, standing, *wire.Reader)) *session.Call {
+	proof := prove(g.Secret, g.Self, g.keepers[seat].Key)
+	call := &session.Call{To: session.Server(g.keepers[seat]), Request: slices.Concat([]byte{byte(k)}, g.channel[:], proof[:], fields)}
+	if k == kindLook {
+		call.Early = usualLook
+	}
+	call.Done = func(now mono.Time, answer []byte) {
+		r := wire.NewReader(answer)
+		s := readStanding(&r)
+		if r.Err() != nil {
+			s = standing{refusal: fleet.Broken}
+		}
+		g.tickBy(now)
+		g.Touch()
+		done(now, s, &r)
+	}
+	g.Sessions.Call(now, call)
+	return call
+}
+
+// Visitor is one member's use of one channel's keepers. It starts asleep.
+type Visitor struct {
+	guest
+	member Member
+	awake  bool
+
+	looking
+	pulling
+	watching
+	depositing
+}
+
+// New returns a visitor of the keepers that a list names.
+func New(config Config, member Member, list *fleet.List) *Visitor {
+	return &Visitor{guest: newGuest(config, list), member: member}
+}
+
+// List returns the newest list that it has.
+func (v *Visitor) List() *fleet.List { return v.list }
+
+// SetList replaces the list. If the keepers change, all is asked again, since answers count together only within one list's seats.
+func (v *Visitor) SetList(now mono.Time, list *fleet.List) {
+	if keepers := list.Seats(v.channel); keepers != v.keepers {
+		v.hangUp(now)
+		v.keepers = keepers
+	}
+	v.list = list
+	v.Changed(now)
+}
+
+// Wake lets it make calls.
+func (v *Visitor) Wake(now mono.Time) {
+	if !v.awake {
+		v.awake = true
+		v.hangUp(now)
+		v.Changed(now)
+	}
+}
+
+// Sleep ends all calls. Looks that have not ended begin again at the next Wake.
+func (v *Visitor) Sleep(now mono.Time) {
+	v.hangUp(now)
+	v.awake, v.current, v.due = false, false, mono.Never
+}
+
+func (v *Visitor) hangUp(now mono.Time) {
+	v.restartLooks(now)
+	v.stopPulling()
+	v.stopWatching()
+	v.stopDepositing()
+}
+
+// Changed says that more of the log or the outbox is on disk.
+func (v *Visitor) Changed(now mono.Time) {
+	if v.awake {
+		v.tickBy(now)
+	}
+}
+
+// Tick does what is due.
+func (v *Visitor) Tick(now mono.Time) {
+	if v.due = mono.Never; v.awake {
+		v.tickLooks(now)
+		v.tickDeposit(now)
+		v.tickWatch(now)
+		v.tickPull(now)
+	}
+}
+
+// Progress is all that an app can see of a visitor, for its owner to tell when that has changed.
+type Progress struct {
+	ended           Round
+	current, inVain bool
+	refusal         fleet.Refusal
+}
+
+// Progress returns the present one.
+func (v *Visitor) Progress() Progress {
+	return Progress{v.ended, v.current, v.LooksInVain(), v.Refusal()}
+}
+
+// Stuck reports whether the keepers do not serve for now, so that the member needs the mesh.
+func (v *Visitor) Stuck() bool { return v.LooksInVain() || v.deposit != nil && v.deposit.stuck }
+
+// Refusal returns why the keepers refuse a look or a deposit, or 0.
+func (v *Visitor) Refusal() fleet.Refusal {
+	if v.deposit != nil && v.deposit.refusal() != 0 {
+		return v.deposit.refusal()
+	}
+	if len(v.rounds) > 0 {
+		return v.rounds[0].refusal()
+	}
+	return 0
+}
+
+// ask is call, and passes on the news of a later list.
+func (v *Visitor) ask(now mono.Time, seat int, k kind, fields []byte, done func(mono.Time, standing, *wire.Reader)) *session.Call {
+	return v.call(now, seat, k, fields, func(now mono.Time, s standing, r *wire.Reader) {
+		if done(now, s, r); s.list > v.list.Number {
+			v.member.NewerList(v.keepers[seat])
+		}
+	})
+}

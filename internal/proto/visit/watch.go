@@ -1,0 +1,65 @@
+package visit
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/session"
+)
+
+// After a look, the visitor keeps one call open at one keeper, which answers it when its heads change.
+
+const (
+	// watchDelay spares the call to a phone that syncs and then sleeps at once.
+	watchDelay = 100 * time.Millisecond
+	// watchCheck is how often the visitor looks whether that keeper has stopped answering.
+	watchCheck = time.Second
+)
+
+type watching struct {
+	watched int
+	watch   *session.Call
+	watchAt mono.Time
+}
+
+func (v *Visitor) startWatching(now mono.Time, seat int) {
+	v.stopWatching()
+	v.watched, v.watchAt = seat, now.Add(watchDelay)
+}
+
+func (v *Visitor) stopWatching() {
+	v.Sessions.Cancel(v.watch)
+	v.watch = nil
+}
+
+// Relieve says that the mesh keeps the member up to date from now on.
+func (v *Visitor) Relieve() {
+	v.current = false
+	v.stopWatching()
+}
+
+func (v *Visitor) tickWatch(now mono.Time) {
+	switch {
+	case !v.current:
+		v.stopWatching()
+	case v.failing(v.watched):
+		v.LostTouch(now)
+	case now < v.watchAt:
+		v.tickBy(v.watchAt)
+	default:
+		if v.tickBy(now.Add(watchCheck)); v.watch == nil {
+			v.watch = v.ask(now, v.watched, kindWatch, wire.AppendIDs(nil, v.sources[v.watched].heads), v.takeNews)
+		}
+	}
+}
+
+func (v *Visitor) takeNews(now mono.Time, s standing, rest *wire.Reader) {
+	heads, raws := rest.IDs(nil, maxHeads), readBundles(rest)
+	if v.watch = nil; s.refusal != 0 || rest.Err() != nil {
+		v.LostTouch(now)
+		return
+	}
+	v.heard(v.watched, heads)
+	v.take(v.watched, raws)
+}
