@@ -46,6 +46,12 @@ func (c *Channel) Fleet() *fleet.List {
 	return nil
 }
 
+// Visits reports whether the member has keepers to visit.
+func (c *Channel) Visits() bool { return c.visitor != nil }
+
+// Pulling reports whether bundles are on their way from them.
+func (c *Channel) Pulling() bool { return c.visitor != nil && c.visitor.Pulling() }
+
 // FleetRefusal returns why the keepers refuse this member or its messages, or nil.
 func (c *Channel) FleetRefusal() error {
 	if c.visitor == nil || c.visitor.Refusal() == 0 {

@@ -47,7 +47,7 @@ func (c *Channel) inOwnChain(b *wire.Bundle) bool {
 
 // AskKept has the keepers get a message of the log, whoever wrote it. The event Kept follows. The member's own need no such call.
 func (c *Channel) AskKept(now mono.Time, id wire.ID) {
-	if c.node.now = now; c.visitor != nil && !slices.Contains(c.inquired, id) && len(c.inquired) < maxInquired {
+	if c.node.now = now; c.visitor != nil && c.Unconfirmed(id) == nil && !c.Kept(id) && !slices.Contains(c.inquired, id) && len(c.inquired) < maxInquired {
 		c.inquired = append(c.inquired, id)
 		c.visitor.Changed(now)
 		c.touch()

@@ -90,7 +90,7 @@ func (v *Visitor) tickLooks(now mono.Time) {
 	}
 	for _, r := range v.rounds {
 		_, _, agreed := r.agreed(func(int) bool { return true })
-		if agreed && v.busy() {
+		if agreed && v.Pulling() {
 			r.since = now
 		}
 		for seat := range r.voters {

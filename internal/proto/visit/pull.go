@@ -57,8 +57,8 @@ type pull struct {
 
 func (v *Visitor) heard(seat int, heads []wire.ID) { v.sources[seat] = source{heads: heads} }
 
-// busy reports whether bundles are on their way.
-func (v *Visitor) busy() bool { return len(v.pulls)+v.taking > 0 }
+// Pulling reports whether bundles are on their way.
+func (v *Visitor) Pulling() bool { return len(v.pulls)+v.taking > 0 }
 
 // Top returns the greatest height that a keeper has named.
 func (v *Visitor) Top() (top uint64) {
@@ -87,13 +87,13 @@ func (v *Visitor) tickPull(now mono.Time) {
 		}
 	}
 	fetches := v.member.Fetches()
-	if fetches && !v.busy() && len(v.spans) == 0 {
+	if fetches && !v.Pulling() && len(v.spans) == 0 {
 		v.beginPass()
 	}
 	for fetches && len(v.spans) > 0 && len(v.pulls)+v.taking < maxPulls {
 		v.pullNext(now)
 	}
-	if !fetches || v.busy() {
+	if !fetches || v.Pulling() {
 		v.tickBy(now.Add(checkEvery))
 	}
 }

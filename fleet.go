@@ -1,0 +1,136 @@
+package skein
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+)
+
+// These errors concern a channel's keepers.
+var (
+	// ErrBadFleet means that a fleet's pass is damaged or cut short.
+	ErrBadFleet = fleet.ErrInvalid
+	// ErrOtherFleet means that the channel is kept by another fleet already.
+	ErrOtherFleet = engine.ErrOtherFleet
+	// ErrNotAdmitted means that the keepers refuse a token, its account or this member.
+	ErrNotAdmitted = errors.New("not admitted by the keepers")
+	// ErrOverQuota means that the keepers take no more. A message that they refuse stays saved, and goes to the other members.
+	ErrOverQuota = errors.New("over the keepers' quota")
+	// ErrNoKeepers means that the channel has no fleet, or that no two of its keepers have answered in time.
+	ErrNoKeepers = errors.New("no keepers")
+)
+
+// Fleet describes a channel's keepers. It is zero if the channel has none.
+type Fleet struct {
+	// Key is the operator's, and List the number of the newest list of keepers that the node has.
+	Key     Key
+	List    uint64
+	Keepers [fleet.Seats]FleetKeeper
+	// Error says why they refuse this member or its messages. It is empty otherwise.
+	Error string
+}
+
+// FleetKeeper is one of a channel's keepers.
+type FleetKeeper struct {
+	Key  Key
+	Addr netip.AddrPort
+}
+
+func (c *Channel) fleetStatus() Fleet {
+	list := c.inner.Fleet()
+	if list == nil {
+		return Fleet{}
+	}
+	f := Fleet{Key: Key(list.Fleet), List: list.Number, Error: errorText(c.inner.FleetRefusal())}
+	for i, k := range list.Seats(c.inner.ID()) {
+		f.Keepers[i] = FleetKeeper{Key(k.Key), k.Addr}
+	}
+	return f
+}
+
+// AttachFleet has a fleet of keepers hold the channel's messages for members that sleep. pass is the text from the
+// fleet's operator. One member calls it, once. All others, and newcomers, learn of the keepers by themselves.
+//
+// It returns once two keepers have the channel, and uses the network even if the node sleeps. Repeating it does no harm.
+// If ctx ends first, the error is both [ErrNoKeepers] and that of ctx.
+func (c *Channel) AttachFleet(ctx context.Context, pass string) error {
+	parsed, err := fleet.ParsePass(pass)
+	if err != nil {
+		return explainRefusal(err)
+	}
+	attached := &outcome{settled: make(chan struct{})}
+	var attachment *engine.Attachment
+	if err := c.with(func(now mono.Time) error {
+		attachment = c.inner.AttachFleet(now, parsed, func(err error) {
+			if !errors.Is(err, engine.ErrLeft) { // await tells closing from leaving
+				attached.err = err
+				close(attached.settled)
+			}
+		})
+		return nil
+	}); err != nil {
+		return err
+	}
+	if err = c.awaitOutcome(ctx, attached); err == nil || !errors.Is(err, ctx.Err()) {
+		return explainRefusal(err)
+	}
+	c.node.step(func(*engine.Node, mono.Time) { c.inner.StopAttaching(attachment) })
+	return fmt.Errorf("%w: no two of them have answered: %w", ErrNoKeepers, err)
+}
+
+func explainRefusal(err error) error {
+	switch refusal, _ := errors.AsType[fleet.Refusal](err); refusal {
+	case 0:
+		return err
+	case fleet.BadToken, fleet.Expired, fleet.Revoked, fleet.Barred:
+		return fmt.Errorf("%w: %w", ErrNotAdmitted, err)
+	case fleet.TooManyChannels, fleet.Full:
+		return fmt.Errorf("%w: %w", ErrOverQuota, err)
+	}
+	return fmt.Errorf("%w: %w", ErrNoKeepers, err)
+}
+
+// Kept reports whether this node knows that two of the channel's keepers have a message on disk. It finds that out by
+// itself for its own messages, which it resends until then. A kept message is [Confirmed].
+func (c *Channel) Kept(id ID) bool {
+	return query(c, func(*engine.Channel) bool { return c.isKept(id) })
+}
+
+func (c *Channel) isKept(id ID) bool { return c.inner.Kept(wire.ID(id)) && c.state(id) == Confirmed }
+
+// WaitKept returns nil once a message is [Channel.Kept], whoever wrote it. It fails like [Channel.WaitConfirmed], with
+// [ErrNoKeepers] if the channel has none, and with [ErrOverQuota] or [ErrNotAdmitted] while they refuse.
+func (c *Channel) WaitKept(ctx context.Context, id ID) error {
+	for {
+		var changed <-chan struct{}
+		err := c.with(func(now mono.Time) error {
+			switch state := c.state(id); {
+			case state == Unknown:
+				return ErrUnknownMessage
+			case state == Void:
+				return errVoid
+			case c.inner.Fleet() == nil:
+				return fmt.Errorf("%w: the channel has no fleet", ErrNoKeepers)
+			case c.isKept(id):
+				return nil
+			case c.inner.FleetRefusal() != nil && !c.inner.Kept(wire.ID(id)):
+				return explainRefusal(c.inner.FleetRefusal())
+			}
+			changed = c.changed.next()
+			c.inner.AskKept(now, wire.ID(id))
+			return nil
+		})
+		if changed == nil {
+			return err
+		}
+		if err := c.await(ctx, changed); err != nil {
+			return err
+		}
+	}
+}
