@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"net/http"
 	"net/netip"
@@ -129,15 +128,7 @@ func setChannelIntroducers(w http.ResponseWriter, r *http.Request, c *skein.Chan
 }
 
 func syncChannel(w http.ResponseWriter, r *http.Request, c *skein.Channel) error {
-	return awaitSync(w, r, c.Sync)
-}
-
-func awaitSync(w http.ResponseWriter, r *http.Request, sync func(context.Context) error) error {
-	wait, err := waitOf(w, r, defaultSyncWait)
-	if err != nil {
-		return err
-	}
-	return done(w, view.Within(r.Context(), wait, sync))
+	return awaitSync(w, r, c.SyncBy)
 }
 
 func getInvite(w http.ResponseWriter, _ *http.Request, c *skein.Channel) error {

@@ -54,11 +54,19 @@ func sendEphemeral(w http.ResponseWriter, r *http.Request, c *skein.Channel) err
 }
 
 func getMessage(w http.ResponseWriter, r *http.Request, c *skein.Channel) error {
-	wait, err := waitOf(w, r, 0)
+	wait, err := waitOf(w, r, 0, "until")
 	if err != nil {
 		return err
 	}
 	id, err := view.ParseID(r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	untilKept, err := asks(r, "until", "kept")
+	if untilKept {
+		_, err = view.Kept(r.Context(), c, id, wait)
+		wait = 0
+	}
 	if err != nil {
 		return err
 	}
@@ -75,6 +83,10 @@ func getMessage(w http.ResponseWriter, r *http.Request, c *skein.Channel) error 
 	}
 	w.Header().Set("Content-Type", "application/json")
 	// The message may have arrived since its state was read.
-	_, _ = w.Write(append(appendFields(fmt.Appendf(nil, `{"state":"%s",`, c.State(id)), m), "}\n"...))
+	start := []byte("{")
+	if c.Kept(id) {
+		start = append(start, `"kept":true,`...)
+	}
+	_, _ = w.Write(append(appendFields(fmt.Appendf(start, `"state":"%s",`, c.State(id)), m), "}\n"...))
 	return nil
 }

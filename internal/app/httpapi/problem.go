@@ -24,6 +24,11 @@ type problem struct {
 
 var statusOfCode = map[string]int{
 	"bad_invite":       http.StatusBadRequest,
+	"bad_fleet":        http.StatusBadRequest,
+	"not_admitted":     http.StatusForbidden,
+	"other_fleet":      http.StatusConflict,
+	"over_quota":       http.StatusInsufficientStorage,
+	"no_keepers":       http.StatusGatewayTimeout,
 	"bad_request":      http.StatusBadRequest,
 	"unauthorized":     http.StatusUnauthorized,
 	"not_allowed":      http.StatusForbidden,

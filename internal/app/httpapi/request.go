@@ -108,12 +108,12 @@ func channelID(r *http.Request) (skein.ChannelID, error) {
 }
 
 // waitOf returns the time that a request whose only parameter is "wait" asks for, or else usual.
-func waitOf(w http.ResponseWriter, r *http.Request, usual time.Duration) (time.Duration, error) {
+func waitOf(w http.ResponseWriter, r *http.Request, usual time.Duration, others ...string) (time.Duration, error) {
 	// A wait must end when its client goes, and the server notices that only once the body has been read.
 	if _, err := readPayload(w, r, maxJSON); err != nil {
 		return 0, err
 	}
-	query, err := parameters(r, "wait")
+	query, err := parameters(r, append(others, "wait")...)
 	if err != nil || query.Get("wait") == "" {
 		return usual, err
 	}

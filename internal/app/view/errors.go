@@ -27,6 +27,11 @@ var kinds = []struct {
 }{
 	{hosts.ErrSyntax, "bad_request"},
 	{skein.ErrBadInvite, "bad_invite"},
+	{skein.ErrNotAdmitted, "not_admitted"},
+	{skein.ErrBadFleet, "bad_fleet"},
+	{skein.ErrOtherFleet, "other_fleet"},
+	{skein.ErrOverQuota, "over_quota"},
+	{skein.ErrNoKeepers, "no_keepers"},
 	{ErrBadRequest, "bad_request"},
 	{ErrUnauthorized, "unauthorized"},
 	{ErrListener, "listener"},

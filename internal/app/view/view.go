@@ -134,6 +134,7 @@ type Channel struct {
 	OtherVersions []OtherVersion `json:"other_versions"`
 	TopAuthors    []Author       `json:"top_authors"`
 	Introducers   []Introducer   `json:"introducers"`
+	Fleet         *Fleet         `json:"fleet,omitempty"`
 }
 
 // OtherVersion describes a member that speaks another version of the protocol.
@@ -174,6 +175,7 @@ func ChannelOf(c *skein.Channel, s skein.Status) Channel {
 		OtherVersions: list(s.OtherVersions, func(o skein.OtherVersion) OtherVersion { return OtherVersion(o) }),
 		Owner:         s.Owner, Role: s.Role, RecordsSynced: s.RecordsSynced, RecordsFull: s.RecordsFull,
 		Introducers: list(s.Introducers, introducerOf),
+		Fleet:       fleetOf(s.Fleet),
 		TopAuthors:  list(s.TopAuthors, func(a skein.Author) Author { return Author(a) }),
 	}
 }
@@ -200,7 +202,7 @@ func (c Channel) Summary() string {
 		text = "you are banned, or your invite was revoked"
 	case c.Paused && len(c.Neighbours) == 0:
 		text = "paused"
-	case len(c.Neighbours) == 0:
+	case len(c.Neighbours) == 0 && (c.Fleet == nil || !c.Synced):
 		text = "no other member in reach"
 	case c.CatchingUp && c.Behind > 0:
 		text = fmt.Sprintf("catching up, %d behind", c.Behind)
@@ -211,6 +213,9 @@ func (c Channel) Summary() string {
 	}
 	if len(c.Introducers) > 0 && !slices.ContainsFunc(c.Introducers, func(in Introducer) bool { return in.State != "unreachable" }) {
 		text += "; no introducer answers"
+	}
+	if c.Fleet != nil && c.Fleet.Error != "" {
+		text += "; the keepers refuse: " + c.Fleet.Error
 	}
 	if c.DiskError != "" {
 		text += "; the disk fails: " + c.DiskError

@@ -23,6 +23,8 @@ const (
 	TooManyChannels
 	Full
 	Broken
+	Barred
+	NotUnderstood
 )
 
 var refusals = [...]string{
@@ -35,6 +37,8 @@ var refusals = [...]string{
 	TooManyChannels: "the account has as many channels as its token allows",
 	Full:            "the quota of the channel, its account or the keeper is used up",
 	Broken:          "the keeper cannot use its files of this channel",
+	Barred:          "the keeper does not serve this member",
+	NotUnderstood:   "the keeper does not understand the request",
 }
 
 func (r Refusal) Error() string {

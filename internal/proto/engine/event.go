@@ -76,6 +76,8 @@ const (
 	Left
 	// Rejudged means that the records of an owned channel may have changed roles or verdicts.
 	Rejudged
+	// Kept means that two keepers have the message ID. Channel.Kept may now be true for earlier ones too.
+	Kept
 )
 
 // Event is something that happened in a channel.

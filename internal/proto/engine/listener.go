@@ -34,6 +34,7 @@ func (l *listener) Up(_ mono.Time, peer *mesh.Peer) {
 	c.election.Up(now, peer)
 	c.editions.Reset(peer)
 	c.tellMove()
+	c.upAttaching(peer)
 	c.spreader.Up(now, peer)
 	c.queue.Up(now)
 	c.neighboursChanged()
@@ -94,6 +95,7 @@ func (c *Channel) receive(from elect.Route, frames []byte) {
 		if kind >= frame.FirstSized {
 			if body := r.Sized(); r.Err() == nil {
 				c.owned.receive(from, kind, body)
+				c.receiveFleet(from, kind, body)
 				c.node.addition().Frame(from, kind, body)
 			}
 			continue
