@@ -4,10 +4,13 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/session"
 )
 
 // A reader of a request or an answer ignores fields that follow those that it knows. docs/visits.md has the layouts.
@@ -68,6 +71,41 @@ func readStanding(r *wire.Reader) (s standing) {
 	r.Fill(s.view[:])
 	s.list = r.Uvarint()
 	return s
+}
+
+// newCall returns a call about the channel with that link secret. Done reads the rest of the answer, unless the standing has a refusal.
+func newCall(link wire.Secret, self wire.Key, to fleet.Keeper, k kind, fields []byte, done func(mono.Time, standing, *wire.Reader)) *session.Call {
+	channel, proof := link.Channel(), prove(link, self, to.Key)
+	call := &session.Call{To: session.Server(to), Request: slices.Concat([]byte{byte(k)}, channel[:], proof[:], fields)}
+	if k == kindLook {
+		call.Early = usualLook
+	}
+	call.Done = func(now mono.Time, answer []byte) {
+		r := wire.NewReader(answer)
+		s := readStanding(&r)
+		if r.Err() != nil {
+			s = standing{refusal: fleet.Broken}
+		}
+		done(now, s, &r)
+	}
+	return call
+}
+
+// LookCall returns a call for one keeper's heads, for a load generator that has no log.
+func LookCall(link wire.Secret, self wire.Key, to fleet.Keeper, done func(fleet.View, []wire.ID, fleet.Refusal)) *session.Call {
+	return newCall(link, self, to, kindLook, nil, func(_ mono.Time, s standing, rest *wire.Reader) { done(s.view, rest.IDs(nil, maxHeads), s.refusal) })
+}
+
+// DepositCall is LookCall for the deposit of a bundle.
+func DepositCall(link wire.Secret, self wire.Key, to fleet.Keeper, b *wire.Bundle, done func(view fleet.View, had bool, refusal fleet.Refusal)) *session.Call {
+	return newCall(link, self, to, kindDeposit, depositFields(b.ID, 0, []*wire.Bundle{b}), func(_ mono.Time, s standing, rest *wire.Reader) {
+		done(s.view, readReceipt(rest).had, s.refusal)
+	})
+}
+
+// depositFields asks for a receipt for id, which the keeper may wait so long for.
+func depositFields(id wire.ID, wait time.Duration, bundles []*wire.Bundle) []byte {
+	return appendBundles(binary.AppendUvarint(wire.AppendID(nil, id), uint64(wait/time.Millisecond)), bundles)
 }
 
 func appendBundles(b []byte, bundles []*wire.Bundle) []byte {

@@ -1,7 +1,6 @@
 package visit
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -104,8 +103,7 @@ func (v *Visitor) askReceipt(now mono.Time, d *deposit, seat int) {
 	if share.long = p.bytes > shortDeposit; p.bytes > 0 {
 		wait = 0
 	}
-	fields := appendBundles(binary.AppendUvarint(wire.AppendID(nil, d.last().ID), uint64(wait/time.Millisecond)), p.bundles)
-	voter.call = v.ask(now, seat, kindDeposit, fields, func(now mono.Time, s standing, rest *wire.Reader) {
+	voter.call = v.ask(now, seat, kindDeposit, depositFields(d.last().ID, wait, p.bundles), func(now mono.Time, s standing, rest *wire.Reader) {
 		before := share.receipt
 		if share.receipt, share.long = readReceipt(rest), false; rest.Err() != nil {
 			share.receipt = receipt{}

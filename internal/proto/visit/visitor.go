@@ -5,7 +5,6 @@
 package visit
 
 import (
-	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
@@ -91,23 +90,13 @@ func (g *guest) tickBy(at mono.Time) { g.due = min(g.due, at) }
 
 func (g *guest) failing(seat int) bool { return g.Sessions.Failing(session.Server(g.keepers[seat])) }
 
-// call asks a seat's keeper. Done reads the rest of the answer, unless the standing has a refusal.
+// call asks a seat's keeper.
 func (g *guest) call(now mono.Time, seat int, k kind, fields []byte, done func(mono.Time, standing, *wire.Reader)) *session.Call {
-	proof := prove(g.Secret, g.Self, g.keepers[seat].Key)
-	call := &session.Call{To: session.Server(g.keepers[seat]), Request: slices.Concat([]byte{byte(k)}, g.channel[:], proof[:], fields)}
-	if k == kindLook {
-		call.Early = usualLook
-	}
-	call.Done = func(now mono.Time, answer []byte) {
-		r := wire.NewReader(answer)
-		s := readStanding(&r)
-		if r.Err() != nil {
-			s = standing{refusal: fleet.Broken}
-		}
+	call := newCall(g.Secret, g.Self, g.keepers[seat], k, fields, func(now mono.Time, s standing, rest *wire.Reader) {
 		g.tickBy(now)
 		g.Touch()
-		done(now, s, &r)
-	}
+		done(now, s, rest)
+	})
 	g.Sessions.Call(now, call)
 	return call
 }

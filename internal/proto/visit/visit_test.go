@@ -1,0 +1,216 @@
+package visit
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+func TestALookWithNoNewsTakesOneRoundTripAndTwoPacketsAKeeper(t *testing.T) {
+	w := newWorld(t, 1)
+	bob := w.phone()
+	give(bob.chain(5, 100), w.nodes...)
+	w.within(1, "the look", bob.look())
+	bob.visitor.Sleep(w.now)
+	bob.endpoint.HangUp(w.now)
+	if w.run(time.Minute, nil); bob.sent != 6 || w.keepers[0].sent != 2 {
+		t.Errorf("Bob sent %d packets, and a keeper %d", bob.sent, w.keepers[0].sent)
+	}
+}
+
+func TestShortNewsTakesTwoRoundTrips(t *testing.T) {
+	for lacking := range fleet.Seats {
+		w := newWorld(t, 1)
+		bob := w.phone()
+		give(bob.chain(20, 100), slices.Delete(slices.Clone(w.keepers), lacking, lacking+1)...)
+		if w.within(2, "the look", bob.look()); len(bob.log) != 20 {
+			t.Errorf("Bob has %d messages", len(bob.log))
+		}
+	}
+}
+
+func TestOnlyTwoAnswersUnderOneViewCount(t *testing.T) {
+	w := newWorld(t, 1)
+	ann := w.phone()
+	w.keepers[0].view, w.keepers[1].view = fleet.View{}, fleet.View{}
+	ann.write(1, 10)
+	ended := ann.look()
+	either := func() bool { return ended() || ann.allKept() }
+	if w.run(time.Second, either) || ann.visitor.Stuck() {
+		t.Fatal("two keepers that do not count have counted, or Ann has no patience")
+	}
+	if w.keepers[1].view = (fleet.View{2}); w.run(5*time.Second, either) || !ann.visitor.LooksInVain() {
+		t.Fatal("two views have counted together, or Ann waits for ever")
+	}
+	w.keepers[2].view = fleet.View{2}
+	w.within(50, "both", func() bool { return ended() && ann.allKept() })
+}
+
+func TestOneDeadKeeperCostsNoTimeAndTwoSendThePhoneToTheMesh(t *testing.T) {
+	for dead := range fleet.Seats {
+		w := newWorld(t, 1)
+		ann := w.phone()
+		w.keepers[dead].dead = true
+		w.within(1, "the look", ann.look())
+		ann.write(1, 100)
+		w.within(1, "the deposit", ann.allKept)
+		ann.write(1, 60_000)
+		w.within(20, "the long deposit", ann.allKept)
+		w.keepers[(dead+1)%fleet.Seats].dead = true
+		ann.write(1, 100)
+		w.within(15, "giving up", ann.visitor.Stuck)
+	}
+}
+
+func TestAKeeperThatDiesAfterItsAnswerIsLeftOut(t *testing.T) {
+	w := newWorld(t, 1)
+	bob := w.phone()
+	give(bob.chain(3, 100), w.keepers...)
+	give(w.keepers[0].chain(1, 100), w.keepers[0])
+	ended := bob.look()
+	w.run(trip*3/4, nil)
+	w.keepers[0].dead = true
+	if w.within(18, "the look", ended); len(bob.log) != 3 {
+		t.Errorf("Bob has %d messages", len(bob.log))
+	}
+}
+
+func TestALongBranchUnderTheTopTakesFewRoundTrips(t *testing.T) {
+	w := newWorld(t, 1)
+	bob := w.phone()
+	give(bob.chain(400, 20), w.keepers...)
+	give(bob.chain(500, 20), bob)
+	if w.within(7, "the look", bob.look()); len(bob.log) != 900 {
+		t.Errorf("Bob has %d messages", len(bob.log))
+	}
+}
+
+func TestABacklogComesFromAllKeepersAndOnce(t *testing.T) {
+	w := newWorld(t, 1)
+	bob := w.phone()
+	backlog := bob.chain(10_000, 400)
+	give(backlog, w.keepers...)
+	w.within(22, "5 MB", bob.look())
+	for _, k := range w.keepers {
+		if share := float64(k.bytes) / float64(len(backlog)*len(backlog[1].Raw)); share < 0.25 || share > 0.5 {
+			t.Errorf("a keeper sent %.2f of it", share)
+		}
+	}
+}
+
+func TestNewsReachesAWatcherInHalfARoundTrip(t *testing.T) {
+	w := newWorld(t, 1)
+	bob := w.phone()
+	w.within(1, "the look", bob.look())
+	for _, pause := range []time.Duration{time.Second, 3*watchLife + 5*time.Second} {
+		w.run(pause, nil)
+		news := w.keepers[0].chain(2, 100)
+		give(news, w.keepers...)
+		if !w.run(trip*6/10, func() bool { return bob.Has(news[1].ID) }) {
+			t.Errorf("no news after %v", pause)
+		}
+	}
+	w.nodes[bob.visitor.keepers[bob.visitor.watched].Addr.Port()].dead = true
+	give(w.keepers[0].chain(1, 100), w.keepers...)
+	w.within(50, "news from another keeper", func() bool { return len(bob.log) == 5 && bob.visitor.Current() })
+}
+
+func TestADepositBringsTheHistoryThatKeepersLack(t *testing.T) {
+	for _, theirs := range []int{0, 2000} { // above the keepers' top, or beside a longer branch
+		w := newWorld(t, 1)
+		ann := w.phone()
+		give(ann.chain(theirs, 10), w.keepers...)
+		give(ann.chain(1500, 10), ann)
+		ann.write(2, 10)
+		w.within(70, "the deposit", ann.allKept)
+	}
+}
+
+func TestAFullQuotaLosesNothing(t *testing.T) {
+	w := newWorld(t, 1)
+	ann := w.phone()
+	w.keepers[0].full, w.keepers[1].full = fleet.Full, fleet.Full
+	ann.write(1, 10)
+	w.within(2, "the refusal", func() bool { return ann.visitor.Refusal() == fleet.Full && ann.visitor.Stuck() })
+	w.run(time.Minute, nil)
+	w.keepers[1].full = 0
+	if w.within(110, "the deposit", ann.allKept); ann.visitor.Refusal() != 0 {
+		t.Error("the refusal stays")
+	}
+}
+
+func TestAStrangerIsServedNothing(t *testing.T) {
+	w := newWorld(t, 1)
+	bob, eve := w.phone(), w.phone()
+	give(bob.chain(1, 10), w.keepers...)
+	eve.visitor.Self = wire.KeyOf(bob.private) // she has seen his proof, and lacks his key
+	if w.run(time.Minute, eve.look()) || len(eve.log) > 0 || eve.visitor.Refusal() != fleet.Barred {
+		t.Errorf("Eve has %d messages, and the refusal %v", len(eve.log), eve.visitor.Refusal())
+	}
+}
+
+func TestAttachingTakesTwoKeepers(t *testing.T) {
+	for refusing, want := range []error{nil, nil, fleet.BadToken} {
+		w := newWorld(t, 1)
+		for _, k := range w.keepers[:refusing] {
+			k.full = fleet.BadToken
+		}
+		a := Attach(w.now, w.phone().visitor.Config, w.list, fleet.Ticket{Secret: secret})
+		list, err := a.Tick(w.now)
+		if w.run(3*trip, nil); list == nil {
+			list, err = a.Tick(w.now)
+		}
+		if !errors.Is(err, want) || (list == nil) != (want != nil) {
+			t.Errorf("%d refuse: %v", refusing, err)
+		}
+	}
+}
+
+func TestALookHasAllThatWasKeptBeforeIt(t *testing.T) {
+	for seed := range uint64(40) {
+		w := newWorld(t, seed)
+		w.loss = 0.25 * w.rand.Float64()
+		phones := []*node{w.phone(), w.phone(), w.phone()}
+		var written []*wire.Bundle
+		for range 25 {
+			for i, dead := 0, w.rand.IntN(6); i < fleet.Seats; i++ {
+				w.keepers[i].dead = i == dead
+			}
+			author, reader := phones[w.rand.IntN(3)], phones[w.rand.IntN(3)]
+			author.visitor.Wake(w.now)
+			written = append(written, author.write(1+w.rand.IntN(12), 1<<w.rand.IntN(13))...)
+			w.run(time.Duration(w.rand.IntN(3e9)), nil)
+			kept := slices.DeleteFunc(slices.Clone(written), func(b *wire.Bundle) bool {
+				return slices.ContainsFunc(phones, func(p *node) bool { return slices.Contains(p.unkept, b) })
+			})
+			reader.visitor.Wake(w.now)
+			if w.within(200, "the look", reader.look()); slices.ContainsFunc(kept, func(b *wire.Bundle) bool { return !reader.Has(b.ID) }) {
+				t.Fatalf("seed %d: a kept message is lacking", seed)
+			}
+			phones[w.rand.IntN(3)].visitor.Sleep(w.now)
+		}
+		for _, p := range phones {
+			p.visitor.Wake(w.now)
+			w.within(600, "the deposits", p.allKept)
+		}
+	}
+}
+
+// FuzzRequest has a member send a keeper anything.
+func FuzzRequest(f *testing.F) {
+	for k := range byte(10) {
+		f.Add(k, fetch{span{wire.ID{}, 1 << 63}, []uint32{1}, []wire.ID{{Height: 1}}}.append(nil))
+	}
+	f.Fuzz(func(t *testing.T, k byte, fields []byte) {
+		w := newWorld(t, 1)
+		bob, answered := w.phone(), false
+		give(bob.chain(3, 10), w.keepers...)
+		bob.visitor.call(w.now, 0, kind(k), fields, func(mono.Time, standing, *wire.Reader) { answered = true })
+		w.within(700, "the answer", func() bool { return answered })
+	})
+}

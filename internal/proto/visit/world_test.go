@@ -1,0 +1,262 @@
+package visit
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/base/offload"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/link/linktest"
+	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/causal"
+)
+
+const trip = 100 * time.Millisecond
+
+var (
+	secret  = wire.Secret{1}
+	channel = secret.Channel()
+)
+
+func privateKey(n int) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(n)}, 32))
+}
+
+// world is three keepers and some phones, a round trip apart. The keepers pass nothing to each other, and disks take no time.
+type world struct {
+	*testing.T
+	now     mono.Time
+	rand    *rand.Rand
+	loss    float64
+	list    *fleet.List
+	nodes   []*node
+	keepers []*node
+	air     []packet
+	jobs    offload.Queue
+}
+
+type packet struct {
+	at       mono.Time
+	from, to *node
+	data     []byte
+}
+
+// node is a keeper or a phone.
+type node struct {
+	*causal.Graph
+	w        *world
+	private  ed25519.PrivateKey
+	addr     netip.AddrPort
+	endpoint *session.Endpoint
+	dead     bool
+	// sent counts its packets and their bytes.
+	sent, bytes int
+
+	log        map[wire.ID]*wire.Bundle
+	ids, heads []wire.ID
+
+	desk *Desk
+	view fleet.View
+	full fleet.Refusal
+
+	visitor *Visitor
+	unkept  []*wire.Bundle
+}
+
+func newWorld(t *testing.T, seed uint64) *world {
+	w := &world{T: t, now: 1, rand: rand.New(rand.NewPCG(seed, 0))}
+	var listed []fleet.Keeper
+	for range fleet.Seats {
+		k := w.add()
+		k.desk, k.view = NewDesk(reception{k}, k, secret), fleet.View{1}
+		k.endpoint.Handler = func(now mono.Time, r session.Request) { Serve(now, reception{k}, r) }
+		w.keepers, listed = append(w.keepers, k), append(listed, fleet.Keeper{Key: wire.KeyOf(k.private), Addr: k.addr})
+	}
+	w.list = fleet.Found(listed)
+	return w
+}
+
+func (w *world) add() *node {
+	i := len(w.nodes)
+	n := &node{w: w, private: privateKey(i), addr: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(i)), log: map[wire.ID]*wire.Bundle{}}
+	n.Graph = causal.New(n, wire.Direct{}, channel)
+	n.endpoint = session.New(session.Config{Key: n.private, Suite: linktest.Unsigned{}, Entropy: rand.NewChaCha8([32]byte{byte(i)}), Jobs: &w.jobs, Send: n.send})
+	w.nodes = append(w.nodes, n)
+	return n
+}
+
+func (w *world) phone() *node {
+	p := w.add()
+	p.visitor = New(Config{Secret: secret, Self: wire.KeyOf(p.private), Sessions: p.endpoint, Touch: func() {}}, p, w.list)
+	p.visitor.Wake(w.now)
+	return p
+}
+
+func (n *node) send(to netip.AddrPort, data []byte) {
+	if n.sent, n.bytes = n.sent+1, n.bytes+len(data); !n.dead && n.w.rand.Float64() >= n.w.loss {
+		n.w.air = append(n.w.air, packet{n.w.now.Add(trip / 2), n, n.w.nodes[to.Port()], slices.Clone(data)})
+	}
+}
+
+func (w *world) step() (next mono.Time) {
+	for _, job := range w.jobs.Take() {
+		job.Run()
+		job.Done(w.now)
+	}
+	next = mono.Never
+	for _, n := range w.nodes {
+		var part interface {
+			Deadline() mono.Time
+			Tick(mono.Time)
+		} = n.desk
+		if n.desk == nil {
+			part = n.visitor
+		}
+		if part.Deadline() <= w.now {
+			part.Tick(w.now)
+		}
+		n.endpoint.Flush(w.now)
+		next = min(next, part.Deadline(), n.endpoint.Deadline())
+	}
+	return next
+}
+
+// run plays for a time, or until done is true, and reports that.
+func (w *world) run(limit time.Duration, done func() bool) bool {
+	for end := w.now.Add(limit); ; {
+		next := w.step()
+		if done != nil && done() {
+			return true
+		}
+		if len(w.air) > 0 {
+			next = min(next, w.air[0].at)
+		}
+		if w.now = min(max(w.now, next), end); next > end {
+			return false
+		}
+		if len(w.air) > 0 && w.air[0].at <= w.now {
+			p := w.air[0]
+			if w.air = w.air[1:]; !p.to.dead {
+				p.to.endpoint.Receive(w.now, p.from.addr, p.data)
+			}
+		}
+	}
+}
+
+// within fails unless done becomes true in so many round trips.
+func (w *world) within(trips int, what string, done func() bool) {
+	w.Helper()
+	began := w.now
+	if ok := w.run(10*time.Minute, done); !ok || w.now.Sub(began) > time.Duration(trips)*trip+trip/4 {
+		w.Fatalf("%s: done is %v after %v, and %d round trips were allowed", what, ok, w.now.Sub(began), trips)
+	}
+}
+
+func (n *node) look() func() bool {
+	round := n.visitor.Look(n.w.now)
+	return func() bool { return n.visitor.Ended(round) }
+}
+
+// chain signs messages of which the first follows the node's log, and each other the one before.
+func (n *node) chain(count, size int) (chain []*wire.Bundle) {
+	deps := slices.Clone(n.heads)
+	for range count {
+		r := n.w.rand.Uint32()
+		b := wire.NewSolo(channel, n.private, wire.Nonce{byte(r), byte(r >> 8), byte(r >> 16)}, deps, make([]byte, size))
+		chain, deps = append(chain, b), []wire.ID{b.ID}
+	}
+	return chain
+}
+
+func (n *node) write(count, size int) []*wire.Bundle {
+	chain := n.chain(count, size)
+	give(chain, n)
+	n.unkept = append(n.unkept, chain...)
+	n.visitor.Changed(n.w.now)
+	return chain
+}
+
+func (n *node) allKept() bool { return len(n.unkept) == 0 }
+
+func give(bundles []*wire.Bundle, to ...*node) {
+	for _, n := range to {
+		for _, b := range bundles {
+			if !n.Holds(b.ID) {
+				_ = n.Add(b, causal.Origin{})
+			}
+		}
+		if n.desk != nil {
+			n.desk.Tick(n.w.now)
+		}
+	}
+}
+
+func (n *node) Has(id wire.ID) bool            { return n.log[id] != nil }
+func (n *node) Satisfied(id wire.ID) bool      { return n.Has(id) }
+func (n *node) Settled(id wire.ID) bool        { return n.Has(id) }
+func (n *node) Had(id wire.ID) bool            { return n.Has(id) }
+func (n *node) Holds(id wire.ID) bool          { return n.Has(id) || n.Graph.Holds(id) }
+func (n *node) IgnoresCites(*wire.Bundle) bool { return false }
+func (n *node) Bundle(id wire.ID) *wire.Bundle { return n.log[id] }
+func (n *node) Heads() []wire.ID               { return n.heads }
+func (n *node) Top() uint64                    { return (&source{heads: n.heads}).top() }
+func (n *node) FetchFrom() uint64              { return 0 }
+func (n *node) WholeFrom() uint64              { return 0 }
+func (n *node) Fetches() bool                  { return true }
+func (n *node) Syncing(wire.ID) bool           { return false }
+func (n *node) NewerList(fleet.Keeper)         {}
+func (n *node) Touch()                         {}
+func (n *node) RefusesDeposit() fleet.Refusal  { return n.full }
+
+func (n *node) Standing(wire.Key) (fleet.View, fleet.Refusal) { return n.view, 0 }
+
+func (n *node) Append(b *wire.Bundle) error {
+	at, _ := slices.BinarySearchFunc(n.ids, b.ID, wire.ID.Compare)
+	n.log[b.ID], n.ids = b, slices.Insert(n.ids, at, b.ID)
+	n.heads = slices.SortedFunc(slices.Values(append(slices.DeleteFunc(slices.Clone(n.heads), b.Covers), b.ID)), wire.ID.Compare)
+	return nil
+}
+
+func (n *node) List(from wire.ID, below uint64, into []wire.ID) []wire.ID {
+	for at, _ := slices.BinarySearchFunc(n.ids, from, wire.ID.Compare); at < len(n.ids) && n.ids[at].Height < below && len(into) < cap(into); at++ {
+		into = append(into, n.ids[at])
+	}
+	return into
+}
+
+func (n *node) Take(_ wire.Key, raws [][]byte, done func(mono.Time)) {
+	for _, raw := range raws {
+		if b, err := wire.Parse(channel, raw); err == nil {
+			give([]*wire.Bundle{b}, n)
+		}
+	}
+	done(n.w.now)
+}
+
+func (n *node) Unkept(bytes int) (messages []*wire.Bundle, _ bool) {
+	for i := 0; i < len(n.unkept) && bytes > 0; i++ {
+		messages, bytes = append(messages, n.unkept[i]), bytes-len(n.unkept[i].Raw)
+	}
+	return messages, false
+}
+
+func (n *node) Kept(message *wire.Bundle, _ uint64) {
+	if holders := slices.DeleteFunc(slices.Clone(n.w.keepers), func(k *node) bool { return !k.Has(message.ID) }); len(holders) < fleet.Quorum {
+		n.w.Errorf("%v is called kept with %d holders", message.ID, len(holders))
+	}
+	n.unkept = n.unkept[slices.Index(n.unkept, message)+1:]
+}
+
+type reception struct{ n *node }
+
+func (r reception) Key() wire.Key                              { return wire.KeyOf(r.n.private) }
+func (r reception) List() *fleet.List                          { return r.n.w.list }
+func (r reception) Desk(wire.ChannelID) (*Desk, fleet.Refusal) { return r.n.desk, 0 }
+func (r reception) Admit(fleet.Ticket) fleet.Refusal           { return r.n.full }
