@@ -29,6 +29,8 @@ type Hooks struct {
 	// Observe sees every protocol event. The node waits for it, so it must be quick and must not call
 	// the node.
 	Observe func(engine.Event)
+	// Keeping gets a keeper's engine before it starts. Only Observe may use it later, and only to read.
+	Keeping func(*engine.Node)
 }
 
 // Resolver looks up names, as a [net.Resolver] does.

@@ -61,12 +61,12 @@ type Seat struct {
 // Policy is what the operator has set for all channels. Zero is no limit.
 type Policy struct {
 	// ChannelBytes is the size from which a channel takes no more messages.
-	ChannelBytes int64
+	ChannelBytes int64 `json:"channel_bytes"`
 	// RetainBytes and RetainAge have each channel's oldest messages removed.
-	RetainBytes int64
-	RetainAge   time.Duration
+	RetainBytes int64         `json:"retain_bytes"`
+	RetainAge   time.Duration `json:"retain_age_ns"`
 	// Revoked names the accounts that may store nothing more.
-	Revoked []string
+	Revoked []string `json:"revoked,omitempty"`
 }
 
 // List says who keeps which channels. One that is signed or parsed must not be changed: see [List.Next].

@@ -32,6 +32,9 @@ var errWaiving = errors.New("a gap is being stored")
 // appendToLog logs b, or counts it as delivered if it was trimmed here. Whatever that may leave undelivered is
 // reported first, so that nothing comes twice and nothing is dropped in silence.
 func (c *Channel) appendToLog(b *wire.Bundle) error {
+	if err := c.overQuota(b); err != nil {
+		return err
+	}
 	if start := c.settings.Start; start != nil && b.Contents.Low < start.Height && c.store.WholeFrom() < start.Height {
 		// The store has lost its record of the start, so any lower message may precede what the log has. A folder of
 		// format 1 never had one: its log holds those messages, ahead of the app's first entry.

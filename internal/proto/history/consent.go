@@ -69,9 +69,12 @@ func (h *History) borrow(now mono.Time, from *mesh.Peer, past *Past) {
 }
 
 // GiveUp gives up the IDs that are missing now, and no others.
-func (h *History) GiveUp(now mono.Time) {
+func (h *History) GiveUp(now mono.Time) { h.GiveUpIf(now, func(wire.ID) bool { return true }) }
+
+// GiveUpIf is GiveUp for those that pass a test.
+func (h *History) GiveUpIf(now mono.Time, passes func(wire.ID) bool) {
 	h.Changed()
-	h.giveUp(now, slices.DeleteFunc(slices.Clone(h.list), func(g *gap) bool { return !g.missing || !h.mayGiveUp(g.id) }), false)
+	h.giveUp(now, slices.DeleteFunc(slices.Clone(h.list), func(g *gap) bool { return !g.missing || !h.mayGiveUp(g.id) || !passes(g.id) }), false)
 }
 
 // giveUp makes a waiver for each gap, lowest first, so that what the member holds between two gaps is delivered unmarked.

@@ -94,7 +94,6 @@ func (s *Seats) pay(now mono.Time, p *peer, d *debt) bool {
 	if d.bars {
 		d.bars = false
 		p.barring[i]--
-		s.host.Counts(d.channel)
 	}
 	if d.heads, d.chaseAt = d.later, now.Add(grace); s.lacks(d.channel, d.heads) {
 		return false

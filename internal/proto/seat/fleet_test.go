@@ -155,7 +155,6 @@ func (k *keeper) Has(c wire.ChannelID, id wire.ID) bool {
 	return k.w.trimmed(id) || slices.Contains(k.logs[c], id)
 }
 func (k *keeper) Listed()                  {}
-func (k *keeper) Counts(wire.ChannelID)    {}
 func (k *keeper) Release(c wire.ChannelID) { k.released = append(k.released, c) }
 func (k *keeper) Usage() Usage             { return Usage{} }
 

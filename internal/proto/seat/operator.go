@@ -24,6 +24,8 @@ type Status struct {
 	Filling int `json:"filling"`
 	Waiting int `json:"waiting"`
 	Stuck   int `json:"stuck"`
+	// Unfilled counts the seats in which this disk has never been ready.
+	Unfilled int `json:"unfilled"`
 	// Behind counts the channels in which it lacks what some sibling has, for the sibling with the most.
 	Behind int `json:"behind"`
 	// Silent holds the keys of the keepers that it has not heard for 5 s.
@@ -123,7 +125,9 @@ func (s *Seats) Status(now mono.Time) Status {
 		default:
 			status.Waiting++
 		}
-		status.Seats++
+		if status.Seats++; !s.whole(fleet.Shard(i), &s.shards[i]) {
+			status.Unfilled++
+		}
 	}
 	for _, p := range s.peers {
 		if status.Behind = max(status.Behind, len(p.debts)); s.silent(now, p) {

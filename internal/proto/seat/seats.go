@@ -37,9 +37,8 @@ type Host interface {
 	// Fetch starts to get heads, and all that they follow, from a sibling.
 	Fetch(channel wire.ChannelID, from fleet.Keeper, heads []wire.ID)
 
-	// Listed says that List has changed, and Counts that View may have become non-zero for a channel.
+	// Listed says that List has changed.
 	Listed()
-	Counts(wire.ChannelID)
 	// Release says that a channel's seat has gone to another keeper, and that all three now have what this one had.
 	Release(wire.ChannelID)
 	Usage() Usage
@@ -260,12 +259,8 @@ func (sh *shard) told() (told []*peer) {
 }
 
 func (s *Seats) fill(i fleet.Shard, sources []*peer) {
-	if len(sources) == 0 {
-		return
-	}
-	s.shards[i].stage, s.shards[i].sources = filling, sources
-	for _, channel := range s.feed.in(i) {
-		s.host.Counts(channel)
+	if len(sources) > 0 {
+		s.shards[i].stage, s.shards[i].sources = filling, sources
 	}
 }
 

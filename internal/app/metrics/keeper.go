@@ -1,0 +1,45 @@
+package metrics
+
+import (
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kestrel.example/skein"
+)
+
+// Keeper returns the handler that reports on k.
+func Keeper(k *skein.Keeper) http.Handler {
+	return handler(func(out chan<- prometheus.Metric) {
+		status, traffic := k.Status()
+		report(out, socketFigures, traffic, nil)
+		report(out, keeperFigures, status, nil)
+	})
+}
+
+var keeperFigures = []figure[skein.KeeperStatus]{
+	{"skein_keeper_list", "The number of the keeper's list.",
+		func(s skein.KeeperStatus) float64 { return float64(s.List) }},
+	{"skein_keeper_seats", "Shards in which the list gives it a seat.",
+		func(s skein.KeeperStatus) float64 { return float64(s.Seats) }},
+	{"skein_keeper_seats_ready", "Seats in which it counts for every channel.",
+		func(s skein.KeeperStatus) float64 { return float64(s.Ready) }},
+	{"skein_keeper_seats_stuck", "Seats of shards that have lost two disks. They wait for the operator.",
+		func(s skein.KeeperStatus) float64 { return float64(s.Stuck) }},
+	{"skein_keeper_silent_keepers", "Other keepers that it has not heard for 5 s.",
+		func(s skein.KeeperStatus) float64 { return float64(len(s.Silent)) }},
+	{"skein_keeper_losses_accepted", "Possible losses that the operator has accepted on this disk, up to 16.",
+		func(s skein.KeeperStatus) float64 { return float64(len(s.Losses)) }},
+	{"skein_keeper_channels", "Channels that it holds.",
+		func(s skein.KeeperStatus) float64 { return float64(s.Channels) }},
+	{"skein_keeper_channels_behind", "Channels in which a sibling has more.",
+		func(s skein.KeeperStatus) float64 { return float64(s.Behind) }},
+	{"skein_keeper_channels_full", "Channels that take no more, for a quota or a revoked account.",
+		func(s skein.KeeperStatus) float64 { return float64(s.Full) }},
+	{"skein_keeper_channels_broken", "Channels whose files are damaged.",
+		func(s skein.KeeperStatus) float64 { return float64(s.Broken) }},
+	{"skein_keeper_bytes", "The size of all channels.",
+		func(s skein.KeeperStatus) float64 { return float64(s.Bytes) }},
+	{"skein_disk_failing", "1 while the node's disk is full or failing.",
+		func(s skein.KeeperStatus) float64 { return flag(s.DiskError != "") }},
+}

@@ -1,0 +1,101 @@
+package keeper
+
+import (
+	"net/netip"
+	"slices"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/hosts"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+)
+
+// kept is a channel that was admitted.
+type kept struct {
+	// Channel is nil while its files are being made.
+	*engine.Channel
+	tenant
+	// entries is the length of its log when last seen.
+	entries uint64
+}
+
+// AdmitTicket implements engine.Keeper. A channel that takes no more moves to the ticket's token, if that has room for it.
+func (k *Keeper) AdmitTicket(ticket fleet.Ticket) fleet.Refusal {
+	id, policy := ticket.Secret.Channel(), k.List().Policy
+	_, _, refusal := k.Seat(id)
+	c := k.channels[id]
+	if refusal != fleet.NoTicket && (refusal != 0 || k.quotas.refuses(policy, c.tenant) == 0) {
+		return refusal
+	}
+	admission, refusal := k.quotas.admits(policy, ticket.Token, k.config.Wall())
+	switch {
+	case refusal != 0:
+		return refusal
+	case c == nil:
+		k.open(ticket, admission)
+		return fleet.Opening
+	}
+	k.quotas.leave(c.tenant)
+	c.tenant = k.quotas.enter(admission)
+	k.quotas.resize(&c.tenant, c.DiskBytes())
+	settings := c.Settings()
+	ticket.Secret = settings.Secret
+	settings.Ticket = ticket.Append(nil)
+	k.node.Join(k.node.Now(), settings, func(*engine.Channel, error) {})
+	return 0
+}
+
+func (k *Keeper) open(ticket fleet.Ticket, admission *fleet.Admission) {
+	id, c := ticket.Secret.Channel(), &kept{tenant: k.quotas.enter(admission)}
+	k.channels[id] = c
+	ticket.Secret = ticket.Secret.Link()
+	settings := engine.Settings{Secret: ticket.Secret, Ticket: ticket.Append(nil), Invited: true}
+	settings.Introducers, settings.IntroducerNames, _ = hosts.ParseIntroducers(ticket.Introducers) // parsing the ticket has checked them
+	k.conform(&settings)
+	k.node.Join(k.node.Now(), settings, func(opened *engine.Channel, err error) {
+		if c.Channel = opened; err != nil {
+			k.forget(id) // the phone or the sibling tries again
+			return
+		}
+		k.opened(k.node.Now(), c)
+	})
+}
+
+func (k *Keeper) opened(now mono.Time, c *kept) {
+	k.follow(now, c)
+	k.grown(now, c)
+}
+
+func (k *Keeper) grown(now mono.Time, c *kept) {
+	c.entries = c.End().Index
+	k.quotas.resize(&c.tenant, c.DiskBytes())
+	k.seats.Changed(now, c.ID())
+}
+
+func (k *Keeper) forget(id wire.ChannelID) {
+	k.quotas.leave(k.channels[id].tenant)
+	delete(k.channels, id)
+}
+
+// conform gives settings the siblings and the retention of the list, and reports whether that changed them.
+func (k *Keeper) conform(s *engine.Settings) (changed bool) {
+	var siblings []netip.AddrPort
+	for _, other := range k.List().Seats(s.Secret.Channel()) {
+		if other.Key != k.node.Key() {
+			siblings = append(siblings, other.Addr)
+		}
+	}
+	policy := k.List().Policy
+	changed = s.Departing || !slices.Equal(s.Members, siblings) || s.RetainBytes != policy.RetainBytes || s.RetainAge != policy.RetainAge
+	s.Departing, s.Members, s.RetainBytes, s.RetainAge = false, siblings, policy.RetainBytes, policy.RetainAge
+	return changed
+}
+
+// follow brings an open channel in line with the list.
+func (k *Keeper) follow(now mono.Time, c *kept) {
+	if settings := c.Settings(); k.seats.Seated(c.ID()) && k.conform(&settings) {
+		k.node.Join(now, settings, func(*engine.Channel, error) {})
+	}
+	c.ShowFleet()
+}

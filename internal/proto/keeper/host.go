@@ -1,0 +1,83 @@
+package keeper
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/seat"
+)
+
+// host is a keeper as its seats see it.
+type host Keeper
+
+func (h *host) Call(to fleet.Keeper, request []byte, done func(mono.Time, []byte)) (cancel func()) {
+	return h.node.Call(&session.Call{To: session.Server(to), Request: request, Done: done})
+}
+
+func (h *host) Save(r seat.Record, done func(mono.Time, error)) {
+	h.node.InCommit(func() error { return save(h.config.FS, r) }, func(err error) { done(h.node.Now(), err) })
+}
+
+func (h *host) Wall() time.Time { return h.config.Wall() }
+
+func (h *host) Heads(id wire.ChannelID) []wire.ID { return h.channels[id].StoredHeads() }
+
+func (h *host) Ticket(id wire.ChannelID) []byte { return h.channels[id].Settings().Ticket }
+
+func (h *host) Has(channel wire.ChannelID, id wire.ID) bool { return h.channels[channel].Had(id) }
+
+// Open goes by no limit, since the sibling may have given receipts in the channel.
+func (h *host) Open(raw []byte) {
+	ticket, err := fleet.ParseTicket(raw)
+	if id := ticket.Secret.Channel(); err != nil || h.channels[id] != nil || !h.seats.Seated(id) {
+		return
+	}
+	if admission, err := h.quotas.open(ticket.Token); err == nil {
+		(*Keeper)(h).open(ticket, admission)
+	}
+}
+
+// Fetch passes a missing ID that a linked sibling has delivered the heads without.
+func (h *host) Fetch(id wire.ChannelID, from fleet.Keeper, heads []wire.ID) {
+	if c := h.channels[id]; c.FetchFrom(from, heads) {
+		c.PassMissing(func(waiting []*wire.Bundle) bool {
+			return slices.ContainsFunc(waiting, func(b *wire.Bundle) bool { return slices.Contains(heads, b.ID) })
+		})
+	}
+}
+
+func (h *host) Listed() {
+	k, now := (*Keeper)(h), h.node.Now()
+	k.advertise(now)
+	for _, c := range k.node.Channels() {
+		k.follow(now, k.channels[c.ID()])
+	}
+}
+
+// Release leaves like any member, so it also hands on what only this keeper holds.
+func (h *host) Release(id wire.ChannelID) {
+	if c := h.channels[id]; !c.Settings().Departing {
+		c.Depart(h.node.Now())
+	}
+}
+
+func (h *host) Usage() seat.Usage {
+	k := (*Keeper)(h)
+	usage := seat.Usage{Channels: len(k.channels), Bytes: k.quotas.bytes, Broken: len(k.node.SetAside()), Accounts: k.quotas.byAccount()}
+	for _, c := range k.node.Channels() {
+		if c.Mending() {
+			usage.Broken++
+		}
+		if k.RefusesDeposit(c) != 0 {
+			usage.Full++
+		}
+	}
+	if _, _, fault := k.node.Disk(); fault != nil {
+		usage.DiskError = fault.Error()
+	}
+	return usage
+}

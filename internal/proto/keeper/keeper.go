@@ -1,0 +1,179 @@
+// Package keeper makes an engine.Node a keeper: a member of each channel that the fleet's list gives it, which posts
+// nothing. It admits tickets, holds channels to their quotas, and does the disk and network work of package seat.
+// Its owner drives the node as usual.
+package keeper
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/proto/seat"
+	"kestrel.example/skein/internal/store/disk"
+)
+
+// passEvery is how often a channel with a missing message is checked for a reason to pass it.
+const passEvery = time.Second
+
+// Config is what a keeper takes from its operator and its machine.
+type Config struct {
+	// FS and Wall are the node's.
+	FS   disk.FS
+	Wall func() time.Time
+	// Birth, unless 0, tells the folder from a copy of it.
+	Birth int64
+	// List is needed unless the folder has one. The later of the two holds.
+	List *fleet.List
+	// Bytes, unless 0, is the size of all channels at which they take no more.
+	Bytes int64
+}
+
+// Keeper is the part of a node that keeps channels. A call of it is a call on the node.
+type Keeper struct {
+	config   Config
+	node     *engine.Node
+	seats    *seat.Seats
+	quotas   quotas
+	channels map[wire.ChannelID]*kept
+	// gapped holds the channels with a missing message, until passAt.
+	gapped []*kept
+	passAt mono.Time
+}
+
+// Start makes a node that has just been opened a keeper. It syncs.
+func Start(now mono.Time, node *engine.Node, config Config) (*Keeper, error) {
+	record, list, err := load(config.FS, config.List)
+	if err != nil {
+		return nil, err
+	}
+	k := &Keeper{config: config, node: node, channels: map[wire.ChannelID]*kept{}, passAt: mono.Never}
+	k.quotas = quotas{fleet: list.Fleet, limit: config.Bytes}
+	for _, c := range node.Channels() {
+		ticket, err := fleet.ParseTicket(c.Settings().Ticket)
+		admission, tokenErr := k.quotas.open(ticket.Token)
+		if err := errors.Join(err, tokenErr); err != nil {
+			return nil, fmt.Errorf("the folder is no keeper's of this fleet: channel %v: %w", c.ID(), err)
+		}
+		k.channels[c.ID()] = &kept{Channel: c, tenant: k.quotas.enter(admission)}
+		if c.Recovering() != "" {
+			record.Whole[fleet.ShardOf(c.ID())] = 0
+		}
+	}
+	for _, a := range node.SetAside() {
+		record.Whole[fleet.ShardOf(a.Channel)] = 0
+	}
+	if record.Birth != 0 && record.Birth != config.Birth {
+		clear(record.Whole[:])
+	}
+	record.List, record.Birth = list.Raw, config.Birth
+	if err := save(config.FS, record); err != nil && !errors.Is(err, disk.ErrFull) { // a full disk can still serve
+		return nil, err
+	}
+	k.seats = seat.New(now, (*host)(k), node.Rand(), node.Key(), list, record)
+	node.Keep(now, k)
+	k.advertise(now)
+	for _, c := range node.Channels() {
+		k.opened(now, k.channels[c.ID()])
+	}
+	return k, nil
+}
+
+func (k *Keeper) advertise(now mono.Time) {
+	if own := k.List().Index(k.node.Key()); own >= 0 {
+		k.node.Advertise(now, k.List().Keepers[own].Addr)
+	}
+}
+
+// Status returns a snapshot.
+func (k *Keeper) Status(now mono.Time) seat.Status { return k.seats.Status(now) }
+
+// Serve answers a request of a sibling or the operator: see [seat.Seats.Serve].
+func (k *Keeper) Serve(now mono.Time, from wire.Key, request []byte) []byte {
+	return k.seats.Serve(now, from, request)
+}
+
+// List implements engine.Keeper.
+func (k *Keeper) List() *fleet.List { return k.seats.List() }
+
+// Seat implements engine.Keeper.
+func (k *Keeper) Seat(id wire.ChannelID) (*engine.Channel, fleet.View, fleet.Refusal) {
+	switch c := k.channels[id]; {
+	case !k.seats.Seated(id):
+		return nil, fleet.View{}, fleet.NotSeated
+	case c == nil:
+		return nil, fleet.View{}, fleet.NoTicket
+	case c.Channel == nil:
+		return nil, fleet.View{}, fleet.Opening
+	case c.Mending():
+		return nil, fleet.View{}, fleet.Broken
+	default:
+		return c.Channel, k.seats.View(id), 0
+	}
+}
+
+// Acts implements engine.Keeper.
+func (k *Keeper) Acts(id wire.ChannelID) bool { return k.seats.Acts(k.node.Now(), id) }
+
+// RefusesDeposit implements engine.Keeper.
+func (k *Keeper) RefusesDeposit(c *engine.Channel) fleet.Refusal {
+	return k.quotas.refuses(k.List().Policy, k.channels[c.ID()].tenant)
+}
+
+// Request implements engine.Keeper.
+func (k *Keeper) Request(r session.Request) { r.Answer(k.Serve(k.node.Now(), r.From(), r.Body)) }
+
+// Event implements engine.Keeper.
+func (k *Keeper) Event(e engine.Event) {
+	c, now := k.channels[e.Channel], k.node.Now()
+	if c == nil || c.Channel == nil {
+		return
+	}
+	switch e.Kind {
+	case engine.Readable:
+		if c.End().Index < c.entries { // damage has cut its log
+			k.seats.Lost(now, e.Channel)
+		}
+		k.grown(now, c)
+	case engine.Missing:
+		if !slices.Contains(k.gapped, c) {
+			k.gapped = append(k.gapped, c)
+		}
+		k.passAt = now
+	case engine.Left:
+		k.forget(e.Channel)
+		k.seats.Closed(now, e.Channel)
+	default:
+	}
+}
+
+// Deadline implements engine.Keeper.
+func (k *Keeper) Deadline() mono.Time { return min(k.seats.Deadline(), k.passAt) }
+
+// Tick implements engine.Keeper.
+func (k *Keeper) Tick(now mono.Time) {
+	k.seats.Tick(now)
+	if k.passAt > now {
+		return
+	}
+	if k.passAt, k.gapped = mono.Never, slices.DeleteFunc(k.gapped, func(c *kept) bool { return !c.PassMissing(severalAuthors) }); len(k.gapped) > 0 {
+		k.passAt = now.Add(passEvery)
+	}
+}
+
+// severalAuthors reports whether the messages that wait for a missing one have two authors. One of those has then given
+// it up or trimmed it, and all that this author writes would wait for good.
+func severalAuthors(waiting []*wire.Bundle) bool {
+	authors := map[wire.Key]bool{}
+	for _, b := range waiting {
+		for i := range b.Messages {
+			authors[b.Messages[i].Author] = true
+		}
+	}
+	return len(authors) > 1
+}

@@ -1,0 +1,162 @@
+package keeper_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/keeper"
+)
+
+func TestAdmission(t *testing.T) {
+	w := newWorld(t)
+	w.change(func(l *fleet.List) { l.Policy.Revoked = []string{"gone"} })
+	one := w.pass(fleet.Admission{Account: "one", Channels: 1})
+	for room, c := range []struct {
+		pass fleet.Pass
+		want error
+	}{
+		{fleet.Pass{List: w.list}, fleet.BadToken},
+		{fleet.Pass{List: w.list, Token: must(fleet.Admission{Account: "own"}.Sign(w.keepers[0].key))}, fleet.BadToken},
+		{w.pass(fleet.Admission{Account: "late", Expires: w.wall().Add(-time.Minute)}), fleet.Expired},
+		{w.pass(fleet.Admission{Account: "gone"}), fleet.Revoked},
+		{one, nil},
+		{one, fleet.TooManyChannels},
+	} {
+		if err := w.join(byte(room)).attach(c.pass); !errors.Is(err, c.want) {
+			t.Errorf("pass %d: %v, not %v", room, err, c.want)
+		}
+	}
+	if err := w.join(4).attach(fleet.Pass{List: w.list}); err != nil {
+		t.Errorf("a channel that is kept needs no token: %v", err)
+	}
+	w.keepers[0].start()
+	if used := w.keepers[0].keeper.Status(w.now).Accounts; len(used) != 1 || used["one"].Channels != 1 {
+		t.Errorf("after a restart: %v", used)
+	}
+}
+
+func TestFullQuotaRefusesByEveryWayAndLosesNothing(t *testing.T) {
+	for name, raise := range map[string]func(*world, member){
+		"by the list": func(w *world, _ member) { w.change(func(l *fleet.List) { l.Policy.ChannelBytes = 0 }) },
+		"by a pass":   func(w *world, ann member) { must(0, ann.attach(w.pass(fleet.Admission{Account: "large"}))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, admission := newWorld(t), fleet.Admission{Account: "small"}
+			if name == "by a pass" {
+				admission.Bytes = 50_000
+			} else {
+				w.change(func(l *fleet.List) { l.Policy.ChannelBytes = 50_000 })
+			}
+			ann := w.join(1)
+			must(0, ann.attach(w.pass(admission)))
+			first := ann.keep(strings.Repeat("a", 60_000))
+			w.run(2 * time.Second)
+			second := ann.send("over")
+			if w.run(20 * time.Second); w.holders(1, second) > 0 || !errors.Is(ann.FleetRefusal(), fleet.Full) {
+				t.Fatalf("%d keepers have it, and the author is told: %v", w.holders(1, second), ann.FleetRefusal())
+			}
+			w.keepers[1].wipe()
+			w.within(5*time.Second, "the refill", func() bool { return w.keepers[1].ready() && w.holders(1, first) == 3 })
+			raise(w, ann)
+			w.within(time.Minute, "the keeping", func() bool { return ann.Kept(second) })
+		})
+	}
+}
+
+func TestChannelThatWasAdmittedByTwoReachesTheThird(t *testing.T) {
+	w := newWorld(t)
+	w.keepers[2].Node = nil
+	ann := w.attached(1)
+	id := ann.keep("hello")
+	ann.phone.Node = nil
+	w.keepers[2].start()
+	if w.within(2*time.Second, "the refill", w.keepers[2].ready); w.holders(1, id) != 3 {
+		t.Error("it is ready without the message")
+	}
+}
+
+func TestKeepersTakeTheHistoryOfALastLeaver(t *testing.T) {
+	w := newWorld(t)
+	ann := w.join(1)
+	id := ann.send("before the fleet")
+	must(0, ann.attach(w.pass(fleet.Admission{Account: "app"})))
+	ann.Depart(w.now)
+	w.within(10*time.Second, "the departure", func() bool { return len(ann.phone.Channels()) == 0 })
+	bob := w.attached(1)
+	w.within(5*time.Second, "the history", func() bool { return bob.Holds(id) })
+}
+
+func TestDrainedKeeperDeletesItsCopyAndForwardsPhones(t *testing.T) {
+	w := newWorld(t)
+	ann, old := w.attached(1), w.keepers
+	id := ann.keep("hello")
+	ann.phone.Sleep(w.now)
+	for _, k := range old {
+		heir := w.newKeeper()
+		heir.start()
+		w.change(func(l *fleet.List) { l.Add(heir.listed()) })
+		w.within(5*time.Second, "the addition", heir.ready)
+		w.change(func(l *fleet.List) { must(0, l.Drain(k.Key())) })
+		w.run(3 * time.Second)
+		w.within(10*time.Second, "the drain", func() bool { return k.keeper.Status(w.now).Channels == 0 })
+	}
+	ann.phone.Wake(w.now)
+	if ann.keep("under the first list"); w.holders(1, id) != 3 {
+		t.Errorf("%d keepers have the first message", w.holders(1, id))
+	}
+}
+
+func TestWipedKeeperRefillsWhatRetentionHasLeft(t *testing.T) {
+	w := newWorld(t)
+	w.change(func(l *fleet.List) { l.Policy.RetainBytes = 100_000 })
+	ann := w.attached(1)
+	var ids []wire.ID
+	for range 100 {
+		ids = append(ids, ann.keep(strings.Repeat("a", 10_000)))
+	}
+	ann.phone.Node = nil
+	w.within(time.Minute, "the trimming", func() bool { return w.holders(1, ids[50]) == 0 })
+	w.keepers[0].wipe()
+	if w.within(time.Minute, "the refill", w.keepers[0].ready); w.holders(1, ids[99]) != 3 {
+		t.Error("it is ready without the last message")
+	}
+}
+
+func TestKeepersPassAMissingMessageOnlyOnceAnotherAuthorFollowsIt(t *testing.T) {
+	w := newWorld(t)
+	w.attached(1).phone.Node = nil
+	channel := secret(1).Channel()
+	write := func(author *node, deps ...wire.ID) *wire.Bundle {
+		return wire.NewSolo(channel, author.key, wire.Nonce{1}, deps, []byte("text"))
+	}
+	ann, bob := w.newNode(), w.newNode()
+	caption := write(ann, write(ann).ID)
+	reply := write(bob, caption.ID)
+	for _, k := range w.keepers {
+		k.Channel(channel).TakeFromSibling(wire.Key{}, [][]byte{caption.Raw})
+	}
+	if w.run(3 * time.Minute); w.holders(1, caption.ID) > 0 {
+		t.Fatal("the caption was passed on its author's word")
+	}
+	w.keepers[0].Channel(channel).TakeFromSibling(wire.Key{}, [][]byte{reply.Raw})
+	w.within(10*time.Second, "the passing", func() bool { return w.holders(1, reply.ID) == 3 })
+	w.keepers[1].wipe()
+	if w.within(time.Minute, "the refill", w.keepers[1].ready); w.holders(1, caption.ID) != 3 {
+		t.Error("it is ready without the caption")
+	}
+}
+
+func TestFolderOfAPhoneOrOfAnotherFleetIsRefused(t *testing.T) {
+	w := newWorld(t)
+	other := fleet.Found(w.list.Keepers)
+	must(0, other.Sign(w.keepers[0].key))
+	for _, n := range []*node{w.join(1).phone, w.keepers[0]} {
+		if _, err := keeper.Start(w.now, n.Node, keeper.Config{FS: n.disk, Wall: w.wall, List: other}); !errors.Is(err, fleet.ErrInvalid) {
+			t.Error(err)
+		}
+	}
+}

@@ -1,0 +1,102 @@
+package keeper
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/seat"
+)
+
+// leastBytes is what a channel counts as at least, since its small files take that much of a disk.
+const leastBytes = 32 << 10
+
+// quotas counts what each account stores on this keeper.
+type quotas struct {
+	fleet wire.Key
+	// bytes is the size of all channels, and limit its bound or 0.
+	bytes, limit int64
+	accounts     map[string]*seat.Account
+	// tokens holds those that were checked. Only the operator can make more.
+	tokens map[string]*fleet.Admission
+}
+
+// tenant is one channel's part in the quotas.
+type tenant struct {
+	admission *fleet.Admission
+	bytes     int64
+}
+
+func (q *quotas) open(token fleet.Token) (*fleet.Admission, error) {
+	if known := q.tokens[string(token)]; known != nil {
+		return known, nil
+	}
+	admission, err := token.Open(q.fleet)
+	if err != nil {
+		return nil, err
+	}
+	if q.tokens == nil {
+		q.tokens, q.accounts = map[string]*fleet.Admission{}, map[string]*seat.Account{}
+	}
+	if q.tokens[string(token)] = &admission; q.accounts[admission.Account] == nil {
+		q.accounts[admission.Account] = new(seat.Account)
+	}
+	return &admission, nil
+}
+
+// admits returns what a token allows, or why that is no further channel.
+func (q *quotas) admits(policy fleet.Policy, token fleet.Token, wall time.Time) (*fleet.Admission, fleet.Refusal) {
+	switch a, err := q.open(token); {
+	case err != nil:
+		return nil, fleet.BadToken
+	case !a.Expires.IsZero() && wall.After(a.Expires):
+		return nil, fleet.Expired
+	case reached(q.accounts[a.Account].Channels, a.Channels):
+		return nil, fleet.TooManyChannels
+	default:
+		return a, q.refuses(policy, tenant{admission: a})
+	}
+}
+
+// refuses returns why a channel takes no more, or 0.
+func (q *quotas) refuses(policy fleet.Policy, t tenant) fleet.Refusal {
+	switch a := t.admission; {
+	case slices.Contains(policy.Revoked, a.Account):
+		return fleet.Revoked
+	case reached(t.bytes, policy.ChannelBytes) || reached(q.accounts[a.Account].Bytes, a.Bytes) || reached(q.bytes, q.limit):
+		return fleet.Full
+	}
+	return 0
+}
+
+func reached(amount, limit int64) bool { return limit > 0 && amount >= limit }
+
+func (q *quotas) enter(a *fleet.Admission) tenant {
+	q.add(a, 1, leastBytes)
+	return tenant{admission: a}
+}
+
+func (q *quotas) resize(t *tenant, bytes int64) {
+	q.add(t.admission, 0, max(bytes, leastBytes)-max(t.bytes, leastBytes))
+	t.bytes = bytes
+}
+
+func (q *quotas) leave(t tenant) { q.add(t.admission, -1, -max(t.bytes, leastBytes)) }
+
+func (q *quotas) add(a *fleet.Admission, channels, bytes int64) {
+	account := q.accounts[a.Account]
+	account.Channels += channels
+	account.Bytes += bytes
+	q.bytes += bytes
+}
+
+func (q *quotas) byAccount() map[string]seat.Account {
+	used := map[string]seat.Account{}
+	for name, account := range q.accounts {
+		if account.Channels > 0 {
+			used[name] = *account
+		}
+	}
+	return used
+}

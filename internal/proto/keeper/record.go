@@ -1,0 +1,59 @@
+package keeper
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/proto/seat"
+	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/store/disk"
+)
+
+// recordFile is the small file with the seat.Record, at the top of the node's folder.
+const recordFile = "seats"
+
+var errNoList = errors.New("the folder has no list of keepers, so one must be given")
+
+// Found marks a folder as made together with its key: see [seat.Founder].
+func Found(fsys disk.FS) error { return save(fsys, seat.Founder()) }
+
+// Listed returns the list that Start would go by. It writes nothing.
+func Listed(fsys disk.FS, given *fleet.List) (*fleet.List, error) {
+	_, list, err := load(fsys, given)
+	return list, err
+}
+
+func save(fsys disk.FS, r seat.Record) error {
+	data, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return store.WriteFile(fsys, recordFile, data)
+}
+
+// load takes a record that is damaged for none. The keeper then counts as wiped.
+func load(fsys disk.FS, given *fleet.List) (r seat.Record, list *fleet.List, err error) {
+	data, err := store.PeekFile(fsys, recordFile)
+	if err == nil {
+		err = json.Unmarshal(data, &r)
+	} else if errors.Is(err, fs.ErrNotExist) || errors.Is(err, store.ErrDamaged) {
+		err = nil
+	}
+	if err == nil && r.List != nil {
+		list, err = fleet.ParseList(r.List)
+	}
+	switch {
+	case err != nil:
+		return r, nil, fmt.Errorf("%s: %w", recordFile, err)
+	case list == nil && given == nil:
+		return r, nil, errNoList
+	case list != nil && given != nil && list.Fleet != given.Fleet:
+		return r, nil, fmt.Errorf("%w: the folder belongs to another fleet, %v", fleet.ErrInvalid, list.Fleet)
+	case list == nil || given != nil && given.Supersedes(list):
+		return r, given, nil
+	}
+	return r, list, nil
+}

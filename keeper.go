@@ -1,0 +1,131 @@
+package skein
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/proto/keeper"
+	"kestrel.example/skein/internal/proto/seat"
+	"kestrel.example/skein/internal/rig"
+	"kestrel.example/skein/internal/store/disk"
+)
+
+// unlistedKeeper is where a keeper listens that is not on the list yet.
+const unlistedKeeper = ":7500"
+
+// Keeper is one server of a fleet. It holds channels for phones that sleep, and can neither read nor post in a sealed one.
+type Keeper struct {
+	node  *Node
+	inner *keeper.Keeper
+}
+
+// KeeperStatus describes a keeper's seats and what it stores.
+type KeeperStatus = seat.Status
+
+// KeeperOptions adjusts a keeper.
+type KeeperOptions struct {
+	// List is the text of the fleet's list, or any pass. A folder that has run as a keeper needs none.
+	List string
+	// MaxBytes, unless 0, is the size of all channels at which the keeper takes no more from phones.
+	MaxBytes int64
+}
+
+// InitKeeper makes a keeper's folder, and its key. The keepers of a fleet's first list need such folders: an empty one
+// may have been wiped, so it counts only once it has refilled from two others.
+func InitKeeper(dir string) (ed25519.PrivateKey, error) {
+	if err := folder.Check(disk.Peek(dir)); err != nil || !folder.Unused(disk.Peek(dir)) {
+		return nil, fmt.Errorf("%s: %w", dir, cmp.Or(err, errors.New("a node has used the folder")))
+	}
+	fsys, err := disk.OS(dir)
+	if err != nil {
+		return nil, err
+	}
+	key, err := folder.LoadKey(fsys, nil, rand.Reader)
+	if err == nil {
+		err = keeper.Found(fsys)
+	}
+	return key, errors.Join(err, fsys.Close())
+}
+
+// OpenKeeper starts a keeper on the folder dir. Unless o says otherwise, it listens on the port that the list gives it.
+func OpenKeeper(dir string, o Options, options KeeperOptions) (*Keeper, error) {
+	config, k := keeper.Config{Bytes: options.MaxBytes}, new(Keeper)
+	if options.MaxBytes < 0 {
+		return nil, fmt.Errorf("the keeper's limit, %d bytes, is negative", options.MaxBytes)
+	}
+	if options.List != "" {
+		pass, err := fleet.ParsePass(options.List)
+		if err != nil {
+			return nil, err
+		}
+		config.List = pass.List
+	}
+	if o.hooks.FS == nil {
+		listen, err := listedPort(disk.Peek(dir), o.Key, config.List)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", dir, err)
+		}
+		o.Listen = cmp.Or(o.Listen, listen)
+	}
+	o.keep = func(n *Node, hooks rig.Hooks, birth func() int64) (err error) {
+		if config.FS, config.Wall = hooks.FS, hooks.Wall; birth != nil {
+			config.Birth = birth()
+		}
+		if hooks.Keeping != nil {
+			hooks.Keeping(n.engine)
+		}
+		k.inner, err = keeper.Start(n.alarm.now(), n.engine, config)
+		return err
+	}
+	var err error
+	if k.node, err = Open(dir, o); err != nil {
+		return nil, err
+	}
+	return k, nil
+}
+
+// listedPort returns where the keeper of a folder listens by default. One that is listed on loopback stays there.
+func listedPort(fsys disk.FS, key ed25519.PrivateKey, given *fleet.List) (string, error) {
+	list, err := keeper.Listed(fsys, given)
+	if err != nil {
+		return "", err
+	}
+	if key == nil {
+		if key, err = folder.PeekKey(fsys); err != nil {
+			return "", fmt.Errorf("a keeper needs its key, or a folder that has one: %w", err)
+		}
+	}
+	own := list.Index(wire.KeyOf(key))
+	if own < 0 {
+		return unlistedKeeper, nil
+	}
+	addr := list.Keepers[own].Addr
+	if addr.Addr().IsLoopback() {
+		return addr.String(), nil
+	}
+	return ":" + strconv.Itoa(int(addr.Port())), nil
+}
+
+// Key returns the keeper's identity.
+func (k *Keeper) Key() Key { return k.node.Key() }
+
+// Addr returns the address of its socket.
+func (k *Keeper) Addr() string { return k.node.LocalAddr().String() }
+
+// Status returns a snapshot, and the traffic since the start.
+func (k *Keeper) Status() (status KeeperStatus, traffic Traffic) {
+	k.node.step(func(_ *engine.Node, now mono.Time) { status = k.inner.Status(now) })
+	return status, k.node.Traffic()
+}
+
+// Close stops the keeper, and frees its socket and folder. It may be called again.
+func (k *Keeper) Close() error { return k.node.Close() }
