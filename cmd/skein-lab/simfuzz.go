@@ -29,10 +29,11 @@ func fuzzCommand(ctx context.Context, args []string) error {
 	overrun := flags.Bool("overrun", false, "draw a few phones that trim, and more messages than they remember the IDs of")
 	noRetries := flags.Bool("no-retries", false, "leave out retries after a set-back, second devices and giving up after a time")
 	owned := flags.Bool("owned", false, "make the channels owned ones, whose apps ban, appoint and redact")
+	keepers := flags.Bool("keepers", false, "add a fleet of keepers, with its faults and changes, and sleepers")
 	mockCiphers := flags.Bool("mock-ciphers", true, mockCiphersUsage)
 	trace := flags.Bool("trace", false, "print all that a single seed's apps do and are told, to standard error")
 	rest, err := parseFlags(flags, args)
-	draw := sim.Drawing{Size: *size, NoCarriers: *noCarriers, Overrun: *overrun, NoRetries: *noRetries, Owned: *owned, MockCiphers: *mockCiphers}
+	draw := sim.Drawing{Size: *size, NoCarriers: *noCarriers, Overrun: *overrun, NoRetries: *noRetries, Keepers: *keepers, Owned: *owned, MockCiphers: *mockCiphers}
 	if *trace && *count == 1 {
 		draw.Trace = os.Stderr
 	}
@@ -78,6 +79,9 @@ func trySeeds(ctx context.Context, first, count int64, draw sim.Drawing) error {
 	}
 	if draw.NoRetries {
 		flags += " --no-retries"
+	}
+	if draw.Keepers {
+		flags += " --keepers"
 	}
 	var reached sim.Coverage
 	var taken, failed, deliveries atomic.Int64

@@ -28,7 +28,7 @@ func (c *chaos) opened() {
 
 // conform puts a considerate app's running node to sleep while it is offline.
 func (c *chaos) conform(now mono.Time) {
-	if c == nil || !c.considerate && !c.Goodbyes || c.asleep == (c.m.run.schedule.Under(c.m.index, scenario.Offline, now) || c.sleepsOn(now)) {
+	if c == nil || c.m.sleeper != nil || !c.considerate && !c.Goodbyes || c.asleep == (c.m.run.schedule.Under(c.m.index, scenario.Offline, now) || c.sleepsOn(now)) {
 		return
 	}
 	if c.asleep = !c.asleep; c.asleep {

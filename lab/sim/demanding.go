@@ -131,10 +131,14 @@ func (m *member) checkSyncs(s *seat) {
 		if !s.channel.Synced(call.ticket) {
 			return false
 		}
+		if s.channel.SyncedByKeepers(call.ticket) { // the judge checks those
+			return s.position == s.channel.End() && m.noteKeepersSync(s, call.ticket, call.at)
+		}
 		now, settled, late, neighbours, answered := m.clock, s.settled, s.late, m.neighbours(s), 1
 		if now.Sub(call.at) < syncPatience {
 			answered = min(max(len(s.channel.Status().Neighbours), 1), syncQuorum)
 		}
+		keepers := m.linkedKeepers(s)
 		m.world.later(m.host, func() error {
 			if late || m.node == nil || s.settled != settled {
 				return nil // the simulator cannot tell what the log has had
@@ -153,7 +157,7 @@ func (m *member) checkSyncs(s *seat) {
 					lacking = append(lacking, fmt.Sprintf("message %d that phone %d had at the call", lacks[0], phone))
 				}
 			}
-			if len(neighbours)-len(lacking) >= answered {
+			if keepers+len(neighbours)-len(lacking) >= answered {
 				return nil
 			}
 			return fmt.Errorf("phone %d: Sync of channel %d returned at %v, after %v, with neighbours %v, but without %s",
@@ -161,6 +165,15 @@ func (m *member) checkSyncs(s *seat) {
 		})
 		return true
 	})
+}
+
+// checkAllSyncs follows the app's reading.
+func (m *member) checkAllSyncs() {
+	for i := range m.seats {
+		if m.run.plan.Kept(m.seats[i].index) && !m.seats[i].left {
+			m.checkSyncs(&m.seats[i])
+		}
+	}
 }
 
 // countSteady counts the neighbours that were linked at a call and at its end, with no fault between them and the caller.

@@ -121,8 +121,11 @@ func (z *sleeper) endNap(now mono.Time, whole bool) {
 func (z *sleeper) wake(now mono.Time) {
 	m, cold := z.m, z.cold
 	if z.endNap(now, true); cold {
+		m.config.Asleep = m.run.scenario.Keepers > 0 // so that it begins with a visit to them
 		m.boot(now)
-	} else if m.node != nil && m.node.Asleep() {
+		m.config.Asleep = false
+	}
+	if m.node != nil && m.node.Asleep() {
 		m.node.Wake(m.mono())
 		m.settle()
 	}
@@ -187,6 +190,7 @@ func (z *sleeper) checkLooks() {
 		l.syncs = slices.DeleteFunc(l.syncs, func(call lookSync) bool {
 			done := call.returned && call.seat.position == call.seat.channel.End()
 			if done {
+				m.noteKeepersSync(call.seat, call.ticket, l.at)
 				m.recorder.Looked(m.clock, call.seat.index, l.at, true)
 			}
 			return done

@@ -103,6 +103,10 @@ func (a *app) note(kind record.Kind, channel int, id wire.ID) {
 	a.record(record.Event{Kind: kind, Channel: int32(channel), ID: id})
 }
 
+func (a *app) stored(channel int, payload []byte) {
+	a.record(record.Event{Kind: record.Stored, Channel: int32(channel), Seq: plan.Identify(a.Seed, channel, payload)})
+}
+
 func (a *app) keeps(channel int, start record.Position) {
 	a.record(record.Event{Kind: record.Keeps, Channel: int32(channel), Position: start})
 }
@@ -194,7 +198,7 @@ func (a *app) stall(ctx context.Context, node Node, channel int, position record
 	defer cancel()
 	go func() {
 		_ = node.Follow(ctx, channel, position, func(d Delivery) { // the app's own reader meets the same errors
-			a.record(record.Event{Kind: record.Stored, Channel: int32(channel), Seq: plan.Identify(a.Seed, channel, d.Payload)})
+			a.stored(channel, d.Payload)
 		})
 	}()
 	for a.under(scenario.SlowApp) && ctx.Err() == nil {

@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -16,12 +17,12 @@ func replay(records string, notes *Notes, node int, used usage, load *Load) ([]b
 	r := judge.NewRecorder(s.Start(), s.End())
 	// A confirmation or a gap names an ID, and may be recorded before the ID is known to the app.
 	// A confirmation for a message of the backlog is about no send.
-	entry, sent := entering{r, map[wire.ID]plan.Seq{}, map[wire.ID]plan.Seq{}, map[int32]uint64{}, map[int32]judge.Marker{}}, map[message]bool{}
+	entry, sent := entering{r, map[wire.ID]plan.Seq{}, map[wire.ID]plan.Seq{}, map[int32]uint64{}, map[int32]judge.Marker{}, map[int32][]plan.Seq{}, map[message]uint64{}}, map[message]bool{}
 	_, firstErr := record.Read(path, 0, func(e record.Event) {
 		if m := (message{e.Channel, e.Seq}); e.Kind == record.Sending {
 			sent[m] = true
 		} else if sent[m] && (e.Kind == record.Saved || e.Kind == record.Got) {
-			entry.own[e.ID] = e.Seq
+			entry.own[e.ID], entry.heights[m] = e.Seq, e.ID.Height
 		}
 		if e.Kind == record.Got {
 			entry.got[e.ID] = e.Seq
@@ -50,12 +51,27 @@ type entering struct {
 	// read holds, by channel, the index of the entry that the app read last.
 	read    map[int32]uint64
 	markers map[int32]judge.Marker
+	// unkept holds, by channel, the sends since the last set-back that are not known to be kept, and heights those of their IDs.
+	unkept  map[int32][]plan.Seq
+	heights map[message]uint64
+}
+
+func (n entering) kept(e record.Event) {
+	n.unkept[e.Channel] = slices.DeleteFunc(n.unkept[e.Channel], func(seq plan.Seq) bool {
+		height, saved := n.heights[message{e.Channel, seq}]
+		covered := saved && height <= e.ID.Height
+		if covered {
+			n.recorder.Kept(e.At, int(e.Channel), seq)
+		}
+		return covered
+	})
 }
 
 func (n entering) enter(e record.Event) {
 	r, channel := n.recorder, int(e.Channel)
 	switch e.Kind {
 	case record.Sending:
+		n.unkept[e.Channel] = append(n.unkept[e.Channel], e.Seq)
 		r.Sending(e.At, plan.Send{Channel: channel, Seq: e.Seq, Due: e.Then})
 	case record.Saved:
 		r.Sent(e.At, channel, e.Seq, e.ID.Prefix())
@@ -75,6 +91,7 @@ func (n entering) enter(e record.Event) {
 	case record.Missing:
 		r.Missing(e.At, channel, e.ID.Prefix(), nil, false)
 	case record.SetBack:
+		clear(n.unkept)
 		if clear(n.read); e.Then == judge.Wiped {
 			clear(n.markers)
 		}
@@ -97,7 +114,11 @@ func (n entering) enter(e record.Event) {
 	case record.Woke:
 		r.Woke(e.At)
 	case record.Looked, record.LookedInVain:
-		r.Looked(e.At, channel, e.Then, e.Kind == record.Looked)
+		if r.Looked(e.At, channel, e.Then, e.Kind == record.Looked); e.Kind == record.Looked && e.ByKeepers {
+			r.SyncedByKeepers(e.At, channel, e.Then)
+		}
+	case record.Kept:
+		n.kept(e)
 	case record.LookCost:
 		r.LookCost(e.At, e.Then, int64(e.Seq))
 	case record.Repaired: // only shown, not judged

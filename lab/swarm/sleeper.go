@@ -39,11 +39,8 @@ func (a *app) followNudges(ctx context.Context, node Node) error {
 	if !ok {
 		return errors.New("this system cannot sleep")
 	}
-	if a.Asleep {
-		sleepy.Sleep()
-	}
 	go func() {
-		for dozing := a.Asleep; a.untilSleep(ctx, sleepy, dozing); dozing = true {
+		for dozing := a.StartsAsleep(); a.untilSleep(ctx, sleepy, dozing); dozing = true {
 			a.record(record.Event{Kind: record.Slept})
 			a.mutedFrom.Store(int64(a.now().Add(plan.SleepLag)))
 			sleepy.Sleep()
@@ -93,11 +90,11 @@ func (a *app) look(ctx context.Context, node SleepyNode, since mono.Time) {
 	var cutShort atomic.Bool
 	for _, c := range a.Channels {
 		syncs.Go(func() {
-			end, err := node.Sync(ctx, c.Index)
+			end, byKeepers, err := node.Sync(ctx, c.Index)
 			for ; err == nil && a.readUpTo(c.Index) < end.Index; err = ctx.Err() {
 				time.Sleep(readCheck)
 			}
-			e := record.Event{Kind: record.Looked, Channel: int32(c.Index), Then: since}
+			e := record.Event{Kind: record.Looked, Channel: int32(c.Index), Then: since, ByKeepers: byKeepers}
 			if err != nil {
 				e.Kind = record.LookedInVain
 				cutShort.Store(true)

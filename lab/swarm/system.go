@@ -47,8 +47,8 @@ type SleepyNode interface {
 	// Wake wakes all channels, and WakeChannel one.
 	Wake()
 	WakeChannel(channel int)
-	// Sync returns the end of the log once that has all that the neighbours had.
-	Sync(ctx context.Context, channel int) (record.Position, error)
+	// Sync returns the end of the log once that has all that the keepers or the neighbours had.
+	Sync(ctx context.Context, channel int) (end record.Position, byKeepers bool, err error)
 }
 
 // Delivery is a message on its way to the app. A system without a log sets only the payload.
@@ -62,12 +62,15 @@ type Delivery struct {
 	Late, Repeat bool
 }
 
-// Phone is what a [System] is given to run one phone or introducer.
+// Phone is what a [System] is given to run one phone, keeper or introducer.
 type Phone struct {
 	Index    int
 	KeySeed  [32]byte
 	Channels []Channel
-	Sleeps   bool
+	// Sleeps is true for a sleeper, and Asleep if its node is to start so.
+	Sleeps, Asleep bool
+	// Pass is the text of the fleet's, if there is one.
+	Pass string
 	// Addr returns the address at which a node starts.
 	Addr func(node int) netip.AddrPort
 	// Conn is the impaired socket. It is nil under a [Network]: then listen on Addr(Index).
@@ -78,8 +81,10 @@ type Phone struct {
 	Uptime func() time.Duration
 	// Carried counts messages of other authors that the node has just published.
 	Carried func(messages int)
-	// Note records that id was Confirmed, Missing, Repaired or a Gap, or that the phone Began.
+	// Note records that id was Confirmed, Kept, Missing, Repaired or a Gap, or that the phone Began.
 	Note func(kind record.Kind, channel int, id wire.ID)
+	// Stored records that a message is in a log that no app reads.
+	Stored func(channel int, payload []byte)
 	// Keeps records that a log with a retention limit still holds all that follows a position.
 	Keeps func(channel int, start record.Position)
 }
@@ -95,9 +100,9 @@ type Channel struct {
 	// Start is the position after the backlog that the phone was given.
 	Start record.Position
 	// RetainBytes and RetainAge bound the history that the phone keeps, unless they are zero.
-	RetainBytes int64
-	RetainAge   time.Duration
-	FromNow     bool
+	RetainBytes   int64
+	RetainAge     time.Duration
+	FromNow, Kept bool
 }
 
 // Network replaces the impaired sockets with a network of the caller's own, such as namespaces.

@@ -30,22 +30,22 @@ type turns struct {
 }
 
 // dealTurns does all that is due, and returns when more is. A frozen phone does it when it thaws.
-func (k *keeper) dealTurns(now mono.Time, history *plan.History) (next mono.Time, err error) {
-	z := &k.turns
-	if z.Sleeper == nil || history.Under(k.node, scenario.Pause, now) {
+func (w *warden) dealTurns(now mono.Time, history *plan.History) (next mono.Time, err error) {
+	z := &w.turns
+	if z.Sleeper == nil || history.Under(w.node, scenario.Pause, now) {
 		return mono.Never, nil
 	}
-	for slots := k.slotsOf(k.node); err == nil; {
+	for slots := w.slotsOf(w.node); err == nil; {
 		n := nudge{At: z.Next()}
 		if z.sent < len(slots) && slots[z.sent].At <= n.At {
 			n = nudge{At: slots[z.sent].At, Sends: true, Channel: int(slots[z.sent].Channel)}
 		} else if n.At == mono.Never && !z.risen { // a send may have woken only one channel
-			n = nudge{At: k.Scenario.End(), Turn: plan.Rise}
+			n = nudge{At: w.Scenario.End(), Turn: plan.Rise}
 		}
 		switch {
 		case z.endAt != 0 && z.endAt <= min(now, n.At):
-			z.endAt, z.cold = 0, k.life != nil
-			err = k.stop()
+			z.endAt, z.cold = 0, w.life != nil
+			err = w.stop()
 			continue
 		case n.At > now && z.endAt != 0:
 			return min(n.At, z.endAt), nil
@@ -57,36 +57,36 @@ func (k *keeper) dealTurns(now mono.Time, history *plan.History) (next mono.Time
 		case z.Next() != mono.Never:
 			n.Turn = z.Turn(n.At)
 		}
-		err = k.dealTurn(n, history)
+		err = w.dealTurn(n, history)
 	}
 	return mono.Never, err
 }
 
-func (k *keeper) dealTurn(n nudge, history *plan.History) (err error) {
-	z := &k.turns
+func (w *warden) dealTurn(n nudge, history *plan.History) (err error) {
+	z := &w.turns
 	z.endAt, z.risen = 0, z.risen || !n.Sends && n.Turn == plan.Rise
 	switch {
-	case history.Down(k.node, n.At) && !z.risen:
+	case history.Down(w.node, n.At) && !z.risen:
 		z.Stop()
 	case z.cold:
-		z.cold, k.startAt = false, n.At
-		err = k.start()
+		w.startAt = n.At
+		err, z.cold = w.start(), false
 	case !n.Sends && n.Turn == plan.SleepCold:
 		z.endAt = n.At.Add(plan.SleepLag)
 	}
-	if k.life != nil {
-		k.life.nudge(n)
+	if w.life != nil {
+		w.life.nudge(n)
 	}
 	return err
 }
 
 // stopSleeper follows a fault that has ended the process. The phone comes back asleep.
-func (k *keeper) stopSleeper() error {
-	z := &k.turns
+func (w *warden) stopSleeper() error {
+	z := &w.turns
 	if z.Sleeper == nil {
 		return nil
 	}
 	z.Stop()
 	z.endAt, z.cold = 0, false
-	return k.write(record.Event{Kind: record.Slept})
+	return w.write(record.Event{Kind: record.Slept})
 }

@@ -54,10 +54,15 @@ type setup struct {
 	// Addrs holds every node's address under a Network, and is empty otherwise.
 	Addrs                       []netip.AddrPort
 	Dir, Record, Meter, Profile string
-	// Sleeps is true for a sleeper, and Asleep if it starts so.
-	Sleeps, Asleep bool
-	MayLosePower   bool
+	// Sleeps is true for a sleeper, Asleep if it is to stay so, and Cold if a wake starts it.
+	Sleeps, Asleep, Cold bool
+	MayLosePower         bool
+	Keeper               bool
+	Pass                 string
 }
+
+// StartsAsleep is also true for a sleeper's cold start in a run with keepers. The nudge that follows then begins a visit.
+func (s *setup) StartsAsleep() bool { return s.Asleep || s.Cold && s.Pass != "" }
 
 // gate freezes a node that shares its process: its socket and its app wait at it.
 type gate struct {
@@ -125,10 +130,14 @@ func (w *world) live(ctx context.Context, system System) error {
 		},
 		Carried: func(messages int) { w.meter.At(w.now()).Carried.Add(uint32(messages)) },
 	}
+	p.Pass, p.Stored, p.Asleep = w.Pass, w.app.stored, w.StartsAsleep()
 	if w.conn == nil {
 		p.Addr = func(node int) netip.AddrPort { return w.Addrs[node] }
 	} else {
 		p.Conn = w.conn
+	}
+	if keeping, ok := system.(KeepingSystem); ok && w.Keeper {
+		return keeping.Keep(ctx, p)
 	}
 	if w.Node >= w.Phones {
 		return system.Introduce(ctx, p)

@@ -42,6 +42,7 @@ const (
 	Looked                       // the look that was due at Then has synced the channel, and read it
 	LookedInVain                 // that look was cut short
 	LookCost                     // that look is done in all channels, and took so many bytes as Seq says, beyond the messages
+	Kept                         // ID was kept, and so were the messages that the app sent before it
 )
 
 // Position is where an app stands in a channel's log.
@@ -54,6 +55,7 @@ type Event struct {
 	At, Then     mono.Time
 	Seq          plan.Seq
 	Late, Repeat bool // of Got: the entry's marks
+	ByKeepers    bool // of Looked
 	ID           wire.ID
 	Position     Position
 }

@@ -1,0 +1,190 @@
+package sim
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/seal"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/lab/plan"
+)
+
+// keeperFleet is a run's keepers, and what the simulator knows of them all. In a run with none it is empty.
+// Only work between windows may use what changes in it.
+type keeperFleet struct {
+	run     *run
+	keepers []*keeperHost
+	rooms   map[wire.ChannelID]*keptRoom
+	// pass is the apps', with the first list. list is the operator's latest.
+	pass fleet.Pass
+	list *fleet.List
+	// unkept holds the messages that some keeper has stored, until they are kept.
+	unkept, kept []deposit
+	// forfeit is true once keepers promise no more: an old disk has come beside another lost one, or the operator has accepted a loss.
+	forfeit bool
+	operator
+}
+
+type keptRoom struct {
+	*room
+	box seal.Box
+	// stored holds what any keeper has had.
+	stored bitset
+}
+
+type deposit struct {
+	room *keptRoom
+	seq  plan.Seq
+	id   wire.ID
+}
+
+// openFleet must come while the rooms have their backlogs.
+func (r *run) openFleet(o Options) (err error) {
+	f := &r.fleet
+	if f.run = r; r.scenario.Keepers == 0 {
+		return nil
+	}
+	if f.pass, err = r.plan.Pass(func(node int) netip.AddrPort { return r.hosts[node].socketAddr() }); err != nil {
+		return err
+	}
+	f.list, f.rooms = f.pass.List, map[wire.ChannelID]*keptRoom{}
+	for i := range r.rooms {
+		f.rooms[r.rooms[i].id] = &keptRoom{room: &r.rooms[i], box: seal.New(r.rooms[i].settings.Secret)}
+	}
+	for _, h := range r.hosts[r.phones:r.plan.FirstIntroducer()] {
+		k, err := f.newKeeper(h, o)
+		if err != nil {
+			return err
+		}
+		f.keepers = append(f.keepers, k)
+	}
+	f.planChanges()
+	return nil
+}
+
+// at returns the keeper with a node's number, or nil.
+func (f *keeperFleet) at(node int) *keeperHost {
+	if !f.run.plan.Keeper(node) {
+		return nil
+	}
+	return f.keepers[node-f.run.phones]
+}
+
+// attachFleet follows each opening of a channel by an app.
+func (m *member) attachFleet(s *seat) {
+	if m.run.plan.Kept(s.index) && s.channel.Fleet() == nil {
+		s.channel.AttachFleet(m.mono(), m.run.fleet.pass, func(err error) {
+			if err != nil {
+				m.run.complain(m.host, "attach", err)
+			}
+		})
+	}
+}
+
+// noteKeepersSync follows a Sync that has returned, once the app has read its log. It reports whether keepers ended it.
+func (m *member) noteKeepersSync(s *seat, ticket engine.Ticket, calledAt mono.Time) bool {
+	byKeepers := s.channel.SyncedByKeepers(ticket)
+	if byKeepers && !m.run.fleet.forfeit {
+		m.recorder.SyncedByKeepers(m.clock, s.index, calledAt)
+	}
+	return byKeepers
+}
+
+// linkedKeepers counts those among a member's neighbours.
+func (m *member) linkedKeepers(s *seat) (count int) {
+	if !m.run.plan.Kept(s.index) {
+		return 0
+	}
+	for _, n := range s.channel.Status().Neighbours {
+		if m.run.plan.Keeper(hostIndex(n.Addr.Addr())) {
+			count++
+		}
+	}
+	return count
+}
+
+func (f *keeperFleet) noteStored(stored []deposit) {
+	for _, d := range stored {
+		if !d.room.stored.has(int(d.seq)) {
+			d.room.stored.add(int(d.seq))
+			f.unkept = append(f.unkept, d)
+		}
+	}
+	f.unkept = slices.DeleteFunc(f.unkept, func(d deposit) bool { return len(stored) > 0 && d.room == stored[0].room && f.noteKept(d) })
+}
+
+// noteKept reports whether two keepers now have a message on disk, under one view, and tells the judge if so.
+func (f *keeperFleet) noteKept(d deposit) bool {
+	holders := map[fleet.View]*keeperHost{}
+	for _, k := range f.keepers {
+		view := k.view(d)
+		if other := holders[view]; other != nil && view != (fleet.View{}) {
+			k.recorder.Kept(max(k.clock, other.clock), d.room.index, d.seq)
+			f.kept = append(f.kept, d)
+			return true
+		}
+		holders[view] = k
+	}
+	return false
+}
+
+// review follows each stride.
+func (f *keeperFleet) review() error {
+	f.unkept = slices.DeleteFunc(f.unkept, f.noteKept)
+	for _, k := range f.keepers {
+		if k.lacking && k.ready() {
+			k.lacking, k.old = false, false
+		}
+	}
+	return f.operate()
+}
+
+// countLosses follows the loss of a disk. Keepers tell an empty one by themselves, but not an old one.
+func (f *keeperFleet) countLosses() {
+	lacking := slices.DeleteFunc(slices.Clone(f.keepers), func(k *keeperHost) bool { return !k.lacking })
+	if len(lacking) > 1 && slices.ContainsFunc(lacking, func(k *keeperHost) bool { return k.old }) {
+		f.forfeit = true
+		f.run.reached["a keeper had an old disk while another's was lost"] = 1
+	}
+}
+
+// holders returns the keepers that have a message or bundle on disk, or only those that run.
+func (f *keeperFleet) holders(channel wire.ChannelID, id wire.ID, running bool) (nodes []int) {
+	for _, k := range f.keepers {
+		if (k.node != nil || !running) && k.holds(channel, id) {
+			nodes = append(nodes, k.index)
+		}
+	}
+	return nodes
+}
+
+// unrest says what the fleet has yet to do, or returns nil. In the end each keeper is ready, and has all that any has in its channels.
+func (f *keeperFleet) unrest() error {
+	for _, k := range f.keepers {
+		if !f.run.schedule.Remains(k.index) {
+			continue
+		}
+		if !k.ready() {
+			return fmt.Errorf("keeper %d is not ready", k.index)
+		}
+		for i, d := range slices.Concat(f.unkept, f.kept) {
+			promised := i >= len(f.unkept) && !f.forfeit
+			if k.seated(d.room) && !k.holds(d.room.id, d.id) && (promised || len(f.holders(d.room.id, d.id, true)) > 0) {
+				return fmt.Errorf("keeper %d lacks message %d of channel %d, which was kept: %v", k.index, d.seq, d.room.index, promised)
+			}
+		}
+	}
+	return nil
+}
+
+// check fails a run with chaos in which the fleet has not come to rest. In any other, nobody accepts a loss.
+func (f *keeperFleet) check() error {
+	if f.run.chaos == (Chaos{}) {
+		return nil
+	}
+	return f.unrest()
+}

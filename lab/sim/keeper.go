@@ -1,0 +1,169 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/proto/keeper"
+	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/lab/fixture"
+	"kestrel.example/skein/lab/judge"
+	"kestrel.example/skein/lab/plan"
+	"kestrel.example/skein/lab/scenario"
+)
+
+// keeperHandshake is what the simulator charges a keeper for a hello. A real one has several cores for them.
+const keeperHandshake = 100 * time.Microsecond
+
+// keeperHost is a machine that runs a keeper. Its app only tells the judge what enters the logs.
+type keeperHost struct {
+	phone
+	fleet *keeperFleet
+	inner *keeper.Keeper // of the running node
+	// list is the one in its configuration.
+	list      *fleet.List
+	positions map[wire.ChannelID]store.Position
+	backups   map[mono.Time]*memdisk.Disk
+	// lacking is true from the loss of its disk until it is ready in all its seats, and old if it got an earlier disk then.
+	lacking, old bool
+}
+
+func (f *keeperFleet) newKeeper(h *host, o Options) (*keeperHost, error) {
+	k := &keeperHost{fleet: f, list: f.list, positions: map[wire.ChannelID]store.Position{}, backups: map[mono.Time]*memdisk.Disk{}}
+	k.phone = phone{
+		host: h, app: k, cost: f.run.scenario.Phone, handshake: keeperHandshake, keySeed: f.run.plan.KeySeed(h.index),
+		config: engine.Config{NoCarriers: o.NoCarriers, Server: true}, disk: memdisk.New(),
+	}
+	if k.cost.Sync = plan.ServerSync; o.MockCiphers {
+		k.config.Suite = mockSuite{}
+	}
+	for i := range f.run.rooms {
+		if room := &f.run.rooms[i]; f.run.plan.Kept(i) && len(room.backlog) > 0 && f.list.SeatOf(fleet.ShardOf(room.id), len(f.keepers)) >= 0 {
+			if _, err := fixture.Write(k.disk, f.run.codec, room.id, room.backlog); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return k, keeper.Found(k.disk)
+}
+
+func (k *keeperHost) opened() (err error) {
+	k.inner, err = keeper.Start(k.mono(), k.node, keeper.Config{FS: k.disk, Wall: k.wall, List: k.list})
+	for _, c := range k.node.Channels() {
+		k.read(c)
+	}
+	return err
+}
+
+func (k *keeperHost) next() mono.Time { return mono.Never }
+
+func (k *keeperHost) act() {}
+
+func (k *keeperHost) event(e *engine.Event) {
+	switch room := k.fleet.rooms[e.Channel]; e.Kind {
+	case engine.Readable:
+		if c := k.node.Channel(e.Channel); c != nil {
+			k.read(c)
+		}
+	case engine.Left:
+		delete(k.positions, e.Channel)
+	case engine.Published:
+		if k.fleet.run.blackholes.published(k.host, e.Bundle); room.lineage != nil {
+			room.lineage.addBundle(e.Bundle)
+		}
+		k.recorder.Carried(k.clock, fixture.Carried(e.Bundle, k.node.Key()))
+	default:
+	}
+}
+
+// read notes the new entries of a log. It opens them with the room's secret, which the node does not have.
+func (k *keeperHost) read(c *engine.Channel) {
+	room, position := k.fleet.rooms[c.ID()], k.positions[c.ID()]
+	var stored []deposit
+	_, _ = followOn(c, &position, func(e store.Entry) { // no fault of a keeper's fails a read
+		if seq := room.lineage.number(e.Message.ID, plan.Identify(k.fleet.run.scenario.Seed, room.index, textOf(room.box, e.Message))); seq != plan.Corrupt {
+			k.recorder.Stored(k.stepAt, room.index, seq)
+			stored = append(stored, deposit{room, seq, e.Message.ID})
+		}
+	})
+	k.positions[c.ID()] = position
+	k.world.later(k.host, func() error {
+		k.fleet.noteStored(stored)
+		return nil
+	})
+}
+
+// view returns the one under which the keeper would now give a receipt for a message, or zero.
+func (k *keeperHost) view(d deposit) (view fleet.View) {
+	if k.node != nil && k.holds(d.room.id, d.id) {
+		_, view, _ = k.inner.Seat(d.room.id)
+	}
+	return view
+}
+
+func (k *keeperHost) ready() bool {
+	if k.node == nil {
+		return false
+	}
+	status := k.inner.Status(k.mono())
+	return status.List == k.fleet.list.Number && status.Ready == status.Seats
+}
+
+func (k *keeperHost) cueBackup(at mono.Time, age time.Duration) {
+	if when := backupTime(at, age); when >= k.world.now {
+		k.at(when, func(mono.Time) { k.backups[when] = k.disk.Clone() })
+	}
+}
+
+// strike follows a hit that stops the process.
+func (k *keeperHost) strike(hit plan.Hit, random *rand.Rand) {
+	k.stop()
+	switch hit.Kind {
+	case scenario.PowerLoss:
+		k.disk.PowerLoss(random)
+	case scenario.Rollback:
+		k.loseDisk(k.backups[backupTime(hit.At, hit.Age)].Clone())
+	case scenario.Wipe, scenario.Vanish:
+		k.loseDisk(memdisk.New())
+	default:
+	}
+}
+
+func (k *keeperHost) loseDisk(next *memdisk.Disk) {
+	k.disk = next
+	clear(k.positions)
+	k.recorder.SetBack(k.stepAt, judge.Wiped)
+	old := len(next.Files()) > 0
+	k.world.later(k.host, func() error {
+		k.lacking, k.old = true, k.old || old
+		k.fleet.countLosses()
+		return nil
+	})
+}
+
+// conform puts the host in the state that its hits add up to.
+func (k *keeperHost) conform(now mono.Time) {
+	hits := k.fleet.run.schedule
+	k.disk.SetFull(hits.Under(k.index, scenario.DiskFull, now))
+	k.stopClock(hits.ClockStopped(k.index, now))
+	k.skew = hits.Skew(k.index, now)
+	if k.node != nil && !k.frozen {
+		k.settle()
+	} else if k.node == nil && hits.Running(k.index, now) {
+		if err := k.start(); err != nil {
+			k.fleet.run.complain(k.host, "open a keeper", err)
+			k.at(now.Add(reopenAfter), k.conform)
+		}
+	}
+}
+
+func (k *keeperHost) seated(room *keptRoom) bool {
+	seats := k.fleet.list.Seats(room.id)
+	return slices.ContainsFunc(seats[:], func(seat fleet.Keeper) bool { return hostIndex(seat.Addr.Addr()) == k.index })
+}
