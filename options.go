@@ -33,6 +33,8 @@ type Options struct {
 	Conn Conn
 
 	hooks rig.Hooks
+	// keep, if set, makes the node a keeper before it starts. No app sees its channels.
+	keep func(n *Node, hooks rig.Hooks, birth func() int64) error
 }
 
 func init() {

@@ -1,4 +1,4 @@
-// Command skein runs a Skein node, a chat in the terminal, or an introducer.
+// Command skein runs a Skein node, a chat in the terminal, an introducer or a keeper.
 package main
 
 import (
@@ -28,6 +28,8 @@ type commands struct {
 	Backup     backupCommand     `cmd:"" help:"Copy a running node's folder into a tar file."`
 	NewDevice  newDeviceCommand  `cmd:"" help:"Make a copy of a node's folder a device of its own."`
 	Introducer introducerCommand `cmd:"" help:"Run a public node that helps members behind NAT to meet."`
+	Keeper     keeperCommand     `cmd:"" help:"Run a server that holds channels for phones that sleep."`
+	Fleet      fleetCommand      `cmd:"" help:"Make and change a fleet of keepers."`
 }
 
 func main() {

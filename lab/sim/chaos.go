@@ -64,6 +64,8 @@ type Chaos struct {
 	Exodus bool
 	// Goodbyes makes every app put its node to sleep just before it goes offline, so that its neighbours hear of it.
 	Goodbyes bool
+	// FleetChanges is how many times the operator adds, drains or replaces a keeper.
+	FleetChanges int
 	// Moderates is how many times each app moderates, on average. All channels must then be owned. With Bans it also bans.
 	Moderates float64
 	Bans      bool
