@@ -89,13 +89,10 @@ func (s *State) IsInvite(key wire.Key) bool {
 	return slices.ContainsFunc(s.about[key], func(a *act) bool { return a.Kind == record.Invite })
 }
 
-// Grants returns the bytes of the records that lead from the owner to the first one about a key.
+// Grants returns the bytes of the records that lead from the owner to the first one about a key, which must have one.
 func (s *State) Grants(key wire.Key) (chain [][]byte) {
-	for _, a := range s.about[key] {
-		for ; a != nil; a = a.grant {
-			chain = slices.Insert(chain, 0, a.Raw)
-		}
-		break
+	for a := s.about[key][0]; a != nil; a = a.grant {
+		chain = slices.Insert(chain, 0, a.Raw)
 	}
 	return chain
 }
