@@ -1,6 +1,7 @@
 package skein
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -81,12 +82,26 @@ func (a Admin) Invite(ctx context.Context, role Role) (Invite, error) {
 	if err != nil {
 		return Invite{}, err
 	}
-	ownership := *inv.owned
-	ownership.Seed, inv.owned = seed, &ownership
-	if err := a.channel.withPolicy(func(s *policy.State) { ownership.Grants = s.Grants(key) }); err != nil {
-		return Invite{}, err
+	revoked, ownership := inv.owned == nil, record.Ownership{}
+	err = a.channel.withPolicy(func(s *policy.State) {
+		ownership = *a.channel.inner.Settings().Owned
+		ownership.Seed, ownership.Grants, inv.owned = seed, s.Grants(key), &ownership
+	})
+	if err == nil && revoked {
+		err = a.channel.durably(func(mono.Time) error {
+			a.channel.inner.SetInvite(&ownership)
+			return nil
+		})
 	}
-	return inv, inv.Check()
+	return inv, cmp.Or(err, inv.Check())
+}
+
+// admitFleet makes a fleet's key a reader of an owned channel, unless it has a role.
+func (c *Channel) admitFleet(ctx context.Context, fleet wire.Key) error {
+	if !query(c, func(inner *engine.Channel) bool { return !inner.MayServe(fleet) }) {
+		return nil
+	}
+	return c.Admin().SetRole(ctx, Key(fleet), Reader)
 }
 
 func (a Admin) move(introducers []string) error {

@@ -85,12 +85,27 @@ func (inv Invite) Owner() Key {
 	return Key(inv.owned.Owner)
 }
 
-// Key returns the key by which [Admin.Revoke] knows an invite to an owned channel, or zero.
+// Key returns the key by which [Admin.Revoke] knows an invite to an owned channel, or zero. In such a channel,
+// [Channel.Invite] gives the one that the node joined by. Once that is revoked it has no Key and admits nobody, until
+// [Admin.Invite] or [Node.Join] replaces it.
 func (inv Invite) Key() Key {
 	if inv.owned == nil {
 		return Key{}
 	}
 	return Key(inv.owned.Key())
+}
+
+// liveInvite returns the node's own invite to an owned channel, unless that has been revoked.
+func (c *Channel) liveInvite() *record.Ownership {
+	state, err := c.inner.Policy()
+	if err != nil {
+		return nil
+	}
+	own := c.inner.Settings().Owned
+	if key := own.Key(); !slices.ContainsFunc(state.Invites(), func(m policy.Member) bool { return m.Key == key }) {
+		return nil
+	}
+	return own
 }
 
 // Member is a key that has a role in an owned channel, whether or not its node is still in the channel.

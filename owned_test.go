@@ -137,7 +137,10 @@ func TestARevokedInviteKeepsItsMembersAndAdmitsNoMore(t *testing.T) {
 	if len(shownBy(late)) > 0 || len(Must(mod.Members(skein.Key{}, 10))) != 2 || len(Must(mod.Invites())) > 0 {
 		t.Error("the revoked invite still admits")
 	}
-	Must(late.Node.Join(Must(mod.Admin().Invite(ctx, skein.Writer))))
+	_, err := OpenInMemory(t).Join(early.Invite())
+	wantRefusal(t, "joining by a member's invite that it knows to be revoked", err, skein.ErrBadInvite)
+	Must(mod.Admin().Invite(ctx, skein.Writer))
+	Must(late.Node.Join(mod.Invite()))
 	late.Say("now in")
 	awaitShown(t, []string{"now in", "still here"}, mod, early, late)
 }
@@ -168,7 +171,8 @@ func TestOneCallBansAndRedacts(t *testing.T) {
 	spammer.Say("one", "two")
 	bystander.Hear(2)
 	Check(mod.Admin().SetRole(Context(t), spammer.Node.Key(), skein.None, skein.RedactAll()))
-	awaitShown(t, []string{"(erased)", "(erased)"}, mod, bystander)
+	Check(mod.Admin().Redact(Context(t), Must(mod.Submit(Context(t), "key", []byte("its own"))).Post))
+	awaitShown(t, []string{"(erased)", "(erased)", "(erased)"}, mod, bystander)
 	awaitRole(t, spammer, skein.None)
 }
 

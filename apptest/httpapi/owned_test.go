@@ -30,6 +30,7 @@ func TestModeration(t *testing.T) {
 	c.want(404, fmt.Sprint("POST ", path, "/invites/", bob.Node.Key(), "/revoke"), "{}")
 	equal(t, len(c.want(200, "GET "+path+"/invites", "")["invites"].([]any)), 1)
 	next()
+	equal(t, serve(t, bob.Node).want(403, "GET "+path+"/invite", "")["code"], "not_allowed")
 	c.want(204, "POST "+path+"/redactions", fmt.Sprintf(`{"posts": [%q]}`, first["post"]))
 	equal(t, fmt.Sprint(next().data["change"]), fmt.Sprint(object{"keys": []any{}, "posts": []any{first["post"]}}))
 

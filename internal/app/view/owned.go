@@ -1,6 +1,7 @@
 package view
 
 import (
+	"context"
 	"crypto/ed25519"
 	"encoding/hex"
 	"fmt"
@@ -37,4 +38,15 @@ func Admin(c *skein.Channel, ownerKey string) (skein.Admin, error) {
 	}
 	key, err := ParseOwnerKey(ownerKey)
 	return c.AsOwner(key), err
+}
+
+// liveInvite is [skein.Channel.Invite]. If that has been revoked, a moderator makes a new one for writers.
+func liveInvite(c *skein.Channel) (skein.Invite, error) {
+	switch inv, status := c.Invite(), c.Status(); {
+	case inv.Owner() == status.Owner:
+		return inv, nil
+	case status.Role < skein.Moderator:
+		return inv, fmt.Errorf("%w: the invite that this node joined by has been revoked; ask a moderator for another", skein.ErrForbidden)
+	}
+	return c.Admin().Invite(context.Background(), skein.Writer)
 }

@@ -60,7 +60,26 @@ type neighbourhood struct {
 func (n neighbourhood) Peers() []*mesh.Peer { return n.c.peers() }
 
 // MayServe reports whether a key may be sent the channel's messages.
-func (c *Channel) MayServe(key wire.Key) bool { return c.owned == nil || c.owned.book.Admits(key) }
+func (c *Channel) MayServe(key wire.Key) bool {
+	return c.owned == nil || c.owned.book.Admits(c.owned.Principal(key))
+}
+
+func (o *owned) Principal(node wire.Key) wire.Key {
+	// An operator may list any key, so one with a pass of its own is judged by that.
+	if list := o.c.Fleet(); list != nil && !o.book.Knows(node) && list.Index(node) >= 0 {
+		return list.Fleet
+	}
+	return node
+}
+
+func (o *owned) fleetChanged() {
+	if o != nil {
+		o.exchange.Review(o.c.now())
+	}
+}
+
+// awaitsPass reports whether a key that may not be served is only unknown so far.
+func (o *owned) awaitsPass(key wire.Key) bool { return o != nil && !o.book.Knows(key) }
 
 // hidesUp reports whether a new link is kept from the other parts until it is admitted.
 func (o *owned) hidesUp(p *mesh.Peer) bool {
@@ -83,7 +102,9 @@ func (o *owned) hidesPacket(from *mesh.Peer, frames []byte) bool {
 		return false
 	}
 	for r := wire.NewReader(frames); r.Len() > 0; frames = frames[len(frames)-r.Len():] {
-		if !o.exchange.Receive(o.c.now(), from, frame.Kind(r.Byte()), r.Sized()) {
+		if kind, body := frame.Kind(r.Byte()), r.Sized(); kind == frame.KindFleet {
+			o.c.receiveFleet(elect.Route{Peer: from}, kind, body)
+		} else if !o.exchange.Receive(o.c.now(), from, kind, body) {
 			o.exchange.Hold(from, frames)
 			break
 		}
@@ -134,19 +155,22 @@ func (o *owned) Unfounded(seat policy.Seat) {
 
 // accepts asks the sender of a bundle for the papers that it needs, and refuses one that has lost a text for no known reason.
 // Parking that would keep a whole copy out.
-func (o *owned) accepts(a *fetch.Arrival) bool {
+func (o *owned) accepts(a *fetch.Arrival) bool { return o.acceptsFrom(a.Bundle, a.From.Key, a.From) }
+
+// acceptsFrom is accepts for a sender that may have no link.
+func (o *owned) acceptsFrom(b *wire.Bundle, sender wire.Key, link *mesh.Peer) bool {
 	if o == nil {
-		return !a.Bundle.HasErased
+		return !b.HasErased
 	}
 	accepted := true
-	for i := range a.Bundle.Messages {
-		m := &a.Bundle.Messages[i]
+	for i := range b.Messages {
+		m := &b.Messages[i]
 		h := policy.HeaderOf(m)
 		if !o.book.HasPass(h.Seat) {
-			o.exchange.NeedPass(o.c.now(), h.Seat, a.From)
+			o.exchange.NeedPass(o.c.now(), h.Seat, link)
 		}
-		if m.Erased() && !o.book.Excuses(h, a.From.Key) {
-			o.exchange.NeedRedaction(o.c.now(), h, a.From)
+		if m.Erased() && !o.book.Excuses(h, sender) {
+			o.exchange.NeedRedaction(o.c.now(), h, link)
 			accepted = false
 		}
 	}

@@ -51,6 +51,11 @@ func (o *owned) useInvite() {
 	}
 }
 
+// SetInvite replaces the invite in the settings of an owned channel.
+func (c *Channel) SetInvite(ownership *record.Ownership) {
+	c.amend(func(s *Settings) { s.Owned = ownership })
+}
+
 // rejoin follows a change of the invite in the settings.
 func (o *owned) rejoin() {
 	if o != nil {

@@ -22,6 +22,8 @@ import (
 type Member interface {
 	// Take adds a record to the state if it is good, and reports whether it has. A void one is taken only if needed.
 	Take(r *record.Record, needed bool) bool
+	// Principal returns the key whose role counts for a node: its own, or for a keeper its fleet's.
+	Principal(node wire.Key) wire.Key
 	// Admit opens a link to the rest of the protocol, with the packets that have waited for that. Expel undoes it.
 	Admit(p *mesh.Peer, packets [][]byte)
 	Expel(p *mesh.Peer)
@@ -67,6 +69,15 @@ func (e *Exchange) Admitted() []*mesh.Peer { return e.admitted }
 
 // Admits reports whether p is among those.
 func (e *Exchange) Admits(p *mesh.Peer) bool { return e.links.At(p).admitted }
+
+func (e *Exchange) hasRole(node wire.Key) bool { return e.State.Admits(e.Member.Principal(node)) }
+
+// Review follows a change in what Principal returns.
+func (e *Exchange) Review(now mono.Time) {
+	for _, p := range e.peers {
+		e.review(now, p)
+	}
+}
 
 // Up takes a new link.
 func (e *Exchange) Up(now mono.Time, p *mesh.Peer) {

@@ -54,8 +54,8 @@ func retryPause(p *mesh.Peer, tries int) time.Duration {
 
 // review opens or closes a link to the rest of the protocol.
 func (e *Exchange) review(now mono.Time, p *mesh.Peer) {
-	l, member := e.links.At(p), e.State.Admits(p.Key)
-	admitted := member && e.State.Admits(e.Self)
+	l, member := e.links.At(p), e.hasRole(p.Key)
+	admitted := member && e.hasRole(e.Self)
 	if l.admitted == admitted {
 		return
 	}
@@ -73,7 +73,7 @@ func (e *Exchange) review(now mono.Time, p *mesh.Peer) {
 }
 
 func (e *Exchange) shun(p *mesh.Peer) {
-	if l := e.links.At(p); !l.shunned && !e.State.Admits(p.Key) {
+	if l := e.links.At(p); !l.shunned && !e.hasRole(p.Key) {
 		l.shunned, l.waiting = true, nil
 		e.Member.Shun(p)
 	}
@@ -81,7 +81,7 @@ func (e *Exchange) shun(p *mesh.Peer) {
 
 // Hold keeps the frames of a link that is not admitted, in case it soon is.
 func (e *Exchange) Hold(p *mesh.Peer, frames []byte) {
-	if l := e.links.At(p); !l.shunned && len(l.waiting) < maxWaiting && e.State.Admits(e.Self) {
+	if l := e.links.At(p); !l.shunned && len(l.waiting) < maxWaiting && e.hasRole(e.Self) {
 		l.waiting = append(l.waiting, bytes.Clone(frames))
 	}
 }
@@ -126,6 +126,9 @@ func (e *Exchange) receiveTally(now mono.Time, from *mesh.Peer, t *frame.Tally) 
 	l := e.links.At(from)
 	if t.Serial <= l.theirs.Serial || !e.allows(now, from) {
 		return
+	}
+	if t.Admits != l.theirs.Admits { // it may show more now
+		clear(l.greeted[:])
 	}
 	l.theirs, l.echoed, l.tries, e.due = *t, t.Echo, 0, now
 	if l.theirs.News = nil; t.Asks {

@@ -48,7 +48,7 @@ func (e *Exchange) digest(tier record.Tier) uint64 {
 func (e *Exchange) inScope(scope frame.Scope) []*record.Record {
 	switch scope.Kind {
 	case frame.ScopePapers:
-		return e.State.Papers(scope.About)
+		return e.State.Papers(e.Member.Principal(scope.About))
 	case frame.ScopeRedactions:
 		return e.State.Redactions(wire.PostID(scope.About[:]))
 	}
@@ -68,7 +68,7 @@ func inRange(records []*record.Record, depth int, prefix uint64) []*record.Recor
 // shows reports whether a neighbour may list a scope.
 func (e *Exchange) shows(p *mesh.Peer, scope frame.Scope) bool {
 	about := scope.About
-	return e.State.Admits(p.Key) || scope.Kind == frame.ScopeKind(record.OfOwner) ||
+	return e.hasRole(p.Key) || scope.Kind == frame.ScopeKind(record.OfOwner) ||
 		scope.Kind == frame.ScopePapers && (about == p.Key || about == e.Self || e.State.IsInvite(about))
 }
 

@@ -16,7 +16,7 @@ var ErrForbidden = errors.New("not allowed")
 // ErrUnknownInvite means that a key is not known as an invite's, or is a member's.
 var ErrUnknownInvite = errors.New("this node knows no invite with that key")
 
-var errRank = fmt.Errorf("%w: only the owner can appoint a moderator or act against one, and nobody can become the owner", ErrForbidden)
+var errRank = fmt.Errorf("%w: only the owner can appoint a moderator or act against another, and nobody can become the owner", ErrForbidden)
 
 // Signer drafts the records of the owner or of one moderator, from what the state holds.
 type Signer struct {

@@ -184,5 +184,8 @@ func (s *State) Admits(key wire.Key) bool {
 	return role > record.None
 }
 
+// Knows reports whether any record is about a key.
+func (s *State) Knows(key wire.Key) bool { return len(s.about[key]) > 0 }
+
 // Bars reports whether a key is known and has no role.
-func (s *State) Bars(key wire.Key) bool { return len(s.about[key]) > 0 && !s.Admits(key) }
+func (s *State) Bars(key wire.Key) bool { return s.Knows(key) && !s.Admits(key) }

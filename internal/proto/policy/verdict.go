@@ -40,8 +40,9 @@ func (s *State) Stands(h Header) bool {
 	})
 }
 
+// spares reports whether a Redact may not erase a seat's posts. A moderator may erase its own.
 func (s *State) spares(redact *act, seat Seat) bool {
-	return s.anyPass(seat, func(_, grant *act) bool { return !s.reaches(redact, seat.Author, grant) })
+	return s.signer(redact) != seat.Author && s.anyPass(seat, func(_, grant *act) bool { return !s.reaches(redact, seat.Author, grant) })
 }
 
 // Redacted reports whether the text of a message that has its pass must be erased.
