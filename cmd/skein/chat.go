@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"kestrel.example/skein"
 	"kestrel.example/skein/internal/app/chat"
+	"kestrel.example/skein/internal/app/view"
 )
 
 type chatCommand struct {
@@ -27,7 +29,10 @@ type chatCommand struct {
 	Wait        time.Duration  `default:"30s" placeholder:"TIME" help:"Wait this long at most for the history before a pipe is read, for a restored folder to take its lines, and for confirmations after the input ends (default: ${default})."`
 	GiveUp      bool           `help:"Give up messages that no member in reach holds, and show those that wait for them. In a pipe, also give up a recovery after --wait."`
 	GiveUpAfter *time.Duration `placeholder:"TIME" help:"Give up each message that has been missing for this long. The channel keeps this setting, and 0 ends it."`
+	OwnerKey    string         `type:"existingfile" placeholder:"FILE" help:"An Ed25519 private key in PEM. A new channel gets roles, with this key as its owner, and commands such as /role use it."`
 	Follow      bool           `short:"f" help:"Keep showing messages after the input ends."`
+
+	owner ed25519.PrivateKey
 }
 
 func (*chatCommand) Help() string {
@@ -52,6 +57,11 @@ func (c *chatCommand) Run(ctx context.Context, parsed *kong.Context) (err error)
 	if err := new(skein.Invite).AddIntroducers(c.Introducer...); err != nil {
 		return fmt.Errorf("--introducer: %w", err)
 	}
+	if c.OwnerKey != "" {
+		if c.owner, err = readKey(c.OwnerKey); err != nil {
+			return err
+		}
+	}
 	node, channel, founded, err := c.enter(ctx, parsed.Model.Vars()["folders"], inv)
 	if err != nil {
 		return err
@@ -68,11 +78,13 @@ func (c *chatCommand) Run(ctx context.Context, parsed *kong.Context) (err error)
 		console.Note("channel %v is set aside: %s", aside.ID, chat.Printable(aside.Reason))
 	}
 	if inv == nil {
-		console.Note("others join with:\n\n  skein chat %v\n", channel.Invite())
+		if text, err := view.Invite(channel); err == nil {
+			console.Note("others join with:\n\n  skein chat %s\n", text)
+		}
 	}
 	room := chat.Room{
 		Console: console, Channel: channel, Self: node.Key(), Name: c.Name,
-		History: c.History, Wait: c.Wait, Follow: c.Follow, GiveUp: c.GiveUp, Founded: founded,
+		History: c.History, Wait: c.Wait, Follow: c.Follow, GiveUp: c.GiveUp, Founded: founded, OwnerKey: c.owner,
 	}
 	return room.Run(ctx)
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"os"
@@ -72,7 +73,12 @@ func (c *chatCommand) join(node *skein.Node, inv *skein.Invite) (channel *skein.
 			return nil, false, err
 		}
 	}
-	if founded = inv == nil; founded {
+	if founded = inv == nil; founded && c.owner != nil {
+		if channel, err = node.CreateOwned("", cmp.Or(c.Channel, "chat"), c.owner, nil); err != nil {
+			return nil, false, err
+		}
+		inv = &skein.Invite{Secret: channel.Invite().Secret}
+	} else if founded {
 		inv = new(skein.NewInvite(cmp.Or(c.Channel, "chat")))
 	}
 	_ = inv.AddIntroducers(c.Introducer...) // checked before the folder was made
@@ -84,6 +90,9 @@ func (c *chatCommand) join(node *skein.Node, inv *skein.Invite) (channel *skein.
 		options = append(options, skein.GiveUpAfter(*c.GiveUpAfter))
 	}
 	channel, err = node.Join(*inv, options...)
+	if err == nil && c.owner != nil && channel.Status().Owner != skein.Key(c.owner.Public().(ed25519.PublicKey)) {
+		err = errors.New("--owner-key is not the key of this channel's owner; give a new name with --channel to start another")
+	}
 	return channel, founded, err
 }
 

@@ -21,7 +21,7 @@ const (
 	// lastRead is how long an interrupted pipe is given to show a line that waits in it.
 	lastRead = time.Second
 
-	help = "/reply TEXT answers the last message, /invite shows an invite, /status the neighbours, /give-up goes on without what is missing, /quit or Ctrl-D leaves"
+	help = "/reply TEXT answers the last message, /invite shows an invite, /status the neighbours, /give-up goes on without what is missing, /fleet PASS has keepers keep the channel, /quit or Ctrl-D leaves"
 )
 
 // commandWord leaves a path such as /etc/hosts a message.
@@ -37,7 +37,7 @@ var (
 var errUnsure = errors.New("may have been saved, so look for it before you send it again")
 
 // refusals are the errors of a send that saved nothing.
-var refusals = []error{skein.ErrBusy, skein.ErrFull, skein.ErrTooLarge, skein.ErrUnknownAnswer}
+var refusals = []error{skein.ErrBusy, skein.ErrFull, skein.ErrTooLarge, skein.ErrUnknownAnswer, skein.ErrForbidden}
 
 // sendLines obeys each line until the input ends. What it says of a line is what became of it, whenever ctx ends.
 func (r *Room) sendLines(ctx context.Context) (failure error) {
@@ -102,14 +102,17 @@ func (r *Room) obey(ctx context.Context, line string) error {
 	p := post{Name: r.Name, Text: &line}
 	var answers []skein.ID
 	if command, rest, _ := strings.Cut(line, " "); r.Interactive && commandWord.MatchString(command) {
+		if run := commands[strings.ToLower(command)]; run != nil {
+			if err := run(r, ctx, strings.TrimSpace(rest)); err != nil {
+				r.Note("%s: %v", command, err)
+			}
+			return nil
+		}
 		switch strings.ToLower(command) {
 		case "/quit":
 			return io.EOF
 		case "/help":
-			r.Note(help)
-			return nil
-		case "/invite":
-			r.Note("%v", r.Channel.Invite())
+			r.help()
 			return nil
 		case "/status":
 			r.describe()

@@ -33,6 +33,9 @@ func (p post) encode() []byte {
 
 // postOf returns what to show for a message.
 func postOf(m skein.Message) post {
+	if m.Erased || m.Void {
+		return post{Text: new("(a moderator has removed this message)")}
+	}
 	if m.Unsupported {
 		return post{Text: new("(this message needs a later version of Skein)")}
 	}

@@ -2,6 +2,7 @@ package chat
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"sync"
@@ -28,9 +29,13 @@ type Room struct {
 	GiveUp bool
 	// Founded means that the channel is new, so that it has no history to wait for.
 	Founded bool
+	// OwnerKey, unless nil, moderates in place of the node's key.
+	OwnerKey ed25519.PrivateKey
 
 	sent, synced bool
 	toldOfPast   sync.Once
+	// warnedOf is the key about which the last command met skein.ErrPartial.
+	warnedOf skein.Key
 
 	mu    sync.Mutex
 	shown skein.Position
@@ -41,7 +46,7 @@ type Room struct {
 // not sent or the output failed, or if a pipe leaves a message unconfirmed.
 func (r *Room) Run(ctx context.Context) error {
 	if r.Interactive {
-		r.Note(help)
+		r.help()
 	}
 	ctx, stop := context.WithCancel(ctx)
 	var background sync.WaitGroup
@@ -75,6 +80,12 @@ func (r *Room) Run(ctx context.Context) error {
 		r.Note("%v", unconfirmed)
 	}
 	return err
+}
+
+func (r *Room) help() {
+	if r.Note(help); r.Channel.Status().Owner != (skein.Key{}) {
+		r.Note(ownedHelp)
+	}
 }
 
 func (r *Room) describe() {

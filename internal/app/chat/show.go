@@ -41,7 +41,10 @@ func (r *Room) show(batch []skein.Message) error {
 	defer r.mu.Unlock()
 	var lines strings.Builder
 	for _, m := range batch {
-		if r.shown = m.Position; m.Repeat || m.Void {
+		if m.Change != nil {
+			r.tellOf(m.Change)
+		}
+		if r.shown = m.Position; m.Repeat || m.Void || m.Change != nil {
 			continue
 		}
 		p := postOf(m)

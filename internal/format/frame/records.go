@@ -9,11 +9,11 @@ import (
 
 // The frames by which the members of an owned channel exchange its records. All are sized.
 const (
-	KindTally Kind = iota + 150
-	KindAskRange
-	KindListing
-	KindAskParts
-	KindPart
+	KindTally    Kind = 150
+	KindAskRange Kind = 151
+	KindListing  Kind = 152
+	KindAskParts Kind = 153
+	KindPart     Kind = 154
 )
 
 const (

@@ -62,7 +62,11 @@ export function decode(payload) {
 }
 
 /** Reads a message as decode reads its payload. */
-export const postOf = ({ payload, unsupported }) => (unsupported ? { name: "", text: "This message needs a later version of Skein.", reply_to: "" } : decode(payload));
+export function postOf(message) {
+  const absence = (message.erased && "A moderator has removed this message.") || (message.void && "This message is hidden.") ||
+    (message.unsupported && "This message needs a later version of Skein.");
+  return absence ? { name: "", text: absence, reply_to: "" } : decode(message.payload);
+}
 
 /** Reports whether an error says that a channel's log no longer has a position. */
 export const positionLost = ({ code }) => code === "stale_position" || code === "trimmed";

@@ -8,6 +8,7 @@ import { $, button, element, isolated, list, nameOf, say, short, sleep } from ".
 import { explain } from "./errors.js";
 import { drafts, read, unsent } from "./kept.js";
 import { listen } from "./live.js";
+import { startMembers } from "./members.js";
 import { Room } from "./room.js";
 import { unsentRow } from "./rows.js";
 import { send, strand, waiting } from "./sender.js";
@@ -146,11 +147,13 @@ startDialogs(current, (channel) => {
   $("text").focus();
   wake();
 }, changed);
+startMembers(current, () => room.names, changed);
 listen((name, data) => {
   if (name !== "ephemeral") return wake();
   const post = decode(data.payload);
   if (data.channel === room?.id && post.text === "") began(data.from, post.name || short(data.from));
 });
+$("skip").onclick = () => $("text").focus();
 $("menu").onclick = () => document.body.classList.toggle("choosing");
 $("earlier").onclick = () => room.showEarlier();
 $("later").onclick = () => room.showLater();

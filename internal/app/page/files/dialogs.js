@@ -10,7 +10,9 @@ import { waiting } from "./sender.js";
 let shown;
 let createKey; // the same until the form changes, so that a second click or a retry creates nothing more
 
-function open(id, subject) {
+/** Opens a dialog in place of any other. subject is the channel that it is about, if any. */
+export function open(id, subject) {
+  close();
   shown = { id, subject, abort: new AbortController(), asked: false };
   if (subject) {
     $(id).querySelector("form").reset();
@@ -35,13 +37,13 @@ function cancel() {
 }
 
 /** Makes a request for the open dialog. It is not sent if that closes before the node has shown that it is running. */
-function ask(method, path, body, headers) {
+export function ask(method, path, body, headers) {
   const dialog = shown;
   return call(method, path, { body: JSON.stringify(body), headers, signal: dialog.abort.signal, sending: () => { dialog.asked = true; } });
 }
 
 /** Runs task for the open dialog, and shows its error in place. Its button is off meanwhile, so one runs at a time. */
-async function attempt(task) {
+export async function attempt(task) {
   const dialog = shown;
   const submit = $(dialog.id).querySelector(".primary");
   submit.disabled = true;
@@ -55,7 +57,7 @@ async function attempt(task) {
 }
 
 /** Makes a dialog's form run action. done gets its result, unless the dialog has closed by then. */
-function onSubmit(id, action, done) {
+export function onSubmit(id, action, done) {
   const form = $(id).querySelector("form");
   form.querySelector("[data-closes]").onclick = $(id).oncancel = cancel;
   $(id).onclose = () => shown?.id === id && !$(id).open && cancel(); // a browser may close it with no cancel event
@@ -102,13 +104,28 @@ export function updateDialogs(node, channels) {
 /** Offers to delete a channel that the node is leaving or has set aside. */
 export const offerDiscard = (channel) => open("discard-dialog", channel);
 
+function showInvite(readOnly, fetch) {
+  $("invite-text").value = "";
+  say("invite-right", `Whoever has this can ${readOnly ? "read" : "read and write"} the channel.`);
+  attempt(async (signal) => {
+    $("invite-text").value = (await fetch(shown.subject.id, signal)).invite;
+    $("invite-text").select();
+  }).then(() => { $("invite-dialog").querySelector(".primary").disabled = !$("invite-text").value; });
+}
+
 /** Connects the dialogs. current returns the open channel, entered gets one that was made or joined, and changed follows the rest. */
 export function startDialogs(current, entered, changed) {
-  const { title } = $("create-dialog").querySelector("form").elements;
+  const { title, owned, ownerKey } = $("create-dialog").querySelector("form").elements;
   title.oninput = () => title.setCustomValidity(legible(title.value) ? "" : "Give the channel a name.");
+  owned.oninput = () => {
+    ownerKey.parentElement.hidden = !owned.checked;
+    ownerKey.value ||= Array.from(crypto.getRandomValues(new Uint8Array(32)), (byte) => byte.toString(16).padStart(2, "0")).join("");
+  };
+  title.form.onreset = () => { ownerKey.parentElement.hidden = true; };
   $("create-dialog").oninput = () => { createKey = crypto.randomUUID(); };
   onSubmit("create-dialog", ({ introducers }) => ask("POST", "/channels",
-    { name: legible(title.value), introducers: introducers.value.split(/[\s,]+/).filter(Boolean) }, { "Idempotency-Key": createKey ??= crypto.randomUUID() }), entered);
+    { name: legible(title.value), introducers: introducers.value.split(/[\s,]+/).filter(Boolean), owner_key: owned.checked ? ownerKey.value : undefined },
+    { "Idempotency-Key": createKey ??= crypto.randomUUID() }), entered);
   onSubmit("join-dialog", ({ invite, fromNow }) => ask("POST", "/join", { invite: invite.value, from_now: fromNow.checked }), entered);
   onSubmit("invite-dialog", () => navigator.clipboard.writeText($("invite-text").value), changed);
   onSubmit("leave-dialog", ({ discard }, id) => ask("DELETE", `/channels/${id}?discard=${discard.checked}`), changed);
@@ -121,9 +138,9 @@ export function startDialogs(current, entered, changed) {
   $("give-up").onclick = () => open("give-up-dialog", current());
   $("invite").onclick = () => {
     open("invite-dialog", current());
-    attempt(async (signal) => {
-      $("invite-text").value = (await call("GET", `/channels/${shown.subject.id}/invite`, { signal })).invite;
-      $("invite-text").select();
-    }).then(() => { $("invite-dialog").querySelector(".primary").disabled = !$("invite-text").value; });
+    showInvite(current().role === "reader", (id, signal) => call("GET", `/channels/${id}/invite`, { signal }));
   };
+  for (const role of ["writer", "reader"]) {
+    $(`invite-${role}`).onclick = () => showInvite(role === "reader", (id, signal) => call("POST", `/channels/${id}/invites`, { body: JSON.stringify({ role }), signal }));
+  }
 }

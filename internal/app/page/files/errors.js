@@ -21,7 +21,7 @@ const words = {
 export function explain(error) {
   if (error.name === "QuotaExceededError") return "The browser's storage is full, so what you type is not kept.";
   if (typeof error.code !== "string") return "The node does not answer.";
-  const cause = error.message.replace(/^((skein|bad request|bad invite): )+/, "");
+  const cause = error.message.replace(/^((skein|bad request|bad invite|not allowed): )+/, "");
   return words[error.code] ?? `${cause.charAt(0).toUpperCase()}${cause.slice(1)}.`;
 }
 

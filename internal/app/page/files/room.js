@@ -11,6 +11,7 @@ import { markRead, readUpTo, unmark, unreadCounter } from "./unread.js";
 
 const PAGE = 100; // messages fetched at a time
 const MAX_SHOWN = 1000; // past this the window drops its far end
+const JUDGE_MS = 500; // the least time between two looks at the verdicts
 const NEAR_PX = 40; // a reader this near the end follows it
 
 /** Reports whether the log is on the screen. On a phone the list of channels takes its place. */
@@ -38,6 +39,7 @@ export class Room {
   #top = 0;
   #shape; // the log's size and last row when #top was noted
   #day;
+  #judgedAt = -Infinity;
 
   /**
    * self is the node's key. The room opens at the first unread message if resume is true, and else at the end.
@@ -58,7 +60,30 @@ export class Room {
 
   #get(path) { return call("GET", `/channels/${this.id}${path}`, { signal: this.#abort.signal }); }
 
-  async #page(side, position, limit = PAGE) { return (await this.#get(`/messages?${side}=${encodeURIComponent(position)}&limit=${limit}`)).messages; }
+  /** Returns messages, without the changes between them. Only an empty page shows the end of the log. */
+  async #page(side, position, limit = PAGE) {
+    const entries = (await this.#get(`/messages?${side}=${encodeURIComponent(position)}&limit=${limit}`)).messages;
+    const messages = entries.filter(({ change }) => !change);
+    return messages.length === 0 && entries.length > 0 ? this.#page(side, entries.at(-1).position, limit) : messages;
+  }
+
+  /** Draws the rows anew whose verdicts have changed. The window may be far from the log's end, where changes are told. */
+  async #rejudge() {
+    if (!this.#channel.owner || performance.now() - this.#judgedAt < JUDGE_MS) return;
+    this.#judgedAt = performance.now();
+    const known = [...this.#rows.map(({ message }) => message), ...this.#looked.values()];
+    const body = JSON.stringify({ messages: known.map(({ post, author, under }) => ({ post, author, under })) });
+    const { verdicts } = await call("POST", `/channels/${this.id}/verdicts`, { body, signal: this.#abort.signal });
+    for (const [i, message] of known.entries()) {
+      const [now, was] = [verdicts[i], message.verdict ?? message];
+      message.verdict = now;
+      if (now.unknown || (now.void === Boolean(was.void) && now.erased === Boolean(was.erased))) continue;
+      Object.assign(message, now, now.void || now.erased ? { payload: "" } : await this.#get(`/messages/${message.id}`));
+      const shown = this.#shown(message.id);
+      if (shown?.message === message) shown.row.replaceWith(Object.assign(shown, this.#draw(message)).row);
+      for (const quote of $("log").querySelectorAll(`.quote[data-id="${message.id}"]`)) quote.classList.remove("sought");
+    }
+  }
 
   #run(task) {
     const done = this.#work.then(() => this.#abort.signal.aborted || task()).finally(() => this.#settle());
@@ -138,6 +163,7 @@ export class Room {
       this.#queued = false;
       if (this.#away && watched()) await this.#resume();
       await this.#advance();
+      await this.#rejudge();
       this.#adrift = false;
       this.#settle();
       if (this.#channel.synced && this.#last === this.#channel.end) this.#newcomer = false;
@@ -316,7 +342,7 @@ export class Room {
   #draw(message) {
     const post = postOf(message);
     const made = logRow(message, post, (id) => this.#goTo(id));
-    const own = message.author === this.self && !message.repeat;
+    const own = message.author === this.self && !message.repeat && !message.void;
     if (own) this.#drawOwn(made, message.id, post);
     if (post.name) this.names.set(message.author, post.name);
     return { message, row: made, key: own && post.key };
@@ -388,10 +414,13 @@ export class Room {
 
   // Messages are confirmed roughly in order, so the first that is not ends the round.
   async #askConfirmations() {
-    for (const tick of $("log").querySelectorAll(".tick:not(.confirmed)")) {
-      const { state } = await this.#get(`/messages/${tick.dataset.id}`);
+    let unkept = false;
+    for (const tick of $("log").querySelectorAll(this.#channel.fleet ? ".tick:not(.kept)" : ".tick:not(.confirmed)")) {
+      if (unkept && tick.matches(".confirmed")) continue;
+      const { state, kept } = await this.#get(`/messages/${tick.dataset.id}`);
       if (state === "saved") return;
-      if (state === "confirmed") confirm(tick);
+      if (state === "confirmed") confirm(tick, kept);
+      unkept ||= state === "confirmed" && !kept;
     }
   }
 

@@ -3,6 +3,7 @@
 import { answer, rewrite } from "./composer.js";
 import { avatar, button, clip, element, list, short } from "./dom.js";
 import { unsent } from "./kept.js";
+import { offerRemoval, offerRole } from "./members.js";
 
 const QUOTE_WIDTH = 80;
 const SKEW_MS = 60_000; // how far an author's clock may run ahead of this node's
@@ -46,7 +47,12 @@ export function logRow(message, post, goTo) {
     quote.dataset.id = post.reply_to;
     made.querySelector("p").before(quote);
   }
-  made.append(button("answer", () => answer(message.id, quoteOf(post)), "Reply"));
+  made.classList.toggle("erased", Boolean(message.erased));
+  made.append(element("div", "actions", ...[
+    message.under && button("moderate ban", () => offerRole(message.author, post.name), "Ban"),
+    message.under && !message.erased && button("moderate remove", () => offerRemoval(message.post, quoteOf(post)), "Remove"),
+    !message.erased && button("answer", () => answer(message.id, quoteOf(post)), "Reply"),
+  ].filter(Boolean)));
   return made;
 }
 
@@ -58,8 +64,9 @@ export function addTick(made, id) {
   return made;
 }
 
-export function confirm(tick) {
-  Object.assign(tick, { className: "tick confirmed", textContent: "✓✓", title: "Confirmed by other members" });
+export function confirm(tick, kept) {
+  Object.assign(tick, kept ? { className: "tick confirmed kept", textContent: "✓✓✓", title: "Kept by the channel's keepers" }
+    : { className: "tick confirmed", textContent: "✓✓", title: "Confirmed by other members" });
 }
 
 /** Shows in parent a line that leads up the log, unless text is empty. Following it calls go; that or its × then calls forget. */

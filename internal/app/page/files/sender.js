@@ -6,7 +6,7 @@ import { explain } from "./errors.js";
 import { early, own, unsent } from "./kept.js";
 
 // Only these say that the node has not saved the message and never will, so that it is safe to edit it.
-const FINAL = ["too_large", "bad_request", "forgotten_answer"];
+const FINAL = ["too_large", "bad_request", "forgotten_answer", "not_allowed"];
 
 /** The unsent messages, oldest first. */
 export const waiting = () => unsent.all().sort((a, b) => a.at - b.at);

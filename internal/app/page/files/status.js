@@ -7,8 +7,9 @@ import { $, avatar, button, element, isolated, list, nameOf, plural, say, short 
 export function stateOf(channel, answering) {
   if (!answering) return ["alone", "the node does not answer"];
   if (channel.disk_error) return ["behind", "cannot store messages"];
+  if (channel.role === "none") return ["alone", "you are not a member"];
   if (channel.paused) return ["alone", "paused"];
-  if (channel.neighbours.length === 0) return ["alone", "no other member in reach"];
+  if (channel.neighbours.length === 0 && !channel.synced) return ["alone", "no other member in reach"];
   if (channel.catching_up && channel.behind > 0) return ["behind", `catching up, ${channel.behind.toLocaleString("en")} behind`];
   if (channel.missing.length > 0) return ["behind", `${channel.missing.length} missing`];
   return channel.synced ? ["current", "up to date"] : ["behind", channel.catching_up ? "catching up" : "not yet up to date"];
@@ -38,6 +39,9 @@ export function showStatus(channel, names, answering) {
   const [kind, state] = stateOf(channel, answering);
   say("title", nameOf(channel));
   say("state", state);
+  $("members").hidden = !channel.owner;
+  $("kept-legend").hidden = !channel.fleet;
+  document.body.dataset.role = channel.role;
   $("state").className = kind;
   Object.assign($("progress"), {
     hidden: !(answering && channel.catching_up && channel.behind > 0), max: channel.messages + channel.behind || 1, value: channel.messages,
@@ -49,6 +53,9 @@ export function showStatus(channel, names, answering) {
   say("gone", (channel.floor > 0 || channel.trimmed > 0) && "Earlier history is not kept on this node.");
   list($("troubles"), [
     channel.disk_error && ["bad", `New messages cannot be stored: ${channel.disk_error}`],
+    channel.role === "none" && ["bad", "You have been banned, or your invite was revoked. You get no new messages, and cannot write."],
+    channel.role === "reader" && ["warn", "You can read this channel, but not write in it."],
+    channel.fleet?.error && ["warn", `The keepers refuse: ${channel.fleet.error}.`],
     channel.stranded > 0 && ["bad", `${plural(channel.stranded, "message")} of yours waited so long that no neighbour keeps history that far back.`],
     channel.outbox_lost > 0 && ["bad", `Disk damage destroyed ${plural(channel.outbox_lost, "unconfirmed message")} of yours.`],
     channel.overtaken.length > 0 &&

@@ -1,0 +1,162 @@
+package chat
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"kestrel.example/skein"
+	"kestrel.example/skein/internal/app/view"
+)
+
+const (
+	ownedHelp = "/members lists them and the invites, /invite ROLE makes one, /revoke KEY closes it, /role KEY ROLE sets a role, " +
+		"/ban KEY bans, /purge KEY also erases all their messages, /remove TEXT erases the message with that text. The first digits of a KEY do"
+	// searched is among how many of the latest messages /remove looks.
+	searched = 1000
+)
+
+// command is one that takes arguments. Its error is told to the user.
+type command func(r *Room, ctx context.Context, arguments string) error
+
+var commands = map[string]command{
+	"/invite": (*Room).invite, "/members": (*Room).listMembers, "/revoke": (*Room).revoke, "/remove": (*Room).remove,
+	"/role": func(r *Room, ctx context.Context, arguments string) error {
+		key, role, _ := strings.Cut(arguments, " ")
+		return r.setRole(ctx, key, strings.TrimSpace(role))
+	},
+	"/ban": func(r *Room, ctx context.Context, key string) error { return r.setRole(ctx, key, "none") },
+	"/purge": func(r *Room, ctx context.Context, key string) error {
+		return r.setRole(ctx, key, "none", skein.RedactAll())
+	},
+	"/fleet": func(r *Room, ctx context.Context, pass string) error {
+		return r.done(view.Within(ctx, r.Wait, func(ctx context.Context) error { return r.Channel.AttachFleet(ctx, pass) }))
+	},
+}
+
+func (r *Room) admin() skein.Admin {
+	if r.OwnerKey != nil {
+		return r.Channel.AsOwner(r.OwnerKey)
+	}
+	return r.Channel.Admin()
+}
+
+func (r *Room) done(err error) error {
+	if err == nil {
+		r.Note("done")
+	}
+	return err
+}
+
+// lower makes a call about a key. If the node knows too little for it, a second try goes ahead all the same.
+func (r *Room) lower(key skein.Key, call func(...skein.LowerOption) error) error {
+	var options []skein.LowerOption
+	if r.warnedOf == key {
+		options = append(options, skein.Keep())
+	}
+	err := call(options...)
+	if r.warnedOf = (skein.Key{}); errors.Is(err, skein.ErrPartial) {
+		r.warnedOf = key
+		return fmt.Errorf("%w; repeat the command to shut out all that it does not know of", err)
+	}
+	return r.done(err)
+}
+
+func (r *Room) invite(ctx context.Context, name string) error {
+	if name == "" {
+		text, err := view.Invite(r.Channel)
+		if err == nil {
+			r.Note("%s", text)
+		}
+		return err
+	}
+	var role skein.Role
+	if err := role.UnmarshalText([]byte(name)); err != nil {
+		return err
+	}
+	inv, err := r.admin().Invite(ctx, role)
+	if err == nil {
+		r.Note("invite [%.*s]: %v", keyDigits, inv.Key(), inv)
+	}
+	return err
+}
+
+func (r *Room) members() ([]skein.Member, error) { return r.Channel.Members(skein.Key{}, math.MaxInt) }
+
+func (r *Room) listMembers(context.Context, string) error {
+	members, err := r.members()
+	invites, _ := r.Channel.Invites() // it fails for the same reasons
+	for _, m := range members {
+		r.Note("%v %v", m.Key, m.Role)
+	}
+	for _, m := range invites {
+		r.Note("%v invite for %vs", m.Key, m.Role)
+	}
+	return err
+}
+
+// find returns a key that is written out, or else the only one in a list that starts with those digits.
+func find(digits string, list func() ([]skein.Member, error)) (key skein.Key, err error) {
+	if key.UnmarshalText([]byte(digits)) == nil {
+		return key, nil
+	}
+	found, err := list()
+	if err != nil {
+		return key, err
+	}
+	found = slices.DeleteFunc(found, func(m skein.Member) bool { return digits == "" || !strings.HasPrefix(m.Key.String(), digits) })
+	if len(found) != 1 {
+		return key, fmt.Errorf("%d keys in /members start with %q; give more digits, or the whole key", len(found), digits)
+	}
+	return found[0].Key, nil
+}
+
+func (r *Room) setRole(ctx context.Context, digits, name string, options ...skein.LowerOption) error {
+	var role skein.Role
+	key, err := find(digits, r.members)
+	if err == nil {
+		err = role.UnmarshalText([]byte(name))
+	}
+	if err != nil {
+		return err
+	}
+	r.Note("giving %v the role %v", key, role)
+	return r.lower(key, func(more ...skein.LowerOption) error {
+		return r.admin().SetRole(ctx, key, role, append(options, more...)...)
+	})
+}
+
+func (r *Room) revoke(ctx context.Context, digits string) error {
+	key, err := find(digits, r.Channel.Invites)
+	if err != nil {
+		return err
+	}
+	return r.lower(key, func(options ...skein.LowerOption) error { return r.admin().Revoke(ctx, key, options...) })
+}
+
+func (r *Room) remove(ctx context.Context, text string) error {
+	found, err := r.Channel.Latest(searched)
+	if err != nil {
+		return err
+	}
+	found = slices.DeleteFunc(found, func(m skein.Message) bool {
+		return text == "" || len(m.Payload) == 0 || !strings.Contains(*postOf(m).Text, text)
+	})
+	if len(found) != 1 {
+		return fmt.Errorf("%d of the latest messages have that text, and it takes just one", len(found))
+	}
+	return r.done(r.admin().Redact(ctx, found[0].Post))
+}
+
+// tellOf says that lines which cannot be taken back may no longer stand.
+func (r *Room) tellOf(change *skein.Change) {
+	if len(change.Posts) > 0 {
+		r.Note("a moderator has removed messages: %d", len(change.Posts))
+	}
+	if len(change.Keys) > 0 {
+		r.Note("a moderator has acted on [%.*s], and on %d other keys", keyDigits, change.Keys[0], len(change.Keys)-1)
+	}
+}

@@ -1,0 +1,85 @@
+// An owned channel's members and invites, and what a moderator can do about them and their messages.
+
+import { call } from "./api.js";
+import { ask, attempt, onSubmit, open } from "./dialogs.js";
+import { $, avatar, button, element, isolated, list, say, short } from "./dom.js";
+
+const PAGE = 200; // members fetched at a time
+
+let current; // returns the open channel
+let names; // returns the names that its keys have used
+let target; // the key or the post that the open dialog acts on
+
+const fieldsOf = (id) => $(id).querySelector("form").elements;
+
+/** Opens a dialog about a member, an invite or a post. */
+function offer(id, about, label) {
+  open(id, current());
+  target = about;
+  list($(id).querySelector(".target"), [label], isolated);
+  $(id).querySelector(".partial")?.toggleAttribute("hidden", true);
+}
+
+/** Offers to change a key's role, and proposes a ban. */
+export function offerRole(key, name) {
+  offer("role-dialog", key, `${name ?? ""} ${short(key)}`.trim());
+  showRoleChoices();
+}
+
+/** Offers to redact a post. */
+export const offerRemoval = (post, quote) => offer("remove-dialog", post, quote);
+
+function showRoleChoices() {
+  const { role, redact } = fieldsOf("role-dialog");
+  redact.parentElement.hidden = role.value !== "none";
+  redact.checked &&= role.value === "none"; // unseen, it would still erase
+}
+
+/** Makes a request that a node may refuse because it knows too little, and then offers to make it all the same. */
+const lower = (id, ...request) => ask(...request).catch((error) => {
+  if (error.code === "partial") $(id).querySelector(".partial").hidden = false;
+  throw error;
+});
+
+const entry = ({ key, role }, name, ...actions) => Object.assign(element("div", "member", avatar(key, name), element("bdi", "who", name ?? ""),
+  element("span", "key", short(key)), element("span", "role", role), ...actions), { title: key });
+
+async function showMembers(channel, after, signal) {
+  const { members } = await call("GET", `/channels/${channel.id}/members?limit=${PAGE}&after=${after}`, { signal });
+  $("member-list").append(...members.map((member) => {
+    const name = names().get(member.key);
+    return entry(member, name, button("", () => offerRole(member.key, name), "Change…"));
+  }));
+  Object.assign($("more-members"), { hidden: members.length < PAGE, onclick: () => {
+    $("more-members").hidden = true;
+    attempt((signal) => showMembers(channel, members.at(-1).key, signal));
+  } });
+}
+
+/** Connects the dialogs. changed follows each action. */
+export function startMembers(channel, usedNames, changed) {
+  [current, names] = [channel, usedNames];
+  $("role-dialog").oninput = showRoleChoices;
+  onSubmit("members-dialog", () => {}, changed);
+  onSubmit("remove-dialog", (_, id) => ask("POST", `/channels/${id}/redactions`, { posts: [target] }), changed);
+  onSubmit("revoke-dialog", ({ partial }, id) => lower("revoke-dialog", "POST", `/channels/${id}/invites/${target}/revoke`, { partial: partial.checked }), changed);
+  onSubmit("role-dialog", ({ role, redact, partial, ownerKey }, id) => lower("role-dialog", "PUT", `/channels/${id}/members/${target}`,
+    { role: role.value, redact: redact.checked, keep: partial.checked ? [] : undefined, owner_key: ownerKey.value }), changed);
+  $("other-key").onclick = () => {
+    const { key } = fieldsOf("members-dialog");
+    if (key.value && key.reportValidity()) offerRole(key.value, names().get(key.value));
+  };
+
+  $("members").onclick = () => {
+    const channel = current();
+    open("members-dialog", channel);
+    for (const id of ["member-list", "invite-list"]) $(id).replaceChildren();
+    say("members-partial", !channel.records_synced && "This node may not know of all of them yet.");
+    attempt(async (signal) => {
+      await showMembers(channel, "", signal);
+      const { invites } = await call("GET", `/channels/${channel.id}/invites`, { signal });
+      $("invite-list").append(...invites.map((invite) =>
+        entry(invite, "Invite", button("moderate", () => offer("revoke-dialog", invite.key, short(invite.key)), "Revoke…"))));
+    });
+  };
+}

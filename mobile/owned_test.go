@@ -1,0 +1,41 @@
+package mobile_test
+
+import (
+	"strings"
+	"testing"
+
+	"kestrel.example/skein"
+	. "kestrel.example/skein/internal/nodetest"
+	"kestrel.example/skein/mobile"
+)
+
+func TestModeration(t *testing.T) {
+	node, ownerKey := Must(mobile.Open(t.TempDir(), Loopback)), strings.Repeat("5a", 32)
+	defer node.Close()
+	c := Must(node.CreateOwned("", "club", "", ownerKey))
+	admin := Must(c.Admin(""))
+	invitation := Must(admin.Invite("writer"))
+	bob := Join(t, Must(skein.ParseInvite(invitation.Text)))
+	bob.Say("one", "two")
+	bob.Confirm()
+	page := Must(c.After("", 10))
+	one, two := page.Get(0), page.Get(1)
+
+	for code, err := range map[string]error{"bad_request": admin.Redact("zz"), "not_allowed": admin.SetRole(one.Author, "moderator", "", "", false)} {
+		if err == nil || mobile.ErrorCode(err.Error()) != code {
+			t.Errorf("got %v, want %s", err, code)
+		}
+	}
+	Check(Must(c.Admin(ownerKey)).SetRole(one.Author, "reader", "", two.Post, false))
+	if change := Must(c.After(two.Position, 10)).Get(0); !strings.Contains(change.Change, one.Author) {
+		t.Errorf("after the mute comes %+v", change)
+	}
+	if Must(c.Judge(one.Post, one.Author, one.Under)).Void || !Must(c.Judge(two.Post, two.Author, two.Under)).Void {
+		t.Error("the wrong post is void")
+	}
+	Check(admin.Revoke(invitation.Key, "", false))
+	Check(admin.BanAndRedact(one.Author))
+	if !Must(c.Message(one.ID)).Erased || strings.Contains(Must(c.Members("", 10)).Value, one.Author) || strings.Contains(Must(c.Invites()).Value, invitation.Key) {
+		t.Error("the post, the member or the invite is still there")
+	}
+}
