@@ -64,6 +64,9 @@ func (c *Channel) AttachFleet(ctx context.Context, pass string) error {
 	if err != nil {
 		return explainRefusal(err)
 	}
+	if err := c.admitFleet(ctx, parsed.List.Fleet); err != nil {
+		return err
+	}
 	attached := &outcome{settled: make(chan struct{})}
 	var attachment *engine.Attachment
 	if err := c.with(func(now mono.Time) error {

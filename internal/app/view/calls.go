@@ -97,7 +97,10 @@ func Within(ctx context.Context, wait time.Duration, call func(context.Context) 
 
 // Invite returns the text with which others join c.
 func Invite(c *skein.Channel) (string, error) {
-	inv := c.Invite()
+	inv, err := liveInvite(c)
+	if err != nil {
+		return "", err
+	}
 	if inv.Check() != nil { // a channel that has ended gives the zero Invite
 		return "", skein.ErrClosed
 	}

@@ -63,8 +63,8 @@ func (c *Channel) FleetRefusal() error {
 // AttachFleet has a fleet keep the channel. It calls done once two keepers do and that is on disk, or with ErrOtherFleet or
 // a fleet.Refusal. It tries until then, or until the result is given to StopAttaching. Done must not call the node.
 func (c *Channel) AttachFleet(now mono.Time, pass fleet.Pass, done func(error)) *Attachment {
-	if c.owned != nil {
-		done(fmt.Errorf("%w: keepers do not hold an owned channel's records", policy.ErrForbidden))
+	if !c.MayServe(pass.List.Fleet) {
+		done(fmt.Errorf("%w: the fleet's key has no role in the channel", policy.ErrForbidden))
 		return nil
 	}
 	if own := c.Fleet(); own != nil && own.Fleet != pass.List.Fleet {
@@ -77,6 +77,9 @@ func (c *Channel) AttachFleet(now mono.Time, pass fleet.Pass, done func(error)) 
 	defer c.node.settle()
 	c.touch()
 	ticket := fleet.Ticket{Secret: c.settings.Secret.Link(), Token: pass.Token}
+	if c.owned != nil {
+		ticket.Owner = c.settings.Owned.Owner
+	}
 	addrs, names := c.settings.Introducers, c.settings.IntroducerNames
 	if len(addrs)+len(names) == 0 {
 		addrs, names = c.node.Directory.Own()
@@ -169,6 +172,7 @@ func (c *Channel) useFleet(list *fleet.List) {
 	if c.visitor.SetList(c.now(), list); c.Awake() {
 		c.visitor.Wake(c.now())
 	}
+	c.owned.fleetChanged()
 	c.dialKeepers()
 	c.tellFleet()
 }
@@ -187,12 +191,12 @@ func (c *Channel) upAttaching(p *mesh.Peer) {
 }
 
 func (c *Channel) receiveFleet(from elect.Route, kind frame.Kind, body []byte) {
-	if kind != frame.KindFleet || from.Peer == nil || from.Along || c.owned != nil {
+	if kind != frame.KindFleet || from.Peer == nil || from.Along {
 		return
 	}
 	r, own := wire.NewReader(body), visit.EditionOf(c.Fleet())
 	f := frame.ReadFleet(&r)
-	if r.Err() != nil {
+	if r.Err() != nil || f.Number > 0 && !c.MayServe(f.Key) {
 		return
 	}
 	c.herald.Receive(c.now(), c.queue, from.Peer, f, own)

@@ -53,14 +53,14 @@ func (r *reception) Desk(id wire.ChannelID) (*visit.Desk, fleet.Refusal) {
 }
 
 // servesVisitor reports whether a keeper tells a key anything of the channel, or takes anything from it.
-func (c *Channel) servesVisitor(wire.Key) bool { return true }
+func (c *Channel) servesVisitor(key wire.Key) bool { return c.MayServe(key) }
 
 func (v *visited) Standing(visitor wire.Key) (fleet.View, fleet.Refusal) {
 	c, view, refusal := v.node.host.Seat(v.id)
 	switch {
 	case refusal != 0:
 		return fleet.View{}, refusal
-	case c != (*Channel)(v) || c.cutting:
+	case c != (*Channel)(v) || c.cutting || c.owned.awaitsPass(visitor):
 		return fleet.View{}, fleet.Opening
 	case !c.servesVisitor(visitor):
 		return fleet.View{}, fleet.Barred

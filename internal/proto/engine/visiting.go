@@ -58,9 +58,9 @@ func (c *Channel) followSleep(now mono.Time) {
 	c.touch()
 }
 
-// needsMesh reports whether the member waits for something that keepers do not give a visitor.
+// needsMesh reports whether the member waits for something that keepers do not give a visitor, such as records.
 func (c *Channel) needsMesh() bool {
-	return c.settings.Joining || c.settings.Departing || c.choosingStart() || c.isRecovering() || c.recovery.WaitsAsCopy() ||
+	return c.owned != nil || c.settings.Joining || c.settings.Departing || c.choosingStart() || c.isRecovering() || c.recovery.WaitsAsCopy() ||
 		c.returned.Witnesses(nil) > 0 || len(c.wanted()) > 0
 }
 
@@ -214,6 +214,7 @@ func (c *Channel) arrivedByVisit(from wire.Key, b *wire.Bundle) {
 	c.noteUnstamped(b)
 	switch {
 	case c.precedesStart(b):
+	case !c.owned.acceptsFrom(b, from, nil):
 	case c.damaged(b.ID):
 		c.mend(b)
 	case c.holds(b.ID):

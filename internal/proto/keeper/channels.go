@@ -7,6 +7,7 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/hosts"
+	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
 )
@@ -51,6 +52,9 @@ func (k *Keeper) open(ticket fleet.Ticket, admission *fleet.Admission) {
 	k.channels[id] = c
 	ticket.Secret = ticket.Secret.Link()
 	settings := engine.Settings{Secret: ticket.Secret, Ticket: ticket.Append(nil), Invited: true}
+	if ticket.Secret.Traits()&wire.Owned != 0 {
+		settings.Owned = &record.Ownership{Owner: ticket.Owner}
+	}
 	settings.Introducers, settings.IntroducerNames, _ = hosts.ParseIntroducers(ticket.Introducers) // parsing the ticket has checked them
 	k.conform(&settings)
 	k.node.Join(k.node.Now(), settings, func(opened *engine.Channel, err error) {
