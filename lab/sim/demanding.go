@@ -138,7 +138,7 @@ func (m *member) checkSyncs(s *seat) {
 		if now.Sub(call.at) < syncPatience {
 			answered = min(max(len(s.channel.Status().Neighbours), 1), syncQuorum)
 		}
-		keepers := m.linkedKeepers(s)
+		keepers := len(m.linkedKeepers(s))
 		m.world.later(m.host, func() error {
 			if late || m.node == nil || s.settled != settled {
 				return nil // the simulator cannot tell what the log has had

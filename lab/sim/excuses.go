@@ -114,7 +114,7 @@ func (s *seat) waitsUnreported() bool {
 // noteWaitForStart follows each change at a member from now that has yet to find its start.
 func (m *member) noteWaitForStart(s *seat) {
 	since := map[int]mono.Time{}
-	for _, phone := range m.neighbours(s) {
+	for _, phone := range append(m.neighbours(s), m.linkedKeepers(s)...) {
 		if since[phone] = m.clock; s.linkedSince[phone] != 0 && !s.left {
 			since[phone] = s.linkedSince[phone]
 		}
@@ -127,13 +127,13 @@ func (m *member) noteWaitForStart(s *seat) {
 // The cut is of the time of a meeting, and any neighbour may have lent it, so that is when the newest link came up.
 // It returns mono.Never if a fault may have replaced a link unseen.
 func (m *member) latestStart(s *seat) mono.Time {
-	latest := s.lastLinkedAt.Add(linkLag)
-	for _, phone := range m.neighbours(s) {
+	latest, linked := s.lastLinkedAt.Add(linkLag), append(m.neighbours(s), m.linkedKeepers(s)...)
+	for _, phone := range linked {
 		if since := s.linkedSince[phone]; since == 0 || !m.wasSteady(phone, since, m.clock) || m.clockJumped(phone, since) {
 			latest = mono.Never
 		}
 	}
-	if len(m.neighbours(s)) == 0 {
+	if len(linked) == 0 {
 		latest = mono.Never
 	}
 	s.linkedSince = nil
@@ -143,6 +143,9 @@ func (m *member) latestStart(s *seat) mono.Time {
 // goneAtAny reports whether one of the phones has trimmed or skipped a message. The cut that it lends then covers that.
 func (r *run) goneAtAny(room *room, phones []int, seq plan.Seq) bool {
 	return slices.ContainsFunc(phones, func(phone int) bool {
+		if r.plan.Keeper(phone) {
+			return false
+		}
 		m := r.members[phone]
 		return m.seat(room.id).ever.has(int(seq)) && !m.holds(room.id, room.lineage.bySeq[seq])
 	})

@@ -19,6 +19,8 @@ type keeperFleet struct {
 	run     *run
 	keepers []*keeperHost
 	rooms   map[wire.ChannelID]*keptRoom
+	// byKey has the node of each key that a keeper has had.
+	byKey map[wire.Key]int
 	// pass is the apps', with the first list. list is the operator's latest.
 	pass fleet.Pass
 	list *fleet.List
@@ -51,15 +53,17 @@ func (r *run) openFleet(o Options) (err error) {
 	if f.pass, err = r.plan.Pass(func(node int) netip.AddrPort { return r.hosts[node].socketAddr() }); err != nil {
 		return err
 	}
-	f.list, f.rooms = f.pass.List, map[wire.ChannelID]*keptRoom{}
+	f.list, f.byKey, f.rooms = f.pass.List, map[wire.Key]int{}, map[wire.ChannelID]*keptRoom{}
 	for i := range r.rooms {
 		f.rooms[r.rooms[i].id] = &keptRoom{room: &r.rooms[i], box: seal.New(r.rooms[i].settings.Secret)}
+		f.rooms[r.rooms[i].id].stored.addBelow(len(r.rooms[i].backlog))
 	}
 	for _, h := range r.hosts[r.phones:r.plan.FirstIntroducer()] {
 		k, err := f.newKeeper(h, o)
 		if err != nil {
 			return err
 		}
+		f.byKey[f.list.Keepers[len(f.keepers)].Key] = h.index
 		f.keepers = append(f.keepers, k)
 	}
 	f.planChanges()
@@ -94,17 +98,17 @@ func (m *member) noteKeepersSync(s *seat, ticket engine.Ticket, calledAt mono.Ti
 	return byKeepers
 }
 
-// linkedKeepers counts those among a member's neighbours.
-func (m *member) linkedKeepers(s *seat) (count int) {
+// linkedKeepers returns those among a member's neighbours.
+func (m *member) linkedKeepers(s *seat) (nodes []int) {
 	if !m.run.plan.Kept(s.index) {
-		return 0
+		return nil
 	}
 	for _, n := range s.channel.Status().Neighbours {
-		if m.run.plan.Keeper(hostIndex(n.Addr.Addr())) {
-			count++
+		if node, keeps := m.run.fleet.byKey[n.Key]; keeps {
+			nodes = append(nodes, node)
 		}
 	}
-	return count
+	return nodes
 }
 
 func (f *keeperFleet) noteStored(stored []deposit) {
@@ -169,12 +173,12 @@ func (f *keeperFleet) unrest() error {
 			continue
 		}
 		if !k.ready() {
-			return fmt.Errorf("keeper %d is not ready", k.index)
+			return fmt.Errorf("keeper %d is not ready: %s", k.index, k.describe())
 		}
 		for i, d := range slices.Concat(f.unkept, f.kept) {
 			promised := i >= len(f.unkept) && !f.forfeit
 			if k.seated(d.room) && !k.holds(d.room.id, d.id) && (promised || len(f.holders(d.room.id, d.id, true)) > 0) {
-				return fmt.Errorf("keeper %d lacks message %d of channel %d, which was kept: %v", k.index, d.seq, d.room.index, promised)
+				return fmt.Errorf("keeper %d lacks message %d of channel %d, which was kept: %v; %s", k.index, d.seq, d.room.index, promised, k.describe())
 			}
 		}
 	}

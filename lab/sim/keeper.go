@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -66,7 +67,11 @@ func (k *keeperHost) next() mono.Time { return mono.Never }
 func (k *keeperHost) act() {}
 
 func (k *keeperHost) event(e *engine.Event) {
-	switch room := k.fleet.rooms[e.Channel]; e.Kind {
+	room := k.fleet.rooms[e.Channel]
+	if trace := k.fleet.run.trace; trace != nil && (tracedEvents[e.Kind] != "" || e.Kind == engine.Readable) {
+		_, _ = fmt.Fprintf(trace, "%.3f keeper %d channel %d: %s %v; %s\n", time.Duration(k.clock).Seconds(), k.index, room.index, tracedEvents[e.Kind], e.ID, k.phone.describe(e.Channel, k.positions[e.Channel].Index))
+	}
+	switch e.Kind {
 	case engine.Readable:
 		if c := k.node.Channel(e.Channel); c != nil {
 			k.read(c)
@@ -113,6 +118,18 @@ func (k *keeperHost) ready() bool {
 	}
 	status := k.inner.Status(k.mono())
 	return status.List == k.fleet.list.Number && status.Ready == status.Seats
+}
+
+// describe sums up the keeper's state, for someone who looks for a bug.
+func (k *keeperHost) describe() string {
+	if k.node == nil {
+		return "it is down"
+	}
+	text := fmt.Sprintf("%+v", k.inner.Status(k.mono()))
+	for _, c := range k.node.Channels()[:min(2, len(k.node.Channels()))] {
+		text += "; " + k.phone.describe(c.ID(), c.End().Index)
+	}
+	return text
 }
 
 func (k *keeperHost) cueBackup(at mono.Time, age time.Duration) {

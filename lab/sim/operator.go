@@ -51,9 +51,30 @@ func (f *keeperFleet) operate() error {
 		}
 		f.changesAt = f.changesAt[1:]
 	}
+	if err := f.followMoves(running); err != nil {
+		return err
+	}
 	// One keeper's knowing must be enough.
 	if !slices.ContainsFunc(running, func(k *keeperHost) bool { return k.inner.List().Number == f.list.Number }) {
 		running[f.dice.IntN(len(running))].call(seats.PublishRequest(f.list))
+	}
+	return nil
+}
+
+// followMoves lists the keepers at their present addresses. Those that have moved may hear of that from no other.
+func (f *keeperFleet) followMoves(running []*keeperHost) error {
+	next := f.list.Next()
+	for i, k := range f.keepers {
+		next.Keepers[i].Addr = k.socketAddr()
+	}
+	if !slices.Equal(next.Keepers, f.list.Keepers) {
+		f.list = next
+		return next.Sign(f.run.plan.Operator())
+	}
+	for _, k := range running {
+		if k.moves > 0 && k.inner.List().Number < f.list.Number {
+			k.call(seats.PublishRequest(f.list))
+		}
 	}
 	return nil
 }
@@ -74,6 +95,7 @@ func (f *keeperFleet) change() error {
 		if err := next.Replace(listed.Key, fleet.Keeper{Key: wire.KeyOf(ed25519.NewKeyFromSeed(k.keySeed[:])), Addr: listed.Addr}); err != nil {
 			return err
 		}
+		f.byKey[next.Keepers[i].Key] = k.index
 		k.stop()
 		k.loseDisk(memdisk.New())
 		for when := range k.backups {
@@ -113,6 +135,11 @@ func (d dice) fleet(s *scenario.Scenario, chaos *Chaos) {
 	s.Keepers, chaos.FleetChanges, chaos.Syncs = fleet.Seats+d.IntN(3), sometimes(d, 0.5, 1+d.IntN(4)), chaos.Syncs+2
 	for i := range s.Channels {
 		s.Channels[i].Keepers = fleet.Seats
+	}
+	for i, f := range s.Faults {
+		if f.Kind == scenario.Vanish && f.Who.Live() { // the operator has no spare host
+			s.Faults[i].Who = scenario.Random
+		}
 	}
 	for range d.IntN(4) {
 		f := d.fault(s)

@@ -27,6 +27,6 @@ func (m *member) traceEvent(e *engine.Event) {
 	case m.chaos != nil && m.chaos.spell.err != nil: // a status may read the disk, which would draw its failures anew
 	case e.Kind == engine.StatusChanged && !s.left:
 		status := s.channel.Status()
-		m.trace(s, "neighbours %v, floor %d, synced %v, catching up %v", m.neighbours(s), status.Floor, status.Synced, status.CatchingUp)
+		m.trace(s, "neighbours %v, floor %d, synced %v, catching up %v", append(m.neighbours(s), m.linkedKeepers(s)...), status.Floor, status.Synced, status.CatchingUp)
 	}
 }
