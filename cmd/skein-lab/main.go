@@ -41,6 +41,7 @@ var commands = map[string]command{
 	"run":     {"run a scenario on real processes and judge it", runCommand},
 	"sim":     {"run a scenario on the simulator", simCommand},
 	"slice":   {"run one machine's part of a scenario", sliceCommand},
+	"wakes":   {"measure three real keepers under cold wakes and messages", wakesCommand},
 }
 
 func main() {

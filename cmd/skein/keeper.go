@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"runtime"
 	"strings"
 	"time"
 
@@ -63,6 +64,9 @@ type keeperRunCommand struct {
 }
 
 func (c *keeperRunCommand) Run(ctx context.Context) (err error) {
+	if os.Getenv("GOMAXPROCS") == "" { // unlike a phone, it has handshakes for every core
+		runtime.SetDefaultGOMAXPROCS()
+	}
 	log, flushLog := c.startLog()
 	defer flushLog()
 	node, options := skein.Options{Listen: c.Listen, Logger: log}, skein.KeeperOptions{MaxBytes: c.Disk}

@@ -4,16 +4,13 @@ package operator
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/rand"
 	"encoding/json"
-	"net"
 	"net/netip"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
-	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/net/dialin"
 	"kestrel.example/skein/internal/net/session"
 	"kestrel.example/skein/internal/proto/seat"
 )
@@ -31,33 +28,22 @@ type Report struct {
 
 // Ask sends keepers one of package seat's requests, and returns a report for each, in order.
 func Ask(ctx context.Context, operator ed25519.PrivateKey, keepers []fleet.Keeper, request []byte) ([]Report, error) {
-	conn, err := net.ListenUDP("udp", nil)
+	client, err := dialin.Open(operator)
 	if err != nil {
 		return nil, err
 	}
-	defer conn.Close()
-	endpoint := session.New(session.Config{Key: operator, Suite: link.Secure{}, Entropy: rand.Reader, Send: func(to netip.AddrPort, packet []byte) {
-		_, _ = conn.WriteToUDPAddrPort(packet, to) // the keeper then gives no answer
-	}})
-	start, reports, waiting := time.Now(), make([]Report, len(keepers)), len(keepers)
-	now := func() mono.Time { return mono.Time(time.Since(start)) }
+	defer client.Close()
+	reports, waiting := make([]Report, len(keepers)), len(keepers)
 	for i, k := range keepers {
 		reports[i] = Report{Key: k.Key.String(), Addr: k.Addr}
-		endpoint.Call(now(), &session.Call{To: session.Server(k), Request: request, Done: func(_ mono.Time, answer []byte) {
+		client.Call(client.Now(), &session.Call{To: session.Server(k), Request: request, Done: func(_ mono.Time, answer []byte) {
 			if waiting--; json.Unmarshal(answer, &reports[i].Status) != nil { // it is another fleet's
 				reports[i].Status = nil
 			}
 		}})
 	}
-	for buffer := make([]byte, 1<<16); waiting > 0 && time.Since(start) < patience && ctx.Err() == nil; {
-		endpoint.Flush(now())
-		if err := conn.SetReadDeadline(start.Add(min(endpoint.Deadline().Sub(0), patience))); err != nil {
-			return nil, err
-		}
-		if size, from, err := conn.ReadFromUDPAddrPort(buffer); err == nil && session.Owns(buffer[:size]) {
-			endpoint.Receive(now(), wire.Unmap(from), buffer[:size])
-		}
-	}
-	endpoint.HangUp(now())
+	patient, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_ = client.Await(patient, func() bool { return waiting == 0 }) // the reports show who was silent
 	return reports, ctx.Err()
 }

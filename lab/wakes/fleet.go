@@ -1,0 +1,141 @@
+// Package wakes measures real keepers on loopback: how they serve cold wakes while they store messages, and how soon
+// one counts again after a kill or a wipe. It checks every answer.
+package wakes
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"kestrel.example/skein"
+	"kestrel.example/skein/internal/app/operator"
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/seat"
+	"kestrel.example/skein/internal/store/disk"
+)
+
+// Fleet is three keepers, each a process.
+type Fleet struct {
+	skein, dir string
+	operator   ed25519.PrivateKey
+	pass       fleet.Pass
+	processes  [fleet.Seats]*exec.Cmd
+}
+
+// StartFleet runs the binary skein on new folders in dir, at a port and the two after it. The caller must call Stop, also after an error.
+func StartFleet(ctx context.Context, binary, dir string, port uint16) (*Fleet, error) {
+	f := &Fleet{skein: binary, dir: dir, operator: newKey()}
+	var keepers []fleet.Keeper
+	for i := range fleet.Seats {
+		key, err := skein.InitKeeper(f.folder(i))
+		if err != nil {
+			return f, err
+		}
+		keepers = append(keepers, fleet.Keeper{Key: wire.KeyOf(key), Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), port+uint16(i))})
+	}
+	token, err := fleet.Admission{Account: "bench"}.Sign(f.operator)
+	f.pass = fleet.Pass{List: fleet.Found(keepers), Token: token}
+	err = errors.Join(err, f.pass.List.Sign(f.operator))
+	err = errors.Join(err, os.WriteFile(filepath.Join(dir, "list"), []byte(f.pass.String()), 0o600))
+	for i := range fleet.Seats {
+		err = errors.Join(err, f.start(ctx, i))
+	}
+	if err != nil {
+		return f, err
+	}
+	return f, f.AwaitReady(ctx, 0)
+}
+
+func newKey() ed25519.PrivateKey {
+	_, key, _ := ed25519.GenerateKey(nil) // the system's generator never fails
+	return key
+}
+
+func (f *Fleet) folder(keeper int) string { return filepath.Join(f.dir, strconv.Itoa(keeper)) }
+
+// start returns once the keeper has said that it listens.
+func (f *Fleet) start(ctx context.Context, keeper int) error {
+	cmd := exec.CommandContext(ctx, f.skein, "keeper", "run", f.folder(keeper), "--list", filepath.Join(f.dir, "list"), "--log-level", "warn") //nolint:gosec // the user names the binary
+	cmd.Stderr = os.Stderr
+	out, err := cmd.StdoutPipe()
+	if err := errors.Join(err, cmd.Start()); err != nil {
+		return err
+	}
+	f.processes[keeper] = cmd
+	if _, err := out.Read(make([]byte, 1)); err != nil {
+		return fmt.Errorf("keeper %d did not start: %w", keeper, err)
+	}
+	return nil
+}
+
+func (f *Fleet) kill(keeper int) {
+	if cmd := f.processes[keeper]; cmd != nil {
+		_, _ = cmd.Process.Kill(), cmd.Wait() // it ends by the signal
+	}
+}
+
+// Stop kills the keepers.
+func (f *Fleet) Stop() {
+	for i := range f.processes {
+		f.kill(i)
+	}
+}
+
+// AwaitReady returns once every keeper has that many channels, counts for all of them and lacks nothing.
+func (f *Fleet) AwaitReady(ctx context.Context, channels int) error {
+	for ; ; time.Sleep(20 * time.Millisecond) {
+		reports, err := operator.Ask(ctx, f.operator, f.pass.List.Keepers, seat.StatusRequest())
+		if err != nil || !slices.ContainsFunc(reports, func(r operator.Report) bool {
+			return r.Status == nil || r.Status.Ready < fleet.Shards || r.Status.Channels < channels || r.Status.Behind > 0
+		}) {
+			return err
+		}
+	}
+}
+
+// Restart kills the first keeper, and starts it again after meanwhile. With wipe, all that is left to it is its key.
+// It returns the time from the start until all are ready.
+func (f *Fleet) Restart(ctx context.Context, wipe bool, meanwhile func()) (time.Duration, error) {
+	f.kill(0)
+	if meanwhile(); wipe {
+		key, err := folder.PeekKey(disk.Peek(f.folder(0)))
+		if err := errors.Join(err, os.RemoveAll(f.folder(0))); err != nil {
+			return 0, err
+		}
+		empty, err := disk.OS(f.folder(0))
+		if err != nil {
+			return 0, err
+		}
+		if _, err = folder.LoadKey(empty, key, nil); errors.Join(err, empty.Close()) != nil {
+			return 0, err
+		}
+	}
+	began := time.Now()
+	if err := f.start(ctx, 0); err != nil {
+		return 0, err
+	}
+	err := f.AwaitReady(ctx, 0)
+	return time.Since(began), err
+}
+
+// Usage returns the CPU time and the resident bytes of the first keeper.
+func (f *Fleet) Usage() (time.Duration, int, error) {
+	process, err := procfs.NewProc(f.processes[0].Process.Pid)
+	if err != nil {
+		return 0, 0, err
+	}
+	stat, err := process.Stat()
+	return time.Duration(stat.CPUTime() * float64(time.Second)), stat.ResidentMemory(), err
+}
