@@ -135,7 +135,7 @@ func (m *member) checkSyncs(s *seat) {
 			return s.position == s.channel.End() && m.noteKeepersSync(s, call.ticket, call.at)
 		}
 		now, settled, late, neighbours, answered := m.clock, s.settled, s.late, m.neighbours(s), 1
-		if now.Sub(call.at) < syncPatience {
+		if now.Sub(call.at) < syncPatience && !m.run.plan.Kept(s.index) { // links may come up while it waits for keepers
 			answered = min(max(len(s.channel.Status().Neighbours), 1), syncQuorum)
 		}
 		keepers := len(m.linkedKeepers(s))

@@ -166,8 +166,26 @@ func (f *keeperFleet) holders(channel wire.ChannelID, id wire.ID, running bool) 
 	return nodes
 }
 
-// unrest says what the fleet has yet to do, or returns nil. In the end each keeper is ready, and has all that any has in its channels.
+// unrest says what the fleet has yet to do or to deliver, or returns nil. All apps of a channel must have read the same.
 func (f *keeperFleet) unrest() error {
+	for _, d := range slices.Concat(f.unkept, f.kept) {
+		at := slices.IndexFunc(d.room.members, func(phone int32) bool { return f.run.schedule.Remains(int(phone)) })
+		if at < 0 {
+			continue
+		}
+		m := f.run.members[d.room.members[at]]
+		if settled := m.seat(d.room.id).settled; settled != nil && settled.has(int(d.seq)) {
+			continue
+		}
+		if !m.holds(d.room.id, d.id) && len(f.holders(d.room.id, d.id, true)) > 0 {
+			return fmt.Errorf("only keepers have message %d of channel %d", d.seq, d.room.index)
+		}
+	}
+	return f.unfilled()
+}
+
+// unfilled returns nil if each keeper is ready, and has all that any has in its channels.
+func (f *keeperFleet) unfilled() error {
 	for _, k := range f.keepers {
 		if !f.run.schedule.Remains(k.index) {
 			continue
@@ -190,5 +208,5 @@ func (f *keeperFleet) check() error {
 	if f.run.chaos == (Chaos{}) {
 		return nil
 	}
-	return f.unrest()
+	return f.unfilled()
 }

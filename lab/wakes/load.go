@@ -113,7 +113,7 @@ func (p *Phones) Wake(ctx context.Context) error {
 		least := c.receipted.Load()
 		client.Call(client.Now(), visit.LookCall(c.link, wire.KeyOf(key), p.list.Keepers[0], func(view fleet.View, heads []wire.ID, refusal fleet.Refusal) {
 			if waiting--; view == (fleet.View{}) || least > 0 && (len(heads) == 0 || heads[len(heads)-1].Height < least) {
-				err = fmt.Errorf("a look gave the refusal %d, the view %x and the heads %v, after a receipt for height %d", refusal, view, heads, least)
+				err = fmt.Errorf("a look gave the refusal %d, the view %x and the heads %v, after a receipt for height %d", uint8(refusal), view, heads, least)
 			}
 		}))
 	}
