@@ -94,7 +94,7 @@ func (e *Election) copies() int {
 	case c == nil:
 	case e.Member.Loss() < 0.005:
 		return 1
-	case c.intake.fullness > roomy && e.Trip() > 2*e.Member.Standing(nil).Near, c.intake.fullness > roomy/2 && e.roster.Copies < frame.MaxCopies:
+	case c.intake.fullness > roomy && 2*e.Trip() > 3*e.Member.Standing(nil).Near, c.intake.fullness > roomy/2 && e.roster.Copies < frame.MaxCopies:
 		return frame.MaxCopies - 1
 	}
 	return frame.MaxCopies
