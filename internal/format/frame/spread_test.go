@@ -29,7 +29,7 @@ func init() {
 		Serial: 5, Ack: 4, Flags: frame.OrderFed, Stripes: 0x8001, Granted: 0x100, Withheld: 15, Misses: 14, Tie: frame.TiePush,
 		Standing: frame.Standing{Uplink: 1_250_000, Near: 90 * time.Millisecond, Slots: 39, Load: 13, Loss: 11},
 	}, frame.ReadOrder)
-	pin("15 0102030405060708", frame.Seeded{Prefix: 0x0102030405060708}, frame.ReadSeeded)
+	pin("15 0102030405060708 09", frame.Seeded{Prefix: 0x0102030405060708, Index: 9}, frame.ReadSeeded)
 }
 
 func TestMalformedSpreadFrames(t *testing.T) {

@@ -58,6 +58,9 @@ func (g *Group) SetUse(now mono.Time, p *Peer, use Use) {
 	}
 	if use == Useless { // a parent that has failed may be gone, and must not be chosen again meanwhile
 		g.suspect(now, p)
+		if p.Doubted {
+			g.search.dropped(now, p.Colour)
+		}
 	}
 }
 
