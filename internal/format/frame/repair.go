@@ -103,6 +103,9 @@ type AnswerFlags uint8
 // AnswerHistory marks the answer to a Want for history.
 const AnswerHistory AnswerFlags = 1
 
+// AnswerShort says that the sender has only some pieces of the bundle.
+const AnswerShort AnswerFlags = 2
+
 // Answer is one of the pieces that a Want asked for.
 //
 //	flags[1] | stamp[2] | pieces in the answer[1] | piece

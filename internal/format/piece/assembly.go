@@ -47,6 +47,15 @@ func (a *Assembly) Shape() Shape { return a.shape }
 // Have returns the pieces that a holds.
 func (a *Assembly) Have() Held { return a.have }
 
+// Piece returns a piece that a holds, or nil. It is valid until the next Add.
+func (a *Assembly) Piece(index int) []byte {
+	at, length := slices.Index(a.order, uint8(index)), a.shape.Len()
+	if at < 0 {
+		return nil
+	}
+	return a.buffer[at*stride(length):][:length]
+}
+
 // Short returns how many more pieces a needs.
 func (a *Assembly) Short() int { return a.shape.K() - len(a.order) }
 
