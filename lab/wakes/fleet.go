@@ -7,6 +7,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -26,17 +27,23 @@ import (
 	"kestrel.example/skein/internal/store/disk"
 )
 
-// Fleet is three keepers, each a process.
+// Fleet is three keepers, each a process, and an introducer.
 type Fleet struct {
-	skein, dir string
-	operator   ed25519.PrivateKey
-	pass       fleet.Pass
-	processes  [fleet.Seats]*exec.Cmd
+	skein, dir, introducer string
+	operator               ed25519.PrivateKey
+	pass                   fleet.Pass
+	processes              [fleet.Seats]*exec.Cmd
 }
 
 // StartFleet runs the binary skein on new folders in dir, at a port and the two after it. The caller must call Stop, also after an error.
 func StartFleet(ctx context.Context, binary, dir string, port uint16) (*Fleet, error) {
 	f := &Fleet{skein: binary, dir: dir, operator: newKey()}
+	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		return f, err
+	}
+	f.introducer = conn.LocalAddr().String()
+	go skein.ServeIntroducer(ctx, conn) //nolint:errcheck // it ends with the run
 	var keepers []fleet.Keeper
 	for i := range fleet.Seats {
 		key, err := skein.InitKeeper(f.folder(i))

@@ -73,7 +73,7 @@ func (f *Fleet) Attach(ctx context.Context, count int) (*Phones, error) {
 		c.link = invite.New("").Secret.Link()
 		c.id = c.link.Channel()
 		all.Go(func() {
-			errs[i] = a.attach(ctx, f.pass, c.link)
+			errs[i] = a.attach(ctx, f.pass.List, fleet.Ticket{Secret: c.link, Token: f.pass.Token, Introducers: []string{f.introducer}})
 			p.authors <- a
 		})
 	}
@@ -83,11 +83,10 @@ func (f *Fleet) Attach(ctx context.Context, count int) (*Phones, error) {
 	return p, f.AwaitReady(ctx, count)
 }
 
-func (a *author) attach(ctx context.Context, pass fleet.Pass, link wire.Secret) (refusal error) {
-	config := visit.Config{Secret: link, Self: wire.KeyOf(a.key), Sessions: a.Endpoint, Touch: func() {}}
-	attacher := visit.Attach(a.Now(), config, pass.List, fleet.Ticket{Secret: link, Token: pass.Token})
+func (a *author) attach(ctx context.Context, list *fleet.List, ticket fleet.Ticket) (refusal error) {
+	config := visit.Config{Secret: ticket.Secret, Self: wire.KeyOf(a.key), Sessions: a.Endpoint, Touch: func() {}}
+	attacher := visit.Attach(a.Now(), config, list, ticket)
 	err := a.Await(ctx, func() bool {
-		var list *fleet.List
 		list, refusal = attacher.Tick(a.Now())
 		return list != nil || refusal != nil
 	})
@@ -128,17 +127,19 @@ func (p *Phones) Send(ctx context.Context) error {
 	deps := c.heads[max(0, len(c.heads)-mostDeps):]
 	c.mu.Unlock()
 	b := wire.NewSolo(c.id, a.key, wire.Nonce{1}, deps, fmt.Appendf(nil, "%*d", payloadBytes, rand.Uint64())) //nolint:gosec // it is only load
-	var views []fleet.View
+	var views [fleet.Seats]fleet.View // of the receipts
+	var latest fleet.View
 	kept, asking := false, [fleet.Seats]bool{}
 	var cancels []func()
 	err := a.Await(ctx, func() bool {
 		for i := 0; i < fleet.Seats && !kept; i++ {
-			if asking[i] {
+			if asking[i] || views[i].Agrees(latest) {
 				continue
 			}
 			call := visit.DepositCall(c.link, wire.KeyOf(a.key), p.list.Keepers[i], b, func(view fleet.View, had bool, _ fleet.Refusal) {
-				if asking[i] = had && view != (fleet.View{}); had {
-					kept, views = kept || slices.ContainsFunc(views, view.Agrees), append(views, view)
+				if asking[i] = false; had && view != (fleet.View{}) {
+					kept = kept || view != views[i] && slices.Contains(views[:], view)
+					views[i], latest = view, view
 				}
 				if had && i == 0 {
 					c.receipted.Store(b.ID.Height)

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -26,6 +27,19 @@ type Keeper interface {
 	Event(Event)
 	Deadline() mono.Time
 	Tick(now mono.Time)
+}
+
+// keeperPart is what only a keeper's node has.
+type keeperPart struct {
+	keeper Keeper // or nil
+	joins  []func() *task
+}
+
+// keptPart is what only a keeper's channel has.
+type keptPart struct {
+	// siblingsTop is the height up to which it logs past its quota.
+	siblingsTop uint64
+	seeksLinks  bool
 }
 
 // Keep makes the node a keeper.
@@ -58,6 +72,36 @@ func (n *Node) InCommit(run func() error, finish func(error)) {
 	n.enqueue(n.now, func() *task { return &task{run: run, finish: finish} })
 }
 
+// joinsPerCommit is how many channels' files are made side by side. Receipts wait for that commit too.
+const joinsPerCommit = 16
+
+// JoinAmongMany is Join for a channel that the node is neither in nor joining. Joins that wait for a commit share one.
+func (n *Node) JoinAmongMany(settings Settings, done func(*Channel, error)) {
+	n.joins = append(n.joins, func() *task { return n.planJoin(settings, done) })
+	n.enqueue(n.now, func() *task {
+		var tasks []*task
+		var runs []disk.SyncFunc
+		for ; len(n.joins) > 0 && len(tasks) < joinsPerCommit; n.joins = n.joins[1:] {
+			t := n.joins[0]()
+			tasks, runs = append(tasks, t), append(runs, func() error { t.err = t.run(); return nil })
+		}
+		if len(tasks) == 0 {
+			return nil
+		}
+		run := func() error {
+			if err := n.device.Save(n.config.FS); err != nil { // the one file that joins share
+				return err
+			}
+			return disk.SideBySide(n.config.FS, runs)
+		}
+		return &task{run: run, finish: func(err error) {
+			for _, t := range tasks {
+				t.finish(cmp.Or(err, t.err))
+			}
+		}}
+	})
+}
+
 // TakeFromSibling checks bundles, and delivers or parks them.
 func (c *Channel) TakeFromSibling(from wire.Key, raws [][]byte) {
 	(*visited)(c).Take(from, raws, func(mono.Time) {})
@@ -80,7 +124,38 @@ func (c *Channel) StoredHeads() []wire.ID {
 	return slices.DeleteFunc(slices.Clone(c.store.DurableHeads()), func(id wire.ID) bool { return c.trims() && c.store.Lookup(id) == store.Forgotten })
 }
 
-// FetchFrom fetches heads from a sibling, past any quota. It reports false if it has to dial the sibling first.
+// Bundle returns one that may be served, or nil.
+func (c *Channel) Bundle(id wire.ID) *wire.Bundle {
+	if c.cutting {
+		return nil
+	}
+	return (*visited)(c).Bundle(id)
+}
+
+// Lacking returns the height of the log, and in ascending order what a sibling's heads may wait for. Those are then logged past any quota.
+func (c *Channel) Lacking(heads []wire.ID) (top uint64, ids []wire.ID) {
+	if c.cutting {
+		return 0, nil
+	}
+	c.siblingsTop = max(c.siblingsTop, slices.MaxFunc(heads, wire.ID.Compare).Height)
+	ids = slices.DeleteFunc(slices.Concat(heads, c.graph.Gaps()), c.holds)
+	return c.top(), slices.Compact(slices.SortedFunc(slices.Values(ids), wire.ID.Compare))
+}
+
+// awaitsTurn reports whether the channel is a keeper's that so far only answers those who dial it.
+func (c *Channel) awaitsTurn() bool { return c.settings.Ticket != nil && !c.seeksLinks }
+
+// SeekLinks ends that. A keeper's channels take turns at it, or their handshakes would crowd out the phones after each start.
+func (c *Channel) SeekLinks() {
+	if c.seeksLinks = true; c.left {
+		return
+	}
+	if c.useIntroducers(); len(c.Introducers()) == 0 {
+		c.dialKeepers()
+	}
+}
+
+// FetchFrom fetches heads from a sibling. It reports false if it has to dial the sibling first.
 func (c *Channel) FetchFrom(sibling fleet.Keeper, heads []wire.ID) (linked bool) {
 	c.touch()
 	at := slices.IndexFunc(c.peers(), func(p *mesh.Peer) bool { return p.Key == sibling.Key })
@@ -88,7 +163,7 @@ func (c *Channel) FetchFrom(sibling fleet.Keeper, heads []wire.ID) (linked bool)
 		c.group.AddSeeds(c.now(), mesh.Seeds{Members: []netip.AddrPort{sibling.Addr}})
 	}
 	for _, id := range heads {
-		if c.siblingsTop = max(c.siblingsTop, id.Height); at >= 0 && !c.cutting && !c.holds(id) {
+		if at >= 0 && !c.cutting && !c.holds(id) {
 			c.heldBy(c.peers()[at], id)
 		}
 	}

@@ -1,9 +1,6 @@
 package keeper
 
 import (
-	"net/netip"
-	"slices"
-
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/hosts"
@@ -57,7 +54,7 @@ func (k *Keeper) open(ticket fleet.Ticket, admission *fleet.Admission) {
 	}
 	settings.Introducers, settings.IntroducerNames, _ = hosts.ParseIntroducers(ticket.Introducers) // parsing the ticket has checked them
 	k.conform(&settings)
-	k.node.Join(k.node.Now(), settings, func(opened *engine.Channel, err error) {
+	k.node.JoinAmongMany(settings, func(opened *engine.Channel, err error) {
 		if c.Channel = opened; err != nil {
 			k.forget(id) // the phone or the sibling tries again
 			return
@@ -69,6 +66,7 @@ func (k *Keeper) open(ticket fleet.Ticket, admission *fleet.Admission) {
 func (k *Keeper) opened(now mono.Time, c *kept) {
 	k.follow(now, c)
 	k.grown(now, c)
+	k.unlinked, k.seekAt = append(k.unlinked, c), max(k.seekAt, now)
 }
 
 func (k *Keeper) grown(now mono.Time, c *kept) {
@@ -82,17 +80,11 @@ func (k *Keeper) forget(id wire.ChannelID) {
 	delete(k.channels, id)
 }
 
-// conform gives settings the siblings and the retention of the list, and reports whether that changed them.
+// conform gives settings the retention of the list, and reports whether that changed them.
 func (k *Keeper) conform(s *engine.Settings) (changed bool) {
-	var siblings []netip.AddrPort
-	for _, other := range k.List().Seats(s.Secret.Channel()) {
-		if other.Key != k.node.Key() {
-			siblings = append(siblings, other.Addr)
-		}
-	}
 	policy := k.List().Policy
-	changed = s.Departing || !slices.Equal(s.Members, siblings) || s.RetainBytes != policy.RetainBytes || s.RetainAge != policy.RetainAge
-	s.Departing, s.Members, s.RetainBytes, s.RetainAge = false, siblings, policy.RetainBytes, policy.RetainAge
+	changed = s.Departing || s.RetainBytes != policy.RetainBytes || s.RetainAge != policy.RetainAge
+	s.Departing, s.RetainBytes, s.RetainAge = false, policy.RetainBytes, policy.RetainAge
 	return changed
 }
 

@@ -11,6 +11,9 @@ import (
 	"kestrel.example/skein/internal/proto/seat"
 )
 
+// mostWanted is how many IDs one want names.
+const mostWanted = 64
+
 // host is a keeper as its seats see it.
 type host Keeper
 
@@ -41,6 +44,38 @@ func (h *host) Open(raw []byte) {
 	}
 }
 
+func (h *host) Want(id wire.ChannelID, heads []wire.ID) seat.Want {
+	top, lacking := h.channels[id].Lacking(heads)
+	return seat.Want{Channel: id, Above: top, IDs: lacking[:min(len(lacking), mostWanted)]}
+}
+
+// Supply gives nothing if that is more than it may, since none of the newest part could be delivered.
+func (h *host) Supply(w seat.Want, bytes int) (raws [][]byte) {
+	var bundles []*wire.Bundle
+	seen := map[wire.ID]bool{}
+	for queue := w.IDs; len(queue) > 0; queue = queue[1:] {
+		if seen[queue[0]] {
+			continue
+		}
+		if seen[queue[0]] = true; bytes <= 0 {
+			return nil
+		}
+		if b := h.channels[w.Channel].Bundle(queue[0]); b != nil {
+			bundles, bytes = append(bundles, b), bytes-len(b.Raw)
+			queue = append(queue, slices.DeleteFunc(slices.Clone(b.Parents), func(id wire.ID) bool { return id.Height <= w.Above })...)
+		}
+	}
+	slices.SortFunc(bundles, func(a, b *wire.Bundle) int { return a.ID.Compare(b.ID) })
+	for _, b := range bundles {
+		raws = append(raws, b.Raw)
+	}
+	return raws
+}
+
+func (h *host) Take(id wire.ChannelID, from wire.Key, bundles [][]byte) {
+	h.channels[id].TakeFromSibling(from, bundles)
+}
+
 // Fetch passes a missing ID that a linked sibling has delivered the heads without.
 func (h *host) Fetch(id wire.ChannelID, from fleet.Keeper, heads []wire.ID) {
 	if c := h.channels[id]; c.FetchFrom(from, heads) {
@@ -61,6 +96,7 @@ func (h *host) Listed() {
 // Release leaves like any member, so it also hands on what only this keeper holds.
 func (h *host) Release(id wire.ChannelID) {
 	if c := h.channels[id]; !c.Settings().Departing {
+		c.SeekLinks()
 		c.Depart(h.node.Now())
 	}
 }

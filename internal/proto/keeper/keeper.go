@@ -18,8 +18,12 @@ import (
 	"kestrel.example/skein/internal/store/disk"
 )
 
-// passEvery is how often a channel with a missing message is checked for a reason to pass it.
-const passEvery = time.Second
+const (
+	// passEvery is how often a channel with a missing message is checked for a reason to pass it.
+	passEvery = time.Second
+	// seekEvery is the pause between two channels' first search for links, each of which takes a few milliseconds of a core.
+	seekEvery = 25 * time.Millisecond
+)
 
 // Config is what a keeper takes from its operator and its machine.
 type Config struct {
@@ -44,6 +48,9 @@ type Keeper struct {
 	// gapped holds the channels with a missing message, until passAt.
 	gapped []*kept
 	passAt mono.Time
+	// unlinked holds the channels that have yet to seek links. The newest does so at seekAt.
+	unlinked []*kept
+	seekAt   mono.Time
 }
 
 // Start makes a node that has just been opened a keeper. It syncs.
@@ -153,11 +160,22 @@ func (k *Keeper) Event(e engine.Event) {
 }
 
 // Deadline implements engine.Keeper.
-func (k *Keeper) Deadline() mono.Time { return min(k.seats.Deadline(), k.passAt) }
+func (k *Keeper) Deadline() mono.Time {
+	due := min(k.seats.Deadline(), k.passAt)
+	if len(k.unlinked) > 0 {
+		due = min(due, k.seekAt)
+	}
+	return due
+}
 
 // Tick implements engine.Keeper.
 func (k *Keeper) Tick(now mono.Time) {
 	k.seats.Tick(now)
+	if len(k.unlinked) > 0 && k.seekAt <= now {
+		newest := len(k.unlinked) - 1
+		k.unlinked[newest].SeekLinks()
+		k.unlinked, k.seekAt = k.unlinked[:newest], now.Add(seekEvery)
+	}
 	if k.passAt > now {
 		return
 	}

@@ -13,8 +13,18 @@ const (
 	// grace is how long news of a sibling's is left to come by itself. Authors give a message to all three keepers.
 	grace = 300 * time.Millisecond
 	// chaseEvery is how soon a debt is fetched again, and chasedAtOnce how many are after one poll.
-	chaseEvery, chasedAtOnce = time.Second, 256
+	chaseEvery, chasedAtOnce = 400 * time.Millisecond, 256
+	// A debt is asked for in polls shortTries times, for up to shortBytes. Nearly all are short, and a link for each would cost
+	// a handshake. A longer one is left to the channel's own catch-up.
+	shortTries, shortBytes = 3, 64 << 10
 )
+
+// Want asks a sibling for some bundles, and those above a height that they follow. With no IDs it asks for the ticket.
+type Want struct {
+	Channel wire.ChannelID
+	Above   uint64
+	IDs     []wire.ID
+}
 
 // debt is what a sibling holds of a channel and this keeper lacks. A channel that is not open here lacks even no heads.
 type debt struct {
@@ -25,6 +35,8 @@ type debt struct {
 	// bars is true if the keeper may not count for the channel until it has the heads.
 	bars    bool
 	chaseAt mono.Time
+	// tries counts the answers to wants of these heads.
+	tries int
 }
 
 // ledger holds the debts to one sibling.
@@ -34,8 +46,8 @@ type ledger struct {
 	queue []*debt
 	// owing counts them by shard, and barring those that bar.
 	owing, barring [fleet.Shards]int
-	// ticketless holds the channels whose tickets the next poll asks for.
-	ticketless []wire.ChannelID
+	// wants are those of the next poll.
+	wants []Want
 }
 
 // Changed says that a channel has opened, or has more on disk. It must precede any receipt for that.
@@ -95,7 +107,7 @@ func (s *Seats) pay(now mono.Time, p *peer, d *debt) bool {
 		d.bars = false
 		p.barring[i]--
 	}
-	if d.heads, d.chaseAt = d.later, now.Add(grace); s.lacks(d.channel, d.heads) {
+	if d.heads, d.chaseAt, d.tries = d.later, now.Add(grace), 0; s.lacks(d.channel, d.heads) {
 		return false
 	}
 	delete(p.debts, d.channel)
@@ -103,10 +115,37 @@ func (s *Seats) pay(now mono.Time, p *peer, d *debt) bool {
 	return true
 }
 
+// unpack takes the answer to a want.
+func (s *Seats) unpack(p *peer, got parcel) {
+	if len(got.ticket) > 0 {
+		s.host.Open(got.ticket)
+	} else if d := p.debts[got.channel]; d != nil && s.feed.has(got.channel) {
+		d.tries++
+		s.host.Take(got.channel, p.Key, got.bundles)
+	}
+}
+
+// pack answers a sibling's wants, as far as one report has room.
+func (s *Seats) pack(p *peer, wants []Want) (parcels []parcel) {
+	room := parcelsBytes
+	for _, w := range wants {
+		switch {
+		case !p.shared.has(fleet.ShardOf(w.Channel)) || !s.feed.has(w.Channel) || room <= 0:
+			continue
+		case len(w.IDs) == 0:
+			parcels = append(parcels, parcel{channel: w.Channel, ticket: s.host.Ticket(w.Channel)})
+		default:
+			parcels = append(parcels, parcel{channel: w.Channel, bundles: s.host.Supply(w, shortBytes)})
+		}
+		room -= parcels[len(parcels)-1].size()
+	}
+	return parcels
+}
+
 // chase has the debts fetched whose turn has come. They go to the back of the queue.
 func (s *Seats) chase(now mono.Time, p *peer) {
 	var chased []*debt
-	p.ticketless = nil
+	p.wants = nil
 	p.queue = slices.DeleteFunc(p.queue, func(d *debt) bool {
 		switch {
 		case p.debts[d.channel] != d:
@@ -115,10 +154,14 @@ func (s *Seats) chase(now mono.Time, p *peer) {
 			return false
 		case s.pay(now, p, d):
 			return true
-		case s.feed.has(d.channel):
+		case !s.feed.has(d.channel):
+			p.wants = append(p.wants, Want{Channel: d.channel})
+		case d.tries >= shortTries:
 			s.host.Fetch(d.channel, p.Keeper, d.heads)
 		default:
-			p.ticketless = append(p.ticketless, d.channel)
+			if w := s.host.Want(d.channel, d.heads); len(w.IDs) > 0 {
+				p.wants = append(p.wants, w)
+			}
 		}
 		d.chaseAt, chased = now.Add(chaseEvery), append(chased, d)
 		return true

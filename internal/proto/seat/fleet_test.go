@@ -27,6 +27,8 @@ type world struct {
 	cut     map[[2]*keeper]bool
 	// retainFrom is the height under which logs are trimmed, to keep them short.
 	retainFrom int
+	// long makes every debt too long for a poll.
+	long bool
 }
 
 // step is dropped if its run has ended, and waits while it cannot pass between two keepers.
@@ -110,6 +112,7 @@ func (k *keeper) store(channel wire.ChannelID, ids ...wire.ID) {
 			log = append(log, id)
 		}
 	}
+	slices.SortFunc(log, wire.ID.Compare)
 	k.logs[channel] = log
 	k.seats.Changed(k.w.now, channel)
 }
@@ -145,6 +148,26 @@ func (k *keeper) Fetch(channel wire.ChannelID, from fleet.Keeper, heads []wire.I
 	k.later(other, func() {
 		k.store(channel, slices.DeleteFunc(slices.Clone(heads), func(id wire.ID) bool { return !other.Has(channel, id) })...)
 	})
+}
+
+func (k *keeper) Want(channel wire.ChannelID, heads []wire.ID) Want { return Want{channel, 0, heads} }
+
+func (k *keeper) Supply(w Want, _ int) (bundles [][]byte) {
+	for _, id := range w.IDs {
+		if k.Has(w.Channel, id) && !k.w.long {
+			bundles = append(bundles, append(wire.AppendID(nil, id), make([]byte, 64)...))
+		}
+	}
+	return bundles
+}
+
+func (k *keeper) Take(channel wire.ChannelID, _ wire.Key, bundles [][]byte) {
+	var ids []wire.ID
+	for _, raw := range bundles {
+		r := wire.NewReader(raw)
+		ids = append(ids, r.ID())
+	}
+	k.later(k, func() { k.store(channel, ids...) })
 }
 
 func (k *keeper) Open(ticket []byte)               { k.later(k, func() { k.store(wire.ChannelID(ticket)) }) }

@@ -19,29 +19,28 @@ const (
 
 // poll asks a keeper what is new. Like a report, it may be followed by later fields.
 //
-//	0x40 | list's number | generation | cursor | count, channels[16] whose tickets are wanted
+//	0x40 | list's number | generation | cursor | count, { channel[16], height, count, IDs }
 //	generation  count | salt[8]
 type poll struct {
 	list       uint64
 	generation Generation
 	cursor     uint64
-	tickets    []wire.ChannelID
+	wants      []Want
 }
 
 func (q poll) append() []byte {
 	b := q.generation.append(binary.AppendUvarint([]byte{kindPoll}, q.list))
-	b = appendCount(binary.AppendUvarint(b, q.cursor), q.tickets)
-	for _, channel := range q.tickets {
-		b = append(b, channel[:]...)
+	b = appendCount(binary.AppendUvarint(b, q.cursor), q.wants)
+	for _, w := range q.wants {
+		b = wire.AppendIDs(binary.AppendUvarint(append(b, w.Channel[:]...), w.Above), w.IDs)
 	}
 	return b
 }
 
 func readPoll(r *wire.Reader) poll {
 	q := poll{list: r.Uvarint(), generation: readGeneration(r), cursor: r.Uvarint()}
-	q.tickets = make([]wire.ChannelID, r.Count(chasedAtOnce))
-	for i := range q.tickets {
-		r.Fill(q.tickets[i][:])
+	for range r.Count(chasedAtOnce) {
+		q.wants = append(q.wants, Want{readChannel(r), r.Uvarint(), readIDs(r)})
 	}
 	return q
 }
@@ -49,7 +48,8 @@ func readPoll(r *wire.Reader) poll {
 // report answers a poll. If the two have different lists, it holds only the number, and the list if that is the newer.
 //
 //	list's number | length, list | count, { generation, silent[1] } | whole[8] | ready[8] | covers[8]
-//	              | cursor | ended[1] | count, { channel[16], count, heads } | count, { length, ticket }
+//	              | cursor | ended[1] | count, { channel[16], count, heads }
+//	              | count, { channel[16], length, ticket, count, { length, bundle } }
 type report struct {
 	list  uint64
 	newer []byte
@@ -59,7 +59,22 @@ type report struct {
 	cursor  uint64
 	ended   bool
 	entries []entry
-	tickets [][]byte
+	parcels []parcel
+}
+
+// parcel answers a Want.
+type parcel struct {
+	channel wire.ChannelID
+	ticket  []byte
+	bundles [][]byte
+}
+
+func (p parcel) size() int {
+	size := len(p.ticket)
+	for _, raw := range p.bundles {
+		size += len(raw)
+	}
+	return size
 }
 
 // rumour is what one keeper knows of another, or of itself.
@@ -77,7 +92,7 @@ type entry struct {
 }
 
 func (r report) append() []byte {
-	b := append(appendCount(binary.AppendUvarint(nil, r.list), r.newer), r.newer...)
+	b := appendSized(binary.AppendUvarint(nil, r.list), r.newer)
 	b = appendCount(b, r.rumours)
 	for _, heard := range r.rumours {
 		b = appendFlag(heard.generation.append(b), heard.silent)
@@ -87,14 +102,14 @@ func (r report) append() []byte {
 	}
 	b = appendCount(appendFlag(binary.AppendUvarint(b, r.cursor), r.ended), r.entries)
 	for _, e := range r.entries {
-		b = appendCount(append(b, e.channel[:]...), e.heads)
-		for _, id := range e.heads {
-			b = wire.AppendID(b, id)
-		}
+		b = wire.AppendIDs(append(b, e.channel[:]...), e.heads)
 	}
-	b = appendCount(b, r.tickets)
-	for _, ticket := range r.tickets {
-		b = append(appendCount(b, ticket), ticket...)
+	b = appendCount(b, r.parcels)
+	for _, p := range r.parcels {
+		b = appendCount(appendSized(append(b, p.channel[:]...), p.ticket), p.bundles)
+		for _, raw := range p.bundles {
+			b = appendSized(b, raw)
+		}
 	}
 	return b
 }
@@ -107,16 +122,15 @@ func parseReport(data []byte) (_ report, ok bool) {
 	}
 	got.standing = standing{shardSet(r.Uint64()), shardSet(r.Uint64()), shardSet(r.Uint64())}
 	got.cursor, got.ended = r.Uvarint(), r.Byte() != 0
-	got.entries = make([]entry, r.Count(r.Len()/len(wire.ChannelID{})))
-	for i := range got.entries {
-		e := &got.entries[i]
-		r.Fill(e.channel[:])
-		for range r.Count(r.Len() / wire.HashSize) {
-			e.heads = append(e.heads, r.ID())
-		}
+	for range r.Count(r.Len() / len(wire.ChannelID{})) {
+		got.entries = append(got.entries, entry{readChannel(&r), readIDs(&r)})
 	}
 	for range r.Count(chasedAtOnce) {
-		got.tickets = append(got.tickets, r.Sized())
+		p := parcel{channel: readChannel(&r), ticket: r.Sized()}
+		for range r.Count(r.Len() / len(wire.Signature{})) {
+			p.bundles = append(p.bundles, r.Sized())
+		}
+		got.parcels = append(got.parcels, p)
 	}
 	return got, r.Err() == nil
 }
@@ -124,6 +138,15 @@ func parseReport(data []byte) (_ report, ok bool) {
 func readGeneration(r *wire.Reader) Generation { return Generation{r.Uvarint(), r.Uint64()} }
 
 func appendCount[T any](b []byte, list []T) []byte { return binary.AppendUvarint(b, uint64(len(list))) }
+
+func readChannel(r *wire.Reader) (channel wire.ChannelID) {
+	r.Fill(channel[:])
+	return channel
+}
+
+func readIDs(r *wire.Reader) []wire.ID { return r.IDs(nil, r.Len()/wire.HashSize) }
+
+func appendSized(b, data []byte) []byte { return append(appendCount(b, data), data...) }
 
 func appendFlag(b []byte, set bool) []byte {
 	if set {

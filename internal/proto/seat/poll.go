@@ -13,8 +13,8 @@ const (
 	pollEvery, rarePoll = 200 * time.Millisecond, 2 * time.Second
 	// quietAfter is for how long a sibling may go unheard before the next seat acts for it.
 	quietAfter = 700 * time.Millisecond
-	// pageBytes is about how much of a feed one report holds.
-	pageBytes = 64 << 10
+	// pageBytes is about how much of a feed one report holds, and parcelsBytes how much of tickets and bundles.
+	pageBytes, parcelsBytes = 64 << 10, 512 << 10
 )
 
 // peer is a keeper of the list, as this one knows it.
@@ -66,7 +66,7 @@ func (p *peer) pollAnew(now mono.Time) {
 }
 
 func (s *Seats) poll(p *peer) {
-	request := poll{list: s.list.Number, generation: s.self.generation, cursor: p.cursor, tickets: p.ticketless}
+	request := poll{list: s.list.Number, generation: s.self.generation, cursor: p.cursor, wants: p.wants}
 	p.pollAt = mono.Never
 	p.cancel = s.host.Call(p.Keeper, request.append(), func(now mono.Time, answer []byte) {
 		p.heardAt, p.pollAt, p.cancel = now, now.Add(pollEvery), nil
@@ -114,11 +114,7 @@ func (s *Seats) answerPoll(now mono.Time, from wire.Key, q poll) report {
 			r.entries, size = append(r.entries, e), size+len(c.channel)+len(e.heads)*(wire.HashSize+4)
 		}
 	}
-	for _, channel := range q.tickets {
-		if p.shared.has(fleet.ShardOf(channel)) && s.feed.has(channel) {
-			r.tickets = append(r.tickets, s.host.Ticket(channel))
-		}
-	}
+	r.parcels = s.pack(p, q.wants)
 	return r
 }
 
@@ -157,14 +153,14 @@ func (s *Seats) takeReport(now mono.Time, p *peer, r report) {
 	if p.readings != readings || r.rumours[s.list.Index(p.Key)].generation != p.generation {
 		return
 	}
-	for _, ticket := range r.tickets {
-		s.host.Open(ticket)
+	for _, got := range r.parcels {
+		s.unpack(p, got)
 	}
 	for _, e := range r.entries {
 		s.owe(now, p, e)
 	}
 	s.chase(now, p)
-	if p.cursor = r.cursor; !r.ended || len(p.ticketless) > 0 {
+	if p.cursor = r.cursor; !r.ended || len(p.wants) > 0 {
 		p.pollAt = now
 	}
 	if r.ended {

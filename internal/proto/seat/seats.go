@@ -34,7 +34,12 @@ type Host interface {
 	Has(channel wire.ChannelID, id wire.ID) bool
 	// Open starts to open a channel that a sibling has admitted.
 	Open(ticket []byte)
-	// Fetch starts to get heads, and all that they follow, from a sibling.
+	// Want returns what to ask for, so as to have those heads. Supply answers that at the sibling with at most about so
+	// many bytes of bundles, and Take takes them.
+	Want(channel wire.ChannelID, heads []wire.ID) Want
+	Supply(w Want, bytes int) [][]byte
+	Take(channel wire.ChannelID, from wire.Key, bundles [][]byte)
+	// Fetch starts to get heads, and all that they follow, over a link of the channel's own.
 	Fetch(channel wire.ChannelID, from fleet.Keeper, heads []wire.ID)
 
 	// Listed says that List has changed.

@@ -33,9 +33,14 @@ func wantAgreed(t *testing.T, keepers ...*keeper) {
 }
 
 func TestSiblingGetsTicketAndMessages(t *testing.T) {
-	w, a, b, c := trio(t)
-	w.run(2 * time.Second)
-	wantAgreed(t, a, b, c)
+	for _, long := range []bool{false, true} {
+		w, a, b, c := trio(t)
+		if w.long = long; long {
+			w.run(shortTries * chaseEvery)
+		}
+		w.run(2 * time.Second)
+		wantAgreed(t, a, b, c)
+	}
 }
 
 func TestOldDiskWaitsForBothSiblings(t *testing.T) {
@@ -164,8 +169,8 @@ func TestRefillOfManyChannelsEndsUnderLoad(t *testing.T) {
 func TestStrangersGetOnlyTheList(t *testing.T) {
 	w, a, _, _ := trio(t)
 	for number := range uint64(2) {
-		r, ok := parseReport(a.seats.Serve(w.now, wire.Key{9}, poll{list: number, tickets: []wire.ChannelID{room}}.append()))
-		if !ok || len(r.entries)+len(r.tickets) > 0 || (len(r.newer) > 0) != (number == 0) {
+		r, ok := parseReport(a.seats.Serve(w.now, wire.Key{9}, poll{list: number, wants: []Want{{Channel: room}}}.append()))
+		if !ok || len(r.entries)+len(r.parcels) > 0 || (len(r.newer) > 0) != (number == 0) {
 			t.Errorf("%+v", r)
 		}
 	}
@@ -191,7 +196,7 @@ func quorum(words map[word]bool) bool {
 // A message is kept once two receipts agree. No two answers that are given after that may agree without it.
 func TestNoInterleavingHidesAKeptMessage(t *testing.T) {
 	kept := 0
-	for seed := range uint64(500) {
+	for seed := range uint64(600) {
 		kept += interleave(t, seed)
 	}
 	if kept < 50_000 {
