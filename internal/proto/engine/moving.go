@@ -43,6 +43,9 @@ func (c *Channel) Introducers() []directory.Introducer {
 }
 
 func (c *Channel) useIntroducers() {
+	if c.awaitsTurn() {
+		return
+	}
 	own := c.settings.AllIntroducers()
 	c.node.Directory.Use(c.now(), c.group, directory.List{
 		Addrs: slices.Concat(own.Addrs, c.invited.Addrs), Names: slices.Concat(own.Names, c.invited.Names),
