@@ -26,6 +26,12 @@ func SaveHeads(fsys disk.FS, id wire.ChannelID, heads []wire.ID) error {
 	return errors.Join(err, secondErr)
 }
 
+// HeadsNote is SaveHeads for a journal.
+func HeadsNote(id wire.ChannelID, heads []wire.ID) disk.Note {
+	m := store.SmallImage(channelFile(id, headsExt), append(wire.AppendIDs(nil, heads), syncedFlag))
+	return disk.Note{Name: m.Name, Twin: channelFile(id, secondHeadsExt), Content: m.Head}
+}
+
 // createHeads makes the files for an empty log, so that its commits need no room for them.
 func createHeads(fsys disk.FS, id wire.ChannelID, log *store.Store) {
 	if noted, err := LoadHeads(fsys, id); err == nil && len(noted)+len(log.Heads()) == 0 && !log.Losses().Read {

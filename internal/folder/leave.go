@@ -20,6 +20,7 @@ func Leave(fsys disk.FS, id wire.ChannelID, former Former) (kept bool, err error
 	if noRoom != nil && !errors.Is(noRoom, disk.ErrFull) {
 		return true, noRoom
 	}
+	_ = fsys.Scrub(storeDir(id)) // so that no replay brings back what an offline command has deleted. It is done again at the end.
 	if err := markLeft(fsys, id); err != nil {
 		return true, err
 	}
@@ -35,7 +36,7 @@ func Leave(fsys disk.FS, id wire.ChannelID, former Former) (kept bool, err error
 		return false, err
 	}
 	// The keys wait where they are. The text goes, and the rest is small.
-	err = store.StripOutbox(fsys, storeDir(id), id)
+	err = errors.Join(fsys.Scrub(storeDir(id)), store.StripOutbox(fsys, storeDir(id), id))
 	former.Keys, former.LacksKeys = nil, true
 	_ = saveFormer(fsys, id, former) // without it the next join waits for every member
 	return false, err
@@ -92,7 +93,7 @@ func finishLeaving(fsys disk.FS, id wire.ChannelID, keep func() error) error {
 	if err := keep(); err != nil {
 		return err
 	}
-	if err := store.Destroy(fsys, storeDir(id)); err != nil {
+	if err := errors.Join(store.Destroy(fsys, storeDir(id)), fsys.Scrub(storeDir(id))); err != nil {
 		return err
 	}
 	copyFormer(fsys, id)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -58,18 +59,27 @@ func (s *Store) partialOf(d damage) partial {
 	return partial{}
 }
 
+// errOtherLength comes with a form of a bundle that can stand for its record, but does not fit its place.
+var errOtherLength = errors.New("texts of the bundle have been erased")
+
 // asStored returns the bundle of a damaged record in the form in which the record had it, given a copy of it or one of the
 // messages that its partial copy lacks. It fails with ErrDamaged while something else must come first.
 func (s *Store) asStored(d damage, b *wire.Bundle) (*wire.Bundle, error) {
 	at := d.at
 	if known := s.partialOf(d).bundle; known != nil {
 		b = known.Restored(s.options.Channel, b.Find)
-	} else if b.Solo() {
-		return b, nil
 	}
 	p, err := s.place(at.segment, at.record)
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
+	case b.Solo() && len(b.Raw) != int(p.body.length):
+		if erased := b.Erase(s.options.Channel, func(*wire.Message) bool { return true }); checksum(0, erased.Raw) == p.body.sum {
+			return erased, nil
+		}
+		return b, errOtherLength
+	case b.Solo():
+		return b, nil
 	}
 	whole := s.restored(b)
 	elsewhere := func(m *wire.Message) bool {
@@ -94,6 +104,9 @@ func (s *Store) asStored(d damage, b *wire.Bundle) (*wire.Bundle, error) {
 		if len(form.Raw) == int(p.body.length) && len(form.Messages) >= int(p.through-p.after) {
 			return form, nil
 		}
+	}
+	if abridged.HasErased && len(abridged.Messages) == int(p.through-p.after) {
+		return abridged, errOtherLength
 	}
 	if whole.Abridged() {
 		lacking := slices.DeleteFunc(slices.Clone(whole.Omitted), func(m wire.Message) bool { return elsewhere(&m) })

@@ -66,6 +66,9 @@ func (c *CutBack) aim(s *Store, at recordRef) {
 
 // Run does the disk work. It may run on any goroutine.
 func (c *CutBack) Run() error {
+	if err := c.fs.Scrub(c.dir); err != nil { // a replay would undo the cut
+		return err
+	}
 	if err := remove(c.fs, c.manifest); err != nil {
 		return err
 	}
@@ -104,8 +107,9 @@ func (s *Store) FinishCutBack(c *CutBack, err error) {
 		s.options.Shortened = Shortened // the next Open may find the files repaired
 		return
 	}
-	queued := s.waivers.queued
+	queued, redaction := s.waivers.queued, s.redaction.again()
 	*s = *c.opened
+	s.redaction, s.maintenanceDue = redaction, s.maintenanceDue || redaction.unsure
 	for _, w := range queued {
 		s.Waive(w)
 	}

@@ -43,7 +43,12 @@ func beginFrame(scratch []byte) []byte { return append(scratch[:0], make([]byte,
 
 // endFrame fills in the fixed part of a head that will stand at offset.
 func endFrame(head []byte, offset int64, body []byte) extent {
-	e := extent{uint32(offset) + uint32(len(head)), uint32(len(body)), checksum(0, body)}
+	return moveFrame(head, offset, extent{length: uint32(len(body)), sum: checksum(0, body)})
+}
+
+// moveFrame is endFrame for a body whose length and sum are known.
+func moveFrame(head []byte, offset int64, e extent) extent {
+	e.offset = uint32(offset) + uint32(len(head))
 	binary.BigEndian.PutUint32(head[4:], e.sum)
 	binary.BigEndian.PutUint32(head[8:], e.length)
 	head[12] = byte(len(head) - frameFixed)

@@ -45,16 +45,15 @@ func strayKey(parts ...[]byte) (key keyHash) {
 func (k keyHash) isStray() bool { return string(k[len(k)-len(straySuffix):]) == straySuffix }
 
 // exactKey is for a stray whose tag has a row for other words, and for one whose stamp is too short to stand alone.
-func exactKey(tagOrStamp, payload []byte) keyHash {
-	sum := hashPayload(payload)
-	return strayKey(tagOrStamp, sum[:])
+func exactKey(tagOrStamp []byte, payload payloadHash) keyHash {
+	return strayKey(tagOrStamp, payload[:])
 }
 
-func stampKey(nonce wire.Nonce, payload []byte) keyHash {
+func stampKey(nonce wire.Nonce, payload payloadHash) keyHash {
 	return exactKey(nonce[len(wire.FolderMark{}):], payload)
 }
 
-func alikeKey(nonce wire.Nonce, payload []byte) keyHash {
+func alikeKey(nonce wire.Nonce, payload payloadHash) keyHash {
 	return exactKey(append([]byte("alike"), nonce[len(wire.FolderMark{}):]...), payload)
 }
 
@@ -65,8 +64,9 @@ func (f KeyForms) find(payload []byte, recall func(keyHash, []byte) (wire.ID, bo
 		tag wire.Tag
 	}
 	var forms []form
+	sum := hashPayload(payload)
 	if f.Tag != (wire.Tag{}) {
-		forms = []form{{hashKey(TagKey(f.Tag)), f.Tag}, {strayKey(f.Tag[:]), f.Tag}, {exactKey(f.Tag[:], payload), f.Tag}}
+		forms = []form{{hashKey(TagKey(f.Tag)), f.Tag}, {strayKey(f.Tag[:]), f.Tag}, {exactKey(f.Tag[:], sum), f.Tag}}
 	}
 	if f.Plain != "" {
 		forms = append(forms, form{key: hashKey(f.Plain)})
@@ -75,10 +75,10 @@ func (f KeyForms) find(payload []byte, recall func(keyHash, []byte) (wire.ID, bo
 		forms = append(forms, form{hashKey(TagKey(tag)), tag})
 	}
 	if f.Stamp != nil {
-		forms = append(forms, form{key: stampKey(*f.Stamp, payload)})
+		forms = append(forms, form{key: stampKey(*f.Stamp, sum)})
 	}
 	if f.Alike != nil {
-		forms = append(forms, form{key: alikeKey(*f.Alike, payload)})
+		forms = append(forms, form{key: alikeKey(*f.Alike, sum)})
 	}
 	for _, form := range forms {
 		switch id, found, err := recall(form.key, payload); {

@@ -110,7 +110,7 @@ func (s *Store) addEntry(h entryHead, body []byte) error {
 func (o *outbox) add(b *wire.Bundle, n note) {
 	o.bundles, o.notes = append(o.bundles, b), append(o.notes, n)
 	if n.key != (keyHash{}) {
-		o.remember(n.key, use{b.ID, hashPayload(b.Messages[0].Payload)})
+		o.remember(n.key, use{b.ID, payloadOf(&b.Messages[0])})
 	}
 }
 
@@ -209,6 +209,7 @@ func (s *Store) rollBackOutbox() {
 		delete(o.uses, o.notes[keep-1].key)
 	}
 	o.bundles, o.notes, o.serial = o.bundles[:keep], o.notes[:keep], o.durable.serial
+	o.log.fresh = fresh{spoilt: true} // the failed sync may have been that of an earlier cut
 	o.spare.cut(max(o.durable.spare, headerSize(outboxMarkValues)))
 	if o.log.cut(max(o.durable.size, headerSize(outboxMarkValues))) {
 		o.stale = true // confirmations may have gone with the cut

@@ -97,7 +97,7 @@ func (job *eraseJob) blankFor(s *Store, h entryHead, raw []byte) (outboxFrame, b
 	case h.kind == kindWrapper:
 		return outboxFrame{entryHead: h}, true
 	case b.ID.Height <= job.top:
-		u := use{b.ID, hashPayload(b.Messages[0].Payload)}
+		u := use{b.ID, payloadOf(&b.Messages[0])}
 		return outboxFrame{entryHead{kind: kindErased, serial: h.serial}, u.appendRow(nil, h.key)}, true
 	default:
 		job.left = min(cmp.Or(job.left, b.ID.Height), b.ID.Height)

@@ -13,6 +13,8 @@ const (
 	// minGarbage is the least that a rewrite must save, in bytes. It delays two commits, once in 250 sends or so. A disk
 	// budget counts the garbage, so more of it would push history out.
 	minGarbage = 128 << 10
+	// journaledGarbage multiplies that where room is no concern, and those two commits take thrice as long as the others.
+	journaledGarbage = 8
 	// keysPerEntry keeps an entry of retired keys within a scan's window.
 	keysPerEntry = 1000
 )

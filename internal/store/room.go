@@ -82,7 +82,11 @@ func (s *Store) rewriteFits() bool {
 
 // rewriteFrees reports whether rewriting the outbox would give a full disk room.
 func (s *Store) rewriteFrees() bool {
-	return s.outboxHoldsTrimmed() || s.frozen == 0 && s.outbox.garbage >= max(s.minGarbage, s.outbox.log.size/2)
+	least := s.minGarbage
+	if s.outbox.log.lent && s.retention.limits.Bytes == 0 && !s.starved() {
+		least *= journaledGarbage
+	}
+	return s.outboxHoldsTrimmed() || s.frozen == 0 && s.outbox.garbage >= max(least, s.outbox.log.size/2)
 }
 
 // roomToTrim is for g's index, its IDs, and the copy of what stays if only its front goes. Once the log has come within

@@ -178,11 +178,14 @@ func (c *scanner) scanFile() error {
 	}
 	defer release(file)
 	c.window = newWindow(file)
-	c.size = min(c.size, c.synced)
 	var mark [logMarkValues]uint64
 	if err := c.header(name, mark[:]); err != nil {
 		return err
 	}
+	if mark[0] > 0 && (link{mark[1], mark[2]}) == c.syncedLink { // a redaction may have changed its size since the manifest
+		c.synced = int64(mark[0])
+	}
+	c.size = min(c.size, c.synced)
 	_, c.syncedArrival = parseNewest(mark[4])
 	return c.run()
 }

@@ -52,24 +52,7 @@ func SmallImage(name string, data []byte) Image {
 
 // WriteNote writes a small file in place. Unless it is synced, a power loss may leave it older, damaged or gone.
 func WriteNote(fsys disk.FS, name string, data []byte, synced bool) error {
-	file, err := fsys.Open(name)
-	if errors.Is(err, fs.ErrNotExist) && synced {
-		return errors.Join(writeSynced(fsys, name, smallWriter(data)), fsys.SyncDir(path.Dir(name)))
-	} else if errors.Is(err, fs.ErrNotExist) {
-		file, err = fsys.Create(name)
-	}
-	if err != nil {
-		return err
-	}
-	whole := encodeSmall(data)
-	_, err = file.WriteAt(whole, 0)
-	if err == nil && file.Size() > int64(len(whole)) {
-		err = file.Truncate(int64(len(whole)))
-	}
-	if err == nil && synced {
-		err = file.Sync()
-	}
-	return errors.Join(err, file.Close())
+	return disk.WriteInPlace(fsys, name, encodeSmall(data), synced)
 }
 
 // replaceFile has write fill a new file, which then takes the name in one step, durably.

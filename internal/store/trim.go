@@ -197,6 +197,7 @@ func (s *Store) finishTrim(job *trimJob) {
 // drop puts the job's record of trimmed history into effect, and removes its segments from the log.
 func (s *Store) drop(job *trimJob) error {
 	s.closeReadCache()
+	s.scrubDue, s.maintenanceDue = true, true
 	for _, l := range s.past.ledgers {
 		if !job.past.hasLedger(l.number) {
 			s.deleteLater(l.number, ledgerSuffix)

@@ -270,9 +270,9 @@ func TestSavedMessageOutlivesAFailedSyncOfItsAuthorsLog(t *testing.T) {
 	s := newStory(t, setting{})
 	alice, bob := s.pair()
 	s.cut(alice)
-	failures := 3
+	failures, logged := 3, false
 	alice.sabotage = func(op memdisk.Op, name string) error {
-		if isSync(op) && strings.HasSuffix(name, logExt) && failures > 0 {
+		if logged = logged || logFile(name); isSync(op) && (logFile(name) || logged && journalFile(name)) && failures > 0 {
 			failures--
 			return errSyncFailed
 		}

@@ -19,6 +19,7 @@ func TestMessagesThatComeBackNoLongerCountAsLost(t *testing.T) {
 		sent = append(sent, alice.say(fmt.Sprint("message ", i)))
 	}
 	alice.kill()
+	alice.emptyJournal()
 	move := func(from, to string) {
 		for _, name := range alice.disk.Files() {
 			if rest, inside := strings.CutPrefix(name, from); inside {

@@ -15,6 +15,7 @@ import (
 
 // rot damages every copy of text in those of a stopped phone's files that pass the test.
 func (p *person) rot(text string, in func(name string) bool) {
+	p.emptyJournal()
 	for _, name := range slices.DeleteFunc(p.disk.Files(), func(name string) bool { return !in(name) }) {
 		for at := bytes.Index(fileContent(p.disk, name), []byte(text)); at >= 0; at = bytes.Index(fileContent(p.disk, name), []byte(text)) {
 			p.story.expect(p.disk.Corrupt(name, int64(at)) == nil, "%s can be damaged", name)
@@ -164,6 +165,7 @@ func TestSendAfterTheLogWasCutFollowsItsAuthorsEarlierMessages(t *testing.T) {
 		}
 		s.within(time.Minute, "all is confirmed", func() bool { return alice.status().Outbox == 0 })
 		alice.kill()
+		alice.emptyJournal()
 		name := logFiles(alice.disk, storySecret.Channel())[0]
 		file, err := alice.disk.Open(name)
 		if err = errors.Join(err, file.Truncate(file.Size()/2)); c.removed {

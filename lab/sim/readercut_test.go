@@ -22,6 +22,7 @@ func TestReaderWithALongLogWaitsOnlyForWhatDamageTook(t *testing.T) {
 	alice.hears(10*time.Second, question)
 	record := alice.status().DiskBytes - before
 	alice.kill()
+	alice.emptyJournal()
 	logs := logFiles(alice.disk, storySecret.Channel())
 	file, err := alice.disk.Open(logs[len(logs)-1])
 	s.expect(err == nil && len(logs) > 1 && file.Truncate(file.Size()-record) == nil, "the end of %v is cut off: %v", logs, err)

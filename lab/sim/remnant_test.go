@@ -12,6 +12,7 @@ import (
 
 // zero destroys the bytes of a stopped phone's first log from an offset on. A negative one counts from the end.
 func (p *person) zero(offset int64, length int) {
+	p.emptyJournal()
 	file, err := p.disk.Open(logFiles(p.disk, storySecret.Channel())[0])
 	p.story.expect(err == nil, "the log opens: %v", err)
 	if offset < 0 {

@@ -44,6 +44,7 @@ func (p *person) archive() copyOfPhone {
 
 // lose deletes those of a stopped phone's files that pass the test, for good.
 func (p *person) lose(which func(name string) bool) {
+	p.emptyJournal()
 	for _, name := range p.disk.Files() {
 		if which(name) {
 			p.story.expect(errors.Join(p.disk.Remove(name), p.disk.SyncDir(path.Dir(name))) == nil, "%s is deleted", name)

@@ -58,7 +58,7 @@ func (l *rottenLog) hit(log []byte, offset int) {
 			copy(sound[r.offset:], r.bytes)
 		}
 	}
-	for at := logHeader; at <= offset && at+frameFixed <= len(sound); {
+	for at := logHeader; at <= offset && at+frameFixed <= len(sound) && sound[at+frameFixed-1] > 0; { // a power loss can leave zeros
 		end := at + frameFixed + int(sound[at+frameFixed-1]) + int(binary.BigEndian.Uint32(sound[at+8:]))
 		if offset < end && end <= len(sound) {
 			*l = append(*l, soundRecord{at, sound[at:end]})

@@ -25,7 +25,7 @@ func TestNoReceiptForBytesWhoseSyncFailed(t *testing.T) {
 	s.wait(5 * time.Second)
 	readOnly := false
 	volume := func(op memdisk.Op, name string) error {
-		if !readOnly && op == memdisk.OpSync && path.Ext(name) == ".log" {
+		if !readOnly && op == memdisk.OpSync && (path.Ext(name) == ".log" || journalFile(name)) {
 			bob.disk.DropWrites(name)
 			readOnly = true
 			return errSyncFailed

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
@@ -74,4 +75,15 @@ func (c *Channel) retainBytes() int64 {
 		return c.settings.RetainBytes
 	}
 	return folder.LogLimit(c.store, c.node.budget.share, c.settings.RetainBytes)
+}
+
+// journalRoom is the most that the journal takes for a channel whose history has no byte limit.
+const journalRoom = 4 << 20
+
+// journalLimit keeps the journal small beside the limits on history.
+func (n *Node) journalLimit() (bytes int64) {
+	for _, c := range n.channels {
+		bytes += min(journalRoom, cmp.Or(c.settings.RetainBytes, math.MaxInt64)/8)
+	}
+	return min(bytes, cmp.Or(n.budget.bytes, math.MaxInt64)/16)
 }

@@ -8,8 +8,12 @@ import (
 	"kestrel.example/skein/internal/store/disk"
 )
 
-// choresPerCommit is how many channels get a step in one commit. They fit beside a few others' syncs in one round.
-const choresPerCommit = 8
+const (
+	// choresPerCommit is how many steps a commit runs that nobody waits for.
+	choresPerCommit = 8
+	// partsPerChore is for how many channels with work any other runs a step, besides the first.
+	partsPerChore = 4
+)
 
 // chores are the writes of a channel's small files that nobody waits for. They come in steps of one sync, and a
 // commit runs at most one step of a channel beside its own syncs, so they delay sends and reads little.
@@ -17,6 +21,33 @@ type chores struct {
 	settings, neighbours []disk.SyncFunc
 	// remembered is what the last steps for the neighbours write, or nil.
 	remembered []byte
+}
+
+// addChores gives the commit as many steps as it has room for: first of its own channels, and then of those that have nothing else to do.
+func (n *Node) addChores(commit *Commit, idle []*Channel) {
+	room := choresPerCommit
+	if len(commit.parts) > 0 {
+		room = min(room, 1+(len(commit.parts)+len(idle))/partsPerChore) - min(1, len(commit.chores))
+	}
+	for i := range commit.parts {
+		if part := &commit.parts[i]; room > 0 && part.channel.chores.due() && (part.commit == nil || part.commit.HasRoom()) {
+			part.takeChore()
+			room--
+		}
+	}
+	for i, c := range idle {
+		if i < room {
+			commit.parts = append(commit.parts, c.beginPart())
+			commit.parts[len(commit.parts)-1].takeChore()
+		} else {
+			c.dirty, n.dirty = true, append(n.dirty, c)
+		}
+	}
+}
+
+func (p *commitPart) takeChore() {
+	p.ofSettings = len(p.channel.chores.settings) > 0
+	p.chore = p.channel.chores.next()
 }
 
 func (h *chores) due() bool { return len(h.settings)+len(h.neighbours) > 0 }

@@ -2,12 +2,14 @@ package engine
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/store/disk"
 )
 
 // probeEvery is how often a disk that has failed is tried again.
@@ -135,6 +137,14 @@ func (c *Channel) Get(id wire.ID) (store.Entry, error) {
 func (c *Channel) Unconfirmed(id wire.ID) *wire.Message {
 	if b, saved := c.outbox.Find(id); saved {
 		return &b.Messages[0]
+	}
+	return nil
+}
+
+// closeJournal leaves a folder that needs no replay. One that takes no writes is none the worse for keeping its journal.
+func (n *Node) closeJournal() error {
+	if err := n.config.Journal.Empty(); !errors.Is(err, disk.ErrFull) && !disk.RefusesWrites(err) {
+		return err
 	}
 	return nil
 }

@@ -7,7 +7,12 @@ import (
 
 // openStored opens the channels of the folder side by side, and sets aside each that fails.
 func (n *Node) openStored() error {
+	// What cannot be replayed now is read from the journal, and commits try again.
+	_ = folder.StartJournal(n.config.FS, n.config.Journal, n.key)
 	ids, err := folder.Channels(n.config.FS)
+	if err != nil {
+		return err
+	}
 	// A bad disk must not stop the node. A join tries again, and so does the next start.
 	n.device, _ = folder.RenewLine(n.config.FS, ids, *n.config.Rand, n.config.Wall())
 	_ = n.device.Save(n.config.FS)
@@ -29,8 +34,14 @@ func (n *Node) openStored() error {
 		if errs[i] != nil {
 			n.aside = append(n.aside, Aside{ids[i], files.Settings.Name, errs[i]})
 		} else {
-			n.openChannel(files)
+			n.resumeChannel(files)
 		}
 	}
-	return err
+	return nil
+}
+
+// resumeChannel opens one that the folder was in at the start.
+func (n *Node) resumeChannel(files folder.Files) *Channel {
+	files.Settings.Restored = files.Settings.Restored || n.config.Journal.Lost()
+	return n.openChannel(files)
 }

@@ -43,7 +43,7 @@ func (n *Node) FinishReopening(now mono.Time, r *Reopening) *Channel {
 		return nil
 	}
 	n.now = now
-	c := n.openChannel(r.files)
+	c := n.resumeChannel(r.files)
 	if c.settings.Departing {
 		n.departing = append(n.departing, c)
 	}

@@ -37,6 +37,8 @@ type FS interface {
 	SyncDir(dir string) error
 	// SyncAll runs syncs at the same time, so in no order. It may run on any goroutine.
 	SyncAll(syncs []Syncer) error
+	// Scrub durably erases the copies that a [Journal] has of what was written to the files in a folder. It may run on any goroutine.
+	Scrub(dir string) error
 	// ReadOnly returns why the folder takes no writes at all, or nil. It writes nothing.
 	ReadOnly() error
 }
@@ -74,5 +76,7 @@ type File interface {
 	Truncate(size int64) error
 	// Sync makes earlier writes durable. It may run on another goroutine during the other calls.
 	Sync() error
+	// Present fails with ErrGone if the file has lost its name, as Sync does. It may run on another goroutine too.
+	Present() error
 	Close() error
 }

@@ -89,6 +89,9 @@ func (d *Dir) ReadOnly() error {
 	return nil
 }
 
+// Scrub implements FS. There are no copies.
+func (*Dir) Scrub(string) error { return nil }
+
 // Open implements FS.
 func (d *Dir) Open(name string) (File, error) {
 	if err := d.inPlace(); err != nil {

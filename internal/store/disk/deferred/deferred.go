@@ -177,8 +177,9 @@ func (f *file) current() disk.File {
 func (f *file) ReadAt(into []byte, offset int64) (int, error) {
 	return f.current().ReadAt(into, offset)
 }
-func (f *file) Size() int64 { return f.current().Size() }
-func (f *file) Sync() error { return f.current().Sync() }
+func (f *file) Size() int64    { return f.current().Size() }
+func (f *file) Present() error { return f.current().Present() }
+func (f *file) Sync() error    { return f.current().Sync() }
 
 func (f *file) Append(head, shared []byte) error {
 	return f.fs.write(func() error { return f.current().Append(head, shared) })

@@ -166,6 +166,8 @@ type inode struct {
 	undo       []byte      // the bytes that they replaced
 	uncut      *inode      // the file before the first truncation below synced
 	dropped    []span      // bytes that can be read, but that no sync will write until they are written again
+	// patches lie over the content, oldest first, and loose ones, which are not synced, over those.
+	patches, loose []patch
 }
 
 type span struct{ from, to int64 }
@@ -185,10 +187,12 @@ type overwrite struct {
 }
 
 func (n *inode) sync() {
+	n.fixPatches()
 	n.synced, n.overwrites, n.undo, n.uncut = n.size(), n.overwrites[:0], n.undo[:0], nil
 }
 
 func (n *inode) write(data []byte, offset int64) {
+	n.flatten()
 	if short := offset + int64(len(data)) - n.size(); short > 0 {
 		n.unshare()
 		n.own = append(n.own, make([]byte, short)...)
@@ -204,6 +208,7 @@ func (n *inode) write(data []byte, offset int64) {
 }
 
 func (n *inode) truncate(size int64) {
+	n.flatten()
 	if size < n.synced {
 		if n.uncut == nil {
 			n.uncut = n.clone()
@@ -219,5 +224,5 @@ func (n *inode) clone() *inode {
 		return nil
 	}
 	n.cloned = true
-	return &inode{n.content, n.synced, slices.Clone(n.overwrites), bytes.Clone(n.undo), n.uncut.clone(), slices.Clone(n.dropped)}
+	return &inode{n.content, n.synced, slices.Clone(n.overwrites), bytes.Clone(n.undo), n.uncut.clone(), slices.Clone(n.dropped), slices.Clone(n.patches), slices.Clone(n.loose)}
 }

@@ -57,6 +57,7 @@ func (d *Disk) Corrupt(name string, offset int64) error {
 		return failure("corrupt", name, fs.ErrNotExist)
 	}
 	var b [1]byte
+	node.flatten()
 	node.read(b[:], offset)
 	node.overwrite([]byte{^b[0]}, offset)
 	return nil
@@ -132,6 +133,7 @@ func (n *inode) powerLoss(rng *rand.Rand) {
 		n.powerLoss(rng)
 		return
 	}
+	n.tearPatches(rng)
 	for _, o := range slices.Backward(n.overwrites) {
 		if kept := n.synced - o.offset; kept > 0 && !survives(rng) {
 			n.overwrite(n.undo[o.from:min(int64(o.to), int64(o.from)+kept)], o.offset)

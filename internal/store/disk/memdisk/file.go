@@ -42,7 +42,7 @@ func (f *file) ReadAt(into []byte, offset int64) (int, error) {
 		return 0, err
 	}
 	defer f.disk.mu.Unlock()
-	n := f.node.read(into, min(offset, f.node.size()))
+	n := f.node.readPatched(into, min(offset, f.node.size()))
 	if n < len(into) {
 		return n, io.EOF
 	}
@@ -91,6 +91,9 @@ func (f *file) Sync() error {
 	f.node.sync()
 	return nil
 }
+
+// Present never fails, and neither does Sync for that reason.
+func (*file) Present() error { return nil }
 
 func (f *file) Close() error {
 	f.disk.mu.Lock()

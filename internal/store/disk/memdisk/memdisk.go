@@ -208,6 +208,9 @@ func (d *Disk) Overlapped() int {
 	return d.overlapped
 }
 
+// Scrub implements disk.FS. There are no copies.
+func (*Disk) Scrub(string) error { return nil }
+
 // ReadOnly implements disk.FS. A hook that refuses writes shows only when they are made.
 func (d *Disk) ReadOnly() error { return nil }
 

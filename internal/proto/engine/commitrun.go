@@ -1,0 +1,142 @@
+package engine
+
+import (
+	"errors"
+	"slices"
+
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/store/disk"
+)
+
+// Run does the syncs. It may run on any goroutine. FinishCommit acts on its errors.
+//
+// One sync of the journal covers all the parts that only append, with their notes. The others sync their own files
+// beside that, and take a second round for their notes.
+func (c *Commit) Run() error {
+	var journaled, direct []*commitPart
+	var batches []*disk.Batch
+	beside := c.chores
+	for i := range c.parts {
+		part := &c.parts[i]
+		if part.batch == nil || !part.batch.Taken || part.commit.Present() != nil {
+			direct = append(direct, part)
+			continue
+		}
+		if journaled, batches = append(journaled, part), append(batches, part.batch); part.commit.HasChores() {
+			beside = append(beside, disk.SyncFunc(part.commit.RunChores))
+		}
+		if part.chore != nil {
+			beside = append(beside, disk.SyncFunc(part.runChore))
+		}
+	}
+	var err error
+	if len(batches) > 0 {
+		beside = slices.Insert(beside, 0, disk.Syncer(disk.SyncFunc(func() error {
+			err = c.journal.Write(batches)
+			return err
+		})))
+	}
+	errs := []error{c.runParts(direct, beside)}
+	first := len(direct)
+	for _, part := range journaled {
+		if !part.batch.Taken {
+			direct, part.chore = append(direct, part), nil
+		} else if part.err = err; err == nil {
+			part.commit.Journaled()
+		}
+	}
+	errs = append(errs, c.runParts(direct[first:], nil))
+	c.writeNotes(slices.DeleteFunc(direct, func(part *commitPart) bool { return part.err != nil }))
+	if c.task != nil {
+		c.task.err = c.task.run() // its caller is told
+	}
+	return errors.Join(errs...)
+}
+
+// runParts runs them side by side, since channels share no files. But one that borrows the reserve runs alone, or the
+// others would take its room.
+func (c *Commit) runParts(parts []*commitPart, beside []disk.Syncer) (err error) {
+	if len(parts) == 0 {
+		return disk.SyncMany(c.fs, beside)
+	}
+	var together []disk.SyncFunc
+	for _, sync := range beside {
+		together = append(together, sync.Sync)
+	}
+	for _, part := range parts {
+		if part.commit != nil && part.commit.Borrows() {
+			err = errors.Join(err, part.run(c.fs))
+		} else {
+			together = append(together, func() error { return part.run(c.fs) })
+		}
+	}
+	return errors.Join(err, disk.SideBySide(c.fs, together))
+}
+
+// run does the store's commit and the chore, and then writes the settings.
+func (p *commitPart) run(fs disk.FS) error {
+	var err error
+	if p.chore == nil {
+		err = p.syncStore()
+	} else {
+		err = fs.SyncAll([]disk.Syncer{disk.SyncFunc(p.syncStore), disk.SyncFunc(p.runChore)})
+	}
+	if p.settings != nil {
+		p.settings.Sent = p.settings.Sent || p.messages > 0 && p.err == nil
+		p.settingsErr = folder.SaveSettings(fs, *p.settings)
+		// Otherwise the old note is all that shows the loss.
+		p.notesHeads = p.notesHeads && (p.settingsErr == nil || p.settings.Recovery.Cause == "")
+	}
+	return errors.Join(err, p.settingsErr)
+}
+
+func (p *commitPart) runChore() error {
+	p.choreErr = p.chore()
+	return p.choreErr
+}
+
+func (p *commitPart) syncStore() error {
+	if p.commit != nil {
+		p.err = p.commit.Run()
+	}
+	return p.err
+}
+
+// notes record what the app is about to be told, so that a start can tell a loss from a commit that never ended.
+func (p *commitPart) notes() (notes []disk.Note) {
+	if p.messages > 0 {
+		notes = append(notes, folder.LastSentNote(p.channel.ID(), p.lastSent))
+	}
+	if p.notesHeads {
+		notes = append(notes, folder.HeadsNote(p.channel.ID(), p.heads))
+	}
+	return notes
+}
+
+// writeNotes follows the syncs of those parts: a note that got to the disk first would show a loss after any power cut.
+// It ignores errors, since what the notes describe is on disk all the same.
+func (c *Commit) writeNotes(parts []*commitPart) {
+	if len(parts) == 0 {
+		return
+	}
+	batches := make([]*disk.Batch, len(parts))
+	for i, p := range parts {
+		if batches[i] = (&disk.Batch{Notes: p.notes()}); p.commit != nil {
+			batches[i].Releases = p.commit.Synced()
+		}
+	}
+	err := c.journal.Write(batches)
+	var syncs []disk.Syncer
+	for i, p := range parts {
+		if batches[i].Taken && err == nil {
+			continue
+		}
+		if p.messages > 0 {
+			syncs = append(syncs, disk.SyncFunc(func() error { return folder.SaveLastSent(c.fs, p.channel.ID(), p.lastSent) }))
+		}
+		if p.notesHeads {
+			syncs = append(syncs, disk.SyncFunc(func() error { return folder.SaveHeads(c.fs, p.channel.ID(), p.heads) }))
+		}
+	}
+	_ = disk.SyncMany(c.fs, syncs)
+}
