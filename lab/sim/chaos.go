@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
-	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk/memdisk"
@@ -91,6 +90,7 @@ func newChaos(m *member, c Chaos) *chaos {
 	ch.considerate = ch.rng.Float64() < c.Considerate
 	ch.metered = ch.considerate && ch.rng.IntN(2) == 0
 	m.sabotage, ch.spell = ch.beforeDiskOp, ch.drawSpell()
+	ch.exposeLog()
 	s := m.run.scenario
 	for i := 0; i < c.Damage && m.index == rottingPhone; i++ {
 		m.at(s.Start().Add(time.Duration(ch.rng.Int64N(int64(s.Duration)))), func(mono.Time) { m.world.later(m.host, ch.rot) })
@@ -184,7 +184,7 @@ func (m *member) keeps(channel wire.ChannelID, id wire.ID) bool {
 	}
 	d := m.disk.Clone()
 	d.PowerLoss(nil)
-	s, err := folder.OnDisk(d, m.world.codec, channel)
+	s, err := storeOn(d, m.world.codec, channel)
 	if err != nil {
 		return false
 	}

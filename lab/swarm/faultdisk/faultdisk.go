@@ -127,6 +127,9 @@ func (d *Disk) List(dir string) ([]string, error) { return d.real.List(dir) }
 // SyncAll implements disk.FS.
 func (d *Disk) SyncAll(syncs []disk.Syncer) error { return d.real.SyncAll(syncs) }
 
+// Scrub implements disk.FS.
+func (d *Disk) Scrub(dir string) error { return d.real.Scrub(dir) }
+
 // ReadOnly implements disk.FS.
 func (d *Disk) ReadOnly() error { return d.real.ReadOnly() }
 
