@@ -1,0 +1,123 @@
+package minutes_test
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"slices"
+	"testing"
+
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/record"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/minutes"
+	"kestrel.example/skein/internal/proto/policy"
+	"kestrel.example/skein/internal/store"
+)
+
+var owner = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+// desk is a book and its files.
+type desk struct {
+	*minutes.Book
+	files folder.Records
+	tags  uint64
+}
+
+func newDesk() *desk {
+	d := new(desk)
+	d.restart()
+	return d
+}
+
+func (d *desk) restart() {
+	d.Book = minutes.Open(wire.ChannelID{}, wire.Direct{}, wire.KeyOf(owner), nil, d.files)
+}
+
+func at(index uint64) store.Position { return store.Position{Index: index, Hash: 1000 * index} }
+
+// write reaches the files even if it fails.
+func (d *desk) write(end uint64, err error, signed ...*record.Record) {
+	d.tags++
+	w := d.Begin(at(end), d.tags, signed)
+	d.files.Entries = append(d.files.Entries[:w.Size], w.Entries...)
+	d.files.Size = int64(len(d.files.Entries))
+	d.Finish(w, d.files.Size, err)
+}
+
+func ban(key byte) *record.Record {
+	return record.Draft{Kind: record.Lower, Subject: wire.Key{key}}.Sign(wire.ChannelID{}, owner)
+}
+
+// read fails unless a reader meets the bans of those keys from p to the end of a log.
+func (d *desk) read(t *testing.T, p store.Position, first, end uint64, want ...byte) {
+	t.Helper()
+	var got []byte
+	for place := d.Locate(p, at(first)); place.Change != nil || p.Index < end; place = d.Locate(p, at(first)) {
+		if place.In != at(p.Index) {
+			t.Fatalf("%v stands for %v", p, place.In)
+		}
+		if p = at(p.Index + min(place.Room, end-p.Index)); place.Change != nil {
+			p, got = place.At, append(got, place.Change.Keys[0][0])
+		}
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("met the bans %v, want %v", got, want)
+	}
+}
+
+func TestEachChangeComesOnceWhateverIsTrimmed(t *testing.T) {
+	d := newDesk()
+	for i, end := range []uint64{0, 3, 3, 7} {
+		d.Take(ban(byte(i)), false)
+		d.write(end, nil)
+	}
+	d.write(7, nil)
+	d.restart()
+	d.read(t, at(0), 0, 9, 0, 1, 2, 3)
+	d.read(t, at(4), 0, 9, 3)
+	d.read(t, at(5), 5, 9, 3)
+	d.read(t, d.Start(at(5)), 5, 9, 0, 1, 2, 3)
+	if in := d.Locate(d.Start(at(5)), at(6)).In; in.Index >= 6 || d.Dirty() {
+		t.Errorf("a start that has been trimmed since stands for %v", in)
+	}
+}
+
+func TestAChangeThatReadersMayHavePassedComesAgain(t *testing.T) {
+	for name, mishap := range map[string]func(*desk){
+		"a failed write that reached the disk": func(d *desk) { d.write(2, errors.ErrUnsupported); d.restart() },
+		"a log that is cut back":               func(d *desk) { d.write(8, nil); d.EndsAt(at(5)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk()
+			d.Take(ban(1), false)
+			mishap(d)
+			d.write(5, nil)
+			d.read(t, at(5), 0, 9, 1)
+		})
+	}
+}
+
+func TestWhatIsSignedHereCountsOnceStored(t *testing.T) {
+	d := newDesk()
+	if d.write(0, errors.ErrUnsupported, ban(1)); d.Knows(wire.Key{1}) {
+		t.Error("a ban counts whose write has failed")
+	}
+	d.write(0, nil, ban(1))
+	d.restart()
+	d.write(4, nil)
+	d.read(t, at(4), 0, 4, 1)
+}
+
+func TestAPassAdmitsOnceStoredAndNeverIfForged(t *testing.T) {
+	d, draft := newDesk(), record.Draft{Kind: record.Grant, Subject: wire.Key{1}, Role: record.Writer}
+	if d.Take(draft.Sign(wire.ChannelID{}, ed25519.NewKeyFromSeed(slices.Repeat([]byte{1}, ed25519.SeedSize))), true) {
+		t.Fatal("took a forged grant")
+	}
+	grant := draft.Sign(wire.ChannelID{}, owner)
+	seat := policy.Seat{Author: grant.Subject, Under: grant.ID.Ref()}
+	d.Take(grant, false)
+	before := d.HasStoredPass(seat)
+	if d.write(0, nil); before || !d.HasStoredPass(seat) {
+		t.Errorf("the pass counts before its write: %v, and after: %v", before, d.HasStoredPass(seat))
+	}
+}
