@@ -1,0 +1,71 @@
+package skein_test
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kestrel.example/skein"
+	"kestrel.example/skein/internal/format/wire"
+	. "kestrel.example/skein/internal/nodetest"
+	"kestrel.example/skein/internal/rig"
+)
+
+// deafCodec makes a node that ignores its ban, by taking a key's signatures for forged.
+type deafCodec struct {
+	wire.Direct
+	to *atomic.Pointer[wire.Key]
+}
+
+func (d deafCodec) VerifySignature(key wire.Key, message []byte, signature wire.Signature) bool {
+	ignored := d.to.Load()
+	return (ignored == nil || key != *ignored) && d.Direct.VerifySignature(key, message, signature)
+}
+
+func TestASpammerThatIgnoresItsBanGetsNothingInOrOut(t *testing.T) {
+	t.Parallel()
+	ctx, mod := Context(t), FoundOwned(t)
+	members := []*Member{mod, Join(t, mod.Invite()), Join(t, mod.Invite()), Join(t, mod.Invite())}
+	deaf := deafCodec{to: new(atomic.Pointer[wire.Key])}
+	node := Open(t, t.TempDir(), rig.With(skein.Options{}, rig.Hooks{Codec: deaf}))
+	spammer := Must(node.Join(mod.Invite()))
+	flooding, stop := context.WithCancel(ctx)
+	var flood sync.WaitGroup
+	var sent atomic.Int64
+	defer flood.Wait()
+	defer stop()
+	flood.Go(func() {
+		for ; flooding.Err() == nil; time.Sleep(2 * time.Millisecond) {
+			if _, err := spammer.Send(flooding, "", []byte("spam")); err == nil {
+				sent.Add(1)
+			}
+		}
+	})
+	mod.Hear(300)
+	deaf.to.Store(new(wire.Key(mod.Node.Key())))
+	Check(mod.Admin().SetRole(ctx, node.Key(), skein.None, skein.Keep()))
+	for range 2 { // in the first round each hears of the ban, and in the second gets what the others had let in
+		for _, m := range members {
+			Check(m.Sync(ctx))
+		}
+	}
+	end, since := mod.End().Index, sent.Load()
+
+	members[1].Restart()
+	secret := members[1].Say("secret")
+	Check(members[1].WaitConfirmed(ctx, secret))
+	Eventually(t, "more spam", func() bool { return sent.Load() > since+500 })
+	for i, m := range members {
+		Check(m.Sync(ctx))
+		s := m.Status()
+		if s.End.Index != end+1 || s.Parked > 0 || slices.ContainsFunc(s.Neighbours, func(n skein.Neighbour) bool { return n.Key == node.Key() }) {
+			t.Errorf("member %d has %d messages, want %d, or parks spam, or has the spammer for a neighbour: %+v", i, s.End.Index, end+1, s)
+		}
+	}
+	if spammer.Status().Role != skein.Writer || spammer.State(secret) != skein.Unknown {
+		t.Error("the spammer has heeded its ban, or was sent a message")
+	}
+}
