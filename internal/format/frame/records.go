@@ -27,13 +27,15 @@ const (
 
 // Tally sums up the records that stand at its sender.
 //
-//	serial | echo | admits*2 + asks | a digest[8] for each tier | count, IDs
+//	serial | echo | admits*2 + asks | a digest[8] for each tier | joins | count, IDs
 type Tally struct {
 	// Serial counts the sender's tallies on this link, and Echo is the last that it has had from the receiver.
 	Serial, Echo uint64
 	// Asks asks for a tally in return. Admits says that both ends have a role, as the sender sees it.
 	Asks, Admits bool
 	Digests      [record.Tiers]uint64
+	// Joins counts them, which mostly spares a receiver that is fetching them the work of a digest.
+	Joins uint64
 	// News names records that the sender has just got.
 	News []record.ID
 }
@@ -41,7 +43,7 @@ type Tally struct {
 // Append appends the frame.
 func (t *Tally) Append(b []byte) []byte {
 	body := append(binary.AppendUvarint(binary.AppendUvarint(nil, t.Serial), t.Echo), byte(bit(t.Admits)<<1|bit(t.Asks)))
-	return AppendSized(b, KindTally, record.AppendIDs(appendDigests(body, t.Digests[:]), t.News))
+	return AppendSized(b, KindTally, record.AppendIDs(binary.AppendUvarint(appendDigests(body, t.Digests[:]), t.Joins), t.News))
 }
 
 func appendDigests(b []byte, digests []uint64) []byte {
@@ -59,7 +61,7 @@ func ReadTally(r *wire.Reader) Tally {
 	for i := range t.Digests {
 		t.Digests[i] = r.Uint64()
 	}
-	t.News = record.ReadIDs(r, MaxRecordIDs)
+	t.Joins, t.News = r.Uvarint(), record.ReadIDs(r, MaxRecordIDs)
 	return t
 }
 

@@ -87,12 +87,15 @@ func (e *Exchange) Hold(p *mesh.Peer, frames []byte) {
 }
 
 // Added tells the neighbours of records that the state has gained.
-func (e *Exchange) Added(now mono.Time, records []*record.Record) {
+func (e *Exchange) Added(now mono.Time, records []*record.Record) { e.added(now, records, joinFanout) }
+
+// added names each join to that many.
+func (e *Exchange) added(now mono.Time, records []*record.Record, fanout int) {
 	e.digests[record.OfJoins] = 0
 	for _, r := range records {
 		if r.Kind == record.Join {
-			for _, i := range e.Rand.Perm(len(e.admitted))[:min(joinFanout, len(e.admitted))] {
-				e.announce(e.admitted[i], r.ID, now.Add(joinGather))
+			for i, first := 0, e.Rand.IntN(mesh.MaxPeers); i < min(fanout, len(e.admitted)); i++ {
+				e.announce(e.admitted[(first+i)%len(e.admitted)], r.ID, now.Add(joinGather))
 			}
 			continue
 		}
@@ -173,11 +176,15 @@ func (e *Exchange) tickLink(now mono.Time, p *mesh.Peer) {
 
 // differs returns the first tier in which a neighbour may have records that this member lacks, or record.Tiers.
 func (e *Exchange) differs(l *link) (tier record.Tier) {
-	for tier < record.Tiers && (l.theirs.Digests[tier] == l.compared[tier] || l.theirs.Digests[tier] == e.digest(tier)) {
+	for tier < record.Tiers && (l.theirs.Digests[tier] == l.compared[tier] || e.matches(&l.theirs, tier)) {
 		l.compared[tier] = l.theirs.Digests[tier]
 		tier++
 	}
 	return tier
+}
+
+func (e *Exchange) matches(t *frame.Tally, tier record.Tier) bool {
+	return (tier != record.OfJoins || t.Joins == uint64(len(e.State.Standing(tier)))) && t.Digests[tier] == e.digest(tier)
 }
 
 // compare pulls a tier from one neighbour at a time, for as long as that brings records.

@@ -17,7 +17,7 @@ const (
 	// maxPulls bounds the pulls for news and needs. Each link adds a few of its own.
 	maxPulls = 256
 	// A pull has up to rangeWindow ranges and partWindow parts asked for.
-	rangeWindow, partWindow = 4, frame.MaxRecordIDs
+	rangeWindow, partWindow = 16, 2 * frame.MaxRecordIDs
 	// A pull hands over its records together, so that a pass does not count before the ban beside it. It does so sooner once
 	// they take heldBytes, or in a comparison once they are heldRecords, whose signatures take a few milliseconds.
 	heldBytes, heldRecords = 2 << 20, 32
@@ -202,7 +202,9 @@ func (e *Exchange) askParts(now mono.Time, j *pull) {
 	for _, name := range names {
 		j.find(name.ID).due[name.Index] = e.retryAt(now, j)
 	}
-	e.send(now, j.from, pace.Control, names.Append(nil))
+	for some := range slices.Chunk(names, frame.MaxRecordIDs) {
+		e.send(now, j.from, pace.Control, some.Append(nil))
+	}
 }
 
 func (e *Exchange) retryAt(now mono.Time, j *pull) mono.Time {
@@ -235,8 +237,12 @@ func (e *Exchange) handOver(now mono.Time, j *pull) {
 		return !e.Member.Take(r, j.purpose == forNeed && e.answersNeed(j.scope, r))
 	})
 	if j.got = nil; len(added) > 0 {
+		fanout := 0 // what a comparison or a message has brought is old news to most
+		if j.purpose == forNews || j.purpose == forGreeting {
+			fanout = joinFanout
+		}
 		j.fruitAt = now
-		e.Added(now, added)
+		e.added(now, added, fanout)
 	}
 }
 
