@@ -2,10 +2,12 @@ package skein
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"time"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/record"
@@ -220,6 +222,16 @@ func (c *Channel) markOne(m *Message) {
 	if m.Void, m.Erased = m.Void || v.Void, m.Erased || v.Erased; m.Void || m.Erased || v.Unknown {
 		m.Payload = nil
 	}
+}
+
+// bannedWait is how long a Sync waits to hear that a ban has been lifted. One such channel must not hold up [Node.Sync] for longer.
+const bannedWait = 3 * time.Second
+
+func (c *Channel) boundIfBanned(ctx context.Context) (context.Context, context.CancelFunc) {
+	if !c.owned || query(c, (*engine.Channel).Role) > record.None {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, bannedWait)
 }
 
 // isVoid reports whether id is a message in the outbox or the log that a ban has made void.

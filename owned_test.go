@@ -99,6 +99,7 @@ func TestABanIsExactThroughAPartitionAndRestarts(t *testing.T) {
 	_, err := spammer.Send(ctx, "", []byte("more"))
 	wantRefusal(t, "a banned key's send", err, skein.ErrForbidden)
 
+	wantRefusal(t, "a banned key's Sync", spammer.Sync(ctx), skein.ErrNotSynced)
 	Check(bystander.Sync(ctx))
 	bystander.Restart()
 	rest := Must(bystander.After(stored[1].Position, 10))

@@ -153,8 +153,6 @@ func (o *owned) Unfounded(seat policy.Seat) {
 	o.c.planReview()
 }
 
-// accepts asks the sender of a bundle for the papers that it needs, and refuses one that has lost a text for no known reason.
-// Parking that would keep a whole copy out.
 func (o *owned) accepts(a *fetch.Arrival) bool { return o.acceptsFrom(a.Bundle, a.From.Key, a.From) }
 
 // acceptsFrom is accepts for a sender that may have no link.
@@ -162,19 +160,7 @@ func (o *owned) acceptsFrom(b *wire.Bundle, sender wire.Key, link *mesh.Peer) bo
 	if o == nil {
 		return !b.HasErased
 	}
-	accepted := true
-	for i := range b.Messages {
-		m := &b.Messages[i]
-		h := policy.HeaderOf(m)
-		if !o.book.HasPass(h.Seat) {
-			o.exchange.NeedPass(o.c.now(), h.Seat, link)
-		}
-		if m.Erased() && !o.book.Excuses(h, sender) {
-			o.exchange.NeedRedaction(o.c.now(), h, link)
-			accepted = false
-		}
-	}
-	return accepted
+	return o.exchange.Accepts(o.c.now(), b, sender, link)
 }
 
 func (o *owned) gated(g *causal.Graph) *causal.Graph {

@@ -52,7 +52,9 @@ type Exchange struct {
 	pulls           []*pull
 	needs           []*need
 	needed          map[policy.Header]*need
-	tag             uint64
+	// lapsed holds when each post first came erased on account of a void Redact.
+	lapsed map[wire.PostID]mono.Time
+	tag    uint64
 	// digests holds those of the tiers, or 0 where one has yet to be worked out.
 	digests [record.Tiers]uint64
 	// joinsAt is when the joins may next be compared.

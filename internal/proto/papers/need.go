@@ -33,11 +33,6 @@ func (e *Exchange) NeedPass(now mono.Time, seat policy.Seat, from *mesh.Peer) {
 	e.addNeed(now, policy.Header{Seat: seat}, from)
 }
 
-// NeedRedaction asks a neighbour once for the Redacts that name a message, even void ones.
-func (e *Exchange) NeedRedaction(now mono.Time, h policy.Header, from *mesh.Peer) {
-	e.addNeed(now, h, from)
-}
-
 func (e *Exchange) addNeed(now mono.Time, h policy.Header, from *mesh.Peer) {
 	if e.needed[h] == nil && len(e.needs) < maxNeeds {
 		n := &need{Header: h, from: from, due: now}
