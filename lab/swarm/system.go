@@ -93,6 +93,8 @@ type Phone struct {
 type Channel struct {
 	Index  int
 	Secret [32]byte
+	// Invite is the text of one with no addresses, if the channel is owned.
+	Invite string
 	// Members must not be changed.
 	Members []int32
 	// Introducers and Contacts are the nodes that its invite names: members only if there are no introducers.
