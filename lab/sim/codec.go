@@ -14,9 +14,11 @@ type chargedCodec struct {
 }
 
 // Verify implements wire.Codec.
-func (c chargedCodec) Verify(b *wire.Bundle) bool {
-	c.charge(b.Signatures())
-	return c.Codec.Verify(b)
+func (c chargedCodec) Verify(bundles ...*wire.Bundle) bool {
+	for _, b := range bundles {
+		c.charge(b.Signatures())
+	}
+	return c.Codec.Verify(bundles...)
 }
 
 // VerifySignature implements wire.Codec.

@@ -45,6 +45,9 @@ func TestSingleAndBatchChecksRefuseKeysOfSmallOrder(t *testing.T) {
 				m := question.Messages[0]
 				m.Author, m.Signature = author, wire.Signature(slices.Concat(r[:], s[:]))
 				packed := wire.NewPacked(channel, key(3), nil, []*wire.Message{&m})
+				if (wire.Direct{}).Verify(question, packed) {
+					t.Errorf("key %x, signature %x passes among other bundles", author, m.Signature)
+				}
 				if alone, batched := (wire.Direct{}).Verify(packed.Messages[0].Alone()), (wire.Direct{}).Verify(packed); alone || batched {
 					t.Errorf("key %x, signature %x passes: alone %v, in a batch %v", author, m.Signature, alone, batched)
 				}
@@ -94,8 +97,13 @@ func TestOneForgeryFailsABatchOfAnySize(t *testing.T) {
 			messages = append(messages, &m)
 		}
 		messages[size/2].Nonce[3]++
-		if forged := wire.NewPacked(channel, key(3), nil, messages); (wire.Direct{}).Verify(forged) || !(wire.Direct{}).Verify(good) {
+		forged, verify := wire.NewPacked(channel, key(3), nil, messages), wire.Direct{}.Verify
+		if verify(forged) || !verify(good) {
 			t.Errorf("a wrong verdict on %d messages", size)
+		}
+		stranger := wire.NewSolo(channel, key(byte(100+size)), wire.Nonce{}, nil, nil) // whose key is not cached
+		if verify(stranger, forged) || verify(good, forged.Messages[size/2].Alone()) || !verify(stranger, good) {
+			t.Errorf("a wrong verdict on %d messages among other bundles", size)
 		}
 	}
 }

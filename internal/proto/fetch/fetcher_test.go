@@ -411,3 +411,34 @@ func TestHeadOfALinkThatWasSilentIsAskedFor(t *testing.T) {
 	m.Claimed(m.now, m.peers[0], 0, idsOf(bundles[30:]))
 	m.until(10*roundTrip, bundles[30])
 }
+
+func TestForgeryInALongCatchUpIsRejectedAlone(t *testing.T) {
+	bundles := chain(1000, 10)
+	raw := slices.Clone(bundles[100].Raw)
+	raw[bytes.Index(raw, bundles[100].Messages[0].Signature[:])] ^= 1
+	forged, err := wire.Parse(wire.ChannelID{}, raw)
+	m := newMember(t, 1, shelfOf(slices.Concat(bundles[:100], bundles[101:], []*wire.Bundle{forged})...))
+	m.expect(err == nil, "it parses: %v", err)
+	bundles[100] = forged
+	m.catchUp(bundles)
+	m.until(time.Minute, slices.Delete(bundles, 100, 101)...)
+	m.run(time.Minute)
+	m.expect(m.has[forged.ID].Bundle == nil && m.Rejected == 1 && m.Behind() == 0, "only the forgery was rejected: %d", m.Rejected)
+	m.expect(m.neighbours[0].pieces <= 1001, "nothing was fetched again during its check: %d pieces", m.neighbours[0].pieces)
+}
+
+func TestNoArrivalNamesALinkThatWentDuringItsCheck(t *testing.T) {
+	bundles := chain(1000, 10)
+	m := newMember(t, 1, shelfOf(bundles...), shelfOf(bundles...))
+	m.catchUp(bundles)
+	m.run(roundTrip)
+	gone, before := m.peers[1], len(m.order)
+	m.expect(m.neighbours[1].pieces > 0 && before == 0, "its answers wait for their check")
+	m.peers, m.neighbours[1].mute = m.peers[:1], true
+	m.Down(m.now, gone)
+	m.Listed(m.now, m.peers[0], idsOf(bundles))
+	m.until(time.Minute, bundles...)
+	for _, a := range m.has {
+		m.expect(a.From != gone && !slices.Contains(a.Holders, gone), "%v names only links that are up", a.Bundle.ID)
+	}
+}

@@ -31,7 +31,7 @@ type queue struct {
 }
 
 // Behind returns how many bundles are queued or on their way as history.
-func (f *Fetcher) Behind() int { return len(f.ready) + f.flying }
+func (f *Fetcher) Behind() int { return len(f.ready) + f.flying + len(f.unchecked) }
 
 // FruitAt returns when history last arrived, or 0.
 func (f *Fetcher) FruitAt() mono.Time { return f.fruitAt }
@@ -65,7 +65,7 @@ func (f *Fetcher) list(now mono.Time, from *mesh.Peer, ids []wire.ID, exact bool
 		switch {
 		case w != nil:
 			w.exact = w.exact && exact
-		case f.View.Holds(id) || f.View.Enclosed(id):
+		case f.holds(id) || f.View.Enclosed(id):
 			continue
 		case f.account(from.Slot).listed >= maxListed || len(f.wants) >= 2*maxListed:
 			f.OverQuota++
@@ -255,7 +255,7 @@ func (f *Fetcher) review(now mono.Time) {
 func (f *Fetcher) fill(now mono.Time, p *mesh.Peer, l *link) {
 	for at := f.search(wire.ID{Height: l.next}); at < len(f.ready) && f.ready[at].id.Height <= max(l.reach, l.named); {
 		switch w := f.ready[at]; {
-		case l.share.requests > 0 && l.strikes.count > 1:
+		case l.share.requests > 0 && l.strikes.count > 1 || f.checks.bytes >= mostUnchecked:
 			l.next = w.id.Height
 			l.share.stopWaiting()
 			return
@@ -319,17 +319,18 @@ func (f *Fetcher) askHistory(now mono.Time, w *want, p *mesh.Peer, l *link) {
 // offers holds the history that has come since neighbours were last told. So a late branch spreads while it is
 // parked, and members that catch up together serve each other.
 type offers struct {
-	fetched []*want
+	fetched []offer
 	due     mono.Time
 }
 
-func (f *Fetcher) offer(now mono.Time, w *want) {
-	f.fetched, f.offers.due = append(f.fetched, w), min(f.offers.due, now.Add(offerEvery))
+type offer struct {
+	id      wire.ID
+	holders []*mesh.Peer
 }
 
 func (f *Fetcher) sendOffers(now mono.Time) {
-	slices.SortFunc(f.fetched, func(a, b *want) int { return a.id.Compare(b.id) })
-	fetched := slices.DeleteFunc(slices.CompactFunc(f.fetched, func(a, b *want) bool { return a.id == b.id }), func(w *want) bool { return !f.View.Holds(w.id) })
+	slices.SortFunc(f.fetched, func(a, b offer) int { return a.id.Compare(b.id) })
+	fetched := slices.DeleteFunc(slices.CompactFunc(f.fetched, func(a, b offer) bool { return a.id == b.id }), func(o offer) bool { return !f.View.Holds(o.id) })
 	var ids []wire.ID
 	peers, left := f.View.Peers(), offered
 	for _, i := range f.Rand.Perm(len(peers)) {

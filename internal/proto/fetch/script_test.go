@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/base/offload"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/piece"
 	"kestrel.example/skein/internal/format/wire"
@@ -110,7 +111,7 @@ func newMember(t *testing.T, seed uint64, shelves ...*shelf) *member {
 		t: t, now: mono.Time(time.Hour), rng: rand.New(rand.NewPCG(seed, 0)), needs: map[wire.ID]bool{}, has: map[wire.ID]fetch.Arrival{},
 		ceiling: math.MaxUint64, farAbove: math.MaxUint64,
 	}
-	m.Fetcher = fetch.New(fetch.Config{Node: new(fetch.Node), Codec: wire.Direct{}, Rand: m.rng, Out: &m.out, View: view{m}})
+	m.Fetcher = fetch.New(fetch.Config{Node: new(fetch.Node), Jobs: new(offload.Queue), Codec: wire.Direct{}, Rand: m.rng, Out: &m.out, View: view{m}})
 	for slot, s := range shelves {
 		n := &neighbour{Peer: mesh.NewPeer(slot, roundTrip), shelf: s}
 		n.Key[0] = byte(slot)
@@ -189,6 +190,13 @@ func (m *member) until(limit time.Duration, bundles ...*wire.Bundle) time.Durati
 }
 
 func (m *member) flush() {
+	for _, job := range m.Jobs.Take() { // they end out of order
+		m.events = append(m.events, event{m.now.Add(time.Duration(m.rng.IntN(20)) * time.Millisecond), func() {
+			job.Run()
+			job.Done(m.now)
+			m.Release(m.now)
+		}})
+	}
 	for _, a := range m.Arrivals {
 		m.has[a.Bundle.ID], m.order = a, append(m.order, a.Bundle.ID)
 	}

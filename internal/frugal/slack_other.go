@@ -1,0 +1,6 @@
+//go:build !linux
+
+package frugal
+
+// Slacken does nothing here, since only Linux has timer slack.
+func Slacken() {}
