@@ -137,3 +137,26 @@ func TestChannelsTakeTurnsAtDiallingOnASlowLine(t *testing.T) {
 	t.Log(took, sent)
 	s.expect(sent < 2500*channels, "its dials did not overflow the line: %d bytes in %v", sent, took)
 }
+
+// fromOneHolder returns how long a newcomer takes to get the long history from one member, over a fast line with 15% loss.
+func fromOneHolder(t *testing.T, seed int64, trip time.Duration) time.Duration {
+	s := newStory(t, setting{seed: seed})
+	holder, newcomer := s.veterans(1)[0], s.newcomer()
+	for _, p := range []*person{holder, newcomer} {
+		p.link, p.delay = impair.NewLink(impair.Profile{LossIn: 0.15, Delay: trip / 4, Uplink: 1000 * megabit, Downlink: 1000 * megabit}, uint64(seed)*2+uint64(p.index)), trip/4
+	}
+	newcomer.restart()
+	return s.within(20*time.Minute, "it has all", func() bool { return len(newcomer.log) == tenMinutes })
+}
+
+// The phone's checks of signatures take 5.4 s of that. The stream grows by as much in ten minutes.
+func TestLongCatchUpFromOneHolderThroughLoss(t *testing.T) {
+	for trip, limit := range map[time.Duration]time.Duration{90 * time.Millisecond: 15 * time.Second, 600 * time.Millisecond: time.Minute} {
+		t.Run(trip.String(), func(t *testing.T) {
+			t.Parallel()
+			if took := medianOf(func(seed int64) time.Duration { return fromOneHolder(t, seed, trip) }); took > limit {
+				t.Errorf("it took %v", took)
+			}
+		})
+	}
+}

@@ -12,8 +12,8 @@ import (
 // checks holds the bundles of a long catch-up that have the right hash, until their signatures have been checked. That is
 // done in large batches, which take a third less time, and beside the node, which meanwhile takes packets.
 type checks struct {
-	unchecked map[wire.ID]*Arrival
-	bytes     int
+	unchecked      map[wire.ID]*Arrival
+	uncheckedBytes int
 	// filling is started at due, or when it is full. Batches in running are let out in order.
 	filling *batch
 	due     mono.Time
@@ -41,7 +41,7 @@ func (f *Fetcher) checkLater(now mono.Time, a Arrival) {
 		c.filling, c.due = new(batch), now.Add(batchWait)
 	}
 	b := a.Bundle
-	c.unchecked[b.ID], c.bytes = &a, c.bytes+len(b.Raw)
+	c.unchecked[b.ID], c.uncheckedBytes = &a, c.uncheckedBytes+len(b.Raw)
 	c.filling.bundles, c.filling.signatures = append(c.filling.bundles, b), c.filling.signatures+b.Signatures()
 	if c.filling.signatures >= batchSignatures || f.flying == 0 {
 		f.startBatch()
@@ -73,7 +73,7 @@ func (f *Fetcher) Release(now mono.Time) {
 	}
 	for f.checkedAt = mono.Never; len(f.running) > 0 && f.running[0].checked; f.running = slices.Delete(f.running, 0, 1) {
 		for _, b := range f.running[0].bundles {
-			f.checks.bytes -= len(b.Raw)
+			f.uncheckedBytes -= len(b.Raw)
 			a := f.unchecked[b.ID]
 			if a == nil || a.Bundle != b {
 				continue

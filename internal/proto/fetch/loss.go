@@ -3,62 +3,85 @@ package fetch
 import (
 	"math"
 
+	"kestrel.example/skein/internal/format/piece"
 	"kestrel.example/skein/internal/net/mesh"
 )
 
 const (
-	// lossBatch is over how many of a link's packets its loss is judged.
+	// Loss is judged over a window's worth of packets, and at least lossBatch.
 	lossBatch = 48
+	// usualPackets is about how many packets the usual loss goes by.
+	usualPackets = 1024
 	// mostRandomLoss is the greatest share that is put down to a radio. More always counts as congestion.
 	mostRandomLoss = 0.35
-	// lossSlack is the excess loss that never counts as congestion.
-	lossSlack = 0.02
-	// The limit rises by lossGrowth after a batch that lost no more than usual. A cut goes to lossBackoff of what the path took.
-	lossGrowth, lossBackoff = 1.02, 0.85
+	// Loss is excessive if it passes the usual by lossSlack, and by lossSigmas standard deviations.
+	lossSlack, lossSigmas = 0.02, 1.25
+	// A cut goes to lossBackoff of what the path took. The limit then rises by firstGrowth after a batch that lost no more than
+	// usual, and by half as much again after each further one, so that a needless cut is soon undone.
+	lossBackoff, firstGrowth = 0.85, 0.01
+	// vainCuts is after how many cuts that have not helped the usual loss is learnt anew.
+	vainCuts = 4
 )
 
 // lossLimit bounds a window on a path whose queue is too short to show as delay, as behind a policer or CoDel.
 //
-// A radio loses packets at any rate, so only the loss that goes away at a lower rate is congestion. The usual loss
-// therefore falls whenever little is lost, but rises only at the start, and if a cut has not helped.
+// A radio loses packets at any rate, so only the loss that goes away at a lower rate is congestion. The usual loss is
+// therefore learnt while the window is small or has just been cut. Later it can only fall.
 type lossLimit struct {
-	// bytes is the limit, or 0 for none.
-	bytes float64
-	// usual is the loss that does not depend on the rate, and recent that of the last few batches.
-	usual, recent float64
-	// began is the link's count of packets at the start of the present batch.
+	// bytes is the limit, or 0 for none, and knee the window that the path took at the last cut.
+	bytes, knee, growth float64
+	// lately holds the batches since the usual loss was learnt, and suspect the last one if it lost too much.
+	usual, lately, suspect tally
+	cuts                   int // in a row
+	// began is the count of packets at the start of the present batch.
 	began mesh.Packets
-	// suspect is true if the last batch lost too much, and justCut if it led to a cut.
-	suspect, justCut bool
 }
 
-// judge takes the link's count of packets and its window. It reports whether it has cut the limit.
-func (l *lossLimit) judge(count mesh.Packets, window float64) bool {
+// tally counts packets.
+type tally struct{ sent, lost float64 }
+
+func (t tally) loss() float64 { return t.lost / max(t.sent, 1) }
+
+func (t tally) plus(more tally) tally {
+	kept := min(1, usualPackets/max(t.sent, 1))
+	return tally{t.sent*kept + more.sent, t.lost*kept + more.lost}
+}
+
+// exceeds reports whether t's loss is clearly greater than the other's.
+func (t tally) exceeds(other tally) bool {
+	p := t.plus(other).loss()
+	return t.loss() > other.loss()+lossSlack+lossSigmas*math.Sqrt(p*(1-p)*(1/max(t.sent, 1)+1/max(other.sent, 1)))
+}
+
+// judge takes the count of packets and the window. It reports whether it has cut the limit.
+func (l *lossLimit) judge(count mesh.Packets, window float64) (cut bool) {
 	sent := float64(count.Sent - l.began.Sent)
-	if sent < lossBatch {
+	if sent < max(lossBatch, window/piece.MaxLen/2) {
 		return false
 	}
-	loss := max(0, 1-float64(count.Arrived-l.began.Arrived)/sent)
-	l.began = count
-	l.recent += (loss - l.recent) / 4
-	// A node that has just started does not know its radio's loss yet. What a small window loses is taken for that.
-	if l.bytes == 0 && window <= 2*firstWindow {
-		l.usual = max(l.usual, min(loss, mostRandomLoss))
-		l.recent = l.usual
+	batch, before := tally{sent, max(0, sent-float64(count.Arrived-l.began.Arrived))}, l.suspect
+	l.began, l.suspect = count, tally{}
+	if l.cuts >= vainCuts { // the radio has grown worse
+		l.usual, l.cuts = tally{}, 0
 	}
-	if l.justCut {
-		l.usual += (min(loss, mostRandomLoss) - l.usual) / 3
+	if window <= 2*firstWindow || window <= l.knee && !batch.exceeds(l.usual) {
+		l.usual = l.usual.plus(tally{sent, min(batch.lost, sent*mostRandomLoss)})
 	}
-	l.usual = min(l.usual, l.recent+lossSlack)
-
-	excess := loss > l.usual+lossSlack+1.5*math.Sqrt(l.usual*(1-l.usual)/sent)
-	l.justCut = excess && l.suspect // a radio's outage spoils only one batch
-	l.suspect = excess
 	switch {
-	case l.justCut:
-		l.bytes = max(window*max(0.5, lossBackoff*(1-loss)/(1-l.usual)), leastWindow)
-	case !excess:
-		l.bytes = min(l.bytes*lossGrowth, mostWindow)
+	case !batch.exceeds(l.usual):
+		if l.lately, l.cuts = l.lately.plus(batch), 0; l.usual.sent == 0 || l.usual.exceeds(l.lately) {
+			l.usual = l.lately
+		}
+		if batch.loss() > l.usual.loss()+lossSlack {
+			l.growth /= 2
+		}
+		l.bytes, l.growth = min(l.bytes*(1+l.growth), mostWindow), min(max(1.5*l.growth, firstGrowth), 0.25)
+	case before.sent == 0: // a radio's outage spoils only one batch
+		l.suspect = batch
+	default:
+		l.cuts++
+		took := window * max(0.5, (1-batch.plus(before).loss())/(1-l.usual.loss()))
+		l.bytes, l.knee, l.growth, l.lately, cut = max(lossBackoff*took, leastWindow), took*(1+lossBackoff)/2, firstGrowth, tally{}, true
 	}
-	return l.justCut
+	return cut
 }

@@ -23,6 +23,8 @@ type queue struct {
 	rescanAt mono.Time
 	// ceiling is the view's, as it was when the queue was last served.
 	ceiling uint64
+	// bulk is true if the member then lacked bulkBytes for each neighbour.
+	bulk    bool
 	fruitAt mono.Time
 	// offeredAt is when a neighbour last offered history, or 0.
 	offeredAt mono.Time
@@ -31,7 +33,10 @@ type queue struct {
 }
 
 // Behind returns how many bundles are queued or on their way as history.
-func (f *Fetcher) Behind() int { return len(f.ready) + f.flying + len(f.unchecked) }
+func (f *Fetcher) Behind() int { return len(f.ready) + f.Coming() }
+
+// Coming returns how many of those are on their way.
+func (f *Fetcher) Coming() int { return f.flying + len(f.unchecked) }
 
 // FruitAt returns when history last arrived, or 0.
 func (f *Fetcher) FruitAt() mono.Time { return f.fruitAt }
@@ -50,6 +55,14 @@ func (f *Fetcher) Listed(now mono.Time, from *mesh.Peer, ids []wire.ID) {
 		f.lister = from
 	}
 	f.list(now, from, ids, false)
+}
+
+// Relist queues history again that came from the link in a slot, and found no room. A session does not list it twice, and by
+// its cites it would come one bundle a round trip.
+func (f *Fetcher) Relist(now mono.Time, slot int, id wire.ID) {
+	if slot >= 0 && slot < len(f.links) && f.links[slot].peer != nil {
+		f.list(now, f.links[slot].peer, []wire.ID{id}, false)
+	}
 }
 
 // Offer takes history that a neighbour has just fetched, and that few others may have yet.
@@ -184,7 +197,7 @@ func (f *Fetcher) sourced(w *want, needed bool) bool {
 	if w.shunned == nil || !serves(w.shunned) {
 		return false
 	}
-	if w.silences < stragglerSilences || w.silences%2 == 0 {
+	if w.listed || w.silences < stragglerSilences || w.silences%2 == 0 {
 		w.shunned = nil
 	}
 	return true
@@ -204,7 +217,7 @@ func (f *Fetcher) serveQueue(now mono.Time) {
 			f.links[i].next = 0
 		}
 	}
-	f.ceiling = ceiling
+	f.ceiling, f.bulk = ceiling, float64(f.View.Lacking())*f.typical >= float64(bulkBytes*len(peers))
 	if now >= f.reviewAt {
 		f.reviewAt = now.Add(reviewEvery)
 		f.review(now)
@@ -255,7 +268,7 @@ func (f *Fetcher) review(now mono.Time) {
 func (f *Fetcher) fill(now mono.Time, p *mesh.Peer, l *link) {
 	for at := f.search(wire.ID{Height: l.next}); at < len(f.ready) && f.ready[at].id.Height <= max(l.reach, l.named); {
 		switch w := f.ready[at]; {
-		case l.share.requests > 0 && l.strikes.count > 1 || f.checks.bytes >= mostUnchecked:
+		case l.share.requests > 0 && l.strikes.count > 1 || f.uncheckedBytes >= mostUnchecked:
 			l.next = w.id.Height
 			l.share.stopWaiting()
 			return
@@ -309,7 +322,10 @@ func (f *Fetcher) askHistory(now mono.Time, w *want, p *mesh.Peer, l *link) {
 	share := max(requestShare, 1/float64(2+f.Behind()))
 	r := frame.Want{Flags: frame.WantHistory, Most: l.share.source.pieces(share), Patience: timeout - p.RTT()/2}
 	r.Most = max(r.Most, uint8(cmp.Or(w.fits, usualPieces)))
-	if f.nearlyDone() {
+	if f.bulk {
+		r.Flags |= frame.WantBulk
+	}
+	if f.nearlyDone() || w.asked && f.ceiling < math.MaxUint64 { // under a ceiling all waits for the retries
 		r.Spare = spareFor(short, f.View.Loss())
 	}
 	f.request(now, w, p, r, pace.Terms{Key: keyOf(frame.KindWant, w.id, 0)})

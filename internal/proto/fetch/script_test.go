@@ -136,6 +136,7 @@ func (v view) Peers() []*mesh.Peer       { return v.m.peers }
 func (v view) Resume() bool              { return true }
 func (v view) Top() uint64               { return 0 }
 func (v view) Comparing() bool           { return false }
+func (v view) Lacking() int              { return v.m.Behind() }
 func (v view) Loss() float64             { return v.m.loss }
 func (v view) Spent(p *mesh.Peer) bool   { return v.m.neighbours[p.Slot].spent }
 

@@ -58,7 +58,7 @@ func (f *Fetcher) share(p *mesh.Peer) *share {
 		if n.sources == nil {
 			n.sources = map[origin]*source{}
 		}
-		n.sources[from] = &source{window: newWindow(f.View.Loss()), origin: from}
+		n.sources[from] = &source{window: window{bytes: firstWindow}, origin: from}
 	}
 	l.share = &share{source: n.sources[from], fetcher: f, peer: p, packets: p.PacketsIn()}
 	l.share.source.shares++

@@ -33,12 +33,6 @@ type window struct {
 	declined time.Duration
 }
 
-// newWindow returns the window of a neighbour that has yet to be asked. NodeLoss is the loss on all of the node's links.
-func newWindow(nodeLoss float64) window {
-	usual := min(nodeLoss, mostRandomLoss)
-	return window{bytes: firstWindow, loss: lossLimit{usual: usual, recent: usual}}
-}
-
 // flying returns the bytes that are on their way.
 func (w *window) flying() float64 { return float64(w.asked - w.passed) }
 
