@@ -84,6 +84,7 @@ func phoneCommand(_ context.Context, args []string) error {
 	if err := flags.Parse(args); err != nil {
 		return err
 	}
+	frugal.Slacken()
 	frugal.Apply()
 	swarm.Serve(system)
 	return nil

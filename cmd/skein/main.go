@@ -33,6 +33,7 @@ type commands struct {
 }
 
 func main() {
+	frugal.Slacken()
 	frugal.Apply()
 	config, _ := os.UserConfigDir() // without a home, the folders go under the current one
 	parser := kong.Must(&commands{},

@@ -47,6 +47,8 @@ const (
 	WantHistory
 	// WantAlone asks for a message by itself, even if it travelled inside a packed bundle.
 	WantAlone
+	// WantBulk says that the asker lacks megabytes for each neighbour, so that the server need not wait to find that out.
+	WantBulk
 )
 
 // MaxSpare is the most pieces that a Want may ask for beyond those it needs.

@@ -129,6 +129,11 @@ func (b *buffer) Encloses(id wire.ID) bool { return b.copies[id.Prefix()] > 0 }
 // Crowded reports whether late bundles should be released, to leave room for the history that is on its way.
 func (b *buffer) Crowded() bool { return b.all.load() > lateShare*b.limit }
 
+// Fits reports whether so many more bundles of history would find room, if they all had to wait. Until much does, they need not.
+func (g *Graph) Fits(bundles int) bool {
+	return g.history.load() <= historyShare*g.limit || g.all.load()*(1+float64(bundles)/float64(len(g.parked))) <= g.limit
+}
+
 // Backlogged reports whether history waits for its stragglers in so much of the buffer that more should not be fetched.
 func (b *buffer) Backlogged() bool {
 	return b.all.load() > fullShare*b.limit && b.history.load() > historyShare*b.limit

@@ -147,7 +147,8 @@ func (r *Reconciler) Tick(now mono.Time) {
 			s.silences, s.pages = s.silences+1, max(s.pages/2, 1)
 		}
 		idle := now.Sub(max(s.began, r.view.FruitAt())) > idleTimeouts*s.peer.Timeout()
-		if s.out = false; s.silences >= maxSilences || len(r.turns) > 0 && (idle || s.silences > 1 || now.Sub(s.began) > longestTurn) {
+		othersWait := slices.ContainsFunc(r.turns, func(p *mesh.Peer) bool { return p != s.peer })
+		if s.out = false; s.silences >= maxSilences || len(r.turns) > 0 && idle || othersWait && (s.silences > 1 || now.Sub(s.began) > longestTurn) {
 			r.session = nil
 		}
 	}
