@@ -173,11 +173,13 @@ type Progress struct {
 	Stuck bool
 	// Returning says that it still has messages to publish that it wrote while it was away or far behind.
 	Returning bool
+	// Holds says that it has fetched a late branch, and keeps it parked for the carrier to release.
+	Holds bool
 }
 
 // Hand gives a fragment of a message to a member of the crew.
 //
-//	top | 4*parked + 2*returning + stuck | prefix[8] | size | index | data
+//	top | 8*parked + 4*holds + 2*returning + stuck | prefix[8] | size | index | data
 type Hand struct {
 	Progress
 	// Prefix is that of the message's ID. Two messages with one prefix cost a retry, nothing more.
@@ -197,7 +199,7 @@ func HandOf(b *wire.Bundle, index int, progress Progress) Hand {
 
 // Append appends the frame.
 func (h Hand) Append(b []byte) []byte {
-	b = binary.AppendUvarint(binary.AppendUvarint(append(b, byte(KindHand)), h.Top), h.Parked<<2|bit(h.Returning)<<1|bit(h.Stuck))
+	b = binary.AppendUvarint(binary.AppendUvarint(append(b, byte(KindHand)), h.Top), h.Parked<<3|bit(h.Holds)<<2|bit(h.Returning)<<1|bit(h.Stuck))
 	b = binary.BigEndian.AppendUint64(b, h.Prefix)
 	return append(append(binary.AppendUvarint(b, uint64(h.Size)), byte(h.Index)), h.Data...)
 }
@@ -205,7 +207,7 @@ func (h Hand) Append(b []byte) []byte {
 // ReadHand reads the frame after its kind.
 func ReadHand(r *wire.Reader) Hand {
 	top, parked := r.Height(), r.Uvarint()
-	h := Hand{Progress: Progress{top, parked >> 2, parked&1 != 0, parked&2 != 0}, Prefix: r.Uint64(), Size: r.Count(MaxHanded), Index: int(r.Byte())}
+	h := Hand{Progress: Progress{top, parked >> 3, parked&1 != 0, parked&2 != 0, parked&4 != 0}, Prefix: r.Uint64(), Size: r.Count(MaxHanded), Index: int(r.Byte())}
 	if h.Index >= Fragments(h.Size) {
 		r.Fail()
 		return Hand{}

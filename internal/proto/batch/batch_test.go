@@ -34,6 +34,7 @@ type carrier struct {
 }
 
 func (c *carrier) Has(id wire.ID) bool     { return c.has[id] }
+func (c *carrier) Late() int               { return 0 }
 func (c *carrier) Citable(id wire.ID) bool { return c.has[id] }
 func (c *carrier) Heads() []wire.ID        { return c.heads }
 

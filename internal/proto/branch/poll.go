@@ -1,0 +1,28 @@
+package branch
+
+import (
+	"slices"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/proto/elect"
+)
+
+// answer is what one author's last hand-over has shown.
+type answer struct {
+	author elect.Route
+	at     mono.Time
+	holds  bool
+}
+
+// Poll notes whether an author holds the branch, and reports whether nearly all recent ones do.
+func (m *Merge) Poll(now mono.Time, author elect.Route, holds bool) bool {
+	m.answers = slices.DeleteFunc(m.answers, func(a answer) bool { return a.author == author || now.Sub(a.at) > pollMemory })
+	m.answers = append(slices.Delete(m.answers, 0, max(0, len(m.answers)+1-polled)), answer{author, now, holds})
+	lacking := 0
+	for _, a := range m.answers {
+		if !a.holds {
+			lacking++
+		}
+	}
+	return lacking <= len(m.answers)/stragglers
+}
