@@ -8,6 +8,7 @@ import (
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/causal"
+	"kestrel.example/skein/internal/proto/elect"
 )
 
 // NoteHasSent does what a first message does in a channel with neighbours.
@@ -26,10 +27,10 @@ func (c *Channel) ParkLate(bundles ...*wire.Bundle) (err error) {
 	return err
 }
 
-// FollowAuthors does what a carrier does after it has answered a hand-over.
-func (c *Channel) FollowAuthors(now mono.Time, top uint64, ack frame.Ack) {
+// PollAuthor does what a carrier does after it has answered a hand-over.
+func (c *Channel) PollAuthor(now mono.Time, author uint16, holds bool) {
 	c.node.now = now
-	c.followAuthors(top, ack)
+	c.pollAuthor(elect.Route{Path: frame.Path{Slots: [frame.MaxHops]uint16{author}}}, holds)
 }
 
 // Logged reports whether id has been delivered.

@@ -280,6 +280,7 @@ func (f *Fetcher) fill(now mono.Time, p *mesh.Peer, l *link) {
 			at++
 		case f.View.Holds(w.id) && !f.View.Needs(w.id): // it has come inside another bundle
 			f.remove(w)
+		case f.leaves(now, w):
 		default:
 			w = f.diversify(now, at, p, l)
 			f.dequeue(w)

@@ -42,3 +42,16 @@ func TestNeighbourThatAsksForEverythingRanksWithHistory(t *testing.T) {
 		t.Error("another should get as many pieces as it asked for, at once:", out.Frames)
 	}
 }
+
+func TestAskerThatHoldsPiecesOfALongerFormIsSentTheWholeBundle(t *testing.T) {
+	var out pacetest.Sender
+	b := chain(1, 2000)[0]
+	want := frame.Want{ID: b.ID, Flags: frame.WantStriped, Most: 32, Patience: roundTrip}
+	for index := range 20 {
+		want.Have = want.Have.With(index)
+	}
+	fetch.NewServer(&out, shelfOf(b), new(piece.Cutter)).Want(0, mesh.NewPeer(0, roundTrip), want)
+	if need := (piece.Shape{Size: len(b.Raw), Striped: true}).K(); len(out.Frames) != need {
+		t.Errorf("it was sent %d pieces, and needs %d", len(out.Frames), need)
+	}
+}
