@@ -30,8 +30,6 @@ var (
 	ErrUnknownInvite = policy.ErrUnknownInvite
 )
 
-var errNoErasure = fmt.Errorf("%w: this build cannot erase stored payloads", ErrForbidden)
-
 // catchUpWait is how long a moderator's call waits for the node to be up to date.
 const catchUpWait = 2 * time.Second
 
@@ -187,9 +185,6 @@ func (c *Channel) catchUp(ctx context.Context, enough func(Status) bool) bool {
 // Demoting a moderator treats its bans, redactions and invites in the same way.
 func (a Admin) SetRole(ctx context.Context, key Key, role Role, options ...LowerOption) error {
 	l, c := loweringOf(options), a.channel
-	if l.erase {
-		return errNoErasure
-	}
 	keep := map[wire.PostID]bool{}
 	for _, post := range l.keep {
 		keep[wirePost(post)] = true
@@ -249,9 +244,6 @@ func (a Admin) Redact(ctx context.Context, posts ...PostID) error {
 
 // redact redacts posts, and those of the messages in the log that match.
 func (a Admin) redact(ctx context.Context, posts []wire.PostID, match func(*wire.Message) bool) error {
-	if errNoErasure != nil {
-		return errNoErasure
-	}
 	seats := map[policy.Seat]bool{}
 	err := a.channel.scan(ctx, match, func(h policy.Header, v engine.Verdict) {
 		if !v.Erased {

@@ -165,8 +165,36 @@ func TestADemotionUndoesTheBansThatTheOwnerHadNotSeen(t *testing.T) {
 	awaitShown(t, []string{"mine"}, owner, rogue, victim)
 }
 
+func TestARedactedPayloadIsInNoFile(t *testing.T) {
+	t.Parallel()
+	const illegal, lawful = "a payload that must leave every disk", "a payload that may stay where it is"
+	ctx, mod := Context(t), FoundOwned(t)
+	inv := mod.Invite()
+	author, sleeper := Join(t, inv), Join(t, inv)
+	author.Say(illegal, lawful)
+	members := []*Member{mod, author, sleeper}
+	for _, m := range members {
+		if m.Hear(2); !m.Stores(inv, illegal) {
+			t.Fatal("the test cannot find the payload before the redaction")
+		}
+	}
+	sleeper.Stop()
+	Check(mod.Admin().Redact(ctx, mod.Hear(1)[0].Post))
+	var backup bytes.Buffer
+	if Check(mod.Node.Backup(ctx, &backup)); Holds(inv, backup.Bytes(), illegal) || !Holds(inv, backup.Bytes(), lawful) {
+		t.Error("a backup after the redaction has the wrong payloads")
+	}
+	sleeper.Restart()
+	members = append(members, Join(t, inv))
+	awaitShown(t, []string{"(erased)", lawful}, members...)
+	for _, m := range members {
+		Eventually(t, "the payload to leave the files", func() bool { return !m.Stores(inv, illegal) })
+		m.Restart()
+	}
+	awaitShown(t, []string{"(erased)", lawful}, members...)
+}
+
 func TestOneCallBansAndRedacts(t *testing.T) {
-	t.Skip("the store cannot erase yet")
 	t.Parallel()
 	mod := FoundOwned(t)
 	spammer, bystander := Join(t, mod.Invite()), Join(t, mod.Invite())

@@ -33,7 +33,6 @@ func runKeepers(t *testing.T) (pass string, folders []*Member) {
 }
 
 func TestKeepersAloneAdmitBanAndRedact(t *testing.T) {
-	t.Skip("the store cannot erase yet")
 	t.Parallel()
 	const illegal = "a payload that must leave the keepers' disks"
 	ctx, mod := Context(t), FoundOwned(t)
@@ -64,4 +63,7 @@ func TestKeepersAloneAdmitBanAndRedact(t *testing.T) {
 	awaitRole(t, spammer, skein.None)
 	awaitShown(t, []string{"(erased)", "secret", "welcome"}, Join(t, inv))
 	awaitShown(t, []string{"(void)", "welcome"}, spammer)
+	for _, k := range keepers {
+		Eventually(t, "a keeper to erase the payload", func() bool { return !k.Stores(inv, illegal) })
+	}
 }

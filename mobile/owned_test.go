@@ -10,7 +10,6 @@ import (
 )
 
 func TestModeration(t *testing.T) {
-	t.Skip("the store cannot erase yet")
 	node, ownerKey := Must(mobile.Open(t.TempDir(), Loopback)), strings.Repeat("5a", 32)
 	defer node.Close()
 	c := Must(node.CreateOwned("", "club", "", ownerKey))

@@ -29,7 +29,6 @@ func (b tab) setRole(role string) {
 }
 
 func TestAModeratorRemovesBansAndAppoints(t *testing.T) {
-	t.Skip("the store cannot erase yet")
 	t.Parallel()
 	b := openTab(t, startNode(t).link())
 	b.click("#create")

@@ -10,7 +10,6 @@ import (
 )
 
 func TestModeration(t *testing.T) {
-	t.Skip("the store cannot erase yet")
 	t.Parallel()
 	open := Found(t)
 	c, ownerKey := serve(t, open.Node), strings.Repeat("5a", 32)

@@ -241,7 +241,7 @@ func (m *member) disagreement(s, first *seat) string {
 	why, position := "", store.Position{}
 	m.inspected = true
 	_, _ = followOn(s.channel, &position, func(e store.Entry) { // the app has met any error
-		if false && state.Redacted(policy.HeaderOf(e.Message)) && !e.Message.Erased() {
+		if state.Redacted(policy.HeaderOf(e.Message)) && !e.Message.Erased() {
 			why = fmt.Sprintf("still stores the text of %v", e.Message.ID)
 		}
 	})

@@ -9,7 +9,6 @@ import (
 )
 
 func TestPersonModerates(t *testing.T) {
-	t.Skip("the store cannot erase yet")
 	ann := FoundOwned(t)
 	inv := ann.Invite()
 	bob := Join(t, inv)

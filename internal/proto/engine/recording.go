@@ -80,7 +80,9 @@ func (o *owned) deadline() mono.Time {
 	case o.stale || o.erasingDue():
 		return o.c.now()
 	}
-	if !o.c.cutting {
+	if o.c.cutting { // the store is opened anew
+		o.erasing = 0
+	} else {
 		o.book.EndsAt(o.c.End())
 	}
 	return min(o.exchange.Deadline(), o.writeAt())
@@ -110,11 +112,20 @@ func (o *owned) tick() {
 }
 
 func (o *owned) erasingDue() bool {
-	return !o.c.cutting && (o.erasing < len(o.book.Unerased()) || o.erasing > 0)
+	return !o.c.cutting && (o.erasing < len(o.book.Unerased()) || o.erasing > 0 && !o.c.store.Redacting())
 }
 
 func (o *owned) erase() {
-	o.book.Erased()
+	unerased := o.book.Unerased()
+	for _, id := range unerased[o.erasing:] {
+		if pick := o.book.Erases(id); pick != nil {
+			o.c.store.Redact(o.book.Posts(id), pick)
+		}
+	}
+	if o.erasing = len(unerased); !o.c.store.Redacting() {
+		o.erasing = 0
+		o.book.Erased()
+	}
 }
 
 // planWrite puts a change at the log's durable end, which stays where it is until the same commit has stored the change.
