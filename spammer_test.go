@@ -35,24 +35,23 @@ func TestASpammerThatIgnoresItsBanGetsNothingInOrOut(t *testing.T) {
 	flooding, stop := context.WithCancel(ctx)
 	var flood sync.WaitGroup
 	var sent atomic.Int64
+	var numbers sync.Map
 	defer flood.Wait()
 	defer stop()
 	flood.Go(func() {
 		for ; flooding.Err() == nil; time.Sleep(2 * time.Millisecond) {
-			if _, err := spammer.Send(flooding, "", []byte("spam")); err == nil {
-				sent.Add(1)
+			if id, err := spammer.Send(flooding, "", []byte("spam")); err == nil {
+				numbers.Store(id, sent.Add(1))
 			}
 		}
 	})
 	mod.Hear(300)
 	deaf.to.Store(new(wire.Key(mod.Node.Key())))
 	Check(mod.Admin().SetRole(ctx, node.Key(), skein.None, skein.Keep()))
-	for range 2 { // in the first round each hears of the ban, and in the second gets what the others had let in
-		for _, m := range members {
-			Check(m.Sync(ctx))
-		}
+	for _, m := range members {
+		Check(m.Sync(ctx))
 	}
-	end, since := mod.End().Index, sent.Load()
+	since := sent.Load() + 1 // one may be under way
 
 	members[1].Restart()
 	secret := members[1].Say("secret")
@@ -60,12 +59,17 @@ func TestASpammerThatIgnoresItsBanGetsNothingInOrOut(t *testing.T) {
 	Eventually(t, "more spam", func() bool { return sent.Load() > since+500 })
 	for i, m := range members {
 		Check(m.Sync(ctx))
+		for _, message := range Must(m.Latest(1000)) {
+			if number, spam := numbers.Load(message.ID); spam && number.(int64) > since {
+				t.Errorf("member %d has spam %d, though all knew of the ban by %d", i, number, since)
+			}
+		}
 		s := m.Status()
-		if s.End.Index != end+1 || s.Parked > 0 || slices.ContainsFunc(s.Neighbours, func(n skein.Neighbour) bool { return n.Key == node.Key() }) {
-			t.Errorf("member %d has %d messages, want %d, or parks spam, or has the spammer for a neighbour: %+v", i, s.End.Index, end+1, s)
+		if s.Parked > 0 || slices.ContainsFunc(s.Neighbours, func(n skein.Neighbour) bool { return n.Key == node.Key() }) {
+			t.Errorf("member %d parks spam, or has the spammer for a neighbour: %+v", i, s)
 		}
 	}
-	if spammer.Status().Role != skein.Writer || spammer.State(secret) != skein.Unknown {
-		t.Error("the spammer has heeded its ban, or was sent a message")
+	if s := spammer.Status(); s.Role != skein.Writer || spammer.State(secret) != skein.Unknown {
+		t.Errorf("the spammer has heeded its ban, or was sent a message: %+v", s)
 	}
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"net/netip"
 
 	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/folder"
@@ -27,8 +28,12 @@ type owned struct {
 	expelling *mesh.Peer
 	// strangers limits the passes that are fetched for hand-overs, which a banned key can still post.
 	strangers flow.Bucket
+	// shunned holds the addresses of the latest neighbours with no role. A roster names its crew by address alone.
+	shunned map[netip.AddrPort]bool
 	recording
 }
+
+const maxShunned = 256
 
 var strangerLimit = flow.Limit{Rate: 5, Burst: 50}
 
@@ -37,7 +42,7 @@ func (c *Channel) openOwned(files folder.Records) {
 	if ownership == nil {
 		return
 	}
-	o := &owned{c: c, book: minutes.Open(c.id, n.config.Codec, ownership.Owner, ownership.Records(c.id), files)}
+	o := &owned{c: c, shunned: map[netip.AddrPort]bool{}, book: minutes.Open(c.id, n.config.Codec, ownership.Owner, ownership.Records(c.id), files)}
 	o.exchange = papers.New(papers.Config{Channel: c.id, Self: n.Key(), State: o.book.State, Rand: n.rand, Out: c.queue, Member: o})
 	c.owned, o.stale = o, true
 	o.useInvite()
@@ -96,14 +101,15 @@ func (o *owned) hidesDown(p *mesh.Peer) bool {
 	return o != nil && p != o.expelling && !o.exchange.Down(o.c.now(), p)
 }
 
-// hidesPacket takes the packets of a link that is not admitted.
-func (o *owned) hidesPacket(from *mesh.Peer, frames []byte) bool {
+// hidesPacket takes the packets of a link that is not admitted, and drops the letters from its address.
+func (o *owned) hidesPacket(route elect.Route, frames []byte) bool {
+	from := route.Peer
 	if o == nil || from == nil || o.exchange.Admits(from) {
-		return false
+		return o != nil && o.shunned[route.Addr]
 	}
 	for r := wire.NewReader(frames); r.Len() > 0; frames = frames[len(frames)-r.Len():] {
 		if kind, body := frame.Kind(r.Byte()), r.Sized(); kind == frame.KindFleet {
-			o.c.receiveFleet(elect.Route{Peer: from}, kind, body)
+			o.c.receiveFleet(route, kind, body)
 		} else if !o.exchange.Receive(o.c.now(), from, kind, body) {
 			o.exchange.Hold(from, frames)
 			break
@@ -118,6 +124,20 @@ func (o *owned) receive(from elect.Route, kind frame.Kind, body []byte) {
 	}
 }
 
+// trusted returns the ways to the crew, without those that are known to lead to a key with no role.
+func (o *owned) trusted(routes *[frame.CrewSize]elect.Route) *[frame.CrewSize]elect.Route {
+	if o == nil {
+		return routes
+	}
+	kept := *routes
+	for rank, route := range kept {
+		if o.shunned[route.Addr] || rank == 0 && o.book.Bars(o.c.election.Roster().Carrier) {
+			kept[rank] = elect.Route{}
+		}
+	}
+	return &kept
+}
+
 // refusesRoster is lenient on a link, since a newcomer has yet to hear of most members.
 func (o *owned) refusesRoster(from *mesh.Peer, roster *frame.Roster) bool {
 	return o != nil && roster != nil && (o.book.Bars(roster.Issuer) || from == nil && !o.book.Admits(roster.Issuer))
@@ -130,6 +150,7 @@ func (o *owned) Take(r *record.Record, needed bool) bool {
 }
 
 func (o *owned) Admit(p *mesh.Peer, packets [][]byte) {
+	delete(o.shunned, p.Addr)
 	(*listener)(o.c).Up(o.c.now(), p)
 	for _, frames := range packets {
 		o.c.receive(elect.Route{Peer: p}, frames)
@@ -138,12 +159,17 @@ func (o *owned) Admit(p *mesh.Peer, packets [][]byte) {
 
 func (o *owned) Expel(p *mesh.Peer) {
 	o.c.syncer.Disown(p)
+	o.c.election.Dismiss(o.c.now(), p)
 	o.expelling = p
 	(*listener)(o.c).Down(o.c.now(), p)
 	o.expelling = nil
 }
 
 func (o *owned) Shun(p *mesh.Peer) {
+	if len(o.shunned) == maxShunned {
+		clear(o.shunned)
+	}
+	o.shunned[p.Addr] = !p.Relayed
 	o.c.group.Shun(o.c.now(), p)
 	o.c.roll.Bar(o.c.now(), p)
 }
