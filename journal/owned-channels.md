@@ -30,12 +30,15 @@ against another did nothing until a demotion woke it. So a record must name the 
 - **A moderator may redact its own posts.** Strict ranks forbade that, and it was the first thing that the testing model tried. It also found that `GET /invite` went on handing out a revoked invite.
 - **A reader's void messages are still taken.** Turning them away looked free. But an honest member that has just been muted has them among its heads, so its neighbours' `Sync` would wait for ever. Only a key with no role is cut off.
 - **Cutting off is more than closing a link.** What the banned key had named in a `Sync`, and its parked spam whose ancestors only it holds, would both have ended as "missing". The first is forgotten, and the second counts as no news.
+- **The crew is known by address.** A test with a node that ignores its ban caught it with a later message. It had been a standby, as far as we can tell, and hand-overs go by letter. A carrier now drops a banned standby at once, and authors avoid the addresses that they know. Others may hand it messages until the new roster arrives.
 - **The link stays open.** A member that is sent away dials again, and each handshake costs signatures. The mesh only stops counting on it, so the end of a ban also arrives at once.
 - **Erased is not omitted.** To a reader, a message that an abridged bundle omits is a cite. An erased one must be delivered. The mark is in the payload's length, which lies next to the text in both solo and packed form, so one splice serves both. A flag in the message's header would have needed a second.
+- **An erased message has another length and no payload to hash.** Mending wrote a whole copy over its shorter record, which cut the log, and a retry of a redacted post got `ErrKeyReused`. The drawn seeds found both. The first was at first taken for a fault in the handling of failed reads.
 - **Keepers needed 25 lines.** The fleet's key is a reader, and each keeper on its list stands for it. Records do not travel in visits, so a waking phone also joins the mesh. That makes its wake as dear as with no keepers, and is the next thing to improve.
 
 ## What was dropped
 
 - Void records are never deleted. They are also never taken unless a message needs them, so only those stay that once stood, within a signer's quota.
-- A text that only a void Redact names is not searched for through the channel. The member refuses it for 5 s, and always from the Redact's signer. A former moderator with a second key can so strip a message for a member that gets it from nobody else in that time.
+- A text that only a void Redact names is not searched for through the channel. The member refuses it for 5 s. A former moderator can so strip a message for a neighbour that gets it from nobody else in that time.
+  Never taking it from the Redact's signer was tried. A second key gets around that, and an honest moderator that had erased its own unsent post, and was then demoted, could never get its later ones out (owned seed 40435).
 - A roll learns that a member is banned only by meeting it, or from a neighbour that has, since rolls hold no keys.

@@ -12,7 +12,6 @@ import (
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/causal"
 	"kestrel.example/skein/internal/proto/elect"
-	"kestrel.example/skein/internal/proto/fetch"
 	"kestrel.example/skein/internal/proto/minutes"
 	"kestrel.example/skein/internal/proto/papers"
 	"kestrel.example/skein/internal/proto/policy"
@@ -179,14 +178,11 @@ func (o *owned) Unfounded(seat policy.Seat) {
 	o.c.planReview()
 }
 
-func (o *owned) accepts(a *fetch.Arrival) bool { return o.acceptsFrom(a.Bundle, a.From.Key, a.From) }
-
-// acceptsFrom is accepts for a sender that may have no link.
-func (o *owned) acceptsFrom(b *wire.Bundle, sender wire.Key, link *mesh.Peer) bool {
+func (o *owned) accepts(b *wire.Bundle, from *mesh.Peer) bool {
 	if o == nil {
 		return !b.HasErased
 	}
-	return o.exchange.Accepts(o.c.now(), b, sender, link)
+	return o.exchange.Accepts(o.c.now(), b, from)
 }
 
 func (o *owned) gated(g *causal.Graph) *causal.Graph {

@@ -18,7 +18,7 @@ const (
 
 // Accepts asks for the papers that a bundle needs, and reports whether there is a reason for each text that it lacks. A bundle
 // that is not accepted must be dropped, or it would keep a whole copy out. From is nil if the sender has no link.
-func (e *Exchange) Accepts(now mono.Time, b *wire.Bundle, sender wire.Key, from *mesh.Peer) bool {
+func (e *Exchange) Accepts(now mono.Time, b *wire.Bundle, from *mesh.Peer) bool {
 	accepted := true
 	for i := range b.Messages {
 		m := &b.Messages[i]
@@ -32,7 +32,7 @@ func (e *Exchange) Accepts(now mono.Time, b *wire.Bundle, sender wire.Key, from 
 		case !passed: // only the pass shows whether the author outranks a Redact
 			accepted = false
 		case e.State.Redacted(h):
-		case !e.State.Excuses(h, sender):
+		case !e.State.Excuses(h):
 			e.addNeed(now, h, from)
 			accepted = false
 		default:

@@ -207,22 +207,22 @@ func FuzzAnyFrameIsSafe(f *testing.F) {
 
 func TestATextMayBeLackingOnlyForAReason(t *testing.T) {
 	w, rogue := newWorld(t, 1), keyOf(9)
-	accepts := func(b *wire.Bundle, sender ed25519.PrivateKey) bool {
-		return w.members[0].exchange.Accepts(w.now, b, wire.KeyOf(sender), nil)
+	accepts := func(b *wire.Bundle) bool {
+		return w.members[0].exchange.Accepts(w.now, b, nil)
 	}
 	whole := wire.Draft{Under: invite.ID.Ref(), Payload: []byte("text")}.Sign(channel, keyOf(0))
 	erased := whole.Erase(channel, func(*wire.Message) bool { return true })
-	if !accepts(whole, rogue) || accepts(erased, keyOf(1)) {
+	if !accepts(whole) || accepts(erased) {
 		t.Error("with no Redact, the whole message is refused or the erased one taken")
 	}
 	grant := record.Draft{Kind: record.Grant, Subject: wire.KeyOf(rogue), Role: record.Moderator}.Sign(channel, owner)
 	w.give(0, grant, record.Draft{Kind: record.Redact, Under: grant.ID, List: []record.ID{whole.ID.Hash}}.Sign(channel, rogue))
-	if !accepts(erased, keyOf(1)) {
+	if !accepts(erased) {
 		t.Error("it is refused although a Redact stands")
 	}
 	w.give(0, record.Draft{Kind: record.Lower, Subject: grant.Subject, Role: record.Writer}.Sign(channel, owner))
-	atOnce := accepts(erased, keyOf(1))
-	if w.now = w.now.Add(time.Minute); atOnce || !accepts(erased, keyOf(1)) || accepts(erased, rogue) {
-		t.Error("a void Redact must count only after a wait, and never from its signer")
+	atOnce := accepts(erased)
+	if w.now = w.now.Add(time.Minute); atOnce || !accepts(erased) {
+		t.Error("a void Redact must count only after a wait")
 	}
 }

@@ -51,11 +51,9 @@ func (s *State) Redacted(h Header) bool {
 }
 
 // Excuses reports whether a neighbour may pass on such a message without its text. It may have erased that before it
-// heard that the Redact is void, unless it signed that Redact itself.
-func (s *State) Excuses(h Header, neighbour wire.Key) bool {
-	return slices.ContainsFunc(s.redacts[record.ID(h.Post)], func(redact *act) bool {
-		return (redact.stands || s.signer(redact) != neighbour) && !s.spares(redact, h.Seat)
-	})
+// heard that the Redact is void.
+func (s *State) Excuses(h Header) bool {
+	return slices.ContainsFunc(s.redacts[record.ID(h.Post)], func(redact *act) bool { return !s.spares(redact, h.Seat) })
 }
 
 // Posts returns those that a Redact names.
