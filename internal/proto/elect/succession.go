@@ -114,6 +114,14 @@ func (e *Election) reviewCrew(now mono.Time) {
 	}
 }
 
+// Dismiss has a carrier take a banned neighbour out of its crew at once, since authors hand the crew their messages.
+func (e *Election) Dismiss(now mono.Time, p *mesh.Peer) {
+	if crew := e.roster.Crew; e.Carrying() && slices.Contains(crew[1:], p.Addr) {
+		crew[slices.Index(crew[:], p.Addr)] = netip.AddrPort{}
+		e.lead(now, crew)
+	}
+}
+
 // mate returns the link to the crew member of a rank, if it could carry.
 func (e *Election) mate(rank int) *mesh.Peer {
 	if p := e.routes[rank].Peer; p != nil && e.fit(p) {

@@ -85,7 +85,7 @@ func (c *Channel) receive(from elect.Route, frames []byte) {
 	if c.left || c.cutting {
 		return
 	}
-	if c.touch(); c.owned.hidesPacket(from.Peer, frames) {
+	if c.touch(); c.owned.hidesPacket(from, frames) {
 		return
 	}
 	c.node.addition().Packet(c.now(), from, c.queue)

@@ -214,7 +214,7 @@ func (c *Channel) arrivedByVisit(from wire.Key, b *wire.Bundle) {
 	c.noteUnstamped(b)
 	switch {
 	case c.precedesStart(b):
-	case !c.owned.acceptsFrom(b, from, nil):
+	case !c.owned.accepts(b, nil):
 	case c.damaged(b.ID):
 		c.mend(b)
 	case c.holds(b.ID):
