@@ -118,6 +118,9 @@ var firstAddress = binary.BigEndian.Uint32(subnet.Addr().Next().AsSlice())
 // Start starts a node's process inside its namespace.
 func (n *Network) Start(node int, cmd *exec.Cmd) error { return n.nodes[node].do(cmd.Start) }
 
+// Do runs f inside a node's namespace, where the sockets that it opens stay.
+func (n *Network) Do(node int, f func() error) error { return n.nodes[node].do(f) }
+
 // Carry forwards packets and counts them into the nodes' meters, until ctx ends.
 func (n *Network) Carry(ctx context.Context, zero time.Time, meter func(int) *record.Meter, history func() *plan.History) error {
 	n.zero, n.history = zero, history

@@ -4,10 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
-	"sync"
 	"time"
 
+	"kestrel.example/skein"
 	"kestrel.example/skein/lab/wakes"
 )
 
@@ -32,19 +33,33 @@ func wakesCommand(ctx context.Context, args []string) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	fleet, err := wakes.StartFleet(ctx, rest[0], dir, uint16(*port))
+	fleet, err := wakes.StartFleet(ctx, rest[0], dir, wakes.Loopback(*port))
 	defer fleet.Stop()
 	if err != nil {
 		return err
 	}
-	began := time.Now()
-	phones, err := fleet.Attach(ctx, *channels)
+	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		return err
 	}
-	fmt.Printf("%d channels attached in %.1f s\n", *channels, time.Since(began).Seconds())
-	for _, rates := range [][2]int{{0, 0}, {*wakeRate, 0}, {0, *sendRate}, {*wakeRate, *sendRate}} {
-		if err := measureLoad(ctx, fleet, phones, rates[0], rates[1], *duration); err != nil {
+	go skein.ServeIntroducer(ctx, conn) //nolint:errcheck // it ends with the process
+	fleet.Introducers = []string{conn.LocalAddr().String()}
+	return measureFleet(ctx, fleet, *channels, wakes.Rates{Wakes: *wakeRate, Sends: *sendRate, Duration: *duration})
+}
+
+func measureFleet(ctx context.Context, fleet *wakes.Fleet, channels int, rates wakes.Rates) error {
+	began := time.Now()
+	phones, err := fleet.Attach(ctx, channels)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("%d channels attached in %.1f s\n", channels, time.Since(began).Seconds())
+	phones.OnlyFirst = true
+	for _, part := range []wakes.Rates{{}, {Wakes: rates.Wakes}, {Sends: rates.Sends}, rates} {
+		part.Duration = rates.Duration
+		result, err := wakes.Measure(ctx, fleet.Servers, phones, part)
+		fmt.Println(result)
+		if err := errors.Join(err, result.Woken.Err, result.Sent.Err); err != nil {
 			return err
 		}
 	}
@@ -52,34 +67,13 @@ func wakesCommand(ctx context.Context, args []string) error {
 		name  string
 		wipe  bool
 		sends int
-	}{{"a kill", false, 0}, {"a kill, having missed that load", false, *sendRate}, {"a wipe", true, 0}} {
-		took, err := fleet.Restart(ctx, fault.wipe, func() { printOutcome("sends with it down", wakes.Run(ctx, fault.sends, *duration, phones.Send)) })
-		if err != nil {
+	}{{"a kill", false, 0}, {"a kill, having missed that load", false, rates.Sends}, {"a wipe", true, 0}} {
+		var missed wakes.Outcome
+		took, err := fleet.Restart(ctx, fault.wipe, func() { missed = wakes.Run(ctx, fault.sends, rates.Duration, phones.Send) })
+		if err := errors.Join(err, missed.Err); err != nil {
 			return err
 		}
 		fmt.Printf("ready %.2f s after %s\n", took.Seconds(), fault.name)
 	}
 	return nil
-}
-
-func measureLoad(ctx context.Context, fleet *wakes.Fleet, phones *wakes.Phones, wakeRate, sendRate int, duration time.Duration) error {
-	before, _, err := fleet.Usage()
-	var woken, sent wakes.Outcome
-	var loads sync.WaitGroup
-	loads.Go(func() { woken = wakes.Run(ctx, wakeRate, duration, phones.Wake) })
-	loads.Go(func() { sent = wakes.Run(ctx, sendRate, duration, phones.Send) })
-	time.Sleep(duration)
-	loads.Wait()
-	after, resident, laterErr := fleet.Usage()
-	fmt.Printf("%d wakes and %d sends a second: %.2f cores, %d MB\n", wakeRate, sendRate, (after-before).Seconds()/duration.Seconds(), resident/1e6)
-	printOutcome("wakes", woken)
-	printOutcome("sends", sent)
-	return errors.Join(err, laterErr, woken.Err, sent.Err)
-}
-
-func printOutcome(name string, o wakes.Outcome) {
-	if o.Calls > 0 {
-		const unit = 100 * time.Microsecond
-		fmt.Printf("  %s: %d of %d failed; p50 %v, p99 %v, max %v\n", name, o.Failed, o.Calls, o.P50.Round(unit), o.P99.Round(unit), o.Max.Round(unit))
-	}
 }

@@ -6,17 +6,12 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"fmt"
-	"net"
-	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"time"
-
-	"github.com/prometheus/procfs"
 
 	"kestrel.example/skein"
 	"kestrel.example/skein/internal/app/operator"
@@ -27,30 +22,26 @@ import (
 	"kestrel.example/skein/internal/store/disk"
 )
 
-// Fleet is three keepers, each a process, and an introducer.
+// Fleet is three keepers.
 type Fleet struct {
-	skein, dir, introducer string
-	operator               ed25519.PrivateKey
-	pass                   fleet.Pass
-	processes              [fleet.Seats]*exec.Cmd
+	*Servers
+	// Introducers are those of the channels that are attached.
+	Introducers []string
+	skein, dir  string
+	operator    ed25519.PrivateKey
+	pass        fleet.Pass
 }
 
-// StartFleet runs the binary skein on new folders in dir, at a port and the two after it. The caller must call Stop, also after an error.
-func StartFleet(ctx context.Context, binary, dir string, port uint16) (*Fleet, error) {
-	f := &Fleet{skein: binary, dir: dir, operator: newKey()}
-	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	if err != nil {
-		return f, err
-	}
-	f.introducer = conn.LocalAddr().String()
-	go skein.ServeIntroducer(ctx, conn) //nolint:errcheck // it ends with the run
+// StartFleet runs the binary skein on new folders in dir. The caller must call Stop, also after an error.
+func StartFleet(ctx context.Context, binary, dir string, network Network) (*Fleet, error) {
+	f := &Fleet{Servers: &Servers{Network: network}, skein: binary, dir: dir, operator: newKey()}
 	var keepers []fleet.Keeper
 	for i := range fleet.Seats {
 		key, err := skein.InitKeeper(f.folder(i))
 		if err != nil {
 			return f, err
 		}
-		keepers = append(keepers, fleet.Keeper{Key: wire.KeyOf(key), Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), port+uint16(i))})
+		keepers = append(keepers, fleet.Keeper{Key: wire.KeyOf(key), Addr: f.Addr(i)})
 	}
 	token, err := fleet.Admission{Account: "bench"}.Sign(f.operator)
 	f.pass = fleet.Pass{List: fleet.Found(keepers), Token: token}
@@ -72,38 +63,19 @@ func newKey() ed25519.PrivateKey {
 
 func (f *Fleet) folder(keeper int) string { return filepath.Join(f.dir, strconv.Itoa(keeper)) }
 
-// start returns once the keeper has said that it listens.
 func (f *Fleet) start(ctx context.Context, keeper int) error {
-	cmd := exec.CommandContext(ctx, f.skein, "keeper", "run", f.folder(keeper), "--list", filepath.Join(f.dir, "list"), "--log-level", "warn") //nolint:gosec // the user names the binary
-	cmd.Stderr = os.Stderr
-	out, err := cmd.StdoutPipe()
-	if err := errors.Join(err, cmd.Start()); err != nil {
-		return err
-	}
-	f.processes[keeper] = cmd
-	if _, err := out.Read(make([]byte, 1)); err != nil {
-		return fmt.Errorf("keeper %d did not start: %w", keeper, err)
-	}
-	return nil
-}
-
-func (f *Fleet) kill(keeper int) {
-	if cmd := f.processes[keeper]; cmd != nil {
-		_, _ = cmd.Process.Kill(), cmd.Wait() // it ends by the signal
-	}
-}
-
-// Stop kills the keepers.
-func (f *Fleet) Stop() {
-	for i := range f.processes {
-		f.kill(i)
-	}
+	args := []string{"keeper", "run", f.folder(keeper), "--list", filepath.Join(f.dir, "list"), "--log-level", "warn"}
+	return f.Launch(keeper, exec.CommandContext(ctx, f.skein, args...)) //nolint:gosec // the user names the binary
 }
 
 // AwaitReady returns once every keeper has that many channels, counts for all of them and lacks nothing.
 func (f *Fleet) AwaitReady(ctx context.Context, channels int) error {
 	for ; ; time.Sleep(20 * time.Millisecond) {
-		reports, err := operator.Ask(ctx, f.operator, f.pass.List.Keepers, seat.StatusRequest())
+		var reports []operator.Report
+		err := f.AsPhone(func() (err error) {
+			reports, err = operator.Ask(ctx, f.operator, f.pass.List.Keepers, seat.StatusRequest())
+			return err
+		})
 		if err != nil || !slices.ContainsFunc(reports, func(r operator.Report) bool {
 			return r.Status == nil || r.Status.Ready < fleet.Shards || r.Status.Channels < channels || r.Status.Behind > 0
 		}) {
@@ -135,14 +107,4 @@ func (f *Fleet) Restart(ctx context.Context, wipe bool, meanwhile func()) (time.
 	}
 	err := f.AwaitReady(ctx, 0)
 	return time.Since(began), err
-}
-
-// Usage returns the CPU time and the resident bytes of the first keeper.
-func (f *Fleet) Usage() (time.Duration, int, error) {
-	process, err := procfs.NewProc(f.processes[0].Process.Pid)
-	if err != nil {
-		return 0, 0, err
-	}
-	stat, err := process.Stat()
-	return time.Duration(stat.CPUTime() * float64(time.Second)), stat.ResidentMemory(), err
 }

@@ -5,12 +5,9 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"math"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/invite"
@@ -19,31 +16,24 @@ import (
 	"kestrel.example/skein/internal/proto/visit"
 )
 
-const (
-	// channelsOfAPhone is how many a wake asks about.
-	channelsOfAPhone = 15
-	// authors is how many phones write, each in sessions that last.
-	authors = 256
-	// payloadBytes is a sealed text of 60 bytes.
-	payloadBytes = 76
-	// mostDeps is fewer than a message has room for.
-	mostDeps = 100
-	// patience is after how long a wake or a message counts as failed.
-	patience = 10 * time.Second
-)
+// mostDeps is fewer than a message has room for.
+const mostDeps = 100
 
 // Phones is the load on a fleet.
 type Phones struct {
-	list     *fleet.List
-	channels []channel
-	authors  chan *author
+	// OnlyFirst has wakes ask one keeper, so that a small machine can load it fully.
+	OnlyFirst bool
+	network   Network
+	list      *fleet.List
+	channels  []channel
+	authors   chan *author
 }
 
 type channel struct {
 	link wire.Secret
 	id   wire.ChannelID
-	// receipted is a height for which the first keeper has given a receipt.
-	receipted atomic.Uint64
+	// receipted has a height for which each keeper has given a receipt.
+	receipted [fleet.Seats]atomic.Uint64
 
 	mu sync.Mutex
 	// heads are those of the kept messages, in ascending order. The slice is only replaced.
@@ -57,14 +47,13 @@ type author struct {
 
 // Attach gives the fleet that many new channels.
 func (f *Fleet) Attach(ctx context.Context, count int) (*Phones, error) {
-	p := &Phones{list: f.pass.List, channels: make([]channel, count), authors: make(chan *author, authors)}
-	for range authors {
-		key := newKey()
-		client, err := dialin.Open(key)
+	p := &Phones{network: f.Network, list: f.pass.List, channels: make([]channel, count), authors: make(chan *author, Authors)}
+	for range Authors {
+		phone, err := p.newPhone()
 		if err != nil {
 			return nil, err
 		}
-		p.authors <- &author{client, key}
+		p.authors <- phone
 	}
 	errs := make([]error, count)
 	var all sync.WaitGroup
@@ -73,7 +62,7 @@ func (f *Fleet) Attach(ctx context.Context, count int) (*Phones, error) {
 		c.link = invite.New("").Secret.Link()
 		c.id = c.link.Channel()
 		all.Go(func() {
-			errs[i] = a.attach(ctx, f.pass.List, fleet.Ticket{Secret: c.link, Token: f.pass.Token, Introducers: []string{f.introducer}})
+			errs[i] = a.attach(ctx, f.pass.List, fleet.Ticket{Secret: c.link, Token: f.pass.Token, Introducers: f.Introducers})
 			p.authors <- a
 		})
 	}
@@ -93,40 +82,52 @@ func (a *author) attach(ctx context.Context, list *fleet.List, ticket fleet.Tick
 	return errors.Join(err, refusal)
 }
 
-// pick draws a channel by Zipf's law.
-func (p *Phones) pick() *channel {
-	return &p.channels[int(math.Pow(float64(len(p.channels)+1), rand.Float64()))-1] //nolint:gosec // it is only load
-}
-
-// Wake shakes hands with the first keeper, from a new socket, and asks for the heads of some channels.
+// Wake shakes hands from a new socket, and asks for the heads of some channels. It ends once two keepers have answered
+// for each under one view, or the first keeper if only that is asked.
 func (p *Phones) Wake(ctx context.Context) error {
-	key := newKey()
-	client, err := dialin.Open(key)
+	phone, err := p.newPhone()
 	if err != nil {
 		return err
 	}
-	defer client.Close()
-	waiting := channelsOfAPhone
-	for range waiting {
-		c := p.pick()
-		least := c.receipted.Load()
-		client.Call(client.Now(), visit.LookCall(c.link, wire.KeyOf(key), p.list.Keepers[0], func(view fleet.View, heads []wire.ID, refusal fleet.Refusal) {
-			if waiting--; view == (fleet.View{}) || least > 0 && (len(heads) == 0 || heads[len(heads)-1].Height < least) {
-				err = fmt.Errorf("a look gave the refusal %d, the view %x and the heads %v, after a receipt for height %d", uint8(refusal), view, heads, least)
-			}
-		}))
+	defer phone.Close()
+	asked, waiting := p.list.Keepers, ChannelsOfAPhone
+	if p.OnlyFirst {
+		asked = asked[:1]
 	}
-	return errors.Join(client.Await(ctx, func() bool { return waiting == 0 }), err)
+	for range waiting {
+		c, answers := &p.channels[Pick(len(p.channels))], map[fleet.View]int{}
+		for i, k := range asked {
+			least := c.receipted[i].Load()
+			phone.Call(phone.Now(), visit.LookCall(c.link, wire.KeyOf(phone.key), k, func(view fleet.View, heads []wire.ID, refusal fleet.Refusal) {
+				if answers[view]++; answers[view] == min(len(asked), fleet.Quorum) {
+					waiting--
+				}
+				if view == (fleet.View{}) || least > 0 && (len(heads) == 0 || heads[len(heads)-1].Height < least) {
+					err = fmt.Errorf("a look gave the refusal %d, the view %x and the heads %v, after a receipt for height %d", uint8(refusal), view, heads, least)
+				}
+			}))
+		}
+	}
+	waited := phone.Await(ctx, func() bool { return waiting == 0 })
+	return errors.Join(err, waited)
+}
+
+func (p *Phones) newPhone() (*author, error) {
+	phone := &author{key: newKey()}
+	return phone, p.network.AsPhone(func() (err error) {
+		phone.Client, err = dialin.Open(phone.key)
+		return err
+	})
 }
 
 // Send gives a message to all three keepers, and waits until it is kept.
 func (p *Phones) Send(ctx context.Context) error {
-	c, a := p.pick(), <-p.authors
+	c, a := &p.channels[Pick(len(p.channels))], <-p.authors
 	defer func() { p.authors <- a }()
 	c.mu.Lock()
 	deps := c.heads[max(0, len(c.heads)-mostDeps):]
 	c.mu.Unlock()
-	b := wire.NewSolo(c.id, a.key, wire.Nonce{1}, deps, fmt.Appendf(nil, "%*d", payloadBytes, rand.Uint64())) //nolint:gosec // it is only load
+	b := wire.NewSolo(c.id, a.key, wire.Nonce{1}, deps, Payload())
 	var views [fleet.Seats]fleet.View // of the receipts
 	var latest fleet.View
 	kept, asking := false, [fleet.Seats]bool{}
@@ -141,8 +142,8 @@ func (p *Phones) Send(ctx context.Context) error {
 					kept = kept || view != views[i] && slices.Contains(views[:], view)
 					views[i], latest = view, view
 				}
-				if had && i == 0 {
-					c.receipted.Store(b.ID.Height)
+				if had {
+					c.receipted[i].Store(b.ID.Height)
 				}
 			})
 			a.Call(a.Now(), call)
@@ -160,36 +161,4 @@ func (p *Phones) Send(ctx context.Context) error {
 		slices.SortFunc(c.heads, wire.ID.Compare)
 	}
 	return err
-}
-
-// Outcome describes the calls of one run.
-type Outcome struct {
-	Calls, Failed int
-	// The times are from when a call was due. One that failed counts with the time that it took.
-	P50, P99, Max time.Duration
-	// Err is that of some call that failed.
-	Err error
-}
-
-// Run starts calls at an even rate, whether or not the earlier ones have ended.
-func Run(ctx context.Context, perSecond int, duration time.Duration, call func(context.Context) error) Outcome {
-	count := int(duration.Seconds() * float64(perSecond))
-	took, errs, began := make([]time.Duration, count), make([]error, count), time.Now()
-	var all sync.WaitGroup
-	for i := range count {
-		due := began.Add(time.Duration(i) * time.Second / time.Duration(perSecond))
-		time.Sleep(time.Until(due))
-		all.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, patience)
-			defer cancel()
-			errs[i] = call(ctx)
-			took[i] = time.Since(due)
-		})
-	}
-	if all.Wait(); count == 0 {
-		return Outcome{}
-	}
-	slices.Sort(took)
-	errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil })
-	return Outcome{Calls: count, Failed: len(errs), P50: took[count/2], P99: took[count*99/100], Max: took[count-1], Err: errors.Join(errs[:min(1, len(errs))]...)}
 }

@@ -13,12 +13,14 @@ import (
 	"syscall"
 
 	"kestrel.example/skein/bench/gossip"
+	"kestrel.example/skein/bench/jet"
 	"kestrel.example/skein/lab/swarm"
 )
 
 const usage = `Usage:
   skein-bench run [flags] FILE              one run of one system; prints its report as JSON
   skein-bench slice [flags] FILE HOST...    one machine's part of a run, for skein-lab examine and judge
+  skein-bench wakes [flags] SYSTEM          cold wakes and sends at three servers: nats, or the path of skein
   skein-bench table REPORT...               reports side by side, as a Markdown table
   skein-bench csv REPORT...                 the same as CSV, for cmd/plot
 
@@ -43,6 +45,10 @@ func dispatch(ctx context.Context, args []string) error {
 		return runCommand(ctx, args[1:])
 	case "slice":
 		return sliceCommand(ctx, args[1:])
+	case "wakes":
+		return wakesCommand(ctx, args[1:])
+	case "nats-server":
+		return jet.Serve(ctx, strings.Join(args[1:], ""))
 	case "table":
 		return writeTable(os.Stdout, args[1:])
 	case "csv":
