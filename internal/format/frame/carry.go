@@ -36,14 +36,18 @@ func readDelay(r *wire.Reader) time.Duration {
 
 // Roster says who carries a channel.
 //
-//	term | since | carrier[32] | copies | a bit for each address, addresses | issuer[32] | signature[64]
+//	term | since | haste[1] | carrier[32] | copies + 4*servers | a bit for each address, addresses | issuer[32] | signature[64]
 type Roster struct {
 	// Term rises with every change. Since is the last term that was not issued by the carrier before it.
 	Term, Since uint64
+	// Haste is greater the sooner its issuer stood for election.
+	Haste uint8
 	// Carrier is the key that signs the stream's bundles. It is zero if the channel has no crew.
 	Carrier wire.Key
 	// Copies is how many packets of a new message an author sends to the carrier.
 	Copies int
+	// Servers is how many of the crew are servers.
+	Servers int
 	// Crew holds an address for each rank. It is zero for a vacant place, or a carrier that strangers cannot reach.
 	Crew      [CrewSize]netip.AddrPort
 	Issuer    wire.Key
@@ -56,9 +60,9 @@ const MaxCopies = 3
 // Staffed reports whether r names a carrier.
 func (r *Roster) Staffed() bool { return r.Carrier != wire.Key{} }
 
-// Compare orders rosters by term. Of two that were issued at once, any fixed rule picks one.
+// Compare orders rosters by term. Of two in one term the earlier is greater, since it has spread further.
 func (r *Roster) Compare(other *Roster) int {
-	return cmp.Or(cmp.Compare(r.Term, other.Term), bytes.Compare(r.Signature[:], other.Signature[:]))
+	return cmp.Or(cmp.Compare(r.Term, other.Term), cmp.Compare(r.Haste, other.Haste), bytes.Compare(r.Signature[:], other.Signature[:]))
 }
 
 // Mark stands for r in a notice. It is 0 before the first roster.
@@ -71,7 +75,7 @@ func (r *Roster) Signed(channel wire.ChannelID) []byte {
 
 func (r *Roster) appendUnsigned(b []byte) []byte {
 	b = binary.AppendUvarint(binary.AppendUvarint(b, r.Term), r.Since)
-	b = append(append(b, r.Carrier[:]...), byte(r.Copies))
+	b = append(append(append(b, r.Haste), r.Carrier[:]...), byte(r.Copies|r.Servers<<2))
 	present := len(b)
 	b = append(b, 0)
 	for rank, addr := range r.Crew {
@@ -84,9 +88,10 @@ func (r *Roster) appendUnsigned(b []byte) []byte {
 }
 
 func readRoster(r *wire.Reader) *Roster {
-	roster := &Roster{Term: r.Height(), Since: r.Height()}
+	roster := &Roster{Term: r.Height(), Since: r.Height(), Haste: r.Byte()}
 	r.Fill(roster.Carrier[:])
-	roster.Copies = r.Count(MaxCopies)
+	counts := r.Count(CrewSize<<2 | MaxCopies)
+	roster.Copies, roster.Servers = counts&3, counts>>2
 	present := r.Count(1<<CrewSize - 1)
 	for rank := range roster.Crew {
 		if present>>rank&1 != 0 {
@@ -100,7 +105,7 @@ func readRoster(r *wire.Reader) *Roster {
 
 // Notice tells a neighbour what its sender believes of the channel, apart from its history.
 //
-//	epoch | census[16] | mark[4] | hops | asks + 2*declines + 4*(a roster follows) + 8*busy | roster
+//	epoch | census[16] | mark[4] | hops | asks + 2*declines + 4*(a roster follows) + 8*busy + 16*server | roster
 type Notice struct {
 	Epoch  uint64
 	Census census.Sketch
@@ -112,6 +117,8 @@ type Notice struct {
 	Asks, Declines bool
 	// Busy says that the sender sees so many messages that they go through the crew.
 	Busy bool
+	// Server says that it is always on, and has a fast line.
+	Server bool
 	// Roster is nil unless the receiver may lack it.
 	Roster *Roster
 }
@@ -119,7 +126,7 @@ type Notice struct {
 // Append appends the frame.
 func (n *Notice) Append(b []byte) []byte {
 	b = append(binary.AppendUvarint(append(b, byte(KindNotice)), n.Epoch), n.Census[:]...)
-	b = append(binary.BigEndian.AppendUint32(b, n.Mark), byte(n.Hops), byte(bit(n.Asks)|bit(n.Declines)<<1|bit(n.Roster != nil)<<2|bit(n.Busy)<<3))
+	b = append(binary.BigEndian.AppendUint32(b, n.Mark), byte(n.Hops), byte(bit(n.Asks)|bit(n.Declines)<<1|bit(n.Roster != nil)<<2|bit(n.Busy)<<3|bit(n.Server)<<4))
 	if n.Roster == nil {
 		return b
 	}
@@ -131,8 +138,8 @@ func ReadNotice(r *wire.Reader) Notice {
 	n := Notice{Epoch: r.Height()}
 	r.Fill(n.Census[:])
 	n.Mark, n.Hops = r.Uint32(), r.Count(MaxHops)
-	flags := r.Count(15)
-	n.Asks, n.Declines, n.Busy = flags&1 != 0, flags&2 != 0, flags&8 != 0
+	flags := r.Count(31)
+	n.Asks, n.Declines, n.Busy, n.Server = flags&1 != 0, flags&2 != 0, flags&8 != 0, flags&16 != 0
 	if flags&4 != 0 {
 		n.Roster = readRoster(r)
 	}

@@ -29,6 +29,8 @@ func (e *Election) displaces(now mono.Time, r *frame.Roster) bool {
 		return greater // candidates of one election, whose first bundles say nothing yet
 	case !greater && !settled:
 		return false
+	case greater && e.stallAt() <= now && e.traffic.streamOf(r.Carrier).bundles < leastBundles:
+		return true
 	case ours == 0:
 		return greater || theirs > 0
 	// Of two streams, as when a partition heals, the senior stays unless the other is far busier.
@@ -84,7 +86,7 @@ func (e *Election) adopt(now mono.Time, r *frame.Roster) {
 		e.seatedAt = now
 		if r.Term != before.Term && before.Staffed() {
 			e.turnover.Add(now, turnoverMemory, 1)
-			e.formers = append(e.formers[max(0, len(e.formers)+1-maxFormers):], former{before.Carrier, now})
+			e.formers = append(e.formers[max(0, len(e.formers)+1-maxFormers):], former{before.Carrier, now, r.Issuer == before.Carrier})
 		}
 	}
 	e.takePlace(now, &before)
@@ -93,7 +95,8 @@ func (e *Election) adopt(now mono.Time, r *frame.Roster) {
 
 // issue signs and adopts r, with a term above all that this member has heard of. The crew hears of it first.
 func (e *Election) issue(now mono.Time, r frame.Roster) {
-	r.Term, r.Issuer = e.roster.Term+1, e.self()
+	r.Term, r.Issuer, r.Servers = e.roster.Term+1, e.self(), e.servers(r.Crew[:])
+	r.Haste = e.haste(now)
 	if e.rival != nil {
 		r.Term = max(r.Term, e.rival.Term+1)
 	}
@@ -144,7 +147,7 @@ func (e *Election) doubling(now mono.Time) time.Duration {
 
 func (e *Election) countDown(now mono.Time, doublings float64) {
 	if e.standAt == mono.Never && !e.Abstains {
-		e.standAt, e.countedFrom, e.doublings = now, now, doublings
+		e.standAt, e.countedFrom, e.doublings, e.hasty = now, now, doublings, false
 	}
 }
 
@@ -155,8 +158,11 @@ func (e *Election) stand(now mono.Time) {
 	if e.standAt = e.countedFrom.Add(time.Duration(e.doublings * float64(e.doubling(now)))); e.standAt > now {
 		return
 	}
+	if e.standAt = e.stallAt(); e.hasty && e.standAt > now && e.standAt < e.countedFrom.Add(e.pause()) {
+		return
+	}
 	e.standAt = mono.Never
-	if e.roster.Staffed() && e.flows(now, e.roster.Carrier) || e.CutOff(now) || len(e.Member.Peers()) == 0 {
+	if e.roster.Staffed() && !e.failed(now) || e.CutOff(now) || len(e.Member.Peers()) == 0 {
 		return
 	}
 	addr, public := e.Member.Address()

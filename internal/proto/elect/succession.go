@@ -25,8 +25,10 @@ func (e *Election) cost(now mono.Time, p *mesh.Peer) time.Duration {
 	}
 	trip := standing.Near
 	switch _, public := e.Member.Address(); {
-	case p == nil && (e.declines() || e.Member.Stalled()) || p != nil && e.replacedLately(now, p.Key):
+	case p == nil && (e.declines() || e.Member.Stalled()) || p != nil && e.replacedLately(now, p):
 		return frame.MaxDelay
+	case e.serves(p):
+		return 0
 	case p == nil && !public:
 		trip *= 3 // for the hops that each hand-over takes
 	case p == nil:
@@ -42,12 +44,16 @@ func (e *Election) cost(now mono.Time, p *mesh.Peer) time.Duration {
 type former struct {
 	key wire.Key
 	at  mono.Time
+	// yielded says that it made way, and did not die.
+	yielded bool
 }
 
 // replacedLately reports whether a member is the last choice for a crew. Whatever made it fail, or look worse under
-// load than without, probably still holds.
-func (e *Election) replacedLately(now mono.Time, key wire.Key) bool {
-	return slices.ContainsFunc(e.formers, func(f former) bool { return f.key == key && now.Sub(f.at) < formerMemory })
+// load than without, probably still holds. A server that died gets its place back.
+func (e *Election) replacedLately(now mono.Time, p *mesh.Peer) bool {
+	return slices.ContainsFunc(e.formers, func(f former) bool {
+		return f.key == p.Key && now.Sub(f.at) < formerMemory && (f.yielded || !e.serves(p))
+	})
 }
 
 func beats(cost, other time.Duration) bool { return float64(cost) < margin*float64(other) }
@@ -145,9 +151,13 @@ func (e *Election) improved(now mono.Time) [frame.CrewSize]netip.AddrPort {
 	}
 	// Costs are noisy, and every member must hear of a change, so changes are made ever more rarely.
 	best, standby := e.candidate(now, nil), e.mate(1)
-	if best != nil && standby != nil && e.cost(now, best) < e.cost(now, standby) &&
-		beats(e.cost(now, best), max(e.cost(now, standby), e.cost(now, nil))) && now.Sub(c.joinedAt[1]) >= max(settling, now.Sub(c.rankedAt)/2) {
+	switch reserve := e.mate(2); {
+	case best == nil || standby == nil:
+	case e.cost(now, best) < e.cost(now, standby) && (e.serves(best) ||
+		beats(e.cost(now, best), max(e.cost(now, standby), e.cost(now, nil))) && now.Sub(c.joinedAt[1]) >= max(settling, now.Sub(c.rankedAt)/2)):
 		crew[1], crew[2] = best.Addr, crew[1]
+	case reserve != nil && e.serves(best) && e.cost(now, best) < e.cost(now, reserve):
+		crew[2] = best.Addr
 	}
 	return e.fill(now, crew)
 }
