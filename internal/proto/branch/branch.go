@@ -33,8 +33,11 @@ type Merge struct {
 	// lowest is the least height of the branch that began to come at beganAt. Until defersUntil, some of it waits for its turn.
 	lowest               uint64
 	beganAt, defersUntil mono.Time
-	convoys              []keptConvoy // oldest first
-	answers              []answer     // oldest first
+	// So much of it has come.
+	bundles, messages float64
+
+	convoys []keptConvoy // oldest first
+	answers []answer     // oldest first
 }
 
 // Rides reports whether a branch of so many messages is passed through the stream.
@@ -113,10 +116,12 @@ func (m *Merge) Tick(now mono.Time) {
 }
 
 // Parked notes a late bundle. Bulk says that many more are to follow.
-func (m *Merge) Parked(now mono.Time, height uint64, bulk bool) {
+func (m *Merge) Parked(now mono.Time, b *wire.Bundle, bulk bool) {
+	height := b.ID.Height
 	if !m.bulky(now) {
-		m.lowest, m.beganAt = height, now
+		m.lowest, m.beganAt, m.bundles, m.messages = height, now, 0, 0
 	}
+	m.bundles, m.messages = m.bundles+1, m.messages+float64(max(1, len(b.Messages)))
 	m.lowest, bulk = min(m.lowest, height), bulk || m.Deferring(now)
 	if bulk && now < m.evenUntil {
 		m.evenUntil = now.Add(grace)
@@ -136,7 +141,7 @@ func (m *Merge) Defers(now mono.Time, height, top uint64, stride float64) bool {
 	if now < m.evenUntil {
 		within = evenFetchTime
 	}
-	rate := max(leastPace*stride, float64(top-min(top, m.lowest))/within.Seconds())
+	rate := max(max(leastPace, leastMessages*m.bundles/m.messages)*stride, float64(top-min(top, m.lowest))/within.Seconds())
 	if height <= m.lowest+uint64(rate*(now.Sub(m.beganAt)+headStart).Seconds()) {
 		return false
 	}

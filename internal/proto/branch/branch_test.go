@@ -17,6 +17,10 @@ func author(i int) elect.Route {
 	return elect.Route{Addr: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(1+i))}
 }
 
+func late(height uint64) *wire.Bundle {
+	return &wire.Bundle{ID: wire.ID{Height: height}, Messages: make([]wire.Message, 20)}
+}
+
 func TestBundleIsLeftToTheCarrierOnlyWhileConvoysComeAndNotForEver(t *testing.T) {
 	var m branch.Merge
 	if !m.Leaves(at(1), at(0)) || m.Leaves(at(3), at(0)) {
@@ -84,8 +88,8 @@ func TestFetchingIsSpreadOverABoundedTime(t *testing.T) {
 	for _, length := range []uint64{150, 800, 40_000} {
 		var m branch.Merge
 		s := 0.0
-		for m.Parked(at(0), 100, true); m.Defers(at(s), 100+length, 100+length, 1); s += 0.25 {
-			if m.Parked(at(s), 101, false); m.Defers(at(s), 102, 100+length, 1) || !m.Deferring(at(s)) {
+		for m.Parked(at(0), late(100), true); m.Defers(at(s), 100+length, 100+length, 1); s += 0.25 {
+			if m.Parked(at(s), late(101), false); m.Defers(at(s), 102, 100+length, 1) || !m.Deferring(at(s)) {
 				t.Fatal("the lowest bundles wait, or the highest do not")
 			}
 		}

@@ -24,6 +24,8 @@ const (
 const (
 	// A branch is fetched at leastPace bundles a second, which is four times as fast as it grew, after a headStart.
 	leastPace, headStart = 50, 200 * time.Millisecond
+	// Small bundles come faster, up to leastMessages a second.
+	leastMessages = 600
 	// deferral is a little longer than the fetcher takes to ask again.
 	deferral = 300 * time.Millisecond
 	// A longer one takes fetchTime, or evenFetchTime if both sides fetch.
@@ -35,6 +37,8 @@ const (
 	// The carrier goes by the last polled authors that it has heard from within pollMemory, and releases what all but
 	// one in stragglers of them hold.
 	polled, pollMemory, stragglers = 32, 1500 * time.Millisecond, 6
+	// While it has enough answers, it leaves out those that are older than freshAnswer.
+	freshAnswer = 250 * time.Millisecond
 	// A branch is still coming for bulkMemory after a bundle of it that many more were to follow.
 	bulkMemory = time.Second
 	// If nothing has moved for patience, the carrier releases the branch all the same, since authors may be silent or stuck.

@@ -18,6 +18,9 @@ type answer struct {
 func (m *Merge) Poll(now mono.Time, author elect.Route, holds bool) bool {
 	m.answers = slices.DeleteFunc(m.answers, func(a answer) bool { return a.author == author || now.Sub(a.at) > pollMemory })
 	m.answers = append(slices.Delete(m.answers, 0, max(0, len(m.answers)+1-polled)), answer{author, now, holds})
+	for len(m.answers) > stragglers && now.Sub(m.answers[0].at) > freshAnswer {
+		m.answers = slices.Delete(m.answers, 0, 1)
+	}
 	lacking := 0
 	for _, a := range m.answers {
 		if !a.holds {
