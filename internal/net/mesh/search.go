@@ -69,9 +69,9 @@ func (g *Group) tickSearch(now mono.Time) {
 		return
 	}
 	s, c := g.shapeFor(g.demand), g.count(now)
-	var others [3]colourSet // the other colours share walks: one for each neighbour wanted of each
+	var others [12]colourSet // the other colours share walks: one for each neighbour wanted of each
 	for colour := range Colours {
-		for i := range g.round(now, colour, g.shortfall(s, &c, colour)) {
+		for i := range min(g.round(now, colour, g.shortfall(s, &c, colour)), len(others)) {
 			if colour == g.Colour() && g.demand.relays() {
 				g.seek(now, 1<<colour, anybody)
 			} else {

@@ -14,6 +14,8 @@ type Wishes struct {
 	Slots int
 	// Free is how many of those are left, and Scarce how many for members that can reach only public ones.
 	Free, Scarce int
+	// Seeds is how many relays of each colour a Carrier wants, if it is a server.
+	Seeds int
 	// Full says that the member could not supply one more at all.
 	Full bool
 	// Short asks for more neighbours with free slots, of any colour.
@@ -38,6 +40,9 @@ const (
 func (g *Group) SetWishes(now mono.Time, w Wishes) {
 	if w.Short && !g.wishes.Short || w.Talking && !g.wishes.Talking {
 		g.wake(now)
+	}
+	if w.Seeds > g.wishes.Seeds {
+		g.reconsider(now)
 	}
 	g.wishes = w
 	if w.Demand >= Leaf {

@@ -7,6 +7,7 @@ import (
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/batch"
 	"kestrel.example/skein/internal/proto/outbox"
 	"kestrel.example/skein/internal/proto/recovery"
 )
@@ -75,16 +76,16 @@ func (c *Channel) noteSent(b *wire.Bundle) {
 // bundle and delivers them, and one that has trimmed that far reports them.
 func (c *Channel) republishEarly() {
 	sent := c.early
-	c.early, c.packed, c.packedAt = recovery.Early{}, wire.ID{}, mono.LongAgo
+	c.early, c.chain.Last, c.chain.At = recovery.Early{}, wire.ID{}, mono.LongAgo
 	early := slices.DeleteFunc(sent.Unshared(), func(b *wire.Bundle) bool { return !c.store.Durable(b.ID) || len(b.Raw) > wire.MaxPayload })
 	for len(early) > 0 {
 		count := fitting(early)
-		b := c.pack(nil, early[:count])
+		b := c.chain.Pack(c.now(), nil, early[:count])
 		if slices.ContainsFunc(early[:count], sent.MayRepeat) {
-			b = wire.Repeating.Pack(c.ID(), c.node.key, b.Parents, messagesOf(early[:count]))
+			b = wire.Repeating.Pack(c.ID(), c.node.key, b.Parents, batch.MessagesOf(early[:count]))
 		}
 		c.retryLaterIf(c.publishOnceSynced(b))
-		c.packed, c.packedAt, early = b.ID, c.now(), early[count:]
+		c.chain.Last, c.chain.At, early = b.ID, c.now(), early[count:]
 	}
 }
 

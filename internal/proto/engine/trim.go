@@ -68,7 +68,7 @@ func (c *Channel) trim() {
 func (c *Channel) proveLog() {
 	t, now := &c.trimming, c.now()
 	asking := c.outbox.Last() != nil
-	if due := t.ProofDue(now, c.packedAt, asking) && !c.syncing(); due || c.store.NeedsProof() {
+	if due := t.ProofDue(now, c.chain.At, asking) && !c.chain.Syncing(now); due || c.store.NeedsProof() {
 		end, heads := c.store.End().Index, c.store.DurableHeads()
 		pins := t.Prove(now, end, heads)
 		if pins == nil && due && asking {
@@ -84,7 +84,7 @@ func (c *Channel) proveLog() {
 			c.planUpkeep(at.Sub(now))
 		}
 	}
-	packing := now.Sub(c.packedAt) < history.PackingPause
+	packing := now.Sub(c.chain.At) < history.PackingPause
 	if packing {
 		c.planUpkeep(history.PackingPause)
 	}
