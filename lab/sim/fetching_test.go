@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -159,4 +160,24 @@ func TestLongCatchUpFromOneHolderThroughLoss(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOldQuestionThatIsSlowToComeIsNotCalledUnknown(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	keeper := s.join()
+	s.invite.RetainBytes = 50_000
+	bot := s.join()
+	old := keeper.say("an old question")
+	bot.hears(time.Minute, old)
+	outlastRecord(s, keeper, bot)
+	lift := s.blackhole(bot)
+	s.holes[0].unit = map[wire.ID]float64{old: 0}
+	answer := func() error {
+		_, err := bot.begin("", "answer", old)
+		return err
+	}
+	s.throughout(20*time.Second, "the bot is told to try again", func() bool { return errors.Is(answer(), engine.ErrBusy) })
+	lift()
+	s.within(10*time.Second, "the answer is taken", func() bool { return answer() == nil })
 }

@@ -58,8 +58,14 @@ func (l *link) answered(now mono.Time, stamp frame.Stamp) (took time.Duration) {
 	if gap := now.Sub(l.heardAt); stamp == l.stamp && gap <= took {
 		l.spacing += (gap - l.spacing) / 4
 	}
-	l.heardAt, l.stamp, l.misses.count, l.strikes.count, l.restUntil = now, stamp, 0, 0, 0
+	l.stamp = stamp
+	l.hear(now)
 	return took
+}
+
+// hear takes any answer that is of use.
+func (l *link) hear(now mono.Time) {
+	l.heardAt, l.misses.count, l.strikes.count, l.restUntil = now, 0, 0, 0
 }
 
 // silent takes the timeout of a request. Only a link that has answered nothing since, twice, is backed off from.

@@ -16,9 +16,8 @@ import (
 const (
 	// The oldest inquiryLinks neighbours are asked every inquiryPause, for up to inquiryTime.
 	inquiryLinks, inquiryPause, inquiryTime = 8, 200 * time.Millisecond, 3 * time.Second
-	// heldTime is the limit once a neighbour holds the ID, which is then fetched. It is asked again only after
-	// fetchPause: requests for the messages of a bundle go before the request for that bundle, and would starve it.
-	heldTime, fetchPause = 2 * inquiryTime, 2 * time.Second
+	// heldTime is the limit once a neighbour holds the ID, which is then fetched. It is asked again after fetchPause.
+	heldTime, fetchPause = 2 * inquiryTime, time.Second
 	// inquiryLife is how long an outcome stands. It outlasts the other inquiries of the same message, and the fetch that it began.
 	inquiryLife = 2 * heldTime
 	// MaxInquiries bounds the IDs that are asked about at once, and maxRemembered those whose inquiry is kept.
@@ -36,7 +35,7 @@ const (
 	// Forgotten means that no neighbour can tell.
 	Forgotten
 	// Denied means that a neighbour has come past all that the member has forgotten, and certainly without the ID.
-	// Or one holds it, and it has not come in time.
+	// Or it has come, and the member has not had it before.
 	Denied
 )
 
@@ -45,8 +44,9 @@ type inquiry struct {
 	since, askAt mono.Time
 	answered     []*mesh.Peer
 	horizon      uint64
-	held, denied bool
-	outcome      Recall
+	// held is true if a neighbour has said that it holds the ID, and came if it has arrived since.
+	held, came, denied bool
+	outcome            Recall
 }
 
 // open reports whether answers are still waited for.
@@ -83,8 +83,10 @@ func (h *History) Inquire(now mono.Time, id wire.ID, horizon uint64) Recall {
 			}
 		}
 		return Asking
-	case q.denied || q.held:
+	case q.denied || q.came:
 		q.outcome = Denied
+	case q.held: // a slow fetch shows nothing, so the next call begins again
+		h.inquiries = slices.DeleteFunc(h.inquiries, func(other *inquiry) bool { return other == q })
 	default:
 		q.outcome = Forgotten
 	}
@@ -134,12 +136,24 @@ func (h *History) takeRecall(now mono.Time, from *mesh.Peer, said frame.Search) 
 	q.answered = append(q.answered, from)
 }
 
+func (q *inquiry) concerns(b *wire.Bundle) bool {
+	return b.ID == q.id || b.Contents.MayHold(q.id) && b.Find(q.id) != nil
+}
+
+// Arrived takes every bundle that comes, whatever becomes of it.
+func (h *History) Arrived(now mono.Time, b *wire.Bundle) {
+	h.forgetInquiries(now)
+	for _, q := range h.inquiries {
+		q.came = q.came || q.concerns(b)
+	}
+}
+
 // Recognised takes a bundle that the member's own cut covers, and reports whether an inquiry may have fetched it. One
 // that is settled counts too, since several may fetch the same bundle.
 func (h *History) Recognised(now mono.Time, b *wire.Bundle) (fetched bool) {
 	h.forgetInquiries(now)
 	for _, q := range h.inquiries {
-		if b.ID == q.id || b.Contents.MayHold(q.id) && b.Find(q.id) != nil {
+		if q.concerns(b) {
 			q.outcome, fetched = Recalled, true
 		}
 	}
