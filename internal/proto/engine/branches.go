@@ -44,7 +44,7 @@ func (c *Channel) delays(a *fetch.Arrival, live bool) bool {
 	}
 	// A live bundle is on its way to everybody, so the carrier need not pass it on. All others wait for the
 	// stream even then: the carrier may get the same bundle as history, and would hold up every message that cited it.
-	return !(live && publishing) && now < c.silentAt() && c.farUnder(b.ID.Height)
+	return (!live || !publishing) && now < c.silentAt() && c.farUnder(b.ID.Height)
 }
 
 // inCrowd reports whether the member delivers a stream that a crowd's fetching would slow down.
