@@ -48,12 +48,6 @@ type verdicts struct {
 	changes  map[uint64]bool
 }
 
-func (r *room) noteText(id wire.ID, text []byte) {
-	if r.moderated != nil {
-		r.moderated.texts.Store(id, text)
-	}
-}
-
 // textOf returns the text that m has, or had before an app redacted it.
 func (s *seat) textOf(m *wire.Message) []byte {
 	if m.Erased() {
@@ -199,6 +193,9 @@ func (m *member) followVerdicts(s *seat) {
 			return
 		}
 		for _, e := range entries {
+			if !e.Message.Erased() {
+				s.moderated.texts.LoadOrStore(e.Message.ID, s.textOf(e.Message))
+			}
 			h := policy.HeaderOf(e.Message)
 			v.position, v.headers, v.shown = e.Position, append(v.headers, h), append(v.shown, c.Judge(h))
 		}
