@@ -10,7 +10,8 @@ import (
 type Gate interface {
 	// Unpassed returns an author in b whose pass is not held, if there is one. B waits for that.
 	Unpassed(b *wire.Bundle) (wire.Key, bool)
-	// Void reports whether all of b's messages are void. Such a bundle is delivered like any other, but nothing is missing for its sake.
+	// Void reports whether all of b's messages are void, and their authors cut off.
+	// Such a bundle is delivered like any other, but nothing is missing for its sake.
 	Void(b *wire.Bundle) bool
 	// Redacted returns b as it is to be delivered.
 	Redacted(b *wire.Bundle) *wire.Bundle
@@ -40,10 +41,12 @@ func (g *Graph) Pass(author wire.Key) {
 	delete(g.unpassed, author)
 }
 
-// Refuse drops what waits for a pass of that author's. What cites it then has a gap.
+// Refuse drops all that lacks a pass of that author's, whatever else it waits for. What cites it then has a gap.
 func (g *Graph) Refuse(author wire.Key) {
-	for _, p := range slices.Clone(g.unpassed[author]) {
-		g.drop(p)
+	for _, id := range ascending(g.parked) {
+		if key, unpassed := g.Gate.Unpassed(g.parse(g.parked[id])); unpassed && key == author {
+			g.drop(g.parked[id])
+		}
 	}
 }
 

@@ -204,7 +204,7 @@ func (o *owned) Unpassed(b *wire.Bundle) (wire.Key, bool) {
 
 func (o *owned) Void(b *wire.Bundle) bool {
 	for i := range b.Messages {
-		if !o.c.Judge(policy.HeaderOf(&b.Messages[i])).Void {
+		if h := policy.HeaderOf(&b.Messages[i]); !o.book.Bars(h.Author) || o.book.Stands(h) {
 			return false
 		}
 	}

@@ -96,7 +96,9 @@ func (o *owned) tick() {
 	if o.exchange.Tick(c.now()); o.stale {
 		o.useInvite()
 		o.stale = false
-		c.graph.Rejudge()
+		if c.graph.Rejudge(); c.graph.Copies() > 0 {
+			c.watchGaps()
+		}
 		if m := o.book.Move(); m != nil && m.Edition != c.settings.Move.Edition {
 			_ = c.move(frame.Move{Edition: m.Edition, List: m.Introducers}) // a bad list changes nothing
 		}

@@ -52,6 +52,8 @@ type Exchange struct {
 	pulls           []*pull
 	needs           []*need
 	needed          map[policy.Header]*need
+	// unfounded holds the seats whose passes have been asked for in vain.
+	unfounded map[policy.Seat]bool
 	// lapsed holds when each post first came erased on account of a void Redact.
 	lapsed map[wire.PostID]mono.Time
 	tag    uint64

@@ -83,6 +83,10 @@ func (e *Exchange) tickNeeds(now mono.Time) {
 		return true
 	})
 	for _, seat := range unfounded {
+		if e.unfounded == nil || len(e.unfounded) == maxNeeds {
+			e.unfounded = map[policy.Seat]bool{}
+		}
+		e.unfounded[seat] = true
 		e.Member.Unfounded(seat)
 	}
 }

@@ -16,8 +16,8 @@ const (
 	maxLapsed = 1 << 16
 )
 
-// Accepts asks for the papers that a bundle needs, and reports whether there is a reason for each text that it lacks. A bundle
-// that is not accepted must be dropped, or it would keep a whole copy out. From is nil if the sender has no link.
+// Accepts asks for the papers that a bundle needs, and reports whether it may be parked. One that lacks a text for no known reason
+// must be dropped, or it would keep a whole copy out. From is nil if the sender has no link.
 func (e *Exchange) Accepts(now mono.Time, b *wire.Bundle, from *mesh.Peer) bool {
 	accepted := true
 	for i := range b.Messages {
@@ -28,6 +28,8 @@ func (e *Exchange) Accepts(now mono.Time, b *wire.Bundle, from *mesh.Peer) bool 
 			e.NeedPass(now, h.Seat, from)
 		}
 		switch {
+		case !passed && e.unfounded[h.Seat]: // or members would hand each other parked copies, and never find it missing
+			accepted = false
 		case !m.Erased():
 		case !passed: // only the pass shows whether the author outranks a Redact
 			accepted = false
