@@ -9,7 +9,7 @@ import (
 	"kestrel.example/skein"
 )
 
-// Snapshot copies the channels of a stopped node's folder, and returns the function that puts them back, once it is
+// Snapshot copies the channels and the journal of a stopped node's folder, and returns the function that puts them back, once it is
 // stopped again. As with a snapshot of a volume, the node cannot tell that this has happened.
 func Snapshot(t testing.TB, dir string) (rollBack func()) {
 	copied := t.TempDir()
@@ -18,6 +18,12 @@ func Snapshot(t testing.TB, dir string) (rollBack func()) {
 		for _, part := range []string{"channels", "log"} {
 			Check(os.RemoveAll(filepath.Join(dir, part)))
 			Check(os.CopyFS(filepath.Join(dir, part), os.DirFS(filepath.Join(copied, part))))
+		}
+		for _, path := range Must(filepath.Glob(filepath.Join(dir, "journal*"))) {
+			Check(os.Remove(path))
+		}
+		for _, path := range Must(filepath.Glob(filepath.Join(copied, "journal*"))) {
+			Check(os.WriteFile(filepath.Join(dir, filepath.Base(path)), Must(os.ReadFile(path)), 0o600))
 		}
 	}
 }
