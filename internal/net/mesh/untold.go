@@ -16,7 +16,11 @@ const tellSpacing = 5 * time.Millisecond
 type untold struct {
 	direct, relayed []link.Contact
 	dueAt           mono.Time
+	crowd           bool
 }
+
+// WasCrowded reports whether the group had a stream's links, in a channel that is not small, before the restart.
+func (g *Group) WasCrowded() bool { return g.lost.untold.crowd }
 
 func (g *Group) tellUntold(now mono.Time) {
 	u := &g.lost.untold

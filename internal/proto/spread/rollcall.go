@@ -72,6 +72,9 @@ func (s *Spreader) sight(now mono.Time, p frame.Piece) {
 	}
 }
 
+// alarmed reports whether the member has just called the roll. Until orders have followed the answers, it sends all parity.
+func (s *Spreader) alarmed(now mono.Time) bool { return s.roll.at != 0 && now.Sub(s.roll.at) < fresh }
+
 func (s *Spreader) callRoll(now mono.Time, silent time.Duration) {
 	if now.Sub(s.roll.at) >= news/2 {
 		s.roll.at = now
