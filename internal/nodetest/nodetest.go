@@ -169,7 +169,9 @@ func (m *Member) Stores(inv skein.Invite, text string) (found bool) {
 func (m *Member) EachFile(visit func(path string, data []byte)) {
 	Check(filepath.WalkDir(m.Dir, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
-			visit(path, Must(os.ReadFile(path)))
+			if data, err := os.ReadFile(path); !os.IsNotExist(err) { // a running node may have renamed it
+				visit(path, Must(data, err))
+			}
 		}
 		return err
 	}))
