@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -10,6 +11,7 @@ import (
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/lab/fixture"
 	"kestrel.example/skein/lab/impair"
 )
 
@@ -180,4 +182,49 @@ func TestOldQuestionThatIsSlowToComeIsNotCalledUnknown(t *testing.T) {
 	s.throughout(20*time.Second, "the bot is told to try again", func() bool { return errors.Is(answer(), engine.ErrBusy) })
 	lift()
 	s.within(10*time.Second, "the answer is taken", func() bool { return answer() == nil })
+}
+
+// Each history has a hole near its start, so the phone parks all the rest until a second member comes.
+func TestChannelsParkWithinOneBudgetAndLoseNothing(t *testing.T) {
+	t.Parallel()
+	const channels, messages, budget = 6, 18_000, 60_000
+	s := newStory(t, setting{})
+	holder, phone, second := s.newcomer(), s.join(), s.newcomer()
+	var secrets []wire.Secret
+	for i := range byte(channels) {
+		secret := wire.Secret{2, i}
+		history := fixture.Pack(secret.Channel(), peakRate, func(yield func(ed25519.PrivateKey, []byte) bool) {
+			for i := 0; i < messages && yield(historian, nil); i++ {
+			}
+		})
+		_, err := fixture.Write(second.disk, storyCodec, secret.Channel(), history[:1])
+		_, holed := fixture.Write(holder.disk, storyCodec, secret.Channel(), history[1:])
+		s.expect(err == nil && holed == nil, "the histories are written: %v, %v", err, holed)
+		secrets = append(secrets, secret)
+	}
+	joinAll := func(p *person) (joined []*engine.Channel) {
+		p.restart()
+		for _, secret := range secrets {
+			p.do(func() {
+				c, _ := p.join(engine.Settings{Secret: secret, Introducers: s.invite.Introducers})
+				joined = append(joined, c)
+			})
+		}
+		return joined
+	}
+	joinAll(holder)
+	stuck, parked := joinAll(phone), 0
+	s.throughout(20*time.Second, "the phone parks within its budget", func() bool {
+		parked = 0
+		for _, c := range stuck {
+			parked += c.Status().Parked
+		}
+		return parked < budget*9/8
+	})
+	s.expect(parked > budget/2, "it uses the budget: %d", parked)
+	joinAll(second)
+	s.within(time.Minute, "it has every message", func() bool {
+		return !slices.ContainsFunc(stuck, func(c *engine.Channel) bool { return c.End().Index < messages })
+	})
+	t.Log(parked, s.world.now, holder.uploaded/channels/messages)
 }

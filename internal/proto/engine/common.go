@@ -12,10 +12,11 @@ import (
 
 // common is what a node's channels have in common, so that its cost follows their traffic and not their number.
 type common struct {
-	byID      map[wire.ChannelID]*Channel
-	deadlines agenda.Agenda[*Channel]
-	jobs      offload.Queue
-	fetching  fetch.Node
+	byID          map[wire.ChannelID]*Channel
+	deadlines     agenda.Agenda[*Channel]
+	jobs          offload.Queue
+	parkingBudget parkingBudget
+	fetching      fetch.Node
 }
 
 // enlist lets calls and ticks reach a channel.
