@@ -20,4 +20,4 @@ Offered heads now have a list of their own. Reading on showed three more places 
 `TestOfferedHeadsAreFollowedHoweverMuchElseIsLacking` scripts these, and its three cases fail on the old code. Holding every give-up while an offer has no room was not built: offers stand for as long as the gaps do, so neither would end.
 
 **83009438 (a delay).** Requests for two IDs that nobody held gave a member's only link five strikes. A link with so many is asked only for what a parked message waits for, so that neighbour's other heads were not fetched.
-The simulator ended the run 0.3 s after the give-up. Run on, the message comes 36 s later, and every promise holds.
+The simulator ended the run 0.3 s after the give-up. Run on, the message comes 36 s later, and every promise holds. [It is fixed.](bugs/strikes-on-the-only-link.md)

@@ -1,0 +1,53 @@
+package roll_test
+
+import (
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/pace"
+	"kestrel.example/skein/internal/proto/pace/pacetest"
+	"kestrel.example/skein/internal/proto/roll"
+)
+
+// leaver is a member whose neighbours never answer.
+type leaver struct {
+	roll.Member
+	peers []*mesh.Peer
+}
+
+func (l leaver) Peers() []*mesh.Peer { return l.peers }
+func (leaver) Lost() []link.Contact  { return nil }
+func (leaver) Save(folder.Roll)      {}
+func (leaver) Sending() bool         { return false }
+func (leaver) Mending() bool         { return false }
+
+// slowUplink takes 60 ms for each frame.
+type slowUplink struct {
+	pacetest.Sender
+	queued int
+}
+
+func (u *slowUplink) Send(mono.Time, *mesh.Peer, pace.Terms, []byte) { u.queued++ }
+
+func (u *slowUplink) Wait(mono.Time, pace.Class) time.Duration {
+	return time.Duration(u.queued) * 60 * time.Millisecond
+}
+
+func TestLeaverQueuesNoMoreRollsThanItsUplinkTakes(t *testing.T) {
+	var member leaver
+	for slot := range 16 {
+		member.peers = append(member.peers, mesh.NewPeer(slot, 400*time.Millisecond))
+	}
+	var uplink slowUplink
+	keeper := roll.New(0, &uplink, member, folder.Roll{}, roll.Identity{Stored: 1, ID: 1}, true)
+	for range 3 {
+		uplink.queued = 0
+		if keeper.Tick(keeper.Deadline()); uplink.queued != 2 {
+			t.Fatalf("it queued %d rolls, want 2", uplink.queued)
+		}
+	}
+}
