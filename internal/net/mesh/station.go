@@ -227,9 +227,12 @@ func (n *Node) receiveFromIntroducer(now mono.Time, from netip.AddrPort, packet 
 
 // receiveAnswer goes by the nonce alone, since a host with several addresses may answer from another.
 func (n *Node) receiveAnswer(now mono.Time, answer *introducer.Answer) {
-	for _, g := range n.groups {
+	n.asking = slices.DeleteFunc(n.asking, func(g *Group) bool {
+		return !slices.ContainsFunc(g.rendezvous.visits, func(v visit) bool { return v.unanswered > 0 })
+	})
+	for _, g := range n.asking {
 		for i := range g.rendezvous.visits {
-			if v := &g.rendezvous.visits[i]; v.unanswered > 0 && v.nonce == answer.Nonce {
+			if v := &g.rendezvous.visits[i]; v.unanswered > 0 && v.nonce == answer.Nonce && !g.asleep {
 				g.receiveAnswer(now, v, answer)
 				return
 			}

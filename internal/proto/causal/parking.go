@@ -129,6 +129,21 @@ func (b *buffer) Encloses(id wire.ID) bool { return b.copies[id.Prefix()] > 0 }
 // Crowded reports whether late bundles should be released, to leave room for the history that is on its way.
 func (b *buffer) Crowded() bool { return b.all.load() > lateShare*b.limit }
 
+// Room is what a full buffer counts for, in bytes.
+const Room = maxBytes
+
+// Used returns how much of Room is taken.
+func (b *buffer) Used() int64 { return int64(b.all.load() * Room) }
+
+// SetRoom bounds the buffer to so much of Room, but always leaves enough for a few of the largest bundles.
+func (g *Graph) SetRoom(bytes int64) {
+	g.limit = min(max(float64(bytes)/Room, 1.0/64), 1)
+	g.evict()
+}
+
+// Scaled returns a count of bundles, in proportion to the room that the buffer has.
+func (b *buffer) Scaled(bundles float64) float64 { return bundles * b.limit }
+
 // Fits reports whether so many more bundles of history would find room, if they all had to wait. Until much does, they need not.
 func (g *Graph) Fits(bundles int) bool {
 	return g.history.load() <= historyShare*g.limit || g.all.load()*(1+float64(bundles)/float64(len(g.parked))) <= g.limit
