@@ -11,7 +11,7 @@ const (
 	leastRun, slowestGap, endGap = 12, 2 * time.Second, 15 * time.Second
 	// A stream has stalled after stallGaps usual gaps, which messages written at random leave once in 150 times.
 	// longestStall bounds that, and so the time until the loss of its last bundle is noticed.
-	stallGaps, longestStall = 6, 5 * time.Second
+	stallGaps, longestStall = 5, 5 * time.Second
 	// waryRun is the bundles that must come unasked after a loss. One loss makes more likely, as on a radio with outages.
 	waryRun = 48
 	// gapMemory is how many gaps the usual gap is averaged over.
