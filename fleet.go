@@ -67,30 +67,40 @@ func (c *Channel) AttachFleet(ctx context.Context, pass string) error {
 	if err := c.admitFleet(ctx, parsed.List.Fleet); err != nil {
 		return err
 	}
-	attached := &outcome{settled: make(chan struct{})}
-	var attachment *engine.Attachment
-	if err := c.with(func(now mono.Time) error {
-		attachment = c.inner.AttachFleet(now, parsed, func(err error) {
+	return c.runErrand(ctx, func(now mono.Time, done func(error)) *engine.Errand { return c.inner.AttachFleet(now, parsed, done) })
+}
+
+// runErrand waits until two keepers have what start hands them.
+func (c *Channel) runErrand(ctx context.Context, start func(now mono.Time, done func(error)) *engine.Errand) error {
+	result := &outcome{settled: make(chan struct{})}
+	var errand *engine.Errand
+	err := c.with(func(now mono.Time) error {
+		errand = start(now, func(err error) {
 			if !errors.Is(err, engine.ErrLeft) { // await tells closing from leaving
-				attached.err = err
-				close(attached.settled)
+				result.err = err
+				close(result.settled)
 			}
 		})
 		return nil
-	}); err != nil {
-		return err
+	})
+	if err == nil {
+		err = c.awaitOutcome(ctx, result)
 	}
-	if err = c.awaitOutcome(ctx, attached); err == nil || !errors.Is(err, ctx.Err()) {
+	if err == nil || !errors.Is(err, ctx.Err()) {
 		return explainRefusal(err)
 	}
-	c.node.step(func(*engine.Node, mono.Time) { c.inner.StopAttaching(attachment) })
+	c.node.step(func(*engine.Node, mono.Time) { c.inner.StopErrand(errand) })
 	return fmt.Errorf("%w: no two of them have answered: %w", ErrNoKeepers, err)
 }
 
 func explainRefusal(err error) error {
 	switch refusal, _ := errors.AsType[fleet.Refusal](err); refusal {
 	case 0:
-		return err
+		if !errors.Is(err, engine.ErrNoFleet) {
+			return err
+		}
+	case fleet.BadEndpoint:
+		return fmt.Errorf("%w: %w", ErrBadPush, err)
 	case fleet.BadToken, fleet.Expired, fleet.Revoked, fleet.Barred:
 		return fmt.Errorf("%w: %w", ErrNotAdmitted, err)
 	case fleet.TooManyChannels, fleet.Full:
@@ -119,7 +129,7 @@ func (c *Channel) WaitKept(ctx context.Context, id ID) error {
 			case state == Void:
 				return errVoid
 			case c.inner.Fleet() == nil:
-				return fmt.Errorf("%w: the channel has no fleet", ErrNoKeepers)
+				return explainRefusal(engine.ErrNoFleet)
 			case c.isKept(id):
 				return nil
 			case c.inner.FleetRefusal() != nil && !c.inner.Kept(wire.ID(id)):

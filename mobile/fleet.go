@@ -2,6 +2,7 @@ package mobile
 
 import (
 	"context"
+	"encoding/base64"
 	"time"
 
 	"kestrel.example/skein"
@@ -23,6 +24,58 @@ func (c *Channel) Kept(id string, waitMillis int32) (*Text, error) {
 		return boxed("kept", coded(err))
 	}
 	return c.StateText(id, 0)
+}
+
+// Subscribe has the keepers push the channel's new messages to an endpoint, or with an empty one stops that. The keys
+// are in URL-safe base64, from the device's push library or from a PushKey. It lasts for 90 days, so repeat it at each start.
+func (c *Channel) Subscribe(endpoint, publicKey, auth string, waitMillis int32) error {
+	return within(waitMillis, func(ctx context.Context) error { return view.Subscribe(ctx, c.channel, endpoint, publicKey, auth) })
+}
+
+// PushKey is for an app whose push library does not decrypt. Store all three.
+type PushKey struct{ Secret, PublicKey, Auth string }
+
+// NewPushKey returns a random key.
+func NewPushKey() *PushKey {
+	key := skein.NewPushKey()
+	s, _ := key.Subscription("") // a new key is whole
+	return &PushKey{string(key), base64.RawURLEncoding.EncodeToString(s.PublicKey), base64.RawURLEncoding.EncodeToString(s.Auth)}
+}
+
+// DecryptPush returns the text in the body of a push, given the Secret of a PushKey.
+func DecryptPush(secret string, body []byte) ([]byte, error) {
+	text, err := skein.PushKey(secret).Decrypt(body)
+	return text, coded(err)
+}
+
+// Push is what a notification can show.
+type Push struct {
+	Channel, ID string
+	// Whole is false if the message was too long, the invite is not its channel's, or it is not to be shown. The rest is then empty.
+	Whole        bool
+	Author, Post string
+	Payload      []byte
+}
+
+// OpenPush opens the text of a push, with no node. Call it with an empty invite to learn the channel, and then with that channel's.
+func OpenPush(text []byte, invite string) (*Push, error) {
+	var invites []skein.Invite
+	if invite != "" {
+		parsed, err := skein.ParseInvite(invite)
+		if err != nil {
+			return nil, coded(err)
+		}
+		invites = append(invites, parsed)
+	}
+	m, whole, err := skein.OpenPush(text, invites...)
+	if err != nil {
+		return nil, coded(err)
+	}
+	p := &Push{Channel: m.Channel.String(), ID: m.ID.String()}
+	if whole && !m.Void && !m.Unsupported && !m.Erased {
+		p.Whole, p.Author, p.Post, p.Payload = true, m.Author.String(), m.Post.String(), m.Payload
+	}
+	return p, nil
 }
 
 // SyncBy is Sync that returns who ended it: "keepers" or "neighbours". With keepersOnly, neighbours cannot.

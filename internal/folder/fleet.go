@@ -1,6 +1,9 @@
 package folder
 
-import "kestrel.example/skein/internal/format/wire"
+import (
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk"
+)
 
 // Fleet is what a member stores about its channel's keepers.
 type Fleet struct {
@@ -8,6 +11,8 @@ type Fleet struct {
 	List []byte `json:"list,omitempty"`
 	// Kept may lag behind by a few seconds after a crash. The member then asks again.
 	Kept Kept `json:"kept,omitzero"`
+	// Subscribed is true if the app has asked for pushes.
+	Subscribed bool `json:"subscribed,omitempty"`
 }
 
 // Kept says that all the folder's messages under a mark are kept, from one height up to another.
@@ -32,4 +37,18 @@ func (k Kept) With(m *wire.Message, from uint64) Kept {
 		return k
 	}
 	return Kept{k.Mark, min(k.From, from), max(k.UpTo, m.ID.Height)}
+}
+
+// A keeper has a channel's subscriptions in one file like those of its records. Its siblings have the other copies.
+const subscriptionsExt = ".subscriptions"
+
+// LoadSubscriptions returns as many rows as can be read.
+func LoadSubscriptions(fsys disk.FS, id wire.ChannelID) [][]byte {
+	rows, _ := loadEntries(fsys, channelFile(id, subscriptionsExt))
+	return rows.Entries
+}
+
+// SaveSubscriptions is Save for that file.
+func (r Records) SaveSubscriptions(fsys disk.FS, id wire.ChannelID) (int64, error) {
+	return r.saveTo(fsys, channelFile(id, subscriptionsExt))
 }

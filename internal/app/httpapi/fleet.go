@@ -2,25 +2,67 @@ package httpapi
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 
 	"kestrel.example/skein"
 	"kestrel.example/skein/internal/app/view"
+	"kestrel.example/skein/internal/proto/push"
 )
 
 func attachFleet(w http.ResponseWriter, r *http.Request, c *skein.Channel) error {
 	var body struct {
 		Fleet string `json:"fleet"`
 	}
-	if err := decode(w, r, &body); err != nil {
+	return runErrand(w, r, &body, func(ctx context.Context) error { return c.AttachFleet(ctx, body.Fleet) })
+}
+
+func subscribe(w http.ResponseWriter, r *http.Request, c *skein.Channel) error {
+	var body struct {
+		Endpoint  *string `json:"endpoint"`
+		PublicKey string  `json:"p256dh"`
+		Auth      string  `json:"auth"`
+	}
+	return runErrand(w, r, &body, func(ctx context.Context) error {
+		if body.Endpoint == nil {
+			return fmt.Errorf(`%w: the body must set "endpoint"`, view.ErrBadRequest)
+		}
+		return view.Subscribe(ctx, c, *body.Endpoint, body.PublicKey, body.Auth)
+	})
+}
+
+func (s *server) openPush(w http.ResponseWriter, r *http.Request) error {
+	text, err := readPayload(w, r, push.MaxText)
+	if err != nil {
+		return err
+	}
+	m, whole, err := skein.OpenPush(text)
+	for _, c := range s.node.Channels() {
+		if err == nil && c.ID() == m.Channel {
+			m, whole, err = skein.OpenPush(text, c.Invite())
+		}
+	}
+	if err != nil {
+		return err
+	}
+	opened := map[string]any{"channel": m.Channel, "id": m.ID}
+	if whole {
+		opened["message"] = json.RawMessage(append(appendFields([]byte("{"), m), '}'))
+	}
+	return reply(w, http.StatusOK, opened)
+}
+
+// runErrand decodes a body, and then gives a call the request's wait.
+func runErrand(w http.ResponseWriter, r *http.Request, body any, call func(context.Context) error) error {
+	if err := decode(w, r, body); err != nil {
 		return err
 	}
 	wait, err := waitOf(w, r, defaultSyncWait)
 	if err != nil {
 		return err
 	}
-	return done(w, view.Within(r.Context(), wait, func(ctx context.Context) error { return c.AttachFleet(ctx, body.Fleet) }))
+	return done(w, view.Within(r.Context(), wait, call))
 }
 
 // asks reports whether a request has a parameter, which can have only that value.

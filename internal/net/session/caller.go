@@ -102,6 +102,12 @@ func (e *Endpoint) Failing(server Server) bool {
 	return c != nil && c.dial.failing
 }
 
+// Connected reports whether there is a session with a server.
+func (e *Endpoint) Connected(server Server) bool {
+	c := e.callers[server]
+	return c != nil && c.stream != nil
+}
+
 // HangUp ends the sessions that the node has dialled. Calls that still wait go on in new ones.
 func (e *Endpoint) HangUp(now mono.Time) {
 	for _, c := range slices.SortedFunc(maps.Values(e.callers), func(a, b *caller) int { return cmp.Compare(a.serial, b.serial) }) {

@@ -23,16 +23,16 @@ var ErrOtherFleet = errors.New("the channel is kept by another fleet")
 
 // attaching is how a channel gets its fleet: from its app, or from a neighbour.
 type attaching struct {
-	attachments []*Attachment
-	herald      visit.Herald
+	errands []*Errand
+	herald  visit.Herald
 	// listing holds the calls for the list that a neighbour has named.
 	listing []*session.Call
 }
 
-// Attachment is one call of AttachFleet.
-type Attachment struct {
-	attacher *visit.Attacher
-	done     func(error)
+// Errand is one call of AttachFleet or Subscribe.
+type Errand struct {
+	inner *visit.Errand
+	done  func(error)
 }
 
 // Fleet returns the list of the channel's fleet, or nil.
@@ -61,8 +61,8 @@ func (c *Channel) FleetRefusal() error {
 }
 
 // AttachFleet has a fleet keep the channel. It calls done once two keepers do and that is on disk, or with ErrOtherFleet or
-// a fleet.Refusal. It tries until then, or until the result is given to StopAttaching. Done must not call the node.
-func (c *Channel) AttachFleet(now mono.Time, pass fleet.Pass, done func(error)) *Attachment {
+// a fleet.Refusal. It tries until then, or until the result is given to StopErrand. Done must not call the node.
+func (c *Channel) AttachFleet(now mono.Time, pass fleet.Pass, done func(error)) *Errand {
 	if !c.MayServe(pass.List.Fleet) {
 		done(fmt.Errorf("%w: the fleet's key has no role in the channel", policy.ErrForbidden))
 		return nil
@@ -73,9 +73,6 @@ func (c *Channel) AttachFleet(now mono.Time, pass fleet.Pass, done func(error)) 
 	} else if own != nil && own.Supersedes(pass.List) {
 		pass.List = own
 	}
-	c.node.now = now
-	defer c.node.settle()
-	c.touch()
 	ticket := fleet.Ticket{Secret: c.settings.Secret.Link(), Token: pass.Token}
 	if c.owned != nil {
 		ticket.Owner = c.settings.Owned.Owner
@@ -88,16 +85,22 @@ func (c *Channel) AttachFleet(now mono.Time, pass fleet.Pass, done func(error)) 
 	for _, addr := range addrs {
 		ticket.Introducers = append(ticket.Introducers, addr.String())
 	}
-	a := &Attachment{visit.Attach(now, c.visitConfig(), pass.List, ticket), done}
-	c.attachments = append(c.attachments, a)
+	return c.runErrand(now, visit.Attach(now, c.visitConfig(), pass.List, ticket), done)
+}
+
+func (c *Channel) runErrand(now mono.Time, inner *visit.Errand, done func(error)) *Errand {
+	a := &Errand{inner, done}
+	c.node.now, c.errands = now, append(c.errands, a)
+	c.touch()
+	c.node.settle()
 	return a
 }
 
-// StopAttaching ends a call of AttachFleet, if it is still going on.
-func (c *Channel) StopAttaching(a *Attachment) {
-	if i := slices.Index(c.attachments, a); i >= 0 {
-		a.attacher.Cancel()
-		c.attachments = slices.Delete(c.attachments, i, i+1)
+// StopErrand ends one, if it is still going on.
+func (c *Channel) StopErrand(a *Errand) {
+	if i := slices.Index(c.errands, a); i >= 0 {
+		a.inner.Cancel()
+		c.errands = slices.Delete(c.errands, i, i+1)
 	}
 }
 
@@ -107,15 +110,15 @@ func (c *Channel) visitConfig() visit.Config {
 
 func (c *Channel) attachingDeadline() mono.Time {
 	due := c.herald.Deadline()
-	for _, a := range c.attachments {
-		due = min(due, a.attacher.Deadline())
+	for _, a := range c.errands {
+		due = min(due, a.inner.Deadline())
 	}
 	return due
 }
 
 func (c *Channel) tickAttaching() {
-	c.attachments = slices.DeleteFunc(c.attachments, func(a *Attachment) bool {
-		list, err := a.attacher.Tick(c.now())
+	c.errands = slices.DeleteFunc(c.errands, func(a *Errand) bool {
+		list, err := a.inner.Tick(c.now())
 		if list != nil {
 			if c.learnFleet(list); c.Fleet().Fleet != list.Fleet {
 				err = ErrOtherFleet
@@ -246,9 +249,11 @@ func (c *Channel) closeVisiting() {
 	if c.stopListing(); c.visitor != nil {
 		c.visitor.Sleep(c.now())
 	}
-	for _, a := range c.attachments {
-		a.attacher.Cancel()
+	for _, a := range c.errands {
+		a.inner.Cancel()
 		a.done(ErrLeft)
 	}
-	c.attachments = nil
+	if c.errands = nil; c.pusher != nil {
+		c.pusher.Close()
+	}
 }

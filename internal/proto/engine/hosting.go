@@ -5,6 +5,7 @@ import (
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/push"
 	"kestrel.example/skein/internal/proto/visit"
 )
 
@@ -16,13 +17,20 @@ type KeeperHost interface {
 	// AdmitTicket returns 0 once the ticket is on disk. The visitor asks again after fleet.Opening.
 	AdmitTicket(ticket fleet.Ticket) fleet.Refusal
 	RefusesDeposit(c *Channel) fleet.Refusal
+	// Acts reports whether no sibling in an earlier seat is alive.
+	Acts(id wire.ChannelID) bool
 	// Request takes those whose first byte is at least visit.FirstOtherKind. None is early.
 	Request(r session.Request)
 }
 
 // HostVisits makes the node answer visitors.
 func (n *Node) HostVisits(host KeeperHost) {
-	n.host = host
+	if n.host = host; n.config.Gateway != nil {
+		n.pushSender = push.NewSender(n.config.Gateway, &n.jobs)
+	}
+	for _, c := range n.channels {
+		c.openPushing()
+	}
 	n.sessions().Handler = func(now mono.Time, r session.Request) {
 		if len(r.Body) == 0 || r.Body[0] < visit.FirstOtherKind {
 			visit.Serve(now, (*reception)(n), r)

@@ -8,12 +8,14 @@ import (
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/push"
 )
 
 // calling is a node's part in sessions. A node that has nothing to do with keepers has none.
 type calling struct {
-	endpoint *session.Endpoint
-	host     KeeperHost // nil but on a keeper
+	endpoint   *session.Endpoint
+	host       KeeperHost   // nil but on a keeper
+	pushSender *push.Sender // nil unless it also has a gateway
 	// loaded is the last list that was read from settings, and relisting the call for a newer one, or nil.
 	loaded    *fleet.List
 	relisting *session.Call

@@ -28,6 +28,7 @@ type visiting struct {
 
 	attaching
 	securing
+	pushing
 	desk *visit.Desk // on a keeper, once a visitor has come
 }
 
@@ -35,6 +36,7 @@ type visiting struct {
 func (c *Channel) openVisiting() {
 	c.wasAwake = c.Awake()
 	c.loadFleet()
+	c.openPushing()
 }
 
 // meshed reports whether the channel is to have links.
@@ -86,6 +88,9 @@ func (c *Channel) visitingDeadline() mono.Time {
 	if c.desk != nil {
 		due = min(due, c.desk.Deadline())
 	}
+	if c.pusher != nil {
+		due = min(due, c.pusher.Deadline())
+	}
 	if c.visitor != nil {
 		due = min(due, c.visitor.Deadline(), c.storeKeptAt())
 	}
@@ -99,6 +104,9 @@ func (c *Channel) tickVisiting() {
 	now := c.now()
 	if c.tickAttaching(); c.desk != nil && c.desk.Deadline() <= now {
 		c.desk.Tick(now)
+	}
+	if c.pusher != nil && c.pusher.Deadline() <= now {
+		c.pusher.Tick(now)
 	}
 	if c.visitor == nil {
 		return
@@ -133,6 +141,9 @@ func (c *Channel) committedVisiting() {
 	}
 	if c.desk != nil {
 		c.desk.Tick(c.now())
+	}
+	if c.pusher != nil {
+		c.pusher.Tick(c.now())
 	}
 }
 

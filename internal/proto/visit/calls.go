@@ -25,6 +25,8 @@ const (
 	kindDeposit
 	kindTicket
 	kindList
+	kindSubscribe
+	kindConfer
 )
 
 // FirstOtherKind is the lowest first byte of the requests that are not a visitor's.
@@ -100,6 +102,13 @@ func LookCall(link wire.Secret, self wire.Key, to fleet.Keeper, done func(fleet.
 func DepositCall(link wire.Secret, self wire.Key, to fleet.Keeper, b *wire.Bundle, done func(view fleet.View, had bool, refusal fleet.Refusal)) *session.Call {
 	return newCall(link, self, to, kindDeposit, depositFields(b.ID, 0, []*wire.Bundle{b}), func(_ mono.Time, s standing, rest *wire.Reader) {
 		done(s.view, readReceipt(rest).had, s.refusal)
+	})
+}
+
+// ConferCall returns a keeper's question to a sibling about the channel's pushes. Done gets nil if that refuses.
+func ConferCall(link wire.Secret, self wire.Key, to fleet.Keeper, question []byte, done func(mono.Time, []byte)) *session.Call {
+	return newCall(link, self, to, kindConfer, question, func(now mono.Time, _ standing, rest *wire.Reader) {
+		done(now, append([]byte(nil), rest.Bytes(rest.Len())...))
 	})
 }
 

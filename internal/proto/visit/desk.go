@@ -41,6 +41,10 @@ type Shelf interface {
 	Had(id wire.ID) bool
 	Syncing(id wire.ID) bool
 	WholeFrom() uint64
+	// These three go to the channel's push.Pusher. Confer returns nil for a key that is no sibling's.
+	Subscribe(device wire.Key, subscription []byte, done func(fleet.Refusal))
+	Watches(device wire.Key, present func() bool)
+	Confer(from wire.Key, question []byte) []byte
 	// Touch has the owner look at the desk's Deadline.
 	Touch()
 }
@@ -119,6 +123,12 @@ func (d *Desk) serve(now mono.Time, k kind, shown proof, request session.Request
 		}
 	case kindDeposit:
 		return d.deposit(request, r)
+	case kindSubscribe:
+		d.shelf.Subscribe(request.From(), r.Bytes(r.Len()), func(refusal fleet.Refusal) {
+			request.Answer(standing{refusal: refusal, list: d.keeper.List().Number}.append(nil))
+		})
+	case kindConfer:
+		d.answer(request, d.shelf.Confer(request.From(), r.Bytes(r.Len())))
 	default:
 		r.Fail()
 	}
@@ -173,6 +183,7 @@ func (d *Desk) watch(now mono.Time, request session.Request, seen []wire.ID) {
 	}
 	d.watched, d.watches = seen, append(d.watches, waiter{Request: request, until: now.Add(watchLife)})
 	d.expireWatches(now)
+	d.shelf.Watches(request.From(), request.Open)
 	d.shelf.Touch()
 }
 

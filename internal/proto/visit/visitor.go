@@ -48,6 +48,8 @@ type Member interface {
 	Unkept(bytes int) (messages []*wire.Bundle, spreading bool)
 	// Kept says that a message is, with all that it follows down to a height.
 	Kept(message *wire.Bundle, from uint64)
+	// Subscribed reports whether it has asked for pushes.
+	Subscribed() bool
 	// NewerList says that a keeper has a later list than the visitor's.
 	NewerList(at fleet.Keeper)
 }
@@ -57,6 +59,7 @@ type Sessions interface {
 	Call(now mono.Time, call *session.Call)
 	Cancel(call *session.Call)
 	Failing(server session.Server) bool
+	Connected(server session.Server) bool
 }
 
 // Config is all that a Visitor takes from its node.
@@ -134,7 +137,7 @@ func (v *Visitor) SetList(now mono.Time, list *fleet.List) {
 // Wake lets it make calls.
 func (v *Visitor) Wake(now mono.Time) {
 	if !v.awake {
-		v.awake = true
+		v.awake, v.shunsFirst = true, false
 		v.hangUp(now)
 		v.Changed(now)
 	}
@@ -165,8 +168,8 @@ func (v *Visitor) Tick(now mono.Time) {
 	if v.due = mono.Never; v.awake {
 		v.tickLooks(now)
 		v.tickDeposit(now)
-		v.tickWatch(now)
 		v.tickPull(now)
+		v.tickWatch(now)
 	}
 }
 

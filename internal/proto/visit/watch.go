@@ -21,6 +21,8 @@ type watching struct {
 	watched int
 	watch   *session.Call
 	watchAt mono.Time
+	// shunsFirst is true once a watch has been refused since the last wake.
+	shunsFirst bool
 }
 
 func (v *Visitor) startWatching(now mono.Time, seat int) {
@@ -48,15 +50,25 @@ func (v *Visitor) tickWatch(now mono.Time) {
 	case now < v.watchAt:
 		v.tickBy(v.watchAt)
 	default:
-		if v.tickBy(now.Add(watchCheck)); v.watch == nil {
-			v.watch = v.ask(now, v.watched, kindWatch, wire.AppendIDs(nil, v.sources[v.watched].heads), v.takeNews)
+		// A watch says that the member has all under those heads, so it needs no push of them.
+		if v.tickBy(now.Add(watchCheck)); v.watch == nil && !v.Pulling() {
+			v.askNews(now)
 		}
 	}
+}
+
+func (v *Visitor) askNews(now mono.Time) {
+	seen := v.sources[v.watched].heads
+	if v.member.Subscribed() && !v.shunsFirst && v.Sessions.Connected(session.Server(v.keepers[0])) { // that one pushes
+		v.watched = 0
+	}
+	v.watch = v.ask(now, v.watched, kindWatch, wire.AppendIDs(nil, seen), v.takeNews)
 }
 
 func (v *Visitor) takeNews(now mono.Time, s standing, rest *wire.Reader) {
 	heads, raws := rest.IDs(nil, maxHeads), readBundles(rest)
 	if v.watch = nil; s.refusal != 0 || rest.Err() != nil {
+		v.shunsFirst = true
 		v.LostTouch(now)
 		return
 	}

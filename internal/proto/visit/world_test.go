@@ -212,10 +212,15 @@ func (n *node) WholeFrom() uint64              { return 0 }
 func (n *node) Fetches() bool                  { return true }
 func (n *node) Syncing(wire.ID) bool           { return false }
 func (n *node) NewerList(fleet.Keeper)         {}
+func (n *node) Subscribed() bool               { return false }
 func (n *node) Touch()                         {}
 func (n *node) RefusesDeposit() fleet.Refusal  { return n.full }
 
 func (n *node) Standing(wire.Key) (fleet.View, fleet.Refusal) { return n.view, 0 }
+
+func (n *node) Subscribe(_ wire.Key, _ []byte, done func(fleet.Refusal)) { done(0) }
+func (n *node) Watches(wire.Key, func() bool)                            {}
+func (n *node) Confer(wire.Key, []byte) []byte                           { return nil }
 
 func (n *node) Append(b *wire.Bundle) error {
 	at, _ := slices.BinarySearchFunc(n.ids, b.ID, wire.ID.Compare)

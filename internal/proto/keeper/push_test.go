@@ -1,0 +1,175 @@
+package keeper_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/push"
+)
+
+// gateway records the pushes that it takes, by endpoint.
+type gateway struct {
+	taken    map[string][]wire.ID
+	outcomes map[string]push.Outcome
+	posts    int
+}
+
+func (g *gateway) Accepts(target push.Target) bool { return target.Endpoint != "elsewhere" }
+
+func (g *gateway) Post(p push.Push) push.Outcome {
+	if g.posts++; g.outcomes[p.Endpoint] == push.Sent {
+		g.taken[p.Endpoint] = append(g.taken[p.Endpoint], p.ID)
+	}
+	return g.outcomes[p.Endpoint]
+}
+
+func (m member) subscribe(endpoint string) error {
+	result := errors.ErrUnsupported
+	m.Subscribe(m.phone.w.now, push.Target{Endpoint: endpoint}, func(err error) { result = err })
+	m.phone.w.within(5*time.Second, "the subscription", func() bool { return !errors.Is(result, errors.ErrUnsupported) })
+	return result
+}
+
+// pushWorld has Ann awake and Bob asleep, both subscribed.
+type pushWorld struct {
+	*world
+	*gateway
+	ann, bob member
+	seats    []*node
+}
+
+func newPushWorld(t *testing.T) pushWorld {
+	w := pushWorld{world: newWorld(t), gateway: &gateway{taken: map[string][]wire.ID{}, outcomes: map[string]push.Outcome{}}}
+	w.world.gateway = w.gateway
+	for _, k := range w.list.Seats(secret(1).Channel()) {
+		w.seats = append(w.seats, w.keepers[w.list.Index(k.Key)])
+		w.restart(len(w.seats) - 1)
+	}
+	w.ann, w.bob = w.attached(1), w.attached(1)
+	must(0, errors.Join(w.ann.subscribe("ann"), w.bob.subscribe("bob")))
+	w.bob.phone.Sleep(w.now)
+	w.run(5 * time.Second)
+	return w
+}
+
+func (w pushWorld) restart(seat int) {
+	w.seats[seat].start()
+	w.run(5 * time.Second)
+}
+
+// expect waits for long, and then checks all that has been pushed to Bob.
+func (w pushWorld) expect(ids ...wire.ID) {
+	w.t.Helper()
+	if w.run(30 * time.Second); !slices.Equal(w.taken["bob"], ids) || len(w.taken["ann"]) > 0 {
+		w.t.Fatalf("pushed %v, and Bob is owed %v", w.taken, ids)
+	}
+}
+
+func (w pushWorld) pushedWithin(d time.Duration, id wire.ID) wire.ID {
+	w.t.Helper()
+	w.within(d, "the push", func() bool { return slices.Contains(w.taken["bob"], id) })
+	return id
+}
+
+func TestAMessageIsPushedOnceItIsKeptAndABurstIsCoalesced(t *testing.T) {
+	w := newPushWorld(t)
+	first := w.pushedWithin(100*time.Millisecond, w.ann.send("first"))
+	if w.holders(1, first) < fleet.Quorum {
+		t.Error("it was pushed before it was kept")
+	}
+	var last wire.ID
+	for range 10 {
+		last = w.ann.keep("more")
+	}
+	w.expect(first, last)
+}
+
+func TestTheNextSeatTakesOverAndNothingIsPushedAgain(t *testing.T) {
+	w := newPushWorld(t)
+	before := w.ann.keep("before")
+	w.expect(before)
+	w.seats[0].Node = nil
+	during := w.pushedWithin(1200*time.Millisecond, w.ann.send("during"))
+	for seat := range fleet.Seats {
+		w.restart(seat)
+	}
+	w.expect(before, during)
+}
+
+func TestAPushOutlastsTheKeeperThatWasToMakeIt(t *testing.T) {
+	for _, fault := range []func(*node){(*node).start, (*node).wipe, func(n *node) { n.Node = nil }} {
+		w := newPushWorld(t)
+		w.outcomes["bob"] = push.Later
+		id := w.ann.keep("news")
+		w.run(time.Second)
+		fault(w.seats[0])
+		clear(w.outcomes)
+		w.pushedWithin(10*time.Second, id)
+	}
+}
+
+func TestSubscriptionsOutlastEveryDisk(t *testing.T) {
+	w := newPushWorld(t)
+	for _, k := range w.seats {
+		k.wipe()
+		w.run(time.Second)
+		w.within(30*time.Second, "the refill", k.ready)
+	}
+	w.expect(w.ann.keep("news"))
+}
+
+func TestAKeeperThatMissedTheEndOfASubscriptionLearnsOfIt(t *testing.T) {
+	w := newPushWorld(t)
+	w.seats[0].Node = nil
+	must(0, w.bob.subscribe(""))
+	w.restart(0)
+	w.ann.keep("news")
+	w.expect()
+}
+
+func TestABusyGatewayIsTriedEverMoreRarelyAndAGoneEndpointNoMore(t *testing.T) {
+	w := newPushWorld(t)
+	w.outcomes["bob"] = push.Later
+	id := w.ann.keep("news")
+	if w.run(time.Minute); w.posts > 30 {
+		t.Errorf("%d tries in a minute", w.posts)
+	}
+	clear(w.outcomes)
+	w.pushedWithin(time.Minute, id)
+	w.run(3 * time.Minute)
+	w.outcomes["bob"], w.posts = push.Gone, 0
+	for range 3 {
+		w.ann.keep("more")
+		w.run(20 * time.Second)
+	}
+	if w.posts != 1 {
+		t.Errorf("%d posts to an endpoint that is gone", w.posts)
+	}
+}
+
+func TestAPhoneOnAVisitGetsNoPush(t *testing.T) {
+	w := newPushWorld(t)
+	w.bob.phone.Wake(w.now)
+	w.run(15 * time.Second) // it ends its first join
+	w.bob.phone.Sleep(w.now)
+	w.bob.phone.Wake(w.now)
+	w.run(time.Second)
+	live := w.ann.keep("live")
+	w.run(5 * time.Second)
+	if w.bob.phone.Node = nil; !w.bob.Holds(live) { // with no goodbye
+		t.Error("Bob lacks the message")
+	}
+	w.expect(w.pushedWithin(time.Second, w.ann.send("later")))
+}
+
+func TestAnEndpointElsewhereIsRefused(t *testing.T) {
+	w := newPushWorld(t)
+	if err := w.bob.subscribe("elsewhere"); !errors.Is(err, fleet.BadEndpoint) {
+		t.Fatal(err)
+	}
+	w.expect(w.ann.keep("news"))
+}

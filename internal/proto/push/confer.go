@@ -1,0 +1,229 @@
+package push
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// A keeper whose log has grown asks both siblings where they stand with its heads. The same question compares their tables.
+
+const (
+	// The keeper that acts asks every eagerly, and pushes after keptWait even if no sibling has the news. The others ask every calmly.
+	eagerly, keptWait, calmly = 20 * time.Millisecond, time.Second, time.Second
+	// actsCheck is how often the others look whether it is now their turn.
+	actsCheck = 100 * time.Millisecond
+	// stepIn is how long, for each seat before its own, a keeper waits although nobody pushes.
+	stepIn = 4 * time.Second
+	// callLife is after how long an unanswered question is given up, since the seat may have changed hands.
+	callLife = 10 * time.Second
+	// rowBytes is about how much of a table one answer carries.
+	rowBytes = 256 << 10
+)
+
+// The first byte of a question.
+const askStage, askRows = 1, 2
+
+// stage is where a sibling stands with some heads.
+type stage byte
+
+const (
+	lacking stage = iota
+	holding
+	// pushing and pushed are only for a sibling whose table is the same.
+	pushing
+	pushed
+)
+
+type conferring struct {
+	siblings [fleet.Seats]sibling
+	// covered is the end of the log up to which this keeper has begun to push, or a sibling has finished.
+	covered uint64
+	// laggingSince is since when the log has been longer than that, with no sibling at work.
+	laggingSince mono.Time
+}
+
+type sibling struct {
+	cancel  func() // nil unless it is being asked
+	askedAt mono.Time
+	// stage is its last answer, to a question that was put when the log ended at end.
+	stage stage
+	end   uint64
+	// copied is true once this keeper has had all its rows, and alike while their tables are known to be the same.
+	copied, alike bool
+}
+
+func appendSized(b, data []byte) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(data))), data...)
+}
+
+func (p *Pusher) tableChanged(now mono.Time) {
+	for i := range p.siblings {
+		if s := &p.siblings[i]; s.alike {
+			s.alike, s.askedAt = false, now
+		}
+	}
+	p.wake(now)
+}
+
+func (p *Pusher) tickConference(now mono.Time) {
+	own, acts := p.channel.Seat()
+	if own < 0 {
+		return
+	}
+	p.siblings[own] = sibling{copied: true, alike: true}
+	end, unaware := p.channel.End(), slices.ContainsFunc(p.siblings[:], func(s sibling) bool { return !s.copied })
+	if len(p.table.rows) == 0 && !unaware {
+		p.covered = end
+	}
+	lagging := p.decide(now, own, acts, end)
+	pause := calmly
+	if lagging && acts {
+		pause = eagerly
+	}
+	for seat := range p.siblings {
+		s := &p.siblings[seat]
+		if s.cancel != nil && now.Sub(s.askedAt) >= callLife {
+			s.cancel()
+			s.cancel = nil
+		}
+		switch at := s.askedAt.Add(pause); {
+		case s.cancel != nil:
+			p.tickBy(s.askedAt.Add(callLife))
+		case seat == own || s.alike && !lagging:
+		case now < at:
+			p.tickBy(at)
+		default:
+			p.askStage(now, seat, end)
+		}
+	}
+}
+
+// decide begins a sweep if it is time, and reports whether the siblings' word is needed for that.
+func (p *Pusher) decide(now mono.Time, own int, acts bool, end uint64) bool {
+	if p.covered = min(p.covered, end); p.covered == end || len(p.table.rows) == 0 {
+		p.laggingSince = mono.Never
+		return false
+	}
+	if at := p.sweptAt.Add(sweepGap); now < at {
+		p.tickBy(at)
+		return false
+	}
+	p.laggingSince = min(p.laggingSince, now)
+	at, upTo := p.laggingSince.Add(time.Duration(own)*stepIn+keptWait), end
+	if acts {
+		at = p.laggingSince.Add(keptWait)
+		for _, s := range p.siblings {
+			if s.stage == holding && s.end > p.covered {
+				at, upTo = now, s.end
+			}
+		}
+		// A keeper that has just started first hears all who answer, since one may have pushed all this long ago.
+		if p.covered == 0 && slices.ContainsFunc(p.siblings[:], func(s sibling) bool { return s.cancel != nil }) {
+			at = max(at, p.laggingSince.Add(keptWait/4))
+		}
+	}
+	if now < at {
+		p.tickBy(min(at, now.Add(actsCheck)))
+		return true
+	}
+	p.sweep(now, p.covered, upTo)
+	p.covered, p.laggingSince = upTo, mono.Never
+	p.tickBy(now.Add(sweepGap))
+	return false
+}
+
+func (p *Pusher) ask(now mono.Time, seat int, question []byte, done func(mono.Time, *wire.Reader)) {
+	s := &p.siblings[seat]
+	s.askedAt = now
+	s.cancel = p.channel.Ask(now, seat, question, func(now mono.Time, answer []byte) {
+		s.cancel = nil
+		if p.wake(now); answer != nil {
+			r := wire.NewReader(answer)
+			done(now, &r)
+		}
+	})
+}
+
+func (p *Pusher) askStage(now mono.Time, seat int, end uint64) {
+	digest := p.table.digest()
+	p.ask(now, seat, wire.AppendIDs(binary.BigEndian.AppendUint64([]byte{askStage}, digest), p.channel.Heads()), func(now mono.Time, r *wire.Reader) {
+		s := &p.siblings[seat]
+		switch s.stage, s.end = stage(r.Byte()), end; s.stage {
+		case pushed:
+			p.covered, p.laggingSince = max(p.covered, end), mono.Never
+		case pushing:
+			p.laggingSince = mono.Never
+		}
+		if theirs := r.Uint64(); theirs != digest {
+			p.askRows(now, seat, 0)
+		} else {
+			s.copied, s.alike = true, theirs == p.table.digest()
+		}
+	})
+}
+
+// askRows copies the parts of a sibling's table that differ, from one of its rows on.
+func (p *Pusher) askRows(now mono.Time, seat int, from uint64) {
+	p.table.expire(p.channel.Wall())
+	question := binary.AppendUvarint([]byte{askRows}, from)
+	for _, sum := range p.table.digests() {
+		question = binary.BigEndian.AppendUint64(question, sum)
+	}
+	p.siblings[seat].alike = false
+	p.ask(now, seat, question, func(now mono.Time, r *wire.Reader) {
+		next, wall := r.Uvarint(), p.channel.Wall()
+		for r.Len() > 0 {
+			if s := readSubscription(r); r.Err() == nil && !s.expired(wall) && len(p.table.rows) < 2*maxSubscribers {
+				p.take(now, s)
+			}
+		}
+		if p.save(); next > from {
+			p.askRows(now, seat, next)
+		} else {
+			p.siblings[seat].copied = true
+		}
+	})
+}
+
+// Confer answers a sibling's question.
+func (p *Pusher) Confer(now mono.Time, seat int, question []byte) []byte {
+	r := wire.NewReader(question)
+	if r.Byte() == askRows {
+		return p.differingRows(&r)
+	}
+	alike, heads := r.Uint64() == p.table.digest(), r.IDs(nil, 1<<14)
+	if !alike {
+		p.siblings[seat].alike = false
+		p.wake(now)
+	}
+	at, done := holding, p.covered >= p.channel.End()
+	switch _, acts := p.channel.Seat(); {
+	case slices.ContainsFunc(heads, func(id wire.ID) bool { return !p.channel.Had(id) }):
+		at = lacking
+	case !alike || p.pause >= stepIn: // the gateway may be out of only this keeper's reach
+	case done && p.pending == 0:
+		at = pushed
+	case done || acts:
+		at = pushing
+	}
+	return binary.BigEndian.AppendUint64([]byte{byte(at)}, p.table.digest())
+}
+
+func (p *Pusher) differingRows(r *wire.Reader) []byte {
+	next, sums := r.Count(len(p.table.rows)), p.table.digests()
+	for i := range sums {
+		sums[i] ^= r.Uint64()
+	}
+	var rows []byte
+	for ; next < len(p.table.rows) && len(rows) < rowBytes; next++ {
+		if row := p.table.rows[next]; sums[bucketOf(row.Device)] != 0 {
+			rows = row.Append(rows)
+		}
+	}
+	return append(binary.AppendUvarint(nil, uint64(next%max(1, len(p.table.rows)))), rows...)
+}

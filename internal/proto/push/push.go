@@ -1,0 +1,218 @@
+// Package push has a channel's keepers tell sleeping phones of new messages: at least once, and mostly just once.
+//
+// Each keeper has the channel's table of subscriptions, and knows how far its own log has been pushed. The one that acts
+// pushes as soon as a sibling has the news too. The others ask it how far it has come, and push themselves if it does not.
+package push
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// MaxText is the longest text of a push, which Web Push's encryption makes 4,096 bytes.
+const MaxText = 3993
+
+// Push is one notification.
+type Push struct {
+	Target
+	To      wire.Key
+	Channel wire.ChannelID
+	// ID is that of the newest message which another key has written. It stands for all earlier ones too.
+	ID   wire.ID
+	Text []byte
+}
+
+// Outcome is what has become of a push.
+type Outcome uint8
+
+const (
+	// Sent means that the gateway has taken it.
+	Sent Outcome = iota
+	// Later means that it is to be tried again.
+	Later
+	// Gone means that its endpoint is no more.
+	Gone
+)
+
+// Gateway is the operator's push service.
+type Gateway interface {
+	// Accepts reports whether a target is at this gateway, and can be pushed to.
+	Accepts(target Target) bool
+	// Post may wait, and runs on many goroutines at once.
+	Post(push Push) Outcome
+}
+
+const textVersion = 1
+
+// textOf returns the text of a push:
+//
+//	0x01 | channel[16] | ID | length, the message as a solo bundle, or 0 if that is too long
+func textOf(channel wire.ChannelID, m *wire.Message) []byte {
+	text, raw := wire.AppendID(append([]byte{textVersion}, channel[:]...), m.ID), m.Alone().Raw
+	if len(text)+2+len(raw) > MaxText {
+		raw = nil
+	}
+	return appendSized(text, raw)
+}
+
+// ParseText returns the message of a push, verified, or only its ID.
+func ParseText(text []byte) (channel wire.ChannelID, id wire.ID, m *wire.Message, err error) {
+	r := wire.NewReader(text)
+	if r.Byte() != textVersion {
+		r.Fail()
+	}
+	r.Fill(channel[:])
+	id = r.ID()
+	raw := r.Sized()
+	if r.Err() != nil || len(raw) == 0 {
+		return channel, id, nil, r.Err()
+	}
+	b, err := wire.Parse(channel, raw)
+	if err != nil || b.ID != id || !b.Solo() || !(wire.Direct{}).Verify(b) {
+		return channel, id, nil, wire.ErrMalformed
+	}
+	return channel, id, &b.Messages[0], nil
+}
+
+// Channel is a keeper's channel, as its pusher sees it.
+type Channel interface {
+	ID() wire.ChannelID
+	Wall() time.Time
+	// End counts the entries of the log on disk, and Heads returns its heads.
+	End() uint64
+	Heads() []wire.ID
+	Had(id wire.ID) bool
+	// Newest returns a few of the last messages between two ends of the log that an app would show, newest first.
+	Newest(after, upTo uint64) []Entry
+	// Serves is false for a key that is banned.
+	Serves(device wire.Key) bool
+	// Seat returns this keeper's seat, or -1, and whether it is the first that is alive.
+	Seat() (seat int, acts bool)
+	// Ask calls the keeper in another seat, which answers by Pusher.Confer. Done gets nil if it refuses.
+	Ask(now mono.Time, seat int, question []byte, done func(now mono.Time, answer []byte)) (cancel func())
+	// Save adds rows to the table's file, or with anew replaces it, and then calls done.
+	Save(rows [][]byte, anew bool, done func(now mono.Time, err error))
+	// Touch has the owner look at Deadline.
+	Touch()
+}
+
+// Pusher is one keeper's part in one channel's pushes.
+type Pusher struct {
+	channel Channel
+	sender  *Sender
+	table   table
+	due     mono.Time
+
+	saving
+	conferring
+	sweeping
+}
+
+// saving is the state of the table's file.
+type saving struct {
+	// unsaved holds the rows that no write has begun for, and waiting those who wait for them.
+	unsaved [][]byte
+	waiting []func(fleet.Refusal)
+	// filed counts the rows in the file, or is -1 if that is to be written anew.
+	filed   int
+	writing bool
+}
+
+// New returns a pusher with the rows that were saved. It asks its siblings for those that it lacks.
+func New(now mono.Time, channel Channel, sender *Sender, rows [][]byte) *Pusher {
+	p := &Pusher{channel: channel, sender: sender, due: now, saving: saving{filed: -1}}
+	p.sweptAt, p.laggingSince = mono.LongAgo, mono.Never
+	for _, row := range rows {
+		r := wire.NewReader(row)
+		if s := readSubscription(&r); r.Err() == nil {
+			p.table.merge(s)
+		}
+	}
+	return p
+}
+
+// Subscribers counts the rows of the table.
+func (p *Pusher) Subscribers() int { return len(p.table.rows) }
+
+// Deadline returns when Tick is next due.
+func (p *Pusher) Deadline() mono.Time { return p.due }
+
+func (p *Pusher) tickBy(at mono.Time) { p.due = min(p.due, at) }
+
+func (p *Pusher) wake(now mono.Time) {
+	p.tickBy(now)
+	p.channel.Touch()
+}
+
+// Tick does what is due. It must also follow each commit.
+func (p *Pusher) Tick(now mono.Time) {
+	p.due = mono.Never
+	p.tickConference(now)
+	p.tickSweep(now)
+}
+
+// Subscribe takes a device's subscription, and calls done once that is on disk.
+func (p *Pusher) Subscribe(now mono.Time, device wire.Key, encoded []byte, done func(fleet.Refusal)) {
+	r := wire.NewReader(encoded)
+	s, held, wall := readSubscription(&r), p.table.byDevice[device], p.channel.Wall()
+	switch {
+	case r.Err() != nil || s.Device != device:
+		done(fleet.NotUnderstood)
+		return
+	case s.Endpoint != "" && !p.sender.gateway.Accepts(s.Target):
+		done(fleet.BadEndpoint)
+		return
+	case held == nil && len(p.table.rows) >= maxSubscribers:
+		done(fleet.Full)
+		return
+	}
+	// The device's word holds, whatever its clock says or has said.
+	if made := time.UnixMilli(int64(min(s.Serial, 1<<60))); made.Sub(wall).Abs() > time.Minute {
+		s.Serial = uint64(max(0, wall.UnixMilli()))
+	}
+	if held != nil && !slices.Equal(held.Append(nil), s.Append(nil)) {
+		s.Serial = max(s.Serial, held.Serial+1)
+	}
+	if p.take(now, s); held == nil {
+		p.table.byDevice[device].served = p.channel.End()
+	}
+	p.waiting = append(p.waiting, done)
+	p.save()
+}
+
+// take merges a subscription. The siblings hear of it soon, in case they lack it.
+func (p *Pusher) take(now mono.Time, s Subscription) {
+	if p.table.merge(s) {
+		p.unsaved = append(p.unsaved, s.Append(nil))
+		p.tableChanged(now)
+	}
+}
+
+func (p *Pusher) save() {
+	if p.writing || len(p.unsaved)+len(p.waiting) == 0 {
+		return
+	}
+	rows, waiting := p.unsaved, p.waiting
+	anew := p.filed < 0 || p.filed > 2*len(p.table.rows)+64
+	if anew {
+		rows, p.filed = nil, 0
+		for _, row := range p.table.rows {
+			rows = append(rows, row.Append(nil))
+		}
+	}
+	p.saving = saving{filed: p.filed + len(rows), writing: true}
+	p.channel.Save(rows, anew, func(_ mono.Time, err error) {
+		var refusal fleet.Refusal
+		if p.writing = false; err != nil {
+			refusal, p.filed = fleet.Broken, -1
+		}
+		for _, done := range waiting {
+			done(refusal)
+		}
+		p.save()
+	})
+}

@@ -1,0 +1,211 @@
+package push
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/flow"
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/base/offload"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+const (
+	// sweepGap is the least time between two pushes to a channel's subscribers. Messages in between share the next.
+	sweepGap = 2 * time.Second
+	// watcherWait is how long a subscriber that is on a visit has to show that it needs no push.
+	watcherWait = 500 * time.Millisecond
+	// After a failure, a channel's pushes pause for firstPause, and then ever longer. One is given up after maxTries: some hours.
+	firstPause, longestPause, maxTries = 250 * time.Millisecond, 5 * time.Minute, 50
+	// stale is the age from which a message is not pushed, as after all three keepers have been down.
+	stale = time.Hour
+	// maxPosts is how many pushes a keeper has on their way.
+	maxPosts = 256
+)
+
+// limit paces a keeper's pushes, since each brings a phone to all three keepers.
+var limit = flow.Limit{Rate: 5000, Burst: 500}
+
+// Entry is a message in the keeper's log.
+type Entry struct {
+	Index   uint64
+	Message *wire.Message
+	Arrived time.Time
+}
+
+// notice is a message that is being pushed.
+type notice struct {
+	index  uint64
+	id     wire.ID
+	author wire.Key
+	text   []byte
+}
+
+type sweeping struct {
+	// notices holds the newest message, and for its author's sake the newest by another.
+	notices []notice
+	sweptAt mono.Time
+	// Pushes wait in the queue, or for watcherWait among the deferred. Pending counts those, and the ones on their way.
+	queue, deferred []*subscriber
+	pending         int
+	// inLine is true while it waits for its turn at the sender.
+	inLine   bool
+	pause    time.Duration
+	resumeAt mono.Time
+}
+
+// sweep has the news between two ends of the log pushed to all subscribers.
+func (p *Pusher) sweep(now mono.Time, after, upTo uint64) {
+	var news []notice
+	wall := p.channel.Wall()
+	adds := func(author wire.Key) bool { return len(news) == 0 || len(news) == 1 && news[0].author != author }
+	for _, e := range p.channel.Newest(after, upTo) {
+		if m := e.Message; wall.Sub(e.Arrived) < stale && adds(m.Author) {
+			news = append(news, notice{e.Index, m.ID, m.Author, textOf(p.channel.ID(), m)})
+		}
+	}
+	if len(news) == 0 {
+		return
+	}
+	for _, old := range p.notices {
+		if adds(old.author) {
+			news = append(news, old)
+		}
+	}
+	p.notices, p.sweptAt, p.resumeAt = news, now, now
+	p.table.expire(wall)
+	for _, row := range p.table.rows {
+		if row.queued || row.Endpoint == "" {
+			continue
+		}
+		if row.queued, row.tries, p.pending = true, 0, p.pending+1; row.present != nil && row.present() {
+			p.deferred = append(p.deferred, row)
+		} else {
+			p.queue, row.present = append(p.queue, row), nil
+		}
+	}
+}
+
+// Watches says that a device has all of the log, and waits for more for as long as present is true.
+func (p *Pusher) Watches(device wire.Key, present func() bool) {
+	if row := p.table.byDevice[device]; row != nil {
+		row.served, row.present = p.channel.End(), present
+	}
+}
+
+func (p *Pusher) tickSweep(now mono.Time) {
+	if at := p.sweptAt.Add(watcherWait); now >= at {
+		p.queue, p.deferred = append(p.queue, p.deferred...), nil
+	} else if len(p.deferred) > 0 {
+		p.tickBy(at)
+	}
+	if len(p.queue) > 0 && now < p.resumeAt {
+		p.tickBy(p.resumeAt)
+	} else if len(p.queue) > 0 && !p.inLine {
+		p.inLine, p.sender.line = true, append(p.sender.line, p)
+	}
+	if p.inLine {
+		p.tickBy(p.sender.pump(now))
+	}
+}
+
+// owed returns what a subscriber is to be told of, or nil.
+func (p *Pusher) owed(row *subscriber) *notice {
+	at := slices.IndexFunc(p.notices, func(n notice) bool { return n.author != row.Device && n.index > row.served })
+	if at < 0 || row.Endpoint == "" || !p.channel.Serves(row.Device) {
+		return nil
+	}
+	return &p.notices[at]
+}
+
+func (p *Pusher) finish(row *subscriber) {
+	if row.queued, p.pending = false, p.pending-1; p.pending == 0 {
+		p.notices, p.queue, p.pause = nil, nil, 0
+	}
+}
+
+// postNext begins the push at the front of the queue, and reports whether one was owed.
+func (p *Pusher) postNext() bool {
+	row, s := p.queue[0], p.sender
+	p.queue = p.queue[1:]
+	n := p.owed(row)
+	if n == nil {
+		p.finish(row)
+		return false
+	}
+	push, index, serial := Push{row.Target, row.Device, p.channel.ID(), n.id, n.text}, n.index, row.Serial
+	var outcome Outcome
+	s.posts++
+	s.jobs.Start(offload.Job{Waits: true, Run: func() { outcome = s.gateway.Post(push) }, Done: func(now mono.Time) {
+		s.posts--
+		s.Outcomes[outcome]++
+		switch {
+		case outcome == Later && row.tries < maxTries:
+			if row.tries++; now >= p.resumeAt {
+				p.pause = min(max(firstPause, 2*p.pause), longestPause)
+				p.resumeAt = now.Add(p.pause)
+			}
+		case outcome == Gone && row.Serial == serial:
+			p.take(now, Subscription{Device: row.Device, Serial: serial + 1})
+			p.save()
+		case outcome != Gone:
+			row.served, p.pause = max(row.served, index), p.pause/2
+		}
+		if p.owed(row) == nil {
+			p.finish(row)
+		} else {
+			p.queue = append(p.queue, row)
+			p.wake(now)
+		}
+		if s.pump(now); len(s.line) > 0 {
+			s.line[0].wake(now)
+		}
+	}})
+	return true
+}
+
+// Sender shares a keeper's gateway among its channels, which take turns.
+type Sender struct {
+	// Outcomes counts the pushes.
+	Outcomes [Gone + 1]uint64
+
+	gateway Gateway
+	jobs    *offload.Queue
+	line    []*Pusher
+	bucket  flow.Bucket
+	posts   int
+}
+
+// NewSender returns a sender that runs each post as a job.
+func NewSender(gateway Gateway, jobs *offload.Queue) *Sender {
+	return &Sender{gateway: gateway, jobs: jobs}
+}
+
+// pump begins as many pushes as it may, and returns when it may begin more, unless the end of one comes first.
+func (s *Sender) pump(now mono.Time) mono.Time {
+	for len(s.line) > 0 && s.posts < maxPosts {
+		if s.bucket.Left(now, limit) <= 0 {
+			return s.bucket.Refilled(now, limit)
+		}
+		p := s.line[0]
+		s.line = s.line[1:]
+		if len(p.queue) > 0 && now >= p.resumeAt && p.postNext() {
+			s.bucket.Spend(now, limit, 1)
+		}
+		if p.inLine = len(p.queue) > 0 && now >= p.resumeAt; p.inLine {
+			s.line = append(s.line, p)
+		}
+	}
+	return mono.Never
+}
+
+// Close ends the pushes and the calls of a channel that the keeper no longer has.
+func (p *Pusher) Close() {
+	p.queue, p.deferred, p.notices = nil, nil, nil
+	p.sender.line = slices.DeleteFunc(p.sender.line, func(other *Pusher) bool { return other == p })
+	for _, s := range p.siblings {
+		if s.cancel != nil {
+			s.cancel()
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package skein
+
+import (
+	"context"
+	"crypto/ecdh"
+	"crypto/rand"
+	"encoding/base64"
+	"errors"
+	"fmt"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/pushbody"
+	"kestrel.example/skein/internal/format/seal"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/proto/push"
+)
+
+// ErrBadPush means that a push, its key or a subscription cannot be used.
+var ErrBadPush = errors.New("bad push")
+
+// Subscription says where a device gets its pushes, in the terms of Web Push. The zero value asks for none.
+type Subscription struct {
+	// Endpoint is a URL at the push gateway of the fleet's operator.
+	Endpoint string
+	// PublicKey is a P-256 point of 65 bytes, and Auth a secret of 16. Take them from the device's push library, or from a [PushKey].
+	PublicKey, Auth []byte
+}
+
+// Subscribe has the keepers push the channel's new messages to this node's key, in place of any earlier subscription.
+// It lasts for 90 days, so repeat it at each start. It returns and fails like [Channel.AttachFleet], or with
+// [ErrBadPush] if the endpoint is not at the fleet's gateway.
+func (c *Channel) Subscribe(ctx context.Context, s Subscription) error {
+	if _, err := ecdh.P256().NewPublicKey(s.PublicKey); s.Endpoint == "" {
+		s = Subscription{}
+	} else if err != nil || len(s.Auth) != pushbody.AuthSize || len(s.Endpoint) > push.MaxEndpoint {
+		return fmt.Errorf("%w: a subscription has an endpoint of up to %d bytes, a P-256 key and a secret of %d bytes", ErrBadPush, push.MaxEndpoint, pushbody.AuthSize)
+	}
+	return c.runErrand(ctx, func(now mono.Time, done func(error)) *engine.Errand {
+		return c.inner.Subscribe(now, push.Target(s), done)
+	})
+}
+
+// PushKey is the secret that decrypts a device's pushes, as text, for an app whose push library does not do that.
+type PushKey string
+
+// NewPushKey returns a random key.
+func NewPushKey() PushKey {
+	for raw := make([]byte, pushbody.AuthSize+32); ; {
+		rand.Read(raw)
+		key := PushKey(base64.RawURLEncoding.EncodeToString(raw))
+		if _, _, err := key.parts(); err == nil {
+			return key
+		}
+	}
+}
+
+func (k PushKey) parts() (private *ecdh.PrivateKey, auth []byte, err error) {
+	raw, err := base64.RawURLEncoding.DecodeString(string(k))
+	if err == nil {
+		private, err = ecdh.P256().NewPrivateKey(raw[min(len(raw), pushbody.AuthSize):])
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: the key is damaged", ErrBadPush)
+	}
+	return private, raw[:pushbody.AuthSize], nil
+}
+
+// Subscription returns one whose pushes the key decrypts.
+func (k PushKey) Subscription(endpoint string) (Subscription, error) {
+	private, auth, err := k.parts()
+	if err != nil {
+		return Subscription{}, err
+	}
+	return Subscription{endpoint, private.PublicKey().Bytes(), auth}, nil
+}
+
+// Decrypt returns the text in the body that a gateway has passed on.
+func (k PushKey) Decrypt(body []byte) (text []byte, err error) {
+	private, auth, err := k.parts()
+	if err != nil {
+		return nil, err
+	}
+	if text, err = pushbody.Decrypt(private, auth, body); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrBadPush, err)
+	}
+	return text, nil
+}
+
+// OpenPush returns the message in the text of a push, for a notification. It needs no node, disk or network. The
+// message has no position: the app gets it again, in order, after a Sync. It may stand for earlier ones too.
+//
+// If whole is false, only Channel and ID are set: the message was too long, or none of the invites is its channel's.
+func OpenPush(text []byte, invites ...Invite) (m Message, whole bool, err error) {
+	channel, id, message, err := push.ParseText(text)
+	if err != nil {
+		return Message{}, false, fmt.Errorf("%w: it is damaged, or is not Skein's", ErrBadPush)
+	}
+	for _, inv := range invites {
+		if secret := wire.Secret(inv.Secret); message != nil && secret.Channel() == channel {
+			return openMessage(ChannelID(channel), seal.New(secret), message), true, nil
+		}
+	}
+	return Message{Channel: ChannelID(channel), ID: ID(id)}, false, nil
+}
