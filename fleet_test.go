@@ -2,6 +2,7 @@ package skein_test
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
@@ -119,10 +120,15 @@ func checkPushes(t *testing.T, gateway, endpoint string, next func() []byte) {
 	Check(p.bob.Subscribe(Context(t), Must(key.Subscription(endpoint))))
 	invite := p.bob.Invite()
 	p.bob.Stop()
+	var last []byte
 	for _, size := range []int{8, 3700, 5000} {
 		text := strings.Repeat("x", size)
 		id := Must(p.ann.Send(Context(t), "", []byte(text)))
 		pushed := Must(key.Decrypt(next()))
+		for bytes.Equal(pushed, last) { // a push comes at least once
+			pushed = Must(key.Decrypt(next()))
+		}
+		last = bytes.Clone(pushed)
 		m, whole, err := skein.OpenPush(pushed, invite)
 		if err != nil || m.ID != id || m.Channel != p.ann.ID() || whole != (size < 4000) || whole && (string(m.Payload) != text || m.Author != p.ann.Node.Key()) {
 			t.Fatalf("%d bytes: got %v, %v, %v", size, m.ID, whole, err)

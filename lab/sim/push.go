@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"slices"
+	"strconv"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/proto/push"
+	"kestrel.example/skein/lab/plan"
+)
+
+// pushService is a keeper's gateway. An endpoint is a phone's number.
+type pushService keeperHost
+
+func (*pushService) Accepts(push.Target) bool { return true }
+
+func (k *pushService) Post(p push.Push) push.Outcome {
+	run, room := k.fleet.run, k.fleet.rooms[p.Channel]
+	phone, _ := strconv.Atoi(p.Endpoint)
+	entry, err := k.node.Channel(p.Channel).Get(p.ID)
+	if err != nil {
+		return push.Sent // it has been trimmed since
+	}
+	seq, at := room.lineage.number(p.ID, plan.Identify(run.scenario.Seed, room.index, textOf(room.box, entry.Message))), k.clock
+	k.world.later(k.host, func() error {
+		z := run.members[phone].sleeper
+		delay, lost := z.Push()
+		if k.recorder.Pushed(at, room.index, phone, seq, delay); !lost {
+			z.m.at(max(at.Add(delay), k.world.now), func(now mono.Time) { z.pushed(now, room.index) })
+		}
+		return nil
+	})
+	return push.Sent
+}
+
+// subscribe follows an attachment.
+func (m *member) subscribe(s *seat) {
+	if !m.run.plan.Subscribes(s.index, m.index) {
+		return
+	}
+	m.at(m.clock, func(mono.Time) {
+		if m.node != nil && !m.frozen && !s.left {
+			s.channel.Subscribe(m.mono(), push.Target{Endpoint: strconv.Itoa(m.index)}, func(error) {}) // the judge misses the pushes
+			m.settle()
+		}
+	})
+}
+
+// pushed wakes and syncs one channel. A push to a phone that is in touch with that channel wakes nothing.
+func (z *sleeper) pushed(now mono.Time, channel int) {
+	m, cold := z.m, z.cold
+	s := &m.seats[slices.IndexFunc(m.seats, func(s seat) bool { return s.index == channel })]
+	if m.frozen || s.left || m.run.schedule.Down(m.index, now) || !cold && (m.node == nil || s.channel.Awake()) {
+		return
+	}
+	z.Rouse(now)
+	if z.endNap(now, len(m.seats) == 1); cold {
+		m.config.Asleep = true
+		m.boot(now)
+		m.config.Asleep = false
+	}
+	if m.node == nil {
+		return
+	}
+	z.wakeToSend(s)
+	m.recorder.PushWoke()
+	z.looks = append(z.looks, &look{at: now, pushed: true, syncs: []lookSync{{seat: s, ticket: s.channel.Sync(m.mono())}}})
+	m.settle()
+}
