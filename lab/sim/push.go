@@ -5,21 +5,21 @@ import (
 	"strconv"
 
 	"kestrel.example/skein/internal/base/mono"
-	"kestrel.example/skein/internal/proto/push"
+	pushes "kestrel.example/skein/internal/proto/push"
 	"kestrel.example/skein/lab/plan"
 )
 
 // pushService is a keeper's gateway. An endpoint is a phone's number.
 type pushService keeperHost
 
-func (*pushService) Accepts(push.Target) bool { return true }
+func (*pushService) Accepts(pushes.Target) bool { return true }
 
-func (k *pushService) Post(p push.Push) push.Outcome {
+func (k *pushService) Post(p pushes.Push) pushes.Outcome {
 	run, room := k.fleet.run, k.fleet.rooms[p.Channel]
 	phone, _ := strconv.Atoi(p.Endpoint)
 	entry, err := k.node.Channel(p.Channel).Get(p.ID)
 	if err != nil {
-		return push.Sent // it has been trimmed since
+		return pushes.Sent // it has been trimmed since
 	}
 	seq, at := room.lineage.number(p.ID, plan.Identify(run.scenario.Seed, room.index, textOf(room.box, entry.Message))), k.clock
 	k.world.later(k.host, func() error {
@@ -30,7 +30,7 @@ func (k *pushService) Post(p push.Push) push.Outcome {
 		}
 		return nil
 	})
-	return push.Sent
+	return pushes.Sent
 }
 
 // subscribe follows an attachment.
@@ -40,7 +40,7 @@ func (m *member) subscribe(s *seat) {
 	}
 	m.at(m.clock, func(mono.Time) {
 		if m.node != nil && !m.frozen && !s.left {
-			s.channel.Subscribe(m.mono(), push.Target{Endpoint: strconv.Itoa(m.index)}, func(error) {}) // the judge misses the pushes
+			s.channel.Subscribe(m.mono(), pushes.Target{Endpoint: strconv.Itoa(m.index)}, func(error) {}) // the judge misses the pushes
 			m.settle()
 		}
 	})
