@@ -16,6 +16,13 @@ type jobs struct {
 
 // offload runs a job with the mutex free, on at most one goroutine for each thread.
 func (n *Node) offload(job offload.Job) {
+	if job.Waits {
+		n.workers.Go(func() {
+			job.Run()
+			n.step(func(e *engine.Node, now mono.Time) { e.FinishJob(now, job) })
+		})
+		return
+	}
 	if n.jobs.running >= runtime.GOMAXPROCS(0) {
 		n.jobs.waiting = append(n.jobs.waiting, job)
 		return

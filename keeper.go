@@ -12,6 +12,7 @@ import (
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/webpush"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/keeper"
 	"kestrel.example/skein/internal/proto/seat"
@@ -24,8 +25,9 @@ const unlistedKeeper = ":7500"
 
 // Keeper is one server of a fleet. It holds channels for phones that sleep, and can neither read nor post in a sealed one.
 type Keeper struct {
-	node  *Node
-	inner *keeper.Keeper
+	node    *Node
+	inner   *keeper.Keeper
+	gateway *webpush.Gateway
 }
 
 // KeeperStatus describes a keeper's seats and what it stores.
@@ -37,6 +39,8 @@ type KeeperOptions struct {
 	List string
 	// MaxBytes, unless 0, is the size of all channels at which the keeper takes no more from phones.
 	MaxBytes int64
+	// PushGateway, unless empty, is the URL under which all push endpoints must lie. PushToken is sent to it as a bearer token.
+	PushGateway, PushToken string
 }
 
 // InitKeeper makes a keeper's folder, and its key. The keepers of a fleet's first list need such folders: an empty one
@@ -68,6 +72,13 @@ func OpenKeeper(dir string, o Options, options KeeperOptions) (*Keeper, error) {
 			return nil, err
 		}
 		config.List = pass.List
+	}
+	if options.PushGateway != "" {
+		gateway, err := webpush.NewGateway(options.PushGateway, options.PushToken)
+		if err != nil {
+			return nil, err
+		}
+		k.gateway, o.hooks.Gateway = gateway, gateway
 	}
 	if o.hooks.FS == nil {
 		listen, err := listedPort(disk.Peek(dir), o.Key, config.List)
@@ -128,4 +139,9 @@ func (k *Keeper) Status() (status KeeperStatus, traffic Traffic) {
 }
 
 // Close stops the keeper, and frees its socket and folder. It may be called again.
-func (k *Keeper) Close() error { return k.node.Close() }
+func (k *Keeper) Close() error {
+	if k.gateway != nil {
+		defer k.gateway.Close()
+	}
+	return k.node.Close()
+}

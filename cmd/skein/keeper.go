@@ -60,6 +60,9 @@ type keeperRunCommand struct {
 	KeyFile string `type:"existingfile" aliases:"key" placeholder:"FILE" help:"The key that init wrote (default: the folder's)."`
 	Listen  string `placeholder:"HOST:PORT" help:"The UDP address to answer on (default: the port in the list, or 7500 for a keeper that is not on it)."`
 	Disk    int64  `placeholder:"BYTES" help:"Take no more from phones once all channels have this size."`
+
+	PushGateway   string `placeholder:"URL" help:"Push new messages to the endpoints under this URL, and to no others."`
+	PushTokenFile string `type:"existingfile" placeholder:"FILE" help:"A bearer token for the push gateway."`
 	serviceFlags
 }
 
@@ -69,7 +72,12 @@ func (c *keeperRunCommand) Run(ctx context.Context) (err error) {
 	}
 	log, flushLog := c.startLog()
 	defer flushLog()
-	node, options := skein.Options{Listen: c.Listen, Logger: log}, skein.KeeperOptions{MaxBytes: c.Disk}
+	node, options := skein.Options{Listen: c.Listen, Logger: log}, skein.KeeperOptions{MaxBytes: c.Disk, PushGateway: c.PushGateway}
+	if c.PushTokenFile != "" {
+		if options.PushToken, err = readText(c.PushTokenFile); err != nil {
+			return fmt.Errorf("--push-token-file: %w", err)
+		}
+	}
 	if c.KeyFile != "" {
 		if node.Key, err = readKey(c.KeyFile); err != nil {
 			return fmt.Errorf("--key-file: %w", err)

@@ -37,8 +37,12 @@ func loadRecords(fsys disk.FS, settings *Settings) (records Records, err error) 
 	if settings.Owned == nil {
 		return records, nil
 	}
+	return loadEntries(fsys, recordFiles(settings.Secret.Channel())...)
+}
+
+func loadEntries(fsys disk.FS, names ...string) (records Records, err error) {
 	var copies [][]byte
-	for _, name := range recordFiles(settings.Secret.Channel()) {
+	for _, name := range names {
 		if m, unread := store.ImageOf(fsys, name); unread == nil {
 			copies = append(copies, m.Head)
 		} else if !errors.Is(unread, fs.ErrNotExist) {
@@ -67,13 +71,17 @@ func loadRecords(fsys disk.FS, settings *Settings) (records Records, err error) 
 
 // Save adds the entries to files of that Size, durably, and returns their new size.
 func (r Records) Save(fsys disk.FS, id wire.ChannelID) (int64, error) {
+	return r.saveTo(fsys, recordFiles(id)...)
+}
+
+func (r Records) saveTo(fsys disk.FS, names ...string) (int64, error) {
 	var data []byte
 	for _, entry := range r.Entries {
 		data = append(binary.AppendUvarint(data, uint64(len(entry))), entry...)
 		data = binary.BigEndian.AppendUint32(data, crc32.Checksum(entry, castagnoli))
 	}
 	var writes []disk.Syncer
-	for _, name := range recordFiles(id) {
+	for _, name := range names {
 		writes = append(writes, disk.SyncFunc(func() error {
 			if r.Size > 0 {
 				return appendAt(fsys.Open, name, r.Size, data)
@@ -102,7 +110,7 @@ func appendAt(open func(string) (disk.File, error), name string, size int64, dat
 
 // removeRecords leaves the sync of the folder to its caller.
 func removeRecords(fsys disk.FS, id wire.ChannelID) error {
-	for _, name := range recordFiles(id) {
+	for _, name := range append(recordFiles(id), channelFile(id, subscriptionsExt)) {
 		for _, name := range []string{name, name + newExt} {
 			if err := fsys.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err

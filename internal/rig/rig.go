@@ -9,6 +9,7 @@ import (
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/proto/push"
 	"kestrel.example/skein/internal/store/disk"
 )
 
@@ -29,6 +30,8 @@ type Hooks struct {
 	// Observe sees every protocol event. The node waits for it, so it must be quick and must not call
 	// the node.
 	Observe func(engine.Event)
+	// Gateway, if set, takes a keeper's pushes.
+	Gateway push.Gateway
 	// Keeping gets a keeper's engine before it starts. Only Observe may use it later, and only to read.
 	Keeping func(*engine.Node)
 }

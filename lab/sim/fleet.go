@@ -84,6 +84,8 @@ func (m *member) attachFleet(s *seat) {
 		s.channel.AttachFleet(m.mono(), m.run.fleet.pass, func(err error) {
 			if err != nil {
 				m.run.complain(m.host, "attach", err)
+			} else {
+				m.subscribe(s)
 			}
 		})
 	}

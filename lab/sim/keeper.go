@@ -39,7 +39,7 @@ func (f *keeperFleet) newKeeper(h *host, o Options) (*keeperHost, error) {
 	k := &keeperHost{fleet: f, list: f.list, positions: map[wire.ChannelID]store.Position{}, backups: map[mono.Time]*memdisk.Disk{}}
 	k.phone = phone{
 		host: h, app: k, cost: f.run.scenario.Phone, handshake: keeperHandshake, keySeed: f.run.plan.KeySeed(h.index),
-		config: engine.Config{NoCarriers: o.NoCarriers, Server: true}, disk: memdisk.New(),
+		config: engine.Config{NoCarriers: o.NoCarriers, Server: true, Gateway: (*pushService)(k)}, disk: memdisk.New(),
 	}
 	if k.cost.Sync = plan.ServerSync; o.MockCiphers {
 		k.config.Suite = mockSuite{}

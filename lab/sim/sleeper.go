@@ -27,6 +27,8 @@ type sleeper struct {
 type look struct {
 	at    mono.Time
 	syncs []lookSync
+	// pushed is true if a push has caused it.
+	pushed bool
 	// bytes is the host's traffic at its start, and the messages that it has read since.
 	bytes int64
 }
@@ -195,7 +197,7 @@ func (z *sleeper) checkLooks() {
 			}
 			return done
 		})
-		if len(l.syncs) == 0 {
+		if len(l.syncs) == 0 && !l.pushed {
 			m.recorder.LookCost(m.clock, l.at, max(0, m.uploaded+m.downloaded-l.bytes))
 		}
 		return len(l.syncs) == 0

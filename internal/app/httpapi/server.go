@@ -58,6 +58,8 @@ func (s *server) routes() map[string]handler {
 		"POST /v1/channels/{channel}/ephemeral":    s.in(sendEphemeral),
 		"GET /v1/channels/{channel}/outbox":        s.in(listOutbox),
 		"POST /v1/channels/{channel}/sync":         s.in(syncChannel),
+		"PUT /v1/channels/{channel}/subscription":  s.in(subscribe),
+		"POST /v1/push":                            s.openPush,
 		"PUT /v1/channels/{channel}/fleet":         s.in(attachFleet),
 		"PUT /v1/channels/{channel}/introducers":   s.in(setChannelIntroducers),
 		"POST /v1/channels/{channel}/give-up":      s.in(act((*skein.Channel).GiveUp)),

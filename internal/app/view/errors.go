@@ -29,6 +29,7 @@ var kinds = []struct {
 	{skein.ErrBadInvite, "bad_invite"},
 	{skein.ErrNotAdmitted, "not_admitted"},
 	{skein.ErrBadFleet, "bad_fleet"},
+	{skein.ErrBadPush, "bad_request"},
 	{skein.ErrOtherFleet, "other_fleet"},
 	{skein.ErrOverQuota, "over_quota"},
 	{skein.ErrNoKeepers, "no_keepers"},

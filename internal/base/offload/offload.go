@@ -8,6 +8,8 @@ import "kestrel.example/skein/internal/base/mono"
 type Job struct {
 	// Run must touch nothing that the node or another job may use meanwhile, its random generators included.
 	Run func()
+	// Waits is true if Run mostly waits for the network, and so takes no core from other jobs.
+	Waits bool
 	// Done is an input to the node, after Run. The link or channel that the job was for may be gone by then.
 	// It is never called if the node closes first.
 	Done func(now mono.Time)

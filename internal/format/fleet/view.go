@@ -25,6 +25,7 @@ const (
 	Broken
 	Barred
 	NotUnderstood
+	BadEndpoint
 )
 
 var refusals = [...]string{
@@ -39,6 +40,7 @@ var refusals = [...]string{
 	Broken:          "the keeper cannot use its files of this channel",
 	Barred:          "the keeper does not serve this member",
 	NotUnderstood:   "the keeper does not understand the request",
+	BadEndpoint:     "the endpoint is not at the fleet's push gateway, or the fleet has none",
 }
 
 func (r Refusal) Error() string {

@@ -21,8 +21,6 @@ import (
 // Keeper is the part of a node that keeps channels for a fleet.
 type Keeper interface {
 	KeeperHost
-	// Acts reports whether it is this keeper's turn to do what only one of a channel's three should.
-	Acts(wire.ChannelID) bool
 	// Event sees each event as it happens. It may only read the node.
 	Event(Event)
 	Deadline() mono.Time

@@ -14,6 +14,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/keeper"
+	"kestrel.example/skein/internal/proto/push"
 	"kestrel.example/skein/internal/proto/seat"
 	"kestrel.example/skein/internal/store/disk/memdisk"
 )
@@ -30,6 +31,7 @@ type world struct {
 	nodes   []*node
 	keepers []*node
 	flying  []packet
+	gateway push.Gateway
 }
 
 type packet struct {
@@ -92,7 +94,7 @@ func (n *node) start() {
 	n.boots++
 	keeps := slices.Contains(w.keepers, n)
 	n.Node = must(engine.Open(w.now, engine.Config{
-		FS: n.disk, Rand: rand.NewChaCha8([32]byte{n.key[0], n.boots}), Codec: wire.Direct{}, Out: n, Wall: w.wall, Key: n.key, Server: keeps,
+		FS: n.disk, Rand: rand.NewChaCha8([32]byte{n.key[0], n.boots}), Codec: wire.Direct{}, Out: n, Wall: w.wall, Key: n.key, Server: keeps, Gateway: w.gateway,
 	}))
 	if keeps {
 		n.keeper = must(keeper.Start(w.now, n.Node, keeper.Config{FS: n.disk, Wall: w.wall, List: w.list}))
