@@ -16,7 +16,7 @@ const (
 	// lossWeight is what a lost segment takes off the window, where one that arrives adds 1. So a radio's loss of a fifth
 	// lets it grow, and a queue too short to show as delay stops it at a loss of a third.
 	lossWeight = 2
-	// tailSegments is how many of the last segments go twice. Nothing follows them, so their loss would cost a whole timeout.
+	// The last segment goes twice, since its loss would cost a whole timeout. So does one that is repeated while fewer than tailSegments wait.
 	tailSegments = 8
 	// A path needs no such copies once cleanAfter packets have crossed it, and fewer than one in cleanAfter were lost.
 	cleanAfter = 50
@@ -203,7 +203,11 @@ func (s *stream) flush(now mono.Time) mono.Time {
 	due := s.repeatLost(now)
 	for (len(s.queue) > 0 || s.pinging) && len(s.flight) < int(s.window) && (len(s.flight) == 0 || s.numbered-s.flight[0].number < maxWindow) {
 		seg := s.cut(segmentSize)
-		s.transmit(now, seg, s.copies())
+		copies := 1
+		if len(s.queue) == 0 || len(s.flight) == 1 && s.queued < segmentSize {
+			copies = s.copies()
+		}
+		s.transmit(now, seg, copies)
 	}
 	due = min(due, s.probe(now))
 	if s.ackAt <= now {

@@ -67,6 +67,12 @@ func (v *visited) Subscribe(device wire.Key, subscription []byte, done func(flee
 	v.pusher.Subscribe(v.node.now, device, subscription, done)
 }
 
+func (v *visited) Looks(device wire.Key) {
+	if v.pusher != nil {
+		v.pusher.Looks(device)
+	}
+}
+
 func (v *visited) Watches(device wire.Key, present func() bool) {
 	if v.pusher != nil {
 		v.pusher.Watches(device, present)

@@ -16,8 +16,9 @@ import (
 // A member that wakes in a channel with keepers is on a visit: it talks to them alone. Most wakes end within seconds, and
 // links would cost more than they bring. It joins the mesh if it stays, or needs what only neighbours can do.
 
-// longestVisit is after how long awake a member counts as staying.
-const longestVisit = 40 * time.Second
+// longestVisit is after how long awake a member counts as staying. No search reaches a visitor, so it must have
+// links well before one that began as it woke declares a message missing.
+const longestVisit = 20 * time.Second
 
 // visiting is a member's part in its channel's keepers.
 type visiting struct {

@@ -61,10 +61,16 @@ func (w pushWorld) restart(seat int) {
 	w.run(5 * time.Second)
 }
 
-// expect waits for long, and then checks all that has been pushed to Bob.
+// expect has Bob visit, waits for long, and then checks all that has been pushed to Bob.
 func (w pushWorld) expect(ids ...wire.ID) {
 	w.t.Helper()
-	if w.run(30 * time.Second); !slices.Equal(w.taken["bob"], ids) || len(w.taken["ann"]) > 0 {
+	w.run(10 * time.Second)
+	if w.bob.phone.Node != nil {
+		w.bob.phone.Wake(w.now)
+		w.run(time.Second)
+		w.bob.phone.Sleep(w.now)
+	}
+	if w.run(time.Minute); !slices.Equal(w.taken["bob"], ids) || len(w.taken["ann"]) > 0 {
 		w.t.Fatalf("pushed %v, and Bob is owed %v", w.taken, ids)
 	}
 }
@@ -160,10 +166,22 @@ func TestAPhoneOnAVisitGetsNoPush(t *testing.T) {
 	w.run(time.Second)
 	live := w.ann.keep("live")
 	w.run(5 * time.Second)
+	frozen := w.bob.phone.Node
 	if w.bob.phone.Node = nil; !w.bob.Holds(live) { // with no goodbye
 		t.Error("Bob lacks the message")
 	}
-	w.expect(w.pushedWithin(time.Second, w.ann.send("later")))
+	later := w.pushedWithin(time.Second, w.ann.send("later"))
+	w.bob.phone.Node = frozen
+	w.expect(later)
+}
+
+func TestAPushThatBringsNoVisitIsRepeatedThreeTimes(t *testing.T) {
+	w := newPushWorld(t)
+	first := w.ann.keep("first")
+	w.run(3 * time.Minute)
+	second := w.ann.keep("second")
+	w.run(time.Minute)
+	w.expect(first, first, first, first, second)
 }
 
 func TestAnEndpointElsewhereIsRefused(t *testing.T) {

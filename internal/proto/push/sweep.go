@@ -17,6 +17,8 @@ const (
 	watcherWait = 500 * time.Millisecond
 	// After a failure, a channel's pushes pause for firstPause, and then ever longer. One is given up after maxTries: some hours.
 	firstPause, longestPause, maxTries = 250 * time.Millisecond, 5 * time.Minute, 50
+	// A push service may lose a push. So one that brings no visit is repeated after remindAfter, up to maxReminders times between two visits.
+	remindAfter, maxReminders = 20 * time.Second, 3
 	// stale is the age from which a message is not pushed, as after all three keepers have been down.
 	stale = time.Hour
 	// maxPosts is how many pushes a keeper has on their way.
@@ -41,6 +43,12 @@ type notice struct {
 	text   []byte
 }
 
+type reminder struct {
+	row *subscriber
+	of  *notice
+	at  mono.Time
+}
+
 type sweeping struct {
 	// notices holds the newest message, and for its author's sake the newest by another.
 	notices []notice
@@ -48,6 +56,8 @@ type sweeping struct {
 	// Pushes wait in the queue, or for watcherWait among the deferred. Pending counts those, and the ones on their way.
 	queue, deferred []*subscriber
 	pending         int
+	// awaited holds the pushes that may have to be repeated, oldest first.
+	awaited []reminder
 	// inLine is true while it waits for its turn at the sender.
 	inLine   bool
 	pause    time.Duration
@@ -89,11 +99,34 @@ func (p *Pusher) sweep(now mono.Time, after, upTo uint64) {
 // Watches says that a device has all of the log, and waits for more for as long as present is true.
 func (p *Pusher) Watches(device wire.Key, present func() bool) {
 	if row := p.table.byDevice[device]; row != nil {
-		row.served, row.present = p.channel.End(), present
+		row.served, row.present, row.unheeded = p.channel.End(), present, nil
 	}
 }
 
+// Looks says that a device has come for the news.
+func (p *Pusher) Looks(device wire.Key) {
+	if row := p.table.byDevice[device]; row != nil {
+		row.unheeded, row.reminders = nil, 0
+	}
+}
+
+func (p *Pusher) remind(now mono.Time) {
+	for ; len(p.awaited) > 0; p.awaited = p.awaited[1:] {
+		r := p.awaited[0]
+		if now < r.at {
+			p.tickBy(r.at)
+			return
+		}
+		if row := r.row; row.unheeded == r.of && !row.queued {
+			row.queued, row.reminding, row.reminders = true, true, row.reminders+1
+			p.queue, p.pending = append(p.queue, row), p.pending+1
+		}
+	}
+	p.awaited = nil
+}
+
 func (p *Pusher) tickSweep(now mono.Time) {
+	p.remind(now)
 	if at := p.sweptAt.Add(watcherWait); now >= at {
 		p.queue, p.deferred = append(p.queue, p.deferred...), nil
 	} else if len(p.deferred) > 0 {
@@ -112,14 +145,18 @@ func (p *Pusher) tickSweep(now mono.Time) {
 // owed returns what a subscriber is to be told of, or nil.
 func (p *Pusher) owed(row *subscriber) *notice {
 	at := slices.IndexFunc(p.notices, func(n notice) bool { return n.author != row.Device && n.index > row.served })
-	if at < 0 || row.Endpoint == "" || !p.channel.Serves(row.Device) {
-		return nil
+	switch {
+	case row.Endpoint == "" || !p.channel.Serves(row.Device):
+	case at >= 0:
+		return &p.notices[at]
+	case row.reminding:
+		return row.unheeded
 	}
-	return &p.notices[at]
+	return nil
 }
 
 func (p *Pusher) finish(row *subscriber) {
-	if row.queued, p.pending = false, p.pending-1; p.pending == 0 {
+	if row.queued, row.reminding, p.pending = false, false, p.pending-1; p.pending == 0 {
 		p.notices, p.queue, p.pause = nil, nil, 0
 	}
 }
@@ -135,7 +172,7 @@ func (p *Pusher) postNext() bool {
 	}
 	push, index, serial := Push{row.Target, row.Device, p.channel.ID(), n.id, n.text}, n.index, row.Serial
 	var outcome Outcome
-	s.posts++
+	s.posts, row.unheeded = s.posts+1, n
 	s.jobs.Start(offload.Job{Waits: true, Run: func() { outcome = s.gateway.Post(push) }, Done: func(now mono.Time) {
 		s.posts--
 		s.Outcomes[outcome]++
@@ -150,6 +187,10 @@ func (p *Pusher) postNext() bool {
 			p.save()
 		case outcome != Gone:
 			row.served, p.pause = max(row.served, index), p.pause/2
+			if row.reminding = false; row.reminders < maxReminders && outcome == Sent {
+				p.awaited = append(p.awaited, reminder{row, n, now.Add(remindAfter)})
+				p.wake(now)
+			}
 		}
 		if p.owed(row) == nil {
 			p.finish(row)

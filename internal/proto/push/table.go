@@ -69,6 +69,10 @@ type subscriber struct {
 	// queued is true while a push to it waits or is on its way, and tries counts the failures of that.
 	queued bool
 	tries  int
+	// unheeded is its last push until it next visits, and reminders counts those that it has been sent since it last did.
+	unheeded  *notice
+	reminders int
+	reminding bool
 }
 
 // table holds a channel's subscribers.

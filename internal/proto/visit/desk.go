@@ -41,8 +41,9 @@ type Shelf interface {
 	Had(id wire.ID) bool
 	Syncing(id wire.ID) bool
 	WholeFrom() uint64
-	// These three go to the channel's push.Pusher. Confer returns nil for a key that is no sibling's.
+	// These four go to the channel's push.Pusher. Confer returns nil for a key that is no sibling's.
 	Subscribe(device wire.Key, subscription []byte, done func(fleet.Refusal))
+	Looks(device wire.Key)
 	Watches(device wire.Key, present func() bool)
 	Confer(from wire.Key, question []byte) []byte
 	// Touch has the owner look at the desk's Deadline.
@@ -112,6 +113,7 @@ func (d *Desk) serve(now mono.Time, k kind, shown proof, request session.Request
 	}
 	switch k {
 	case kindLook:
+		d.shelf.Looks(request.From()) // all that a replay can do is spare the device a reminder
 		d.answer(request, wire.AppendIDs(nil, d.shelf.Heads()))
 	case kindFetch:
 		if f := readFetch(r); r.Err() == nil {
