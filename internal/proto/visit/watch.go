@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/session"
 )
@@ -67,7 +68,7 @@ func (v *Visitor) askNews(now mono.Time) {
 
 func (v *Visitor) takeNews(now mono.Time, s standing, rest *wire.Reader) {
 	heads, raws := rest.IDs(nil, maxHeads), readBundles(rest)
-	if v.watch = nil; s.refusal != 0 || rest.Err() != nil {
+	if v.watch = nil; s.view == (fleet.View{}) || rest.Err() != nil { // it refuses, or is refilling
 		v.shunsFirst = true
 		v.LostTouch(now)
 		return
