@@ -48,7 +48,7 @@ def case(net):
         owed = set(kept)
         bob.ok("POST", "/v1/node/wake")
         status, reply = bob.call("POST", "/sync?wait=20&by=keepers", timeout=30)
-        if status != 200 or owed - set(bob.ids()):
+        if status != 204 or owed - set(bob.ids()):
             wrong.append(f"{when}, Sync gave {status} {reply.get('error', '')} without {len(owed - set(bob.ids()))} kept messages")
     def mended(what):
         check("after " + what)
