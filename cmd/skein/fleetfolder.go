@@ -137,7 +137,7 @@ func (c fleetChange) change(ctx context.Context, edit func(next *fleet.List) err
 	if err := next.Sign(key); err != nil {
 		return err
 	}
-	if err := operator.Check(ctx, key, present, next); err != nil && (!c.Force || !errors.Is(err, operator.ErrRisky)) {
+	if err := operator.CheckChange(ctx, key, present, next); err != nil && (!c.Force || !errors.Is(err, operator.ErrRisky)) {
 		return err
 	}
 	if err := c.save(next); err != nil {

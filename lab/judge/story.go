@@ -88,7 +88,7 @@ func (s *story) read(node int, log []byte) error {
 		t := &s.threads[i]
 		*t = thread{
 			channel: int(channel), messages: s.plan.Channels[channel].Messages(), events: t.events[:0],
-			lives: append(t.lives[:0], life{to: never, backlog: !s.history.Joiner(node)}),
+			lives: append(t.lives[:0], life{to: never, backlog: !s.history.Joiner(node) && !s.plan.Keeper(node)}), // a keeper notes what it holds
 		}
 	}
 	if err := s.parse(log); err != nil {

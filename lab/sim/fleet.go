@@ -56,7 +56,7 @@ func (r *run) openFleet(o Options) (err error) {
 	f.list, f.byKey, f.rooms = f.pass.List, map[wire.Key]int{}, map[wire.ChannelID]*keptRoom{}
 	for i := range r.rooms {
 		f.rooms[r.rooms[i].id] = &keptRoom{room: &r.rooms[i], box: seal.New(r.rooms[i].settings.Secret)}
-		f.rooms[r.rooms[i].id].stored.addBelow(len(r.rooms[i].backlog))
+		f.rooms[r.rooms[i].id].stored.addBelow(r.plan.Channels[i].Backlog)
 	}
 	for _, h := range r.hosts[r.phones:r.plan.FirstIntroducer()] {
 		k, err := f.newKeeper(h, o)

@@ -72,8 +72,8 @@ func (k *keeperHost) event(e *engine.Event) {
 		_, _ = fmt.Fprintf(trace, "%.3f keeper %d channel %d: %s %v; %s\n", time.Duration(k.clock).Seconds(), k.index, room.index, tracedEvents[e.Kind], e.ID, k.phone.describe(e.Channel, k.positions[e.Channel].Index))
 	}
 	switch e.Kind {
-	case engine.Readable:
-		if c := k.node.Channel(e.Channel); c != nil {
+	case engine.Readable, engine.StatusChanged: // a backlog is there when the channel opens
+		if c := k.node.Channel(e.Channel); c != nil && c.End() != k.positions[e.Channel] {
 			k.read(c)
 		}
 	case engine.Left:

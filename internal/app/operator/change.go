@@ -18,9 +18,9 @@ const askEvery = 250 * time.Millisecond
 // ErrRisky means that a change could leave a shard with fewer than two whole disks.
 var ErrRisky = errors.New("the change is not safe now")
 
-// Check reports why the fleet should not go from one list to the next. Each shard in which a seat moves needs the newcomer
+// CheckChange reports why the fleet should not go from one list to the next. Each shard in which a seat moves needs the newcomer
 // running, and the two that stay running and filled.
-func Check(ctx context.Context, operator ed25519.PrivateKey, present, next *fleet.List) error {
+func CheckChange(ctx context.Context, operator ed25519.PrivateKey, present, next *fleet.List) error {
 	reports, err := Ask(ctx, operator, next.Keepers, seat.StatusRequest())
 	if err != nil {
 		return err

@@ -1,0 +1,31 @@
+package sim
+
+import (
+	"testing"
+
+	"kestrel.example/skein/lab/scenario"
+)
+
+func TestDrawnSeedsWithKeepers(t *testing.T) {
+	trySeeds(t, Drawing{Size: 1, Keepers: true, MockCiphers: true}, 1, *seeds/3)
+}
+
+func TestKeepersEndTheWakesOfSleepersThroughAKillAndAWipe(t *testing.T) {
+	s, err := scenario.Parse([]byte(`duration = "2m"
+		participants = 30
+		keepers = 3
+		network = {nat = 0.95, symmetric_nat = 0.35}
+		sleep = {share = 1, look_every = "30s", cold_share = 0.5}
+		channels = [{count = 5, members = [3, 20], rate = 0.2, backlog = 50, keepers = 3}]
+		faults = [{kind = "kill", at = "20s", for = "30s", count = 1, who = "keepers"}, {kind = "wipe", at = "70s", count = 1, who = "keepers"}]`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, err := Run(t.Context(), s, Options{MockCiphers: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if c := r.Channels[0]; r.Broken() || c.KeptShare < 1 || c.KeeperSyncShare < 0.99 || c.WakeMS.Count < 100 || r.KeeperMbit.Mean == 0 {
+		t.Errorf("%+v, %+v", r.Promises, c)
+	}
+}
