@@ -158,6 +158,11 @@ func (f *keeperFleet) countLosses() {
 	}
 }
 
+// hasHad reports whether any keeper has ever stored a message.
+func (f *keeperFleet) hasHad(channel wire.ChannelID, seq plan.Seq) bool {
+	return f.rooms != nil && f.rooms[channel].stored.has(int(seq))
+}
+
 // holders returns the keepers that have a message or bundle on disk, or only those that run.
 func (f *keeperFleet) holders(channel wire.ChannelID, id wire.ID, running bool) (nodes []int) {
 	for _, k := range f.keepers {

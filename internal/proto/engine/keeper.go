@@ -105,8 +105,30 @@ func (c *Channel) TakeFromSibling(from wire.Key, raws [][]byte) {
 	(*visited)(c).Take(from, raws, func(mono.Time) {})
 }
 
-// ShowFleet tells the channel's members of the list.
-func (c *Channel) ShowFleet() { c.tellFleet() }
+// ShowFleet tells the channel's members of the keeper's list, which follows former.
+func (c *Channel) ShowFleet(former *fleet.List) {
+	c.dismissKeepers(former, c.Fleet())
+	c.tellFleet()
+}
+
+// dismissKeepers keeps recoveries from waiting for absent keepers that have lost their seats. Former may be nil.
+func (c *Channel) dismissKeepers(former, present *fleet.List) {
+	if former == nil {
+		return
+	}
+	seats := present.Seats(c.id)
+	for _, k := range former.Seats(c.id) {
+		if !slices.ContainsFunc(seats[:], func(seated fleet.Keeper) bool { return seated.Key == k.Key }) {
+			c.roll.Dismiss(c.now(), k.Addr)
+			c.touch()
+		}
+	}
+}
+
+// linksToPhones reports whether a keeper has a neighbour that is no keeper. Its siblings get a deposit from its author, or else by a poll.
+func (c *Channel) linksToPhones() bool {
+	return slices.ContainsFunc(c.peers(), func(p *mesh.Peer) bool { return c.Fleet().Index(p.Key) < 0 })
+}
 
 // Mending reports whether damage hides a part of the log.
 func (c *Channel) Mending() bool { return (*enrolled)(c).Mending() }

@@ -93,5 +93,4 @@ func (k *Keeper) follow(now mono.Time, c *kept) {
 	if settings := c.Settings(); k.seats.Seated(c.ID()) && k.conform(&settings) {
 		k.node.Join(now, settings, func(*engine.Channel, error) {})
 	}
-	c.ShowFleet()
 }

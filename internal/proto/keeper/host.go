@@ -85,11 +85,12 @@ func (h *host) Fetch(id wire.ChannelID, from fleet.Keeper, heads []wire.ID) {
 	}
 }
 
-func (h *host) Listed() {
+func (h *host) Listed(former *fleet.List) {
 	k, now := (*Keeper)(h), h.node.Now()
 	k.advertise(now)
 	for _, c := range k.node.Channels() {
 		k.follow(now, k.channels[c.ID()])
+		c.ShowFleet(former)
 	}
 }
 

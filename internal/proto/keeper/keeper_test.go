@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/keeper"
@@ -158,5 +159,31 @@ func TestFolderOfAPhoneOrOfAnotherFleetIsRefused(t *testing.T) {
 		if _, err := keeper.Start(w.now, n.Node, keeper.Config{FS: n.disk, Wall: w.wall, List: other}); !errors.Is(err, fleet.ErrInvalid) {
 			t.Error(err)
 		}
+	}
+}
+
+func TestRecoveryDoesNotWaitForAReplacedKeeper(t *testing.T) {
+	for _, runsOn := range []bool{false, true} {
+		w := newWorld(t)
+		ann, old := w.attached(1), w.keepers[1]
+		w.run(5 * time.Second)
+		backup := ann.phone.disk.Clone()
+		settings := must(folder.PeekSettings(backup, ann.ID()))
+		settings.Restored = true
+		must(0, folder.SaveSettings(backup, settings))
+		id := ann.keep("after the backup")
+		if ann.phone.Node = nil; !runsOn {
+			old.Node = nil
+		}
+		heir := w.newKeeper()
+		heir.start()
+		w.change(func(l *fleet.List) { must(0, l.Replace(old.listed().Key, heir.listed())) })
+		if w.run(10 * time.Second); runsOn && len(old.Channels()) > 0 {
+			t.Error("the replaced keeper still has the channel")
+		}
+		old.Node, ann.phone.disk = nil, backup
+		ann.phone.start()
+		restored := ann.phone.Channel(ann.ID())
+		w.within(2*time.Minute, "the recovery", func() bool { return restored.Recovering() == "" && restored.Holds(id) })
 	}
 }

@@ -78,7 +78,7 @@ func (s *Seats) owe(now mono.Time, p *peer, e entry) {
 	i := fleet.ShardOf(e.channel)
 	d := p.debts[e.channel]
 	if d == nil {
-		if !p.shared.has(i) || !s.lacks(e.channel, e.heads) {
+		if !s.Seated(e.channel) || !s.lacks(e.channel, e.heads) {
 			return
 		}
 		if p.debts == nil {
@@ -88,7 +88,7 @@ func (s *Seats) owe(now mono.Time, p *peer, e entry) {
 		p.debts[e.channel], p.queue = d, append(p.queue, d)
 		p.owing[i]++
 	}
-	if d.later = e.heads; s.shards[i].stage == comparing {
+	if d.later = e.heads; s.shards[i].stage == comparing && p.shared.has(i) {
 		if !d.bars {
 			p.barring[i]++
 			d.bars, d.chaseAt = true, now
@@ -130,7 +130,7 @@ func (s *Seats) pack(p *peer, wants []Want) (parcels []parcel) {
 	room := parcelsBytes
 	for _, w := range wants {
 		switch {
-		case !p.shared.has(fleet.ShardOf(w.Channel)) || !s.feed.has(w.Channel) || room <= 0:
+		case !p.seats.has(fleet.ShardOf(w.Channel)) || !s.feed.has(w.Channel) || room <= 0:
 			continue
 		case len(w.IDs) == 0:
 			parcels = append(parcels, parcel{channel: w.Channel, ticket: s.host.Ticket(w.Channel)})

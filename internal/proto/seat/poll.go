@@ -22,9 +22,9 @@ type peer struct {
 	fleet.Keeper
 	// generation is the latest that this keeper has heard of.
 	generation Generation
-	// shared holds the shards in which both have a seat.
-	shared  shardSet
-	heardAt mono.Time
+	// seats holds the shards in which it has a seat, and shared those in which both have.
+	seats, shared shardSet
+	heardAt       mono.Time
 	// pollAt is Never while a poll is out, which cancel ends.
 	pollAt mono.Time
 	cancel func()
@@ -79,12 +79,13 @@ func (s *Seats) poll(p *peer) {
 	})
 }
 
-// answerPoll returns the report for a poll. Anybody is told of the list, and only a keeper on it of more.
+// answerPoll returns the report for a poll. Anybody is told of the list and where this keeper is ready, and only one on the list of more.
 func (s *Seats) answerPoll(now mono.Time, from wire.Key, q poll) report {
 	r, index := report{list: s.list.Number}, s.list.Index(from)
 	if q.list < r.list {
 		r.newer = s.list.Raw
 	}
+	r.ready = s.where(func(_ fleet.Shard, sh *shard) bool { return sh.stage == ready })
 	if q.list != r.list || index < 0 || from == s.self.Key {
 		return r
 	}
@@ -97,11 +98,10 @@ func (s *Seats) answerPoll(now mono.Time, from wire.Key, q poll) report {
 	for _, other := range s.peers {
 		r.rumours = append(r.rumours, rumour{other.generation, s.silent(now, other)})
 	}
-	r.standing = standing{
-		whole:  s.where(s.whole),
-		ready:  s.where(func(_ fleet.Shard, sh *shard) bool { return sh.stage == ready }),
-		covers: s.where(func(_ fleet.Shard, sh *shard) bool { return sh.cover.holds(sh) && sh.cover.absent != p }),
-	}
+	// One that has lost a seat lets go on this word, and may hold what no sibling does.
+	r.ready &= s.where(func(i fleet.Shard, _ *shard) bool { return p.seats.has(i) || p.ended && p.owing[i] == 0 })
+	r.whole = s.where(s.whole)
+	r.covers = s.where(func(_ fleet.Shard, sh *shard) bool { return sh.cover.holds(sh) && sh.cover.absent != p })
 	r.cursor, r.ended = s.feed.serial, true
 	size := 0
 	for c := range s.feed.after(q.cursor) {
@@ -109,7 +109,7 @@ func (s *Seats) answerPoll(now mono.Time, from wire.Key, q poll) report {
 			r.cursor, r.ended = c.serial-1, false
 			break
 		}
-		if p.shared.has(fleet.ShardOf(c.channel)) {
+		if p.seats.has(fleet.ShardOf(c.channel)) {
 			e := entry{c.channel, s.host.Heads(c.channel)}
 			r.entries, size = append(r.entries, e), size+len(c.channel)+len(e.heads)*(wire.HashSize+4)
 		}
@@ -142,7 +142,9 @@ func (s *Seats) takeReport(now mono.Time, p *peer, r report) {
 		}
 		return
 	}
-	if len(r.rumours) != len(s.peers) {
+	if len(r.rumours) != len(s.peers) { // this keeper is not on the list
+		p.ready = r.ready
+		s.release()
 		return
 	}
 	readings := p.readings

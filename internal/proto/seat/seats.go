@@ -43,7 +43,7 @@ type Host interface {
 	Fetch(channel wire.ChannelID, from fleet.Keeper, heads []wire.ID)
 
 	// Listed says that List has changed.
-	Listed()
+	Listed(former *fleet.List)
 	// Release says that a channel's seat has gone to another keeper, and that all three now have what this one had.
 	Release(wire.ChannelID)
 	Usage() Usage
@@ -167,11 +167,14 @@ func (s *Seats) adopt(now mono.Time, list *fleet.List) {
 	s.list, s.peers = list, nil
 	for _, k := range list.Keepers {
 		p := cmp.Or(known[k.Key], &peer{heardAt: now, pollAt: now})
-		p.Keeper, p.shared = k, 0
+		p.Keeper, p.seats, p.shared = k, 0, 0
 		s.peers = append(s.peers, p)
 	}
 	own := list.Index(s.self.Key)
 	for i, seats := range list.Shards {
+		for _, seat := range seats {
+			s.peers[seat.Keeper].seats |= 1 << i
+		}
 		sh, seat := &s.shards[i], list.SeatOf(fleet.Shard(i), own)
 		if seat < 0 {
 			*sh = shard{}

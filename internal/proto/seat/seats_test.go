@@ -120,10 +120,14 @@ func TestDrainedKeeperLetsGoOnceItsHeirIsReady(t *testing.T) {
 	if w.run(time.Minute); len(a.released) > 0 {
 		t.Fatal("it let go while its heir was down")
 	}
+	onlyHere := wire.ID{Height: 2}
+	a.store(room, onlyHere)
 	d.start()
-	w.run(5 * time.Second)
-	if wantAgreed(t, b, c, d); !slices.Equal(a.released, []wire.ChannelID{room}) {
-		t.Errorf("released %v", a.released)
+	for end := w.now.Add(10 * time.Second); len(a.released) == 0 && w.now < end; {
+		w.run(10 * time.Millisecond)
+	}
+	if wantAgreed(t, b, c, d); !slices.Equal(a.released, []wire.ChannelID{room}) || !d.Has(room, onlyHere) {
+		t.Errorf("released %v, while its heir has %v", a.released, d.logs[room])
 	}
 }
 
