@@ -196,7 +196,7 @@ func (c *chaos) checkRecalled(s *seat, t try) {
 		had := func(phone int32) bool {
 			return int(phone) != m.index && m.run.members[phone].seat(s.id).ever.has(int(t.seq))
 		}
-		if slices.ContainsFunc(s.members, had) || m.run.heldByAnother(s.room, t.id, m.index, (*member).holds) {
+		if slices.ContainsFunc(s.members, had) || m.run.fleet.hasHad(s.id, t.seq) || m.run.heldByAnother(s.room, t.id, m.index, (*member).holds) {
 			return nil
 		}
 		return fmt.Errorf("phone %d: key %s gives %v, which it does not hold, and which no other member has had", m.index, t.key, t.id)

@@ -160,6 +160,7 @@ func (c *Channel) learnFleet(list *fleet.List) {
 		c.settings.Fleet.Kept, c.alsoKept = folder.Kept{}, nil
 	}
 	c.amend(func(s *Settings) { s.Fleet.List = list.Raw })
+	c.dismissKeepers(c.Fleet(), list)
 	c.useFleet(list)
 	c.emit(Event{Kind: StatusChanged})
 }

@@ -239,9 +239,10 @@ func (c *Channel) arrivedByVisit(from wire.Key, b *wire.Bundle) {
 		c.fetcher.Drop(b.ID)
 		c.retryLaterIf(c.graph.Add(b, causal.Origin{Source: causal.Own, At: now, History: !firstHand}))
 		if firstHand && c.store.Has(b.ID) {
-			c.authors.Charge(now, b)
-			c.spreader.Publish(now, b)
-			c.noteActivity(b)
+			if c.authors.Charge(now, b); c.linksToPhones() {
+				c.spreader.Publish(now, b)
+				c.noteActivity(b)
+			}
 		}
 	}
 }
