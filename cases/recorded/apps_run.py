@@ -159,8 +159,8 @@ class App(Machine):
 
     def judge_again(self, m: dict) -> bool:
         """Asks for the verdicts on the stored messages that a change concerns."""
-        keys, erased = set(m["change"].get("keys") or []), set(m["change"].get("erased") or [])
-        stored = [x for x in self.epoch["log"] if x["author"] in keys or x["post"] in erased]
+        keys, posts = set(m["change"].get("keys") or []), set(m["change"].get("posts") or [])
+        stored = [x for x in self.epoch["log"] if x["author"] in keys or x["post"] in posts]
         for page in (stored[i:i + 500] for i in range(0, len(stored), 500)):
             status, reply = self.call("POST", "/verdicts", {"messages": [{k: x[k] for k in ("post", "author", "under")} for x in page]})
             if status != 200:
@@ -191,7 +191,7 @@ class App(Machine):
         status, reply = self.call("POST", "/messages" + (f"?answers={answers[0]}" if answers else ""), d["text"].encode(), {"Idempotency-Key": d["key"]})
         row.update(t1=now(), status=status, reply=reply, life_after=self.life)
         if status == 0 and "Refused" in reply["error"] or status in (401, 404):
-            row["status"] = -1
+            row["status"] = 503 if "left the channel" in reply["error"] else -1  # a send that Leave cuts short may have been saved
         if "id" in reply and not reply.get("already_sent"):
             self.newest = reply["id"]
         if status == 409:
@@ -502,7 +502,7 @@ class Run:
         row.update(t1=now(), status=answer[0], reply=answer[1])
         return answer[0] < 300 or row["tries"] > 1
 
-    def moderate(self) -> None:
+    def moderate(self, owner: dict) -> None:
         """The servers ban, mute and redact. A moderator lifts only its own bans, and in the end all but the first."""
         rng, servers = random.Random(sys.argv[2] + " acts"), [a for a in self.apps if a.server]
         def lift(app: App) -> None:
@@ -510,8 +510,8 @@ class Run:
         while self.pause(rng.expovariate(1 / number("acts", 4))):
             by, app = rng.choice(servers), rng.choice([a for a in self.apps if not a.server][::2])
             if rng.random() < 0.5 and (log := by.epoch["log"]):
-                post = rng.choice(log[-5:] if rng.random() < 0.6 else log)["post"]
-                self.act(by, "redact", post, "POST", "/redactions", {"posts": [post]})
+                m = rng.choice(log[-5:] if rng.random() < 0.6 else log)
+                self.act(by, "redact", m["post"], "POST", "/redactions", {"posts": [m["post"]], **(owner if m["author"] in [s.key for s in servers] else {})})
             elif app in self.lowered:
                 lift(app)
             elif self.act(by, "lower", app.name, "PUT", f"/members/{app.key}", {"role": rng.choice(["none", "none", "reader"]), "redact": rng.random() < 0.15}):
@@ -557,11 +557,12 @@ def case(net: Net) -> tuple[bool, str]:
         for app in apps[1:servers]:
             apps[0].ok("PUT", f"/members/{app.key}", {"role": "moderator", **owner})
             until(lambda: app.status()["role"] == "moderator", 30)
-        run.lives.append(net.spawn(run.moderate))
     fleet = Fleet(run) if "keepers" in MODE else None
     run.record["began"] = now()
     for app in apps:
         run.add(app)
+    if owner:
+        run.lives.append(net.spawn(run.moderate, owner))
     if fleet:
         run.lives.append(net.spawn(run.attach, fleet, apps[0]))
     if "old" in MODE:
@@ -582,7 +583,7 @@ def case(net: Net) -> tuple[bool, str]:
             t.join()
     sleep(3)
     for app in run.members():
-        app.epoch["final"], app.epoch["status"], app.epoch["unsent"] = [entry(m) for m in app.log()], app.status(), len(app.retries)
+        app.epoch["final"], app.epoch["status"], app.epoch["unsent"] = [entry(m) for m in app.log() if "change" not in m], app.status(), len(app.retries)
         app.epoch["unkept"] = fleet and app.newest and app.state(app.newest) != "unknown" and not app.ok("GET", f"/messages/{app.newest}?wait=15&until=kept").get("kept") and app.newest
     run.over, run.invite = True, apps[0].invite()
     if fleet:
