@@ -370,12 +370,12 @@ class Keeper(Machine):
     def __init__(self, fleet: "Fleet"):
         super().__init__(fleet.run, f"k{len(fleet.run.record['keepers'])}", "v4")
         self.fleet, self.busy = fleet, threading.Lock()
-        self.key = sh(self.net.binary, "keeper", "init", self.dir, "--key", self.disk + ".key").strip()
+        self.key = sh(self.net.binary, "keeper", "init", self.dir, "--key-file", self.disk + ".key").strip()
         self.address = f"{self.key}@{self.ip4}:7000"
         self.note("keepers", key=self.key)
 
     def start(self) -> "Keeper":
-        self.execute(self.net.binary, "keeper", "run", self.dir, "--list", self.fleet.dir + "/list", "--key", self.disk + ".key", *self.flags)
+        self.execute(self.net.binary, "keeper", "run", self.dir, "--list", self.fleet.dir + "/list", "--key-file", self.disk + ".key", *self.flags)
         return self
 
     def fault(self, kind: str, span: float) -> None:
@@ -390,7 +390,7 @@ class Keeper(Machine):
         elif kind == "add":
             self.fleet.enlist("add")
         elif kind == "drain":
-            self.fleet.command("drain", self.key), self.fleet.mend(kind), self.fleet.command("remove", self.key), self.kill(), self.fleet.keepers.remove(self)
+            self.fleet.change("drain", self.key), self.fleet.mend(kind), self.fleet.change("remove", self.key), self.kill(), self.fleet.keepers.remove(self)
         else:
             super().fault(kind, span)
 
@@ -418,14 +418,26 @@ class Fleet:
     def command(self, verb: str, *words: str) -> str:
         return self.run.net.inside(self.desk.ns, lambda: sh(self.run.net.binary, "fleet", verb, self.dir, *words))
 
+    def change(self, verb: str, *words: str) -> None:
+        """Repeats a command until it has signed a new list, since it is refused while a keeper is silent."""
+        old, end = stored(self.dir + "/list").data, now() + 150
+        while stored(self.dir + "/list").data == old:
+            try:
+                self.command(verb, *words)
+            except RuntimeError:
+                if now() > end:
+                    raise
+                sleep(1)
+
     def enlist(self, verb: str, *words: str) -> None:
-        keeper = Keeper(self)
-        self.command(verb, *words, keeper.address)
-        self.keepers.append(keeper.start())
+        keeper = Keeper(self).start()
+        self.change(verb, *words, keeper.address)
+        self.keepers.append(keeper)
         self.run.lives.append(self.run.net.spawn(keeper.live))
 
     def whole(self) -> bool:
-        return json.loads(self.command("status", "--json"))["whole"]
+        statuses = [k["status"] for k in json.loads(self.command("status", "--json"))["keepers"]]
+        return all(s and s["ready"] == s["seats"] and not s["unfilled"] for s in statuses)
 
     def mend(self, why: str) -> None:
         t0 = now()
