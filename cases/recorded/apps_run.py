@@ -15,12 +15,12 @@ Always: servers and phones are killed, stopped, frozen, cut off and lose power. 
   keepers=N a fleet, whose keepers have the servers' faults    kgap=SECONDS (between one keeper's)   blackout   all lose power together
   wipe rollback replace resize    what else befalls keepers, one at a time
   patience=SECONDS (before an app gives up) servers=N phones=N rate=N secs=N loss=PERCENT trip=MS gap=SECONDS (between one node's faults) size=BYTES"""
-import contextlib, fcntl, os, pickle, struct, sys, zlib
+import contextlib, fcntl, os, pickle, re, struct, sys, zlib
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))
 from inet import *
 from far import far
-from traces import files_with, memory_has
+from traces import contents, files_with, memory_has
 import apps_check
 
 MODE = {k: v for k, _, v in (word.partition("=") for word in "".join(sys.argv[3:4]).split(","))}
@@ -61,6 +61,10 @@ class Machine(Host):
     def note(self, table: str, **more) -> dict:
         self.run.record[table].append(row := dict(app=self.name, **more))
         return row
+
+    def texts(self) -> dict[str, str]:
+        """The name of each draft whose text is in the folder, and a file that has it."""
+        return {name.decode(): path for path, data in contents(self.dir).items() for _, part in Stored(data.rstrip(b"\0")).parts(b" xxxx") for name in re.findall(rb"([spd]\d+-\d+) x{16}", part)}
 
     def snapshot(self, path: str) -> None:
         sh("fsfreeze", "-f", self.disk), sh("cp", "--sparse=always", self.disk + ".img", path), sh("fsfreeze", "-u", self.disk)
@@ -466,7 +470,7 @@ class Fleet:
             app.kill()
         for keeper in self.keepers:
             run.record["leaks"] += [f"{keeper.name}: {place}" for place in keeper.leaks()] * ("old" not in MODE)
-            run.cut(keeper.ip4, True)
+            self.mend("a cut"), run.cut(keeper.ip4, True)
             new = App(run, "n" + keeper.name[1:], Home(run.net), {}, 0)
             new.binary = run.net.binary
             t0, (status, reply) = now(), new.start().join(run.invite).call("POST", "/sync?wait=40&by=keepers", timeout=50)
@@ -530,6 +534,14 @@ class Run:
                 self.lowered[app] = by
         for app in list(self.lowered)[1:]:
             lift(app)
+
+    def search(self, machines: list[Machine]) -> None:
+        """Looks in the files for what the first server shows as erased. The same search must find all else there."""
+        names, final = {s["reply"].get("id"): s["draft"] for s in self.record["sends"]}, self.apps[0].epoch["final"]
+        if unseen := {m["name"] for m in final if m["size"] > 2} - set(self.apps[0].texts()):
+            raise RuntimeError(f"the search misses {len(unseen)} texts")
+        erased = {names.get(m["id"]) for m in final if m["erased"]}
+        self.record["remains"] = [f"{x.name}: {name} in {path}" for x in machines for name, path in x.texts().items() if name in erased]
 
     def members(self) -> list[App]:
         return [a for a in self.apps if a not in self.lowered]
@@ -598,6 +610,8 @@ def case(net: Net) -> tuple[bool, str]:
         app.epoch["final"], app.epoch["status"], app.epoch["unsent"] = [entry(m) for m in app.log() if "change" not in m], app.status(), len(app.retries)
         app.epoch["unkept"] = fleet and app.newest and app.state(app.newest) != "unknown" and not app.ok("GET", f"/messages/{app.newest}?wait=15&until=kept").get("kept") and app.newest
     run.over, run.invite = True, apps[0].invite()
+    if owner:
+        run.search(run.members() + (fleet.keepers if fleet else []))
     if fleet:
         fleet.examine()
     record = pickle.loads(pickle.dumps(dict(run.record)))
