@@ -174,11 +174,14 @@ func (d *Disk) List(dir string) ([]string, error) {
 	defer d.mu.Unlock()
 	prefix := strings.TrimPrefix(path.Clean(dir)+"/", "./")
 	var names []string
-	for _, e := range d.entries {
-		if rest, inside := strings.CutPrefix(e.name, prefix); inside {
-			name, _, _ := strings.Cut(rest, "/")
-			names = append(names, name)
+	first, _ := d.search(prefix)
+	for _, e := range d.entries[first:] {
+		rest, inside := strings.CutPrefix(e.name, prefix)
+		if !inside {
+			break
 		}
+		name, _, _ := strings.Cut(rest, "/")
+		names = append(names, name)
 	}
 	slices.Sort(names)
 	return slices.Compact(names), nil
