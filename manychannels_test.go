@@ -42,6 +42,10 @@ func BenchmarkManyChannels(b *testing.B) {
 	node := Must(skein.Open(dir, options))
 	all := node.Channels()
 	var sends sync.WaitGroup
+	for _, c := range all { // the first after a start also writes the settings
+		sends.Go(func() { Must(c.Send(b.Context(), "second", []byte("again"))) })
+	}
+	sends.Wait()
 	took, began, cpu := make([]time.Duration, rate*seconds), time.Now(), fixture.OwnCPU()
 	for i := range took {
 		due := began.Add(time.Duration(i) * time.Second / rate)

@@ -9,10 +9,16 @@ import (
 	"kestrel.example/skein/internal/store/disk"
 )
 
+// manyChannels is the count from which a sync of the volume is worth its wait for other programs' writes.
+const manyChannels = 256
+
 // Settle makes a node's files durable as they are. A folder that has just been copied or unpacked may be only in the
 // system's cache, and all that the node confirms rests on it. Settle goes on after an error.
 func Settle(fsys disk.FS) error {
 	logs, err := fsys.List(logsDir)
+	if len(logs) >= manyChannels && errors.Join(fsys.SyncVolume("."), fsys.SyncVolume(logsDir)) == nil {
+		return nil
+	}
 	errs, dirs, files := []error{err}, []string{channelsDir}, append(slices.Clone(nodeFiles), lineFile)
 	for _, name := range logs {
 		if _, ok := channelOf(name); ok {

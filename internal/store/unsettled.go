@@ -8,6 +8,14 @@ import "kestrel.example/skein/internal/store/disk"
 // Unsettled reports whether that is so. It ends with the first probe that has written and synced all that was in doubt.
 func (s *Store) Unsettled() bool { return s.unsettled }
 
+// syncFound syncs what Open has found and left as it was.
+func (s *Store) syncFound(sync func() error) error {
+	if s.options.Synced {
+		return nil
+	}
+	return s.excuseSync(sync())
+}
+
 // excuseSync takes the result of one of Open's syncs, of files with nothing past their marks. A volume that has turned
 // read-only after an error refuses every sync, and must still be read.
 func (s *Store) excuseSync(err error) error {

@@ -7,6 +7,7 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/store/disk"
 )
 
 // shareEvery is how often at most the budget is divided again, which looks at every channel.
@@ -84,6 +85,9 @@ const journalRoom = 4 << 20
 func (n *Node) journalLimit() (bytes int64) {
 	for _, c := range n.channels {
 		bytes += min(journalRoom, cmp.Or(c.settings.RetainBytes, math.MaxInt64)/8)
+		if bytes >= disk.MaxJournal {
+			break
+		}
 	}
 	return min(bytes, cmp.Or(n.budget.bytes, math.MaxInt64)/16)
 }

@@ -8,7 +8,7 @@ import (
 // openStored opens the channels of the folder side by side, and sets aside each that fails.
 func (n *Node) openStored() error {
 	// What cannot be replayed now is read from the journal, and commits try again.
-	_ = folder.StartJournal(n.config.FS, n.config.Journal, n.key)
+	replayed := folder.StartJournal(n.config.FS, n.config.Journal, n.key) == nil
 	ids, err := folder.Channels(n.config.FS)
 	if err != nil {
 		return err
@@ -21,6 +21,7 @@ func (n *Node) openStored() error {
 	opened, errs, jobs := make([]folder.Files, len(ids)), make([]error, len(ids)), make([]disk.SyncFunc, len(ids))
 	for i, id := range ids {
 		options := n.storeOptions()
+		options.Synced = n.config.Synced && replayed
 		jobs[i] = func() error {
 			opened[i], errs[i] = folder.Open(n.config.FS, id, options)
 			return nil
@@ -37,7 +38,20 @@ func (n *Node) openStored() error {
 			n.resumeChannel(files)
 		}
 	}
+	if len(n.channels) >= journalFirst {
+		n.makeJournal()
+	}
 	return nil
+}
+
+// journalFirst is the count of channels from which the start makes the journal. Its first commits would be too long without.
+const journalFirst = 256
+
+func (n *Node) makeJournal() {
+	const steps = 3
+	for range steps {
+		_ = n.config.FS.SyncAll(n.config.Journal.Plan(nil, n.journalLimit)) // commits try again
+	}
 }
 
 // resumeChannel opens one that the folder was in at the start.

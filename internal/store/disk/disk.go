@@ -35,6 +35,8 @@ type FS interface {
 	List(dir string) ([]string, error)
 	// SyncDir makes the names in a folder durable. It may run on any goroutine.
 	SyncDir(dir string) error
+	// SyncVolume makes all files on a folder's volume durable, other programs' too, or fails with errors.ErrUnsupported.
+	SyncVolume(dir string) error
 	// SyncAll runs syncs at the same time, so in no order. It may run on any goroutine.
 	SyncAll(syncs []Syncer) error
 	// Scrub durably erases the copies that a [Journal] has of what was written to the files in a folder. It may run on any goroutine.

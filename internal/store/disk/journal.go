@@ -1,5 +1,8 @@
 package disk
 
+// MaxJournal is the most bytes that a Journal takes, whatever its limit.
+const MaxJournal = 128 << 20
+
 // Journal makes writes to many files durable with one sync. Package journal has the real one, which is also the FS that
 // those files must be used through.
 type Journal interface {

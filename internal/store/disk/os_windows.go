@@ -19,3 +19,5 @@ func folderLocks(string) []*flock.Flock { return nil }
 
 // syncFolder does nothing: Windows cannot sync a folder, and NTFS journals changes of names.
 func syncFolder(string) error { return nil }
+
+func descriptorLimit() uint64 { return 1 << 24 }

@@ -11,8 +11,9 @@ import (
 const (
 	// batchesPerSync is how many batches a zone should hold for each file, which takes a sync in every generation.
 	batchesPerSync = 32
-	// firstZone is the half of a zone before anything is known of the load. A busy channel fills it no sooner than a larger is made.
-	firstZone = 64 << 10
+	// Before anything is known of the load, a half has firstZone bytes, or 1/firstShare of what the limit allows. Busy channels
+	// fill that no sooner than a larger is made.
+	firstZone, firstShare = 64 << 10, 16
 	// limitLife is for how many commits a limit is taken to hold.
 	limitLife = 16
 )
@@ -86,6 +87,7 @@ func (j *Journal) reviewSize(batches int, limit func() int64) {
 	j.plans, j.largest = 0, 0
 	if bytes := limit(); bytes > 0 {
 		j.largest = max(minZone, min(maxZone, powerOfTwoFrom(bytes/8+1)))
+		j.wanted = max(j.wanted, j.largest/firstShare)
 	}
 	if j.state == inUse && j.current().half > j.largest {
 		j.state = spoiled

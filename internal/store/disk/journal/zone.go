@@ -21,7 +21,7 @@ import (
 const (
 	labelSize = 10
 	// The bounds are on a half.
-	minZone, maxZone = 8 << 10, 32 << 20
+	minZone, maxZone = 8 << 10, disk.MaxJournal / 4
 	// page is the unit in which a disk fails reads.
 	page = 4096
 	// markerName is a file that shows that both zones should be there. Its text is for people.

@@ -211,6 +211,9 @@ func (d *Disk) Overlapped() int {
 	return d.overlapped
 }
 
+// SyncVolume implements disk.FS.
+func (*Disk) SyncVolume(string) error { return errors.ErrUnsupported }
+
 // Scrub implements disk.FS. There are no copies.
 func (*Disk) Scrub(string) error { return nil }
 
