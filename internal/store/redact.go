@@ -34,6 +34,8 @@ type redaction struct {
 	unsure bool
 	// blocked is true while the pass waits for the disk, or for a segment to be mended.
 	blocked bool
+	// stoppedAt is the record whose head it has mended last. A scan that stops there again is not repeated at once.
+	stoppedAt recordRef
 }
 
 // Redact has later commits erase the texts of the messages with those posts that pick is true of. Pick may be called on
@@ -161,7 +163,10 @@ func (s *Store) takeCopy(job *redactJob) bool {
 		_ = remove(s.fs, temporary(job.copy)) // Open removes a leftover
 	}
 	if job.found != nil {
-		s.noteScan(job.targets[job.done].segment, *job.found)
+		g := job.targets[job.done].segment
+		if s.noteScan(g, *job.found); !job.found.whole {
+			job.err = s.mendHead(recordRef{g, len(job.found.table.records)})
+		}
 	}
 	if job.err == nil && job.found != nil && job.found.whole {
 		job.done++
@@ -169,7 +174,7 @@ func (s *Store) takeCopy(job *redactJob) bool {
 	if job.done > 0 && !job.mending {
 		r.next, r.repeatsUnder = job.targets[job.done-1].summary.number+1, max(r.repeatsUnder, job.erasedUnder)
 	}
-	if job.err == nil && job.mending { // a record that is still damaged is fetched again
+	if job.err == nil && job.mending && (job.found == nil || job.found.whole) { // a record that is still damaged is fetched again
 		maps.DeleteFunc(r.mends, func(at recordRef, _ *wire.Bundle) bool {
 			return at.segment == job.targets[0].segment && job.targets[0].mends[at.record] != nil
 		})
@@ -178,4 +183,29 @@ func (s *Store) takeCopy(job *redactJob) bool {
 		r.sideFiles = r.sideFiles[1:]
 	}
 	return s.failed(job.err) == nil && (job.found == nil || job.found.whole)
+}
+
+// mendHead is for the record at which a scan has stopped. No read needs its head, so nothing else would find that damage.
+// If its bundle is damaged too, that must come first.
+func (s *Store) mendHead(at recordRef) error {
+	if at.record >= at.segment.records {
+		return nil
+	}
+	b := s.redaction.mends[at]
+	if b == nil {
+		b, _ = s.load(at) // which notes the damage
+	}
+	if b == nil {
+		return nil
+	}
+	file, err := s.fs.Open(s.name(at.segment.number, logSuffix))
+	if err != nil {
+		return err
+	}
+	defer release(file)
+	if err := s.rewriteHead(file, at, b); err != nil {
+		return err
+	}
+	s.maintenanceDue, s.redaction.stoppedAt = s.maintenanceDue || s.redaction.stoppedAt != at, at
+	return nil
 }

@@ -127,6 +127,23 @@ func TestDamagedRecordIsMendedByItsErasedForm(t *testing.T) {
 	}
 }
 
+// Reads go by the index or the table, so only a scan meets that damage.
+func TestRedactionPassesDamagedHeads(t *testing.T) {
+	for _, sealed := range []bool{false, true} {
+		d, s, texts := damagedLog(t, sealed)
+		name := s.name(1, logSuffix)
+		for _, n := range []int{3, 5, 6} {
+			p, err := s.place(s.segments[0], n)
+			must(t, errors.Join(err, d.Corrupt(name, int64(p.body.offset)-1)))
+		}
+		s.Redact([]wire.PostID{texts[3].Messages[0].Post(), texts[7].Messages[0].Post()}, every)
+		must(t, errors.Join(s.Flush(), s.Mend(texts[3].Erase(testChannel, every)), s.Flush()))
+		if s.Redacting() || len(holdersOf(t, d, texts[7])) > 0 || len(readAll(t, open(t, d, 3))) != len(texts) {
+			t.Fatalf("sealed is %v: the text is in %q", sealed, holdersOf(t, d, texts[7]))
+		}
+	}
+}
+
 // The whole form is longer, and would overwrite the next record.
 func TestErasedRecordStaysSoWhenItsWholeFormMendsIt(t *testing.T) {
 	d := memdisk.New()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path"
 	"slices"
 	"strings"
 
@@ -39,6 +40,10 @@ func (j *Journal) load() error {
 		if j.apply(it); it.appends() {
 			j.files[it.name].addUnwritten(it)
 		}
+	}
+	named := map[string]bool{}
+	for _, f := range j.held(isNote) { // a run that was killed may have made some, so one in each folder syncs the names
+		f.unnamed, named[path.Dir(f.name)] = !named[path.Dir(f.name)], true
 	}
 	j.unmade = j.held(func(f *heldFile) bool { return f.created })
 	return nil
