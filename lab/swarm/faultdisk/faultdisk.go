@@ -127,6 +127,9 @@ func (d *Disk) List(dir string) ([]string, error) { return d.real.List(dir) }
 // SyncAll implements disk.FS.
 func (d *Disk) SyncAll(syncs []disk.Syncer) error { return d.real.SyncAll(syncs) }
 
+// SyncVolume implements disk.FS. The shadow follows only the syncs of single files.
+func (*Disk) SyncVolume(string) error { return errors.ErrUnsupported }
+
 // Scrub implements disk.FS.
 func (d *Disk) Scrub(dir string) error { return d.real.Scrub(dir) }
 
