@@ -63,7 +63,7 @@ func (c *Channel) leaves(id wire.ID, since mono.Time, spreading bool) bool {
 	switch {
 	case spreading && !c.farUnder(id.Height), !c.inCrowd(), c.graph.Pressing(id), c.wants(id):
 		return false
-	case c.abreast() && c.election.Publishing():
+	case c.election.Publishing(): // two streams run until a carrier has the other side
 		return false
 	case c.abreast() && id.Height <= c.top() && c.merge.Leaves(now, since):
 		return true
