@@ -56,10 +56,19 @@ func (f *keeperFleet) newKeeper(h *host, o Options) (*keeperHost, error) {
 
 func (k *keeperHost) opened() (err error) {
 	k.inner, err = keeper.Start(k.mono(), k.node, keeper.Config{FS: k.disk, Wall: k.wall, List: k.list})
+	k.readAll()
+	return err
+}
+
+func (k *keeperHost) readAll() {
 	for _, c := range k.node.Channels() {
 		k.read(c)
 	}
-	return err
+}
+
+func (k *keeperHost) forget() {
+	clear(k.positions)
+	k.recorder.SetBack(k.stepAt, judge.Wiped)
 }
 
 func (k *keeperHost) next() mono.Time { return mono.Never }
@@ -76,8 +85,9 @@ func (k *keeperHost) event(e *engine.Event) {
 		if c := k.node.Channel(e.Channel); c != nil && c.End() != k.positions[e.Channel] {
 			k.read(c)
 		}
-	case engine.Left:
-		delete(k.positions, e.Channel)
+	case engine.Left: // the judge knows only of the loss of a whole disk
+		k.forget()
+		k.readAll()
 	case engine.Published:
 		if k.fleet.run.blackholes.published(k.host, e.Bundle); room.lineage != nil {
 			room.lineage.addBundle(e.Bundle)
@@ -154,8 +164,7 @@ func (k *keeperHost) strike(hit plan.Hit, random *rand.Rand) {
 
 func (k *keeperHost) loseDisk(next *memdisk.Disk) {
 	k.disk = next
-	clear(k.positions)
-	k.recorder.SetBack(k.stepAt, judge.Wiped)
+	k.forget()
 	old := len(next.Files()) > 0
 	k.world.later(k.host, func() error {
 		k.lacking, k.old = true, k.old || old

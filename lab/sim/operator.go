@@ -97,11 +97,13 @@ func (f *keeperFleet) change() error {
 		}
 		f.byKey[next.Keepers[i].Key] = k.index
 		k.stop()
+		k.clock = max(k.clock.Add(time.Microsecond), f.run.now) // so that the loss follows its last record
+		k.stepAt = k.clock
 		k.loseDisk(memdisk.New())
 		for when := range k.backups {
 			k.backups[when] = memdisk.New()
 		}
-		k.at(max(k.clock, f.run.now), k.conform)
+		k.at(k.clock, k.conform)
 		f.run.reached["a keeper was replaced"]++
 	}
 	for _, shard := range next.Shards {
