@@ -19,6 +19,8 @@ type fleetLocalCommand struct {
 	fleetFolder
 	Keepers int            `default:"3" placeholder:"N" help:"How many keepers a new fleet has (default: ${default})."`
 	Listen  netip.AddrPort `default:"127.0.0.1:7400" placeholder:"IP:PORT" help:"The introducer's address (default: ${default}). A new fleet's keepers take the ports after it."`
+
+	PushGateway string `placeholder:"URL" help:"Push new messages to the endpoints under this URL."`
 }
 
 func (*fleetLocalCommand) Help() string {
@@ -47,7 +49,7 @@ func (c *fleetLocalCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	for _, dir := range folders {
-		keeper, opening := skein.OpenKeeper(c.folder(dir.Name()), skein.Options{Logger: log}, skein.KeeperOptions{List: pass.String()})
+		keeper, opening := skein.OpenKeeper(c.folder(dir.Name()), skein.Options{Logger: log}, skein.KeeperOptions{List: pass.String(), PushGateway: c.PushGateway})
 		if opening != nil {
 			return opening
 		}

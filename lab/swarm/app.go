@@ -103,8 +103,10 @@ func (a *app) note(kind record.Kind, channel int, id wire.ID) {
 	a.record(record.Event{Kind: kind, Channel: int32(channel), ID: id})
 }
 
-func (a *app) stored(channel int, payload []byte) {
-	a.record(record.Event{Kind: record.Stored, Channel: int32(channel), Seq: plan.Identify(a.Seed, channel, payload)})
+func (a *app) stored(channel int, payload []byte) plan.Seq {
+	seq := plan.Identify(a.Seed, channel, payload)
+	a.record(record.Event{Kind: record.Stored, Channel: int32(channel), Seq: seq})
+	return seq
 }
 
 func (a *app) keeps(channel int, start record.Position) {

@@ -117,6 +117,10 @@ func (n entering) enter(e record.Event) {
 		if r.Looked(e.At, channel, e.Then, e.Kind == record.Looked); e.Kind == record.Looked && e.ByKeepers {
 			r.SyncedByKeepers(e.At, channel, e.Then)
 		}
+	case record.Pushed:
+		r.Pushed(e.At, channel, int(e.Phone), e.Seq, e.Then.Sub(e.At))
+	case record.PushWoke:
+		r.PushWoke()
 	case record.Kept:
 		n.kept(e)
 	case record.LookCost:

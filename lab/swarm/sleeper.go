@@ -22,6 +22,8 @@ const (
 // sleeper is the part of an app that follows its supervisor's nudges.
 type sleeper struct {
 	nudges chan nudge
+	// woken holds the channels that were woken singly since the last sleep.
+	woken []int
 	// mutedFrom is from when no packet passes, or zero.
 	mutedFrom atomic.Int64
 	// overhead is the bytes that the socket has carried, less the encoded messages that the app has read.
@@ -44,6 +46,7 @@ func (a *app) followNudges(ctx context.Context, node Node) error {
 			a.record(record.Event{Kind: record.Slept})
 			a.mutedFrom.Store(int64(a.now().Add(plan.SleepLag)))
 			sleepy.Sleep()
+			a.woken = nil
 		}
 	}()
 	return nil
@@ -68,7 +71,9 @@ func (a *app) untilSleep(ctx context.Context, node SleepyNode, dozing bool) bool
 
 // wake follows any nudge but one to sleep. dozing says whether some channels may be asleep, before and after.
 func (a *app) wake(ctx context.Context, node SleepyNode, n nudge, dozing bool) bool {
-	a.mutedFrom.Store(0)
+	if a.mutedFrom.Store(0); dozing && n.Sends {
+		defer a.takePush(ctx, node, n)
+	}
 	switch {
 	case dozing && n.Sends && len(a.Channels) > 1:
 		node.WakeChannel(n.Channel)
@@ -90,21 +95,28 @@ func (a *app) look(ctx context.Context, node SleepyNode, since mono.Time) {
 	var cutShort atomic.Bool
 	for _, c := range a.Channels {
 		syncs.Go(func() {
-			end, byKeepers, err := node.Sync(ctx, c.Index)
-			for ; err == nil && a.readUpTo(c.Index) < end.Index; err = ctx.Err() {
-				time.Sleep(readCheck)
-			}
-			e := record.Event{Kind: record.Looked, Channel: int32(c.Index), Then: since, ByKeepers: byKeepers}
-			if err != nil {
-				e.Kind = record.LookedInVain
+			if !a.lookAt(ctx, node, c.Index, since) {
 				cutShort.Store(true)
 			}
-			a.record(e)
 		})
 	}
 	if syncs.Wait(); !cutShort.Load() && len(a.Channels) > 0 {
 		a.record(record.Event{Kind: record.LookCost, Then: since, Seq: plan.Seq(max(0, a.overhead.Load()-before))})
 	}
+}
+
+// lookAt syncs and reads one channel, and reports whether that was done before ctx ended.
+func (a *app) lookAt(ctx context.Context, node SleepyNode, channel int, since mono.Time) bool {
+	end, byKeepers, err := node.Sync(ctx, channel)
+	for ; err == nil && a.readUpTo(channel) < end.Index; err = ctx.Err() {
+		time.Sleep(readCheck)
+	}
+	e := record.Event{Kind: record.Looked, Channel: int32(channel), Then: since, ByKeepers: byKeepers}
+	if err != nil {
+		e.Kind = record.LookedInVain
+	}
+	a.record(e)
+	return err == nil
 }
 
 func (a *app) readUpTo(channel int) uint64 {

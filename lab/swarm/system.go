@@ -83,8 +83,9 @@ type Phone struct {
 	Carried func(messages int)
 	// Note records that id was Confirmed, Kept, Missing, Repaired or a Gap, or that the phone Began.
 	Note func(kind record.Kind, channel int, id wire.ID)
-	// Stored records that a message is in a log that no app reads.
-	Stored func(channel int, payload []byte)
+	// Stored records that a message is in a log that no app reads, and returns which it is. Pushed takes a keeper's push.
+	Stored func(channel int, payload []byte) plan.Seq
+	Pushed func(channel, phone int, seq plan.Seq)
 	// Keeps records that a log with a retention limit still holds all that follows a position.
 	Keeps func(channel int, start record.Position)
 }
@@ -102,9 +103,9 @@ type Channel struct {
 	// Start is the position after the backlog that the phone was given.
 	Start record.Position
 	// RetainBytes and RetainAge bound the history that the phone keeps, unless they are zero.
-	RetainBytes   int64
-	RetainAge     time.Duration
-	FromNow, Kept bool
+	RetainBytes               int64
+	RetainAge                 time.Duration
+	FromNow, Kept, Subscribes bool
 }
 
 // Network replaces the impaired sockets with a network of the caller's own, such as namespaces.

@@ -14,9 +14,9 @@ import (
 type nudge struct {
 	At   mono.Time
 	Turn plan.Turn
-	// Sends is true if it is no turn, but a send in Channel.
-	Sends   bool
-	Channel int
+	// Sends is true if it is no turn, but a send in Channel, or if Pushed a push for it.
+	Sends, Pushed bool
+	Channel       int
 }
 
 // turns is what a supervisor knows of a sleeper. Its Sleeper is nil for any other node.

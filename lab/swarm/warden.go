@@ -31,6 +31,7 @@ type warden struct {
 	socket  *os.File // held across kills, so that nothing else takes the port; nil under a Network
 	meter   *record.Meter
 	changed chan struct{} // the schedule has grown
+	pushes  chan nudge
 
 	life    life // nil while the node is down
 	frozen  bool
@@ -67,10 +68,13 @@ func (w *warden) watch(ctx context.Context) (err error) {
 		case <-time.After(next.Sub(w.now())):
 		case <-w.changed:
 			w.tell()
+		case n := <-w.pushes:
+			err = w.dealPush(n, w.history.Load())
 		case cause := <-ended:
-			if err := w.mourn(cause); err != nil {
-				return err
-			}
+			err = w.mourn(cause)
+		}
+		if err != nil {
+			return err
 		}
 	}
 }

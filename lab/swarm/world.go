@@ -59,6 +59,7 @@ type setup struct {
 	MayLosePower         bool
 	Keeper               bool
 	Pass                 string
+	Sleep                scenario.Sleep
 }
 
 // StartsAsleep is also true for a sleeper's cold start in a run with keepers. The nudge that follows then begins a visit.
@@ -130,7 +131,7 @@ func (w *world) live(ctx context.Context, system System) error {
 		},
 		Carried: func(messages int) { w.meter.At(w.now()).Carried.Add(uint32(messages)) },
 	}
-	p.Pass, p.Stored, p.Asleep = w.Pass, w.app.stored, w.StartsAsleep()
+	p.Pass, p.Stored, p.Pushed, p.Asleep = w.Pass, w.app.stored, w.app.pushed, w.StartsAsleep()
 	if w.conn == nil {
 		p.Addr = func(node int) netip.AddrPort { return w.Addrs[node] }
 	} else {

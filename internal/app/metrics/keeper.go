@@ -40,6 +40,10 @@ var keeperFigures = []figure[skein.KeeperStatus]{
 		func(s skein.KeeperStatus) float64 { return float64(s.Broken) }},
 	{"skein_keeper_bytes", "The size of all channels.",
 		func(s skein.KeeperStatus) float64 { return float64(s.Bytes) }},
+	{"skein_keeper_pushes_total", "Pushes that the gateway has taken.",
+		func(s skein.KeeperStatus) float64 { return float64(s.Pushed) }},
+	{"skein_keeper_pushes_put_off_total", "Pushes that the gateway could not take, and that are tried again.",
+		func(s skein.KeeperStatus) float64 { return float64(s.PushesPutOff) }},
 	{"skein_disk_failing", "1 while the node's disk is full or failing.",
 		func(s skein.KeeperStatus) float64 { return flag(s.DiskError != "") }},
 }

@@ -8,6 +8,7 @@ import (
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/push"
 	"kestrel.example/skein/internal/proto/seat"
 )
 
@@ -116,5 +117,6 @@ func (h *host) Usage() seat.Usage {
 	if _, _, fault := k.node.Disk(); fault != nil {
 		usage.DiskError = fault.Error()
 	}
+	usage.Pushed, usage.PushesPutOff = k.node.Pushes()[push.Sent], k.node.Pushes()[push.Later]
 	return usage
 }

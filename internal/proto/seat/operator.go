@@ -34,7 +34,7 @@ type Status struct {
 	Usage
 }
 
-// Usage is what a keeper stores.
+// Usage is what a keeper stores, and has pushed.
 type Usage struct {
 	Channels int   `json:"channels"`
 	Bytes    int64 `json:"bytes"`
@@ -43,6 +43,9 @@ type Usage struct {
 	Broken    int                `json:"broken"`
 	DiskError string             `json:"disk_error,omitempty"`
 	Accounts  map[string]Account `json:"accounts"`
+	// Pushed counts the pushes that the gateway has taken since the start, and PushesPutOff those that it could not take then.
+	Pushed       uint64 `json:"pushed"`
+	PushesPutOff uint64 `json:"pushes_put_off"`
 }
 
 // Account is what the channels of one account take.

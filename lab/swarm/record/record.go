@@ -43,6 +43,8 @@ const (
 	LookedInVain                 // that look was cut short
 	LookCost                     // that look is done in all channels, and took so many bytes as Seq says, beyond the messages
 	Kept                         // ID was kept, and so were the messages that the app sent before it
+	Pushed                       // the keeper has pushed Seq to Phone, where it is due at Then
+	PushWoke                     // a push has woken a channel
 )
 
 // Position is where an app stands in a channel's log.
@@ -56,6 +58,8 @@ type Event struct {
 	Seq          plan.Seq
 	Late, Repeat bool // of Got: the entry's marks
 	ByKeepers    bool // of Looked
+	Lost         bool // of Pushed
+	Phone        int32
 	ID           wire.ID
 	Position     Position
 }
