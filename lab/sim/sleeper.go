@@ -143,7 +143,7 @@ func (z *sleeper) wakeToSend(s *seat) {
 		s.channel.Wake(z.m.mono())
 	}
 	if z.Next() == mono.Never { // it stays awake for good, and so must its other channels
-		z.m.at(z.m.run.scenario.End(), z.wake)
+		z.m.at(z.m.run.scenario.End()+1, z.wake) // after any pause has ended, or its clock would run backwards
 	}
 	z.cue()
 }
