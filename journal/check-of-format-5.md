@@ -57,7 +57,7 @@ From a278636 to e12cecb: 45 runs, with 155,088 saved sends, 1,456,494 reads of w
 | `bugs/upgrade_move_leaves_ghost` | A phone of format 1 that had moved left a dead name, for which every recovery waited | Fixed |
 | `bugs/upgrade_copy_leaves_ghost` | So did a plain copy of format 1 | Fixed |
 | `bugs/lost_packet_fails_all_syncs` | One lost packet before a phone is suspended fails `Sync` at all who were awake, until it returns | Open: see [half-sent-messages.md](half-sent-messages.md) |
-| `upgrade/format4_copy_after_rejoin_leaves_ghost` | A plain copy from a80de10 leaves a dead name if its folder has joined again since. a80de10 does too. | Open |
+| `upgrade/format4_copy_after_rejoin_leaves_ghost` | A plain copy from a80de10 leaves a dead name if its folder has joined again since. a80de10 does too. | Fixed: such a membership takes a device, made from its scope, with its next ID, so its copies know that name for their own. |
 
 **Syncs among many phones.** With 90 phones that wake briefly and write, beside a server that never failed, 34 of 696 and 43 of 636 syncs failed after 30 s (f5a3de2, 6d3d020).
 About one in ten more took over 15 s. With 60 phones that do not write, 1 of 439 failed, against 0 of 444 at a80de10. So the likely cause is a phone that names a message and vanishes with it, which the manual allows.

@@ -21,4 +21,4 @@ A commit that borrows the reserve runs alone, or the others would take its room.
 | `Close` says goodbye first, and then writes side by side | The stop above |
 
 **Not built: skipping files that are settled.** A start still makes 3,000 syncs. A mark of a clean stop would be copied with the folder, and a fresh copy is just what those syncs are for.
-One `syncfs` would wait for every other program's writes, and exists only on Linux.
+One `syncfs` would wait for every other program's writes, and exists only on Linux. It was [later taken](one-sync-a-commit.md#starts) for folders of 256 channels or more.

@@ -40,17 +40,29 @@ A rewrite of the outbox still costs two commits of three syncs or more. It is no
 ## What the tests found
 
 One test lists every subset of the sectors of every commit over three generations. One applies every cut, bad byte, bad page and run of zeros at the edges of the last entry after a power loss.
-One draws failed operations, dropped writes, and crashes inside replays. They found these wrong guesses:
+One draws failed operations, dropped writes, and crashes inside replays. With the stories, they found these wrong guesses:
 
 - **A scrubbed entry looked torn,** so the older zone seemed to end early. Only the newest entry can be torn.
 - **The first entry of a generation, torn, leaves a gap in the one that it overwrites.** That looked like damage after a plain power loss.
 - **A note that was made, and whose folder failed to sync, passed for durable** at the next write. The old code had that too.
 - **A killed run's deletion of the journal could be undone by a later power loss.** A start now syncs the folder first.
+- **A replay took the name of a note for durable,** although a killed run had only just made it.
 - **Removing a file needed a write,** so `Discard` failed on a disk that takes none.
 
 ## What it costs
 
-Live bytes reach the flash three times in place of once, and notes that keep changing no longer do. A batch over 128 KiB goes to its own file only.
+On real processes it saves less CPU than the 13% that an earlier trial without a replay did. These are 20 members at 300 messages a second for 15 s, run in turn with the same build whose journal was switched off, on four cores of a very busy machine:
+
+| Real | Without | With |
+| --- | --- | --- |
+| CPU, µs a delivery | 230, 214, 219 | 208, 210, 188 |
+| Median wait, ms | 195, 191, 193 | 182, 187, 184 |
+| p99, ms | 327, 296, 265 | 298, 295, 286 |
+| Most memory, MB | 22.5-22.7 | 22.8 |
+
+The simulator's disks keep references to the bundles in place of the journal's copies. Even so, `peak` at 400 members for 40 s took 877 MB in place of 679, or 0.5 MB more a member. Its p99 fell from 414 to 354 ms (one seed).
+
+By arithmetic, live bytes reach the flash three times in place of once, and notes that keep changing no longer do. A batch over 128 KiB goes to its own file only.
 
 A start now mends recent damage from the journal. That is good for users, but stories and cases that kill a node and damage its log no longer reached their subject. Their set-up now replays the journal first.
 
@@ -65,4 +77,5 @@ Its start after a stop went from 8.7 to 2.4 s, and that of a fresh copy from 12.
 
 An erased text can be longer than the text, so it cannot be written in place. A segment is copied instead, and the records that arrive meanwhile are added to the copy before it is renamed.
 Closing the segment first would have been simpler, but a moderator who erases one message a second would leave hundreds of tiny segments for every read to search.
+Five of 10,000 drawn seeds never finished a redaction, since its scan stopped at a damaged head that no read needs. It now mends that head.
 The index is deleted durably before the rename, and a scan takes a segment's size from its own header, so the manifest may lag.
