@@ -12,17 +12,17 @@ Simulated, four seeds, 100 channels of 30 messages. A cell gives the bytes sent 
 | On 0.5 Mbit/s | 1 holder | 10 holders | 100 holders |
 | --- | --- | --- | --- |
 | Before, one seed | 14.0, 12 s | 10.0, 10 s | 10.3, 17 s |
-| One window for each neighbour, and no seats | 4.0-4.2, 1-2 s | 4.9-5.0, 3 s | 10.0-10.2, 11-23 s |
-| Seats, and a window for each link | 2.6-3.7, 1-3 s | 2.1-2.3, 1-2 s | 2.1-2.2, under 1 s |
+| One window for each neighbour, and no permits | 4.0-4.2, 1-2 s | 4.9-5.0, 3 s | 10.0-10.2, 11-23 s |
+| Permits, and a window for each link | 2.6-3.7, 1-3 s | 2.1-2.3, 1-2 s | 2.1-2.2, under 1 s |
 | Both | 2.1-2.2, up to 1.7 s | 2.1-2.2, 1-2 s | The same |
 | **And the least delay of all links to a neighbour** | 2.0, under 1 s | 2.0-2.1, up to 1.3 s | The same |
 
 We had expected the shared window to be the cure. By itself it made the catch-up take twice as long, 90 s. All channels then advanced together, so all finished last,
 and meanwhile each searched for its gap and was asked for receipts. It also does nothing where each channel has a holder of its own.
 
-So a channel needs a **seat** to ask for anything but the rest of a striped bundle. These ways to set the number of seats were tried:
+So a channel needs a **permit** to ask for anything but the rest of a striped bundle. These ways to set the number of permits were tried:
 
-| Seats | On 0.5 Mbit/s, 1 to 100 holders | On 30 Mbit/s, 100 holders |
+| Permits | On 0.5 Mbit/s, 1 to 100 holders | On 30 Mbit/s, 100 holders |
 | --- | --- | --- |
 | No limit | See above | 2.3 s |
 | Always three | 3.0-3.6, while requests still had spare pieces | 28 s |
@@ -31,12 +31,12 @@ So a channel needs a **seat** to ask for anything but the rest of a striped bund
 | Over four, or nine | 2.0-2.1, or 2.2-2.3 | 5.4 s, or 3.6 s |
 
 Delay failed because links that come up together are first timed in each other's queue. Their least round trips were 230-330 ms on a path of 65, so every answer looked prompt,
-and the seats grew to 95 in 11 s. The window had the same fault, and now goes by the fastest of its links.
+and the permits grew to 95 in 11 s. The window had the same fault, and now goes by the fastest of its links.
 
 Two smaller causes showed on the way:
 
 - Each small catch-up took itself to be nearly done, and asked for spare pieces against the loss that the others had caused. It now does so only if no channel waits. That took 3.6-4.5 to 2.6-3.0.
-- One lost message of the friend's waited for a seat behind all the catch-ups, for up to 15 s. Putting the shortest first was not enough, since waiting must count too. A channel that was up to date now has seats of its own kind.
+- One lost message of the friend's waited for a permit behind all the catch-ups, for up to 15 s. Putting the shortest first was not enough, since waiting must count too. A channel that was up to date now has permits of its own kind.
 
 **Cost.** On a fast line, 100 channels that each lack three messages take 2.0-2.3 s in place of 1.1.
 

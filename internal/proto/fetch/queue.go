@@ -205,7 +205,7 @@ func (f *Fetcher) sourced(w *want, needed bool) bool {
 
 // serveQueue gives each link that has room the lowest wants that it holds.
 func (f *Fetcher) serveQueue(now mono.Time) {
-	if len(f.ready) > 0 && !f.Seated(now) {
+	if len(f.ready) > 0 && !f.Permitted(now) {
 		f.queue.due = mono.Never
 		return
 	}
@@ -314,7 +314,7 @@ func (f *Fetcher) diversify(now mono.Time, at int, p *mesh.Peer, l *link) *want 
 }
 
 // nearlyDone reports whether so little is left, in all channels, that round trips count for more than bytes.
-func (f *Fetcher) nearlyDone() bool { return f.Behind() < listedAhead/2 && !f.seat.contested() }
+func (f *Fetcher) nearlyDone() bool { return f.Behind() < listedAhead/2 && !f.permit.contested() }
 
 // askHistory asks for no more pieces than w lacks while a catch-up is bound by bytes.
 func (f *Fetcher) askHistory(now mono.Time, w *want, p *mesh.Peer, l *link) {

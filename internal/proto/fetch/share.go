@@ -145,7 +145,7 @@ func (n *windows) serve(now mono.Time) {
 
 // takeTurn fills the window, or gives way to the next channel.
 func (s *share) takeTurn(now mono.Time) {
-	if f := s.fetcher; f.View.Resume() && f.links.At(s.peer).restUntil <= now && f.Seated(now) {
+	if f := s.fetcher; f.View.Resume() && f.links.At(s.peer).restUntil <= now && f.Permitted(now) {
 		f.fill(now, s.peer, f.claim(s.peer))
 	} else {
 		s.stopWaiting()

@@ -14,7 +14,7 @@ import (
 type Node struct {
 	windows windows
 	// A channel that was up to date, and lacks little, does not wait behind the catch-ups.
-	catchUps, repairs seats
+	catchUps, repairs permits
 	answers           flow.Meter
 	// trip is the least round trip to any neighbour since tripAt.
 	trip   time.Duration
@@ -28,21 +28,21 @@ func (n *Node) Serve(now mono.Time) {
 	n.windows.serve(now)
 }
 
-// seats bounds how many channels catch up at once. A window cannot do that: each channel also asks for heads and
+// permits bounds how many channels catch up at once. A window cannot do that: each channel also asks for heads and
 // listings, and each may have a neighbour of its own. The bound follows the rate at which answers arrive. Delay
 // would mislead it, since links that come up together are first timed in each other's queue.
-type seats struct {
-	// A channel stays in taken until another needs its seat. Load is the sum of their weights.
-	taken   []*seat
+type permits struct {
+	// A channel stays in taken until another needs its permit. Load is the sum of their weights.
+	taken   []*permit
 	load    int
-	waiting ranked.Queue[*seat]
+	waiting ranked.Queue[*permit]
 }
 
-// seat is one channel's claim.
-type seat struct {
+// permit is one channel's claim.
+type permit struct {
 	ranked.Place // among those that wait
 	fetcher      *Fetcher
-	among        *seats
+	among        *permits
 	rank         mono.Time
 	// weight is about how many pieces it will ask for at first.
 	weight int
@@ -51,23 +51,23 @@ type seat struct {
 }
 
 // Before puts first the channel that lacks least, unless another has waited for long.
-func (s *seat) Before(other *seat) bool { return s.rank < other.rank }
+func (s *permit) Before(other *permit) bool { return s.rank < other.rank }
 
-func (s *seat) giveUp() {
+func (s *permit) giveUp() {
 	if s.among != nil {
 		s.among.waiting.Remove(s)
-		s.among.vacate(func(claim *seat) bool { return claim == s })
+		s.among.vacate(func(claim *permit) bool { return claim == s })
 	}
 }
 
-func (n *Node) hasRoom(now mono.Time, s *seats) bool {
+func (n *Node) hasRoom(now mono.Time, s *permits) bool {
 	return s.load < leastLoad || float64(s.load) < n.answers.Count(now, n.memory())
 }
 
 func (n *Node) memory() time.Duration { return loadTrips * max(n.trip, queueTarget) }
 
-// contested reports whether other channels wait for such a seat. Bytes then count for more than round trips.
-func (s *seat) contested() bool { return s.among != nil && len(s.among.waiting) > 0 }
+// contested reports whether other channels wait for such a permit. Bytes then count for more than round trips.
+func (s *permit) contested() bool { return s.among != nil && len(s.among.waiting) > 0 }
 
 func (n *Node) noteTrip(now mono.Time, trip time.Duration) {
 	if n.trip == 0 || trip <= n.trip || now.Sub(n.tripAt) > tripLife && len(n.catchUps.waiting) == 0 {
@@ -75,13 +75,13 @@ func (n *Node) noteTrip(now mono.Time, trip time.Duration) {
 	}
 }
 
-func (s *seats) take(now mono.Time, claim *seat) {
+func (s *permits) take(now mono.Time, claim *permit) {
 	claim.until, s.taken, s.load = now.Add(max(leastTurn, turnTrips*claim.fetcher.Node.trip)), append(s.taken, claim), s.load+claim.weight
 }
 
-// vacate frees the seats that match.
-func (s *seats) vacate(match func(*seat) bool) {
-	s.taken = slices.DeleteFunc(s.taken, func(claim *seat) bool {
+// vacate frees the permits that match.
+func (s *permits) vacate(match func(*permit) bool) {
+	s.taken = slices.DeleteFunc(s.taken, func(claim *permit) bool {
 		if match(claim) {
 			claim.until, s.load = 0, s.load-claim.weight
 		}
@@ -89,14 +89,14 @@ func (s *seats) vacate(match func(*seat) bool) {
 	})
 }
 
-func (s *seats) serve(now mono.Time, n *Node) {
+func (s *permits) serve(now mono.Time, n *Node) {
 	if len(s.waiting) > 0 {
-		s.vacate(func(claim *seat) bool { return now >= claim.until || !claim.fetcher.busy() })
+		s.vacate(func(claim *permit) bool { return now >= claim.until || !claim.fetcher.busy() })
 	}
 	for len(s.waiting) > 0 && n.hasRoom(now, s) {
 		f := s.waiting[0].fetcher
-		s.waiting.Remove(&f.seat)
-		s.take(now, &f.seat)
+		s.waiting.Remove(&f.permit)
+		s.take(now, &f.permit)
 		f.wake(now)
 		for _, w := range slices.Clone(f.timers) {
 			if w.due == mono.Never {
@@ -109,12 +109,12 @@ func (s *seats) serve(now mono.Time, n *Node) {
 
 func (f *Fetcher) busy() bool { return f.live+f.Behind() > 0 || f.View.Comparing() }
 
-// Seated reports whether the channel may catch up now. If not, it is Waiting until it may.
-func (f *Fetcher) Seated(now mono.Time) bool {
-	if now < f.seat.until || f.Waiting() {
+// Permitted reports whether the channel may catch up now. If not, it is Waiting until it may.
+func (f *Fetcher) Permitted(now mono.Time) bool {
+	if now < f.permit.until || f.Waiting() {
 		return !f.Waiting()
 	}
-	f.seat.giveUp()
+	f.permit.giveUp()
 	top, named, wasLevel := f.View.Top(), uint64(0), false
 	for i := range f.links {
 		named, wasLevel = max(named, f.links[i].named), wasLevel || f.links[i].wasLevel
@@ -124,22 +124,22 @@ func (f *Fetcher) Seated(now mono.Time) bool {
 	if wasLevel && lack <= heaviest {
 		s = &f.Node.repairs
 	}
-	f.seat = seat{fetcher: f, among: s, rank: now.Add(time.Duration(lack) * lackRank), weight: min(lack, heaviest)}
+	f.permit = permit{fetcher: f, among: s, rank: now.Add(time.Duration(lack) * lackRank), weight: min(lack, heaviest)}
 	if len(s.waiting) == 0 && f.Node.hasRoom(now, s) {
-		s.take(now, &f.seat)
+		s.take(now, &f.permit)
 	} else {
-		s.waiting.Set(&f.seat)
+		s.waiting.Set(&f.permit)
 	}
-	return f.seat.until != 0
+	return f.permit.until != 0
 }
 
 // Waiting reports whether the channel waits for others to catch up.
-func (f *Fetcher) Waiting() bool { return f.seat.Ranked() }
+func (f *Fetcher) Waiting() bool { return f.permit.Ranked() }
 
 // Close gives back all that the channel takes of its node.
 func (f *Fetcher) Close() {
 	for i := range f.links {
 		f.links[i].share.close()
 	}
-	f.seat.giveUp()
+	f.permit.giveUp()
 }
