@@ -11,7 +11,7 @@ import contextlib, re
 
 def texts(node):
     found = set()
-    for path in glob.glob(os.path.join(node.dir, "log", node.channel, "*")):
+    for path in glob.glob(os.path.join(node.dir, "log", node.channel, "*")) + glob.glob(node.dir + "/journal*"):
         with contextlib.suppress(FileNotFoundError), open(path, "rb") as f:
             found.update(x for _, part in Stored(f.read()).parts(b"secret-") for x in re.findall(rb"secret-\d+-\d+;", part))
     return found
