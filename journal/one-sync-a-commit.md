@@ -71,7 +71,10 @@ One sync cannot show everything. If power fails and a zone is then replaced by a
 ## Starts
 
 With 256 channels or more, a start syncs the volume once on Linux, and no longer syncs each channel's files again. `BenchmarkManyChannels` has 6,000 channels.
-Its start after a stop went from 8.7 to 2.4 s, and that of a fresh copy from 12.1 to 2.4 s (real, four cores, one run each, and the machine was busier for the first). That sync waits for other programs' writes too.
+Its start after a stop went from 8.7 to 2.4 s, and that of a fresh copy from 12.1 to 2.4 s (real, four cores, one run each, and the machine was busier for the first). That sync waits for other programs' writes too, and later runs beside heavy work took 4.3 to 5.4 s, and 4.1 to 6.9 s for the copy.
+
+Such a node also makes its journal before the first commit, sized for one that covers every channel. With a smaller one the first burst did not fit, and the five commits until a larger was ready each synced thousands of files.
+At 2,000 sends a second for 10 s, that took the median send from 4,448 to 278 ms, and the p99 from 6,334 to 1,355 ms (real, one run each, beside that heavy work). A node that grows to thousands of channels while it runs can still meet that stall.
 
 ## Redaction
 

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"slices"
+
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/store/disk"
 )
@@ -47,10 +49,12 @@ func (n *Node) openStored() error {
 // journalFirst is the count of channels from which the start makes the journal. Its first commits would be too long without.
 const journalFirst = 256
 
+// makeJournal has it sized for commits in which every channel takes a short message, as they may just after a start.
 func (n *Node) makeJournal() {
-	const steps = 3
+	const steps, shortBatch = 3, 256
+	expected := slices.Repeat([]*disk.Batch{{Notes: []disk.Note{{Content: make([]byte, shortBatch)}}}}, len(n.channels))
 	for range steps {
-		_ = n.config.FS.SyncAll(n.config.Journal.Plan(nil, n.journalLimit)) // commits try again
+		_ = n.config.FS.SyncAll(n.config.Journal.Plan(expected, n.journalLimit)) // commits try again
 	}
 }
 
