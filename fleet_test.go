@@ -22,6 +22,7 @@ import (
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 	. "kestrel.example/skein/internal/nodetest"
+	"kestrel.example/skein/webpush"
 )
 
 // keptPair is Ann and Bob in a channel with three keepers. Bob has learnt of them by himself, and sleeps.
@@ -44,8 +45,14 @@ func startFleet(t *testing.T, gateway string) (keepers []*skein.Keeper, pass str
 	list := fleet.Found(listed)
 	Check(list.Sign(operator))
 	pass = fleet.Pass{List: list, Token: Must(fleet.Admission{Account: "app", Channels: 1}.Sign(operator))}.String()
+	options := skein.KeeperOptions{List: pass}
+	if gateway != "" {
+		pushes := Must(webpush.NewGateway(gateway, ""))
+		t.Cleanup(pushes.Close)
+		options.PushGateway = pushes
+	}
 	for i, dir := range dirs {
-		k := Must(skein.OpenKeeper(dir, skein.Options{Conn: conns[i]}, skein.KeeperOptions{List: pass, PushGateway: gateway}))
+		k := Must(skein.OpenKeeper(dir, skein.Options{Conn: conns[i]}, options))
 		t.Cleanup(func() { Check(k.Close()) })
 		keepers = append(keepers, k)
 	}

@@ -12,9 +12,9 @@ import (
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/net/webpush"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/keeper"
+	"kestrel.example/skein/internal/proto/push"
 	"kestrel.example/skein/internal/proto/seat"
 	"kestrel.example/skein/internal/rig"
 	"kestrel.example/skein/internal/store/disk"
@@ -25,9 +25,8 @@ const unlistedKeeper = ":7500"
 
 // Keeper is one server of a fleet. It holds channels for phones that sleep, and can neither read nor post in a sealed one.
 type Keeper struct {
-	node    *Node
-	inner   *keeper.Keeper
-	gateway *webpush.Gateway
+	node  *Node
+	inner *keeper.Keeper
 }
 
 // KeeperStatus describes a keeper's seats and what it stores.
@@ -39,8 +38,8 @@ type KeeperOptions struct {
 	List string
 	// MaxBytes, unless 0, is the size of all channels at which the keeper takes no more from phones.
 	MaxBytes int64
-	// PushGateway, unless empty, is the URL under which all push endpoints must lie. PushToken is sent to it as a bearer token.
-	PushGateway, PushToken string
+	// PushGateway, unless nil, takes the keeper's pushes. Package webpush makes one, so that phones link no HTTP client.
+	PushGateway push.Gateway
 }
 
 // InitKeeper makes a keeper's folder, and its key. The keepers of a fleet's first list need such folders: an empty one
@@ -73,12 +72,8 @@ func OpenKeeper(dir string, o Options, options KeeperOptions) (*Keeper, error) {
 		}
 		config.List = pass.List
 	}
-	if options.PushGateway != "" {
-		gateway, err := webpush.NewGateway(options.PushGateway, options.PushToken)
-		if err != nil {
-			return nil, err
-		}
-		k.gateway, o.hooks.Gateway = gateway, gateway
+	if options.PushGateway != nil {
+		o.hooks.Gateway = options.PushGateway
 	}
 	if o.hooks.FS == nil {
 		listen, err := listedPort(disk.Peek(dir), o.Key, config.List)
@@ -139,9 +134,4 @@ func (k *Keeper) Status() (status KeeperStatus, traffic Traffic) {
 }
 
 // Close stops the keeper, and frees its socket and folder. It may be called again.
-func (k *Keeper) Close() error {
-	if k.gateway != nil {
-		defer k.gateway.Close()
-	}
-	return k.node.Close()
-}
+func (k *Keeper) Close() error { return k.node.Close() }

@@ -44,12 +44,16 @@ func (c *fleetLocalCommand) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	gateway, err := pushGateway(c.PushGateway, "")
+	if err != nil {
+		return err
+	}
 	folders, err := os.ReadDir(c.folder(""))
 	if err != nil {
 		return err
 	}
 	for _, dir := range folders {
-		keeper, opening := skein.OpenKeeper(c.folder(dir.Name()), skein.Options{Logger: log}, skein.KeeperOptions{List: pass.String(), PushGateway: c.PushGateway})
+		keeper, opening := skein.OpenKeeper(c.folder(dir.Name()), skein.Options{Logger: log}, skein.KeeperOptions{List: pass.String(), PushGateway: gateway})
 		if opening != nil {
 			return opening
 		}

@@ -19,6 +19,8 @@ import (
 	"kestrel.example/skein/internal/app/metrics"
 	"kestrel.example/skein/internal/app/operator"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/push"
+	"kestrel.example/skein/webpush"
 )
 
 type keeperCommand struct {
@@ -72,11 +74,9 @@ func (c *keeperRunCommand) Run(ctx context.Context) (err error) {
 	}
 	log, flushLog := c.startLog()
 	defer flushLog()
-	node, options := skein.Options{Listen: c.Listen, Logger: log}, skein.KeeperOptions{MaxBytes: c.Disk, PushGateway: c.PushGateway}
-	if c.PushTokenFile != "" {
-		if options.PushToken, err = readText(c.PushTokenFile); err != nil {
-			return fmt.Errorf("--push-token-file: %w", err)
-		}
+	node, options := skein.Options{Listen: c.Listen, Logger: log}, skein.KeeperOptions{MaxBytes: c.Disk}
+	if options.PushGateway, err = pushGateway(c.PushGateway, c.PushTokenFile); err != nil {
+		return err
 	}
 	if c.KeyFile != "" {
 		if node.Key, err = readKey(c.KeyFile); err != nil {
@@ -124,4 +124,18 @@ func (h keeperHealth) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 		w.WriteHeader(http.StatusServiceUnavailable)
 	}
 	_ = json.NewEncoder(w).Encode(map[string]string{"status": health}) // the client has gone
+}
+
+// pushGateway returns the gateway at a URL, or nil if that is empty.
+func pushGateway(url, tokenFile string) (gateway push.Gateway, err error) {
+	var token string
+	if tokenFile != "" {
+		if token, err = readText(tokenFile); err != nil {
+			return nil, fmt.Errorf("--push-token-file: %w", err)
+		}
+	}
+	if url != "" {
+		gateway, err = webpush.NewGateway(url, token)
+	}
+	return gateway, err
 }
