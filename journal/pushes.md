@@ -19,3 +19,7 @@ Scripted tests kill, restart and wipe the acting keeper between a message and it
 
 A wrong guess: the first test against a real ntfy expected each push once, and got the first one twice, within 0.3 s of the fleet's start. We did not trace it; probably two keepers acted before they had heard each other.
 A takeover in the middle of a sweep also repeats the whole sweep.
+
+**Reminders.** At first a push that the gateway had taken counted as done. `pockets` at 1,000 phones then had 72 `unpushed` verdicts (simulated, seed 1, 5% of pushes lost). In those that we read, the message was kept before the phone's latest sleep:
+presumably its push was lost, and it woke for another channel only. Now a push that brings no look or watch is repeated after 20 s, three times at most between two visits. That gave 0 verdicts, and 1.13 pushes a wake in place of 1.12.
+The price falls on an app that only shows notifications: three repeats each time it has been opened. Four losses in a row still leave a phone unpushed.
