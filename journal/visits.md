@@ -17,8 +17,12 @@ remain. It shares the delivery rule and the store with the mesh, and leaves sear
 
 In `pockets` that moved the large channels' p50 wake from 302 to 316 ms, and their p99 not at all.
 
-**How long a visit lasts.** The first choice, 40 s, outlasted a search: a drawn seed declared a message missing while its only holder was awake on a visit. At 20 s the holder has links in time. It cost 11% more
+**How long a visit lasts.** The first choice, 40 s, outlasted a search: a drawn seed declared a message missing while its only holder was awake on a visit. We cut it to 20 s, so that a holder which is awake for a whole search has links in time. That cost 11% more
 traffic at the keepers, and 1.18 pushes a wake in place of 1.13.
+
+That was no cure. The seed still failed, with a holder that woke 18 s before the search ended. And a model acting as tester found that a restored phone waited for ever for members that only ever woke briefly (real).
+The cause of both is that a visitor cannot know when it is needed. So a look's answer now summons the holders of the keeper's four lowest gaps, and everybody while a neighbour in a channel of under 48 is recovering.
+A search for something that the keeper does not itself wait for still reaches a visitor only after its 20 s.
 
 **Results** (simulated, seed 1; p50 / p99 in ms):
 
@@ -29,5 +33,6 @@ traffic at the keepers, and 1.18 pushes a wake in place of 1.13.
 | `announcement`, 3,000 phones, with visits of 40 s | 130 / 272 | 172 / 790 | 500 / 1,159 | 100% |
 
 **Missed:** `wake_kb` is 39 against 25. It is 14.5 at 600 phones with no faults or pushes, so it grows with the backlog: headers, acknowledgements and repeated segments. We expected spare copies to be most of it, and they were an eighth.
+[Sending a lost segment's first repeat only once](visits.patch) gave 36.2 on that seed, with the same wakes. It is not kept, since no fresh seed has confirmed it.
 
 **Not built:** fetching a large backlog from awake members without joining the mesh, and handing a visitor's message to the carrier of a busy channel. A keeper spreads it alone.

@@ -127,7 +127,9 @@ func (c *Channel) tickAttaching() {
 		if err != nil {
 			a.done(err)
 		} else if list != nil {
-			c.waiting = append(c.waiting, a.done)
+			if c.waiting = append(c.waiting, a.done); c.visitor != nil {
+				c.visitor.Retry(c.now()) // the token may be a roomier one
+			}
 		}
 		return list != nil || err != nil
 	})

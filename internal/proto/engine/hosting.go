@@ -1,9 +1,13 @@
 package engine
 
 import (
+	"slices"
+
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/net/session"
 	"kestrel.example/skein/internal/proto/push"
 	"kestrel.example/skein/internal/proto/visit"
@@ -74,6 +78,25 @@ func (v *visited) Standing(visitor wire.Key) (fleet.View, fleet.Refusal) {
 		return fleet.View{}, fleet.Barred
 	}
 	return view, 0
+}
+
+func (c *Channel) noteRecoverer(p *mesh.Peer, said *frame.Summary) {
+	if c.node.host == nil || !said.Flags.Has(frame.SummaryQuestion) && !said.Flags.Has(frame.SummaryAnswer) {
+		return
+	}
+	c.recoverers = slices.DeleteFunc(c.recoverers, func(other *mesh.Peer) bool { return other == p || !slices.Contains(c.peers(), other) })
+	if said.Flags.Has(frame.SummaryRecovering) {
+		c.recoverers = append(c.recoverers, p)
+	}
+}
+
+// Summons calls nobody for a recovery in a crowd, which waits for no member in particular.
+func (v *visited) Summons() visit.Summons {
+	linked := func(p *mesh.Peer) bool { return slices.Contains((*Channel)(v).peers(), p) }
+	if !v.roll.IsCrowd() && slices.ContainsFunc(v.recoverers, linked) {
+		return visit.Summons{All: true}
+	}
+	return visit.Summons{Holders: slices.SortedFunc(slices.Values(v.history.GapIDs(visit.MaxSought)), wire.ID.Compare)}
 }
 
 func (v *visited) RefusesDeposit() fleet.Refusal { return v.node.host.RefusesDeposit((*Channel)(v)) }

@@ -31,6 +31,8 @@ type visiting struct {
 	securing
 	pushing
 	desk *visit.Desk // on a keeper, once a visitor has come
+	// recoverers holds a keeper's neighbours that last said that they are recovering.
+	recoverers []*mesh.Peer
 }
 
 // openVisiting puts a channel that starts awake in the mesh at once.
@@ -130,7 +132,7 @@ func (c *Channel) tickVisiting() {
 	if c.storeKeptAt() <= now {
 		c.storeKept()
 	}
-	if c.onVisit && (now.Sub(c.wokeAt) >= longestVisit || c.visitor.Stuck() || c.needsMesh()) {
+	if c.onVisit && (now.Sub(c.wokeAt) >= longestVisit || c.visitor.Stuck() || c.visitor.Summoned() || c.needsMesh()) {
 		c.stay()
 	}
 }

@@ -188,6 +188,34 @@ func readFetch(r *wire.Reader) fetch {
 	return f
 }
 
+// Summons ends the answer to a look, unless it is zero. It says which visitors are needed in the mesh.
+type Summons struct {
+	// All is true while a member that is recovering waits to hear from every other.
+	All bool
+	// Holders names, in ascending order, up to MaxSought IDs that the keeper is searching for.
+	Holders []wire.ID
+}
+
+// MaxSought bounds Summons.Holders.
+const MaxSought = 4
+
+func (s Summons) append(b []byte) []byte {
+	switch {
+	case s.All:
+		return append(b, 1)
+	case len(s.Holders) > 0:
+		return wire.AppendIDs(append(b, 0), s.Holders)
+	}
+	return b
+}
+
+func readSummons(r *wire.Reader) Summons {
+	if r.Byte() == 1 {
+		return Summons{All: true}
+	}
+	return Summons{Holders: r.IDs(nil, MaxSought)}
+}
+
 // receipt answers a deposit.
 type receipt struct {
 	// had is true if the message is or was on the keeper's disk. So then is all that it follows, down to wholeFrom.

@@ -33,6 +33,7 @@ type Shelf interface {
 	Log
 	// Standing returns the view under which the log stands at this moment, or why a key is served nothing.
 	Standing(visitor wire.Key) (fleet.View, fleet.Refusal)
+	Summons() Summons
 	// RefusesDeposit returns why the channel takes no more, or 0.
 	RefusesDeposit() fleet.Refusal
 	// Heads returns those of the log on disk, in ascending order.
@@ -114,7 +115,7 @@ func (d *Desk) serve(now mono.Time, k kind, shown proof, request session.Request
 	switch k {
 	case kindLook:
 		d.shelf.Looks(request.From()) // all that a replay can do is spare the device a reminder
-		d.answer(request, wire.AppendIDs(nil, d.shelf.Heads()))
+		d.answer(request, d.shelf.Summons().append(wire.AppendIDs(nil, d.shelf.Heads())))
 	case kindFetch:
 		if f := readFetch(r); r.Err() == nil {
 			d.answer(request, d.fetch(f))

@@ -144,6 +144,19 @@ func TestAFullQuotaLosesNothing(t *testing.T) {
 	}
 }
 
+func TestOnlyTheVisitorsThatAreNeededAreSummoned(t *testing.T) {
+	w := newWorld(t, 1)
+	ann, bob := w.phone(), w.phone()
+	give(ann.chain(1, 10), ann)
+	for i, summons := range []Summons{{}, {Holders: ann.heads}, {All: true}} {
+		w.keepers[0].summons, w.keepers[1].summons = summons, summons
+		w.within(3, "Ann's look", ann.look())
+		if w.within(3, "Bob's", bob.look()); ann.visitor.Summoned() != (i > 0) || bob.visitor.Summoned() != (i > 1) {
+			t.Errorf("%+v summons Ann: %v, and Bob: %v", summons, ann.visitor.Summoned(), bob.visitor.Summoned())
+		}
+	}
+}
+
 func TestAStrangerIsServedNothing(t *testing.T) {
 	w := newWorld(t, 1)
 	bob, eve := w.phone(), w.phone()

@@ -109,6 +109,8 @@ type Visitor struct {
 	guest
 	member Member
 	awake  bool
+	// summoned is true once a keeper has said, since the last wake, that the member is needed in the mesh.
+	summoned bool
 
 	looking
 	pulling
@@ -137,7 +139,7 @@ func (v *Visitor) SetList(now mono.Time, list *fleet.List) {
 // Wake lets it make calls.
 func (v *Visitor) Wake(now mono.Time) {
 	if !v.awake {
-		v.awake, v.shunsFirst = true, false
+		v.awake, v.shunsFirst, v.summoned = true, false, false
 		v.hangUp(now)
 		v.Changed(now)
 	}
@@ -187,6 +189,17 @@ func (v *Visitor) Progress() Progress {
 
 // Stuck reports whether the keepers do not serve for now, so that the member needs the mesh.
 func (v *Visitor) Stuck() bool { return v.LooksInVain() || v.deposit != nil && v.deposit.stuck }
+
+// Summoned reports whether other members need this one in the mesh.
+func (v *Visitor) Summoned() bool { return v.summoned }
+
+// Retry forgets the keepers' refusal of a deposit, and asks again.
+func (v *Visitor) Retry(now mono.Time) {
+	if v.Refusal() != 0 {
+		v.stopDepositing()
+		v.Changed(now)
+	}
+}
 
 // Refusal returns why the keepers refuse a look or a deposit, or 0.
 func (v *Visitor) Refusal() fleet.Refusal {

@@ -62,9 +62,10 @@ type node struct {
 	log        map[wire.ID]*wire.Bundle
 	ids, heads []wire.ID
 
-	desk *Desk
-	view fleet.View
-	full fleet.Refusal
+	desk    *Desk
+	view    fleet.View
+	full    fleet.Refusal
+	summons Summons
 
 	visitor *Visitor
 	unkept  []*wire.Bundle
@@ -219,6 +220,7 @@ func (n *node) RefusesDeposit() fleet.Refusal  { return n.full }
 func (n *node) Standing(wire.Key) (fleet.View, fleet.Refusal) { return n.view, 0 }
 
 func (n *node) Subscribe(_ wire.Key, _ []byte, done func(fleet.Refusal)) { done(0) }
+func (n *node) Summons() Summons                                         { return n.summons }
 func (n *node) Looks(wire.Key)                                           {}
 func (n *node) Watches(wire.Key, func() bool)                            {}
 func (n *node) Confer(wire.Key, []byte) []byte                           { return nil }
