@@ -32,7 +32,9 @@ A search for something that the keeper does not itself wait for still reaches a 
 | Its large channels | 316 / 983 | 134 / 389 | | 100% |
 | `announcement`, 3,000 phones, with visits of 40 s | 130 / 272 | 172 / 790 | 500 / 1,159 | 100% |
 
-**Missed:** `wake_kb` is 39 against 25. It is 14.5 at 600 phones with no faults or pushes, so it grows with the backlog: headers, acknowledgements and repeated segments. We expected spare copies to be most of it, and they were an eighth.
+The fresh seed 73 gave wakes of 125 / 377 and 400 / 1,167, and broke no promise. In several runs one delivery to an awake member took 11 to 28 s, which we have not traced.
+
+**Missed:** `wake_kb` is 39 against 25, and 63 on seed 73. It is 14.5 at 600 phones with no faults or pushes, so it grows with the backlog: headers, acknowledgements and repeated segments. We expected spare copies to be most of it, and they were an eighth.
 [Sending a lost segment's first repeat only once](visits.patch) gave 36.2 on that seed, with the same wakes. It is not kept, since no fresh seed has confirmed it.
 
 **Not built:** fetching a large backlog from awake members without joining the mesh, and handing a visitor's message to the carrier of a busy channel. A keeper spreads it alone.
