@@ -36,6 +36,12 @@ against another did nothing until a demotion woke it. So a record must name the 
 - **An erased message has another length and no payload to hash.** Mending wrote a whole copy over its shorter record, which cut the log, and a retry of a redacted post got `ErrKeyReused`. The drawn seeds found both. The first was at first taken for a fault in the handling of failed reads.
 - **Keepers needed 25 lines.** The fleet's key is a reader, and each keeper on its list stands for it. Records do not travel in visits, so a waking phone also joins the mesh. That makes its wake as dear as with no keepers, and is the next thing to improve.
 
+## What the drawn seeds found besides
+
+- **A pass can be lost everywhere** while its message is parked everywhere, if the author's disk is wiped. Members then handed each other their parked copies for ever, and none found the message missing (owned seed 52633). A member that has asked 14 times in vain now drops such messages, and refuses them until the pass comes.
+- **A search could stop for good.** It plans no review while there is no neighbour, and a link that replaced another in the same instant did not restart it. Admission puts a tick between the two (53691).
+- **A redaction stopped at a rotten record's head,** in 5 of 10,000 seeds. It now mends that.
+
 ## What was dropped
 
 - Void records are never deleted. They are also never taken unless a message needs them, so only those stay that once stood, within a signer's quota.
