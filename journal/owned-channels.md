@@ -42,6 +42,14 @@ against another did nothing until a demotion woke it. So a record must name the 
 - **A search could stop for good.** It plans no review while there is no neighbour, and a link that replaced another in the same instant did not restart it. Admission puts a tick between the two (53691).
 - **A redaction stopped at a rotten record's head,** in 5 of 10,000 seeds. It now mends that.
 
+## Two seeds that are not closed
+
+- **64975,** at 6718235, reports 16 lost and 22 reordered at one member that joins from now. It chose floor 7, and was rolled back to a disk that had that floor, though not yet the start in its settings.
+  The simulator then forgot what the member may go without, and worked that out again a second later, from other neighbours: 12 messages in place of 36.
+  With the first list kept, and no change to the node, the same run holds every promise. So the cause is in `watchStart`. The change is not made, since it loosens the judge and
+  nobody else had time to check it. Later commits draw that seed anew, and it passes. It stays as an expected failure.
+- **53407,** on an earlier build, reported one message never confirmed, though the outbox was empty. It was not traced.
+
 ## What was dropped
 
 - Void records are never deleted. They are also never taken unless a message needs them, so only those stay that once stood, within a signer's quota.

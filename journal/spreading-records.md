@@ -33,8 +33,8 @@ Digests cover only standing records. Otherwise a revoked invite could still make
 The p99 is no gain: in three earlier pairs the outliers were 770 ms in an open run and 803 ms in an owned one. It was not run at 20,000. Each simulated member holds every
 join, which adds 2 GB at 1,000, and grows with the square.
 
-So the newcomer is tried among ten running members that hold 20,000 joins, at 10-20% loss. It first reads after 1.6 to 2.8 s, in 15 joins. If a revocation lists all 20,000, those 400 kB are among
-everybody's papers, and it takes 2.5 to 4.1 s. With only ten authors, this leaves out the round trip that most bundles would wait at a real peak.
+So the newcomer is tried among ten running members that hold 20,000 joins, at 10-20% loss. It first reads after about 1.8 to 3.3 s, in 15 joins. If a revocation lists all 20,000, those 400 kB are among
+everybody's papers, and it takes about 2.2 to 4.6 s. With only ten authors, this leaves out the round trip that most bundles would wait at a real peak.
 
 ## What each change gave
 
@@ -50,6 +50,7 @@ The time to a newcomer's first read, in seconds, as median and 90th percentile o
 | Sending frames twice until the link is admitted | 1.90, 2.88 | 1.86, 2.58 |
 | Both | 1.82, 2.44 | 1.78, 2.44 |
 
-The first try doubled requests for many parts too, so the long revocation came twice, and that newcomer took 5 s. Only small frames are doubled now.
+The first try doubled requests for many parts too, so the long revocation came twice, and that newcomer took 5 s. The second doubles only small frames.
+Neither change is in the product: the full simulator suite had not finished when the round closed to changes of protocol. They are kept as [a patch](spreading-records.patch).
 
 A profile of that story had the digest of the joins at 21% of all CPU, since it was worked out after each batch. A tally now counts the joins, and different counts need no digest.
