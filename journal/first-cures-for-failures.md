@@ -36,4 +36,5 @@ B, D and E are in [a patch](first-cures-for-failures.patch), against the trial f
 - **E** was worse without D, slowed the catch-up after a mass death, and delays a report of a missing message.
 - Answering with the pieces that one has was not tried again, since it acts on unsigned data.
 
-The targets are 2,000 and 1,000 ms, and 600 packets. All are still missed, and the catch-up of 32 s on seed 902 is not traced.
+The targets are 2,000 and 1,000 ms, and 600 packets. These cures missed all of them, and the catch-up of 32 s on seed 902 was not traced.
+What came next is in [mass deaths](mass-deaths.md) and [crowds that return](crowds-that-return.md).
