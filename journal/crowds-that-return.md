@@ -26,4 +26,5 @@ Holding them to 110 kB a second, with one copy of each hand-over, took the worst
 
 **Floods at a restart.** Between 22 and 49 restarted authors flooded an unsent message alone, which cost each returning member 200 to 300 packets a second.
 Their first neighbour had just restarted too, so it told them that the channel was large, and named no crew. Waiting until the crew *works* changed nothing, for that reason.
-Waiting up to a second until a crew is *named* left no such flood, on two seeds.
+Waiting up to a second until a crew is *named* left no such flood, on two seeds, though the worst second kept its packets.
+**That is not in the product yet.** In `holdsBack` it is `Roster().Staffed()` in place of `Working`.

@@ -38,6 +38,16 @@ Then on 300 even members, with a standby alive. Each row adds to the last one ke
 | Not kept: a stream counts as stopped after 200 ms, not 300 | 1,032, 950, 754 |
 | Not kept: ping the doubted half as often, with no standby's call. It saved no packets either. | 1,147, 1,081, 721 |
 
+At 1,600 members, with quicker elections and other changes too. Each is one run: before on seed 1, and after on the fresh seed 901. No promise broke.
+
+| | Before | After | Target | Packets a second, before and after |
+| --- | --- | --- | --- | --- |
+| `peak-kill-half` | 3,736 | 1,638 | 2,000 | 866, 839 |
+| `peak-kill-quarter` | 3,015 | 1,540 | 1,500 | 628, 581 |
+| `peak-kill-half-carrier-phones` | 3,932 | 1,245 | 1,000 | 802, 790 |
+| `peak-kill-half-carrier`. On 901 nobody carried for a second, so the standbys probably died too. | 1,245 | 1,704 | 750 | 821, 915 |
+| `peak-churn` | 2,425 | 950 | 1,000 | 867, 535 |
+
 ## What went wrong on the way
 
 **Swapping passes on bytes that nobody has checked.** Always on, it failed the story that no altered byte is relayed, and rightly. Signing every piece would add 12% to all bytes.
