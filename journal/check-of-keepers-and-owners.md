@@ -35,7 +35,10 @@ With `plant`, the checker caught all 16 kinds of planted fault: the earlier eigh
 | A recovery waited for a member that only ever visited the keepers | `bugs/visitors_never_answer_recovery` |
 | A wait for "kept" failed with the old quota's error after a larger pass was attached | `bugs/quota_error_outlasts_new_pass` |
 
-`cases/open.txt` says which are still open.
+All five are fixed. A revocation right after another can be refused with `partial`, which is explicit, and was left.
+
+`recorded_run.py` failed seeds 109 and 130 for five messages that fewer than three members confirmed within 10 s of the send. In each the other members had faults, and another disk held the message.
+The manual's 10 s run from the loss of a link and not from the send, which would explain them. They were not traced.
 
 ## What the changes did to the tests
 
@@ -52,6 +55,8 @@ Five failures were the rig's, and it was changed for each.
 - It took a send that `Leave` had cut short for one that was never made.
 - Its moderators redacted each other's posts without the owner's key.
 - It cut one keeper off in the instant that it healed another. Two were then out by the manual, and no sync by keepers ended for 40 s.
+  Waiting until all three said "ready" was not enough (seed 129): a keeper says so until it hears that it was fenced. The rig now waits 3 s first.
+  That is a real price of fencing: two keepers can be up and hold everything, and yet end no sync.
 
 ## Not checked
 

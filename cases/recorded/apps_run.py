@@ -470,6 +470,7 @@ class Fleet:
             app.kill()
         for keeper in self.keepers:
             run.record["leaks"] += [f"{keeper.name}: {place}" for place in keeper.leaks()] * ("old" not in MODE)
+            sleep(3)  # until it hears that it was fenced, a keeper that was cut off calls itself ready
             self.mend("a cut"), run.cut(keeper.ip4, True)
             new = App(run, "n" + keeper.name[1:], Home(run.net), {}, 0)
             new.binary = run.net.binary
