@@ -2,6 +2,9 @@ package branch
 
 import "time"
 
+// Crowd is from how many members a branch rides, or is fetched at a set pace. Among fewer, that only delays the merge.
+const Crowd = 64
+
 // Riding.
 const (
 	// A branch of over longestRide messages would take the stream about half a minute, so members fetch it.

@@ -6,7 +6,7 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/convoy"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/branch"
 	"kestrel.example/skein/internal/proto/causal"
 	"kestrel.example/skein/internal/proto/elect"
 	"kestrel.example/skein/internal/proto/fetch"
@@ -49,7 +49,7 @@ func (c *Channel) delays(a *fetch.Arrival, live bool) bool {
 
 // inCrowd reports whether the member delivers a stream that a crowd's fetching would slow down.
 func (c *Channel) inCrowd() bool {
-	return c.members > mesh.FullyLinked && c.now() < c.silentAt() && c.parkedFor() < streamSilence
+	return c.members >= branch.Crowd && c.now() < c.silentAt() && c.parkedFor() < streamSilence
 }
 
 // abreast reports whether that stream can bring it a branch. One that is far behind the other side fetches it sooner.
