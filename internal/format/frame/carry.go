@@ -105,7 +105,7 @@ func readRoster(r *wire.Reader) *Roster {
 
 // Notice tells a neighbour what its sender believes of the channel, apart from its history.
 //
-//	epoch | census[16] | mark[4] | hops | asks + 2*declines + 4*(a roster follows) + 8*busy + 16*server | roster
+//	epoch | census[16] | mark[4] | hops | asks + 2*declines + 4*(a roster follows) + 8*busy + 16*server + 32*stalled | roster
 type Notice struct {
 	Epoch  uint64
 	Census census.Sketch
@@ -119,6 +119,8 @@ type Notice struct {
 	Busy bool
 	// Server says that it is always on, and has a fast line.
 	Server bool
+	// Stalled says that a heavy stream has stopped there.
+	Stalled bool
 	// Roster is nil unless the receiver may lack it.
 	Roster *Roster
 }
@@ -126,7 +128,7 @@ type Notice struct {
 // Append appends the frame.
 func (n *Notice) Append(b []byte) []byte {
 	b = append(binary.AppendUvarint(append(b, byte(KindNotice)), n.Epoch), n.Census[:]...)
-	b = append(binary.BigEndian.AppendUint32(b, n.Mark), byte(n.Hops), byte(bit(n.Asks)|bit(n.Declines)<<1|bit(n.Roster != nil)<<2|bit(n.Busy)<<3|bit(n.Server)<<4))
+	b = append(binary.BigEndian.AppendUint32(b, n.Mark), byte(n.Hops), byte(bit(n.Asks)|bit(n.Declines)<<1|bit(n.Roster != nil)<<2|bit(n.Busy)<<3|bit(n.Server)<<4|bit(n.Stalled)<<5))
 	if n.Roster == nil {
 		return b
 	}
@@ -138,8 +140,9 @@ func ReadNotice(r *wire.Reader) Notice {
 	n := Notice{Epoch: r.Height()}
 	r.Fill(n.Census[:])
 	n.Mark, n.Hops = r.Uint32(), r.Count(MaxHops)
-	flags := r.Count(31)
-	n.Asks, n.Declines, n.Busy, n.Server = flags&1 != 0, flags&2 != 0, flags&8 != 0, flags&16 != 0
+	flags := r.Count(63)
+	n.Asks, n.Declines, n.Busy = flags&1 != 0, flags&2 != 0, flags&8 != 0
+	n.Server, n.Stalled = flags&16 != 0, flags&32 != 0
 	if flags&4 != 0 {
 		n.Roster = readRoster(r)
 	}

@@ -20,7 +20,7 @@ func init() {
 		Issuer: wire.Key{0xbb}, Signature: wire.Signature{0xcc},
 	}
 	pin("0e 07 CENSUS 00000009 02 01", &frame.Notice{Epoch: 7, Census: census.Sketch{0x12}, Mark: 9, Hops: 2, Asks: true}, readNotice)
-	pin("0e 00 CENSUS 00000000 00 16 06 02 09 KEY 07 02 04c00002011d17 KEY SIGNATURE", &frame.Notice{Census: census.Sketch{0x12}, Declines: true, Server: true, Roster: roster}, readNotice)
+	pin("0e 00 CENSUS 00000000 00 36 06 02 09 KEY 07 02 04c00002011d17 KEY SIGNATURE", &frame.Notice{Census: census.Sketch{0x12}, Declines: true, Server: true, Stalled: true, Roster: roster}, readNotice)
 	pin("0f 05 1f 0000000000000009 02 00 dead", frame.Hand{Progress: frame.Progress{Top: 5, Parked: 3, Stuck: true, Returning: true, Holds: true}, Prefix: 9, Size: 2, Data: []byte{0xde, 0xad}}, frame.ReadHand)
 	pin("10 01 0f 28", frame.Beat{Rank: 1, Period: 15 * ms, Pending: 40 * ms}, frame.ReadBeat)
 	pin("20 0000000000000009 05 64 5a ID", frame.Ack{Prefix: 9, Outcome: frame.Lacks, Credit: frame.Credit{Window: 100, Wait: 90 * ms, Full: true}, Dep: id}, frame.ReadAck)

@@ -77,7 +77,7 @@ func (e *Election) adopt(now mono.Time, r *frame.Roster) {
 		e.rival = nil
 	}
 	before := e.roster
-	e.roster, e.standAt = *r, mono.Never
+	e.roster, e.standAt, e.pollUntil = *r, mono.Never, 0
 	e.Rosters++
 	if r.Carrier != before.Carrier {
 		if r.Issuer == before.Carrier && r.Staffed() {
@@ -151,20 +151,24 @@ func (e *Election) countDown(now mono.Time, doublings float64) {
 	}
 }
 
-// stand names a carrier: this member if strangers can reach it, or else a neighbour that they can, or else
-// this member all the same.
+// stand ends the countdown.
 func (e *Election) stand(now mono.Time) {
 	// Queues may have built up since the countdown began, and then a roster takes longer to spread.
 	if e.standAt = e.countedFrom.Add(time.Duration(e.doublings * float64(e.doubling(now)))); e.standAt > now {
 		return
 	}
-	if e.standAt = e.stallAt(); e.hasty && e.standAt > now && e.standAt < e.countedFrom.Add(e.pause()) {
-		return
+	switch e.standAt = mono.Never; {
+	case e.hasty:
+		e.poll(now)
+	case e.roster.Staffed() && e.flows(now, e.roster.Carrier) || e.CutOff(now) || len(e.Member.Peers()) == 0:
+	default:
+		e.nominate(now)
 	}
-	e.standAt = mono.Never
-	if e.roster.Staffed() && !e.failed(now) || e.CutOff(now) || len(e.Member.Peers()) == 0 {
-		return
-	}
+}
+
+// nominate names a carrier: this member if strangers can reach it, or else a neighbour that they can, or else
+// this member all the same.
+func (e *Election) nominate(now mono.Time) {
 	addr, public := e.Member.Address()
 	fit := !e.declines() && e.Member.Able()
 	switch nominee := e.candidate(now, nil); {

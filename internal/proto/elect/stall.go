@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/net/mesh"
 )
 
 // A heavy stream does not pause by chance, and a standby takes over within a few round trips. So if such a stream has stopped for
-// longer, the crew does not answer, and neighbours do, the whole crew is gone. Authors then stand without waiting out their patience.
+// longer, the crew does not answer, and neighbours say the same, the whole crew is gone. Authors then stand without waiting out their patience.
 
 // stallAt returns when a heavy stream counts as stopped, unless another bundle comes. For a lighter one it is Never.
 func (e *Election) stallAt() mono.Time {
@@ -30,17 +31,38 @@ func (e *Election) Unanswered(now mono.Time) {
 
 // Answered says that the crew has answered this member.
 func (e *Election) Answered() {
-	if e.hasty {
+	if e.pollUntil = 0; e.hasty {
 		e.standAt, e.hasty = mono.Never, false
 	}
 }
 
-// failed reports whether the crew has failed, at the end of a countdown.
-func (e *Election) failed(now mono.Time) bool {
-	if e.hasty {
-		return e.stallAt() <= now && e.notices.heardAt > e.countedFrom && now.Sub(e.traffic.arrivedAt) > e.Trip()
+// stalled reports whether the stream has stopped, and no standby's bundles come in its place.
+func (e *Election) stalled(now mono.Time) bool {
+	return e.stallAt() <= now && now.Sub(e.traffic.arrivedAt) > e.Trip()
+}
+
+// poll ends a countdown that began with a stall. An outage of the member's own looks the same, so it asks its neighbours.
+// The question reaches them as the stream would stall.
+func (e *Election) poll(now mono.Time) {
+	switch due := min(e.stallAt(), now.Add(e.pause())).Add(-e.Trip() / 4); {
+	case due <= now:
+		e.pollUntil, e.witness = now.Add(2*e.Trip()), nil
+		e.pick(2*fanout, func(l *link) bool { return !l.peer.Doubted }, func(p *mesh.Peer) { e.tell(now, e.notices.links.At(p), true, false) })
+	case due < e.countedFrom.Add(e.pause()/2):
+		e.standAt = due
 	}
-	return !e.flows(now, e.roster.Carrier)
+}
+
+// hearOfStall takes a neighbour's word on whether the stream has stalled.
+func (e *Election) hearOfStall(now mono.Time, from *mesh.Peer, stalled bool) {
+	switch {
+	case now >= e.pollUntil || !stalled || !e.stalled(now):
+	case e.witness == nil:
+		e.witness = from
+	case e.witness != from:
+		e.pollUntil = 0
+		e.nominate(now)
+	}
 }
 
 // haste returns that of a roster issued now. It falls from when the stream has stopped.
