@@ -1,0 +1,50 @@
+# How does a late branch reach everybody without stalling the stream?
+
+After a partition every member fetched the other side's branch, and the carrier released it on a timer. Members that the fault had spared sent three to five times their usual packets.
+They waited up to 2.8 s when the timer ran out before the branch had spread. Earlier trials that fetched more slowly had stalled everybody, for that reason.
+
+All figures are simulated, at 300 messages a second, one run a seed. They are the spared members' p99 in ms and packets a second, each in the worst second of the heal.
+
+## What we built
+
+A smaller side's branch *rides*: the carrier alone fetches it, and appends it bit by bit to its own bundles. Any other branch is fetched by all at a set pace, and the carrier releases it once hand-overs say that members hold it.
+
+The earlier trial sent separate parcels, which need IDs, repair and a rule for when they may be cited. A convoy has the ID of the bundle that it carries. So it is repaired as that bundle is, and whoever has the bundle has its riders.
+
+| 1,600 members, seed 1 | A tenth cut off | Halves |
+| --- | --- | --- |
+| Timers | 704 / 590, catch-up 3.3 s | 2,752 / 963, 4.3 s |
+| **Riding, and release on the authors' word** | 483 / 351, 5.0 s | 704 / 876, 4.7 s |
+
+Channels were sealed between those two runs, so the seed took another path.
+
+## The steps
+
+Each row adds to the one above. We built no oracle first, since the earlier trial had shown the saving.
+
+| Seeds 1 and 2 | Members | A tenth | Halves |
+| --- | --- | --- | --- |
+| Timers | 400 | 966 / 645, 720 / 695 | 901 / 1,026 on seed 1 |
+| Lost: both carriers let the other's branch ride ([patch](late-branches.patch), without the fetcher's hook) | 400 | 1,900 / 495 on seed 1 | 3,145 / 1,055 on seed 2 |
+| Only a smaller side's branch rides | 400 | 1,671 / 453, 1,507 / 481 | 2,949 / 946, 1,671 / 1,123 |
+| The carrier holds live bundles of the branch too; a ceiling on heights paces the fetch | 300 | 884 / 432, 1,638 / 579 | 1,671 / 1,074, 1,179 / 1,147 |
+| All that the carrier delivers rides; the pace covers cited bundles; authors state a flag, not a height | 300 | 491 / 465, 507 / 503 | 638 / 940, 1,277 / 1,161 |
+| Riders keep to 36 kB/s; even streams halve their bundles; a release cites all heads | 300 | 557 / 387, 835 / 403 | 802 / 953, 884 / 981 |
+
+The losing row also had a fault that let a kept convoy's bytes be overwritten, so its waits are not a fair measure. Its pieces alone were 460 kB/s a member, against 130.
+
+## Wrong guesses
+
+- **That each side keeps its own trees for a while.** They merge within a second. With two carriers riding, both branches went to everybody, and the relays overflowed.
+- **That releasing one bundle releases only that one.** A message that had been published twice drew its other bundle in. That was then cited without having ridden.
+- **That a released head gets cited.** The carrier cites heads that have stood for a while, and another stream's head moves every 75 ms.
+- **That a server can always answer.** An asker with 16 pieces of a convoy seemed to hold all of the plain bundle, and was sent nothing for ten minutes. Drawn seed 1039 at size 5 found it.
+- **That this suits any channel that stripes.** Among 30 members two streams took 2.6-3.9 s to merge, against 1.7-2.4. In a world of 26 members with outages, one seed of eight stalled for 3 s. We did not trace that stall.
+  So riding and the pace begin at 64 members. Among 30 the merge now takes 2.0-2.6 s. Drawn seeds reach 64 members only with `--size`.
+
+## What is left
+
+The targets for packets, 300 and 500, are missed. In halves, each member must get and so send about 470 kB. By arithmetic, that is 165 pieces a second over 4 s, before requests, offers and the second stream.
+With a tenth cut off, most of the excess is serving that tenth's catch-up.
+
+`long-split.toml` has ten members. Its catch-up stayed at 18-19 s, and its p99 was 2,941 and 341 ms, against 1,040 and 301. `split`, `landing` and `returning-author` at 200 members kept their p99 within 11%.

@@ -1,0 +1,35 @@
+# How soon can a channel replace a crew that has died?
+
+With the whole crew dead, the first new bundle took 1.4-1.8 s. An author waited out seven timeouts, and members refused a new roster until the old stream had been silent for 760 ms. All figures are simulated.
+
+A stream of 75 messages a second does not pause by chance. So it now counts as stalled after 100 ms and three round trips, and an author whose third try is unanswered may stand then.
+
+| Half of the members killed with the crew | Worst spared p99, ms |
+| --- | --- |
+| Before; 800 members, seeds 1 and 2 | 2,424, 5,373 |
+| Stand at the stall, with ties broken by signature; 400 members, three seeds, a short warm-up | 6,946, 3,735, 1,376 |
+| **Half as many stand, and the earliest roster wins**; 800 members, four seeds | 1,114, 1,638, 1,638, 1,638 |
+| The same at 1,600 members, against 3,735 | 1,802 |
+
+The last two rows also have the quicker notice of dead relays, so they do not show this change alone. The first bundle came after 0.64 and 0.86 s in the two runs that we traced.
+
+In the second row a later candidate with a greater signature overturned the first, and both published the whole backlog. So a roster now states how soon it was issued.
+
+## False elections
+
+We first took any neighbour's notice as proof that the member itself was not cut off. But one also comes just after a radio outage, before the next bundle. So now two neighbours must say that the stream has stalled there too.
+
+| 26 members with outages, eight seeds | p99, ms |
+| --- | --- |
+| Any notice | 712, 720, 786, 886, 1,097, 1,114, 1,650, 4,038 |
+| No quick elections | 571, 581, 620, 667, 696, 710, 833, 3,047 |
+| Two neighbours | 575, 671, 679, 690, 708, 1,077, 1,687, 3,678 |
+| **Two neighbours, and no [riding](late-branches.md) in so small a channel** | 581, 602, 643, 653, 677, 679, 698, 733 |
+
+## Three faults found on the way
+
+None was measured alone.
+
+- A standby that covered stopped when a late bundle of the dead carrier came, since it took itself for stuck at a gap.
+- The answers that a carrier had queued held its next bundle back, for up to two gaps.
+- A bundle that the brake had filled was followed after a quarter of a gap, which made runs of tiny ones.
