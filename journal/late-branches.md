@@ -15,8 +15,9 @@ The earlier trial sent separate parcels, which need IDs, repair and a rule for w
 | --- | --- | --- |
 | Timers | 704 / 590, catch-up 3.3 s | 2,752 / 963, 4.3 s |
 | **Riding, and release on the authors' word** | 483 / 351, 5.0 s | 704 / 876, 4.7 s |
+| The final code, on fresh seed 77 | **2,752** / 478, 4.8 s | 622 / 782, 4.5 s |
 
-Channels were sealed between those two runs, so the seed took another path.
+Channels were sealed between the first two runs, so the seed took another path. **The stall of 2.8 s on seed 77 is not traced,** and we did not run the timers on that seed. They had given 451-1,114 ms on others. So for a tenth only the gain in packets is confirmed.
 
 ## The steps
 

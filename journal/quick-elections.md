@@ -10,8 +10,9 @@ A stream of 75 messages a second does not pause by chance. So it now counts as s
 | Stand at the stall, with ties broken by signature; 400 members, three seeds, a short warm-up | 6,946, 3,735, 1,376 |
 | **Half as many stand, and the earliest roster wins**; 800 members, four seeds | 1,114, 1,638, 1,638, 1,638 |
 | The same at 1,600 members, against 3,735 | 1,802 |
+| The final code at 1,600 members, on fresh seed 77 | 1,703 |
 
-The last two rows also have the quicker notice of dead relays, so they do not show this change alone. The first bundle came after 0.64 and 0.86 s in the two runs that we traced.
+The last three rows also have the quicker notice of dead relays, so they do not show this change alone. The first bundle came after 0.64 and 0.86 s in the two runs that we traced.
 
 In the second row a later candidate with a greater signature overturned the first, and both published the whole backlog. So a roster now states how soon it was issued.
 

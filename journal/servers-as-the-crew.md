@@ -12,7 +12,8 @@ Now a server dials the carrier, and is preferred for each place in the crew. All
 
 Wide seeding saves 47 ms, which is one hop. The carrier had about 440 links. At 20,000 members it would seed 200 of each colour's relays, which we did not run.
 
-With half of the phones killed, the worst spared p99 went from 1,376 to 573 ms, together with the quicker notice of dead relays.
+With half of the phones killed, the worst spared p99 at the kill went from 1,376 to 573 ms, together with the quicker notice of dead relays.
+On fresh seed 77 it was 491 ms at the kill, and 786 ms with 931 packets a second when those phones came back.
 
 ## Options that we did not build
 
