@@ -18,6 +18,7 @@ The earlier trial sent separate parcels, which need IDs, repair and a rule for w
 | The final code, on fresh seed 77 | **2,752** / 478, 4.8 s | 622 / 782, 4.5 s |
 
 Channels were sealed between the first two runs, so the seed took another path. **The stall of 2.8 s on seed 77 is not traced,** and we did not run the timers on that seed. They had given 451-1,114 ms on others. So for a tenth only the gain in packets is confirmed.
+A slightly earlier build, in which carriers kept to the pace too, has 704 / 353 on that seed. So the smaller side may now cite its branch before that has ridden, but one seed does not show it.
 
 ## The steps
 
