@@ -3,6 +3,9 @@ package keeper_test
 import (
 	"testing"
 	"time"
+
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/unmet"
 )
 
 func TestAMemberThatOnlyWakesBrieflyEndsAnothersRecovery(t *testing.T) {
@@ -37,4 +40,28 @@ func TestAMemberThatOnlyWakesBrieflyEndsAnothersRecovery(t *testing.T) {
 	if nap() > 0 {
 		t.Error("Bob is still summoned")
 	}
+}
+
+// The keepers have trimmed the message, so they have no gap for which to summon its holder.
+func TestASearchReachesAHolderThatIsOnAVisit(t *testing.T) {
+	w := newWorld(t)
+	w.change(func(l *fleet.List) { l.Policy.RetainAge = 5 * time.Second })
+	ann, bob := w.attached(1), w.attached(1)
+	ann.keep("one")
+	w.run(time.Minute)
+	ann.phone.Sleep(w.now)
+	id := bob.keep("two")
+	bob.phone.Sleep(w.now)
+	w.run(2 * time.Minute)
+	ann.phone.Wake(w.now)
+	if w.run(25 * time.Second); ann.Holds(id) || len(ann.Status().Missing) > 0 {
+		t.Fatal("Ann is not searching")
+	}
+	bob.phone.Wake(w.now)
+	missed := false
+	w.within(time.Minute, "the message", func() bool {
+		missed = missed || len(ann.Status().Missing) > 0
+		return ann.Holds(id)
+	})
+	unmet.Bound(t, !missed, "declared missing while its holder was awake on a visit: %v, and it should be false", missed)
 }
