@@ -1,0 +1,74 @@
+# Why was a long catch-up slow on a fast line?
+
+**Problem.** 180,000 messages took 7-10 s on loopback, and 42-49 s from one holder at 15% loss and a round trip of 90 ms. At 600 ms a catch-up barely outran the stream.
+The asker's window was the suspect. It was one of seven causes.
+
+**Result.** Real `skein node` processes, read over HTTP, by `bench/cmd/cost`. Three runs each, in turn or side by side, on five cores of a busy machine.
+
+| Seconds | a80de10 | Now | Goal |
+| --- | --- | --- | --- |
+| Loopback, eight holders | 8.4 / 8.0 / 8.1 | 3.7 / 3.4 / 3.5 | 3.5 |
+| One holder, 15% loss, 90 ms | 19 / 20 / 60 | 9.1 / 10.7 / 10.7 | 15 |
+| The same at 600 ms | 70 / 72 / 78 | 30 / 33 / 97 | Well under 600 |
+
+With one holder in the same process, on two threads and an overloaded machine, `BenchmarkCatchUp` took 4.7-5.1 s through the library, in place of 9.5-10.0.
+Through `mobile`, whose run finds the holder's uplink measured already, it took 3.6-4.9 s in place of 5.8-6.1.
+
+At 600 ms this benchmark did not show a80de10 as slow as had been reported, though the simulator did, with up to 240 s.
+
+The run of 97 s was not traced. But in 1 of 24 further starts the first 48 packets lost only 6%, which was then taken for the usual loss, and the window was cut four times.
+In a model of such a start, a tenth of the windows take over 30 round trips to open. Learning from the first 144 packets makes that 3. Learning anew after two or three cuts gave 17 and 23.
+The first is [kept as a patch](long-catch-up.patch) and is not applied, since not all stories have run on it. It leaves the figures for short queues as they are.
+
+## Through loss
+
+We printed both ends' state once a second in the simulator, and mended what that showed, one thing at a time. Seconds for three seeds, at 15% loss on an unlimited line. The phone's checks take 5.4 s.
+
+| Each on top of the last | 90 ms | 600 ms |
+| --- | --- | --- |
+| Before | 41 / 42 / 29 | 162 / 81 / 240 |
+| 1. History that overflows the buffer is queued again | 16 / 37 / 17 | 146 / 69 / 233 |
+| 2. Random loss is told from congestion by a proper test | 28 / 30 / 21 | 52 / 54 / 52 |
+| 3. The asker says that its catch-up is long | 26 / 21 / 13 | 47 / 47 / 42 |
+| 4. A session does not give way to its own neighbour | 15 / 17 / 13 | 47 / 47 / 42 |
+| 5. A straggler's only holder is asked again at once | 11 / 12 / 9 | 40 / 43 / 35 |
+| Retries have spare pieces while the buffer is full | 11 / 11 / 10 | 36 / 39 / 33 |
+| No more is asked for than would fit the buffer | 10 / 12 / 10 | 36 / 51 / 40 |
+
+1. What was on its way overflowed the buffer behind one straggler. A session lists nothing twice, so the evicted bundles came by their cites, one a round trip. One such stall lasted 15 s.
+2. The usual loss was the least of some noisy estimates, so it sank to 10%, and an ordinary batch then looked like congestion. The limit rose by 2% a batch. At 600 ms the window stayed near 20 KB for a minute.
+   Now two samples are compared, and the limit rises ever faster. The row got worse at 90 ms, since a larger window met causes 4 and 5 more often.
+3. A server held history to 4.4 Mbit/s until that had been used for a second, and did so again after every pause. The asker took that wait for a queue, and its window fell from 900 KB to 100.
+4. After two lost comparisons a session made way for the next lead, which was from the same neighbour. The new session listed what was known, and was then rested for that waste.
+5. After an odd number of silences the holder was shunned until the next review of the queue, a second later.
+
+The last row costs time at 600 ms, but cut the bytes for each message from 418 to 348 at 90 ms (real). The buffer of 30,000 messages is now the bound there: the unluckiest of 2,000 bundles takes about seven tries.
+
+**Short queues.** With 20 ms of queue and 15% loss, a line shows congestion only as more loss. Medians of 15 seeds give the share of the line that is used, and the bytes sent for each that had to be (1.41 with a long queue):
+
+| Line, Mbit/s | 2 | 4 | 10 |
+| --- | --- | --- | --- |
+| Before | 0.35, 1.56 | 0.56, 1.42 | 0.27, 1.43 |
+| Excess from 1.5 standard deviations | 0.33, 1.59 | 0.46, 1.52 | 0.41, 1.53 |
+| **From 1.25** | 0.34, 1.57 | 0.41, 1.45 | 0.35, 1.43 |
+
+The old figure at 4 was luck: the server's allowance happened to match the line. So change 3 applies only once the uplink has carried more than the allowance, which gives 0.51 and 1.43 there.
+Learning the usual loss from every batch after a cut lost, with 1.63, since the first cut seldom goes far enough.
+
+## On loopback
+
+Real, one run each, on a busy machine.
+
+| Each on top of the last | Eight holders | One holder | µs a message |
+| --- | --- | --- | --- |
+| Before | 10.2 s | 13.4 s | 72 |
+| 6. Signatures are checked 600 at a time, off the mutex | 5.6 s | | 44 |
+| Changes 1 to 5 | 3.5-3.8 s | 9.2 s | 35-38 |
+| 7. A link with a round trip under 12 ms counts as calibrated | | 4.1 s | 36 |
+
+A link that comes up under load may be hiding a queue, so its proofs go by a whole second's average, and its rate grew only 2.4 times a second. So short a round trip can hide nothing.
+
+Signatures are still 45% of the CPU, and half of that is unpacking points. The library caches keys only at 1.7 KB each, too much for 20,000 authors. Four threads in place of two gave 4.9 s against 5.6, and
+`GOGC=300` gave 4.6 s for 36 MB more, so neither was kept. Commits need no spacing of their own, since the batches space them.
+
+**Cost.** More is on its way and parked, so the most memory of a catch-up rose from 37-51 MB to 52-65. At 15% loss a holder sends 315-400 bytes for a message, in place of 280-325, of which the seal explains 20.
