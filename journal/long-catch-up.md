@@ -18,7 +18,7 @@ At 600 ms this benchmark did not show a80de10 as slow as had been reported, thou
 
 The run of 97 s was not traced. But in 1 of 24 further starts the first 48 packets lost only 6%, which was then taken for the usual loss, and the window was cut four times.
 In a model of such a start, a tenth of the windows take over 30 round trips to open. Learning from the first 144 packets makes that 3. Learning anew after two or three cuts gave 17 and 23.
-The first is [kept as a patch](long-catch-up.patch) and is not applied, since not all stories have run on it. It leaves the figures for short queues as they are.
+The first is [kept as a patch](long-catch-up.patch) and is not yet applied. All stories pass with it, but it has not run on real nodes. It leaves the figures for short queues as they are.
 
 ## Through loss
 
