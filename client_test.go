@@ -79,7 +79,11 @@ func TestLeavingSendsWhatWasSavedAcrossRestarts(t *testing.T) {
 	for range 2 {
 		_, found := bob.Node.Channel(bob.ID())
 		want := []skein.Leaving{{ID: bob.ID(), Name: "test", Outbox: 2}}
-		if leaving := bob.Node.Status().Leaving; found || len(bob.Node.Channels()) > 0 || !slices.Equal(leaving, want) {
+		leaving := bob.Node.Status().Leaving
+		if len(leaving) == 1 && leaving[0].Members == 1 { // he may have met Ann before she stopped
+			want[0].Members = 1
+		}
+		if found || len(bob.Node.Channels()) > 0 || !slices.Equal(leaving, want) {
 			t.Fatalf("found %t, leaving %v", found, leaving)
 		}
 		bob.Reopen()
