@@ -35,10 +35,13 @@ With `plant`, the checker caught all 16 kinds of planted fault: the earlier eigh
 | A recovery waited for a member that only ever visited the keepers | `bugs/visitors_never_answer_recovery` |
 | A wait for "kept" failed with the old quota's error after a larger pass was attached | `bugs/quota_error_outlasts_new_pass` |
 
-All five are fixed. A revocation right after another can be refused with `partial`, which is explicit, and was left.
+Those five are fixed. One is open: a keeper that was cut off can still say "ready" 3 s after the heal, although it does not yet count. If another fails then, the two that are up end no sync.
+`bugs/healed_keeper_is_falsely_ready` failed 4 of 6 runs, and its control none of 2. Drawn seeds 122, 129 and 224 showed it. Nothing was lost.
 
-`recorded_run.py` failed seeds 109 and 130 for five messages that fewer than three members confirmed within 10 s of the send. In each the other members had faults, and another disk held the message.
-The manual's 10 s run from the loss of a link and not from the send, which would explain them. They were not traced.
+A revocation right after another can be refused with `partial`, which is explicit, and was left.
+
+`recorded_run.py` failed seeds 109, 130 and 216 for 34 messages that fewer than three members confirmed within 10 s of the send. In each the other members had faults, and another disk held the message.
+The manual's 10 s run from the loss of a link and not from the send, and in each seed the first such confirmation came 10.3 s after a member had stopped or filled its disk.
 
 ## What the changes did to the tests
 
@@ -48,14 +51,14 @@ The manual's 10 s run from the loss of a link and not from the send, which would
 
 ## What went wrong in the check
 
-Five failures were the rig's, and it was changed for each.
+Five failures were taken for the rig's, and it was changed for each.
 
 - Its app waited 8 s on each answer to skipped history, and so never came to rest. It now syncs and goes on, as the manual says.
 - It then called such a sync an error when the node's own `Leave` cut it short.
 - It took a send that `Leave` had cut short for one that was never made.
 - Its moderators redacted each other's posts without the owner's key.
 - It cut one keeper off in the instant that it healed another. Two were then out by the manual, and no sync by keepers ended for 40 s.
-  Waiting until all three said "ready" was not enough (seed 129): a keeper says so until it hears that it was fenced. The rig now waits 3 s first.
+  Waiting until all three said "ready" was not enough (seed 129): a keeper says so until it hears that it was fenced. Nor was waiting 3 s first (seed 224), so blaming the rig was a wrong guess: it is the open find above.
   That is a real price of fencing: two keepers can be up and hold everything, and yet end no sync.
 
 ## Not checked
