@@ -17,16 +17,20 @@ import (
 
 // sendUnanswered has a new tab send "once" to ann, and kills the node before the tab has had an answer.
 func (n *node) sendUnanswered(ann *Member, before ...string) tab {
-	var back atomic.Bool
+	var back, dropped atomic.Bool
 	b := openTab(n.t, n.tunnel(func(r *http.Response) error {
 		paged := strings.HasSuffix(r.Request.URL.Path, "/messages") || strings.HasSuffix(r.Request.URL.Path, "/outbox")
 		if paged && !back.Load() {
+			if r.Request.Method == http.MethodPost {
+				dropped.Store(true)
+			}
 			return errors.New("lost")
 		}
 		return nil
 	}))
 	b.say("once")
 	hears(n.t, ann, append(before, "once")...)
+	Eventually(n.t, "the loss of the answer", dropped.Load) // it may still be in the tunnel
 	n.kill()
 	back.Store(true)
 	return b
