@@ -43,9 +43,10 @@ func (f *sliceFlags) resolve(ctx context.Context) (err error) {
 
 func sliceCommand(ctx context.Context, args []string) error {
 	flags := newSwarmFlags("slice FILE --index N --hosts LIST --start TIME --disks FOLDER --records FOLDER [flags]")
-	s := newSliceFlags(flags.set, "the first of this machine's UDP ports, one a phone")
+	s := newSliceFlags(flags.set, "the first of this machine's UDP ports, one a phone and one for pushes")
 	start := flags.set.Int64("start", 0, "when the warm-up begins, in Unix `seconds`")
 	flags.set.StringVar(&s.Disks, "disks", "", "the `folder` for the phones' disks")
+	flags.set.BoolVar(&s.KeepersApart, "keepers-apart", false, "give each keeper one of the last machines to itself")
 	c, err := flags.config(args)
 	if err != nil {
 		return err

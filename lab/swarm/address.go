@@ -3,6 +3,8 @@ package swarm
 import (
 	"encoding/binary"
 	"net/netip"
+
+	"kestrel.example/skein/lab/scenario"
 )
 
 // Nodes know each other by made-up public addresses, which never reach a real network. The first
@@ -34,12 +36,46 @@ func nodeAt(addr netip.Addr, nodes int) (int, bool) {
 	return node, ip[0] >= firstOctet && ip[0] < firstOctet+octets && node < nodes
 }
 
-// directory says where each node's real socket is. Nodes are dealt to the machines in turn.
+// placement says which machine runs which node. Apart nodes from First on get the last machines, one each.
+// All other nodes are dealt to the other machines in turn.
+type placement struct{ Machines, First, Apart int }
+
+func place(s *scenario.Scenario, machines int, keepersApart bool) placement {
+	if keepersApart {
+		return placement{machines, s.Participants + s.Servers(), s.Keepers}
+	}
+	return placement{Machines: machines}
+}
+
+// of returns a node's machine, and which of that machine's ports it has.
+func (p placement) of(node int) (machine, slot int) {
+	shared := p.Machines - p.Apart
+	if p.First <= node && node < p.First+p.Apart {
+		return shared + node - p.First, 0
+	}
+	return node % shared, node / shared
+}
+
+// slots returns how many ports each machine sets aside for so many nodes.
+func (p placement) slots(nodes int) int { return (nodes-1)/(p.Machines-p.Apart) + 1 }
+
+func (p placement) nodesOn(machine, nodes int) (own []int) {
+	for node := range nodes {
+		if m, _ := p.of(node); m == machine {
+			own = append(own, node)
+		}
+	}
+	return own
+}
+
+// directory says where each node's real socket is.
 type directory struct {
-	Hosts []netip.Addr
-	Ports []uint16 // the same on every machine
+	Placement placement
+	Hosts     []netip.Addr
+	Ports     []uint16 // the same on every machine
 }
 
 func (d directory) socket(node int) netip.AddrPort {
-	return netip.AddrPortFrom(d.Hosts[node%len(d.Hosts)], d.Ports[node/len(d.Hosts)])
+	machine, slot := d.Placement.of(node)
+	return netip.AddrPortFrom(d.Hosts[machine], d.Ports[slot])
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
@@ -104,5 +105,31 @@ func TestConferringNamesThoseItWaitedFor(t *testing.T) {
 	defer cancel()
 	if _, err := Confer(ctx, loopbackSlices(t, 2, 3)[0], nil); !strings.Contains(fmt.Sprint(err), "only 0 of slices 1 to 2") {
 		t.Fatal(err)
+	}
+}
+
+func TestKeepersOnMachinesOfTheirOwnKeepAndPush(t *testing.T) {
+	t.Parallel()
+	s := small(t, "45s", "[sleep]", "share = 0.75", `awake_for = ["200ms", "400ms"]`, `push_delay = ["50ms", "100ms"]`)
+	s.Warmup, s.Keepers = 5*time.Second, 3
+	s.Channels[0].Keepers, s.Channels[0].PushShare = 3, 1
+	all := loopbackSlices(t, 3, 5)
+	dossiers := make([]*Dossier, len(all))
+	if err := errors.Join(onEach(all, func(slice Slice) (err error) {
+		slice.KeepersApart = true
+		if err = RunSlice(t.Context(), Config{Scenario: s, System: Skein{}, Slice: slice}); err == nil {
+			dossiers[slice.Index], err = Confer(t.Context(), slice, nil)
+		}
+		return err
+	})...); err != nil {
+		t.Fatal(err)
+	}
+	r, err := dossiers[0].Report()
+	wantKept(t, r, err)
+	if r.Channels[0].KeptShare != 1 || r.PushesPerWake == 0 {
+		t.Errorf("%v of the messages are kept, and a wake took %v pushes", r.Channels[0].KeptShare, r.PushesPerWake)
+	}
+	if folders, err := os.ReadDir(all[4].Disks); err != nil || len(folders) != 1 {
+		t.Errorf("a keeper's machine has the folders %v, and the error is %v", folders, err)
 	}
 }

@@ -30,6 +30,7 @@ type Notes struct {
 	Scenario          *scenario.Scenario
 	Zero              time.Time
 	Machine, Machines int
+	KeepersApart      bool
 	Starts            map[int]record.Position // by channel, after the backlog
 	// Alive is when the supervisor last showed life, and Finished says that it ran to the end.
 	Alive    mono.Time
@@ -57,7 +58,7 @@ func diaryPath(records string) string { return filepath.Join(records, "notes") }
 
 func openDiary(c Config) (*diary, error) {
 	d := &diary{path: diaryPath(c.Records), Notes: Notes{
-		Scenario: c.Scenario, Zero: c.Zero, Machine: c.Index, Machines: len(c.Hosts),
+		Scenario: c.Scenario, Zero: c.Zero, Machine: c.Index, Machines: len(c.Hosts), KeepersApart: c.KeepersApart,
 		Starts: map[int]record.Position{}, Usage: map[int]usage{},
 	}}
 	old := Notes{Starts: d.Starts, Usage: d.Usage} // gob leaves out empty maps
@@ -75,7 +76,7 @@ func openDiary(c Config) (*diary, error) {
 
 func (n *Notes) sameRun(other *Notes) bool {
 	text := func(s *scenario.Scenario) string { return fmt.Sprint(*s) } // gob does not tell nil from empty
-	return n.Zero.Equal(other.Zero) && n.Machines == other.Machines && text(n.Scenario) == text(other.Scenario)
+	return n.Zero.Equal(other.Zero) && n.placement() == other.placement() && text(n.Scenario) == text(other.Scenario)
 }
 
 // resume notes the outage since an earlier process last showed life. It returns the time up to which
@@ -126,3 +127,5 @@ func readGob(path string, into any) error {
 	}
 	return gob.NewDecoder(bytes.NewReader(data)).Decode(into)
 }
+
+func (n *Notes) placement() placement { return place(n.Scenario, n.Machines, n.KeepersApart) }

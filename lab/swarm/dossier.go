@@ -147,7 +147,7 @@ func Examine(records string, d *Dossier) (*Sheet, error) {
 	if err != nil {
 		return nil, err
 	}
-	nodes, logs := nodesOf(p, notes.Machine, notes.Machines), map[int][]byte{}
+	nodes, logs := notes.placement().nodesOn(notes.Machine, p.Nodes()), map[int][]byte{}
 	for _, node := range nodes {
 		used := notes.Usage[node]
 		used.CPU += notes.Shared.CPU / time.Duration(len(nodes))
@@ -177,7 +177,7 @@ func (d *Dossier) judge() (*judge.Examiner, *plan.Plan, error) {
 			table, s.Faults = len(s.Faults)-own, append(slices.Clip(s.Faults), scenario.Fault{Kind: o.Kind})
 		}
 		for _, machine := range o.Machines {
-			o.Nodes = append(slices.Clip(o.Nodes), nodesOf(p, machine, len(d.Notes))...)
+			o.Nodes = append(slices.Clip(o.Nodes), d.Notes[0].placement().nodesOn(machine, p.Nodes())...)
 		}
 		for _, node := range o.Nodes {
 			hits = append(hits, plan.Hit{Fault: own + table, Round: -1 - i, Node: node, Kind: o.Kind, At: o.At, End: o.End})

@@ -2,15 +2,19 @@ package swarm
 
 import (
 	"context"
+	"encoding/binary"
 	"math/rand/v2"
+	"net"
+	"net/netip"
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/swarm/record"
 )
 
-// The lab is the push service. A keeper's app records each push with its time of arrival, and the supervisor nudges the phone then.
+// The lab is the push service. A keeper's app records each push with its time of arrival, and the phone's supervisor nudges it then.
 
 // pushCheck is how often the supervisor reads the keepers' records.
 const pushCheck = 10 * time.Millisecond
@@ -21,25 +25,52 @@ func (a *app) pushed(channel, phone int, seq plan.Seq) {
 	a.record(record.Event{Kind: record.Pushed, Channel: int32(channel), Seq: seq, Phone: int32(phone), Then: a.now().Add(delay), Lost: lost})
 }
 
-// carryPushes runs until ctx ends.
-func (s *swarm) carryPushes(ctx context.Context) (err error) {
+// notice is a push on its way from its keeper's machine to its phone's, in one datagram.
+type notice struct {
+	Phone, Channel int32
+	At             mono.Time
+}
+
+// carryPushes passes on the pushes that this machine's keepers make after since, until ctx ends.
+func (s *swarm) carryPushes(ctx context.Context, since mono.Time) error {
+	socket, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(s.listenIP(), s.port(len(s.directory.Ports)))))
+	if err != nil {
+		return err
+	}
+	defer socket.Close()
+	go s.receivePushes(ctx, socket)
+	port := socket.LocalAddr().(*net.UDPAddr).AddrPort().Port()
+	pass := func(e record.Event) {
+		if e.Kind == record.Pushed && !e.Lost && e.At > since {
+			packet, _ := binary.Append(nil, binary.BigEndian, notice{e.Phone, e.Channel, e.Then})
+			_, _ = socket.WriteToUDPAddrPort(packet, netip.AddrPortFrom(s.directory.socket(int(e.Phone)).Addr(), port)) // a push service loses some too
+		}
+	}
 	read := make([]int64, s.Scenario.Keepers)
 	for err == nil && s.sleep(ctx, s.now().Add(pushCheck)) {
 		for i := 0; i < len(read) && err == nil; i++ {
-			read[i], err = record.Read(recordPath(s.Records, s.plan.Phones+i), read[i], func(e record.Event) {
-				if e.Kind == record.Pushed && !e.Lost {
-					go s.deliver(ctx, e)
-				}
-			})
+			if keeper := s.plan.Phones + i; s.wardens[keeper] != nil {
+				read[i], err = record.Read(recordPath(s.Records, keeper), read[i], pass)
+			}
 		}
 	}
 	return err
 }
 
-func (s *swarm) deliver(ctx context.Context, e record.Event) {
-	if s.sleep(ctx, e.Then) {
+// receivePushes runs until the socket is closed.
+func (s *swarm) receivePushes(ctx context.Context, socket *net.UDPConn) {
+	for ctx.Err() == nil {
+		var n notice
+		if binary.Read(socket, binary.BigEndian, &n) == nil && s.wardens[int(n.Phone)] != nil {
+			go s.deliver(ctx, n)
+		}
+	}
+}
+
+func (s *swarm) deliver(ctx context.Context, n notice) {
+	if s.sleep(ctx, n.At) {
 		select {
-		case s.wardens[int(e.Phone)].pushes <- nudge{At: e.Then, Sends: true, Pushed: true, Channel: int(e.Channel)}:
+		case s.wardens[int(n.Phone)].pushes <- nudge{At: n.At, Sends: true, Pushed: true, Channel: int(n.Channel)}:
 		case <-ctx.Done():
 		}
 	}

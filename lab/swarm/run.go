@@ -38,7 +38,10 @@ func RunSlice(ctx context.Context, c Config) error {
 	if err := c.checkIndex(); err != nil {
 		return err
 	}
-	perMachine := (c.Scenario.Participants + c.Scenario.Servers() + c.Scenario.Introducers) / len(c.Hosts)
+	if c.KeepersApart && len(c.Hosts) <= c.Scenario.Keepers {
+		return fmt.Errorf("%d machines leave none for the phones beside %d keepers", len(c.Hosts), c.Scenario.Keepers)
+	}
+	perMachine := c.placement().slots(c.Scenario.Participants + c.Scenario.Servers() + c.Scenario.Keepers + c.Scenario.Introducers)
 	switch {
 	case c.Port == 0 || int(c.Port)+perMachine > math.MaxUint16:
 		return fmt.Errorf("there is no room for %d ports from %d on", perMachine+1, c.Port)
