@@ -45,9 +45,10 @@ against another did nothing until a demotion woke it. So a record must name the 
 ## Two seeds that are not closed
 
 - **64975,** at 6718235, reports 16 lost and 22 reordered at one member that joins from now. It chose floor 7, and was rolled back to a disk that had that floor, though not yet the start in its settings.
-  The simulator then forgot what the member may go without, and worked that out again a second later, from other neighbours: 12 messages in place of 36.
-  With the first list kept, and no change to the node, the same run holds every promise. So the cause is in `watchStart`. The change is not made, since it loosens the judge and
-  nobody else had time to check it. Later commits draw that seed anew, and it passes. It stays as an expected failure.
+  The node was right. The simulator works out what a member may go without at the end of its window, and a rollback inside that window broke this in two ways.
+  With a backup from just after the finding (drawn seed 86000649), the waiver was dropped, and never made again. With one from just before (64975), the old life's errand
+  erased the new life's list of neighbours. The first guess, that a waiver should outlive any rollback, was wrong, and would have loosened the judge. Now a finding travels with the app's
+  progress, so exactly those lives have it that continue from its moment. `TestRollbackAsAMemberFindsItsStart` failed in five of its eight runs before that.
 - **53407,** on an earlier build, reported one message never confirmed, though the outbox was empty. It was not traced.
 
 ## What was dropped

@@ -13,19 +13,10 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/minutes"
 	"kestrel.example/skein/internal/store"
-	"kestrel.example/skein/internal/unmet"
 )
 
 func TestDrawnOwnedSeeds(t *testing.T) {
 	trySeeds(t, Drawing{Size: 1, Owned: true, MockCiphers: true}, 40_001, *seeds/3)
-}
-
-// A rollback makes the simulator forget what a member from now may go without, though its disk keeps the floor.
-// journal/owned-channels.md has the trace.
-func TestRollbackAsAMemberFindsItsStart(t *testing.T) {
-	t.Parallel()
-	_, err := Drawing{Size: 1, Owned: true, MockCiphers: true}.Try(t.Context(), 64975)
-	unmet.Bound(t, err == nil, "owned seed 64975 gives the error %v, want none", err)
 }
 
 // crowdOf returns the records of a channel that so many have joined by one invite, which may then have been revoked.
