@@ -42,14 +42,15 @@ against another did nothing until a demotion woke it. So a record must name the 
 - **A search could stop for good.** It plans no review while there is no neighbour, and a link that replaced another in the same instant did not restart it. Admission puts a tick between the two (53691).
 - **A redaction stopped at a rotten record's head,** in 5 of 10,000 seeds. It now mends that.
 
-## Two seeds that are not closed
+## Two seeds in which the simulator was wrong
 
 - **64975,** at 6718235, reports 16 lost and 22 reordered at one member that joins from now. It chose floor 7, and was rolled back to a disk that had that floor, though not yet the start in its settings.
   The node was right. The simulator works out what a member may go without at the end of its window, and a rollback inside that window broke this in two ways.
   With a backup from just after the finding (drawn seed 86000649), the waiver was dropped, and never made again. With one from just before (64975), the old life's errand
   erased the new life's list of neighbours. The first guess, that a waiver should outlive any rollback, was wrong, and would have loosened the judge. Now a finding travels with the app's
   progress, so exactly those lives have it that continue from its moment. `TestRollbackAsAMemberFindsItsStart` failed in five of its eight runs before that.
-- **53407,** on an earlier build, reported one message never confirmed, though the outbox was empty. It was not traced.
+- **53407,** at the same commit, reported one message never confirmed, though the outbox was empty. Its receipts came at 17.16 s, while its app was out of the channel, and the power failed before the news.
+  A retention of 1 s then trimmed it, so its state was unknown. The simulator took that for a confirmation, to be checked against the other disks, only if the app had read the entry. Now it is enough that the log had it.
 
 ## What was dropped
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/lab/judge"
@@ -184,6 +185,17 @@ func (m *member) notePlace(s *seat, seq plan.Seq, at store.Position) {
 	s.places[seq] = at.Index
 }
 
+// noteSentPlace follows each entry that the app or the simulator reads.
+func (m *member) noteSentPlace(s *seat, e store.Entry) {
+	if m.chaos == nil || e.Message.Author != m.node.Key() {
+		return
+	}
+	if s.sentPlaces == nil {
+		s.sentPlaces = map[wire.ID]uint64{}
+	}
+	s.sentPlaces[e.Message.ID] = e.Position.Index
+}
+
 // showsConfirmed reports whether an app that has started finds a send confirmed. A kill may fall between the commit that
 // confirms a message and the news of it. If retention has taken it since, it is unknown, and is judged as confirmed.
 func (s *seat) showsConfirmed(sent sending) bool {
@@ -191,8 +203,8 @@ func (s *seat) showsConfirmed(sent sending) bool {
 		return false
 	}
 	state := s.channel.State(sent.id)
-	place, read := s.places[sent.Seq]
-	return state == engine.StateConfirmed || state == engine.Unknown && read && place <= s.channel.First().Index
+	place, logged := s.sentPlaces[sent.id]
+	return state == engine.StateConfirmed || state == engine.Unknown && logged && place <= s.channel.First().Index
 }
 
 // isBeyondRecall reports whether a member that has read a message may have forgotten its ID. If nobody can show it the
