@@ -379,7 +379,7 @@ class Keeper(Machine):
         self.note("keepers", key=self.key)
 
     def start(self) -> "Keeper":
-        self.execute(self.net.binary, "keeper", "run", self.dir, "--list", self.fleet.dir + "/list", "--key-file", self.disk + ".key", *self.flags)
+        self.execute(self.net.binary, "keeper", "run", self.dir, "--list", self.fleet.dir + "/list", "--key-file", self.disk + ".key", *self.flags, *self.run.keeper_flags)
         return self
 
     def fault(self, kind: str, span: float) -> None:
@@ -481,7 +481,7 @@ class Run:
     def __init__(self, net: Net):
         self.net, self.apps, self.lives, self.quiet, self.over, self.off = net, [], [], False, False, set()
         self.epochs, self.devices, self.images = itertools.count(), itertools.count(), number("phones", 8) < 30
-        self.attached, self.lowered = False, {}
+        self.attached, self.lowered, self.keeper_flags = False, {}, []
         self.record = collections.defaultdict(list, began=now(), mode=MODE, seed=sys.argv[2])
 
     def cut(self, address: str, off: bool) -> None:
@@ -620,4 +620,5 @@ def case(net: Net) -> tuple[bool, str]:
         pickle.dump(record, open(keep + "/record", "wb")), sh("sh", "-c", f"cp {net.folder}/*.err {keep}")
     return apps_check.report(record)
 
-launch(case, limit=int(number("secs", 150)) + 480)
+if __name__ == "__main__":
+    launch(case, limit=int(number("secs", 150)) + 480)
