@@ -22,7 +22,7 @@ traffic at the keepers, and 1.18 pushes a wake in place of 1.13.
 
 That was no cure. The seed still failed, with a holder that woke 18 s before the search ended. And a model acting as tester found that a restored phone waited for ever for members that only ever woke briefly (real).
 The cause of both is that a visitor cannot know when it is needed. So a look's answer now summons the holders of the keeper's four lowest gaps, and everybody while a neighbour in a channel of under 48 is recovering.
-A search for something that the keeper does not itself wait for still reaches a visitor only after its 20 s.
+That left out what keepers have trimmed, and searches that begin during a visit and are shortened by an earlier wait. So the summons now names every search that the keeper has joined, and a watch is answered when it changes.
 
 **Results** (simulated, seed 1; p50 / p99 in ms):
 

@@ -7,3 +7,7 @@
 - **Tests.** "A mark on a message that no gap stands for" in `TestLateMessages`, and `TestMemberFromNowMayNotMarkWhatCameAfterItsStart`. The naive twin has the new rule on order.
 - **What still passes.** After a gap, a mark on an entry that is in order. The judge knows no heights, and the member cannot know what a lost message followed.
 - **Cost,** by the code and not measured. Some runs take longer to come to rest. The product is unchanged.
+
+Drawn seed 105526 with keepers, at 1838a235, showed that the rule had become too strict. A member from now took a lone old message without its cites, and so had to mark all lower ones.
+A newcomer took its start from that member, with the doubt, and marked a new message of height 1 as its source did. It has to: the start covers the old message, but perhaps not its ancestors.
+The judge now allows a member from now a mark that some member has made under a higher marked entry (`TestMemberFromNowMayInheritTheDoubtOfAnothersMark`).

@@ -10,3 +10,7 @@
 - **Left.** The word goes two links from the member that gave up. Those further away learn of it once that member writes.
 
 Drawn seed 211855 later showed that the same 16 highest heads were named each time, so a member never heard of a lower branch. Each call now draws 16 (`TestEveryParkedBranchIsNamedInTheEnd`).
+
+Drawn seed 108049 with keepers, at 1838a235, showed that all were told only if no neighbour had *forgotten* the ID. But a member from now says just that when it gives up an ID under its start.
+Eight phones delivered 17 parked messages, and a ninth, whose only neighbours were the keepers, never heard of them. Now any neighbour that no longer waits is enough
+(`TestAllNeighboursHearOfWhatIsParkedOnceOneNoLongerWaits`). With that line alone the seed passes at that commit.

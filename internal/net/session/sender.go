@@ -18,6 +18,8 @@ const (
 	lossWeight = 2
 	// The last segment goes twice, since its loss would cost a whole timeout. So does one that is repeated while fewer than tailSegments wait.
 	tailSegments = 8
+	// So do all those of a burst of up to shortBurst, which then mostly takes a single trip.
+	shortBurst = 4
 	// A path needs no such copies once cleanAfter packets have crossed it, and fewer than one in cleanAfter were lost.
 	cleanAfter = 50
 	// unknownTrip stands in for the round trip until one is measured.
@@ -204,7 +206,7 @@ func (s *stream) flush(now mono.Time) mono.Time {
 	for (len(s.queue) > 0 || s.pinging) && len(s.flight) < int(s.window) && (len(s.flight) == 0 || s.numbered-s.flight[0].number < maxWindow) {
 		seg := s.cut(segmentSize)
 		copies := 1
-		if len(s.queue) == 0 || len(s.flight) == 1 && s.queued < segmentSize {
+		if len(s.queue) == 0 || len(s.flight)*segmentSize+s.queued < shortBurst*segmentSize {
 			copies = s.copies()
 		}
 		s.transmit(now, seg, copies)

@@ -220,7 +220,7 @@ func TestLossCostsLittleTime(t *testing.T) {
 	for _, c := range []struct {
 		early, size int
 		p50, p99    time.Duration
-	}{{40, 40, 100, 450}, {0, 300, 200, 600}, {0, 3000, 320, 850}, {0, MaxMessage, 5000, 7000}} {
+	}{{40, 40, 100, 450}, {0, 300, 200, 600}, {0, 3000, 210, 750}, {0, MaxMessage, 5000, 7000}} {
 		var took []time.Duration
 		for seed := range uint64(min(1000, 20*MaxMessage/c.size)) {
 			l := newLine(seed, linktest.Unsigned{})

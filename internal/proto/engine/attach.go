@@ -85,14 +85,15 @@ func (c *Channel) AttachFleet(now mono.Time, pass fleet.Pass, done func(error)) 
 	for _, addr := range addrs {
 		ticket.Introducers = append(ticket.Introducers, addr.String())
 	}
-	return c.runErrand(now, visit.Attach(now, c.visitConfig(), pass.List, ticket), done)
+	c.node.now = now
+	defer c.node.settle()
+	return c.startErrand(visit.Attach(now, c.visitConfig(), pass.List, ticket), done)
 }
 
-func (c *Channel) runErrand(now mono.Time, inner *visit.Errand, done func(error)) *Errand {
+func (c *Channel) startErrand(inner *visit.Errand, done func(error)) *Errand {
 	a := &Errand{inner, done}
-	c.node.now, c.errands = now, append(c.errands, a)
+	c.errands = append(c.errands, a)
 	c.touch()
-	c.node.settle()
 	return a
 }
 

@@ -96,7 +96,7 @@ func (v *visited) Summons() visit.Summons {
 	if !v.roll.IsCrowd() && slices.ContainsFunc(v.recoverers, linked) {
 		return visit.Summons{All: true}
 	}
-	return visit.Summons{Holders: slices.SortedFunc(slices.Values(v.history.GapIDs(visit.MaxSought)), wire.ID.Compare)}
+	return visit.Summons{Holders: slices.SortedFunc(slices.Values(v.history.Sought(visit.MaxSought)), wire.ID.Compare)}
 }
 
 func (v *visited) RefusesDeposit() fleet.Refusal { return v.node.host.RefusesDeposit((*Channel)(v)) }

@@ -21,8 +21,17 @@ var ErrNoFleet = errors.New("the channel has no fleet")
 // newestLooked is how many of the last entries are looked at for one to push.
 const newestLooked = 32
 
-// pushing is a keeper's part in a channel's pushes.
+// unsubscribeWait is how long a leaver that reaches other members waits for keepers that do not answer.
+const unsubscribeWait = time.Minute
+
+// pushing is a member's or a keeper's part in a channel's pushes.
 type pushing struct {
+	// unsubscribing, unless nil, ends a leaver's subscription. It is given up at unsubscribeBy.
+	unsubscribing *Errand
+	unsubscribeBy mono.Time
+	// subscriptions counts the errands of both kinds, so that an overtaken one changes nothing.
+	subscriptions int
+
 	pusher *push.Pusher // nil without a gateway
 	// filed is the size of the files of its subscriptions.
 	filed int64
@@ -34,11 +43,48 @@ func (c *Channel) Subscribe(now mono.Time, target push.Target, done func(error))
 		done(ErrNoFleet)
 		return nil
 	}
-	if wants := target.Endpoint != ""; wants != c.settings.Fleet.Subscribed {
-		c.amend(func(s *Settings) { s.Fleet.Subscribed = wants })
+	c.node.now = now
+	defer c.node.settle()
+	return c.subscribe(target, done)
+}
+
+// subscribed reports whether the keepers may have a subscription of this member.
+func (c *Channel) subscribed() bool { return c.visitor != nil && c.settings.Fleet.Subscribed }
+
+func (c *Channel) setSubscribed(subscribed bool) {
+	if subscribed != c.subscribed() && !c.left {
+		c.amend(func(s *Settings) { s.Fleet.Subscribed = subscribed })
 	}
+}
+
+func (c *Channel) subscribe(target push.Target, done func(error)) *Errand {
+	c.setSubscribed(c.subscribed() || target.Endpoint != "")
+	c.subscriptions++
+	number := c.subscriptions
 	s := push.Subscription{Device: c.node.Key(), Serial: uint64(max(0, c.node.config.Wall().UnixMilli())), Target: target}
-	return c.runErrand(now, visit.Subscribe(now, c.visitConfig(), c.Fleet(), s.Append(nil)), done)
+	return c.startErrand(visit.Subscribe(c.now(), c.visitConfig(), c.Fleet(), s.Append(nil)), func(err error) {
+		if err == nil && number == c.subscriptions {
+			c.setSubscribed(target.Endpoint != "")
+		}
+		done(err)
+	})
+}
+
+// tickUnsubscribing ends the subscription of a member that is leaving.
+func (c *Channel) tickUnsubscribing() {
+	switch {
+	case !c.settings.Departing || !c.subscribed() || !c.Awake():
+		c.StopErrand(c.unsubscribing)
+		c.unsubscribing = nil
+	case c.unsubscribing == nil:
+		// Keepers that refuse this member make it no pushes either.
+		c.unsubscribing, c.unsubscribeBy = c.subscribe(push.Target{}, func(error) { c.setSubscribed(false) }), mono.Never
+	case c.unsubscribeBy <= c.now():
+		c.setSubscribed(false)
+	case len(c.peers()) > 0 || c.unsubscribeBy != mono.Never:
+		c.unsubscribeBy = min(c.unsubscribeBy, c.now().Add(unsubscribeWait))
+		c.planUpkeep(c.unsubscribeBy.Sub(c.now()))
+	}
 }
 
 // Pushes counts a keeper's pushes by their outcome.

@@ -16,8 +16,7 @@ import (
 // A member that wakes in a channel with keepers is on a visit: it talks to them alone. Most wakes end within seconds, and
 // links would cost more than they bring. It joins the mesh if it stays, or needs what only neighbours can do.
 
-// longestVisit is after how long awake a member counts as staying. No search reaches a visitor, so it must have
-// links well before one that began as it woke declares a message missing.
+// longestVisit is after how long awake a member counts as staying.
 const longestVisit = 20 * time.Second
 
 // visiting is a member's part in its channel's keepers.
@@ -107,6 +106,8 @@ func (c *Channel) tickVisiting() {
 	now := c.now()
 	if c.tickAttaching(); c.desk != nil && c.desk.Deadline() <= now {
 		c.desk.Tick(now)
+	} else if c.desk != nil {
+		c.desk.TellWatchers()
 	}
 	if c.pusher != nil && c.pusher.Deadline() <= now {
 		c.pusher.Tick(now)
@@ -114,7 +115,7 @@ func (c *Channel) tickVisiting() {
 	if c.visitor == nil {
 		return
 	}
-	if c.onVisit {
+	if c.tickUnsubscribing(); c.onVisit {
 		for _, b := range slices.Collect(c.outbox.Unlogged) {
 			if !c.holds(b.ID) {
 				c.publishSolo(b)

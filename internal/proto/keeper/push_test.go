@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/push"
@@ -16,15 +17,26 @@ type gateway struct {
 	taken    map[string][]wire.ID
 	outcomes map[string]push.Outcome
 	posts    int
+	// reminders holds those that repeat Bob's last push after just 20 s, which was at lastAt. They are not in taken.
+	reminders []wire.ID
+	lastAt    mono.Time
+	clock     *mono.Time
 }
 
 func (g *gateway) Accepts(target push.Target) bool { return target.Endpoint != "elsewhere" }
 
 func (g *gateway) Post(p push.Push) push.Outcome {
-	if g.posts++; g.outcomes[p.Endpoint] == push.Sent {
-		g.taken[p.Endpoint] = append(g.taken[p.Endpoint], p.ID)
+	g.posts++
+	switch taken, since := g.taken[p.Endpoint], g.clock.Sub(g.lastAt); {
+	case g.outcomes[p.Endpoint] != push.Sent:
+		return g.outcomes[p.Endpoint]
+	case len(taken) > 0 && taken[len(taken)-1] == p.ID && (since-20*time.Second).Abs() <= step:
+		g.reminders = append(g.reminders, p.ID)
+	default:
+		g.taken[p.Endpoint] = append(taken, p.ID)
 	}
-	return g.outcomes[p.Endpoint]
+	g.lastAt = *g.clock
+	return push.Sent
 }
 
 func (m member) subscribe(endpoint string) error {
@@ -44,7 +56,7 @@ type pushWorld struct {
 
 func newPushWorld(t *testing.T) pushWorld {
 	w := pushWorld{world: newWorld(t), gateway: &gateway{taken: map[string][]wire.ID{}, outcomes: map[string]push.Outcome{}}}
-	w.world.gateway = w.gateway
+	w.world.gateway, w.clock = w.gateway, &w.now
 	for _, k := range w.list.Seats(secret(1).Channel()) {
 		w.seats = append(w.seats, w.keepers[w.list.Index(k.Key)])
 		w.restart(len(w.seats) - 1)
@@ -61,16 +73,10 @@ func (w pushWorld) restart(seat int) {
 	w.run(5 * time.Second)
 }
 
-// expect has Bob visit, waits for long, and then checks all that has been pushed to Bob.
+// expect waits for long, and then checks all that has been pushed to Bob.
 func (w pushWorld) expect(ids ...wire.ID) {
 	w.t.Helper()
-	w.run(10 * time.Second)
-	if w.bob.phone.Node != nil {
-		w.bob.phone.Wake(w.now)
-		w.run(time.Second)
-		w.bob.phone.Sleep(w.now)
-	}
-	if w.run(time.Minute); !slices.Equal(w.taken["bob"], ids) || len(w.taken["ann"]) > 0 {
+	if w.run(30 * time.Second); !slices.Equal(w.taken["bob"], ids) || len(w.taken["ann"]) > 0 {
 		w.t.Fatalf("pushed %v, and Bob is owed %v", w.taken, ids)
 	}
 }
@@ -166,13 +172,10 @@ func TestAPhoneOnAVisitGetsNoPush(t *testing.T) {
 	w.run(time.Second)
 	live := w.ann.keep("live")
 	w.run(5 * time.Second)
-	frozen := w.bob.phone.Node
 	if w.bob.phone.Node = nil; !w.bob.Holds(live) { // with no goodbye
 		t.Error("Bob lacks the message")
 	}
-	later := w.pushedWithin(time.Second, w.ann.send("later"))
-	w.bob.phone.Node = frozen
-	w.expect(later)
+	w.expect(w.pushedWithin(time.Second, w.ann.send("later")))
 }
 
 func TestAPushThatBringsNoVisitIsRepeatedThreeTimes(t *testing.T) {
@@ -181,7 +184,45 @@ func TestAPushThatBringsNoVisitIsRepeatedThreeTimes(t *testing.T) {
 	w.run(3 * time.Minute)
 	second := w.ann.keep("second")
 	w.run(time.Minute)
-	w.expect(first, first, first, first, second)
+	if w.expect(first, second); !slices.Equal(w.reminders, []wire.ID{first, first, first}) {
+		t.Errorf("the reminders are %v", w.reminders)
+	}
+}
+
+func TestAPushThatBringsAVisitIsNotRepeated(t *testing.T) {
+	w := newPushWorld(t)
+	id := w.pushedWithin(time.Second, w.ann.send("news"))
+	w.bob.phone.Wake(w.now)
+	w.run(time.Second)
+	w.bob.phone.Sleep(w.now)
+	if w.expect(id); len(w.reminders) > 0 {
+		t.Errorf("the reminders are %v", w.reminders)
+	}
+}
+
+func TestLeavingEndsTheSubscription(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		w := newPushWorld(t)
+		w.bob.Depart(w.now)
+		if w.run(time.Second); restarts {
+			w.bob.phone.start()
+		}
+		w.bob.phone.Wake(w.now)
+		w.within(time.Minute, "the departure", func() bool { return w.bob.phone.Channel(secret(1).Channel()) == nil })
+		w.ann.keep("news")
+		w.expect()
+	}
+}
+
+func TestASubscriberLeavesThoughTheKeepersAreGone(t *testing.T) {
+	w := newPushWorld(t)
+	w.bob.phone.Wake(w.now)
+	w.run(time.Minute)
+	for _, k := range w.seats {
+		k.Node = nil
+	}
+	w.bob.Depart(w.now)
+	w.within(2*time.Minute, "the departure", func() bool { return w.bob.phone.Channel(secret(1).Channel()) == nil })
 }
 
 func TestAnEndpointElsewhereIsRefused(t *testing.T) {

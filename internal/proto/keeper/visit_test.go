@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/fleet"
-	"kestrel.example/skein/internal/unmet"
 )
 
 func TestAMemberThatOnlyWakesBrieflyEndsAnothersRecovery(t *testing.T) {
@@ -63,5 +62,7 @@ func TestASearchReachesAHolderThatIsOnAVisit(t *testing.T) {
 		missed = missed || len(ann.Status().Missing) > 0
 		return ann.Holds(id)
 	})
-	unmet.Bound(t, !missed, "declared missing while its holder was awake on a visit: %v, and it should be false", missed)
+	if missed {
+		t.Error("it was declared missing while its holder was awake on a visit")
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -188,16 +189,19 @@ func readFetch(r *wire.Reader) fetch {
 	return f
 }
 
-// Summons ends the answer to a look, unless it is zero. It says which visitors are needed in the mesh.
+// Summons ends the answer to a look, unless it is zero, and to a watch, if it is new. It says which visitors are needed in the mesh.
 type Summons struct {
 	// All is true while a member that is recovering waits to hear from every other.
 	All bool
-	// Holders names, in ascending order, up to MaxSought IDs that the keeper is searching for.
+	// Holders names, in ascending order, up to MaxSought IDs that some member is searching for.
 	Holders []wire.ID
 }
 
 // MaxSought bounds Summons.Holders.
-const MaxSought = 4
+const MaxSought = 2048
+
+// digest is 0 for the zero value.
+func (s Summons) digest() uint64 { return uint64(crc32.ChecksumIEEE(s.append(nil))) }
 
 func (s Summons) append(b []byte) []byte {
 	switch {

@@ -1,6 +1,7 @@
 package visit
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -57,9 +58,10 @@ type Desk struct {
 	shelf  Shelf
 	secret wire.Secret
 
-	// All the watches, oldest first, wait for the heads to differ from watched.
+	// All the watches, oldest first, wait for the heads to differ from watched, or the summons from the one with that digest.
 	watches  []waiter
 	watched  []wire.ID
+	summons  uint64
 	deposits []waiter
 	due      mono.Time
 }
@@ -121,8 +123,8 @@ func (d *Desk) serve(now mono.Time, k kind, shown proof, request session.Request
 			d.answer(request, d.fetch(f))
 		}
 	case kindWatch:
-		if seen := r.IDs(nil, maxHeads); r.Err() == nil {
-			d.watch(now, request, seen)
+		if seen, summons := r.IDs(nil, maxHeads), r.Uvarint(); r.Err() == nil {
+			d.watch(now, request, seen, summons)
 		}
 	case kindDeposit:
 		return d.deposit(request, r)
@@ -179,19 +181,23 @@ func (d *Desk) fetch(f fetch) []byte {
 	return appendBundles(wire.AppendIDs(nil, nil), p.bundles)
 }
 
-func (d *Desk) watch(now mono.Time, request session.Request, seen []wire.ID) {
-	if d.tellWatchers(); !slices.Equal(seen, d.shelf.Heads()) {
-		d.answer(request, d.news(seen))
+func (d *Desk) watch(now mono.Time, request session.Request, seen []wire.ID, summons uint64) {
+	if d.TellWatchers(); d.differs(seen, summons) {
+		d.answer(request, d.news(seen, summons))
 		return
 	}
-	d.watched, d.watches = seen, append(d.watches, waiter{Request: request, until: now.Add(watchLife)})
+	d.watched, d.summons, d.watches = seen, summons, append(d.watches, waiter{Request: request, until: now.Add(watchLife)})
 	d.expireWatches(now)
 	d.shelf.Watches(request.From(), request.Open)
 	d.shelf.Touch()
 }
 
-// news returns the heads, and the bundles that most likely came after others.
-func (d *Desk) news(seen []wire.ID) []byte {
+func (d *Desk) differs(seen []wire.ID, summons uint64) bool {
+	return !slices.Equal(seen, d.shelf.Heads()) || summons != d.shelf.Summons().digest()
+}
+
+// news returns the heads, the bundles that most likely came after others, and the summons.
+func (d *Desk) news(seen []wire.ID, heard uint64) []byte {
 	var p page
 	heads, top := d.shelf.Heads(), (&source{heads: seen}).top()
 	queue := slices.DeleteFunc(slices.Clone(heads), func(id wire.ID) bool {
@@ -204,14 +210,20 @@ func (d *Desk) news(seen []wire.ID) []byte {
 		}
 	}
 	slices.SortFunc(p.bundles, func(a, b *wire.Bundle) int { return a.ID.Compare(b.ID) })
-	return appendBundles(wire.AppendIDs(nil, heads), p.bundles)
+	summons := d.shelf.Summons()
+	news := binary.AppendUvarint(appendBundles(wire.AppendIDs(nil, heads), p.bundles), summons.digest())
+	if summons.digest() != heard {
+		return summons.append(news)
+	}
+	return news
 }
 
-func (d *Desk) tellWatchers() {
-	if len(d.watches) == 0 || slices.Equal(d.watched, d.shelf.Heads()) {
+// TellWatchers answers the watches, if there is news for them. It must follow any change of the summons.
+func (d *Desk) TellWatchers() {
+	if len(d.watches) == 0 || !d.differs(d.watched, d.summons) {
 		return
 	}
-	news := d.news(d.watched)
+	news := d.news(d.watched, d.summons)
 	for _, w := range d.watches {
 		if w.Open() {
 			d.answer(w.Request, news)
@@ -222,7 +234,7 @@ func (d *Desk) tellWatchers() {
 
 func (d *Desk) expireWatches(now mono.Time) {
 	for len(d.watches) > maxWaiting || len(d.watches) > 0 && d.watches[0].until <= now {
-		d.answer(d.watches[0].Request, d.news(d.watched))
+		d.answer(d.watches[0].Request, d.news(d.watched, d.summons))
 		d.watches[0], d.watches = waiter{}, d.watches[1:]
 	}
 	if len(d.watches) > 0 {
@@ -277,6 +289,6 @@ func (d *Desk) Deadline() mono.Time { return d.due }
 func (d *Desk) Tick(now mono.Time) {
 	d.due = mono.Never
 	d.deposits = slices.DeleteFunc(d.deposits, func(w waiter) bool { return d.settle(now, w, false) })
-	d.tellWatchers()
+	d.TellWatchers()
 	d.expireWatches(now)
 }

@@ -135,8 +135,7 @@ func (v *Visitor) askHeads(now mono.Time, r *round, seat int) {
 		if r.voters[seat].answered(now, s); s.refusal == 0 {
 			r.heads[seat] = slices.Clone(heads)
 			v.heard(seat, heads)
-			summons := readSummons(rest)
-			v.summoned = v.summoned || summons.All || slices.ContainsFunc(summons.Holders, func(id wire.ID) bool { return v.member.Bundle(id) != nil })
+			v.heed(readSummons(rest))
 		}
 	})
 }

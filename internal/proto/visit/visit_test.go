@@ -157,6 +157,28 @@ func TestOnlyTheVisitorsThatAreNeededAreSummoned(t *testing.T) {
 	}
 }
 
+func TestASummonsReachesAVisitorThatIsWatching(t *testing.T) {
+	w := newWorld(t, 1)
+	holder, other := w.phone(), w.phone()
+	sought := holder.chain(50, 10)
+	give(sought[:1], holder)
+	holder.look()
+	other.look()
+	w.run(time.Second, nil)
+	for _, k := range w.keepers {
+		for _, b := range sought {
+			k.summons.Holders = append(k.summons.Holders, b.ID)
+		}
+		k.desk.TellWatchers()
+	}
+	w.within(1, "the summons", holder.visitor.Summoned)
+	w.run(time.Second, nil)
+	sent := other.sent
+	if w.run(time.Second, nil); other.visitor.Summoned() || other.sent > sent+2 {
+		t.Errorf("the other is summoned: %v, and goes on with %d packets a second", other.visitor.Summoned(), other.sent-sent)
+	}
+}
+
 func TestAStrangerIsServedNothing(t *testing.T) {
 	w := newWorld(t, 1)
 	bob, eve := w.phone(), w.phone()

@@ -5,6 +5,7 @@
 package visit
 
 import (
+	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
@@ -192,6 +193,10 @@ func (v *Visitor) Stuck() bool { return v.LooksInVain() || v.deposit != nil && v
 
 // Summoned reports whether other members need this one in the mesh.
 func (v *Visitor) Summoned() bool { return v.summoned }
+
+func (v *Visitor) heed(s Summons) {
+	v.summoned = v.summoned || s.All || slices.ContainsFunc(s.Holders, func(id wire.ID) bool { return v.member.Bundle(id) != nil })
+}
 
 // Retry forgets the keepers' refusal of a deposit, and asks again.
 func (v *Visitor) Retry(now mono.Time) {

@@ -1,6 +1,7 @@
 package visit
 
 import (
+	"encoding/binary"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
@@ -9,7 +10,7 @@ import (
 	"kestrel.example/skein/internal/net/session"
 )
 
-// After a look, the visitor keeps one call open at one keeper, which answers it when its heads change.
+// After a look, the visitor keeps one call open at one keeper, which answers it when its heads or its summons change.
 
 const (
 	// watchDelay spares the call to a phone that syncs and then sleeps at once.
@@ -22,13 +23,15 @@ type watching struct {
 	watched int
 	watch   *session.Call
 	watchAt mono.Time
+	// summons is the digest of the one that a watch last brought.
+	summons uint64
 	// shunsFirst is true once a watch has been refused since the last wake.
 	shunsFirst bool
 }
 
 func (v *Visitor) startWatching(now mono.Time, seat int) {
 	v.stopWatching()
-	v.watched, v.watchAt = seat, now.Add(watchDelay)
+	v.watched, v.watchAt, v.summons = seat, now.Add(watchDelay), 0
 }
 
 func (v *Visitor) stopWatching() {
@@ -63,16 +66,18 @@ func (v *Visitor) askNews(now mono.Time) {
 	if v.member.Subscribed() && !v.shunsFirst && v.Sessions.Connected(session.Server(v.keepers[0])) { // that one pushes
 		v.watched = 0
 	}
-	v.watch = v.ask(now, v.watched, kindWatch, wire.AppendIDs(nil, seen), v.takeNews)
+	v.watch = v.ask(now, v.watched, kindWatch, binary.AppendUvarint(wire.AppendIDs(nil, seen), v.summons), v.takeNews)
 }
 
 func (v *Visitor) takeNews(now mono.Time, s standing, rest *wire.Reader) {
-	heads, raws := rest.IDs(nil, maxHeads), readBundles(rest)
+	heads, raws, summons := rest.IDs(nil, maxHeads), readBundles(rest), rest.Uvarint()
 	if v.watch = nil; s.view == (fleet.View{}) || rest.Err() != nil { // it refuses, or is refilling
 		v.shunsFirst = true
 		v.LostTouch(now)
 		return
 	}
+	v.summons = summons
+	v.heed(readSummons(rest))
 	v.heard(v.watched, heads)
 	v.take(v.watched, raws)
 }
