@@ -474,3 +474,13 @@ func TestBundlesThatOnlyWaitForEachOtherAreUnpacked(t *testing.T) {
 		t.Error("they stay parked")
 	}
 }
+
+// A member from now that gives up an ID under its start says that it has forgotten it.
+func TestAllNeighboursHearOfWhatIsParkedOnceOneNoLongerWaits(t *testing.T) {
+	for stance, want := range map[frame.Stance]int{frame.Passed: 2, frame.Forgot: 2, frame.Insists: 0} {
+		p, a := newPlay(t, at(5), stance, frame.Unsure)
+		if p.run(time.Minute, nil); len(a.Missing) != 1 || len(a.Onward) != want {
+			t.Errorf("beside stance %d, %v are missing, and %d neighbours are told", stance, a.Missing, len(a.Onward))
+		}
+	}
+}
