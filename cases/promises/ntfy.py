@@ -49,3 +49,9 @@ class Endpoint:
                     if event["event"] == "message" and event["id"] not in seen:
                         seen.add(event["id"]), take(self.decrypt(base64.b64decode(event["message"])))
             sleep(0.2)
+
+def subscribe(gateway: Gateway, node: Node) -> list[dict]:
+    """Returns a list that gets each push, as the node opens it."""
+    pushes: list[dict] = []
+    node.ok("PUT", "/subscription", Endpoint(gateway, lambda text: pushes.append(node.ok("POST", "/v1/push", text))).subscription, timeout=40)
+    return pushes
