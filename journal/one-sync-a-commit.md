@@ -82,3 +82,9 @@ An erased text can be longer than the text, so it cannot be written in place. A 
 Closing the segment first would have been simpler, but a moderator who erases one message a second would leave hundreds of tiny segments for every read to search.
 Five of 10,000 drawn seeds never finished a redaction, since its scan stopped at a damaged head that no read needs. It now mends that head.
 The index is deleted durably before the rename, and a scan takes a segment's size from its own header, so the manifest may lag.
+
+## Where the marker stands
+
+It first stood beside the zones, so `rm journal*`, or a script that copies only the older files, took all three. The notes in `channels/` were then stale, with nothing to show it.
+If the log was lost as well, a node believed `ID.sent` and wrote a follow-up before its confirmed question (`log_and_journal_deleted`). The marker now stands among the notes.
+That also shows the loss of the zones alone after a power cut. The other cure, to doubt `ID.sent` whenever the outbox is gone, would not have, and would have made every such recovery wait for all members.

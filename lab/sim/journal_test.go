@@ -14,7 +14,7 @@ import (
 	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
-func journalFile(name string) bool { return strings.HasPrefix(name, "journal") }
+func journalFile(name string) bool { return strings.Contains(name, "journal") }
 
 // emptyJournal replays that of a phone which is down, so that the next start cannot mend damage from it.
 func (p *person) emptyJournal() {
@@ -77,10 +77,19 @@ func TestJournalGivesBackWhatAPowerLossTook(t *testing.T) {
 }
 
 func TestLostJournalStartsARecovery(t *testing.T) {
+	t.Run("the zone in use", func(t *testing.T) { loseJournal(t, "journal.1") })
+	t.Run("all at the top of the folder", func(t *testing.T) { loseJournal(t, "journal") })
+}
+
+func loseJournal(t *testing.T, prefix string) {
 	t.Parallel()
 	for _, full := range []bool{false, true} {
 		s, alice, bob, question, _ := onlyInTheJournal(t)
-		s.expect(alice.disk.Remove("journal.1") == nil && alice.disk.SyncDir(".") == nil, "the zone in use is deleted")
+		for _, name := range alice.disk.Files() {
+			if strings.HasPrefix(name, prefix) {
+				s.expect(alice.disk.Remove(name) == nil && alice.disk.SyncDir(".") == nil, "%s is deleted", name)
+			}
+		}
 		alice.stall(true)
 		alice.disk.SetFull(full)
 		alice.restart()

@@ -151,7 +151,7 @@ func (o *owner) restart(d *memdisk.Disk, notesMayLag bool) error {
 		return fmt.Errorf("before the replay: %w", err)
 	}
 	check(j.Start(o.salt, false))
-	if d.PowerLoss(nil); slices.ContainsFunc(d.Files(), func(name string) bool { return strings.HasPrefix(name, markerName) }) {
+	if d.PowerLoss(nil); slices.ContainsFunc(d.Files(), func(name string) bool { return strings.Contains(name, "journal") }) {
 		return fmt.Errorf("the replay has left %q", d.Files())
 	}
 	return o.verify(d, notesMayLag)
@@ -209,7 +209,7 @@ func TestEveryCrashStateOfACommitKeepsWhatWasSaved(t *testing.T) {
 		var old *memdisk.Disk
 		saved := [][]byte{o.books[0].saved, o.books[1].saved}
 		o.disk.SetHook(func(op memdisk.Op, name string) error {
-			if old == nil && op == memdisk.OpWrite && strings.HasPrefix(name, markerName) {
+			if old == nil && op == memdisk.OpWrite && strings.Contains(name, "journal") {
 				old = o.disk.Clone()
 			}
 			return nil

@@ -156,7 +156,9 @@ func (j *Journal) planStaging(half int64) (chores []disk.Syncer) {
 
 // planNaming returns a later step. The marker is made once the zones' names are durable, and entries once its own is.
 func (j *Journal) planNaming() []disk.Syncer {
-	j.making.steps++
+	if j.making.steps++; j.making.steps == 3 {
+		return []disk.Syncer{j.making.step(0, j.syncMarker)}
+	}
 	marks := j.state == absent && j.making.steps == 2
 	return []disk.Syncer{j.making.step(0, func() error {
 		if err := j.SyncDir("."); err != nil || !marks {
@@ -165,6 +167,8 @@ func (j *Journal) planNaming() []disk.Syncer {
 		return writeMarker(j.FS)
 	})}
 }
+
+func (j *Journal) syncMarker() error { return j.SyncDir(markerDir) }
 
 func writeMarker(fsys disk.FS) error {
 	return disk.WriteInPlace(fsys, markerName, []byte(markerText), false)

@@ -91,7 +91,10 @@ func (j *Journal) closeZones() {
 // removeFiles deletes the marker first, or a power loss could leave a folder that has lost its journal.
 func (j *Journal) removeFiles() (err error) {
 	if !j.lost {
-		if err := errors.Join(remove(j.FS, markerName), j.SyncDir(".")); err != nil {
+		if err := remove(j.FS, markerName); err != nil {
+			return err
+		}
+		if err := j.syncMarker(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
@@ -134,7 +137,7 @@ func (j *Journal) carryOver() error {
 	syncNames := func() error { return j.SyncDir(".") }
 	if err := disk.InTurn([]disk.SyncFunc{
 		stage(next, encodeEntry(head{j.salt, next, settled}, labelSize, items)), syncNames,
-		stage(next+1, nil), syncNames, func() error { return writeMarker(j.FS) }, syncNames,
+		stage(next+1, nil), syncNames, func() error { return writeMarker(j.FS) }, j.syncMarker,
 	}); err != nil {
 		j.closeZones()
 		return err

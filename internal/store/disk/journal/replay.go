@@ -24,12 +24,14 @@ func Open(fsys disk.FS) (*Journal, error) {
 
 func (j *Journal) load() error {
 	names, err := j.FS.List(".")
-	j.begun = slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, markerName) })
-	if err != nil || !j.begun {
+	notes, unlisted := j.FS.List(markerDir)
+	marked := slices.Contains(notes, path.Base(markerName))
+	j.begun = marked || slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "journal.") })
+	if err = errors.Join(err, unlisted); err != nil || !j.begun {
 		return err
 	}
 	r, err := read(j.FS)
-	if j.lost = r.incomplete && slices.Contains(names, markerName); err != nil || j.lost && r.unread != nil {
+	if j.lost = r.incomplete && marked; err != nil || j.lost && r.unread != nil {
 		return cmp.Or(err, r.unread)
 	}
 	j.state, j.generation = spoiled, max(1, r.generation)

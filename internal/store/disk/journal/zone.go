@@ -24,9 +24,10 @@ const (
 	minZone, maxZone = 8 << 10, disk.MaxJournal / 4
 	// page is the unit in which a disk fails reads.
 	page = 4096
-	// markerName is a file that shows that both zones should be there. Its text is for people.
-	markerName = "journal"
-	markerText = "The files journal.0 and journal.1 hold saved messages. Keep them with the rest of this folder.\n"
+	// markerName is a file that shows that both zones should be there. It stands among the notes, which are stale without
+	// the zones, so that whatever keeps or copies the notes keeps it too. Its text is for people.
+	markerDir, markerName = "channels", markerDir + "/journal"
+	markerText            = "The files journal.0 and journal.1 hold saved messages. Keep them with the rest of the node's folder.\n"
 )
 
 var zoneNames = [2]string{"journal.0", "journal.1"}
