@@ -37,5 +37,5 @@ def empty_journal(folder: str) -> None:
                 if kind == CREATE and any(header := os.pread(file, offset, 0)):
                     body = header + body[len(header):]
                 os.pwrite(file, body, 0 if kind == CREATE else offset), os.close(file)
-    for path in glob.glob(folder + "/journal*"):
+    for path in glob.glob(folder + "/journal.*") + glob.glob(folder + "/channels/journal"):
         os.remove(path)
