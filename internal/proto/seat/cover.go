@@ -32,6 +32,12 @@ func (s *Seats) silent(now mono.Time, p *peer) bool {
 	return p != s.self && now.Sub(p.heardAt) > fenceAfter
 }
 
+// vouchedFor reports whether a sibling has lately shown that this keeper is not fenced, so that it cannot be for as long again.
+// One that is cut off hears of its fence only when it is back.
+func (sh *shard) vouchedFor(now mono.Time) bool {
+	return slices.ContainsFunc(sh.siblings[:], func(p *peer) bool { return now.Sub(p.vouchedAt) < fenceAfter/2 })
+}
+
 // silentToAll reports whether no keeper that this one hears has heard of p. If one bad link could fence, it would fence both its ends.
 func (s *Seats) silentToAll(now mono.Time, p *peer) bool {
 	index := s.list.Index(p.Key)

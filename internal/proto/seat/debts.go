@@ -64,7 +64,7 @@ func (s *Seats) Changed(now mono.Time, channel wire.ChannelID) {
 
 // Closed says that a channel is no longer on the keeper's disk.
 func (s *Seats) Closed(now mono.Time, channel wire.ChannelID) {
-	if delete(s.feed.latest, channel); s.Seated(channel) {
+	if s.feed.remove(channel); s.Seated(channel) {
 		s.Lost(now, channel)
 	}
 }

@@ -16,6 +16,8 @@ type feed struct {
 	changes []change
 	latest  map[wire.ChannelID]uint64
 	serial  uint64
+	// channels counts them by shard.
+	channels [fleet.Shards]int
 }
 
 type change struct {
@@ -31,10 +33,19 @@ func (f *feed) touch(channel wire.ChannelID) {
 	if f.latest == nil {
 		f.latest = map[wire.ChannelID]uint64{}
 	}
-	f.serial++
+	if f.serial++; !f.has(channel) {
+		f.channels[fleet.ShardOf(channel)]++
+	}
 	f.latest[channel], f.changes = f.serial, append(f.changes, change{f.serial, channel})
 	if len(f.changes) > 2*len(f.latest) {
 		f.changes = slices.DeleteFunc(f.changes, f.stale)
+	}
+}
+
+func (f *feed) remove(channel wire.ChannelID) {
+	if f.has(channel) {
+		f.channels[fleet.ShardOf(channel)]--
+		delete(f.latest, channel)
 	}
 }
 

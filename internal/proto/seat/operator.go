@@ -119,11 +119,11 @@ func (s *Seats) Status(now mono.Time) Status {
 		switch sh := &s.shards[i]; {
 		case sh.stage == unseated:
 			continue
-		case sh.stage == ready:
+		case sh.stage == ready && sh.vouchedFor(now):
 			status.Ready++
 		case sh.stage == filling:
 			status.Filling++
-		case len(sh.told()) == len(sh.siblings):
+		case sh.stage == comparing && len(sh.told()) == len(sh.siblings):
 			status.Stuck++
 		default:
 			status.Waiting++

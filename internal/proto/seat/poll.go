@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// pollEvery is the pause between polls of a sibling, and rarePoll that for a keeper with no shard in common.
+	// pollEvery is the pause between polls of a sibling, and rarePoll that for a keeper that does not concern this one.
 	pollEvery, rarePoll = 200 * time.Millisecond, 2 * time.Second
 	// quietAfter is for how long a sibling may go unheard before the next seat acts for it.
 	quietAfter = 700 * time.Millisecond
@@ -24,7 +24,8 @@ type peer struct {
 	generation Generation
 	// seats holds the shards in which it has a seat, and shared those in which both have.
 	seats, shared shardSet
-	heardAt       mono.Time
+	// vouchedAt is when the last poll was sent whose report showed that this keeper is not fenced.
+	heardAt, vouchedAt mono.Time
 	// pollAt is Never while a poll is out, which cancel ends.
 	pollAt mono.Time
 	cancel func()
@@ -65,18 +66,28 @@ func (p *peer) pollAnew(now mono.Time) {
 	p.pollAt, p.cancel = now, nil
 }
 
-func (s *Seats) poll(p *peer) {
+func (s *Seats) poll(sentAt mono.Time, p *peer) {
 	request := poll{list: s.list.Number, generation: s.self.generation, cursor: p.cursor, wants: p.wants}
 	p.pollAt = mono.Never
 	p.cancel = s.host.Call(p.Keeper, request.append(), func(now mono.Time, answer []byte) {
 		p.heardAt, p.pollAt, p.cancel = now, now.Add(pollEvery), nil
-		if p.shared == 0 {
+		if r, ok := parseReport(answer); ok {
+			s.takeReport(now, sentAt, p, r)
+		}
+		if p.pollAt == now.Add(pollEvery) && !s.concerns(p) {
 			p.pollAt = now.Add(rarePoll)
 		}
-		if r, ok := parseReport(answer); ok {
-			s.takeReport(now, p, r)
-		}
 	})
+}
+
+// concerns reports whether this keeper shares a shard with another, copies from it, or is handing channels on to it.
+func (s *Seats) concerns(p *peer) bool {
+	for i := range fleet.Shard(fleet.Shards) {
+		if p.seats.has(i) && s.feed.channels[i] > 0 {
+			return true
+		}
+	}
+	return p.shared != 0 || len(p.debts) > 0
 }
 
 // answerPoll returns the report for a poll. Anybody is told of the list and where this keeper is ready, and only one on the list of more.
@@ -131,7 +142,7 @@ func (s *Seats) hear(now mono.Time, p *peer, g Generation) {
 	s.hashViews()
 }
 
-func (s *Seats) takeReport(now mono.Time, p *peer, r report) {
+func (s *Seats) takeReport(now, sentAt mono.Time, p *peer, r report) {
 	if r.list < s.list.Number {
 		s.publish(p)
 		return
@@ -155,6 +166,7 @@ func (s *Seats) takeReport(now mono.Time, p *peer, r report) {
 	if p.readings != readings || r.rumours[s.list.Index(p.Key)].generation != p.generation {
 		return
 	}
+	p.vouchedAt = sentAt
 	for _, got := range r.parcels {
 		s.unpack(p, got)
 	}

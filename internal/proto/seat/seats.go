@@ -306,7 +306,7 @@ func (s *Seats) Tick(now mono.Time) {
 	}
 	for _, p := range s.peers {
 		if p != s.self && p.pollAt <= now {
-			s.poll(p)
+			s.poll(now, p)
 		}
 	}
 }

@@ -73,6 +73,20 @@ func TestTwoThatRunCoverForTheDead(t *testing.T) {
 	wantAgreed(t, a, b, c)
 }
 
+func TestACutOffKeeperStopsSayingReadyBeforeItIsFenced(t *testing.T) {
+	w, a, b, c := trio(t)
+	w.sever(b, a, true)
+	w.sever(b, c, true)
+	for range 100 {
+		if w.run(fenceAfter / 50); b.seats.Status(w.now).Ready > 0 && !b.view(room).Agrees(a.view(room)) {
+			t.Fatalf("it does not count, and says %+v", b.seats.Status(w.now))
+		}
+	}
+	if status := a.seats.Status(w.now); status.Ready < status.Seats {
+		t.Errorf("one of the other two says %+v", status)
+	}
+}
+
 func TestOneBadLinkFencesNobody(t *testing.T) {
 	w, a, b, c := trio(t)
 	w.sever(a, b, true)
@@ -111,23 +125,31 @@ func TestSuccessorSpreadsItsListAndRefills(t *testing.T) {
 }
 
 func TestDrainedKeeperLetsGoOnceItsHeirIsReady(t *testing.T) {
+	for phase := time.Duration(0); phase < rarePoll; phase += pollEvery / 2 {
+		drain(t, time.Minute+phase)
+	}
+}
+
+func drain(t *testing.T, heirIsDownFor time.Duration) {
 	w, a, b, c := trio(t)
 	d, next := w.newKeeper(), w.list.Next()
 	next.Keepers = append(next.Keepers, d.Keeper)
 	next.Shards[fleet.ShardOf(room)][next.SeatOf(fleet.ShardOf(room), 0)] = fleet.Seat{Keeper: 3, Since: 2}
 	w.sign(next)
 	a.seats.Offer(w.now, next)
-	if w.run(time.Minute); len(a.released) > 0 {
+	if w.run(heirIsDownFor); len(a.released) > 0 {
 		t.Fatal("it let go while its heir was down")
 	}
 	onlyHere := wire.ID{Height: 2}
 	a.store(room, onlyHere)
 	d.start()
-	for end := w.now.Add(10 * time.Second); len(a.released) == 0 && w.now < end; {
-		w.run(10 * time.Millisecond)
+	for end := w.now.Add(5 * time.Second); w.now < end; {
+		if w.run(10 * time.Millisecond); len(a.released) > 0 && (!d.Has(room, onlyHere) || !d.counts(room)) {
+			t.Fatalf("it let go while its heir has %v", d.logs[room])
+		}
 	}
-	if wantAgreed(t, b, c, d); !slices.Equal(a.released, []wire.ChannelID{room}) || !d.Has(room, onlyHere) {
-		t.Errorf("released %v, while its heir has %v", a.released, d.logs[room])
+	if wantAgreed(t, b, c, d); !slices.Equal(a.released, []wire.ChannelID{room}) {
+		t.Errorf("released %v", a.released)
 	}
 }
 
@@ -240,7 +262,7 @@ func interleave(t *testing.T, seed uint64) (kept int) {
 			seated[seat] = hurt
 		}
 		w.turn(time.Duration(w.rand.Int64N(int64(time.Second))), share)
-		if hurt != nil && hurt.seats != nil && hurt.seats.Status(w.now).Ready == fleet.Shards && hurt.record.Whole == hurt.seats.record.Whole {
+		if hurt != nil && hurt.seats != nil && hurt.seats.where(func(_ fleet.Shard, sh *shard) bool { return sh.stage == ready }) == 1<<fleet.Shards-1 && hurt.record.Whole == hurt.seats.record.Whole {
 			hurt = nil
 		}
 		// Each turn has a new message, and authors' retries of the last few reach keepers at random.
