@@ -29,3 +29,14 @@ func TestKeepersEndTheWakesOfSleepersThroughAKillAndAWipe(t *testing.T) {
 		t.Errorf("%+v, %+v", r.Promises, c)
 	}
 }
+
+func TestSeedsThatFoundBugsOfKeepers(t *testing.T) {
+	t.Parallel()
+	for seed, story := range map[int64]string{
+		400122: "there is no introducer, and every keeper that the pass names is replaced",
+	} {
+		if _, err := (Drawing{Size: 1, MockCiphers: true, Keepers: true}).Try(t.Context(), seed); err != nil {
+			t.Errorf("%s: %.300v", story, err)
+		}
+	}
+}

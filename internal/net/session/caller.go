@@ -17,6 +17,8 @@ const (
 	gather = 500 * time.Microsecond
 	// A hello is sent twice at a time for eagerHellos round trips. Then it goes singly and ever more rarely, up to rarestHello apart.
 	eagerHellos, rarestHello = 4, 15 * time.Second
+	// rarestBetweenServers is that pause for a caller that is a server too. It has no battery to spare, and its fleet waits.
+	rarestBetweenServers = 250 * time.Millisecond
 	// helloLife is after how long a hello is made anew, with the calls that have come since.
 	helloLife = time.Second
 	// pingAfter is how long a caller that waits for an answer lets its server be silent. It finds a dead one so, and keeps its NAT open.
@@ -191,6 +193,12 @@ func (c *caller) greet(now mono.Time) mono.Time {
 	wait, copies := timeoutFor(c.endpoint.trip), 2
 	if d.tries++; d.tries > eagerHellos {
 		wait, copies, d.failing = min(wait<<min(d.tries-eagerHellos, 10), rarestHello), 1, true
+	}
+	if c.endpoint.Handler != nil {
+		wait = min(wait, rarestBetweenServers)
+	}
+	if silent := c.endpoint.config.Silent; silent != nil && d.tries > eagerHellos {
+		silent(c.server)
 	}
 	for i := 0; i < copies && d.state != nil; i++ {
 		c.endpoint.config.Send(c.server.Addr, d.hello)

@@ -57,6 +57,8 @@ type Config struct {
 	Jobs *offload.Queue
 	// Send sends a packet, which is valid only during the call.
 	Send func(to netip.AddrPort, packet []byte)
+	// Silent, unless nil, is told of each hello that is sent to a failing server. It must not call the endpoint.
+	Silent func(Server)
 }
 
 // Endpoint is a node's end of all its sessions. Its owner calls Flush after each input.

@@ -6,6 +6,7 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/session"
 	"kestrel.example/skein/internal/proto/push"
@@ -25,7 +26,7 @@ type calling struct {
 func (n *Node) sessions() *session.Endpoint {
 	if n.endpoint == nil {
 		n.endpoint = session.New(session.Config{
-			Key: n.key, Suite: cmp.Or[link.Suite](n.config.Suite, link.Secure{}), Entropy: n.config.Rand, Jobs: &n.jobs,
+			Key: n.key, Suite: cmp.Or[link.Suite](n.config.Suite, link.Secure{}), Entropy: n.config.Rand, Jobs: &n.jobs, Silent: n.inquire,
 			Send: func(to netip.AddrPort, packet []byte) { n.config.Out.Packet(to, packet, nil) },
 		})
 	}
@@ -34,9 +35,12 @@ func (n *Node) sessions() *session.Endpoint {
 
 // route hands a packet to the sessions or the mesh.
 func (n *Node) route(from netip.AddrPort, packet []byte) {
-	if n.endpoint != nil && session.Owns(packet) {
+	switch {
+	case n.endpoint != nil && session.Owns(packet):
 		n.endpoint.Receive(n.now, from, packet)
-	} else {
+	case fleet.IsInquiry(packet):
+		n.receiveInquiry(wire.Unmap(from), packet)
+	default:
 		n.mesh.Receive(n.now, from, packet)
 	}
 }

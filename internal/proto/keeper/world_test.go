@@ -47,6 +47,7 @@ type node struct {
 	disk         *memdisk.Disk
 	keeper       *keeper.Keeper
 	boots        byte
+	cutOff       bool
 }
 
 func must[T any](value T, err error) T {
@@ -107,7 +108,9 @@ func (n *node) wipe() {
 }
 
 func (n *node) Packet(to netip.AddrPort, data []byte, _ []engine.Cargo) {
-	n.w.flying = append(n.w.flying, packet{n.addr, to, slices.Clone(data)})
+	if !n.cutOff {
+		n.w.flying = append(n.w.flying, packet{n.addr, to, slices.Clone(data)})
+	}
 }
 
 func (n *node) Event(engine.Event) {}
@@ -117,7 +120,7 @@ func (w *world) run(d time.Duration) {
 		flying := w.flying
 		w.now, w.flying = w.now.Add(step), nil
 		for _, p := range flying {
-			if to := w.nodes[p.to.Addr().As4()[3]-1]; to.Node != nil {
+			if to := w.nodes[p.to.Addr().As4()[3]-1]; to.Node != nil && !to.cutOff {
 				to.Receive(w.now, p.from, p.data)
 			}
 		}
@@ -167,8 +170,13 @@ type member struct {
 func secret(room byte) wire.Secret { return wire.Secret{room}.With(wire.Sealed) }
 
 func (w *world) join(room byte) member {
-	m := member{phone: w.newNode()}
-	m.phone.start()
+	phone := w.newNode()
+	phone.start()
+	return phone.join(room)
+}
+
+func (n *node) join(room byte) member {
+	m, w := member{phone: n}, n.w
 	m.phone.Join(w.now, engine.Settings{Secret: secret(room), Name: "a private name"}, func(c *engine.Channel, err error) { m.Channel = must(c, err) })
 	w.within(time.Second, "the join", func() bool { return m.Channel != nil })
 	return m

@@ -69,13 +69,23 @@ func (e *Errand) offer(now mono.Time, seat int) {
 		}
 		e.Sessions.Cancel(e.listing)
 		e.listing = FetchList(now, e.Sessions, e.keepers[seat], func(now mono.Time, list *fleet.List) {
-			if e.listing = nil; list != nil && list.Supersedes(e.list) {
-				e.Cancel()
-				*e = *newErrand(now, e.Config, list, e.kind, e.fields)
-				e.Touch()
+			if e.listing = nil; list != nil {
+				e.Follow(now, list)
 			}
 		})
 	})
+}
+
+// List returns the one that the errand goes by.
+func (e *Errand) List() *fleet.List { return e.list }
+
+// Follow starts over with a list, if that is a later one of the fleet.
+func (e *Errand) Follow(now mono.Time, list *fleet.List) {
+	if list.Supersedes(e.list) {
+		e.Cancel()
+		*e = *newErrand(now, e.Config, list, e.kind, e.fields)
+		e.Touch()
+	}
 }
 
 // FetchList asks a keeper for its list. Done gets nil if that is not signed by the fleet which it names.

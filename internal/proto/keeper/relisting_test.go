@@ -1,0 +1,62 @@
+package keeper_test
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/fleet"
+)
+
+// succeed replaces a keeper, which dies, by one that the test has yet to start.
+func (w *world) succeed(old fleet.Keeper, successor *node) {
+	w.list = w.list.Next()
+	must(0, w.list.Replace(old.Key, successor.listed()))
+	must(0, w.list.Sign(operator))
+	w.nodes[old.Addr.Addr().As4()[3]-1].Node = nil
+	successor.wipe()
+	w.within(10*time.Second, "the refill", successor.ready)
+	w.run(time.Second)
+}
+
+func TestAnOldPassFindsSuccessorsAtItsAddresses(t *testing.T) {
+	w := newWorld(t)
+	pass, sleeper := w.pass(fleet.Admission{Account: "app"}), w.attached(1)
+	sleeper.phone.Sleep(w.now)
+	for i, k := range w.keepers {
+		old := k.listed()
+		k.key = ed25519.NewKeyFromSeed(slices.Repeat([]byte{100 + byte(i)}, 32))
+		w.succeed(old, k)
+	}
+	founder := w.join(2)
+	must(0, founder.attach(pass))
+	founder.keep("in a new channel")
+	sleeper.phone.Wake(w.now)
+	sleeper.keep("after a long sleep")
+}
+
+func TestAnOldPassFindsAFleetThatAnotherChannelHasFollowed(t *testing.T) {
+	w := newWorld(t)
+	pass, ann := w.pass(fleet.Admission{Account: "app"}), w.attached(1)
+	for _, k := range w.keepers {
+		w.succeed(k.listed(), w.newKeeper())
+		ann.keep("meanwhile")
+	}
+	second := ann.phone.join(2)
+	must(0, second.attach(pass))
+	second.keep("in a new channel")
+}
+
+func TestAHealedKeeperSoonCountsAgain(t *testing.T) {
+	for cut := 7 * time.Second; cut < time.Minute; cut *= 2 {
+		w := newWorld(t)
+		ann := w.attached(1)
+		w.keepers[0].cutOff = true
+		w.run(cut)
+		w.keepers[0].cutOff = false
+		w.within(time.Second, "being ready", w.keepers[0].ready)
+		w.keepers[1].cutOff = true
+		ann.keep("with the healed one")
+	}
+}
