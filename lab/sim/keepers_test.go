@@ -33,6 +33,7 @@ func TestKeepersEndTheWakesOfSleepersThroughAKillAndAWipe(t *testing.T) {
 func TestSeedsThatFoundBugsOfKeepers(t *testing.T) {
 	t.Parallel()
 	for seed, story := range map[int64]string{
+		500193: "a keeper is wiped in the instant of its start",
 		400122: "there is no introducer, and every keeper that the pass names is replaced",
 	} {
 		if _, err := (Drawing{Size: 1, MockCiphers: true, Keepers: true}).Try(t.Context(), seed); err != nil {
