@@ -138,12 +138,13 @@ func (w *worker) gather() {
 		for _, e := range t.kept {
 			c.keep(e.seq, e.at)
 		}
-		for _, e := range t.stored {
+		last := &t.lives[len(t.lives)-1]
+		for j, e := range t.stored {
 			h := &c.Holdings[e.seq]
 			if !w.own.has(e.seq) {
 				h.first = min(h.first, e.at)
 			}
-			h.survives = h.survives || (remains && e.at >= t.lives[len(t.lives)-1].from)
+			h.survives = h.survives || (remains && j >= last.firstStored && e.at >= last.from)
 		}
 	}
 }

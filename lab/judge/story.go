@@ -67,8 +67,8 @@ type life struct {
 	gaps []event
 	// keeps lists, in order of time, what a log with a retention limit was seen to hold.
 	keeps []keeping
-	// first is the index of the thread's first event in this life.
-	first int
+	// first is the index of the thread's first event in this life, and firstStored that among its stored.
+	first, firstStored int
 }
 
 // keeping says that at some time the log held the last so many entries that the app had read.
@@ -213,7 +213,7 @@ func (s *story) diskLostAt(t *thread, noted int64) int64 {
 
 // setBack begins a life that remembers what the app knew at the time to, even if it forgot that since.
 func (t *thread) setBack(at, to int64) {
-	next := life{from: at, to: never, first: len(t.events)}
+	next := life{from: at, to: never, first: len(t.events), firstStored: len(t.stored)}
 	if to != micros(Wiped) {
 		then := t.lifeAt(to)
 		next.backlog, next.kept = t.lives[then].backlog, slices.Clone(t.lives[then].kept)

@@ -231,23 +231,6 @@ func (c *Channel) stopListing() {
 	c.listing = nil
 }
 
-// NewerList fetches it once for all the channels of that fleet.
-func (v *visited) NewerList(at fleet.Keeper) {
-	n, own := v.node, v.visitor.List().Fleet
-	if n.relisting != nil && !n.sessions().Failing(n.relisting.To) {
-		return
-	}
-	n.sessions().Cancel(n.relisting)
-	n.relisting = visit.FetchList(n.now, n.sessions(), at, func(_ mono.Time, list *fleet.List) {
-		n.relisting = nil
-		for _, c := range n.channels {
-			if list != nil && list.Fleet == own && visit.EditionOf(c.Fleet()).Fleet == own {
-				c.learnFleet(list)
-			}
-		}
-	})
-}
-
 // closeVisiting ends all the channel's calls.
 func (c *Channel) closeVisiting() {
 	if c.stopListing(); c.visitor != nil {
