@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"flag"
-	"fmt"
 	"os"
-	"runtime"
 	"runtime/pprof"
 	"slices"
 	"time"
@@ -14,9 +12,6 @@ import (
 	"kestrel.example/skein/lab/scenario"
 	"kestrel.example/skein/lab/sim"
 )
-
-// simProgressEvery is the least real time between two lines of progress.
-const simProgressEvery = 5 * time.Second
 
 const mockCiphersUsage = "leave out the key exchange and the encryption of links, which changes no result"
 
@@ -48,7 +43,7 @@ func simCommand(ctx context.Context, args []string) error {
 		return nil
 	})
 	flags.StringVar(&f.cpuProfile, "cpuprofile", "", "write a CPU profile to this `file`")
-	flags.StringVar(&f.memProfile, "memprofile", "", "write a heap profile of the end of the run to this `file`")
+	flags.StringVar(&f.memProfile, "memprofile", "", "write a profile of the largest live heap to this `file`")
 	files, err := parseFlags(flags, args)
 	if err != nil {
 		return err
@@ -101,36 +96,12 @@ func (f *simFlags) simulate(ctx context.Context, s *scenario.Scenario) (err erro
 		}
 		defer pprof.StopCPUProfile()
 	}
-	var profileErr error
-	if f.memProfile != "" {
-		f.options.Finished = func() { profileErr = writeHeapProfile(f.memProfile) }
-	}
-	f.options.Progress = simProgress(s)
+	progress := simProgress{scenario: s, began: time.Now(), memProfile: f.memProfile}
+	f.options.Progress = progress.note
 	prepareHeap(s.Participants)
 	rep, err := sim.Run(ctx, s, f.options)
 	if err != nil {
 		return err
 	}
-	return errors.Join(printReport(rep, f.json), profileErr)
-}
-
-func writeHeapProfile(path string) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	runtime.GC()
-	return errors.Join(pprof.WriteHeapProfile(file), file.Close())
-}
-
-func simProgress(s *scenario.Scenario) func(time.Duration) {
-	began := time.Now()
-	printed := began
-	return func(now time.Duration) {
-		if time.Since(printed) >= simProgressEvery {
-			printed = time.Now()
-			fmt.Fprintf(os.Stderr, "simulated %v in %v; sending lasts from %v to %v\n",
-				now, time.Since(began).Round(time.Second), s.Warmup, s.Warmup+s.Duration)
-		}
-	}
+	return errors.Join(printReport(rep, f.json), progress.err)
 }
