@@ -166,8 +166,9 @@ type inode struct {
 	undo       []byte      // the bytes that they replaced
 	uncut      *inode      // the file before the first truncation below synced
 	dropped    []span      // bytes that can be read, but that no sync will write until they are written again
-	// patches lie over the content, oldest first, and loose ones, which are not synced, over those.
+	// patches lie side by side over the content. Loose ones, which are not synced, lie over those, oldest first.
 	patches, loose []patch
+	recorder       recorder
 }
 
 type span struct{ from, to int64 }
@@ -224,5 +225,6 @@ func (n *inode) clone() *inode {
 		return nil
 	}
 	n.cloned = true
-	return &inode{n.content, n.synced, slices.Clone(n.overwrites), bytes.Clone(n.undo), n.uncut.clone(), slices.Clone(n.dropped), slices.Clone(n.patches), slices.Clone(n.loose)}
+	n.recorder.finish()
+	return &inode{n.content, n.synced, slices.Clone(n.overwrites), bytes.Clone(n.undo), n.uncut.clone(), slices.Clone(n.dropped), slices.Clone(n.patches), slices.Clone(n.loose), recorder{}}
 }

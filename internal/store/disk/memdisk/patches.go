@@ -9,11 +9,11 @@ import (
 // sector is the unit in which a power loss tears a patch.
 const sector = 512
 
-// patch is a write that lies over a file's content, and keeps the caller's bytes. Only its span shows.
+// patch is a tape that lies over a file's content, from an offset. Only its span shows.
 type patch struct {
 	span
 	offset int64
-	parts  [][]byte
+	tape   *tape
 }
 
 var zeros [1 << 20]byte
@@ -35,7 +35,9 @@ func (f *file) WritePartsAt(parts [][]byte, offset int64) error {
 	for n.size() < end {
 		n.append(nil, zeros[:min(int64(len(zeros)), end-n.size())])
 	}
-	n.loose = append(n.loose, patch{span{offset, end}, offset, parts})
+	if end > offset {
+		n.loose = append(n.loose, n.recorder.record(parts, span{offset, end}))
+	}
 	return nil
 }
 
@@ -51,8 +53,11 @@ func (n *inode) readPatched(into []byte, offset int64) int {
 }
 
 func (p patch) copyTo(into []byte, offset int64) {
+	if p.to <= offset || p.from >= offset+int64(len(into)) {
+		return
+	}
 	at := p.offset
-	for _, part := range p.parts {
+	for part := range p.tape.parts {
 		if from, to := max(at, p.from, offset), min(at+int64(len(part)), p.to, offset+int64(len(into))); from < to {
 			copy(into[from-offset:], part[from-at:to-at])
 		}
@@ -60,14 +65,20 @@ func (p patch) copyTo(into []byte, offset int64) {
 	}
 }
 
-// fixPatches makes the loose ones durable, and drops what they hide.
+// fixPatches makes the loose ones durable. It cuts what they hide out of the others, and joins those that adjoin on one tape.
 func (n *inode) fixPatches() {
 	for _, p := range n.loose {
-		for i := range n.patches {
-			if old := &n.patches[i]; p.from <= old.from {
-				old.from = max(old.from, p.to)
-			} else if p.to >= old.to {
-				old.to = min(old.to, p.from)
+		for i, old := range n.patches {
+			switch {
+			case old.tape == p.tape && old.offset == p.offset && old.to == p.from:
+				p.from, n.patches[i].to = old.from, old.from
+			case old.from >= p.from:
+				n.patches[i].from = max(old.from, p.to)
+			case old.to > p.to:
+				n.patches[i].to = p.from
+				n.patches = append(n.patches, patch{span{p.to, old.to}, old.offset, old.tape})
+			default:
+				n.patches[i].to = min(old.to, p.from)
 			}
 		}
 		n.patches = append(slices.DeleteFunc(n.patches, func(old patch) bool { return old.from >= old.to }), p)
@@ -82,7 +93,7 @@ func (n *inode) tearPatches(rng *rand.Rand) {
 		whole, torn := survives(rng), survives(rng)
 		for at := p.from - p.from%sector; at < p.to; at += sector {
 			if torn && survives(rng) || !torn && whole {
-				kept = append(kept, patch{span{max(at, p.from), min(at+sector, p.to)}, p.offset, p.parts})
+				kept = append(kept, patch{span{max(at, p.from), min(at+sector, p.to)}, p.offset, p.tape})
 			}
 		}
 	}
