@@ -29,6 +29,8 @@ const (
 	hostsPerWorker = 6
 	// turnsPerWorker is how many shares of a window each worker takes, so that all end together.
 	turnsPerWorker = 32
+	// packetsPerHost is how many packets on their way to a server or an introducer weigh as much as one more host.
+	packetsPerHost = 16
 )
 
 // world is a set of hosts and the network between them.
@@ -117,23 +119,26 @@ func (w *world) runFast(until mono.Time) (mono.Time, error) {
 
 // runHosts runs a range of hosts up to until. It returns the first time at which one had work.
 func (w *world) runHosts(from, to int, until mono.Time) mono.Time {
-	first := mono.Never
+	first, queued := mono.Never, 0
 	w.active = w.active[:0]
 	for i := from; i < to; i++ {
 		due := mono.Time(w.due[i].Load())
 		first = min(first, due)
 		if due < until {
-			w.active = append(w.active, w.hosts[i])
+			if w.active = append(w.active, w.hosts[i]); i >= w.firstFast {
+				queued += len(w.hosts[i].mail.arrivals)
+			}
 		}
 	}
 	if len(w.active) > 0 {
-		w.runActive(until)
+		w.runActive(until, len(w.active)+queued/packetsPerHost)
 	}
 	return first
 }
 
-func (w *world) runActive(until mono.Time) {
-	workers := max(1, min(w.workers, len(w.active)/hostsPerWorker))
+// runActive runs the active hosts, which have as much work as so many phones.
+func (w *world) runActive(until mono.Time, weight int) {
+	workers := max(1, min(w.workers, len(w.active), weight/hostsPerWorker))
 	share := max(1, len(w.active)/(workers*turnsPerWorker))
 	var taken atomic.Int64
 	work := func() {
