@@ -1,13 +1,13 @@
 package mesh
 
 import (
+	"encoding/binary"
 	"maps"
 	"net/netip"
 	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
-	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
 )
 
@@ -30,14 +30,13 @@ type remote struct {
 // remoteKey holds the address, so that no member can speak for a node that is elsewhere.
 type remoteKey struct {
 	addr netip.AddrPort
-	// key and instance tell apart the nodes behind one relay.
-	key      wire.Key
-	instance uint64
+	// behind tells apart the nodes behind one relay, by their keys and instances.
+	behind string
 }
 
 func (p *Peer) remoteKey() remoteKey {
 	if p.Relayed {
-		return remoteKey{p.Addr, p.Key, p.instance}
+		return remoteKey{p.Addr, string(binary.BigEndian.AppendUint64(p.Key[:], p.instance))}
 	}
 	return remoteKey{addr: p.Addr}
 }
