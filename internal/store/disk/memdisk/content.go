@@ -130,17 +130,18 @@ func (c *content) read(into []byte, offset int64) (n int) {
 	return n
 }
 
-// overwrite replaces bytes within the file. Shared bytes are copied first.
+// overwrite replaces bytes within the file. Shared bytes are copied first, unless they stay as they are, as in most replays of a journal.
 func (c *content) overwrite(data []byte, offset int64) {
 	c.unshare()
 	for i, skip := c.locate(offset); len(data) > 0 && i <= len(c.extents); i, skip = i+1, 0 {
 		own, shared := c.parts(i)
 		data = data[copy(own[min(skip, len(own)):], data):]
-		if len(data) > 0 && len(shared) > 0 {
-			shared = bytes.Clone(shared)
-			c.extents[i].shared = shared
-			data = data[copy(shared[max(skip-len(own), 0):], data):]
+		from := max(skip-len(own), 0)
+		n := min(len(data), len(shared)-from)
+		if !bytes.Equal(shared[from:][:n], data[:n]) {
+			c.extents[i].shared = slices.Concat(shared[:from], data[:n], shared[from+n:])
 		}
+		data = data[n:]
 	}
 }
 
@@ -190,6 +191,9 @@ type overwrite struct {
 func (n *inode) sync() {
 	n.fixPatches()
 	n.synced, n.overwrites, n.undo, n.uncut = n.size(), n.overwrites[:0], n.undo[:0], nil
+	if cap(n.undo) >= ownExtent {
+		n.undo = nil
+	}
 }
 
 func (n *inode) write(data []byte, offset int64) {

@@ -2,6 +2,7 @@ package memdisk
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"slices"
 )
@@ -21,7 +22,7 @@ const (
 // hardly differ from those of the entry before. So a tape keeps either a reference to a part, or its differences from a recent one:
 //
 //	keptPart
-//	which recent part | equal bytes[1] | other bytes[1] | those bytes | equal bytes[1] | ...
+//	which recent part[1] | length | equal bytes[1] | other bytes[1] | those bytes | equal bytes[1] | ...
 type tape struct {
 	codes  []byte
 	kept   [][]byte
@@ -37,17 +38,23 @@ func (r *recent) add(part []byte) {
 	r[0] = part
 }
 
-func (t *tape) add(part []byte) {
-	var room [mostEdits]byte
-	like := slices.IndexFunc(t.recent[:], func(old []byte) bool { return len(old) == len(part) })
-	if like >= 0 {
-		if edits, ok := appendEdits(room[:0], t.recent[like], part); ok {
-			t.codes = append(append(t.codes, byte(like)), edits...)
-		} else {
-			like = -1
+// nearest returns which of them has most nearly the length of part.
+func (r *recent) nearest(part []byte) (best int) {
+	gap := func(i int) int { return max(len(r[i])-len(part), len(part)-len(r[i])) }
+	for i := range r {
+		if gap(i) < gap(best) {
+			best = i
 		}
 	}
-	if like < 0 {
+	return best
+}
+
+func (t *tape) add(part []byte) {
+	var room [mostEdits]byte
+	like := t.recent.nearest(part)
+	if edits, ok := appendEdits(room[:0], t.recent[like], part); ok {
+		t.codes = append(binary.AppendUvarint(append(t.codes, byte(like)), uint64(len(part))), edits...)
+	} else {
 		t.codes, t.kept = append(t.codes, keptPart), append(t.kept, part)
 	}
 	t.size += int64(len(part))
@@ -59,7 +66,7 @@ func appendEdits(edits, old, part []byte) (_ []byte, ok bool) {
 	at := 0
 	run := func(equal bool) []byte {
 		from := at
-		for at < min(len(part), from+math.MaxUint8) && (part[at] == old[at]) == equal {
+		for at < min(len(part), from+math.MaxUint8) && (at < len(old) && part[at] == old[at]) == equal {
 			at++
 		}
 		return part[from:at]
@@ -88,7 +95,10 @@ func (t *tape) parts(yield func([]byte) bool) {
 		if codes[0] == keptPart {
 			part, codes, kept = kept[0], codes[1:], kept[1:]
 		} else {
-			part, codes = bytes.Clone(latest[codes[0]]), codes[1:]
+			length, size := binary.Uvarint(codes[1:])
+			part = make([]byte, length)
+			copy(part, latest[codes[0]])
+			codes = codes[1+size:]
 			for at := 0; at < len(part); codes = codes[2+int(codes[1]):] {
 				at += int(codes[0])
 				at += copy(part[at:], codes[2:][:codes[1]])
