@@ -56,7 +56,7 @@ func (s *seat) textOf(m *wire.Message) []byte {
 			return text.([]byte)
 		}
 	}
-	return textOf(s.channel.Box(), m)
+	return s.texts.of(s.channel.Box(), m)
 }
 
 func (m *member) key() wire.Key { return wire.KeyOf(ed25519.NewKeyFromSeed(m.keySeed[:])) }

@@ -162,12 +162,12 @@ const windowSize = 256
 
 // window remembers which recent counters have been seen. Counters start at 1.
 type window struct {
-	seen   [windowSize / 64]uint64 // a ring, indexed by counter
+	seen   [windowSize / 32]uint32 // a ring, indexed by counter
 	newest uint32
 }
 
-func (w *window) bit(counter uint32) (word *uint64, mask uint64) {
-	return &w.seen[counter%windowSize/64], 1 << (counter % 64)
+func (w *window) bit(counter uint32) (word *uint32, mask uint32) {
+	return &w.seen[counter%windowSize/32], 1 << (counter % 32)
 }
 
 func (w *window) fresh(counter uint32) bool {

@@ -18,6 +18,8 @@ type Suite interface {
 	Exchange() noise.DHFunc
 	// Static returns the one for the handshakes of sessions.
 	Static() StaticExchange
+	// Hash returns the one for all handshakes.
+	Hash() noise.HashFunc
 	// Cipher returns the cipher for one direction of a link.
 	Cipher(key [32]byte) cipher.AEAD
 	// Sign and Verify prove a member's key in a handshake.
@@ -30,6 +32,9 @@ type Secure struct{}
 
 // Exchange implements Suite.
 func (Secure) Exchange() noise.DHFunc { return &ephemeral{} }
+
+// Hash implements Suite.
+func (Secure) Hash() noise.HashFunc { return noise.HashSHA256 }
 
 // Cipher implements Suite.
 func (Secure) Cipher(key [32]byte) cipher.AEAD { return must(chacha20poly1305.New(key[:])) }

@@ -38,7 +38,7 @@ func identify(suite link.Suite, private ed25519.PrivateKey) identity {
 // handshake begins a caller's, or with no server a server's.
 func (i identity) handshake(entropy io.Reader, server []byte) (*noise.HandshakeState, error) {
 	return noise.NewHandshakeState(noise.Config{
-		CipherSuite: noise.NewCipherSuite(i.suite.Static(), noise.CipherChaChaPoly, noise.HashSHA256),
+		CipherSuite: noise.NewCipherSuite(i.suite.Static(), noise.CipherChaChaPoly, i.suite.Hash()),
 		Random:      entropy, Pattern: noise.HandshakeIK, Prologue: []byte("skein/5 session"),
 		Initiator: server != nil, StaticKeypair: i.static, PeerStatic: server,
 	})

@@ -96,11 +96,11 @@ func (e *Election) Forward(now mono.Time, from *mesh.Peer, along frame.Along) (b
 		return Route{Along: true, Back: true, Peer: from, Path: *path}, true
 	case along.Back:
 		path.Len--
-		slot := int(path.Slots[path.Len])
-		if slot >= len(e.notices.links) {
+		l := e.notices.links.InSlot(int(path.Slots[path.Len]))
+		if l == nil {
 			return Route{}, false
 		}
-		next = Route{Along: true, Back: true, Peer: e.notices.links[slot].peer}
+		next = Route{Along: true, Back: true, Peer: l.peer}
 	case path.Len < frame.MaxHops:
 		path.Slots[path.Len] = uint16(from.Slot)
 		path.Len++

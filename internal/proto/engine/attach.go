@@ -11,7 +11,6 @@ import (
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/net/session"
 	"kestrel.example/skein/internal/proto/elect"
 	"kestrel.example/skein/internal/proto/policy"
@@ -190,11 +189,6 @@ func (c *Channel) tellFleet() {
 		c.herald.Tell(c.now())
 		c.touch()
 	}
-}
-
-func (c *Channel) upAttaching(p *mesh.Peer) {
-	c.herald.Up(p)
-	c.tellFleet()
 }
 
 func (c *Channel) receiveFleet(from elect.Route, kind frame.Kind, body []byte) {

@@ -32,9 +32,8 @@ func (l *listener) Up(_ mono.Time, peer *mesh.Peer) {
 		c.noteWrittenAway()
 	}
 	c.election.Up(now, peer)
-	c.editions.Reset(peer)
 	c.tellMove()
-	c.upAttaching(peer)
+	c.tellFleet()
 	c.spreader.Up(now, peer)
 	c.queue.Up(now)
 	c.neighboursChanged()
@@ -58,6 +57,8 @@ func (l *listener) Down(_ mono.Time, peer *mesh.Peer) {
 	c.syncer.Down(now, peer)
 	c.history.Down(now, peer)
 	c.election.Down(now, peer)
+	c.editions.Reset(peer)
+	c.herald.Down(peer)
 	c.spreader.Down(now, peer)
 	c.neighboursChanged()
 }

@@ -116,8 +116,8 @@ func (f *Fetcher) Permitted(now mono.Time) bool {
 	}
 	f.permit.giveUp()
 	top, named, wasLevel := f.View.Top(), uint64(0), false
-	for i := range f.links {
-		named, wasLevel = max(named, f.links[i].named), wasLevel || f.links[i].wasLevel
+	for _, l := range f.links.Rows() {
+		named, wasLevel = max(named, l.named), wasLevel || l.wasLevel
 	}
 	lack := int(min(max(named-min(named, top), uint64(len(f.wants)), 1), longestLack))
 	s := &f.Node.catchUps
@@ -138,8 +138,8 @@ func (f *Fetcher) Waiting() bool { return f.permit.Ranked() }
 
 // Close gives back all that the channel takes of its node.
 func (f *Fetcher) Close() {
-	for i := range f.links {
-		f.links[i].share.close()
+	for i := range f.links.Rows() {
+		f.links.Rows()[i].share.close()
 	}
 	f.permit.giveUp()
 }

@@ -43,10 +43,10 @@ func (f *Fetcher) FruitAt() mono.Time { return f.fruitAt }
 
 // FruitFrom returns when history last arrived from p.
 func (f *Fetcher) FruitFrom(p *mesh.Peer) mono.Time {
-	if p.Slot >= len(f.links) || f.links[p.Slot].fruitAt == 0 {
-		return mono.LongAgo
+	if l := f.links.InSlot(p.Slot); l != nil && l.fruitAt != 0 {
+		return l.fruitAt
 	}
-	return f.links[p.Slot].fruitAt
+	return mono.LongAgo
 }
 
 // Listed takes history that a neighbour was found to hold. Other neighbours that have come as far are asked too.
@@ -60,8 +60,8 @@ func (f *Fetcher) Listed(now mono.Time, from *mesh.Peer, ids []wire.ID) {
 // Relist queues history again that came from the link in a slot, and found no room. A session does not list it twice, and by
 // its cites it would come one bundle a round trip.
 func (f *Fetcher) Relist(now mono.Time, slot int, id wire.ID) {
-	if slot >= 0 && slot < len(f.links) && f.links[slot].peer != nil {
-		f.list(now, f.links[slot].peer, []wire.ID{id}, false)
+	if l := f.links.InSlot(slot); l != nil && l.peer != nil {
+		f.list(now, l.peer, []wire.ID{id}, false)
 	}
 }
 
@@ -213,8 +213,8 @@ func (f *Fetcher) serveQueue(now mono.Time) {
 	// Under a ceiling, any arrival may make room. Looking through the whole queue for each would take too long.
 	if now >= f.reviewAt || f.ceiling < math.MaxUint64 && (ceiling == math.MaxUint64 || now >= f.rescanAt) {
 		f.rescanAt = now.Add(rescanEvery)
-		for i := range f.links {
-			f.links[i].next = 0
+		for i := range f.links.Rows() {
+			f.links.Rows()[i].next = 0
 		}
 	}
 	f.ceiling, f.bulk = ceiling, float64(f.View.Lacking())*f.typical >= float64(bulkBytes*len(peers))

@@ -122,8 +122,8 @@ func (k *Keeper) SetLeaving(now mono.Time, leaving bool) {
 
 func (k *Keeper) forgetHeirs() {
 	k.inherited, k.entrusted, k.served = 0, 0, nil
-	for i := range k.neighbours {
-		k.neighbours[i].heir = nil
+	for i := range k.neighbours.Rows() {
+		k.neighbours.Rows()[i].heir = nil
 	}
 }
 
@@ -298,7 +298,7 @@ func (k *Keeper) receiveAccepted(now mono.Time, from *mesh.Peer, f frame.Accepte
 
 // Changed notes that more of the log is on disk, or that the outbox has changed.
 func (k *Keeper) Changed(now mono.Time) {
-	if k.leaving() || slices.ContainsFunc(k.neighbours, func(n neighbour) bool { return n.owed != nil }) {
+	if k.leaving() || slices.ContainsFunc(k.neighbours.Rows(), func(n neighbour) bool { return n.owed != nil }) {
 		k.due = now
 	}
 }

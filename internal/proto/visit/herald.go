@@ -51,8 +51,8 @@ type hearing struct {
 	answered bool
 }
 
-// Up notes a new neighbour.
-func (h *Herald) Up(p *mesh.Peer) { h.heard.Reset(p) }
+// Down forgets a neighbour.
+func (h *Herald) Down(p *mesh.Peer) { h.heard.Reset(p) }
 
 // Tell says that the member has a list, and a neighbour may lack it.
 func (h *Herald) Tell(now mono.Time) { h.telling, h.due, h.pause = true, now, firstRetelling }
