@@ -1,6 +1,8 @@
 package swarm
 
 import (
+	"errors"
+
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/scenario"
@@ -45,7 +47,7 @@ func (w *warden) dealTurns(now mono.Time, history *plan.History) (next mono.Time
 		switch {
 		case z.endAt != 0 && z.endAt <= min(now, n.At):
 			z.endAt, z.cold = 0, w.life != nil
-			err = w.stop()
+			err = errors.Join(w.stop(), w.write(record.Event{Kind: record.Slept})) // on a busy machine its app may not have got so far
 			continue
 		case n.At > now && z.endAt != 0:
 			return min(n.At, z.endAt), nil
