@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/lab/judge"
 	"kestrel.example/skein/lab/plan"
@@ -17,7 +18,7 @@ func replay(records string, notes *Notes, node int, used usage, load *Load) ([]b
 	r := judge.NewRecorder(s.Start(), s.End())
 	// A confirmation or a gap names an ID, and may be recorded before the ID is known to the app.
 	// A confirmation for a message of the backlog is about no send.
-	entry, sent := entering{r, map[wire.ID]plan.Seq{}, map[wire.ID]plan.Seq{}, map[int32]uint64{}, map[int32]judge.Marker{}, map[int32][]plan.Seq{}, map[message]uint64{}}, map[message]bool{}
+	entry, sent := entering{r, map[wire.ID]plan.Seq{}, map[wire.ID]plan.Seq{}, map[int32]uint64{}, map[int32]judge.Marker{}, map[int32][]plan.Seq{}, map[message]uint64{}, new(mono.Time)}, map[message]bool{}
 	_, firstErr := record.Read(path, 0, func(e record.Event) {
 		if m := (message{e.Channel, e.Seq}); e.Kind == record.Sending {
 			sent[m] = true
@@ -54,6 +55,7 @@ type entering struct {
 	// unkept holds, by channel, the sends since the last set-back that are not known to be kept, and heights those of their IDs.
 	unkept  map[int32][]plan.Seq
 	heights map[message]uint64
+	sleptAt *mono.Time
 }
 
 func (n entering) kept(e record.Event) {
@@ -110,7 +112,12 @@ func (n entering) enter(e record.Event) {
 	case record.Trimmed:
 		r.Trimmed(e.At, channel, int(e.Seq))
 	case record.Slept:
+		*n.sleptAt = e.At
 		r.Slept(e.At)
+	case record.EndedAsleep:
+		if *n.sleptAt < e.Then { // on a busy machine the app may not have got so far
+			r.Slept(e.At)
+		}
 	case record.Woke:
 		r.Woke(e.At)
 	case record.Looked, record.LookedInVain:

@@ -46,8 +46,9 @@ func (w *warden) dealTurns(now mono.Time, history *plan.History) (next mono.Time
 		}
 		switch {
 		case z.endAt != 0 && z.endAt <= min(now, n.At):
+			ended := record.Event{Kind: record.EndedAsleep, Then: z.endAt.Add(-plan.SleepLag)}
 			z.endAt, z.cold = 0, w.life != nil
-			err = errors.Join(w.stop(), w.write(record.Event{Kind: record.Slept})) // on a busy machine its app may not have got so far
+			err = errors.Join(w.stop(), w.write(ended))
 			continue
 		case n.At > now && z.endAt != 0:
 			return min(n.At, z.endAt), nil

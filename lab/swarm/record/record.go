@@ -45,6 +45,7 @@ const (
 	Kept                         // ID was kept, and so were the messages that the app sent before it
 	Pushed                       // the keeper has pushed Seq to Phone, where it is due at Then
 	PushWoke                     // a push has woken a channel
+	EndedAsleep                  // the process was ended, for a sleep that was due at Then
 )
 
 // Position is where an app stands in a channel's log.
