@@ -35,7 +35,7 @@ const (
 
 // IntroducerStatus says whether one introducer answers this node.
 type IntroducerStatus struct {
-	// Name is "host:port", with an address or a DNS name.
+	// Name is "host:port", with an address or a DNS name, or a tunnel's "wss://host".
 	Name string
 	// State is "reachable", "unreachable", or "untried" before its first answer and while it is held in reserve.
 	State string
@@ -116,6 +116,7 @@ func (f *finder) networkChanged() {
 	if s, ok := f.node.socket.conn.(*udp.Socket); ok {
 		s.NetworkChanged()
 	}
+	f.node.way.Stir()
 	f.stale.Store(true)
 	f.poke()
 }
@@ -181,11 +182,15 @@ func (found *finding) pause(l lookup, now time.Time, rarest time.Duration) time.
 // needs returns the names that the node needs now, and the longest pause between look-ups of one that does not work.
 func (f *finder) needs() (lookups []lookup, rarest time.Duration) {
 	var introducers []directory.Introducer
-	var asleep, connecting, offline bool
+	var asleep, connecting, offline, unresolved bool
 	f.node.step(func(e *engine.Node, _ mono.Time) {
 		introducers, asleep, offline = e.Directory.All(), e.Asleep(), e.Alone()
 		connecting = slices.ContainsFunc(e.Channels(), (*engine.Channel).Awake)
+		unresolved = slices.ContainsFunc(introducers, func(in directory.Introducer) bool { return in.Doubted && len(e.Directory.Addrs(in.Name)) == 0 })
 	})
+	if unresolved && connecting { // DNS may be blocked as well
+		f.node.way.Doubt()
+	}
 	f.logChanges(introducers)
 	for _, in := range introducers {
 		offline = offline && (in.State != mesh.Reachable || in.Doubted)
@@ -234,6 +239,9 @@ func atPort(ips []netip.Addr, port uint16) []netip.AddrPort {
 func (f *finder) logChanges(introducers []directory.Introducer) {
 	states := map[string]mesh.Reachability{}
 	for _, in := range introducers {
+		if hosts.IsTunnel(in.Name) {
+			continue
+		}
 		states[in.Name] = cmp.Or(in.State, f.states[in.Name])
 		switch in.State {
 		case f.states[in.Name], mesh.Untried:

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/logqueue"
 	"kestrel.example/skein/internal/net/introducer"
 )
@@ -27,7 +28,7 @@ type IntroducerStats = introducer.Stats
 
 // NewIntroducer returns an introducer that will answer on conn.
 func NewIntroducer(conn Conn) *Introducer {
-	in := &Introducer{socket: socket{conn: tuned(conn)}}
+	in := &Introducer{socket: socket{conn: tuned(conn), serves: new(wire.Key)}}
 	in.server = introducer.New(0, rand.Reader, &in.socket)
 	return in
 }
@@ -66,10 +67,7 @@ func (in *Introducer) step(call func(mono.Time)) {
 }
 
 func (in *Introducer) receive(from netip.AddrPort, data []byte) {
-	in.step(func(now mono.Time) {
-		in.socket.traffic.received(data)
-		in.server.Receive(now, from, data)
-	})
+	in.step(func(now mono.Time) { in.server.Receive(now, from, in.socket.arrived(from, data)) })
 }
 
 func (in *Introducer) tick() {

@@ -2,6 +2,7 @@ package skein
 
 import (
 	"crypto/ed25519"
+	"crypto/x509"
 	"log/slog"
 	"time"
 
@@ -29,8 +30,15 @@ type Options struct {
 	// Key is the node's identity, which a new folder stores. Open fails with [ErrWrongKey] if the folder has
 	// another. Nil means the folder's, or a new one.
 	Key ed25519.PrivateKey
-	// Conn replaces the socket. The node closes it.
+	// Conn replaces the socket. The node closes it, and then tries only the tunnels that are named among its introducers.
 	Conn Conn
+
+	// NoTunnel keeps the node on UDP. Otherwise, where that is blocked, it opens a WebSocket to an introducer or a keeper: see [Way].
+	NoTunnel bool
+	// Proxy is the URL of the HTTP or SOCKS5 proxy for that. Empty means what HTTPS_PROXY and NO_PROXY say.
+	Proxy string
+	// TunnelRoots, unless nil, replaces the system's certificate authorities.
+	TunnelRoots *x509.CertPool
 
 	hooks rig.Hooks
 	// keep, if set, makes the node a keeper before it starts. No app sees its channels.

@@ -16,6 +16,8 @@ import (
 	"kestrel.example/skein/internal/format/hosts"
 	"kestrel.example/skein/internal/format/invite"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/consent"
+	"kestrel.example/skein/internal/net/fallback"
 	"kestrel.example/skein/internal/net/udp"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk"
@@ -46,17 +48,26 @@ type Conn interface {
 	Close() error
 }
 
-// Traffic counts UDP packets and their bytes, without IP and UDP headers.
+// Traffic counts packets and their bytes, without the headers of IP, UDP or a tunnel.
 type Traffic struct {
 	PacketsIn, PacketsOut uint64
 	BytesIn, BytesOut     uint64
-	// WriteErrors counts packets that the operating system refused, as it does with no network.
+	// WriteErrors counts packets that the operating system refused, as it does with no network, or that found a tunnel full.
 	WriteErrors uint64
 }
 
 func (t *Traffic) received(data []byte) {
 	t.PacketsIn++
 	t.BytesIn += uint64(len(data))
+}
+
+func (t *Traffic) sent(data []byte, ok bool) {
+	if !ok {
+		t.WriteErrors++
+		return
+	}
+	t.PacketsOut++
+	t.BytesOut += uint64(len(data))
 }
 
 // socket is a Conn and its counts. Its owner's mutex guards the counts.
@@ -66,6 +77,11 @@ type socket struct {
 	traffic Traffic
 	// attendedAt is when the owner last took its mutex.
 	attendedAt mono.Time
+	consent    consent.Host
+	// way, unless nil, takes the packets while UDP is blocked.
+	way *fallback.Way
+	// serves, unless nil, is the key for which the socket answers probes: a keeper's, or zero for an introducer.
+	serves *wire.Key
 }
 
 // neglected reports whether a packet has lain unread while the process did nothing for long. An idle node has no
@@ -82,12 +98,33 @@ func (s *socket) neglected(now mono.Time) bool {
 
 // Packet sends data. To the protocol a failure is one more lost packet.
 func (s *socket) Packet(to netip.AddrPort, data []byte) {
-	if _, err := s.conn.WriteToUDPAddrPort(data, to); err != nil {
-		s.traffic.WriteErrors++
-		return
+	if s.way != nil {
+		if taken, sent := s.way.Send(s.attendedAt, to, data); taken {
+			s.traffic.sent(data, sent)
+			return
+		}
 	}
-	s.traffic.PacketsOut++
-	s.traffic.BytesOut += uint64(len(data))
+	s.write(to, s.consent.Out(to, data))
+}
+
+func (s *socket) write(to netip.AddrPort, datagram []byte) {
+	_, err := s.conn.WriteToUDPAddrPort(datagram, to)
+	s.traffic.sent(datagram, err == nil)
+}
+
+// arrived takes a datagram, which it may overwrite, and returns the packet in it.
+func (s *socket) arrived(from netip.AddrPort, datagram []byte) []byte {
+	s.traffic.received(datagram)
+	packet := s.consent.In(from, datagram)
+	if s.way != nil && len(packet) > 0 {
+		s.way.Heard(packet)
+	}
+	if s.serves != nil {
+		if answer := fallback.Answer(packet, *s.serves); answer != nil {
+			s.Packet(from, answer)
+		}
+	}
+	return packet
 }
 
 func (s *socket) localAddr() netip.AddrPort {

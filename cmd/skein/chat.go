@@ -31,6 +31,7 @@ type chatCommand struct {
 	GiveUpAfter *time.Duration `placeholder:"TIME" help:"Give up each message that has been missing for this long. The channel keeps this setting, and 0 ends it."`
 	OwnerKey    string         `type:"existingfile" placeholder:"FILE" help:"An Ed25519 private key in PEM. A new channel gets roles, with this key as its owner, and commands such as /role use it."`
 	Follow      bool           `short:"f" help:"Keep showing messages after the input ends."`
+	wayFlags
 
 	owner ed25519.PrivateKey
 }

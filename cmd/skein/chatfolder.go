@@ -38,7 +38,7 @@ func (c *chatCommand) enter(ctx context.Context, folders string, inv *skein.Invi
 		dirs = slices.Concat(holders, others)
 	}
 	for _, c.Dir = range dirs {
-		if node, err = skein.Open(c.Dir, skein.Options{Listen: c.Listen, Advertise: c.Advertise}); !errors.Is(err, skein.ErrLocked) {
+		if node, err = skein.Open(c.Dir, skein.Options{Listen: c.Listen, Advertise: c.Advertise, Proxy: c.Proxy, NoTunnel: c.NoTunnel}); !errors.Is(err, skein.ErrLocked) {
 			break
 		}
 	}

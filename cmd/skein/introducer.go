@@ -14,6 +14,7 @@ import (
 
 type introducerCommand struct {
 	Listen string `default:":7400" placeholder:"HOST:PORT" help:"The UDP address to answer on (default: ${default})."`
+	tunnelFlags
 	serviceFlags
 }
 
@@ -31,7 +32,12 @@ func (c *introducerCommand) Run(ctx context.Context) error {
 		return err
 	}
 	introducer := skein.NewIntroducer(conn.(*net.UDPConn))
-	stopMetrics, err := c.serveMetrics(metrics.Introducer(introducer), http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	tunnels, stopTunnels, err := c.serveTunnel("")
+	if err != nil {
+		return errors.Join(err, conn.Close())
+	}
+	defer stopTunnels()
+	stopMetrics, err := c.serveMetrics(metrics.Introducer(introducer, tunnels), http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
 		fmt.Fprintln(w, `{"status":"ok"}`) // it has no state that could fail
 	}))

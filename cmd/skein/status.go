@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -53,6 +54,7 @@ func (s nodeStatus) print(url string) error {
 	if s.Public != "" {
 		fmt.Fprintf(w, "seen as\t%s (reachable by strangers: %t)\n", s.Public, s.Reachable)
 	}
+	fmt.Fprintf(w, "way\t%s\n", chat.Printable(cmp.Or(s.Way.Summary(), "UDP")))
 	for _, in := range s.Introducers {
 		fmt.Fprintf(w, "introducer\t%s (%s)\n", chat.Printable(in.Name), in.State)
 	}

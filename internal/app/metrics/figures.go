@@ -61,6 +61,10 @@ var nodeFigures = []figure[nodeState]{
 		func(s nodeState) float64 { return float64(s.DiskBudget) }},
 	{"skein_channels_leaving", "Channels that were left, in which the node is still sending unconfirmed messages.",
 		func(s nodeState) float64 { return float64(len(s.Leaving)) }},
+	{"skein_tunnelled", "1 while the node's packets go through a tunnel.",
+		func(s nodeState) float64 { return flag(s.Way.State == "tunnel") }},
+	{"skein_blocked", "1 while nobody answers over UDP, and no tunnel opens.",
+		func(s nodeState) float64 { return flag(s.Way.State == "blocked") }},
 }
 
 var reachFigures = []figure[skein.IntroducerStatus]{

@@ -6,11 +6,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kestrel.example/skein"
+	"kestrel.example/skein/tunnel"
 )
 
-// Keeper returns the handler that reports on k.
-func Keeper(k *skein.Keeper) http.Handler {
-	return handler(func(out chan<- prometheus.Metric) {
+// Keeper returns the handler that reports on k, and on its tunnels unless those are nil.
+func Keeper(k *skein.Keeper, server *tunnel.Server) http.Handler {
+	return handler(tunnels(server), func(out chan<- prometheus.Metric) {
 		status, traffic := k.Status()
 		report(out, socketFigures, traffic, nil)
 		report(out, keeperFigures, status, nil)

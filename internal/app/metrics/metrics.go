@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"kestrel.example/skein"
+	"kestrel.example/skein/tunnel"
 )
 
 // Version returns the version that the Go tools gave this build: its tag, or else its commit and date.
@@ -54,9 +55,9 @@ func Node(node *skein.Node) http.Handler {
 	})
 }
 
-// Introducer returns the handler that reports on in.
-func Introducer(in *skein.Introducer) http.Handler {
-	return handler(func(out chan<- prometheus.Metric) {
+// Introducer returns the handler that reports on in, and on its tunnels unless those are nil.
+func Introducer(in *skein.Introducer, server *tunnel.Server) http.Handler {
+	return handler(tunnels(server), func(out chan<- prometheus.Metric) {
 		stats, traffic := in.Stats()
 		report(out, socketFigures, traffic, nil)
 		report(out, introducerFigures, stats, nil)

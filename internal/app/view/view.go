@@ -21,6 +21,7 @@ type Node struct {
 	Reachable bool   `json:"reachable"`
 	Metered   bool   `json:"metered"`
 	Asleep    bool   `json:"asleep"`
+	Way       Way    `json:"way"`
 
 	DiskBytes  int64      `json:"disk_bytes"`
 	DiskBudget int64      `json:"disk_budget"`
@@ -30,6 +31,24 @@ type Node struct {
 	SetAside   []SetAside `json:"set_aside"`
 
 	Introducers []Introducer `json:"introducers"`
+}
+
+// Way says how a node's packets travel.
+type Way struct {
+	State  string `json:"state"`
+	Tunnel string `json:"tunnel"`
+	Error  string `json:"error"`
+}
+
+// Summary says that in a few words, and is empty while UDP works.
+func (w Way) Summary() string {
+	switch w.State {
+	case "tunnel":
+		return "UDP seems blocked, so through " + w.Tunnel
+	case "blocked":
+		return "UDP seems blocked, and no tunnel opens (" + w.Error + ")"
+	}
+	return ""
 }
 
 // Introducer says whether an introducer answers.
@@ -69,7 +88,7 @@ type SetAside struct {
 func NodeOf(node *skein.Node) Node {
 	s := node.Status()
 	v := Node{
-		Key: node.Key().String(), Device: s.Device, Listen: node.LocalAddr().String(), Metered: s.Metered, Asleep: s.Asleep,
+		Key: node.Key().String(), Device: s.Device, Listen: node.LocalAddr().String(), Metered: s.Metered, Asleep: s.Asleep, Way: Way(s.Way),
 		DiskBytes: s.DiskBytes, DiskBudget: s.DiskBudget, LeftBytes: s.LeftBytes, DiskError: s.DiskError,
 		Introducers: list(s.Introducers, introducerOf),
 		Leaving:     list(s.Leaving, func(l skein.Leaving) Leaving { return Leaving(l) }),
@@ -134,6 +153,7 @@ type Channel struct {
 	OtherVersions []OtherVersion `json:"other_versions"`
 	TopAuthors    []Author       `json:"top_authors"`
 	Introducers   []Introducer   `json:"introducers"`
+	Way           Way            `json:"way"`
 	Fleet         *Fleet         `json:"fleet,omitempty"`
 }
 
@@ -175,6 +195,7 @@ func ChannelOf(c *skein.Channel, s skein.Status) Channel {
 		OtherVersions: list(s.OtherVersions, func(o skein.OtherVersion) OtherVersion { return OtherVersion(o) }),
 		Owner:         s.Owner, Role: s.Role, RecordsSynced: s.RecordsSynced, RecordsFull: s.RecordsFull,
 		Introducers: list(s.Introducers, introducerOf),
+		Way:         Way(s.Way),
 		Fleet:       fleetOf(s.Fleet),
 		TopAuthors:  list(s.TopAuthors, func(a skein.Author) Author { return Author(a) }),
 	}
@@ -213,6 +234,9 @@ func (c Channel) Summary() string {
 	}
 	if len(c.Introducers) > 0 && !slices.ContainsFunc(c.Introducers, func(in Introducer) bool { return in.State != "unreachable" }) {
 		text += "; no introducer answers"
+	}
+	if way := c.Way.Summary(); way != "" {
+		text += "; " + way
 	}
 	if c.Fleet != nil && c.Fleet.Error != "" {
 		text += "; the keepers refuse: " + c.Fleet.Error

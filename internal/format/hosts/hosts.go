@@ -31,6 +31,21 @@ const MaxHost = 100
 // named matches a DNS name and a port. The last label starts with a letter, so a mistyped address is no name.
 var named = regexp.MustCompile(`^((?:[a-zA-Z0-9_][a-zA-Z0-9_-]*\.)*[a-zA-Z][a-zA-Z0-9_-]*\.?):([1-9][0-9]*)$`)
 
+// TunnelScheme starts an entry among a channel's introducers that names a tunnel, for members whose network blocks UDP.
+const TunnelScheme = "wss://"
+
+// IsTunnel reports whether an entry is TunnelScheme and a host, with or without a port.
+func IsTunnel(entry string) bool {
+	host, ok := strings.CutPrefix(entry, TunnelScheme)
+	return ok && len(entry) <= MaxHost && (isHostPort(host) || isHostPort(host+":443"))
+}
+
+func isHostPort(text string) bool {
+	addr, _ := netip.ParseAddrPort(text)
+	_, _, err := SplitName(text)
+	return err == nil || Dialable(addr) && addr.Addr().Zone() == ""
+}
+
 // SplitName returns the parts of a "host:port" whose host is a DNS name.
 func SplitName(name string) (host string, port uint16, err error) {
 	if parts := named.FindStringSubmatch(name); parts != nil && len(name) <= MaxHost {
@@ -80,7 +95,11 @@ func Check(introducers []netip.AddrPort, names []string, members []netip.AddrPor
 		}
 	}
 	for _, name := range names {
-		if _, _, err := SplitName(name); err != nil {
+		switch _, _, err := SplitName(name); {
+		case err == nil || IsTunnel(name):
+		case strings.HasPrefix(name, TunnelScheme):
+			return fmt.Errorf("%w: a tunnel is %sHOST or %[2]sHOST:PORT, with no path: %.120q", ErrSyntax, TunnelScheme, name)
+		default:
 			return err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 )
 
 // List holds introducers that are written as addresses, and those written as "host:port" with a DNS name.
+// Names may also hold tunnels, which only the driver uses.
 type List struct {
 	Addrs []netip.AddrPort
 	Names []string
@@ -28,6 +29,9 @@ type Introducer struct {
 
 // Directory holds the introducers of one node.
 type Directory struct {
+	// Tunnel is the one that the driver uses, if any. An entry that names it counts as reachable.
+	Tunnel string
+
 	mesh     *mesh.Node
 	own      List
 	channels []channel
@@ -96,9 +100,19 @@ func (d *Directory) update(now mono.Time, affected func(channel) bool) {
 func (d *Directory) expand(list List) []mesh.Introducer {
 	entries := mesh.AtAddresses(list.Addrs)
 	for _, name := range list.Names {
-		entries = append(entries, mesh.Introducer{Name: name, Addrs: d.resolved[name]})
+		if !hosts.IsTunnel(name) {
+			entries = append(entries, mesh.Introducer{Name: name, Addrs: d.resolved[name]})
+		}
 	}
 	return entries
+}
+
+// Addrs returns the addresses of an introducer that All describes.
+func (d *Directory) Addrs(name string) []netip.AddrPort {
+	if addr, err := netip.ParseAddrPort(name); err == nil {
+		return []netip.AddrPort{addr}
+	}
+	return slices.Clone(d.resolved[name])
 }
 
 // All describes the introducers of the node and of all its channels. It forgets the addresses of any other name.
@@ -123,6 +137,8 @@ func (d *Directory) Describe(list List) (described []Introducer) {
 		state, answers := mesh.Untried, false
 		if tried && len(found) == 0 {
 			state = mesh.Unreachable
+		} else if name == d.Tunnel {
+			state = mesh.Reachable
 		}
 		for _, addr := range found {
 			one := d.mesh.Reachability(addr)
@@ -131,7 +147,8 @@ func (d *Directory) Describe(list List) (described []Introducer) {
 			}
 			answers = answers || one == mesh.Reachable && !d.mesh.Doubts(addr)
 		}
-		described = append(described, Introducer{name, state, !tried || state != mesh.Untried && !answers})
+		doubted := !hosts.IsTunnel(name) && (!tried || state != mesh.Untried && !answers)
+		described = append(described, Introducer{name, state, doubted})
 	}
 	return described
 }

@@ -1,0 +1,122 @@
+package fallback
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"kestrel.example/skein/internal/format/hosts"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/websock"
+)
+
+// dialTimeout allows for TCP, a proxy, TLS and the upgrade, at round trips of a second.
+const dialTimeout = 6 * time.Second
+
+// ErrBadProxy means that a text is not the URL of a proxy. It does not quote the text, which may hold a password.
+var ErrBadProxy = errors.New("a proxy is written as http://, https:// or socks5://, and then [user:password@]host:port")
+
+// SetProxy replaces the proxy for later dials. With an empty text the environment names it.
+func (w *Way) SetProxy(text string) error {
+	proxy, err := url.Parse(text)
+	if text == "" {
+		proxy = nil
+	} else if err != nil || proxy.Hostname() == "" || !slices.Contains([]string{"http", "https", "socks5"}, proxy.Scheme) {
+		return ErrBadProxy
+	}
+	w.proxy.Store(proxy)
+	w.Stir()
+	return nil
+}
+
+// url returns where the server has its tunnel, if it has one.
+func (s Server) url() string {
+	if hosts.IsTunnel(s.Name) {
+		return s.Name
+	}
+	return hosts.TunnelScheme + s.Name[:strings.LastIndex(s.Name, ":")]
+}
+
+// dial opens a server's tunnel. Its error names the proxy, if one was used.
+func (w *Way) dial(ctx context.Context, server Server) (*stream, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	proxy, began := w.proxy.Load(), time.Now()
+	transport := &http.Transport{
+		Proxy: func(r *http.Request) (_ *url.URL, err error) {
+			if proxy == nil {
+				proxy, err = http.ProxyFromEnvironment(r)
+			}
+			return proxy, err
+		},
+		DialContext: dialBounded, TLSClientConfig: w.tlsConfig(server), TLSHandshakeTimeout: dialTimeout,
+	}
+	defer transport.CloseIdleConnections()
+	client := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	socket, response, err := websocket.Dial(ctx, server.url()+websock.Path, &websocket.DialOptions{HTTPClient: client, Subprotocols: []string{websock.Protocol}})
+	if err != nil {
+		if err = cause(err, response); proxy != nil {
+			err = fmt.Errorf("through the proxy %s: %w", proxy.Host, err)
+		}
+		return nil, err
+	}
+	s := &stream{url: server.url(), conn: websock.New(socket), took: time.Since(began)}
+	w.start(s)
+	return s, nil
+}
+
+func dialBounded(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	websock.Bound(conn)
+	return conn, err
+}
+
+// cause returns the part of a dial's error that a person can act on.
+func cause(err error, response *http.Response) error {
+	request, failed := errors.AsType[*url.Error](err)
+	switch {
+	case errors.Is(err, context.DeadlineExceeded):
+		return fmt.Errorf("no answer in %v", dialTimeout)
+	case failed:
+		return request.Err
+	case response != nil && response.StatusCode != http.StatusSwitchingProtocols:
+		return fmt.Errorf("the server answers a WebSocket with %d %s", response.StatusCode, http.StatusText(response.StatusCode))
+	}
+	return err
+}
+
+// tlsConfig takes a certificate that an authority has signed for the host, and from a keeper also one for its own key.
+func (w *Way) tlsConfig(server Server) *tls.Config {
+	config := &tls.Config{RootCAs: w.config.Roots, ClientSessionCache: w.sessions}
+	if server.Key == (wire.Key{}) {
+		return config
+	}
+	config.InsecureSkipVerify = true // VerifyConnection takes its place
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		leaf, intermediates := state.PeerCertificates[0], x509.NewCertPool()
+		if ed25519.PublicKey(server.Key[:]).Equal(leaf.PublicKey) {
+			return nil
+		}
+		for _, cert := range state.PeerCertificates[1:] {
+			intermediates.AddCert(cert)
+		}
+		host := cmp.Or(state.ServerName, server.Addrs[0].Addr().String()) // only a proxy has a name
+		if _, err := leaf.Verify(x509.VerifyOptions{DNSName: host, Roots: w.config.Roots, Intermediates: intermediates}); err != nil {
+			return fmt.Errorf("the certificate is not for the keeper's key, and %w", err)
+		}
+		return nil
+	}
+	return config
+}

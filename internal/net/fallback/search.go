@@ -1,0 +1,119 @@
+package fallback
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrel.example/skein/internal/format/hosts"
+)
+
+const (
+	// udpPatience is how long a search probes over UDP before it dials, unless the node was last in a tunnel.
+	udpPatience = 700 * time.Millisecond
+	// dialEvery is the head start of each tunnel on the next, unless it fails sooner.
+	dialEvery = 300 * time.Millisecond
+	// searchProbes is the most that a search sends each server over UDP. If all are lost, a tunnel is no mistake.
+	searchProbes = 10
+)
+
+var errNoTunnel = errors.New("no tunnel is named")
+
+// attempt is the end of one dial.
+type attempt struct {
+	stream *stream
+	err    error
+}
+
+// search races UDP against the servers' tunnels, and uses the first way on which a server answers.
+func (w *Way) search(ctx context.Context, servers []Server) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	patience := udpPatience
+	w.mu.Lock()
+	if w.silence.broken = w.silence.broken && w.failure != nil && w.silence.anybody.count < doubtAfter; w.last != "" {
+		patience = 0
+	}
+	w.mu.Unlock()
+
+	waiting, ended := w.candidates(servers), make(chan attempt)
+	var failures []string
+	probe, dial := time.After(0), time.After(patience)
+	for probes, all := 0, len(waiting); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-w.open:
+			w.use(nil)
+			return
+		case <-w.stirred: // what is under way is of the last network, or the node sleeps
+			w.stirred.raise()
+			w.doubted.raise()
+			return
+		case <-probe:
+			if w.token.probe(w.servers(), w.node.SendUDP); probes < searchProbes-1 {
+				probe, probes = time.After(probeEvery), probes+1
+			}
+		case <-dial:
+			if all == 0 {
+				w.fail(errNoTunnel)
+				return
+			}
+			if len(waiting) > 0 {
+				next := waiting[0]
+				w.workers.Go(func() { w.attempt(ctx, next, ended) })
+				waiting, dial = waiting[1:], time.After(dialEvery)
+			}
+		case a := <-ended:
+			if a.err == nil {
+				w.use(a.stream)
+				return
+			}
+			if failures, dial = append(failures, a.err.Error()), time.After(0); len(failures) == all {
+				slices.Sort(failures)
+				w.fail(errors.New(strings.Join(failures, "; ")))
+				return
+			}
+		}
+	}
+}
+
+// candidates returns one server for each tunnel to try.
+func (w *Way) candidates(servers []Server) (found []Server) {
+	for _, s := range servers {
+		same := func(other Server) bool { return other.url() == s.url() && other.Key == s.Key }
+		if (w.config.Guess || hosts.IsTunnel(s.Name)) && !slices.ContainsFunc(found, same) {
+			found = append(found, s)
+		}
+	}
+	return found
+}
+
+// attempt opens a server's tunnel and proves it. It closes one that the search no longer wants.
+func (w *Way) attempt(ctx context.Context, server Server, ended chan<- attempt) {
+	s, err := w.dial(ctx, server)
+	if err == nil {
+		if err = w.prove(ctx, s); err != nil {
+			s.close()
+		}
+	}
+	if err != nil {
+		err = fmt.Errorf("%s: %w", server.url(), err)
+	}
+	select {
+	case ended <- attempt{s, err}:
+	case <-ctx.Done():
+		if err == nil {
+			s.close()
+		}
+	}
+}
+
+func (w *Way) fail(err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.failure = err
+}

@@ -1,0 +1,56 @@
+package fallback
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/net/session"
+)
+
+// Packets that leave within tryLength are one try, and doubtAfter tries with no answer put the way in doubt.
+// The protocol repeats whatever it needs answered, so a node on a good network never probes.
+const tryLength, doubtAfter = 100 * time.Millisecond, 3
+
+// silence notices from a node's own traffic that its way may be shut. Servers are counted apart, since members in
+// the same office answer through any firewall.
+type silence struct {
+	anybody, servers tries
+	// broken is true if any packet has come since the last search began.
+	broken bool
+}
+
+type tries struct {
+	count int
+	last  mono.Time
+}
+
+func (t *tries) add(now mono.Time) (doubted bool) {
+	if t.count > 0 && now.Sub(t.last) < tryLength {
+		return false
+	}
+	t.count, t.last = t.count+1, now
+	return t.count >= doubtAfter
+}
+
+// sent reports whether a packet is one try too many.
+func (s *silence) sent(now mono.Time, packet []byte) bool {
+	doubted := s.anybody.add(now)
+	if link.Kind(packet[0]) == link.KindRegister || session.IsHello(packet) {
+		return s.servers.add(now) || doubted
+	}
+	return doubted
+}
+
+func (s *silence) heard(packet []byte) {
+	if s.anybody, s.broken = (tries{}), true; fromServer(packet) {
+		s.servers = tries{}
+	}
+}
+
+func fromServer(packet []byte) bool {
+	kind := link.Kind(packet[0])
+	return kind == link.KindChallenge || kind == link.KindRoster || kind == kindAnswer || session.Owns(packet)
+}
+
+func (s *silence) doubted() bool { return max(s.anybody.count, s.servers.count) >= doubtAfter }

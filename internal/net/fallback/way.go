@@ -1,0 +1,159 @@
+// Package fallback moves a node's packets into a tunnel while its network blocks UDP, and back. It changes the way
+// only on proof: a server answers through the tunnel while none answers over UDP, or one answers over UDP again.
+package fallback
+
+import (
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"net/netip"
+	"net/url"
+	"sync"
+	"sync/atomic"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// Server is an introducer, a keeper, or a tunnel that is named beside the introducers.
+type Server struct {
+	// Name is "host:port", or the tunnel's "wss://host".
+	Name string
+	// Addrs are where it answers probes. Doubted is true if Name may have others by now.
+	Addrs   []netip.AddrPort
+	Doubted bool
+	// Key is a keeper's, or zero.
+	Key wire.Key
+}
+
+// Node is what a Way needs of its node. Send and Heard call none of it.
+type Node interface {
+	// Servers returns the node's, unless it sleeps.
+	Servers() (servers []Server, awake bool)
+	// SendUDP sends a packet past any tunnel.
+	SendUDP(to netip.AddrPort, packet []byte)
+	// Receive takes a packet from the tunnel.
+	Receive(from netip.AddrPort, packet []byte)
+	// Resolved takes the addresses that a tunnel has found for a server's name.
+	Resolved(name string, addrs []netip.AddrPort)
+	// Moved says that the node has another address: that of a new tunnel, or its own again.
+	Moved(tunnelled bool)
+	// Changed says that the status may have.
+	Changed()
+}
+
+// Config adjusts a Way.
+type Config struct {
+	// Guess says to try port 443 of every server, and not only the tunnels that are named.
+	Guess bool
+	// Roots, unless nil, replaces the system's certificate authorities.
+	Roots *x509.CertPool
+	// Last is the Tunnel of the status with which the node's last run ended.
+	Last string
+}
+
+// Status describes a Way.
+type Status struct {
+	// Tunnel is the one that is in use, or that will be tried at once on a wake. It is empty while packets go over UDP.
+	Tunnel string
+	// Err says why no tunnel opened, while no server answers. Blocked is true if nobody else does either.
+	Err     error
+	Blocked bool
+}
+
+// Way chooses how one node's packets travel.
+type Way struct {
+	node     Node
+	config   Config
+	token    token
+	proxy    atomic.Pointer[url.URL]
+	sessions tls.ClientSessionCache
+	workers  sync.WaitGroup
+	// These tell Run that the way is in doubt, that it is to look again at once, and that a probe was answered over UDP.
+	doubted, stirred, open signal
+
+	mu      sync.Mutex // guards all below
+	silence silence
+	// current is the tunnel in use, or nil. Only Run changes it.
+	current *stream
+	// moved is true from the first tunnel of this run until UDP works.
+	moved bool
+	// last is the URL of the latest tunnel, until UDP works.
+	last    string
+	failure error
+}
+
+// signal wakes one goroutine, however often it was raised meanwhile.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func (s signal) clear() {
+	select {
+	case <-s:
+	default:
+	}
+}
+
+// New returns a Way that uses UDP until Run finds that shut.
+func New(node Node, config Config) *Way {
+	w := &Way{
+		node: node, config: config, last: config.Last, sessions: tls.NewLRUClientSessionCache(maxServers),
+		doubted: newSignal(), stirred: newSignal(), open: newSignal(),
+	}
+	rand.Read(w.token[:])
+	return w
+}
+
+// Send is shown each packet that the node sends. It reports whether that is the tunnel's to carry, and whether it had room.
+func (w *Way) Send(now mono.Time, to netip.AddrPort, packet []byte) (taken, sent bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.silence.sent(now, packet) || w.resumes() {
+		w.doubted.raise()
+	}
+	return w.current != nil, w.current != nil && w.current.conn.Send(to, packet)
+}
+
+// resumes reports whether the node has no tunnel now, and probably needs one.
+func (w *Way) resumes() bool { return w.current == nil && w.last != "" && w.failure == nil }
+
+// Heard is shown each packet that comes over UDP.
+func (w *Way) Heard(packet []byte) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.current == nil {
+		w.silence.heard(packet)
+	}
+	if w.token.answeredBy(packet) || w.failure != nil && fromServer(packet) {
+		w.open.raise()
+	}
+}
+
+// Doubt says that a server's name has no address, so that the node cannot even try it.
+func (w *Way) Doubt() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.silence.servers.count = doubtAfter
+	w.doubted.raise()
+}
+
+// Stir says that the node has gone to sleep or woken, or is on another network.
+func (w *Way) Stir() { w.stirred.raise() }
+
+// Status returns the present state.
+func (w *Way) Status() Status {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.failure != nil {
+		return Status{Err: w.failure, Blocked: !w.silence.broken}
+	}
+	return Status{Tunnel: w.last}
+}

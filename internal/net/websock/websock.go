@@ -1,0 +1,157 @@
+// Package websock is either end of a tunnel's WebSocket: packets with their addresses, and a bounded queue.
+//
+//	binary message   { address | length as a varint | packet } ...
+//	text message     "host:port" from the member; that and its addresses, with spaces between, from the server
+package websock
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"net"
+	"net/netip"
+	"sync"
+
+	"github.com/coder/websocket"
+	"golang.org/x/sync/errgroup"
+
+	"kestrel.example/skein/internal/format/wire"
+)
+
+const (
+	// Path is where a server takes WebSockets, and Protocol their subprotocol.
+	Path, Protocol = "/skein", "skein.5"
+	// MaxPacket is the longest packet that a stream carries, in bytes.
+	MaxPacket = 1400
+	// maxQueue bounds the bytes that wait for a stream, and so a message. It holds a page of a catch-up.
+	maxQueue = 128 << 10
+)
+
+// Conn carries packets over a WebSocket.
+type Conn struct {
+	socket *websocket.Conn
+	filled chan struct{}
+
+	mu      sync.Mutex // guards all below
+	queue   []byte
+	closing bool
+}
+
+// Handler takes what a Conn reads.
+type Handler struct {
+	// Packet may overwrite the packet, and must not keep it.
+	Packet func(addr netip.AddrPort, packet []byte)
+	Text   func(text string)
+	// Pace, unless nil, waits until so many bytes may pass, either way.
+	Pace func(ctx context.Context, bytes int) error
+}
+
+// New takes over socket.
+func New(socket *websocket.Conn) *Conn {
+	socket.SetReadLimit(maxQueue)
+	return &Conn{socket: socket, filled: make(chan struct{}, 1)}
+}
+
+// Bound keeps the system from queueing megabytes behind a stream that blocks.
+func Bound(conn net.Conn) {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		_ = tcp.SetWriteBuffer(maxQueue) // the system's own limit holds otherwise
+	}
+}
+
+// Send queues a packet, and reports whether there was room. It never waits.
+func (c *Conn) Send(addr netip.AddrPort, packet []byte) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	queue := binary.AppendUvarint(wire.AppendAddr(c.queue, addr), uint64(len(packet)))
+	if len(queue)+len(packet) > maxQueue || len(packet) > MaxPacket || !addr.IsValid() {
+		return false
+	}
+	c.queue = append(queue, packet...)
+	c.wake()
+	return true
+}
+
+// Say sends a text message. It waits while the stream blocks, and ends the stream if ctx ends meanwhile.
+func (c *Conn) Say(ctx context.Context, text string) {
+	_ = c.socket.Write(ctx, websocket.MessageText, []byte(text)) // Run reports a broken stream
+}
+
+// Finish ends Run once the queue has been sent.
+func (c *Conn) Finish() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.closing = true
+	c.wake()
+}
+
+func (c *Conn) wake() {
+	select {
+	case c.filled <- struct{}{}:
+	default:
+	}
+}
+
+// Run sends and reads until the stream or ctx ends. It closes the socket, and returns why.
+func (c *Conn) Run(ctx context.Context, h Handler) error {
+	defer c.socket.CloseNow() //nolint:errcheck // it may be closed already
+	if h.Pace == nil {
+		h.Pace = func(context.Context, int) error { return nil }
+	}
+	both, ctx := errgroup.WithContext(ctx)
+	both.Go(func() error { return c.write(ctx, h) })
+	both.Go(func() error { return c.read(ctx, h) })
+	return both.Wait()
+}
+
+func (c *Conn) write(ctx context.Context, h Handler) error {
+	for message := []byte(nil); ; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-c.filled:
+		}
+		c.mu.Lock()
+		message, c.queue = c.queue, message[:0]
+		closing := c.closing
+		c.mu.Unlock()
+		if len(message) > 0 {
+			if err := h.Pace(ctx, len(message)); err != nil {
+				return err
+			}
+			if err := c.socket.Write(ctx, websocket.MessageBinary, message); err != nil {
+				return err
+			}
+		}
+		if closing {
+			return c.socket.Close(websocket.StatusNormalClosure, "")
+		}
+	}
+}
+
+func (c *Conn) read(ctx context.Context, h Handler) error {
+	for message := new(bytes.Buffer); ; message.Reset() {
+		kind, from, err := c.socket.Reader(ctx)
+		if err != nil {
+			return err
+		}
+		if _, err := message.ReadFrom(from); err != nil {
+			return err
+		}
+		if err := h.Pace(ctx, message.Len()); err != nil {
+			return err
+		}
+		if kind == websocket.MessageText {
+			h.Text(message.String())
+			continue
+		}
+		for r := wire.NewReader(message.Bytes()); r.Len() > 0; {
+			addr, packet := r.Addr(), r.Bytes(r.Count(MaxPacket))
+			if r.Err() != nil {
+				return fmt.Errorf("a message of packets: %w", r.Err())
+			}
+			h.Packet(addr, packet)
+		}
+	}
+}

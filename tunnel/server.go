@@ -1,0 +1,134 @@
+// Package tunnel serves members whose network blocks UDP. Each opens a WebSocket, and gets a UDP port of its own on the
+// server, which is to it what a home router's NAT is to others. Its packets stay sealed, and reach only Skein nodes
+// that answer them. docs/tunnels.md says how to run one.
+package tunnel
+
+import (
+	"cmp"
+	"errors"
+	"net"
+	"net/http"
+	"net/netip"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/coder/websocket"
+	"golang.org/x/time/rate"
+
+	"kestrel.example/skein/internal/format/hosts"
+	"kestrel.example/skein/internal/net/websock"
+)
+
+// Path is where members look for a [Server].
+const Path = websock.Path
+
+// Limits are a server's quotas. A field that is zero has its default.
+type Limits struct {
+	// Members is the most tunnels at once, by default 4,096. PerAddress is the most from one IPv4 address or
+	// IPv6 /64, by default 256. A member that is refused tries another server.
+	Members, PerAddress uint
+	// Mbit is the Mbit/s of all tunnels, both ways together, by default 400. MemberMbit is that of each, by default 16.
+	Mbit, MemberMbit uint
+}
+
+// Stats describes a server. All but Members count from its start.
+type Stats struct {
+	Members int
+	// Opened and Refused count tunnels. Only the Limits refuse one.
+	Opened, Refused uint64
+	// BytesIn counts the packets' bytes that were passed on from members, and BytesOut those to them.
+	BytesIn, BytesOut uint64
+	// Dropped counts packets for a member whose stream was blocked or over its rate.
+	Dropped uint64
+	// Barred counts packets for an address that is out of bounds, or that has not answered and has had its share.
+	Barred uint64
+}
+
+// Server is the handler for [Path]. Tunnels end with their request's context, so give the [http.Server] a BaseContext.
+type Server struct {
+	limits                             Limits
+	rate                               *rate.Limiter
+	bytesIn, bytesOut, dropped, barred atomic.Uint64
+
+	mu        sync.Mutex // guards all below
+	stats     Stats
+	byNetwork map[netip.Prefix]uint
+}
+
+// NewServer returns a server with no tunnels.
+func NewServer(l Limits) *Server {
+	l = Limits{cmp.Or(l.Members, 4096), cmp.Or(l.PerAddress, 256), cmp.Or(l.Mbit, 400), cmp.Or(l.MemberMbit, 16)}
+	return &Server{limits: l, rate: newLimiter(l.Mbit), byNetwork: map[netip.Prefix]uint{}}
+}
+
+// newLimiter counts bytes, and lets the longest message pass at once.
+func newLimiter(mbit uint) *rate.Limiter { return rate.NewLimiter(rate.Limit(mbit)*1e6/8, 256<<10) }
+
+// Stats returns the present figures.
+func (s *Server) Stats() Stats {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	stats := s.stats
+	stats.BytesIn, stats.BytesOut, stats.Dropped, stats.Barred = s.bytesIn.Load(), s.bytesOut.Load(), s.dropped.Load(), s.barred.Load()
+	return stats
+}
+
+// ServeHTTP runs one member's tunnel.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	member := clientOf(r)
+	leave, err := s.admit(member)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusTooManyRequests)
+		return
+	}
+	defer leave()
+	socket, err := websocket.Accept(w, r, &websocket.AcceptOptions{Subprotocols: []string{websock.Protocol}})
+	if err != nil {
+		return // Accept has answered
+	}
+	conn, err := net.ListenUDP("udp", nil)
+	if err != nil {
+		_ = socket.Close(websocket.StatusTryAgainLater, "the server has no port left") // the member may have gone
+		return
+	}
+	newPort(s, member, websock.New(socket), conn).run(r.Context())
+}
+
+// clientOf returns the member's address. A request in the clear from the server's own network has come through a
+// reverse proxy, which names the member last in X-Forwarded-For.
+func clientOf(r *http.Request) netip.Addr {
+	peer, _ := netip.ParseAddrPort(r.RemoteAddr) // a Unix socket has none, and is as near as loopback
+	if r.TLS == nil && hosts.ScopeOf(peer.Addr()) < hosts.Global {
+		chain := strings.Join(r.Header.Values("X-Forwarded-For"), ",")
+		if last, err := netip.ParseAddr(strings.TrimSpace(chain[strings.LastIndex(chain, ",")+1:])); err == nil {
+			return last.Unmap()
+		}
+	}
+	return peer.Addr().Unmap()
+}
+
+func (s *Server) admit(member netip.Addr) (leave func(), err error) {
+	network, _ := member.Prefix(min(member.BitLen(), 64)) // the length fits
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case uint(s.stats.Members) >= s.limits.Members:
+		s.stats.Refused++
+		return nil, errors.New("the server has as many tunnels as it takes")
+	case s.byNetwork[network] >= s.limits.PerAddress:
+		s.stats.Refused++
+		return nil, errors.New("the server has as many tunnels as it takes from one address")
+	}
+	s.stats.Opened++
+	s.stats.Members++
+	s.byNetwork[network]++
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.stats.Members--
+		if s.byNetwork[network]--; s.byNetwork[network] == 0 {
+			delete(s.byNetwork, network)
+		}
+	}, nil
+}

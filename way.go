@@ -1,0 +1,171 @@
+package skein
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"sync"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/hosts"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/fallback"
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/store/disk"
+)
+
+// tunnelFile names the tunnel that the node last needed. It is a hint, which saves a start over a second.
+const tunnelFile = "tunnel"
+
+// Way says how a node's packets travel.
+type Way struct {
+	// State is "udp", "tunnel", or "blocked" while nobody answers over UDP and no tunnel opens.
+	State string
+	// Tunnel is the one in use, as "wss://host". A node that sleeps tries it first when it wakes.
+	Tunnel string
+	// Error says why each tunnel has failed, while no introducer or keeper answers over UDP.
+	Error string
+}
+
+// SetProxy replaces [Options.Proxy], as when the device is on another network. A tunnel that works stays open.
+func (n *Node) SetProxy(url string) error { return n.way.SetProxy(url) }
+
+// way joins a node to the part that moves its packets into a tunnel.
+type way struct {
+	*fallback.Way
+	node    *Node
+	fsys    disk.FS
+	stop    context.CancelFunc
+	running sync.WaitGroup
+	// tunnelled is true from the first tunnel until UDP works again. The node's mutex guards it.
+	tunnelled bool
+	// Only Changed uses these.
+	stored string
+	logged Way
+}
+
+// openWay readies a node's tunnels, once it has its key. A node that says it is public uses none.
+func (n *Node) openWay(o Options, fsys disk.FS) error {
+	w := &n.way
+	config := fallback.Config{Guess: o.Conn == nil && o.hooks.Resolver == nil, Roots: o.TunnelRoots}
+	used := !o.NoTunnel && o.Advertise == "" && o.keep == nil
+	if used {
+		stored, _ := store.ReadFile(fsys, tunnelFile)
+		if hosts.IsTunnel(string(stored)) {
+			config.Last = string(stored)
+		}
+	}
+	w.Way, w.node, w.fsys, w.stored = fallback.New(w, config), n, fsys, config.Last
+	if w.logged = (Way{State: "udp"}); used {
+		n.socket.way = w.Way
+	}
+	if o.keep != nil {
+		n.socket.serves = new(wire.Key(n.engine.Key()))
+	}
+	return w.SetProxy(o.Proxy)
+}
+
+func (w *way) start() {
+	if w.node.socket.way != nil {
+		var ctx context.Context
+		ctx, w.stop = context.WithCancel(context.Background())
+		w.running.Go(func() { w.Run(ctx) })
+	}
+}
+
+// close comes after the engine's, so that its goodbyes still pass.
+func (w *way) close() {
+	if w.stop != nil {
+		w.stop()
+		w.running.Wait()
+	}
+}
+
+func (w *way) status() Way {
+	s := w.Status()
+	public := Way{"udp", s.Tunnel, errorText(s.Err)}
+	if s.Blocked {
+		public.State = "blocked"
+	} else if s.Tunnel != "" {
+		public.State = "tunnel"
+	}
+	return public
+}
+
+func (w *way) Servers() (servers []fallback.Server, awake bool) {
+	w.node.step(func(e *engine.Node, _ mono.Time) {
+		channels := slices.DeleteFunc(e.Channels(), func(c *engine.Channel) bool { return !c.Awake() })
+		keepers := map[fleet.Keeper]bool{}
+		for _, c := range channels {
+			if list := c.Fleet(); list != nil {
+				for _, k := range list.Seats(c.ID()) {
+					keepers[k] = true
+				}
+			}
+		}
+		for _, server := range e.Called() {
+			keepers[fleet.Keeper(server)] = true
+		}
+		if awake = len(channels)+len(keepers) > 0; !awake {
+			return
+		}
+		for k := range keepers {
+			servers = append(servers, fallback.Server{Name: k.Addr.String(), Addrs: []netip.AddrPort{k.Addr}, Key: k.Key})
+		}
+		for _, in := range e.Directory.All() {
+			servers = append(servers, fallback.Server{Name: in.Name, Addrs: e.Directory.Addrs(in.Name), Doubted: in.Doubted})
+		}
+	})
+	return servers, awake
+}
+
+func (w *way) SendUDP(to netip.AddrPort, packet []byte) {
+	w.node.step(func(*engine.Node, mono.Time) { w.node.socket.write(to, packet) })
+}
+
+func (w *way) Receive(from netip.AddrPort, packet []byte) {
+	w.node.step(func(e *engine.Node, now mono.Time) {
+		w.node.socket.traffic.received(packet)
+		e.Receive(now, from, packet)
+	})
+}
+
+func (w *way) Resolved(name string, addrs []netip.AddrPort) {
+	w.node.step(func(e *engine.Node, now mono.Time) { e.Directory.Resolved(now, name, addrs) })
+}
+
+// Moved makes a member in a tunnel as sparing as a metered one, so that it neither carries nor relays.
+func (w *way) Moved(tunnelled bool) {
+	w.node.step(func(e *engine.Node, now mono.Time) {
+		w.tunnelled = tunnelled
+		e.SetMetered(now, w.node.metered || tunnelled)
+		e.NetworkChanged(now)
+	})
+}
+
+// Changed logs a new status, shows it to watchers, and stores the tunnel for the next start.
+func (w *way) Changed() {
+	n, status := w.node, w.status()
+	if status == w.logged {
+		return
+	}
+	switch {
+	case status.State == w.logged.State && status.Tunnel == w.logged.Tunnel:
+	case status.State == "blocked":
+		n.log.Warn("UDP seems blocked, and no tunnel opens", "error", status.Error)
+	case status.State == "tunnel":
+		n.log.Info("UDP seems blocked, so packets go through a tunnel", "tunnel", status.Tunnel)
+	default:
+		n.log.Info("UDP works again")
+	}
+	w.logged = status
+	n.step(func(e *engine.Node, _ mono.Time) {
+		e.Directory.Tunnel = status.Tunnel
+		n.watchers.stirAll()
+	})
+	if status.Error == "" && status.Tunnel != w.stored && store.WriteFile(w.fsys, tunnelFile, []byte(status.Tunnel)) == nil {
+		w.stored = status.Tunnel
+	}
+}
