@@ -63,6 +63,7 @@ export function showStatus(channel, names, answering) {
     channel.shelved > 0 && ["warn", `${plural(channel.shelved, "file")} of this channel could not be read, and what they hold is not shown or sent.`],
     // A gap also stands for whatever it follows, so nobody knows how many messages are absent.
     channel.skipped > 0 && ["warn", "This history has gaps: some messages were given up or skipped. Any that still arrive are marked as late."],
+    channel.way.state === "blocked" && ["warn", `UDP seems blocked, and no tunnel opens: ${channel.way.error}`],
     channel.other_versions.length > 0 &&
       ["warn", `This node cannot talk to ${plural(channel.other_versions.length, "member")} with another version of Skein.`],
   ].filter(Boolean), banner);

@@ -1,0 +1,120 @@
+package tunnel
+
+import (
+	"bytes"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"testing"
+
+	"github.com/coder/websocket"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/consent"
+	. "kestrel.example/skein/internal/nodetest"
+)
+
+// serving returns a server as behind a reverse proxy, and a way to open a tunnel from any address.
+func serving(t *testing.T, limits Limits) (*Server, func(from string) (*websocket.Conn, int)) {
+	server := NewServer(limits)
+	front := httptest.NewServer(server)
+	t.Cleanup(front.Close)
+	return server, func(from string) (*websocket.Conn, int) {
+		socket, response, err := websocket.Dial(t.Context(), front.URL, &websocket.DialOptions{HTTPHeader: http.Header{"X-Forwarded-For": {from}}})
+		if err == nil {
+			t.Cleanup(func() { _ = socket.CloseNow() })
+		}
+		return socket, response.StatusCode
+	}
+}
+
+func listening(t *testing.T) (*net.UDPConn, netip.AddrPort) {
+	conn := Must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	t.Cleanup(func() { conn.Close() })
+	return conn, conn.LocalAddr().(*net.UDPAddr).AddrPort()
+}
+
+func send(t *testing.T, socket *websocket.Conn, to netip.AddrPort, text string) {
+	Check(socket.Write(t.Context(), websocket.MessageBinary, append(append(wire.AppendAddr(nil, to), byte(len(text))), text...)))
+}
+
+func TestQuotasRefuseTunnelsUntilOneEnds(t *testing.T) {
+	server, open := serving(t, Limits{Members: 3, PerAddress: 2})
+	first, _ := open("2001:db8::1")
+	for _, c := range []struct {
+		from string
+		want int
+	}{{"2001:db8::2", 101}, {"192.0.2.9, 2001:db8::3", 429}, {"192.0.2.1", 101}, {"192.0.2.2", 429}} {
+		if _, status := open(c.from); status != c.want {
+			t.Errorf("%s got %d, want %d", c.from, status, c.want)
+		}
+	}
+	Check(first.CloseNow())
+	Eventually(t, "room", func() bool { return server.Stats() == Stats{Members: 2, Opened: 3, Refused: 2} })
+	if _, status := open("2001:db8::4"); status != 101 {
+		t.Errorf("the next got %d", status)
+	}
+}
+
+func TestOnlyAReverseProxyNamesTheMember(t *testing.T) {
+	for target, peer := range map[string]string{"https://meet.test/skein": "10.0.0.1", "http://meet.test/skein": "192.0.2.1"} {
+		r := httptest.NewRequest("GET", target, nil)
+		r.RemoteAddr, r.Header = peer+":1000", http.Header{"X-Forwarded-For": {"127.0.0.1"}}
+		if got := clientOf(r); got.String() != peer {
+			t.Errorf("%s from %s counts as from %v", target, peer, got)
+		}
+	}
+}
+
+func TestBounds(t *testing.T) {
+	for _, c := range []struct {
+		member, to string
+		want       bool
+	}{
+		{"192.0.2.1", "198.51.100.1:9", true}, {"10.0.0.1", "10.0.0.2:9", true}, {"192.0.2.1", "10.0.0.2:9", false}, {"192.0.2.1", "[fd00::1]:9", false},
+		{"10.0.0.1", "127.0.0.1:9", false}, {"127.0.0.1", "169.254.1.1:9", false}, {"127.0.0.1", "224.0.0.1:9", false},
+		{"127.0.0.1", "255.255.255.255:9", false}, {"127.0.0.1", "0.0.0.0:9", false},
+	} {
+		if got := (&port{member: netip.MustParseAddr(c.member)}).inBounds(netip.MustParseAddrPort(c.to)); got != c.want {
+			t.Errorf("from %s to %s: %t", c.member, c.to, got)
+		}
+	}
+}
+
+func TestItIsNoOpenRelay(t *testing.T) {
+	server, open := serving(t, Limits{})
+	other, addr := listening(t)
+	outsider, _ := open("192.0.2.1")
+	send(t, outsider, addr, "from the internet")
+	Eventually(t, "a barred packet", func() bool { return server.Stats().Barred == 1 })
+
+	local, _ := open("127.0.0.1")
+	send(t, local, addr, "a command")
+	buffer := make([]byte, 100)
+	if got := buffer[:Must(other.Read(buffer))]; len(got) != consent.Overhead+len("a command") || bytes.Contains(got, []byte("command")) {
+		t.Errorf("another program got %q", got)
+	}
+}
+
+func TestAMemberOverItsRateLosesPackets(t *testing.T) {
+	server, open := serving(t, Limits{MemberMbit: 1})
+	node, addr := listening(t)
+	socket, _ := open("127.0.0.1")
+	socket.SetReadLimit(-1)
+	send(t, socket, addr, "hello")
+	go func() {
+		for err := error(nil); err == nil; {
+			_, _, err = socket.Read(t.Context())
+		}
+	}()
+	buffer, host := make([]byte, 1000), new(consent.Host)
+	size, port, err := node.ReadFromUDPAddrPort(buffer)
+	Check(err)
+	for host.In(port, buffer[:size]); server.Stats().Dropped < 1000; {
+		Must(node.WriteToUDPAddrPort(host.Out(port, make([]byte, 1000)), port))
+		if stats := server.Stats(); stats.BytesOut > 2e6 {
+			t.Fatalf("16 s of its rate have passed: %+v", stats)
+		}
+	}
+}

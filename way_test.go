@@ -1,0 +1,209 @@
+package skein_test
+
+import (
+	"context"
+	"crypto/x509"
+	"io"
+	"log"
+	"net"
+	"net/http/httptest"
+	"net/netip"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"kestrel.example/skein"
+	. "kestrel.example/skein/internal/nodetest"
+	"kestrel.example/skein/tunnel"
+)
+
+// firewalled is a socket that passes nothing while it is shut.
+type firewalled struct {
+	*net.UDPConn
+	shut atomic.Bool
+}
+
+func newFirewalled(shut bool) *firewalled {
+	f := &firewalled{UDPConn: Must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))}
+	f.shut.Store(shut)
+	return f
+}
+
+func (f *firewalled) WriteToUDPAddrPort(data []byte, to netip.AddrPort) (int, error) {
+	if f.shut.Load() {
+		return len(data), nil
+	}
+	return f.UDPConn.WriteToUDPAddrPort(data, to)
+}
+
+func (f *firewalled) ReadFromUDPAddrPort(into []byte) (int, netip.AddrPort, error) {
+	for {
+		if size, from, err := f.UDPConn.ReadFromUDPAddrPort(into); err != nil || !f.shut.Load() {
+			return size, from, err
+		}
+	}
+}
+
+// tunnelHost serves tunnels on loopback. While it hangs, it swallows what it would write.
+type tunnelHost struct {
+	*tunnel.Server
+	net.Listener
+	url   string
+	hangs atomic.Bool
+	stop  func()
+}
+
+type hangingConn struct {
+	net.Conn
+	host *tunnelHost
+}
+
+func (h *tunnelHost) Accept() (net.Conn, error) {
+	conn, err := h.Listener.Accept()
+	return hangingConn{conn, h}, err
+}
+
+func (c hangingConn) Write(data []byte) (int, error) {
+	if c.host.hangs.Load() {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+// walledChannel has a founder, an introducer and two named tunnels.
+type walledChannel struct {
+	ann        *Member
+	introducer *firewalled
+	hosts      map[string]*tunnelHost
+	roots      *x509.CertPool
+}
+
+func newWalledChannel(t *testing.T) *walledChannel {
+	w := &walledChannel{introducer: newFirewalled(false), hosts: map[string]*tunnelHost{}, roots: x509.NewCertPool()}
+	var serving sync.WaitGroup
+	serving.Go(func() { Check(skein.ServeIntroducer(t.Context(), w.introducer)) })
+	t.Cleanup(serving.Wait)
+	inv := skein.NewInvite("office")
+	Check(inv.AddIntroducers(w.introducer.LocalAddr().String()))
+	for range 2 {
+		ctx, cancel := context.WithCancel(t.Context())
+		host := &tunnelHost{Server: tunnel.NewServer(tunnel.Limits{})}
+		front := httptest.NewUnstartedServer(host.Server)
+		host.Listener, front.Listener = front.Listener, host
+		front.Config.BaseContext, front.Config.ErrorLog = func(net.Listener) context.Context { return ctx }, log.New(io.Discard, "", 0)
+		front.StartTLS()
+		host.url, host.stop = "wss://"+host.Addr().String(), func() { front.Close(); cancel() }
+		t.Cleanup(host.stop)
+		w.hosts[host.url] = host
+		w.roots.AddCert(front.Certificate())
+		Check(inv.AddIntroducers(host.url))
+	}
+	w.ann = Join(t, inv)
+	w.ann.Say("agenda")
+	return w
+}
+
+// enter joins with the text of an invite.
+func (w *walledChannel) enter(t *testing.T, dir string, o skein.Options) (*skein.Node, *skein.Channel) {
+	node := Open(t, dir, o)
+	return node, Must(node.Join(Must(skein.ParseInvite(w.ann.Channel.Invite().String()))))
+}
+
+// converse has a message go each way.
+func (w *walledChannel) converse(t *testing.T, c *skein.Channel) {
+	t.Helper()
+	said := w.ann.Say("question")
+	Eventually(t, "the question", func() bool { return c.State(said) != skein.Unknown })
+	Check(c.WaitConfirmed(Context(t), Must(c.Send(Context(t), "", []byte("answer")))))
+}
+
+func awaitWay(t *testing.T, node *skein.Node, state string) (way skein.Way) {
+	t.Helper()
+	Eventually(t, "the way "+state, func() bool { way = node.Status().Way; return way.State == state })
+	return way
+}
+
+func TestANodeFollowsItsFirewall(t *testing.T) {
+	t.Parallel()
+	w, conn := newWalledChannel(t), newFirewalled(true)
+	node, c := w.enter(t, t.TempDir(), skein.Options{Conn: conn, TunnelRoots: w.roots})
+	for _, state := range []string{"tunnel", "udp", "tunnel"} {
+		conn.shut.Store(state == "tunnel")
+		Must(c.Send(Context(t), "", []byte("anybody there?")))
+		way := awaitWay(t, node, state)
+		if w.converse(t, c); c.Status().Way != way || (w.hosts[way.Tunnel] != nil) != (state == "tunnel") || node.Status().Metered {
+			t.Errorf("the node has %+v, and the channel %+v", node.Status(), c.Status().Way)
+		}
+	}
+}
+
+func TestAFailedTunnelIsReplaced(t *testing.T) {
+	t.Parallel()
+	for name, fail := range map[string]func(*tunnelHost){"closed": func(h *tunnelHost) { h.stop() }, "hung": func(h *tunnelHost) { h.hangs.Store(true) }} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWalledChannel(t)
+			node, c := w.enter(t, t.TempDir(), skein.Options{Conn: newFirewalled(true), TunnelRoots: w.roots})
+			w.converse(t, c)
+			first := awaitWay(t, node, "tunnel")
+			fail(w.hosts[first.Tunnel])
+			Check(c.WaitConfirmed(Context(t), Must(c.Send(Context(t), "", []byte("still there?")))))
+			if w.converse(t, c); awaitWay(t, node, "tunnel") == first {
+				t.Errorf("the node still names %s", first.Tunnel)
+			}
+		})
+	}
+}
+
+func TestSleepClosesTheTunnelAndAStartRemembersIt(t *testing.T) {
+	t.Parallel()
+	w, dir := newWalledChannel(t), t.TempDir()
+	node, c := w.enter(t, dir, skein.Options{Conn: newFirewalled(true), TunnelRoots: w.roots})
+	w.converse(t, c)
+	way := awaitWay(t, node, "tunnel")
+	node.Sleep()
+	Eventually(t, "a goodbye and a closed tunnel", func() bool {
+		return w.hosts[way.Tunnel].Stats().Members == 0 && len(w.ann.Channel.Status().Neighbours) == 0
+	})
+	for _, state := range []string{"tunnel", "udp"} {
+		Check(node.Close())
+		node = Open(t, dir, skein.Options{Conn: newFirewalled(state == "tunnel"), TunnelRoots: w.roots, Asleep: true})
+		if got := node.Status().Way; got != way {
+			t.Errorf("after a restart the way is %+v, want %+v", got, way)
+		}
+		node.Wake()
+		w.converse(t, node.Channels()[0])
+		awaitWay(t, node, state)
+	}
+}
+
+func TestADeadIntroducerMovesNobodyIntoATunnel(t *testing.T) {
+	t.Parallel()
+	w := newWalledChannel(t)
+	w.introducer.shut.Store(true)
+	node, c := w.enter(t, t.TempDir(), skein.Options{Conn: newFirewalled(false), TunnelRoots: w.roots})
+	w.converse(t, c)
+	Eventually(t, "a trial of the tunnels", func() bool { return node.Status().Way.Error != "" })
+	if way := node.Status().Way; way.State != "udp" || !strings.Contains(way.Error, "no introducer or keeper answers") {
+		t.Errorf("the way is %+v", way)
+	}
+}
+
+func TestABlockedNodeSaysWhyAndRecovers(t *testing.T) {
+	t.Parallel()
+	w, refusing := newWalledChannel(t), httptest.NewServer(nil)
+	defer refusing.Close()
+	distrusting, _ := w.enter(t, t.TempDir(), skein.Options{Conn: newFirewalled(true), TunnelRoots: x509.NewCertPool()})
+	proxied, c := w.enter(t, t.TempDir(), skein.Options{Conn: newFirewalled(true), TunnelRoots: w.roots, Proxy: refusing.URL})
+	for node, cause := range map[*skein.Node]string{distrusting: "unknown authority", proxied: "through the proxy " + refusing.Listener.Addr().String()} {
+		if way := awaitWay(t, node, "blocked"); !strings.Contains(way.Error, cause) {
+			t.Errorf("%q does not name %q", way.Error, cause)
+		}
+	}
+	if err := proxied.SetProxy("ann:secret@proxy"); err == nil || strings.Contains(err.Error(), "secret") {
+		t.Errorf("a bad proxy gives %v", err)
+	}
+	Check(proxied.SetProxy(""))
+	w.converse(t, c)
+}
