@@ -192,7 +192,7 @@ func TestLeavingDeletesTheChannelAndJoiningFetchesItAgain(t *testing.T) {
 func TestLibraryImportsNothingHeavy(t *testing.T) {
 	t.Parallel()
 	for path := range strings.FieldsSeq(string(Must(exec.Command("go", "list", "-deps", ".", "./mobile").Output()))) {
-		for _, heavy := range []string{"net/http", "crypto/tls", "prometheus", "protobuf", "kong", "chromedp", "testing"} {
+		for _, heavy := range []string{"skein/tunnel", "httpapi", "webpush", "prometheus", "protobuf", "kong", "chromedp", "testing"} {
 			if strings.Contains(path, heavy) {
 				t.Errorf("the library imports %s", path)
 			}

@@ -84,6 +84,7 @@ func (n *Node) runSlumber() {
 func (n *Node) Sleep() {
 	n.step(func(e *engine.Node, now mono.Time) {
 		e.Sleep(now)
+		n.way.Stir()
 		n.markAsleep(true)
 	})
 }

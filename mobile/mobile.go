@@ -36,6 +36,9 @@ type Options struct {
 	Listen string
 	// Asleep and Metered start the node as Sleep and SetMetered would leave it, before it has sent anything.
 	Asleep, Metered bool
+	// Proxy is as for SetProxy. NoTunnel keeps the node on UDP even where that is blocked.
+	Proxy    string
+	NoTunnel bool
 
 	key ed25519.PrivateKey
 }
@@ -69,7 +72,7 @@ func OpenWith(dir string, o *Options) (*Node, error) {
 	if o == nil {
 		return nil, null("options object")
 	}
-	node, err := skein.Open(dir, skein.Options{Listen: o.Listen, Key: o.key, Asleep: o.Asleep, Metered: o.Metered})
+	node, err := skein.Open(dir, skein.Options{Listen: o.Listen, Key: o.key, Asleep: o.Asleep, Metered: o.Metered, Proxy: o.Proxy, NoTunnel: o.NoTunnel})
 	if err != nil {
 		return nil, coded(err)
 	}

@@ -65,6 +65,7 @@ type keeperRunCommand struct {
 
 	PushGateway   string `placeholder:"URL" help:"Push new messages to the endpoints under this URL, and to no others."`
 	PushTokenFile string `type:"existingfile" placeholder:"FILE" help:"A bearer token for the push gateway."`
+	tunnelFlags
 	serviceFlags
 }
 
@@ -93,7 +94,12 @@ func (c *keeperRunCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, keeper.Close()) }()
-	stopMetrics, err := c.serveMetrics(metrics.Keeper(keeper), keeperHealth{keeper})
+	tunnels, stopTunnels, err := c.serveTunnel(c.Dir)
+	if err != nil {
+		return err
+	}
+	defer stopTunnels()
+	stopMetrics, err := c.serveMetrics(metrics.Keeper(keeper, tunnels), keeperHealth{keeper})
 	if err != nil {
 		return err
 	}

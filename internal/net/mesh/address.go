@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/hosts"
 	"kestrel.example/skein/internal/net/link"
 )
 
@@ -52,7 +53,7 @@ func (n *Node) Advertise(addr netip.AddrPort) {
 // portFor returns the port to announce to a remote, or 0 for the one that its packets come from. The advertised port
 // belongs to the advertised host. A remote on the near side of that router, or of another family, sees another host, where the port leads nowhere.
 func (a *address) portFor(remote netip.AddrPort) uint16 {
-	if scope(remote.Addr()) < scope(a.advertised.Addr()) || remote.Addr().Is4() != a.advertised.Addr().Is4() {
+	if hosts.ScopeOf(remote.Addr()) < hosts.ScopeOf(a.advertised.Addr()) || remote.Addr().Is4() != a.advertised.Addr().Is4() {
 		return 0
 	}
 	return a.advertised.Port()
@@ -77,7 +78,7 @@ func (a *address) forget() {
 // filterBit leaves out the port of an address beyond the NAT, since many NATs admit all ports of a host.
 func filterBit(addr netip.AddrPort) (word int, mask uint64) {
 	const golden = 0x9e3779b97f4a7c15
-	if scope(addr.Addr()) == globalScope {
+	if hosts.ScopeOf(addr.Addr()) == hosts.Global {
 		addr = netip.AddrPortFrom(addr.Addr(), 0)
 	}
 	ip := addr.Addr().As16()
@@ -101,32 +102,13 @@ func (a *address) age(now mono.Time) {
 	}
 }
 
-const globalScope = 3
-
-// carrierNAT is the space behind a provider's own NAT (RFC 6598).
-var carrierNAT = netip.MustParsePrefix("100.64.0.0/10")
-
-// scope ranks addresses by how many could use them.
-func scope(addr netip.Addr) int {
-	switch {
-	case !addr.IsValid() || addr.IsUnspecified():
-		return 0
-	case addr.IsLoopback():
-		return 1
-	case addr.IsPrivate() || addr.IsLinkLocalUnicast() || carrierNAT.Contains(addr):
-		return 2
-	default:
-		return globalScope
-	}
-}
-
 // observe takes a report of this node's address. Last is the same reporter's previous one.
 func (n *Node) observe(now mono.Time, reporter netip.AddrPort, last *netip.AddrPort, seen netip.AddrPort) {
 	a, before := &n.self, *last
 	*last = seen
 	reach := a.reach
 	switch first := !before.IsValid(); {
-	case a.advertised.IsValid() || scope(seen.Addr()) == 0 || before == seen && a.addr.IsValid():
+	case a.advertised.IsValid() || hosts.ScopeOf(seen.Addr()) == hosts.Nowhere || before == seen && a.addr.IsValid():
 		return
 	case !a.addr.IsValid():
 		if seen == a.former.Addr || a.former.Reach == link.Symmetric && seen.Addr() == a.former.Addr.Addr() {
@@ -138,8 +120,8 @@ func (n *Node) observe(now mono.Time, reporter netip.AddrPort, last *netip.AddrP
 		}
 	case first && seen.Addr() == a.addr.Addr() && reach != link.Public:
 		reach = link.Symmetric
-	case before.Addr() != a.addr.Addr() && (scope(seen.Addr()) < scope(a.addr.Addr()) ||
-		scope(seen.Addr()) == scope(a.addr.Addr()) && seen.Addr().Is6() && a.addr.Addr().Is4()):
+	case before.Addr() != a.addr.Addr() && (hosts.ScopeOf(seen.Addr()) < hosts.ScopeOf(a.addr.Addr()) ||
+		hosts.ScopeOf(seen.Addr()) == hosts.ScopeOf(a.addr.Addr()) && seen.Addr().Is6() && a.addr.Addr().Is4()):
 		return // another way to this node, and a worse one
 	case reach == link.Public:
 		reach = link.Hidden

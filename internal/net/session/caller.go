@@ -110,6 +110,11 @@ func (e *Endpoint) Connected(server Server) bool {
 	return c != nil && c.stream != nil
 }
 
+// Called returns the servers for which a call waits, in no order.
+func (e *Endpoint) Called() []Server {
+	return slices.DeleteFunc(slices.Collect(maps.Keys(e.callers)), func(s Server) bool { return len(e.callers[s].calls) == 0 })
+}
+
 // HangUp ends the sessions that the node has dialled. Calls that still wait go on in new ones.
 func (e *Endpoint) HangUp(now mono.Time) {
 	for _, c := range slices.SortedFunc(maps.Values(e.callers), func(a, b *caller) int { return cmp.Compare(a.serial, b.serial) }) {

@@ -45,6 +45,9 @@ func (n *Node) route(from netip.AddrPort, packet []byte) {
 	}
 }
 
+// Called returns the keepers whose answers the node waits for, in no order.
+func (n *Node) Called() []session.Server { return n.sessions().Called() }
+
 // hangUp ends the node's sessions, since it sleeps or may have another address.
 func (n *Node) hangUp(now mono.Time) {
 	if n.endpoint != nil {
