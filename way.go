@@ -9,7 +9,6 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/hosts"
-	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/fallback"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/store"
@@ -62,7 +61,7 @@ func (n *Node) openWay(o Options, fsys disk.FS) error {
 		n.socket.way = w.Way
 	}
 	if o.keep != nil {
-		n.socket.serves = new(wire.Key(n.engine.Key()))
+		n.socket.serves = new(n.engine.Key())
 	}
 	return w.SetProxy(o.Proxy)
 }

@@ -50,7 +50,7 @@ func TestABlockedStreamDropsPacketsAndThenGoesOn(t *testing.T) {
 	}
 	c.Finish()
 	got := 0
-	<-run(t.Context(), New(far), Handler{Packet: func(from netip.AddrPort, packet []byte) {
+	_ = <-run(t.Context(), New(far), Handler{Packet: func(from netip.AddrPort, packet []byte) {
 		if from == addr && len(packet) == 1000 {
 			got++
 		}
