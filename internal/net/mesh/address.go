@@ -86,6 +86,9 @@ func filterBit(addr netip.AddrPort) (word int, mask uint64) {
 	return int(hash >> 40 % filterWords), 1 << (hash >> 58)
 }
 
+// SentTo says that the socket has sent a packet for another part of the node, which has opened its NAT to that address.
+func (n *Node) SentTo(addr netip.AddrPort) { n.self.sentTo(addr) }
+
 func (a *address) sentTo(addr netip.AddrPort) {
 	word, mask := filterBit(addr)
 	a.sent[0][word] |= mask

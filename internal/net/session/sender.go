@@ -194,7 +194,9 @@ func (s *stream) transmit(now mono.Time, seg *segment, copies int) {
 	for range copies {
 		s.sendSegment(seg)
 	}
-	seg.last = s.sent
+	if seg.last = s.sent; s.paced() {
+		s.endpoint.paced.Spend(now, s.endpoint.pace, copies*len(seg.chunks))
+	}
 }
 
 // flush sends what is due, and returns when more will be.
@@ -204,6 +206,10 @@ func (s *stream) flush(now mono.Time) mono.Time {
 	}
 	due := s.repeatLost(now)
 	for (len(s.queue) > 0 || s.pinging) && len(s.flight) < int(s.window) && (len(s.flight) == 0 || s.numbered-s.flight[0].number < maxWindow) {
+		if at := s.sendAt(now); at > now {
+			due = min(due, at)
+			break
+		}
 		seg := s.cut(segmentSize)
 		copies := 1
 		if len(s.queue) == 0 || len(s.flight)*segmentSize+s.queued < shortBurst*segmentSize {

@@ -49,6 +49,8 @@ type reception Node
 
 func (r *reception) Key() wire.Key { return (*Node)(r).Key() }
 
+func (r *reception) Allowance() *visit.Allowance { return &r.allowance }
+
 func (r *reception) List() *fleet.List { return r.host.List() }
 
 func (r *reception) Admit(ticket fleet.Ticket) fleet.Refusal { return r.host.AdmitTicket(ticket) }

@@ -9,6 +9,7 @@ import (
 	"kestrel.example/skein/internal/base/offload"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/net/session"
 	"kestrel.example/skein/internal/proto/causal"
 	"kestrel.example/skein/internal/proto/visit"
 )
@@ -107,7 +108,7 @@ func (c *Channel) tickVisiting() {
 	if c.tickAttaching(); c.desk != nil && c.desk.Deadline() <= now {
 		c.desk.Tick(now)
 	} else if c.desk != nil {
-		c.desk.TellWatchers()
+		c.desk.TellWatchers(now)
 	}
 	if c.pusher != nil && c.pusher.Deadline() <= now {
 		c.pusher.Tick(now)
@@ -186,6 +187,34 @@ func (v *visited) FetchFrom() uint64 { return v.store.FetchFrom() }
 func (v *visited) Fetches() bool {
 	c := (*Channel)(v)
 	return !c.choosingStart() && c.diskFault() == nil && (!c.fruitful() || c.fetcher.Behind() == 0)
+}
+
+func (v *visited) Bytes() int64 { return v.store.LogBytes() }
+
+func (v *visited) Serves(key wire.Key) bool { return !v.cutting && (*Channel)(v).MayServe(key) }
+
+// Spare leaves half the uplink to the mesh.
+func (v *visited) Spare() visit.Spare {
+	uplink := v.queue.Uplink()
+	switch {
+	case uplink.Metered || v.group.Symmetric() || v.settings.Departing:
+		return visit.Spare{}
+	case !v.onVisit:
+		uplink.Rate /= 2
+	}
+	return visit.Spare{Rate: uplink.Rate, Public: v.group.Public(), Relays: !v.onVisit}
+}
+
+func (v *visited) Invite(visitor netip.AddrPort, rate float64) {
+	n := v.node
+	find := func(id wire.ChannelID) *visit.Visitor {
+		if c := n.Channel(id); c != nil {
+			return c.visitor
+		}
+		return nil
+	}
+	n.sessions().Handler = func(now mono.Time, r session.Request) { visit.Help(now, find, r) }
+	n.sessions().Invite(n.now, visitor, rate)
 }
 
 func (v *visited) Take(from wire.Key, raws [][]byte, done func(mono.Time)) {

@@ -28,6 +28,8 @@ const (
 	kindList
 	kindSubscribe
 	kindConfer
+	kindOffer
+	kindRefer
 )
 
 // FirstOtherKind is the lowest first byte of the requests that are not a visitor's.
@@ -94,6 +96,21 @@ func newCall(link wire.Secret, self wire.Key, to fleet.Keeper, k kind, fields []
 	return call
 }
 
+// readHeading reads what newCall puts before the fields.
+func readHeading(r *wire.Reader) (k kind, channel wire.ChannelID, shown proof) {
+	k = kind(r.Byte())
+	r.Fill(channel[:])
+	r.Fill(shown[:])
+	return k, channel, shown
+}
+
+func flag(set bool) byte {
+	if set {
+		return 1
+	}
+	return 0
+}
+
 // LookCall returns a call for one keeper's heads, for a load generator that has no log.
 func LookCall(link wire.Secret, self wire.Key, to fleet.Keeper, done func(fleet.View, []wire.ID, fleet.Refusal)) *session.Call {
 	return newCall(link, self, to, kindLook, nil, func(_ mono.Time, s standing, rest *wire.Reader) { done(s.view, rest.IDs(nil, maxHeads), s.refusal) })
@@ -152,41 +169,6 @@ func (p *page) add(b *wire.Bundle) bool {
 	}
 	p.bundles, p.has[b.ID], p.bytes = append(p.bundles, b), true, p.bytes+len(b.Raw)
 	return true
-}
-
-// span is the bundles from an ID up to a height, which is not included.
-type span struct {
-	from  wire.ID
-	below uint64
-}
-
-func (s span) empty() bool { return s.from.Height >= s.below }
-
-// fetch asks for a span, and for some IDs besides.
-type fetch struct {
-	span
-	// haves holds short hashes of the visitor's own bundles in the span. One that matches by chance hides a bundle only until it is asked for by name.
-	haves []uint32
-	named []wire.ID
-}
-
-func shortHash(id wire.ID) uint32 { return uint32(id.Prefix()) }
-
-func (f fetch) append(b []byte) []byte {
-	b = binary.AppendUvarint(binary.AppendUvarint(wire.AppendID(b, f.from), f.below), uint64(len(f.haves)))
-	for _, have := range f.haves {
-		b = binary.BigEndian.AppendUint32(b, have)
-	}
-	return wire.AppendIDs(b, f.named)
-}
-
-func readFetch(r *wire.Reader) fetch {
-	f := fetch{span: span{r.ID(), r.Uvarint()}}
-	for range r.Count(maxHaves) {
-		f.haves = append(f.haves, r.Uint32())
-	}
-	f.named = r.IDs(nil, maxNamed)
-	return f
 }
 
 // Summons ends the answer to a look, unless it is zero, and to a watch, if it is new. It says which visitors are needed in the mesh.

@@ -24,6 +24,7 @@ const (
 type Keeper interface {
 	Key() wire.Key
 	List() *fleet.List
+	Allowance() *Allowance
 	// Desk returns that of a channel for which the node has a seat, or a refusal.
 	Desk(channel wire.ChannelID) (*Desk, fleet.Refusal)
 	Admit(ticket fleet.Ticket) fleet.Refusal
@@ -64,6 +65,8 @@ type Desk struct {
 	summons  uint64
 	deposits []waiter
 	due      mono.Time
+
+	referring
 }
 
 type waiter struct {
@@ -81,7 +84,7 @@ func NewDesk(keeper Keeper, shelf Shelf, secret wire.Secret) *Desk {
 // Serve answers a request whose kind is under FirstOtherKind, now or later.
 func Serve(now mono.Time, keeper Keeper, request session.Request) {
 	r := wire.NewReader(request.Body)
-	k := kind(r.Byte())
+	k, channel, shown := readHeading(&r)
 	if request.Early && k != kindLook {
 		return
 	}
@@ -89,10 +92,6 @@ func Serve(now mono.Time, keeper Keeper, request session.Request) {
 		request.Answer(keeper.List().Raw)
 		return
 	}
-	var channel wire.ChannelID
-	var shown proof
-	r.Fill(channel[:])
-	r.Fill(shown[:])
 	refusal := fleet.BadToken
 	if k != kindTicket {
 		var d *Desk
@@ -120,11 +119,11 @@ func (d *Desk) serve(now mono.Time, k kind, shown proof, request session.Request
 		d.answer(request, d.shelf.Summons().append(wire.AppendIDs(nil, d.shelf.Heads())))
 	case kindFetch:
 		if f := readFetch(r); r.Err() == nil {
-			d.answer(request, d.fetch(f))
+			d.fetch(now, request, f)
 		}
 	case kindWatch:
-		if seen, summons := r.IDs(nil, maxHeads), r.Uvarint(); r.Err() == nil {
-			d.watch(now, request, seen, summons)
+		if seen, summons, urgent := r.IDs(nil, maxHeads), r.Uvarint(), r.Byte() == 1; r.Err() == nil {
+			d.watch(now, request, seen, summons, urgent)
 		}
 	case kindDeposit:
 		return d.deposit(request, r)
@@ -134,6 +133,14 @@ func (d *Desk) serve(now mono.Time, k kind, shown proof, request session.Request
 		})
 	case kindConfer:
 		d.answer(request, d.shelf.Confer(request.From(), r.Bytes(r.Len())))
+	case kindOffer:
+		if t := traits(r.Byte()); r.Err() == nil {
+			d.takeOffer(now, request, t)
+		}
+	case kindRefer:
+		if count, symmetric := r.Count(maxHelpers), r.Byte() == 1; r.Err() == nil {
+			d.refer(now, request, count, symmetric)
+		}
 	default:
 		r.Fail()
 	}
@@ -152,38 +159,22 @@ func (d *Desk) answer(request session.Request, fields []byte) {
 	request.Answer(append(s.append(make([]byte, 0, 16+len(fields))), fields...))
 }
 
-// fetch returns where to go on if the page is full, and the page.
-func (d *Desk) fetch(f fetch) []byte {
-	var p page
-	var ids []wire.ID
-	if !f.empty() {
-		ids = d.shelf.List(f.from, f.below, make([]wire.ID, 0, 16*min(f.below-f.from.Height, maxHaves/8)))
+func (d *Desk) fetch(now mono.Time, request session.Request, f fetch) {
+	if d.busy(now, f.urgent) {
+		d.answer(request, appendBusy(nil, request.Addr()))
+		return
 	}
-	slices.Sort(f.haves)
-	next := f.from
-	for _, id := range ids {
-		if p.full() {
-			break
-		}
-		if _, had := slices.BinarySearch(f.haves, shortHash(id)); !had {
-			p.add(d.shelf.Bundle(id))
-		}
-		next = id.Next()
-	}
-	more := p.full() || len(ids) > 0 && len(ids) == cap(ids)
-	for i := 0; i < len(f.named) && !more; i++ {
-		p.add(d.shelf.Bundle(f.named[i]))
-		more = p.full()
-	}
-	if more {
-		return appendBundles(wire.AppendIDs(nil, []wire.ID{next}), p.bundles)
-	}
-	return appendBundles(wire.AppendIDs(nil, nil), p.bundles)
+	answer := f.serve(nil, d.shelf, pageBytes, wire.MaxHeight)
+	d.spend(now, len(answer))
+	d.answer(request, answer)
 }
 
-func (d *Desk) watch(now mono.Time, request session.Request, seen []wire.ID, summons uint64) {
-	if d.TellWatchers(); d.differs(seen, summons) {
-		d.answer(request, d.news(seen, summons))
+func (d *Desk) watch(now mono.Time, request session.Request, seen []wire.ID, summons uint64, urgent bool) {
+	d.TellWatchers(now)
+	if busy := d.busy(now, urgent); busy || d.differs(seen, summons) {
+		news := d.news(seen, summons, busy)
+		d.spend(now, len(news))
+		d.answer(request, news)
 		return
 	}
 	d.watched, d.summons, d.watches = seen, summons, append(d.watches, waiter{Request: request, until: now.Add(watchLife)})
@@ -196,22 +187,22 @@ func (d *Desk) differs(seen []wire.ID, summons uint64) bool {
 	return !slices.Equal(seen, d.shelf.Heads()) || summons != d.shelf.Summons().digest()
 }
 
-// news returns the heads, the bundles that most likely came after others, and the summons.
-func (d *Desk) news(seen []wire.ID, heard uint64) []byte {
+// news returns the heads, the bundles that most likely came after others unless the keeper is busy, and the summons.
+func (d *Desk) news(seen []wire.ID, heard uint64, busy bool) []byte {
 	var p page
-	heads, top := d.shelf.Heads(), (&source{heads: seen}).top()
+	heads, top := d.shelf.Heads(), topOf(seen)
 	queue := slices.DeleteFunc(slices.Clone(heads), func(id wire.ID) bool {
 		_, found := slices.BinarySearchFunc(seen, id, wire.ID.Compare)
 		return found
 	})
-	for i := 0; i < len(queue) && p.bytes < newsBytes; i++ {
+	for i := 0; i < len(queue) && p.bytes < newsBytes && !busy; i++ {
 		if b := d.shelf.Bundle(queue[i]); p.add(b) {
 			queue = append(queue, slices.DeleteFunc(slices.Clone(b.Parents), func(id wire.ID) bool { return id.Height <= top })...)
 		}
 	}
 	slices.SortFunc(p.bundles, func(a, b *wire.Bundle) int { return a.ID.Compare(b.ID) })
 	summons := d.shelf.Summons()
-	news := binary.AppendUvarint(appendBundles(wire.AppendIDs(nil, heads), p.bundles), summons.digest())
+	news := binary.AppendUvarint(appendBundles(wire.AppendIDs([]byte{flag(busy)}, heads), p.bundles), summons.digest())
 	if summons.digest() != heard {
 		return summons.append(news)
 	}
@@ -219,13 +210,14 @@ func (d *Desk) news(seen []wire.ID, heard uint64) []byte {
 }
 
 // TellWatchers answers the watches, if there is news for them. It must follow any change of the summons.
-func (d *Desk) TellWatchers() {
+func (d *Desk) TellWatchers(now mono.Time) {
 	if len(d.watches) == 0 || !d.differs(d.watched, d.summons) {
 		return
 	}
-	news := d.news(d.watched, d.summons)
+	news := d.news(d.watched, d.summons, false)
 	for _, w := range d.watches {
 		if w.Open() {
+			d.spend(now, len(news))
 			d.answer(w.Request, news)
 		}
 	}
@@ -234,7 +226,7 @@ func (d *Desk) TellWatchers() {
 
 func (d *Desk) expireWatches(now mono.Time) {
 	for len(d.watches) > maxWaiting || len(d.watches) > 0 && d.watches[0].until <= now {
-		d.answer(d.watches[0].Request, d.news(d.watched, d.summons))
+		d.answer(d.watches[0].Request, d.news(d.watched, d.summons, false))
 		d.watches[0], d.watches = waiter{}, d.watches[1:]
 	}
 	if len(d.watches) > 0 {
@@ -289,6 +281,7 @@ func (d *Desk) Deadline() mono.Time { return d.due }
 func (d *Desk) Tick(now mono.Time) {
 	d.due = mono.Never
 	d.deposits = slices.DeleteFunc(d.deposits, func(w waiter) bool { return d.settle(now, w, false) })
-	d.TellWatchers()
+	d.TellWatchers(now)
 	d.expireWatches(now)
+	d.expireOffers(now)
 }

@@ -43,6 +43,7 @@ type round struct {
 
 // Look begins a look, and returns its number.
 func (v *Visitor) Look(now mono.Time) Round {
+	v.urgent = true
 	v.want(now)
 	return v.begun + 1
 }

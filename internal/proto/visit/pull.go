@@ -1,7 +1,6 @@
 package visit
 
 import (
-	"cmp"
 	"slices"
 
 	"kestrel.example/skein/internal/base/mono"
@@ -24,46 +23,42 @@ const (
 
 type pulling struct {
 	sources [fleet.Seats]source
-	// The present pass is for the IDs in named, and has yet to ask for the spans, lowest first.
-	named []wire.ID
-	spans []span
+	help    *helped // nil until a keeper is busy
+	// The present pass is for the IDs in named, which the keeper in namedBy may have. It has yet to ask for the spans, lowest first.
+	named   []wire.ID
+	namedBy int
+	spans   []span
+	// usedHelp is true if a helper has had a part in it. Unhelped forbids that, since the last pass got nowhere.
+	usedHelp, unhelped bool
 	// turn is the seat that is asked next.
-	turn          int
-	depth, stride uint64
-	pulls         []*pull
+	turn  int
+	depth uint64
+	// density is about how many bytes a height has, or 0.
+	density float64
+	pulls   []*pull
 	// taking counts the answers whose bundles are being verified.
 	taking int
 }
 
-// source is what is known of one keeper's log.
-type source struct {
-	heads []wire.ID
-	// tried holds the IDs that it has been asked for since it named those.
-	tried map[wire.ID]bool
-}
-
-func (s *source) top() uint64 {
-	if len(s.heads) == 0 {
-		return 0
-	}
-	return s.heads[len(s.heads)-1].Height
-}
-
 type pull struct {
 	span
-	seat int
-	call *session.Call
+	source  *source
+	call    *session.Call
+	askedAt mono.Time
 }
 
-func (v *Visitor) heard(seat int, heads []wire.ID) { v.sources[seat] = source{heads: heads} }
+func (v *Visitor) heard(seat int, heads []wire.ID) {
+	s := &v.sources[seat]
+	s.Keeper, s.heads, s.tried = v.keepers[seat], heads, nil
+}
 
-// Pulling reports whether bundles are on their way.
-func (v *Visitor) Pulling() bool { return len(v.pulls)+v.taking > 0 }
+// Pulling reports whether bundles are on their way, or wait for a source that is busy.
+func (v *Visitor) Pulling() bool { return len(v.pulls)+v.taking+len(v.spans) > 0 }
 
 // Top returns the greatest height that a keeper has named.
 func (v *Visitor) Top() (top uint64) {
 	for _, s := range v.sources {
-		top = max(top, s.top())
+		top = max(top, topOf(s.heads))
 	}
 	return top
 }
@@ -71,6 +66,9 @@ func (v *Visitor) Top() (top uint64) {
 func (v *Visitor) stopPulling() {
 	for _, p := range v.pulls {
 		v.Sessions.Cancel(p.call)
+	}
+	if v.help != nil {
+		v.Sessions.Cancel(v.help.referral)
 	}
 	v.pulling = pulling{taking: v.taking}
 }
@@ -81,17 +79,21 @@ func (v *Visitor) tickPull(now mono.Time) {
 		return
 	}
 	for _, p := range slices.Clone(v.pulls) {
-		if v.failing(p.seat) {
+		if v.lost(p.source) || p.source.helper && now.Sub(p.askedAt) > slowHelper {
 			v.Sessions.Cancel(p.call)
-			v.endPull(p, p.span)
+			if v.endPull(p, p.span); p.source.helper {
+				v.dismiss(p.source)
+			}
 		}
 	}
 	fetches := v.member.Fetches()
-	if fetches && !v.Pulling() && len(v.spans) == 0 {
+	if !fetches && len(v.spans) > 0 {
+		v.spans, v.sources[v.namedBy].tried = nil, nil
+	}
+	if fetches && !v.Pulling() {
 		v.beginPass()
 	}
-	for fetches && len(v.spans) > 0 && len(v.pulls)+v.taking < maxPulls {
-		v.pullNext(now)
+	for len(v.spans) > 0 && v.pullNext(now) {
 	}
 	if !fetches || v.Pulling() {
 		v.tickBy(now.Add(checkEvery))
@@ -100,10 +102,14 @@ func (v *Visitor) tickPull(now mono.Time) {
 
 // beginPass plans a pass, if some keeper may have something that is lacking.
 func (v *Visitor) beginPass() {
+	// A helper may have left something out. If the pass has brought none of its IDs, the keepers alone repeat it.
+	if v.unhelped = v.usedHelp && !slices.ContainsFunc(v.named, v.member.Holds); v.usedHelp {
+		v.usedHelp, v.sources[v.namedBy].tried = false, nil
+	}
 	gaps := v.member.Gaps()
 	for seat := range v.sources {
 		s := &v.sources[seat]
-		named := slices.DeleteFunc(slices.Concat(gaps, s.heads), func(id wire.ID) bool { return id.Height > s.top() || s.tried[id] || v.member.Holds(id) })
+		named := slices.DeleteFunc(slices.Concat(gaps, s.heads), func(id wire.ID) bool { return id.Height > topOf(s.heads) || s.tried[id] || v.member.Holds(id) })
 		if len(named) == 0 || v.failing(seat) {
 			continue
 		}
@@ -115,7 +121,7 @@ func (v *Visitor) beginPass() {
 		for _, id := range named {
 			s.tried[id] = true
 		}
-		v.named, v.turn, v.depth = named, seat, min(max(firstDepth, v.depth*deepening), wire.MaxHeight)
+		v.named, v.namedBy, v.turn, v.depth = named, seat, seat, min(max(firstDepth, v.depth*deepening), wire.MaxHeight)
 		low := min(named[0].Height, v.member.Top()+1)
 		from := max(low-min(low, v.depth), v.member.FetchFrom(), 1)
 		v.spans = []span{{wire.ID{Height: from}, named[len(named)-1].Height + 1}}
@@ -124,24 +130,41 @@ func (v *Visitor) beginPass() {
 	v.depth = 0
 }
 
-// pullNext asks for the next page of the pass. The keepers take turns, as far as their logs reach.
-func (v *Visitor) pullNext(now mono.Time) {
-	p := &pull{span: v.spans[0], seat: -1}
-	p.below = min(p.below, p.from.Height+cmp.Or(v.stride, firstStride))
+// stride returns how many heights nearly fill so many bytes.
+func (v *Visitor) stride(bytes int) uint64 {
+	if v.density == 0 {
+		return uint64(firstStride * bytes / pageBytes)
+	}
+	return uint64(0.9*float64(bytes)/v.density) + 1
+}
+
+// pullNext asks for the next page of the pass, and reports whether it could.
+func (v *Visitor) pullNext(now mono.Time) bool {
+	p, room := &pull{span: v.spans[0], askedAt: now}, maxPulls
+	if v.help != nil {
+		room += helperPulls * len(v.help.helpers)
+	}
+	if len(v.pulls)+v.taking >= room {
+		return false
+	}
+	p.below = min(p.below, p.from.Height+v.stride(pageBytes))
+	var hope bool
+	switch p.source, hope = v.sourceFor(now, p.below); {
+	case !hope:
+		v.spans = nil
+		v.tickBy(now.Add(checkEvery))
+		return false
+	case p.source == nil:
+		last := v.spans[len(v.spans)-1].below
+		v.seekHelpers(now, int((last-min(last, p.from.Height))/v.stride(helperPage)))
+		return false
+	case p.source.helper:
+		p.below, v.usedHelp = min(p.below, p.from.Height+v.stride(helperPage)), true
+	}
 	if v.spans[0].from = (wire.ID{Height: p.below}); v.spans[0].empty() {
 		v.spans = v.spans[1:]
 	}
-	for i := range fleet.Seats {
-		if seat := (v.turn + i) % fleet.Seats; p.seat < 0 && v.sources[seat].top()+1 >= p.below && !v.failing(seat) {
-			p.seat = seat
-		}
-	}
-	if p.seat < 0 {
-		v.spans = nil
-		v.tickBy(now.Add(checkEvery))
-		return
-	}
-	f := fetch{span: p.span}
+	f := fetch{span: p.span, urgent: v.urgent}
 	if !p.empty() && p.from.Height <= v.member.Top() {
 		for _, id := range v.member.List(p.from, p.below, make([]wire.ID, 0, min(maxHaves, 16*(p.below-p.from.Height)))) {
 			f.haves = append(f.haves, shortHash(id))
@@ -150,39 +173,53 @@ func (v *Visitor) pullNext(now mono.Time) {
 	if len(v.spans) == 0 {
 		f.named = slices.DeleteFunc(slices.Clone(v.named), v.member.Holds)
 	}
-	v.turn, v.pulls = p.seat+1, append(v.pulls, p)
-	p.call = v.ask(now, p.seat, kindFetch, f.append(nil), func(_ mono.Time, s standing, rest *wire.Reader) { v.takePage(p, s, rest) })
+	p.source.pulls, v.pulls = p.source.pulls+1, append(v.pulls, p)
+	p.call = v.callOn(now, p.source.Keeper, kindFetch, f.append(nil), func(now mono.Time, s standing, rest *wire.Reader) { v.takePage(now, p, s, rest) })
+	return true
 }
 
 // endPull takes a pull off the list, and has what is left of its span asked for again.
 func (v *Visitor) endPull(p *pull, left ...span) {
+	p.source.pulls--
 	v.pulls, v.spans = slices.DeleteFunc(v.pulls, func(other *pull) bool { return other == p }), append(v.spans, left...)
 	slices.SortFunc(v.spans, func(a, b span) int { return a.from.Compare(b.from) })
 }
 
-func (v *Visitor) takePage(p *pull, s standing, rest *wire.Reader) {
-	size := rest.Len()
-	next, raws := rest.IDs(nil, 1), readBundles(rest)
-	switch {
-	case s.refusal != 0 || rest.Err() != nil || len(next) > 0 && len(raws) == 0 && next[0].Compare(p.from) <= 0:
-		v.sources[p.seat] = source{}
+func (v *Visitor) takePage(now mono.Time, p *pull, s standing, rest *wire.Reader) {
+	size, form, next := rest.Len(), rest.Byte(), wire.ID{Height: p.below}
+	if form == pageBusy {
+		v.foundBusy(now, p.source, rest.Addr())
 		v.endPull(p, p.span)
 		return
-	case len(next) > 0:
-		v.stride = max(next[0].Height, p.from.Height+1) - p.from.Height
-		v.endPull(p, span{next[0], p.below})
+	}
+	if form == pagePart {
+		next = rest.ID()
+	}
+	raws := readBundles(rest)
+	switch stalls := form == pagePart && len(raws) == 0 && next.Compare(p.from) <= 0; {
+	case stalls && p.source.helper && rest.Err() == nil && p.source.stalls < maxStalls: // the stream has yet to reach it
+		p.source.stalls, p.source.restUntil = p.source.stalls+1, now.Add(shortRest)
+		v.endPull(p, p.span)
+		return
+	case stalls || s.refusal != 0 || rest.Err() != nil || form == pagePart && next.Compare(p.from) < 0:
+		v.dismiss(p.source)
+		v.endPull(p, p.span)
+		return
+	case form == pagePart:
+		v.endPull(p, span{next, p.below})
 	default:
-		if size < pageBytes/2 && !p.empty() {
-			v.stride = max(v.stride, firstStride, 2*(p.below-p.from.Height))
-		}
 		v.endPull(p)
 	}
-	v.take(p.seat, raws)
+	if p.source.stalls = 0; !p.empty() {
+		// One sparse page must not make the next ones too long to be shared out.
+		v.density = max(float64(size)/float64(max(next.Height, p.from.Height+1)-p.from.Height), v.density/2, 1)
+	}
+	v.take(p.source.Key, raws)
 }
 
-func (v *Visitor) take(seat int, raws [][]byte) {
+func (v *Visitor) take(from wire.Key, raws [][]byte) {
 	v.taking++
-	v.member.Take(v.keepers[seat].Key, raws, func(now mono.Time) {
+	v.member.Take(from, raws, func(now mono.Time) {
 		v.taking--
 		v.Changed(now)
 	})

@@ -169,7 +169,7 @@ func TestASummonsReachesAVisitorThatIsWatching(t *testing.T) {
 		for _, b := range sought {
 			k.summons.Holders = append(k.summons.Holders, b.ID)
 		}
-		k.desk.TellWatchers()
+		k.desk.TellWatchers(w.now)
 	}
 	w.within(1, "the summons", holder.visitor.Summoned)
 	w.run(time.Second, nil)
@@ -239,7 +239,7 @@ func TestALookHasAllThatWasKeptBeforeIt(t *testing.T) {
 // FuzzRequest has a member send a keeper anything.
 func FuzzRequest(f *testing.F) {
 	for k := range byte(10) {
-		f.Add(k, fetch{span{wire.ID{}, 1 << 63}, []uint32{1}, []wire.ID{{Height: 1}}}.append(nil))
+		f.Add(k, fetch{span{wire.ID{}, 1 << 63}, []uint32{1}, []wire.ID{{Height: 1}}, true}.append(nil))
 	}
 	f.Fuzz(func(t *testing.T, k byte, fields []byte) {
 		w := newWorld(t, 1)

@@ -5,6 +5,7 @@
 package visit
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -51,6 +52,12 @@ type Member interface {
 	Kept(message *wire.Bundle, from uint64)
 	// Subscribed reports whether it has asked for pushes.
 	Subscribed() bool
+	// Bytes returns the size of the log.
+	Bytes() int64
+	Spare() Spare
+	// Invite lets another visitor call, and has its requests passed to Help. Serves reports whether a key may fetch.
+	Invite(visitor netip.AddrPort, rate float64)
+	Serves(key wire.Key) bool
 	// NewerList says that a keeper has a later list than the visitor's.
 	NewerList(at fleet.Keeper)
 }
@@ -61,6 +68,7 @@ type Sessions interface {
 	Cancel(call *session.Call)
 	Failing(server session.Server) bool
 	Connected(server session.Server) bool
+	Held() int
 }
 
 // Config is all that a Visitor takes from its node.
@@ -96,7 +104,11 @@ func (g *guest) failing(seat int) bool { return g.Sessions.Failing(session.Serve
 
 // call asks a seat's keeper.
 func (g *guest) call(now mono.Time, seat int, k kind, fields []byte, done func(mono.Time, standing, *wire.Reader)) *session.Call {
-	call := newCall(g.Secret, g.Self, g.keepers[seat], k, fields, func(now mono.Time, s standing, rest *wire.Reader) {
+	return g.callOn(now, g.keepers[seat], k, fields, done)
+}
+
+func (g *guest) callOn(now mono.Time, to fleet.Keeper, k kind, fields []byte, done func(mono.Time, standing, *wire.Reader)) *session.Call {
+	call := newCall(g.Secret, g.Self, to, k, fields, func(now mono.Time, s standing, rest *wire.Reader) {
 		g.tickBy(now)
 		g.Touch()
 		done(now, s, rest)
@@ -112,11 +124,14 @@ type Visitor struct {
 	awake  bool
 	// summoned is true once a keeper has said, since the last wake, that the member is needed in the mesh.
 	summoned bool
+	// urgent is true once the app has called Sync since the last sleep.
+	urgent bool
 
 	looking
 	pulling
 	watching
 	depositing
+	helping
 }
 
 // New returns a visitor of the keepers that a list names.
@@ -149,7 +164,7 @@ func (v *Visitor) Wake(now mono.Time) {
 // Sleep ends all calls. Looks that have not ended begin again at the next Wake.
 func (v *Visitor) Sleep(now mono.Time) {
 	v.hangUp(now)
-	v.awake, v.current, v.due = false, false, mono.Never
+	v.awake, v.current, v.urgent, v.due = false, false, false, mono.Never
 }
 
 func (v *Visitor) hangUp(now mono.Time) {
@@ -157,6 +172,7 @@ func (v *Visitor) hangUp(now mono.Time) {
 	v.stopPulling()
 	v.stopWatching()
 	v.stopDepositing()
+	v.stopHelping()
 }
 
 // Changed says that more of the log or the outbox is on disk.
@@ -173,6 +189,7 @@ func (v *Visitor) Tick(now mono.Time) {
 		v.tickDeposit(now)
 		v.tickPull(now)
 		v.tickWatch(now)
+		v.tickHelp(now)
 	}
 }
 

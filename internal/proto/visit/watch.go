@@ -17,6 +17,8 @@ const (
 	watchDelay = 100 * time.Millisecond
 	// watchCheck is how often the visitor looks whether that keeper has stopped answering.
 	watchCheck = time.Second
+	// busyWatch is how often it asks a busy keeper, which names only its heads.
+	busyWatch = time.Second
 )
 
 type watching struct {
@@ -66,18 +68,20 @@ func (v *Visitor) askNews(now mono.Time) {
 	if v.member.Subscribed() && !v.shunsFirst && v.Sessions.Connected(session.Server(v.keepers[0])) { // that one pushes
 		v.watched = 0
 	}
-	v.watch = v.ask(now, v.watched, kindWatch, binary.AppendUvarint(wire.AppendIDs(nil, seen), v.summons), v.takeNews)
+	v.watch = v.ask(now, v.watched, kindWatch, append(binary.AppendUvarint(wire.AppendIDs(nil, seen), v.summons), flag(v.urgent)), v.takeNews)
 }
 
 func (v *Visitor) takeNews(now mono.Time, s standing, rest *wire.Reader) {
-	heads, raws, summons := rest.IDs(nil, maxHeads), readBundles(rest), rest.Uvarint()
+	busy, heads, raws, summons := rest.Byte() == 1, rest.IDs(nil, maxHeads), readBundles(rest), rest.Uvarint()
 	if v.watch = nil; s.view == (fleet.View{}) || rest.Err() != nil { // it refuses, or is refilling
 		v.shunsFirst = true
 		v.LostTouch(now)
 		return
 	}
-	v.summons = summons
+	if v.summons = summons; busy {
+		v.watchAt = now.Add(busyWatch)
+	}
 	v.heed(readSummons(rest))
 	v.heard(v.watched, heads)
-	v.take(v.watched, raws)
+	v.take(v.keepers[v.watched].Key, raws)
 }

@@ -62,13 +62,16 @@ type node struct {
 	log        map[wire.ID]*wire.Bundle
 	ids, heads []wire.ID
 
-	desk    *Desk
-	view    fleet.View
-	full    fleet.Refusal
-	summons Summons
+	desk      *Desk
+	view      fleet.View
+	full      fleet.Refusal
+	summons   Summons
+	allowance Allowance
 
 	visitor *Visitor
 	unkept  []*wire.Bundle
+	logged  int64
+	spare   Spare
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
@@ -207,7 +210,7 @@ func (n *node) Holds(id wire.ID) bool          { return n.Has(id) || n.Graph.Hol
 func (n *node) IgnoresCites(*wire.Bundle) bool { return false }
 func (n *node) Bundle(id wire.ID) *wire.Bundle { return n.log[id] }
 func (n *node) Heads() []wire.ID               { return n.heads }
-func (n *node) Top() uint64                    { return (&source{heads: n.heads}).top() }
+func (n *node) Top() uint64                    { return topOf(n.heads) }
 func (n *node) FetchFrom() uint64              { return 0 }
 func (n *node) WholeFrom() uint64              { return 0 }
 func (n *node) Fetches() bool                  { return true }
@@ -225,7 +228,19 @@ func (n *node) Looks(wire.Key)                                           {}
 func (n *node) Watches(wire.Key, func() bool)                            {}
 func (n *node) Confer(wire.Key, []byte) []byte                           { return nil }
 
+func (n *node) Bytes() int64         { return n.logged }
+func (n *node) Spare() Spare         { return n.spare }
+func (n *node) Serves(wire.Key) bool { return true }
+
+func (n *node) Invite(visitor netip.AddrPort, rate float64) {
+	n.endpoint.Handler = func(now mono.Time, r session.Request) {
+		Help(now, func(wire.ChannelID) *Visitor { return n.visitor }, r)
+	}
+	n.endpoint.Invite(n.w.now, visitor, rate)
+}
+
 func (n *node) Append(b *wire.Bundle) error {
+	n.logged += int64(len(b.Raw))
 	at, _ := slices.BinarySearchFunc(n.ids, b.ID, wire.ID.Compare)
 	n.log[b.ID], n.ids = b, slices.Insert(n.ids, at, b.ID)
 	n.heads = slices.SortedFunc(slices.Values(append(slices.DeleteFunc(slices.Clone(n.heads), b.Covers), b.ID)), wire.ID.Compare)
@@ -265,6 +280,7 @@ func (n *node) Kept(message *wire.Bundle, _ uint64) {
 type reception struct{ n *node }
 
 func (r reception) Key() wire.Key                              { return wire.KeyOf(r.n.private) }
+func (r reception) Allowance() *Allowance                      { return &r.n.allowance }
 func (r reception) List() *fleet.List                          { return r.n.w.list }
 func (r reception) Desk(wire.ChannelID) (*Desk, fleet.Refusal) { return r.n.desk, 0 }
 func (r reception) Admit(fleet.Ticket) fleet.Refusal           { return r.n.full }

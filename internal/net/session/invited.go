@@ -1,0 +1,76 @@
+package session
+
+import (
+	"cmp"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/flow"
+	"kestrel.example/skein/internal/base/mono"
+)
+
+const (
+	// invitationLife is how long a host that is expected may take to send its hello.
+	invitationLife = 5 * time.Second
+	// pacedBurst is how many bytes a paced server sends at once.
+	pacedBurst = 4 * float64(segmentSize)
+)
+
+// inviting is the state of a phone that serves other phones. The zero value is a server that is open to all, and sends as fast as it can.
+type inviting struct {
+	// invited says until when each host may begin a session.
+	invited map[netip.Addr]mono.Time
+	pace    flow.Limit
+	paced   flow.Bucket
+}
+
+// Invite opens the node's NAT to a caller. From its first use on, the server answers only the hosts that it has just
+// invited, and sends all of them together no more than so many bytes a second.
+func (e *Endpoint) Invite(now mono.Time, caller netip.AddrPort, rate float64) {
+	if e.invited == nil {
+		e.invited = map[netip.Addr]mono.Time{}
+	}
+	maps.DeleteFunc(e.invited, func(_ netip.Addr, until mono.Time) bool { return until <= now })
+	e.invited[caller.Addr()], e.pace = now.Add(invitationLife), flow.Limit{Rate: rate, Burst: pacedBurst}
+	for range 2 {
+		e.config.Send(caller, append([]byte{kindToCaller}, make([]byte, idEnd)...)) // for no session
+	}
+}
+
+func (i *inviting) expects(now mono.Time, from netip.AddrPort) bool {
+	return i.invited == nil || now < i.invited[from.Addr()]
+}
+
+// Addr returns the address that the request has come from.
+func (r Request) Addr() netip.AddrPort { return r.guest.addr }
+
+// Held returns how many bytes wait in the buffers of the server's sessions.
+func (e *Endpoint) Held() int { return e.held }
+
+// Dismiss ends the sessions of those that were invited.
+func (e *Endpoint) Dismiss() {
+	if e.invited == nil {
+		return
+	}
+	clear(e.invited)
+	for _, g := range slices.SortedFunc(maps.Values(e.guests), func(a, b *guest) int { return cmp.Compare(a.serial, b.serial) }) {
+		if !g.unproved {
+			g.sayGoodbye()
+		}
+		g.broken = true
+		e.touch(&g.timer)
+	}
+}
+
+// paced reports whether the stream shares its endpoint's limit.
+func (s *stream) paced() bool { return s.header[0] == kindToCaller && s.endpoint.invited != nil }
+
+// sendAt returns when that limit lets it send a new segment.
+func (s *stream) sendAt(now mono.Time) mono.Time {
+	if e := s.endpoint; s.paced() && e.paced.Left(now, e.pace) <= 0 {
+		return e.paced.Refilled(now, e.pace).Add(mono.Seconds(pacedBurst / 2 / e.pace.Rate))
+	}
+	return now
+}

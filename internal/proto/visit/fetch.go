@@ -1,0 +1,89 @@
+package visit
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"slices"
+
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// span is the bundles from an ID up to a height, which is not included.
+type span struct {
+	from  wire.ID
+	below uint64
+}
+
+func (s span) empty() bool { return s.from.Height >= s.below }
+
+// fetch asks for a span, and for some IDs besides.
+type fetch struct {
+	span
+	// haves holds short hashes of the visitor's own bundles in the span. One that matches by chance hides a bundle only until it is asked for by name.
+	haves []uint32
+	named []wire.ID
+	// urgent is true if the visitor's app has called Sync.
+	urgent bool
+}
+
+// The first byte of the answer.
+const (
+	// The page follows, with all that was asked for.
+	pageWhole = iota
+	// Where to go on follows, and then the page.
+	pagePart
+	// The visitor's address follows.
+	pageBusy
+)
+
+func shortHash(id wire.ID) uint32 { return uint32(id.Prefix()) }
+
+func (f fetch) append(b []byte) []byte {
+	b = binary.AppendUvarint(binary.AppendUvarint(wire.AppendID(b, f.from), f.below), uint64(len(f.haves)))
+	for _, have := range f.haves {
+		b = binary.BigEndian.AppendUint32(b, have)
+	}
+	return append(wire.AppendIDs(b, f.named), flag(f.urgent))
+}
+
+func readFetch(r *wire.Reader) fetch {
+	f := fetch{span: span{r.ID(), r.Uvarint()}}
+	for range r.Count(maxHaves) {
+		f.haves = append(f.haves, r.Uint32())
+	}
+	f.named, f.urgent = r.IDs(nil, maxNamed), r.Byte() == 1
+	return f
+}
+
+func appendBusy(b []byte, visitor netip.AddrPort) []byte {
+	return wire.AppendAddr(append(b, pageBusy), visitor)
+}
+
+// serve appends an answer of about so many bytes, from a log that is whole up to a height.
+func (f fetch) serve(b []byte, log Log, bytes int, top uint64) []byte {
+	var p page
+	var ids []wire.ID
+	if !f.empty() {
+		ids = log.List(f.from, f.below, make([]wire.ID, 0, 16*min(f.below-f.from.Height, maxHaves/8)))
+	}
+	slices.Sort(f.haves)
+	next := f.from
+	for _, id := range ids {
+		if p.bytes >= bytes {
+			break
+		}
+		if _, had := slices.BinarySearch(f.haves, shortHash(id)); !had {
+			p.add(log.Bundle(id))
+		}
+		next = id.Next()
+	}
+	more := p.bytes >= bytes || len(ids) > 0 && len(ids) == cap(ids) || f.below > top+1
+	for i := 0; i < len(f.named) && !more; i++ {
+		p.add(log.Bundle(f.named[i]))
+		more = p.bytes >= bytes
+	}
+	if more {
+		return appendBundles(wire.AppendID(append(b, pagePart), next), p.bundles)
+	}
+	return appendBundles(append(b, pageWhole), p.bundles)
+}

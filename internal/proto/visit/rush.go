@@ -1,0 +1,131 @@
+package visit
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/flow"
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/session"
+)
+
+// The sleepers of a large, busy channel are owed more than its keepers can send. So a keeper that has spent its
+// allowance says that it is busy, and introduces the visitor to awake members that have offered to help.
+
+// A keeper sends its visitors up to keeperLimit bytes of bundles, which leaves most of 1 Gbit/s to the stream and to
+// deposits. Each channel may send channelLimit whatever the others do.
+var keeperLimit, channelLimit = flow.Limit{Rate: 40e6, Burst: 8e6}, flow.Limit{Rate: 1e6, Burst: 2e6}
+
+const (
+	// offerLife is how long a desk holds an offer that nobody needs.
+	offerLife = time.Minute
+	// It holds up to maxOffers while somebody has asked for help within that time, and otherwise spareOffers.
+	maxOffers, spareOffers = 8192, 64
+)
+
+// Allowance is what all the desks of a keeper have left to send. The zero value is full.
+type Allowance struct{ bucket flow.Bucket }
+
+// traits says, in an offer, what kind of helper a member is. The lower ones are given out first.
+type traits byte
+
+const (
+	// relays means that its uplink also carries the stream.
+	relays traits = 1 << iota
+	// public means that a visitor behind a symmetric NAT can reach it too.
+	public
+	traitKinds = 1 << iota
+)
+
+// referring is a desk's part in that.
+type referring struct {
+	sent flow.Bucket
+	// offers holds those that wait, oldest first. Help is in demand until wantedUntil.
+	offers      [traitKinds][]waiter
+	wantedUntil mono.Time
+}
+
+// busy keeps the second half of the allowance for visitors whose apps wait in Sync.
+func (d *Desk) busy(now mono.Time, urgent bool) bool {
+	reserve := keeperLimit.Burst / 2
+	if urgent {
+		reserve = 0
+	}
+	return d.sent.Left(now, channelLimit) <= 0 && d.keeper.Allowance().bucket.Left(now, keeperLimit) <= reserve
+}
+
+// spend takes nothing on credit from the allowance, or many light channels would starve a heavy one for long.
+func (d *Desk) spend(now mono.Time, bytes int) {
+	d.sent.Take(now, channelLimit, bytes)
+	d.keeper.Allowance().bucket.Take(now, keeperLimit, bytes)
+}
+
+func (d *Desk) takeOffer(now mono.Time, request session.Request, t traits) {
+	limit := spareOffers
+	if now < d.wantedUntil {
+		limit = maxOffers
+	}
+	if offers := &d.offers[t%traitKinds]; len(*offers) < limit/traitKinds {
+		*offers = append(*offers, waiter{Request: request, until: now.Add(offerLife)})
+		d.due = min(d.due, now.Add(offerLife))
+		d.shelf.Touch()
+	} else {
+		d.answer(request, appendParties(nil, nil))
+	}
+}
+
+func (d *Desk) expireOffers(now mono.Time) {
+	for t, offers := range d.offers {
+		for ; len(offers) > 0 && offers[0].until <= now; offers = offers[1:] {
+			d.answer(offers[0].Request, appendParties(nil, nil))
+		}
+		if d.offers[t] = nil; len(offers) > 0 {
+			d.offers[t], d.due = offers, min(d.due, offers[0].until)
+		}
+	}
+}
+
+// refer introduces a visitor and up to count helpers to each other.
+func (d *Desk) refer(now mono.Time, request session.Request, count int, symmetric bool) {
+	d.wantedUntil = now.Add(offerLife)
+	visitor := appendParties(nil, []fleet.Keeper{partyOf(request)})
+	var helpers []fleet.Keeper
+	for t := range traits(traitKinds) {
+		offers := d.offers[t]
+		for ; len(offers) > 0 && len(helpers) < count && (t&public != 0 || !symmetric); offers = offers[1:] {
+			if o := offers[0].Request; o.Open() && o.From() == request.From() {
+				d.answer(o, appendParties(nil, nil))
+			} else if o.Open() {
+				d.answer(o, visitor)
+				helpers = append(helpers, partyOf(o))
+			}
+			offers[0] = waiter{}
+		}
+		d.offers[t] = offers
+	}
+	d.answer(request, appendParties(nil, helpers))
+}
+
+func partyOf(r session.Request) fleet.Keeper { return fleet.Keeper{Key: r.From(), Addr: r.Addr()} }
+
+func appendParties(b []byte, parties []fleet.Keeper) []byte {
+	b = binary.AppendUvarint(b, uint64(len(parties)))
+	for _, p := range parties {
+		b = wire.AppendAddr(append(b, p.Key[:]...), p.Addr)
+	}
+	return b
+}
+
+// readParties returns none if the answer is cut short.
+func readParties(r *wire.Reader) []fleet.Keeper {
+	parties := make([]fleet.Keeper, r.Count(maxHelpers))
+	for i := range parties {
+		r.Fill(parties[i].Key[:])
+		parties[i].Addr = r.Addr()
+	}
+	return slices.DeleteFunc(parties, func(p fleet.Keeper) bool { return r.Err() != nil || p.Addr == netip.AddrPort{} })
+}
