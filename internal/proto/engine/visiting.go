@@ -218,7 +218,18 @@ func (v *visited) Invite(visitor netip.AddrPort, rate float64) {
 }
 
 func (v *visited) Take(from wire.Key, raws [][]byte, done func(mono.Time)) {
-	c, codec := (*Channel)(v), v.node.config.Codec
+	c := (*Channel)(v)
+	c.verify(raws, func(now mono.Time, bundles []*wire.Bundle) {
+		for _, b := range bundles {
+			c.arrivedByVisit(from, b)
+		}
+		done(now)
+	})
+}
+
+// verify passes on the genuine bundles that the member lacks.
+func (c *Channel) verify(raws [][]byte, done func(mono.Time, []*wire.Bundle)) {
+	codec := c.node.config.Codec
 	var bundles []*wire.Bundle
 	for _, raw := range raws {
 		if b, err := codec.Parse(c.id, raw); err != nil {
@@ -228,7 +239,7 @@ func (v *visited) Take(from wire.Key, raws [][]byte, done func(mono.Time)) {
 		}
 	}
 	if c.touch(); len(bundles) == 0 {
-		done(c.now())
+		done(c.now(), nil)
 		return
 	}
 	parsed := len(bundles)
@@ -240,10 +251,7 @@ func (v *visited) Take(from wire.Key, raws [][]byte, done func(mono.Time)) {
 			}
 			c.touch()
 			c.counters.Rejected += uint64(parsed - len(bundles))
-			for _, b := range bundles {
-				c.arrivedByVisit(from, b)
-			}
-			done(now)
+			done(now, bundles)
 		},
 	})
 }

@@ -100,7 +100,7 @@ func (v *Visitor) askReceipt(now mono.Time, d *deposit, seat int) {
 		p = page{}
 	}
 	wait := otherWay
-	if share.long = p.bytes > shortDeposit; p.bytes > 0 {
+	if share.long = p.bytes > shortDeposit; p.bytes > 0 && len(share.lacks) > 0 {
 		wait = 0
 	}
 	voter.call = v.ask(now, seat, kindDeposit, depositFields(d.last().ID, wait, p.bundles), func(now mono.Time, s standing, rest *wire.Reader) {

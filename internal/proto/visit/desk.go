@@ -36,6 +36,8 @@ type Shelf interface {
 	// Standing returns the view under which the log stands at this moment, or why a key is served nothing.
 	Standing(visitor wire.Key) (fleet.View, fleet.Refusal)
 	Summons() Summons
+	// TakeDeposit is Take. If the visitor is patient, it may hand the messages to a carrier instead.
+	TakeDeposit(from wire.Key, raws [][]byte, patient bool, done func(now mono.Time, handed bool))
 	// RefusesDeposit returns why the channel takes no more, or 0.
 	RefusesDeposit() fleet.Refusal
 	// Heads returns those of the log on disk, in ascending order.
@@ -244,8 +246,10 @@ func (d *Desk) deposit(request session.Request, r *wire.Reader) fleet.Refusal {
 			return refusal
 		}
 	}
-	d.shelf.Take(request.From(), raws, func(now mono.Time) {
-		request.Body = nil
+	d.shelf.TakeDeposit(request.From(), raws, wait > 0, func(now mono.Time, handed bool) {
+		if request.Body = nil; len(raws) > 0 && !handed {
+			wait = 0
+		}
 		if w := (waiter{request, now.Add(wait), id}); !d.settle(now, w, len(d.deposits) == maxWaiting) {
 			d.deposits = append(d.deposits, w)
 		}

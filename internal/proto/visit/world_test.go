@@ -62,6 +62,8 @@ type node struct {
 	log        map[wire.ID]*wire.Bundle
 	ids, heads []wire.ID
 
+	// hands is true for a keeper whose carrier never publishes what it is handed.
+	hands     bool
 	desk      *Desk
 	view      fleet.View
 	full      fleet.Refusal
@@ -261,6 +263,14 @@ func (n *node) Take(_ wire.Key, raws [][]byte, done func(mono.Time)) {
 		}
 	}
 	done(n.w.now)
+}
+
+func (n *node) TakeDeposit(from wire.Key, raws [][]byte, patient bool, done func(mono.Time, bool)) {
+	if patient && n.hands {
+		done(n.w.now, true)
+		return
+	}
+	n.Take(from, raws, func(now mono.Time) { done(now, false) })
 }
 
 func (n *node) Unkept(bytes int) (messages []*wire.Bundle, _ bool) {
