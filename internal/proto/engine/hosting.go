@@ -74,7 +74,7 @@ func (v *visited) Standing(visitor wire.Key) (fleet.View, fleet.Refusal) {
 	switch {
 	case refusal != 0:
 		return fleet.View{}, refusal
-	case c != (*Channel)(v) || c.cutting || c.owned.awaitsPass(visitor):
+	case c != (*Channel)(v) || c.cutting || !c.servesVisitor(visitor) && c.owned.awaitsPass(visitor):
 		return fleet.View{}, fleet.Opening
 	case !c.servesVisitor(visitor):
 		return fleet.View{}, fleet.Barred
@@ -95,11 +95,17 @@ func (c *Channel) noteRecoverer(p *mesh.Peer, said *frame.Summary) {
 // Summons calls nobody for a recovery in a crowd, which waits for no member in particular.
 func (v *visited) Summons() visit.Summons {
 	linked := func(p *mesh.Peer) bool { return slices.Contains((*Channel)(v).peers(), p) }
-	if !v.roll.IsCrowd() && slices.ContainsFunc(v.recoverers, linked) {
-		return visit.Summons{All: true}
+	s := visit.Summons{All: !v.roll.IsCrowd() && slices.ContainsFunc(v.recoverers, linked), Holders: v.history.Sought(visit.MaxSought)}
+	if slices.SortFunc(s.Holders, wire.ID.Compare); v.owned != nil {
+		s.Records = v.owned.exchange.Digest()
 	}
-	return visit.Summons{Holders: slices.SortedFunc(slices.Values(v.history.Sought(visit.MaxSought)), wire.ID.Compare)}
+	if v.StoresRecords() { // so that a visitor which has them asks until they are on disk
+		s.Records = ^s.Records
+	}
+	return s
 }
+
+func (v *visited) StoresRecords() bool { return (*Channel)(v).rejudging() }
 
 func (v *visited) RefusesDeposit() fleet.Refusal { return v.node.host.RefusesDeposit((*Channel)(v)) }
 

@@ -145,6 +145,10 @@ func (p *pushed) Touch()              { (*Channel)(p).touch() }
 
 func (p *pushed) Serves(device wire.Key) bool { return (*Channel)(p).servesVisitor(device) }
 
+func (p *pushed) Shows(m *wire.Message) bool {
+	return (*Channel)(p).Judge(policy.HeaderOf(m)) == Verdict{}
+}
+
 func (p *pushed) Newest(after, upTo uint64) (news []push.Entry) {
 	end := p.store.End()
 	// A damaged record is mended in time, and the next message's push stands for it.
@@ -155,7 +159,7 @@ func (p *pushed) Newest(after, upTo uint64) (news []push.Entry) {
 	}
 	last, _ := p.store.Read(before, make([]store.Entry, 0, 1))
 	for _, e := range slices.Backward(append(entries, last...)) {
-		if index := e.Position.Index; index > after && index <= upTo && !e.Repeat && !e.Message.Erased() && (*Channel)(p).Judge(policy.HeaderOf(e.Message)) == (Verdict{}) {
+		if index := e.Position.Index; index > after && index <= upTo && !e.Repeat && !e.Message.Erased() && p.Shows(e.Message) {
 			news = append(news, push.Entry{Index: index, Message: e.Message, Arrived: e.Arrived})
 		}
 	}

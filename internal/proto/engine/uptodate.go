@@ -34,7 +34,7 @@ func (c *Channel) redoSync() {
 
 // upToDate reports whether keepers or neighbours keep the member so. The status goes by it.
 func (c *Channel) upToDate() bool {
-	return c.visitor != nil && c.visitor.Current() && !c.choosingStart() && c.diskFault() == nil && c.owned.upToDate() || c.assuredByNeighbours()
+	return c.visitor != nil && c.visitor.Current() && !c.choosingStart() && c.diskFault() == nil && !c.rejudging() || c.assuredByNeighbours()
 }
 
 // assuredByNeighbours reports whether the member has been assured by its neighbours since it last lost touch, and knows of nothing

@@ -7,6 +7,7 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/base/offload"
+	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/net/session"
@@ -63,9 +64,9 @@ func (c *Channel) followSleep(now mono.Time) {
 	c.touch()
 }
 
-// needsMesh reports whether the member waits for something that keepers do not give a visitor, such as records.
+// needsMesh reports whether the member waits for something that keepers do not give a visitor.
 func (c *Channel) needsMesh() bool {
-	return c.owned != nil || c.settings.Joining || c.settings.Departing || c.choosingStart() || c.isRecovering() || c.recovery.WaitsAsCopy() ||
+	return c.Role() == record.None || c.settings.Joining || c.settings.Departing || c.choosingStart() || c.isRecovering() || c.recovery.WaitsAsCopy() ||
 		c.returned.Witnesses(nil) > 0 || len(c.wanted()) > 0
 }
 
@@ -75,6 +76,13 @@ func (c *Channel) stay() {
 		c.onVisit = false
 		c.node.placeGroups(c.now())
 	}
+}
+
+// Stay is for a call of the app that needs neighbours.
+func (c *Channel) Stay(now mono.Time) {
+	c.node.now = now
+	c.stay()
+	c.node.settle()
 }
 
 // dialKeepers makes them known to the mesh. They dial no phones, and may be the only members that are awake.
@@ -188,6 +196,16 @@ func (v *visited) Fetches() bool {
 	c := (*Channel)(v)
 	return !c.choosingStart() && c.diskFault() == nil && (!c.fruitful() || c.fetcher.Behind() == 0)
 }
+
+func (v *visited) Papers() visit.Papers {
+	if v.owned == nil {
+		return nil
+	}
+	return v.owned.exchange
+}
+
+// rejudging reports whether records have come whose effect the app cannot read yet.
+func (c *Channel) rejudging() bool { return c.owned != nil && c.owned.book.Changing() }
 
 func (v *visited) Bytes() int64 { return v.store.LogBytes() }
 

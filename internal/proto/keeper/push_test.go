@@ -232,3 +232,16 @@ func TestAnEndpointElsewhereIsRefused(t *testing.T) {
 	}
 	w.expect(w.ann.keep("news"))
 }
+
+func TestASubscriptionThatTheActingKeeperMissedIsPushedTo(t *testing.T) {
+	for _, former := range []string{"", "old"} {
+		w := newPushWorld(t)
+		must(0, w.bob.subscribe(former))
+		w.run(5 * time.Second)
+		frozen := w.seats[0].Node
+		w.seats[0].Node = nil
+		must(0, w.bob.subscribe("bob"))
+		w.bob.phone.Node, w.flying, w.seats[0].Node = nil, nil, frozen
+		w.expect(w.ann.keep("news"))
+	}
+}

@@ -179,7 +179,7 @@ func (p *Pusher) askRows(now mono.Time, seat int, from uint64) {
 		next, wall := r.Uvarint(), p.channel.Wall()
 		for r.Len() > 0 {
 			if s := readSubscription(r); r.Err() == nil && !s.expired(wall) && len(p.table.rows) < 2*maxSubscribers {
-				p.take(now, s)
+				p.take(now, s, maxSkew)
 			}
 		}
 		if p.save(); next > from {

@@ -88,6 +88,8 @@ type Channel interface {
 	Had(id wire.ID) bool
 	// Newest returns a few of the last messages between two ends of the log that an app would show, newest first.
 	Newest(after, upTo uint64) []Entry
+	// Shows is false for a message that has since become void or been redacted.
+	Shows(m *wire.Message) bool
 	// Serves is false for a key that is banned.
 	Serves(device wire.Key) bool
 	// Seat returns this keeper's seat, or -1, and whether it is the first that is alive.
@@ -171,24 +173,32 @@ func (p *Pusher) Subscribe(now mono.Time, device wire.Key, encoded []byte, done 
 		return
 	}
 	// The device's word holds, whatever its clock says or has said.
-	if made := time.UnixMilli(int64(min(s.Serial, 1<<60))); made.Sub(wall).Abs() > time.Minute {
+	if made := time.UnixMilli(int64(min(s.Serial, 1<<60))); made.Sub(wall).Abs() > maxSkew {
 		s.Serial = uint64(max(0, wall.UnixMilli()))
 	}
 	if held != nil && !slices.Equal(held.Append(nil), s.Append(nil)) {
 		s.Serial = max(s.Serial, held.Serial+1)
 	}
-	if p.take(now, s); held == nil {
-		p.table.byDevice[device].served = p.channel.End()
-	}
+	p.take(now, s, 0)
 	p.waiting = append(p.waiting, done)
 	p.save()
 }
 
-// take merges a subscription. The siblings hear of it soon, in case they lack it.
-func (p *Pusher) take(now mono.Time, s Subscription) {
-	if p.table.merge(s) {
-		p.unsaved = append(p.unsaved, s.Append(nil))
-		p.tableChanged(now)
+// maxSkew is by how much a subscription's date may be wrong.
+const maxSkew = time.Minute
+
+// take merges a subscription, which may have been made so much before its date. The siblings hear of it soon, in case they lack it.
+func (p *Pusher) take(now mono.Time, s Subscription, doubt time.Duration) {
+	held := p.table.byDevice[s.Device]
+	moved := held == nil || !held.equal(s.Target)
+	if !p.table.merge(s) {
+		return
+	}
+	p.unsaved = append(p.unsaved, s.Append(nil))
+	if p.tableChanged(now); moved && s.Endpoint != "" {
+		row := p.table.byDevice[s.Device]
+		row.served, row.since = 0, min(int64(s.Serial), p.channel.Wall().UnixMilli())-doubt.Milliseconds()
+		p.catchUp(row)
 	}
 }
 

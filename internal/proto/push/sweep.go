@@ -37,10 +37,8 @@ type Entry struct {
 
 // notice is a message that is being pushed.
 type notice struct {
-	index  uint64
-	id     wire.ID
-	author wire.Key
-	text   []byte
+	Entry
+	text []byte
 }
 
 type reminder struct {
@@ -64,26 +62,43 @@ type sweeping struct {
 	resumeAt mono.Time
 }
 
-// sweep has the news between two ends of the log pushed to all subscribers.
-func (p *Pusher) sweep(now mono.Time, after, upTo uint64) {
-	var news []notice
-	wall := p.channel.Wall()
-	adds := func(author wire.Key) bool { return len(news) == 0 || len(news) == 1 && news[0].author != author }
+// gather returns the notices for the news between two ends of the log, which take the place of the present ones.
+func (p *Pusher) gather(after, upTo uint64) (news []notice) {
+	adds := func(m *wire.Message) bool {
+		return len(news) == 0 || len(news) == 1 && news[0].Message.Author != m.Author
+	}
 	for _, e := range p.channel.Newest(after, upTo) {
-		if m := e.Message; wall.Sub(e.Arrived) < stale && adds(m.Author) {
-			news = append(news, notice{e.Index, m.ID, m.Author, textOf(p.channel.ID(), m)})
+		if p.channel.Wall().Sub(e.Arrived) < stale && adds(e.Message) {
+			news = append(news, notice{e, textOf(p.channel.ID(), e.Message)})
 		}
 	}
-	if len(news) == 0 {
-		return
-	}
 	for _, old := range p.notices {
-		if adds(old.author) {
+		if len(news) > 0 && adds(old.Message) {
 			news = append(news, old)
 		}
 	}
+	return news
+}
+
+// catchUp pushes to a target that the siblings may have had while this keeper passed over news.
+func (p *Pusher) catchUp(row *subscriber) {
+	if _, acts := p.channel.Seat(); !acts || row.queued || p.covered == 0 {
+		return
+	}
+	if len(p.notices) == 0 {
+		p.notices = p.gather(0, min(p.covered, p.channel.End()))
+	}
+	row.queued, row.tries, p.pending, p.queue = true, 0, p.pending+1, append(p.queue, row)
+}
+
+// sweep has the news between two ends of the log pushed to all subscribers.
+func (p *Pusher) sweep(now mono.Time, after, upTo uint64) {
+	news := p.gather(after, upTo)
+	if len(news) == 0 {
+		return
+	}
 	p.notices, p.sweptAt, p.resumeAt = news, now, now
-	p.table.expire(wall)
+	p.table.expire(p.channel.Wall())
 	for _, row := range p.table.rows {
 		if row.queued || row.Endpoint == "" {
 			continue
@@ -144,12 +159,18 @@ func (p *Pusher) tickSweep(now mono.Time) {
 
 // owed returns what a subscriber is to be told of, or nil.
 func (p *Pusher) owed(row *subscriber) *notice {
-	at := slices.IndexFunc(p.notices, func(n notice) bool { return n.author != row.Device && n.index > row.served })
+	if slices.ContainsFunc(p.notices, func(n notice) bool { return !p.channel.Shows(n.Message) }) {
+		p.notices = nil
+		p.notices = p.gather(0, min(p.covered, p.channel.End()))
+	}
+	at := slices.IndexFunc(p.notices, func(n notice) bool {
+		return n.Message.Author != row.Device && n.Index > row.served && n.Arrived.UnixMilli() >= row.since
+	})
 	switch {
 	case row.Endpoint == "" || !p.channel.Serves(row.Device):
 	case at >= 0:
 		return &p.notices[at]
-	case row.reminding:
+	case row.reminding && row.unheeded != nil && p.channel.Shows(row.unheeded.Message):
 		return row.unheeded
 	}
 	return nil
@@ -170,7 +191,7 @@ func (p *Pusher) postNext() bool {
 		p.finish(row)
 		return false
 	}
-	push, index, serial := Push{row.Target, row.Device, p.channel.ID(), n.id, n.text}, n.index, row.Serial
+	push, index, serial := Push{row.Target, row.Device, p.channel.ID(), n.Message.ID, n.text}, n.Index, row.Serial
 	var outcome Outcome
 	s.posts, row.unheeded = s.posts+1, n
 	s.jobs.Start(offload.Job{Waits: true, Run: func() { outcome = s.gateway.Post(push) }, Done: func(now mono.Time) {
@@ -183,7 +204,7 @@ func (p *Pusher) postNext() bool {
 				p.resumeAt = now.Add(p.pause)
 			}
 		case outcome == Gone && row.Serial == serial:
-			p.take(now, Subscription{Device: row.Device, Serial: serial + 1})
+			p.take(now, Subscription{Device: row.Device, Serial: serial + 1}, 0)
 			p.save()
 		case outcome != Gone:
 			row.served, p.pause = max(row.served, index), p.pause/2

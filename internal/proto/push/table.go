@@ -28,6 +28,10 @@ type Target struct {
 	PublicKey, Auth []byte
 }
 
+func (t Target) equal(other Target) bool {
+	return t.Endpoint == other.Endpoint && bytes.Equal(t.PublicKey, other.PublicKey) && bytes.Equal(t.Auth, other.Auth)
+}
+
 // Subscription is a device's latest word on a channel's pushes.
 //
 //	device[32] | serial | length, endpoint | length, public key | length, authentication secret
@@ -64,6 +68,8 @@ type subscriber struct {
 	hash uint64
 	// served is the end of the log up to which it has been pushed to, or has had all.
 	served uint64
+	// since is from when on it is owed messages, in Unix milliseconds.
+	since int64
 	// present, unless nil, reports whether the session of its last watch still stands.
 	present func() bool
 	// queued is true while a push to it waits or is on its way, and tries counts the failures of that.

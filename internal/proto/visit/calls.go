@@ -30,6 +30,7 @@ const (
 	kindConfer
 	kindOffer
 	kindRefer
+	kindRecords
 )
 
 // FirstOtherKind is the lowest first byte of the requests that are not a visitor's.
@@ -177,6 +178,8 @@ type Summons struct {
 	All bool
 	// Holders names, in ascending order, up to MaxSought IDs that some member is searching for.
 	Holders []wire.ID
+	// Records is the digest of an owned channel's, or 0.
+	Records uint64
 }
 
 // MaxSought bounds Summons.Holders.
@@ -185,21 +188,30 @@ const MaxSought = 2048
 // digest is 0 for the zero value.
 func (s Summons) digest() uint64 { return uint64(crc32.ChecksumIEEE(s.append(nil))) }
 
+// Its first byte holds these.
+const summonsAll, summonsRecords = 1, 2
+
+// ownedSummons is its usual length in an owned channel.
+const ownedSummons = 10
+
 func (s Summons) append(b []byte) []byte {
-	switch {
-	case s.All:
-		return append(b, 1)
-	case len(s.Holders) > 0:
-		return wire.AppendIDs(append(b, 0), s.Holders)
+	flags := flag(s.All)*summonsAll | flag(s.Records != 0)*summonsRecords
+	if flags == 0 && len(s.Holders) == 0 {
+		return b
+	}
+	if b = wire.AppendIDs(append(b, flags), s.Holders); s.Records != 0 {
+		b = binary.BigEndian.AppendUint64(b, s.Records)
 	}
 	return b
 }
 
 func readSummons(r *wire.Reader) Summons {
-	if r.Byte() == 1 {
-		return Summons{All: true}
+	flags := r.Byte()
+	s := Summons{All: flags&summonsAll != 0, Holders: r.IDs(nil, MaxSought)}
+	if flags&summonsRecords != 0 {
+		s.Records = r.Uint64()
 	}
-	return Summons{Holders: r.IDs(nil, MaxSought)}
+	return s
 }
 
 // receipt answers a deposit.

@@ -36,6 +36,8 @@ type Shelf interface {
 	// Standing returns the view under which the log stands at this moment, or why a key is served nothing.
 	Standing(visitor wire.Key) (fleet.View, fleet.Refusal)
 	Summons() Summons
+	// StoresRecords reports whether some that change a verdict have yet to reach the disk.
+	StoresRecords() bool
 	// TakeDeposit is Take. If the visitor is patient, it may hand the messages to a carrier instead.
 	TakeDeposit(from wire.Key, raws [][]byte, patient bool, done func(now mono.Time, handed bool))
 	// RefusesDeposit returns why the channel takes no more, or 0.
@@ -135,6 +137,11 @@ func (d *Desk) serve(now mono.Time, k kind, shown proof, request session.Request
 		})
 	case kindConfer:
 		d.answer(request, d.shelf.Confer(request.From(), r.Bytes(r.Len())))
+	case kindRecords:
+		if d.shelf.Papers() == nil {
+			return fleet.NotUnderstood
+		}
+		d.answer(request, d.records(now, d.shelf.Papers(), r.Byte() == 1, r.Sized(), r.Bytes(r.Len())))
 	case kindOffer:
 		if t := traits(r.Byte()); r.Err() == nil {
 			d.takeOffer(now, request, t)

@@ -38,7 +38,8 @@ type round struct {
 	poll
 	number Round
 	// heads holds those of each keeper that the log on disk lacks.
-	heads [fleet.Seats][]wire.ID
+	heads   [fleet.Seats][]wire.ID
+	records records
 }
 
 // Look begins a look, and returns its number.
@@ -86,7 +87,7 @@ func (v *Visitor) tickLooks(now mono.Time) {
 	case now < v.wantedAt:
 		v.tickBy(v.wantedAt)
 	default:
-		v.wanted, v.begun = false, v.begun+1
+		v.wanted, v.begun, v.inVain = false, v.begun+1, 0
 		v.rounds = append(v.rounds, &round{poll: poll{since: now}, number: v.begun})
 	}
 	for _, r := range v.rounds {
@@ -112,7 +113,7 @@ func (v *Visitor) endLooks(now mono.Time) {
 		for seat := range r.heads {
 			r.heads[seat] = slices.DeleteFunc(r.heads[seat], v.member.Settled)
 		}
-		a, b, ok := r.agreed(func(seat int) bool { return len(r.heads[seat]) == 0 })
+		a, b, ok := r.agreed(func(seat int) bool { return len(r.heads[seat]) == 0 && r.records[seat] == 0 })
 		if !ok {
 			continue
 		}
@@ -136,7 +137,12 @@ func (v *Visitor) askHeads(now mono.Time, r *round, seat int) {
 		if r.voters[seat].answered(now, s); s.refusal == 0 {
 			r.heads[seat] = slices.Clone(heads)
 			v.heard(seat, heads)
-			v.heed(readSummons(rest))
+			summons := readSummons(rest)
+			r.records[seat] = summons.Records
+			v.heed(summons)
 		}
 	})
+	if v.member.Papers() != nil {
+		r.voters[seat].call.Early += ownedSummons
+	}
 }

@@ -28,8 +28,8 @@ type pulling struct {
 	named   []wire.ID
 	namedBy int
 	spans   []span
-	// usedHelp is true if a helper has had a part in it. Unhelped forbids that, since the last pass got nowhere.
-	usedHelp, unhelped bool
+	// usedHelp is true if a helper has had a part in it.
+	usedHelp bool
 	// turn is the seat that is asked next.
 	turn  int
 	depth uint64
@@ -102,8 +102,7 @@ func (v *Visitor) tickPull(now mono.Time) {
 
 // beginPass plans a pass, if some keeper may have something that is lacking.
 func (v *Visitor) beginPass() {
-	// A helper may have left something out. If the pass has brought none of its IDs, the keepers alone repeat it.
-	if v.unhelped = v.usedHelp && !slices.ContainsFunc(v.named, v.member.Holds); v.usedHelp {
+	if v.usedHelp { // a helper may have left something out
 		v.usedHelp, v.sources[v.namedBy].tried = false, nil
 	}
 	gaps := v.member.Gaps()
@@ -154,10 +153,11 @@ func (v *Visitor) pullNext(now mono.Time) bool {
 		v.spans = nil
 		v.tickBy(now.Add(checkEvery))
 		return false
-	case p.source == nil:
+	case p.source == nil || p.source.busy:
 		last := v.spans[len(v.spans)-1].below
-		v.seekHelpers(now, int((last-min(last, p.from.Height))/v.stride(helperPage)))
-		return false
+		if v.seekHelpers(now, int((last-min(last, p.from.Height))/v.stride(helperPage))); p.source == nil {
+			return false
+		}
 	case p.source.helper:
 		p.below, v.usedHelp = min(p.below, p.from.Height+v.stride(helperPage)), true
 	}
@@ -210,7 +210,7 @@ func (v *Visitor) takePage(now mono.Time, p *pull, s standing, rest *wire.Reader
 	default:
 		v.endPull(p)
 	}
-	if p.source.stalls = 0; !p.empty() {
+	if p.source.stalls, p.source.busy = 0, false; !p.empty() {
 		// One sparse page must not make the next ones too long to be shared out.
 		v.density = max(float64(size)/float64(max(next.Height, p.from.Height+1)-p.from.Height), v.density/2, 1)
 	}

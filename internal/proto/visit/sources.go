@@ -28,7 +28,9 @@ const (
 // source is a keeper or a helper.
 type source struct {
 	fleet.Keeper
-	helper    bool
+	helper bool
+	// busy is true if a keeper's last answer said so.
+	busy      bool
 	restUntil mono.Time
 	// pulls counts its pages that are on their way, and stalls its last answers that had nothing.
 	pulls, stalls int
@@ -58,7 +60,11 @@ type helped struct {
 
 func (v *Visitor) lost(s *source) bool { return v.Sessions.Failing(session.Server(s.Keeper)) }
 
-// sourceFor returns who is to send a page that ends at a height, or nil. The keepers take turns, as far as their logs reach.
+// unhelped reports whether two passes have left something lacking, so that the rest is for the keepers.
+func (v *Visitor) unhelped() bool { return v.depth > firstDepth*deepening }
+
+// sourceFor returns who is to send a page that ends at a height, or nil. Hope is false if no keeper's log reaches that far.
+// The keepers take turns. One that was busy gets a single page, and only if no helper has room.
 func (v *Visitor) sourceFor(now mono.Time, below uint64) (found *source, hope bool) {
 	ready := func(s *source, most int) bool {
 		if now < s.restUntil {
@@ -66,22 +72,23 @@ func (v *Visitor) sourceFor(now mono.Time, below uint64) (found *source, hope bo
 		}
 		return now >= s.restUntil && s.pulls < most
 	}
-	most := maxPulls
-	if v.help != nil {
-		most /= fleet.Seats
-	}
 	for i := range fleet.Seats {
 		seat := (v.turn + i) % fleet.Seats
-		if s := &v.sources[seat]; len(s.heads) > 0 && topOf(s.heads)+1 >= below && !v.lost(s) {
-			if hope = true; ready(s, most) {
-				v.turn = seat + 1
-				return s, true
-			}
+		s := &v.sources[seat]
+		if len(s.heads) == 0 || topOf(s.heads)+1 < below || v.lost(s) {
+			continue
+		}
+		if hope = true; !s.busy && s.pulls < maxPulls {
+			v.turn = seat + 1
+			return s, true
+		}
+		if ready(s, 1) {
+			found = s
 		}
 	}
-	if v.help != nil && hope && !v.unhelped {
+	if v.help != nil && hope && !v.unhelped() {
 		for _, h := range v.help.helpers {
-			if ready(h, helperPulls) && (found == nil || h.pulls < found.pulls) {
+			if ready(h, helperPulls) && (found == nil || !found.helper || h.pulls < found.pulls) {
 				found = h
 			}
 		}
@@ -93,7 +100,7 @@ func (v *Visitor) foundBusy(now mono.Time, s *source, seenAs netip.AddrPort) {
 	if s.restUntil = now.Add(shortRest); s.helper {
 		return
 	}
-	if !v.urgent {
+	if s.busy = true; !v.urgent {
 		s.restUntil = now.Add(longRest)
 	}
 	if v.help == nil {
@@ -105,7 +112,7 @@ func (v *Visitor) foundBusy(now mono.Time, s *source, seenAs netip.AddrPort) {
 // seekHelpers asks for as many as there is work for.
 func (v *Visitor) seekHelpers(now mono.Time, pages int) {
 	h := v.help
-	if h == nil || v.unhelped || h.referral != nil && !v.Sessions.Failing(h.referral.To) {
+	if h == nil || v.unhelped() || h.referral != nil && !v.Sessions.Failing(h.referral.To) {
 		return
 	}
 	count := min(maxHelpers, 1+pages/(2*helperPulls)) - len(h.helpers)

@@ -32,6 +32,8 @@ type Log interface {
 	// Holds reports whether id is delivered or parked, and Gaps returns what parked bundles wait for, in ascending order.
 	Holds(id wire.ID) bool
 	Gaps() []wire.ID
+	// Papers returns nil in an open channel.
+	Papers() Papers
 	// Take verifies bundles that have come from a key, delivers or parks them, and then calls done.
 	Take(from wire.Key, raws [][]byte, done func(now mono.Time))
 }
@@ -132,6 +134,7 @@ type Visitor struct {
 	watching
 	depositing
 	helping
+	recording
 }
 
 // New returns a visitor of the keepers that a list names.
@@ -173,6 +176,7 @@ func (v *Visitor) hangUp(now mono.Time) {
 	v.stopWatching()
 	v.stopDepositing()
 	v.stopHelping()
+	v.stopRecording()
 }
 
 // Changed says that more of the log or the outbox is on disk.
@@ -185,6 +189,7 @@ func (v *Visitor) Changed(now mono.Time) {
 // Tick does what is due.
 func (v *Visitor) Tick(now mono.Time) {
 	if v.due = mono.Never; v.awake {
+		v.tickRecords(now)
 		v.tickLooks(now)
 		v.tickDeposit(now)
 		v.tickPull(now)

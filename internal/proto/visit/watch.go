@@ -81,7 +81,11 @@ func (v *Visitor) takeNews(now mono.Time, s standing, rest *wire.Reader) {
 	if v.summons = summons; busy {
 		v.watchAt = now.Add(busyWatch)
 	}
-	v.heed(readSummons(rest))
+	if rest.Len() > 0 {
+		news := readSummons(rest)
+		v.announced[v.watched] = news.Records
+		v.heed(news)
+	}
 	v.heard(v.watched, heads)
 	v.take(v.keepers[v.watched].Key, raws)
 }

@@ -230,6 +230,8 @@ func (n *node) Looks(wire.Key)                                           {}
 func (n *node) Watches(wire.Key, func() bool)                            {}
 func (n *node) Confer(wire.Key, []byte) []byte                           { return nil }
 
+func (n *node) Papers() Papers       { return nil }
+func (n *node) StoresRecords() bool  { return false }
 func (n *node) Bytes() int64         { return n.logged }
 func (n *node) Spare() Spare         { return n.spare }
 func (n *node) Serves(wire.Key) bool { return true }

@@ -1,0 +1,140 @@
+package keeper_test
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/record"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/proto/policy"
+	"kestrel.example/skein/internal/proto/push"
+)
+
+// ownedWorld has an owned channel with keepers, whose moderator is awake.
+type ownedWorld struct {
+	*world
+	*gateway
+	ownership *record.Ownership
+	mod       member
+}
+
+func newOwnedWorld(t *testing.T) ownedWorld {
+	w := ownedWorld{world: newWorld(t), ownership: &record.Ownership{Seed: [32]byte{1}}}
+	w.gateway = &gateway{taken: map[string][]wire.ID{}, outcomes: map[string]push.Outcome{}, clock: &w.now}
+	w.world.gateway = w.gateway
+	for _, k := range w.keepers {
+		k.start()
+	}
+	phone := w.newNode()
+	w.ownership.Found(ed25519.NewKeyFromSeed(slices.Repeat([]byte{200}, 32)), phone.key)
+	w.mod = w.enter(phone)
+	w.setRole(w.list.Fleet, record.Reader)
+	must(0, w.mod.attach(w.pass(fleet.Admission{Account: "app"})))
+	w.mod.keep("welcome")
+	return w
+}
+
+func (w ownedWorld) enter(phone *node) member {
+	m, settings := member{phone: phone}, engine.Settings{Secret: w.ownership.Secret(), Owned: w.ownership}
+	if w.mod.Channel != nil {
+		settings.Members = append(settings.Members, w.keepers[0].addr, w.keepers[1].addr)
+	}
+	phone.start()
+	phone.Join(w.now, settings, func(c *engine.Channel, err error) { m.Channel = must(c, err) })
+	w.run(15 * time.Second)
+	return m
+}
+
+func (w ownedWorld) sleeper() member {
+	m := w.enter(w.newNode())
+	must(0, m.subscribe(m.phone.addr.String()))
+	m.phone.Sleep(w.now)
+	return m
+}
+
+func (w ownedWorld) setRole(key wire.Key, role record.Role) {
+	w.mod.Moderate(w.now, nil, func(s policy.Signer) ([]record.Draft, error) { return s.SetRole(key, role, nil) }, func(err error) { must(0, err) })
+	w.run(2 * time.Second)
+}
+
+// visit wakes the phone, and checks that keepers end its Sync with no link.
+func (m member) visit() {
+	w := m.phone.w
+	w.t.Helper()
+	m.phone.Wake(w.now)
+	ticket := m.Sync(w.now)
+	w.within(200*time.Millisecond, "the Sync", func() bool { return m.SyncedByKeepers(ticket) })
+}
+
+func TestAVisitBringsRecordsAndPassesWithNoMesh(t *testing.T) {
+	w := newOwnedWorld(t)
+	bob := w.sleeper()
+	cat, spammer := w.enter(w.newNode()), w.enter(w.newNode())
+	id := cat.keep("from one whom Bob has never heard of")
+	w.setRole(spammer.phone.Key(), record.None)
+	if bob.visit(); !bob.Had(id) || !must(bob.Policy()).Bars(spammer.phone.Key()) {
+		t.Errorf("the Sync has ended without the message or the ban; message: %v", bob.Had(id))
+	}
+	if w.setRole(cat.phone.Key(), record.None); bob.MayServe(cat.phone.Key()) {
+		t.Error("a ban does not reach a visitor that is watching")
+	}
+	if w.run(5 * time.Second); len(bob.Status().Neighbours) > 0 || !bob.Status().Synced {
+		t.Errorf("the status is %+v", bob.Status())
+	}
+}
+
+func TestABannedSleeperGetsOnlyItsBan(t *testing.T) {
+	w := newOwnedWorld(t)
+	bob, spammer := w.sleeper(), w.sleeper()
+	w.setRole(spammer.phone.Key(), record.None)
+	id := w.mod.keep("secret")
+	spammer.phone.Wake(w.now)
+	ticket := spammer.Sync(w.now)
+	if w.run(10 * time.Second); spammer.Holds(id) || spammer.SyncedByKeepers(ticket) || spammer.Role() != record.None {
+		t.Errorf("it holds the message: %v, is synced: %v, and has the role %v", spammer.Holds(id), spammer.SyncedByKeepers(ticket), spammer.Role())
+	}
+	if len(w.taken) != 1 || len(w.taken[bob.phone.addr.String()]) != 1 {
+		t.Errorf("the pushes are %v", w.taken)
+	}
+}
+
+func TestABanThatIsSignedAsleepOrOnAVisitReachesTheKeepers(t *testing.T) {
+	for _, asleep := range []bool{true, false} {
+		w := newOwnedWorld(t)
+		bob, spammer := w.sleeper(), w.sleeper()
+		if w.mod.phone.Sleep(w.now); !asleep {
+			w.mod.visit()
+		}
+		if w.setRole(spammer.phone.Key(), record.None); asleep {
+			w.mod.visit()
+		}
+		w.mod.phone.Sleep(w.now)
+		if bob.visit(); !must(bob.Policy()).Bars(spammer.phone.Key()) {
+			t.Errorf("signed asleep: %v, and Bob lacks the ban", asleep)
+		}
+	}
+}
+
+func TestARedactedMessageIsNotPushedAgain(t *testing.T) {
+	w := newOwnedWorld(t)
+	reminded, retried, spammer := w.sleeper().phone.addr.String(), w.sleeper().phone.addr.String(), w.enter(w.newNode())
+	w.outcomes[retried] = push.Later
+	fair := w.mod.keep("fair")
+	foul := spammer.keep("foul")
+	w.run(3 * time.Second)
+	h := policy.HeaderOf(&spammer.Bundle(foul).Messages[0])
+	redact := func(s policy.Signer) ([]record.Draft, error) {
+		return s.Redact([]wire.PostID{h.Post}, []policy.Seat{h.Seat})
+	}
+	w.mod.Moderate(w.now, nil, redact, func(err error) { must(0, err) })
+	w.run(time.Second)
+	clear(w.outcomes)
+	w.run(2 * time.Minute)
+	if !slices.Equal(w.taken[reminded], []wire.ID{fair, foul}) || !slices.Equal(slices.Compact(w.taken[retried]), []wire.ID{fair}) || slices.Contains(w.reminders, foul) {
+		t.Errorf("%v is redacted, the pushes are %v, and the reminders %v", foul, w.taken, w.reminders)
+	}
+}
