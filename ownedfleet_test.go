@@ -1,43 +1,18 @@
 package skein_test
 
 import (
-	"crypto/ed25519"
-	"net"
-	"net/netip"
 	"testing"
 
 	"kestrel.example/skein"
-	"kestrel.example/skein/internal/format/fleet"
-	"kestrel.example/skein/internal/format/wire"
 	. "kestrel.example/skein/internal/nodetest"
 )
-
-// runKeepers runs a fleet until the test ends, and returns a pass and the keepers' folders.
-func runKeepers(t *testing.T) (pass string, folders []*Member) {
-	operator := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	var listed []fleet.Keeper
-	var conns []*net.UDPConn
-	for range fleet.Seats {
-		dir, conn := t.TempDir(), Must(net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.MustParseAddrPort(Loopback))))
-		listed = append(listed, fleet.Keeper{Key: wire.KeyOf(Must(skein.InitKeeper(dir))), Addr: conn.LocalAddr().(*net.UDPAddr).AddrPort()})
-		folders, conns = append(folders, &Member{Dir: dir}), append(conns, conn)
-	}
-	list := fleet.Found(listed)
-	Check(list.Sign(operator))
-	pass = fleet.Pass{List: list, Token: Must(fleet.Admission{Account: "app"}.Sign(operator))}.String()
-	for i, folder := range folders {
-		keeper := Must(skein.OpenKeeper(folder.Dir, skein.Options{Conn: conns[i]}, skein.KeeperOptions{List: pass}))
-		t.Cleanup(func() { Check(keeper.Close()) })
-	}
-	return pass, folders
-}
 
 func TestKeepersAloneAdmitBanAndRedact(t *testing.T) {
 	t.Parallel()
 	const illegal = "a payload that must leave the keepers' disks"
 	ctx, mod := Context(t), FoundOwned(t)
-	pass, keepers := runKeepers(t)
-	Check(mod.AttachFleet(ctx, pass))
+	fleet := StartFleet(t, "")
+	Check(mod.AttachFleet(ctx, fleet.Pass))
 	Check(mod.WaitKept(ctx, mod.Say("welcome")))
 	inv := mod.Invite()
 	for _, k := range mod.Status().Fleet.Keepers {
@@ -50,8 +25,8 @@ func TestKeepersAloneAdmitBanAndRedact(t *testing.T) {
 	Eventually(t, "the fleet's list", func() bool { return spammer.Status().Fleet.List > 0 })
 	Check(spammer.WaitKept(ctx, spammer.Say(illegal)))
 	Check(spammer.Pause())
-	for _, k := range keepers {
-		Eventually(t, "a keeper to store the payload", func() bool { return k.Stores(inv, illegal) })
+	for _, dir := range fleet.Dirs {
+		Eventually(t, "a keeper to store the payload", func() bool { return (&Member{Dir: dir}).Stores(inv, illegal) })
 	}
 
 	Check(mod.Resume())
@@ -63,7 +38,7 @@ func TestKeepersAloneAdmitBanAndRedact(t *testing.T) {
 	awaitRole(t, spammer, skein.None)
 	awaitShown(t, []string{"(erased)", "secret", "welcome"}, Join(t, inv))
 	awaitShown(t, []string{"(void)", "welcome"}, spammer)
-	for _, k := range keepers {
-		Eventually(t, "a keeper to erase the payload", func() bool { return !k.Stores(inv, illegal) })
+	for _, dir := range fleet.Dirs {
+		Eventually(t, "a keeper to erase the payload", func() bool { return !(&Member{Dir: dir}).Stores(inv, illegal) })
 	}
 }
