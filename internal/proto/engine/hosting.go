@@ -2,6 +2,7 @@ package engine
 
 import (
 	"slices"
+	"time"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
@@ -92,10 +93,14 @@ func (c *Channel) noteRecoverer(p *mesh.Peer, said *frame.Summary) {
 	}
 }
 
+// A channel streams once its log has grown streamCommits times within about streamMemory. One burst must not send all whom it wakes into the mesh.
+const streamCommits, streamMemory = 8, 2 * time.Second
+
 // Summons calls nobody for a recovery in a crowd, which waits for no member in particular.
 func (v *visited) Summons() visit.Summons {
 	linked := func(p *mesh.Peer) bool { return slices.Contains((*Channel)(v).peers(), p) }
 	s := visit.Summons{All: !v.roll.IsCrowd() && slices.ContainsFunc(v.recoverers, linked), Holders: v.history.Sought(visit.MaxSought)}
+	s.Streams = v.election.Busy(v.node.now) && v.growth.Count(v.node.now, streamMemory) >= streamCommits
 	if slices.SortFunc(s.Holders, wire.ID.Compare); v.owned != nil {
 		s.Records = v.owned.exchange.Digest()
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/base/offload"
 	"kestrel.example/skein/internal/format/record"
@@ -31,7 +32,8 @@ type visiting struct {
 	attaching
 	securing
 	pushing
-	desk *visit.Desk // on a keeper, once a visitor has come
+	desk   *visit.Desk // on a keeper, once a visitor has come
+	growth flow.Meter
 	// recoverers holds a keeper's neighbours that last said that they are recovering.
 	recoverers []*mesh.Peer
 }
@@ -153,6 +155,7 @@ func (c *Channel) committedVisiting() {
 		c.visitor.Changed(c.now())
 	}
 	if c.desk != nil {
+		c.growth.Add(c.now(), streamMemory, 1)
 		c.desk.Tick(c.now())
 	}
 	if c.pusher != nil {

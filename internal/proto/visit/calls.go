@@ -176,6 +176,8 @@ func (p *page) add(b *wire.Bundle) bool {
 type Summons struct {
 	// All is true while a member that is recovering waits to hear from every other.
 	All bool
+	// Streams is true while the channel is busy. The mesh then brings its messages sooner than a watch, and spares the keepers.
+	Streams bool
 	// Holders names, in ascending order, up to MaxSought IDs that some member is searching for.
 	Holders []wire.ID
 	// Records is the digest of an owned channel's, or 0.
@@ -189,13 +191,13 @@ const MaxSought = 2048
 func (s Summons) digest() uint64 { return uint64(crc32.ChecksumIEEE(s.append(nil))) }
 
 // Its first byte holds these.
-const summonsAll, summonsRecords = 1, 2
+const summonsAll, summonsRecords, summonsStreams = 1, 2, 4
 
 // ownedSummons is its usual length in an owned channel.
 const ownedSummons = 10
 
 func (s Summons) append(b []byte) []byte {
-	flags := flag(s.All)*summonsAll | flag(s.Records != 0)*summonsRecords
+	flags := flag(s.All)*summonsAll | flag(s.Records != 0)*summonsRecords | flag(s.Streams)*summonsStreams
 	if flags == 0 && len(s.Holders) == 0 {
 		return b
 	}
@@ -207,7 +209,7 @@ func (s Summons) append(b []byte) []byte {
 
 func readSummons(r *wire.Reader) Summons {
 	flags := r.Byte()
-	s := Summons{All: flags&summonsAll != 0, Holders: r.IDs(nil, MaxSought)}
+	s := Summons{All: flags&summonsAll != 0, Streams: flags&summonsStreams != 0, Holders: r.IDs(nil, MaxSought)}
 	if flags&summonsRecords != 0 {
 		s.Records = r.Uint64()
 	}

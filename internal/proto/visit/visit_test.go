@@ -179,6 +179,19 @@ func TestASummonsReachesAVisitorThatIsWatching(t *testing.T) {
 	}
 }
 
+func TestAVisitorOfABusyChannelJoinsTheMeshOnceItHasCaughtUp(t *testing.T) {
+	w := newWorld(t, 1)
+	give(w.keepers[0].chain(500, 2000), w.keepers...)
+	for _, k := range w.keepers {
+		k.summons.Streams = true
+	}
+	bob := w.phone()
+	if w.within(20, "the look", bob.look()); bob.visitor.Summoned() {
+		t.Error("a phone that sleeps at once would have joined")
+	}
+	w.within(1, "the summons", bob.visitor.Summoned)
+}
+
 func TestAStrangerIsServedNothing(t *testing.T) {
 	w := newWorld(t, 1)
 	bob, eve := w.phone(), w.phone()

@@ -126,6 +126,8 @@ type Visitor struct {
 	awake  bool
 	// summoned is true once a keeper has said, since the last wake, that the member is needed in the mesh.
 	summoned bool
+	// streams is that of the last summons.
+	streams bool
 	// urgent is true once the app has called Sync since the last sleep.
 	urgent bool
 
@@ -217,6 +219,7 @@ func (v *Visitor) Stuck() bool { return v.LooksInVain() || v.deposit != nil && v
 func (v *Visitor) Summoned() bool { return v.summoned }
 
 func (v *Visitor) heed(s Summons) {
+	v.streams = s.Streams
 	v.summoned = v.summoned || s.All || slices.ContainsFunc(s.Holders, func(id wire.ID) bool { return v.member.Bundle(id) != nil })
 }
 
