@@ -169,6 +169,10 @@ func (a Admin) Revoke(ctx context.Context, invite Key, options ...LowerOption) e
 func (c *Channel) catchUp(ctx context.Context, enough func(Status) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, catchUpWait)
 	defer cancel()
+	_ = c.with(func(now mono.Time) error {
+		c.inner.Stay(now)
+		return nil
+	})
 	_ = c.Sync(ctx) // the status tells
 	for status := range c.Watch(ctx) {
 		if enough(status) {

@@ -199,7 +199,7 @@ func (c *caller) greet(now mono.Time) mono.Time {
 	if d.tries++; d.tries > eagerHellos {
 		wait, copies, d.failing = min(wait<<min(d.tries-eagerHellos, 10), rarestHello), 1, true
 	}
-	if c.endpoint.Handler != nil {
+	if c.endpoint.Handler != nil && c.endpoint.invited == nil {
 		wait = min(wait, rarestBetweenServers)
 	}
 	if silent := c.endpoint.config.Silent; silent != nil && d.tries > eagerHellos {

@@ -68,6 +68,8 @@ type Endpoint struct {
 	// Handler, unless nil, makes the node a server. It takes each request, and may keep its body.
 	Handler func(now mono.Time, r Request)
 
+	inviting
+
 	callers   map[Server]*caller
 	dialled   map[id]*caller
 	guests    map[id]*guest
@@ -129,7 +131,7 @@ func (e *Endpoint) plan(t *timer, due mono.Time) {
 func (e *Endpoint) Receive(now mono.Time, from netip.AddrPort, packet []byte) {
 	switch session := id(packet[1:]); packet[0] {
 	case kindHello:
-		if e.Handler != nil {
+		if e.Handler != nil && e.expects(now, from) {
 			e.receiveHello(from, packet)
 		}
 	case kindToServer:

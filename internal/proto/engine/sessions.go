@@ -10,6 +10,7 @@ import (
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/session"
 	"kestrel.example/skein/internal/proto/push"
+	"kestrel.example/skein/internal/proto/visit"
 )
 
 // calling is a node's part in sessions. A node that has nothing to do with keepers has none.
@@ -17,6 +18,7 @@ type calling struct {
 	endpoint   *session.Endpoint
 	host       KeeperHost   // nil but on a keeper
 	pushSender *push.Sender // nil unless it also has a gateway
+	allowance  visit.Allowance
 	// loaded is the last list that was read from settings, and relisting the call for a newer one, or nil.
 	loaded    *fleet.List
 	relisting *session.Call
@@ -27,7 +29,10 @@ func (n *Node) sessions() *session.Endpoint {
 	if n.endpoint == nil {
 		n.endpoint = session.New(session.Config{
 			Key: n.key, Suite: cmp.Or[link.Suite](n.config.Suite, link.Secure{}), Entropy: n.config.Rand, Jobs: &n.jobs, Silent: n.inquire,
-			Send: func(to netip.AddrPort, packet []byte) { n.config.Out.Packet(to, packet, nil) },
+			Send: func(to netip.AddrPort, packet []byte) {
+				n.mesh.SentTo(to)
+				n.config.Out.Packet(to, packet, nil)
+			},
 		})
 	}
 	return n.endpoint
@@ -54,6 +59,7 @@ func (n *Node) hangUp(now mono.Time) {
 		n.endpoint.Cancel(n.relisting)
 		n.relisting = nil
 		n.endpoint.HangUp(now)
+		n.endpoint.Dismiss()
 	}
 }
 
