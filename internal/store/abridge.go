@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/framed"
+	"kestrel.example/skein/internal/store/logfile"
 )
 
 // A packed bundle may repeat messages that are older than its record, and that retention so removes first. A store therefore keeps
@@ -13,11 +15,11 @@ import (
 // long as it has those texts.
 
 // abridge returns what to store for b, given the head that it would have whole.
-func (s *Store) abridge(b *wire.Bundle, h recordHead) (*wire.Bundle, recordHead, error) {
-	if h.skips == nil {
+func (s *Store) abridge(b *wire.Bundle, h logfile.RecordHead) (*wire.Bundle, logfile.RecordHead, error) {
+	if h.Skips == nil {
 		return b, h, nil
 	}
-	b = b.Without(s.options.Channel, func(m *wire.Message) bool { return h.skips.has(slices.Index(b.Contents.Messages, m.ID)) })
+	b = b.Without(s.options.Channel, func(m *wire.Message) bool { return h.Skips.Has(slices.Index(b.Contents.Messages, m.ID)) })
 	b, err := s.options.Codec.Parse(s.options.Channel, b.Raw) // so that simulated members share one copy
 	if err == nil {
 		h, err = s.headFor(b)
@@ -73,8 +75,8 @@ func (s *Store) asStored(d damage, b *wire.Bundle) (*wire.Bundle, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case b.Solo() && len(b.Raw) != int(p.body.length):
-		if erased := b.Erase(s.options.Channel, func(*wire.Message) bool { return true }); checksum(0, erased.Raw) == p.body.sum {
+	case b.Solo() && len(b.Raw) != int(p.Body.Length):
+		if erased := b.Erase(s.options.Channel, func(*wire.Message) bool { return true }); framed.Checksum(0, erased.Raw) == p.Body.Sum {
 			return erased, nil
 		}
 		return b, errOtherLength
@@ -92,7 +94,7 @@ func (s *Store) asStored(d damage, b *wire.Bundle) (*wire.Bundle, error) {
 	// A message that was given up has either been left out, or come late in this very record.
 	shortest := abridged.Without(s.options.Channel, func(m *wire.Message) bool { return s.GivenUp(m.ID) && !s.Has(m.ID) })
 	for _, form := range []*wire.Bundle{abridged, shortest, b, whole} {
-		if len(form.Raw) == int(p.body.length) && checksum(0, form.Raw) == p.body.sum {
+		if len(form.Raw) == int(p.Body.Length) && framed.Checksum(0, form.Raw) == p.Body.Sum {
 			return form, nil
 		}
 	}
@@ -101,11 +103,11 @@ func (s *Store) asStored(d damage, b *wire.Bundle) (*wire.Bundle, error) {
 	}
 	// The publisher may have signed it twice.
 	for _, form := range []*wire.Bundle{whole, abridged, shortest} {
-		if len(form.Raw) == int(p.body.length) && len(form.Messages) >= int(p.through-p.after) {
+		if len(form.Raw) == int(p.Body.Length) && len(form.Messages) >= int(p.Through-p.After) {
 			return form, nil
 		}
 	}
-	if abridged.HasErased && len(abridged.Messages) == int(p.through-p.after) {
+	if abridged.HasErased && len(abridged.Messages) == int(p.Through-p.After) {
 		return abridged, errOtherLength
 	}
 	if whole.Abridged() {

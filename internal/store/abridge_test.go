@@ -8,6 +8,7 @@ import (
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/logfile"
 )
 
 const repeatLimit = 40_000
@@ -84,7 +85,7 @@ func TestAbridgedRecordWaitsForTheDamagedOneThatLogsWhatItOmits(t *testing.T) {
 	fresh := wire.NewSolo(testChannel, testKey, wire.Nonce{2}, nil, []byte("<fresh text>"))
 	first, second := pack(nil, old), pack(nil, old, fresh)
 	must(t, errors.Join(s.Append(first), s.Append(second), s.Flush()))
-	want, name := readAll(t, s), s.name(1, logSuffix)
+	want, name := readAll(t, s), s.name(1, logfile.LogSuffix)
 	for _, b := range []*wire.Bundle{old, fresh} {
 		must(t, d.Corrupt(name, int64(bytes.Index(contentOf(t, d, name), b.Messages[0].Payload))))
 	}

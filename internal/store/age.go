@@ -4,6 +4,9 @@ import (
 	"encoding/binary"
 	"slices"
 	"time"
+
+	"kestrel.example/skein/internal/store/logfile"
+	"kestrel.example/skein/internal/store/past"
 )
 
 // A segment's age is the time that has really passed, whatever the wall clock was set to. So its dates are kept
@@ -70,7 +73,7 @@ func (s *Store) sinceStart() time.Duration {
 // reboot, and what it has deleted cannot be given back. The wait is kept to one step of the age limit.
 func (s *Store) doubted(date int64) int64 {
 	c := &s.clock
-	if c.off == 0 || date > c.offSince || s.options.Boot == "" || s.sinceStart() >= min(settling, s.retention.limits.Age/trimSteps) {
+	if c.off == 0 || date > c.offSince || s.options.Boot == "" || s.sinceStart() >= min(settling, s.retention.limits.Age/past.TrimSteps) {
 		return 0
 	}
 	return c.off
@@ -95,8 +98,8 @@ func (s *Store) nowMilli() int64 {
 
 // date dates a segment whose records and mark do not, which only format 1 left.
 func (s *Store) date(g *segment) {
-	if g.newest == 0 {
-		g.oldest, g.newest = s.now(), s.now()
+	if g.Newest == 0 {
+		g.Oldest, g.Newest = s.now(), s.now()
 	}
 }
 
@@ -149,7 +152,7 @@ func (s *Store) clockWasSet(step int64) error {
 		return err
 	}
 	for _, g := range s.segments {
-		if g.newest <= c.offSince+step {
+		if g.Newest <= c.offSince+step {
 			s.moveDate(g, excess)
 		}
 	}
@@ -163,7 +166,7 @@ func (s *Store) clockWasSet(step int64) error {
 func (s *Store) resumeClock(now, base int64) error {
 	c := &s.clock
 	lastStart, sameBoot := c.bootBase+c.startedAt, c.boot != "" && c.boot == s.options.Boot
-	dated := slices.DeleteFunc(slices.Clone(s.segments), func(g *segment) bool { return g.newest == 0 })
+	dated := slices.DeleteFunc(slices.Clone(s.segments), func(g *segment) bool { return g.Newest == 0 })
 	if len(dated) == 0 {
 		c.off, c.startedAt = 0, now-base
 		return nil
@@ -171,11 +174,11 @@ func (s *Store) resumeClock(now, base int64) error {
 	// Earlier versions left the dates as they were, so the same goes for each segment and the next.
 	var step int64
 	for i := len(dated) - 2; i >= 0; i-- {
-		g, next := dated[i], dated[i+1].newest
-		step = next - plausibleGap(g.newest, next-step) - g.newest
+		g, next := dated[i], dated[i+1].Newest
+		step = next - plausibleGap(g.Newest, next-step) - g.Newest
 		s.moveDate(g, step)
 	}
-	gap := now - dated[len(dated)-1].newest
+	gap := now - dated[len(dated)-1].Newest
 	step = gap - plausibleGap(0, gap)
 	if step == 0 && gap >= c.behind-int64(minStep.Seconds()) {
 		step = min(gap, c.behind)
@@ -201,7 +204,7 @@ func (s *Store) moveDates(step int64) error {
 	if step == 0 {
 		return nil
 	}
-	if s.active().records > 0 {
+	if s.active().Records > 0 {
 		if err := s.rotate(); err != nil {
 			return err
 		}
@@ -216,8 +219,8 @@ func (s *Store) moveDates(step int64) error {
 }
 
 func (s *Store) moveDate(g *segment, step int64) {
-	if step != 0 && g.records > 0 {
-		g.oldest, g.newest = 0, g.newest+step
+	if step != 0 && g.Records > 0 {
+		g.Oldest, g.Newest = 0, g.Newest+step
 		s.manifestDue, s.maintenanceDue = true, true
 	}
 }
@@ -225,11 +228,11 @@ func (s *Store) moveDate(g *segment, step int64) {
 // dates returns the date of each of g's records, in ascending order, by counting back from the last. A record
 // that has no time of arrival gets the date of the next.
 func (s *Store) dates(g *segment) []int64 {
-	dates, date := make([]int64, g.records), g.newest
+	dates, date := make([]int64, g.Records), g.Newest
 	var next time.Time
-	for n := g.records - 1; n >= 0; n-- {
+	for n := g.Records - 1; n >= 0; n-- {
 		stored, _ := s.arrival(g, n)
-		if arrived := timeOf(stored); !arrived.IsZero() {
+		if arrived := logfile.TimeOf(stored); !arrived.IsZero() {
 			date, next = date-plausibleGap(arrived.Unix(), next.Unix()), arrived
 		}
 		dates[n] = date

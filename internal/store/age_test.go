@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/logfile"
+	"kestrel.example/skein/internal/store/past"
 )
 
 func TestClockThatIsAheadAfterARebootDeletesNothing(t *testing.T) {
@@ -37,7 +39,7 @@ func TestWhatExpiredWhileTheMachineWasOffGoesOnceTheClockHasSettled(t *testing.T
 		"in one run":       func(p *phone) { p.wait(settling) },
 		"in short runs":    func(p *phone) { p.now += settling / 2; p.reopen(); p.now += settling / 2; p.reopen() },
 		"in short boots":   func(p *phone) { p.now += time.Second; p.restart() },
-		"by a short limit": func(p *phone) { p.limits.Age = time.Minute; p.wait(time.Minute / trimSteps) },
+		"by a short limit": func(p *phone) { p.limits.Age = time.Minute; p.wait(time.Minute / past.TrimSteps) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPhone(t, Limits{Age: 30 * day})
@@ -91,7 +93,7 @@ func TestAgeLimitSealsNoSegmentThatHasYetToBeCutBack(t *testing.T) {
 	d := memdisk.New()
 	s := open(t, d, 1)
 	bundles := a.chain(t, s, 20)
-	zero(t, d, s.name(1, logSuffix), 2*sector, 4*sector)
+	zero(t, d, s.name(1, logfile.LogSuffix), 2*sector, 4*sector)
 	d.SetFull(true)
 	s = open(t, d, 1e6)
 	d.SetFull(false)

@@ -3,6 +3,9 @@ package store
 import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/framed"
+	"kestrel.example/skein/internal/store/logfile"
+	"kestrel.example/skein/internal/store/paged"
 )
 
 // maxAhead bounds an Ahead, in bytes. The store reads whatever lies beyond it by itself.
@@ -13,7 +16,7 @@ const maxAhead = 256 << 10
 type Ahead struct {
 	fs   disk.FS
 	name string
-	fileRange
+	paged.Range
 	data []byte
 }
 
@@ -24,18 +27,18 @@ func (s *Store) Ahead(from, to uint64) *Ahead {
 		return nil
 	}
 	at, near, err := s.recordWith(from)
-	if err != nil || at.segment.table != nil && at.segment.table.records[at.record].bundle != nil {
+	if err != nil || at.segment.table != nil && at.segment.table.Records[at.record].Bundle != nil {
 		return nil
 	}
 	g := at.segment
-	_, far, err := s.recordWith(min(max(to, g.start.last.Index+1), g.end.last.Index, s.End().Index))
+	_, far, err := s.recordWith(min(max(to, g.Start.Last.Index+1), g.End.Last.Index, s.End().Index))
 	if s.reading = at; err != nil {
 		return nil
 	}
-	begin := max(int64(min(near.body.offset, far.body.offset)), near.body.end()-maxAhead)
-	end := min(max(near.body.end(), far.body.end()), int64(near.body.offset)+maxAhead)
-	begin, end = min(begin, int64(near.body.offset)), max(end, near.body.end())
-	return &Ahead{fs: s.fs, name: s.name(g.number, logSuffix), fileRange: fileRange{fileKey{g.number, logSuffix}, begin, end - begin}}
+	begin := max(int64(min(near.Body.Offset, far.Body.Offset)), near.Body.End()-maxAhead)
+	end := min(max(near.Body.End(), far.Body.End()), int64(near.Body.Offset)+maxAhead)
+	begin, end = min(begin, int64(near.Body.Offset)), max(end, near.Body.End())
+	return &Ahead{fs: s.fs, name: s.name(g.Number, logfile.LogSuffix), Range: paged.Range{File: paged.FileKey{Number: g.Number, Suffix: logfile.LogSuffix}, Offset: begin, Length: end - begin}}
 }
 
 // Fetch reads the bytes. It may run on any goroutine. After a failure the store reads them itself, and deals with the fault.
@@ -44,8 +47,8 @@ func (a *Ahead) Fetch() {
 	if err != nil {
 		return
 	}
-	defer release(file)
-	if data := make([]byte, a.length); readFull(file, data, a.offset) == nil {
+	defer framed.Release(file)
+	if data := make([]byte, a.Length); framed.ReadFull(file, data, a.Offset) == nil {
 		a.data = data
 	}
 }
@@ -58,14 +61,14 @@ func (s *Store) ReadFrom(a *Ahead, call func()) {
 }
 
 // fetchedAhead returns a record's bundle if the present reader has fetched it whole, and otherwise nil.
-func (s *Store) fetchedAhead(g *segment, p *place) *wire.Bundle {
+func (s *Store) fetchedAhead(g *segment, p *logfile.Place) *wire.Bundle {
 	a := s.ahead
-	if a == nil || a.file.number != g.number || int64(p.body.offset) < a.offset || p.body.end() > a.offset+int64(len(a.data)) {
+	if a == nil || a.File.Number != g.Number || int64(p.Body.Offset) < a.Offset || p.Body.End() > a.Offset+int64(len(a.data)) {
 		return nil
 	}
-	raw := a.data[int64(p.body.offset)-a.offset:][:p.body.length]
-	if checksum(0, raw) != p.body.sum {
+	raw := a.data[int64(p.Body.Offset)-a.Offset:][:p.Body.Length]
+	if framed.Checksum(0, raw) != p.Body.Sum {
 		return nil
 	}
-	return s.parse(raw, p.id, true)
+	return s.parse(raw, p.ID, true)
 }

@@ -1,6 +1,11 @@
 package store
 
-import "kestrel.example/skein/internal/format/wire"
+import (
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/framed"
+	"kestrel.example/skein/internal/store/logfile"
+	"kestrel.example/skein/internal/store/paged"
+)
 
 // A saved message can be confirmed, and so free its room in the outbox, only once it is in the log. So the room for its
 // record is held back from when it is saved, and nothing else may take that.
@@ -13,7 +18,7 @@ type backlog struct {
 }
 
 // roomToLog allows for a message's record and its part of an index.
-func roomToLog(m *wire.Message) int64 { return int64(512 + len(m.Deps)*idSize + m.Size()*5/4) }
+func roomToLog(m *wire.Message) int64 { return int64(512 + len(m.Deps)*paged.IDSize + m.Size()*5/4) }
 
 // oweBacklog has that room held back, and more bytes besides.
 func (s *Store) oweBacklog(more int64) {
@@ -22,7 +27,7 @@ func (s *Store) oweBacklog(more int64) {
 	}
 	if !s.backlog.counted {
 		s.backlog = backlog{counted: true}
-		for _, b := range s.outbox.bundles {
+		for _, b := range s.outbox.Bundles {
 			if !s.Has(b.ID) {
 				s.backlog.bytes += roomToLog(&b.Messages[0])
 			}
@@ -33,9 +38,9 @@ func (s *Store) oweBacklog(more int64) {
 }
 
 // backlogIn returns the room that is held back for the messages that b is about to log.
-func (s *Store) backlogIn(b *wire.Bundle, skipped *skips) (bytes int64) {
+func (s *Store) backlogIn(b *wire.Bundle, skipped *logfile.Skips) (bytes int64) {
 	for i := range b.Messages {
-		if m := &b.Messages[i]; m.Author == s.options.Author && !skipped.has(i) && s.outbox.holds(m.ID) {
+		if m := &b.Messages[i]; m.Author == s.options.Author && !skipped.Has(i) && s.outbox.Holds(m.ID) {
 			bytes += roomToLog(m)
 		}
 	}
@@ -58,7 +63,7 @@ func (s *Store) writeInRoom(size, owed int64, write func() error) error {
 		keep = s.roomNeeded()
 	}
 	_ = s.failed(s.holdRoom())
-	err := s.options.Reserve.Draw(size+frameFixed+maxMeta, keep, write)
+	err := s.options.Reserve.Draw(size+framed.Fixed+framed.MaxMeta, keep, write)
 	if err == nil {
 		s.oweBacklog(-owed)
 	}

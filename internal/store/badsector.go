@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"io/fs"
 	"slices"
 	"strings"
 
 	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/framed"
+	"kestrel.example/skein/internal/store/logfile"
+	"kestrel.example/skein/internal/store/paged"
 )
 
 // A bad sector fails every read for good, and a fault that never ended would stop trimming and GiveUp for good. So a file is
@@ -22,29 +24,19 @@ const (
 	blockSize = 4096
 )
 
-// blamesBytes reports whether the error of a read may be due to the place that was read.
-func blamesBytes(err error) bool {
-	for _, other := range [...]error{io.EOF, disk.ErrTooManyFiles, disk.ErrGone, fs.ErrClosed, fs.ErrPermission} {
-		if errors.Is(err, other) {
-			return false
-		}
-	}
-	return err != nil
-}
-
 // writeOff follows a commit whose probe has worked, when no other goroutine uses the files.
 func (s *Store) writeOff() {
 	u := &s.unread
 	if !u.writeOffDue() {
 		return
 	}
-	key := u.ranges[0].file
-	s.home = writtenOffFS{s.home, s.name(key.number, key.suffix), u.err}
+	key := u.ranges[0].File
+	s.home = writtenOffFS{s.home, s.name(key.Number, key.Suffix), u.err}
 	s.fs, u.blamed = s.home, false
 	s.closeReadCache()
 	for _, g := range s.segments[s.sealed:] {
-		if g.log.file != nil && key == (fileKey{g.number, logSuffix}) {
-			g.log.file = writtenOffFile{g.log.file}
+		if g.log.File != nil && key == (paged.FileKey{Number: g.Number, Suffix: logfile.LogSuffix}) {
+			g.log.File = writtenOffFile{g.log.File}
 		}
 	}
 }
@@ -53,7 +45,7 @@ func (s *Store) writeOff() {
 // Unlike a Fault, it stops nothing.
 func (s *Store) SectorFault() error {
 	for w, ok := s.home.(writtenOffFS); ok; w, ok = w.FS.(writtenOffFS) {
-		if slices.ContainsFunc(s.damaged, func(d damage) bool { return s.name(d.at.segment.number, logSuffix) == w.name }) ||
+		if slices.ContainsFunc(s.damaged, func(d damage) bool { return s.name(d.at.segment.Number, logfile.LogSuffix) == w.name }) ||
 			slices.ContainsFunc(s.remnants, func(r remnant) bool { return s.name(r.number, remnantSuffix) == w.name }) {
 			return w.cause
 		}
@@ -67,7 +59,7 @@ func readsBack(file disk.File, data []byte, offset int64) bool {
 		return true
 	}
 	read := make([]byte, len(data))
-	return readFull(file, read, offset) == nil && bytes.Equal(read, data)
+	return framed.ReadFull(file, read, offset) == nil && bytes.Equal(read, data)
 }
 
 // writtenOffFS is a folder in which one file is written off, also once it has become a remnant.
@@ -78,7 +70,7 @@ type writtenOffFS struct {
 }
 
 func (w writtenOffFS) covers(name string) bool {
-	return name == w.name || strings.Replace(name, remnantSuffix, logSuffix, 1) == w.name
+	return name == w.name || strings.Replace(name, remnantSuffix, logfile.LogSuffix, 1) == w.name
 }
 
 func (w writtenOffFS) Open(name string) (disk.File, error) {
@@ -93,14 +85,14 @@ type writtenOffFile struct{ disk.File }
 
 // ReadAt gives zeros for each block that cannot be read.
 func (f writtenOffFile) ReadAt(into []byte, offset int64) (n int, err error) {
-	if n, err = f.File.ReadAt(into, offset); !blamesBytes(err) {
+	if n, err = f.File.ReadAt(into, offset); !framed.BlamesBytes(err) {
 		return n, err
 	}
 	there := int(min(int64(len(into)), max(0, f.Size()-offset)))
 	for n = 0; n < there; {
 		at := offset + int64(n)
 		block := into[n:min(there, n+int(blockSize-at%blockSize))]
-		if _, err := f.File.ReadAt(block, at); blamesBytes(err) {
+		if _, err := f.File.ReadAt(block, at); framed.BlamesBytes(err) {
 			clear(block)
 		} else if err != nil {
 			return n, err
@@ -116,7 +108,7 @@ func (f writtenOffFile) ReadAt(into []byte, offset int64) (n int, err error) {
 // WriteAt writes whole blocks if it must, since the system reads a block to write a part of it. It keeps all that
 // can be read of them.
 func (f writtenOffFile) WriteAt(data []byte, offset int64) (int, error) {
-	if n, err := f.File.WriteAt(data, offset); !blamesBytes(err) || errors.Is(err, disk.ErrFull) {
+	if n, err := f.File.WriteAt(data, offset); !framed.BlamesBytes(err) || errors.Is(err, disk.ErrFull) {
 		return n, err
 	}
 	from, end := offset-offset%blockSize, offset+int64(len(data))

@@ -6,6 +6,7 @@ import (
 
 	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/logfile"
 )
 
 // badBlock is a disk on which the second block of one file can be neither read nor written in part, until it is written whole.
@@ -65,7 +66,7 @@ func TestSectorThatNeverReadsBecomesDamage(t *testing.T) {
 			s.segmentBytes = 4 * blockSize
 			f.bundles = f.author.chain(t, s, 200)
 			log := readAll(t, s)
-			d.name, s = s.name(1, logSuffix), open(t, d, 2)
+			d.name, s = s.name(1, logfile.LogSuffix), open(t, d, 2)
 			if _, err := readFrom(s, s.First()); !errors.Is(err, ErrUnreadable) {
 				t.Fatalf("at first: %v", err)
 			}
@@ -88,7 +89,7 @@ func TestSectorThatNeverReadsBecomesDamage(t *testing.T) {
 				same(t, "heads", s.Heads(), idsOf(f.bundles[199:]))
 			default:
 				must(t, errors.Join(s.Retain(Limits{Bytes: 30_000, UpTo: s.End().Index}), s.Flush()))
-				if s.segments[0].number == 1 || !s.Has(f.bundles[15].ID) {
+				if s.segments[0].Number == 1 || !s.Has(f.bundles[15].ID) {
 					t.Fatal("the segment is still there, or its IDs are not")
 				}
 			}

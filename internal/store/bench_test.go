@@ -80,7 +80,7 @@ func newHistory(b *testing.B, perBundle, messages int) *history {
 	for i := range messages / perBundle {
 		bundle := source.next(b)
 		must(b, s.Append(bundle))
-		h.messages, h.positions = append(h.messages, bundle.Messages[0].ID), append(h.positions, s.active().end.last)
+		h.messages, h.positions = append(h.messages, bundle.Messages[0].ID), append(h.positions, s.active().End.Last)
 		if i%1000 == 0 {
 			must(b, s.Flush())
 		}

@@ -50,11 +50,11 @@ func (s *Store) unprovenPacked(id wire.ID) (*wire.Bundle, uint64) {
 		return nil, 0
 	}
 	p, err := s.place(at.segment, at.record)
-	if err != nil || p.id != id || p.through <= s.retention.limits.Proven {
+	if err != nil || p.ID != id || p.Through <= s.retention.limits.Proven {
 		return nil, 0
 	}
 	if b, err := s.load(at); err == nil && b.Publisher == s.options.Author && !b.Solo() {
-		return b, p.through
+		return b, p.Through
 	}
 	return nil, 0
 }

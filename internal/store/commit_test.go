@@ -49,7 +49,7 @@ func TestOutboxIsRewrittenBesideTheCommit(t *testing.T) {
 	d := memdisk.New()
 	s, b := open(t, d, 1), a.solo(1)
 	must(t, errors.Join(s.Save(b, ""), s.Append(b), s.Flush(), s.Append(a.solo(1))))
-	s.outbox.stale = true
+	s.outbox.Stale = true
 	if syncs, inTurn, err := commitOnce(s, d); err != nil || syncs != 3 || inTurn != 1 {
 		t.Fatalf("%d syncs, %d of them in turn: %v", syncs, inTurn, err)
 	}

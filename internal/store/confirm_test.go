@@ -17,7 +17,7 @@ func TestCommittedConfirmationOutlastsAFailedSyncAndAPowerLoss(t *testing.T) {
 	must(t, s.Flush())
 	must(t, s.Save(a.solo(10, b.ID), ""))
 	s.Finish(s.Begin(), errInjected)
-	must(t, s.outbox.log.file.Sync())
+	must(t, s.outbox.Log.File.Sync())
 	d.PowerLoss(nil)
 	same(t, "outbox", idsOf(open(t, d, 2).Outbox()), nil)
 }

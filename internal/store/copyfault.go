@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/logfile"
+	"kestrel.example/skein/internal/store/paged"
 )
 
 // A backup may be the only reader of old history. So a read that fails there is a fault of the store like any other: it
@@ -43,12 +45,12 @@ func (s *Store) CopyFailed(err error) {
 	}
 	number, numbered := segmentNumber(path.Base(failed.name))
 	if !numbered { // it is the outbox, all of which is in memory
-		s.outbox.stale, s.maintenanceDue = true, true
+		s.outbox.Stale, s.maintenanceDue = true, true
 		return
 	}
-	key := fileKey{number, path.Ext(failed.name)}
-	_ = s.noteRead(fileRange{key, 0, math.MaxUint32}, failed.error)
-	if i := slices.IndexFunc(s.segments, func(g *segment) bool { return key == fileKey{g.number, logSuffix} }); i >= 0 {
+	key := paged.FileKey{Number: number, Suffix: path.Ext(failed.name)}
+	_ = s.noteRead(paged.Range{File: key, Offset: 0, Length: math.MaxUint32}, failed.error)
+	if i := slices.IndexFunc(s.segments, func(g *segment) bool { return key == paged.FileKey{Number: g.Number, Suffix: logfile.LogSuffix} }); i >= 0 {
 		s.checkSegment(s.segments[i])
 	}
 }

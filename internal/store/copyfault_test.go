@@ -6,10 +6,11 @@ import (
 	"testing"
 
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/logfile"
 )
 
 func TestLogThatACopyCannotReadIsAFaultAndNeverGoesAsZeros(t *testing.T) {
-	for _, suffix := range []string{logSuffix, indexSuffix} {
+	for _, suffix := range []string{logfile.LogSuffix, logfile.IndexSuffix} {
 		var a author
 		d := memdisk.New()
 		s := open(t, d, 1)
@@ -34,7 +35,7 @@ func TestLogThatACopyCannotReadIsAFaultAndNeverGoesAsZeros(t *testing.T) {
 			s.CopyFailed(err)
 			return err
 		}
-		if suffix == indexSuffix { // a restored node builds it again
+		if suffix == logfile.IndexSuffix { // a restored node builds it again
 			must(t, backUp())
 			continue
 		}

@@ -6,6 +6,8 @@ import (
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/framed"
+	"kestrel.example/skein/internal/store/logfile"
 )
 
 // CutBack ends the log where it is no longer whole, by opening the store anew without its manifest. Open then scans
@@ -36,13 +38,13 @@ func (s *Store) BeginCutBack(giveUp wire.ID) *CutBack {
 	if s.frozen > 0 || s.Fault() != nil && !closed {
 		return nil
 	}
-	s.options.Salt = mix(s.options.Salt, 1) // positions after the cut must not be used again
+	s.options.Salt = framed.Mix(s.options.Salt, 1) // positions after the cut must not be used again
 	c := &CutBack{fs: s.home, dir: s.dir, options: s.options, manifest: s.path(manifestName)}
 	if closed {
 		return c
 	}
 	s.rollBack()
-	s.rollBackOutbox()
+	s.outbox.RollBack()
 	if i := s.damageOf(giveUp); i >= 0 {
 		c.aim(s, s.damaged[i].at)
 	}
@@ -53,15 +55,15 @@ func (s *Store) BeginCutBack(giveUp wire.ID) *CutBack {
 
 // aim notes where a record's head is. If that cannot be read, the scan meets worse damage anyway.
 func (c *CutBack) aim(s *Store, at recordRef) {
-	c.offset = headerSize(logMarkValues)
+	c.offset = framed.HeaderSize(logfile.LogMarkValues)
 	if at.record > 0 {
 		before, err := s.place(at.segment, at.record-1)
 		if err != nil {
 			return
 		}
-		c.offset = before.body.end()
+		c.offset = before.Body.End()
 	}
-	c.log, c.mark = s.name(at.segment.number, logSuffix), at.segment.mark()
+	c.log, c.mark = s.name(at.segment.Number, logfile.LogSuffix), at.segment.Mark()
 }
 
 // Run does the disk work. It may run on any goroutine.
@@ -69,7 +71,7 @@ func (c *CutBack) Run() error {
 	if err := c.fs.Scrub(c.dir); err != nil { // a replay would undo the cut
 		return err
 	}
-	if err := remove(c.fs, c.manifest); err != nil {
+	if err := framed.Remove(c.fs, c.manifest); err != nil {
 		return err
 	}
 	if err := c.fs.SyncDir(c.dir); err != nil {
@@ -93,11 +95,11 @@ func (c *CutBack) eraseHead() error {
 	} else if err != nil {
 		return err
 	}
-	defer release(file)
-	if _, err := file.WriteAt(encodeHeader(nil, c.mark), 0); err != nil {
+	defer framed.Release(file)
+	if _, err := file.WriteAt(framed.EncodeHeader(nil, c.mark), 0); err != nil {
 		return err
 	}
-	_, err = file.WriteAt(make([]byte, frameFixed), c.offset)
+	_, err = file.WriteAt(make([]byte, framed.Fixed), c.offset)
 	return err
 }
 
@@ -107,7 +109,7 @@ func (s *Store) FinishCutBack(c *CutBack, err error) {
 		s.options.Shortened = Shortened // the next Open may find the files repaired
 		return
 	}
-	queued, redaction := s.waivers.queued, s.redaction.again()
+	queued, redaction := s.waivers.Queued, s.redaction.again()
 	*s = *c.opened
 	s.redaction, s.maintenanceDue = redaction, s.maintenanceDue || redaction.unsure
 	for _, w := range queued {

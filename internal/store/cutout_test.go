@@ -8,6 +8,8 @@ import (
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/framed"
+	"kestrel.example/skein/internal/store/logfile"
 )
 
 // refill delivers the bundles of the remnants as far as the log has their cites, or has given them up.
@@ -37,7 +39,7 @@ func TestCutOutLosesOnlyItsRecordWhereverThePowerFails(t *testing.T) {
 	}
 	for place, lost := range chains[0] {
 		at, _ := s.find(&lost.ID)
-		damaged, name := sound.Clone(), s.name(at.segment.number, logSuffix)
+		damaged, name := sound.Clone(), s.name(at.segment.Number, logfile.LogSuffix)
 		must(t, damaged.Corrupt(name, int64(bytes.Index(contentOf(t, sound, name), lost.Raw)+10)))
 		cutOut := func(s *Store) error {
 			if s.Get(lost.ID); !s.Has(lost.ID) {
@@ -72,14 +74,14 @@ func TestCutOutLosesOnlyItsRecordWhereverThePowerFails(t *testing.T) {
 
 func TestWhatFollowsAnUnreadableStretchComesBackFromTheSameDisk(t *testing.T) {
 	t.Parallel()
-	for _, limit := range []int64{segmentBytes, 2000} {
+	for _, limit := range []int64{logfile.SegmentBytes, 2000} {
 		var a author
 		d := memdisk.New()
 		s := open(t, d, 1)
 		s.segmentBytes = limit
-		bundles, name := a.chain(t, s, 24), s.name(1, logSuffix)
+		bundles, name := a.chain(t, s, 24), s.name(1, logfile.LogSuffix)
 		log := readAll(t, s)
-		must(t, errors.Join(remove(d, s.name(1, indexSuffix)), remove(d, s.path(manifestName))))
+		must(t, errors.Join(framed.Remove(d, s.name(1, logfile.IndexSuffix)), framed.Remove(d, s.path(manifestName))))
 		at := int64(bytes.Index(contentOf(t, d, name), bundles[0].Raw))
 		zero(t, d, name, at-30, at+30)
 		if s = open(t, d, 2); s.End().Index != 0 {
@@ -100,7 +102,7 @@ func TestFullDiskAtTheStartCostsNoRecordAfterTheDamage(t *testing.T) {
 		var a author
 		d := memdisk.New()
 		s := open(t, d, 1)
-		bundles, name := a.chain(t, s, 12), s.name(1, logSuffix)
+		bundles, name := a.chain(t, s, 12), s.name(1, logfile.LogSuffix)
 		entries := len(readAll(t, s))
 		at := int64(bytes.Index(contentOf(t, d, name), bundles[place].Raw))
 		zero(t, d, name, at-30, at+30)
@@ -138,7 +140,7 @@ func TestEntryThatWasReadSurvivesRotWheneverTheDiskFilled(t *testing.T) {
 		must(t, err)
 		for _, e := range entries {
 			at, _ := s.find(&e.Message.ID)
-			rotten, name := d.Clone(), s.name(at.segment.number, logSuffix)
+			rotten, name := d.Clone(), s.name(at.segment.Number, logfile.LogSuffix)
 			must(t, rotten.Corrupt(name, int64(bytes.Index(contentOf(t, d, name), s.Get(e.Message.ID).Raw)+10)))
 			if end := open(t, rotten, 2).End(); end != s.End() {
 				t.Fatalf("full at commit %d, rot in entry %d: the log ends at %v, and ended at %v", fullAt, e.Position.Index, end, s.End())

@@ -11,6 +11,9 @@ import (
 	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/framed"
+	"kestrel.example/skein/internal/store/logfile"
+	"kestrel.example/skein/internal/store/outfile"
 )
 
 // folder is a closed store with one of every file, and what it should hold.
@@ -29,7 +32,7 @@ func newFolder(t testing.TB) *folder {
 	s := open(t, f.disk, 1)
 	var elsewhere cut.Cut
 	elsewhere.Add(wire.Chain{1}, 1)
-	must(t, s.writePast(&s.past, elsewhere, origin{number: 1}))
+	must(t, s.past.Write(s.files(), elsewhere, logfile.Origin{Number: 1}))
 	must(t, waive(s, Waiver{Cut: elsewhere, Before: []wire.ID{{Height: 1}}, Floor: 2}))
 	s.segmentBytes = 1400
 	f.bundles = f.author.chain(t, s, 12)
@@ -116,7 +119,7 @@ func TestAnyOneBadByteLosesNothing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			step := int64(1)
-			if strings.HasSuffix(name, indexSuffix) { // mostly padding, under one checksum a page
+			if strings.HasSuffix(name, logfile.IndexSuffix) { // mostly padding, under one checksum a page
 				step = 29
 			}
 			for offset := int64(0); offset < size(t, f.disk, name); offset += step {
@@ -197,8 +200,8 @@ func TestRecordBeyondRepairCutsTheLog(t *testing.T) {
 	d := memdisk.New()
 	s := open(t, d, 1)
 	bundles := a.chain(t, s, 8)
-	before, lost := readAll(t, s), s.active().table.records[4].body
-	zero(t, d, s.name(1, logSuffix), int64(lost.offset)-20, int64(lost.offset)+20)
+	before, lost := readAll(t, s), s.active().table.Records[4].Body
+	zero(t, d, s.name(1, logfile.LogSuffix), int64(lost.Offset)-20, int64(lost.Offset)+20)
 
 	s = open(t, d, 2)
 	same(t, "heads", s.Heads(), idsOf(bundles[3:4]))
@@ -218,13 +221,13 @@ func TestSegmentBeyondRepairIsFetchedAgain(t *testing.T) {
 	for _, gone := range []bool{false, true} {
 		f := newFolder(t)
 		s := open(t, f.disk, 2)
-		inFirst := s.segments[0].records
-		must(t, f.disk.Remove(s.name(1, indexSuffix)))
+		inFirst := s.segments[0].Records
+		must(t, f.disk.Remove(s.name(1, logfile.IndexSuffix)))
 		if gone {
-			must(t, f.disk.Remove(s.name(1, logSuffix)))
+			must(t, f.disk.Remove(s.name(1, logfile.LogSuffix)))
 			s = open(t, f.disk, 3)
 		} else {
-			zero(t, f.disk, s.name(1, logSuffix), 100, 700)
+			zero(t, f.disk, s.name(1, logfile.LogSuffix), 100, 700)
 			if err := s.Append(f.bundles[0]); !errors.Is(err, ErrDamaged) || !s.Lost() {
 				t.Fatalf("Append must not guess: %v", err)
 			}
@@ -252,8 +255,8 @@ func TestCutSegmentIsListedWholeAndMendedInPlace(t *testing.T) {
 	sound := memdisk.New()
 	s := open(t, sound, 1)
 	s.segmentBytes = 600_000
-	bundles, name := a.chain(t, s, 2500), s.name(1, logSuffix)
-	log, records, content := readAll(t, s), s.segments[0].records, contentOf(t, sound, name)
+	bundles, name := a.chain(t, s, 2500), s.name(1, logfile.LogSuffix)
+	log, records, content := readAll(t, s), s.segments[0].Records, contentOf(t, sound, name)
 	for _, keep := range []int64{-1, 0, int64(len(content)) / 3} {
 		d := sound.Clone()
 		if put(t, d, name, content[:max(0, keep)]); keep < 0 {
@@ -276,7 +279,7 @@ func TestCutSegmentIsListedWholeAndMendedInPlace(t *testing.T) {
 			t.Errorf("%d records took %d rounds and %d syncs", records, rounds, syncs)
 		}
 		d.PowerLoss(nil)
-		must(t, d.Remove(s.name(1, indexSuffix)))
+		must(t, d.Remove(s.name(1, logfile.IndexSuffix)))
 		same(t, "log, from the mended file alone", readAll(t, open(t, d, 3)), log)
 	}
 }
@@ -286,7 +289,7 @@ func TestNewMessagesFlowPastDamage(t *testing.T) {
 	d := memdisk.New()
 	s := open(t, d, 1)
 	packed := a.chain(t, s, 2)[1]
-	must(t, d.Corrupt(s.name(1, logSuffix), s.active().size-100))
+	must(t, d.Corrupt(s.name(1, logfile.LogSuffix), s.active().Size-100))
 
 	s = open(t, d, 2)
 	s.segmentBytes = 1000
@@ -308,15 +311,15 @@ func TestLossOfAllCopiesIsReported(t *testing.T) {
 		var a author
 		d := memdisk.New()
 		s := open(t, d, 1)
-		ends := []int64{headerSize(outboxMarkValues)}
+		ends := []int64{framed.HeaderSize(outfile.MarkValues)}
 		for range 3 {
 			must(t, s.Save(a.solo(10), ""))
-			ends = append(ends, s.outbox.log.size)
+			ends = append(ends, s.outbox.Log.Size)
 		}
 		must(t, s.Flush())
 		want := slices.Delete(idsOf(s.Outbox()), lost, lost+1)
 		zero(t, d, s.outboxPath(), ends[lost], ends[lost+1])
-		must(t, d.Remove(s.path(spareName)))
+		must(t, d.Remove(s.path(outfile.SpareName)))
 
 		s = open(t, d, 2)
 		same(t, "outbox", idsOf(s.Outbox()), want)
@@ -346,7 +349,7 @@ func TestMendedHeadStaysAHead(t *testing.T) {
 	d := memdisk.New()
 	s := open(t, d, 1)
 	last := a.chain(t, s, 3)[2]
-	must(t, d.Corrupt(s.name(1, logSuffix), s.active().size-1))
+	must(t, d.Corrupt(s.name(1, logfile.LogSuffix), s.active().Size-1))
 	s = open(t, d, 2)
 	must(t, s.Mend(last))
 	same(t, "heads", s.Heads(), []wire.ID{last.ID})

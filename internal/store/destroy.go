@@ -5,6 +5,9 @@ import (
 	"slices"
 
 	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/framed"
+	"kestrel.example/skein/internal/store/keyring"
+	"kestrel.example/skein/internal/store/outfile"
 )
 
 // shelvedSuffix ends the name of a file that Shelve has put out of a store's sight.
@@ -41,7 +44,7 @@ func Destroy(fsys disk.FS, dir string) error {
 
 // DestroyHistory is Destroy that leaves one copy of what SalvageKeys reads.
 func DestroyHistory(fsys disk.FS, dir string) error {
-	return removeAllBut(fsys, dir, func(name string) bool { return name == outboxName || path.Ext(name) == keySuffixes[0] })
+	return removeAllBut(fsys, dir, func(name string) bool { return name == outfile.Name || path.Ext(name) == keyring.Suffixes[0] })
 }
 
 // removeAllBut removes dir too, if nothing stays.
@@ -52,13 +55,13 @@ func removeAllBut(fsys disk.FS, dir string, stays func(name string) bool) error 
 		return err
 	}
 	for _, name := range slices.Backward(names) {
-		if err := remove(fsys, path.Join(dir, name)); err != nil && owned(name) {
+		if err := framed.Remove(fsys, path.Join(dir, name)); err != nil && owned(name) {
 			return err
 		}
 	}
 	if err := fsys.SyncDir(dir); err != nil || !all {
 		return err
 	}
-	_ = remove(fsys, dir) // it may hold another program's folders
+	_ = framed.Remove(fsys, dir) // it may hold another program's folders
 	return fsys.SyncDir(path.Dir(dir))
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/framed"
+	"kestrel.example/skein/internal/store/logfile"
 )
 
 // Trimmed text must leave the remnants and the shelved files too. Their other bundles may be the only copies, so the
@@ -40,62 +42,52 @@ func (s *Store) sideFiles() (files []sideFile) {
 
 // erase durably zeroes the bundles of f whose IDs are among trimmed, which ascend. In a remnant it also zeroes what
 // is damaged, since that may hold the same text and will never be delivered. It may run on any goroutine.
-func (s *Store) erase(f *sideFile, trimmed []trimmedID) error {
-	if len(trimmed) == 0 || trimmed[0].id.Height > f.heights.high || trimmed[len(trimmed)-1].id.Height < f.heights.low {
+func (s *Store) erase(f *sideFile, trimmed []logfile.Listed) error {
+	if len(trimmed) == 0 || trimmed[0].ID.Height > f.heights.high || trimmed[len(trimmed)-1].ID.Height < f.heights.low {
 		return nil
 	}
 	file, err := s.fs.Open(f.name)
-	if permanent(err) {
+	if framed.Permanent(err) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	defer release(file)
-	w, left := newWindow(file), heightRange{low: math.MaxUint64}
-	for offset := int64(0); offset < w.size && w.err == nil; {
-		next, start := w.seek(offset, w.size)
+	defer framed.Release(file)
+	w, left := framed.NewWindow(file), heightRange{low: math.MaxUint64}
+	for offset := int64(0); offset < w.Size && w.Err == nil; {
+		next, start := w.Next(offset, w.Size)
 		if f.remnant {
-			w.zero(offset, start)
+			w.Zero(offset, start)
 		}
-		if start == w.size {
+		if start == w.Size {
 			break
 		}
-		offset = next.body.end()
+		offset = next.Body.End()
 		b := s.bundleIn(w, next)
 		if b != nil && among(trimmed, b.ID) || b == nil && f.remnant {
-			w.zero(int64(next.body.offset), offset)
+			w.Zero(int64(next.Body.Offset), offset)
 		} else if b != nil {
 			left = heightRange{min(left.low, b.ID.Height), max(left.high, b.ID.Height)}
 		}
 	}
-	if w.err != nil {
-		return w.err
+	if w.Err != nil {
+		return w.Err
 	}
 	f.heights = left
 	return file.Sync()
 }
 
-func among(trimmed []trimmedID, id wire.ID) bool {
-	_, found := slices.BinarySearchFunc(trimmed, id, func(t trimmedID, id wire.ID) int { return t.id.Compare(id) })
+func among(trimmed []logfile.Listed, id wire.ID) bool {
+	_, found := slices.BinarySearchFunc(trimmed, id, func(t logfile.Listed, id wire.ID) int { return t.ID.Compare(id) })
 	return found
 }
 
 // bundleIn returns the good bundle that is the body of a frame, or nil.
-func (s *Store) bundleIn(w *window, f frame) *wire.Bundle {
-	raw, summed := w.body(f.body)
+func (s *Store) bundleIn(w *framed.Window, f framed.Frame) *wire.Bundle {
+	raw, summed := w.Body(f.Body)
 	b, err := s.options.Codec.Parse(s.options.Channel, raw)
 	if err != nil || !summed && !s.options.Codec.Verify(b) {
 		return nil
 	}
 	return b
-}
-
-// zero writes zeros over the bytes in [from, to) that are not zeros already.
-func (w *window) zero(from, to int64) {
-	for ; from < min(to, w.size) && w.err == nil; from += windowSize {
-		data := w.at(from, min(windowSize, to-from))
-		if slices.ContainsFunc(data, func(b byte) bool { return b != 0 }) {
-			_, w.err = w.file.WriteAt(make([]byte, len(data)), from)
-		}
-	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/logfile"
 )
 
 // Two chains are written in turn. The first is cut at a damaged record and waits, while the second is delivered
@@ -29,7 +30,7 @@ func TestTrimmedTextLeavesRemnantsAndShelvedFiles(t *testing.T) {
 		holders := func(b *wire.Bundle) []string {
 			return slices.DeleteFunc(d.Files(), func(name string) bool { return !bytes.Contains(contentOf(t, d, name), b.Messages[0].Payload) })
 		}
-		name, lost := s.name(1, logSuffix), chains[0][0]
+		name, lost := s.name(1, logfile.LogSuffix), chains[0][0]
 		if shelved {
 			must(t, Shelve(d, testDir))
 			s = open(t, d, 2)

@@ -7,13 +7,14 @@ import (
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/framed"
 )
 
 const (
 	// probeName is the file that a commit writes and removes, to see whether the disk works again.
 	probeName = "probe"
 	// probeBytes is what the largest message takes in the outbox, its spare and the log.
-	probeBytes = (copies + 2) * wire.MaxBundle
+	probeBytes = (framed.Copies + 2) * wire.MaxBundle
 )
 
 // Fault returns why a write, a sync or a read has failed, until a probe has found that the disk works again.
@@ -46,37 +47,37 @@ func (s *Store) failed(err error) error {
 func (s *Store) planProbe(c *Commit) {
 	if c.probes, s.probeDue = s.probeDue, false; c.probes {
 		log := &s.active().log
-		c.probeName, c.settles = s.path(probeName), !s.lost && (log.file == nil || !log.excess)
-		for _, t := range [...]*tail{log, &s.outbox.log} {
-			if t.file != nil {
-				c.syncs = append(c.syncs, t.file)
+		c.probeName, c.settles = s.path(probeName), !s.lost && (log.File == nil || !log.Excess)
+		for _, t := range [...]*framed.Tail{log, &s.outbox.Log} {
+			if t.File != nil {
+				c.syncs = append(c.syncs, t.File)
 			}
 		}
 	}
 }
 
 func probe(fsys disk.FS, name string) error {
-	err := writeSynced(fsys, name, func(file disk.File) error {
+	err := framed.WriteSynced(fsys, name, func(file disk.File) error {
 		if err := file.Append(make([]byte, probeBytes), nil); err != nil {
 			return err
 		}
-		return readFull(file, make([]byte, 1), 0)
+		return framed.ReadFull(file, make([]byte, 1), 0)
 	})
-	return errors.Join(err, remove(fsys, name))
+	return errors.Join(err, framed.Remove(fsys, name))
 }
 
 // Bytes returns about how much of the disk the store takes.
 func (s *Store) Bytes() int64 {
-	return s.LogBytes() + s.outbox.log.size + s.outbox.spare.size + s.keyBytes() + s.past.ledgerBytes() + s.past.cutBytes()
+	return s.LogBytes() + s.outbox.Log.Size + s.outbox.Spare.Size + s.keyBytes() + s.past.LedgerBytes() + s.past.CutBytes()
 }
 
 // LogBytes returns the part of Bytes that Limits.Bytes is for.
 func (s *Store) LogBytes() (total int64) {
 	for i, g := range s.segments {
 		if i < s.sealed {
-			total += g.bytes()
+			total += g.Bytes()
 		} else {
-			total += g.size
+			total += g.Size
 		}
 	}
 	return total

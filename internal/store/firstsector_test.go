@@ -7,6 +7,8 @@ import (
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/framed"
+	"kestrel.example/skein/internal/store/logfile"
 )
 
 const sector = 512
@@ -21,8 +23,8 @@ func TestBadFirstSectorOfALogSparesItsOtherRecords(t *testing.T) {
 			bundles = append(bundles, a.chain(t, s, 12)...)
 			must(t, s.rotate())
 		}
-		must(t, remove(d, s.path(manifestName)))
-		zero(t, d, s.name(uint64(segments), logSuffix), 0, sector)
+		must(t, framed.Remove(d, s.path(manifestName)))
+		zero(t, d, s.name(uint64(segments), logfile.LogSuffix), 0, sector)
 
 		s = open(t, d, 2)
 		if s.shortened != Shortened {
@@ -47,7 +49,7 @@ func TestBadFirstSectorOfTheOutboxSparesItsOtherEntries(t *testing.T) {
 			s.Confirm(s.Outbox()[0].ID)
 		}
 		if confirmed {
-			must(t, s.outbox.spare.file.Sync())
+			must(t, s.outbox.Spare.File.Sync())
 		}
 		var want []wire.ID
 		for range 20 {

@@ -10,6 +10,10 @@ import (
 	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/framed"
+	"kestrel.example/skein/internal/store/logfile"
+	"kestrel.example/skein/internal/store/past"
+	"kestrel.example/skein/internal/store/smallfile"
 )
 
 // written returns a message in the chain with that number.
@@ -41,14 +45,14 @@ func trimTo(t testing.TB, s *Store, limit int64) func() {
 
 func TestForgettingIsExactOnBothSides(t *testing.T) {
 	t.Parallel()
-	const authors = maxRecent + 500
+	const authors = past.MaxRecent + 500
 	d := memdisk.New()
 	s := open(t, d, 1)
 	all := appendPacked(t, s, 300, authors, 1, trimTo(t, s, 50_000))
 	d.PowerLoss(nil)
 	s = open(t, d, 2)
-	if s.Horizon() < 1000 || s.Floor()-s.Horizon() < 7000 || s.past.ledgerBytes() > minLedgerBytes || s.WholeFrom() != 0 {
-		t.Fatalf("horizon %d, floor %d, %d bytes of IDs", s.Horizon(), s.Floor(), s.past.ledgerBytes())
+	if s.Horizon() < 1000 || s.Floor()-s.Horizon() < 7000 || s.past.LedgerBytes() > past.MinLedgerBytes || s.WholeFrom() != 0 {
+		t.Fatalf("horizon %d, floor %d, %d bytes of IDs", s.Horizon(), s.Floor(), s.past.LedgerBytes())
 	}
 	for _, b := range all {
 		for _, again := range []*wire.Bundle{b, b.Messages[7].Alone()} {
@@ -81,7 +85,7 @@ func TestDamageToThePastNeverCausesADuplicate(t *testing.T) {
 	t.Parallel()
 	sound := memdisk.New()
 	s := open(t, sound, 1)
-	all := appendPacked(t, s, 60, maxRecent+500, 1, trimTo(t, s, 50_000))
+	all := appendPacked(t, s, 60, past.MaxRecent+500, 1, trimTo(t, s, 50_000))
 	for seed := range uint64(300) {
 		d := sound.Clone()
 		wreck(t, d, seeded(seed))
@@ -98,14 +102,14 @@ func TestEitherCopyOfThePastIsEnough(t *testing.T) {
 	t.Parallel()
 	sound := memdisk.New()
 	s := open(t, sound, 1)
-	all := appendPacked(t, s, 40, maxRecent+500, 1, trimTo(t, s, 50_000))
+	all := appendPacked(t, s, 40, past.MaxRecent+500, 1, trimTo(t, s, 50_000))
 	older := sound.Clone()
-	all = append(all, appendPacked(t, s, 60, maxRecent+500, 1, trimTo(t, s, 50_000))...)
-	for _, name := range []string{s.path(floorName), s.path(forgottenName)} {
+	all = append(all, appendPacked(t, s, 60, past.MaxRecent+500, 1, trimTo(t, s, 50_000))...)
+	for _, name := range []string{s.path(past.FloorName), s.path(past.ForgottenName)} {
 		for harm, content := range map[string][]byte{"emptied": nil, "put back": contentOf(t, older, name)} {
 			d := sound.Clone()
 			// The first start mends the copy, or the second loss would leave none.
-			for _, lost := range []string{name, name + twinSuffix} {
+			for _, lost := range []string{name, name + smallfile.TwinSuffix} {
 				put(t, d, lost, content)
 				got := open(t, d, 2)
 				if !bytes.Equal(got.Forgotten().Append(nil), s.Forgotten().Append(nil)) || got.Horizon() != s.Horizon() || !got.Had(all[0].ID) {
@@ -118,7 +122,7 @@ func TestEitherCopyOfThePastIsEnough(t *testing.T) {
 
 func TestMessageThatOnlyABlindHeightKeepsOutIsReported(t *testing.T) {
 	s := open(t, memdisk.New(), 1)
-	s.past.lose(10)
+	s.past.Lose(10)
 	low := written(1, 0, 1)
 	for _, b := range []*wire.Bundle{low, pack(nil, low), pack([]wire.ID{{Height: 20}}, low)} {
 		same(t, "reported", s.WaiverFor(b).Gaps, []wire.ID{low.ID})
@@ -133,10 +137,10 @@ func TestCoveredMessageIsReportedOnlyIfItsChainMayRepeatHeightsUnseen(t *testing
 	packed := func(series wire.Series, m *wire.Message) *wire.Bundle {
 		return series.Pack(testChannel, testKey, nil, []*wire.Message{m})
 	}
-	s.past.skip(10)
-	s.past.forgotten.AddBundle(message(5, false).Alone())
+	s.past.Skip(10)
+	s.past.Forgotten.AddBundle(message(5, false).Alone())
 	for i := range uint64(cut.MaxBursts) { // another author's push it into its row
-		s.past.forgotten.AddBundle((&wire.Message{ID: wire.ID{Height: 1}, Date: 100 + 2*i}).Alone())
+		s.past.Forgotten.AddBundle((&wire.Message{ID: wire.ID{Height: 1}, Date: 100 + 2*i}).Alone())
 	}
 	for name, c := range map[string]struct {
 		b       *wire.Bundle
@@ -159,9 +163,9 @@ func TestCutVouchesOnlyForWhatTheMemberCannotHaveSkipped(t *testing.T) {
 		return (&wire.Message{ID: wire.ID{Height: height}, Date: date}).Alone()
 	}
 	s := open(t, memdisk.New(), 1)
-	s.past.floor, s.past.horizon, s.waivers.above = 10, 10, 5
-	s.past.forgotten.AddBundle(message(2, 100))
-	s.past.forgotten.AddBundle(message(8, 0))
+	s.past.Floor, s.past.Horizon, s.waivers.Above = 10, 10, 5
+	s.past.Forgotten.AddBundle(message(2, 100))
+	s.past.Forgotten.AddBundle(message(8, 0))
 	for b, want := range map[*wire.Bundle]bool{message(2, 100): true, message(4, 0): false, message(5, 0): true} {
 		if s.Recognise(b); !s.Has(b.ID) || s.Had(b.ID) != want {
 			t.Errorf("it has had the message at height %d: %v", b.ID.Height, s.Had(b.ID))
@@ -199,7 +203,7 @@ func TestTrimWaitsForAMendButNotForEver(t *testing.T) {
 		s.segmentBytes = 1
 		all := appendPacked(t, s, 10, 3, 1, func() {})
 		limit := s.Bytes() * 3 / 4
-		must(t, d.Corrupt(s.name(1, logSuffix), 500))
+		must(t, d.Corrupt(s.name(1, logfile.LogSuffix), 500))
 		trimTo(t, s, limit)()
 		if same(t, "damaged", s.Damaged(), idsOf(all[:1])); s.First() != (Position{}) {
 			t.Fatal("it did not wait")
@@ -246,7 +250,7 @@ func TestNewcomerSkipsExactlyAPrefix(t *testing.T) {
 				t.Fatalf("table %s, from bundle %d: %d entries", table, first, n.End().Index)
 			}
 		}
-		must(t, remove(d, s.path(chainsName)))
+		must(t, framed.Remove(d, s.path(chainsName)))
 	}
 	if must(t, s.Flush()); !slices.Contains(d.Files(), s.path(chainsName)) {
 		t.Fatal("the table was not made again")
@@ -266,7 +270,7 @@ func TestLookupReadsOnePageOfEachArray(t *testing.T) {
 			return nil
 		})
 		for _, b := range all[:160] {
-			clear(s.readCache().pages[:])
+			s.readCache().pages.DropPages()
 			if id := b.Messages[20].ID; !s.Has(id) {
 				t.Fatalf("%v is not found", id)
 			}
@@ -289,13 +293,13 @@ func TestTrimmingDamageHidesNoNewMessageAndRepeatsNoOld(t *testing.T) {
 		lost := pack(nil, only)
 		must(t, errors.Join(s.Append(lost), s.Flush()))
 		appendPacked(t, s, 10, 3, 1, func() {})
-		name := s.name(1, logSuffix)
+		name := s.name(1, logfile.LogSuffix)
 		must(t, d.Corrupt(name, int64(len(contentOf(t, d, name))-10)))
 		if harm != "a bundle" {
 			put(t, d, name, nil)
 		}
 		if harm == "the log and its index" {
-			put(t, d, s.name(1, indexSuffix), nil)
+			put(t, d, s.name(1, logfile.IndexSuffix), nil)
 		}
 		for trimTo(t, s, 10_000)(); s.Horizon() < 100; {
 			appendPacked(t, s, 50, 3, 1, trimTo(t, s, 10_000))

@@ -8,6 +8,8 @@ import (
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/keyring"
+	"kestrel.example/skein/internal/store/outfile"
 )
 
 func onRealDisk(b *testing.B) (*disk.Dir, *Store) {
@@ -38,8 +40,8 @@ func BenchmarkKeys(b *testing.B) {
 			d, s := onRealDisk(b)
 			message, commit := written(0, 0, 5), time.Duration(0)
 			for i := range count {
-				s.outbox.add(message, note{key: hashKey(fmt.Sprint(i))})
-				if s.outbox.cancel(0, kindConfirmed); i%1000 == 999 {
+				s.outbox.Add(message, outfile.Note{Key: keyring.HashKey(fmt.Sprint(i))})
+				if s.outbox.Cancel(0, outfile.KindConfirmed); i%1000 == 999 {
 					s.maintenanceDue = true
 					commit = slowest(commit, func() { must(b, s.Flush()) })
 				}
@@ -92,7 +94,7 @@ func BenchmarkForgetting(b *testing.B) {
 			}
 			b.ReportMetric(first.Seconds()*1e3, "ms-first-cut")
 			b.ReportMetric(float64(size), "B-cut")
-			b.ReportMetric(float64(s.past.ledgerBytes()), "B-ids")
+			b.ReportMetric(float64(s.past.LedgerBytes()), "B-ids")
 			b.ReportMetric(float64(s.Bytes()), "B-disk")
 			b.ReportMetric(commit.Seconds()*1e3, "ms-slowest-commit")
 		})

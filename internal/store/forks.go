@@ -13,7 +13,7 @@ import (
 // without its cites, and the cut does not name it exactly, anything lower may be an ancestor of what the log has.
 func (s *Store) SkipsAncestors(b *wire.Bundle) bool {
 	v := &s.waivers
-	if !b.Solo() || b.ID.Height <= v.lateUnder || !v.borrowed.Reached(&b.Messages[0]) || v.borrowed.Names(&b.Messages[0]) || s.Old(b) {
+	if !b.Solo() || b.ID.Height <= v.LateUnder || !v.Borrowed.Reached(&b.Messages[0]) || v.Borrowed.Names(&b.Messages[0]) || s.Old(b) {
 		return false
 	}
 	return slices.ContainsFunc(b.Cites, func(id wire.ID) bool { return !s.Has(id) && !s.GivenUp(id) })

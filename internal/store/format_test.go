@@ -12,13 +12,19 @@ import (
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/framed"
+	"kestrel.example/skein/internal/store/keyring"
+	"kestrel.example/skein/internal/store/logfile"
+	"kestrel.example/skein/internal/store/outfile"
+	"kestrel.example/skein/internal/store/past"
+	"kestrel.example/skein/internal/store/smallfile"
 )
 
 func contentOf(t testing.TB, d *memdisk.Disk, name string) []byte {
 	file, err := d.Open(name)
 	must(t, err)
 	data := make([]byte, file.Size())
-	must(t, readFull(file, data, 0))
+	must(t, framed.ReadFull(file, data, 0))
 	return data
 }
 
@@ -62,9 +68,9 @@ func listing(t *testing.T, s *Store) string {
 // A folder of each format opens with all that the version which wrote it listed, then and after more commits.
 func TestGoldenFolders(t *testing.T) {
 	if *update {
-		writeGolden(t, fmt.Sprint("testdata/format", version))
+		writeGolden(t, fmt.Sprint("testdata/format", framed.Version))
 	}
-	for format := 1; format <= version; format++ {
+	for format := 1; format <= framed.Version; format++ {
 		golden, d := fmt.Sprint("testdata/format", format), memdisk.New()
 		files, err := os.ReadDir(golden)
 		must(t, err)
@@ -77,10 +83,10 @@ func TestGoldenFolders(t *testing.T) {
 		must(t, err)
 		for range 2 {
 			s := open(t, d, 2)
-			if got := listing(t, s); got != string(want) || s.Dirty() && format == version {
+			if got := listing(t, s); got != string(want) || s.Dirty() && format == framed.Version {
 				t.Fatalf("format %d: Dirty is %v, and it holds:\n%s", format, s.Dirty(), got)
 			}
-			if format > 1 && (s.Skipped() != 1 || s.past.ledgerBytes() == 0 || !knows(t, s, 0, written(0, 0, 5))) {
+			if format > 1 && (s.Skipped() != 1 || s.past.LedgerBytes() == 0 || !knows(t, s, 0, written(0, 0, 5))) {
 				t.Fatalf("format %d has lost its gap, its ledger or its key table", format)
 			}
 			must(t, s.Flush())
@@ -104,7 +110,7 @@ func writeGolden(t *testing.T, golden string) {
 	post(3, 1, 2, 3)
 	must(t, errors.Join(s.Save(b, "0"), waive(s, Waiver{Gaps: []wire.ID{{Height: 3}}}), s.Retain(Limits{Bytes: 12_000, UpTo: s.End().Index}), s.Flush()))
 	s.Confirm(b.ID)
-	job := &keyJob{table: keyTable{number: 1, first: 1, segment: 3}, fresh: s.outbox.uses[hashKey("0")].appendRow(nil, hashKey("0"))}
+	job := &keyJob{table: keyring.Table{Number: 1, First: 1, Segment: 3}, fresh: s.outbox.Uses[keyring.HashKey("0")].AppendRow(nil, keyring.HashKey("0"))}
 	job.run(s)
 	s.finishKeys(job)
 	must(t, errors.Join(s.Flush(), os.RemoveAll(golden), os.Mkdir(golden, 0o755), os.WriteFile(golden+".txt", []byte(listing(t, s)), 0o644)))
@@ -115,7 +121,7 @@ func writeGolden(t *testing.T, golden string) {
 
 func TestAnotherChannelsFilesAreRefused(t *testing.T) {
 	f := newFolder(t)
-	for _, gone := range [][]string{{outboxName, spareName}, {outboxName, spareName, "00000003.log"}, {manifestName, "00000001.log"}} {
+	for _, gone := range [][]string{{outfile.Name, outfile.SpareName}, {outfile.Name, outfile.SpareName, "00000003.log"}, {manifestName, "00000001.log"}} {
 		d := f.disk.Clone()
 		for _, name := range gone {
 			must(t, d.Remove(path.Join(testDir, name)))
@@ -134,10 +140,10 @@ func TestAnotherChannelsFilesAreRefused(t *testing.T) {
 
 func TestNewerFormatIsRefused(t *testing.T) {
 	f := newFolder(t)
-	for _, base := range []string{"00000003.log", outboxName, manifestName, floorName} {
+	for _, base := range []string{"00000003.log", outfile.Name, manifestName, past.FloorName} {
 		d, name := f.disk.Clone(), path.Join(testDir, base)
-		head := append(append(beginFrame(nil), magic...), version+1)
-		endFrame(head, 0, nil)
+		head := append(append(framed.Begin(nil), framed.Magic...), framed.Version+1)
+		framed.End(head, 0, nil)
 		put(t, d, name, append(head, "anything"...))
 		before := d.Usage()
 		if _, err := Open(d, testDir, Options{Channel: testChannel}); !errors.Is(err, ErrNewerFormat) || d.Usage() != before {
@@ -168,25 +174,25 @@ func FuzzFolder(f *testing.F) {
 // FuzzParsers reaches the parsers that checksums would keep a fuzzer from.
 func FuzzParsers(f *testing.F) {
 	folder := newFolder(f)
-	manifest, err := ReadFile(folder.disk, path.Join(testDir, manifestName))
+	manifest, err := smallfile.Read(folder.disk, path.Join(testDir, manifestName))
 	must(f, err)
 	f.Add(manifest)
-	f.Add((&recordHead{id: folder.retired, entries: 1, skips: (*skips)(nil).with(9)}).append(nil))
-	f.Add(entryHead{kindFollows, 1, hashKey("key"), Position{1, 2}}.append(nil))
-	for _, name := range []string{floorName, waivedName} {
-		data, err := ReadFile(folder.disk, path.Join(testDir, name))
+	f.Add((&logfile.RecordHead{ID: folder.retired, Entries: 1, Skips: (*logfile.Skips)(nil).With(9)}).Append(nil))
+	f.Add(outfile.EntryHead{Kind: outfile.KindFollows, Serial: 1, Key: keyring.HashKey("key"), Follows: Position{Index: 1, Hash: 2}}.Append(nil))
+	for _, name := range []string{past.FloorName, past.WaivedName} {
+		data, err := smallfile.Read(folder.disk, path.Join(testDir, name))
 		must(f, err)
 		f.Add(data)
 	}
-	f.Add([]byte(Position{1, 2}.String()))
+	f.Add([]byte(Position{Index: 1, Hash: 2}.String()))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if h, ok := parseRecordHead(data); ok {
-			again, _ := parseRecordHead(h.append(nil))
-			same(t, "record head", again.append(nil), h.append(nil))
+		if h, ok := logfile.ParseRecordHead(data); ok {
+			again, _ := logfile.ParseRecordHead(h.Append(nil))
+			same(t, "record head", again.Append(nil), h.Append(nil))
 		}
-		if h, ok := parseEntryHead(data); ok {
-			again, _ := parseEntryHead(h.append(nil))
-			same(t, "entry head", []entryHead{again}, []entryHead{h})
+		if h, ok := outfile.ParseEntryHead(data); ok {
+			again, _ := outfile.ParseEntryHead(h.Append(nil))
+			same(t, "entry head", []outfile.EntryHead{again}, []outfile.EntryHead{h})
 		}
 		if segments, heads, ok := parseManifest(data); ok {
 			same(t, "manifest", encodeManifest(segments, heads), data)
@@ -195,16 +201,16 @@ func FuzzParsers(f *testing.F) {
 			again, _ := ParsePosition(p.String())
 			same(t, "position", []Position{again}, []Position{p})
 		}
-		if p, first, ok := parsePast(data); ok {
-			again, _, _ := parsePast(p.append(nil, first))
-			same(t, "past", again.append(nil, first), p.append(nil, first))
+		if p, first, ok := past.Parse(data); ok {
+			again, _, _ := past.Parse(p.Append(nil, first))
+			same(t, "past", again.Append(nil, first), p.Append(nil, first))
 		}
-		if p, _ := parseWaived(data, false); len(p.ids) > len(data)/wire.HashSize+1 || len(p.gaps) > maxGaps {
-			t.Fatalf("%d passed IDs in %d bytes", len(p.ids), len(data))
+		if p, _ := past.ParseWaived(data, false); len(p.IDs) > len(data)/wire.HashSize+1 || len(p.Gaps) > past.MaxGaps {
+			t.Fatalf("%d passed IDs in %d bytes", len(p.IDs), len(data))
 		}
-		var o outbox
-		if o.replayKeys(data); len(o.uses) > len(data)/(2*wire.HashSize) {
-			t.Fatalf("%d keys in %d bytes", len(o.uses), len(data))
+		var o outfile.Outbox
+		if o.ReplayKeys(data); len(o.Uses) > len(data)/(2*wire.HashSize) {
+			t.Fatalf("%d keys in %d bytes", len(o.Uses), len(data))
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/logfile"
 )
 
 // noGrowth is a full disk that overwrites in place, as ext4 does.
@@ -84,7 +85,7 @@ func TestMarkThatAFullDiskRefusedIsWrittenOnceThereIsRoom(t *testing.T) {
 	must(t, errors.Join(s.Flush(), s.Fault()))
 	end := s.End()
 
-	must(t, d.Corrupt(s.name(1, logSuffix), s.active().size-1))
+	must(t, d.Corrupt(s.name(1, logfile.LogSuffix), s.active().Size-1))
 	if s = open(t, d, 3); s.End() != end || !s.IsDamaged(last.ID) {
 		t.Fatalf("damage was taken for a torn write: the log ends at %v, and did at %v", s.End(), end)
 	}
@@ -113,7 +114,7 @@ func TestSegmentThatGotNoHeaderIsNoDamage(t *testing.T) {
 			if must(t, s.rotate()); sealed {
 				must(t, s.Flush())
 			}
-			put(t, d, s.name(2, logSuffix), content) // as a full disk or a power loss leaves it
+			put(t, d, s.name(2, logfile.LogSuffix), content) // as a full disk or a power loss leaves it
 			if s = open(t, d, 2); s.shortened == Shortened || len(s.remnants) > 0 {
 				t.Errorf("%d zeros, after a segment that is sealed: %v, count as damage", len(content), sealed)
 			}
@@ -127,7 +128,7 @@ func TestBackupKeepsWhatHadNoRoomForARemnant(t *testing.T) {
 		d, backup := memdisk.New(), memdisk.New()
 		s := open(t, d, 1)
 		bundles := a.chain(t, s, 20)
-		zero(t, d, s.name(1, logSuffix), from, from+2*sector)
+		zero(t, d, s.name(1, logfile.LogSuffix), from, from+2*sector)
 		d.SetFull(true)
 		images, err := open(t, d, 2).Freeze()
 		must(t, err)

@@ -4,21 +4,11 @@ import (
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/logfile"
 )
 
-// below is a.Compare(b) < 0, but seldom looks past the first bytes of the hashes.
-func below(a, b *wire.ID) bool {
-	if a.Height != b.Height {
-		return a.Height < b.Height
-	}
-	if tagOf(a) != tagOf(b) {
-		return tagOf(a) < tagOf(b)
-	}
-	return *a != *b && a.Compare(*b) < 0
-}
-
 // uncovered removes the heads that b cites or holds. Only a message that it skips can have been one.
-func uncovered(heads []wire.ID, b *wire.Bundle, skipped *skips) []wire.ID {
+func uncovered(heads []wire.ID, b *wire.Bundle, skipped *logfile.Skips) []wire.ID {
 	heads = without(heads, b.Cites)
 	if skipped == nil {
 		return heads
@@ -31,10 +21,10 @@ func without(ids, gone []wire.ID) []wire.ID {
 	if len(gone) == 0 {
 		return ids
 	}
-	kept := searchBack(len(ids), func(i int) bool { return ids[i].Height >= gone[0].Height })
+	kept := logfile.SearchBack(len(ids), func(i int) bool { return ids[i].Height >= gone[0].Height })
 	next := kept
 	for ; next < len(ids) && len(gone) > 0; next++ {
-		for len(gone) > 0 && below(&gone[0], &ids[next]) {
+		for len(gone) > 0 && logfile.Below(&gone[0], &ids[next]) {
 			gone = gone[1:]
 		}
 		if len(gone) == 0 || gone[0] != ids[next] {
@@ -46,7 +36,7 @@ func without(ids, gone []wire.ID) []wire.ID {
 }
 
 func (s *Store) addHead(id wire.ID) {
-	i := searchBack(len(s.heads), func(i int) bool { return !below(&s.heads[i], &id) })
+	i := logfile.SearchBack(len(s.heads), func(i int) bool { return !logfile.Below(&s.heads[i], &id) })
 	s.heads = slices.Insert(s.heads, i, id)
 }
 

@@ -4,31 +4,10 @@ import (
 	"errors"
 
 	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/framed"
 )
 
 // A commit that only appends can leave its syncs to the node's journal. Any other syncs the store's files.
-
-// maxFresh bounds the frames that a tail keeps for the journal, in bytes.
-const maxFresh = 128 << 10
-
-// fresh is the frames that a tail has taken since its last commit began.
-type fresh struct {
-	// parts holds each head and body. The heads are copied to the end of heads.
-	parts [][]byte
-	heads []byte
-	bytes int64
-	// creates is true if they are the file's first, and spoilt if the file has changed in a way that they do not show.
-	creates, spoilt bool
-}
-
-func (f *fresh) add(head, body []byte) {
-	if f.bytes += int64(len(head) + len(body)); f.spoilt || f.bytes > maxFresh {
-		*f = fresh{spoilt: true}
-		return
-	}
-	f.heads = append(f.heads, head...)
-	f.parts = append(f.parts, f.heads[len(f.heads)-len(head):], body)
-}
 
 // Batch returns what a journal must make durable to stand in for Run, or nil if it cannot. RunChores and
 // Journaled do the rest.
@@ -43,12 +22,12 @@ func (c *Commit) Batch() *disk.Batch {
 func (s *Store) planBatch(c *Commit) {
 	jobs := len(c.mend.files)+len(c.renew.files)+len(c.stubs.files) > 0 || c.keys != nil || c.trim != nil || c.waive != nil ||
 		c.rewrite != nil || c.erase != nil || c.redact != nil || c.seal != nil && !c.seal.step
-	troubled := c.err != nil || s.fault != nil || c.probeName != "" || s.outbox.stale
+	troubled := c.err != nil || s.fault != nil || c.probeName != "" || s.outbox.Stale
 	if c.onlyAppends = c.onlyAppends && !jobs && !troubled && !c.scrubs && len(c.batch.Appends) > 0; !c.onlyAppends {
 		return
 	}
-	if o := &s.outbox; c.outbox.serial != o.durable.serial { // past its mark, a message counts only while the log has its cites
-		mark := encodeHeader(nil, []uint64{o.markValue(c.outbox.serial)})
+	if o := &s.outbox; c.outbox.Serial != o.Durable.Serial { // past its mark, a message counts only while the log has its cites
+		mark := framed.EncodeHeader(nil, []uint64{o.MarkValue(c.outbox.Serial)})
 		c.batch.Appends = append(c.batch.Appends, disk.Append{Name: s.outboxPath(), Parts: [][]byte{mark}})
 	}
 }

@@ -8,19 +8,21 @@ import (
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/framed"
+	"kestrel.example/skein/internal/store/keyring"
 )
 
 func TestKeptKeysAreThoseOfTheLastConfirmedMessages(t *testing.T) {
 	s := openAsAuthor(t, memdisk.New())
 	var sent []*wire.Bundle
-	for serial := range keptKeys + tableKeys {
+	for serial := range keyring.MostKept + tableKeys {
 		sent = append(sent, sendConfirmed(t, s, serial, 8))
 	}
 	unconfirmed := written(0, len(sent), 8, s.Heads()...)
 	must(t, errors.Join(s.Append(written(1, 0, 8, s.Heads()...)), s.Save(unconfirmed, "unconfirmed")))
 	kept, err := s.KeepKeys()
 	must(t, err)
-	kept = kept[:10*keptRowSize].Then(kept)
+	kept = kept[:10*keyring.KeptRowSize].Then(kept)
 	for serial := 0; serial < len(sent); serial += 8 {
 		b := sent[serial]
 		if id, found, err := kept.Recall(fmt.Sprint(serial), b.Messages[0].Payload); err != nil || found != (serial >= tableKeys) || found && id != b.ID {
@@ -38,7 +40,7 @@ func TestKeptKeysAreThoseOfTheLastConfirmedMessages(t *testing.T) {
 func TestAnotherDevicesMessagesDoNotCrowdOutKeptKeys(t *testing.T) {
 	s := openAsAuthor(t, memdisk.New())
 	own := sendConfirmed(t, s, 0, 8)
-	for serial := range 3*tableKeys + keptKeys {
+	for serial := range 3*tableKeys + keyring.MostKept {
 		if must(t, s.Append(written(0, 1+serial, 8, s.Heads()...))); serial%1024 == 0 {
 			must(t, s.Flush())
 		}
@@ -62,7 +64,7 @@ func TestAnotherDevicesMessagesDoNotExpireTheLastKeys(t *testing.T) {
 			must(t, errors.Join(s.Retain(Limits{Bytes: 256 << 10, UpTo: s.End().Index, Proven: math.MaxUint64}), s.Flush()))
 		}
 	}
-	if most := int64(copies * (keptKeys + 3*tableKeys) * keyRowSize); s.KeyBytes() > most {
+	if most := int64(framed.Copies * (keyring.MostKept + 3*tableKeys) * keyring.RowSize); s.KeyBytes() > most {
 		t.Errorf("the keys take %d bytes", s.KeyBytes())
 	}
 	must(t, errors.Join(s.Flush(), s.Close()))

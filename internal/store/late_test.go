@@ -5,6 +5,7 @@ import (
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/logfile"
 )
 
 // Members that are catching up write messages at any height, and a carrier packs them with new ones.
@@ -19,7 +20,7 @@ func TestLateMessagesAreFoundAndLoggedOnce(t *testing.T) {
 		}
 		return a.solo(10, bundles[rng.IntN(len(bundles))].ID)
 	}
-	for range 4 * maxSpread {
+	for range 4 * logfile.MaxSpread {
 		solos := []*wire.Bundle{late(), late(), a.solo(10, s.Heads()...)}
 		logged, absent = append(logged, solos...), append(absent, late())
 		b := pack(s.Heads(), append(solos, logged[rng.IntN(len(logged))])...)
@@ -27,8 +28,8 @@ func TestLateMessagesAreFoundAndLoggedOnce(t *testing.T) {
 		must(t, s.Flush())
 		bundles = append(bundles, b)
 	}
-	if s.sealed == 0 || len(s.active().table.late) == 0 || s.active().table.spread > maxSpread {
-		t.Fatalf("%d sealed segments, %d late messages and a spread of %d", s.sealed, len(s.active().table.late), s.active().table.spread)
+	if s.sealed == 0 || len(s.active().table.Late) == 0 || s.active().table.Spread > logfile.MaxSpread {
+		t.Fatalf("%d sealed segments, %d late messages and a spread of %d", s.sealed, len(s.active().table.Late), s.active().table.Spread)
 	}
 	check := func() {
 		for _, m := range logged {

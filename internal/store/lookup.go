@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/framed"
+	"kestrel.example/skein/internal/store/logfile"
 )
 
 // recordRef names a record.
@@ -17,7 +19,7 @@ type recordRef struct {
 func (s *Store) find(k *wire.ID) (at recordRef, failure error) {
 	height := k.Height
 	for _, g := range s.reaching(height) {
-		if height < g.low || height > g.high {
+		if height < g.Low || height > g.High {
 			continue
 		}
 		switch n, found, err := s.findIn(g, k); {
@@ -33,7 +35,7 @@ func (s *Store) find(k *wire.ID) (at recordRef, failure error) {
 // reaching returns the segments from the first that reached height. That one holds nearly all of that height,
 // and the later ones only what came late.
 func (s *Store) reaching(height uint64) []*segment {
-	return s.segments[searchBack(len(s.segments), func(i int) bool { return s.segments[i].end.top >= height }):]
+	return s.segments[logfile.SearchBack(len(s.segments), func(i int) bool { return s.segments[i].End.Top >= height }):]
 }
 
 // Durable reports whether the log holds id, synced and not known to be damaged.
@@ -55,10 +57,10 @@ func (s *Store) durableAt(at recordRef) bool {
 
 func (s *Store) durableRecords(g *segment) int {
 	switch {
-	case g.number < s.durable.number:
-		return g.records
-	case g.number == s.durable.number:
-		return s.durable.records
+	case g.Number < s.durable.Number:
+		return g.Records
+	case g.Number == s.durable.Number:
+		return s.durable.Records
 	}
 	return 0
 }
@@ -90,7 +92,7 @@ func (s *Store) Enclosing(id wire.ID) (wire.ID, bool) {
 		return wire.ID{}, false
 	}
 	p, err := s.place(at.segment, at.record)
-	return p.id, err == nil && p.id != id
+	return p.ID, err == nil && p.ID != id
 }
 
 // List appends to into, as far as its capacity, the lowest IDs of delivered bundles that are at least
@@ -99,7 +101,7 @@ func (s *Store) List(from wire.ID, below uint64, into []wire.ID) (_ []wire.ID, f
 	found := into[len(into):]
 	// keep merges one segment's next ID into found, and reports whether a later one could follow it.
 	keep := func(r wire.ID) bool {
-		i := searchBack(len(found), func(i int) bool { return found[i].Compare(r) >= 0 })
+		i := logfile.SearchBack(len(found), func(i int) bool { return found[i].Compare(r) >= 0 })
 		if r.Height >= below || i == cap(found) {
 			return false
 		}
@@ -112,8 +114,8 @@ func (s *Store) List(from wire.ID, below uint64, into []wire.ID) (_ []wire.ID, f
 		return true
 	}
 	for _, g := range s.reaching(from.Height) {
-		if g.high >= from.Height && g.lowBundle < below {
-			if err := s.walk(g, &from, keep); !permanent(err) { // a segment that is lost has nothing to list
+		if g.High >= from.Height && g.LowBundle < below {
+			if err := s.walk(g, &from, keep); !framed.Permanent(err) { // a segment that is lost has nothing to list
 				failure = cmp.Or(failure, err)
 			}
 		}

@@ -26,19 +26,19 @@ func (s *Store) AppendExactly(b *wire.Bundle) error {
 // lateApart returns the late messages of b, if they must and can go first.
 func (s *Store) lateApart(b *wire.Bundle) (late []*wire.Message, err error) {
 	v := &s.waivers
-	if b.Solo() || b.Contents.Low >= v.above {
+	if b.Solo() || b.Contents.Low >= v.Above {
 		return nil, nil
 	}
 	h, err := s.headFor(b)
-	count := v.lateCount(b, h.skips)
+	count := v.LateCount(b, h.Skips)
 	if err != nil || count == 0 {
 		return nil, err
 	}
 	var news []wire.ID
 	for i := range b.Messages {
 		switch m := &b.Messages[i]; {
-		case h.skips.has(i):
-		case v.late(b, m):
+		case h.Skips.Has(i):
+		case v.Late(b, m):
 			late = append(late, m)
 		case m.ID.Height <= b.Messages[count-1].ID.Height:
 			news = append(news, m.ID)

@@ -11,6 +11,8 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/logfile"
+	"kestrel.example/skein/internal/store/paged"
 )
 
 var modelSeeds = flag.Int("seeds", 200, "how many seeds TestAgainstTwin runs")
@@ -323,10 +325,10 @@ func (m *model) rot() {
 		return
 	}
 	g := s.segments[m.rng.IntN(s.sealed)]
-	if p, err := s.place(g, m.rng.IntN(g.records)); err == nil && m.rng.IntN(2) == 0 {
-		must(m.t, m.disk.Corrupt(s.name(g.number, logSuffix), int64(p.body.offset+m.rng.Uint32N(p.body.length))))
+	if p, err := s.place(g, m.rng.IntN(g.Records)); err == nil && m.rng.IntN(2) == 0 {
+		must(m.t, m.disk.Corrupt(s.name(g.Number, logfile.LogSuffix), int64(p.Body.Offset+m.rng.Uint32N(p.Body.Length))))
 	} else {
-		_ = m.disk.Corrupt(s.name(g.number, indexSuffix), m.rng.Int64N(3*pageSize)) // it may have none
+		_ = m.disk.Corrupt(s.name(g.Number, logfile.IndexSuffix), m.rng.Int64N(3*paged.PageSize)) // it may have none
 	}
 	s.dropReadCache()
 }
@@ -360,7 +362,7 @@ func (m *model) reopen() {
 			m.store, m.fuse, m.calm = s, 1+m.rng.IntN(200), false
 			s.segmentBytes, s.minGarbage = 500+m.rng.Int64N(8000), testGarbage
 			if m.trims && m.rng.IntN(2) == 0 { // so that the front of a segment is trimmed
-				s.segmentBytes = segmentBytes
+				s.segmentBytes = logfile.SegmentBytes
 			}
 			return
 		}

@@ -12,6 +12,10 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/framed"
+	"kestrel.example/skein/internal/store/keyring"
+	"kestrel.example/skein/internal/store/logfile"
+	"kestrel.example/skein/internal/store/outfile"
 )
 
 func openAsAuthor(t testing.TB, d *memdisk.Disk) *Store {
@@ -49,8 +53,8 @@ func TestKeysLastWhileTheLogHasTheirMessages(t *testing.T) {
 	must(t, s.Append(b))
 	useKeys(t, s, b, count)
 	s = open(t, d, 2)
-	if len(s.outbox.uses) > tableKeys || len(s.keyTables) != 5 {
-		t.Fatalf("%d keys in memory, and %d tables", len(s.outbox.uses), len(s.keyTables))
+	if len(s.outbox.Uses) > tableKeys || len(s.keyTables) != 5 {
+		t.Fatalf("%d keys in memory, and %d tables", len(s.outbox.Uses), len(s.keyTables))
 	}
 	for key := range count + 100 {
 		if knows(t, s, key, b) != (key < count) {
@@ -62,7 +66,7 @@ func TestKeysLastWhileTheLogHasTheirMessages(t *testing.T) {
 			t.Fatalf("key %d with another payload: %v", key, err)
 		}
 	}
-	for _, name := range slices.DeleteFunc(d.Files(), func(name string) bool { return !isKeyTable(name) }) {
+	for _, name := range slices.DeleteFunc(d.Files(), func(name string) bool { return !keyring.IsTable(name) }) {
 		for seed := range uint64(3) {
 			badCopy := d.Clone()
 			harm(t, badCopy, name, seeded(seed))
@@ -72,13 +76,13 @@ func TestKeysLastWhileTheLogHasTheirMessages(t *testing.T) {
 					t.Fatalf("%s, seed %d: key %d is lost", name, seed, key)
 				}
 			}
-			if must(t, s.Flush()); slices.ContainsFunc(s.keyTables, func(t keyTable) bool { return t.badCopy }) {
+			if must(t, s.Flush()); slices.ContainsFunc(s.keyTables, func(t keyring.Table) bool { return t.BadCopy }) {
 				t.Fatalf("%s, seed %d: it was not written anew", name, seed)
 			}
 		}
 	}
 	appendPacked(t, s, 20, 1, 1, trimTo(t, s, 20_000))
-	if knows(t, s, 0, b) || !knows(t, s, count-keptKeys, b) || s.keyBytes() > 2<<20 {
+	if knows(t, s, 0, b) || !knows(t, s, count-keyring.MostKept, b) || s.keyBytes() > 2<<20 {
 		t.Fatalf("after trimming, keys take %d bytes", s.keyBytes())
 	}
 }
@@ -117,7 +121,7 @@ func TestMessageThatFormat3DiscardedStaysSoAndFreesItsKey(t *testing.T) {
 	d, b := memdisk.New(), written(0, 0, 5)
 	s := open(t, d, 1)
 	must(t, errors.Join(s.Save(b, "0"), s.Flush()))
-	s.writeUnsynced(outboxFrame{entryHead: entryHead{kind: kindDiscarded, serial: s.outbox.serial}})
+	s.writeUnsynced(outfile.Frame{EntryHead: outfile.EntryHead{Kind: outfile.KindDiscarded, Serial: s.outbox.Serial}})
 	if s = open(t, d, 2); knows(t, s, 0, b) || len(s.Outbox()) > 0 {
 		t.Fatal("it is still there")
 	}
@@ -136,13 +140,13 @@ func TestDamageNeverConfirmsAMessage(t *testing.T) {
 		}
 		if must(t, s.Flush()); i < 10 {
 			s.Confirm(sent[i].ID)
-			s.outbox.stale = i == 5
+			s.outbox.Stale = i == 5
 		}
 	}
 	for seed := range uint64(400) {
 		rng, d, both := seeded(seed), sound.Clone(), seed%2 == 1
 		if harm(t, d, s.outboxPath(), rng); both {
-			harm(t, d, s.path(spareName), rng)
+			harm(t, d, s.path(outfile.SpareName), rng)
 		}
 		d.SetFull(seed%3 == 0)
 		for range 2 {
@@ -214,15 +218,15 @@ func TestOutboxFilesThatAreGoneOrOldConfirmNothing(t *testing.T) {
 			if i == 0 {
 				s.Confirm(b.ID)
 			}
-			s.outbox.stale = rng.IntN(8) == 0
+			s.outbox.Stale = rng.IntN(8) == 0
 			copies = append(copies, d.Clone())
 		}
-		for _, name := range []string{s.outboxPath(), s.path(spareName)} {
+		for _, name := range []string{s.outboxPath(), s.path(outfile.SpareName)} {
 			must(t, d.Remove(name))
 			if old, err := copies[rng.IntN(len(copies))*int(seed%2)].Open(name); err == nil {
 				data := make([]byte, old.Size())
-				must(t, readFull(old, data, 0))
-				must(t, writeSynced(d, name, func(file disk.File) error { return file.Append(data, nil) }))
+				must(t, framed.ReadFull(old, data, 0))
+				must(t, framed.WriteSynced(d, name, func(file disk.File) error { return file.Append(data, nil) }))
 			}
 		}
 		for range 2 {
@@ -244,7 +248,7 @@ func TestOpenReadsNoSealedLogForAWholeOutbox(t *testing.T) {
 			s.Confirm(b.ID)
 		}
 	}
-	first := s.name(1, logSuffix)
+	first := s.name(1, logfile.LogSuffix)
 	d.SetHook(func(_ memdisk.Op, name string) error {
 		if name == first {
 			t.Error("it read", name)
@@ -270,13 +274,13 @@ func TestStraysAreFoundByNonceWhateverACrashTakes(t *testing.T) {
 			all = append(all, solos...)
 			must(t, errors.Join(s.Flush(), s.Append(pack(s.Heads(), solos...))))
 		}
-		must(t, s.active().log.file.Sync())
+		must(t, s.active().log.File.Sync())
 		must(t, d.SyncDir(testDir))
 		for range 2 {
 			d.PowerLoss(rng)
 			s = openAsAuthor(t, d)
 			wantStrays(t, s, all...)
-			s.outbox.stale, s.maintenanceDue = true, true
+			s.outbox.Stale, s.maintenanceDue = true, true
 			must(t, s.Flush())
 		}
 	}
@@ -290,18 +294,18 @@ func TestUnmarkedMessageIsKeptOnlyWithItsCiteThoughDamageHidesThat(t *testing.T)
 		s := open(t, d, 1)
 		first := a.solo(20)
 		hiding := pack(nil, first, a.solo(20, first.ID))
-		must(t, errors.Join(s.Save(a.solo(20), ""), s.Append(hiding), s.Flush(), s.active().log.file.Sync()))
+		must(t, errors.Join(s.Save(a.solo(20), ""), s.Append(hiding), s.Flush(), s.active().log.File.Sync()))
 		cited := a.solo(20)
 		if logSynced {
 			cited = first
 		}
 		reply := a.solo(20, cited.ID)
-		must(t, errors.Join(s.Append(pack(nil, cited, a.solo(20))), s.Save(reply, ""), s.outbox.log.file.Sync()))
+		must(t, errors.Join(s.Append(pack(nil, cited, a.solo(20))), s.Save(reply, ""), s.outbox.Log.File.Sync()))
 		if logSynced {
-			must(t, s.active().log.file.Sync())
+			must(t, s.active().log.File.Sync())
 		}
 		d.PowerLoss(nil)
-		name := s.name(1, logSuffix)
+		name := s.name(1, logfile.LogSuffix)
 		must(t, d.Corrupt(name, int64(bytes.Index(contentOf(t, d, name), hiding.Raw)+10)))
 		if kept := slices.Contains(idsOf(open(t, d, 2).Outbox()), reply.ID); kept != logSynced {
 			t.Errorf("the log was synced: %v, and the message is kept: %v", logSynced, kept)
@@ -317,14 +321,14 @@ func TestUnmarkedMessageIsKeptOnlyWithTheEmptyBundleThatItCites(t *testing.T) {
 		s := open(t, d, 1)
 		first := a.solo(20)
 		hiding, fold := pack(nil, first, a.solo(20, first.ID)), pack(nil)
-		must(t, errors.Join(s.Save(a.solo(20), ""), s.Append(hiding), s.Flush(), s.active().log.file.Sync()))
+		must(t, errors.Join(s.Save(a.solo(20), ""), s.Append(hiding), s.Flush(), s.active().log.File.Sync()))
 		reply := a.solo(20, first.ID, fold.ID)
-		must(t, errors.Join(s.Append(fold), s.Save(reply, ""), s.outbox.log.file.Sync()))
+		must(t, errors.Join(s.Append(fold), s.Save(reply, ""), s.outbox.Log.File.Sync()))
 		if logSynced {
-			must(t, s.active().log.file.Sync())
+			must(t, s.active().log.File.Sync())
 		}
 		d.PowerLoss(nil)
-		name := s.name(1, logSuffix)
+		name := s.name(1, logfile.LogSuffix)
 		must(t, d.Corrupt(name, int64(bytes.Index(contentOf(t, d, name), hiding.Raw)+10)))
 		if kept := slices.Contains(idsOf(open(t, d, 2).Outbox()), reply.ID); kept != logSynced {
 			t.Errorf("the log was synced: %v, and the message is kept: %v", logSynced, kept)
@@ -339,14 +343,14 @@ func TestUnmarkedMessageThatAStartHasKeptStays(t *testing.T) {
 	s := open(t, d, 1)
 	first := a.solo(20)
 	hiding, reply := pack(nil, first, a.solo(20, first.ID)), a.solo(20, first.ID)
-	must(t, errors.Join(s.Save(a.solo(20), ""), s.Append(hiding), s.Flush(), s.active().log.file.Sync()))
-	must(t, errors.Join(s.Append(a.solo(20)), s.Save(reply, ""), s.outbox.log.file.Sync()))
+	must(t, errors.Join(s.Save(a.solo(20), ""), s.Append(hiding), s.Flush(), s.active().log.File.Sync()))
+	must(t, errors.Join(s.Append(a.solo(20)), s.Save(reply, ""), s.outbox.Log.File.Sync()))
 	for start := range uint64(2) {
 		d.PowerLoss(nil)
 		if !slices.Contains(idsOf(open(t, d, 2+start).Outbox()), reply.ID) {
 			t.Fatalf("start %d has dropped it", start)
 		}
-		if name := s.name(1, logSuffix); start == 0 {
+		if name := s.name(1, logfile.LogSuffix); start == 0 {
 			must(t, d.Corrupt(name, int64(bytes.Index(contentOf(t, d, name), hiding.Raw)+10)))
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/past"
 )
 
 func TestPositionsOutlastTheLossOfTheFloorFile(t *testing.T) {
@@ -15,7 +16,7 @@ func TestPositionsOutlastTheLossOfTheFloorFile(t *testing.T) {
 		p.limits.Bytes = 70_000
 		p.hear(count, 1000, 0)
 		log := readAll(t, p.Store)
-		must(t, p.disk.Remove(p.path(floorName)))
+		must(t, p.disk.Remove(p.path(past.FloorName)))
 		must(t, p.disk.SyncDir(testDir))
 		p.restart()
 		p.restart()

@@ -12,6 +12,9 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/framed"
+	"kestrel.example/skein/internal/store/logfile"
+	"kestrel.example/skein/internal/store/past"
 )
 
 // try returns a new message of the post with that number.
@@ -65,7 +68,7 @@ func (p *poster) restart() { p.Store = open(p.T, p.disk, uint64(p.count)) }
 // spoil damages the record that holds the text of a post.
 func (p *poster) spoil(post int) {
 	for _, name := range p.disk.Files() {
-		if at := bytes.Index(contentOf(p.T, p.disk, name), fmt.Appendf(nil, "<post %d>", post)); at >= 0 && path.Ext(name) == logSuffix {
+		if at := bytes.Index(contentOf(p.T, p.disk, name), fmt.Appendf(nil, "<post %d>", post)); at >= 0 && path.Ext(name) == logfile.LogSuffix {
 			must(p.T, p.disk.Corrupt(name, int64(at)))
 			return
 		}
@@ -128,8 +131,8 @@ func TestPostsKeepTheRecordOfTrimmedIDsWithinItsBoundAndItsReach(t *testing.T) {
 			p := newPoster(t)
 			for p.Horizon() < 2000 {
 				p.fill(1)
-				if trimTo(t, p.Store, limit)(); p.past.ledgerBytes() > max(480<<10, limit/ledgerShare) {
-					t.Fatalf("it takes %d bytes", p.past.ledgerBytes())
+				if trimTo(t, p.Store, limit)(); p.past.LedgerBytes() > max(480<<10, limit/past.LedgerShare) {
+					t.Fatalf("it takes %d bytes", p.past.LedgerBytes())
 				}
 			}
 			if reach := p.Floor() - p.Horizon(); reach < 7000 {
@@ -144,8 +147,8 @@ func TestPostsDoNotTakeTheRecordOverASmallBudget(t *testing.T) {
 	for p.Horizon() < 6000 {
 		p.fill(1)
 		must(t, errors.Join(p.Retain(Limits{Bytes: 50_000, Beside: 100_000, UpTo: p.End().Index}), p.Flush()))
-		if p.past.ledgerBytes() > minLedgerBytes {
-			t.Fatalf("it takes %d bytes", p.past.ledgerBytes())
+		if p.past.LedgerBytes() > past.MinLedgerBytes {
+			t.Fatalf("it takes %d bytes", p.past.LedgerBytes())
 		}
 	}
 	if reach := p.Floor() - p.Horizon(); reach < 3500 {
@@ -168,7 +171,7 @@ func TestEntryIsNoRepeatOfItsOwnRowInALedger(t *testing.T) {
 	})
 	trimTo(t, p.Store, 100_000)()
 	p.disk = wreck
-	if p.restart(); len(p.past.ledgers) == 0 {
+	if p.restart(); len(p.past.Ledgers) == 0 {
 		t.Fatal("there is no ledger")
 	}
 	p.expect(first, false)
@@ -176,7 +179,7 @@ func TestEntryIsNoRepeatOfItsOwnRowInALedger(t *testing.T) {
 }
 
 func TestOnlyAPossibleRepeatWaitsForADamagedRecord(t *testing.T) {
-	for _, others := range []int{0, 1, maxHints - 1, maxHints} {
+	for _, others := range []int{0, 1, logfile.MaxHints - 1, logfile.MaxHints} {
 		t.Run(fmt.Sprint(others), func(t *testing.T) {
 			p := newPoster(t)
 			damaged := p.try(1)
@@ -195,7 +198,7 @@ func TestOnlyAPossibleRepeatWaitsForADamagedRecord(t *testing.T) {
 			if _, err := p.Entry(retry.ID); !errors.Is(err, ErrDamaged) || !p.IsDamaged(damaged.ID) {
 				t.Fatalf("the retry gives %v", err)
 			}
-			if others < maxHints {
+			if others < logfile.MaxHints {
 				p.expect(fresh, false)
 			}
 			must(t, errors.Join(p.Mend(damaged), p.Flush()))
@@ -227,25 +230,25 @@ func TestPostsOfAFailedCommitAreForgotten(t *testing.T) {
 	p.post(3)
 	p.expect(p.post(3), true)
 	p.expect(p.post(2), false)
-	if p.active().posts != 4 {
-		t.Fatalf("the segment counts %d posts", p.active().posts)
+	if p.active().Posts != 4 {
+		t.Fatalf("the segment counts %d posts", p.active().Posts)
 	}
 }
 
 func TestFailedReadOfPostsIsNoAnswer(t *testing.T) {
-	for _, suffix := range []string{indexSuffix, ledgerSuffix} {
+	for _, suffix := range []string{logfile.IndexSuffix, past.LedgerSuffix} {
 		t.Run(suffix, func(t *testing.T) {
 			p := newPoster(t)
 			p.post(1)
 			p.seal()
-			for suffix == ledgerSuffix && p.First().Index == 0 {
+			for suffix == past.LedgerSuffix && p.First().Index == 0 {
 				p.fill(1)
 				trimTo(t, p.Store, 50_000)()
 			}
 			retry := p.post(1)
 			p.dropReadCache()
 			p.disk.SetHook(func(op memdisk.Op, name string) error {
-				if op == memdisk.OpRead && (path.Ext(name) == suffix || suffix == indexSuffix && name == p.name(1, logSuffix)) {
+				if op == memdisk.OpRead && (path.Ext(name) == suffix || suffix == logfile.IndexSuffix && name == p.name(1, logfile.LogSuffix)) {
 					return errInjected
 				}
 				return nil
@@ -274,7 +277,7 @@ func BenchmarkRepeat(b *testing.B) {
 				next := func(deps []wire.ID) *wire.Message {
 					serial++
 					m := &wire.Message{Author: wire.Key{1}, Deps: deps, Payload: binary.BigEndian.AppendUint64(make([]byte, payloadSize-8), serial)}
-					if m.Tag[15] = boolByte(tagged); len(deps) > 0 {
+					if m.Tag[15] = framed.BoolByte(tagged); len(deps) > 0 {
 						m.ID.Height = deps[0].Height
 					}
 					m.ID.Height++

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/framed"
+	"kestrel.example/skein/internal/store/logfile"
 )
 
 // Redaction replaces the texts of some messages by their digests, in every file. A pass goes over the segments from the
@@ -84,12 +86,12 @@ func (s *Store) beginPass() {
 		return
 	}
 	r.pass, r.queued, r.sideFiles = r.queued, nil, s.sideFiles()
-	r.next, r.last, r.repeatsUnder = s.segments[0].number, s.active().number, s.segments[0].start.top+1
-	o.bundles, o.wrappers.bundles, o.wrappers.bytes = s.erasedAll(o.bundles), s.erasedAll(o.wrappers.bundles), 0
-	for _, b := range o.wrappers.bundles {
-		o.wrappers.bytes += len(b.Raw)
+	r.next, r.last, r.repeatsUnder = s.segments[0].Number, s.active().Number, s.segments[0].Start.Top+1
+	o.Bundles, o.Wrappers.Bundles, o.Wrappers.Bytes = s.erasedAll(o.Bundles), s.erasedAll(o.Wrappers.Bundles), 0
+	for _, b := range o.Wrappers.Bundles {
+		o.Wrappers.Bytes += len(b.Raw)
 	}
-	o.stale, s.scrubDue, s.partial = o.stale || o.log.size > 0, true, partial{}
+	o.Stale, s.scrubDue, s.partial = o.Stale || o.Log.Size > 0, true, partial{}
 }
 
 func (s *Store) erasedAll(bundles []*wire.Bundle) (erased []*wire.Bundle) {
@@ -108,7 +110,7 @@ func (s *Store) planRedaction() *redactJob {
 	}
 	job := &redactJob{redacted: r.pass}
 	for _, g := range s.segments {
-		target := redactTarget{segment: g, summary: g.summary, mends: map[int]*wire.Bundle{}}
+		target := redactTarget{segment: g, summary: g.Summary, mends: map[int]*wire.Bundle{}}
 		for at, b := range r.mends {
 			if at.segment == g {
 				target.mends[at.record] = b
@@ -118,9 +120,9 @@ func (s *Store) planRedaction() *redactJob {
 			target.certain = true
 			return &redactJob{redacted: r.pass, targets: []redactTarget{target}, mending: true}
 		}
-		if r.pass != nil && r.next <= g.number && g.number <= r.last && len(job.targets) < searchedPerCommit {
+		if r.pass != nil && r.next <= g.Number && g.Number <= r.last && len(job.targets) < searchedPerCommit {
 			target.indexed = g.table == nil
-			target.certain = g.low < r.repeatsUnder || g.table != nil && g.table.mayHold(r.pass)
+			target.certain = g.Low < r.repeatsUnder || g.table != nil && r.pass.mayBeIn(g.table)
 			job.targets = append(job.targets, target)
 		}
 	}
@@ -130,11 +132,11 @@ func (s *Store) planRedaction() *redactJob {
 	return job
 }
 
-// mayHold reports whether a record has one of those posts, or is damaged and may have.
-func (t *table) mayHold(r redacted) bool {
+// mayBeIn reports whether a record has one of those posts, or is damaged and may have.
+func (r redacted) mayBeIn(t *logfile.Table) bool {
 	named := func(id wire.ID) bool { return r[id.Hash] != nil }
-	return len(t.opaque)+len(t.hinted) > 0 || slices.ContainsFunc(t.records, func(rec record) bool {
-		c := rec.contents
+	return len(t.Opaque)+len(t.Hinted) > 0 || slices.ContainsFunc(t.Records, func(rec logfile.Record) bool {
+		c := rec.Contents
 		return named(c.ID) || slices.ContainsFunc(c.Messages, named) || slices.ContainsFunc(c.Posts, func(p wire.PostID) bool { return r[p] != nil })
 	})
 }
@@ -145,11 +147,11 @@ func (s *Store) finishRedaction(job *redactJob) {
 	if r.blocked = job != nil && !s.takeCopy(job); r.blocked {
 		return
 	}
-	if r.pass != nil && max(r.next, s.segments[0].number) > min(r.last, s.active().number) && len(r.sideFiles) == 0 {
+	if r.pass != nil && max(r.next, s.segments[0].Number) > min(r.last, s.active().Number) && len(r.sideFiles) == 0 {
 		r.pass = nil
 	}
 	busy := r.pass != nil || r.queued != nil
-	r.unsure = r.unsure && (busy || s.outbox.stale || s.namesUnsynced || s.scrubDue || len(s.obsolete)+len(s.retention.unwritten) > 0)
+	r.unsure = r.unsure && (busy || s.outbox.Stale || s.namesUnsynced || s.scrubDue || len(s.obsolete)+len(s.retention.unwritten) > 0)
 	s.maintenanceDue = s.maintenanceDue || (r.unsure || len(r.mends) > 0) && s.frozen == 0 && s.fault == nil && !s.lost
 }
 
@@ -160,19 +162,19 @@ func (s *Store) takeCopy(job *redactJob) bool {
 		job.err = s.renameCopy(job)
 	}
 	if job.err != nil && job.copy != "" {
-		_ = remove(s.fs, temporary(job.copy)) // Open removes a leftover
+		_ = framed.Remove(s.fs, framed.Temporary(job.copy)) // Open removes a leftover
 	}
 	if job.found != nil {
 		g := job.targets[job.done].segment
 		if s.noteScan(g, *job.found); !job.found.whole {
-			job.err = s.mendHead(recordRef{g, len(job.found.table.records)})
+			job.err = s.mendHead(recordRef{g, len(job.found.table.Records)})
 		}
 	}
 	if job.err == nil && job.found != nil && job.found.whole {
 		job.done++
 	}
 	if job.done > 0 && !job.mending {
-		r.next, r.repeatsUnder = job.targets[job.done-1].summary.number+1, max(r.repeatsUnder, job.erasedUnder)
+		r.next, r.repeatsUnder = job.targets[job.done-1].summary.Number+1, max(r.repeatsUnder, job.erasedUnder)
 	}
 	if job.err == nil && job.mending && (job.found == nil || job.found.whole) { // a record that is still damaged is fetched again
 		maps.DeleteFunc(r.mends, func(at recordRef, _ *wire.Bundle) bool {
@@ -188,7 +190,7 @@ func (s *Store) takeCopy(job *redactJob) bool {
 // mendHead is for the record at which a scan has stopped. No read needs its head, so nothing else would find that damage.
 // If its bundle is damaged too, that must come first.
 func (s *Store) mendHead(at recordRef) error {
-	if at.record >= at.segment.records {
+	if at.record >= at.segment.Records {
 		return nil
 	}
 	b := s.redaction.mends[at]
@@ -198,11 +200,11 @@ func (s *Store) mendHead(at recordRef) error {
 	if b == nil {
 		return nil
 	}
-	file, err := s.fs.Open(s.name(at.segment.number, logSuffix))
+	file, err := s.fs.Open(s.name(at.segment.Number, logfile.LogSuffix))
 	if err != nil {
 		return err
 	}
-	defer release(file)
+	defer framed.Release(file)
 	if err := s.rewriteHead(file, at, b); err != nil {
 		return err
 	}

@@ -10,6 +10,8 @@ import (
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/keyring"
+	"kestrel.example/skein/internal/store/logfile"
 )
 
 func erasable(n int, deps []wire.ID) *wire.Bundle {
@@ -54,8 +56,8 @@ func TestRedactionErasesTextsAndKeepsPositions(t *testing.T) {
 				all := readAll(t, other)
 				same(t, fmt.Sprint("seed ", seed, ": the log after a crash before ", op, " of ", name), all[:min(len(all), len(read))], read)
 				for _, g := range other.segments[:other.sealed] {
-					if found, err := other.rescan(&g.summary, nil); err != nil || found.blind > 0 || other.Losses().End {
-						t.Fatalf("seed %d: segment %d looks damaged after a crash: %v", seed, g.number, err)
+					if found, err := other.rescan(&g.Summary, nil); err != nil || found.blind > 0 || other.Losses().End {
+						t.Fatalf("seed %d: segment %d looks damaged after a crash: %v", seed, g.Number, err)
 					}
 				}
 			}
@@ -107,7 +109,7 @@ func damagedLog(t *testing.T, sealed bool) (d *memdisk.Disk, s *Store, texts []*
 		}
 		must(t, errors.Join(s.Append(texts[i]), s.Flush()))
 	}
-	name, raw := s.name(1, logSuffix), texts[3].Raw
+	name, raw := s.name(1, logfile.LogSuffix), texts[3].Raw
 	must(t, d.Corrupt(name, int64(bytes.Index(contentOf(t, d, name), raw)+len(raw)-1)))
 	return d, open(t, d, 2), texts
 }
@@ -131,10 +133,10 @@ func TestDamagedRecordIsMendedByItsErasedForm(t *testing.T) {
 func TestRedactionPassesDamagedHeads(t *testing.T) {
 	for _, sealed := range []bool{false, true} {
 		d, s, texts := damagedLog(t, sealed)
-		name := s.name(1, logSuffix)
+		name := s.name(1, logfile.LogSuffix)
 		for _, n := range []int{3, 5, 6} {
 			p, err := s.place(s.segments[0], n)
-			must(t, errors.Join(err, d.Corrupt(name, int64(p.body.offset)-1)))
+			must(t, errors.Join(err, d.Corrupt(name, int64(p.Body.Offset)-1)))
 		}
 		s.Redact([]wire.PostID{texts[3].Messages[0].Post(), texts[7].Messages[0].Post()}, every)
 		must(t, errors.Join(s.Flush(), s.Mend(texts[3].Erase(testChannel, every)), s.Flush()))
@@ -150,7 +152,7 @@ func TestErasedRecordStaysSoWhenItsWholeFormMendsIt(t *testing.T) {
 	s, whole := open(t, d, 1), erasable(1, nil)
 	erased := whole.Erase(testChannel, every)
 	must(t, errors.Join(s.Append(erased), s.Append(erasable(2, []wire.ID{whole.ID})), s.Flush()))
-	name := s.name(1, logSuffix)
+	name := s.name(1, logfile.LogSuffix)
 	must(t, d.Corrupt(name, int64(bytes.Index(contentOf(t, d, name), erased.Raw)+len(erased.Raw)-1)))
 	s = open(t, d, 2)
 	if must(t, errors.Join(s.Mend(whole), s.Flush())); len(readAll(t, open(t, d, 3))) != 2 || len(holdersOf(t, d, whole)) > 0 {
@@ -183,7 +185,7 @@ func TestKeyOfAnErasedMessageStillGivesItsID(t *testing.T) {
 	must(t, s.Save(b, "key"))
 	s.Redact([]wire.PostID{b.Messages[0].Post()}, every)
 	must(t, s.Flush())
-	if id, _, err := open(t, d, 2).recall(hashKey("key"), b.Messages[0].Payload); id != b.ID || len(holdersOf(t, d, b)) > 0 {
+	if id, _, err := open(t, d, 2).recall(keyring.HashKey("key"), b.Messages[0].Payload); id != b.ID || len(holdersOf(t, d, b)) > 0 {
 		t.Fatal(id, err)
 	}
 }

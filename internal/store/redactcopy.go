@@ -7,6 +7,9 @@ import (
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/framed"
+	"kestrel.example/skein/internal/store/logfile"
+	"kestrel.example/skein/internal/store/paged"
 )
 
 // redactJob is the part of a commit that searches some segments, or one side file, and copies the first that has a text to
@@ -23,7 +26,7 @@ type redactJob struct {
 	found *scanResult
 	// copy, unless empty, is the file that has one. Bodies says where its records' bundles are, if it is a segment.
 	copy        string
-	bodies      []extent
+	bodies      []framed.Extent
 	erasedUnder uint64
 	err         error
 }
@@ -31,7 +34,7 @@ type redactJob struct {
 type redactTarget struct {
 	// segment is for Finish. The commit reads only the copy in summary.
 	segment *segment
-	summary summary
+	summary logfile.Summary
 	// Its log is read if certain, or if it is indexed and the index lists a post.
 	certain, indexed bool
 	mends            map[int]*wire.Bundle
@@ -46,7 +49,7 @@ func (job *redactJob) run(s *Store) {
 		job.err = job.copySideFile(s)
 	}
 	for _, t := range job.targets {
-		if t.summary.records > 0 && (t.certain || t.summary.low < job.erasedUnder || t.indexed && job.inIndex(s, &t.summary)) {
+		if t.summary.Records > 0 && (t.certain || t.summary.Low < job.erasedUnder || t.indexed && job.inIndex(s, &t.summary)) {
 			if job.err = job.copySegment(s, &t); job.err != nil || job.found != nil {
 				return
 			}
@@ -56,20 +59,20 @@ func (job *redactJob) run(s *Store) {
 }
 
 // inIndex reports whether an index lists one of the posts, or cannot be read.
-func (job *redactJob) inIndex(s *Store, g *summary) (found bool) {
-	search := func(a array, at int) error {
-		return s.eachRow(g.indexFile(), a, func(row []byte) { found = found || job.redacted[wire.PostID(row[at:])] != nil })
+func (job *redactJob) inIndex(s *Store, g *logfile.Summary) (found bool) {
+	search := func(a paged.Array, at int) error {
+		return paged.EachRow(s.files(), g.IndexFile(), a, func(row []byte) { found = found || job.redacted[wire.PostID(row[at:])] != nil })
 	}
-	const hashAt = idSize - wire.HashSize
-	bundles, messages, _ := g.arrays()
-	err := errors.Join(search(bundles, hashAt), search(messages, hashAt), search(g.postArray(), 0))
+	const hashAt = paged.IDSize - wire.HashSize
+	bundles, messages, _ := g.Arrays()
+	err := errors.Join(search(bundles, hashAt), search(messages, hashAt), search(g.PostArray(), 0))
 	return found || err != nil
 }
 
 // copySegment leaves found nil if the segment is whole and needs no copy.
 func (job *redactJob) copySegment(s *Store, t *redactTarget) error {
 	g, changed := &t.summary, map[int][]byte{}
-	erase := func(record int, b *wire.Bundle, _ *skips) {
+	erase := func(record int, b *wire.Bundle, _ *logfile.Skips) {
 		for i := range b.Messages { // also one that an interrupted pass has erased, since its repeats may not be
 			if m := &b.Messages[i]; job.redacted[m.Post()] != nil {
 				job.erasedUnder = max(job.erasedUnder, m.ID.Height+1)
@@ -91,19 +94,19 @@ func (job *redactJob) copySegment(s *Store, t *redactTarget) error {
 	if job.found = &found; !found.whole { // it must be mended first
 		return nil
 	}
-	job.copy = s.name(g.number, logSuffix)
-	err = writeSynced(s.fs, temporary(job.copy), func(file disk.File) (err error) {
+	job.copy = s.name(g.Number, logfile.LogSuffix)
+	err = framed.WriteSynced(s.fs, framed.Temporary(job.copy), func(file disk.File) (err error) {
 		for _, d := range found.damaged { // what is left of its text goes too
 			if _, mended := changed[d.at.record]; !mended {
 				changed[d.at.record] = nil
 			}
 		}
-		to, size := tail{file: file}, *g
-		if err = to.appendHeader(g.mark()...); err == nil {
-			job.bodies, err = s.copyRecords(&to, job.copy, found.table.records, 0, changed)
+		to, size := framed.Tail{File: file}, *g
+		if err = to.AppendHeader(g.Mark()...); err == nil {
+			job.bodies, err = s.copyRecords(&to, job.copy, found.table.Records, 0, changed)
 		}
-		if size.size = to.size; err == nil {
-			_, err = file.WriteAt(encodeHeader(nil, size.mark()), 0)
+		if size.Size = to.Size; err == nil {
+			_, err = file.WriteAt(framed.EncodeHeader(nil, size.Mark()), 0)
 		}
 		return err
 	})
@@ -111,40 +114,40 @@ func (job *redactJob) copySegment(s *Store, t *redactTarget) error {
 		return err
 	}
 	// An index with the old offsets would make every later record look damaged.
-	return s.removeDurably(s.name(g.number, indexSuffix))
+	return s.files().RemoveDurably(s.name(g.Number, logfile.IndexSuffix))
 }
 
 // copyRecords appends those of a log from first on to a tail, and returns where their bundles went. Changed gives the new
 // bytes of some. If those are nil, the record is damaged and stays so.
-func (s *Store) copyRecords(to *tail, name string, records []record, first int, changed map[int][]byte) (bodies []extent, err error) {
+func (s *Store) copyRecords(to *framed.Tail, name string, records []logfile.Record, first int, changed map[int][]byte) (bodies []framed.Extent, err error) {
 	from, err := s.fs.Open(name)
 	if err != nil {
 		return nil, err
 	}
-	defer release(from)
+	defer framed.Release(from)
 	var data []byte
-	w, offset := newWindow(from), headerSize(logMarkValues)
+	w, offset := framed.NewWindow(from), framed.HeaderSize(logfile.LogMarkValues)
 	for n, r := range records {
 		if n >= first {
-			head := slices.Clone(w.at(offset, int64(r.body.offset)-offset))
-			raw, _ := w.body(r.body)
-			if _, ok := parseFrame(head, offset); !ok || len(raw) < int(r.body.length) {
-				return nil, cmp.Or(w.err, ErrDamaged)
+			head := slices.Clone(w.At(offset, int64(r.Body.Offset)-offset))
+			raw, _ := w.Body(r.Body)
+			if _, ok := framed.Parse(head, offset); !ok || len(raw) < int(r.Body.Length) {
+				return nil, cmp.Or(w.Err, ErrDamaged)
 			}
-			at := to.size + int64(len(data))
-			body := moveFrame(head, at, r.body)
+			at := to.Size + int64(len(data))
+			body := framed.Move(head, at, r.Body)
 			if other, found := changed[n]; other != nil {
-				raw, body = other, endFrame(head, at, other)
+				raw, body = other, framed.End(head, at, other)
 			} else if found {
 				raw = make([]byte, len(raw))
 			}
 			data, bodies = append(append(data, head...), raw...), append(bodies, body)
 		}
-		if offset = r.body.end(); len(data) >= windowSize || n == len(records)-1 {
-			if err := to.file.Append(data, nil); err != nil {
+		if offset = r.Body.End(); len(data) >= framed.WindowSize || n == len(records)-1 {
+			if err := to.File.Append(data, nil); err != nil {
 				return nil, err
 			}
-			to.size, data = to.size+int64(len(data)), data[:0]
+			to.Size, data = to.Size+int64(len(data)), data[:0]
 		}
 	}
 	return bodies, nil
@@ -153,32 +156,32 @@ func (s *Store) copyRecords(to *tail, name string, records []record, first int, 
 // copySideFile leaves out what is damaged, since that may hold the same text and will never be delivered.
 func (job *redactJob) copySideFile(s *Store) error {
 	file, err := s.fs.Open(job.side)
-	if permanent(err) {
+	if framed.Permanent(err) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	defer release(file)
+	defer framed.Release(file)
 	var data []byte
-	w := newWindow(file)
-	for f, start := w.seek(0, w.size); start < w.size; f, start = w.seek(f.body.end(), w.size) {
-		head := append(beginFrame(nil), f.meta...)
+	w := framed.NewWindow(file)
+	for f, start := w.Next(0, w.Size); start < w.Size; f, start = w.Next(f.Body.End(), w.Size) {
+		head := append(framed.Begin(nil), f.Meta...)
 		b := s.bundleIn(w, f)
-		raw, intact := w.body(f.body)
+		raw, intact := w.Body(f.Body)
 		if b != nil {
 			if erased := b.Erase(s.options.Channel, job.redacted.picks); erased != b {
 				raw, job.copy = erased.Raw, job.side
 			}
 		}
 		if intact || b != nil {
-			endFrame(head, int64(len(data)), raw)
+			framed.End(head, int64(len(data)), raw)
 			data = append(append(data, head...), raw...)
 		}
 	}
-	if w.err != nil || job.copy == "" {
-		return w.err
+	if w.Err != nil || job.copy == "" {
+		return w.Err
 	}
-	return writeSynced(s.fs, temporary(job.copy), func(file disk.File) error { return file.Append(nil, data) })
+	return framed.WriteSynced(s.fs, framed.Temporary(job.copy), func(file disk.File) error { return file.Append(nil, data) })
 }
 
 // renameCopy puts it in the place of its file. A segment's copy first gets the records that were appended during the commit.
@@ -186,31 +189,31 @@ func (s *Store) renameCopy(job *redactJob) (err error) {
 	if job.side != "" {
 		s.remnants.rewind()
 		s.namesUnsynced, s.maintenanceDue = true, true
-		return s.fs.Rename(temporary(job.copy), job.copy)
+		return s.fs.Rename(framed.Temporary(job.copy), job.copy)
 	}
 	t := &job.targets[job.done]
-	g, synced := t.segment, job.bodies[len(job.bodies)-1].end()
-	log, wasOpen := tail{size: synced, unsynced: true, fresh: fresh{spoilt: true}}, g.log.file != nil
-	if g.records > t.summary.records {
-		if log.file, err = s.fs.Open(temporary(job.copy)); err != nil {
+	g, synced := t.segment, job.bodies[len(job.bodies)-1].End()
+	log, wasOpen := framed.Tail{Size: synced, Unsynced: true, Fresh: framed.Fresh{Spoilt: true}}, g.log.File != nil
+	if g.Records > t.summary.Records {
+		if log.File, err = s.fs.Open(framed.Temporary(job.copy)); err != nil {
 			return err
 		}
-		later, err := s.copyRecords(&log, job.copy, g.table.records, t.summary.records, nil)
-		if log.closeFile(); err != nil {
+		later, err := s.copyRecords(&log, job.copy, g.table.Records, t.summary.Records, nil)
+		if log.CloseFile(); err != nil {
 			return err
 		}
 		job.bodies = append(job.bodies, later...)
 	}
 	s.dropReadCache()
-	g.log.closeFile() // Windows replaces no open file
-	if err = s.fs.Rename(temporary(job.copy), job.copy); err == nil {
+	g.log.CloseFile() // Windows replaces no open file
+	if err = s.fs.Rename(framed.Temporary(job.copy), job.copy); err == nil {
 		s.adoptCopy(job, synced)
 		if wasOpen {
 			g.log = log
 		}
 	}
 	if wasOpen {
-		g.log.file = disk.OpenLater(s.fs, job.copy)
+		g.log.File = disk.OpenLater(s.fs, job.copy)
 	}
 	return err
 }
@@ -219,13 +222,13 @@ func (s *Store) renameCopy(job *redactJob) (err error) {
 func (s *Store) adoptCopy(job *redactJob, synced int64) {
 	t := &job.targets[job.done]
 	g := t.segment
-	g.table, g.size = cmp.Or(g.table, job.found.table), job.bodies[len(job.bodies)-1].end()
-	g.table.evict(0)
+	g.table, g.Size = cmp.Or(g.table, job.found.table), job.bodies[len(job.bodies)-1].End()
+	g.table.Evict(0)
 	for n, body := range job.bodies {
-		g.table.records[n].body = body
+		g.table.Records[n].Body = body
 	}
-	if g.number == s.durable.number {
-		s.durable.size = synced
+	if g.Number == s.durable.Number {
+		s.durable.Size = synced
 	} else {
 		s.indexDue, s.manifestDue = true, true
 	}

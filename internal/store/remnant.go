@@ -9,6 +9,9 @@ import (
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/framed"
+	"kestrel.example/skein/internal/store/logfile"
+	"kestrel.example/skein/internal/store/paged"
 )
 
 // remnantSuffix ends the name of a log file that follows a part of the log that is lost.
@@ -84,11 +87,11 @@ func (s *Store) InRemnant(id wire.ID) bool {
 // copyRemnant keeps a durable copy of a log file. Frames are summed with their offsets, so it takes all of it.
 func (s *Store) copyRemnant(log disk.File, number uint64) error {
 	data := make([]byte, log.Size())
-	if err := readFull(log, data, 0); err != nil {
+	if err := framed.ReadFull(log, data, 0); err != nil {
 		return err
 	}
 	number = s.remnants.free(number)
-	err := replaceFile(s.fs, s.name(number, remnantSuffix), func(file disk.File) error { return file.Append(nil, data) })
+	err := framed.ReplaceFile(s.fs, s.name(number, remnantSuffix), func(file disk.File) error { return file.Append(nil, data) })
 	if err == nil {
 		s.remnants.add(number)
 	}
@@ -98,19 +101,19 @@ func (s *Store) copyRemnant(log disk.File, number uint64) error {
 // keepRemnant keeps a log file that Open could not use, if a commit may have covered a record in it, or while
 // it shows a loss that has yet to be noted.
 func (s *Store) keepRemnant(number uint64) (kept bool, err error) {
-	name := s.name(number, logSuffix)
+	name := s.name(number, logfile.LogSuffix)
 	file, err := s.fs.Open(name)
 	if err != nil {
 		return false, err
 	}
-	w := newWindow(file)
-	mark, headless, err := w.logMark(name)
-	_, first := w.seek(0, w.size)
-	release(file)
-	if err = cmp.Or(err, w.err); err != nil {
+	w := framed.NewWindow(file)
+	mark, headless, err := logMarkIn(w, name)
+	_, first := w.Next(0, w.Size)
+	framed.Release(file)
+	if err = cmp.Or(err, w.Err); err != nil {
 		return false, err
 	}
-	if mark[0] == 0 && (!headless || first == w.size) {
+	if mark[0] == 0 && (!headless || first == w.Size) {
 		return !s.mayCut(), nil
 	}
 	if s.shortened = Shortened; !s.mayCut() {
@@ -165,7 +168,7 @@ func (s *Store) Refill(offer func(*wire.Bundle) bool) (stalled *wire.Bundle, mor
 			stalled = r.waiting
 		}
 	}
-	if err == nil && left > 0 && s.active().end == s.durable.end && s.frozen == 0 {
+	if err == nil && left > 0 && s.active().End == s.durable.End && s.frozen == 0 {
 		s.remnants = slices.DeleteFunc(s.remnants, func(r remnant) bool {
 			if r.waiting == nil {
 				s.deleteLater(r.number, remnantSuffix)
@@ -179,26 +182,28 @@ func (s *Store) Refill(offer func(*wire.Bundle) bool) (stalled *wire.Bundle, mor
 // readRemnant returns the first good bundle from offset on that the log has never had, or nil, and where to go on.
 // A failed read is a fault like a log's, so it shows, and the file is written off in the end.
 func (s *Store) readRemnant(number uint64, offset int64) (_ *wire.Bundle, _ int64, err error) {
-	defer func() { err = s.noteRead(fileRange{fileKey{number, remnantSuffix}, 0, math.MaxUint32}, err) }()
+	defer func() {
+		err = s.noteRead(paged.Range{File: paged.FileKey{Number: number, Suffix: remnantSuffix}, Offset: 0, Length: math.MaxUint32}, err)
+	}()
 	file, err := s.fs.Open(s.name(number, remnantSuffix))
-	if permanent(err) {
+	if framed.Permanent(err) {
 		return nil, offset, nil
 	} else if err != nil {
 		return nil, offset, err
 	}
-	defer release(file)
-	for w := newWindow(file); offset < w.size; {
-		f, start := w.seek(offset, w.size)
-		h, ok := parseRecordHead(f.meta)
+	defer framed.Release(file)
+	for w := framed.NewWindow(file); offset < w.Size; {
+		f, start := w.Next(offset, w.Size)
+		h, ok := logfile.ParseRecordHead(f.Meta)
 		var b *wire.Bundle
-		if ok && !s.Has(h.id) {
-			raw, summed := w.body(f.body)
-			b = s.parse(raw, h.id, summed)
+		if ok && !s.Has(h.ID) {
+			raw, summed := w.Body(f.Body)
+			b = s.parse(raw, h.ID, summed)
 		}
-		if w.err != nil {
-			return nil, offset, w.err
+		if w.Err != nil {
+			return nil, offset, w.Err
 		}
-		if offset = max(start, f.body.end()); b != nil && !s.Old(b) {
+		if offset = max(start, f.Body.End()); b != nil && !s.Old(b) {
 			return b, offset, nil
 		}
 	}

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/logfile"
+	"kestrel.example/skein/internal/store/past"
 )
 
 const (
-	// trimSteps is how many segments a limit is divided into. Removing one then leaves all but one part in trimSteps.
-	trimSteps = 8
 	// minSegmentBytes keeps a tiny limit from spending more on indexes and syncs than on records.
 	minSegmentBytes = 8 << 10
 	// Under an age limit a segment closes at one part in agedShare of the log, or at agedSegmentBytes if that is more.
@@ -52,7 +52,7 @@ type retention struct {
 	// noRoom is true if the last commit that borrowed the reserve has found the disk full all the same.
 	noRoom bool
 	// unwritten holds the stubs that the next commit writes.
-	unwritten []stubFile
+	unwritten []past.StubFile
 }
 
 // Retain sets the limits that the following commits apply, oldest records first. A commit raises the floor
@@ -60,22 +60,22 @@ type retention struct {
 // Retain may leave the store Dirty. Call it after each commit, and now and then for age.
 func (s *Store) Retain(l Limits) error {
 	l.Age = min(l.Age, math.MaxInt64/2) // 146 years, so that twice the limit is a duration too
-	s.retention.limits, s.segmentBytes = l, segmentBytes
+	s.retention.limits, s.segmentBytes = l, logfile.SegmentBytes
 	if err := s.noticeClock(); err != nil {
 		return err
 	}
 	total := s.sealedBytes()
 	if l.Bytes > 0 {
 		// While trimming is held up, segments grow with the log, so that lookups have few of them to search.
-		s.segmentBytes = max(minSegmentBytes, min(segmentBytes, max(l.Bytes, total)/trimSteps))
+		s.segmentBytes = max(minSegmentBytes, min(logfile.SegmentBytes, max(l.Bytes, total)/past.TrimSteps))
 	}
 	if l.Age > 0 {
 		s.segmentBytes = min(s.segmentBytes, max(agedSegmentBytes, total/agedShare))
 	}
 	// Only sealed segments are trimmed, so one that has its share of a limit must close even if nothing follows.
 	g := s.active()
-	large := l.Bytes > 0 && total > l.Bytes && g.size >= s.segmentBytes
-	if g.records > 0 && (large || l.Age > 0 && s.now()-g.oldest > int64((l.Age/trimSteps).Seconds())) {
+	large := l.Bytes > 0 && total > l.Bytes && g.Size >= s.segmentBytes
+	if g.Records > 0 && (large || l.Age > 0 && s.now()-g.Oldest > int64((l.Age/past.TrimSteps).Seconds())) {
 		if err := s.rotate(); err != nil {
 			return err
 		}
@@ -103,8 +103,8 @@ func (s *Store) noteTrimDue() {
 // sealedBytes returns the room that the log takes once all of it is sealed.
 func (s *Store) sealedBytes() (total int64) {
 	for _, g := range s.segments {
-		if g.records > 0 {
-			total += g.bytes()
+		if g.Records > 0 {
+			total += g.Bytes()
 		}
 	}
 	return total
@@ -138,7 +138,7 @@ func (s *Store) planTrim() *trimJob {
 func (s *Store) trimTargets(inPlace bool) (targets []trimTarget) {
 	candidates := s.sealed
 	if inPlace {
-		candidates = s.rank(s.durable.number)
+		candidates = s.rank(s.durable.Number)
 	}
 	total, read, room := s.sealedBytes(), int64(0), s.roomToTrim(s.segments[0])
 	for i, g := range s.segments[:candidates] {
@@ -146,14 +146,14 @@ func (s *Store) trimTargets(inPlace bool) (targets []trimTarget) {
 		if inPlace {
 			v.heads, v.forced = g.heads, false // a stub has no place for what damage hides
 		}
-		room -= g.roomForIDs() // a full disk has only the reserve for them
-		if v.records == 0 || v.records < g.records && (i > 0 || inPlace) || read >= trimBytes || room < 0 && s.starved() && !inPlace {
+		room -= roomForIDs(&g.Summary) // a full disk has only the reserve for them
+		if v.records == 0 || v.records < g.Records && (i > 0 || inPlace) || read >= trimBytes || room < 0 && s.starved() && !inPlace {
 			break
 		}
-		if targets = append(targets, v); v.records < g.records {
+		if targets = append(targets, v); v.records < g.Records {
 			break
 		}
-		total, read = total-g.bytes(), read+g.size
+		total, read = total-g.Bytes(), read+g.Size
 	}
 	return targets
 }
@@ -161,15 +161,15 @@ func (s *Store) trimTargets(inPlace bool) (targets []trimTarget) {
 // trimTarget works out what to trim of g, if g and the segments after it take total bytes.
 func (s *Store) trimTarget(g *segment, total int64) trimTarget {
 	l := &s.retention.limits
-	v := trimTarget{segment: g, summary: g.summary, records: max(s.overSize(g, total), s.overAge(g))}
+	v := trimTarget{segment: g, summary: g.Summary, records: max(s.overSize(g, total), s.overAge(g))}
 	if v.records == 0 {
 		return trimTarget{}
 	}
 	v.records = s.uncited(g, min(v.records, s.released(g)))
-	if v.records < g.records {
+	if v.records < g.Records {
 		// A segment of ordinary size is not worth copying: it waits until all of it may go. But expired text does not
 		// wait for what holds the rest, since that takes a neighbour.
-		worthCopying := s.oversized(g) || s.overlong(g) || s.expired(g.newest, l.Age)
+		worthCopying := s.oversized(g) || s.overlong(g) || s.expired(g.Newest, l.Age)
 		if !worthCopying || g.unmendable {
 			return trimTarget{}
 		}
@@ -177,8 +177,8 @@ func (s *Store) trimTarget(g *segment, total int64) trimTarget {
 	}
 	// A damaged record's authors are unknown, so the cut cannot cover it. Its segment therefore
 	// waits to be mended, until the log is twice over a limit and all of the segment is due.
-	overdue := l.Bytes > 0 && total/2 >= l.Bytes || s.expired(g.newest, 2*l.Age)
-	v.forced = v.records == g.records && (overdue || g.unmendable)
+	overdue := l.Bytes > 0 && total/2 >= l.Bytes || s.expired(g.Newest, 2*l.Age)
+	v.forced = v.records == g.Records && (overdue || g.unmendable)
 	if s.damagedIn(g) && !v.forced {
 		return trimTarget{}
 	}
@@ -188,13 +188,13 @@ func (s *Store) trimTarget(g *segment, total int64) trimTarget {
 // oversized reports whether g is too large a part of the byte limit to go whole. It was written under another.
 func (s *Store) oversized(g *segment) bool {
 	limit := s.retention.limits.Bytes
-	return limit > 0 && g.bytes() > 2*limit/trimSteps && g.size > 2*minSegmentBytes
+	return limit > 0 && g.Bytes() > 2*limit/past.TrimSteps && g.Size > 2*minSegmentBytes
 }
 
 // overlong is oversized for the age limit.
 func (s *Store) overlong(g *segment) bool {
 	age := s.retention.limits.Age
-	return s.expired(g.oldest, age+2*age/trimSteps) && !s.expired(g.newest, age)
+	return s.expired(g.Oldest, age+2*age/past.TrimSteps) && !s.expired(g.Newest, age)
 }
 
 // overSize returns how many of g's records the byte limit takes.
@@ -204,18 +204,18 @@ func (s *Store) overSize(g *segment, total int64) int {
 		return 0
 	}
 	// room is what g may keep for the log to end up one step under the limit.
-	newest, step := total == g.bytes(), limit/trimSteps
-	room := limit - step - (total - g.bytes())
+	newest, step := total == g.Bytes(), limit/past.TrimSteps
+	room := limit - step - (total - g.Bytes())
 	if !s.oversized(g) || room < step {
 		if newest {
 			return 0
 		}
-		return g.records
+		return g.Records
 	}
-	from := g.size - room*g.size/g.bytes()
-	count := s.firstRecord(g, func(p place) bool { return int64(p.body.offset) >= from })
+	from := g.Size - room*g.Size/g.Bytes()
+	count := s.firstRecord(g, func(p logfile.Place) bool { return int64(p.Body.Offset) >= from })
 	if newest {
-		return min(count, s.firstRecord(g, func(p place) bool { return p.through == g.end.last.Index }))
+		return min(count, s.firstRecord(g, func(p logfile.Place) bool { return p.Through == g.End.Last.Index }))
 	}
 	return count
 }
@@ -223,15 +223,15 @@ func (s *Store) overSize(g *segment, total int64) int {
 // overAge returns how many of g's records the age limit takes.
 func (s *Store) overAge(g *segment) int {
 	age := s.retention.limits.Age
-	if s.expired(g.newest, age) {
-		return g.records
+	if s.expired(g.Newest, age) {
+		return g.Records
 	}
 	if !s.overlong(g) {
 		return 0
 	}
 	// The manifest has no date for a segment's first record, so it is zero, and looks overlong, until now.
 	dates := s.dates(g)
-	if g.oldest = dates[0]; !s.overlong(g) {
+	if g.Oldest = dates[0]; !s.overlong(g) {
 		return 0
 	}
 	return sort.Search(len(dates), func(n int) bool { return !s.expired(dates[n], age) })
@@ -239,13 +239,13 @@ func (s *Store) overAge(g *segment) int {
 
 // released returns how many of g's records precede all that must stay.
 func (s *Store) released(g *segment) int {
-	l, count := &s.retention.limits, g.records
+	l, count := &s.retention.limits, g.Records
 	upTo := l.UpTo
-	if unproven := s.retention.unproven; unproven > l.Proven && g.end.last.Index >= unproven {
+	if unproven := s.retention.unproven; unproven > l.Proven && g.End.Last.Index >= unproven {
 		upTo = min(upTo, l.Proven)
 	}
-	if g.end.last.Index > upTo {
-		count = s.firstRecord(g, func(p place) bool { return p.through > upTo })
+	if g.End.Last.Index > upTo {
+		count = s.firstRecord(g, func(p logfile.Place) bool { return p.Through > upTo })
 	}
 	for _, id := range l.Keep {
 		if at, _ := s.find(&id); at.segment == g {
@@ -261,7 +261,7 @@ func (s *Store) lastWithEntry(g *segment, count int) int {
 	for ; count > 0; count-- {
 		if p, err := s.place(g, count-1); err != nil {
 			return 0
-		} else if p.through > p.after {
+		} else if p.Through > p.After {
 			break
 		}
 	}
@@ -270,8 +270,8 @@ func (s *Store) lastWithEntry(g *segment, count int) int {
 
 // firstRecord returns the first of g's records that is, with all after it, as wanted. One that cannot be
 // placed counts as wanted, which errs towards keeping.
-func (s *Store) firstRecord(g *segment, wanted func(place) bool) int {
-	return sort.Search(g.records, func(n int) bool {
+func (s *Store) firstRecord(g *segment, wanted func(logfile.Place) bool) int {
+	return sort.Search(g.Records, func(n int) bool {
 		p, err := s.place(g, n)
 		return err != nil || wanted(p)
 	})
@@ -284,13 +284,13 @@ func (s *Store) beginTrim() *trimJob {
 		return nil
 	}
 	r := &s.retention
-	job.ledger = max(r.lastLedger, s.past.lastLedger()) + 1
-	r.lastLedger = job.ledger + trimSteps - 1
+	job.ledger = max(r.lastLedger, s.past.LastLedger()) + 1
+	r.lastLedger = job.ledger + past.TrimSteps - 1
 	job.unconfirmedFrom = math.MaxUint64
-	for _, b := range s.outbox.bundles {
+	for _, b := range s.outbox.Bundles {
 		job.unconfirmedFrom = min(job.unconfirmedFrom, b.ID.Height)
 	}
 	job.past, job.sideFiles = s.past, s.sideFiles()
-	job.past.ledgers = slices.Clone(s.past.ledgers)
+	job.past.Ledgers = slices.Clone(s.past.Ledgers)
 	return job
 }

@@ -11,6 +11,8 @@ import (
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/framed"
+	"kestrel.example/skein/internal/store/logfile"
 )
 
 const (
@@ -163,7 +165,7 @@ func TestTrimmingTheFrontOfASegmentSurvivesACrashAtAnyStep(t *testing.T) {
 func TestDamagedSegmentIsMendedBeforeItsFrontIsTrimmed(t *testing.T) {
 	p := newPhone(t, Limits{})
 	all := appendPacked(t, p.Store, 30, 3, 1, func() {})
-	must(t, errors.Join(p.rotate(), p.Flush(), p.disk.Corrupt(p.name(1, logSuffix), p.segments[0].size-500)))
+	must(t, errors.Join(p.rotate(), p.Flush(), p.disk.Corrupt(p.name(1, logfile.LogSuffix), p.segments[0].Size-500)))
 	p.limits.Bytes = 60_000
 	p.settle()
 	if same(t, "damaged", p.Damaged(), idsOf(all[29:])); p.First().Index > 0 {
@@ -178,7 +180,7 @@ func TestDamagedSegmentIsMendedBeforeItsFrontIsTrimmed(t *testing.T) {
 func TestLongestAgeLimitMakesNoDamagedSegmentOverdue(t *testing.T) {
 	p := newPhone(t, Limits{})
 	all := appendPacked(t, p.Store, 30, 3, 1, func() {})
-	must(t, errors.Join(p.rotate(), p.Flush(), p.disk.Corrupt(p.name(1, logSuffix), p.segments[0].size-500)))
+	must(t, errors.Join(p.rotate(), p.Flush(), p.disk.Corrupt(p.name(1, logfile.LogSuffix), p.segments[0].Size-500)))
 	if p.restart(); p.Get(all[29].ID) != nil {
 		t.Fatal("the damage was not found")
 	}
@@ -336,7 +338,7 @@ func TestRetainLeavesAllWritingToTheCommit(t *testing.T) {
 	p.hear(100, 1000, 0)
 	running := false
 	p.disk.SetHook(func(op memdisk.Op, name string) error {
-		if !running && (op == memdisk.OpSync || op == memdisk.OpSyncDir) && name != temporary(p.outboxPath()) {
+		if !running && (op == memdisk.OpSync || op == memdisk.OpSyncDir) && name != framed.Temporary(p.outboxPath()) {
 			t.Errorf("%s of %s outside Run", op, name)
 		}
 		return nil

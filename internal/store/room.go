@@ -4,6 +4,11 @@ import (
 	"errors"
 
 	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/framed"
+	"kestrel.example/skein/internal/store/keyring"
+	"kestrel.example/skein/internal/store/logfile"
+	"kestrel.example/skein/internal/store/outfile"
+	"kestrel.example/skein/internal/store/past"
 )
 
 // History can be deleted only once its IDs are on record, and that takes room. So a store takes no new record or message
@@ -34,7 +39,7 @@ func (s *Store) holdRoom() error {
 		return nil
 	}
 	if limit := s.retention.limits.Bytes; s.withinLimit {
-		s.withinLimit = s.LogBytes() <= limit+limit/trimSteps // it passes the limit a little before each trim
+		s.withinLimit = s.LogBytes() <= limit+limit/past.TrimSteps // it passes the limit a little before each trim
 	} else {
 		s.withinLimit = limit > 0 && s.LogBytes() <= limit
 	}
@@ -49,7 +54,7 @@ func (s *Store) roomNeeded() int64 {
 	for _, g := range s.segments[max(0, s.sealed-1):] {
 		need = max(need, s.roomToTrim(g))
 	}
-	need += smallFilesRoom + min(s.past.ledgerBytes(), maxRewrite) + s.past.cutBytes()
+	need += smallFilesRoom + min(s.past.LedgerBytes(), past.MaxRewrite) + s.past.CutBytes()
 	if l := &s.retention.limits; l.Bytes == 0 && l.Age == 0 && s.sealed == 0 { // a short log is not worth all that
 		need = min(need, s.LogBytes()*3/2)
 	}
@@ -67,15 +72,15 @@ func (s *Store) ReleaseRoom() {
 // roomToRewrite is what new files of the outbox take once all is confirmed. A small outbox is not worth that.
 func (s *Store) roomToRewrite() int64 {
 	o := &s.outbox
-	return min(smallFilesRoom+(copies+1)*int64(len(o.uses)*keyRowSize), o.log.size)
+	return min(smallFilesRoom+(framed.Copies+1)*int64(len(o.Uses)*keyring.RowSize), o.Log.Size)
 }
 
 // rewriteFits reports whether the reserve has room for the messages that a rewrite would copy. What is lent for one that
 // fails may go to another program.
 func (s *Store) rewriteFits() bool {
 	var bytes int
-	for _, b := range s.outbox.bundles {
-		bytes += (copies + 1) * len(b.Raw)
+	for _, b := range s.outbox.Bundles {
+		bytes += (framed.Copies + 1) * len(b.Raw)
 	}
 	return int64(bytes) <= s.roomNeeded()
 }
@@ -83,24 +88,24 @@ func (s *Store) rewriteFits() bool {
 // rewriteFrees reports whether rewriting the outbox would give a full disk room.
 func (s *Store) rewriteFrees() bool {
 	least := s.minGarbage
-	if s.outbox.log.lent && s.retention.limits.Bytes == 0 && !s.starved() {
-		least *= journaledGarbage
+	if s.outbox.Log.Lent && s.retention.limits.Bytes == 0 && !s.starved() {
+		least *= outfile.JournaledGarbage
 	}
-	return s.outboxHoldsTrimmed() || s.frozen == 0 && s.outbox.garbage >= max(least, s.outbox.log.size/2)
+	return s.outboxHoldsTrimmed() || s.frozen == 0 && s.outbox.Garbage >= max(least, s.outbox.Log.Size/2)
 }
 
 // roomToTrim is for g's index, its IDs, and the copy of what stays if only its front goes. Once the log has come within
 // a byte limit, the room for that copy must not take it over again.
 func (s *Store) roomToTrim(g *segment) int64 {
-	room := g.bytes() + g.roomForIDs()
-	if s.withinLimit && s.LogBytes()+g.size > s.retention.limits.Bytes {
-		room -= g.size
+	room := g.Bytes() + roomForIDs(&g.Summary)
+	if s.withinLimit && s.LogBytes()+g.Size > s.retention.limits.Bytes {
+		room -= g.Size
 	}
 	return room
 }
 
-func (g *summary) roomForIDs() int64 {
-	return entryRoom*int64(g.end.last.Index-g.start.last.Index) + trimmedPostRow*int64(g.posts)
+func roomForIDs(g *logfile.Summary) int64 {
+	return entryRoom*int64(g.End.Last.Index-g.Start.Last.Index) + past.TrimmedPostRow*int64(g.Posts)
 }
 
 // starved reports whether a commit that deletes history must borrow the reserve.

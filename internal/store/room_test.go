@@ -11,6 +11,8 @@ import (
 	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/internal/store/disk/memdisk"
 	"kestrel.example/skein/internal/store/disk/reserve"
+	"kestrel.example/skein/internal/store/keyring"
+	"kestrel.example/skein/internal/store/outfile"
 )
 
 // volume is a disk of some size.
@@ -100,10 +102,10 @@ func TestKeysOfTrimmedMessagesYieldToABudget(t *testing.T) {
 			}
 		}
 		p.reopen()
-		kept := keptKeys
+		kept := keyring.MostKept
 		if limits.Beside > 0 {
-			kept = max(fewestKeys, count-int(p.First().Index))
-			if got := p.Bytes() - p.LogBytes(); got > beside+2*minGarbage {
+			kept = max(keyring.FewestKept, count-int(p.First().Index))
+			if got := p.Bytes() - p.LogBytes(); got > beside+2*outfile.MinGarbage {
 				t.Fatalf("%d bytes beside the log", got)
 			}
 		}

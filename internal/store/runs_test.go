@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/past"
 )
 
 func TestPositionOfAnotherLogIsStaleAfterDamageToTheRuns(t *testing.T) {
@@ -17,7 +18,7 @@ func TestPositionOfAnotherLogIsStaleAfterDamageToTheRuns(t *testing.T) {
 		a.chain(t, s, 8)
 		must(t, errors.Join(s.Retain(Limits{Bytes: 30_000, UpTo: s.End().Index}), s.Flush()))
 		if round == 40 {
-			_, err := d.Create(s.path(runsName))
+			_, err := d.Create(s.path(past.RunsName))
 			must(t, err)
 		}
 		if _, err := readFrom(s, other.End()); !errors.Is(err, ErrStalePosition) {

@@ -6,19 +6,22 @@ import (
 	"io/fs"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/framed"
+	"kestrel.example/skein/internal/store/logfile"
+	"kestrel.example/skein/internal/store/paged"
 )
 
 // visitor is shown a record's number and bundle, and which of its messages it skips.
-type visitor func(record int, b *wire.Bundle, skipped *skips)
+type visitor func(record int, b *wire.Bundle, skipped *logfile.Skips)
 
 // scanner fills a segment's table from its log.
 type scanner struct {
-	*window
+	*framed.Window
 	store   *Store
 	segment *segment
 	// synced is how much of the file was synced, and syncedLink what a record there would follow.
 	synced        int64
-	syncedLink    link
+	syncedLink    logfile.Link
 	syncedArrival int64
 	// live is true if the segment is the store's last, so that its records change the heads.
 	live    bool
@@ -30,85 +33,85 @@ type scanner struct {
 // run stops at a torn tail, or at damage that leaves too little to ask for the bundle again.
 func (c *scanner) run() error {
 	g := c.segment
-	for offset := max(g.size, headerSize(logMarkValues)); g.records < segmentRecords; offset = g.size {
+	for offset := max(g.Size, framed.HeaderSize(logfile.LogMarkValues)); g.Records < logfile.SegmentRecords; offset = g.Size {
 		h, body, b, ok := c.record(offset)
-		if !ok || c.err != nil {
+		if !ok || c.Err != nil {
 			break
 		}
 		if b == nil {
-			c.damaged = append(c.damaged, damage{recordRef{g, g.records}, h.id})
+			c.damaged = append(c.damaged, damage{recordRef{g, g.Records}, h.ID})
 		} else if c.visit != nil {
-			c.visit(g.records, b, h.skips)
+			c.visit(g.Records, b, h.Skips)
 		}
 		g.add(&h, body, b)
 		if c.live {
 			if b != nil {
-				c.store.heads = uncovered(c.store.heads, b, h.skips)
+				c.store.heads = uncovered(c.store.heads, b, h.Skips)
 			}
-			c.store.addHead(h.id)
+			c.store.addHead(h.ID)
 		}
 	}
-	return c.err
+	return c.Err
 }
 
 // record reads the record at offset. Its bundle is nil if that is damaged.
-func (c *scanner) record(offset int64) (h recordHead, body extent, b *wire.Bundle, ok bool) {
-	f, ok := c.frame(offset)
+func (c *scanner) record(offset int64) (h logfile.RecordHead, body framed.Extent, b *wire.Bundle, ok bool) {
+	f, ok := c.Frame(offset)
 	if !ok {
 		return c.salvage(offset)
 	}
-	h, ok = parseRecordHead(f.meta)
-	if !ok || h.before != c.segment.end.link() || f.body.length > wire.MaxBundle || f.body.end() > c.size {
-		return h, f.body, nil, false
+	h, ok = logfile.ParseRecordHead(f.Meta)
+	if !ok || h.Before != c.segment.End.Link() || f.Body.Length > wire.MaxBundle || f.Body.End() > c.Size {
+		return h, f.Body, nil, false
 	}
-	raw, summed := c.body(f.body)
-	if b = c.store.parse(raw, h.id, summed); b == nil && summed && c.live {
-		c.err = fmt.Errorf("%s: %w", c.store.name(c.segment.number, logSuffix), ErrForeign)
+	raw, summed := c.Body(f.Body)
+	if b = c.store.parse(raw, h.ID, summed); b == nil && summed && c.live {
+		c.Err = fmt.Errorf("%s: %w", c.store.name(c.segment.Number, logfile.LogSuffix), ErrForeign)
 	}
-	return h, f.body, b, b != nil || f.body.end() <= c.synced
+	return h, f.Body, b, b != nil || f.Body.End() <= c.synced
 }
 
 // salvage rebuilds a synced record whose head is damaged: its bundle lies before the next head, which
 // also says what the record added to the log.
-func (c *scanner) salvage(offset int64) (h recordHead, body extent, b *wire.Bundle, ok bool) {
+func (c *scanner) salvage(offset int64) (h logfile.RecordHead, body framed.Extent, b *wire.Bundle, ok bool) {
 	if offset >= c.synced {
 		return h, body, nil, false
 	}
 	after, arrived := c.syncedLink, c.syncedArrival
-	f, end := c.seek(offset+1, c.synced)
+	f, end := c.Next(offset+1, c.synced)
 	if end < c.synced {
-		next, _ := parseRecordHead(f.meta)
-		after, arrived = next.before, next.previous
+		next, _ := logfile.ParseRecordHead(f.Meta)
+		after, arrived = next.Before, next.Previous
 	}
-	if b = c.bundleBefore(offset+frameFixed, end); b == nil {
+	if b = c.bundleBefore(offset+framed.Fixed, end); b == nil {
 		return h, body, nil, false
 	}
-	before := c.segment.end.link()
-	h = recordHead{solo: b.Solo(), id: b.ID, entries: len(b.Messages)}
-	if after.index-before.index != uint64(h.entries) && c.live {
-		h, c.err = c.store.headFor(b)
-		if errors.Is(c.err, ErrDamaged) {
-			h.entries, c.err = -1, nil
+	before := c.segment.End.Link()
+	h = logfile.RecordHead{Solo: b.Solo(), ID: b.ID, Entries: len(b.Messages)}
+	if after.Index-before.Index != uint64(h.Entries) && c.live {
+		h, c.Err = c.store.headFor(b)
+		if errors.Is(c.Err, ErrDamaged) {
+			h.Entries, c.Err = -1, nil
 		}
 	}
-	h.before, h.chain, h.arrived, h.previous = before, after.chain, arrived, c.segment.arrived
-	h.posts = hintsOf(b, h.skips)
-	head := h.append(beginFrame(nil))
-	if body = endFrame(head, offset, b.Raw); after.index-before.index != uint64(h.entries) || body.end() != end {
+	h.Before, h.Chain, h.Arrived, h.Previous = before, after.Chain, arrived, c.segment.Arrived
+	h.Posts = logfile.HintsOf(b, h.Skips)
+	head := h.Append(framed.Begin(nil))
+	if body = framed.End(head, offset, b.Raw); after.Index-before.Index != uint64(h.Entries) || body.End() != end {
 		return h, body, nil, false
 	}
-	_, _ = c.file.WriteAt(head, offset) // if this is lost, the next scan does the same again
+	_, _ = c.File.WriteAt(head, offset) // if this is lost, the next scan does the same again
 	return h, body, b, true
 }
 
 // bundleBefore returns the good bundle that ends at end and starts within a meta's length of from.
 func (c *scanner) bundleBefore(from, end int64) *wire.Bundle {
-	if end-from > wire.MaxBundle+maxMeta {
+	if end-from > wire.MaxBundle+framed.MaxMeta {
 		return nil
 	}
 	o := &c.store.options
-	data := c.at(from, end-from)
-	for start := range min(len(data), maxMeta) {
+	data := c.At(from, end-from)
+	for start := range min(len(data), framed.MaxMeta) {
 		if b, err := o.Codec.Parse(o.Channel, data[start:]); err == nil && o.Codec.Verify(b) {
 			return b
 		}
@@ -120,13 +123,13 @@ func (c *scanner) bundleBefore(from, end int64) *wire.Bundle {
 func (s *Store) rebuild(g *segment) error {
 	if !g.lost {
 		s.dropReadCache()
-		found, err := s.rescan(&g.summary, nil)
+		found, err := s.rescan(&g.Summary, nil)
 		if err != nil {
 			return s.scanFailed(g, err)
 		}
 		if g.lost = !found.whole; !g.lost {
 			g.table, s.maintenanceDue, s.indexDue = found.table, true, true
-			g.table.evict(0)
+			g.table.Evict(0)
 			for _, d := range found.damaged {
 				s.noteDamage(recordRef{g, d.at.record}, d.id)
 			}
@@ -134,18 +137,18 @@ func (s *Store) rebuild(g *segment) error {
 		}
 		s.lost = true
 	}
-	return fmt.Errorf("%w: neither %s nor its index can be read", ErrDamaged, s.name(g.number, logSuffix))
+	return fmt.Errorf("%w: neither %s nor its index can be read", ErrDamaged, s.name(g.Number, logfile.LogSuffix))
 }
 
 // scanFailed notes that g's log could not be read to its end, and has the record at fault found so that it can be mended.
 func (s *Store) scanFailed(g *segment, err error) error {
 	s.checkSegment(g)
-	return s.noteRead(fileRange{fileKey{g.number, logSuffix}, 0, g.size}, err)
+	return s.noteRead(paged.Range{File: paged.FileKey{Number: g.Number, Suffix: logfile.LogSuffix}, Offset: 0, Length: g.Size}, err)
 }
 
 // scanResult is what the log of a segment turned out to hold.
 type scanResult struct {
-	table   *table
+	table   *logfile.Table
 	damaged []damage
 	// whole is true if every record is there, damaged or not.
 	whole bool
@@ -154,7 +157,7 @@ type scanResult struct {
 }
 
 // rescan reads the durable records that g sums up. It changes nothing in the store.
-func (s *Store) rescan(g *summary, visit visitor) (scanResult, error) {
+func (s *Store) rescan(g *logfile.Summary, visit visitor) (scanResult, error) {
 	scan := s.rescanner(g)
 	scan.visit = visit
 	if err := scan.scanFile(); err != nil {
@@ -163,40 +166,40 @@ func (s *Store) rescan(g *summary, visit visitor) (scanResult, error) {
 	return scan.scanResult(g), nil
 }
 
-func (s *Store) rescanner(g *summary) *scanner {
-	return &scanner{store: s, segment: newSegment(g.number, g.start), synced: g.size, syncedLink: g.end.link()}
+func (s *Store) rescanner(g *logfile.Summary) *scanner {
+	return &scanner{store: s, segment: newSegment(g.Number, g.Start), synced: g.Size, syncedLink: g.End.Link()}
 }
 
 // scanFile opens the log and scans it. A missing file has no records.
 func (c *scanner) scanFile() error {
-	name := c.store.name(c.segment.number, logSuffix)
+	name := c.store.name(c.segment.Number, logfile.LogSuffix)
 	file, err := c.store.fs.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	defer release(file)
-	c.window = newWindow(file)
-	var mark [logMarkValues]uint64
-	if err := c.header(name, mark[:]); err != nil {
+	defer framed.Release(file)
+	c.Window = framed.NewWindow(file)
+	var mark [logfile.LogMarkValues]uint64
+	if err := c.Header(name, mark[:]); err != nil {
 		return err
 	}
-	if mark[0] > 0 && (link{mark[1], mark[2]}) == c.syncedLink { // a redaction may have changed its size since the manifest
+	if mark[0] > 0 && (logfile.Link{Index: mark[1], Chain: mark[2]}) == c.syncedLink { // a redaction may have changed its size since the manifest
 		c.synced = int64(mark[0])
 	}
-	c.size = min(c.size, c.synced)
-	_, c.syncedArrival = parseNewest(mark[4])
+	c.Size = min(c.Size, c.synced)
+	_, c.syncedArrival = logfile.ParseNewest(mark[4])
 	return c.run()
 }
 
-func (c *scanner) scanResult(g *summary) scanResult {
-	found := scanResult{table: c.segment.table, damaged: c.damaged, whole: c.segment.end == g.end && c.segment.records == g.records}
+func (c *scanner) scanResult(g *logfile.Summary) scanResult {
+	found := scanResult{table: c.segment.table, damaged: c.damaged, whole: c.segment.End == g.End && c.segment.Records == g.Records}
 	for _, d := range found.damaged {
 		found.blind = max(found.blind, d.id.Height+1)
 	}
 	if !found.whole {
-		found.blind = g.high + 1
+		found.blind = g.High + 1
 	}
 	return found
 }

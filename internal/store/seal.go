@@ -4,6 +4,9 @@ import (
 	"slices"
 
 	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/framed"
+	"kestrel.example/skein/internal/store/logfile"
+	"kestrel.example/skein/internal/store/smallfile"
 )
 
 // sealing is the part of a commit that writes indexes and the manifest. It covers only segments that an
@@ -21,7 +24,7 @@ type sealing struct {
 	// clock, unless nil, is the new content of the clock's file.
 	clock []byte
 	// chainsLag, unless nil, holds the sealed segments for updateChains, and afterwards those that it has left.
-	chainsLag []summary
+	chainsLag []logfile.Summary
 	// step is true if the plan is a single step. Otherwise it follows the commit's syncs.
 	step bool
 	err  error
@@ -29,13 +32,13 @@ type sealing struct {
 
 type indexJob struct {
 	segment *segment
-	summary summary
-	table   *table
+	summary logfile.Summary
+	table   *logfile.Table
 }
 
 // planSealing returns nil if there is nothing to seal, or the next step must wait for room in a commit.
 func (s *Store) planSealing(room bool) *sealing {
-	closed := s.rank(s.durable.number)
+	closed := s.rank(s.durable.Number)
 	if s.indexDue || s.manifestDue || s.clock.due || closed > s.sealed+1 {
 		return s.planWholeSealing(closed)
 	}
@@ -47,11 +50,11 @@ func (s *Store) planSealing(room bool) *sealing {
 	case closed == s.sealed:
 		plan.chainsLag = s.summaries(s.sealed)
 	case g.needsIndex():
-		plan.indexes = []indexJob{{g, g.summary, g.table}}
-	case g.number != s.inManifest:
-		plan.manifest, plan.through = encodeManifest(s.segments[:closed], g.heads), g.number
+		plan.indexes = []indexJob{{g, g.Summary, g.table}}
+	case g.Number != s.inManifest:
+		plan.manifest, plan.through = encodeManifest(s.segments[:closed], g.heads), g.Number
 	default:
-		plan.names, plan.through = true, g.number
+		plan.names, plan.through = true, g.Number
 	}
 	return plan
 }
@@ -64,7 +67,7 @@ func (s *Store) planWholeSealing(closed int) *sealing {
 	}
 	for _, g := range s.segments[:closed] {
 		if g.needsIndex() {
-			plan.indexes = append(plan.indexes, indexJob{g, g.summary, g.table})
+			plan.indexes = append(plan.indexes, indexJob{g, g.Summary, g.table})
 		}
 	}
 	if s.clock.due {
@@ -72,7 +75,7 @@ func (s *Store) planWholeSealing(closed int) *sealing {
 	}
 	if closed > s.sealed || s.manifestDue && closed > 0 {
 		last := s.segments[closed-1]
-		plan.manifest, plan.through, plan.names = encodeManifest(s.segments[:closed], last.heads), last.number, true
+		plan.manifest, plan.through, plan.names = encodeManifest(s.segments[:closed], last.heads), last.Number, true
 	}
 	s.indexDue, s.manifestDue, s.clock.due = false, false, false
 	return plan
@@ -80,34 +83,34 @@ func (s *Store) planWholeSealing(closed int) *sealing {
 
 // sealingDue reports whether a step of sealing is left.
 func (s *Store) sealingDue() bool {
-	return s.rank(s.durable.number) > s.sealed || s.chainsLag >= chainsStep
+	return s.rank(s.durable.Number) > s.sealed || s.chainsLag >= chainsStep
 }
 
 // needsIndex is false while damage hides some of g's IDs or posts. It then keeps its table: an index could not list them.
 func (g *segment) needsIndex() bool {
-	return g.table != nil && len(g.table.opaque) == 0 && len(g.table.hinted) == 0
+	return g.table != nil && len(g.table.Opaque) == 0 && len(g.table.Hinted) == 0
 }
 
 func (p *sealing) run(s *Store) (err error) {
 	for i := range p.indexes {
 		job := &p.indexes[i]
-		err = writeSynced(s.fs, s.name(job.summary.number, indexSuffix), func(file disk.File) error { return writeIndex(file, &job.summary, job.table) })
+		err = framed.WriteSynced(s.fs, s.name(job.summary.Number, logfile.IndexSuffix), func(file disk.File) error { return logfile.WriteIndex(file, &job.summary, job.table) })
 		if err != nil {
 			return err
 		}
 	}
 	if p.manifest != nil {
-		err = stageFile(s.fs, s.path(manifestName), smallWriter(p.manifest))
+		err = framed.StageFile(s.fs, s.path(manifestName), smallfile.SmallWriter(p.manifest))
 	}
 	if err == nil && p.names {
 		err = s.fs.SyncDir(s.dir)
 	}
 	if err == nil && p.clock != nil {
-		err = WriteFile(s.fs, s.path(clockName), p.clock)
+		err = smallfile.Write(s.fs, s.path(clockName), p.clock)
 	}
 	if err == nil && p.chainsLag != nil {
 		if p.chainsLag, err = s.updateChains(p.chainsLag); p.chainsLag == nil {
-			p.chainsLag = []summary{}
+			p.chainsLag = []logfile.Summary{}
 		}
 	}
 	return err
@@ -139,12 +142,12 @@ func (s *Store) noteSealed(p *sealing) {
 	if s.inManifest = max(s.inManifest, p.through); p.manifest != nil {
 		s.manifest = p.manifest
 	}
-	if i := slices.IndexFunc(s.segments, func(g *segment) bool { return g.number == p.through }); i >= 0 && p.names {
+	if i := slices.IndexFunc(s.segments, func(g *segment) bool { return g.Number == p.through }); i >= 0 && p.names {
 		for ; s.sealed <= i; s.sealed++ {
 			if s.sealed > 0 {
 				s.segments[s.sealed-1].heads = nil
 			}
-			s.chainsLag += s.segments[s.sealed].size
+			s.chainsLag += s.segments[s.sealed].Size
 		}
 		s.cachedCut = cachedCut{}
 		s.noteThrough()

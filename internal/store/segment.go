@@ -2,57 +2,20 @@ package store
 
 import (
 	"cmp"
-	"fmt"
 	"math"
-	"path"
 	"slices"
-	"time"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/framed"
+	"kestrel.example/skein/internal/store/logfile"
 )
-
-// The log is cut into segments. Open scans the last one and lookups keep it in memory, so these limits
-// bound both: about 30 ms and 2 MB.
-const (
-	segmentBytes   = 8 << 20
-	segmentRecords = 8192
-)
-
-const (
-	logSuffix   = ".log"
-	indexSuffix = ".idx"
-)
-
-// summary is what the manifest says of a segment.
-type summary struct {
-	number     uint64
-	start, end state
-	size       int64 // of the log file
-	records    int
-	messages   int // entries that came in packed bundles
-	posts      int // entries that have a tag
-	// No bundle is outside [lowBundle, high], and no message outside [low, high].
-	low, lowBundle, high uint64
-	// oldest and newest date its first and last records, in Unix seconds by the wall clock as it is set now.
-	// The manifest leaves out oldest, which is then zero until it is needed.
-	oldest, newest int64
-	// arrived is its last record's time of arrival, in milliseconds. The manifest leaves it out.
-	arrived int64
-}
-
-// full reports whether g has all the records or entries that it may. Damage can truncate the last segment
-// but not a sealed one, so a long log keeps at most about half of its entries in the last.
-func (g *summary) full() bool {
-	before := g.start.last.Index
-	return g.records >= segmentRecords || g.end.last.Index-before >= max(segmentRecords, before)
-}
 
 // segment is one log file. It is active while it takes appends, closed once another does, and sealed
 // once it has an index and the manifest lists it.
 type segment struct {
-	summary
-	table *table // nil if the index serves instead
-	log   tail   // open until the segment is closed and durable
+	logfile.Summary
+	table *logfile.Table // nil if the index serves instead
+	log   framed.Tail    // open until the segment is closed and durable
 	// heads holds the heads at its end, from its closing until a later segment is sealed.
 	heads []wire.ID
 	// lost is true if neither its index nor its log says what it holds.
@@ -61,52 +24,52 @@ type segment struct {
 	unmendable bool
 }
 
-func newSegment(number uint64, start state) *segment {
+func newSegment(number uint64, start logfile.State) *segment {
 	return &segment{
-		summary: summary{number: number, start: start, end: start, low: math.MaxUint64, lowBundle: math.MaxUint64},
-		table:   new(table),
+		Summary: logfile.Summary{Number: number, Start: start, End: start, Low: math.MaxUint64, LowBundle: math.MaxUint64},
+		table:   new(logfile.Table),
 	}
 }
 
-func (s *Store) path(name string) string { return path.Join(s.dir, name) }
+func (s *Store) files() framed.Dir { return framed.Dir{FS: s.fs, Path: s.dir} }
 
-func (s *Store) name(number uint64, suffix string) string {
-	return s.path(fmt.Sprintf("%08d%s", number, suffix))
-}
+func (s *Store) path(name string) string { return s.files().Join(name) }
+
+func (s *Store) name(number uint64, suffix string) string { return s.files().Numbered(number, suffix) }
 
 // rank returns the place in segments of the one with that number.
-func (s *Store) rank(number uint64) int { return int(number - s.segments[0].number) }
+func (s *Store) rank(number uint64) int { return int(number - s.segments[0].Number) }
 
 func (s *Store) active() *segment { return s.segments[len(s.segments)-1] }
 
 // add notes a record that is in the log file. b is nil if its body is damaged.
-func (g *segment) add(h *recordHead, body extent, b *wire.Bundle) {
-	g.end = g.end.after(h)
-	r := record{skips: h.skips, bundle: b, chain: h.chain, arrived: h.arrived, body: body, entries: uint32(g.end.last.Index - g.start.last.Index)}
+func (g *segment) add(h *logfile.RecordHead, body framed.Extent, b *wire.Bundle) {
+	g.End = g.End.After(h)
+	r := logfile.Record{Skips: h.Skips, Bundle: b, Chain: h.Chain, Arrived: h.Arrived, Body: body, Entries: uint32(g.End.Last.Index - g.Start.Last.Index)}
 	if b != nil {
-		r.contents = b.Contents
+		r.Contents = b.Contents
 	} else {
-		r.contents = &wire.Contents{ID: h.id, Low: h.id.Height}
+		r.Contents = &wire.Contents{ID: h.ID, Low: h.ID.Height}
 	}
-	if !h.solo {
-		g.messages += h.entries
-		if b == nil && h.entries > 0 {
-			g.table.opaque, g.low = append(g.table.opaque, uint16(g.records)), 0
+	if !h.Solo {
+		g.Messages += h.Entries
+		if b == nil && h.Entries > 0 {
+			g.table.Opaque, g.Low = append(g.table.Opaque, uint16(g.Records)), 0
 		}
 	}
-	if g.posts += h.posts.count; b == nil && h.posts.count > 0 {
-		if g.table.hinted == nil {
-			g.table.hinted = map[int]postHints{}
+	if g.Posts += h.Posts.Count; b == nil && h.Posts.Count > 0 {
+		if g.table.Hinted == nil {
+			g.table.Hinted = map[int]logfile.PostHints{}
 		}
-		g.table.hinted[g.records] = h.posts
+		g.table.Hinted[g.Records] = h.Posts
 	}
-	if h.arrived != 0 {
-		g.newest = milliOf(h.arrived) / 1000
-		g.oldest = cmp.Or(g.oldest, g.newest)
+	if h.Arrived != 0 {
+		g.Newest = logfile.MilliOf(h.Arrived) / 1000
+		g.Oldest = cmp.Or(g.Oldest, g.Newest)
 	}
-	g.table.add(r)
-	g.records, g.size, g.arrived = g.records+1, body.end(), h.arrived
-	g.low, g.lowBundle, g.high = min(g.low, r.contents.Low), min(g.lowBundle, h.id.Height), max(g.high, h.id.Height)
+	g.table.Add(r)
+	g.Records, g.Size, g.Arrived = g.Records+1, body.End(), h.Arrived
+	g.Low, g.LowBundle, g.High = min(g.Low, r.Contents.Low), min(g.LowBundle, h.ID.Height), max(g.High, h.ID.Height)
 }
 
 // rotate closes the active segment. The next one has no file until its first record.
@@ -117,11 +80,11 @@ func (s *Store) rotate() error {
 	g := s.active()
 	// Rolled-back records left at the end of g would hide the next segment from Open, so their removal
 	// must be durable first.
-	if err := g.log.truncate(); err != nil {
+	if err := g.log.Truncate(); err != nil {
 		return err
 	}
 	g.heads = slices.Clone(s.heads)
-	s.segments = append(s.segments, newSegment(g.number+1, g.end))
+	s.segments = append(s.segments, newSegment(g.Number+1, g.End))
 	s.maintenanceDue = true
 	return nil
 }
@@ -131,7 +94,7 @@ func (s *Store) rotate() error {
 
 func (s *Store) findIn(g *segment, k *wire.ID) (int, bool, error) {
 	if g.table == nil {
-		n, found, err := s.index(g).find(k)
+		n, found, err := s.index(g).Find(k)
 		if err == nil {
 			return n, found, nil
 		}
@@ -139,60 +102,56 @@ func (s *Store) findIn(g *segment, k *wire.ID) (int, bool, error) {
 			return 0, false, err
 		}
 	}
-	n, found := g.table.find(k)
-	if !found && g.table.hides(k.Height) {
+	n, found := g.table.Find(k)
+	if !found && g.table.Hides(k.Height) {
 		return 0, false, errUnsure
 	}
 	return n, found, nil
 }
 
-func (s *Store) place(g *segment, n int) (place, error) {
+func (s *Store) place(g *segment, n int) (logfile.Place, error) {
 	if g.table == nil {
-		p, err := s.index(g).place(n)
+		p, err := s.index(g).Place(n)
 		if err == nil {
 			return p, nil
 		}
 		if err := s.rebuild(g); err != nil {
-			return place{}, err
+			return logfile.Place{}, err
 		}
 	}
-	return g.table.place(n, g.start.last.Index), nil
+	return g.table.Place(n, g.Start.Last.Index), nil
 }
 
 // arrival returns when a record was appended, or the zero time if it does not say.
 func (s *Store) arrival(g *segment, n int) (arrived int64, err error) {
 	if g.table == nil {
-		if arrived, err = s.index(g).arrival(n); err != nil {
+		if arrived, err = s.index(g).Arrival(n); err != nil {
 			err = s.rebuild(g)
 		}
 	}
 	if g.table != nil {
-		return g.table.records[n].arrived, nil
+		return g.table.Records[n].Arrived, nil
 	}
 	return arrived, err
-}
-
-// timeOf returns the time in an arrival, which is zero in format 1.
-func timeOf(arrived int64) time.Time {
-	if milliOf(arrived) == 0 {
-		return time.Time{}
-	}
-	return time.UnixMilli(milliOf(arrived))
 }
 
 // walk calls visit with the ID of each bundle from k on, in ascending order, until it returns false.
 // It may start again after a bad index.
 func (s *Store) walk(g *segment, k *wire.ID, visit func(wire.ID) bool) error {
 	if g.table == nil {
-		if s.index(g).walk(k, visit) == nil {
+		if s.index(g).Walk(k, visit) == nil {
 			return nil
 		}
 		if err := s.rebuild(g); err != nil {
 			return err
 		}
 	}
-	for rank := g.table.rank(k); rank < g.records && visit(g.table.at(rank).ID); {
+	for rank := g.table.Rank(k); rank < g.Records && visit(g.table.At(rank).ID); {
 		rank++
 	}
 	return nil
+}
+
+func (s *Store) index(g *segment) *logfile.Index {
+	return &logfile.Index{Reader: s.pagesOf(g.IndexFile()), Segment: &g.Summary}
 }

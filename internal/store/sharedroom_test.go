@@ -51,7 +51,7 @@ func TestOtherChannelCannotTakeTheRoomOfAnOutbox(t *testing.T) {
 		for range 3 {
 			takeAll()
 			s.Probe()
-			if _ = s.Flush(); s.outbox.garbage == 0 {
+			if _ = s.Flush(); s.outbox.Garbage == 0 {
 				break
 			}
 		}

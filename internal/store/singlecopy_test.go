@@ -5,6 +5,7 @@ import (
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/outfile"
 )
 
 // A power loss tears one copy of a message that no commit has covered. From the next start on it counts as saved.
@@ -17,14 +18,14 @@ func TestEntryThatAStartFindsOnceOutlivesABadByte(t *testing.T) {
 		must(t, s.Save(saved[0], ""))
 		must(t, s.Flush())
 		must(t, s.Save(saved[1], "key"))
-		torn := s.outbox.log.size - 1
+		torn := s.outbox.Log.Size - 1
 		if followed {
 			must(t, s.Save(saved[2], ""))
 		} else {
 			saved = saved[:2]
 		}
 		must(t, d.Corrupt(s.outboxPath(), torn))
-		must(t, d.Remove(s.path(spareName)))
+		must(t, d.Remove(s.path(outfile.SpareName)))
 		same(t, "the outbox", idsOf(open(t, d, 2).Outbox()), idsOf(saved))
 		d.PowerLoss(nil)
 		for offset := range contentOf(t, d, s.outboxPath()) {

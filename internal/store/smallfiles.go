@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"kestrel.example/skein/internal/store/past"
+	"kestrel.example/skein/internal/store/smallfile"
 )
 
 // A start reads the small files, and after that only a backup does. Memory has all that they say, so a backup takes from
@@ -12,33 +15,33 @@ import (
 
 // smallFiles gives, for each small file that a backup copies, its data as the last commit left it, or nil if it has none.
 var smallFiles = map[string]func(*Store) []byte{
-	manifestName:               func(s *Store) []byte { return s.manifest },
-	floorName:                  (*Store).floorData,
-	floorName + twinSuffix:     (*Store).floorData,
-	forgottenName:              (*Store).forgottenData,
-	forgottenName + twinSuffix: (*Store).forgottenData,
-	runsName:                   func(s *Store) []byte { return appendRunsFile(nil, s.past.runs) },
-	waivedName:                 (*Store).waivedData,
-	waivedName + twinSuffix:    (*Store).waivedData,
-	passedName:                 func(s *Store) []byte { v := s.waivers.stored(); return v.appendFormat2(nil) },
-	borrowedName:               func(s *Store) []byte { v := s.waivers.stored(); return v.borrowed.Append(nil) },
-	skippedName:                (*Store).skippedData,
-	clockName:                  func(s *Store) []byte { return s.clock.append(nil) },
+	manifestName:                              func(s *Store) []byte { return s.manifest },
+	past.FloorName:                            (*Store).floorData,
+	past.FloorName + smallfile.TwinSuffix:     (*Store).floorData,
+	past.ForgottenName:                        (*Store).forgottenData,
+	past.ForgottenName + smallfile.TwinSuffix: (*Store).forgottenData,
+	past.RunsName:                             func(s *Store) []byte { return past.AppendRunsFile(nil, s.past.Runs) },
+	past.WaivedName:                           (*Store).waivedData,
+	past.WaivedName + smallfile.TwinSuffix:    (*Store).waivedData,
+	past.PassedName:                           func(s *Store) []byte { v := s.waivers.Stored(); return v.AppendFormat2(nil) },
+	past.BorrowedName:                         func(s *Store) []byte { v := s.waivers.Stored(); return v.Borrowed.Append(nil) },
+	past.SkippedName:                          (*Store).skippedData,
+	clockName:                                 func(s *Store) []byte { return s.clock.append(nil) },
 }
 
 func isSmallFile(name string) bool { return smallFiles[name] != nil }
 
-func (s *Store) floorData() []byte     { return s.past.append(nil, s.past.first) }
-func (s *Store) forgottenData() []byte { return s.past.forgotten.Append(nil) }
+func (s *Store) floorData() []byte     { return s.past.Append(nil, s.past.First) }
+func (s *Store) forgottenData() []byte { return s.past.Forgotten.Append(nil) }
 
 func (s *Store) waivedData() []byte {
-	v := s.waivers.stored()
-	return v.append(nil)
+	v := s.waivers.Stored()
+	return v.Append(nil)
 }
 
 func (s *Store) skippedData() []byte {
-	if v := s.waivers.stored(); v.skippedCut != nil {
-		return v.skippedCut.Append(nil)
+	if v := s.waivers.Stored(); v.SkippedCut != nil {
+		return v.SkippedCut.Append(nil)
 	}
 	return nil
 }
@@ -87,7 +90,7 @@ func (s *Store) planRenewal() (job renewJob) {
 
 func (job *renewJob) run(s *Store) {
 	for _, name := range slices.Sorted(maps.Keys(job.files)) {
-		job.err = errors.Join(job.err, replaceSmall(s.fs, s.path(name), job.files[name]))
+		job.err = errors.Join(job.err, smallfile.Replace(s.fs, s.path(name), job.files[name]))
 	}
 }
 

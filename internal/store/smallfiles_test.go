@@ -12,12 +12,15 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/framed"
+	"kestrel.example/skein/internal/store/past"
+	"kestrel.example/skein/internal/store/smallfile"
 )
 
 // withSmallFiles returns a store that has every small file of the present format. Its sealed segments are all trimmed if bare is true.
 func withSmallFiles(t *testing.T, d *memdisk.Disk, bare bool) *Store {
 	s := open(t, d, 1)
-	appendPacked(t, s, 30, maxRecent+100, 1, trimTo(t, s, 50_000))
+	appendPacked(t, s, 30, past.MaxRecent+100, 1, trimTo(t, s, 50_000))
 	var near, far cut.Cut
 	near.Add(wire.Chain{1}, 5)
 	far.Add(wire.Chain{2}, 9)
@@ -27,7 +30,7 @@ func withSmallFiles(t *testing.T, d *memdisk.Disk, bare bool) *Store {
 		must(t, errors.Join(s.rotate(), s.Flush()))
 		s.retention.limits.Age = 1
 		for _, g := range s.segments[:s.sealed] {
-			g.oldest, g.newest = 1, 1
+			g.Oldest, g.Newest = 1, 1
 		}
 		s.noteTrimDue()
 		must(t, s.Flush())
@@ -38,8 +41,8 @@ func withSmallFiles(t *testing.T, d *memdisk.Disk, bare bool) *Store {
 // knowledge describes all that a store has from its small files.
 func knowledge(t *testing.T, s *Store) string {
 	forgotten := s.Forgotten()
-	return fmt.Sprint([]any{s.First(), readAll(t, s), s.Heads(), s.Floor(), s.Horizon(), forgotten.Append(nil), s.past.runs, s.past.ledgers,
-		s.waivedData(), s.waivers.borrowed.Append(nil), s.skippedData(), s.clock.behind})
+	return fmt.Sprint([]any{s.First(), readAll(t, s), s.Heads(), s.Floor(), s.Horizon(), forgotten.Append(nil), s.past.Runs, s.past.Ledgers,
+		s.waivedData(), s.waivers.Borrowed.Append(nil), s.skippedData(), s.clock.behind})
 }
 
 // badSectors fails the reads of each of those files until it is replaced.
@@ -49,7 +52,7 @@ func badSectors(d *memdisk.Disk, names ...string) {
 		case i >= 0 && op == memdisk.OpRead:
 			return errInjected
 		case op == memdisk.OpRename:
-			names = slices.DeleteFunc(names, func(bad string) bool { return path.Base(name) == temporary(bad) })
+			names = slices.DeleteFunc(names, func(bad string) bool { return path.Base(name) == framed.Temporary(bad) })
 		}
 		return nil
 	})
@@ -77,7 +80,7 @@ func TestUnreadableSmallFilesAreAFaultUntilTheyAreWrittenFromMemory(t *testing.T
 		s := withSmallFiles(t, d, bare)
 		var names []string
 		for name := range smallFiles {
-			if names = append(names, name); name != passedName && !slices.Contains(d.Files(), s.path(name)) || bare != (s.sealed == 0) {
+			if names = append(names, name); name != past.PassedName && !slices.Contains(d.Files(), s.path(name)) || bare != (s.sealed == 0) {
 				t.Fatalf("the folder has no %s, or %d sealed segments", name, s.sealed)
 			}
 		}
@@ -114,12 +117,12 @@ func TestTwinStandsInForOneThatAStartCannotRead(t *testing.T) {
 	d := memdisk.New()
 	withSmallFiles(t, d, false)
 	want := []string{knowledge(t, open(t, d, 2))}
-	for _, name := range []string{floorName, forgottenName, waivedName} {
-		for _, bad := range []string{name, name + twinSuffix} {
+	for _, name := range []string{past.FloorName, past.ForgottenName, past.WaivedName} {
+		for _, bad := range []string{name, name + smallfile.TwinSuffix} {
 			badSectors(d, bad)
 			same(t, "without "+bad, []string{knowledge(t, open(t, d, 2))}, want)
 		}
-		badSectors(d, name, name+twinSuffix)
+		badSectors(d, name, name+smallfile.TwinSuffix)
 		if _, err := Open(d, testDir, Options{Channel: testChannel}); !errors.Is(err, errInjected) {
 			t.Fatalf("without both copies of %s: %v", name, err)
 		}

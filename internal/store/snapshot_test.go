@@ -20,7 +20,7 @@ func TestImagesStayAsTheyWereWhileTheStoreWorks(t *testing.T) {
 		must(t, err)
 		must(t, s.Flush())
 		s.Confirm(unsent.ID)
-		s.outbox.stale = true
+		s.outbox.Stale = true
 		appendPacked(t, s, 10, 3, 1, trimTo(t, s, 30_000))
 		for _, m := range images {
 			must(t, m.Visit(d, func(name string, size int64, content io.Reader) error {

@@ -10,6 +10,10 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/keyring"
+	"kestrel.example/skein/internal/store/logfile"
+	"kestrel.example/skein/internal/store/past"
+	"kestrel.example/skein/internal/store/smallfile"
 	"kestrel.example/skein/internal/unmet"
 )
 
@@ -70,7 +74,7 @@ func TestRestoredLogRefusesLaterPositions(t *testing.T) {
 }
 
 func TestPositionText(t *testing.T) {
-	p, text := Position{42, 0xabc}, "42.0000000000000abc"
+	p, text := Position{Index: 42, Hash: 0xabc}, "42.0000000000000abc"
 	if got, err := ParsePosition(text); got != p || err != nil || p.String() != text {
 		t.Fatalf("%v, %v, %s", got, err, p)
 	}
@@ -93,7 +97,7 @@ func TestTrimBoundsTheDisk(t *testing.T) {
 	for round := range 200 {
 		all = append(all, a.chain(t, s, 8)...)
 		must(t, s.Retain(Limits{Bytes: limit, UpTo: s.End().Index}))
-		if used := d.Usage() - s.past.ledgerBytes(); used > limit*1.05 || round > 50 && used < limit*0.7 {
+		if used := d.Usage() - s.past.LedgerBytes(); used > limit*1.05 || round > 50 && used < limit*0.7 {
 			t.Fatalf("round %d: %d bytes on disk", round, used)
 		}
 		most = max(most, d.Usage())
@@ -121,7 +125,7 @@ func TestTrimByAge(t *testing.T) {
 		must(t, err)
 		must(t, errors.Join(s.Retain(Limits{Bytes: 0, Age: 24 * time.Hour, UpTo: s.End().Index}), s.Flush(), s.Retain(Limits{Bytes: 0, Age: 24 * time.Hour, UpTo: s.End().Index})))
 		young := min(hour, 30) - max(0, min(hour-24, 30)) // one message an hour for 30 hours, then silence
-		if kept := len(readAll(t, s)); kept < young || kept > young+24/trimSteps+1 {
+		if kept := len(readAll(t, s)); kept < young || kept > young+24/past.TrimSteps+1 {
 			t.Fatalf("hour %d: %d kept, of which %d should be young", hour, kept, young)
 		}
 		if hour < 30 {
@@ -134,7 +138,7 @@ func TestTrimByAge(t *testing.T) {
 }
 
 func TestKeysOutliveConfirmationWithinABound(t *testing.T) {
-	const sent = keptKeys + 1500
+	const sent = keyring.MostKept + 1500
 	var a author
 	d := memdisk.New()
 	s := open(t, d, 1)
@@ -224,32 +228,32 @@ func TestOpenReadsNoSealedSegment(t *testing.T) {
 
 func TestSmallFileSurvivesACrashAtAnyStep(t *testing.T) {
 	d := memdisk.New()
-	if _, err := ReadFile(d, "key"); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := smallfile.Read(d, "key"); !errors.Is(err, fs.ErrNotExist) {
 		t.Fatal(err)
 	}
-	must(t, WriteFile(d, "key", []byte("old")))
+	must(t, smallfile.Write(d, "key", []byte("old")))
 	expect := func(wanted ...string) {
 		for seed := range uint64(20) {
 			clone := d.Clone()
 			clone.PowerLoss(seeded(seed))
-			if data, err := ReadFile(clone, "key"); err != nil || string(data) != wanted[0] && string(data) != wanted[len(wanted)-1] {
+			if data, err := smallfile.Read(clone, "key"); err != nil || string(data) != wanted[0] && string(data) != wanted[len(wanted)-1] {
 				t.Fatalf("%q, %v", data, err)
 			}
 		}
 	}
 	d.SetHook(func(memdisk.Op, string) error { expect("old", "new"); return nil })
-	must(t, WriteFile(d, "key", []byte("new")))
+	must(t, smallfile.Write(d, "key", []byte("new")))
 	d.SetHook(nil)
 	for range 2 { // each read repairs the copy that went bad
 		for _, offset := range []int64{0, size(t, d, "key") - 1} {
 			must(t, d.Corrupt("key", offset))
 			expect("new")
-			_, err := ReadFile(d, "key")
+			_, err := smallfile.Read(d, "key")
 			must(t, err)
 		}
 	}
 	must(t, errors.Join(d.Corrupt("key", 0), d.Corrupt("key", size(t, d, "key")-1)))
-	if _, err := ReadFile(d, "key"); !errors.Is(err, ErrDamaged) {
+	if _, err := smallfile.Read(d, "key"); !errors.Is(err, ErrDamaged) {
 		t.Fatal(err)
 	}
 }
@@ -257,8 +261,8 @@ func TestSmallFileSurvivesACrashAtAnyStep(t *testing.T) {
 func TestPackedLogSealsEachTimeItDoubles(t *testing.T) {
 	t.Parallel()
 	s := open(t, memdisk.New(), 1)
-	appendPacked(t, s, 5*segmentRecords/2/50, 3, 1, func() {
-		if end, sealed := s.End().Index, s.active().start.last.Index; end-sealed >= max(segmentRecords, sealed)+50 {
+	appendPacked(t, s, 5*logfile.SegmentRecords/2/50, 3, 1, func() {
+		if end, sealed := s.End().Index, s.active().Start.Last.Index; end-sealed >= max(logfile.SegmentRecords, sealed)+50 {
 			t.Fatalf("of %d entries, %d are sealed", end, sealed)
 		}
 	})

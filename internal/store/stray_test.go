@@ -7,15 +7,14 @@ import (
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/keyring"
+	"kestrel.example/skein/internal/store/logfile"
+	"kestrel.example/skein/internal/store/outfile"
+	"kestrel.example/skein/internal/store/paged"
 )
 
 func (s *Store) Recall(key string, payload []byte) (wire.ID, bool, error) {
 	sent, found, err := s.FindKey(KeyForms{Plain: key}, payload)
-	return sent.ID, found, err
-}
-
-func (k KeptKeys) Recall(key string, payload []byte) (wire.ID, bool, error) {
-	sent, found, err := k.FindKey(KeyForms{Plain: key}, payload)
 	return sent.ID, found, err
 }
 
@@ -58,7 +57,7 @@ func TestStraysUnderAnyMarkAndWithOneTagAreAllFound(t *testing.T) {
 			all = append(all, tagged(byte(1+mark), 7, fmt.Sprint("text ", mark), s.Heads()...))
 		}
 		d.SetHook(func(_ memdisk.Op, name string) error {
-			if killed && (name == s.outboxPath() || name == s.path(spareName)) {
+			if killed && (name == s.outboxPath() || name == s.path(outfile.SpareName)) {
 				return errors.New("the process is gone")
 			}
 			return nil
@@ -92,7 +91,7 @@ func TestKeysOfALostOutboxAreFoundBehindAllThatCanReturnToIt(t *testing.T) {
 	for i := range 3 * tableKeys {
 		all = append(all, sendConfirmed(t, s, i, 2*MaxOutboxBytes/(3*tableKeys)))
 	}
-	must(t, errors.Join(s.Flush(), d.Remove(s.outboxPath()), d.Remove(s.path(spareName))))
+	must(t, errors.Join(s.Flush(), d.Remove(s.outboxPath()), d.Remove(s.path(outfile.SpareName))))
 	for range 2 {
 		s = openAsAuthor(t, d)
 		wantStrays(t, s, all...)
@@ -114,11 +113,11 @@ func TestKeysThatATableLosesInBothCopiesAreFoundByTheirMessages(t *testing.T) {
 				all = append(all, sendConfirmed(t, s, i, 1))
 			}
 			must(t, errors.Join(s.Flush(), s.Flush()))
-			for _, suffix := range keySuffixes {
-				must(t, d.Corrupt(s.name(1, suffix), c.page*pageSize+10))
+			for _, suffix := range keyring.Suffixes {
+				must(t, d.Corrupt(s.name(1, suffix), c.page*paged.PageSize+10))
 			}
 			if s = openAsAuthor(t, d); c.rewritten {
-				s.keyTables[0].badCopy, s.maintenanceDue = true, true
+				s.keyTables[0].BadCopy, s.maintenanceDue = true, true
 				must(t, errors.Join(s.Flush(), s.Flush(), s.Flush()))
 				s = openAsAuthor(t, d)
 			}
@@ -141,7 +140,7 @@ func TestMessageIsNotLoggedWhileItsRowCannotBeLookedUp(t *testing.T) {
 	s := openAsAuthor(t, d)
 	useKeys(t, s, written(0, 0, 1), tableKeys)
 	d.SetHook(func(op memdisk.Op, name string) error {
-		if op == memdisk.OpRead && isKeyTable(name) {
+		if op == memdisk.OpRead && keyring.IsTable(name) {
 			return errors.New("input/output error")
 		}
 		return nil
@@ -162,7 +161,7 @@ func TestKeysOfATableWhoseFilesAreGoneAreFoundByTheirMessages(t *testing.T) {
 	for i := range tableKeys + 200 {
 		all = append(all, sendConfirmed(t, s, i, 1))
 	}
-	must(t, errors.Join(s.Flush(), d.Remove(s.name(1, keySuffixes[0])), d.Remove(s.name(1, keySuffixes[1]))))
+	must(t, errors.Join(s.Flush(), d.Remove(s.name(1, keyring.Suffixes[0])), d.Remove(s.name(1, keyring.Suffixes[1]))))
 	for _, lost := range []uint64{1, 0} {
 		if s = openAsAuthor(t, d); s.lostKeyTable != lost {
 			t.Errorf("table %d counts as lost", s.lostKeyTable)
@@ -179,7 +178,7 @@ func TestKeyOfALostOutboxIsFoundOnceItsRecordIsMended(t *testing.T) {
 	sendConfirmed(t, s, 1, 100)
 	must(t, errors.Join(s.rotate(), s.Append(written(1, 0, 1, s.Heads()...)), s.Flush()))
 	at, err := s.place(s.segments[0], 0)
-	must(t, errors.Join(err, d.Corrupt(s.name(1, logSuffix), at.body.end()-1), d.Remove(s.outboxPath()), d.Remove(s.path(spareName))))
+	must(t, errors.Join(err, d.Corrupt(s.name(1, logfile.LogSuffix), at.Body.End()-1), d.Remove(s.outboxPath()), d.Remove(s.path(outfile.SpareName))))
 	s = openAsAuthor(t, d)
 	must(t, errors.Join(s.Flush(), s.Mend(b), s.Flush()))
 	wantStrays(t, s, b)

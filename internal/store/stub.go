@@ -1,113 +1,30 @@
 package store
 
 import (
-	"encoding/binary"
 	"errors"
 	"io/fs"
 	"path"
 	"slices"
 
 	"kestrel.example/skein/internal/format/cut"
-	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/framed"
+	"kestrel.example/skein/internal/store/logfile"
+	"kestrel.example/skein/internal/store/past"
+	"kestrel.example/skein/internal/store/smallfile"
 )
-
-// Freeing the reserve need not give room: ext4 keeps the last blocks for root, and another program may take them at once.
-// Then a segment is trimmed in place. What a trim records of it is written over its own log, which is larger. That file,
-// the stub, stands in for a ledger and the floor file until the next ordinary trim takes it into them.
-//
-//  1. A commit reads the segment, and sees that its file can be overwritten. Finish takes the segment out of the store.
-//  2. The next commit renames the log, durably, and then overwrites and cuts it. That makes the change.
-//
-// Open gives a stub that was not written its old name back. If a power loss has torn the write, the log is then damaged.
-const (
-	stubSuffix = ".stub"
-	// maxLoose bounds the IDs of the stubs, which stay in memory. It is what the ledgers keep at least.
-	maxLoose = minLedgerBytes / pageSize * (pageRoom / idSize)
-)
-
-// stub is the record of one trimmed segment.
-type stub struct {
-	number uint64
-	// under is above all that was trimmed before it, and horizon above the IDs that it leaves out.
-	under, horizon uint64
-	end            state
-	// heads are those at its end, unless the manifest has later ones.
-	heads  []wire.ID
-	runs   []run
-	chains cut.Cut
-	ids    []trimmedID
-}
-
-func (t *stub) append(b []byte) []byte {
-	b = t.end.append(binary.AppendUvarint(binary.AppendUvarint(b, t.under), t.horizon))
-	b = binary.AppendUvarint(wire.AppendIDs(b, t.heads), uint64(len(t.runs)))
-	b = t.chains.Append(appendRunsFile(b, t.runs))
-	for i := range t.ids {
-		v := &t.ids[i]
-		if b = append(wire.AppendID(b, v.id), boolByte(isPost(&v.post))); isPost(&v.post) {
-			b = append(b, v.post[:]...)
-		}
-	}
-	return b
-}
-
-func parseStub(number uint64, data []byte) (stub, bool) {
-	r := wire.NewReader(data)
-	t := stub{number: number, under: r.Uvarint(), horizon: r.Uvarint(), end: readState(&r)}
-	t.heads = r.IDs(nil, r.Len())
-	for range r.Count(segmentRecords) {
-		t.runs = append(t.runs, readRun(&r))
-	}
-	for t.chains = cut.Read(&r); r.Len() > 0; {
-		v := trimmedID{id: r.ID()}
-		if r.Count(1) == 1 {
-			r.Fill(v.post[:])
-		}
-		t.ids = append(t.ids, v)
-	}
-	return t, r.Err() == nil
-}
-
-// stubs is what a store's stubs add to its past, besides their cuts.
-type stubs struct {
-	numbers []uint64
-	runs    []run
-	// loose holds the highest of their IDs, in ascending order.
-	loose []trimmedID
-	// heads are those of the last.
-	heads []wire.ID
-}
-
-// addStub takes in a stub. It shares nothing that it changes with the past that p was copied from.
-func (p *past) addStub(t *stub) {
-	all := &p.stubs
-	all.numbers, all.runs, all.heads = append(slices.Clip(all.numbers), t.number), slices.Concat(all.runs, t.runs), t.heads
-	var horizon uint64
-	all.loose, horizon = highest(slices.Concat(all.loose, t.ids), maxLoose)
-	p.floor, p.horizon = max(p.floor, t.end.top+1), max(p.horizon, t.horizon, horizon)
-	p.merge(t.chains)
-}
-
-// stubFile is a stub that a commit has yet to write.
-type stubFile struct {
-	number  uint64
-	content []byte
-}
-
-func (t *stub) file() stubFile { return stubFile{t.number, appendCopy(nil, t.append(nil))} }
 
 // addStub adds a segment that a trim has scanned to the job's past, as a stub. It fails if the file cannot be overwritten,
 // as on a volume that copies on write.
 func (job *trimJob) addStub(s *Store, v *trimTarget, found *scanResult, chains cut.Cut) error {
 	g := &v.summary
-	t := stub{number: g.number, under: g.start.top + 1, end: g.end, heads: v.heads, runs: appendRuns(nil, g, found, g.records), chains: chains}
-	t.ids, t.horizon = highest(found.table.appendIDs(nil), maxLoose)
-	f := t.file()
-	if err := tryOverwrite(s.fs, s.name(g.number, logSuffix), int64(len(f.content))); err != nil {
+	t := past.Stub{Number: g.Number, Under: g.Start.Top + 1, End: g.End, Heads: v.heads, Runs: appendRuns(nil, g, found, g.Records), Chains: chains}
+	t.IDs, t.Horizon = past.Highest(found.table.AppendIDs(nil), past.MaxLoose)
+	f := t.File()
+	if err := tryOverwrite(s.fs, s.name(g.Number, logfile.LogSuffix), int64(len(f.Content))); err != nil {
 		return err
 	}
-	job.past.addStub(&t)
+	job.past.AddStub(&t)
 	job.stubs = append(job.stubs, f)
 	return nil
 }
@@ -118,22 +35,22 @@ func tryOverwrite(fsys disk.FS, name string, size int64) error {
 	if err != nil {
 		return err
 	}
-	defer release(file)
+	defer framed.Release(file)
 	if lacking := size - file.Size(); lacking > 0 {
 		if err := file.Append(make([]byte, lacking), nil); err != nil {
 			return err
 		}
 	}
-	if err := (&tail{file: file}).writeAgain(extent{length: uint32(size)}); err != nil {
+	if err := (&framed.Tail{File: file}).WriteAgain(framed.Extent{Length: uint32(size)}); err != nil {
 		return err
 	}
 	return file.Sync()
 }
 
 // writeStub puts a stub in the place of its segment's files. It can be repeated after a failure, on any goroutine.
-func (s *Store) writeStub(f stubFile) error {
-	name := s.name(f.number, stubSuffix)
-	if err := s.fs.Rename(s.name(f.number, logSuffix), name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+func (s *Store) writeStub(f past.StubFile) error {
+	name := s.name(f.Number, past.StubSuffix)
+	if err := s.fs.Rename(s.name(f.Number, logfile.LogSuffix), name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if err := s.fs.SyncDir(s.dir); err != nil {
@@ -141,24 +58,24 @@ func (s *Store) writeStub(f stubFile) error {
 	}
 	file, err := s.fs.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return replaceFile(s.fs, name, func(file disk.File) error { return file.Append(f.content, nil) })
+		return framed.ReplaceFile(s.fs, name, func(file disk.File) error { return file.Append(f.Content, nil) })
 	} else if err != nil {
 		return err
 	}
-	defer release(file)
+	defer framed.Release(file)
 	return disk.InTurn([]disk.SyncFunc{
-		func() error { _, err := file.WriteAt(f.content, 0); return err },
+		func() error { _, err := file.WriteAt(f.Content, 0); return err },
 		file.Sync,
-		func() error { return file.Truncate(int64(len(f.content))) },
+		func() error { return file.Truncate(int64(len(f.Content))) },
 		file.Sync,
-		func() error { return remove(s.fs, s.name(f.number, indexSuffix)) },
+		func() error { return framed.Remove(s.fs, s.name(f.Number, logfile.IndexSuffix)) },
 	})
 }
 
 // stubJob is the part of a commit that writes stubs. Until they are all written, nothing else may say that their
 // segments are gone, so sealing and trimming wait.
 type stubJob struct {
-	files []stubFile
+	files []past.StubFile
 	done  int
 	err   error
 }
@@ -179,21 +96,21 @@ func (s *Store) finishStubs(job stubJob) {
 }
 
 // readStubs returns the stubs in a folder. Those that were not written get their old names back, in names too.
-func (s *Store) readStubs(names []string) (all []stub, _ error) {
+func (s *Store) readStubs(names []string) (all []past.Stub, _ error) {
 	for i, name := range names {
 		number, numbered := segmentNumber(name)
-		if !numbered || path.Ext(name) != stubSuffix {
+		if !numbered || path.Ext(name) != past.StubSuffix {
 			continue
 		}
-		data, err := PeekFile(s.fs, s.path(name))
+		data, err := smallfile.Peek(s.fs, s.path(name))
 		if err != nil && !errors.Is(err, ErrDamaged) {
 			return nil, err
 		}
-		if t, ok := parseStub(number, data); ok {
+		if t, ok := past.ParseStub(number, data); ok {
 			all = append(all, t)
 			continue
 		}
-		names[i] = path.Base(s.name(number, logSuffix))
+		names[i] = path.Base(s.name(number, logfile.LogSuffix))
 		if err := s.fs.Rename(s.path(name), s.path(names[i])); err != nil {
 			return nil, err
 		}
@@ -203,19 +120,19 @@ func (s *Store) readStubs(names []string) (all []stub, _ error) {
 }
 
 // adoptStubs takes those from first on into the past, and returns where the log then starts.
-func (s *Store) adoptStubs(all []stub, first origin) origin {
+func (s *Store) adoptStubs(all []past.Stub, first logfile.Origin) logfile.Origin {
 	for i := range all {
 		t := &all[i]
-		if t.number < first.number {
+		if t.Number < first.Number {
 			continue
 		}
-		if t.number > first.number {
-			s.past.lose(t.under)
+		if t.Number > first.Number {
+			s.past.Lose(t.Under)
 		}
-		s.past.addStub(t)
-		first = origin{t.number + 1, t.end}
+		s.past.AddStub(t)
+		first = logfile.Origin{Number: t.Number + 1, Start: t.End}
 		// A kill may have left the last one unsynced, or with the end of its log.
-		s.retention.unwritten, s.maintenanceDue = []stubFile{t.file()}, true
+		s.retention.unwritten, s.maintenanceDue = []past.StubFile{t.File()}, true
 	}
 	return first
 }

@@ -14,6 +14,8 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk/memdisk"
 	"kestrel.example/skein/internal/store/disk/reserve"
+	"kestrel.example/skein/internal/store/outfile"
+	"kestrel.example/skein/internal/store/past"
 )
 
 // cramped is a store with an age limit, on a disk that can come to give no room, whatever is freed.
@@ -104,7 +106,7 @@ func (c *cramped) filesWithText() []string {
 }
 
 func (c *cramped) stubFiles() []string {
-	return slices.DeleteFunc(c.disk.Files(), func(name string) bool { return path.Ext(name) != stubSuffix })
+	return slices.DeleteFunc(c.disk.Files(), func(name string) bool { return path.Ext(name) != past.StubSuffix })
 }
 
 func TestHistoryExpiresOnADiskThatGivesNoRoom(t *testing.T) {
@@ -185,7 +187,7 @@ func TestErasingTheOutboxKeepsWhatIsUnconfirmed(t *testing.T) {
 	c.pass(2 * time.Hour)
 	c.pass(0)
 	same(t, "the files with text", c.filesWithText(), nil)
-	for _, gone := range []string{outboxName, spareName} {
+	for _, gone := range []string{outfile.Name, outfile.SpareName} {
 		d := c.disk.Clone()
 		must(t, d.Remove(c.path(gone)))
 		s := open(t, d, 2)
@@ -246,7 +248,7 @@ func TestTornStubIsDamage(t *testing.T) {
 	c.full = true
 	var torn []*memdisk.Disk
 	c.disk.SetHook(func(op memdisk.Op, name string) error {
-		if op == memdisk.OpTruncate && path.Ext(name) == stubSuffix {
+		if op == memdisk.OpTruncate && path.Ext(name) == past.StubSuffix {
 			torn = append(torn, c.disk.Clone())
 			must(t, torn[len(torn)-1].Corrupt(name, 30))
 		}

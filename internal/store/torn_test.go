@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/logfile"
 )
 
 func TestOnlyARecordThatIsCutShortIsCertainlyTorn(t *testing.T) {
@@ -19,8 +20,8 @@ func TestOnlyARecordThatIsCutShortIsCertainlyTorn(t *testing.T) {
 		a.chain(t, s, 3)
 		must(t, s.Append(a.solo(1000, s.Heads()...))) // no mark covers it
 		g := s.active()
-		zero(t, d, s.name(1, logSuffix), g.size-c.zeroed, g.size)
-		must(t, g.log.file.Truncate(g.size-c.missing))
+		zero(t, d, s.name(1, logfile.LogSuffix), g.Size-c.zeroed, g.Size)
+		must(t, g.log.File.Truncate(g.Size-c.missing))
 		if got := open(t, d, 2).Losses(); got.Read != c.read || got.End {
 			t.Errorf("%s: %+v", name, got)
 		}

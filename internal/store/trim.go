@@ -7,13 +7,17 @@ import (
 
 	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/framed"
+	"kestrel.example/skein/internal/store/logfile"
+	"kestrel.example/skein/internal/store/paged"
+	"kestrel.example/skein/internal/store/past"
 )
 
 // trimTarget is a sealed segment whose first records are to be trimmed.
 type trimTarget struct {
 	// segment is for finishTrim. The commit reads only the copy in summary.
 	segment *segment
-	summary summary
+	summary logfile.Summary
 	records int
 	// heads is the segment's, for a stub.
 	heads []wire.ID
@@ -28,14 +32,14 @@ type trimJob struct {
 	// proven is Limits.Proven. This node's messages are confirmed under the height unconfirmedFrom.
 	proven, unconfirmedFrom uint64
 	// room is that for all ledgers, and ledger the number of the first new one.
-	room   ledgerRoom
+	room   past.LedgerRoom
 	ledger uint64
 	// past starts as a copy of the store's, and ends as its successor.
-	past      past
+	past      past.Past
 	sideFiles []sideFile
 	// inPlace is true if each target becomes one of stubs. They need not be sealed then.
 	inPlace bool
-	stubs   []stubFile
+	stubs   []past.StubFile
 
 	// done counts the targets that are trimmed. If that is not all, the next one has damage, or else something
 	// of this node's that is not proven.
@@ -57,12 +61,12 @@ func (job *trimJob) run(s *Store) {
 
 func (job *trimJob) write(s *Store) error {
 	var chains cut.Cut
-	var first origin
-	ids, runs := slices.Clone(job.past.stubs.loose), slices.Clone(job.past.stubs.runs)
+	var first logfile.Origin
+	ids, runs := slices.Clone(job.past.Stubs.Loose), slices.Clone(job.past.Stubs.Runs)
 	for _, v := range job.targets {
 		lastOwn := -1
 		var its cut.Cut
-		found, err := s.rescan(&v.summary, func(record int, b *wire.Bundle, _ *skips) {
+		found, err := s.rescan(&v.summary, func(record int, b *wire.Bundle, _ *logfile.Skips) {
 			if record < v.records {
 				its.AddBundle(b)
 			}
@@ -78,7 +82,7 @@ func (job *trimJob) write(s *Store) error {
 			job.damage = &found
 			break
 		}
-		if lastOwn >= 0 && found.table.place(lastOwn, v.summary.start.last.Index).through > job.proven {
+		if lastOwn >= 0 && found.table.Place(lastOwn, v.summary.Start.Last.Index).Through > job.proven {
 			break
 		}
 		if job.inPlace {
@@ -89,28 +93,28 @@ func (job *trimJob) write(s *Store) error {
 				break
 			}
 		}
-		first, runs = v.summary.next(), appendRuns(runs, &v.summary, &found, v.records)
-		top := first.start.top
-		if v.records < v.summary.records {
+		first, runs = v.summary.Next(), appendRuns(runs, &v.summary, &found, v.records)
+		top := first.Start.Top
+		if v.records < v.summary.Records {
 			if job.rest, err = s.writeRest(&v.summary, found.table, v.records); err != nil {
 				return err
 			}
-			first, top = v.summary.origin(), job.rest.start.top
-			found.table.records = found.table.records[:v.records]
+			first, top = v.summary.Origin(), job.rest.Start.Top
+			found.table.Records = found.table.Records[:v.records]
 		}
 		chains.Merge(its)
-		ids, job.past.floor = found.table.appendIDs(ids), max(job.past.floor, top+1)
+		ids, job.past.Floor = found.table.AppendIDs(ids), max(job.past.Floor, top+1)
 		if found.blind > 0 {
 			unread, err := s.unreadIDs(&v.summary, &found)
-			if permanent(err) {
-				job.past.blind(found.blind)
-				job.past.horizon = max(job.past.horizon, found.blind)
+			if framed.Permanent(err) {
+				job.past.Blind(found.blind)
+				job.past.Horizon = max(job.past.Horizon, found.blind)
 			} else if err != nil {
 				return err
 			}
-			job.past.addChainless(unread)
+			job.past.AddChainless(unread)
 			for _, id := range unread { // their posts are forgotten, since the app may never have got their texts
-				ids = append(ids, trimmedID{id: id})
+				ids = append(ids, logfile.Listed{ID: id})
 			}
 		}
 		job.done++
@@ -118,7 +122,7 @@ func (job *trimJob) write(s *Store) error {
 	if job.done == 0 {
 		return nil
 	}
-	slices.SortFunc(ids, func(a, b trimmedID) int { return a.id.Compare(b.id) })
+	slices.SortFunc(ids, func(a, b logfile.Listed) int { return a.ID.Compare(b.ID) })
 	for i := range job.sideFiles {
 		if err := s.erase(&job.sideFiles[i], ids); err != nil {
 			return err
@@ -131,37 +135,37 @@ func (job *trimJob) write(s *Store) error {
 }
 
 // record writes the files that take the place of what is trimmed, and of the stubs.
-func (job *trimJob) record(s *Store, ids []trimmedID, runs []run, chains cut.Cut, first origin) error {
-	job.past.stubs = stubs{}
-	if err := s.writeRuns(&job.past, runs); err != nil {
+func (job *trimJob) record(s *Store, ids []logfile.Listed, runs []past.Run, chains cut.Cut, first logfile.Origin) error {
+	job.past.Stubs = past.Stubs{}
+	if err := job.past.WriteRuns(s.files(), runs); err != nil {
 		return err
 	}
-	if err := s.addLedger(&job.past, job.ledger, ids, job.room); err != nil {
+	if err := job.past.AddLedger(s.files(), job.ledger, ids, job.room); err != nil {
 		return err
 	}
-	if err := s.writePast(&job.past, chains, first); err != nil || job.rest == nil {
+	if err := job.past.Write(s.files(), chains, first); err != nil || job.rest == nil {
 		return err
 	}
-	return s.commitRest(job.rest.number)
+	return s.commitRest(job.rest.Number)
 }
 
 // unreadIDs returns the IDs in the records of g that a scan could not read. It takes them from the records' heads
 // if those say enough, and otherwise from the index.
-func (s *Store) unreadIDs(g *summary, found *scanResult) (ids []wire.ID, err error) {
+func (s *Store) unreadIDs(g *logfile.Summary, found *scanResult) (ids []wire.ID, err error) {
 	damaged := map[int]bool{}
 	for _, d := range found.damaged {
 		damaged[d.at.record], ids = true, append(ids, d.id)
 	}
-	if found.whole && len(found.table.opaque) == 0 {
+	if found.whole && len(found.table.Opaque) == 0 {
 		return ids, nil
 	}
 	collect := func(row []byte) {
-		if n := int(binary.BigEndian.Uint16(row[idSize:])); damaged[n] || n >= len(found.table.records) {
-			ids = append(ids, fixedID(row))
+		if n := int(binary.BigEndian.Uint16(row[paged.IDSize:])); damaged[n] || n >= len(found.table.Records) {
+			ids = append(ids, paged.FixedID(row))
 		}
 	}
-	bundles, messages, _ := g.arrays()
-	err = errors.Join(s.eachRow(g.indexFile(), bundles, collect), s.eachRow(g.indexFile(), messages, collect))
+	bundles, messages, _ := g.Arrays()
+	err = errors.Join(paged.EachRow(s.files(), g.IndexFile(), bundles, collect), paged.EachRow(s.files(), g.IndexFile(), messages, collect))
 	return ids, err
 }
 
@@ -176,14 +180,14 @@ func (s *Store) finishTrim(job *trimJob) {
 	}
 	if s.failed(job.err) != nil {
 		if job.rest != nil {
-			_ = remove(s.fs, temporary(s.name(job.rest.number, restSuffix))) // Open removes a leftover
+			_ = framed.Remove(s.fs, framed.Temporary(s.name(job.rest.Number, restSuffix))) // Open removes a leftover
 		}
 		return
 	}
 	if job.done < len(job.targets) {
 		g := job.targets[job.done].segment
 		if job.damage == nil {
-			s.retention.unproven = g.end.last.Index
+			s.retention.unproven = g.End.Last.Index
 		} else {
 			s.noteScan(g, *job.damage)
 			g.unmendable = !s.damagedIn(g)
@@ -198,14 +202,14 @@ func (s *Store) finishTrim(job *trimJob) {
 func (s *Store) drop(job *trimJob) error {
 	s.closeReadCache()
 	s.scrubDue, s.maintenanceDue = true, true
-	for _, l := range s.past.ledgers {
-		if !job.past.hasLedger(l.number) {
-			s.deleteLater(l.number, ledgerSuffix)
+	for _, l := range s.past.Ledgers {
+		if !job.past.HasLedger(l.Number) {
+			s.deleteLater(l.Number, past.LedgerSuffix)
 		}
 	}
 	if !job.inPlace {
-		for _, number := range s.past.stubs.numbers {
-			s.deleteLater(number, stubSuffix)
+		for _, number := range s.past.Stubs.Numbers {
+			s.deleteLater(number, past.StubSuffix)
 		}
 	}
 	s.retention.sideHeights = make(map[string]heightRange, len(job.sideFiles))
@@ -213,10 +217,10 @@ func (s *Store) drop(job *trimJob) error {
 		s.retention.sideHeights[f.name] = f.heights
 	}
 	// A lookup that met a bad ledger during the commit has raised the horizon.
-	job.past.horizon = max(job.past.horizon, s.past.horizon)
+	job.past.Horizon = max(job.past.Horizon, s.past.Horizon)
 	s.past, s.reading, s.retention.lastLedger = job.past, recordRef{}, job.ledger
 	if job.rest != nil {
-		err := s.renameRest(job.rest.number)
+		err := s.renameRest(job.rest.Number)
 		if err == nil {
 			s.replaceOldest(job.rest)
 		}
@@ -226,11 +230,11 @@ func (s *Store) drop(job *trimJob) error {
 		s.retention.unwritten, s.maintenanceDue = job.stubs, true
 	} else {
 		for _, g := range s.segments[:job.done] {
-			s.deleteLater(g.number, logSuffix, indexSuffix, restSuffix)
+			s.deleteLater(g.Number, logfile.LogSuffix, logfile.IndexSuffix, restSuffix)
 		}
 	}
 	s.segments, s.sealed = slices.Delete(s.segments, 0, job.done), max(0, s.sealed-job.done)
 	s.expireKeys()
-	s.forgetDamage(func(at recordRef) bool { return at.segment.number < s.segments[0].number })
+	s.forgetDamage(func(at recordRef) bool { return at.segment.Number < s.segments[0].Number })
 	return nil
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/framed"
+	"kestrel.example/skein/internal/store/paged"
 )
 
 // Only a missing file, a short file or a bad checksum is a fact about data. Any other failure of a read says nothing of
@@ -19,15 +21,9 @@ var ErrUnreadable = errors.New("the disk cannot be read")
 // maxUnread bounds the failed reads that are kept. Any others fail again when they are next made.
 const maxUnread = maxDamaged
 
-// fileRange is some bytes of a numbered file.
-type fileRange struct {
-	file           fileKey
-	offset, length int64
-}
-
 // unread is the reads that have failed, and the error of the first.
 type unread struct {
-	ranges []fileRange
+	ranges []paged.Range
 	err    error
 	// probes counts those that have failed. blamed is true if the last could open the first range's file, and not read it.
 	probes int
@@ -49,8 +45,8 @@ func (s *Store) MayHold(id wire.ID) bool {
 }
 
 // noteRead takes the result of a read. It returns nil and facts about the data as they are, and keeps any other error as a fault.
-func (s *Store) noteRead(r fileRange, err error) error {
-	if err == nil || permanent(err) {
+func (s *Store) noteRead(r paged.Range, err error) error {
+	if err == nil || framed.Permanent(err) {
 		return err
 	}
 	err = fmt.Errorf("%w: %w", ErrUnreadable, err)
@@ -62,8 +58,8 @@ func (s *Store) noteRead(r fileRange, err error) error {
 		u.ranges = append(u.ranges, r)
 	}
 	if a := s.cache; a != nil { // the fault may lie in a descriptor
-		a.log.close()
-		a.index.close()
+		a.log.Close()
+		a.pages.Close()
 	}
 	return err
 }
@@ -73,8 +69,8 @@ func (s *Store) readAgain() {
 	s.inspect()
 	u := &s.unread
 	for ; len(u.ranges) > 0; u.ranges = u.ranges[1:] {
-		if opened, err := s.readRange(u.ranges[0]); err != nil && !permanent(err) {
-			u.probes, u.blamed = u.probes+1, opened && blamesBytes(err)
+		if opened, err := s.readRange(u.ranges[0]); err != nil && !framed.Permanent(err) {
+			u.probes, u.blamed = u.probes+1, opened && framed.BlamesBytes(err)
 			return
 		}
 	}
@@ -90,16 +86,16 @@ func (s *Store) readAgain() {
 	}
 }
 
-func (s *Store) readRange(r fileRange) (opened bool, err error) {
-	file, err := s.fs.Open(s.name(r.file.number, r.file.suffix))
+func (s *Store) readRange(r paged.Range) (opened bool, err error) {
+	file, err := s.fs.Open(s.name(r.File.Number, r.File.Suffix))
 	if err != nil {
 		return false, err
 	}
-	defer release(file)
-	w := newWindow(file)
-	w.size = min(w.size, r.offset+r.length) // a bad sector beyond the range is not this read's
-	for offset := r.offset; offset < w.size; offset += windowSize {
-		w.at(offset, windowSize)
+	defer framed.Release(file)
+	w := framed.NewWindow(file)
+	w.Size = min(w.Size, r.Offset+r.Length) // a bad sector beyond the range is not this read's
+	for offset := r.Offset; offset < w.Size; offset += framed.WindowSize {
+		w.At(offset, framed.WindowSize)
 	}
-	return true, w.err
+	return true, w.Err
 }

@@ -6,6 +6,7 @@ import (
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/logfile"
 )
 
 // sealedStore returns a store of several sealed segments, none of which it has read yet.
@@ -48,7 +49,7 @@ func TestFailedLookupLetsNothingBeTrimmed(t *testing.T) {
 	d.SetHook(failOn(memdisk.OpRead))
 	must(t, s.Retain(Limits{Bytes: 1 << 30, Age: 1, UpTo: s.End().Index, Keep: idsOf(bundles[:1])}))
 	for _, g := range s.segments {
-		g.newest = 1
+		g.Newest = 1
 	}
 	c := s.Begin()
 	d.SetHook(nil)
@@ -60,7 +61,7 @@ func TestFailedLookupLetsNothingBeTrimmed(t *testing.T) {
 
 func TestFailedReadMakesNoStalePositionTrimmed(t *testing.T) {
 	d, s, _ := sealedStore(t)
-	foreign := positionOf(1, ^s.active().end.chain)
+	foreign := logfile.PositionOf(1, ^s.active().End.Chain)
 	must(t, errors.Join(s.Retain(Limits{Bytes: 10_000, UpTo: s.End().Index}), s.Flush()))
 	if _, err := readFrom(s, foreign); !errors.Is(err, ErrStalePosition) {
 		t.Fatalf("with a sound disk: %v", err)

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/logfile"
+	"kestrel.example/skein/internal/store/past"
 )
 
 func TestKeyWhoseTableCannotBeReadIsNotTakenForNew(t *testing.T) {
@@ -20,10 +22,10 @@ func TestKeyWhoseTableCannotBeReadIsNotTakenForNew(t *testing.T) {
 
 func TestRunsThatAStartCannotReadMakeNoStalePositionTrimmed(t *testing.T) {
 	d, s, _ := sealedStore(t)
-	foreign := positionOf(1, ^s.active().end.chain)
+	foreign := logfile.PositionOf(1, ^s.active().End.Chain)
 	must(t, errors.Join(s.Retain(Limits{Bytes: 10_000, UpTo: s.End().Index}), s.Flush(), s.Close()))
 	d.SetHook(func(op memdisk.Op, name string) error {
-		if op == memdisk.OpRead && path.Base(name) == runsName {
+		if op == memdisk.OpRead && path.Base(name) == past.RunsName {
 			return errInjected
 		}
 		return nil

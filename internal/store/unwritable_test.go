@@ -11,6 +11,11 @@ import (
 
 	"kestrel.example/skein/internal/store/disk/deferred"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/framed"
+	"kestrel.example/skein/internal/store/logfile"
+	"kestrel.example/skein/internal/store/outfile"
+	"kestrel.example/skein/internal/store/past"
+	"kestrel.example/skein/internal/store/smallfile"
 )
 
 func TestReadOnlyStoreOpensDespiteLeftovers(t *testing.T) {
@@ -21,11 +26,11 @@ func TestReadOnlyStoreOpensDespiteLeftovers(t *testing.T) {
 		a.chain(t, s, 8)
 		must(t, errors.Join(s.Retain(Limits{Bytes: 50_000, UpTo: s.End().Index}), s.Flush()))
 	}
-	trimmed := s.name(1, logSuffix)
-	for _, name := range []string{trimmed, s.name(1, indexSuffix), s.path(probeName), temporary(s.path(manifestName))} {
-		must(t, WriteFile(d, name, nil))
+	trimmed := s.name(1, logfile.LogSuffix)
+	for _, name := range []string{trimmed, s.name(1, logfile.IndexSuffix), s.path(probeName), framed.Temporary(s.path(manifestName))} {
+		must(t, smallfile.Write(d, name, nil))
 	}
-	must(t, d.Remove(s.path(floorName+twinSuffix)))
+	must(t, d.Remove(s.path(past.FloorName+smallfile.TwinSuffix)))
 	refuseWrites(d)
 	opened := open(t, d, 2)
 	same(t, "heads", opened.Heads(), s.Heads())
@@ -121,7 +126,7 @@ func TestSnapshotOfADamagedOutboxHasItsSpare(t *testing.T) {
 		must(t, errors.Join(s.Save(next, ""), s.Flush()))
 		next = a.solo(500, next.ID)
 	}
-	_, err := s.outbox.log.file.WriteAt(make([]byte, 4096), 8192)
+	_, err := s.outbox.Log.File.WriteAt(make([]byte, 4096), 8192)
 	must(t, err)
 	images, err := s.Freeze()
 	must(t, err)
@@ -146,7 +151,7 @@ func TestUnreadableSpareFailsNoSnapshot(t *testing.T) {
 	s := open(t, d, 1)
 	must(t, errors.Join(s.Save(a.solo(500), ""), s.Flush()))
 	d.SetHook(func(op memdisk.Op, name string) error {
-		if op == memdisk.OpRead && name == s.path(spareName) {
+		if op == memdisk.OpRead && name == s.path(outfile.SpareName) {
 			return io.ErrNoProgress
 		}
 		return nil

@@ -17,18 +17,18 @@ const maxVouched = 1 << 14
 // What the node's unconfirmed messages cite stands in for them, since others may get those late.
 func (s *Store) TrimmedHeads(limit int) []wire.ID {
 	absent := func(ids []wire.ID) []wire.ID {
-		return slices.DeleteFunc(slices.Clone(ids), func(id wire.ID) bool { return id.Height >= s.Floor() || s.Lookup(id) == Held || s.outbox.holds(id) })
+		return slices.DeleteFunc(slices.Clone(ids), func(id wire.ID) bool { return id.Height >= s.Floor() || s.Lookup(id) == Held || s.outbox.Holds(id) })
 	}
 	heads := absent(s.durableHeads)
 	add := func(b *wire.Bundle) {
 		heads = slices.Concat(heads, absent(b.Cites), absent(b.Contents.Messages))
 		heads = slices.Compact(slices.SortedFunc(slices.Values(heads), wire.ID.Compare))
 	}
-	for i := 0; i < len(s.outbox.bundles) && len(heads) <= limit; i++ {
-		add(s.outbox.bundles[i])
+	for i := 0; i < len(s.outbox.Bundles) && len(heads) <= limit; i++ {
+		add(s.outbox.Bundles[i])
 	}
 	for _, g := range s.segments {
-		for record := range g.records {
+		for record := range g.Records {
 			b, err := s.load(recordRef{g, record})
 			if err != nil || len(heads) > limit {
 				return slices.Clone(s.durableHeads)
@@ -43,7 +43,7 @@ func (s *Store) TrimmedHeads(limit int) []wire.ID {
 // do not count, since TrimmedHeads leaves some out.
 func (s *Store) Doubts(b *wire.Bundle) bool {
 	for i := range b.Messages {
-		if m := &b.Messages[i]; m.Format1 && m.Author != s.options.Author && !s.Has(m.ID) && s.covered(m) && !s.past.forgotten.Covers(m.Chain(), m.ID.Height) {
+		if m := &b.Messages[i]; m.Format1 && m.Author != s.options.Author && !s.Has(m.ID) && s.covered(m) && !s.past.Forgotten.Covers(m.Chain(), m.ID.Height) {
 			return true
 		}
 	}
@@ -60,7 +60,7 @@ func (s *Store) Vouch(id wire.ID) {
 
 // neverHad reports whether m is vouched for, and has not been logged and trimmed since.
 func (s *Store) neverHad(m *wire.Message) bool {
-	return s.vouched[m.ID] && m.Format1 && m.Author != s.options.Author && !s.past.forgotten.Covers(m.Chain(), m.ID.Height)
+	return s.vouched[m.ID] && m.Format1 && m.Author != s.options.Author && !s.past.Forgotten.Covers(m.Chain(), m.ID.Height)
 }
 
 // holdsVouched reports whether that is so of any message in b.

@@ -14,7 +14,7 @@ func TestOnlyAMessageThatCameAfterAllTheHeadsIsVouchedFor(t *testing.T) {
 	before := a.solo(1)
 	head, after, late, absent := a.solo(1, before.ID), a.solo(2, before.ID), a.solo(3), a.solo(4)
 	must(t, errors.Join(s.Append(before), s.Append(head), s.Append(after)))
-	s.waivers.add(Waiver{Gaps: []wire.ID{late.ID}})
+	s.waivers.Add(Waiver{Gaps: []wire.ID{late.ID}})
 	must(t, errors.Join(s.Append(late), s.Flush()))
 	for name, c := range map[string]struct {
 		b, head      *wire.Bundle
@@ -31,8 +31,8 @@ func TestOnlyAMessageThatCameAfterAllTheHeadsIsVouchedFor(t *testing.T) {
 
 func TestSavedMessageThatFormat1TrimmedIsNoGap(t *testing.T) {
 	s := open(t, memdisk.New(), 1)
-	s.past.skip(10)
-	s.past.forgotten.BlindFormat1(10)
+	s.past.Skip(10)
+	s.past.Forgotten.BlindFormat1(10)
 	message := func(height uint64) *wire.Bundle {
 		return (&wire.Message{ID: wire.ID{Height: height}, Author: wire.KeyOf(testKey), Format1: true}).Alone()
 	}

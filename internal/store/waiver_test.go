@@ -8,6 +8,9 @@ import (
 	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/logfile"
+	"kestrel.example/skein/internal/store/past"
+	"kestrel.example/skein/internal/store/smallfile"
 )
 
 // waive stores a waiver and puts it into effect.
@@ -35,7 +38,7 @@ func TestGapsAreCountedOnceAndComeLateOnce(t *testing.T) {
 	d := memdisk.New()
 	s := open(t, d, 1)
 	var given []*wire.Bundle
-	for i := range maxWaived + 100 {
+	for i := range past.MaxWaived + 100 {
 		given = append(given, written(2, i, 1))
 	}
 	ids := idsOf(given)
@@ -44,8 +47,8 @@ func TestGapsAreCountedOnceAndComeLateOnce(t *testing.T) {
 	}
 	d.PowerLoss(nil)
 	s = open(t, d, 2)
-	same(t, "gaps", s.Gaps(), ids[len(ids)-maxGaps:])
-	if s.Skipped() != uint64(len(ids)) || s.WholeFrom() != 2 || len(s.waivers.ids) > maxWaived || s.Has(ids[0]) || s.Floor() != 0 {
+	same(t, "gaps", s.Gaps(), ids[len(ids)-past.MaxGaps:])
+	if s.Skipped() != uint64(len(ids)) || s.WholeFrom() != 2 || len(s.waivers.IDs) > past.MaxWaived || s.Has(ids[0]) || s.Floor() != 0 {
 		t.Fatalf("%d skipped, whole from %d", s.Skipped(), s.WholeFrom())
 	}
 	for _, b := range given {
@@ -79,7 +82,7 @@ func TestGapsOutlastABadSectorInEitherCopy(t *testing.T) {
 	d, gaps := memdisk.New(), []wire.ID{{Height: 3}}
 	s := open(t, d, 1)
 	must(t, waive(s, Waiver{Gaps: gaps, Floor: 4}))
-	for _, name := range []string{waivedName, waivedName + twinSuffix, waivedName} {
+	for _, name := range []string{past.WaivedName, past.WaivedName + smallfile.TwinSuffix, past.WaivedName} {
 		put(t, d, s.path(name), make([]byte, sector))
 		s = open(t, d, 2)
 		if same(t, "gaps", s.Gaps(), gaps); s.Floor() != 4 || s.Skipped() != 1 {
@@ -105,18 +108,18 @@ func TestLateMarksOutlastSealingAndTheLossOfAnIndex(t *testing.T) {
 	}
 	want := []bool{false, false, true, false}
 	same(t, "sealed", marks(t, s), want)
-	must(t, d.Remove(s.name(2, indexSuffix)))
+	must(t, d.Remove(s.name(2, logfile.IndexSuffix)))
 	same(t, "rebuilt", marks(t, open(t, d, 2)), want)
 }
 
 func TestCutOfAnOlderFolderIsBorrowedIfItHasNeverTrimmed(t *testing.T) {
 	d, old := memdisk.New(), written(1, 0, 1)
 	s := open(t, d, 1)
-	var adopted past
+	var adopted past.Past
 	var c cut.Cut
 	c.Add(old.Chain(), 100)
-	adopted.skip(101)
-	must(t, s.writePast(&adopted, c, origin{number: 1}))
+	adopted.Skip(101)
+	must(t, adopted.Write(s.files(), c, logfile.Origin{Number: 1}))
 	for salt := range uint64(2) {
 		s = open(t, d, 2+salt)
 		if must(t, s.Flush()); s.Old(old) || !s.InSkipped(old) || s.Floor() != 101 || s.Waived().Start != 101 {

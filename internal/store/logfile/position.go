@@ -1,4 +1,4 @@
-package store
+package logfile
 
 import (
 	"encoding/binary"
@@ -6,9 +6,8 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-	"time"
 
-	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/framed"
 )
 
 // Position names an entry of one node's log, and the point just after it. The zero value is the start.
@@ -41,32 +40,11 @@ func ParsePosition(text string) (Position, error) {
 	return Position{index, hash}, nil
 }
 
-// Entry is a message in the log.
-type Entry struct {
-	Position Position
-	Message  *wire.Message
-	// Repeat is true if an earlier entry is another try of the same send.
-	Repeat bool
-	// Arrived is when the log took it, by this node's wall clock. It is zero for an entry of format 1.
-	Arrived time.Time
-	// Late is true if the member had stopped waiting for the message, so an earlier entry may depend on it.
-	Late bool
-}
+// PositionOf returns the position of an entry, given the chain of the record that holds it.
+func PositionOf(index, chain uint64) Position { return Position{index, framed.Mix(chain, index)} }
 
-// mix folds a value into a running hash, with the finaliser of SplitMix64. It need not resist an attacker,
-// since other members never see a position or its salt.
-func mix(hash, value uint64) uint64 {
-	x := hash + 0x9e3779b97f4a7c15*(value+1)
-	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
-	x = (x ^ x>>27) * 0x94d049bb133111eb
-	return x ^ x>>31
-}
-
-// positionOf returns the position of an entry, given the chain of the record that holds it.
-func positionOf(index, chain uint64) Position { return Position{index, mix(chain, index)} }
-
-// chain is the inverse of positionOf. Each step undoes one of mix, with the inverse of its factor modulo 2^64.
-func (p Position) chain() uint64 {
+// Chain is the inverse of PositionOf. Each step undoes one of mix, with the inverse of its factor modulo 2^64.
+func (p Position) Chain() uint64 {
 	x := p.Hash
 	x = (x ^ x>>31 ^ x>>62) * 0x319642b2d24d8ec3
 	x = (x ^ x>>27 ^ x>>54) * 0x96de1b173f119089

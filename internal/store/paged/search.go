@@ -1,4 +1,4 @@
-package store
+package paged
 
 import (
 	"bytes"
@@ -36,57 +36,57 @@ type searchCaches struct {
 }
 
 type searchKey struct {
-	file      pagedFile
+	file      File
 	firstPage int
 }
 
 // of returns the cache of an array.
-func (g *searchCaches) of(file pagedFile, a array) *searchCache {
-	key := searchKey{file, a.firstPage}
+func (g *searchCaches) of(file File, a Array) *searchCache {
+	key := searchKey{file, a.FirstPage}
 	if known := g.all[key]; known != nil {
 		return known
 	}
 	if g.all == nil || g.bytes > searchCacheBytes {
 		*g = searchCaches{all: map[searchKey]*searchCache{}}
 	}
-	made := &searchCache{firsts: make([]uint64, a.endPage()-a.firstPage)}
+	made := &searchCache{firsts: make([]uint64, a.EndPage()-a.FirstPage)}
 	g.all[key], g.bytes = made, g.bytes+searchCacheOverhead+8*len(made.firsts)
 	return made
 }
 
-// search returns the row that starts with k, or nil.
-func (x *pageReader) search(a array, k *wire.ID) []byte {
-	_, row := x.searchRows(a, appendFixedID(make([]byte, 0, idSize), k), a.rows <= maxFiltered)
+// Search returns the row that starts with k, or nil.
+func (x *Reader) Search(a Array, k *wire.ID) []byte {
+	_, row := x.searchRows(a, AppendFixedID(make([]byte, 0, IDSize), k), a.Rows <= maxFiltered)
 	return row
 }
 
-// searchPost returns the first row that starts with post and its rank, or nil.
-func (x *pageReader) searchPost(a array, post *wire.PostID) (rank int, row []byte) {
+// SearchPost returns the first row that starts with post and its rank, or nil.
+func (x *Reader) SearchPost(a Array, post *wire.PostID) (rank int, row []byte) {
 	return x.searchRows(a, post[:], true)
 }
 
-func (x *pageReader) searchRows(a array, key []byte, filtered bool) (rank int, row []byte) {
-	if a.rows == 0 {
+func (x *Reader) searchRows(a Array, key []byte, filtered bool) (rank int, row []byte) {
+	if a.Rows == 0 {
 		return 0, nil
 	}
-	caches := &x.store.readCache().searchCaches
+	caches := &x.cache.searchCaches
 	g := caches.of(x.file, a)
 	g.searches++
 	if g.searches == len(g.firsts)+1 && filtered {
 		g.filter = x.filter(a, len(key))
-		caches.bytes += 2 * a.rows
+		caches.bytes += 2 * a.Rows
 	}
 	if g.filter != nil && !g.filter.MayHold(filterKey(key)) {
 		return 0, nil
 	}
 	rank = x.locate(a, g.firsts, key)
-	return rank, x.rowWith(a, rank, key)
+	return rank, x.RowWith(a, rank, key)
 }
 
-// rowWith returns the row of that rank if it starts with key, and otherwise nil.
-func (x *pageReader) rowWith(a array, rank int, key []byte) []byte {
-	if rank < a.rows {
-		if row := x.row(a, rank); x.err == nil && bytes.HasPrefix(row, key) {
+// RowWith returns the row of that rank if it starts with key, and otherwise nil.
+func (x *Reader) RowWith(a Array, rank int, key []byte) []byte {
+	if rank < a.Rows {
+		if row := x.Row(a, rank); x.Err == nil && bytes.HasPrefix(row, key) {
 			return row
 		}
 	}
@@ -99,40 +99,40 @@ func filterKey(key []byte) wire.ID {
 }
 
 // filter returns nil if a page is bad. That fails only the searches that need the page.
-func (x *pageReader) filter(a array, keySize int) wire.Filter {
-	f, pages := wire.NewFilter(a.rows), *x
-	for i := range a.rows {
-		f.Add(filterKey(pages.row(a, i)[:keySize]))
+func (x *Reader) filter(a Array, keySize int) wire.Filter {
+	f, pages := wire.NewFilter(a.Rows), *x
+	for i := range a.Rows {
+		f.Add(filterKey(pages.Row(a, i)[:keySize]))
 	}
-	if pages.err != nil {
+	if pages.Err != nil {
 		return nil
 	}
 	return f
 }
 
-// rank returns how many rows have an ID below k.
-func (x *pageReader) rank(a array, k *wire.ID) int {
-	if a.rows == 0 {
+// Rank returns how many rows have an ID below k.
+func (x *Reader) Rank(a Array, k *wire.ID) int {
+	if a.Rows == 0 {
 		return 0
 	}
-	return x.locate(a, x.store.readCache().searchCaches.of(x.file, a).firsts, appendFixedID(make([]byte, 0, idSize), k))
+	return x.locate(a, x.cache.searchCaches.of(x.file, a).firsts, AppendFixedID(make([]byte, 0, IDSize), k))
 }
 
 // locate returns how many rows are below key.
-func (x *pageReader) locate(a array, firsts []uint64, key []byte) int {
+func (x *Reader) locate(a Array, firsts []uint64, key []byte) int {
 	perPage, start := a.perPage(), binary.BigEndian.Uint64(key)
 	reaches := func(row []byte) bool { return bytes.Compare(row[:len(key)], key) >= 0 }
 	page := sort.Search(len(firsts), func(page int) bool {
 		if first := firsts[page]; first != 0 && first != start {
 			return first > start
 		}
-		row := x.row(a, page*perPage)
+		row := x.Row(a, page*perPage)
 		firsts[page] = binary.BigEndian.Uint64(row)
 		return reaches(row)
 	}) - 1
 	if page < 0 {
 		return 0
 	}
-	rows := x.row(a, page*perPage)
-	return page*perPage + sort.Search(min(perPage, a.rows-page*perPage), func(i int) bool { return reaches(rows[i*a.width:]) })
+	rows := x.Row(a, page*perPage)
+	return page*perPage + sort.Search(min(perPage, a.Rows-page*perPage), func(i int) bool { return reaches(rows[i*a.Width:]) })
 }

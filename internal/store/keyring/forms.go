@@ -1,4 +1,4 @@
-package store
+package keyring
 
 import (
 	"cmp"
@@ -37,48 +37,48 @@ func TagKey(tag wire.Tag) string { return "\x00tag" + string(tag[:]) }
 // A search guesses a row's page from the start of its key, so that stays a hash.
 const straySuffix = "\x00str"
 
-func strayKey(parts ...[]byte) (key keyHash) {
+func StrayKey(parts ...[]byte) (key Key) {
 	sum := sha256.Sum256(slices.Concat(parts...))
-	return keyHash(append(sum[:len(key)-len(straySuffix)], straySuffix...))
+	return Key(append(sum[:len(key)-len(straySuffix)], straySuffix...))
 }
 
-func (k keyHash) isStray() bool { return string(k[len(k)-len(straySuffix):]) == straySuffix }
+func (k Key) IsStray() bool { return string(k[len(k)-len(straySuffix):]) == straySuffix }
 
-// exactKey is for a stray whose tag has a row for other words, and for one whose stamp is too short to stand alone.
-func exactKey(tagOrStamp []byte, payload payloadHash) keyHash {
-	return strayKey(tagOrStamp, payload[:])
+// ExactKey is for a stray whose tag has a row for other words, and for one whose stamp is too short to stand alone.
+func ExactKey(tagOrStamp []byte, payload PayloadHash) Key {
+	return StrayKey(tagOrStamp, payload[:])
 }
 
-func stampKey(nonce wire.Nonce, payload payloadHash) keyHash {
-	return exactKey(nonce[len(wire.FolderMark{}):], payload)
+func StampKey(nonce wire.Nonce, payload PayloadHash) Key {
+	return ExactKey(nonce[len(wire.FolderMark{}):], payload)
 }
 
-func alikeKey(nonce wire.Nonce, payload payloadHash) keyHash {
-	return exactKey(append([]byte("alike"), nonce[len(wire.FolderMark{}):]...), payload)
+func AlikeKey(nonce wire.Nonce, payload PayloadHash) Key {
+	return ExactKey(append([]byte("alike"), nonce[len(wire.FolderMark{}):]...), payload)
 }
 
-// find returns the first row that has the payload. It fails with ErrKeyReused if there are only rows with others.
-func (f KeyForms) find(payload []byte, recall func(keyHash, []byte) (wire.ID, bool, error)) (_ Keyed, found bool, reused error) {
+// Find returns the first row that has the payload. It fails with ErrKeyReused if there are only rows with others.
+func (f KeyForms) Find(payload []byte, recall func(Key, []byte) (wire.ID, bool, error)) (_ Keyed, found bool, reused error) {
 	type form struct {
-		key keyHash
+		key Key
 		tag wire.Tag
 	}
 	var forms []form
-	sum := hashPayload(payload)
+	sum := HashPayload(payload)
 	if f.Tag != (wire.Tag{}) {
-		forms = []form{{hashKey(TagKey(f.Tag)), f.Tag}, {strayKey(f.Tag[:]), f.Tag}, {exactKey(f.Tag[:], sum), f.Tag}}
+		forms = []form{{HashKey(TagKey(f.Tag)), f.Tag}, {StrayKey(f.Tag[:]), f.Tag}, {ExactKey(f.Tag[:], sum), f.Tag}}
 	}
 	if f.Plain != "" {
-		forms = append(forms, form{key: hashKey(f.Plain)})
+		forms = append(forms, form{key: HashKey(f.Plain)})
 	}
 	for _, tag := range f.EarlierTags {
-		forms = append(forms, form{hashKey(TagKey(tag)), tag})
+		forms = append(forms, form{HashKey(TagKey(tag)), tag})
 	}
 	if f.Stamp != nil {
-		forms = append(forms, form{key: stampKey(*f.Stamp, sum)})
+		forms = append(forms, form{key: StampKey(*f.Stamp, sum)})
 	}
 	if f.Alike != nil {
-		forms = append(forms, form{key: alikeKey(*f.Alike, sum)})
+		forms = append(forms, form{key: AlikeKey(*f.Alike, sum)})
 	}
 	for _, form := range forms {
 		switch id, found, err := recall(form.key, payload); {

@@ -1,0 +1,331 @@
+package past
+
+import (
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+
+	"kestrel.example/skein/internal/format/cut"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/framed"
+	"kestrel.example/skein/internal/store/logfile"
+	"kestrel.example/skein/internal/store/smallfile"
+)
+
+const (
+	// WaivedName is the small file of what the member has stopped waiting for, and BorrowedName that of the cut
+	// that it has from its neighbours. Format 2 has PassedName in their place.
+	WaivedName, BorrowedName, PassedName = "waived", "borrowed", "passed"
+	// SkippedName is the small file of waived.SkippedCut. It exists only while that does.
+	SkippedName = "skipped"
+	// MaxWaived bounds the IDs in that file, at 190 KB.
+	MaxWaived = 4096
+	// MaxGaps is how many of the reported IDs are listed.
+	MaxGaps = 256
+)
+
+// Waiver is one step by which a member stops waiting for history. None of it keeps a message out of the log, but for
+// the IDs in Before. Its heights only ever rise.
+type Waiver struct {
+	// Gaps are given up and reported. They satisfy cites from then on.
+	Gaps []wire.ID
+	// Unspread is true if no member seemed to have had those gaps, so that their holder may yet bring them.
+	Unspread bool
+	// Before holds the last IDs that precede a start from now. They count as delivered.
+	Before []wire.ID
+	// Cut is borrowed from a neighbour. A message that it covers, under Floor, is marked late.
+	Cut   cut.Cut
+	Floor uint64
+	// SkipUnder is the height under which a bundle that the borrowed cut covers waits for nothing. It does not
+	// apply to what a later waiver borrows.
+	SkipUnder uint64
+	// LateUnder is the height under which every message is marked late, and Format1LateUnder every one of that format.
+	LateUnder, Format1LateUnder uint64
+	// Start is the height under which history precedes the member's start.
+	Start uint64
+}
+
+// Marks reports whether w gives anything up, or has messages marked late without a cut.
+func (w Waiver) Marks() bool { return len(w.Gaps) > 0 || w.LateUnder > 0 || w.Format1LateUnder > 0 }
+
+// waivedKind says why an ID is not waited for. The numbers are part of the format.
+type waivedKind byte
+
+const (
+	BeforeStart waivedKind = 2
+	GivenUp     waivedKind = 3
+	// The rest mark the entries of other lists in the same file.
+	unverified waivedKind = 0x80
+	unspread   waivedKind = 0x81
+	// unfollowed marks, in format 4, a cite that was not waited for.
+	unfollowed waivedKind = 0x82
+	// format1Late marks an entry that is only a height.
+	format1Late waivedKind = 0x83
+)
+
+// waived is the sum of a member's waivers.
+type waived struct {
+	IDs map[wire.ID]waivedKind
+	// Gaps holds the latest IDs that were given up, and skipped counts them all.
+	Gaps    []wire.ID
+	Skipped uint64
+	// Unverified holds the latest messages that were kept out of the log as trimmed history, with no proof of that.
+	Unverified []wire.ID
+	// Unspread holds the latest gaps that were given up as such.
+	Unspread []wire.ID
+	// Borrowed is stored apart from the member's own cut, so that a false one can only cause late marks.
+	Borrowed                           cut.Cut
+	Floor, SkipUnder, LateUnder, Start uint64
+	Format1LateUnder                   uint64
+	// SkippedCut is what borrowed was at the last waiver with a SkipUnder, or nil if nothing was borrowed since.
+	SkippedCut *cut.Cut
+	// Above is above all that was ever waived.
+	Above uint64
+}
+
+// Waivers holds the sum that is in effect, and the waivers on their way to it.
+type Waivers struct {
+	waived
+	// Queued wait for a commit. Durable ones are on disk, and wait for ApplyWaiver.
+	Queued, Durable []Waiver
+	// Rewrite is true if the next commit must write both files, and Listed if it must write the first.
+	Rewrite, Listed bool
+}
+
+// Late reports whether an earlier entry may depend on m, which has come in b.
+func (v *waived) Late(b *wire.Bundle, m *wire.Message) bool {
+	return v.IDs[b.ID] == GivenUp || v.IDs[m.ID] == GivenUp || m.ID.Height < v.LateUnder ||
+		m.Format1 && m.ID.Height < v.Format1LateUnder || m.ID.Height < v.Floor && v.Borrowed.CoversMessage(m)
+}
+
+// LateCount returns one more than the index of the highest message of b that an earlier entry may depend on, or 0.
+func (v *waived) LateCount(b *wire.Bundle, skipped *logfile.Skips) (count int) {
+	if b.Contents.Low >= v.Above {
+		return 0
+	}
+	for i := range b.Messages {
+		m := &b.Messages[i]
+		if v.Late(b, m) && !skipped.Has(i) && (count == 0 || m.ID.Height > b.Messages[count-1].ID.Height) {
+			count = i + 1
+		}
+	}
+	return count
+}
+
+// Add applies a waiver, and returns the IDs that it newly gives up.
+func (v *waived) Add(w Waiver) (gaps []wire.ID) {
+	if v.IDs == nil {
+		v.IDs = map[wire.ID]waivedKind{}
+	}
+	for _, id := range w.Before {
+		v.IDs[id] = max(v.IDs[id], BeforeStart)
+	}
+	for _, id := range w.Gaps {
+		if v.IDs[id] == 0 {
+			v.IDs[id], v.Above, gaps = GivenUp, max(v.Above, id.Height+1), append(gaps, id)
+		}
+	}
+	v.Gaps, v.Skipped = append(v.Gaps, gaps...), v.Skipped+uint64(len(gaps))
+	v.Gaps = v.Gaps[max(0, len(v.Gaps)-MaxGaps):]
+	if w.Unspread {
+		v.Unspread = slices.Concat(v.Unspread, gaps)
+		v.Unspread = v.Unspread[max(0, len(v.Unspread)-MaxGaps):]
+	}
+	if w.SkipUnder > 0 {
+		v.SkippedCut = nil
+	} else if v.SkippedCut == nil && v.SkipUnder > 1 && w.Cut.Top() > 0 {
+		before := v.Borrowed.Clone()
+		v.SkippedCut = &before
+	}
+	v.Borrowed.Merge(w.Cut)
+	v.Floor, v.SkipUnder, v.Start = max(v.Floor, w.Floor), max(v.SkipUnder, w.SkipUnder), max(v.Start, w.Start)
+	v.LateUnder, v.Above = max(v.LateUnder, w.LateUnder), max(v.Above, w.Floor, w.LateUnder, w.Start)
+	v.Format1LateUnder, v.Above = max(v.Format1LateUnder, w.Format1LateUnder), max(v.Above, w.Format1LateUnder)
+	if len(v.IDs) > MaxWaived {
+		v.shed(w.Gaps)
+	}
+	return gaps
+}
+
+// shed drops the lowest eighth of the IDs, but for those to keep. One that is cited again is then a gap again.
+func (v *waived) shed(keep []wire.ID) {
+	ids := slices.SortedFunc(maps.Keys(v.IDs), wire.ID.Compare)
+	for _, id := range ids[:len(ids)-MaxWaived+MaxWaived/8] {
+		if slices.Contains(keep, id) {
+			continue
+		}
+		if v.IDs[id] == GivenUp {
+			v.LateUnder = max(v.LateUnder, id.Height+1)
+		}
+		delete(v.IDs, id)
+	}
+}
+
+// Append encodes the file:
+//
+//	floor | skip under | start | skipped | late under | above | count, IDs (gaps) | (ID | kind[1]) ...
+func (v *waived) Append(b []byte) []byte {
+	for _, n := range [...]uint64{v.Floor, v.SkipUnder, v.Start} {
+		b = binary.AppendUvarint(b, n)
+	}
+	return v.AppendFormat2(b)
+}
+
+// AppendFormat2 encodes the file of that format, which begins at skipped.
+func (v *waived) AppendFormat2(b []byte) []byte {
+	for _, n := range [...]uint64{v.Skipped, v.LateUnder, v.Above} {
+		b = binary.AppendUvarint(b, n)
+	}
+	b = wire.AppendIDs(b, v.Gaps)
+	for _, id := range slices.SortedFunc(maps.Keys(v.IDs), wire.ID.Compare) {
+		b = append(wire.AppendID(b, id), byte(v.IDs[id]))
+	}
+	for _, id := range v.Unverified {
+		b = append(wire.AppendID(b, id), byte(unverified))
+	}
+	for _, id := range v.Unspread {
+		b = append(wire.AppendID(b, id), byte(unspread))
+	}
+	if v.Format1LateUnder > 0 {
+		b = append(wire.AppendID(b, wire.ID{Height: v.Format1LateUnder}), byte(format1Late))
+	}
+	return b
+}
+
+func ParseWaived(data []byte, format2 bool) (waived, bool) {
+	r, v := wire.NewReader(data), waived{IDs: map[wire.ID]waivedKind{}}
+	if !format2 {
+		v.Floor, v.SkipUnder, v.Start = r.Uvarint(), r.Uvarint(), r.Uvarint()
+	}
+	v.Skipped, v.LateUnder, v.Above = r.Uvarint(), r.Uvarint(), r.Uvarint()
+	for range r.Count(MaxGaps) {
+		v.Gaps = append(v.Gaps, r.ID())
+	}
+	for r.Len() > 0 {
+		switch id, kind := r.ID(), waivedKind(r.Byte()); kind {
+		case unverified:
+			v.Unverified = append(v.Unverified, id)
+		case unspread:
+			v.Unspread = append(v.Unspread, id)
+		case unfollowed:
+			v.LateUnder = max(v.LateUnder, id.Height+1)
+		case format1Late:
+			v.Format1LateUnder = id.Height
+		default:
+			v.IDs[id] = min(kind, GivenUp) // format 2 has a second kind of gap
+		}
+	}
+	return v, r.Err() == nil
+}
+
+// waivedFiles need no rank: the first is written first, so it is never the older.
+var waivedFiles = smallfile.Twins{Name: WaivedName, Rank: func([]byte) uint64 { return 0 }}
+
+// with returns the sum once pending have taken effect. It shares the borrowed cut, unless they add to that.
+func (v *Waivers) with(pending []Waiver) waived {
+	next := v.waived
+	next.IDs, next.Gaps = maps.Clone(next.IDs), slices.Clone(next.Gaps)
+	if slices.ContainsFunc(pending, Waiver.borrows) {
+		next.Borrowed = next.Borrowed.Clone()
+	}
+	for _, w := range pending {
+		next.Add(w)
+	}
+	return next
+}
+
+func (w Waiver) borrows() bool { return w.Cut.Top() > 0 }
+
+// Stored returns the sum that is on disk.
+func (v *Waivers) Stored() waived { return v.with(v.Durable) }
+
+// WaiverJob is what one commit writes of the waivers.
+type WaiverJob struct {
+	count                     int
+	waived, borrowed, skipped []byte
+	removesSkipped            bool
+}
+
+// Plan returns the job for a commit that begins now, or nil.
+func (v *Waivers) Plan() *WaiverJob {
+	if len(v.Queued) == 0 && !v.Rewrite && !v.Listed {
+		return nil
+	}
+	v.Listed = false
+	pending := slices.Concat(v.Durable, v.Queued)
+	next, borrows := v.with(pending), v.Rewrite || slices.ContainsFunc(pending, Waiver.borrows)
+	job := &WaiverJob{count: len(v.Queued), waived: next.Append(nil)}
+	if borrows {
+		job.borrowed = next.Borrowed.Append(nil)
+	}
+	if borrows && next.SkippedCut != nil {
+		job.skipped = next.SkippedCut.Append(nil)
+	}
+	job.removesSkipped = v.SkippedCut != nil && next.SkippedCut == nil
+	return job
+}
+
+// Run writes the borrowed cut before the heights, since it has no effect above the floor. The skipped cut limits it, and goes first.
+func (j *WaiverJob) Run(d framed.Dir) error {
+	if j == nil {
+		return nil
+	}
+	if j.skipped != nil {
+		if err := smallfile.Write(d.FS, d.Join(SkippedName), j.skipped); err != nil {
+			return err
+		}
+	} else if j.removesSkipped {
+		if err := framed.Remove(d.FS, d.Join(SkippedName)); err != nil {
+			return err
+		}
+	}
+	if j.borrowed != nil {
+		if err := smallfile.Write(d.FS, d.Join(BorrowedName), j.borrowed); err != nil {
+			return err
+		}
+	}
+	return waivedFiles.Write(d, j.waived)
+}
+
+// Finish takes what became of the commit that had the job.
+func (v *Waivers) Finish(j *WaiverJob, err error) {
+	if j == nil {
+		return
+	}
+	if v.Listed = v.Listed || err != nil && len(v.Unverified) > 0; err == nil {
+		v.Durable, v.Rewrite = append(v.Durable, v.Queued[:j.count]...), false
+	}
+	v.Queued = slices.Delete(v.Queued, 0, j.count)
+}
+
+// Load reads the files. If damage has taken one for good, any message under the log's top may be late.
+// Older is true if the folder may be of format 1 or 2.
+func (v *Waivers) Load(d framed.Dir, names []string, top uint64) (older bool, _ error) {
+	stored := slices.Contains(names, WaivedName) || slices.Contains(names, WaivedName+smallfile.TwinSuffix)
+	data, waivedErr := waivedFiles.Read(d, names)
+	if !stored {
+		data, waivedErr = smallfile.ReadOptional(d, names, PassedName)
+	}
+	borrowed, borrowedErr := smallfile.ReadOptional(d, names, BorrowedName)
+	skipped, skippedErr := smallfile.ReadOptional(d, names, SkippedName)
+	if err := errors.Join(waivedErr, borrowedErr, skippedErr); err != nil {
+		return false, err
+	}
+	var ok bool
+	if v.waived, ok = ParseWaived(data, !stored); !ok {
+		v.waived = waived{}
+	}
+	if !ok && (stored || slices.Contains(names, PassedName)) {
+		v.Add(Waiver{LateUnder: top})
+	}
+	if c, err := cut.Parse(borrowed); err == nil {
+		v.Borrowed = c
+	} else if v.Floor > 1 {
+		v.Add(Waiver{LateUnder: v.Floor})
+	}
+	if c, err := cut.Parse(skipped); err == nil && v.Floor > 0 {
+		v.SkippedCut = &c
+	}
+	return !stored, nil
+}
