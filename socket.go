@@ -19,8 +19,8 @@ import (
 	"kestrel.example/skein/internal/net/consent"
 	"kestrel.example/skein/internal/net/fallback"
 	"kestrel.example/skein/internal/net/udp"
-	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/smallfile"
 )
 
 const (
@@ -150,7 +150,7 @@ func listen(address string, fsys disk.FS, log *slog.Logger) (Conn, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen: %w", err)
 	}
-	stored, _ := store.ReadFile(fsys, portFile) // a hint: without it members take longer to find the node
+	stored, _ := smallfile.Read(fsys, portFile) // a hint: without it members take longer to find the node
 	preferred := *addr
 	if addr.Port == 0 {
 		preferred.Port, _ = strconv.Atoi(string(stored))
@@ -164,7 +164,7 @@ func listen(address string, fsys disk.FS, log *slog.Logger) (Conn, error) {
 		return nil, err
 	}
 	if port := strconv.Itoa(conn.LocalAddr().(*net.UDPAddr).Port); port != string(stored) {
-		if err := store.WriteFile(fsys, portFile, []byte(port)); err != nil {
+		if err := smallfile.Write(fsys, portFile, []byte(port)); err != nil {
 			log.Warn("cannot store the port for the next start", "error", err)
 		}
 	}

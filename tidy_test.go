@@ -19,6 +19,7 @@ import (
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/smallfile"
 )
 
 // holders returns the files of a backup that have a text.
@@ -99,7 +100,7 @@ func TestFolderThatIsUpgradedOnAFullDiskHasItsKeyRenewedFirst(t *testing.T) {
 	}
 	d.full.Store(false)
 	Must(c.Send(Context(t), "", []byte("finds room")))
-	if format := Must(store.FormatOf(d, "key")); format != int(presentFormat(t)[len("skein")]) {
+	if format := Must(smallfile.FormatOf(d, "key")); format != int(presentFormat(t)[len("skein")]) {
 		t.Fatalf("a message is saved, and the key is of format %d", format)
 	}
 }

@@ -11,8 +11,8 @@ import (
 	"kestrel.example/skein/internal/format/hosts"
 	"kestrel.example/skein/internal/net/fallback"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/smallfile"
 )
 
 // tunnelFile names the tunnel that the node last needed. It is a hint, which saves a start over a second.
@@ -51,7 +51,7 @@ func (n *Node) openWay(o Options, fsys disk.FS) error {
 	config := fallback.Config{Guess: o.Conn == nil && o.hooks.Resolver == nil, Roots: o.TunnelRoots}
 	used := !o.NoTunnel && o.Advertise == "" && o.keep == nil
 	if used {
-		stored, _ := store.ReadFile(fsys, tunnelFile)
+		stored, _ := smallfile.Read(fsys, tunnelFile)
 		if hosts.IsTunnel(string(stored)) {
 			config.Last = string(stored)
 		}
@@ -164,7 +164,7 @@ func (w *way) Changed() {
 		e.Directory.Tunnel = status.Tunnel
 		n.watchers.stirAll()
 	})
-	if status.Error == "" && status.Tunnel != w.stored && store.WriteFile(w.fsys, tunnelFile, []byte(status.Tunnel)) == nil {
+	if status.Error == "" && status.Tunnel != w.stored && smallfile.Write(w.fsys, tunnelFile, []byte(status.Tunnel)) == nil {
 		w.stored = status.Tunnel
 	}
 }

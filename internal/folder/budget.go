@@ -10,6 +10,7 @@ import (
 
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/smallfile"
 )
 
 // The budget is the app's limit on the disk that all channels take together. Every channel gets the same share, as
@@ -37,7 +38,7 @@ func FairShare(total int64, sizes []int64) int64 {
 
 // LoadBudget returns the node's disk budget in bytes, or 0 if it has none.
 func LoadBudget(fsys disk.FS) (bytes int64, err error) {
-	text, err := store.ReadFile(fsys, budgetFile)
+	text, err := smallfile.Read(fsys, budgetFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
 	}
@@ -52,7 +53,7 @@ func LoadBudget(fsys disk.FS) (bytes int64, err error) {
 
 // SaveBudget stores it, durably. On a full disk it borrows the reserve, if there is one: a budget may be what makes room.
 func SaveBudget(fsys disk.FS, reserve store.Reserve, bytes int64) error {
-	save := func() error { return store.WriteFile(fsys, budgetFile, strconv.AppendInt(nil, bytes, 10)) }
+	save := func() error { return smallfile.Write(fsys, budgetFile, strconv.AppendInt(nil, bytes, 10)) }
 	if err := save(); reserve == nil || !errors.Is(err, disk.ErrFull) {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/smallfile"
 )
 
 // Copy is a list of a folder's files as they were at one moment. Unpacked, it opens like the folder of a node that
@@ -46,7 +47,7 @@ func (c *Copy) AddAside(id wire.ChannelID) error {
 func (c *Copy) AddNode() error {
 	err := errors.Join(c.addFormer(), c.addLine(), c.add(nodeFiles...), c.require(keyFile))
 	// The copy's settings are of this version, even if a full disk has kept the folder's key from being renewed.
-	if seed, unread := store.PeekFile(c.fs, keyFile); err == nil && unread == nil {
+	if seed, unread := smallfile.Peek(c.fs, keyFile); err == nil && unread == nil {
 		c.images[len(c.images)-1] = store.SmallImage(keyFile, seed)
 	}
 	return err
@@ -55,7 +56,7 @@ func (c *Copy) AddNode() error {
 // addSettings copies a channel's settings, and marks them so that a node which opens the copy knows it for one.
 func (c *Copy) addSettings(id wire.ChannelID) error {
 	name := channelFile(id, settingsExt)
-	settings, _, err := readEither(c.fs, id, store.PeekFile)
+	settings, _, err := readEither(c.fs, id, smallfile.Peek)
 	switch {
 	case lostForGood(err):
 		return c.add(name) // the channel is set aside in the copy too

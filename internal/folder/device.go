@@ -11,6 +11,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/smallfile"
 )
 
 // ErrNoNode means that a folder has no key: no node has run on it, or it is a backup that was cut short.
@@ -18,7 +19,7 @@ var ErrNoNode = errors.New("the folder is no node's")
 
 // CheckKey fails with ErrNoNode unless the folder has a node's key. It writes nothing.
 func CheckKey(fsys disk.FS) error {
-	_, err := store.PeekFile(fsys, keyFile)
+	_, err := smallfile.Peek(fsys, keyFile)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, store.ErrDamaged) {
 		return fmt.Errorf("%w: %w", ErrNoNode, err)
 	}

@@ -6,6 +6,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/smallfile"
 )
 
 // MaxHeads bounds the note of a log's heads. Honest members fold more.
@@ -18,8 +19,8 @@ const syncedFlag = 1
 // is not synced.
 func SaveHeads(fsys disk.FS, id wire.ChannelID, heads []wire.ID) error {
 	note, name := wire.AppendIDs(nil, heads), channelFile(id, headsExt)
-	secondErr := store.WriteNote(fsys, channelFile(id, secondHeadsExt), note, false)
-	err := store.WriteNote(fsys, name, append(note, syncedFlag), true)
+	secondErr := smallfile.WriteNote(fsys, channelFile(id, secondHeadsExt), note, false)
+	err := smallfile.WriteNote(fsys, name, append(note, syncedFlag), true)
 	if err != nil { // an older note must not pass for all that the app has read
 		err = errors.Join(err, removeInTurn(fsys, id, headsExt))
 	}
@@ -41,7 +42,7 @@ func createHeads(fsys disk.FS, id wire.ChannelID, log *store.Store) {
 
 // HeadsCoverReads reports whether the app can have read nothing that the note does not lead to.
 func HeadsCoverReads(fsys disk.FS, id wire.ChannelID) bool {
-	data, err := store.PeekFile(fsys, channelFile(id, headsExt))
+	data, err := smallfile.Peek(fsys, channelFile(id, headsExt))
 	r := wire.NewReader(data)
 	r.IDs(nil, MaxHeads)
 	return err == nil && r.Byte() == syncedFlag
@@ -50,7 +51,7 @@ func HeadsCoverReads(fsys disk.FS, id wire.ChannelID) bool {
 // LoadHeads returns the note from the first file that is good. It fails only if the disk may have one and cannot read it.
 func LoadHeads(fsys disk.FS, id wire.ChannelID) (_ []wire.ID, unread error) {
 	for _, ext := range []string{headsExt, secondHeadsExt} {
-		data, err := store.PeekFile(fsys, channelFile(id, ext))
+		data, err := smallfile.Peek(fsys, channelFile(id, ext))
 		if err == nil {
 			r := wire.NewReader(data)
 			return r.IDs(nil, MaxHeads), nil

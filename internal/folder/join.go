@@ -12,6 +12,7 @@ import (
 	"kestrel.example/skein/internal/net/directory"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/smallfile"
 )
 
 // Files is what an open channel starts from.
@@ -38,7 +39,7 @@ func open(fsys disk.FS, settings Settings, options store.Options) (Files, error)
 	if err != nil {
 		return Files{Settings: settings}, fmt.Errorf("channel %s: %w", id, err)
 	}
-	l, _ := readLine(fsys, store.PeekFile) // NewDevice has told each channel too, unless it failed
+	l, _ := readLine(fsys, smallfile.Peek) // NewDevice has told each channel too, unless it failed
 	forked := settings.follow(l)
 	log, err := OpenStore(fsys, &settings, options)
 	outdated := forked || settings.Format < settingsFormat || settings.Author != options.Author.String()
@@ -60,7 +61,7 @@ func open(fsys disk.FS, settings Settings, options store.Options) (Files, error)
 // PeekSettings returns a channel's stored settings, or zero ones if its files hold none that this version can use.
 // It writes nothing.
 func PeekSettings(fsys disk.FS, id wire.ChannelID) (Settings, error) {
-	settings, _, err := readEither(fsys, id, store.PeekFile)
+	settings, _, err := readEither(fsys, id, smallfile.Peek)
 	if lostForGood(err) {
 		return Settings{}, nil
 	}
@@ -77,7 +78,7 @@ func unjoin(fsys disk.FS, id wire.ChannelID, cause error) error {
 		if err := fsys.Remove(name); err == nil || errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
-		if _, err := store.PeekFile(fsys, name); !errors.Is(err, fs.ErrNotExist) {
+		if _, err := smallfile.Peek(fsys, name); !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("%w, and %w", cause, ErrHalfJoined)
 		}
 	}

@@ -9,8 +9,8 @@ import (
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/smallfile"
 )
 
 var (
@@ -23,7 +23,7 @@ var (
 
 // LoadKey returns the folder's key, which must be given if that is not nil. A new folder gets given, or else a random one.
 func LoadKey(fsys disk.FS, given ed25519.PrivateKey, random io.Reader) (ed25519.PrivateKey, error) {
-	seed, err := store.ReadFile(fsys, keyFile)
+	seed, err := smallfile.Read(fsys, keyFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		seed, err = writeKey(fsys, given, random)
 	}
@@ -44,7 +44,7 @@ func LoadKey(fsys disk.FS, given ed25519.PrivateKey, random io.Reader) (ed25519.
 // RenewKey makes older versions refuse the folder. That must come before any other write, since an older version sets a
 // channel with newer files aside, and a Join then shelves its unsent messages.
 func RenewKey(fsys disk.FS) error {
-	if err := store.Renew(fsys, keyFile); !errors.Is(err, fs.ErrNotExist) {
+	if err := smallfile.Renew(fsys, keyFile); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
@@ -60,7 +60,7 @@ func writeKey(fsys disk.FS, given ed25519.PrivateKey, random io.Reader) (seed []
 	} else {
 		_, _ = random.Read(seed) // a generator never fails
 	}
-	return seed, store.WriteFile(fsys, keyFile, seed)
+	return seed, smallfile.Write(fsys, keyFile, seed)
 }
 
 // mayTakeKey keeps a folder's author the same for as long as it has channels. A backup begins with a channel's
@@ -82,7 +82,7 @@ func mayTakeKey(fsys disk.FS, given ed25519.PrivateKey) error {
 		if !ok {
 			continue
 		}
-		settings, _, err := readEither(fsys, id, store.PeekFile)
+		settings, _, err := readEither(fsys, id, smallfile.Peek)
 		if given == nil || err != nil || settings.Restored {
 			return errKeyLost
 		}

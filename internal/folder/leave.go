@@ -7,6 +7,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/smallfile"
 )
 
 // A channel is left in one step, by a mark, and deleted in many. Its keys are on the disk throughout: in the store's
@@ -52,7 +53,7 @@ func markLeft(fsys disk.FS, id wire.ChannelID) error {
 
 // HalfLeft reports whether a channel may have files that FinishLeaving has yet to delete.
 func HalfLeft(fsys disk.FS, id wire.ChannelID) bool {
-	_, err := store.PeekFile(fsys, channelFile(id, leavingExt))
+	_, err := smallfile.Peek(fsys, channelFile(id, leavingExt))
 	return !errors.Is(err, fs.ErrNotExist)
 }
 

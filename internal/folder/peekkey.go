@@ -4,13 +4,13 @@ import (
 	"crypto/ed25519"
 
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/smallfile"
 )
 
 // PeekKey returns the folder's key. It writes nothing.
 func PeekKey(fsys disk.FS) (ed25519.PrivateKey, error) {
-	seed, err := store.PeekFile(fsys, keyFile)
+	seed, err := smallfile.Peek(fsys, keyFile)
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package folder
 import (
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/smallfile"
 )
 
 // Cut says that the log has lost its end, or may have, until a recovery for that is stored.
@@ -30,7 +31,7 @@ func (c *Cut) shortening() store.Shortening {
 // log is cut while the channel runs.
 func noteCut(fsys disk.FS, opened *Settings, found store.Shortening) error {
 	opened.add(found)
-	stored, _, err := readEither(fsys, opened.Secret.Channel(), store.PeekFile)
+	stored, _, err := readEither(fsys, opened.Secret.Channel(), smallfile.Peek)
 	if lostForGood(err) {
 		stored = *opened
 	} else if err != nil {

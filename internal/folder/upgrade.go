@@ -13,6 +13,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/smallfile"
 )
 
 // This file alone knows what the settings of formats 1 to 4 lack. What needs only the file is done at each reading, and
@@ -108,13 +109,13 @@ func (s *Settings) upgradeJoinOfFormat1(log *store.Store, options store.Options)
 // the spare settings tells it from one that has run, so the spare is left for later.
 func markOldBackup(fsys disk.FS, id wire.ChannelID) error {
 	name := channelFile(id, settingsExt)
-	if _, err := store.PeekFile(fsys, channelFile(id, spareExt)); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := smallfile.Peek(fsys, channelFile(id, spareExt)); !errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if format, err := store.FormatOf(fsys, name); err != nil || format != 2 {
+	if format, err := smallfile.FormatOf(fsys, name); err != nil || format != 2 {
 		return err
 	}
-	settings, err := readSettings(fsys, id, settingsExt, store.PeekFile)
+	settings, err := readSettings(fsys, id, settingsExt, smallfile.Peek)
 	if err != nil {
 		return err
 	}

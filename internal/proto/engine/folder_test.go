@@ -16,8 +16,8 @@ import (
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/smallfile"
 )
 
 // hermit is a node with no network.
@@ -161,7 +161,7 @@ func TestBadFilesSetOneChannelAside(t *testing.T) {
 		shelved bool
 	}{
 		"zeroed settings":  {func(d *memdisk.Disk) { put(t, d, settings, strings.NewReader("\x00\x00")) }, false},
-		"no JSON":          {func(d *memdisk.Disk) { must(t, store.WriteFile(d, settings, []byte("{"))) }, false},
+		"no JSON":          {func(d *memdisk.Disk) { must(t, smallfile.Write(d, settings, []byte("{"))) }, false},
 		"foreign settings": {fromGood(settings), false},
 		"foreign log":      {fromGood(log + "/00000001.log"), true},
 		"foreign outbox":   {fromGood(log + "/outbox"), true},

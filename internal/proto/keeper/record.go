@@ -10,6 +10,7 @@ import (
 	"kestrel.example/skein/internal/proto/seat"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/smallfile"
 )
 
 // recordFile is the small file with the seat.Record, at the top of the node's folder.
@@ -31,12 +32,12 @@ func save(fsys disk.FS, r seat.Record) error {
 	if err != nil {
 		return err
 	}
-	return store.WriteFile(fsys, recordFile, data)
+	return smallfile.Write(fsys, recordFile, data)
 }
 
 // load takes a record that is damaged for none. The keeper then counts as wiped.
 func load(fsys disk.FS, given *fleet.List) (r seat.Record, list *fleet.List, err error) {
-	data, err := store.PeekFile(fsys, recordFile)
+	data, err := smallfile.Peek(fsys, recordFile)
 	if err == nil {
 		err = json.Unmarshal(data, &r)
 	} else if errors.Is(err, fs.ErrNotExist) || errors.Is(err, store.ErrDamaged) {
