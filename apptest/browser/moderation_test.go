@@ -100,6 +100,32 @@ func TestAMutedWriterIsToldAndKeepsItsText(t *testing.T) {
 	b.shows("#log p", "mine")
 }
 
+func TestAPurgeLeavesNothingUnreadOrQuoted(t *testing.T) {
+	t.Parallel()
+	ctx, mod := Context(t), FoundOwned(t)
+	b := openTab(t, startNode(t, mod).link())
+	spammer := Join(t, mod.Invite())
+	spammer.Say(post("Sam", "buy gold"))
+	b.shows("#log p", "buy gold")
+	b.click("#log .answer")
+	b.shows("#replying-to", "buy gold")
+	Check(mod.Admin().Redact(ctx, mod.Hear(1)[0].Post))
+	b.shows("#replying-to", "has removed")
+	equal(t, eval[bool](b, `JSON.stringify(localStorage).includes("gold")`), false)
+
+	b.click("#create")
+	b.write("#create-dialog [name=title]", "other\r")
+	b.shows("#title", "other")
+	spammer.Say("more", "and more")
+	spammer.Confirm()
+	titled := func(want string) func() bool {
+		return func() bool { return eval[string](b, `document.title`) == want && eval[bool](b, `Object.keys(localStorage).some((k) => k.startsWith("sifted"))`) }
+	}
+	Eventually(t, "two unread", titled("(2) Skein"))
+	Check(mod.Admin().SetRole(ctx, spammer.Node.Key(), skein.None, skein.RedactAll(), skein.Keep()))
+	Eventually(t, "none unread", titled("Skein"))
+}
+
 func TestTheFirstTabStopLeadsToTheComposer(t *testing.T) {
 	t.Parallel()
 	b := openTab(t, startNode(t, found(t, "family")).link())

@@ -15,8 +15,10 @@ import (
 const (
 	ownedHelp = "/members lists them and the invites, /invite ROLE makes one, /revoke KEY closes it, /role KEY ROLE sets a role, " +
 		"/ban KEY bans, /purge KEY also erases all their messages, /remove TEXT erases the message with that text. The first digits of a KEY do"
-	// searched is among how many of the latest messages /remove looks.
+	// searched is among how many of the latest messages /remove looks, and /role for a banned key.
 	searched = 1000
+	// maxHidden is how many void messages are shown if they come to stand: as many as one ban can keep.
+	maxHidden = 50_000
 )
 
 // command is one that takes arguments. Its error is told to the user.
@@ -86,6 +88,18 @@ func (r *Room) invite(ctx context.Context, name string) error {
 
 func (r *Room) members() ([]skein.Member, error) { return r.Channel.Members(skein.Key{}, math.MaxInt) }
 
+// people returns the members, and the authors of the latest messages, who may be banned.
+func (r *Room) people() ([]skein.Member, error) {
+	people, err := r.members()
+	latest, _ := r.Channel.Latest(searched) // without them the whole key still does
+	for _, m := range latest {
+		if m.Change == nil && !slices.ContainsFunc(people, func(p skein.Member) bool { return p.Key == m.Author }) {
+			people = append(people, skein.Member{Key: m.Author})
+		}
+	}
+	return people, err
+}
+
 func (r *Room) listMembers(context.Context, string) error {
 	members, err := r.members()
 	invites, _ := r.Channel.Invites() // it fails for the same reasons
@@ -116,7 +130,7 @@ func find(digits string, list func() ([]skein.Member, error)) (key skein.Key, er
 
 func (r *Room) setRole(ctx context.Context, digits, name string, options ...skein.LowerOption) error {
 	var role skein.Role
-	key, err := find(digits, r.members)
+	key, err := find(digits, r.people)
 	if err == nil {
 		err = role.UnmarshalText([]byte(name))
 	}
@@ -156,7 +170,24 @@ func (r *Room) tellOf(change *skein.Change) {
 	if len(change.Posts) > 0 {
 		r.Note("a moderator has removed messages: %d", len(change.Posts))
 	}
-	if len(change.Keys) > 0 {
-		r.Note("a moderator has acted on [%.*s], and on %d other keys", keyDigits, change.Keys[0], len(change.Keys)-1)
+	if len(change.Keys) == 1 {
+		r.Note("a moderator has acted on [%.*s]", keyDigits, change.Keys[0])
+	} else if len(change.Keys) > 1 {
+		r.Note("a moderator has acted on %d keys", len(change.Keys))
 	}
+}
+
+// restoredBy returns the hidden messages that stand after a change, marked as late.
+func (r *Room) restoredBy(change *skein.Change) (restored []skein.Message) {
+	r.hidden = slices.DeleteFunc(r.hidden, func(was skein.Message) bool {
+		if !slices.Contains(change.Keys, was.Author) {
+			return false
+		}
+		m, err := r.Channel.Message(was.ID)
+		if m.Late = err == nil && !m.Void; m.Late {
+			restored = append(restored, m)
+		}
+		return m.Late
+	})
+	return restored
 }

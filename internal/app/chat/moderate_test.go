@@ -33,3 +33,16 @@ func TestPersonModerates(t *testing.T) {
 		t.Errorf("the log is %+v, want the first message erased and its author banned", log)
 	}
 }
+
+func TestAMessageThatComesToStandIsShownLate(t *testing.T) {
+	ann := FoundOwned(t)
+	Join(t, ann.Invite()).Say("hello")
+	m := ann.Hear(1)[0]
+	var out Output
+	room := Room{Channel: ann.Channel, Console: Console{Out: &out, Notes: new(Output)}}
+	for _, option := range []skein.LowerOption{skein.Drop(m.Post), skein.Keep(m.Post)} {
+		Check(room.setRole(Context(t), m.Author.String()[:keyDigits], "none", option, skein.Keep()))
+		Check(room.show(Must(ann.After(room.shown, 10))))
+	}
+	out.Await(t, `^\(late\) \[\w+\]: hello\n$`)
+}

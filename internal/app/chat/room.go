@@ -40,6 +40,8 @@ type Room struct {
 	mu    sync.Mutex
 	shown skein.Position
 	last  skein.ID // of the last message from someone else
+	// hidden holds the latest messages that were void when their turn came.
+	hidden []skein.Message
 }
 
 // Run sends each line typed and shows each message, until ctx or the input ends. It fails if a line was

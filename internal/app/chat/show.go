@@ -41,28 +41,37 @@ func (r *Room) show(batch []skein.Message) error {
 	defer r.mu.Unlock()
 	var lines strings.Builder
 	for _, m := range batch {
-		if m.Change != nil {
+		switch r.shown = m.Position; {
+		case m.Change != nil:
 			r.tellOf(m.Change)
-		}
-		if r.shown = m.Position; m.Repeat || m.Void || m.Change != nil {
-			continue
-		}
-		p := postOf(m)
-		author := fmt.Sprintf("[%.*s] %s", keyDigits, m.Author, Printable(clip(p.Name, nameWidth)))
-		if m.Late {
-			lines.WriteString("(late) ") // before the key, where no author can write it
-		}
-		lines.WriteString(strings.TrimSpace(author))
-		if p.ReplyTo != "" {
-			fmt.Fprintf(&lines, " (to %s)", r.quote(p.ReplyTo))
-		}
-		fmt.Fprintf(&lines, ": %s\n", Printable(*p.Text))
-		if m.Author != r.Self {
-			r.last = m.ID
+			for _, restored := range r.restoredBy(m.Change) {
+				r.write(&lines, restored)
+			}
+		case m.Repeat:
+		case m.Void:
+			r.hidden = append(r.hidden[max(0, len(r.hidden)+1-maxHidden):], m)
+		default:
+			r.write(&lines, m)
 		}
 	}
 	_, err := r.Out.Write([]byte(lines.String()))
 	return err
+}
+
+func (r *Room) write(lines *strings.Builder, m skein.Message) {
+	p := postOf(m)
+	author := fmt.Sprintf("[%.*s] %s", keyDigits, m.Author, Printable(clip(p.Name, nameWidth)))
+	if m.Late {
+		lines.WriteString("(late) ") // before the key, where no author can write it
+	}
+	lines.WriteString(strings.TrimSpace(author))
+	if p.ReplyTo != "" {
+		fmt.Fprintf(lines, " (to %s)", r.quote(p.ReplyTo))
+	}
+	fmt.Fprintf(lines, ": %s\n", Printable(*p.Text))
+	if m.Author != r.Self {
+		r.last = m.ID
+	}
 }
 
 // tellOfPast says that the log lacks its beginning, because of retention or a start from now.

@@ -45,6 +45,14 @@ export function answer(id = "", quote = "") {
   $("text").focus();
 }
 
+/** Returns the ID of the message that the draft answers, or "". */
+export const answered = () => draft?.answers ?? "";
+
+/** Replaces the draft's quotation of a message, so that no copy is left of a text that a moderator has removed. */
+export function requote(id, quote) {
+  if (answered() === id && draft.quote !== quote) edit({ quote });
+}
+
 /** Brings a message that the node refused back into the composer. */
 export function rewrite(message) {
   const { answers, quote } = message.answers ? message : draft;

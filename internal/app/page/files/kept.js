@@ -26,7 +26,7 @@ export const lastSeen = shelf("seen");
 /** By ID, messages that were sent from this browser and lie after the user's place: {id, key, channel, index}. */
 export const own = shelf("own");
 
-/** By channel, which of the messages after the user's place are no news: {from, through, indexes}. */
+/** By channel, which of the messages after the user's place are no news: {from, through, indexes, changes}. */
 export const sifted = shelf("sifted");
 
 /** By channel, the ID of the user's last message, if the node was behind when it saved that. */

@@ -1,6 +1,7 @@
 // One open channel: a window on its log, in the log's order, and the user's messages that have yet to enter it.
 
 import { call, indexOf, positionLost, postOf } from "./api.js";
+import { answered, requote } from "./composer.js";
 import { $, element, isolated, list, plural, say } from "./dom.js";
 import { notify, report } from "./errors.js";
 import { early, read } from "./kept.js";
@@ -71,6 +72,8 @@ export class Room {
   async #rejudge() {
     if (!this.#channel.owner || performance.now() - this.#judgedAt < JUDGE_MS) return;
     this.#judgedAt = performance.now();
+    const question = await this.#find(answered());
+    if (question) requote(question.id, quoteOf(postOf(question)));
     const known = [...this.#rows.map(({ message }) => message), ...this.#looked.values()];
     const body = JSON.stringify({ messages: known.map(({ post, author, under }) => ({ post, author, under })) });
     const { verdicts } = await call("POST", `/channels/${this.id}/verdicts`, { body, signal: this.#abort.signal });

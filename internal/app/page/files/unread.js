@@ -90,19 +90,22 @@ export async function placeOwn(channels) {
   }
 }
 
-/** Looks through a further page of a channel's unread messages for repeats, and for other tries of the user's own. */
+/** Looks through a further page of a channel's unread messages for repeats, void ones and the user's own. It starts again at each new change. */
 async function siftIn(channel, self) {
   const [place, was] = [readUpTo(channel), sifted.get(channel.id)];
   const from = indexOf(place);
   if (from >= indexOf(channel.end)) return sifted.delete(channel.id);
-  const { through, indexes } = was && was.from <= from && from <= indexOf(was.through) ? was : { through: place, indexes: [] };
-  if (through === channel.end) return undefined;
+  const { through, indexes, changes = [] } = was && was.from <= from && from <= indexOf(was.through) ? was : { through: place, indexes: [] };
+  if (through === channel.end && !channel.owner) return undefined; // a change of verdicts leaves the end where it is
   try {
     const { messages } = await call("GET", `/channels/${channel.id}/messages?limit=${SIFT_PAGE}&after=${encodeURIComponent(through)}`);
+    const news = messages.filter(({ change, position }) => change && !changes.includes(position)).map(({ position }) => position);
+    const met = [...changes.filter((position) => indexOf(position) >= from), ...news];
+    if (news.length > 0 && through !== place) return sifted.set(channel.id, { from, through: place, indexes: [], changes: met });
     const keys = new Set([...own.all(), ...unsent.all()].map(({ key }) => key));
     const found = messages.filter(({ repeat, void: isVoid, author, payload }) => repeat || isVoid || (author === self && keys.has(decode(payload).key)));
     return sifted.set(channel.id, {
-      from, through: messages.at(-1)?.position ?? through,
+      from, changes: met, through: messages.at(-1)?.position ?? through,
       indexes: [...indexes.filter((index) => index > from), ...found.map(({ position }) => indexOf(position))],
     });
   } catch (error) {
