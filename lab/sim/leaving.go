@@ -149,7 +149,7 @@ const linkTime = 5 * time.Second
 // what its node holds.
 func (m *member) wasAway(channel wire.ChannelID, now mono.Time) bool {
 	s := m.seat(channel)
-	return s.mayBeCutOff() || m.sleeper.sleptSince(now.Add(-plan.FaultMemory)) || m.chaos.sleepsOn(now) || m.chaos.sleepsOn(now.Add(-linkTime)) || s.left || s.returnedAt != 0 && now.Sub(s.returnedAt) < linkTime
+	return s.isOutcast(m, now) || m.sleeper.sleptSince(now.Add(-plan.FaultMemory)) || m.chaos.sleepsOn(now) || m.chaos.sleepsOn(now.Add(-linkTime)) || s.left || s.returnedAt != 0 && now.Sub(s.returnedAt) < linkTime
 }
 
 // keepsAndStays is keeps for a member that has not left the channel.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
@@ -16,10 +17,11 @@ import (
 	"kestrel.example/skein/internal/proto/policy"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/scenario"
 )
 
-// In an owned channel with chaos, apps ban, mute, appoint, demote and redact at random, each from what its own node knows.
+// In an owned channel with chaos, apps ban, mute, appoint, demote, redact and revoke the invite at random, each from what its own node knows.
 // Once the sending period has ended the owner lifts every ban, so that the five promises apply to all.
 
 // amnestyEvery is how often an app then looks for bans to lift.
@@ -31,12 +33,17 @@ func (d dice) owned(s *scenario.Scenario, chaos *Chaos) {
 		s.Channels[i].Owned, s.Channels[i].Backlog = true, 0
 	}
 	chaos.Moderates, chaos.Bans = d.scale(0.2, 6), d.chance(0.5)
+	chaos.Revokes = d.chance(0.4)
 }
 
 // moderated is what the simulator knows of an owned channel. Any worker may use it.
 type moderated struct {
 	// texts holds each message's by its ID, redacted the posts that an app has named, and banned the keys.
 	texts, redacted, banned sync.Map
+	// keys holds the members' by their seeds, since deriving one is slow.
+	keys sync.Map
+	// pardonedAt is when a ban was last lifted.
+	pardonedAt atomic.Int64
 }
 
 // verdicts is what an app has stored about the messages that it has read. Only a change makes it judge one again.
@@ -59,17 +66,26 @@ func (s *seat) textOf(m *wire.Message) []byte {
 	return s.texts.of(s.channel.Box(), m)
 }
 
-func (m *member) key() wire.Key { return wire.KeyOf(ed25519.NewKeyFromSeed(m.keySeed[:])) }
+// keyOf returns a member's key.
+func (d *moderated) keyOf(m *member) wire.Key {
+	key, known := d.keys.Load(m.keySeed)
+	if !known {
+		key, _ = d.keys.LoadOrStore(m.keySeed, wire.KeyOf(ed25519.NewKeyFromSeed(m.keySeed[:])))
+	}
+	return key.(wire.Key)
+}
 
-// mayBeCutOff reports whether bans may keep members from each other at a time. One can cut off the banned key's neighbours too.
-func (r *room) mayBeCutOff() (banned bool) {
+// wasBanned reports whether a ban or a revocation has taken a member's role, in anybody's view.
+func (r *room) wasBanned(m *member) (banned bool) {
 	if r.moderated != nil {
-		r.moderated.banned.Range(func(_, _ any) bool {
-			banned = true
-			return false
-		})
+		_, banned = r.moderated.banned.Load(r.moderated.keyOf(m))
 	}
 	return banned
+}
+
+// isOutcast reports whether that may still keep it from the others. It is then excused from finding messages, and from being found.
+func (r *room) isOutcast(m *member, now mono.Time) bool {
+	return r.wasBanned(m) && now < max(m.run.scenario.End(), mono.Time(r.moderated.pardonedAt.Load())).Add(plan.FaultMemory)
 }
 
 func (c *chaos) planModeration() {
@@ -85,17 +101,43 @@ func (c *chaos) planModeration() {
 			}
 		})
 	}
+	if rng := rand.New(rand.NewPCG(uint64(s.Seed), uint64(m.index)<<8|'r')); c.Revokes && rng.IntN(s.Participants) < 2 {
+		m.at(s.Start().Add(time.Duration(rng.Int64N(int64(s.Duration)))), func(mono.Time) {
+			if seat := &m.seats[0]; m.canAct(seat) {
+				m.revoke(seat, rng)
+			}
+		})
+	}
 	m.at(s.End(), c.pardon)
 }
 
 func (m *member) canAct(s *seat) bool { return m.node != nil && !m.frozen && !s.left }
 
+// drawSigner returns the owner's key, or mostly nil if the member is a moderator itself.
+func (m *member) drawSigner(s *seat, rng *rand.Rand) ed25519.PrivateKey {
+	if s.channel.Role() == record.Moderator && rng.IntN(4) > 0 {
+		return nil
+	}
+	return m.run.plan.OwnerKey(s.index)
+}
+
+// revoke closes the invite that all use. That shuts out those whose joins the member lacks, and a few others.
+func (m *member) revoke(s *seat, rng *rand.Rand) {
+	state, _ := s.channel.Policy()
+	var except []wire.Key
+	for _, phone := range s.members {
+		key := s.moderated.keyOf(m.run.members[phone])
+		if !slices.ContainsFunc(state.Standing(record.OfJoins), func(r *record.Record) bool { return r.Subject == key }) || rng.IntN(8) == 0 {
+			except = append(except, key)
+			s.moderated.banned.Store(key, true)
+		}
+	}
+	m.sign(s, m.drawSigner(s, rng), "a revocation", func(g policy.Signer) ([]record.Draft, error) { return g.Revoke(s.settings.Owned.Key(), except) })
+}
+
 func (c *chaos) moderate(s *seat, rng *rand.Rand) {
 	m := c.m
-	owner := m.run.plan.OwnerKey(s.index)
-	if s.channel.Role() == record.Moderator && rng.IntN(4) > 0 {
-		owner = nil
-	}
+	owner := m.drawSigner(s, rng)
 	if read := s.verdicts.headers; len(read) > 0 && rng.IntN(3) == 0 {
 		var posts []wire.PostID
 		for range 1 + rng.IntN(1+len(read)/4) {
@@ -105,7 +147,7 @@ func (c *chaos) moderate(s *seat, rng *rand.Rand) {
 		m.sign(s, owner, "a redaction", func(g policy.Signer) ([]record.Draft, error) { return g.Redact(posts, nil) })
 		return
 	}
-	target := m.run.members[s.members[rng.IntN(len(s.members))]].key()
+	target := s.moderated.keyOf(m.run.members[s.members[rng.IntN(len(s.members))]])
 	role := record.Role(rng.IntN(int(record.Owner)))
 	if role == record.None && !c.Bans {
 		role = record.Moderator
@@ -155,9 +197,10 @@ func (m *member) barred(s *seat) (keys []wire.Key) {
 		return nil
 	}
 	state, _ := s.channel.Policy()
-	for r := range state.All() {
-		if r.Kind == record.Lower && state.Bars(r.Subject) && !slices.Contains(keys, r.Subject) {
-			keys = append(keys, r.Subject)
+	revoked := len(state.Invites()) == 0 // a member may then have no record at all
+	for _, phone := range s.members {
+		if key := s.moderated.keyOf(m.run.members[phone]); (revoked || state.Knows(key)) && !state.Admits(key) && !slices.Contains(keys, key) {
+			keys = append(keys, key)
 		}
 	}
 	return keys
