@@ -238,3 +238,19 @@ func TestRecordsOutliveDamageAndBackups(t *testing.T) {
 	Eventually(t, "the passes to come back", func() bool { _, err := mod.Latest(10); return err == nil })
 	awaitShown(t, []string{"(void)", "fine"}, mod)
 }
+
+func TestRecordsCountAsDisk(t *testing.T) {
+	t.Parallel()
+	ann := FoundOwned(t)
+	posts := make([]skein.PostID, 10_000)
+	for i := range posts {
+		posts[i] = skein.PostID{byte(i), byte(i >> 8)}
+	}
+	Check(ann.Admin().Redact(Context(t), posts...))
+	for range 2 {
+		if channel, node := ann.Status().DiskBytes, ann.Node.Status().DiskBytes; channel < 400_000 || node > 420_000 || node < channel {
+			t.Errorf("two copies of 200,000 bytes count as %d in the channel, and %d in the node", channel, node)
+		}
+		ann.Restart()
+	}
+}

@@ -47,7 +47,7 @@ func (n *Node) SetBudget(now mono.Time, bytes int64, done func(error)) {
 // Disk returns what all channels take, with those that were left, the budget, and the error of some channel that cannot write.
 func (n *Node) Disk() (bytes, budget int64, fault error) {
 	for _, c := range n.channels {
-		bytes, fault = bytes+c.store.Bytes(), cmp.Or(fault, c.diskTrouble())
+		bytes, fault = bytes+c.DiskBytes(), cmp.Or(fault, c.diskTrouble())
 	}
 	return bytes + n.LeftBytes(), n.budget.bytes, cmp.Or(fault, n.small.unread)
 }
@@ -59,7 +59,7 @@ func (n *Node) shareBudget(now mono.Time) {
 	}
 	sizes := make([]int64, len(n.channels))
 	for i, c := range n.channels {
-		sizes[i] = c.store.Bytes()
+		sizes[i] = c.DiskBytes()
 	}
 	rest := n.budget.bytes - min(n.LeftBytes(), n.budget.bytes/leftShare)
 	n.budget.share, n.budget.shareAt = folder.FairShare(rest, sizes), now.Add(shareEvery)
@@ -70,12 +70,20 @@ func (n *Node) shareBudget(now mono.Time) {
 	}
 }
 
+// recordBytes returns what an owned channel's records take. They are never trimmed, and must not squeeze out all history.
+func (c *Channel) recordBytes() int64 {
+	if c.owned == nil {
+		return 0
+	}
+	return c.owned.book.Bytes()
+}
+
 // retainBytes returns the most that the channel's log may take, or 0 for no limit.
 func (c *Channel) retainBytes() int64 {
 	if c.node.budget.bytes == 0 {
 		return c.settings.RetainBytes
 	}
-	return folder.LogLimit(c.store, c.node.budget.share, c.settings.RetainBytes)
+	return folder.LogLimit(c.store, max(c.node.budget.share-c.recordBytes(), c.node.budget.share/4), c.settings.RetainBytes)
 }
 
 // journalRoom is the most that the journal takes for a channel whose history has no byte limit.

@@ -48,9 +48,9 @@ type Book struct {
 	erased   bool
 }
 
-// Open returns the book that files hold. Own are the records of the member's settings, which are trusted.
-func Open(channel wire.ChannelID, codec wire.Codec, owner wire.Key, own []*record.Record, files folder.Records) *Book {
-	b := &Book{State: policy.New(owner), channel: channel, codec: codec, size: files.Size}
+// Open returns the book that files hold, on a new state. Own are the records of the member's settings, which are trusted.
+func Open(channel wire.ChannelID, codec wire.Codec, state *policy.State, own []*record.Record, files folder.Records) *Book {
+	b := &Book{State: state, channel: channel, codec: codec, size: files.Size}
 	var unsure Change
 	for _, entry := range files.Entries {
 		switch body := entry[1:]; entry[0] {
@@ -95,6 +95,9 @@ func (b *Book) Take(r *record.Record, needed bool) bool {
 func (b *Book) HasStoredPass(seat policy.Seat) bool {
 	return b.HasPass(seat) && !slices.ContainsFunc(b.unsaved, func(r *record.Record) bool { return r.Subject == seat.Author && r.Kind != record.Lower })
 }
+
+// Bytes returns what both files take.
+func (b *Book) Bytes() int64 { return 2 * b.size }
 
 // Dirty reports whether there is something to write.
 func (b *Book) Dirty() bool { return len(b.unsaved) > 0 || !b.untold.empty() || b.told || b.erased }

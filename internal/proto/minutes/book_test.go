@@ -30,7 +30,7 @@ func newDesk() *desk {
 }
 
 func (d *desk) restart() {
-	d.Book = minutes.Open(wire.ChannelID{}, wire.Direct{}, wire.KeyOf(owner), nil, d.files)
+	d.Book = minutes.Open(wire.ChannelID{}, wire.Direct{}, policy.New(wire.KeyOf(owner)), nil, d.files)
 }
 
 func at(index uint64) store.Position { return store.Position{Index: index, Hash: 1000 * index} }

@@ -88,7 +88,9 @@ func (e *Exchange) Up(now mono.Time, p *mesh.Peer) {
 	e.peers = append(e.peers, p)
 	*e.links.At(p) = link{tellAt: mono.Never}
 	e.tell(p, now)
-	e.review(now, p)
+	if e.review(now, p); !e.State.Knows(e.Member.Principal(p.Key)) {
+		e.list(e.begin(now, p, forGreeting), frame.Scope{Kind: frame.ScopePapers, About: p.Key})
+	}
 }
 
 // Down forgets a link, and reports whether it was admitted.

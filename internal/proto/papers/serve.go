@@ -23,8 +23,15 @@ func (e *Exchange) allows(now mono.Time, p *mesh.Peer) bool {
 	return e.Admits(p) || e.links.At(p).allowance.Take(now, strangerLimit, 1)
 }
 
+// smallFrame holds a listing of papers with its join, but no request for many parts of a long record.
+const smallFrame = 350
+
+// send sends a small frame twice while the whole link waits for its papers.
 func (e *Exchange) send(now mono.Time, to *mesh.Peer, class pace.Class, data []byte) {
 	e.Out.Send(now, to, pace.Terms{Class: class, Life: time.Second}, data)
+	if l := e.links.At(to); !l.shunned && (!l.admitted || !l.theirs.Admits) && len(data) <= smallFrame {
+		e.Out.Send(now, to, pace.Terms{Class: class, Life: time.Second, Apart: true}, data)
+	}
 }
 
 // digestOf is never 0. A sum or an XOR would let a moderator choose records that hide another from the comparison.

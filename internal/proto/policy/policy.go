@@ -4,6 +4,7 @@
 package policy
 
 import (
+	"maps"
 	"slices"
 
 	"kestrel.example/skein/internal/format/record"
@@ -21,11 +22,11 @@ type act struct {
 // State is a set of records, and their meaning. It only grows.
 type State struct {
 	owner wire.Key
-	held  map[record.ID]*act
+	held  layers[record.ID, *act]
 	// arrived holds them in the order of their coming, so each follows its grant.
 	arrived []*act
 	// about holds those with a subject, and redacts the Redacts by each ID in their lists.
-	about   map[wire.Key][]*act
+	about   layers[wire.Key, []*act]
 	redacts map[record.ID][]*act
 	// standing holds the records that stand, in ascending order.
 	standing [record.Tiers][]*record.Record
@@ -35,12 +36,35 @@ type State struct {
 
 // New returns the state of a channel with no records.
 func New(owner wire.Key) *State {
-	return &State{owner: owner, held: map[record.ID]*act{}, about: map[wire.Key][]*act{}, redacts: map[record.ID][]*act{}, signed: map[wire.Key]int{}}
+	s := &State{owner: owner, redacts: map[record.ID][]*act{}, signed: map[wire.Key]int{}}
+	s.held.own, s.about.own = map[record.ID]*act{}, map[wire.Key][]*act{}
+	return s
+}
+
+// Share gives a new state the grants and joins of another, if any, without a copy. They stand for good, and All and
+// Members leave them out. So it suits only a simulation in which nobody moderates.
+func (s *State) Share(base *State) {
+	if base != nil {
+		s.held.shared, s.about.shared, s.signed = base.held.own, base.about.own, maps.Clone(base.signed)
+		for tier, records := range base.standing {
+			s.standing[tier] = slices.Clip(records)
+		}
+	}
+}
+
+// layers is a map on top of one that other states read too.
+type layers[K comparable, V any] struct{ own, shared map[K]V }
+
+func (l layers[K, V]) at(key K) V {
+	if value, ok := l.own[key]; ok {
+		return value
+	}
+	return l.shared[key]
 }
 
 // root returns r as an act, or nil if its grant is not held or does not allow it.
 func (s *State) root(r *record.Record) *act {
-	a := &act{Record: r, grant: s.held[r.Under]}
+	a := &act{Record: r, grant: s.held.at(r.Under)}
 	var allowed bool
 	switch r.Tier() {
 	case record.OfOwner:
@@ -81,17 +105,17 @@ func (s *State) judge(a *act) bool {
 // had its pass before may now be judged differently.
 func (s *State) Add(r *record.Record) (changed []*record.Record) {
 	a := s.root(r)
-	if a == nil || s.held[r.ID] != nil {
+	if a == nil || s.held.at(r.ID) != nil {
 		return nil
 	}
-	s.held[r.ID], s.arrived = a, append(s.arrived, a)
+	s.held.own[r.ID], s.arrived = a, append(s.arrived, a)
 	s.signed[s.signer(a)] += len(r.Raw)
 	if r.Kind == record.Redact {
 		for _, id := range r.List {
 			s.redacts[id] = append(s.redacts[id], a)
 		}
 	} else if r.Kind != record.Move {
-		s.about[r.Subject] = append(s.about[r.Subject], a)
+		s.about.own[r.Subject] = append(slices.Clip(s.about.at(r.Subject)), a)
 	}
 	if !s.rejudge(a) || r.Kind != record.Lower && r.Kind != record.Redact {
 		return nil
@@ -134,7 +158,7 @@ func (a *act) lowers() bool { return a.Kind == record.Lower && a.stands }
 
 // roleFor returns the role that a grant gives key for one post or record, or with nil for a new one.
 func (s *State) roleFor(key wire.Key, grant *act, deed *record.ID) record.Role {
-	role, about := grant.Role, s.about[key]
+	role, about := grant.Role, s.about.at(key)
 	for _, lower := range about {
 		keeps := func(other *act) bool { return other.lowers() && other.rank() >= lower.rank() && other.Lists(*deed) }
 		if lower.lowers() && lower.Role < role && !lifts(grant, lower) && s.reaches(lower, key, grant) && (deed == nil || !slices.ContainsFunc(about, keeps)) {
@@ -150,7 +174,7 @@ func lifts(grant, lower *act) bool { return grant.rank() >= lower.rank() && gran
 // reaches reports whether a Lower or a Redact outranks key under a grant. A moderator reaches a former moderator only by
 // naming the demotion, so that no record lies in wait for one.
 func (s *State) reaches(a *act, key wire.Key, grant *act) bool {
-	return a.rank() > grant.Role || slices.ContainsFunc(s.about[key], func(demotion *act) bool {
+	return a.rank() > grant.Role || slices.ContainsFunc(s.about.at(key), func(demotion *act) bool {
 		return demotion.lowers() && demotion.rank() == record.Owner && !lifts(grant, demotion) && a.Lists(demotion.ID)
 	})
 }
@@ -168,7 +192,7 @@ func (a *act) confers() *act {
 
 // Role returns a key's role now, and the grant that its next act should name.
 func (s *State) Role(key wire.Key) (role record.Role, under record.ID) {
-	for _, pass := range s.about[key] {
+	for _, pass := range s.about.at(key) {
 		if grant := pass.confers(); grant != nil && pass.stands {
 			if r := s.roleFor(key, grant, nil); r > role || r == role && grant.ID.Compare(under) < 0 {
 				role, under = r, grant.ID
@@ -185,7 +209,7 @@ func (s *State) Admits(key wire.Key) bool {
 }
 
 // Knows reports whether any record is about a key.
-func (s *State) Knows(key wire.Key) bool { return len(s.about[key]) > 0 }
+func (s *State) Knows(key wire.Key) bool { return len(s.about.at(key)) > 0 }
 
 // Bars reports whether a key is known and has no role.
 func (s *State) Bars(key wire.Key) bool { return s.Knows(key) && !s.Admits(key) }

@@ -23,17 +23,17 @@ type Prospect struct {
 // Consider returns a record's prospect, or false if Add would ignore it.
 func (s *State) Consider(r *record.Record) (Prospect, bool) {
 	a := s.root(r)
-	if a == nil || s.held[r.ID] != nil {
+	if a == nil || s.held.at(r.ID) != nil {
 		return Prospect{}, false
 	}
 	signer := s.signer(a)
-	listed := slices.ContainsFunc(s.about[signer], func(lower *act) bool { return lower.lowers() && lower.Lists(r.ID) })
+	listed := slices.ContainsFunc(s.about.at(signer), func(lower *act) bool { return lower.lowers() && lower.Lists(r.ID) })
 	return Prospect{signer, s.judge(a), a.grant != nil && s.signed[signer]+len(r.Raw) > quota && !listed}, true
 }
 
 // Record returns a record that is held, or nil.
 func (s *State) Record(id record.ID) *record.Record {
-	if a := s.held[id]; a != nil {
+	if a := s.held.at(id); a != nil {
 		return a.Record
 	}
 	return nil
@@ -55,7 +55,7 @@ func (s *State) Standing(tier record.Tier) []*record.Record { return s.standing[
 
 // Papers returns the records about a key, and in turn about their signers, in ascending order.
 // They are all that it takes to judge the key's messages.
-func (s *State) Papers(key wire.Key) []*record.Record { return s.withSigners(s.about[key]) }
+func (s *State) Papers(key wire.Key) []*record.Record { return s.withSigners(s.about.at(key)) }
 
 // Redactions is Papers for the Redacts that name a post.
 func (s *State) Redactions(post wire.PostID) []*record.Record {
@@ -67,7 +67,7 @@ func (s *State) withSigners(acts []*act) (papers []*record.Record) {
 	for acts = slices.Clone(acts); len(acts) > 0; acts = acts[1:] {
 		papers = append(papers, acts[0].Record)
 		if signer := s.signer(acts[0]); !seen[signer] {
-			seen[signer], acts = true, append(acts, s.about[signer]...)
+			seen[signer], acts = true, append(acts, s.about.at(signer)...)
 		}
 	}
 	slices.SortFunc(papers, byID)
@@ -76,7 +76,7 @@ func (s *State) withSigners(acts []*act) (papers []*record.Record) {
 
 // Sponsors returns the signers of a key's passes.
 func (s *State) Sponsors(key wire.Key) (sponsors []wire.Key) {
-	for _, pass := range s.about[key] {
+	for _, pass := range s.about.at(key) {
 		if pass.confers() != nil && pass.grant != nil {
 			sponsors = append(sponsors, s.signer(pass))
 		}
@@ -86,12 +86,12 @@ func (s *State) Sponsors(key wire.Key) (sponsors []wire.Key) {
 
 // IsInvite reports whether key is an invite's.
 func (s *State) IsInvite(key wire.Key) bool {
-	return slices.ContainsFunc(s.about[key], func(a *act) bool { return a.Kind == record.Invite })
+	return slices.ContainsFunc(s.about.at(key), func(a *act) bool { return a.Kind == record.Invite })
 }
 
 // Grants returns the bytes of the records that lead from the owner to the first one about a key, which must have one.
 func (s *State) Grants(key wire.Key) (chain [][]byte) {
-	for a := s.about[key][0]; a != nil; a = a.grant {
+	for a := s.about.at(key)[0]; a != nil; a = a.grant {
 		chain = slices.Insert(chain, 0, a.Raw)
 	}
 	return chain
@@ -112,10 +112,10 @@ func sorted(members []Member) []Member {
 
 // Members returns them in the order of their keys.
 func (s *State) Members() (members []Member) {
-	for key := range s.about {
+	for key := range s.about.own {
 		if role, under := s.Role(key); role > record.None {
 			m := Member{Key: key, Role: role}
-			if grant := s.held[under]; grant.Kind == record.Invite {
+			if grant := s.held.at(under); grant.Kind == record.Invite {
 				m.Invite = grant.Subject
 			}
 			members = append(members, m)
@@ -127,7 +127,7 @@ func (s *State) Members() (members []Member) {
 // Invites returns the keys of the invites that still admit, in order, with the roles that they give.
 func (s *State) Invites() (invites []Member) {
 	for _, r := range slices.Concat(s.standing[:record.OfJoins]...) {
-		if r.Kind == record.Invite && s.roleFor(r.Subject, s.held[r.ID], nil) == r.Role {
+		if r.Kind == record.Invite && s.roleFor(r.Subject, s.held.at(r.ID), nil) == r.Role {
 			invites = append(invites, Member{Key: r.Subject, Role: r.Role})
 		}
 	}

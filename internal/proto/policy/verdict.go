@@ -24,7 +24,7 @@ func HeaderOf(m *wire.Message) Header { return Header{Seat{m.Author, m.Under}, m
 
 // anyPass reports whether one of a seat's passes meets a test. Two grants may have one reference, and the better counts.
 func (s *State) anyPass(seat Seat, test func(pass, grant *act) bool) bool {
-	return slices.ContainsFunc(s.about[seat.Author], func(pass *act) bool {
+	return slices.ContainsFunc(s.about.at(seat.Author), func(pass *act) bool {
 		grant := pass.confers()
 		return grant != nil && grant.ID.Ref() == seat.Under && test(pass, grant)
 	})
@@ -58,9 +58,9 @@ func (s *State) Excuses(h Header) bool {
 
 // Posts returns those that a Redact names.
 func (s *State) Posts(redact record.ID) (posts []wire.PostID) {
-	if a := s.held[redact]; a != nil {
+	if a := s.held.at(redact); a != nil {
 		for _, id := range a.List {
-			if s.held[id] == nil {
+			if s.held.at(id) == nil {
 				posts = append(posts, wire.PostID(id))
 			}
 		}
@@ -70,7 +70,7 @@ func (s *State) Posts(redact record.ID) (posts []wire.PostID) {
 
 // Erases returns a test of whether a Redact now erases a message, or nil if it is void. Any goroutine may run the test.
 func (s *State) Erases(redact record.ID) func(*wire.Message) bool {
-	a := s.held[redact]
+	a := s.held.at(redact)
 	if a == nil || !a.stands {
 		return nil
 	}
