@@ -54,10 +54,10 @@ func (s nodeStatus) print(url string) error {
 	if s.Public != "" {
 		fmt.Fprintf(w, "seen as\t%s (reachable by strangers: %t)\n", s.Public, s.Reachable)
 	}
-	fmt.Fprintf(w, "way\t%s\n", chat.Printable(cmp.Or(s.Way.Summary(), "UDP")))
 	for _, in := range s.Introducers {
 		fmt.Fprintf(w, "introducer\t%s (%s)\n", chat.Printable(in.Name), in.State)
 	}
+	fmt.Fprintf(w, "way\t%s\n", chat.Printable(cmp.Or(s.Way.Summary(), "UDP")))
 	if s.Metered || s.Asleep {
 		fmt.Fprintf(w, "mode\tmetered: %t, asleep: %t\n", s.Metered, s.Asleep)
 	}
