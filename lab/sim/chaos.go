@@ -65,9 +65,10 @@ type Chaos struct {
 	Goodbyes bool
 	// FleetChanges is how many times the operator adds, drains or replaces a keeper.
 	FleetChanges int
-	// Moderates is how many times each app moderates, on average. All channels must then be owned. With Bans it also bans.
-	Moderates float64
-	Bans      bool
+	// Moderates is how many times each app moderates, on average. All channels must then be owned. With Bans it also bans, and
+	// with Revokes about two of them revoke the invite.
+	Moderates     float64
+	Bans, Revokes bool
 }
 
 // chaos applies a Chaos to one phone.

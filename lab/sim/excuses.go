@@ -51,11 +51,13 @@ func (r *run) checkLastCopies(rep *report.Report) error {
 		s := r.members[phone].seat(r.rooms[0].id)
 		return s.left || s.returnedAt != 0
 	}
+	// To a banned member all others have left, and it has to them.
+	owes := func(phone int) bool { return left(phone) && !r.rooms[0].wasBanned(r.members[phone]) }
 	wanted := r.scenario.Channels[0].RetainShare == 0 && slices.ContainsFunc(r.plan.Channels[0].Members, func(phone int32) bool {
 		m := r.members[phone]
-		return !left(m.index) && slices.ContainsFunc(m.seat(r.rooms[0].id).acquainted, left) && r.plan.KeepsAll(0, m.index, r.schedule.History)
+		return !left(m.index) && !r.rooms[0].wasBanned(m) && slices.ContainsFunc(m.seat(r.rooms[0].id).acquainted, owes) && r.plan.KeepsAll(0, m.index, r.schedule.History)
 	})
-	if r.chaos.Leaves > 0 && (!wanted || r.rooms[0].mayBeCutOff()) { // a banned member counts as having left
+	if r.chaos.Leaves > 0 && !wanted {
 		return nil
 	}
 	return fmt.Errorf("the last copies of %d messages were deleted, while a member that stays wants them", rep.Excused)

@@ -134,7 +134,7 @@ func (c *Channel) linksToPhones() bool {
 func (c *Channel) Mending() bool { return (*enrolled)(c).Mending() }
 
 // DiskBytes is that of the status.
-func (c *Channel) DiskBytes() int64 { return c.store.Bytes() }
+func (c *Channel) DiskBytes() int64 { return c.store.Bytes() + c.recordBytes() }
 
 // Had reports whether id has been in the log on disk, or was given up.
 func (c *Channel) Had(id wire.ID) bool { return !c.cutting && (c.log().Had(id) || c.store.GivenUp(id)) }

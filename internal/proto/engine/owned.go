@@ -41,7 +41,11 @@ func (c *Channel) openOwned(files folder.Records) {
 	if ownership == nil {
 		return
 	}
-	o := &owned{c: c, shunned: map[netip.AddrPort]bool{}, book: minutes.Open(c.id, n.config.Codec, ownership.Owner, ownership.Records(c.id), files)}
+	state := policy.New(ownership.Owner)
+	if n.config.Established != nil {
+		state.Share(n.config.Established(c.id))
+	}
+	o := &owned{c: c, shunned: map[netip.AddrPort]bool{}, book: minutes.Open(c.id, n.config.Codec, state, ownership.Records(c.id), files)}
 	o.exchange = papers.New(papers.Config{Channel: c.id, Self: n.Key(), State: o.book.State, Rand: n.rand, Out: c.queue, Member: o})
 	c.owned, o.stale = o, true
 	o.useInvite()

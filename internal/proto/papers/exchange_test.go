@@ -66,7 +66,7 @@ type world struct {
 func newWorld(t *testing.T, count int) *world {
 	w := &world{t: t, rng: rand.New(rand.NewPCG(1, 1))}
 	for i := range count {
-		m := &member{Book: minutes.Open(channel, wire.Direct{}, wire.KeyOf(owner), []*record.Record{invite, join(i)}, folder.Records{}), links: map[int]*mesh.Peer{}}
+		m := &member{Book: minutes.Open(channel, wire.Direct{}, policy.New(wire.KeyOf(owner)), []*record.Record{invite, join(i)}, folder.Records{}), links: map[int]*mesh.Peer{}}
 		m.exchange = papers.New(papers.Config{Self: wire.KeyOf(keyOf(i)), State: m.State, Rand: w.rng, Out: &m.out, Member: m})
 		w.members = append(w.members, m)
 	}
