@@ -18,8 +18,8 @@ import (
 // its own cut: a message is new if it is higher, or dated later, than all that the member has trimmed of its chain.
 
 const (
-	// maxRefetched is how many trimmed bundles that were fetched again are kept for neighbours.
-	maxRefetched = 16
+	// Up to maxRefetched trimmed bundles that were fetched again, of refetchedBytes in all, are kept for neighbours.
+	maxRefetched, refetchedBytes = 256, 512 << 10
 	// refetchedFanOut is how many neighbours hear of one: enough for nearly every member to hear through loss.
 	refetchedFanOut = 8
 	// longestRun is how many messages of one author are followed back into skipped history.
@@ -85,8 +85,8 @@ func (c *Channel) arrivedOld(a *fetch.Arrival) {
 		}
 		return
 	}
-	if !a.History {
-		c.shareRefetched(a.Bundle, c.server.Obtained(c.now(), a.Bundle, a.Holders))
+	if c.keepRefetched(a.Bundle); !a.History {
+		c.announceRefetched(a.Bundle, c.server.Obtained(c.now(), a.Bundle, a.Holders))
 	}
 	c.retryLaterIf(c.graph.Add(a.Bundle, causal.Origin{Source: causal.Source(a.From.Slot), At: c.now()}))
 }
@@ -122,10 +122,23 @@ func (c *Channel) worthFollowing(b *wire.Bundle) bool {
 	return b.Messages[0].Date == 0 && !slices.ContainsFunc(b.Cites, gone)
 }
 
-// shareRefetched keeps a trimmed bundle for a while and announces it. Something new cites it, so every neighbour with
-// as short a memory must see it too, and the nearest member that keeps everything may be far away.
-func (c *Channel) shareRefetched(b *wire.Bundle, holders []*mesh.Peer) {
-	c.refetched = append(c.refetched[max(0, len(c.refetched)+1-maxRefetched):], b)
+// recalls reports whether the member's own cut covers m.
+func (c *Channel) recalls(m *wire.Message) bool {
+	return m.ID.Height < c.store.Horizon() && c.store.Old(m.Alone())
+}
+
+// keepRefetched keeps a trimmed bundle for a while. Something new cites it, so every neighbour with as short a memory
+// must see it too. Its last holder may trim it as soon as this member has given a receipt.
+func (c *Channel) keepRefetched(b *wire.Bundle) {
+	c.refetched = append(c.refetched, b)
+	from, room := len(c.refetched), refetchedBytes
+	for ; from > max(0, len(c.refetched)-maxRefetched) && room > 0; from-- {
+		room -= len(c.refetched[from-1].Raw)
+	}
+	c.refetched = slices.Delete(c.refetched, 0, from)
+}
+
+func (c *Channel) announceRefetched(b *wire.Bundle, holders []*mesh.Peer) {
 	peers, have := c.peers(), frame.Have{Hop: frame.FarHop, ID: b.ID}.Append(nil)
 	for _, i := range c.node.rand.Perm(len(peers))[:min(len(peers), refetchedFanOut)] {
 		if !slices.Contains(holders, peers[i]) {
@@ -134,10 +147,15 @@ func (c *Channel) shareRefetched(b *wire.Bundle, holders []*mesh.Peer) {
 	}
 }
 
-// findRefetched returns a trimmed bundle that was fetched again lately, or nil.
+// findRefetched returns a trimmed bundle that was fetched again lately, or a message of one, or nil.
 func (c *Channel) findRefetched(id wire.ID) *wire.Bundle {
 	if at := slices.IndexFunc(c.refetched, func(b *wire.Bundle) bool { return b.ID == id }); at >= 0 {
 		return c.refetched[at]
+	}
+	for _, b := range c.refetched {
+		if m := b.Find(id); m != nil {
+			return m.Alone()
+		}
 	}
 	return nil
 }
