@@ -77,8 +77,9 @@ func (c *Channel) holdsBranch() bool {
 }
 
 // pollAuthor notes whether an author holds what the carrier keeps parked, and delivers that once nearly all do.
+// Authors fetch nothing of a branch that rides, and so do not know how much they lack.
 func (c *Channel) pollAuthor(author elect.Route, holds bool) {
-	if c.merge.Poll(c.now(), author, holds) && c.graph.Oldest() != mono.Never {
+	if c.merge.Poll(c.now(), author, holds) && c.graph.Oldest() != mono.Never && !c.abreast() {
 		c.releaseLate(c.now())
 	}
 }
