@@ -33,6 +33,8 @@ type actor struct {
 	past    history.Past
 	tops    []uint64
 	start   uint64
+	// listed counts the IDs that Awaited has returned.
+	listed int
 	// A stubborn actor answers every search as one does that has no room for it.
 	consents, joining, fromNow, stubborn, owed, head, crowded, idle, deaf bool
 }
@@ -76,7 +78,7 @@ func (a *actor) Past(frame.CutKind, store.Position) (history.Past, error) { retu
 
 func (a *actor) Awaited(all bool) []wire.ID {
 	ids := slices.Clone(a.waits)
-	if all {
+	if a.listed += len(ids); all {
 		ids = append(ids, a.ahead...)
 	}
 	return slices.DeleteFunc(ids, func(id wire.ID) bool { return !a.Lacks(id) })

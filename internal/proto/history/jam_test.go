@@ -6,6 +6,7 @@ import (
 
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/history"
 )
@@ -24,5 +25,24 @@ func TestAJamPutsASearchOffOnceHoweverShortTheRuns(t *testing.T) {
 		if online < history.MissingAfter+10*time.Second || len(a.Missing) == 0 {
 			t.Errorf("in runs of %v it reported %v after %v online", run, a.Missing, online)
 		}
+	}
+}
+
+func TestMemberFarBehindAStreamDoesNoMoreWorkForMoreGaps(t *testing.T) {
+	listed := func(gaps int) int {
+		waits := make([]wire.ID, gaps)
+		p, a := newPlay(t, waits, frame.Unaware)
+		for second := range uint64(60) {
+			for i := range waits {
+				waits[i].Height = second*uint64(gaps) + uint64(i)
+			}
+			a.Streaming(p.now)
+			a.Watch(p.now)
+			p.run(time.Second, nil)
+		}
+		return a.listed
+	}
+	if few, many := listed(500), listed(4000); many > 2*few {
+		t.Errorf("in a minute it went through %d IDs with 500 gaps, and %d with 4,000", few, many)
 	}
 }
