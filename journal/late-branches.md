@@ -17,8 +17,11 @@ The earlier trial sent separate parcels, which need IDs, repair and a rule for w
 | **Riding, and release on the authors' word** | 483 / 351, 5.0 s | 704 / 876, 4.7 s |
 | The final code, on fresh seed 77 | **2,752** / 478, 4.8 s | 622 / 782, 4.5 s |
 
-Channels were sealed between the first two runs, so the seed took another path. **The stall of 2.8 s on seed 77 is not traced,** and we did not run the timers on that seed. They had given 451-1,114 ms on others. So for a tenth only the gain in packets is confirmed.
-A slightly earlier build, in which carriers kept to the pace too, has 704 / 353 on that seed. So the smaller side may now cite its branch before that has ridden, but one seed does not show it.
+Channels were sealed between the first two runs, so the seed took another path. The stall on seed 77 was a bug, and with it mended that seed has 606 / 359.
+
+We blamed the last commit, which let carriers fetch at full speed. A log of each bundle showed two other causes. Members that leave a branch to the carrier lack nothing that they know of, so they said that they held it,
+and the carrier released it with five sixths still to ride. Then members took the parked stream for a dead one after 0.4 s, and followed the small side's roster, whose carrier had just stepped down.
+Now the authors' word does not release a branch that rides, and a parked stream counts as alive for 3 s. The two were measured only together.
 
 ## The steps
 

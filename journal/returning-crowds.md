@@ -14,3 +14,8 @@ All figures are simulated. Half of 300 members are away for 20 s, on seed 1. Eac
 At 70 kB/s the catch-up missed its 10 s, and the wait crept up for as long as the backlog lasted. We took 130 kB/s, and did not repeat this run with it.
 
 Unlike [taking turns](first-cures-for-failures.md), the cap does not apply to an author that returns alone. Most of the remaining packets are the returners' own catch-up.
+
+## The rate follows the backlog
+
+At 130 kB/s, the 90 kB of a tenth that had been offline tripled the stream for a second. The carrier's allowance then spaced its bundles 150 ms apart, and relays queued.
+Now the crowd's part of the pool takes 3 s, at 25 to 130 kB/s. On `peak-offline-tenth`, seed 1, the spared p99 at the return fell from 737 to 426 ms, and the catch-up rose from 2.6 to 3.5 s.
