@@ -12,6 +12,7 @@ Always: servers and phones are killed, stopped, frozen, cut off and lose power. 
   lone      the first server is put back too   calm      no faults             old=SKEIN start with that release, and upgrade
   hasty     a node is cut off before and after it forgets      mute      only servers write
   owned     the servers ban, mute, unban and redact            acts=SECONDS (between those)
+  mobile=PROGRAM   phones run this build of ./phoneapp, which has no backups, options or discard
   keepers=N a fleet, whose keepers have the servers' faults    kgap=SECONDS (between one keeper's)   blackout   all lose power together
   wipe rollback replace resize    what else befalls keepers, one at a time
   patience=SECONDS (before an app gives up) servers=N phones=N rate=N secs=N loss=PERCENT trip=MS gap=SECONDS (between one node's faults) size=BYTES"""
@@ -115,7 +116,7 @@ class App(Machine):
         self.begin()
 
     def start(self) -> "App":
-        self.execute(self.binary, "node", "--dir", self.dir, "--http", "127.0.0.1:7001", *self.flags, *["--log-level", "debug"] * self.new())
+        self.execute(self.name[0] == "p" and self.name != "p0" and self.new() and MODE.get("mobile") or self.binary, "node", "--dir", self.dir, "--http", "127.0.0.1:7001", *self.flags, *["--log-level", "debug"] * self.new())
         self.token, self.starts = open(self.dir + "/token").read().strip(), self.starts + 1
         self.key = self.ok("GET", "/v1/node")["key"]
         self.note("starts", key=self.key, t=now(), new=self.new())
