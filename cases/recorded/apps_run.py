@@ -13,6 +13,7 @@ Always: servers and phones are killed, stopped, frozen, cut off and lose power. 
   hasty     a node is cut off before and after it forgets      mute      only servers write
   owned     the servers ban, mute, unban and redact            acts=SECONDS (between those)
   mobile=PROGRAM   phones run this build of ./phoneapp, which has no backups, options or discard
+  offices   half the routers drop UDP, and phones' routers begin and cease to. Keepers and the introducer serve tunnels.
   keepers=N a fleet, whose keepers have the servers' faults    kgap=SECONDS (between one keeper's)   blackout   all lose power together
   wipe rollback replace resize    what else befalls keepers, one at a time
   patience=SECONDS (before an app gives up) servers=N phones=N rate=N secs=N loss=PERCENT trip=MS gap=SECONDS (between one node's faults) size=BYTES"""
@@ -288,9 +289,11 @@ class App(Machine):
         if kind in ("sleep", "pause"):
             self.ok("POST", "/v1/node/sleep" if kind == "sleep" else "/pause"), sleep(span), self.ok("POST", "/v1/node/wake" if kind == "sleep" else "/resume")
         elif kind == "move":
-            self.move(Home(self.net, self.rng.random() < 0.25))
+            self.move(self.run.home(self.rng.random() < 0.25))
             if self.rng.random() < 0.7:
                 self.ok("POST", "/v1/node/network-changed")
+        elif kind == "firewall":
+            self.run.block(self.where, not self.where.blocked)
         elif kind.startswith("make "):
             since, kind = self.unfinished(), kind[5:]
             if self.set_aside(kind, f"{self.disk}.{kind}"):
@@ -304,7 +307,7 @@ class App(Machine):
             else:
                 self.unpack(f"{self.disk}.{kind}")
             if not self.server and self.rng.random() < 0.5:
-                self.move(Home(self.net))
+                self.move(self.run.home())
             sleep(span / 3), self.start()
         elif kind in ("leave", "discard"):
             self.inside = False
@@ -317,7 +320,7 @@ class App(Machine):
             how, path = self.rng.choice(["backup", "copy"]), self.disk + ".device"
             saved = {s["draft"] for s in self.run.record["sends"][-300:] if s["app"] == self.name and s["life"] == self.life and "id" in s["reply"]}
             self.set_aside(how, path)
-            twin = App(self.run, f"d{next(self.run.devices)}", Home(self.net), self.options, self.rate)
+            twin = App(self.run, f"d{next(self.run.devices)}", self.run.home(), self.options, self.rate)
             twin.count, twin.channel, twin.inside, twin.binary = self.count, self.channel, True, self.binary
             twin.retries.extend(d for d in self.drafts if d["name"] in saved)
             twin.unpack(path), twin.new_device().start().note("joins", t=now(), options=self.options, copy_of=self.name)
@@ -333,7 +336,7 @@ class App(Machine):
     def live(self) -> None:
         rng, run = self.rng, self.run
         upgrade_at, due = run.record["began"] + number("secs", 150) * (rng.uniform(0.3, 0.4) if self.server else rng.uniform(0.3, 0.7)), now() + rng.expovariate(1 / number("gap", 25))
-        kinds = ["kill", "kill", "term", "freeze", "cut"] + ["power"] * 2 * run.images + (["full"] * 3 * ("full" in MODE) if self.server else ["move"])
+        kinds = ["kill", "kill", "term", "freeze", "cut"] + ["power"] * 2 * run.images + (["full"] * 3 * ("full" in MODE) if self.server else ["move"] + ["firewall"] * 2 * ("offices" in MODE))
         while not run.quiet:
             sleep(0.2)
             if not self.new() and now() > upgrade_at:
@@ -473,7 +476,7 @@ class Fleet:
             run.record["leaks"] += [f"{keeper.name}: {place}" for place in keeper.leaks()] * ("old" not in MODE)
             sleep(3)  # until it hears that it was fenced, a keeper that was cut off calls itself ready
             self.mend("a cut"), run.cut(keeper.ip4, True)
-            new = App(run, "n" + keeper.name[1:], Home(run.net), {}, 0)
+            new = App(run, "n" + keeper.name[1:], run.home(), {}, 0)
             new.binary = run.net.binary
             t0, (status, reply) = now(), new.start().join(run.invite).call("POST", "/sync?wait=40&by=keepers", timeout=50)
             new.note("newcomers", t0=t0, status=status, reply=reply, ids={m.get("id") for m in new.log()}), new.kill(), run.cut(keeper.ip4, False)
@@ -482,8 +485,26 @@ class Run:
     def __init__(self, net: Net):
         self.net, self.apps, self.lives, self.quiet, self.over, self.off = net, [], [], False, False, set()
         self.epochs, self.devices, self.images = itertools.count(), itertools.count(), number("phones", 8) < 30
-        self.attached, self.lowered, self.keeper_flags = False, {}, []
+        self.attached, self.lowered, self.keeper_flags = False, {}, ["--tunnel", ":443"] * ("offices" in MODE)
+        self.offices = itertools.cycle(["offices" in MODE, False])
         self.record = collections.defaultdict(list, began=now(), mode=MODE, seed=sys.argv[2])
+
+    def home(self, symmetric: bool = False) -> Home:
+        self.block(home := Home(self.net, symmetric), next(self.offices))
+        return home
+
+    def block(self, home: Home, blocked: bool) -> None:
+        home.blocked = blocked
+        run(self.net, home.ns, "nft 'table ip office { chain c { type filter hook forward priority 1; }; }; flush table ip office" + "; add rule ip office c meta l4proto udp drop" * blocked + "'")
+
+    def introduce(self, host: Host, binary: str) -> None:
+        flags, host.at4 = [], host.ip4 + ":7400"
+        if "offices" in MODE:
+            cert = os.environ["SSL_CERT_FILE"] = host.dir + ".cert"
+            if not os.path.exists(cert):
+                sh("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=test", "-keyout", cert + ".key", "-out", cert, "-addext", "subjectAltName=IP:" + host.ip4)
+            os.environ["NO_PROXY"], flags = "*", ["--tunnel", ":443", "--tunnel-cert", cert, "--tunnel-key", cert + ".key"] * (binary == self.net.binary)
+        host.proc = self.net.inside(host.ns, lambda: subprocess.Popen([binary, "introducer", "--listen", ":7400", *flags], stdout=subprocess.DEVNULL, stderr=open(f"{self.net.folder}/introducer.err", "a")))
 
     def cut(self, address: str, off: bool) -> None:
         with self.net.lock:
@@ -559,9 +580,7 @@ def case(net: Net) -> tuple[bool, str]:
     net.count = itertools.cycle(range(1, 255)) if number("phones", 8) > 250 else net.count
     line(number("trip", 90) / 1000, number("loss", rng.choice([10, 15, 20])) / 100)
     introducer = Host(net, "v4")
-    new, net.binary = net.binary, MODE.get("old") or net.binary
-    introducer.introduce()
-    net.binary = new
+    run.introduce(introducer, MODE.get("old") or net.binary)
     servers, phones = int(number("servers", 2)), int(number("phones", 8))
     shares = [1 / (i + 1) for i in range(servers + phones)]
     rng.shuffle(shares)
@@ -571,7 +590,7 @@ def case(net: Net) -> tuple[bool, str]:
         if "bare" in MODE or "retain" in MODE and i >= servers and rng.random() < 0.6:
             options |= rng.choice([{"retain_bytes": 64 << 10}, {"retain_bytes": 256 << 10}, {"retain_seconds": 30}]) if i >= servers else {"retain_bytes": int(number("keep", 512)) << 10}
         if i >= servers and (len(homes) < 30 and (not homes or rng.random() < 0.85)):
-            homes.append(Home(net, rng.random() < 0.25))
+            homes.append(run.home(rng.random() < 0.25))
         where = "v4" if i < servers else homes[-1] if len(homes) < 30 else rng.choice(homes)
         apps.append(App(run, f"s{i}" if i < servers else f"p{i}", where, options, number("rate", 20) * share / sum(shares)).start())
     owner = {"owner_key": rng.randbytes(32).hex()} if "owned" in MODE else {}
@@ -592,7 +611,7 @@ def case(net: Net) -> tuple[bool, str]:
     if fleet:
         run.lives.append(net.spawn(run.attach, fleet, apps[0]))
     if "old" in MODE:
-        sleep(number("secs", 150) * 0.3), introducer.kill(), introducer.introduce()
+        sleep(number("secs", 150) * 0.3), introducer.kill(), run.introduce(introducer, net.binary)
     sleep(run.record["began"] + number("secs", 150) - now())
     run.quiet = True
     for life in run.lives:

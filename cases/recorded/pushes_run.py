@@ -10,10 +10,10 @@ from ntfy import Endpoint, Gateway
 import pushes_check
 
 class Phone(App):
-    """Does one job at a time, and then sleeps. Every other phone's process is then killed."""
+    """Does one job at a time, and then sleeps. Half the phones' processes are then killed."""
     def __init__(self, run: Run, i: int, lazy: bool):
-        super().__init__(run, f"p{i}", Home(run.net, i % 4 == 3), {}, 0)
-        self.lazy, self.cold, self.jobs, self.due, self.positions, self.busy = lazy, i % 2 == 1, queue.Queue(), set(), {}, False
+        super().__init__(run, f"p{i}", run.home(i % 4 == 3), {}, 0)
+        self.lazy, self.cold, self.jobs, self.due, self.positions, self.busy = lazy, i % 4 in (1, 2), queue.Queue(), set(), {}, False
         self.endpoints = [Endpoint(run.gateway, lambda text, n=n: self.pushed(n, text)) for n in range(2)]
 
     def pushed(self, endpoint: int, text: bytes) -> None:
@@ -87,8 +87,9 @@ def case(net: Net) -> tuple[bool, str]:
     sh("mount", "-t", "tmpfs", "-o", "size=6G", "disks", net.folder), internet(net)
     line, run, rng = far(), Run(net), random.Random(sys.argv[2])
     line(0.01, 0)
-    run.gateway, run.keeper_flags = Gateway(net), ["--push-gateway", Gateway.url]
-    fleet, introducer, count = Fleet(run), Host(net, "v4").introduce(), int(number("phones", 6))
+    run.gateway, run.keeper_flags = Gateway(net), run.keeper_flags + ["--push-gateway", Gateway.url]
+    fleet, introducer, count = Fleet(run), Host(net, "v4"), int(number("phones", 6))
+    run.introduce(introducer, net.binary)
     run.opener = Host(net, "v4", "--asleep").start()
     phones = run.apps = [Phone(run, i, i >= count).start() for i in range(count + int(number("lazy", 2)))]
     invites = []
