@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""For a moment an author reaches only one keeper, whose long packets to its siblings are lost, and which the reader does not reach. Each keeper is that one in turn.
+"""For a moment an author reaches only one keeper, whose long packets to its siblings are lost, as are its answers to the reader. Each keeper is that one in turn.
 The reader wakes and syncs at every push.
 Right (docs/visits.md, step 5): the phone ends up with each kept message in its log. With `control` nothing is cut."""
 import os, sys
@@ -21,8 +21,8 @@ def case(net):
     for keeper in fleet.keepers:
         sleep(5), syncs.clear()
         if "control" not in sys.argv:
-            net.cut("ann", [ann], [bob, *set(fleet.keepers) - {keeper}]), net.cut("bob", [bob], [keeper]), net.rule("long", f"ip saddr {keeper.ip} ip length > 700")
-        id = ann.send(payload("news", 800))
+            net.cut("ann", [ann], [bob, *set(fleet.keepers) - {keeper}]), net.cut("bob", [keeper], [bob], one_way=True), net.rule("long", f"ip saddr {keeper.ip} ip length > 300")
+        id = ann.send(payload("news", 2500))
         until(lambda: syncs, 3), sleep(0.1), [net.heal(rule) for rule in ("ann", "bob", "long")]
         if not kept(ann, id):
             raise RuntimeError("the message was not kept")
