@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
@@ -17,6 +18,9 @@ import (
 
 // tunnelFile names the tunnel that the node last needed. It is a hint, which saves a start over a second.
 const tunnelFile = "tunnel"
+
+// tunnelStall is how long TCP holds packets back to repair a loss or two. Taken for a queue, that would slow a catch-up fivefold.
+const tunnelStall = 500 * time.Millisecond
 
 // Way says how a node's packets travel.
 type Way struct {
@@ -138,7 +142,11 @@ func (w *way) Resolved(name string, addrs []netip.AddrPort) {
 // Moved makes a member in a tunnel as sparing as a metered one, so that it neither carries nor relays.
 func (w *way) Moved(tunnelled bool) {
 	w.node.step(func(e *engine.Node, now mono.Time) {
-		w.tunnelled = tunnelled
+		if w.tunnelled = tunnelled; tunnelled {
+			e.SetStall(tunnelStall)
+		} else {
+			e.SetStall(0)
+		}
 		e.SetMetered(now, w.node.metered || tunnelled)
 		e.NetworkChanged(now)
 	})

@@ -16,8 +16,11 @@ const stopGrace = 2 * time.Second
 
 // serve answers on listener in the background. The function that it returns ends all requests and waits.
 func serve(listener net.Listener, handler http.Handler) (stop func()) {
+	return serveWith(listener, httpapi.NewServer(handler))
+}
+
+func serveWith(listener net.Listener, server *http.Server) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
-	server := httpapi.NewServer(handler)
 	server.BaseContext = func(net.Listener) context.Context { return ctx }
 	go func() {
 		if err := server.Serve(listener); ctx.Err() == nil {

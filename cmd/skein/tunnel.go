@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"kestrel.example/skein/internal/app/httpapi"
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/tunnel"
@@ -54,7 +55,9 @@ func (f tunnelFlags) serveTunnel(keeperDir string) (server *tunnel.Server, stop 
 	mux := http.NewServeMux()
 	mux.Handle("GET "+tunnel.Path, server)
 	slog.Info("serving tunnels", "listen", listener.Addr(), "tls", !f.TunnelPlain)
-	return server, serve(listener, mux), nil
+	front := httpapi.NewServer(mux)
+	front.ErrorLog = slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug) // scanners, and dials that lose a race, break off handshakes
+	return server, serveWith(listener, front), nil
 }
 
 func (f tunnelFlags) listen(keeperDir string) (listener net.Listener, err error) {
