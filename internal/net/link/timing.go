@@ -130,6 +130,16 @@ func (t *Timing) Observe(now mono.Time, f Frame) (Sample, bool) {
 	}, fresh
 }
 
+// Excuse follows Observe, and takes up to stall off the delay each way: off the sample's queue, and off what the
+// next echo tells the other end.
+func (t *Timing) Excuse(sample Sample, stall time.Duration) Sample {
+	if stall > 0 && t.total >= 2 {
+		t.heardAt = t.heardAt.Add(-min(max(t.Late()+2*t.variation, 0), stall))
+		sample.Queue = max(sample.Queue-stall, 0)
+	}
+	return sample
+}
+
 func (t *Timing) observeTrip(now mono.Time, rtt time.Duration) {
 	if t.total == 0 {
 		t.Guess(rtt)

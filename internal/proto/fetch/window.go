@@ -58,10 +58,10 @@ func (w *window) target() time.Duration {
 // so the round trip, which is measured all the time, bounds the timeout.
 func (w *window) timeout(p *mesh.Peer) time.Duration {
 	if w.delay == 0 {
-		return p.Timeout() + 2*queueTarget
+		return p.Timeout() + 2*queueTarget + p.Stall()
 	}
 	learnt := max(p.Timeout(), w.delay+max(4*w.variation, queueTarget))
-	return min(learnt, 2*(p.RTT()+queueTarget+w.declined))
+	return min(learnt, 2*(p.RTT()+queueTarget+w.declined)) + p.Stall()
 }
 
 // noteLink keeps the link with the least round trip. That may be out of date if even the least window seems to queue.
@@ -92,7 +92,7 @@ func (w *window) sample(p *mesh.Peer, took time.Duration, bytes int) {
 	w.variation += ((took - w.delay).Abs() - w.variation) / 8
 	w.delay, w.latest = w.delay+(took-w.delay)/8, took
 
-	base, target := min(w.base, p.RTT()), w.target()
+	base, target := min(w.base, p.RTT()), w.target()+p.Stall()
 	off := min(max(1-float64(took-base)/float64(target), -2), 1)
 	gain := 1.0
 	// While no queue shows, the window doubles each round trip. With one, so great a gain would overshoot.
