@@ -119,7 +119,9 @@ func TestAPurgeLeavesNothingUnreadOrQuoted(t *testing.T) {
 	spammer.Say("more", "and more")
 	spammer.Confirm()
 	titled := func(want string) func() bool {
-		return func() bool { return eval[string](b, `document.title`) == want && eval[bool](b, `Object.keys(localStorage).some((k) => k.startsWith("sifted"))`) }
+		return func() bool {
+			return eval[string](b, `document.title`) == want && eval[bool](b, `Object.keys(localStorage).some((k) => k.startsWith("sifted"))`)
+		}
 	}
 	Eventually(t, "two unread", titled("(2) Skein"))
 	Check(mod.Admin().SetRole(ctx, spammer.Node.Key(), skein.None, skein.RedactAll(), skein.Keep()))

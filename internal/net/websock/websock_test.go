@@ -50,13 +50,13 @@ func TestABlockedStreamDropsPacketsAndThenGoesOn(t *testing.T) {
 	}
 	c.Finish()
 	got := 0
-	_ = <-run(t.Context(), New(far), Handler{Packet: func(from netip.AddrPort, packet []byte) {
+	err := <-run(t.Context(), New(far), Handler{Packet: func(from netip.AddrPort, packet []byte) {
 		if from == addr && len(packet) == 1000 {
 			got++
 		}
 	}})
 	if got != taken {
-		t.Errorf("%d of %d packets arrived", got, taken)
+		t.Errorf("%d of %d packets arrived before %v", got, taken, err)
 	}
 }
 
