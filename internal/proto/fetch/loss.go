@@ -10,8 +10,8 @@ import (
 const (
 	// Loss is judged over a window's worth of packets, and at least lossBatch.
 	lossBatch = 48
-	// usualPackets is about how many packets the usual loss goes by.
-	usualPackets = 1024
+	// usualPackets is about how many packets the usual loss goes by. With under leastUsual, luck could make it far too low.
+	leastUsual, usualPackets = 3 * lossBatch, 1024
 	// mostRandomLoss is the greatest share that is put down to a radio. More always counts as congestion.
 	mostRandomLoss = 0.35
 	// Loss is excessive if it passes the usual by lossSlack, and by lossSigmas standard deviations.
@@ -64,7 +64,7 @@ func (l *lossLimit) judge(count mesh.Packets, window float64) (cut bool) {
 	if l.cuts >= vainCuts { // the radio has grown worse
 		l.usual, l.cuts = tally{}, 0
 	}
-	if window <= 2*firstWindow || window <= l.knee && !batch.exceeds(l.usual) {
+	if l.usual.sent < leastUsual || window <= 2*firstWindow || window <= l.knee && !batch.exceeds(l.usual) {
 		l.usual = l.usual.plus(tally{sent, min(batch.lost, sent*mostRandomLoss)})
 	}
 	switch {

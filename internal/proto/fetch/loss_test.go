@@ -1,0 +1,36 @@
+package fetch
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"kestrel.example/skein/internal/format/piece"
+	"kestrel.example/skein/internal/net/mesh"
+)
+
+// The first batch loses 6% by luck, and all others 15% at any rate.
+func TestLuckyStartDoesNotHoldTheWindowDown(t *testing.T) {
+	const runs = 200
+	var took []float64 // round trips
+	for seed := range uint64(runs) {
+		var l lossLimit
+		rng, count, trips := rand.New(rand.NewPCG(seed, 0)), mesh.Packets{Sent: 50, Arrived: 47}, 0.0
+		l.judge(count, firstWindow)
+		for window := 4.0 * firstWindow; window < 500_000; {
+			if count.Sent++; rng.Float64() >= 0.15 {
+				count.Arrived++
+			}
+			if l.judge(count, window); l.bytes > 0 {
+				window = l.bytes
+			} else {
+				window += piece.MaxLen
+			}
+			trips += piece.MaxLen / window
+		}
+		took = append(took, trips)
+	}
+	if slices.Sort(took); took[runs*9/10] > 10 {
+		t.Errorf("a tenth of the windows took over %.0f round trips to open", took[runs*9/10])
+	}
+}
