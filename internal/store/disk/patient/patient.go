@@ -24,14 +24,16 @@ const (
 type FS struct {
 	disk.FS
 	tick time.Duration
-	// late counts the appends that were given up, until they have ended and are undone.
-	late    sync.WaitGroup
+	// running counts the writers, and the appends that were given up until they are undone.
+	running sync.WaitGroup
 	closing chan struct{}
 	started atomic.Bool
 
 	mu sync.Mutex
 	// appends holds the files with a late append.
 	appends []*file
+	// idle is a writer that waits for the next append, or nil.
+	idle *writer
 }
 
 // New returns fsys with appends given up after patience, from Start on.
@@ -44,36 +46,10 @@ func (p *FS) Start() { p.started.Store(true) }
 
 // Close waits for the appends that were given up. Until then no other node may have the folder.
 func (p *FS) Close() {
+	p.started.Store(false)
+	p.keep(nil)
 	close(p.closing)
-	p.late.Wait()
-}
-
-// await runs call, and reports whether it has ended in time. If not, it calls giveUp at once and undo after the call.
-func (p *FS) await(call, giveUp, undo func()) bool {
-	if !p.started.Load() {
-		call()
-		return true
-	}
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		call()
-	}()
-	ticker := time.NewTicker(p.tick)
-	defer ticker.Stop()
-	for range ticks {
-		select {
-		case <-done:
-			return true
-		case <-ticker.C:
-		}
-	}
-	p.locked(giveUp)
-	p.late.Go(func() {
-		<-done
-		undo()
-	})
-	return false
+	p.running.Wait()
 }
 
 func (p *FS) locked(do func()) {
@@ -134,16 +110,21 @@ type file struct {
 
 func (f *file) Append(head, shared []byte) error {
 	return f.fs.write(func() error {
-		if len(head)+len(shared) >= longAppend {
+		if len(head)+len(shared) >= longAppend || !f.fs.started.Load() {
 			return f.File.Append(head, shared)
 		}
-		own, size := slices.Clone(head), f.File.Size()
-		giveUp := func() { f.late, f.size, f.fs.appends = true, size, append(f.fs.appends, f) }
-		var err error
-		if !f.fs.await(func() { err = f.File.Append(own, shared) }, giveUp, f.undoAppend) {
-			return disk.ErrHung
+		w, size := f.fs.takeWriter(), f.File.Size()
+		if ended, err := w.append(f.File, head, shared, f.fs.tick); ended {
+			f.fs.keep(w)
+			return err
 		}
-		return err
+		f.fs.locked(func() { f.late, f.size, f.fs.appends = true, size, append(f.fs.appends, f) })
+		f.fs.running.Go(func() {
+			<-w.results
+			w.stop()
+			f.undoAppend()
+		})
+		return disk.ErrHung
 	})
 }
 
