@@ -228,3 +228,16 @@ func TestChannelsParkWithinOneBudgetAndLoseNothing(t *testing.T) {
 	})
 	t.Log(parked, s.world.now, holder.uploaded/channels/messages)
 }
+
+// The author has had no link, so its summaries name nothing at first, and it then publishes in all channels at once.
+func TestConversationGoesBeforeAnAuthorsBacklogInManyChannels(t *testing.T) {
+	t.Parallel()
+	var waits []time.Duration
+	for seed := range int64(5) {
+		_, _, wait := arrears{1, 300, 3, 0.5}.wake(t, seed)
+		waits = append(waits, wait)
+	}
+	if slices.Sort(waits); waits[2] > 4*time.Second {
+		t.Errorf("the friend's messages waited up to %v", waits)
+	}
+}

@@ -125,6 +125,9 @@ func (f *Fetcher) Permitted(now mono.Time) bool {
 		s = &f.Node.repairs
 	}
 	f.permit = permit{fetcher: f, among: s, rank: now.Add(time.Duration(lack) * lackRank), weight: min(lack, heaviest)}
+	if now < f.talkUntil && s == &f.Node.repairs {
+		f.permit.rank = f.permit.rank.Add(-talkMemory)
+	}
 	if len(s.waiting) == 0 && f.Node.hasRoom(now, s) {
 		s.take(now, &f.permit)
 	} else {
