@@ -19,7 +19,12 @@ type port struct {
 	raw     syscall.RawConn
 	in, out call
 	control [controlSize]byte
+	// streak counts the packets that were read since the socket was last empty.
+	streak int
 }
+
+// After flood packets in a row the monitor is woken, since only it can make the reader give way to other goroutines.
+const flood = 64
 
 // call holds the arguments and results of one direction's system call, so that a packet allocates nothing.
 type call struct {
@@ -34,7 +39,15 @@ type call struct {
 func newPort(conn *net.UDPConn) *port {
 	p := &port{UDPConn: conn}
 	p.raw, _ = conn.SyscallConn() // fails only for a nil conn
-	p.in.try = func(fd uintptr) bool { return p.in.run(syscall.SYS_RECVMSG, fd) != syscall.EAGAIN }
+	p.in.try = func(fd uintptr) bool {
+		if p.streak++; p.streak%flood == 0 {
+			_, _, _ = syscall.Syscall(syscall.SYS_GETPID, 0, 0, 0) // this one is announced
+		}
+		if p.in.run(syscall.SYS_RECVMSG, fd) == syscall.EAGAIN {
+			p.streak = 0
+		}
+		return p.streak > 0
+	}
 	p.out.try = func(fd uintptr) bool { // never waits for room: to the caller a full buffer is a lost packet
 		_ = p.out.run(syscall.SYS_SENDMSG, fd)
 		return true
