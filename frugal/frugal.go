@@ -10,7 +10,8 @@ import (
 // gcPercent has a busy node, with 1 MB alive, collect at 3.2 MB instead of 4. Less would cost noticeable CPU.
 const gcPercent = 80
 
-// Apply sets what GOMAXPROCS and GOGC in the environment leave open.
+// Apply runs the process on one thread, or two under load, and collects garbage a little sooner. GOMAXPROCS and GOGC
+// in the environment win. Call it once.
 func Apply() {
 	if os.Getenv("GOMAXPROCS") == "" {
 		threads.start()
