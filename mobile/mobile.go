@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"kestrel.example/skein"
+	"kestrel.example/skein/frugal"
 	"kestrel.example/skein/internal/app/view"
-	"kestrel.example/skein/internal/frugal"
 )
 
 // In an Android or iOS app the Go runtime is there for Skein.

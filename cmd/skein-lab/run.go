@@ -10,8 +10,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"kestrel.example/skein/frugal"
 	"kestrel.example/skein/internal/base/mono"
-	"kestrel.example/skein/internal/frugal"
 	"kestrel.example/skein/lab/fixture"
 	"kestrel.example/skein/lab/report"
 	"kestrel.example/skein/lab/scenario"

@@ -11,11 +11,11 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
-	"runtime"
 	"strings"
 	"time"
 
 	"kestrel.example/skein"
+	"kestrel.example/skein/frugal"
 	"kestrel.example/skein/internal/app/metrics"
 	"kestrel.example/skein/internal/app/operator"
 	"kestrel.example/skein/internal/format/wire"
@@ -70,9 +70,7 @@ type keeperRunCommand struct {
 }
 
 func (c *keeperRunCommand) Run(ctx context.Context) (err error) {
-	if os.Getenv("GOMAXPROCS") == "" { // unlike a phone, it has handshakes for every core
-		runtime.SetDefaultGOMAXPROCS()
-	}
+	frugal.UseAllCores() // unlike a phone, it has handshakes for every core
 	log, flushLog := c.startLog()
 	defer flushLog()
 	node, options := skein.Options{Listen: c.Listen, Logger: log}, skein.KeeperOptions{MaxBytes: c.Disk}

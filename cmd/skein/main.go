@@ -13,9 +13,9 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"kestrel.example/skein/frugal"
 	"kestrel.example/skein/internal/app/chat"
 	"kestrel.example/skein/internal/app/metrics"
-	"kestrel.example/skein/internal/frugal"
 	"kestrel.example/skein/internal/logqueue"
 )
 
