@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"kestrel.example/skein/frugal"
@@ -84,6 +85,7 @@ func phoneCommand(_ context.Context, args []string) error {
 	if err := flags.Parse(args); err != nil {
 		return err
 	}
+	runtime.MemProfileRate = 0 // as in an app, which does not link the profiler
 	frugal.Slacken()
 	frugal.Apply()
 	swarm.Serve(system)
