@@ -67,10 +67,12 @@ func (e *Endpoint) Dismiss() {
 // paced reports whether the stream shares its endpoint's limit.
 func (s *stream) paced() bool { return s.header[0] == kindToCaller && s.endpoint.invited != nil }
 
-// sendAt returns when that limit lets it send a new segment.
-func (s *stream) sendAt(now mono.Time) mono.Time {
-	if e := s.endpoint; s.paced() && e.paced.Left(now, e.pace) <= 0 {
-		return e.paced.Refilled(now, e.pace).Add(mono.Seconds(pacedBurst / 2 / e.pace.Rate))
+// sendAt returns when that limit lets it send a new segment, after so many that it is about to.
+func (s *stream) sendAt(now mono.Time, after int) mono.Time {
+	if e := s.endpoint; s.paced() {
+		if short := float64(after*segmentSize) - e.paced.Left(now, e.pace); short >= 0 {
+			return now.Add(mono.Seconds((short + pacedBurst/2) / e.pace.Rate))
+		}
 	}
 	return now
 }

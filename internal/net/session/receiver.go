@@ -11,7 +11,7 @@ import (
 
 const (
 	// An acknowledgement waits ackDelay for a packet to share, unless ackEvery segments have come.
-	ackDelay, ackEvery = 10 * time.Millisecond, 4
+	ackDelay, ackEvery = 10 * time.Millisecond, 8
 	// chunkHeader bounds what precedes a chunk's bytes. A short message early in a session takes usualChunkHeader.
 	chunkHeader, usualChunkHeader = 16, 2
 )
@@ -27,6 +27,7 @@ type receiver struct {
 	// partial holds the messages that are not yet whole, by call, and assembling counts their bytes.
 	partial    map[uint64]*partial
 	assembling int
+	mender     mender
 }
 
 // partial keeps chunks apart, so that it takes no more memory than the other end has sent.

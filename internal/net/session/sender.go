@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -16,11 +17,9 @@ const (
 	// lossWeight is what a lost segment takes off the window, where one that arrives adds 1. So a radio's loss of a fifth
 	// lets it grow, and a queue too short to show as delay stops it at a loss of a third.
 	lossWeight = 2
-	// The last segment goes twice, since its loss would cost a whole timeout. So does one that is repeated while fewer than tailSegments wait.
+	// Segments that are repeated get a spare too, while fewer than tailSegments wait.
 	tailSegments = 8
-	// So do all those of a burst of up to shortBurst, which then mostly takes a single trip.
-	shortBurst = 4
-	// A path needs no such copies once cleanAfter packets have crossed it, and fewer than one in cleanAfter were lost.
+	// A path needs no spares once cleanAfter packets have crossed it, and fewer than one in cleanAfter were lost.
 	cleanAfter = 50
 	// unknownTrip stands in for the round trip until one is measured.
 	unknownTrip = 100 * time.Millisecond
@@ -181,22 +180,40 @@ func (s *sender) deadAt() mono.Time {
 	return s.stalledAt.Add(max(deadAfter, deadTimeouts*s.timeout()))
 }
 
-// copies returns how many times to send a segment now.
-func (s *sender) copies() int {
-	if s.clean || s.queued >= tailSegments*segmentSize || 2*len(s.flight) > int(s.window) {
-		return 1
-	}
-	return 2
-}
-
 func (s *stream) transmit(now mono.Time, seg *segment, copies int) {
 	seg.sentAt, seg.first = now, s.sent+1
 	for range copies {
-		s.sendSegment(seg)
+		s.sendData(now, binary.AppendUvarint(nil, seg.number*forms+lone), seg.chunks)
 	}
-	if seg.last = s.sent; s.paced() {
-		s.endpoint.paced.Spend(now, s.endpoint.pace, copies*len(seg.chunks))
+	seg.last = s.sent
+}
+
+func (s *stream) sendData(now mono.Time, head, data []byte) {
+	if s.sendAck(func(b []byte) []byte { return append(append(b, head...), data...) }); s.paced() {
+		s.endpoint.paced.Spend(now, s.endpoint.pace, len(data))
 	}
+}
+
+// burst sends segments of ascending numbers. If nothing follows soon, it ends with a spare: a copy of a single one, or else a parity.
+func (s *stream) burst(now mono.Time, segments []*segment, final bool) {
+	spare := final && !s.clean && 2*len(s.flight) <= max(int(s.window), 2*len(segments))
+	for len(segments) > 0 && (!spare || len(segments) > groupSize || segments[len(segments)-1].number-segments[0].number >= groupSpan) {
+		s.transmit(now, segments[0], 1)
+		segments = segments[1:]
+	}
+	if len(segments) == 1 {
+		s.transmit(now, segments[0], 2)
+	}
+	if len(segments) <= 1 {
+		return
+	}
+	all := sum{first: segments[0].number}
+	for _, seg := range segments {
+		s.sendData(now, binary.AppendUvarint(nil, seg.number*forms+grouped), seg.chunks)
+		seg.sentAt, seg.first, seg.last = now, s.sent, s.sent
+		all.toggle(seg.number, seg.chunks)
+	}
+	s.sendData(now, binary.AppendUvarint(binary.AppendUvarint(nil, all.first*forms+parity), all.mask), all.bytes)
 }
 
 // flush sends what is due, and returns when more will be.
@@ -205,38 +222,37 @@ func (s *stream) flush(now mono.Time) mono.Time {
 		s.stalledAt, s.probedAt, s.probes = now, now, 0
 	}
 	due := s.repeatLost(now)
+	old := len(s.flight)
 	for (len(s.queue) > 0 || s.pinging) && len(s.flight) < int(s.window) && (len(s.flight) == 0 || s.numbered-s.flight[0].number < maxWindow) {
-		if at := s.sendAt(now); at > now {
+		if at := s.sendAt(now, len(s.flight)-old); at > now {
 			due = min(due, at)
 			break
 		}
-		seg := s.cut(segmentSize)
-		copies := 1
-		if len(s.queue) == 0 || len(s.flight)*segmentSize+s.queued < shortBurst*segmentSize {
-			copies = s.copies()
-		}
-		s.transmit(now, seg, copies)
+		s.cut(segmentSize)
 	}
+	s.burst(now, s.flight[old:], len(s.queue) == 0)
 	due = min(due, s.probe(now))
 	if s.ackAt <= now {
-		s.sendSegment(nil)
+		s.sendAck(nil)
 	}
 	return min(due, s.ackAt)
 }
 
 // repeatLost sends again the segments that later packets have overtaken by more than jitter explains.
 func (s *stream) repeatLost(now mono.Time) mono.Time {
+	var lost []*segment
 	due := mono.Never
 	for _, seg := range s.flight {
-		switch lostAt := seg.sentAt.Add(s.trip + max(s.spread, s.trip/8)); {
+		switch lostAt := seg.sentAt.Add(s.trip + max(2*s.spread, s.trip/8) + ackDelay); {
 		case uint64(seg.last) >= s.arrived:
 		case lostAt > now:
 			due = min(due, lostAt)
 		default:
 			s.window = max(s.window-lossWeight, leastWindow)
-			s.transmit(now, seg, s.copies())
+			lost = append(lost, seg)
 		}
 	}
+	s.burst(now, lost, s.queued < tailSegments*segmentSize)
 	return due
 }
 
@@ -248,7 +264,7 @@ func (s *stream) probe(now mono.Time) mono.Time {
 	wait := func() time.Duration { return min(s.timeout()<<min(s.probes/3, 10), max(rarestProbe, s.timeout())) }
 	if now.Sub(s.probedAt) >= wait() {
 		s.probedAt, s.probes = now, s.probes+1
-		s.transmit(now, s.flight[len(s.flight)-1], s.copies())
+		s.burst(now, s.flight[len(s.flight)-1:], true)
 	}
 	return s.probedAt.Add(wait())
 }

@@ -41,6 +41,8 @@ type line struct {
 	freeAt [2]mono.Time
 	sent   [2][][]byte
 	heard  []Request
+	// dropped is the number of one packet of the phone that is lost, from 1.
+	dropped int
 }
 
 func newLine(seed uint64, suite link.Suite) *line {
@@ -53,7 +55,7 @@ func newLine(seed uint64, suite link.Suite) *line {
 func (l *line) start(end int) {
 	send := func(_ netip.AddrPort, packet []byte) {
 		l.sent[end] = append(l.sent[end], slices.Clone(packet))
-		if l.freeAt[end].Sub(l.now) > 200*time.Millisecond {
+		if l.freeAt[end].Sub(l.now) > 200*time.Millisecond || end == phone && len(l.sent[end]) == l.dropped {
 			return
 		}
 		l.freeAt[end] = max(l.freeAt[end], l.now).Add(mono.Seconds(float64(len(packet)) * 8e-6 / l.mbit))
@@ -232,6 +234,30 @@ func TestLossCostsLittleTime(t *testing.T) {
 		if t.Logf("%d bytes each way: p50 %v, p99 %v", c.size, p50, p99); p50 > c.p50*time.Millisecond || p99 > c.p99*time.Millisecond {
 			t.Errorf("that is over %d or %d ms", c.p50, c.p99)
 		}
+	}
+}
+
+func TestOneLossInAShortBurstCostsNoTime(t *testing.T) {
+	for lost := range 6 {
+		l := newLine(1, linktest.Unsigned{})
+		l.call(t, 0, 10)
+		l.run(time.Second, nil)
+		l.dropped = len(l.sent[phone]) + lost + 1
+		if took := l.call(t, 0, 4500); took > 110*time.Millisecond {
+			t.Errorf("without packet %d it took %v", lost, took)
+		}
+	}
+}
+
+func TestLittleIsSentInVain(t *testing.T) {
+	l, sent := newLine(1, linktest.Unsigned{}), 0
+	l.loss = 0.15
+	l.call(t, 0, MaxMessage)
+	for _, packet := range slices.Concat(l.sent[:]...) {
+		sent += len(packet)
+	}
+	if arrived := float64(sent) * (1 - l.loss) / (2 * MaxMessage); arrived > 1.12 {
+		t.Errorf("%.2f bytes arrived for each", arrived)
 	}
 }
 

@@ -20,7 +20,7 @@ import (
 const (
 	counterSize = 4
 	// longestAck bounds all that precedes a segment's chunks in a packet, and firstAck does so in a welcome.
-	longestAck, firstAck = 24 + maxWindow/8, 6
+	longestAck, firstAck = 36 + maxWindow/8, 6
 	segmentSize          = link.UsualPacket - idEnd - counterSize - longestAck - macSize
 	welcomeOverhead      = idEnd + replySize + counterSize + firstAck + macSize
 )
@@ -66,14 +66,23 @@ func (s *stream) send(fill func([]byte) []byte) {
 	e.config.Send(s.addr, e.packet)
 }
 
-// sendSegment sends an acknowledgement, with a segment unless that is nil.
-func (s *stream) sendSegment(seg *segment) {
+// What follows the acknowledgement begins with a segment's number times forms, plus one of these.
+const (
+	lone = iota
+	// grouped is for a segment that a parity will cover.
+	grouped
+	// parity is followed by a sum's mask and bytes.
+	parity
+	forms
+)
+
+// sendAck sends an acknowledgement, and whatever else more appends unless that is nil.
+func (s *stream) sendAck(more func([]byte) []byte) {
 	s.ackAt, s.unacked = mono.Never, 0
 	s.send(func(b []byte) []byte {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.newest)), uint64(s.got))
-		b = s.appendReceived(binary.AppendUvarint(b, uint64(s.trip/time.Millisecond)))
-		if seg != nil {
-			b = append(binary.AppendUvarint(b, seg.number), seg.chunks...)
+		if b = s.appendReceived(binary.AppendUvarint(b, uint64(s.trip/time.Millisecond))); more != nil {
+			b = more(b)
 		}
 		return b
 	})
@@ -106,9 +115,35 @@ func (s *stream) receive(now mono.Time, packet []byte, offset int, deliver func(
 	if r.Err() == nil {
 		s.acknowledged(now, a)
 	}
-	if r.Len() > 0 && s.isNew(now, r.Uvarint()) {
-		s.readChunks(&r, deliver)
+	if r.Len() > 0 {
+		s.readSegment(now, &r, deliver)
 	}
 	s.broken = s.broken || r.Err() != nil
 	return true
+}
+
+func (s *stream) readSegment(now mono.Time, r *wire.Reader, deliver func(call uint64, message []byte)) {
+	s.assembling -= s.mender.bytes()
+	defer func() { s.assembling += s.mender.bytes() }()
+	take := func(number uint64, chunks []byte, remember bool) {
+		if !s.isNew(now, number) {
+			return
+		}
+		if remember {
+			s.mender.addSegment(number, chunks)
+		}
+		inner := wire.NewReader(chunks)
+		if s.readChunks(&inner, deliver); inner.Err() != nil {
+			r.Fail()
+		}
+	}
+	if head := r.Uvarint(); head%forms == parity {
+		s.ackAt = min(s.ackAt, now.Add(ackDelay))
+		s.mender.addParity(sum{head / forms, r.Uvarint(), r.Bytes(r.Len())})
+	} else {
+		take(head/forms, r.Bytes(r.Len()), head%forms == grouped || len(s.mender.parities) > 0)
+	}
+	for number, chunks, ok := s.mender.next(s.base); ok; number, chunks, ok = s.mender.next(s.base) {
+		take(number, chunks, true)
+	}
 }

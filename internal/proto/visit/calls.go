@@ -151,27 +151,6 @@ func readBundles(r *wire.Reader) (raws [][]byte) {
 	return raws
 }
 
-// page gathers the bundles of one call, each once.
-type page struct {
-	bundles []*wire.Bundle
-	has     map[wire.ID]bool
-	bytes   int
-}
-
-func (p *page) full() bool { return p.bytes >= pageBytes }
-
-// add reports whether b is there, and new to the page.
-func (p *page) add(b *wire.Bundle) bool {
-	if b == nil || p.has[b.ID] {
-		return false
-	}
-	if p.has == nil {
-		p.has = map[wire.ID]bool{}
-	}
-	p.bundles, p.has[b.ID], p.bytes = append(p.bundles, b), true, p.bytes+len(b.Raw)
-	return true
-}
-
 // Summons ends the answer to a look, unless it is zero, and to a watch, if it is new. It says which visitors are needed in the mesh.
 type Summons struct {
 	// All is true while a member that is recovering waits to hear from every other.

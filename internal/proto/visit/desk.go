@@ -17,7 +17,7 @@ const (
 	// maxWaiting bounds the watches, and the deposits, that wait at one desk. The oldest is answered to make room.
 	maxWaiting = 1 << 15
 	// newsBytes is about how much comes with the answer to a watch. The visitor fetches the rest.
-	newsBytes = 16 << 10
+	newsBytes = 64 << 10
 )
 
 // Keeper is a node as its visitors see it.

@@ -82,8 +82,8 @@ func (f fetch) serve(b []byte, log Log, bytes int, top uint64) []byte {
 		p.add(log.Bundle(f.named[i]))
 		more = p.bytes >= bytes
 	}
-	if more {
-		return appendBundles(wire.AppendID(append(b, pagePart), next), p.bundles)
+	if b = slices.Grow(b, p.bytes+4*len(p.bundles)+32); more {
+		return p.appendCompact(wire.AppendID(append(b, pagePart), next))
 	}
-	return appendBundles(append(b, pageWhole), p.bundles)
+	return p.appendCompact(append(b, pageWhole))
 }

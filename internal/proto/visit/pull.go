@@ -134,7 +134,7 @@ func (v *Visitor) stride(bytes int) uint64 {
 	if v.density == 0 {
 		return uint64(firstStride * bytes / pageBytes)
 	}
-	return uint64(0.9*float64(bytes)/v.density) + 1
+	return uint64(0.75*float64(bytes)/v.density) + 1
 }
 
 // pullNext asks for the next page of the pass, and reports whether it could.
@@ -195,7 +195,7 @@ func (v *Visitor) takePage(now mono.Time, p *pull, s standing, rest *wire.Reader
 	if form == pagePart {
 		next = rest.ID()
 	}
-	raws := readBundles(rest)
+	raws := readCompact(rest, v.channel)
 	switch stalls := form == pagePart && len(raws) == 0 && next.Compare(p.from) <= 0; {
 	case stalls && p.source.helper && rest.Err() == nil && p.source.stalls < maxStalls: // the stream has yet to reach it
 		p.source.stalls, p.source.restUntil = p.source.stalls+1, now.Add(shortRest)

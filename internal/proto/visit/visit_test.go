@@ -103,6 +103,19 @@ func TestABacklogComesFromAllKeepersAndOnce(t *testing.T) {
 	}
 }
 
+func TestAPageLeavesOutTheKeysAndHashesThatItImplies(t *testing.T) {
+	var p page
+	for _, b := range newWorld(t, 1).keepers[0].chain(100, 100) {
+		p.add(b)
+	}
+	compact := p.appendCompact(nil)
+	r := wire.NewReader(compact)
+	same := slices.EqualFunc(readCompact(&r, channel), p.bundles, func(raw []byte, b *wire.Bundle) bool { return slices.Equal(raw, b.Raw) })
+	if !same || len(compact) > p.bytes-99*44 {
+		t.Errorf("%d bytes take %d, and come back whole: %v", p.bytes, len(compact), same)
+	}
+}
+
 func TestNewsReachesAWatcherInHalfARoundTrip(t *testing.T) {
 	w := newWorld(t, 1)
 	bob := w.phone()
