@@ -45,6 +45,9 @@ func (n *Node) HostVisits(host KeeperHost) {
 	}
 }
 
+// SetKeeperUplink says how many Mbit/s a keeper can send, or with 0 that it is 1,000.
+func (n *Node) SetKeeperUplink(mbit float64) { n.allowance.Mbit = mbit }
+
 // reception is a keeper's node as package visit sees it.
 type reception Node
 

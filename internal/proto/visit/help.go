@@ -39,6 +39,8 @@ type helping struct {
 	offerAt   mono.Time
 	// idleBytes is the size of the log at the last wake, or offer in vain.
 	idleBytes int64
+	// needed is true if the member has itself found a keeper busy since then.
+	needed    bool
 	unreached int
 	given     flow.Meter
 }
@@ -57,7 +59,7 @@ func (v *Visitor) tickHelp(now mono.Time) {
 		return
 	}
 	bytes := v.member.Bytes()
-	if v.idleBytes = min(v.idleBytes, bytes); bytes-v.idleBytes < worthOffering {
+	if v.idleBytes = min(v.idleBytes, bytes); bytes-v.idleBytes < worthOffering && !v.needed {
 		return
 	}
 	if now < v.offerAt {

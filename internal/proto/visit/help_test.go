@@ -11,6 +11,8 @@ import (
 
 const backlogBytes = 2_000_000
 
+var keeperLimit, channelLimit = new(Allowance).limit(), new(Allowance).ofChannel()
+
 // rush returns helpers that have just got a backlog, from keepers that then have nothing left to send for so long.
 func (w *world) rush(count int, busyFor time.Duration) (helpers []*node) {
 	backlog := w.keepers[0].chain(backlogBytes/2000, 1860)

@@ -1,6 +1,7 @@
 package visit
 
 import (
+	"cmp"
 	"encoding/binary"
 	"net/netip"
 	"slices"
@@ -16,10 +17,6 @@ import (
 // The sleepers of a large, busy channel are owed more than its keepers can send. So a keeper that has spent its
 // allowance says that it is busy, and introduces the visitor to awake members that have offered to help.
 
-// A keeper sends its visitors up to keeperLimit bytes of bundles, which leaves most of 1 Gbit/s to the stream and to
-// deposits. Each channel may send channelLimit whatever the others do.
-var keeperLimit, channelLimit = flow.Limit{Rate: 40e6, Burst: 8e6}, flow.Limit{Rate: 1e6, Burst: 2e6}
-
 const (
 	// offerLife is how long a desk holds an offer that nobody needs.
 	offerLife = time.Minute
@@ -28,7 +25,23 @@ const (
 )
 
 // Allowance is what all the desks of a keeper have left to send. The zero value is full.
-type Allowance struct{ bucket flow.Bucket }
+type Allowance struct {
+	// Mbit is the keeper's uplink in Mbit/s, or 0 for 1,000.
+	Mbit   float64
+	bucket flow.Bucket
+}
+
+// limit gives bundles about a third of the uplink, and leaves the rest to the stream, to deposits and to loss.
+func (a *Allowance) limit() flow.Limit {
+	rate := cmp.Or(a.Mbit, 1000) * 40e3
+	return flow.Limit{Rate: rate, Burst: rate / 5}
+}
+
+// ofChannel is what each channel may send whatever the others do.
+func (a *Allowance) ofChannel() flow.Limit {
+	rate := a.limit().Rate / 40
+	return flow.Limit{Rate: rate, Burst: 2 * rate}
+}
 
 // traits says, in an offer, what kind of helper a member is. The lower ones are given out first.
 type traits byte
@@ -51,17 +64,19 @@ type referring struct {
 
 // busy keeps the second half of the allowance for visitors whose apps wait in Sync.
 func (d *Desk) busy(now mono.Time, urgent bool) bool {
-	reserve := keeperLimit.Burst / 2
+	a := d.keeper.Allowance()
+	reserve := a.limit().Burst / 2
 	if urgent {
 		reserve = 0
 	}
-	return d.sent.Left(now, channelLimit) <= 0 && d.keeper.Allowance().bucket.Left(now, keeperLimit) <= reserve
+	return d.sent.Left(now, a.ofChannel()) <= 0 && a.bucket.Left(now, a.limit()) <= reserve
 }
 
 // spend takes nothing on credit from the allowance, or many light channels would starve a heavy one for long.
 func (d *Desk) spend(now mono.Time, bytes int) {
-	d.sent.Take(now, channelLimit, bytes)
-	d.keeper.Allowance().bucket.Take(now, keeperLimit, bytes)
+	a := d.keeper.Allowance()
+	d.sent.Take(now, a.ofChannel(), bytes)
+	a.bucket.Take(now, a.limit(), bytes)
 }
 
 func (d *Desk) takeOffer(now mono.Time, request session.Request, t traits) {

@@ -100,7 +100,7 @@ func (v *Visitor) foundBusy(now mono.Time, s *source, seenAs netip.AddrPort) {
 	if s.restUntil = now.Add(shortRest); s.helper {
 		return
 	}
-	if s.busy = true; !v.urgent {
+	if s.busy, v.needed = true, true; !v.urgent {
 		s.restUntil = now.Add(longRest)
 	}
 	if v.help == nil {
