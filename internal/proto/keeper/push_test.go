@@ -245,3 +245,13 @@ func TestASubscriptionThatTheActingKeeperMissedIsPushedTo(t *testing.T) {
 		w.expect(w.ann.keep("news"))
 	}
 }
+
+func TestAPushFromBeforeTheMessageWasKeptIsRepeated(t *testing.T) {
+	w := newPushWorld(t)
+	second, third := w.seats[1].Node, w.seats[2].Node
+	w.seats[1].Node, w.seats[2].Node = nil, nil
+	id := w.pushedWithin(2*time.Second, w.ann.send("news"))
+	w.run(5 * time.Second)
+	w.seats[1].Node, w.seats[2].Node = second, third
+	w.expect(id, id)
+}

@@ -43,6 +43,8 @@ type conferring struct {
 	siblings [fleet.Seats]sibling
 	// covered is the end of the log up to which this keeper has begun to push, or a sibling has finished.
 	covered uint64
+	// hasty is the end up to which it has pushed news that no sibling had. A Sync need not bring that, so it is pushed again once it is kept.
+	hasty uint64
 	// laggingSince is since when the log has been longer than that, with no sibling at work.
 	laggingSince mono.Time
 }
@@ -82,7 +84,7 @@ func (p *Pusher) tickConference(now mono.Time) {
 	}
 	lagging := p.decide(now, own, acts, end)
 	pause := calmly
-	if lagging && acts {
+	if lagging && acts && p.hasty != end {
 		pause = eagerly
 	}
 	for seat := range p.siblings {
@@ -114,13 +116,19 @@ func (p *Pusher) decide(now mono.Time, own int, acts bool, end uint64) bool {
 		return false
 	}
 	p.laggingSince = min(p.laggingSince, now)
-	at, upTo := p.laggingSince.Add(time.Duration(own)*stepIn+keptWait), end
+	at, kept := p.laggingSince.Add(time.Duration(own)*stepIn+keptWait), p.covered
+	for _, s := range p.siblings {
+		if s.stage == holding {
+			kept = max(kept, s.end)
+		}
+	}
+	if kept == p.covered && p.hasty == end {
+		p.laggingSince = mono.Never
+		return true
+	}
 	if acts {
-		at = p.laggingSince.Add(keptWait)
-		for _, s := range p.siblings {
-			if s.stage == holding && s.end > p.covered {
-				at, upTo = now, s.end
-			}
+		if at = p.laggingSince.Add(keptWait); kept > p.covered {
+			at = now
 		}
 		// A keeper that has just started first hears all who answer, since one may have pushed all this long ago.
 		if p.covered == 0 && slices.ContainsFunc(p.siblings[:], func(s sibling) bool { return s.cancel != nil }) {
@@ -131,8 +139,16 @@ func (p *Pusher) decide(now mono.Time, own int, acts bool, end uint64) bool {
 		p.tickBy(min(at, now.Add(actsCheck)))
 		return true
 	}
-	p.sweep(now, p.covered, upTo)
-	p.covered, p.laggingSince = upTo, mono.Never
+	if p.laggingSince = mono.Never; kept == p.covered {
+		p.sweep(now, p.covered, end)
+		p.hasty = end
+	} else {
+		for i := 0; p.hasty > p.covered && i < len(p.table.rows); i++ {
+			p.table.rows[i].served = min(p.table.rows[i].served, p.covered)
+		}
+		p.sweep(now, p.covered, kept)
+		p.covered = kept
+	}
 	p.tickBy(now.Add(sweepGap))
 	return false
 }
