@@ -138,3 +138,16 @@ func TestARedactedMessageIsNotPushedAgain(t *testing.T) {
 		t.Errorf("%v is redacted, the pushes are %v, and the reminders %v", foul, w.taken, w.reminders)
 	}
 }
+
+func TestAVisitorThatStaysSoonHasAllTheJoins(t *testing.T) {
+	w := newOwnedWorld(t)
+	w.mod.phone.Sleep(w.now)
+	bob := w.sleeper()
+	w.mod.visit()
+	w.mod.Stay(w.now)
+	w.mod.Sync(w.now)
+	w.within(time.Second, "the records", func() bool {
+		synced, _ := w.mod.RecordsStatus()
+		return synced && w.mod.MayServe(bob.phone.Key())
+	})
+}

@@ -47,6 +47,13 @@ func (v *Visitor) Relieve() {
 	v.stopWatching()
 }
 
+// Resume has it look and watch, unless it does so already.
+func (v *Visitor) Resume(now mono.Time) {
+	if v.awake && !v.current && !v.wanted && len(v.rounds) == 0 {
+		v.LostTouch(now)
+	}
+}
+
 func (v *Visitor) tickWatch(now mono.Time) {
 	switch {
 	case !v.current:
