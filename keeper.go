@@ -38,6 +38,8 @@ type KeeperOptions struct {
 	List string
 	// MaxBytes, unless 0, is the size of all channels at which the keeper takes no more from phones.
 	MaxBytes int64
+	// UplinkMbit is how many Mbit/s the keeper can send, or 0 for 1,000. Beyond a third of that, awake members send phones their backlogs.
+	UplinkMbit uint
 	// PushGateway, unless nil, takes the keeper's pushes. Package webpush makes one, so that phones link no HTTP client.
 	PushGateway push.Gateway
 }
@@ -89,6 +91,7 @@ func OpenKeeper(dir string, o Options, options KeeperOptions) (*Keeper, error) {
 		if hooks.Keeping != nil {
 			hooks.Keeping(n.engine)
 		}
+		n.engine.SetKeeperUplink(float64(options.UplinkMbit))
 		k.inner, err = keeper.Start(n.alarm.now(), n.engine, config)
 		return err
 	}

@@ -62,6 +62,7 @@ type keeperRunCommand struct {
 	KeyFile string `type:"existingfile" aliases:"key" placeholder:"FILE" help:"The key that init wrote (default: the folder's)."`
 	Listen  string `placeholder:"HOST:PORT" help:"The UDP address to answer on (default: the port in the list, or 7500 for a keeper that is not on it)."`
 	Disk    int64  `placeholder:"BYTES" help:"Take no more from phones once all channels have this size."`
+	Uplink  uint   `placeholder:"MBIT" help:"How many Mbit/s it can send (default: 1000). Beyond a third of that, awake members send phones their backlogs."`
 
 	PushGateway   string `placeholder:"URL" help:"Push new messages to the endpoints under this URL, and to no others."`
 	PushTokenFile string `type:"existingfile" placeholder:"FILE" help:"A bearer token for the push gateway."`
@@ -73,7 +74,7 @@ func (c *keeperRunCommand) Run(ctx context.Context) (err error) {
 	frugal.UseAllCores() // unlike a phone, it has handshakes for every core
 	log, flushLog := c.startLog()
 	defer flushLog()
-	node, options := skein.Options{Listen: c.Listen, Logger: log}, skein.KeeperOptions{MaxBytes: c.Disk}
+	node, options := skein.Options{Listen: c.Listen, Logger: log}, skein.KeeperOptions{MaxBytes: c.Disk, UplinkMbit: c.Uplink}
 	if options.PushGateway, err = pushGateway(c.PushGateway, c.PushTokenFile); err != nil {
 		return err
 	}

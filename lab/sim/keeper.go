@@ -55,6 +55,7 @@ func (f *keeperFleet) newKeeper(h *host, o Options) (*keeperHost, error) {
 }
 
 func (k *keeperHost) opened() (err error) {
+	k.node.SetKeeperUplink(k.fleet.run.chaos.KeeperMbit)
 	k.inner, err = keeper.Start(k.mono(), k.node, keeper.Config{FS: k.disk, Wall: k.wall, List: k.list})
 	k.readAll()
 	return err

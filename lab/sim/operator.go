@@ -135,6 +135,9 @@ var keeperKinds = []scenario.Kind{
 // fleet draws keepers with their faults and changes, and sleepers.
 func (d dice) fleet(s *scenario.Scenario, chaos *Chaos) {
 	s.Keepers, chaos.FleetChanges, chaos.Syncs = fleet.Seats+d.IntN(3), sometimes(d, 0.5, 1+d.IntN(4)), chaos.Syncs+2
+	if own := rand.New(rand.NewPCG(uint64(s.Seed), 0x68656c70)); own.IntN(3) == 0 {
+		chaos.KeeperMbit = 0.01 + own.Float64()/5
+	}
 	for i := range s.Channels {
 		s.Channels[i].Keepers = fleet.Seats
 	}

@@ -156,6 +156,7 @@ func (e *Exchange) tickLink(now mono.Time, p *mesh.Peer) {
 	if e.reached(now, l.tellAt) {
 		l.serial++
 		t := frame.Tally{Serial: l.serial, Echo: l.theirs.Serial, Asks: l.echoed < l.owed, Admits: l.admitted, News: l.news}
+		t.Joins = uint64(len(e.State.Standing(record.OfJoins)))
 		for tier := range record.Tiers {
 			t.Digests[tier] = e.digest(tier)
 		}
