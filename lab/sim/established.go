@@ -11,10 +11,10 @@ import (
 )
 
 // Without chaos an owned channel is older than the run: those that are in it from the start hold each other's joins. They
-// share one copy, since 20,000 of their own would take 400 GB. A newcomer, a wiped phone and a keeper fetch their own.
+// share one copy, since 20,000 of their own would take over 200 GB. A newcomer, a wiped phone and a keeper fetch their own.
 
 // establish returns those records, or nil.
-func (r *run) establish(room *room) *policy.State {
+func (r *run) establish(room *room) *policy.Shared {
 	ownership := room.settings.Owned
 	if ownership == nil || r.chaos != (Chaos{}) {
 		return nil
@@ -28,11 +28,11 @@ func (r *run) establish(room *room) *policy.State {
 			state.Add(ownership.Join(room.id, ed25519.NewKeyFromSeed(seed[:])))
 		}
 	}
-	return state
+	return state.Shared()
 }
 
 // established is the member's engine.Config.Established.
-func (m *member) established(channel wire.ChannelID) *policy.State {
+func (m *member) established(channel wire.ChannelID) *policy.Shared {
 	state := m.seat(channel).established
 	if state == nil || m.run.schedule.Joiner(m.index) || slices.ContainsFunc(m.run.schedule.Hits, func(hit plan.Hit) bool {
 		return hit.Node == m.index && hit.Kind == scenario.Wipe && hit.At <= m.clock

@@ -127,7 +127,7 @@ func (m *member) revoke(s *seat, rng *rand.Rand) {
 	var except []wire.Key
 	for _, phone := range s.members {
 		key := s.moderated.keyOf(m.run.members[phone])
-		if !slices.ContainsFunc(state.Standing(record.OfJoins), func(r *record.Record) bool { return r.Subject == key }) || rng.IntN(8) == 0 {
+		if !slices.ContainsFunc(state.Standing(record.OfJoins), func(id record.ID) bool { return state.Record(id).Subject == key }) || rng.IntN(8) == 0 {
 			except = append(except, key)
 			s.moderated.banned.Store(key, true)
 		}
@@ -266,7 +266,7 @@ func (m *member) disagreement(s, first *seat) string {
 	state, _ := s.channel.Policy()
 	firsts, _ := first.channel.Policy()
 	for tier := range record.Tiers {
-		if !slices.EqualFunc(state.Standing(tier), firsts.Standing(tier), func(a, b *record.Record) bool { return a.ID == b.ID }) {
+		if !slices.Equal(state.Standing(tier), firsts.Standing(tier)) {
 			return fmt.Sprintf("has other records of tier %d than the first member", tier)
 		}
 	}

@@ -140,6 +140,28 @@ func Parse(channel wire.ChannelID, raw []byte) (*Record, error) {
 	return &Record{d, ID(sum[:]), raw}, nil
 }
 
+// JoinSignatures are those of a Join's invite and of its member.
+type JoinSignatures [2 * ed25519.SignatureSize]byte
+
+// JoinSignatures returns those of r, which must be a Join.
+func (r *Record) JoinSignatures() JoinSignatures {
+	return JoinSignatures(r.Raw[len(r.Raw)-len(JoinSignatures{}):])
+}
+
+// JoinOf puts a Join together again from its parts.
+func JoinOf(id, under ID, subject wire.Key, signatures *JoinSignatures) *Record {
+	return &Record{Draft{Kind: Join, Under: under, Subject: subject}, id, slices.Concat([]byte{byte(Join)}, under[:], subject[:], signatures[:])}
+}
+
+// IDsOf returns the ID of each record.
+func IDsOf(records []*Record) []ID {
+	ids := make([]ID, len(records))
+	for i, r := range records {
+		ids[i] = r.ID
+	}
+	return ids
+}
+
 // Verify reports whether signer has signed r, and for a Join its subject too.
 func (r *Record) Verify(codec wire.Codec, channel wire.ChannelID, signer wire.Key) bool {
 	unsigned := len(r.Raw) - r.Kind.signatureBytes()

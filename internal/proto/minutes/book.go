@@ -55,7 +55,7 @@ func Open(channel wire.ChannelID, codec wire.Codec, state *policy.State, own []*
 	for _, entry := range files.Entries {
 		switch body := entry[1:]; entry[0] {
 		case entryRecord:
-			if r, err := record.Parse(channel, body); err == nil {
+			if r, err := record.Parse(channel, slices.Clone(body)); err == nil { // or one record would keep the whole file in memory
 				b.untold.cover(b.Add(r))
 			}
 		case entryChange:

@@ -139,7 +139,7 @@ func (e *Exchange) receiveTally(now mono.Time, from *mesh.Peer, t *frame.Tally) 
 	} else if l.echoed >= l.owed {
 		l.tellAt = mono.Never
 	}
-	news := slices.DeleteFunc(t.News, func(id record.ID) bool { return e.State.Record(id) != nil })
+	news := slices.DeleteFunc(t.News, e.State.Has)
 	if len(news) == 0 || !l.admitted {
 		return
 	}
@@ -185,7 +185,7 @@ func (e *Exchange) differs(l *link) (tier record.Tier) {
 }
 
 func (e *Exchange) matches(t *frame.Tally, tier record.Tier) bool {
-	return (tier != record.OfJoins || t.Joins == uint64(len(e.State.Standing(tier)))) && t.Digests[tier] == e.digest(tier)
+	return (tier != record.OfJoins || t.Joins == uint64(e.State.Joins())) && t.Digests[tier] == e.digest(tier)
 }
 
 // compare pulls a tier from one neighbour at a time, for as long as that brings records.

@@ -87,7 +87,7 @@ func (e *Exchange) listRange(j *pull, depth int, prefix uint64) {
 
 func (j *pull) want(state *policy.State, ids []record.ID) {
 	for _, id := range ids {
-		if state.Record(id) == nil && j.find(id) == nil {
+		if !state.Has(id) && j.find(id) == nil {
 			j.wanted = append(j.wanted, &download{id: id, due: []mono.Time{mono.LongAgo}})
 		}
 	}
@@ -145,7 +145,7 @@ func (e *Exchange) receivePart(now mono.Time, from *mesh.Peer, f frame.Part) {
 // advance takes what has come whole, and asks for more or ends the pull.
 func (e *Exchange) advance(now mono.Time, j *pull) {
 	j.wanted = slices.DeleteFunc(j.wanted, func(d *download) bool {
-		if d.came < len(d.due) && e.State.Record(d.id) == nil {
+		if d.came < len(d.due) && !e.State.Has(d.id) {
 			return false
 		}
 		if r, err := record.Parse(e.Channel, d.raw); err == nil && r.ID == d.id {

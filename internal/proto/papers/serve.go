@@ -35,13 +35,12 @@ func (e *Exchange) send(now mono.Time, to *mesh.Peer, class pace.Class, data []b
 }
 
 // digestOf is never 0. A sum or an XOR would let a moderator choose records that hide another from the comparison.
-func digestOf(records []*record.Record) uint64 {
-	ids := make([]byte, 0, len(records)*len(record.ID{}))
-	for _, r := range records {
-		ids = append(ids, r.ID[:]...)
+func digestOf(ids []record.ID) uint64 {
+	hash := sha256.New()
+	for i := range ids {
+		hash.Write(ids[i][:])
 	}
-	sum := sha256.Sum256(ids)
-	return binary.BigEndian.Uint64(sum[:]) | 1
+	return binary.BigEndian.Uint64(hash.Sum(nil)) | 1
 }
 
 func (e *Exchange) digest(tier record.Tier) uint64 {
@@ -51,25 +50,25 @@ func (e *Exchange) digest(tier record.Tier) uint64 {
 	return e.digests[tier]
 }
 
-// inScope returns a scope's records in ascending order.
-func (e *Exchange) inScope(scope frame.Scope) []*record.Record {
+// inScope returns the IDs of a scope's records, in ascending order.
+func (e *Exchange) inScope(scope frame.Scope) []record.ID {
 	switch scope.Kind {
 	case frame.ScopePapers:
-		return e.State.Papers(e.Member.Principal(scope.About))
+		return record.IDsOf(e.State.Papers(e.Member.Principal(scope.About)))
 	case frame.ScopeRedactions:
-		return e.State.Redactions(wire.PostID(scope.About[:]))
+		return record.IDsOf(e.State.Redactions(wire.PostID(scope.About[:])))
 	}
 	return e.State.Standing(record.Tier(scope.Kind))
 }
 
-// inRange returns those of some ascending records whose IDs begin with depth hex digits that make prefix.
-func inRange(records []*record.Record, depth int, prefix uint64) []*record.Record {
-	compare := func(r *record.Record, prefix uint64) int {
-		return cmp.Compare(binary.BigEndian.Uint64(r.ID[:])>>(64-4*depth), prefix)
+// inRange returns those of some ascending IDs that begin with depth hex digits that make prefix.
+func inRange(ids []record.ID, depth int, prefix uint64) []record.ID {
+	compare := func(id record.ID, prefix uint64) int {
+		return cmp.Compare(binary.BigEndian.Uint64(id[:])>>(64-4*depth), prefix)
 	}
-	from, _ := slices.BinarySearchFunc(records, prefix, compare)
-	count, _ := slices.BinarySearchFunc(records[from:], prefix+1, compare)
-	return records[from : from+count]
+	from, _ := slices.BinarySearchFunc(ids, prefix, compare)
+	count, _ := slices.BinarySearchFunc(ids[from:], prefix+1, compare)
+	return ids[from : from+count]
 }
 
 // shows reports whether a neighbour may list a scope.
@@ -80,29 +79,30 @@ func (e *Exchange) shows(p *mesh.Peer, scope frame.Scope) bool {
 }
 
 func (e *Exchange) serveRange(now mono.Time, to *mesh.Peer, ask frame.AskRange) {
-	var records []*record.Record
+	var ids []record.ID
 	switch {
 	case !e.allows(now, to):
 		return
 	case e.shows(to, ask.Scope):
-		records = inRange(e.inScope(ask.Scope), ask.Depth, ask.Prefix)
+		ids = inRange(e.inScope(ask.Scope), ask.Depth, ask.Prefix)
 	case ask.Scope.Kind != frame.ScopePapers: // an empty answer would pass for a comparison
 		return
 	}
 	answer := frame.Listing{Tag: ask.Tag}
-	if len(records) > frame.MaxRecordIDs && ask.Depth < frame.MaxDepth {
+	if len(ids) > frame.MaxRecordIDs && ask.Depth < frame.MaxDepth {
 		for digit := range uint64(frame.Subranges) {
-			answer.Digests = append(answer.Digests, digestOf(inRange(records, ask.Depth+1, ask.Prefix<<4|digit)))
+			answer.Digests = append(answer.Digests, digestOf(inRange(ids, ask.Depth+1, ask.Prefix<<4|digit)))
 		}
-		records = nil
+		ids = nil
 	}
-	for _, r := range records[:min(len(records), frame.MaxRecordIDs)] {
-		answer.IDs = append(answer.IDs, r.ID)
-	}
+	answer.IDs = ids[:min(len(ids), frame.MaxRecordIDs)]
 	data := answer.Append(nil)
 	// Of a key's papers the asker usually lacks just the join, so that saves a round trip.
-	if at := slices.IndexFunc(records, func(r *record.Record) bool { return r.Kind == record.Join && r.Subject == ask.Scope.About }); at >= 0 {
-		data = partOf(records[at], 0).Append(data)
+	for i := 0; i < len(ids) && ask.Scope.Kind == frame.ScopePapers; i++ {
+		if r := e.State.Record(ids[i]); r.Kind == record.Join && r.Subject == ask.Scope.About {
+			data = partOf(r, 0).Append(data)
+			break
+		}
 	}
 	e.send(now, to, pace.Answer, data)
 }

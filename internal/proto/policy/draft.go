@@ -62,7 +62,7 @@ func (g Signer) SetRole(key wire.Key, role record.Role, keep []wire.PostID) ([]r
 
 func (g Signer) raise(key wire.Key, role record.Role) ([]record.Draft, error) {
 	d := record.Draft{Kind: record.Grant, Under: g.Under, Subject: key, Role: role}
-	for _, a := range g.state.about.at(key) {
+	for _, a := range g.state.about[key] {
 		switch {
 		case !a.lowers():
 		case a.rank() > g.rank && a.Role < role:
@@ -77,7 +77,10 @@ func (g Signer) raise(key wire.Key, role record.Role) ([]record.Draft, error) {
 // Revoke drafts the records that close an invite. The members that are known to have used it stay, but for those in except.
 func (g Signer) Revoke(invite wire.Key, except []wire.Key) ([]record.Draft, error) {
 	// A moderator can call any key an invite's, and revoking a member's would ban it.
-	if !g.state.IsInvite(invite) || slices.ContainsFunc(g.state.about.at(invite), func(a *act) bool { return a.confers() != nil }) {
+	for range g.state.passes(invite) {
+		return nil, ErrUnknownInvite
+	}
+	if !g.state.IsInvite(invite) {
 		return nil, ErrUnknownInvite
 	}
 	return g.lower(invite, record.None, nil, except), nil
@@ -85,7 +88,7 @@ func (g Signer) Revoke(invite wire.Key, except []wire.Key) ([]record.Draft, erro
 
 func (g Signer) lower(key wire.Key, role record.Role, keep []wire.PostID, except []wire.Key) []record.Draft {
 	d := record.Draft{Kind: record.Lower, Under: g.Under, Subject: key, Role: role, List: g.demotions(key)}
-	for _, a := range g.state.about.at(key) {
+	for _, a := range g.state.about[key] {
 		if a.Kind == record.Grant && a.stands { // or a second ban could be the very record that this grant has lifted
 			d.List = append(d.List, a.ID)
 		}
@@ -98,6 +101,11 @@ func (g Signer) lower(key wire.Key, role record.Role, keep []wire.PostID, except
 	for _, a := range g.state.arrived {
 		if a.stands && g.state.signer(a) == key && !excepted[a.Subject] && a.Edition < math.MaxInt64 {
 			keep = append(keep, wire.PostID(a.ID))
+		}
+	}
+	for j := range g.state.joins.all() {
+		if j.stands && j.grant.Subject == key && !excepted[j.subject] {
+			keep = append(keep, wire.PostID(j.id))
 		}
 	}
 	if len(keep) == 0 {
@@ -115,7 +123,7 @@ func (g Signer) Redact(posts []wire.PostID, seats []Seat) ([]record.Draft, error
 		}
 	}
 	slices.SortFunc(d.List, record.ID.Compare)
-	trial := &act{Record: &record.Record{Draft: d}, grant: g.state.held.at(g.Under)}
+	trial := &act{Record: &record.Record{Draft: d}, grant: g.state.held[g.Under]}
 	if slices.ContainsFunc(seats, func(seat Seat) bool { return g.state.spares(trial, seat) }) {
 		return nil, errRank
 	}
@@ -136,7 +144,7 @@ func (g Signer) Move(now uint64, introducers []string) ([]record.Draft, error) {
 
 // demotions returns the owner's Lowers of a key, which a moderator must name to reach it.
 func (g Signer) demotions(key wire.Key) (ids []record.ID) {
-	for _, a := range g.state.about.at(key) {
+	for _, a := range g.state.about[key] {
 		if a.lowers() && a.rank() > g.rank {
 			ids = append(ids, a.ID)
 		}

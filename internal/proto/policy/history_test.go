@@ -56,6 +56,7 @@ func (h *history) newKey() wire.Key { return sha256.Sum256(fmt.Append(nil, h.Uin
 // make stands in for signing, which the policy takes as checked.
 func (h *history) make(d record.Draft) *record.Record {
 	r := d.Sign(wire.ChannelID{})
+	r.Raw = append(r.Raw, make([]byte, len(record.JoinSignatures{}))...) // the policy checks none
 	if _, old := h.born[r.ID]; !old {
 		h.born[r.ID], h.records = h.step, append(h.records, r)
 		h.all.Add(r)
@@ -97,6 +98,13 @@ func (h *history) chain(id record.ID) (chain []*record.Record) {
 		chain = append(chain, r)
 	}
 	return chain
+}
+
+func (h *history) standing(tier record.Tier) (records []*record.Record) {
+	for _, id := range h.all.Standing(tier) {
+		records = append(records, h.all.Record(id))
+	}
+	return records
 }
 
 func (h *history) ofKinds(kinds ...record.Kind) []*record.Record {
@@ -230,7 +238,7 @@ func (h *history) run() {
 func (h *history) checkAgreement() {
 	for _, v := range h.views {
 		for tier := range record.Tiers {
-			standing := slices.Clone(h.all.Standing(tier))
+			standing := h.standing(tier)
 			h.Shuffle(len(standing), func(i, j int) { standing[i], standing[j] = standing[j], standing[i] })
 			if v.learnAll(standing); !slices.Equal(v.Standing(tier), h.all.Standing(tier)) {
 				h.t.Fatalf("members disagree on which records of tier %d stand", tier)
@@ -259,7 +267,7 @@ func (h *history) checkPapers() {
 // tooLate reports whether a deed was done after all the standing Lowers of its key, of which one takes the role that it
 // needs from a grant that is older.
 func (h *history) tooLate(key wire.Key, grant *record.Record, deed record.ID, needs record.Role) (late bool) {
-	for _, lower := range slices.Concat(h.all.Standing(record.OfOwner), h.all.Standing(record.OfModerators)) {
+	for _, lower := range slices.Concat(h.standing(record.OfOwner), h.standing(record.OfModerators)) {
 		if lower.Kind != record.Lower || lower.Subject != key {
 			continue
 		}
@@ -275,7 +283,7 @@ func (h *history) tooLate(key wire.Key, grant *record.Record, deed record.ID, ne
 func (h *history) checkExactness() {
 	for r := range h.all.All() {
 		if grant := h.all.Record(r.Under); grant != nil && h.tooLate(grant.Subject, grant, r.ID, grant.Role) {
-			if h.reached[fmt.Sprint("late record of tier ", r.Tier())]++; slices.Contains(h.all.Standing(r.Tier()), r) {
+			if h.reached[fmt.Sprint("late record of tier ", r.Tier())]++; slices.Contains(h.all.Standing(r.Tier()), r.ID) {
 				h.t.Fatalf("%+v stands, though it was signed after a demotion or a revocation", r.Draft)
 			}
 		}
@@ -289,7 +297,7 @@ func (h *history) checkExactness() {
 		}
 	}
 	owners := newView(owner)
-	owners.learnAll(h.all.Standing(record.OfOwner))
+	owners.learnAll(h.standing(record.OfOwner))
 	for _, v := range h.views {
 		appointed, _ := owners.Role(v.key)
 		if role, _ := h.all.Role(v.key); (role == record.Moderator) != (appointed == record.Moderator) {

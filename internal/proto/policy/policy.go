@@ -4,7 +4,7 @@
 package policy
 
 import (
-	"maps"
+	"iter"
 	"slices"
 
 	"kestrel.example/skein/internal/format/record"
@@ -21,50 +21,33 @@ type act struct {
 
 // State is a set of records, and their meaning. It only grows.
 type State struct {
-	owner wire.Key
-	held  layers[record.ID, *act]
+	owner  wire.Key
+	joins  joins
+	shared *Shared
+	// held has the other records, which the fields below index.
+	held map[record.ID]*act
 	// arrived holds them in the order of their coming, so each follows its grant.
 	arrived []*act
 	// about holds those with a subject, and redacts the Redacts by each ID in their lists.
-	about   layers[wire.Key, []*act]
+	about   map[wire.Key][]*act
 	redacts map[record.ID][]*act
 	// standing holds the records that stand, in ascending order.
-	standing [record.Tiers][]*record.Record
-	// signed is the bytes of records that each key has signed.
+	standing [record.OfJoins][]*record.Record
+	// signed is the bytes of records, joins too, that each key has signed.
 	signed map[wire.Key]int
 }
 
 // New returns the state of a channel with no records.
 func New(owner wire.Key) *State {
-	s := &State{owner: owner, redacts: map[record.ID][]*act{}, signed: map[wire.Key]int{}}
-	s.held.own, s.about.own = map[record.ID]*act{}, map[wire.Key][]*act{}
-	return s
-}
-
-// Share gives a new state the grants and joins of another, if any, without a copy. They stand for good, and All and
-// Members leave them out. So it suits only a simulation in which nobody moderates.
-func (s *State) Share(base *State) {
-	if base != nil {
-		s.held.shared, s.about.shared, s.signed = base.held.own, base.about.own, maps.Clone(base.signed)
-		for tier, records := range base.standing {
-			s.standing[tier] = slices.Clip(records)
-		}
+	return &State{
+		owner: owner, held: map[record.ID]*act{}, about: map[wire.Key][]*act{}, redacts: map[record.ID][]*act{}, signed: map[wire.Key]int{},
+		joins: joins{byID: map[byte][]*join{}, bySubject: map[byte][]*join{}},
 	}
-}
-
-// layers is a map on top of one that other states read too.
-type layers[K comparable, V any] struct{ own, shared map[K]V }
-
-func (l layers[K, V]) at(key K) V {
-	if value, ok := l.own[key]; ok {
-		return value
-	}
-	return l.shared[key]
 }
 
 // root returns r as an act, or nil if its grant is not held or does not allow it.
 func (s *State) root(r *record.Record) *act {
-	a := &act{Record: r, grant: s.held.at(r.Under)}
+	a := &act{Record: r, grant: s.held[r.Under]}
 	var allowed bool
 	switch r.Tier() {
 	case record.OfOwner:
@@ -95,27 +78,32 @@ func (s *State) signer(a *act) wire.Key {
 	return a.grant.Subject
 }
 
-// judge reports whether a stands, given the earlier tiers. Its own tier cannot matter: one moderator's Lower reaches
+// judge reports whether a record under a grant stands, given the earlier tiers. Its own tier cannot matter: one moderator's Lower reaches
 // another only after a demotion, whose list has settled each of that one's records already.
-func (s *State) judge(a *act) bool {
-	return a.grant == nil || a.grant.stands && s.roleFor(a.grant.Subject, a.grant, &a.ID) == a.grant.Role
+func (s *State) judge(grant *act, id *record.ID) bool {
+	return grant == nil || grant.stands && s.roleFor(grant.Subject, grant, id) == grant.Role
 }
 
 // Add adds a record, unless it is held or does not lead to the owner. It returns the records by which a message that
 // had its pass before may now be judged differently.
 func (s *State) Add(r *record.Record) (changed []*record.Record) {
 	a := s.root(r)
-	if a == nil || s.held.at(r.ID) != nil {
+	if a == nil || s.Has(r.ID) {
 		return nil
 	}
-	s.held.own[r.ID], s.arrived = a, append(s.arrived, a)
-	s.signed[s.signer(a)] += len(r.Raw)
+	if s.signed[s.signer(a)] += len(r.Raw); r.Kind == record.Join {
+		j := &join{grant: a.grant, id: r.ID, subject: r.Subject, signatures: r.JoinSignatures()}
+		s.joins.add(j)
+		s.joins.setStands(j, s.judge(j.grant, &j.id))
+		return nil
+	}
+	s.held[r.ID], s.arrived = a, append(s.arrived, a)
 	if r.Kind == record.Redact {
 		for _, id := range r.List {
 			s.redacts[id] = append(s.redacts[id], a)
 		}
 	} else if r.Kind != record.Move {
-		s.about.own[r.Subject] = append(slices.Clip(s.about.at(r.Subject)), a)
+		s.about[r.Subject] = append(s.about[r.Subject], a)
 	}
 	if !s.rejudge(a) || r.Kind != record.Lower && r.Kind != record.Redact {
 		return nil
@@ -127,11 +115,14 @@ func (s *State) Add(r *record.Record) (changed []*record.Record) {
 	if s.signed[r.Subject] == 0 {
 		return changed
 	}
-	for tier := r.Tier() + 1; tier < record.Tiers; tier++ {
-		for _, later := range s.arrived {
-			if later.Tier() == tier && s.rejudge(later) {
-				changed = append(changed, later.Record)
-			}
+	for _, later := range s.arrived {
+		if later.Tier() > r.Tier() && s.rejudge(later) {
+			changed = append(changed, later.Record)
+		}
+	}
+	for j := range s.joins.all() {
+		if s.joins.setStands(j, s.judge(j.grant, &j.id)) {
+			changed = append(changed, j.record())
 		}
 	}
 	return changed
@@ -139,7 +130,7 @@ func (s *State) Add(r *record.Record) (changed []*record.Record) {
 
 // rejudge reports whether a has begun or ceased to stand.
 func (s *State) rejudge(a *act) bool {
-	if s.judge(a) == a.stands {
+	if s.judge(a.grant, &a.ID) == a.stands {
 		return false
 	}
 	standing := &s.standing[a.Tier()]
@@ -158,7 +149,7 @@ func (a *act) lowers() bool { return a.Kind == record.Lower && a.stands }
 
 // roleFor returns the role that a grant gives key for one post or record, or with nil for a new one.
 func (s *State) roleFor(key wire.Key, grant *act, deed *record.ID) record.Role {
-	role, about := grant.Role, s.about.at(key)
+	role, about := grant.Role, s.about[key]
 	for _, lower := range about {
 		keeps := func(other *act) bool { return other.lowers() && other.rank() >= lower.rank() && other.Lists(*deed) }
 		if lower.lowers() && lower.Role < role && !lifts(grant, lower) && s.reaches(lower, key, grant) && (deed == nil || !slices.ContainsFunc(about, keeps)) {
@@ -174,26 +165,31 @@ func lifts(grant, lower *act) bool { return grant.rank() >= lower.rank() && gran
 // reaches reports whether a Lower or a Redact outranks key under a grant. A moderator reaches a former moderator only by
 // naming the demotion, so that no record lies in wait for one.
 func (s *State) reaches(a *act, key wire.Key, grant *act) bool {
-	return a.rank() > grant.Role || slices.ContainsFunc(s.about.at(key), func(demotion *act) bool {
+	return a.rank() > grant.Role || slices.ContainsFunc(s.about[key], func(demotion *act) bool {
 		return demotion.lowers() && demotion.rank() == record.Owner && !lifts(grant, demotion) && a.Lists(demotion.ID)
 	})
 }
 
-// confers returns the grant under which a lets its subject act, or nil if a is no pass.
-func (a *act) confers() *act {
-	switch a.Kind {
-	case record.Grant:
-		return a
-	case record.Join:
-		return a.grant
+// passes yields the grant that each of a key's passes lets it act under, and whether that pass stands.
+func (s *State) passes(key wire.Key) iter.Seq2[*act, bool] {
+	return func(yield func(*act, bool) bool) {
+		for _, a := range s.about[key] {
+			if a.Kind == record.Grant && !yield(a, a.stands) {
+				return
+			}
+		}
+		for _, j := range s.joins.of(key) {
+			if !yield(j.grant, j.stands) {
+				return
+			}
+		}
 	}
-	return nil
 }
 
 // Role returns a key's role now, and the grant that its next act should name.
 func (s *State) Role(key wire.Key) (role record.Role, under record.ID) {
-	for _, pass := range s.about.at(key) {
-		if grant := pass.confers(); grant != nil && pass.stands {
+	for grant, stands := range s.passes(key) {
+		if stands {
 			if r := s.roleFor(key, grant, nil); r > role || r == role && grant.ID.Compare(under) < 0 {
 				role, under = r, grant.ID
 			}
@@ -209,7 +205,7 @@ func (s *State) Admits(key wire.Key) bool {
 }
 
 // Knows reports whether any record is about a key.
-func (s *State) Knows(key wire.Key) bool { return len(s.about.at(key)) > 0 }
+func (s *State) Knows(key wire.Key) bool { return len(s.about[key])+len(s.joins.of(key)) > 0 }
 
 // Bars reports whether a key is known and has no role.
 func (s *State) Bars(key wire.Key) bool { return s.Knows(key) && !s.Admits(key) }

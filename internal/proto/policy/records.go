@@ -3,6 +3,7 @@ package policy
 import (
 	"bytes"
 	"iter"
+	"maps"
 	"slices"
 
 	"kestrel.example/skein/internal/format/record"
@@ -23,18 +24,24 @@ type Prospect struct {
 // Consider returns a record's prospect, or false if Add would ignore it.
 func (s *State) Consider(r *record.Record) (Prospect, bool) {
 	a := s.root(r)
-	if a == nil || s.held.at(r.ID) != nil {
+	if a == nil || s.Has(r.ID) {
 		return Prospect{}, false
 	}
 	signer := s.signer(a)
-	listed := slices.ContainsFunc(s.about.at(signer), func(lower *act) bool { return lower.lowers() && lower.Lists(r.ID) })
-	return Prospect{signer, s.judge(a), a.grant != nil && s.signed[signer]+len(r.Raw) > quota && !listed}, true
+	listed := slices.ContainsFunc(s.about[signer], func(lower *act) bool { return lower.lowers() && lower.Lists(r.ID) })
+	return Prospect{signer, s.judge(a.grant, &r.ID), a.grant != nil && s.signed[signer]+len(r.Raw) > quota && !listed}, true
 }
+
+// Has reports whether a record is held.
+func (s *State) Has(id record.ID) bool { return s.held[id] != nil || s.joins.find(id) != nil }
 
 // Record returns a record that is held, or nil.
 func (s *State) Record(id record.ID) *record.Record {
-	if a := s.held.at(id); a != nil {
+	if a := s.held[id]; a != nil {
 		return a.Record
+	}
+	if j := s.joins.find(id); j != nil {
+		return j.record()
 	}
 	return nil
 }
@@ -47,15 +54,36 @@ func (s *State) All() iter.Seq[*record.Record] {
 				return
 			}
 		}
+		for j := range s.joins.all() {
+			if (s.shared == nil || s.shared.joins.find(j.id) == nil) && !yield(j.record()) {
+				return
+			}
+		}
 	}
 }
 
-// Standing returns the records of a tier that stand, in ascending order. The slice is valid until the next Add.
-func (s *State) Standing(tier record.Tier) []*record.Record { return s.standing[tier] }
+// Standing returns the IDs of a tier's records that stand, in ascending order. The slice is valid until the next Add.
+func (s *State) Standing(tier record.Tier) []record.ID {
+	if tier == record.OfJoins {
+		return s.joins.standingIDs()
+	}
+	return record.IDsOf(s.standing[tier])
+}
+
+// Joins returns how many joins stand.
+func (s *State) Joins() int { return s.joins.count }
 
 // Papers returns the records about a key, and in turn about their signers, in ascending order.
 // They are all that it takes to judge the key's messages.
-func (s *State) Papers(key wire.Key) []*record.Record { return s.withSigners(s.about.at(key)) }
+func (s *State) Papers(key wire.Key) []*record.Record { return s.withSigners(s.actsAbout(key)) }
+
+func (s *State) actsAbout(key wire.Key) []*act {
+	acts := slices.Clip(s.about[key])
+	for _, j := range s.joins.of(key) {
+		acts = append(acts, &act{j.record(), j.grant, j.stands})
+	}
+	return acts
+}
 
 // Redactions is Papers for the Redacts that name a post.
 func (s *State) Redactions(post wire.PostID) []*record.Record {
@@ -67,17 +95,17 @@ func (s *State) withSigners(acts []*act) (papers []*record.Record) {
 	for acts = slices.Clone(acts); len(acts) > 0; acts = acts[1:] {
 		papers = append(papers, acts[0].Record)
 		if signer := s.signer(acts[0]); !seen[signer] {
-			seen[signer], acts = true, append(acts, s.about.at(signer)...)
+			seen[signer], acts = true, append(acts, s.actsAbout(signer)...)
 		}
 	}
 	slices.SortFunc(papers, byID)
-	return slices.Compact(papers)
+	return slices.CompactFunc(papers, func(a, b *record.Record) bool { return a.ID == b.ID })
 }
 
 // Sponsors returns the signers of a key's passes.
 func (s *State) Sponsors(key wire.Key) (sponsors []wire.Key) {
-	for _, pass := range s.about.at(key) {
-		if pass.confers() != nil && pass.grant != nil {
+	for _, pass := range s.actsAbout(key) {
+		if (pass.Kind == record.Grant || pass.Kind == record.Join) && pass.grant != nil {
 			sponsors = append(sponsors, s.signer(pass))
 		}
 	}
@@ -86,12 +114,12 @@ func (s *State) Sponsors(key wire.Key) (sponsors []wire.Key) {
 
 // IsInvite reports whether key is an invite's.
 func (s *State) IsInvite(key wire.Key) bool {
-	return slices.ContainsFunc(s.about.at(key), func(a *act) bool { return a.Kind == record.Invite })
+	return slices.ContainsFunc(s.about[key], func(a *act) bool { return a.Kind == record.Invite })
 }
 
 // Grants returns the bytes of the records that lead from the owner to the first one about a key, which must have one.
 func (s *State) Grants(key wire.Key) (chain [][]byte) {
-	for a := s.about.at(key)[0]; a != nil; a = a.grant {
+	for a := s.about[key][0]; a != nil; a = a.grant {
 		chain = slices.Insert(chain, 0, a.Raw)
 	}
 	return chain
@@ -112,22 +140,26 @@ func sorted(members []Member) []Member {
 
 // Members returns them in the order of their keys.
 func (s *State) Members() (members []Member) {
-	for key := range s.about.own {
+	keys := slices.Collect(maps.Keys(s.about))
+	for j := range s.joins.all() {
+		keys = append(keys, j.subject)
+	}
+	for _, key := range keys {
 		if role, under := s.Role(key); role > record.None {
 			m := Member{Key: key, Role: role}
-			if grant := s.held.at(under); grant.Kind == record.Invite {
+			if grant := s.held[under]; grant.Kind == record.Invite {
 				m.Invite = grant.Subject
 			}
 			members = append(members, m)
 		}
 	}
-	return sorted(members)
+	return slices.Compact(sorted(members))
 }
 
 // Invites returns the keys of the invites that still admit, in order, with the roles that they give.
 func (s *State) Invites() (invites []Member) {
-	for _, r := range slices.Concat(s.standing[:record.OfJoins]...) {
-		if r.Kind == record.Invite && s.roleFor(r.Subject, s.held.at(r.ID), nil) == r.Role {
+	for _, r := range slices.Concat(s.standing[:]...) {
+		if r.Kind == record.Invite && s.roleFor(r.Subject, s.held[r.ID], nil) == r.Role {
 			invites = append(invites, Member{Key: r.Subject, Role: r.Role})
 		}
 	}
@@ -136,7 +168,7 @@ func (s *State) Invites() (invites []Member) {
 
 // Move returns the one that counts, or nil.
 func (s *State) Move() (latest *record.Record) {
-	for _, r := range slices.Concat(s.standing[:record.OfJoins]...) {
+	for _, r := range slices.Concat(s.standing[:]...) {
 		if r.Kind == record.Move && (latest == nil || r.Edition > latest.Edition) {
 			latest = r
 		}

@@ -23,26 +23,30 @@ type Header struct {
 func HeaderOf(m *wire.Message) Header { return Header{Seat{m.Author, m.Under}, m.Post()} }
 
 // anyPass reports whether one of a seat's passes meets a test. Two grants may have one reference, and the better counts.
-func (s *State) anyPass(seat Seat, test func(pass, grant *act) bool) bool {
-	return slices.ContainsFunc(s.about.at(seat.Author), func(pass *act) bool {
-		grant := pass.confers()
-		return grant != nil && grant.ID.Ref() == seat.Under && test(pass, grant)
-	})
+func (s *State) anyPass(seat Seat, test func(grant *act, stands bool) bool) bool {
+	for grant, stands := range s.passes(seat.Author) {
+		if grant.ID.Ref() == seat.Under && test(grant, stands) {
+			return true
+		}
+	}
+	return false
 }
 
 // HasPass reports whether a seat's messages may be delivered, if only as void ones. More records never undo that.
-func (s *State) HasPass(seat Seat) bool { return s.anyPass(seat, func(_, _ *act) bool { return true }) }
+func (s *State) HasPass(seat Seat) bool {
+	return s.anyPass(seat, func(*act, bool) bool { return true })
+}
 
 // Stands reports whether a message is to be shown.
 func (s *State) Stands(h Header) bool {
-	return s.anyPass(h.Seat, func(pass, grant *act) bool {
-		return pass.stands && s.roleFor(h.Author, grant, (*record.ID)(&h.Post)) >= record.Writer
+	return s.anyPass(h.Seat, func(grant *act, stands bool) bool {
+		return stands && s.roleFor(h.Author, grant, (*record.ID)(&h.Post)) >= record.Writer
 	})
 }
 
 // spares reports whether a Redact may not erase a seat's posts. A moderator may erase its own.
 func (s *State) spares(redact *act, seat Seat) bool {
-	return s.signer(redact) != seat.Author && s.anyPass(seat, func(_, grant *act) bool { return !s.reaches(redact, seat.Author, grant) })
+	return s.signer(redact) != seat.Author && s.anyPass(seat, func(grant *act, _ bool) bool { return !s.reaches(redact, seat.Author, grant) })
 }
 
 // Redacted reports whether the text of a message that has its pass must be erased.
@@ -58,9 +62,9 @@ func (s *State) Excuses(h Header) bool {
 
 // Posts returns those that a Redact names.
 func (s *State) Posts(redact record.ID) (posts []wire.PostID) {
-	if a := s.held.at(redact); a != nil {
+	if a := s.held[redact]; a != nil {
 		for _, id := range a.List {
-			if s.held.at(id) == nil {
+			if s.held[id] == nil {
 				posts = append(posts, wire.PostID(id))
 			}
 		}
@@ -70,7 +74,7 @@ func (s *State) Posts(redact record.ID) (posts []wire.PostID) {
 
 // Erases returns a test of whether a Redact now erases a message, or nil if it is void. Any goroutine may run the test.
 func (s *State) Erases(redact record.ID) func(*wire.Message) bool {
-	a := s.held.at(redact)
+	a := s.held[redact]
 	if a == nil || !a.stands {
 		return nil
 	}
