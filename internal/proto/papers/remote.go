@@ -66,14 +66,14 @@ func (e *Exchange) Question(compare bool) []byte {
 func (e *Exchange) Answer(question []byte) []byte {
 	r, b := wire.NewReader(question), binary.BigEndian.AppendUint64([]byte{1}, e.Digest())
 	sent := map[record.ID]bool{}
-	send := func(records []*record.Record) {
-		for _, each := range records {
+	send := func(ids []record.ID) {
+		for _, id := range ids {
 			if len(b) >= answerBytes {
 				b[0] = 0
 				return
 			}
-			if !sent[each.ID] {
-				b, sent[each.ID] = append(binary.AppendUvarint(b, uint64(len(each.Raw))), each.Raw...), true
+			if raw := e.State.Record(id).Raw; !sent[id] {
+				b, sent[id] = append(binary.AppendUvarint(b, uint64(len(raw))), raw...), true
 			}
 		}
 	}
@@ -100,7 +100,7 @@ func (e *Exchange) TakeAnswer(now mono.Time, answer []byte) (brought, whole bool
 	whole, digest = r.Byte() == 1, r.Uint64()
 	var got []*record.Record
 	for r.Len() > 0 {
-		if parsed, err := record.Parse(e.Channel, slices.Clone(r.Sized())); err == nil && e.State.Record(parsed.ID) == nil {
+		if parsed, err := record.Parse(e.Channel, slices.Clone(r.Sized())); err == nil && !e.State.Has(parsed.ID) {
 			got = append(got, parsed)
 		}
 	}
