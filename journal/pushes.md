@@ -23,3 +23,11 @@ A takeover in the middle of a sweep also repeats the whole sweep.
 **Reminders.** At first a push that the gateway had taken counted as done. `pockets` at 1,000 phones then had 72 `unpushed` verdicts (simulated, seed 1, 5% of pushes lost). In those that we read, the message was kept before the phone's latest sleep:
 presumably its push was lost, and it woke for another channel only. Now a push that brings no look or watch is repeated after 20 s, three times at most between two visits. That gave 0 verdicts, and 1.13 pushes a wake in place of 1.12.
 The price falls on an app that only shows notifications: three repeats each time it has been opened. Four losses in a row still leave a phone unpushed.
+
+**Three faults that a model acting as tester found** on real nodes had one cause: a push was decided once, at the sweep.
+
+| Fault | Now |
+| --- | --- |
+| The acting keeper had missed a subscription, swept, merged it, and told its siblings that all was pushed | A new target is owed the newest message since its date. One that is merged gets a minute's doubt, since the date is the device's. |
+| A reminder or a retry repeated a text that had been redacted since | Each post asks for the message's verdict again. |
+| After 1 s a keeper pushed what was not yet kept. The phone synced with the other two, and its look ended the reminders. | Such a push covers nothing, and is made again once a sibling has the message. Never pushing early would leave phones with no pushes while two keepers are down. |

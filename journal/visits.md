@@ -8,14 +8,14 @@ session's keys. So all of a keeper's arithmetic, 0.26 ms (real), is one job off 
 **Fetching by height.** The mesh's fetcher lists IDs and then wants pieces, on links. That is a round trip more, and its state hangs on `mesh.Peer`. A visitor asks for a span of heights less what it has, and goes eight times deeper while gaps
 remain. It shares the delivery rule and the store with the mesh, and leaves searches, starts from now and recoveries to the mesh. In scripted tests a look takes one round trip, short news two, a branch 400 deep under the top seven at most, and 5 MB twenty.
 
-**Spare copies,** at 15% loss each way and 90 ms, from a cold start, for a call that is echoed (simulated, 1,000 seeds; p50 / p99 in ms):
+**Spares,** at 15% loss each way and 90 ms, from a cold start, for a call that is echoed (simulated, 1,000 seeds). A call in the hello takes 90 / 268 ms at p50 / p99, and one of 300 bytes 178 / 355, in every row.
 
-| | In the hello | 300 bytes | 3,000 bytes | `wake_kb` in `pockets` |
-| --- | --- | --- | --- | --- |
-| The last eight segments twice | 90 / 268 | 178 / 355 | 187 / 521 | 44.1 |
-| The last one or two twice: kept | 90 / 268 | 178 / 355 | 288 / 735 | 38.7 |
-
-In `pockets` that moved the large channels' p50 wake from 302 to 316 ms, and their p99 not at all.
+| | 3,000 bytes: p50 / p99 | Bytes sent for it | For 120,000 |
+| --- | --- | --- | --- |
+| The last one or two segments twice | 288 / 735 | | |
+| A burst of up to four twice | 187 / 521 | 13,486 | 331,755 |
+| One XOR of the last eight | 189 / 591 | 9,532 | 327,438 |
+| That, and waiting for a delayed acknowledgement before a repeat: kept | 189 / 591 | 9,536 | 307,038 |
 
 **How long a visit lasts.** The first choice, 40 s, outlasted a search: a drawn seed declared a message missing while its only holder was awake on a visit. We cut it to 20 s, so that a holder which is awake for a whole search has links in time. That cost 11% more
 traffic at the keepers, and 1.18 pushes a wake in place of 1.13.
@@ -32,9 +32,14 @@ That left out what keepers have trimmed, and searches that begin during a visit 
 | Its large channels | 316 / 983 | 134 / 389 | | 100% |
 | `announcement`, 3,000 phones, with visits of 40 s | 130 / 272 | 172 / 790 | 500 / 1,159 | 100% |
 
-The fresh seed 73 gave wakes of 125 / 377 and 400 / 1,167, and broke no promise. In several runs one delivery to an awake member took 11 to 28 s, which we have not traced.
+The fresh seed 73 gave wakes of 125 / 377 and 400 / 1,167, and broke no promise.
 
-**Missed:** `wake_kb` is 39 against 25, and 63 on seed 73. It is 14.5 at 600 phones with no faults or pushes, so it grows with the backlog: headers, acknowledgements and repeated segments. We expected spare copies to be most of it, and they were an eighth.
-[Sending a lost segment's first repeat only once](visits.patch) gave 36.2 on that seed, with the same wakes. It is not kept, since no fresh seed has confirmed it.
+**What a wake costs.** `wake_kb` was 39 to 63 against 25. We expected spare copies to be most of it, and they were an eighth. [Sending a first repeat only once](visits.patch) gained 6%.
+Headers are 7.5% of a backlog, and needless repeats were as much again. But a fifth of a short message is its author's key and the hash of the message before it, which a page can leave out.
+That and the last two rows above took a short `pockets` from 33.4 to 12.7 KB, with the same waits (600 phones, seed 73).
 
-**Not built:** fetching a large backlog from awake members without joining the mesh, and handing a visitor's message to the carrier of a busy channel. A keeper spreads it alone.
+**The deliveries of 11 to 28 s** all followed the death of a keeper. In a quiet channel most phones' only neighbours are keepers, and a full keeper leaves some with one. A dead quiet link takes half a minute to show.
+A member with under two neighbours now watches too, which took the worst of three seeds from 24 s to 3.8 s (800 phones). It costs that member a ping every 2 s.
+We first guessed at islands that are left when most phones fall asleep. Watching for 20 s after the loss of a neighbour, and relaying what a watch brings, took 20 ms off the p50 and nothing off the worst.
+
+[helpers.md](helpers.md) has busy channels, and [records-in-visits.md](records-in-visits.md) owned ones.

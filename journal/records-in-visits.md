@@ -1,0 +1,18 @@
+# How does a visitor get, and give, an owned channel's records?
+
+At first an owned channel joined the mesh at every wake, since records travelled only on links. So it had none of a visit's savings.
+A model acting as tester also showed that a moderator could redact, sync with the keepers and sleep, and one time in seven the record had not left the phone (real).
+
+**Built.** A look's answer has one digest of all records but the joins, which costs 10 bytes. If it differs, one call carries the digests of up to 256 ranges a tier, and the answer has the records of those that differ.
+The same call asks for the passes that fetched messages wait for. The keeper asks back in the same form, so a look ends only once each side has the other's records, and the keeper has stored those that change a verdict.
+
+| Lost | Why |
+| --- | --- |
+| The exchange of links, over a session | It takes a round trip for each hex digit and one more for the records, and its state hangs on a neighbour. Dropped on paper. |
+| Only fetching, and joining the mesh if the visitor has more | Built first. `Sync` then returned before the keepers had the moderator's record. |
+| Comparing the joins too | They always differ in a large channel, and only `Revoke` and the member list need them. `Revoke` joins the mesh. |
+
+A banned key is refused, joins the mesh, and learns of its ban there. So the rules for what a stranger may see are in one place.
+
+The work showed two older faults. Keepers took each other for keys whose passes had yet to come, so they never conferred about pushes: every message was pushed three times, and subscriptions were lost as disks were replaced.
+And a tally never carried its count of joins, so they were compared on every link, a second apart, and `Revoke` on a visit ran out of time.
