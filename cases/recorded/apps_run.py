@@ -14,6 +14,7 @@ Always: servers and phones are killed, stopped, frozen, cut off and lose power. 
   owned     the servers ban, mute, unban and redact            acts=SECONDS (between those)
   mobile=PROGRAM   phones run this build of ./phoneapp, which has no backups, options or discard
   offices   half the routers drop UDP, and phones' routers begin and cease to. Keepers and the introducer serve tunnels.
+  splits    the network is split in two now and then, keepers included
   keepers=N a fleet, whose keepers have the servers' faults    kgap=SECONDS (between one keeper's)   blackout   all lose power together
   wipe rollback replace resize    what else befalls keepers, one at a time
   patience=SECONDS (before an app gives up) servers=N phones=N rate=N secs=N loss=PERCENT trip=MS gap=SECONDS (between one node's faults) size=BYTES"""
@@ -474,7 +475,6 @@ class Fleet:
             app.kill()
         for keeper in self.keepers:
             run.record["leaks"] += [f"{keeper.name}: {place}" for place in keeper.leaks()] * ("old" not in MODE)
-            sleep(3)  # until it hears that it was fenced, a keeper that was cut off calls itself ready
             self.mend("a cut"), run.cut(keeper.ip4, True)
             new = App(run, "n" + keeper.name[1:], run.home(), {}, 0)
             new.binary = run.net.binary
@@ -486,7 +486,7 @@ class Run:
         self.net, self.apps, self.lives, self.quiet, self.over, self.off = net, [], [], False, False, set()
         self.epochs, self.devices, self.images = itertools.count(), itertools.count(), number("phones", 8) < 30
         self.attached, self.lowered, self.keeper_flags = False, {}, ["--tunnel", ":443"] * ("offices" in MODE)
-        self.offices = itertools.cycle(["offices" in MODE, False])
+        self.offices, self.walls = itertools.cycle(["offices" in MODE, False]), []
         self.record = collections.defaultdict(list, began=now(), mode=MODE, seed=sys.argv[2])
 
     def home(self, symmetric: bool = False) -> Home:
@@ -509,7 +509,18 @@ class Run:
     def cut(self, address: str, off: bool) -> None:
         with self.net.lock:
             self.off.add(address) if off else self.off.discard(address)
-            drop(*(f"ip {end} {ip}" for ip in self.off for end in ("saddr", "daddr")))
+            drop(*(f"ip {end} {ip}" for ip in self.off for end in ("saddr", "daddr")), *self.walls)
+
+    def split(self, keepers: list[Keeper]) -> None:
+        rng = random.Random(sys.argv[2] + " splits")
+        while self.pause(rng.uniform(15, 35)):
+            addresses = sorted({x.ip4 for x in self.apps + keepers})
+            few = set(rng.sample(addresses, rng.randint(2, len(addresses) // 2)))
+            sides, t0 = ["{" + ",".join(side) + "}" for side in (few, set(addresses) - few)], now()
+            self.walls = [f"ip saddr {a} ip daddr {b}" for a, b in (sides, sides[::-1])]
+            self.cut("", False), sleep(rng.choice([3, 10, 35]))
+            self.walls = []
+            self.cut("", False), [app.note("faults", kind="split", t0=t0, t1=now()) for app in self.apps]
 
     def pause(self, seconds: float) -> bool:
         """Waits, and returns whether the faults still go on."""
@@ -610,6 +621,8 @@ def case(net: Net) -> tuple[bool, str]:
         run.lives.append(net.spawn(run.moderate, owner))
     if fleet:
         run.lives.append(net.spawn(run.attach, fleet, apps[0]))
+    if "splits" in MODE:
+        run.lives.append(net.spawn(run.split, fleet.keepers if fleet else []))
     if "old" in MODE:
         sleep(number("secs", 150) * 0.3), introducer.kill(), run.introduce(introducer, net.binary)
     sleep(run.record["began"] + number("secs", 150) - now())
