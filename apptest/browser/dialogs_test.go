@@ -122,7 +122,7 @@ func TestNoInviteIsCopiedWhileTheNodeIsDown(t *testing.T) {
 	b := openTab(t, n.link())
 	b.shows("#title", "test")
 	n.kill()
-	b.click("#invite")
+	eval[bool](b, `document.getElementById("invite").click(), true`) // the banner may move the button from under a pointer
 	b.shows("#invite-dialog output", "does not answer")
 	equal(t, b.count("#invite-dialog .primary:disabled"), 1)
 }

@@ -133,7 +133,8 @@ type group struct {
 
 func (g *group) start(n *node, isLater bool) *run {
 	var out Output
-	r := &run{Cmd: exec.Command(g.programs[isLater], "node", "--dir", n.dir, "--listen", n.listen), isLater: isLater}
+	// A new HTTP port, so that a request for one run does not reach the next, which may be of the other version.
+	r := &run{Cmd: exec.Command(g.programs[isLater], "node", "--dir", n.dir, "--listen", n.listen, "--http", Loopback), isLater: isLater}
 	r.Stdout, r.Stderr = &out, &g.log
 	Check(r.Start())
 	g.Cleanup(r.kill)
