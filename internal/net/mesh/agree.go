@@ -17,7 +17,7 @@ func (n *Node) receiveKeepAlive(now mono.Time, from route, named link.ID) {
 	if r := n.remotes[remoteKey{addr: from.addr}]; r != nil {
 		r.keptAt = now
 	}
-	if p := n.links[named]; p != nil && p.phase == dormant && !p.group.asleep {
+	if p := n.addressee(named); p != nil && p.phase == dormant && !p.group.asleep {
 		p.group.invite(now, p, from)
 	}
 }

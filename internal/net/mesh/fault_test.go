@@ -189,7 +189,7 @@ func TestSleepIsSilentAndWakeReturns(t *testing.T) {
 		w.within(time.Second, "awake", hasLinks(members, 3))
 		members[0].Leave(w.now)
 		w.run(time.Minute)
-		if !connected(members[1:])() || len(h.node.links) > 0 {
+		if !connected(members[1:])() || len(h.node.links)+len(h.node.dormant) > 0 {
 			t.Error("leaving split the rest, or left links behind")
 		}
 	})

@@ -34,9 +34,9 @@ func (g *Group) parting(p *Peer) byte {
 
 // revivePlan dials the dormant links of the last stream. Walks then look only for what that has not brought.
 func (g *Group) revivePlan(now mono.Time) {
-	planned := slices.DeleteFunc(slices.Clone(g.dormant), func(p *Peer) bool { return !p.planned })
-	for _, p := range planned {
-		if p.reach != link.Symmetric && !g.knows(p.id) {
+	planned := slices.DeleteFunc(slices.Clone(g.dormant), func(d *dormantLink) bool { return !d.planned })
+	for _, d := range planned {
+		if p := d.peer(g); p.reach != link.Symmetric && !g.knows(p.id) {
 			g.dial(now, p.contact(), intent{purpose: link.Connect, rounds: planRounds, reviveOnly: true, every: max(p.RTT()*5/4, leastPause)})
 		}
 	}

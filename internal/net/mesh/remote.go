@@ -57,7 +57,7 @@ func (n *Node) unbind(p *Peer) {
 		delete(n.remotes, p.remoteKey())
 		// A map never gives back its room, and most of a stream's links go when it ends.
 		if n.mostRemotes = max(n.mostRemotes, len(n.remotes)); len(n.remotes) < n.mostRemotes/2 {
-			n.remotes, n.mostRemotes = maps.Collect(maps.All(n.remotes)), 0
+			n.remotes, n.links, n.mostRemotes = maps.Collect(maps.All(n.remotes)), maps.Collect(maps.All(n.links)), 0
 		}
 	}
 	if r.prober == p {

@@ -95,7 +95,7 @@ func TestARevivalThatAServerHasForgottenFallsBackToHellos(t *testing.T) {
 		m := phone.members[0]
 		phone.node.Sleep(w.now)
 		w.run(time.Minute)
-		server.members[0].forgetDormant(func(*Peer) bool { return true })
+		server.members[0].forgetDormant(func(*dormantLink) bool { return true })
 		server.members[0].lost.entries, server.members[0].lost.known = nil, nil
 		w.cut = func(_, to *host) bool { return to == w.introducers[0] } // no roster leads to it
 		hello := false

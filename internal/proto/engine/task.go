@@ -22,7 +22,7 @@ func (n *Node) nextTask() *task {
 	next := n.finishDeparture()
 	for next == nil && len(n.plans) > 0 {
 		plan := n.plans[0]
-		n.plans = n.plans[1:]
+		n.plans[0], n.plans = nil, n.plans[1:]
 		next = plan()
 	}
 	return next
