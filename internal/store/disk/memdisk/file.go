@@ -63,7 +63,8 @@ func (f *file) Append(head, shared []byte) error {
 		return err
 	}
 	defer f.disk.mu.Unlock()
-	f.node.append(head, shared)
+	f.node.library.join(head, shared)
+	f.node.append(f.node.library.split(head, shared))
 	return nil
 }
 

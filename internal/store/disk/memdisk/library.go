@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"math"
 	"math/bits"
+	"slices"
 	"sync"
 )
 
@@ -17,20 +18,56 @@ const (
 	mostReplaced = 32
 	// mostSearched is how far a search goes. Each byte costs a cache miss, and what begins with so many new ones seldom matches later.
 	mostSearched = 128
+	// leastJoined is the size from which a head is joined to its body. That of a packed bundle ends in a list of its posts.
+	leastJoined = 96
 )
 
 // Library lets disks store nearly equal bytes once. The members of a channel write indexes that list the same
 // IDs, with other record numbers and checksums between them, and each disk keeps only those differences.
 // It changes nothing that a disk returns, never shrinks, and is safe for concurrent use.
 type Library struct {
-	seed  maphash.Seed
-	mu    sync.RWMutex
-	text  []byte            // only grows
-	grams map[uint32]uint32 // from the hash of a run to its place in text
+	seed   maphash.Seed
+	mu     sync.RWMutex
+	text   []byte            // only grows
+	grams  map[uint32]uint32 // from the hash of a run to its place in text
+	joints sync.Map          // from the first byte of a shared body to its *joint
+}
+
+// joint is a shared body, after the first head that a disk has put before it.
+type joint struct {
+	bytes []byte
+	head  int
 }
 
 // NewLibrary returns an empty library.
 func NewLibrary() *Library { return &Library{seed: maphash.MakeSeed(), grams: map[uint32]uint32{}} }
+
+// join keeps a long head with its body, unless there is one already. It may be called on nil, as may split.
+func (l *Library) join(head, body []byte) {
+	if l == nil || len(head) < leastJoined || len(body) == 0 {
+		return
+	}
+	if _, found := l.joints.Load(&body[0]); !found {
+		l.joints.LoadOrStore(&body[0], &joint{slices.Concat(head, body), len(head)})
+	}
+}
+
+// split returns the bytes of head and body, with as many as it can in the shared part.
+func (l *Library) split(head, body []byte) (own, shared []byte) {
+	if l == nil || len(head) < leastJoined || len(body) == 0 {
+		return head, body
+	}
+	found, _ := l.joints.Load(&body[0])
+	j, _ := found.(*joint)
+	if j == nil || len(j.bytes)-j.head != len(body) {
+		return head, body
+	}
+	at := j.head
+	for at > 0 && len(head) > 0 && head[len(head)-1] == j.bytes[at-1] {
+		head, at = head[:len(head)-1], at-1
+	}
+	return head, j.bytes[at:]
+}
 
 // A delta is a series of steps. A step has some literal bytes, and then a match that is copied from the text:
 //

@@ -112,3 +112,20 @@ func TestDisksWithNearlyEqualFilesKeepAQuarterOfTheirBytes(t *testing.T) {
 		t.Errorf("%d bytes are kept of %d", kept, written)
 	}
 }
+
+func TestDisksShareTheEqualEndsOfLongHeads(t *testing.T) {
+	library, body := NewLibrary(), []byte("a bundle")
+	for i, ownBytes := range []int{0, 30, 120} {
+		d, head := New(), make([]byte, 120)
+		copy(head, bytes.Repeat([]byte{byte(i)}, ownBytes))
+		d.UseLibrary(library)
+		f, _ := d.Create("log")
+		if err := f.Append(head, body); err != nil {
+			t.Fatal(err)
+		}
+		want, got := append(bytes.Clone(head), body...), make([]byte, f.Size())
+		if _, _ = f.ReadAt(got, 0); !bytes.Equal(got, want) || len(d.find("log").own) != ownBytes {
+			t.Errorf("disk %d keeps %d bytes of its own, and reads %q", i, len(d.find("log").own), got)
+		}
+	}
+}

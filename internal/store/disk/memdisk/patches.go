@@ -36,7 +36,7 @@ func (f *file) WritePartsAt(parts [][]byte, offset int64) error {
 		n.append(nil, zeros[:min(int64(len(zeros)), end-n.size())])
 	}
 	if end > offset {
-		n.loose = append(n.loose, n.recorder.record(parts, span{offset, end}))
+		n.loose = append(n.loose, n.recorder.record(n.library, parts, span{offset, end}))
 	}
 	return nil
 }

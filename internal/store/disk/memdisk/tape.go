@@ -119,15 +119,19 @@ type recorder struct {
 }
 
 // record returns the patch for a write. A write that is repeated elsewhere, as a journal's second copy is, takes no room.
-func (r *recorder) record(parts [][]byte, at span) patch {
+func (r *recorder) record(l *Library, parts [][]byte, at span) patch {
 	if len(r.last) != len(parts) || &r.last[0] != &parts[0] {
 		if r.tape == nil || r.end != at.from || r.tape.size >= tapeBytes {
 			r.finish()
 			r.tape = new(tape)
 		}
-		for _, part := range parts {
+		part := parts[0]
+		for _, next := range parts[1:] {
+			part, next = l.split(part, next)
 			r.tape.add(part)
+			part = next
 		}
+		r.tape.add(part)
 		r.last, r.end = parts, at.to
 	}
 	return patch{at, at.to - r.tape.size, r.tape}
