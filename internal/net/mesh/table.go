@@ -82,7 +82,7 @@ func (t *Table[T]) grow(p *Peer) {
 }
 
 // roomFor returns how many rows to allocate. A stream's links come within seconds, so small steps would make much garbage.
-func roomFor(rows int) int { return rows + max(min(rows, 8), rows/8) }
+func roomFor(rows int) int { return rows + max(min(rows, 4), rows/16) }
 
 // list keeps the rows of some slots.
 func (t *Table[T]) list(slots []uint16) {
