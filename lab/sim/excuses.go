@@ -189,7 +189,7 @@ func (m *member) notePlace(s *seat, seq plan.Seq, at store.Position) {
 
 // noteSentPlace follows each entry that the app or the simulator reads.
 func (m *member) noteSentPlace(s *seat, e store.Entry) {
-	if m.chaos == nil || e.Message.Author != m.node.Key() {
+	if m.chaos == nil || m.node == nil || e.Message.Author != m.node.Key() {
 		return
 	}
 	if s.sentPlaces == nil {

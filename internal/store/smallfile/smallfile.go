@@ -17,10 +17,23 @@ func Write(fsys disk.FS, name string, data []byte) error {
 }
 
 // WriteSteps is Write in steps of one sync. Until the last, a power loss may bring back the old file.
+// The caller must never change data.
 func WriteSteps(fsys disk.FS, name string, data []byte) []disk.SyncFunc {
 	return []disk.SyncFunc{
-		func() error { return framed.StageFile(fsys, name, SmallWriter(data)) },
+		func() error { return framed.StageFile(fsys, name, sharingWriter(data)) },
 		func() error { return fsys.SyncDir(path.Dir(name)) },
+	}
+}
+
+// sharingWriter writes the copies straight from data, which must never change.
+func sharingWriter(data []byte) func(disk.File) error {
+	return func(file disk.File) (err error) {
+		for i := 0; i < framed.Copies && err == nil; i++ {
+			head := framed.BeginHeader(nil, nil)
+			framed.End(head, file.Size(), data)
+			err = file.Append(head, data)
+		}
+		return err
 	}
 }
 
