@@ -14,6 +14,8 @@ import (
 const (
 	// invitationLife is how long a host that is expected may take to send its hello.
 	invitationLife = 5 * time.Second
+	// A phone serves up to maxInvited sessions, and ends one whose unfinished requests exceed invitedBytes.
+	maxInvited, invitedBytes = 64, 64 << 10
 	// pacedBurst is how many bytes a paced server sends at once.
 	pacedBurst = 4 * float64(segmentSize)
 )
@@ -39,8 +41,8 @@ func (e *Endpoint) Invite(now mono.Time, caller netip.AddrPort, rate float64) {
 	}
 }
 
-func (i *inviting) expects(now mono.Time, from netip.AddrPort) bool {
-	return i.invited == nil || now < i.invited[from.Addr()]
+func (e *Endpoint) expects(now mono.Time, from netip.AddrPort) bool {
+	return e.invited == nil || now < e.invited[from.Addr()] && len(e.guests)+len(e.greetings) < maxInvited
 }
 
 // Addr returns the address that the request has come from.

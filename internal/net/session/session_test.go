@@ -261,6 +261,16 @@ func TestLittleIsSentInVain(t *testing.T) {
 	}
 }
 
+func TestAPhoneThatServesTakesNoLongRequest(t *testing.T) {
+	l := newLine(1, linktest.Unsigned{})
+	l.ends[server].Invite(l.now, addrs[phone], 1e6)
+	l.call(t, 0, 10_000)
+	l.ends[phone].Call(l.now, &Call{To: Server{wire.KeyOf(keyOf(server)), addrs[server]}, Request: make([]byte, 2*invitedBytes)})
+	if l.run(time.Minute, nil); len(l.heard) != 1 {
+		t.Errorf("it heard %d requests", len(l.heard))
+	}
+}
+
 // FuzzContent gives a server packets that a caller has sealed, whatever they hold.
 func FuzzContent(f *testing.F) {
 	f.Add([]byte{0, 0, 0, 0, 0, 9, 3, 200, 1, 199, 1, 2, 7, 7})

@@ -118,7 +118,7 @@ func (s *stream) receive(now mono.Time, packet []byte, offset int, deliver func(
 	if r.Len() > 0 {
 		s.readSegment(now, &r, deliver)
 	}
-	s.broken = s.broken || r.Err() != nil
+	s.broken = s.broken || r.Err() != nil || s.paced() && s.assembling > invitedBytes
 	return true
 }
 
