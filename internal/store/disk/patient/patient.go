@@ -120,7 +120,7 @@ func (f *file) Append(head, shared []byte) error {
 		}
 		f.fs.locked(func() { f.late, f.size, f.fs.appends = true, size, append(f.fs.appends, f) })
 		f.fs.running.Go(func() {
-			_ = <-w.results // it is undone either way
+			<-w.results //nolint:errcheck // it is undone either way
 			w.stop()
 			f.undoAppend()
 		})
