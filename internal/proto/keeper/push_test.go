@@ -255,3 +255,15 @@ func TestAPushFromBeforeTheMessageWasKeptIsRepeated(t *testing.T) {
 	w.seats[1].Node, w.seats[2].Node = second, third
 	w.expect(id, id)
 }
+
+func TestAKeeperThatStartsAloneWaitsForASiblingsTable(t *testing.T) {
+	w := newPushWorld(t)
+	id := w.pushedWithin(time.Second, w.ann.keep("news"))
+	w.seats[0].Node = nil
+	must(0, w.bob.subscribe(""))
+	second, third := w.seats[1].Node, w.seats[2].Node
+	w.seats[1].Node, w.seats[2].Node = nil, nil
+	w.restart(0)
+	w.seats[1].Node, w.seats[2].Node = second, third
+	w.expect(id)
+}

@@ -19,6 +19,8 @@ const (
 	actsCheck = 100 * time.Millisecond
 	// stepIn is how long, for each seat before its own, a keeper waits although nobody pushes.
 	stepIn = 4 * time.Second
+	// aloneWait is how long a keeper that starts makes no push unless it has a sibling's table. Its own may be old.
+	aloneWait = 20 * time.Second
 	// callLife is after how long an unanswered question is given up, since the seat may have changed hands.
 	callLife = 10 * time.Second
 	// rowBytes is about how much of a table one answer carries.
@@ -41,6 +43,9 @@ const (
 
 type conferring struct {
 	siblings [fleet.Seats]sibling
+	// informed is true once it has had all of one sibling's rows since startedAt.
+	informed  bool
+	startedAt mono.Time
 	// covered is the end of the log up to which this keeper has begun to push, or a sibling has finished.
 	covered uint64
 	// hasty is the end up to which it has pushed news that no sibling had. A Sync need not bring that, so it is pushed again once it is kept.
@@ -135,6 +140,9 @@ func (p *Pusher) decide(now mono.Time, own int, acts bool, end uint64) bool {
 			at = max(at, p.laggingSince.Add(keptWait/4))
 		}
 	}
+	if !p.informed {
+		at = max(at, p.startedAt.Add(aloneWait))
+	}
 	if now < at {
 		p.tickBy(min(at, now.Add(actsCheck)))
 		return true
@@ -178,7 +186,7 @@ func (p *Pusher) askStage(now mono.Time, seat int, end uint64) {
 		if theirs := r.Uint64(); theirs != digest {
 			p.askRows(now, seat, 0)
 		} else {
-			s.copied, s.alike = true, theirs == p.table.digest()
+			p.informed, s.copied, s.alike = true, true, theirs == p.table.digest()
 		}
 	})
 }
@@ -201,7 +209,7 @@ func (p *Pusher) askRows(now mono.Time, seat int, from uint64) {
 		if p.save(); next > from {
 			p.askRows(now, seat, next)
 		} else {
-			p.siblings[seat].copied = true
+			p.informed, p.siblings[seat].copied = true, true
 		}
 	})
 }

@@ -127,7 +127,7 @@ type saving struct {
 // New returns a pusher with the rows that were saved. It asks its siblings for those that it lacks.
 func New(now mono.Time, channel Channel, sender *Sender, rows [][]byte) *Pusher {
 	p := &Pusher{channel: channel, sender: sender, due: now, saving: saving{filed: -1}}
-	p.sweptAt, p.laggingSince = mono.LongAgo, mono.Never
+	p.startedAt, p.sweptAt, p.laggingSince = now, mono.LongAgo, mono.Never
 	for _, row := range rows {
 		r := wire.NewReader(row)
 		if s := readSubscription(&r); r.Err() == nil {

@@ -146,7 +146,7 @@ func appendBundles(b []byte, bundles []*wire.Bundle) []byte {
 
 func readBundles(r *wire.Reader) (raws [][]byte) {
 	for range r.Count(r.Len() / 64) { // a signature alone is that long
-		raws = append(raws, r.Sized())
+		raws = append(raws, slices.Clone(r.Sized())) // one that is parked must not hold the whole answer
 	}
 	return raws
 }

@@ -264,7 +264,7 @@ func TestALookHasAllThatWasKeptBeforeIt(t *testing.T) {
 
 // FuzzRequest has a member send a keeper anything.
 func FuzzRequest(f *testing.F) {
-	for k := range byte(10) {
+	for k := range byte(kindRecords) + 2 {
 		f.Add(k, fetch{span{wire.ID{}, 1 << 63}, []uint32{1}, []wire.ID{{Height: 1}}, true}.append(nil))
 	}
 	f.Fuzz(func(t *testing.T, k byte, fields []byte) {
