@@ -32,7 +32,7 @@ Under that height the leaver asks about each bundle, 32 at a time. So the proof 
 - Three frames, and a field in the settings. Each new name is a write of the settings, up to 48 times in a folder's life.
 - A leaver stays in `Leaving` until `Discard` if no staying member holds all that it does, and a member has vanished or been replaced, or the channel has had 48 members or more.
 - It asks about each bundle under the heir's floor, at 32 a round trip. The first refusal ends that.
-- A member that is killed within a few syncs of a first link forgets that name. A folder of an earlier format knows only its stored neighbours, so not a relayed member that stays away.
+- A member that is killed within a commit of a first link [forgets that name](bugs/first-link-forgotten.md). A folder of an earlier format knows only its stored neighbours, so not a relayed member that stays away.
 
 ## Tests
 

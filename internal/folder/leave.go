@@ -88,7 +88,7 @@ func finishLeaving(fsys disk.FS, id wire.ChannelID, keep func() error) error {
 		return err
 	}
 	// The mark goes last, or a power loss could bring the channel back from its spare.
-	if err := removeInTurn(fsys, id, neighboursExt, headsExt, secondHeadsExt, sentExt, spareExt); err != nil {
+	if err := removeInTurn(fsys, id, neighboursExt, headsExt, secondHeadsExt, sentExt, rollExt, spareExt); err != nil {
 		return err
 	}
 	if err := keep(); err != nil {

@@ -110,6 +110,9 @@ func (p *commitPart) notes() (notes []disk.Note) {
 	if p.notesHeads {
 		notes = append(notes, folder.HeadsNote(p.channel.ID(), p.heads))
 	}
+	if p.roll != nil {
+		notes = append(notes, folder.RollNote(p.channel.ID(), p.roll))
+	}
 	return notes
 }
 
@@ -136,6 +139,12 @@ func (c *Commit) writeNotes(parts []*commitPart) {
 		}
 		if p.notesHeads {
 			syncs = append(syncs, disk.SyncFunc(func() error { return folder.SaveHeads(c.fs, p.channel.ID(), p.heads) }))
+		}
+		if p.roll != nil {
+			syncs = append(syncs, disk.SyncFunc(func() error {
+				p.rollErr = folder.SaveRollNote(c.fs, p.channel.ID(), p.roll)
+				return p.rollErr
+			}))
 		}
 	}
 	_ = disk.SyncMany(c.fs, syncs)

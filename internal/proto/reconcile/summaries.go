@@ -38,6 +38,8 @@ type Member interface {
 	Public() bool
 	// ToAsk returns the same links, in the order in which a round asks them.
 	ToAsk() []*mesh.Peer
+	// Noting reports whether a new neighbour's name is on its way to the disk. AnswerHeld is called when it has got there.
+	Noting(p *mesh.Peer) bool
 	// RollCall tests the links that have been silent for so long.
 	RollCall(now mono.Time, silent time.Duration)
 }
@@ -58,6 +60,14 @@ type exchange struct {
 	turn         int // the index of the next head to send, when they do not all fit
 	// pushed is the digest of the last bundle that the neighbour pushed, taken as a lone head, until that is acked.
 	pushed uint64
+	held   *heldQuestion
+}
+
+// heldQuestion waits until its asker's name is on disk, so that no crash makes this member forget one whose Sync it has ended.
+// A disk that hangs delays it by patience at most.
+type heldQuestion struct {
+	frame []byte
+	also  []wire.ID
 }
 
 // Syncer exchanges summaries with a member's neighbours, and runs its rounds of Sync (sync.go).
@@ -204,12 +214,27 @@ func (s *Syncer) Receive(now mono.Time, from *mesh.Peer, got *frame.Summary, als
 	// If an equal summary has just left, it is crossing this one and says all that a plain reply would.
 	crossed := e.sent == s.ownDigest() && e.theirs == e.sent && now.Sub(e.sentAt) < from.RTT()
 	switch {
+	case got.Flags.Has(frame.SummaryQuestion) && now.Sub(e.upAt) < patience && s.member.Noting(from):
+		e.held = &heldQuestion{got.Append(nil), slices.Clone(also)}
 	case got.Flags.Has(frame.SummaryQuestion):
+		e.held = nil
 		s.answer(now, from, got, also)
 	case got.Flags.Has(frame.SummaryAsks) && !crossed:
 		s.send(now, from, s.replyTo(got), 0)
 	}
 	s.due = min(s.due, s.next(now, from))
+}
+
+// AnswerHeld answers the neighbours that the member has finished noting.
+func (s *Syncer) AnswerHeld(now mono.Time) {
+	for _, p := range s.member.Peers() {
+		if e := s.exchanges.At(p); e.held != nil && !s.member.Noting(p) {
+			r := wire.NewReader(e.held.frame[1:])
+			question := frame.ReadSummary(&r, nil)
+			s.answer(now, p, &question, e.held.also)
+			e.held = nil
+		}
+	}
 }
 
 // replyTo begins a reply. It acks a digest that differs from this member's, if all of its heads are in the log.
