@@ -49,3 +49,11 @@ func TestAFirstLinkIsOnDiskAfterOneCommit(t *testing.T) {
 		})
 	}
 }
+
+// A newcomer's four neighbours are killed within 1.1 s of its links, and all but the newcomer leave later.
+func TestSeedInWhichAllForgetANewcomer(t *testing.T) {
+	t.Parallel()
+	if _, err := (Drawing{Size: 1, MockCiphers: true}).Try(t.Context(), 86001787); err != nil {
+		t.Error(err)
+	}
+}
