@@ -68,6 +68,8 @@ type outlet struct {
 	due mono.Time
 	ranked.Place
 
+	// run counts the packets of one answer that have left in a row.
+	run int
 	// lastBorn and lastTurn are those of the latest frame.
 	lastBorn mono.Time
 	lastTurn uint16
@@ -109,6 +111,13 @@ func (r *ring) push(o *outlet, class Class) {
 		r.tail.behind[class] = o
 	}
 	r.tail = o
+}
+
+func (r *ring) pushFront(o *outlet, class Class) {
+	if o.ringed[class], o.behind[class] = true, r.head; r.head == nil {
+		r.tail = o
+	}
+	r.head = o
 }
 
 func (r *ring) pop(class Class) *outlet {
