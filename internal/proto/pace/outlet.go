@@ -68,8 +68,8 @@ type outlet struct {
 	due mono.Time
 	ranked.Place
 
-	// run counts the packets of one answer that have left in a row.
-	run int
+	// run counts the packets of one answer that have left in a row, and ahead the turns that it has so taken early.
+	run, ahead int
 	// lastBorn and lastTurn are those of the latest frame.
 	lastBorn mono.Time
 	lastTurn uint16

@@ -330,3 +330,14 @@ func TestOnlyAFewFirstCopiesGoOnCreditAndOnlyWhileNoLimitIsKnown(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnswerIsFinishedBeforeTheNextBegins(t *testing.T) {
+	s := newScript(2)
+	q := s.Open(s)
+	for i, letter := range []string{"a", "b"} {
+		for range 3 {
+			q.Send(s.now, s.peers[i], Terms{Class: Answer, Life: time.Second, Apart: true}, []byte(letter))
+		}
+	}
+	s.expect(t, time.Second, "a", "a", "a", "b", "b", "b")
+}

@@ -151,3 +151,19 @@ func TestMeteredMemberIsALeafThatOnlyOffers(t *testing.T) {
 	r.expect("copies", r.sum(r.peers, pushes)+r.sum(r.peers, signed), 0, 0)
 	r.expect("offers", r.sum(r.peers, offers), 4, 4)
 }
+
+func TestOnlyAThinUplinkAmongFarStrongerOnesIsOutclassed(t *testing.T) {
+	for _, c := range []struct {
+		own, others float64
+		want        bool
+	}{{0.4 * mbit, 10 * mbit, true}, {0.4 * mbit, 0.5 * mbit, false}, {2 * mbit, 100 * mbit, false}} {
+		r := ready(t)
+		r.uplink(c.own)
+		for _, p := range r.peers {
+			r.say(p, func(o *frame.Order) { o.Standing.Uplink = c.others })
+		}
+		if r.stream(time.Second, bundleBytes); r.Outclassed() != c.want {
+			t.Errorf("%+v: outclassed is %v", c, !c.want)
+		}
+	}
+}
