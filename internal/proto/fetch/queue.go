@@ -87,6 +87,9 @@ func (f *Fetcher) list(now mono.Time, from *mesh.Peer, ids []wire.ID, exact bool
 			w = f.insert(now, id, from.Slot)
 			w.history, w.exact = true, exact
 		}
+		if exact {
+			f.cutWait(now, w, from)
+		}
 		f.hold(w, from)
 		if w.listed = true; w.server == nil && w.enclosed == 0 && (w.history || w.queued || w.silences > 0) {
 			f.enqueue(now, w)

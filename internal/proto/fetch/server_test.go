@@ -55,3 +55,20 @@ func TestAskerThatHoldsPiecesOfALongerFormIsSentTheWholeBundle(t *testing.T) {
 		t.Errorf("it was sent %d pieces, and needs %d", len(out.Frames), need)
 	}
 }
+
+func TestALongQueueHoldsEachBundleOnce(t *testing.T) {
+	var out pacetest.Sender
+	out.Waits[pace.Answer] = 5 * roundTrip
+	bundles := chain(2, 10)
+	s := fetch.NewServer(&out, shelfOf(bundles...), new(piece.Cutter))
+	for slot, c := range []struct {
+		at     time.Duration
+		bundle int
+		reply  frame.Kind
+	}{{0, 0, frame.KindAnswer}, {roundTrip, 0, frame.KindDecline}, {roundTrip, 1, frame.KindAnswer}, {5 * roundTrip, 0, frame.KindAnswer}} {
+		s.Want(mono.Time(c.at), mesh.NewPeer(slot, roundTrip), frame.Want{ID: bundles[c.bundle].ID, Most: 1, Patience: time.Second})
+		if got := frame.Kind(out.Take()[0].Data[0]); got != c.reply {
+			t.Errorf("request %d got a frame of kind %d, want %d", slot, got, c.reply)
+		}
+	}
+}
