@@ -19,7 +19,7 @@ const (
 	MaxLen = 928
 	// A striped bundle has a piece for each shortLen bytes, up to Needed pieces, and beyond that as few as fit. More would
 	// mean more packets and headers; fewer would need a greater share of parity for the same odds.
-	shortLen, Needed = 450, 7
+	shortLen, Needed = 650, 6
 	// Stripes is how many stripes a striped bundle has: one for each colour of member.
 	Stripes = 16
 

@@ -50,7 +50,7 @@ func TestParityIsFixed(t *testing.T) {
 	for index := range piece.Stripes {
 		got = append(got, cutter.Piece(noise(5000, 1), true, index)[:2]...)
 	}
-	if want := "6ae66b65c8f6beff8df1adc5122845969e9c26bc40768fdcc93450a32a17c40a"; hex.EncodeToString(got) != want {
+	if want := "6ae62e7a00c826fc5f29cd3e1196e12938141d15a734e09d6ab99933d108402a"; hex.EncodeToString(got) != want {
 		t.Errorf("the stripes are %x", got)
 	}
 }

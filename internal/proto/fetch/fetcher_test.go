@@ -36,7 +36,7 @@ func TestOnlyTheShortStripesAreAskedForAndNotOfTheCrew(t *testing.T) {
 func TestWaitForStripesGrowsUntilFewRequestsAreNeedless(t *testing.T) {
 	m := newMember(t, 1, shelfOf())
 	var early uint64
-	for i, b := range chain(300, 3000) {
+	for i, b := range chain(300, 3600) {
 		m.stripes(m.neighbours[0], b, 0, piece.Needed-1)
 		m.run(2 * roundTrip)
 		m.stripes(m.neighbours[0], b, piece.Needed-1, piece.Needed)
@@ -48,7 +48,7 @@ func TestWaitForStripesGrowsUntilFewRequestsAreNeedless(t *testing.T) {
 }
 
 func TestAnswerThatOvertakesQueuedStripesCountsAsNeedless(t *testing.T) {
-	bundles := chain(100, 3000)
+	bundles := chain(100, 3600)
 	m := newMember(t, 1, shelfOf(bundles...))
 	for _, b := range bundles {
 		m.stripes(m.neighbours[0], b, 0, piece.Needed-1)
@@ -59,7 +59,7 @@ func TestAnswerThatOvertakesQueuedStripesCountsAsNeedless(t *testing.T) {
 }
 
 func TestFalsePieceCostsOneFetchAndIsNeverPassedOn(t *testing.T) {
-	b := chain(1, 3000)[0]
+	b := chain(1, 3600)[0]
 	m := newMember(t, 1, shelfOf(), shelfOf(b))
 	m.needs[b.ID] = true
 	forged := frame.Cut(&m.cutter, b, true, 0)

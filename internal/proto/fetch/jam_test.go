@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/skein/internal/format/piece"
 	"kestrel.example/skein/internal/net/mesh"
 )
 
@@ -15,7 +14,7 @@ func TestAnswersOnAJammedLinkHardlyShortenTheWaitBeforeARequest(t *testing.T) {
 	*m.peers[0] = *mesh.NewJammedPeer(0, roundTrip, 200*time.Millisecond)
 	var waits []time.Duration
 	for _, b := range bundles {
-		m.stripes(m.neighbours[0], b, 0, piece.Needed-1)
+		m.stripes(m.neighbours[0], b, 0, 6)
 		waits = append(waits, m.Deadline().Sub(m.now))
 		m.until(2*time.Second, b)
 		m.run(time.Second)

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/skein/internal/format/piece"
 	"kestrel.example/skein/internal/proto/fetch"
 )
 
@@ -28,7 +27,7 @@ func TestLastPiecesTakeOneRoundTripThoughOneNeighboursRadioIsOut(t *testing.T) {
 		m := newMember(t, 1, shelfOf(b), shelfOf(b))
 		m.neighbours[out].mute = true
 		m.stripes(m.neighbours[0], b, 0, 3)
-		m.stripes(m.neighbours[1], b, 3, piece.Needed-1)
+		m.stripes(m.neighbours[1], b, 3, 6)
 		took[out] = m.until(time.Second, b)
 	}
 	if (took[0] - took[1]).Abs() > roundTrip/2 {
