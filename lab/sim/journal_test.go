@@ -102,3 +102,26 @@ func loseJournal(t *testing.T, prefix string) {
 		s.expect(alice.sayWhenFree(2*time.Minute, "again").Height > question.Height, "her next message follows the question")
 	}
 }
+
+// The stream has 13 bundles a second, and each author sends 10 messages. With syncs of their own for confirmations, there are 27 in all.
+func TestFrequentAuthorsConfirmationsShareTheStreamsSyncs(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{phones: 20})
+	for range 20 {
+		s.join()
+	}
+	s.wait(10 * time.Second)
+	s.chatter(200, s.people...)
+	s.wait(10 * time.Second)
+	syncs := 0
+	s.people[10].sabotage = func(op memdisk.Op, name string) error {
+		if op == memdisk.OpSync && journalFile(name) {
+			syncs++
+		}
+		return nil
+	}
+	s.wait(20 * time.Second)
+	s.expect(syncs > 0 && syncs <= 20*24, "the journal took %d syncs a second", syncs/20)
+	s.hush()
+	s.allArrive(time.Minute)
+}

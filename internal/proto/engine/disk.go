@@ -22,6 +22,8 @@ type diskWatch struct {
 	retryAt mono.Time
 	// unread is why a backup cannot read the settings or the neighbours, or nil.
 	unread error
+	// sharedUntil is by when a stream will very likely have begun another commit.
+	sharedUntil mono.Time
 }
 
 // DiskStatus is the part of a channel's status that its store gives.
@@ -54,6 +56,8 @@ func (c *Channel) diskDeadline() mono.Time {
 		return c.now()
 	case faulty:
 		return c.disk.retryAt
+	case c.confirmationsCanWait():
+		return min(c.disk.sharedUntil, max(c.disk.retryAt, c.cutDeadline()))
 	}
 	return max(c.disk.retryAt, c.cutDeadline())
 }

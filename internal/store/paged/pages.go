@@ -13,7 +13,7 @@ const (
 	PageSize = 1024
 	PageRoom = PageSize - 4
 	// cachedPages holds the paths of a few searches, so that nearby lookups read nothing.
-	cachedPages = 127
+	cachedPages = 31
 	// writtenPages go in one write. More would raise the peak of a small node's memory each time that it seals.
 	writtenPages = 32
 )

@@ -1,20 +1,20 @@
 package patient
 
 import (
+	"sync"
 	"time"
 
 	"kestrel.example/skein/internal/store/disk"
 )
 
-// keptHead is the most bytes that an idle writer keeps for the next head.
-const keptHead = 4 << 10
+// heads holds the buffers for copies of heads, which their callers may reuse while an append hangs.
+var heads = sync.Pool{New: func() any { return new([]byte) }}
 
 // writer is a goroutine that appends for one caller at a time. A new one for each append would have to grow its stack each time.
 type writer struct {
 	calls   chan call
 	results chan error
 	clock   *time.Timer
-	head    []byte
 }
 
 type call struct {
@@ -46,15 +46,14 @@ func (w *writer) stop() { close(w.calls) }
 
 // append reports whether the call has ended in time. If not, its result is still to come.
 func (w *writer) append(file disk.File, head, shared []byte, tick time.Duration) (ended bool, _ error) {
-	own := append(w.head[:0], head...)
-	if len(own) <= keptHead {
-		w.head = own
-	}
-	w.calls <- call{file, own, shared}
+	own := heads.Get().(*[]byte)
+	*own = append((*own)[:0], head...)
+	w.calls <- call{file, *own, shared}
 	for range ticks {
 		w.clock.Reset(tick)
 		select {
 		case err := <-w.results:
+			heads.Put(own)
 			return true, err
 		case <-w.clock.C:
 		}

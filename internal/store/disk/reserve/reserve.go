@@ -126,9 +126,11 @@ func (r *Reserve) fit() error {
 		if r.held > r.wanted {
 			err = file.Truncate(r.wanted)
 		}
-		for filler := make([]byte, step); err == nil && file.Size() < r.wanted; {
-			fillWithNoise(filler, file.Size())
-			err = file.Append(filler, nil)
+		filler := fillers.Get().(*[step]byte)
+		defer fillers.Put(filler)
+		for err == nil && file.Size() < r.wanted {
+			fillWithNoise(filler[:], file.Size())
+			err = file.Append(filler[:], nil)
 		}
 		r.held = min(file.Size(), r.wanted)
 		return err
@@ -138,6 +140,8 @@ func (r *Reserve) fit() error {
 	}
 	return nil
 }
+
+var fillers = sync.Pool{New: func() any { return new([step]byte) }}
 
 // fillWithNoise makes the part of the file at an offset. A file system that compresses, or shares equal blocks, would keep
 // less room for parts that repeat.
