@@ -43,6 +43,15 @@ func TestAnnPocketsHerPhoneAndBobWakesLater(t *testing.T) {
 	Check(p.Bob.WaitKept(Context(t), id))
 }
 
+func TestAnInviteFromASleeperLeadsToTheKeepers(t *testing.T) {
+	p := NewKeptPair(t, "")
+	id, inv := p.Ann.Say("noodles?"), p.Bob.Invite()
+	Check(p.Ann.WaitKept(Context(t), id))
+	p.Ann.Stop()
+	cat := Join(t, inv)
+	Eventually(t, "the message", func() bool { return cat.State(id) != skein.Unknown })
+}
+
 func TestWithNoKeeperInReachPhonesCarryOn(t *testing.T) {
 	p := NewKeptPair(t, "")
 	for _, k := range p.Keepers {

@@ -88,12 +88,15 @@ func (c *Channel) Stay(now mono.Time) {
 }
 
 // dialKeepers makes them known to the mesh. They dial no phones, and may be the only members that are awake.
-func (c *Channel) dialKeepers() {
-	var addrs []netip.AddrPort
-	for _, k := range c.Fleet().Seats(c.id) {
-		addrs = append(addrs, k.Addr)
+func (c *Channel) dialKeepers() { c.group.AddSeeds(c.now(), mesh.Seeds{Members: c.keeperAddrs()}) }
+
+func (c *Channel) keeperAddrs() (addrs []netip.AddrPort) {
+	if list := c.Fleet(); list != nil {
+		for _, k := range list.Seats(c.id) {
+			addrs = append(addrs, k.Addr)
+		}
 	}
-	c.group.AddSeeds(c.now(), mesh.Seeds{Members: addrs})
+	return addrs
 }
 
 func (c *Channel) visitingDeadline() mono.Time {
