@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/long"
 	"kestrel.example/skein/lab/judge"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/report"
@@ -217,6 +218,7 @@ func (y *toy) acrossMachines(t *testing.T, logs judge.Logs) *report.Report {
 }
 
 func TestJudgeEqualsItsNaiveTwin(t *testing.T) {
+	long.Skip(t)
 	var seen report.Report
 	for seed := range 150 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

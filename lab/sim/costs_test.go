@@ -25,7 +25,7 @@ func TestAPhonesWorkDoesNotFollowTheSizeOfTheNetwork(t *testing.T) {
 	}
 	var figures [2]map[string]report.Figure
 	for i, s := range []*scenario.Scenario{small, small.Scale(10)} {
-		rep, err := Run(t.Context(), s, Options{Costs: true, MockCiphers: true})
+		rep, err := Run(budgeted(t), s, Options{Costs: true, MockCiphers: true})
 		if err != nil || rep.Broken() {
 			t.Fatal(err, rep)
 		}

@@ -74,7 +74,7 @@ func TestSeedsWithFailingDisksReplayExactly(t *testing.T) {
 		for _, seed := range seeds {
 			var traces [2]strings.Builder
 			for i := range traces {
-				if _, err := (Drawing{Size: size, NoRetries: true, MockCiphers: true, Trace: &traces[i]}).Try(t.Context(), seed); err != nil {
+				if _, err := (Drawing{Size: size, NoRetries: true, MockCiphers: true, Trace: &traces[i]}).Try(budgeted(t), seed); err != nil {
 					t.Errorf("seed %d: %v", seed, err)
 				}
 			}

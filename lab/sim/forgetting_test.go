@@ -49,7 +49,7 @@ func twoPhones(t *testing.T, faults string) *run {
 
 func advance(t *testing.T, r *run, until mono.Time) {
 	t.Helper()
-	if err := r.advance(t.Context(), until); err != nil {
+	if err := r.advance(budgeted(t), until); err != nil {
 		t.Fatal(err)
 	}
 }

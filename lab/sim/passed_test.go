@@ -141,7 +141,7 @@ func TestEveryParkedBranchIsNamedInTheEnd(t *testing.T) {
 // A copy that was put back gives up 80 gaps. One of its own messages is parked among them, and the log refuses that for one commit.
 func TestSeedInWhichTheLogRefusesAMessageBetweenTwoGaps(t *testing.T) {
 	t.Parallel()
-	if _, err := (Drawing{Size: 1, MockCiphers: true}).Try(t.Context(), 13000412); err != nil {
+	if _, err := (Drawing{Size: 1, MockCiphers: true}).Try(budgeted(t), 13000412); err != nil {
 		t.Error(err)
 	}
 }

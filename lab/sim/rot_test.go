@@ -36,7 +36,7 @@ count = 2
 			t.Fatal(err)
 		}
 		s.Seed = seed
-		rep, err := Run(t.Context(), s, Options{Workers: 1, Chaos: Chaos{Damage: 20, MidOperation: seed%4 < 2}})
+		rep, err := Run(budgeted(t), s, Options{Workers: 1, Chaos: Chaos{Damage: 20, MidOperation: seed%4 < 2}})
 		if err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 			continue

@@ -53,10 +53,14 @@ type world struct {
 	now    mono.Time      // all that was due earlier has happened
 	due    []atomic.Int64 // for each host, when it next has something to do
 	active []*host
+	steps  atomic.Int64 // that all hosts have taken
 
 	mu      sync.Mutex
 	errands []errand
 }
+
+// watchKey is the key of a func(steps int64) that a context may hold. It is called after each window.
+type watchKey struct{}
 
 // errand is work that a host leaves for the end of the window.
 type errand struct {
@@ -89,6 +93,7 @@ func newWorld(p *plan.Plan, workers int) *world {
 // by then they have every packet that they can get, and send every packet that the phones can get.
 func (w *world) runUntil(ctx context.Context, end mono.Time) error {
 	window := max(2*w.leastDelay, time.Nanosecond)
+	watch, _ := ctx.Value(watchKey{}).(func(steps int64))
 	for w.now < end {
 		until := min(w.now.Add(window), end)
 		first, err := w.runFast(until.Add(-w.leastDelay))
@@ -99,6 +104,9 @@ func (w *world) runUntil(ctx context.Context, end mono.Time) error {
 		w.now = max(until, min(first, end))
 		if err := cmp.Or(w.runErrands(), ctx.Err()); err != nil {
 			return err
+		}
+		if watch != nil {
+			watch(w.steps.Load())
 		}
 	}
 	return nil
@@ -142,13 +150,15 @@ func (w *world) runActive(until mono.Time, weight int) {
 	share := max(1, len(w.active)/(workers*turnsPerWorker))
 	var taken atomic.Int64
 	work := func() {
+		steps := 0
 		for {
 			end := int(taken.Add(int64(share)))
 			if end-share >= len(w.active) {
+				w.steps.Add(int64(steps))
 				return
 			}
 			for _, h := range w.active[end-share : min(end, len(w.active))] {
-				w.runHost(h, until)
+				steps += w.runHost(h, until)
 			}
 		}
 	}
@@ -161,14 +171,14 @@ func (w *world) runActive(until mono.Time, weight int) {
 }
 
 // runHost turns a panic into an error that says where and when, so that a seed can be replayed.
-func (w *world) runHost(h *host, until mono.Time) {
+func (w *world) runHost(h *host, until mono.Time) (steps int) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err := fmt.Errorf("host %d at %v: %v\n%s", h.index, time.Duration(h.clock), cause, debug.Stack())
 			w.later(h, func() error { return err })
 		}
 	}()
-	h.run(until)
+	return h.run(until)
 }
 
 // later leaves do for the end of the window, where it may look at any host. An error ends the run.
