@@ -167,9 +167,7 @@ type inode struct {
 	undo       []byte      // the bytes that they replaced
 	uncut      *inode      // the file before the first truncation below synced
 	dropped    []span      // bytes that can be read, but that no sync will write until they are written again
-	// patches lie side by side over the content. Loose ones, which are not synced, lie over those, oldest first.
-	patches, loose []patch
-	recorder       recorder
+	overlay    *overlay    // nil in most files
 }
 
 type span struct{ from, to int64 }
@@ -186,10 +184,29 @@ func (n *inode) undrop(from, to int64) {
 type overwrite struct {
 	offset   int64
 	from, to uint32 // in undo
+	// repeats counts the later writes to the same place that are not listed.
+	repeats int
+}
+
+// mostRepeats is how many overwrites in a row of one place are listed. A power loss brings back what the oldest one that it undoes
+// had replaced, so a later one would matter once in a million times. Under a journal, a header takes hundreds between two syncs.
+const mostRepeats = 20
+
+// noteOverwrite keeps what it takes to undo a write of so many synced bytes.
+func (n *inode) noteOverwrite(offset int64, size int) {
+	elsewhere := func(o overwrite) bool { return o.offset != offset || int(o.to-o.from) != size }
+	if count := len(n.overwrites); count >= mostRepeats && !slices.ContainsFunc(n.overwrites[count-mostRepeats:], elsewhere) {
+		n.overwrites[count-1].repeats++
+		return
+	}
+	from := len(n.undo)
+	n.undo = append(n.undo, make([]byte, size)...)
+	n.read(n.undo[from:], offset)
+	n.overwrites = append(n.overwrites, overwrite{offset: offset, from: uint32(from), to: uint32(len(n.undo))})
 }
 
 func (n *inode) sync() {
-	n.fixPatches()
+	n.overlay.fix()
 	n.synced, n.overwrites, n.undo, n.uncut = n.size(), n.overwrites[:0], n.undo[:0], nil
 	if cap(n.undo) >= ownExtent {
 		n.undo = nil
@@ -203,10 +220,7 @@ func (n *inode) write(data []byte, offset int64) {
 		n.own = append(n.own, make([]byte, short)...)
 	}
 	if offset < n.synced {
-		from := len(n.undo)
-		n.undo = append(n.undo, data[:min(int64(len(data)), n.synced-offset)]...)
-		n.read(n.undo[from:], offset)
-		n.overwrites = append(n.overwrites, overwrite{offset, uint32(from), uint32(len(n.undo))})
+		n.noteOverwrite(offset, min(len(data), int(n.synced-offset)))
 	}
 	n.undrop(offset, offset+int64(len(data)))
 	n.overwrite(data, offset)
@@ -229,6 +243,5 @@ func (n *inode) clone() *inode {
 		return nil
 	}
 	n.cloned = true
-	n.recorder.finish()
-	return &inode{n.content, n.synced, slices.Clone(n.overwrites), bytes.Clone(n.undo), n.uncut.clone(), slices.Clone(n.dropped), slices.Clone(n.patches), slices.Clone(n.loose), recorder{}}
+	return &inode{n.content, n.synced, slices.Clone(n.overwrites), bytes.Clone(n.undo), n.uncut.clone(), slices.Clone(n.dropped), n.overlay.clone()}
 }

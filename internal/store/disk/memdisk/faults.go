@@ -133,9 +133,16 @@ func (n *inode) powerLoss(rng *rand.Rand) {
 		n.powerLoss(rng)
 		return
 	}
-	n.tearPatches(rng)
+	n.overlay.tear(rng)
 	for _, o := range slices.Backward(n.overwrites) {
-		if kept := n.synced - o.offset; kept > 0 && !survives(rng) {
+		kept := n.synced - o.offset
+		if kept <= 0 {
+			continue
+		}
+		for range o.repeats {
+			survives(rng)
+		}
+		if !survives(rng) {
 			n.overwrite(n.undo[o.from:min(int64(o.to), int64(o.from)+kept)], o.offset)
 		}
 	}

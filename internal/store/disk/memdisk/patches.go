@@ -16,6 +16,29 @@ type patch struct {
 	tape   *tape
 }
 
+// overlay holds a file's patches. Its methods may be called on nil.
+type overlay struct {
+	// patches lie side by side. Loose ones, which are not synced, lie over those, oldest first.
+	patches, loose []patch
+	recorder       recorder
+}
+
+// all returns the patches, lowest first.
+func (o *overlay) all() []patch {
+	if o == nil {
+		return nil
+	}
+	return slices.Concat(o.patches, o.loose)
+}
+
+func (o *overlay) clone() *overlay {
+	if o == nil {
+		return nil
+	}
+	o.recorder.finish()
+	return &overlay{patches: slices.Clone(o.patches), loose: slices.Clone(o.loose)}
+}
+
 var zeros [1 << 20]byte
 
 // WritePartsAt implements disk.PartsWriter.
@@ -35,8 +58,11 @@ func (f *file) WritePartsAt(parts [][]byte, offset int64) error {
 	for n.size() < end {
 		n.append(nil, zeros[:min(int64(len(zeros)), end-n.size())])
 	}
-	if end > offset {
-		n.loose = append(n.loose, n.recorder.record(n.library, parts, span{offset, end}))
+	if n.overlay == nil {
+		n.overlay = new(overlay)
+	}
+	if o := n.overlay; end > offset {
+		o.loose = append(o.loose, o.recorder.record(n.library, parts, span{offset, end}))
 	}
 	return nil
 }
@@ -44,10 +70,8 @@ func (f *file) WritePartsAt(parts [][]byte, offset int64) error {
 // readPatched is read with the patches.
 func (n *inode) readPatched(into []byte, offset int64) int {
 	into = into[:n.read(into, offset)]
-	for _, patches := range [...][]patch{n.patches, n.loose} {
-		for _, p := range patches {
-			p.copyTo(into, offset)
-		}
+	for _, p := range n.overlay.all() {
+		p.copyTo(into, offset)
 	}
 	return len(into)
 }
@@ -65,31 +89,37 @@ func (p patch) copyTo(into []byte, offset int64) {
 	}
 }
 
-// fixPatches makes the loose ones durable. It cuts what they hide out of the others, and joins those that adjoin on one tape.
-func (n *inode) fixPatches() {
-	for _, p := range n.loose {
-		for i, old := range n.patches {
+// fix makes the loose ones durable. It cuts what they hide out of the others, and joins those that adjoin on one tape.
+func (o *overlay) fix() {
+	if o == nil {
+		return
+	}
+	for _, p := range o.loose {
+		for i, old := range o.patches {
 			switch {
 			case old.tape == p.tape && old.offset == p.offset && old.to == p.from:
-				p.from, n.patches[i].to = old.from, old.from
+				p.from, o.patches[i].to = old.from, old.from
 			case old.from >= p.from:
-				n.patches[i].from = max(old.from, p.to)
+				o.patches[i].from = max(old.from, p.to)
 			case old.to > p.to:
-				n.patches[i].to = p.from
-				n.patches = append(n.patches, patch{span{p.to, old.to}, old.offset, old.tape})
+				o.patches[i].to = p.from
+				o.patches = append(o.patches, patch{span{p.to, old.to}, old.offset, old.tape})
 			default:
-				n.patches[i].to = min(old.to, p.from)
+				o.patches[i].to = min(old.to, p.from)
 			}
 		}
-		n.patches = append(slices.DeleteFunc(n.patches, func(old patch) bool { return old.from >= old.to }), p)
+		o.patches = append(slices.DeleteFunc(o.patches, func(old patch) bool { return old.from >= old.to }), p)
 	}
-	n.loose = n.loose[:0]
+	o.loose = o.loose[:0]
 }
 
-// tearPatches keeps all, none or some sectors of each loose one.
-func (n *inode) tearPatches(rng *rand.Rand) {
+// tear keeps all, none or some sectors of each loose one.
+func (o *overlay) tear(rng *rand.Rand) {
+	if o == nil {
+		return
+	}
 	var kept []patch
-	for _, p := range n.loose {
+	for _, p := range o.loose {
 		whole, torn := survives(rng), survives(rng)
 		for at := p.from - p.from%sector; at < p.to; at += sector {
 			if torn && survives(rng) || !torn && whole {
@@ -97,17 +127,17 @@ func (n *inode) tearPatches(rng *rand.Rand) {
 			}
 		}
 	}
-	n.loose = kept
-	n.fixPatches()
+	o.loose = kept
+	o.fix()
 }
 
 // flatten moves the patches into the content, before a change of any other kind.
 func (n *inode) flatten() {
-	patches, fixed := slices.Concat(n.patches, n.loose), len(n.patches)
-	n.patches, n.loose = nil, nil
-	for i, p := range patches {
+	o := n.overlay
+	n.overlay = nil
+	for i, p := range o.all() {
 		data := make([]byte, p.to-p.from)
-		if p.copyTo(data, p.from); i < fixed {
+		if p.copyTo(data, p.from); i < len(o.patches) {
 			n.overwrite(data, p.from)
 		} else {
 			n.write(data, p.from)

@@ -82,7 +82,7 @@ func TestAnEntryTakesLittleMoreThanWhatIsNewInIt(t *testing.T) {
 		z.add(300)
 		_ = z.file.Sync()
 	}
-	patches := z.disk.find("zone").patches
+	patches := z.disk.find("zone").overlay.patches
 	if len(patches) != 2 || patches[0].tape != patches[1].tape {
 		t.Fatalf("%d patches, want one for each half, of one tape", len(patches))
 	}
