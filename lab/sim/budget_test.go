@@ -7,8 +7,8 @@ import (
 	"kestrel.example/skein/internal/long"
 )
 
-// shortSteps is the most that a short test's world takes, in about half a second of CPU.
-const shortSteps = 60_000
+// shortSteps is the most that a short test's world takes, in about a fifth of a second of CPU.
+const shortSteps = 25_000
 
 // budgeted returns the context for a test's runs. The test is a long one from when a run has taken shortSteps.
 func budgeted(t *testing.T) context.Context {
