@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/long"
 	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/internal/store/disk/memdisk"
 	"kestrel.example/skein/internal/store/logfile"
@@ -20,7 +21,7 @@ var modelSeeds = flag.Int("seeds", 200, "how many seeds TestAgainstTwin runs")
 // TestAgainstTwin drives a store and its twin with random calls, while the disk fills, rots, fails and
 // loses power between any two of its operations.
 func TestAgainstTwin(t *testing.T) {
-	for seed := range *modelSeeds {
+	for seed := range long.Seeds(*modelSeeds) {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
 			t.Parallel()
 			m := &model{t: t, rng: seeded(uint64(seed)), disk: memdisk.New(), keys: map[string]*wire.Bundle{}}
@@ -33,7 +34,7 @@ func TestAgainstTwin(t *testing.T) {
 
 // The same, where a sync that fails leaves its bytes readable but unwritten.
 func TestAgainstTwinWithDroppedWrites(t *testing.T) {
-	for seed := range *modelSeeds {
+	for seed := range long.Seeds(*modelSeeds) {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
 			t.Parallel()
 			m := &model{t: t, rng: seeded(uint64(seed)), disk: memdisk.New(), keys: map[string]*wire.Bundle{}}
@@ -45,7 +46,7 @@ func TestAgainstTwinWithDroppedWrites(t *testing.T) {
 
 // The same, where most messages are keyed, and many are retries.
 func TestRepeatsAgainstTwin(t *testing.T) {
-	for seed := range *modelSeeds {
+	for seed := range long.Seeds(*modelSeeds) {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
 			t.Parallel()
 			m := &model{t: t, rng: seeded(uint64(seed)), disk: memdisk.New(), keys: map[string]*wire.Bundle{}}
@@ -57,7 +58,7 @@ func TestRepeatsAgainstTwin(t *testing.T) {
 
 // The same, where a full disk gives no room however much is freed, but takes overwrites.
 func TestTrimmingInPlaceAgainstTwin(t *testing.T) {
-	for seed := range *modelSeeds {
+	for seed := range long.Seeds(*modelSeeds) {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
 			t.Parallel()
 			m := &model{t: t, rng: seeded(uint64(seed)), disk: memdisk.New(), keys: map[string]*wire.Bundle{}}

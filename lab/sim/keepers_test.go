@@ -21,7 +21,7 @@ func TestKeepersEndTheWakesOfSleepersThroughAKillAndAWipe(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r, err := Run(t.Context(), s, Options{MockCiphers: true})
+	r, err := Run(budgeted(t), s, Options{MockCiphers: true})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -36,7 +36,7 @@ func TestSeedsThatFoundBugsOfKeepers(t *testing.T) {
 		500193: "a keeper is wiped in the instant of its start",
 		400122: "there is no introducer, and every keeper that the pass names is replaced",
 	} {
-		if _, err := (Drawing{Size: 1, MockCiphers: true, Keepers: true}).Try(t.Context(), seed); err != nil {
+		if _, err := (Drawing{Size: 1, MockCiphers: true, Keepers: true}).Try(budgeted(t), seed); err != nil {
 			t.Errorf("%s: %.300v", story, err)
 		}
 	}

@@ -200,7 +200,7 @@ func (s *story) wait(d time.Duration) {
 				p.post(fmt.Sprint("chatter ", len(s.said)))
 			}
 		}
-		if err := s.world.runUntil(s.Context(), until); err != nil {
+		if err := s.world.runUntil(budgeted(s.T), until); err != nil {
 			s.Fatal(err)
 		}
 	}

@@ -147,6 +147,7 @@ func (s *Syncer) Down(now mono.Time, p *mesh.Peer) {
 	}
 	s.exchanges.Reset(p)
 	s.lose(now, p)
+	s.Compared = slices.DeleteFunc(s.Compared, (*mesh.Peer).Gone)
 	s.Changed(now)
 	if len(s.member.Peers()) == 0 {
 		s.lostLastLink(now)

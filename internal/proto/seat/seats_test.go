@@ -9,6 +9,7 @@ import (
 
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/long"
 )
 
 var room, message = wire.ChannelID{1}, wire.ID{Height: 1}
@@ -221,6 +222,7 @@ func quorum(words map[word]bool) bool {
 
 // A message is kept once two receipts agree. No two answers that are given after that may agree without it.
 func TestNoInterleavingHidesAKeptMessage(t *testing.T) {
+	long.Skip(t)
 	kept := 0
 	for seed := range uint64(600) {
 		kept += interleave(t, seed)
