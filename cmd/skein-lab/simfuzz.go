@@ -15,6 +15,8 @@ import (
 const (
 	// fuzzProgressEvery is how many seeds pass between two lines of progress.
 	fuzzProgressEvery = 1000
+	// keepersEvery is how rare keepers are in a range of seeds, if no flag asks for another kind of run.
+	keepersEvery = 4
 	// maxFuzzSize keeps a seed to about 10^8 deliveries.
 	maxFuzzSize = 100
 )
@@ -29,7 +31,7 @@ func fuzzCommand(ctx context.Context, args []string) error {
 	overrun := flags.Bool("overrun", false, "draw a few phones that trim, and more messages than they remember the IDs of")
 	noRetries := flags.Bool("no-retries", false, "leave out retries after a set-back, second devices and giving up after a time")
 	owned := flags.Bool("owned", false, "make the channels owned ones, whose apps ban, appoint and redact")
-	keepers := flags.Bool("keepers", false, "add a fleet of keepers, with its faults and changes, and sleepers")
+	keepers := flags.Bool("keepers", false, "add a fleet of keepers, with its faults and changes, and sleepers (default: to every fourth seed of a range)")
 	mockCiphers := flags.Bool("mock-ciphers", true, mockCiphersUsage)
 	trace := flags.Bool("trace", false, "print all that a single seed's apps do and are told, to standard error")
 	rest, err := parseFlags(flags, args)
@@ -66,7 +68,8 @@ func replaySeed(ctx context.Context, seed int64, draw sim.Drawing, asJSON bool) 
 	return fmt.Errorf("%w: %w", errBroken, failure)
 }
 
-func trySeeds(ctx context.Context, first, count int64, draw sim.Drawing) error {
+// replayFlags returns those with which a single seed is drawn so.
+func replayFlags(draw sim.Drawing) string {
 	flags := fmt.Sprint("--size ", draw.Size)
 	if draw.NoCarriers {
 		flags += " --no-carriers"
@@ -83,20 +86,25 @@ func trySeeds(ctx context.Context, first, count int64, draw sim.Drawing) error {
 	if draw.Keepers {
 		flags += " --keepers"
 	}
+	return flags
+}
+
+func trySeeds(ctx context.Context, first, count int64, draw sim.Drawing) error {
 	var reached sim.Coverage
 	var taken, failed, deliveries atomic.Int64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for n := taken.Add(1); n <= count && ctx.Err() == nil; n = taken.Add(1) {
-				seed := first + n - 1
+				seed, draw := first+n-1, draw
+				draw.Keepers = draw.Keepers || seed%keepersEvery == 0 && !draw.Owned && !draw.Overrun
 				rep, err := draw.Try(ctx, seed)
 				if err == nil {
 					deliveries.Add(rep.Deliveries)
 					reached.Add(rep)
 				} else if ctx.Err() == nil {
 					failed.Add(1)
-					fmt.Printf("skein-lab fuzz --seed %d %s  # %v\n", seed, flags, err)
+					fmt.Printf("skein-lab fuzz --seed %d %s  # %v\n", seed, replayFlags(draw), err)
 				}
 				if n%fuzzProgressEvery == 0 && n < count {
 					fmt.Printf("about %d seeds tried\n", n)
