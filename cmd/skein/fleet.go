@@ -3,8 +3,10 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"text/tabwriter"
 	"time"
@@ -40,19 +42,23 @@ func (c *fleetNewCommand) Run() error {
 	for _, k := range c.Keepers {
 		keepers = append(keepers, fleet.Keeper(k))
 	}
-	return c.found(keepers)
+	err := c.found(keepers)
+	if err == nil {
+		fmt.Fprintf(os.Stderr, "Start each keeper with a copy of %s. The first start needs them all.\n", filepath.Join(c.Dir, listFile))
+	}
+	return err
 }
 
 type fleetPassCommand struct {
 	fleetFolder
 	Account  string        `required:"" placeholder:"NAME" help:"Who shares the limits. It can be revoked."`
 	Channels int64         `placeholder:"N" help:"The most channels that the account may have on one keeper."`
-	Bytes    int64         `placeholder:"BYTES" help:"The most that the account may store on one keeper."`
+	Bytes    size          `placeholder:"BYTES" help:"The most that the account may store on one keeper, such as 5GB."`
 	Expires  time.Duration `placeholder:"DURATION" help:"Admit no new channels after this time, such as 720h."`
 }
 
 func (c *fleetPassCommand) Run() error {
-	admission := fleet.Admission{Account: c.Account, Channels: c.Channels, Bytes: c.Bytes}
+	admission := fleet.Admission{Account: c.Account, Channels: c.Channels, Bytes: int64(c.Bytes)}
 	if c.Expires != 0 {
 		admission.Expires = time.Now().Add(c.Expires)
 	}
@@ -146,15 +152,18 @@ func (c *fleetReplaceCommand) Run(ctx context.Context) error {
 
 type fleetSetCommand struct {
 	fleetChange
-	ChannelBytes *int64         `placeholder:"BYTES" help:"The size at which a channel takes no more. 0 is no limit, here and below."`
-	RetainBytes  *int64         `placeholder:"BYTES" help:"Remove a channel's oldest messages beyond this size."`
+	ChannelBytes *size          `placeholder:"BYTES" help:"The size at which a channel takes no more, such as 100MB. 0 is no limit, here and below."`
+	RetainBytes  *size          `placeholder:"BYTES" help:"Remove a channel's oldest messages beyond this size."`
 	RetainAge    *time.Duration `placeholder:"DURATION" help:"Remove messages of this age, such as 720h."`
 }
 
 func (c *fleetSetCommand) Run(ctx context.Context) error {
+	if c.ChannelBytes == nil && c.RetainBytes == nil && c.RetainAge == nil {
+		return errors.New("give --channel-bytes, --retain-bytes or --retain-age")
+	}
 	return c.change(ctx, func(next *fleet.List) error {
-		setIfGiven(&next.Policy.ChannelBytes, c.ChannelBytes)
-		setIfGiven(&next.Policy.RetainBytes, c.RetainBytes)
+		setIfGiven(&next.Policy.ChannelBytes, (*int64)(c.ChannelBytes))
+		setIfGiven(&next.Policy.RetainBytes, (*int64)(c.RetainBytes))
 		setIfGiven(&next.Policy.RetainAge, c.RetainAge)
 		return nil
 	})

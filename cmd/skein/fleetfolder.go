@@ -6,9 +6,11 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -51,6 +53,20 @@ func (k *keeperArg) UnmarshalText(text []byte) error {
 	return (*keyArg)(&k.Key).UnmarshalText(text)
 }
 
+// size is a number of bytes on the command line, with a decimal unit or none.
+type size int64
+
+func (s *size) UnmarshalText(text []byte) error {
+	digits := strings.TrimRight(string(text), "KMGTB")
+	unit := map[string]int64{"": 1, "KB": 1e3, "MB": 1e6, "GB": 1e9, "TB": 1e12}[string(text[len(digits):])]
+	count, err := strconv.ParseInt(digits, 10, 64)
+	if err != nil || unit == 0 || count < 0 || count > math.MaxInt64/unit {
+		return fmt.Errorf("%.80q is not a size, such as 4096 or 5GB", text)
+	}
+	*s = size(count * unit)
+	return nil
+}
+
 type fleetFolder struct {
 	Dir string `arg:"" type:"path" help:"The fleet's folder, with its key and its list."`
 }
@@ -85,6 +101,9 @@ func (f fleetFolder) save(list *fleet.List) error {
 }
 
 func (f fleetFolder) load() (ed25519.PrivateKey, *fleet.List, error) {
+	if !f.exists() {
+		return nil, nil, fmt.Errorf("%s holds no fleet", f.Dir)
+	}
 	key, err := readKey(filepath.Join(f.Dir, operatorFile))
 	if err != nil {
 		return nil, nil, err
@@ -118,8 +137,8 @@ type fleetChange struct {
 
 // change stores the next list before any keeper sees it, so that no number is used twice.
 func (c fleetChange) change(ctx context.Context, edit func(next *fleet.List) error) error {
-	if !c.exists() {
-		return fmt.Errorf("%s holds no fleet", c.Dir)
+	if _, _, err := c.load(); err != nil { // or locking would make the folder
+		return err
 	}
 	lock, err := disk.OS(c.Dir)
 	if err != nil {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/x509"
@@ -11,6 +12,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -37,6 +39,12 @@ func (c *keeperInitCommand) Run() error {
 	if _, err := os.Lstat(c.KeyFile); err == nil {
 		return fmt.Errorf("--key-file: %s exists; a keeper that has a key needs no init", c.KeyFile)
 	}
+	if c.KeyFile != "" { // init works only once on a folder, so find out first whether the key can be written
+		err := os.MkdirAll(filepath.Dir(c.KeyFile), 0o700)
+		if err = cmp.Or(err, os.WriteFile(c.KeyFile, nil, 0o600), os.Remove(c.KeyFile)); err != nil {
+			return fmt.Errorf("--key-file: %w", err)
+		}
+	}
 	key, err := skein.InitKeeper(c.Dir)
 	if err == nil && c.KeyFile != "" {
 		err = writeKey(c.KeyFile, key)
@@ -61,8 +69,8 @@ type keeperRunCommand struct {
 	List    string `type:"existingfile" placeholder:"FILE" help:"A copy of the fleet's list, however old. Only a new or wiped folder needs one."`
 	KeyFile string `type:"existingfile" aliases:"key" placeholder:"FILE" help:"The key that init wrote (default: the folder's)."`
 	Listen  string `placeholder:"HOST:PORT" help:"The UDP address to answer on (default: the port in the list, or 7500 for a keeper that is not on it)."`
-	Disk    int64  `placeholder:"BYTES" help:"Take no more from phones once all channels have this size."`
 	Uplink  uint   `placeholder:"MBIT" help:"How many Mbit/s it can send (default: 1000). Beyond a third of that, awake members send phones their backlogs."`
+	Disk    size   `placeholder:"BYTES" help:"Take no more from phones once all channels have this size, such as 500GB."`
 
 	PushGateway   string `placeholder:"URL" help:"Push new messages to the endpoints under this URL, and to no others."`
 	PushTokenFile string `type:"existingfile" placeholder:"FILE" help:"A bearer token for the push gateway."`
@@ -74,7 +82,7 @@ func (c *keeperRunCommand) Run(ctx context.Context) (err error) {
 	frugal.UseAllCores() // unlike a phone, it has handshakes for every core
 	log, flushLog := c.startLog()
 	defer flushLog()
-	node, options := skein.Options{Listen: c.Listen, Logger: log}, skein.KeeperOptions{MaxBytes: c.Disk, UplinkMbit: c.Uplink}
+	node, options := skein.Options{Listen: c.Listen, Logger: log}, skein.KeeperOptions{MaxBytes: int64(c.Disk), UplinkMbit: c.Uplink}
 	if options.PushGateway, err = pushGateway(c.PushGateway, c.PushTokenFile); err != nil {
 		return err
 	}

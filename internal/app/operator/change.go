@@ -37,7 +37,7 @@ func CheckChange(ctx context.Context, operator ed25519.PrivateKey, present, next
 		for _, s := range seats {
 			switch r := reports[s.Keeper]; {
 			case r.Status == nil:
-				return fmt.Errorf("%w: no keeper of this fleet with the key %s answers at %v", ErrRisky, r.Key, r.Addr)
+				return fmt.Errorf("%w: no keeper of this fleet with the key %s answers at %v (a new one listens on port 7500 unless it has --listen)", ErrRisky, r.Key, r.Addr)
 			case s.Since < next.Number && (r.Status.List < present.Number || r.Status.Unfilled > 0):
 				return fmt.Errorf("%w: the keeper at %v has yet to fill its own seats", ErrRisky, r.Addr)
 			}
@@ -50,7 +50,7 @@ func CheckChange(ctx context.Context, operator ed25519.PrivateKey, present, next
 // It waits for no silent keeper whose seats stay as they are: that one gets the list from the others.
 func Publish(ctx context.Context, operator ed25519.PrivateKey, present, next *fleet.List, progress func(string)) error {
 	gone := slices.DeleteFunc(slices.Clone(present.Keepers), func(k fleet.Keeper) bool { return next.Index(k.Key) >= 0 })
-	for ; ; gone = nil {
+	for round := 0; ; round, gone = round+1, nil {
 		reports, err := Ask(ctx, operator, slices.Concat(next.Keepers, gone), seat.PublishRequest(next))
 		if err != nil {
 			return err
@@ -59,7 +59,9 @@ func Publish(ctx context.Context, operator ed25519.PrivateKey, present, next *fl
 		if why == "" {
 			return nil
 		}
-		progress(why)
+		if round > 0 { // no keeper has a list on disk as soon as it gets it
+			progress(why)
+		}
 		time.Sleep(askEvery)
 	}
 }
