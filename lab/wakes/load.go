@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/invite"
@@ -16,8 +17,12 @@ import (
 	"kestrel.example/skein/internal/proto/visit"
 )
 
-// mostDeps is fewer than a message has room for.
-const mostDeps = 100
+const (
+	// mostDeps is fewer than a message has room for.
+	mostDeps = 100
+	// lingerFor is longer than a session delays an acknowledgement.
+	lingerFor = 15 * time.Millisecond
+)
 
 // Phones is the load on a fleet.
 type Phones struct {
@@ -120,10 +125,18 @@ func (p *Phones) newPhone() (*author, error) {
 	})
 }
 
+// linger has an author acknowledge its receipts, as a phone does, before it may write again.
+func (p *Phones) linger(ctx context.Context, a *author) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lingerFor)
+	defer cancel()
+	_ = a.Await(ctx, func() bool { return false }) // it ends by the timeout
+	p.authors <- a
+}
+
 // Send gives a message to all three keepers, and waits until it is kept.
 func (p *Phones) Send(ctx context.Context) error {
 	c, a := &p.channels[Pick(len(p.channels))], <-p.authors
-	defer func() { p.authors <- a }()
+	defer func() { go p.linger(ctx, a) }()
 	c.mu.Lock()
 	deps := c.heads[max(0, len(c.heads)-mostDeps):]
 	c.mu.Unlock()

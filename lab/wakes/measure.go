@@ -47,25 +47,28 @@ type Result struct {
 	Rates
 	Woken, Sent Outcome
 	used        usage
+	// took exceeds the duration by what the last calls needed.
+	took time.Duration
 }
 
 // Measure puts a load on servers.
 func Measure(ctx context.Context, servers *Servers, load Load, rates Rates) (Result, error) {
 	r := Result{Rates: rates}
 	before, err := servers.usage()
+	began := time.Now()
 	var loads sync.WaitGroup
 	loads.Go(func() { r.Woken = Run(ctx, rates.Wakes, rates.Duration, load.Wake) })
 	loads.Go(func() { r.Sent = Run(ctx, rates.Sends, rates.Duration, load.Send) })
 	time.Sleep(rates.Duration)
 	loads.Wait()
 	after, laterErr := servers.usage()
-	r.used = usage{after.first - before.first, after.all - before.all, after.resident}
+	r.took, r.used = time.Since(began), usage{after.first - before.first, after.all - before.all, after.resident}
 	return r, errors.Join(err, laterErr)
 }
 
 func (r Result) String() string {
 	text := fmt.Sprintf("%d wakes and %d sends a second: %.2f cores and %d MB at the first server, %.2f cores at all three",
-		r.Wakes, r.Sends, r.used.first.Seconds()/r.Duration.Seconds(), r.used.resident/1e6, r.used.all.Seconds()/r.Duration.Seconds())
+		r.Wakes, r.Sends, r.used.first.Seconds()/r.took.Seconds(), r.used.resident/1e6, r.used.all.Seconds()/r.took.Seconds())
 	if r.Wakes > 0 {
 		text += "\n  wakes: " + r.Woken.String()
 	}
