@@ -17,6 +17,9 @@ const (
 	guestIdle = callerIdle + 5*time.Second
 	// maxGuests bounds a server's sessions, and maxGreetings the handshakes that wait for a core. Further hellos get no answer.
 	maxGuests, maxGreetings = 1 << 18, 2048
+	// Nor do they while a handshake has waited for longestQueue. A caller makes its hello anew after helloLife, so with a longer
+	// queue all the work would be for nothing.
+	longestQueue = helloLife / 10
 	// A session ends if its buffers hold more than maxHeld bytes, or more than fairHeld while all together hold maxHeldByAll.
 	// Its caller then begins another.
 	maxHeld, fairHeld, maxHeldByAll = 8 * MaxMessage, 64 << 10, 512 << 20
@@ -63,7 +66,25 @@ func (r Request) Answer(answer []byte) {
 // Guests returns how many sessions the server has.
 func (e *Endpoint) Guests() int { return len(e.guests) }
 
-func (e *Endpoint) receiveHello(from netip.AddrPort, packet []byte) {
+// Load is what callers have asked of a server.
+type Load struct {
+	Sessions int `json:"sessions"`
+	// Handshakes counts those since the start, and TurnedAway the hellos for which it had no time or room.
+	Handshakes uint64 `json:"handshakes"`
+	TurnedAway uint64 `json:"turned_away"`
+}
+
+// Load returns a snapshot.
+func (e *Endpoint) Load() Load { return Load{e.Guests(), e.handshakes, e.turnedAway} }
+
+func (e *Endpoint) overloaded(now mono.Time) bool {
+	for len(e.line) > 0 && e.greetings[e.line[0].session] != e.line[0] {
+		e.line[0], e.line = nil, e.line[1:]
+	}
+	return len(e.guests) >= maxGuests || len(e.line) >= maxGreetings || len(e.line) > 0 && now.Sub(e.line[0].cameAt) > longestQueue
+}
+
+func (e *Endpoint) receiveHello(now mono.Time, from netip.AddrPort, packet []byte) {
 	mark := fingerprintOf(packet)
 	switch g, pending := e.guests[mark.session], e.greetings[mark.session]; {
 	case g != nil:
@@ -75,12 +96,14 @@ func (e *Endpoint) receiveHello(from netip.AddrPort, packet []byte) {
 		if pending.fingerprint == mark {
 			pending.copies = 1
 		}
-	case len(e.guests) < maxGuests && len(e.greetings) < maxGreetings:
-		hello, packet, seed := &greeting{fingerprint: mark}, slices.Clone(packet), make([]byte, 32)
+	case e.overloaded(now):
+		e.turnedAway++
+	default:
+		hello, packet, seed := &greeting{fingerprint: mark, cameAt: now}, slices.Clone(packet), make([]byte, 32)
 		if _, err := io.ReadFull(e.config.Entropy, seed); err != nil {
 			return
 		}
-		e.greetings[mark.session] = hello
+		e.greetings[mark.session], e.line = hello, append(e.line, hello)
 		e.config.Jobs.Start(offload.Job{
 			Run:  func() { hello.answer(e.self, bytes.NewReader(seed), packet) },
 			Done: func(now mono.Time) { e.admit(now, from, hello) },
@@ -92,6 +115,7 @@ func (e *Endpoint) admit(now mono.Time, from netip.AddrPort, hello *greeting) {
 	if delete(e.greetings, hello.session); hello.reply == nil {
 		return
 	}
+	e.handshakes++
 	g := &guest{hello: hello.fingerprint, key: hello.from}
 	g.stream = e.newStream(now, from, slices.Concat([]byte{kindWelcome}, hello.session[:], hello.reply), hello.out, hello.in, serverWindow)
 	g.unproved, g.hellos = true, 1+hello.copies

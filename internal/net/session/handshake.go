@@ -7,6 +7,7 @@ import (
 
 	"github.com/flynn/noise"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
 )
@@ -73,6 +74,7 @@ func fingerprintOf(hello []byte) (f fingerprint) {
 // greeting is a server's handshake.
 type greeting struct {
 	fingerprint
+	cameAt mono.Time
 	// copies counts those of the hello that have come meanwhile.
 	copies int
 	// reply is nil if the hello is forged.

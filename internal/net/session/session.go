@@ -74,6 +74,9 @@ type Endpoint struct {
 	dialled   map[id]*caller
 	guests    map[id]*guest
 	greetings map[id]*greeting
+	// line has the greetings in the order in which they came, and some that have ended.
+	line                   []*greeting
+	handshakes, turnedAway uint64
 	// held counts the bytes in the buffers of all guests.
 	held int
 	// trip is the round trip that a caller last had, which is the best guess for a new one.
@@ -132,7 +135,7 @@ func (e *Endpoint) Receive(now mono.Time, from netip.AddrPort, packet []byte) {
 	switch session := id(packet[1:]); packet[0] {
 	case kindHello:
 		if e.Handler != nil && e.expects(now, from) {
-			e.receiveHello(from, packet)
+			e.receiveHello(now, from, packet)
 		}
 	case kindToServer:
 		if g := e.guests[session]; g != nil && g.addr == from {

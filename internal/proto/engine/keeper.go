@@ -65,6 +65,9 @@ func (n *Node) Call(call *session.Call) (cancel func()) {
 	return func() { n.sessions().Cancel(call) }
 }
 
+// Load returns that of the node's sessions.
+func (n *Node) Load() session.Load { return n.sessions().Load() }
+
 // InCommit has a commit call run, and then has finish called with its result.
 func (n *Node) InCommit(run func() error, finish func(error)) {
 	n.enqueue(n.now, func() *task { return &task{run: run, finish: finish} })

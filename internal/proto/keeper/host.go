@@ -118,5 +118,6 @@ func (h *host) Usage() seat.Usage {
 		usage.DiskError = fault.Error()
 	}
 	usage.Pushed, usage.PushesPutOff = k.node.Pushes()[push.Sent], k.node.Pushes()[push.Later]
+	usage.Stored, usage.Load = k.stored, k.node.Load()
 	return usage
 }

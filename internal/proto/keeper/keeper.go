@@ -51,6 +51,8 @@ type Keeper struct {
 	// unlinked holds the channels that have yet to seek links. The newest does so at seekAt.
 	unlinked []*kept
 	seekAt   mono.Time
+	// stored is that of the status.
+	stored uint64
 }
 
 // Start makes a node that has just been opened a keeper. It syncs.
@@ -145,6 +147,8 @@ func (k *Keeper) Event(e engine.Event) {
 	case engine.Readable:
 		if c.End().Index < c.entries { // damage has cut its log
 			k.seats.Lost(now, e.Channel)
+		} else {
+			k.stored += c.End().Index - c.entries
 		}
 		k.grown(now, c)
 	case engine.Missing:

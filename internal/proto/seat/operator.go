@@ -8,6 +8,7 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/session"
 )
 
 // lossesKept is how many accepted losses a record lists.
@@ -34,7 +35,7 @@ type Status struct {
 	Usage
 }
 
-// Usage is what a keeper stores, and has pushed.
+// Usage is what a keeper stores, and has done.
 type Usage struct {
 	Channels int   `json:"channels"`
 	Bytes    int64 `json:"bytes"`
@@ -46,6 +47,9 @@ type Usage struct {
 	// Pushed counts the pushes that the gateway has taken since the start, and PushesPutOff those that it could not take then.
 	Pushed       uint64 `json:"pushed"`
 	PushesPutOff uint64 `json:"pushes_put_off"`
+	// Stored counts the messages that have entered its logs since the start.
+	Stored uint64 `json:"stored"`
+	session.Load
 }
 
 // Account is what the channels of one account take.
