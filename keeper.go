@@ -12,6 +12,7 @@ import (
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/triage"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/keeper"
 	"kestrel.example/skein/internal/proto/push"
@@ -27,6 +28,7 @@ const unlistedKeeper = ":7500"
 type Keeper struct {
 	node  *Node
 	inner *keeper.Keeper
+	conn  *triage.Conn
 }
 
 // KeeperStatus describes a keeper's seats and what it stores.
@@ -92,6 +94,8 @@ func OpenKeeper(dir string, o Options, options KeeperOptions) (*Keeper, error) {
 			hooks.Keeping(n.engine)
 		}
 		n.engine.SetKeeperUplink(float64(options.UplinkMbit))
+		k.conn = triage.Wrap(n.socket.conn)
+		n.socket.conn = k.conn
 		k.inner, err = keeper.Start(n.alarm.now(), n.engine, config)
 		return err
 	}
@@ -133,7 +137,10 @@ func (k *Keeper) Addr() string { return k.node.LocalAddr().String() }
 // Status returns a snapshot, and the traffic since the start.
 func (k *Keeper) Status() (status KeeperStatus, traffic Traffic) {
 	k.node.step(func(_ *engine.Node, now mono.Time) { status = k.inner.Status(now) })
-	return status, k.node.Traffic()
+	shed, refused := k.conn.Losses()
+	traffic = k.node.Traffic()
+	status.TurnedAway, traffic.WriteErrors = status.TurnedAway+shed, traffic.WriteErrors+refused
+	return status, traffic
 }
 
 // Close stops the keeper, and frees its socket and folder. It may be called again.
