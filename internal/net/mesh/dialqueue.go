@@ -89,9 +89,11 @@ func (n *Node) serveDials(now mono.Time) mono.Time {
 		}
 		g := q.waiting[0]
 		q.waiting[0], q.waiting = nil, q.waiting[1:]
-		if delete(q.ranks, g); !g.left && !g.asleep {
+		if delete(q.ranks, g); g.left || g.asleep {
+			continue
+		}
+		if g.tick(now); len(g.pending)+len(g.rendezvous.visits) > 0 { // one with nobody to ask waits for no answer
 			q.opening = append(q.opening, dialTurn{g, now})
-			g.tick(now)
 		}
 	}
 	if len(q.opening) == 0 {
