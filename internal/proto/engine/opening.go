@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"slices"
 
 	"kestrel.example/skein/internal/folder"
@@ -29,6 +30,9 @@ func (n *Node) openStored() error {
 			return nil
 		}
 	}
+	if len(jobs) >= journalFirst {
+		jobs = inRuns(jobs)
+	}
 	_ = disk.SideBySide(n.config.FS, jobs) // each keeps its own error
 	if n.config.Opened != nil {
 		n.now = n.config.Opened()
@@ -44,6 +48,20 @@ func (n *Node) openStored() error {
 		n.makeJournal()
 	}
 	return nil
+}
+
+// inRuns joins many short jobs into a few long ones, so that the cores need not wait for each other after each.
+func inRuns(jobs []disk.SyncFunc) (runs []disk.SyncFunc) {
+	const count = 16
+	for run := range slices.Chunk(jobs, (len(jobs)+count-1)/count) {
+		runs = append(runs, func() (err error) {
+			for _, job := range run {
+				err = errors.Join(err, job())
+			}
+			return err
+		})
+	}
+	return runs
 }
 
 // journalFirst is the count of channels from which the start makes the journal. Its first commits would be too long without.
