@@ -6,11 +6,27 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"os/exec"
+	"runtime/debug"
 	"time"
 
 	"kestrel.example/skein"
 	"kestrel.example/skein/lab/wakes"
 )
+
+// pinned is a network whose first server runs on a list of CPUs, unless that is empty.
+type pinned struct {
+	wakes.Loopback
+	cpus string
+}
+
+func (p pinned) Start(server int, cmd *exec.Cmd) error {
+	if server == 0 && p.cpus != "" {
+		cmd.Args = append([]string{"taskset", "-c", p.cpus}, cmd.Args...)
+		cmd.Path, cmd.Err = exec.LookPath(cmd.Args[0])
+	}
+	return cmd.Start()
+}
 
 func wakesCommand(ctx context.Context, args []string) error {
 	flags := newFlags("wakes SKEIN [flags]")
@@ -19,6 +35,7 @@ func wakesCommand(ctx context.Context, args []string) error {
 	sendRate := flags.Int("sends", 2000, "messages a second, to all three")
 	duration := flags.Duration("duration", 20*time.Second, "how long each load lasts")
 	port := flags.Int("port", 7500, "the first of the keepers' three ports on loopback")
+	cpus := flags.String("cpus", "", "give the keeper that is woken these CPUs, such as 0-7; start this command on the others, with taskset")
 	rest, err := parseFlags(flags, args)
 	switch {
 	case err != nil:
@@ -33,7 +50,8 @@ func wakesCommand(ctx context.Context, args []string) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	fleet, err := wakes.StartFleet(ctx, rest[0], dir, wakes.Loopback(*port))
+	debug.SetGCPercent(1000) // the load's own pauses count as waits, and its heap is small
+	fleet, err := wakes.StartFleet(ctx, rest[0], dir, pinned{wakes.Loopback(*port), *cpus})
 	defer fleet.Stop()
 	if err != nil {
 		return err
