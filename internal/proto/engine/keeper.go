@@ -108,24 +108,10 @@ func (c *Channel) TakeFromSibling(from wire.Key, raws [][]byte) {
 	(*visited)(c).Take(from, raws, func(mono.Time) {})
 }
 
-// ShowFleet tells the channel's members of the keeper's list, which follows former.
-func (c *Channel) ShowFleet(former *fleet.List) {
-	c.dismissKeepers(former, c.Fleet())
+// ShowFleet tells the channel's roll and its neighbours of its list.
+func (c *Channel) ShowFleet() {
+	c.roll.SetFleet(c.now(), c.Fleet(), c.id)
 	c.tellFleet()
-}
-
-// dismissKeepers keeps recoveries from waiting for absent keepers that have lost their seats. Former may be nil.
-func (c *Channel) dismissKeepers(former, present *fleet.List) {
-	if former == nil {
-		return
-	}
-	seats := present.Seats(c.id)
-	for _, k := range former.Seats(c.id) {
-		if !slices.ContainsFunc(seats[:], func(seated fleet.Keeper) bool { return seated.Key == k.Key }) {
-			c.roll.Dismiss(c.now(), k.Addr)
-			c.touch()
-		}
-	}
 }
 
 // linksToPhones reports whether a keeper has a neighbour that is no keeper. Its siblings get a deposit from its author, or else by a poll.

@@ -90,6 +90,7 @@ func (k *Keeper) conform(s *engine.Settings) (changed bool) {
 
 // follow brings an open channel in line with the list.
 func (k *Keeper) follow(now mono.Time, c *kept) {
+	c.ShowFleet()
 	if settings := c.Settings(); k.seats.Seated(c.ID()) && k.conform(&settings) {
 		k.node.Join(now, settings, func(*engine.Channel, error) {})
 	}

@@ -86,12 +86,11 @@ func (h *host) Fetch(id wire.ChannelID, from fleet.Keeper, heads []wire.ID) {
 	}
 }
 
-func (h *host) Listed(former *fleet.List) {
+func (h *host) Listed() {
 	k, now := (*Keeper)(h), h.node.Now()
 	k.advertise(now)
 	for _, c := range k.node.Channels() {
 		k.follow(now, k.channels[c.ID()])
-		c.ShowFleet(former)
 	}
 }
 

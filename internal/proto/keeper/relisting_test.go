@@ -60,3 +60,22 @@ func TestAHealedKeeperSoonCountsAgain(t *testing.T) {
 		ann.keep("with the healed one")
 	}
 }
+
+func TestARestoredMemberWaitsForNoKeeperThatCameAndWentSinceItsBackup(t *testing.T) {
+	w := newWorld(t)
+	ann, bob := w.attached(1), w.attached(1)
+	bob.keep("before")
+	w.run(time.Minute)
+	backup := bob.phone.disk.Clone()
+	bob.keep("after")
+	for k := w.keepers[0]; len(w.keepers) < 5; k = w.keepers[len(w.keepers)-1] {
+		w.succeed(k.listed(), w.newKeeper())
+		ann.keep("news")
+		w.run(15 * time.Second)
+	}
+	bob.phone.disk = backup
+	bob.phone.start()
+	bob.Channel = bob.phone.Channel(secret(1).Channel())
+	w.within(time.Minute, "the recovery", func() bool { return bob.Recovering() != "" })
+	w.within(100*time.Second, "its end", func() bool { return bob.Recovering() == "" })
+}

@@ -177,7 +177,7 @@ func (k *keeper) Ticket(c wire.ChannelID) []byte   { return c[:] }
 func (k *keeper) Has(c wire.ChannelID, id wire.ID) bool {
 	return k.w.trimmed(id) || slices.Contains(k.logs[c], id)
 }
-func (k *keeper) Listed(*fleet.List)       {}
+func (k *keeper) Listed()                  {}
 func (k *keeper) Release(c wire.ChannelID) { k.released = append(k.released, c) }
 func (k *keeper) Usage() Usage             { return Usage{} }
 

@@ -61,9 +61,9 @@ func (s *Seats) save() {
 	s.host.Save(s.record, func(now mono.Time, err error) {
 		if s.writing = false; err != nil {
 			s.saveAt = now.Add(saveRetry)
-		} else if former := s.list; list != former {
+		} else if list != s.list {
 			s.adopt(now, list)
-			s.host.Listed(former)
+			s.host.Listed()
 		}
 	})
 }

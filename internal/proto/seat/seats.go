@@ -43,7 +43,7 @@ type Host interface {
 	Fetch(channel wire.ChannelID, from fleet.Keeper, heads []wire.ID)
 
 	// Listed says that List has changed.
-	Listed(former *fleet.List)
+	Listed()
 	// Release says that a channel's seat has gone to another keeper, and that all three now have what this one had.
 	Release(wire.ChannelID)
 	Usage() Usage
