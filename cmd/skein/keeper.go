@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -80,6 +81,9 @@ type keeperRunCommand struct {
 
 func (c *keeperRunCommand) Run(ctx context.Context) (err error) {
 	frugal.UseAllCores() // unlike a phone, it has handshakes for every core
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(200) // each collection goes through thousands of channels
+	}
 	log, flushLog := c.startLog()
 	defer flushLog()
 	node, options := skein.Options{Listen: c.Listen, Logger: log}, skein.KeeperOptions{MaxBytes: int64(c.Disk), UplinkMbit: c.Uplink}
