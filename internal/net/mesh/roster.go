@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"math/bits"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -63,7 +64,7 @@ func (g *Group) wantsRoster() bool {
 	}
 	anchor := g.linkTo(r.anchor)
 	costly := anchor != nil && (anchor.Relayed || !anchor.Public && g.demand == Idle)
-	return r.asks > 0 && (costly || r.lonely || g.linksLeft() < g.fewest())
+	return r.asks > 0 && (r.spared == nil || !r.lonely) && (costly || r.lonely || g.linksLeft() < g.fewest())
 }
 
 // linksLeft returns how many links are up, or 0 if none answers its probes. A member that may be cut off so dials
@@ -130,8 +131,21 @@ func (g *Group) noteSilence(now mono.Time, p *Peer) {
 	}
 }
 
+// Spare has a roster that names only these addresses count as empty, until it is called with none.
+func (g *Group) Spare(now mono.Time, addrs []netip.AddrPort) {
+	r := &g.rendezvous
+	if r.spared != nil && addrs == nil && r.lonely {
+		r.eldest, r.rosters, r.asks, r.askAt = false, 0, firstAsks, now
+		g.wake(now)
+	}
+	r.spared = addrs
+}
+
 func (g *Group) receiveRoster(now mono.Time, v *visit, answer *introducer.Answer) {
 	r := &g.rendezvous
+	if other := func(c link.Contact) bool { return !slices.Contains(r.spared, c.Addr) }; !slices.ContainsFunc(answer.Seniors, other) && !slices.ContainsFunc(answer.Others, other) {
+		answer = &introducer.Answer{Rank: answer.Rank}
+	}
 	if r.rank != answer.Rank {
 		r.rank, r.anchor, r.rosters, r.asks = answer.Rank, 0, 0, firstAsks
 	} else if now.Sub(r.askAt) > maxPause {

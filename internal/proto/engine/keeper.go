@@ -12,6 +12,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/history"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk"
 )
@@ -37,7 +38,9 @@ type keeperPart struct {
 type keptPart struct {
 	// siblingsTop is the height up to which it logs past its quota.
 	siblingsTop uint64
-	seeksLinks  bool
+	// resting is true while it seeks links to phones only.
+	seeksLinks, resting bool
+	restsSince          mono.Time
 }
 
 // Keep makes the node a keeper.
@@ -156,10 +159,31 @@ func (c *Channel) awaitsTurn() bool { return c.settings.Ticket != nil && !c.seek
 
 // SeekLinks ends that. A keeper's channels take turns at it, or their handshakes would crowd out the phones after each start.
 func (c *Channel) SeekLinks() {
-	if c.seeksLinks = true; c.left {
+	if c.left {
 		return
 	}
-	if c.useIntroducers(); len(c.Introducers()) == 0 {
+	var siblings []netip.AddrPort
+	for _, k := range c.Fleet().Seats(c.id) {
+		siblings = append(siblings, k.Addr)
+	}
+	c.seeksLinks, c.resting, c.restsSince = true, true, c.now()
+	c.group.Spare(c.now(), siblings)
+	c.useIntroducers()
+	c.tickResting()
+}
+
+// tickResting links a keeper's channel to its siblings once it has use for more than their polls. Most never have.
+func (c *Channel) tickResting() {
+	if !c.resting || len(c.peers()) == 0 && c.owned == nil && !c.settings.Departing && !c.isRecovering() && !c.Mending() && len(c.wanted())+len(c.graph.Gaps()) == 0 {
+		return
+	}
+	// One that joins gives up what is missing by itself. This one has long had all that its siblings have.
+	if _, view, _ := c.node.keeper.Seat(c.id); c.settings.Joining && view != (fleet.View{}) && c.now().Sub(c.restsSince) > history.MissingAfter {
+		c.newcomer = false
+		c.amend(func(s *Settings) { s.Joining = false })
+	}
+	c.resting = false
+	if c.group.Spare(c.now(), nil); len(c.Introducers()) == 0 {
 		c.dialKeepers()
 	}
 }

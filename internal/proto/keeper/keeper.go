@@ -21,8 +21,8 @@ import (
 const (
 	// passEvery is how often a channel with a missing message is checked for a reason to pass it.
 	passEvery = time.Second
-	// seekEvery is the pause between two channels' first search for links, each of which takes a few milliseconds of a core.
-	seekEvery = 25 * time.Millisecond
+	// Every seekEvery, seekers channels begin their first search for links. One with members awake takes milliseconds of a core.
+	seekEvery, seekers = 250 * time.Millisecond, 10
 )
 
 // Config is what a keeper takes from its operator and its machine.
@@ -48,7 +48,7 @@ type Keeper struct {
 	// gapped holds the channels with a missing message, until passAt.
 	gapped []*kept
 	passAt mono.Time
-	// unlinked holds the channels that have yet to seek links. The newest does so at seekAt.
+	// unlinked holds the channels that have yet to seek links. The newest do so at seekAt.
 	unlinked []*kept
 	seekAt   mono.Time
 	// stored is that of the status.
@@ -176,8 +176,10 @@ func (k *Keeper) Deadline() mono.Time {
 func (k *Keeper) Tick(now mono.Time) {
 	k.seats.Tick(now)
 	if len(k.unlinked) > 0 && k.seekAt <= now {
-		newest := len(k.unlinked) - 1
-		k.unlinked[newest].SeekLinks()
+		newest := max(0, len(k.unlinked)-seekers)
+		for _, c := range k.unlinked[newest:] {
+			c.SeekLinks()
+		}
 		k.unlinked, k.seekAt = k.unlinked[:newest], now.Add(seekEvery)
 	}
 	if k.passAt > now {

@@ -187,3 +187,17 @@ func TestRecoveryDoesNotWaitForAReplacedKeeper(t *testing.T) {
 		w.within(2*time.Minute, "the recovery", func() bool { return restored.Recovering() == "" && restored.Holds(id) })
 	}
 }
+
+func TestSiblingsLinkOnlyInAChannelThatHasAPhone(t *testing.T) {
+	w := newWorld(t)
+	w.keepers[0].keeper.AdmitTicket(fleet.Ticket{Secret: secret(1), Token: w.pass(fleet.Admission{Account: "app"}).Token})
+	links := func() int { return len(w.keepers[1].Channel(secret(1).Channel()).Status().Neighbours) }
+	if w.run(time.Minute); links() != 0 {
+		t.Errorf("%d links with no phone", links())
+	}
+	w.attached(1)
+	w.within(5*time.Second, "links to the phone and both siblings", func() bool { return links() == 3 })
+	if w.keepers[1].Channel(secret(1).Channel()).Settings().Joining {
+		t.Error("it would give up what is missing, like a newcomer")
+	}
+}
