@@ -97,6 +97,9 @@ func (f fleetFolder) exists() bool {
 }
 
 func (f fleetFolder) save(list *fleet.List) error {
+	if list.Huddled() > 0 && !list.Keepers[0].Addr.Addr().IsLoopback() {
+		fmt.Fprintf(os.Stderr, "warning: %d of %d shards have two keepers at one IP address, and can lose kept messages with that server\n", list.Huddled(), fleet.Shards)
+	}
 	return writeSetting(f.Dir, listFile, fleet.Pass{List: list}.String()+"\n")
 }
 

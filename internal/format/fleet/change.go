@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -40,6 +41,26 @@ func (l *List) Load() []int {
 	return load
 }
 
+// housemates counts a shard's other seats that share an IP address with a keeper, and so may fail with it.
+func (l *List) housemates(shard Shard, seat, keeper int) (count int) {
+	for i, other := range l.Shards[shard] {
+		if i != seat && l.Keepers[other.Keeper].Addr.Addr() == l.Keepers[keeper].Addr.Addr() {
+			count++
+		}
+	}
+	return count
+}
+
+// Huddled counts the shards that have two seats at one IP address.
+func (l *List) Huddled() (count int) {
+	for shard, seats := range l.Shards {
+		if l.housemates(Shard(shard), 0, seats[0].Keeper)+l.housemates(Shard(shard), 1, seats[1].Keeper) > 0 {
+			count++
+		}
+	}
+	return count
+}
+
 // Add gives a keeper its share of the seats, from those that have most. It may be one that was drained.
 func (l *List) Add(k Keeper) {
 	if !slices.Contains(l.Keepers, k) {
@@ -51,7 +72,7 @@ func (l *List) Add(k Keeper) {
 		most := load[added] + 1
 		for shard := range Shard(Shards) {
 			for i, seat := range l.Shards[shard] {
-				if load[seat.Keeper] > most && l.SeatOf(shard, added) < 0 {
+				if load[seat.Keeper] > most && l.SeatOf(shard, added) < 0 && l.housemates(shard, i, added) <= l.housemates(shard, i, seat.Keeper) {
 					taken, most = &l.Shards[shard][i], load[seat.Keeper]
 				}
 			}
@@ -76,7 +97,7 @@ func (l *List) Drain(key wire.Key) error {
 		}
 		load, heir := l.Load(), -1
 		for i := range l.Keepers {
-			if load[i] > 0 && l.SeatOf(shard, i) < 0 && (heir < 0 || load[i] < load[heir]) {
+			if load[i] > 0 && l.SeatOf(shard, i) < 0 && (heir < 0 || cmp.Or(l.housemates(shard, seat, i)-l.housemates(shard, seat, heir), load[i]-load[heir]) < 0) {
 				heir = i
 			}
 		}

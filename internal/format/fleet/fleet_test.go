@@ -136,3 +136,19 @@ func TestAChangeMovesOneSeatOfAShard(t *testing.T) {
 		}
 	})
 }
+
+func TestKeepersOfOneServerShareNoShard(t *testing.T) {
+	on := func(server, port byte) Keeper {
+		return Keeper{wire.Key{server, port}, netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, server}), uint16(port))}
+	}
+	l := Found([]Keeper{on(1, 1), on(2, 1), on(3, 1)})
+	for i := range byte(9) {
+		l.Add(on(1+i%3, 2+i/3))
+	}
+	if err := l.Drain(on(1, 1).Key); err != nil || l.Huddled() > 0 || slices.Max(l.Load()) > Shards/3 {
+		t.Errorf("%d shards are huddled, with the loads %v: %v", l.Huddled(), l.Load(), err)
+	}
+	if huddled := Found([]Keeper{on(1, 1), on(2, 1), on(2, 2)}).Huddled(); huddled != Shards {
+		t.Errorf("on two servers, %d shards are huddled", huddled)
+	}
+}
