@@ -56,8 +56,43 @@ The first workload missed the very fault that views are for. The last two rules 
 `skein-lab fuzz --keepers` runs whole nodes, with an operator that changes the fleet without waiting. Most of its first failures were the simulator's: it did not know that a newcomer may take its
 start from a keeper, or that a run is not over while only keepers have a message.
 
+## "Ready" needs a witness
+
+A keeper that was cut off for 7 s said "ready" until it heard of its fence. An operator who trusted that and stopped the next one had stopped the shard: `healed_keeper_is_falsely_ready` failed 4 of 6 runs.
+There were two causes. The status rested on the absence of bad news, and the hellos between siblings had backed off like a phone's, to 15 s.
+
+| Option | |
+| --- | --- |
+| Let a fenced keeper come back through one sibling | Still wrong, as above |
+| Withhold the view too while no sibling answers | Needless: a stale view agrees with none that counts |
+| **Ready only if a poll sent within 2.5 s has shown no fence** | No sibling can fence it for as long again. It counts from the sending, since an answer may be of any age. |
+| **A server repeats its hello every 0.25 s at worst** | Ready within 1 s of a heal, after cuts of 7 to 56 s (simulated, no loss) |
+
+The case then passed 6 of 6 on real nodes.
+
+A drain was slow for a like reason: keepers with no shard in common polled every 2 s, also while one was handing channels to the other. At five times a second its test takes 1.1 to 1.3 s, where it took 4.1.
+
+## A pass whose keepers are all gone
+
+Drawn seed 400122 replaced all three keepers, each on its own address, and had no introducer. A handshake is made for the keeper's key, so a successor cannot even read the hello.
+
+| Option | Why not |
+| --- | --- |
+| Dial those addresses through the mesh, which needs only the channel's secret | No keeper has a new channel's secret |
+| Answer any hello that does not open with the keeper's key | A stranger would get an answer |
+| Successors inherit the old keys | A lost key is the usual reason to replace one |
+| **An inquiry, sealed under the fleet's public key** | One more kind of packet. It needs no state: it goes with each repeated hello, and the list that it leads to is signed. |
+
+It also goes to a random other address of every list that the node has of that fleet. So one surviving address, or one channel that has followed the changes, is enough.
+
+## Not waiting for a keeper that is gone
+
+A recovery waits for every name on a roll, and a dead keeper never says that it has left. At first a member dismissed the absent names at a keeper's address in the moment that a list replaced it.
+A model-driven test found restored members waiting for ever: they learnt the name from a roll later. A member can also get the list while its link to the dead keeper still stands.
+An event was the wrong form for the rule. Now the name carries its seat, so anybody with a later list can tell at any time. A reserved folder number would have needed no new field, but one phone in 65,536 has drawn it.
+
 ## What is left
 
 - A rolled-back volume beside a second lost disk is not noticed. A plain copy of a folder is, by its time of birth.
-- A keeper's address is an IP address. A phone whose three keepers have all moved or gone needs a new pass, or a neighbour with the new list.
+- A keeper's address is an IP address. A phone whose list has no address left needs a new pass, or a neighbour with the new list.
 - The operator's key cannot be replaced.
