@@ -2,11 +2,11 @@ package link
 
 import (
 	"crypto/cipher"
-	"crypto/ecdh"
 	"crypto/ed25519"
 	"io"
 
 	"github.com/flynn/noise"
+	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -31,7 +31,7 @@ type Suite interface {
 type Secure struct{}
 
 // Exchange implements Suite.
-func (Secure) Exchange() noise.DHFunc { return &ephemeral{} }
+func (Secure) Exchange() noise.DHFunc { return ephemeral{noise.DH25519} }
 
 // Hash implements Suite.
 func (Secure) Hash() noise.HashFunc { return noise.HashSHA256 }
@@ -49,24 +49,17 @@ func (Secure) Verify(key wire.Key, message []byte, signature wire.Signature) boo
 	return wire.Direct{}.VerifySignature(key, message, signature)
 }
 
-// ephemeral is X25519 for one handshake. Unlike the library's, it derives each public key once,
-// which saves a third of the multiplications, and it does not fail on a weak key, after which the library would not
-// roll back. The Noise specification allows that; the shared secret still guards the exchange.
-type ephemeral struct{ private *ecdh.PrivateKey }
+// ephemeral is X25519. Unlike the Noise library's, it derives a public key from a table, in a quarter of the time, and it
+// does not fail on a weak key, after which that library would not roll back. The Noise specification allows that; the
+// shared secret still guards the exchange.
+type ephemeral struct{ noise.DHFunc }
 
-func (e *ephemeral) GenerateKeypair(entropy io.Reader) (noise.DHKey, error) {
-	seed := make([]byte, e.DHLen())
-	must(io.ReadFull(entropy, seed))
-	e.private = must(ecdh.X25519().NewPrivateKey(seed))
-	return noise.DHKey{Private: seed, Public: e.private.PublicKey().Bytes()}, nil
+func (ephemeral) GenerateKeypair(entropy io.Reader) (noise.DHKey, error) {
+	var private x25519.PrivateKey
+	must(io.ReadFull(entropy, private[:]))
+	return noise.DHKey{Private: private[:], Public: private.Public()[:]}, nil
 }
 
-func (e *ephemeral) DH(_, public []byte) ([]byte, error) {
-	if shared, err := e.private.ECDH(must(ecdh.X25519().NewPublicKey(public))); err == nil {
-		return shared, nil
-	}
-	return make([]byte, e.DHLen()), nil
+func (ephemeral) DH(private, public []byte) ([]byte, error) {
+	return (*x25519.PrivateKey)(private).DiffieHellman((*x25519.PublicKey)(public))[:], nil
 }
-
-func (*ephemeral) DHLen() int     { return noise.DH25519.DHLen() }
-func (*ephemeral) DHName() string { return noise.DH25519.DHName() }

@@ -162,7 +162,6 @@ func (c *Channel) learnFleet(list *fleet.List) {
 		c.settings.Fleet.Kept, c.alsoKept = folder.Kept{}, nil
 	}
 	c.amend(func(s *Settings) { s.Fleet.List = list.Raw })
-	c.dismissKeepers(c.Fleet(), list)
 	c.useFleet(list)
 	c.emit(Event{Kind: StatusChanged})
 }
@@ -180,7 +179,7 @@ func (c *Channel) useFleet(list *fleet.List) {
 	}
 	c.owned.fleetChanged()
 	c.dialKeepers()
-	c.tellFleet()
+	c.ShowFleet()
 }
 
 // tellFleet has the neighbours told that may lack the list.

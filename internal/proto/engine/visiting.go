@@ -117,6 +117,7 @@ func (c *Channel) visitingDeadline() mono.Time {
 }
 
 func (c *Channel) tickVisiting() {
+	c.tickResting()
 	now := c.now()
 	if c.tickAttaching(); c.desk != nil && c.desk.Deadline() <= now {
 		c.desk.Tick(now)

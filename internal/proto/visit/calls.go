@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"hash"
 	"hash/crc32"
 	"slices"
 	"time"
@@ -48,10 +49,23 @@ const (
 // proof shows a keeper that a key's holder has a channel's secret. The handshake proves both keys, so it serves nobody else.
 type proof [16]byte
 
+// prover makes the proofs of one channel. Setting it up costs more than a proof.
+type prover struct {
+	mac     hash.Hash
+	scratch [80]byte
+}
+
+func newProver(link wire.Secret) prover { return prover{mac: hmac.New(sha256.New, link[:])} }
+
+func (p *prover) prove(visitor, keeper wire.Key) proof {
+	p.mac.Reset()
+	p.mac.Write(append(append(append(p.scratch[:0], "skein/5 visit "...), visitor[:]...), keeper[:]...))
+	return proof(p.mac.Sum(p.scratch[:0]))
+}
+
 func prove(link wire.Secret, visitor, keeper wire.Key) proof {
-	mac := hmac.New(sha256.New, link[:])
-	mac.Write(append(append([]byte("skein/5 visit "), visitor[:]...), keeper[:]...))
-	return proof(mac.Sum(nil))
+	p := newProver(link)
+	return p.prove(visitor, keeper)
 }
 
 func (p proof) equal(other proof) bool { return hmac.Equal(p[:], other[:]) }

@@ -61,7 +61,7 @@ type Shelf interface {
 type Desk struct {
 	keeper Keeper
 	shelf  Shelf
-	secret wire.Secret
+	prover prover
 
 	// All the watches, oldest first, wait for the heads to differ from watched, or the summons from the one with that digest.
 	watches  []waiter
@@ -82,7 +82,7 @@ type waiter struct {
 
 // NewDesk returns the desk of the channel with that link secret.
 func NewDesk(keeper Keeper, shelf Shelf, secret wire.Secret) *Desk {
-	return &Desk{keeper: keeper, shelf: shelf, secret: secret, due: mono.Never}
+	return &Desk{keeper: keeper, shelf: shelf, prover: newProver(secret), due: mono.Never}
 }
 
 // Serve answers a request whose kind is under FirstOtherKind, now or later.
@@ -111,7 +111,7 @@ func Serve(now mono.Time, keeper Keeper, request session.Request) {
 }
 
 func (d *Desk) serve(now mono.Time, k kind, shown proof, request session.Request, r *wire.Reader) fleet.Refusal {
-	if !shown.equal(prove(d.secret, request.From(), d.keeper.Key())) {
+	if !shown.equal(d.prover.prove(request.From(), d.keeper.Key())) {
 		return fleet.Barred
 	}
 	if _, refusal := d.shelf.Standing(request.From()); refusal != 0 {

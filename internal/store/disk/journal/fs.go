@@ -86,8 +86,9 @@ func (j *Journal) List(dir string) ([]string, error) {
 	names, err := j.FS.List(dir)
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	j.unmade = slices.DeleteFunc(j.unmade, func(f *heldFile) bool { return f.unwritten == nil })
 	for _, f := range j.unmade {
-		if at, listed := slices.BinarySearch(names, path.Base(f.name)); !listed && f.unwritten != nil && path.Dir(f.name) == dir {
+		if at, listed := slices.BinarySearch(names, path.Base(f.name)); !listed && path.Dir(f.name) == dir {
 			names = slices.Insert(names, at, path.Base(f.name))
 		}
 	}
