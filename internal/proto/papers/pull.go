@@ -23,6 +23,9 @@ const (
 	heldBytes, heldRecords = 2 << 20, 32
 	// A pull fails after silence with no answer. One that has brought no record for fruitless lets another neighbour be asked too.
 	silence, fruitless = 3 * time.Second, 2 * time.Second
+	// A bundle waits for the last of dozens of passes, so those are asked for again before an answer is due: every half
+	// round trip, and at most every leastHaste.
+	leastHaste = 30 * time.Millisecond
 	// A pull leaves a long record to one that is further on with it, for up to yielding.
 	yielding = 5 * time.Second
 )
@@ -175,7 +178,10 @@ func (e *Exchange) askRanges(now mono.Time, j *pull) {
 	for i := max(0, len(j.ranges)-rangeWindow); i < len(j.ranges); i++ {
 		if s := &j.ranges[i]; e.reached(now, s.due) {
 			e.send(now, j.from, pace.Control, s.Append(nil))
-			s.due = e.retryAt(now, j)
+			if s.due = e.retryAt(now, j); j.purpose == forNeed {
+				s.due = now.Add(max(j.from.RTT()/2, leastHaste) + now.Sub(j.heardAt)/4)
+				e.due = min(e.due, s.due)
+			}
 		}
 	}
 }
