@@ -61,6 +61,18 @@ func TestAKeeperAnswersNoStrangersProbe(t *testing.T) {
 	}
 }
 
+func TestOneServersAnswerExcusesTheOthersForAWhile(t *testing.T) {
+	var s silence
+	s.heard([]byte{byte(link.KindRoster)})
+	now := mono.Time(0)
+	for ; !s.sent(now, []byte{byte(link.KindRegister)}); now = now.Add(time.Second) {
+		s.heard([]byte{byte(link.KindData)})
+	}
+	if want := serverProof + 2*time.Second; now.Sub(0) != want {
+		t.Errorf("the way is in doubt after %v, want %v", now.Sub(0), want)
+	}
+}
+
 func TestOnlyRepeatedTriesRaiseDoubt(t *testing.T) {
 	data, register, roster := []byte{byte(link.KindData)}, []byte{byte(link.KindRegister)}, []byte{byte(link.KindRoster)}
 	for name, c := range map[string]struct {

@@ -15,9 +15,9 @@ const (
 	probeEvery = 200 * time.Millisecond
 	// streamPatience is how long a tunnel may leave probes unanswered. It allows for a few of TCP's retransmissions.
 	streamPatience = 2500 * time.Millisecond
-	// The pause after a review is a quarter of the time for which its result has stood, and at least reviewSoonest.
-	// It is at most reviewRarest, or reviewIdly while only the servers are out of reach.
-	reviewSoonest, reviewRarest, reviewIdly = time.Second, 25 * time.Second, 2 * time.Minute
+	// The pause after a review is a quarter of the time for which its result has stood, within these bounds. While
+	// members answer and only the servers do not, it begins at the upper one.
+	reviewSoonest, reviewRarest = time.Second, 25 * time.Second
 	// maxServers is the most that a review tries.
 	maxServers = 12
 )
@@ -30,16 +30,17 @@ func (w *Way) Run(ctx context.Context) {
 	for since, next := time.Now(), time.Now(); w.await(ctx, next); {
 		w.review(ctx)
 		w.node.Changed()
-		status, rarest := w.Status(), reviewRarest
-		if status.Tunnel != stood.Tunnel || (status.Err == nil) != (stood.Err == nil) || status == (Status{}) {
+		status := w.Status()
+		if status.Tunnel != stood.Tunnel || (status.Err == nil) != (stood.Err == nil) || status == (Status{}) && time.Since(next) > reviewRarest {
 			stood, since = status, time.Now()
 		}
+		pause := min(max(time.Since(since)/4, reviewSoonest), reviewRarest)
 		if status.Err != nil && !status.Blocked {
-			rarest = reviewIdly
+			pause = min(max(time.Since(since), reviewRarest), serverProof)
 		} else if status.Tunnel != "" && w.current == nil { // it sleeps, and a Sync may come at any time
-			rarest = probeEvery
+			pause = probeEvery
 		}
-		next = time.Now().Add(min(max(time.Since(since)/4, reviewSoonest), rarest))
+		next = time.Now().Add(pause)
 	}
 }
 
@@ -137,7 +138,8 @@ func (w *Way) use(s *stream) {
 	w.hangUp()
 	w.mu.Lock()
 	moved := s != nil || w.moved
-	w.current, w.moved, w.last, w.failure, w.silence = s, s != nil, "", nil, silence{}
+	w.current, w.moved, w.last, w.failure = s, s != nil, "", nil
+	w.silence.anybody, w.silence.servers = tries{}, tries{}
 	if s != nil {
 		w.last = s.url
 	}

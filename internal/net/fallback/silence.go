@@ -12,10 +12,16 @@ import (
 // The protocol repeats whatever it needs answered, so a node on a good network never probes.
 const tryLength, doubtAfter = 100 * time.Millisecond, 3
 
+// serverProof is how long one server's answer shows that others are silent for reasons of their own. If they are
+// overloaded, probes and dials would only add to that.
+const serverProof = 2 * time.Minute
+
 // silence notices from a node's own traffic that its way may be shut. Servers are counted apart, since members in
 // the same office answer through any firewall.
 type silence struct {
 	anybody, servers tries
+	// sentAt is when the node last sent anything. Tries of servers count from provenUntil on.
+	sentAt, provenUntil mono.Time
 	// broken is true if any packet has come since the last search began.
 	broken bool
 }
@@ -36,7 +42,7 @@ func (t *tries) add(now mono.Time) (doubted bool) {
 // sent reports whether a packet is one try too many.
 func (s *silence) sent(now mono.Time, packet []byte) bool {
 	doubted := s.anybody.add(now)
-	if link.Kind(packet[0]) == link.KindRegister || session.IsHello(packet) {
+	if s.sentAt = now; now >= s.provenUntil && (link.Kind(packet[0]) == link.KindRegister || session.IsHello(packet)) {
 		return s.servers.add(now) || doubted
 	}
 	return doubted
@@ -44,13 +50,14 @@ func (s *silence) sent(now mono.Time, packet []byte) bool {
 
 func (s *silence) heard(packet []byte) {
 	if s.anybody, s.broken = (tries{}), true; fromServer(packet) {
-		s.servers = tries{}
+		s.servers, s.provenUntil = tries{}, s.sentAt.Add(serverProof)
 	}
 }
 
 func fromServer(packet []byte) bool {
 	kind := link.Kind(packet[0])
-	return kind == link.KindChallenge || kind == link.KindRoster || kind == kindAnswer || session.Owns(packet)
+	echo := kind == link.KindKeepAlive && len(packet) == 1
+	return echo || kind == link.KindChallenge || kind == link.KindRoster || kind == kindAnswer || session.Owns(packet)
 }
 
 func (s *silence) doubted() bool { return max(s.anybody.count, s.servers.count) >= doubtAfter }

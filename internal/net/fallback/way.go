@@ -146,7 +146,12 @@ func (w *Way) Doubt() {
 }
 
 // Stir says that the node has gone to sleep or woken, or is on another network.
-func (w *Way) Stir() { w.stirred.raise() }
+func (w *Way) Stir() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.silence.provenUntil = 0
+	w.stirred.raise()
+}
 
 // Status returns the present state.
 func (w *Way) Status() Status {
