@@ -150,6 +150,10 @@ func (r *Room) showStatus(ctx context.Context) {
 		if s.Floor > 0 {
 			r.tellOfPast()
 		}
+		if was.Synced && !s.Synced && s.Owner != (skein.Key{}) { // each new record does that for a moment
+			pause()
+			s = r.Channel.Status()
+		}
 		is := view.ChannelOf(r.Channel, s)
 		notes := changes(was, is)
 		if len(is.Missing) > 0 && r.GiveUp {
