@@ -135,3 +135,14 @@ func TestTheFirstTabStopLeadsToTheComposer(t *testing.T) {
 	b.do(chromedp.KeyEvent(kb.Tab), chromedp.KeyEvent(kb.Enter))
 	equal(t, eval[string](b, `document.activeElement.id`), "text")
 }
+
+func TestAnUnsavedReplyShowsItsQuestion(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	ann.Say(post("Ann", "lunch?"))
+	b := openTab(t, startNode(t, ann).link())
+	b.click("#log .answer")
+	eval[bool](b, `{ const real = fetch; fetch = (url, options) => url.includes("?answers=") ? Promise.reject(new TypeError()) : real(url, options); true }`)
+	b.say("yes")
+	b.shows(".unsent .quote", "lunch?")
+}

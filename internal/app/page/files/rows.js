@@ -1,7 +1,7 @@
 // How a message is drawn.
 
 import { answer, rewrite } from "./composer.js";
-import { avatar, button, clip, element, list, short } from "./dom.js";
+import { avatar, button, clip, element, isolated, list, short } from "./dom.js";
 import { unsent } from "./kept.js";
 import { offerRemoval, offerRole } from "./members.js";
 
@@ -82,7 +82,7 @@ export function pointUp(parent, text, forget, go) {
 /** Draws a message that only the browser has. changed follows if the user decides on it. */
 export function unsentRow(message, changed) {
   const made = row(message.node, message);
-  if (message.quote) made.querySelector("p").before(element("div", "quote", isolated(message.quote)));
+  if (message.quote && !message.refused) made.querySelector("p").before(element("div", "quote", isolated(message.quote)));
   const cause = message.trouble ? ` ${message.trouble}` : "";
   const state = element("div", "fate", message.refused ? `Not sent.${cause} ` : `Not saved yet.${cause} It is kept here, and is sent when the node takes it.`);
   if (message.refused) {
