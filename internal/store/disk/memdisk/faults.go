@@ -160,5 +160,11 @@ func (n *inode) powerLoss(rng *rand.Rand) {
 		start := rng.Int64N(tail + 1)
 		n.overwrite(make([]byte, rng.Int64N(tail-start+1)), n.synced+start)
 	}
+	if o := n.overlay; o != nil {
+		for i := range o.patches {
+			o.patches[i].to = min(o.patches[i].to, n.size())
+		}
+		o.patches = slices.DeleteFunc(o.patches, func(p patch) bool { return p.from >= p.to })
+	}
 	n.sync()
 }

@@ -90,3 +90,17 @@ func TestAnEntryTakesLittleMoreThanWhatIsNewInIt(t *testing.T) {
 		t.Errorf("%d entries take %d bytes and %d references", entries, len(tape.codes), len(tape.kept))
 	}
 }
+
+func TestPatchesGoWithTheEndThatAPowerLossCutsOff(t *testing.T) {
+	for seed := range uint64(50) {
+		n := &inode{overlay: new(overlay)}
+		n.append(nil, make([]byte, 4*sector))
+		n.overlay.loose = append(n.overlay.loose, n.overlay.recorder.record(n.library, [][]byte{make([]byte, sector)}, span{3 * sector, 4 * sector}))
+		n.powerLoss(rand.New(rand.NewPCG(seed, 0)))
+		for _, p := range n.overlay.patches {
+			if p.to > n.size() {
+				t.Fatalf("seed %d: a patch ends at %d in a file of %d bytes", seed, p.to, n.size())
+			}
+		}
+	}
+}
