@@ -95,7 +95,7 @@ func OpenKeeper(dir string, o Options, options KeeperOptions) (*Keeper, error) {
 		}
 		n.engine.SetKeeperUplink(float64(options.UplinkMbit))
 		k.conn = triage.Wrap(n.socket.conn)
-		n.socket.conn = k.conn
+		n.socket.conn, config.Listed = k.conn, k.conn.SetFleet
 		k.inner, err = keeper.Start(n.alarm.now(), n.engine, config)
 		return err
 	}
@@ -137,9 +137,9 @@ func (k *Keeper) Addr() string { return k.node.LocalAddr().String() }
 // Status returns a snapshot, and the traffic since the start.
 func (k *Keeper) Status() (status KeeperStatus, traffic Traffic) {
 	k.node.step(func(_ *engine.Node, now mono.Time) { status = k.inner.Status(now) })
-	shed, refused := k.conn.Losses()
+	unread, unsent := k.conn.Losses()
 	traffic = k.node.Traffic()
-	status.TurnedAway, traffic.WriteErrors = status.TurnedAway+shed, traffic.WriteErrors+refused
+	status.TurnedAway, traffic.WriteErrors = status.TurnedAway+unread, traffic.WriteErrors+unsent
 	return status, traffic
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/net/link"
 )
 
 const (
@@ -39,6 +40,19 @@ type dialTurn struct {
 func (t dialTurn) answered() bool {
 	v := t.group.rendezvous.guide()
 	return len(t.group.peers) > 0 || v != nil && v.sentAt >= t.began && v.unanswered == 0
+}
+
+// dialBudget bounds the dials of all a node's groups together. The zero value allows any number.
+type dialBudget struct {
+	limit  flow.Limit
+	bucket flow.Bucket
+}
+
+// LimitDials is for a server that members dial by themselves. Those to the addresses in Seeds are not counted.
+func (n *Node) LimitDials(limit flow.Limit) { n.dialBudget.limit = limit }
+
+func (b *dialBudget) allows(now mono.Time, c link.Contact) bool {
+	return b.limit == flow.Limit{} || c.ID == 0 || b.bucket.Take(now, b.limit, 1)
 }
 
 // startsAfresh reports whether the group's next tick would try every way into the channel.

@@ -1,15 +1,15 @@
 // Package triage stands between a keeper and its socket. It makes the system calls on goroutines of its own, outside the
-// node's mutex. And while the node is behind, it decides what waits: visits, which only a keeper can serve, never queue
-// behind links, which any member can. journal/keeper-cost.md has the measurements.
+// node's mutex. And while the node or the socket is behind, it decides what waits. Visits, which only a keeper can serve, go
+// before links, which any member can. What has begun goes before what would begin. journal/keeper-cost.md has the measurements.
 package triage
 
 import (
-	"errors"
 	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
 
+	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/session"
 )
@@ -22,49 +22,14 @@ type Socket interface {
 	Close() error
 }
 
-const (
-	// room is how many packets wait in a queue, and helloRoom how many that open a link. Either takes about 0.1 s to work off.
-	room, helloRoom = 4096, 128
-	// While other packets wait, one in helloEvery opens a link. It costs as much as twenty of those.
-	helloEvery = 64
-	// longestPacket is more than a node takes.
-	longestPacket = 2049
-)
+// longestPacket is more than a node takes.
+const longestPacket = 2049
 
-var errFull = errors.New("too many packets wait to be sent")
-
-// packet is one that waits, or the error of a read.
-type packet struct {
-	addr netip.AddrPort
-	data []byte
-	err  error
-}
-
-var spares = sync.Pool{New: func() any { return new(packet) }}
-
-func newPacket(addr netip.AddrPort, data []byte) *packet {
-	p := spares.Get().(*packet)
-	*p = packet{addr: addr, data: append(p.data[:0], data...)}
-	return p
-}
-
-func offer(queue chan<- *packet, p *packet) bool {
-	select {
-	case queue <- p:
-		return true
-	default:
-		spares.Put(p)
-		return false
-	}
-}
-
-// Conn is a Socket with queues. One goroutine may read, and no write may follow or overlap Close.
+// Conn is a Socket with queues. One goroutine may read.
 type Conn struct {
 	Socket
-	visits, links, hellos, out chan *packet
-	// passed counts the reads since the last hello's turn.
-	passed         int
-	shed, refused  atomic.Uint64
+	in, out        *queues
+	keepers        atomic.Pointer[map[netip.AddrPort]bool]
 	errs           chan error
 	closed         chan struct{}
 	reader, writer sync.WaitGroup
@@ -72,29 +37,41 @@ type Conn struct {
 
 // Wrap takes over a socket.
 func Wrap(s Socket) *Conn {
-	c := &Conn{
-		Socket: s, errs: make(chan error), closed: make(chan struct{}),
-		visits: make(chan *packet, room), links: make(chan *packet, room), hellos: make(chan *packet, helloRoom), out: make(chan *packet, 4*room),
-	}
-	c.reader.Go(c.sort)
-	c.writer.Go(func() {
-		for p := range c.out {
-			if _, err := s.WriteToUDPAddrPort(p.data, p.addr); err != nil {
-				c.refused.Add(1)
-			}
-			spares.Put(p)
-		}
-	})
+	c := &Conn{Socket: s, in: newQueues(), out: newQueues(), errs: make(chan error), closed: make(chan struct{})}
+	c.SetFleet(new(fleet.List))
+	c.reader.Go(c.receive)
+	c.writer.Go(c.send)
 	return c
 }
 
-func (c *Conn) sort() {
+// SetFleet has the sessions with a list's keepers go first. If those failed, the keeper would soon count for nothing.
+func (c *Conn) SetFleet(list *fleet.List) {
+	keepers := map[netip.AddrPort]bool{}
+	for _, k := range list.Keepers {
+		keepers[k.Addr] = true
+	}
+	c.keepers.Store(&keepers)
+}
+
+func (c *Conn) classOf(addr netip.AddrPort, data []byte) class {
+	switch {
+	case len(data) > 0 && link.Kind(data[0]) == link.KindHello:
+		return opensLink
+	case !session.Owns(data):
+		return ofLink
+	case (*c.keepers.Load())[addr]:
+		return ofFleet
+	case session.IsHello(data):
+		return opensVisit
+	}
+	return ofVisit
+}
+
+func (c *Conn) receive() {
 	for buffer := make([]byte, 1<<16); ; {
 		size, from, err := c.Socket.ReadFromUDPAddrPort(buffer)
 		if err == nil {
-			if data := buffer[:min(size, longestPacket)]; !offer(c.queueFor(data), newPacket(from, data)) {
-				c.shed.Add(1)
-			}
+			c.admit(from, buffer[:min(size, longestPacket)])
 			continue
 		}
 		select {
@@ -105,60 +82,60 @@ func (c *Conn) sort() {
 	}
 }
 
-func (c *Conn) queueFor(data []byte) chan *packet {
-	switch {
-	case session.Owns(data):
-		return c.visits
-	case len(data) > 0 && link.Kind(data[0]) == link.KindHello:
-		return c.hellos
+// admit opens nothing new while the answers to what is open cannot get out.
+func (c *Conn) admit(from netip.AddrPort, data []byte) {
+	if class := c.classOf(from, data); class == opensVisit && c.out.behind(ofVisit) || class == opensLink && c.out.behind(ofLink) {
+		c.in.dropped.Add(1)
+	} else {
+		c.in.put(class, from, data)
 	}
-	return c.links
+}
+
+func (c *Conn) send() {
+	for open := true; open; {
+		select {
+		case <-c.out.stirred:
+		case <-c.closed:
+			open = false
+		}
+		for p := c.out.take(); p != nil; p = c.out.take() {
+			if _, err := c.Socket.WriteToUDPAddrPort(p.data, p.addr); err != nil {
+				c.out.dropped.Add(1)
+			}
+			spares.Put(p)
+		}
+	}
 }
 
 // ReadFromUDPAddrPort waits for a packet.
 func (c *Conn) ReadFromUDPAddrPort(into []byte) (int, netip.AddrPort, error) {
-	p := c.next()
+	p := c.in.take()
+	for ; p == nil; p = c.in.take() {
+		select {
+		case <-c.in.stirred:
+		case err := <-c.errs:
+			return 0, netip.AddrPort{}, err
+		case <-c.closed:
+			return 0, netip.AddrPort{}, net.ErrClosed
+		}
+	}
 	defer spares.Put(p)
-	return copy(into, p.data), p.addr, p.err
-}
-
-// next gives each queue that has a packet the same chance, if hellos are taken at all.
-func (c *Conn) next() *packet {
-	hellos := c.hellos
-	if c.passed++; c.passed < helloEvery && len(c.visits)+len(c.links) > 0 {
-		hellos = nil
-	}
-	select {
-	case p := <-c.visits:
-		return p
-	case p := <-c.links:
-		return p
-	case p := <-hellos:
-		c.passed = 0
-		return p
-	case err := <-c.errs:
-		return &packet{err: err}
-	case <-c.closed:
-		return &packet{err: net.ErrClosed}
-	}
+	return copy(into, p.data), p.addr, nil
 }
 
 // WriteToUDPAddrPort queues a packet.
 func (c *Conn) WriteToUDPAddrPort(data []byte, to netip.AddrPort) (int, error) {
-	if !offer(c.out, newPacket(to, data)) {
-		return 0, errFull
-	}
+	c.out.put(c.classOf(to, data), to, data)
 	return len(data), nil
 }
 
-// Losses counts the packets that came while their queue was full, and those that the system refused to send.
-func (c *Conn) Losses() (shed, refused uint64) { return c.shed.Load(), c.refused.Load() }
+// Losses counts the packets that came and were not read, and those that were written and not sent.
+func (c *Conn) Losses() (unread, unsent uint64) { return c.in.dropped.Load(), c.out.dropped.Load() }
 
 // Close sends what waits, and closes the socket.
 func (c *Conn) Close() error {
-	close(c.out)
-	c.writer.Wait()
 	close(c.closed)
+	c.writer.Wait()
 	defer c.reader.Wait()
 	return c.Socket.Close()
 }

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
@@ -43,9 +44,13 @@ type keptPart struct {
 	restsSince          mono.Time
 }
 
+// keeperDials takes about a twentieth of a core.
+var keeperDials = flow.Limit{Rate: 100, Burst: 200}
+
 // Keep makes the node a keeper.
 func (n *Node) Keep(now mono.Time, k Keeper) {
 	n.now, n.keeper = now, k
+	n.mesh.LimitDials(keeperDials)
 	n.HostVisits(k)
 }
 

@@ -36,6 +36,8 @@ type Config struct {
 	List *fleet.List
 	// Bytes, unless 0, is the size of all channels at which they take no more.
 	Bytes int64
+	// Listed, unless nil, is told of each list that takes effect.
+	Listed func(*fleet.List)
 }
 
 // Keeper is the part of a node that keeps channels. A call of it is a call on the node.
@@ -94,6 +96,9 @@ func Start(now mono.Time, node *engine.Node, config Config) (*Keeper, error) {
 }
 
 func (k *Keeper) advertise(now mono.Time) {
+	if k.config.Listed != nil {
+		k.config.Listed(k.List())
+	}
 	if own := k.List().Index(k.node.Key()); own >= 0 {
 		k.node.Advertise(now, k.List().Keepers[own].Addr)
 	}
