@@ -104,34 +104,51 @@ func (c *conn) LocalAddr() net.Addr {
 // WriteToUDPAddrPort implements skein.Conn.
 func (c *conn) WriteToUDPAddrPort(data []byte, to netip.AddrPort) (int, error) {
 	c.gate.pass()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.closed {
-		return 0, net.ErrClosed
-	}
-	now := c.now()
-	c.move(now)
-	c.meter.Sent(now, len(data)+impair.HeaderBytes)
-	c.app.overhead.Add(int64(len(data) + impair.HeaderBytes))
 	to = wire.Unmap(to)
-	at, copies := c.link.Send(now, len(data))
-	if copies == 0 || c.app.muted(now) || c.history.Load().Under(c.Node, scenario.Offline, now) {
-		return len(data), nil
-	}
-	from := netip.AddrPortFrom(c.addr, c.nat.Out(now, to))
-	target, known := nodeAt(to.Addr(), c.Nodes)
-	if !known || !c.history.Load().Passes(c.Node, target, now) {
-		return len(data), nil
+	d, err := c.depart(len(data), to)
+	if err != nil {
+		return 0, err
 	}
 	p := spareParcels.Get().(*parcel)
 	defer spareParcels.Put(p)
-	for _, at := range at[:copies] {
-		packet := binary.BigEndian.AppendUint32(appendAddr(appendAddr(p.bytes[:0], from), to), uint32(at.Sub(now)/time.Microsecond))
-		if err := c.socket.Send(append(packet, data...), c.Directory.socket(target)); err != nil {
+	for _, at := range d.at[:d.copies] { // without the lock, so that a keeper can read meanwhile
+		packet := binary.BigEndian.AppendUint32(appendAddr(appendAddr(p.bytes[:0], d.from), to), uint32(at.Sub(d.now)/time.Microsecond))
+		if err := c.socket.Send(append(packet, data...), c.Directory.socket(d.target)); err != nil {
 			return 0, err
 		}
 	}
 	return len(data), nil
+}
+
+// departure is what becomes of a packet on its sender's side.
+type departure struct {
+	now            mono.Time
+	at             [2]mono.Time
+	copies, target int
+	from           netip.AddrPort
+}
+
+// depart takes a packet through the node's uplink and NAT.
+func (c *conn) depart(size int, to netip.AddrPort) (departure, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		return departure{}, net.ErrClosed
+	}
+	now := c.now()
+	c.move(now)
+	c.meter.Sent(now, size+impair.HeaderBytes)
+	c.app.overhead.Add(int64(size + impair.HeaderBytes))
+	at, copies := c.link.Send(now, size)
+	if copies == 0 || c.app.muted(now) || c.history.Load().Under(c.Node, scenario.Offline, now) {
+		return departure{}, nil
+	}
+	from := netip.AddrPortFrom(c.addr, c.nat.Out(now, to))
+	target, known := nodeAt(to.Addr(), c.Nodes)
+	if !known || !c.history.Load().Passes(c.Node, target, now) {
+		return departure{}, nil
+	}
+	return departure{now, at, copies, target, from}, nil
 }
 
 func appendAddr(b []byte, addr netip.AddrPort) []byte {
