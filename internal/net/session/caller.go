@@ -15,16 +15,21 @@ import (
 const (
 	// gather is how long a call waits for others to share its packet, as when an app syncs its channels in turn.
 	gather = 500 * time.Microsecond
-	// A hello is sent twice at a time for eagerHellos round trips. Then it goes singly and ever more rarely, up to rarestHello apart.
-	eagerHellos, rarestHello = 4, 15 * time.Second
+	// A hello is sent twice at a time for eagerHellos round trips. Then it goes singly and ever more rarely: up to rarestHello
+	// apart while a call is urgent, and otherwise rarestIdleHello.
+	eagerHellos, rarestHello, rarestIdleHello = 4, 15 * time.Second, 40 * time.Second
 	// rarestBetweenServers is that pause for a caller that is a server too. It has no battery to spare, and its fleet waits.
 	rarestBetweenServers = 250 * time.Millisecond
-	// helloLife is after how long a hello is made anew, with the calls that have come since.
-	helloLife = time.Second
+	// helloLife is after how long a hello is made anew. A server that is slow must get to answer the one that it has read.
+	helloLife = 10 * time.Second
 	// pingAfter is how long a caller that waits for an answer lets its server be silent. It finds a dead one so, and keeps its NAT open.
-	pingAfter = 2 * time.Second
-	// A session is replaced once a packet has had no acknowledgement for deadAfter, and for deadTimeouts timeouts.
+	// A server with many sessions stretches that, up to rarestPing, so that it gets about pingRate a second.
+	pingAfter, rarestPing, pingRate = 2 * time.Second, 15 * time.Second, 1000
+	// A server is failing once a packet has had no acknowledgement for deadAfter, and for deadTimeouts timeouts.
 	deadAfter, deadTimeouts = time.Second, 6
+	// The session is then replaced. But a server that is overloaded needs fewer handshakes, not more. So each failure
+	// doubles the wait for that, up to maxStrain times, until there has been none for strainMemory.
+	maxStrain, strainMemory = 4, time.Minute
 	// callerIdle is how long a caller keeps a session that it does not use. It is shorter than a NAT's memory, and than guestIdle.
 	callerIdle = 20 * time.Second
 )
@@ -36,6 +41,8 @@ type Call struct {
 	// Early, unless 0, lets the request go in the first packet, which anybody can replay. It is the usual length of its
 	// answer. The packet is padded to that, since a server sends no more than it has got to an address that is not proved.
 	Early int
+	// Urgent says that a person waits for it, which cuts the pause between hellos short.
+	Urgent bool
 	// Done takes the answer, and may keep it. It may make and cancel calls.
 	Done func(now mono.Time, answer []byte)
 
@@ -52,19 +59,25 @@ type caller struct {
 	// calls holds those that wait for an answer, by ascending number. Those from unsent on have yet to enter this session.
 	calls        []*Call
 	next, unsent uint64
-	calledAt     mono.Time
+	// greeted is the last that a handshake has taken note of.
+	greeted  uint64
+	calledAt mono.Time
 
 	session id
 	stream  *stream // nil without a session
 	dial    dial
+	// strain counts the failures, of which the last was at strainedAt. Stalled is true while the session has one.
+	strain     int
+	strainedAt mono.Time
+	stalled    bool
 }
 
 // dial is a caller's handshake.
 type dial struct {
-	state           *noise.HandshakeState
-	hello           []byte
-	madeAt, againAt mono.Time
-	// tries counts the sendings of all hellos since the last welcome or new call, and repeated is true if this one has had several.
+	state                   *noise.HandshakeState
+	hello                   []byte
+	madeAt, sentAt, againAt mono.Time
+	// tries counts the sendings of all hellos since the last welcome, and repeated is true if this one has had several.
 	tries    int
 	repeated bool
 	// failing is true once the server has let a session die, or the eager hellos go unanswered.
@@ -81,9 +94,6 @@ func (e *Endpoint) Call(now mono.Time, call *Call) {
 	c.next++
 	call.caller, call.number = c, c.next
 	c.calls, c.calledAt = append(c.calls, call), now
-	if d := &c.dial; c.stream == nil && now.Sub(d.madeAt) >= helloLife {
-		d.tries, d.againAt = 0, now
-	}
 	e.plan(&c.timer, min(c.due, now.Add(gather)))
 }
 
@@ -101,7 +111,7 @@ func (e *Endpoint) Cancel(call *Call) {
 // Failing reports whether a server has stopped answering, or never began to.
 func (e *Endpoint) Failing(server Server) bool {
 	c := e.callers[server]
-	return c != nil && c.dial.failing
+	return c != nil && (c.dial.failing || c.stalled)
 }
 
 // Connected reports whether there is a session with a server.
@@ -122,7 +132,7 @@ func (e *Endpoint) HangUp(now mono.Time) {
 			c.stream.sayGoodbye()
 		}
 		c.drop(now)
-		c.calledAt = mono.LongAgo
+		c.calledAt, c.strain = mono.LongAgo, 0
 		e.touch(&c.timer)
 	}
 }
@@ -130,7 +140,7 @@ func (e *Endpoint) HangUp(now mono.Time) {
 // drop forgets the session or the handshake.
 func (c *caller) drop(now mono.Time) {
 	delete(c.endpoint.dialled, c.session)
-	c.stream, c.dial = nil, dial{againAt: now}
+	c.stream, c.dial, c.stalled = nil, dial{againAt: now}, false
 }
 
 // take removes a call from those that wait, and returns it or nil.
@@ -149,11 +159,21 @@ func (c *caller) search(number uint64) (int, bool) {
 }
 
 func (c *caller) step(now mono.Time) mono.Time {
-	if s := c.stream; s != nil && now >= s.deadAt() {
+	if now.Sub(c.strainedAt) > strainMemory || c.endpoint.serves() {
+		c.strain = 0
+	}
+	switch s := c.stream; {
+	case s == nil:
+	case now >= c.giveUpAt():
 		c.drop(now)
-		c.dial.failing = true
-	} else if s != nil && now.Sub(s.heardAt) >= callerIdle {
+		if c.dial.failing = true; c.strain > 0 {
+			c.dial.tries = eagerHellos + c.caution()
+		}
+		c.strain, c.strainedAt = min(c.strain+1, maxStrain), now
+	case now.Sub(s.heardAt) >= callerIdle && !c.stalled:
 		c.drop(now)
+	default:
+		c.stalled = now >= s.deadAt()
 	}
 	switch forgetAt := c.calledAt.Add(callerIdle); {
 	case c.stream != nil:
@@ -168,6 +188,24 @@ func (c *caller) step(now mono.Time) mono.Time {
 	return mono.Never
 }
 
+// serves reports whether the node is a keeper.
+func (e *Endpoint) serves() bool { return e.Handler != nil && e.invited == nil }
+
+// caution is the strain that counts.
+func (c *caller) caution() int {
+	if c.strain > 1 && c.urgent() {
+		return 1
+	}
+	return c.strain
+}
+
+func (c *caller) giveUpAt() mono.Time {
+	if at := c.stream.deadAt(); at != mono.Never {
+		return at.Add(deadAfter<<c.caution() - deadAfter)
+	}
+	return mono.Never
+}
+
 func (c *caller) converse(now mono.Time) mono.Time {
 	s := c.stream
 	first, _ := c.search(c.unsent)
@@ -177,11 +215,14 @@ func (c *caller) converse(now mono.Time) mono.Time {
 	c.unsent = c.next + 1
 	due := s.heardAt.Add(callerIdle)
 	if len(c.calls) > 0 && s.idle() {
-		if pingAt := s.heardAt.Add(pingAfter); now < pingAt {
+		if pingAt := s.heardAt.Add(min(max(pingAfter, s.pingPause), rarestPing)); now < pingAt {
 			due = pingAt
 		} else {
 			s.ping()
 		}
+	}
+	if c.stalled {
+		return min(s.flush(now), c.giveUpAt())
 	}
 	return min(due, s.flush(now), s.deadAt())
 }
@@ -189,27 +230,45 @@ func (c *caller) converse(now mono.Time) mono.Time {
 // greet sends the hello when it is due.
 func (c *caller) greet(now mono.Time) mono.Time {
 	d := &c.dial
-	if now < d.againAt {
+	if d.tries > eagerHellos && slices.ContainsFunc(c.calls, func(call *Call) bool { return call.Urgent && call.number > c.greeted }) {
+		d.tries, d.againAt = eagerHellos-1, min(d.againAt, d.sentAt.Add(time.Second))
+	}
+	if c.greeted = c.next; now < d.againAt {
 		return d.againAt
 	}
-	if d.repeated = true; d.state == nil || now.Sub(d.madeAt) >= helloLife && (d.tries == 0 || d.tries > eagerHellos) {
+	if d.repeated = true; d.state == nil || now.Sub(d.madeAt) >= helloLife {
 		c.makeHello(now)
 	}
 	wait, copies := timeoutFor(c.endpoint.trip), 2
 	if d.tries++; d.tries > eagerHellos {
-		wait, copies, d.failing = min(wait<<min(d.tries-eagerHellos, 10), rarestHello), 1, true
+		wait, copies, d.failing = c.backoff(wait), 1, true
+		c.strain, c.strainedAt = max(c.strain, min(d.tries-eagerHellos-1, maxStrain)), now
 	}
-	if c.endpoint.Handler != nil && c.endpoint.invited == nil {
+	if c.endpoint.serves() {
 		wait = min(wait, rarestBetweenServers)
 	}
-	if silent := c.endpoint.config.Silent; silent != nil && d.tries > eagerHellos {
+	if silent := c.endpoint.config.Silent; silent != nil && d.tries > eagerHellos && (c.urgent() || d.tries%3 == 0) {
 		silent(c.server)
 	}
 	for i := 0; i < copies && d.state != nil; i++ {
 		c.endpoint.config.Send(c.server.Addr, d.hello)
 	}
-	d.againAt = now.Add(wait)
+	d.sentAt, d.againAt = now, now.Add(wait)
 	return d.againAt
+}
+
+func (c *caller) urgent() bool {
+	return slices.ContainsFunc(c.calls, func(call *Call) bool { return call.Urgent })
+}
+
+// backoff returns the pause after a hello that is not eager. It is cut by up to half, at random, so that a crowd spreads out.
+func (c *caller) backoff(timeout time.Duration) time.Duration {
+	late, chance := min(c.dial.tries-eagerHellos, 10), c.session[c.dial.tries%len(c.session)]
+	wait := min(timeout<<(2*late), rarestIdleHello)
+	if c.urgent() {
+		wait = min(timeout<<late, rarestHello)
+	}
+	return wait - wait*time.Duration(chance)/512
 }
 
 // makeHello begins a handshake, with as many early calls as fit.
@@ -273,8 +332,8 @@ func (c *caller) finishHandshake(now mono.Time, reply []byte) bool {
 		return false
 	}
 	c.stream = e.newStream(now, c.server.Addr, append([]byte{kindToServer}, c.session[:]...), out.UnsafeKey(), in.UnsafeKey(), callerWindow)
-	if trip := now.Sub(c.dial.madeAt); c.dial.repeated {
-		c.stream.guess(cmp.Or(e.trip, trip))
+	if trip := now.Sub(c.dial.sentAt); c.dial.repeated {
+		c.stream.guess(cmp.Or(e.trip, max(trip, unknownTrip)))
 	} else {
 		c.stream.measure(trip)
 	}

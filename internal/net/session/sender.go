@@ -23,8 +23,8 @@ const (
 	cleanAfter = 50
 	// unknownTrip stands in for the round trip until one is measured.
 	unknownTrip = 100 * time.Millisecond
-	// rarestProbe caps the wait between packets to an end that has fallen silent.
-	rarestProbe = 4 * time.Second
+	// An end that has fallen silent gets eagerProbes with spares, and then single ones, up to rarestProbe apart.
+	eagerProbes, rarestProbe = 5, 4 * time.Second
 )
 
 // sender gets messages to the other end.
@@ -222,7 +222,7 @@ func (s *stream) flush(now mono.Time) mono.Time {
 		s.stalledAt, s.probedAt, s.probes = now, now, 0
 	}
 	due := s.repeatLost(now)
-	old := len(s.flight)
+	old, waited := len(s.flight), len(s.queue) > 0 || s.numbered == 0 // nobody waits for a later ping
 	for (len(s.queue) > 0 || s.pinging) && len(s.flight) < int(s.window) && (len(s.flight) == 0 || s.numbered-s.flight[0].number < maxWindow) {
 		if at := s.sendAt(now, len(s.flight)-old); at > now {
 			due = min(due, at)
@@ -230,7 +230,7 @@ func (s *stream) flush(now mono.Time) mono.Time {
 		}
 		s.cut(segmentSize)
 	}
-	s.burst(now, s.flight[old:], len(s.queue) == 0)
+	s.burst(now, s.flight[old:], len(s.queue) == 0 && waited)
 	due = min(due, s.probe(now))
 	if s.ackAt <= now {
 		s.sendAck(nil)
@@ -261,10 +261,12 @@ func (s *stream) probe(now mono.Time) mono.Time {
 	if len(s.flight) == 0 {
 		return mono.Never
 	}
-	wait := func() time.Duration { return min(s.timeout()<<min(s.probes/3, 10), max(rarestProbe, s.timeout())) }
+	wait := func() time.Duration {
+		return min(s.timeout()<<min(max(s.probes/3, s.probes-eagerProbes+1), 10), max(rarestProbe, s.timeout()))
+	}
 	if now.Sub(s.probedAt) >= wait() {
 		s.probedAt, s.probes = now, s.probes+1
-		s.burst(now, s.flight[len(s.flight)-1:], true)
+		s.burst(now, s.flight[len(s.flight)-1:], s.probes <= eagerProbes)
 	}
 	return s.probedAt.Add(wait())
 }

@@ -41,6 +41,8 @@ type line struct {
 	freeAt [2]mono.Time
 	sent   [2][][]byte
 	heard  []Request
+	// extra is added to the delay each way.
+	extra time.Duration
 	// dropped is the number of one packet of the phone that is lost, from 1.
 	dropped int
 }
@@ -60,7 +62,7 @@ func (l *line) start(end int) {
 		}
 		l.freeAt[end] = max(l.freeAt[end], l.now).Add(mono.Seconds(float64(len(packet)) * 8e-6 / l.mbit))
 		if l.rand.Float64() >= l.loss {
-			f := flying{l.freeAt[end].Add(40*time.Millisecond + time.Duration(l.rand.IntN(1e7))), 1 - end, slices.Clone(packet)}
+			f := flying{l.freeAt[end].Add(l.extra + 40*time.Millisecond + time.Duration(l.rand.IntN(1e7))), 1 - end, slices.Clone(packet)}
 			at, _ := slices.BinarySearchFunc(l.air, f.at, func(f flying, at mono.Time) int { return int(f.at - at) })
 			l.air = slices.Insert(l.air, at, f)
 		}
@@ -268,6 +270,32 @@ func TestAPhoneThatServesTakesNoLongRequest(t *testing.T) {
 	l.ends[phone].Call(l.now, &Call{To: Server{wire.KeyOf(keyOf(server)), addrs[server]}, Request: make([]byte, 2*invitedBytes)})
 	if l.run(time.Minute, nil); len(l.heard) != 1 {
 		t.Errorf("it heard %d requests", len(l.heard))
+	}
+}
+
+func TestASilentServerIsGreetedRarelyUntilACallIsUrgent(t *testing.T) {
+	l, to := newLine(1, linktest.Unsigned{}), Server{wire.KeyOf(keyOf(server)), addrs[server]}
+	l.loss = 1
+	for range 60 {
+		l.ends[phone].Call(l.now, &Call{To: to, Done: func(mono.Time, []byte) {}})
+		l.run(2*time.Second, nil)
+	}
+	if len(l.sent[phone]) > 20 {
+		t.Errorf("%d hellos in two minutes", len(l.sent[phone]))
+	}
+	answered := false
+	l.ends[phone].Call(l.now, &Call{To: to, Urgent: true, Done: func(mono.Time, []byte) { answered = true }})
+	l.loss = 0
+	if l.run(1500*time.Millisecond, nil); !answered {
+		t.Error("the urgent call waits too")
+	}
+}
+
+func TestAWelcomeThatTakesSecondsStillCounts(t *testing.T) {
+	l := newLine(1, linktest.Unsigned{})
+	l.extra = 2 * time.Second
+	if took := l.call(t, 40, 40); took > 4200*time.Millisecond || l.ends[server].Guests() != 1 {
+		t.Errorf("it took %v, and %d handshakes", took, l.ends[server].Guests())
 	}
 }
 

@@ -20,7 +20,7 @@ import (
 const (
 	counterSize = 4
 	// longestAck bounds all that precedes a segment's chunks in a packet, and firstAck does so in a welcome.
-	longestAck, firstAck = 36 + maxWindow/8, 6
+	longestAck, firstAck = 36 + maxWindow/8, 7
 	segmentSize          = link.UsualPacket - idEnd - counterSize - longestAck - macSize
 	welcomeOverhead      = idEnd + replySize + counterSize + firstAck + macSize
 )
@@ -36,6 +36,8 @@ type stream struct {
 	// sent counts its packets. Of the other end's, newest is the highest counter that has come, and got their number.
 	sent, newest, got uint32
 	heardAt           mono.Time
+	// pingPause is the least that the other end asks for.
+	pingPause time.Duration
 	// broken is true once the other end has said goodbye or broken the rules, or the counter has run out.
 	broken bool
 
@@ -81,7 +83,8 @@ func (s *stream) sendAck(more func([]byte) []byte) {
 	s.ackAt, s.unacked = mono.Never, 0
 	s.send(func(b []byte) []byte {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.newest)), uint64(s.got))
-		if b = s.appendReceived(binary.AppendUvarint(b, uint64(s.trip/time.Millisecond))); more != nil {
+		b = binary.AppendUvarint(append(b, byte(min(len(s.endpoint.guests)/pingRate, math.MaxUint8))), uint64(s.trip/time.Millisecond))
+		if b = s.appendReceived(b); more != nil {
 			b = more(b)
 		}
 		return b
@@ -111,7 +114,9 @@ func (s *stream) receive(now mono.Time, packet []byte, offset int, deliver func(
 		s.newest, s.heardAt = counter, now
 	}
 	r := wire.NewReader(content)
-	a := ack{newest: r.Uvarint(), got: r.Uvarint(), trip: time.Duration(min(r.Uvarint(), 60_000)) * time.Millisecond, base: r.Uvarint(), bits: r.Sized()}
+	a := ack{newest: r.Uvarint(), got: r.Uvarint()}
+	s.pingPause = time.Duration(r.Byte()) * time.Second
+	a.trip, a.base, a.bits = time.Duration(min(r.Uvarint(), 60_000))*time.Millisecond, r.Uvarint(), r.Sized()
 	if r.Err() == nil {
 		s.acknowledged(now, a)
 	}

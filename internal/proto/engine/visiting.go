@@ -136,9 +136,9 @@ func (c *Channel) tickVisiting() {
 				c.publishSolo(b)
 			}
 		}
-	} else if len(c.peers()) < 2 { // the death of a quiet neighbour takes half a minute to show
+	} else if len(c.peers()) == 1 { // the death of a quiet neighbour takes half a minute to show
 		c.visitor.Resume(now)
-	} else if c.visitor.Current() && c.assuredByNeighbours() {
+	} else if len(c.peers()) > 1 && (!c.visitor.Current() || c.assuredByNeighbours()) {
 		c.visitor.Relieve()
 	}
 	if c.visitor.Deadline() <= now {

@@ -113,6 +113,7 @@ func (v *Visitor) askReceipt(now mono.Time, d *deposit, seat int) {
 			voter.againAt, voter.pause = now, 0
 		}
 	})
+	voter.call.Urgent = true
 }
 
 // supply returns what to send a keeper, lowest first.

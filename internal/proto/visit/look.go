@@ -26,9 +26,9 @@ type looking struct {
 	// rounds holds the looks under way, oldest first. All up to ended have ended, and those up to begun have begun.
 	rounds       []*round
 	begun, ended Round
-	// If wanted is true, another begins at wantedAt.
-	wanted   bool
-	wantedAt mono.Time
+	// If wanted is true, another begins at wantedAt. Pressing makes it urgent.
+	wanted, pressing bool
+	wantedAt         mono.Time
 	// current is true from the end of a look until the member loses touch. Looks up to outdated are from before that.
 	current  bool
 	outdated Round
@@ -37,6 +37,8 @@ type looking struct {
 type round struct {
 	poll
 	number Round
+	// urgent is true if a call of Sync, or a wake, has asked for it.
+	urgent bool
 	// heads holds those of each keeper that the log on disk lacks.
 	heads   [fleet.Seats][]wire.ID
 	records records
@@ -44,7 +46,7 @@ type round struct {
 
 // Look begins a look, and returns its number.
 func (v *Visitor) Look(now mono.Time) Round {
-	v.urgent = true
+	v.urgent, v.pressing = true, true
 	v.want(now)
 	return v.begun + 1
 }
@@ -88,7 +90,8 @@ func (v *Visitor) tickLooks(now mono.Time) {
 		v.tickBy(v.wantedAt)
 	default:
 		v.wanted, v.begun, v.inVain = false, v.begun+1, 0
-		v.rounds = append(v.rounds, &round{poll: poll{since: now}, number: v.begun})
+		v.rounds = append(v.rounds, &round{poll: poll{since: now}, number: v.begun, urgent: v.pressing})
+		v.pressing = false
 	}
 	for _, r := range v.rounds {
 		_, _, agreed := r.agreed(func(int) bool { return true })
@@ -142,7 +145,7 @@ func (v *Visitor) askHeads(now mono.Time, r *round, seat int) {
 			v.heed(summons)
 		}
 	})
-	if v.member.Papers() != nil {
+	if r.voters[seat].call.Urgent = r.urgent; v.member.Papers() != nil {
 		r.voters[seat].call.Early += ownedSummons
 	}
 }

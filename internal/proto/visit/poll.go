@@ -28,7 +28,7 @@ type voter struct {
 }
 
 func (v *voter) answered(now mono.Time, s standing) {
-	v.pause = min(max(firstPause, v.pause*3/2), longestPause)
+	v.pause = min(max(firstPause, v.pause*2), longestPause)
 	v.standing, v.call, v.againAt = s, nil, now.Add(v.pause)
 }
 

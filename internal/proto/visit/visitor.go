@@ -160,7 +160,7 @@ func (v *Visitor) SetList(now mono.Time, list *fleet.List) {
 // Wake lets it make calls.
 func (v *Visitor) Wake(now mono.Time) {
 	if !v.awake {
-		v.awake, v.shunsFirst, v.summoned = true, false, false
+		v.awake, v.pressing, v.shunsFirst, v.summoned = true, true, false, false
 		v.hangUp(now)
 		v.Changed(now)
 	}

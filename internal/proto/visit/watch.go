@@ -1,6 +1,7 @@
 package visit
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	watchDelay = 100 * time.Millisecond
 	// watchCheck is how often the visitor looks whether that keeper has stopped answering.
 	watchCheck = time.Second
+	// resumeDelay gives the mesh time to mend itself.
+	resumeDelay = 10 * time.Second
 	// busyWatch is how often it asks a busy keeper, which names only its heads.
 	busyWatch = time.Second
 )
@@ -29,6 +32,7 @@ type watching struct {
 	summons uint64
 	// shunsFirst is true once a watch has been refused since the last wake.
 	shunsFirst bool
+	resumeAt   mono.Time // or 0
 }
 
 func (v *Visitor) startWatching(now mono.Time, seat int) {
@@ -43,18 +47,25 @@ func (v *Visitor) stopWatching() {
 
 // Relieve says that the mesh keeps the member up to date from now on.
 func (v *Visitor) Relieve() {
-	v.current = false
+	v.current, v.resumeAt = false, 0
 	v.stopWatching()
 }
 
-// Resume has it look and watch, unless it does so already.
+// Resume has it look and watch after a while, unless it does so already or is relieved first.
 func (v *Visitor) Resume(now mono.Time) {
 	if v.awake && !v.current && !v.wanted && len(v.rounds) == 0 {
-		v.LostTouch(now)
+		v.resumeAt = cmp.Or(v.resumeAt, now.Add(resumeDelay))
+		v.tickBy(v.resumeAt)
 	}
 }
 
 func (v *Visitor) tickWatch(now mono.Time) {
+	if now < v.resumeAt {
+		v.tickBy(v.resumeAt)
+	} else if v.resumeAt != 0 {
+		v.resumeAt = 0
+		v.want(now)
+	}
 	switch {
 	case !v.current:
 		v.stopWatching()
