@@ -28,7 +28,10 @@ type Socket struct {
 	local net.Addr
 	port  atomic.Pointer[port]
 
-	mu        sync.Mutex // guards all below, and writes
+	// writing is held for each write, and is taken before mu.
+	writing sync.Mutex
+
+	mu        sync.Mutex // guards all below
 	owned     bool       // whether the socket may be replaced
 	closed    bool
 	reboundAt time.Time
@@ -137,6 +140,8 @@ var errReplaced = errors.New("the system took the socket away")
 
 // WriteToUDPAddrPort sends a packet, or fails at once if the buffer is full.
 func (s *Socket) WriteToUDPAddrPort(data []byte, to netip.AddrPort) (int, error) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	to = netip.AddrPortFrom(to.Addr().Unmap(), to.Port())
@@ -160,7 +165,9 @@ func (s *Socket) WriteToUDPAddrPort(data []byte, to netip.AddrPort) (int, error)
 
 func (s *Socket) write(data []byte, to netip.AddrPort) error {
 	p, control := s.port.Load(), s.sources.control(to)
+	s.mu.Unlock() // or a writer that never pauses would hold up the reader
 	err := p.write(data, to, control)
+	s.mu.Lock()
 	if err == nil {
 		return nil
 	}

@@ -74,4 +74,7 @@ func (s *sources) control(remote netip.AddrPort) []byte {
 	return *control
 }
 
-func (s *sources) unpin(remote netip.AddrPort) { s.young[remote] = nil }
+func (s *sources) unpin(remote netip.AddrPort) {
+	s.age() // the network may have changed during the write
+	s.young[remote] = nil
+}
