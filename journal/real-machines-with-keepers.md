@@ -32,7 +32,7 @@ Nothing was duplicated, reordered or falsely confirmed in any judged run.
 
 - **Run 1.** A sleeper that wrote in the busy channel published a bundle of one message through a keeper, and followed the stream from keepers. Phones that fell behind then did
   work in proportion to their backlog at every tick. See [visits](visits.md).
-- **Run 2.** Joining filled the machines for 70 s, at about 700 packets a phone: see [what joining costs](what-joining-costs.md). Its live waits, of 80 s, were the lab's doing, by inference:
+- **Run 2.** Joining filled the machines for 70 s, at about 700 packets a phone: see [what joining costs](cost-of-joining.md). Its live waits, of 80 s, were the lab's doing, by inference:
   all sleepers fall asleep in one instant, a cold one's process is ended 100 ms later, and on a busy machine its app had not yet recorded the nap. I first took them for awake members that had gone deaf.
 - **Run 3.** A keeper answered about 500,000 handshakes for 54,000 phones, as estimated from its profile. Its socket dropped the packets of standing sessions along with the hellos, so those failed and began again.
   Phones did not back off. The simulator charged a keeper for handshakes and not for packets, so it showed nothing.
