@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -37,9 +38,11 @@ type member struct {
 	hidden bool
 	loss   float64
 	// near is the round trip that each neighbour reports, if not the usual.
-	near    map[*mesh.Peer]time.Duration
-	stalled bool
-	outrun  *mesh.Peer
+	near map[*mesh.Peer]time.Duration
+	// uplink is the same for its uplink.
+	uplink            map[*mesh.Peer]float64
+	stalled, rivalled bool
+	outrun            *mesh.Peer
 }
 
 func (m *member) Peers() []*mesh.Peer             { return m.peers }
@@ -52,10 +55,12 @@ func (m *member) Pending() time.Duration { return 0 }
 
 func (m *member) Stalled() bool { return m.stalled }
 
+func (m *member) Rivalled() bool { return m.rivalled }
+
 func (m *member) Outrun(p *mesh.Peer) bool { return p == m.outrun }
 
 func (m *member) Standing(p *mesh.Peer) frame.Standing {
-	return frame.Standing{Uplink: 1e6, Near: cmp.Or(m.near[p], trip)}
+	return frame.Standing{Uplink: cmp.Or(m.uplink[p], 1e6), Near: cmp.Or(m.near[p], trip)}
 }
 
 // newMember returns a member of a channel of about so many.
@@ -268,6 +273,37 @@ func TestCarrierMakesWayOnlyForAClearlyBetterNeighbour(t *testing.T) {
 		m.hear(roster(5, 5, me, 1, 2))
 		m.run(8 * time.Second)
 		m.follows(t, carrier, "its own round trip is 90 ms, and the neighbour's "+near.String())
+	}
+}
+
+func TestCarrierKeepsItsCrewWhileAnotherStreamRivalsItsOwn(t *testing.T) {
+	m := newMember(5000)
+	m.near, m.rivalled = map[*mesh.Peer]time.Duration{m.peers[2]: trip / 2}, true
+	m.hear(roster(5, 5, me, 1, 2))
+	if m.run(8 * time.Second); m.Roster().Term != 5 {
+		t.Errorf("it has named %v", m.Roster().Crew)
+	}
+}
+
+func TestMemberThatLosesItsPlaceInTheCrewIsToldAtOnce(t *testing.T) {
+	m := newMember(5000)
+	m.hear(roster(5, 5, me, 9, 2))
+	for m.Roster().Crew[1] == addr(9) {
+		m.out.Take()
+		m.run(time.Millisecond)
+	}
+	if !slices.ContainsFunc(m.out.Take(), func(f pacetest.Frame) bool { return f.Addr == addr(9) && frame.Kind(f.Data[0]) == frame.KindNotice }) {
+		t.Error("it gets no more beats, and does not know why")
+	}
+}
+
+func TestNearCarrierOnAThinUplinkMakesWayBeforeABurst(t *testing.T) {
+	m := newMember(300)
+	m.near, m.uplink = map[*mesh.Peer]time.Duration{nil: trip * 3 / 4}, map[*mesh.Peer]float64{nil: 170_000}
+	m.stream(2*time.Second, map[int]int{1: 6})
+	m.hear(signed(me, frame.Roster{Term: 50, Since: 1, Carrier: key(me), Crew: [...]netip.AddrPort{addr(me), addr(2), addr(3)}}))
+	if m.stream(8*time.Second, map[int]int{1: 6}); m.Carrying() {
+		t.Error("it carries on, though three times the stream would fill its uplink")
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 	"net/netip"
+	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
@@ -93,7 +94,8 @@ func (e *Election) adopt(now mono.Time, r *frame.Roster) {
 	e.rosterChanged(now)
 }
 
-// issue signs and adopts r, with a term above all that this member has heard of. The crew hears of it first.
+// issue signs and adopts r, with a term above all that this member has heard of. The crew hears of it first, and so
+// does the last. A standby that is dismissed gets no more beats, and would cover.
 func (e *Election) issue(now mono.Time, r frame.Roster) {
 	r.Term, r.Issuer, r.Servers = e.roster.Term+1, e.self(), e.servers(r.Crew[:])
 	r.Haste = e.haste(now)
@@ -107,9 +109,12 @@ func (e *Election) issue(now mono.Time, r frame.Roster) {
 		return
 	}
 	r.Signature = wire.Sign(e.Key, r.Signed(e.Channel))
+	told := slices.Concat(r.Crew[:], e.roster.Crew[:])
 	e.adopt(now, &r)
-	for rank := range r.Crew {
-		e.tellCrew(now, rank)
+	for i, addr := range told {
+		if self, _ := e.Member.Address(); addr.IsValid() && addr != self && slices.Index(told, addr) == i {
+			e.tellCrew(now, addr)
+		}
 	}
 }
 

@@ -36,6 +36,9 @@ func (e *Election) cost(now mono.Time, p *mesh.Peer) time.Duration {
 	case standing.Near == 0: // it has not said
 		trip, standing.Uplink = 2*p.RTT(), seeds/p.RTT().Seconds()
 	}
+	// A thin uplink queues the seeds of a burst, as a queue with random arrivals does.
+	idle := func(uplink float64) float64 { return max(1-burstUpload*seeds/seedBytes/max(uplink, 1), leastIdle) }
+	seeds *= idle(max(standing.Uplink, ampleUplink)) / idle(standing.Uplink)
 	lossy := 1 + 2*float64(standing.Loss)/piece.LossUnits
 	return time.Duration(float64(trip)*lossy + min(seeds/max(standing.Uplink, 1), 1)*float64(time.Second))
 }
