@@ -28,6 +28,8 @@ type Merge struct {
 	// rival counts the messages of another stream that keeps pace. Until evenUntil, it has lately been about as large.
 	rival     flow.Meter
 	evenUntil mono.Time
+	// ours and theirs count the live messages of the member's own stream, and of others.
+	ours, theirs flow.Meter
 	// bulkAt is when a late bundle last came with many more to follow, or 0.
 	bulkAt mono.Time
 	// lowest is the least height of the branch that began to come at beganAt. Until defersUntil, some of it waits for its turn.
@@ -56,6 +58,20 @@ func (m *Merge) Rival(now mono.Time, size float64) {
 // Rivalled reports whether another such stream reaches the same members.
 func (m *Merge) Rivalled(now mono.Time) bool { return now < m.evenUntil }
 
+// Live takes a bundle of so many messages that is spreading, in the member's own stream or in another.
+func (m *Merge) Live(now mono.Time, messages int, own bool) {
+	if own {
+		m.ours.Add(now, time.Second, float64(messages))
+	} else {
+		m.theirs.Add(now, time.Second, float64(messages))
+	}
+}
+
+// Outnumbered reports whether another stream is so much larger that this side's branch will ride in it.
+func (m *Merge) Outnumbered(now mono.Time) bool {
+	return m.Rivalled(now) && m.theirs.Count(now, time.Second) > outnumbered*m.ours.Count(now, time.Second)
+}
+
 // Room returns how many bytes of riders the carrier may send now, with so many messages still to go.
 func (m *Merge) Room(now mono.Time, messages int) int {
 	return int(m.loaded.Left(now, rideLimit(messages)))
@@ -68,7 +84,7 @@ func (m *Merge) Loaded(now mono.Time, messages, bytes int) {
 
 func rideLimit(messages int) flow.Limit {
 	rate := max(leastRide, float64(messages*usualMessage)/rideTime.Seconds())
-	return flow.Limit{Rate: rate, Burst: rate / 4}
+	return flow.Limit{Rate: rate, Burst: rate / 8}
 }
 
 // Leaves reports whether a member that follows the stream still leaves to the carrier a bundle that it has known of since then.

@@ -111,3 +111,17 @@ func TestConvoysAreKeptBrieflyAndAreBounded(t *testing.T) {
 		t.Error("they outlast their deadline")
 	}
 }
+
+func TestOnlyAFarSmallerSideGivesUpItsStream(t *testing.T) {
+	for theirs, want := range map[int]bool{1: false, 4: false, 8: false, 30: true} {
+		var m branch.Merge
+		for s := 0.0; s < 1; s += 0.075 {
+			m.Live(at(s), 4, true)
+			m.Live(at(s), theirs, false)
+			m.Rival(at(s), float64(theirs)/4)
+		}
+		if m.Outnumbered(at(1)) != want {
+			t.Errorf("with 4 messages a bundle against %d, that is %v", theirs, !want)
+		}
+	}
+}

@@ -9,11 +9,13 @@ const Crowd = 64
 const (
 	// A branch of over longestRide messages would take the stream about half a minute, so members fetch it.
 	longestRide = 12_000
-	// Riders take leastRide bytes a second, which adds about half to a stream at its peak. They take more if the rest, at usualMessage
+	// Riders take leastRide bytes a second, which adds about 40% to a stream at its peak. They take more if the rest, at usualMessage
 	// bytes a message, would take over rideTime.
-	leastRide, usualMessage, rideTime = 36_000, 300, 8 * time.Second
+	leastRide, usualMessage, rideTime = 30_000, 300, 8 * time.Second
 	// Another stream is about even if it has evenBundles of this one's dozen in a second.
 	evenBundles = 3.5
+	// A side gives up its own stream for one with outnumbered times as many messages.
+	outnumbered = 3
 	// A member leaves a bundle to the carrier for grace, and as long after each convoy: time for the carrier to link to the other side.
 	// It does so for longestLeave at most, against a carrier that passes on anything else.
 	grace, longestLeave = 2500 * time.Millisecond, time.Minute

@@ -18,12 +18,17 @@ func (c *Channel) convoys() convoy.Codec {
 
 // ofAnotherStream reports whether b is packed on a branch that this member has yet to deliver, while its own stream
 // flows. Such a bundle does not count in the election. So after a partition each side keeps its carrier until it can
-// deliver what the other's publishes.
+// deliver what the other's publishes, or is outnumbered.
 func (c *Channel) ofAnotherStream(b *wire.Bundle) bool {
 	if b.Solo() || c.carried(b) || !c.streamFlows() {
 		return false
 	}
 	return c.late(b) || slices.ContainsFunc(b.Parents, func(id wire.ID) bool { return !c.store.Has(id) })
+}
+
+// outnumbered reports whether the member's side gives up its stream at once. A crowd would have to relay that too.
+func (c *Channel) outnumbered() bool {
+	return c.members >= branch.Crowd && c.merge.Outnumbered(c.now())
 }
 
 // late reports whether fetched history is of a branch that few have. What lies near the top of the log was only
