@@ -16,6 +16,9 @@ type Wishes struct {
 	Free, Scarce int
 	// Seeds is how many relays of each colour a Carrier wants, if it is a server.
 	Seeds int
+	// Tiered says that the channel is large enough to have trunks, and Siblings how many this member wants as one.
+	Tiered   bool
+	Siblings int
 	// Full says that the member could not supply one more at all.
 	Full bool
 	// Short asks for more neighbours with free slots, of any colour.
@@ -38,7 +41,7 @@ const (
 
 // SetWishes changes the set of neighbours that the group aims for.
 func (g *Group) SetWishes(now mono.Time, w Wishes) {
-	if w.Short && !g.wishes.Short || w.Talking && !g.wishes.Talking {
+	if w.Short && !g.wishes.Short || w.Talking && !g.wishes.Talking || w.Tiered && !g.wishes.Tiered {
 		g.wake(now)
 	}
 	if w.Seeds > g.wishes.Seeds {
