@@ -24,10 +24,14 @@ type keptConvoy struct {
 type Merge struct {
 	// Riders have come lately until ridesUntil.
 	ridesUntil mono.Time
-	loaded     flow.Bucket
+	// pace bounds what the carrier has loaded. It does not fall as the branch shrinks.
+	pace   flow.Limit
+	loaded flow.Bucket
 	// rival counts the messages of another stream that keeps pace. Until evenUntil, it has lately been about as large.
 	rival     flow.Meter
 	evenUntil mono.Time
+	// fetched says that much is still parked of such a stream's branch. Members have fetched that, so it need not ride.
+	fetched bool
 	// ours and theirs count the live messages of the member's own stream, and of others.
 	ours, theirs flow.Meter
 	// bulkAt is when a late bundle last came with many more to follow, or 0.
@@ -44,7 +48,12 @@ type Merge struct {
 
 // Rides reports whether a branch of so many messages is passed through the stream.
 func (m *Merge) Rides(now mono.Time, messages int) bool {
-	return messages <= longestRide && !m.Rivalled(now)
+	return messages <= longestRide && !m.Rivalled(now) && !m.fetched
+}
+
+// Remains says how many messages are still parked.
+func (m *Merge) Remains(now mono.Time, messages int) {
+	m.fetched = (m.fetched || m.Rivalled(now)) && messages > shortRide
 }
 
 // Rival takes a bundle of another stream. Size is its messages, as a share of a usual bundle's.
@@ -74,18 +83,15 @@ func (m *Merge) Outnumbered(now mono.Time) bool {
 
 // Room returns how many bytes of riders the carrier may send now, with so many messages still to go.
 func (m *Merge) Room(now mono.Time, messages int) int {
-	return int(m.loaded.Left(now, rideLimit(messages)))
+	rate := max(leastRide, float64(messages*usualMessage)/rideTime.Seconds())
+	if rate > m.pace.Rate || now >= m.ridesUntil {
+		m.pace = flow.Limit{Rate: rate, Burst: rate / 8}
+	}
+	return int(m.loaded.Left(now, m.pace))
 }
 
 // Loaded counts the bytes that it has sent.
-func (m *Merge) Loaded(now mono.Time, messages, bytes int) {
-	m.loaded.Spend(now, rideLimit(messages), bytes)
-}
-
-func rideLimit(messages int) flow.Limit {
-	rate := max(leastRide, float64(messages*usualMessage)/rideTime.Seconds())
-	return flow.Limit{Rate: rate, Burst: rate / 8}
-}
+func (m *Merge) Loaded(now mono.Time, bytes int) { m.loaded.Spend(now, m.pace, bytes) }
 
 // Leaves reports whether a member that follows the stream still leaves to the carrier a bundle that it has known of since then.
 func (m *Merge) Leaves(now, since mono.Time) bool {

@@ -75,7 +75,7 @@ func TestRidersKeepToTheirRate(t *testing.T) {
 	sent := 0
 	for s := 0.0; s < 10; s += 0.075 {
 		if m.Room(at(s), 300) > 0 {
-			m.Loaded(at(s), 300, 20_000)
+			m.Loaded(at(s), 20_000)
 			sent += 20_000
 		}
 	}
@@ -123,5 +123,34 @@ func TestOnlyAFarSmallerSideGivesUpItsStream(t *testing.T) {
 		if m.Outnumbered(at(1)) != want {
 			t.Errorf("with 4 messages a bundle against %d, that is %v", theirs, !want)
 		}
+	}
+}
+
+func TestBranchOfAnEvenSideDoesNotRideOnceItsStreamHasEnded(t *testing.T) {
+	var m branch.Merge
+	for s := 0.0; s < 1; s += 0.075 {
+		m.Rival(at(s), 1)
+		m.Remains(at(s), 5000)
+	}
+	if m.Remains(at(9), 5000); m.Rides(at(9), 5000) {
+		t.Error("it rides, though members have fetched it")
+	}
+	if m.Remains(at(10), 0); !m.Rides(at(20), 5000) {
+		t.Error("the next branch does not ride")
+	}
+}
+
+func TestLongBranchRidesNoSlowerAsItShrinks(t *testing.T) {
+	var m branch.Merge
+	s := 0.0
+	for left := 3000; left > 0; s += 0.075 {
+		if m.Room(at(s), left) > 0 {
+			m.Loaded(at(s), 50*300)
+			m.Rode(at(s))
+			left -= 50
+		}
+	}
+	if s > 9 {
+		t.Errorf("it takes %.1f s", s)
 	}
 }

@@ -9,9 +9,11 @@ const Crowd = 64
 const (
 	// A branch of over longestRide messages would take the stream about half a minute, so members fetch it.
 	longestRide = 12_000
-	// Riders take leastRide bytes a second, which adds about 40% to a stream at its peak. They take more if the rest, at usualMessage
+	// One of shortRide messages takes it a second or two.
+	shortRide = 200
+	// Riders take leastRide bytes a second, which adds about half to a stream at its peak. They take more if the branch, at usualMessage
 	// bytes a message, would take over rideTime.
-	leastRide, usualMessage, rideTime = 30_000, 300, 8 * time.Second
+	leastRide, usualMessage, rideTime = 36_000, 300, 8 * time.Second
 	// Another stream is about even if it has evenBundles of this one's dozen in a second.
 	evenBundles = 3.5
 	// A side gives up its own stream for one with outnumbered times as many messages.
@@ -41,7 +43,7 @@ const (
 const (
 	// The carrier goes by the last polled authors that it has heard from within pollMemory, and releases what all but
 	// one in stragglers of them hold.
-	polled, pollMemory, stragglers = 32, 1500 * time.Millisecond, 6
+	polled, pollMemory, stragglers = 128, 1500 * time.Millisecond, 6
 	// While it has enough answers, it leaves out those that are older than freshAnswer.
 	freshAnswer = 250 * time.Millisecond
 	// A branch is still coming for bulkMemory after a bundle of it that many more were to follow.

@@ -82,9 +82,8 @@ func (c *Channel) holdsBranch() bool {
 }
 
 // pollAuthor notes whether an author holds what the carrier keeps parked, and delivers that once nearly all do.
-// Authors fetch nothing of a branch that rides, and so do not know how much they lack.
 func (c *Channel) pollAuthor(author elect.Route, holds bool) {
-	if c.merge.Poll(c.now(), author, holds) && c.graph.Oldest() != mono.Never && !c.abreast() {
+	if c.merge.Poll(c.now(), author, holds) && c.graph.Oldest() != mono.Never {
 		c.releaseLate(c.now())
 	}
 }
@@ -118,7 +117,7 @@ func (c *Channel) load(b *wire.Bundle, room int) *wire.Bundle {
 	}
 	signed := load.Sign(c.ID(), c.node.key)
 	c.noteConvoy(signed, &load)
-	c.merge.Loaded(c.now(), c.graph.Copies(), len(signed.Raw)-len(b.Raw))
+	c.merge.Loaded(c.now(), len(signed.Raw)-len(b.Raw))
 	return signed
 }
 
