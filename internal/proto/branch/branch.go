@@ -177,7 +177,7 @@ func (m *Merge) Deferring(now mono.Time) bool { return now < m.defersUntil }
 // Overdue returns when a late bundle that came at that time is delivered, whatever others hold.
 func (m *Merge) Overdue(came mono.Time, carrying bool) mono.Time {
 	wait := lastResort
-	if carrying {
+	if carrying && !m.fetched { // members keep to a pace, and the carrier does not
 		wait = patience
 	}
 	return min(max(came, m.bulkAt, m.ridesUntil), came.Add(longestLeave)).Add(wait)
