@@ -53,3 +53,40 @@ The targets for packets, 300 and 500, are missed. In halves, each member must ge
 With a tenth cut off, most of the excess is serving that tenth's catch-up.
 
 `long-split.toml` has ten members. Its catch-up stayed at 18-19 s, and its p99 was 2,941 and 341 ms, against 1,040 and 301. `split`, `landing` and `returning-author` at 200 members kept their p99 within 11%.
+
+## The smaller side gives way at once
+
+A log of `rush-kept.toml` showed the small side's stream running for 4 to 6 s after the heal. Everybody relayed it, its branch grew, and its carrier made way for a keeper that followed the other roster.
+Now a side whose stream has under a third of the other's messages adopts the other's roster before it can deliver that stream. It stops within a second, and its members then catch up like any that were away.
+
+Worst spared p99 in ms and packets a second, one run each. The later runs also have [trunks](two-tiers-of-relays.md), which are worth about 30 ms.
+
+| | Before | A rivalled carrier keeps its crew | And the small side gives way |
+| --- | --- | --- | --- |
+| `peak-cut-tenth`, seed 77 | 606 / 359 | | 467 / 355 |
+| `rush-kept` at 2,000, seed 1 | 1,245 / 461 | 1,376 / 402, with longer gaps | 623 / 391 |
+| `rush` at 2,000, seed 903, at the heal | 803 / 431, catch-up 9.6 s | | 623 / 385, 5.7 s |
+
+**It has a price.** The small side's new messages cite its branch, so they wait until that has ridden, and meanwhile its members no longer hear each other. They now catch up before that, so those waits count as live.
+The whole run's p99 in that `rush` went from 674 to 940 ms. Riders had only 30 kB/s there.
+
+One run of `rush-kept` stalled everybody for 1.4 s in the middle of a ride, as if something had been cited without riding. A traced run took another path, and we did not find it.
+
+## A cut of a minute
+
+The first runs of the long scenarios, at 400 and 700 members, showed five faults.
+
+| Fault | Effect | Mended by |
+| --- | --- | --- |
+| A carrier did not count its own stream, a slip in the change above | One half gave way | Counting it |
+| That half's authors all handed over at once, and filled the poll's 32 places (inferred, not traced) | A release 1.5 s after the heal | 128 places |
+| With no rival left, the half's branch began to ride, though members had fetched it | With the two above, waits of 20 s | A branch that was fetched stays so: 2.9 s |
+| The carrier had the branch after 3 s and lost patience 4 s later, while members were held to 11 s | 2.9 s | It waits 10 s for such a branch: 1.1 s |
+| A ride's rate followed what was left, and so fell all the time | A tenth's branch took 12 s | The rate stays at its peak. But 70 kB/s is more than relays carry: 606 ms became 1,278. |
+
+The brake had not seen that queue, because authors counted the parked branch as progress in the stream. In a crowd they no longer do.
+
+**The two timers stay.** An author that has never heard of a short branch does not say that it holds it, so under 64 members the poll alone may never release one. And only a timer helps against a carrier that never cites a branch.
+
+**The packets' limit, by arithmetic.** After a tenth is cut off for 12 s, a spared member passes on 90 kB of riders in about 190 packets, serves 130 packets of history, and sends about 60 for new links.
+Spread evenly over the 5 s that the catch-up may take, that is 290 packets a second with the stream's 215. The target is 300, and we have 355 to 375.

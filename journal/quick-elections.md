@@ -34,3 +34,10 @@ None was measured alone.
 - A standby that covered stopped when a late bundle of the dead carrier came, since it took itself for stuck at a gap.
 - The answers that a carrier had queued held its next bundle back, for up to two gaps.
 - A bundle that the brake had filled was followed after a quarter of a gap, which made runs of tiny ones.
+
+## Standing sooner gained nothing
+
+In two of three runs of `peak-kill-half-carrier` no standby took over, and the first new bundle came after 0.83 and 0.94 s. We guessed that the authors' stagger was the delay, and made six times as many stand early.
+The first bundle then came 22 ms sooner, with twelve candidates in place of three. The dead carrier's last bundle takes 370 ms through half-dead trees, and the stall is counted from its arrival.
+
+By arithmetic, an election that took no time after 300 ms of silence would still leave about 1.2 s: 200 ms for the roster to spread, and 700 ms to publish and spread the backlog. So 750 ms needs a standby that lives.

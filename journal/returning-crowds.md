@@ -19,3 +19,4 @@ Unlike [taking turns](first-cures-for-failures.md), the cap does not apply to an
 
 At 130 kB/s, the 90 kB of a tenth that had been offline tripled the stream for a second. The carrier's allowance then spaced its bundles 150 ms apart, and relays queued.
 Now the crowd's part of the pool takes 3 s, at 25 to 130 kB/s. On `peak-offline-tenth`, seed 1, the spared p99 at the return fell from 737 to 426 ms, and the catch-up rose from 2.6 to 3.5 s.
+We then raised the least rate to 40 kB/s, since a healed side's new messages come this way too.

@@ -19,4 +19,15 @@ On fresh seed 77 it was 491 ms at the kill, and 786 ms with 931 packets a second
 
 - **A server issues a roster of its own.** Any member could then displace a working carrier with one flag. As it is, a false server only gets what a false standing already would, and is replaced in the same ways.
 - **Standbys with as many links as the carrier.** Each such link costs its relay pings. They keep a quarter, and widen when they take over.
-- **Two tiers of relays.** There was no time.
+
+## Packets against the wait
+
+`peak-kept.toml` at 2,000 members for 14 s, with the carrier killed once, on seed 1. The targets are 330 ms, 1.25 Mbit/s and 180 packets.
+
+| | p99, ms | An ordinary second's | Mbit/s | Packets |
+| --- | --- | --- | --- | --- |
+| **Bundles 75 ms apart** | 293 | 242 | 1.38 | 231 |
+| 115 ms apart, and fewer copies among relays | 342 | 303 | 1.23 | 185 |
+
+No gap meets all three, so we kept the wait. In `rush-kept.toml`, halving the copies among relays saved 0.13 Mbit/s by arithmetic, and cost ordinary seconds about 50 ms.
+A server now links to more relays and seeds each twice, which won that back. From 5,600 members it has no room for second copies.
