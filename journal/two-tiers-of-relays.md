@@ -1,6 +1,9 @@
 # What brings the peak's p99 under 400 ms?
 
-At 20,000 members it was 443 ms. A piece took 3.6 hops to reach a relay, and [more siblings had not helped](peak-budget.md). All figures are simulated, one run each, unless marked as modelled.
+**A second tier of relays and a quicker change of carrier took it from 443 to 376 ms,** at 20,000 members on seed 70913, which we had not tuned on.
+Upload stayed at 1.39 Mbit/s, and packets at 226 a second. The 443 is from a day earlier, so other changes lie between the two runs.
+
+A piece had taken 3.6 hops to reach a relay, and [more siblings had not helped](peak-budget.md). All figures are simulated, one run each, unless marked as modelled.
 
 ## A model first
 
