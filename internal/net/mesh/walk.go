@@ -42,6 +42,7 @@ const (
 	anybody want = iota
 	publicMember
 	freeSlots
+	trunkRelay
 )
 
 // walk looks for new neighbours for its origin, by random steps over links. One that looks for
@@ -87,7 +88,7 @@ func readWalk(r *wire.Reader) (w walk) {
 
 // mixed reports whether the walk may end after so many steps.
 func (w *walk) mixed(hops int) bool {
-	return hops >= mixHops || hops >= crossHops && !w.colours.has(anyColour) && !w.forSibling()
+	return hops >= mixHops || w.want == trunkRelay || hops >= crossHops && !w.colours.has(anyColour) && !w.forSibling()
 }
 
 func (w *walk) forSibling() bool { return w.demand.relays() && w.colours.has(colourOf(w.origin.ID)) }
@@ -106,7 +107,7 @@ func (w *walk) fits(c link.Contact, d Demand) bool {
 	if w.colours.has(anyColour) {
 		return w.want != freeSlots || d != Leaf
 	}
-	return w.colours.has(colourOf(c.ID)) && d.relays()
+	return w.colours.has(colourOf(c.ID)) && d.relays() && (w.want != trunkRelay || d == Busy)
 }
 
 func (w *walk) reaches(r link.Reach) bool {
