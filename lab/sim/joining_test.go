@@ -33,7 +33,7 @@ func joiningCost(t *testing.T, keepers int) (packets, syncs int) {
 
 func TestAKeptChannelFindsNoLinksAheadOfAStream(t *testing.T) {
 	t.Parallel()
-	if packets, _ := joiningCost(t, 3); packets > 300 {
+	if packets, _ := joiningCost(t, 3); packets > 200 {
 		t.Errorf("a member sent %d packets", packets)
 	}
 }

@@ -102,7 +102,7 @@ func (g *Group) seekAnyColour(now mono.Time, s shape, c *census) {
 	} else if g.wishes.Short {
 		short = max(short, 1)
 	}
-	if g.settled(now) {
+	if g.settled(now) || g.wishes.Kept && g.introduced() {
 		short = 0
 	} else if g.demand == Idle {
 		g.resumeBackoff(now, c.colours[anyColour])

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
 )
 
@@ -37,6 +38,13 @@ func (g *Group) Summon(now mono.Time, on bool) {
 		g.wake(s.dueAt)
 	}
 	s.on = on
+}
+
+// Reserve adds addresses that are dialled only in a summons, or as a last resort.
+func (g *Group) Reserve(addrs []netip.AddrPort) {
+	for _, addr := range addrs {
+		g.lost.invite(wire.Unmap(addr))
+	}
 }
 
 // Unanswered reports whether any address that Summon dials has no link.
