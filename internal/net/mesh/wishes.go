@@ -25,6 +25,8 @@ type Wishes struct {
 	Short bool
 	// Talking says that the channel has had several messages lately, so that somebody is likely to wait for the next.
 	Talking bool
+	// Kept says that it has keepers. A quiet newcomer then takes its links from rosters alone.
+	Kept bool
 }
 
 // Use is what relaying makes of a link.

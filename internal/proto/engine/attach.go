@@ -178,7 +178,7 @@ func (c *Channel) useFleet(list *fleet.List) {
 		c.visitor.Wake(c.now())
 	}
 	c.owned.fleetChanged()
-	c.dialKeepers()
+	c.meetKeepers()
 	c.ShowFleet()
 }
 
