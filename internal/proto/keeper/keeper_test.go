@@ -190,7 +190,7 @@ func TestRecoveryDoesNotWaitForAReplacedKeeper(t *testing.T) {
 
 func TestSiblingsLinkOnlyInAChannelThatHasAPhone(t *testing.T) {
 	w := newWorld(t)
-	w.keepers[0].keeper.AdmitTicket(fleet.Ticket{Secret: secret(1), Token: w.pass(fleet.Admission{Account: "app"}).Token})
+	_ = w.keepers[0].keeper.AdmitTicket(fleet.Ticket{Secret: secret(1), Token: w.pass(fleet.Admission{Account: "app"}).Token})
 	links := func() int { return len(w.keepers[1].Channel(secret(1).Channel()).Status().Neighbours) }
 	if w.run(time.Minute); links() != 0 {
 		t.Errorf("%d links with no phone", links())
