@@ -43,3 +43,18 @@ A member with under two neighbours now watches too, which took the worst of thre
 We first guessed at islands that are left when most phones fall asleep. Watching for 20 s after the loss of a neighbour, and relaying what a watch brings, took 20 ms off the p50 and nothing off the worst.
 
 [helpers.md](helpers.md) has busy channels, and [records-in-visits.md](records-in-visits.md) owned ones.
+
+## When the keepers are overloaded
+
+On real machines, 54,400 phones attached within 30 s, and 90 s later three keepers had answered about 500,000 handshakes and were no calmer. Hellos did back off, but three rules undid that.
+A hello was replaced after 1 s, so a slower welcome never counted. Every new call began the eager tries again. And so did every session that had stalled for 1 s, which all had, since the socket dropped their packets too.
+
+Now a hello lasts 10 s, only a wake, a `Sync` or a send cuts a pause short, and each failure doubles how long a stalled session is kept. Pings go singly, and a keeper stretches them to about 1,000 a second in all.
+
+| 2,000 phones; the keepers can read 15,000 packets in 10 s (simulated, one seed) | Sessions' packets in 10 s | Attachments finished in 10 s |
+| --- | --- | --- |
+| Before | 180,000, for as long as it ran | 5 |
+| After | 45,000 for 30 s, and then 6,000 | 130 |
+
+That alone is no recovery: the mesh's dials then filled the keepers, at 18,000. The model had one queue, and none of the priorities that a real keeper now has.
+The first version kept a stalled session for 16 s even under a `Sync`, which a scripted test caught as a look of 32 s.
