@@ -32,15 +32,20 @@ type lossLimit struct {
 	bytes, knee, growth float64
 	// lately holds the batches since the usual loss was learnt, and suspect the last one if it lost too much.
 	usual, lately, suspect tally
-	cuts                   int // in a row
+	cuts                   int // since the window last grew back to the knee
 	// began is the count of packets at the start of the present batch.
 	began mesh.Packets
+	// ended, unless zero, is that at its end, while those that were overtaken may still come.
+	ended mesh.Packets
 }
 
 // tally counts packets.
 type tally struct{ sent, lost float64 }
 
 func (t tally) loss() float64 { return t.lost / max(t.sent, 1) }
+
+// random leaves out the loss that no radio explains.
+func (t tally) random() tally { return tally{t.sent, min(t.lost, t.sent*mostRandomLoss)} }
 
 func (t tally) plus(more tally) tally {
 	kept := min(1, usualPackets/max(t.sent, 1))
@@ -53,23 +58,49 @@ func (t tally) exceeds(other tally) bool {
 	return t.loss() > other.loss()+lossSlack+lossSigmas*math.Sqrt(p*(1-p)*(1/max(t.sent, 1)+1/max(other.sent, 1)))
 }
 
+// restart drops the present batch.
+func (l *lossLimit) restart(count mesh.Packets) { l.began, l.ended = count, mesh.Packets{} }
+
+// nextBatch takes the count of packets, and returns a batch of that size once lossBatch/2 more have been sent. A packet that was
+// overtaken seems lost until it comes, so the least loss seen meanwhile counts.
+func (l *lossLimit) nextBatch(count mesh.Packets, size float64) (_ tally, ended bool) {
+	if l.ended == (mesh.Packets{}) {
+		if float64(count.Sent-l.began.Sent) >= size {
+			l.ended = count
+		}
+		return tally{}, false
+	}
+	since := count.Sent - l.ended.Sent
+	if l.ended.Arrived += uint32(max(0, int32(count.Arrived-l.ended.Arrived-since))); since < lossBatch/2 {
+		return tally{}, false
+	}
+	sent, arrived := float64(l.ended.Sent-l.began.Sent), float64(l.ended.Arrived-l.began.Arrived)
+	l.restart(l.ended)
+	return tally{sent, max(0, sent-arrived)}, true
+}
+
 // judge takes the count of packets and the window. It reports whether it has cut the limit.
 func (l *lossLimit) judge(count mesh.Packets, window float64) (cut bool) {
-	sent := float64(count.Sent - l.began.Sent)
-	if sent < max(lossBatch, window/piece.MaxLen/2) {
+	batch, ended := l.nextBatch(count, max(lossBatch, window/piece.MaxLen/2))
+	if !ended {
 		return false
 	}
-	batch, before := tally{sent, max(0, sent-float64(count.Arrived-l.began.Arrived))}, l.suspect
-	l.began, l.suspect = count, tally{}
+	before := l.suspect
+	l.suspect = tally{}
 	if l.cuts >= vainCuts { // the radio has grown worse
 		l.usual, l.cuts = tally{}, 0
 	}
-	if l.usual.sent < leastUsual || window <= 2*firstWindow || window <= l.knee && !batch.exceeds(l.usual) {
-		l.usual = l.usual.plus(tally{sent, min(batch.lost, sent*mostRandomLoss)})
+	if l.usual.sent < leastUsual || window <= 2*firstWindow {
+		l.usual = l.usual.plus(batch.random())
+	} else if window <= l.knee && !batch.exceeds(l.usual) {
+		l.usual = l.usual.plus(batch.plus(before).random()) // without the unlucky batches it would sink ever further
 	}
 	switch {
 	case !batch.exceeds(l.usual):
-		if l.lately, l.cuts = l.lately.plus(batch), 0; l.usual.sent == 0 || l.usual.exceeds(l.lately) {
+		if window > l.knee {
+			l.cuts = 0
+		}
+		if l.lately = l.lately.plus(batch.plus(before).random()); l.usual.sent == 0 || l.usual.exceeds(l.lately) {
 			l.usual = l.lately
 		}
 		if batch.loss() > l.usual.loss()+lossSlack {

@@ -111,7 +111,7 @@ func (w *window) judgeLoss(count, before mesh.Packets) {
 	w.packets.Sent, w.packets.Arrived = w.packets.Sent+count.Sent-before.Sent, w.packets.Arrived+count.Arrived-before.Arrived
 	switch {
 	case w.passed <= w.cut:
-		w.loss.began = w.packets
+		w.loss.restart(w.packets)
 	case w.loss.judge(w.packets, w.bytes):
 		w.bytes, w.cut = w.loss.bytes, w.asked
 	}
