@@ -91,6 +91,9 @@ func (c *Channel) receive(from elect.Route, frames []byte) {
 	}
 	c.node.addition().Packet(c.now(), from, c.queue)
 	r, peer := wire.NewReader(frames), from.Peer
+	if peer != nil {
+		c.notePacket(peer)
+	}
 	for r.Len() > 0 {
 		kind := frame.Kind(r.Byte())
 		if kind >= frame.FirstSized {
