@@ -18,7 +18,7 @@ At 600 ms this benchmark did not show a80de10 as slow as had been reported, thou
 
 The run of 97 s was not traced. But in 1 of 24 further starts the first 48 packets lost only 6%, which was then taken for the usual loss, and the window was cut four times.
 In a model of such a start, a tenth of the windows take over 30 round trips to open. Learning from the first 144 packets makes that 3. Learning anew after two or three cuts gave 17 and 23.
-The first is [kept as a patch](long-catch-up.patch) and is not yet applied. All stories pass with it, but it has not run on real nodes. It leaves the figures for short queues as they are.
+The first is kept. Six further real runs at 600 ms then took 34-45 s.
 
 ## Through loss
 
@@ -54,6 +54,39 @@ The last row costs time at 600 ms, but cut the bytes for each message from 418 t
 
 The old figure at 4 was luck: the server's allowance happened to match the line. So change 3 applies only once the uplink has carried more than the allowance, which gives 0.51 and 1.43 there.
 Learning the usual loss from every batch after a cut lost, with 1.63, since the first cut seldom goes far enough.
+
+## A cascade of cuts
+
+One of three further real runs at 90 ms took 31 s. Many simulated seeds then showed two kinds of slow start. With 10 ms of jitter, 7 of 60 catch-ups of 20,000 messages took 24-45 s in place of 7.
+Printing each batch showed why. After a cut, the usual loss was learnt only from batches that did not exceed it, so it sank from 15% to 4%, and cut followed cut.
+Overtaken packets made it worse, since each counts as lost in one batch, and as a gain in the next.
+
+Seconds for 20 other seeds, as the median and the most:
+
+| | 30 ms of jitter | 10 ms, and loss in outages of 20 ms |
+| --- | --- | --- |
+| Before | 27, 67 | 8, 11 |
+| A lone bad batch counts with the next, and a batch waits 24 packets for those that were overtaken | 16, 31 | 8, 12 |
+| **And cuts count as vain until the window has grown back** | 15, 31 | 8, 12 |
+| The second row, with long gaps counted as loss | 15, 21 | 14, 115 |
+| The third, with late packets from long gaps left out | 16, 25 | 9, 153 |
+
+The slowest of the first 60 now takes 14 s. On a short queue at 15% loss the median sends 1.44 times what it must, in place of 1.42, and the worst tenth 1.55 in place of 1.46.
+Letting a batch's loss go below zero was our first guess, and made a sixth of the seeds take 28-180 s.
+
+**Not cured.** In about 1 start of 60 the holder's first stamps are lost, and history keeps its link from ever being idle. Its pace then grows by only half each second.
+
+## After an outage
+
+A member that lost 0.7 s of a stream waited for the next piece, compared logs with its sender, and fetched. Simulated, the mean over 14 seeds of the median time until it reads again:
+
+| | ms |
+| --- | --- |
+| Before | 276 |
+| Ask for a short listing live; or of more neighbours; or with thrice the window | 274; 284; 273 |
+| Compare with the nearest relay | 250 |
+| Compare on the first packet of any kind | 246 |
+| **Both** | 241 |
 
 ## On loopback
 

@@ -40,8 +40,17 @@ Two smaller causes showed on the way:
 
 **Cost.** On a fast line, 100 channels that each lack three messages take 2.0-2.3 s in place of 1.1.
 
-**Not cured.** An author that has just written in 300 channels, with no link, pushes all that when the phone wakes. That costs 5 times the payloads in place of 17, and the friend
-still waits 9-17 s. The sender's limit for a path is kept for each link, and would have to be kept for each node.
+**An author's backlog.** One that has written three messages in each of 300 channels, with no link, publishes them all soon after the phone wakes. We blamed the friend's wait on those pushes, and were wrong twice.
+[Both attempts](many-channels-share-a-line.patch) are kept. Simulated, seven seeds, but two for the second row:
+
+| On 0.5 Mbit/s | Times the payloads | The friend's longest wait, s |
+| --- | --- | --- |
+| Before | 5.2-6.0 | 1-11, median 8.2 |
+| Offer, and do not push, on many new links | 4.8-5.6 | 6-11 |
+| One paced path for each neighbouring node | 3.9-5.1, and a third more time | 0.3-14, median 11.1 |
+| **A channel with a conversation gets its permit first** | 5.3-6.0 | 1.4-2.2 |
+
+The author's first summaries name nothing, so all 300 channels counted as up to date, and the friend's lost message queued behind them. The bytes are not cured.
 
 ## Dialling
 
