@@ -49,6 +49,7 @@ against another did nothing until a demotion woke it. So a record must name the 
   With a backup from just after the finding (drawn seed 86000649), the waiver was dropped, and never made again. With one from just before (64975), the old life's errand
   erased the new life's list of neighbours. The first guess, that a waiver should outlive any rollback, was wrong, and would have loosened the judge. Now a finding travels with the app's
   progress, so exactly those lives have it that continue from its moment. `TestRollbackAsAMemberFindsItsStart` failed in five of its eight runs before that.
+  That test later showed a third way: the life that the rollback ended had read on, and never got its waiver.
 - **53407,** at the same commit, reported one message never confirmed, though the outbox was empty. Its receipts came at 17.16 s, while its app was out of the channel, and the power failed before the news.
   A retention of 1 s then trimmed it, so its state was unknown. The simulator took that for a confirmation, to be checked against the other disks, only if the app had read the entry. Now it is enough that the log had it.
 

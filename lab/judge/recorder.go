@@ -180,6 +180,11 @@ func (r *Recorder) Waived(now mono.Time, channel int, seqs []plan.Seq, grounds G
 	}
 }
 
+// WaivedEarlier is Waived for a moment that the app has since been set back from. Its present life gains nothing.
+func (r *Recorder) WaivedEarlier(then mono.Time, channel int, seqs []plan.Seq, grounds Grounds) {
+	r.Waived(then, channel, seqs, grounds|inEndedLife)
+}
+
 // Began notes that an app that joined from now has started. It is for a driver that cannot tell what the
 // members it met had, and waives all that anybody had.
 func (r *Recorder) Began(now mono.Time, channel int) { r.waive(now, channel, 0, 0, began) }

@@ -120,6 +120,8 @@ func (s *story) apply(code op, args [4]int64, at int64, t *thread) bool {
 		}
 		s.missing = append(s.missing, declaration{Phone: s.node, Channel: t.channel, At: at, ID: args[1], Looked: args[0] != 0})
 	case opWaived:
+		ended := args[2]&int64(inEndedLife) != 0
+		args[2] &^= int64(inEndedLife)
 		record := waiver{at, uint32(args[0]), uint32(args[1]), Grounds(args[2]), 0}
 		if record.grounds == gap {
 			record.ref = args[0]
@@ -128,6 +130,9 @@ func (s *story) apply(code op, args [4]int64, at int64, t *thread) bool {
 			return false
 		}
 		l := &t.lives[len(t.lives)-1]
+		if ended {
+			l = &t.lives[max(0, min(t.lifeAt(at), len(t.lives)-2))]
+		}
 		l.waivers = append(l.waivers, record)
 	case opGaveUp:
 		if t == nil || !t.knows(args[0]) && args[0] != int64(plan.Corrupt) {

@@ -32,6 +32,9 @@ const (
 	trimmed
 )
 
+// inEndedLife is added to the grounds in a record that is for an earlier life than the present one.
+const inEndedLife Grounds = 1 << 4
+
 // String is for traces.
 func (g Grounds) String() string {
 	return [...]string{"before", "unheld", "withheld", "needless", "began", "gap", "trimmed"}[g]

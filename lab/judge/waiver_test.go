@@ -50,6 +50,12 @@ func TestShortMemories(t *testing.T) {
 			s.hit(scenario.Rollback, ann, 0.1, 0.2)
 			waive(s, judge.Withheld, 0, 1, 2)
 		}},
+		"history that is recorded only after a wipe": {want: report.Promises{Lost: 3}, play: func(s *stage) {
+			s.get(5.5, 2, cat)
+			s.hit(scenario.Wipe, cat, 6, 7)
+			s.phones[cat].SetBack(at(6), judge.Wiped)
+			s.phones[cat].WaivedEarlier(at(5), 0, []plan.Seq{0, 1}, judge.Before)
+		}},
 		"a report that a wipe made the app forget": {want: report.Promises{Lost: 3}, play: func(s *stage) {
 			waive(s, judge.Unheld, 0, 1, 2)
 			s.hit(scenario.Wipe, cat, 6, 7)
