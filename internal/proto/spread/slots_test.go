@@ -167,3 +167,14 @@ func TestOnlyAThinUplinkAmongFarStrongerOnesIsOutclassed(t *testing.T) {
 		}
 	}
 }
+
+func TestAWeakRelayTakesLittleMoreThanItsNeighboursShare(t *testing.T) {
+	r := ready(t)
+	r.uplink(2 * mbit)
+	for _, p := range r.peers {
+		r.say(p, func(o *frame.Order) { o.Standing.Uplink, o.Standing.Load = 2*mbit, 16 })
+	}
+	children := r.children(45, 1, leaf)
+	r.stream(10*time.Second, bundleBytes/6)
+	r.expect("slots", r.sum(children, granted), 20, 26)
+}

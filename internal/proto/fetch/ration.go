@@ -1,0 +1,116 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/flow"
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/net/mesh"
+)
+
+// A crowd that catches up at full speed fills the uplinks that carry the stream, and its members all ask for the same
+// bundles before any of them has one to pass on. So each rations its requests by the share of its neighbours that trail
+// too, and asks those first. journal/crowds-that-return.md has the figures.
+
+const (
+	// halfRation is the bytes a second if half of the neighbours trail: four times the peak stream.
+	halfRation = 300_000
+	// For linking, the first second, it is a third of that, since the crowd's new links take more packets still.
+	linking = time.Second
+	// No catch-up is drawn out beyond longestRationing.
+	longestRationing = 8 * time.Second
+	// Rationing begins with rationedLack bundles, and the last so many are asked for with spare pieces.
+	rationedLack = 24
+	// A member with under fewLinks cannot tell how many trail, and takes all to.
+	fewLinks = 8
+	// rationStep is the time between two rounds of requests.
+	rationStep = 10 * time.Millisecond
+)
+
+type ration struct {
+	// rate is 0 unless the member catches up in a crowd. It last did so at lastAt, and has spent so many bytes since beganAt.
+	rate, spent     float64
+	beganAt, lastAt mono.Time
+	bucket          flow.Bucket
+}
+
+func (r *ration) limit() flow.Limit {
+	return flow.Limit{Rate: r.rate, Burst: 3 * r.rate * rationStep.Seconds()}
+}
+
+func (r *ration) usedUp(now mono.Time) bool { return r.rate > 0 && r.bucket.Left(now, r.limit()) <= 0 }
+
+// nextAt returns when a ration that is used up allows the next round.
+func (r *ration) nextAt(now mono.Time) mono.Time {
+	if !r.usedUp(now) {
+		return mono.Never
+	}
+	return r.bucket.Refilled(now, r.limit()).Add(rationStep)
+}
+
+// charge replaces what a request for w was taken to cost. A bundle's size is only a guess until its first piece comes.
+func (r *ration) charge(now mono.Time, w *want, bytes int) {
+	if r.rate > 0 {
+		r.spent += float64(bytes - w.guess)
+		r.bucket.Spend(now, r.limit(), bytes-w.guess)
+	}
+	if w.guess = 0; w.assembly == nil {
+		w.guess = bytes
+	}
+}
+
+// trails reports whether the neighbour has lately shown that it is catching up, or is no further than this member.
+func (l *link) trails(now mono.Time) bool {
+	return l.trailedAt != 0 && now.Sub(l.trailedAt) < swappingFor
+}
+
+func (f *Fetcher) setRation(now mono.Time, peers []*mesh.Peer) {
+	r := &f.ration
+	if r.rate = 0; now.Sub(r.lastAt) > swappingFor {
+		*r = ration{beganAt: now}
+	}
+	if f.Crowded == nil || !f.Crowded() || r.spent == 0 && f.View.Lacking() < rationedLack {
+		return
+	}
+	trailing := 0
+	for _, p := range peers {
+		if f.links.At(p).trails(now) || len(peers) < fewLinks && now.Sub(r.beganAt) < linking {
+			trailing++
+		}
+	}
+	if trailing == 0 {
+		return
+	}
+	// Both counts get a few more, so that a small sample does not swing the rate.
+	r.rate, r.lastAt = halfRation*float64(len(peers)+4)/float64(2*trailing+4), now
+	if now.Sub(r.beganAt) < linking {
+		r.rate /= 3
+	} else {
+		r.rate = max(r.rate, (r.spent+float64(f.View.Lacking())*f.typical)/longestRationing.Seconds())
+	}
+}
+
+// inTurn returns the neighbours in the order in which they are asked: from a random one on, and under a ration those first
+// that the stream needs least. The crew is then left out, unless nobody else is being asked.
+func (f *Fetcher) inTurn(now mono.Time, peers []*mesh.Peer) []*mesh.Peer {
+	first := f.Rand.IntN(max(1, len(peers)))
+	f.turns = append(append(f.turns[:0], peers[first:]...), peers[:first]...)
+	if f.ration.rate == 0 {
+		return f.turns
+	}
+	const trailing, leaf, relay, crew = 0, 1, 2, 3
+	rank := func(p *mesh.Peer) int {
+		switch {
+		case p.Demand() == mesh.Carrier:
+			return crew
+		case f.links.At(p).trails(now):
+			return trailing
+		case p.Relays:
+			return relay
+		}
+		return leaf
+	}
+	slices.SortStableFunc(f.turns, func(a, b *mesh.Peer) int { return rank(a) - rank(b) })
+	return slices.DeleteFunc(f.turns, func(p *mesh.Peer) bool { return f.flying > 0 && rank(p) == crew })
+}
