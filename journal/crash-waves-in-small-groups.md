@@ -59,3 +59,8 @@ A conversation is two messages within a minute, so `idle.toml` still sends 0.9 p
 
 In a channel that has been silent for a minute, a listener whose neighbours all stay away still finds out only at a round of keep-alives. `TestAListenerInASilentChannelSoonReplacesItsOnlyNeighbour` is that expected failure.
 Checking sooner is what the idle target forbids.
+
+## Why a listener in a silent channel still waits
+
+To notice a death within 5 s, it would have to test its link about every 2 s. A nudge and its nod are 64 bytes with their headers, so that is 256 bit/s for each neighbour, and a radio that never rests.
+All of an idle phone's upkeep is meant to take 350 bit/s each way. The other way is for the member that finds a public neighbour dead to have the introducer wake everybody that it knows. We did not build that.

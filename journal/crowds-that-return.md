@@ -1,6 +1,6 @@
 # Can a crowd catch up without quadrupling the others' packets?
 
-When half of a channel restarts after 10 s, the others send about 900 packets a second for two seconds. A steady stream takes 220, and the target is 600. **We did not reach it.**
+When half of a channel restarts after 10 s, the others send about 900 packets a second for two seconds. A steady stream takes 220, and the target is 600. **The first designs did not reach it; [the last](#rationing-by-the-askers) comes near.**
 All figures are simulated, with 300 members at 300 messages a second, one run each. They are the worst second of the members that were not hit, and the p99 catch-up of those that were.
 
 | Half restart | Packets | Catch-up, s |
@@ -27,4 +27,35 @@ Holding them to 110 kB a second, with one copy of each hand-over, took the worst
 **Floods at a restart.** Between 22 and 49 restarted authors flooded an unsent message alone, which cost each returning member 200 to 300 packets a second.
 Their first neighbour had just restarted too, so it told them that the channel was large, and named no crew. Waiting until the crew *works* changed nothing, for that reason.
 Waiting up to a second until a crew is *named* left no such flood, on two seeds, though the worst second kept its packets.
-**That is not in the product yet.** In `holdsBack` it is `Roster().Staffed()` in place of `Working`.
+That was luck: later 50 went alone again, since they had a crew and no census yet. An author must wait for both.
+
+## Rationing by the askers
+
+The first try at this had three faults, which hid each other. The floods above filled the first second. A request was charged at the size of a typical bundle, which starts at one piece, so the first round trip took six times the ration.
+And a slower catch-up made members leave the stream, and fetch that as history too.
+
+Half of 300 restart, seeds 1 and 2. The wait is the worst second's p99 of the others, from the return on.
+
+| | Packets | Wait, ms | Catch-up, s |
+| --- | --- | --- | --- |
+| Unchanged | 897, 899 | 983, 704 | 4.6, 4.1 |
+| No floods, and no ration | 904, 870 | 655, 589 | 4.1, 3.9 |
+| Lost: servers keep to 220 kB a second in all | 661, 711 | 753, 655 | 5.9, 6.0 |
+| Lost: to 320 kB a second | 710, 755 | 753, 622 | 5.3, 5.3 |
+| **Askers keep to 300 kB a second, and half of that at first** | 682, 706 | 458, 401 | 5.2, 5.2 |
+| That, but members may leave the stream as before | 733, 762 | 458, 409 | 5.6, 5.2 |
+| That, but without asking the crowd's own members first and the crew last | 644, 680 | 442, 425 | 5.3, 5.2 |
+| That, but members that are behind are offered the stream as before (so they still are) | 686, 702 | 466, 425 | 5.1, 5.3 |
+| **A third of the ration at first** (seed 1) | 635 | 483 | 5.4 |
+
+A server's cap pays for itself in refusals, 40 to 50 a second, and in stragglers that are then asked for as live gaps.
+The order of asking gains nothing here. When four in ten of 200 return after 30 s, it takes the catch-up's worst second from 646 to 550 packets, so it stays.
+
+**One ration does not fit all crowds.** With a quarter gone, 280 kB a second gave 426 packets but took 5.5 s. It now goes by the share of neighbours that trail, which gives 464 and 3.9 s.
+
+**Charging each request at least 5 kB** cured the first round trip, and made a return of many short bundles take 83 s. The guess is now corrected by the first piece.
+
+## What is left
+
+In the first second, about 280 packets are the stream's and 260 the new links': summaries 60, handshakes 57, orders 46, and pings, rosters, listings and walks.
+So a second with no history at all has about 550.

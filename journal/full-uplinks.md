@@ -36,6 +36,26 @@ We had first dropped this, because it gained nothing after a mass death.
 
 **Relays retired all at once,** 2 s into a stream, and left each child two stripes short. Now the colours take turns. With 600 phones that gave 731 and 659 against 774 and 659, and 8% fewer packets.
 
+## Levelling the load, a second time
+
+The collapse was not the cap's doing. It came whenever a phone with 1.0 to 1.5 Mbit/s carried, which was elected for being near. We saw that once we split each wait into the time to the carrier's bundle and the time from there.
+These runs have the burst and the kills, and no partition. Each figure is the geometric mean of six seeds.
+
+| | Seeds 1-6 | Fresh seeds 11-16 |
+| --- | --- | --- |
+| Unchanged | 3,560 | |
+| A relay takes at most 1.1 times its neighbours' load, by uplink | 3,936 | |
+| Not kept: the crew feeds fewer symmetric phones | 3,656 | |
+| Not kept: later and smaller reseeds | 4,385 | |
+| A carrier's cost counts its queue in a burst | 2,855 | 2,957 |
+| That, and **relays take at most 1.25 times** | | 2,411 |
+| Those, and the crew feeds fewer | 2,231 | 2,485 |
+
+Before the burst, the median, 90th and 99th percentile of uplink use go from 30, 65 and 91% to 37, 51 and 68%. The fullest had been relays of rare colours. The mean upload rises by 4%.
+
+**A stream at 1.5 to 2 times the peak rate** was worse off than a heavier one: relays stayed at their allowance until a slow average called it heavy. When a crowd's backlog was published, the median wait stood at 600 to 850 ms for seven seconds.
+A queue now lifts the allowance from 1.3 times the planned rate. The median of that one run was then 240 to 340 ms.
+
 ## What is left
 
-None of this moved the drawn worlds by much. The slowest have uplinks near 1 Mbit/s, where a bundle's time on the wire and the carrier's long gap are most of the wait, or radio outages, which take all of a message's hand-overs at once.
+The first changes did not move the drawn worlds by much. The slowest have uplinks near 1 Mbit/s, where a bundle's time on the wire and the carrier's long gap are most of the wait, or radio outages, which take all of a message's hand-overs at once.

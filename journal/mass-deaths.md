@@ -56,6 +56,8 @@ Swapping only signed pieces would close that, for about one more round trip. We 
 
 **False alarms.** At first any quarter of silent parents called the roll, 0.2 to 0.7 times a second in congested channels, where pieces are merely late. Now the bundle must also be short, or a third silent, and this sign counts once in 4 s.
 
+**Pinging the dead.** Once three links are in doubt, they get every third ping and no fresh dial. With half of 300 dead, the first two seconds' pings fall from 144 and 85 to 101 and 25, and 70 hellos to under 16.
+
 ## The limit
 
 In the trace of one run, the standby's first bundle leaves 0.12 s after the deaths. Three bundles show the silence, a timeout confirms it, and a round trip swaps: about 0.45 s. With the steady p99 of 0.36 s, that is 0.8 to 0.9 s.

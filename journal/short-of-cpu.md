@@ -23,3 +23,19 @@ The simulator does collapse when `phone.packet` charges 3 ms a packet, thirty ti
 
 A search that has spread still crosses every link, and so does each claim. A budget on those frames would end the storm, but a search could then end before it had crossed the channel, and report a held message as missing.
 Authors that give up on the crew also publish their backlogs together, and start the jam again.
+
+## A second attempt
+
+Counting packets by kind shows that no one kind is the cause. Of about 150 a second from each member, 30 carry bundles, 30 to 110 are searches, and the rest are pings, echoes, summaries and walks.
+The carrier is worst off, since all hand-overs and most pings end there. It publishes one bundle in two to four seconds, and changes about 20 times.
+
+| Simulated, 3 ms a packet, seed 1 | Pairs lacking after 150 s |
+| --- | --- |
+| Unchanged | 73,000 |
+| Oracle: no searches | 105,000 |
+| In a jam, no prompt echoes and few walks; search frames wait for a shared packet | 45,000 |
+| The first two, and a search spreads only after 30 s | 24,500 |
+| The first two, and the oracle | None, but only just |
+| That, and fewer pings and summaries | None, after 140 s. Seed 2 lacks 16,000. |
+
+None was kept, since not even the oracle settles every seed. A cure would have to bound the packets that a node is sent, as the scheduler bounds the bytes that it sends.
