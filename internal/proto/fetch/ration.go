@@ -73,20 +73,28 @@ func (f *Fetcher) setRation(now mono.Time, peers []*mesh.Peer) {
 	if f.Crowded == nil || !f.Crowded() || r.spent == 0 && f.View.Lacking() < rationedLack {
 		return
 	}
-	trailing := 0
+	trailing, jammed := 0, 0
 	for _, p := range peers {
 		if f.links.At(p).trails(now) || len(peers) < fewLinks && now.Sub(r.beganAt) < linking {
 			trailing++
 		}
+		if p.Jam() > 0 {
+			jammed++
+		}
 	}
-	if trailing == 0 {
+	// A jam on most links is a shortage that they share, such as of CPU. No window's delay would show whose fault it is.
+	inJam := 2*jammed > len(peers)
+	if trailing == 0 && !inJam {
 		return
 	}
 	// Both counts get a few more, so that a small sample does not swing the rate.
 	r.rate, r.lastAt = halfRation*float64(len(peers)+4)/float64(2*trailing+4), now
-	if now.Sub(r.beganAt) < linking {
+	switch {
+	case inJam:
+		r.rate = min(r.rate, halfRation) / 2
+	case now.Sub(r.beganAt) < linking:
 		r.rate /= 3
-	} else {
+	default:
 		r.rate = max(r.rate, (r.spent+float64(f.View.Lacking())*f.typical)/longestRationing.Seconds())
 	}
 }

@@ -175,6 +175,6 @@ func TestAWeakRelayTakesLittleMoreThanItsNeighboursShare(t *testing.T) {
 		r.say(p, func(o *frame.Order) { o.Standing.Uplink, o.Standing.Load = 2*mbit, 16 })
 	}
 	children := r.children(45, 1, leaf)
-	r.stream(10*time.Second, bundleBytes/6)
+	r.stream(10*time.Second, bundleBytes/2)
 	r.expect("slots", r.sum(children, granted), 20, 26)
 }
