@@ -49,15 +49,21 @@ func (r *ration) nextAt(now mono.Time) mono.Time {
 	return r.bucket.Refilled(now, r.limit()).Add(rationStep)
 }
 
-// charge replaces what a request for w was taken to cost. A bundle's size is only a guess until its first piece comes.
+// charge pays for a request. One that times out is not refunded, since its answer may only be late.
 func (r *ration) charge(now mono.Time, w *want, bytes int) {
+	w.guess = 0
+	if r.correct(now, w, bytes); w.assembly == nil {
+		w.guess = bytes
+	}
+}
+
+// correct replaces the guess at a bundle's size, once its first piece or a refusal has come.
+func (r *ration) correct(now mono.Time, w *want, bytes int) {
 	if r.rate > 0 {
 		r.spent += float64(bytes - w.guess)
 		r.bucket.Spend(now, r.limit(), bytes-w.guess)
 	}
-	if w.guess = 0; w.assembly == nil {
-		w.guess = bytes
-	}
+	w.guess = 0
 }
 
 // trails reports whether the neighbour has lately shown that it is catching up, or is no further than this member.
