@@ -18,6 +18,8 @@ type link struct {
 	head         wire.ID
 	// wasLevel is true once a summary has named nothing that the member lacked, or the link has brought a stream.
 	wasLevel bool
+	// trailedAt is when it last named nothing new, or offered history, or 0.
+	trailedAt mono.Time
 	// named is the greatest height of a want that it is known to hold.
 	named uint64
 	// next is the least height at which the queue may have something for it.

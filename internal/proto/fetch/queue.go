@@ -30,6 +30,8 @@ type queue struct {
 	offeredAt mono.Time
 	// lister is the neighbour that last listed something, or nil.
 	lister *mesh.Peer
+	ration ration
+	turns  []*mesh.Peer // scratch
 }
 
 // Behind returns how many bundles are queued or on their way as history.
@@ -67,7 +69,7 @@ func (f *Fetcher) Relist(now mono.Time, slot int, id wire.ID) {
 
 // Offer takes history that a neighbour has just fetched, and that few others may have yet.
 func (f *Fetcher) Offer(now mono.Time, from *mesh.Peer, offer frame.Offer) {
-	f.offeredAt = now
+	f.offeredAt, f.links.At(from).trailedAt = now, now
 	f.list(now, from, offer.IDs, true)
 }
 
@@ -130,6 +132,7 @@ func (f *Fetcher) Decline(now mono.Time, from *mesh.Peer, decline frame.Decline)
 			w.silences++
 		}
 	}
+	f.ration.correct(now, w, 0)
 	f.land(w)
 	f.setTimer(w, now)
 }
@@ -225,9 +228,12 @@ func (f *Fetcher) serveQueue(now mono.Time) {
 		f.reviewAt = now.Add(reviewEvery)
 		f.review(now)
 	}
-	due, first := f.reviewAt, f.Rand.IntN(max(1, len(peers)))
+	due := f.reviewAt
 	if ceiling < math.MaxUint64 {
 		due = min(due, max(f.rescanAt, now.Add(rescanEvery)))
+	}
+	if f.setRation(now, peers); f.ration.usedUp(now) {
+		peers = nil
 	}
 	untried := 0
 	for _, p := range peers {
@@ -235,8 +241,7 @@ func (f *Fetcher) serveQueue(now mono.Time) {
 			untried++
 		}
 	}
-	for i := range peers {
-		p := peers[(first+i)%len(peers)]
+	for _, p := range f.inTurn(now, peers) {
 		l := f.links.At(p)
 		fresh := l.share.source.delay == 0 && l.share.requests == 0
 		switch {
@@ -252,9 +257,9 @@ func (f *Fetcher) serveQueue(now mono.Time) {
 			}
 		}
 	}
-	f.queue.due = due
+	f.queue.due = min(due, f.ration.nextAt(now))
 	if len(f.ready) == 0 {
-		f.ready, f.queue.due = nil, mono.Never
+		f.ready, f.turns, f.queue.due = nil, nil, mono.Never
 	}
 }
 
@@ -271,7 +276,7 @@ func (f *Fetcher) review(now mono.Time) {
 func (f *Fetcher) fill(now mono.Time, p *mesh.Peer, l *link) {
 	for at := f.search(wire.ID{Height: l.next}); at < len(f.ready) && f.ready[at].id.Height <= max(l.reach, l.named); {
 		switch w := f.ready[at]; {
-		case l.share.requests > 0 && l.strikes.count > 1 || f.uncheckedBytes >= mostUnchecked:
+		case l.share.requests > 0 && l.strikes.count > 1 || f.uncheckedBytes >= mostUnchecked || f.ration.usedUp(now):
 			l.next = w.id.Height
 			l.share.stopWaiting()
 			return
@@ -317,7 +322,9 @@ func (f *Fetcher) diversify(now mono.Time, at int, p *mesh.Peer, l *link) *want 
 }
 
 // nearlyDone reports whether so little is left, in all channels, that round trips count for more than bytes.
-func (f *Fetcher) nearlyDone() bool { return f.Behind() < listedAhead/2 && !f.permit.contested() }
+func (f *Fetcher) nearlyDone() bool {
+	return f.Behind() < listedAhead/2 && !f.permit.contested() && (f.ration.rate == 0 || f.Behind() < rationedLack)
+}
 
 // askHistory asks for no more pieces than w lacks while a catch-up is bound by bytes.
 func (f *Fetcher) askHistory(now mono.Time, w *want, p *mesh.Peer, l *link) {
@@ -333,6 +340,7 @@ func (f *Fetcher) askHistory(now mono.Time, w *want, p *mesh.Peer, l *link) {
 		r.Spare = spareFor(short, f.View.Loss())
 	}
 	f.request(now, w, p, r, pace.Terms{Key: keyOf(frame.KindWant, w.id, 0)})
+	f.ration.charge(now, w, short*length)
 	f.takeOff(now, w, p, min(short+r.Spare, int(r.Most))*length, timeout+f.Out.Wait(now, pace.Control))
 }
 

@@ -49,6 +49,8 @@ type Herald struct {
 type hearing struct {
 	Edition
 	answered bool
+	// Until quietUntil an answer may be on its way. Without that, each of many new links would have all the others told again.
+	quietUntil mono.Time
 }
 
 // Down forgets a neighbour.
@@ -74,8 +76,10 @@ func (h *Herald) Tick(now mono.Time, out pace.Sender, peers []*mesh.Peer, list *
 			if keepers := list.Seats(channel); theirs.answered {
 				f.Keepers = keepers[:]
 			}
-			h.telling = true
-			send(now, out, p, f)
+			if h.telling = true; now >= theirs.quietUntil {
+				theirs.quietUntil = now.Add(firstRetelling)
+				send(now, out, p, f)
+			}
 		}
 	}
 }
@@ -84,7 +88,7 @@ func (h *Herald) Tick(now mono.Time, out pace.Sender, peers []*mesh.Peer, list *
 func (h *Herald) Receive(now mono.Time, out pace.Sender, from *mesh.Peer, f frame.Fleet, own Edition) {
 	theirs := h.heard.At(from)
 	first := !theirs.answered
-	if *theirs = (hearing{Edition{f.Key, f.Number}, true}); first && own.Beats(theirs.Edition) {
+	if *theirs = (hearing{Edition: Edition{f.Key, f.Number}, answered: true}); first && own.Beats(theirs.Edition) {
 		h.Tell(now)
 	} else if f.Asks {
 		send(now, out, from, frame.Fleet{Key: own.Fleet, Number: own.Number})
