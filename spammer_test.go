@@ -69,6 +69,14 @@ func TestASpammerThatIgnoresItsBanGetsNothingInOrOut(t *testing.T) {
 			t.Errorf("member %d parks spam, or has the spammer for a neighbour: %+v", i, s)
 		}
 	}
+	for _, m := range slices.Repeat(members, 2) { // each gets what the others had let in
+		Check(m.Sync(ctx))
+	}
+	for i, m := range members {
+		if m.State(secret) == skein.Unknown || m.End().Index != mod.End().Index {
+			t.Errorf("member %d lacks the last message, or has %d where the moderator has %d", i, m.End().Index, mod.End().Index)
+		}
+	}
 	if s := spammer.Status(); s.Role != skein.Writer || spammer.State(secret) != skein.Unknown {
 		t.Errorf("the spammer has heeded its ban, or was sent a message: %+v", s)
 	}
