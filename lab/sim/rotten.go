@@ -38,13 +38,14 @@ func (r soundRecord) standsIn(log []byte) bool {
 	return r.end() <= len(log) && slices.EqualFunc(r.bytes, log[r.offset:r.end()], func(a, b byte) bool { return a == b || a == ^b })
 }
 
-// damageIn reports which parts of r are bad in a log.
+// damageIn reports which parts of r are bad in a log. A redaction moves a damaged bundle, and leaves only zeros of it.
 func (r soundRecord) damageIn(log []byte) (head, bundle bool) {
 	if !r.standsIn(log) {
 		return false, false
 	}
 	found, n := log[r.offset:r.end()], r.headLength()
-	return !bytes.Equal(found[:n], r.bytes[:n]), !bytes.Equal(found[n:], r.bytes[n:])
+	zeroed := len(found) > n && bytes.Count(found[n:], []byte{0}) == len(found)-n
+	return !bytes.Equal(found[:n], r.bytes[:n]), zeroed || !bytes.Equal(found[n:], r.bytes[n:])
 }
 
 // rottenLog is the records of one log file that rot has hit, whether or not they have been mended since.
