@@ -174,6 +174,9 @@ func (o *owned) written(w *minutes.Write) {
 	if o.erasingDue() {
 		o.erase()
 	}
+	if w.Change != nil {
+		c.emit(Event{Kind: Rejudged})
+	}
 	c.emit(Event{Kind: Readable})
 }
 
@@ -261,7 +264,8 @@ func (c *Channel) Judge(h policy.Header) Verdict {
 	case !o.book.HasPass(h.Seat):
 		return Verdict{Unknown: true}
 	default:
-		return Verdict{Void: !o.book.Stands(h), Erased: o.book.Redacted(h)}
+		stored := o.book.ForApp(h)
+		return Verdict{Void: !stored.Stands(h), Erased: stored.Redacted(h)}
 	}
 }
 

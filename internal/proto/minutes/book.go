@@ -25,8 +25,8 @@ const (
 	entryErased
 )
 
-// Book is those records. One from a neighbour counts at once, so that a ban holds on a full disk too. One that is signed
-// here counts once it is stored.
+// Book is those records. One from a neighbour counts at once, so that a ban shuts a key out on a full disk too. One that
+// is signed here counts once it is stored.
 type Book struct {
 	*policy.State
 	// Full is true once a record has been refused because its signer was over its quota.
@@ -94,6 +94,17 @@ func (b *Book) Take(r *record.Record, needed bool) bool {
 // HasStoredPass reports whether a seat's messages may enter the log: no crash can leave them there without their pass.
 func (b *Book) HasStoredPass(seat policy.Seat) bool {
 	return b.HasPass(seat) && !slices.ContainsFunc(b.unsaved, func(r *record.Record) bool { return r.Subject == seat.Author && r.Kind != record.Lower })
+}
+
+// ForApp returns the records by which an app is told a message's verdict: those that are stored. If a crash took a ban
+// that had hidden the message, and the ban never came again, no change would bring the message back.
+func (b *Book) ForApp(h policy.Header) *policy.State {
+	if !b.Changing() {
+		return b.State
+	}
+	return b.Without(h, func(r *record.Record) bool {
+		return (r.Kind == record.Lower || r.Kind == record.Redact) && slices.Contains(b.unsaved, r)
+	})
 }
 
 // Bytes returns what both files take.

@@ -121,3 +121,18 @@ func TestAPassAdmitsOnceStoredAndNeverIfForged(t *testing.T) {
 		t.Errorf("the pass counts before its write: %v, and after: %v", before, d.HasStoredPass(seat))
 	}
 }
+
+func TestAnAppIsToldNoVerdictThatACrashCouldTakeBack(t *testing.T) {
+	d, post := newDesk(), wire.PostID{1}
+	grant := record.Draft{Kind: record.Grant, Subject: wire.Key{7}, Role: record.Writer}.Sign(wire.ChannelID{}, owner)
+	d.write(0, nil, grant)
+	d.Take(ban(7), false)
+	d.Take(record.Draft{Kind: record.Redact, List: []record.ID{record.ID(post)}}.Sign(wire.ChannelID{}, owner), false)
+	h := policy.Header{Seat: policy.Seat{Author: wire.Key{7}, Under: grant.ID.Ref()}, Post: post}
+	for _, err := range []error{errors.ErrUnsupported, nil} {
+		d.write(1, err)
+		if told, stored := d.ForApp(h), err == nil; told.Stands(h) == stored || told.Redacted(h) != stored || d.Admits(h.Author) {
+			t.Errorf("after a write that gave %v: stands %t, redacted %t, admitted %t", err, told.Stands(h), told.Redacted(h), d.Admits(h.Author))
+		}
+	}
+}

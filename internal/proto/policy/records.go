@@ -2,6 +2,7 @@ package policy
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -100,6 +101,17 @@ func (s *State) withSigners(acts []*act) (papers []*record.Record) {
 	}
 	slices.SortFunc(papers, byID)
 	return slices.CompactFunc(papers, func(a, b *record.Record) bool { return a.ID == b.ID })
+}
+
+// Without returns a state that judges one message as if the records that omit picks had not come.
+func (s *State) Without(h Header, omit func(*record.Record) bool) *State {
+	papers := slices.DeleteFunc(slices.Concat(s.Papers(h.Author), s.Redactions(h.Post)), omit)
+	slices.SortStableFunc(papers, func(a, b *record.Record) int { return cmp.Compare(a.Tier(), b.Tier()) })
+	without := New(s.owner)
+	for _, r := range papers {
+		without.Add(r)
+	}
+	return without
 }
 
 // Sponsors returns the signers of a key's passes.
