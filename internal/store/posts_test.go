@@ -22,7 +22,7 @@ func (a *author) try(post int, deps ...wire.ID) *wire.Bundle {
 	a.count++
 	var tag wire.Tag
 	binary.BigEndian.PutUint64(tag[8:], uint64(post)+1)
-	return wire.NewTagged(testChannel, testKey, wire.FolderMark{}, tag, uint64(a.count), deps, fmt.Appendf(nil, "<post %d>%100s", post, ""))
+	return wire.Draft{Tag: tag, Date: uint64(a.count), Deps: deps, Payload: fmt.Appendf(nil, "<post %d>%100s", post, "")}.Sign(testChannel, testKey)
 }
 
 // poster logs keyed messages.

@@ -24,7 +24,7 @@ func formsOf(b *wire.Bundle) KeyForms {
 }
 
 func tagged(mark byte, key int, text string, deps ...wire.ID) *wire.Bundle {
-	return wire.NewTagged(testChannel, testKey, wire.FolderMark{0, mark}, wire.Tag{1, byte(key >> 8), byte(key)}, 0, deps, []byte(text))
+	return wire.Draft{Nonce: wire.Nonce{0, mark}, Tag: wire.Tag{1, byte(key >> 8), byte(key)}, Deps: deps, Payload: []byte(text)}.Sign(testChannel, testKey)
 }
 
 func wantStrays(t *testing.T, s *Store, bundles ...*wire.Bundle) {

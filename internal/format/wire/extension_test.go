@@ -123,8 +123,29 @@ func TestMalformedFlagsAndLengthsAreRefused(t *testing.T) {
 }
 
 func TestRecognisingASoloBundleAllocatesNothing(t *testing.T) {
-	raw := wire.NewTagged(channel, key(1), wire.FolderMark{}, wire.Tag{1}, 1, []wire.ID{{Height: 1}}, []byte("hi")).Raw
+	raw := wire.Draft{Tag: wire.Tag{1}, Date: 1, Deps: []wire.ID{{Height: 1}}, Payload: []byte("hi")}.Sign(channel, key(1)).Raw
 	if n := testing.AllocsPerRun(10, func() { r := wire.NewReader(raw); r.Solo(channel) }); n > 0 {
 		t.Errorf("%v allocations", n)
+	}
+}
+
+func TestABundleNamesARepeatedGrantOnce(t *testing.T) {
+	a, b := wire.GrantRef([]byte("grant  a")), wire.GrantRef([]byte("grant  b"))
+	var messages []*wire.Message
+	for i, under := range []wire.GrantRef{a, a, a, b, b, {}, {}, b} {
+		messages = append(messages, &wire.Draft{Under: under, Payload: []byte{byte(i)}}.Sign(channel, key(1)).Messages[0])
+	}
+	packed := wire.NewPacked(channel, key(2), nil, messages)
+	erased := packed.Erase(channel, func(*wire.Message) bool { return true })
+	if bytes.Count(packed.Raw, a[:]) != 1 || bytes.Count(packed.Raw, b[:]) != 2 || !erased.Messages[1].Erased() {
+		t.Errorf("the bundle is %q, and erased %q", packed.Raw, erased.Raw)
+	}
+	again := wire.NewPacked(channel, key(2), nil, []*wire.Message{&erased.Messages[0], &erased.Messages[1]})
+	for _, bundle := range []*wire.Bundle{packed, erased, again} {
+		for i, m := range bundle.Messages {
+			if m.ID != messages[i].ID || m.Under != messages[i].Under {
+				t.Errorf("message %d has become %v under %q", i, m.ID, m.Under)
+			}
+		}
 	}
 }
