@@ -37,3 +37,10 @@ func TestAKeptChannelFindsNoLinksAheadOfAStream(t *testing.T) {
 		t.Errorf("a member sent %d packets", packets)
 	}
 }
+
+func TestAJoinerDoesNotStoreItsSettingsForEachNeighbour(t *testing.T) {
+	t.Parallel()
+	if _, syncs := joiningCost(t, 0); syncs > 100 {
+		t.Errorf("a member made %d syncs", syncs)
+	}
+}

@@ -76,7 +76,7 @@ func (c *Channel) planNeighbours() {
 // lastWrites returns all that the channel has yet to store as the node closes, or nil.
 func (c *Channel) lastWrites() disk.SyncFunc {
 	c.planNeighbours()
-	settingsDue := c.amended || c.keptMoved || c.settingsErr != nil || len(c.chores.settings) > 0
+	settingsDue := c.amended || c.keptMoved || c.upkeep.rollAt != 0 || c.settingsErr != nil || len(c.chores.settings) > 0
 	if !settingsDue && len(c.chores.neighbours) == 0 {
 		return nil
 	}

@@ -47,6 +47,6 @@ type amending struct {
 // The change must replace a slice and never write into one, since a running commit may be reading it.
 func (c *Channel) amend(change func(*Settings)) {
 	change(&c.settings)
-	c.amended = true
+	c.amended, c.upkeep.rollAt = true, 0
 	c.touch()
 }
