@@ -54,6 +54,9 @@ func (t *tape) add(part []byte) {
 	like := t.recent.nearest(part)
 	if edits, ok := appendEdits(room[:0], t.recent[like], part); ok {
 		t.codes = append(binary.AppendUvarint(append(t.codes, byte(like)), uint64(len(part))), edits...)
+		if cap(part) > 2*len(part) { // or it would keep a whole batch of heads in memory
+			part = bytes.Clone(part)
+		}
 	} else {
 		t.codes, t.kept = append(t.codes, keptPart), append(t.kept, part)
 	}
@@ -113,7 +116,7 @@ func (t *tape) parts(yield func([]byte) bool) {
 // recorder puts a file's writes on tapes.
 type recorder struct {
 	tape *tape
-	// last is the latest write that was new, and end where in the file it ended.
+	// last is the latest write until it has been repeated, and end where in the file it ended.
 	last [][]byte
 	end  int64
 }
@@ -133,6 +136,8 @@ func (r *recorder) record(l *Library, parts [][]byte, at span) patch {
 		}
 		r.tape.add(part)
 		r.last, r.end = parts, at.to
+	} else {
+		r.last = nil
 	}
 	return patch{at, at.to - r.tape.size, r.tape}
 }
