@@ -125,7 +125,6 @@ func TestDamagedRecordWhoseTextNobodyElseHasIsMissing(t *testing.T) {
 		other.kill()
 		s.within(40*time.Minute, "the first has expired", func() bool { return !phone.channel.Holds(first.ID) })
 		keeper.kill()
-		keeper.emptyJournal()
 		for _, name := range slices.DeleteFunc(keeper.disk.Files(), func(name string) bool { return !logFile(name) }) {
 			image, err := store.ImageOf(keeper.disk, name)
 			s.expect(err == nil && keeper.disk.Corrupt(name, int64(bytes.Index(image.Head, []byte("<first text>")))) == nil, "the text is damaged")
