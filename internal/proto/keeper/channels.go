@@ -95,3 +95,35 @@ func (k *Keeper) follow(now mono.Time, c *kept) {
 		k.node.Join(now, settings, func(*engine.Channel, error) {})
 	}
 }
+
+func (k *Keeper) turnsDeadline() mono.Time {
+	if len(k.unlinked)+len(k.released) == 0 && !k.hasLeft {
+		return mono.Never
+	}
+	return k.seekAt
+}
+
+// takeTurns has some channels seek links, the newest first, and some leave. Those leave like any member, so they also hand on
+// what only this keeper holds.
+func (k *Keeper) takeTurns(now mono.Time) {
+	k.seekAt = now.Add(seekEvery)
+	for _, c := range takeLast(&k.unlinked) {
+		c.SeekLinks()
+	}
+	for _, id := range takeLast(&k.released) {
+		if c := k.channels[id]; c != nil && c.Channel != nil && !c.Settings().Departing {
+			c.SeekLinks()
+			c.Depart(now)
+		}
+	}
+	if k.hasLeft && len(k.released) == 0 { // it has written nothing, so it has nothing to recover if a seat comes back
+		k.hasLeft = false
+		k.node.ForgetLeft(now, func(error) {})
+	}
+}
+
+func takeLast[T any](waiting *[]T) (last []T) {
+	first := max(0, len(*waiting)-seekers)
+	last, *waiting = (*waiting)[first:], (*waiting)[:first]
+	return last
+}

@@ -88,18 +88,15 @@ func (h *host) Fetch(id wire.ChannelID, from fleet.Keeper, heads []wire.ID) {
 
 func (h *host) Listed() {
 	k, now := (*Keeper)(h), h.node.Now()
+	k.released = nil // the seats decide anew
 	k.advertise(now)
 	for _, c := range k.node.Channels() {
 		k.follow(now, k.channels[c.ID()])
 	}
 }
 
-// Release leaves like any member, so it also hands on what only this keeper holds.
 func (h *host) Release(id wire.ChannelID) {
-	if c := h.channels[id]; !c.Settings().Departing {
-		c.SeekLinks()
-		c.Depart(h.node.Now())
-	}
+	h.released, h.seekAt = append(h.released, id), max(h.seekAt, h.node.Now())
 }
 
 func (h *host) Usage() seat.Usage {

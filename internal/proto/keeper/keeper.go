@@ -21,7 +21,7 @@ import (
 const (
 	// passEvery is how often a channel with a missing message is checked for a reason to pass it.
 	passEvery = time.Second
-	// Every seekEvery, seekers channels begin their first search for links. One with members awake takes milliseconds of a core.
+	// Every seekEvery, seekers channels begin their first search for links, and as many leave. One with members awake takes milliseconds of a core.
 	seekEvery, seekers = 250 * time.Millisecond, 10
 )
 
@@ -50,8 +50,11 @@ type Keeper struct {
 	// gapped holds the channels with a missing message, until passAt.
 	gapped []*kept
 	passAt mono.Time
-	// unlinked holds the channels that have yet to seek links. The newest do so at seekAt.
+	// unlinked holds the channels that have yet to seek links. Released holds those that may be left, and hasLeft
+	// is true if one has been. All wait for seekAt.
 	unlinked []*kept
+	released []wire.ChannelID
+	hasLeft  bool
 	seekAt   mono.Time
 	// stored is that of the status.
 	stored uint64
@@ -162,6 +165,7 @@ func (k *Keeper) Event(e engine.Event) {
 		}
 		k.passAt = now
 	case engine.Left:
+		k.hasLeft, k.seekAt = true, max(k.seekAt, now)
 		k.forget(e.Channel)
 		k.seats.Closed(now, e.Channel)
 	default:
@@ -170,22 +174,14 @@ func (k *Keeper) Event(e engine.Event) {
 
 // Deadline implements engine.Keeper.
 func (k *Keeper) Deadline() mono.Time {
-	due := min(k.seats.Deadline(), k.passAt)
-	if len(k.unlinked) > 0 {
-		due = min(due, k.seekAt)
-	}
-	return due
+	return min(k.seats.Deadline(), k.passAt, k.turnsDeadline())
 }
 
 // Tick implements engine.Keeper.
 func (k *Keeper) Tick(now mono.Time) {
 	k.seats.Tick(now)
-	if len(k.unlinked) > 0 && k.seekAt <= now {
-		newest := max(0, len(k.unlinked)-seekers)
-		for _, c := range k.unlinked[newest:] {
-			c.SeekLinks()
-		}
-		k.unlinked, k.seekAt = k.unlinked[:newest], now.Add(seekEvery)
+	if k.turnsDeadline() <= now {
+		k.takeTurns(now)
 	}
 	if k.passAt > now {
 		return

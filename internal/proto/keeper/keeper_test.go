@@ -3,12 +3,14 @@ package keeper_test
 import (
 	"errors"
 	"strings"
+	"slices"
 	"testing"
 	"time"
 
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/keeper"
 )
 
@@ -200,4 +202,31 @@ func TestSiblingsLinkOnlyInAChannelThatHasAPhone(t *testing.T) {
 	if w.keepers[1].Channel(secret(1).Channel()).Settings().Joining {
 		t.Error("it would give up what is missing, like a newcomer")
 	}
+}
+
+func TestAKeeperThatHandsOnManyChannelsTakesNewOnesMeanwhile(t *testing.T) {
+	w := newWorld(t)
+	token := w.pass(fleet.Admission{Account: "app"}).Token
+	for room := range 1000 {
+		_ = w.keepers[0].keeper.AdmitTicket(fleet.Ticket{Secret: wire.Secret{0, byte(room), byte(room >> 8)}.With(wire.Sealed), Token: token})
+	}
+	w.run(5 * time.Second)
+	heir := w.newKeeper()
+	heir.start()
+	w.change(func(l *fleet.List) { l.Add(heir.listed()) })
+	for room := range byte(30) {
+		m, began := w.join(1+room), w.now
+		if must(0, m.attach(w.pass(fleet.Admission{Account: "app"}))); w.now.Sub(began) > 500*time.Millisecond {
+			t.Errorf("an attachment took %v", w.now.Sub(began))
+		}
+		m.phone.Node = nil
+	}
+	w.run(10 * time.Second)
+	w.change(func(l *fleet.List) { must(0, l.Drain(heir.Key())) })
+	w.within(time.Minute, "the drain", func() bool {
+		if slices.ContainsFunc(w.keepers[0].Channels(), func(c *engine.Channel) bool { return c.Recovering() != "" }) {
+			t.Fatal("a keeper recovers in a channel that it has had before")
+		}
+		return len(heir.Channels()) == 0
+	})
 }
