@@ -18,8 +18,10 @@ func (n *Node) enqueue(now mono.Time, plan func() *task) {
 }
 
 // nextTask returns the task for a commit that begins now, or nil.
-func (n *Node) nextTask() *task {
-	next := n.finishDeparture()
+func (n *Node) nextTask() (next *task) {
+	if n.keeper == nil || len(n.plans) == 0 { // a keeper may have thousands of channels to delete, and nobody waits for that
+		next = n.finishDeparture()
+	}
 	for next == nil && len(n.plans) > 0 {
 		plan := n.plans[0]
 		n.plans[0], n.plans = nil, n.plans[1:]
