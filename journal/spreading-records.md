@@ -30,10 +30,10 @@ Digests cover only standing records. Otherwise a revoked invite could still make
 | Open | 260 | 388, 578, 419, 647, 389 | 1.384 |
 | Owned | 261 | 394, 401, 414, 433, 385 | 1.403 |
 
-The p99 is no gain: in three earlier pairs the outliers were 770 ms in an open run and 803 ms in an owned one. It was not run at 20,000. Each simulated member holds every
-join, which adds 2 GB at 1,000, and grows with the square.
+The p99 is no gain: in three earlier pairs the outliers were 770 ms in an open run and 803 ms in an owned one. Each simulated member then held its own copy of every
+join, which added 2 GB at 1,000, and grew with the square.
 
-So the newcomer is tried among ten running members that hold 20,000 joins, at 10-20% loss. It first reads after about 1.8 to 3.3 s, in 15 joins. If a revocation lists all 20,000, those 400 kB are among
+So the newcomer was tried among ten running members that hold 20,000 joins, at 10-20% loss. It first reads after about 1.8 to 3.3 s, in 15 joins. If a revocation lists all 20,000, those 400 kB are among
 everybody's papers, and it takes about 2.2 to 4.6 s. With only ten authors, this leaves out the round trip that most bundles would wait at a real peak.
 
 ## What each change gave
@@ -51,6 +51,46 @@ The time to a newcomer's first read, in seconds, as median and 90th percentile o
 | Both | 1.82, 2.44 | 1.78, 2.44 |
 
 The first try doubled requests for many parts too, so the long revocation came twice, and that newcomer took 5 s. The second doubles only small frames.
-Neither change is in the product: the full simulator suite had not finished when the round closed to changes of protocol. They are kept as [a patch](spreading-records.patch).
+Both are in the product.
 
 A profile of that story had the digest of the joins at 21% of all CPU, since it was worked out after each batch. A tally now counts the joins, and different counts need no digest.
+
+## An established channel
+
+Simulated members now start with the list, in one shared copy. That is a shortcut: it leaves out the day on which all join, and the memory that each real phone pays, which is [below](#what-the-list-costs-a-phone).
+
+| Members, seed | p99 open and owned, ms | Bytes a delivery |
+| --- | --- | --- |
+| 2,000, 4101 | 398, 397 | 538, 565 |
+| 2,000, 4102 | 358, 379 | 567, 575 |
+| 2,000, 4103 | 377, 383 | 557, 559 |
+| 5,000, 4104 | 403, 383 | 549, 584 |
+
+The mean excess, 3.3%, is the grant's 8 bytes in each message, and one run in four passed 5%. Nearly all authors name the same invite, so a packed bundle now says "the same again" in one byte.
+
+Among ten authors a newcomer had looked as quick as in an open channel. Among 2,000 its median first read took 2.6 s against 2.0, since each bundle waits for the unluckiest of dozens of passes.
+With 500 running members at the peak, a list of 20,000, and 28 newcomers from now, the seconds until it had 20 messages were:
+
+| Median, 90th percentile | Seed 1 | Seed 2 | Seed 3 |
+| --- | --- | --- | --- |
+| An open channel | 1.69, 2.49 | | |
+| Owned | 2.55, 3.44 | 2.46, 3.38 | 2.60, 3.22 |
+| Putting off the whole list for 4 s | 2.43, 3.76 | | |
+| Asking for each pass twice | 2.27, 3.29 | | |
+| **Asking again every half round trip** | 2.05, 2.63 | 2.52, 2.87 | 2.18, 3.12 |
+| All three | 2.08, 2.78 | | |
+
+The guess had been that the list's download was in the way. It is not. The chosen change also took 30 to 40 ms off that channel's p99 on each seed. About one newcomer in ten still takes over 3 s.
+
+## What the list costs a phone
+
+Real: two programs with only the library, on loopback at 250 messages a second, one run of each.
+
+| 20,000 joins | Heap, MB | Resident, MB | `Open`, s |
+| --- | --- | --- | --- |
+| None | | 20-21 | 0.01 |
+| As parsed records, in two maps | 11.5 | 42 | 0.12 |
+| **As bare fields, in sorted lists** | 4.9 | 30.5, after a peak of 35 at the start | 0.08 |
+
+The newcomer read after 0.7 s. It had the list after 4 s, for 5.1 MB and 2.4 s of CPU, and keeps it in 7.5 MB of disk.
+So such a phone is over the 25 MB that others keep to. Half of what is left is signatures, which are needed only to serve a join. Leaving them in the file was not tried: a join could then be held and yet unreadable.
