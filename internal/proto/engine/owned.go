@@ -252,7 +252,7 @@ func (o *owned) grant() wire.GrantRef {
 	if o == nil {
 		return wire.GrantRef{}
 	}
-	_, under := o.book.Role(o.c.node.Key())
+	_, under := o.book.OwnRole(o.c.node.Key())
 	return under.Ref()
 }
 
@@ -261,7 +261,7 @@ func (c *Channel) Role() record.Role {
 	if c.owned == nil {
 		return record.Writer
 	}
-	role, _ := c.owned.book.Role(c.node.Key())
+	role, _ := c.owned.book.OwnRole(c.node.Key())
 	return role
 }
 

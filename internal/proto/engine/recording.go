@@ -174,7 +174,7 @@ func (o *owned) written(w *minutes.Write) {
 	if o.erasingDue() {
 		o.erase()
 	}
-	if w.Change != nil {
+	if w.Change != nil || slices.ContainsFunc(w.Saved, func(r *record.Record) bool { return r.Kind == record.Grant }) {
 		c.emit(Event{Kind: Rejudged})
 	}
 	c.emit(Event{Kind: Readable})

@@ -36,8 +36,8 @@ type Book struct {
 	codec   wire.Codec
 	// size is that of the files, or 0 if they are to be written anew.
 	size int64
-	// unsaved holds the records that count and are not stored.
-	unsaved []*record.Record
+	// unsaved holds the records that count and are not stored, and own those that the settings have.
+	unsaved, own []*record.Record
 	// changes holds those that are stored, in order, and untold the next.
 	changes []Change
 	untold  Change
@@ -50,7 +50,7 @@ type Book struct {
 
 // Open returns the book that files hold, on a new state. Own are the records of the member's settings, which are trusted.
 func Open(channel wire.ChannelID, codec wire.Codec, state *policy.State, own []*record.Record, files folder.Records) *Book {
-	b := &Book{State: state, channel: channel, codec: codec, size: files.Size}
+	b := &Book{State: state, channel: channel, codec: codec, size: files.Size, own: own}
 	var unsure Change
 	for _, entry := range files.Entries {
 		switch body := entry[1:]; entry[0] {
@@ -105,6 +105,18 @@ func (b *Book) ForApp(h policy.Header) *policy.State {
 	return b.Without(h, func(r *record.Record) bool {
 		return (r.Kind == record.Lower || r.Kind == record.Redact) && slices.Contains(b.unsaved, r)
 	})
+}
+
+// OwnRole is Role for the key that writes here. A new grant counts once it is stored, or a crash could leave a saved
+// message under a grant that nobody holds.
+func (b *Book) OwnRole(key wire.Key) (record.Role, record.ID) {
+	pending := func(r *record.Record) bool {
+		return r.Kind == record.Grant && r.Subject == key && slices.Contains(b.unsaved, r) && !slices.Contains(b.own, r)
+	}
+	if !slices.ContainsFunc(b.unsaved, pending) {
+		return b.Role(key)
+	}
+	return b.Without(policy.Header{Seat: policy.Seat{Author: key}}, pending).Role(key)
 }
 
 // Bytes returns what both files take.

@@ -136,3 +136,17 @@ func TestAnAppIsToldNoVerdictThatACrashCouldTakeBack(t *testing.T) {
 		}
 	}
 }
+
+func TestAMemberWritesOnlyUnderAStoredGrant(t *testing.T) {
+	d, self := newDesk(), wire.Key{7}
+	first := record.Draft{Kind: record.Grant, Subject: self, Role: record.Writer}.Sign(wire.ChannelID{}, owner)
+	second := record.Draft{Kind: record.Grant, Subject: self, Role: record.Moderator}.Sign(wire.ChannelID{}, owner)
+	d.write(0, nil, first)
+	d.Take(second, false)
+	for _, want := range []*record.Record{first, second} {
+		if role, under := d.OwnRole(self); role != want.Role || under != want.ID {
+			t.Errorf("it has role %d under %x, want %d under %x", role, under, want.Role, want.ID)
+		}
+		d.write(0, nil)
+	}
+}
